@@ -1,0 +1,104 @@
+// Command hustings runs every part of a verifiable online election.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// Exit statuses that scripts rely on.
+const (
+	exitRefused   = 1 // a check failed, or input was refused
+	exitWrongCall = 2
+)
+
+// commands holds a constructor for each top-level command. The file that
+// defines a command adds it here.
+var commands []func() *cobra.Command
+
+func register(constructors ...func() *cobra.Command) {
+	commands = append(commands, constructors...)
+}
+
+// usageError is a wrong call that only a command's own code can notice.
+type usageError struct{ error }
+
+func usagef(format string, args ...any) error {
+	return usageError{fmt.Errorf(format, args...)}
+}
+
+// hinted is an error with advice on what to do next.
+type hinted struct {
+	error
+	hint string
+}
+
+func (h hinted) Unwrap() error { return h.error }
+
+func withHint(err error, hint string) error { return hinted{err, hint} }
+
+func main() { os.Exit(run(os.Args[1:])) }
+
+func run(args []string) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+
+	root := &cobra.Command{
+		Use:           "hustings",
+		Short:         "Run and check secret, verifiable online elections",
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	for _, newCommand := range commands {
+		root.AddCommand(newCommand())
+	}
+	started := false
+	noteStart(root, &started)
+	root.SetArgs(args)
+
+	cmd, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
+	}
+	fmt.Fprintln(os.Stderr, "error:", err)
+	if !started || errors.As(err, new(usageError)) {
+		fmt.Fprintf(os.Stderr, "hint: see '%s --help'\n", cmd.CommandPath())
+		return exitWrongCall
+	}
+	if h, ok := errors.AsType[hinted](err); ok {
+		fmt.Fprintln(os.Stderr, "hint:", h.hint)
+	}
+	return exitRefused
+}
+
+// noteStart makes every command set started as its own code begins, since an
+// error before that point is a wrong call. A command that only groups others
+// is a wrong call by itself.
+func noteStart(cmd *cobra.Command, started *bool) {
+	for _, sub := range cmd.Commands() {
+		noteStart(sub, started)
+	}
+	body := cmd.RunE
+	if body == nil {
+		cmd.Args = cobra.NoArgs
+		body = func(c *cobra.Command, _ []string) error {
+			return usagef("%s needs a command", c.CommandPath())
+		}
+	}
+	cmd.RunE = func(c *cobra.Command, args []string) error {
+		*started = true
+		return body(c, args)
+	}
+}
+
+// printJSON writes the one object that --json promises.
+func printJSON(cmd *cobra.Command, v any) error {
+	return json.NewEncoder(cmd.OutOrStdout()).Encode(v)
+}

@@ -1,0 +1,76 @@
+// Package group is the prime-order group that ballots, codes and the mix use.
+//
+// The protocols are written once against Group, whose operations take whole
+// vectors so that an implementation can fill SIMD lanes and share inversions.
+// Every implementation has the order of ristretto255, so all share one Scalar.
+//
+// An operation runs on the calling goroutine alone: callers spread slices of a
+// vector over cores. An operation takes constant time in its scalars unless its
+// name ends in VarTime. Vectors of unequal length are a bug, and panic.
+package group
+
+const (
+	// ElementSize is the length of an encoded group element.
+	ElementSize = 32
+	// PayloadSize is the number of message bytes that one element carries.
+	PayloadSize = 30
+)
+
+// Element is an encoded group element. Only Decode shows that it is valid.
+// The zero value encodes the identity.
+type Element [ElementSize]byte
+
+// Points is a vector of decoded elements, in the layout of the Group that made
+// it. Goroutines may write to disjoint slices of one vector.
+type Points interface {
+	Len() int
+	// Slice returns elements i to j-1, which share storage with the receiver.
+	Slice(i, j int) Points
+}
+
+// Table multiplies one fixed base by many scalars. It is safe for concurrent use.
+type Table interface {
+	// Mul sets dst[i] = k[i]·base.
+	Mul(dst Points, k []Scalar)
+	// MulVarTime is Mul for scalars whose timing may leak.
+	MulVarTime(dst Points, k []Scalar)
+}
+
+// Group is a group of prime order, written additively. It is safe for
+// concurrent use, and a destination may be the same vector as a source.
+type Group interface {
+	// Name is the name of the group, as the checker reports it.
+	Name() string
+	// Generator is the standard base G.
+	Generator() Element
+	// Base is the table for G.
+	Base() Table
+	// NewTable prepares the one element of base for about uses multiplications.
+	NewTable(base Points, uses int) Table
+
+	// NewPoints returns n identity elements.
+	NewPoints(n int) Points
+	// Decode reads dst.Len() elements. It accepts canonical encodings only, the
+	// identity's included, and returns a *DecodeError for the first other one.
+	Decode(dst Points, src []byte) error
+	// Encode writes src.Len() canonical encodings.
+	Encode(dst []byte, src Points)
+	// FromUniform maps each 64 uniform bytes to an element of unknown logarithm.
+	FromUniform(dst Points, src []byte)
+	// Gather sets dst[i] = src[index[i]]. The vectors must not overlap.
+	Gather(dst, src Points, index []uint32)
+
+	// Add sets dst[i] = a[i] + b[i].
+	Add(dst, a, b Points)
+	// Sub sets dst[i] = a[i] − b[i].
+	Sub(dst, a, b Points)
+	// Mul sets dst[i] = k·src[i].
+	Mul(dst Points, k *Scalar, src Points)
+	// MultiMulVarTime sets the one element of dst to the sum of k[i]·p[i].
+	MultiMulVarTime(dst Points, k []Scalar, p Points)
+
+	// Embed returns the one element that carries payload. It is never the identity.
+	Embed(payload *[PayloadSize]byte) Element
+	// Extract returns the payload that a valid element carries, if any.
+	Extract(e *Element) (payload [PayloadSize]byte, ok bool)
+}
