@@ -1,0 +1,99 @@
+package group
+
+// TestSmall returns an insecure group for fast simulations: the integers modulo
+// ℓ under addition, with generator 1. Every element is its own logarithm.
+func TestSmall() Group { return small{} }
+
+type (
+	small       struct{}
+	smallPoints = vector[Scalar]
+	smallTable  struct{ base Scalar }
+)
+
+func (small) Name() string       { return "test-small" }
+func (small) Generator() Element { return Element{1} }
+func (small) Base() Table        { return &smallTable{ScalarFromUint64(1)} }
+
+func (small) NewTable(base Points, _ int) Table {
+	sameLength(base.Len(), 1)
+	return &smallTable{base.(smallPoints)[0]}
+}
+
+func (t *smallTable) Mul(dst Points, k []Scalar)        { small{}.Mul(dst, &t.base, smallPoints(k)) }
+func (t *smallTable) MulVarTime(dst Points, k []Scalar) { t.Mul(dst, k) }
+
+func (small) NewPoints(n int) Points { return make(smallPoints, n) }
+
+func (small) Decode(dst Points, src []byte) error {
+	d := dst.(smallPoints)
+	sameLength(len(d)*ElementSize, len(src))
+	for i := range d {
+		var err error
+		if d[i], err = DecodeScalar(src[i*ElementSize:][:ElementSize]); err != nil {
+			return &DecodeError{Index: i}
+		}
+	}
+	return nil
+}
+
+func (small) Encode(dst []byte, src Points) {
+	s := src.(smallPoints)
+	sameLength(len(s)*ElementSize, len(dst))
+	dst = dst[:0]
+	for i := range s {
+		dst = s[i].Append(dst)
+	}
+}
+
+func (small) FromUniform(dst Points, src []byte) {
+	d := dst.(smallPoints)
+	sameLength(len(d)*64, len(src))
+	for i := range d {
+		d[i] = ScalarFromWide((*[64]byte)(src[i*64:]))
+	}
+}
+
+func (small) Gather(dst, src Points, index []uint32) {
+	gather(dst.(smallPoints), src.(smallPoints), index)
+}
+
+func (small) Add(dst, a, b Points) {
+	d, x, y := dst.(smallPoints), a.(smallPoints), b.(smallPoints)
+	sameLength(len(d), len(x), len(y))
+	for i := range d {
+		d[i].Add(&x[i], &y[i])
+	}
+}
+
+func (small) Sub(dst, a, b Points) {
+	d, x, y := dst.(smallPoints), a.(smallPoints), b.(smallPoints)
+	sameLength(len(d), len(x), len(y))
+	for i := range d {
+		d[i].Subtract(&x[i], &y[i])
+	}
+}
+
+func (small) Mul(dst Points, k *Scalar, src Points) {
+	d, s := dst.(smallPoints), src.(smallPoints)
+	sameLength(len(d), len(s))
+	for i := range d {
+		d[i].Multiply(k, &s[i])
+	}
+}
+
+func (small) MultiMulVarTime(dst Points, k []Scalar, p Points) {
+	s := p.(smallPoints)
+	sameLength(dst.Len(), 1)
+	sameLength(len(k), len(s))
+	var sum Scalar
+	for i := range s {
+		sum.MultiplyAdd(&k[i], &s[i], &sum)
+	}
+	dst.(smallPoints)[0] = sum
+}
+
+func (small) Embed(payload *[PayloadSize]byte) Element {
+	return embed(payload, func(*Element) bool { return true })
+}
+
+func (small) Extract(e *Element) ([PayloadSize]byte, bool) { return extract(e) }
