@@ -1,0 +1,131 @@
+// Package count packs a voter's marks into payloads, and counts them. It opens
+// no file or socket. docs/specification/count.md gives every formula.
+//
+//  1. Each valid marking has one encoding, and each payload that encodes none
+//     is a spoiled ballot. No payload stops a count.
+//  2. A result depends on the set of ballots and the seed alone: not on the
+//     order of the ballots, nor on the number of cores.
+//  3. All arithmetic is on integers.
+//
+// Options (candidates, or the answers to a motion) are numbered from 1.
+package count
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// Limits on a ballot and a count.
+const (
+	MaxContests   = 100
+	MaxCandidates = 1000
+	// MaxWidth is the most payloads that one ballot may need.
+	MaxWidth = 256
+	// MaxBallots keeps the products of a surplus transfer within 64 bits.
+	MaxBallots = 1_000_000_000
+)
+
+// Rule says how a contest is marked and counted.
+type Rule string
+
+// The rules.
+const (
+	// ScottishSTV ranks any number of candidates, and counts by the Weighted
+	// Inclusive Gregory method of Scottish council elections.
+	ScottishSTV Rule = "scottish-stv"
+	// Approval marks up to Seats candidates. Those with most marks win.
+	Approval Rule = "approval"
+	// Motion marks one of For, Against and Abstain.
+	Motion Rule = "motion"
+)
+
+// The options of a motion.
+const (
+	For = iota + 1
+	Against
+	Abstain
+)
+
+// Contest is one question on the ballot. A motion ignores Seats and Candidates.
+type Contest struct {
+	ID         string
+	Rule       Rule
+	Seats      int
+	Candidates int
+}
+
+// Marks holds, for each contest, the chosen options in order of preference.
+// An empty list leaves that contest blank.
+type Marks [][]int
+
+// Options is the number of things that a voter can choose from.
+func (c Contest) Options() int {
+	if c.Rule == Motion {
+		return Abstain
+	}
+	return c.Candidates
+}
+
+// MaxMarks is the most options that a voter may choose.
+func (c Contest) MaxMarks() int {
+	switch c.Rule {
+	case Motion:
+		return 1
+	case Approval:
+		return c.Seats
+	default:
+		return c.Candidates
+	}
+}
+
+// Validate checks the rule, and the numbers of candidates and seats.
+func (c Contest) Validate() error {
+	switch {
+	case c.Rule == Motion:
+		return nil
+	case c.Rule != ScottishSTV && c.Rule != Approval:
+		return fmt.Errorf("unknown rule %q: use %s, %s or %s", c.Rule, ScottishSTV, Approval, Motion)
+	case c.Candidates < 1 || c.Candidates > MaxCandidates:
+		return fmt.Errorf("candidates must be from 1 to %d, not %d", MaxCandidates, c.Candidates)
+	case c.Seats < 1 || c.Seats > c.Candidates:
+		return fmt.Errorf("seats must be from 1 to the number of candidates (%d), not %d", c.Candidates, c.Seats)
+	}
+	return nil
+}
+
+// CheckMarks reports whether options is a valid marking of the contest.
+func (c Contest) CheckMarks(options []int) error {
+	if len(options) > c.MaxMarks() {
+		return fmt.Errorf("%d marks, but at most %d are allowed", len(options), c.MaxMarks())
+	}
+	for i, option := range options {
+		if option < 1 || option > c.Options() {
+			return fmt.Errorf("there is no option %d: they run from 1 to %d", option, c.Options())
+		}
+		if slices.Contains(options[:i], option) {
+			return fmt.Errorf("option %d is chosen twice", option)
+		}
+	}
+	return nil
+}
+
+func validateContests(contests []Contest) error {
+	if len(contests) < 1 || len(contests) > MaxContests {
+		return fmt.Errorf("a ballot has 1 to %d contests, not %d", MaxContests, len(contests))
+	}
+	seen := make(map[string]bool, len(contests))
+	for _, c := range contests {
+		if c.ID == "" {
+			return errors.New("a contest has no id")
+		}
+		if seen[c.ID] {
+			return fmt.Errorf("two contests have the id %q", c.ID)
+		}
+		seen[c.ID] = true
+		if err := c.Validate(); err != nil {
+			return fmt.Errorf("contest %q: %w", c.ID, err)
+		}
+	}
+	return nil
+}
