@@ -1,0 +1,57 @@
+package election
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+)
+
+// Hash is a SHA-256 digest. As text it is 64 lower-case hexadecimal digits.
+type Hash [sha256.Size]byte
+
+// ParseHash reads the text form of a Hash.
+func ParseHash(text string) (Hash, error) {
+	var h Hash
+	err := h.UnmarshalText([]byte(text))
+	return h, err
+}
+
+func (h Hash) String() string { return hex.EncodeToString(h[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (h *Hash) UnmarshalText(text []byte) error {
+	raw, err := hex.AppendDecode(nil, text)
+	if err != nil || len(raw) != len(h) || hex.EncodeToString(raw) != string(text) {
+		return fmt.Errorf("%.80q is not 64 lower-case hexadecimal digits", text)
+	}
+	*h = Hash(raw)
+	return nil
+}
+
+const (
+	// ChunkSize is the most bytes in a chunk of a blob's data.
+	ChunkSize = 1 << 20
+	// MaxIndexSize is the most bytes in a blob's index chunk, and so in any chunk.
+	MaxIndexSize = 16 << 20
+)
+
+// Blob names bulk data that lies outside the log: Rows rows of RowSize bytes,
+// cut into chunks of ChunkRows whole rows. The index chunk lists the hashes of
+// those chunks in order, and Index is its hash.
+type Blob struct {
+	Rows    int
+	RowSize int
+	Index   Hash
+}
+
+// ChunkRows is the number of rows in every chunk but the last.
+func (b Blob) ChunkRows() int { return ChunkSize / b.RowSize }
+
+// Chunks is the number of chunks of data.
+func (b Blob) Chunks() int { return (b.Rows + b.ChunkRows() - 1) / b.ChunkRows() }
+
+// Size is the length of the data in bytes.
+func (b Blob) Size() int64 { return int64(b.Rows) * int64(b.RowSize) }
