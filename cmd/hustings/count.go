@@ -1,0 +1,71 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"hustings/internal/count"
+)
+
+func init() { register(newCountCommand) }
+
+func newCountCommand() *cobra.Command {
+	var (
+		rule   string
+		seed   count.Seed
+		asJSON bool
+	)
+	cmd := &cobra.Command{
+		Use:   "count --rule scottish-stv FILE.blt",
+		Short: "Count a BLT ballot file, stage by stage",
+		Long: "Count a BLT ballot file with the code that counts elections. A FILE of - is standard input.\n" +
+			"To repeat an election's lots, give --seed the seed that its result shows for the contest.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if count.Rule(rule) != count.ScottishSTV {
+				return usagef("--rule is %q, but a BLT file holds rankings, whose rule is %s", rule, count.ScottishSTV)
+			}
+			file, err := readBLT(cmd.InOrStdin(), args[0])
+			if err != nil {
+				return err
+			}
+			result := file.Count(seed)
+			drawn := slices.ContainsFunc(result.Stages, func(s count.Stage) bool { return len(s.Lot) > 0 })
+			if drawn && !cmd.Flags().Changed("seed") {
+				cmd.PrintErrln("note: a tie was settled by lot from the all-zero seed; give --seed for a draw that nobody could foresee")
+			}
+			if asJSON {
+				return printJSON(cmd, result)
+			}
+			fmt.Fprintln(cmd.OutOrStdout(), file.Title)
+			return result.WriteReport(cmd.OutOrStdout(), file.Names, true)
+		},
+	}
+	cmd.Flags().StringVar(&rule, "rule", string(count.ScottishSTV), "the counting rule")
+	cmd.Flags().Func("seed", "64 hexadecimal `digits` to draw lots from (default all zeros)", func(text string) error {
+		return seed.UnmarshalText([]byte(text))
+	})
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print the result as one JSON object")
+	return cmd
+}
+
+func readBLT(stdin io.Reader, path string) (*count.BLT, error) {
+	in := stdin
+	if path != "-" {
+		f, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer f.Close()
+		in = f
+	}
+	file, err := count.ReadBLT(in)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return file, nil
+}
