@@ -6,6 +6,7 @@ require github.com/spf13/cobra v1.10.2
 
 require (
 	filippo.io/edwards25519 v1.2.0 // indirect
+	github.com/bits-and-blooms/bitset v1.25.0 // indirect
 	github.com/cloudflare/circl v1.6.5 // indirect
 	github.com/consensys/gnark-crypto v0.22.0 // indirect
 	github.com/gtank/ristretto255 v0.2.0 // indirect

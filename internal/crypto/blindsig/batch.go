@@ -1,0 +1,103 @@
+package blindsig
+
+import (
+	crand "crypto/rand"
+	"math/rand/v2"
+)
+
+// weight is a random multiplier in a batch check: a number of weightDigits
+// digits in balanced ternary, each −1, 0 or 1. The base is 3 because 3 is the
+// least prime in the curve's cofactor; see digitSums.
+type weight = int64
+
+const (
+	weightDigits = 40
+	weightCount  = 12157665459056928801 // 3^weightDigits, above 2^63
+)
+
+func randomWeights(n int) []weight {
+	var seed [32]byte
+	_, _ = crand.Read(seed[:]) // It never fails.
+	random := rand.New(rand.NewChaCha8(seed))
+	weights := make([]weight, n)
+	for i := range weights {
+		weights[i] = weight(random.Uint64N(weightCount) - weightCount/2)
+	}
+	return weights
+}
+
+// batch holds a verdict for each member, and the points of those still in play.
+type batch[P any] struct {
+	errs   []error
+	points []P
+	places []int // points[i] belongs to errs[places[i]]
+}
+
+func newBatch[P any](n int) *batch[P] {
+	return &batch[P]{make([]error, n), make([]P, 0, n), make([]int, 0, n)}
+}
+
+func (b *batch[P]) add(place int, p P, err error) {
+	if b.errs[place] = err; err == nil {
+		b.points, b.places = append(b.points, p), append(b.places, place)
+	}
+}
+
+func decodeBatch[P, T any, E ~[pointSize]byte](s scheme[P, T], encoded []E) *batch[P] {
+	b := newBatch[P](len(encoded))
+	for i := range encoded {
+		p, err := s.decode(new([pointSize]byte(encoded[i])))
+		b.add(i, p, err)
+	}
+	return b
+}
+
+// dropOutsiders refuses the points outside G1. It returns random weights for
+// those that remain and their weighted sum, which the check yields for free.
+func (s scheme[P, T]) dropOutsiders(b *batch[P]) ([]weight, P) {
+	weights := randomWeights(len(b.points))
+	sum, ok := s.weighChecked(b.points, weights)
+	if ok {
+		return weights, sum
+	}
+	points, places := b.points, b.places
+	b.points, b.places = points[:0], places[:0]
+	for i, place := range places {
+		if s.inGroup(&points[i]) {
+			b.add(place, points[i], nil)
+		} else {
+			b.errs[place] = ErrSubgroup
+		}
+	}
+	weights = weights[:len(b.points)]
+	return weights, s.weigh(b.points, weights)
+}
+
+// markForged refuses each point of b that is not the signature on its hashed
+// message. sum is the weighted sum of b's points.
+//
+// The gap of a range is the product of its members' gaps. So when a range fails,
+// one pairing check gives the gap of its first half and a division that of the
+// second. One forgery among n costs log₂ n checks, and n forgeries cost n.
+func (v *verifier[P, T]) markForged(b *batch[P], hashed []P, weights []weight, sum *P) {
+	gapOf := func(lo, hi int, sum *P) *T {
+		base := v.weigh(hashed[lo:hi], weights[lo:hi])
+		return new(v.jointGap(sum, new(v.clear(&base))))
+	}
+	var search func(lo, hi int, gap *T)
+	search = func(lo, hi int, gap *T) {
+		switch {
+		case v.isOne(gap):
+		case hi-lo == 1:
+			b.errs[b.places[lo]] = ErrSignature
+		default:
+			mid := (lo + hi) / 2
+			first := gapOf(lo, mid, new(v.weigh(b.points[lo:mid], weights[lo:mid])))
+			search(lo, mid, first)
+			search(mid, hi, new(v.quotient(gap, first)))
+		}
+	}
+	if n := len(b.points); n > 0 {
+		search(0, n, gapOf(0, n, sum))
+	}
+}

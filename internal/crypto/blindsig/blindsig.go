@@ -1,0 +1,120 @@
+// Package blindsig is the threshold blind BLS signature behind credentials.
+//
+// Signatures lie in G1 and keys in G2. Issuer i holds a Shamir share xᵢ of a key
+// x that nobody holds. For a message m, which is a credential's public key:
+//
+//	B  = b·H(election ‖ m)    the voter blinds, with a secret b
+//	Sᵢ = xᵢ·B                 each issuer signs
+//	S  = b⁻¹·Σ λᵢ·Sᵢ          the voter combines a threshold of shares, and unblinds
+//	e(S, G₂) = e(H(election ‖ m), x·G₂)    anyone verifies
+//
+// Invariants:
+//  1. B is uniform whatever m is, so issuers cannot link S to a request.
+//  2. S is a function of the election, m and x. It does not show who signed, and
+//     an issuer who signs under any other key makes it invalid.
+//  3. Every value has one encoding. The identity and points outside the group of
+//     prime order are refused wherever they appear.
+//  4. A batch gives each member the verdict that it would get alone, but for a
+//     chance of 2⁻⁶³ for each sum that holds a bad member. The weights are drawn
+//     afresh for each batch and never shown, so that chance cannot be searched for.
+//  5. Multiplication by xᵢ, b or b⁻¹ takes constant time.
+//
+// Every operation runs on the calling goroutine, and every type is safe for
+// concurrent use: callers spread batches over cores. A batch's fixed cost is
+// that of some 40 members, and batches of about BatchSize are the cheapest.
+package blindsig
+
+import (
+	"errors"
+	"fmt"
+
+	"hustings/internal/crypto/dkg"
+)
+
+// BatchSize is a size past which a larger batch saves little.
+const BatchSize = 1024
+
+// pointSize is the length of an encoded element of G1.
+const pointSize = 48
+
+type (
+	// Blinded is a blinded message, which a voter asks the issuers to sign.
+	Blinded [pointSize]byte
+	// Share is one issuer's signature on a blinded message.
+	Share [pointSize]byte
+	// Signature is the issuers' joint signature on a message.
+	Signature [pointSize]byte
+	// Key is the joint public key, or the public key of an issuer's share.
+	Key [2 * pointSize]byte
+)
+
+// Reasons for refusing a value.
+var (
+	ErrEncoding  = errors.New("not the canonical encoding of a curve point")
+	ErrIdentity  = errors.New("the identity point is not allowed")
+	ErrSubgroup  = errors.New("a point outside the group of prime order")
+	ErrSignature = errors.New("not signed by this election's issuers")
+)
+
+// ShareError names an issuer whose share is wrong.
+type ShareError struct {
+	Issuer int
+	Err    error
+}
+
+func (e *ShareError) Error() string { return fmt.Sprintf("share of issuer %d: %v", e.Issuer, e.Err) }
+
+func (e *ShareError) Unwrap() error { return e.Err }
+
+// Suite is the signature scheme over one pairing. A batch method returns one
+// error for each member, which is nil for a good one.
+type Suite interface {
+	// Group is G2, in which the issuers generate their key.
+	dkg.Group[Key]
+
+	// Name names the curve, as the checker reports it.
+	Name() string
+
+	// Blind prepares the request for a signature on message. The blinding factor
+	// derives from secret, which only the voter may know.
+	Blind(election, message, secret [32]byte) *Request
+	// CheckBlinded refuses a blinded message that issuers must not sign.
+	CheckBlinded(blinded Blinded) error
+	// CheckBlindedBatch is CheckBlinded for many.
+	CheckBlindedBatch(blinded []Blinded) []error
+	// SignBatch checks each blinded message, and signs it with an issuer's secret share.
+	SignBatch(secret dkg.Scalar, blinded []Blinded) ([]Share, []error)
+	// CheckShare verifies one share under the public key of an issuer's share.
+	// It is costly, and meant for finding the liar after unblinding has failed.
+	CheckShare(key Key, blinded Blinded, share Share) error
+
+	// NewVerifier checks the joint key, and prepares to verify under it.
+	NewVerifier(election [32]byte, joint Key) (Verifier, error)
+}
+
+// Verifier checks signatures under one election's joint key.
+type Verifier interface {
+	// Verify checks one signature.
+	Verify(message [32]byte, sig Signature) error
+	// VerifyBatch checks that sigs[i] signs messages[i].
+	VerifyBatch(messages [][32]byte, sigs []Signature) []error
+	// UnblindBatch turns each answer into a signature, which it verifies. If it
+	// returns an error for an answer, at least one of the shares is wrong.
+	UnblindBatch(answers []Answer) ([]Signature, []error)
+}
+
+// Request is what a voter keeps between blinding and unblinding. It is secret.
+type Request struct {
+	blinded Blinded
+	factor  scalar
+	hashed  any // the suite's own point, so that the message is hashed only once
+}
+
+// Blinded returns the public part of the request.
+func (r *Request) Blinded() Blinded { return r.blinded }
+
+// Answer is a request with a threshold of shares, by their issuers' numbers from 1.
+type Answer struct {
+	Request *Request
+	Shares  map[int]Share
+}

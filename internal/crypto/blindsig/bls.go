@@ -1,0 +1,134 @@
+package blindsig
+
+import (
+	"math/big"
+
+	circl "github.com/cloudflare/circl/ecc/bls12381"
+	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
+
+	"hustings/internal/crypto/dkg"
+)
+
+// hashTag is the domain separation tag of RFC 9380.
+const hashTag = "HUSTINGS-V01-CS01-with-BLS12381G1_XMD:SHA-256_SSWU_RO_"
+
+// BLS12381 returns the production suite.
+func BLS12381() Suite { return scheme[bls.G1Affine, bls.GT]{blsCurve{}} }
+
+// blsCurve is BLS12-381. Points have the compressed encoding of Zcash: x in
+// big-endian, under three flag bits.
+type blsCurve struct{ scalars }
+
+const (
+	flagCompressed = 0x80
+	flagIdentity   = 0x40
+	flagLargerY    = 0x20
+)
+
+var curveB = fp.NewElement(4)
+
+func (blsCurve) Name() string { return "BLS12-381" }
+
+func checkFlags(first byte) error {
+	switch {
+	case first&flagCompressed == 0:
+		return ErrEncoding
+	case first&flagIdentity != 0:
+		return ErrIdentity
+	}
+	return nil
+}
+
+func (blsCurve) decode(encoded *[pointSize]byte) (p bls.G1Affine, err error) {
+	if err := checkFlags(encoded[0]); err != nil {
+		return p, err
+	}
+	x := *encoded
+	x[0] &^= flagCompressed | flagLargerY
+	if p.X, err = fp.BigEndian.Element(&x); err != nil {
+		return p, ErrEncoding
+	}
+	p.Y.Square(&p.X).Mul(&p.Y, &p.X).Add(&p.Y, &curveB)
+	if p.Y.Sqrt(&p.Y) == nil {
+		return p, ErrEncoding
+	}
+	// The curve has odd order, so y is not zero and the flag picks one of two.
+	if p.Y.LexicographicallyLargest() != (encoded[0]&flagLargerY != 0) {
+		p.Y.Neg(&p.Y)
+	}
+	return p, nil
+}
+
+func (blsCurve) encode(p *bls.G1Affine) [pointSize]byte { return p.Bytes() }
+
+func (blsCurve) hash(messages [][]byte) []bls.G1Affine { return hashToCurve(hashTag, messages) }
+
+func (blsCurve) clear(p *bls.G1Affine) (q bls.G1Affine) { return *q.ClearCofactor(p) }
+
+func (blsCurve) inGroup(p *bls.G1Affine) bool { return p.IsInSubGroup() }
+
+func (blsCurve) combine(points []bls.G1Affine, k []*big.Int) (p bls.G1Affine) {
+	var sum, term bls.G1Jac
+	for i := range points {
+		sum.AddAssign(term.ScalarMultiplication(term.FromAffine(&points[i]), k[i]))
+	}
+	return *p.FromJacobian(&sum)
+}
+
+func decodeKey(key *Key) (q bls.G2Affine, err error) {
+	if err := checkFlags(key[0]); err != nil {
+		return q, err
+	}
+	// The library checks the range of x, the curve and the subgroup.
+	if _, err := q.SetBytes(key[:]); err != nil {
+		return q, ErrEncoding
+	}
+	return q, nil
+}
+
+// Commit uses circl, whose multiplication takes constant time.
+func (blsCurve) Commit(k dkg.Scalar) Key {
+	var q circl.G2
+	q.ScalarMult(new(decodeScalar(k)), circl.G2Generator())
+	return Key(q.BytesCompressed())
+}
+
+func (blsCurve) SumVarTime(k []dkg.Scalar, keys []Key) (Key, error) {
+	var sum bls.G2Affine
+	for i := range keys {
+		term, err := decodeKey(&keys[i])
+		if err != nil {
+			return Key{}, err
+		}
+		sum.Add(&sum, term.ScalarMultiplication(&term, new(big.Int).SetBytes(k[i][:])))
+	}
+	if sum.IsInfinity() {
+		return Key{}, ErrIdentity
+	}
+	return sum.Bytes(), nil
+}
+
+// lines is the part of a Miller loop that depends on the point of G2 alone.
+type lines = [2][len(bls.LoopCounter) - 1]bls.LineEvaluationAff
+
+func (blsCurve) gap(key Key) (func(sig, base *bls.G1Affine) bls.GT, error) {
+	q, err := decodeKey(&key)
+	if err != nil {
+		return nil, err
+	}
+	_, _, _, generator := bls.Generators()
+	prepared := [2]lines{bls.PrecomputeLines(*generator.Neg(&generator)), bls.PrecomputeLines(q)}
+	return func(sig, base *bls.G1Affine) bls.GT {
+		scratch := prepared // The library overwrites the lines.
+		gap, err := bls.PairFixedQ([]bls.G1Affine{*sig, *base}, scratch[:])
+		if err != nil {
+			panic("blindsig: " + err.Error()) // Only lists of unequal length fail.
+		}
+		return gap
+	}, nil
+}
+
+func (blsCurve) isOne(t *bls.GT) bool { return t.IsOne() }
+
+func (blsCurve) quotient(a, b *bls.GT) (q bls.GT) { return *q.Mul(a, q.InverseUnitary(b)) }

@@ -1,0 +1,175 @@
+package blindsig
+
+import (
+	"errors"
+	"maps"
+	"math/big"
+	"slices"
+
+	"hustings/internal/crypto/dkg"
+	"hustings/internal/crypto/transcript"
+)
+
+// curve is the arithmetic that the scheme needs. P is a point of the curve that
+// holds G1, and T an element of the pairing's target group. H, the hash to G1,
+// is clear(hash(·)); it is split so that a batch clears the cofactor only once.
+type curve[P, T any] interface {
+	dkg.Group[Key]
+	Name() string
+
+	// decode accepts the one encoding of a point other than the identity. The
+	// point may lie outside G1.
+	decode(encoded *[pointSize]byte) (P, error)
+	encode(p *P) [pointSize]byte
+	hash(messages [][]byte) []P
+	clear(p *P) P
+	inGroup(p *P) bool
+
+	// mulSecret multiplies each point of G1 by its scalar, in constant time.
+	mulSecret(points []P, k []scalar)
+	// combine returns the sum of k[i]·points[i], for a few small k.
+	combine(points []P, k []*big.Int) P
+	// weigh returns the sum of w[i]·points[i].
+	weigh(points []P, w []weight) P
+	// weighChecked is weigh for fresh random weights. It also reports whether
+	// every point lies in G1.
+	weighChecked(points []P, w []weight) (sum P, inGroup bool)
+
+	// gap returns the function e(base, key) / e(sig, G₂) on G1, which is one
+	// exactly when sig is base times the secret of key.
+	gap(key Key) (func(sig, base *P) T, error)
+	isOne(t *T) bool
+	quotient(a, b *T) T
+}
+
+// scheme is the protocol, over any curve.
+type scheme[P, T any] struct{ curve[P, T] }
+
+func hashInput(election, message *[32]byte) []byte { return slices.Concat(election[:], message[:]) }
+
+func (s scheme[P, T]) Blind(election, message, secret [32]byte) *Request {
+	t := transcript.New("hustings/v1/blinding", election)
+	t.Append("secret", secret[:])
+	factor := wideScalar(new(t.Digest("factor")))
+
+	hashed := s.hash([][]byte{hashInput(&election, &message)})[0]
+	point := []P{s.clear(&hashed)}
+	s.mulSecret(point, []scalar{factor})
+	return &Request{blinded: s.encode(&point[0]), factor: factor, hashed: hashed}
+}
+
+func (s scheme[P, T]) CheckBlinded(blinded Blinded) error {
+	return s.CheckBlindedBatch([]Blinded{blinded})[0]
+}
+
+func (s scheme[P, T]) CheckBlindedBatch(blinded []Blinded) []error {
+	b := decodeBatch(s, blinded)
+	s.dropOutsiders(b)
+	return b.errs
+}
+
+func (s scheme[P, T]) SignBatch(secret dkg.Scalar, blinded []Blinded) ([]Share, []error) {
+	b := decodeBatch(s, blinded)
+	s.dropOutsiders(b)
+	s.mulSecret(b.points, slices.Repeat([]scalar{decodeScalar(secret)}, len(b.points)))
+	shares := make([]Share, len(blinded))
+	for i, place := range b.places {
+		shares[place] = s.encode(&b.points[i])
+	}
+	return shares, b.errs
+}
+
+func (s scheme[P, T]) CheckShare(key Key, blinded Blinded, share Share) error {
+	gap, err := s.gap(key)
+	if err != nil {
+		return err
+	}
+	b := decodeBatch(s, [][pointSize]byte{share, blinded})
+	s.dropOutsiders(b)
+	if err := errors.Join(b.errs...); err != nil {
+		return err
+	}
+	if !s.isOne(new(gap(&b.points[0], &b.points[1]))) {
+		return errors.New("not signed under the issuer's published key")
+	}
+	return nil
+}
+
+func (s scheme[P, T]) NewVerifier(election [32]byte, joint Key) (Verifier, error) {
+	gap, err := s.gap(joint)
+	if err != nil {
+		return nil, err
+	}
+	return &verifier[P, T]{s, election, gap}, nil
+}
+
+type verifier[P, T any] struct {
+	scheme[P, T]
+	election [32]byte
+	jointGap func(sig, base *P) T
+}
+
+func (v *verifier[P, T]) Verify(message [32]byte, sig Signature) error {
+	return v.VerifyBatch([][32]byte{message}, []Signature{sig})[0]
+}
+
+func (v *verifier[P, T]) VerifyBatch(messages [][32]byte, sigs []Signature) []error {
+	if len(messages) != len(sigs) {
+		panic("blindsig: messages and signatures differ in number")
+	}
+	b := decodeBatch(v.scheme, sigs)
+	weights, sum := v.dropOutsiders(b)
+	inputs := make([][]byte, len(b.places))
+	for i, place := range b.places {
+		inputs[i] = hashInput(&v.election, &messages[place])
+	}
+	v.markForged(b, v.hash(inputs), weights, &sum)
+	return b.errs
+}
+
+func (v *verifier[P, T]) UnblindBatch(answers []Answer) ([]Signature, []error) {
+	b := newBatch[P](len(answers))
+	divisors := make([]scalar, len(answers))
+	for i, a := range answers {
+		sum, denominator, err := v.interpolate(a.Shares)
+		b.add(i, sum, err)
+		divisors[i].Mul(&a.Request.factor, &denominator)
+	}
+	// A point of small order must not meet the blinding factor: whether it
+	// cancelled would tell an issuer something of that factor.
+	v.dropOutsiders(b)
+
+	factors, hashed := make([]scalar, len(b.places)), make([]P, len(b.places))
+	for i, place := range b.places {
+		var ok bool
+		if hashed[i], ok = answers[place].Request.hashed.(P); !ok {
+			panic("blindsig: the request is from another suite")
+		}
+		factors[i] = divisors[place]
+	}
+	invertAll(factors)
+	v.mulSecret(b.points, factors)
+
+	weights := randomWeights(len(b.points))
+	v.markForged(b, hashed, weights, new(v.weigh(b.points, weights)))
+	sigs := make([]Signature, len(answers))
+	for i, place := range b.places {
+		if b.errs[place] == nil {
+			sigs[place] = v.encode(&b.points[i])
+		}
+	}
+	return sigs, b.errs
+}
+
+// interpolate returns the joint signature on the blinded message, times denominator.
+func (s scheme[P, T]) interpolate(shares map[int]Share) (sum P, denominator scalar, err error) {
+	issuers := slices.Sorted(maps.Keys(shares))
+	points := make([]P, len(issuers))
+	for i, issuer := range issuers {
+		if points[i], err = s.decode(new([pointSize]byte(shares[issuer]))); err != nil {
+			return sum, denominator, &ShareError{issuer, err}
+		}
+	}
+	numerators, d := dkg.Lagrange(issuers)
+	return s.combine(points, numerators), intScalar(d), nil
+}
