@@ -1,0 +1,95 @@
+package logstore
+
+import (
+	"crypto/sha256"
+	"math/bits"
+
+	"golang.org/x/mod/sumdb/tlog"
+)
+
+// A group is the run of entries under one of the lowest hashes kept in memory.
+const (
+	groupHeight = 4
+	groupSize   = 1 << groupHeight
+)
+
+// tree is an RFC 6962 Merkle tree without the inside of its finished groups.
+type tree struct {
+	// levels[k][i] is the hash of the i-th complete subtree of height groupHeight+k.
+	levels [][]tlog.Hash
+	// tail holds the leaf hashes after the last finished group.
+	tail []tlog.Hash
+}
+
+func (t *tree) groups() int64 {
+	if len(t.levels) == 0 {
+		return 0
+	}
+	return int64(len(t.levels[0]))
+}
+
+func (t *tree) size() int64 { return t.groups()*groupSize + int64(len(t.tail)) }
+
+// add appends a leaf, and reports whether it finished a group.
+func (t *tree) add(leaf tlog.Hash) bool {
+	if t.tail = append(t.tail, leaf); len(t.tail) < groupSize {
+		return false
+	}
+	hash := rootOf(t.tail)
+	t.tail = t.tail[:0]
+	for k := 0; ; k++ {
+		if k == len(t.levels) {
+			t.levels = append(t.levels, nil)
+		}
+		t.levels[k] = append(t.levels[k], hash)
+		n := len(t.levels[k])
+		if n%2 == 1 {
+			return true
+		}
+		hash = tlog.NodeHash(t.levels[k][n-2], hash)
+	}
+}
+
+// keepGroups cuts the tree back to its first n groups.
+func (t *tree) keepGroups(n int64) {
+	for k := range t.levels {
+		t.levels[k] = t.levels[k][:n>>k]
+	}
+	t.tail = t.tail[:0]
+}
+
+func (t *tree) head() tlog.Tree {
+	edge := t.edge(t.groups(), t.tail)
+	return tlog.Tree{N: t.size(), Hash: edge[len(edge)-1]}
+}
+
+// edge describes the right edge of the tree made of the first groups and then
+// the leaves in tail. Element k is the hash of the entries after the last
+// complete subtree of height groupHeight+k, and the last element is the root.
+func (t *tree) edge(groups int64, tail []tlog.Hash) []tlog.Hash {
+	hash, empty := rootOf(tail), len(tail) == 0
+	edge := []tlog.Hash{hash}
+	for k := 0; groups>>k > 0; k++ {
+		switch n := groups >> k; {
+		case n%2 == 0:
+		case empty:
+			hash, empty = t.levels[k][n-1], false
+		default:
+			hash = tlog.NodeHash(t.levels[k][n-1], hash)
+		}
+		edge = append(edge, hash)
+	}
+	return edge
+}
+
+// rootOf returns the root of the tree with the given leaves.
+func rootOf(leaves []tlog.Hash) tlog.Hash {
+	switch len(leaves) {
+	case 0:
+		return sha256.Sum256(nil)
+	case 1:
+		return leaves[0]
+	}
+	left := 1 << (bits.Len(uint(len(leaves)-1)) - 1)
+	return tlog.NodeHash(rootOf(leaves[:left]), rootOf(leaves[left:]))
+}
