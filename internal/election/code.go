@@ -1,0 +1,113 @@
+package election
+
+import (
+	"encoding/base32"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+
+	"golang.org/x/text/unicode/norm"
+
+	"hustings/internal/crypto/group"
+	"hustings/internal/crypto/schnorr"
+)
+
+const (
+	// MaxCodeVersion is the number of times that a code can be reissued.
+	MaxCodeVersion = 127
+	// CodeSecretSize is the number of secret bytes in a code.
+	CodeSecretSize = 13
+
+	codeLength   = 32
+	codeAlphabet = "0123456789ABCDEFGHJKMNPQRSTVWXYZ"
+	// codeModulus is prime, so the checksum catches any one wrong character and
+	// any swap of two.
+	codeModulus = 65521
+)
+
+var crockford = base32.NewEncoding(codeAlphabet).WithPadding(base32.NoPadding)
+
+// Code is the part of a member's voting code that one registrar gives.
+type Code struct {
+	Slot, Registrar, Version int
+	Secret                   [CodeSecretSize]byte
+}
+
+// body is 30 bits of slot, 3 of registrar and 7 of version, then the secret.
+func (c Code) body() []byte {
+	header := uint64(c.Slot)<<10 | uint64(c.Registrar)<<7 | uint64(c.Version)
+	return append(binary.BigEndian.AppendUint64(make([]byte, 0, 24), header)[3:], c.Secret[:]...)
+}
+
+// FormatCode spells a code as a letter prints it: eight groups of four.
+func (e *Election) FormatCode(c Code) string {
+	body := c.body()
+	// The checksum makes the whole number congruent to the identity's first two bytes.
+	rest := 0
+	for _, b := range append(body, 0, 0) {
+		rest = (rest<<8 | int(b)) % codeModulus
+	}
+	sum := (int(binary.BigEndian.Uint16(e.ID[:])) + codeModulus - rest) % codeModulus
+	return grouped(crockford.EncodeToString(binary.BigEndian.AppendUint16(body, uint16(sum))))
+}
+
+func grouped(text string) string {
+	groups := make([]string, 0, len(text)/4)
+	for g := range slices.Chunk([]byte(text), 4) {
+		groups = append(groups, string(g))
+	}
+	return strings.Join(groups, "-")
+}
+
+var lookAlikes = strings.NewReplacer("O", "0", "I", "1", "L", "1", "U", "V")
+
+// ParseCode reads a code as a person typed it. It forgives case, spaces, dashes
+// and look-alike characters. Its errors never repeat the code.
+func (e *Election) ParseCode(typed string) (Code, error) {
+	if len(typed) > 20*codeLength {
+		return Code{}, fmt.Errorf("a voting code has %d letters and digits, and this is far longer", codeLength)
+	}
+	text := []rune(lookAlikes.Replace(strings.Map(func(r rune) rune {
+		if unicode.In(r, unicode.White_Space, unicode.Dash, unicode.Cf) {
+			return -1
+		}
+		return unicode.ToUpper(r)
+	}, norm.NFKC.String(typed))))
+	for i, r := range text {
+		if !strings.ContainsRune(codeAlphabet, r) {
+			return Code{}, fmt.Errorf("character %d of the voting code is not a letter or digit", i+1)
+		}
+	}
+	if len(text) != codeLength {
+		return Code{}, fmt.Errorf("a voting code has %d letters and digits, and this has %d", codeLength, len(text))
+	}
+	raw, err := crockford.DecodeString(string(text))
+	if err != nil {
+		return Code{}, err
+	}
+	header := binary.BigEndian.Uint64(raw) >> 24
+	c := Code{Slot: int(header >> 10), Registrar: int(header >> 7 & 7), Version: int(header & MaxCodeVersion)}
+	copy(c.Secret[:], raw[5:])
+	if e.FormatCode(c) != grouped(string(text)) || c.Registrar >= len(e.Registrars) {
+		return Code{}, errors.New("the voting code has a typing mistake, or is for another election")
+	}
+	return c, nil
+}
+
+func (e *Election) codeSecrets(codes []Code) []group.Scalar {
+	secrets := make([]group.Scalar, len(codes))
+	for i, c := range codes {
+		t := e.transcript("code")
+		t.Append("code", c.body())
+		secrets[i] = t.Challenge("secret")
+	}
+	return secrets
+}
+
+// CodeKeys returns the public key of each code, as the roll holds it.
+func (e *Election) CodeKeys(codes []Code) []group.Element {
+	return schnorr.Publics(e.Group, e.codeSecrets(codes))
+}

@@ -1,0 +1,111 @@
+package election
+
+// MaxAttempts bounds each mixer's attempts, decryptions and moves.
+const MaxAttempts = 1000
+
+// MixerState is what one mixer has put on the record since the close.
+type MixerState struct {
+	Attempts, Completions, Decryptions int
+	// Open is the attempt that has neither a completion nor an abandon entry.
+	Open *Attempt
+	// Moves is the number of times that a majority voted to move this mixer.
+	Moves int
+	votes int
+}
+
+// Mixer returns the state of the mixer at an index of the manifest.
+func (s *State) Mixer(index int) MixerState {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.mixers[index]
+}
+
+// maxProofSize is far above any honest proof for a list of n ciphertexts.
+func maxProofSize(n int) int64 { return 16<<20 + 256*int64(n) }
+
+// checkMix holds the rules for mixers' entries that need no blob.
+func (s *State) checkMix(entry Entry) *Refusal {
+	ballots := s.summary.Ballots
+	switch entry := entry.(type) {
+	case *Attempt:
+		m := s.mixers[entry.Mixer]
+		if m.Open != nil {
+			return refuse(OutOfOrder, "%s has not ended attempt %d", Party{Mixer, entry.Mixer}, m.Open.Number)
+		}
+		if entry.Position >= len(s.mixers) {
+			return refuse(Malformed, "a chain of %d mixers has no position %d", len(s.mixers), entry.Position)
+		}
+		return checkNumber(entry, entry.Mixer, entry.Number, m.Attempts+1)
+	case *Completion:
+		if refusal := s.checkOpen(entry.Mixer, entry.Number); refusal != nil {
+			return refusal
+		}
+		if entry.Shuffling != s.mixers[entry.Mixer].Open.Shuffling {
+			return refuse(OutOfOrder, "%s completes another statement than it attempted", Party{Mixer, entry.Mixer})
+		}
+		if entry.Proof.Size() > maxProofSize(ballots) {
+			return refuse(TooLarge, "a proof for %d ballots has at most %d bytes", ballots, maxProofSize(ballots))
+		}
+		return checkRows(entry.Mixer, entry.Output, ballots)
+	case *Abandon:
+		return s.checkOpen(entry.Mixer, entry.Number)
+	case *Move:
+		return checkNumber(entry, entry.Mixer, entry.Round, s.mixers[entry.Target].Moves)
+	case *Decryption:
+		if refusal := checkNumber(entry, entry.Mixer, entry.Number, s.mixers[entry.Mixer].Decryptions+1); refusal != nil {
+			return refusal
+		}
+		return checkRows(entry.Mixer, entry.Shares, ballots)
+	}
+	return nil
+}
+
+func checkNumber(entry Entry, mixer, got, want int) *Refusal {
+	if got != want {
+		return refuse(OutOfOrder, "the %s entry of %s has number %d, not %d", entry.Kind(), Party{Mixer, mixer}, got, want)
+	}
+	if got > MaxAttempts {
+		return refuse(TooLarge, "%s has written more than %d %s entries", Party{Mixer, mixer}, MaxAttempts, entry.Kind())
+	}
+	return nil
+}
+
+func (s *State) checkOpen(mixer, number int) *Refusal {
+	if open := s.mixers[mixer].Open; open == nil || open.Number != number {
+		return refuse(OutOfOrder, "%s has no open attempt %d", Party{Mixer, mixer}, number)
+	}
+	return nil
+}
+
+func checkRows(mixer int, b Blob, ballots int) *Refusal {
+	if b.Rows != ballots {
+		return refuse(Malformed, "%s gives %d rows for %d ballots", Party{Mixer, mixer}, b.Rows, ballots)
+	}
+	return nil
+}
+
+// applyMix records a mixer's entry, and reports whether it is the vote that
+// makes a majority for a move.
+func (s *State) applyMix(entry Entry) (carried bool) {
+	switch entry := entry.(type) {
+	case *Attempt:
+		s.mixers[entry.Mixer].Attempts++
+		s.mixers[entry.Mixer].Open = entry
+	case *Completion:
+		s.mixers[entry.Mixer].Completions++
+		s.mixers[entry.Mixer].Open = nil
+	case *Abandon:
+		s.mixers[entry.Mixer].Open = nil
+	case *Decryption:
+		s.mixers[entry.Mixer].Decryptions++
+	case *Move:
+		target := &s.mixers[entry.Target]
+		target.votes++
+		if target.votes == Majority(len(s.mixers)) {
+			target.votes = 0
+			target.Moves++
+			return true
+		}
+	}
+	return false
+}

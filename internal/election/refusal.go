@@ -1,0 +1,40 @@
+package election
+
+import "fmt"
+
+// Reason is the class of a refusal. Programs act on it, so its values are fixed.
+type Reason string
+
+// The reasons for refusing an entry.
+const (
+	// Malformed bytes are no entry of this election.
+	Malformed Reason = "malformed"
+	// TooLarge input is past a stated limit.
+	TooLarge Reason = "too-large"
+	// Forged is a signature or proof that does not hold, as under a wrong code.
+	Forged Reason = "forged"
+	// NotOnRoll is a slot past the end of the roll, or one that was struck out.
+	NotOnRoll Reason = "not-on-roll"
+	// OldCode is a claim under a code that is not the slot's current one.
+	OldCode Reason = "old-code"
+	// TooEarly is an entry whose phase has not begun.
+	TooEarly Reason = "too-early"
+	// TooLate is an entry whose phase is over.
+	TooLate Reason = "too-late"
+	// OutOfOrder is a party's entry that does not follow from the earlier ones.
+	OutOfOrder Reason = "out-of-order"
+	// Taken is an entry whose slot, credential or turn an earlier entry holds.
+	Taken Reason = "taken"
+)
+
+// Refusal says why an entry may not follow the log.
+type Refusal struct {
+	Reason  Reason
+	Message string
+}
+
+func (r *Refusal) Error() string { return r.Message }
+
+func refuse(reason Reason, format string, args ...any) *Refusal {
+	return &Refusal{reason, fmt.Sprintf(format, args...)}
+}
