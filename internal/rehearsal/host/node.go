@@ -1,0 +1,179 @@
+package host
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"sync"
+)
+
+// Spec says how to run a node.
+type Spec struct {
+	// Command is the program and its arguments.
+	Command []string
+	// Data is the folder that a wipe or a rollback replaces.
+	Data string
+	// Log is the file that takes the output of every run.
+	Log string
+	// Converse, if set, is given each line that the node writes to its standard
+	// output, and returns the line to write to its standard input.
+	Converse func(line string) string
+	// Failed is told when the node ends by itself, or cannot be restarted.
+	Failed func(error)
+}
+
+// Node is a program that runs except while a fault holds it.
+type Node struct {
+	spec Spec
+
+	mu           sync.Mutex
+	process      *Process // nil while the node is down
+	down, paused int      // the faults in force
+	stopped      bool
+	usage        Usage
+}
+
+// StartNode starts a node.
+func StartNode(spec Spec) (*Node, error) {
+	n := &Node{spec: spec}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n, n.start()
+}
+
+func (n *Node) start() error {
+	log, err := os.OpenFile(n.spec.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd := exec.Command(n.spec.Command[0], n.spec.Command[1:]...)
+	cmd.Stdout, cmd.Stderr = log, log
+	if n.spec.Converse != nil {
+		if err := n.connect(cmd); err != nil {
+			return err
+		}
+	}
+	p, err := Start(cmd)
+	if err != nil {
+		return err
+	}
+	n.process = p
+	go n.watch(p)
+	if n.paused > 0 {
+		return suspend(cmd.Process)
+	}
+	return nil
+}
+
+func (n *Node) connect(cmd *exec.Cmd) error {
+	cmd.Stdout = nil
+	said, err := cmd.StdoutPipe()
+	if err != nil {
+		return err
+	}
+	answers, err := cmd.StdinPipe()
+	if err != nil {
+		return err
+	}
+	go func() {
+		for lines := bufio.NewScanner(said); lines.Scan(); {
+			if _, err := io.WriteString(answers, n.spec.Converse(lines.Text())+"\n"); err != nil {
+				return
+			}
+		}
+	}()
+	return nil
+}
+
+func (n *Node) watch(p *Process) {
+	_, err := p.Wait()
+	n.mu.Lock()
+	unasked := n.process == p
+	if unasked {
+		n.end((*Process).Kill)
+	}
+	n.mu.Unlock()
+	if unasked {
+		n.spec.Failed(fmt.Errorf("ended by itself (%v): %s", err, LastWords(n.spec.Log)))
+	}
+}
+
+// end ends the process, if there is one, and books its cost.
+func (n *Node) end(how func(*Process)) {
+	if n.process == nil {
+		return
+	}
+	how(n.process)
+	usage, _ := n.process.Wait() // It was ended on purpose.
+	n.usage.add(usage)
+	n.process = nil
+}
+
+// Kill kills the node, and keeps it down until restart is called.
+func (n *Node) Kill() (restart func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.down++
+	n.end((*Process).Kill)
+	return func() {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		if n.down--; n.down > 0 || n.stopped {
+			return
+		}
+		if err := n.start(); err != nil {
+			n.spec.Failed(fmt.Errorf("restart: %w", err))
+		}
+	}
+}
+
+// Replace kills the node as Kill does, and puts a copy of the folder from in
+// place of its data. An empty name leaves an empty folder.
+func (n *Node) Replace(from string) (restart func(), err error) {
+	restart = n.Kill()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if err := os.RemoveAll(n.spec.Data); err != nil {
+		return restart, err
+	}
+	return restart, CopyFolder(n.spec.Data, from)
+}
+
+// Pause stops the node where it is, until resume is called.
+func (n *Node) Pause() (goOn func(), err error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.paused++; n.process != nil {
+		if err = suspend(n.process.cmd.Process); err == nil {
+			awaitStop(n.process.cmd.Process.Pid)
+		}
+	}
+	return func() {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		if n.paused--; n.paused == 0 && n.process != nil {
+			_ = resume(n.process.cmd.Process) // If it has ended, watch reports that.
+		}
+	}, ignoreEnded(err)
+}
+
+func ignoreEnded(err error) error {
+	if errors.Is(err, os.ErrProcessDone) {
+		return nil
+	}
+	return err
+}
+
+// Stop ends the node for good, and returns what all its runs cost.
+func (n *Node) Stop() Usage {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.stopped = true
+	n.end((*Process).Stop)
+	n.usage.DiskMiB = mebibytes(folderSize(n.spec.Data))
+	return n.usage
+}

@@ -1,0 +1,56 @@
+package host
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+func childAttributes() *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+}
+
+// peakMemory reads the peak of a live process. The figure that wait4 gives is
+// of no use: a child inherits its parent's peak.
+func peakMemory(pid int) int64 {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid)) // One that has ended has no figure.
+	_, rest, _ := strings.Cut(string(status), "VmHWM:")
+	var kibibytes int64
+	_, _ = fmt.Sscan(rest, &kibibytes)
+	return kibibytes << 10
+}
+
+// awaitStop returns when every thread of the process has stopped, or it has ended.
+func awaitStop(pid int) {
+	var info unix.Siginfo
+	for unix.Waitid(unix.P_PID, pid, &info, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil) == unix.EINTR {
+	}
+}
+
+// Reserve picks a free loopback port, and holds it until the closer is closed.
+// It binds a socket and never listens. The kernel then gives the port to nobody
+// who asks for a free one, and refuses connections while the node is down, yet
+// a listener that names the port and sets SO_REUSEADDR, as Go's do, can have it.
+func Reserve() (int, io.Closer, error) {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return 0, nil, fmt.Errorf("reserve a port: %w", err)
+	}
+	socket := os.NewFile(uintptr(fd), "reserved port")
+	var bound unix.Sockaddr
+	if err = unix.Bind(fd, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}); err == nil {
+		err = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1)
+	}
+	if err == nil {
+		bound, err = unix.Getsockname(fd)
+	}
+	if err != nil {
+		socket.Close()
+		return 0, nil, fmt.Errorf("reserve a port: %w", err)
+	}
+	return bound.(*unix.SockaddrInet4).Port, socket, nil
+}

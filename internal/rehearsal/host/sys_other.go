@@ -1,0 +1,28 @@
+//go:build !linux
+
+package host
+
+import (
+	"io"
+	"net"
+	"syscall"
+	"time"
+)
+
+func childAttributes() *syscall.SysProcAttr { return nil }
+
+// peakMemory is measured on Linux only.
+func peakMemory(int) int64 { return 0 }
+
+// awaitStop gives a stop signal time to arrive.
+func awaitStop(int) { time.Sleep(20 * time.Millisecond) }
+
+// Reserve picks a free loopback port. This system cannot hold it for another
+// process, so a third could take it first.
+func Reserve() (int, io.Closer, error) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return 0, nil, err
+	}
+	return l.Addr().(*net.TCPAddr).Port, io.NopCloser(nil), l.Close()
+}

@@ -1,0 +1,172 @@
+package workload
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"time"
+
+	"hustings/internal/election"
+)
+
+// Action is what a fault does to its node.
+type Action string
+
+// The actions.
+const (
+	Kill     Action = "kill"     // SIGKILL, then a restart
+	Pause    Action = "pause"    // SIGSTOP, then SIGCONT
+	Isolate  Action = "isolate"  // cut off from the other servers, but not from voters
+	Wipe     Action = "wipe"     // killed, and restarted with an empty data folder
+	Rollback Action = "rollback" // killed, and restarted with an older data folder
+	Cheat    Action = "cheat"    // a mixer publishes one wrong shuffle or decryption
+)
+
+var actions = []Action{Kill, Pause, Isolate, Wipe, Rollback, Cheat}
+
+// Leader names whichever replica leads when the fault fires.
+const Leader = "board:leader"
+
+// Fault is one thing that breaks. Its methods assume a valid workload.
+type Fault struct {
+	At         string   `json:"at"`
+	Do         Action   `json:"do"`
+	Node       string   `json:"node"`
+	ForSeconds float64  `json:"for_seconds,omitempty"`
+	AgeSeconds *float64 `json:"age_seconds,omitempty"`
+}
+
+// Anchor is what a fault's moment is measured from.
+type Anchor string
+
+// The anchors. The last three are the stages of a mixer's own work.
+const (
+	AfterStart Anchor = "voting+"
+	BeforeEnd  Anchor = "close-"
+	AfterClose Anchor = "close+"
+	Shuffle    Anchor = "shuffle:"
+	Proof      Anchor = "proof:"
+	Decrypt    Anchor = "decrypt:"
+)
+
+// IsStage reports whether the anchor is a stage of a mixer's work, not a time.
+func (a Anchor) IsStage() bool { return a == Shuffle || a == Proof || a == Decrypt }
+
+var momentPattern = regexp.MustCompile(`^(voting\+|close-|close\+|shuffle:|proof:|decrypt:)([0-9]*\.?[0-9]+)([s%])$`)
+
+// parseMoment returns the anchor, and a number of seconds or a percentage.
+func parseMoment(text string) (Anchor, float64, error) {
+	parts := momentPattern.FindStringSubmatch(text)
+	if parts == nil || Anchor(parts[1]).IsStage() != (parts[3] == "%") {
+		return "", 0, fmt.Errorf("at: %.40q is not voting+Ns, close-Ns, close+Ns, shuffle:P%%, proof:P%% or decrypt:P%%", text)
+	}
+	anchor, most := Anchor(parts[1]), float64(maxSeconds)
+	if anchor.IsStage() {
+		most = 100
+	}
+	amount, _ := strconv.ParseFloat(parts[2], 64) // Too many digits give infinity, which is out of range.
+	return anchor, amount, inRange("at: the number", amount, 0, most)
+}
+
+// Anchor returns what the fault's moment is measured from.
+func (f Fault) Anchor() Anchor {
+	anchor, _, _ := parseMoment(f.At)
+	return anchor
+}
+
+// Percent is how far through its stage the mixer is when the fault fires.
+func (f Fault) Percent() float64 {
+	_, percent, _ := parseMoment(f.At)
+	return percent
+}
+
+// Offset is the time of the fault: after the close entry for AfterClose, and
+// otherwise after the start of the first segment. It can be negative.
+func (w *Workload) Offset(f Fault) time.Duration {
+	anchor, amount, _ := parseMoment(f.At)
+	if anchor == BeforeEnd {
+		return w.Duration() - seconds(amount)
+	}
+	return seconds(amount)
+}
+
+// LeadIn is how long before the first segment the earliest fault fires.
+func (w *Workload) LeadIn() time.Duration {
+	var lead time.Duration
+	for _, f := range w.Faults {
+		lead = max(lead, -w.Offset(f))
+	}
+	return lead
+}
+
+// Length is the time until the restart, resume or reconnection.
+func (f Fault) Length() time.Duration { return seconds(f.ForSeconds) }
+
+// Age is how far a rollback goes back.
+func (f Fault) Age() time.Duration {
+	if f.AgeSeconds == nil {
+		return 0
+	}
+	return seconds(*f.AgeSeconds)
+}
+
+// MayHit reports whether node is the fault's target, or may turn out to be.
+func (f Fault) MayHit(node election.Party) bool {
+	return f.Node == node.String() || f.Node == Leader && node.Role == election.Board
+}
+
+func (f Fault) validate() error {
+	anchor, _, err := parseMoment(f.At)
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(actions, f.Do) {
+		return fmt.Errorf("do: %.40q is not one of %s", f.Do, actions)
+	}
+	node, err := election.ParseParty(f.Node)
+	switch {
+	case f.Node != Leader && (err != nil || Standard[node.Role] == 0):
+		return fmt.Errorf("node: %.40q is not board:leader, board:N, issuer:N, intake:N or mixer:N", f.Node)
+	case f.Do == Cheat && node.Role != election.Mixer:
+		return fmt.Errorf("do: only a mixer can cheat, and %s is none", f.Node)
+	case anchor.IsStage() && node.Role != election.Mixer:
+		return fmt.Errorf("at: only a mixer reaches %s, and %s is none", f.At, f.Node)
+	case f.AgeSeconds != nil && f.Do != Rollback:
+		return errors.New("age_seconds: only a rollback has an age")
+	case f.AgeSeconds != nil:
+		if err := inRange("age_seconds", *f.AgeSeconds, 0, maxSeconds); err != nil {
+			return err
+		}
+	}
+	return inRange("for_seconds", f.ForSeconds, 0, maxSeconds)
+}
+
+// Counts gives the number of nodes in each online role.
+type Counts map[election.Role]int
+
+// Standard is the cluster that a rehearsal runs unless told otherwise.
+var Standard = Counts{election.Board: 5, election.Issuer: 5, election.Intake: 3, election.Mixer: 7}
+
+// Nodes lists the nodes, in the order of the manifest.
+func (c Counts) Nodes() []election.Party {
+	var nodes []election.Party
+	for _, role := range election.Roles {
+		for i := range c[role] {
+			nodes = append(nodes, election.Party{Role: role, Index: i})
+		}
+	}
+	return nodes
+}
+
+// Fits checks that every fault names a node of the cluster.
+func (w *Workload) Fits(c Counts) error {
+	for i, f := range w.Faults {
+		if !slices.ContainsFunc(c.Nodes(), f.MayHit) {
+			node, _ := election.ParseParty(f.Node)
+			return fmt.Errorf("faults[%d].node: there is no %s: they run from 1 to %d", i, f.Node, c[node.Role])
+		}
+	}
+	return nil
+}

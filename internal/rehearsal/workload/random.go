@@ -1,0 +1,82 @@
+package workload
+
+import (
+	"fmt"
+	"math/rand/v2"
+
+	"hustings/internal/count"
+	"hustings/internal/election"
+)
+
+// Random returns a small workload with every behaviour and a schedule of faults
+// that the seed decides. The faults overlap freely, and may cost the quorum.
+func Random(seed Seed) *Workload {
+	r := seed.stream(streamFaults, 0)
+	w := &Workload{
+		Name:    fmt.Sprintf("random-%d", seed),
+		Seed:    seed,
+		Members: 2000,
+		Contests: []Contest{
+			{ID: "board", Rule: count.ScottishSTV, Seats: 3, Candidates: 8 + r.IntN(60), Zipf: 1, MeanMarks: new(4.0)},
+			{ID: "audit", Rule: count.Approval, Seats: 2, Candidates: 5, MeanMarks: new(1.5)},
+			{ID: "merger", Rule: count.Motion, Zipf: 0.2},
+		},
+		Arrivals:   []Segment{{Seconds: 8, PerSecond: 40}, {Seconds: 7, PerSecond: float64(40 + r.IntN(120))}},
+		IntakeZipf: float64(r.IntN(3)),
+		Behaviour: Behaviour{
+			RetrySame: 0.2, SecondBallot: 0.1, SecondCredential: 0.1, Abandon: 0.02, Ineligible: 0.03,
+			ForgedCredential: 0.02, CopiedCiphertext: 0.02, Blank: 0.02, Undecodable: 0.02, HotVoters: 2, HotRepeats: 50,
+		},
+	}
+	for range 4 + r.IntN(7) {
+		w.Faults = append(w.Faults, randomFault(r, timeDuring(r, w), anyNode(r)))
+	}
+	for range r.IntN(3) {
+		w.Faults = append(w.Faults, randomFault(r, fmt.Sprintf("close+%.1fs", 2*r.Float64()), anyNode(r)))
+	}
+	for range 1 + r.IntN(4) {
+		at := fmt.Sprintf("%s%d%%", pick(r, Shuffle, Proof, Decrypt), 10*r.IntN(11))
+		f := randomFault(r, at, nodeOf(r, election.Mixer))
+		if r.IntN(4) == 0 {
+			f = Fault{At: f.At, Do: Cheat, Node: f.Node}
+		}
+		w.Faults = append(w.Faults, f)
+	}
+	return w
+}
+
+func timeDuring(r *rand.Rand, w *Workload) string {
+	if r.IntN(5) == 0 {
+		return fmt.Sprintf("close-%.1fs", 2*r.Float64())
+	}
+	return fmt.Sprintf("voting+%.1fs", w.Duration().Seconds()*r.Float64())
+}
+
+func randomFault(r *rand.Rand, at, node string) Fault {
+	f := Fault{At: at, Do: pick(r, Kill, Pause, Isolate, Wipe, Rollback), Node: node, ForSeconds: float64(r.IntN(11)) / 2}
+	if f.Do == Rollback {
+		f.AgeSeconds = new(float64(1 + r.IntN(12)))
+	}
+	// No design keeps what every holder has lost at once. Sparing three of the
+	// five disks leaves one copy of anything that a majority had stored.
+	if f.Do == Wipe || f.Do == Rollback {
+		if p, _ := election.ParseParty(node); node == Leader || p.Role == election.Board {
+			f.Node = pick(r, "board:1", "board:2")
+		}
+	}
+	return f
+}
+
+// anyNode picks a replica more often than not, since they hold the state.
+func anyNode(r *rand.Rand) string {
+	if r.IntN(4) == 0 {
+		return Leader
+	}
+	return nodeOf(r, pick(r, election.Board, election.Board, election.Board, election.Issuer, election.Intake, election.Mixer))
+}
+
+func nodeOf(r *rand.Rand, role election.Role) string {
+	return election.Party{Role: role, Index: r.IntN(Standard[role])}.String()
+}
+
+func pick[T any](r *rand.Rand, options ...T) T { return options[r.IntN(len(options))] }

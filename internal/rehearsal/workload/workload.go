@@ -1,0 +1,291 @@
+// Package workload reads the description of a rehearsal, and turns it into the
+// voters who will arrive. It opens no socket.
+//
+// The seed fixes every voter's moment, choices and behaviour, so any machine
+// derives the same voters. It never feeds a key or any other secret.
+package workload
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/big"
+	"os"
+	"strconv"
+	"time"
+
+	"hustings/internal/count"
+)
+
+// Limits on a workload file.
+const (
+	maxFileSize = 4 << 20
+	maxMembers  = 500_000_000
+	maxSeconds  = 30 * 24 * 3600
+	maxRepeats  = 100_000_000
+)
+
+// Workload describes one whole election: who votes, when, how badly they
+// behave, and what breaks.
+type Workload struct {
+	Name       string    `json:"name"`
+	Seed       Seed      `json:"seed"`
+	Members    int       `json:"members"`
+	Contests   []Contest `json:"contests"`
+	Arrivals   []Segment `json:"arrivals"`
+	IntakeZipf float64   `json:"intake_zipf"`
+	Behaviour  Behaviour `json:"behaviour"`
+	Faults     []Fault   `json:"faults"`
+}
+
+// Seed is any whole number that fits 64 bits, signed or not.
+type Seed uint64
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (s *Seed) UnmarshalJSON(text []byte) error {
+	if n, err := strconv.ParseInt(string(text), 10, 64); err == nil {
+		*s = Seed(n)
+		return nil
+	}
+	n, err := strconv.ParseUint(string(text), 10, 64)
+	if err != nil {
+		return fmt.Errorf("seed: %.40s is not a whole number of up to 64 bits", text)
+	}
+	*s = Seed(n)
+	return nil
+}
+
+// Contest is one question on the ballot, and how voters answer it.
+type Contest struct {
+	ID         string     `json:"id"`
+	Rule       count.Rule `json:"rule"`
+	Seats      int        `json:"seats,omitempty"`
+	Candidates int        `json:"candidates,omitempty"`
+	// Zipf gives option k the weight 1/k^Zipf.
+	Zipf float64 `json:"zipf"`
+	// MeanMarks is 1 if it is absent.
+	MeanMarks *float64 `json:"mean_marks,omitempty"`
+}
+
+// Count returns the contest as the counting rules see it.
+func (c Contest) Count() count.Contest {
+	return count.Contest{ID: c.ID, Rule: c.Rule, Seats: c.Seats, Candidates: c.Candidates}
+}
+
+// Segment is a stretch of time in which voters arrive at one rate.
+type Segment struct {
+	Seconds   float64 `json:"seconds"`
+	PerSecond float64 `json:"per_second"`
+}
+
+// Voters is Seconds × PerSecond, rounded down. The product is that of the
+// decimals in the file: in floating point, 100 × 0.29 falls short of 29.
+func (s Segment) Voters() int {
+	product := new(big.Rat).Mul(decimal(s.Seconds), decimal(s.PerSecond))
+	return int(new(big.Int).Quo(product.Num(), product.Denom()).Int64())
+}
+
+// Duration is the length of the segment.
+func (s Segment) Duration() time.Duration { return seconds(s.Seconds) }
+
+func decimal(x float64) *big.Rat {
+	r, _ := new(big.Rat).SetString(strconv.FormatFloat(x, 'g', -1, 64))
+	return r
+}
+
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+
+// Behaviour gives the share of arriving voters who misbehave in each way.
+// HotVoters and HotRepeats are counts.
+type Behaviour struct {
+	RetrySame        float64 `json:"retry_same,omitempty"`
+	SecondBallot     float64 `json:"second_ballot,omitempty"`
+	SecondCredential float64 `json:"second_credential,omitempty"`
+	Abandon          float64 `json:"abandon,omitempty"`
+	Ineligible       float64 `json:"ineligible,omitempty"`
+	ForgedCredential float64 `json:"forged_credential,omitempty"`
+	CopiedCiphertext float64 `json:"copied_ciphertext,omitempty"`
+	Blank            float64 `json:"blank,omitempty"`
+	Undecodable      float64 `json:"undecodable,omitempty"`
+	HotVoters        int     `json:"hot_voters,omitempty"`
+	HotRepeats       int     `json:"hot_repeats,omitempty"`
+}
+
+// Load reads and checks a workload file.
+func Load(path string) (*Workload, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	data, err := io.ReadAll(io.LimitReader(f, maxFileSize+1))
+	if err != nil {
+		return nil, err
+	}
+	w, err := Parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return w, nil
+}
+
+// Parse checks a workload. An error names the field that is unknown or out of range.
+func Parse(data []byte) (*Workload, error) {
+	if len(data) > maxFileSize {
+		return nil, fmt.Errorf("a workload file has at most %d MiB", maxFileSize>>20)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	w := new(Workload)
+	if err := decoder.Decode(w); err != nil {
+		return nil, explain(err, data)
+	}
+	if _, err := decoder.Token(); err != io.EOF {
+		return nil, errors.New("there is more text after the workload")
+	}
+	if err := w.Validate(); err != nil {
+		return nil, err
+	}
+	return w, nil
+}
+
+func explain(err error, data []byte) error {
+	if e, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && e.Field != "" {
+		return fmt.Errorf("%s: %.40s is the wrong kind of value for this field", e.Field, e.Value)
+	}
+	if e, ok := errors.AsType[*json.SyntaxError](err); ok {
+		return fmt.Errorf("line %d: %w", 1+bytes.Count(data[:e.Offset], []byte("\n")), err)
+	}
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return errors.New("the file ends before the workload does")
+	}
+	return err
+}
+
+// Validate checks that every value is in its range.
+func (w *Workload) Validate() error {
+	problems := []error{
+		inRange("members", w.Members, 1, maxMembers),
+		notNegative("intake_zipf", w.IntakeZipf),
+		w.validateContests(),
+		w.validateArrivals(),
+		w.Behaviour.validate(),
+	}
+	for i, f := range w.Faults {
+		if err := f.validate(); err != nil {
+			problems = append(problems, fmt.Errorf("faults[%d].%w", i, err))
+		}
+	}
+	if err := errors.Join(problems...); err != nil {
+		return err
+	}
+	return w.validateTurnout()
+}
+
+func (w *Workload) validateContests() error {
+	if _, err := w.Layout(); err != nil {
+		return fmt.Errorf("contests: %w", err)
+	}
+	var problems []error
+	for i, c := range w.Contests {
+		problems = append(problems, notNegative(fmt.Sprintf("contests[%d].zipf", i), c.Zipf))
+		if c.MeanMarks != nil {
+			name := fmt.Sprintf("contests[%d].mean_marks", i)
+			problems = append(problems, inRange(name, *c.MeanMarks, 1, float64(c.Count().MaxMarks())))
+		}
+	}
+	return errors.Join(problems...)
+}
+
+func (w *Workload) validateArrivals() error {
+	var problems []error
+	var total float64
+	for i, s := range w.Arrivals {
+		total += s.Seconds
+		problems = append(problems,
+			inRange(fmt.Sprintf("arrivals[%d].seconds", i), s.Seconds, 0, maxSeconds),
+			inRange(fmt.Sprintf("arrivals[%d].per_second", i), s.PerSecond, 0, maxMembers))
+	}
+	if err := errors.Join(problems...); err != nil {
+		return err
+	}
+	return inRange("arrivals: the seconds in all", total, 0, maxSeconds)
+}
+
+// validateTurnout checks that the roll has a slot for each voter who needs one.
+func (w *Workload) validateTurnout() error {
+	voters := w.Voters()
+	if voters <= w.Members {
+		return nil
+	}
+	tooMany := fmt.Errorf("arrivals: %d voters arrive, but members is only %d", voters, w.Members)
+	if voters > maxMembers {
+		return tooMany
+	}
+	for a := range w.Schedule() {
+		if a.member >= w.Members && a.Intent != Ineligible {
+			return tooMany
+		}
+	}
+	return nil
+}
+
+func (b Behaviour) validate() error {
+	share := func(name string, value float64) error { return inRange("behaviour."+name, value, 0, 1) }
+	return errors.Join(
+		share("retry_same", b.RetrySame),
+		share("second_ballot", b.SecondBallot),
+		share("second_credential", b.SecondCredential),
+		share("abandon", b.Abandon),
+		share("ineligible", b.Ineligible),
+		share("forged_credential", b.ForgedCredential),
+		share("copied_ciphertext", b.CopiedCiphertext),
+		share("blank", b.Blank),
+		share("undecodable", b.Undecodable),
+		inRange("behaviour.hot_voters", b.HotVoters, 0, maxMembers),
+		inRange("behaviour.hot_repeats", b.HotRepeats, 0, maxRepeats),
+	)
+}
+
+func inRange[T int | float64](name string, value, low, high T) error {
+	if value < low || value > high {
+		return fmt.Errorf("%s must be from %.0f to %.0f, not %v", name, float64(low), float64(high), value)
+	}
+	return nil
+}
+
+func notNegative(name string, value float64) error {
+	if value < 0 {
+		return fmt.Errorf("%s must be 0 or more, not %v", name, value)
+	}
+	return nil
+}
+
+// Layout returns the layout of the ballot.
+func (w *Workload) Layout() (*count.Layout, error) {
+	contests := make([]count.Contest, len(w.Contests))
+	for i, c := range w.Contests {
+		contests[i] = c.Count()
+	}
+	return count.NewLayout(contests)
+}
+
+// Voters is the number of voters who arrive.
+func (w *Workload) Voters() int {
+	total := 0
+	for _, s := range w.Arrivals {
+		total += s.Voters()
+	}
+	return total
+}
+
+// Duration is the time from the start of the first segment to the end of the last.
+func (w *Workload) Duration() time.Duration {
+	var total time.Duration
+	for _, s := range w.Arrivals {
+		total += s.Duration()
+	}
+	return total
+}
