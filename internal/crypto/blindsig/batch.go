@@ -44,10 +44,14 @@ func (b *batch[P]) add(place int, p P, err error) {
 }
 
 func decodeBatch[P, T any, E ~[pointSize]byte](s scheme[P, T], encoded []E) *batch[P] {
-	b := newBatch[P](len(encoded))
+	plain := make([][pointSize]byte, len(encoded))
 	for i := range encoded {
-		p, err := s.decode(new([pointSize]byte(encoded[i])))
-		b.add(i, p, err)
+		plain[i] = encoded[i]
+	}
+	points, errs := s.decode(plain)
+	b := newBatch[P](len(encoded))
+	for i := range points {
+		b.add(i, points[i], errs[i])
 	}
 	return b
 }
@@ -81,8 +85,9 @@ func (s scheme[P, T]) dropOutsiders(b *batch[P]) ([]weight, P) {
 // second. One forgery among n costs log₂ n checks, and n forgeries cost n.
 func (v *verifier[P, T]) markForged(b *batch[P], hashed []P, weights []weight, sum *P) {
 	gapOf := func(lo, hi int, sum *P) *T {
-		base := v.weigh(hashed[lo:hi], weights[lo:hi])
-		return new(v.jointGap(sum, new(v.clear(&base))))
+		base := []P{v.weigh(hashed[lo:hi], weights[lo:hi])}
+		v.clear(base)
+		return new(v.jointGap(sum, &base[0]))
 	}
 	var search func(lo, hi int, gap *T)
 	search = func(lo, hi int, gap *T) {

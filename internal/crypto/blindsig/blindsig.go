@@ -21,12 +21,11 @@
 //
 // Every operation runs on the calling goroutine, and every type is safe for
 // concurrent use: callers spread batches over cores. A batch's fixed cost is
-// that of some 40 members, and batches of about BatchSize are the cheapest.
+// that of some 30 members, and batches of about BatchSize are the cheapest.
 package blindsig
 
 import (
 	"errors"
-	"fmt"
 
 	"hustings/internal/crypto/dkg"
 )
@@ -56,16 +55,6 @@ var (
 	ErrSignature = errors.New("not signed by this election's issuers")
 )
 
-// ShareError names an issuer whose share is wrong.
-type ShareError struct {
-	Issuer int
-	Err    error
-}
-
-func (e *ShareError) Error() string { return fmt.Sprintf("share of issuer %d: %v", e.Issuer, e.Err) }
-
-func (e *ShareError) Unwrap() error { return e.Err }
-
 // Suite is the signature scheme over one pairing. A batch method returns one
 // error for each member, which is nil for a good one.
 type Suite interface {
@@ -78,6 +67,8 @@ type Suite interface {
 	// Blind prepares the request for a signature on message. The blinding factor
 	// derives from secret, which only the voter may know.
 	Blind(election, message, secret [32]byte) *Request
+	// BlindBatch is Blind for many.
+	BlindBatch(election [32]byte, messages, secrets [][32]byte) []*Request
 	// CheckBlinded refuses a blinded message that issuers must not sign.
 	CheckBlinded(blinded Blinded) error
 	// CheckBlindedBatch is CheckBlinded for many.

@@ -343,10 +343,10 @@ func FuzzDecode(f *testing.F) {
 		if valid := libraryErr == nil && !want.IsInfinity(); valid != (BLS12381().CheckBlinded(encoded) == nil) {
 			t.Fatalf("the library finds valid = %v", valid)
 		}
-		if p, err := (blsCurve{}).decode(&encoded); err == nil && p.Bytes() != encoded {
+		if p, errs := (blsCurve{}).decode([][pointSize]byte{encoded}); errs[0] == nil && p[0].Bytes() != encoded {
 			t.Fatal("a second spelling of a point")
 		}
-		if p, err := (smallCurve{}).decode(&encoded); err == nil && (smallCurve{}).encode(&p) != encoded {
+		if p, err := decodeSmall(encoded[:]); err == nil && (smallCurve{}).encode(&p) != encoded {
 			t.Fatal("a second spelling of a test point")
 		}
 	})
@@ -363,21 +363,19 @@ func BenchmarkCredential(b *testing.B) {
 				forged[i][0]++
 			}
 		}
-		run := func(name string, members int, step func()) {
+		run := func(name string, step func()) {
 			b.Run(fmt.Sprintf("%s/%d", name, n), func(b *testing.B) {
 				for b.Loop() {
 					step()
 				}
-				b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*members), "µs/member")
+				b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*n), "µs/member")
 			})
 		}
-		if n == 1 {
-			run("blind", 1, func() { is.Blind(is.election, messages[0], messages[0]) })
-		}
-		run("check blinded", n, func() { is.CheckBlindedBatch(blinded) })
-		run("sign", n, func() { is.SignBatch(is.secrets[1], blinded) })
-		run("unblind", n, func() { is.UnblindBatch(answers) })
-		run("verify", n, func() { is.VerifyBatch(messages, sigs) })
-		run("verify a fifth forged", n, func() { is.VerifyBatch(forged, sigs) })
+		run("blind", func() { is.BlindBatch(is.election, messages, messages) })
+		run("check blinded", func() { is.CheckBlindedBatch(blinded) })
+		run("sign", func() { is.SignBatch(is.secrets[1], blinded) })
+		run("unblind", func() { is.UnblindBatch(answers) })
+		run("verify", func() { is.VerifyBatch(messages, sigs) })
+		run("verify a fifth forged", func() { is.VerifyBatch(forged, sigs) })
 	}
 }

@@ -2,11 +2,13 @@ package blindsig
 
 import (
 	"math/big"
+	"slices"
 
 	circl "github.com/cloudflare/circl/ecc/bls12381"
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 
+	"hustings/internal/crypto/blindsig/g1"
 	"hustings/internal/crypto/dkg"
 )
 
@@ -40,31 +42,46 @@ func checkFlags(first byte) error {
 	return nil
 }
 
-func (blsCurve) decode(encoded *[pointSize]byte) (p bls.G1Affine, err error) {
-	if err := checkFlags(encoded[0]); err != nil {
-		return p, err
+func (blsCurve) decode(encoded [][pointSize]byte) ([]bls.G1Affine, []error) {
+	points, errs := make([]bls.G1Affine, len(encoded)), make([]error, len(encoded))
+	squares := make([]fp.Element, len(encoded))
+	for i, x := range encoded {
+		p, err := &points[i], checkFlags(x[0])
+		x[0] &^= flagCompressed | flagLargerY
+		if err == nil && p.X.SetBytesCanonical(x[:]) != nil {
+			err = ErrEncoding
+		}
+		errs[i] = err
+		squares[i].Cube(&p.X).Add(&squares[i], &curveB)
 	}
-	x := *encoded
-	x[0] &^= flagCompressed | flagLargerY
-	if p.X, err = fp.BigEndian.Element(&x); err != nil {
-		return p, ErrEncoding
+	powers := slices.Clone(squares)
+	g1.RootPower(powers)
+	for i := range points {
+		y := points[i].Y.Mul(&powers[i], &squares[i])
+		if errs[i] == nil && !new(fp.Element).Square(y).Equal(&squares[i]) {
+			errs[i] = ErrEncoding
+		}
+		// The curve has odd order, so y is not zero and the flag picks one of two.
+		if y.LexicographicallyLargest() != (encoded[i][0]&flagLargerY != 0) {
+			y.Neg(y)
+		}
 	}
-	p.Y.Square(&p.X).Mul(&p.Y, &p.X).Add(&p.Y, &curveB)
-	if p.Y.Sqrt(&p.Y) == nil {
-		return p, ErrEncoding
-	}
-	// The curve has odd order, so y is not zero and the flag picks one of two.
-	if p.Y.LexicographicallyLargest() != (encoded[0]&flagLargerY != 0) {
-		p.Y.Neg(&p.Y)
-	}
-	return p, nil
+	return points, errs
 }
 
 func (blsCurve) encode(p *bls.G1Affine) [pointSize]byte { return p.Bytes() }
 
 func (blsCurve) hash(messages [][]byte) []bls.G1Affine { return hashToCurve(hashTag, messages) }
 
-func (blsCurve) clear(p *bls.G1Affine) (q bls.G1Affine) { return *q.ClearCofactor(p) }
+func (blsCurve) clear(points []bls.G1Affine) { g1.ClearCofactor(points) }
+
+func (blsCurve) mulSecret(points []bls.G1Affine, k []scalar) {
+	encoded := make([][32]byte, len(k))
+	for i := range k {
+		encoded[i] = encodeScalar(k[i])
+	}
+	g1.Mul(points, encoded)
+}
 
 func (blsCurve) inGroup(p *bls.G1Affine) bool { return p.IsInSubGroup() }
 

@@ -1,15 +1,20 @@
 package blindsig
 
 import (
+	"slices"
+
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 	h2c "github.com/consensys/gnark-crypto/ecc/bls12-381/hash_to_curve"
+
+	"hustings/internal/crypto/blindsig/g1"
 )
 
 // The constants of the suite BLS12381G1_XMD:SHA-256_SSWU_RO_.
 var (
 	sswuA, sswuB = h2c.G1SSWUIsogenyCurveCoefficients()
 	sswuZ        = h2c.G1SSWUIsogenyZ()
+	minusBOverA  = *new(fp.Element).Div(new(fp.Element).Neg(&sswuB), &sswuA)
 	rootOfMinusZ = *new(fp.Element).Sqrt(new(fp.Element).Neg(&sswuZ))
 	isogenyMap   = h2c.G1IsogenyMap()
 )
@@ -17,58 +22,51 @@ var (
 // hashToCurve is hash_to_curve of RFC 9380 without its last step, clearing the
 // cofactor. Unlike the library's, it shares its inversions among the messages.
 func hashToCurve(tag string, messages [][]byte) []bls.G1Affine {
-	mapped := make([]bls.G1Affine, 2*len(messages))
-	denominators := make([]fp.Element, len(mapped))
-	for i, m := range messages {
+	inputs := make([]fp.Element, 0, 2*len(messages))
+	for _, m := range messages {
 		u, err := fp.Hash(m, []byte(tag), 2)
 		if err != nil {
 			panic("blindsig: " + err.Error()) // Only a tag that is too long fails.
 		}
-		for j := range u {
-			mapped[2*i+j], denominators[2*i+j] = simplifiedSWU(&u[j])
-		}
+		inputs = append(inputs, u...)
 	}
 	sums := make([]bls.G1Jac, len(messages))
-	for i, inverse := range fp.BatchInvert(denominators) {
-		mapped[i].X.Mul(&mapped[i].X, &inverse)
-		sums[i/2].AddAssign(new(isogeny(&mapped[i])))
+	for i, p := range simplifiedSWU(inputs) {
+		sums[i/2].AddAssign(new(isogeny(&p)))
 	}
 	return toAffine(sums)
 }
 
-// simplifiedSWU is the map of RFC 9380, appendix F.2, short of its last division:
-// the point of the isogenous curve is (p.X / denominator, p.Y).
-func simplifiedSWU(u *fp.Element) (p bls.G1Affine, denominator fp.Element) {
-	var zu2, t, x1 fp.Element
-	zu2.Square(u).Mul(&zu2, &sswuZ)
-	t.Square(&zu2).Add(&t, &zu2)
-	x1.SetOne().Add(&x1, &t).Mul(&x1, &sswuB)
-	if denominator.Neg(&t); t.IsZero() {
-		denominator = sswuZ
+// simplifiedSWU maps each u to the isogenous curve y² = g(x) = x³ + Ax + B, as
+// RFC 9380 does in section 6.6.2.
+func simplifiedSWU(u []fp.Element) []bls.G1Affine {
+	zu2, denominators := make([]fp.Element, len(u)), make([]fp.Element, len(u))
+	for i := range u {
+		zu2[i].Square(&u[i]).Mul(&zu2[i], &sswuZ)
+		denominators[i].Square(&zu2[i]).Add(&denominators[i], &zu2[i])
 	}
-	denominator.Mul(&denominator, &sswuA)
-
-	// g(x1) = above / below, where g(x) = x³ + Ax + B.
-	var above, below fp.Element
-	below.Square(&denominator)
-	above.Square(&x1).Add(&above, t.Mul(&below, &sswuA)).Mul(&above, &x1)
-	below.Mul(&below, &denominator)
-	above.Add(&above, t.Mul(&below, &sswuB))
-
-	// The root of above / below if it has one, or else of its negative (F.2.1.2).
-	var product fp.Element
-	product.Mul(&above, &below)
-	t.Square(&below).Mul(&t, &product)
-	p.X = x1
-	p.Y.ExpBySqrtPm3o4(t).Mul(&p.Y, &product)
-	if !t.Square(&p.Y).Mul(&t, &below).Equal(&above) {
-		p.X.Mul(&x1, &zu2)
-		p.Y.Mul(&p.Y, &rootOfMinusZ).Mul(&p.Y, &zu2).Mul(&p.Y, u)
+	points, gx := make([]bls.G1Affine, len(u)), make([]fp.Element, len(u))
+	for i, inverse := range fp.BatchInvert(denominators) {
+		x := &points[i].X
+		if x.SetOne().Add(x, &inverse).Mul(x, &minusBOverA); inverse.IsZero() {
+			x.Div(x, &sswuZ).Neg(x)
+		}
+		gx[i].Square(x).Add(&gx[i], &sswuA).Mul(&gx[i], x).Add(&gx[i], &sswuB)
 	}
-	if h2c.G1Sgn0(u) != h2c.G1Sgn0(&p.Y) {
-		p.Y.Neg(&p.Y)
+	powers := slices.Clone(gx)
+	g1.RootPower(powers)
+	for i := range points {
+		x, y := &points[i].X, points[i].Y.Mul(&powers[i], &gx[i])
+		if !new(fp.Element).Square(y).Equal(&gx[i]) {
+			// Then y² = −g(x), and the other candidate has g(Zu²x) = Z³u⁶·g(x).
+			x.Mul(x, &zu2[i])
+			y.Mul(y, &rootOfMinusZ).Mul(y, &zu2[i]).Mul(y, &u[i])
+		}
+		if h2c.G1Sgn0(&u[i]) != h2c.G1Sgn0(y) {
+			y.Neg(y)
+		}
 	}
-	return p, denominator
+	return points
 }
 
 // isogeny is the map of RFC 9380, appendix E.2. Where a denominator vanishes so
@@ -81,7 +79,7 @@ func isogeny(p *bls.G1Affine) (q bls.G1Jac) {
 			v.SetOne() // The denominators' leading coefficient is not listed.
 		}
 		for k := len(coefficients) - 1; k >= 0; k-- {
-			add(v, v.Mul(v, &p.X), &coefficients[k])
+			v.Mul(v, &p.X).Add(v, &coefficients[k])
 		}
 	}
 	q.Z.Mul(&value[1], &value[3])

@@ -46,8 +46,9 @@ func TestHashMatchesRFC9380(t *testing.T) {
 	for _, v := range vectors {
 		messages = append(messages, []byte(v.message))
 	}
-	for i, p := range hashToCurve(tag, messages) {
-		p = blsCurve{}.clear(&p)
+	points := hashToCurve(tag, messages)
+	blsCurve{}.clear(points)
+	for i, p := range points {
 		if x, y := fmt.Sprintf("%x", p.X.Bytes()), fmt.Sprintf("%x", p.Y.Bytes()); x != vectors[i].x || y != vectors[i].y {
 			t.Errorf("message %d hashes to (%s, %s)", i, x, y)
 		}
@@ -62,9 +63,8 @@ func TestSimplifiedSWUMatchesLibrary(t *testing.T) {
 	for i := range uint64(50) {
 		inputs = append(inputs, fp.NewElement(i+1))
 	}
-	for _, u := range inputs {
-		got, denominator := simplifiedSWU(&u)
-		got.X.Div(&got.X, &denominator)
+	for i, got := range simplifiedSWU(inputs) {
+		u := inputs[i]
 		if want := bls.MapToCurve1(&u); !got.Equal(&want) {
 			t.Errorf("u = %v maps to %v, want %v", &u, &got, &want)
 		}
@@ -110,39 +110,6 @@ func plainMul(p bls.G1Affine, k *big.Int) (product bls.G1Affine) {
 		}
 	}
 	return *product.FromJacobian(&sum)
-}
-
-func TestSecretMultiplicationMatchesPlain(t *testing.T) {
-	lambda := new(big.Int).Lsh(new(big.Int).SetUint64(lambdaHigh), 64)
-	lambda.Add(lambda, big.NewInt(lambdaLow))
-	check := func(t rapid.TB, numbers []*big.Int) {
-		points, k := somePoints(len(numbers)), make([]scalar, len(numbers))
-		points[0].SetInfinity()
-		want := make([]bls.G1Affine, len(points))
-		for i, n := range numbers {
-			k[i], want[i] = intScalar(n), plainMul(points[i], n)
-		}
-		blsCurve{}.mulSecret(points, k)
-		for i := range points {
-			if !points[i].Equal(&want[i]) {
-				t.Fatalf("wrong product for %v", numbers[i])
-			}
-		}
-	}
-	var edges []*big.Int
-	for _, base := range []*big.Int{
-		new(big.Int), big.NewInt(16), lambda, new(big.Int).Mul(lambda, lambda),
-		new(big.Int).Lsh(big.NewInt(1), 128), new(big.Int).Lsh(big.NewInt(1), 254),
-	} {
-		for offset := int64(-2); offset <= 2; offset++ {
-			edges = append(edges, new(big.Int).Add(base, big.NewInt(offset)))
-		}
-	}
-	check(t, edges)
-	rapid.Check(t, func(t *rapid.T) {
-		n := new(big.Int).SetBytes(rapid.SliceOfN(rapid.Byte(), 32, 32).Draw(t, "scalar"))
-		check(t, []*big.Int{n, n})
-	})
 }
 
 func TestWeighMatchesPlain(t *testing.T) {

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
+
+	"hustings/internal/crypto/blindsig/g1"
 )
 
 func (blsCurve) weigh(points []bls.G1Affine, w []weight) bls.G1Affine {
@@ -17,13 +19,10 @@ func (blsCurve) weigh(points []bls.G1Affine, w []weight) bls.G1Affine {
 // sums lie in G1 with a chance of at most 3^−weightDigits.
 func (blsCurve) weighChecked(points []bls.G1Affine, w []weight) (bls.G1Affine, bool) {
 	sums := digitSums(points, w)
-	var outside bool
-	if len(points) <= len(sums) {
-		outside = slices.ContainsFunc(points, func(p bls.G1Affine) bool { return !p.IsInSubGroup() })
-	} else {
-		outside = slices.ContainsFunc(sums, func(p bls.G1Jac) bool { return !p.Z.IsZero() && !p.IsInSubGroup() })
+	if len(points) > len(sums) {
+		points = toAffine(sums)
 	}
-	return fromDigitSums(sums), !outside
+	return fromDigitSums(sums), g1.AllInGroup(points)
 }
 
 func fromDigitSums(sums []bls.G1Jac) (p bls.G1Affine) {

@@ -19,10 +19,10 @@ type curve[P, T any] interface {
 
 	// decode accepts the one encoding of a point other than the identity. The
 	// point may lie outside G1.
-	decode(encoded *[pointSize]byte) (P, error)
+	decode(encoded [][pointSize]byte) ([]P, []error)
 	encode(p *P) [pointSize]byte
 	hash(messages [][]byte) []P
-	clear(p *P) P
+	clear(points []P)
 	inGroup(p *P) bool
 
 	// mulSecret multiplies each point of G1 by its scalar, in constant time.
@@ -48,14 +48,25 @@ type scheme[P, T any] struct{ curve[P, T] }
 func hashInput(election, message *[32]byte) []byte { return slices.Concat(election[:], message[:]) }
 
 func (s scheme[P, T]) Blind(election, message, secret [32]byte) *Request {
-	t := transcript.New("hustings/v1/blinding", election)
-	t.Append("secret", secret[:])
-	factor := wideScalar(new(t.Digest("factor")))
+	return s.BlindBatch(election, [][32]byte{message}, [][32]byte{secret})[0]
+}
 
-	hashed := s.hash([][]byte{hashInput(&election, &message)})[0]
-	point := []P{s.clear(&hashed)}
-	s.mulSecret(point, []scalar{factor})
-	return &Request{blinded: s.encode(&point[0]), factor: factor, hashed: hashed}
+func (s scheme[P, T]) BlindBatch(election [32]byte, messages, secrets [][32]byte) []*Request {
+	inputs, factors := make([][]byte, len(messages)), make([]scalar, len(messages))
+	for i := range messages {
+		t := transcript.New("hustings/v1/blinding", election)
+		t.Append("secret", secrets[i][:])
+		inputs[i], factors[i] = hashInput(&election, &messages[i]), wideScalar(new(t.Digest("factor")))
+	}
+	hashed := s.hash(inputs)
+	points := slices.Clone(hashed)
+	s.clear(points)
+	s.mulSecret(points, factors)
+	requests := make([]*Request, len(messages))
+	for i := range requests {
+		requests[i] = &Request{blinded: s.encode(&points[i]), factor: factors[i], hashed: hashed[i]}
+	}
+	return requests
 }
 
 func (s scheme[P, T]) CheckBlinded(blinded Blinded) error {
@@ -128,13 +139,7 @@ func (v *verifier[P, T]) VerifyBatch(messages [][32]byte, sigs []Signature) []er
 }
 
 func (v *verifier[P, T]) UnblindBatch(answers []Answer) ([]Signature, []error) {
-	b := newBatch[P](len(answers))
-	divisors := make([]scalar, len(answers))
-	for i, a := range answers {
-		sum, denominator, err := v.interpolate(a.Shares)
-		b.add(i, sum, err)
-		divisors[i].Mul(&a.Request.factor, &denominator)
-	}
+	b, divisors := v.interpolate(answers)
 	// A point of small order must not meet the blinding factor: whether it
 	// cancelled would tell an issuer something of that factor.
 	v.dropOutsiders(b)
@@ -161,15 +166,27 @@ func (v *verifier[P, T]) UnblindBatch(answers []Answer) ([]Signature, []error) {
 	return sigs, b.errs
 }
 
-// interpolate returns the joint signature on the blinded message, times denominator.
-func (s scheme[P, T]) interpolate(shares map[int]Share) (sum P, denominator scalar, err error) {
-	issuers := slices.Sorted(maps.Keys(shares))
-	points := make([]P, len(issuers))
-	for i, issuer := range issuers {
-		if points[i], err = s.decode(new([pointSize]byte(shares[issuer]))); err != nil {
-			return sum, denominator, &ShareError{issuer, err}
+// interpolate combines each answer's shares into a multiple of its signature,
+// and returns the scalars that divide those multiples out.
+func (s scheme[P, T]) interpolate(answers []Answer) (*batch[P], []scalar) {
+	issuers := make([][]int, len(answers))
+	var encoded [][pointSize]byte
+	for i, a := range answers {
+		issuers[i] = slices.Sorted(maps.Keys(a.Shares))
+		for _, issuer := range issuers[i] {
+			encoded = append(encoded, a.Shares[issuer])
 		}
 	}
-	numerators, d := dkg.Lagrange(issuers)
-	return s.combine(points, numerators), intScalar(d), nil
+	points, errs := s.decode(encoded)
+	b, divisors := newBatch[P](len(answers)), make([]scalar, len(answers))
+	for i, a := range answers {
+		n := len(issuers[i])
+		if b.errs[i] = errors.Join(errs[:n]...); b.errs[i] == nil {
+			numerators, denominator := dkg.Lagrange(issuers[i])
+			b.add(i, s.combine(points[:n], numerators), nil)
+			divisors[i].Mul(&a.Request.factor, new(intScalar(denominator)))
+		}
+		points, errs = points[n:], errs[n:]
+	}
+	return b, divisors
 }

@@ -52,7 +52,13 @@ func (c smallCurve) SumVarTime(k []dkg.Scalar, keys []Key) (Key, error) {
 	return c.Commit(encodeScalar(sum)), nil
 }
 
-func (smallCurve) decode(encoded *[pointSize]byte) (scalar, error) { return decodeSmall(encoded[:]) }
+func (smallCurve) decode(encoded [][pointSize]byte) ([]scalar, []error) {
+	points, errs := make([]scalar, len(encoded)), make([]error, len(encoded))
+	for i := range encoded {
+		points[i], errs[i] = decodeSmall(encoded[i][:])
+	}
+	return points, errs
+}
 
 func (smallCurve) encode(p *scalar) (encoded [pointSize]byte) {
 	number := encodeScalar(*p)
@@ -68,7 +74,7 @@ func (smallCurve) hash(messages [][]byte) []scalar {
 	return points
 }
 
-func (smallCurve) clear(p *scalar) scalar { return *p }
+func (smallCurve) clear([]scalar) {}
 
 func (smallCurve) inGroup(*scalar) bool { return true }
 
