@@ -1,0 +1,24 @@
+// Package shuffle is the cryptography of the mix: a re-encryption shuffle with
+// the proof of Bayer and Groth (Eurocrypt 2012), and proved decryption.
+// docs/specification/shuffle.md and decryption.md give every equation, and the
+// numbered checks that a CheckError cites.
+//
+// A mixer makes one Shuffler for each seed, and calls Precompute while the poll
+// is open, then Shuffle, then Prove. It decrypts with Decrypt and
+// ProveDecryption. A checker calls Verify or VerifyChain, then Open.
+//
+// Invariants:
+//  1. Output and proof are functions of the seed and the statement, whatever
+//     the core count, the arithmetic, and what was precomputed or stored.
+//  2. The nonces of each round derive from the seed and the transcript so far.
+//  3. Stored steps are sealed under a key derived in the same way. A step that is
+//     stale, damaged or missing is computed again.
+//  4. A *CheckError is a verdict on the bytes given. Any other error, such as a
+//     failed read or a cancelled context, is no verdict.
+//
+// The package does no I/O and hashes no list. The caller vouches that each List
+// holds the bytes that its digest in the statement names.
+//
+// Shuffling and proving take variable time. Decryption takes constant time in
+// the secret keys.
+package shuffle

@@ -1,0 +1,124 @@
+package shuffle
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"hustings/internal/crypto/group"
+)
+
+// chunkSize bounds a chunk, which holds as many whole rows as fit.
+const chunkSize = 1 << 20
+
+// List is a string of equal rows, cut into chunks of ⌊2²⁰/rowSize⌋ rows. A row is
+// a ciphertext, one ciphertext's shares, or one byte of a proof.
+type List interface {
+	// Size is the length of the whole list in bytes.
+	Size() int64
+	// Chunk returns chunk i, and may wait until it arrives. It is called from many
+	// goroutines, in roughly rising order. The bytes are never changed.
+	Chunk(ctx context.Context, i int) ([]byte, error)
+}
+
+// Sink takes the chunks of a new list, one call at a time and in order. It may
+// keep them.
+type Sink func(chunk []byte) error
+
+// Bytes returns the List of rows that are already in memory.
+func Bytes(rows []byte, rowSize int) List { return memoryList{rows, chunkRows(rowSize) * rowSize} }
+
+type memoryList struct {
+	rows   []byte
+	stride int
+}
+
+func (l memoryList) Size() int64 { return int64(len(l.rows)) }
+
+func (l memoryList) Chunk(_ context.Context, i int) ([]byte, error) {
+	return l.rows[i*l.stride : min((i+1)*l.stride, len(l.rows))], nil
+}
+
+func chunkRows(rowSize int) int { return chunkSize / rowSize }
+
+func ceilDiv(a, b int) int { return (a + b - 1) / b }
+
+// reader reads a List of known shape, and blames a malformed one on check.
+type reader struct {
+	list           List
+	count, rowSize int
+	check, name    string
+}
+
+func newReader(list List, count, rowSize int, check, name string) (*reader, error) {
+	if want := int64(count) * int64(rowSize); list.Size() != want {
+		return nil, failf(check, "the %s has %d bytes, not %d", name, list.Size(), want)
+	}
+	return &reader{list, count, rowSize, check, name}, nil
+}
+
+// rows returns rows lo to hi-1, which the caller must not change.
+func (r *reader) rows(ctx context.Context, lo, hi int) ([]byte, error) {
+	var rows []byte
+	per := chunkRows(r.rowSize)
+	for at := lo; at < hi; {
+		i := at / per
+		chunk, err := r.list.Chunk(ctx, i)
+		if err != nil {
+			return nil, fmt.Errorf("reading chunk %d of the %s: %w", i, r.name, err)
+		}
+		if want := min(per, r.count-i*per) * r.rowSize; len(chunk) != want {
+			return nil, failf(r.check, "chunk %d of the %s has %d bytes, not %d", i, r.name, len(chunk), want)
+		}
+		end := min(hi, (i+1)*per)
+		part := chunk[(at-i*per)*r.rowSize : (end-i*per)*r.rowSize]
+		if at == lo {
+			if end == hi {
+				return part, nil
+			}
+			rows = make([]byte, 0, (hi-lo)*r.rowSize)
+		}
+		rows, at = append(rows, part...), end
+	}
+	return rows, nil
+}
+
+// points decodes rows lo to hi-1, element after element.
+func (r *reader) points(ctx context.Context, g group.Group, lo, hi int) (group.Points, error) {
+	rows, err := r.rows(ctx, lo, hi)
+	if err != nil {
+		return nil, err
+	}
+	points := g.NewPoints(len(rows) / group.ElementSize)
+	if bad, failed := errors.AsType[*group.DecodeError](g.Decode(points, rows)); failed {
+		return nil, r.invalid(lo + bad.Index*group.ElementSize/r.rowSize)
+	}
+	return points, nil
+}
+
+// component decodes element c of every step-th row of rows, which start at row
+// first of the list. The rest of dst is left alone.
+func (r *reader) component(g group.Group, dst group.Points, rows []byte, first, step, c int) error {
+	encoded := make([]byte, 0, dst.Len()*group.ElementSize)
+	for at := c * group.ElementSize; at < len(rows); at += step * r.rowSize {
+		encoded = append(encoded, rows[at:at+group.ElementSize]...)
+	}
+	err := g.Decode(dst.Slice(0, len(encoded)/group.ElementSize), encoded)
+	if bad, failed := errors.AsType[*group.DecodeError](err); failed {
+		return r.invalid(first + bad.Index*step)
+	}
+	return err
+}
+
+func (r *reader) invalid(row int) error {
+	return failf(r.check, "row %d of the %s holds an invalid element", row+1, r.name)
+}
+
+// setComponent encodes points as element c of successive rows.
+func setComponent(g group.Group, rows []byte, rowSize, c int, points group.Points) {
+	encoded := make([]byte, points.Len()*group.ElementSize)
+	g.Encode(encoded, points)
+	for i := range points.Len() {
+		copy(rows[i*rowSize+c*group.ElementSize:], encoded[i*group.ElementSize:][:group.ElementSize])
+	}
+}

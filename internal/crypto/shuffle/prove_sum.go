@@ -1,0 +1,147 @@
+package shuffle
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"hustings/internal/crypto/group"
+	"hustings/internal/parallel"
+)
+
+// maxBlockElements bounds the part of the output that the prover holds decoded.
+const maxBlockElements = 1 << 22
+
+// sumState is the witness of the multi-exponentiation argument (section 4 of the
+// paper): the output weighted by b re-encrypts the input weighted by the powers of x.
+//
+// With C'(X) = Σ C'ᵢ·X^(m−i) over the output's rows and b(X) = Σ bⱼ·Xʲ, the
+// ciphertext E_k hides coefficient k of their inner product.
+type sumState struct {
+	products  []product
+	exponents []opening // b₀ to b_m
+	masks     []opening // the logarithms of the messages that hide each E_k
+	tau       vector    // the randomness that hides each E_k
+}
+
+func (p *prover) commitSums() error {
+	m, w := p.m, p.width()
+	p.exponents = append(p.blinded("b0", p.random("b0", p.n)), p.b...)
+	if err := p.commitAll("b0", 1, p.proof.B0, p.exponents[:1]); err != nil {
+		return err
+	}
+	p.masks = p.blinded("k", slices.Collect(slices.Chunk(p.random("masks", 2*m*w), w))...)
+	p.tau = p.random("tau", 2*m)
+	p.masks[m], p.tau[m] = opening{}, neg(p.weightedRandomness())
+	p.commitShort(p.proof.K, p.masks, m)
+
+	sums, err := p.multiplyOutput()
+	if err != nil {
+		return err
+	}
+	return p.job.each(0, len(p.proof.E), func(task int) error {
+		k, c := task/(w+1), task%(w+1)
+		if k >= m {
+			k++
+		}
+		var t terms
+		p.addEncryption(&t, one, c, p.masks[k].v, p.tau[k])
+		for i, product := range p.products {
+			if weight := product.weights[k]; weight != 0 {
+				t.plus(vector{signed(weight)}, sums[c*len(p.products)+i])
+			}
+		}
+		p.proof.E[task] = t.sum(p.g)
+		return nil
+	})
+}
+
+func signed(v int) group.Scalar {
+	if v < 0 {
+		return neg(signed(-v))
+	}
+	return group.ScalarFromUint64(uint64(v))
+}
+
+// weightedRandomness returns Σ xᵖ·r_p over the input positions.
+func (p *prover) weightedRandomness() group.Scalar {
+	parts, x := make(vector, ceilDiv(p.count, scalarBlock)), powers(p.x, min(p.count, scalarBlock))
+	parallel.Do(p.count, scalarBlock, func(lo, hi int) {
+		parts[lo/scalarBlock] = innerProduct(x[:hi-lo], p.randomness(lo, hi))
+	})
+	return innerProduct(geometric(p.x, power(p.x, scalarBlock), len(parts)), parts)
+}
+
+// multiplyOutput returns each product of the plan, for each component in turn.
+// It goes through the output once, in blocks of columns.
+func (p *prover) multiplyOutput() ([]group.Element, error) {
+	components := p.width() + 1
+	blocks := ceilDiv(p.n, min(termBlock, maxBlockElements/(p.m*components)))
+	parts := make([][]group.Element, components*len(p.products))
+	for block := range blocks {
+		lo, hi := split(p.n, blocks, block)
+		// A block whose steps are all stored is never read.
+		decoded := sync.OnceValues(func() ([]group.Points, error) { return p.decodeColumns(lo, hi) })
+		err := p.job.each(p.share(float64(len(parts)))/float64(blocks), len(parts), func(task int) error {
+			part, err := p.elementStep(fmt.Sprintf("e-%d-%d-%d", task, lo, hi), func() (group.Element, error) {
+				rows, err := decoded()
+				if err != nil {
+					return group.Element{}, err
+				}
+				c, i := task/len(p.products), task%len(p.products)
+				return p.multiply(p.products[i], rows[c*p.m:][:p.m], lo, hi), nil
+			})
+			parts[task] = append(parts[task], part)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	sums := make([]group.Element, len(parts))
+	parallel.Do(len(sums), 1, func(i, _ int) { sums[i] = sum(p.g, parts[i]...) })
+	return sums, nil
+}
+
+// decodeColumns returns columns lo to hi-1 of the padded output: for each
+// component, the m coefficients of C'(X).
+func (p *prover) decodeColumns(lo, hi int) ([]group.Points, error) {
+	first := lo * p.m
+	rows, err := p.output.rows(p.job.ctx, first, min(hi*p.m, p.count))
+	if err != nil {
+		return nil, err
+	}
+	decoded := make([]group.Points, (p.width()+1)*p.m)
+	return decoded, parallel.Ranges(len(decoded), 1, func(task, _ int) error {
+		c, i := task/p.m, p.m-1-task%p.m
+		decoded[task] = p.g.NewPoints(hi - lo)
+		return p.output.component(p.g, decoded[task], rows[min(i*p.output.rowSize, len(rows)):], first+i, p.m, c)
+	})
+}
+
+// multiply computes one product over columns lo to hi-1.
+func (p *prover) multiply(plan product, coefficients []group.Points, lo, hi int) group.Element {
+	points := coefficients[plan.first[0]]
+	if len(plan.first) > 1 {
+		total := p.g.NewPoints(hi - lo)
+		for _, i := range plan.first[1:] {
+			p.g.Add(total, points, coefficients[i])
+			points = total
+		}
+	}
+	k := slices.Clone(p.exponents[plan.second[0]].v[lo:hi])
+	for _, i := range plan.second[1:] {
+		v := p.exponents[i].v[lo:hi]
+		for j := range k {
+			k[j].Add(&k[j], &v[j])
+		}
+	}
+	return multiMul(p.g, k, points)
+}
+
+func (p *prover) respondSums() {
+	e := powers(p.e, 2*p.m)
+	p.proof.sumBlinds[0] = mix(p.proof.exponents, e, p.exponents...)
+	p.proof.sumBlinds[1] = mix(p.proof.masks, e, p.masks...)
+	p.proof.sumBlinds[2] = innerProduct(e, p.tau)
+}
