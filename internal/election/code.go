@@ -51,8 +51,11 @@ func (e *Election) FormatCode(c Code) string {
 		rest = (rest<<8 | int(b)) % codeModulus
 	}
 	sum := (int(binary.BigEndian.Uint16(e.ID[:])) + codeModulus - rest) % codeModulus
-	return grouped(crockford.EncodeToString(binary.BigEndian.AppendUint16(body, uint16(sum))))
+	return Spell(binary.BigEndian.AppendUint16(body, uint16(sum)))
 }
+
+// Spell writes the 20 bytes of a voting code or recovery code for people to type.
+func Spell(raw []byte) string { return grouped(crockford.EncodeToString(raw)) }
 
 func grouped(text string) string {
 	groups := make([]string, 0, len(text)/4)
@@ -64,11 +67,11 @@ func grouped(text string) string {
 
 var lookAlikes = strings.NewReplacer("O", "0", "I", "1", "L", "1", "U", "V")
 
-// ParseCode reads a code as a person typed it. It forgives case, spaces, dashes
-// and look-alike characters. Its errors never repeat the code.
-func (e *Election) ParseCode(typed string) (Code, error) {
+// ReadSpelling is the inverse of Spell. It forgives case, spaces, dashes and
+// look-alike characters. Its errors call the text by name, and never repeat it.
+func ReadSpelling(typed, name string) ([]byte, error) {
 	if len(typed) > 20*codeLength {
-		return Code{}, fmt.Errorf("a voting code has %d letters and digits, and this is far longer", codeLength)
+		return nil, fmt.Errorf("a %s has %d letters and digits, and this is far longer", name, codeLength)
 	}
 	text := []rune(lookAlikes.Replace(strings.Map(func(r rune) rune {
 		if unicode.In(r, unicode.White_Space, unicode.Dash, unicode.Cf) {
@@ -78,20 +81,25 @@ func (e *Election) ParseCode(typed string) (Code, error) {
 	}, norm.NFKC.String(typed))))
 	for i, r := range text {
 		if !strings.ContainsRune(codeAlphabet, r) {
-			return Code{}, fmt.Errorf("character %d of the voting code is not a letter or digit", i+1)
+			return nil, fmt.Errorf("character %d of the %s is not a letter or digit", i+1, name)
 		}
 	}
 	if len(text) != codeLength {
-		return Code{}, fmt.Errorf("a voting code has %d letters and digits, and this has %d", codeLength, len(text))
+		return nil, fmt.Errorf("a %s has %d letters and digits, and this has %d", name, codeLength, len(text))
 	}
-	raw, err := crockford.DecodeString(string(text))
+	return crockford.DecodeString(string(text))
+}
+
+// ParseCode reads a code as a person typed it. Its errors never repeat the code.
+func (e *Election) ParseCode(typed string) (Code, error) {
+	raw, err := ReadSpelling(typed, "voting code")
 	if err != nil {
 		return Code{}, err
 	}
 	header := binary.BigEndian.Uint64(raw) >> 24
 	c := Code{Slot: int(header >> 10), Registrar: int(header >> 7 & 7), Version: int(header & MaxCodeVersion)}
 	copy(c.Secret[:], raw[5:])
-	if e.FormatCode(c) != grouped(string(text)) || c.Registrar >= len(e.Registrars) {
+	if e.FormatCode(c) != Spell(raw) || c.Registrar >= len(e.Registrars) {
 		return Code{}, errors.New("the voting code has a typing mistake, or is for another election")
 	}
 	return c, nil
