@@ -52,6 +52,7 @@ type Group interface {
 	NewPoints(n int) Points
 	// Decode reads dst.Len() elements. It accepts canonical encodings only, the
 	// identity's included, and returns a *DecodeError for the first other one.
+	// The elements before that one are then decoded, and the rest are unchanged.
 	Decode(dst Points, src []byte) error
 	// Encode writes src.Len() canonical encodings.
 	Encode(dst []byte, src Points)
@@ -66,11 +67,13 @@ type Group interface {
 	Sub(dst, a, b Points)
 	// Mul sets dst[i] = k·src[i].
 	Mul(dst Points, k *Scalar, src Points)
-	// MultiMulVarTime sets the one element of dst to the sum of k[i]·p[i].
+	// MultiMulVarTime sets the one element of dst to the sum of k[i]·p[i]. Its
+	// cost is in proportion to the length of the longest scalar.
 	MultiMulVarTime(dst Points, k []Scalar, p Points)
 
-	// Embed returns the one element that carries payload. It is never the identity.
+	// Embed returns the first element that carries payload. It is never the
+	// identity. The number of candidates that it tries depends on payload.
 	Embed(payload *[PayloadSize]byte) Element
-	// Extract returns the payload that a valid element carries, if any.
+	// Extract returns the payload that a valid element carries. Only the identity has none.
 	Extract(e *Element) (payload [PayloadSize]byte, ok bool)
 }

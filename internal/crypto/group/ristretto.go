@@ -1,123 +1,148 @@
 package group
 
-import "github.com/gtank/ristretto255"
+import (
+	"sync"
 
-// Ristretto255 returns the group of RFC 9496.
-func Ristretto255() Group { return ristretto{} }
-
-// Arithmetic names the code behind Ristretto255: "simd" or "portable".
-func Arithmetic() string { return "portable" }
-
-type (
-	ristretto      struct{}
-	points         = vector[ristretto255.Element]
-	ristrettoTable struct{ base *ristretto255.Element }
+	"hustings/internal/crypto/group/portable"
 )
 
-func libraryScalar(k *Scalar) *ristretto255.Scalar {
-	s, _ := ristretto255.NewScalar().SetCanonicalBytes(k.Bytes())
-	return s
-}
+// Ristretto255 returns the group of RFC 9496, on the fastest arithmetic that
+// this build and this processor allow. A decoded element takes 64 bytes.
+func Ristretto255() Group { return fastest() }
 
-func (ristretto) Name() string       { return "ristretto255" }
-func (ristretto) Generator() Element { return Element(ristretto255.NewGeneratorElement().Bytes()) }
-func (ristretto) Base() Table        { return ristrettoTable{} }
-func (ristretto) NewTable(base Points, _ int) Table {
-	sameLength(base.Len(), 1)
-	b := base.(points)[0]
-	return ristrettoTable{&b}
-}
-
-func (t ristrettoTable) MulVarTime(dst Points, k []Scalar) { t.Mul(dst, k) }
-func (t ristrettoTable) Mul(dst Points, k []Scalar) {
-	d := dst.(points)
-	sameLength(len(d), len(k))
-	for i := range d {
-		if t.base == nil {
-			d[i].ScalarBaseMult(libraryScalar(&k[i]))
-		} else {
-			d[i].ScalarMult(libraryScalar(&k[i]), t.base)
-		}
+// Arithmetic names the code behind Ristretto255: "simd" or "portable".
+func Arithmetic() string {
+	if tunedArithmetic() != nil {
+		return "simd"
 	}
+	return "portable"
 }
 
-func (ristretto) NewPoints(n int) Points {
-	p, identity := make(points, n), ristretto255.NewIdentityElement()
-	for i := range p {
-		p[i] = *identity
+var fastest = sync.OnceValue(func() Group {
+	if a := tunedArithmetic(); a != nil {
+		return newRistretto(a)
 	}
-	return p
+	return newRistretto(portable.Arithmetic{})
+})
+
+// arithmetic is an implementation of ristretto255. portable.Arithmetic documents the methods.
+type arithmetic interface {
+	Decode(dst []portable.Point, src []byte) int
+	Encode(dst []byte, src []portable.Point)
+	FromUniform(dst []portable.Point, src []byte)
+	Add(dst, a, b []portable.Point, subtract bool)
+	Mul(dst []portable.Point, k *Scalar, src []portable.Point)
+	MultiMulVarTime(dst []portable.Point, k []Scalar, p []portable.Point)
+	NewTable(base portable.Point, uses int) portable.Table
 }
 
-func (ristretto) Decode(dst Points, src []byte) error {
-	d := dst.(points)
-	sameLength(len(d)*ElementSize, len(src))
-	for i := range d {
-		if _, err := d[i].SetCanonicalBytes(src[i*ElementSize:][:ElementSize]); err != nil {
-			return &DecodeError{Index: i}
-		}
+type curvePoints = vector[portable.Point]
+
+// ristretto checks lengths and types, and leaves the work to its arithmetic.
+type ristretto struct {
+	arithmetic arithmetic
+	base       Table
+}
+
+var generator = Element{
+	0xe2, 0xf2, 0xae, 0x0a, 0x6a, 0xbc, 0x4e, 0x71, 0xa8, 0x84, 0xa9, 0x61, 0xc5, 0x00, 0x51, 0x5f,
+	0x58, 0xe3, 0x0b, 0x6a, 0xa5, 0x82, 0xdd, 0x8d, 0xb6, 0xa6, 0x59, 0x45, 0xe0, 0x8d, 0x2d, 0x76,
+}
+
+func newRistretto(a arithmetic) *ristretto {
+	g, base := &ristretto{arithmetic: a}, make(curvePoints, 1)
+	a.Decode(base, generator[:])
+	g.base = g.NewTable(base, 1<<20)
+	return g
+}
+
+func (*ristretto) Name() string           { return "ristretto255" }
+func (*ristretto) Generator() Element     { return generator }
+func (g *ristretto) Base() Table          { return g.base }
+func (*ristretto) NewPoints(n int) Points { return make(curvePoints, n) }
+
+func (g *ristretto) Decode(dst Points, src []byte) error {
+	sameLength(dst.Len()*ElementSize, len(src))
+	if n := g.arithmetic.Decode(dst.(curvePoints), src); n < dst.Len() {
+		return &DecodeError{Index: n}
 	}
 	return nil
 }
 
-func (ristretto) Encode(dst []byte, src Points) {
-	s := src.(points)
-	sameLength(len(s)*ElementSize, len(dst))
-	for i := range s {
-		copy(dst[i*ElementSize:], s[i].Bytes())
-	}
+func (g *ristretto) Encode(dst []byte, src Points) {
+	sameLength(len(dst), src.Len()*ElementSize)
+	g.arithmetic.Encode(dst, src.(curvePoints))
 }
 
-func (ristretto) FromUniform(dst Points, src []byte) {
-	d := dst.(points)
-	sameLength(len(d)*64, len(src))
-	for i := range d {
-		_, _ = d[i].SetUniformBytes(src[i*64:][:64])
-	}
+func (g *ristretto) FromUniform(dst Points, src []byte) {
+	sameLength(dst.Len()*64, len(src))
+	g.arithmetic.FromUniform(dst.(curvePoints), src)
 }
 
-func (ristretto) Gather(dst, src Points, index []uint32) { gather(dst.(points), src.(points), index) }
-
-func (ristretto) Add(dst, a, b Points) {
-	d, x, y := dst.(points), a.(points), b.(points)
-	sameLength(len(d), len(x), len(y))
-	for i := range d {
-		d[i].Add(&x[i], &y[i])
-	}
+func (*ristretto) Gather(dst, src Points, index []uint32) {
+	gather(dst.(curvePoints), src.(curvePoints), index)
 }
 
-func (ristretto) Sub(dst, a, b Points) {
-	d, x, y := dst.(points), a.(points), b.(points)
-	sameLength(len(d), len(x), len(y))
-	for i := range d {
-		d[i].Subtract(&x[i], &y[i])
-	}
+func (g *ristretto) Add(dst, a, b Points) { g.add(dst, a, b, false) }
+func (g *ristretto) Sub(dst, a, b Points) { g.add(dst, a, b, true) }
+
+func (g *ristretto) add(dst, a, b Points, subtract bool) {
+	sameLength(dst.Len(), a.Len(), b.Len())
+	g.arithmetic.Add(dst.(curvePoints), a.(curvePoints), b.(curvePoints), subtract)
 }
 
-func (ristretto) Mul(dst Points, k *Scalar, src Points) {
-	d, s, n := dst.(points), src.(points), libraryScalar(k)
-	sameLength(len(d), len(s))
-	for i := range d {
-		d[i].ScalarMult(n, &s[i])
-	}
+func (g *ristretto) Mul(dst Points, k *Scalar, src Points) {
+	sameLength(dst.Len(), src.Len())
+	g.arithmetic.Mul(dst.(curvePoints), k, src.(curvePoints))
 }
 
-func (ristretto) MultiMulVarTime(dst Points, k []Scalar, p Points) {
-	s := p.(points)
+func (g *ristretto) MultiMulVarTime(dst Points, k []Scalar, p Points) {
 	sameLength(dst.Len(), 1)
-	sameLength(len(k), len(s))
-	scalars, elements := make([]*ristretto255.Scalar, len(s)), make([]*ristretto255.Element, len(s))
-	for i := range s {
-		scalars[i], elements[i] = libraryScalar(&k[i]), &s[i]
+	sameLength(len(k), p.Len())
+	g.arithmetic.MultiMulVarTime(dst.(curvePoints), k, p.(curvePoints))
+}
+
+func (g *ristretto) Embed(payload *[PayloadSize]byte) Element {
+	scratch := make(curvePoints, 1)
+	return embed(payload, func(e *Element) bool { return g.arithmetic.Decode(scratch, e[:]) == 1 })
+}
+
+func (*ristretto) Extract(e *Element) ([PayloadSize]byte, bool) { return extract(e) }
+
+// tableUses is the number of multiplications from which a table repays its building.
+const tableUses = 6
+
+func (g *ristretto) NewTable(base Points, uses int) Table {
+	sameLength(base.Len(), 1)
+	point := base.(curvePoints)[0]
+	if uses < tableUses {
+		return curveTable{&bareBase{g.arithmetic, [1]portable.Point{point}}}
 	}
-	dst.(points)[0] = *ristretto255.NewIdentityElement().VarTimeMultiScalarMult(scalars, elements)
+	return curveTable{g.arithmetic.NewTable(point, uses)}
 }
 
-func (ristretto) Embed(payload *[PayloadSize]byte) Element {
-	return embed(payload, func(e *Element) bool {
-		_, err := new(ristretto255.Element).SetCanonicalBytes(e[:])
-		return err == nil
-	})
+type curveTable struct{ table portable.Table }
+
+func (t curveTable) Mul(dst Points, k []Scalar) {
+	sameLength(dst.Len(), len(k))
+	t.table.Mul(dst.(curvePoints), k)
 }
 
-func (ristretto) Extract(e *Element) ([PayloadSize]byte, bool) { return extract(e) }
+func (t curveTable) MulVarTime(dst Points, k []Scalar) {
+	sameLength(dst.Len(), len(k))
+	t.table.MulVarTime(dst.(curvePoints), k)
+}
+
+// bareBase is the table of a base that is used too seldom to precompute anything.
+type bareBase struct {
+	arithmetic arithmetic
+	base       [1]portable.Point
+}
+
+func (b *bareBase) Mul(dst []portable.Point, k []Scalar) {
+	for i := range dst {
+		b.arithmetic.Mul(dst[i:i+1], &k[i], b.base[:])
+	}
+}
+
+func (b *bareBase) MulVarTime(dst []portable.Point, k []Scalar) { b.Mul(dst, k) }

@@ -28,10 +28,11 @@ func (small) Decode(dst Points, src []byte) error {
 	d := dst.(smallPoints)
 	sameLength(len(d)*ElementSize, len(src))
 	for i := range d {
-		var err error
-		if d[i], err = DecodeScalar(src[i*ElementSize:][:ElementSize]); err != nil {
+		s, err := DecodeScalar(src[i*ElementSize:][:ElementSize])
+		if err != nil {
 			return &DecodeError{Index: i}
 		}
+		d[i] = s
 	}
 	return nil
 }
@@ -82,14 +83,8 @@ func (small) Mul(dst Points, k *Scalar, src Points) {
 }
 
 func (small) MultiMulVarTime(dst Points, k []Scalar, p Points) {
-	s := p.(smallPoints)
 	sameLength(dst.Len(), 1)
-	sameLength(len(k), len(s))
-	var sum Scalar
-	for i := range s {
-		sum.MultiplyAdd(&k[i], &s[i], &sum)
-	}
-	dst.(smallPoints)[0] = sum
+	dst.(smallPoints)[0] = InnerProduct(k, p.(smallPoints))
 }
 
 func (small) Embed(payload *[PayloadSize]byte) Element {

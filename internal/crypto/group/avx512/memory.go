@@ -1,0 +1,107 @@
+//go:build go1.27 && goexperiment.simd && amd64
+
+package avx512
+
+import (
+	"simd/archsimd"
+
+	"hustings/internal/crypto/group/portable"
+)
+
+// Memory holds one value after another, and a vector holds one word of eight
+// values. This file transposes between the two, 32 bytes of each value at a time.
+
+// rows names the 32 bytes of each lane. When fewer than eight values remain, the
+// spare lanes name the last one again.
+type rows [lanes]*[32]byte
+
+// byteRows returns the rows at the start of each stride of b.
+func byteRows(b []byte, stride int) (r rows) {
+	last := (len(b) - 1) / stride
+	for i := range r {
+		r[i] = (*[32]byte)(b[min(i, last)*stride:])
+	}
+	return r
+}
+
+func pointRows(p []portable.Point) (x, y rows) {
+	for i := range lanes {
+		q := &p[min(i, len(p)-1)]
+		x[i], y[i] = &q.X, &q.Y
+	}
+	return x, y
+}
+
+var (
+	evenPairs = [lanes]uint64{0, 1, 8, 9, 4, 5, 12, 13}
+	oddPairs  = [lanes]uint64{2, 3, 10, 11, 6, 7, 14, 15}
+)
+
+// transpose transposes the 4×4 words in the low halves of its arguments, and those in the high halves.
+func transpose(a, b, c, d vec) (w0, w1, w2, w3 vec) {
+	even, odd := archsimd.LoadUint64x8Array(&evenPairs), archsimd.LoadUint64x8Array(&oddPairs)
+	a, b = a.InterleaveLoGrouped(b), a.InterleaveHiGrouped(b)
+	c, d = c.InterleaveLoGrouped(d), c.InterleaveHiGrouped(d)
+	return a.ConcatPermute(c, even), b.ConcatPermute(d, even), a.ConcatPermute(c, odd), b.ConcatPermute(d, odd)
+}
+
+func loadPair(low, high *[32]byte) vec {
+	var v archsimd.Uint8x64
+	return v.SetLo(archsimd.LoadUint8x32Array(low)).SetHi(archsimd.LoadUint8x32Array(high)).ReshapeToUint64s().BitsToInt64()
+}
+
+func bytesOf(v vec) archsimd.Uint8x64 { return v.ToBits().ReshapeToUint8s() }
+
+func (r *rows) load() (w0, w1, w2, w3 vec) {
+	return transpose(loadPair(r[0], r[4]), loadPair(r[1], r[5]), loadPair(r[2], r[6]), loadPair(r[3], r[7]))
+}
+
+// store writes the lanes from the last to the first, so spare lanes are overwritten.
+func (r *rows) store(w0, w1, w2, w3 vec) {
+	w0, w1, w2, w3 = transpose(w0, w1, w2, w3)
+	a, b, c, d := bytesOf(w0), bytesOf(w1), bytesOf(w2), bytesOf(w3)
+	d.GetHi().StoreArray(r[7])
+	c.GetHi().StoreArray(r[6])
+	b.GetHi().StoreArray(r[5])
+	a.GetHi().StoreArray(r[4])
+	d.GetLo().StoreArray(r[3])
+	c.GetLo().StoreArray(r[2])
+	b.GetLo().StoreArray(r[1])
+	a.GetLo().StoreArray(r[0])
+}
+
+// setWords sets v to the low 255 bits of four little-endian words.
+func (v *element) setWords(w0, w1, w2, w3 vec) {
+	mask := splat(limbMask)
+	v[0] = w0.And(mask)
+	v[1] = shiftRight(w0, 51).Or(w1.ShiftAllLeft(13)).And(mask)
+	v[2] = shiftRight(w1, 38).Or(w2.ShiftAllLeft(26)).And(mask)
+	v[3] = shiftRight(w2, 25).Or(w3.ShiftAllLeft(39)).And(mask)
+	v[4] = shiftRight(w3, 12).And(mask)
+}
+
+// words returns the least residue of v as four little-endian words.
+func (v *element) words() (w0, w1, w2, w3 vec) {
+	l0, l1, l2, l3, l4 := v.canonical()
+	return l0.Or(l1.ShiftAllLeft(51)), shiftRight(l1, 13).Or(l2.ShiftAllLeft(38)),
+		shiftRight(l2, 26).Or(l3.ShiftAllLeft(25)), shiftRight(l3, 39).Or(l4.ShiftAllLeft(12))
+}
+
+// shiftRight shifts in zeros, where ShiftAllRight would copy the sign.
+func shiftRight(v vec, n uint64) vec { return v.ToBits().ShiftAllRight(n).BitsToInt64() }
+
+// loadAffine reads the first eight of src.
+func loadAffine(x, y *element, src []portable.Point) {
+	xRows, yRows := pointRows(src)
+	x.setWords(xRows.load())
+	y.setWords(yRows.load())
+	y[0] = y[0].Xor(splat(1))
+}
+
+// storeAffine writes the first eight of dst.
+func storeAffine(dst []portable.Point, x, y *element) {
+	xRows, yRows := pointRows(dst)
+	xRows.store(x.words())
+	w0, w1, w2, w3 := y.words()
+	yRows.store(w0.Xor(splat(1)), w1, w2, w3)
+}

@@ -1,0 +1,252 @@
+package group
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"hustings/internal/crypto/group/portable"
+)
+
+// curves are the implementations of ristretto255 that can run here.
+func curves() map[string]Group {
+	groups := map[string]Group{"portable": newRistretto(portable.Arithmetic{})}
+	if Arithmetic() == "simd" {
+		groups["simd"] = Ristretto255()
+	}
+	return groups
+}
+
+func forEachGroup(t *testing.T, test func(*testing.T, Group)) {
+	groups := curves()
+	groups["small"] = TestSmall()
+	for name, g := range groups {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, g)
+		})
+	}
+}
+
+func seeded(seed byte) *rand.ChaCha8 { return rand.NewChaCha8([32]byte{seed}) }
+
+func randomBytes(source *rand.ChaCha8, n int) []byte {
+	b := make([]byte, n)
+	_, _ = source.Read(b)
+	return b
+}
+
+// randomScalars returns n scalars of the given number of bytes, at most 64, reduced.
+func randomScalars(source *rand.ChaCha8, n, size int) []Scalar {
+	k := make([]Scalar, n)
+	for i := range k {
+		var wide [64]byte
+		copy(wide[:], randomBytes(source, size))
+		k[i] = ScalarFromWide(&wide)
+	}
+	return k
+}
+
+// anyScalar favours values whose digits are extreme: runs of one byte, and their negations.
+var anyScalar = rapid.Custom(func(t *rapid.T) Scalar {
+	var wide [64]byte
+	size := rapid.SampledFrom([]int{0, 1, 3, 16, 31, 32, 64}).Draw(t, "size")
+	if rapid.Bool().Draw(t, "run") {
+		copy(wide[:], bytes.Repeat([]byte{rapid.SampledFrom([]byte{1, 0x77, 0x80, 0x88, 0xff}).Draw(t, "byte")}, size))
+	} else {
+		copy(wide[:], randomBytes(seeded(rapid.Byte().Draw(t, "seed")), size))
+	}
+	s := ScalarFromWide(&wide)
+	if rapid.Bool().Draw(t, "negate") {
+		s.Negate(&s)
+	}
+	return s
+})
+
+func encoded(g Group, p Points) []byte {
+	b := make([]byte, p.Len()*ElementSize)
+	g.Encode(b, p)
+	return b
+}
+
+// timesG returns the elements whose logarithms are k.
+func timesG(g Group, k ...Scalar) Points {
+	p := g.NewPoints(len(k))
+	g.Base().Mul(p, k)
+	return p
+}
+
+func scaled(k *Scalar, logs []Scalar) []Scalar {
+	products := make([]Scalar, len(logs))
+	for i := range logs {
+		products[i].Multiply(k, &logs[i])
+	}
+	return products
+}
+
+func wantLogs(t rapid.TB, g Group, what string, got Points, logs ...Scalar) {
+	t.Helper()
+	if !bytes.Equal(encoded(g, got), encoded(g, timesG(g, logs...))) {
+		t.Fatalf("%s is wrong on %d elements", what, len(logs))
+	}
+}
+
+func TestOperationsAgreeWithLogarithms(t *testing.T) {
+	forEachGroup(t, func(t *testing.T, g Group) {
+		rapid.Check(t, func(t *rapid.T) {
+			n := rapid.IntRange(0, 41).Draw(t, "n")
+			x, y := rapid.SliceOfN(anyScalar, n, n).Draw(t, "x"), rapid.SliceOfN(anyScalar, n, n).Draw(t, "y")
+			k := anyScalar.Draw(t, "k")
+			sums, differences := make([]Scalar, n), make([]Scalar, n)
+			for i := range n {
+				sums[i].Add(&x[i], &y[i])
+				differences[i].Subtract(&x[i], &y[i])
+			}
+			// The result is a slice, to show that its neighbours are left alone.
+			a, b, whole := timesG(g, x...), timesG(g, y...), g.NewPoints(n+10)
+			out := whole.Slice(1, n+1)
+
+			g.Sub(out, a, b)
+			wantLogs(t, g, "Sub", out, differences...)
+			g.Add(out, a, b)
+			wantLogs(t, g, "Add", out, sums...)
+			g.Mul(out, &k, out)
+			wantLogs(t, g, "Mul in place", out, scaled(&k, sums)...)
+			if err := g.Decode(out, encoded(g, a)); err != nil {
+				t.Fatal(err)
+			}
+			wantLogs(t, g, "Decode", out, x...)
+			total := timesG(g, k)
+			g.MultiMulVarTime(total, y, out)
+			wantLogs(t, g, "MultiMulVarTime", total, InnerProduct(x, y))
+			g.Sub(out, a, out)
+			wantLogs(t, g, "Sub in place", whole, make([]Scalar, n+10)...)
+		})
+	})
+}
+
+func TestTablesOfEverySize(t *testing.T) {
+	forEachGroup(t, func(t *testing.T, g Group) {
+		logs := randomScalars(seeded(1), 1, 64)
+		for _, log := range append(logs, Scalar{}) {
+			for _, uses := range []int{0, 1, tableUses, 1000, 1 << 30} {
+				table := g.NewTable(timesG(g, log), uses)
+				for _, n := range []int{0, 1, 2, 19} {
+					k, out := rapid.SliceOfN(anyScalar, n, n).Example(uses), g.NewPoints(n)
+					table.Mul(out, k)
+					wantLogs(t, g, "Table.Mul", out, scaled(&log, k)...)
+					out = g.NewPoints(n)
+					table.MulVarTime(out, k)
+					wantLogs(t, g, "Table.MulVarTime", out, scaled(&log, k)...)
+				}
+			}
+		}
+	})
+}
+
+// The sizes reach every method and most digit widths, and cross each batch boundary.
+func TestLongMultiMul(t *testing.T) {
+	forEachGroup(t, func(t *testing.T, g Group) {
+		source := seeded(2)
+		const distinct, most = 2051, 1<<18 + 3
+		logs, index := randomScalars(source, distinct, 64), make([]uint32, most)
+		for i := range index {
+			index[i] = uint32(source.Uint64() % distinct)
+		}
+		points, allLogs := g.NewPoints(most), make(smallPoints, most)
+		g.Gather(points, timesG(g, logs...), index)
+		gather(allLogs, logs, index)
+		check := func(k []Scalar) {
+			t.Helper()
+			sum := g.NewPoints(1)
+			g.MultiMulVarTime(sum, k, points.Slice(0, len(k)))
+			wantLogs(t, g, "MultiMulVarTime", sum, InnerProduct(k, allLogs[:len(k)]))
+		}
+		for _, n := range []int{50, 128, 129, 300, 1001, 4099, 20_001} {
+			for _, size := range []int{0, 1, 3, 8, 16, 64} {
+				check(randomScalars(source, n, size))
+			}
+			check(slices.Repeat(randomScalars(source, 1, 64), n))
+			check(rapid.SliceOfN(anyScalar, n, n).Example(n))
+		}
+		check(randomScalars(source, most, 5))
+	})
+}
+
+func TestDecodeNamesTheFirstBadElement(t *testing.T) {
+	forEachGroup(t, func(t *testing.T, g Group) {
+		const n = 43
+		logs := randomScalars(seeded(3), n, 64)
+		good := encoded(g, timesG(g, logs...))
+		for bad := range n {
+			src, dst := slices.Clone(good), g.NewPoints(n)
+			src[bad*ElementSize+31] |= 0x80
+			src[len(src)-1] |= 0x80
+			var failure *DecodeError
+			if err := g.Decode(dst, src); !errors.As(err, &failure) || failure.Index != bad {
+				t.Fatalf("element %d is bad, and Decode returned %v", bad, err)
+			}
+			wantLogs(t, g, "the part before the error", dst.Slice(0, bad), logs[:bad]...)
+			wantLogs(t, g, "the part from the error on", dst.Slice(bad, n), make([]Scalar, n-bad)...)
+		}
+	})
+}
+
+func TestP7EveryPayloadEmbedsInThePrimeOrderGroup(t *testing.T) {
+	forEachGroup(t, func(t *testing.T, g Group) {
+		one := ScalarFromUint64(1)
+		orderLessOne := new(Scalar).Negate(&one)
+		check := func(t rapid.TB, payload [PayloadSize]byte) {
+			e, p, q := g.Embed(&payload), g.NewPoints(1), g.NewPoints(1)
+			if err := g.Decode(p, e[:]); err != nil || e == (Element{}) {
+				t.Fatalf("%x embeds as %x: %v", payload, e, err)
+			}
+			g.Mul(q, orderLessOne, p)
+			g.Add(q, q, p)
+			wantLogs(t, g, "the order times the element", q, Scalar{})
+			again := Element(encoded(g, p))
+			if got, ok := g.Extract(&again); !ok || got != payload {
+				t.Fatalf("%x came back as %x, %v", payload, got, ok)
+			}
+		}
+		check(t, [PayloadSize]byte{})
+		check(t, [PayloadSize]byte(bytes.Repeat([]byte{0xff}, PayloadSize)))
+		rapid.Check(t, func(t *rapid.T) {
+			check(t, [PayloadSize]byte(rapid.SliceOfN(rapid.Byte(), PayloadSize, PayloadSize).Draw(t, "payload")))
+		})
+		if _, ok := g.Extract(&Element{}); ok {
+			t.Error("the identity carries a payload")
+		}
+	})
+}
+
+func TestUnequalLengthsPanic(t *testing.T) {
+	forEachGroup(t, func(t *testing.T, g Group) {
+		one, two, k := g.NewPoints(1), g.NewPoints(2), make([]Scalar, 2)
+		for name, call := range map[string]func(){
+			"Decode":      func() { _ = g.Decode(one, make([]byte, 64)) },
+			"Encode":      func() { g.Encode(make([]byte, 64), one) },
+			"FromUniform": func() { g.FromUniform(one, make([]byte, 128)) },
+			"Gather":      func() { g.Gather(two, one, []uint32{0}) },
+			"Add":         func() { g.Add(one, one, two) },
+			"Sub":         func() { g.Sub(one, two, one) },
+			"Mul":         func() { g.Mul(one, &k[0], two) },
+			"MultiMul":    func() { g.MultiMulVarTime(one, k[:1], two) },
+			"NewTable":    func() { g.NewTable(two, 1) },
+			"Table.Mul":   func() { g.Base().Mul(one, k) },
+		} {
+			func() {
+				defer func() {
+					if recover() == nil {
+						t.Errorf("%s did not panic", name)
+					}
+				}()
+				call()
+			}()
+		}
+	})
+}
