@@ -87,6 +87,10 @@ type Config struct {
 	// This is unsafe: see [WithoutRisk]. Every surviving replica needs the same list.
 	Without []int
 
+	// Retain is how many bytes of batches that App has stored are kept, in memory
+	// and on disk, so that a lagging replica needs no Restore. Zero means 64 MiB.
+	Retain uint64
+
 	// Logger receives changes of phase and leader, and damage found. It may be nil.
 	Logger *slog.Logger
 }

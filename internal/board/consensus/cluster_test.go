@@ -1,0 +1,263 @@
+package consensus
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+)
+
+const patience = time.Minute
+
+// A cluster is real nodes on loopback sockets and real disks.
+type cluster struct {
+	t       testing.TB
+	retain  uint64
+	members []*member
+}
+
+// A member is a node's machine and application. The application keeps a hash
+// of each batch, and outlives the node as if it were on disk.
+type member struct {
+	c        *cluster
+	id       int
+	dir      string
+	listener net.Listener
+	cancel   context.CancelFunc
+	done     chan error
+
+	mu       sync.Mutex
+	node     *Node
+	applied  []record
+	restores int
+	frozen   bool              // its streams move no bytes
+	onApply  func(Batch) error // may be nil
+}
+
+type record struct {
+	Position
+	hash [sha256.Size]byte
+}
+
+func newCluster(t testing.TB, size int, retain uint64) *cluster {
+	c := &cluster{t: t, retain: retain}
+	for id := 1; id <= size; id++ {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		m := &member{c: c, id: id, dir: t.TempDir(), listener: listener}
+		c.members = append(c.members, m)
+		go m.accept()
+	}
+	t.Cleanup(func() {
+		for _, m := range c.members {
+			m.kill()
+			_ = m.listener.Close()
+		}
+	})
+	for _, m := range c.members {
+		m.start()
+	}
+	return c
+}
+
+// accept stands in for authentication: a dialler's first byte is its number.
+func (m *member) accept() {
+	for {
+		conn, err := m.listener.Accept()
+		if err != nil {
+			return
+		}
+		go func() {
+			defer conn.Close()
+			peer := make([]byte, 1)
+			if _, err := io.ReadFull(conn, peer); err == nil && m.running() != nil {
+				m.running().Accept(int(peer[0]), &freezable{conn, m})
+			}
+		}()
+	}
+}
+
+func (m *member) dial(ctx context.Context, peer int) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", m.c.members[peer-1].listener.Addr().String())
+	if err != nil {
+		return nil, err
+	}
+	_, _ = conn.Write([]byte{byte(m.id)})
+	return &freezable{conn, m}, nil
+}
+
+// A freezable stream stalls, without closing, while its member is frozen.
+type freezable struct {
+	net.Conn
+	m *member
+}
+
+func (f *freezable) thaw() {
+	for locked(f.m, func() bool { return f.m.frozen }) {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func (f *freezable) Read(b []byte) (int, error) {
+	defer f.thaw()
+	return f.Conn.Read(b)
+}
+
+func (f *freezable) Write(b []byte) (int, error) {
+	f.thaw()
+	return f.Conn.Write(b)
+}
+
+func locked[T any](m *member, f func() T) T {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return f()
+}
+
+func (m *member) set(f func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	f()
+}
+
+func (m *member) running() *Node { return locked(m, func() *Node { return m.node }) }
+
+func (m *member) records() []record { return locked(m, func() []record { return m.applied }) }
+
+func (m *member) status() Status {
+	status, _ := m.running().Status()
+	return status
+}
+
+func (m *member) snapshot() Snapshot {
+	records := m.records()
+	if len(records) == 0 {
+		return Snapshot{}
+	}
+	return Snapshot{Position: records[len(records)-1].Position, Descriptor: []byte(strconv.Itoa(len(records)))}
+}
+
+func (m *member) Apply(_ context.Context, batches []Batch) error {
+	onApply := locked(m, func() func(Batch) error { return m.onApply })
+	for _, b := range batches {
+		if onApply != nil {
+			if err := onApply(b); err != nil {
+				return err
+			}
+		}
+		r := record{b.Position, sha256.Sum256(b.Data)}
+		m.set(func() { m.applied = append(m.applied, r) })
+	}
+	m.running().Stored(m.snapshot())
+	return nil
+}
+
+func (m *member) Restore(_ context.Context, snapshot Snapshot, from int) error {
+	count, _ := strconv.Atoi(string(snapshot.Descriptor))
+	records := m.c.members[from-1].records()
+	if len(records) < count {
+		return errors.New("the peer lacks the snapshot")
+	}
+	m.set(func() { m.applied, m.restores = slices.Clone(records[:count]), m.restores+1 })
+	return nil
+}
+
+func (m *member) start() {
+	node, err := Open(Config{
+		Self: m.id, Replicas: len(m.c.members), Dir: m.dir, Dial: m.dial, App: m, Stored: m.snapshot(), Retain: m.c.retain,
+	})
+	if err != nil {
+		m.c.t.Fatal(err)
+	}
+	m.set(func() { m.node = node })
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan error, 1)
+	m.cancel, m.done = cancel, done
+	go func() { done <- node.Run(ctx) }()
+}
+
+// wait returns what Run returned.
+func (m *member) wait() error {
+	defer m.cancel()
+	done := m.done
+	m.done = nil
+	return <-done
+}
+
+// kill stops the node without a hand-over.
+func (m *member) kill() {
+	if m.done == nil {
+		return
+	}
+	m.running().stop(errStopped)
+	m.set(func() { m.frozen = false })
+	if err := m.wait(); err != nil {
+		m.c.t.Errorf("replica %d: %v", m.id, err)
+	}
+}
+
+func (c *cluster) await(what string, done func() bool) {
+	c.t.Helper()
+	for deadline := time.Now().Add(patience); !done(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			c.t.Fatalf("gave up waiting for %s", what)
+		}
+	}
+}
+
+func (c *cluster) leader() (leader *member) {
+	c.t.Helper()
+	c.await("a leader", func() bool {
+		for _, m := range c.members {
+			if m.status().Leader == m.id {
+				leader = m
+			}
+		}
+		return leader != nil
+	})
+	return leader
+}
+
+// commit proposes a batch until it has been applied on m.
+func (m *member) commit(batch []byte) {
+	m.c.t.Helper()
+	hash, before := sha256.Sum256(batch), len(m.records())
+	var proposed time.Time
+	var term uint64
+	m.c.await(fmt.Sprintf("replica %d to apply a batch", m.id), func() bool {
+		if now := m.status().Term; (now != term || time.Since(proposed) > time.Second) && m.running().Propose(batch) == nil {
+			proposed, term = time.Now(), now
+		}
+		return slices.ContainsFunc(m.records()[before:], func(r record) bool { return r.hash == hash })
+	})
+}
+
+func (m *member) commitMany(count int) {
+	m.c.t.Helper()
+	for range count {
+		m.commit(fmt.Appendf(nil, "batch %d from %d", len(m.records()), m.id))
+	}
+}
+
+// agree waits until every replica has joined and has applied all that reference has.
+func (c *cluster) agree(reference *member) {
+	c.t.Helper()
+	want := reference.records()
+	for _, m := range c.members {
+		c.await(fmt.Sprintf("replica %d to catch up", m.id), func() bool {
+			return m.status().Phase == Joined && len(m.records()) >= len(want)
+		})
+		if !slices.Equal(m.records()[:len(want)], want) {
+			c.t.Fatalf("replicas %d and %d disagree", m.id, reference.id)
+		}
+	}
+}

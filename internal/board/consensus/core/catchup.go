@@ -1,0 +1,142 @@
+package core
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	fetchTicks = 50  // without an answer before another peer is asked
+	stallTicks = 400 // without progress before a new goal is sought
+)
+
+// A goal is a position that a replica's log must reach before it enters Raft.
+type goal struct {
+	Position
+	committed bool   // it is a marker
+	source    int    // whom to ask
+	reached   uint64 // the log is known to agree with the goal's up to here
+	idle      int    // ticks without progress
+}
+
+// pursue ends the wait, and starts to fetch the log up to g.
+func (c *Core) pursue(g *goal, term uint64) {
+	c.own.waiting, c.goal = false, g
+	c.raiseTerm(term)
+	c.vote = uint64(c.cfg.Self)
+	c.broadcastReport()
+	switch {
+	case c.log.contains(g.Position) && c.commit <= g.Index:
+		c.advance(g.Index)
+	case c.commit < g.Index:
+		c.advance(c.commit)
+	default:
+		c.out.Err = ErrDiverged
+	}
+}
+
+// raiseTerm moves up to term, in which the replica may once have voted.
+func (c *Core) raiseTerm(term uint64) {
+	if term > c.term {
+		c.term, c.vote = term, uint64(c.cfg.Self)
+	}
+}
+
+// advance notes progress up to index, and takes the next step.
+func (c *Core) advance(index uint64) {
+	g := c.goal
+	g.reached, g.idle = index, 0
+	if g.reached < g.Index {
+		c.send(g.source, &fetch{goal: g.Position, after: g.reached})
+		return
+	}
+	c.floor = min(c.floor, c.log.lastIndex())
+	c.write(c.log.last(), nil)
+}
+
+// joinIfReady enters Raft once the goal is reached and everything is synced.
+func (c *Core) joinIfReady() {
+	if c.goal.reached < c.goal.Index || len(c.pending) > 0 {
+		return
+	}
+	if c.goal.committed {
+		c.commit = max(c.commit, c.goal.Index)
+	}
+	c.startRaft()
+}
+
+func (c *Core) tickCatchUp() {
+	g := c.goal
+	if g.reached >= g.Index || c.restoring() {
+		return
+	}
+	g.idle++
+	// A goal is given up only when another can be had: it may be the last one going.
+	hasLeader := slices.ContainsFunc(c.peers, func(p *peer) bool { return p.report != nil && p.report.leading })
+	if g.idle >= stallTicks && (hasLeader || len(c.missing()) == 0) {
+		c.wait()
+	} else if g.idle%fetchTicks == 0 {
+		next := slices.IndexFunc(c.peers, func(p *peer) bool { return p.id > g.source })
+		g.source = c.peers[max(next, 0)].id
+		c.send(g.source, &fetch{goal: g.Position, after: g.reached})
+	}
+}
+
+// onFetch serves a peer's catching up, in any phase: two logs that contain the
+// same position agree up to it, and a snapshot holds committed batches only.
+func (c *Core) onFetch(from int, f *fetch) {
+	switch {
+	case f.after >= f.goal.Index:
+	case !c.log.contains(f.goal) && c.log.base.Index < f.goal.Index:
+	case f.after < c.log.base.Index:
+		c.send(from, &offer{goal: f.goal, base: c.log.base.Index, snapshot: c.log.snapshot})
+	default:
+		entries := c.log.slice(f.after, f.goal.Index, maxAppendBytes)
+		c.send(from, &chunk{goal: f.goal, prev: c.log.at(f.after), entries: entries})
+	}
+}
+
+// fetching reports whether the replica still lacks part of the log up to goal.
+func (c *Core) fetching(goal Position) bool {
+	return c.raft == nil && c.goal != nil && c.goal.Position == goal && c.goal.reached < goal.Index
+}
+
+func (c *Core) onChunk(ch *chunk) {
+	if !c.fetching(ch.goal) || c.restoring() || ch.prev.Index != c.goal.reached || len(ch.entries) == 0 {
+		return
+	}
+	if !c.log.contains(ch.prev) {
+		c.out.Err = ErrDiverged
+		return
+	}
+	// Entries that match stay, with those after them, which may be committed.
+	differs := func(e *pb.Entry) bool { return !c.log.contains(Position{e.GetIndex(), e.GetTerm()}) }
+	if i := slices.IndexFunc(ch.entries, differs); i >= 0 {
+		c.write(c.log.at(ch.prev.Index+uint64(i)), ch.entries[i:])
+	}
+	c.advance(ch.prev.Index + uint64(len(ch.entries)))
+}
+
+// onOffer restores a peer's snapshot, unless the entries that the peer still
+// has are enough. Each restore leaves only what arrived during it, so under
+// load they shrink until one ends within the retained entries.
+func (c *Core) onOffer(from int, o *offer) {
+	at, restore := o.snapshot.Position, &Task{Snapshot: o.snapshot, From: from}
+	switch {
+	case c.fetching(o.goal) && !c.restoring() && c.goal.reached < o.base:
+		if c.log.contains(at) {
+			c.advance(at.Index)
+		} else {
+			c.assign(restore)
+		}
+	case c.raft == nil || o.term < c.term:
+	case c.log.contains(at):
+		c.step(from, &raftMessage{kind: pb.MsgApp, term: o.term, at: at, commit: at.Index})
+	case c.commit >= o.base:
+		// Raft answers an append below its commit index with that index.
+		c.step(from, &raftMessage{kind: pb.MsgApp, term: o.term})
+	default:
+		c.assign(restore)
+	}
+}

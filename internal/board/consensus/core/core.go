@@ -1,0 +1,256 @@
+// Package core is the replication protocol of the board: Raft, and a way back
+// into it for a replica whose disk may be old or empty. It has no clock, disk,
+// socket or goroutine. A driver feeds it ticks, messages and completions, and
+// after each one carries out its [Output].
+//
+// # Protocol
+//
+// A replica cannot tell whether its disk is current, so it starts outside Raft,
+// draws a nonce, and waits for a goal: a log position that covers every promise
+// it may have made before. It gets one in either of two ways.
+//
+//   - Marker. The leader appends an entry for the nonce. The waiting replica
+//     acknowledges nothing, so the entry commits on a majority drawn from the
+//     others alone. That entry is the goal.
+//   - Exchange. When too few are left to commit a marker, all replicas leave
+//     Raft. Each reports its last position and term, with the nonces it has
+//     seen. Reports that all name the same nonces show that everyone was out of
+//     Raft at one moment. The most recent position among them is the goal, and
+//     the term goes above all of theirs.
+//
+// The replica fetches the log up to its goal from any peer, syncs it, and
+// enters Raft with its vote in that term spent.
+//
+// # Invariants
+//
+// Call a replica stale from the moment it loses synced data until it next
+// enters Raft. While no more than half of the replicas, rounded down, are stale
+// at once (two of five):
+//
+//  1. Every application is handed the same batches in the same order.
+//  2. A batch is handed over only after a majority has synced it, and is never lost.
+//  3. A replica votes and acknowledges only in Raft, and only for what it has synced.
+//  4. A replica is Joined only once its application has every batch that was
+//     committed before the replica began to wait.
+//
+// Replicas are trusted to follow the protocol. Malformed messages are refused,
+// but a replica that lies can stall or fork the order; the application's
+// signed checkpoints are what expose that.
+package core
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+)
+
+// TickInterval is how often a driver calls [Core.Tick].
+const TickInterval = 10 * time.Millisecond
+
+const defaultRetain = 64 << 20
+
+// Config describes one start of one replica.
+type Config struct {
+	// Self is the replica's number, from 1 to Replicas.
+	Self     int
+	Replicas int
+	// Stored is the state that the application starts with.
+	Stored Snapshot
+	// Without names the replicas that an exchange need not wait for.
+	Without []int
+	// Retain is how many bytes of entries that the application has stored are
+	// kept for replicas that lag. Zero means 64 MiB.
+	Retain uint64
+	// Rand is the only source of chance. It must never repeat across starts.
+	Rand *rand.Rand
+}
+
+// Check reports what is wrong with the replicas' numbers, if anything.
+func (cfg Config) Check() error {
+	if cfg.Replicas < 1 || cfg.Replicas > MaxReplicas {
+		return fmt.Errorf("a board has 1 to %d replicas, not %d", MaxReplicas, cfg.Replicas)
+	}
+	for _, replica := range append([]int{cfg.Self}, cfg.Without...) {
+		if replica < 1 || replica > cfg.Replicas {
+			return fmt.Errorf("there is no replica %d: they are numbered 1 to %d", replica, cfg.Replicas)
+		}
+	}
+	if slices.Contains(cfg.Without, cfg.Self) {
+		return fmt.Errorf("replica %d cannot go on without itself", cfg.Self)
+	}
+	if gone := slices.Compact(slices.Sorted(slices.Values(cfg.Without))); cfg.Replicas-len(gone) < cfg.majority() {
+		return fmt.Errorf("a board of %d replicas needs %d to go on; start new machines with the lost replicas' keys",
+			cfg.Replicas, cfg.majority())
+	}
+	return nil
+}
+
+func (cfg Config) majority() int { return cfg.Replicas/2 + 1 }
+
+// Output is what the driver must do next.
+type Output struct {
+	// Send may be delayed, reordered or lost.
+	Send []Envelope
+	// Write is to be appended to the disk, in order, and confirmed with [Core.Synced].
+	Write []Record
+	// Compact is an index: the oldest records may be deleted as long as their
+	// Index is no greater, except for the last one synced.
+	Compact uint64
+	// Task, if not nil, is for the application; confirm it with [Core.Done].
+	Task *Task
+	// Err, if not nil, means that the replica must stop.
+	Err error
+}
+
+// An Envelope is a message for another replica's [Core.Receive].
+type Envelope struct {
+	To   int
+	Data []byte
+	// Bulk messages may be large, and should not hold up the others.
+	Bulk bool
+}
+
+// A Core is the protocol state of one replica. It is not safe for concurrent use.
+type Core struct {
+	cfg   Config
+	out   Output
+	now   int     // ticks since the start
+	peers []*peer // the other replicas, in order
+
+	log     *entryLog
+	term    uint64
+	floor   uint64 // the highest index that this disk has known to be committed
+	commit  uint64
+	pending []pendingWrite
+	backlog uint64 // bytes in pending
+
+	// The replica is waiting while goal is nil, and then catching up until raft is set.
+	own     report // frozen when the wait ends
+	blocked int    // ticks for which too few have been left to commit
+	goal    *goal
+	raft    *raft.RawNode
+	vote    uint64
+	leader  int
+	timer   electionTimer
+
+	task    *Task  // what the application is working on
+	handed  uint64 // the index that it reaches once it has applied all it was given
+	arrived bool   // whether it has applied everything up to the goal
+}
+
+// New starts a replica from the records that its disk holds, oldest first.
+// Any of them may be missing.
+func New(cfg Config, records []Record) (*Core, error) {
+	if err := cfg.Check(); err != nil {
+		return nil, err
+	}
+	cfg.Retain = cmp.Or(cfg.Retain, defaultRetain)
+	c := &Core{cfg: cfg, log: &entryLog{}}
+	for id := 1; id <= cfg.Replicas; id++ {
+		if id != cfg.Self {
+			c.peers = append(c.peers, &peer{id: id, gone: slices.Contains(cfg.Without, id)})
+		}
+	}
+	if err := c.replay(records); err != nil {
+		return nil, err
+	}
+	c.adopt(cfg.Stored)
+	c.wait()
+	return c, nil
+}
+
+// Tick advances the replica's clock by TickInterval.
+func (c *Core) Tick() {
+	c.now++
+	if c.raft != nil {
+		c.tickRaft()
+	} else if c.goal != nil {
+		c.tickCatchUp()
+	}
+	c.tickRejoin()
+}
+
+// Receive takes a message from another replica, and keeps data. It returns an
+// error, and changes nothing, if the message is malformed.
+func (c *Core) Receive(from int, data []byte) error {
+	p := c.peer(from)
+	if p == nil {
+		return fmt.Errorf("replica %d is not a peer", from)
+	}
+	m, err := parseMessage(data)
+	if err != nil {
+		return err
+	}
+	switch m := m.(type) {
+	case *report:
+		if len(m.seen) != c.cfg.Replicas {
+			return fmt.Errorf("replica %d belongs to a board of %d replicas, not %d", from, len(m.seen), c.cfg.Replicas)
+		}
+		c.onReport(p, m)
+	case *admission:
+		c.onAdmission(from, m)
+	case *fetch:
+		c.onFetch(from, m)
+	case *chunk:
+		c.onChunk(m)
+	case *offer:
+		c.onOffer(from, m)
+	case *proposal:
+		_ = c.appendEntry(entryBatch, m.batch) // Proposals are made again if they are lost.
+	case *raftMessage:
+		c.step(from, m)
+	}
+	return nil
+}
+
+// Propose sends a copy of batch towards the leader. Success promises nothing.
+func (c *Core) Propose(batch []byte) error {
+	switch {
+	case len(batch) == 0 || len(batch) > MaxBatch:
+		return fmt.Errorf("a batch has 1 to %d bytes, not %d", MaxBatch, len(batch))
+	case c.leader == 0:
+		return ErrNoLeader
+	case c.leading():
+		return c.appendEntry(entryBatch, batch)
+	}
+	c.send(c.leader, &proposal{batch})
+	return nil
+}
+
+// Output returns what the calls since the last Output have left to do.
+func (c *Core) Output() Output {
+	c.deliver()
+	out := c.out
+	out.Compact = c.log.base.Index
+	c.out = Output{Err: out.Err}
+	return out
+}
+
+// Status returns the replica's view of the cluster.
+func (c *Core) Status() Status {
+	s := Status{Leader: c.leader, Term: c.term, Restoring: c.restoring()}
+	if c.arrived {
+		s.Phase = Joined
+	} else if c.goal != nil {
+		s.Phase = CatchingUp
+	}
+	if c.leader == 0 {
+		s.WaitingFor = c.missing()
+	}
+	return s
+}
+
+func (c *Core) peer(id int) *peer {
+	if i := slices.IndexFunc(c.peers, func(p *peer) bool { return p.id == id }); i >= 0 {
+		return c.peers[i]
+	}
+	return nil
+}
+
+func (c *Core) send(to int, m message) {
+	c.out.Send = append(c.out.Send, Envelope{To: to, Data: encodeMessage(m), Bulk: isBulk(m)})
+}

@@ -1,0 +1,108 @@
+package core
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// Only a leader is ticked inside the library. A follower's timer is kept here,
+// so that its chance comes from Config.Rand, and so that followers can take
+// turns to stand instead of splitting the vote.
+const (
+	heartbeatTicks = 5
+	quorumTicks    = 50 // a leader that hears no majority for this long steps down
+	leaseTicks     = 30 // a follower backs no candidate for this long after hearing its leader
+	graceTicks     = 3  // for the others' leases to end too
+	turnTicks      = 7  // between one follower's turn and the next: enough to win at 40 ms round trips
+	retryTicks     = 20 // the least wait after a failed election; it doubles with each term
+	maxDoublings   = 4
+	handOverTicks  = 500 // between an overloaded leader's attempts to hand over
+)
+
+type electionTimer struct {
+	elapsed    int
+	timeout    int
+	terms      int // begun since there was last a leader
+	handOverAt int // the tick before which an overloaded leader stays
+}
+
+func (c *Core) tickRaft() {
+	t := &c.timer
+	switch {
+	case c.leading():
+		t.terms = 0
+		if c.overloaded() && c.now >= t.handOverAt {
+			t.handOverAt = c.now + handOverTicks
+			c.HandOver()
+		}
+		c.raft.Tick()
+		c.drain()
+	case c.leader == 0 && len(c.pending) > 0:
+		// Its own disk is what the election is waiting for.
+	default:
+		t.elapsed++
+		if t.elapsed >= t.timeout {
+			c.campaign()
+		} else if t.elapsed >= leaseTicks && c.leader != 0 {
+			c.forgetLeader()
+		}
+	}
+}
+
+func (c *Core) campaign() {
+	c.retryLater()
+	_ = c.raft.Campaign() // It cannot fail.
+	c.drain()
+}
+
+func (c *Core) forgetLeader() {
+	_ = c.raft.ForgetLeader() // It cannot fail.
+	c.drain()
+}
+
+// heardLeader restarts the timer. Turns go by number, starting after the leader.
+func (c *Core) heardLeader() {
+	turn := (c.cfg.Self - c.leader - 1 + c.cfg.Replicas) % c.cfg.Replicas
+	c.timer.elapsed, c.timer.terms = 0, 0
+	c.timer.timeout = leaseTicks + graceTicks + turn*turnTicks
+}
+
+// termBegan gives an election time to finish: more each time one has failed,
+// so that slow disks and links get there in the end.
+func (c *Core) termBegan() {
+	c.retryLater()
+	c.timer.terms++
+}
+
+func (c *Core) retryLater() {
+	least := retryTicks << min(c.timer.terms, maxDoublings)
+	c.timer.elapsed, c.timer.timeout = 0, least+c.cfg.Rand.IntN(least)
+}
+
+// Disconnected hints that a peer's process has died. If it led, its lease ends now.
+func (c *Core) Disconnected(id int) {
+	if c.raft != nil && id == c.leader && !c.leading() {
+		c.timer.elapsed = max(c.timer.elapsed, leaseTicks)
+		c.forgetLeader()
+	}
+}
+
+// HandOver asks the most advanced follower to lead in this replica's place.
+// It reports whether this replica leads and there is one to ask.
+func (c *Core) HandOver() bool {
+	if !c.leading() {
+		return false
+	}
+	var heir, match uint64
+	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if p := c.peer(int(id)); p != nil && p.report != nil && !p.report.waiting && progress.Match > match {
+			heir, match = id, progress.Match
+		}
+	})
+	if heir == 0 {
+		return false
+	}
+	c.raft.TransferLeader(heir)
+	c.drain()
+	return true
+}

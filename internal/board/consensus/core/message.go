@@ -1,0 +1,195 @@
+package core
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// MaxMessage is the size in bytes of the largest message.
+const MaxMessage = MaxBatch + 1<<10
+
+// A message is its kind's byte followed by its fields.
+type message interface {
+	structure
+	tag() byte
+}
+
+const (
+	tagRaft byte = iota + 1
+	tagProposal
+	tagReport
+	tagAdmission
+	tagFetch
+	tagChunk
+	tagOffer
+)
+
+// A raftMessage has the fields of the library's messages that replicas use.
+type raftMessage struct {
+	kind     pb.MessageType
+	term     uint64
+	at       Position
+	commit   uint64
+	hint     uint64
+	reject   bool
+	transfer bool
+	entries  []*pb.Entry
+}
+
+var raftKinds = []pb.MessageType{
+	pb.MsgApp, pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgHeartbeatResp,
+	pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgVote, pb.MsgVoteResp, pb.MsgTimeoutNow,
+}
+
+func (*raftMessage) tag() byte { return tagRaft }
+
+func (m *raftMessage) fields(c *codec) {
+	kind := []byte{byte(m.kind)}
+	c.fixed(kind)
+	m.kind = pb.MessageType(kind[0])
+	c.numbers(&m.term, &m.commit, &m.hint)
+	c.position(&m.at)
+	c.flags(&m.reject, &m.transfer)
+	if m.kind == pb.MsgApp {
+		c.entries(m.at.Index, &m.entries)
+	}
+	c.require(m.term > 0 && slices.Contains(raftKinds, m.kind))
+}
+
+// A proposal carries a batch to the leader.
+type proposal struct{ batch []byte }
+
+func (*proposal) tag() byte { return tagProposal }
+
+func (m *proposal) fields(c *codec) {
+	c.bytes(&m.batch, MaxBatch)
+	c.require(len(m.batch) > 0)
+}
+
+// A report goes to every peer several times a second. While its sender waits,
+// it asks for a marker and takes part in any exchange. Afterwards all but its
+// flags stay as they were, for peers who have yet to finish that exchange.
+type report struct {
+	waiting bool
+	leading bool
+	last    Position
+	term    uint64
+	floor   uint64
+	seen    []nonce // each replica's latest nonce, the sender's own included
+}
+
+func (*report) tag() byte { return tagReport }
+
+func (m *report) fields(c *codec) {
+	c.flags(&m.waiting, &m.leading)
+	c.position(&m.last)
+	c.numbers(&m.term, &m.floor)
+	count := []byte{byte(len(m.seen))}
+	c.fixed(count)
+	if c.reading {
+		m.seen = make([]nonce, count[0])
+	}
+	for i := range m.seen {
+		c.fixed(m.seen[i][:])
+	}
+}
+
+// An admission says that the marker for a nonce is committed.
+type admission struct {
+	nonce  nonce
+	marker Position
+}
+
+func (*admission) tag() byte { return tagAdmission }
+
+func (m *admission) fields(c *codec) {
+	c.fixed(m.nonce[:])
+	c.position(&m.marker)
+}
+
+// A fetch asks for the entries that follow an index in the log that leads to goal.
+type fetch struct {
+	goal  Position
+	after uint64
+}
+
+func (*fetch) tag() byte { return tagFetch }
+
+func (m *fetch) fields(c *codec) {
+	c.position(&m.goal)
+	c.numbers(&m.after)
+}
+
+// A chunk answers a fetch with entries.
+type chunk struct {
+	goal    Position
+	prev    Position
+	entries []*pb.Entry
+}
+
+func (*chunk) tag() byte { return tagChunk }
+
+func (m *chunk) fields(c *codec) {
+	c.position(&m.goal)
+	c.position(&m.prev)
+	c.entries(m.prev.Index, &m.entries)
+}
+
+// An offer says that the sender has no entries up to base, and names its
+// snapshot. It answers a fetch for goal, or comes from the leader of term.
+type offer struct {
+	goal     Position
+	term     uint64
+	base     uint64
+	snapshot Snapshot
+}
+
+func (*offer) tag() byte { return tagOffer }
+
+func (m *offer) fields(c *codec) {
+	c.position(&m.goal)
+	c.numbers(&m.term, &m.base)
+	c.position(&m.snapshot.Position)
+	c.bytes(&m.snapshot.Descriptor, MaxDescriptor)
+	c.require(m.base <= m.snapshot.Index)
+}
+
+// isBulk keeps empty appends with full ones, since Raft is slow when they cross.
+func isBulk(m message) bool {
+	if r, ok := m.(*raftMessage); ok {
+		return r.kind == pb.MsgApp
+	}
+	return m.tag() == tagProposal || m.tag() == tagChunk
+}
+
+func encodeMessage(m message) []byte { return encode([]byte{m.tag()}, m) }
+
+func parseMessage(data []byte) (message, error) {
+	if len(data) == 0 {
+		return nil, errors.New("empty message")
+	}
+	var m message
+	switch data[0] {
+	case tagRaft:
+		m = &raftMessage{}
+	case tagProposal:
+		m = &proposal{}
+	case tagReport:
+		m = &report{}
+	case tagAdmission:
+		m = &admission{}
+	case tagFetch:
+		m = &fetch{}
+	case tagChunk:
+		m = &chunk{}
+	case tagOffer:
+		m = &offer{}
+	}
+	if m == nil || !decode(data[1:], m) {
+		return nil, fmt.Errorf("malformed message of kind %d", data[0])
+	}
+	return m, nil
+}
