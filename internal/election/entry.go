@@ -43,6 +43,13 @@ const (
 	KindMove
 	KindDecryption
 	KindResult
+	KindEscrow
+	KindMixerHold
+	KindCustodianHold
+	KindStandIn
+	KindStandInShuffle
+	KindMixerHolderDecryption
+	KindCustodianDecryption
 )
 
 // kindInfo says what a kind is called, who writes it, and when.
@@ -77,6 +84,14 @@ var kinds = [256]kindInfo{
 	KindMove:       {"move", Mixer, Mixing, Mixing, func() Entry { return new(Move) }},
 	KindDecryption: {"decryption", Mixer, Mixing, Mixing, func() Entry { return new(Decryption) }},
 	KindResult:     {"result", Board, Mixing, Mixing, func() Entry { return new(Result) }},
+
+	KindEscrow:                {"escrow", Mixer, Setup, Setup, func() Entry { return new(Escrow) }},
+	KindMixerHold:             {"mixer-hold", Mixer, Setup, Setup, func() Entry { return &Hold{Party{Role: Mixer}} }},
+	KindCustodianHold:         {"custodian-hold", Custodian, Setup, Setup, func() Entry { return &Hold{Party{Role: Custodian}} }},
+	KindStandIn:               {"stand-in", Custodian, Mixing, Mixing, func() Entry { return new(StandIn) }},
+	KindStandInShuffle:        {"stand-in-shuffle", Custodian, Mixing, Mixing, func() Entry { return new(StandInShuffle) }},
+	KindMixerHolderDecryption: {"holder-decryption", Mixer, Mixing, Mixing, func() Entry { return &HolderDecryption{Holder: Party{Role: Mixer}} }},
+	KindCustodianDecryption:   {"custodian-decryption", Custodian, Mixing, Mixing, func() Entry { return &HolderDecryption{Holder: Party{Role: Custodian}} }},
 }
 
 func (k Kind) String() string {
@@ -256,6 +271,10 @@ func Blobs(entry Entry) []Blob {
 	case *Completion:
 		return []Blob{entry.Output, entry.Proof}
 	case *Decryption:
+		return []Blob{entry.Shares}
+	case *StandInShuffle:
+		return []Blob{entry.Output, entry.Proof}
+	case *HolderDecryption:
 		return []Blob{entry.Shares}
 	}
 	return nil

@@ -256,6 +256,9 @@ func (m *Manifest) validateParties() error {
 			}
 		}
 	}
+	if len(m.Custodians) > 0 && len(m.Mixers) < 2 {
+		errs = append(errs, errors.New("custodians need at least 2 mixers, or they alone could open the ballots"))
+	}
 	if n := len(m.Replicas); m.ReceiptQuorum < Majority(n) || m.ReceiptQuorum > n {
 		errs = append(errs, fmt.Errorf("receipt_quorum must be from %d to %d, with %d replicas", Majority(n), n, n))
 	}

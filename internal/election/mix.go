@@ -35,7 +35,7 @@ func (s *State) checkMix(entry Entry) *Refusal {
 		if entry.Position >= len(s.mixers) {
 			return refuse(Malformed, "a chain of %d mixers has no position %d", len(s.mixers), entry.Position)
 		}
-		return checkNumber(entry, entry.Mixer, entry.Number, m.Attempts+1)
+		return checkNumber(entry, Party{Mixer, entry.Mixer}, entry.Number, m.Attempts+1)
 	case *Completion:
 		if refusal := s.checkOpen(entry.Mixer, entry.Number); refusal != nil {
 			return refusal
@@ -43,29 +43,26 @@ func (s *State) checkMix(entry Entry) *Refusal {
 		if entry.Shuffling != s.mixers[entry.Mixer].Open.Shuffling {
 			return refuse(OutOfOrder, "%s completes another statement than it attempted", Party{Mixer, entry.Mixer})
 		}
-		if entry.Proof.Size() > maxProofSize(ballots) {
-			return refuse(TooLarge, "a proof for %d ballots has at most %d bytes", ballots, maxProofSize(ballots))
-		}
-		return checkRows(entry.Mixer, entry.Output, ballots)
+		return checkShuffleSize(Party{Mixer, entry.Mixer}, entry.Output, entry.Proof, ballots)
 	case *Abandon:
 		return s.checkOpen(entry.Mixer, entry.Number)
 	case *Move:
-		return checkNumber(entry, entry.Mixer, entry.Round, s.mixers[entry.Target].Moves)
+		return checkNumber(entry, Party{Mixer, entry.Mixer}, entry.Round, s.mixers[entry.Target].Moves)
 	case *Decryption:
-		if refusal := checkNumber(entry, entry.Mixer, entry.Number, s.mixers[entry.Mixer].Decryptions+1); refusal != nil {
+		if refusal := checkNumber(entry, Party{Mixer, entry.Mixer}, entry.Number, s.mixers[entry.Mixer].Decryptions+1); refusal != nil {
 			return refusal
 		}
-		return checkRows(entry.Mixer, entry.Shares, ballots)
+		return checkRows(Party{Mixer, entry.Mixer}, entry.Shares, ballots)
 	}
 	return nil
 }
 
-func checkNumber(entry Entry, mixer, got, want int) *Refusal {
+func checkNumber(entry Entry, author Party, got, want int) *Refusal {
 	if got != want {
-		return refuse(OutOfOrder, "the %s entry of %s has number %d, not %d", entry.Kind(), Party{Mixer, mixer}, got, want)
+		return refuse(OutOfOrder, "the %s entry of %s has number %d, not %d", entry.Kind(), author, got, want)
 	}
 	if got > MaxAttempts {
-		return refuse(TooLarge, "%s has written more than %d %s entries", Party{Mixer, mixer}, MaxAttempts, entry.Kind())
+		return refuse(TooLarge, "%s has written more than %d %s entries", author, MaxAttempts, entry.Kind())
 	}
 	return nil
 }
@@ -77,9 +74,16 @@ func (s *State) checkOpen(mixer, number int) *Refusal {
 	return nil
 }
 
-func checkRows(mixer int, b Blob, ballots int) *Refusal {
+func checkShuffleSize(author Party, output, proof Blob, ballots int) *Refusal {
+	if proof.Size() > maxProofSize(ballots) {
+		return refuse(TooLarge, "a proof for %d ballots has at most %d bytes", ballots, maxProofSize(ballots))
+	}
+	return checkRows(author, output, ballots)
+}
+
+func checkRows(author Party, b Blob, ballots int) *Refusal {
 	if b.Rows != ballots {
-		return refuse(Malformed, "%s gives %d rows for %d ballots", Party{Mixer, mixer}, b.Rows, ballots)
+		return refuse(Malformed, "%s gives %d rows for %d ballots", author, b.Rows, ballots)
 	}
 	return nil
 }

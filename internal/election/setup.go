@@ -89,6 +89,7 @@ func (s *State) missing() []Owed {
 			owed = append(owed, Owed{Party{Mixer, i}, "show that its backup restores"})
 		}
 	}
+	owed = append(owed, s.missingEscrow()...)
 	for i, length := range s.roll.lengths {
 		if length == 0 {
 			owed = append(owed, Owed{Party{Registrar, i}, "publish the roll"})

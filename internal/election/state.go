@@ -20,6 +20,7 @@ type State struct {
 	setup   setup
 	roll    roll
 	mixers  []MixerState
+	custody custody
 	// ballots and turns hold the index of the entry that took each.
 	ballots map[group.Element]uint32
 	turns   map[turn]int64
@@ -45,7 +46,7 @@ type Summary struct {
 type Notice struct {
 	Index int64
 	Entry Entry
-	// Carried marks the Move that makes a majority.
+	// Carried marks the Move or StandIn that makes a majority.
 	Carried bool
 }
 
@@ -65,6 +66,7 @@ func NewState(e *Election) *State {
 		setup:   newSetup(e),
 		roll:    newRoll(len(e.Registrars)),
 		mixers:  make([]MixerState, len(e.Mixers)),
+		custody: newCustody(e),
 		ballots: map[group.Element]uint32{},
 		turns:   map[turn]int64{},
 	}
@@ -193,6 +195,16 @@ func turnOf(entry Entry) turn {
 		return at(KindMove, x.Mixer, x.Target, x.Round)
 	case *Decryption:
 		return at(KindDecryption, x.Mixer, 0, x.Number)
+	case *Escrow:
+		return at(KindEscrow, x.Mixer, x.Element, 0)
+	case *Hold:
+		return at(x.Kind(), x.Holder.Index, 0, 0)
+	case *StandIn:
+		return at(KindStandIn, x.Custodian, x.Target, 0)
+	case *StandInShuffle:
+		return at(KindStandInShuffle, x.Custodian, 0, x.Number)
+	case *HolderDecryption:
+		return at(x.Kind(), x.Holder.Index, x.Mixer, x.Number)
 	}
 	return turn{kind: entry.Kind()}
 }
@@ -267,6 +279,8 @@ func (s *State) checkRules(entry Entry) *Refusal {
 		return s.checkDeadline(entry.Deadline)
 	case *Close:
 		return s.checkDeadline(entry.Deadline)
+	case *Escrow, *Hold, *StandIn, *StandInShuffle, *HolderDecryption:
+		return s.checkCustody(entry)
 	default:
 		return s.checkMix(entry)
 	}
@@ -329,6 +343,8 @@ func (s *State) applyNotice(entry Entry) (carried bool) {
 		s.summary.Deadline = entry.Deadline
 	case *Stop:
 		s.summary.Deadline = 0
+	case *Escrow, *Hold, *StandIn, *StandInShuffle, *HolderDecryption:
+		return s.applyCustody(entry)
 	default:
 		return s.applyMix(entry)
 	}
