@@ -99,7 +99,7 @@ func (p *Params) ProveDecryption(ctx context.Context, s DecryptionStatement, sec
 		return proof, err
 	}
 	j.finish()
-	return p.proveEqualLogs(b, sum(p.g, parts...), innerProduct(b.keyWeights, secrets))
+	return p.proveEqualLogs(b, sum(p.g, parts...), group.InnerProduct(b.keyWeights, secrets))
 }
 
 // proveEqualLogs proves, in constant time, that x is the logarithm both of the

@@ -117,9 +117,9 @@ func (v *verifier) star(a, b vector) group.Scalar {
 		for j := range weighted {
 			weighted[j].Multiply(&weighted[j], &a[lo+j])
 		}
-		parts[lo/scalarBlock] = innerProduct(weighted, b[lo:hi])
+		parts[lo/scalarBlock] = group.InnerProduct(weighted, b[lo:hi])
 	})
-	return innerProduct(parts, powers(one, len(parts)))
+	return group.InnerProduct(parts, powers(one, len(parts)))
 }
 
 // stepEquations are the checks of the single-value product argument.

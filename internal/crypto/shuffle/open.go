@@ -3,6 +3,7 @@ package shuffle
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -198,7 +199,8 @@ func (p *Params) splitRows(ctx context.Context, in *reader, lo, hi int, wanted b
 	}
 	masked = p.g.NewPoints(len(rest) / group.ElementSize)
 	if bad, failed := errors.AsType[*group.DecodeError](p.g.Decode(masked, rest)); failed {
-		return nil, nil, in.invalid(lo + bad.Index/p.width())
+		// The list comes from a verified shuffle, so this is no party's fault.
+		return nil, nil, fmt.Errorf("check D2: row %d of the %s holds an invalid element", lo+bad.Index/p.width()+1, in.name)
 	}
 	return bases, masked, nil
 }

@@ -111,7 +111,7 @@ const shortCost = 0.12
 // A product of the multi-exponentiation, and a row of the zero argument, count
 // as one vector each.
 func (p *prover) share(vectors float64) float64 {
-	return vectors / (float64(p.m)*(shortCost+3) + 5 + float64(len(p.products)*(p.width()+1)))
+	return vectors / (float64(p.m)*(shortCost+3) + 4 + float64(len(p.products)*(p.width()+1)))
 }
 
 func (p *prover) commitPermutation() error {
@@ -203,5 +203,5 @@ func mix(dst, weights vector, openings ...opening) group.Scalar {
 		vectors[i], blinds[i] = o.v, o.blind
 	}
 	combine(dst, weights, vectors...)
-	return innerProduct(weights[:len(blinds)], blinds)
+	return group.InnerProduct(weights[:len(blinds)], blinds)
 }

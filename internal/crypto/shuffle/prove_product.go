@@ -126,7 +126,7 @@ func (p *prover) diagonalsOf(lo, hi int) vector {
 			weighted[c].Multiply(&weights[c], &left.v[lo+c])
 		}
 		for j, right := range p.right {
-			product := innerProduct(weighted, right.v[lo:hi])
+			product := group.InnerProduct(weighted, right.v[lo:hi])
 			diagonals[i+p.m-j].MultiplyAdd(&scales[j], &product, &diagonals[i+p.m-j])
 		}
 	}

@@ -67,9 +67,9 @@ func signed(v int) group.Scalar {
 func (p *prover) weightedRandomness() group.Scalar {
 	parts, x := make(vector, ceilDiv(p.count, scalarBlock)), powers(p.x, min(p.count, scalarBlock))
 	parallel.Do(p.count, scalarBlock, func(lo, hi int) {
-		parts[lo/scalarBlock] = innerProduct(x[:hi-lo], p.randomness(lo, hi))
+		parts[lo/scalarBlock] = group.InnerProduct(x[:hi-lo], p.randomness(lo, hi))
 	})
-	return innerProduct(geometric(p.x, power(p.x, scalarBlock), len(parts)), parts)
+	return group.InnerProduct(geometric(p.x, power(p.x, scalarBlock), len(parts)), parts)
 }
 
 // multiplyOutput returns each product of the plan, for each component in turn.
@@ -143,5 +143,5 @@ func (p *prover) respondSums() {
 	e := powers(p.e, 2*p.m)
 	p.proof.sumBlinds[0] = mix(p.proof.exponents, e, p.exponents...)
 	p.proof.sumBlinds[1] = mix(p.proof.masks, e, p.masks...)
-	p.proof.sumBlinds[2] = innerProduct(e, p.tau)
+	p.proof.sumBlinds[2] = group.InnerProduct(e, p.tau)
 }

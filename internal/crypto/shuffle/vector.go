@@ -130,10 +130,3 @@ func sum(g group.Group, elements ...group.Element) group.Element {
 
 // split returns the bounds of part i of n things cut into nearly equal parts.
 func split(n, parts, i int) (lo, hi int) { return n * i / parts, n * (i + 1) / parts }
-
-func innerProduct(a, b vector) (total group.Scalar) {
-	for i := range a {
-		total.MultiplyAdd(&a[i], &b[i], &total)
-	}
-	return total
-}

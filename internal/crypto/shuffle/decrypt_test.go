@@ -1,0 +1,138 @@
+package shuffle
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+
+	"hustings/internal/crypto/group"
+	"hustings/internal/crypto/schnorr"
+)
+
+func (p *poll) verifyDecryptions(ds ...Decryption) error {
+	return p.VerifyDecryptions(p.t.Context(), p.list(p.ballots), ds, Work{})
+}
+
+// wrongDecryptions returns, for each check on one party, a decryption that only that check stops.
+func (p *poll) wrongDecryptions() map[string]Decryption {
+	unreduced := p.decrypt(p.secrets[0], p.ballots, nil)
+	unreduced.Proof[95] |= 0x80
+
+	// Shares and a proof made with other secrets, in the name of the right keys.
+	impostor := p.decrypt(p.secrets[1], p.ballots, nil)
+	impostor.Statement.Keys = unreduced.Statement.Keys
+	b := p.newBatching(impostor.Statement)
+	var base terms
+	for i, weight := range b.rowWeights(0, p.count) {
+		base.plus(vector{weight}, group.Element(p.ballots[i*p.RowSize():]))
+	}
+	impostor.Proof = must(p.proveEqualLogs(b, base.sum(p.g), group.InnerProduct(b.keyWeights, p.secrets[1])))
+
+	return map[string]Decryption{
+		"D1": unreduced,
+		"D3": p.decrypt(p.secrets[0], p.ballots, func(shares []byte) { shares[31] |= 0x80 }),
+		"D4": impostor,
+		"D5": p.decrypt(p.secrets[0], p.ballots, func(shares []byte) { p.shift(shares[len(shares)-32:], 1) }),
+	}
+}
+
+func TestWrongDecryptionIsNamed(t *testing.T) {
+	p := newPoll(t, group.Ristretto255(), 6, 2)
+	good := p.decrypt(p.secrets[1], p.ballots, nil)
+	for check, bad := range p.wrongDecryptions() {
+		err := p.Open(t.Context(), p.list(p.ballots), []Decryption{good, bad}, collect(new([]byte)), Work{})
+		if wrong, ok := errors.AsType[*CheckError](err); !ok || wrong.Check != check || wrong.Index != 1 {
+			t.Errorf("the forgery for %s gave %#v", check, err)
+		}
+	}
+	if err := p.Open(t.Context(), p.list(p.ballots), []Decryption{good}, collect(new([]byte)), Work{}); err == nil {
+		t.Error("opened without a party")
+	}
+}
+
+func TestC2WrongSharesDoNotCancel(t *testing.T) {
+	p := newPoll(t, group.Ristretto255(), 6, 2)
+	for _, other := range []int{1, 2} { // another key's share, then another row's
+		d := p.decrypt(p.secrets[0], p.ballots, func(shares []byte) {
+			p.shift(shares, 1)
+			p.shift(shares[32*other:], -1)
+		})
+		if got := verdict(p.verifyDecryptions(d)); got != "D5" {
+			t.Errorf("shares 0 and %d: %s", other, got)
+		}
+	}
+}
+
+func TestP2DecryptionChallengesBindEverything(t *testing.T) {
+	p := newPoll(t, group.TestSmall(), 3, 2)
+	d := p.decrypt(p.secrets[0], p.ballots, nil)
+	original := p.newBatching(d.Statement)
+	for name, change := range map[string]func(*Params, *DecryptionStatement){
+		"election": func(p *Params, _ *DecryptionStatement) { p.election[0]++ },
+		"prover":   func(_ *Params, s *DecryptionStatement) { s.Prover = "mixer:2" },
+		"keys":     func(_ *Params, s *DecryptionStatement) { s.Keys = []group.Element{s.Keys[1], s.Keys[0]} },
+		"count":    func(_ *Params, s *DecryptionStatement) { s.Count++ },
+		"list":     func(_ *Params, s *DecryptionStatement) { s.List[31]++ },
+		"shares":   func(_ *Params, s *DecryptionStatement) { s.Shares[31]++ },
+	} {
+		params, s := must(NewParams(p.g, p.election, p.key)), d.Statement
+		change(params, &s)
+		b := params.newBatching(s)
+		if b.seed == original.seed || b.keyWeights[1] == original.keyWeights[1] || b.challenge(&d.Proof) == original.challenge(&d.Proof) {
+			t.Errorf("a challenge does not depend on the %s", name)
+		}
+	}
+	for _, at := range []int{0, 32} {
+		changed := d.Proof
+		changed[at]++
+		if original.challenge(&changed) == original.challenge(&d.Proof) {
+			t.Errorf("the challenge does not depend on the commitment at %d", at)
+		}
+	}
+}
+
+func TestHoldersStandInForALostMixer(t *testing.T) {
+	p := newPoll(t, group.Ristretto255(), 5, 2)
+	polynomial := []vector{p.secrets[1], new(secret).scalars("x", 0, 2), new(secret).scalars("x²", 0, 2)}
+	decryptions, holders := []Decryption{p.decrypt(p.secrets[0], p.ballots, nil)}, []int{5, 1, 3}
+	for i, coefficient := range must(Lagrange(holders)) {
+		share := make(vector, 2)
+		combine(share, powers(signed(holders[i]), 3), polynomial...)
+		d := p.decrypt(share, p.ballots, nil)
+		d.Coefficient = &coefficient
+		decryptions = append(decryptions, d)
+	}
+	var votes []byte
+	if err := p.Open(t.Context(), p.list(p.ballots), decryptions, collect(&votes), Work{}); err != nil || !bytes.Equal(votes, p.plaintexts) {
+		t.Errorf("right votes %v, error %v", bytes.Equal(votes, p.plaintexts), err)
+	}
+	if _, err := Lagrange([]int{1, 2, 1}); err == nil {
+		t.Error("a holder counted twice")
+	}
+}
+
+func TestProverRefusesKeysThatAreNotItsOwn(t *testing.T) {
+	p := newPoll(t, group.TestSmall(), 2, 1)
+	s := DecryptionStatement{Keys: schnorr.Publics(p.g, p.secrets[1]), Count: 2}
+	if _, err := p.ProveDecryption(t.Context(), s, p.secrets[0], p.list(p.ballots), Work{}); err == nil {
+		t.Error("proved")
+	}
+}
+
+func FuzzDecryptionProof(f *testing.F) {
+	p := newPoll(f, group.Ristretto255(), 2, 1)
+	good := p.decrypt(p.secrets[0], p.ballots, nil)
+	shares := good.Shares.(memoryList).rows
+	f.Add(good.Proof[:], shares)
+	f.Fuzz(func(t *testing.T, proof, data []byte) {
+		d := good
+		copy(d.Proof[:], proof)
+		d.Shares = Bytes(data, 32)
+		err := p.VerifyDecryptions(t.Context(), p.list(p.ballots), []Decryption{d}, Work{})
+		_, wrong := errors.AsType[*CheckError](err)
+		if same := d.Proof == good.Proof && slices.Equal(data, shares); same == wrong || same != (err == nil) {
+			t.Fatalf("verdict: %v", err)
+		}
+	})
+}

@@ -1,0 +1,15 @@
+//go:build unix
+
+package mixbench
+
+import (
+	"syscall"
+	"time"
+)
+
+// cpuTime is the processor time that this process has used, over all threads.
+func cpuTime() (time.Duration, error) {
+	var usage syscall.Rusage
+	err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), err
+}
