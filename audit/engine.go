@@ -1,0 +1,265 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"hustings/internal/chunk"
+	"hustings/internal/crypto/shuffle"
+	"hustings/internal/election"
+)
+
+// Scope is how much of the mix an Engine checks.
+type Scope int
+
+// The scopes. Each includes the one before.
+const (
+	// ScopeChain checks the shuffles that may join the chain, as a mixer must.
+	ScopeChain Scope = iota
+	// ScopeCount also checks the decryptions and counts, as a replica must.
+	ScopeCount
+	// ScopeAll then checks the shuffles that the chain passed by, to name every cheat.
+	ScopeAll
+)
+
+// ballotsPerSignal is how many ballots make a change that Status signals.
+const ballotsPerSignal = 1 << 14
+
+// EngineConfig is what an Engine works with.
+type EngineConfig struct {
+	// State is the state machine to which the added entries were applied.
+	State *election.State
+	// Put stores the first list, which is made from the ballots as they come.
+	Put chunk.Sink
+	// Chunks gives the record's chunks, and those that Put stored.
+	Chunks chunk.Source
+	Scope  Scope
+	// Gate, if set, is called before Run reads each chunk, and holds its work back
+	// by blocking.
+	Gate func(context.Context) error
+	// Progress, if set, hears how far the current step is, from 0 to 1.
+	Progress func(step string, fraction float64)
+}
+
+// Engine works out the valid chain and the count of a growing log. Each piece
+// of work starts as soon as its inputs exist. One goroutine calls Add and one
+// calls Run; the other methods are safe for concurrent use.
+type Engine struct {
+	config   EngineConfig
+	election *election.Election
+	first    *chunk.Writer
+
+	mu       sync.Mutex
+	changed  chan struct{}
+	mix      *Mix
+	ballots  int
+	prepared int // the number of ballots for which the generators are ready
+	closed   bool
+	input    election.Blob
+	logged   []item
+	previews []item // at most one of each kind for each party
+	verdicts verdicts
+	count    *Count // perhaps from previews, so not yet to be shown
+}
+
+// NewEngine returns the engine of an empty log.
+func NewEngine(config EngineConfig) *Engine {
+	e := config.State.Election()
+	return &Engine{
+		config: config, election: e, first: chunk.NewWriter(config.Put, e.CiphertextSize()),
+		changed: make(chan struct{}), verdicts: verdicts{},
+	}
+}
+
+// update changes the engine under its lock, and wakes whoever waits on it.
+func (e *Engine) update(change func()) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	change()
+	e.signal()
+}
+
+func (e *Engine) signal() {
+	close(e.changed)
+	e.changed = make(chan struct{})
+}
+
+// Add takes the log's entries in order, each after the State has applied it.
+// Claims may be left out. It keeps no reference to entry.
+func (e *Engine) Add(index int64, entry election.Entry) error {
+	switch entry := entry.(type) {
+	case *election.Ballot:
+		if _, err := e.first.Write(entry.Ciphertext); err != nil {
+			return fmt.Errorf("store the list of ballots: %w", err)
+		}
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		if e.ballots++; e.ballots%ballotsPerSignal == 0 {
+			e.signal()
+		}
+	case *election.Confirm, *election.MixerKey:
+		if keys := e.config.State.Keys(); keys != nil && e.mix == nil {
+			mix, err := NewMix(e.election, keys)
+			e.update(func() { e.mix = mix })
+			return err
+		}
+	case *election.Close:
+		input, err := e.first.Finish()
+		if err != nil {
+			return fmt.Errorf("store the list of ballots: %w", err)
+		}
+		e.update(func() { e.closed, e.input = true, input })
+	case *election.Completion, *election.Move, *election.Decryption:
+		it := e.newItem(e.config.State.Notices(index)[0])
+		e.update(func() { e.logged = append(e.logged, it) })
+	case *election.Claim:
+	default:
+		e.update(func() {})
+	}
+	return nil
+}
+
+func (e *Engine) newItem(n election.Notice) item {
+	author, _ := e.election.Author(n.Entry)
+	return item{Notice: n, author: author, key: string(e.election.Encode(n.Entry))}
+}
+
+// Preview takes a signed completion or decryption that is on its way to the log,
+// so that checking can start while its chunks still travel. A preview never adds
+// to what Status shows. Anything else, and anything forged, is ignored.
+func (e *Engine) Preview(raw []byte) {
+	if len(raw) == 0 || election.Kind(raw[0]) != election.KindCompletion && election.Kind(raw[0]) != election.KindDecryption {
+		return
+	}
+	entry, err := e.election.Authenticate(slices.Clone(raw))
+	if err != nil || e.config.State.Peek(entry).Refusal != nil {
+		return
+	}
+	it := e.newItem(election.Notice{Index: previewed, Entry: entry})
+	e.update(func() {
+		e.previews = append(slices.DeleteFunc(e.previews, func(old item) bool {
+			return old.author == it.author && old.Entry.Kind() == entry.Kind()
+		}), it)
+	})
+}
+
+// Link is one shuffle in the chain.
+type Link struct {
+	Entry      int64                `json:"entry"`
+	Party      election.Party       `json:"party"`
+	Completion *election.Completion `json:"-"`
+}
+
+// Status is what an Engine knows at one moment.
+type Status struct {
+	// Mix is nil until the keys are complete.
+	Mix     *Mix
+	Ballots int
+	// Closed says that Input, the list of the ballots' ciphertexts, is stored.
+	Closed bool
+	Input  election.Blob
+	// Chain holds the links that are verified, and Pending those that follow if
+	// their proofs hold. Order is the order of mixers on the same assumption.
+	Chain, Pending []Link
+	Order          []election.Party
+	// Last is the output of Chain, or Input. Once Complete, it is the list to decrypt.
+	Last     election.Blob
+	Complete bool
+	// Decrypted lists who has a valid decryption in the log.
+	Decrypted []election.Party
+	// Rejected holds, in log order, the entries that were found wrong.
+	Rejected []*Finding
+	// Count is nil until the whole mix is verified.
+	Count *Count
+	// Settled says that nothing in the entries so far is left to check.
+	Settled bool
+}
+
+// Status returns a snapshot, and a channel that is closed when it is out of
+// date, or when any entry but a claim or ballot is added.
+func (e *Engine) Status() (Status, <-chan struct{}) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	r := e.replay(e.logged)
+	s := Status{
+		Mix: e.mix, Ballots: e.ballots, Closed: e.closed, Input: e.input, Last: e.input,
+		Order: r.order, Complete: r.complete(), Settled: e.plan(e.logged) == nil,
+	}
+	for i, it := range r.links {
+		link := Link{it.Index, it.author, it.Entry.(*election.Completion)}
+		if i < r.standing() {
+			s.Chain, s.Last = append(s.Chain, link), link.Completion.Output
+		} else {
+			s.Pending = append(s.Pending, link)
+		}
+	}
+	if s.Complete {
+		chosen, enough := r.decryptions(e.logged)
+		for _, it := range chosen {
+			if e.verdicts.stands(it) {
+				s.Decrypted = append(s.Decrypted, it.author)
+			}
+		}
+		if enough && len(s.Decrypted) == len(chosen) {
+			s.Count = e.count
+		}
+	}
+	for _, it := range e.logged {
+		if verdict := e.verdicts[it.key]; verdict != nil {
+			s.Rejected = append(s.Rejected, failf(verdict.Check, it.author.String(), "its %s is wrong: %s", noun(it), verdict.Reason).at(it.Index))
+		} else if d, ok := it.Entry.(*election.Decryption); ok && s.Complete && d.List != s.Last.Index {
+			s.Rejected = append(s.Rejected, failf(checkLastList, it.author.String(), "it decrypted a list that is not the chain's last").at(it.Index))
+		}
+	}
+	return s, e.changed
+}
+
+func noun(it item) string {
+	if it.Entry.Kind() == election.KindCompletion {
+		return "shuffle"
+	}
+	return "decryption"
+}
+
+func (e *Engine) replay(items []item) *replay {
+	return newReplay(len(e.election.Mixers), e.input, items, e.verdicts)
+}
+
+// Wait returns the first status of which done holds, or fails when ctx ends.
+func (e *Engine) Wait(ctx context.Context, done func(Status) bool) (Status, error) {
+	for {
+		s, changed := e.Status()
+		if done(s) {
+			return s, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return s, context.Cause(ctx)
+		}
+	}
+}
+
+// Check verifies a completion or a decryption now, whether or not it is in the
+// log, and without asking Gate. The keys must be complete. A *shuffle.CheckError
+// says that the entry is wrong. The verdict is kept, so a mixer that checks its
+// own work before releasing it does not check it again.
+func (e *Engine) Check(ctx context.Context, entry election.Entry) error {
+	it := e.newItem(election.Notice{Index: previewed, Entry: entry})
+	e.mu.Lock()
+	known, mix := e.verdicts.known(it), e.mix
+	e.mu.Unlock()
+	if !known {
+		if err := e.judge(ctx, &job{mix: mix, items: []item{it}}, e.config.Chunks); err != nil {
+			return err
+		}
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if verdict := e.verdicts[it.key]; verdict != nil {
+		return &shuffle.CheckError{Check: verdict.Check, Reason: verdict.Reason}
+	}
+	return nil
+}
