@@ -243,16 +243,16 @@ func (e *Engine) Wait(ctx context.Context, done func(Status) bool) (Status, erro
 }
 
 // Check verifies a completion or a decryption now, whether or not it is in the
-// log, and without asking Gate. The keys must be complete. A *shuffle.CheckError
-// says that the entry is wrong. The verdict is kept, so a mixer that checks its
-// own work before releasing it does not check it again.
-func (e *Engine) Check(ctx context.Context, entry election.Entry) error {
+// log, reading src and not asking Gate. The keys must be complete. A
+// *shuffle.CheckError says that the entry is wrong. The verdict is kept, so a mixer
+// that checks its own work before releasing it does not check it again.
+func (e *Engine) Check(ctx context.Context, entry election.Entry, src chunk.Source) error {
 	it := e.newItem(election.Notice{Index: previewed, Entry: entry})
 	e.mu.Lock()
 	known, mix := e.verdicts.known(it), e.mix
 	e.mu.Unlock()
 	if !known {
-		if err := e.judge(ctx, &job{mix: mix, items: []item{it}}, e.config.Chunks); err != nil {
+		if err := e.judge(ctx, &job{mix: mix, items: []item{it}}, src); err != nil {
 			return err
 		}
 	}
