@@ -350,3 +350,17 @@ func (s *State) applyNotice(entry Entry) (carried bool) {
 	}
 	return false
 }
+
+// Conflict reports whether two entries want the same slot, credential or turn,
+// so that a log which holds one refuses the other as Taken.
+func Conflict(a, b Entry) bool {
+	switch a := a.(type) {
+	case *Claim:
+		b, ok := b.(*Claim)
+		return ok && a.Slot == b.Slot
+	case *Ballot:
+		b, ok := b.(*Ballot)
+		return ok && a.Credential == b.Credential
+	}
+	return turnOf(a) == turnOf(b)
+}
