@@ -136,7 +136,11 @@ func (w *workspace) finishEncoding(j int) *element {
 }
 
 // FromUniform derives each of dst from 64 bytes, by RFC 9496, section 4.3.4.
-func (Arithmetic) FromUniform(dst []portable.Point, src []byte) {
+func (m Arithmetic) FromUniform(dst []portable.Point, src []byte) {
+	if len(dst) < 2 {
+		m.short.FromUniform(dst, src)
+		return
+	}
 	w := acquire()
 	defer w.release()
 	w.produce(dst, func(p *point, i int) {

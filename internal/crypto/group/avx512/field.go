@@ -150,9 +150,11 @@ func (v *element) choose(in laneSet, a, b *element) {
 // swap exchanges a and b in the given lanes.
 func swap(in laneSet, a, b *element) {
 	m := archsimd.Mask64x8FromBits(in)
-	for i := range a {
-		a[i], b[i] = b[i].IfElse(m, a[i]), a[i].IfElse(m, b[i])
-	}
+	a[0], b[0] = b[0].IfElse(m, a[0]), a[0].IfElse(m, b[0])
+	a[1], b[1] = b[1].IfElse(m, a[1]), a[1].IfElse(m, b[1])
+	a[2], b[2] = b[2].IfElse(m, a[2]), a[2].IfElse(m, b[2])
+	a[3], b[3] = b[3].IfElse(m, a[3]), a[3].IfElse(m, b[3])
+	a[4], b[4] = b[4].IfElse(m, a[4]), a[4].IfElse(m, b[4])
 }
 
 // negate sets v to −a in the given lanes, and to a in the others.

@@ -59,15 +59,22 @@ func (r *rows) load() (w0, w1, w2, w3 vec) {
 // store writes the lanes from the last to the first, so spare lanes are overwritten.
 func (r *rows) store(w0, w1, w2, w3 vec) {
 	w0, w1, w2, w3 = transpose(w0, w1, w2, w3)
-	a, b, c, d := bytesOf(w0), bytesOf(w1), bytesOf(w2), bytesOf(w3)
-	d.GetHi().StoreArray(r[7])
-	c.GetHi().StoreArray(r[6])
-	b.GetHi().StoreArray(r[5])
-	a.GetHi().StoreArray(r[4])
-	d.GetLo().StoreArray(r[3])
-	c.GetLo().StoreArray(r[2])
-	b.GetLo().StoreArray(r[1])
-	a.GetLo().StoreArray(r[0])
+	storeHighs(r[4], r[5], r[6], r[7], w0, w1, w2, w3)
+	storeLows(r[0], r[1], r[2], r[3], w0, w1, w2, w3)
+}
+
+func storeHighs(r0, r1, r2, r3 *[32]byte, a, b, c, d vec) {
+	bytesOf(d).GetHi().StoreArray(r3)
+	bytesOf(c).GetHi().StoreArray(r2)
+	bytesOf(b).GetHi().StoreArray(r1)
+	bytesOf(a).GetHi().StoreArray(r0)
+}
+
+func storeLows(r0, r1, r2, r3 *[32]byte, a, b, c, d vec) {
+	bytesOf(d).GetLo().StoreArray(r3)
+	bytesOf(c).GetLo().StoreArray(r2)
+	bytesOf(b).GetLo().StoreArray(r1)
+	bytesOf(a).GetLo().StoreArray(r0)
 }
 
 // setWords sets v to the low 255 bits of four little-endian words.

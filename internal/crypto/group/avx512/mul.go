@@ -3,8 +3,6 @@
 package avx512
 
 import (
-	"simd/archsimd"
-
 	"hustings/internal/crypto/group/portable"
 	"hustings/internal/crypto/group/scalar"
 )
@@ -35,12 +33,12 @@ func (w *workspace) straus(sum *point, k []scalar.Scalar, p []portable.Point, le
 	tables := w.multiples[:vectors(len(k))]
 	for j := range tables {
 		w.fill(&tables[j], p[j*lanes:])
+		w.scalars[j].load(k[j*lanes:])
 	}
 	w.setIdentity(sum)
 	for i := scalar.Windows(length, strausWidth) - 1; i >= 0; i-- {
-		window := scalar.NewWindow(i, strausWidth)
 		for j := range tables {
-			size, negative := digits(&window, k[j*lanes:])
+			size, negative := w.scalars[j].digits(splat(int64(i)), strausWidth)
 			q, m := &w.addend, &tables[j]
 			q.z2.scan(&m.z2, size, &w.two)
 			q.t2d.scan(&m.t2d, size, &w.zero)
@@ -67,16 +65,6 @@ func (w *workspace) fill(m *multiples, src []portable.Point) {
 		addSub(&m.sum[j], &m.diff[j], &p.y, &p.x)
 		m.z2[j].add(&p.z, &p.z)
 	}
-}
-
-// digits returns the magnitudes and signs of the first eight of k in a window. A spare lane has digit 0.
-func digits(window *scalar.Window, k []scalar.Scalar) (size vec, negative laneSet) {
-	var d [lanes]int64
-	for i := range k[:min(len(k), lanes)] {
-		d[i] = window.Digit(&k[i])
-	}
-	v := archsimd.LoadInt64x8Array(&d)
-	return v.Abs(), v.Less(vec{}).ToBits()
 }
 
 // scan sets each lane of v from entries[size−1], or from forZero. It reads every entry.

@@ -21,17 +21,17 @@ import (
 // cost no more than random ones. Windows left over take passes of four, two or
 // one, in which each window has several sets.
 
-// maxBucketWidth bounds the buckets, which must stay near the core's own cache.
-const maxBucketWidth = 11
+// maxBucketWidth gives 660 kB of buckets. Wider ones leave the core's own cache, and are slower.
+const maxBucketWidth = 10
 
 // bucket is one point: limbs 0 to 3 of each coordinate, then the four top limbs.
 // Y and Z are stored less one, so that zeroed memory is the identity.
 type bucket [5][32]byte
 
-// bucketRow holds, for each set, the bucket of one digit size.
-type bucketRow [lanes]bucket
-
-var bucketPool = sync.Pool{New: func() any { return new([]bucketRow) }}
+var (
+	bucketPool  = sync.Pool{New: func() any { return new([]bucket) }}
+	laneNumbers = [lanes]int64{0, 1, 2, 3, 4, 5, 6, 7}
+)
 
 // MultiMulVarTime sets dst[0] to the sum of k[i]·p[i].
 func (Arithmetic) MultiMulVarTime(dst []portable.Point, k []scalar.Scalar, p []portable.Point) {
@@ -67,11 +67,12 @@ func bucketWidth(n, length int) int {
 
 // pippenger leaves in the lanes of sum eight parts of the sum of k[i]·p[i].
 func (w *workspace) pippenger(sum *point, k []scalar.Scalar, p []portable.Point, length, width int) {
-	pooled := bucketPool.Get().(*[]bucketRow)
+	pooled := bucketPool.Get().(*[]bucket)
 	defer bucketPool.Put(pooled)
-	n := 1<<(width-1) + 1 // row 0 takes the digits that are zero, and is never summed
+	// Bucket 8·size + set takes the digits of that size. Those of size 0 are never summed.
+	n := lanes * (1<<(width-1) + 1)
 	if len(*pooled) < n {
-		*pooled = make([]bucketRow, n)
+		*pooled = make([]bucket, n)
 	}
 	buckets := (*pooled)[:n]
 
@@ -79,12 +80,8 @@ func (w *workspace) pippenger(sum *point, k []scalar.Scalar, p []portable.Point,
 	for left := scalar.Windows(length, width); left > 0; {
 		served := min(lanes, left&-left)
 		left -= served
-		var windows [lanes]scalar.Window
-		for set := range windows {
-			windows[set] = scalar.NewWindow(left+set%served, width)
-		}
 		clear(buckets)
-		w.accumulate(buckets, &windows, served, k, p)
+		w.accumulate(buckets, k, p, left, served, width)
 		totals := w.reduce(buckets)
 		firstSets := allLanes / laneSet(1<<served-1) // the sets of the pass's lowest window
 		for i := served - 1; i >= 0; i-- {
@@ -95,58 +92,49 @@ func (w *workspace) pippenger(sum *point, k []scalar.Scalar, p []portable.Point,
 	}
 }
 
-// step is what each lane does in one addition.
-type step struct {
-	buckets  [lanes]*bucket
-	negative laneSet
-	needed   bool
-}
-
-// accumulate adds each term to one bucket for each of the served windows.
-func (w *workspace) accumulate(buckets []bucketRow, windows *[lanes]scalar.Window, served int, k []scalar.Scalar, p []portable.Point) {
+// accumulate adds each term to one bucket for each of the served windows, from first up.
+func (w *workspace) accumulate(buckets []bucket, k []scalar.Scalar, p []portable.Point, first, served, width int) {
 	sums, q := &w.spare[0], &w.addend
-	var steps [lanes]step
-	for ; len(k) > 0; k, p = k[min(len(k), lanes):], p[min(len(k), lanes):] {
-		terms := k
-		if len(k) < lanes {
-			terms = append(k[:len(k):len(k)], make([]scalar.Scalar, lanes)...)
-		}
+	var (
+		index    [lanes][lanes]int64 // by turn and lane
+		negative [lanes]laneSet
+		needed   [lanes]bool
+		chosen   [lanes]*bucket
+	)
+	for i := 0; i < len(k); i += lanes {
+		w.scalars[0].load(k[i:])
 		for turn := range served {
-			s := &steps[turn]
-			var negative, sizes int64
-			for lane := range lanes {
-				set := (lane ^ turn) % lanes
-				d := windows[set].Digit(&terms[lane])
-				size := (d ^ d>>63) - d>>63
-				s.buckets[lane] = &buckets[size][set]
-				negative |= d >> 63 & (1 << lane)
-				sizes |= size
-			}
-			s.negative, s.needed = laneSet(negative), sizes != 0
+			var size vec
+			set := archsimd.LoadInt64x8Array(&laneNumbers).Xor(splat(int64(turn)))
+			size, negative[turn] = w.scalars[0].digits(set.And(splat(int64(served-1))).Add(splat(int64(first))), width)
+			size.ShiftAllLeft(3).Add(set).StoreArray(&index[turn])
+			needed[turn] = size.Equal(vec{}).ToBits() != allLanes
 		}
-		w.loadAddend(q, p)
+		w.loadAddend(q, p[i:])
 		var negated laneSet
 		for turn := range served {
-			s := &steps[turn]
-			if !s.needed {
+			if !needed[turn] {
 				continue
 			}
-			w.gather(sums, &s.buckets)
-			q.negate(negated ^ s.negative)
-			negated = s.negative
+			for lane, j := range &index[turn] {
+				chosen[lane] = &buckets[j]
+			}
+			w.gather(sums, &chosen)
+			q.negate(negated ^ negative[turn])
+			negated = negative[turn]
 			w.addAffine(sums, q)
-			w.scatter(&s.buckets, sums)
+			w.scatter(&chosen, sums)
 		}
 	}
 }
 
 // reduce returns, for each set, the sum of its buckets weighted by their digit sizes.
-func (w *workspace) reduce(buckets []bucketRow) *point {
+func (w *workspace) reduce(buckets []bucket) *point {
 	next, running, total := &w.spare[0], &w.spare[1], &w.spare[2]
 	w.setIdentity(running)
 	w.setIdentity(total)
-	for size := len(buckets) - 1; size > 0; size-- {
-		b := &buckets[size]
+	for i := len(buckets) - lanes; i > 0; i -= lanes {
+		b := (*[lanes]bucket)(buckets[i:])
 		w.gather(next, &[lanes]*bucket{&b[0], &b[1], &b[2], &b[3], &b[4], &b[5], &b[6], &b[7]})
 		w.addPoint(running, next)
 		w.addPoint(total, running)
@@ -156,7 +144,7 @@ func (w *workspace) reduce(buckets []bucketRow) *point {
 
 // sumLanes sets every lane of p to the sum of all its lanes.
 func (w *workspace) sumLanes(p *point) {
-	q, lane := &w.spare[0], archsimd.LoadUint64x8Array(&[lanes]uint64{0, 1, 2, 3, 4, 5, 6, 7})
+	q, lane := &w.spare[0], archsimd.LoadInt64x8Array(&laneNumbers).ToBits()
 	for distance := uint64(1); distance < lanes; distance *= 2 {
 		partner := lane.Xor(archsimd.BroadcastUint64x8(distance))
 		for i := range p.x {
@@ -189,6 +177,7 @@ func loadPart(b *[lanes]*bucket, i int) (w0, w1, w2, w3 vec) {
 }
 
 func storePart(b *[lanes]*bucket, i int, w0, w1, w2, w3 vec) {
-	r := rows{&b[0][i], &b[1][i], &b[2][i], &b[3][i], &b[4][i], &b[5][i], &b[6][i], &b[7][i]}
-	r.store(w0, w1, w2, w3)
+	w0, w1, w2, w3 = transpose(w0, w1, w2, w3)
+	storeLows(&b[0][i], &b[1][i], &b[2][i], &b[3][i], w0, w1, w2, w3)
+	storeHighs(&b[4][i], &b[5][i], &b[6][i], &b[7][i], w0, w1, w2, w3)
 }

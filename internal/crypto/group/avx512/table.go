@@ -24,15 +24,11 @@ type tableWindow struct{ sum, diff, t2d [tableVectors]element }
 // table is built when it is first used.
 type table struct {
 	windows func() *[tableWindows]tableWindow
-	short   portable.Table
 }
 
-// NewTable prepares base for about uses multiplications.
-func (m Arithmetic) NewTable(base portable.Point, uses int) portable.Table {
-	return &table{
-		windows: sync.OnceValue(func() *[tableWindows]tableWindow { return m.newWindows(&base) }),
-		short:   m.short.NewTable(base, uses),
-	}
+// NewTable prepares base for multiplications. One size of table suits any number.
+func (m Arithmetic) NewTable(base portable.Point, _ int) portable.Table {
+	return &table{sync.OnceValue(func() *[tableWindows]tableWindow { return m.newWindows(&base) })}
 }
 
 func (m Arithmetic) newWindows(base *portable.Point) *[tableWindows]tableWindow {
@@ -60,10 +56,10 @@ func (t *table) Mul(dst []portable.Point, k []scalar.Scalar) {
 	w := acquire()
 	defer w.release()
 	w.produce(dst, func(p *point, i int) {
+		w.scalars[0].load(k[i:])
 		w.setIdentity(p)
 		for j := range windows {
-			window := scalar.NewWindow(j, tableWidth)
-			size, negative := digits(&window, k[i:])
+			size, negative := w.scalars[0].digits(splat(int64(j)), tableWidth)
 			q, m := &w.addend, &windows[j]
 			q.t2d.lookUp(&m.t2d, size, &w.zero)
 			q.sum.lookUp(&m.sum, size, &w.one)
@@ -81,9 +77,10 @@ func (t *table) MulVarTime(dst []portable.Point, k []scalar.Scalar) { t.Mul(dst,
 func (v *element) lookUp(entries *[tableVectors]element, size vec, forZero *element) {
 	index := size.Sub(splat(1)).ToBits()
 	high, zero := size.Greater(splat(2*lanes)), size.Equal(vec{})
-	for i := range v {
-		first := entries[0][i].ConcatPermute(entries[1][i], index)
-		second := entries[2][i].ConcatPermute(entries[3][i], index)
-		v[i] = forZero[i].IfElse(zero, second.IfElse(high, first))
-	}
+	a, b, c, d := &entries[0], &entries[1], &entries[2], &entries[3]
+	v[0] = forZero[0].IfElse(zero, c[0].ConcatPermute(d[0], index).IfElse(high, a[0].ConcatPermute(b[0], index)))
+	v[1] = forZero[1].IfElse(zero, c[1].ConcatPermute(d[1], index).IfElse(high, a[1].ConcatPermute(b[1], index)))
+	v[2] = forZero[2].IfElse(zero, c[2].ConcatPermute(d[2], index).IfElse(high, a[2].ConcatPermute(b[2], index)))
+	v[3] = forZero[3].IfElse(zero, c[3].ConcatPermute(d[3], index).IfElse(high, a[3].ConcatPermute(b[3], index)))
+	v[4] = forZero[4].IfElse(zero, c[4].ConcatPermute(d[4], index).IfElse(high, a[4].ConcatPermute(b[4], index)))
 }

@@ -34,6 +34,7 @@ type workspace struct {
 	u, v, root [blockVectors]element    // the arguments and result of sqrtRatio
 	kept       [3][blockVectors]element // what an encoding needs again after sqrtRatio
 	addend     addend
+	scalars    [strausVectors]scalars
 	spare      [3]point
 	batch      [batchVectors]point
 	multiples  [strausVectors]multiples

@@ -5,6 +5,9 @@ import "math/bits"
 // Bits is the length of the longest scalar.
 const Bits = 253
 
+// Words returns the little-endian words of s.
+func (s *Scalar) Words() (w0, w1, w2, w3 uint64) { return s.w[0], s.w[1], s.w[2], s.w[3] }
+
 // MaxBitsVarTime returns the length of the longest of k, or 0 if all are zero.
 func MaxBitsVarTime(k []Scalar) int {
 	var w0, w1, w2, w3 uint64
