@@ -80,20 +80,12 @@ func (p *Params) ProveDecryption(ctx context.Context, s DecryptionStatement, sec
 		return proof, err
 	}
 	j, b := work.start(ctx), p.newBatching(s)
-	per := min(termBlock, 8*chunkRows(in.rowSize))
+	per := in.blockRows()
 	parts := make([]group.Element, ceilDiv(s.Count, per))
-	err = j.each(1, len(parts), func(i int) error {
-		lo, hi := i*per, min((i+1)*per, s.Count)
-		rows, err := in.rows(ctx, lo, hi)
-		if err != nil {
-			return err
-		}
-		r := p.g.NewPoints(hi - lo)
-		if err := in.component(p.g, r, rows, lo, 1, 0); err != nil {
-			return err
-		}
-		parts[i] = multiMul(p.g, b.rowWeights(lo, hi), r)
-		return nil
+	err = j.each(1, len(parts), func(i int) (err error) {
+		weights := shortWeights(&b.seed, i*per, min((i+1)*per, s.Count))
+		parts[i], err = p.weighRows(ctx, in, i*per, weights, vector{one})
+		return err
 	})
 	if err != nil {
 		return proof, err
@@ -136,22 +128,6 @@ func (p *Params) newBatching(s DecryptionStatement) *batching {
 	t.Append("shares", s.Shares[:])
 	seed := t.Digest("weights")
 	return &batching{t, seed, powers(t.Challenge("gamma"), len(s.Keys))}
-}
-
-// rowWeights returns the 128-bit weights of rows lo to hi-1.
-func (b *batching) rowWeights(lo, hi int) vector {
-	const size, perBlock = 16, 4
-	var block [size * perBlock]byte
-	var padded [group.ScalarSize]byte
-	weights := make(vector, hi-lo)
-	for row := lo; row < hi; row++ {
-		if row == lo || row%perBlock == 0 {
-			block = expand(&b.seed, row/perBlock)
-		}
-		copy(padded[:size], block[row%perBlock*size:])
-		weights[row-lo], _ = group.DecodeScalar(padded[:]) // below 2¹²⁸, so reduced
-	}
-	return weights
 }
 
 func (b *batching) challenge(proof *DecryptionProof) group.Scalar {

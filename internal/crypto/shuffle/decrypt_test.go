@@ -24,7 +24,7 @@ func (p *poll) wrongDecryptions() map[string]Decryption {
 	impostor.Statement.Keys = unreduced.Statement.Keys
 	b := p.newBatching(impostor.Statement)
 	var base terms
-	for i, weight := range b.rowWeights(0, p.count) {
+	for i, weight := range shortWeights(&b.seed, 0, p.count) {
 		base.plus(vector{weight}, group.Element(p.ballots[i*p.RowSize():]))
 	}
 	impostor.Proof = must(p.proveEqualLogs(b, base.sum(p.g), group.InnerProduct(b.keyWeights, p.secrets[1])))

@@ -49,7 +49,7 @@ func (v *verifier) checkCommitments() error {
 		return failf("S12", "the running product does not start at the first value")
 	}
 	if v.prefixes[v.n-1] != mul(v.e, v.targetProduct()) {
-		return failf("S13", "the committed positions and powers are not a permutation")
+		return failf("S13", "the committed positions and weights are not a permutation")
 	}
 	return nil
 }
@@ -111,15 +111,13 @@ func (v *verifier) zeroEquations() []*equation {
 
 // star returns Σ aⱼ·bⱼ·βʲ, with j from 1.
 func (v *verifier) star(a, b vector) group.Scalar {
-	parts := make(vector, ceilDiv(v.n, scalarBlock))
-	parallel.Do(v.n, scalarBlock, func(lo, hi int) {
+	return sumBlocks(v.n, func(lo, hi int) group.Scalar {
 		weighted := geometric(power(v.beta, lo+1), v.beta, hi-lo)
 		for j := range weighted {
 			weighted[j].Multiply(&weighted[j], &a[lo+j])
 		}
-		parts[lo/scalarBlock] = group.InnerProduct(weighted, b[lo:hi])
+		return group.InnerProduct(weighted, b[lo:hi])
 	})
-	return group.InnerProduct(parts, powers(one, len(parts)))
 }
 
 // stepEquations are the checks of the single-value product argument.
@@ -149,15 +147,13 @@ func (v *verifier) sumEquations() []*equation {
 	return []*equation{exponents, masks}
 }
 
-// targetProduct returns the product of y·p + xᵖ − z over every position p, padding included.
+// targetProduct returns the product of y·p + t_p − z over every position p, padding included.
 func (v *verifier) targetProduct() group.Scalar {
 	parts := make(vector, ceilDiv(v.m*v.n, scalarBlock))
 	parallel.Do(v.m*v.n, scalarBlock, func(lo, hi int) {
-		product, xp, line := one, power(v.x, lo), sub(mul(v.y, signed(lo)), v.z)
-		var factor group.Scalar
-		for range hi - lo {
-			factor.Add(xp.Multiply(&xp, &v.x), line.Add(&line, &v.y))
-			product.Multiply(&product, &factor)
+		product, line := one, sub(mul(v.y, signed(lo)), v.z)
+		for _, factor := range shortWeights(&v.t, lo, hi) {
+			product.Multiply(&product, factor.Add(&factor, line.Add(&line, &v.y)))
 		}
 		parts[lo/scalarBlock] = product
 	})

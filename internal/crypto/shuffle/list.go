@@ -57,6 +57,9 @@ func newReader(list List, count, rowSize int, check, name string) (*reader, erro
 	return &reader{list, count, rowSize, check, name}, nil
 }
 
+// blockRows is the number of rows that one core multiplies at a time.
+func (r *reader) blockRows() int { return min(termBlock, 8*chunkRows(r.rowSize)) }
+
 // rows returns rows lo to hi-1, which the caller must not change.
 func (r *reader) rows(ctx context.Context, lo, hi int) ([]byte, error) {
 	var rows []byte

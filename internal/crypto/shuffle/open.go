@@ -164,7 +164,7 @@ func (p *Params) openRows(ctx context.Context, in *reader, claims []*shareClaim,
 		if err != nil {
 			return group.Element{}, nil, err
 		}
-		weights := claim.rowWeights(lo, hi)
+		weights := shortWeights(&claim.seed, lo, hi)
 		combine(baseWeights, vector{claim.baseScale}, weights)
 		part.plus(vector{claim.shareScale}, multiMul(p.g, outer(weights, claim.keyWeights), shares))
 		if wanted {

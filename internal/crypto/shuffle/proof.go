@@ -14,7 +14,7 @@ type proof struct {
 	rounds   [4][]group.Element
 
 	A []group.Element // the permutation
-	B []group.Element // the permuted powers of x
+	B []group.Element // the permuted weights
 
 	F []group.Element // F₂…F_m, the running products of rows
 	V []group.Element // the single-value product argument's three commitments

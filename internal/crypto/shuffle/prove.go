@@ -3,7 +3,6 @@ package shuffle
 import (
 	"context"
 	"fmt"
-	"math/bits"
 
 	"hustings/internal/crypto/group"
 	"hustings/internal/crypto/transcript"
@@ -48,7 +47,7 @@ type prover struct {
 	proof      *proof
 
 	source []uint32  // the input position, from 0, of each output, padding included
-	a, b   []opening // the source positions from 1, and x to those powers
+	a, b   []opening // the source positions from 1, and their weights
 	productState
 	sumState
 }
@@ -85,7 +84,7 @@ func (p *prover) play(round int) error {
 	p.nonces = newSecret(p.transcript, p.seed[:])
 	moves := [][]func() error{
 		{p.commitPermutation},
-		{p.commitPowers},
+		{p.commitWeights},
 		{p.commitProducts, p.commitSteps, p.commitSums},
 		{p.commitZero},
 	}
@@ -104,29 +103,26 @@ func (p *prover) respond() {
 	p.respondSums()
 }
 
-// shortCost is what a vector of positions costs to commit, beside one of full scalars.
-const shortCost = 0.12
+// What a vector of positions, and one of weights, cost beside one of full scalars.
+const positionCost, weightCost = 0.12, 0.53
 
-// share is the part of the whole proof that committing so many vectors makes up.
-// A product of the multi-exponentiation, and a row of the zero argument, count
-// as one vector each.
-func (p *prover) share(vectors float64) float64 {
-	return vectors / (float64(p.m)*(shortCost+3) + 4 + float64(len(p.products)*(p.width()+1)))
+// share is the part of the whole proof that work of the given cost makes up. The
+// unit is a commitment to n full scalars, and a row of the zero argument counts as one.
+func (p *prover) share(cost float64) float64 {
+	total := float64(p.m)*(positionCost+weightCost+2) + 4
+	return cost / (total + p.productCost()*float64(p.width()+1))
 }
 
 func (p *prover) commitPermutation() error {
 	p.a = p.layOut("a", func(position uint32) group.Scalar { return group.ScalarFromUint64(uint64(position)) })
-	return p.commitAll("a", shortCost, p.proof.A, p.a)
+	return p.commitAll("a", positionCost, p.proof.A, p.a)
 }
 
-func (p *prover) commitPowers() error {
-	// Two short tables give any power in one multiplication.
-	shift := (bits.Len(uint(len(p.source))) + 1) / 2
-	low, high := powers(p.x, 1<<shift), powers(power(p.x, 1<<shift), len(p.source)>>shift+1)
-	p.b = p.layOut("b", func(position uint32) group.Scalar {
-		return mul(high[position>>shift], low[position&(1<<shift-1)])
-	})
-	return p.commitAll("b", 1, p.proof.B, p.b)
+func (p *prover) commitWeights() error {
+	weights := make(vector, len(p.source))
+	parallel.Do(len(weights), scalarBlock, func(lo, hi int) { copy(weights[lo:], shortWeights(&p.t, lo, hi)) })
+	p.b = p.layOut("b", func(position uint32) group.Scalar { return weights[position-1] })
+	return p.commitAll("b", weightCost, p.proof.B, p.b)
 }
 
 // layOut returns the matrix of a function of each output's source position, from 1.

@@ -13,7 +13,7 @@ import (
 const maxBlockElements = 1 << 22
 
 // sumState is the witness of the multi-exponentiation argument (section 4 of the
-// paper): the output weighted by b re-encrypts the input weighted by the powers of x.
+// paper): the output weighted by b re-encrypts the input weighted by t.
 //
 // With C'(X) = Σ C'ᵢ·X^(m−i) over the output's rows and b(X) = Σ bⱼ·Xʲ, the
 // ciphertext E_k hides coefficient k of their inner product.
@@ -63,13 +63,23 @@ func signed(v int) group.Scalar {
 	return group.ScalarFromUint64(uint64(v))
 }
 
-// weightedRandomness returns Σ xᵖ·r_p over the input positions.
+// weightedRandomness returns Σ t_p·r_p over the input positions.
 func (p *prover) weightedRandomness() group.Scalar {
-	parts, x := make(vector, ceilDiv(p.count, scalarBlock)), powers(p.x, min(p.count, scalarBlock))
-	parallel.Do(p.count, scalarBlock, func(lo, hi int) {
-		parts[lo/scalarBlock] = group.InnerProduct(x[:hi-lo], p.randomness(lo, hi))
+	return sumBlocks(p.count, func(lo, hi int) group.Scalar {
+		return group.InnerProduct(shortWeights(&p.t, lo, hi), p.randomness(lo, hi))
 	})
-	return group.InnerProduct(geometric(p.x, power(p.x, scalarBlock), len(parts)), parts)
+}
+
+// productCost is what one component's products cost. Only b₀ holds full scalars.
+func (p *prover) productCost() (cost float64) {
+	for _, product := range p.products {
+		if slices.Contains(product.second, 0) {
+			cost++
+		} else {
+			cost += weightCost
+		}
+	}
+	return cost
 }
 
 // multiplyOutput returns each product of the plan, for each component in turn.
@@ -82,7 +92,7 @@ func (p *prover) multiplyOutput() ([]group.Element, error) {
 		lo, hi := split(p.n, blocks, block)
 		// A block whose steps are all stored is never read.
 		decoded := sync.OnceValues(func() ([]group.Points, error) { return p.decodeColumns(lo, hi) })
-		err := p.job.each(p.share(float64(len(parts)))/float64(blocks), len(parts), func(task int) error {
+		err := p.job.each(p.share(p.productCost()*float64(components))/float64(blocks), len(parts), func(task int) error {
 			part, err := p.elementStep(fmt.Sprintf("e-%d-%d-%d", task, lo, hi), func() (group.Element, error) {
 				rows, err := decoded()
 				if err != nil {

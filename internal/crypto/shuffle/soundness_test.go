@@ -210,15 +210,15 @@ func TestP2ShuffleChallengesBindEverything(t *testing.T) {
 	} {
 		params, s := must(NewParams(p.g, p.election, p.key)), m.Statement
 		change(params, &s)
-		if params.newVerifier(s, pr).x == original.x {
-			t.Errorf("x does not depend on the %s", name)
+		if params.newVerifier(s, pr).t == original.t {
+			t.Errorf("t does not depend on the %s", name)
 		}
 	}
 	for round, elements := range pr.rounds {
 		for i := range elements {
 			elements[i][0]++
 			c := p.newVerifier(m.Statement, pr).challenges
-			next := []bool{c.x == original.x, c.y == original.y || c.z == original.z, c.alpha == original.alpha || c.beta == original.beta, c.e == original.e}
+			next := []bool{c.t == original.t, c.y == original.y || c.z == original.z, c.alpha == original.alpha || c.beta == original.beta, c.e == original.e}
 			if slices.Contains(next[round:], true) {
 				t.Errorf("a later challenge does not depend on element %d of round %d", i, round+1)
 			}

@@ -27,7 +27,7 @@ type Statement struct {
 }
 
 // DefaultRows returns the best number of rows for count ballots of a width. A
-// proof takes 160/m bytes a ballot, and the prover's cost grows as (width+1)·m^0.6.
+// proof takes 160/m bytes a ballot, and the prover's cost grows as (width+1)·√m or so.
 // That cost is least just below a power of two.
 func DefaultRows(count, width int) int {
 	rows := 3
@@ -74,14 +74,17 @@ func (p *Params) transcript(s Statement) *transcript.Transcript {
 }
 
 // challenges are the verifier's moves.
-type challenges struct{ x, y, z, alpha, beta, e group.Scalar }
+type challenges struct {
+	t                    [64]byte // stands for the weight of each position
+	y, z, alpha, beta, e group.Scalar
+}
 
 // answer adds the commitments of a round, from 0, to t and draws its challenges.
 func (c *challenges) answer(t *transcript.Transcript, pr *proof, round int) {
 	t.Append("commitments", group.Join(pr.rounds[round]))
 	switch round {
 	case 0:
-		c.x = t.Challenge("x")
+		c.t = t.Digest("t")
 	case 1:
 		c.y, c.z = t.Challenge("y"), t.Challenge("z")
 	case 2:

@@ -69,6 +69,13 @@ func combine(dst, weights vector, vectors ...vector) {
 	})
 }
 
+// sumBlocks adds up a function of the blocks of 0 to n-1, on every core.
+func sumBlocks(n int, f func(lo, hi int) group.Scalar) group.Scalar {
+	parts := make(vector, ceilDiv(n, scalarBlock))
+	parallel.Do(n, scalarBlock, func(lo, hi int) { parts[lo/scalarBlock] = f(lo, hi) })
+	return group.InnerProduct(parts, powers(one, len(parts)))
+}
+
 // outer returns a[i]·b[j] for each i and, within it, each j. b[0] must be 1.
 func outer(a, b vector) vector {
 	if len(b) == 1 {
@@ -91,6 +98,23 @@ func expand(seed *[64]byte, i int) [64]byte {
 	copy(input[:], seed[:])
 	binary.BigEndian.PutUint64(input[64:], uint64(i))
 	return sha512.Sum512(input[:])
+}
+
+// shortWeights returns values lo to hi-1 of the public 128-bit weights that seed
+// stands for. They cost half as much as full scalars to multiply by.
+func shortWeights(seed *[64]byte, lo, hi int) vector {
+	const size, perBlock = 16, 4
+	var block [size * perBlock]byte
+	var padded [group.ScalarSize]byte
+	weights := make(vector, hi-lo)
+	for i := lo; i < hi; i++ {
+		if i == lo || i%perBlock == 0 {
+			block = expand(seed, i/perBlock)
+		}
+		copy(padded[:size], block[i%perBlock*size:])
+		weights[i-lo], _ = group.DecodeScalar(padded[:]) // below 2¹²⁸, so reduced
+	}
+	return weights
 }
 
 // multiMul returns the sum of k[i]·points[i], on the calling goroutine.

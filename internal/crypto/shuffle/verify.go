@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"hustings/internal/crypto/group"
+	"hustings/internal/parallel"
 )
 
 // Link is a shuffle as a mixer published it. The rows of Proof are single bytes.
@@ -21,7 +22,7 @@ func (p *Params) Verify(ctx context.Context, input List, link Link, work Work) e
 }
 
 // VerifyChain checks successive shuffles, the first of input. It decodes and
-// multiplies each list once, so a long chain costs about half as much as its
+// multiplies each list once, so a long chain costs about two thirds as much as its
 // links would singly. A *CheckError names the first wrong link.
 func (p *Params) VerifyChain(ctx context.Context, input List, links []Link, work Work) error {
 	if len(links) == 0 {
@@ -73,25 +74,17 @@ func (p *Params) verifyTogether(j *job, lists []List, links []Link) error {
 		j.advance(proofShare / float64(len(links)))
 	}
 
-	count := readers[0].count
-	per := chunkRows(p.RowSize()) * (termBlock * group.ElementSize / chunkSize)
-	blocks := ceilDiv(count, per)
+	per := readers[0].blockRows()
+	blocks := ceilDiv(readers[0].count, per)
 	parts := make([]group.Element, len(lists)*blocks)
-	err := j.each(1-proofShare, len(parts), func(task int) error {
+	err := j.each(1-proofShare, len(parts), func(task int) (err error) {
 		i, lo := task/blocks, task%blocks*per
-		k := make(vector, min(per, count-lo))
-		points, err := readers[i].points(j.ctx, p.g, lo, lo+len(k))
-		if err != nil {
-			return err
+		k, scale := listWeights(claims, i, lo, min(lo+per, readers[i].count))
+		parts[task], err = p.weighRows(j.ctx, readers[i], lo, k, components)
+		if err == nil {
+			parts[task] = weighted(p.g, vector{scale}, parts[task])
 		}
-		if i < len(claims) {
-			claims[i].setInputWeights(k, lo)
-		}
-		if i > 0 {
-			claims[i-1].addOutputWeights(k, lo)
-		}
-		parts[task] = multiMul(p.g, outer(k, components), points)
-		return nil
+		return err
 	})
 	if err != nil {
 		return err
@@ -106,10 +99,30 @@ func (p *Params) verifyTogether(j *job, lists []List, links []Link) error {
 	return nil
 }
 
+// weighRows returns the sum of k[i]·components[c]·(element c of row first+i). It
+// leaves out the elements past the end of components.
+func (p *Params) weighRows(ctx context.Context, list *reader, first int, k, components vector) (group.Element, error) {
+	rows, err := list.rows(ctx, first, first+len(k))
+	if err != nil {
+		return group.Element{}, err
+	}
+	sums := make([]group.Element, len(components))
+	err = parallel.Ranges(len(sums), 1, func(c, _ int) error {
+		points := p.g.NewPoints(len(k))
+		if err := list.component(p.g, points, rows, first, 1, c); err != nil {
+			return err
+		}
+		sums[c] = multiMul(p.g, k, points)
+		return nil
+	})
+	return weighted(p.g, components, sums...), err
+}
+
 // listClaim is what is left of a proof after its commitments are checked: that
 // a weighted sum of both lists, plus rest, is the identity.
 type listClaim struct {
-	x, inputScale group.Scalar
+	t             [64]byte
+	inputScale    group.Scalar
 	rows, columns vector // an output's weight is its row's times its column's
 	rest          group.Element
 }
@@ -118,7 +131,7 @@ type listClaim struct {
 func (v *verifier) listClaim(components vector) *listClaim {
 	weight := group.RandomScalar()
 	e := geometric(weight, v.e, 2*v.m)
-	claim := &listClaim{x: v.x, inputScale: e[v.m], columns: slices.Clone(v.exponents)}
+	claim := &listClaim{t: v.t, inputScale: e[v.m], columns: slices.Clone(v.exponents)}
 	for i := range v.m {
 		claim.rows = append(claim.rows, neg(e[v.m-1-i]))
 	}
@@ -131,21 +144,24 @@ func (v *verifier) listClaim(components vector) *listClaim {
 	return claim
 }
 
-// setInputWeights sets k to the weights of the inputs from row first on.
-func (c *listClaim) setInputWeights(k vector, first int) {
-	weight := mul(c.inputScale, power(c.x, first))
-	for i := range k {
-		k[i] = *weight.Multiply(&weight, &c.x)
+// listWeights returns the weights of rows lo to hi-1 of list i, which is the
+// input of claims[i] and the output of the claim before. A common scale is kept
+// apart where that leaves the weights short.
+func listWeights(claims []*listClaim, i, lo, hi int) (k vector, scale group.Scalar) {
+	if i == 0 {
+		return shortWeights(&claims[0].t, lo, hi), claims[0].inputScale
 	}
-}
-
-// addOutputWeights adds to k the weights of the outputs from row first on.
-func (c *listClaim) addOutputWeights(k vector, first int) {
-	row, column := first%len(c.rows), first/len(c.rows)
-	for i := range k {
-		k[i].MultiplyAdd(&c.rows[row], &c.columns[column], &k[i])
+	k = make(vector, hi-lo)
+	if i < len(claims) {
+		combine(k, vector{claims[i].inputScale}, shortWeights(&claims[i].t, lo, hi))
+	}
+	c := claims[i-1]
+	row, column := lo%len(c.rows), lo/len(c.rows)
+	for at := range k {
+		k[at].MultiplyAdd(&c.rows[row], &c.columns[column], &k[at])
 		if row++; row == len(c.rows) {
 			row, column = 0, column+1
 		}
 	}
+	return k, one
 }
