@@ -2,7 +2,6 @@ package record
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -86,15 +85,14 @@ func NewLog(e *election.Election, servers []chunk.Peer) *Log {
 
 // ask returns the first good answer of any copy.
 func ask[T any](ctx context.Context, l *Log, pool *hedge.Pool, first int, patient bool, try func(getter) (T, error)) (T, error) {
-	for retry := 0; ; retry++ {
+	once := func() (T, error) {
 		value, _, err := hedge.Do(ctx, pool, first, func(i int) (T, error) { return try(l.copies[i]) })
-		if err == nil || !patient || l.folder {
-			return value, err
-		}
-		if stopped := hedge.Pause(ctx, retry); stopped != nil {
-			return value, errors.Join(stopped, err)
-		}
+		return value, err
 	}
+	if patient && !l.folder {
+		return hedge.Retry(ctx, once)
+	}
+	return once()
 }
 
 // Latest returns a copy's checkpoint, or the last one seen if that is longer.

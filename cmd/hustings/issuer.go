@@ -1,0 +1,14 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"hustings/internal/election"
+	"hustings/internal/issuer"
+)
+
+func init() { register(newIssuerCommand) }
+
+func newIssuerCommand() *cobra.Command {
+	return nodeCommand(election.Issuer, "Run a node that signs voters' credentials, blind", issuer.Run)
+}

@@ -1,0 +1,86 @@
+package voter
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"hustings/internal/crypto/group"
+	"hustings/internal/election"
+)
+
+// Encryption is a marking, encrypted and not yet bound to a credential. It holds
+// its randomness, so it is as secret as the vote. A voter either seals and casts
+// it, or challenges it and encrypts afresh.
+type Encryption struct {
+	Ciphertext []byte
+	randomness group.Scalar
+}
+
+// Encrypt checks marks and encrypts them.
+func (c *Client) Encrypt(marks Marks) (*Encryption, error) {
+	payloads, err := c.e.Layout.Pack(marks)
+	if err != nil {
+		return nil, err
+	}
+	return c.EncryptPayloads(payloads)
+}
+
+// EncryptPayloads encrypts any bytes. Those that are no valid marking are
+// counted as a spoiled ballot.
+func (c *Client) EncryptPayloads(payloads []Payload) (*Encryption, error) {
+	message := make([]group.Element, len(payloads))
+	for i := range payloads {
+		message[i] = c.e.Group.Embed(&payloads[i])
+	}
+	x := &Encryption{randomness: group.RandomScalar()}
+	var err error
+	if x.Ciphertext, err = c.ballotKey.Encrypt(message, &x.randomness); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// Fingerprint is a short name for a ciphertext, which a voter compares between
+// the device that votes, a challenge and a receipt.
+func Fingerprint(ciphertext []byte) string {
+	sum := sha256.Sum256(ciphertext)
+	return election.Spell(sum[:20])
+}
+
+// Seal binds an encryption to a credential. Equal arguments give an equal ballot.
+func (c *Client) Seal(credential Credential, x *Encryption) *Ballot {
+	return c.keys.NewBallot(credential.Key, &credential.secret, credential.Signature, bytes.Clone(x.Ciphertext), &x.randomness)
+}
+
+// Cast sends a ballot through the intake nodes, from the one whose index is first
+// or from AnyNode, and returns its checked receipt.
+//
+// It tries until ctx ends, and the ballot may then be saved or not: cast it again.
+// A *TakenError proves that the credential has a different ballot, and a *Refusal
+// is what most intake nodes say.
+func (c *Client) Cast(ctx context.Context, ballot *Ballot, first int) (*Receipt, error) {
+	if size := c.e.CiphertextSize(); len(ballot.Ciphertext) != size {
+		return nil, fmt.Errorf("the ballot's ciphertext has %d bytes, not %d", len(ballot.Ciphertext), size)
+	}
+	entry := c.e.Encode(ballot)
+	x := &exchange[*Receipt]{
+		nodes: c.intakes, verifier: c.board.Verifier, path: "/ballot", entry: entry, first: first,
+		good: map[int]*Receipt{},
+		read: func(body []byte) (*Receipt, error) {
+			receipt, err := c.board.Receipt(body)
+			if err == nil && !bytes.Equal(receipt.Entry, entry) {
+				return nil, errors.New("its receipt is for another entry")
+			}
+			return receipt, err
+		},
+	}
+	if err := x.collect(ctx, 1); err != nil {
+		return nil, err
+	}
+	return slices.Collect(maps.Values(x.good))[0], nil
+}

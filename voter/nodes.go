@@ -1,0 +1,210 @@
+package voter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+
+	"hustings/internal/election"
+	"hustings/internal/hedge"
+	"hustings/internal/record"
+)
+
+// AnyNode lets the client pick at random the node that it asks first.
+const AnyNode = -1
+
+const (
+	// requestTimeout is above the time for which a node holds a request.
+	requestTimeout = 12 * time.Second
+	// The wait before another node is asked as well lies between these. It follows
+	// the usual answer, so that a slow board does not multiply the load on it.
+	leastHedge, mostHedge = 250 * time.Millisecond, 3 * time.Second
+	// busyPause is the Retry-After of a node that sheds load.
+	busyPause = time.Second
+	// liarPenalty is how long an issuer is asked last after a wrong share.
+	liarPenalty = time.Minute
+)
+
+// nodes is all the issuers, or all the intake nodes.
+type nodes struct {
+	role election.Role
+	urls []string
+	http *http.Client
+	pool *hedge.Pool
+	// belief is the number of nodes that must repeat a refusal.
+	belief int
+}
+
+func newNodes(config Config, role election.Role, need int, client *http.Client) (*nodes, error) {
+	urls := config.Network.URLs(config.Election, role)
+	listed := len(slices.DeleteFunc(slices.Clone(urls), func(url string) bool { return url == "" }))
+	if listed < need {
+		return nil, fmt.Errorf("the address book has a public URL for %d %s nodes, and a voter needs %d", listed, role, need)
+	}
+	belief := election.Majority(listed)
+	if role == election.Issuer {
+		belief = listed - need + 1 // The rest could not make a credential.
+	}
+	return &nodes{role, urls, client, hedge.NewPool(len(urls), leastHedge, mostHedge), belief}, nil
+}
+
+func (n *nodes) party(node int) election.Party { return election.Party{Role: n.role, Index: node} }
+
+// exchange is one entry on its way to the nodes of one role. T is a good answer.
+type exchange[T any] struct {
+	*nodes
+	verifier *record.Verifier
+	path     string
+	entry    []byte
+	first    int
+	// read checks the body of a success.
+	read func([]byte) (T, error)
+
+	// good holds the answers so far, and liars the nodes not to ask again.
+	good  map[int]T
+	liars map[int]bool
+}
+
+// reply is a node's well-formed answer: a value, a proved refusal or a bare one.
+type reply[T any] struct {
+	value   T
+	taken   *TakenError
+	refusal *Refusal
+}
+
+// collect asks until it holds need good answers, a refusal to believe, or ctx ends.
+func (x *exchange[T]) collect(ctx context.Context, need int) error {
+	if x.first < 0 {
+		x.first = rand.IntN(len(x.urls))
+	}
+	var last error
+	for round := 0; ctx.Err() == nil; round++ {
+		settled, err := x.round(ctx, need)
+		if settled {
+			return err
+		}
+		if last == nil || ctx.Err() == nil {
+			last = err
+		}
+		if p, ok := errors.AsType[*record.Problem](err); ok && p.Code == record.Busy {
+			sleep(ctx, busyPause+rand.N(busyPause))
+		} else {
+			_ = hedge.Pause(ctx, round) // The loop notices the end of ctx.
+		}
+	}
+	// What the nodes said is not to be believed, so it is not wrapped.
+	return fmt.Errorf("too few %s nodes answered: %w (the last answers: %s)", x.role, context.Cause(ctx), fmt.Sprint(last))
+}
+
+// round asks each node at most once. If that settles nothing, it says why.
+func (x *exchange[T]) round(ctx context.Context, need int) (settled bool, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel() // Requests that lost a race end here.
+	refusals, failed := map[int]*Refusal{}, map[int]error{}
+	plan := hedge.Plan{First: x.first, Impatient: true, Skip: func(node int) bool {
+		_, answered := x.good[node]
+		return answered || x.liars[node] || refusals[node] != nil || failed[node] != nil || x.urls[node] == ""
+	}}
+	for len(x.good) < need {
+		plan.Need = need - len(x.good)
+		replies, errs := hedge.Gather(ctx, x.pool, plan, func(node int) (reply[T], error) { return x.ask(ctx, node) })
+		maps.Copy(failed, errs)
+		for node, r := range replies {
+			switch {
+			case r.taken != nil:
+				return true, r.taken
+			case r.refusal != nil:
+				refusals[node] = r.refusal
+			default:
+				x.good[node] = r.value
+			}
+		}
+		if refusal := x.believed(refusals); refusal != nil {
+			return true, refusal
+		}
+		if len(replies) < plan.Need {
+			return false, x.explain(refusals, failed)
+		}
+	}
+	return true, nil
+}
+
+func (x *exchange[T]) ask(ctx context.Context, node int) (r reply[T], err error) {
+	body, err := record.Call(ctx, x.http, x.urls[node]+x.path, x.entry, record.MaxReceiptSize, requestTimeout)
+	if err == nil {
+		r.value, err = x.read(body)
+		return r, err
+	}
+	problem, ok := errors.AsType[*record.Problem](err)
+	if !ok {
+		return r, err
+	}
+	switch problem.Code {
+	case election.Taken:
+		earlier, err := x.verifier.Receipt([]byte(problem.Receipt))
+		if err != nil || !x.verifier.Conflict(earlier.Entry, x.entry) {
+			return r, errors.New("it says that an earlier entry came first, and has no proof")
+		}
+		r.taken = &TakenError{Earlier: earlier}
+	case record.Busy, record.NotFound:
+		return r, problem
+	default:
+		r.refusal = &Refusal{Reason: problem.Code, Message: printable(problem.Message)}
+	}
+	return r, nil
+}
+
+// believed returns a refusal whose reason enough nodes give.
+func (n *nodes) believed(refusals map[int]*Refusal) *Refusal {
+	votes := map[election.Reason]int{}
+	for _, refusal := range refusals {
+		if votes[refusal.Reason]++; votes[refusal.Reason] == n.belief {
+			return refusal
+		}
+	}
+	return nil
+}
+
+// explain lists what each node said. The error is Busy if any node was.
+func (n *nodes) explain(refusals map[int]*Refusal, failed map[int]error) error {
+	var said []string
+	var code election.Reason
+	for node := range n.urls {
+		if refusals[node] != nil {
+			said = append(said, fmt.Sprintf("%s: %v", n.party(node), refusals[node]))
+		} else if failed[node] != nil {
+			said = append(said, fmt.Sprintf("%s: %s", n.party(node), printable(failed[node].Error())))
+		}
+		if p, ok := errors.AsType[*record.Problem](failed[node]); ok && p.Code == record.Busy {
+			code = record.Busy
+		}
+	}
+	if said == nil {
+		said = []string{"none"}
+	}
+	return record.Problemf(code, "%s", strings.Join(said, "; "))
+}
+
+// printable keeps a node's words from steering a terminal, or filling one.
+func printable(text string) string {
+	return fmt.Sprintf("%.300s", strings.Map(func(r rune) rune {
+		if !unicode.IsPrint(r) {
+			return ' '
+		}
+		return r
+	}, text))
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}

@@ -1,0 +1,143 @@
+// Package voter is the client with which a member votes.
+//
+// A vote has two halves, which no server can link. The voter claims the one
+// credential of a roll slot from the issuers, under the voting codes. It then
+// casts an encrypted ballot under that credential, through an intake node.
+// Wallet.Vote does both and keeps what must survive a crash. Client has the steps.
+//
+// The client trusts the manifest and nothing else:
+//  1. A credential is returned only if it verifies under the issuers' joint key.
+//  2. A receipt is returned only if it proves that the log holds this very ballot.
+//  3. A refusal is believed with proof, or when too many nodes repeat it for the
+//     rest to help. Any other answer sends the client to another node.
+//  4. Every request can be repeated, to any node, and has effect at most once.
+//
+// docs/specification/voter.md gives the formats and the exchange.
+package voter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"hustings/internal/batch"
+	"hustings/internal/chunk"
+	"hustings/internal/count"
+	"hustings/internal/crypto/blindsig"
+	"hustings/internal/crypto/elgamal"
+	"hustings/internal/election"
+	"hustings/internal/record"
+)
+
+type (
+	// Election is a checked manifest. Its ParseCode reads a voting code.
+	Election = election.Election
+	// Network is the address book of an election's nodes.
+	Network = record.Network
+	// Code is the part of a member's voting code that one registrar gave.
+	Code = election.Code
+	// Marks holds, for each contest, the chosen options in order, numbered from 1.
+	Marks = count.Marks
+	// Payload is the part of a ballot's marks that one group element carries.
+	Payload = count.Payload
+	// Ballot is an encrypted vote under a credential, ready to cast.
+	Ballot = election.Ballot
+	// Receipt proves that the board holds an entry.
+	Receipt = record.Receipt
+	// Refusal is an error that the nodes agree on. Trying again will not help,
+	// unless its reason is that it is too early.
+	Refusal = election.Refusal
+	// TakenError proves that a different claim or ballot came first.
+	TakenError = record.TakenError
+)
+
+// LoadElection reads a manifest. Unless allowInsecure is set, it refuses an
+// election on the insecure suite for tests.
+func LoadElection(manifest []byte, allowInsecure bool) (*Election, error) {
+	return election.Load(manifest, allowInsecure)
+}
+
+// Config says which election a Client votes in, and how it reaches the nodes.
+type Config struct {
+	Election *Election
+	Network  *Network
+	// HTTP makes the requests. If it is nil, claims and casts each get a client
+	// of their own, with no cookies, and so never share a connection.
+	HTTP *http.Client
+	// Voters is about how many people will vote through this client. It sizes the
+	// tables for encryption. Zero means one.
+	Voters int
+}
+
+// Client talks to an election's nodes. It is safe for concurrent use, and voters
+// who share one have their signatures made and checked in batches.
+type Client struct {
+	e                *Election
+	keys             *election.Keys
+	ballotKey        *elgamal.PublicKey
+	board            *record.Client
+	issuers, intakes *nodes
+
+	blinding   *batch.Queue[Secret, *Claim]
+	unblinding *batch.Queue[blindsig.Answer, unblinded]
+}
+
+// Connect fetches the election's keys from the board, and checks them against
+// the manifest. It asks each replica once, and fails while the keys are not ready.
+func Connect(ctx context.Context, config Config) (*Client, error) {
+	e := config.Election
+	httpClient := func() *http.Client {
+		if config.HTTP != nil {
+			return config.HTTP
+		}
+		return NewHTTPClient()
+	}
+	c := &Client{e: e}
+	var err error
+	if c.board, err = newBoardClient(e, config.Network, httpClient()); err != nil {
+		return nil, err
+	}
+	if c.issuers, err = newNodes(config, election.Issuer, e.IssuerThreshold, httpClient()); err != nil {
+		return nil, err
+	}
+	if c.intakes, err = newNodes(config, election.Intake, 1, httpClient()); err != nil {
+		return nil, err
+	}
+	if c.keys, err = c.board.Keys(ctx); err != nil {
+		return nil, fmt.Errorf("fetch the election's keys: %w", err)
+	}
+	if c.ballotKey, err = elgamal.NewPublicKey(e.Group, c.keys.Ballot, max(1, config.Voters)); err != nil {
+		return nil, err
+	}
+	// Blinding has almost no fixed cost. Unblinding has a pairing check's.
+	c.blinding = batch.New(batch.Options{Size: 64, Pace: 4 * time.Millisecond}, c.blindBatch)
+	c.unblinding = batch.New(batch.Options{Size: 128, Pace: 10 * time.Millisecond}, c.unblindBatch)
+	return c, nil
+}
+
+// Election returns the election that the client votes in.
+func (c *Client) Election() *Election { return c.e }
+
+// NewHTTPClient returns a client that keeps no cookies and follows no redirect,
+// so that no node can send a voter's request elsewhere.
+func NewHTTPClient() *http.Client {
+	return &http.Client{
+		Transport:     &http.Transport{Proxy: http.ProxyFromEnvironment, IdleConnTimeout: time.Minute},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+}
+
+func newBoardClient(e *Election, network *Network, client *http.Client) (*record.Client, error) {
+	var replicas []chunk.Peer
+	for _, url := range network.URLs(e, election.Board) {
+		if url != "" {
+			replicas = append(replicas, chunk.Peer{URL: url, Client: client})
+		}
+	}
+	if len(replicas) == 0 {
+		return nil, errors.New("the address book has no public URL for any board replica")
+	}
+	return record.NewClient(e, replicas), nil
+}
