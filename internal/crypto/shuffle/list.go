@@ -51,8 +51,8 @@ type reader struct {
 }
 
 func newReader(list List, count, rowSize int, check, name string) (*reader, error) {
-	if want := int64(count) * int64(rowSize); list.Size() != want {
-		return nil, failf(check, "the %s has %d bytes, not %d", name, list.Size(), want)
+	if size := list.Size(); size%int64(rowSize) != 0 || size/int64(rowSize) != int64(count) {
+		return nil, failf(check, "the %s has %d bytes, not %d × %d", name, size, count, rowSize)
 	}
 	return &reader{list, count, rowSize, check, name}, nil
 }
