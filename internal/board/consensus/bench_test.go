@@ -25,6 +25,7 @@ func BenchmarkCommit(b *testing.B) {
 					return nil
 				}
 			})
+			term := m.status().Term
 			batch := make([]byte, 200*perSecond/int(time.Second/gap))
 			b.SetBytes(int64(len(batch)))
 			b.ResetTimer()
@@ -43,6 +44,7 @@ func BenchmarkCommit(b *testing.B) {
 			slices.Sort(sorted)
 			b.ReportMetric(sorted[b.N/2].Seconds()*1000, "p50-ms")
 			b.ReportMetric(sorted[b.N*99/100].Seconds()*1000, "p99-ms")
+			b.ReportMetric(float64(m.status().Term-term), "elections")
 		})
 	}
 }

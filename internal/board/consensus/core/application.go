@@ -5,13 +5,8 @@ import (
 	"fmt"
 )
 
-const (
-	// maxTask bounds the bytes of one task's batches.
-	maxTask = 16 << 20
-	// maxBacklog is how many bytes a replica's disk and application may fall
-	// behind before it takes no more entries.
-	maxBacklog = 256 << 20
-)
+// maxTask bounds the bytes of one task's batches.
+const maxTask = 16 << 20
 
 // A Task is work for the application: to apply Batches or, if there are none,
 // to restore Snapshot from the replica From. There is one at a time.
@@ -105,5 +100,5 @@ func (c *Core) restoring() bool { return c.task != nil && len(c.task.Batches) ==
 
 // overloaded reports whether taking more entries would let memory grow without bound.
 func (c *Core) overloaded() bool {
-	return c.backlog+c.log.sizeAt(c.commit)-c.log.sizeAt(c.log.snapshot.Index) > maxBacklog
+	return c.unsynced+c.log.sizeAt(c.commit)-c.log.sizeAt(c.log.snapshot.Index) > c.cfg.Backlog
 }

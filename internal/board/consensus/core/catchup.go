@@ -136,7 +136,7 @@ func (c *Core) onOffer(from int, o *offer) {
 	case c.commit >= o.base:
 		// Raft answers an append below its commit index with that index.
 		c.step(from, &raftMessage{kind: pb.MsgApp, term: o.term})
-	default:
+	case len(c.pending) == 0: // A disk that is behind is given no more work.
 		c.assign(restore)
 	}
 }

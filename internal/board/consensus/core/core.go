@@ -51,7 +51,10 @@ import (
 // TickInterval is how often a driver calls [Core.Tick].
 const TickInterval = 10 * time.Millisecond
 
-const defaultRetain = 64 << 20
+const (
+	defaultRetain  = 64 << 20
+	defaultBacklog = 256 << 20
+)
 
 // Config describes one start of one replica.
 type Config struct {
@@ -65,6 +68,9 @@ type Config struct {
 	// Retain is how many bytes of entries that the application has stored are
 	// kept for replicas that lag. Zero means 64 MiB.
 	Retain uint64
+	// Backlog is how many bytes the disk and the application may fall behind
+	// before the replica takes no more entries. Zero means 256 MiB.
+	Backlog uint64
 	// Rand is the only source of chance. It must never repeat across starts.
 	Rand *rand.Rand
 }
@@ -121,12 +127,12 @@ type Core struct {
 	now   int     // ticks since the start
 	peers []*peer // the other replicas, in order
 
-	log     *entryLog
-	term    uint64
-	floor   uint64 // the highest index that this disk has known to be committed
-	commit  uint64
-	pending []pendingWrite
-	backlog uint64 // bytes in pending
+	log      *entryLog
+	term     uint64
+	floor    uint64 // the highest index that this disk has known to be committed
+	commit   uint64
+	pending  []pendingWrite
+	unsynced uint64 // bytes in pending
 
 	// The replica is waiting while goal is nil, and then catching up until raft is set.
 	own     report // frozen when the wait ends
@@ -148,7 +154,7 @@ func New(cfg Config, records []Record) (*Core, error) {
 	if err := cfg.Check(); err != nil {
 		return nil, err
 	}
-	cfg.Retain = cmp.Or(cfg.Retain, defaultRetain)
+	cfg.Retain, cfg.Backlog = cmp.Or(cfg.Retain, defaultRetain), cmp.Or(cfg.Backlog, defaultBacklog)
 	c := &Core{cfg: cfg, log: &entryLog{}}
 	for id := 1; id <= cfg.Replicas; id++ {
 		if id != cfg.Self {

@@ -54,7 +54,7 @@ func (c *Core) write(prev Position, entries []*pb.Entry) {
 	data := encode(nil, &change{term: c.term, floor: c.floor, prev: prev, entries: entries})
 	c.out.Write = append(c.out.Write, Record{Index: c.log.lastIndex(), Data: data})
 	c.pending = append(c.pending, pendingWrite{size: uint64(len(data))})
-	c.backlog += uint64(len(data))
+	c.unsynced += uint64(len(data))
 }
 
 // afterSync dispatches m once everything written so far is synced.
@@ -70,7 +70,7 @@ func (c *Core) afterSync(m *pb.Message) {
 // Synced confirms that the next n records of Output.Write are durable.
 func (c *Core) Synced(n int) {
 	for i, w := range c.pending[:n] {
-		c.backlog -= w.size
+		c.unsynced -= w.size
 		for _, m := range w.held {
 			c.dispatch(m)
 		}

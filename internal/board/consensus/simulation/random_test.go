@@ -65,6 +65,7 @@ func randomWorld(seed uint64) *world {
 	}
 	w := newWorld(seed, size)
 	w.retain = pick[uint64](w, 1, 1000, 1<<20)
+	w.backlog = pick[uint64](w, 0, 0, 8000)
 	w.latency = pick(w, ms/4, 2*ms, 20*ms)
 	w.jitter = pick(w, 0, 2*ms, 40*ms)
 	w.mishaps = pick(w, 0, 0.01, 0.1)

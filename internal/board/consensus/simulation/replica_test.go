@@ -49,14 +49,17 @@ func (w *world) snapshot(batches int) core.Snapshot {
 }
 
 func (r *replica) start() {
-	if r.core != nil {
-		return
+	if r.core == nil {
+		r.startFrom(r.w.snapshot(r.disk.stored))
 	}
+}
+
+func (r *replica) startFrom(stored core.Snapshot) {
 	w := r.w
 	w.logf("replica %d starts with %d records and %d batches", r.id, len(r.disk.records), r.disk.stored)
 	c, err := core.New(core.Config{
-		Self: r.id, Replicas: len(w.replicas), Stored: w.snapshot(r.disk.stored), Without: r.without,
-		Retain: w.retain, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
+		Self: r.id, Replicas: len(w.replicas), Stored: stored, Without: r.without,
+		Retain: w.retain, Backlog: w.backlog, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 	}, r.disk.records)
 	if err != nil {
 		w.failf("replica %d cannot start: %v", r.id, err)

@@ -9,7 +9,10 @@ import (
 	"hustings/internal/board/consensus/core"
 )
 
-const ms = time.Millisecond
+const (
+	ms        = time.Millisecond
+	maxEvents = 3_000_000 // many times what any run needs
+)
 
 // A violation is a broken invariant. The world panics with it.
 type violation string
@@ -22,6 +25,7 @@ type world struct {
 	count    uint64 // events scheduled, which orders those at the same time
 	replicas []*replica
 	retain   uint64
+	backlog  uint64
 	trace    func(string)
 
 	cut     map[[2]int]bool // from, to
@@ -29,7 +33,8 @@ type world struct {
 	jitter  time.Duration
 	mishaps float64 // the chance each that a message is lost, doubled or seconds late
 
-	afterEvent func(*replica) // a chance to strike at an exact step
+	afterEvent func(*replica)               // a chance to strike at an exact step
+	tap        func(to int, deliver func()) // a chance to repeat a message later
 	proposed   int
 	truth      []core.Batch   // every batch that any application was handed
 	leaders    map[uint64]int // by term
@@ -91,7 +96,9 @@ func (w *world) upTo(d time.Duration) time.Duration {
 func pick[T any](w *world, options ...T) T { return options[w.rand.IntN(len(options))] }
 
 func (w *world) after(d time.Duration, run func()) {
-	w.count++
+	if w.count++; w.count > maxEvents {
+		w.failf("a storm of messages")
+	}
 	heap.Push(&w.events, &event{w.now + d, w.count, run})
 }
 
@@ -124,14 +131,18 @@ func (w *world) send(from int, e core.Envelope) {
 	if w.chance(w.mishaps) {
 		w.send(from, e)
 	}
-	w.after(delay, func() {
+	deliver := func() {
 		to := w.replica(e.To)
 		to.handle(to.core, func() {
 			if err := to.core.Receive(from, e.Data); err != nil {
 				w.failf("replica %d refused a message from %d: %v", e.To, from, err)
 			}
 		})
-	})
+	}
+	w.after(delay, deliver)
+	if w.tap != nil {
+		w.tap(e.To, deliver)
+	}
 }
 
 // split cuts the given replicas off from the others, both ways.

@@ -1,0 +1,113 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"strings"
+	"testing"
+	"time"
+)
+
+// sender runs a transport whose streams to peer 2 arrive on the channel.
+func sender(t *testing.T) (*Transport, <-chan net.Conn) {
+	conns := make(chan net.Conn)
+	tr := New(Config{Peers: []int{2}, Dial: func(ctx context.Context, _ int) (net.Conn, error) {
+		near, far := net.Pipe()
+		select {
+		case conns <- far:
+			return near, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}})
+	go tr.Run(t.Context())
+	return tr, conns
+}
+
+func receiver(receive func([]byte)) *Transport {
+	return New(Config{
+		Peers: []int{1}, MaxMessage: 100, Disconnected: func(int) {},
+		Receive: func(_ int, message []byte) error {
+			receive(message)
+			return nil
+		},
+	})
+}
+
+func TestSilentStreamsAreReplaced(t *testing.T) {
+	tr, conns := sender(t)
+	for range laneCount {
+		go io.Copy(io.Discard, <-conns) // As a cut does, this swallows everything.
+	}
+	got := make(chan []byte, 1000)
+	far := receiver(func(message []byte) { got <- message })
+	deadline := time.After(time.Minute)
+	for seen := map[string]bool{}; !seen["small"] || !seen["bulk"]; {
+		select {
+		case conn := <-conns:
+			go far.Serve(t.Context(), 1, conn)
+		case message := <-got:
+			seen[string(message)] = true
+		case <-time.After(10 * time.Millisecond):
+			tr.Send(2, []byte("small"), false)
+			tr.Send(2, []byte("bulk"), true)
+		case <-deadline:
+			t.Fatalf("only %v arrived", seen)
+		}
+	}
+}
+
+func TestQueueIsBounded(t *testing.T) {
+	l := newLane(bulkLane)
+	message := make([]byte, 1<<20)
+	l.push(message)
+	if queued := l.take(true); len(queued) != 0 {
+		t.Error("a message was kept for a stream that is down")
+	}
+	for range 1000 {
+		l.push(message)
+	}
+	if queued := l.take(true); len(queued)*len(message) != queueLimits[bulkLane] {
+		t.Errorf("%d messages were queued", len(queued))
+	}
+}
+
+// serve gives a receiver a stream that carries data.
+func serve(t *testing.T, peer int, data []byte, receive func([]byte)) error {
+	near, far := net.Pipe()
+	go io.Copy(io.Discard, near)
+	go func() {
+		_, _ = near.Write(data)
+		_ = near.Close()
+	}()
+	return receiver(receive).Serve(t.Context(), peer, far)
+}
+
+func TestBadStreamsAreRefused(t *testing.T) {
+	for _, c := range []struct {
+		peer       int
+		data, want string
+	}{
+		{3, greeting + "\x00", "not a peer"},
+		{1, "hustings replication 2\n\x00", "another version"},
+		{1, greeting + "\x02", "another version"},
+		{1, greeting + "\x00\xff\xff\xff\xff", "at most 100 bytes"},
+	} {
+		if err := serve(t, c.peer, []byte(c.data), nil); err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%q: error = %v, want %q", c.data, err, c.want)
+		}
+	}
+}
+
+func FuzzStream(f *testing.F) {
+	f.Add([]byte(greeting + "\x01\x00\x00\x00\x00\x00\x00\x00\x02hi"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_ = serve(t, 1, data, func(message []byte) {
+			if len(message) == 0 || len(message) > 100 || !bytes.Contains(data, message) {
+				t.Errorf("received %x from %x", message, data)
+			}
+		})
+	})
+}
