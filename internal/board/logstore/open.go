@@ -9,11 +9,13 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"hustings/internal/durable"
+	"hustings/internal/record"
 )
 
 // The header and each slot have a page of their own, so that a write torn by a
@@ -144,17 +146,17 @@ func (s *Store) readSlots(election [sha256.Size]byte) ([]slot, error) {
 
 // scan indexes the file's entries until the tree has size of them, or the file ends.
 func (s *Store) scan(size int64) error {
-	block := make([]byte, min(max(size, 1), 128)*(lengthSize+MaxEntry))
+	block := make([]byte, min(max(size, 1), 128)*(lengthSize+math.MaxUint16))
 	for s.tree.size() < size {
 		n, err := s.file.ReadAt(block, entriesOffset+s.written)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
-		entries, _ := SplitBundle(block[:n], int(min(size-s.tree.size(), int64(n))))
+		entries, _ := record.SplitBundle(block[:n], int(min(size-s.tree.size(), int64(n))))
 		if len(entries) == 0 {
 			break
 		}
-		s.written = s.index(entries, hashLeaves(entries), s.written)
+		s.written = s.index(entries, HashLeaves(entries), s.written)
 	}
 	return nil
 }

@@ -80,7 +80,7 @@ func (p *Prover) group(n int64) (*group, error) {
 	for height := 1; height < groupHeight; height++ {
 		above := make([]tlog.Hash, (len(level)+1)/2)
 		for i := range above {
-			above[i] = rootOf(level[2*i : min(2*i+2, len(level))])
+			above[i] = Root(level[2*i : min(2*i+2, len(level))])
 		}
 		g.levels[height], level = above, above
 	}

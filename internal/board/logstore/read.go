@@ -8,10 +8,8 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"hustings/internal/parallel"
+	"hustings/internal/record"
 )
-
-// TileHeight is the height of a C2SP tile.
-const TileHeight = 8
 
 // ErrRange means that the log does not reach as far as was asked.
 var ErrRange = errors.New("the log is not that long")
@@ -25,6 +23,8 @@ func (s *Store) Entries(lo, hi int64) ([][]byte, error) {
 // read returns the entries in [lo, hi) and their leaf hashes. It reads the
 // whole groups around them, in order to compare those with the tree.
 func (s *Store) read(lo, hi int64) ([][]byte, []tlog.Hash, error) {
+	s.reading.RLock()
+	defer s.reading.RUnlock()
 	first := lo / groupSize * groupSize
 	span, err := s.locate(first, hi)
 	if err != nil || lo > hi || lo < 0 {
@@ -35,14 +35,14 @@ func (s *Store) read(lo, hi int64) ([][]byte, []tlog.Hash, error) {
 	} else if err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
-	entries, rest := SplitBundle(span.data, span.entries)
+	entries, rest := record.SplitBundle(span.data, span.entries)
 	if len(entries) != span.entries || len(rest) != 0 {
 		return nil, nil, fmt.Errorf("%w between entries %d and %d", ErrDamaged, first, hi)
 	}
-	leaves := hashLeaves(entries)
+	leaves := HashLeaves(entries)
 	err = parallel.Ranges(len(span.hashes), 128, func(from, to int) error {
 		for g := from; g < to; g++ {
-			if rootOf(leaves[g*groupSize:min((g+1)*groupSize, len(leaves))]) != span.hashes[g] {
+			if Root(leaves[g*groupSize:min((g+1)*groupSize, len(leaves))]) != span.hashes[g] {
 				return fmt.Errorf("%w near entry %d", ErrDamaged, first+int64(g)*groupSize)
 			}
 		}
@@ -78,7 +78,7 @@ func (s *Store) locate(lo, hi int64) (span, error) {
 	}
 	end := s.starts[finished]
 	if to > finished {
-		sp.hashes = append(sp.hashes, rootOf(s.tree.tail))
+		sp.hashes = append(sp.hashes, Root(s.tree.tail))
 		end = s.written + int64(len(s.buffer))
 	}
 	sp.data = make([]byte, end-sp.offset)
@@ -94,37 +94,38 @@ func (s *Store) Tile(t tlog.Tile) ([]byte, error) {
 	if !Covers(s.Size(), t) {
 		return nil, ErrRange
 	}
-	lo := t.N << TileHeight
+	lo := t.N << record.TileHeight
 	hi := lo + int64(t.W)
 	if t.L > 0 {
 		s.mu.RLock()
 		defer s.mu.RUnlock()
-		return joinHashes(s.tree.levels[t.L*TileHeight-groupHeight][lo:hi]), nil
+		return JoinHashes(s.tree.levels[t.L*record.TileHeight-groupHeight][lo:hi]), nil
 	}
 	entries, leaves, err := s.read(lo, hi)
 	if err != nil {
 		return nil, err
 	}
 	if t.L == 0 {
-		return joinHashes(leaves), nil
+		return JoinHashes(leaves), nil
 	}
 	size := 0
 	for _, entry := range entries {
 		size += lengthSize + len(entry)
 	}
-	return AppendBundle(make([]byte, 0, size), entries...), nil
+	return record.AppendBundle(make([]byte, 0, size), entries...), nil
 }
 
 // Covers reports whether a log of the given size holds all of a tile.
 func Covers(size int64, t tlog.Tile) bool {
-	if t.H != TileHeight || t.L < -1 || t.L > 63/TileHeight || t.N < 0 || t.W < 1 || t.W > 1<<TileHeight {
+	if t.H != record.TileHeight || t.L < -1 || t.L > 63/record.TileHeight || t.N < 0 || t.W < 1 || t.W > 1<<record.TileHeight {
 		return false
 	}
-	hashes := size >> (max(t.L, 0) * TileHeight)
-	return t.N <= hashes>>TileHeight && t.N<<TileHeight+int64(t.W) <= hashes
+	hashes := size >> (max(t.L, 0) * record.TileHeight)
+	return t.N <= hashes>>record.TileHeight && t.N<<record.TileHeight+int64(t.W) <= hashes
 }
 
-func joinHashes(hashes []tlog.Hash) []byte {
+// JoinHashes returns the bytes of a tile of hashes.
+func JoinHashes(hashes []tlog.Hash) []byte {
 	data := make([]byte, 0, len(hashes)*tlog.HashSize)
 	for i := range hashes {
 		data = append(data, hashes[i][:]...)

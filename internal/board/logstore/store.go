@@ -13,19 +13,18 @@
 package logstore
 
 import (
-	"encoding/binary"
 	"errors"
 	"io"
-	"math"
 	"sync"
 
 	"golang.org/x/mod/sumdb/tlog"
 
 	"hustings/internal/parallel"
+	"hustings/internal/record"
 )
 
-// MaxEntry is the size of the largest entry that a bundle can hold.
-const MaxEntry = math.MaxUint16
+// lengthSize is the size of the length before each entry.
+const lengthSize = 2
 
 // ErrDamaged means that the file no longer holds what was committed to it.
 var ErrDamaged = errors.New("the log file is damaged")
@@ -47,6 +46,8 @@ type Store struct {
 	writing  sync.Mutex // held while the file changes; taken before mu
 	sequence uint64     // of the newest slot
 	failure  error      // a failed write leaves the file in doubt, so none may follow
+
+	reading sync.RWMutex // held by each read, so that none spans a cut; taken before mu
 
 	mu        sync.RWMutex
 	tree      tree
@@ -85,14 +86,14 @@ func (s *Store) Size() int64 {
 	return s.tree.size()
 }
 
-// Append adds entries of at most MaxEntry bytes each, and returns the new tree.
+// Append adds entries of at most 65,535 bytes each, and returns the new tree.
 func (s *Store) Append(entries [][]byte) tlog.Tree {
-	leaves := hashLeaves(entries)
+	leaves := HashLeaves(entries)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	end := s.written + int64(len(s.buffer))
 	s.index(entries, leaves, end)
-	s.buffer = AppendBundle(s.buffer, entries...)
+	s.buffer = record.AppendBundle(s.buffer, entries...)
 	return s.tree.head()
 }
 
@@ -107,7 +108,8 @@ func (s *Store) index(entries [][]byte, leaves []tlog.Hash, offset int64) int64 
 	return offset
 }
 
-func hashLeaves(entries [][]byte) []tlog.Hash {
+// HashLeaves returns the leaf hash of each entry.
+func HashLeaves(entries [][]byte) []tlog.Hash {
 	leaves := make([]tlog.Hash, len(entries))
 	parallel.Do(len(entries), 2048, func(lo, hi int) {
 		for i := lo; i < hi; i++ {
@@ -166,11 +168,13 @@ func (s *Store) cut(size int64) error {
 	if err != nil {
 		return err
 	}
+	s.reading.Lock()
+	defer s.reading.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.tree.keepGroups(group)
 	s.starts = s.starts[:group+1]
-	s.written = s.index(kept, hashLeaves(kept), s.starts[group])
+	s.written = s.index(kept, HashLeaves(kept), s.starts[group])
 	return nil
 }
 
@@ -198,30 +202,4 @@ func (s *Store) flush() error {
 	s.buffer = s.buffer[len(data):]
 	s.written += int64(len(data))
 	return nil
-}
-
-const lengthSize = 2
-
-// AppendBundle appends entries to data, each behind its length.
-func AppendBundle(data []byte, entries ...[]byte) []byte {
-	for _, entry := range entries {
-		if len(entry) > MaxEntry {
-			panic("logstore: entry too long for a bundle")
-		}
-		data = append(binary.BigEndian.AppendUint16(data, uint16(len(entry))), entry...)
-	}
-	return data
-}
-
-// SplitBundle returns up to limit whole entries from the start of data, and
-// the bytes after them. The entries share data's memory.
-func SplitBundle(data []byte, limit int) (entries [][]byte, rest []byte) {
-	for len(entries) < limit && len(data) >= lengthSize {
-		end := lengthSize + int(binary.BigEndian.Uint16(data))
-		if end > len(data) {
-			break
-		}
-		entries, data = append(entries, data[lengthSize:end:end]), data[end:]
-	}
-	return entries, data
 }

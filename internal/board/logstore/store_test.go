@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"testing"
 
+	"hustings/internal/record"
+
 	"golang.org/x/mod/sumdb/tlog"
 	"pgregory.net/rapid"
 )
@@ -117,13 +119,13 @@ func TestTiles(t *testing.T) {
 	noError(t, s.Flush())
 	s.Append(m.grow(6001))
 	for _, size := range []int64{1, 255, 256, 257, 60001, 66001} {
-		for _, tile := range tlog.NewTiles(TileHeight, 0, size) {
+		for _, tile := range tlog.NewTiles(record.TileHeight, 0, size) {
 			if !bytes.Equal(must(s.Tile(tile)), must(tlog.ReadTileData(tile, m))) {
 				t.Fatalf("wrong tile %v", tile)
 			}
 			if tile.L == 0 {
 				tile.L = -1
-				if !bytes.Equal(must(s.Tile(tile)), AppendBundle(nil, m.entries[tile.N*256:][:tile.W]...)) {
+				if !bytes.Equal(must(s.Tile(tile)), record.AppendBundle(nil, m.entries[tile.N*256:][:tile.W]...)) {
 					t.Fatalf("wrong bundle %v", tile)
 				}
 			}
@@ -240,7 +242,7 @@ func FuzzOpen(f *testing.F) {
 			return
 		}
 		defer s.Close()
-		if c := s.Committed(); rootOf(hashLeaves(must(s.Entries(0, c.N)))) != c.Hash {
+		if c := s.Committed(); Root(HashLeaves(must(s.Entries(0, c.N)))) != c.Hash {
 			t.Fatal("the entries do not match the commit")
 		}
 	})

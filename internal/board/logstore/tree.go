@@ -35,7 +35,7 @@ func (t *tree) add(leaf tlog.Hash) bool {
 	if t.tail = append(t.tail, leaf); len(t.tail) < groupSize {
 		return false
 	}
-	hash := rootOf(t.tail)
+	hash := Root(t.tail)
 	t.tail = t.tail[:0]
 	for k := 0; ; k++ {
 		if k == len(t.levels) {
@@ -67,7 +67,7 @@ func (t *tree) head() tlog.Tree {
 // the leaves in tail. Element k is the hash of the entries after the last
 // complete subtree of height groupHeight+k, and the last element is the root.
 func (t *tree) edge(groups int64, tail []tlog.Hash) []tlog.Hash {
-	hash, empty := rootOf(tail), len(tail) == 0
+	hash, empty := Root(tail), len(tail) == 0
 	edge := []tlog.Hash{hash}
 	for k := 0; groups>>k > 0; k++ {
 		switch n := groups >> k; {
@@ -82,8 +82,8 @@ func (t *tree) edge(groups int64, tail []tlog.Hash) []tlog.Hash {
 	return edge
 }
 
-// rootOf returns the root of the tree with the given leaves.
-func rootOf(leaves []tlog.Hash) tlog.Hash {
+// Root returns the root of the tree with the given leaves.
+func Root(leaves []tlog.Hash) tlog.Hash {
 	switch len(leaves) {
 	case 0:
 		return sha256.Sum256(nil)
@@ -91,5 +91,5 @@ func rootOf(leaves []tlog.Hash) tlog.Hash {
 		return leaves[0]
 	}
 	left := 1 << (bits.Len(uint(len(leaves)-1)) - 1)
-	return tlog.NodeHash(rootOf(leaves[:left]), rootOf(leaves[left:]))
+	return tlog.NodeHash(Root(leaves[:left]), Root(leaves[left:]))
 }
