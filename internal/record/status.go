@@ -1,6 +1,26 @@
 package record
 
-import "hustings/internal/election"
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"text/tabwriter"
+	"time"
+	"unicode"
+
+	"hustings/internal/election"
+)
+
+const (
+	maxStatusSize = 16 << 20
+	statusTimeout = 3 * time.Second
+)
 
 // Status is one replica's answer to GET /status. Nothing proves it.
 type Status struct {
@@ -80,4 +100,75 @@ type SlotStatus struct {
 	Versions []int `json:"versions"`
 	// Receipt is the text of the receipt for the slot's claim, if it has one.
 	Receipt string `json:"receipt,omitempty"`
+}
+
+// BestStatus asks the replicas at the URLs all at once, and returns the answer
+// of the one that has come furthest.
+func BestStatus(ctx context.Context, client *http.Client, urls []string) (*Status, error) {
+	statuses, errs := make([]Status, len(urls)), make([]error, len(urls))
+	var wg sync.WaitGroup
+	for i, url := range urls {
+		wg.Go(func() {
+			var data []byte
+			if data, errs[i] = Call(ctx, client, strings.TrimRight(url, "/")+"/status", nil, maxStatusSize, statusTimeout); errs[i] == nil {
+				errs[i] = json.Unmarshal(data, &statuses[i])
+			}
+			if errs[i] == nil && statuses[i].Replica.Role != election.Board {
+				errs[i] = fmt.Errorf("%s is not a replica of the board", url)
+			}
+		})
+	}
+	wg.Wait()
+	var best *Status
+	for i := range statuses {
+		s := &statuses[i]
+		if errs[i] == nil && (best == nil || s.Joined && !best.Joined || s.Joined == best.Joined && s.Size > best.Size) {
+			best = s
+		}
+	}
+	if best == nil {
+		return nil, errors.Join(append([]error{errors.New("no replica answers")}, errs...)...)
+	}
+	return best, nil
+}
+
+// WriteText writes the status for people.
+func (s *Status) WriteText(w io.Writer) error {
+	var text bytes.Buffer
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "%s\n", s.Title)
+	if s.Suite != election.Production {
+		fmt.Fprintf(table, "INSECURE: the suite is %s\n", s.Suite)
+	}
+	fmt.Fprintf(table, "election\t%s\nphase\t%s, according to %s\n", s.Election, s.Phase, s.Replica)
+	fmt.Fprintf(table, "turnout\t%d members, %d claims, %d ballots\n\n", s.Members, s.Claims, s.Ballots)
+	for _, r := range s.Replicas {
+		state := "up"
+		if !r.Up {
+			state = "DOWN"
+		} else if r.Party.Index+1 == s.Leader {
+			state = "leader"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s, signed %d entries\n", r.Party, r.Name, state, r.Signed)
+	}
+	for _, m := range s.Mixers {
+		if s.Phase >= election.Mixing {
+			fmt.Fprintf(table, "%s\t%s\t%s\n", m.Party, m.Name, strings.Join(append([]string{string(m.Stage)}, m.Rejected...), "; "))
+		}
+	}
+	fmt.Fprintf(table, "\n%s\n", s.Waiting)
+	for _, owed := range s.WaitingFor {
+		fmt.Fprintf(table, "  %s\n", owed)
+	}
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	// A replica's text must not steer the terminal.
+	_, err := w.Write(bytes.Map(func(r rune) rune {
+		if r != '\n' && unicode.IsControl(r) {
+			return unicode.ReplacementChar
+		}
+		return r
+	}, text.Bytes()))
+	return err
 }
