@@ -40,6 +40,38 @@ type ContestResult struct {
 	Seed Seed `json:"seed"`
 }
 
+// Margin is the lowest winner's lead over the highest loser, at the last stage
+// at which a loser was still in the count. It reports false if nobody lost. In
+// STV it shows how close the last seat was: fewer ballots might change the
+// result through an earlier stage.
+func (r *ContestResult) Margin() (Votes, bool) {
+	totals := r.Stages[len(r.Stages)-1].Votes
+	if r.Rule == Motion {
+		totals = totals[:Against]
+	}
+	continuing := len(totals) - len(r.Winners)
+	if continuing == 0 {
+		return 0, false
+	}
+	for _, stage := range r.Stages {
+		if stage.Excluded != 0 {
+			continuing--
+		}
+	}
+	if continuing == 0 {
+		totals = r.Stages[len(r.Stages)-2].Votes
+	}
+	var winners, losers Totals
+	for i, v := range totals {
+		if slices.Contains(r.Winners, i+1) {
+			winners = append(winners, v)
+		} else {
+			losers = append(losers, v)
+		}
+	}
+	return slices.Min(winners) - slices.Max(losers), true
+}
+
 // Stage is the first preferences, one surplus or one exclusion.
 type Stage struct {
 	Stage int `json:"stage"`

@@ -95,6 +95,9 @@ func ask[T any](ctx context.Context, l *Log, pool *hedge.Pool, first int, patien
 	return once()
 }
 
+// Recall makes a new Log treat a checkpoint from elsewhere as the last one seen.
+func (l *Log) Recall(c Checkpoint) { l.seen = c }
+
 // Latest returns a copy's checkpoint, or the last one seen if that is longer.
 // The error is a *Fork if the two conflict.
 func (l *Log) Latest(ctx context.Context) (Checkpoint, error) {

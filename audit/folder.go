@@ -1,0 +1,141 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"hustings/internal/chunk"
+	"hustings/internal/election"
+	"hustings/internal/parallel"
+	"hustings/internal/record"
+)
+
+// folder is a record on disk. It must hold the record's files and no others.
+type folder struct {
+	dir string
+	// files holds the path of every file, with slashes.
+	files map[string]bool
+	// scratch holds the first list, which is no part of the record.
+	scratch *chunk.Store
+	// read holds the hashes of the chunk files that were found good.
+	read sync.Map
+}
+
+func openFolder(dir string, scratch *chunk.Store) (*folder, error) {
+	if info, err := os.Stat(dir); err != nil {
+		return nil, err
+	} else if !info.IsDir() {
+		return nil, fmt.Errorf("%s is neither a folder nor an http or https URL", dir)
+	}
+	if _, err := os.Stat(filepath.Join(dir, record.ManifestFile)); err != nil {
+		return nil, failf(checkManifest, thePublisher, "%s is not a record: %v", dir, err)
+	}
+	f := &folder{dir: dir, files: map[string]bool{}, scratch: scratch}
+	root := os.DirFS(dir)
+	return f, fs.WalkDir(root, ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		if !entry.Type().IsRegular() { // Reading a pipe or a device might never end.
+			if info, err := fs.Stat(root, path); err != nil || !info.Mode().IsRegular() {
+				return failf(checkFiles, thePublisher, "%.200q is not a plain file", path)
+			}
+		}
+		f.files[path] = true
+		return nil
+	})
+}
+
+func (f *folder) manifest(context.Context) ([]byte, error) {
+	return record.ReadFile(filepath.Join(f.dir, record.ManifestFile), election.MaxManifestSize)
+}
+
+func (f *folder) open(_ context.Context, e *election.Election) (*record.Log, chunk.Source) {
+	return record.OpenFolder(e, f.dir), f
+}
+
+// Get implements chunk.Source.
+func (f *folder) Get(ctx context.Context, h election.Hash) ([]byte, error) {
+	if f.scratch.Has(h) {
+		return f.scratch.Get(ctx, h)
+	}
+	return f.readChunk(ctx, h)
+}
+
+func (f *folder) readChunk(ctx context.Context, h election.Hash) ([]byte, error) {
+	data, err := chunk.Folder(f.dir).Get(ctx, h)
+	if err != nil {
+		return nil, &chunkError{h, err}
+	}
+	f.read.Store(h, true)
+	return data, nil
+}
+
+// checkFiles shows that no byte in the folder has gone unchecked.
+func (f *folder) checkFiles(ctx context.Context, size int64, notices []election.Notice) error {
+	var hashes []election.Hash
+	for _, n := range notices {
+		for _, b := range election.Blobs(n.Entry) {
+			hashes = append(hashes, b.Index)
+			if r, err := chunk.Open(ctx, f, b); err == nil {
+				hashes = append(hashes, r.Hashes...)
+			} else if !errors.Is(err, chunk.ErrMalformed) {
+				return err
+			}
+		}
+	}
+	err := parallel.Ranges(len(hashes), 1, func(i, _ int) (err error) {
+		if _, done := f.read.Load(hashes[i]); !done {
+			_, err = f.readChunk(ctx, hashes[i])
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+
+	strays := maps.Clone(f.files)
+	delete(strays, record.ManifestFile)
+	delete(strays, record.CheckpointFile)
+	for _, tile := range record.Tiles(size) {
+		delete(strays, record.TilePath(tile))
+	}
+	for _, h := range hashes {
+		delete(strays, "chunk/"+h.String())
+	}
+	if len(strays) > 0 {
+		first := slices.Min(slices.Collect(maps.Keys(strays)))
+		return failf(checkFiles, thePublisher, "the folder holds files that are no part of the record, %d in all, such as %.200q", len(strays), first)
+	}
+	return nil
+}
+
+// chunkError is a chunk that the copy of the record cannot supply.
+type chunkError struct {
+	hash election.Hash
+	err  error
+}
+
+func (e *chunkError) Error() string { return e.err.Error() }
+
+func (e *chunkError) Unwrap() error { return e.err }
+
+// finding says whose data the chunk is, going by the indexes that src has at hand.
+func (e *chunkError) finding(ctx context.Context, state *election.State, src chunk.Source) *Finding {
+	for _, n := range state.Notices(0) {
+		for _, b := range election.Blobs(n.Entry) {
+			if r, err := chunk.Open(ctx, src, b); b.Index == e.hash || err == nil && slices.Contains(r.Hashes, e.hash) {
+				author, _ := state.Election().Author(n.Entry)
+				return failf(checkChunk, thePublisher, "in the %s data of %s, %v", n.Entry.Kind(), author, e.err).at(n.Index)
+			}
+		}
+	}
+	return failf(checkChunk, thePublisher, "%v", e.err)
+}

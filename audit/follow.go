@@ -1,0 +1,184 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"hustings/internal/chunk"
+	"hustings/internal/election"
+	"hustings/internal/record"
+)
+
+const (
+	// pollPause lets entries gather while the poll is open, since a large batch
+	// is several times cheaper to check for each of its members.
+	pollPause = 200 * time.Millisecond
+	// batchesAhead is how many batches are checked ahead of the one being applied,
+	// so that no core idles at the end of a batch.
+	batchesAhead = 2
+)
+
+// Follow reads a live log from where the engine's State has got to, checks and
+// applies every entry, and adds it to the engine. It returns nil after the Result
+// entry. A *Finding or a *record.Fork says that the board has broken its rules.
+func Follow(ctx context.Context, log *record.Log, e *Engine) error {
+	r := reader{log: log, engine: e}
+	return r.follow(ctx)
+}
+
+// reader takes a log through the state machine and into an engine.
+type reader struct {
+	log    *record.Log
+	engine *Engine
+	// observe, if set, sees each entry after the engine.
+	observe func(index int64, entry election.Entry)
+	// checkpoint is the latest one that was read to its end.
+	checkpoint record.Checkpoint
+}
+
+func (r *reader) follow(ctx context.Context) error {
+	r.log.Patient = true
+	for state := r.engine.config.State; state.Summary().Phase != election.Final; {
+		checkpoint, err := r.log.Next(ctx)
+		if err != nil {
+			return err
+		}
+		pause := time.After(pollPause)
+		if err := r.read(ctx, checkpoint); err != nil {
+			return err
+		}
+		if state.Summary().Phase == election.Voting {
+			select {
+			case <-pause:
+			case <-ctx.Done():
+			}
+		}
+	}
+	return nil
+}
+
+// batch is a run of entries on its way through the checks.
+type batch struct {
+	first   int64
+	checked chan []election.Checked
+	applied chan struct{}
+}
+
+// read takes in the entries that a checkpoint adds. Fetching, checking and
+// applying run side by side.
+func (r *reader) read(ctx context.Context, c record.Checkpoint) error {
+	state, queue := r.engine.config.State, make(chan batch, batchesAhead)
+	from := state.Summary().Size
+	g, running := errgroup.WithContext(ctx)
+	enqueue := func(first int64, entries [][]byte) error {
+		for len(entries) > 0 {
+			// Later entries are checked under these keys, so they wait for them.
+			end := slices.IndexFunc(entries, bringsKeys) + 1
+			barrier := end > 0
+			if !barrier {
+				end = len(entries)
+			}
+			b, part := batch{first, make(chan []election.Checked, 1), make(chan struct{})}, entries[:end]
+			select {
+			case queue <- b:
+			case <-running.Done():
+				return running.Err()
+			}
+			g.Go(func() error {
+				b.checked <- state.Check(part)
+				return nil
+			})
+			if first, entries = first+int64(end), entries[end:]; barrier {
+				select {
+				case <-b.applied:
+				case <-running.Done():
+				}
+			}
+		}
+		return nil
+	}
+	g.Go(func() error {
+		defer close(queue)
+		err := r.log.Read(running, c, from, enqueue)
+		if err != nil && running.Err() == nil {
+			return failf(checkTiles, thePublisher, "%v", err)
+		}
+		return err
+	})
+	g.Go(func() error {
+		for b := range queue {
+			if err := r.apply(running, b.first, <-b.checked, c.N); err != nil {
+				return err
+			}
+			close(b.applied)
+		}
+		return nil
+	})
+	if err := g.Wait(); err != nil {
+		return err
+	}
+	r.checkpoint = c
+	return nil
+}
+
+func bringsKeys(raw []byte) bool {
+	if len(raw) == 0 {
+		return false
+	}
+	kind := election.Kind(raw[0])
+	return kind == election.KindConfirm || kind == election.KindMixerKey || kind == election.KindRoll
+}
+
+func (r *reader) apply(ctx context.Context, first int64, checked []election.Checked, size int64) error {
+	config := r.engine.config
+	for i, c := range checked {
+		index := first + int64(i)
+		if refusal := config.State.Apply(c).Refusal; refusal != nil {
+			return failf(checkEntry, theBoard, "the replicas signed an entry that is not allowed (%s): %v", refusal.Reason, refusal).at(index)
+		}
+		switch entry := c.Entry.(type) {
+		case *election.Roll:
+			if err := r.loadRoll(ctx, index, entry); err != nil {
+				return err
+			}
+		case *election.Close:
+			config.State.ForgetVoters()
+		}
+		if err := r.engine.Add(index, c.Entry); err != nil {
+			return err
+		}
+		if r.observe != nil {
+			r.observe(index, c.Entry)
+		}
+	}
+	if config.Progress != nil && len(checked) > 0 {
+		config.Progress("the log", float64(first+int64(len(checked)))/float64(size))
+	}
+	return nil
+}
+
+func (r *reader) loadRoll(ctx context.Context, index int64, entry *election.Roll) error {
+	e := r.engine.election
+	keys, err := chunk.Open(ctx, r.engine.config.Chunks, entry.Keys)
+	if err == nil {
+		err = keys.Each(ctx, func(_ int, rows []byte) error { return e.CheckCodeKeys(rows) })
+	}
+	if _, refused := errors.AsType[*election.Refusal](err); refused || errors.Is(err, chunk.ErrMalformed) {
+		author, _ := e.Author(entry)
+		return failf(checkRoll, author.String(), "its roll is wrong: %v", err).at(index)
+	} else if err != nil {
+		return err
+	}
+	for i := range keys.Hashes {
+		rows, err := keys.Chunk(ctx, i)
+		if err != nil {
+			return err
+		}
+		r.engine.config.State.LoadRoll(rows)
+	}
+	return nil
+}

@@ -1,0 +1,136 @@
+package audit
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"hustings/internal/count"
+	"hustings/internal/election"
+	"hustings/internal/record"
+)
+
+// Report is what Verify found. After a failure, it holds what was known by then,
+// and never a result.
+type Report struct {
+	OK bool `json:"ok"`
+	// Error says what went wrong, and Failure says it in parts if a check failed.
+	Error   string   `json:"error,omitempty"`
+	Failure *Finding `json:"failure,omitempty"`
+	// Fork is the proof of a fork, for others to check.
+	Fork *record.Fork `json:"fork,omitempty"`
+
+	Election    election.Hash `json:"election,omitzero"`
+	Fingerprint string        `json:"fingerprint,omitempty"`
+	Title       string        `json:"title,omitempty"`
+	Suite       string        `json:"suite,omitempty"`
+	// Groups names the group of the ballots, and the curve of the credentials.
+	Groups   []string `json:"groups,omitempty"`
+	Insecure bool     `json:"insecure,omitempty"`
+	// Checkpoint is the signed state of the log that was checked.
+	Checkpoint string `json:"checkpoint,omitempty"`
+
+	Members  int `json:"members"`
+	Struck   int `json:"struck"`
+	Reissues int `json:"reissues"`
+	Claims   int `json:"claims"`
+	Ballots  int `json:"ballots"`
+	// UnusedCredentials is also the most ballots that a threshold of dishonest
+	// issuers could still have added unseen.
+	UnusedCredentials int `json:"unused_credentials"`
+	// RepeatedRandomness holds the log indexes of each set of ballots that were
+	// encrypted with the same randomness. They count, but a device is at fault.
+	RepeatedRandomness [][]int64 `json:"repeated_randomness,omitempty"`
+
+	Chain []Link `json:"chain,omitempty"`
+	// Rejected names each wrong shuffle or decryption. None is part of the result.
+	Rejected []*Finding    `json:"rejected,omitempty"`
+	Seed     count.Seed    `json:"seed,omitzero"`
+	Result   *count.Result `json:"result"`
+	// Margins holds the ContestResult.Margin of each contest that has a loser.
+	Margins map[string]count.Votes `json:"margins,omitempty"`
+
+	// Manifest and Tally let a caller export the result.
+	Manifest *election.Election `json:"-"`
+	Tally    *count.Tally       `json:"-"`
+}
+
+func (r *Report) describe(e *election.Election) {
+	r.Manifest, r.Election, r.Fingerprint, r.Title = e, e.ID, e.Fingerprint(), e.Title
+	r.Suite, r.Groups, r.Insecure = e.Suite, []string{e.Group.Name(), e.Blind.Name()}, e.Insecure()
+}
+
+func (r *Report) summarise(s election.Summary, c record.Checkpoint, status Status) {
+	r.Members, r.Struck, r.Reissues, r.Claims, r.Ballots = s.Members, s.Struck, s.Reissues, s.Claims, s.Ballots
+	r.UnusedCredentials = s.Claims - s.Ballots
+	r.Checkpoint, r.Chain, r.Rejected = string(c.Note), status.Chain, status.Rejected
+}
+
+func (r *Report) accept(c *Count) {
+	r.Seed, r.Result, r.Tally, r.Margins = c.Seed, c.Result, c.Tally, map[string]count.Votes{}
+	for _, contest := range c.Result.Contests {
+		if margin, ok := contest.Margin(); ok {
+			r.Margins[contest.ID] = margin
+		}
+	}
+}
+
+func (r *Report) conclude(err error) {
+	if r.OK = err == nil; !r.OK {
+		r.Error = err.Error()
+		r.Failure, _ = errors.AsType[*Finding](err)
+	}
+}
+
+// WriteText writes the report for people to read, without the error. With
+// stages, it shows every stage of each STV count.
+func (r *Report) WriteText(w io.Writer, stages bool) error {
+	if r.Manifest == nil {
+		return nil
+	}
+	out := bufio.NewWriter(w) // It keeps its first error for Flush.
+	fmt.Fprintf(out, "%s\nElection     %s\nFingerprint  %s\nGroups       %s\n", r.Title, r.Election, r.Fingerprint, strings.Join(r.Groups, ", "))
+	if r.Insecure {
+		fmt.Fprintf(out, "INSECURE: anyone can break the suite %s, so this record proves nothing.\n", r.Suite)
+	}
+	if r.Fork != nil {
+		proof, _ := json.Marshal(r.Fork) // Every field can be marshalled.
+		fmt.Fprintf(out, "\nThis line proves the fork. Keep it, and publish it for `hustings verify --fork FILE`:\n%s\n", proof)
+	}
+	if r.OK {
+		r.writeCount(out, stages)
+	}
+	for _, f := range r.Rejected {
+		fmt.Fprintf(out, "\nSet aside: %v\n", f)
+	}
+	if len(r.RepeatedRandomness) > 0 {
+		first := r.RepeatedRandomness[0]
+		fmt.Fprintf(out, "\nWarning: some ballots share their randomness, such as entries %d and %d (sets of them: %d).\n"+
+			"They are counted, but a faulty device may have exposed those votes.\n", first[0], first[1], len(r.RepeatedRandomness))
+	}
+	if r.OK {
+		fmt.Fprintf(out, "\nVerified: every claim and ballot, %d shuffles, their decryption and the count.\n", len(r.Chain))
+	} else {
+		fmt.Fprint(out, "\nNOT verified.\n")
+	}
+	return out.Flush()
+}
+
+func (r *Report) writeCount(out io.Writer, stages bool) {
+	fmt.Fprintf(out, "\nMembers      %d (%d struck out, %d codes reissued)\nCredentials  %d (%d unused)\nBallots      %d (%d blank, %d spoiled)\n",
+		r.Members, r.Struck, r.Reissues, r.Claims, r.UnusedCredentials, r.Ballots, r.Result.Blank, r.Result.Spoiled)
+	for i, contest := range r.Manifest.Contests {
+		names := make([]string, len(contest.Candidates))
+		for j, candidate := range contest.Candidates {
+			names[j] = candidate.Name
+		}
+		fmt.Fprintf(out, "\n== %s\n", contest.Title)
+		_ = r.Result.Contests[i].WriteReport(out, names, stages) // out keeps the error.
+		if margin, ok := r.Margins[contest.ID]; ok {
+			fmt.Fprintf(out, "Margin: %s votes, beside %d unused credentials.\n", strings.TrimSuffix(margin.String(), ".00000"), r.UnusedCredentials)
+		}
+	}
+}

@@ -1,0 +1,273 @@
+package audit
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"hustings/internal/chunk"
+	"hustings/internal/election"
+	"hustings/internal/record"
+)
+
+// Options says how to check a record. The zero value checks it as it stands.
+type Options struct {
+	// Election, if set, is the identity or the fingerprint that the record must have.
+	Election string
+	// Follow stays with the election at a URL until it has a result.
+	Follow bool
+	// AllowInsecure accepts the test-small suite.
+	AllowInsecure bool
+	// Seen, if set, is a checkpoint or a receipt that the record must agree with.
+	Seen []byte
+	// Fork, if set, is a proof of two conflicting checkpoints, to check in place of the log.
+	Fork []byte
+	// Scratch is an empty folder for the lists, which the caller removes. By
+	// default Verify makes and removes a temporary one.
+	Scratch string
+	// Client makes the requests to a URL.
+	Client *http.Client
+	// Progress, if set, hears how far a step is, from 0 to 1, from several goroutines.
+	Progress func(step string, fraction float64)
+}
+
+// recordCopy is a folder or a remote.
+type recordCopy interface {
+	manifest(context.Context) ([]byte, error)
+	open(context.Context, *election.Election) (*record.Log, chunk.Source)
+}
+
+// checker is one run of Verify.
+type checker struct {
+	Options
+	report  *Report
+	scratch *chunk.Store
+	copy    recordCopy
+}
+
+// Verify checks the record in a folder or at a URL. The report is never nil, and
+// is OK exactly when the error is nil. A failed check is a *Finding.
+func Verify(ctx context.Context, location string, o Options) (*Report, error) {
+	c := &checker{Options: o, report: new(Report)}
+	err := c.run(ctx, location)
+	if err != nil && ctx.Err() != nil {
+		err = fmt.Errorf("stopped before the checks were finished: %w", context.Cause(ctx))
+	}
+	c.report.conclude(err)
+	return c.report, err
+}
+
+func (c *checker) run(ctx context.Context, location string) (err error) {
+	if c.Scratch == "" {
+		if c.Scratch, err = os.MkdirTemp("", "hustings-verify-"); err != nil {
+			return err
+		}
+		defer os.RemoveAll(c.Scratch)
+	}
+	if c.scratch, err = chunk.OpenStore(c.Scratch); err != nil {
+		return err
+	}
+	if isURL(location) {
+		c.copy = &remote{url: strings.TrimRight(location, "/"), client: cmp.Or(c.Client, newClient()), follow: c.Follow, scratch: c.scratch}
+	} else if c.copy, err = openFolder(location, c.scratch); err != nil {
+		return err
+	}
+	e, err := c.loadManifest(ctx)
+	if err != nil {
+		return err
+	}
+	if c.Fork != nil {
+		fork := new(record.Fork)
+		if err := json.Unmarshal(c.Fork, fork); err != nil {
+			return fmt.Errorf("the file is no proof of a fork: %w", err)
+		}
+		return c.reportFork(e, fork)
+	}
+	state := election.NewState(e)
+	err = c.checkRecord(ctx, state)
+	if fork, ok := errors.AsType[*record.Fork](err); ok {
+		return c.reportFork(e, fork)
+	}
+	if missing, ok := errors.AsType[*chunkError](err); ok {
+		if f, ok := c.copy.(*folder); ok {
+			return missing.finding(ctx, state, f)
+		}
+		return missing.finding(ctx, state, c.scratch)
+	}
+	return err
+}
+
+func (c *checker) loadManifest(ctx context.Context) (*election.Election, error) {
+	data, err := c.copy.manifest(ctx)
+	if err != nil {
+		return nil, failf(checkManifest, thePublisher, "cannot read the manifest: %v", err)
+	}
+	e, err := election.Load(data, true)
+	if err != nil {
+		return nil, failf(checkManifest, thePublisher, "%v", err)
+	}
+	c.report.describe(e)
+	plain := func(text string) string { return strings.ToUpper(strings.NewReplacer("-", "", " ", "").Replace(text)) }
+	if want := plain(c.Election); c.Election != "" && want != plain(e.ID.String()) && want != plain(e.Fingerprint()) {
+		return nil, failf(checkIdentity, thePublisher, "this is the record of election %s (fingerprint %s), not %.80q", e.ID, e.Fingerprint(), c.Election)
+	}
+	if e.Insecure() && !c.AllowInsecure {
+		return nil, failf(checkSuite, election.Party{Role: election.Officer}.String(), "%v; give --allow-insecure to check it anyway", election.ErrInsecure)
+	}
+	return e, nil
+}
+
+func (c *checker) reportFork(e *election.Election, fork *record.Fork) error {
+	signers, err := fork.Check(e)
+	if err != nil {
+		return fmt.Errorf("the file is no proof of a fork: %w", err)
+	}
+	c.report.Fork = fork
+	return failf(checkFork, joinParties(signers), "%v, and these replicas signed both", fork)
+}
+
+// checkRecord runs the checks from the checkpoint on.
+func (c *checker) checkRecord(ctx context.Context, state *election.State) error {
+	log, chunks := c.copy.open(ctx, state.Election())
+	if err := c.recall(state.Election(), log); err != nil {
+		return err
+	}
+	engine := NewEngine(EngineConfig{State: state, Put: c.scratch.Put, Chunks: chunks, Scope: ScopeAll, Progress: c.Progress})
+	working, stop := context.WithCancel(ctx)
+	defer stop()
+	g, working := errgroup.WithContext(working)
+	g.Go(func() error { return engine.Run(working) })
+	server, online := c.copy.(*remote)
+	if online {
+		g.Go(func() error { return server.Run(working) })
+	}
+
+	repeats := new(repeatFinder)
+	r := &reader{log: log, engine: engine, observe: func(index int64, entry election.Entry) {
+		switch entry := entry.(type) {
+		case *election.Ballot:
+			repeats.add(index, entry.Ciphertext)
+		case *election.Close:
+			if status, _ := engine.Status(); online && c.Follow {
+				server.Prefetch(status.Input)
+			}
+			g.Go(func() error {
+				c.report.RepeatedRandomness = repeats.groups()
+				return nil
+			})
+		}
+	}}
+	g.Go(func() error {
+		defer stop()
+		if err := c.readLog(working, r, online && c.Follow); err != nil {
+			return err
+		}
+		_, err := engine.Wait(working, func(s Status) bool { return s.Settled })
+		return err
+	})
+	err := g.Wait()
+	status, _ := engine.Status()
+	c.report.summarise(state.Summary(), r.checkpoint, status)
+	if err != nil {
+		return err
+	}
+	if err := checkOutcome(state, status); err != nil {
+		return err
+	}
+	if f, ok := c.copy.(*folder); ok {
+		if err := f.checkFiles(ctx, r.checkpoint.N, state.Notices(0)); err != nil {
+			return err
+		}
+	}
+	c.report.accept(status.Count)
+	return nil
+}
+
+// recall makes the log agree with the checkpoint or receipt that the user holds.
+func (c *checker) recall(e *election.Election, log *record.Log) error {
+	if c.Seen == nil {
+		return nil
+	}
+	seen, err := record.OpenCheckpoint(e, c.Seen)
+	if bytes.HasPrefix(c.Seen, []byte("c2sp.org/tlog-proof")) {
+		var receipt *record.Receipt
+		if receipt, err = record.NewVerifier(e).Receipt(c.Seen); err == nil {
+			seen = receipt.Checkpoint
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("the file is no checkpoint or receipt of this election: %w", err)
+	}
+	log.Recall(seen)
+	return nil
+}
+
+func (c *checker) readLog(ctx context.Context, r *reader, live bool) error {
+	// A follower starts with Next, since a board that has just started has no checkpoint.
+	if live && c.Seen == nil {
+		return r.follow(ctx)
+	}
+	checkpoint, err := r.log.Latest(ctx)
+	if _, forked := errors.AsType[*record.Fork](err); forked || ctx.Err() != nil {
+		return cmp.Or(err, ctx.Err())
+	} else if err != nil {
+		return failf(checkCheckpoint, thePublisher, "%v", err)
+	}
+	if err := r.read(ctx, checkpoint); err != nil || !live {
+		return err
+	}
+	return r.follow(ctx)
+}
+
+// checkOutcome compares the end of the log with what a settled engine has found.
+func checkOutcome(state *election.State, s Status) error {
+	summary := state.Summary()
+	if !s.Closed {
+		return failf(checkFinished, theBoard, "the record has no result: the election is in the phase %q", summary.Phase)
+	}
+	if !s.Complete {
+		next := s.Order[len(s.Chain)]
+		return failf(checkChain, next.String(), "the chain of shuffles stops after %d of %d: it has no valid shuffle of %s%s",
+			len(s.Chain), len(s.Order), nameOfLast(s), lastRejection(s, next))
+	}
+	if s.Count == nil {
+		missing := slices.DeleteFunc(slices.Clone(s.Order), func(p election.Party) bool { return slices.Contains(s.Decrypted, p) })
+		return failf(checkDecrypted, joinParties(missing), "there is no valid decryption of the last list%s", lastRejection(s, missing...))
+	}
+	if summary.Phase != election.Final {
+		return failf(checkFinished, theBoard, "the mix is complete, but the replicas have not signed a result")
+	}
+	last := state.Notices(summary.Size - 1)[0]
+	switch result := last.Entry.(*election.Result); {
+	case result.List != s.Last.Index:
+		return failf(checkResult, theBoard, "the result is for another list than the chain's last").at(last.Index)
+	case result.Count != s.Count.Result.Digest():
+		return failf(checkResult, theBoard, "the result is not the count of the decrypted ballots").at(last.Index)
+	}
+	return nil
+}
+
+func nameOfLast(s Status) string {
+	if len(s.Chain) == 0 {
+		return "the ballots on the board"
+	}
+	return "the output of " + s.Chain[len(s.Chain)-1].Party.String()
+}
+
+func lastRejection(s Status, parties ...election.Party) string {
+	for _, f := range slices.Backward(s.Rejected) {
+		if slices.ContainsFunc(parties, func(p election.Party) bool { return p.String() == f.Party }) {
+			return fmt.Sprintf(" (%v)", f)
+		}
+	}
+	return ""
+}

@@ -1,0 +1,86 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"hustings/audit"
+	"hustings/internal/record"
+)
+
+func init() { register(newVerifyCommand) }
+
+// checkerGCPercent keeps the checker within 2 GiB at 6 million ballots. Its large
+// tables hold no pointers, so collecting more often costs little.
+const checkerGCPercent = 40
+
+func newVerifyCommand() *cobra.Command {
+	var (
+		options        audit.Options
+		asJSON, stages bool
+	)
+	cmd := &cobra.Command{
+		Use:   "verify DIR|URL",
+		Short: "Check an election's record and print the result",
+		Long: "Check every claim, ballot, shuffle and decryption in a record, count the votes, and compare\n" +
+			"the count with the signed result. Give --election, or the record may be of another election.\n\n" +
+			"Lists are kept in the temporary folder (TMPDIR): 64 bytes a ballot for a folder, and about\n" +
+			"800 for a URL with seven mixers, or more for wide ballots.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			if os.Getenv("GOGC") == "" {
+				debug.SetGCPercent(checkerGCPercent)
+			}
+			// Removing gigabytes of lists takes a while, so it waits until the result is out.
+			if options.Scratch, err = os.MkdirTemp("", "hustings-verify-"); err != nil {
+				return err
+			}
+			defer os.RemoveAll(options.Scratch)
+			options.Progress = progressPrinter(cmd.ErrOrStderr())
+
+			report, err := audit.Verify(cmd.Context(), args[0], options)
+			if asJSON {
+				return errors.Join(err, printJSON(cmd, report))
+			}
+			return errors.Join(err, report.WriteText(cmd.OutOrStdout(), stages))
+		},
+	}
+	flags := cmd.Flags()
+	flags.BoolVar(&options.Follow, "follow", false, "stay with a live election at a URL until it has a result")
+	flags.StringVar(&options.Election, "election", "", "the `identity` or fingerprint that the election must have")
+	flags.Func("seen", "a receipt or checkpoint `file` that the record must agree with", readInto(&options.Seen))
+	flags.Func("fork", "check this `file`'s proof that the board signed two conflicting logs", readInto(&options.Fork))
+	flags.BoolVar(&stages, "stages", false, "show every stage of each STV count")
+	flags.BoolVar(&asJSON, "json", false, "print the report as one JSON object")
+	insecureFlag(cmd, &options.AllowInsecure)
+	return cmd
+}
+
+func readInto(content *[]byte) func(path string) error {
+	return func(path string) (err error) {
+		*content, err = record.ReadFile(path, record.MaxReceiptSize)
+		return err
+	}
+}
+
+// progressPrinter writes a line at most every two seconds, and none for a short run.
+func progressPrinter(w io.Writer) func(step string, fraction float64) {
+	const interval = 2 * time.Second
+	var mu sync.Mutex
+	last, lastLine := time.Now(), ""
+	return func(step string, fraction float64) {
+		mu.Lock()
+		defer mu.Unlock()
+		if line := fmt.Sprintf("checking %s: %.0f%%", step, 100*fraction); time.Since(last) >= interval && line != lastLine {
+			last, lastLine = time.Now(), line
+			fmt.Fprintln(w, line)
+		}
+	}
+}
