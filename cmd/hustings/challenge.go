@@ -1,0 +1,65 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"hustings/internal/record"
+	"hustings/voter"
+	"hustings/voter/booth"
+)
+
+func init() { register(newChallengeCommand) }
+
+func newChallengeCommand() *cobra.Command {
+	var (
+		source voterSource
+		asJSON bool
+	)
+	cmd := &cobra.Command{
+		Use:   "challenge FILE",
+		Short: "Show what another device encrypted, to check that it is honest",
+		Long: `Open an encryption that a voting device exported instead of casting it.
+
+Compare the fingerprint with the one that the device showed before you asked for
+the export, and the marks with those you chose. If either differs, do not vote
+on that device.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			e, err := source.election(cmd)
+			if err != nil {
+				return err
+			}
+			data, err := record.ReadFile(args[0], voter.MaxChallengeSize)
+			if err != nil {
+				return err
+			}
+			client, err := source.connect(cmd.Context(), e)
+			if err != nil {
+				return err
+			}
+			x, marks, err := client.OpenChallenge(data)
+			if errors.Is(err, voter.ErrDishonest) {
+				return withHint(err, "unless the file was changed on its way here, vote on another device and tell the election officer")
+			} else if err != nil {
+				return err
+			}
+			fingerprint := voter.Fingerprint(x.Ciphertext)
+			if asJSON {
+				byContest := map[string][]int{}
+				for i, contest := range e.Contests {
+					byContest[contest.ID] = append([]int{}, marks[i]...)
+				}
+				return printJSON(cmd, map[string]any{"fingerprint": fingerprint, "marks": byContest})
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "The encryption with the fingerprint %s holds these marks.\n\n", fingerprint)
+			booth.PrintMarks(cmd.OutOrStdout(), e, marks)
+			return nil
+		},
+	}
+	source.addFlags(cmd)
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print the fingerprint and the marks as JSON")
+	return cmd
+}

@@ -1,0 +1,111 @@
+package main
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"hustings/internal/durable"
+	"hustings/internal/record"
+	"hustings/voter"
+)
+
+func init() { register(newReceiptCommand) }
+
+func newReceiptCommand() *cobra.Command {
+	var (
+		source   voterSource
+		recovery string
+		asJSON   bool
+	)
+	cmd := &cobra.Command{
+		Use:   "receipt FILE",
+		Short: "Check that a receipt proves a saved ballot",
+		Long: `Check a ballot's receipt. With --manifest alone, this needs no network. With
+--board or --network, it also checks that the board holds the ballot now.
+
+If you have lost the receipt, --recovery-code fetches it into FILE.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			e, err := source.election(cmd)
+			if err != nil {
+				return err
+			}
+			var client *voter.Client
+			if source.online() || recovery != "" {
+				if client, err = source.connect(cmd.Context(), e); err != nil {
+					return err
+				}
+			}
+			if recovery != "" {
+				if err := recoverReceipt(cmd, client, recovery, args[0]); err != nil {
+					return err
+				}
+			}
+			receipt, err := checkReceiptFile(cmd, e, client, args[0])
+			if err != nil {
+				return err
+			}
+			return printReceipt(cmd, e, receipt, args[0], asJSON)
+		},
+	}
+	source.addFlags(cmd)
+	cmd.Flags().StringVar(&recovery, "recovery-code", "", "fetch the receipt of the ballot that was cast with this `code`")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print the outcome as JSON")
+	return cmd
+}
+
+func recoverReceipt(cmd *cobra.Command, client *voter.Client, recovery, path string) error {
+	secret, err := voter.ParseRecoveryCode(client.Election(), recovery)
+	if err != nil {
+		return err
+	}
+	receipt, err := client.FindReceipt(cmd.Context(), secret.Credential(client.Election()).Key)
+	if err != nil {
+		return withHint(fmt.Errorf("no replica gave a receipt: %w", err), "vote with this recovery code; a ballot cannot count twice")
+	}
+	return durable.CreateFile(path, receipt.Text(), 0o600)
+}
+
+// checkReceiptFile also asks the board, unless client is nil.
+func checkReceiptFile(cmd *cobra.Command, e *voter.Election, client *voter.Client, path string) (*voter.Receipt, error) {
+	text, err := record.ReadFile(path, record.MaxReceiptSize)
+	if err != nil {
+		return nil, err
+	}
+	receipt, ballot, err := voter.CheckReceipt(e, text)
+	if err != nil && bytes.Contains(text, []byte("\r\n")) {
+		return nil, withHint(err, "an editor or a mail program changed the file's line ends; use the file as it was saved")
+	}
+	if err != nil || client == nil {
+		return receipt, err
+	}
+	now, err := client.FindReceipt(cmd.Context(), ballot.Credential)
+	if err == nil && (now.Index != receipt.Index || !bytes.Equal(now.Entry, receipt.Entry)) {
+		err = errors.New("it has signed a different history")
+	}
+	if err != nil {
+		return nil, withHint(fmt.Errorf("the receipt is good, but the board does not show its ballot: %w", err),
+			"keep the receipt, which proves that the ballot was saved; if this lasts, show it to the election officer")
+	}
+	return receipt, nil
+}
+
+func printReceipt(cmd *cobra.Command, e *voter.Election, receipt *voter.Receipt, path string, asJSON bool) error {
+	ballot, err := voter.BallotOf(e, receipt)
+	if err != nil {
+		return err
+	}
+	fingerprint := voter.Fingerprint(ballot.Ciphertext)
+	if asJSON {
+		return printJSON(cmd, map[string]any{
+			"saved": true, "election": e.ID, "index": receipt.Index, "fingerprint": fingerprint,
+			"credential": fmt.Sprintf("%x", ballot.Credential[:]), "receipt": path,
+		})
+	}
+	_, err = fmt.Fprintf(cmd.OutOrStdout(), "Your ballot is saved, as entry %d of the public record.\nElection:    %s\nFingerprint: %s\nReceipt:     %s\n",
+		receipt.Index, e.Title, fingerprint, path)
+	return err
+}

@@ -1,0 +1,188 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"hustings/internal/election"
+	"hustings/voter"
+	"hustings/voter/booth"
+)
+
+func init() { register(newVoteCommand) }
+
+type voteOptions struct {
+	source                 voterSource
+	codes, marks           []string
+	dir, recovery          string
+	yes, claimOnly, asJSON bool
+	gap, timeout           time.Duration
+}
+
+func newVoteCommand() *cobra.Command {
+	var o voteOptions
+	cmd := &cobra.Command{
+		Use:   "vote",
+		Short: "Cast your ballot and get its receipt",
+		Long: `Cast your ballot. The command asks for whatever its flags leave out.
+
+It keeps your secret on this device before it sends anything. If it stops for any
+reason, run it again: it goes on where it was, and a ballot cannot count twice.`,
+		Example: `  hustings vote --board https://board.example.org --election FINGERPRINT
+  hustings vote --manifest manifest.json --network network.json \
+    --code CODE1 --code CODE2 --mark board=3,1,4 --mark merger=for --yes`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
+	}
+	o.source.addFlags(cmd)
+	flags := cmd.Flags()
+	flags.StringArrayVar(&o.codes, "code", nil, "a voting `code`, once for each registrar; others on this machine can see flags, so prefer the prompt")
+	flags.StringArrayVar(&o.marks, "mark", nil, "`CONTEST=CHOICES`: numbers or names, apart by commas, in order of preference; other contests stay blank")
+	flags.BoolVar(&o.yes, "yes", false, "cast without the review")
+	flags.BoolVar(&o.claimOnly, "claim-only", false, "claim the credential now, and cast later")
+	flags.StringVar(&o.recovery, "recovery-code", "", "go on with the `code` that another device showed")
+	flags.StringVar(&o.dir, "dir", "", "the `folder` for your secret and receipt (default: hustings in your configuration folder)")
+	flags.DurationVar(&o.gap, "gap", 5*time.Second, "the longest random wait between the claim and the cast, which hides their link")
+	flags.DurationVar(&o.timeout, "timeout", 2*time.Minute, "how long to go on trying")
+	flags.BoolVar(&o.asJSON, "json", false, "print the outcome as JSON")
+	cmd.MarkFlagsMutuallyExclusive("claim-only", "mark")
+	return cmd
+}
+
+func (o *voteOptions) run(cmd *cobra.Command) error {
+	if o.gap < 0 || o.timeout <= 0 {
+		return usagef("--timeout must be positive, and --gap not negative")
+	}
+	e, err := o.source.election(cmd)
+	if err != nil {
+		return err
+	}
+	client, err := o.source.connect(cmd.Context(), e)
+	if err != nil {
+		return err
+	}
+	b := booth.New(cmd.Context(), e, cmd.InOrStdin(), cmd.ErrOrStderr())
+	wallet, err := o.openWallet(b, client)
+	if err != nil {
+		return err
+	}
+	if wallet.Receipt() != nil {
+		return alreadyVoted(wallet)
+	}
+	if o.claimOnly {
+		return o.claim(cmd, b, e, wallet)
+	}
+	marks, err := b.Marks(o.marks)
+	if err != nil {
+		return err
+	}
+	x := wallet.Unfinished(marks)
+	switch {
+	case x != nil:
+		fmt.Fprintln(cmd.ErrOrStderr(), "Going on with the ballot that you confirmed earlier.")
+	case o.yes:
+		x, err = client.Encrypt(marks)
+	default:
+		x, err = b.Review(client, marks)
+	}
+	if err != nil {
+		return err
+	}
+
+	// A claim made at the last call must leave its cast time to land.
+	gap := min(o.gap, time.Duration(e.GraceSeconds)*time.Second/4)
+	ctx, cancel := context.WithTimeout(cmd.Context(), gap+o.timeout)
+	defer cancel()
+	fmt.Fprintln(cmd.ErrOrStderr(), "Casting your ballot...")
+	receipt, err := wallet.Vote(ctx, x, gap)
+	if receipt == nil {
+		return explainVoteError(err, wallet)
+	}
+	if err != nil {
+		fmt.Fprintf(cmd.ErrOrStderr(), "warning: %v\nKeep this copy of the receipt:\n%s", err, receipt.Text())
+	}
+	return printReceipt(cmd, e, receipt, wallet.ReceiptPath(), o.asJSON)
+}
+
+func (o *voteOptions) openWallet(b *booth.Booth, client *voter.Client) (*voter.Wallet, error) {
+	codes, err := b.Codes(o.codes)
+	if err != nil {
+		return nil, err
+	}
+	if o.dir == "" {
+		base, err := os.UserConfigDir()
+		if err != nil {
+			return nil, withHint(err, "give --dir, a folder that will outlast this vote")
+		}
+		o.dir = filepath.Join(base, "hustings")
+	}
+	wallet, err := client.Wallet(o.dir, codes)
+	if err != nil || o.recovery == "" {
+		return wallet, err
+	}
+	secret, err := voter.ParseRecoveryCode(client.Election(), o.recovery)
+	if err != nil {
+		return nil, err
+	}
+	return wallet, wallet.Restore(secret)
+}
+
+func (o *voteOptions) claim(cmd *cobra.Command, b *booth.Booth, e *voter.Election, wallet *voter.Wallet) error {
+	secret, err := wallet.Secret()
+	if err != nil {
+		return err
+	}
+	if !o.yes {
+		if err := b.ConfirmRecoveryCode(secret); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := context.WithTimeout(cmd.Context(), o.timeout)
+	defer cancel()
+	if _, err := wallet.Claim(ctx); err != nil {
+		return explainVoteError(err, wallet)
+	}
+	if o.asJSON {
+		return printJSON(cmd, map[string]any{"claimed": true, "election": e.ID, "recovery_code": secret.RecoveryCode(e)})
+	}
+	_, err = fmt.Fprintf(cmd.OutOrStdout(), "Your credential is claimed. You have NOT voted yet.\nRecovery code: %s\n"+
+		"Vote on this device, or on another with --recovery-code.\n", secret.RecoveryCode(e))
+	return err
+}
+
+func alreadyVoted(wallet *voter.Wallet) error {
+	return withHint(errors.New("you have already voted: your earlier ballot is saved, and cannot be changed"), "its receipt is "+wallet.ReceiptPath())
+}
+
+// explainVoteError says whether the ballot is safe, and what to do next.
+func explainVoteError(err error, wallet *voter.Wallet) error {
+	if taken, ok := errors.AsType[*voter.TakenError](err); ok {
+		if election.Kind(taken.Earlier.Entry[0]) == election.KindBallot {
+			return alreadyVoted(wallet)
+		}
+		return withHint(fmt.Errorf("your voting code was already used with another secret, in entry %d of the public record", taken.Earlier.Index),
+			"go on where you used it, or give its --recovery-code with a fresh --dir; if it was not you, tell the election officer")
+	}
+	refusal, ok := errors.AsType[*voter.Refusal](err)
+	if !ok {
+		return withHint(fmt.Errorf("no receipt yet; your ballot may already be saved: %w", err), "run the same command again; it cannot count twice")
+	}
+	hint := "tell the election officer"
+	switch refusal.Reason {
+	case election.TooEarly:
+		hint = "run the same command again once the poll is open"
+	case election.TooLate:
+		hint = "the poll has closed"
+	case election.OldCode:
+		hint = "a registrar has replaced this code: use your latest letter"
+	case election.Forged, election.NotOnRoll:
+		hint = "check that the codes are from your own letters for this election, or ask your registrar"
+	}
+	return withHint(fmt.Errorf("your ballot was not saved: %w", err), hint)
+}

@@ -1,0 +1,103 @@
+package voter
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"hustings/internal/crypto/group"
+	"hustings/internal/election"
+	"hustings/internal/record"
+)
+
+const fetchTimeout = 30 * time.Second
+
+// FetchElection gets the manifest from a replica's URL. identity is the
+// election's hash or fingerprint, as a voter's letter gives it. It is all that
+// the voter trusts, so it must not come from that server.
+func FetchElection(ctx context.Context, url, identity string, allowInsecure bool) (*Election, error) {
+	manifest, err := fetch(ctx, url, record.ManifestFile, election.MaxManifestSize)
+	if err != nil {
+		return nil, err
+	}
+	e, err := LoadElection(manifest, allowInsecure)
+	if err == nil {
+		err = CheckIdentity(e, identity)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return e, nil
+}
+
+// CheckIdentity refuses an election that is not the one a hash or fingerprint names.
+func CheckIdentity(e *Election, identity string) error {
+	hash, err := election.ParseHash(strings.ToLower(strings.TrimSpace(identity)))
+	want := hash[:]
+	if err != nil {
+		if want, err = election.ReadSpelling(identity, "fingerprint"); err != nil {
+			return err
+		}
+	}
+	if !bytes.HasPrefix(e.ID[:], want) {
+		return errors.New("the manifest is not that of the election named")
+	}
+	return nil
+}
+
+// FetchNetwork gets the address book from a replica's URL.
+func FetchNetwork(ctx context.Context, url string) (*Network, error) {
+	data, err := fetch(ctx, url, "network", record.MaxNetworkSize)
+	if err != nil {
+		return nil, err
+	}
+	return record.ParseNetwork(data)
+}
+
+func fetch(ctx context.Context, url, path string, limit int64) ([]byte, error) {
+	client := NewHTTPClient()
+	defer client.CloseIdleConnections()
+	data, err := record.Call(ctx, client, strings.TrimRight(url, "/")+"/"+path, nil, limit, fetchTimeout)
+	if err != nil {
+		return nil, fmt.Errorf("fetch the %s: %s", path, printable(err.Error()))
+	}
+	return data, nil
+}
+
+// CheckReceipt verifies the text of a ballot's receipt. It needs no network.
+func CheckReceipt(e *Election, text []byte) (*Receipt, *Ballot, error) {
+	receipt, err := record.NewVerifier(e).Receipt(text)
+	if err != nil {
+		return nil, nil, err
+	}
+	ballot, err := BallotOf(e, receipt)
+	return receipt, ballot, err
+}
+
+// BallotOf returns the ballot that a checked receipt is for.
+func BallotOf(e *Election, receipt *Receipt) (*Ballot, error) {
+	entry, err := e.Parse(receipt.Entry)
+	if err != nil {
+		return nil, err
+	}
+	ballot, ok := entry.(*Ballot)
+	if !ok {
+		return nil, fmt.Errorf("the receipt is for a %s entry, not for a ballot", entry.Kind())
+	}
+	return ballot, nil
+}
+
+// FindReceipt asks the replicas for the receipt of a credential's ballot. No
+// replica can prove that there is none, so an error does not show that.
+func (c *Client) FindReceipt(ctx context.Context, credential group.Element) (*Receipt, error) {
+	return record.Get(ctx, c.board, fmt.Sprintf("/ballot/%x", credential[:]), record.MaxReceiptSize, func(text []byte) (*Receipt, error) {
+		receipt, ballot, err := CheckReceipt(c.e, text)
+		if err == nil && ballot.Credential != credential {
+			return nil, errors.New("the replica's receipt is for another credential")
+		}
+		return receipt, err
+	})
+}

@@ -1,0 +1,165 @@
+package voter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"hustings/internal/crypto/blindsig"
+	"hustings/internal/durable"
+	"hustings/internal/record"
+)
+
+// The files of a wallet.
+const (
+	secretFile = "secret"
+	// pendingFile holds the encryption from before it is sent until it has a receipt.
+	pendingFile = "pending"
+	receiptFile = "receipt"
+
+	secretHeader = "hustings voter secret, version 1\n"
+)
+
+// Wallet is the folder in which a device keeps one member's progress, so that a
+// vote that stops at any point can go on. It is secret: it ties the member to
+// the encrypted ballot, and shows the marks while they have no receipt.
+type Wallet struct {
+	client *Client
+	codes  []Code
+	dir    string
+}
+
+// Wallet returns the wallet, below dir, of the member who has these codes.
+// Members who share a device, and elections, each get a folder of their own.
+func (c *Client) Wallet(dir string, codes []Code) (*Wallet, error) {
+	// Codes that do not belong together are refused before anything is stored.
+	if _, err := c.e.NewClaim(codes, blindsig.Blinded{}); err != nil {
+		return nil, err
+	}
+	return &Wallet{c, codes, filepath.Join(dir, c.e.Fingerprint(), strconv.Itoa(codes[0].Slot))}, nil
+}
+
+// ReceiptPath is where the wallet keeps its receipt.
+func (w *Wallet) ReceiptPath() string { return filepath.Join(w.dir, receiptFile) }
+
+// Secret returns the wallet's secret, which it draws and stores the first time.
+func (w *Wallet) Secret() (Secret, error) { return w.keepFirst(NewSecret()) }
+
+// Restore stores a secret from another device. It never replaces an earlier one.
+func (w *Wallet) Restore(secret Secret) error {
+	kept, err := w.keepFirst(secret)
+	if err == nil && kept != secret {
+		return fmt.Errorf("%s already holds a different secret for this member: use another folder", w.dir)
+	}
+	return err
+}
+
+// keepFirst stores secret unless the wallet has one, and returns the one it has.
+func (w *Wallet) keepFirst(secret Secret) (Secret, error) {
+	e, path := w.client.e, filepath.Join(w.dir, secretFile)
+	if err := durable.MkdirAll(w.dir, 0o700); err != nil {
+		return Secret{}, err
+	}
+	err := durable.CreateFile(path, []byte(secretHeader+secret.RecoveryCode(e)+"\n"), 0o600)
+	if !errors.Is(err, fs.ErrExist) {
+		return secret, err
+	}
+	data, err := record.ReadFile(path, 1<<10)
+	if err != nil {
+		return Secret{}, err
+	}
+	if secret, err = ParseRecoveryCode(e, strings.TrimPrefix(string(data), secretHeader)); err != nil {
+		return Secret{}, fmt.Errorf("%s is damaged: %w", path, err)
+	}
+	// The run that made the file may have died before its name was on the disk.
+	return secret, durable.SyncDir(w.dir)
+}
+
+// Receipt returns the wallet's receipt, or nil if it has no good one.
+func (w *Wallet) Receipt() *Receipt {
+	text, err := record.ReadFile(w.ReceiptPath(), record.MaxReceiptSize)
+	if err != nil {
+		return nil
+	}
+	receipt, _ := w.client.board.Receipt(text) // Voting again replaces a damaged one.
+	return receipt
+}
+
+// Unfinished returns the encryption of these marks that an earlier Vote may have
+// sent, or nil. Given to Vote, it gets the receipt that the earlier one missed.
+func (w *Wallet) Unfinished(marks Marks) *Encryption {
+	data, err := record.ReadFile(filepath.Join(w.dir, pendingFile), MaxChallengeSize)
+	if err != nil {
+		return nil
+	}
+	x, earlier, err := w.client.OpenChallenge(data)
+	if err != nil {
+		return nil
+	}
+	// Equal markings pack alike, whatever the order of their approval marks.
+	want, err := w.client.e.Layout.Pack(marks)
+	if got, _ := w.client.e.Layout.Pack(earlier); err != nil || !slices.Equal(got, want) {
+		return nil
+	}
+	return x
+}
+
+// Claim obtains the member's credential. It stores the secret before it sends anything.
+func (w *Wallet) Claim(ctx context.Context) (Credential, error) {
+	secret, err := w.Secret()
+	if err != nil {
+		return Credential{}, err
+	}
+	claim, err := w.client.NewClaim(ctx, secret, w.codes)
+	if err != nil {
+		return Credential{}, err
+	}
+	return w.client.Obtain(ctx, claim, AnyNode)
+}
+
+// Vote claims the credential, casts the encryption and stores the receipt. In
+// between it waits for a random time below gap, since a cast that follows its
+// claim at once can be matched to it.
+//
+// Its errors are those of Obtain and Cast. If the member had cast another ballot
+// before, the error is a *TakenError, and that ballot's receipt is stored. If
+// only storing fails, Vote returns the receipt along with the error.
+func (w *Wallet) Vote(ctx context.Context, x *Encryption, gap time.Duration) (*Receipt, error) {
+	credential, err := w.Claim(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if gap > 0 {
+		sleep(ctx, rand.N(gap))
+	}
+	if err := durable.WriteFile(filepath.Join(w.dir, pendingFile), w.client.Challenge(x), 0o600); err != nil {
+		return nil, err
+	}
+	receipt, err := w.client.Cast(ctx, w.client.Seal(credential, x), AnyNode)
+	if taken, ok := errors.AsType[*TakenError](err); ok {
+		return nil, errors.Join(err, w.finish(taken.Earlier))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return receipt, w.finish(receipt)
+}
+
+// finish stores the receipt, and forgets the marks.
+func (w *Wallet) finish(receipt *Receipt) error {
+	if err := durable.WriteFile(w.ReceiptPath(), receipt.Text(), 0o600); err != nil {
+		return err
+	}
+	if err := os.Remove(filepath.Join(w.dir, pendingFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return durable.SyncDir(w.dir)
+}
