@@ -36,10 +36,12 @@ func receiver(receive func([]byte)) *Transport {
 	})
 }
 
+func swallow(conn net.Conn) { _, _ = io.Copy(io.Discard, conn) }
+
 func TestSilentStreamsAreReplaced(t *testing.T) {
 	tr, conns := sender(t)
 	for range laneCount {
-		go io.Copy(io.Discard, <-conns) // As a cut does, this swallows everything.
+		go swallow(<-conns) // As a cut does.
 	}
 	got := make(chan []byte, 1000)
 	far := receiver(func(message []byte) { got <- message })
@@ -47,7 +49,7 @@ func TestSilentStreamsAreReplaced(t *testing.T) {
 	for seen := map[string]bool{}; !seen["small"] || !seen["bulk"]; {
 		select {
 		case conn := <-conns:
-			go far.Serve(t.Context(), 1, conn)
+			go func() { _ = far.Serve(t.Context(), 1, conn) }()
 		case message := <-got:
 			seen[string(message)] = true
 		case <-time.After(10 * time.Millisecond):
@@ -77,7 +79,7 @@ func TestQueueIsBounded(t *testing.T) {
 // serve gives a receiver a stream that carries data.
 func serve(t *testing.T, peer int, data []byte, receive func([]byte)) error {
 	near, far := net.Pipe()
-	go io.Copy(io.Discard, near)
+	go swallow(near)
 	go func() {
 		_, _ = near.Write(data)
 		_ = near.Close()
