@@ -78,7 +78,7 @@ func (r *replica) applyRun(ctx context.Context, run [][]*ticket, position consen
 		run[b] = r.dropTaken(batch)
 		fresh = append(fresh, run[b]...)
 	}
-	r.tickets.check(fresh, r.check)
+	r.tickets.check(fresh, r.checkWith(r.state))
 
 	tree := r.applied.load().Tree
 	var trees []tlog.Tree

@@ -83,7 +83,7 @@ func (a application) Restore(ctx context.Context, snapshot consensus.Snapshot, f
 	if err := a.replay(ctx, a.state, have, signed, replayStep, a.vouchForVoters); err != nil {
 		return a.fail(err)
 	}
-	if err := a.replay(ctx, a.state, signed, tree.N, maxRun, a.check); err != nil {
+	if err := a.replay(ctx, a.state, signed, tree.N, maxRun, a.checkWith(a.state)); err != nil {
 		return a.fail(err)
 	}
 	if signed > have {
@@ -203,7 +203,7 @@ func (r *replica) vouchForVoters(raws [][]byte) []election.Checked {
 	checked := r.vouch(raws)
 	for i, c := range checked {
 		if c.Entry != nil && c.Entry.Kind().Author() != "" {
-			checked[i] = r.check(raws[i : i+1])[0]
+			checked[i] = r.checkWith(r.state)(raws[i : i+1])[0]
 		}
 	}
 	return checked
@@ -233,7 +233,7 @@ func (r *replica) runChecker(ctx context.Context) error {
 			step = gentleStep // Voters come first.
 		}
 		next := min(unchecked.from+step, unchecked.to)
-		if err := r.replay(ctx, state, unchecked.from, next, step, state.Check); err != nil {
+		if err := r.replay(ctx, state, unchecked.from, next, step, r.checkWith(state)); err != nil {
 			return err
 		}
 		r.unchecked.update(func(u entryRange) entryRange { return entryRange{next, u.to} })
