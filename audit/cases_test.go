@@ -284,11 +284,7 @@ var badRecords = []recordCase{
 	{name: "a chunk is missing", check: "A7", party: "publisher", build: editFiles(func(p *poll, f files) {
 		delete(f, "chunk/"+lastEntry[*election.Decryption](p).Shares.Index.String())
 	})},
-	{name: "a code key is the identity", check: "A8", party: "registrar:2", build: editEntry(func(p *poll, r *election.Roll) {
-		keys := p.Read(r.Keys)
-		clear(keys[len(keys)-group.ElementSize:])
-		r.Keys = p.Write(group.ElementSize, keys)
-	})},
+	{name: "the roll is shorter than it says", check: "A8", party: "registrar:2", build: editEntry(func(_ *poll, r *election.Roll) { r.Keys.Rows++ })},
 	{name: "the poll is still open", check: "A14", party: "board", build: editLog(func(_ *poll, log [][]byte) [][]byte {
 		return log[:lastOf(log, election.KindLastCall)]
 	})},

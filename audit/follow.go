@@ -162,23 +162,16 @@ func (r *reader) apply(ctx context.Context, first int64, checked []election.Chec
 }
 
 func (r *reader) loadRoll(ctx context.Context, index int64, entry *election.Roll) error {
-	e := r.engine.election
 	keys, err := chunk.Open(ctx, r.engine.config.Chunks, entry.Keys)
-	if err == nil {
-		err = keys.Each(ctx, func(_ int, rows []byte) error { return e.CheckCodeKeys(rows) })
-	}
-	if _, refused := errors.AsType[*election.Refusal](err); refused || errors.Is(err, chunk.ErrMalformed) {
-		author, _ := e.Author(entry)
-		return failf(checkRoll, author.String(), "its roll is wrong: %v", err).at(index)
-	} else if err != nil {
-		return err
-	}
-	for i := range keys.Hashes {
-		rows, err := keys.Chunk(ctx, i)
-		if err != nil {
-			return err
+	for i := 0; err == nil && i < len(keys.Hashes); i++ {
+		var rows []byte
+		if rows, err = keys.Chunk(ctx, i); err == nil {
+			r.engine.config.State.LoadRoll(rows)
 		}
-		r.engine.config.State.LoadRoll(rows)
 	}
-	return nil
+	if errors.Is(err, chunk.ErrMalformed) {
+		author, _ := r.engine.election.Author(entry)
+		return failf(checkRoll, author.String(), "its roll is a %v", err).at(index)
+	}
+	return err
 }

@@ -1,7 +1,7 @@
 package electiontest
 
 import (
-	"crypto/rand"
+	"fmt"
 
 	"hustings/audit"
 	"hustings/internal/count"
@@ -30,10 +30,11 @@ func (p *Poll) list(b election.Blob) shuffle.List {
 }
 
 // NewShuffle shuffles input and stores the output and proof. It posts nothing.
+// Two branches of a poll that take the same steps get the same bytes.
 func (p *Poll) NewShuffle(mixer, position int, input election.Blob, spoil Spoil) *election.Completion {
 	p.t.Helper()
-	var seed [32]byte
-	rand.Read(seed[:])
+	number := p.State.Mixer(mixer).Attempts + 1
+	seed := p.Key(election.Mixer, mixer).Secret(p.ID, fmt.Sprint("test seed ", number, input.Index))
 	shuffler := shuffle.NewShuffler(p.mix().Params, seed, input.Rows)
 	rows, err := shuffler.Shuffle(p.t.Context(), p.list(input), input.Rows, shuffle.Work{})
 	p.check(err)
@@ -41,7 +42,7 @@ func (p *Poll) NewShuffle(mixer, position int, input election.Blob, spoil Spoil)
 		spoil(rows)
 	}
 	c := &election.Completion{
-		Mixer: mixer, Number: p.State.Mixer(mixer).Attempts + 1, Output: p.Write(input.RowSize, rows),
+		Mixer: mixer, Number: number, Output: p.Write(input.RowSize, rows),
 		Shuffling: election.Shuffling{Position: position, Input: input.Index, Rows: shuffle.DefaultRows(input.Rows, p.Width())},
 	}
 	author := election.Party{Role: election.Mixer, Index: mixer}

@@ -1,0 +1,121 @@
+package audit_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"flag"
+	"maps"
+	"os"
+	"path"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"hustings/internal/count"
+	"hustings/internal/election"
+	"hustings/internal/electiontest"
+)
+
+var update = flag.Bool("update", false, "make the test vectors afresh")
+
+const vectorsPath = "../docs/specification/vectors/checker.json"
+
+type vectors struct {
+	Election election.Hash `json:"election"`
+	Seed     count.Seed    `json:"seed"`
+	Result   *count.Result `json:"result"`
+	Files    files         `json:"files"`
+	Cases    []vectorCase  `json:"cases"`
+}
+
+type vectorCase struct {
+	Name     string           `json:"name"`
+	Check    string           `json:"check,omitempty"`
+	Party    string           `json:"party,omitempty"`
+	Rejected []string         `json:"rejected,omitempty"`
+	Remove   []string         `json:"remove,omitempty"`
+	Write    map[string]patch `json:"write,omitempty"`
+}
+
+type patch struct {
+	Base   string `json:"base,omitempty"`
+	Head   int    `json:"head,omitempty"`
+	Insert []byte `json:"insert,omitempty"`
+	Tail   int    `json:"tail,omitempty"`
+}
+
+func (c vectorCase) apply(good files) files {
+	f := maps.Clone(good)
+	for _, name := range c.Remove {
+		delete(f, name)
+	}
+	for name, p := range c.Write {
+		base := good[p.Base]
+		f[name] = slices.Concat(base[:p.Head], p.Insert, base[len(base)-p.Tail:])
+	}
+	return f
+}
+
+// diff writes a file as a patch to the good record's file of that name, or to its
+// partial tile of another width.
+func diff(good files, name string, data []byte) (p patch) {
+	for other := range good {
+		if other == name || strings.Contains(name, ".p/") && path.Dir(other) == path.Dir(name) {
+			p.Base = other
+		}
+	}
+	base := good[p.Base]
+	most := min(len(base), len(data))
+	for p.Head < most && base[p.Head] == data[p.Head] {
+		p.Head++
+	}
+	for p.Head+p.Tail < most && base[len(base)-1-p.Tail] == data[len(data)-1-p.Tail] {
+		p.Tail++
+	}
+	p.Insert = data[p.Head : len(data)-p.Tail]
+	return p
+}
+
+func makeVectors(t *testing.T) vectors {
+	base := openPoll(t, electiontest.Config{Suite: election.Production}, len(markings))
+	base.Close()
+	v := vectors{Election: base.ID, Seed: base.Seed(), Result: base.Expected(), Files: honest(base.Branch(t))}
+	for _, c := range slices.Concat(goodRecords, brokenJoins, rogueKeys, badRecords) {
+		made := vectorCase{Name: c.name, Check: c.check, Party: c.party, Rejected: c.rejected, Write: map[string]patch{}}
+		f := c.build(base.Branch(t))
+		for name, data := range f {
+			if good, ok := v.Files[name]; !ok || !bytes.Equal(good, data) {
+				made.Write[name] = diff(v.Files, name, data)
+			}
+		}
+		made.Remove = slices.DeleteFunc(slices.Sorted(maps.Keys(v.Files)), func(name string) bool { return f[name] != nil })
+		v.Cases = append(v.Cases, made)
+	}
+	return v
+}
+
+func TestVectors(t *testing.T) {
+	if *update {
+		if err := os.WriteFile(vectorsPath, append(must(json.MarshalIndent(makeVectors(t), "", " ")), '\n'), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var v vectors
+	if err := json.Unmarshal(must(os.ReadFile(vectorsPath)), &v); err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range v.Cases {
+		t.Run(c.Name, func(t *testing.T) {
+			r := verify(t, c.apply(v.Files))
+			if c.Check != "" {
+				wantFailure(t, r, c.Check, c.Party)
+			} else if r.Election != v.Election || r.Seed != v.Seed || !reflect.DeepEqual(r.Result, v.Result) {
+				t.Errorf("got %+v", r)
+			}
+			if got := rejections(r.Rejected); !slices.Equal(got, c.Rejected) {
+				t.Errorf("rejected %q, want %q", got, c.Rejected)
+			}
+		})
+	}
+}
