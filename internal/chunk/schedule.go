@@ -128,7 +128,7 @@ func (s *Swarm) start(ctx context.Context, wg *sync.WaitGroup, fail func(error),
 		limit = election.MaxIndexSize
 	}
 	if rush && w.failed == 0 {
-		s.rushUntil = began.Add(rushHold)
+		s.rushUntil = rushEnd()
 	}
 	if w.fetching == 0 {
 		w.cancels = nil

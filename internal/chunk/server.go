@@ -131,10 +131,12 @@ func (s *Server) admit(h election.Hash, rush bool) bool {
 		return !time.Now().Before(s.rushUntil)
 	}
 	if f.offered && !s.rushed[h] {
-		s.rushed[h], s.rushUntil = true, time.Now().Add(rushHold)
+		s.rushed[h], s.rushUntil = true, rushEnd()
 	}
 	return true
 }
+
+func rushEnd() time.Time { return time.Now().Add(rushHold) }
 
 func (s *Server) serveFeed(w http.ResponseWriter, r *http.Request) {
 	// A cursor that is absent or unreadable starts the feed from its beginning.

@@ -78,13 +78,12 @@ func (s *Store) Put(data []byte) (election.Hash, error) {
 func (s *Store) Offer(data []byte) (election.Hash, error) {
 	h, err := s.Put(data)
 	if err == nil {
-		s.Hint(h)
+		s.hint(h)
 	}
 	return h, err
 }
 
-// Hint is Offer for a chunk that is already stored.
-func (s *Store) Hint(h election.Hash) {
+func (s *Store) hint(h election.Hash) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if f := s.held[h]; f != nil && !f.offered {

@@ -188,6 +188,13 @@ func (s *Swarm) Prefetch(list election.Blob) {
 	s.poke()
 }
 
+// PausePrefetch takes no more hints until Prefetch is called again.
+func (s *Swarm) PausePrefetch() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.quota = 0
+}
+
 // need registers a caller's interest in the chunks that the store lacks.
 func (s *Swarm) need(hashes []election.Hash, also func(*want)) []*want {
 	s.mu.Lock()

@@ -1,0 +1,59 @@
+package election
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+)
+
+// ClosedPoll is all that a reader needs of the log up to the Close entry, if it
+// goes on to check only the mix. It proves nothing: whoever resumes from one
+// must know that they made it themselves.
+type ClosedPoll struct {
+	Summary Summary `json:"summary"`
+	// Keys holds the Confirm, MixerKey and Escrow entries, without signatures.
+	Keys []IndexedEntry `json:"keys"`
+}
+
+// IndexedEntry is an encoded entry with its place in the log.
+type IndexedEntry struct {
+	Index int64  `json:"index"`
+	Entry []byte `json:"entry"`
+}
+
+// ClosedPoll returns the state as it was at the Close entry, if that has come.
+func (s *State) ClosedPoll() (ClosedPoll, bool) {
+	poll := ClosedPoll{Summary: s.Summary()}
+	if poll.Summary.Phase < Mixing {
+		return poll, false
+	}
+	for _, n := range s.Notices(0) {
+		switch n.Entry.(type) {
+		case *Confirm, *MixerKey, *Escrow:
+			poll.Keys = append(poll.Keys, IndexedEntry{n.Index, s.e.Encode(n.Entry)})
+		case *Close:
+			poll.Summary.Phase, poll.Summary.Size = Mixing, n.Index+1
+		}
+	}
+	return poll, true
+}
+
+// Resume returns the state that follows a closed poll. It knows no slot or
+// credential, and of the notices before the close only the keys.
+func Resume(e *Election, poll ClosedPoll) (*State, error) {
+	s := NewState(e)
+	for _, kept := range poll.Keys {
+		entry, err := e.Parse(append(kept.Entry[:len(kept.Entry):len(kept.Entry)], make([]byte, ed25519.SignatureSize)...))
+		if err != nil {
+			return nil, fmt.Errorf("the closed poll's entry %d: %w", kept.Index, err)
+		}
+		s.turns[turnOf(entry)] = kept.Index
+		s.notices = append(s.notices, Notice{kept.Index, entry, s.applyNotice(entry)})
+	}
+	if s.setup.keys == nil || poll.Summary.Phase != Mixing {
+		return nil, errors.New("the closed poll lacks its keys or its close")
+	}
+	s.summary = poll.Summary
+	s.summary.Struck = 0 // Of a roll that is no longer known.
+	return s, nil
+}
