@@ -100,8 +100,8 @@ func (e *Engine) Add(index int64, entry election.Entry) error {
 			e.signal()
 		}
 	case *election.Confirm, *election.MixerKey:
-		if keys := e.config.State.Keys(); keys != nil && e.mix == nil {
-			mix, err := NewMix(e.election, keys)
+		if e.config.State.Keys() != nil && e.mix == nil {
+			mix, err := NewMix(e.config.State)
 			e.update(func() { e.mix = mix })
 			return err
 		}
@@ -111,8 +111,9 @@ func (e *Engine) Add(index int64, entry election.Entry) error {
 			return fmt.Errorf("store the list of ballots: %w", err)
 		}
 		e.update(func() { e.closed, e.input = true, input })
-	case *election.Completion, *election.Move, *election.Decryption:
-		it := e.newItem(e.config.State.Notices(index)[0])
+	case *election.Completion, *election.Move, *election.Decryption,
+		*election.StandIn, *election.StandInShuffle, *election.HolderDecryption:
+		it := newItem(e.election, e.config.State.Notices(index)[0])
 		e.update(func() { e.logged = append(e.logged, it) })
 	case *election.Claim:
 	default:
@@ -121,9 +122,12 @@ func (e *Engine) Add(index int64, entry election.Entry) error {
 	return nil
 }
 
-func (e *Engine) newItem(n election.Notice) item {
-	author, _ := e.election.Author(n.Entry)
-	return item{Notice: n, author: author, key: string(e.election.Encode(n.Entry))}
+// Resume takes the place of the entries up to the close, for a State that
+// election.Resume made. The caller must have made input from those entries before.
+func (e *Engine) Resume(input election.Blob) error {
+	mix, err := NewMix(e.config.State)
+	e.update(func() { e.mix, e.ballots, e.closed, e.input = mix, input.Rows, true, input })
+	return err
 }
 
 // Preview takes a signed completion or decryption that is on its way to the log,
@@ -137,7 +141,7 @@ func (e *Engine) Preview(raw []byte) {
 	if err != nil || e.config.State.Peek(entry).Refusal != nil {
 		return
 	}
-	it := e.newItem(election.Notice{Index: previewed, Entry: entry})
+	it := newItem(e.election, election.Notice{Index: previewed, Entry: entry})
 	e.update(func() {
 		e.previews = append(slices.DeleteFunc(e.previews, func(old item) bool {
 			return old.author == it.author && old.Entry.Kind() == entry.Kind()
@@ -167,8 +171,9 @@ type Status struct {
 	// Last is the output of Chain, or Input. Once Complete, it is the list to decrypt.
 	Last     election.Blob
 	Complete bool
-	// Decrypted lists who has a valid decryption in the log.
-	Decrypted []election.Party
+	// Decrypted lists who has a valid decryption in the log, and Undecrypted whose
+	// decryption a complete chain still needs: a mixer's, or a lost one's holders'.
+	Decrypted, Undecrypted []election.Party
 	// Rejected holds, in log order, the entries that were found wrong.
 	Rejected []*Finding
 	// Count is nil until the whole mix is verified.
@@ -188,7 +193,7 @@ func (e *Engine) Status() (Status, <-chan struct{}) {
 		Order: r.order, Complete: r.complete(), Settled: e.plan(e.logged) == nil,
 	}
 	for i, it := range r.links {
-		link := Link{it.Index, it.author, it.Entry.(*election.Completion)}
+		link := Link{it.Index, it.author, it.shuffle}
 		if i < r.standing() {
 			s.Chain, s.Last = append(s.Chain, link), link.Completion.Output
 		} else {
@@ -196,20 +201,18 @@ func (e *Engine) Status() (Status, <-chan struct{}) {
 		}
 	}
 	if s.Complete {
-		chosen, enough := r.decryptions(e.logged)
+		chosen, missing := r.decryptions(e.logged, e.verdicts.stands)
 		for _, it := range chosen {
-			if e.verdicts.stands(it) {
-				s.Decrypted = append(s.Decrypted, it.author)
-			}
+			s.Decrypted = append(s.Decrypted, it.author)
 		}
-		if enough && len(s.Decrypted) == len(chosen) {
+		if s.Undecrypted = missing; missing == nil {
 			s.Count = e.count
 		}
 	}
 	for _, it := range e.logged {
 		if verdict := e.verdicts[it.key]; verdict != nil {
 			s.Rejected = append(s.Rejected, failf(verdict.Check, it.author.String(), "its %s is wrong: %s", noun(it), verdict.Reason).at(it.Index))
-		} else if d, ok := it.Entry.(*election.Decryption); ok && s.Complete && d.List != s.Last.Index {
+		} else if d := it.decryption; d != nil && s.Complete && d.List != s.Last.Index {
 			s.Rejected = append(s.Rejected, failf(checkLastList, it.author.String(), "it decrypted a list that is not the chain's last").at(it.Index))
 		}
 	}
@@ -217,14 +220,14 @@ func (e *Engine) Status() (Status, <-chan struct{}) {
 }
 
 func noun(it item) string {
-	if it.Entry.Kind() == election.KindCompletion {
+	if it.shuffle != nil {
 		return "shuffle"
 	}
 	return "decryption"
 }
 
 func (e *Engine) replay(items []item) *replay {
-	return newReplay(len(e.election.Mixers), e.input, items, e.verdicts)
+	return newReplay(e.election, e.input, items, e.verdicts)
 }
 
 // Wait returns the first status of which done holds, or fails when ctx ends.
@@ -247,7 +250,7 @@ func (e *Engine) Wait(ctx context.Context, done func(Status) bool) (Status, erro
 // *shuffle.CheckError says that the entry is wrong. The verdict is kept, so a mixer
 // that checks its own work before releasing it does not check it again.
 func (e *Engine) Check(ctx context.Context, entry election.Entry, src chunk.Source) error {
-	it := e.newItem(election.Notice{Index: previewed, Entry: entry})
+	it := newItem(e.election, election.Notice{Index: previewed, Entry: entry})
 	e.mu.Lock()
 	known, mix := e.verdicts.known(it), e.mix
 	e.mu.Unlock()

@@ -43,7 +43,11 @@ type reader struct {
 func (r *reader) follow(ctx context.Context) error {
 	r.log.Patient = true
 	for state := r.engine.config.State; state.Summary().Phase != election.Final; {
-		checkpoint, err := r.log.Next(ctx)
+		// A checkpoint that the log was told to recall may have entries left to read.
+		checkpoint, err := r.log.Seen(), error(nil)
+		if checkpoint.N <= state.Summary().Size {
+			checkpoint, err = r.log.Next(ctx)
+		}
 		if err != nil {
 			return err
 		}

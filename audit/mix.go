@@ -25,10 +25,12 @@ type Mix struct {
 	// lotRow is a ciphertext whose randomness nobody knows. Its plaintext is
 	// fixed by the mixers' keys, yet unknown until the last of them decrypts.
 	lotRow []byte
+	state  *election.State
 }
 
 // NewMix prepares the mix of an election whose keys are complete.
-func NewMix(e *election.Election, keys *election.Keys) (*Mix, error) {
+func NewMix(state *election.State) (*Mix, error) {
+	e, keys := state.Election(), state.Keys()
 	params, err := shuffle.NewParams(e.Group, e.ID, keys.Ballot)
 	if err != nil {
 		return nil, err
@@ -37,7 +39,7 @@ func NewMix(e *election.Election, keys *election.Keys) (*Mix, error) {
 	e.Group.FromUniform(point, uniform[:])
 	row := make([]byte, e.CiphertextSize())
 	e.Group.Encode(row[:group.ElementSize], point)
-	return &Mix{Election: e, Keys: keys, Params: params, lotRow: row}, nil
+	return &Mix{Election: e, Keys: keys, Params: params, lotRow: row, state: state}, nil
 }
 
 func mixer(index int) election.Party { return election.Party{Role: election.Mixer, Index: index} }
@@ -50,30 +52,36 @@ func ShuffleStatement(author election.Party, s election.Shuffling, output electi
 	}
 }
 
-func (m *Mix) author(entry election.Entry) election.Party {
-	author, _ := m.Election.Author(entry)
-	return author
-}
-
-func (m *Mix) sharesStatement(d *election.Decryption) shuffle.DecryptionStatement {
-	return shuffle.DecryptionStatement{
-		Prover: m.author(d).String(), Keys: m.Keys.Mixers[d.Mixer],
+// sharesStatement is what a decryption proves: under the mixer's keys, or under
+// a holder's shares of them.
+func (m *Mix) sharesStatement(it item) (s shuffle.DecryptionStatement, err error) {
+	d := it.decryption
+	s = shuffle.DecryptionStatement{
+		Prover: it.author.String(), Keys: m.Keys.Mixers[d.Mixer],
 		Count: d.Shares.Rows, List: d.List, Shares: d.Shares.Index,
 	}
+	if it.author != mixer(d.Mixer) {
+		s.Keys, err = m.Election.HolderKeys(election.Escrows(m.state.Notices(0), d.Mixer), it.author)
+	}
+	return s, err
 }
 
-func (m *Mix) lotStatement(d *election.Decryption, shares []byte) shuffle.DecryptionStatement {
-	s := m.sharesStatement(d)
+func (m *Mix) lotStatement(s shuffle.DecryptionStatement, shares []byte) shuffle.DecryptionStatement {
 	s.Count, s.List, s.Shares = 1, sha256.Sum256(m.lotRow), sha256.Sum256(shares)
 	return s
 }
 
 func (m *Mix) lotList() shuffle.List { return shuffle.Bytes(m.lotRow, len(m.lotRow)) }
 
-// ProveDecryption fills in the Proof and Lot of d, whose Shares Params.Decrypt
-// made from secrets and list.
-func (m *Mix) ProveDecryption(ctx context.Context, d *election.Decryption, secrets []group.Scalar, list shuffle.List, work shuffle.Work) error {
-	proof, err := m.Params.ProveDecryption(ctx, m.sharesStatement(d), secrets, list, work)
+// ProveDecryption fills in the Proof and Lot of a mixer's or a holder's decryption,
+// whose Shares Params.Decrypt made from secrets and list.
+func (m *Mix) ProveDecryption(ctx context.Context, entry election.Entry, secrets []group.Scalar, list shuffle.List, work shuffle.Work) error {
+	d := election.DecryptionOf(entry)
+	statement, err := m.sharesStatement(newItem(m.Election, election.Notice{Entry: entry}))
+	if err != nil {
+		return err
+	}
+	proof, err := m.Params.ProveDecryption(ctx, statement, secrets, list, work)
 	if err != nil {
 		return err
 	}
@@ -81,7 +89,7 @@ func (m *Mix) ProveDecryption(ctx context.Context, d *election.Decryption, secre
 	if err := m.Params.Decrypt(ctx, secrets, m.lotList(), 1, appendTo(&shares), shuffle.Work{}); err != nil {
 		return err
 	}
-	lotProof, err := m.Params.ProveDecryption(ctx, m.lotStatement(d, shares), secrets, m.lotList(), shuffle.Work{})
+	lotProof, err := m.Params.ProveDecryption(ctx, m.lotStatement(statement, shares), secrets, m.lotList(), shuffle.Work{})
 	if err != nil {
 		return err
 	}
@@ -113,16 +121,17 @@ func (u unchecked) Unwrap() error { return u.error }
 
 // verifyShuffles checks completions of which each starts from the output of the
 // one before.
-func (m *Mix) verifyShuffles(ctx context.Context, src chunk.Source, completions []*election.Completion, work shuffle.Work) error {
-	first := completions[0].Output
-	first.Index = completions[0].Input
+func (m *Mix) verifyShuffles(ctx context.Context, src chunk.Source, completions []item, work shuffle.Work) error {
+	first := completions[0].shuffle.Output
+	first.Index = completions[0].shuffle.Input
 	input, err := OpenList(ctx, src, first)
 	if err != nil {
 		return blame(0, err)
 	}
 	links := make([]shuffle.Link, len(completions))
-	for i, c := range completions {
-		links[i].Statement = ShuffleStatement(m.author(c), c.Shuffling, c.Output)
+	for i, it := range completions {
+		c := it.shuffle
+		links[i].Statement = ShuffleStatement(it.author, c.Shuffling, c.Output)
 		if links[i].Proof, err = OpenList(ctx, src, c.Proof); err != nil {
 			return blame(i, err)
 		}
@@ -140,13 +149,18 @@ type claims struct {
 }
 
 // openClaims also checks each decryption's part of the lot.
-func (m *Mix) openClaims(ctx context.Context, src chunk.Source, decryptions []*election.Decryption) (c claims, err error) {
-	list := election.Blob{Rows: decryptions[0].Shares.Rows, RowSize: m.Params.RowSize(), Index: decryptions[0].List}
+func (m *Mix) openClaims(ctx context.Context, src chunk.Source, decryptions []item) (c claims, err error) {
+	list := election.Blob{Rows: decryptions[0].decryption.Shares.Rows, RowSize: m.Params.RowSize(), Index: decryptions[0].decryption.List}
 	if c.list, err = OpenList(ctx, src, list); err != nil {
 		return c, blame(0, err)
 	}
-	for i, d := range decryptions {
-		lot, err := m.verifyLot(ctx, d)
+	for i, it := range decryptions {
+		d := it.decryption
+		statement, err := m.sharesStatement(it)
+		if err != nil {
+			return c, err
+		}
+		lot, err := m.verifyLot(ctx, statement, d)
 		if err != nil {
 			return c, blame(i, err)
 		}
@@ -157,19 +171,20 @@ func (m *Mix) openClaims(ctx context.Context, src chunk.Source, decryptions []*e
 		if err != nil {
 			return c, blame(i, err)
 		}
+		lot.Coefficient = it.weight
 		c.lots = append(c.lots, lot)
-		c.shares = append(c.shares, shuffle.Decryption{Statement: m.sharesStatement(d), Shares: shares, Proof: shuffle.DecryptionProof(d.Proof)})
+		c.shares = append(c.shares, shuffle.Decryption{Statement: statement, Shares: shares, Proof: shuffle.DecryptionProof(d.Proof), Coefficient: it.weight})
 	}
 	return c, nil
 }
 
-func (m *Mix) verifyLot(ctx context.Context, d *election.Decryption) (shuffle.Decryption, error) {
+func (m *Mix) verifyLot(ctx context.Context, s shuffle.DecryptionStatement, d *election.Decryption) (shuffle.Decryption, error) {
 	size := m.Params.ShareSize()
 	if len(d.Lot) != size+shuffle.DecryptionProofSize {
 		return shuffle.Decryption{}, &shuffle.CheckError{Check: checkLot, Reason: "its part of the lot has the wrong length"}
 	}
 	lot := shuffle.Decryption{
-		Statement: m.lotStatement(d, d.Lot[:size]),
+		Statement: m.lotStatement(s, d.Lot[:size]),
 		Shares:    shuffle.Bytes(d.Lot[:size], size),
 		Proof:     shuffle.DecryptionProof(d.Lot[size:]),
 	}
@@ -180,7 +195,7 @@ func (m *Mix) verifyLot(ctx context.Context, d *election.Decryption) (shuffle.De
 	return lot, err
 }
 
-func (m *Mix) verifyDecryptions(ctx context.Context, src chunk.Source, decryptions []*election.Decryption, work shuffle.Work) error {
+func (m *Mix) verifyDecryptions(ctx context.Context, src chunk.Source, decryptions []item, work shuffle.Work) error {
 	c, err := m.openClaims(ctx, src, decryptions)
 	if err != nil {
 		return err
@@ -197,8 +212,8 @@ type Count struct {
 	Tally *count.Tally
 }
 
-// count checks one decryption by each mixer, and counts the plaintexts in the same pass.
-func (m *Mix) count(ctx context.Context, src chunk.Source, decryptions []*election.Decryption, work shuffle.Work) (*Count, error) {
+// count checks the decryptions that open a list, and counts the plaintexts in the same pass.
+func (m *Mix) count(ctx context.Context, src chunk.Source, decryptions []item, work shuffle.Work) (*Count, error) {
 	c, err := m.openClaims(ctx, src, decryptions)
 	if err != nil {
 		return nil, err

@@ -50,8 +50,8 @@ func (e *Engine) plan(items []item) *job {
 		return &job{mix: e.mix, items: batch}
 	}
 	if r.complete() && e.config.Scope >= ScopeCount {
-		chosen, enough := r.decryptions(items)
-		if enough && e.count == nil {
+		chosen, missing := r.decryptions(items, func(it item) bool { return !e.verdicts.wrong(it) })
+		if missing == nil && e.count == nil {
 			return &job{mix: e.mix, items: chosen, count: true}
 		}
 		// Until all have come, the pass that opens the list cannot start. It would
@@ -85,14 +85,14 @@ func (e *Engine) unknownRun(links []item) []item {
 func (e *Engine) sideShuffle(r *replay) (best item, found bool) {
 	inRecord := map[election.Hash]bool{e.input.Index: true}
 	alive := map[election.Hash]bool{}
-	completions := slices.DeleteFunc(slices.Clone(e.logged), func(it item) bool { return it.Entry.Kind() != election.KindCompletion })
-	position := func(it item) int { return it.Entry.(*election.Completion).Position }
+	completions := slices.DeleteFunc(slices.Clone(e.logged), func(it item) bool { return it.shuffle == nil })
+	position := func(it item) int { return it.shuffle.Position }
 	slices.SortStableFunc(completions, func(a, b item) int { return position(a) - position(b) })
-	for _, c := range entriesOf[*election.Completion](completions) {
-		inRecord[c.Output.Index] = true
+	for _, it := range completions {
+		inRecord[it.shuffle.Output.Index] = true
 	}
 	for _, it := range completions {
-		c := it.Entry.(*election.Completion)
+		c := it.shuffle
 		mayJoin := c.Position > len(r.links) && (alive[c.Input] || !inRecord[c.Input]) && !e.verdicts.wrong(it)
 		alive[c.Output.Index] = alive[c.Output.Index] || mayJoin
 		switch {
@@ -156,7 +156,7 @@ func (e *Engine) Run(ctx context.Context) error {
 // fetch asks for the blobs of new entries ahead of their turn.
 func (e *Engine) fetch(ctx context.Context, wg *sync.WaitGroup, items []item) {
 	for _, it := range items {
-		if it.Entry.Kind() == election.KindDecryption && e.config.Scope < ScopeCount {
+		if it.decryption != nil && e.config.Scope < ScopeCount {
 			continue
 		}
 		for _, b := range election.Blobs(it.Entry) {
@@ -181,11 +181,11 @@ func (e *Engine) judge(ctx context.Context, j *job, src chunk.Source) error {
 	)
 	switch work := e.work(j); {
 	case j.count:
-		count, err = j.mix.count(ctx, src, entriesOf[*election.Decryption](j.items), work)
-	case j.items[0].Entry.Kind() == election.KindDecryption:
-		err = j.mix.verifyDecryptions(ctx, src, entriesOf[*election.Decryption](j.items), work)
+		count, err = j.mix.count(ctx, src, j.items, work)
+	case j.items[0].decryption != nil:
+		err = j.mix.verifyDecryptions(ctx, src, j.items, work)
 	default:
-		err = j.mix.verifyShuffles(ctx, src, entriesOf[*election.Completion](j.items), work)
+		err = j.mix.verifyShuffles(ctx, src, j.items, work)
 	}
 	verdict, valid := verdictOf(err), j.items
 	switch {

@@ -240,7 +240,7 @@ func checkOutcome(state *election.State, s Status) error {
 			len(s.Chain), len(s.Order), nameOfLast(s), lastRejection(s, next))
 	}
 	if s.Count == nil {
-		missing := slices.DeleteFunc(slices.Clone(s.Order), func(p election.Party) bool { return slices.Contains(s.Decrypted, p) })
+		missing := s.Undecrypted
 		return failf(checkDecrypted, joinParties(missing), "there is no valid decryption of the last list%s", lastRejection(s, missing...))
 	}
 	if summary.Phase != election.Final {

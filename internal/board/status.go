@@ -133,10 +133,8 @@ func (r *replica) mixWaits(mix audit.Status) (string, []election.Owed) {
 		return "The shuffles are being checked.", r.unendorsed("check the shuffles")
 	}
 	var owed []election.Owed
-	for _, party := range mix.Order {
-		if !slices.Contains(mix.Decrypted, party) {
-			owed = append(owed, election.Owed{Party: party, What: "publish a valid decryption"})
-		}
+	for _, party := range mix.Undecrypted {
+		owed = append(owed, election.Owed{Party: party, What: "publish a valid decryption"})
 	}
 	if owed != nil && mix.Count == nil {
 		return "The shuffles are verified, and the last list is being decrypted.", owed

@@ -53,6 +53,26 @@ func (x *HolderDecryption) fields(c *codec) {
 	x.Decryption.fields(c)
 }
 
+// ShuffleOf returns what a mixer's or a custodian's shuffle claims, and nil for
+// any other entry. Election.Author says whose it is.
+func ShuffleOf(entry Entry) *Completion {
+	if x, ok := entry.(*StandInShuffle); ok {
+		return &Completion{Number: x.Number, Shuffling: x.Shuffling, Output: x.Output, Proof: x.Proof}
+	}
+	c, _ := entry.(*Completion)
+	return c
+}
+
+// DecryptionOf returns the Decryption in a mixer's or a holder's entry, and nil
+// for any other.
+func DecryptionOf(entry Entry) *Decryption {
+	if x, ok := entry.(*HolderDecryption); ok {
+		return &x.Decryption
+	}
+	d, _ := entry.(*Decryption)
+	return d
+}
+
 // MaxLost is the most mixers that custodians can stand in for: any more, and too
 // few would be left to use a lost one's key.
 func (m *Manifest) MaxLost() int {

@@ -17,7 +17,7 @@ type Spoil func(rows []byte)
 func (p *Poll) mix() *audit.Mix {
 	if p.mixing == nil {
 		var err error
-		p.mixing, err = audit.NewMix(p.Election, p.State.Keys())
+		p.mixing, err = audit.NewMix(p.State)
 		p.check(err)
 	}
 	return p.mixing

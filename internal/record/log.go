@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -34,7 +35,7 @@ type Log struct {
 	// polls is apart from pool because a poll's wait says nothing of a copy's speed.
 	pool, polls *hedge.Pool
 	first       int
-	seen        Checkpoint
+	seen        atomic.Pointer[Checkpoint]
 	// tiles holds the full tiles above level 0 that were found good.
 	tiles sync.Map
 }
@@ -96,7 +97,15 @@ func ask[T any](ctx context.Context, l *Log, pool *hedge.Pool, first int, patien
 }
 
 // Recall makes a new Log treat a checkpoint from elsewhere as the last one seen.
-func (l *Log) Recall(c Checkpoint) { l.seen = c }
+func (l *Log) Recall(c Checkpoint) { l.seen.Store(&c) }
+
+// Seen returns the longest checkpoint so far. Any goroutine may call it.
+func (l *Log) Seen() Checkpoint {
+	if c := l.seen.Load(); c != nil {
+		return *c
+	}
+	return Checkpoint{}
+}
 
 // Latest returns a copy's checkpoint, or the last one seen if that is longer.
 // The error is a *Fork if the two conflict.
@@ -109,9 +118,9 @@ func (l *Log) Latest(ctx context.Context) (Checkpoint, error) {
 func (l *Log) Next(ctx context.Context) (Checkpoint, error) {
 	path := CheckpointFile
 	if !l.folder {
-		path = fmt.Sprintf("%s?after=%d", path, l.seen.N)
+		path = fmt.Sprintf("%s?after=%d", path, l.Seen().N)
 	}
-	return l.advance(ctx, path, l.seen.N+1, true)
+	return l.advance(ctx, path, l.Seen().N+1, true)
 }
 
 func (l *Log) advance(ctx context.Context, path string, least int64, patient bool) (Checkpoint, error) {
@@ -119,7 +128,7 @@ func (l *Log) advance(ctx context.Context, path string, least int64, patient boo
 		Checkpoint
 		fork *Fork
 	}
-	seen := l.seen
+	seen := l.Seen()
 	next, err := ask(ctx, l, l.polls, l.first, patient, func(get getter) (f found, err error) {
 		note, err := get(ctx, path, MaxCheckpointSize)
 		if err != nil {
@@ -147,8 +156,8 @@ func (l *Log) advance(ctx context.Context, path string, least int64, patient boo
 	if next.fork != nil {
 		return Checkpoint{}, next.fork
 	}
-	l.seen = next.Checkpoint
-	return l.seen, nil
+	l.Recall(next.Checkpoint)
+	return next.Checkpoint, nil
 }
 
 // hashes reads the hashes of a tree from one copy, and authenticates them.

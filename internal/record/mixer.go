@@ -10,11 +10,11 @@ import (
 	"hustings/internal/hedge"
 )
 
-const maxMixerStatusSize = 1 << 20
+const maxMixerReportSize = 1 << 20
 
-// MixerStatus is a mixer's answer to GET /status. It is off the record: a hint
+// MixerReport is a mixer's answer to GET /status. It is off the record: a hint
 // of what the log will hold, which only that mixer vouches for.
-type MixerStatus struct {
+type MixerReport struct {
 	// Stage is "waiting", "shuffle", "proof", "decrypt" or "done", and Progress
 	// how far that is, from 0 to 1.
 	Stage    string  `json:"stage"`
@@ -39,11 +39,11 @@ type Release struct {
 
 // WatchMixer gives heard a mixer's status whenever its Serial changes, until ctx
 // ends. It waits out any failure.
-func WatchMixer(ctx context.Context, mixer chunk.Peer, heard func(MixerStatus)) {
+func WatchMixer(ctx context.Context, mixer chunk.Peer, heard func(MixerReport)) {
 	var serial uint32
 	for failures := 0; hedge.Pause(ctx, failures) == nil; failures++ {
-		var status MixerStatus
-		data, err := Call(ctx, mixer.Client, fmt.Sprintf("%s/status?after=%d", mixer.URL, serial), nil, maxMixerStatusSize, readTimeout)
+		var status MixerReport
+		data, err := Call(ctx, mixer.Client, fmt.Sprintf("%s/status?after=%d", mixer.URL, serial), nil, maxMixerReportSize, readTimeout)
 		if err != nil || json.Unmarshal(data, &status) != nil {
 			continue
 		}

@@ -1,0 +1,56 @@
+package mixer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"hustings/internal/durable"
+	"hustings/internal/election"
+	"hustings/internal/node"
+	"hustings/internal/party"
+)
+
+// ErrNotFinal refuses to erase secrets that the count may still need.
+var ErrNotFinal = errors.New("the board shows no final result, and the count may still need this mixer's secrets")
+
+// Erase destroys the secrets in a mixer's key folder, and the steps in its data
+// folder, if the board proves that the result is final.
+func Erase(ctx context.Context, id *node.Identity, keys, data string) error {
+	receipts, err := id.Board.Entries(ctx, 0, 1, election.KindResult)
+	if err == nil {
+		_, err = id.Election.Authenticate(receipts[0].Entry)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrNotFinal, err)
+	}
+	// The party's key goes last, so that a failed run can be repeated.
+	if err := errors.Join(shred(sealingPath(keys, id.Election.ID)), os.RemoveAll(stepsRoot(data))); err != nil {
+		return err
+	}
+	if err := shred(filepath.Join(keys, party.KeyFile)); err != nil {
+		return err
+	}
+	return durable.SyncDir(keys)
+}
+
+// shred overwrites a file and deletes it. A disk that remaps writes may keep the old bytes.
+func shred(path string) error {
+	f, err := os.OpenFile(filepath.Clean(path), os.O_WRONLY, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	info, err := f.Stat()
+	if err == nil {
+		_, err = f.Write(make([]byte, info.Size()))
+	}
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	return os.Remove(path)
+}

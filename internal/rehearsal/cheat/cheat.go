@@ -1,0 +1,107 @@
+// Package cheat makes a real mixer publish one wrong shuffle or decryption.
+package cheat
+
+import (
+	"bytes"
+	"context"
+	"sync"
+
+	"hustings/internal/chunk"
+	"hustings/internal/crypto/group"
+	"hustings/internal/crypto/shuffle"
+	"hustings/internal/election"
+	"hustings/internal/mixer"
+	"hustings/internal/trustee"
+)
+
+// Cheat is a mixer's prover that is honest until Arm is called, and again after
+// one lie for each call. The zero value is ready for Wrap.
+type Cheat struct {
+	mixer.Prover
+
+	mu    sync.Mutex
+	armed map[mixer.Stage]int
+	// honest is the true output, while a forged one stands in its place.
+	honest *chunk.Memory
+}
+
+// Wrap is a mixer.Options.Wrap.
+func (c *Cheat) Wrap(honest mixer.Prover) mixer.Prover {
+	c.Prover = honest
+	return c
+}
+
+// Arm spoils the stage's work in hand, or else its next.
+func (c *Cheat) Arm(stage mixer.Stage) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.armed == nil {
+		c.armed = map[mixer.Stage]int{}
+	}
+	c.armed[stage]++
+}
+
+func (c *Cheat) isArmed(stage mixer.Stage) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.armed[stage] > 0
+}
+
+func (c *Cheat) fire(stage mixer.Stage) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.armed[stage] == 0 {
+		return false
+	}
+	c.armed[stage]--
+	return true
+}
+
+// Shuffle changes a vote by swapping two elements of the first ciphertext. The
+// list stays well formed, so the mixers downstream work on it.
+func (c *Cheat) Shuffle(ctx context.Context, t trustee.Task, work shuffle.Work) (*chunk.Memory, error) {
+	output, err := c.Prover.Shuffle(ctx, t, work)
+	if c.honest = output; err != nil || len(output.Data) == 0 || !c.isArmed(mixer.Shuffle) {
+		return output, err
+	}
+	forged := bytes.Clone(output.Data)
+	copy(forged, output.Data[group.ElementSize:][:group.ElementSize])
+	copy(forged[group.ElementSize:], output.Data[:group.ElementSize])
+	return chunk.Cut(forged, output.Blob.RowSize)
+}
+
+// Prove passes off the true output's proof as that of a forged one. With no
+// vote to change, it spoils the proof. The lie is spent only here, so an attempt
+// that is abandoned first does not use it up.
+func (c *Cheat) Prove(ctx context.Context, t trustee.Task, output *chunk.Memory, work shuffle.Work) (*chunk.Memory, error) {
+	honest := c.honest
+	c.honest = nil
+	proof, err := c.Prover.Prove(ctx, t, honest, work)
+	if err != nil || !c.fire(mixer.Shuffle) && !c.fire(mixer.Proof) || output != honest {
+		return proof, err
+	}
+	return chunk.Cut(spoil(proof.Data), 1)
+}
+
+// Decrypt replaces one share by the identity, or spoils the proof if none is left to make.
+func (c *Cheat) Decrypt(ctx context.Context, duty trustee.Duty, sink chunk.Sink, work shuffle.Work) (election.Entry, error) {
+	forged := false
+	entry, err := c.Prover.Decrypt(ctx, duty, func(data []byte) (election.Hash, error) {
+		if !forged && len(data) > 0 && c.isArmed(mixer.Decrypt) {
+			forged, data = true, append(make([]byte, group.ElementSize), data[group.ElementSize:]...)
+		}
+		return sink(data)
+	}, work)
+	if err == nil && c.fire(mixer.Decrypt) && !forged {
+		d := election.DecryptionOf(entry)
+		d.Proof = spoil(d.Proof)
+	}
+	return entry, err
+}
+
+// spoil changes the scalar that ends a proof.
+func spoil(proof []byte) []byte {
+	proof = bytes.Clone(proof)
+	proof[len(proof)-group.ScalarSize] ^= 1
+	return proof
+}

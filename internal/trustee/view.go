@@ -1,0 +1,114 @@
+// Package trustee is what mixers and custodians share: their own verified view
+// of the record, the proving of a shuffle, and the one gate to decryption.
+//
+// For every holder of a share of the ballot key:
+//  1. It decrypts only the last list of a complete chain that it has verified
+//     itself, from the first entry of the log on.
+//  2. A mixer decrypts only if that chain holds its own shuffle.
+//  3. It pins the list in its key folder first, and never decrypts another.
+//  4. No shuffle's proof leaves its memory before it has checked it.
+package trustee
+
+import (
+	"context"
+	"errors"
+
+	"hustings/audit"
+	"hustings/internal/chunk"
+	"hustings/internal/election"
+	"hustings/internal/node"
+	"hustings/internal/record"
+)
+
+// View is a party's own check of the record. Its Tasks must be running.
+type View struct {
+	*node.Identity
+	State  *election.State
+	Engine *audit.Engine
+	Store  *chunk.Store
+	Swarm  *chunk.Swarm
+
+	keyDir string
+	log    *record.Log
+	gate   gate
+}
+
+// Open starts a view with the party's key folder, and a data folder that may be
+// empty or old. If the party has verified the closed poll before, it goes on from there.
+func Open(id *node.Identity, keyDir, dataDir string) (*View, error) {
+	store, err := chunk.OpenStore(dataDir)
+	if err != nil {
+		return nil, err
+	}
+	v := &View{
+		Identity: id, State: election.NewState(id.Election), keyDir: keyDir,
+		Store: store, Swarm: chunk.NewSwarm(store, id.Holders()),
+		log: record.NewLog(id.Election, id.Peers(election.Board)),
+	}
+	saved, resumed := v.loadPoll()
+	if resumed {
+		if v.State, err = election.Resume(id.Election, saved.Poll); err != nil {
+			return nil, err
+		}
+		v.log.Recall(saved.checkpoint)
+	}
+	v.Engine = audit.NewEngine(audit.EngineConfig{
+		State: v.State, Put: store.Put, Chunks: v.Swarm, Scope: audit.ScopeChain, Gate: v.gate.pass,
+	})
+	if resumed {
+		err = v.Engine.Resume(saved.Input)
+	}
+	return v, err
+}
+
+// Tasks returns the work that keeps the view current. Each task runs until its
+// context ends, or returns nil when it has no more to do.
+func (v *View) Tasks() []func(context.Context) error {
+	follow := func(ctx context.Context) error { return audit.Follow(ctx, v.log, v.Engine) }
+	return []func(context.Context) error{v.Swarm.Run, v.Engine.Run, follow, v.savePoll, v.prefetch}
+}
+
+// prefetch follows hints while lists are still to come. The hints after that
+// are of shares, which only those who count need.
+func (v *View) prefetch(ctx context.Context) error {
+	_, err := v.Engine.Wait(ctx, func(s audit.Status) bool {
+		if s.Closed && len(s.Chain)+len(s.Pending) < len(s.Order) {
+			v.Swarm.Prefetch(s.Input)
+		} else {
+			v.Swarm.PausePrefetch()
+		}
+		return s.Complete
+	})
+	return err
+}
+
+// Await waits until done holds of the state machine's summary.
+func (v *View) Await(ctx context.Context, done func(election.Summary) bool) error {
+	_, err := v.Engine.Wait(ctx, func(audit.Status) bool { return done(v.State.Summary()) })
+	return err
+}
+
+// Post puts a signed entry on the board, and returns once the view shows it. If
+// the log has moved on so that the entry no longer fits, Post returns nil once
+// the view shows that. Either way the caller looks again at what is left to do.
+func (v *View) Post(ctx context.Context, entry election.Entry) error {
+	_, err := v.Board.Post(ctx, v.Sign(entry))
+	if err != nil && !Overtaken(err) {
+		return err
+	}
+	return v.AwaitRefusal(ctx, entry)
+}
+
+// AwaitRefusal waits until the view's log would refuse an entry, as it does one that it holds.
+func (v *View) AwaitRefusal(ctx context.Context, entry election.Entry) error {
+	return v.Await(ctx, func(election.Summary) bool { return v.State.Peek(entry).Refusal != nil })
+}
+
+// Overtaken reports whether the board refused an entry only because of others
+// that came first.
+func Overtaken(err error) bool {
+	if refusal, ok := errors.AsType[*election.Refusal](err); ok {
+		return refusal.Reason == election.OutOfOrder || refusal.Reason == election.TooLate
+	}
+	return errors.As(err, new(*record.TakenError))
+}
