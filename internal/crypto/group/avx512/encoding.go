@@ -46,8 +46,7 @@ func (m Arithmetic) Decode(dst []portable.Point, src []byte) int {
 // startDecoding returns the lanes whose s is canonical and not negative.
 func (w *workspace) startDecoding(j int, src []byte) laneSet {
 	s, ss, v, u1, u2 := &w.kept[0][j], &w.kept[1][j], &w.kept[2][j], &w.e, &w.f
-	r := byteRows(src, 32)
-	b0, b1, b2, b3 := r.load()
+	b0, b1, b2, b3 := new(rows).setBytes(src, 32).load()
 	s.setWords(b0, b1, b2, b3)
 	c0, c1, c2, c3 := s.words()
 	wellFormed := c0.Xor(b0).Or(c1.Xor(b1)).Or(c2.Xor(b2)).Or(c3.Xor(b3)).Or(b0.ShiftAllLeft(63)).Equal(vec{}).ToBits()
@@ -95,8 +94,7 @@ func (m Arithmetic) Encode(dst []byte, src []portable.Point) {
 		}
 		w.sqrtRatio(n)
 		for j := range n {
-			r := byteRows(dst[32*(start+j*lanes):], 32)
-			r.store(w.finishEncoding(j).words())
+			new(rows).setBytes(dst[32*(start+j*lanes):], 32).store(w.finishEncoding(j).words())
 		}
 	}
 }
@@ -156,8 +154,7 @@ func (m Arithmetic) FromUniform(dst []portable.Point, src []byte) {
 // startElligator and finishElligator are the RFC's function MAP.
 func (w *workspace) startElligator(j int, src []byte) {
 	t, r, u, v := &w.kept[0][j], &w.kept[1][j], &w.u[j], &w.v[j]
-	rows := byteRows(src, 64)
-	t.setWords(rows.load())
+	t.setWords(new(rows).setBytes(src, 64).load())
 	r.square(t)
 	r.mul(r, &w.sqrtM1)
 	u.add(r, &w.one) // size 2

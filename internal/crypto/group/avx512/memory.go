@@ -15,8 +15,8 @@ import (
 // spare lanes name the last one again.
 type rows [lanes]*[32]byte
 
-// byteRows returns the rows at the start of each stride of b.
-func byteRows(b []byte, stride int) (r rows) {
+// setBytes points r at the start of each stride of b.
+func (r *rows) setBytes(b []byte, stride int) *rows {
 	last := (len(b) - 1) / stride
 	for i := range r {
 		r[i] = (*[32]byte)(b[min(i, last)*stride:])
@@ -24,12 +24,11 @@ func byteRows(b []byte, stride int) (r rows) {
 	return r
 }
 
-func pointRows(p []portable.Point) (x, y rows) {
+func setPointRows(x, y *rows, p []portable.Point) {
 	for i := range lanes {
 		q := &p[min(i, len(p)-1)]
 		x[i], y[i] = &q.X, &q.Y
 	}
-	return x, y
 }
 
 var (
@@ -99,7 +98,8 @@ func shiftRight(v vec, n uint64) vec { return v.ToBits().ShiftAllRight(n).BitsTo
 
 // loadAffine reads the first eight of src.
 func loadAffine(x, y *element, src []portable.Point) {
-	xRows, yRows := pointRows(src)
+	var xRows, yRows rows
+	setPointRows(&xRows, &yRows, src)
 	x.setWords(xRows.load())
 	y.setWords(yRows.load())
 	y[0] = y[0].Xor(splat(1))
@@ -107,7 +107,8 @@ func loadAffine(x, y *element, src []portable.Point) {
 
 // storeAffine writes the first eight of dst.
 func storeAffine(dst []portable.Point, x, y *element) {
-	xRows, yRows := pointRows(dst)
+	var xRows, yRows rows
+	setPointRows(&xRows, &yRows, dst)
 	xRows.store(x.words())
 	w0, w1, w2, w3 := y.words()
 	yRows.store(w0.Xor(splat(1)), w1, w2, w3)

@@ -24,6 +24,10 @@ import (
 // maxBucketWidth gives 660 kB of buckets. Wider ones leave the core's own cache, and are slower.
 const maxBucketWidth = 10
 
+// stagedTerms is how many terms are copied into the workspace at a time. The
+// intrinsics have no prefetch, and one copy waits for memory less than many loads.
+const stagedTerms = 256
+
 // bucket is one point: limbs 0 to 3 of each coordinate, then the four top limbs.
 // Y and Z are stored less one, so that zeroed memory is the identity.
 type bucket [5][32]byte
@@ -81,7 +85,11 @@ func (w *workspace) pippenger(sum *point, k []scalar.Scalar, p []portable.Point,
 		served := min(lanes, left&-left)
 		left -= served
 		clear(buckets)
-		w.accumulate(buckets, k, p, left, served, width)
+		for i := 0; i < len(k); i += stagedTerms {
+			n := copy(w.nextScalars[:], k[i:])
+			copy(w.nextPoints[:], p[i:])
+			w.accumulate(buckets, w.nextScalars[:n], w.nextPoints[:n], left, served, width)
+		}
 		totals := w.reduce(buckets)
 		firstSets := allLanes / laneSet(1<<served-1) // the sets of the pass's lowest window
 		for i := served - 1; i >= 0; i-- {

@@ -9,6 +9,7 @@ import (
 	"filippo.io/edwards25519/field"
 
 	"hustings/internal/crypto/group/portable"
+	"hustings/internal/crypto/group/scalar"
 )
 
 // Supported reports whether this processor can run Arithmetic.
@@ -29,15 +30,17 @@ type workspace struct {
 	sqrtADMinusOne, invSqrtAMinusD     element
 	oneMinusDSquared, dMinusOneSquared element
 
-	e, f, g, h element                  // for the point formulas
-	powers     [4][blockVectors]element // for raise
-	u, v, root [blockVectors]element    // the arguments and result of sqrtRatio
-	kept       [3][blockVectors]element // what an encoding needs again after sqrtRatio
-	addend     addend
-	scalars    [strausVectors]scalars
-	spare      [3]point
-	batch      [batchVectors]point
-	multiples  [strausVectors]multiples
+	e, f, g, h  element                  // for the point formulas
+	powers      [4][blockVectors]element // for raise
+	u, v, root  [blockVectors]element    // the arguments and result of sqrtRatio
+	kept        [3][blockVectors]element // what an encoding needs again after sqrtRatio
+	addend      addend
+	scalars     [strausVectors]scalars
+	spare       [3]point
+	batch       [batchVectors]point
+	multiples   [strausVectors]multiples
+	nextPoints  [stagedTerms]portable.Point
+	nextScalars [stagedTerms]scalar.Scalar
 }
 
 var workspaces = sync.Pool{New: func() any {
@@ -48,8 +51,7 @@ var workspaces = sync.Pool{New: func() any {
 		&w.sqrtADMinusOne: portable.SqrtADMinusOne, &w.invSqrtAMinusD: portable.InvSqrtAMinusD,
 		&w.oneMinusDSquared: portable.OneMinusDSquared, &w.dMinusOneSquared: portable.DMinusOneSquared,
 	} {
-		r := byteRows(c.Bytes(), 32)
-		dst.setWords(r.load())
+		dst.setWords(new(rows).setBytes(c.Bytes(), 32).load())
 	}
 	return w
 }}
