@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -174,6 +175,20 @@ func TestLongMultiMul(t *testing.T) {
 			check(rapid.SliceOfN(anyScalar, n, n).Example(n))
 		}
 		check(randomScalars(source, most, 5))
+	})
+}
+
+func TestGoroutinesShareATableAndAVector(t *testing.T) {
+	forEachGroup(t, func(t *testing.T, g Group) {
+		const workers, each = 8, 13 // the slices do not fall on SIMD vectors
+		k := randomScalars(seeded(7), workers*each, 64)
+		table, out := g.NewTable(timesG(g, k[0]), len(k)), g.NewPoints(len(k))
+		var group sync.WaitGroup
+		for lo := 0; lo < len(k); lo += each {
+			group.Go(func() { table.MulVarTime(out.Slice(lo, lo+each), k[lo:lo+each]) })
+		}
+		group.Wait()
+		wantLogs(t, g, "a shared table", out, scaled(&k[0], k)...)
 	})
 }
 

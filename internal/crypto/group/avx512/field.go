@@ -24,8 +24,8 @@ const allLanes laneSet = 1<<lanes - 1
 func splat(x int64) vec { return archsimd.BroadcastInt64x8(x) }
 
 // The compiler keeps to source order, except that it moves inlined calls last,
-// which makes it spill registers. So mul and square call intrinsics only, and
-// load their constants instead of broadcasting them.
+// which makes it spill registers. So mul and square call intrinsics only: they
+// repeat their last lines, and load their constants instead of broadcasting them.
 var (
 	nineteens       = repeat[int64](19)
 	limbMasks       = repeat[int64](limbMask)

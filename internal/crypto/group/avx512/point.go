@@ -12,13 +12,6 @@ type point struct{ x, y, z, t element }
 // and 2dT. An affine addend has Z = 1, and leaves z2 unset.
 type addend struct{ sum, diff, t2d, z2 element }
 
-func (p *point) set(q *point) {
-	p.x.set(&q.x)
-	p.y.set(&q.y)
-	p.z.set(&q.z)
-	p.t.set(&q.t)
-}
-
 // keep sets p to q in the given lanes, and to the identity in the others.
 func (w *workspace) keep(p *point, in laneSet, q *point) {
 	p.x.choose(in, &q.x, &w.zero)

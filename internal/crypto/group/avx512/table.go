@@ -70,7 +70,7 @@ func (t *table) Mul(dst []portable.Point, k []scalar.Scalar) {
 	})
 }
 
-// MulVarTime is Mul.
+// MulVarTime is Mul, which is too quick for a wider table to be worth its memory.
 func (t *table) MulVarTime(dst []portable.Point, k []scalar.Scalar) { t.Mul(dst, k) }
 
 // lookUp sets each lane of v to entry size−1 of 32, or to forZero. It reads every entry.
