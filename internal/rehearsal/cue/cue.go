@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	maxNoteSize = 16 << 20
+	maxNoteSize = 1 << 30 // A count of 1,000 candidates in many contests is large.
 	// pollTime ends each wait now and then, so that a dead connection is noticed.
 	pollTime   = 10 * time.Second
 	retryDelay = 100 * time.Millisecond
@@ -146,6 +146,26 @@ func (c *Client) Await(ctx context.Context, name string) (Cue, error) {
 	var m message
 	err = json.Unmarshal(answer, &m)
 	return Cue{now.Add(-m.Age), m.Note}, err
+}
+
+// Once awaits a cue until ctx ends, and returns a function that waits for its
+// moment. Every call of that function gives the very same moment.
+func (c *Client) Once(ctx context.Context, name string) func(context.Context) (time.Time, error) {
+	var cue Cue
+	var err error
+	known := make(chan struct{})
+	go func() {
+		cue, err = c.Await(ctx, name)
+		close(known)
+	}()
+	return func(ctx context.Context) (time.Time, error) {
+		select {
+		case <-known:
+			return cue.At, err
+		case <-ctx.Done():
+			return time.Time{}, context.Cause(ctx)
+		}
+	}
 }
 
 // Send copies the file at path to the sheet's inbox, under name.

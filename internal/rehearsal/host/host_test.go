@@ -25,8 +25,8 @@ func must[T any](value T, err error) T {
 func startScript(t *testing.T, script string, spec Spec) *Node {
 	spec.Data, spec.Log = t.TempDir(), filepath.Join(t.TempDir(), "log")
 	spec.Command = []string{"sh", "-c", `cd "$0"; ` + script, spec.Data}
-	if spec.Failed == nil {
-		spec.Failed = func(err error) { t.Error(err) }
+	if spec.Crashed == nil {
+		spec.Crashed = func(err error) { t.Error(err) }
 	}
 	n := must(StartNode(spec))
 	t.Cleanup(func() { n.Stop() })
@@ -99,12 +99,16 @@ func TestSnapshotsAreInstants(t *testing.T) {
 }
 
 func TestAnUnaskedExitIsReported(t *testing.T) {
-	failed := make(chan error, 1)
+	crashed, failed := make(chan error, 10), make(chan error, 1)
 	startScript(t, `echo ping; read answer; echo "$answer" >&2; exit 3`, Spec{
 		Converse: strings.ToUpper,
+		Crashed:  func(err error) { crashed <- err },
 		Failed:   func(err error) { failed <- err },
 	})
-	if err := <-failed; !strings.Contains(err.Error(), "exit status 3): PING") {
+	if <-failed; len(crashed) != maxCrashes+1 {
+		t.Errorf("gave up after %d crashes", len(crashed))
+	}
+	if err := <-crashed; !strings.Contains(err.Error(), "exit status 3): PING") {
 		t.Error(err)
 	}
 }

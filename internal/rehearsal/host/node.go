@@ -2,12 +2,14 @@ package host
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"sync"
+	"time"
 )
 
 // Spec says how to run a node.
@@ -21,9 +23,17 @@ type Spec struct {
 	// Converse, if set, is given each line that the node writes to its standard
 	// output, and returns the line to write to its standard input.
 	Converse func(line string) string
-	// Failed is told when the node ends by itself, or cannot be restarted.
+	// Crashed is told when the node ends by itself. It is then started again,
+	// but no more than maxCrashes times.
+	Crashed func(error)
+	// Failed is told when the node is down for good.
 	Failed func(error)
 }
+
+const (
+	maxCrashes = 3
+	crashDelay = 500 * time.Millisecond
+)
 
 // Node is a program that runs except while a fault holds it.
 type Node struct {
@@ -32,6 +42,7 @@ type Node struct {
 	mu           sync.Mutex
 	process      *Process // nil while the node is down
 	down, paused int      // the faults in force
+	crashes      int
 	stopped      bool
 	usage        Usage
 }
@@ -94,12 +105,20 @@ func (n *Node) watch(p *Process) {
 	n.mu.Lock()
 	unasked := n.process == p
 	if unasked {
-		n.end((*Process).Kill)
+		n.crashes++
 	}
+	hopeless := n.crashes > maxCrashes
 	n.mu.Unlock()
-	if unasked {
-		n.spec.Failed(fmt.Errorf("ended by itself (%v): %s", err, LastWords(n.spec.Log)))
+	if !unasked {
+		return
 	}
+	restart := n.Kill()
+	n.spec.Crashed(fmt.Errorf("ended by itself (%w): %s", cmp.Or(err, errors.New("exit status 0")), LastWords(n.spec.Log)))
+	if hopeless {
+		n.spec.Failed(errors.New("keeps ending by itself"))
+		return
+	}
+	time.AfterFunc(crashDelay, restart)
 }
 
 // end ends the process, if there is one, and books its cost.
@@ -166,6 +185,16 @@ func ignoreEnded(err error) error {
 		return nil
 	}
 	return err
+}
+
+// CPUSeconds is what all the node's runs have used so far.
+func (n *Node) CPUSeconds() float64 {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.process == nil {
+		return n.usage.CPUSeconds
+	}
+	return n.usage.CPUSeconds + n.process.CPUSeconds()
 }
 
 // Stop ends the node for good, and returns what all its runs cost.

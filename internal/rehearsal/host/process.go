@@ -80,6 +80,9 @@ func (p *Process) sampleMemory() {
 	}
 }
 
+// CPUSeconds is what the live process has used so far.
+func (p *Process) CPUSeconds() float64 { return liveCPU(p.cmd.Process.Pid).Seconds() }
+
 // Exited is closed when the process has ended.
 func (p *Process) Exited() <-chan struct{} { return p.exited }
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -22,6 +23,14 @@ func peakMemory(pid int) int64 {
 	var kibibytes int64
 	_, _ = fmt.Sscan(rest, &kibibytes)
 	return kibibytes << 10
+}
+
+// liveCPU reads the clock that counts a process's CPU time, which is 0 once it has ended.
+func liveCPU(pid int) time.Duration {
+	const schedulerClock = 2 // as in clock_getcpuclockid(3)
+	var spent unix.Timespec
+	_ = unix.ClockGettime(int32(^pid<<3|schedulerClock), &spent)
+	return time.Duration(spent.Nano())
 }
 
 // awaitStop returns when every thread of the process has stopped, or it has ended.

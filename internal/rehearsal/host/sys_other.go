@@ -14,6 +14,9 @@ func childAttributes() *syscall.SysProcAttr { return nil }
 // peakMemory is measured on Linux only.
 func peakMemory(int) int64 { return 0 }
 
+// liveCPU is measured on Linux only.
+func liveCPU(int) time.Duration { return 0 }
+
 // awaitStop gives a stop signal time to arrive.
 func awaitStop(int) { time.Sleep(20 * time.Millisecond) }
 

@@ -101,6 +101,18 @@ func (w *Workload) LeadIn() time.Duration {
 	return lead
 }
 
+// LongestLull is a bound on how long the workload itself can keep the log from
+// growing: while nobody arrives, while faults last, and while one is awaited.
+func (w *Workload) LongestLull() time.Duration {
+	latest, lengths := w.Duration(), time.Duration(0)
+	for _, f := range w.Faults {
+		if lengths = min(lengths+f.Length(), seconds(maxSeconds)); !f.Anchor().IsStage() {
+			latest = max(latest, w.Offset(f))
+		}
+	}
+	return w.LeadIn() + latest + lengths
+}
+
 // Length is the time until the restart, resume or reconnection.
 func (f Fault) Length() time.Duration { return seconds(f.ForSeconds) }
 

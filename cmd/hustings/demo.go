@@ -1,0 +1,58 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"hustings/audit"
+	"hustings/internal/rehearsal"
+)
+
+func init() { register(newDemoCommand) }
+
+func newDemoCommand() *cobra.Command {
+	var options rehearsal.Options
+	cmd := &cobra.Command{
+		Use:   "demo",
+		Short: "Run and verify a small whole election on this machine",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			o, err := withProgram(cmd, options)
+			if err != nil {
+				return err
+			}
+			if o.Dir == "" {
+				if o.Dir, err = os.MkdirTemp("", "hustings-demo-"); err != nil {
+					return err
+				}
+				defer os.RemoveAll(o.Dir)
+			}
+			r, err := rehearsal.Demo(cmd.Context(), o)
+			if err != nil {
+				return err
+			}
+			if !r.OK {
+				r.Summarise(cmd.ErrOrStderr())
+				return errors.New("the demonstration failed")
+			}
+			o.Logf("the nodes are stopped: checking the record again from its folder, as anyone can\n")
+			folder := filepath.Join(o.Dir, rehearsal.RecordFolder)
+			verified, err := audit.Verify(cmd.Context(), folder, audit.Options{Election: r.Election})
+			if err := errors.Join(err, verified.WriteText(cmd.OutOrStdout(), false)); err != nil {
+				return err
+			}
+			fmt.Fprintln(cmd.OutOrStdout())
+			r.Summarise(cmd.OutOrStdout())
+			if options.Dir != "" {
+				fmt.Fprintf(cmd.OutOrStdout(), "To check it yourself: hustings verify %s --stages\n", folder)
+			}
+			return nil
+		},
+	}
+	cmd.Flags().StringVar(&options.Dir, "dir", "", "keep the record and the nodes' data in this `folder`")
+	return cmd
+}

@@ -1,0 +1,217 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"hustings/internal/election"
+	"hustings/internal/node"
+	"hustings/internal/record"
+	"hustings/internal/rehearsal"
+	"hustings/internal/rehearsal/puppet"
+	"hustings/internal/rehearsal/report"
+	"hustings/internal/rehearsal/workload"
+)
+
+func init() { register(newRehearseCommand) }
+
+func newRehearseCommand() *cobra.Command {
+	var (
+		settings   rehearsal.Settings
+		options    rehearsal.Options
+		reportFile string
+	)
+	counts := map[election.Role]*int{}
+	cmd := &cobra.Command{
+		Use:   "rehearse WORKLOAD.json --dir DIR --report FILE",
+		Short: "Hold a whole election with generated voters and real faults",
+		Long: "Start every node as its own process on this machine, hold the election that a workload\n" +
+			"describes, and check every promise against what voters and readers saw. It leaves the public\n" +
+			"record in DIR/record, and what each voter sent and got back in DIR/history.jsonl.\n\n" +
+			"To rehearse across machines, use the commands prepare and play.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			w, err := workload.Load(args[0])
+			if err != nil {
+				return err
+			}
+			cluster := workload.Counts{}
+			for role, n := range counts {
+				if cluster[role] = *n; *n < 1 || *n > election.MaxParties {
+					return usagef("a cluster has 1 to %d nodes in the role %s, not %d", election.MaxParties, role, *n)
+				}
+			}
+			options.Export = true
+			return perform(cmd, options, reportFile, func(o rehearsal.Options) (*report.Report, error) {
+				return rehearsal.Rehearse(cmd.Context(), w, cluster, settings, o)
+			})
+		},
+	}
+	settingsFlags(cmd, &settings)
+	optionsFlags(cmd, &options, &reportFile)
+	for name, role := range map[string]election.Role{
+		"replicas": election.Board, "issuers": election.Issuer, "intakes": election.Intake, "mixers": election.Mixer,
+	} {
+		counts[role] = cmd.Flags().Int(name, workload.Standard[role], "the number of "+string(role)+" nodes")
+	}
+	cmd.AddCommand(newPrepareCommand(), newPlayCommand(), newRandomCommand(), newPuppetCommand())
+	return cmd
+}
+
+func settingsFlags(cmd *cobra.Command, s *rehearsal.Settings) {
+	*s = rehearsal.DefaultSettings
+	flags := cmd.Flags()
+	flags.Func("suite", "the groups: production (the default), or the INSECURE test-small", func(suite string) error {
+		if s.Suite = suite; suite != election.Production && suite != election.TestSmall {
+			return errors.New("want production or test-small")
+		}
+		return nil
+	})
+	flags.IntVar(&s.Registrars, "registrars", s.Registrars, "the number of registrars")
+	flags.IntVar(&s.Quorum, "quorum", 0, "the replicas that must sign a receipt (default: a majority)")
+	flags.DurationVar(&s.MixerDeadline, "mixer-deadline", 0, "how long a silent mixer keeps its turn (default: a minute, and more for long lists)")
+	flags.DurationVar(&s.Patience, "patience", 0, "how long the log may stand still before the run fails (default: 5 minutes, and more for long lists)")
+	flags.BoolVar(&s.FreshTLS, "fresh-tls", false, "make a new TLS connection for each request of each voter")
+	flags.IntVar(&s.Downloads, "downloads", 0, "the number of readers who download the log while the poll is open")
+}
+
+func optionsFlags(cmd *cobra.Command, o *rehearsal.Options, reportFile *string) {
+	flags := cmd.Flags()
+	flags.StringVar(&o.Dir, "dir", "", "the `folder` for the nodes' data, the history and the record")
+	flags.StringVar(reportFile, "report", "", "the `file` for the report (default: report.json in the folder)")
+	flags.BoolVar(&o.Save, "save", false, "stop before the close, so that --from can mix this poll again and again")
+	flags.StringVar(&o.From, "from", "", "copy the poll saved in this `folder`, and only close and mix it")
+	require(cmd, "dir")
+	cmd.MarkFlagsMutuallyExclusive("save", "from")
+}
+
+// withProgram gives options this binary, and progress messages on standard error.
+func withProgram(cmd *cobra.Command, o rehearsal.Options) (_ rehearsal.Options, err error) {
+	began := time.Now()
+	o.Logf = func(format string, args ...any) {
+		fmt.Fprintf(cmd.ErrOrStderr(), "%6.1fs  %s\n", time.Since(began).Seconds(), fmt.Sprintf(format, args...))
+	}
+	o.Program, err = os.Executable()
+	return o, err
+}
+
+// perform runs a rehearsal, and writes its report if this machine has one.
+func perform(cmd *cobra.Command, o rehearsal.Options, reportFile string, run func(rehearsal.Options) (*report.Report, error)) error {
+	o, err := withProgram(cmd, o)
+	if err != nil {
+		return err
+	}
+	if reportFile == "" {
+		reportFile = filepath.Join(o.Dir, "report.json")
+	}
+	if err := os.MkdirAll(filepath.Dir(reportFile), 0o700); err != nil {
+		return err
+	}
+	r, err := run(o)
+	if err != nil || r == nil {
+		return err
+	}
+	r.Summarise(cmd.ErrOrStderr())
+	if err := r.Write(reportFile); err != nil {
+		return err
+	}
+	if !r.OK {
+		return withHint(errors.New("the rehearsal failed"), "the report is "+reportFile+", and the nodes' logs are under "+o.Dir)
+	}
+	return nil
+}
+
+func newPrepareCommand() *cobra.Command {
+	var (
+		settings       rehearsal.Settings
+		hostsFile, dir string
+		port           int
+	)
+	cmd := &cobra.Command{
+		Use:   "prepare WORKLOAD.json --hosts FILE --plan DIR",
+		Short: "Make the keys, manifest and address book of a rehearsal across machines",
+		Long: "Each line of the hosts file has a host's name or address, then its parts: any of board, issuer,\n" +
+			"intake, mixer, voters, checker and downloads. Copy the plan's folder to every host, and run\n" +
+			"'hustings rehearse play' on each. A plan serves for one election.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			w, err := workload.Load(args[0])
+			if err != nil {
+				return err
+			}
+			text, err := record.ReadFile(hostsFile, record.MaxNetworkSize)
+			if err != nil {
+				return err
+			}
+			machines, err := rehearsal.ParseHosts(string(text))
+			if err != nil {
+				return fmt.Errorf("%s: %w", hostsFile, err)
+			}
+			_, err = rehearsal.Prepare(dir, w, machines, settings, rehearsal.PortsFrom(port))
+			return err
+		},
+	}
+	settingsFlags(cmd, &settings)
+	cmd.Flags().StringVar(&hostsFile, "hosts", "", "the `file` that lists the machines")
+	cmd.Flags().StringVar(&dir, "plan", "", "the new `folder` to write")
+	cmd.Flags().IntVar(&port, "first-port", 7000, "the first of the ports that the listeners take")
+	require(cmd, "hosts", "plan")
+	return cmd
+}
+
+func newPlayCommand() *cobra.Command {
+	var (
+		options    rehearsal.Options
+		reportFile string
+	)
+	cmd := &cobra.Command{
+		Use:   "play PLAN HOST --dir DIR",
+		Short: "Play one machine's parts in a rehearsal across machines",
+		Long: "Run the nodes, voters or checker that a plan gives to HOST, with their faults, until the\n" +
+			"rehearsal ends. Machines may start in any order. The first host with voters writes the report.\n" +
+			"After a power cut, run the same command again on a machine that holds only nodes.",
+		Args: cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			plan, err := rehearsal.LoadPlan(args[0])
+			if err != nil {
+				return err
+			}
+			return perform(cmd, options, reportFile, func(o rehearsal.Options) (*report.Report, error) {
+				return rehearsal.Play(cmd.Context(), plan, args[1], o)
+			})
+		},
+	}
+	optionsFlags(cmd, &options, &reportFile)
+	cmd.Flags().BoolVar(&options.Export, "record", false, "also copy the public record to DIR/record, on the machine that writes the report")
+	return cmd
+}
+
+func newRandomCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "random SEED",
+		Short: "Print a small workload with a random schedule of faults",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			var seed workload.Seed
+			if err := json.Unmarshal([]byte(args[0]), &seed); err != nil {
+				return usagef("the seed must be a whole number")
+			}
+			return printJSON(cmd, workload.Random(seed))
+		},
+	}
+}
+
+func newPuppetCommand() *cobra.Command {
+	cmd := nodeCommand(election.Mixer, "Run a mixer under a rehearsal's control", func(ctx context.Context, n *node.Node) error {
+		return puppet.Run(ctx, n, os.Stdin, os.Stdout)
+	})
+	cmd.Use, cmd.Hidden = rehearsal.PuppetCommand, true
+	return cmd
+}

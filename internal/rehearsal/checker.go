@@ -1,0 +1,59 @@
+package rehearsal
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"hustings/audit"
+	"hustings/internal/rehearsal/host"
+)
+
+// checker is a "hustings verify --follow" process.
+type checker struct {
+	*host.Process
+	output bytes.Buffer
+	// spoke is when it began to print its verdict.
+	spoke time.Time
+}
+
+func (c *checker) Write(p []byte) (int, error) {
+	if c.spoke.IsZero() {
+		c.spoke = time.Now()
+	}
+	return c.output.Write(p)
+}
+
+func (p *player) startChecker() (*checker, error) {
+	log, err := os.Create(filepath.Join(p.Dir, checkerLog))
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	args := []string{"verify", p.board.replicas[0].URL, "--follow", "--json", "--election", p.election.ID.String()}
+	cmd := exec.Command(p.Program, append(args, p.suiteFlags()...)...)
+	c := new(checker)
+	cmd.Stdout, cmd.Stderr = c, log
+	c.Process, err = host.Start(cmd)
+	return c, err
+}
+
+// awaitChecker passes the checker's verdict to the conductor.
+func (p *player) awaitChecker(ctx context.Context, c *checker) error {
+	defer context.AfterFunc(ctx, c.Stop)()
+	usage, failure := c.Wait()
+	p.book("checker", usage)
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	var verdict audit.Report
+	if err := json.Unmarshal(c.output.Bytes(), &verdict); err != nil || failure != nil || !verdict.OK {
+		return fmt.Errorf("the checker did not accept the record: %s", host.LastWords(filepath.Join(p.Dir, checkerLog)))
+	}
+	return p.cues.Give(ctx, cueVerified, c.spoke, verdict)
+}

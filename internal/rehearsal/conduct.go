@@ -1,0 +1,244 @@
+package rehearsal
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"hustings/audit"
+	"hustings/internal/election"
+	"hustings/internal/mixer"
+	"hustings/internal/record"
+	"hustings/internal/registrar"
+	"hustings/internal/rehearsal/cue"
+	"hustings/internal/rehearsal/report"
+	"hustings/internal/rehearsal/workload"
+)
+
+const (
+	// startDelay lets the start cue reach every machine before its moment.
+	startDelay       = 300 * time.Millisecond
+	progressInterval = 10 * time.Second
+)
+
+// conductor leads a rehearsal from the set-up to the report.
+type conductor struct {
+	*player
+	began, started, closed, verified time.Time
+	setUp                            time.Duration
+	checker                          audit.Report
+}
+
+// conduct plays the machine's own parts as any other does, and conducts beside them.
+func (p *player) conduct(ctx context.Context) (*report.Report, error) {
+	inbox := filepath.Join(p.Dir, inboxFolder)
+	if _, err := os.Stat(filepath.Join(p.Dir, historyFile)); err == nil {
+		return nil, fmt.Errorf("%s holds the history of an earlier run: name a new folder", p.Dir)
+	}
+	if err := os.MkdirAll(inbox, 0o700); err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(inbox)
+	listener, err := net.Listen("tcp", listenOn(p.Conductor))
+	if err != nil {
+		return nil, err
+	}
+	sheet := &http.Server{Handler: cue.NewSheet(p.Token, inbox), ReadHeaderTimeout: time.Minute}
+	go sheet.Serve(listener) //nolint:errcheck // It ends with the Close below.
+	defer sheet.Close()
+
+	performed := make(chan error, 1)
+	go func() { performed <- p.perform(ctx) }()
+	c := &conductor{player: p, began: time.Now()}
+	failure := c.lead(ctx)
+	check, unread := c.readRecord(ctx, failure != nil)
+	if err := errors.Join(p.give(ctx, cueEnd, nil), <-performed); ctx.Err() != nil {
+		return nil, errors.New("the rehearsal was interrupted, and its nodes are stopped")
+	} else if err != nil {
+		return nil, err
+	}
+	return c.judge(ctx, check, failure, unread), nil
+}
+
+// errMachineFailed needs no line in the report, since the machine gives its own.
+var errMachineFailed = errors.New("a machine failed")
+
+// lead takes the election from its first entry to the checker's verdict.
+func (c *conductor) lead(ctx context.Context) (err error) {
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	defer func() {
+		if err != nil && ctx.Err() != nil {
+			err = context.Cause(ctx)
+		}
+	}()
+	go func() {
+		if _, err := c.cues.Await(ctx, cueFailed); err == nil {
+			abort(errMachineFailed)
+		}
+	}()
+	go func() { abort(c.watchProgress(ctx)) }()
+
+	if err := c.open(ctx); err != nil {
+		return fmt.Errorf("set-up: %w", err)
+	}
+	if err := c.poll(ctx); err != nil {
+		return err
+	}
+	if !c.Save {
+		if err := c.mix(ctx); err != nil {
+			return err
+		}
+	}
+	return c.awaitAll(ctx, cueSettled)
+}
+
+func (c *conductor) awaitAll(ctx context.Context, name string) error {
+	for _, m := range c.Machines {
+		if _, err := c.cues.Await(ctx, name+m.Host); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// open does what the officer, the registrars and the mixers' owners do before a poll.
+func (c *conductor) open(ctx context.Context) error {
+	e := c.election
+	c.Logf("starting %d replicas, %d issuers, %d intake nodes and %d mixers", len(e.Replicas), len(e.Issuers), len(e.Intakes), len(e.Mixers))
+	if c.From == "" {
+		if err := c.postAsOfficer(ctx, new(election.Start)); err != nil {
+			return err
+		}
+		c.Logf("making the joint keys, and a roll of %d members", c.workload.Members)
+		if err := c.postRollAndBackups(ctx); err != nil {
+			return err
+		}
+		if err := c.postAsOfficer(ctx, new(election.Approve)); err != nil {
+			return err
+		}
+	}
+	// Every replica must have joined, or the first faults would meet a weaker cluster than planned.
+	joined := map[int]bool{}
+	err := c.board.watch(ctx, statusInterval, func(i int, s *record.Status) bool {
+		if s.Joined && s.Phase >= election.Voting {
+			joined[i] = true
+		}
+		return len(joined) == len(e.Replicas)
+	})
+	if err != nil {
+		return err
+	}
+	c.setUp = time.Since(c.began)
+	return c.give(ctx, cueOpen, nil)
+}
+
+func (c *conductor) postAsOfficer(ctx context.Context, entry election.Entry) error {
+	officer, err := c.identity(election.Party{Role: election.Officer})
+	if err == nil {
+		_, err = officer.Board.Post(ctx, officer.Sign(entry))
+	}
+	return err
+}
+
+func (c *conductor) postRollAndBackups(ctx context.Context) error {
+	parties, ctx := errgroup.WithContext(ctx)
+	for _, who := range (workload.Counts{election.Registrar: c.Registrars, election.Mixer: len(c.election.Mixers)}).Nodes() {
+		parties.Go(func() error {
+			id, err := c.identity(who)
+			switch {
+			case err != nil:
+				return err
+			case who.Role == election.Registrar:
+				return registrar.Publish(ctx, id, 0, c.workload.Members)
+			}
+			return mixer.ShowBackup(ctx, id)
+		})
+	}
+	return parties.Wait()
+}
+
+// poll starts the voters, and returns when all have finished.
+func (c *conductor) poll(ctx context.Context) error {
+	if err := c.awaitAll(ctx, cueReady); err != nil {
+		return err
+	}
+	start := time.Now().Add(startDelay + c.workload.LeadIn())
+	if c.From != "" {
+		start = time.Now().Add(-c.workload.Duration())
+	} else {
+		c.Logf("the poll is open after %.1f s: %d voters arrive over %v", c.setUp.Seconds(), c.workload.Voters(), c.workload.Duration())
+	}
+	err := c.cues.Give(ctx, cueStart, start, nil)
+	if err == nil {
+		c.started, err = c.start(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return c.awaitAll(ctx, cueVoted)
+}
+
+// mix closes the poll, and returns when the checker has accepted the result.
+func (c *conductor) mix(ctx context.Context) error {
+	c.Logf("closing the poll")
+	if err := c.postAsOfficer(ctx, new(election.Stop)); err != nil {
+		return err
+	}
+	if err := c.board.awaitPhase(ctx, election.Mixing); err != nil {
+		return err
+	}
+	c.closed = time.Now()
+	if err := c.cues.Give(ctx, cueClose, c.closed, nil); err != nil {
+		return err
+	}
+	c.Logf("the poll is closed: mixing and decrypting, while the checker follows")
+	verified, err := c.cues.Await(ctx, cueVerified)
+	if err != nil {
+		return err
+	}
+	c.verified = verified.At
+	c.Logf("the checker has accepted the result")
+	return json.Unmarshal(verified.Note, &c.checker)
+}
+
+// watchProgress says now and then how things stand. It returns when the log has
+// stood still for longer than the workload can explain.
+func (c *conductor) watchProgress(ctx context.Context) error {
+	patience := c.Patience + c.workload.LongestLull()
+	stalled, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timer := time.AfterFunc(patience, cancel)
+	defer timer.Stop()
+	latest, told := new(record.Status), time.Now()
+	_ = c.board.watch(stalled, time.Second, func(_ int, s *record.Status) bool { // It ends only with its context.
+		if s.Size > latest.Size {
+			timer.Reset(patience)
+		}
+		if s.Size >= latest.Size {
+			latest = s
+		}
+		if time.Since(told) >= progressInterval {
+			told = time.Now()
+			c.Logf("%s", describe(latest))
+		}
+		return false
+	})
+	return fmt.Errorf("the log stood still for %v: %s", patience.Round(time.Second), describe(latest))
+}
+
+func describe(s *record.Status) string {
+	text := fmt.Sprintf("phase %s, %d claims, %d ballots", s.Phase, s.Claims, s.Ballots)
+	if len(s.WaitingFor) > 0 {
+		text += fmt.Sprint(", waiting for ", s.WaitingFor)
+	}
+	return text
+}

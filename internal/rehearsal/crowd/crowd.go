@@ -1,0 +1,90 @@
+// Package crowd generates voters, who use the real client.
+//
+// The load is open-loop: each voter starts at their moment whether or not
+// earlier ones are done, and a wait is measured from that moment, so a slow
+// generator makes the figures worse and never better. The package only records
+// what was sent and answered. Package history judges it.
+package crowd
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"hustings/internal/registrar"
+	"hustings/internal/rehearsal/cue"
+	"hustings/internal/rehearsal/history"
+	"hustings/internal/rehearsal/workload"
+	"hustings/voter"
+)
+
+// maxAtOnce bounds the generator's memory. Past it voters start late, and the
+// lateness counts in their waits.
+const maxAtOnce = 100_000
+
+// Crowd is one machine's share of a workload's voters.
+type Crowd struct {
+	Workload *workload.Workload
+	// Shard, from 0, picks one of Shards equal shares.
+	Shard, Shards int
+	Client        *voter.Client
+	// Registrars gives each member their codes.
+	Registrars []registrar.Codes
+	History    *history.Writer[history.Voter]
+
+	// recent is an honest ballot, for a cheat to copy.
+	recent atomic.Pointer[voter.Ballot]
+}
+
+// Run starts each voter at their moment after start, and returns when all are
+// done. If ctx ends, those under way are recorded as unanswered.
+func (c *Crowd) Run(ctx context.Context, start time.Time) error {
+	var visits sync.WaitGroup
+	defer visits.Wait()
+	places := make(chan struct{}, maxAtOnce)
+	for a := range c.Workload.Schedule() {
+		if a.Number%c.Shards != c.Shard {
+			continue
+		}
+		moment := start.Add(a.At)
+		if early := time.Until(moment); early > 0 {
+			if err := cue.Sleep(ctx, early); err != nil {
+				return err
+			}
+		}
+		select {
+		case places <- struct{}{}:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		visits.Go(func() {
+			c.History.Add(c.visit(ctx, a, moment))
+			<-places
+		})
+	}
+	return cue.Sleep(ctx, time.Until(start.Add(c.Workload.Duration())))
+}
+
+// NewHTTPClient returns what carries the voters' requests. With fresh set, each
+// request makes a TLS connection of its own, as a real voter's does. Otherwise
+// all share a few HTTP/2 connections, which costs the least.
+func NewHTTPClient(fresh *tls.Config) *http.Client {
+	transport := &http.Transport{
+		DialContext:        (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
+		DisableCompression: true,
+	}
+	if fresh != nil {
+		transport.TLSClientConfig, transport.DisableKeepAlives = fresh, true
+		transport.TLSHandshakeTimeout = 10 * time.Second
+		return &http.Client{Transport: transport}
+	}
+	transport.Protocols = new(http.Protocols)
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	transport.MaxConnsPerHost = 256
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: 5 * time.Second, PingTimeout: 10 * time.Second}
+	return &http.Client{Transport: transport}
+}

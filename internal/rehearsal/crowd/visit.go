@@ -1,0 +1,251 @@
+package crowd
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"hustings/internal/crypto/blindsig"
+	"hustings/internal/election"
+	"hustings/internal/rehearsal/history"
+	"hustings/internal/rehearsal/workload"
+	"hustings/voter"
+)
+
+const (
+	// retryCopies is how many nodes a retry_same voter asks at once.
+	retryCopies = 3
+	// hotStreams is how many repeats a hot voter has under way at once.
+	hotStreams = 8
+)
+
+// visit is one voter's dealings with the election.
+type visit struct {
+	*Crowd
+	workload.Arrival
+	workload.Choices
+	ctx    context.Context
+	moment time.Time
+	// sending holds the requests under way. A voter goes on at the first good answer.
+	sending sync.WaitGroup
+
+	mu     sync.Mutex
+	record history.Voter
+}
+
+func (c *Crowd) visit(ctx context.Context, a workload.Arrival, moment time.Time) history.Voter {
+	e := c.Client.Election()
+	v := &visit{Crowd: c, Arrival: a, ctx: ctx, moment: moment, record: history.Voter{
+		Number: a.Number, Intent: a.Intent, Slot: a.Slot,
+		At: history.MillisOf(a.At), Late: history.MillisOf(time.Since(moment)),
+	}}
+	v.Choices = c.Workload.Choose(a, len(e.Issuers), len(e.Intakes))
+	v.run()
+	v.sending.Wait()
+	return v.record
+}
+
+func (v *visit) run() {
+	var claim *voter.Claim
+	var credential voter.Credential
+	var ballot *marked
+	ok := true
+	if v.Intent == workload.ForgedCredential {
+		credential = v.forge()
+	} else {
+		claim, credential, ok = v.claim()
+	}
+	if ok && v.Intent != workload.Abandon {
+		ballot = v.vote(credential)
+	}
+	if claim != nil && v.SecondCredential && v.Later {
+		if second := v.newClaim(); second != nil {
+			v.obtain(second, v.Issuer+1)
+		}
+	}
+	var repeats atomic.Int64
+	for range min(hotStreams, v.Repeats) {
+		v.sending.Go(func() {
+			for n := int(repeats.Add(1)); n <= v.Repeats && v.ctx.Err() == nil; n = int(repeats.Add(1)) {
+				if claim != nil {
+					v.obtain(claim, v.Issuer+n)
+				}
+				if ballot != nil {
+					v.cast(ballot, v.Intake+n)
+				}
+			}
+		})
+	}
+}
+
+// race sends each request, each to a different node first, and returns the
+// place of the first that succeeds, or -1 once all have failed.
+func (v *visit) race(requests int, send func(request, node int) bool) int {
+	copies := 1
+	if v.RetrySame {
+		copies = retryCopies
+	}
+	if requests*copies == 1 {
+		return slices.Index([]bool{send(0, 0)}, true)
+	}
+	won := make(chan int, requests*copies)
+	for node := range requests * copies {
+		v.sending.Go(func() {
+			if request := node % requests; send(request, node) {
+				won <- request
+			} else {
+				won <- -1
+			}
+		})
+	}
+	for range requests * copies {
+		if request := <-won; request >= 0 {
+			return request
+		}
+	}
+	return -1
+}
+
+// claim asks for a credential, and returns the claim that got one, or else the first.
+func (v *visit) claim() (*voter.Claim, voter.Credential, bool) {
+	claims := []*voter.Claim{v.newClaim()}
+	if v.SecondCredential && !v.Later {
+		claims = append(claims, v.newClaim())
+	}
+	if slices.Contains(claims, nil) {
+		return nil, voter.Credential{}, false
+	}
+	credentials := make([]atomic.Pointer[voter.Credential], len(claims))
+	won := v.race(len(claims), func(request, node int) bool {
+		credential, ok := v.obtain(claims[request], v.Issuer+node)
+		if ok {
+			credentials[request].Store(&credential)
+		}
+		return ok
+	})
+	if won < 0 {
+		return claims[0], voter.Credential{}, false
+	}
+	return claims[won], *credentials[won].Load(), true
+}
+
+// newClaim returns a claim under a fresh secret, or nil if the run is over.
+func (v *visit) newClaim() *voter.Claim {
+	codes := make([]voter.Code, len(v.Registrars))
+	for i, registrar := range v.Registrars {
+		codes[i] = registrar.Code(v.Slot, 0)
+	}
+	if v.Intent == workload.Ineligible {
+		codes[v.Number%len(codes)].Secret[0]++
+	}
+	claim, err := v.Client.NewClaim(v.ctx, voter.NewSecret(), codes)
+	if err != nil {
+		v.noteClaim(history.Claim{Exchange: exchange(nil, nil, err)})
+		return nil
+	}
+	return claim
+}
+
+func (v *visit) obtain(claim *voter.Claim, first int) (voter.Credential, bool) {
+	credential, err := v.Client.Obtain(v.ctx, claim, first%len(v.Client.Election().Issuers))
+	line := history.Claim{Exchange: exchange(claim.Entry, nil, err)}
+	if err == nil {
+		line.Signature = credential.Signature[:]
+	}
+	v.noteClaim(line)
+	return credential, err == nil
+}
+
+func (v *visit) noteClaim(line history.Claim) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.record.AddClaim(line)
+}
+
+// forge returns a credential whose signature is a good point that nobody signed,
+// so that only the pairing can tell.
+func (v *visit) forge() voter.Credential {
+	e := v.Client.Election()
+	credential := voter.NewSecret().Credential(e)
+	credential.Signature = blindsig.Signature(e.Blind.Blind(e.ID, credential.Key, credential.Key).Blinded())
+	return credential
+}
+
+// marked is a ballot with the vote inside it.
+type marked struct {
+	*voter.Ballot
+	marks voter.Marks
+}
+
+// vote casts, and returns the ballot that was saved, or else the first.
+func (v *visit) vote(credential voter.Credential) *marked {
+	ballots := []*marked{v.newBallot(credential, v.Marks)}
+	if v.SecondBallot {
+		ballots = append(ballots, v.newBallot(credential, v.OtherMarks))
+	}
+	won := v.race(len(ballots), func(request, node int) bool { return v.cast(ballots[request], v.Intake+node) })
+	return ballots[max(0, won)]
+}
+
+func (v *visit) newBallot(credential voter.Credential, marks voter.Marks) *marked {
+	var encryption *voter.Encryption
+	var err error
+	if v.Intent == workload.Undecodable {
+		marks = nil
+		ones := voter.Payload(slices.Repeat([]byte{0xff}, len(voter.Payload{})))
+		encryption, err = v.Client.EncryptPayloads(slices.Repeat([]voter.Payload{ones}, v.Client.Election().Width()))
+	} else {
+		encryption, err = v.Client.Encrypt(marks)
+	}
+	if err != nil {
+		panic("crowd: the workload drew marks that do not fit its own ballot: " + err.Error())
+	}
+	if v.Intent == workload.CopiedCiphertext {
+		victim := v.recent.Load()
+		if victim == nil {
+			victim = v.Client.Seal(v.forge(), encryption) // Nobody has voted yet.
+		}
+		copied := *victim
+		copied.Credential, copied.Signature = credential.Key, credential.Signature
+		return &marked{Ballot: &copied}
+	}
+	ballot := v.Client.Seal(credential, encryption)
+	if v.Intent.CastsValidBallot() {
+		v.recent.Store(ballot)
+	}
+	return &marked{ballot, marks}
+}
+
+func (v *visit) cast(ballot *marked, first int) bool {
+	e := v.Client.Election()
+	receipt, err := v.Client.Cast(v.ctx, ballot.Ballot, first%len(e.Intakes))
+	wait := history.MillisOf(time.Since(v.moment))
+	line := history.Ballot{Exchange: exchange(e.Encode(ballot.Ballot), receipt, err), Marks: ballot.marks}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if err == nil && v.record.Wait == 0 {
+		v.record.Wait = wait
+	}
+	v.record.AddBallot(line)
+	return err == nil
+}
+
+func exchange(entry []byte, receipt *voter.Receipt, err error) history.Exchange {
+	x := history.Exchange{Sent: tlog.RecordHash(entry), Answer: history.Accepted}
+	if taken, ok := errors.AsType[*voter.TakenError](err); ok {
+		x.Answer, receipt = history.Answer(election.Taken), taken.Earlier
+	} else if refusal, ok := errors.AsType[*voter.Refusal](err); ok {
+		x.Answer = history.Answer(refusal.Reason)
+	} else if err != nil {
+		x.Answer = history.Unanswered
+	}
+	if receipt != nil {
+		x.Receipt = history.Receipt{Index: receipt.Index, Checkpoint: history.CheckpointOf(receipt.Checkpoint.Tree)}
+	}
+	return x
+}

@@ -1,0 +1,177 @@
+// Package fault fires a workload's faults at the nodes of one machine.
+//
+// Each machine has a Director, which reads the whole list and acts on the faults
+// that fall to its own nodes. A fault with a time fires at that time, and one
+// with a stage fires when the mixer says that it has come that far.
+package fault
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"hustings/internal/election"
+	"hustings/internal/rehearsal/cue"
+	"hustings/internal/rehearsal/host"
+	"hustings/internal/rehearsal/workload"
+)
+
+// Target is a node that faults can hit.
+type Target struct {
+	Node *host.Node
+	// Gate carries all the node's traffic with other servers, if a fault may cut it.
+	Gate *host.Gate
+	// Scratch is a folder for old copies of the node's data.
+	Scratch string
+}
+
+// Stage is what a Director needs to know of the rehearsal. Each function waits
+// until it has an answer.
+type Stage struct {
+	// Start gives the start of the first segment, and Close the time of the close entry.
+	Start, Close func(context.Context) (time.Time, error)
+	// Leader gives the replica that leads.
+	Leader func(context.Context) (election.Party, error)
+	// Published says whether a mixer's finished work is on the record, or was abandoned.
+	Published func(context.Context, Work) (bool, error)
+	Logf      func(format string, args ...any)
+	// Failed is told of a fault with a stage that could not be carried out.
+	Failed func(error)
+}
+
+// Firing says that a fault fired.
+type Firing struct {
+	// Fault is the fault's place in the workload.
+	Fault int
+	Node  election.Party
+	// After is the time since the start of the first segment.
+	After time.Duration
+}
+
+// Director fires faults.
+type Director struct {
+	w     *workload.Workload
+	stage Stage
+	born  time.Time
+
+	mu      sync.Mutex
+	targets map[election.Party]Target
+	pasts   map[pastKey]*past
+	fired   map[int]Firing
+}
+
+// NewDirector returns a director without nodes. Faults that fell due before
+// this call never fire, so a machine that lost power does not repeat them.
+func NewDirector(w *workload.Workload, stage Stage) *Director {
+	return &Director{
+		w: w, stage: stage, born: time.Now(),
+		targets: map[election.Party]Target{}, pasts: map[pastKey]*past{}, fired: map[int]Firing{},
+	}
+}
+
+// Add gives the director a node. It must not be called after Run.
+func (d *Director) Add(node election.Party, target Target) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.targets[node] = target
+	for i, f := range d.w.Faults {
+		if f.Do == workload.Rollback && f.MayHit(node) {
+			d.pasts[pastKey{i, node}] = newPast(target, i, f.Age())
+		}
+	}
+}
+
+// Run fires the faults that have a time, and returns when the last has fired.
+// Faults go on ending, and those with a stage firing, after that.
+func (d *Director) Run(ctx context.Context) error {
+	for key, p := range d.pasts {
+		go p.keep(ctx, d, d.w.Faults[key.fault])
+	}
+	timed, ctx := errgroup.WithContext(ctx)
+	nodes := slices.Collect(maps.Keys(d.targets))
+	for i, f := range d.w.Faults {
+		if !f.Anchor().IsStage() && f.Do != workload.Cheat && slices.ContainsFunc(nodes, f.MayHit) {
+			timed.Go(func() error { return d.runTimed(ctx, i, f) })
+		}
+	}
+	return timed.Wait()
+}
+
+// due returns the moment of a fault that has a time, once that is known.
+func (d *Director) due(ctx context.Context, f workload.Fault) (time.Time, error) {
+	anchor := d.stage.Start
+	if f.Anchor() == workload.AfterClose {
+		anchor = d.stage.Close
+	}
+	at, err := anchor(ctx)
+	return at.Add(d.w.Offset(f)), err
+}
+
+func (d *Director) runTimed(ctx context.Context, i int, f workload.Fault) error {
+	defer d.forgetPasts(i)
+	due, err := d.due(ctx, f)
+	if err != nil || due.Before(d.born) {
+		return err
+	}
+	if err := cue.Sleep(ctx, time.Until(due)); err != nil {
+		return err
+	}
+	node, err := election.ParseParty(f.Node)
+	if f.Node == workload.Leader {
+		node, err = d.stage.Leader(ctx)
+	}
+	if _, here := d.targets[node]; err != nil || !here {
+		return err
+	}
+	return d.fire(ctx, i, node)
+}
+
+// fire does fault i to node, and undoes it when its time is up.
+func (d *Director) fire(ctx context.Context, i int, node election.Party) (err error) {
+	var undo func()
+	f, now := d.w.Faults[i], time.Now()
+	d.mu.Lock()
+	target, past := d.targets[node], d.pasts[pastKey{i, node}]
+	d.mu.Unlock()
+	switch f.Do {
+	case workload.Kill:
+		undo = target.Node.Kill()
+	case workload.Pause:
+		undo, err = target.Node.Pause()
+	case workload.Isolate:
+		undo = target.Gate.Cut()
+	case workload.Wipe:
+		undo, err = target.Node.Replace("")
+	case workload.Rollback:
+		undo, err = past.rollBack(now)
+	}
+	if err != nil {
+		return fmt.Errorf("%s %s at %s: %w", f.Do, node, f.At, err)
+	}
+	time.AfterFunc(f.Length(), undo)
+	return d.note(ctx, i, node, now)
+}
+
+func (d *Director) note(ctx context.Context, i int, node election.Party, at time.Time) error {
+	start, err := d.stage.Start(ctx)
+	if err != nil {
+		return err
+	}
+	d.stage.Logf("fault at %s: %s %s", d.w.Faults[i].At, d.w.Faults[i].Do, node)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.fired[i] = Firing{i, node, at.Sub(start)}
+	return nil
+}
+
+// Firings returns the faults that have fired.
+func (d *Director) Firings() []Firing {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Collect(maps.Values(d.fired))
+}

@@ -1,0 +1,107 @@
+package fault
+
+import (
+	"context"
+	"encoding/json"
+	"time"
+
+	"hustings/internal/election"
+	"hustings/internal/mixer"
+	"hustings/internal/rehearsal/cue"
+	"hustings/internal/rehearsal/puppet"
+	"hustings/internal/rehearsal/workload"
+)
+
+// Work names one attempt or decryption of a mixer.
+type Work struct {
+	Mixer      election.Party
+	Decryption bool
+	Number     int
+}
+
+// lie is a cheat that has been given to a piece of work. It stays with that work
+// through restarts, and has fired only once the work is on the record.
+type lie struct {
+	work  Work
+	stage mixer.Stage
+	at    time.Time
+}
+
+// Converse returns what answers the prompts of a mixer that runs as a puppet.
+func (d *Director) Converse(ctx context.Context, node election.Party) func(line string) string {
+	turn := make(chan struct{}, 1) // A killed run may still be asking when the next one starts.
+	lies := map[int]lie{}
+	return func(line string) string {
+		turn <- struct{}{}
+		defer func() { <-turn }()
+		var p puppet.Prompt
+		err := json.Unmarshal([]byte(line), &p)
+		answer := ""
+		for i, f := range d.w.Faults {
+			if err != nil || !f.MayHit(node) || d.hasFired(i) {
+				continue
+			}
+			if f.Do == workload.Cheat {
+				var now bool
+				if now, err = d.cheat(ctx, i, node, p, lies); now {
+					answer = puppet.Lie
+				}
+			} else if reached(f, p) {
+				err = d.fire(ctx, i, node)
+				d.forgetPasts(i)
+			}
+		}
+		if err != nil && ctx.Err() == nil {
+			d.stage.Failed(err)
+		}
+		return answer
+	}
+}
+
+func reached(f workload.Fault, p puppet.Prompt) bool {
+	return f.Anchor() == workload.Anchor(p.Stage+":") && p.Percent >= f.Percent()
+}
+
+// cheat reports whether fault i makes the work in hand wrong.
+func (d *Director) cheat(ctx context.Context, i int, node election.Party, p puppet.Prompt, lies map[int]lie) (bool, error) {
+	work := Work{node, p.Stage == mixer.Decrypt, p.Number}
+	if l, given := lies[i]; given {
+		if l.work == work {
+			return l.stage == p.Stage, nil
+		}
+		delete(lies, i)
+		if published, err := d.stage.Published(ctx, l.work); err != nil {
+			return false, err
+		} else if published {
+			return false, d.note(ctx, i, node, l.at)
+		}
+	}
+	for _, other := range lies {
+		if other.work == work {
+			return false, nil
+		}
+	}
+	due, err := d.cheatIsDue(ctx, d.w.Faults[i], p)
+	if due {
+		lies[i] = lie{work, p.Stage, time.Now()}
+	}
+	return due, err
+}
+
+func (d *Director) cheatIsDue(ctx context.Context, f workload.Fault, p puppet.Prompt) (bool, error) {
+	if f.Anchor().IsStage() {
+		return reached(f, p), nil
+	}
+	due, err := d.due(ctx, f)
+	if err == nil && p.Stage == mixer.Decrypt {
+		err = cue.Sleep(ctx, time.Until(due)) // This is the mixer's last chance.
+	}
+	return err == nil && !time.Now().Before(due), err
+}
+
+func (d *Director) hasFired(i int) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	_, fired := d.fired[i]
+	return fired
+}

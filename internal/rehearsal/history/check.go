@@ -1,0 +1,121 @@
+package history
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"hustings/internal/count"
+	"hustings/internal/election"
+	"hustings/internal/record"
+)
+
+// Promise names something that an election promises.
+type Promise string
+
+// The promises.
+const (
+	// SavedOnce: every receipt's ballot is in the mix input exactly once, and nothing else is.
+	SavedOnce Promise = "saved-once"
+	// OneCredential: a slot has one credential at most, and retries get the same signature.
+	OneCredential Promise = "one-credential"
+	// OneBallot: a credential has one ballot at most, and a conflicting one is refused with proof.
+	OneBallot Promise = "one-ballot"
+	// Eligibility: wrong codes, forged credentials and copied ciphertexts are refused.
+	Eligibility Promise = "eligibility"
+	// Served: every eligible voter gets a credential and a receipt.
+	Served Promise = "served"
+	// OneLog: no two checkpoints conflict, and no reader goes back.
+	OneLog Promise = "one-log"
+	// ProvenResult: no result appears before its proofs.
+	ProvenResult Promise = "proven-result"
+	// OneVersion: no mixer releases two versions of an attempt, or uses a seed twice.
+	OneVersion Promise = "one-version"
+	// TrueCount: the result is the count of the votes that were saved.
+	TrueCount Promise = "true-count"
+)
+
+// maxExamples is how many violations of one promise are spelled out.
+const maxExamples = 10
+
+// Check judges one history. Give it the whole log first, then every voter and
+// sighting in any order that keeps each reader's own, and then ask for the Verdict.
+type Check struct {
+	e   *election.Election
+	log log
+
+	tally    *count.Tally
+	payloads []count.Payload // not yet in the tally
+	readers  map[election.Party]int64
+	firsts   map[int64]Millis // when each size of the log was first seen
+	released map[attempt]record.Release
+
+	verdict Verdict
+	broken  map[Promise]int
+}
+
+// Verdict is the outcome of a check.
+type Verdict struct {
+	Voters int
+	// Saved counts the voters who hold a receipt.
+	Saved int
+	// WithoutReceipt counts the eligible voters who tried to cast a valid ballot and hold none.
+	WithoutReceipt int
+	// Violations has a line for each broken promise, which starts with its name.
+	Violations []string
+}
+
+// NewCheck starts the check of an election whose log has size entries.
+func NewCheck(e *election.Election, size int64) *Check {
+	return &Check{
+		e: e, log: newLog(e, size), tally: count.NewTally(e.Layout),
+		readers: map[election.Party]int64{}, firsts: map[int64]Millis{},
+		released: map[attempt]record.Release{}, broken: map[Promise]int{},
+	}
+}
+
+func (c *Check) violate(p Promise, format string, args ...any) {
+	if c.broken[p]++; c.broken[p] <= maxExamples {
+		c.verdict.Violations = append(c.verdict.Violations, fmt.Sprintf("%s: %s", p, fmt.Sprintf(format, args...)))
+	}
+}
+
+// Outcome is what a checker made of the record.
+type Outcome struct {
+	// Result is nil unless the checker accepted.
+	Result *count.Result
+	// Seed is what the lots were drawn from.
+	Seed count.Seed
+}
+
+// Verdict ends the check. checker is nil for a poll that was left open.
+func (c *Check) Verdict(checker *Outcome) Verdict {
+	c.checkCredentialsDiffer()
+	c.checkAllAccountedFor()
+	c.checkMix()
+	if checker != nil {
+		c.checkCount(*checker)
+	}
+	for _, p := range slices.Sorted(maps.Keys(c.broken)) {
+		if more := c.broken[p] - maxExamples; more > 0 {
+			c.verdict.Violations = append(c.verdict.Violations, fmt.Sprintf("%s: and %d more", p, more))
+		}
+	}
+	return c.verdict
+}
+
+func (c *Check) checkCount(checker Outcome) {
+	if c.log.result == nil {
+		c.violate(TrueCount, "the log holds no result")
+		return
+	}
+	if checker.Result == nil {
+		c.violate(ProvenResult, "the log holds a result that the checker did not accept")
+		return
+	}
+	c.tally.Add(c.payloads)
+	want := c.tally.Count(checker.Seed)
+	if want.Digest() != checker.Result.Digest() || want.Digest() != c.log.result.Count {
+		c.violate(TrueCount, "the result, of %d ballots, is not the count of the %d saved votes", checker.Result.Ballots, want.Ballots)
+	}
+}

@@ -1,0 +1,235 @@
+package history
+
+import (
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"hustings/internal/count"
+	"hustings/internal/crypto/group"
+	"hustings/internal/election"
+	"hustings/internal/electiontest"
+	"hustings/internal/record"
+	"hustings/internal/rehearsal/workload"
+)
+
+var (
+	board1 = election.Party{Role: election.Board}
+	mixer1 = election.Party{Role: election.Mixer}
+)
+
+// world is a whole election, and a history of it.
+type world struct {
+	*electiontest.Poll
+	members   []electiontest.Voter
+	voters    []Voter
+	sightings []Sighting
+	outcome   Outcome
+}
+
+// checkpoint is that of the log so far.
+func (w *world) checkpoint() Checkpoint {
+	c := NewCheck(w.Election, 0)
+	for _, entry := range w.Entries {
+		c.AddEntry(entry)
+	}
+	root, _ := tlog.TreeHash(c.log.size, &c.log)
+	return Checkpoint{c.log.size, root}
+}
+
+// post appends an entry without asking the state machine, as a faulty board might.
+func (w *world) post(entry election.Entry) Exchange {
+	raw := w.Sign(entry)
+	w.Entries = append(w.Entries, raw)
+	return Exchange{Sent: tlog.RecordHash(raw), Answer: Accepted, Receipt: Receipt{int64(len(w.Entries) - 1), w.checkpoint()}}
+}
+
+// find returns the index of the first entry of a kind.
+func (w *world) find(kind election.Kind) int {
+	return slices.IndexFunc(w.Entries, func(raw []byte) bool { return election.Kind(raw[0]) == kind })
+}
+
+func marksOf(voter int) count.Marks { return count.Marks{{voter + 1}, {1}, {count.For}} }
+
+// newWorld holds an honest election of three voters. beforeClose may plant a bug in the poll.
+func newWorld(t *testing.T, beforeClose func(*world)) *world {
+	w := &world{Poll: electiontest.New(t, electiontest.Config{})}
+	w.Open()
+	w.members = w.NewVoters(3)
+	for i, member := range w.members {
+		w.PostBallot(member, w.Pack(marksOf(i)), group.RandomScalar())
+		size := len(w.Entries)
+		w.voters = append(w.voters, Voter{
+			Number: i, Intent: workload.Vote, Slot: member.Claim.Slot, Wait: 1,
+			Claims: []Claim{{Exchange{Sent: tlog.RecordHash(w.Entries[size-2]), Answer: Accepted}, member.Signature[:]}},
+			Ballots: []Ballot{{Exchange{
+				Sent: tlog.RecordHash(w.Entries[size-1]), Answer: Accepted, Receipt: Receipt{int64(size - 1), w.checkpoint()},
+			}, marksOf(i)}},
+		})
+		w.sightings = append(w.sightings, Sighting{Node: board1, Checkpoint: w.checkpoint()})
+	}
+	if beforeClose != nil {
+		beforeClose(w)
+	}
+	w.Close()
+	w.Finish()
+	w.outcome = Outcome{w.Expected(), w.Seed()}
+	first, _ := w.Parse(w.Entries[w.find(election.KindCompletion)])
+	output := first.(*election.Completion).Output.Index
+	w.sightings = append(w.sightings,
+		Sighting{Node: mixer1, Released: record.Release{Attempt: 1, Output: output}},
+		Sighting{Node: board1, At: 7, Checkpoint: w.checkpoint()},
+		Sighting{Node: board1, Checkpoint: w.checkpoint(), Result: w.Expected().Digest()})
+	return w
+}
+
+func (w *world) judge() (*Check, Verdict) {
+	c := NewCheck(w.Election, int64(len(w.Entries)))
+	for _, entry := range w.Entries {
+		c.AddEntry(entry)
+	}
+	for i := range w.voters {
+		c.AddVoter(&w.voters[i])
+	}
+	for i := range w.sightings {
+		c.AddSighting(&w.sightings[i])
+	}
+	return c, c.Verdict(&w.outcome)
+}
+
+func TestAnHonestHistoryPasses(t *testing.T) {
+	c, verdict := newWorld(t, nil).judge()
+	if !reflect.DeepEqual(verdict, Verdict{Voters: 3, Saved: 3}) {
+		t.Errorf("got %+v", verdict)
+	}
+	if seen := c.SinceClose(); seen[0].Entry.Kind() != election.KindClose || seen[len(seen)-1].At != 7 {
+		t.Errorf("the entries since the close are %v", seen)
+	}
+}
+
+func TestEachPlantedBugIsCaught(t *testing.T) {
+	secondBallot := func(w *world) Ballot {
+		return Ballot{w.post(w.NewBallot(w.members[0], w.Pack(marksOf(1)), group.RandomScalar())), marksOf(1)}
+	}
+	for _, bug := range []struct {
+		name          string
+		during, after func(*world)
+		promise       Promise
+		says          string
+	}{
+		{name: "the board loses a ballot after its receipt", promise: SavedOnce, says: "not their ballot", after: func(w *world) {
+			w.Entries = slices.Delete(w.Entries, w.find(election.KindBallot), w.find(election.KindBallot)+1)
+		}},
+		{name: "the mix input lacks a ballot", promise: SavedOnce, says: "mixes a list", during: func(w *world) {
+			w.voters[0].Ballots = append(w.voters[0].Ballots, secondBallot(w))
+		}},
+		{name: "a ballot gets a receipt after the close", promise: SavedOnce, says: "after the close", after: func(w *world) {
+			secondBallot(w)
+		}},
+		{name: "the board keeps a ballot that it refused", promise: SavedOnce, says: "no voter holds a receipt", after: func(w *world) {
+			w.voters[1].Ballots[0].Answer = Answer(election.Forged)
+		}},
+		{name: "a slot is claimed twice", promise: OneCredential, says: "both claim slot", after: func(w *world) {
+			w.post(w.members[0].Claim)
+		}},
+		{name: "issuers sign a claim that is not on the board", promise: OneCredential, says: "not the claim of slot", after: func(w *world) {
+			w.voters[0].Claims[0].Sent[0]++
+		}},
+		{name: "issuers sign a second claim", promise: OneCredential, says: "two credentials", after: func(w *world) {
+			w.voters[0].Claims = append(w.voters[0].Claims, w.voters[1].Claims[0])
+		}},
+		{name: "a retry gets another signature", promise: OneCredential, says: "different signature", after: func(w *world) {
+			w.voters[0].AddClaim(Claim{w.voters[0].Claims[0].Exchange, []byte("other")})
+		}},
+		{name: "two intake nodes each accept a credential", promise: OneBallot, says: "under one credential", after: func(w *world) {
+			w.voters[0].AddBallot(secondBallot(w))
+		}},
+		{name: "a second ballot is refused without proof", promise: OneBallot, says: "instead of taken", after: func(w *world) {
+			w.voters[0].AddBallot(Ballot{Exchange: Exchange{Answer: Answer(election.Forged)}})
+		}},
+		{name: "a retry is saved again", promise: OneBallot, says: "was shown entry", after: func(w *world) {
+			again := w.voters[0].Ballots[0]
+			again.Receipt.Index++
+			w.voters[0].AddBallot(again)
+		}},
+		{name: "a wrong code gets a credential", promise: Eligibility, says: "not refused", after: func(w *world) {
+			w.voters[2].Intent, w.voters[2].Ballots = workload.Ineligible, nil
+		}},
+		{name: "a forged credential is accepted", promise: Eligibility, says: "not refused", after: func(w *world) {
+			w.voters[2].Intent = workload.ForgedCredential
+		}},
+		{name: "a voter is never answered", promise: Served, says: "no receipt", after: func(w *world) {
+			w.voters[2].Ballots[0].Exchange = Exchange{Answer: Unanswered}
+		}},
+		{name: "a reader is shown a fork", promise: OneLog, says: "served a checkpoint", after: func(w *world) {
+			w.sightings[1].Checkpoint.Root[0]++
+		}},
+		{name: "a receipt is under a fork", promise: OneLog, says: "holds a checkpoint", after: func(w *world) {
+			w.voters[1].Ballots[0].Receipt.Root[0]++
+		}},
+		{name: "a replica serves an older log after a rollback", promise: OneLog, says: "went back", after: func(w *world) {
+			w.sightings = append(w.sightings, w.sightings[0])
+		}},
+		{name: "a replica publishes its count early", promise: ProvenResult, says: "did not hold", after: func(w *world) {
+			w.sightings[len(w.sightings)-1].Checkpoint = w.sightings[0].Checkpoint
+		}},
+		{name: "the result skips a decryption", promise: ProvenResult, says: "comes before", after: func(w *world) {
+			w.Entries = slices.Delete(w.Entries, w.find(election.KindDecryption), w.find(election.KindDecryption)+1)
+		}},
+		{name: "the result skips a shuffle", promise: ProvenResult, says: "comes before", after: func(w *world) {
+			w.Entries = slices.Delete(w.Entries, w.find(election.KindCompletion), w.find(election.KindCompletion)+1)
+		}},
+		{name: "the result stands on a wrong proof", promise: ProvenResult, says: "did not accept", after: func(w *world) {
+			w.outcome.Result = nil
+		}},
+		{name: "a restarted mixer shuffles afresh", promise: OneVersion, says: "two versions", after: func(w *world) {
+			w.sightings[3].Released.Output[0]++
+		}},
+		{name: "a restarted mixer proves afresh", promise: OneVersion, says: "two versions", after: func(w *world) {
+			w.sightings[3].Released.Proof[0]++
+		}},
+		{name: "a mixer uses a seed twice", promise: OneVersion, says: "seed of an earlier", after: func(w *world) {
+			w.Entries = append(w.Entries, w.Entries[w.find(election.KindAttempt)])
+		}},
+		{name: "the mix changes a vote", promise: TrueCount, says: "not the count", after: func(w *world) {
+			w.voters[0].Ballots[0].Marks = marksOf(3)
+		}},
+	} {
+		t.Run(bug.name, func(t *testing.T) {
+			w := newWorld(t, bug.during)
+			if bug.after != nil {
+				bug.after(w)
+			}
+			_, verdict := w.judge()
+			if !slices.ContainsFunc(verdict.Violations, func(v string) bool {
+				return strings.HasPrefix(v, string(bug.promise)) && strings.Contains(v, bug.says)
+			}) {
+				t.Errorf("want a violation of %s that says %q, got %q", bug.promise, bug.says, verdict.Violations)
+			}
+		})
+	}
+}
+
+func TestAHistoryComesBackFromItsFile(t *testing.T) {
+	want, path := newWorld(t, nil).voters, filepath.Join(t.TempDir(), "history")
+	want[0].AddBallot(want[0].Ballots[0])
+	want[1].Ballots[0].Marks = make(count.Marks, 3) // A blank ballot must not come back as a spoiled one.
+	out, err := Append[Voter](path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, v := range want {
+		out.Add(v)
+	}
+	var got []Voter
+	if err := out.Close(); err != nil {
+		t.Fatal(err)
+	}
+	if err := Read(path, func(v *Voter) { got = append(got, *v) }); err != nil || !reflect.DeepEqual(got, want) || got[0].Ballots[0].Again != 1 {
+		t.Errorf("got %+v (%v), want %+v", got, err, want)
+	}
+}

@@ -1,0 +1,154 @@
+package history
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"hustings/internal/chunk"
+	"hustings/internal/election"
+)
+
+// log is what the check remembers of the public log.
+type log struct {
+	size   int64
+	hashes []tlog.Hash // the whole Merkle tree, in tlog's order
+	roots  map[int64]tlog.Hash
+	// unclaimed holds the kind of each claim and ballot until a voter owns up to it.
+	unclaimed   []election.Kind
+	claims      []int64 // by slot; 0 for none
+	credentials []spent
+	notices     []election.Notice
+	firstList   *chunk.Writer
+	// closeAt and resultAt are indexes, or 0 if there is no such entry.
+	closeAt, resultAt int64
+	result            *election.Result
+}
+
+// spent is the start of the hash of a credential, and where its ballot is.
+type spent struct {
+	high, low uint64
+	index     int64
+}
+
+func newLog(e *election.Election, size int64) log {
+	return log{
+		hashes:    make([]tlog.Hash, 0, tlog.StoredHashCount(size)),
+		roots:     map[int64]tlog.Hash{},
+		firstList: chunk.NewWriter(chunk.Discard, e.CiphertextSize()),
+	}
+}
+
+// ReadHashes implements tlog.HashReader.
+func (l *log) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
+	hashes := make([]tlog.Hash, len(indexes))
+	for i, index := range indexes {
+		hashes[i] = l.hashes[index]
+	}
+	return hashes, nil
+}
+
+// holds reports whether the entry at index has the given leaf hash.
+func (l *log) holds(index int64, leaf tlog.Hash) bool {
+	return index >= 0 && index < l.size && l.hashes[tlog.StoredHashIndex(0, index)] == leaf
+}
+
+// extends reports whether the log begins with the tree of a checkpoint.
+func (l *log) extends(c Checkpoint) bool {
+	if c.Size < 0 || c.Size > l.size {
+		return false
+	}
+	root, known := l.roots[c.Size]
+	if !known {
+		root, _ = tlog.TreeHash(c.Size, l) // ReadHashes cannot fail.
+		l.roots[c.Size] = root
+	}
+	return root == c.Root
+}
+
+// AddEntry takes the next entry of the log.
+func (c *Check) AddEntry(raw []byte) {
+	l, index := &c.log, c.log.size
+	stored, _ := tlog.StoredHashes(index, raw, l) // ReadHashes cannot fail.
+	l.hashes, l.unclaimed = append(l.hashes, stored...), append(l.unclaimed, 0)
+	l.size++
+
+	entry, err := c.e.Parse(raw)
+	switch entry := entry.(type) {
+	case nil:
+		c.violate(OneLog, "entry %d is malformed: %v", index, err)
+	case *election.Claim:
+		c.addClaim(index, entry)
+	case *election.Ballot:
+		c.addBallot(index, entry)
+	default:
+		// A parsed entry shares the memory of raw, which the caller may reuse.
+		entry, _ = c.e.Parse(slices.Clone(raw))
+		c.addNotice(index, entry)
+	}
+}
+
+func (c *Check) addClaim(index int64, claim *election.Claim) {
+	l := &c.log
+	l.unclaimed[index] = election.KindClaim
+	switch {
+	case claim.Slot >= len(l.claims):
+		c.violate(Eligibility, "entry %d claims slot %d, which is not on the roll", index, claim.Slot)
+	case l.claims[claim.Slot] != 0:
+		c.violate(OneCredential, "entries %d and %d both claim slot %d", l.claims[claim.Slot], index, claim.Slot)
+	default:
+		l.claims[claim.Slot] = index
+	}
+}
+
+func (c *Check) addBallot(index int64, ballot *election.Ballot) {
+	l := &c.log
+	l.unclaimed[index] = election.KindBallot
+	name := sha256.Sum256(ballot.Credential[:])
+	l.credentials = append(l.credentials, spent{binary.BigEndian.Uint64(name[:]), binary.BigEndian.Uint64(name[8:]), index})
+	if l.closeAt != 0 {
+		c.violate(SavedOnce, "entry %d is a ballot after the close", index)
+		return
+	}
+	_, _ = l.firstList.Write(ballot.Ciphertext) // Its sink cannot fail.
+}
+
+func (c *Check) addNotice(index int64, entry election.Entry) {
+	l := &c.log
+	l.notices = append(l.notices, election.Notice{Index: index, Entry: entry})
+	switch entry := entry.(type) {
+	case *election.Roll:
+		l.claims = append(l.claims, make([]int64, max(0, entry.First+entry.Keys.Rows-len(l.claims)))...)
+	case *election.Close:
+		l.closeAt = index
+	case *election.Result:
+		l.resultAt, l.result = index, entry
+	}
+}
+
+func (c *Check) checkCredentialsDiffer() {
+	all := c.log.credentials
+	slices.SortFunc(all, func(a, b spent) int {
+		return cmp.Or(cmp.Compare(a.high, b.high), cmp.Compare(a.low, b.low), cmp.Compare(a.index, b.index))
+	})
+	for i := 1; i < len(all); i++ {
+		if a, b := all[i-1], all[i]; a.high == b.high && a.low == b.low {
+			c.violate(OneBallot, "entries %d and %d are ballots under one credential", a.index, b.index)
+		}
+	}
+}
+
+// checkAllAccountedFor finds what the log holds though it was refused, or never sent.
+func (c *Check) checkAllAccountedFor() {
+	for index, kind := range c.log.unclaimed {
+		switch kind {
+		case election.KindClaim:
+			c.violate(OneCredential, "entry %d is a claim that gave no voter a credential", index)
+		case election.KindBallot:
+			c.violate(SavedOnce, "entry %d is a ballot for which no voter holds a receipt", index)
+		}
+	}
+}

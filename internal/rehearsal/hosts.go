@@ -1,0 +1,112 @@
+package rehearsal
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"hustings/internal/election"
+	"hustings/internal/rehearsal/workload"
+)
+
+const loopback = "127.0.0.1"
+
+// Machine is one host, and the parts that it plays.
+type Machine struct {
+	Host  string           `json:"host"`
+	Nodes []election.Party `json:"nodes,omitempty"`
+	// Voters gives it a share of the voters. The first such machine also conducts.
+	Voters bool `json:"voters,omitempty"`
+	// Checker gives it the checker, and the readers of the history.
+	Checker bool `json:"checker,omitempty"`
+	// Downloads gives it a share of those who download the record.
+	Downloads bool `json:"downloads,omitempty"`
+}
+
+// Machines is everything that a rehearsal runs on.
+type Machines []Machine
+
+// ParseHosts reads a list of machines. Each line has a host and its parts:
+// board, issuer, intake, mixer, voters, checker or downloads. Nodes are numbered
+// in order, and # starts a comment.
+func ParseHosts(text string) (Machines, error) {
+	var machines Machines
+	counts := workload.Counts{}
+	for i, line := range strings.Split(text, "\n") {
+		line, _, _ = strings.Cut(line, "#")
+		words := strings.Fields(line)
+		if len(words) == 0 {
+			continue
+		}
+		if _, listed := machines.find(words[0]); listed || len(words) == 1 {
+			return nil, fmt.Errorf("line %d: give each host one line, with at least one part", i+1)
+		}
+		m := Machine{Host: words[0]}
+		for _, word := range words[1:] {
+			switch role := election.Role(word); {
+			case workload.Standard[role] > 0:
+				m.Nodes = append(m.Nodes, election.Party{Role: role, Index: counts[role]})
+				counts[role]++
+			case word == "voters":
+				m.Voters = true
+			case word == "checker":
+				m.Checker = true
+			case word == "downloads":
+				m.Downloads = true
+			default:
+				return nil, fmt.Errorf("line %d: %.40q is not board, issuer, intake, mixer, voters, checker or downloads", i+1, word)
+			}
+		}
+		machines = append(machines, m)
+	}
+	return machines, machines.validate()
+}
+
+func (ms Machines) validate() error {
+	if len(ms.generators()) == 0 {
+		return errors.New("no host has the part voters")
+	}
+	if len(ms.with(func(m Machine) bool { return m.Checker })) != 1 {
+		return errors.New("exactly one host must have the part checker")
+	}
+	return nil
+}
+
+func (ms Machines) find(host string) (Machine, bool) {
+	if i := slices.IndexFunc(ms, func(m Machine) bool { return m.Host == host }); i >= 0 {
+		return ms[i], true
+	}
+	return Machine{}, false
+}
+
+// with returns the hosts of the machines that match.
+func (ms Machines) with(match func(Machine) bool) []string {
+	var hosts []string
+	for _, m := range ms {
+		if match(m) {
+			hosts = append(hosts, m.Host)
+		}
+	}
+	return hosts
+}
+
+func (ms Machines) generators() []string { return ms.with(func(m Machine) bool { return m.Voters }) }
+
+// downloaders falls back on the checker's machine.
+func (ms Machines) downloaders() []string {
+	if hosts := ms.with(func(m Machine) bool { return m.Downloads }); len(hosts) > 0 {
+		return hosts
+	}
+	return ms.with(func(m Machine) bool { return m.Checker })
+}
+
+func (ms Machines) counts() workload.Counts {
+	counts := workload.Counts{}
+	for _, m := range ms {
+		for _, p := range m.Nodes {
+			counts[p.Role]++
+		}
+	}
+	return counts
+}

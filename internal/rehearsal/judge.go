@@ -1,0 +1,208 @@
+package rehearsal
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"hustings/audit"
+	"hustings/internal/board"
+	"hustings/internal/record"
+	"hustings/internal/rehearsal/fault"
+	"hustings/internal/rehearsal/history"
+	"hustings/internal/rehearsal/host"
+	"hustings/internal/rehearsal/report"
+	"hustings/internal/rehearsal/workload"
+)
+
+// lastLook is how long a run that has failed may spend on reading the record.
+const lastLook = 20 * time.Second
+
+// readRecord gives the log to a new check, and exports the record, while the replicas still run.
+func (c *conductor) readRecord(ctx context.Context, failed bool) (*history.Check, error) {
+	limit := c.Patience + c.workload.LongestLull()
+	if failed {
+		limit = lastLook + c.Patience/10
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	log := record.NewLog(c.election, c.board.replicas)
+	log.Patient = true
+	checkpoint, err := log.Latest(ctx)
+	for size := c.board.longest(ctx); err == nil && checkpoint.N < size; {
+		checkpoint, err = log.Next(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	check := history.NewCheck(c.election, checkpoint.N)
+	err = log.Read(ctx, checkpoint, 0, func(_ int64, entries [][]byte) error {
+		for _, entry := range entries {
+			check.AddEntry(entry)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if c.Export && !c.Save {
+		_, err = board.Export(ctx, c.election, board.Source{Servers: c.board.replicas}, filepath.Join(c.Dir, RecordFolder))
+	}
+	return check, err
+}
+
+// judge gathers every machine's part, checks the history, and makes the report.
+func (c *conductor) judge(ctx context.Context, check *history.Check, failure, unread error) *report.Report {
+	r := &report.Report{
+		Name: c.workload.Name, Suite: c.Suite, Election: c.election.ID.String(),
+		Counted: c.checker.Ballots, Setup: rounded(c.setUp),
+		Faults: []report.Fault{}, Violations: []string{}, Mix: []report.Event{},
+		Nodes: map[string]host.Usage{}, Generators: map[string]host.Usage{},
+	}
+	violate := func(err error) { r.Violations = append(r.Violations, err.Error()) }
+	if failure != nil && !errors.Is(failure, errMachineFailed) {
+		violate(failure)
+	}
+	if unread != nil {
+		violate(fmt.Errorf("the record could not be read: %w", unread))
+	}
+	var firings []fault.Firing
+	ctx, cancel := context.WithTimeout(ctx, c.Patience)
+	defer cancel()
+	for _, m := range c.Machines {
+		part, err := c.gather(ctx, m.Host)
+		if err != nil {
+			violate(fmt.Errorf("%s did not hand in its part: %w", m.Host, err))
+		}
+		maps.Copy(r.Nodes, part.Nodes)
+		r.Generators[m.Host], r.DownloadedMiB = part.Generator, r.DownloadedMiB+float64(part.Downloaded>>20)
+		r.Violations, firings = append(r.Violations, part.Problems...), append(firings, part.Firings...)
+	}
+	c.judgeFaults(r, firings)
+	if err := c.judgeHistory(r, check); err != nil {
+		violate(fmt.Errorf("the history could not be read: %w", err))
+	}
+	r.OK = failure == nil && len(r.Violations) == 0
+	return r
+}
+
+// gather awaits a machine's part, and appends its history to the conductor's own.
+func (c *conductor) gather(ctx context.Context, hostName string) (p part, err error) {
+	handedIn, err := c.cues.Await(ctx, cuePart+hostName)
+	if err != nil {
+		return p, err
+	}
+	for _, name := range []string{historyFile, sightingsFile} {
+		if err := moveLines(filepath.Join(c.Dir, name), filepath.Join(c.Dir, inboxFolder, hostName+"."+name)); err != nil {
+			return p, err
+		}
+	}
+	err = json.Unmarshal(handedIn.Note, &p)
+	return p, err
+}
+
+// moveLines moves the content of from, if there is such a file, to the end of to.
+func moveLines(to, from string) error {
+	out, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	in, err := os.Open(from)
+	if err == nil {
+		_, err = io.Copy(out, in)
+		err = errors.Join(err, in.Close(), os.Remove(from))
+	} else if errors.Is(err, os.ErrNotExist) {
+		err = nil
+	}
+	return errors.Join(err, out.Close())
+}
+
+func (c *conductor) judgeFaults(r *report.Report, firings []fault.Firing) {
+	cheats := map[string]bool{}
+	for i, f := range c.workload.Faults {
+		line := report.Fault{Fault: f}
+		if at := slices.IndexFunc(firings, func(x fault.Firing) bool { return x.Fault == i }); at >= 0 {
+			line.Fired, line.Hit, line.FiredAt = true, firings[at].Node.String(), rounded(firings[at].After)
+		} else {
+			r.Violations = append(r.Violations, fmt.Sprintf("not tested: the fault %q on %s at %s never fired", f.Do, f.Node, f.At))
+		}
+		cheats[f.Node] = cheats[f.Node] || f.Do == workload.Cheat
+		r.Faults = append(r.Faults, line)
+	}
+	for _, finding := range c.checker.Rejected {
+		if r.Rejected = append(r.Rejected, finding.Error()); !cheats[finding.Party] {
+			r.Violations = append(r.Violations, fmt.Sprintf("the checker blames a mixer that did not cheat: %v", finding))
+		}
+	}
+	for _, line := range r.Faults {
+		named := slices.ContainsFunc(c.checker.Rejected, func(f *audit.Finding) bool { return f.Party == line.Node })
+		if line.Do == workload.Cheat && line.Fired && c.checker.OK && !named {
+			r.Violations = append(r.Violations, fmt.Sprintf("the checker does not name %s, which cheated", line.Node))
+		}
+	}
+}
+
+// judgeHistory makes one pass over the history, for the check and for the waits.
+func (c *conductor) judgeHistory(r *report.Report, check *history.Check) error {
+	var waits report.Waits
+	defer waits.Fill(r, c.workload.Arrivals)
+	if check == nil {
+		return history.Read(filepath.Join(c.Dir, historyFile), waits.Add)
+	}
+	c.Logf("checking the history against the record")
+	voters := filepath.Join(c.Dir, historyFile)
+	if c.From != "" {
+		voters = filepath.Join(c.From, historyFile)
+	}
+	err := errors.Join(
+		history.Read(voters, func(v *history.Voter) {
+			check.AddVoter(v)
+			waits.Add(v)
+		}),
+		history.Read(filepath.Join(c.Dir, sightingsFile), check.AddSighting))
+
+	var outcome *history.Outcome
+	if !c.Save {
+		outcome = &history.Outcome{Result: c.checker.Result, Seed: c.checker.Seed}
+	}
+	verdict := check.Verdict(outcome)
+	r.Voters, r.Saved, r.WithoutReceipt = verdict.Voters, verdict.Saved, verdict.WithoutReceipt
+	r.Violations = append(r.Violations, verdict.Violations...)
+	if planned := c.workload.Voters(); verdict.Voters != planned {
+		r.Violations = append(r.Violations, fmt.Sprintf("the history has %d of the %d voters", verdict.Voters, planned))
+	}
+	c.timeMix(r, check.SinceClose())
+	return err
+}
+
+// timeMix counts from the earliest sign of the close, so that no figure flatters.
+func (c *conductor) timeMix(r *report.Report, entries []history.Appearance) {
+	if c.closed.IsZero() {
+		return
+	}
+	closed := c.closed.Sub(c.started)
+	if len(entries) > 0 {
+		closed = min(closed, entries[0].At.Duration())
+	}
+	for _, a := range entries {
+		event := report.Event{AfterClose: rounded(a.At.Duration() - closed), Entry: a.Entry.Kind().String()}
+		if author, ok := c.election.Author(a.Entry); ok {
+			event.Party = author.String()
+		}
+		r.Mix = append(r.Mix, event)
+	}
+	if c.checker.OK {
+		r.CloseToVerified = rounded(c.verified.Sub(c.started) - closed)
+	}
+}
+
+// rounded gives seconds, to the millisecond.
+func rounded(d time.Duration) float64 { return math.Round(d.Seconds()*1000) / 1000 }

@@ -1,0 +1,138 @@
+package rehearsal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"hustings/internal/durable"
+	"hustings/internal/election"
+	"hustings/internal/node"
+	"hustings/internal/record"
+	"hustings/internal/rehearsal/fault"
+	"hustings/internal/rehearsal/host"
+	"hustings/internal/rehearsal/workload"
+)
+
+// PuppetCommand is the subcommand of "hustings rehearse" that runs a mixer
+// whose progress a director watches, and which it can make cheat.
+const PuppetCommand = "puppet"
+
+// startNode starts a node in a folder of its own, and gives it to the director.
+func (p *player) startNode(ctx context.Context, who election.Party, nextPort func() (int, error)) error {
+	dir := filepath.Join(p.Dir, nodesFolder, folderName(who))
+	if err := p.furnish(dir, who); err != nil {
+		return err
+	}
+	hitBy := func(kind func(workload.Fault) bool) bool {
+		return slices.ContainsFunc(p.workload.Faults, func(f workload.Fault) bool { return f.MayHit(who) && kind(f) })
+	}
+	target := fault.Target{Scratch: filepath.Join(dir, "past")}
+	book, peerListen := p.network, listenOn(p.network.Nodes[who].Peer)
+	if hitBy(func(f workload.Fault) bool { return f.Do == workload.Isolate }) {
+		target.Gate = new(host.Gate)
+		var err error
+		if book, peerListen, err = p.enclose(ctx, who, target.Gate, nextPort); err != nil {
+			return err
+		}
+	}
+	if err := durable.WriteFile(filepath.Join(dir, networkFile), book.Bytes(), 0o600); err != nil {
+		return err
+	}
+
+	spec := host.Spec{
+		Command: []string{p.Program, string(who.Role)},
+		Data:    filepath.Join(dir, "data"),
+		Log:     filepath.Join(dir, "log"),
+		Crashed: func(err error) { p.problem(fmt.Errorf("%s %w", who, err)) },
+		Failed:  func(err error) { p.fail(ctx, fmt.Errorf("%s %w", who, err)) },
+	}
+	if hitBy(func(f workload.Fault) bool { return f.Anchor().IsStage() || f.Do == workload.Cheat }) {
+		spec.Command, spec.Converse = []string{p.Program, "rehearse", PuppetCommand}, p.director.Converse(ctx, who)
+	}
+	_, public, _ := strings.Cut(p.network.Nodes[who].Public, "://")
+	spec.Command = append(spec.Command,
+		"--manifest", p.path(record.ManifestFile), "--network", filepath.Join(dir, networkFile),
+		"--keys", filepath.Join(dir, keysFolder), "--listen", listenOn(public))
+	if node.HasData(who.Role) {
+		spec.Command = append(spec.Command, "--data", spec.Data, "--peer-listen", peerListen)
+	}
+	if p.servesTLS(who) {
+		spec.Command = append(spec.Command, "--tls-cert", p.path(certificateFile), "--tls-key", p.path(certificateFile))
+	} else {
+		spec.Command = append(spec.Command, "--plain-http")
+	}
+	spec.Command = append(spec.Command, p.suiteFlags()...)
+
+	var err error
+	if target.Node, err = host.StartNode(spec); err != nil {
+		return err
+	}
+	p.nodes[who.String()] = target.Node
+	p.director.Add(who, target)
+	return nil
+}
+
+func (p *Plan) suiteFlags() []string {
+	if p.election.Insecure() {
+		return []string{"--allow-insecure"}
+	}
+	return nil
+}
+
+// furnish fills a node's folder, unless it is there from before a power cut.
+func (p *player) furnish(dir string, who election.Party) error {
+	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if p.From != "" {
+		return host.CopyFolder(dir, filepath.Join(p.From, nodesFolder, folderName(who)))
+	}
+	id, err := p.identity(who)
+	if err != nil {
+		return err
+	}
+	return id.Key.Save(filepath.Join(dir, keysFolder))
+}
+
+// enclose sends all of a node's traffic with other servers through a gate. It
+// returns the address book that the node must use, and where it must listen.
+func (p *player) enclose(ctx context.Context, who election.Party, gate *host.Gate, nextPort func() (int, error)) (*record.Network, string, error) {
+	port, err := nextPort()
+	if err != nil {
+		return nil, "", err
+	}
+	inner := net.JoinHostPort(loopback, strconv.Itoa(port))
+	book := &record.Network{Version: record.NetworkVersion, Nodes: maps.Clone(p.network.Nodes)}
+	for other, address := range p.network.Nodes {
+		switch {
+		case address.Peer == "":
+		case other == who:
+			_, err = gate.Forward(ctx, listenOn(address.Peer), inner)
+			address.Peer = inner
+		default:
+			address.Peer, err = gate.Forward(ctx, net.JoinHostPort(loopback, "0"), address.Peer)
+		}
+		if err != nil {
+			return nil, "", err
+		}
+		book.Nodes[other] = address
+	}
+	return book, inner, nil
+}
+
+func (p *player) stopNodes() {
+	var stopping sync.WaitGroup
+	for name, n := range p.nodes {
+		stopping.Go(func() { p.book(name, n.Stop()) })
+	}
+	stopping.Wait()
+}

@@ -1,0 +1,133 @@
+package rehearsal
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"sync"
+	"time"
+
+	"hustings/internal/chunk"
+	"hustings/internal/election"
+	"hustings/internal/hedge"
+	"hustings/internal/record"
+	"hustings/internal/rehearsal/cue"
+	"hustings/internal/rehearsal/fault"
+)
+
+const (
+	statusInterval = 25 * time.Millisecond
+	// statusTimeout is how long a paused replica can hold up a survey.
+	statusTimeout = 2 * time.Second
+)
+
+// observer asks the replicas' public listeners how things stand. It steers the
+// rehearsal, and nothing that it learns is evidence in the history check.
+type observer struct {
+	e        *election.Election
+	replicas []chunk.Peer
+}
+
+func newObserver(p *Plan) *observer { return &observer{p.election, p.publicPeers(election.Board)} }
+
+// publicPeers returns clients, with connections of their own, of the nodes of a role.
+func (p *Plan) publicPeers(role election.Role) []chunk.Peer {
+	client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 32, DisableCompression: true}}
+	var peers []chunk.Peer
+	for _, url := range p.network.URLs(p.election, role) {
+		peers = append(peers, chunk.Peer{URL: url, Client: client})
+	}
+	return peers
+}
+
+// watch passes on each replica's status at intervals, one at a time, until done says to stop.
+func (o *observer) watch(ctx context.Context, interval time.Duration, done func(replica int, s *record.Status) bool) error {
+	asking, stop := context.WithCancel(ctx)
+	defer stop()
+	var askers sync.WaitGroup
+	var mu sync.Mutex
+	finished := false
+	for i, replica := range o.replicas {
+		askers.Go(func() {
+			for ; asking.Err() == nil; _ = cue.Sleep(asking, interval) {
+				data, err := record.Call(asking, replica.Client, replica.URL+"/status", nil, 1<<24, statusTimeout)
+				var s record.Status
+				if err != nil || json.Unmarshal(data, &s) != nil {
+					continue
+				}
+				mu.Lock()
+				if finished = finished || done(i, &s); finished {
+					stop()
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	if askers.Wait(); finished {
+		return nil
+	}
+	return context.Cause(ctx)
+}
+
+// awaitPhase returns when any replica has come to a phase.
+func (o *observer) awaitPhase(ctx context.Context, phase election.Phase) error {
+	return o.watch(ctx, statusInterval, func(_ int, s *record.Status) bool { return s.Phase >= phase })
+}
+
+// longest returns the size of the longest log that a majority of replicas tell of.
+// It covers every receipt, since a majority signed each.
+func (o *observer) longest(ctx context.Context) (size int64) {
+	heard := map[int]bool{}
+	_ = o.watch(ctx, statusInterval, func(i int, s *record.Status) bool { // If ctx has ended, the caller's next step says so.
+		if s.Joined {
+			heard[i], size = true, max(size, s.Size)
+		}
+		return len(heard) >= election.Majority(len(o.replicas))
+	})
+	return size
+}
+
+// leader waits until a majority of replicas name one leader, who says so too.
+func (o *observer) leader(ctx context.Context) (leader election.Party, err error) {
+	named := make([]int, len(o.replicas)) // from 1
+	err = o.watch(ctx, statusInterval, func(i int, s *record.Status) bool {
+		named[i] = s.Leader
+		votes := 0
+		for _, n := range named {
+			if n == s.Leader {
+				votes++
+			}
+		}
+		leader = replica(s.Leader - 1)
+		return s.Leader > 0 && s.Leader <= len(named) && named[s.Leader-1] == s.Leader && votes >= election.Majority(len(named))
+	})
+	return leader, err
+}
+
+// published waits for the entry that ends a mixer's work, and reports whether it holds that work.
+func (o *observer) published(ctx context.Context, work fault.Work) (bool, error) {
+	client, from := record.NewClient(o.e, o.replicas), int64(0)
+	for {
+		receipts, err := hedge.Retry(ctx, func() ([]*record.Receipt, error) {
+			return client.Entries(ctx, from, 1, election.KindCompletion, election.KindAbandon, election.KindDecryption)
+		})
+		if err != nil {
+			return false, err
+		}
+		for _, receipt := range receipts {
+			entry, _ := o.e.Parse(receipt.Entry) // One that does not parse matches nothing.
+			ended := fault.Work{Mixer: election.Party{Role: election.Mixer}}
+			switch entry := entry.(type) {
+			case *election.Completion:
+				ended.Mixer.Index, ended.Number = entry.Mixer, entry.Number
+			case *election.Abandon:
+				ended.Mixer.Index, ended.Number = entry.Mixer, entry.Number
+			case *election.Decryption:
+				ended.Mixer.Index, ended.Number, ended.Decryption = entry.Mixer, entry.Number, true
+			}
+			if from = receipt.Index + 1; ended == work {
+				return entry.Kind() != election.KindAbandon, nil
+			}
+		}
+	}
+}

@@ -1,0 +1,254 @@
+package rehearsal
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"hustings/internal/count"
+	"hustings/internal/durable"
+	"hustings/internal/election"
+	"hustings/internal/node"
+	"hustings/internal/party"
+	"hustings/internal/record"
+	"hustings/internal/rehearsal/workload"
+)
+
+const planVersion = 1
+
+// The files of a plan's folder. It also holds the manifest.
+const (
+	planFile        = "plan.json"
+	workloadFile    = "workload.json"
+	networkFile     = "network.json"
+	certificateFile = "tls.pem"
+	keysFolder      = "keys"
+)
+
+// Settings is what a rehearsal needs to know beside its workload. A zero
+// duration or quorum gets a default that suits the workload and the cluster.
+type Settings struct {
+	Suite      string `json:"suite"`
+	Registrars int    `json:"registrars"`
+	// Quorum is the number of replicas that must sign a receipt.
+	Quorum int `json:"quorum"`
+	// MixerDeadline is how long a silent mixer keeps its turn.
+	MixerDeadline time.Duration `json:"mixer_deadline_ns"`
+	// Patience is how long the log may stand still, with no fault to blame, before the run fails.
+	Patience time.Duration `json:"patience_ns"`
+	// FreshTLS gives each voter TLS connections of their own.
+	FreshTLS bool `json:"fresh_tls"`
+	// Downloads is the number of readers who download the log over and over.
+	Downloads int `json:"downloads"`
+	// Edit, if set, may change the manifest before it is fixed.
+	Edit func(*election.Manifest) `json:"-"`
+}
+
+// DefaultSettings are those of a rehearsal that is told nothing else.
+var DefaultSettings = Settings{Suite: election.Production, Registrars: 2}
+
+// Plan is everything that the machines of one rehearsal share. Its folder holds
+// every party's key, so it must never serve a real election.
+type Plan struct {
+	Version int `json:"version"`
+	Settings
+	Machines Machines `json:"machines"`
+	// Conductor is the address of the sheet of cues, and Token admits to it.
+	Conductor string `json:"conductor"`
+	Token     string `json:"token"`
+
+	dir      string
+	workload *workload.Workload
+	election *election.Election
+	network  *record.Network
+}
+
+// Prepare makes a new election's keys, manifest and address book in the folder
+// dir. nextPort gives each listener its port.
+func Prepare(dir string, w *workload.Workload, machines Machines, s Settings, nextPort func() (int, error)) (*Plan, error) {
+	if err := w.Fits(machines.counts()); err != nil {
+		return nil, err
+	}
+	// A mixer on two busy cores needs well under a millisecond for each element.
+	layout, err := w.Layout()
+	if err != nil {
+		return nil, err
+	}
+	work := time.Duration(w.Voters()*layout.Width()) * time.Millisecond
+	s.MixerDeadline = cmp.Or(s.MixerDeadline, time.Minute+work)
+	s.Patience = cmp.Or(s.Patience, 5*time.Minute+work/10)
+	s.Quorum = cmp.Or(s.Quorum, election.Majority(machines.counts()[election.Board]))
+
+	p := &Plan{Version: planVersion, Settings: s, Machines: machines, Token: rand.Text(), dir: dir, workload: w}
+	keys := map[election.Party]*party.Key{}
+	if p.election, err = election.New(p.manifest(keys)); err != nil {
+		return nil, err
+	}
+	if err := makeEmptyFolder(dir); err != nil {
+		return nil, err
+	}
+	for who, key := range keys {
+		if err := key.Save(p.keyDir(who)); err != nil {
+			return nil, err
+		}
+	}
+	if s.FreshTLS {
+		if err := writeCertificate(p.path(certificateFile), machines); err != nil {
+			return nil, err
+		}
+	}
+	return p, p.place(nextPort)
+}
+
+// PortsFrom gives Prepare one port after another.
+func PortsFrom(port int) func() (int, error) {
+	return func() (int, error) {
+		if port < 1 || port > math.MaxUint16 {
+			return 0, fmt.Errorf("there is no port %d", port)
+		}
+		port++
+		return port - 1, nil
+	}
+}
+
+// manifest describes the workload's election, and puts each party's new key in keys.
+func (p *Plan) manifest(keys map[election.Party]*party.Key) election.Manifest {
+	cards := func(role election.Role, n int) (cards []election.Card) {
+		for i := range min(n, election.MaxParties+1) {
+			who := election.Party{Role: role, Index: i}
+			keys[who] = party.Generate(who.String())
+			cards = append(cards, keys[who].Card())
+		}
+		return cards
+	}
+	counts, now := p.Machines.counts(), time.Now()
+	m := election.Manifest{
+		Version: election.Version, Suite: p.Suite, Title: "Rehearsal", Language: "en",
+		Opens: now.Add(-time.Hour).Unix(), Closes: now.AddDate(1, 0, 0).Unix(), ClosesByHand: true,
+		GraceSeconds: 1, MixerDeadlineSeconds: int64(p.MixerDeadline / time.Second),
+		ReceiptQuorum: p.Quorum, IssuerThreshold: election.Majority(counts[election.Issuer]),
+		Officer:    cards(election.Officer, 1)[0],
+		Registrars: cards(election.Registrar, p.Registrars),
+		Replicas:   cards(election.Board, counts[election.Board]),
+		Issuers:    cards(election.Issuer, counts[election.Issuer]),
+		Intakes:    cards(election.Intake, counts[election.Intake]),
+		Mixers:     cards(election.Mixer, counts[election.Mixer]),
+	}
+	_, _ = rand.Read(m.Salt[:]) // It never fails.
+	for _, c := range p.workload.Contests {
+		contest := election.Contest{ID: c.ID, Rule: c.Rule, Title: c.ID}
+		if c.Rule != count.Motion {
+			contest.Seats = c.Seats
+			for i := range c.Candidates {
+				contest.Candidates = append(contest.Candidates, election.Candidate{Name: fmt.Sprint("Candidate ", i+1)})
+			}
+		}
+		m.Contests = append(m.Contests, contest)
+	}
+	if p.Edit != nil {
+		p.Edit(&m)
+	}
+	return m
+}
+
+// place gives every listener an address, and writes the plan's files.
+func (p *Plan) place(nextPort func() (int, error)) (err error) {
+	address := func(host string) string {
+		port, failure := nextPort()
+		err = cmp.Or(err, failure)
+		return net.JoinHostPort(host, strconv.Itoa(port))
+	}
+	p.Conductor = address(p.Machines.generators()[0])
+	p.network = &record.Network{Version: record.NetworkVersion, Nodes: map[election.Party]record.Address{}}
+	for _, m := range p.Machines {
+		for _, who := range m.Nodes {
+			a := record.Address{Public: "http://" + address(m.Host)}
+			if p.servesTLS(who) {
+				a.Public = strings.Replace(a.Public, "http", "https", 1)
+			}
+			if node.HasData(who.Role) {
+				a.Peer = address(m.Host)
+			}
+			p.network.Nodes[who] = a
+		}
+	}
+	return errors.Join(err,
+		writeJSON(p.path(planFile), p),
+		writeJSON(p.path(workloadFile), p.workload),
+		durable.WriteFile(p.path(networkFile), p.network.Bytes(), 0o600),
+		durable.WriteFile(p.path(record.ManifestFile), p.election.Bytes, 0o600))
+}
+
+// LoadPlan reads the folder that Prepare made.
+func LoadPlan(dir string) (*Plan, error) {
+	p := &Plan{dir: dir}
+	data, err := record.ReadFile(p.path(planFile), record.MaxNetworkSize)
+	if err != nil {
+		return nil, err
+	}
+	if err := json.Unmarshal(data, p); err != nil || p.Version != planVersion || p.Machines.validate() != nil {
+		return nil, fmt.Errorf("%s is not a plan of version %d", p.path(planFile), planVersion)
+	}
+	if p.workload, err = workload.Load(p.path(workloadFile)); err != nil {
+		return nil, err
+	}
+	officer, err := p.identity(election.Party{Role: election.Officer})
+	if err != nil {
+		return nil, err
+	}
+	p.election, p.network = officer.Election, officer.Network
+	return p, p.workload.Fits(p.Machines.counts())
+}
+
+func (p *Plan) path(name string) string { return filepath.Join(p.dir, name) }
+
+func (p *Plan) keyDir(who election.Party) string {
+	return filepath.Join(p.dir, keysFolder, folderName(who))
+}
+
+// folderName has no colon, which Windows forbids.
+func folderName(who election.Party) string { return strings.Replace(who.String(), ":", "-", 1) }
+
+// identity lets the conductor act as a party.
+func (p *Plan) identity(who election.Party) (*node.Identity, error) {
+	return node.Files{
+		Manifest: p.path(record.ManifestFile), Network: p.path(networkFile), KeyDir: p.keyDir(who), AllowInsecure: true,
+	}.Load(who.Role)
+}
+
+func (p *Plan) servesTLS(who election.Party) bool {
+	return p.FreshTLS && (who.Role == election.Issuer || who.Role == election.Intake)
+}
+
+// listenOn turns an address at which others reach this machine into one to listen on.
+func listenOn(address string) string {
+	host, port, _ := net.SplitHostPort(address)
+	if net.ParseIP(host).IsLoopback() {
+		return address
+	}
+	return ":" + port
+}
+
+func writeJSON(path string, v any) error {
+	data, err := json.MarshalIndent(v, "", " ")
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(path, append(data, '\n'), 0o600)
+}
+
+func makeEmptyFolder(dir string) error {
+	if files, _ := os.ReadDir(dir); len(files) > 0 {
+		return fmt.Errorf("%s is not empty: name a new folder, or delete this one", dir)
+	}
+	return os.MkdirAll(dir, 0o700)
+}

@@ -1,0 +1,250 @@
+package rehearsal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"hustings/internal/rehearsal/cue"
+	"hustings/internal/rehearsal/fault"
+	"hustings/internal/rehearsal/host"
+	"hustings/internal/rehearsal/report"
+	"hustings/internal/rehearsal/workload"
+)
+
+// The cues. The package comment gives their order.
+const (
+	cueOpen     = "open"
+	cueReady    = "ready/"
+	cueStart    = "start"
+	cueVoted    = "voted/"
+	cueClose    = "close"
+	cueVerified = "verified"
+	cueSettled  = "settled/"
+	cueEnd      = "end"
+	cuePart     = "part/"
+	cueFailed   = "failed"
+)
+
+// player plays the parts of one machine.
+type player struct {
+	*Plan
+	Options
+	Machine
+	cues     *cue.Client
+	board    *observer
+	director *fault.Director
+	nodes    map[string]*host.Node
+	// start waits for the start cue. It asks once, so that all here use one moment.
+	start func(context.Context) (time.Time, error)
+
+	downloaded atomic.Int64
+
+	mu   sync.Mutex
+	part part
+}
+
+// part is what a machine tells the conductor at the end.
+type part struct {
+	Nodes      map[string]host.Usage
+	Generator  host.Usage
+	Firings    []fault.Firing
+	Problems   []string
+	Downloaded int64
+}
+
+// Play plays the parts that a plan gives to one host, and returns when the
+// rehearsal is over. Only the conductor has a report to return. It returns one
+// whenever the rehearsal got under way, however it went.
+func Play(ctx context.Context, plan *Plan, hostName string, o Options) (*report.Report, error) {
+	machine, ok := plan.Machines.find(hostName)
+	if !ok {
+		return nil, fmt.Errorf("the plan has no host %q", hostName)
+	}
+	if err := os.MkdirAll(o.Dir, 0o700); err != nil {
+		return nil, err
+	}
+	plan.workload.Faults = slices.DeleteFunc(plan.workload.Faults, func(f workload.Fault) bool {
+		mixing := f.Anchor().IsStage() || f.Anchor() == workload.AfterClose || f.Do == workload.Cheat
+		return o.Save && mixing || o.From != "" && !mixing
+	})
+	p := &player{
+		Plan: plan, Options: o, Machine: machine,
+		cues: cue.NewClient(plan.Conductor, plan.Token), board: newObserver(plan),
+		nodes: map[string]*host.Node{}, part: part{Nodes: map[string]host.Usage{}},
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	p.start = p.cues.Once(ctx, cueStart)
+	if p.conducts() {
+		return p.conduct(ctx)
+	}
+	return nil, p.perform(ctx)
+}
+
+func (p *player) conducts() bool { return p.Host == p.Machines.generators()[0] }
+
+// perform works until the end cue, then stops the machine's processes and hands in its part.
+func (p *player) perform(ctx context.Context) error {
+	working, stop := context.WithCancel(ctx)
+	defer stop()
+	ended := make(chan error, 1)
+	go func() {
+		_, err := p.cues.Await(ctx, cueEnd)
+		stop()
+		ended <- err
+	}()
+	var ports reservations
+	defer ports.release()
+	// A cue that the end cuts short is no failure.
+	if err := p.work(working, ports.next); err != nil && working.Err() == nil {
+		p.fail(working, err)
+	}
+	err := <-ended
+	p.stopNodes()
+	if err != nil {
+		return err
+	}
+	return p.handIn(ctx)
+}
+
+func (p *player) work(ctx context.Context, nextPort func() (int, error)) error {
+	p.director = fault.NewDirector(p.workload, fault.Stage{
+		Start: p.start, Close: p.cues.Once(ctx, cueClose), Leader: p.board.leader, Published: p.board.published,
+		Logf: p.Logf, Failed: func(err error) { p.fail(ctx, err) },
+	})
+	for _, who := range p.Nodes {
+		if err := p.startNode(ctx, who, nextPort); err != nil {
+			return fmt.Errorf("%s: %w", who, err)
+		}
+	}
+	// The tasks that go on until the end must be over before their files are handed in.
+	var lasting sync.WaitGroup
+	defer lasting.Wait()
+	background := func(task func(context.Context) error) {
+		lasting.Go(func() {
+			if err := task(ctx); err != nil && ctx.Err() == nil {
+				p.fail(ctx, err)
+			}
+		})
+	}
+	background(func(ctx context.Context) error {
+		if err := p.director.Run(ctx); err != nil {
+			return err
+		}
+		return p.give(ctx, cueSettled+p.Host, nil)
+	})
+	if p.Checker {
+		background(p.read)
+	}
+	background(p.download)
+	background(p.takePart)
+	return nil
+}
+
+// takePart runs the checker and the voters.
+func (p *player) takePart(ctx context.Context) error {
+	if _, err := p.cues.Await(ctx, cueOpen); err != nil {
+		return err
+	}
+	tasks, ctx := errgroup.WithContext(ctx)
+	var checker *checker
+	if p.Checker {
+		var err error
+		if checker, err = p.startChecker(); err != nil {
+			return err
+		}
+		tasks.Go(func() error { return p.awaitChecker(ctx, checker) })
+	}
+	tasks.Go(func() error {
+		var err error
+		switch {
+		case p.From != "":
+			err = p.rest(ctx, checker)
+		case p.Voters:
+			err = p.vote(ctx)
+		default:
+			err = p.give(ctx, cueReady+p.Host, nil)
+		}
+		if err != nil {
+			return err
+		}
+		return p.give(ctx, cueVoted+p.Host, nil)
+	})
+	return tasks.Wait()
+}
+
+// rest waits until the processes of a saved poll have caught up and precomputed,
+// as they would have while it was open. They are then idle.
+func (p *player) rest(ctx context.Context, checker *checker) error {
+	const window, idle = 3 * time.Second, 0.1 // CPU seconds of each process for each second
+	spent := func() (cpu []float64) {
+		for _, who := range p.Nodes {
+			cpu = append(cpu, p.nodes[who.String()].CPUSeconds())
+		}
+		if checker != nil {
+			cpu = append(cpu, checker.CPUSeconds())
+		}
+		return cpu
+	}
+	for {
+		before := spent()
+		if err := cue.Sleep(ctx, window); err != nil {
+			return err
+		}
+		if slices.EqualFunc(before, spent(), func(then, now float64) bool { return now-then < idle*window.Seconds() }) {
+			return p.give(ctx, cueReady+p.Host, nil)
+		}
+	}
+}
+
+func (p *player) give(ctx context.Context, name string, note any) error {
+	return p.cues.Give(ctx, name, time.Now(), note)
+}
+
+// problem notes something that fails the run, though the run can go on.
+func (p *player) problem(err error) {
+	p.Logf("problem: %v", err)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.part.Problems = append(p.part.Problems, err.Error())
+}
+
+// fail ends the run.
+func (p *player) fail(ctx context.Context, err error) {
+	p.problem(err)
+	_ = p.give(ctx, cueFailed, nil) // It fails only if the run is over anyway.
+}
+
+func (p *player) book(name string, usage host.Usage) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.part.Nodes[name] = usage
+}
+
+// handIn gives the conductor the machine's history and its part of the report.
+func (p *player) handIn(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, p.Patience)
+	defer cancel()
+	for _, name := range []string{historyFile, sightingsFile} {
+		path := filepath.Join(p.Dir, name)
+		if _, err := os.Stat(path); p.conducts() || errors.Is(err, os.ErrNotExist) {
+			continue
+		}
+		if err := p.cues.Send(ctx, p.Host+"."+name, path); err != nil {
+			return err
+		}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.part.Generator, p.part.Firings, p.part.Downloaded = host.OwnUsage(), p.director.Firings(), p.downloaded.Load()
+	return p.give(ctx, cuePart+p.Host, p.part)
+}

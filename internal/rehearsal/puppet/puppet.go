@@ -1,0 +1,87 @@
+// Package puppet runs a real mixer that tells its supervisor how far it has come,
+// and waits for the answer. The supervisor can so hit it at an exact point of its
+// work, however short the list, or have it cheat. The puppet decides nothing.
+package puppet
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"io"
+	"sync"
+
+	"hustings/internal/chunk"
+	"hustings/internal/crypto/shuffle"
+	"hustings/internal/election"
+	"hustings/internal/mixer"
+	"hustings/internal/node"
+	"hustings/internal/rehearsal/cheat"
+	"hustings/internal/trustee"
+)
+
+// Prompt is one line of JSON from a puppet.
+type Prompt struct {
+	Stage mixer.Stage
+	// Number is that of the attempt or decryption, and Percent how far it is.
+	Number  int
+	Percent float64
+}
+
+// Lie is the answer that makes the work in hand wrong. Any other line means "go on".
+const Lie = "lie"
+
+type puppet struct {
+	honest  mixer.Prover
+	answers *bufio.Scanner
+	prompts *json.Encoder
+
+	mu sync.Mutex
+	// The work in hand. Each attempt or decryption has a prover of its own, so
+	// that a lie ends with it.
+	number int
+	prover *cheat.Cheat
+	armed  bool
+}
+
+// Run serves as a mixer until ctx ends.
+func Run(ctx context.Context, n *node.Node, answers io.Reader, prompts io.Writer) error {
+	p := &puppet{answers: bufio.NewScanner(answers), prompts: json.NewEncoder(prompts)}
+	return mixer.RunWith(ctx, n, mixer.Options{Progress: p.progress, Wrap: func(honest mixer.Prover) mixer.Prover {
+		p.honest = honest
+		return p
+	}})
+}
+
+func (p *puppet) progress(stage mixer.Stage, fraction float64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.prompts.Encode(Prompt{stage, p.number, 100 * fraction}) != nil || !p.answers.Scan() {
+		return // With no supervisor, it is an honest mixer.
+	}
+	if p.answers.Text() == Lie && !p.armed {
+		p.armed = true
+		p.prover.Arm(stage)
+	}
+}
+
+func (p *puppet) begin(number int) mixer.Prover {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.number, p.prover, p.armed = number, new(cheat.Cheat), false
+	return p.prover.Wrap(p.honest)
+}
+
+func (p *puppet) Shuffle(ctx context.Context, t trustee.Task, work shuffle.Work) (*chunk.Memory, error) {
+	return p.begin(t.Number).Shuffle(ctx, t, work)
+}
+
+func (p *puppet) Prove(ctx context.Context, t trustee.Task, output *chunk.Memory, work shuffle.Work) (*chunk.Memory, error) {
+	p.mu.Lock()
+	prover := p.prover
+	p.mu.Unlock()
+	return prover.Prove(ctx, t, output, work)
+}
+
+func (p *puppet) Decrypt(ctx context.Context, duty trustee.Duty, sink chunk.Sink, work shuffle.Work) (election.Entry, error) {
+	return p.begin(duty.Number).Decrypt(ctx, duty, sink, work)
+}

@@ -1,0 +1,175 @@
+package rehearsal
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"hustings/internal/chunk"
+	"hustings/internal/count"
+	"hustings/internal/election"
+	"hustings/internal/record"
+	"hustings/internal/rehearsal/cue"
+	"hustings/internal/rehearsal/history"
+)
+
+const (
+	// checkpointInterval is the least time between two readings of one replica,
+	// and so the error in the time of an entry.
+	checkpointInterval = 20 * time.Millisecond
+	resultInterval     = 100 * time.Millisecond
+	// readTimeout is above the time for which a replica holds a request.
+	readTimeout   = 15 * time.Second
+	maxResultSize = 1 << 30
+)
+
+// reader writes down what one node shows to the public. Unlike a real reader it
+// never turns to another node, and keeps what a real one would pass over.
+type reader struct {
+	chunk.Peer
+	*record.Verifier
+	note    func(history.Sighting)
+	problem func(error)
+}
+
+// read runs a reader for each replica and mixer, from the start until ctx ends.
+func (p *player) read(ctx context.Context) error {
+	start, err := p.start(ctx)
+	if err != nil {
+		return err
+	}
+	out, err := history.Append[history.Sighting](filepath.Join(p.Dir, sightingsFile))
+	if err != nil {
+		return err
+	}
+	var readers sync.WaitGroup
+	verifier := record.NewVerifier(p.election)
+	newReader := func(who election.Party, peer chunk.Peer) reader {
+		return reader{peer, verifier, func(s history.Sighting) {
+			s.Node, s.At = who, history.MillisOf(time.Since(start))
+			out.Add(s)
+		}, func(err error) { p.problem(fmt.Errorf("%s: %w", who, err)) }}
+	}
+	for i, peer := range p.publicPeers(election.Board) {
+		r := newReader(replica(i), peer)
+		readers.Go(func() { r.readCheckpoints(ctx) })
+		readers.Go(func() { r.readResult(ctx) })
+	}
+	for i, peer := range p.publicPeers(election.Mixer) {
+		r := newReader(election.Party{Role: election.Mixer, Index: i}, peer)
+		readers.Go(func() { r.readReleases(ctx) })
+	}
+	readers.Wait()
+	return out.Close()
+}
+
+func (r reader) checkpoint(ctx context.Context, query string) (history.Checkpoint, error) {
+	note, err := record.Call(ctx, r.Client, r.URL+"/checkpoint"+query, nil, record.MaxCheckpointSize, readTimeout)
+	if err != nil {
+		return history.Checkpoint{}, err
+	}
+	c, err := r.Checkpoint(note)
+	return history.CheckpointOf(c.Tree), err
+}
+
+func (r reader) readCheckpoints(ctx context.Context) {
+	var last history.Checkpoint
+	for query := ""; ctx.Err() == nil; _ = cue.Sleep(ctx, checkpointInterval) {
+		c, err := r.checkpoint(ctx, query)
+		switch {
+		case errors.Is(err, record.ErrCheckpoint):
+			r.problem(err)
+			return
+		case err != nil:
+			query = "" // Whatever it serves first after a failure must be seen.
+		case c != last:
+			r.note(history.Sighting{Checkpoint: c})
+			fallthrough
+		default:
+			last, query = c, fmt.Sprintf("?after=%d", c.Size)
+		}
+	}
+}
+
+// readResult asks for the result until it gets one, and then at once for the checkpoint.
+func (r reader) readResult(ctx context.Context) {
+	for ; ctx.Err() == nil; _ = cue.Sleep(ctx, resultInterval) {
+		data, err := record.Call(ctx, r.Client, r.URL+"/result", nil, maxResultSize, readTimeout)
+		if err != nil {
+			continue
+		}
+		c, err := r.checkpoint(ctx, "")
+		if err != nil {
+			continue
+		}
+		var published count.Result
+		if err := json.Unmarshal(data, &published); err != nil {
+			r.problem(errors.New("its result cannot be read"))
+			return
+		}
+		r.note(history.Sighting{Checkpoint: c, Result: published.Digest()})
+		return
+	}
+}
+
+func (r reader) readReleases(ctx context.Context) {
+	seen := map[record.Release]bool{}
+	record.WatchMixer(ctx, r.Peer, func(status record.MixerReport) {
+		for _, release := range status.Released {
+			if !seen[release] {
+				seen[release] = true
+				r.note(history.Sighting{Released: release})
+			}
+		}
+	})
+}
+
+// download runs the machine's share of the readers who fetch the whole log over
+// and over, while the poll is open. They only make load, so they check nothing.
+func (p *player) download(ctx context.Context) error {
+	hosts := p.Machines.downloaders()
+	first := slices.Index(hosts, p.Host)
+	if first < 0 || p.Plan.Downloads == 0 {
+		return nil
+	}
+	start, err := p.start(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithDeadline(ctx, start.Add(p.workload.Duration()))
+	defer cancel()
+	var downloads sync.WaitGroup
+	verifier := record.NewVerifier(p.election)
+	for i := first; i < p.Plan.Downloads; i += len(hosts) {
+		replicas := p.publicPeers(election.Board)
+		r := reader{Peer: replicas[i%len(replicas)], Verifier: verifier}
+		downloads.Go(func() {
+			for ; ctx.Err() == nil; _ = cue.Sleep(ctx, time.Second) {
+				p.downloaded.Add(r.downloadLog(ctx))
+			}
+		})
+	}
+	downloads.Wait()
+	return nil
+}
+
+// downloadLog returns the number of bytes that it got.
+func (r reader) downloadLog(ctx context.Context) (bytes int64) {
+	c, err := r.checkpoint(ctx, "")
+	if err != nil {
+		return 0
+	}
+	for _, tile := range record.Tiles(c.Size) {
+		data, err := record.Call(ctx, r.Client, r.URL+"/"+record.TilePath(tile), nil, record.TileWidth<<16, readTimeout)
+		if err != nil && cue.Sleep(ctx, time.Second) != nil {
+			break
+		}
+		bytes += int64(len(data))
+	}
+	return bytes
+}

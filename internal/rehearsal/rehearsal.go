@@ -1,0 +1,139 @@
+// Package rehearsal holds a whole election with generated voters and real
+// faults, and judges it.
+//
+// A Plan says what each machine does, and each machine plays its own parts: it
+// runs nodes as processes, generates a share of the voters, or runs the checker.
+// One of them also conducts: it acts as officer and registrars, gives the cues,
+// gathers the history and writes the report. A rehearsal on one machine is a
+// plan with one host, and runs the same code.
+//
+// The cues, in order. Those with a host come from each machine.
+//
+//	open → ready/HOST → start → voted/HOST → close → verified → settled/HOST → end → part/HOST
+//
+// A machine that cannot go on gives the cue "failed", and the conductor skips to "end".
+package rehearsal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"hustings/internal/election"
+	"hustings/internal/rehearsal/host"
+	"hustings/internal/rehearsal/report"
+	"hustings/internal/rehearsal/workload"
+)
+
+// The files and folders that a machine leaves.
+const (
+	planFolder    = "plan"
+	nodesFolder   = "nodes"
+	inboxFolder   = "inbox"
+	RecordFolder  = "record"
+	historyFile   = "history.jsonl"
+	sightingsFile = "readers.jsonl"
+	checkerLog    = "checker.log"
+)
+
+// Options is how one machine plays its parts.
+type Options struct {
+	// Program is the hustings binary.
+	Program string
+	// Dir takes all that the machine writes.
+	Dir string
+	// Save ends the rehearsal before the close, so that Dir can serve as From.
+	Save bool
+	// From is the Dir of a saved poll, which is copied, closed and mixed. Only
+	// the faults that follow the close are fired.
+	From string
+	// Export copies the public record to RecordFolder in Dir.
+	Export bool
+	// Logf takes progress messages.
+	Logf func(format string, args ...any)
+}
+
+// Rehearse holds an election on this machine alone. With Options.From, the
+// saved poll's cluster and settings take the place of counts and s.
+func Rehearse(ctx context.Context, w *workload.Workload, counts workload.Counts, s Settings, o Options) (*report.Report, error) {
+	var ports reservations
+	defer ports.release()
+	if err := w.Fits(counts); err != nil && o.From == "" {
+		return nil, err
+	}
+	if err := clearEarlierRun(o); err != nil {
+		return nil, err
+	}
+	dir := filepath.Join(o.Dir, planFolder)
+	var plan *Plan
+	var err error
+	if o.From == "" {
+		here := Machine{Host: loopback, Nodes: counts.Nodes(), Voters: true, Checker: true}
+		plan, err = Prepare(dir, w, Machines{here}, s, ports.next)
+	} else {
+		plan, err = copyPlan(dir, filepath.Join(o.From, planFolder), w, ports.next)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return Play(ctx, plan, loopback, o)
+}
+
+// clearEarlierRun deletes what a rehearsal left in the folder, and nothing else.
+// A folder that no rehearsal wrote must hold none of those names.
+func clearEarlierRun(o Options) error {
+	if from, err := os.Stat(o.From); err == nil {
+		if dir, err := os.Stat(o.Dir); err == nil && os.SameFile(from, dir) {
+			return errors.New("a saved poll is copied, so it needs a different folder to run in")
+		}
+	}
+	_, foreign := os.Stat(filepath.Join(o.Dir, planFolder, planFile))
+	for _, name := range []string{nodesFolder, inboxFolder, RecordFolder, historyFile, sightingsFile, checkerLog, planFolder} {
+		path := filepath.Join(o.Dir, name)
+		if _, err := os.Lstat(path); err == nil && foreign != nil {
+			return fmt.Errorf("%s is in the way, and no rehearsal made it: name another folder", path)
+		}
+		if err := os.RemoveAll(path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// copyPlan copies a saved plan, and gives it new ports and the faults of w.
+func copyPlan(to, from string, w *workload.Workload, nextPort func() (int, error)) (*Plan, error) {
+	if err := host.CopyFolder(to, from); err != nil {
+		return nil, err
+	}
+	plan, err := LoadPlan(to)
+	if err != nil {
+		return nil, err
+	}
+	if err := w.Fits(plan.Machines.counts()); err != nil {
+		return nil, err
+	}
+	plan.workload.Faults = w.Faults
+	return plan, plan.place(nextPort)
+}
+
+// reservations holds free loopback ports.
+type reservations []io.Closer
+
+func (r *reservations) next() (int, error) {
+	port, reservation, err := host.Reserve()
+	if err == nil {
+		*r = append(*r, reservation)
+	}
+	return port, err
+}
+
+func (r *reservations) release() {
+	for _, reservation := range *r {
+		reservation.Close()
+	}
+}
+
+func replica(i int) election.Party { return election.Party{Role: election.Board, Index: i} }

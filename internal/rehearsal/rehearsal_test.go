@@ -1,0 +1,229 @@
+//go:build linux
+
+package rehearsal
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"hustings/audit"
+	"hustings/internal/election"
+	"hustings/internal/rehearsal/report"
+	"hustings/internal/rehearsal/workload"
+)
+
+// program is the binary that the nodes run.
+var program string
+
+func TestMain(m *testing.M) {
+	dir, err := os.MkdirTemp("", "hustings-rehearsal-")
+	if err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(dir)
+	program = filepath.Join(dir, "hustings")
+	if output, err := exec.Command("go", "build", "-o", program, "hustings/cmd/hustings").CombinedOutput(); err != nil {
+		panic(string(output))
+	}
+	m.Run()
+}
+
+var (
+	small     = workload.Counts{election.Board: 3, election.Issuer: 3, election.Intake: 2, election.Mixer: 3}
+	testSuite = Settings{Suite: election.TestSmall, Registrars: 2, Patience: 2 * time.Minute}
+)
+
+const misbehaviour = `"behaviour": {"retry_same": 0.3, "second_ballot": 0.2, "second_credential": 0.2, "abandon": 0.05,
+	"ineligible": 0.05, "forged_credential": 0.05, "copied_ciphertext": 0.05, "blank": 0.05, "undecodable": 0.05,
+	"hot_voters": 2, "hot_repeats": 20}`
+
+// newWorkload has voters arrive over some seconds, and takes further fields as JSON.
+func newWorkload(t *testing.T, voters, seconds float64, fields ...string) *workload.Workload {
+	t.Helper()
+	w, err := workload.Parse(fmt.Appendf(nil, `{%s}`, strings.Join(append(fields, fmt.Sprintf(`"members": 500,
+		"arrivals": [{"seconds": %v, "per_second": %v}],
+		"contests": [{"id": "board", "rule": "scottish-stv", "seats": 2, "candidates": 5, "mean_marks": 2},
+		             {"id": "merger", "rule": "motion"}]`, seconds, voters/seconds)), ",")))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return w
+}
+
+func newOptions(t *testing.T) Options {
+	return Options{Program: program, Dir: t.TempDir(), Logf: t.Logf, Export: true}
+}
+
+// rehearse requires a rehearsal to pass, and its record to verify from the folder.
+func rehearse(t *testing.T, w *workload.Workload, counts workload.Counts, s Settings, o Options) *report.Report {
+	t.Helper()
+	r, err := Rehearse(t.Context(), w, counts, s, o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	requirePass(t, r, o)
+	return r
+}
+
+func requirePass(t *testing.T, r *report.Report, o Options) {
+	t.Helper()
+	if !r.OK || r.WithoutReceipt != 0 {
+		t.Fatalf("%d without a receipt, and these violations:\n%s", r.WithoutReceipt, strings.Join(r.Violations, "\n"))
+	}
+	if o.Save {
+		return
+	}
+	verified, err := audit.Verify(t.Context(), filepath.Join(o.Dir, RecordFolder), audit.Options{AllowInsecure: true})
+	if err != nil || verified.Ballots != r.Saved || r.Counted != r.Saved || r.CloseToVerified <= 0 {
+		t.Fatalf("%d saved, %d counted in %v s, %d in the folder (%v)", r.Saved, r.Counted, r.CloseToVerified, verified.Ballots, err)
+	}
+}
+
+func TestT3ShortListsEndCleanlyThroughFaults(t *testing.T) {
+	for ballots := range 3 {
+		t.Run(fmt.Sprint(ballots), func(t *testing.T) {
+			t.Parallel()
+			w := newWorkload(t, float64(ballots), 0.5, `"faults": [
+				{"at": "shuffle:50%", "do": "cheat", "node": "mixer:1"},
+				{"at": "proof:100%", "do": "kill", "node": "mixer:1"},
+				{"at": "shuffle:0%", "do": "wipe", "node": "mixer:2"},
+				{"at": "decrypt:50%", "do": "cheat", "node": "mixer:3"}]`)
+			if r := rehearse(t, w, small, testSuite, newOptions(t)); r.Counted != ballots || len(r.Rejected) != 2 {
+				t.Errorf("%d counted, and the checker set aside %q", r.Counted, r.Rejected)
+			}
+		})
+	}
+}
+
+func TestEveryBehaviourThroughEveryFault(t *testing.T) {
+	t.Parallel()
+	rehearse(t, newWorkload(t, 200, 4, misbehaviour, `"faults": [
+		{"at": "voting+0.5s", "do": "isolate", "node": "board:leader", "for_seconds": 1},
+		{"at": "voting+1s", "do": "wipe", "node": "issuer:1", "for_seconds": 0.5},
+		{"at": "voting+1s", "do": "isolate", "node": "intake:1", "for_seconds": 1},
+		{"at": "voting+2s", "do": "wipe", "node": "board:2"},
+		{"at": "voting+2s", "do": "rollback", "node": "board:4", "age_seconds": 1},
+		{"at": "close-1s", "do": "pause", "node": "board:leader", "for_seconds": 0.5},
+		{"at": "close+0s", "do": "kill", "node": "board:leader"},
+		{"at": "voting+1s", "do": "cheat", "node": "mixer:2"},
+		{"at": "proof:50%", "do": "rollback", "node": "mixer:4", "age_seconds": 1}]`),
+		workload.Standard, testSuite, newOptions(t))
+}
+
+func TestC4EveryVoterIsServedWithTwoIssuersDown(t *testing.T) {
+	t.Parallel()
+	// The issuers that most voters ask first stay down until long after the run.
+	w := newWorkload(t, 400, 1, `"intake_zipf": 2`)
+	o, counts := newOptions(t), workload.Counts{election.Board: 3, election.Issuer: 5, election.Intake: 2, election.Mixer: 1}
+	w.Faults = []workload.Fault{
+		{At: "close-1.1s", Do: workload.Kill, Node: "issuer:1", ForSeconds: 3600},
+		{At: "close-1.1s", Do: workload.Pause, Node: "issuer:2", ForSeconds: 3600},
+	}
+	if r := rehearse(t, w, counts, testSuite, o); r.Saved != 400 {
+		t.Errorf("%d of 400 were saved", r.Saved)
+	}
+}
+
+func TestASavedPollIsMixedAgain(t *testing.T) {
+	t.Parallel()
+	w, saved, again := newWorkload(t, 50, 0.5, `"faults": [{"at": "proof:10%", "do": "kill", "node": "mixer:2"}]`), newOptions(t), newOptions(t)
+	saved.Save, again.From = true, saved.Dir
+	rehearse(t, w, small, testSuite, saved)
+	if r := rehearse(t, w, small, testSuite, again); r.Counted != 50 || !r.Faults[0].Fired {
+		t.Errorf("%d counted, with the faults %+v", r.Counted, r.Faults)
+	}
+}
+
+func TestSeveralMachinesMakeOneReport(t *testing.T) {
+	t.Parallel()
+	// One address spelled four ways stands for four machines.
+	machines, err := ParseHosts(`
+		127.0.0.1           board board issuer mixer
+		::ffff:127.0.0.1    board intake mixer voters # This one conducts.
+		::ffff:7f00:1       voters
+		0::ffff:7f00:1      checker`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var ports reservations
+	defer ports.release()
+	w := newWorkload(t, 100, 1, misbehaviour, `"faults": [{"at": "voting+0.3s", "do": "isolate", "node": "board:leader", "for_seconds": 0.5}]`)
+	s, dir := testSuite, t.TempDir()
+	s.FreshTLS, s.Downloads = true, 2
+	if _, err := Prepare(dir, w, machines, s, ports.next); err != nil {
+		t.Fatal(err)
+	}
+	var playing sync.WaitGroup
+	reports, options := make([]*report.Report, len(machines)), make([]Options, len(machines))
+	for i, m := range machines {
+		options[i] = newOptions(t)
+		playing.Go(func() {
+			plan, err := LoadPlan(dir)
+			if err == nil {
+				reports[i], err = Play(t.Context(), plan, m.Host, options[i])
+			}
+			if err != nil {
+				t.Error(m.Host, err)
+			}
+		})
+	}
+	if playing.Wait(); t.Failed() {
+		return
+	}
+	if requirePass(t, reports[1], options[1]); reports[1].Voters != 100 || len(reports[1].Nodes) != 8 {
+		t.Errorf("the report has %d voters, and the nodes %v", reports[1].Voters, reports[1].Nodes)
+	}
+}
+
+func TestAnInterruptStopsTheNodes(t *testing.T) {
+	t.Parallel()
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	o := newOptions(t)
+	o.Logf = func(format string, _ ...any) {
+		if strings.HasPrefix(format, "fault") {
+			interrupt()
+		}
+	}
+	w := newWorkload(t, 100, 3600, `"faults": [{"at": "voting+0s", "do": "pause", "node": "mixer:1", "for_seconds": 3600}]`)
+	if _, err := Rehearse(ctx, w, small, testSuite, o); err == nil {
+		t.Error("an interrupted rehearsal did not fail")
+	}
+	commands, _ := filepath.Glob("/proc/*/cmdline")
+	for _, path := range commands {
+		if command, _ := os.ReadFile(path); strings.Contains(string(command), o.Dir) {
+			t.Errorf("%q is still running", command)
+		}
+	}
+}
+
+func TestBadHostsFilesAreRefused(t *testing.T) {
+	for text, want := range map[string]string{
+		"a voters checker\nb bord": "line 2", "a voters checker\na board": "line 2", "a": "line 1",
+		"a board checker": "voters", "a voters checker\nb checker": "checker",
+	} {
+		if _, err := ParseHosts(text); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %v, want an error about %s", text, err, want)
+		}
+	}
+}
+
+func FuzzParseHosts(f *testing.F) {
+	f.Add("a board voters # conducts\nb checker mixer mixer")
+	f.Fuzz(func(t *testing.T, text string) {
+		machines, err := ParseHosts(text)
+		for _, who := range machines.counts().Nodes() {
+			if hosts := machines.with(func(m Machine) bool { return slices.Contains(m.Nodes, who) }); err == nil && len(hosts) != 1 {
+				t.Errorf("%s is on the hosts %q", who, hosts)
+			}
+		}
+	})
+}

@@ -1,0 +1,96 @@
+// Package report holds the outcome of a rehearsal, and works out its figures
+// from the history. Percentiles are exact, by nearest rank.
+package report
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+
+	"hustings/internal/rehearsal/host"
+	"hustings/internal/rehearsal/workload"
+)
+
+// Report is the outcome of a rehearsal. docs/rehearsal.md explains each field.
+type Report struct {
+	OK             bool   `json:"ok"`
+	Name           string `json:"name"`
+	Suite          string `json:"suite"`
+	Election       string `json:"election"`
+	Voters         int    `json:"voters"`
+	Saved          int    `json:"saved"`
+	Counted        int    `json:"counted"`
+	WithoutReceipt int    `json:"without_receipt"`
+
+	Wait            Percentiles `json:"wait_ms"`
+	Segments        []Segment   `json:"segments"`
+	CloseToVerified float64     `json:"close_to_verified_s"`
+	Faults          []Fault     `json:"faults"`
+	Violations      []string    `json:"violations"`
+
+	Nodes map[string]host.Usage `json:"nodes"`
+	// Generators has the cost of each machine's own rehearsal process, by host.
+	Generators map[string]host.Usage `json:"generators"`
+	// Late is how long after their moments the generator started the voters.
+	Late  Percentiles `json:"generator_late_ms"`
+	Setup float64     `json:"setup_s"`
+	Mix   []Event     `json:"mix"`
+	// Rejected has the wrong shuffles and decryptions that the checker named.
+	Rejected      []string `json:"rejected,omitempty"`
+	DownloadedMiB float64  `json:"downloaded_mib,omitempty"`
+	Timeline      []Second `json:"timeline"`
+}
+
+// Segment has the waits of the voters of one segment of arrivals.
+type Segment struct {
+	PerSecond float64     `json:"per_second"`
+	Wait      Percentiles `json:"wait_ms"`
+}
+
+// Fault is a fault of the workload, and what came of it.
+type Fault struct {
+	workload.Fault
+	Fired bool `json:"fired"`
+	// Hit and FiredAt say which node it hit, and how long after the start.
+	Hit     string  `json:"hit,omitempty"`
+	FiredAt float64 `json:"fired_at_s,omitempty"`
+	// WaitAfter is the p99 wait of the voters who arrived in the next 10 s.
+	WaitAfter float64 `json:"wait_p99_ms_next_10s"`
+}
+
+// Event is an entry that follows the close, and when a reader first saw it.
+type Event struct {
+	AfterClose float64 `json:"after_close_s"`
+	Entry      string  `json:"entry"`
+	Party      string  `json:"party,omitempty"`
+}
+
+// Second has the voters who arrived in one second.
+type Second struct {
+	Second   int         `json:"second"`
+	Arrivals int         `json:"arrivals"`
+	Wait     Percentiles `json:"wait_ms"`
+	LateMax  float64     `json:"late_max_ms"`
+}
+
+// Write stores the report as JSON.
+func (r *Report) Write(path string) error {
+	data, err := json.MarshalIndent(r, "", " ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(data, '\n'), 0o600)
+}
+
+// Summarise writes the main figures, and every violation, for a person to read.
+func (r *Report) Summarise(w io.Writer) {
+	fmt.Fprintf(w, "%d voters: %d saved, %d counted, %d without a receipt\n", r.Voters, r.Saved, r.Counted, r.WithoutReceipt)
+	fmt.Fprintf(w, "wait: p50 %.0f ms, p99 %.0f ms, max %.0f ms\n", r.Wait.P50, r.Wait.P99, r.Wait.Max)
+	if r.CloseToVerified > 0 {
+		fmt.Fprintf(w, "close to verified: %.2f s\n", r.CloseToVerified)
+	}
+	for _, v := range r.Violations {
+		fmt.Fprintln(w, "violation:", v)
+	}
+}
