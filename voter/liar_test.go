@@ -1,0 +1,158 @@
+package voter_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"hustings/internal/election"
+	"hustings/internal/record"
+	"hustings/voter"
+	"hustings/voter/votertest"
+)
+
+func answer(body []byte) votertest.Lie {
+	return func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { _, _ = w.Write(body) }
+}
+
+func refuse(err error) votertest.Lie {
+	return func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { record.WriteProblem(w, err) }
+}
+
+func dead(http.ResponseWriter, *http.Request, http.Handler) { panic(http.ErrAbortHandler) }
+
+func silent(_ http.ResponseWriter, r *http.Request, _ http.Handler) {
+	_, _ = io.Copy(io.Discard, r.Body) // The server then notices when the client leaves.
+	<-r.Context().Done()
+}
+
+// Two issuers and two intake nodes, the ones asked first, misbehave in each way.
+func TestC4AndC6VoterIsServedDespiteLiars(t *testing.T) {
+	p := votertest.Start(t, election.Production).Open()
+	setup := newBooth(t, p)
+	otherShare := must(setup.post(election.Issuer, 0, "/claim", setup.claim(p.NextMember()).Entry))
+	otherReceipt := must(setup.Cast(setup.ctx, setup.ballot(), 0))
+	for name, lie := range map[string]votertest.Lie{
+		"dead":                  dead,
+		"silent":                silent,
+		"busy":                  refuse(record.Problemf(record.Busy, "busy")),
+		"empty answer":          answer(nil),
+		"no point":              answer(bytes.Repeat([]byte{0xff}, 48)),
+		"another voter's share": answer(otherShare),
+		"another's receipt":     answer(otherReceipt.Text()),
+		"endless answer":        answer(make([]byte, 4*record.MaxReceiptSize)),
+		"taken without proof":   refuse(record.Problemf(election.Taken, "taken")),
+		"taken by a stranger":   refuse(&record.TakenError{Earlier: otherReceipt}),
+		"redirect": func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+			if r.URL.Path == "/elsewhere" {
+				t.Error("the client followed a redirect")
+			}
+			http.Redirect(w, r, "/elsewhere", http.StatusTemporaryRedirect)
+		},
+		"reply lost": func(_ http.ResponseWriter, r *http.Request, honest http.Handler) {
+			honest.ServeHTTP(httptest.NewRecorder(), r)
+			panic(http.ErrAbortHandler)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for i := range 2 {
+				p.Replace(t, election.Issuer, i, lie)
+				p.Replace(t, election.Intake, i, lie)
+			}
+			b := newBooth(t, p)
+			together(5, func(int) {
+				ballot := b.ballot()
+				if receipt := must(b.Cast(b.ctx, ballot, 0)); !bytes.Equal(receipt.Entry, b.Encode(ballot)) {
+					t.Error("the receipt is for another entry")
+				}
+			})
+		})
+	}
+
+	t.Run("a minority refuses", func(t *testing.T) {
+		closed := refuse(record.Problemf(election.TooLate, "the poll has closed"))
+		p.Replace(t, election.Issuer, 0, closed)
+		p.Replace(t, election.Issuer, 1, closed)
+		p.Replace(t, election.Intake, 0, closed)
+		p.Replace(t, election.Intake, 1, dead)
+		b := newBooth(t, p)
+		must(b.Cast(b.ctx, b.ballot(), 0))
+	})
+
+	t.Run("three wrong shares", func(t *testing.T) {
+		for _, i := range []int{0, 2, 4} {
+			p.Replace(t, election.Issuer, i, answer(otherShare))
+		}
+		b := newBooth(t, p)
+		_, err := b.Obtain(b.ctx, b.claim(p.NextMember()), 0)
+		if err == nil || !strings.Contains(err.Error(), "issuer:1, issuer:3, issuer:5") {
+			t.Errorf("got %v, want the liars' names", err)
+		}
+	})
+}
+
+func TestClientOutlastsAnOutage(t *testing.T) {
+	b := newBooth(t, votertest.Start(t, election.TestSmall).Open())
+	ballot := b.ballot()
+	var failures atomic.Int32
+	b.Replace(t, election.Intake, 0, silent)
+	b.Replace(t, election.Intake, 1, dead)
+	b.Replace(t, election.Intake, 2, func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+		if failures.Add(1) == 1 {
+			record.WriteProblem(w, record.Problemf(record.Busy, "busy"))
+			return
+		}
+		honest.ServeHTTP(w, r)
+	})
+	must(b.Cast(b.ctx, ballot, 0))
+}
+
+func TestOneRefusalIsNeverReportedAsFact(t *testing.T) {
+	b := newBooth(t, votertest.Start(t, election.TestSmall).Open())
+	ballot := b.ballot()
+	ctx, cancel := context.WithCancel(b.ctx)
+	var asked atomic.Int32
+	b.Replace(t, election.Intake, 0, refuse(record.Problemf(election.TooLate, "closed\x1b[2J")))
+	b.Replace(t, election.Intake, 1, dead)
+	b.Replace(t, election.Intake, 2, func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+		if asked.Add(1) == 3 {
+			cancel()
+		}
+		dead(w, r, honest)
+	})
+	_, err := b.Cast(ctx, ballot, 0)
+	if !errors.Is(err, context.Canceled) || errors.As(err, new(*voter.Refusal)) {
+		t.Errorf("got %v, want only the end of the context", err)
+	}
+	if text := err.Error(); !strings.Contains(text, "intake:1: closed") || strings.Contains(text, "\x1b") {
+		t.Errorf("the error should quote the node, without its control characters: %q", text)
+	}
+}
+
+func TestC7RequestsCarryNothingButTheEntry(t *testing.T) {
+	b := newBooth(t, votertest.Start(t, election.TestSmall).Open())
+	var seen atomic.Int32
+	inspect := func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+		seen.Add(1)
+		for name := range r.Header {
+			if !slices.Contains([]string{"Accept-Encoding", "Content-Length", "User-Agent"}, name) {
+				t.Errorf("a request has the header %s", name)
+			}
+		}
+		http.SetCookie(w, &http.Cookie{Name: "member", Value: "7", Expires: time.Now().Add(time.Hour)})
+		honest.ServeHTTP(w, r)
+	}
+	b.Replace(t, election.Issuer, 0, inspect)
+	b.Replace(t, election.Intake, 0, inspect)
+	if must(b.Cast(b.ctx, b.ballot(), 0)); seen.Load() < 2 {
+		t.Errorf("only %d requests were inspected", seen.Load())
+	}
+}

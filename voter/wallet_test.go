@@ -1,0 +1,150 @@
+package voter_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"hustings/internal/election"
+	"hustings/internal/electiontest"
+	"hustings/voter"
+	"hustings/voter/votertest"
+)
+
+// interrupt makes the nodes of a role act on a request, and ends the returned
+// context before the voter can hear of it.
+func interrupt(t *testing.T, b booth, role election.Role) context.Context {
+	ctx, cancel := context.WithCancel(b.ctx)
+	for i := range b.Cards(role) {
+		b.Replace(t, role, i, func(_ http.ResponseWriter, r *http.Request, honest http.Handler) {
+			honest.ServeHTTP(httptest.NewRecorder(), r)
+			cancel()
+		})
+	}
+	return ctx
+}
+
+func TestV3VoteResumesAfterALostReply(t *testing.T) {
+	b := newBooth(t, votertest.Start(t, election.TestSmall).Open())
+	dir, codes := t.TempDir(), b.NextMember()
+	first := must(b.Encrypt(someMarks))
+	for _, role := range []election.Role{election.Issuer, election.Intake} {
+		t.Run(string(role), func(t *testing.T) {
+			wallet := must(b.Wallet(dir, codes))
+			if _, err := wallet.Vote(interrupt(t, b, role), first, 0); err == nil || wallet.Receipt() != nil {
+				t.Fatal("the vote succeeded without a reply")
+			}
+		})
+	}
+	wallet := must(b.Wallet(dir, codes))
+	if wallet.Unfinished(otherMarks) != nil {
+		t.Error("other marks would be replaced by the unfinished ones")
+	}
+	receipt := must(wallet.Vote(b.ctx, wallet.Unfinished(voter.Marks{{2, 1}, {3, 1}, someMarks[2]}), 0))
+	if !bytes.Equal(must(voter.BallotOf(b.Poll.Election, receipt)).Ciphertext, first.Ciphertext) {
+		t.Error("the receipt is not for the first encryption")
+	}
+	if wallet.Receipt().Index != receipt.Index || wallet.Unfinished(someMarks) != nil {
+		t.Error("the wallet should keep the receipt and forget the marks")
+	}
+}
+
+func TestRecoveryCodeCarriesAVoteToAnotherDevice(t *testing.T) {
+	b := newBooth(t, votertest.Start(t, election.TestSmall).Open())
+	codes := b.NextMember()
+	home, away, stranger := must(b.Wallet(t.TempDir(), codes)), must(b.Wallet(t.TempDir(), codes)), must(b.Wallet(t.TempDir(), codes))
+	must(home.Claim(b.ctx))
+	if _, err := stranger.Claim(b.ctx); !errors.As(err, new(*voter.TakenError)) {
+		t.Errorf("a claim with another secret gave %v", err)
+	}
+	secret := must(voter.ParseRecoveryCode(b.Poll.Election, strings.ToLower(must(home.Secret()).RecoveryCode(b.Poll.Election))))
+	if stranger.Restore(secret) == nil {
+		t.Error("an earlier secret was replaced")
+	}
+	if err := away.Restore(secret); err != nil {
+		t.Fatal(err)
+	}
+	receipt := must(away.Vote(b.ctx, must(b.Encrypt(someMarks)), 0))
+	if _, err := home.Vote(b.ctx, must(b.Encrypt(otherMarks)), 0); !errors.As(err, new(*voter.TakenError)) {
+		t.Errorf("a second ballot gave %v", err)
+	}
+	if home.Receipt().Index != receipt.Index {
+		t.Error("the first device did not keep the proof of the ballot that counts")
+	}
+}
+
+func TestNothingIsSentWithoutAStoredSecret(t *testing.T) {
+	b := newBooth(t, votertest.Start(t, election.TestSmall).Open())
+	for i := range b.Issuers {
+		b.Replace(t, election.Issuer, i, func(http.ResponseWriter, *http.Request, http.Handler) { t.Error("a claim was sent") })
+	}
+	damaged := must(b.Wallet(t.TempDir(), b.NextMember()))
+	must(damaged.Secret())
+	file := filepath.Join(filepath.Dir(damaged.ReceiptPath()), "secret")
+	if err := os.WriteFile(file, []byte("junk"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for _, wallet := range []*voter.Wallet{damaged, must(b.Wallet(file, b.NextMember()))} {
+		if _, err := wallet.Claim(b.ctx); err == nil {
+			t.Error("claimed")
+		}
+	}
+	if string(must(os.ReadFile(file))) != "junk" {
+		t.Error("a damaged secret was replaced")
+	}
+}
+
+func TestChallenge(t *testing.T) {
+	b := newBooth(t, votertest.Start(t, election.Production))
+	x, other := must(b.Encrypt(someMarks)), must(b.Encrypt(someMarks))
+	opened, marks, err := b.OpenChallenge(b.Challenge(x))
+	if err != nil || !reflect.DeepEqual(marks, someMarks) || voter.Fingerprint(opened.Ciphertext) != voter.Fingerprint(x.Ciphertext) {
+		t.Errorf("opened %v, %v", marks, err)
+	}
+	if voter.Fingerprint(x.Ciphertext) == voter.Fingerprint(other.Ciphertext) {
+		t.Error("two encryptions share a fingerprint")
+	}
+	other.Ciphertext = x.Ciphertext
+	spoiled := must(b.EncryptPayloads([]voter.Payload{voter.Payload(bytes.Repeat([]byte{0xff}, 30))}))
+	for name, x := range map[string]*voter.Encryption{
+		"wrong randomness": other, "spoiled": spoiled, "no randomness": {Ciphertext: slices.Clone(x.Ciphertext)},
+	} {
+		if _, _, err := b.OpenChallenge(b.Challenge(x)); !errors.Is(err, voter.ErrDishonest) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func FuzzOpenChallenge(f *testing.F) {
+	client := votertest.Start(f, election.TestSmall).Client()
+	f.Add(client.Challenge(must(client.Encrypt(someMarks))))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		x, marks, err := client.OpenChallenge(data)
+		if err != nil {
+			return
+		}
+		if _, again, err := client.OpenChallenge(client.Challenge(x)); err != nil || !reflect.DeepEqual(again, marks) {
+			t.Fatalf("opened %v, and then %v, %v", marks, again, err)
+		}
+	})
+}
+
+func FuzzParseRecoveryCode(f *testing.F) {
+	e := electiontest.New(f, electiontest.Config{}).Election
+	f.Add(voter.Secret{1, 2, 3}.RecoveryCode(e))
+	f.Add(e.FormatCode(voter.Code{Slot: 5}))
+	f.Fuzz(func(t *testing.T, typed string) {
+		secret, err := voter.ParseRecoveryCode(e, typed)
+		if err == nil && secret.RecoveryCode(e) != election.Spell(must(election.ReadSpelling(typed, "code"))) {
+			t.Fatal("accepted a code that no secret has")
+		}
+	})
+}
