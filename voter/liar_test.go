@@ -36,6 +36,7 @@ func silent(_ http.ResponseWriter, r *http.Request, _ http.Handler) {
 
 // Two issuers and two intake nodes, the ones asked first, misbehave in each way.
 func TestC4AndC6VoterIsServedDespiteLiars(t *testing.T) {
+	t.Parallel()
 	p := votertest.Start(t, election.Production).Open()
 	setup := newBooth(t, p)
 	otherShare := must(setup.post(election.Issuer, 0, "/claim", setup.claim(p.NextMember()).Entry))
@@ -100,6 +101,7 @@ func TestC4AndC6VoterIsServedDespiteLiars(t *testing.T) {
 }
 
 func TestClientOutlastsAnOutage(t *testing.T) {
+	t.Parallel()
 	b := newBooth(t, votertest.Start(t, election.TestSmall).Open())
 	ballot := b.ballot()
 	var failures atomic.Int32
@@ -116,6 +118,7 @@ func TestClientOutlastsAnOutage(t *testing.T) {
 }
 
 func TestOneRefusalIsNeverReportedAsFact(t *testing.T) {
+	t.Parallel()
 	b := newBooth(t, votertest.Start(t, election.TestSmall).Open())
 	ballot := b.ballot()
 	ctx, cancel := context.WithCancel(b.ctx)
@@ -138,6 +141,7 @@ func TestOneRefusalIsNeverReportedAsFact(t *testing.T) {
 }
 
 func TestC7RequestsCarryNothingButTheEntry(t *testing.T) {
+	t.Parallel()
 	b := newBooth(t, votertest.Start(t, election.TestSmall).Open())
 	var seen atomic.Int32
 	inspect := func(w http.ResponseWriter, r *http.Request, honest http.Handler) {

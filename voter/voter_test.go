@@ -82,6 +82,7 @@ func together(n int, f func(i int)) {
 }
 
 func TestEachPhaseGivesItsAnswer(t *testing.T) {
+	t.Parallel()
 	b := newBooth(t, votertest.Start(t, election.TestSmall))
 	early, late := b.ballot(), b.ballot()
 	_, err := b.Cast(b.ctx, early, voter.AnyNode)
@@ -109,6 +110,7 @@ func TestEachPhaseGivesItsAnswer(t *testing.T) {
 }
 
 func TestRetriesAndRivals(t *testing.T) {
+	t.Parallel()
 	b := newBooth(t, votertest.Start(t, election.TestSmall).Open())
 	together(20, func(int) {
 		claim, credentials := b.claim(b.NextMember()), make([]voter.Credential, 5)
@@ -135,6 +137,7 @@ func TestRetriesAndRivals(t *testing.T) {
 }
 
 func TestIneligibleVotersAreRefused(t *testing.T) {
+	t.Parallel()
 	b := newBooth(t, votertest.Start(t, election.TestSmall).Open())
 	for reason, spoil := range map[election.Reason]func([]voter.Code){
 		election.Forged:    func(c []voter.Code) { c[1].Secret[0]++ },
@@ -151,6 +154,7 @@ func TestIneligibleVotersAreRefused(t *testing.T) {
 }
 
 func TestC1IssuersSignOneRequestForEachVoter(t *testing.T) {
+	t.Parallel()
 	b := newBooth(t, votertest.Start(t, election.TestSmall).Open())
 	secrets := []voter.Secret{voter.NewSecret(), voter.NewSecret(), voter.NewSecret(), voter.NewSecret(), voter.NewSecret()}
 	members := [][]voter.Code{b.NextMember(), b.NextMember(), b.NextMember()}
@@ -172,6 +176,7 @@ func TestC1IssuersSignOneRequestForEachVoter(t *testing.T) {
 }
 
 func TestC5RestartedIssuersSignTheSameAndNothingElse(t *testing.T) {
+	t.Parallel()
 	b := newBooth(t, votertest.Start(t, election.Production).Open())
 	codes := b.NextMember()
 	claim := b.claim(codes)
@@ -192,6 +197,7 @@ func TestC5RestartedIssuersSignTheSameAndNothingElse(t *testing.T) {
 }
 
 func TestP3CopiedBallotIsRefused(t *testing.T) {
+	t.Parallel()
 	b := newBooth(t, votertest.Start(t, election.Production).Open())
 	victim, thief := b.ballot(), b.credential()
 	stolen := *victim
@@ -204,6 +210,7 @@ func TestP3CopiedBallotIsRefused(t *testing.T) {
 }
 
 func TestP4RelatedCiphertextIsRefused(t *testing.T) {
+	t.Parallel()
 	b := newBooth(t, votertest.Start(t, election.Production).Open())
 	victim, thief := b.ballot(), b.credential()
 	own := must(b.Encrypt(otherMarks))
@@ -240,6 +247,7 @@ func TestP4RelatedCiphertextIsRefused(t *testing.T) {
 }
 
 func TestForgeriesDoNotHurtTheirBatch(t *testing.T) {
+	t.Parallel()
 	b := newBooth(t, votertest.Start(t, election.Production).Open())
 	ballots := make([]*voter.Ballot, 60)
 	together(len(ballots), func(i int) { ballots[i] = b.ballot() })

@@ -23,6 +23,7 @@ import (
 // context before the voter can hear of it.
 func interrupt(t *testing.T, b booth, role election.Role) context.Context {
 	ctx, cancel := context.WithCancel(b.ctx)
+	t.Cleanup(cancel)
 	for i := range b.Cards(role) {
 		b.Replace(t, role, i, func(_ http.ResponseWriter, r *http.Request, honest http.Handler) {
 			honest.ServeHTTP(httptest.NewRecorder(), r)
@@ -33,6 +34,7 @@ func interrupt(t *testing.T, b booth, role election.Role) context.Context {
 }
 
 func TestV3VoteResumesAfterALostReply(t *testing.T) {
+	t.Parallel()
 	b := newBooth(t, votertest.Start(t, election.TestSmall).Open())
 	dir, codes := t.TempDir(), b.NextMember()
 	first := must(b.Encrypt(someMarks))
@@ -58,6 +60,7 @@ func TestV3VoteResumesAfterALostReply(t *testing.T) {
 }
 
 func TestRecoveryCodeCarriesAVoteToAnotherDevice(t *testing.T) {
+	t.Parallel()
 	b := newBooth(t, votertest.Start(t, election.TestSmall).Open())
 	codes := b.NextMember()
 	home, away, stranger := must(b.Wallet(t.TempDir(), codes)), must(b.Wallet(t.TempDir(), codes)), must(b.Wallet(t.TempDir(), codes))
@@ -82,6 +85,7 @@ func TestRecoveryCodeCarriesAVoteToAnotherDevice(t *testing.T) {
 }
 
 func TestNothingIsSentWithoutAStoredSecret(t *testing.T) {
+	t.Parallel()
 	b := newBooth(t, votertest.Start(t, election.TestSmall).Open())
 	for i := range b.Issuers {
 		b.Replace(t, election.Issuer, i, func(http.ResponseWriter, *http.Request, http.Handler) { t.Error("a claim was sent") })
@@ -103,6 +107,7 @@ func TestNothingIsSentWithoutAStoredSecret(t *testing.T) {
 }
 
 func TestChallenge(t *testing.T) {
+	t.Parallel()
 	b := newBooth(t, votertest.Start(t, election.Production))
 	x, other := must(b.Encrypt(someMarks)), must(b.Encrypt(someMarks))
 	opened, marks, err := b.OpenChallenge(b.Challenge(x))

@@ -1,0 +1,59 @@
+package voter
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"os"
+	"testing"
+
+	"hustings/internal/crypto/blindsig"
+	"hustings/internal/crypto/group"
+	"hustings/internal/election"
+)
+
+func TestSpecificationVectors(t *testing.T) {
+	data, err := os.ReadFile("../docs/specification/vectors/voter.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var v struct {
+		Election         election.Hash `json:"election"`
+		Secret           string        `json:"secret"`
+		RecoveryCode     string        `json:"recovery_code"`
+		CredentialSecret string        `json:"credential_secret"`
+		Credential       string        `json:"credential"`
+		BlindingSecret   string        `json:"blinding_secret"`
+		Blinded          string        `json:"blinded"`
+		Ciphertext       string        `json:"ciphertext"`
+		Fingerprint      string        `json:"fingerprint"`
+		BadRecoveryCodes []string      `json:"bad_recovery_codes"`
+	}
+	if err := json.Unmarshal(data, &v); err != nil {
+		t.Fatal(err)
+	}
+	e := &Election{ID: v.Election, Group: group.Ristretto255(), Blind: blindsig.BLS12381()}
+	secret, err := ParseRecoveryCode(e, v.RecoveryCode)
+	if err != nil {
+		t.Fatal(err)
+	}
+	key, blinding := secret.derive(e)
+	claim := (&Client{e: e}).blindBatch([]Secret{secret})[0]
+	ciphertext, _ := hex.DecodeString(v.Ciphertext)
+	for _, c := range [][2]string{
+		{hex.EncodeToString(secret[:]), v.Secret},
+		{hex.EncodeToString(key.Bytes()), v.CredentialSecret},
+		{hex.EncodeToString(claim.credential.Key[:]), v.Credential},
+		{hex.EncodeToString(blinding[:]), v.BlindingSecret},
+		{hex.EncodeToString(new(claim.request.Blinded())[:]), v.Blinded},
+		{Fingerprint(ciphertext), v.Fingerprint},
+	} {
+		if c[0] != c[1] {
+			t.Errorf("got %s, want %s", c[0], c[1])
+		}
+	}
+	for _, bad := range v.BadRecoveryCodes {
+		if _, err := ParseRecoveryCode(e, bad); err == nil {
+			t.Errorf("accepted %s", bad)
+		}
+	}
+}
