@@ -64,7 +64,9 @@ func TestWholeElection(t *testing.T) {
 	}
 	var list election.Blob
 	step(func() { list = c.Shuffle(input, 0, 0) })
-	step(func() { c.PostShuffle(c.NewShuffle(1, 1, list, func(rows []byte) { copy(rows, rows[c.CiphertextSize():]) })) })
+	step(func() {
+		c.PostShuffle(c.NewShuffle(1, 1, list, func(rows []byte) { copy(rows, rows[c.CiphertextSize():]) }))
+	})
 	c.eventually("the cheat is named", func() bool { return len(c.at(3).status().Mixers[1].Rejected) == 1 })
 	c.awaitWaitingFor(3, "mixer:2")
 	step(func() { list = c.Shuffle(list, 1, 1, 2) })

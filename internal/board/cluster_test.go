@@ -196,7 +196,7 @@ func (c *cluster) start(replicas ...int) {
 		m := c.replicas[i]
 		c.check(os.MkdirAll(m.dir, 0o700))
 		id := must(node.NewIdentity(c.Election, m.network, c.Key(election.Board, i), election.Board))
-		n := node.New(id, slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: logLevel()})))
+		n := node.New(id, slog.New(c.logHandler()))
 		n.DataDir, n.PublicListener, n.PeerListener = m.dir, listen(), listen()
 		options := c.options
 		options.Clock = func() time.Time { return time.Now().Add(time.Duration(m.skew.Load())) }
@@ -212,11 +212,11 @@ func (c *cluster) start(replicas ...int) {
 	}
 }
 
-func logLevel() slog.Level {
-	if testing.Verbose() {
-		return slog.LevelInfo
+func (c *cluster) logHandler() slog.Handler {
+	if t, ok := c.t.(*testing.T); ok {
+		return slog.NewTextHandler(t.Output(), nil)
 	}
-	return slog.LevelWarn
+	return slog.DiscardHandler
 }
 
 // stop stops replicas, none of which may have failed.
