@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"hustings/internal/chunk"
@@ -28,6 +29,7 @@ type remote struct {
 	client  *http.Client
 	follow  bool
 	scratch *chunk.Store
+	peers   []chunk.Peer
 	*chunk.Swarm
 }
 
@@ -75,8 +77,22 @@ func (r *remote) open(ctx context.Context, e *election.Election) (*record.Log, c
 	add(election.Board)
 	log := record.NewLog(e, slices.Clone(peers))
 	add(election.Mixer)
-	r.Swarm = chunk.NewSwarm(r.scratch, peers)
+	r.peers, r.Swarm = peers, chunk.NewSwarm(r.scratch, peers)
 	return log, r
+}
+
+// anticipate takes lists and entries straight from the mixers of a closed poll,
+// ahead of the log, until ctx ends. Nothing that it gets counts until it is logged.
+func (r *remote) anticipate(ctx context.Context, e *Engine) {
+	status, _ := e.Status()
+	r.Prefetch(status.Input)
+	var wg sync.WaitGroup
+	for _, peer := range r.peers {
+		if peer.Mixer {
+			wg.Go(func() { record.WatchMixer(ctx, peer, func(m record.MixerReport) { e.Preview(m.Entry) }) })
+		}
+	}
+	wg.Wait()
 }
 
 // Get implements chunk.Source.

@@ -157,9 +157,12 @@ func (c *checker) checkRecord(ctx context.Context, state *election.State) error 
 		case *election.Ballot:
 			repeats.add(index, entry.Ciphertext)
 		case *election.Close:
-			if status, _ := engine.Status(); online && c.Follow {
-				server.Prefetch(status.Input)
-			}
+			g.Go(func() error {
+				if online && c.Follow {
+					server.anticipate(working, engine)
+				}
+				return nil
+			})
 			g.Go(func() error {
 				c.report.RepeatedRandomness = repeats.groups()
 				return nil
@@ -240,8 +243,7 @@ func checkOutcome(state *election.State, s Status) error {
 			len(s.Chain), len(s.Order), nameOfLast(s), lastRejection(s, next))
 	}
 	if s.Count == nil {
-		missing := s.Undecrypted
-		return failf(checkDecrypted, joinParties(missing), "there is no valid decryption of the last list%s", lastRejection(s, missing...))
+		return failf(checkDecrypted, joinParties(s.Undecrypted), "there is no valid decryption of the last list%s", lastRejection(s, s.Undecrypted...))
 	}
 	if summary.Phase != election.Final {
 		return failf(checkFinished, theBoard, "the mix is complete, but the replicas have not signed a result")

@@ -87,6 +87,23 @@ func TestApprovalAndMotionReports(t *testing.T) {
 	}
 }
 
+func TestMargin(t *testing.T) {
+	for ballots, want := range map[string]string{
+		"3 1\n9 1 0\n4 2 0\n1 3 0\n":   "5.00000", // elected at once
+		"3 1\n5 1 0\n4 2 0\n3 3 2 0\n": "2.00000", // elected on a transfer
+		"3 1\n5 1 0\n4 2 0\n3 3 0\n":   "1.00000", // elected by the last exclusion
+		"3 3\n5 1 0\n":                 "none",
+	} {
+		result, got := mustReadBLT(t, ballots+"0\nA\nB\nC\n").Count(Seed{}), "none"
+		if margin, ok := result.Margin(); ok {
+			got = margin.String()
+		}
+		if got != want {
+			t.Errorf("%q: margin %s, want %s", ballots, got, want)
+		}
+	}
+}
+
 type vector struct {
 	Name     string `json:"name"`
 	Contests []struct {

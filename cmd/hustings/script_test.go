@@ -1,0 +1,65 @@
+package main
+
+import (
+	"errors"
+	"os/exec"
+	"strconv"
+	"testing"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"hustings/internal/count"
+	"hustings/internal/election"
+	"hustings/internal/electiontest"
+)
+
+func TestMain(m *testing.M) {
+	testscript.Main(m, map[string]func(){"hustings": main})
+}
+
+// TestScripts runs each file in testdata. Beside testscript's own commands:
+//
+//	exits STATUS PROGRAM ARG...    runs a program that must exit with STATUS
+//	record NAME DIR                saves one of the records in scriptRecords
+func TestScripts(t *testing.T) {
+	records := scriptRecords(t)
+	testscript.Run(t, testscript.Params{
+		Dir: "testdata",
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){
+			"exits": func(ts *testscript.TestScript, _ bool, args []string) {
+				status, err := 0, ts.Exec(args[1], args[2:]...)
+				if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+					status, err = exit.ExitCode(), nil
+				}
+				if ts.Check(err); strconv.Itoa(status) != args[0] {
+					ts.Fatalf("exit status %d, want %s", status, args[0])
+				}
+			},
+			"record": func(ts *testscript.TestScript, _ bool, args []string) {
+				ts.Check(records[args[0]].Save(ts.MkAbs(args[1])))
+			},
+		},
+	})
+}
+
+// scriptRecords returns records of one election, and a test-small one.
+func scriptRecords(t *testing.T) map[string]electiontest.Files {
+	closed := func(suite string) *electiontest.Poll {
+		p := electiontest.New(t, electiontest.Config{Suite: suite, Mixers: 2})
+		p.Open()
+		p.Vote(count.Marks{{1, 3}, {1, 2}, {count.For}}, count.Marks{{1, 3}, {2}, {count.For}}, count.Marks{{3}, {}, {count.Against}})
+		p.Close()
+		return p
+	}
+	p, small := closed(election.Production), closed(election.TestSmall)
+	first := p.Shuffle(p.FirstList(), 0, 0)
+	p.PostShuffle(p.NewShuffle(1, 1, first, func(rows []byte) { copy(rows, rows[first.RowSize:]) }))
+	stuck := p.Branch(t)
+	stuck.PostResult(first)
+
+	last := p.Shuffle(first, 1, 1)
+	p.Decrypt(last, 0, 1)
+	p.PostResult(last)
+	small.Finish()
+	return map[string]electiontest.Files{"cheat-redone": p.Files(), "cheat-stands": stuck.Files(), "test-small": small.Files()}
+}
