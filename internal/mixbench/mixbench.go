@@ -91,22 +91,25 @@ func measure(run func() error) (cpu, wall time.Duration, err error) {
 	return after - before, wall, err
 }
 
-// timeExchange returns the processor time of one X25519 exchange, in microseconds.
+// timeExchange returns the time of one X25519 exchange, in microseconds. It takes
+// the quickest of many runs, so that a busy machine cannot flatter figures given in X.
 func timeExchange() (float64, error) {
-	const exchanges = 4000
+	const runs, exchanges = 100, 50
 	key, err := ecdh.X25519().GenerateKey(rand.Reader)
 	if err != nil {
 		return 0, err
 	}
-	cpu, _, err := measure(func() error {
+	best := time.Duration(math.MaxInt64)
+	for range runs {
+		start := time.Now()
 		for range exchanges {
 			if _, err := key.ECDH(key.PublicKey()); err != nil {
-				return err
+				return 0, err
 			}
 		}
-		return nil
-	})
-	return round(cpu.Seconds() * 1e6 / exchanges), err
+		best = min(best, time.Since(start))
+	}
+	return round(best.Seconds() * 1e6 / exchanges), nil
 }
 
 // bench is one mixer, and a checker that shares nothing with it.

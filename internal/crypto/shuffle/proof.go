@@ -31,16 +31,17 @@ type proof struct {
 
 // layout lists the parts of a proof in order, with their lengths.
 func (pr *proof) layout(m, n, w int) (rounds [4][]part[group.Element], responses []part[group.Scalar]) {
-	return [4][]part[group.Element]{
-			{{&pr.A, m}},
-			{{&pr.B, m}},
-			{{&pr.F, m - 1}, {&pr.V, 3}, {&pr.B0, 1}, {&pr.K, 2*m - 1}, {&pr.E, (2*m - 1) * (w + 1)}},
-			{{&pr.ends, 2}, {&pr.Z, 2 * m}},
-		}, []part[group.Scalar]{
-			{&pr.left, n}, {&pr.right, n}, {&pr.zeroBlinds, 3},
-			{&pr.values, n}, {&pr.prefixes, n}, {&pr.stepBlinds, 2},
-			{&pr.exponents, n}, {&pr.masks, w}, {&pr.sumBlinds, 3},
-		}
+	rounds = [4][]part[group.Element]{
+		{{&pr.A, m}},
+		{{&pr.B, m}},
+		{{&pr.F, m - 1}, {&pr.V, 3}, {&pr.B0, 1}, {&pr.K, 2*m - 1}, {&pr.E, (2*m - 1) * (w + 1)}},
+		{{&pr.ends, 2}, {&pr.Z, 2 * m}},
+	}
+	return rounds, []part[group.Scalar]{
+		{&pr.left, n}, {&pr.right, n}, {&pr.zeroBlinds, 3},
+		{&pr.values, n}, {&pr.prefixes, n}, {&pr.stepBlinds, 2},
+		{&pr.exponents, n}, {&pr.masks, w}, {&pr.sumBlinds, 3},
+	}
 }
 
 type part[T any] struct {

@@ -30,7 +30,7 @@ type Shuffler struct {
 
 	factorsMu sync.Mutex
 	factors   map[int][]group.Points // by chunk of the input, then by component
-	started   bool                   // Shuffle has begun, and Precompute would only race it
+	started   bool                   // Shuffle has begun, so factors must not grow
 }
 
 // NewShuffler takes a fresh or recovered secret seed. The expected number of
@@ -91,8 +91,8 @@ func (s *Shuffler) computeFactors(first, rows int) []group.Points {
 
 // Shuffle returns the shuffled list of count ciphertexts. It re-encrypts each
 // chunk as it arrives and puts the rows in their places, so the whole output is
-// ready as soon as the last chunk is in. It releases the precomputed factors.
-// A malformed input gives a *CheckError.
+// ready as soon as the last chunk is in. On success it releases the
+// precomputed factors. A malformed input gives a *CheckError.
 func (s *Shuffler) Shuffle(ctx context.Context, input List, count int, work Work) ([]byte, error) {
 	if err := (Statement{Count: count, Rows: MaxRows}).check(); err != nil {
 		return nil, err
@@ -104,7 +104,7 @@ func (s *Shuffler) Shuffle(ctx context.Context, input List, count int, work Work
 	}
 	s.factorsMu.Lock()
 	precomputed := s.factors
-	s.factors, s.started = nil, true
+	s.started = true
 	s.factorsMu.Unlock()
 
 	j, output := work.start(ctx), make([]byte, count*size)
@@ -129,6 +129,9 @@ func (s *Shuffler) Shuffle(ctx context.Context, input List, count int, work Work
 	if err != nil {
 		return nil, err
 	}
+	s.factorsMu.Lock()
+	s.factors = nil
+	s.factorsMu.Unlock()
 	j.finish()
 	return output, nil
 }

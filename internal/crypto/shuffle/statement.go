@@ -32,7 +32,7 @@ type Statement struct {
 func DefaultRows(count, width int) int {
 	rows := 3
 	switch {
-	case count >= 1<<20 && width == 1:
+	case count >= 1<<19 && width == 1:
 		rows = 15
 	case count >= 1<<10 && width <= 3:
 		rows = 7
