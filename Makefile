@@ -2,25 +2,39 @@
 # that toolchain by itself. A plain `go build` gives the portable arithmetic.
 TUNED := GOTOOLCHAIN=go1.27.3 GOEXPERIMENT=simd CGO_ENABLED=0
 GOLANGCI := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+WEB_PACKAGES := web/node_modules/.package-lock.json
 
-.PHONY: build demo test lint clean
+.PHONY: pages browser build demo test lint clean
 
-build:
+build: pages
 	$(TUNED) go build -trimpath -o bin/hustings ./cmd/hustings
 
 demo: build
 	bin/hustings demo
 
-test:
+test: build browser
 	$(TUNED) go test -timeout 60m ./...
 	CGO_ENABLED=0 go test ./internal/crypto/...
+	cd web && npm test
 	go test -C internal/record/tessera ./...
 
-lint: bin/golangci-lint
+lint: bin/golangci-lint $(WEB_PACKAGES)
 	$(TUNED) bin/golangci-lint run --allow-parallel-runners
+	cd web && npm run --silent lint
+
+pages: $(WEB_PACKAGES)
+	cd web && npm run --silent build
+
+$(WEB_PACKAGES): web/package-lock.json
+	cd web && npm ci --no-audit --no-fund --loglevel=error
+
+# The browser tests use $CHROMIUM, or else the chromium on PATH.
+browser:
+	@test -n "$$CHROMIUM" || command -v chromium >/dev/null || \
+		$$(test "$$(id -u)" = 0 || echo sudo) sh -c 'apt-get update -q && DEBIAN_FRONTEND=noninteractive apt-get install -qy chromium'
 
 bin/golangci-lint:
 	GOTOOLCHAIN=go1.27.3 GOBIN=$(CURDIR)/bin go install $(GOLANGCI)
 
 clean:
-	rm -rf bin
+	rm -rf bin web/node_modules web/dist/*.html

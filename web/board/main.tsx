@@ -1,0 +1,3 @@
+import { render } from "preact";
+
+render(<main>This page is not ready yet.</main>, document.body);
