@@ -109,9 +109,9 @@ func (s StandIn) Run(ctx context.Context) error {
 func (s StandIn) serve(ctx context.Context, v *trustee.View) error {
 	for {
 		status, err := v.Engine.Wait(ctx, func(status audit.Status) bool {
-			return status.Closed && v.State.Lost(s.Mixer) && (status.Complete || s.mayShuffle(status))
+			return final(v) || status.Closed && v.State.Lost(s.Mixer) && (status.Complete || s.mayShuffle(status))
 		})
-		if err != nil {
+		if err != nil || final(v) {
 			return err
 		}
 		if status.Complete {
@@ -122,6 +122,8 @@ func (s StandIn) serve(ctx context.Context, v *trustee.View) error {
 		}
 	}
 }
+
+func final(v *trustee.View) bool { return v.State.Summary().Phase == election.Final }
 
 // mayShuffle reports whether the verified chain waits for a custodian's link
 // that this one could supply.
@@ -163,7 +165,7 @@ func (s StandIn) shuffle(ctx context.Context, v *trustee.View, status audit.Stat
 }
 
 func (s StandIn) decrypt(ctx context.Context, v *trustee.View) error {
-	for v.State.Summary().Phase < election.Final {
+	for !final(v) {
 		duty, owed, err := v.Owes(ctx, s.Mixer)
 		if err != nil || !owed {
 			return err
@@ -206,7 +208,7 @@ func (s StandIn) publish(ctx context.Context, v *trustee.View, entry election.En
 		if err := hedge.Pause(ctx, try); err != nil {
 			return err
 		}
-		if v.State.Summary().Phase == election.Final {
+		if final(v) {
 			return nil
 		}
 		replicas = append(replicas[1:], replicas[0])

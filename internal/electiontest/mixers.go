@@ -33,8 +33,14 @@ func (p *Poll) list(b election.Blob) shuffle.List {
 // Two branches of a poll that take the same steps get the same bytes.
 func (p *Poll) NewShuffle(mixer, position int, input election.Blob, spoil Spoil) *election.Completion {
 	p.t.Helper()
-	number := p.State.Mixer(mixer).Attempts + 1
-	seed := p.Key(election.Mixer, mixer).Secret(p.ID, fmt.Sprint("test seed ", number, input.Index))
+	c := p.shuffleBy(election.Party{Role: election.Mixer, Index: mixer}, p.State.Mixer(mixer).Attempts+1, position, input, spoil)
+	c.Mixer = mixer
+	return c
+}
+
+func (p *Poll) shuffleBy(author election.Party, number, position int, input election.Blob, spoil Spoil) *election.Completion {
+	p.t.Helper()
+	seed := p.keys[author].Secret(p.ID, fmt.Sprint("test seed ", number, input.Index))
 	shuffler := shuffle.NewShuffler(p.mix().Params, seed, input.Rows)
 	rows, err := shuffler.Shuffle(p.t.Context(), p.list(input), input.Rows, shuffle.Work{})
 	p.check(err)
@@ -42,10 +48,9 @@ func (p *Poll) NewShuffle(mixer, position int, input election.Blob, spoil Spoil)
 		spoil(rows)
 	}
 	c := &election.Completion{
-		Mixer: mixer, Number: number, Output: p.Write(input.RowSize, rows),
+		Number: number, Output: p.Write(input.RowSize, rows),
 		Shuffling: election.Shuffling{Position: position, Input: input.Index, Rows: shuffle.DefaultRows(input.Rows, p.Width())},
 	}
-	author := election.Party{Role: election.Mixer, Index: mixer}
 	proof, err := shuffler.Prove(p.t.Context(), audit.ShuffleStatement(author, c.Shuffling, c.Output), p.list(c.Output), shuffle.Work{})
 	p.check(err)
 	c.Proof = p.Write(1, proof)
@@ -72,8 +77,15 @@ func (p *Poll) Shuffle(list election.Blob, position int, mixers ...int) election
 // NewDecryption stores a mixer's shares of a list, and proves them. It posts nothing.
 func (p *Poll) NewDecryption(mixer int, list election.Blob, spoil Spoil) *election.Decryption {
 	p.t.Helper()
+	d := &election.Decryption{Mixer: mixer, Number: p.State.Mixer(mixer).Decryptions + 1}
+	p.decryptInto(d, p.MixerSecrets(mixer), list, spoil)
+	return d
+}
+
+func (p *Poll) decryptInto(entry election.Entry, secrets []group.Scalar, list election.Blob, spoil Spoil) {
+	p.t.Helper()
 	var shares []byte
-	secrets, params := p.MixerSecrets(mixer), p.mix().Params
+	params := p.mix().Params
 	p.check(params.Decrypt(p.t.Context(), secrets, p.list(list), list.Rows, func(rows []byte) error {
 		shares = append(shares, rows...)
 		return nil
@@ -81,12 +93,9 @@ func (p *Poll) NewDecryption(mixer int, list election.Blob, spoil Spoil) *electi
 	if spoil != nil {
 		spoil(shares)
 	}
-	d := &election.Decryption{
-		Mixer: mixer, Number: p.State.Mixer(mixer).Decryptions + 1,
-		List: list.Index, Shares: p.Write(params.ShareSize(), shares),
-	}
-	p.check(p.mix().ProveDecryption(p.t.Context(), d, secrets, p.list(list), shuffle.Work{}))
-	return d
+	d := election.DecryptionOf(entry)
+	d.List, d.Shares = list.Index, p.Write(params.ShareSize(), shares)
+	p.check(p.mix().ProveDecryption(p.t.Context(), entry, secrets, p.list(list), shuffle.Work{}))
 }
 
 // Decrypt posts an honest decryption of a list by each of the mixers.

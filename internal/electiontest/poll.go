@@ -35,7 +35,7 @@ type Config struct {
 	// Contests are by default 2 of 4 by STV, 2 of 3 by approval, and a motion.
 	Contests []count.Contest
 	// The defaults are 20 members, 2 registrars, 5 replicas, 3 issuers and 3 mixers.
-	Members, Registrars, Replicas, Issuers, Mixers int
+	Members, Registrars, Replicas, Issuers, Mixers, Custodians int
 	// Edit, if set, changes the manifest before it is fixed.
 	Edit func(*election.Manifest)
 }
@@ -82,6 +82,7 @@ func New(t testing.TB, c Config) *Poll {
 		Issuers:    cards(election.Issuer, cmp.Or(c.Issuers, 3)),
 		Intakes:    cards(election.Intake, 1),
 		Mixers:     cards(election.Mixer, cmp.Or(c.Mixers, 3)),
+		Custodians: cards(election.Custodian, c.Custodians),
 	}
 	m.ReceiptQuorum, m.IssuerThreshold = election.Majority(len(m.Replicas)), election.Majority(len(m.Issuers))
 	if c.Edit != nil {
@@ -200,6 +201,9 @@ func (p *Poll) Open() {
 	for i := range p.Mixers {
 		p.Post(p.NewMixerKey(i, p.MixerSecrets(i)), p.NewBackup(i, p.MixerSecrets(i)))
 	}
+	if len(p.Custodians) > 0 {
+		p.PostEscrows()
+	}
 	p.PostRoll()
 	p.Post(&election.Approve{}, &election.Open{})
 }
@@ -230,14 +234,7 @@ func (p *Poll) PostIssuerKeys() {
 
 // MixerSecrets returns a mixer's secret key for each element of a ballot.
 func (p *Poll) MixerSecrets(mixer int) []group.Scalar {
-	secrets := make([]group.Scalar, p.Width())
-	for i := range secrets {
-		var wide [64]byte
-		seed := p.Key(election.Mixer, mixer).Secret(p.ID, fmt.Sprint("test key ", i))
-		copy(wide[:], seed[:])
-		secrets[i] = group.ScalarFromWide(&wide)
-	}
-	return secrets
+	return p.Key(election.Mixer, mixer).BallotSecrets(p.Election)
 }
 
 // Codes returns a member's voting code from each registrar.

@@ -55,7 +55,7 @@ func (m *mixer) decryptFor(ctx context.Context, mixer int) error {
 			_ = hedge.Pause(ctx, try) // If ctx has ended, Decrypt says so.
 		}
 		if mixer == m.Self.Index {
-			duty.Secrets = Secrets(m.Election, m.Key)
+			duty.Secrets = m.Key.BallotSecrets(m.Election)
 		} else if duty.Secrets, err = m.HeldSecrets(mixer); err != nil {
 			return err
 		}

@@ -3,7 +3,6 @@ package mixer
 import (
 	"crypto/cipher"
 	"crypto/rand"
-	"crypto/sha512"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,29 +12,12 @@ import (
 
 	"golang.org/x/crypto/chacha20poly1305"
 
-	"hustings/internal/crypto/group"
 	"hustings/internal/durable"
 	"hustings/internal/election"
-	"hustings/internal/party"
 )
 
 // fileVersion is the version of the sealing key's file and of every sealed value.
 const fileVersion = 1
-
-// scalars derives one secret for each element of a ballot.
-func scalars(e *election.Election, key *party.Key, purpose string) []group.Scalar {
-	out := make([]group.Scalar, e.Width())
-	for i := range out {
-		secret := key.Secret(e.ID, fmt.Sprintf("%s/%d", purpose, i))
-		out[i] = group.ScalarFromWide(new(sha512.Sum512(secret[:])))
-	}
-	return out
-}
-
-// Secrets returns a mixer's part of each ballot key.
-func Secrets(e *election.Election, key *party.Key) []group.Scalar {
-	return scalars(e, key, "ballot key")
-}
 
 // sealer hides and authenticates values under the sealing key.
 type sealer struct{ aead cipher.AEAD }

@@ -15,20 +15,19 @@ func (m *mixer) setUp(ctx context.Context) error {
 	if err := m.Await(ctx, func(s election.Summary) bool { return s.Phase >= election.Setup }); err != nil {
 		return err
 	}
-	secrets := Secrets(e, m.Key)
-	if err := m.postOnce(ctx, e.NewMixerKey(self, secrets)); err != nil || len(e.Custodians) == 0 {
+	if err := m.postOnce(ctx, e.NewMixerKey(self, m.Key.BallotSecrets(e))); err != nil || len(e.Custodians) == 0 {
 		return err
 	}
-	for i, part := range scalars(e, m.Key, "escrow part") {
-		escrow, err := e.NewEscrow(self, i, secrets[i], part)
-		if err != nil {
-			return err
-		}
+	escrows, err := m.Key.Escrows(e, self)
+	if err != nil {
+		return err
+	}
+	for _, escrow := range escrows {
 		if err := m.postOnce(ctx, escrow); err != nil {
 			return err
 		}
 	}
-	err := m.Await(ctx, func(election.Summary) bool {
+	err = m.Await(ctx, func(election.Summary) bool {
 		refusal := m.State.Peek(&election.Hold{Holder: m.Self}).Refusal
 		return refusal == nil || refusal.Reason != election.TooEarly
 	})
@@ -57,6 +56,6 @@ func ShowBackup(ctx context.Context, backup *node.Identity) error {
 		return errors.New("only a mixer shows a backup")
 	}
 	e := backup.Election
-	_, err := backup.Board.Post(ctx, backup.Sign(e.NewBackup(backup.Self.Index, Secrets(e, backup.Key))))
+	_, err := backup.Board.Post(ctx, backup.Sign(e.NewBackup(backup.Self.Index, backup.Key.BallotSecrets(e))))
 	return err
 }
