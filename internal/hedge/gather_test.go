@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -50,4 +51,48 @@ func TestGather(t *testing.T) {
 			})
 		})
 	}
+}
+
+// load makes calls for one answer at a steady rate, and counts the requests to each node.
+func load(t *testing.T, calls int, gap time.Duration, takes ...time.Duration) []int64 {
+	t.Helper()
+	pool := NewPool(len(takes), 100*time.Millisecond, time.Second)
+	counters := make([]atomic.Int64, len(takes))
+	for range calls {
+		go func() {
+			_, _, err := Do(t.Context(), pool, 0, func(node int) (int, error) {
+				counters[node].Add(1)
+				time.Sleep(takes[node])
+				return node, nil
+			})
+			if err != nil {
+				t.Error(err)
+			}
+		}()
+		time.Sleep(gap)
+	}
+	time.Sleep(2 * slices.Max(takes))
+	counts := make([]int64, len(takes))
+	for i := range counts {
+		counts[i] = counters[i].Load()
+	}
+	return counts
+}
+
+func TestSlownessOfAllIsNotMultiplied(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const calls = 10 * maxHedging
+		if counts := load(t, calls, time.Microsecond, 5*time.Second, 5*time.Second); counts[0] != calls || counts[1] != maxHedging {
+			t.Errorf("requests by node: %v", counts)
+		}
+	})
+}
+
+func TestSilentNodeIsOnlyProbed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// Some 11 calls start before the first hedge wins, and then one in each shunTime.
+		if counts := load(t, 1000, 10*time.Millisecond, time.Minute, time.Millisecond); counts[0] < 12 || counts[0] > 17 {
+			t.Errorf("requests by node: %v", counts)
+		}
+	})
 }

@@ -12,16 +12,22 @@ import (
 	"time"
 )
 
-// shunTime is how long a node that failed or lost a race is asked last.
-const shunTime = 2 * time.Second
-
-// maxDoublings bounds the growth of the delay between one hedge and the next.
-const maxDoublings = 4
+const (
+	// shunTime is how long a node that failed or lost a race is asked last. Then one
+	// call tries it in its usual place, and a good answer restores it.
+	shunTime = 2 * time.Second
+	// maxDoublings bounds the growth of the delay between one hedge and the next.
+	maxDoublings = 4
+	// maxHedging is the most calls of a pool that ask spare nodes at once. When
+	// every node is slow, hedging all calls would multiply the load that slows them.
+	maxHedging = 256
+)
 
 // Pool remembers which of a set of nodes are doing well. It is safe for
 // concurrent use.
 type Pool struct {
 	least, most time.Duration
+	hedging     chan struct{}
 
 	mu      sync.Mutex
 	shunned []time.Time
@@ -32,7 +38,7 @@ type Pool struct {
 // NewPool returns a pool of n nodes. It waits for three times the usual answer
 // before it asks another node, but no less than least and no more than most.
 func NewPool(n int, least, most time.Duration) *Pool {
-	return &Pool{least: least, most: most, shunned: make([]time.Time, n)}
+	return &Pool{least: least, most: most, hedging: make(chan struct{}, maxHedging), shunned: make([]time.Time, n)}
 }
 
 // Shun makes a node be asked last for a while, as after a wrong answer.
@@ -63,10 +69,12 @@ func (p *Pool) order(plan Plan) (order []int, delay time.Duration) {
 	for i := range p.shunned {
 		switch node := (plan.First + i) % len(p.shunned); {
 		case plan.Skip != nil && plan.Skip(node):
-		case now.Before(p.shunned[node]):
-			last = append(last, node)
-		default:
+		case p.shunned[node].IsZero():
 			order = append(order, node)
+		case now.After(p.shunned[node]) && len(order) < plan.Need:
+			order, p.shunned[node] = append(order, node), now.Add(shunTime)
+		default:
+			last = append(last, node)
 		}
 	}
 	return append(order, last...), min(max(3*p.usual, p.least), p.most)
@@ -78,9 +86,11 @@ func (p *Pool) settle(asked []int, winner int, took time.Duration, answered func
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.usual += (min(took, p.most) - p.usual) / 16
-	p.shunned[winner] = time.Time{}
-	for _, node := range asked[:slices.Index(asked, winner)] {
-		if until := time.Now().Add(shunTime); !answered(node) && until.After(p.shunned[node]) {
+	until := time.Now().Add(shunTime)
+	for i, node := range asked {
+		if answered(node) {
+			p.shunned[node] = time.Time{}
+		} else if slices.Contains(asked[i:], winner) && until.After(p.shunned[node]) {
 			p.shunned[node] = until
 		}
 	}
@@ -103,7 +113,22 @@ func Gather[T any](ctx context.Context, p *Pool, plan Plan, try func(node int) (
 	timer := time.NewTimer(delay)
 	defer timer.Stop()
 	good, failed := map[int]T{}, map[int]error{}
-	for asked, spare := 0, 0; len(good)+len(failed) < len(order); {
+	var (
+		asked, spare int
+		helped       bool
+		// turn is set while the call waits for its place among those that hedge.
+		turn chan<- struct{}
+	)
+	defer func() {
+		// A hedge that did not help keeps its place a while. Otherwise places would
+		// pass quickly among calls that were about to be answered anyway.
+		if helped {
+			<-p.hedging
+		} else if spare > 0 {
+			time.AfterFunc(delay, func() { <-p.hedging })
+		}
+	}()
+	for len(good)+len(failed) < len(order) {
 		for ; asked < min(plan.Need+spare+len(failed), len(order)); asked++ {
 			go func(node int) {
 				start := time.Now()
@@ -117,18 +142,24 @@ func Gather[T any](ctx context.Context, p *Pool, plan Plan, try func(node int) (
 		select {
 		case <-ctx.Done():
 			return good, failed
+		case turn <- struct{}{}:
+			turn, spare = nil, 1
 		case <-timer.C:
-			if asked < len(order) {
+			switch {
+			case asked < len(order) && spare == 0:
+				turn = p.hedging
+			case asked < len(order):
 				spare++
-			} else if plan.Impatient && len(failed) > 0 {
+			case plan.Impatient && len(failed) > 0:
 				return good, failed
-			} else {
+			default:
 				timer.Reset(p.most)
 			}
 		case a := <-answers:
 			if a.err != nil {
 				failed[a.node] = a.err
 			} else if good[a.node] = a.value; len(good) == plan.Need {
+				helped = spare > 0 && slices.Index(order, a.node) >= plan.Need
 				p.settle(order[:asked], a.node, a.took, func(node int) bool { _, ok := good[node]; return ok })
 				return good, failed
 			}
