@@ -72,7 +72,8 @@ func Play(ctx context.Context, plan *Plan, hostName string, o Options) (*report.
 	if err := os.MkdirAll(o.Dir, 0o700); err != nil {
 		return nil, err
 	}
-	plan.workload.Faults = slices.DeleteFunc(plan.workload.Faults, func(f workload.Fault) bool {
+	plan.workload = new(*plan.workload)
+	plan.workload.Faults = slices.DeleteFunc(slices.Clone(plan.workload.Faults), func(f workload.Fault) bool {
 		mixing := f.Anchor().IsStage() || f.Anchor() == workload.AfterClose || f.Do == workload.Cheat
 		return o.Save && mixing || o.From != "" && !mixing
 	})
