@@ -304,6 +304,7 @@ var badRecords = []recordCase{
 }
 
 func runCases(t *testing.T, cases []recordCase) {
+	t.Parallel()
 	for _, suite := range suites {
 		base := openPoll(t, electiontest.Config{Suite: suite}, len(markings))
 		base.Close()

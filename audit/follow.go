@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -159,8 +160,8 @@ func (r *reader) apply(ctx context.Context, first int64, checked []election.Chec
 			r.observe(index, c.Entry)
 		}
 	}
-	if config.Progress != nil && len(checked) > 0 {
-		config.Progress("the log", float64(first+int64(len(checked)))/float64(size))
+	if s := config.State.Summary(); config.Progress != nil {
+		config.Progress(fmt.Sprintf("the log (%s, %d ballots)", s.Phase, s.Ballots), float64(s.Size)/float64(size))
 	}
 	return nil
 }

@@ -88,7 +88,7 @@ func TestFollowingChecksEachStepAsItLandsAndOutlivesItsServer(t *testing.T) {
 	}}
 	m.publish(files{"network": book.Bytes()})
 	f := follow(t, first.URL)
-	f.await(t, "the log")
+	f.await(t, "the log (voting, 4 ballots)")
 	first.Close()
 
 	p.Vote(markings[:3]...)
@@ -114,7 +114,7 @@ func TestB1AFollowerKeepsProofOfAFork(t *testing.T) {
 	other.Vote(markings[1:3]...)
 	m := &mirror{files: p.Files()}
 	f := follow(t, serve(t, m).URL)
-	f.await(t, "the log")
+	f.await(t, "the log (voting, 3 ballots)")
 	m.publish(other.Files())
 	r := <-f.report
 	if wantFailure(t, r, "A17", "board:1, board:2, board:3"); r.Fork == nil {

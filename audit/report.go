@@ -31,7 +31,8 @@ type Report struct {
 	Groups   []string `json:"groups,omitempty"`
 	Insecure bool     `json:"insecure,omitempty"`
 	// Checkpoint is the signed state of the log that was checked.
-	Checkpoint string `json:"checkpoint,omitempty"`
+	Checkpoint string         `json:"checkpoint,omitempty"`
+	Phase      election.Phase `json:"phase,omitzero"`
 
 	Members  int `json:"members"`
 	Struck   int `json:"struck"`
@@ -66,7 +67,7 @@ func (r *Report) describe(e *election.Election) {
 func (r *Report) summarise(s election.Summary, c record.Checkpoint, status Status) {
 	r.Members, r.Struck, r.Reissues, r.Claims, r.Ballots = s.Members, s.Struck, s.Reissues, s.Claims, s.Ballots
 	r.UnusedCredentials = s.Claims - s.Ballots
-	r.Checkpoint, r.Chain, r.Rejected = string(c.Note), status.Chain, status.Rejected
+	r.Checkpoint, r.Phase, r.Chain, r.Rejected = string(c.Note), s.Phase, status.Chain, status.Rejected
 }
 
 func (r *Report) accept(c *Count) {

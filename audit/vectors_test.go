@@ -96,6 +96,7 @@ func makeVectors(t *testing.T) vectors {
 }
 
 func TestVectors(t *testing.T) {
+	t.Parallel()
 	if *update {
 		if err := os.WriteFile(vectorsPath, append(must(json.MarshalIndent(makeVectors(t), "", " ")), '\n'), 0o600); err != nil {
 			t.Fatal(err)

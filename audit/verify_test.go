@@ -64,6 +64,7 @@ func changeBytes(t *testing.T, f files, step int) {
 }
 
 func TestChangingAnyByteFails(t *testing.T) {
+	t.Parallel()
 	for suite, step := range map[string]int{election.TestSmall: 100, election.Production: 4000} {
 		t.Run(suite, func(t *testing.T) {
 			t.Parallel()
@@ -86,6 +87,7 @@ func TestChangingAnyByteFails(t *testing.T) {
 // The replicas sign the changed log here, so only the entries' own signatures and
 // proofs can show the change.
 func TestChangingAnyByteOfAnEntryFailsUnderAFreshCheckpoint(t *testing.T) {
+	t.Parallel()
 	for suite, step := range map[string]int{election.TestSmall: 12, election.Production: 100} {
 		t.Run(suite, func(t *testing.T) {
 			t.Parallel()
@@ -108,6 +110,7 @@ func TestChangingAnyByteOfAnEntryFailsUnderAFreshCheckpoint(t *testing.T) {
 }
 
 func TestRemovingAnyFileFails(t *testing.T) {
+	t.Parallel()
 	for _, n := range []int{0, 130} { // With no ballots, the record's empty index is also the first list's.
 		good := finishedPoll(t, electiontest.Config{Mixers: 2}, n).Files()
 		for name := range good {
@@ -121,6 +124,7 @@ func TestRemovingAnyFileFails(t *testing.T) {
 }
 
 func TestDamageIsTracedToItsEntry(t *testing.T) {
+	t.Parallel()
 	p := finishedPoll(t, electiontest.Config{}, 3)
 	f := p.Files()
 	flipLast(f, "chunk/"+lastEntry[*election.Completion](p).Proof.Index.String())
@@ -130,6 +134,7 @@ func TestDamageIsTracedToItsEntry(t *testing.T) {
 }
 
 func TestT3AnyNumberOfBallotsAndJunkPlaintexts(t *testing.T) {
+	t.Parallel()
 	junk := []count.Payload{count.Payload(bytes.Repeat([]byte{0xff}, count.PayloadSize))}
 	for _, suite := range suites {
 		for _, n := range []int{0, 1, 2, 13} {
@@ -146,6 +151,7 @@ func TestT3AnyNumberOfBallotsAndJunkPlaintexts(t *testing.T) {
 }
 
 func TestT3APlaintextWithNoPayloadIsSpoiled(t *testing.T) {
+	t.Parallel()
 	p := openPoll(t, electiontest.Config{}, 2)
 	v, r := p.NewVoters(1)[0], group.RandomScalar()
 	key := must(elgamal.NewPublicKey(p.Group, p.State.Keys().Ballot, 1))
@@ -162,6 +168,7 @@ func TestT3APlaintextWithNoPayloadIsSpoiled(t *testing.T) {
 }
 
 func TestWideBallotsAndListsOfManyChunks(t *testing.T) {
+	t.Parallel()
 	contests := []count.Contest{{ID: "big", Rule: count.ScottishSTV, Seats: 3, Candidates: 1000}}
 	for suite, n := range map[string]int{election.TestSmall: 1900, election.Production: 3} {
 		p := electiontest.New(t, electiontest.Config{Suite: suite, Contests: contests, Members: n, Mixers: 2})
@@ -178,6 +185,7 @@ func TestWideBallotsAndListsOfManyChunks(t *testing.T) {
 }
 
 func TestP6TheTestSuiteIsRefusedAndGroupsAreNamed(t *testing.T) {
+	t.Parallel()
 	for _, suite := range suites {
 		p := finishedPoll(t, electiontest.Config{Suite: suite, Mixers: 1}, 1)
 		dir := save(t, p.Files())
@@ -205,6 +213,7 @@ func textOf(t *testing.T, r *audit.Report) string {
 }
 
 func TestTheIdentityMustBeTheOneGiven(t *testing.T) {
+	t.Parallel()
 	p := finishedPoll(t, electiontest.Config{Mixers: 1}, 1)
 	dir := save(t, p.Files())
 	for _, given := range []string{p.ID.String(), strings.ToLower(p.Fingerprint())} {
@@ -216,6 +225,7 @@ func TestTheIdentityMustBeTheOneGiven(t *testing.T) {
 }
 
 func TestV1RepeatedRandomnessIsReported(t *testing.T) {
+	t.Parallel()
 	for _, suite := range suites {
 		p := openPoll(t, electiontest.Config{Suite: suite, Mixers: 1}, 3)
 		var want []int64
@@ -239,6 +249,7 @@ func TestV1RepeatedRandomnessIsReported(t *testing.T) {
 }
 
 func TestB1TwoConflictingCheckpointsProveAFork(t *testing.T) {
+	t.Parallel()
 	p := openPoll(t, electiontest.Config{Mixers: 1}, 2)
 	earlier, other := p.Files()[record.CheckpointFile], p.Branch(t)
 	other.Vote(markings[0])
@@ -264,6 +275,7 @@ func TestB1TwoConflictingCheckpointsProveAFork(t *testing.T) {
 }
 
 func TestARecordThatEndsBeforeASeenCheckpointFails(t *testing.T) {
+	t.Parallel()
 	p := finishedPoll(t, electiontest.Config{Mixers: 1}, 1)
 	longer := p.FilesOf(append(slices.Clone(p.Entries), []byte("more")))[record.CheckpointFile]
 	if r := verifyAt(t, save(t, p.Files()), audit.Options{Seen: longer}); r.Failure == nil {
@@ -272,6 +284,7 @@ func TestARecordThatEndsBeforeASeenCheckpointFails(t *testing.T) {
 }
 
 func TestWhatIsNoRecord(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	wantFailure(t, verifyAt(t, dir, audit.Options{}), "A1", "publisher")
 	if _, err := audit.Verify(t.Context(), filepath.Join(dir, "absent"), audit.Options{}); !errors.Is(err, os.ErrNotExist) {

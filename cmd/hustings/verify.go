@@ -6,12 +6,13 @@ import (
 	"io"
 	"os"
 	"runtime/debug"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"hustings/audit"
+	"hustings/internal/election"
 	"hustings/internal/record"
 )
 
@@ -43,9 +44,14 @@ func newVerifyCommand() *cobra.Command {
 				return err
 			}
 			defer os.RemoveAll(options.Scratch)
-			options.Progress = progressPrinter(cmd.ErrOrStderr())
 
+			progress, stopProgress := progressPrinter(cmd.ErrOrStderr())
+			options.Progress = progress
 			report, err := audit.Verify(cmd.Context(), args[0], options)
+			stopProgress()
+			if report.Phase != election.Final && report.Checkpoint != "" && !options.Follow {
+				err = withHint(err, "if the election is still running, give a replica's URL with --follow to wait for the result")
+			}
 			if asJSON {
 				return errors.Join(err, printJSON(cmd, report))
 			}
@@ -70,17 +76,27 @@ func readInto(content *[]byte) func(path string) error {
 	}
 }
 
-// progressPrinter writes a line at most every two seconds, and none for a short run.
-func progressPrinter(w io.Writer) func(step string, fraction float64) {
-	const interval = 2 * time.Second
-	var mu sync.Mutex
-	last, lastLine := time.Now(), ""
-	return func(step string, fraction float64) {
-		mu.Lock()
-		defer mu.Unlock()
-		if line := fmt.Sprintf("checking %s: %.0f%%", step, 100*fraction); time.Since(last) >= interval && line != lastLine {
-			last, lastLine = time.Now(), line
-			fmt.Fprintln(w, line)
+// progressPrinter writes the latest step every two seconds, if it has changed.
+// Once stop returns, it writes no more.
+func progressPrinter(w io.Writer) (progress func(step string, fraction float64), stop func()) {
+	var latest atomic.Value
+	done := make(chan struct{})
+	go func() {
+		var printed any
+		for tick := time.Tick(2 * time.Second); ; {
+			select {
+			case <-done:
+				return
+			case <-tick:
+			}
+			if line := latest.Load(); line != printed {
+				printed = line
+				fmt.Fprintln(w, line)
+			}
 		}
+	}()
+	progress = func(step string, fraction float64) {
+		latest.Store(fmt.Sprintf("checking %s: %.0f%%", step, 100*fraction))
 	}
+	return progress, func() { done <- struct{}{} }
 }
