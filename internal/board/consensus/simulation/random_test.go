@@ -83,7 +83,7 @@ func (w *world) suffer() {
 	var mix []func()
 	for range 2 + w.rand.IntN(6) {
 		mix = append(mix, pick(w, w.splitRandomly, w.splitRandomly, w.cutOneWay, w.crashOne, w.crashSeveral,
-			w.pauseOne, w.loseData, w.loseData, w.crashAtNextStep, w.handOver))
+			w.pauseOne, w.loseData, w.loseData, w.crashAtNextStep, w.handOver, w.strandLeader))
 	}
 	gap := pick(w, 300*ms, time.Second, 2*time.Second)
 	w.startAll()
@@ -122,6 +122,27 @@ func (w *world) splitRandomly() {
 		side = append(side, pick(w, w.replicas...).id)
 	}
 	w.split(side...)
+}
+
+// strandLeader leaves the leader with a tail that can never commit. Then it
+// restarts another replica, and moves that to the wrong side as it catches up.
+func (w *world) strandLeader() {
+	leader := w.leader()
+	if leader == nil {
+		return
+	}
+	w.split(leader.id)
+	for range w.rand.IntN(100) {
+		w.propose(leader)
+	}
+	w.run(w.upTo(2 * time.Second))
+	pick(w, w.replicas...).restart()
+	w.afterEvent = func(r *replica) {
+		if r.status.Phase == core.CatchingUp {
+			w.afterEvent = nil
+			w.split(leader.id, r.id)
+		}
+	}
 }
 
 func (w *world) cutOneWay() {
