@@ -19,7 +19,7 @@ import (
 
 var update = flag.Bool("update", false, "make the test vectors afresh")
 
-const vectorsPath = "../docs/specification/vectors/checker.json"
+const vectorsDir = "../docs/specification/vectors/"
 
 type vectors struct {
 	Election election.Hash `json:"election"`
@@ -77,11 +77,9 @@ func diff(good files, name string, data []byte) (p patch) {
 	return p
 }
 
-func makeVectors(t *testing.T) vectors {
-	base := openPoll(t, electiontest.Config{Suite: election.Production}, len(markings))
-	base.Close()
-	v := vectors{Election: base.ID, Seed: base.Seed(), Result: base.Expected(), Files: honest(base.Branch(t))}
-	for _, c := range slices.Concat(goodRecords, brokenJoins, rogueKeys, badRecords) {
+func makeVectors(t *testing.T, base *poll, good func(*poll) files, cases []recordCase) vectors {
+	v := vectors{Election: base.ID, Seed: base.Seed(), Result: base.Expected(), Files: good(base.Branch(t))}
+	for _, c := range cases {
 		made := vectorCase{Name: c.name, Check: c.check, Party: c.party, Rejected: c.rejected, Write: map[string]patch{}}
 		f := c.build(base.Branch(t))
 		for name, data := range f {
@@ -96,14 +94,22 @@ func makeVectors(t *testing.T) vectors {
 }
 
 func TestVectors(t *testing.T) {
+	checkVectors(t, "checker.json", func() vectors {
+		base := openPoll(t, electiontest.Config{Suite: election.Production}, len(markings))
+		base.Close()
+		return makeVectors(t, base, honest, slices.Concat(goodRecords, brokenJoins, rogueKeys, badRecords))
+	})
+}
+
+func checkVectors(t *testing.T, name string, afresh func() vectors) {
 	t.Parallel()
 	if *update {
-		if err := os.WriteFile(vectorsPath, append(must(json.MarshalIndent(makeVectors(t), "", " ")), '\n'), 0o600); err != nil {
+		if err := os.WriteFile(vectorsDir+name, append(must(json.MarshalIndent(afresh(), "", " ")), '\n'), 0o600); err != nil {
 			t.Fatal(err)
 		}
 	}
 	var v vectors
-	if err := json.Unmarshal(must(os.ReadFile(vectorsPath)), &v); err != nil {
+	if err := json.Unmarshal(must(os.ReadFile(vectorsDir+name)), &v); err != nil {
 		t.Fatal(err)
 	}
 	for _, c := range v.Cases {

@@ -172,6 +172,7 @@ func (p *Poll) apply(checked ...election.Checked) {
 // Branch returns a copy of the poll that goes on by itself, in the test t.
 func (p *Poll) Branch(t testing.TB) *Poll {
 	b := *p
+	b.mixing = nil
 	b.t, b.State, b.Entries, b.Ballots, b.cast = t, election.NewState(p.Election), nil, nil, slices.Clone(p.cast)
 	for _, raw := range p.Entries {
 		b.apply(p.Vouch(raw))
