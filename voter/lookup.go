@@ -3,9 +3,11 @@ package voter
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"hustings/internal/crypto/group"
@@ -100,4 +102,34 @@ func (c *Client) FindReceipt(ctx context.Context, credential group.Element) (*Re
 		}
 		return receipt, err
 	})
+}
+
+// FindClaim returns the receipt for a roll slot's claim. Nothing can prove that
+// there is none, so it returns nil only if a majority of replicas say so and no
+// other shows one.
+func (c *Client) FindClaim(ctx context.Context, slot int) (*Receipt, error) {
+	var unclaimed atomic.Int64
+	receipt, err := record.Get(ctx, c.board, fmt.Sprint("/slot/", slot), 2*record.MaxReceiptSize, func(data []byte) (*Receipt, error) {
+		var status record.SlotStatus
+		if err := json.Unmarshal(data, &status); err != nil {
+			return nil, err
+		}
+		if status.Receipt == "" {
+			unclaimed.Add(1)
+			return nil, errors.New("the replica has no claim for this slot")
+		}
+		receipt, err := c.board.Receipt([]byte(status.Receipt))
+		if err != nil {
+			return nil, err
+		}
+		entry, _ := c.e.Parse(receipt.Entry)
+		if claim, ok := entry.(*election.Claim); !ok || claim.Slot != slot {
+			return nil, errors.New("the replica's receipt is not for this slot's claim")
+		}
+		return receipt, nil
+	})
+	if err != nil && unclaimed.Load() >= int64(election.Majority(len(c.e.Replicas))) {
+		return nil, nil
+	}
+	return receipt, err
 }

@@ -18,11 +18,11 @@ import (
 func init() { register(newVoteCommand) }
 
 type voteOptions struct {
-	source                 voterSource
-	codes, marks           []string
-	dir, recovery          string
-	yes, claimOnly, asJSON bool
-	gap, timeout           time.Duration
+	source                        voterSource
+	codes, marks                  []string
+	dir, recovery                 string
+	yes, claimOnly, check, asJSON bool
+	gap, timeout                  time.Duration
 }
 
 func newVoteCommand() *cobra.Command {
@@ -46,12 +46,13 @@ reason, run it again: it goes on where it was, and a ballot cannot count twice.`
 	flags.StringArrayVar(&o.marks, "mark", nil, "`CONTEST=CHOICES`: numbers or names, apart by commas, in order of preference; other contests stay blank")
 	flags.BoolVar(&o.yes, "yes", false, "cast without the review")
 	flags.BoolVar(&o.claimOnly, "claim-only", false, "claim the credential now, and cast later")
+	flags.BoolVar(&o.check, "check", false, "only say whether anyone has used your codes")
 	flags.StringVar(&o.recovery, "recovery-code", "", "go on with the `code` that another device showed")
 	flags.StringVar(&o.dir, "dir", "", "the `folder` for your secret and receipt (default: hustings in your configuration folder)")
 	flags.DurationVar(&o.gap, "gap", 5*time.Second, "the longest random wait between the claim and the cast, which hides their link")
 	flags.DurationVar(&o.timeout, "timeout", 2*time.Minute, "how long to go on trying")
 	flags.BoolVar(&o.asJSON, "json", false, "print the outcome as JSON")
-	cmd.MarkFlagsMutuallyExclusive("claim-only", "mark")
+	cmd.MarkFlagsMutuallyExclusive("claim-only", "check", "mark")
 	return cmd
 }
 
@@ -68,7 +69,14 @@ func (o *voteOptions) run(cmd *cobra.Command) error {
 		return err
 	}
 	b := booth.New(cmd.Context(), e, cmd.InOrStdin(), cmd.ErrOrStderr())
-	wallet, err := o.openWallet(b, client)
+	codes, err := b.Codes(o.codes)
+	if err != nil {
+		return err
+	}
+	if o.check {
+		return o.checkSlot(cmd, client, codes[0].Slot)
+	}
+	wallet, err := o.openWallet(client, codes)
 	if err != nil {
 		return err
 	}
@@ -78,6 +86,11 @@ func (o *voteOptions) run(cmd *cobra.Command) error {
 	if o.claimOnly {
 		return o.claim(cmd, b, e, wallet)
 	}
+	return o.cast(cmd, b, client, wallet)
+}
+
+func (o *voteOptions) cast(cmd *cobra.Command, b *booth.Booth, client *voter.Client, wallet *voter.Wallet) error {
+	e := client.Election()
 	marks, err := b.Marks(o.marks)
 	if err != nil {
 		return err
@@ -110,11 +123,7 @@ func (o *voteOptions) run(cmd *cobra.Command) error {
 	return printReceipt(cmd, e, receipt, wallet.ReceiptPath(), o.asJSON)
 }
 
-func (o *voteOptions) openWallet(b *booth.Booth, client *voter.Client) (*voter.Wallet, error) {
-	codes, err := b.Codes(o.codes)
-	if err != nil {
-		return nil, err
-	}
+func (o *voteOptions) openWallet(client *voter.Client, codes []voter.Code) (*voter.Wallet, error) {
 	if o.dir == "" {
 		base, err := os.UserConfigDir()
 		if err != nil {
@@ -154,6 +163,21 @@ func (o *voteOptions) claim(cmd *cobra.Command, b *booth.Booth, e *voter.Electio
 	_, err = fmt.Fprintf(cmd.OutOrStdout(), "Your credential is claimed. You have NOT voted yet.\nRecovery code: %s\n"+
 		"Vote on this device, or on another with --recovery-code.\n", secret.RecoveryCode(e))
 	return err
+}
+
+func (o *voteOptions) checkSlot(cmd *cobra.Command, client *voter.Client, slot int) error {
+	claim, err := client.FindClaim(cmd.Context(), slot)
+	switch {
+	case err != nil:
+		return err
+	case o.asJSON:
+		return printJSON(cmd, map[string]any{"claimed": claim != nil})
+	case claim == nil:
+		fmt.Fprintln(cmd.OutOrStdout(), "Nobody has used your codes.")
+	default:
+		fmt.Fprintf(cmd.OutOrStdout(), "Your codes were used, in entry %d of the public record. If it was not you, tell the election officer.\n", claim.Index)
+	}
+	return nil
 }
 
 func alreadyVoted(wallet *voter.Wallet) error {

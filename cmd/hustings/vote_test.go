@@ -131,6 +131,7 @@ func TestVoterCommands(t *testing.T) {
 	t.Run("claim at home and vote away", func(t *testing.T) {
 		home := newTerminal(t, poll)
 		recovery := home.find(home.voteByFlags("--claim-only").stdout, `NOT voted yet.\nRecovery code: (\S+)`)
+		home.find(home.voteByFlags("--check").stdout, "Your codes were used")
 		away := home
 		away.dir = t.TempDir()
 		away.find(away.voteByFlags("--mark", "audit=1").failure, "already used.*--recovery-code")
@@ -156,6 +157,7 @@ func TestVoterCommands(t *testing.T) {
 		}
 		term.find(term.vote(strings.Join(slices.Concat(term.codes, []string{"quit"}), "\n"), "--mark", "board=1").failure, "stopped before anything")
 		term.find(term.vote("", "--code", term.codes[0], "--code", early.codes[1]).failure, "different members")
+		term.find(term.voteByFlags("--check").stdout, "Nobody has used")
 		if left, _ := os.ReadDir(term.dir); len(left) != 0 {
 			t.Errorf("a secret was made: %v", left)
 		}

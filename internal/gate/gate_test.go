@@ -113,7 +113,7 @@ func TestOnlyFinalAnswersAreRemembered(t *testing.T) {
 	taken := &record.TakenError{Earlier: &record.Receipt{Entry: []byte{byte(election.KindClaim)}}}
 	for err, want := range map[error]int64{taken: 1, &election.Refusal{Reason: election.TooEarly}: 2, errors.New("no board"): 2} {
 		d := newDoor(t, func(context.Context) error { return err })
-		if d.sendClaim(1).Code != d.sendClaim(1).Code || d.calls.Load() != want {
+		if first, second := d.sendClaim(1), d.sendClaim(1); first.Code != second.Code || d.calls.Load() != want {
 			t.Errorf("%T: the work ran %d times, want %d", err, d.calls.Load(), want)
 		}
 	}

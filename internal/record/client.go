@@ -52,7 +52,7 @@ func NewClient(e *election.Election, replicas []chunk.Peer) *Client {
 	options := batch.Options{
 		Size:    min(MaxSubmissionEntries, MaxSubmissionSize/largest),
 		Pace:    10 * time.Millisecond,
-		Workers: 64,
+		Workers: 16, // Each holds a connection. Under a slow board, batches grow instead.
 		Limit:   8192,
 	}
 	for i := range replicas {
