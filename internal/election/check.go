@@ -2,6 +2,7 @@ package election
 
 import (
 	"runtime"
+	"slices"
 
 	"hustings/internal/crypto/blindsig"
 	"hustings/internal/crypto/dkg"
@@ -35,7 +36,7 @@ func (e *Election) Vouch(raw []byte) Checked {
 
 // minBatch is the fewest entries that are worth a batch of their own: below it,
 // a batch's pairings cost more than another core saves.
-const minBatch = 128
+const minBatch = 48
 
 // Check parses entries and verifies their signatures and proofs, in batches on
 // all cores. It may run ahead of Apply and beside it, since the keys that it
@@ -43,16 +44,31 @@ const minBatch = 128
 // applied costs Apply a slow check of its own.
 func (s *State) Check(entries [][]byte) []Checked {
 	checked := make([]Checked, len(entries))
-	cores := runtime.GOMAXPROCS(0)
-	size := min(max((len(entries)+cores-1)/cores, minBatch), 2*blindsig.BatchSize)
-	parallel.Do(len(entries), size, func(lo, hi int) { s.checkBatch(checked[lo:hi], entries[lo:hi]) })
+	// Only ballots need pairings, so they get batches of their own.
+	var ballots, rest []*Checked
+	for i, raw := range entries {
+		if checked[i].Raw = raw; len(raw) > 0 && Kind(raw[0]) == KindBallot {
+			ballots = append(ballots, &checked[i])
+		} else {
+			rest = append(rest, &checked[i])
+		}
+	}
+	batches := append(evenBatches(ballots), evenBatches(rest)...)
+	parallel.Do(len(batches), 1, func(i, _ int) { s.checkBatch(batches[i]) })
 	return checked
 }
 
-func (s *State) checkBatch(checked []Checked, entries [][]byte) {
-	for i, raw := range entries {
-		entry, refusal := s.e.authenticate(raw)
-		checked[i] = Checked{Raw: raw, Entry: entry, Refusal: refusal, signed: true}
+// evenBatches cuts entries into a batch for each core, as far as their number allows.
+func evenBatches(entries []*Checked) [][]*Checked {
+	count := max(1, min(len(entries)/minBatch, runtime.GOMAXPROCS(0)))
+	size := min((len(entries)+count-1)/count, 2*blindsig.BatchSize)
+	return slices.Collect(slices.Chunk(entries, max(1, size)))
+}
+
+func (s *State) checkBatch(checked []*Checked) {
+	for _, c := range checked {
+		c.Entry, c.Refusal = s.e.authenticate(c.Raw)
+		c.signed = true
 	}
 	var (
 		claims            []*Claim
