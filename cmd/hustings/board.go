@@ -20,6 +20,7 @@ func newBoardCommand() *cobra.Command {
 	)
 	cmd := nodeCommand(election.Board, "Run a replica of the public board", func(ctx context.Context, n *node.Node) error {
 		options.ReadRate = readMiB << 20
+		go node.TuneCollector(ctx)
 		return board.Run(ctx, n, options)
 	})
 	cmd.Long = "Run a replica of the public board. A replica with an empty, old or damaged data folder\n" +
