@@ -78,7 +78,7 @@ func (r *replica) applyRun(ctx context.Context, run [][]*ticket, position consen
 		run[b] = r.dropTaken(batch)
 		fresh = append(fresh, run[b]...)
 	}
-	r.tickets.check(fresh, r.checkWith(r.state))
+	r.tickets.check(fresh, r.check)
 
 	tree := r.applied.load().Tree
 	var trees []tlog.Tree
@@ -122,30 +122,6 @@ func (r *replica) applyEntry(ctx context.Context, state *election.State, c elect
 		return outcome, nil
 	}
 	return outcome, r.blobs.loadRoll(ctx, roll, state)
-}
-
-// replay applies the stored entries in [lo, hi) to a state, step at a time,
-// with the verdicts that check gives. Every one must be accepted.
-func (r *replica) replay(ctx context.Context, state *election.State, lo, hi, step int64, check func([][]byte) []election.Checked) error {
-	for ; lo < hi; lo += step {
-		raws, err := r.store.Entries(lo, min(lo+step, hi))
-		if err != nil {
-			return err
-		}
-		for i, c := range check(raws) {
-			outcome, err := r.applyEntry(ctx, state, c, false)
-			if err != nil {
-				return err
-			}
-			if outcome.Refusal != nil {
-				return fmt.Errorf("%w: entry %d: %w", errInvalidLog, lo+int64(i), outcome.Refusal)
-			}
-		}
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // runSyncer makes what is applied durable, with one sync for all that came

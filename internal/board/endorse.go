@@ -79,7 +79,7 @@ func (r *replica) runEndorser(ctx context.Context) error {
 // serving reports whether the board can give receipts, as far as this replica can tell.
 func (r *replica) serving() bool {
 	status, _ := r.consensus.Status()
-	return r.joined.load() && status.Leader != 0 && len(r.e.Replicas)-len(r.unheard()) >= r.e.ReceiptQuorum
+	return status.Leader != 0 && r.health() == nil
 }
 
 // unheard lists the replicas that have not joined, or cannot be heard from here.

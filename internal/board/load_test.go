@@ -1,20 +1,28 @@
 package board
 
 import (
+	"context"
 	"errors"
 	"flag"
+	"net/http"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"golang.org/x/mod/sumdb/tlog"
+
 	"hustings/internal/count"
 	"hustings/internal/election"
 	"hustings/internal/electiontest"
 	"hustings/internal/node"
+	"hustings/internal/record"
 )
 
-var voterRate = flag.Int("rate", 3000, "voters a second in BenchmarkVoters")
+var (
+	voterRate   = flag.Int("rate", 3000, "voters a second in BenchmarkVoters")
+	readerCount = flag.Int("readers", 0, "readers who download the log meanwhile")
+)
 
 // BenchmarkVoters measures the board's share of a voter's wait, on production
 // groups: the claim through three issuers' clients, then the ballot. Give the
@@ -28,7 +36,13 @@ func BenchmarkVoters(b *testing.B) {
 		issuers = append(issuers, must(node.NewIdentity(c.Election, c.client.Network, c.Key(election.Issuer, i), election.Issuer)))
 	}
 	ctx, waits, errs := c.context(), make([]time.Duration, b.N), make([]error, b.N)
-	var voters sync.WaitGroup
+	reading, stopReading := context.WithCancel(ctx)
+	var voters, readers sync.WaitGroup
+	defer readers.Wait()
+	defer stopReading()
+	for i := range *readerCount {
+		readers.Go(func() { c.download(reading, i%len(c.replicas)) })
+	}
 	b.ResetTimer()
 	began := time.Now()
 	for i := range b.N {
@@ -55,4 +69,16 @@ func BenchmarkVoters(b *testing.B) {
 	slices.Sort(waits)
 	b.ReportMetric(waits[b.N/2].Seconds()*1000, "p50-ms")
 	b.ReportMetric(waits[b.N*99/100].Seconds()*1000, "p99-ms")
+}
+
+// download reads the log from one replica, again and again.
+func (c *cluster) download(ctx context.Context, replica int) {
+	client := &http.Client{Transport: new(http.Transport)}
+	defer client.CloseIdleConnections()
+	for n := int64(0); ctx.Err() == nil; n++ {
+		path := record.TilePath(tlog.Tile{H: record.TileHeight, L: -1, N: n, W: record.TileWidth})
+		if _, err := record.Call(ctx, client, c.at(replica).url+"/"+path, nil, 1<<20, patience); err != nil {
+			n = -1
+		}
+	}
 }

@@ -121,7 +121,7 @@ func (r *replica) runProposer(ctx context.Context) error {
 	for r.tickets.news.await(ctx) {
 		started := time.Now()
 		batch := r.dropTaken(r.tickets.take(maxProposal))
-		r.tickets.check(batch, r.checkWith(r.state))
+		r.tickets.check(batch, r.check)
 		var passed []*ticket
 		for _, t := range r.dropTaken(batch) { // Another replica's copy may have overtaken one.
 			switch {
@@ -162,12 +162,11 @@ func (r *replica) taken(entry election.Entry) (election.Outcome, bool) {
 	return outcome, outcome.Refusal != nil && outcome.Refusal.Reason == election.Taken
 }
 
-// checkWith is state.Check, counted for the metrics.
-func (r *replica) checkWith(state *election.State) func([][]byte) []election.Checked {
-	return func(raws [][]byte) []election.Checked {
-		r.metrics.checked.Add(float64(len(raws)))
-		return state.Check(raws)
-	}
+func (r *replica) check(raws [][]byte) []election.Checked { return r.checkIn(r.state, raws) }
+
+func (r *replica) checkIn(state *election.State, raws [][]byte) []election.Checked {
+	r.metrics.checked.Add(float64(len(raws)))
+	return state.Check(raws)
 }
 
 // propose hands tickets to consensus, and schedules the next try.

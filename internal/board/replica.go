@@ -103,6 +103,7 @@ type replica struct {
 	checkpoint watched[*record.Checkpoint] // nil until a quorum signs one after the replica joins
 	counted    watched[*counted]
 	turnout    watched[[]record.Turnout]
+	mixers     watched[[]record.MixerReport]
 	peers      []watched[peerView] // by replica; of this one, only the endorsement
 	endorsing  signal
 
@@ -229,7 +230,7 @@ func (r *replica) run(ctx context.Context) error {
 	start(r.blobs.swarm.Run, r.blobs.store.SyncBehind, func(ctx context.Context) error {
 		// The replay needs the swarm if a chunk of the roll is damaged.
 		began := time.Now()
-		err := r.replay(ctx, r.state, 0, r.applied.load().N, replayStep, r.vouch)
+		err := r.replay(ctx, r.state, r.applied.load().N, trustAll)
 		if err != nil {
 			cancelled, cancel := context.WithCancel(ctx)
 			cancel()
@@ -238,7 +239,7 @@ func (r *replica) run(ctx context.Context) error {
 		r.log.Info("replayed the log", "entries", r.applied.load().N, "seconds", time.Since(began).Seconds())
 		r.replayed.Store(true)
 		start(r.consensus.Run, r.runMembership, r.runProposer, r.runRetries, r.runSyncer, r.runNotary,
-			r.runSaver, r.runEndorser, r.runKeeper, r.runChecker, r.runCounter, r.runTurnout)
+			r.runSaver, r.runEndorser, r.runKeeper, r.runChecker, r.runCounter, r.runTurnout, r.runMixerWatch)
 		for replica := range r.peers {
 			if replica != r.self {
 				start(func(ctx context.Context) error { return r.runGossip(ctx, replica) })
@@ -293,12 +294,16 @@ func (r *replica) runMembership(ctx context.Context) error {
 
 var errNotJoined = record.Problemf(record.Busy, "this replica has not joined the others yet")
 
+// health says why the replica cannot take submissions. A change of leader is
+// too short to count: the submissions wait for it.
 func (r *replica) health() error {
-	switch {
+	switch status, _ := r.consensus.Status(); {
 	case !r.joined.load():
 		return errNotJoined
-	case !r.serving():
-		return errors.New("this replica cannot reach enough of the others to give receipts")
+	case status.Restoring:
+		return record.Problemf(record.Busy, "this replica has fallen behind, and is catching up")
+	case len(r.peers)-len(r.unheard()) < r.e.ReceiptQuorum:
+		return record.Problemf(record.Busy, "this replica hears too few of the others to give receipts")
 	}
 	return nil
 }

@@ -13,7 +13,6 @@ import (
 
 	"hustings/internal/board/consensus"
 	"hustings/internal/election"
-	"hustings/internal/parallel"
 	"hustings/internal/record"
 )
 
@@ -23,16 +22,10 @@ const (
 	// restoreWindow is how many ranges a replica asks for at once.
 	restoreWindow = 16
 	rangeTimeout  = 5 * time.Second
-	// replayStep is how many entries are read at once where the log is replayed.
-	replayStep = 1 << 15
-	// gentleStep is so few entries that checking them takes one core.
-	gentleStep = 64
 
 	descriptorVersion = 1
 	descriptorHead    = 1 + 8 + tlog.HashSize
 )
-
-var errInvalidLog = errors.New("this replica was given a log that breaks the election's rules")
 
 // describe returns a snapshot's descriptor: its tree, then the latest
 // checkpoint within it, if there is one.
@@ -80,10 +73,10 @@ func (a application) Restore(ctx context.Context, snapshot consensus.Snapshot, f
 	}
 
 	// From here on the state changes, so an error stops the replica.
-	if err := a.replay(ctx, a.state, have, signed, replayStep, a.vouchForVoters); err != nil {
+	if err := a.replay(ctx, a.state, signed, trustVoters); err != nil {
 		return a.fail(err)
 	}
-	if err := a.replay(ctx, a.state, signed, tree.N, maxRun, a.checkWith(a.state)); err != nil {
+	if err := a.replay(ctx, a.state, tree.N, trustNone); err != nil {
 		return a.fail(err)
 	}
 	if signed > have {
@@ -104,17 +97,10 @@ func (a application) Restore(ctx context.Context, snapshot consensus.Snapshot, f
 // download extends the store from have entries to the given tree, and fetches
 // the roll that the new entries name. The state is not touched.
 func (r *replica) download(ctx context.Context, have int64, tree tlog.Tree, holder int) error {
-	// The holder is the leader, whose uplink voters need, so the others are
-	// asked first. Only the root shows a wrong answer; the next try is then without them.
-	var helpers []int
-	for replica := range r.e.Replicas {
-		if replica != r.self && replica != holder && !r.helpersMisled && r.hears(replica) {
-			helpers = append(helpers, replica)
-		}
-	}
+	failed := make([]bool, len(r.peers))
 	var rolls []election.Entry
 	for next := have; next < tree.N; {
-		raws, err := r.fetchWindow(ctx, next, tree.N, &helpers, holder)
+		raws, err := r.fetchWindow(ctx, entryRange{next, tree.N}, holder, failed)
 		if err != nil {
 			return err
 		}
@@ -141,36 +127,46 @@ func (r *replica) download(ctx context.Context, have int64, tree tlog.Tree, hold
 	ctx, cancel := context.WithTimeout(ctx, holdWait)
 	defer cancel()
 	for _, roll := range rolls {
-		if err := r.blobs.hold(ctx, roll, true); err != nil {
+		if err := r.blobs.hold(ctx, roll, false); err != nil {
 			return fmt.Errorf("fetch the roll: %w", err)
 		}
 	}
 	return nil
 }
 
-// fetchWindow fetches the next entries before end. It drops the helpers that fail.
-func (r *replica) fetchWindow(ctx context.Context, next, end int64, helpers *[]int, holder int) ([][]byte, error) {
-	parts := make([][][]byte, min(restoreWindow, (end-next+rangeEntries-1)/rangeEntries))
-	failed := make([]int, len(parts))
+// fetchWindow fetches the first entries of a range, and notes the replicas that fail.
+//
+// The holder is the leader, whose uplink voters need, so the others are asked
+// first. Only the root shows a wrong answer, and from then on they are left out.
+func (r *replica) fetchWindow(ctx context.Context, rest entryRange, holder int, failed []bool) ([][]byte, error) {
+	var helpers []int
+	for replica := range r.peers {
+		if replica != r.self && replica != holder && !r.helpersMisled && !failed[replica] && r.hears(replica) {
+			helpers = append(helpers, replica)
+		}
+	}
+	parts := make([][][]byte, min(restoreWindow, (rest.size()+rangeEntries-1)/rangeEntries))
+	helperErrs := make([]error, len(parts))
 	g, ctx := errgroup.WithContext(ctx)
 	for i := range parts {
-		lo := next + int64(i)*rangeEntries
-		want := entryRange{lo, min(lo+rangeEntries, end)}
-		failed[i] = -1
+		from := rest.from + int64(i)*rangeEntries
+		want := entryRange{from, min(from+rangeEntries, rest.to)}
 		g.Go(func() (err error) {
-			if len(*helpers) > 0 && want.to < end { // They may not have stored the last entries yet.
-				helper := (*helpers)[i%len(*helpers)]
-				if parts[i], err = r.fetchRange(ctx, helper, want); err == nil {
+			if len(helpers) > 0 && want.to < rest.to { // They may not have stored the last entries yet.
+				if parts[i], helperErrs[i] = r.fetchRange(ctx, helpers[i%len(helpers)], want); helperErrs[i] == nil {
 					return nil
 				}
-				failed[i] = helper
 			}
 			parts[i], err = r.fetchRange(ctx, holder, want)
 			return err
 		})
 	}
 	err := g.Wait()
-	*helpers = slices.DeleteFunc(*helpers, func(helper int) bool { return slices.Contains(failed, helper) })
+	for i, helperErr := range helperErrs {
+		if helperErr != nil {
+			failed[helpers[i%len(helpers)]] = true
+		}
+	}
 	return slices.Concat(parts...), err
 }
 
@@ -185,57 +181,4 @@ func (r *replica) fetchRange(ctx context.Context, replica int, want entryRange) 
 		return nil, fmt.Errorf("%s sent a malformed range of the log", replicaParty(replica))
 	}
 	return entries, nil
-}
-
-// vouch stands in for the checks on entries that this replica has checked before.
-func (r *replica) vouch(raws [][]byte) []election.Checked {
-	checked := make([]election.Checked, len(raws))
-	parallel.Do(len(raws), 2048, func(lo, hi int) {
-		for i := lo; i < hi; i++ {
-			checked[i] = r.e.Vouch(raws[i])
-		}
-	})
-	return checked
-}
-
-// vouchForVoters checks the parties' entries only.
-func (r *replica) vouchForVoters(raws [][]byte) []election.Checked {
-	checked := r.vouch(raws)
-	for i, c := range checked {
-		if c.Entry != nil && c.Entry.Kind().Author() != "" {
-			checked[i] = r.checkWith(r.state)(raws[i : i+1])[0]
-		}
-	}
-	return checked
-}
-
-// runChecker checks the entries that Restore left unchecked. It replays the log
-// into a state of its own, because the replica's has moved on.
-func (r *replica) runChecker(ctx context.Context) error {
-	var state *election.State
-	for {
-		unchecked := r.unchecked.load()
-		if unchecked.size() == 0 {
-			state = nil
-			if _, ok := r.unchecked.until(ctx, func(u entryRange) bool { return u.size() > 0 }); !ok {
-				return nil
-			}
-			continue
-		}
-		if state == nil {
-			state = election.NewState(r.e)
-		}
-		if err := r.replay(ctx, state, state.Summary().Size, unchecked.from, replayStep, r.vouch); err != nil {
-			return err
-		}
-		step := int64(maxRun)
-		if r.state.Summary().Phase < election.Mixing {
-			step = gentleStep // Voters come first.
-		}
-		next := min(unchecked.from+step, unchecked.to)
-		if err := r.replay(ctx, state, unchecked.from, next, step, r.checkWith(state)); err != nil {
-			return err
-		}
-		r.unchecked.update(func(u entryRange) entryRange { return entryRange{next, u.to} })
-	}
 }

@@ -1,15 +1,22 @@
 package board
 
 import (
+	"context"
+	"encoding/json"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"hustings/audit"
 	"hustings/internal/board/consensus"
+	"hustings/internal/chunk"
 	"hustings/internal/election"
 	"hustings/internal/record"
 )
+
+// mixerPoll is how often a replica asks the mixers for their progress.
+const mixerPoll = time.Second
 
 func (r *replica) signedSize() int64 {
 	if c := r.checkpoint.load(); c != nil {
@@ -57,12 +64,42 @@ func (r *replica) mixerStatus(index int, phase election.Phase, mix audit.Status)
 	case state.Open != nil:
 		m.Stage = record.StageShuffling
 	}
+	if reports := r.mixers.load(); reports != nil {
+		m.Activity, m.Progress = reports[index].Stage, reports[index].Progress
+	}
 	for _, finding := range mix.Rejected {
 		if finding.Party == party.String() {
 			m.Rejected = append(m.Rejected, finding.Error())
 		}
 	}
 	return m
+}
+
+// runMixerWatch asks the mixers how far they are, from the close to the result.
+func (r *replica) runMixerWatch(ctx context.Context) error {
+	defer r.mixers.set(nil)
+	for sleep(ctx, mixerPoll) && r.state.Summary().Phase < election.Final {
+		if r.state.Summary().Phase < election.Mixing {
+			continue
+		}
+		reports := make([]record.MixerReport, len(r.e.Mixers))
+		var asking sync.WaitGroup
+		for i, mixer := range r.node.Peers(election.Mixer) {
+			asking.Go(func() { reports[i] = askMixer(ctx, mixer) })
+		}
+		asking.Wait()
+		r.mixers.set(reports)
+	}
+	return nil
+}
+
+func askMixer(ctx context.Context, mixer chunk.Peer) (report record.MixerReport) {
+	const maxReport, maxStage = 1 << 20, 32
+	data, err := record.Call(ctx, mixer.Client, mixer.URL+"/status", nil, maxReport, 2*mixerPoll)
+	if err != nil || json.Unmarshal(data, &report) != nil || len(report.Stage) > maxStage || report.Progress < 0 || report.Progress > 1 {
+		return record.MixerReport{Stage: record.Unreachable}
+	}
+	return report
 }
 
 func owedByReplicas(what string, indexes []int) (owed []election.Owed) {

@@ -17,8 +17,8 @@ const maxSubmitting = 64 << 20
 // serveSubmit answers a batch of entries, once a checkpoint covers their outcomes.
 func (r *replica) serveSubmit(w http.ResponseWriter, req *http.Request) error {
 	began := time.Now()
-	if !r.joined.load() {
-		return errNotJoined
+	if err := r.health(); err != nil {
+		return err
 	}
 	body, err := readBody(w, req, record.MaxSubmissionSize)
 	if err != nil {

@@ -24,15 +24,15 @@ const (
 )
 
 // A throttle keeps readers from taking the uplink and the cores that voters
-// need. Until the poll has closed, they share some bytes a second, in turn.
+// need. While voters may come, they share some bytes a second, in turn.
 type throttle struct {
-	state   *election.State
+	replica *replica
 	bytes   *rate.Limiter
 	readers chan struct{}
 }
 
 func newThrottle(r *replica, bytesPerSecond int) *throttle {
-	return &throttle{r.state, rate.NewLimiter(rate.Limit(bytesPerSecond), 8*turnBytes), make(chan struct{}, maxReaders)}
+	return &throttle{r, rate.NewLimiter(rate.Limit(bytesPerSecond), 8*turnBytes), make(chan struct{}, maxReaders)}
 }
 
 // limit puts a handler under the throttle.
@@ -45,7 +45,7 @@ func (t *throttle) limit(next http.HandlerFunc) http.HandlerFunc {
 			record.WriteProblem(w, record.Problemf(record.Busy, "this replica has too many readers"))
 			return
 		}
-		if t.state.Summary().Phase >= election.Mixing {
+		if !t.replica.joined.load() || t.replica.state.Summary().Phase >= election.Mixing {
 			next(w, req)
 		} else if t.wait(req.Context(), requestBytes) {
 			next(&throttledWriter{w, req.Context(), t, requestBytes}, req)

@@ -155,6 +155,7 @@ func TestTicketsAreBoundedSharedAndExpire(t *testing.T) {
 
 func TestThrottleSharesItsRateAndBoundsItsQueue(t *testing.T) {
 	r := &replica{state: electiontest.New(t, electiontest.Config{}).State}
+	r.joined.set(true)
 	synctest.Test(t, func(t *testing.T) {
 		const rate, size, extra = 1 << 20, 1 << 16, 50
 		body := make([]byte, size)

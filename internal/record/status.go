@@ -68,9 +68,16 @@ type MixerStatus struct {
 	Name     string         `json:"name"`
 	Stage    MixerStage     `json:"stage"`
 	Attempts int            `json:"attempts"`
+	// Activity and Progress are the mixer's own word during the mix: the Stage and
+	// Progress of its MixerReport, or Unreachable.
+	Activity string  `json:"activity,omitempty"`
+	Progress float64 `json:"progress"`
 	// Rejected says what was wrong with each of its entries that was set aside.
 	Rejected []string `json:"rejected,omitempty"`
 }
+
+// Unreachable is the activity of a mixer that does not answer.
+const Unreachable = "unreachable"
 
 // MixerStage is a step of a mixer's work.
 type MixerStage string
@@ -152,8 +159,14 @@ func (s *Status) WriteText(w io.Writer) error {
 		fmt.Fprintf(table, "%s\t%s\t%s, signed %d entries\n", r.Party, r.Name, state, r.Signed)
 	}
 	for _, m := range s.Mixers {
+		state := string(m.Stage)
+		if m.Progress > 0 {
+			state += fmt.Sprintf(" (%s, %.0f%%)", m.Activity, 100*m.Progress)
+		} else if m.Activity == Unreachable {
+			state += " (UNREACHABLE)"
+		}
 		if s.Phase >= election.Mixing {
-			fmt.Fprintf(table, "%s\t%s\t%s\n", m.Party, m.Name, strings.Join(append([]string{string(m.Stage)}, m.Rejected...), "; "))
+			fmt.Fprintf(table, "%s\t%s\t%s\n", m.Party, m.Name, strings.Join(append([]string{state}, m.Rejected...), "; "))
 		}
 	}
 	fmt.Fprintf(table, "\n%s\n", s.Waiting)

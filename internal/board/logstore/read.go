@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
-	"hustings/internal/parallel"
 	"hustings/internal/record"
 )
 
@@ -40,16 +39,10 @@ func (s *Store) read(lo, hi int64) ([][]byte, []tlog.Hash, error) {
 		return nil, nil, fmt.Errorf("%w between entries %d and %d", ErrDamaged, first, hi)
 	}
 	leaves := HashLeaves(entries)
-	err = parallel.Ranges(len(span.hashes), 128, func(from, to int) error {
-		for g := from; g < to; g++ {
-			if Root(leaves[g*groupSize:min((g+1)*groupSize, len(leaves))]) != span.hashes[g] {
-				return fmt.Errorf("%w near entry %d", ErrDamaged, first+int64(g)*groupSize)
-			}
+	for g, root := range groupRoots(leaves) {
+		if root != span.hashes[g] {
+			return nil, nil, fmt.Errorf("%w near entry %d", ErrDamaged, first+int64(g)*groupSize)
 		}
-		return nil
-	})
-	if err != nil {
-		return nil, nil, err
 	}
 	return entries[lo-first : hi-first], leaves[lo-first : hi-first], nil
 }

@@ -99,12 +99,14 @@ func (s *Store) Append(entries [][]byte) tlog.Tree {
 
 // index adds to the tree the entries that lie from offset on, and returns their end.
 func (s *Store) index(entries [][]byte, leaves []tlog.Hash, offset int64) int64 {
-	for i, entry := range entries {
+	size := s.tree.size()
+	for _, entry := range entries {
 		offset += int64(lengthSize + len(entry))
-		if s.tree.add(leaves[i]) {
+		if size++; size%groupSize == 0 {
 			s.starts = append(s.starts, offset)
 		}
 	}
+	s.tree.add(leaves)
 	return offset
 }
 

@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"math/bits"
 
+	"hustings/internal/parallel"
+
 	"golang.org/x/mod/sumdb/tlog"
 )
 
@@ -30,13 +32,17 @@ func (t *tree) groups() int64 {
 
 func (t *tree) size() int64 { return t.groups()*groupSize + int64(len(t.tail)) }
 
-// add appends a leaf, and reports whether it finished a group.
-func (t *tree) add(leaf tlog.Hash) bool {
-	if t.tail = append(t.tail, leaf); len(t.tail) < groupSize {
-		return false
+// add appends leaves.
+func (t *tree) add(leaves []tlog.Hash) {
+	leaves = append(t.tail, leaves...)
+	whole := len(leaves) / groupSize * groupSize
+	for _, hash := range groupRoots(leaves[:whole]) {
+		t.addGroup(hash)
 	}
-	hash := Root(t.tail)
-	t.tail = t.tail[:0]
+	t.tail = append(t.tail[:0], leaves[whole:]...)
+}
+
+func (t *tree) addGroup(hash tlog.Hash) {
 	for k := 0; ; k++ {
 		if k == len(t.levels) {
 			t.levels = append(t.levels, nil)
@@ -44,10 +50,21 @@ func (t *tree) add(leaf tlog.Hash) bool {
 		t.levels[k] = append(t.levels[k], hash)
 		n := len(t.levels[k])
 		if n%2 == 1 {
-			return true
+			return
 		}
 		hash = tlog.NodeHash(t.levels[k][n-2], hash)
 	}
+}
+
+// groupRoots returns the root of each group of leaves, the last of which may be unfinished.
+func groupRoots(leaves []tlog.Hash) []tlog.Hash {
+	roots := make([]tlog.Hash, (len(leaves)+groupSize-1)/groupSize)
+	parallel.Do(len(roots), 128, func(lo, hi int) {
+		for g := lo; g < hi; g++ {
+			roots[g] = Root(leaves[g*groupSize : min((g+1)*groupSize, len(leaves))])
+		}
+	})
+	return roots
 }
 
 // keepGroups cuts the tree back to its first n groups.
