@@ -114,6 +114,12 @@ func perform(cmd *cobra.Command, o rehearsal.Options, reportFile string, run fun
 	if err := os.MkdirAll(filepath.Dir(reportFile), 0o700); err != nil {
 		return err
 	}
+	// An earlier run's report must not pass for that of one that is interrupted.
+	if info, err := os.Stat(reportFile); err == nil && info.Mode().IsRegular() {
+		if err := os.Truncate(reportFile, 0); err != nil {
+			return err
+		}
+	}
 	r, err := run(o)
 	if err != nil || r == nil {
 		return err

@@ -11,8 +11,15 @@ import (
 	"time"
 
 	"hustings/audit"
+	"hustings/internal/rehearsal/history"
 	"hustings/internal/rehearsal/host"
 )
+
+// verdict is what the conductor needs of the checker's report.
+type verdict struct {
+	history.Outcome
+	Rejected []*audit.Finding
+}
 
 // checker is a "hustings verify --follow" process.
 type checker struct {
@@ -51,9 +58,10 @@ func (p *player) awaitChecker(ctx context.Context, c *checker) error {
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	var verdict audit.Report
-	if err := json.Unmarshal(c.output.Bytes(), &verdict); err != nil || failure != nil || !verdict.OK {
+	var r audit.Report
+	if err := json.Unmarshal(c.output.Bytes(), &r); err != nil || failure != nil || !r.OK || r.Result == nil {
 		return fmt.Errorf("the checker did not accept the record: %s", host.LastWords(filepath.Join(p.Dir, checkerLog)))
 	}
-	return p.cues.Give(ctx, cueVerified, c.spoke, verdict)
+	outcome := history.Outcome{Accepted: true, Ballots: r.Result.Ballots, Count: r.Result.Digest(), Seed: r.Seed}
+	return p.cues.Give(ctx, cueVerified, c.spoke, verdict{outcome, r.Rejected})
 }

@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"hustings/audit"
 	"hustings/internal/election"
 	"hustings/internal/mixer"
 	"hustings/internal/record"
@@ -34,7 +33,7 @@ type conductor struct {
 	*player
 	began, started, closed, verified time.Time
 	setUp                            time.Duration
-	checker                          audit.Report
+	checker                          verdict
 }
 
 // conduct plays the machine's own parts as any other does, and conducts beside them.
@@ -52,8 +51,13 @@ func (p *player) conduct(ctx context.Context) (*report.Report, error) {
 		return nil, err
 	}
 	sheet := &http.Server{Handler: cue.NewSheet(p.Token, inbox), ReadHeaderTimeout: time.Minute}
-	go sheet.Serve(listener) //nolint:errcheck // It ends with the Close below.
-	defer sheet.Close()
+	go func() { _ = sheet.Serve(listener) }() // It ends with the Close below.
+	defer func() {
+		// The last machine to hand in its part must hear that it arrived.
+		answered, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		_ = errors.Join(sheet.Shutdown(answered), sheet.Close()) // Nobody needs the sheet any more.
+	}()
 
 	performed := make(chan error, 1)
 	go func() { performed <- p.perform(ctx) }()

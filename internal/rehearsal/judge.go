@@ -144,7 +144,7 @@ func (c *conductor) judgeFaults(r *report.Report, firings []fault.Firing) {
 	}
 	for _, line := range r.Faults {
 		named := slices.ContainsFunc(c.checker.Rejected, func(f *audit.Finding) bool { return f.Party == line.Node })
-		if line.Do == workload.Cheat && line.Fired && c.checker.OK && !named {
+		if line.Do == workload.Cheat && line.Fired && c.checker.Accepted && !named {
 			r.Violations = append(r.Violations, fmt.Sprintf("the checker does not name %s, which cheated", line.Node))
 		}
 	}
@@ -171,7 +171,7 @@ func (c *conductor) judgeHistory(r *report.Report, check *history.Check) error {
 
 	var outcome *history.Outcome
 	if !c.Save {
-		outcome = &history.Outcome{Result: c.checker.Result, Seed: c.checker.Seed}
+		outcome = &c.checker.Outcome
 	}
 	verdict := check.Verdict(outcome)
 	r.Voters, r.Saved, r.WithoutReceipt = verdict.Voters, verdict.Saved, verdict.WithoutReceipt
@@ -199,7 +199,7 @@ func (c *conductor) timeMix(r *report.Report, entries []history.Appearance) {
 		}
 		r.Mix = append(r.Mix, event)
 	}
-	if c.checker.OK {
+	if c.checker.Accepted {
 		r.CloseToVerified = rounded(c.verified.Sub(c.started) - closed)
 	}
 }

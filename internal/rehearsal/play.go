@@ -34,6 +34,9 @@ const (
 	cueFailed   = "failed"
 )
 
+// leastPatience is how long a machine waits for a conductor that it cannot reach.
+const leastPatience = 15 * time.Minute
+
 // player plays the parts of one machine.
 type player struct {
 	*Plan
@@ -79,7 +82,7 @@ func Play(ctx context.Context, plan *Plan, hostName string, o Options) (*report.
 	})
 	p := &player{
 		Plan: plan, Options: o, Machine: machine,
-		cues: cue.NewClient(plan.Conductor, plan.Token), board: newObserver(plan),
+		cues: cue.NewClient(plan.Conductor, plan.Token, max(plan.Patience, leastPatience)), board: newObserver(plan),
 		nodes: map[string]*host.Node{}, part: part{Nodes: map[string]host.Usage{}},
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -233,8 +236,6 @@ func (p *player) book(name string, usage host.Usage) {
 
 // handIn gives the conductor the machine's history and its part of the report.
 func (p *player) handIn(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, p.Patience)
-	defer cancel()
 	for _, name := range []string{historyFile, sightingsFile} {
 		path := filepath.Join(p.Dir, name)
 		if _, err := os.Stat(path); p.conducts() || errors.Is(err, os.ErrNotExist) {

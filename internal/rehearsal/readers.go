@@ -2,6 +2,7 @@ package rehearsal
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -33,6 +34,7 @@ const (
 type reader struct {
 	chunk.Peer
 	*record.Verifier
+	results *sync.Map // from the hash of a result's text to a function that gives its digest
 	note    func(history.Sighting)
 	problem func(error)
 }
@@ -48,9 +50,9 @@ func (p *player) read(ctx context.Context) error {
 		return err
 	}
 	var readers sync.WaitGroup
-	verifier := record.NewVerifier(p.election)
+	verifier, results := record.NewVerifier(p.election), new(sync.Map)
 	newReader := func(who election.Party, peer chunk.Peer) reader {
-		return reader{peer, verifier, func(s history.Sighting) {
+		return reader{peer, verifier, results, func(s history.Sighting) {
 			s.Node, s.At = who, history.MillisOf(time.Since(start))
 			out.Add(s)
 		}, func(err error) { p.problem(fmt.Errorf("%s: %w", who, err)) }}
@@ -107,14 +109,23 @@ func (r reader) readResult(ctx context.Context) {
 		if err != nil {
 			continue
 		}
-		var published count.Result
-		if err := json.Unmarshal(data, &published); err != nil {
-			r.problem(errors.New("its result cannot be read"))
-			return
+		if digest, err := r.digest(data); err != nil {
+			r.problem(fmt.Errorf("its result cannot be read: %w", err))
+		} else {
+			r.note(history.Sighting{Checkpoint: c, Result: digest})
 		}
-		r.note(history.Sighting{Checkpoint: c, Result: published.Digest()})
 		return
 	}
+}
+
+// digest decodes each text once, since a long count takes seconds.
+func (r reader) digest(text []byte) (election.Hash, error) {
+	decode, _ := r.results.LoadOrStore(sha256.Sum256(text), sync.OnceValues(func() (election.Hash, error) {
+		var result count.Result
+		err := json.Unmarshal(text, &result)
+		return result.Digest(), err
+	}))
+	return decode.(func() (election.Hash, error))()
 }
 
 func (r reader) readReleases(ctx context.Context) {

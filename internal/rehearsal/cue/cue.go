@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	maxNoteSize = 1 << 30 // A count of 1,000 candidates in many contests is large.
+	maxNoteSize = 16 << 20
 	// pollTime ends each wait now and then, so that a dead connection is noticed.
 	pollTime   = 10 * time.Second
 	retryDelay = 100 * time.Millisecond
@@ -110,15 +110,17 @@ func (s *Sheet) store(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// Client reaches a sheet. Its calls try again until the sheet answers or their context ends.
+// Client reaches a sheet.
 type Client struct {
 	url, token string
+	patience   time.Duration
 	http       *http.Client
 }
 
-// NewClient returns a client of the sheet at address, a host and port.
-func NewClient(address, token string) *Client {
-	return &Client{"http://" + address, token, &http.Client{Transport: new(http.Transport)}}
+// NewClient returns a client of the sheet at address, a host and port. Its calls
+// try again until the sheet has been out of reach for as long as patience.
+func NewClient(address, token string, patience time.Duration) *Client {
+	return &Client{"http://" + address, token, patience, &http.Client{Transport: new(http.Transport)}}
 }
 
 // Give gives a cue, with a note that is encoded as JSON. Only the first call for a name counts.
@@ -177,7 +179,7 @@ func (c *Client) Send(ctx context.Context, name, path string) error {
 }
 
 func (c *Client) call(ctx context.Context, method, path string, timeout time.Duration, open func() (io.Reader, error)) ([]byte, error) {
-	for {
+	for heard := time.Now(); ; {
 		body, err := open()
 		if err != nil {
 			return nil, err
@@ -188,7 +190,11 @@ func (c *Client) call(ctx context.Context, method, path string, timeout time.Dur
 			return answer, nil
 		case err == nil && status != http.StatusServiceUnavailable:
 			return nil, fmt.Errorf("%s: %s", c.url, strings.TrimSpace(string(answer)))
-		case err != nil:
+		case err == nil:
+			heard = time.Now()
+		case time.Since(heard) > c.patience:
+			return nil, fmt.Errorf("the conductor cannot be reached: %w", err)
+		default:
 			if err := Sleep(ctx, retryDelay); err != nil {
 				return nil, err
 			}

@@ -13,7 +13,7 @@ func TestTheFirstCueCountsAndFilesArrive(t *testing.T) {
 	server := httptest.NewServer(NewSheet("token", inbox))
 	defer server.Close()
 	ctx, address := t.Context(), server.Listener.Addr().String()
-	client := NewClient(address, "token")
+	client := NewClient(address, "token", time.Minute)
 
 	start := time.Now().Add(time.Hour)
 	go func() {
@@ -31,7 +31,11 @@ func TestTheFirstCueCountsAndFilesArrive(t *testing.T) {
 	if _, err := os.Stat(filepath.Join(inbox, "copy")); err != nil {
 		t.Error(err)
 	}
-	if _, err := NewClient(address, "other").Await(ctx, "start/a:1"); err == nil {
+	if _, err := NewClient(address, "other", time.Minute).Await(ctx, "start/a:1"); err == nil {
 		t.Error("a client of another rehearsal was served")
+	}
+	server.Close()
+	if _, err := NewClient(address, "token", 0).Await(ctx, "end"); err == nil {
+		t.Error("a client waited for a sheet that has gone")
 	}
 }

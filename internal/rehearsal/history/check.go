@@ -82,8 +82,10 @@ func (c *Check) violate(p Promise, format string, args ...any) {
 
 // Outcome is what a checker made of the record.
 type Outcome struct {
-	// Result is nil unless the checker accepted.
-	Result *count.Result
+	Accepted bool
+	// Ballots is the number in the result, and Count its digest.
+	Ballots int
+	Count   election.Hash
 	// Seed is what the lots were drawn from.
 	Seed count.Seed
 }
@@ -109,13 +111,13 @@ func (c *Check) checkCount(checker Outcome) {
 		c.violate(TrueCount, "the log holds no result")
 		return
 	}
-	if checker.Result == nil {
+	if !checker.Accepted {
 		c.violate(ProvenResult, "the log holds a result that the checker did not accept")
 		return
 	}
 	c.tally.Add(c.payloads)
 	want := c.tally.Count(checker.Seed)
-	if want.Digest() != checker.Result.Digest() || want.Digest() != c.log.result.Count {
-		c.violate(TrueCount, "the result, of %d ballots, is not the count of the %d saved votes", checker.Result.Ballots, want.Ballots)
+	if digest := want.Digest(); digest != checker.Count || digest != c.log.result.Count {
+		c.violate(TrueCount, "the result, of %d ballots, is not the count of the %d saved votes", checker.Ballots, want.Ballots)
 	}
 }

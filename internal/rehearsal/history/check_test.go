@@ -77,7 +77,7 @@ func newWorld(t *testing.T, beforeClose func(*world)) *world {
 	}
 	w.Close()
 	w.Finish()
-	w.outcome = Outcome{w.Expected(), w.Seed()}
+	w.outcome = Outcome{true, 3, w.Expected().Digest(), w.Seed()}
 	first, _ := w.Parse(w.Entries[w.find(election.KindCompletion)])
 	output := first.(*election.Completion).Output.Index
 	w.sightings = append(w.sightings,
@@ -184,7 +184,7 @@ func TestEachPlantedBugIsCaught(t *testing.T) {
 			w.Entries = slices.Delete(w.Entries, w.find(election.KindCompletion), w.find(election.KindCompletion)+1)
 		}},
 		{name: "the result stands on a wrong proof", promise: ProvenResult, says: "did not accept", after: func(w *world) {
-			w.outcome.Result = nil
+			w.outcome.Accepted = false
 		}},
 		{name: "a restarted mixer shuffles afresh", promise: OneVersion, says: "two versions", after: func(w *world) {
 			w.sightings[3].Released.Output[0]++

@@ -64,7 +64,7 @@ func (c *Check) checkMix() {
 	for _, notice := range c.log.notices {
 		switch entry := notice.Entry.(type) {
 		case *election.Attempt:
-			seed := fmt.Sprint(entry.Mixer, entry.Sealed)
+			seed := fmt.Sprintf("%d/%s", entry.Mixer, entry.Sealed)
 			if seeds[seed] {
 				c.violate(OneVersion, "entry %d starts an attempt with the seed of an earlier one", notice.Index)
 			}

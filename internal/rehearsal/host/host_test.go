@@ -105,8 +105,8 @@ func TestAnUnaskedExitIsReported(t *testing.T) {
 		Crashed:  func(err error) { crashed <- err },
 		Failed:   func(err error) { failed <- err },
 	})
-	if <-failed; len(crashed) != maxCrashes+1 {
-		t.Errorf("gave up after %d crashes", len(crashed))
+	if err := <-failed; len(crashed) != maxCrashes+1 {
+		t.Errorf("%v, after %d crashes", err, len(crashed))
 	}
 	if err := <-crashed; !strings.Contains(err.Error(), "exit status 3): PING") {
 		t.Error(err)

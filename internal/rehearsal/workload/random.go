@@ -3,6 +3,7 @@ package workload
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 
 	"hustings/internal/count"
 	"hustings/internal/election"
@@ -42,7 +43,21 @@ func Random(seed Seed) *Workload {
 		}
 		w.Faults = append(w.Faults, f)
 	}
+	spareDisks(w.Faults)
 	return w
+}
+
+// spareDisks lets at most two replicas' disks be lost, and only kills the rest. No
+// design keeps what all its holders lose at once, and three replicas hold a receipt.
+func spareDisks(faults []Fault) {
+	lost := 0
+	for i, f := range faults {
+		if (f.Do == Wipe || f.Do == Rollback) && strings.HasPrefix(f.Node, string(election.Board)) {
+			if lost++; lost > 2 {
+				faults[i].Do, faults[i].AgeSeconds = Kill, nil
+			}
+		}
+	}
 }
 
 func timeDuring(r *rand.Rand, w *Workload) string {
@@ -56,13 +71,6 @@ func randomFault(r *rand.Rand, at, node string) Fault {
 	f := Fault{At: at, Do: pick(r, Kill, Pause, Isolate, Wipe, Rollback), Node: node, ForSeconds: float64(r.IntN(11)) / 2}
 	if f.Do == Rollback {
 		f.AgeSeconds = new(float64(1 + r.IntN(12)))
-	}
-	// No design keeps what every holder has lost at once. Sparing three of the
-	// five disks leaves one copy of anything that a majority had stored.
-	if f.Do == Wipe || f.Do == Rollback {
-		if p, _ := election.ParseParty(node); node == Leader || p.Role == election.Board {
-			f.Node = pick(r, "board:1", "board:2")
-		}
 	}
 	return f
 }
