@@ -417,9 +417,11 @@ func (c *cluster) audit(receipts ...*record.Receipt) [][]byte {
 		}
 	}
 	c.eventually("the replicas agree", func() bool {
-		return !slices.ContainsFunc(running, func(r *run) bool {
-			signed := r.checkpoint.load()
-			return !r.joined.load() || signed == nil || signed.Tree != running[0].applied.load().Tree || signed.Tree != r.durable.load().Tree
+		first := running[0]
+		return first.barrier(c.context()) && !slices.ContainsFunc(running, func(r *run) bool {
+			signed, durable := r.checkpoint.load(), r.durable.load()
+			return r.health() != nil || signed == nil || signed.N != first.state.Summary().Size ||
+				signed.Tree != durable.Tree || signed.Tree != first.durable.load().Tree
 		})
 	})
 	log := record.NewLog(c.Election, []chunk.Peer{{URL: running[0].url, Client: http.DefaultClient}})
