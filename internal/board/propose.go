@@ -165,8 +165,14 @@ func (r *replica) taken(entry election.Entry) (election.Outcome, bool) {
 func (r *replica) check(raws [][]byte) []election.Checked { return r.checkIn(r.state, raws) }
 
 func (r *replica) checkIn(state *election.State, raws [][]byte) []election.Checked {
-	r.metrics.checked.Add(float64(len(raws)))
-	return state.Check(raws)
+	checked, parsed := state.Check(raws), 0
+	for _, c := range checked {
+		if c.Entry != nil {
+			parsed++
+		}
+	}
+	r.metrics.checked.Add(float64(parsed))
+	return checked
 }
 
 // propose hands tickets to consensus, and schedules the next try.
