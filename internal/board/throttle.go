@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -17,45 +18,44 @@ const (
 	// least that a request counts as.
 	turnBytes    = 128 << 10
 	requestBytes = 4 << 10
-	// maxReaders is the most requests that wait for one throttle.
+	// A throttle refuses more requests while it has maxReaders, or holds maxUnsent bytes for them.
 	maxReaders = 1024
+	maxUnsent  = 128 << 20
 	// recentEntries is how far from the log's end a reader counts as following it.
 	recentEntries = 1 << 16
 )
 
-// A throttle keeps readers from taking the uplink and the cores that voters
-// need. While voters may come, they share some bytes a second, in turn.
+// A throttle keeps readers from taking the uplink, cores and memory that voters
+// need. While voters may come, readers share some bytes a second, in turn.
 type throttle struct {
 	replica *replica
-	bytes   *rate.Limiter
-	readers chan struct{}
+	rate    *rate.Limiter
+	// readers counts the requests in progress, and unsent the bytes that they hold.
+	readers, unsent atomic.Int64
 }
 
 func newThrottle(r *replica, bytesPerSecond int) *throttle {
-	return &throttle{r, rate.NewLimiter(rate.Limit(bytesPerSecond), 8*turnBytes), make(chan struct{}, maxReaders)}
+	return &throttle{replica: r, rate: rate.NewLimiter(rate.Limit(bytesPerSecond), 8*turnBytes)}
 }
 
 // limit puts a handler under the throttle.
 func (t *throttle) limit(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, req *http.Request) {
-		select {
-		case t.readers <- struct{}{}:
-			defer func() { <-t.readers }()
-		default:
+		defer t.readers.Add(-1)
+		if t.readers.Add(1) > maxReaders || !t.wait(req.Context(), requestBytes) || t.unsent.Load() > maxUnsent {
 			record.WriteProblem(w, record.Problemf(record.Busy, "this replica has too many readers"))
 			return
 		}
-		if !t.replica.joined.load() || t.replica.state.Summary().Phase >= election.Mixing {
-			next(w, req)
-		} else if t.wait(req.Context(), requestBytes) {
-			next(&throttledWriter{w, req.Context(), t, requestBytes}, req)
-		}
+		next(&throttledWriter{w, req.Context(), t, requestBytes}, req)
 	}
 }
 
-// wait takes its turn even if ctx ends, so that giving up is no way round the limit.
+// wait spends n bytes even if ctx ends, so that giving up is no way round the limit.
 func (t *throttle) wait(ctx context.Context, n int) bool {
-	return sleep(ctx, t.bytes.ReserveN(time.Now(), n).Delay())
+	if r := t.replica; !r.joined.load() || r.state.Summary().Phase >= election.Mixing {
+		return true
+	}
+	return sleep(ctx, t.rate.ReserveN(time.Now(), n).Delay())
 }
 
 type throttledWriter struct {
@@ -66,6 +66,8 @@ type throttledWriter struct {
 }
 
 func (w *throttledWriter) Write(data []byte) (written int, err error) {
+	w.throttle.unsent.Add(int64(len(data)))
+	defer w.throttle.unsent.Add(-int64(len(data)))
 	for len(data) > 0 && err == nil {
 		n := min(len(data), turnBytes)
 		if n > w.paid && !w.throttle.wait(w.ctx, n-w.paid) {
