@@ -33,12 +33,13 @@ The first version followed the paper and weighted the ciphertexts by the powers 
 took most of the time, and its cost follows the scalars' length. The argument needs only weights that are unpredictable when the
 permutation is committed, so they became independent 128-bit values ("Weight the shuffle by independent 128-bit values").
 
-| 15 rows, one run each | prove | verify |
+| one million ballots, 15 rows | prove | verify |
 | --- | --- | --- |
-| powers of one challenge (1 million ballots) | 25.8 | 9.2 |
-| 128-bit weights (2 million) | 18.4 | 6.7 |
+| powers of one challenge | 17.5–20.8 | 6.9–7.3 |
+| 128-bit weights | 14.1–15.9 | 6.2–6.4 |
 
-The arithmetic got faster afterwards, so the tables above and below are lower still.
+A first comparison showed 26 against 18, but the arithmetic had changed between its two runs. This one is that commit against
+its parent. Inside a chain the verifier gains little, since every list but the first also takes full scalars as an output.
 
 ## The number of rows
 
@@ -75,7 +76,7 @@ with many doublings each, and lose the short scalars.
   behind the download, and memory is one encoded list plus at most 1 GiB of precomputed factors. The prover pays by decoding the
   output again, about 1 µs, and in return needs only the seed and the output after a restart.
 - In a chain, each inner list is an output and an input. Summing the links' equations gives it one scalar a row: seven links
-  take 25.6–29.4 together, against 39–43 singly. At 6 million, from files, that was 27–31 s on a heavily loaded machine,
+  take 25.6–29.4 together, against seven times 5.5–6.2 singly. At 6 million, from files, that was 27–31 s on a heavily loaded machine,
   and the process peaked at 542 MiB. A mixer that precomputes, shuffles and proves 6 million peaked at 2.5 GiB.
 
 ## Resuming

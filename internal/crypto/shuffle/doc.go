@@ -1,7 +1,7 @@
 // Package shuffle is the cryptography of the mix: a re-encryption shuffle with
 // the proof of Bayer and Groth (Eurocrypt 2012), and proved decryption. Where
 // the paper weights the ciphertexts by powers of one challenge, this takes
-// independent 128-bit weights, which halves much of the work.
+// independent 128-bit weights, which are cheaper to multiply by.
 // docs/specification/shuffle.md and decryption.md give every equation, and the
 // numbered checks that a CheckError cites.
 //
