@@ -1,0 +1,66 @@
+/** Voting codes, and the spelling that they share with fingerprints and recovery codes (manifest.md). */
+import { bytesToNumberBE, numberToBytesBE } from "@noble/curves/utils.js";
+import { generate } from "./lists.ts";
+import type { Election } from "./manifest.ts";
+import { Transcript } from "./transcript.ts";
+
+const ALPHABET = "0123456789ABCDEFGHJKMNPQRSTVWXYZ";
+const CHARACTERS = 32;
+const CHECKSUM_MODULUS = 65521n;
+
+/** A mistake in what someone typed. */
+export class SpellingError extends Error {
+  constructor(
+    readonly reason: "length" | "character" | "checksum",
+    message: string,
+  ) {
+    super(message);
+    this.name = "SpellingError";
+  }
+}
+
+export interface Code {
+  readonly slot: number;
+  /** The registrar's index, from 0. */
+  readonly registrar: number;
+  readonly version: number;
+  /** The code's secret key. */
+  readonly secret: bigint;
+}
+
+/** Spells the first 20 bytes as eight groups of four characters. Of an election's identity, that is its fingerprint. */
+export function spell(bytes: Uint8Array): string {
+  const value = bytesToNumberBE(bytes.subarray(0, 20));
+  const characters = generate(CHARACTERS, (i) => ALPHABET[Number((value >> BigInt(5 * (CHARACTERS - 1 - i))) & 31n)]);
+  return characters.join("").replace(/.{4}(?=.)/g, "$&-");
+}
+
+/** Reads 20 bytes as a person typed them, forgiving case, spaces, dashes and look-alike characters. */
+export function readSpelling(typed: string): Uint8Array {
+  const characters = typed
+    .normalize("NFKC")
+    .replace(/[\p{White_Space}\p{Dash}\p{Cf}]/gu, "")
+    .toUpperCase()
+    .replaceAll("O", "0")
+    .replace(/[IL]/g, "1")
+    .replaceAll("U", "V");
+  if (/[^0-9A-Z]/.test(characters)) throw new SpellingError("character", "a code has only letters and digits");
+  if (characters.length !== CHARACTERS) {
+    throw new SpellingError("length", `a code has ${CHARACTERS} characters, and this has ${characters.length}`);
+  }
+  const value = Array.from(characters).reduce((sum, each) => 32n * sum + BigInt(ALPHABET.indexOf(each)), 0n);
+  return numberToBytesBE(value, 20);
+}
+
+export function parseCode({ id, suite }: Election, typed: string): Code {
+  const bytes = readSpelling(typed);
+  const remainder = (bytesToNumberBE(bytes) - bytesToNumberBE(id.subarray(0, 2))) % CHECKSUM_MODULUS;
+  if (remainder !== 0n || bytesToNumberBE(bytes.subarray(18)) >= CHECKSUM_MODULUS) {
+    throw new SpellingError("checksum", "the code has a typing mistake, or is for another election");
+  }
+  const head = Number(bytesToNumberBE(bytes.subarray(0, 5)));
+  const secret = Transcript.start("hustings/v1/code", id)
+    .append("code", bytes.subarray(0, 18))
+    .challenge("secret", suite.group.scalars);
+  return { slot: Math.floor(head / 1024), registrar: Math.floor(head / 128) % 8, version: head % 128, secret };
+}

@@ -1,0 +1,21 @@
+/** A failed check, under the number that docs/specification gives it. */
+export class Failure extends Error {
+  constructor(
+    readonly check: string,
+    message: string,
+  ) {
+    super(message);
+    this.name = "Failure";
+  }
+}
+
+/** Fails `check` unless the condition holds. */
+export function demand(condition: unknown, check: string, message: string): asserts condition {
+  if (!condition) throw new Failure(check, message);
+}
+
+/** Returns a value that `check` requires to exist. */
+export function required<T>(value: T | undefined, check: string, message: string): T {
+  demand(value !== undefined, check, message);
+  return value;
+}

@@ -1,0 +1,129 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { equalBytes, fromUtf8, hex, utf8 } from "./bytes.ts";
+import { verifyCheckpoint, verifyReceipt } from "./checkpoint.ts";
+import { parseCode, readSpelling, spell, SpellingError } from "./code.ts";
+import { parseEntry, verifySignatures } from "./entry.ts";
+import { jointKeys } from "./keys.ts";
+import { at, generate } from "./lists.ts";
+import { checkSigningKeys, loadElection } from "./manifest.ts";
+import { Layout } from "./marks.ts";
+import { bytes64, mutate, readVectors, seeded, verdict, type LogVectors } from "./testing.ts";
+
+const log = readVectors("log") as LogVectors;
+const election = loadElection(utf8(log.manifest));
+const entries = log.steps.filter((step) => !step.refusal).map((step) => bytes64(step.entry));
+const record = readVectors("record") as { manifest: string } & Record<
+  "checkpoints" | "receipts",
+  Record<string, string>
+>;
+const recordElection = loadElection(utf8(record.manifest));
+
+test("log.json: manifests", () => {
+  assert.equal(hex(election.id), log.election);
+  assert.equal(spell(election.id), log.fingerprint);
+  for (const [name, edit] of Object.entries(log.bad_manifests)) {
+    const found = verdict(() => checkSigningKeys(loadElection(utf8(log.manifest.replace(edit.old, edit.new)))));
+    assert.equal(found, name.slice(0, 2), name);
+  }
+});
+
+test("log.json: voting codes", () => {
+  for (const { typed, key } of log.codes) {
+    const read = () => hex(election.suite.group.base.multiply(parseCode(election, typed).secret).toBytes());
+    if (key) assert.equal(read(), key);
+    else assert.throws(read, SpellingError);
+  }
+});
+
+test("the joint keys need every issuer and mixer", () => {
+  assert.equal(jointKeys(election, entries).ballot.length, election.layout.width);
+  for (const kind of ["confirm", "mixer-key"]) {
+    const index = entries.findIndex((entry) => parseEntry(election, entry).kind === kind);
+    const forged = at(entries, index).map((byte, i) => (i === 5 ? byte ^ 1 : byte));
+    assert.equal(
+      verdict(() => jointKeys(election, entries.toSpliced(index, 1))),
+      "L14",
+    );
+    assert.equal(
+      verdict(() => jointKeys(election, entries.with(index, forged))),
+      "L4",
+    );
+  }
+});
+
+test("record.json: checkpoints and receipts", () => {
+  for (const [name, note] of Object.entries(record.checkpoints)) {
+    const found = verdict(() => verifyCheckpoint(recordElection, note));
+    assert.equal(found, name.startsWith("good") ? "ok" : name.slice(0, 2), name);
+  }
+  for (const [name, text] of Object.entries(record.receipts)) {
+    assert.equal(verdict(() => verifyReceipt(recordElection, text)) === "ok", name.startsWith("good"), name);
+  }
+});
+
+test("every number below a ballot's bound is one marking, and packs back to itself", () => {
+  const layout = new Layout([
+    { id: "a", rule: "scottish-stv", options: 4, seats: 2 },
+    { id: "b", rule: "approval", options: 6, seats: 3 },
+    { id: "c", rule: "motion", options: 3, seats: 1 },
+  ]);
+  const bound = 65 * (1 + 6 + 15 + 20) * 4;
+  const payload = (value: number) => Uint8Array.of(...new Uint8Array(28), value >> 8, value & 255);
+  for (let value = 0; value < bound; value++) {
+    assert.deepEqual(layout.pack(layout.unpack(payload(value)) ?? []), payload(value));
+  }
+  assert.equal(layout.unpack(payload(bound)), undefined);
+  assert.throws(() => layout.pack([[1, 1], [], []]), RangeError);
+  assert.throws(() => layout.pack([[5], [], []]), RangeError);
+  assert.throws(() => layout.pack([[], [], [1, 2]]), RangeError);
+});
+
+function mutations(original: Uint8Array, count: number): Uint8Array[] {
+  const below = seeded(hex(original));
+  return generate(count, () => mutate(original, below)).filter((bytes) => !equalBytes(bytes, original));
+}
+
+test("fuzz: a changed manifest is refused, or is the one encoding of its value", () => {
+  for (const bytes of mutations(utf8(log.manifest), 1500)) {
+    verdict(() => assert.equal(`${JSON.stringify(loadElection(bytes).manifest, null, 1)}\n`, fromUtf8(bytes)));
+  }
+});
+
+test("fuzz: a changed checkpoint or receipt is refused", () => {
+  for (const bytes of mutations(utf8(record.checkpoints["good"] ?? ""), 200)) {
+    assert.notEqual(
+      verdict(() => verifyCheckpoint(recordElection, fromUtf8(bytes))),
+      "ok",
+    );
+  }
+  for (const bytes of mutations(utf8(record.receipts["good"] ?? ""), 200)) {
+    assert.notEqual(
+      verdict(() => verifyReceipt(recordElection, fromUtf8(bytes))),
+      "ok",
+    );
+  }
+});
+
+test("fuzz: a changed entry of a party is refused", () => {
+  for (const entry of entries.filter((bytes) => parseEntry(election, bytes).role !== "voter")) {
+    for (const bytes of mutations(entry, 10)) {
+      assert.notEqual(
+        verdict(() => verifySignatures(election, parseEntry(election, bytes))),
+        "ok",
+      );
+    }
+  }
+});
+
+test("fuzz: a changed voting code is refused, or is read as the same code", () => {
+  const { typed } = at(log.codes, 0);
+  for (const text of mutations(utf8(typed), 2000).map(fromUtf8)) {
+    try {
+      parseCode(election, text);
+      assert.equal(spell(readSpelling(text)), typed);
+    } catch (error) {
+      if (!(error instanceof SpellingError)) throw error;
+    }
+  }
+});

@@ -1,0 +1,69 @@
+import { equalBytes } from "./bytes.ts";
+import { parseEntry, verifySignatures, type Entry } from "./entry.ts";
+import { demand, required } from "./failure.ts";
+import { addVectors, decodeAllProper, decodeProper, type Point } from "./group.ts";
+import { at } from "./lists.ts";
+import { partyName, type Election, type Role } from "./manifest.ts";
+import { verifyProof } from "./schnorr.ts";
+import { Transcript } from "./transcript.ts";
+
+/** The joint keys that a voter needs. */
+export interface Keys {
+  /** Y₁ … Y_w. */
+  readonly ballot: readonly Point[];
+  /** The issuers' joint key X. */
+  readonly credential: Point;
+  /** Each issuer's Xᵢ, left encoded, since only a wrong answer makes a voter use one. */
+  readonly publicShares: readonly Uint8Array[];
+}
+
+/** Returns the transcript of the proof in a mixer-key or backup entry (L7 and L8). */
+export function mixerKeyContext(election: Election, { kind, party }: Entry<"mixer-key" | "backup">): Transcript {
+  return Transcript.start(`hustings/v1/${kind}`, election.id).append("mixer", party);
+}
+
+/** Adds up the mixers' keys, and makes check L9. */
+export function ballotKey(mixerKeys: readonly (readonly Point[])[]): Point[] {
+  const key = addVectors(mixerKeys);
+  demand(!key.some((y) => y.is0()), "L9", "a ballot key is the identity");
+  return key;
+}
+
+/** Returns one entry of each party in a role, with its signature checked. */
+function fromEach<E extends Entry>(election: Election, role: Role, entries: readonly E[]): E[] {
+  return election.cards[role].map((_, party) => {
+    const entry = entries.find((each) => each.party === party);
+    demand(entry, "L14", `${partyName(role, party)} has not posted its key`);
+    verifySignatures(election, entry);
+    return entry;
+  });
+}
+
+/**
+ * Finds the joint keys in every issuer's confirm entry and every mixer's mixer-key entry, in any order.
+ * It checks each author's own signature and proof, so whoever supplies the entries cannot choose a key.
+ */
+export function jointKeys(election: Election, encoded: readonly Uint8Array[]): Keys {
+  const { suite, layout } = election;
+  const entries = encoded.map((bytes) => parseEntry(election, bytes));
+
+  const confirms = fromEach(
+    election,
+    "issuer",
+    entries.filter((entry) => entry.kind === "confirm"),
+  );
+  const posted = fromEach(
+    election,
+    "mixer",
+    entries.filter((entry) => entry.kind === "mixer-key"),
+  );
+  const { jointKey, publicShares, body } = at(confirms, 0);
+  const agreed = confirms.every((each) => equalBytes(each.body.subarray(2), body.subarray(2)));
+  demand(agreed, "L6", "the issuers confirm different keys");
+  const mixerKeys = posted.map((entry) => {
+    verifyProof(suite.group, mixerKeyContext(election, entry), entry.keys, entry.proof);
+    return decodeAllProper(suite.group, entry.keys, layout.width, "L7");
+  });
+  const credential = required(decodeProper(suite.g2, jointKey), "L6", "the issuers' key does not decode");
+  return { ballot: ballotKey(mixerKeys), credential, publicShares };
+}

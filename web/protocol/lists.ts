@@ -1,0 +1,15 @@
+/** Returns an item that the caller knows to be there. A miss is a bug, not bad input. */
+export function at<T>(list: ArrayLike<T>, index: number): T {
+  const item = list[index];
+  if (item === undefined) throw new RangeError(`no item ${index} in a list of ${list.length}`);
+  return item;
+}
+
+/** Returns make(0) … make(count − 1). */
+export function generate<T>(count: number, make: (index: number) => T): T[] {
+  return Array.from({ length: count }, (_, index) => make(index));
+}
+
+export function majority(count: number): number {
+  return Math.floor(count / 2) + 1;
+}

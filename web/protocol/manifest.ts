@@ -1,0 +1,185 @@
+import { sha256 } from "@noble/hashes/sha2.js";
+import { equalBytes, fromUtf8, utf8 } from "./bytes.ts";
+import { demand, Failure } from "./failure.ts";
+import { majority } from "./lists.ts";
+import { Layout, type Rule, type Shape } from "./marks.ts";
+import { boolean, dictionary, integer, list, object, string } from "./schema.ts";
+import { isSigningKey } from "./signature.ts";
+import { suites, type Suite, type SuiteName } from "./suite.ts";
+
+export interface Card {
+  readonly name: string;
+  readonly signing_key: string;
+  readonly box_key: string;
+}
+
+export interface Candidate {
+  readonly name: string;
+  readonly statement?: string;
+}
+
+export interface Contest {
+  readonly id: string;
+  readonly rule: Rule;
+  readonly title: string;
+  readonly text?: string;
+  readonly seats?: number;
+  readonly shuffle?: boolean;
+  readonly candidates?: readonly Candidate[];
+}
+
+/** The manifest's fields, as manifest.md names them. */
+export interface Manifest {
+  readonly version: 1;
+  readonly suite: SuiteName;
+  readonly salt: string;
+  readonly title: string;
+  readonly language: string;
+  readonly contests: readonly Contest[];
+  readonly translations?: Readonly<Record<string, Readonly<Record<string, string>>>>;
+  readonly opens: number;
+  readonly closes: number;
+  readonly closes_by_hand: boolean;
+  readonly grace_seconds: number;
+  readonly mixer_deadline_seconds: number;
+  readonly receipt_quorum: number;
+  readonly issuer_threshold: number;
+  readonly page: string;
+  readonly officer: Card;
+  readonly registrars: readonly Card[];
+  readonly replicas: readonly Card[];
+  readonly issuers: readonly Card[];
+  readonly intakes: readonly Card[];
+  readonly mixers: readonly Card[];
+  readonly custodians?: readonly Card[];
+}
+
+export type Role = "officer" | "registrar" | "board" | "issuer" | "intake" | "mixer" | "custodian";
+
+/** A manifest that has been read and checked, and what follows from it. */
+export interface Election {
+  /** The SHA-256 of the manifest. */
+  readonly id: Uint8Array;
+  readonly manifest: Manifest;
+  readonly suite: Suite;
+  readonly layout: Layout;
+  readonly cards: Readonly<Record<Role, readonly Card[]>>;
+}
+
+export const MAX_MANIFEST_SIZE = 16 * 2 ** 20;
+export const LAST_TIME = 253402300799;
+const YEAR = 31622400;
+
+function isText(text: string): boolean {
+  return utf8(text).length <= 20000 && !/(?!\n)[\p{Cc}\u2028\u2029\ufffd]/u.test(text);
+}
+
+function isLine(text: string): boolean {
+  return isText(text) && utf8(text).length <= 500 && !text.includes("\n") && /\P{White_Space}/u.test(text);
+}
+
+const matching = (description: string, pattern: RegExp) => string("M1", description, (value) => pattern.test(value));
+const text = string("M2", "a text of at most 20,000 bytes without control characters", isText);
+const line = string("M2", "a line of at most 500 bytes without control characters", isLine);
+const hash = matching("64 hexadecimal digits", /^[0-9a-f]{64}$/);
+const language = matching("a language tag", /^[a-z]{2,3}(-[A-Za-z0-9]{2,8}){0,3}$/);
+const card = object({ name: line, signing_key: hash, box_key: hash });
+
+const contestSchema = object({
+  id: line,
+  rule: matching("a known rule", /^(scottish-stv|approval|motion)$/),
+  title: line,
+  "text?": text,
+  "seats?": integer(1, 1000),
+  "shuffle?": boolean,
+  "candidates?": list(object({ name: line, "statement?": text }), 1000),
+});
+
+const manifestSchema = object({
+  version: integer(1, 1),
+  suite: matching("a known suite", /^(production|test-small)$/),
+  salt: hash,
+  title: line,
+  language,
+  contests: list(contestSchema, 100),
+  "translations?": dictionary(language, dictionary(text, text)),
+  opens: integer(0, LAST_TIME),
+  closes: integer(0, LAST_TIME),
+  closes_by_hand: boolean,
+  grace_seconds: integer(0, YEAR),
+  mixer_deadline_seconds: integer(1, YEAR),
+  receipt_quorum: integer(1, 64),
+  issuer_threshold: integer(1, 64),
+  page: hash,
+  officer: card,
+  registrars: list(card, 8),
+  replicas: list(card, 64),
+  issuers: list(card, 64),
+  intakes: list(card, 64),
+  mixers: list(card, 64),
+  "custodians?": list(card, 64),
+});
+
+function parse(bytes: Uint8Array): Manifest {
+  demand(bytes.length <= MAX_MANIFEST_SIZE, "M1", "the manifest is larger than 16 MiB");
+  let value: unknown;
+  try {
+    value = JSON.parse(fromUtf8(bytes));
+  } catch {
+    throw new Failure("M5", "the manifest is not JSON");
+  }
+  const canonical = utf8(`${manifestSchema(value, "manifest")}\n`);
+  demand(equalBytes(canonical, bytes), "M5", "the manifest is not in its one encoding");
+  return value as Manifest;
+}
+
+function shapeOf({ id, rule, seats, shuffle, candidates }: Contest): Shape {
+  if (rule === "motion") {
+    demand(!seats && !shuffle && !candidates, "M1", `the motion ${id} has seats, shuffle or candidates`);
+    return { id, rule, options: 3, seats: 1 };
+  }
+  demand(seats && candidates && seats <= candidates.length, "M1", `contest ${id} needs a candidate for each seat`);
+  return { id, rule, options: candidates.length, seats };
+}
+
+function distinct(values: readonly string[]): boolean {
+  return new Set(values).size === values.length;
+}
+
+/** Reads a manifest, with every check but M3. The caller must compare its identity with the one that it trusts. */
+export function loadElection(bytes: Uint8Array): Election {
+  const manifest = parse(bytes);
+  const { officer, registrars, replicas, issuers, intakes, mixers, custodians = [] } = manifest;
+  const cards = {
+    officer: [officer],
+    registrar: registrars,
+    board: replicas,
+    issuer: issuers,
+    intake: intakes,
+    mixer: mixers,
+    custodian: custodians,
+  };
+  const isQuorum = (count: number, all: readonly Card[]) => count >= majority(all.length) && count <= all.length;
+  demand(manifest.opens < manifest.closes, "M1", "the poll does not close after it opens");
+  demand(isQuorum(manifest.receipt_quorum, replicas), "M1", "receipt_quorum is not from a majority to all");
+  demand(isQuorum(manifest.issuer_threshold, issuers), "M1", "issuer_threshold is not from a majority to all");
+  demand(custodians.length === 0 || mixers.length >= 2, "M1", "custodians need at least 2 mixers");
+  demand(distinct(manifest.contests.map(({ id }) => id)), "M1", "two contests have the same id");
+  const layout = new Layout(manifest.contests.map(shapeOf));
+  demand(layout.width <= 256, "M1", "a ballot would be wider than 256 elements");
+  const keys = Object.values(cards).flatMap((role) => role.flatMap((each) => [each.signing_key, each.box_key]));
+  demand(distinct(keys), "M4", "a key stands twice");
+  return { id: sha256(bytes), manifest, suite: suites[manifest.suite], layout, cards };
+}
+
+/** Makes check M3. It costs a multiplication a key, which a voter who trusts the election's identity can save. */
+export function checkSigningKeys({ cards }: Election): void {
+  for (const { name, signing_key } of Object.values(cards).flat()) {
+    demand(isSigningKey(signing_key), "M3", `the signing key of ${name} is not a point of prime order`);
+  }
+}
+
+/** Names the party with an index from 0: index 0 of the mixers is `mixer:1`. */
+export function partyName(role: Role, index: number): string {
+  return `${role}:${index + 1}`;
+}

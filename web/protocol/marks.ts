@@ -1,0 +1,134 @@
+/** Numbers each way of marking a ballot, so that it fits in a few group elements (count.md). */
+import { bytesToNumberBE, numberToBytesBE } from "@noble/curves/utils.js";
+import { join, split } from "./bytes.ts";
+import { embed, extract, PAYLOAD_SIZE } from "./elgamal.ts";
+import type { Group, Point } from "./group.ts";
+import { at, generate } from "./lists.ts";
+
+export type Rule = "scottish-stv" | "approval" | "motion";
+
+/** What packing and counting need to know of a contest. A motion has 3 options and 1 seat. */
+export interface Shape {
+  readonly id: string;
+  readonly rule: Rule;
+  readonly options: number;
+  readonly seats: number;
+}
+
+/** For each contest, the marked options, from 1: a ranking in its order, a set in any. */
+export type Marks = readonly (readonly number[])[];
+
+/** Numbers one contest's markings from 0 to size − 1. */
+interface Numbering {
+  readonly size: bigint;
+  write(marks: readonly number[]): bigint;
+  read(value: bigint): number[];
+}
+
+function rankings(options: number): Numbering {
+  return {
+    size: generate(options, (i) => BigInt(i + 1)).reduce((size, n) => 1n + n * size, 1n),
+    write: (marks) =>
+      marks.reduceRight((rest, mark, i) => {
+        const place = mark - marks.slice(0, i).filter((earlier) => earlier < mark).length;
+        return BigInt(place) + BigInt(options - i) * rest;
+      }, 0n),
+    read(value) {
+      const left = generate(options, (i) => i + 1);
+      const marks: number[] = [];
+      while (value > 0n) {
+        const n = BigInt(left.length);
+        marks.push(...left.splice(Number((value - 1n) % n), 1));
+        value = (value - 1n) / n;
+      }
+      return marks;
+    },
+  };
+}
+
+/** Returns C(n, 0) … C(n, most). */
+function binomials(n: number, most: number): bigint[] {
+  const row = [1n];
+  for (let i = 1; i <= most; i++) row.push((at(row, i - 1) * BigInt(n - i + 1)) / BigInt(i));
+  return row;
+}
+
+function total(values: readonly bigint[]): bigint {
+  return values.reduce((sum, value) => sum + value, 0n);
+}
+
+function sets(options: number, most: number): Numbering {
+  const bySize = binomials(options, most);
+  return {
+    size: total(bySize),
+    write: (marks) =>
+      total(bySize.slice(0, marks.length)) +
+      total([...marks].sort((a, b) => a - b).map((mark, i) => at(binomials(mark - 1, i + 1), i + 1))),
+    read(value) {
+      let i = 0;
+      for (; value >= at(bySize, i); i++) value -= at(bySize, i);
+      const marks: number[] = [];
+      // At the top of each turn, ways = C(c, i).
+      for (let c = options, ways = at(bySize, i); i > 0; c--) {
+        const without = (ways * BigInt(c - i)) / BigInt(c);
+        if (without <= value) {
+          marks.push(c);
+          value -= without;
+          ways -= without;
+          i--;
+        } else {
+          ways = without;
+        }
+      }
+      return marks.reverse();
+    },
+  };
+}
+
+/** How an election's marks become payloads. */
+export class Layout {
+  /** The number of elements that a ballot carries. */
+  readonly width: number;
+  private readonly numberings: Numbering[];
+  private readonly size: bigint;
+
+  constructor(readonly contests: readonly Shape[]) {
+    this.numberings = contests.map((c) => (c.rule === "scottish-stv" ? rankings(c.options) : sets(c.options, c.seats)));
+    this.size = this.numberings.reduce((product, { size }) => product * size, 1n);
+    this.width = Math.ceil(this.size.toString(2).length / (8 * PAYLOAD_SIZE));
+  }
+
+  /** Returns the joined payloads. It throws a RangeError for marks that the rules do not allow. */
+  pack(marks: Marks): Uint8Array {
+    if (marks.length !== this.contests.length) throw new RangeError("a ballot needs marks for each contest");
+    const value = this.numberings.reduceRight((rest, numbering, i) => {
+      const [{ id, rule, options, seats }, marked] = [at(this.contests, i), at(marks, i)];
+      const valid = new Set(marked.filter((mark) => Number.isInteger(mark) && mark >= 1 && mark <= options));
+      if (valid.size !== marked.length) throw new RangeError(`contest ${id} has an unknown or repeated mark`);
+      if (rule !== "scottish-stv" && marked.length > seats) throw new RangeError(`contest ${id} has too many marks`);
+      return numbering.write(marked) + numbering.size * rest;
+    }, 0n);
+    return numberToBytesBE(value, PAYLOAD_SIZE * this.width);
+  }
+
+  /** Reads joined payloads. It returns undefined for a spoiled ballot. */
+  unpack(payloads: Uint8Array): Marks | undefined {
+    let value = bytesToNumberBE(payloads);
+    if (value >= this.size) return undefined;
+    return this.numberings.map((numbering) => {
+      const marks = numbering.read(value % numbering.size);
+      value /= numbering.size;
+      return marks;
+    });
+  }
+
+  toPlaintext(group: Group, marks: Marks): Point[] {
+    return split(this.pack(marks), PAYLOAD_SIZE).map((payload) => embed(group, payload));
+  }
+
+  /** Reads a ballot's `width` elements. It returns undefined for a spoiled ballot. */
+  fromPlaintext(plaintext: readonly Point[]): Marks | undefined {
+    const payloads = plaintext.map(extract);
+    return payloads.every((payload) => payload !== undefined) ? this.unpack(join(payloads)) : undefined;
+  }
+}

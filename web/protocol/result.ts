@@ -1,0 +1,44 @@
+/** The result of a count, with the fields of count.md. Options are numbered from 1. */
+import { sha256 } from "@noble/hashes/sha2.js";
+import { join, uint, utf8 } from "./bytes.ts";
+import type { Rule } from "./marks.ts";
+
+export interface Stage {
+  readonly stage: number;
+  readonly surplus?: number;
+  readonly excluded?: number;
+  readonly lot?: readonly number[];
+  /** Each option's total, with five decimal places. */
+  readonly votes: Readonly<Record<number, string>>;
+  readonly elected?: readonly number[];
+  readonly non_transferable?: string;
+}
+
+export interface ContestResult {
+  readonly id: string;
+  readonly rule: Rule;
+  readonly valid: number;
+  readonly blank: number;
+  readonly winners: readonly number[];
+  readonly quota?: number;
+  readonly stages: readonly Stage[];
+  readonly seed: string;
+}
+
+export interface Result {
+  readonly ballots: number;
+  readonly blank: number;
+  readonly spoiled: number;
+  readonly contests: readonly ContestResult[];
+}
+
+/** Returns the digest that a result entry holds. */
+export function resultDigest({ ballots, blank, spoiled, contests }: Result): Uint8Array {
+  const units = (stage: Stage) => Object.values(stage.votes).map((total) => Number(total.replace(".", "")));
+  const numbers = [ballots, blank, spoiled, contests.length].concat(
+    ...contests.map((c) =>
+      [c.valid, c.blank, c.quota ?? 0, c.winners.length].concat(c.winners, c.stages.length, c.stages.flatMap(units)),
+    ),
+  );
+  return sha256(join([utf8("hustings/v1/result"), ...numbers.map((number) => uint(8, number))]));
+}

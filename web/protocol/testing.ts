@@ -1,0 +1,67 @@
+/** What the tests of the protocol and the checker share. */
+import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
+import { readFileSync } from "node:fs";
+import { fromHex, join, utf8 } from "./bytes.ts";
+import { Failure } from "./failure.ts";
+import { decodeAll, type Group, type Point } from "./group.ts";
+import { at } from "./lists.ts";
+
+export function readVectors(name: string): unknown {
+  return JSON.parse(readFileSync(new URL(`../../docs/specification/vectors/${name}.json`, import.meta.url), "utf8"));
+}
+
+export interface LogVectors {
+  manifest: string;
+  election: string;
+  fingerprint: string;
+  bad_manifests: Record<string, { old: string; new: string }>;
+  codes: { typed: string; key?: string }[];
+  rolls: Record<string, string>;
+  steps: { name: string; entry: string; refusal?: string }[];
+}
+
+export function bytes64(text: string): Uint8Array {
+  return new Uint8Array(Buffer.from(text, "base64"));
+}
+
+export function points(group: Group, text: string): Point[] {
+  return decodeAll(group, fromHex(text), text.length / 2 / group.size, "GRP-2");
+}
+
+export function scalar(group: Group, text: string): bigint {
+  return group.scalars.decode(fromHex(text)) ?? assert.fail(`${text} is not a scalar`);
+}
+
+/** Returns "ok", or the check that fails. Any other error is a bug, and is thrown on. */
+export function verdict(run: () => unknown): string {
+  try {
+    run();
+    return "ok";
+  } catch (error) {
+    if (error instanceof Failure) return error.check;
+    throw error;
+  }
+}
+
+/** Returns a repeatable source of whole numbers below a bound. */
+export function seeded(seed: string): (bound: number) => number {
+  let counter = 0;
+  return (bound) => createHash("sha256").update(`${seed}/${counter++}`).digest().readUInt32BE() % bound;
+}
+
+const INSERTIONS = ["\0", "\n", " ", "0", "=", '"', "\\", "{", "[]", "null", "-1", "1e99", "\ufeff"].map(utf8);
+
+/** Returns bytes that differ from the given ones by a flipped bit, a cut, a gap, a repeat or an insertion. */
+export function mutate(bytes: Uint8Array, below: (bound: number) => number): Uint8Array {
+  const cut = below(bytes.length);
+  const [head, tail] = [bytes.subarray(0, cut), bytes.subarray(cut)];
+  const edits = [
+    () => [head, Uint8Array.of(at(tail, 0) ^ (1 << below(8))), tail.subarray(1)],
+    () => [head],
+    () => [head, tail.subarray(1 + below(40))],
+    () => [head, tail.subarray(0, 1 + below(120)), tail],
+    () => [head, at(INSERTIONS, below(INSERTIONS.length)), tail],
+  ];
+  return join(at(edits, below(2) * below(edits.length))());
+}
