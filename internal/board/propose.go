@@ -117,15 +117,24 @@ func (r *replica) barrier(ctx context.Context) bool {
 }
 
 // runProposer checks submitted entries in batches, and proposes those that pass.
+//
+// Ballots are left to the check before apply. Intake nodes have kept the forged
+// ones out, and a batch of their own here would cost a pairing more.
 func (r *replica) runProposer(ctx context.Context) error {
 	for r.tickets.news.await(ctx) {
 		started := time.Now()
-		batch := r.dropTaken(r.tickets.take(maxProposal))
-		r.tickets.check(batch, r.check)
-		var passed []*ticket
-		for _, t := range r.dropTaken(batch) { // Another replica's copy may have overtaken one.
+		var passed, suspect []*ticket
+		for _, t := range r.dropTaken(r.tickets.take(maxProposal)) {
+			if t.entry == nil || t.entry.Kind() == election.KindBallot {
+				passed = append(passed, t)
+			} else {
+				suspect = append(suspect, t)
+			}
+		}
+		r.tickets.check(suspect, r.check)
+		for _, t := range suspect {
 			switch {
-			case t.entry != nil && t.checked.Refusal != nil:
+			case t.checked.Refusal != nil:
 				r.tickets.settle(t, election.Outcome{Refusal: t.checked.Refusal})
 			case election.Blobs(t.entry) != nil:
 				r.tasks.Go(func() { r.proposeOnceHeld(ctx, t) })
@@ -133,7 +142,7 @@ func (r *replica) runProposer(ctx context.Context) error {
 				passed = append(passed, t)
 			}
 		}
-		r.propose(passed)
+		r.propose(r.dropTaken(passed)) // Another replica's copy may have overtaken one.
 		sleep(ctx, batchPace()-time.Since(started))
 	}
 	return nil

@@ -1,11 +1,11 @@
 // Package board is a replica of the public bulletin board.
 //
-// A submitted entry is parsed and peeked at, checked in a batch, and proposed
-// to consensus. Every replica checks each committed entry that it has not
-// checked already, applies it to the election's state machine, and appends it
-// to the public log if the state machine accepts it. It syncs the log, signs
-// the new checkpoint, and gathers the other replicas' signatures. The answer
-// leaves once a quorum has signed a checkpoint that covers the outcome.
+// A submitted entry is parsed and peeked at, checked in a batch unless it is a
+// ballot, and proposed to consensus. Every replica checks each committed entry
+// that it has not checked already, applies it to the election's state machine,
+// and appends it to the public log if the state machine accepts it. It syncs the
+// log, signs the new checkpoint, and gathers the other replicas' signatures. The
+// answer leaves once a quorum has signed a checkpoint that covers the outcome.
 //
 // On every replica:
 //  1. The log is a function of the committed batches alone. A leader can delay
