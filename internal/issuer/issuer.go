@@ -39,7 +39,7 @@ type signed struct {
 func Run(ctx context.Context, n *node.Node) error {
 	is := &issuer{Node: n, share: gate.NewAwaited[dkg.Scalar]("the issuers have not finished generating their key")}
 	// The board answers in bursts, so a short pace fills a batch.
-	is.signing = batch.New(batch.Options{Size: 64, Pace: 2 * time.Millisecond}, is.signBatch)
+	is.signing = batch.New(batch.Options{Size: 64, Pace: 5 * time.Millisecond}, is.signBatch)
 	blank := &election.Claim{Versions: make([]byte, len(n.Election.Registrars))}
 	n.Public.Handle("POST /claim", gate.New(n.Election, blank, "application/octet-stream", n.Metrics, is.answer))
 	n.Health = is.share.Ready
