@@ -56,18 +56,3 @@ func (o overlay) Get(ctx context.Context, h election.Hash) ([]byte, error) {
 func (s *Store) Keep(m *Memory) error {
 	return parallel.Ranges(len(m.hashes), 1, func(i, _ int) error { return s.put(m.hashes[i], m.chunks[m.hashes[i]]) })
 }
-
-// Offer stores a blob that this node made and hints at it. For a moment the
-// uplink takes only rushed requests, so that the next mixer gets ahead.
-func (s *Server) Offer(m *Memory) error {
-	if err := s.store.Keep(m); err != nil {
-		return err
-	}
-	s.mu.Lock()
-	s.rushUntil = rushEnd()
-	s.mu.Unlock()
-	for _, h := range m.hashes {
-		s.store.hint(h)
-	}
-	return nil
-}

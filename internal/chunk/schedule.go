@@ -50,6 +50,7 @@ func (s *Swarm) schedule(ctx context.Context, wg *sync.WaitGroup, fail func(erro
 // assign gives each peer with room its best chunk, and reports whether any got one.
 func (s *Swarm) assign(now time.Time, start func(*peer, *want)) bool {
 	var open, openToRush, unknown peerSet
+	reserved := now.Before(s.rushUntil) && s.rushing()
 	for _, p := range s.peers {
 		if now.Before(p.restUntil) {
 			continue
@@ -57,7 +58,7 @@ func (s *Swarm) assign(now time.Time, start func(*peer, *want)) bool {
 		if p.active < rushWindow {
 			openToRush |= p.bit
 		}
-		if p.active < window && !now.Before(s.rushUntil) {
+		if p.active < window && !reserved {
 			open |= p.bit
 		}
 		if !p.following {
@@ -101,6 +102,15 @@ func (s *Swarm) assign(now time.Time, start func(*peer, *want)) bool {
 	return started
 }
 
+func (s *Swarm) rushing() bool {
+	for _, w := range s.wants {
+		if w.rushed > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // rank orders chunks, lowest first: rushed, then needed, then hinted. Within the
 // last two, rare chunks come first and at random, so that nodes take different
 // ones from their maker and then trade. The rest come in the order of reading.
@@ -128,7 +138,7 @@ func (s *Swarm) start(ctx context.Context, wg *sync.WaitGroup, fail func(error),
 		limit = election.MaxIndexSize
 	}
 	if rush && w.failed == 0 {
-		s.rushUntil = rushEnd()
+		s.rushUntil = began.Add(rushHold)
 	}
 	if w.fetching == 0 {
 		w.cancels = nil

@@ -16,9 +16,11 @@ import (
 const (
 	// feedWait is how long a request for the feed waits for news.
 	feedWait = 5 * time.Second
-	// rushHold is how long after a rushed transfer starts that a link carries no
-	// new ordinary one. It outlasts the gaps in a steady stream of chunks.
-	rushHold = 100 * time.Millisecond
+	// Each chunk of an offered blob that is rushed keeps the uplink for rushCredit
+	// more, up to rushHold ahead. So a steady stream rides out its gaps, and no
+	// peer can keep the uplink for longer than a slow link would need.
+	rushCredit = 50 * time.Millisecond
+	rushHold   = 500 * time.Millisecond
 	// The header and value, from RFC 9218, that mark a rushed request.
 	priorityHeader = "Priority"
 	priorityRush   = "u=0"
@@ -36,14 +38,14 @@ type Server struct {
 	checks chan struct{}
 
 	mu        sync.Mutex
-	rushed    map[election.Hash]bool
+	unrushed  map[election.Hash]bool
 	rushUntil time.Time
 }
 
 // NewServer returns the server of a store. A node needs one, however many
 // listeners it has, because they share an uplink.
 func NewServer(store *Store) *Server {
-	return &Server{store: store, checks: make(chan struct{}, maxChecks), rushed: map[election.Hash]bool{}}
+	return &Server{store: store, checks: make(chan struct{}, maxChecks)}
 }
 
 // Routes is where a Server registers its handlers, such as an http.ServeMux.
@@ -121,22 +123,52 @@ func (s *Server) open(ctx context.Context, h election.Hash) (*os.File, error) {
 	return os.Open(s.store.folder.Path(h))
 }
 
-// admit keeps the uplink for rushed requests while they keep coming. Only the
-// first rush of each offered chunk extends that time, so no peer can keep it for long.
-func (s *Server) admit(h election.Hash, rush bool) bool {
-	_, f := s.store.file(h)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !rush {
-		return !time.Now().Before(s.rushUntil)
+// Offer stores a blob that this node made, and hints at it.
+func (s *Server) Offer(m *Memory) error {
+	if err := s.store.Keep(m); err != nil {
+		return err
 	}
-	if f.offered && !s.rushed[h] {
-		s.rushed[h], s.rushUntil = true, rushEnd()
+	for _, h := range m.hashes {
+		s.store.hint(h)
 	}
-	return true
+	return nil
 }
 
-func rushEnd() time.Time { return time.Now().Add(rushHold) }
+// HandOn is Offer for a blob that one peer is about to rush. While it does, the
+// uplink takes no other request.
+func (s *Server) HandOn(m *Memory) error {
+	if err := s.store.Keep(m); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	s.unrushed, s.rushUntil = map[election.Hash]bool{}, time.Now().Add(rushHold)
+	for _, h := range m.hashes {
+		s.unrushed[h] = true
+	}
+	s.mu.Unlock()
+	return s.Offer(m)
+}
+
+// HandingOn reports whether the peer is still taking the blob given to HandOn.
+func (s *Server) HandingOn() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.unrushed) > 0 && time.Now().Before(s.rushUntil)
+}
+
+// admit reports whether the uplink is open to a request.
+func (s *Server) admit(h election.Hash, rush bool) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	held := max(time.Until(s.rushUntil), 0)
+	if rush && s.unrushed[h] {
+		if delete(s.unrushed, h); len(s.unrushed) == 0 {
+			held = 0
+		}
+		s.rushUntil = time.Now().Add(min(held+rushCredit, rushHold))
+	}
+	return rush || held == 0
+}
 
 func (s *Server) serveFeed(w http.ResponseWriter, r *http.Request) {
 	// A cursor that is absent or unreadable starts the feed from its beginning.

@@ -35,7 +35,7 @@ type Swarm struct {
 	wants   map[election.Hash]*want
 	asked   int // counts wants, to order them
 	quota   int
-	// rushUntil is when the downlink is again open to ordinary transfers.
+	// rushUntil is when a rush that has stalled stops keeping the downlink.
 	rushUntil time.Time
 	// usual is a moving average of the time that a transfer takes.
 	usual time.Duration

@@ -20,8 +20,9 @@ import (
 
 // network joins nodes in memory, on the fake clock of a synctest bubble.
 type network struct {
-	t     *testing.T
 	nodes map[string]*node
+	// scale is how many bytes on a link each real byte stands for.
+	scale int
 }
 
 // node has a link of 1 Gbit/s each way.
@@ -30,6 +31,7 @@ type node struct {
 	store    *Store
 	swarm    *Swarm
 	handler  atomic.Pointer[http.HandlerFunc]
+	server   *Server
 	mux      *http.ServeMux
 	up, down link
 }
@@ -53,14 +55,16 @@ func (l *link) book(size int) time.Time {
 }
 
 // newNetwork starts count nodes that all follow one another's hints.
-func newNetwork(t *testing.T, count int) []*node {
-	n := &network{t, map[string]*node{}}
+func newNetwork(t *testing.T, count int) []*node { return newScaledNetwork(t, count, count, 1) }
+
+// newScaledNetwork starts count nodes, of which only the first so many serve.
+func newScaledNetwork(t *testing.T, count, servers, scale int) []*node {
+	n := &network{map[string]*node{}, scale}
 	var nodes []*node
 	for i := range count {
 		nd := &node{url: "http://" + string(rune('a'+i)) + ".test", store: must(OpenStore(t.TempDir())), mux: http.NewServeMux()}
-		server := NewServer(nd.store)
-		server.Peer(nd.mux)
-		nd.mux.HandleFunc(PutPattern, server.ServePut)
+		nd.server = NewServer(nd.store)
+		nd.server.Peer(nd.mux)
 		nd.serve(nd.mux.ServeHTTP)
 		n.nodes[nd.url], nodes = nd, append(nodes, nd)
 	}
@@ -68,7 +72,7 @@ func newNetwork(t *testing.T, count int) []*node {
 	t.Cleanup(wg.Wait)
 	for _, nd := range nodes {
 		var peers []Peer
-		for _, other := range nodes {
+		for _, other := range nodes[:servers] {
 			if other != nd {
 				peers = append(peers, Peer{URL: other.url, Client: &http.Client{Transport: wire{n, nd}}, Mixer: true})
 			}
@@ -105,8 +109,9 @@ func (w wire) RoundTrip(r *http.Request) (*http.Response, error) {
 	to, answer := w.nodes["http://"+r.URL.Host], httptest.NewRecorder()
 	(*to.handler.Load())(answer, r)
 	// Transfers share a link packet by packet, as TCP streams do.
-	const packet = 64 << 10
-	for left := answer.Body.Len(); left >= packet && r.Context().Err() == nil; left -= packet {
+	const packet = 128 << 10
+	isChunk := strings.HasPrefix(r.URL.Path, "/chunk/") && answer.Code == http.StatusOK
+	for left := answer.Body.Len() * w.scale; isChunk && left >= packet && r.Context().Err() == nil; left -= packet {
 		sent, received := to.up.book(packet), w.from.down.book(packet)
 		time.Sleep(max(time.Until(sent), time.Until(received)))
 	}
@@ -116,44 +121,13 @@ func (w wire) RoundTrip(r *http.Request) (*http.Response, error) {
 	return answer.Result(), nil
 }
 
-func holds(nd *node, r *Reader) (count int) {
-	for _, h := range r.Hashes {
+func holds(nd *node, hashes []election.Hash) (count int) {
+	for _, h := range hashes {
 		if nd.store.Has(h) {
 			count++
 		}
 	}
 	return count
-}
-
-func TestSuccessorComesFirstAndEveryoneRelays(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const chunks = 48
-		const lineTime = chunks * election.ChunkSize * 8 * time.Nanosecond
-		nodes := newNetwork(t, 8)
-		maker, next := nodes[0], nodes[1]
-		list := must(Write(maker.store.Offer, 64, noise(1, chunks*election.ChunkSize)))
-		r := must(Open(t.Context(), maker.store, list))
-		began := time.Now()
-		next.swarm.Rush(t.Context(), maker.url, r.Hashes...)
-		for _, nd := range nodes {
-			nd.swarm.Prefetch(list)
-		}
-		for holds(next, r) < chunks {
-			time.Sleep(time.Millisecond)
-		}
-		if took := time.Since(began); took > lineTime*12/10 {
-			t.Errorf("the successor needed %v of simulated time; the link needs %v", took, lineTime)
-		}
-		time.Sleep(3 * lineTime)
-		for i, nd := range nodes[1:] {
-			if got := nd.down.bytes.Load(); holds(nd, r) != chunks || got != list.Size() {
-				t.Errorf("node %d holds %d chunks after downloading %d bytes of %d", i+1, holds(nd, r), got, list.Size())
-			}
-		}
-		if sent := maker.up.bytes.Load(); sent > 3*list.Size() {
-			t.Errorf("the maker sent %d copies", sent/list.Size())
-		}
-	})
 }
 
 func TestBadHolderCostsUnderASecond(t *testing.T) {

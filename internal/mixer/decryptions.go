@@ -14,8 +14,8 @@ import (
 // decryptions decrypts the final list under the mixer's own keys, and under its
 // shares of any mixer's that the custodians stand in for.
 func (m *mixer) decryptions(ctx context.Context) error {
-	s, err := m.await(ctx, func(s sight) bool { return s.final || s.Complete })
-	if err != nil || s.final {
+	s, err := m.await(ctx, func(s sight) bool { return s.final() || s.Complete })
+	if err != nil || s.final() {
 		return err
 	}
 	m.report.note("chain verified", time.Time{})
@@ -35,9 +35,9 @@ func (m *mixer) decryptions(ctx context.Context) error {
 					return true
 				}
 			}
-			return s.final
+			return s.final()
 		})
-		if err != nil || s.final {
+		if err != nil || s.final() {
 			return err
 		}
 	}

@@ -126,7 +126,7 @@ func (m *mixer) narrate(ctx context.Context) error {
 			rejected = len(s.Rejected)
 			m.node.Log.Warn("entries rejected", "findings", s.Rejected)
 		}
-		return s.final
+		return s.final()
 	})
 	if err != nil {
 		return err

@@ -36,7 +36,7 @@ func (m *mixer) shuffles(ctx context.Context) error {
 	var next *spare
 	for {
 		s, err := m.await(ctx, func(s sight) bool { return m.hasWork(s, next) })
-		if err != nil || s.final {
+		if err != nil || s.final() {
 			return err
 		}
 		open := s.openAttempt(m.Self)
@@ -234,12 +234,22 @@ func (m *mixer) complete(ctx context.Context, t trustee.Task, steps string, onBo
 	if err := onBoard(); err != nil {
 		return nil, err
 	}
-	if err := m.chunks.Offer(output); err != nil {
+	offer := m.chunks.Offer
+	if t.Position+1 < len(m.Election.Mixers) {
+		offer = m.chunks.HandOn
+	}
+	if err := offer(output); err != nil {
 		return nil, err
 	}
 	release := record.Release{Attempt: t.Number, Output: output.Blob.Index}
 	m.report.released(release)
 	m.report.note("output released", began, "attempt", t.Number)
+
+	// Everyone downstream waits for this list, and nobody yet for its proof. With
+	// every core busy, the runtime would serve the network late.
+	began = time.Now()
+	m.Rest(ctx, m.chunks.HandingOn)
+	m.report.note("output handed on", began, "attempt", t.Number)
 
 	began = time.Now()
 	proof, err := m.prover.Prove(ctx, t, output, m.work(Proof, steps))

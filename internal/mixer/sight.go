@@ -62,11 +62,12 @@ func (r *rumours) snapshot() (map[election.Party]record.Release, <-chan struct{}
 type sight struct {
 	audit.Status
 	phase election.Phase
-	final bool
 	// attempts holds each mixer's attempts, in order.
 	attempts map[election.Party][]attempt
 	heard    map[election.Party]record.Release
 }
+
+func (s sight) final() bool { return s.phase == election.Final }
 
 // attempt is an Attempt entry and what became of it.
 type attempt struct {
@@ -96,8 +97,6 @@ func newSight(status audit.Status, notices []election.Notice, heard map[election
 			a := latest(entry.Mixer)
 			a.completion = entry
 			a.failed = slices.ContainsFunc(status.Rejected, func(f *audit.Finding) bool { return *f.Entry == n.Index })
-		case *election.Result:
-			s.final = true
 		}
 	}
 	return s
@@ -149,7 +148,7 @@ func placeOf(a *election.Attempt) place { return place{a.Position, a.Input} }
 
 // due reports whether the chain still needs a shuffle by mixer.
 func (s sight) due(mixer election.Party) bool {
-	return !s.final && slices.Index(s.Order, mixer) >= len(s.Chain)
+	return !s.final() && slices.Index(s.Order, mixer) >= len(s.Chain)
 }
 
 // turn returns the place that a mixer's shuffle will have if every list upstream

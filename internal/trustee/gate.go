@@ -36,6 +36,14 @@ func (g *gate) pass(ctx context.Context) error {
 	return nil
 }
 
+// Rest keeps the party's checking off the processor for as long as busy is true.
+func (v *View) Rest(ctx context.Context, busy func() bool) {
+	for busy() && ctx.Err() == nil {
+		v.gate.shut()
+		time.Sleep(gatePoll)
+	}
+}
+
 // during makes the progress of work shut the gate.
 func (g *gate) during(work shuffle.Work) shuffle.Work {
 	report := work.Progress

@@ -41,7 +41,6 @@ func (v *View) Entry(t Task, output, proof election.Blob) election.Entry {
 
 // Shuffle re-encrypts the task's input as it arrives, and returns the output.
 func (v *View) Shuffle(ctx context.Context, t Task, work shuffle.Work) (*chunk.Memory, error) {
-	defer v.gate.open()
 	blob := v.List(t.Input)
 	input, err := audit.OpenList(ctx, v.Swarm, blob)
 	if err != nil {
@@ -51,7 +50,7 @@ func (v *View) Shuffle(ctx context.Context, t Task, work shuffle.Work) (*chunk.M
 	if err != nil {
 		return nil, err
 	}
-	v.gate.shut()
+	v.gate.shut() // The proof follows.
 	return chunk.Cut(output, blob.RowSize)
 }
 
