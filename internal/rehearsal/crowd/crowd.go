@@ -11,6 +11,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,8 @@ import (
 // maxAtOnce bounds the generator's memory. Past it voters start late, and the
 // lateness counts in their waits.
 const maxAtOnce = 100_000
+
+const maxBallast = 256 << 20
 
 // Crowd is one machine's share of a workload's voters.
 type Crowd struct {
@@ -43,6 +46,9 @@ type Crowd struct {
 // Run starts each voter at their moment after start, and returns when all are
 // done. If ctx ends, those under way are recorded as unanswered.
 func (c *Crowd) Run(ctx context.Context, start time.Time) error {
+	// Voters make much garbage and keep little. Memory that is never touched makes
+	// the collector, which must scan every voter's stack, run that much less often.
+	defer runtime.KeepAlive(make([]byte, min(c.Workload.Voters()<<12, maxBallast)))
 	var visits sync.WaitGroup
 	defer visits.Wait()
 	places := make(chan struct{}, maxAtOnce)
