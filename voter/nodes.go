@@ -30,9 +30,6 @@ const (
 	busyPause = time.Second
 	// liarPenalty is how long an issuer is asked last after a wrong share.
 	liarPenalty = time.Minute
-	// maxExchanges is the most claims, and the most ballots, that one client has
-	// under way. Further voters wait their turn, which costs far less memory.
-	maxExchanges = 4096
 )
 
 // nodes is all the issuers, or all the intake nodes.
@@ -43,8 +40,7 @@ type nodes struct {
 	pool *hedge.Pool
 	// belief is the number of nodes that must repeat a refusal.
 	belief int
-	// places holds a token for each exchange under way.
-	places chan struct{}
+	window *window
 }
 
 func newNodes(config Config, role election.Role, need int, client *http.Client) (*nodes, error) {
@@ -57,7 +53,7 @@ func newNodes(config Config, role election.Role, need int, client *http.Client) 
 	if role == election.Issuer {
 		belief = listed - need + 1 // The rest could not make a credential.
 	}
-	return &nodes{role, urls, client, hedge.NewPool(len(urls), leastHedge, mostHedge), belief, make(chan struct{}, maxExchanges)}, nil
+	return &nodes{role, urls, client, hedge.NewPool(len(urls), leastHedge, mostHedge), belief, newWindow()}, nil
 }
 
 func (n *nodes) party(node int) election.Party { return election.Party{Role: n.role, Index: node} }
@@ -86,19 +82,17 @@ type reply[T any] struct {
 
 // collect asks until it holds need good answers, a refusal to believe, or ctx ends.
 func (x *exchange[T]) collect(ctx context.Context, need int) error {
-	select {
-	case x.places <- struct{}{}:
-		defer func() { <-x.places }()
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 	if x.first < 0 {
 		x.first = rand.IntN(len(x.urls))
 	}
 	var last error
 	for round := 0; ctx.Err() == nil; round++ {
+		leave, err := x.window.enter(ctx)
+		if err != nil {
+			break
+		}
 		settled, err := x.round(ctx, need)
-		if settled {
+		if leave(settled); settled {
 			return err
 		}
 		if last == nil || ctx.Err() == nil {

@@ -1,0 +1,72 @@
+package voter
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// A window lies between these sizes. The largest bounds a client's memory.
+	leastWindow, mostWindow = 256, 4096
+	// A round that is settled within quickRound widens the window by one. One that
+	// fails, or is still running after slowRound, halves it.
+	quickRound, slowRound = 500 * time.Millisecond, 2 * time.Second
+)
+
+// window limits the rounds that one client has under way, so that a client which
+// many voters share holds them back when the nodes fall behind. Sent regardless,
+// their requests would time out and come again, until the nodes did nothing else.
+type window struct {
+	// places has mostWindow tokens. Those beyond size are held back as they return.
+	places *semaphore.Weighted
+
+	mu         sync.Mutex
+	size, held int
+	cut        time.Time
+}
+
+func newWindow() *window {
+	w := &window{places: semaphore.NewWeighted(mostWindow), size: leastWindow, held: mostWindow - leastWindow}
+	w.places.TryAcquire(int64(w.held))
+	return w
+}
+
+// enter waits for a place, in order of arrival. The caller must call leave.
+func (w *window) enter(ctx context.Context) (leave func(settled bool), err error) {
+	if err := w.places.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	began := time.Now()
+	slow := time.AfterFunc(slowRound, func() { w.halve(began) })
+	return func(settled bool) {
+		if slow.Stop(); !settled {
+			w.halve(began)
+		}
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if settled && time.Since(began) < quickRound {
+			w.size = min(w.size+1, mostWindow)
+		}
+		w.held++
+		if spare := w.held - (mostWindow - w.size); spare > 0 {
+			w.held -= spare
+			w.places.Release(int64(spare))
+		}
+	}, nil
+}
+
+// halve ignores a round that began before the last cut, which has answered for it.
+func (w *window) halve(began time.Time) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if began.Before(w.cut) {
+		return
+	}
+	for w.held < mostWindow-leastWindow && w.places.TryAcquire(1) {
+		w.held++
+	}
+	w.size, w.cut = max(min(w.size, mostWindow-w.held)/2, leastWindow), time.Now()
+}

@@ -1,0 +1,53 @@
+package voter
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestTheWindowFollowsTheNodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWindow()
+		// load runs many rounds, and returns the most that were under way in its second half.
+		load := func(takes time.Duration, settled bool) (most int) {
+			const rounds = 10 * mostWindow
+			var all sync.WaitGroup
+			var mu sync.Mutex
+			begun, ended := 0, 0
+			for range rounds {
+				all.Go(func() {
+					leave, _ := w.enter(t.Context())
+					mu.Lock()
+					if begun++; begun > rounds/2 {
+						most = max(most, begun-ended)
+					}
+					mu.Unlock()
+					time.Sleep(takes)
+					mu.Lock()
+					ended++
+					mu.Unlock()
+					leave(settled)
+				})
+			}
+			all.Wait()
+			return most
+		}
+		for _, c := range []struct {
+			nodes   string
+			takes   time.Duration
+			settled bool
+			want    int
+		}{
+			{"quick", quickRound / 2, true, mostWindow},
+			{"slow", 2 * slowRound, true, leastWindow},
+			{"quick again", quickRound / 2, true, mostWindow},
+			{"failing", time.Millisecond, false, leastWindow},
+		} {
+			if got := load(c.takes, c.settled); got != c.want {
+				t.Errorf("with %s nodes, %d rounds ran at once, want %d", c.nodes, got, c.want)
+			}
+		}
+	})
+}
