@@ -10,7 +10,7 @@ build: pages
 	$(TUNED) go build -trimpath -o bin/hustings ./cmd/hustings
 
 demo: build
-	bin/hustings demo
+	bin/hustings demo $(if $(OPEN),--open)
 
 test: build browser
 	$(TUNED) go test -timeout 60m ./...

@@ -8,6 +8,8 @@ import (
 	"hustings/internal/board"
 	"hustings/internal/election"
 	"hustings/internal/node"
+	"hustings/internal/record"
+	"hustings/web"
 )
 
 func init() { register(newBoardCommand) }
@@ -17,10 +19,17 @@ func newBoardCommand() *cobra.Command {
 		options    board.Options
 		readMiB    int
 		acceptRisk bool
+		pageFile   string
 	)
 	cmd := nodeCommand(election.Board, "Run a replica of the public board", func(ctx context.Context, n *node.Node) error {
 		options.ReadRate = readMiB << 20
 		go node.TuneCollector(ctx)
+		if pageFile != "" {
+			var err error
+			if options.Page, err = record.ReadFile(pageFile, web.MaxPageSize); err != nil {
+				return err
+			}
+		}
 		return board.Run(ctx, n, options)
 	})
 	cmd.Long = "Run a replica of the public board. A replica with an empty, old or damaged data folder\n" +
@@ -38,6 +47,7 @@ func newBoardCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.IntVar(&readMiB, "read-rate", board.DefaultReadRate>>20, "the `MiB` a second of the record that the public may download until the poll closes")
+	flags.StringVar(&pageFile, "page", "", "the election's voting page, a `file` from hustings page, if this release has another")
 	flags.IntSliceVar(&options.Without, "without", nil, "go on without the replicas with these `numbers`, which are gone for good")
 	flags.BoolVar(&acceptRisk, "accept-risk", false, "accept the risk that --without states")
 	return cmd

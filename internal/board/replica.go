@@ -73,6 +73,8 @@ type Options struct {
 	Retain uint64
 	// Clock gives the time by which the poll opens and closes.
 	Clock func() time.Time
+	// Page is the election's voting page, for a program whose own is another.
+	Page []byte
 }
 
 // WithoutRisk is what to tell an operator who sets Options.Without.
@@ -190,6 +192,9 @@ func (r *replica) openRest(options Options) error {
 	}
 	r.saved, _ = savedCheckpoint(r.e, r.node.DataDir, r.store) // It only spares a restoring replica some checks.
 	r.loadTurnout()
+	if err := r.addPages(options.Page); err != nil {
+		return err
+	}
 
 	chunks, err := chunk.OpenStore(r.node.DataDir)
 	if err != nil {

@@ -89,7 +89,9 @@ func (c *conductor) lead(ctx context.Context) (err error) {
 			abort(errMachineFailed)
 		}
 	}()
-	go func() { abort(c.watchProgress(ctx)) }()
+	if c.Guests.Pause == nil { // Guests may take as long as they like.
+		go func() { abort(c.watchProgress(ctx)) }()
+	}
 
 	if err := c.open(ctx); err != nil {
 		return fmt.Errorf("set-up: %w", err)
@@ -124,6 +126,9 @@ func (c *conductor) open(ctx context.Context) error {
 		}
 		c.Logf("making the joint keys, and a roll of %d members", c.workload.Members)
 		if err := c.postRollAndBackups(ctx); err != nil {
+			return err
+		}
+		if err := c.pause(ctx, BeforeOpen); err != nil {
 			return err
 		}
 		if err := c.postAsOfficer(ctx, new(election.Approve)); err != nil {
@@ -162,7 +167,7 @@ func (c *conductor) postRollAndBackups(ctx context.Context) error {
 			case err != nil:
 				return err
 			case who.Role == election.Registrar:
-				return registrar.Publish(ctx, id, 0, c.workload.Members)
+				return registrar.Publish(ctx, id, 0, c.workload.Members+c.Guests.Members)
 			}
 			return mixer.ShowBackup(ctx, id)
 		})
@@ -193,6 +198,9 @@ func (c *conductor) poll(ctx context.Context) error {
 
 // mix closes the poll, and returns when the checker has accepted the result.
 func (c *conductor) mix(ctx context.Context) error {
+	if err := c.pause(ctx, BeforeClose); err != nil {
+		return err
+	}
 	c.Logf("closing the poll")
 	if err := c.postAsOfficer(ctx, new(election.Stop)); err != nil {
 		return err
@@ -211,7 +219,10 @@ func (c *conductor) mix(ctx context.Context) error {
 	}
 	c.verified = verified.At
 	c.Logf("the checker has accepted the result")
-	return json.Unmarshal(verified.Note, &c.checker)
+	if err := json.Unmarshal(verified.Note, &c.checker); err != nil {
+		return err
+	}
+	return c.pause(ctx, AfterResult)
 }
 
 // watchProgress says now and then how things stand. It returns when the log has

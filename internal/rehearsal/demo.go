@@ -2,6 +2,7 @@ package rehearsal
 
 import (
 	"context"
+	"time"
 
 	"hustings/internal/count"
 	"hustings/internal/election"
@@ -12,14 +13,10 @@ import (
 // Demo holds a small election on production groups, in which a few voters
 // misbehave, the board's leader is killed and a mixer cheats.
 func Demo(ctx context.Context, o Options) (*report.Report, error) {
-	candidates := []string{
-		"Harbour Pilots", "Net Menders", "Oyster Growers", "Ferry Crews",
-		"Boat Builders", "Fish Market", "Chandlers", "Lighthouse Trust",
-	}
 	w := &workload.Workload{
 		Name: "demo", Seed: 1, Members: 1000,
 		Contests: []workload.Contest{
-			{ID: "board", Rule: count.ScottishSTV, Seats: 3, Candidates: len(candidates), Zipf: 0.7, MeanMarks: new(4.0)},
+			{ID: "board", Rule: count.ScottishSTV, Seats: 3, Candidates: len(demoCandidates), Zipf: 0.7, MeanMarks: new(4.0)},
 			{ID: "ferry", Rule: count.Motion, Zipf: 0.6},
 		},
 		Arrivals: []workload.Segment{{Seconds: 6, PerSecond: 100}},
@@ -32,14 +29,30 @@ func Demo(ctx context.Context, o Options) (*report.Report, error) {
 			{At: "shuffle:50%", Do: workload.Cheat, Node: "mixer:3"},
 		},
 	}
-	s := DefaultSettings
-	s.Edit = func(m *election.Manifest) {
-		m.Title = "Harbourline Cooperative Federation: a demonstration"
-		m.Contests[0].Title, m.Contests[1].Title = "Three member groups to sit on the board", "Buy a second ferry"
-		for i, name := range candidates {
-			m.Contests[0].Candidates[i].Name = name
-		}
+	if o.Guests.Members > 0 {
+		w.Behaviour.Ineligible = 0 // They try the slots past the roll's end, which are now the guests'.
 	}
+	s := DefaultSettings
+	s.Edit = describeDemo
 	o.Export = true
 	return Rehearse(ctx, w, workload.Standard, s, o)
+}
+
+var demoCandidates = []election.Candidate{
+	{Name: "Harbour Pilots", Statement: "Dredge the north channel, and keep it open at every tide."},
+	{Name: "Net Menders", Statement: "A shared loft in each port, and paid places for apprentices."},
+	{Name: "Oyster Growers", Statement: "Test the water every week, and publish what we find."},
+	{Name: "Ferry Crews", Statement: "An early boat to the islands, all the year round."},
+	{Name: "Boat Builders", Statement: "Refit the fleet in members' own yards."},
+	{Name: "Fish Market", Statement: "A new ice plant, and payment on the day of landing."},
+	{Name: "Chandlers", Statement: "Buy fuel and gear together, and pass on the saving."},
+	{Name: "Lighthouse Trust", Statement: "Mend the sea wall before we build anything new."},
+}
+
+func describeDemo(m *election.Manifest) {
+	board, ferry := &m.Contests[0], &m.Contests[1]
+	m.Title = "Harbourline Cooperative Federation: a demonstration"
+	m.Closes = time.Now().AddDate(0, 0, 3).Truncate(time.Hour).Unix()
+	board.Title, board.Candidates, board.Shuffle = "Three member groups to sit on the board", demoCandidates, true
+	ferry.Title, ferry.Text = "Buy a second ferry", "That the Federation buy a second ferry for the island route, from its reserves."
 }

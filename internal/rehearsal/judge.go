@@ -154,7 +154,7 @@ func (c *conductor) judgeFaults(r *report.Report, firings []fault.Firing) {
 func (c *conductor) judgeHistory(r *report.Report, check *history.Check) error {
 	var waits report.Waits
 	defer waits.Fill(r, c.workload.Arrivals)
-	if check == nil {
+	if check == nil || c.Guests.Pause != nil {
 		return history.Read(filepath.Join(c.Dir, historyFile), waits.Add)
 	}
 	c.Logf("checking the history against the record")

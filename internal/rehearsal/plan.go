@@ -21,6 +21,7 @@ import (
 	"hustings/internal/party"
 	"hustings/internal/record"
 	"hustings/internal/rehearsal/workload"
+	"hustings/web"
 )
 
 const planVersion = 1
@@ -132,7 +133,7 @@ func (p *Plan) manifest(keys map[election.Party]*party.Key) election.Manifest {
 	}
 	counts, now := p.Machines.counts(), time.Now()
 	m := election.Manifest{
-		Version: election.Version, Suite: p.Suite, Title: "Rehearsal", Language: "en",
+		Version: election.Version, Suite: p.Suite, Title: "Rehearsal", Language: "en", Page: web.Hash(),
 		Opens: now.Add(-time.Hour).Unix(), Closes: now.AddDate(1, 0, 0).Unix(), ClosesByHand: true,
 		GraceSeconds: 1, MixerDeadlineSeconds: int64(p.MixerDeadline / time.Second),
 		ReceiptQuorum: p.Quorum, IssuerThreshold: election.Majority(counts[election.Issuer]),

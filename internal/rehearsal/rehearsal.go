@@ -52,6 +52,8 @@ type Options struct {
 	From string
 	// Export copies the public record to RecordFolder in Dir.
 	Export bool
+	// Guests, if it is set, lets people take part.
+	Guests Guests
 	// Logf takes progress messages.
 	Logf func(format string, args ...any)
 }

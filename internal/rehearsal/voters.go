@@ -7,10 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"hustings/internal/election"
 	"hustings/internal/hedge"
-	"hustings/internal/party"
-	"hustings/internal/registrar"
 	"hustings/internal/rehearsal/crowd"
 	"hustings/internal/rehearsal/history"
 	"hustings/voter"
@@ -20,16 +17,8 @@ import (
 func (p *player) vote(ctx context.Context) (err error) {
 	generators := p.Machines.generators()
 	c := &crowd.Crowd{Workload: p.workload, Shard: slices.Index(generators, p.Host), Shards: len(generators)}
-	for i := range p.election.Registrars {
-		key, err := party.Load(p.keyDir(election.Party{Role: election.Registrar, Index: i}))
-		if err != nil {
-			return err
-		}
-		codes, err := registrar.NewCodes(p.election, key)
-		if err != nil {
-			return err
-		}
-		c.Registrars = append(c.Registrars, codes)
+	if c.Registrars, err = p.registrarCodes(); err != nil {
+		return err
 	}
 	if c.Client, err = p.connectVoters(ctx); err != nil {
 		return err

@@ -1,0 +1,93 @@
+package rehearsal
+
+import (
+	"context"
+	"fmt"
+
+	"hustings/internal/election"
+	"hustings/internal/party"
+	"hustings/internal/record"
+	"hustings/internal/registrar"
+	"hustings/web"
+)
+
+// Moment is a point at which a rehearsal waits for its guests.
+type Moment string
+
+// The moments, in order.
+const (
+	// BeforeOpen follows the keys and the roll.
+	BeforeOpen Moment = "before-open"
+	// BeforeClose follows the generated voters.
+	BeforeClose Moment = "before-close"
+	// AfterResult follows the checker's verdict.
+	AfterResult Moment = "after-result"
+)
+
+// Guests are people who vote beside the generated voters, on one machine. Their
+// votes are in no history, so the checker alone judges such a rehearsal.
+type Guests struct {
+	// Members is the number of slots that are added to the roll for them.
+	Members int
+	// Pause is called at each moment, and the rehearsal goes on when it returns.
+	Pause func(context.Context, Moment, Venue) error
+}
+
+// Venue is a running rehearsal, as its guests see it.
+type Venue struct {
+	Election *election.Election
+	Network  *record.Network
+	// Codes holds each guest's voting codes, one from each registrar.
+	Codes [][]string
+
+	player *player
+}
+
+// Page returns the URL of the first replica, which serves the web pages.
+func (v Venue) Page() string { return v.Network.Nodes[replica(0)].Public }
+
+// Link returns the link with which a guest votes.
+func (v Venue) Link(guest int) string {
+	return web.Link(v.Page(), v.Election.ID, "", v.Codes[guest]...)
+}
+
+// Kill kills a node, and keeps it down until restart is called.
+func (v Venue) Kill(who election.Party) (restart func(), err error) {
+	n, ok := v.player.nodes[who.String()]
+	if !ok {
+		return nil, fmt.Errorf("the rehearsal has no node %s", who)
+	}
+	return n.Kill(), nil
+}
+
+// pause hands the rehearsal to its guests, if it has any.
+func (c *conductor) pause(ctx context.Context, moment Moment) error {
+	if c.Guests.Pause == nil {
+		return nil
+	}
+	registrars, err := c.registrarCodes()
+	if err != nil {
+		return err
+	}
+	v := Venue{Election: c.election, Network: c.network.Public(), Codes: make([][]string, c.Guests.Members), player: c.player}
+	for guest := range v.Codes {
+		for _, codes := range registrars {
+			v.Codes[guest] = append(v.Codes[guest], c.election.FormatCode(codes.Code(c.workload.Members+guest, 0)))
+		}
+	}
+	return c.Guests.Pause(ctx, moment, v)
+}
+
+func (p *Plan) registrarCodes() ([]registrar.Codes, error) {
+	all := make([]registrar.Codes, len(p.election.Registrars))
+	for i := range all {
+		key, err := party.Load(p.keyDir(election.Party{Role: election.Registrar, Index: i}))
+		if err != nil {
+			return nil, err
+		}
+		if all[i], err = registrar.NewCodes(p.election, key); err != nil {
+			return nil, err
+		}
+	}
+	return all, nil
+}
