@@ -303,10 +303,13 @@ var badRecords = []recordCase{
 	})},
 }
 
-func runCases(t *testing.T, cases []recordCase) {
+func runCases(t *testing.T, cases []recordCase) { runCasesOn(t, electiontest.Config{}, cases) }
+
+func runCasesOn(t *testing.T, config electiontest.Config, cases []recordCase) {
 	t.Parallel()
 	for _, suite := range suites {
-		base := openPoll(t, electiontest.Config{Suite: suite}, len(markings))
+		config.Suite = suite
+		base := openPoll(t, config, len(markings))
 		base.Close()
 		for _, c := range cases {
 			t.Run(suite+"/"+c.name, func(t *testing.T) {

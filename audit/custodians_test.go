@@ -13,11 +13,7 @@ import (
 // in which two of the other mixers and two custodians can replace the mixer lost.
 const lost = 1
 
-func custodiansPoll(t testing.TB, suite string) *poll {
-	p := openPoll(t, electiontest.Config{Suite: suite, Mixers: 4, Custodians: 3}, len(markings))
-	p.Close()
-	return p
-}
+var withCustodians = electiontest.Config{Suite: election.Production, Mixers: 4, Custodians: 3}
 
 func holder(role election.Role, index int) election.Party {
 	return election.Party{Role: role, Index: index}
@@ -135,26 +131,12 @@ var custodianRecords = []recordCase{
 	{name: "E9: a custodian shuffles after one vote", check: "A6", party: "board", build: without(election.KindStandIn)},
 }
 
-func TestCustodians(t *testing.T) {
-	base := custodiansPoll(t, election.TestSmall)
-	for _, c := range custodianRecords {
-		t.Run(c.name, func(t *testing.T) {
-			p := base.Branch(t)
-			r := verify(t, c.build(p))
-			if c.check == "" {
-				wantResult(t, r, p)
-			} else {
-				wantFailure(t, r, c.check, c.party)
-			}
-			if got := rejections(r.Rejected); !slices.Equal(got, c.rejected) {
-				t.Errorf("rejected %q, want %q", got, c.rejected)
-			}
-		})
-	}
-}
+func TestCustodians(t *testing.T) { runCasesOn(t, withCustodians, custodianRecords) }
 
 func TestCustodianVectors(t *testing.T) {
 	checkVectors(t, "custodians.json", func() vectors {
-		return makeVectors(t, custodiansPoll(t, election.Production), stoodIn, custodianRecords)
+		base := openPoll(t, withCustodians, len(markings))
+		base.Close()
+		return makeVectors(t, base, stoodIn, custodianRecords)
 	})
 }

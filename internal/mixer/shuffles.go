@@ -58,6 +58,7 @@ func (m *mixer) shuffles(ctx context.Context) error {
 			err = m.begin(ctx, s, at, taken)
 		default:
 			m.precompute(ctx, s, next)
+			err = ctx.Err()
 		}
 		if err != nil {
 			return err
@@ -123,14 +124,11 @@ func (m *mixer) begin(ctx context.Context, s sight, at place, fresh *spare) erro
 
 	// The shuffle need not wait for the receipt. Only its release does.
 	var posting errgroup.Group
-	posting.Go(func() error {
-		_, err := m.Board.Post(ctx, m.Sign(a))
-		return err
-	})
+	posting.Go(func() error { return m.Submit(ctx, a) })
 	err := m.attempt(ctx, s, a, fresh.shuffler, posting.Wait)
-	if refused := posting.Wait(); trustee.Overtaken(refused) {
+	if refused := posting.Wait(); errors.Is(refused, trustee.ErrOvertaken) {
 		// An earlier run's attempt came first. Nothing of this one has left.
-		return m.AwaitRefusal(ctx, a)
+		return nil
 	} else if refused != nil {
 		return refused
 	}

@@ -12,6 +12,7 @@ package trustee
 import (
 	"context"
 	"errors"
+	"time"
 
 	"hustings/audit"
 	"hustings/internal/chunk"
@@ -88,12 +89,35 @@ func (v *View) Await(ctx context.Context, done func(election.Summary) bool) erro
 	return err
 }
 
-// Post puts a signed entry on the board, and returns once the view shows it. If
-// the log has moved on so that the entry no longer fits, Post returns nil once
-// the view shows that. Either way the caller looks again at what is left to do.
+// ErrOvertaken says that other entries came first, so that one no longer fits the log.
+var ErrOvertaken = errors.New("the log has moved on")
+
+// Submit returns nil as soon as the board gives a receipt for an entry. It gives
+// ErrOvertaken only once the view shows the reason, since a refusal may be a lie.
+func (v *View) Submit(ctx context.Context, entry election.Entry) error {
+	const catchUp = 5 * time.Second
+	for {
+		_, err := v.Board.Post(ctx, v.Sign(entry))
+		refusal, refused := errors.AsType[*election.Refusal](err)
+		late := refused && (refusal.Reason == election.OutOfOrder || refusal.Reason == election.TooLate)
+		if !late && !errors.As(err, new(*record.TakenError)) {
+			return err
+		}
+		timed, cancel := context.WithTimeout(ctx, catchUp)
+		err = v.AwaitRefusal(timed, entry)
+		cancel()
+		if err == nil {
+			return ErrOvertaken
+		} else if ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
+// Post returns once the view shows an entry, or shows that it was overtaken.
+// Either way the caller looks again at what is left to do.
 func (v *View) Post(ctx context.Context, entry election.Entry) error {
-	_, err := v.Board.Post(ctx, v.Sign(entry))
-	if err != nil && !Overtaken(err) {
+	if err := v.Submit(ctx, entry); err != nil && !errors.Is(err, ErrOvertaken) {
 		return err
 	}
 	return v.AwaitRefusal(ctx, entry)
@@ -102,13 +126,4 @@ func (v *View) Post(ctx context.Context, entry election.Entry) error {
 // AwaitRefusal waits until the view's log would refuse an entry, as it does one that it holds.
 func (v *View) AwaitRefusal(ctx context.Context, entry election.Entry) error {
 	return v.Await(ctx, func(election.Summary) bool { return v.State.Peek(entry).Refusal != nil })
-}
-
-// Overtaken reports whether the board refused an entry only because of others
-// that came first.
-func Overtaken(err error) bool {
-	if refusal, ok := errors.AsType[*election.Refusal](err); ok {
-		return refusal.Reason == election.OutOfOrder || refusal.Reason == election.TooLate
-	}
-	return errors.As(err, new(*record.TakenError))
 }

@@ -119,25 +119,3 @@ func Lagrange(holders []int) (numerators []*big.Int, denominator *big.Int) {
 	}
 	return numerators, denominator
 }
-
-// BallotLagrange returns the weights of Lagrange as scalars of the ballot group.
-func BallotLagrange(holders []int) []group.Scalar {
-	toScalar := func(n *big.Int) (s group.Scalar) {
-		base := group.ScalarFromUint64(256)
-		for _, digit := range n.Bytes() {
-			s.MultiplyAdd(&s, &base, new(group.ScalarFromUint64(uint64(digit))))
-		}
-		if n.Sign() < 0 {
-			s.Negate(&s)
-		}
-		return s
-	}
-	numerators, denominator := Lagrange(holders)
-	inverse := toScalar(denominator)
-	inverse.Invert(&inverse)
-	weights := make([]group.Scalar, len(holders))
-	for i, n := range numerators {
-		weights[i].Multiply(new(toScalar(n)), &inverse)
-	}
-	return weights
-}

@@ -1,0 +1,57 @@
+# The mixer's restarts, and standing in for it
+
+A mixer that crashes must not start again from nothing, and must never release two shuffles or proofs from one seed. Its
+disk may come back empty or old, so it can keep no promise there.
+
+## No state but the log
+
+The seed is stored only in the attempt entry, sealed to the whole statement. What to do next is a function of the log and of
+what the other mixers have announced (`sight.go`), so a restart takes the same path as a first start. The data folder is a
+cache of sealed steps, which are never synced: a lost or damaged one is computed again.
+
+The shuffle starts while the attempt entry is on its way, and only the release waits for the receipt. The price shows on a
+short list: a mixer killed before the entry landed may draw a new seed, find that the old entry came first, and throw the
+new shuffle away. Nothing of it has left by then.
+
+The check of its own proof reads from memory. The first plan was to store the proof and check it from there, but the chunk
+store is public, and a spoiled proof beside the right one reveals the permutation.
+
+## What a restart repeats
+
+`BenchmarkResume` in `internal/mixer` stops each stage at 90%, drops the steps in flight, and goes on from the seed and the
+disk with nothing in memory. One million ballots of one element, SIMD, 4 cores of a busy machine, three runs:
+
+| stage | CPU for the whole | a run that finds every step stored | both runs, beyond the whole |
+| --- | --- | --- | --- |
+| shuffle, with no precomputation | 3.9, 5.0, 4.6 s | 3.8, 3.3, 3.3% | 3.6, 13.8, 8.4% |
+| proof | 14.4, 14.8, 14.4 s | 6.1, 5.9, 5.8% | 6.2, 3.4, 5.0% |
+
+The last column is a difference of noisy times: the whole shuffle varied by 30% between runs. One of its three is over a
+tenth. By construction the shuffle repeats the middle column and at most one chunk for each core, of 62. A restart during the
+proof also replays the shuffle's steps, which adds about 1% of the proof. Saving a marker to skip that was not worth a
+second path.
+
+The larger cost was not in the mix at all. A mixer decrypts only after checking the whole poll, and at about 200 µs a voter
+that is 150 s on 8 cores for 6 million, after every restart. So at the close it writes a note under a MAC: the keys, the
+counts, the first list's name and a checkpoint. The note is in the key folder, so it survives a wipe. A mixer that restarts
+*before* the close still checks the poll from the start, and one that does so just before the close delays the mix by that much.
+
+## Guessing on unverified lists
+
+A mixer shuffles what its predecessor announces, and abandons if that fails. A hostile predecessor could use this to spend
+an honest mixer's 1,000 attempts, or to get it moved for failing three times. So only failures on the verified chain's last
+list count toward a move, and after 32 attempts a mixer waits for verified lists.
+
+Checking others' proofs pauses while the mixer's own work moves. A plain lock would deadlock: a shuffle that waits for a list
+that never comes would block the very check that shows its maker has been moved. The gate therefore opens by itself 1.5 s after the
+last sign of progress.
+
+## Why two custodians shuffle
+
+The first design had one custodian supply the missing shuffle. But take six corrupt mixers who cut off the honest one, and one
+corrupt custodian who supplies that shuffle. An honest custodian then verifies a complete chain with no honest link, and
+decrypts it. That is one custodian fewer than the stated limit.
+
+Letting each custodian decrypt only a chain with its own shuffle fixes secrecy, but then one who shuffles and walks away blocks the
+count. So a threshold of custodians shuffle, and any threshold may decrypt. One of the shuffles is honest unless that many are
+corrupt, which is the stated limit. It costs one more link, in an election that is already waiting for people.

@@ -1,0 +1,60 @@
+# Moving the lists
+
+At 6 million ballots a list is 367 MiB, or 3.1 s on a 1 Gbit/s link. Seven lists must reach 7 mixers, 5 replicas and a
+checker, and seven lists of shares, half as long, must reach the last six. Six of those transfers cannot overlap, because a
+mixer's first output row may come from its last input row. If a maker served everyone itself, its uplink would need 37 s
+for each list.
+
+## The design
+
+Every node has a feed of the chunks that it holds, and pulls what it lacks from whoever lists it, three at a time from
+each peer. A chunk is in flight from one holder only. A second is asked after 600 ms, or three times the usual transfer,
+and the first answer cancels the other.
+
+A list travels before any entry names it, on its maker's hint. Only the maker's own feed can hint, and each mixer has a
+quota of five lists. Hints that relays pass on with an "origin" field were dropped on paper: a relay could spend another
+mixer's quota, unless every hint were signed.
+
+Chunks are written without a sync and checked on every read, so a file that a power cut left short is just a missing
+chunk. Replicas sync behind the transfer, and a mixer never does.
+
+## Measurements
+
+All are from `TestCascade` in `internal/chunk`: the real scheduler and server, on simulated 1 Gbit/s links and a
+simulated clock. It has no TCP, TLS, disk or CPU cost, so it ranks policies and does not predict a real run. One run each.
+
+With lists of 128 MiB, where one hop needs 1.07 s:
+
+| policy | a hop | every list on every node |
+| --- | --- | --- |
+| rare chunks first and at random, links kept for the next mixer (chosen) | 1.08 to 1.25 s | 9.6 s |
+| the same, with no priority for the next mixer | 2.10 to 2.32 s | 15.2 s |
+| chunks in reading order, links kept for the next mixer | 1.08 to 1.18 s | 19.9 s |
+
+In reading order, everyone asks the two first holders for the same chunk, and has nothing to trade. The second row is
+the test without its `Rush` and `HandOn` calls, and the third is `rareHolders = 0`.
+
+With lists of 367 MiB (`-list-chunks 367`), where one hop needs 3.08 s:
+
+| how the links are kept | a hop | every list on every node | all shares (floor 10.8 s) |
+| --- | --- | --- | --- |
+| for 100 ms after each rushed request | 3.08 to 5.09 s | 28.0 s | 10.9 s |
+| 50 ms of credit for each rushed chunk, up to 500 ms (chosen) | 3.11 to 3.30 s | 24.3 s | 10.8 s |
+
+No chunk was fetched twice in any of these runs.
+
+## The wrong guess
+
+The first design, in "Add the chunk store, its server and swarm fetching", assumed that rushed requests come evenly, every
+8 ms. They come in bursts of eight, and transfers that began earlier still share the link. Once a gap passed 100 ms,
+ordinary readers got in, which made the next gap longer, and the hop never recovered. A test with one hop did not show it;
+the whole cascade did, in two hops of six. Credit rides out the gaps, and still bounds what a slow or hostile successor can
+hold: 50 ms a chunk.
+
+A run across machines with that first design showed hops of 1.6 s where the wire needs 0.65 s. The lapse is one suspect.
+The other is that the sender began its proof at once, on every core, and Go polls the network late when no core is idle.
+Only the last mixer's proof is on the serial path, so the sender now waits until its list has gone. Neither change had been
+measured across machines when this was written.
+
+Mixers stop following hints once every shuffle is on the board. They have no use for one another's shares, and fetching
+them would double that traffic.
