@@ -2,10 +2,7 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -37,33 +34,41 @@ func withBoard(cmd *cobra.Command, run func(context.Context) error) *cobra.Comma
 }
 
 func newShowBackupCommand() *cobra.Command {
-	var files node.Files
-	var backup string
+	var (
+		files  node.Files
+		backup string
+		secret passphrase
+		id     *node.Identity
+	)
 	cmd := &cobra.Command{
-		Use:   "show-backup --backup FOLDER",
+		Use:   "show-backup --backup FILE",
 		Short: "Prove on the board that a backup restores this mixer's secrets",
-		Long: "Reads the key in the backup folder, and proves on the board that it gives the mixer's\n" +
-			"part of the ballot key. The poll cannot open until every mixer has done this.",
+		Long: "Opens the backup, and proves on the board that it gives the mixer's part of the ballot key.\n" +
+			"The poll cannot open until every mixer has done this.",
 	}
 	partyFlags(cmd, &files)
-	cmd.Flags().StringVar(&backup, "backup", "", "the `folder` that holds a copy of "+party.KeyFile)
+	secret.addFlag(cmd)
+	cmd.Flags().StringVar(&backup, "backup", "", "the `file` from 'hustings keys backup', or a folder with a copy of "+party.KeyFile)
 	require(cmd, "backup")
-	return withBoard(cmd, func(ctx context.Context) error {
-		live, _ := os.Stat(filepath.Join(files.KeyDir, party.KeyFile))
-		if copied, _ := os.Stat(filepath.Join(backup, party.KeyFile)); live != nil && copied != nil && os.SameFile(live, copied) {
-			return withHint(errors.New("the backup is the mixer's own key file"), "copy "+party.KeyFile+" to other storage, and name that folder")
-		}
-		files.KeyDir = backup
-		id, err := files.Load(election.Mixer)
-		if err != nil {
-			return err
-		}
+	show := withBoard(cmd, func(ctx context.Context) error {
 		if err := mixer.ShowBackup(ctx, id); err != nil {
 			return withHint(err, "the mixer must be running, so that its key is on the board; this command can be repeated")
 		}
 		fmt.Fprintf(cmd.ErrOrStderr(), "The board shows that this backup restores %s. Keep it offline until the result is final.\n", id.Self)
 		return nil
-	})
+	}).RunE
+	// Typing the passphrase takes none of the time that --wait allows.
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		key, err := party.ReadBackup(backup, files.KeyDir, secret.reader(cmd))
+		if err != nil {
+			return err
+		}
+		if id, err = files.LoadWith(key, election.Mixer); err != nil {
+			return err
+		}
+		return show(cmd, args)
+	}
+	return cmd
 }
 
 func newEraseCommand() *cobra.Command {

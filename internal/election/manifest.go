@@ -162,22 +162,20 @@ func (m *Manifest) validate() error {
 var languageTag = regexp.MustCompile(`^[a-z]{2,3}(-[A-Za-z0-9]{2,8}){0,3}$`)
 
 func (m *Manifest) validateTexts() error {
-	errs := []error{checkLine("title", m.Title)}
+	errs := []error{CheckLine("title", m.Title)}
 	for _, c := range m.Contests {
 		where := fmt.Sprintf("contest %.40q", c.ID)
-		errs = append(errs, checkLine(where+": id", c.ID), checkLine(where+": title", c.Title), checkText(where+": text", c.Text))
+		errs = append(errs, CheckLine(where+": id", c.ID), CheckLine(where+": title", c.Title), CheckText(where+": text", c.Text))
 		if c.Rule == count.Motion && (c.Seats != 0 || len(c.Candidates) != 0 || c.Shuffle) {
 			errs = append(errs, fmt.Errorf("%s: a motion has no seats or candidates", where))
 		}
 		for i, candidate := range c.Candidates {
 			where := fmt.Sprintf("%s: candidate %d", where, i+1)
-			errs = append(errs, checkLine(where+": name", candidate.Name), checkText(where+": statement", candidate.Statement))
+			errs = append(errs, CheckLine(where+": name", candidate.Name), CheckText(where+": statement", candidate.Statement))
 		}
 	}
 	for _, language := range append(slices.Sorted(maps.Keys(m.Translations)), m.Language) {
-		if !languageTag.MatchString(language) {
-			errs = append(errs, fmt.Errorf("language %.40q is not a tag such as en or pt-BR", language))
-		}
+		errs = append(errs, CheckLanguage(language))
 	}
 	for language, texts := range m.Translations {
 		where := fmt.Sprintf("translations into %.40s", language)
@@ -185,25 +183,33 @@ func (m *Manifest) validateTexts() error {
 			errs = append(errs, fmt.Errorf("%s: there are none", where))
 		}
 		for from, to := range texts {
-			errs = append(errs, checkText(where, from), checkText(where, to))
+			errs = append(errs, CheckText(where, from), CheckText(where, to))
 		}
 	}
 	return errors.Join(errs...)
 }
 
-// checkLine checks a name or title.
-func checkLine(field, text string) error {
+// CheckLanguage checks the tag of a language.
+func CheckLanguage(tag string) error {
+	if !languageTag.MatchString(tag) {
+		return fmt.Errorf("language %.40q is not a tag such as en or pt-BR", tag)
+	}
+	return nil
+}
+
+// CheckLine checks a name or title.
+func CheckLine(field, text string) error {
 	switch {
 	case strings.TrimSpace(text) == "":
 		return fmt.Errorf("%s is empty", field)
 	case len(text) > maxLine || strings.Contains(text, "\n"):
 		return fmt.Errorf("%s must be one line of at most %d bytes", field, maxLine)
 	}
-	return checkText(field, text)
+	return CheckText(field, text)
 }
 
-// checkText allows only characters that every JSON writer spells alike.
-func checkText(field, text string) error {
+// CheckText allows only characters that every JSON writer spells alike.
+func CheckText(field, text string) error {
 	if len(text) > maxStatement {
 		return fmt.Errorf("%s is longer than %d bytes", field, maxStatement)
 	}
@@ -244,7 +250,7 @@ func (m *Manifest) validateParties() error {
 		}
 		for i, card := range cards {
 			p := Party{role, i}
-			errs = append(errs, checkLine(p.String()+": name", card.Name))
+			errs = append(errs, CheckLine(p.String()+": name", card.Name))
 			if !isSigningKey(card.SigningKey) {
 				errs = append(errs, fmt.Errorf("%s: signing_key is not an Ed25519 key of prime order", p))
 			}

@@ -23,22 +23,33 @@ type Files struct {
 
 // Load reads the files of a party, which must have role.
 func (f Files) Load(role election.Role) (*Identity, error) {
+	key, err := party.Load(f.KeyDir)
+	if err != nil {
+		return nil, err
+	}
+	return f.LoadWith(key, role)
+}
+
+// Election reads the manifest.
+func (f Files) Election() (*election.Election, error) {
 	data, err := record.ReadFile(f.Manifest, election.MaxManifestSize)
 	if err != nil {
 		return nil, err
 	}
-	e, err := election.Load(data, f.AllowInsecure)
+	return election.Load(data, f.AllowInsecure)
+}
+
+// LoadWith is Load with a key from elsewhere than the key folder.
+func (f Files) LoadWith(key *party.Key, role election.Role) (*Identity, error) {
+	e, err := f.Election()
 	if err != nil {
 		return nil, err
 	}
-	if data, err = record.ReadFile(f.Network, record.MaxNetworkSize); err != nil {
+	data, err := record.ReadFile(f.Network, record.MaxNetworkSize)
+	if err != nil {
 		return nil, err
 	}
 	network, err := record.ParseNetwork(data)
-	if err != nil {
-		return nil, err
-	}
-	key, err := party.Load(f.KeyDir)
 	if err != nil {
 		return nil, err
 	}

@@ -17,6 +17,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 
 	"hustings/internal/durable"
 	"hustings/internal/election"
@@ -81,13 +82,18 @@ func (k *Key) Save(dir string) error {
 	return durable.CreateFile(filepath.Join(dir, KeyFile), k.Bytes(), 0o600)
 }
 
-// Load reads the key in the folder dir.
+// Load reads the key in the folder dir. It refuses a file that others can read.
 func Load(dir string) (*Key, error) {
 	path := filepath.Join(dir, KeyFile)
-	data, err := os.ReadFile(path)
+	info, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s is not a key folder: %w", dir, err)
 	}
+	// Windows has no such bits, and keeps a user's folders private by other means.
+	if err == nil && runtime.GOOS != "windows" && info.Mode().Perm()&0o077 != 0 {
+		return nil, fmt.Errorf("%s is open to other users of this machine (mode %o): run chmod 600 on it, and make a new key if one of them may have read it", path, info.Mode().Perm())
+	}
+	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +104,7 @@ func Load(dir string) (*Key, error) {
 	return k, nil
 }
 
-// Bytes returns the content of the key file, which is also the party's backup.
+// Bytes returns the content of the key file.
 func (k *Key) Bytes() []byte {
 	data, _ := json.MarshalIndent(k.stored, "", " ") // Every field can be marshalled.
 	return append(data, '\n')

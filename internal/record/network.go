@@ -3,6 +3,7 @@ package record
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"net/url"
@@ -32,6 +33,17 @@ type Address struct {
 	Peer string `json:"peer,omitempty"`
 }
 
+// Check checks the form of each address that is set.
+func (a Address) Check() error {
+	if u, err := url.Parse(a.Public); a.Public != "" && (err != nil || u.Host == "" || u.Scheme != "https" && u.Scheme != "http") {
+		return errors.New("public must be a URL such as https://vote.example.org")
+	}
+	if _, _, err := net.SplitHostPort(a.Peer); a.Peer != "" && err != nil {
+		return errors.New("peer must be a host and port such as vote.example.org:7443")
+	}
+	return nil
+}
+
 // ParseNetwork reads an address book.
 func ParseNetwork(data []byte) (*Network, error) {
 	if len(data) > MaxNetworkSize {
@@ -47,11 +59,8 @@ func ParseNetwork(data []byte) (*Network, error) {
 		return nil, fmt.Errorf("address book: version %d is not known: this release reads version %d", n.Version, NetworkVersion)
 	}
 	for p, a := range n.Nodes {
-		if u, err := url.Parse(a.Public); a.Public != "" && (err != nil || u.Host == "" || u.Scheme != "https" && u.Scheme != "http") {
-			return nil, fmt.Errorf("address book: %s: public must be a URL such as https://vote.example.org", p)
-		}
-		if _, _, err := net.SplitHostPort(a.Peer); a.Peer != "" && err != nil {
-			return nil, fmt.Errorf("address book: %s: peer must be a host and port such as vote.example.org:7443", p)
+		if err := a.Check(); err != nil {
+			return nil, fmt.Errorf("address book: %s: %w", p, err)
 		}
 		n.Nodes[p] = Address{strings.TrimRight(a.Public, "/"), a.Peer}
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 	"unicode"
 
+	"hustings/internal/chunk"
 	"hustings/internal/election"
 )
 
@@ -112,9 +113,19 @@ type SlotStatus struct {
 // BestStatus asks the replicas at the URLs all at once, and returns the answer
 // of the one that has come furthest.
 func BestStatus(ctx context.Context, client *http.Client, urls []string) (*Status, error) {
-	statuses, errs := make([]Status, len(urls)), make([]error, len(urls))
-	var wg sync.WaitGroup
+	replicas := make([]chunk.Peer, len(urls))
 	for i, url := range urls {
+		replicas[i] = chunk.Peer{URL: url, Client: client}
+	}
+	return BestStatusOf(ctx, replicas)
+}
+
+// BestStatusOf is BestStatus for replicas that each have a client of their own.
+func BestStatusOf(ctx context.Context, replicas []chunk.Peer) (*Status, error) {
+	statuses, errs := make([]Status, len(replicas)), make([]error, len(replicas))
+	var wg sync.WaitGroup
+	for i, replica := range replicas {
+		client, url := replica.Client, replica.URL
 		wg.Go(func() {
 			var data []byte
 			if data, errs[i] = Call(ctx, client, strings.TrimRight(url, "/")+"/status", nil, maxStatusSize, statusTimeout); errs[i] == nil {

@@ -1,0 +1,121 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"hustings/internal/node"
+	"hustings/internal/officer"
+	"hustings/internal/party"
+)
+
+func init() { register(newInitCommand, newPreviewCommand, newFingerprintCommand) }
+
+// fileArgument returns the file that a command was given, or else election.toml.
+func fileArgument(args []string) string { return append(args, "election.toml")[0] }
+
+func newInitCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "init [FILE]",
+		Short: "Write a commented election file, election.toml",
+		Args:  cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			path := fileArgument(args)
+			if err := createFile(path, officer.Template(time.Now()), 0o644); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.ErrOrStderr(), "Edit %s in a plain-text editor, then check it with 'hustings preview'.\n", path)
+			return nil
+		},
+	}
+}
+
+func newPreviewCommand() *cobra.Command {
+	var (
+		files    node.Files
+		language string
+	)
+	cmd := &cobra.Command{
+		Use:   "preview [FILE]",
+		Short: "Show the ballot, the times and the parties of an election file or a manifest",
+		Args:  cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if files.Manifest = fileArgument(args); filepath.Ext(files.Manifest) == ".json" {
+				e, err := files.Election()
+				if err != nil {
+					return err
+				}
+				return officer.Preview{Manifest: e.Manifest, Zone: time.Local, Language: language}.Write(cmd.OutOrStdout())
+			}
+			draft, cards, err := readDraft(files.Manifest)
+			if err != nil {
+				return err
+			}
+			m, network, incomplete := draft.WithParties(cards)
+			if err := (officer.Preview{Manifest: m, Network: network, Zone: draft.Zone, Language: language}).Write(cmd.OutOrStdout()); err != nil {
+				return err
+			}
+			if incomplete != nil {
+				fmt.Fprintf(cmd.ErrOrStderr(), "\nStill to do before 'hustings officer manifest' (but not for 'hustings club'):\n%v\n", incomplete)
+			}
+			return nil
+		},
+	}
+	cmd.Flags().StringVar(&language, "language", "", "show the ballot in the translation with this `tag`")
+	insecureFlag(cmd, &files.AllowInsecure)
+	return cmd
+}
+
+func readDraft(path string) (*officer.Draft, []officer.Card, error) {
+	draft, err := officer.ReadDraft(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = withHint(err, "'hustings init' writes an election file")
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	cards, err := draft.Cards()
+	return draft, cards, err
+}
+
+func newFingerprintCommand() *cobra.Command {
+	var files node.Files
+	cmd := &cobra.Command{
+		Use:   "fingerprint",
+		Short: "Print the manifest's fingerprint, which every party compares",
+		Long: "Print the fingerprint of the manifest, and check that it names the key in the key folder.\n" +
+			"If every party finds its own key and reads out the same fingerprint, nobody has been left\n" +
+			"out or replaced. Compare in person or by phone, not by the channel that brought the manifest.",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			e, err := files.Election()
+			if err != nil {
+				return err
+			}
+			key, err := party.Load(files.KeyDir)
+			switch {
+			case errors.Is(err, fs.ErrNotExist) && !cmd.Flags().Changed("keys"):
+				fmt.Fprintf(cmd.ErrOrStderr(), "%s. There is no key folder here, so no party's key was looked for.\n", e.Title)
+			case err != nil:
+				return err
+			default:
+				self, _ := e.Find(key.Card().SigningKey)
+				if _, err := key.As(e, self.Role); err != nil {
+					return withHint(err, "do not take part under this manifest: tell the officer and the other parties")
+				}
+				card, _ := e.Card(self)
+				fmt.Fprintf(cmd.ErrOrStderr(), "%s. Your key is %s, %s.\n", e.Title, self, card.Name)
+			}
+			fmt.Fprintln(cmd.OutOrStdout(), e.Fingerprint())
+			return nil
+		},
+	}
+	partyFlags(cmd, &files)
+	cobra.CheckErr(cmd.Flags().MarkHidden("network"))
+	return cmd
+}

@@ -1,0 +1,166 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"hustings/internal/durable"
+	"hustings/internal/election"
+	"hustings/internal/officer"
+	"hustings/internal/party"
+)
+
+func init() { register(newKeysCommand) }
+
+func newKeysCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "keys",
+		Short: "Make, back up and restore a party's key",
+		Long: "Each party makes one key for each of its roles, on the machine that will use it, and sends\n" +
+			"the officer only the public card.",
+	}
+	dir := cmd.PersistentFlags().String("keys", "keys", "this party's key `folder`")
+	cmd.AddCommand(newKeysCreateCommand(dir), newKeysCardCommand(dir), newKeysBackupCommand(dir), newKeysRestoreCommand(dir))
+	return cmd
+}
+
+// cardCommand completes a command that writes the card of the key that get returns.
+func cardCommand(cmd *cobra.Command, get func() (*party.Key, error), keep func(*party.Key) error) *cobra.Command {
+	var card officer.Card
+	flags := cmd.Flags()
+	flags.StringVar((*string)(&card.Role), "role", "", fmt.Sprintf("the party's `role`: one of %v", election.Roles))
+	flags.StringVar(&card.Address.Public, "public", "", "the `URL` at which voters reach a board, issuer or intake node")
+	flags.StringVar(&card.Address.Peer, "peer", "", "the `host:port` at which other parties reach a board or mixer")
+	out := flags.String("card", "", "the card's `file` (default ROLE-NAME.card)")
+	require(cmd, "role")
+	var roles []string
+	for _, role := range election.Roles {
+		roles = append(roles, string(role))
+	}
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("role", cobra.FixedCompletions(roles, cobra.ShellCompDirectiveNoFileComp)))
+	cmd.Args = cobra.NoArgs
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		key, err := get()
+		if err != nil {
+			return err
+		}
+		card.Card = key.Card()
+		if err := card.Check(); err != nil {
+			return usageError{err}
+		}
+		path := cmp.Or(*out, card.FileName())
+		if old, err := officer.ReadCard(path); !errors.Is(err, fs.ErrNotExist) && old.Card != card.Card {
+			return withHint(fmt.Errorf("%s exists, and is not this key's card", path), "name another file with --card")
+		}
+		if err := keep(key); err != nil {
+			return err
+		}
+		if err := durable.WriteFile(path, card.Bytes(), 0o644); err != nil {
+			return withHint(err, "the key is safe; write its card with 'hustings keys card'")
+		}
+		fmt.Fprintf(cmd.ErrOrStderr(), "Send the officer %s, which holds no secret:\n", path)
+		_, err = cmd.OutOrStdout().Write(card.Bytes())
+		return err
+	}
+	return cmd
+}
+
+func newKeysCreateCommand(dir *string) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "create --role ROLE --name NAME",
+		Short: "Make a party's key and its public card",
+		Example: `  hustings keys create --role officer --name "Returning Officer"
+  hustings keys create --role board --name "North Branch" \
+    --public https://board.north.example --peer board.north.example:7443`,
+	}
+	name := cmd.Flags().String("name", "", "the `name` by which members know this party")
+	require(cmd, "name")
+	return cardCommand(cmd, func() (*party.Key, error) { return party.Generate(*name), nil }, func(key *party.Key) error {
+		if err := saveKey(key, *dir); err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.ErrOrStderr(), "The secret key is %s. Back it up now with 'hustings keys backup'.\n", filepath.Join(*dir, party.KeyFile))
+		return nil
+	})
+}
+
+func saveKey(key *party.Key, dir string) error {
+	err := key.Save(dir)
+	if errors.Is(err, fs.ErrExist) {
+		return withHint(fmt.Errorf("%s holds a key already, and none is ever replaced", dir), "each role needs a folder of its own: name one with --keys")
+	}
+	return err
+}
+
+func newKeysCardCommand(dir *string) *cobra.Command {
+	cmd := &cobra.Command{Use: "card --role ROLE", Short: "Write the public card again, as with new addresses"}
+	return cardCommand(cmd, func() (*party.Key, error) { return party.Load(*dir) }, func(*party.Key) error { return nil })
+}
+
+func newKeysBackupCommand(dir *string) *cobra.Command {
+	var secret passphrase
+	cmd := &cobra.Command{
+		Use:   "backup FILE",
+		Short: "Write a backup of the key, encrypted with a passphrase",
+		Long: "One backup, made on the first day, restores all that the party needs in any election.\n" +
+			"FILE is a short text in the age format. Keep it off this machine, apart from its passphrase.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			key, err := party.Load(*dir)
+			if err != nil {
+				return err
+			}
+			chosen, err := secret.choose(cmd)
+			if err != nil {
+				return err
+			}
+			backup, err := key.Backup(chosen)
+			if err != nil {
+				return err
+			}
+			if err := createFile(args[0], backup, 0o600); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.ErrOrStderr(), "Keep %s off this machine, and its passphrase somewhere else.\n", args[0])
+			return nil
+		},
+	}
+	secret.addFlag(cmd)
+	return cmd
+}
+
+func newKeysRestoreCommand(dir *string) *cobra.Command {
+	var secret passphrase
+	cmd := &cobra.Command{
+		Use:   "restore FILE",
+		Short: "Restore the key from a backup, into a new key folder",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			key, err := party.ReadBackup(args[0], *dir, secret.reader(cmd))
+			if err != nil {
+				return err
+			}
+			if err := saveKey(key, *dir); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.ErrOrStderr(), "Restored the key of %q in %s. Never run two nodes with one key.\n", key.Card().Name, *dir)
+			return nil
+		},
+	}
+	secret.addFlag(cmd)
+	return cmd
+}
+
+// createFile writes a file that must not exist.
+func createFile(path string, data []byte, perm fs.FileMode) error {
+	err := durable.CreateFile(path, data, perm)
+	if errors.Is(err, fs.ErrExist) {
+		return withHint(fmt.Errorf("%s exists", path), "name another file, or delete this one first")
+	}
+	return err
+}

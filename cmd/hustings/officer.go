@@ -1,0 +1,177 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"hustings/internal/durable"
+	"hustings/internal/election"
+	"hustings/internal/node"
+	"hustings/internal/officer"
+	"hustings/internal/party"
+	"hustings/web"
+)
+
+func init() { register(newOfficerCommand) }
+
+func newOfficerCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "officer",
+		Short: "Make the manifest, and start, open, extend or stop the poll",
+		Long: "The officer's steps, in order: 'hustings init', 'hustings preview', then manifest, start and\n" +
+			"open. The poll closes and is counted by itself. 'hustings results' writes the report.",
+	}
+	cmd.AddCommand(newManifestCommand(), newStartCommand(), newOpenCommand(), newExtendCommand(), newStopCommand())
+	return cmd
+}
+
+func newManifestCommand() *cobra.Command {
+	var files node.Files
+	cmd := &cobra.Command{
+		Use:   "manifest [FILE]",
+		Short: "Make the manifest and the address book from the election file and the cards",
+		Long: "Fix the election: its ballot, times and parties. Only the closing time can change afterwards.\n" +
+			"Every run makes a new election with a new fingerprint, so it never replaces a manifest.",
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if _, err := os.Stat(files.Manifest); err == nil {
+				return withHint(fmt.Errorf("%s exists", files.Manifest), "to begin a new election in its place, delete it; every party must then get the new one")
+			}
+			draft, cards, err := readDraft(fileArgument(args))
+			if err != nil {
+				return err
+			}
+			e, network, err := draft.Seal(cards, pageHash(cmd), time.Now())
+			if err != nil {
+				return err
+			}
+			key, err := party.Load(files.KeyDir)
+			if err != nil {
+				return err
+			}
+			if _, err := key.As(e, election.Officer); err != nil {
+				return withHint(err, "put your own card among the others")
+			}
+			if err := durable.WriteFile(files.Network, network.Bytes(), 0o644); err != nil {
+				return err
+			}
+			if err := createFile(files.Manifest, e.Bytes, 0o644); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.ErrOrStderr(), "%s\nSend %s and %s to every party. Each must read this fingerprint back to you:\n",
+				officer.Trust(&e.Manifest), files.Manifest, files.Network)
+			fmt.Fprintln(cmd.OutOrStdout(), e.Fingerprint())
+			return nil
+		},
+	}
+	partyFlags(cmd, &files)
+	return cmd
+}
+
+// pageHash returns the manifest's name for this program's voting page.
+func pageHash(cmd *cobra.Command) election.Hash {
+	if _, err := web.VotingPage(); err != nil {
+		fmt.Fprintln(cmd.ErrOrStderr(), "warning: members of a new election can vote only from the command line, since", err)
+	}
+	return web.Hash()
+}
+
+// asOfficer completes a command that acts on the board under the officer's key.
+func asOfficer(cmd *cobra.Command, run func(context.Context, *node.Identity) error) *cobra.Command {
+	var files node.Files
+	partyFlags(cmd, &files)
+	return withBoard(cmd, func(ctx context.Context) error {
+		id, err := files.Load(election.Officer)
+		if err != nil {
+			return err
+		}
+		if err = run(ctx, id); errors.Is(err, context.DeadlineExceeded) || errors.As(err, new(*officer.NotReady)) {
+			return withHint(err, "'hustings status' says whom the election is waiting for; this command can be repeated")
+		}
+		return err
+	})
+}
+
+func newStartCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "start",
+		Short: "Sign the manifest on the board, once every replica is running",
+	}
+	return asOfficer(cmd, func(ctx context.Context, id *node.Identity) error {
+		if err := officer.Start(ctx, id); err != nil {
+			return err
+		}
+		fmt.Fprintln(cmd.ErrOrStderr(), "The election has started. Issuers and mixers now post their keys by themselves.\n"+
+			"Ask each mixer to show its backup, each custodian to confirm, and each registrar to publish the roll.")
+		return nil
+	})
+}
+
+func newOpenCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "open",
+		Short: "Check that keys, backups and roll are ready, and approve the opening",
+		Long: "Approve the opening, or name what is missing. The poll then opens by itself at its opening\n" +
+			"time, or at once if that has passed. From then on no member can be added or struck out.",
+	}
+	members := cmd.Flags().Int("members", 0, "refuse unless the roll has this `number` of members")
+	asOfficer(cmd, func(ctx context.Context, id *node.Identity) error {
+		n, err := officer.Open(ctx, id, *members)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.ErrOrStderr(), "Approved, with %d members on the roll. Voting is from %s.\n", n, officer.FormatTime(id.Election.Opens, time.Local))
+		for _, err := range officer.Unhealthy(cmd.Context(), id) {
+			fmt.Fprintln(cmd.ErrOrStderr(), "warning:", err)
+		}
+		return nil
+	})
+	// What is missing is most often a person's step, so it is named without a long wait.
+	wait := cmd.Flags().Lookup("wait")
+	wait.DefValue = "10s"
+	cobra.CheckErr(wait.Value.Set(wait.DefValue))
+	return cmd
+}
+
+func newExtendCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "extend --until TIME",
+		Short: "Move the closing time later",
+		Long: "Move the closing time later, in public on the record. It cannot be moved back, and it must be\n" +
+			"done before the current closing time. Members' codes stay the same.",
+		Example: `  hustings officer extend --until "2030-05-04 18:00 Europe/London"`,
+	}
+	var closes time.Time
+	cmd.Flags().Func("until", "the new closing `time`, with its zone", func(text string) (err error) {
+		closes, err = officer.ParseTime(text)
+		return err
+	})
+	require(cmd, "until")
+	return asOfficer(cmd, func(ctx context.Context, id *node.Identity) error {
+		if err := officer.Extend(ctx, id, closes); err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.ErrOrStderr(), "The poll now closes on %s.\n", officer.FormatTime(closes.Unix(), closes.Location()))
+		return nil
+	})
+}
+
+func newStopCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "stop",
+		Short: "End the poll now, if the election file set closes_by_hand",
+		Long:  "End the poll now. This cannot be undone. Members who have started to vote get the grace period to finish.",
+	}
+	return asOfficer(cmd, func(ctx context.Context, id *node.Identity) error {
+		if err := officer.Stop(ctx, id); err != nil {
+			return err
+		}
+		fmt.Fprintln(cmd.ErrOrStderr(), "The poll is ending. The count follows by itself after the grace period.")
+		return nil
+	})
+}

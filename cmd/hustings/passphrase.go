@@ -1,0 +1,65 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"hustings/internal/record"
+)
+
+// passphrase is a backup's, typed at the terminal or read from a file.
+type passphrase struct{ file string }
+
+func (p *passphrase) addFlag(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&p.file, "passphrase-file", "", "read the backup's passphrase from the first line of this `file`, not the terminal")
+}
+
+func (p *passphrase) reader(cmd *cobra.Command) func() (string, error) {
+	return func() (string, error) { return p.read(cmd, "The backup's passphrase: ") }
+}
+
+// choose asks for a new passphrase, twice if it is typed.
+func (p *passphrase) choose(cmd *cobra.Command) (string, error) {
+	first, err := p.read(cmd, "A passphrase for the backup: ")
+	if err != nil || p.file != "" {
+		return first, err
+	}
+	second, err := p.read(cmd, "The same again: ")
+	if err == nil && first != second {
+		err = errors.New("the two passphrases differ")
+	}
+	return first, err
+}
+
+func (p *passphrase) read(cmd *cobra.Command, prompt string) (string, error) {
+	if p.file != "" {
+		data, err := record.ReadFile(p.file, 4<<10)
+		line, _, _ := strings.Cut(strings.TrimPrefix(string(data), "\ufeff"), "\n")
+		return strings.TrimSuffix(line, "\r"), err
+	}
+	terminal := int(os.Stdin.Fd())
+	state, err := term.GetState(terminal)
+	if err != nil {
+		return "", usagef("there is no terminal to type the passphrase at: give --passphrase-file")
+	}
+	fmt.Fprint(cmd.ErrOrStderr(), prompt)
+	defer fmt.Fprintln(cmd.ErrOrStderr())
+	var typed []byte
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		typed, err = term.ReadPassword(terminal)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return string(typed), err
+	case <-cmd.Context().Done():
+		return "", errors.Join(errors.New("interrupted"), term.Restore(terminal, state))
+	}
+}

@@ -1,0 +1,165 @@
+package officer
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/pelletier/go-toml/v2/unstable"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+	"golang.org/x/text/unicode/norm"
+)
+
+// document is a TOML file that people edit. It knows the line of each setting,
+// and gathers every problem, so that one run reports them all.
+type document struct {
+	name string
+	text []byte
+	// lines maps a path such as contest/0/seats to its line.
+	lines    map[string]int
+	problems []problem
+}
+
+type problem struct {
+	line int
+	err  error
+}
+
+// decodeDocument fills the struct v from a file in UTF-8, or in UTF-16 with a
+// byte-order mark. It refuses a setting that v lacks.
+func decodeDocument(name string, data []byte, v any) (*document, error) {
+	text, _, err := transform.Bytes(transform.Chain(unicode.BOMOverride(unicode.UTF8.NewDecoder()), norm.NFC), data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	d := &document{name: name, text: []byte(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text)))}
+	if at := bytes.IndexAny(d.text, "\x00\ufffd"); at >= 0 {
+		d.failLine(1+bytes.Count(d.text[:at], []byte("\n")), errors.New("this is not UTF-8 text: save the file again as plain text in UTF-8"))
+		return nil, d.err()
+	}
+	err = toml.NewDecoder(bytes.NewReader(d.text)).DisallowUnknownFields().Decode(v)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		for _, e := range unknown.Errors {
+			line, _ := e.Position()
+			d.failLine(line, fmt.Errorf("there is no setting %.60q: check its spelling, and that it is under the right [heading]", strings.Join(e.Key(), ".")))
+		}
+		return nil, d.err()
+	}
+	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := bad.Position()
+		d.failLine(line, d.explain(line, strings.TrimPrefix(bad.Error(), "toml: ")))
+		return nil, d.err()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	d.index()
+	return d, nil
+}
+
+// explain adds the likely fix to the parser's message about a line.
+func (d *document) explain(line int, message string) error {
+	var text []byte
+	if lines := bytes.Split(d.text, []byte("\n")); line >= 1 && line <= len(lines) {
+		text = lines[line-1]
+	}
+	fix := `write name = value, with text in "straight quotes" and times as in "2030-05-01 09:00 Europe/London"`
+	switch {
+	case strings.Contains(message, "cannot decode") || strings.Contains(message, "cannot store"):
+		message, fix = "the value is of the wrong kind", `text goes in "quotes", a list in [brackets], and numbers, true and false in neither`
+	case strings.Contains(message, "already"):
+		fix = "remove one of the two"
+	case bytes.ContainsAny(text, "“”‘’"):
+		fix = `use "straight quotes" around text; a word processor makes curly ones`
+	case bytes.Contains(text, []byte("\u00a0")):
+		fix = "replace the line's non-breaking spaces with plain ones"
+	case bytes.Contains(text, []byte(`\`)):
+		fix = "write / in a file's path, and double any other backslash"
+	}
+	return fmt.Errorf("%s: %s", message, fix)
+}
+
+// index notes the line of every heading and setting of a document that parses.
+func (d *document) index() {
+	d.lines = map[string]int{}
+	var (
+		parser       unstable.Parser
+		table        string
+		items        = map[string]int{}
+		line, offset = 1, uint32(0)
+	)
+	for parser.Reset(d.text); parser.NextExpression(); {
+		expression, path := parser.Expression(), ""
+		if expression.Kind == unstable.KeyValue {
+			path = table
+		}
+		for keys := expression.Key(); keys.Next(); {
+			at := max(keys.Node().Raw.Offset, offset)
+			line, offset = line+bytes.Count(d.text[offset:at], []byte("\n")), at
+			path += "/" + string(keys.Node().Data)
+			if expression.Kind == unstable.ArrayTable && keys.IsLast() {
+				items[path]++
+			}
+			if n := items[path]; n > 0 {
+				path += fmt.Sprint("/", n-1)
+			}
+		}
+		if d.lines[path[1:]] = line; expression.Kind != unstable.KeyValue {
+			table = path
+		}
+	}
+}
+
+// check notes err, if there is one, at the line of path or of what encloses it.
+func (d *document) check(path string, err error) {
+	if err == nil {
+		return
+	}
+	for d.lines[path] == 0 && strings.Contains(path, "/") {
+		path = path[:strings.LastIndex(path, "/")]
+	}
+	d.failLine(d.lines[path], err)
+}
+
+func (d *document) failf(path, format string, args ...any) {
+	d.check(path, fmt.Errorf(format, args...))
+}
+
+func (d *document) failLine(line int, err error) { d.problems = append(d.problems, problem{line, err}) }
+
+// checkVersion notes a version of the format that this release cannot read.
+func (d *document) checkVersion(version, want int) {
+	if version != want {
+		d.failf("version", "this release reads version %d: the file must begin with version = %d", want, want)
+	}
+}
+
+// err returns the problems in the order of their lines, or nil.
+func (d *document) err() error {
+	const most = 20
+	slices.SortStableFunc(d.problems, func(a, b problem) int { return a.line - b.line })
+	var errs []error
+	for _, p := range d.problems[:min(len(d.problems), most)] {
+		if p.line == 0 {
+			errs = append(errs, fmt.Errorf("%s: %w", d.name, p.err))
+		} else {
+			errs = append(errs, fmt.Errorf("%s, line %d: %w", d.name, p.line, p.err))
+		}
+	}
+	if len(d.problems) > most {
+		errs = append(errs, fmt.Errorf("and %d more", len(d.problems)-most))
+	}
+	return errors.Join(errs...)
+}
+
+// plural gives a number with its noun.
+func plural(n int, noun string) string {
+	if n == 1 {
+		return "1 " + noun
+	}
+	return fmt.Sprintf("%d %ss", n, noun)
+}
