@@ -4,7 +4,7 @@ TUNED := GOTOOLCHAIN=go1.27.3 GOEXPERIMENT=simd CGO_ENABLED=0
 GOLANGCI := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 WEB_PACKAGES := web/node_modules/.package-lock.json
 
-.PHONY: pages browser build demo test lint clean
+.PHONY: second-check pages browser build demo test lint clean
 
 build: pages
 	$(TUNED) go build -trimpath -o bin/hustings ./cmd/hustings
@@ -24,6 +24,16 @@ lint: bin/golangci-lint $(WEB_PACKAGES)
 
 pages: $(WEB_PACKAGES)
 	cd web && npm run --silent build
+
+# Checks the record in the folder or at the URL $(RECORD) with the TypeScript checker.
+# make turns any failure into status 2, except that in question mode it hands on
+# the status 1 of a line marked +. So this goal exits as the checker does.
+ifeq ($(MAKECMDGOALS),second-check)
+MAKEFLAGS += --question
+endif
+second-check:
+	+@MAKEFLAGS= $(MAKE) --silent --no-print-directory $(WEB_PACKAGES) >&2
+	+@web/node_modules/.bin/tsx web/checker/main.ts "$(RECORD)" $(FLAGS)
 
 $(WEB_PACKAGES): web/package-lock.json
 	cd web && npm ci --no-audit --no-fund --loglevel=error

@@ -1,0 +1,61 @@
+/** Checks many equations for about the price of one, by adding them up under fresh random weights. */
+import { bytesToNumberLE } from "@noble/curves/utils.js";
+import { randomBytes } from "@noble/hashes/utils.js";
+import type { Group, Point, Term } from "../protocol/group.ts";
+import { at } from "../protocol/lists.ts";
+import type { Suite } from "../protocol/suite.ts";
+
+/** Holds if its terms add up to the identity. */
+export interface Equation {
+  readonly terms: readonly Term[];
+}
+
+/** Holds if e(signature, G₂) = e(message, key). Both points must already be known to lie in G1. */
+export interface Signed {
+  readonly signature: Point;
+  readonly message: Point;
+}
+
+function randomWeight(): bigint {
+  return 1n + bytesToNumberLE(randomBytes(16));
+}
+
+/** Halves its way to the first false item, given a test of whether several all hold. */
+function firstFalse<T>(items: readonly T[], allHold: (items: readonly T[]) => boolean): T | undefined {
+  if (items.length === 0 || allHold(items)) return undefined;
+  while (items.length > 1) {
+    const half = items.slice(0, items.length >> 1);
+    items = allHold(half) ? items.slice(half.length) : half;
+  }
+  return items[0];
+}
+
+export function firstFalseEquation<T extends Equation>(group: Group, equations: readonly T[]): T | undefined {
+  return firstFalse(equations, (some) => {
+    // An element that several equations share, such as a generator, is multiplied once.
+    const scalars = new Map<Point, bigint>();
+    for (const { terms } of some) {
+      const weight = randomWeight();
+      for (const [scalar, point] of terms) scalars.set(point, (scalars.get(point) ?? 0n) + weight * scalar);
+    }
+    return group.sum(Array.from(scalars, ([point, scalar]) => [scalar, point])).is0();
+  });
+}
+
+export function firstFalseSignature<T extends Signed>(suite: Suite, key: Point, all: readonly T[]): T | undefined {
+  return firstFalse(all, (some) => {
+    const weighted = some.map((each) => [randomWeight(), each] as const);
+    const sum = (side: keyof Signed) => suite.g1.sum(weighted.map(([weight, each]) => [weight, each[side]]));
+    return suite.pairs(sum("signature"), sum("message"), key);
+  });
+}
+
+/** Returns the terms scalars[i]·points[i], for as many scalars as there are. */
+export function zip(scalars: readonly bigint[], points: readonly Point[]): Term[] {
+  return scalars.map((scalar, i) => [scalar, at(points, i)]);
+}
+
+/** Returns the terms of left = right. */
+export function equate(left: readonly Term[], right: readonly Term[]): Term[] {
+  return left.concat(right.map(([scalar, point]) => [-scalar, point]));
+}

@@ -1,0 +1,52 @@
+/** Catches replicas that signed two different logs (R4, R6 and A17). */
+import { equalBytes } from "../protocol/bytes.ts";
+import { readHash, verifyCheckpoint, verifyReceipt, type Checkpoint } from "../protocol/checkpoint.ts";
+import { demand, Failure } from "../protocol/failure.ts";
+import { partyName, type Election } from "../protocol/manifest.ts";
+import { isConsistent, treeRoot } from "../protocol/merkle.ts";
+import { Fault, within } from "./fault.ts";
+
+function signedBoth(a: Checkpoint, b: Checkpoint): string {
+  const both = a.signers.filter((replica) => b.signers.includes(replica));
+  return both.map((replica) => partyName("board", replica)).join(", ");
+}
+
+function parseJson(text: string): Record<string, unknown> {
+  try {
+    return { ...(JSON.parse(text) as object) };
+  } catch {
+    throw new Failure("R6", "the proof of a fork is not JSON");
+  }
+}
+
+/** Makes check R6 on a proof's JSON, and returns the replicas at fault. */
+export function verifyFork(election: Election, text: string): string {
+  const { version, short, long, prefix, proof } = parseJson(text);
+  const isText = (value: unknown) => typeof value === "string";
+  const typed = isText(short) && isText(long) && isText(prefix) && Array.isArray(proof) && proof.every(isText);
+  demand(version === 1 && typed, "R6", "the JSON is not a proof of a fork");
+  const [shorter, longer] = [verifyCheckpoint(election, short), verifyCheckpoint(election, long)];
+  const root = readHash(prefix, "R6");
+  const hashes = proof.map((hash) => readHash(hash, "R6"));
+  demand(isConsistent({ size: shorter.size, root }, longer, hashes), "R6", "the consistency proof does not hold");
+  demand(!equalBytes(root, shorter.root), "R6", "the two logs agree");
+  return signedBoth(shorter, longer);
+}
+
+/** Fails A17 for a proof of a fork: against the replicas if it holds, and otherwise against whoever gave it. */
+export function reportFork(election: Election, text: string): never {
+  const replicas = within("A17", () => verifyFork(election, text), "user");
+  throw new Fault("A17", replicas, "R6: these replicas signed two logs that conflict");
+}
+
+/** Makes check A17 on a receipt or checkpoint from elsewhere, given the record's checkpoint and leaf hashes. */
+export function checkSeen(election: Election, own: Checkpoint, leaves: readonly Uint8Array[], text: string): void {
+  const verify = text.startsWith("c2sp.org/") ? verifyReceipt : verifyCheckpoint;
+  const seen = within("A17", () => verify(election, text), "user");
+  if (seen.size > own.size) {
+    throw new Fault("A17", "publisher", `a signed log has ${seen.size} entries, and this copy only ${own.size}`);
+  }
+  if (!equalBytes(treeRoot(leaves.slice(0, seen.size)), seen.root)) {
+    throw new Fault("A17", signedBoth(own, seen), "R4: these replicas signed two logs that conflict");
+  }
+}

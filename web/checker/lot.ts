@@ -1,0 +1,39 @@
+/** Where the lots come from (checker.md), and how they are drawn (count.md). */
+import { sha256 } from "@noble/hashes/sha2.js";
+import { hex, join, uint, utf8 } from "../protocol/bytes.ts";
+import { encodeAll, type Point } from "../protocol/group.ts";
+import type { Election } from "../protocol/manifest.ts";
+import { Transcript } from "../protocol/transcript.ts";
+import { List } from "./list.ts";
+
+/** Returns a list of one row, which is named by its plain hash. */
+export function singleRow(bytes: Uint8Array): List {
+  return new List(sha256(bytes), bytes);
+}
+
+/** Returns the ciphertext that nobody made. */
+export function lotCiphertext({ id, suite, layout }: Election): List {
+  const point = suite.fromUniform(Transcript.start("hustings/v1/lot-point", id).digest("point"));
+  return singleRow(join([point.toBytes(), new Uint8Array(32 * layout.width)]));
+}
+
+export function lotSeed({ id }: Election, plaintext: readonly Point[]): Uint8Array {
+  return Transcript.start("hustings/v1/lot-seed", id)
+    .append("plaintext", encodeAll(plaintext))
+    .digest("seed")
+    .slice(0, 32);
+}
+
+export function contestSeed(seed: Uint8Array, index: number): Uint8Array {
+  return sha256(join([utf8("hustings/v1/contest-seed"), seed, uint(8, index)]));
+}
+
+/** Returns the candidates in the order in which a stage's lot draws them. */
+export function draw(seed: Uint8Array, stage: number, candidates: readonly number[]): number[] {
+  const ticket = (candidate: number) =>
+    sha256(join([utf8("hustings/v1/lot"), seed, uint(8, stage), uint(8, candidate)]));
+  return candidates
+    .map((candidate) => ({ candidate, ticket: hex(ticket(candidate)) }))
+    .sort((a, b) => (a.ticket < b.ticket ? -1 : 1))
+    .map(({ candidate }) => candidate);
+}

@@ -1,0 +1,62 @@
+import { parseArgs } from "node:util";
+import { fromUtf8 } from "../protocol/bytes.ts";
+import { checkRecord, type Progress } from "./check.ts";
+import { folderSource, readBounded } from "./folder.ts";
+import { httpSource } from "./http.ts";
+import { describe } from "./text.ts";
+
+const USAGE = `usage: make second-check RECORD=DIR|URL [FLAGS='OPTION...']
+
+Checks a whole record, and exits 1 unless it is verified. A record on test-small is checked too, and marked INSECURE.
+
+  --election ID   the identity or fingerprint that the election must have
+  --production    refuse a record on test-small
+  --seen FILE     a receipt or checkpoint that the record must agree with; may be repeated
+  --fork FILE     a proof that the replicas signed two conflicting logs
+  --json          print the report, with every stage of the count, as JSON`;
+
+/** Returns a function that prints progress to standard error: each new step, and otherwise every 5 seconds. */
+function progressPrinter(): (progress: Progress) => void {
+  let last = { step: "", time: 0 };
+  return ({ step, done, total }) => {
+    if (step === last.step && Date.now() < last.time + 5000) return;
+    last = { step, time: Date.now() };
+    console.error(`${step}: ${done} of ${total}`);
+  };
+}
+
+async function readText(path: string): Promise<string> {
+  return fromUtf8(await readBounded(path));
+}
+
+async function main(): Promise<boolean> {
+  const { values, positionals } = parseArgs({
+    allowPositionals: true,
+    options: {
+      election: { type: "string" },
+      production: { type: "boolean" },
+      seen: { type: "string", multiple: true },
+      fork: { type: "string" },
+      json: { type: "boolean" },
+    },
+  });
+  const [place] = positionals;
+  if (!place || positionals.length > 1) throw new Error(`name one record\n${USAGE}`);
+  const report = await checkRecord(/^https?:\/\//.test(place) ? httpSource(place) : folderSource(place), {
+    election: values.election,
+    allowInsecure: !values.production,
+    seen: await Promise.all((values.seen ?? []).map(readText)),
+    fork: values.fork === undefined ? undefined : await readText(values.fork),
+    onProgress: progressPrinter(),
+  });
+  console.log(values.json ? JSON.stringify(report, null, 1) : describe(report));
+  return report.verified;
+}
+
+// Only a verified record clears this, so no other way of ending can look like success.
+process.exitCode = 1;
+try {
+  if (await main()) process.exitCode = 0;
+} catch (error) {
+  console.error(`error: ${error instanceof Error ? error.message : String(error)}`);
+}

@@ -1,0 +1,47 @@
+import type { SuiteName } from "../protocol/suite.ts";
+import type { Result } from "../protocol/result.ts";
+import type { Phase } from "./log.ts";
+
+export interface Finding {
+  /** The check's number in docs/specification. */
+  readonly check: string;
+  /** Who is at fault, such as `publisher`, `board` or `mixer:3`. Several are joined by commas. */
+  readonly party: string;
+  readonly message: string;
+}
+
+export interface Progress {
+  readonly step: "download" | "log" | "shuffles" | "decryptions" | "count";
+  readonly done: number;
+  readonly total: number;
+}
+
+/** What a check found, as plain JSON. A failed check leaves out what it did not reach. */
+export interface Report {
+  verified: boolean;
+  failure?: Finding;
+  /** Shuffles and decryptions that were set aside, in log order. They do not fail the record. */
+  rejected: (Finding & { readonly entry: number })[];
+  election?: {
+    readonly id: string;
+    readonly fingerprint: string;
+    readonly title: string;
+    readonly suite: SuiteName;
+    readonly groups: string;
+    readonly insecure: boolean;
+  };
+  log?: {
+    readonly entries: number;
+    readonly phase: Phase;
+    readonly claims: number;
+    readonly ballots: number;
+    readonly unusedCredentials: number;
+    /** The number of ballots whose ciphertext starts with the same element as an earlier one. */
+    readonly repeatedRandomness: number;
+  };
+  /** The authors of the valid chain, in order. */
+  chain?: readonly string[];
+  /** The seed of the lots, and the count. Only a verified record has them. */
+  seed?: string;
+  result?: Result;
+}

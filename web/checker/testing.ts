@@ -1,0 +1,79 @@
+/** What the checker's tests share: the vectors' records, and the Go checker as a user runs it. */
+import { execFile } from "node:child_process";
+import { mkdirSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { dirname, join as joinPath } from "node:path";
+import type { TestContext } from "node:test";
+import { fileURLToPath } from "node:url";
+import { join } from "../protocol/bytes.ts";
+import type { Result } from "../protocol/result.ts";
+import { bytes64, readVectors } from "../protocol/testing.ts";
+import type { Source } from "./record.ts";
+
+export type Files = Map<string, Uint8Array>;
+
+interface Case {
+  name: string;
+  remove?: string[];
+  write?: Record<string, { base?: string; head?: number; insert?: string; tail?: number }>;
+  check?: string;
+  party?: string;
+  rejected?: string[];
+}
+
+/** Reads checker.json or custodians.json, and gives each case its files. */
+export function recordVectors(name: string) {
+  const vectors = readVectors(name) as Record<"election" | "seed", string> & {
+    result: Result;
+    files: Record<string, string>;
+    cases: Case[];
+  };
+  const good: Files = new Map(Object.entries(vectors.files).map(([path, text]) => [path, bytes64(text)]));
+  const cases = vectors.cases.map((each) => {
+    const files = new Map(good);
+    for (const path of each.remove ?? []) files.delete(path);
+    for (const [path, { base = "", head = 0, insert = "", tail = 0 }] of Object.entries(each.write ?? {})) {
+      const old = good.get(base) ?? new Uint8Array();
+      files.set(path, join([old.subarray(0, head), bytes64(insert), old.subarray(old.length - tail)]));
+    }
+    return { ...each, files };
+  });
+  return { ...vectors, good, cases };
+}
+
+export function memorySource(files: Files): Source {
+  return {
+    read: (path) => {
+      const file = files.get(path);
+      return file ? Promise.resolve(file) : Promise.reject(new Error("no such file"));
+    },
+    list: () => Promise.resolve([...files.keys()]),
+  };
+}
+
+/** Writes files to a new folder that lasts as long as the test. */
+export function writeFolder(t: TestContext, files: Files): string {
+  const folder = mkdtempSync(joinPath(tmpdir(), "hustings-"));
+  t.after(() => rmSync(folder, { recursive: true }));
+  for (const [path, bytes] of files) {
+    mkdirSync(dirname(joinPath(folder, path)), { recursive: true });
+    writeFileSync(joinPath(folder, path), bytes);
+  }
+  return folder;
+}
+
+const ROOT = fileURLToPath(new URL("../..", import.meta.url));
+
+export function run(command: string, ...args: string[]): Promise<{ status: unknown; stdout: string; stderr: string }> {
+  const env = { ...process.env, MAKEFLAGS: "", MAKELEVEL: "" };
+  return new Promise((resolve) => {
+    execFile(command, args, { cwd: ROOT, env }, (error, stdout, stderr) =>
+      resolve({ status: error ? error.code : 0, stdout, stderr }),
+    );
+  });
+}
+
+/** Runs the binary that `make build` leaves. */
+export function hustings(...args: string[]) {
+  return run(joinPath(ROOT, "bin/hustings"), ...args);
+}
