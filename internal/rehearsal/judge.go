@@ -15,6 +15,7 @@ import (
 
 	"hustings/audit"
 	"hustings/internal/board"
+	"hustings/internal/election"
 	"hustings/internal/record"
 	"hustings/internal/rehearsal/fault"
 	"hustings/internal/rehearsal/history"
@@ -54,7 +55,13 @@ func (c *conductor) readRecord(ctx context.Context, failed bool) (*history.Check
 		return nil, err
 	}
 	if c.Export && !c.Save {
-		_, err = board.Export(ctx, c.election, board.Source{Servers: c.board.replicas}, filepath.Join(c.Dir, RecordFolder))
+		from := board.Source{Servers: c.board.replicas}
+		for _, who := range c.Nodes {
+			if who.Role == election.Board {
+				from.Folders = append(from.Folders, filepath.Join(c.nodeDir(who), dataFolder))
+			}
+		}
+		_, err = board.Export(ctx, c.election, from, filepath.Join(c.Dir, RecordFolder))
 	}
 	return check, err
 }

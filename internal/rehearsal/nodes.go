@@ -28,7 +28,7 @@ const PuppetCommand = "puppet"
 
 // startNode starts a node in a folder of its own, and gives it to the director.
 func (p *player) startNode(ctx context.Context, who election.Party, nextPort func() (int, error)) error {
-	dir := filepath.Join(p.Dir, nodesFolder, folderName(who))
+	dir := p.nodeDir(who)
 	if err := p.furnish(dir, who); err != nil {
 		return err
 	}
@@ -50,7 +50,7 @@ func (p *player) startNode(ctx context.Context, who election.Party, nextPort fun
 
 	spec := host.Spec{
 		Command: []string{p.Program, string(who.Role)},
-		Data:    filepath.Join(dir, "data"),
+		Data:    filepath.Join(dir, dataFolder),
 		Log:     filepath.Join(dir, "log"),
 		Crashed: func(err error) { p.problem(fmt.Errorf("%s %w", who, err)) },
 		Failed:  func(err error) { p.fail(ctx, fmt.Errorf("%s %w", who, err)) },
@@ -79,6 +79,10 @@ func (p *player) startNode(ctx context.Context, who election.Party, nextPort fun
 	p.nodes[who.String()] = target.Node
 	p.director.Add(who, target)
 	return nil
+}
+
+func (p *player) nodeDir(who election.Party) string {
+	return filepath.Join(p.Dir, nodesFolder, folderName(who))
 }
 
 func (p *Plan) suiteFlags() []string {

@@ -32,6 +32,7 @@ import (
 const (
 	planFolder    = "plan"
 	nodesFolder   = "nodes"
+	dataFolder    = "data"
 	inboxFolder   = "inbox"
 	RecordFolder  = "record"
 	historyFile   = "history.jsonl"

@@ -88,6 +88,7 @@ func requirePass(t *testing.T, r *report.Report, o Options) {
 }
 
 func TestT3ShortListsEndCleanlyThroughFaults(t *testing.T) {
+	t.Parallel()
 	for ballots := range 3 {
 		t.Run(fmt.Sprint(ballots), func(t *testing.T) {
 			t.Parallel()
@@ -197,10 +198,65 @@ func TestAnInterruptStopsTheNodes(t *testing.T) {
 	if _, err := Rehearse(ctx, w, small, testSuite, o); err == nil {
 		t.Error("an interrupted rehearsal did not fail")
 	}
+	if left := processesIn(o.Dir); left != 0 {
+		t.Errorf("%d nodes are still running", left)
+	}
+}
+
+// processesIn counts the nodes that run in a rehearsal's folder.
+func processesIn(dir string) (n int) {
 	commands, _ := filepath.Glob("/proc/*/cmdline")
 	for _, path := range commands {
-		if command, _ := os.ReadFile(path); strings.Contains(string(command), o.Dir) {
-			t.Errorf("%q is still running", command)
+		if command, _ := os.ReadFile(path); strings.Contains(string(command), filepath.Join(dir, nodesFolder)) {
+			n++
+		}
+	}
+	return n
+}
+
+func TestNodesDieWithTheirSupervisor(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	file := filepath.Join(dir, "w.json")
+	if err := writeJSON(file, newWorkload(t, 1, 3600)); err != nil {
+		t.Fatal(err)
+	}
+	cmd := exec.CommandContext(t.Context(), program, "rehearse", file, "--dir", dir, "--suite", "test-small",
+		"--replicas", "1", "--issuers", "1", "--intakes", "1", "--mixers", "1")
+	if err := cmd.Start(); err != nil {
+		t.Fatal(err)
+	}
+	await := func(nodes int) {
+		for deadline := time.Now().Add(time.Minute); processesIn(dir) != nodes; time.Sleep(50 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("%d nodes run, want %d", processesIn(dir), nodes)
+			}
+		}
+	}
+	await(4)
+	_, _ = cmd.Process.Kill(), cmd.Wait() // The count below shows whether it worked.
+	await(0)
+}
+
+func TestABrokenNodeAndAnUnfiredFaultFailTheRun(t *testing.T) {
+	o := newOptions(t)
+	o.Program = filepath.Join(t.TempDir(), "broken")
+	// The intake node ends by itself as soon as the poll has opened.
+	script := fmt.Sprintf(`#!/bin/sh
+		[ "$1" = intake ] || exec %q "$@"
+		until [ -e %q ]; do sleep 0.1; done; echo no good; exit 1`, program, filepath.Join(o.Dir, historyFile))
+	if err := os.WriteFile(o.Program, []byte(script), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	t.Parallel() // Not before: a process that another test forks could hold the script open.
+	w := newWorkload(t, 1, 0.01, `"faults": [{"at": "decrypt:1%", "do": "kill", "node": "mixer:1"}]`)
+	r, err := Rehearse(t.Context(), w, workload.Counts{election.Board: 1, election.Issuer: 1, election.Intake: 1, election.Mixer: 1}, testSuite, o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, want := range []string{"intake:1 ended by itself (exit status 1): no good", "not tested", "served: voter 0"} {
+		if r.OK || r.WithoutReceipt != 1 || !strings.Contains(strings.Join(r.Violations, "\n"), want) {
+			t.Errorf("want a failure that says %q, got %q", want, r.Violations)
 		}
 	}
 }
