@@ -362,3 +362,25 @@ func TestR3RollChangesAreRefusedOrShown(t *testing.T) {
 		t.Errorf("the board shows %d reissues", len(shown))
 	}
 }
+
+func TestStatusComesFromTheReplicaThatIsFurthest(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, electiontest.Config{Replicas: 3}, Options{})
+	c.post(c.Sign(&election.Start{}))
+	c.audit()
+	c.replace(0, "")
+	c.partition([]int{0})
+	c.start(0)
+	c.eventually("replica 1 counts as down", func() bool { return !c.at(1).hears(0) })
+
+	var text strings.Builder
+	c.check(must(record.BestStatus(c.context(), http.DefaultClient, []string{c.at(0).url, c.at(1).url + "/"})).WriteText(&text))
+	for _, want := range []string{"INSECURE", "setup, according to board:2", "DOWN", "issuer:3 has yet to deal", "registrar:2 has yet to publish the roll"} {
+		if !strings.Contains(text.String(), want) {
+			t.Errorf("no %q in:\n%s", want, &text)
+		}
+	}
+	if _, err := record.BestStatus(c.context(), http.DefaultClient, nil); err == nil {
+		t.Error("a status from no replica")
+	}
+}
