@@ -72,6 +72,10 @@ while seven idled. Ballots and claims now get batches of their own, of at least 
 Retries and the three issuers' copies of a claim share a *ticket*, found by the entry's bytes, whether they come from a client or from
 Raft. A test counts exactly one check for each claim on each replica.
 
+A rehearsal of the fault workload on two cores once stood still for minutes. The replicas had lost their leader for want of CPU, and
+went on checking claims, and checking them again as their tickets expired just before each retry. Nothing is now checked while there
+is no leader, a ticket outlives its submission, and proposals are repeated with a doubling delay.
+
 ## Refusals from a replica that lags
 
 A look at the local state refuses junk for free, but a replica that is cut off would call a fresh code old, or an open poll early.

@@ -24,9 +24,13 @@ const (
 
 	// submitWait is how long a submission waits for its outcome.
 	submitWait = 4 * time.Second
-	// A proposal that consensus took is made again after proposalTimeout, or
-	// under a new leader. One that it did not take is made again after retryGap.
+	// ticketLife is longer, so that under overload a retry finds its entry still checked.
+	ticketLife = 3 * submitWait
+	// A proposal that consensus took is made again under a new leader, or after
+	// proposalTimeout, which doubles up to maxDoublings times since the cause may
+	// be overload. One that consensus did not take is made again after retryGap.
 	proposalTimeout = 1500 * time.Millisecond
+	maxDoublings    = 3
 	retryGap        = 50 * time.Millisecond
 
 	// batchVersion is the first byte of a consensus batch. Entries follow as in a bundle.
@@ -96,7 +100,7 @@ func (r *replica) enter(raw []byte) (election.Outcome, *ticket) {
 	if outcome := r.state.Peek(entry); outcome.Refusal != nil {
 		return outcome, nil
 	}
-	life, limit := submitWait, maxWaiting
+	life, limit := ticketLife, maxWaiting
 	if entry.Kind().Author() != "" {
 		limit += partyMargin
 	}
@@ -121,7 +125,7 @@ func (r *replica) barrier(ctx context.Context) bool {
 // Ballots are left to the check before apply. Intake nodes have kept the forged
 // ones out, and a batch of their own here would cost a pairing more.
 func (r *replica) runProposer(ctx context.Context) error {
-	for r.tickets.news.await(ctx) {
+	for r.tickets.news.await(ctx) && r.awaitLeader(ctx) {
 		started := time.Now()
 		var passed, suspect []*ticket
 		for _, t := range r.dropTaken(r.tickets.take(maxProposal)) {
@@ -146,6 +150,19 @@ func (r *replica) runProposer(ctx context.Context) error {
 		sleep(ctx, batchPace()-time.Since(started))
 	}
 	return nil
+}
+
+// awaitLeader keeps the cores free for an election. It reports false if ctx ends first.
+func (r *replica) awaitLeader(ctx context.Context) bool {
+	for {
+		status, changed := r.consensus.Status()
+		if status.Leader != 0 {
+			return true
+		}
+		if !await(ctx, changed) {
+			return false
+		}
+	}
 }
 
 // dropTaken settles the tickets whose place in the log is taken, and returns the rest.
@@ -191,11 +208,7 @@ func (r *replica) propose(batch []*ticket) {
 		for ; n < len(batch) && len(data) < proposalBytes; n++ {
 			data = record.AppendBundle(data, batch[n].raw)
 		}
-		gap := proposalTimeout
-		if r.consensus.Propose(data) != nil {
-			gap = retryGap
-		}
-		r.tickets.schedule(batch[:n], time.Now().Add(gap))
+		r.tickets.proposed(batch[:n], time.Now(), r.consensus.Propose(data) == nil)
 		batch = batch[n:]
 	}
 }
@@ -210,7 +223,7 @@ func (r *replica) runRetries(ctx context.Context) error {
 		now := time.Now()
 		due := now
 		if status.Leader != last.Leader || status.Term != last.Term {
-			due = now.Add(proposalTimeout)
+			due = now.Add(proposalTimeout << maxDoublings)
 		}
 		last = status
 		r.propose(r.dropTaken(r.tickets.overdue(now, due)))

@@ -2,6 +2,7 @@ package board
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,19 +27,25 @@ type ticket struct {
 	// The rest is for a ticket that was submitted here.
 	submitted bool
 	expires   time.Time
+	proposals int
 	proposeAt time.Time // when to propose it again; zero until it is first proposed
 }
 
 // wait returns the outcome, or a refusal to retry if ctx ends first.
 func (t *ticket) wait(ctx context.Context) election.Outcome {
-	select {
-	case <-t.done:
-	default:
-		if !await(ctx, t.done) {
-			return undecided
-		}
+	if !t.settled() && !await(ctx, t.done) {
+		return undecided
 	}
 	return t.outcome
+}
+
+func (t *ticket) settled() bool {
+	select {
+	case <-t.done:
+		return true
+	default:
+		return false
+	}
 }
 
 // tickets holds the entries that have no outcome yet.
@@ -138,10 +145,8 @@ func (ts *tickets) settle(t *ticket, outcome election.Outcome) {
 }
 
 func (ts *tickets) settleLocked(t *ticket, outcome election.Outcome) {
-	select {
-	case <-t.done:
+	if t.settled() {
 		return
-	default:
 	}
 	t.outcome = outcome
 	close(t.done)
@@ -151,12 +156,15 @@ func (ts *tickets) settleLocked(t *ticket, outcome election.Outcome) {
 	}
 }
 
-// schedule sets when to propose tickets again, should they still be open.
-func (ts *tickets) schedule(batch []*ticket, at time.Time) {
+// proposed sets when to propose tickets again, should they still be open.
+func (ts *tickets) proposed(batch []*ticket, now time.Time, taken bool) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	for _, t := range batch {
-		t.proposeAt = at
+		if t.proposeAt = now.Add(retryGap); taken {
+			t.proposeAt = now.Add(proposalTimeout << min(t.proposals, maxDoublings))
+			t.proposals++
+		}
 	}
 }
 
@@ -175,6 +183,7 @@ func (ts *tickets) overdue(now, due time.Time) []*ticket {
 			batch = append(batch, t)
 		}
 	}
+	ts.queue = slices.DeleteFunc(ts.queue, (*ticket).settled)
 	return batch
 }
 

@@ -146,10 +146,14 @@ func TestTicketsAreBoundedSharedAndExpire(t *testing.T) {
 	if ts.submit([]byte("c"), nil, now, 2) != nil || ts.submit([]byte("a"), nil, now, 2) != a || ts.committed([]byte("b"), nil) != b {
 		t.Fatal("a full table must take copies of its entries, and nothing else")
 	}
-	ts.schedule(ts.take(9), now)
+	ts.proposed(ts.take(9), now, false)
 	later := now.Add(time.Second)
 	if due := ts.overdue(later, later); !slices.Equal(due, []*ticket{b}) || a.wait(t.Context()) != undecided || ts.waiting() != 1 {
 		t.Fatalf("after one expired, %d are due and %d wait", len(due), ts.waiting())
+	}
+	ts.submit([]byte("c"), nil, now, 2)
+	if ts.overdue(later, later); len(ts.take(9)) != 0 {
+		t.Error("a ticket that expired in the queue stayed there")
 	}
 }
 
