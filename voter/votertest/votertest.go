@@ -69,6 +69,21 @@ func (f *front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // officer's approval. Claims are taken from then on, and ballots after Open.
 func Start(t testing.TB, suite string) *Poll {
 	t.Helper()
+	p := StartWithoutRoll(t, suite)
+	for i := range p.Registrars {
+		p.check(registrar.Publish(t.Context(), p.Registrar(i), 0, Members))
+	}
+	return p
+}
+
+// Registrar returns the identity of one of the two registrars.
+func (p *Poll) Registrar(index int) *node.Identity {
+	return p.identity(election.Party{Role: election.Registrar, Index: index})
+}
+
+// StartWithoutRoll is Start for a test that publishes a roll of its own.
+func StartWithoutRoll(t testing.TB, suite string) *Poll {
+	t.Helper()
 	p := &Poll{t: t, keys: map[election.Party]*party.Key{}, fronts: map[election.Party]*front{}}
 	p.offline = electiontest.New(t, electiontest.Config{Suite: suite, Replicas: 3, Issuers: 5, Mixers: 2, Edit: func(m *election.Manifest) {
 		m.Opens, m.Closes, m.ClosesByHand, m.GraceSeconds = time.Now().Unix()-1, time.Now().Unix()+3600, true, 1
@@ -86,9 +101,6 @@ func Start(t testing.TB, suite string) *Poll {
 	for i := range p.Mixers {
 		p.post(p.NewMixerKey(i, p.offline.MixerSecrets(i)))
 		p.post(p.NewBackup(i, p.offline.MixerSecrets(i)))
-	}
-	for i := range p.Registrars {
-		p.check(registrar.Publish(t.Context(), p.identity(election.Party{Role: election.Registrar, Index: i}), 0, Members))
 	}
 	p.await(len(p.Issuers), election.KindConfirm)
 	return p

@@ -1,5 +1,3 @@
-// Package registrar gives members their voting codes, and publishes the codes'
-// public keys as the roll. It alone knows which member has which slot.
 package registrar
 
 import (
@@ -17,6 +15,7 @@ import (
 	"hustings/internal/node"
 	"hustings/internal/parallel"
 	"hustings/internal/party"
+	"hustings/internal/record"
 )
 
 // Codes derives one registrar's codes from its key, so that none need be stored.
@@ -40,28 +39,32 @@ func (c Codes) Code(slot, version int) election.Code {
 // Publish adds the slots from first to first+n-1 to the roll. It can safely be
 // repeated.
 func Publish(ctx context.Context, id *node.Identity, first, n int) error {
+	_, err := publish(ctx, id, first, n)
+	return err
+}
+
+func publish(ctx context.Context, id *node.Identity, first, n int) (*record.Receipt, error) {
 	codes, err := NewCodes(id.Election, id.Key)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	dir, err := os.MkdirTemp("", "hustings-roll-")
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer os.RemoveAll(dir)
 	store, err := chunk.OpenStore(dir)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	blob, err := codes.writeKeys(id.Election, store.Put, first, n)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := upload(ctx, id, store, blob); err != nil {
-		return err
+		return nil, err
 	}
-	_, err = id.Board.Post(ctx, id.Sign(&election.Roll{Registrar: id.Self.Index, First: first, Keys: blob}))
-	return err
+	return id.Board.Post(ctx, id.Sign(&election.Roll{Registrar: id.Self.Index, First: first, Keys: blob}))
 }
 
 func (c Codes) writeKeys(e *election.Election, sink chunk.Sink, first, n int) (election.Blob, error) {

@@ -1,0 +1,273 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/csv"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"hustings/internal/election"
+	"hustings/internal/node"
+	"hustings/internal/registrar"
+	"hustings/internal/registrar/letter"
+	"hustings/internal/registrar/members"
+)
+
+func init() { register(newRollCommand) }
+
+func newRollCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "roll",
+		Short: "Import members, send their codes and keep the roll, as a registrar",
+		Long: "A registrar checks and imports a member list, publishes the roll, and then sends the codes\n" +
+			"by mail or letter. Every command can be repeated, and goes on where it stopped.",
+		// Nearly all of the heap is the members, so there is no need to let it double.
+		PersistentPreRun: func(*cobra.Command, []string) { debug.SetGCPercent(25) },
+	}
+	cmd.AddCommand(
+		newRollCheckCommand(), newRollImportCommand(), newRollSlotsCommand(), newRollPublishCommand(),
+		newRollStrikeCommand(), newRollReissueCommand(), newRollStatusCommand(), newRollListCommand(),
+		newRollSendCommand(), newRollRemindCommand(), newRollLettersCommand(), newRollExportCommand(),
+	)
+	return cmd
+}
+
+// withBook makes cmd open the registrar's book with open, and run with it.
+func withBook(cmd *cobra.Command, open func(string, *node.Identity) (*registrar.Book, error), run func(*registrar.Book, []string) error) *cobra.Command {
+	var files node.Files
+	partyFlags(cmd, &files)
+	dir := cmd.Flags().String("data", "roll", "the registrar's private data `folder`")
+	if cmd.Args == nil {
+		cmd.Args = cobra.NoArgs
+	}
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		id, err := files.Load(election.Registrar)
+		if err != nil {
+			return err
+		}
+		book, err := open(*dir, id)
+		if err != nil {
+			return err
+		}
+		return errors.Join(run(book, args), book.Close())
+	}
+	return cmd
+}
+
+// waitFlag adds --wait, and returns a function that applies it.
+func waitFlag(cmd *cobra.Command) func() (context.Context, context.CancelFunc) {
+	wait := cmd.Flags().Duration("wait", 10*time.Minute, "how long to wait for the board")
+	return func() (context.Context, context.CancelFunc) { return context.WithTimeout(cmd.Context(), *wait) }
+}
+
+func newRollCheckCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "check FILE.csv",
+		Short: "Read a member list as an import would, and change nothing",
+		Args:  cobra.ExactArgs(1),
+	}
+	asJSON := cmd.Flags().Bool("json", false, "print the members and problems as JSON")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		list, err := members.ReadFile(args[0])
+		if err != nil {
+			return err
+		}
+		out := bufio.NewWriter(cmd.OutOrStdout())
+		if *asJSON {
+			writeListJSON(out, list)
+		} else {
+			writeListText(out, list)
+		}
+		if err := out.Flush(); err != nil || list.Err() == nil {
+			return err
+		}
+		return fmt.Errorf("%s has problems, the first on %s", args[0], list.Problems[0])
+	}
+	return cmd
+}
+
+// writeListJSON streams the object, which may hold millions of members.
+func writeListJSON(out *bufio.Writer, list *members.List) {
+	fmt.Fprint(out, `{"members":[`)
+	for i, row := range list.Rows {
+		if i > 0 {
+			fmt.Fprint(out, ",")
+		}
+		member, _ := json.Marshal(row.Member()) // Every field can be marshalled.
+		_, _ = out.Write(member)                // Flush reports any failure.
+	}
+	problems, _ := json.Marshal(append(members.Problems{}, list.Problems...))
+	fmt.Fprintf(out, "],\"problems\":%s}\n", problems)
+}
+
+func writeListText(out io.Writer, list *members.List) {
+	for _, problem := range list.Problems {
+		fmt.Fprintln(out, problem)
+	}
+	byMail := 0
+	for _, row := range list.Rows {
+		if row.Member().Email != "" {
+			byMail++
+		}
+	}
+	fmt.Fprintf(out, "Members: %d (%d with an email address, %d without). Problems: %d.\n", list.Len(), byMail, list.Len()-byMail, len(list.Problems))
+}
+
+func newRollImportCommand() *cobra.Command {
+	var o registrar.ImportOptions
+	cmd := &cobra.Command{
+		Use:   "import FILE.csv",
+		Short: "Give each new member of a list a slot",
+		Long: "Gives each member who has no slot yet a random one. To add late members, import a list\n" +
+			"of them, or the whole list again. Nothing reaches the board until 'hustings roll publish'.",
+		Args: cobra.ExactArgs(1),
+	}
+	cmd.Flags().StringVar(&o.Slots, "slots", "", "the first registrar's slot `file`, which every other registrar needs")
+	cmd.Flags().BoolVar(&o.SkipProblems, "skip-problems", false, "leave out the rows that have problems, and import the rest")
+	cmd.Flags().BoolVar(&o.Update, "update", false, "change the names and addresses of members who were imported before")
+	return withBook(cmd, registrar.Open, func(book *registrar.Book, args []string) error {
+		list, err := members.ReadFile(args[0])
+		if err != nil {
+			return err
+		}
+		done, err := book.Import(list, o)
+		if err != nil {
+			return withHint(err, "nothing was imported")
+		}
+		out := cmd.ErrOrStderr()
+		for _, problem := range list.Problems {
+			fmt.Fprintln(out, "left out:", problem)
+		}
+		fmt.Fprintf(out, "Members added: %d. Updated: %d. Already there: %d.\n", done.Added, done.Updated, done.Unchanged)
+		if done.Absent > 0 {
+			fmt.Fprintf(out, "Earlier members who are not in this file: %d. They stay unless you strike them out.\n", done.Absent)
+		}
+		if done.Updated > 0 {
+			fmt.Fprintln(out, "If a code went to a wrong address, replace it with 'hustings roll reissue'.")
+		}
+		if done.Added > 0 {
+			fmt.Fprintln(out, "Next, run 'hustings roll publish', and back up the data folder.")
+		}
+		return nil
+	})
+}
+
+func newRollSlotsCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "slots --out FILE", Short: "Write the slot file that the other registrars import with"}
+	path := cmd.Flags().String("out", "", "the `file` to write")
+	require(cmd, "out")
+	return withBook(cmd, registrar.OpenShared, func(book *registrar.Book, _ []string) error {
+		if err := book.WriteSlots(*path); err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.ErrOrStderr(), "Wrote %d slots to %s. Give it to the other registrars only: with it, the board shows who has voted.\n", book.Len(), *path)
+		return nil
+	})
+}
+
+func newRollPublishCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "publish", Short: "Put the public keys of the members' codes on the board"}
+	wait := waitFlag(cmd)
+	return withBook(cmd, registrar.Open, func(book *registrar.Book, _ []string) error {
+		ctx, cancel := wait()
+		defer cancel()
+		if err := book.Publish(ctx); err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.ErrOrStderr(), "The board has this registrar's keys for all %d slots.\n", book.Len())
+		return nil
+	})
+}
+
+func newRollStrikeCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "strike ID...", Short: "Take members off the roll for good, before the poll opens"}
+	return withChange(cmd, (*registrar.Book).Strike, "Members newly struck off the roll: %d.\n")
+}
+
+func newRollReissueCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "reissue ID...", Short: "Replace the code of members who have not used theirs"}
+	return withChange(cmd, (*registrar.Book).Reissue, "Codes replaced: %d. Send the new ones with 'hustings roll send' or 'hustings roll letters'.\n")
+}
+
+func withChange(cmd *cobra.Command, change func(*registrar.Book, context.Context, []string) (int, error), report string) *cobra.Command {
+	cmd.Args = cobra.MinimumNArgs(1)
+	wait := waitFlag(cmd)
+	return withBook(cmd, registrar.OpenShared, func(book *registrar.Book, ids []string) error {
+		ctx, cancel := wait()
+		defer cancel()
+		n, err := change(book, ctx, ids)
+		if err == nil || n > 0 {
+			fmt.Fprintf(cmd.ErrOrStderr(), report, n)
+		}
+		return err
+	})
+}
+
+func newRollStatusCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "status", Short: "Count the members by what has become of their codes"}
+	asJSON := cmd.Flags().Bool("json", false, "print the counts as JSON")
+	return withBook(cmd, registrar.OpenShared, func(book *registrar.Book, _ []string) error {
+		status, err := book.Status(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return printJSON(cmd, status)
+		}
+		for _, state := range registrar.States {
+			fmt.Fprintf(cmd.OutOrStdout(), "%-12s %9d\n", state, status.Members[state])
+		}
+		adviseOnRoll(cmd.ErrOrStderr(), status)
+		return nil
+	})
+}
+
+// adviseOnRoll says what it takes to reach the members who have no code yet.
+func adviseOnRoll(out io.Writer, s registrar.Status) {
+	for _, advice := range []struct {
+		members int
+		text    string
+	}{
+		{s.Members[registrar.Unpublished], fmt.Sprintf("Not on the roll until %v run 'hustings roll publish'", s.Behind)},
+		{s.Members[registrar.Waiting] - s.NeedLetters, "Waiting for 'hustings roll send'"},
+		{s.NeedLetters, "Without an email address, and waiting for 'hustings roll letters'"},
+		{s.Members[registrar.Failed], "Refused by the mail server (see 'hustings roll list --undelivered')"},
+	} {
+		if advice.members > 0 {
+			fmt.Fprintf(out, "%s: %d.\n", advice.text, advice.members)
+		}
+	}
+}
+
+func newRollListCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list", Short: "List members and what has become of their codes, as CSV"}
+	undelivered := cmd.Flags().Bool("undelivered", false, "only the members whose code has not gone out")
+	only := cmd.Flags().String("state", "", fmt.Sprintf("only the members in one `state`: %v", registrar.States))
+	cmd.MarkFlagsMutuallyExclusive("undelivered", "state")
+	return withBook(cmd, registrar.OpenShared, func(book *registrar.Book, _ []string) error {
+		if *only != "" && !slices.Contains(registrar.States, registrar.State(*only)) {
+			return usagef("--state must be one of %v", registrar.States)
+		}
+		list, err := book.List(cmd.Context(), func(s registrar.State) bool {
+			return (!*undelivered || s.Undelivered()) && (*only == "" || *only == string(s))
+		})
+		if err != nil {
+			return err
+		}
+		rows := csv.NewWriter(cmd.OutOrStdout())
+		_ = letter.WriteRow(rows, "id", "name", "email", "address", "state", "reason") // Error reports any failure.
+		for s := range list {
+			_ = letter.WriteRow(rows, s.ID, s.Name, s.Email, s.Address, string(s.State), s.Reason)
+		}
+		rows.Flush()
+		return rows.Error()
+	})
+}

@@ -1,0 +1,175 @@
+package main
+
+import (
+	"context"
+	"crypto/x509"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"hustings/internal/registrar"
+	"hustings/internal/registrar/letter"
+	"hustings/internal/registrar/mailer"
+)
+
+// smtpPasswordVariable holds the mail password. No flag does, since other users can see flags.
+const smtpPasswordVariable = "HUSTINGS_SMTP_PASSWORD"
+
+// mailFlags says how to reach a mail server.
+type mailFlags struct {
+	mailer.Config
+	passwordFile, caFile string
+}
+
+func (m *mailFlags) add(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&m.URL, "smtp", "", "the mail server's `URL`: smtp://user@host:587 for STARTTLS, or smtps://user@host:465")
+	flags.StringVar(&m.From, "from", "", "the sender's `address`, as in \"Returning Officer <vote@example.org>\"")
+	flags.StringVar(&m.passwordFile, "smtp-password-file", "", "a `file` with the user's password (default: $"+smtpPasswordVariable+")")
+	flags.StringVar(&m.caFile, "smtp-ca", "", "a PEM `file` of the authorities to trust for the mail server (default: the system's)")
+	flags.BoolVar(&m.NoTLS, "smtp-no-tls", false, "send without TLS, so that anyone on the way can read the codes")
+	flags.Float64Var(&m.Rate, "rate", mailer.DefaultRate, "the most mails in a second")
+	flags.IntVar(&m.Connections, "connections", mailer.DefaultConnections, "the number of connections to the mail server")
+}
+
+func (m *mailFlags) open() (*mailer.Server, error) {
+	m.Password = os.Getenv(smtpPasswordVariable)
+	if m.passwordFile != "" {
+		data, err := os.ReadFile(m.passwordFile)
+		if err != nil {
+			return nil, err
+		}
+		m.Password = strings.TrimRight(string(data), "\r\n")
+	}
+	if m.caFile != "" {
+		data, err := os.ReadFile(m.caFile)
+		if err != nil {
+			return nil, err
+		}
+		if m.Roots = x509.NewCertPool(); !m.Roots.AppendCertsFromPEM(data) {
+			return nil, fmt.Errorf("%s holds no PEM certificate", m.caFile)
+		}
+	}
+	if m.Rate == 0 || m.Connections == 0 {
+		return nil, usagef("--rate and --connections must be above 0")
+	}
+	server, err := mailer.New(m.Config)
+	if err != nil {
+		return nil, usageError{err}
+	}
+	return server, nil
+}
+
+func letterFlags(cmd *cobra.Command, o *letter.Options) {
+	cmd.Flags().StringVar(&o.Page, "page", "", "the voting page's `URL` (default: the first replica's)")
+	cmd.Flags().StringVar(&o.Contact, "contact", "", "a `line` that tells members where to turn for help")
+}
+
+func selectionFlags(cmd *cobra.Command, s *registrar.Selection) {
+	cmd.Flags().StringArrayVar(&s.Members, "member", nil, "only the member with this `id`, even if their code has gone out; can be repeated")
+	cmd.Flags().BoolVar(&s.Again, "again", false, "also the members whose code has gone out, unless they have used it")
+}
+
+func newRollSendCommand() *cobra.Command {
+	var s registrar.Selection
+	cmd := &cobra.Command{Use: "send --smtp URL --from ADDRESS", Short: "Mail their codes to the members who have none yet"}
+	selectionFlags(cmd, &s)
+	cmd.Flags().BoolVar(&s.Failed, "failed", false, "also try again for the members whose mail was refused")
+	hint := "correct their addresses with 'hustings roll import --update' and send with --failed, or run 'hustings roll letters'"
+	return withMailing(cmd, hint, func(book *registrar.Book, server *mailer.Server, o letter.Options) (registrar.Tally, error) {
+		return book.Send(cmd.Context(), server, s, o)
+	})
+}
+
+func newRollRemindCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "remind --smtp URL --from ADDRESS", Short: "Mail a reminder to the members who have not used their code"}
+	round := cmd.Flags().Int("round", 1, "each member gets one reminder in a round: raise this `number` to remind them again")
+	return withMailing(cmd, "the next round tries those addresses again", func(book *registrar.Book, server *mailer.Server, o letter.Options) (registrar.Tally, error) {
+		return book.Remind(cmd.Context(), server, *round, o)
+	})
+}
+
+// withMailing makes cmd run a mailing. hint is the advice on refused mail.
+func withMailing(cmd *cobra.Command, hint string, send func(*registrar.Book, *mailer.Server, letter.Options) (registrar.Tally, error)) *cobra.Command {
+	var m mailFlags
+	var o letter.Options
+	m.add(cmd)
+	letterFlags(cmd, &o)
+	require(cmd, "smtp", "from")
+	return withBook(cmd, registrar.Open, func(book *registrar.Book, _ []string) error {
+		server, err := m.open()
+		if err != nil {
+			return err
+		}
+		report := func(t registrar.Tally) {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Mails sent: %d of %d. Refused: %d.\n", t.Sent, t.Total, t.Failed)
+		}
+		reported := time.Now()
+		book.Progress = func(t registrar.Tally) {
+			if time.Since(reported) > 10*time.Second {
+				reported = time.Now()
+				report(t)
+			}
+		}
+		tally, err := send(book, server, o)
+		if err != nil && tally.Total == 0 {
+			return err
+		}
+		if report(tally); err != nil {
+			return withHint(err, "run the command again, and it goes on where it stopped")
+		}
+		adviseOnBook(cmd, book)
+		if tally.Failed > 0 {
+			return withHint(fmt.Errorf("the mail server refused %d of the mails", tally.Failed), hint)
+		}
+		return nil
+	})
+}
+
+// adviseOnBook is adviseOnRoll after work that stands whether or not the board answers.
+func adviseOnBook(cmd *cobra.Command, book *registrar.Book) {
+	if status, err := book.Status(cmd.Context()); err == nil {
+		adviseOnRoll(cmd.ErrOrStderr(), status)
+	}
+}
+
+func newRollLettersCommand() *cobra.Command {
+	var s registrar.Selection
+	cmd := &cobra.Command{Use: "letters --out FOLDER", Short: "Write printable letters for the members whom mail cannot reach"}
+	cmd.Flags().BoolVar(&s.All, "all", false, "also the members who have an email address")
+	return withCodeFiles(cmd, &s, (*registrar.Book).Letters)
+}
+
+func newRollExportCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "export --out FOLDER", Short: "Write the codes that have not gone out to a mail-merge CSV file"}
+	return withCodeFiles(cmd, new(registrar.Selection), (*registrar.Book).Export)
+}
+
+type codeWriter func(*registrar.Book, context.Context, string, registrar.Selection, letter.Options) ([]string, int, error)
+
+func withCodeFiles(cmd *cobra.Command, s *registrar.Selection, write codeWriter) *cobra.Command {
+	var o letter.Options
+	dir := cmd.Flags().String("out", "", "the `folder` for the files; none in it is replaced")
+	require(cmd, "out")
+	selectionFlags(cmd, s)
+	letterFlags(cmd, &o)
+	return withBook(cmd, registrar.Open, func(book *registrar.Book, _ []string) error {
+		files, n, err := write(book, cmd.Context(), *dir, *s, o)
+		for _, file := range files {
+			fmt.Fprintln(cmd.OutOrStdout(), file)
+		}
+		switch {
+		case err != nil:
+			return err
+		case n == 0:
+			fmt.Fprintln(cmd.ErrOrStderr(), "Nothing to write. To repeat codes that have gone out, give --again or --member.")
+		default:
+			fmt.Fprintf(cmd.ErrOrStderr(), "Codes written: %d. Whoever reads these files holds the codes, so delete them after use.\n", n)
+		}
+		adviseOnBook(cmd, book)
+		return nil
+	})
+}

@@ -1,0 +1,151 @@
+// Package mailer hands mail to an SMTP server, over several connections and
+// within a rate limit.
+//
+// Mail to a server on another machine goes over TLS with a checked certificate,
+// unless the caller says otherwise. A password never leaves the machine without it.
+package mailer
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"iter"
+	"net"
+	"net/mail"
+	"net/url"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+)
+
+// Defaults that most mail providers accept.
+const (
+	DefaultRate        = 10
+	DefaultConnections = 4
+
+	maxConnections = 256
+)
+
+// Config says how to reach a mail server. Only URL and From are needed.
+type Config struct {
+	// URL is smtp://[user@]host[:587] for STARTTLS, or smtps://[user@]host[:465].
+	URL      string
+	Password string
+	// From is the sender, as in "Returning Officer <vote@example.org>".
+	From string
+	// Roots, if not nil, replaces the system's certificate authorities.
+	Roots *x509.CertPool
+	// NoTLS turns STARTTLS off.
+	NoTLS bool
+	// Rate is the most mails in a second, over all Connections.
+	Rate        float64
+	Connections int
+}
+
+type security int
+
+const (
+	plain security = iota
+	startTLS
+	implicitTLS
+)
+
+// Server is a mail server to send through.
+type Server struct {
+	address        string
+	security       security
+	tls            *tls.Config
+	user, password string
+	from           *mail.Address
+	limiter        *rate.Limiter
+	connections    int
+}
+
+// New checks a configuration. It makes no connection.
+func New(c Config) (*Server, error) {
+	u, err := url.Parse(c.URL)
+	if err != nil || u.Hostname() == "" || u.Scheme != "smtp" && u.Scheme != "smtps" || strings.Trim(u.Path, "/") != "" {
+		return nil, errors.New("the mail server must be a URL such as smtp://user@mail.example.org:587 or smtps://mail.example.org")
+	}
+	s := &Server{
+		address:     net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), "587")),
+		security:    startTLS,
+		tls:         &tls.Config{ServerName: u.Hostname(), RootCAs: c.Roots, MinVersion: tls.VersionTLS12},
+		user:        u.User.Username(),
+		password:    c.Password,
+		limiter:     rate.NewLimiter(rate.Limit(cmp.Or(c.Rate, DefaultRate)), 1),
+		connections: cmp.Or(c.Connections, DefaultConnections),
+	}
+	local := u.Hostname() == "localhost" || net.ParseIP(u.Hostname()).IsLoopback()
+	if u.Scheme == "smtps" {
+		s.address, s.security = net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), "465")), implicitTLS
+	} else if c.NoTLS || local && c.Roots == nil && s.user == "" {
+		s.security = plain
+	}
+	_, inURL := u.User.Password()
+	switch {
+	case inURL:
+		return nil, errors.New("the mail server's URL must not hold the password, since others can see a command line")
+	case s.user != "" && s.password == "":
+		return nil, fmt.Errorf("there is no password for the mail user %q", s.user)
+	case s.user != "" && s.security == plain && !local:
+		return nil, errors.New("a password is never sent to another machine without TLS")
+	case !(c.Rate >= 0) || c.Connections < 0 || c.Connections > maxConnections:
+		return nil, fmt.Errorf("the rate must be above 0, and the connections from 1 to %d", maxConnections)
+	}
+	if s.from, err = mail.ParseAddress(c.From); err != nil {
+		return nil, fmt.Errorf("the sender %.80q is not an address such as vote@example.org: %w", c.From, err)
+	}
+	return s, nil
+}
+
+// Refusal is the server's no to one mail, which says nothing of the others.
+type Refusal struct{ Reason string }
+
+func (r *Refusal) Error() string { return r.Reason }
+
+// Send sends each mail, and calls done, from several goroutines, once the
+// server has taken or refused it. It stops at a failure that is not particular
+// to one mail, or when done fails. If a connection breaks just as the server
+// takes a mail, that mail may arrive twice.
+func Send[T any](ctx context.Context, s *Server, mails iter.Seq2[T, Mail], done func(T, *Refusal) error) error {
+	type job struct {
+		tag  T
+		mail Mail
+	}
+	jobs := make(chan job)
+	group, running := errgroup.WithContext(ctx)
+	for range s.connections {
+		group.Go(func() error {
+			c := connection{Server: s}
+			defer c.quit()
+			for j := range jobs {
+				err := c.send(running, j.mail)
+				refusal, refused := errors.AsType[*Refusal](err)
+				if err != nil && !refused {
+					return fmt.Errorf("the mail server %s: %w", s.address, err)
+				}
+				if err := done(j.tag, refusal); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	group.Go(func() error {
+		defer close(jobs)
+		for tag, m := range mails {
+			select {
+			case jobs <- job{tag, m}:
+			case <-running.Done():
+				return context.Cause(running)
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}

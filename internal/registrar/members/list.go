@@ -1,0 +1,159 @@
+// Package members reads a member list as spreadsheets save it.
+//
+// Each row below the header that is not empty is either loaded once or named by
+// a Problem. Ids are text: 007 and 7 are two members. Two ids that differ only
+// in case or spaces are one id, so the later row is refused.
+package members
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"strings"
+	"unicode"
+
+	"golang.org/x/text/cases"
+	"golang.org/x/text/unicode/norm"
+)
+
+// Member is one row of a list. Only ID is never empty. No field holds a control
+// character, but for the line feeds between the lines of Address.
+type Member struct {
+	ID    string `json:"id"`
+	Name  string `json:"name"`
+	Email string `json:"email"`
+	// Address is the postal address.
+	Address string `json:"-"`
+}
+
+// Row is a Member packed into one line of text, to save memory: the id, the
+// name, the email address and the lines of the postal address, apart by tabs.
+// Rows sort by id.
+type Row string
+
+// Row packs a member.
+func (m Member) Row() Row {
+	return Row(m.ID + "\t" + m.Name + "\t" + m.Email + "\t" + strings.ReplaceAll(m.Address, "\n", "\t"))
+}
+
+// Member unpacks a row.
+func (r Row) Member() (m Member) {
+	rest := string(r)
+	m.ID, rest, _ = strings.Cut(rest, "\t")
+	m.Name, rest, _ = strings.Cut(rest, "\t")
+	m.Email, rest, _ = strings.Cut(rest, "\t")
+	m.Address = strings.ReplaceAll(rest, "\t", "\n")
+	return m
+}
+
+// ID returns the member's id.
+func (r Row) ID() string {
+	id, _, _ := strings.Cut(string(r), "\t")
+	return id
+}
+
+// Key is what two ids share if they differ only in case, spaces, or the way
+// that Unicode spells a character.
+type Key [16]byte
+
+var fold = cases.Fold()
+
+// KeyOf returns the key of an id.
+func KeyOf(id string) Key {
+	if strings.ContainsFunc(id, func(r rune) bool { return r > unicode.MaxASCII }) {
+		id = norm.NFKC.String(fold.String(norm.NFKC.String(id)))
+	}
+	sum := sha256.Sum256([]byte(strings.Map(func(r rune) rune {
+		if isBlank(r) {
+			return -1
+		}
+		return unicode.ToLower(r)
+	}, id)))
+	return Key(sum[:])
+}
+
+// isBlank reports whether a character leaves no mark, like a zero-width space.
+func isBlank(r rune) bool {
+	return unicode.IsSpace(r) || r > unicode.MaxASCII && unicode.Is(unicode.Cf, r)
+}
+
+// Problem is a reason why a row, or the whole file, was refused.
+type Problem struct {
+	// Line counts from 1, as a text editor does.
+	Line    int    `json:"line"`
+	Message string `json:"message"`
+}
+
+func (p Problem) String() string { return fmt.Sprintf("line %d: %s", p.Line, p.Message) }
+
+// Problems is an error that lists what was refused.
+type Problems []Problem
+
+// Error shows the first few problems.
+func (ps Problems) Error() string {
+	const shown = 20
+	text := "the member list has problems:"
+	for _, p := range ps[:min(len(ps), shown)] {
+		text += "\n  " + p.String()
+	}
+	if len(ps) > shown {
+		text += fmt.Sprintf("\n  and %d more", len(ps)-shown)
+	}
+	return text
+}
+
+// List is the members that a file holds, in its order.
+type List struct {
+	Rows     []Row
+	Problems Problems
+	// Partial says that a problem concerns more than one row, so that nobody
+	// can tell how many members are missing.
+	Partial bool
+
+	lines []int32
+	index map[Key]int32
+}
+
+// Len is the number of members.
+func (l *List) Len() int { return len(l.Rows) }
+
+// Line returns the line on which the member at an index starts.
+func (l *List) Line(i int) int { return int(l.lines[i]) }
+
+// Find returns the index of the member whose id has the same key as id.
+func (l *List) Find(id string) (int, bool) {
+	i, ok := l.index[KeyOf(id)]
+	return int(i), ok
+}
+
+// Err returns the list's problems, or nil if there are none.
+func (l *List) Err() error {
+	if len(l.Problems) == 0 {
+		return nil
+	}
+	return l.Problems
+}
+
+func (l *List) add(line int, m Member) {
+	key := KeyOf(m.ID)
+	i, taken := l.index[key]
+	switch {
+	case !taken:
+		l.index[key] = int32(len(l.Rows))
+		l.Rows, l.lines = append(l.Rows, m.Row()), append(l.lines, int32(line))
+	case l.Rows[i].ID() == m.ID:
+		l.refuse(line, "the id %q is already on line %d", m.ID, l.lines[i])
+	default:
+		l.refuse(line, "the id %q differs only in case or spaces from %q on line %d", m.ID, l.Rows[i].ID(), l.lines[i])
+	}
+}
+
+// refuse notes a problem of one row.
+func (l *List) refuse(line int, format string, args ...any) {
+	l.Problems = append(l.Problems, Problem{line, fmt.Sprintf(format, args...)})
+}
+
+// spoil notes a problem that may hide other rows.
+func (l *List) spoil(line int, format string, args ...any) {
+	l.refuse(line, format, args...)
+	l.Partial = true
+}
