@@ -8,7 +8,6 @@ import { fileURLToPath } from "node:url";
 import { join } from "../protocol/bytes.ts";
 import type { Result } from "../protocol/result.ts";
 import { bytes64, readVectors } from "../protocol/testing.ts";
-import type { Source } from "./record.ts";
 
 export type Files = Map<string, Uint8Array>;
 
@@ -39,16 +38,6 @@ export function recordVectors(name: string) {
     return { ...each, files };
   });
   return { ...vectors, good, cases };
-}
-
-export function memorySource(files: Files): Source {
-  return {
-    read: (path) => {
-      const file = files.get(path);
-      return file ? Promise.resolve(file) : Promise.reject(new Error("no such file"));
-    },
-    list: () => Promise.resolve([...files.keys()]),
-  };
 }
 
 /** Writes files to a new folder that lasts as long as the test. */

@@ -1,0 +1,156 @@
+/** The two checkers side by side. These tests need bin/hustings, which `make test` builds. */
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { test, type TestContext } from "node:test";
+import { fromUtf8, hex, utf8 } from "../protocol/bytes.ts";
+import { at, generate } from "../protocol/lists.ts";
+import type { ContestResult } from "../protocol/result.ts";
+import { mutate, seeded } from "../protocol/testing.ts";
+import { checkRecord, type Report } from "./check.ts";
+import { folderSource } from "./folder.ts";
+import { countStv } from "./stv.ts";
+import { hustings, recordVectors, run, writeFolder } from "./testing.ts";
+
+type Verdict = Pick<Report, "failure" | "seed" | "result"> & Partial<Pick<Report, "rejected">>;
+
+function essence({ failure, rejected, seed, result }: Verdict) {
+  const named = (rejected ?? []).map(({ party, check }) => `${party} ${check}`);
+  return { check: failure?.check, party: failure?.party, rejected: named, ...(!failure && { seed, result }) };
+}
+
+/** Asserts that `hustings verify` finds what the second checker does, and returns that. */
+async function agree(folder: string, second: () => Promise<Report>, ...flags: string[]) {
+  const [first, report] = await Promise.all([hustings("verify", "--json", folder, ...flags), second()]);
+  assert.equal(first.status, report.verified ? 0 : 1, first.stderr);
+  assert.deepEqual(essence(report), essence(JSON.parse(first.stdout) as Verdict));
+  return essence(report);
+}
+
+const agreeOn = (folder: string) => agree(folder, () => checkRecord(folderSource(folder)));
+
+for (const file of ["checker", "custodians"]) {
+  const { cases, seed, result } = recordVectors(file);
+  for (const { name, files, check, party, rejected = [] } of cases) {
+    test(`${file}.json: ${name}`, async (t) => {
+      const found = await agreeOn(writeFolder(t, files));
+      assert.deepEqual(found, { check, party, rejected, ...(!check && { seed, result }) });
+    });
+  }
+}
+
+const { good, cases } = recordVectors("checker");
+
+test("fuzz: both checkers blame the publisher, by the same check, for a changed file", async (t) => {
+  const below = seeded("files");
+  const paths = [...good.keys()];
+  const chunks = paths.filter((path) => path.startsWith("chunk/"));
+  const others = paths.filter((path) => !chunks.includes(path));
+  for (const path of [...others, ...others, ...others, ...generate(3, () => at(chunks, below(chunks.length)))]) {
+    const files = new Map(good).set(path, mutate(good.get(path) ?? assert.fail(), below));
+    assert.equal((await agreeOn(writeFolder(t, files))).party, "publisher", path);
+  }
+});
+
+test("both checkers name the replicas that signed a conflicting checkpoint", async (t) => {
+  const { files } = cases.find(({ name }) => name === "completions come out of order") ?? assert.fail();
+  const [folder, other] = [writeFolder(t, good), writeFolder(t, files)];
+  const second = () =>
+    checkRecord(folderSource(folder), { seen: [fromUtf8(files.get("checkpoint") ?? assert.fail())] });
+  assert.equal((await agree(folder, second, "--seen", join(other, "checkpoint"))).check, "A17");
+});
+
+test("both count random STV contests, full of ties, alike", async (t) => {
+  const below = seeded("stv");
+  for (let round = 0; round < 25; round++) {
+    const options = 1 + below(8);
+    const seats = 1 + below(options);
+    const ballots = generate(below(30), () => [...new Set(generate(1 + below(options), () => 1 + below(options)))]);
+    const names = generate(options + 1, (i) => `"${i}"`);
+    const blt = [`${options} ${seats}`, ...ballots.map((ranking) => `1 ${ranking.join(" ")} 0`), "0", ...names].join(
+      "\n",
+    );
+    const seed = Uint8Array.from(generate(32, () => below(256)));
+    const file = join(writeFolder(t, new Map([["ballots.blt", utf8(blt)]])), "ballots.blt");
+    const { stdout } = await hustings("count", "--json", "--seed", hex(seed), file);
+    const { winners, quota, stages } = JSON.parse(stdout) as ContestResult;
+    assert.deepEqual(
+      countStv({ id: "", rule: "scottish-stv", options, seats }, ballots, seed),
+      { winners, quota, stages },
+      blt,
+    );
+  }
+});
+
+/** Rehearses a small election, two elements wide, in which two mixers cheat. It returns the record's folder. */
+async function rehearse(t: TestContext, suite: string, voters: number): Promise<string> {
+  const workload = {
+    name: "second-checker",
+    seed: 1,
+    members: voters + 10,
+    contests: [
+      { id: "board", rule: "scottish-stv", seats: 3, candidates: 56, zipf: 1, mean_marks: 4 },
+      { id: "audit", rule: "approval", seats: 2, candidates: 5, mean_marks: 2 },
+      { id: "merger", rule: "motion" },
+    ],
+    arrivals: [{ seconds: 1, per_second: voters }],
+    behaviour: { abandon: 0.05, blank: 0.1, undecodable: 0.1 },
+    faults: [
+      { at: "shuffle:50%", do: "cheat", node: "mixer:2" },
+      { at: "decrypt:50%", do: "cheat", node: "mixer:3" },
+    ],
+  };
+  const folder = writeFolder(t, new Map([["workload.json", utf8(JSON.stringify(workload))]]));
+  const cluster = ["--replicas=3", "--issuers=3", "--intakes=1", "--mixers=3", `--suite=${suite}`];
+  const { status, stderr } = await hustings(
+    "rehearse",
+    join(folder, "workload.json"),
+    "--dir",
+    join(folder, "run"),
+    ...cluster,
+  );
+  assert.equal(status, 0, stderr);
+  return join(folder, "run", "record");
+}
+
+const secondCheck = (folder: string, flags = "") => run("make", "second-check", `RECORD=${folder}`, `FLAGS=${flags}`);
+
+// The larger rehearsal fills a tile, so that its tree has two levels of them.
+for (const [suite, voters] of [
+  ["production", 30],
+  ["test-small", 200],
+] as const) {
+  test(`T5: the second checker passes a fresh rehearsal on ${suite}, and names its cheats`, async (t) => {
+    const folder = await rehearse(t, suite, voters);
+    const second = async () => {
+      const { status, stdout, stderr } = await secondCheck(folder, "--json");
+      assert.equal(status, 0, stdout + stderr);
+      return JSON.parse(stdout) as Report;
+    };
+    const { check, rejected } = await agree(folder, second, "--allow-insecure");
+    assert.equal(check, undefined);
+    assert.deepEqual(
+      rejected.map((each) => each.split(" ")[0]),
+      ["mixer:2", "mixer:3"],
+    );
+    if (suite === "production") return;
+    assert.match((await secondCheck(folder)).stdout, /VERIFIED, but on INSECURE groups/);
+    assert.equal((await checkRecord(folderSource(folder))).failure?.check, "A3");
+  });
+}
+
+test("T6: a failed check exits 1 and shows no result, in every output mode", async (t) => {
+  const { files } = cases.find(({ name }) => name === "a ballot is swapped in a shuffle") ?? assert.fail();
+  const folder = writeFolder(t, files);
+  const [text, json] = await Promise.all([secondCheck(folder), secondCheck(folder, "--json")]);
+  assert.deepEqual([text.status, json.status], [1, 1]);
+  assert.match(text.stdout, /by mixer:2 fails S14.*\nFAILED check A12, at fault mixer:2/);
+  assert.doesNotMatch(text.stdout, /elected|VERIFIED/);
+  const { verified, result } = JSON.parse(json.stdout) as Report;
+  assert.deepEqual([verified, result], [false, undefined]);
+});
+
+test("T6: a missing record, a wrong identity and a wrong option each exit 1", async (t) => {
+  const folder = writeFolder(t, good);
+  const runs = [secondCheck(join(folder, "none")), secondCheck(folder, "--election 00"), secondCheck(folder, "--none")];
+  for (const { status, stdout } of await Promise.all(runs)) assert.equal(status, 1, stdout);
+});
