@@ -13,7 +13,7 @@ const (
 	leastWindow, mostWindow = 256, 4096
 	// A round that is settled within quickRound widens the window by one. One that
 	// fails, or is still running after slowRound, halves it.
-	quickRound, slowRound = 500 * time.Millisecond, 2 * time.Second
+	quickRound, slowRound = time.Second, 2 * time.Second
 )
 
 // window limits the rounds that one client has under way, so that a client which
