@@ -79,6 +79,9 @@ func Prepare(dir string, w *workload.Workload, machines Machines, s Settings, ne
 	if err := w.Fits(machines.counts()); err != nil {
 		return nil, err
 	}
+	if s.Patience < 0 || s.Downloads < 0 {
+		return nil, errors.New("the patience and the number of downloads cannot be negative")
+	}
 	// A mixer on two busy cores needs well under a millisecond for each element.
 	layout, err := w.Layout()
 	if err != nil {

@@ -72,7 +72,7 @@ func Play(ctx context.Context, plan *Plan, hostName string, o Options) (*report.
 	if !ok {
 		return nil, fmt.Errorf("the plan has no host %q", hostName)
 	}
-	if err := os.MkdirAll(o.Dir, 0o700); err != nil {
+	if err := errors.Join(o.checkFrom(), os.MkdirAll(o.Dir, 0o700)); err != nil {
 		return nil, err
 	}
 	plan.workload = new(*plan.workload)

@@ -67,6 +67,9 @@ func Rehearse(ctx context.Context, w *workload.Workload, counts workload.Counts,
 	if err := w.Fits(counts); err != nil && o.From == "" {
 		return nil, err
 	}
+	if err := o.checkFrom(); err != nil {
+		return nil, err
+	}
 	if err := clearEarlierRun(o); err != nil {
 		return nil, err
 	}
@@ -85,14 +88,26 @@ func Rehearse(ctx context.Context, w *workload.Workload, counts workload.Counts,
 	return Play(ctx, plan, loopback, o)
 }
 
+func (o Options) checkFrom() error {
+	if o.From == "" {
+		return nil
+	}
+	from, err := os.Stat(o.From)
+	if err != nil {
+		return fmt.Errorf("there is no saved poll: %w", err)
+	}
+	if dir, err := os.Stat(o.Dir); err == nil && os.SameFile(from, dir) {
+		return errors.New("a saved poll is copied, so it needs a different folder to run in")
+	}
+	if _, err := os.Stat(filepath.Join(o.From, RecordFolder)); err == nil {
+		return fmt.Errorf("the poll in %s has been closed: save one with --save", o.From)
+	}
+	return nil
+}
+
 // clearEarlierRun deletes what a rehearsal left in the folder, and nothing else.
 // A folder that no rehearsal wrote must hold none of those names.
 func clearEarlierRun(o Options) error {
-	if from, err := os.Stat(o.From); err == nil {
-		if dir, err := os.Stat(o.Dir); err == nil && os.SameFile(from, dir) {
-			return errors.New("a saved poll is copied, so it needs a different folder to run in")
-		}
-	}
 	_, foreign := os.Stat(filepath.Join(o.Dir, planFolder, planFile))
 	for _, name := range []string{nodesFolder, inboxFolder, RecordFolder, historyFile, sightingsFile, checkerLog, planFolder} {
 		path := filepath.Join(o.Dir, name)
@@ -109,7 +124,7 @@ func clearEarlierRun(o Options) error {
 // copyPlan copies a saved plan, and gives it new ports and the faults of w.
 func copyPlan(to, from string, w *workload.Workload, nextPort func() (int, error)) (*Plan, error) {
 	if err := host.CopyFolder(to, from); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("copy %s: %w", from, err)
 	}
 	plan, err := LoadPlan(to)
 	if err != nil {
