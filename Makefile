@@ -4,7 +4,7 @@ TUNED := GOTOOLCHAIN=go1.27.3 GOEXPERIMENT=simd CGO_ENABLED=0
 GOLANGCI := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 WEB_PACKAGES := web/node_modules/.package-lock.json
 
-.PHONY: second-check pages browser build demo test lint clean
+.PHONY: second-check pages browser build demo test lint install release clean
 
 build: pages
 	$(TUNED) go build -trimpath -o bin/hustings ./cmd/hustings
@@ -43,8 +43,25 @@ browser:
 	@test -n "$$CHROMIUM" || command -v chromium >/dev/null || \
 		$$(test "$$(id -u)" = 0 || echo sudo) sh -c 'apt-get update -q && DEBIAN_FRONTEND=noninteractive apt-get install -qy chromium'
 
+# PREFIX is /usr/local unless you give another. Under sudo it installs what `make build` made.
+install: $(if $(SUDO_USER),,build)
+	packaging/install.sh bin/hustings
+
+# The same commit gives the same bytes on any machine. dist/SHA256SUMS lists them.
+PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
+release: pages
+	rm -rf dist && mkdir dist
+	set -e; for platform in $(PLATFORMS); do \
+		os=$${platform%-*}; type=tar.gz; extras="packaging/install.sh packaging/hustings@.service packaging/hustings.sysusers"; \
+		if [ $$os = windows ]; then type=zip; extras=; fi; \
+		GOOS=$$os GOARCH=$${platform#*-} GOAMD64=v1 GOARM64=v8.0 $(TUNED) go build -trimpath -ldflags='-s -w' -o dist/build/ ./cmd/hustings; \
+		$(TUNED) go run ./packaging/archive dist/hustings-$$platform.$$type dist/build/* $$extras LICENSE $(wildcard README.md) docs >>dist/SHA256SUMS; \
+		rm -r dist/build; \
+	done
+	cat dist/SHA256SUMS
+
 bin/golangci-lint:
 	GOTOOLCHAIN=go1.27.3 GOBIN=$(CURDIR)/bin go install $(GOLANGCI)
 
 clean:
-	rm -rf bin web/node_modules web/dist/*.html
+	rm -rf bin dist web/node_modules web/dist/*.html

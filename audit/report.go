@@ -34,6 +34,9 @@ type Report struct {
 	Checkpoint string         `json:"checkpoint,omitempty"`
 	Phase      election.Phase `json:"phase,omitzero"`
 
+	// Deadline is the closing time after any extension, and 0 if the officer stopped the poll.
+	Deadline int64 `json:"-"`
+
 	Members  int `json:"members"`
 	Struck   int `json:"struck"`
 	Reissues int `json:"reissues"`
@@ -66,7 +69,7 @@ func (r *Report) describe(e *election.Election) {
 
 func (r *Report) summarise(s election.Summary, c record.Checkpoint, status Status) {
 	r.Members, r.Struck, r.Reissues, r.Claims, r.Ballots = s.Members, s.Struck, s.Reissues, s.Claims, s.Ballots
-	r.UnusedCredentials = s.Claims - s.Ballots
+	r.UnusedCredentials, r.Deadline = s.Claims-s.Ballots, s.Deadline
 	r.Checkpoint, r.Phase, r.Chain, r.Rejected = string(c.Note), s.Phase, status.Chain, status.Rejected
 }
 
@@ -124,12 +127,8 @@ func (r *Report) writeCount(out io.Writer, stages bool) {
 	fmt.Fprintf(out, "\nMembers      %d (%d struck out, %d codes reissued)\nCredentials  %d (%d unused)\nBallots      %d (%d blank, %d spoiled)\n",
 		r.Members, r.Struck, r.Reissues, r.Claims, r.UnusedCredentials, r.Ballots, r.Result.Blank, r.Result.Spoiled)
 	for i, contest := range r.Manifest.Contests {
-		names := make([]string, len(contest.Candidates))
-		for j, candidate := range contest.Candidates {
-			names[j] = candidate.Name
-		}
 		fmt.Fprintf(out, "\n== %s\n", contest.Title)
-		_ = r.Result.Contests[i].WriteReport(out, names, stages) // out keeps the error.
+		_ = r.Result.Contests[i].WriteReport(out, contest.OptionNames(), stages) // out keeps the error.
 		if margin, ok := r.Margins[contest.ID]; ok {
 			fmt.Fprintf(out, "Margin: %s votes, beside %d unused credentials.\n", strings.TrimSuffix(margin.String(), ".00000"), r.UnusedCredentials)
 		}

@@ -46,16 +46,25 @@ func nodeCommand(role election.Role, short string, run func(context.Context, *no
 		},
 	}
 	partyFlags(cmd, &config.Files)
-	flags := cmd.Flags()
-	flags.StringVar(&config.Listen, "listen", "", "the `address` for voters and checkers, such as :443")
-	flags.StringVar(&config.TLSCert, "tls-cert", "", "the public listener's certificate chain, a PEM `file`")
-	flags.StringVar(&config.TLSKey, "tls-key", "", "the certificate's private key, a PEM `file`")
-	flags.BoolVar(&config.PlainHTTP, "plain-http", false, "serve without TLS off loopback, behind a proxy that adds it")
-	require(cmd, "listen")
+	frontFlags(cmd, &config.Front)
 	if node.HasData(role) {
-		flags.StringVar(&config.DataDir, "data", "data", "the data `folder`")
-		flags.StringVar(&config.PeerListen, "peer-listen", "", "the `address` for other parties, such as :7443")
-		require(cmd, "peer-listen")
+		cmd.Flags().StringVar(&config.DataDir, "data", "data", "the data `folder`")
+		cmd.Flags().StringVar(&config.PeerListen, "peer-listen", "", "the `address` for other parties (default: the port of this node's peer address)")
 	}
 	return cmd
+}
+
+// frontFlags adds the flags of the listeners for the public and for the operator.
+func frontFlags(cmd *cobra.Command, f *node.Front) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.Listen, "listen", "", "the `address` for voters and checkers (default: the port of this node's public URL)")
+	flags.StringVar(&f.TLSCert, "tls-cert", "", "the public listener's certificate chain, a PEM `file`, read again when it is renewed")
+	flags.StringVar(&f.TLSKey, "tls-key", "", "the certificate's private key, a PEM `file`")
+	flags.BoolVar(&f.ACME, "acme", false, "get and renew a certificate by ACME on port 443, accepting the authority's terms of service")
+	flags.StringVar(&f.ACMEDirectory, "acme-directory", node.LetsEncrypt, "the `URL` of the ACME authority")
+	flags.StringVar(&f.ACMEEmail, "acme-email", "", "an `address` at which the ACME authority can reach you")
+	flags.BoolVar(&f.PlainHTTP, "plain-http", false, "serve without TLS off loopback, behind a proxy that adds it")
+	flags.StringVar(&f.MetricsListen, "metrics-listen", "", "a private `address` for Prometheus metrics and health, such as 127.0.0.1:9100")
+	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
+	cmd.MarkFlagsMutuallyExclusive("tls-cert", "acme")
 }

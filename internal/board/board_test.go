@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
 	"hustings/audit"
 	"hustings/internal/chunk"
 	"hustings/internal/count"
@@ -206,10 +208,8 @@ func TestEachEntryIsCheckedOnce(t *testing.T) {
 }
 
 // checks returns how many entries a replica has checked since it started.
-func (c *cluster) checks(i int) (n float64) {
-	_, rest, _ := strings.Cut(string(must(c.get(i, "/metrics"))), "\n"+metricPrefix+"checks_total ")
-	must(fmt.Sscan(rest, &n))
-	return n
+func (c *cluster) checks(i int) float64 {
+	return testutil.ToFloat64(c.replicas[i].run.Load().metrics.checked)
 }
 
 func TestEndpoints(t *testing.T) {

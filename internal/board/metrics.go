@@ -19,6 +19,7 @@ type metrics struct {
 }
 
 func newMetrics(r *replica) *metrics {
+	r.node.WatchState(func() election.Summary { return r.state.Summary() })
 	add := promauto.With(r.node.Metrics)
 	gauge := func(name, help string, value func() int64) {
 		add.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, func() float64 { return float64(value()) })

@@ -107,6 +107,18 @@ func (c Contest) Counting() count.Contest {
 	return count.Contest{ID: c.ID, Rule: c.Rule, Seats: c.Seats, Candidates: len(c.Candidates)}
 }
 
+// OptionNames returns the names of what a voter can choose. The first is option 1.
+func (c Contest) OptionNames() []string {
+	if c.Rule == count.Motion {
+		return []string{"For", "Against", "Abstain"}
+	}
+	names := make([]string, len(c.Candidates))
+	for i, candidate := range c.Candidates {
+		names[i] = candidate.Name
+	}
+	return names
+}
+
 // Cards returns the parties of a role, in order.
 func (m *Manifest) Cards(role Role) []Card {
 	switch role {

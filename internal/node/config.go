@@ -1,9 +1,7 @@
 package node
 
 import (
-	"crypto/tls"
-	"errors"
-	"fmt"
+	"cmp"
 	"log/slog"
 	"net"
 	"os"
@@ -59,13 +57,11 @@ func (f Files) LoadWith(key *party.Key, role election.Role) (*Identity, error) {
 // Config is how an operator starts a node.
 type Config struct {
 	Files
+	Front
 	DataDir string
-	// Listen is the public listener's address, and PeerListen the peer listener's.
-	Listen, PeerListen string
-	// TLSCert and TLSKey are PEM files for the public listener.
-	TLSCert, TLSKey string
-	// PlainHTTP allows a public listener without TLS off loopback, as behind a proxy.
-	PlainHTTP bool
+	// PeerListen is the peer listener's address. By default it has the port of the
+	// node's peer address in the address book.
+	PeerListen string
 }
 
 // Open loads a node's files and opens its listeners. It logs JSON lines to
@@ -77,38 +73,28 @@ func (c Config) Open(role election.Role) (*Node, error) {
 	}
 	n := New(id, slog.New(slog.NewJSONHandler(os.Stderr, nil)))
 	n.KeyDir, n.DataDir = c.KeyDir, c.DataDir
-	if c.TLSCert != "" || c.TLSKey != "" {
-		certificate, err := tls.LoadX509KeyPair(c.TLSCert, c.TLSKey)
-		if err != nil {
-			return nil, fmt.Errorf("the TLS certificate: %w", err)
-		}
-		n.PublicTLS = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}
-	}
-	address, err := net.ResolveTCPAddr("tcp", c.Listen)
-	if err != nil {
-		return nil, err
-	}
-	if n.PublicTLS == nil && !c.PlainHTTP && !address.IP.IsLoopback() {
-		return nil, fmt.Errorf("%s would serve voters in plain text: give --tls-cert and --tls-key, or --plain-http behind a proxy that adds TLS", c.Listen)
-	}
 	if HasData(role) {
-		if c.DataDir == "" || c.PeerListen == "" {
-			return nil, errors.New("a replica or mixer needs a data folder and a peer address to listen on")
-		}
 		if err := durable.MkdirAll(c.DataDir, 0o700); err != nil {
 			return nil, err
 		}
-		if n.PeerListener, err = net.Listen("tcp", c.PeerListen); err != nil {
+		if n.PeerListener, err = net.Listen("tcp", cmp.Or(c.PeerListen, ListenAddress(id.Network.Nodes[id.Self].Peer))); err != nil {
 			return nil, err
 		}
 	}
-	if n.PublicListener, err = net.ListenTCP("tcp", address); err != nil {
-		if n.PeerListener != nil {
-			err = errors.Join(err, n.PeerListener.Close())
-		}
+	if err := n.OpenFront(c.Front); err != nil {
+		n.Close()
 		return nil, err
 	}
 	return n, nil
+}
+
+// Close closes the listeners of a node that will not be served.
+func (n *Node) Close() {
+	for _, listener := range []net.Listener{n.PublicListener, n.PeerListener, n.MetricsListener} {
+		if listener != nil {
+			_ = listener.Close() // Nothing has used it.
+		}
+	}
 }
 
 // HasData reports whether a role keeps a data folder and serves other parties.

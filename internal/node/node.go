@@ -4,19 +4,16 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
 
 	"hustings/internal/election"
-	"hustings/internal/record"
 )
 
 // Limits on every listener. A handler that needs longer moves its own deadline
@@ -37,8 +34,9 @@ type Node struct {
 	// KeyDir and DataDir are the party's two folders.
 	KeyDir, DataDir string
 	// PublicListener takes voters and checkers. Only replicas and mixers have a
-	// PeerListener, which Serve wraps in mutual TLS.
-	PublicListener, PeerListener net.Listener
+	// PeerListener, which Serve wraps in mutual TLS. MetricsListener is for the
+	// node's own operator. Any of them may be nil.
+	PublicListener, PeerListener, MetricsListener net.Listener
 	// PublicTLS is nil where the public listener speaks plain text.
 	PublicTLS *tls.Config
 
@@ -46,8 +44,12 @@ type Node struct {
 	Public, Private *http.ServeMux
 	Log             *slog.Logger
 	Metrics         *prometheus.Registry
-	// Health says why the node cannot do its work now, for GET /healthz.
+	// Health says why the role cannot do its work now. Anyone may read the reason.
 	Health func() error
+
+	boardHealth boardProbe
+	// tasks run beside the role's own.
+	tasks []func(context.Context) error
 }
 
 // New returns a node that has no folders or listeners yet.
@@ -60,15 +62,8 @@ func New(id *Identity, log *slog.Logger) *Node {
 		Metrics:  prometheus.NewRegistry(),
 		Health:   func() error { return nil },
 	}
-	n.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	n.Public.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 2}))
-	n.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
-		if err := n.Health(); err != nil {
-			record.WriteProblem(w, record.Problemf(record.Busy, "%v", err))
-			return
-		}
-		fmt.Fprintln(w, "ok")
-	})
+	n.addMetrics()
+	n.HandleFunc("GET /healthz", n.serveHealth)
 	return n
 }
 
@@ -92,7 +87,7 @@ func (n *Node) Serve(ctx context.Context, tasks ...func(context.Context) error) 
 	public.Protocols.SetHTTP2(true)
 	public.Protocols.SetUnencryptedHTTP2(true)
 	public.TLSConfig = n.PublicTLS
-	peers := newServer(running, n.Private)
+	peers, metrics := newServer(running, n.Private), newServer(running, n.operatorRoutes())
 
 	serve := func(run func() error) {
 		group.Go(func() error {
@@ -104,14 +99,17 @@ func (n *Node) Serve(ctx context.Context, tasks ...func(context.Context) error) 
 	}
 	if n.PublicTLS != nil {
 		serve(func() error { return public.ServeTLS(n.PublicListener, "", "") })
-	} else {
+	} else if n.PublicListener != nil {
 		serve(func() error { return public.Serve(n.PublicListener) })
+	}
+	if n.MetricsListener != nil {
+		serve(func() error { return metrics.Serve(n.MetricsListener) })
 	}
 	if n.PeerListener != nil {
 		anyParty := n.tlsConfig(func(election.Party) bool { return true })
 		serve(func() error { return peers.Serve(tls.NewListener(n.PeerListener, anyParty)) })
 	}
-	for _, task := range tasks {
+	for _, task := range slices.Concat(tasks, n.tasks) {
 		group.Go(func() error {
 			if err := task(running); life.Err() == nil {
 				return err
@@ -119,7 +117,7 @@ func (n *Node) Serve(ctx context.Context, tasks ...func(context.Context) error) 
 			return nil
 		})
 	}
-	n.Log.Info("started", "election", n.Election.ID.String(), "suite", n.Election.Suite)
+	n.Log.Info("started", "election", n.Election.ID.String(), "suite", n.Election.Suite, "version", Version())
 
 	select {
 	case <-ctx.Done():
@@ -128,12 +126,17 @@ func (n *Node) Serve(ctx context.Context, tasks ...func(context.Context) error) 
 	drain, cancel := context.WithTimeout(running, drainTime)
 	defer cancel()
 	var stopping errgroup.Group
-	for _, server := range []*http.Server{public, peers} {
+	for _, server := range []*http.Server{public, peers, metrics} {
 		stopping.Go(func() error { return errors.Join(server.Shutdown(drain), server.Close()) })
 	}
 	_ = stopping.Wait() // Requests that outlast the drain are cut, and their clients retry.
 	end()
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		n.Log.Error("failed", "error", err)
+		return err
+	}
+	n.Log.Info("stopped")
+	return nil
 }
 
 func newServer(ctx context.Context, handler http.Handler) *http.Server {

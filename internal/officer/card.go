@@ -3,7 +3,6 @@ package officer
 import (
 	"errors"
 	"fmt"
-	"net"
 	"net/url"
 	"slices"
 	"strings"
@@ -56,16 +55,18 @@ func (c Card) Check() error {
 		return fmt.Errorf("the role %s has no peer address: leave it out", c.Role)
 	case !servesVoters && c.Role != election.Mixer && a.Public != "":
 		return fmt.Errorf("the role %s runs no server: leave out the public URL", c.Role)
-	case inPlainText(a.Public):
-		return fmt.Errorf("%s would serve voters in plain text: use https", a.Public)
+	case a.Public != "":
+		return CheckPublic(a.Public)
 	}
 	return nil
 }
 
-// inPlainText reports whether requests to a URL leave the machine unencrypted.
-func inPlainText(address string) bool {
-	u, err := url.Parse(address)
-	return err == nil && u.Scheme == "http" && u.Hostname() != "localhost" && !net.ParseIP(u.Hostname()).IsLoopback()
+// CheckPublic refuses a URL to which voters' requests would travel unencrypted.
+func CheckPublic(address string) error {
+	if u, err := url.Parse(address); err == nil && u.Host != "" && (u.Scheme == "https" || u.Scheme == "http" && node.IsLoopback(u.Hostname())) {
+		return nil
+	}
+	return fmt.Errorf("%.80q is no safe address for voters: give a URL that begins with https://", address)
 }
 
 // FileName is a name for the card's file that tells it from the others.

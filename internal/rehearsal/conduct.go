@@ -15,6 +15,7 @@ import (
 
 	"hustings/internal/election"
 	"hustings/internal/mixer"
+	"hustings/internal/node"
 	"hustings/internal/record"
 	"hustings/internal/registrar"
 	"hustings/internal/rehearsal/cue"
@@ -46,7 +47,7 @@ func (p *player) conduct(ctx context.Context) (*report.Report, error) {
 		return nil, err
 	}
 	defer os.RemoveAll(inbox)
-	listener, err := net.Listen("tcp", listenOn(p.Conductor))
+	listener, err := net.Listen("tcp", node.ListenAddress(p.Conductor))
 	if err != nil {
 		return nil, err
 	}

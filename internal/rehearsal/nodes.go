@@ -36,7 +36,7 @@ func (p *player) startNode(ctx context.Context, who election.Party, nextPort fun
 		return slices.ContainsFunc(p.workload.Faults, func(f workload.Fault) bool { return f.MayHit(who) && kind(f) })
 	}
 	target := fault.Target{Scratch: filepath.Join(dir, "past")}
-	book, peerListen := p.network, listenOn(p.network.Nodes[who].Peer)
+	book, peerListen := p.network, node.ListenAddress(p.network.Nodes[who].Peer)
 	if hitBy(func(f workload.Fault) bool { return f.Do == workload.Isolate }) {
 		target.Gate = new(host.Gate)
 		var err error
@@ -61,7 +61,7 @@ func (p *player) startNode(ctx context.Context, who election.Party, nextPort fun
 	_, public, _ := strings.Cut(p.network.Nodes[who].Public, "://")
 	spec.Command = append(spec.Command,
 		"--manifest", p.path(record.ManifestFile), "--network", filepath.Join(dir, networkFile),
-		"--keys", filepath.Join(dir, keysFolder), "--listen", listenOn(public))
+		"--keys", filepath.Join(dir, keysFolder), "--listen", node.ListenAddress(public))
 	if node.HasData(who.Role) {
 		spec.Command = append(spec.Command, "--data", spec.Data, "--peer-listen", peerListen)
 	}
@@ -120,7 +120,7 @@ func (p *player) enclose(ctx context.Context, who election.Party, gate *host.Gat
 		switch {
 		case address.Peer == "":
 		case other == who:
-			_, err = gate.Forward(ctx, listenOn(address.Peer), inner)
+			_, err = gate.Forward(ctx, node.ListenAddress(address.Peer), inner)
 			address.Peer = inner
 		default:
 			address.Peer, err = gate.Forward(ctx, net.JoinHostPort(loopback, "0"), address.Peer)

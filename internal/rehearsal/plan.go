@@ -233,15 +233,6 @@ func (p *Plan) servesTLS(who election.Party) bool {
 	return p.FreshTLS && (who.Role == election.Issuer || who.Role == election.Intake)
 }
 
-// listenOn turns an address at which others reach this machine into one to listen on.
-func listenOn(address string) string {
-	host, port, _ := net.SplitHostPort(address)
-	if net.ParseIP(host).IsLoopback() {
-		return address
-	}
-	return ":" + port
-}
-
 func writeJSON(path string, v any) error {
 	data, err := json.MarshalIndent(v, "", " ")
 	if err != nil {

@@ -129,7 +129,7 @@ func (b *Booth) askMarks() (voter.Marks, error) {
 
 func (b *Booth) show(contest election.Contest) {
 	fmt.Fprintf(b.out, "\n%s\n", strings.TrimSpace(contest.Title+"\n"+contest.Text))
-	names := optionNames(contest)
+	names := contest.OptionNames()
 	order := rand.Perm(len(names))
 	if !contest.Shuffle {
 		slices.Sort(order)

@@ -13,23 +13,11 @@ import (
 	"hustings/voter"
 )
 
-// optionNames returns the names of a contest's options. The first is number 1.
-func optionNames(contest election.Contest) []string {
-	if contest.Rule == count.Motion {
-		return []string{"For", "Against", "Abstain"}
-	}
-	names := make([]string, len(contest.Candidates))
-	for i, candidate := range contest.Candidates {
-		names[i] = candidate.Name
-	}
-	return names
-}
-
 // parseMarks reads a voter's choices in one contest, in order of preference:
 // numbers apart by commas or spaces, or whole names apart by commas. An empty
 // text leaves the contest blank.
 func parseMarks(contest election.Contest, text string) ([]int, error) {
-	names := optionNames(contest)
+	names := contest.OptionNames()
 	var marks []int
 	for part := range strings.SplitSeq(text, ",") {
 		part = strings.TrimSpace(part)
@@ -63,7 +51,7 @@ func parseMarks(contest election.Contest, text string) ([]int, error) {
 func PrintMarks(w io.Writer, e *voter.Election, marks voter.Marks) {
 	for i, contest := range e.Contests {
 		fmt.Fprintln(w, contest.Title)
-		names := optionNames(contest)
+		names := contest.OptionNames()
 		for rank, option := range marks[i] {
 			if contest.Rule == count.ScottishSTV {
 				fmt.Fprintf(w, "  preference %d: %s (number %d)\n", rank+1, names[option-1], option)

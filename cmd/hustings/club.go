@@ -1,0 +1,55 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"hustings/audit"
+	"hustings/internal/club"
+	"hustings/internal/officer"
+)
+
+func init() { register(newClubCommand) }
+
+func newClubCommand() *cobra.Command {
+	var (
+		config club.Config
+		mail   mailFlags
+	)
+	cmd := &cobra.Command{
+		Use:   "club ELECTION.toml MEMBERS.csv --public URL --backup FOLDER",
+		Short: "Hold a real election on this one machine",
+		Long: "Make the keys, run every node, give each member a code by mail or letter, hold the poll, and\n" +
+			"write the verified result. If it stops, the same command goes on where it was.\n\n" + club.Trust,
+		Example: `  hustings club election.toml members.csv --public https://vote.club.example --acme \
+    --backup /media/stick --smtp smtps://me@mail.club.example --from vote@club.example`,
+		Args: cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			config.ElectionFile, config.MembersFile, config.Public = args[0], args[1], strings.TrimRight(config.Public, "/")
+			if err := officer.CheckPublic(config.Public); err != nil {
+				return usageError{err}
+			}
+			if mail.URL != "" {
+				if config.Mail, err = mail.open(); err != nil {
+					return err
+				}
+			}
+			config.Page = pageHash(cmd)
+			config.Say = func(format string, args ...any) { fmt.Fprintf(cmd.ErrOrStderr(), format+"\n", args...) }
+			config.Declare = func(r *audit.Report) error { return writeResults(cmd, filepath.Join(config.Dir, "results"), r) }
+			return club.Run(cmd.Context(), config)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&config.Public, "public", "", "the `URL` at which members reach this machine")
+	flags.StringVar(&config.Backup, "backup", "", "a `folder` on other storage for a copy of the keys")
+	flags.StringVar(&config.Dir, "dir", "club", "the election's `folder`")
+	frontFlags(cmd, &config.Front)
+	mail.add(cmd)
+	letterFlags(cmd, &config.Letter)
+	require(cmd, "public", "backup")
+	return cmd
+}

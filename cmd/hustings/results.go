@@ -1,0 +1,70 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"hustings/audit"
+	"hustings/internal/node"
+	"hustings/internal/officer/results"
+)
+
+func init() { register(newResultsCommand) }
+
+func newResultsCommand() *cobra.Command {
+	var (
+		options audit.Options
+		files   node.Files
+		out     string
+	)
+	cmd := &cobra.Command{
+		Use:   "results DIR|URL",
+		Short: "Verify a record, and write the result as a printable report, CSV, JSON and BLT",
+		Long: "Make every check of 'hustings verify', and only if all pass, write the result's files.\n" +
+			"The record must be that of the manifest in this folder, or of --election.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if options.AllowInsecure = files.AllowInsecure; options.Election == "" {
+				e, err := files.Election()
+				if errors.Is(err, fs.ErrNotExist) {
+					return usagef("there is no %s to say which election this must be: give --election with its fingerprint", files.Manifest)
+				} else if err != nil {
+					return err
+				}
+				options.Election = e.ID.String()
+			}
+			progress, stopProgress := progressPrinter(cmd.ErrOrStderr())
+			options.Progress = progress
+			report, err := audit.Verify(cmd.Context(), args[0], options)
+			stopProgress()
+			if err != nil {
+				return withHint(err, "nothing was written; to wait for a running election, give a replica's URL with --follow")
+			}
+			return writeResults(cmd, out, report)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&out, "out", "results", "the `folder` to write to")
+	flags.StringVar(&options.Election, "election", "", "the `identity` or fingerprint that the election must have")
+	flags.StringVar(&files.Manifest, "manifest", "manifest.json", "the election's manifest `file`, in place of --election")
+	flags.BoolVar(&options.Follow, "follow", false, "stay with a live election at a URL until it has a result")
+	insecureFlag(cmd, &files.AllowInsecure)
+	return cmd
+}
+
+// writeResults prints a verified result, and writes its files into the folder dir.
+func writeResults(cmd *cobra.Command, dir string, report *audit.Report) error {
+	paths, err := results.Write(dir, report)
+	if err != nil {
+		return err
+	}
+	if err := report.WriteText(cmd.OutOrStdout(), false); err != nil {
+		return err
+	}
+	fmt.Fprintf(cmd.ErrOrStderr(), "\nWrote %s\n", strings.Join(paths, ", "))
+	return nil
+}

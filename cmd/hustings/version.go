@@ -1,0 +1,34 @@
+package main
+
+import (
+	"fmt"
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"hustings/internal/crypto/group"
+	"hustings/internal/election"
+	"hustings/internal/node"
+	"hustings/web"
+)
+
+func init() { register(newVersionCommand) }
+
+func newVersionCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "version",
+		Short: "Name this build, the arithmetic in use and the voting page",
+		Long: "The arithmetic is simd where the program was built with 'make' and the processor has AVX-512,\n" +
+			"and otherwise portable. Both give the same bytes.",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			page := "none: this program was built without it"
+			if _, err := web.VotingPage(); err == nil {
+				page = election.Hash(web.Hash()).String()
+			}
+			_, err := fmt.Fprintf(cmd.OutOrStdout(), "hustings       %s\nbuilt with     %s, for %s/%s\narithmetic     %s\nrecord format  %d\nvoting page    %s\n",
+				node.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH, group.Arithmetic(), election.Version, page)
+			return err
+		},
+	}
+}

@@ -1,0 +1,224 @@
+// Package club holds a real election on one machine, with one party in each role.
+//
+// Every step can be repeated, so after a crash Run goes on where it was. The
+// election's folder holds:
+//
+//	manifest.json, network.json   as in any election
+//	keys/ROLE                     each party's key folder
+//	data/ROLE, roll               the replica's and mixer's data, and the registrar's book
+//	letters                       codes for the members whom mail does not reach
+//	log.jsonl                     the nodes' log
+//	record                        the public record, once the result is final
+package club
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"hustings/audit"
+	"hustings/internal/board"
+	"hustings/internal/durable"
+	"hustings/internal/election"
+	"hustings/internal/intake"
+	"hustings/internal/issuer"
+	"hustings/internal/mixer"
+	"hustings/internal/node"
+	"hustings/internal/officer"
+	"hustings/internal/party"
+	"hustings/internal/record"
+	"hustings/internal/registrar/letter"
+	"hustings/internal/registrar/mailer"
+	"hustings/internal/registrar/members"
+)
+
+// Trust is what a club gives up by holding every key on one machine.
+const Trust = `All the keys are on this machine, so members must trust whoever controls it. That person could
+  - vote for members who do not vote,
+  - learn how members voted, by watching who connects when and opening the ballots,
+  - keep members from voting. And if the disk is lost, so are the ballots.
+Anyone can still check that the result is the count of the ballots on the record, and each member
+that their ballot is there. If the result may be disputed, have rival groups run the servers.`
+
+// Config describes a club's election.
+type Config struct {
+	// Dir is the election's folder, and Backup one on other storage for its keys.
+	Dir, Backup string
+	// ElectionFile is read only for a new election, and MembersFile until the poll opens.
+	ElectionFile, MembersFile string
+	// Public is the one URL at which members reach every node.
+	Public string
+	Front  node.Front
+	// Page is the hash of the voting page.
+	Page election.Hash
+	// Mail sends the codes. If it is nil, every member gets a letter.
+	Mail   *mailer.Server
+	Letter letter.Options
+
+	// Say tells the officer of progress, a line at a time.
+	Say func(format string, args ...any)
+	// Declare is given the verified result.
+	Declare func(*audit.Report) error
+}
+
+var (
+	roles   = []election.Role{election.Officer, election.Registrar, election.Board, election.Issuer, election.Intake, election.Mixer}
+	servers = map[election.Role]func(context.Context, *node.Node) error{
+		election.Board:  func(ctx context.Context, n *node.Node) error { return board.Run(ctx, n, board.Options{}) },
+		election.Issuer: issuer.Run, election.Intake: intake.Run, election.Mixer: mixer.Run,
+	}
+)
+
+type club struct {
+	Config
+	e    *election.Election
+	keys map[election.Role]*party.Key
+	ids  map[election.Role]*node.Identity
+}
+
+// Run holds the election, and then serves its result until ctx ends.
+func Run(ctx context.Context, config Config) error {
+	c := &club{Config: config, keys: map[election.Role]*party.Key{}, ids: map[election.Role]*node.Identity{}}
+	if err := c.load(); err != nil {
+		return err
+	}
+	log, err := os.OpenFile(c.path("log.jsonl"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	nodes, err := c.openNodes(slog.New(slog.NewJSONHandler(log, nil)))
+	if err != nil {
+		for _, n := range nodes {
+			n.Close()
+		}
+		return err
+	}
+	c.Say("%s\nFingerprint %s\n\n%s\n", c.e.Title, c.e.Fingerprint(), Trust)
+	group, running := errgroup.WithContext(ctx)
+	for role, n := range nodes {
+		group.Go(func() error { return servers[role](running, n) })
+	}
+	group.Go(func() error {
+		if err := c.conduct(running); running.Err() == nil {
+			return err
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+func (c *club) path(names ...string) string {
+	return filepath.Join(c.Dir, filepath.Join(names...))
+}
+
+func (c *club) keyDir(role election.Role) string { return c.path("keys", string(role)) }
+
+// load reads the folder's election, or makes one if it has none.
+func (c *club) load() (err error) {
+	files := node.Files{Manifest: c.path("manifest.json")}
+	if c.e, err = files.Election(); errors.Is(err, fs.ErrNotExist) {
+		return c.create(files.Manifest)
+	} else if err != nil {
+		return err
+	}
+	for _, role := range roles {
+		if c.keys[role], err = party.Load(c.keyDir(role)); err != nil {
+			return err
+		}
+	}
+	c.Say("Going on with the election in %s. Changes to %s have no effect on it.\n", c.Dir, c.ElectionFile)
+	return nil
+}
+
+// create checks all input before it writes, and writes the manifest last.
+func (c *club) create(manifest string) error {
+	draft, err := officer.ReadDraft(c.ElectionFile)
+	if err != nil {
+		return err
+	}
+	if _, err := c.readMembers(); err != nil {
+		return err
+	}
+	var cards []officer.Card
+	for _, role := range roles {
+		// A start that stopped halfway may have left some keys.
+		if c.keys[role], err = party.Load(c.keyDir(role)); errors.Is(err, fs.ErrNotExist) {
+			c.keys[role] = party.Generate("The club's " + string(role))
+		} else if err != nil {
+			return err
+		}
+		cards = append(cards, officer.Card{Card: c.keys[role].Card(), Role: role})
+	}
+	if c.e, _, err = draft.Seal(cards, c.Page, time.Now()); err != nil {
+		return err
+	}
+	for role, key := range c.keys {
+		if err := key.Save(c.keyDir(role)); err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	return durable.CreateFile(manifest, c.e.Bytes, 0o644)
+}
+
+func (c *club) readMembers() (*members.List, error) {
+	list, err := members.ReadFile(c.MembersFile)
+	if err != nil {
+		return nil, err
+	}
+	if err := list.Err(); err != nil {
+		return nil, fmt.Errorf("%s: %w", c.MembersFile, err)
+	}
+	return list, nil
+}
+
+// openNodes opens the nodes' listeners, and writes the address book. The
+// replica's public listener passes claims and ballots to their nodes.
+func (c *club) openNodes(log *slog.Logger) (nodes map[election.Role]*node.Node, err error) {
+	network := &record.Network{Version: record.NetworkVersion, Nodes: map[election.Party]record.Address{}}
+	peers := map[election.Role]net.Listener{}
+	for role := range servers {
+		var address record.Address
+		if role != election.Mixer {
+			address.Public = c.Public
+		}
+		if node.HasData(role) {
+			if peers[role], err = net.Listen("tcp", "127.0.0.1:0"); err != nil {
+				return nil, err
+			}
+			address.Peer = peers[role].Addr().String()
+		}
+		network.Nodes[election.Party{Role: role}] = address
+	}
+	nodes = map[election.Role]*node.Node{}
+	for _, role := range roles {
+		if c.ids[role], err = node.NewIdentity(c.e, network, c.keys[role], role); err != nil {
+			return nodes, err
+		}
+		if servers[role] == nil {
+			continue
+		}
+		n := node.New(c.ids[role], log)
+		n.KeyDir, n.DataDir, n.PeerListener, nodes[role] = c.keyDir(role), c.path("data", string(role)), peers[role], n
+		if node.HasData(role) {
+			if err := durable.MkdirAll(n.DataDir, 0o700); err != nil {
+				return nodes, err
+			}
+		}
+	}
+	front := nodes[election.Board]
+	front.Public.Handle("POST /claim", nodes[election.Issuer].Public)
+	front.Public.Handle("POST /ballot", nodes[election.Intake].Public)
+	if err := front.OpenFront(c.Front); err != nil {
+		return nodes, err
+	}
+	return nodes, durable.WriteFile(c.path("network.json"), network.Bytes(), 0o644)
+}

@@ -1,0 +1,184 @@
+package club
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"hustings/audit"
+	"hustings/internal/board"
+	"hustings/internal/durable"
+	"hustings/internal/election"
+	"hustings/internal/hedge"
+	"hustings/internal/mixer"
+	"hustings/internal/node"
+	"hustings/internal/officer"
+	"hustings/internal/party"
+	"hustings/internal/record"
+	"hustings/internal/registrar"
+)
+
+// mailRetry is the wait before a mailing that failed is tried again.
+const mailRetry = time.Minute
+
+// conduct takes the steps of the officer, the registrar and the mixer's operator.
+func (c *club) conduct(ctx context.Context) error {
+	self := c.ids[election.Officer]
+	if err := officer.Start(ctx, self); err != nil {
+		return err
+	}
+	status, err := c.status(ctx)
+	if err != nil {
+		return err
+	}
+	if status.Phase == election.Setup {
+		if err := c.backUp(ctx); err != nil {
+			return err
+		}
+	}
+	if status.Phase == election.Setup || status.Phase == election.Approved && time.Now().Unix() < c.e.Opens {
+		// Once the opening is approved, a bad list must not keep the poll from running.
+		if err := c.enrol(ctx); err != nil && status.Phase == election.Setup {
+			return err
+		} else if err != nil {
+			c.Say("warning: the roll stays as it was: %v", err)
+		}
+	}
+	n, err := officer.Open(ctx, self, 0)
+	if err != nil {
+		return err
+	}
+	if status.Phase <= election.Voting && status.Deadline != 0 {
+		c.Say("Members  %d\nOpens    %s\nCloses   %s\nVote at  %s\n", n,
+			officer.FormatTime(c.e.Opens, time.Local), officer.FormatTime(status.Deadline, time.Local), c.Public)
+		c.deliver(ctx)
+		c.Say("Leave this running until the result. If it stops, give the same command again.")
+	}
+	return c.declare(ctx)
+}
+
+func (c *club) status(ctx context.Context) (*record.Status, error) {
+	return hedge.Retry(ctx, func() (*record.Status, error) { return officer.Status(ctx, c.ids[election.Officer]) })
+}
+
+// backUp copies the keys, and shows that the copy restores the mixer's.
+func (c *club) backUp(ctx context.Context) error {
+	folder := filepath.Join(c.Backup, c.e.Fingerprint())
+	for role, key := range c.keys {
+		dir := filepath.Join(folder, "keys", string(role))
+		if err := durable.MkdirAll(dir, 0o700); err != nil {
+			return err
+		}
+		if err := durable.WriteFile(filepath.Join(dir, party.KeyFile), key.Bytes(), 0o600); err != nil {
+			return err
+		}
+	}
+	if err := durable.WriteFile(filepath.Join(folder, "manifest.json"), c.e.Bytes, 0o600); err != nil {
+		return err
+	}
+	key, err := party.ReadBackup(filepath.Join(folder, "keys", string(election.Mixer)), c.keyDir(election.Mixer),
+		func() (string, error) { return "", errors.New("it has changed since it was written") })
+	if err != nil {
+		return err
+	}
+	restored, err := node.NewIdentity(c.e, c.ids[election.Mixer].Network, key, election.Mixer)
+	if err != nil {
+		return err
+	}
+	if err := mixer.ShowBackup(ctx, restored); err != nil && !errors.As(err, new(*record.TakenError)) {
+		return err
+	}
+	c.Say("The keys are backed up, unencrypted, in %s. Lock it away.", folder)
+	return nil
+}
+
+// withBook holds the registrar's book only while it is used, so that the
+// commands under `hustings roll` work beside a running election.
+func (c *club) withBook(use func(*registrar.Book) error) error {
+	book, err := registrar.Open(c.path("roll"), c.ids[election.Registrar])
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(book), book.Close())
+}
+
+func (c *club) enrol(ctx context.Context) error {
+	list, err := c.readMembers()
+	if err != nil {
+		return err
+	}
+	return c.withBook(func(book *registrar.Book) error {
+		imported, err := book.Import(list, registrar.ImportOptions{Update: true})
+		if err != nil {
+			return err
+		}
+		if imported.Absent > 0 {
+			c.Say("warning: %d members on the roll are no longer in %s; only 'hustings roll strike' takes them off", imported.Absent, c.MembersFile)
+		}
+		return book.Publish(ctx)
+	})
+}
+
+// deliver gives a code to each member who has none yet. The poll goes on whatever
+// the mail server does, so a failure is reported and tried again until the close.
+func (c *club) deliver(ctx context.Context) {
+	for {
+		err := c.withBook(func(book *registrar.Book) error { return c.sendCodes(ctx, book) })
+		if err == nil || ctx.Err() != nil {
+			return
+		}
+		c.Say("warning: not every code has gone out, so this will be tried again in a minute: %v", err)
+		select {
+		case <-ctx.Done():
+		case <-time.After(mailRetry):
+		}
+		if status, err := c.status(ctx); err != nil || status.Phase > election.Voting {
+			return
+		}
+	}
+}
+
+func (c *club) sendCodes(ctx context.Context, book *registrar.Book) (mailErr error) {
+	if c.Mail != nil {
+		var tally registrar.Tally
+		if tally, mailErr = book.Send(ctx, c.Mail, registrar.Selection{}, c.Letter); tally.Sent+tally.Failed > 0 {
+			c.Say("Codes mailed: %d. Refused by the mail server: %d.", tally.Sent, tally.Failed)
+		}
+	}
+	files, n, err := book.Letters(ctx, c.path("letters"), registrar.Selection{All: c.Mail == nil}, c.Letter)
+	if n > 0 {
+		c.Say("Letters to print and hand out: %d, in %s. Delete them afterwards.", n, strings.Join(files, ", "))
+	}
+	return errors.Join(mailErr, err)
+}
+
+// declare waits for the result, saves the record, and verifies that copy.
+func (c *club) declare(ctx context.Context) error {
+	self := c.ids[election.Officer]
+	if _, err := hedge.Retry(ctx, func() ([]*record.Receipt, error) { return self.Board.Entries(ctx, 0, 1, election.KindResult) }); err != nil {
+		return err
+	}
+	folder := c.path("record")
+	// Export writes the checkpoint last, so a folder without one was left by a crash.
+	if _, err := os.Stat(filepath.Join(folder, record.CheckpointFile)); errors.Is(err, fs.ErrNotExist) {
+		if err := os.RemoveAll(folder); err != nil {
+			return err
+		}
+		if _, err := board.Export(ctx, c.e, board.Source{Servers: self.Peers(election.Board)}, folder); err != nil {
+			return err
+		}
+	}
+	report, err := audit.Verify(ctx, folder, audit.Options{Election: c.e.ID.String()})
+	if err != nil {
+		return err
+	}
+	if err := c.Declare(report); err != nil {
+		return err
+	}
+	c.Say("Publish %s, then delete %s and the backup. Members can see the result at %s/board until you press Ctrl-C.", folder, c.path("keys"), c.Public)
+	return nil
+}
