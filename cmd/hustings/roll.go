@@ -10,6 +10,7 @@ import (
 	"io"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -236,7 +237,7 @@ func adviseOnRoll(out io.Writer, s registrar.Status) {
 		members int
 		text    string
 	}{
-		{s.Members[registrar.Unpublished], fmt.Sprintf("Not on the roll until %v run 'hustings roll publish'", s.Behind)},
+		{s.Members[registrar.Unpublished], "Waiting for 'hustings roll publish' by " + strings.Join(s.Behind, " and ")},
 		{s.Members[registrar.Waiting] - s.NeedLetters, "Waiting for 'hustings roll send'"},
 		{s.NeedLetters, "Without an email address, and waiting for 'hustings roll letters'"},
 		{s.Members[registrar.Failed], "Refused by the mail server (see 'hustings roll list --undelivered')"},

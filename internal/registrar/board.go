@@ -36,6 +36,8 @@ type boardView struct {
 	Versions map[int]int `json:"versions"`
 
 	log *record.Log
+	// least is a size that the log is known to have reached.
+	least int64
 }
 
 // loadBoard returns the saved view, or an empty one if that is missing or damaged.
@@ -67,7 +69,11 @@ func (b *Book) sync(ctx context.Context) error {
 		b.board = b.loadBoard()
 	}
 	v := b.board
+	v.least = max(v.least, b.longestLog(ctx))
 	checkpoint, err := v.log.Latest(ctx)
+	for err == nil && checkpoint.N < v.least {
+		checkpoint, err = v.log.Next(ctx)
+	}
 	if err == nil {
 		err = v.log.Read(ctx, checkpoint, v.Read, func(_ int64, entries [][]byte) error { return v.apply(b, entries) })
 	}
@@ -83,9 +89,30 @@ func (b *Book) sync(ctx context.Context) error {
 	}
 	if published := v.Lengths[b.id.Self.Index]; published > min(b.journal.owned, len(b.rows)) {
 		return fmt.Errorf("the board has %d slots from %s that %s does not know of, so its codes would go to the wrong members: "+
-			"restore the folder from a backup, or import into a new one with another registrar's slot file", published, b.id.Self, b.dir)
+			"restore the folder from a backup, or import into a new one with --slots and the slot file", published, b.id.Self, b.dir)
 	}
 	return nil
+}
+
+// longestLog returns the longest signed size among the first majority of
+// replicas to answer. Any one replica may lag, and hide a claim or a reissue.
+func (b *Book) longestLog(ctx context.Context) (longest int64) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	replicas := b.id.Peers(election.Board)
+	sizes := make(chan int64, len(replicas))
+	for i := range replicas {
+		go func() {
+			checkpoint, _ := record.NewLog(b.id.Election, replicas[i:i+1]).Latest(ctx) // A failure counts as no answer.
+			sizes <- checkpoint.N
+		}()
+	}
+	for asked, heard := 0, 0; asked < len(replicas) && heard < election.Majority(len(replicas)); asked++ {
+		if size := <-sizes; size > 0 {
+			longest, heard = max(longest, size), heard+1
+		}
+	}
+	return longest
 }
 
 func (v *boardView) apply(b *Book, entries [][]byte) error {
@@ -148,8 +175,4 @@ func (b *Book) state(slot int) State {
 func (b *Book) code(slot int) election.Code { return b.codes.Code(slot, b.board.Versions[slot]) }
 
 // witness makes the next sync read at least as far as a receipt.
-func (b *Book) witness(r *record.Receipt) {
-	if r.Checkpoint.N > b.board.log.Seen().N {
-		b.board.log.Recall(r.Checkpoint)
-	}
-}
+func (b *Book) witness(r *record.Receipt) { b.board.least = max(b.board.least, r.Checkpoint.N) }

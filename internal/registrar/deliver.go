@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"hustings/internal/durable"
 	"hustings/internal/registrar/letter"
@@ -46,7 +47,7 @@ func (b *Book) prepare(ctx context.Context, o letter.Options) (*letter.Form, err
 		return nil, errors.New("the poll has closed, so a code is of no use")
 	}
 	if slices.Min(b.board.Lengths) == 0 {
-		return nil, fmt.Errorf("nobody is on the roll yet: %v must first run 'hustings roll publish'", b.behind())
+		return nil, fmt.Errorf("nobody is on the roll yet: %s must first run 'hustings roll publish'", strings.Join(b.behind(), " and "))
 	}
 	return letter.NewForm(b.id.Election, b.id.Network, b.id.Self.Index, b.board.Deadline, o)
 }

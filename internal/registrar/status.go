@@ -17,7 +17,7 @@ type Status struct {
 	// NeedLetters counts the members who are waiting and have no email address.
 	NeedLetters int `json:"need_letters"`
 	// Behind lists the registrars who have published fewer slots than the book has.
-	Behind []election.Party `json:"behind"`
+	Behind []string `json:"behind"`
 }
 
 // Status reads the board, and counts the members.
@@ -38,11 +38,11 @@ func (b *Book) Status(ctx context.Context) (Status, error) {
 	return s, nil
 }
 
-func (b *Book) behind() []election.Party {
-	parties := []election.Party{}
+func (b *Book) behind() []string {
+	parties := []string{}
 	for i, length := range b.board.Lengths {
 		if length < len(b.rows) {
-			parties = append(parties, election.Party{Role: election.Registrar, Index: i})
+			parties = append(parties, election.Party{Role: election.Registrar, Index: i}.String())
 		}
 	}
 	return parties

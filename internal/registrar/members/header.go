@@ -51,7 +51,8 @@ func simplify(heading string) string {
 // and a column of names or email addresses.
 func parseHeader(text string, separator rune) *header {
 	cells, err := newCSV(strings.NewReader(text), separator).Read()
-	if err != nil {
+	// UTF-16 without a mark has a zero byte beside each letter.
+	if err != nil || strings.Contains(strings.Join(cells, ""), "\x00") {
 		return nil
 	}
 	h := &header{separator: separator, width: len(cells)}
@@ -107,7 +108,11 @@ func (l *List) findHeader(lines []string) *header {
 		}
 		rest = rest[len(line):]
 	}
-	l.spoil(1, `there is no header: one of the first rows must name the columns, as in "id,name,email"`)
+	if slices.ContainsFunc(lines, func(line string) bool { return strings.Contains(line, "\x00") }) {
+		l.spoil(1, "the file is not UTF-8 text or UTF-16 with a byte-order mark, and may be a workbook: %s", saveAs)
+	} else {
+		l.spoil(1, `there is no header: one of the first rows must name the columns, as in "id,name,email"`)
+	}
 	return nil
 }
 

@@ -45,10 +45,6 @@ func Read(r io.Reader) (*List, error) {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	if bytes.IndexByte(head, 0) >= 0 {
-		l.spoil(1, "the file is neither UTF-8 text nor UTF-16 with a byte-order mark, and may be a workbook: %s", saveAs)
-		return l, nil
-	}
 	source := &rowSource{Reader: text, lineEnd: '\n'}
 	if bytes.Count(head, []byte("\r")) > bytes.Count(head, []byte("\n")) &&
 		!bytes.Contains(head, []byte("\r\n")) {
@@ -136,7 +132,9 @@ func (l *List) readRows(source *rowSource, h *header) error {
 			l.spoil(line, `column %d holds an email address, but no column is headed "email": rename it`, column+1)
 			return nil
 		}
-		if m, err := h.member(cells); err != nil {
+		if h.swallowsRows(cells) {
+			l.spoil(line, "a cell runs over several lines that look like other rows: look for a stray quotation mark")
+		} else if m, err := h.member(cells); err != nil {
 			l.refuse(line, "%v", err)
 		} else {
 			l.add(line, m)

@@ -46,6 +46,15 @@ func splitLines(s string) []string {
 	return slices.DeleteFunc(lines, func(line string) bool { return line == "" })
 }
 
+// swallowsRows reports whether an id, name or email address runs over several
+// lines with the separators of a whole row, as when two stray quotation marks pair up.
+func (h *header) swallowsRows(cells []string) bool {
+	return slices.ContainsFunc([]int{h.id, h.name, h.given, h.family, h.email}, func(i int) bool {
+		text := trim(cell(cells, i))
+		return strings.Contains(text, "\n") && strings.Count(text, string(h.separator)) >= h.width-1
+	})
+}
+
 // member reads a row that is not empty.
 func (h *header) member(cells []string) (Member, error) {
 	m := Member{ID: trim(cell(cells, h.id)), Name: cell(cells, h.name), Email: trim(cell(cells, h.email))}
@@ -58,8 +67,8 @@ func (h *header) member(cells []string) (Member, error) {
 	} else if h.given < 0 && !strings.Contains(m.Name, trim(cell(cells, h.family))) {
 		m.Name += "\n" + cell(cells, h.family) // Beside a surname, "name" is the given name.
 	}
-	if _, later, ok := strings.Cut(cell(cells, h.name), "\n"); ok && strings.ContainsRune(later, h.separator) {
-		return m, errors.New("the name runs over several lines that look like other rows: look for a stray quotation mark")
+	if i := strings.IndexFunc(m.Name, func(r rune) bool { return unicode.IsControl(r) && !unicode.IsSpace(r) }); i >= 0 {
+		return m, fmt.Errorf("the name holds the control character %U", []rune(m.Name[i:])[0])
 	}
 	m.Name = strings.Join(splitLines(m.Name), " ")
 	var address []string

@@ -78,6 +78,7 @@ func Start(t testing.TB, options Options) *Server {
 	s := &Server{options: options}
 	server := smtp.NewServer(smtp.BackendFunc(func(c *smtp.Conn) (smtp.Session, error) { return &session{Server: s, conn: c}, nil }))
 	server.ErrorLog = log.New(io.Discard, "", 0)
+	server.AllowInsecureAuth = true // To insist on TLS is the client's job.
 	scheme, user := "smtp://", ""
 	if options.StartTLS || options.ImplicitTLS {
 		// httptest has a certificate for 127.0.0.1, and gives it out only this way.

@@ -1,0 +1,62 @@
+package main
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"hustings/internal/election"
+	"hustings/internal/registrar/smtptest"
+	"hustings/voter/votertest"
+)
+
+func TestRollCommands(t *testing.T) {
+	poll := votertest.StartWithoutRoll(t, election.TestSmall)
+	term := terminal{t: t, dir: t.TempDir()}
+	mail := smtptest.Start(t, smtptest.Options{User: "desk", Password: "secret"})
+	mail.Reject("bo@example.org")
+	in := func(name string) string { return filepath.Join(term.dir, name) }
+	words := strings.NewReplacer(
+		"LIST", term.write("members.csv", "id,name,email\n1,Ann,ann@example.org\n2,=Bo,bo@example.org\n3,Cy,\n4,Di,\n"),
+		"SLOTS", in("slots.txt"), "OUT", in("out"), "URL", mail.URL, "PASSWORD", term.write("password", "secret\n"),
+	)
+	files := []string{"--allow-insecure", "--manifest", term.write("manifest.json", string(poll.Bytes)), "--network", term.write("network.json", string(poll.Network.Bytes()))}
+	for i, name := range []string{"first", "second"} {
+		if err := poll.Registrar(i).Key.Save(in(name)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	const smtp = " --smtp URL --smtp-no-tls --smtp-password-file PASSWORD --from vote@example.org"
+	for _, step := range []struct {
+		who, command, want string
+		fails              bool
+	}{
+		{"first", "status", "no members have been imported", true},
+		{"first", "import LIST", "Members added: 4.", false},
+		{"first", "slots --out SLOTS", "Wrote 4 slots", false},
+		{"first", "publish", "all 4 slots", false},
+		{"first", "send" + smtp, "registrar:2 must first run", true},
+		{"second", "import LIST --slots SLOTS", "Members added: 4.", false},
+		{"second", "publish", "all 4 slots", false},
+		{"second", "strike 4", "struck off the roll: 1.", false},
+		{"first", "send" + smtp, "Mails sent: 1 of 2. Refused: 1.", true},
+		{"first", "list --undelivered", "reason\n2,'=Bo,bo@example.org,,failed,550 no such mailbox\n3,Cy,,,waiting,\n", false},
+		{"first", "letters --out OUT", "Codes written: 2.", false},
+		{"first", "reissue 1", "Codes replaced: 1.", false},
+		{"first", "send" + smtp, "Mails sent: 1 of 1.", false},
+		{"first", "send --member 3" + smtp, "no email address", true},
+		{"first", "remind" + smtp, "Mails sent: 1 of 2.", true},
+		{"first", "status --json", `"mailed":1,"printed":2,"struck":1`, false},
+		{"second", "export --out OUT", "codes-0001.csv", false},
+	} {
+		args := strings.Fields(step.command)
+		for i := range args {
+			args[i] = words.Replace(args[i])
+		}
+		args = append(append(args, files...), "--keys", in(step.who), "--data", in(step.who+"-roll"))
+		out := term.run(newRollCommand(), "", args...)
+		if (out.failure != "") != step.fails || !strings.Contains(out.stdout+out.stderr+out.failure, step.want) {
+			t.Fatalf("%s: roll %s: got %+v, want %q", step.who, step.command, out, step.want)
+		}
+	}
+}
