@@ -9,9 +9,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/crypto/chacha20poly1305"
 
+	"hustings/internal/crypto/group"
 	"hustings/internal/durable"
 	"hustings/internal/election"
 )
@@ -27,8 +29,10 @@ type sealingFile struct {
 	Key     election.Hash `json:"key"`
 }
 
+const sealingSuffix = ".sealing"
+
 func sealingPath(keys string, id election.Hash) string {
-	return filepath.Join(keys, id.String()+".sealing")
+	return filepath.Join(keys, id.String()+sealingSuffix)
 }
 
 // openSealer reads the election's sealing key from a key folder, and draws one
@@ -73,7 +77,11 @@ func (s sealer) open(sealed, context []byte) ([]byte, bool) {
 }
 
 // seedContext is an attempt's whole statement, so a seed opens for no other.
-func seedContext(e *election.Election, a election.Attempt) []byte {
+//
+// The election's identity does not fix the joint key: a forked log can hold a
+// second key from a dishonest mixer. One seed's outputs under two keys would
+// give that mixer the permutation.
+func seedContext(e *election.Election, jointKey []group.Element, a election.Attempt) []byte {
 	a.Sealed = nil
-	return append(e.ID[:len(e.ID):len(e.ID)], e.Encode(&a)...)
+	return slices.Concat(e.ID[:], group.Join(jointKey), e.Encode(&a))
 }

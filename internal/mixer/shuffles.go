@@ -118,7 +118,7 @@ func (m *mixer) precompute(ctx context.Context, s sight, next *spare) {
 // begin seals a fresh seed to the statement of a place, and makes that attempt.
 func (m *mixer) begin(ctx context.Context, s sight, at place, fresh *spare) error {
 	a := &election.Attempt{Mixer: m.Self.Index, Number: len(s.attempts[m.Self]) + 1, Shuffling: m.Statement(at.position, m.List(at.input))}
-	a.Sealed = m.sealer.seal(fresh.seed[:], seedContext(m.Election, *a))
+	a.Sealed = m.sealer.seal(fresh.seed[:], seedContext(m.Election, s.Mix.Keys.Ballot, *a))
 	m.report.precomputed(0)
 	m.report.note("attempt begun", time.Time{}, "attempt", a.Number, "position", a.Position)
 
@@ -140,7 +140,7 @@ func (m *mixer) begin(ctx context.Context, s sight, at place, fresh *spare) erro
 
 // resume goes on with an attempt that an earlier run of the mixer began.
 func (m *mixer) resume(ctx context.Context, s sight, a *election.Attempt) error {
-	seed, ok := m.sealer.open(a.Sealed, seedContext(m.Election, *a))
+	seed, ok := m.sealer.open(a.Sealed, seedContext(m.Election, s.Mix.Keys.Ballot, *a))
 	if !ok || len(seed) != len(spare{}.seed) {
 		return m.end(ctx, a, errSealLost)
 	}
@@ -150,7 +150,7 @@ func (m *mixer) resume(ctx context.Context, s sight, a *election.Attempt) error 
 
 // The reasons to abandon an attempt, beside trustee.ErrOwnProof.
 var (
-	errSealLost = errors.New("its seed was sealed under a key that this mixer no longer has")
+	errSealLost = errors.New("its seed was sealed under a key that this mixer no longer has, or in another log")
 	errOutdated = errors.New("its input or its position is no longer the mixer's")
 )
 
