@@ -78,7 +78,8 @@ func newEraseCommand() *cobra.Command {
 		Use:   "erase",
 		Short: "Destroy this mixer's secrets, once the result is final",
 		Long: "Checks that the board holds the final result, then overwrites and deletes the mixer's\n" +
-			"key and sealing key. Stop the mixer first. The key then serves no other election either.",
+			"key and sealing key. Stop the mixer first. A key that has served another election\n" +
+			"stays until that one is erased too.",
 	}
 	partyFlags(cmd, &files)
 	cmd.Flags().StringVar(&data, "data", "data", "the data `folder`")

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"hustings/internal/durable"
 	"hustings/internal/election"
@@ -16,6 +17,9 @@ import (
 
 // ErrNotFinal refuses to erase secrets that the count may still need.
 var ErrNotFinal = errors.New("the board shows no final result, and the count may still need this mixer's secrets")
+
+// ErrKeyInUse refuses to erase a key from which another election's secrets derive.
+var ErrKeyInUse = errors.New("the mixer's key is not erased, since another election may need it to count")
 
 // Erase destroys the secrets in a mixer's key folder, and the steps in its data
 // folder, if the board proves that the result is final.
@@ -31,10 +35,25 @@ func Erase(ctx context.Context, id *node.Identity, keys, data string) error {
 	if err := errors.Join(shred(sealingPath(keys, id.Election.ID)), os.RemoveAll(stepsRoot(data))); err != nil {
 		return err
 	}
+	if err := errors.Join(durable.SyncDir(keys), checkUnused(keys)); err != nil {
+		return err
+	}
 	if err := shred(filepath.Join(keys, party.KeyFile)); err != nil {
 		return err
 	}
 	return durable.SyncDir(keys)
+}
+
+// checkUnused refuses a key folder that still holds a sealing key.
+func checkUnused(keys string) error {
+	files, err := os.ReadDir(keys)
+	for _, f := range files {
+		if other, ok := strings.CutSuffix(f.Name(), sealingSuffix); ok {
+			return fmt.Errorf("%w: erase election %s too once it has its result, or, if it was called off, delete %s and erase again",
+				ErrKeyInUse, other, filepath.Join(keys, f.Name()))
+		}
+	}
+	return err
 }
 
 // shred overwrites a file and deletes it. A disk that remaps writes may keep the old bytes.

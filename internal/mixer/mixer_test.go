@@ -137,7 +137,13 @@ func TestEraseWaitsForTheResult(t *testing.T) {
 	c.StopPoll()
 	c.Verify()
 	c.Stop(0)
-	c.Check(mixer.Erase(c.Ctx, id, keys, data))
+	other := filepath.Join(keys, election.Hash{1}.String()+".sealing")
+	c.Check(os.WriteFile(other, nil, 0o600))
+	if err := mixer.Erase(c.Ctx, id, keys, data); !errors.Is(err, mixer.ErrKeyInUse) {
+		t.Fatalf("erasing a key that serves another election gave %v", err)
+	}
+	_, err := party.Load(keys)
+	c.Check(errors.Join(err, os.Remove(other), mixer.Erase(c.Ctx, id, keys, data)))
 	left, err := filepath.Glob(filepath.Join(keys, "*"))
 	c.Check(err)
 	for _, path := range left {
