@@ -2,6 +2,7 @@ package voter
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -21,11 +22,14 @@ import (
 // The files of a wallet.
 const (
 	secretFile = "secret"
+	// signatureFile holds the issuers' signature on the secret's credential.
+	signatureFile = "signature"
 	// pendingFile holds the encryption from before it is sent until it has a receipt.
 	pendingFile = "pending"
 	receiptFile = "receipt"
 
-	secretHeader = "hustings voter secret, version 1\n"
+	secretHeader    = "hustings voter secret, version 1\n"
+	signatureHeader = "hustings voter signature, version 1\n"
 )
 
 // Wallet is the folder in which a device keeps one member's progress, so that a
@@ -112,17 +116,40 @@ func (w *Wallet) Unfinished(marks Marks) *Encryption {
 	return x
 }
 
-// Claim obtains the member's credential. It stores the secret before it sends anything.
+// Claim obtains the member's credential. It stores the secret before it sends
+// anything, and sends nothing once it has the signature: a claim names the slot,
+// so repeating it just before the cast would undo an early one.
 func (w *Wallet) Claim(ctx context.Context) (Credential, error) {
 	secret, err := w.Secret()
 	if err != nil {
 		return Credential{}, err
 	}
+	if credential, ok := w.stored(secret); ok {
+		return credential, nil
+	}
 	claim, err := w.client.NewClaim(ctx, secret, w.codes)
 	if err != nil {
 		return Credential{}, err
 	}
-	return w.client.Obtain(ctx, claim, AnyNode)
+	credential, err := w.client.Obtain(ctx, claim, AnyNode)
+	if err != nil {
+		return Credential{}, err
+	}
+	text := fmt.Appendf(nil, "%s%x\n", signatureHeader, credential.Signature)
+	return credential, durable.WriteFile(filepath.Join(w.dir, signatureFile), text, 0o600)
+}
+
+// stored returns the credential if the wallet has a good signature for it. The
+// issuers replace one that is missing or damaged.
+func (w *Wallet) stored(secret Secret) (Credential, bool) {
+	data, _ := record.ReadFile(filepath.Join(w.dir, signatureFile), 1<<10)
+	raw, err := hex.DecodeString(strings.TrimSpace(strings.TrimPrefix(string(data), signatureHeader)))
+	if err != nil || len(raw) != len(blindsig.Signature{}) {
+		return Credential{}, false
+	}
+	credential := secret.Credential(w.client.e)
+	credential.Signature = blindsig.Signature(raw)
+	return credential, w.client.keys.Verifier.Verify(credential.Key, credential.Signature) == nil
 }
 
 // Vote claims the credential, casts the encryption and stores the receipt. In

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -82,6 +83,31 @@ func TestRecoveryCodeCarriesAVoteToAnotherDevice(t *testing.T) {
 	if home.Receipt().Index != receipt.Index {
 		t.Error("the first device did not keep the proof of the ballot that counts")
 	}
+}
+
+func TestC7AnEarlyClaimIsNotRepeatedAtTheCast(t *testing.T) {
+	t.Parallel()
+	b := newBooth(t, votertest.Start(t, election.TestSmall).Open())
+	dir, codes := t.TempDir(), b.NextMember()
+	early := must(b.Wallet(dir, codes))
+	credential := must(early.Claim(b.ctx))
+
+	// A signature that is well formed but wrong is fetched again.
+	file := filepath.Join(filepath.Dir(early.ReceiptPath()), "signature")
+	if err := os.WriteFile(file, fmt.Appendf(nil, "%x", b.credential().Signature), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if must(early.Claim(b.ctx)) != credential {
+		t.Fatal("the wallet took another credential's signature for its own")
+	}
+
+	for i := range b.Issuers {
+		b.Replace(t, election.Issuer, i, func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+			t.Error("an issuer saw the slot just before the cast")
+			honest.ServeHTTP(w, r)
+		})
+	}
+	must(must(b.Wallet(dir, codes)).Vote(b.ctx, must(b.Encrypt(someMarks)), 0))
 }
 
 func TestNothingIsSentWithoutAStoredSecret(t *testing.T) {
