@@ -74,7 +74,7 @@ processes can do there. The shared client kept 4,096 claims under way. They time
 | --- | --- |
 | Run the replicas at a higher priority | Not tried: it would hide the fault, not fix it. |
 | Longer election timeouts | Not tried: every failover would pay for it. |
-| **The client sizes its window by how fast it is answered** | 130 to 150 voters a second throughout, and all 36,000 served through 15 faults in 331 s. |
+| **The client sizes its window by how fast it is answered** | About 130 voters a second throughout, and all 36,000 served through 15 faults in 320 s. |
 
 The window helps only voters who share a client. Voters on their own devices are held back by the nodes' limits and
 their own pauses, which no rehearsal has tried on starved replicas.
