@@ -39,7 +39,7 @@ func (s *State) ClosedPoll() (ClosedPoll, bool) {
 }
 
 // Resume returns the state that follows a closed poll. It knows no slot or
-// credential, and of the notices before the close only the keys.
+// credential, and of the notices so far only the keys and the close.
 func Resume(e *Election, poll ClosedPoll) (*State, error) {
 	s := NewState(e)
 	for _, kept := range poll.Keys {
@@ -53,6 +53,7 @@ func Resume(e *Election, poll ClosedPoll) (*State, error) {
 	if s.setup.keys == nil || poll.Summary.Phase != Mixing {
 		return nil, errors.New("the closed poll lacks its keys or its close")
 	}
+	s.notices = append(s.notices, Notice{Index: poll.Summary.Size - 1, Entry: &Close{poll.Summary.Deadline}})
 	s.summary = poll.Summary
 	s.summary.Struck = 0 // Of a roll that is no longer known.
 	return s, nil

@@ -88,4 +88,7 @@ func TestResumedStateGoesOnAlike(t *testing.T) {
 	if got := resumed.Summary(); got.Phase != election.Final || got.Size != int64(len(p.Entries)) || resumed.Keys().Ballot[0] != p.State.Keys().Ballot[0] {
 		t.Errorf("the resumed state ends as %+v", got)
 	}
+	if again, _ := resumed.ClosedPoll(); again.Summary.Size != poll.Summary.Size || again.Summary.Phase != election.Mixing {
+		t.Errorf("the resumed state puts the close at %+v, not %+v", again.Summary, poll.Summary)
+	}
 }
