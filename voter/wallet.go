@@ -16,6 +16,7 @@ import (
 
 	"hustings/internal/crypto/blindsig"
 	"hustings/internal/durable"
+	"hustings/internal/election"
 	"hustings/internal/record"
 )
 
@@ -57,13 +58,41 @@ func (w *Wallet) ReceiptPath() string { return filepath.Join(w.dir, receiptFile)
 // Secret returns the wallet's secret, which it draws and stores the first time.
 func (w *Wallet) Secret() (Secret, error) { return w.keepFirst(NewSecret()) }
 
+// ErrOtherSecret refuses a recovery code that is not the member's.
+var ErrOtherSecret = errors.New("these voting codes were not used with this recovery code: it may be another member's, and codes that are still unused need none")
+
 // Restore stores a secret from another device. It never replaces an earlier one.
-func (w *Wallet) Restore(secret Secret) error {
+// The secret must be the one that claimed the member's slot: claiming with another
+// member's would spend the slot on a credential that is already theirs.
+func (w *Wallet) Restore(ctx context.Context, secret Secret) error {
+	if _, ok := w.stored(secret); !ok {
+		if err := w.checkClaimed(ctx, secret); err != nil {
+			return err
+		}
+	}
 	kept, err := w.keepFirst(secret)
 	if err == nil && kept != secret {
 		return fmt.Errorf("%s already holds a different secret for this member: use another folder", w.dir)
 	}
 	return err
+}
+
+func (w *Wallet) checkClaimed(ctx context.Context, secret Secret) error {
+	own, err := w.client.blinding.Do(ctx, secret)
+	if err != nil {
+		return err
+	}
+	receipt, err := w.client.FindClaim(ctx, w.codes[0].Slot)
+	if err != nil {
+		return fmt.Errorf("look up the claim: %w", err)
+	}
+	if receipt != nil {
+		entry, _ := w.client.e.Parse(receipt.Entry)
+		if claim, ok := entry.(*election.Claim); ok && claim.Blinded == own.request.Blinded() {
+			return nil
+		}
+	}
+	return ErrOtherSecret
 }
 
 // keepFirst stores secret unless the wallet has one, and returns the one it has.

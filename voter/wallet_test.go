@@ -70,10 +70,16 @@ func TestRecoveryCodeCarriesAVoteToAnotherDevice(t *testing.T) {
 		t.Errorf("a claim with another secret gave %v", err)
 	}
 	secret := must(voter.ParseRecoveryCode(b.Poll.Election, strings.ToLower(must(home.Secret()).RecoveryCode(b.Poll.Election))))
-	if stranger.Restore(secret) == nil {
+	if stranger.Restore(b.ctx, secret) == nil {
 		t.Error("an earlier secret was replaced")
 	}
-	if err := away.Restore(secret); err != nil {
+	if err := must(b.Wallet(t.TempDir(), b.NextMember())).Restore(b.ctx, secret); !errors.Is(err, voter.ErrOtherSecret) {
+		t.Errorf("a member with an unclaimed slot took another's secret: %v", err)
+	}
+	if err := away.Restore(b.ctx, voter.NewSecret()); !errors.Is(err, voter.ErrOtherSecret) {
+		t.Errorf("a secret that made no claim gave %v", err)
+	}
+	if err := away.Restore(b.ctx, secret); err != nil {
 		t.Fatal(err)
 	}
 	receipt := must(away.Vote(b.ctx, must(b.Encrypt(someMarks)), 0))

@@ -76,7 +76,7 @@ func (o *voteOptions) run(cmd *cobra.Command) error {
 	if o.check {
 		return o.checkSlot(cmd, client, codes[0].Slot)
 	}
-	wallet, err := o.openWallet(client, codes)
+	wallet, err := o.openWallet(cmd.Context(), client, codes)
 	if err != nil {
 		return err
 	}
@@ -123,7 +123,7 @@ func (o *voteOptions) cast(cmd *cobra.Command, b *booth.Booth, client *voter.Cli
 	return printReceipt(cmd, e, receipt, wallet.ReceiptPath(), o.asJSON)
 }
 
-func (o *voteOptions) openWallet(client *voter.Client, codes []voter.Code) (*voter.Wallet, error) {
+func (o *voteOptions) openWallet(ctx context.Context, client *voter.Client, codes []voter.Code) (*voter.Wallet, error) {
 	if o.dir == "" {
 		base, err := os.UserConfigDir()
 		if err != nil {
@@ -139,7 +139,7 @@ func (o *voteOptions) openWallet(client *voter.Client, codes []voter.Code) (*vot
 	if err != nil {
 		return nil, err
 	}
-	return wallet, wallet.Restore(secret)
+	return wallet, wallet.Restore(ctx, secret)
 }
 
 func (o *voteOptions) claim(cmd *cobra.Command, b *booth.Booth, e *voter.Election, wallet *voter.Wallet) error {
