@@ -18,8 +18,10 @@ const NetworkVersion = 1
 // MaxNetworkSize is far above the size of any address book.
 const MaxNetworkSize = 1 << 20
 
-// Network is the address book. It is no part of the record and needs no trust,
-// since the manifest pins every key, so a machine can move during an election.
+// Network is the address book. It is no part of the record, so a machine can move
+// during an election. The manifest pins every key, so a false one forges nothing.
+// But whoever supplies a voter's can route both the claim and the cast to
+// themselves, and so learn which encrypted ballot is that voter's.
 type Network struct {
 	Version int                        `json:"version"`
 	Nodes   map[election.Party]Address `json:"nodes"`
