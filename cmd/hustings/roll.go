@@ -3,7 +3,6 @@ package main
 import (
 	"bufio"
 	"context"
-	"encoding/csv"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -18,8 +17,8 @@ import (
 	"hustings/internal/election"
 	"hustings/internal/node"
 	"hustings/internal/registrar"
-	"hustings/internal/registrar/letter"
 	"hustings/internal/registrar/members"
+	"hustings/internal/sheet"
 )
 
 func init() { register(newRollCommand) }
@@ -263,12 +262,10 @@ func newRollListCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		rows := csv.NewWriter(cmd.OutOrStdout())
-		_ = letter.WriteRow(rows, "id", "name", "email", "address", "state", "reason") // Error reports any failure.
+		rows := sheet.NewWriter(cmd.OutOrStdout(), "id", "name", "email", "address", "state", "reason")
 		for s := range list {
-			_ = letter.WriteRow(rows, s.ID, s.Name, s.Email, s.Address, string(s.State), s.Reason)
+			rows.InertRow(s.ID, s.Name, s.Email, s.Address, string(s.State), s.Reason)
 		}
-		rows.Flush()
-		return rows.Error()
+		return rows.Flush()
 	})
 }

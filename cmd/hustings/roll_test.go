@@ -40,7 +40,7 @@ func TestRollCommands(t *testing.T) {
 		{"second", "publish", "all 4 slots", false},
 		{"second", "strike 4", "struck off the roll: 1.", false},
 		{"first", "send" + smtp, "Mails sent: 1 of 2. Refused: 1.", true},
-		{"first", "list --undelivered", "reason\n2,'=Bo,bo@example.org,,failed,550 no such mailbox\n3,Cy,,,waiting,\n", false},
+		{"first", "list --undelivered", "reason\r\n2,'=Bo,bo@example.org,,failed,550 no such mailbox\r\n3,Cy,,,waiting,\r\n", false},
 		{"first", "letters --out OUT", "Codes written: 2.", false},
 		{"first", "reissue 1", "Codes replaced: 1.", false},
 		{"first", "send" + smtp, "Mails sent: 1 of 1.", false},

@@ -98,7 +98,7 @@ func (m *merger) matchEarlier(update bool) error {
 			continue
 		}
 		m.placed[i] = true
-		switch listed := m.list.Rows[i]; {
+		switch listed := m.list.Over(i, row); {
 		case listed == row:
 			m.Unchanged++
 		case listed.ID() != row.ID():

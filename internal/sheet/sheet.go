@@ -5,6 +5,8 @@ import (
 	"encoding/csv"
 	"errors"
 	"io"
+	"slices"
+	"strings"
 	"unicode"
 	"unicode/utf8"
 )
@@ -45,4 +47,16 @@ func Text(cell string) string {
 		return "'" + cell
 	}
 	return cell
+}
+
+// InertRow writes cells that a mail merge will print, such as ids. Unlike Text,
+// it puts an apostrophe only before what a spreadsheet would run as a formula.
+func (w *Writer) InertRow(cells ...string) {
+	cells = slices.Clone(cells)
+	for i, cell := range cells {
+		if strings.IndexAny(strings.TrimSpace(cell), "=+-@") == 0 {
+			cells[i] = "'" + cell
+		}
+	}
+	w.Row(cells...)
 }

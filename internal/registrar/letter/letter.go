@@ -7,7 +7,6 @@ import (
 	"cmp"
 	_ "embed"
 	"encoding/base64"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	html "html/template"
@@ -25,6 +24,7 @@ import (
 	"hustings/internal/record"
 	"hustings/internal/registrar/mailer"
 	"hustings/internal/registrar/members"
+	"hustings/internal/sheet"
 	"hustings/web"
 )
 
@@ -154,31 +154,9 @@ func WritePages(w io.Writer, letters iter.Seq[Letter]) error {
 
 // WriteMerge writes a CSV file with a row for each letter.
 func WriteMerge(w io.Writer, letters iter.Seq[Letter]) error {
-	// Without the byte-order mark, Excel and Word take UTF-8 for Windows-1252.
-	if _, err := io.WriteString(w, "\ufeff"); err != nil {
-		return err
-	}
-	rows := csv.NewWriter(w)
-	rows.UseCRLF = true
-	if err := WriteRow(rows, "id", "name", "email", "address", "code", "link", "fingerprint", "election", "closes", "also_needs_code_from"); err != nil {
-		return err
-	}
+	rows := sheet.NewWriter(w, "id", "name", "email", "address", "code", "link", "fingerprint", "election", "closes", "also_needs_code_from")
 	for l := range letters {
-		if err := WriteRow(rows, l.ID, l.Name, l.Email, l.Address, l.Code, l.Link, l.Fingerprint, l.Title, l.Closes, strings.Join(l.Others, "; ")); err != nil {
-			return err
-		}
+		rows.InertRow(l.ID, l.Name, l.Email, l.Address, l.Code, l.Link, l.Fingerprint, l.Title, l.Closes, strings.Join(l.Others, "; "))
 	}
-	rows.Flush()
-	return rows.Error()
-}
-
-// WriteRow writes a row for a spreadsheet to open. A cell that it would run as
-// a formula gets an apostrophe in front.
-func WriteRow(w *csv.Writer, cells ...string) error {
-	for i, cell := range cells {
-		if strings.IndexAny(strings.TrimSpace(cell), "=+-@") == 0 {
-			cells[i] = "'" + cell
-		}
-	}
-	return w.Write(cells)
+	return rows.Flush()
 }

@@ -109,8 +109,9 @@ type List struct {
 	// can tell how many members are missing.
 	Partial bool
 
-	lines []int32
-	index map[Key]int32
+	header *header
+	lines  []int32
+	index  map[Key]int32
 }
 
 // Len is the number of members.
@@ -123,6 +124,25 @@ func (l *List) Line(i int) int { return int(l.lines[i]) }
 func (l *List) Find(id string) (int, bool) {
 	i, ok := l.index[KeyOf(id)]
 	return int(i), ok
+}
+
+// Over returns the member at an index, with an earlier row's value for each
+// column that the file lacks.
+func (l *List) Over(i int, earlier Row) Row {
+	if l.Rows[i] == earlier {
+		return earlier
+	}
+	m, was, h := l.Rows[i].Member(), earlier.Member(), l.header
+	if max(h.name, h.given, h.family) < 0 {
+		m.Name = was.Name
+	}
+	if h.email < 0 {
+		m.Email = was.Email
+	}
+	if len(h.address) == 0 {
+		m.Address = was.Address
+	}
+	return m.Row()
 }
 
 // Err returns the list's problems, or nil if there are none.

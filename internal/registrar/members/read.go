@@ -55,6 +55,7 @@ func Read(r io.Reader) (*List, error) {
 	if h == nil {
 		return l, nil
 	}
+	l.header = h
 	if _, err := text.Discard(len(strings.Join(lines[:h.above], ""))); err != nil {
 		return nil, err
 	}

@@ -210,3 +210,16 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+func TestACorrectionKeepsWhatItHasNoColumnFor(t *testing.T) {
+	was := Member{"1", "Ann", "old@example.org", "1 Quay St\nLeith"}
+	for text, want := range map[string]Member{
+		"id,email\n1,new@example.org\n":     {"1", was.Name, "new@example.org", was.Address},
+		"id,name,address\n1,Nan,2 Low Rd\n": {"1", "Nan", was.Email, "2 Low Rd"},
+		"id,name,email\n1,Ann,\n":           {"1", "Ann", "", was.Address},
+	} {
+		if l, _ := read(t, text); l.Over(0, was.Row()).Member() != want {
+			t.Errorf("%q: got %q", text, l.Over(0, was.Row()))
+		}
+	}
+}
