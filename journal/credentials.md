@@ -36,7 +36,7 @@ is the spread.
 - **Our own constant-time ladder**, with the curve's endomorphism, complete formulas and signed 5-bit windows. gnark's field
   addition and inversion branch on their operands, so they are replaced. Its multiplication is assembly without branches
   on amd64 with ADX and on arm64; elsewhere its last subtraction branches, and an issuer should not run there. This was
-  judged from the source. No timing was measured for leaks.
+  judged from the source. [The review](cryptography-review.md#timing) has a rough timing test.
 - **Eight lanes.** "Add threshold blind BLS signatures and key generation" has the version with one element at a time, at 79 µs
   to verify and 126 to sign. The formulas are now generic over a vector, so both builds share them. A vector costs the same
   however few lanes are used, so batches of one or two take the portable path.
