@@ -23,7 +23,7 @@ async function compile(entry: string, options: BuildOptions = {}): Promise<strin
 
 const allow = (inline: string) => `'sha256-${createHash("sha256").update(inline).digest("base64")}'`;
 
-function page(title: string, script: string, style: string, extraPolicy: string[] = []): string {
+function page(title: string, script: string, style: string, extraPolicy: string[]): string {
   if (/<\/script|<!--/i.test(script) || /<\/style/i.test(style)) {
     throw new Error("the code holds text that would end its element");
   }
@@ -36,7 +36,6 @@ function page(title: string, script: string, style: string, extraPolicy: string[
     "img-src data:",
     "base-uri 'none'",
     "form-action 'none'",
-    "require-trusted-types-for 'script'",
     ...extraPolicy,
   ];
   return `<!doctype html>
@@ -61,10 +60,16 @@ function page(title: string, script: string, style: string, extraPolicy: string[
 
 /** Builds the voting page. */
 export async function votingPage(): Promise<string> {
-  return page("Vote", await compile("vote/main.tsx"), await compile("vote/style.css"), ["trusted-types 'none'"]);
+  return page("Vote", await compile("vote/main.tsx"), await compile("vote/style.css"), [
+    "require-trusted-types-for 'script'",
+    "trusted-types 'none'",
+  ]);
 }
 
 /** Builds the public board page. */
 export async function boardPage(): Promise<string> {
-  return page("Public board", await compile("board/main.tsx"), await compile("board/style.css"));
+  const define = { WORKER_SOURCE: JSON.stringify(await compile("board/worker.ts")) };
+  return page("Public board", await compile("board/main.tsx", { define }), await compile("board/style.css"), [
+    "worker-src blob:",
+  ]);
 }

@@ -15,7 +15,7 @@ export interface Source {
   list?(): Promise<string[]>;
 }
 
-const TILE_WIDTH = 256;
+export const TILE_WIDTH = 256;
 
 /** No file of a record is larger than a full bundle of the longest entries. */
 export const MAX_FILE_SIZE = TILE_WIDTH * (2 + 65535);

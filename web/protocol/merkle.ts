@@ -11,7 +11,7 @@ function nodeHash(left: Uint8Array, right: Uint8Array): Uint8Array {
 }
 
 /** Returns the number of leaves on the left of a tree with 2 to 2³² leaves. */
-function leftSize(size: number): number {
+export function leftSize(size: number): number {
   return 2 ** (31 - Math.clz32(size - 1));
 }
 

@@ -1,3 +1,26 @@
+/** The voting page. docs/voter.md describes it as a member sees it. */
 import { render } from "preact";
+import { hasRandomness } from "../client/secret.ts";
+import { Site } from "../ui/site.tsx";
+import { chooseLanguage, languages, Text, TextContext } from "../ui/text.tsx";
+import { Lobby } from "./lobby.tsx";
+import { Message } from "./screen.tsx";
 
-render(<main>This page is not ready yet.</main>, document.body);
+function NoRandomness() {
+  const text = new Text(chooseLanguage(navigator.languages, languages()));
+  Object.assign(document.documentElement, { lang: text.locale, dir: text.dir });
+  return (
+    <TextContext.Provider value={text}>
+      <main class="wrap">
+        <Message tone="bad" title="randomTitle" text="randomText" />
+      </main>
+    </TextContext.Provider>
+  );
+}
+
+const page = hasRandomness() ? (
+  <Site>{(board, codes) => <Lobby board={board} linked={codes} />}</Site>
+) : (
+  <NoRandomness />
+);
+render(page, document.body.appendChild(document.createElement("div")));

@@ -1,0 +1,39 @@
+import { Fact } from "../ui/parts.tsx";
+import { useText } from "../ui/text.tsx";
+import { Chart } from "./chart.tsx";
+import { Panel } from "./panel.tsx";
+import type { Status, Turnout } from "./watch.ts";
+
+function TurnoutChart({ points }: { points: readonly Turnout[] }) {
+  const { t, time } = useText();
+  const [first, last] = [points[0], points.at(-1)];
+  if (!first || !last || last.time <= first.time) return <p class="muted">{t("turnoutNone")}</p>;
+  const span = last.time - first.time;
+  const format: Intl.DateTimeFormatOptions =
+    span < 3600 ? { timeStyle: "medium" } : { day: "numeric", month: "short", hour: "2-digit", minute: "2-digit" };
+  const [start, end] = [time(first.time, format), time(last.time, format)];
+  return (
+    <Chart
+      lines={[{ style: "area", points: points.map((point) => [(point.time - first.time) / span, point.ballots]) }]}
+      labels={[start, end]}
+      description={t("turnoutChart", { from: first.ballots, to: last.ballots, start, end })}
+    />
+  );
+}
+
+export function TurnoutPanel({ status: { members, claims, ballots, turnout } }: { status: Status }) {
+  const { t, number, locale } = useText();
+  const percent = new Intl.NumberFormat(locale, { style: "percent", maximumFractionDigits: 1 });
+  return (
+    <Panel title={t("turnout")}>
+      <dl class="facts figures">
+        <Fact label="turnout">{percent.format(ballots / Math.max(1, members))}</Fact>
+        <Fact label="ballots">{number(ballots)}</Fact>
+        <Fact label="credentials">{number(claims)}</Fact>
+        <Fact label="members">{number(members)}</Fact>
+      </dl>
+      <TurnoutChart points={turnout ?? []} />
+      <p class="muted">{t("turnoutSource")}</p>
+    </Panel>
+  );
+}

@@ -1,0 +1,156 @@
+/** Finds an election, and reads its board. Whatever a receipt can prove is checked. */
+import { sha256 } from "@noble/hashes/sha2.js";
+import { equalBytes, fromUtf8, hex } from "../protocol/bytes.ts";
+import { verifyReceipt, type Checkpoint, type Receipt } from "../protocol/checkpoint.ts";
+import type { Code } from "../protocol/code.ts";
+import { parseEntry, type Entry, type Kind } from "../protocol/entry.ts";
+import { jointKeys, type Keys } from "../protocol/keys.ts";
+import { majority } from "../protocol/lists.ts";
+import { loadElection, MAX_MANIFEST_SIZE, partyName, type Election, type Role } from "../protocol/manifest.ts";
+import { readUrl } from "./link.ts";
+import { call, first, MAX_RECEIPT_SIZE, NoAnswer, parseJson, persist, Refusal } from "./nodes.ts";
+
+const MAX_NETWORK_SIZE = 2 ** 20;
+const MAX_LIST_SIZE = 16 * 2 ** 20;
+
+/** An entry that a checked receipt shows to be in the log. */
+export interface Proved<K extends Kind> {
+  readonly text: string;
+  readonly receipt: Receipt;
+  readonly entry: Entry<K>;
+}
+
+/** Checks a receipt for an entry of one kind, or throws. */
+export function prove<K extends Kind>(election: Election, kind: K, text: string): Proved<K> {
+  const receipt = verifyReceipt(election, text);
+  const entry = parseEntry(election, receipt.entry);
+  if (entry.kind !== kind) throw new RangeError(`the receipt is for a ${entry.kind} entry`);
+  return { text, receipt, entry: entry as Entry<K> };
+}
+
+/** How far the poll has come, and its deadline. */
+export interface Poll {
+  readonly phase: "early" | "open" | "closing" | "closed";
+  readonly deadline: number;
+}
+
+/** The servers hold an election, but not one to vote in. */
+export class WrongElection extends Error {
+  constructor(readonly insecure: boolean) {
+    super(insecure ? "the election is on an insecure suite" : "the manifest is not that of the election named");
+  }
+}
+
+type AddressBook = Partial<Record<string, { public?: string }>>;
+
+export class Board {
+  private knownKeys?: Keys;
+
+  private constructor(
+    readonly election: Election,
+    private readonly book: AddressBook,
+  ) {}
+
+  /** Asks each of some replicas once for the election whose identity starts with the given bytes. */
+  static async find(urls: readonly string[], identity: Uint8Array, signal: AbortSignal): Promise<Board> {
+    let wrong: WrongElection | undefined;
+    async function ask(url: string, signal: AbortSignal) {
+      const [manifest, network] = await Promise.all([
+        call(`${url}/manifest`, MAX_MANIFEST_SIZE, signal),
+        call(`${url}/network`, MAX_NETWORK_SIZE, signal),
+      ]);
+      if (!equalBytes(sha256(manifest).subarray(0, identity.length), identity))
+        throw (wrong = new WrongElection(false));
+      const election = loadElection(manifest);
+      if (election.suite.name !== "production") throw (wrong = new WrongElection(true));
+      const board = new Board(election, (parseJson(network) as { nodes: AddressBook }).nodes);
+      if (board.urls("board").size === 0) throw new NoAnswer("the address book has no replica");
+      return board;
+    }
+    try {
+      return await first({ urls: new Map(urls.entries()), ask, belief: Infinity }, signal);
+    } catch (error) {
+      throw wrong ?? error;
+    }
+  }
+
+  /** Returns the public URL of each node of a role that has one, by its index. */
+  urls(role: Role): Map<number, string> {
+    return new Map(
+      this.election.cards[role].flatMap((_, index) => {
+        const url = readUrl(this.book[partyName(role, index)]?.public ?? "");
+        return url ? [[index, url] as const] : [];
+      }),
+    );
+  }
+
+  /** Asks the replicas, each at most once, until `read` accepts an answer or a majority give one refusal. */
+  get<T>(path: string, limit: number, read: (body: Uint8Array) => T, signal: AbortSignal): Promise<T> {
+    const ask = async (url: string, signal: AbortSignal) => read(await call(url + path, limit, signal));
+    return first({ urls: this.urls("board"), ask, belief: majority(this.election.cards.board.length) }, signal);
+  }
+
+  /** Gives `read` the parties' entries of some kinds, each of which is proved. */
+  entries<T>(kinds: readonly Kind[], read: (entries: Uint8Array[]) => T, signal: AbortSignal): Promise<T> {
+    const checked = new Map<string, Checkpoint>();
+    const proved = (body: Uint8Array) =>
+      (parseJson(body) as string[]).map((text) => verifyReceipt(this.election, text, checked).entry);
+    return this.get(`/entries?kind=${kinds.join(",")}`, MAX_LIST_SIZE, (body) => read(proved(body)), signal);
+  }
+
+  /** Returns the joint keys. It waits for them if they are not ready. */
+  async keys(signal: AbortSignal): Promise<Keys> {
+    const fetchKeys = () => this.entries(["confirm", "mixer-key"], (all) => jointKeys(this.election, all), signal);
+    return (this.knownKeys ??= await persist(fetchKeys, signal));
+  }
+
+  /** Returns the poll's state. That it has opened or closed is proved; that it has not opened is a majority's word. */
+  async poll(signal: AbortSignal): Promise<Poll> {
+    let deadline = this.election.manifest.closes;
+    const read = (encoded: Uint8Array[]): Poll => {
+      const entries = encoded.map((bytes) => parseEntry(this.election, bytes));
+      const has = (kind: Kind) => entries.some((entry) => entry.kind === kind);
+      for (const entry of entries) if (entry.kind === "extend") deadline = Math.max(deadline, entry.deadline);
+      if (!has("open")) throw new Refusal("too-early");
+      return { phase: has("close") ? "closed" : has("last-call") ? "closing" : "open", deadline };
+    };
+    try {
+      return await this.entries(["open", "extend", "last-call", "close"], read, signal);
+    } catch (error) {
+      if (!(error instanceof Refusal)) throw error;
+      return { phase: "early", deadline };
+    }
+  }
+
+  /**
+   * Returns the claim for the slot of some codes, if it has one, and otherwise may throw a Refusal of the codes. No
+   * replica can prove that there is no claim: if `sure`, that too takes a majority's word.
+   */
+  async claim(codes: readonly Code[], sure: boolean, signal: AbortSignal): Promise<Proved<"claim"> | undefined> {
+    const slot = codes[0]?.slot ?? 0;
+    const read = (body: Uint8Array) => {
+      const status = parseJson(body) as { on_roll: boolean; struck: boolean; versions: number[]; receipt?: string };
+      if (!status.on_roll || status.struck) throw new Refusal("not-on-roll");
+      if (codes.some((code) => code.version < (status.versions[code.registrar] ?? 0))) throw new Refusal("old-code");
+      if (!status.receipt && sure) throw new Refusal("unclaimed");
+      const claim = status.receipt ? prove(this.election, "claim", status.receipt) : undefined;
+      if (claim && claim.entry.slot !== slot) throw new RangeError("the receipt is for another slot");
+      return claim;
+    };
+    try {
+      return await this.get(`/slot/${slot}`, MAX_RECEIPT_SIZE, read, signal);
+    } catch (error) {
+      if (error instanceof Refusal && error.reason === "unclaimed") return undefined;
+      throw error;
+    }
+  }
+
+  /** Throws unless a replica shows this very ballot at the same place in the log. */
+  confirm({ entry, receipt }: Proved<"ballot">, signal: AbortSignal): Promise<void> {
+    const read = (body: Uint8Array) => {
+      const now = verifyReceipt(this.election, fromUtf8(body));
+      if (now.index !== receipt.index || !equalBytes(now.entry, receipt.entry)) throw new RangeError("another history");
+    };
+    return this.get(`/ballot/${hex(entry.credential)}`, MAX_RECEIPT_SIZE, read, signal);
+  }
+}

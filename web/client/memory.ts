@@ -1,0 +1,48 @@
+/** What a page remembers outside a wallet. Each thing is a convenience, so a browser that stores nothing is no error. */
+
+/** A reload takes less than this. A closed tab that someone else brings back takes more. */
+const RELOAD_MS = 10_000;
+/** The time that a member has between one letter's link and the next. */
+const NEXT_LETTER_MS = 15 * 60_000;
+const REPLICAS_MS = 30 * 24 * 3600_000;
+
+class Note {
+  constructor(
+    private readonly storage: () => Storage,
+    private readonly name: string,
+    private readonly lifetime: number,
+  ) {}
+
+  read(): string[] {
+    try {
+      const { until, lines } = JSON.parse(this.storage().getItem(this.name) ?? "") as {
+        until: number;
+        lines: string[];
+      };
+      if (Date.now() < until) return lines.map(String);
+      this.write([]);
+    } catch {
+      // There is no note.
+    }
+    return [];
+  }
+
+  write(lines: readonly string[]): void {
+    try {
+      if (lines.length === 0) this.storage().removeItem(this.name);
+      else this.storage().setItem(this.name, JSON.stringify({ until: Date.now() + this.lifetime, lines }));
+    } catch {
+      // The note is not kept.
+    }
+  }
+}
+
+/** Carries a member's codes across a reload of one tab. It is written only as the page is left. */
+export const acrossReload = new Note(() => sessionStorage, "hustings/v1/reload", RELOAD_MS);
+
+/** Carries some of a member's codes, never all, to the tab that the next letter's link opens. */
+export const acrossLetters = new Note(() => localStorage, "hustings/v1/letters", NEXT_LETTER_MS);
+
+/** An election's replicas, for when the one in the link is down. */
+export const knownReplicas = (election: string) =>
+  new Note(() => localStorage, `hustings/v1/replicas/${election}`, REPLICAS_MS);

@@ -1,0 +1,80 @@
+/** A real cluster for a test file, run by test/cluster/main.go from the program that `make build` made. */
+import assert from "node:assert/strict";
+import { execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+
+export const PROGRAM = fileURLToPath(new URL("../../bin/hustings", import.meta.url));
+
+export async function hustings(...args: string[]): Promise<string> {
+  return (await promisify(execFile)(PROGRAM, args)).stdout;
+}
+
+interface Venue {
+  election: string;
+  nodes: Record<string, { public: string }>;
+  codes: string[][];
+}
+
+export interface Member {
+  readonly codes: readonly string[];
+  readonly link: string;
+}
+
+export type Cluster = Awaited<ReturnType<typeof startCluster>>;
+
+/** Starts an election whose keys and roll are on their way, and whose poll opens at the first `next`. */
+export async function startCluster() {
+  const dir = mkdtempSync(join(tmpdir(), "hustings-web-"));
+  const child = spawn("go", ["run", "./cluster", PROGRAM, dir], {
+    cwd: fileURLToPath(new URL(".", import.meta.url)),
+    stdio: ["pipe", "pipe", "inherit"],
+  });
+  const exited = once(child, "exit");
+  const lines = createInterface(child.stdout)[Symbol.asyncIterator]();
+  async function answer() {
+    const line = await lines.next();
+    assert.ok(!line.done, "the cluster stopped");
+    return JSON.parse(line.value) as Venue;
+  }
+  async function order(line: string) {
+    child.stdin.write(`${line}\n`);
+    await answer();
+  }
+
+  const { election, nodes, codes } = await answer();
+  const url = (party: string) => nodes[party]?.public ?? assert.fail(`no node ${party}`);
+  const page = `${url("board:1")}/#e=${election}`;
+  return {
+    dir,
+    election,
+    page,
+    url,
+    urls: (role = "") =>
+      Object.keys(nodes)
+        .filter((party) => party.startsWith(role))
+        .map(url),
+    /** The flags with which a voter's command finds the election. */
+    flags: ["--board", url("board:2"), "--election", election],
+    /** Returns a member who has not been here before. */
+    member(): Member {
+      const own = codes.shift() ?? assert.fail("the roll is used up");
+      return { codes: own, link: page + own.map((code) => `&c=${code}`).join("") };
+    },
+    /** Opens the poll, or closes it and waits for the verified result. */
+    next: () => order("next"),
+    kill: (party: string) => order(`kill ${party}`),
+    restart: (party: string) => order(`restart ${party}`),
+    async stop() {
+      child.stdin.end();
+      const [status] = (await exited) as [number];
+      rmSync(dir, { recursive: true });
+      assert.equal(status, 0, "the cluster failed");
+    },
+  };
+}

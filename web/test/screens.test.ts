@@ -1,0 +1,219 @@
+/**
+ * Visits every screen of both pages. In each language, axe-core must find nothing and nothing may overflow sideways.
+ * With SCREENSHOTS=DIR, it also saves a picture of each.
+ */
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import axe from "axe-core";
+import type { Page } from "playwright-core";
+import { en } from "../locale/en.ts";
+import {
+  answer,
+  cast,
+  device,
+  downloaded,
+  heading,
+  launch,
+  mark,
+  PHONE,
+  press,
+  shows,
+  unfold,
+  USUAL,
+} from "./browser.ts";
+import { startCluster } from "./cluster.ts";
+
+const [cluster, browser] = await Promise.all([startCluster(), launch()]);
+after(() => Promise.all([browser.close(), cluster.stop()]));
+const boardPage = `${cluster.url("board:1")}/board`;
+
+/** The last is the one that the tests go on in. */
+const SETTINGS = [
+  { language: "es", viewport: { width: 320, height: 640 }, colorScheme: "light", textSize: "200%" },
+  { language: "ar", viewport: PHONE, colorScheme: "dark", textSize: "100%" },
+  { language: "en", viewport: { width: 1200, height: 800 }, colorScheme: "light", textSize: "100%" },
+] as const;
+
+async function inspect(page: Page, screen: string) {
+  await page.evaluate(`globalThis.axe ?? (() => { ${axe.source} })()`);
+  for (const { language, viewport, colorScheme, textSize } of SETTINGS) {
+    await page.setViewportSize(viewport);
+    await page.emulateMedia({ colorScheme });
+    await page.evaluate((size) => (document.documentElement.style.fontSize = size), textSize);
+    if (await page.locator("header select").count()) {
+      await page.locator("header select").selectOption(language);
+      await page.locator(`html[lang=${language}][dir=${language === "ar" ? "rtl" : "ltr"}]`).waitFor();
+    }
+    const { SCREENSHOTS } = process.env;
+    if (SCREENSHOTS) await page.screenshot({ path: join(SCREENSHOTS, `${screen}-${language}.png`), fullPage: true });
+    const { violations } = await page.evaluate<axe.AxeResults>(
+      `axe.run({ rules: { "target-size": { enabled: true } }, resultTypes: ["violations"] })`,
+    );
+    const found = violations.map(({ id, nodes }) => `${id}: ${nodes[0]?.html} ${nodes[0]?.failureSummary}`);
+    assert.deepEqual(found, [], `${screen} in ${language}`);
+    assert.ok(
+      (await page.evaluate(() => document.documentElement.scrollWidth)) <= viewport.width,
+      `${screen} overflows in ${language}`,
+    );
+  }
+}
+
+test("before the poll opens", async () => {
+  const context = await device(browser);
+  const page = await context.open(cluster.member().link);
+  await heading(page, en.earlyTitle);
+  await unfold(page, "earlyClaimTitle");
+  await press(page, "earlyClaimStart");
+  await shows(page, "earlyClaimWritten");
+  await inspect(page, "early");
+  await press(page, "earlyClaimWritten");
+  await press(page, "earlyClaimDo");
+  await shows(page, "recoveryBad");
+  await unfold(page, "earlyRead");
+  await inspect(page, "early-claim");
+
+  const board = await context.open(boardPage);
+  await shows(board, "replicaAgrees");
+  await inspect(board, "board-setup");
+  await cluster.next();
+  await heading(page, "Election to the board");
+  await context.close();
+});
+
+test("a whole vote", async () => {
+  const context = await device(browser);
+  const { codes, link } = cluster.member();
+  const page = await context.open(cluster.page);
+  await heading(page, en.welcomeTitle);
+  await inspect(page, "welcome");
+  await page.getByLabel("Voting code 1").fill(codes[0] ?? "");
+  await page.getByLabel("Voting code 2").fill("1234");
+  await press(page, "continue");
+  await shows(page, "codeLength");
+  await inspect(page, "welcome-typo");
+  await page.getByLabel("Voting code 2").fill(codes[1] ?? "");
+  await press(page, "continue");
+
+  for (const name of USUAL.board) await page.getByRole("button", { name, exact: true }).click();
+  await page.locator(".option summary").first().click();
+  await inspect(page, "ranking");
+  await press(page, "next");
+  for (const box of (await page.getByRole("checkbox").all()).slice(0, 3)) await box.click();
+  await shows(page, "tooMany");
+  await inspect(page, "approval");
+  await press(page, "next");
+  await inspect(page, "motion");
+  await press(page, "toReview");
+  await shows(page, "claimed");
+  await press(page, "cast");
+  await shows(page, "blankUnconfirmed");
+  await unfold(page, "recoveryTitle");
+  await unfold(page, "challengeTitle");
+  await inspect(page, "review");
+  await press(page, "challengeDo");
+  await inspect(page, "challenged");
+  const challenge = await downloaded(page, "download");
+  await press(page, "backToReview");
+
+  await page.route("**/ballot", (route) => route.abort());
+  await page.getByLabel(en.blankConfirm).check();
+  await press(page, "cast");
+  await heading(page, en.castingTitle);
+  await inspect(page, "casting");
+  await page.unrouteAll();
+  await heading(page, en.savedTitle);
+  await inspect(page, "saved");
+  const receipt = await downloaded(page, "downloadReceipt");
+  await press(page, "forget");
+  await heading(page, en.leftTitle);
+  await inspect(page, "left");
+
+  await press(page, "startAgain");
+  await press(page, "receiptTitle");
+  await page.getByLabel(en.chooseFile).setInputFiles(receipt.path);
+  await shows(page, "receiptOnBoard");
+  await inspect(page, "check-receipt");
+  await press(page, "back");
+  await press(page, "openTitle");
+  await page.getByLabel(en.chooseFile).setInputFiles(challenge.path);
+  await shows(page, "openGood");
+  await inspect(page, "check-challenge");
+
+  await page.goto(link);
+  await heading(page, en.usedTitle);
+  await inspect(page, "used");
+  await context.close();
+});
+
+test("when a member cannot go on", async () => {
+  const context = await device(browser);
+  const { link } = cluster.member();
+  const page = await context.open(link.replace(cluster.election, "0".repeat(64)));
+  await shows(page, "findWrong");
+  await inspect(page, "find");
+
+  for (const [screen, slot] of [
+    ["oldCodeTitle", { on_roll: true, versions: [1, 0] }],
+    ["notOnRollTitle", { on_roll: true, struck: true }],
+  ] as const) {
+    await context.route("**/slot/*", (route) => answer(route, slot));
+    const refused = await context.open(link);
+    await heading(refused, en[screen]);
+    await inspect(refused, screen);
+  }
+
+  await context.route("**/slot/*", (route) => route.abort());
+  const waiting = await context.open(link);
+  await shows(waiting, "checking");
+  await inspect(waiting, "arriving");
+
+  for (const [screen, missing] of [
+    ["storageTitle", "indexedDB"],
+    ["randomTitle", "crypto"],
+  ] as const) {
+    await context.addInitScript(`Object.defineProperty(globalThis, "${missing}", { value: undefined })`);
+    const stopped = await context.open(link);
+    await heading(stopped, en[screen]);
+    await inspect(stopped, screen);
+  }
+  await context.close();
+});
+
+test("the close and the result", async () => {
+  const context = await device(browser);
+  const voter = await context.open(cluster.member().link);
+  await mark(voter, { ...USUAL, board: ["West Island Pilots", "Saltmarsh Pilots"] });
+  await cast(voter);
+  const late = await context.open(cluster.member().link);
+  await mark(late);
+  await shows(late, "claimed");
+
+  await cluster.kill("board:5");
+  const board = await context.open(boardPage);
+  await shows(board, "replicaDown");
+  await board.getByLabel(en.code).fill(cluster.member().codes[0] ?? "");
+  await board.keyboard.press("Enter");
+  await shows(board, "slotFree");
+  await inspect(board, "board-open");
+  await cluster.restart("board:5");
+
+  await cluster.kill("mixer:2");
+  const counted = cluster.next();
+  await shows(board, "stageShuffled");
+  await inspect(board, "board-mixing");
+  await cluster.restart("mixer:2");
+  await counted;
+  await shows(board, "resultSigned");
+  await press(board, "verifyHere");
+  await shows(board, "verifyGood");
+  await inspect(board, "board-result");
+
+  await press(late, "cast");
+  await shows(late, "lateText");
+  await inspect(late, "late");
+  const closed = await context.open(cluster.member().link);
+  await shows(closed, "closedText");
+  await inspect(closed, "closed");
+  await context.close();
+});

@@ -1,0 +1,108 @@
+/** The reader's language: the pages' own text, the election's translations, numbers and times. */
+import { createContext } from "preact";
+import { useContext } from "preact/hooks";
+import { ar } from "../locale/ar.ts";
+import { en, type Messages } from "../locale/en.ts";
+import { es } from "../locale/es.ts";
+import { at } from "../protocol/lists.ts";
+import type { Contest, Manifest } from "../protocol/manifest.ts";
+
+export type Key = keyof Messages;
+
+export const LOCALES: Readonly<Record<string, { messages: Messages; dir: "ltr" | "rtl" } | undefined>> = {
+  en: { messages: en, dir: "ltr" },
+  es: { messages: es, dir: "ltr" },
+  ar: { messages: ar, dir: "rtl" },
+};
+
+const MOTION_OPTIONS = ["for", "against", "abstain"] as const;
+
+const primary = (tag: string) => tag.replace(/-.*/, "").toLowerCase();
+
+/** Returns the languages on offer: the election's own, and then the others that the pages speak. */
+export function languages(manifest?: Manifest): string[] {
+  const own = manifest ? [manifest.language, ...Object.keys(manifest.translations ?? {})] : [];
+  return [...new Set([...own, ...Object.keys(LOCALES).filter((tag) => !own.map(primary).includes(tag))])];
+}
+
+/** Returns the first wanted language that is on offer, or else the first on offer. */
+export function chooseLanguage(wanted: readonly string[], offered: readonly string[]): string {
+  const match = (tag: string) => (offered.includes(tag) ? tag : offered.find((each) => primary(each) === primary(tag)));
+  return wanted.map(match).find(Boolean) ?? at(offered, 0);
+}
+
+/** Returns a language's name in that language. */
+export function languageName(tag: string): string {
+  try {
+    const name = new Intl.DisplayNames(tag, { type: "language" }).of(tag) ?? tag;
+    return name.charAt(0).toUpperCase() + name.slice(1);
+  } catch {
+    return tag; // A manifest allows some tags that Intl does not.
+  }
+}
+
+export class Text {
+  /** The language of the pages' own text, which is English if they do not speak the reader's. */
+  readonly locale: string;
+  readonly dir: "ltr" | "rtl";
+  private readonly messages: Messages;
+  private readonly numbers: Intl.NumberFormat;
+
+  constructor(
+    readonly language: string,
+    private readonly manifest?: Manifest,
+  ) {
+    const spoken = LOCALES[primary(language)];
+    this.locale = spoken ? primary(language) : "en";
+    this.messages = spoken?.messages ?? en;
+    this.dir = spoken?.dir ?? "ltr";
+    this.numbers = new Intl.NumberFormat(this.locale, { maximumFractionDigits: 2 });
+  }
+
+  readonly t = (key: Key, values: Readonly<Record<string, string | number>> = {}): string =>
+    this.messages[key].replace(/\{(\w+)\}/g, (_, name: string) => {
+      const value = values[name] ?? "";
+      return typeof value === "number" ? this.number(value) : value;
+    });
+
+  readonly number = (value: number): string => this.numbers.format(value);
+
+  /** Gives a time in the reader's own zone. */
+  readonly time = (seconds: number, options: Intl.DateTimeFormatOptions = FULL_TIME): string =>
+    new Date(1000 * seconds).toLocaleString(this.locale === "en" ? "en-GB" : this.locale, options);
+
+  /** Returns a text of the manifest, translated if the election did so, and its language. */
+  readonly own = (text: string): { text: string; lang?: string } => {
+    const table = this.manifest?.translations?.[this.language] ?? {};
+    const translated = Object.hasOwn(table, text) ? table[text] : undefined;
+    return translated ? { text: translated, lang: this.language } : { text, lang: this.manifest?.language };
+  };
+
+  /** Returns the name of a contest's option, from 1. */
+  readonly option = ({ candidates }: Contest, option: number): { text: string; lang?: string } =>
+    candidates ? this.own(at(candidates, option - 1).name) : { text: this.t(at(MOTION_OPTIONS, option - 1)) };
+}
+
+const FULL_TIME: Intl.DateTimeFormatOptions = {
+  day: "numeric",
+  month: "short",
+  year: "numeric",
+  hour: "2-digit",
+  minute: "2-digit",
+  timeZoneName: "short",
+};
+
+export const TextContext = createContext(new Text("en"));
+
+export const useText = () => useContext(TextContext);
+
+/** Shows a text of the manifest. Like all text here, it is never read as markup. */
+export function Own({ text }: { text: string }) {
+  const { text: shown, lang } = useText().own(text);
+  return <bdi lang={lang}>{shown}</bdi>;
+}
+
+export function OptionName({ contest, option }: { contest: Contest; option: number }) {
+  const { text, lang } = useText().option(contest, option);
+  return <bdi lang={lang}>{text}</bdi>;
+}
