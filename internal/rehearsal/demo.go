@@ -54,5 +54,10 @@ func describeDemo(m *election.Manifest) {
 	m.Title = "Harbourline Cooperative Federation: a demonstration"
 	m.Closes = time.Now().AddDate(0, 0, 3).Truncate(time.Hour).Unix()
 	board.Title, board.Candidates, board.Shuffle = "Three member groups to sit on the board", demoCandidates, true
+	for _, cards := range [][]election.Card{m.Replicas, m.Mixers} {
+		for i := range cards {
+			cards[i].Name = demoCandidates[i].Name
+		}
+	}
 	ferry.Title, ferry.Text = "Buy a second ferry", "That the Federation buy a second ferry for the island route, from its reserves."
 }

@@ -1,3 +1,4 @@
+import { useRef } from "preact/hooks";
 import { Fact } from "../ui/parts.tsx";
 import { useText } from "../ui/text.tsx";
 import { Chart } from "./chart.tsx";
@@ -24,6 +25,10 @@ function TurnoutChart({ points }: { points: readonly Turnout[] }) {
 export function TurnoutPanel({ status: { members, claims, ballots, turnout } }: { status: Status }) {
   const { t, number, locale } = useText();
   const percent = new Intl.NumberFormat(locale, { style: "percent", maximumFractionDigits: 1 });
+  // Replicas answer in turn, and one that was down or is new lacks the start of the chart.
+  const points = useRef<readonly Turnout[]>([]);
+  const start = turnout?.[0]?.time ?? Infinity;
+  points.current = [...points.current.filter(({ time }) => time < start), ...(turnout ?? [])];
   return (
     <Panel title={t("turnout")}>
       <dl class="facts figures">
@@ -32,7 +37,7 @@ export function TurnoutPanel({ status: { members, claims, ballots, turnout } }: 
         <Fact label="credentials">{number(claims)}</Fact>
         <Fact label="members">{number(members)}</Fact>
       </dl>
-      <TurnoutChart points={turnout ?? []} />
+      <TurnoutChart points={points.current} />
       <p class="muted">{t("turnoutSource")}</p>
     </Panel>
   );

@@ -54,7 +54,7 @@ export const en = {
   code: "Voting code",
   codeNumbered: "Voting code {n}",
   codeFormat: "Capitals, spaces and dashes do not matter.",
-  codeAccepted: "Code accepted.",
+  codeAccepted: "Typed correctly.",
   codeMissing: "Type the code from your other letter here, or open that letter’s link.",
   codeRepeated: "You have already given the code from this letter. Use your other letter.",
   codeMismatch: "These codes belong to different members. Use only your own letters.",
@@ -147,7 +147,7 @@ export const en = {
 
   // When a member cannot go on
   earlyTitle: "The poll is not open yet",
-  earlyText: "Your code is good, and you have not voted. This page moves on by itself when the poll opens.",
+  earlyText: "Your code is on the roll, and you have not voted. This page moves on by itself when the poll opens.",
   earlyRead: "Read the ballot",
   earlyClaimTitle: "Get your credential early",
   earlyClaimText:

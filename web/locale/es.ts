@@ -56,7 +56,7 @@ export const es: Messages = {
   code: "Código de votación",
   codeNumbered: "Código de votación {n}",
   codeFormat: "No importan las mayúsculas, los espacios ni los guiones.",
-  codeAccepted: "Código aceptado.",
+  codeAccepted: "Escrito correctamente.",
   codeMissing: "Escriba aquí el código de su otra carta o abra el enlace de esa carta.",
   codeRepeated: "Ya ha dado el código de esta carta. Use su otra carta.",
   codeMismatch: "Estos códigos son de personas distintas. Use solo sus propias cartas.",
@@ -149,7 +149,7 @@ export const es: Messages = {
   forget: "Borrar y terminar",
 
   earlyTitle: "La votación aún no está abierta",
-  earlyText: "Su código es correcto y aún no ha votado. La página avanzará sola cuando se abra la votación.",
+  earlyText: "Su código está en el censo y aún no ha votado. La página avanzará sola cuando se abra la votación.",
   earlyRead: "Leer la papeleta",
   earlyClaimTitle: "Obtener su credencial por adelantado",
   earlyClaimText:

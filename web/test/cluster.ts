@@ -67,7 +67,11 @@ export async function startCluster() {
       return { codes: own, link: page + own.map((code) => `&c=${code}`).join("") };
     },
     /** Opens the poll, or closes it and waits for the verified result. */
-    next: () => order("next"),
+    async next(meanwhile?: () => Promise<void>) {
+      child.stdin.write("next\n");
+      await meanwhile?.();
+      await answer();
+    },
     kill: (party: string) => order(`kill ${party}`),
     restart: (party: string) => order(`restart ${party}`),
     async stop() {

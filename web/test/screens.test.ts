@@ -199,11 +199,11 @@ test("the close and the result", async () => {
   await cluster.restart("board:5");
 
   await cluster.kill("mixer:2");
-  const counted = cluster.next();
-  await shows(board, "stageShuffled");
-  await inspect(board, "board-mixing");
-  await cluster.restart("mixer:2");
-  await counted;
+  await cluster.next(async () => {
+    await shows(board, "stageShuffled");
+    await inspect(board, "board-mixing");
+    await cluster.restart("mixer:2");
+  });
   await shows(board, "resultSigned");
   await press(board, "verifyHere");
   await shows(board, "verifyGood");

@@ -157,22 +157,29 @@ interface FieldProps {
 export function Field({ label, value, onInput, hint, error, success, lines }: FieldProps) {
   const { t } = useText();
   const id = useId();
-  const attributes = {
-    id,
-    value,
-    dir: "ltr",
-    autocomplete: "off",
-    autocorrect: "off",
-    autocapitalize: "off",
-    spellcheck: false,
-    "aria-invalid": !!error,
-    "aria-describedby": `${id}-note`,
-    onInput: (event: { currentTarget: { value: string } }) => onInput(event.currentTarget.value),
-  } as const;
+  function submitAtEnter(event: KeyboardEvent) {
+    if (lines || event.key !== "Enter" || event.isComposing) return;
+    event.preventDefault();
+    (event.currentTarget as HTMLTextAreaElement).form?.querySelector("button")?.click();
+  }
   return (
     <div class="field">
       <label for={id}>{label}</label>
-      {lines ? <textarea rows={lines} {...attributes} /> : <input type="text" {...attributes} />}
+      <textarea
+        id={id}
+        class={lines ? undefined : "line"}
+        rows={lines ?? 2}
+        value={value}
+        dir="ltr"
+        autocomplete="off"
+        autocorrect="off"
+        autocapitalize="off"
+        spellcheck={false}
+        aria-invalid={!!error}
+        aria-describedby={`${id}-note`}
+        onInput={(event) => onInput(event.currentTarget.value)}
+        onKeyDown={submitAtEnter}
+      />
       <div id={`${id}-note`} role="status">
         {error ? (
           <p class="error">{t(error)}</p>

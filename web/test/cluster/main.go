@@ -2,9 +2,9 @@
 //
 //	cluster PROGRAM DIR
 //
-// At each moment of the rehearsal it prints one line of JSON, and then obeys
-// lines from its input: "kill PARTY" and "restart PARTY", which it answers with
-// a line, and "next". The end of the input stops the nodes.
+// At each moment of the rehearsal it prints one line of JSON, and waits for the
+// line "next". From the first moment on it obeys "kill PARTY" and "restart PARTY",
+// and answers each with a line. The end of the input stops the nodes.
 package main
 
 import (
@@ -15,6 +15,7 @@ import (
 	"log"
 	"os"
 	"strings"
+	"sync"
 	"time"
 
 	"hustings/internal/count"
@@ -34,18 +35,28 @@ func main() {
 	}}
 	counts := workload.Counts{election.Board: 5, election.Issuer: 5, election.Intake: 3, election.Mixer: 2}
 	ctx, stop := context.WithCancel(context.Background())
-	orders := make(chan string)
-	go func() {
-		for input := bufio.NewScanner(os.Stdin); input.Scan(); {
-			orders <- input.Text()
+	next := make(chan struct{})
+	var listening sync.Once
+	pause := func(ctx context.Context, _ rehearsal.Moment, v rehearsal.Venue) error {
+		listening.Do(func() {
+			go func() {
+				defer stop()
+				obey(v, next)
+			}()
+		})
+		err := json.NewEncoder(os.Stdout).Encode(map[string]any{"election": v.Election.ID, "nodes": v.Network.Nodes, "codes": v.Codes})
+		select {
+		case <-next:
+			return err
+		case <-ctx.Done():
+			return ctx.Err()
 		}
-		stop()
-	}()
+	}
 	settings := rehearsal.DefaultSettings
 	settings.Edit = describe
 	options := rehearsal.Options{
 		Program: os.Args[1], Dir: os.Args[2], Logf: func(string, ...any) {},
-		Guests: rehearsal.Guests{Members: 40, Pause: obey(orders)},
+		Guests: rehearsal.Guests{Members: 40, Pause: pause},
 	}
 	report, err := rehearsal.Rehearse(ctx, w, counts, settings, options)
 	switch {
@@ -82,34 +93,28 @@ func describe(m *election.Manifest) {
 	}
 }
 
-func obey(orders <-chan string) func(context.Context, rehearsal.Moment, rehearsal.Venue) error {
+// obey returns at the end of the input, or at an order that makes no sense.
+func obey(v rehearsal.Venue, next chan<- struct{}) {
 	restarts := map[election.Party]func(){}
-	return func(ctx context.Context, moment rehearsal.Moment, v rehearsal.Venue) error {
-		err := json.NewEncoder(os.Stdout).Encode(map[string]any{
-			"moment": moment, "election": v.Election.ID, "nodes": v.Network.Nodes, "codes": v.Codes,
-		})
-		for err == nil {
-			var order string
-			select {
-			case order = <-orders:
-			case <-ctx.Done():
-				return ctx.Err()
+	for input := bufio.NewScanner(os.Stdin); input.Scan(); {
+		verb, name, _ := strings.Cut(input.Text(), " ")
+		var who election.Party
+		switch err := who.UnmarshalText([]byte(name)); {
+		case verb == "next":
+			next <- struct{}{}
+			continue
+		case verb == "kill" && err == nil:
+			if restarts[who], err = v.Kill(who); err != nil {
+				log.Print(err)
+				return
 			}
-			verb, name, _ := strings.Cut(order, " ")
-			var who election.Party
-			switch unknown := who.UnmarshalText([]byte(name)); {
-			case verb == "next":
-				return nil
-			case verb == "kill" && unknown == nil:
-				restarts[who], err = v.Kill(who)
-			case verb == "restart" && restarts[who] != nil:
-				restarts[who]()
-				delete(restarts, who)
-			default:
-				err = fmt.Errorf("cannot %s", order)
-			}
-			fmt.Println("{}")
+		case verb == "restart" && restarts[who] != nil:
+			restarts[who]()
+			delete(restarts, who)
+		default:
+			log.Printf("cannot %s", input.Text())
+			return
 		}
-		return err
+		fmt.Println("{}")
 	}
 }

@@ -1,0 +1,33 @@
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { cpSync, mkdirSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { gzipSync } from "node:zlib";
+import { votingPage } from "./bundle.ts";
+
+const page = await votingPage();
+
+test("the voting page has at most 200 KB compressed", (t) => {
+  const { length } = gzipSync(page);
+  t.diagnostic(`${length} bytes compressed, of ${Buffer.byteLength(page)}`);
+  assert.ok(length <= 200_000);
+});
+
+test("the voting page has no use for weak randomness, cookies or another file", () => {
+  assert.doesNotMatch(page, /Math\.random|\.cookie|<script [^>]*src|<link rel="(?!icon" href="data:)|url\(|@import/);
+});
+
+test("a build in another folder, time zone and locale gives the same bytes", (t) => {
+  const copy = mkdtempSync(join(tmpdir(), "hustings-build-"));
+  t.after(() => rmSync(copy, { recursive: true }));
+  const web = fileURLToPath(new URL("..", import.meta.url));
+  const unused = /\/(dist|node_modules\/(?!@noble|@esbuild|esbuild|preact)[^/]+)$/;
+  cpSync(web, copy, { recursive: true, filter: (path) => !unused.test(path) || path.includes("node_modules/preact") });
+  mkdirSync(join(copy, "dist"));
+  const env = { ...process.env, TZ: "Pacific/Auckland", LC_ALL: "tr_TR.UTF-8" };
+  execFileSync(join(web, "node_modules/.bin/tsx"), ["build/main.ts"], { cwd: copy, env });
+  assert.ok(readFileSync(join(copy, "dist/vote.html"), "utf8") === page);
+});

@@ -1,0 +1,94 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { test } from "node:test";
+import { fromHex, hex } from "../protocol/bytes.ts";
+import { SpellingError } from "../protocol/code.ts";
+import { generate } from "../protocol/lists.ts";
+import { suites } from "../protocol/suite.ts";
+import { readVectors } from "../protocol/testing.ts";
+import { fingerprint } from "./encryption.ts";
+import { publicFragment, readLink, readUrl } from "./link.ts";
+import { call, chance, first, gather, NoAnswer, Proven, Refusal } from "./nodes.ts";
+import { derive, parseRecoveryCode, recoveryCode } from "./secret.ts";
+import { drawGap } from "./voter.ts";
+
+const { signal } = new AbortController();
+
+test("the voter's vectors", () => {
+  type Field = "election" | "secret" | "recovery_code" | "credential_secret" | "blinded" | "ciphertext" | "fingerprint";
+  const vector = readVectors("voter") as Record<Field, string> & { bad_recovery_codes: string[] };
+  const election = { id: fromHex(vector.election), suite: suites.production };
+  const { key, blinding } = derive(election, fromHex(vector.secret));
+  assert.equal(hex(election.suite.group.scalars.encode(key)), vector.credential_secret);
+  assert.equal(hex(blinding.blinded), vector.blinded);
+  assert.equal(recoveryCode(election, fromHex(vector.secret)), vector.recovery_code);
+  assert.equal(hex(parseRecoveryCode(election, vector.recovery_code)), vector.secret);
+  assert.equal(fingerprint(fromHex(vector.ciphertext)), vector.fingerprint);
+  for (const bad of vector.bad_recovery_codes) assert.throws(() => parseRecoveryCode(election, bad), SpellingError);
+});
+
+test("a link's codes never return to the address bar, and a board is a web address", () => {
+  const link = readLink("https://vote.example.org/#e=AB&c=ONE&b=https%3A%2F%2Fboard.example.org&c=TWO");
+  assert.deepEqual(link.codes, ["ONE", "TWO"]);
+  assert.deepEqual(readLink(publicFragment(link)), { ...link, codes: [] });
+  assert.equal(readUrl(" board.example.org/2027/ "), "https://board.example.org/2027");
+  for (const bad of ["", "javascript://x", "file:///etc", "https://"]) assert.equal(readUrl(bad), undefined);
+});
+
+/** Makes a question of nodes that each answer, throw, or are silent. */
+function nodes(belief: number, ...replies: (string | Error | "silent")[]) {
+  const ask = (url: string) => {
+    const reply = replies[Number(url)];
+    if (reply === "silent") return new Promise<never>(() => undefined);
+    return reply instanceof Error ? Promise.reject(reply) : Promise.resolve(reply);
+  };
+  return { urls: new Map(replies.map((_, i) => [i, String(i)])), ask, belief };
+}
+
+test("a refusal is believed only with proof, or from enough nodes", async () => {
+  const [late, forged] = [new Refusal("too-late"), new Refusal("forged")];
+  for (let turn = 0; turn < 20; turn++) {
+    assert.equal(await first(nodes(2, late, forged, "receipt"), signal), "receipt");
+    await assert.rejects(first(nodes(2, late, forged, new TypeError()), signal), NoAnswer);
+    await assert.rejects(first(nodes(2, late, forged, late), signal), { reason: "too-late" });
+    await assert.rejects(first(nodes(2, late, forged, new Proven()), signal), Proven);
+  }
+});
+
+test("a silent node is passed over, and an answer is kept for the next round", async () => {
+  const answers = new Map<number, string | undefined>();
+  await assert.rejects(gather(nodes(3, "a", new TypeError(), new TypeError()), answers, 3, signal), NoAnswer);
+  await gather(nodes(3, "again", "silent", "silent", "d", "e"), answers, 3, signal);
+  assert.deepEqual([...answers.values()].sort(), ["a", "d", "e"]);
+});
+
+test("a node's answer may not be too long, or send the voter elsewhere", async (t) => {
+  const server = createServer((request, response) => {
+    if (request.url === "/moved") response.writeHead(307, { Location: "/" });
+    response.end("12345");
+  }).listen(0, "127.0.0.1");
+  t.after(() => server.close());
+  await once(server, "listening");
+  const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  assert.equal((await call(url, 5, signal)).length, 5);
+  await assert.rejects(call(url, 4, signal), NoAnswer);
+  await assert.rejects(call(`${url}/moved`, 5, signal), TypeError);
+});
+
+test("C7: matching the order of claims to the order of casts succeeds no more often than the guide says", (t) => {
+  // These voters are the easiest to match: each casts the moment that the claim is made.
+  function matched(perSecond: number): number {
+    const voters = 20_000;
+    const claims = generate(voters, () => (chance() * voters * 1000) / perSecond).sort((a, b) => a - b);
+    const casts = claims.map((time, voter) => ({ voter, time: time + drawGap(600) })).sort((a, b) => a.time - b.time);
+    const share = casts.filter(({ voter }, place) => voter === place).length / voters;
+    t.diagnostic(`${perSecond} voters a second: ${(100 * share).toFixed(2)}% matched`);
+    return share;
+  }
+  assert.ok(matched(1 / 60) > 0.9);
+  assert.ok(matched(1) < 1 / 2);
+  assert.ok(matched(10) < 1 / 20);
+  assert.ok(matched(100) < 1 / 100);
+});

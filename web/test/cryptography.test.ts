@@ -1,0 +1,78 @@
+/** The shipped page's randomness, and what its cryptography costs on a slow phone. */
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { en } from "../locale/en.ts";
+import { generate } from "../protocol/lists.ts";
+import { cast, device, heading, launch, mark, shows } from "./browser.ts";
+import { startCluster } from "./cluster.ts";
+
+const [cluster, browser] = await Promise.all([startCluster(), launch()]);
+after(() => Promise.all([browser.close(), cluster.stop()]));
+await cluster.next();
+
+test("a whole vote with the CPU slowed four times", async (t) => {
+  const context = await device(browser);
+  const page = await context.newPage();
+  const session = await context.newCDPSession(page);
+  await session.send("Emulation.setCPUThrottlingRate", { rate: 4 });
+  // The page's cryptography runs in a few long stretches, so their sum measures it, with the parsing of its script.
+  await page.addInitScript(`globalThis.stretches = [];
+    new PerformanceObserver((list) => stretches.push(...list.getEntries().map((each) => Math.round(each.duration))))
+      .observe({ type: "longtask", buffered: true })`);
+  await page.goto(cluster.member().link);
+  await mark(page);
+  await shows(page, "claimed");
+  await cast(page);
+  const stretches = await page.evaluate<number[]>("stretches");
+  t.diagnostic(`tasks over 50 ms: ${stretches.join(" + ")} = ${stretches.reduce((sum, each) => sum + each, 0)} ms`);
+  await context.close();
+});
+
+test("V1: 10,000 ballots from the shipped page share no randomness", async () => {
+  const DEVICES = 5;
+  async function challenges(count: number): Promise<string[]> {
+    const context = await device(browser);
+    const page = await context.open(cluster.member().link);
+    await mark(page);
+    await shows(page, "claimed");
+    const files = await page.evaluate(
+      async ({ count, labels }) => {
+        const files: string[] = [];
+        while (files.length < count) {
+          for (const label of labels) {
+            [...document.querySelectorAll("button")].find((button) => button.textContent === label)?.click();
+            await new Promise<void>(queueMicrotask);
+            const file = document.querySelector("pre")?.textContent;
+            if (file) files.push(file);
+          }
+        }
+        return files;
+      },
+      { count, labels: [en.challengeDo, en.backToReview] },
+    );
+    await context.close();
+    return files;
+  }
+  const files = (await Promise.all(generate(DEVICES, () => challenges(10_000 / DEVICES)))).flat();
+  const opened = files.map((file) => JSON.parse(file) as { ciphertext: string; randomness: string });
+  assert.equal(new Set(opened.map(({ randomness }) => randomness)).size, 10_000);
+  assert.equal(new Set(opened.map(({ ciphertext }) => ciphertext.slice(0, 64))).size, 10_000);
+  // Each bit below the group's order is a fair coin. The bounds are ten standard deviations out.
+  const scalars = opened.map(({ randomness }) => Buffer.from(randomness, "hex"));
+  for (let bit = 0; bit < 252; bit++) {
+    const ones = scalars.filter((scalar) => (scalar.readUInt8(bit >> 3) >> (bit % 8)) & 1).length;
+    assert.ok(ones > 4500 && ones < 5500, `bit ${bit} is set in ${ones}`);
+  }
+});
+
+test("V1: without secure randomness the page stops, and sends nothing", async () => {
+  for (const broken of ["undefined", "(bytes) => bytes"]) {
+    const context = await device(browser);
+    const requests: string[] = [];
+    context.on("request", (request) => requests.push(request.resourceType()));
+    await context.addInitScript(`Crypto.prototype.getRandomValues = ${broken}`);
+    await heading(await context.open(cluster.member().link), en.randomTitle);
+    assert.deepEqual(requests, ["document"]);
+    await context.close();
+  }
+});

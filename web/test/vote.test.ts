@@ -1,0 +1,582 @@
+/** Members vote in Chromium on a real cluster. The last test finds every one of their votes in the verified count. */
+import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
+import { readdirSync, readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { pathToFileURL } from "node:url";
+import type { BrowserContext, Page, Request } from "playwright-core";
+import { Board } from "../client/board.ts";
+import { encrypt } from "../client/encryption.ts";
+import { call } from "../client/nodes.ts";
+import { en } from "../locale/en.ts";
+import { makeBallot, makeClaim } from "../protocol/ballot.ts";
+import { fromHex, hex } from "../protocol/bytes.ts";
+import { parseCode, readSpelling } from "../protocol/code.ts";
+import { blind, unblind } from "../protocol/credential.ts";
+import { parseEntry, type Entry } from "../protocol/entry.ts";
+import { at } from "../protocol/lists.ts";
+import type { Result } from "../protocol/result.ts";
+import {
+  answer,
+  cast,
+  device,
+  downloaded,
+  fact,
+  heading,
+  launch,
+  mark,
+  press,
+  shows,
+  unfold,
+  USUAL,
+  type Vote,
+} from "./browser.ts";
+import { hustings, startCluster, type Member } from "./cluster.ts";
+
+const [cluster, browser] = await Promise.all([startCluster(), launch()]);
+after(() => Promise.all([browser.close(), cluster.stop()]));
+const { signal } = new AbortController();
+const board = await Board.find([cluster.url("board:1")], fromHex(cluster.election), signal);
+const { election } = board;
+const FIRST_CONTEST = "Election to the board";
+
+/** Every vote that got a receipt. */
+const votes: Vote[] = [];
+
+async function finish(page: Page, vote = USUAL) {
+  await cast(page);
+  votes.push(vote);
+}
+
+/** Returns the options' numbers for a vote's names, by contest. */
+function marksOf(vote: Vote): Record<string, number[]> {
+  const numbers = (contest: number, names: readonly string[]) => {
+    const all = at(election.manifest.contests, contest).candidates?.map(({ name }) => name) ?? [
+      "For",
+      "Against",
+      "Abstain",
+    ];
+    return names.filter(Boolean).map((name) => all.indexOf(name) + 1);
+  };
+  return { board: numbers(0, vote.board), audit: numbers(1, vote.audit), ferry: numbers(2, [vote.ferry]) };
+}
+
+function requestsOf(context: BrowserContext): Request[] {
+  const requests: Request[] = [];
+  context.on("request", (request) => requests.push(request));
+  return requests;
+}
+
+const posts = (requests: Request[], path: string) => requests.filter((each) => each.url().endsWith(path));
+const bodyOf = (request: Request) => new Uint8Array(request.postDataBuffer() ?? []);
+const codeFlags = ({ codes }: Member) => codes.flatMap((code) => ["--code", code]);
+
+test("a member claims before the poll opens, after typing the recovery code back, and votes on the command line", async () => {
+  const context = await device(browser);
+  const requests = requestsOf(context);
+  const member = cluster.member();
+  const page = await context.open(member.link);
+  await heading(page, en.earlyTitle);
+  await unfold(page, "earlyClaimTitle");
+  await press(page, "earlyClaimStart");
+  const recoveryCode = await fact(page, "recoveryCode");
+  await press(page, "earlyClaimWritten");
+  await press(page, "earlyClaimDo");
+  await shows(page, "recoveryBad");
+  assert.equal(posts(requests, "/claim").length, 0);
+  await page.getByLabel(en.earlyClaimType).fill(recoveryCode.toLowerCase());
+  await press(page, "earlyClaimDo");
+  await shows(page, "claimed");
+
+  await cluster.next();
+  const flags = ["--recovery-code", recoveryCode, "--dir", join(cluster.dir, "early"), "--gap", "0", "--json"];
+  const cli = await hustings(
+    "vote",
+    ...cluster.flags,
+    ...codeFlags(member),
+    ...flags,
+    "--yes",
+    "--mark",
+    "ferry=against",
+  );
+  votes.push({ board: [], audit: [], ferry: "Against" });
+
+  // The page cannot know of that ballot until it casts its own, and then says which one counts.
+  await mark(page);
+  await press(page, "cast");
+  await shows(page, "otherText");
+  const { fingerprint, receipt } = JSON.parse(cli) as { fingerprint: string; receipt: string };
+  assert.equal(await fact(page, "ballotFingerprint"), fingerprint);
+
+  const checker = await context.open(`${cluster.url("board:3")}/board`);
+  await checker.getByLabel(en.orPaste).fill(readFileSync(receipt, "utf8").replace(/index (\d+)/, "index 1"));
+  await checker.getByRole("button", { name: en.check, exact: true }).first().click();
+  await shows(checker, "receiptBad");
+  await checker.getByLabel(en.chooseFile).setInputFiles(receipt);
+  await shows(checker, "receiptOnBoard");
+  await checker.getByLabel(en.code).fill(at(member.codes, 1));
+  await checker.keyboard.press("Enter");
+  await shows(checker, "slotClaimed");
+  await context.close();
+});
+
+test("a member claims on the command line, and finishes on the page with the recovery code", async () => {
+  const member = cluster.member();
+  const flags = ["--claim-only", "--yes", "--json", "--dir", join(cluster.dir, "claimed")];
+  const claimed = JSON.parse(await hustings("vote", ...cluster.flags, ...codeFlags(member), ...flags)) as {
+    recovery_code: string;
+  };
+  const context = await device(browser);
+  const page = await context.open(member.link);
+  await heading(page, en.usedTitle);
+  await page.getByLabel(en.recoveryCode).fill(at(member.codes, 0));
+  await press(page, "continue");
+  await shows(page, "recoveryBad");
+  await page.getByLabel(en.recoveryCode).fill(claimed.recovery_code);
+  await press(page, "continue");
+  await mark(page);
+  await finish(page);
+  const receipt = await downloaded(page, "downloadReceipt");
+  assert.match(
+    await hustings("receipt", receipt.path, ...cluster.flags),
+    new RegExp(await fact(page, "ballotFingerprint")),
+  );
+
+  await page.emulateMedia({ media: "print" });
+  assert.equal(await page.locator("pre:visible").textContent(), receipt.text);
+  await context.close();
+});
+
+test("slips in a code are forgiven, and a typo or a stranger's code is caught before anything is sent", async () => {
+  const context = await device(browser);
+  const requests = requestsOf(context);
+  const [first, second] = cluster.member().codes as [string, string];
+  const page = await context.open(cluster.url("board:1"));
+  await page
+    .getByLabel("Voting code 1")
+    .fill(second.toLowerCase().replaceAll("-", " ").replaceAll("0", "o").replaceAll("1", "l"));
+  for (const [typed, problem] of [
+    [first.slice(0, -1) + (first.endsWith("A") ? "B" : "A"), "codeChecksum"],
+    [second, "codeRepeated"],
+    [at(cluster.member().codes, 0), "codeMismatch"],
+  ] as const) {
+    await page.getByLabel("Voting code 2").fill(typed);
+    await page.keyboard.press("Enter");
+    await shows(page, problem);
+  }
+  assert.deepEqual(
+    requests.filter((each) => /slot|claim/.test(each.url())),
+    [],
+  );
+  await page.getByLabel("Voting code 2").fill(first.replaceAll("-", ""));
+  await page.keyboard.press("Enter");
+  await heading(page, FIRST_CONTEST);
+
+  await page.locator("header select").selectOption("cy");
+  assert.equal(await page.locator("h1 [lang=cy]").innerText(), "Etholiad i'r bwrdd");
+  await context.close();
+});
+
+test("the two letters' links work in two tabs, and each voter has an order of their own", async () => {
+  const context = await device(browser);
+  const order = async (page: Page) => {
+    await heading(page, FIRST_CONTEST);
+    return page.locator(".pick").allInnerTexts();
+  };
+  const { codes, link } = cluster.member();
+  await shows(await context.open(`${cluster.page}&c=${at(codes, 1)}`), "codeMissing");
+  const page = await context.open(`${cluster.page}&c=${at(codes, 0)}`);
+  const own = await order(page);
+  assert.equal(page.url(), cluster.page);
+  assert.deepEqual(await order(await context.open(link)), own);
+  const other = await order(await context.open(cluster.member().link));
+  assert.notDeepEqual(other, own);
+  assert.deepEqual(other.sort(), own.sort());
+  await context.close();
+});
+
+test("V2 and C7: a vote calls the election's nodes alone, its cast names no member, and markup shows as text", async () => {
+  const context = await device(browser);
+  await context.addCookies([{ name: "tag", value: "member", url: cluster.url("intake:1") }]);
+  const requests = requestsOf(context);
+  const member = cluster.member();
+  const markup = `<img src="/injected"><b>Bold</b>`;
+  const vote = { ...USUAL, audit: [markup] };
+  const page = await context.open(member.link);
+  await heading(page, FIRST_CONTEST);
+  assert.equal(posts(requests, "/claim").length, 0, "reading the ballot claims nothing");
+  await mark(page, vote);
+  await page.getByText(markup).waitFor();
+  assert.equal(await page.locator("main img, main b").count(), 0);
+  await shows(page, "claimed");
+  await finish(page, vote);
+
+  const [document, ...calls] = requests;
+  const served = (await document?.response()) ?? assert.fail();
+  assert.equal(
+    createHash("sha256")
+      .update(await served.body())
+      .digest("hex"),
+    election.manifest.page,
+  );
+  assert.match(
+    served.headers()["content-security-policy"] ?? "",
+    /^default-src 'none'; script-src 'sha256-.*frame-ancestors 'none'$/,
+  );
+  for (const request of calls) {
+    assert.ok(cluster.urls().includes(new URL(request.url()).origin), request.url());
+    assert.equal(request.resourceType(), "fetch");
+    assert.doesNotMatch(request.url(), /\/ballot\//, "a look-up would tell a replica whose ballot it is");
+  }
+  const claim = parseEntry(election, bodyOf(at(posts(calls, "/claim"), 0))) as Entry<"claim">;
+  for (const request of posts(calls, "/ballot")) {
+    assert.ok(cluster.urls("intake").includes(new URL(request.url()).origin));
+    assert.equal(parseEntry(election, bodyOf(request)).kind, "ballot");
+    for (const own of [claim.blinded, claim.proof, ...member.codes.map(readSpelling)]) {
+      assert.ok(!hex(bodyOf(request)).includes(hex(own.subarray(0, 16))));
+    }
+    if (request.failure()) continue; // It lost a race to another node.
+    const { cookie, referer } = await request.allHeaders();
+    assert.deepEqual([cookie, referer], [undefined, undefined]);
+  }
+  assert.equal((await context.cookies()).length, 1);
+  for (const node of readdirSync(join(cluster.dir, "nodes"))) {
+    assert.doesNotMatch(readFileSync(join(cluster.dir, "nodes", node, "log"), "utf8"), /127\.0\.0\.1|Chrome/, node);
+  }
+  await context.close();
+});
+
+test("V3: a closed tab or a lost reply at any step loses nothing, and only a checked receipt is success", async () => {
+  const context = await device(browser);
+  const requests = requestsOf(context);
+  const { link } = cluster.member();
+  const reopen = async (page: Page) => {
+    await page.close();
+    return context.open(link);
+  };
+  /** Lets the requests to a path reach their nodes, and resolves once the first reply is lost. */
+  const loseReplies = (page: Page, path: string) =>
+    new Promise<void>((resolve) => {
+      void page.route(`**${path}`, (route) =>
+        route
+          .fetch()
+          .then(() => route.abort())
+          .then(resolve, () => undefined),
+      );
+    });
+
+  let page = await context.open(link);
+  await page.getByRole("button", { name: "Saltmarsh Pilots", exact: true }).click();
+  await press(page, "next");
+  await page.reload();
+  await shows(page, "resumed");
+  page = await reopen(page);
+  await shows(page, "resumed");
+  await press(page, "back");
+  await page.getByRole("button", { name: "Saltmarsh Pilots, choice 1" }).waitFor();
+
+  const claimLost = loseReplies(page, "/claim");
+  await mark(page, { ...USUAL, board: USUAL.board.slice(1) });
+  await claimLost;
+  page = await reopen(page);
+  await shows(page, "claimed");
+  await shows(page, "notCast");
+  const fingerprint = await fact(page, "ballotFingerprint");
+
+  // Intake nodes that answer with someone else's receipt, or with none.
+  const slot = await call(
+    `${cluster.url("board:1")}/slot/${parseCode(election, link.slice(-39)).slot}`,
+    2 ** 16,
+    signal,
+  );
+  const lies = [
+    (JSON.parse(Buffer.from(slot).toString()) as { receipt: string }).receipt,
+    await someReceipt(),
+    "saved",
+  ];
+  await page.route("**/ballot", (route) => answer(route, lies.shift() ?? ""));
+  await press(page, "cast");
+  await page.waitForRequest(() => posts(requests, "/ballot").length > 3);
+  await heading(page, en.castingTitle);
+
+  await page.close();
+  page = await context.newPage();
+  const castLost = loseReplies(page, "/ballot");
+  await page.goto(link);
+  await castLost;
+  await heading(page, en.castingTitle);
+  page = await reopen(page);
+  await heading(page, en.savedTitle);
+  votes.push(USUAL);
+  assert.equal(await fact(page, "ballotFingerprint"), fingerprint);
+  for (const path of ["/claim", "/ballot"]) {
+    assert.equal(new Set(posts(requests, path).map((each) => hex(bodyOf(each)))).size, 1, `every ${path} is the same`);
+  }
+  await shows(await reopen(page), "earlierText");
+  await context.close();
+});
+
+/** Returns the good receipt of a ballot that the command line casts. */
+async function someReceipt(): Promise<string> {
+  const flags = ["--dir", join(cluster.dir, "other"), "--gap", "0", "--json", "--yes", "--mark", "ferry=abstain"];
+  const { receipt } = JSON.parse(
+    await hustings("vote", ...cluster.flags, ...codeFlags(cluster.member()), ...flags),
+  ) as { receipt: string };
+  votes.push({ board: [], audit: [], ferry: "Abstain" });
+  return readFileSync(receipt, "utf8");
+}
+
+/** Presses Tab until a control has the focus, and then a key. The control must be in view. */
+async function tabTo(page: Page, name: string, key = "Enter") {
+  const focused = () =>
+    page.evaluate(() => {
+      const element = document.activeElement ?? document.body;
+      const { left, right, top, bottom } = element.getBoundingClientRect();
+      const label = element.getAttribute("aria-label") ?? (element.closest("label") ?? element).textContent;
+      return { name: label.trim(), inView: left >= 0 && right <= innerWidth && bottom > 0 && top < innerHeight };
+    });
+  let presses = 0;
+  for (; (await focused()).name !== name; presses++) {
+    assert.ok(presses < 200, `the keyboard does not reach ${name}`);
+    await page.keyboard.press("Tab");
+  }
+  assert.ok((await focused()).inView, `${name} is out of view`);
+  await page.keyboard.press(key);
+}
+
+test("V4: every option can be picked by keyboard at 320 px with 200% text, and decrypts to what was shown", async () => {
+  const context = await device(browser, { viewport: { width: 320, height: 640 } });
+  const page = await context.open(cluster.member().link);
+  await heading(page, FIRST_CONTEST);
+  await page.evaluate(() => (document.documentElement.style.fontSize = "200%"));
+  const ranking = await page.locator(".pick").allInnerTexts();
+  assert.equal(new Set(ranking).size, 24);
+  for (const name of ranking) await tabTo(page, name, "Space");
+  const third = at(ranking, 2);
+  await tabTo(page, `Move ${third} up`);
+  await page.keyboard.press("Enter");
+  await page.getByRole("status").getByText(`${third} is now choice 1.`).waitFor();
+  const ranked = [third, ...ranking.filter((name) => name !== third)];
+  await tabTo(page, en.next);
+
+  const committee = await page.locator(".pick").allInnerTexts();
+  const rounds = [
+    { audit: committee.slice(0, 2), ferry: "For", key: "Space" },
+    { audit: committee.slice(2), ferry: "Against", key: "ArrowDown" },
+    { audit: committee.slice(1, 3), ferry: "Abstain", key: "ArrowDown" },
+  ];
+  let earlier = { audit: [] as string[], ferry: "For" };
+  for (const { audit, ferry, key } of rounds) {
+    if (earlier.audit.length > 0) await tabTo(page, "Change: Audit committee");
+    for (const name of [...earlier.audit, ...audit]) await tabTo(page, name, "Space");
+    await tabTo(page, en.next);
+    await tabTo(page, earlier.ferry, key);
+    await tabTo(page, en.toReview);
+    await shows(page, "claimed");
+    assert.deepEqual(await page.locator(".marked .name").allInnerTexts(), [...ranked, ...audit, ferry]);
+
+    const fingerprint = await fact(page, "ballotFingerprint");
+    await tabTo(page, en.challengeTitle);
+    await tabTo(page, en.challengeDo);
+    const { path } = await downloaded(page, "download");
+    const opened: unknown = JSON.parse(await hustings("challenge", path, ...cluster.flags, "--json"));
+    assert.deepEqual(opened, { fingerprint, marks: marksOf({ board: ranked, audit, ferry }) });
+    await tabTo(page, en.backToReview);
+    assert.notEqual(await fact(page, "ballotFingerprint"), fingerprint);
+    earlier = { audit, ferry };
+  }
+  await tabTo(page, en.cast);
+  await heading(page, en.savedTitle);
+  votes.push({ board: ranked, ...earlier });
+  await context.close();
+});
+
+test("another device tells an honest challenge from a changed one", async () => {
+  const context = await device(browser);
+  const page = await context.open(cluster.member().link);
+  await mark(page);
+  const fingerprint = await fact(page, "ballotFingerprint");
+  await unfold(page, "challengeTitle");
+  await press(page, "challengeDo");
+  const file = JSON.parse(await page.locator("pre").first().innerText()) as Record<string, unknown>;
+  assert.deepEqual(Object.keys(file), ["version", "election", "ciphertext", "randomness"]);
+
+  const other = await context.open(cluster.page);
+  await press(other, "openTitle");
+  for (const [change, verdict] of [
+    [{ election: "0".repeat(64) }, "openBad"],
+    [{ randomness: `01${"0".repeat(62)}` }, "openDishonest"],
+    [{}, "openGood"],
+  ] as const) {
+    await other.getByLabel(en.orPaste).fill(JSON.stringify({ ...file, ...change }));
+    await press(other, "check");
+    await shows(other, verdict);
+  }
+  assert.equal(await fact(other, "ballotFingerprint"), fingerprint);
+  assert.deepEqual(await other.locator(".marked .name").allInnerTexts(), [...USUAL.board, ...USUAL.audit, USUAL.ferry]);
+  await context.close();
+});
+
+test("C6: the page refuses shares under any key but the published one", async () => {
+  const context = await device(browser);
+  const requests = requestsOf(context);
+  let liars = cluster.urls("issuer");
+  await context.route("**/claim", (route) => {
+    if (!liars.includes(new URL(route.request().url()).origin)) return route.continue();
+    // These shares do combine, into a signature under a key that would tag this one voter.
+    const { blinded } = parseEntry(election, bodyOf(route.request())) as Entry<"claim">;
+    return answer(route, election.suite.g1.decode(blinded)?.multiply(12345n).toBytes() ?? "");
+  });
+  const page = await context.open(cluster.member().link);
+  await mark(page);
+  await heading(page, en.faultTitle);
+  assert.equal(posts(requests, "/ballot").length, 0);
+
+  liars = liars.slice(0, 2);
+  await press(page, "tryAgain");
+  await press(page, "toReview");
+  await finish(page);
+  await context.close();
+});
+
+test("C6: a credential that the issuers signed for another election is refused", async () => {
+  const keys = await board.keys(signal);
+  const { group } = election.suite;
+  const credentialSecret = group.scalars.random();
+  const elsewhere = { ...election, id: new Uint8Array(32) };
+  const blinding = blind(elsewhere, group.base.multiply(credentialSecret).toBytes(), new Uint8Array(32));
+  const claim = makeClaim(
+    election,
+    cluster.member().codes.map((code) => parseCode(election, code)),
+    blinding.blinded,
+  );
+  const shares = await Promise.all(
+    cluster
+      .urls("issuer")
+      .slice(0, 3)
+      .map((url) => call(`${url}/claim`, 48, signal, claim)),
+  );
+  const signature = unblind(elsewhere, blinding, new Map(shares.entries()), keys.credential) ?? assert.fail();
+  const ballot = makeBallot(election, keys.ballot, {
+    ...encrypt(election, keys, [[], [], []]),
+    credentialSecret,
+    signature,
+  });
+  await assert.rejects(call(`${cluster.url("intake:1")}/ballot`, 2 ** 16, signal, ballot), { reason: "forged" });
+});
+
+test("the page refuses an election on the insecure suite", async () => {
+  const context = await device(browser);
+  const manifest = await (await fetch(`${cluster.url("board:1")}/manifest`)).text();
+  await context.route("**/manifest", (route) => answer(route, manifest.replace(`"production"`, `"test-small"`)));
+  await shows(await context.open(cluster.url("board:1")), "findInsecure");
+  await context.close();
+});
+
+test("on a shared computer the next person learns nothing, and can vote", async () => {
+  const context = await device(browser);
+  const stored = async () => JSON.stringify(await context.storageState({ indexedDB: true }));
+  const first = cluster.member();
+  const page = await context.open(first.link);
+  await mark(page);
+  await unfold(page, "recoveryTitle");
+  const recoveryCode = await fact(page, "recoveryCode");
+  await press(page, "leave");
+  await page.reload();
+  await heading(page, en.welcomeTitle);
+  const left = (await stored()) + page.url() + (await page.evaluate(() => JSON.stringify(sessionStorage)));
+  for (const secret of [...first.codes, recoveryCode]) {
+    const bytes = Buffer.from(readSpelling(secret).subarray(0, 18));
+    for (const form of [secret, bytes.toString("hex"), bytes.toString("base64")]) assert.ok(!left.includes(form));
+  }
+
+  const vote = { board: ["Old Harbour Pilots"], audit: [], ferry: "" };
+  await page.goto(cluster.member().link);
+  await heading(page, FIRST_CONTEST);
+  assert.equal(await page.locator(".chosen").count(), 0);
+  const before = await stored();
+  await mark(page, vote);
+  await page.getByLabel(en.blankConfirm).check();
+  await finish(page, vote);
+  await press(page, "forget");
+  await shows(page, "forgottenText");
+  assert.equal((await stored()).length, before.length, "all of the second member's is erased, and none of the first's");
+
+  await page.goto(first.link);
+  await heading(page, en.reviewTitle);
+  await finish(page);
+  await context.close();
+});
+
+test("the page works from disk, with the board in the link or typed in", async () => {
+  const file = join(cluster.dir, "vote.html");
+  assert.equal((await hustings("page", "--out", file)).trim(), election.manifest.page);
+  const context = await device(browser);
+  const page = await context.open(pathToFileURL(file).href);
+  await page.getByLabel(en.findBoard).fill(cluster.url("board:4"));
+  await page.getByLabel(en.fingerprint).fill(cluster.election);
+  await press(page, "continue");
+  await heading(page, en.welcomeTitle);
+
+  const { hash } = new URL(cluster.member().link);
+  const linked = await context.open(
+    `${pathToFileURL(file).href}${hash}&b=${encodeURIComponent(cluster.url("board:5"))}`,
+  );
+  await mark(linked);
+  await finish(linked);
+
+  // The policy holds without any header: a copy whose script was changed does not run.
+  writeFileSync(file, readFileSync(file, "utf8").replace("</script>", ";</script>"));
+  const changed = await browser.newPage();
+  await changed.goto(pathToFileURL(file).href);
+  assert.equal(await changed.locator("main").count(), 0);
+  await Promise.all([changed.close(), context.close()]);
+});
+
+test("a member goes on while the replica that served the page, two issuers and two intake nodes are dead", async () => {
+  const context = await device(browser);
+  const { link } = cluster.member();
+  const page = await context.open(link);
+  await page.getByRole("button", { name: "Saltmarsh Pilots", exact: true }).click();
+  await press(page, "next");
+  await page.getByRole("checkbox", { name: "Ice Plant" }).check();
+  await press(page, "next");
+
+  const dead = ["board:1", "issuer:1", "issuer:4", "intake:1", "intake:3"];
+  for (const party of dead) await cluster.kill(party);
+  await page.close();
+  const again = await context.open(link);
+  await again.getByRole("radio", { name: "Against" }).check();
+  await press(again, "toReview");
+  await finish(again, { board: ["Saltmarsh Pilots"], audit: ["Ice Plant"], ferry: "Against" });
+  for (const party of dead) await cluster.restart(party);
+  await context.close();
+});
+
+test("the verified count holds exactly those votes, and the board page shows it", async () => {
+  await cluster.next();
+  const verified = await hustings("verify", cluster.url("board:2"), "--election", cluster.election, "--json");
+  const { result } = JSON.parse(verified) as { result: Result };
+  assert.deepEqual([result.ballots, result.spoiled], [votes.length, 0]);
+  for (const { id, stages } of result.contests) {
+    const chosen = votes.flatMap((vote) => marksOf(vote)[id]?.slice(0, id === "board" ? 1 : undefined));
+    for (const [option, total] of Object.entries(at(stages, 0).votes)) {
+      assert.equal(Number(total), chosen.filter((each) => each === Number(option)).length, `${id}, option ${option}`);
+    }
+  }
+
+  const context = await device(browser);
+  // A result that is not the one signed is passed over.
+  const lies = [{ ...result, blank: result.blank + 1 }];
+  await context.route("**/result", (route) => (lies.length > 0 ? answer(route, lies.pop() ?? "") : route.continue()));
+  const page = await context.open(`${cluster.url("board:2")}/board`);
+  assert.equal(await fact(page, "blankBallots"), String(result.blank));
+  const winners = await page.locator(".outcome").first().locator("bdi").allInnerTexts();
+  assert.deepEqual(marksOf({ ...USUAL, board: winners }).board, at(result.contests, 0).winners);
+
+  await context.route("**/chunk/*", (route) => answer(route, "changed"));
+  await press(page, "verifyHere");
+  await shows(page, "verifyBad");
+  await context.close();
+});
