@@ -38,7 +38,7 @@ test("a link's codes never return to the address bar, and a board is a web addre
 });
 
 /** Makes a question of nodes that each answer, throw, or are silent. */
-function nodes(belief: number, ...replies: (string | Error | "silent")[]) {
+function nodes(belief: number, ...replies: (string | Error)[]) {
   const ask = (url: string) => {
     const reply = replies[Number(url)];
     if (reply === "silent") return new Promise<never>(() => undefined);
@@ -84,7 +84,7 @@ test("C7: matching the order of claims to the order of casts succeeds no more of
     const claims = generate(voters, () => (chance() * voters * 1000) / perSecond).sort((a, b) => a - b);
     const casts = claims.map((time, voter) => ({ voter, time: time + drawGap(600) })).sort((a, b) => a.time - b.time);
     const share = casts.filter(({ voter }, place) => voter === place).length / voters;
-    t.diagnostic(`${perSecond} voters a second: ${(100 * share).toFixed(2)}% matched`);
+    t.diagnostic(`${perSecond.toFixed(2)} voters a second: ${(100 * share).toFixed(2)}% matched`);
     return share;
   }
   assert.ok(matched(1 / 60) > 0.9);
