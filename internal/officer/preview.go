@@ -116,6 +116,9 @@ func Trust(m *election.Manifest) string {
 		if n == 1 {
 			return "the one " + noun
 		}
+		if n == 2 {
+			return "both " + noun + "s together"
+		}
 		return fmt.Sprintf("all %d %ss together", n, noun)
 	}
 	var b strings.Builder

@@ -1,44 +1,26 @@
 package rehearsal
 
 import (
-	"crypto/ecdsa"
-	"crypto/elliptic"
-	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
-	"net"
 	"os"
-	"time"
 
 	"hustings/internal/durable"
+	"hustings/internal/node/selfsigned"
 )
 
 // writeCertificate stores one self-signed certificate for all the machines,
-// with its key. It is on P-256, as those of a public authority are.
+// with its key.
 func writeCertificate(path string, machines Machines) error {
-	template := &x509.Certificate{NotBefore: time.Now().Add(-time.Hour), NotAfter: time.Now().AddDate(1, 0, 0)}
+	var hosts []string
 	for _, m := range machines {
-		if ip := net.ParseIP(m.Host); ip != nil {
-			template.IPAddresses = append(template.IPAddresses, ip)
-		} else {
-			template.DNSNames = append(template.DNSNames, m.Host)
-		}
+		hosts = append(hosts, m.Host)
 	}
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	text, err := selfsigned.New(hosts...)
 	if err != nil {
 		return err
 	}
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	if err != nil {
-		return err
-	}
-	private, err := x509.MarshalPKCS8PrivateKey(key)
-	if err != nil {
-		return err
-	}
-	text := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})
-	return durable.WriteFile(path, append(text, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: private})...), 0o600)
+	return durable.WriteFile(path, text, 0o600)
 }
 
 // trustCertificate returns the settings of a client that trusts that certificate alone.

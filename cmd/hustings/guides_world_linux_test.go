@@ -1,0 +1,241 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"hustings/internal/hedge"
+	"hustings/internal/node/selfsigned"
+)
+
+// Each machine in the guides gets a loopback address of its own, so ports can be fixed.
+const (
+	publicPort, peerPort, metricsPort = ":18443", ":17443", ":19100"
+	// voterAddress is where the test's own requests come from.
+	voterAddress = "127.99.98.97"
+	patience     = 5 * time.Minute
+)
+
+// world runs the commands in the guides, each party's in a folder of its own.
+type world struct {
+	*testing.T
+	root   string
+	hosts  map[string]string
+	env    []string
+	client *http.Client
+	// followed holds the guides' sections whose commands have been run.
+	followed map[string]bool
+}
+
+var (
+	exampleHost = regexp.MustCompile(`(https://)?(\w+)\.(north|club)\.example(:7443)?`)
+	shellBlock  = regexp.MustCompile("(?s)\n```sh\n(.*?)```")
+	passphrased = regexp.MustCompile(`keys backup|keys restore|show-backup`)
+)
+
+func newWorld(t *testing.T, hosts ...string) *world {
+	w := &world{T: t, root: t.TempDir(), hosts: map[string]string{}, followed: map[string]bool{}}
+	subnet := fmt.Sprintf("127.%d.%d.", 100+rand.IntN(100), rand.IntN(256))
+	var addresses []string
+	for i, host := range hosts {
+		w.hosts[host] = fmt.Sprint(subnet, i+1)
+		addresses = append(addresses, w.hosts[host])
+	}
+	cert, err := selfsigned.New(addresses...)
+	w.check(err)
+	w.write("cert.pem", string(cert))
+	w.write("key.pem", string(cert))
+	w.write("passphrase", "correct horse battery staple\n")
+	w.env = append(os.Environ(), "SSL_CERT_FILE="+w.path("cert.pem"), "GOMAXPROCS=2")
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(cert)
+	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(voterAddress)}}
+	w.client = &http.Client{Transport: &http.Transport{DialContext: dialer.DialContext, TLSClientConfig: &tls.Config{RootCAs: roots}, ForceAttemptHTTP2: true}}
+	t.Cleanup(w.client.CloseIdleConnections)
+	return w
+}
+
+func (w *world) check(err error) {
+	w.Helper()
+	if err != nil {
+		w.Fatal(err)
+	}
+}
+
+func (w *world) path(name string) string { return filepath.Join(w.root, name) }
+
+func (w *world) write(name, content string) {
+	w.check(os.MkdirAll(filepath.Dir(w.path(name)), 0o700))
+	w.check(os.WriteFile(w.path(name), []byte(content), 0o600))
+}
+
+func (w *world) read(name string) string {
+	w.Helper()
+	data, err := os.ReadFile(w.path(name))
+	w.check(err)
+	return string(data)
+}
+
+// send copies files to another party's folder.
+func (w *world) send(to string, files ...string) {
+	for _, file := range files {
+		w.write(filepath.Join(to, filepath.Base(file)), w.read(file))
+	}
+}
+
+func (w *world) contains(text string, parts ...string) {
+	w.Helper()
+	for _, part := range parts {
+		if !strings.Contains(text, part) {
+			w.Fatalf("there is no %q in:\n%s", part, text)
+		}
+	}
+}
+
+// sections returns the commands under each heading of a guide that has any.
+func (w *world) sections(guide string) map[string]string {
+	text, err := os.ReadFile(filepath.Join("..", "..", "docs", guide+".md"))
+	w.check(err)
+	found := map[string]string{}
+	for _, section := range strings.Split(string(text), "\n## ") {
+		heading, _, _ := strings.Cut(section, "\n")
+		for _, block := range shellBlock.FindAllStringSubmatch(section, -1) {
+			found[heading] += block[1]
+		}
+	}
+	return found
+}
+
+// guide returns a section's commands as a group would type them: with its own
+// name and hosts, and with a file in place of the passphrase's prompt.
+func (w *world) guide(guide, heading, group string) string {
+	w.Helper()
+	script, ok := w.sections(guide)[heading]
+	if !ok {
+		w.Fatalf("docs/%s.md has no commands under %q", guide, heading)
+	}
+	w.followed[guide+": "+heading] = true
+	script = exampleHost.ReplaceAllStringFunc(script, func(match string) string {
+		m := exampleHost.FindStringSubmatch(match)
+		switch address, ok := w.hosts[m[2]+"."+group]; {
+		case !ok:
+			return match
+		case m[1] != "":
+			return m[1] + address + publicPort
+		default:
+			return address + peerPort
+		}
+	})
+	script = passphrased.ReplaceAllString(script, "$0 --passphrase-file "+w.path("passphrase"))
+	return strings.ReplaceAll(script, "North Branch", group)
+}
+
+// elsewhere finds a host in a script that is not this machine's.
+var elsewhere = regexp.MustCompile(`://[^ ]*\.example|--acme`)
+
+func (w *world) command(ctx context.Context, folder, script string) *exec.Cmd {
+	w.Helper()
+	if found := elsewhere.FindString(script); found != "" {
+		w.Fatalf("the test has no stand-in for %q in:\n%s", found, script)
+	}
+	w.check(os.MkdirAll(w.path(folder), 0o700))
+	cmd := exec.CommandContext(ctx, "bash", "-ec", script)
+	cmd.Dir, cmd.Env, cmd.SysProcAttr = w.path(folder), w.env, &syscall.SysProcAttr{Setpgid: true}
+	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
+	return cmd
+}
+
+func (w *world) try(folder, script string) (string, error) {
+	ctx, cancel := context.WithTimeout(w.Context(), patience)
+	defer cancel()
+	out, err := w.command(ctx, folder, script).CombinedOutput()
+	return string(out), err
+}
+
+func (w *world) run(folder, script string) string {
+	w.Helper()
+	out, err := w.try(folder, script)
+	if err != nil {
+		w.Fatalf("in %s:\n%s\n%v:\n%s", folder, script, err, out)
+	}
+	return out
+}
+
+// process is a command in the background. It is killed when the test ends.
+type process struct {
+	cmd  *exec.Cmd
+	wait func() error
+}
+
+// start runs a line that ends in &.
+func (w *world) start(folder, line string) *process {
+	w.Helper()
+	cmd := w.command(w.Context(), folder, "trap 'kill $!' TERM\n"+line+"\nwait $! || wait $!")
+	w.check(cmd.Start())
+	p := &process{cmd, sync.OnceValue(cmd.Wait)}
+	w.Cleanup(func() { _ = p.wait() })
+	return p
+}
+
+// stop sends SIGTERM, and fails unless the command then exits with 0.
+func (p *process) stop() error {
+	if err := p.cmd.Process.Signal(syscall.SIGTERM); err != nil {
+		return err
+	}
+	return p.wait()
+}
+
+func (w *world) await(what string, done func() bool) {
+	w.Helper()
+	ctx, cancel := context.WithTimeout(w.Context(), patience)
+	defer cancel()
+	for !done() {
+		if hedge.Pause(ctx, 2) != nil {
+			w.Fatalf("gave up waiting for %s", what)
+		}
+	}
+}
+
+// get returns the body of a URL that answers 200, or else nothing.
+func (w *world) get(url string) string {
+	response, err := w.client.Get(url)
+	if err != nil {
+		return ""
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err != nil || response.StatusCode != http.StatusOK {
+		return ""
+	}
+	return string(body)
+}
+
+// editElection makes the template's poll open now, and close by hand.
+func (w *world) editElection(name string) {
+	opens := regexp.MustCompile(`(?m)^opens = .*$`).ReplaceAllString(w.read(name), `opens = "2020-01-01 09:00 Europe/Paris"`)
+	w.write(name, strings.NewReplacer("closes_by_hand = false", "closes_by_hand = true", `grace = "5m"`, `grace = "1s"`).Replace(opens))
+}
+
+// memberList is as a spreadsheet in much of Europe saves it.
+func memberList(n int) string {
+	list := "\ufeffName;ID;Email\r\n"
+	for i := range n {
+		list += fmt.Sprintf("Member %d;%05d;member%[1]d@members.example\r\n", i, i)
+	}
+	return list
+}
