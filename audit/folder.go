@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"hustings/internal/chunk"
+	"hustings/internal/durable"
 	"hustings/internal/election"
 	"hustings/internal/parallel"
 	"hustings/internal/record"
@@ -54,7 +55,7 @@ func openFolder(dir string, scratch *chunk.Store) (*folder, error) {
 }
 
 func (f *folder) manifest(context.Context) ([]byte, error) {
-	return record.ReadFile(filepath.Join(f.dir, record.ManifestFile), election.MaxManifestSize)
+	return durable.ReadFile(filepath.Join(f.dir, record.ManifestFile), election.MaxManifestSize)
 }
 
 func (f *folder) open(_ context.Context, e *election.Election) (*record.Log, chunk.Source) {

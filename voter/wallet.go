@@ -105,7 +105,7 @@ func (w *Wallet) keepFirst(secret Secret) (Secret, error) {
 	if !errors.Is(err, fs.ErrExist) {
 		return secret, err
 	}
-	data, err := record.ReadFile(path, 1<<10)
+	data, err := durable.ReadFile(path, 1<<10)
 	if err != nil {
 		return Secret{}, err
 	}
@@ -118,7 +118,7 @@ func (w *Wallet) keepFirst(secret Secret) (Secret, error) {
 
 // Receipt returns the wallet's receipt, or nil if it has no good one.
 func (w *Wallet) Receipt() *Receipt {
-	text, err := record.ReadFile(w.ReceiptPath(), record.MaxReceiptSize)
+	text, err := durable.ReadFile(w.ReceiptPath(), record.MaxReceiptSize)
 	if err != nil {
 		return nil
 	}
@@ -129,7 +129,7 @@ func (w *Wallet) Receipt() *Receipt {
 // Unfinished returns the encryption of these marks that an earlier Vote may have
 // sent, or nil. Given to Vote, it gets the receipt that the earlier one missed.
 func (w *Wallet) Unfinished(marks Marks) *Encryption {
-	data, err := record.ReadFile(filepath.Join(w.dir, pendingFile), MaxChallengeSize)
+	data, err := durable.ReadFile(filepath.Join(w.dir, pendingFile), MaxChallengeSize)
 	if err != nil {
 		return nil
 	}
@@ -171,7 +171,7 @@ func (w *Wallet) Claim(ctx context.Context) (Credential, error) {
 // stored returns the credential if the wallet has a good signature for it. The
 // issuers replace one that is missing or damaged.
 func (w *Wallet) stored(secret Secret) (Credential, bool) {
-	data, _ := record.ReadFile(filepath.Join(w.dir, signatureFile), 1<<10)
+	data, _ := durable.ReadFile(filepath.Join(w.dir, signatureFile), 1<<10)
 	raw, err := hex.DecodeString(strings.TrimSpace(strings.TrimPrefix(string(data), signatureHeader)))
 	if err != nil || len(raw) != len(blindsig.Signature{}) {
 		return Credential{}, false

@@ -11,6 +11,7 @@ import (
 
 	"hustings/internal/board"
 	"hustings/internal/chunk"
+	"hustings/internal/durable"
 	"hustings/internal/election"
 	"hustings/internal/record"
 )
@@ -36,7 +37,7 @@ func newExportCommand() *cobra.Command {
 				manifest, err = record.Call(cmd.Context(), http.DefaultClient, url+"/"+record.ManifestFile, nil, election.MaxManifestSize, time.Minute)
 			} else {
 				from.Folders = args[:1]
-				manifest, err = record.ReadFile(filepath.Join(args[0], record.ManifestFile), election.MaxManifestSize)
+				manifest, err = durable.ReadFile(filepath.Join(args[0], record.ManifestFile), election.MaxManifestSize)
 			}
 			if err != nil {
 				return withHint(err, "give the URL of a replica, or a replica's data folder")

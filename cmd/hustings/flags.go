@@ -42,6 +42,7 @@ func nodeCommand(role election.Role, short string, run func(context.Context, *no
 			if err != nil {
 				return err
 			}
+			defer n.Close()
 			return run(cmd.Context(), n)
 		},
 	}

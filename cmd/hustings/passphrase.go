@@ -12,6 +12,9 @@ import (
 	"hustings/internal/record"
 )
 
+// maxSecretSize bounds a file that holds a passphrase or a password.
+const maxSecretSize = 4 << 10
+
 // passphrase is a backup's, typed at the terminal or read from a file.
 type passphrase struct{ file string }
 
@@ -38,7 +41,7 @@ func (p *passphrase) choose(cmd *cobra.Command) (string, error) {
 
 func (p *passphrase) read(cmd *cobra.Command, prompt string) (string, error) {
 	if p.file != "" {
-		data, err := record.ReadFile(p.file, 4<<10)
+		data, err := record.ReadFile(p.file, maxSecretSize)
 		line, _, _ := strings.Cut(strings.TrimPrefix(string(data), "\ufeff"), "\n")
 		return strings.TrimSuffix(line, "\r"), err
 	}

@@ -10,6 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"hustings/internal/node"
+	"hustings/internal/record"
 	"hustings/internal/registrar"
 	"hustings/internal/registrar/letter"
 	"hustings/internal/registrar/mailer"
@@ -38,14 +40,14 @@ func (m *mailFlags) add(cmd *cobra.Command) {
 func (m *mailFlags) open() (*mailer.Server, error) {
 	m.Password = os.Getenv(smtpPasswordVariable)
 	if m.passwordFile != "" {
-		data, err := os.ReadFile(m.passwordFile)
+		data, err := record.ReadFile(m.passwordFile, maxSecretSize)
 		if err != nil {
 			return nil, err
 		}
 		m.Password = strings.TrimRight(string(data), "\r\n")
 	}
 	if m.caFile != "" {
-		data, err := os.ReadFile(m.caFile)
+		data, err := record.ReadFile(m.caFile, node.MaxPEMSize)
 		if err != nil {
 			return nil, err
 		}

@@ -66,7 +66,7 @@ func (r *replica) runSaver(ctx context.Context) error {
 
 // savedCheckpoint returns the checkpoint in a data folder, if it is of the folder's log.
 func savedCheckpoint(e *election.Election, dir string, store *logstore.Store) (*record.Checkpoint, error) {
-	note, err := record.ReadFile(filepath.Join(dir, record.CheckpointFile), record.MaxCheckpointSize)
+	note, err := durable.ReadFile(filepath.Join(dir, record.CheckpointFile), record.MaxCheckpointSize)
 	if err != nil {
 		return nil, err
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"os"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -13,6 +12,7 @@ import (
 	"hustings/internal/count"
 	"hustings/internal/durable"
 	"hustings/internal/election"
+	"hustings/internal/record"
 )
 
 // feedGap is how often the engine is given new ballots while the poll is open.
@@ -116,7 +116,7 @@ func (r *replica) finalResult() *election.Result {
 // loadResult reports whether an earlier run left the count that the log's Result names.
 func (r *replica) loadResult() bool {
 	final := r.finalResult()
-	stored, err := os.ReadFile(r.path(resultFile))
+	stored, err := durable.ReadFile(r.path(resultFile), record.MaxResultSize)
 	var result count.Result
 	if final == nil || err != nil || json.Unmarshal(stored, &result) != nil || result.Digest() != final.Count {
 		return false

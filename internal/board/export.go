@@ -90,7 +90,7 @@ func (x *exporter) readServers(ctx context.Context) (record.Checkpoint, error) {
 func (x *exporter) readFolder(ctx context.Context) (record.Checkpoint, error) {
 	// The checkpoint is read first, so that the log of a running replica covers it.
 	folder := x.from.Folders[0]
-	note, err := record.ReadFile(filepath.Join(folder, record.CheckpointFile), record.MaxCheckpointSize)
+	note, err := durable.ReadFile(filepath.Join(folder, record.CheckpointFile), record.MaxCheckpointSize)
 	if err != nil {
 		return record.Checkpoint{}, err
 	}

@@ -7,7 +7,6 @@ import (
 
 	"hustings/internal/durable"
 	"hustings/internal/election"
-	"hustings/internal/record"
 	"hustings/web"
 )
 
@@ -20,7 +19,7 @@ func (r *replica) addPages(given []byte) error {
 	if sum := sha256.Sum256(given); given != nil && sum != r.e.Page {
 		return fmt.Errorf("the voting page has the hash %x, but the manifest names %s", sum, r.e.Page)
 	}
-	kept, _ := record.ReadFile(r.path(pageFile), web.MaxPageSize) // Match passes over a missing or damaged copy.
+	kept, _ := durable.ReadFile(r.path(pageFile), web.MaxPageSize) // Match passes over a missing or damaged copy.
 	page, missing := web.Match(r.e.Page, given, kept)
 	if missing == nil && !bytes.Equal(page, kept) {
 		if err := durable.WriteFile(r.path(pageFile), page, 0o600); err != nil {

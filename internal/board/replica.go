@@ -185,7 +185,7 @@ func (r *replica) openLog() (err error) {
 
 func (r *replica) openRest(options Options) error {
 	// With the manifest, the folder can be exported by itself.
-	if held, _ := os.ReadFile(r.path(record.ManifestFile)); !bytes.Equal(held, r.e.Bytes) {
+	if held, _ := durable.ReadFile(r.path(record.ManifestFile), election.MaxManifestSize); !bytes.Equal(held, r.e.Bytes) {
 		if err := durable.WriteFile(r.path(record.ManifestFile), r.e.Bytes, 0o600); err != nil {
 			return err
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"hash/crc32"
-	"os"
 	"slices"
 	"time"
 
@@ -17,9 +16,10 @@ import (
 const (
 	turnoutVersion = 1
 	// turnoutPoints is about how many points span the poll so far.
-	turnoutPoints = 128
-	turnoutGap    = time.Second
-	turnoutSave   = time.Minute
+	turnoutPoints  = 128
+	turnoutGap     = time.Second
+	turnoutSave    = time.Minute
+	maxTurnoutSize = 1 << 20
 )
 
 type turnoutDiary struct {
@@ -32,7 +32,7 @@ type turnoutDiary struct {
 func (r *replica) loadTurnout() {
 	var diary turnoutDiary
 	var points []record.Turnout
-	data, _ := os.ReadFile(r.path(turnoutFile))
+	data, _ := durable.ReadFile(r.path(turnoutFile), maxTurnoutSize)
 	if json.Unmarshal(data, &diary) == nil && diary.Version == turnoutVersion &&
 		diary.CRC == crc32.ChecksumIEEE(diary.Points) && json.Unmarshal(diary.Points, &points) == nil {
 		r.turnout.set(points)

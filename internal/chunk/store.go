@@ -56,6 +56,9 @@ func OpenStore(dir string) (*Store, error) {
 	}
 	for _, e := range entries {
 		if h, err := election.ParseHash(e.Name()); err == nil {
+			if e.Type()&^fs.ModeSymlink != 0 { // Syncing a pipe would never end.
+				return nil, fmt.Errorf("%s is not a plain file", s.folder.Path(h))
+			}
 			s.held[h] = &file{}
 			s.feed.add(h, itemHeld)
 		} else if left, _ := filepath.Match(partPrefix+"*", e.Name()); left {

@@ -90,6 +90,11 @@ func Run(ctx context.Context, config Config) error {
 	if err := c.load(); err != nil {
 		return err
 	}
+	lock, err := durable.Lock(c.Dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	log, err := os.OpenFile(c.path("log.jsonl"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err

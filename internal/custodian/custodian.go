@@ -21,6 +21,7 @@ import (
 	"hustings/audit"
 	"hustings/internal/chunk"
 	"hustings/internal/crypto/shuffle"
+	"hustings/internal/durable"
 	"hustings/internal/election"
 	"hustings/internal/hedge"
 	"hustings/internal/node"
@@ -77,6 +78,11 @@ func (s StandIn) Run(ctx context.Context) error {
 	if s.Mixer < 0 || s.Mixer >= len(s.Election.Mixers) {
 		return fmt.Errorf("there is no mixer %d: the election has %d", s.Mixer+1, len(s.Election.Mixers))
 	}
+	lock, err := durable.Lock(s.DataDir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	view, err := trustee.Open(s.Identity, s.KeyDir, s.DataDir)
 	if err != nil {
 		return err

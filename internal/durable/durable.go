@@ -1,6 +1,7 @@
-// Package durable writes files that survive a crash or a power cut.
+// Package durable writes files that survive a crash or a power cut, reads them
+// back within bounds, and keeps a folder to one process.
 //
-// When a function of this package returns nil, its effect is on stable storage.
+// When a function that writes returns nil, its effect is on stable storage.
 // When it fails, or the machine dies during it, the path holds either what it
 // held before or the whole new content, never a part. A crash can leave a
 // temporary file beside the path; IsTemp recognises those.

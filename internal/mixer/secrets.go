@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -20,6 +19,8 @@ import (
 
 // fileVersion is the version of the sealing key's file and of every sealed value.
 const fileVersion = 1
+
+const maxSealingSize = 1 << 10
 
 // sealer hides and authenticates values under the sealing key.
 type sealer struct{ aead cipher.AEAD }
@@ -46,7 +47,7 @@ func openSealer(keys string, id election.Hash) (sealer, error) {
 		err = durable.CreateFile(path, data, 0o600)
 	}
 	if errors.Is(err, fs.ErrExist) {
-		data, err = os.ReadFile(filepath.Clean(path))
+		data, err = durable.ReadFile(path, maxSealingSize)
 		stored = sealingFile{}
 		if err == nil && (json.Unmarshal(data, &stored) != nil || stored.Version != fileVersion || stored.Key == election.Hash{}) {
 			err = fmt.Errorf("%s is damaged or of another release: delete it, and the mixer will abandon any open attempt and start afresh", path)

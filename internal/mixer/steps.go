@@ -3,12 +3,16 @@ package mixer
 import (
 	"os"
 	"path/filepath"
+
+	"hustings/internal/durable"
 )
 
 // steps is a folder of finished steps: a shuffle.Store. The prover seals and
 // checks what it puts there, and does again whatever is lost, so nothing is
 // synced and failures are ignored.
 type steps string
+
+const maxStepSize = 1 << 30
 
 func stepsRoot(dataDir string) string { return filepath.Join(dataDir, "steps") }
 
@@ -19,10 +23,12 @@ func newSteps(dataDir, name string) steps {
 }
 
 func (s steps) Get(name string) []byte {
-	data, _ := os.ReadFile(filepath.Join(string(s), name))
+	data, _ := durable.ReadFile(filepath.Join(string(s), name), maxStepSize)
 	return data
 }
 
 func (s steps) Put(name string, data []byte) {
-	_ = os.WriteFile(filepath.Join(string(s), name), data, 0o600)
+	path := filepath.Join(string(s), name)
+	_ = os.Remove(path) // What is there may be no plain file.
+	_ = os.WriteFile(path, data, 0o600)
 }

@@ -3,12 +3,15 @@ package node
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"hustings/internal/durable"
 
 	"golang.org/x/crypto/acme"
 	"golang.org/x/crypto/acme/autocert"
@@ -22,13 +25,21 @@ const (
 	// An authority locks out a name whose validation fails more than a few times an hour.
 	acmeEvery  = 15 * time.Minute
 	acmeFolder = "acme"
+
+	// MaxPEMSize bounds a file of certificates or keys.
+	MaxPEMSize = 4 << 20
 )
 
 // useCertificateFiles serves the public listener under a certificate that
 // another program renews.
 func (n *Node) useCertificateFiles(certFile, keyFile string) error {
 	load := func() (*tls.Certificate, error) {
-		certificate, err := tls.LoadX509KeyPair(certFile, keyFile)
+		chain, chainErr := durable.ReadFile(certFile, MaxPEMSize)
+		key, keyErr := durable.ReadFile(keyFile, MaxPEMSize)
+		if err := errors.Join(chainErr, keyErr); err != nil {
+			return nil, err
+		}
+		certificate, err := tls.X509KeyPair(chain, key)
 		return &certificate, err
 	}
 	first, err := load()

@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -64,8 +65,8 @@ type Config struct {
 	PeerListen string
 }
 
-// Open loads a node's files and opens its listeners. It logs JSON lines to
-// standard error.
+// Open loads a node's files, locks its data folder and opens its listeners. It
+// logs JSON lines to standard error.
 func (c Config) Open(role election.Role) (*Node, error) {
 	id, err := c.Load(role)
 	if err != nil {
@@ -74,10 +75,11 @@ func (c Config) Open(role election.Role) (*Node, error) {
 	n := New(id, slog.New(slog.NewJSONHandler(os.Stderr, nil)))
 	n.KeyDir, n.DataDir = c.KeyDir, c.DataDir
 	if HasData(role) {
-		if err := durable.MkdirAll(c.DataDir, 0o700); err != nil {
+		if n.lock, err = durable.Lock(c.DataDir); err != nil {
 			return nil, err
 		}
 		if n.PeerListener, err = net.Listen("tcp", cmp.Or(c.PeerListen, ListenAddress(id.Network.Nodes[id.Self].Peer))); err != nil {
+			n.Close()
 			return nil, err
 		}
 	}
@@ -88,11 +90,11 @@ func (c Config) Open(role election.Role) (*Node, error) {
 	return n, nil
 }
 
-// Close closes the listeners of a node that will not be served.
+// Close frees the listeners and the data folder of a node that is not being served.
 func (n *Node) Close() {
-	for _, listener := range []net.Listener{n.PublicListener, n.PeerListener, n.MetricsListener} {
-		if listener != nil {
-			_ = listener.Close() // Nothing has used it.
+	for _, held := range []io.Closer{n.PublicListener, n.PeerListener, n.MetricsListener, n.lock} {
+		if held != nil {
+			_ = held.Close() // Serve may have closed it.
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -48,6 +49,8 @@ type Node struct {
 	Health func() error
 
 	boardHealth boardProbe
+	// lock keeps other processes out of DataDir.
+	lock io.Closer
 	// tasks run beside the role's own.
 	tasks []func(context.Context) error
 }

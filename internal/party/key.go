@@ -93,7 +93,7 @@ func Load(dir string) (*Key, error) {
 	if err == nil && runtime.GOOS != "windows" && info.Mode().Perm()&0o077 != 0 {
 		return nil, fmt.Errorf("%s is open to other users of this machine (mode %o): run chmod 600 on it, and make a new key if one of them may have read it", path, info.Mode().Perm())
 	}
-	data, err := os.ReadFile(path)
+	data, err := durable.ReadFile(path, maxBackupSize)
 	if err != nil {
 		return nil, err
 	}

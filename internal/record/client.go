@@ -26,6 +26,8 @@ const (
 
 	// MaxListed is the most receipts in one answer from /entries.
 	MaxListed = 1000
+	// MaxResultSize is above the size of any count's JSON.
+	MaxResultSize = 256 << 20
 )
 
 // Client talks to the board's replicas. It is safe for concurrent use.
@@ -185,7 +187,7 @@ func Get[T any](ctx context.Context, c *Client, path string, limit int64, read f
 
 // GetJSON reads a path's JSON, which nothing proves, from any replica.
 func GetJSON[T any](ctx context.Context, c *Client, path string) (T, error) {
-	return Get(ctx, c, path, 256<<20, func(data []byte) (value T, err error) {
+	return Get(ctx, c, path, MaxResultSize, func(data []byte) (value T, err error) {
 		err = json.Unmarshal(data, &value)
 		return value, err
 	})

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"hustings/internal/chunk"
+	"hustings/internal/durable"
 	"hustings/internal/election"
 	"hustings/internal/hedge"
 )
@@ -53,13 +54,14 @@ func newLog(e *election.Election, copies []getter) *Log {
 // OpenFolder returns the log of a record folder.
 func OpenFolder(e *election.Election, dir string) *Log {
 	l := newLog(e, []getter{func(_ context.Context, path string, limit int64) ([]byte, error) {
-		return ReadFile(filepath.Join(dir, filepath.FromSlash(path)), limit)
+		return durable.ReadFile(filepath.Join(dir, filepath.FromSlash(path)), limit)
 	}})
 	l.folder = true
 	return l
 }
 
-// ReadFile reads a file of at most limit bytes.
+// ReadFile reads at most limit bytes from a file that the user has named, which
+// may be a pipe. For the files inside a folder, there is durable.ReadFile.
 func ReadFile(path string, limit int64) ([]byte, error) {
 	f, err := os.Open(path)
 	if err != nil {

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
-	"os"
 	"slices"
 
 	"hustings/internal/durable"
@@ -40,11 +39,14 @@ type boardView struct {
 	least int64
 }
 
+// maxBoardViewSize allows for tens of millions of struck slots and reissued codes.
+const maxBoardViewSize = 1 << 30
+
 // loadBoard returns the saved view, or an empty one if that is missing or damaged.
 func (b *Book) loadBoard() *boardView {
 	e := b.id.Election
 	log := record.NewLog(e, b.id.Peers(election.Board))
-	data, _ := os.ReadFile(b.path(boardFile))
+	data, _ := durable.ReadFile(b.path(boardFile), maxBoardViewSize)
 	if end := bytes.LastIndexByte(data, '\n'); end >= 0 && bytes.Equal(data, seal(slices.Clone(data[:end]))) {
 		saved := &boardView{log: log}
 		if body, ok := bytes.CutPrefix(data[:end], []byte(b.heading(boardFile))); ok && json.Unmarshal(body, saved) == nil {

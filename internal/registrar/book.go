@@ -23,11 +23,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"strings"
-
-	"github.com/gofrs/flock"
 
 	"hustings/internal/durable"
 	"hustings/internal/node"
@@ -38,7 +35,6 @@ const (
 	membersFile = "members"
 	journalFile = "journal"
 	boardFile   = "board"
-	lockFile    = "lock"
 
 	// formatVersion is the version of every file in a book, and of slot files.
 	formatVersion = 1
@@ -52,7 +48,7 @@ type Book struct {
 	dir   string
 	id    *node.Identity
 	codes Codes
-	lock  *flock.Flock
+	lock  io.Closer
 	// rows holds each slot's member.
 	rows    []members.Row
 	journal *journal
@@ -62,14 +58,9 @@ type Book struct {
 // Open opens the book in a folder, which it makes if need be. Only one process
 // at a time can have a book open.
 func Open(dir string, id *node.Identity) (*Book, error) {
-	if err := durable.MkdirAll(dir, 0o700); err != nil {
+	lock, err := durable.Lock(dir)
+	if err != nil {
 		return nil, err
-	}
-	lock := flock.New(filepath.Join(dir, lockFile))
-	if ok, err := lock.TryLock(); err != nil {
-		return nil, err
-	} else if !ok {
-		return nil, fmt.Errorf("another command is using %s: wait for it to end", dir)
 	}
 	b, err := OpenShared(dir, id)
 	if err == nil {
@@ -185,7 +176,7 @@ func (b *Book) readMembers() error {
 
 // readLines checks a file's heading, and hands on each later line.
 func readLines(path, heading string, use func(line []byte) error) error {
-	f, err := os.Open(path)
+	f, err := durable.Open(path)
 	if err != nil {
 		return err
 	}

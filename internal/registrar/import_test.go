@@ -92,7 +92,7 @@ func TestABookHasOneOwnerAndShowsDamage(t *testing.T) {
 	first, second := offline(t)
 	must(first.Import(list(numbered(0, 3)), registrar.ImportOptions{}))
 	_, err := registrar.Open(first.dir, first.id)
-	wantError(t, err, "another command")
+	wantError(t, err, "in use by another process")
 	_, err = registrar.OpenShared(first.dir, second.id)
 	wantError(t, err, "another election or registrar")
 

@@ -195,7 +195,7 @@ func (p *Plan) place(nextPort func() (int, error)) (err error) {
 // LoadPlan reads the folder that Prepare made.
 func LoadPlan(dir string) (*Plan, error) {
 	p := &Plan{dir: dir}
-	data, err := record.ReadFile(p.path(planFile), record.MaxNetworkSize)
+	data, err := durable.ReadFile(p.path(planFile), record.MaxNetworkSize)
 	if err != nil {
 		return nil, err
 	}

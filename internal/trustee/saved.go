@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"hustings/audit"
@@ -19,6 +18,9 @@ import (
 
 // fileVersion is the version of the two files that a view adds to a key folder.
 const fileVersion = 1
+
+// maxFileSize is above the keys of the largest election, which are most of a saved poll.
+const maxFileSize = 64 << 20
 
 // savedPoll is a party's note to itself that it has verified a poll up to its
 // close. Checking millions of ballots again would take a restart minutes.
@@ -59,7 +61,7 @@ func (v *View) savePoll(ctx context.Context) error {
 
 // loadPoll reads the note. Without a good one, the party verifies the poll again.
 func (v *View) loadPoll() (saved savedPoll, ok bool) {
-	data, err := os.ReadFile(v.file(".poll"))
+	data, err := durable.ReadFile(v.file(".poll"), maxFileSize)
 	if err != nil || len(data) < sha256.Size || !hmac.Equal(data[:sha256.Size], v.mac(data[sha256.Size:])) ||
 		json.Unmarshal(data[sha256.Size:], &saved) != nil || saved.Version != fileVersion {
 		return saved, false
@@ -78,7 +80,7 @@ func (v *View) pin(list election.Hash) error {
 	if !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	pinned, err := os.ReadFile(filepath.Clean(path))
+	pinned, err := durable.ReadFile(path, maxFileSize)
 	if err != nil {
 		return err
 	}

@@ -129,7 +129,7 @@ func (s *Store) readSlots(election [sha256.Size]byte) ([]slot, error) {
 	}
 	id, ok := bytes.CutPrefix(head, []byte(magic))
 	if !ok {
-		return nil, errors.New("not a board log of a version that this program reads")
+		return nil, errors.New("not a board log of a version that this program reads: if it is damaged, move it away, and the replica fetches it from the others")
 	}
 	if !bytes.HasPrefix(id, election[:]) {
 		return nil, fmt.Errorf("the log belongs to another election, %x", id[:len(election)])

@@ -32,6 +32,8 @@ const (
 	version     = "hustings write-ahead log 1"
 	frameHeader = 16
 	segmentSize = 16 << 20
+	// maxSegment is far above segmentSize and the one append that may pass it.
+	maxSegment = 1 << 30
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -94,7 +96,7 @@ func (l *Log) path(number uint64) string {
 // load adds a segment to the log, and its records to contents.
 func (l *Log) load(number uint64, contents *Contents) error {
 	path := l.path(number)
-	data, err := os.ReadFile(path)
+	data, err := durable.ReadFile(path, maxSegment)
 	if err != nil {
 		return err
 	}

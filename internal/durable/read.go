@@ -1,0 +1,40 @@
+package durable
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+)
+
+// Open opens a stored file for reading. It refuses a pipe or a device, which
+// might never open or never end.
+func Open(path string) (*os.File, error) {
+	if _, err := plainSize(path); err != nil {
+		return nil, err
+	}
+	return os.Open(filepath.Clean(path))
+}
+
+// ReadFile returns a stored file. It refuses what Open does, and a file of more
+// than limit bytes, without reading any of it.
+func ReadFile(path string, limit int64) ([]byte, error) {
+	size, err := plainSize(path)
+	if err != nil {
+		return nil, err
+	}
+	if size > limit {
+		return nil, fmt.Errorf("%s is longer than %d bytes", path, limit)
+	}
+	return os.ReadFile(filepath.Clean(path))
+}
+
+func plainSize(path string) (int64, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return 0, err
+	}
+	if !info.Mode().IsRegular() {
+		return 0, fmt.Errorf("%s is not a plain file", path)
+	}
+	return info.Size(), nil
+}
