@@ -44,7 +44,8 @@ export function useWatch<T>(
   const fail = () => setSeen(({ value }) => ({ value, failed: true }));
   useTask(
     async (signal) => {
-      for (; ; await sleep(pauseMs, signal)) {
+      for (let pause = 0; ; pause = pauseMs) {
+        await sleep(pause, signal);
         if (document.hidden) continue;
         const value = await read(signal).catch(() => undefined);
         if (value === undefined) {

@@ -3,6 +3,7 @@
  *  1. The secret is stored before any claim is sent, and is never replaced.
  *  2. A ballot is stored before it is sent, and the same bytes are sent until they have a receipt.
  *  3. A ballot is called saved only with a checked receipt.
+ *  4. Once it has the credential, it names the slot to nobody again, so that an early claim stays apart from the cast.
  *
  * It never looks a ballot up on the board, since the replica that was asked about the slot could then link the two.
  */
@@ -76,6 +77,7 @@ export class Voter {
 
   /** Tells whether this browser's secret has claimed the slot. It throws Used if another has. */
   async hasClaimed(): Promise<boolean> {
+    if (await this.wallet.get("signature")) return true;
     const claim = await persist(() => this.board.claim(this.codes, false, this.signal), this.signal);
     if (!claim) return false;
     const secret = (await this.wallet.get("restored")) ?? (await this.wallet.get("secret"));
@@ -167,8 +169,11 @@ export class Voter {
 
   private async obtain(): Promise<Credential> {
     const { election, signal } = this;
-    const keys = await this.board.keys(signal);
     const { key, blinding } = derive(election, await this.secret());
+    // The wallet authenticates its items, and a signature goes in only once it is checked.
+    const kept = await this.wallet.get("signature");
+    if (kept) return { key, signature: kept };
+    const keys = await this.board.keys(signal);
     const entry = makeClaim(election, this.codes, blinding.blinded);
     const ask = (url: string, signal: AbortSignal) =>
       call(`${url}/claim`, MAX_RECEIPT_SIZE, signal, entry).catch((error: unknown) => {
@@ -185,7 +190,7 @@ export class Voter {
     while (urls.size >= need) {
       await persist(() => gather({ urls, ask, belief }, shares, need, signal), signal);
       const signature = unblind(election, blinding, shares, keys.credential);
-      if (signature) return { key, signature };
+      if (signature) return { key, signature: await this.wallet.keepFirst("signature", signature) };
       const liars = [...shares].filter(
         ([node, share]) => !isShare(election, blinding, share, at(keys.publicShares, node)),
       );

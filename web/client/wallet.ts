@@ -14,7 +14,7 @@ const VERSION = 1;
 const STORE = "wallets";
 
 /** `secret` is this device's own, and `restored` one from another device. `pending` is a ballot with no receipt yet. */
-export const ITEMS = ["secret", "restored", "draft", "pending", "receipt"] as const;
+export const ITEMS = ["secret", "restored", "signature", "draft", "pending", "receipt"] as const;
 export type Item = (typeof ITEMS)[number];
 
 /** The browser would not store or return something. */

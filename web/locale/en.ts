@@ -23,7 +23,7 @@ export const en = {
   findBadBoard: "Give an address such as https://board.example.org.",
   findBadFingerprint: "A fingerprint has 32 letters and digits.",
   findUnreachable: "The board did not answer. Check its address and your connection, then try again.",
-  findWrong: "That server does not hold the election that your letter names. Nothing was sent to it.",
+  findWrong: "That server does not hold the election that your letter names. Your code was not sent to it.",
   findInsecure: "INSECURE: this is a test election whose cryptography anyone can break. This page refuses it.",
   codeLength: "A code has 32 letters and digits. Check that none is missing or doubled.",
   codeChecksum: "This code has a typing mistake, or is for another election. Compare it with your letter.",

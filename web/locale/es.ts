@@ -24,7 +24,7 @@ export const es: Messages = {
   findBadBoard: "Escriba una dirección como https://board.example.org.",
   findBadFingerprint: "Una huella tiene 32 letras y cifras.",
   findUnreachable: "El tablón no responde. Revise su dirección y su conexión, y vuelva a intentarlo.",
-  findWrong: "Ese servidor no tiene la elección que indica su carta. No se le ha enviado nada.",
+  findWrong: "Ese servidor no tiene la elección que indica su carta. No se le ha enviado su código.",
   findInsecure:
     "INSEGURA: es una elección de prueba cuya criptografía puede romper cualquiera. Esta página la rechaza.",
   codeLength: "Un código tiene 32 letras y cifras. Compruebe que no falta ni sobra ninguna.",

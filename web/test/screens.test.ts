@@ -153,6 +153,12 @@ test("when a member cannot go on", async () => {
   await shows(page, "findWrong");
   await inspect(page, "find");
 
+  await context.route("**/claim", (route) => answer(route, "no share"));
+  const cheated = await context.open(link);
+  await mark(cheated);
+  await heading(cheated, en.faultTitle);
+  await inspect(cheated, "fault");
+
   for (const [screen, slot] of [
     ["oldCodeTitle", { on_roll: true, versions: [1, 0] }],
     ["notOnRollTitle", { on_roll: true, struck: true }],

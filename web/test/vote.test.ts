@@ -72,11 +72,11 @@ const posts = (requests: Request[], path: string) => requests.filter((each) => e
 const bodyOf = (request: Request) => new Uint8Array(request.postDataBuffer() ?? []);
 const codeFlags = ({ codes }: Member) => codes.flatMap((code) => ["--code", code]);
 
-test("a member claims before the poll opens, after typing the recovery code back, and votes on the command line", async () => {
+test("C7: a member claims early, after typing the recovery code back, and later votes without naming their slot", async () => {
   const context = await device(browser);
   const requests = requestsOf(context);
   const member = cluster.member();
-  const page = await context.open(member.link);
+  let page = await context.open(member.link);
   await heading(page, en.earlyTitle);
   await unfold(page, "earlyClaimTitle");
   await press(page, "earlyClaimStart");
@@ -89,6 +89,7 @@ test("a member claims before the poll opens, after typing the recovery code back
   await press(page, "earlyClaimDo");
   await shows(page, "claimed");
 
+  await page.close();
   await cluster.next();
   const flags = ["--recovery-code", recoveryCode, "--dir", join(cluster.dir, "early"), "--gap", "0", "--json"];
   const cli = await hustings(
@@ -103,9 +104,12 @@ test("a member claims before the poll opens, after typing the recovery code back
   votes.push({ board: [], audit: [], ferry: "Against" });
 
   // The page cannot know of that ballot until it casts its own, and then says which one counts.
+  requests.length = 0;
+  page = await context.open(member.link);
   await mark(page);
   await press(page, "cast");
   await shows(page, "otherText");
+  assert.equal(requests.filter((each) => /slot|claim/.test(each.url())).length, 0, "the later visit names no slot");
   const { fingerprint, receipt } = JSON.parse(cli) as { fingerprint: string; receipt: string };
   assert.equal(await fact(page, "ballotFingerprint"), fingerprint);
 

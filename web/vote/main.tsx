@@ -1,10 +1,14 @@
 /** The voting page. docs/voter.md describes it as a member sees it. */
+import { ed25519 } from "@noble/curves/ed25519.js";
 import { render } from "preact";
 import { hasRandomness } from "../client/secret.ts";
 import { Site } from "../ui/site.tsx";
 import { chooseLanguage, languages, Text, TextContext } from "../ui/text.tsx";
 import { Lobby } from "./lobby.tsx";
 import { Message } from "./screen.tsx";
+
+// A vote multiplies the base point about ten times, too few to repay the library's usual table.
+ed25519.Point.BASE.precompute(3);
 
 function NoRandomness() {
   const text = new Text(chooseLanguage(navigator.languages, languages()));

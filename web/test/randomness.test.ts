@@ -1,32 +1,13 @@
-/** The shipped page's randomness, and what its cryptography costs on a slow phone. */
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { en } from "../locale/en.ts";
 import { generate } from "../protocol/lists.ts";
-import { cast, device, heading, launch, mark, shows } from "./browser.ts";
+import { device, heading, launch, mark, shows } from "./browser.ts";
 import { startCluster } from "./cluster.ts";
 
 const [cluster, browser] = await Promise.all([startCluster(), launch()]);
 after(() => Promise.all([browser.close(), cluster.stop()]));
 await cluster.next();
-
-test("a whole vote with the CPU slowed four times", async (t) => {
-  const context = await device(browser);
-  const page = await context.newPage();
-  const session = await context.newCDPSession(page);
-  await session.send("Emulation.setCPUThrottlingRate", { rate: 4 });
-  // The page's cryptography runs in a few long stretches, so their sum measures it, with the parsing of its script.
-  await page.addInitScript(`globalThis.stretches = [];
-    new PerformanceObserver((list) => stretches.push(...list.getEntries().map((each) => Math.round(each.duration))))
-      .observe({ type: "longtask", buffered: true })`);
-  await page.goto(cluster.member().link);
-  await mark(page);
-  await shows(page, "claimed");
-  await cast(page);
-  const stretches = await page.evaluate<number[]>("stretches");
-  t.diagnostic(`tasks over 50 ms: ${stretches.join(" + ")} = ${stretches.reduce((sum, each) => sum + each, 0)} ms`);
-  await context.close();
-});
 
 test("V1: 10,000 ballots from the shipped page share no randomness", async () => {
   const DEVICES = 5;
