@@ -20,7 +20,7 @@ No way was found to make a checker accept a wrong result. No fix changes the rec
 | finding | what it took | fix | test |
 | --- | --- | --- | --- |
 | **One seed could serve two joint keys.** The sealed seed was bound to the election, position, input and rows. The election's identity does not fix the joint key. Under `Y` and `Y + δ·G`, one seed's outputs differ by `δ·ρ·G`, which gives every `ρ·G` and so the permutation. A trial linked 100 rows of 100. | A forked log with a second key from one dishonest mixer and as many ballots under it, and an honest mixer restarted without its note of the poll. That is a large coalition, but one honest mixer is promised to be enough. | The seal covers the joint key. | `TestP9ASealedSeedOpensForOneStatement` |
-| **An early claim hid nothing from the issuers.** The wallet kept only the secret, so a cast sent the claim again, slot and all, seconds before the ballot. | One curious issuer or replica. | The wallet keeps the signature, and sends no claim once it has one. | `TestC7AnEarlyClaimIsNotRepeatedAtTheCast` |
+| **An early claim hid nothing from the issuers.** The command and the page kept only the secret, so a cast sent the claim again, slot and all, seconds before the ballot. | One curious issuer or replica. | Both keep the signature, and name the slot to nobody once they have it. | `TestC7AnEarlyClaimIsNotRepeatedAtTheCast`, and C7 in `web/test/vote.test.ts` |
 | **Another member's recovery code wasted a vote.** `hustings vote` claimed the slot for a credential that was already someone else's. | A mix-up in a household. | The code must match the slot's claim, as on the page. | `TestRecoveryCodeCarriesAVoteToAnotherDevice` |
 | **Erasing one election destroyed the key of another** in the same folder, and told the owner to destroy the backup too. | One key used for two elections. | The key stays while another election's sealing key does. | `TestEraseWaitsForTheResult` |
 | **A resumed state forgot where the close was.** A restarted mixer writes its note of the poll again. Had it read on by then, its next start would have skipped entries. | A race, and two restarts. | The resumed state keeps the close. | `TestResumedStateGoesOnAlike` |
