@@ -1,13 +1,14 @@
 # The tuned arithmetic needs Go 1.27's SIMD intrinsics. The go command fetches
 # that toolchain by itself. A plain `go build` gives the portable arithmetic.
 TUNED := GOTOOLCHAIN=go1.27.3 GOEXPERIMENT=simd CGO_ENABLED=0
+STAMP = -X hustings/internal/node.version=$(shell git describe --tags --always --dirty --abbrev=12 2>/dev/null)
 GOLANGCI := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 WEB_PACKAGES := web/node_modules/.package-lock.json
 
 .PHONY: second-check pages browser build demo test lint install release clean
 
 build: pages
-	$(TUNED) go build -trimpath -o bin/hustings ./cmd/hustings
+	$(TUNED) go build -trimpath -ldflags='$(STAMP)' -o bin/hustings ./cmd/hustings
 
 demo: build
 	bin/hustings demo $(if $(OPEN),--open)
@@ -54,7 +55,7 @@ release: pages
 	set -e; for platform in $(PLATFORMS); do \
 		os=$${platform%-*}; type=tar.gz; extras="packaging/install.sh packaging/hustings@.service packaging/hustings.sysusers"; \
 		if [ $$os = windows ]; then type=zip; extras=; fi; \
-		GOOS=$$os GOARCH=$${platform#*-} GOAMD64=v1 GOARM64=v8.0 $(TUNED) go build -trimpath -ldflags='-s -w' -o dist/build/ ./cmd/hustings; \
+		GOOS=$$os GOARCH=$${platform#*-} GOAMD64=v1 GOARM64=v8.0 $(TUNED) go build -trimpath -buildvcs=false -ldflags='-s -w $(STAMP)' -o dist/build/ ./cmd/hustings; \
 		$(TUNED) go run ./packaging/archive dist/hustings-$$platform.$$type dist/build/* $$extras LICENSE $(wildcard README.md) docs >>dist/SHA256SUMS; \
 		rm -r dist/build; \
 	done

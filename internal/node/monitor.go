@@ -1,11 +1,11 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
-	"runtime/debug"
 	"sync"
 	"time"
 
@@ -18,13 +18,11 @@ import (
 	"hustings/internal/record"
 )
 
-// Version names this build: its release tag, or the date and hash of its commit.
-func Version() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "(devel)"
-}
+// version is set by the Makefile.
+var version string
+
+// Version names this build: its release tag, or its commit.
+func Version() string { return cmp.Or(version, "unknown") }
 
 // operatorRoutes are the metrics listener's. Metrics are not for the public:
 // they time each voter's request at one node, show an attacker what their load

@@ -245,7 +245,7 @@ func (a *authority) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	reply := func(status int, format string, args ...any) {
 		w.WriteHeader(status)
-		io.WriteString(w, strings.ReplaceAll(fmt.Sprintf(format, args...), "@", a.URL+"/"))
+		_, _ = io.WriteString(w, strings.ReplaceAll(fmt.Sprintf(format, args...), "@", a.URL+"/"))
 	}
 	const orderForm = `{"status":%q, "authorizations":["@authz"], "finalize":"@finalize", "certificate":"@certificate"}`
 	switch r.URL.Path {
@@ -267,7 +267,7 @@ func (a *authority) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		a.sign(r.Body)
 		reply(http.StatusOK, orderForm, "valid")
 	case "/certificate":
-		w.Write(a.chain.Load().([]byte))
+		_, _ = w.Write(a.chain.Load().([]byte))
 	}
 }
 

@@ -43,7 +43,7 @@ func TestErrorsNameTheLineAndTheFix(t *testing.T) {
 		{`id = "rules"`, `id = "board"`, "give this one its own"},
 		{`name = "Third Candidate"`, `name = "first  candidate"`, "tells them apart"},
 		{`name = "Second Candidate"`, `name = " "`, "name is empty"},
-		{"# [translations.es]", "[translations.es]\n\"Anual election\" = \"Elección\"", "copy the original exactly"},
+		{"# [translations.es]", "[translations.es]\n\"Yearly election\" = \"Elección\"", "copy the original exactly"},
 		{"version = 1", "version = 2", "reads version 1"},
 	} {
 		text, line := edited(t, c.from, c.to)
@@ -109,7 +109,7 @@ func cardsFor(roles ...election.Role) (cards []Card) {
 
 func TestSeal(t *testing.T) {
 	text, _ := edited(t, `12:00 UTC"`+"\n# You", `12:00 Asia/Tokyo"`+"\n# You")
-	draft, err := parseDraft("e.toml", []byte(text+"[translations.es]\n\"Annual election\" = \"Elección anual\""))
+	draft, err := parseDraft("e.toml", []byte(text+"[translations.es]\n\"Annual election\" = \"Elección del año\""))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -125,7 +125,7 @@ func TestSeal(t *testing.T) {
 	if err := (Preview{e.Manifest, network, draft.Zone, "es"}).Write(&preview); err != nil {
 		t.Fatal(err)
 	}
-	for _, want := range []string{"Elección anual", "03:00 UTC, which is Thu 18 Apr 2030 12:00 local time (UTC+09:00)", "2 days 15 hours", "There are custodians"} {
+	for _, want := range []string{"Elección del año", "03:00 UTC, which is Thu 18 Apr 2030 12:00 local time (UTC+09:00)", "2 days 15 hours", "There are custodians"} {
 		if !strings.Contains(preview.String(), want) {
 			t.Errorf("the preview lacks %q:\n%s", want, &preview)
 		}
