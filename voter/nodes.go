@@ -15,6 +15,7 @@ import (
 	"hustings/internal/election"
 	"hustings/internal/hedge"
 	"hustings/internal/record"
+	"hustings/internal/wait"
 )
 
 // AnyNode lets the client pick at random the node that it asks first.
@@ -99,7 +100,7 @@ func (x *exchange[T]) collect(ctx context.Context, need int) error {
 			last = err
 		}
 		if p, ok := errors.AsType[*record.Problem](err); ok && p.Code == record.Busy {
-			sleep(ctx, busyPause+rand.N(busyPause))
+			wait.Sleep(ctx, busyPause+rand.N(busyPause))
 		} else {
 			_ = hedge.Pause(ctx, round) // The loop notices the end of ctx.
 		}
@@ -205,11 +206,4 @@ func printable(text string) string {
 		}
 		return r
 	}, text))
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
 }

@@ -18,6 +18,7 @@ import (
 	"hustings/internal/durable"
 	"hustings/internal/election"
 	"hustings/internal/record"
+	"hustings/internal/wait"
 )
 
 // The files of a wallet.
@@ -194,7 +195,7 @@ func (w *Wallet) Vote(ctx context.Context, x *Encryption, gap time.Duration) (*R
 		return nil, err
 	}
 	if gap > 0 {
-		sleep(ctx, rand.N(gap))
+		wait.Sleep(ctx, rand.N(gap))
 	}
 	if err := durable.WriteFile(filepath.Join(w.dir, pendingFile), w.client.Challenge(x), 0o600); err != nil {
 		return nil, err

@@ -14,6 +14,8 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"hustings/internal/wait"
 )
 
 // ErrFull means that the queue is at its limit, and the request was not taken.
@@ -77,12 +79,10 @@ func (q *Queue[In, Out]) Do(ctx context.Context, in In) (out Out, err error) {
 	q.dispatch()
 	q.mu.Unlock()
 
-	select {
-	case <-g.done:
-		return g.out[place], nil
-	case <-ctx.Done():
+	if !wait.For(ctx, g.done) {
 		return out, context.Cause(ctx)
 	}
+	return g.out[place], nil
 }
 
 // Len returns the number of requests that wait for a batch to start.
@@ -96,10 +96,10 @@ func (q *Queue[In, Out]) Len() int {
 func (q *Queue[In, Out]) dispatch() {
 	for len(q.waiting) > 0 && q.running < q.options.Workers {
 		g := q.waiting[0]
-		if wait := q.options.Pace - time.Since(q.lastStart); wait > 0 && len(g.in) < q.options.Size {
+		if early := q.options.Pace - time.Since(q.lastStart); early > 0 && len(g.in) < q.options.Size {
 			if !q.timerSet {
 				q.timerSet = true
-				time.AfterFunc(wait, q.wake)
+				time.AfterFunc(early, q.wake)
 			}
 			return
 		}

@@ -13,6 +13,7 @@ import (
 	"hustings/internal/board/logstore"
 	"hustings/internal/election"
 	"hustings/internal/record"
+	"hustings/internal/wait"
 )
 
 // maxRun is the number of entries after which a run of batches is cut.
@@ -37,7 +38,7 @@ func (a application) Apply(ctx context.Context, batches []consensus.Batch) error
 		}
 		batches = batches[len(run):]
 	}
-	sleep(ctx, batchPace()-time.Since(started)) // Meanwhile the next batches gather.
+	wait.Sleep(ctx, batchPace()-time.Since(started)) // Meanwhile the next batches gather.
 	return nil
 }
 
@@ -80,7 +81,7 @@ func (r *replica) applyRun(ctx context.Context, run [][]*ticket, position consen
 	}
 	r.tickets.check(fresh, r.check)
 
-	tree := r.applied.load().Tree
+	tree := r.applied.Load().Tree
 	var trees []tlog.Tree
 	for _, batch := range run {
 		var accepted [][]byte
@@ -100,7 +101,7 @@ func (r *replica) applyRun(ctx context.Context, run [][]*ticket, position consen
 		}
 	}
 	r.notary.applied(trees...)
-	r.applied.set(applied{tree, position})
+	r.applied.Set(applied{tree, position})
 	return nil
 }
 
@@ -129,11 +130,11 @@ func (r *replica) applyEntry(ctx context.Context, state *election.State, c elect
 func (r *replica) runSyncer(ctx context.Context) error {
 	within := r.saved
 	for {
-		now, changed := r.applied.get()
-		if latest := r.checkpoint.load(); latest != nil && latest.N <= now.N {
+		now, changed := r.applied.Watch()
+		if latest := r.checkpoint.Load(); latest != nil && latest.N <= now.N {
 			within = latest
 		}
-		unchecked := r.unchecked.load()
+		unchecked := r.unchecked.Load()
 		commit := logstore.Commit{Tree: now.Tree, Mark: logstore.Mark{
 			Index: now.Index, Term: now.Term, UncheckedFrom: unchecked.from, UncheckedTo: unchecked.to,
 		}}
@@ -142,9 +143,9 @@ func (r *replica) runSyncer(ctx context.Context) error {
 				return fmt.Errorf("store the log: %w", err)
 			}
 			r.consensus.Stored(consensus.Snapshot{Position: now.Position, Descriptor: describe(now.Tree, within)})
-			r.durable.set(now)
+			r.durable.Set(now)
 		}
-		if !await(ctx, changed) {
+		if !wait.For(ctx, changed) {
 			return nil
 		}
 	}

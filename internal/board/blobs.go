@@ -10,6 +10,7 @@ import (
 	"hustings/internal/chunk"
 	"hustings/internal/election"
 	"hustings/internal/parallel"
+	"hustings/internal/wait"
 )
 
 const (
@@ -152,7 +153,7 @@ func (r *replica) askToHold(ctx context.Context, replica int, t *ticket) bool {
 		if _, err := r.call(ctx, replica, "/hold", t.raw, 0, holdWait); err == nil {
 			return true
 		}
-		if !sleep(ctx, holdRetry) {
+		if !wait.Sleep(ctx, holdRetry) {
 			return false
 		}
 	}
@@ -162,14 +163,14 @@ func (r *replica) askToHold(ctx context.Context, replica int, t *ticket) bool {
 // any chunk that is found damaged.
 func (r *replica) runKeeper(ctx context.Context) error {
 	for next := int64(0); ; {
-		_, changed := r.applied.get()
+		_, changed := r.applied.Watch()
 		for _, notice := range r.state.Notices(next) {
 			next = notice.Index + 1
 			if election.Blobs(notice.Entry) != nil {
 				r.tasks.Go(func() { r.keep(ctx, notice.Entry) })
 			}
 		}
-		if !await(ctx, changed) {
+		if !wait.For(ctx, changed) {
 			return nil
 		}
 	}
@@ -184,7 +185,7 @@ func (r *replica) keep(ctx context.Context, entry election.Entry) {
 		if err != nil {
 			_ = r.fail(fmt.Errorf("store a blob: %w", err))
 		}
-		if !sleep(ctx, scrubGap) {
+		if !wait.Sleep(ctx, scrubGap) {
 			return
 		}
 	}

@@ -285,7 +285,7 @@ func TestBlobsAreDurableBeforeTheirEntry(t *testing.T) {
 	c.PostRoll()
 	raw := c.Entries[1]
 	blob := election.Blobs(must(c.Parse(raw)))[0]
-	if answers, err := c.submitTo(1, time.Second, raw); err == nil || c.at(1).applied.load().N != 1 {
+	if answers, err := c.submitTo(1, time.Second, raw); err == nil || c.at(1).applied.Load().N != 1 {
 		t.Fatalf("a roll that nobody holds got the answer %+v", answers)
 	}
 	c.check(chunk.Upload(c.context(), c.client.Peer(replicaParty(4)), c.Chunks, blob))

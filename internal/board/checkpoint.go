@@ -10,6 +10,7 @@ import (
 	"hustings/internal/durable"
 	"hustings/internal/election"
 	"hustings/internal/record"
+	"hustings/internal/wait"
 )
 
 // saveGap is how often the latest checkpoint is written to the data folder.
@@ -18,8 +19,8 @@ const saveGap = time.Second
 // runNotary signs what is durable, and publishes each checkpoint that gains a quorum.
 func (r *replica) runNotary(ctx context.Context) error {
 	for {
-		durable, changed := r.durable.get()
-		if r.joined.load() {
+		durable, changed := r.durable.Watch()
+		if r.joined.Load() {
 			r.notary.signUpTo(durable.N)
 			signed, err := r.notary.gather()
 			if err != nil {
@@ -27,7 +28,7 @@ func (r *replica) runNotary(ctx context.Context) error {
 			}
 			if signed != nil {
 				c := record.NewCheckpoint(r.e, signed.Tree, signed.signatures)
-				r.checkpoint.set(&c)
+				r.checkpoint.Set(&c)
 			}
 		}
 		select {
@@ -41,7 +42,7 @@ func (r *replica) runNotary(ctx context.Context) error {
 
 // covering waits for a checkpoint of at least size entries.
 func (r *replica) covering(ctx context.Context, size int64) (*record.Checkpoint, bool) {
-	return r.checkpoint.until(ctx, func(c *record.Checkpoint) bool { return c != nil && c.N >= size })
+	return r.checkpoint.Until(ctx, func(c *record.Checkpoint) bool { return c != nil && c.N >= size })
 }
 
 // runSaver keeps in the data folder a recent checkpoint that the log file covers,
@@ -50,7 +51,7 @@ func (r *replica) runSaver(ctx context.Context) error {
 	for size := int64(0); ; {
 		latest, _ := r.covering(ctx, size)
 		if latest != nil && latest.N >= size {
-			if _, ok := r.durable.until(ctx, func(d applied) bool { return d.N >= latest.N }); ok {
+			if _, ok := r.durable.Until(ctx, func(d applied) bool { return d.N >= latest.N }); ok {
 				if err := durable.WriteFile(r.path(record.CheckpointFile), latest.Note, 0o600); err != nil {
 					return err
 				}
@@ -60,7 +61,7 @@ func (r *replica) runSaver(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return nil
 		}
-		sleep(ctx, saveGap) // A stop cuts this short, and the loop saves once more.
+		wait.Sleep(ctx, saveGap) // A stop cuts this short, and the loop saves once more.
 	}
 }
 

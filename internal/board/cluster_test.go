@@ -419,9 +419,9 @@ func (c *cluster) audit(receipts ...*record.Receipt) [][]byte {
 	c.eventually("the replicas agree", func() bool {
 		first := running[0]
 		return first.barrier(c.context()) && !slices.ContainsFunc(running, func(r *run) bool {
-			signed, durable := r.checkpoint.load(), r.durable.load()
+			signed, durable := r.checkpoint.Load(), r.durable.Load()
 			return r.health() != nil || signed == nil || signed.N != first.state.Summary().Size ||
-				signed.Tree != durable.Tree || signed.Tree != first.durable.load().Tree
+				signed.Tree != durable.Tree || signed.Tree != first.durable.Load().Tree
 		})
 	})
 	log := record.NewLog(c.Election, []chunk.Peer{{URL: running[0].url, Client: http.DefaultClient}})

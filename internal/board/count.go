@@ -13,6 +13,7 @@ import (
 	"hustings/internal/durable"
 	"hustings/internal/election"
 	"hustings/internal/record"
+	"hustings/internal/wait"
 )
 
 // feedGap is how often the engine is given new ballots while the poll is open.
@@ -39,11 +40,11 @@ func (r *replica) runCounter(ctx context.Context) error {
 		return err
 	}
 	own := &election.Result{List: status.Last.Index, Count: status.Count.Result.Digest()}
-	r.counted.set(&counted{own, report})
-	r.endorsing.raise()
+	r.counted.Set(&counted{own, report})
+	r.endorsing.Raise()
 	r.log.Info("checked the mix and counted", "ballots", status.Ballots)
 
-	if _, ok := r.applied.until(ctx, func(applied) bool { return r.finalResult() != nil }); !ok {
+	if _, ok := r.applied.Until(ctx, func(applied) bool { return r.finalResult() != nil }); !ok {
 		return nil
 	}
 	if *r.finalResult() != *own {
@@ -70,7 +71,7 @@ func (r *replica) runEngine(ctx context.Context) (audit.Status, error) {
 // feedEngine reads the log back for the engine, so that its writes never delay apply.
 func (r *replica) feedEngine(ctx context.Context) error {
 	for next := int64(0); ; {
-		now, ok := r.applied.until(ctx, func(a applied) bool { return a.N > next })
+		now, ok := r.applied.Until(ctx, func(a applied) bool { return a.N > next })
 		if !ok || ctx.Err() != nil {
 			return nil
 		}
@@ -85,7 +86,7 @@ func (r *replica) feedEngine(ctx context.Context) error {
 			next++
 		}
 		if next == now.N && r.state.Summary().Phase <= election.Voting {
-			sleep(ctx, feedGap)
+			wait.Sleep(ctx, feedGap)
 		}
 	}
 }
@@ -122,7 +123,7 @@ func (r *replica) loadResult() bool {
 		return false
 	}
 	report, err := json.Marshal(&result)
-	r.counted.set(&counted{final, report})
+	r.counted.Set(&counted{final, report})
 	return err == nil
 }
 

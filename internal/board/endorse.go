@@ -69,7 +69,7 @@ func (r *replica) runEndorser(ctx context.Context) error {
 		}
 		summary := r.state.Summary()
 		entry := timetable.due(r.now(), summary)
-		if counted := r.counted.load(); counted != nil && summary.Phase == election.Mixing && r.unchecked.load().size() == 0 {
+		if counted := r.counted.Load(); counted != nil && summary.Phase == election.Mixing && r.unchecked.Load().size() == 0 {
 			entry = counted.entry
 		}
 		r.endorse(entry)
@@ -97,15 +97,15 @@ func (r *replica) endorse(entry election.Entry) {
 	if entry != nil {
 		own = frame{kind: frameEndorsement, signature: r.e.Endorse(entry, r.self, r.key).Signature}
 	}
-	if own != r.peers[r.self].load().endorsement {
-		r.peers[r.self].set(peerView{endorsement: own})
+	if own != r.peers[r.self].Load().endorsement {
+		r.peers[r.self].Set(peerView{endorsement: own})
 	}
 	if entry == nil {
 		return
 	}
 	var endorsements []election.Endorsement
 	for replica := range r.peers {
-		f := r.peers[replica].load().endorsement
+		f := r.peers[replica].Load().endorsement
 		if by := (election.Endorsement{Replica: replica, Signature: f.signature}); f.kind == frameEndorsement && r.e.Endorses(entry, by) {
 			endorsements = append(endorsements, by)
 		}

@@ -207,9 +207,9 @@ func TestB5WipedReplicaMakesNoQuorum(t *testing.T) {
 	c.partition([]int{0, 1})
 	c.replace(2, "")
 	c.start(2)
-	before := c.at(3).applied.load().N
+	before := c.at(3).applied.Load().N
 	c.wantNoAnswer(v[5].claim, 2, 3, 4)
-	if c.at(2).joined.load() || c.at(3).applied.load().N != before || c.at(2).notary.signedSize(2) != 0 {
+	if c.at(2).joined.Load() || c.at(3).applied.Load().N != before || c.at(2).notary.signedSize(2) != 0 {
 		t.Fatal("replicas 3 to 5 went on by themselves")
 	}
 	c.awaitWaitingFor(2, "board:1", "board:2")
@@ -361,13 +361,13 @@ func TestInvalidEntryFromPeersStopsTheReplica(t *testing.T) {
 
 			liar, victim := c.at(0), c.at(1)
 			tree := liar.store.Append([][]byte{flipped(v[0].ballot)})
-			liar.durable.update(func(a applied) applied { return applied{tree, a.Position} })
-			within := liar.checkpoint.load()
+			liar.durable.Update(func(a applied) applied { return applied{tree, a.Position} })
+			within := liar.checkpoint.Load()
 			if signed {
 				forged := record.NewCheckpoint(c.Election, tree, [][]byte{liar.notary.sign(tree), nil, c.at(2).notary.sign(tree)})
 				within = &forged
 			}
-			snapshot := consensus.Snapshot{Position: victim.applied.load().Position, Descriptor: describe(tree, within)}
+			snapshot := consensus.Snapshot{Position: victim.applied.Load().Position, Descriptor: describe(tree, within)}
 			snapshot.Index++
 			go func() { _ = application{victim.replica}.Restore(t.Context(), snapshot, 1) }()
 			if err := c.awaitFailure(1); !errors.Is(err, errInvalidLog) {
@@ -386,7 +386,7 @@ func TestWrongEntriesFromPeersChangeNothing(t *testing.T) {
 	v := c.newVoters(2)
 	c.audit(c.post(v[0].claim))
 	victim := c.at(1)
-	tree := victim.applied.load().Tree
+	tree := victim.applied.Load().Tree
 	tree.Hash[0] ^= 1
 	if err := (application{victim.replica}).Restore(c.context(), consensus.Snapshot{Descriptor: describe(tree, nil)}, 1); err == nil {
 		t.Fatal("a snapshot with a wrong root was restored")

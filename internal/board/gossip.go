@@ -9,6 +9,8 @@ import (
 	"io"
 	"net"
 	"time"
+
+	"hustings/internal/wait"
 )
 
 // Each replica keeps a stream open to every other, on which it reads that
@@ -62,9 +64,9 @@ type peerView struct {
 // hears reports whether a replica has joined and can be heard from here.
 func (r *replica) hears(replica int) bool {
 	if replica == r.self {
-		return r.joined.load()
+		return r.joined.Load()
 	}
-	return time.Since(r.peers[replica].load().heard) < silence
+	return time.Since(r.peers[replica].Load().heard) < silence
 }
 
 // writeGossip sends this replica's signatures until the stream fails or ctx ends.
@@ -74,9 +76,9 @@ func (r *replica) writeGossip(ctx context.Context, conn net.Conn) {
 	defer ticker.Stop()
 	var data []byte
 	for next := int64(0); ; {
-		_, signed := r.notary.signed.get()
-		own, endorsed := r.peers[r.self].get()
-		if !r.joined.load() {
+		_, signed := r.notary.signed.Watch()
+		own, endorsed := r.peers[r.self].Watch()
+		if !r.joined.Load() {
 			return
 		}
 		data = own.endorsement.appendTo(data[:0])
@@ -105,7 +107,7 @@ func (r *replica) runGossip(ctx context.Context, replica int) error {
 		if conn, err := r.dial(ctx, replica, gossipPath); err == nil {
 			r.readGossip(ctx, replica, conn)
 		}
-		if !sleep(ctx, redial) {
+		if !wait.Sleep(ctx, redial) {
 			return nil
 		}
 	}
@@ -123,9 +125,9 @@ func (r *replica) readGossip(ctx context.Context, replica int, conn net.Conn) {
 			r.notary.add(replica, treeSignature{f.size, f.signature[:]})
 			continue
 		}
-		r.peers[replica].set(peerView{time.Now(), f})
+		r.peers[replica].Set(peerView{time.Now(), f})
 		if f.kind == frameEndorsement {
-			r.endorsing.raise()
+			r.endorsing.Raise()
 		}
 	}
 }

@@ -119,10 +119,10 @@ func number(name, text string, fallback int64) (int64, error) {
 // latest returns the checkpoint that the replica serves. It waits up to wait
 // for one of at least size entries, and otherwise gives a smaller one.
 func (r *replica) latest(ctx context.Context, size int64, wait time.Duration) (*record.Checkpoint, error) {
-	if !r.joined.load() {
+	if !r.joined.Load() {
 		return nil, errNotJoined
 	}
-	c := r.checkpoint.load()
+	c := r.checkpoint.Load()
 	if c == nil || c.N < size {
 		ctx, cancel := context.WithTimeout(ctx, wait)
 		defer cancel()
@@ -167,7 +167,7 @@ func (r *replica) serveTile(w http.ResponseWriter, req *http.Request) error {
 		// The reader may have its checkpoint from a replica that is a moment ahead.
 		ctx, cancel := context.WithTimeout(req.Context(), heartbeat)
 		defer cancel()
-		if _, ok := r.checkpoint.until(ctx, func(c *record.Checkpoint) bool { return logstore.Covers(c.N, tile) }); !ok {
+		if _, ok := r.checkpoint.Until(ctx, func(c *record.Checkpoint) bool { return logstore.Covers(c.N, tile) }); !ok {
 			return record.Problemf(record.NotFound, "the log does not reach this tile yet")
 		}
 	}
@@ -242,7 +242,7 @@ func (r *replica) serveSlot(w http.ResponseWriter, req *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if !r.joined.load() {
+	if !r.joined.Load() {
 		return errNotJoined
 	}
 	slot := r.state.Slot(int(n))
@@ -262,7 +262,7 @@ func (r *replica) serveBallot(w http.ResponseWriter, req *http.Request) error {
 	if err != nil {
 		return record.Problemf(election.Malformed, "the credential: %v", err)
 	}
-	if !r.joined.load() {
+	if !r.joined.Load() {
 		return errNotJoined
 	}
 	index, ok := r.state.Ballot(group.Element(credential))
@@ -278,13 +278,13 @@ func (r *replica) serveBallot(w http.ResponseWriter, req *http.Request) error {
 
 func (r *replica) serveResult(w http.ResponseWriter, req *http.Request) error {
 	final := r.finalResult()
-	if final == nil && r.joined.load() {
+	if final == nil && r.joined.Load() {
 		return record.Problemf(record.NotFound, "there is no result yet")
 	}
 	if _, err := r.receipts(req.Context(), r.state.Summary().Size-1); err != nil {
 		return err
 	}
-	counted := r.counted.load()
+	counted := r.counted.Load()
 	if counted == nil || final == nil || *counted.entry != *final {
 		return record.Problemf(record.Busy, "this replica is still checking the result")
 	}

@@ -24,10 +24,10 @@ func newMetrics(r *replica) *metrics {
 	gauge := func(name, help string, value func() int64) {
 		add.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, func() float64 { return float64(value()) })
 	}
-	gauge("applied_entries", "Entries in this replica's log.", func() int64 { return r.applied.load().N })
-	gauge("durable_entries", "Entries that this replica has synced.", func() int64 { return r.durable.load().N })
+	gauge("applied_entries", "Entries in this replica's log.", func() int64 { return r.applied.Load().N })
+	gauge("durable_entries", "Entries that this replica has synced.", func() int64 { return r.durable.Load().N })
 	gauge("signed_entries", "Entries under the latest checkpoint.", r.signedSize)
-	gauge("unchecked_entries", "Entries from other replicas that await a check.", func() int64 { return r.unchecked.load().size() })
+	gauge("unchecked_entries", "Entries from other replicas that await a check.", func() int64 { return r.unchecked.Load().size() })
 	gauge("waiting_entries", "Submitted entries that have no outcome yet.", func() int64 { return int64(r.tickets.waiting()) })
 	gauge("replicas_up", "Replicas that have joined and can be heard.", func() int64 { return int64(len(r.peers) - len(r.unheard())) })
 	gauge("leader", "The leader's number, or 0.", func() int64 {

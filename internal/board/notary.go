@@ -9,6 +9,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"hustings/internal/election"
+	"hustings/internal/wait"
 )
 
 // signatureWindow is how many of a replica's latest signatures are kept.
@@ -39,8 +40,8 @@ type notary struct {
 	self, quorum int
 	sign         func(tlog.Tree) []byte
 	verify       func(replica int, tree tlog.Tree, signature []byte) bool
-	news         signal            // something came that may complete a quorum
-	signed       watched[struct{}] // this replica has signed more
+	news         wait.Signal          // something came that may complete a quorum
+	signed       wait.Value[struct{}] // this replica has signed more
 
 	mu sync.Mutex
 	// unsigned and ungathered hold the applied trees, in rising order, that
@@ -56,7 +57,7 @@ func (n *notary) applied(trees ...tlog.Tree) {
 	defer n.mu.Unlock()
 	n.unsigned = lastOf(append(n.unsigned, trees...), signatureWindow)
 	n.ungathered = lastOf(append(n.ungathered, trees...), signatureWindow)
-	n.news.raise()
+	n.news.Raise()
 }
 
 // raiseFloor rules out checkpoints of fewer than size entries.
@@ -84,7 +85,7 @@ func (n *notary) signUpTo(size int64) {
 			n.add(n.self, treeSignature{tree.N, n.sign(tree)})
 		}
 	}
-	n.signed.set(struct{}{})
+	n.signed.Set(struct{}{})
 }
 
 // add notes a signature that a replica sent. It is checked only if it is needed.
@@ -94,7 +95,7 @@ func (n *notary) add(replica int, s treeSignature) {
 	held := n.signatures[replica]
 	at, _ := findSize(held, s.size) // A replica that has restarted may repeat itself.
 	n.signatures[replica] = lastOf(append(held[:at], s), signatureWindow)
-	n.news.raise()
+	n.news.Raise()
 }
 
 // ownFrom returns this replica's signatures on trees of at least size entries.

@@ -131,7 +131,7 @@ func (r *replica) serveConsensus(w http.ResponseWriter, req *http.Request) {
 func (r *replica) serveGossip(w http.ResponseWriter, req *http.Request) {
 	ctx, cancel := context.WithTimeout(req.Context(), upgradeTimeout/2)
 	defer cancel()
-	if _, ok := r.joined.until(ctx, func(joined bool) bool { return joined }); !ok {
+	if _, ok := r.joined.Until(ctx, func(joined bool) bool { return joined }); !ok {
 		record.WriteProblem(w, errNotJoined)
 	} else if conn, ok := accept(w, req); ok {
 		r.writeGossip(req.Context(), conn)
@@ -146,7 +146,7 @@ func (r *replica) serveRange(w http.ResponseWriter, req *http.Request) error {
 	if errFrom != nil || errTo != nil || from < 0 || to < from || to-from > rangeEntries {
 		return record.Problemf(election.Malformed, "from and to must name a range of at most %d entries", rangeEntries)
 	}
-	if to > r.durable.load().N {
+	if to > r.durable.Load().N {
 		return record.Problemf(record.NotFound, "this replica has not stored entry %d", to-1)
 	}
 	entries, err := r.store.Entries(from, to)

@@ -10,6 +10,7 @@ import (
 	"hustings/internal/board/consensus"
 	"hustings/internal/election"
 	"hustings/internal/record"
+	"hustings/internal/wait"
 )
 
 const (
@@ -125,7 +126,7 @@ func (r *replica) barrier(ctx context.Context) bool {
 // Ballots are left to the check before apply. Intake nodes have kept the forged
 // ones out, and a batch of their own here would cost a pairing more.
 func (r *replica) runProposer(ctx context.Context) error {
-	for r.tickets.news.await(ctx) && r.awaitLeader(ctx) {
+	for wait.For(ctx, r.tickets.news) && r.awaitLeader(ctx) {
 		started := time.Now()
 		var passed, suspect []*ticket
 		for _, t := range r.dropTaken(r.tickets.take(maxProposal)) {
@@ -147,7 +148,7 @@ func (r *replica) runProposer(ctx context.Context) error {
 			}
 		}
 		r.propose(r.dropTaken(passed)) // Another replica's copy may have overtaken one.
-		sleep(ctx, batchPace()-time.Since(started))
+		wait.Sleep(ctx, batchPace()-time.Since(started))
 	}
 	return nil
 }
@@ -159,7 +160,7 @@ func (r *replica) awaitLeader(ctx context.Context) bool {
 		if status.Leader != 0 {
 			return true
 		}
-		if !await(ctx, changed) {
+		if !wait.For(ctx, changed) {
 			return false
 		}
 	}

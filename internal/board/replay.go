@@ -11,6 +11,7 @@ import (
 
 	"hustings/internal/election"
 	"hustings/internal/parallel"
+	"hustings/internal/wait"
 )
 
 const (
@@ -105,7 +106,7 @@ func (r *replica) replayPart(ctx context.Context, state *election.State, part []
 // runChecker checks the entries that Restore left unchecked.
 func (r *replica) runChecker(ctx context.Context) error {
 	for {
-		if _, ok := r.unchecked.until(ctx, func(u entryRange) bool { return u.size() > 0 }); !ok {
+		if _, ok := r.unchecked.Until(ctx, func(u entryRange) bool { return u.size() > 0 }); !ok {
 			return nil
 		}
 		if err := r.checkRestored(ctx); err != nil {
@@ -118,7 +119,7 @@ func (r *replica) runChecker(ctx context.Context) error {
 // checkRestored replays the log into a state of its own, because the replica's has moved on.
 func (r *replica) checkRestored(ctx context.Context) error {
 	state := election.NewState(r.e)
-	for unchecked := r.unchecked.load(); unchecked.size() > 0; unchecked = r.unchecked.load() {
+	for unchecked := r.unchecked.Load(); unchecked.size() > 0; unchecked = r.unchecked.Load() {
 		if err := r.replay(ctx, state, unchecked.from, trustAll); err != nil {
 			return err
 		}
@@ -131,9 +132,9 @@ func (r *replica) checkRestored(ctx context.Context) error {
 		if err := r.replay(ctx, state, next, trustNone); err != nil {
 			return err
 		}
-		r.unchecked.update(func(u entryRange) entryRange { return entryRange{next, u.to} })
+		r.unchecked.Update(func(u entryRange) entryRange { return entryRange{next, u.to} })
 		if gentle {
-			sleep(ctx, time.Since(began))
+			wait.Sleep(ctx, time.Since(began))
 		}
 	}
 	return nil

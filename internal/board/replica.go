@@ -48,6 +48,7 @@ import (
 	"hustings/internal/election"
 	"hustings/internal/node"
 	"hustings/internal/record"
+	"hustings/internal/wait"
 )
 
 // What a data folder holds, beside its chunks, the manifest and a recent checkpoint.
@@ -98,16 +99,16 @@ type replica struct {
 	engine    *audit.Engine
 	metrics   *metrics
 
-	applied    watched[applied]
-	durable    watched[applied]
-	unchecked  watched[entryRange] // restored entries whose proofs await runChecker
-	joined     watched[bool]
-	checkpoint watched[*record.Checkpoint] // nil until a quorum signs one after the replica joins
-	counted    watched[*counted]
-	turnout    watched[[]record.Turnout]
-	mixers     watched[[]record.MixerReport]
-	peers      []watched[peerView] // by replica; of this one, only the endorsement
-	endorsing  signal
+	applied    wait.Value[applied]
+	durable    wait.Value[applied]
+	unchecked  wait.Value[entryRange] // restored entries whose proofs await runChecker
+	joined     wait.Value[bool]
+	checkpoint wait.Value[*record.Checkpoint] // nil until a quorum signs one after the replica joins
+	counted    wait.Value[*counted]
+	turnout    wait.Value[[]record.Turnout]
+	mixers     wait.Value[[]record.MixerReport]
+	peers      []wait.Value[peerView] // by replica; of this one, only the endorsement
+	endorsing  wait.Signal
 
 	saved         *record.Checkpoint // from the last run, if any
 	replayed      atomic.Bool
@@ -115,7 +116,7 @@ type replica struct {
 	helpersMisled bool         // only Restore uses it
 
 	tasks   sync.WaitGroup
-	failure watched[error]
+	failure wait.Value[error]
 }
 
 // Run runs a replica on a node until ctx ends. It returns an error if the
@@ -137,13 +138,13 @@ func open(n *node.Node, options Options) (*replica, error) {
 	r := &replica{
 		node: n, e: e, self: n.Self.Index, key: n.Key.Signing(), log: n.Log, now: options.Clock,
 		state: election.NewState(e), tickets: newTickets(),
-		peers: make([]watched[peerView], len(e.Replicas)), endorsing: newSignal(),
+		peers: make([]wait.Value[peerView], len(e.Replicas)), endorsing: wait.NewSignal(),
 	}
 	if r.now == nil {
 		r.now = time.Now
 	}
 	r.notary = &notary{
-		self: r.self, quorum: e.ReceiptQuorum, news: newSignal(), signatures: make([][]treeSignature, len(e.Replicas)),
+		self: r.self, quorum: e.ReceiptQuorum, news: wait.NewSignal(), signatures: make([][]treeSignature, len(e.Replicas)),
 		sign: func(tree tlog.Tree) []byte { return ed25519.Sign(r.key, record.CheckpointBody(e, tree)) },
 		verify: func(replica int, tree tlog.Tree, signature []byte) bool {
 			return ed25519.Verify(e.Replicas[replica].SigningKey[:], record.CheckpointBody(e, tree), signature)
@@ -176,10 +177,10 @@ func (r *replica) openLog() (err error) {
 	}
 	commit := r.store.Committed()
 	start := applied{commit.Tree, consensus.Position{Index: commit.Mark.Index, Term: commit.Mark.Term}}
-	r.applied.set(start)
-	r.durable.set(start)
+	r.applied.Set(start)
+	r.durable.Set(start)
 	r.notary.applied(start.Tree)
-	r.unchecked.set(entryRange{min(commit.Mark.UncheckedFrom, commit.N), min(commit.Mark.UncheckedTo, commit.N)})
+	r.unchecked.Set(entryRange{min(commit.Mark.UncheckedFrom, commit.N), min(commit.Mark.UncheckedTo, commit.N)})
 	return nil
 }
 
@@ -207,7 +208,7 @@ func (r *replica) openRest(options Options) error {
 		Self: r.self + 1, Replicas: len(r.e.Replicas), Dir: r.path(consensusDir), Dial: r.dialConsensus,
 		App: application{r}, Without: options.Without, Retain: options.Retain, Logger: r.log,
 	}
-	if start := r.applied.load(); start.Index > 0 {
+	if start := r.applied.Load(); start.Index > 0 {
 		config.Stored = consensus.Snapshot{Position: start.Position, Descriptor: describe(start.Tree, r.saved)}
 	}
 	if r.consensus, err = consensus.Open(config); err != nil {
@@ -235,13 +236,13 @@ func (r *replica) run(ctx context.Context) error {
 	start(r.blobs.swarm.Run, r.blobs.store.SyncBehind, func(ctx context.Context) error {
 		// The replay needs the swarm if a chunk of the roll is damaged.
 		began := time.Now()
-		err := r.replay(ctx, r.state, r.applied.load().N, trustAll)
+		err := r.replay(ctx, r.state, r.applied.Load().N, trustAll)
 		if err != nil {
 			cancelled, cancel := context.WithCancel(ctx)
 			cancel()
 			return errors.Join(err, r.consensus.Run(cancelled)) // That closes its files.
 		}
-		r.log.Info("replayed the log", "entries", r.applied.load().N, "seconds", time.Since(began).Seconds())
+		r.log.Info("replayed the log", "entries", r.applied.Load().N, "seconds", time.Since(began).Seconds())
 		r.replayed.Store(true)
 		start(r.consensus.Run, r.runMembership, r.runProposer, r.runRetries, r.runSyncer, r.runNotary,
 			r.runSaver, r.runEndorser, r.runKeeper, r.runChecker, r.runCounter, r.runTurnout, r.runMixerWatch)
@@ -252,8 +253,8 @@ func (r *replica) run(ctx context.Context) error {
 		}
 		return nil
 	})
-	err, _ := r.failure.until(ctx, func(err error) bool { return err != nil })
-	r.joined.set(false)
+	err, _ := r.failure.Until(ctx, func(err error) bool { return err != nil })
+	r.joined.Set(false)
 	cancel()
 	r.tasks.Wait()
 	if err != nil {
@@ -264,7 +265,7 @@ func (r *replica) run(ctx context.Context) error {
 
 // fail stops the replica, and returns err.
 func (r *replica) fail(err error) error {
-	r.failure.update(func(first error) error { return cmp.Or(first, err) })
+	r.failure.Update(func(first error) error { return cmp.Or(first, err) })
 	return err
 }
 
@@ -280,18 +281,18 @@ func (r *replica) failIfDamaged(err error) error {
 func (r *replica) runMembership(ctx context.Context) error {
 	for {
 		status, changed := r.consensus.Status()
-		if joined := status.Phase == consensus.Joined; joined != r.joined.load() {
+		if joined := status.Phase == consensus.Joined; joined != r.joined.Load() {
 			// Before a restart it may have served any checkpoint up to this size.
-			r.notary.raiseFloor(r.applied.load().N)
-			r.joined.set(joined)
-			r.notary.news.raise()
+			r.notary.raiseFloor(r.applied.Load().N)
+			r.joined.Set(joined)
+			r.notary.news.Raise()
 			if joined {
 				if err := os.Remove(r.path(damagedLogFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 					return err
 				}
 			}
 		}
-		if !await(ctx, changed) {
+		if !wait.For(ctx, changed) {
 			return nil
 		}
 	}
@@ -303,7 +304,7 @@ var errNotJoined = record.Problemf(record.Busy, "this replica has not joined the
 // too short to count: the submissions wait for it.
 func (r *replica) health() error {
 	switch status, _ := r.consensus.Status(); {
-	case !r.joined.load():
+	case !r.joined.Load():
 		return errNotJoined
 	case status.Restoring:
 		return record.Problemf(record.Busy, "this replica has fallen behind, and is catching up")

@@ -59,7 +59,7 @@ func (a application) Restore(ctx context.Context, snapshot consensus.Snapshot, f
 	if err != nil {
 		return err
 	}
-	have := a.applied.load().N
+	have := a.applied.Load().N
 	a.log.Info("restoring the log from other replicas", "have", have, "want", tree.N)
 	if err := a.download(ctx, have, tree, from-1); err != nil {
 		if cut := a.store.Truncate(have); cut != nil {
@@ -80,7 +80,7 @@ func (a application) Restore(ctx context.Context, snapshot consensus.Snapshot, f
 		return a.fail(err)
 	}
 	if signed > have {
-		a.unchecked.update(func(u entryRange) entryRange {
+		a.unchecked.Update(func(u entryRange) entryRange {
 			if u.size() == 0 {
 				u.from = have
 			}
@@ -89,8 +89,8 @@ func (a application) Restore(ctx context.Context, snapshot consensus.Snapshot, f
 	}
 	restored := applied{tree, snapshot.Position}
 	a.notary.applied(tree)
-	a.applied.set(restored)
-	a.durable.until(ctx, func(now applied) bool { return now == restored })
+	a.applied.Set(restored)
+	a.durable.Until(ctx, func(now applied) bool { return now == restored })
 	return ctx.Err()
 }
 

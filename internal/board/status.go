@@ -13,13 +13,14 @@ import (
 	"hustings/internal/chunk"
 	"hustings/internal/election"
 	"hustings/internal/record"
+	"hustings/internal/wait"
 )
 
 // mixerPoll is how often a replica asks the mixers for their progress.
 const mixerPoll = time.Second
 
 func (r *replica) signedSize() int64 {
-	if c := r.checkpoint.load(); c != nil {
+	if c := r.checkpoint.Load(); c != nil {
 		return c.N
 	}
 	return 0
@@ -30,9 +31,9 @@ func (r *replica) status() record.Status {
 	mix, _ := r.engine.Status()
 	s := record.Status{
 		Election: r.e.ID, Title: r.e.Title, Suite: r.e.Suite, Opens: r.e.Opens,
-		Replica: r.node.Self, Joined: r.joined.load(), Leader: cluster.Leader, Term: cluster.Term,
-		Unchecked: r.unchecked.load().size(), Summary: r.state.Summary(), Signed: r.signedSize(),
-		Turnout: append([]record.Turnout{}, r.turnout.load()...), WaitingFor: []election.Owed{},
+		Replica: r.node.Self, Joined: r.joined.Load(), Leader: cluster.Leader, Term: cluster.Term,
+		Unchecked: r.unchecked.Load().size(), Summary: r.state.Summary(), Signed: r.signedSize(),
+		Turnout: append([]record.Turnout{}, r.turnout.Load()...), WaitingFor: []election.Owed{},
 	}
 	for i, card := range r.e.Replicas {
 		s.Replicas = append(s.Replicas, record.ReplicaStatus{Party: replicaParty(i), Name: card.Name, Up: r.hears(i), Signed: r.notary.signedSize(i)})
@@ -64,7 +65,7 @@ func (r *replica) mixerStatus(index int, phase election.Phase, mix audit.Status)
 	case state.Open != nil:
 		m.Stage = record.StageShuffling
 	}
-	if reports := r.mixers.load(); reports != nil {
+	if reports := r.mixers.Load(); reports != nil {
 		m.Activity, m.Progress = reports[index].Stage, reports[index].Progress
 	}
 	for _, finding := range mix.Rejected {
@@ -77,8 +78,8 @@ func (r *replica) mixerStatus(index int, phase election.Phase, mix audit.Status)
 
 // runMixerWatch asks the mixers how far they are, from the close to the result.
 func (r *replica) runMixerWatch(ctx context.Context) error {
-	defer r.mixers.set(nil)
-	for sleep(ctx, mixerPoll) && r.state.Summary().Phase < election.Final {
+	defer r.mixers.Set(nil)
+	for wait.Sleep(ctx, mixerPoll) && r.state.Summary().Phase < election.Final {
 		if r.state.Summary().Phase < election.Mixing {
 			continue
 		}
@@ -88,7 +89,7 @@ func (r *replica) runMixerWatch(ctx context.Context) error {
 			asking.Go(func() { reports[i] = askMixer(ctx, mixer) })
 		}
 		asking.Wait()
-		r.mixers.set(reports)
+		r.mixers.Set(reports)
 	}
 	return nil
 }
@@ -121,7 +122,7 @@ func (r *replica) boardWaits(cluster consensus.Status) (string, []election.Owed)
 		return "This replica is reading its log.", owedByReplicas("read its log", []int{r.self})
 	case len(absent) > 0:
 		return "The board is waiting for more of its replicas.", owedByReplicas(comeBack, absent)
-	case !r.joined.load():
+	case !r.joined.Load():
 		return "This replica is catching up with the others.", owedByReplicas("catch up", []int{r.self})
 	case !r.serving() && len(r.unheard()) > 0:
 		return fmt.Sprintf("The board needs %d replicas to give receipts.", r.e.ReceiptQuorum), owedByReplicas(comeBack, r.unheard())
@@ -183,7 +184,7 @@ func (r *replica) mixWaits(mix audit.Status) (string, []election.Owed) {
 func (r *replica) unendorsed(what string) []election.Owed {
 	var indexes []int
 	for i := range r.peers {
-		if !r.hears(i) || r.peers[i].load().endorsement.kind != frameEndorsement {
+		if !r.hears(i) || r.peers[i].Load().endorsement.kind != frameEndorsement {
 			indexes = append(indexes, i)
 		}
 	}

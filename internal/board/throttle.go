@@ -11,6 +11,7 @@ import (
 
 	"hustings/internal/election"
 	"hustings/internal/record"
+	"hustings/internal/wait"
 )
 
 const (
@@ -52,10 +53,10 @@ func (t *throttle) limit(next http.HandlerFunc) http.HandlerFunc {
 
 // wait spends n bytes even if ctx ends, so that giving up is no way round the limit.
 func (t *throttle) wait(ctx context.Context, n int) bool {
-	if r := t.replica; !r.joined.load() || r.state.Summary().Phase >= election.Mixing {
+	if r := t.replica; !r.joined.Load() || r.state.Summary().Phase >= election.Mixing {
 		return true
 	}
-	return sleep(ctx, t.rate.ReserveN(time.Now(), n).Delay())
+	return wait.Sleep(ctx, t.rate.ReserveN(time.Now(), n).Delay())
 }
 
 type throttledWriter struct {
@@ -99,7 +100,7 @@ func (rs readers) HandleFunc(pattern string, handler func(http.ResponseWriter, *
 		path := strings.TrimPrefix(req.URL.Path, "/")
 		tile, err := record.ParseTilePath(path)
 		switch {
-		case err == nil && (tile.L > 0 || (rs.applied.load().N-recentEntries)/record.TileWidth <= tile.N), path == "chunks":
+		case err == nil && (tile.L > 0 || (rs.applied.Load().N-recentEntries)/record.TileWidth <= tile.N), path == "chunks":
 			recent(w, req)
 		case err == nil, strings.HasPrefix(path, "chunk/"):
 			archive(w, req)

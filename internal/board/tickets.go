@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"hustings/internal/election"
+	"hustings/internal/wait"
 )
 
 // A ticket is an entry on its way to an outcome. All copies of the same bytes
@@ -33,7 +34,7 @@ type ticket struct {
 
 // wait returns the outcome, or a refusal to retry if ctx ends first.
 func (t *ticket) wait(ctx context.Context) election.Outcome {
-	if !t.settled() && !await(ctx, t.done) {
+	if !t.settled() && !wait.For(ctx, t.done) {
 		return undecided
 	}
 	return t.outcome
@@ -50,7 +51,7 @@ func (t *ticket) settled() bool {
 
 // tickets holds the entries that have no outcome yet.
 type tickets struct {
-	news signal // the queue has grown
+	news wait.Signal // the queue has grown
 
 	mu        sync.Mutex
 	open      map[string]*ticket
@@ -58,7 +59,7 @@ type tickets struct {
 	submitted int       // how many open tickets were submitted here
 }
 
-func newTickets() *tickets { return &tickets{news: newSignal(), open: map[string]*ticket{}} }
+func newTickets() *tickets { return &tickets{news: wait.NewSignal(), open: map[string]*ticket{}} }
 
 // submit returns the ticket of an entry that this replica is to propose, or
 // nil if limit such tickets are open. The ticket lasts at least until expires.
@@ -74,7 +75,7 @@ func (ts *tickets) submit(raw []byte, entry election.Entry, expires time.Time, l
 		t.submitted = true
 		ts.submitted++
 		ts.queue = append(ts.queue, t)
-		ts.news.raise()
+		ts.news.Raise()
 	}
 	t.expires = expires
 	return t
@@ -103,7 +104,7 @@ func (ts *tickets) take(limit int) []*ticket {
 	n := min(limit, len(ts.queue))
 	taken := ts.queue[:n:n]
 	if ts.queue = ts.queue[n:]; len(ts.queue) > 0 {
-		ts.news.raise()
+		ts.news.Raise()
 	} else {
 		ts.queue = nil
 	}

@@ -10,6 +10,7 @@ import (
 	"hustings/internal/durable"
 	"hustings/internal/election"
 	"hustings/internal/record"
+	"hustings/internal/wait"
 )
 
 // The log holds no times, so the turnout chart is each replica's own diary.
@@ -35,12 +36,12 @@ func (r *replica) loadTurnout() {
 	data, _ := durable.ReadFile(r.path(turnoutFile), maxTurnoutSize)
 	if json.Unmarshal(data, &diary) == nil && diary.Version == turnoutVersion &&
 		diary.CRC == crc32.ChecksumIEEE(diary.Points) && json.Unmarshal(diary.Points, &points) == nil {
-		r.turnout.set(points)
+		r.turnout.Set(points)
 	}
 }
 
 func (r *replica) saveTurnout() error {
-	points, err := json.Marshal(r.turnout.load())
+	points, err := json.Marshal(r.turnout.Load())
 	if err != nil {
 		return err
 	}
@@ -54,10 +55,10 @@ func (r *replica) saveTurnout() error {
 // runTurnout notes the turnout from the opening to the close.
 func (r *replica) runTurnout(ctx context.Context) error {
 	for saved := time.Now(); r.state.Summary().Phase < election.Mixing; {
-		running := sleep(ctx, turnoutGap)
+		running := wait.Sleep(ctx, turnoutGap)
 		s := r.state.Summary()
-		if r.joined.load() && s.Phase >= election.Voting {
-			r.turnout.set(withPoint(r.turnout.load(), record.Turnout{Time: r.now().Unix(), Claims: s.Claims, Ballots: s.Ballots}))
+		if r.joined.Load() && s.Phase >= election.Voting {
+			r.turnout.Set(withPoint(r.turnout.Load(), record.Turnout{Time: r.now().Unix(), Claims: s.Claims, Ballots: s.Ballots}))
 		}
 		if !running {
 			break

@@ -22,6 +22,7 @@ import (
 	"hustings/internal/election"
 	"hustings/internal/electiontest"
 	"hustings/internal/record"
+	"hustings/internal/wait"
 )
 
 func TestTimetable(t *testing.T) {
@@ -65,7 +66,7 @@ func fakeSignature(replica int, tree tlog.Tree) []byte { return fmt.Append(nil, 
 
 func fakeNotary(quorum int, verified *int) *notary {
 	return &notary{
-		quorum: quorum, news: newSignal(), signatures: make([][]treeSignature, 5),
+		quorum: quorum, news: wait.NewSignal(), signatures: make([][]treeSignature, 5),
 		sign: func(tree tlog.Tree) []byte { return fakeSignature(0, tree) },
 		verify: func(replica int, tree tlog.Tree, signature []byte) bool {
 			*verified++
@@ -159,7 +160,7 @@ func TestTicketsAreBoundedSharedAndExpire(t *testing.T) {
 
 func TestThrottleSharesItsRateAndBoundsItsQueue(t *testing.T) {
 	r := &replica{state: electiontest.New(t, electiontest.Config{}).State}
-	r.joined.set(true)
+	r.joined.Set(true)
 	synctest.Test(t, func(t *testing.T) {
 		const rate, size, extra = 1 << 20, 1 << 16, 50
 		body := make([]byte, size)
@@ -255,7 +256,7 @@ func FuzzRequests(f *testing.F) {
 			serve(r.node.Public, req)
 		}
 		serve(r.node.Private, httptest.NewRequestWithContext(ctx, http.MethodPost, "/submit", bytes.NewReader(submission)))
-		if err := r.failure.load(); err != nil {
+		if err := r.failure.Load(); err != nil {
 			t.Fatal(err)
 		}
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"hustings/internal/record"
+	"hustings/internal/wait"
 )
 
 // Awaited is a value, such as a key, that a node gets from the board after it
@@ -37,10 +38,8 @@ func (a *Awaited[T]) Ready() error {
 
 // Wait returns the value, or the reason if ctx ends before it is set.
 func (a *Awaited[T]) Wait(ctx context.Context) (value T, err error) {
-	select {
-	case <-a.set:
-		return a.value, nil
-	case <-ctx.Done():
+	if !wait.For(ctx, a.set) {
 		return value, a.missing
 	}
+	return a.value, nil
 }

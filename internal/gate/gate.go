@@ -25,6 +25,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"hustings/internal/election"
+	"hustings/internal/recent"
 	"hustings/internal/record"
 )
 
@@ -51,9 +52,9 @@ type Gate[E election.Entry] struct {
 	answers     *prometheus.CounterVec
 	seconds     prometheus.Histogram
 
-	mu sync.Mutex
-	// recent becomes older when it is full.
-	running, recent, older map[election.Hash]*job
+	mu      sync.Mutex
+	running map[election.Hash]*job
+	final   recent.Map[election.Hash, *job]
 }
 
 // job is the work on one entry. Its outcome is set when done closes.
@@ -68,7 +69,7 @@ type job struct {
 func New[E election.Entry](e *election.Election, blank E, contentType string, metrics prometheus.Registerer, work Work[E]) *Gate[E] {
 	g := &Gate[E]{
 		e: e, kind: blank.Kind(), size: len(e.Encode(blank)), contentType: []string{contentType}, work: work,
-		running: map[election.Hash]*job{}, recent: map[election.Hash]*job{},
+		running: map[election.Hash]*job{}, final: recent.Map[election.Hash, *job]{Size: remembered},
 	}
 	factory := promauto.With(metrics)
 	g.answers = factory.NewCounterVec(prometheus.CounterOpts{
@@ -145,7 +146,7 @@ func (g *Gate[E]) read(r *http.Request) (entry E, raw []byte, err error) {
 func (g *Gate[E]) join(id election.Hash) (j *job, mine bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if j = cmp.Or(g.running[id], g.recent[id], g.older[id]); j != nil || len(g.running) >= Limit {
+	if j = cmp.Or(g.running[id], g.final.Get(id)); j != nil || len(g.running) >= Limit {
 		return j, false
 	}
 	j = &job{done: make(chan struct{})}
@@ -165,10 +166,7 @@ func (g *Gate[E]) run(ctx context.Context, id election.Hash, j *job, entry E, ra
 	delete(g.running, id)
 	// Any other refusal may lapse, as "too early" does.
 	if j.err == nil || errors.As(j.err, new(*record.TakenError)) {
-		if len(g.recent) == remembered {
-			g.recent, g.older = make(map[election.Hash]*job, remembered), g.recent
-		}
-		g.recent[id] = j
+		g.final.Put(id, j)
 	}
 	close(j.done)
 }

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"hustings/internal/wait"
 )
 
 const (
@@ -201,10 +203,6 @@ func Retry[T any](ctx context.Context, try func() (T, error)) (T, error) {
 // Pause waits before the retry numbered from 0: briefly at first, and at most
 // half a second. It fails when ctx ends.
 func Pause(ctx context.Context, retry int) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(min(20*time.Millisecond<<min(retry, 5), 500*time.Millisecond)):
-		return nil
-	}
+	wait.Sleep(ctx, min(20*time.Millisecond<<min(retry, 5), 500*time.Millisecond))
+	return context.Cause(ctx)
 }

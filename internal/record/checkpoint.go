@@ -25,6 +25,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"hustings/internal/election"
+	"hustings/internal/recent"
 )
 
 // MaxCheckpointSize is above the size of a checkpoint that every replica signed.
@@ -119,15 +120,18 @@ func OpenCheckpoint(e *election.Election, note []byte) (Checkpoint, error) {
 type Verifier struct {
 	e *election.Election
 
-	mu sync.Mutex
-	// recent becomes older when it is full.
-	recent, older map[string]func() (Checkpoint, error)
+	mu     sync.Mutex
+	opened recent.Map[string, func() (Checkpoint, error)]
 }
 
 const rememberedCheckpoints = 512
 
 // NewVerifier returns a verifier for one election.
-func NewVerifier(e *election.Election) *Verifier { return &Verifier{e: e} }
+func NewVerifier(e *election.Election) *Verifier {
+	v := &Verifier{e: e}
+	v.opened.Size = rememberedCheckpoints
+	return v
+}
 
 // Checkpoint is OpenCheckpoint, done once for each note.
 func (v *Verifier) Checkpoint(note []byte) (Checkpoint, error) {
@@ -135,17 +139,11 @@ func (v *Verifier) Checkpoint(note []byte) (Checkpoint, error) {
 		return OpenCheckpoint(v.e, note)
 	}
 	v.mu.Lock()
-	open := v.recent[string(note)]
+	open := v.opened.Get(string(note))
 	if open == nil {
-		open = v.older[string(note)]
-	}
-	if open == nil {
-		if v.recent == nil || len(v.recent) == rememberedCheckpoints {
-			v.recent, v.older = map[string]func() (Checkpoint, error){}, v.recent
-		}
 		text := string(note)
 		open = sync.OnceValues(func() (Checkpoint, error) { return OpenCheckpoint(v.e, []byte(text)) })
-		v.recent[text] = open
+		v.opened.Put(text, open)
 	}
 	v.mu.Unlock()
 	return open()

@@ -11,8 +11,8 @@ import (
 	"hustings/internal/election"
 	"hustings/internal/hedge"
 	"hustings/internal/record"
-	"hustings/internal/rehearsal/cue"
 	"hustings/internal/rehearsal/fault"
+	"hustings/internal/wait"
 )
 
 const (
@@ -49,7 +49,7 @@ func (o *observer) watch(ctx context.Context, interval time.Duration, done func(
 	finished := false
 	for i, replica := range o.replicas {
 		askers.Go(func() {
-			for ; asking.Err() == nil; _ = cue.Sleep(asking, interval) {
+			for ; asking.Err() == nil; wait.Sleep(asking, interval) {
 				data, err := record.Call(asking, replica.Client, replica.URL+"/status", nil, 1<<24, statusTimeout)
 				var s record.Status
 				if err != nil || json.Unmarshal(data, &s) != nil {

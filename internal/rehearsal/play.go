@@ -18,6 +18,7 @@ import (
 	"hustings/internal/rehearsal/host"
 	"hustings/internal/rehearsal/report"
 	"hustings/internal/rehearsal/workload"
+	"hustings/internal/wait"
 )
 
 // The cues. The package comment gives their order.
@@ -201,8 +202,8 @@ func (p *player) rest(ctx context.Context, checker *checker) error {
 	}
 	for {
 		before := spent()
-		if err := cue.Sleep(ctx, window); err != nil {
-			return err
+		if !wait.Sleep(ctx, window) {
+			return context.Cause(ctx)
 		}
 		if slices.EqualFunc(before, spent(), func(then, now float64) bool { return now-then < idle*window.Seconds() }) {
 			return p.give(ctx, cueReady+p.Host, nil)

@@ -15,8 +15,8 @@ import (
 	"hustings/internal/count"
 	"hustings/internal/election"
 	"hustings/internal/record"
-	"hustings/internal/rehearsal/cue"
 	"hustings/internal/rehearsal/history"
+	"hustings/internal/wait"
 )
 
 const (
@@ -81,7 +81,7 @@ func (r reader) checkpoint(ctx context.Context, query string) (history.Checkpoin
 
 func (r reader) readCheckpoints(ctx context.Context) {
 	var last history.Checkpoint
-	for query := ""; ctx.Err() == nil; _ = cue.Sleep(ctx, checkpointInterval) {
+	for query := ""; ctx.Err() == nil; wait.Sleep(ctx, checkpointInterval) {
 		c, err := r.checkpoint(ctx, query)
 		switch {
 		case errors.Is(err, record.ErrCheckpoint):
@@ -100,7 +100,7 @@ func (r reader) readCheckpoints(ctx context.Context) {
 
 // readResult asks for the result until it gets one, and then at once for the checkpoint.
 func (r reader) readResult(ctx context.Context) {
-	for ; ctx.Err() == nil; _ = cue.Sleep(ctx, resultInterval) {
+	for ; ctx.Err() == nil; wait.Sleep(ctx, resultInterval) {
 		data, err := record.Call(ctx, r.Client, r.URL+"/result", nil, maxResultSize, readTimeout)
 		if err != nil {
 			continue
@@ -160,7 +160,7 @@ func (p *player) download(ctx context.Context) error {
 		replicas := p.publicPeers(election.Board)
 		r := reader{Peer: replicas[i%len(replicas)], Verifier: verifier}
 		downloads.Go(func() {
-			for ; ctx.Err() == nil; _ = cue.Sleep(ctx, time.Second) {
+			for ; ctx.Err() == nil; wait.Sleep(ctx, time.Second) {
 				p.downloaded.Add(r.downloadLog(ctx))
 			}
 		})
@@ -177,7 +177,7 @@ func (r reader) downloadLog(ctx context.Context) (bytes int64) {
 	}
 	for _, tile := range record.Tiles(c.Size) {
 		data, err := record.Call(ctx, r.Client, r.URL+"/"+record.TilePath(tile), nil, record.TileWidth<<16, readTimeout)
-		if err != nil && cue.Sleep(ctx, time.Second) != nil {
+		if err != nil && !wait.Sleep(ctx, time.Second) {
 			break
 		}
 		bytes += int64(len(data))

@@ -16,6 +16,7 @@ import (
 	"hustings/internal/board/consensus/core"
 	"hustings/internal/board/consensus/transport"
 	"hustings/internal/board/consensus/wal"
+	"hustings/internal/wait"
 )
 
 const (
@@ -38,7 +39,7 @@ type Node struct {
 	transport *transport.Transport
 	life      context.Context // ends when the replica stops
 	stop      context.CancelCauseFunc
-	written   chan struct{} // signalled when writes has grown
+	written   wait.Signal // writes has grown
 	tasks     chan *core.Task
 
 	mu      sync.Mutex
@@ -46,7 +47,7 @@ type Node struct {
 	writes  []core.Record
 	compact uint64
 	status  Status
-	changed chan struct{}
+	changed wait.Broadcast
 }
 
 // Open reads the replica's write-ahead log. The caller must then call Run.
@@ -66,7 +67,7 @@ func Open(cfg Config) (*Node, error) {
 	}
 	n := &Node{
 		app: cfg.App, self: cfg.Self, wal: log, logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
-		written: make(chan struct{}, 1), tasks: make(chan *core.Task, 1), changed: make(chan struct{}),
+		written: wait.NewSignal(), tasks: make(chan *core.Task, 1),
 	}
 	for _, cut := range contents.Cuts {
 		n.logger.Warn("dropped torn or damaged bytes from the write-ahead log",
@@ -149,7 +150,7 @@ func (n *Node) Accept(peer int, conn net.Conn) {
 func (n *Node) Status() (Status, <-chan struct{}) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.status, n.changed
+	return n.status, n.changed.Next()
 }
 
 // do gives the core an event and queues its output, unless the replica has stopped.
@@ -170,10 +171,7 @@ func (n *Node) do(event func()) {
 	}
 	if len(out.Write) > 0 {
 		n.writes, n.compact = append(n.writes, out.Write...), out.Compact
-		select {
-		case n.written <- struct{}{}:
-		default:
-		}
+		n.written.Raise()
 	}
 	if out.Task != nil {
 		n.tasks <- out.Task // There is room: the core gives out one at a time.
@@ -187,8 +185,8 @@ func (n *Node) publish(s Status) {
 		s.Restoring == old.Restoring && slices.Equal(s.WaitingFor, old.WaitingFor) {
 		return
 	}
-	close(n.changed)
-	n.status, n.changed = s, make(chan struct{})
+	n.status = s
+	n.changed.Raise()
 }
 
 // tick drives the core's clock and logs its status. Ticks that a paused or
@@ -213,12 +211,7 @@ func (n *Node) tick() {
 
 // persist writes the core's records. All that arrive during one sync share the next.
 func (n *Node) persist() {
-	for {
-		select {
-		case <-n.written:
-		case <-n.life.Done():
-			return
-		}
+	for wait.For(n.life, n.written) {
 		n.mu.Lock()
 		records, compact := n.writes, n.compact
 		n.writes = nil
@@ -249,7 +242,7 @@ func (n *Node) serveApplication() {
 			}
 		} else if err = n.app.Restore(n.life, task.Snapshot, task.From); err != nil && n.life.Err() == nil {
 			n.logger.Warn("could not restore a snapshot; will try again", "peer", task.From, "error", err)
-			time.Sleep(restorePause)
+			wait.Sleep(n.life, restorePause)
 		}
 		n.do(func() { n.core.Done(err == nil) })
 	}

@@ -10,6 +10,8 @@ import (
 	"time"
 	"unicode"
 
+	"hustings/internal/wait"
+
 	"github.com/emersion/go-sasl"
 	"github.com/emersion/go-smtp"
 )
@@ -52,9 +54,7 @@ func (c *connection) send(ctx context.Context, m Mail) error {
 		if reply, ok := errors.AsType[*smtp.SMTPError](err); ok && !reply.Temporary() || try == tries-1 {
 			return err
 		}
-		select {
-		case <-time.After(firstPause << try):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, firstPause<<try) {
 			return context.Cause(ctx)
 		}
 	}

@@ -17,9 +17,9 @@ import (
 	"time"
 
 	"hustings/internal/registrar"
-	"hustings/internal/rehearsal/cue"
 	"hustings/internal/rehearsal/history"
 	"hustings/internal/rehearsal/workload"
+	"hustings/internal/wait"
 	"hustings/voter"
 )
 
@@ -58,8 +58,8 @@ func (c *Crowd) Run(ctx context.Context, start time.Time) error {
 		}
 		moment := start.Add(a.At)
 		if early := time.Until(moment); early > 0 {
-			if err := cue.Sleep(ctx, early); err != nil {
-				return err
+			if !wait.Sleep(ctx, early) {
+				return context.Cause(ctx)
 			}
 		}
 		select {
@@ -72,7 +72,8 @@ func (c *Crowd) Run(ctx context.Context, start time.Time) error {
 			<-places
 		})
 	}
-	return cue.Sleep(ctx, time.Until(start.Add(c.Workload.Duration())))
+	wait.Sleep(ctx, time.Until(start.Add(c.Workload.Duration())))
+	return context.Cause(ctx)
 }
 
 // NewHTTPClient returns what carries the voters' requests. With fresh set, each

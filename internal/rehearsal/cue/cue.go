@@ -20,6 +20,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"hustings/internal/wait"
 )
 
 const (
@@ -161,12 +163,10 @@ func (c *Client) Once(ctx context.Context, name string) func(context.Context) (t
 		close(known)
 	}()
 	return func(ctx context.Context) (time.Time, error) {
-		select {
-		case <-known:
-			return cue.At, err
-		case <-ctx.Done():
+		if !wait.For(ctx, known) {
 			return time.Time{}, context.Cause(ctx)
 		}
+		return cue.At, err
 	}
 }
 
@@ -195,8 +195,8 @@ func (c *Client) call(ctx context.Context, method, path string, timeout time.Dur
 		case time.Since(heard) > c.patience:
 			return nil, fmt.Errorf("the conductor cannot be reached: %w", err)
 		default:
-			if err := Sleep(ctx, retryDelay); err != nil {
-				return nil, err
+			if !wait.Sleep(ctx, retryDelay) {
+				return nil, context.Cause(ctx)
 			}
 		}
 	}
@@ -217,14 +217,4 @@ func (c *Client) try(ctx context.Context, method, path string, timeout time.Dura
 	defer response.Body.Close()
 	answer, err := io.ReadAll(io.LimitReader(response.Body, maxNoteSize))
 	return response.StatusCode, answer, err
-}
-
-// Sleep waits for d, or returns the cause of ctx ending first.
-func Sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return context.Cause(ctx)
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }

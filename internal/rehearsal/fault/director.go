@@ -16,9 +16,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"hustings/internal/election"
-	"hustings/internal/rehearsal/cue"
 	"hustings/internal/rehearsal/host"
 	"hustings/internal/rehearsal/workload"
+	"hustings/internal/wait"
 )
 
 // Target is a node that faults can hit.
@@ -118,8 +118,8 @@ func (d *Director) runTimed(ctx context.Context, i int, f workload.Fault) error 
 	if err != nil || due.Before(d.born) {
 		return err
 	}
-	if err := cue.Sleep(ctx, time.Until(due)); err != nil {
-		return err
+	if !wait.Sleep(ctx, time.Until(due)) {
+		return context.Cause(ctx)
 	}
 	node, err := election.ParseParty(f.Node)
 	if f.Node == workload.Leader {

@@ -7,9 +7,9 @@ import (
 
 	"hustings/internal/election"
 	"hustings/internal/mixer"
-	"hustings/internal/rehearsal/cue"
 	"hustings/internal/rehearsal/puppet"
 	"hustings/internal/rehearsal/workload"
+	"hustings/internal/wait"
 )
 
 // Work names one attempt or decryption of a mixer.
@@ -94,7 +94,8 @@ func (d *Director) cheatIsDue(ctx context.Context, f workload.Fault, p puppet.Pr
 	}
 	due, err := d.due(ctx, f)
 	if err == nil && p.Stage == mixer.Decrypt {
-		err = cue.Sleep(ctx, time.Until(due)) // This is the mixer's last chance.
+		wait.Sleep(ctx, time.Until(due)) // This is the mixer's last chance.
+		err = context.Cause(ctx)
 	}
 	return err == nil && !time.Now().Before(due), err
 }

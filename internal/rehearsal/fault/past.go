@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"hustings/internal/election"
-	"hustings/internal/rehearsal/cue"
 	"hustings/internal/rehearsal/host"
 	"hustings/internal/rehearsal/workload"
+	"hustings/internal/wait"
 )
 
 // While the moment of a rollback is not known, its node is copied this many
@@ -65,7 +65,7 @@ func (p *past) keep(ctx context.Context, d *Director, f workload.Fault) {
 	due := start.Add(d.w.Offset(f))
 	if anchor := f.Anchor(); anchor.IsStage() || anchor == workload.AfterClose {
 		earliest := start.Add(d.w.Duration())
-		if cue.Sleep(ctx, time.Until(earliest.Add(-p.age))) != nil {
+		if !wait.Sleep(ctx, time.Until(earliest.Add(-p.age))) {
 			return
 		}
 		due, err = p.copyUntil(ctx, func(ctx context.Context) (time.Time, error) {
@@ -76,7 +76,7 @@ func (p *past) keep(ctx context.Context, d *Director, f workload.Fault) {
 			return d.due(ctx, f)
 		})
 	}
-	if then := due.Add(-p.age); err == nil && time.Until(then) > 0 && cue.Sleep(ctx, time.Until(then)) == nil {
+	if then := due.Add(-p.age); err == nil && time.Until(then) > 0 && wait.Sleep(ctx, time.Until(then)) {
 		p.copy(then)
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"io"
 	"net"
 	"sync"
+
+	"hustings/internal/wait"
 )
 
 // Gate carries TCP connections, and can be shut. While it is shut nothing
@@ -37,10 +39,7 @@ func (g *Gate) await(ctx context.Context) {
 	shut, opened := g.cuts > 0, g.opened
 	g.mu.Unlock()
 	if shut {
-		select {
-		case <-opened:
-		case <-ctx.Done():
-		}
+		wait.For(ctx, opened)
 	}
 }
 

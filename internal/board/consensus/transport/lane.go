@@ -7,13 +7,15 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"hustings/internal/wait"
 )
 
 // A lane is the pair of streams, out and in, for one kind of message and one peer.
 type lane struct {
 	kind   byte
-	queued chan struct{} // signalled when the queue has grown
-	alive  chan struct{} // signalled when the peer has dialled in
+	queued wait.Signal // the queue has grown
+	alive  wait.Signal // the peer has dialled in
 
 	mu      sync.Mutex
 	up      bool
@@ -23,14 +25,7 @@ type lane struct {
 }
 
 func newLane(kind byte) *lane {
-	return &lane{kind: kind, queued: make(chan struct{}, 1), alive: make(chan struct{}, 1)}
-}
-
-func signal(ch chan struct{}) {
-	select {
-	case ch <- struct{}{}:
-	default:
-	}
+	return &lane{kind: kind, queued: wait.NewSignal(), alive: wait.NewSignal()}
 }
 
 func (l *lane) push(message []byte) {
@@ -38,7 +33,7 @@ func (l *lane) push(message []byte) {
 	defer l.mu.Unlock()
 	if l.up && l.size+len(message) <= queueLimits[l.kind] {
 		l.queue, l.size = append(l.queue, message), l.size+len(message)
-		signal(l.queued)
+		l.queued.Raise()
 	}
 }
 
@@ -57,7 +52,7 @@ func (l *lane) setInbound(conn net.Conn) {
 	old := l.inbound
 	l.inbound = conn
 	l.mu.Unlock()
-	signal(l.alive)
+	l.alive.Raise()
 	if old != nil {
 		go old.Close() // Closing a TLS stream that is cut off can take seconds.
 	}
