@@ -15,8 +15,8 @@ import (
 
 	"hustings/internal/election"
 	"hustings/internal/record"
+	"hustings/internal/votertest"
 	"hustings/voter"
-	"hustings/voter/votertest"
 )
 
 func answer(body []byte) votertest.Lie {

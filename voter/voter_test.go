@@ -15,8 +15,8 @@ import (
 	"hustings/internal/crypto/group"
 	"hustings/internal/election"
 	"hustings/internal/record"
+	"hustings/internal/votertest"
 	"hustings/voter"
-	"hustings/voter/votertest"
 )
 
 var (

@@ -16,8 +16,8 @@ import (
 
 	"hustings/internal/election"
 	"hustings/internal/electiontest"
+	"hustings/internal/votertest"
 	"hustings/voter"
-	"hustings/voter/votertest"
 )
 
 // interrupt makes the nodes of a role act on a request, and ends the returned

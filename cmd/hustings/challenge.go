@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"hustings/internal/booth"
 	"hustings/internal/record"
 	"hustings/voter"
-	"hustings/voter/booth"
 )
 
 func init() { register(newChallengeCommand) }

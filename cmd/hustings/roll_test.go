@@ -7,7 +7,7 @@ import (
 
 	"hustings/internal/election"
 	"hustings/internal/registrar/smtptest"
-	"hustings/voter/votertest"
+	"hustings/internal/votertest"
 )
 
 func TestRollCommands(t *testing.T) {

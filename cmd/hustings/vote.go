@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"hustings/internal/booth"
 	"hustings/internal/election"
 	"hustings/voter"
-	"hustings/voter/booth"
 )
 
 func init() { register(newVoteCommand) }

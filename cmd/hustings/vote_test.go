@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"hustings/internal/election"
-	"hustings/voter/votertest"
+	"hustings/internal/votertest"
 )
 
 // terminal is one member at the command line of one device.

@@ -16,8 +16,8 @@ import (
 	"hustings/internal/registrar/mailer"
 	"hustings/internal/registrar/members"
 	"hustings/internal/registrar/smtptest"
+	"hustings/internal/votertest"
 	"hustings/voter"
-	"hustings/voter/votertest"
 )
 
 // must returns a value, and panics on an error, which fails the test.
