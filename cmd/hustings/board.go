@@ -23,7 +23,6 @@ func newBoardCommand() *cobra.Command {
 	)
 	cmd := nodeCommand(election.Board, "Run a replica of the public board", func(ctx context.Context, n *node.Node) error {
 		options.ReadRate = readMiB << 20
-		go node.TuneCollector(ctx)
 		if pageFile != "" {
 			var err error
 			if options.Page, err = record.ReadFile(pageFile, web.MaxPageSize); err != nil {

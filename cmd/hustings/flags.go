@@ -43,6 +43,7 @@ func nodeCommand(role election.Role, short string, run func(context.Context, *no
 				return err
 			}
 			defer n.Close()
+			go node.TuneCollector(cmd.Context())
 			return run(cmd.Context(), n)
 		},
 	}
