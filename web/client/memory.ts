@@ -1,4 +1,5 @@
 /** What a page remembers outside a wallet. Each thing is a convenience, so a browser that stores nothing is no error. */
+import { hex } from "../protocol/bytes.ts";
 
 /** A reload takes less than this. A closed tab that someone else brings back takes more. */
 const RELOAD_MS = 10_000;
@@ -43,6 +44,6 @@ export const acrossReload = new Note(() => sessionStorage, "hustings/v1/reload",
 /** Carries some of a member's codes, never all, to the tab that the next letter's link opens. */
 export const acrossLetters = new Note(() => localStorage, "hustings/v1/letters", NEXT_LETTER_MS);
 
-/** An election's replicas, for when the one in the link is down. */
-export const knownReplicas = (election: string) =>
-  new Note(() => localStorage, `hustings/v1/replicas/${election}`, REPLICAS_MS);
+/** The replicas of the election with an identity or fingerprint, for when the one in the link is down. */
+export const knownReplicas = (identity: Uint8Array) =>
+  new Note(() => localStorage, `hustings/v1/replicas/${hex(identity.subarray(0, 20))}`, REPLICAS_MS);

@@ -21,7 +21,7 @@ function find({ election, boards }: Link, signal: AbortSignal): Promise<Board> {
   const identity = election || boards.length > 0 ? readIdentity(election) : new Uint8Array();
   const given = (boards.length > 0 ? boards : [new URL(".", location.href).href]).flatMap((url) => readUrl(url) ?? []);
   return Board.find(given, identity, signal).catch((error: unknown) => {
-    const others = knownReplicas(hex(identity)).read();
+    const others = knownReplicas(identity).read();
     if (others.length === 0) throw error;
     return Board.find(others, identity, signal);
   });
@@ -103,7 +103,7 @@ export function Site({ children }: SiteProps) {
     async (signal) => {
       setFound(undefined);
       const board = await find(link, signal);
-      knownReplicas(hex(board.election.id)).write([...board.urls("board").values()]);
+      knownReplicas(board.election.id).write([...board.urls("board").values()]);
       setFound({ board });
     },
     (error) => setFound({ problem: explain(error, link) }),

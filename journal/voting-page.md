@@ -1,0 +1,83 @@
+# The voting page
+
+## The problem
+
+A member has a phone, a letter or two, and no patience. Their slot gets one credential, so a secret that is lost between
+the claim and the cast is a lost vote. Yet the same page must leave nothing behind on a library's computer. These two
+pull against each other, and most of the design is about where each thing is stored.
+
+## Where progress is kept
+
+| option | why not, or why |
+| --- | --- |
+| Memory or `sessionStorage` | A closed tab after the claim loses the vote. |
+| `localStorage` | It has no write that says "only if absent", so two tabs could each store a secret and claim with the loser. Nor does a write wait for the disk. |
+| A secret derived from the voting codes | Nothing to store, but the registrars could undo the blinding. |
+| **IndexedDB, encrypted under the voting codes** | One transaction checks and adds, and `durability: "strict"` waits for the disk. The codes only lock the secret, and do not make it. |
+
+Each item's name is also derived from the codes, and marks are stored packed, at one size. So the store shows that somebody
+began to vote, and nothing else. The cipher is XChaCha20-Poly1305 from noble, which needs no secure context, as WebCrypto would.
+
+Two things cannot be encrypted under the codes, because they are the codes.
+
+- **A reload.** The page takes the codes out of the address bar, so a reload would ask for them again. Leaving them in
+  `sessionStorage` would hand them to whoever restores the closed tab. They are put there only as the page is left, and
+  honoured for 10 seconds.
+- **Two letters, two tabs.** The second link opens a new tab, and a phone may have frozen the first, so tabs cannot be
+  relied on to talk. An incomplete set of codes waits in `localStorage` for 15 minutes, and is erased once it is complete.
+
+The browser's own history keeps the link with its fragment, and no page can erase that. The guide says to type the codes on
+a shared computer.
+
+## What went wrong first
+
+The first version stored the secret but not the signature, since a repeated claim returns the same one. That made an early
+claim useless: on the voting day the page looked up the slot and claimed again, seconds before the cast. A review of the
+cryptography found it. The page now keeps the signature, and a test checks that the later visit names no slot.
+
+For the same reason the page never asks a replica whether its ballot is there, though that would make "you have already
+voted" known sooner on a second device. It sends the same ballot again, and the intake node's answer proves either case.
+
+## A dead replica
+
+The secret is stored under the origin of the replica that served the page. If that replica dies, another one's page cannot
+see it. So the page may be cached for an hour, and it remembers the other replicas. The test kills the serving replica,
+closes the tab, and finishes from the same link. After the hour, the member needs the replica back, or the recovery code.
+
+## Ranking
+
+Dragging fails with a keyboard, a screen reader and a long list on a phone. A number box for each candidate invites gaps and
+repeats. Choosing candidates in order, with up, down and remove buttons, can only make a valid ranking. Neither of the first
+two was built.
+
+## Size and time
+
+The page is 87 KB compressed, of 237 KB, with three languages. Preact draws it, so election text is never parsed as markup,
+and the content policy forbids every HTML sink through Trusted Types.
+
+`npm run measure` in `web/` times the page's script in the demo's election (7 mixers, 5 issuers), drawing included. These are
+three fresh browser profiles each, in Chromium on a 32-core machine whose load average was 50 to 68, so they are on the high side.
+
+| step | full speed, ms | CPU slowed four times, ms |
+| --- | --- | --- |
+| opening: parsing, the manifest, one checkpoint, the first screens | 150, 158, 168 | 810, 656, 750 |
+| checking the keys, encrypting, claiming, unblinding | 203, 171, 193 | 998, 1077, 723 |
+| the ballot's proof, and checking the receipt | 30, 31, 35 | 139, 132, 170 |
+
+The middle step runs while the member reads the review. Its largest part is the pairing check, which takes 63 ms cold and 25 ms
+warm at full speed. Checking each share by itself would cost three more, so the page checks the combined signature, and the
+shares only if that fails.
+
+noble builds a table for the base point at its first use. For twelve multiplications from cold, the median of five runs was
+45 ms with its 6-bit windows, 31 ms with 3 bits and 34 ms with 2, so the page uses 3.
+
+## The gap before the cast
+
+The gap is uniform up to 5 seconds. In a simulation of 20,000 voters who each cast the moment that they claim, matching the
+*i*-th claim to the *i*-th ballot was right for 97% at one voter a minute, 26% at one a second, 2.0% at ten and 0.2% at a
+hundred. No gap that a voter would sit through helps a quiet poll, which is why the page offers the early claim.
+
+## Translations
+
+The Spanish and Arabic texts were written by a model, and no native speaker has read them. Each is worded so that a number
+needs no plural form.
