@@ -20,6 +20,7 @@ import (
 	"hustings/internal/party"
 	"hustings/internal/record"
 	"hustings/internal/registrar"
+	"hustings/internal/wait"
 )
 
 // mailRetry is the wait before a mailing that failed is tried again.
@@ -132,9 +133,8 @@ func (c *club) deliver(ctx context.Context) {
 			return
 		}
 		c.Say("warning: not every code has gone out, so this will be tried again in a minute: %v", err)
-		select {
-		case <-ctx.Done():
-		case <-time.After(mailRetry):
+		if !wait.Sleep(ctx, mailRetry) {
+			return
 		}
 		if status, err := c.status(ctx); err != nil || status.Phase > election.Voting {
 			return
