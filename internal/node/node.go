@@ -91,6 +91,8 @@ func (n *Node) Serve(ctx context.Context, tasks ...func(context.Context) error) 
 	public.Protocols.SetUnencryptedHTTP2(true)
 	public.TLSConfig = n.PublicTLS
 	peers, metrics := newServer(running, n.Private), newServer(running, n.operatorRoutes())
+	public.ConnState = newCrowd(maxPublic, publicShare).track
+	peers.ConnState = newCrowd(maxHandshakes, handshakeShare).trackHandshakes
 
 	serve := func(run func() error) {
 		group.Go(func() error {
