@@ -125,3 +125,23 @@ func TestHugeFilesAndPipesInANodesFolders(t *testing.T) {
 		}
 	}
 }
+
+func TestASecondInterruptEndsACommandThatWaitsForAPipe(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, "hustings", "count", "-")
+	input, err := cmd.StdinPipe()
+	noError(t, err)
+	noError(t, cmd.Start())
+	// No pipe holds this much, so the command has begun to read.
+	_, err = io.WriteString(input, strings.Repeat("\n", 4<<20))
+	noError(t, err)
+	go func() {
+		for cmd.Process.Signal(syscall.SIGTERM) == nil {
+			time.Sleep(100 * time.Millisecond)
+		}
+	}()
+	if _ = cmd.Wait(); ctx.Err() != nil {
+		t.Error("the command ignored every interrupt")
+	}
+}

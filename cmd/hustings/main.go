@@ -9,8 +9,12 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
+
+	"hustings/internal/record"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 )
 
 // Exit statuses that scripts rely on.
@@ -47,9 +51,6 @@ func withHint(err error, hint string) error { return hinted{err, hint} }
 func main() { os.Exit(run(os.Args[1:])) }
 
 func run(args []string) int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-
 	root := &cobra.Command{
 		Use:           "hustings",
 		Short:         "Run and check secret, verifiable online elections",
@@ -63,11 +64,12 @@ func run(args []string) int {
 	noteStart(root, &started)
 	root.SetArgs(args)
 
-	cmd, err := root.ExecuteContextC(ctx)
+	cmd, err := root.ExecuteContextC(untilInterrupt())
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintln(os.Stderr, "error:", err)
+	// An error may quote a file or a server.
+	fmt.Fprintf(os.Stderr, "error: %.10000s\n", record.Printable(err.Error()))
 	if !started || errors.As(err, new(usageError)) {
 		fmt.Fprintf(os.Stderr, "hint: see '%s --help'\n", cmd.CommandPath())
 		return exitWrongCall
@@ -76,6 +78,21 @@ func run(args []string) int {
 		fmt.Fprintln(os.Stderr, "hint:", h.hint)
 	}
 	return exitRefused
+}
+
+// untilInterrupt returns a context that ends at an interrupt. If the command has
+// not stopped soon after, as when it waits for a pipe, another interrupt kills it.
+func untilInterrupt() context.Context {
+	const patience = 2 * time.Second
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, func() {
+		time.Sleep(patience)
+		stop()
+		if term.IsTerminal(int(os.Stderr.Fd())) {
+			fmt.Fprintln(os.Stderr, "still stopping: interrupt again to quit at once")
+		}
+	})
+	return ctx
 }
 
 // noteStart makes every command set started as its own code begins, since an

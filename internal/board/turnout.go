@@ -79,7 +79,7 @@ func withPoint(points []record.Turnout, latest record.Turnout) []record.Turnout 
 		return []record.Turnout{latest}
 	}
 	start, step := points[0].Time, int64(1)
-	for step*turnoutPoints < latest.Time-start {
+	for step <= (latest.Time-start-1)/turnoutPoints {
 		step *= 2
 	}
 	return append(slices.CompactFunc(slices.Clone(points), func(a, b record.Turnout) bool {

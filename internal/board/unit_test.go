@@ -6,8 +6,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -21,6 +23,7 @@ import (
 
 	"hustings/internal/election"
 	"hustings/internal/electiontest"
+	"hustings/internal/node"
 	"hustings/internal/record"
 	"hustings/internal/wait"
 )
@@ -232,10 +235,29 @@ func FuzzReadFrame(f *testing.F) {
 	})
 }
 
+// FuzzTurnout gives a replica any diary with a good checksum.
+func FuzzTurnout(f *testing.F) {
+	f.Add([]byte(`[{"time":5,"claims":1,"ballots":0},{"time":-9000000000000000000}]`))
+	f.Add([]byte(`[{"time":-9000000000000000000}]`))
+	r := &replica{node: &node.Node{DataDir: f.TempDir()}}
+	f.Fuzz(func(t *testing.T, points []byte) {
+		diary := fmt.Appendf(nil, `{"version":%d,"crc":%d,"points":%s}`, turnoutVersion, crc32.ChecksumIEEE(points), points)
+		if err := os.WriteFile(r.path(turnoutFile), diary, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		r.turnout.Set(nil)
+		r.loadTurnout()
+		latest := record.Turnout{Time: 1 << 31}
+		if chart := withPoint(r.turnout.Load(), latest); chart[len(chart)-1] != latest {
+			t.Fatalf("the chart %v lacks its last point", chart)
+		}
+	})
+}
+
 // FuzzRequests gives a replica any path and any submission. It must answer with
 // a success or a problem, and go on running.
 func FuzzRequests(f *testing.F) {
-	for _, target := range []string{"/tile/0/x001/002.p/3", "/entries?kind=roll,deal&from=2", "/slot/3", "/ballot/00", "/checkpoint?after=1"} {
+	for _, target := range []string{"/tile/0/x001/002.p/3", "/entries?kind=roll,deal&from=2", "/slot/3", "/ballot/00", "/checkpoint?after=1", "/", "/chunks?epoch=1&from=2", "/chunk/00", "/?from=0&to=2"} {
 		f.Add(target, []byte{0, 2, byte(election.KindStop), 0})
 	}
 	c := openPoll(f, electiontest.Config{Replicas: 1}, Options{})
@@ -248,14 +270,17 @@ func FuzzRequests(f *testing.F) {
 			w := httptest.NewRecorder()
 			mux.ServeHTTP(w, req)
 			var problem record.Problem
-			if w.Code >= http.StatusBadRequest && w.Code != http.StatusMethodNotAllowed && (json.Unmarshal(w.Body.Bytes(), &problem) != nil || problem.Code == "") {
+			isPage := req.URL.Path == "/" || req.URL.Path == "/board"
+			if w.Code >= http.StatusBadRequest && w.Code != http.StatusMethodNotAllowed && !isPage && (json.Unmarshal(w.Body.Bytes(), &problem) != nil || problem.Code == "") {
 				t.Fatalf("%s: status %d: %s", req.URL, w.Code, w.Body)
 			}
 		}
 		if req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://board/"+strings.TrimPrefix(target, "/"), nil); err == nil {
 			serve(r.node.Public, req)
+			serve(r.handle(r.serveRange), req)
 		}
 		serve(r.node.Private, httptest.NewRequestWithContext(ctx, http.MethodPost, "/submit", bytes.NewReader(submission)))
+		serve(r.handle(r.serveHold), httptest.NewRequestWithContext(ctx, http.MethodPost, "/hold", bytes.NewReader(submission)))
 		if err := r.failure.Load(); err != nil {
 			t.Fatal(err)
 		}

@@ -89,6 +89,9 @@ func Load(data []byte, allowInsecure bool) (*Election, error) {
 	if len(data) > MaxManifestSize {
 		return nil, errManifestSize
 	}
+	if listItems(data) > maxListItems {
+		return nil, fmt.Errorf("manifest: it lists more than %d contests, candidates and parties", maxListItems)
+	}
 	var m Manifest
 	if err := json.Unmarshal(data, &m); err != nil {
 		return nil, fmt.Errorf("manifest: %w", err)

@@ -41,6 +41,9 @@ func decodeDocument(name string, data []byte, v any) (*document, error) {
 		d.failLine(1+bytes.Count(d.text[:at], []byte("\n")), errors.New("this is not UTF-8 text: save the file again as plain text in UTF-8"))
 		return nil, d.err()
 	}
+	if err := checkSize(d.text); err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
 	err = toml.NewDecoder(bytes.NewReader(d.text)).DisallowUnknownFields().Decode(v)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		for _, e := range unknown.Errors {
@@ -59,6 +62,42 @@ func decodeDocument(name string, data []byte, v any) (*document, error) {
 	}
 	d.index()
 	return d, nil
+}
+
+// Limits on a document. The decoder's time grows with the square of the names in
+// one table, and its messages each take a pass over the file.
+const (
+	maxKeys     = 500_000
+	maxKeyNames = 10_000
+	maxKeyParts = 8
+)
+
+// checkSize refuses a document past those limits. The decoder reports bad syntax.
+func checkSize(text []byte) error {
+	keys, parts, names := 0, 0, map[string]bool{}
+	var visit func(*unstable.Node)
+	visit = func(n *unstable.Node) {
+		own := 0
+		for children := n.Children(); children.Next(); {
+			if child := children.Node(); child.Kind == unstable.Key {
+				own++
+				names[string(child.Data)] = true
+			} else {
+				visit(child)
+			}
+		}
+		keys, parts = keys+own, max(parts, own)
+	}
+	var parser unstable.Parser
+	for parser.Reset(text); parser.NextExpression(); {
+		switch visit(parser.Expression()); {
+		case keys > maxKeys || len(names) > maxKeyNames:
+			return fmt.Errorf("a file has at most %d settings, under at most %d different names", maxKeys, maxKeyNames)
+		case parts > maxKeyParts:
+			return fmt.Errorf("a setting's name has at most %d parts: put a text that has full stops in quotes", maxKeyParts)
+		}
+	}
+	return nil
 }
 
 // explain adds the likely fix to the parser's message about a line.

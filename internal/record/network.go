@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/url"
 	"strings"
@@ -56,6 +57,9 @@ func ParseNetwork(data []byte) (*Network, error) {
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(n); err != nil {
 		return nil, fmt.Errorf("address book: %w", err)
+	}
+	if _, err := decoder.Token(); err != io.EOF {
+		return nil, errors.New("address book: there is more text after it")
 	}
 	if n.Version != NetworkVersion {
 		return nil, fmt.Errorf("address book: version %d is not known: this release reads version %d", n.Version, NetworkVersion)

@@ -2,13 +2,16 @@ package record
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"time"
+	"unicode"
 
 	"hustings/internal/election"
 )
@@ -78,7 +81,8 @@ func WriteProblem(w http.ResponseWriter, err error) {
 }
 
 // Call makes one request, a POST if body is not nil, and returns an answer of
-// at most limit bytes. A server's own refusal comes as a *Problem.
+// at most limit bytes. A server's own refusal comes as a *Problem, whose
+// message is one short line.
 func Call(ctx context.Context, client *http.Client, url string, body []byte, limit int64, timeout time.Duration) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -87,7 +91,9 @@ func Call(ctx context.Context, client *http.Client, url string, body []byte, lim
 		return nil, err
 	}
 	response, err := client.Do(request)
-	if err != nil {
+	if errors.Is(err, context.DeadlineExceeded) {
+		return nil, fmt.Errorf("%s did not answer in time: %w", url, context.DeadlineExceeded)
+	} else if err != nil {
 		return nil, err
 	}
 	defer response.Body.Close()
@@ -104,9 +110,21 @@ func Call(ctx context.Context, client *http.Client, url string, body []byte, lim
 		return data, nil
 	}
 	if p := new(Problem); json.Unmarshal(data, p) == nil && p.Code != "" {
+		p.Message = fmt.Sprintf("%.500s", strings.Join(strings.Fields(Printable(cmp.Or(p.Message, string(p.Code)))), " "))
 		return nil, p
 	}
 	return nil, fmt.Errorf("%s: status %d", url, response.StatusCode)
+}
+
+// Printable replaces the control characters of a text, other than its line
+// feeds, so that what a server or a file says cannot steer a terminal.
+func Printable(text string) string {
+	return strings.Map(func(r rune) rune {
+		if r != '\n' && unicode.IsControl(r) {
+			return unicode.ReplacementChar
+		}
+		return r
+	}, text)
 }
 
 func newRequest(ctx context.Context, url string, body []byte) (*http.Request, error) {

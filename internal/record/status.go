@@ -12,7 +12,6 @@ import (
 	"sync"
 	"text/tabwriter"
 	"time"
-	"unicode"
 
 	"hustings/internal/chunk"
 	"hustings/internal/election"
@@ -187,12 +186,6 @@ func (s *Status) WriteText(w io.Writer) error {
 	if err := table.Flush(); err != nil {
 		return err
 	}
-	// A replica's text must not steer the terminal.
-	_, err := w.Write(bytes.Map(func(r rune) rune {
-		if r != '\n' && unicode.IsControl(r) {
-			return unicode.ReplacementChar
-		}
-		return r
-	}, text.Bytes()))
+	_, err := io.WriteString(w, Printable(text.String()))
 	return err
 }

@@ -15,10 +15,11 @@ import (
 // offline returns the two registrars of an election that has no board.
 func offline(t *testing.T) (first, second *office) {
 	p := electiontest.New(t, electiontest.Config{})
-	at := func(i int) *office {
-		return newOffice(t, &node.Identity{Election: p.Election, Key: p.Key(election.Registrar, i), Self: election.Party{Role: election.Registrar, Index: i}})
-	}
-	return at(0), at(1)
+	return newOffice(t, offlineIdentity(p, 0)), newOffice(t, offlineIdentity(p, 1))
+}
+
+func offlineIdentity(p *electiontest.Poll, i int) *node.Identity {
+	return &node.Identity{Election: p.Election, Key: p.Key(election.Registrar, i), Self: election.Party{Role: election.Registrar, Index: i}}
 }
 
 func (o *office) slots() []string { return strings.Fields(read(o.slotFile()))[3:] }

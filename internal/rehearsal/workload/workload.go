@@ -13,6 +13,7 @@ import (
 	"io"
 	"math/big"
 	"os"
+	"slices"
 	"strconv"
 	"time"
 
@@ -25,6 +26,8 @@ const (
 	maxMembers  = 500_000_000
 	maxSeconds  = 30 * 24 * 3600
 	maxRepeats  = 100_000_000
+	// maxProblems is the most items of one list that an error names.
+	maxProblems = 20
 )
 
 // Workload describes one whole election: who votes, when, how badly they
@@ -136,6 +139,7 @@ func Parse(data []byte) (*Workload, error) {
 	if len(data) > maxFileSize {
 		return nil, fmt.Errorf("a workload file has at most %d MiB", maxFileSize>>20)
 	}
+	data = bytes.TrimPrefix(data, []byte("\ufeff"))
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
 	w := new(Workload)
@@ -177,6 +181,9 @@ func (w *Workload) Validate() error {
 		if err := f.validate(); err != nil {
 			problems = append(problems, fmt.Errorf("faults[%d].%w", i, err))
 		}
+		if problems = slices.DeleteFunc(problems, isNil); len(problems) >= maxProblems {
+			break
+		}
 	}
 	if err := errors.Join(problems...); err != nil {
 		return err
@@ -207,6 +214,9 @@ func (w *Workload) validateArrivals() error {
 		problems = append(problems,
 			inRange(fmt.Sprintf("arrivals[%d].seconds", i), s.Seconds, 0, maxSeconds),
 			inRange(fmt.Sprintf("arrivals[%d].per_second", i), s.PerSecond, 0, maxMembers))
+		if problems = slices.DeleteFunc(problems, isNil); len(problems) >= maxProblems {
+			break
+		}
 	}
 	if err := errors.Join(problems...); err != nil {
 		return err
@@ -255,6 +265,8 @@ func inRange[T int | float64](name string, value, low, high T) error {
 	}
 	return nil
 }
+
+func isNil(err error) bool { return err == nil }
 
 func notNegative(name string, value float64) error {
 	if value < 0 {

@@ -157,3 +157,17 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestAByteOrderMarkIsSkipped(t *testing.T) {
+	if _, err := Parse([]byte("\ufeff" + example)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnErrorNamesOnlyTheFirstOfManyProblems(t *testing.T) {
+	many := strings.Repeat(`{"seconds": -1},`, 1000) + "{}"
+	_, err := Parse([]byte(`{"arrivals": [` + many + `], "faults": [` + strings.Repeat("{},", 1000) + "{}]}"))
+	if err == nil || strings.Count(err.Error(), "\n") > 3*maxProblems || !strings.Contains(err.Error(), "faults[0]") {
+		t.Errorf("got %.2000v", err)
+	}
+}

@@ -1,0 +1,29 @@
+package count
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+)
+
+func FuzzResult(f *testing.F) {
+	file, err := ReadBLT(strings.NewReader("3 1\n2 1 2 0\n2 2 0\n1 3 1 0\n0\nA\nB\nC\n"))
+	if err != nil {
+		f.Fatal(err)
+	}
+	good, err := json.Marshal(Result{Contests: []ContestResult{file.Count(Seed{})}})
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add(good)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var result, again Result
+		if json.Unmarshal(data, &result) != nil {
+			return
+		}
+		data, err := json.Marshal(result)
+		if err != nil || json.Unmarshal(data, &again) != nil || again.Digest() != result.Digest() {
+			t.Fatalf("%s does not read back: %v", data, err)
+		}
+	})
+}
