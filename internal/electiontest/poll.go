@@ -34,8 +34,8 @@ type Config struct {
 	Suite string
 	// Contests are by default 2 of 4 by STV, 2 of 3 by approval, and a motion.
 	Contests []count.Contest
-	// The defaults are 20 members, 2 registrars, 5 replicas, 3 issuers and 3 mixers.
-	Members, Registrars, Replicas, Issuers, Mixers, Custodians int
+	// The defaults are 20 members, 2 registrars, 5 replicas, 3 issuers, 1 intake node and 3 mixers.
+	Members, Registrars, Replicas, Issuers, Intakes, Mixers, Custodians int
 	// Edit, if set, changes the manifest before it is fixed.
 	Edit func(*election.Manifest)
 }
@@ -80,7 +80,7 @@ func New(t testing.TB, c Config) *Poll {
 		Registrars: cards(election.Registrar, cmp.Or(c.Registrars, 2)),
 		Replicas:   cards(election.Board, cmp.Or(c.Replicas, 5)),
 		Issuers:    cards(election.Issuer, cmp.Or(c.Issuers, 3)),
-		Intakes:    cards(election.Intake, 1),
+		Intakes:    cards(election.Intake, cmp.Or(c.Intakes, 1)),
 		Mixers:     cards(election.Mixer, cmp.Or(c.Mixers, 3)),
 		Custodians: cards(election.Custodian, c.Custodians),
 	}

@@ -5,32 +5,20 @@ package mixtest
 import (
 	"cmp"
 	"context"
-	"errors"
-	"io/fs"
-	"log/slog"
-	"net"
-	"os"
-	"path/filepath"
-	"sync"
 	"testing"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"hustings/audit"
-	"hustings/internal/board"
 	"hustings/internal/chunk"
+	"hustings/internal/clustertest"
 	"hustings/internal/count"
 	"hustings/internal/custodian"
 	"hustings/internal/election"
 	"hustings/internal/electiontest"
 	"hustings/internal/mixer"
 	"hustings/internal/node"
-	"hustings/internal/record"
 )
-
-// patience is how long a test may take on a busy machine.
-const patience = 3 * time.Minute
 
 // Config shapes a cluster.
 type Config struct {
@@ -44,17 +32,8 @@ type Config struct {
 
 // Cluster is an election whose poll is open and holds its ballots.
 type Cluster struct {
-	*electiontest.Poll
-	// Ctx ends with the test, or when it has taken too long.
-	Ctx context.Context
-	// Officer is a party from which to reach the board.
-	Officer *node.Identity
-
-	t       *testing.T
-	dir     string
-	network *record.Network
-	ports   map[string]*port
-	stops   map[election.Party]func()
+	*clustertest.Cluster
+	t *testing.T
 }
 
 // Mixer names a mixer by its index.
@@ -67,27 +46,10 @@ func New(t *testing.T, config Config) *Cluster {
 	t.Helper()
 	config.Replicas, config.Issuers, config.Registrars, config.Members = 1, 1, 1, config.Ballots+1
 	config.Edit = func(m *election.Manifest) {
-		m.Opens, m.Closes, m.GraceSeconds, m.ClosesByHand = 1, time.Now().Unix()+86400, 0, true
-		m.MixerDeadlineSeconds = cmp.Or(config.DeadlineSeconds, 86400)
+		m.GraceSeconds, m.MixerDeadlineSeconds = 0, cmp.Or(config.DeadlineSeconds, 86400)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	t.Cleanup(cancel)
-	c := &Cluster{
-		Poll: electiontest.New(t, config.Config), Ctx: ctx, t: t, dir: t.TempDir(),
-		network: &record.Network{Version: record.NetworkVersion, Nodes: map[election.Party]record.Address{}},
-		ports:   map[string]*port{}, stops: map[election.Party]func(){},
-	}
-	c.reserve(replica)
-	for i := range c.Mixers {
-		c.reserve(Mixer(i))
-	}
-	t.Cleanup(func() {
-		for _, stop := range c.stops {
-			stop()
-		}
-	})
-	c.Officer = c.Identity(election.Party{Role: election.Officer})
-	c.start(replica, func(ctx context.Context, n *node.Node) error { return board.Run(ctx, n, board.Options{}) })
+	c := &Cluster{clustertest.New(t, config.Config), t}
+	c.StartBoard()
 	for i := range c.Mixers {
 		c.Start(i, config.Options[i])
 	}
@@ -97,72 +59,13 @@ func New(t *testing.T, config Config) *Cluster {
 	return c
 }
 
-// Check fails the test on an error.
-func (c *Cluster) Check(err error) {
-	c.t.Helper()
-	if err != nil {
-		c.t.Fatal(err)
-	}
-}
-
-func (c *Cluster) reserve(p election.Party) {
-	public, peer := newPort(c.t), newPort(c.t)
-	c.ports[p.String()+" public"], c.ports[p.String()+" peer"] = public, peer
-	c.network.Nodes[p] = record.Address{Public: "http://" + public.Addr().String(), Peer: peer.Addr().String()}
-}
-
-// Identity returns a party of the election.
-func (c *Cluster) Identity(p election.Party) *node.Identity {
-	id, err := node.NewIdentity(c.Election, c.network, c.Key(p.Role, p.Index), p.Role)
-	c.Check(err)
-	return id
-}
-
-// Folders returns a party's key folder and data folder.
-func (c *Cluster) Folders(p election.Party) (keys, data string) {
-	dir := filepath.Join(c.dir, string(p.Role), string(rune('a'+p.Index)))
-	return filepath.Join(dir, "keys"), filepath.Join(dir, "data")
-}
-
-// Restore makes a party's key folder from its backup, unless it has one.
-func (c *Cluster) Restore(p election.Party) {
-	keys, _ := c.Folders(p)
-	if err := c.Key(p.Role, p.Index).Save(keys); !errors.Is(err, fs.ErrExist) {
-		c.Check(err)
-	}
-}
-
-// Log returns a logger that writes to the test's output.
-func (c *Cluster) Log() *slog.Logger { return slog.New(slog.NewTextHandler(c.t.Output(), nil)) }
-
-func (c *Cluster) start(p election.Party, run func(context.Context, *node.Node) error) {
-	c.Restore(p)
-	n := node.New(c.Identity(p), c.Log())
-	n.KeyDir, n.DataDir = c.Folders(p)
-	c.Check(os.MkdirAll(n.DataDir, 0o700))
-	n.PublicListener, n.PeerListener = c.ports[p.String()+" public"].listen(), c.ports[p.String()+" peer"].listen()
-	ctx, cancel := context.WithCancel(context.Background())
-	var wg sync.WaitGroup
-	wg.Go(func() {
-		if err := run(ctx, n); err != nil && !errors.Is(err, net.ErrClosed) {
-			c.t.Errorf("%s: %v", p, err)
-		}
-	})
-	c.stops[p] = func() {
-		cancel()
-		// As at a kill, no request is drained.
-		_, _ = n.PublicListener.Close(), n.PeerListener.Close()
-		wg.Wait()
-	}
-}
-
 // Start runs a mixer.
 func (c *Cluster) Start(index int, options mixer.Options) {
-	c.start(Mixer(index), func(ctx context.Context, n *node.Node) error { return mixer.RunWith(ctx, n, options) })
+	c.StartNode(Mixer(index), func(ctx context.Context, n *node.Node) error { return mixer.RunWith(ctx, n, options) })
 }
 
 // Stop ends a mixer.
-func (c *Cluster) Stop(index int) { c.stops[Mixer(index)]() }
+func (c *Cluster) Stop(index int) { c.StopNode(Mixer(index)) }
 
 // setUp takes from the poll in memory what the real parties do not post themselves.
 func (c *Cluster) setUp() {
@@ -184,8 +87,7 @@ func (c *Cluster) setUp() {
 			registrar := c.Identity(election.Party{Role: election.Registrar})
 			c.Check(chunk.Upload(c.Ctx, registrar.Peer(replica), c.Chunks, entry.Keys))
 		}
-		_, err := c.Officer.Board.Post(c.Ctx, c.Entries[n.Index])
-		c.Check(err)
+		c.Submit(c.Entries[n.Index])
 	}
 	c.Await(1, election.KindOpen)
 }
@@ -211,36 +113,11 @@ func (c *Cluster) cast(ballots int) {
 	}
 }
 
-// Await waits until the board has at least need entries of a kind, and returns all that it has.
-func (c *Cluster) Await(need int, kind election.Kind) (entries []election.Entry) {
-	c.t.Helper()
-	receipts, err := c.Officer.Board.Entries(c.Ctx, 0, need, kind)
-	for err != nil && c.Ctx.Err() == nil {
-		time.Sleep(10 * time.Millisecond)
-		receipts, err = c.Officer.Board.Entries(c.Ctx, 0, need, kind)
-	}
-	c.Check(err)
-	for _, r := range receipts {
-		entry, err := c.Parse(r.Entry)
-		c.Check(err)
-		entries = append(entries, entry)
-	}
-	return entries
-}
-
-// StopPoll closes the poll.
-func (c *Cluster) StopPoll() {
-	c.t.Helper()
-	_, err := c.Officer.Board.Post(c.Ctx, c.Sign(&election.Stop{}))
-	c.Check(err)
-	c.Await(1, election.KindClose)
-}
-
 // Verify waits for the result, checks the record, and compares it with the votes cast.
 func (c *Cluster) Verify() *audit.Report {
 	c.t.Helper()
 	c.Await(1, election.KindResult)
-	report, err := audit.Verify(c.Ctx, c.network.Nodes[replica].Public, audit.Options{AllowInsecure: true})
+	report, err := audit.Verify(c.Ctx, c.Network.Nodes[replica].Public, audit.Options{AllowInsecure: true})
 	c.Check(err)
 	if report.Result.Digest() != c.Expected().Digest() {
 		c.t.Fatal("the verified result is not the count of the votes")

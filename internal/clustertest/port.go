@@ -1,4 +1,4 @@
-package mixtest
+package clustertest
 
 import (
 	"net"
@@ -22,7 +22,7 @@ type lease struct {
 	conns    []net.Conn
 }
 
-func newPort(t *testing.T) *port {
+func newPort(t testing.TB) *port {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
