@@ -116,8 +116,7 @@ func (c *checker) loadManifest(ctx context.Context) (*election.Election, error) 
 		return nil, failf(checkManifest, thePublisher, "%v", err)
 	}
 	c.report.describe(e)
-	plain := func(text string) string { return strings.ToUpper(strings.NewReplacer("-", "", " ", "").Replace(text)) }
-	if want := plain(c.Election); c.Election != "" && want != plain(e.ID.String()) && want != plain(e.Fingerprint()) {
+	if c.Election != "" && e.CheckIdentity(c.Election) != nil {
 		return nil, failf(checkIdentity, thePublisher, "this is the record of election %s (fingerprint %s), not %.80q", e.ID, e.Fingerprint(), c.Election)
 	}
 	if e.Insecure() && !c.AllowInsecure {

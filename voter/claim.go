@@ -24,8 +24,7 @@ type Claim struct {
 
 // Credential is a key pair whose public key the issuers have signed.
 type Credential struct {
-	// Key names the credential, and its ballot on the board.
-	Key       group.Element
+	Key       CredentialKey
 	Signature blindsig.Signature
 
 	secret group.Scalar

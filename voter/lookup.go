@@ -1,7 +1,6 @@
 package voter
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"hustings/internal/crypto/group"
 	"hustings/internal/election"
 	"hustings/internal/record"
 )
@@ -27,27 +25,12 @@ func FetchElection(ctx context.Context, url, identity string, allowInsecure bool
 	}
 	e, err := LoadElection(manifest, allowInsecure)
 	if err == nil {
-		err = CheckIdentity(e, identity)
+		err = e.CheckIdentity(identity)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return e, nil
-}
-
-// CheckIdentity refuses an election that is not the one a hash or fingerprint names.
-func CheckIdentity(e *Election, identity string) error {
-	hash, err := election.ParseHash(strings.ToLower(strings.TrimSpace(identity)))
-	want := hash[:]
-	if err != nil {
-		if want, err = election.ReadSpelling(identity, "fingerprint"); err != nil {
-			return err
-		}
-	}
-	if !bytes.HasPrefix(e.ID[:], want) {
-		return errors.New("the manifest is not that of the election named")
-	}
-	return nil
 }
 
 // FetchNetwork gets the address book from a replica's URL.
@@ -94,7 +77,7 @@ func BallotOf(e *Election, receipt *Receipt) (*Ballot, error) {
 
 // FindReceipt asks the replicas for the receipt of a credential's ballot. No
 // replica can prove that there is none, so an error does not show that.
-func (c *Client) FindReceipt(ctx context.Context, credential group.Element) (*Receipt, error) {
+func (c *Client) FindReceipt(ctx context.Context, credential CredentialKey) (*Receipt, error) {
 	return record.Get(ctx, c.board, fmt.Sprintf("/ballot/%x", credential[:]), record.MaxReceiptSize, func(text []byte) (*Receipt, error) {
 		receipt, ballot, err := CheckReceipt(c.e, text)
 		if err == nil && ballot.Credential != credential {

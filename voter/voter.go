@@ -23,41 +23,11 @@ import (
 	"time"
 
 	"hustings/internal/batch"
-	"hustings/internal/chunk"
-	"hustings/internal/count"
 	"hustings/internal/crypto/blindsig"
 	"hustings/internal/crypto/elgamal"
 	"hustings/internal/election"
 	"hustings/internal/record"
 )
-
-type (
-	// Election is a checked manifest. Its ParseCode reads a voting code.
-	Election = election.Election
-	// Network is the address book of an election's nodes.
-	Network = record.Network
-	// Code is the part of a member's voting code that one registrar gave.
-	Code = election.Code
-	// Marks holds, for each contest, the chosen options in order, numbered from 1.
-	Marks = count.Marks
-	// Payload is the part of a ballot's marks that one group element carries.
-	Payload = count.Payload
-	// Ballot is an encrypted vote under a credential, ready to cast.
-	Ballot = election.Ballot
-	// Receipt proves that the board holds an entry.
-	Receipt = record.Receipt
-	// Refusal is an error that the nodes agree on. Trying again will not help,
-	// unless its reason is that it is too early.
-	Refusal = election.Refusal
-	// TakenError proves that a different claim or ballot came first.
-	TakenError = record.TakenError
-)
-
-// LoadElection reads a manifest. Unless allowInsecure is set, it refuses an
-// election on the insecure suite for tests.
-func LoadElection(manifest []byte, allowInsecure bool) (*Election, error) {
-	return election.Load(manifest, allowInsecure)
-}
 
 // Config says which election a Client votes in, and how it reaches the nodes.
 type Config struct {
@@ -130,12 +100,7 @@ func NewHTTPClient() *http.Client {
 }
 
 func newBoardClient(e *Election, network *Network, client *http.Client) (*record.Client, error) {
-	var replicas []chunk.Peer
-	for _, url := range network.URLs(e, election.Board) {
-		if url != "" {
-			replicas = append(replicas, chunk.Peer{URL: url, Client: client})
-		}
-	}
+	replicas := record.Servers(client, network.URLs(e, election.Board)...)
 	if len(replicas) == 0 {
 		return nil, errors.New("the address book has no public URL for any board replica")
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -24,7 +25,7 @@ func newCustodianConfirmCommand() *cobra.Command {
 	var files node.Files
 	cmd := &cobra.Command{Use: "confirm", Short: "Check this custodian's shares, so that the poll can open"}
 	partyFlags(cmd, &files)
-	return withBoard(cmd, func(ctx context.Context) error {
+	return withBoard(cmd, time.Minute, func(ctx context.Context) error {
 		id, err := files.Load(election.Custodian)
 		if err != nil {
 			return err

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,6 +20,24 @@ func require(cmd *cobra.Command, names ...string) {
 	for _, name := range names {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}
+}
+
+// waitFlag adds --wait, and returns a function that starts its clock.
+func waitFlag(cmd *cobra.Command, usual time.Duration) func() (context.Context, context.CancelFunc) {
+	wait := cmd.Flags().Duration("wait", usual, "how long to wait for the board")
+	return func() (context.Context, context.CancelFunc) { return context.WithTimeout(cmd.Context(), *wait) }
+}
+
+// withBoard makes cmd do run, and give up on the board after --wait.
+func withBoard(cmd *cobra.Command, usual time.Duration, run func(context.Context) error) *cobra.Command {
+	wait := waitFlag(cmd, usual)
+	cmd.Args = cobra.NoArgs
+	cmd.RunE = func(*cobra.Command, []string) error {
+		ctx, cancel := wait()
+		defer cancel()
+		return run(ctx)
+	}
+	return cmd
 }
 
 // partyFlags adds the flags that name a party's files.

@@ -21,52 +21,40 @@ func newMixerCommand() *cobra.Command {
 	return cmd
 }
 
-// withBoard adds --wait, and makes run give up on the board after that long.
-func withBoard(cmd *cobra.Command, run func(context.Context) error) *cobra.Command {
-	wait := cmd.Flags().Duration("wait", time.Minute, "how long to wait for the board")
-	cmd.Args = cobra.NoArgs
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		ctx, cancel := context.WithTimeout(cmd.Context(), *wait)
-		defer cancel()
-		return run(ctx)
-	}
-	return cmd
-}
-
 func newShowBackupCommand() *cobra.Command {
 	var (
 		files  node.Files
 		backup string
 		secret passphrase
-		id     *node.Identity
 	)
 	cmd := &cobra.Command{
 		Use:   "show-backup --backup FILE",
 		Short: "Prove on the board that a backup restores this mixer's secrets",
 		Long: "Opens the backup, and proves on the board that it gives the mixer's part of the ballot key.\n" +
 			"The poll cannot open until every mixer has done this.",
+		Args: cobra.NoArgs,
 	}
 	partyFlags(cmd, &files)
 	secret.addFlag(cmd)
 	cmd.Flags().StringVar(&backup, "backup", "", "the `file` from 'hustings keys backup', or a folder with a copy of "+party.KeyFile)
 	require(cmd, "backup")
-	show := withBoard(cmd, func(ctx context.Context) error {
+	wait := waitFlag(cmd, time.Minute)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		key, err := party.ReadBackup(backup, files.KeyDir, secret.reader(cmd))
+		if err != nil {
+			return err
+		}
+		id, err := files.LoadWith(key, election.Mixer)
+		if err != nil {
+			return err
+		}
+		ctx, cancel := wait() // Typing the passphrase takes none of this time.
+		defer cancel()
 		if err := mixer.ShowBackup(ctx, id); err != nil {
 			return withHint(err, "the mixer must be running, so that its key is on the board; this command can be repeated")
 		}
 		fmt.Fprintf(cmd.ErrOrStderr(), "The board shows that this backup restores %s. Keep it offline until the result is final.\n", id.Self)
 		return nil
-	}).RunE
-	// Typing the passphrase takes none of the time that --wait allows.
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		key, err := party.ReadBackup(backup, files.KeyDir, secret.reader(cmd))
-		if err != nil {
-			return err
-		}
-		if id, err = files.LoadWith(key, election.Mixer); err != nil {
-			return err
-		}
-		return show(cmd, args)
 	}
 	return cmd
 }
@@ -83,7 +71,7 @@ func newEraseCommand() *cobra.Command {
 	}
 	partyFlags(cmd, &files)
 	cmd.Flags().StringVar(&data, "data", "data", "the data `folder`")
-	return withBoard(cmd, func(ctx context.Context) error {
+	return withBoard(cmd, time.Minute, func(ctx context.Context) error {
 		id, err := files.Load(election.Mixer)
 		if err != nil {
 			return err

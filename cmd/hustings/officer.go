@@ -82,10 +82,10 @@ func pageHash(cmd *cobra.Command) election.Hash {
 }
 
 // asOfficer completes a command that acts on the board under the officer's key.
-func asOfficer(cmd *cobra.Command, run func(context.Context, *node.Identity) error) *cobra.Command {
+func asOfficer(cmd *cobra.Command, wait time.Duration, run func(context.Context, *node.Identity) error) *cobra.Command {
 	var files node.Files
 	partyFlags(cmd, &files)
-	return withBoard(cmd, func(ctx context.Context) error {
+	return withBoard(cmd, wait, func(ctx context.Context) error {
 		id, err := files.Load(election.Officer)
 		if err != nil {
 			return err
@@ -102,7 +102,7 @@ func newStartCommand() *cobra.Command {
 		Use:   "start",
 		Short: "Sign the manifest on the board, once every replica is running",
 	}
-	return asOfficer(cmd, func(ctx context.Context, id *node.Identity) error {
+	return asOfficer(cmd, time.Minute, func(ctx context.Context, id *node.Identity) error {
 		if err := officer.Start(ctx, id); err != nil {
 			return err
 		}
@@ -120,7 +120,8 @@ func newOpenCommand() *cobra.Command {
 			"time, or at once if that has passed. From then on no member can be added or struck out.",
 	}
 	members := cmd.Flags().Int("members", 0, "refuse unless the roll has this `number` of members")
-	asOfficer(cmd, func(ctx context.Context, id *node.Identity) error {
+	// What is missing is most often a person's step, so it is named without a long wait.
+	return asOfficer(cmd, 10*time.Second, func(ctx context.Context, id *node.Identity) error {
 		n, err := officer.Open(ctx, id, *members)
 		if err != nil {
 			return err
@@ -131,11 +132,7 @@ func newOpenCommand() *cobra.Command {
 		}
 		return nil
 	})
-	// What is missing is most often a person's step, so it is named without a long wait.
-	wait := cmd.Flags().Lookup("wait")
-	wait.DefValue = "10s"
-	cobra.CheckErr(wait.Value.Set(wait.DefValue))
-	return cmd
+
 }
 
 func newExtendCommand() *cobra.Command {
@@ -152,7 +149,7 @@ func newExtendCommand() *cobra.Command {
 		return err
 	})
 	require(cmd, "until")
-	return asOfficer(cmd, func(ctx context.Context, id *node.Identity) error {
+	return asOfficer(cmd, time.Minute, func(ctx context.Context, id *node.Identity) error {
 		if err := officer.Extend(ctx, id, closes); err != nil {
 			return err
 		}
@@ -167,7 +164,7 @@ func newStopCommand() *cobra.Command {
 		Short: "End the poll now, if the election file set closes_by_hand",
 		Long:  "End the poll now. This cannot be undone. Members who have started to vote get the grace period to finish.",
 	}
-	return asOfficer(cmd, func(ctx context.Context, id *node.Identity) error {
+	return asOfficer(cmd, time.Minute, func(ctx context.Context, id *node.Identity) error {
 		if err := officer.Stop(ctx, id); err != nil {
 			return err
 		}

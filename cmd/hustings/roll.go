@@ -23,6 +23,9 @@ import (
 
 func init() { register(newRollCommand) }
 
+// rollWait allows for the upload of millions of keys.
+const rollWait = 10 * time.Minute
+
 func newRollCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "roll",
@@ -60,12 +63,6 @@ func withBook(cmd *cobra.Command, open func(string, *node.Identity) (*registrar.
 		return errors.Join(run(book, args), book.Close())
 	}
 	return cmd
-}
-
-// waitFlag adds --wait, and returns a function that applies it.
-func waitFlag(cmd *cobra.Command) func() (context.Context, context.CancelFunc) {
-	wait := cmd.Flags().Duration("wait", 10*time.Minute, "how long to wait for the board")
-	return func() (context.Context, context.CancelFunc) { return context.WithTimeout(cmd.Context(), *wait) }
 }
 
 func newRollCheckCommand() *cobra.Command {
@@ -175,7 +172,7 @@ func newRollSlotsCommand() *cobra.Command {
 
 func newRollPublishCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "publish", Short: "Put the public keys of the members' codes on the board"}
-	wait := waitFlag(cmd)
+	wait := waitFlag(cmd, rollWait)
 	return withBook(cmd, registrar.Open, func(book *registrar.Book, _ []string) error {
 		ctx, cancel := wait()
 		defer cancel()
@@ -199,7 +196,7 @@ func newRollReissueCommand() *cobra.Command {
 
 func withChange(cmd *cobra.Command, change func(*registrar.Book, context.Context, []string) (int, error), report string) *cobra.Command {
 	cmd.Args = cobra.MinimumNArgs(1)
-	wait := waitFlag(cmd)
+	wait := waitFlag(cmd, rollWait)
 	return withBook(cmd, registrar.OpenShared, func(book *registrar.Book, ids []string) error {
 		ctx, cancel := wait()
 		defer cancel()

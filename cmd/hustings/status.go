@@ -23,21 +23,17 @@ func newStatusCommand() *cobra.Command {
 			"come and whom it is waiting for. This is a replica's word; only 'hustings verify' proves anything.",
 		RunE: func(cmd *cobra.Command, urls []string) error {
 			if len(urls) == 0 {
-				data, err := record.ReadFile(networkFile, record.MaxNetworkSize)
+				network, err := record.ReadNetwork(networkFile)
 				if err != nil {
 					return withHint(err, "give a replica's URL, or the address book with --network")
 				}
-				network, err := record.ParseNetwork(data)
-				if err != nil {
-					return err
-				}
 				for p, address := range network.Nodes {
-					if p.Role == election.Board && address.Public != "" {
+					if p.Role == election.Board {
 						urls = append(urls, address.Public)
 					}
 				}
 			}
-			status, err := record.BestStatus(cmd.Context(), http.DefaultClient, urls)
+			status, err := record.BestStatus(cmd.Context(), record.Servers(http.DefaultClient, urls...))
 			if err != nil {
 				return withHint(err, "the election is waiting for its board: start the replicas, or check their addresses")
 			}

@@ -199,13 +199,13 @@ func explainVoteError(err error, wallet *voter.Wallet) error {
 	}
 	hint := "tell the election officer"
 	switch refusal.Reason {
-	case election.TooEarly:
+	case voter.TooEarly:
 		hint = "run the same command again once the poll is open"
-	case election.TooLate:
+	case voter.TooLate:
 		hint = "the poll has closed"
-	case election.OldCode:
+	case voter.OldCode:
 		hint = "a registrar has replaced this code: use your latest letter"
-	case election.Forged, election.NotOnRoll:
+	case voter.Forged, voter.NotOnRoll:
 		hint = "check that the codes are from your own letters for this election, or ask your registrar"
 	}
 	return withHint(fmt.Errorf("your ballot was not saved: %w", err), hint)

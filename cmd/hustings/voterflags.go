@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"hustings/internal/election"
+	"hustings/internal/node"
 	"hustings/internal/record"
 	"hustings/voter"
 )
@@ -48,13 +49,9 @@ func (s *voterSource) election(cmd *cobra.Command) (e *voter.Election, err error
 }
 
 func (s *voterSource) readManifest() (*voter.Election, error) {
-	data, err := record.ReadFile(s.manifest, election.MaxManifestSize)
-	if err != nil {
-		return nil, err
-	}
-	e, err := voter.LoadElection(data, s.allowInsecure)
+	e, err := node.Files{Manifest: s.manifest, AllowInsecure: s.allowInsecure}.Election()
 	if err == nil && s.identity != "" {
-		err = voter.CheckIdentity(e, s.identity)
+		err = e.CheckIdentity(s.identity)
 	}
 	return e, err
 }
@@ -63,10 +60,7 @@ func (s *voterSource) connect(ctx context.Context, e *voter.Election) (c *voter.
 	config := voter.Config{Election: e}
 	switch {
 	case s.network != "":
-		var data []byte
-		if data, err = record.ReadFile(s.network, record.MaxNetworkSize); err == nil {
-			config.Network, err = record.ParseNetwork(data)
-		}
+		config.Network, err = record.ReadNetwork(s.network)
 	case len(s.boards) > 0:
 		config.Network, err = fromAnyBoard(s.boards, func(url string) (*voter.Network, error) { return voter.FetchNetwork(ctx, url) })
 	default:

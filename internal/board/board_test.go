@@ -374,13 +374,13 @@ func TestStatusComesFromTheReplicaThatIsFurthest(t *testing.T) {
 	c.eventually("replica 1 counts as down", func() bool { return !c.at(1).hears(0) })
 
 	var text strings.Builder
-	c.check(must(record.BestStatus(c.context(), http.DefaultClient, []string{c.at(0).url, c.at(1).url + "/"})).WriteText(&text))
+	c.check(must(record.BestStatus(c.context(), record.Servers(http.DefaultClient, c.at(0).url, c.at(1).url+"/"))).WriteText(&text))
 	for _, want := range []string{"INSECURE", "setup, according to board:2", "DOWN", "issuer:3 has yet to deal", "registrar:2 has yet to publish the roll"} {
 		if !strings.Contains(text.String(), want) {
 			t.Errorf("no %q in:\n%s", want, &text)
 		}
 	}
-	if _, err := record.BestStatus(c.context(), http.DefaultClient, nil); err == nil {
+	if _, err := record.BestStatus(c.context(), nil); err == nil {
 		t.Error("a status from no replica")
 	}
 }

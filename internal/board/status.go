@@ -2,7 +2,6 @@ package board
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"slices"
 	"sync"
@@ -94,10 +93,10 @@ func (r *replica) runMixerWatch(ctx context.Context) error {
 	return nil
 }
 
-func askMixer(ctx context.Context, mixer chunk.Peer) (report record.MixerReport) {
-	const maxReport, maxStage = 1 << 20, 32
-	data, err := record.Call(ctx, mixer.Client, mixer.URL+"/status", nil, maxReport, 2*mixerPoll)
-	if err != nil || json.Unmarshal(data, &report) != nil || len(report.Stage) > maxStage || report.Progress < 0 || report.Progress > 1 {
+func askMixer(ctx context.Context, mixer chunk.Peer) record.MixerReport {
+	const maxStage = 32
+	report, err := record.AskMixer(ctx, mixer, 2*mixerPoll)
+	if err != nil || len(report.Stage) > maxStage || report.Progress < 0 || report.Progress > 1 {
 		return record.MixerReport{Stage: record.Unreachable}
 	}
 	return report

@@ -24,9 +24,6 @@ type Checked struct {
 	signed bool
 }
 
-// Proved reports whether every signature and proof of the entry is known to hold.
-func (c Checked) Proved() bool { return c.proved && c.Refusal == nil }
-
 // Vouch stands in for Check where the caller has checked these very bytes
 // before, as a replica has those in its own log.
 func (e *Election) Vouch(raw []byte) Checked {

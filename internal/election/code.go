@@ -55,9 +55,8 @@ func (e *Election) FormatCode(c Code) string {
 }
 
 // Spell writes the 20 bytes of a voting code or recovery code for people to type.
-func Spell(raw []byte) string { return grouped(crockford.EncodeToString(raw)) }
-
-func grouped(text string) string {
+func Spell(raw []byte) string {
+	text := crockford.EncodeToString(raw)
 	groups := make([]string, 0, len(text)/4)
 	for g := range slices.Chunk([]byte(text), 4) {
 		groups = append(groups, string(g))

@@ -74,3 +74,19 @@ func TestP6TestGroupNeedsConsent(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 }
+
+func TestAnElectionIsNamedByItsIdentityOrFingerprint(t *testing.T) {
+	e, other := electiontest.New(t, electiontest.Config{}).Election, electiontest.New(t, electiontest.Config{}).Election
+	id, fingerprint := e.ID.String(), e.Fingerprint()
+	misread := strings.NewReplacer("0", "O", "1", "l", "-", " ").Replace(fingerprint)
+	for _, typed := range []string{id, strings.ToUpper(id) + "\n", id[:32] + " " + id[32:], fingerprint, strings.ToLower(misread)} {
+		if err := e.CheckIdentity(typed); err != nil {
+			t.Errorf("%q: %v", typed, err)
+		}
+	}
+	for _, typed := range []string{"", "-", id[:40], id[:63], fingerprint[:34], other.ID.String(), other.Fingerprint()} {
+		if e.CheckIdentity(typed) == nil {
+			t.Errorf("%q names the election", typed)
+		}
+	}
+}

@@ -19,6 +19,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 
 	"hustings/internal/count"
 	"hustings/internal/crypto/blindsig"
@@ -119,7 +120,23 @@ func (e *Election) CiphertextSize() int { return elgamal.CiphertextSize(e.Width(
 
 // Fingerprint is the start of the identity, in groups that people can read
 // aloud. Its 160 bits resist even an officer who searches for a collision.
-func (e *Election) Fingerprint() string { return grouped(crockford.EncodeToString(e.ID[:20])) }
+func (e *Election) Fingerprint() string { return Spell(e.ID[:20]) }
+
+// CheckIdentity refuses an election that is not the one whose identity or
+// fingerprint a person has typed.
+func (e *Election) CheckIdentity(typed string) error {
+	hash, err := ParseHash(strings.ToLower(strings.NewReplacer("-", "", " ", "").Replace(strings.TrimSpace(typed))))
+	want := hash[:]
+	if err != nil {
+		if want, err = ReadSpelling(typed, "fingerprint"); err != nil {
+			return err
+		}
+	}
+	if !bytes.HasPrefix(e.ID[:], want) {
+		return errors.New("the manifest is not that of the election named")
+	}
+	return nil
+}
 
 // prefix starts every label that this package signs or hashes.
 const prefix = "hustings/v1/"

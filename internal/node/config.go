@@ -44,11 +44,7 @@ func (f Files) LoadWith(key *party.Key, role election.Role) (*Identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	data, err := record.ReadFile(f.Network, record.MaxNetworkSize)
-	if err != nil {
-		return nil, err
-	}
-	network, err := record.ParseNetwork(data)
+	network, err := record.ReadNetwork(f.Network)
 	if err != nil {
 		return nil, err
 	}

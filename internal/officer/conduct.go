@@ -78,7 +78,7 @@ func notReady(e *election.Election, s *record.Status) error {
 
 // Status returns what the most advanced replica says of the election.
 func Status(ctx context.Context, id *node.Identity) (*record.Status, error) {
-	return record.BestStatusOf(ctx, id.Peers(election.Board))
+	return record.BestStatus(ctx, id.Peers(election.Board))
 }
 
 // Extend moves the closing time later.

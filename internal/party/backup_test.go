@@ -11,8 +11,8 @@ import (
 
 func TestR1BackupRestoresOnlyWithItsPassphrase(t *testing.T) {
 	live, file := t.TempDir(), filepath.Join(t.TempDir(), "key.backup")
-	key, err := Create(live, "North")
-	if err != nil {
+	key := Generate("North")
+	if err := key.Save(live); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := key.Backup("too short"); err == nil {
@@ -52,7 +52,7 @@ func TestKeyThatOthersCanReadIsRefused(t *testing.T) {
 		t.Skip("Windows has no such permissions")
 	}
 	dir := t.TempDir()
-	if _, err := Create(dir, "North"); err != nil {
+	if err := Generate("North").Save(dir); err != nil {
 		t.Fatal(err)
 	}
 	for mode, private := range map[os.FileMode]bool{0o600: true, 0o400: true, 0o640: false, 0o604: false} {

@@ -67,12 +67,6 @@ func (k *Key) derive(info string) [32]byte {
 	return [32]byte(out)
 }
 
-// Create makes a key and stores it in the folder dir. It never replaces one.
-func Create(dir, name string) (*Key, error) {
-	k := Generate(name)
-	return k, k.Save(dir)
-}
-
 // Save stores the key in the folder dir, for its owner alone to read. It never
 // replaces one: the error then matches fs.ErrExist.
 func (k *Key) Save(dir string) error {

@@ -14,11 +14,11 @@ import (
 
 func TestKeyIsPrivateAndNeverReplaced(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "keys")
-	key, err := Create(dir, "North branch")
-	if err != nil {
+	key := Generate("North branch")
+	if err := key.Save(dir); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := Create(dir, "South branch"); !errors.Is(err, fs.ErrExist) {
+	if err := Generate("South branch").Save(dir); !errors.Is(err, fs.ErrExist) {
 		t.Fatalf("a second key: %v", err)
 	}
 	loaded, err := Load(dir)

@@ -185,14 +185,6 @@ func Get[T any](ctx context.Context, c *Client, path string, limit int64, read f
 	return value, err
 }
 
-// GetJSON reads a path's JSON, which nothing proves, from any replica.
-func GetJSON[T any](ctx context.Context, c *Client, path string) (T, error) {
-	return Get(ctx, c, path, MaxResultSize, func(data []byte) (value T, err error) {
-		err = json.Unmarshal(data, &value)
-		return value, err
-	})
-}
-
 // Entries returns checked receipts for up to MaxListed parties' entries of the
 // given kinds, from an index on. A replica may leave entries out, so the caller
 // says how many it needs: one that lists fewer is passed over.

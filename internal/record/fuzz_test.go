@@ -70,7 +70,7 @@ func FuzzServerAnswers(f *testing.F) {
 		if _, err := record.NewClient(e, replicas).Keys(t.Context()); err == nil {
 			t.Fatal("a replica made up the keys")
 		}
-		if status, err := record.BestStatusOf(t.Context(), replicas); err == nil {
+		if status, err := record.BestStatus(t.Context(), replicas); err == nil {
 			var text strings.Builder
 			if err := status.WriteText(&text); err != nil || strings.ContainsAny(text.String(), "\x1b\r") {
 				t.Fatalf("the status reads %q, %v", &text, err)

@@ -2,8 +2,8 @@ package record
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
+	"time"
 
 	"hustings/internal/chunk"
 	"hustings/internal/election"
@@ -37,14 +37,19 @@ type Release struct {
 	Proof   election.Hash `json:"proof,omitzero"`
 }
 
+// AskMixer returns a mixer's status.
+func AskMixer(ctx context.Context, mixer chunk.Peer, timeout time.Duration) (report MixerReport, err error) {
+	err = callJSON(ctx, mixer, "/status", maxMixerReportSize, timeout, &report)
+	return report, err
+}
+
 // WatchMixer gives heard a mixer's status whenever its Serial changes, until ctx
 // ends. It waits out any failure.
 func WatchMixer(ctx context.Context, mixer chunk.Peer, heard func(MixerReport)) {
 	var serial uint32
 	for failures := 0; hedge.Pause(ctx, failures) == nil; failures++ {
 		var status MixerReport
-		data, err := Call(ctx, mixer.Client, fmt.Sprintf("%s/status?after=%d", mixer.URL, serial), nil, maxMixerReportSize, readTimeout)
-		if err != nil || json.Unmarshal(data, &status) != nil {
+		if callJSON(ctx, mixer, fmt.Sprint("/status?after=", serial), maxMixerReportSize, readTimeout, &status) != nil {
 			continue
 		}
 		if failures = -1; status.Serial != serial {

@@ -47,6 +47,15 @@ func (a Address) Check() error {
 	return nil
 }
 
+// ReadNetwork reads the address book in a file.
+func ReadNetwork(path string) (*Network, error) {
+	data, err := ReadFile(path, MaxNetworkSize)
+	if err != nil {
+		return nil, err
+	}
+	return ParseNetwork(data)
+}
+
 // ParseNetwork reads an address book.
 func ParseNetwork(data []byte) (*Network, error) {
 	if len(data) > MaxNetworkSize {

@@ -1,17 +1,10 @@
 package record
 
 import (
-	"bytes"
-	"cmp"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
-	"strings"
-	"time"
-	"unicode"
 
 	"hustings/internal/election"
 )
@@ -78,64 +71,4 @@ func WriteProblem(w http.ResponseWriter, err error) {
 	w.Header().Set("Cache-Control", "no-store")
 	w.WriteHeader(status)
 	_ = json.NewEncoder(w).Encode(p) // A client that has gone needs no answer.
-}
-
-// Call makes one request, a POST if body is not nil, and returns an answer of
-// at most limit bytes. A server's own refusal comes as a *Problem, whose
-// message is one short line.
-func Call(ctx context.Context, client *http.Client, url string, body []byte, limit int64, timeout time.Duration) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	request, err := newRequest(ctx, url, body)
-	if err != nil {
-		return nil, err
-	}
-	response, err := client.Do(request)
-	if errors.Is(err, context.DeadlineExceeded) {
-		return nil, fmt.Errorf("%s did not answer in time: %w", url, context.DeadlineExceeded)
-	} else if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		limit = 2 * MaxReceiptSize
-	}
-	data, err := io.ReadAll(io.LimitReader(response.Body, limit+1))
-	switch {
-	case err != nil:
-		return nil, fmt.Errorf("%s: %w", url, err)
-	case int64(len(data)) > limit:
-		return nil, fmt.Errorf("%s: the answer is longer than %d bytes", url, limit)
-	case response.StatusCode == http.StatusOK:
-		return data, nil
-	}
-	if p := new(Problem); json.Unmarshal(data, p) == nil && p.Code != "" {
-		p.Message = fmt.Sprintf("%.500s", strings.Join(strings.Fields(Printable(cmp.Or(p.Message, string(p.Code)))), " "))
-		return nil, p
-	}
-	return nil, fmt.Errorf("%s: status %d", url, response.StatusCode)
-}
-
-// Printable replaces the control characters of a text, other than its line
-// feeds, so that what a server or a file says cannot steer a terminal.
-func Printable(text string) string {
-	return strings.Map(func(r rune) rune {
-		if r != '\n' && unicode.IsControl(r) {
-			return unicode.ReplacementChar
-		}
-		return r
-	}, text)
-}
-
-func newRequest(ctx context.Context, url string, body []byte) (*http.Request, error) {
-	if body == nil {
-		return http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
-	if err == nil {
-		// Every POST here can be repeated. This key says so, without being sent,
-		// and lets the transport retry when an idle connection turns out dead.
-		request.Header["Idempotency-Key"] = nil
-	}
-	return request, err
 }

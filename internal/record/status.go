@@ -3,11 +3,9 @@ package record
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"strings"
 	"sync"
 	"text/tabwriter"
@@ -109,37 +107,30 @@ type SlotStatus struct {
 	Receipt string `json:"receipt,omitempty"`
 }
 
-// BestStatus asks the replicas at the URLs all at once, and returns the answer
-// of the one that has come furthest.
-func BestStatus(ctx context.Context, client *http.Client, urls []string) (*Status, error) {
-	replicas := make([]chunk.Peer, len(urls))
-	for i, url := range urls {
-		replicas[i] = chunk.Peer{URL: url, Client: client}
+// AskStatus returns one replica's status.
+func AskStatus(ctx context.Context, replica chunk.Peer, timeout time.Duration) (*Status, error) {
+	s := new(Status)
+	if err := callJSON(ctx, replica, "/status", maxStatusSize, timeout, s); err != nil {
+		return nil, err
 	}
-	return BestStatusOf(ctx, replicas)
+	if s.Replica.Role != election.Board {
+		return nil, fmt.Errorf("%s is not a replica of the board", replica.URL)
+	}
+	return s, nil
 }
 
-// BestStatusOf is BestStatus for replicas that each have a client of their own.
-func BestStatusOf(ctx context.Context, replicas []chunk.Peer) (*Status, error) {
-	statuses, errs := make([]Status, len(replicas)), make([]error, len(replicas))
+// BestStatus asks replicas all at once, and returns the answer of the one that
+// has come furthest.
+func BestStatus(ctx context.Context, replicas []chunk.Peer) (*Status, error) {
+	statuses, errs := make([]*Status, len(replicas)), make([]error, len(replicas))
 	var wg sync.WaitGroup
 	for i, replica := range replicas {
-		client, url := replica.Client, replica.URL
-		wg.Go(func() {
-			var data []byte
-			if data, errs[i] = Call(ctx, client, strings.TrimRight(url, "/")+"/status", nil, maxStatusSize, statusTimeout); errs[i] == nil {
-				errs[i] = json.Unmarshal(data, &statuses[i])
-			}
-			if errs[i] == nil && statuses[i].Replica.Role != election.Board {
-				errs[i] = fmt.Errorf("%s is not a replica of the board", url)
-			}
-		})
+		wg.Go(func() { statuses[i], errs[i] = AskStatus(ctx, replica, statusTimeout) })
 	}
 	wg.Wait()
 	var best *Status
-	for i := range statuses {
-		s := &statuses[i]
-		if errs[i] == nil && (best == nil || s.Joined && !best.Joined || s.Joined == best.Joined && s.Size > best.Size) {
+	for _, s := range statuses {
+		if s != nil && (best == nil || s.Joined && !best.Joined || s.Joined == best.Joined && s.Size > best.Size) {
 			best = s
 		}
 	}

@@ -2,7 +2,6 @@ package rehearsal
 
 import (
 	"context"
-	"encoding/json"
 	"net/http"
 	"sync"
 	"time"
@@ -33,11 +32,7 @@ func newObserver(p *Plan) *observer { return &observer{p.election, p.publicPeers
 // publicPeers returns clients, with connections of their own, of the nodes of a role.
 func (p *Plan) publicPeers(role election.Role) []chunk.Peer {
 	client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 32, DisableCompression: true}}
-	var peers []chunk.Peer
-	for _, url := range p.network.URLs(p.election, role) {
-		peers = append(peers, chunk.Peer{URL: url, Client: client})
-	}
-	return peers
+	return record.Servers(client, p.network.URLs(p.election, role)...)
 }
 
 // watch passes on each replica's status at intervals, one at a time, until done says to stop.
@@ -50,13 +45,12 @@ func (o *observer) watch(ctx context.Context, interval time.Duration, done func(
 	for i, replica := range o.replicas {
 		askers.Go(func() {
 			for ; asking.Err() == nil; wait.Sleep(asking, interval) {
-				data, err := record.Call(asking, replica.Client, replica.URL+"/status", nil, 1<<24, statusTimeout)
-				var s record.Status
-				if err != nil || json.Unmarshal(data, &s) != nil {
+				s, err := record.AskStatus(asking, replica, statusTimeout)
+				if err != nil {
 					continue
 				}
 				mu.Lock()
-				if finished = finished || done(i, &s); finished {
+				if finished = finished || done(i, s); finished {
 					stop()
 				}
 				mu.Unlock()

@@ -25,8 +25,7 @@ const (
 	checkpointInterval = 20 * time.Millisecond
 	resultInterval     = 100 * time.Millisecond
 	// readTimeout is above the time for which a replica holds a request.
-	readTimeout   = 15 * time.Second
-	maxResultSize = 1 << 30
+	readTimeout = 15 * time.Second
 )
 
 // reader writes down what one node shows to the public. Unlike a real reader it
@@ -101,7 +100,7 @@ func (r reader) readCheckpoints(ctx context.Context) {
 // readResult asks for the result until it gets one, and then at once for the checkpoint.
 func (r reader) readResult(ctx context.Context) {
 	for ; ctx.Err() == nil; wait.Sleep(ctx, resultInterval) {
-		data, err := record.Call(ctx, r.Client, r.URL+"/result", nil, maxResultSize, readTimeout)
+		data, err := record.Call(ctx, r.Client, r.URL+"/result", nil, record.MaxResultSize, readTimeout)
 		if err != nil {
 			continue
 		}

@@ -83,9 +83,6 @@ func (p *Process) sampleMemory() {
 // CPUSeconds is what the live process has used so far.
 func (p *Process) CPUSeconds() float64 { return liveCPU(p.cmd.Process.Pid).Seconds() }
 
-// Exited is closed when the process has ended.
-func (p *Process) Exited() <-chan struct{} { return p.exited }
-
 // Wait returns, once the process has ended, what it cost and how it failed.
 func (p *Process) Wait() (Usage, error) {
 	<-p.exited
