@@ -18,6 +18,7 @@ test("V1: 10,000 ballots from the shipped page share no randomness", async () =>
     await shows(page, "claimed");
     const files = await page.evaluate(
       async ({ count, labels }) => {
+        document.body.hidden = true; // This spares the browser 20,000 layouts.
         const files: string[] = [];
         while (files.length < count) {
           for (const label of labels) {

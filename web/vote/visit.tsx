@@ -63,10 +63,8 @@ export function Visit({ board, codes, onLeave }: VisitProps) {
     const [hasClaimed, first] = await Promise.all([voter.hasClaimed(), readPoll()]);
     setClaimed(hasClaimed);
     let poll = first;
-    for (; poll.phase === "early"; poll = await readPoll()) {
-      setStage({ is: "early", poll });
-      await sleep(OPENING_CHECK_MS, signal);
-    }
+    if (poll.phase === "early") setStage({ is: "early", poll });
+    for (; poll.phase === "early"; poll = await readPoll()) await sleep(OPENING_CHECK_MS, signal);
     if (poll.phase === "closed" || (poll.phase === "closing" && !hasClaimed)) {
       setStage({ is: "closed" });
       return;

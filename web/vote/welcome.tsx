@@ -74,7 +74,7 @@ export function Welcome({ board, given, onCodes, children }: WelcomeProps) {
         <p class="lead">{t(several ? "welcomeMany" : "welcomeOne", { n: typed.length })}</p>
       </div>
       <div role="status">
-        {poll && poll.phase !== "open" && (
+        {(poll?.phase === "early" || poll?.phase === "closed") && (
           <Notice tone="warn" title={t(poll.phase === "early" ? "earlyTitle" : "closedTitle")} />
         )}
       </div>
