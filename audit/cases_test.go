@@ -123,6 +123,14 @@ var goodRecords = []recordCase{
 		p.PostShuffle(c)
 		return honest(p)
 	}},
+	{name: "a shuffle of a malformed list is named too", rejected: []string{"mixer:1 A9", "mixer:2 A9"}, build: func(p *poll) files {
+		c := p.NewShuffle(0, 0, p.FirstList(), nil)
+		next := p.NewShuffle(1, 1, c.Output, nil)
+		c.Output.Index = must(p.Chunks.Put([]byte("no index")))
+		next.Input = p.PostShuffle(c).Index
+		p.PostShuffle(next)
+		return honest(p)
+	}},
 	{name: "a wrong decryption is redone", rejected: []string{"mixer:3 D5"}, build: func(p *poll) files {
 		last := mixAll(p)
 		p.Post(p.NewDecryption(2, last, duplicateRow(group.ElementSize)))

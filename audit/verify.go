@@ -221,6 +221,8 @@ func (c *checker) readLog(ctx context.Context, r *reader, live bool) error {
 	checkpoint, err := r.log.Latest(ctx)
 	if _, forked := errors.AsType[*record.Fork](err); forked || ctx.Err() != nil {
 		return cmp.Or(err, ctx.Err())
+	} else if errors.Is(err, record.ErrBehind) {
+		return failf(checkFork, thePublisher, "%v", err)
 	} else if err != nil {
 		return failf(checkCheckpoint, thePublisher, "%v", err)
 	}

@@ -278,8 +278,11 @@ func TestARecordThatEndsBeforeASeenCheckpointFails(t *testing.T) {
 	t.Parallel()
 	p := finishedPoll(t, electiontest.Config{Mixers: 1}, 1)
 	longer := p.FilesOf(append(slices.Clone(p.Entries), []byte("more")))[record.CheckpointFile]
-	if r := verifyAt(t, save(t, p.Files()), audit.Options{Seen: longer}); r.Failure == nil {
-		t.Errorf("got %+v", r)
+	for _, location := range []string{save(t, p.Files()), serve(t, p.Files()).URL} {
+		r := verifyAt(t, location, audit.Options{Seen: longer})
+		if wantFailure(t, r, "A17", "publisher"); !strings.Contains(r.Error, "out of date") {
+			t.Errorf("got %s", r.Error)
+		}
 	}
 }
 

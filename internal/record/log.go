@@ -2,6 +2,7 @@ package record
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -19,6 +20,10 @@ import (
 	"hustings/internal/election"
 	"hustings/internal/hedge"
 )
+
+// ErrBehind marks a copy whose log is shorter than one already seen, when no
+// copy has the hashes with which to compare them.
+var ErrBehind = errors.New("this copy of the log is out of date")
 
 // getter reads a file of at most limit bytes from one copy of the record.
 type getter func(ctx context.Context, path string, limit int64) ([]byte, error)
@@ -147,6 +152,9 @@ func (l *Log) advance(ctx context.Context, path string, least int64, patient boo
 		f.fork, err = ask(ctx, l, l.pool, l.first, false, func(get getter) (*Fork, error) {
 			return findFork(short, long, l.hashes(ctx, get, long.Tree))
 		})
+		if err != nil && f.N < seen.N {
+			err = fmt.Errorf("%w: it has %d entries, and a signed log has %d", ErrBehind, f.N, seen.N)
+		}
 		if f.Checkpoint = long; err == nil && f.fork == nil && long.N < least {
 			err = fmt.Errorf("the log ends after %d entries", long.N)
 		}

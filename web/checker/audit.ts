@@ -55,8 +55,10 @@ export class Audit {
         chain.addVote(event);
         continue;
       }
-      const input = await this.inputOf(event);
-      const output = input && (await this.judge(event, () => this.checkShuffle(event, input)));
+      const output = await this.judge(event, async () => {
+        const input = await this.inputOf(event);
+        return input && this.checkShuffle(event, input);
+      });
       if (output) chain.addShuffle(event, output);
     }
     chain.demandComplete();
@@ -126,11 +128,11 @@ export class Audit {
     return list;
   }
 
-  /** Returns a shuffle's input, if that is the first list or a well-formed output anywhere in the log. */
+  /** Returns a shuffle's input, if that is the first list or an output anywhere in the log. A malformed one fails A9. */
   private async inputOf({ input }: Shuffle): Promise<List | undefined> {
     const outputs = this.log.mix.events.flatMap((event) => ("output" in event ? [event.output] : []));
     const blob = outputs.find(({ digest }) => equalBytes(digest, input));
-    return blob && (await this.record.blob(blob)) ? this.list(blob) : this.lists.get(hex(input));
+    return blob ? this.list(blob) : this.lists.get(hex(input));
   }
 
   private async checkShuffle(entry: Shuffle, input: List): Promise<List> {
