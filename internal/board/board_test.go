@@ -266,6 +266,7 @@ func TestEndpoints(t *testing.T) {
 		{"/submit", []byte{}, election.Malformed},
 		{"/submit", []byte{0, 9, 1}, election.Malformed},
 		{"/submit", make([]byte, 2*record.MaxSubmissionEntries+2), election.TooLarge},
+		{"/submit", make([]byte, record.MaxSubmissionSize+1), election.TooLarge},
 		{"/hold", c.Entries[0], election.Forged},
 		{"/log?from=0&to=1", nil, election.Forged},
 		{consensusPath, nil, election.Forged},

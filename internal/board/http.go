@@ -15,12 +15,15 @@ import (
 	"hustings/internal/chunk"
 	"hustings/internal/crypto/group"
 	"hustings/internal/election"
+	"hustings/internal/node"
 	"hustings/internal/record"
 )
 
 const (
 	// pollWait is how long GET /checkpoint?after= waits for a larger checkpoint.
 	pollWait = 10 * time.Second
+	// maxPollers keeps the public's waits for a checkpoint from crowding out other requests.
+	maxPollers = 8192
 	// lookupWait is how long a look-up waits for a checkpoint over what it found.
 	lookupWait = 2 * time.Second
 
@@ -54,7 +57,8 @@ func (r *replica) addRoutes(readRate int) {
 		readers.HandleFunc(pattern, r.handle(h))
 		peer.HandleFunc(pattern, r.handle(h))
 	}
-	r.node.HandleFunc("GET /checkpoint", r.handle(r.serveCheckpoint))
+	public.Handle("GET /checkpoint", node.Bound(maxPollers, r.handle(r.serveCheckpoint)))
+	peer.Handle("GET /checkpoint", r.handle(r.serveCheckpoint))
 	r.node.HandleFunc("GET /status", r.handle(func(w http.ResponseWriter, _ *http.Request) error { return replyJSON(w, r.status()) }))
 	network := r.node.Network.Public().Bytes()
 	r.node.HandleFunc("GET /network", r.handle(func(w http.ResponseWriter, _ *http.Request) error { return reply(w, jsonType, network) }))

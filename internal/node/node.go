@@ -84,7 +84,7 @@ func (n *Node) Serve(ctx context.Context, tasks ...func(context.Context) error) 
 	defer end()
 	group, running := errgroup.WithContext(life)
 
-	public := newServer(running, anyOrigin(n.Public))
+	public := newServer(running, anyOrigin(Bound(maxRequests, n.Public)))
 	public.Protocols = new(http.Protocols)
 	public.Protocols.SetHTTP1(true)
 	public.Protocols.SetHTTP2(true)

@@ -65,16 +65,24 @@ func decodeDocument(name string, data []byte, v any) (*document, error) {
 }
 
 // Limits on a document. The decoder's time grows with the square of the names in
-// one table, and its messages each take a pass over the file.
+// one table, and its memory is hundreds of bytes for each value or part of a name.
 const (
-	maxKeys     = 500_000
-	maxKeyNames = 10_000
-	maxKeyParts = 8
+	separators    = ",.=[{"
+	maxSeparators = 1_000_000
+	maxKeyNames   = 10_000
+	maxKeyParts   = 8
 )
 
 // checkSize refuses a document past those limits. The decoder reports bad syntax.
 func checkSize(text []byte) error {
-	keys, parts, names := 0, 0, map[string]bool{}
+	found := 0
+	for _, c := range []byte(separators) {
+		found += bytes.Count(text, []byte{c})
+	}
+	if found > maxSeparators {
+		return fmt.Errorf("a file has at most %d of the characters %s in all", maxSeparators, separators)
+	}
+	parts, names := 0, map[string]bool{}
 	var visit func(*unstable.Node)
 	visit = func(n *unstable.Node) {
 		own := 0
@@ -86,13 +94,13 @@ func checkSize(text []byte) error {
 				visit(child)
 			}
 		}
-		keys, parts = keys+own, max(parts, own)
+		parts = max(parts, own)
 	}
 	var parser unstable.Parser
 	for parser.Reset(text); parser.NextExpression(); {
 		switch visit(parser.Expression()); {
-		case keys > maxKeys || len(names) > maxKeyNames:
-			return fmt.Errorf("a file has at most %d settings, under at most %d different names", maxKeys, maxKeyNames)
+		case len(names) > maxKeyNames:
+			return fmt.Errorf("a file's settings and translated texts have at most %d different names", maxKeyNames)
 		case parts > maxKeyParts:
 			return fmt.Errorf("a setting's name has at most %d parts: put a text that has full stops in quotes", maxKeyParts)
 		}

@@ -70,10 +70,10 @@ func TestAFileWithTooManySettingsIsRefusedUnread(t *testing.T) {
 		names = append(names, fmt.Sprintf("k%d = 1", i))
 	}
 	for text, want := range map[string]string{
-		strings.Join(names, "\n"):                   "different names",
-		"a = {" + strings.Join(names, ", ") + "}":   "different names",
-		strings.Repeat("[[contest]]\n", maxKeys+1):  "at most 500000 settings",
-		strings.Repeat("a.", maxKeyParts) + "a = 1": "at most 8 parts",
+		strings.Join(names, "\n"):                                    "different names",
+		"a = {" + strings.Join(names, ", ") + "}":                    "different names",
+		"contest = [" + strings.Repeat("{},", maxSeparators/2) + "]": "at most 1000000 of the characters",
+		strings.Repeat("a.", maxKeyParts) + "a = 1":                  "at most 8 parts",
 	} {
 		if _, err := parseDraft("file", []byte(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%.20q: got %v, want %q", text, err, want)

@@ -60,3 +60,20 @@ func TestStrangersCannotDisplaceAParty(t *testing.T) {
 		t.Error("the wrong connection was dropped")
 	}
 }
+
+func TestRequestsBeyondTheBoundAreBusy(t *testing.T) {
+	var bounded http.Handler
+	status := func(path string) int {
+		w := httptest.NewRecorder()
+		bounded.ServeHTTP(w, httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil))
+		return w.Code
+	}
+	bounded = Bound(1, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/with-another" {
+			w.WriteHeader(status("/"))
+		}
+	}))
+	if during, after := status("/with-another"), status("/"); during != http.StatusServiceUnavailable || after != http.StatusOK {
+		t.Errorf("got %d during another request, and %d after it", during, after)
+	}
+}

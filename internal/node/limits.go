@@ -6,6 +6,9 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
+
+	"hustings/internal/record"
 )
 
 // The most connections that strangers may hold to each listener, and the share
@@ -15,6 +18,23 @@ const (
 	maxPublic, publicShare        = 1 << 16, 2.0 / 3
 	maxHandshakes, handshakeShare = 1 << 12, 1.0 / 16
 )
+
+// maxRequests is the most requests in progress on a public listener, where one
+// connection may carry hundreds.
+const maxRequests = 1 << 15
+
+// Bound answers busy while next has limit requests in progress.
+func Bound(limit int64, next http.Handler) http.Handler {
+	var running atomic.Int64
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		defer running.Add(-1)
+		if running.Add(1) > limit {
+			record.WriteProblem(w, record.Problemf(record.Busy, "this node has too many requests in progress"))
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
 
 // A crowd bounds a server's connections. When it is full, it closes the one on
 // which nothing has happened for longest, so idle or slow clients never keep a
