@@ -130,7 +130,7 @@ func (r *Report) writeCount(out io.Writer, stages bool) {
 		fmt.Fprintf(out, "\n== %s\n", contest.Title)
 		_ = r.Result.Contests[i].WriteReport(out, contest.OptionNames(), stages) // out keeps the error.
 		if margin, ok := r.Margins[contest.ID]; ok {
-			fmt.Fprintf(out, "Margin: %s votes, beside %d unused credentials.\n", strings.TrimSuffix(margin.String(), ".00000"), r.UnusedCredentials)
+			fmt.Fprintf(out, "Margin: %s votes, beside %d unused credentials.\n", margin.Short(), r.UnusedCredentials)
 		}
 	}
 }

@@ -90,7 +90,7 @@ checkpoint: what a quorum signed is checked later, and the rest at once. The lat
 drops the roll's keys at the last call; that costs up to another 800 MB while it runs.
 
 Fetching 12 million entries from a single replica at the default 48 MiB/s, and replaying them, took 60 s. That run also showed that
-the helpers were chosen only once, at a moment when none had joined. They are now chosen for every window.
+the replicas to fetch from were chosen only once, at a moment when none had joined. They are now chosen for every window.
 
 ## Readers
 

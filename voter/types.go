@@ -12,8 +12,9 @@ type (
 	// Election is a checked manifest. Its ParseCode reads a voting code, and its
 	// CheckIdentity compares it with the fingerprint in a letter.
 	Election = election.Election
-	// Contest is one question on the ballot, and Candidate one of its options.
-	Contest   = election.Contest
+	// Contest is one question on the ballot.
+	Contest = election.Contest
+	// Candidate is one option in a contest.
 	Candidate = election.Candidate
 	// Network is the address book of an election's nodes.
 	Network = record.Network

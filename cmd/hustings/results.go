@@ -37,10 +37,7 @@ func newResultsCommand() *cobra.Command {
 				}
 				options.Election = e.ID.String()
 			}
-			progress, stopProgress := progressPrinter(cmd.ErrOrStderr())
-			options.Progress = progress
-			report, err := audit.Verify(cmd.Context(), args[0], options)
-			stopProgress()
+			report, err := runChecker(cmd, args[0], options)
 			if err != nil {
 				return withHint(err, "nothing was written; to wait for a running election, give a replica's URL with --follow")
 			}

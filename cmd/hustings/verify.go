@@ -36,19 +36,13 @@ func newVerifyCommand() *cobra.Command {
 			"800 for a URL with seven mixers, or more for wide ballots.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			if os.Getenv("GOGC") == "" {
-				debug.SetGCPercent(checkerGCPercent)
-			}
 			// Removing gigabytes of lists takes a while, so it waits until the result is out.
 			if options.Scratch, err = os.MkdirTemp("", "hustings-verify-"); err != nil {
 				return err
 			}
 			defer os.RemoveAll(options.Scratch)
 
-			progress, stopProgress := progressPrinter(cmd.ErrOrStderr())
-			options.Progress = progress
-			report, err := audit.Verify(cmd.Context(), args[0], options)
-			stopProgress()
+			report, err := runChecker(cmd, args[0], options)
 			if report.Phase != election.Final && report.Checkpoint != "" && !options.Follow {
 				err = withHint(err, "if the election is still running, give a replica's URL with --follow to wait for the result")
 			}
@@ -67,6 +61,17 @@ func newVerifyCommand() *cobra.Command {
 	flags.BoolVar(&asJSON, "json", false, "print the report as one JSON object")
 	insecureFlag(cmd, &options.AllowInsecure)
 	return cmd
+}
+
+// runChecker is audit.Verify in little memory, with progress on standard error.
+func runChecker(cmd *cobra.Command, location string, options audit.Options) (*audit.Report, error) {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(checkerGCPercent)
+	}
+	progress, stop := progressPrinter(cmd.ErrOrStderr())
+	defer stop()
+	options.Progress = progress
+	return audit.Verify(cmd.Context(), location, options)
 }
 
 func readInto(content *[]byte) func(path string) error {

@@ -110,10 +110,10 @@ type replica struct {
 	peers      []wait.Value[peerView] // by replica; of this one, only the endorsement
 	endorsing  wait.Signal
 
-	saved         *record.Checkpoint // from the last run, if any
-	replayed      atomic.Bool
-	submitting    atomic.Int64 // bytes of the submissions in progress
-	helpersMisled bool         // only Restore uses it
+	saved           *record.Checkpoint // from the last run, if any
+	replayed        atomic.Bool
+	submitting      atomic.Int64 // bytes of the submissions in progress
+	followersMisled bool         // only Restore uses it
 
 	tasks   sync.WaitGroup
 	failure wait.Value[error]

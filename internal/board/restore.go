@@ -112,7 +112,7 @@ func (r *replica) download(ctx context.Context, have int64, tree tlog.Tree, hold
 			if len(raw) > 0 && election.Kind(raw[0]) == election.KindRoll {
 				entry, err := r.e.Authenticate(raw)
 				if err != nil {
-					r.helpersMisled = true
+					r.followersMisled = true
 					return err
 				}
 				rolls = append(rolls, entry)
@@ -121,7 +121,7 @@ func (r *replica) download(ctx context.Context, have int64, tree tlog.Tree, hold
 		next += int64(len(raws))
 	}
 	if r.store.Append(nil) != tree {
-		r.helpersMisled = true
+		r.followersMisled = true
 		return errors.New("the entries from other replicas do not match the snapshot")
 	}
 	ctx, cancel := context.WithTimeout(ctx, holdWait)
@@ -139,21 +139,21 @@ func (r *replica) download(ctx context.Context, have int64, tree tlog.Tree, hold
 // The holder is the leader, whose uplink voters need, so the others are asked
 // first. Only the root shows a wrong answer, and from then on they are left out.
 func (r *replica) fetchWindow(ctx context.Context, rest entryRange, holder int, failed []bool) ([][]byte, error) {
-	var helpers []int
+	var followers []int
 	for replica := range r.peers {
-		if replica != r.self && replica != holder && !r.helpersMisled && !failed[replica] && r.hears(replica) {
-			helpers = append(helpers, replica)
+		if replica != r.self && replica != holder && !r.followersMisled && !failed[replica] && r.hears(replica) {
+			followers = append(followers, replica)
 		}
 	}
 	parts := make([][][]byte, min(restoreWindow, (rest.size()+rangeEntries-1)/rangeEntries))
-	helperErrs := make([]error, len(parts))
+	followerErrs := make([]error, len(parts))
 	g, ctx := errgroup.WithContext(ctx)
 	for i := range parts {
 		from := rest.from + int64(i)*rangeEntries
 		want := entryRange{from, min(from+rangeEntries, rest.to)}
 		g.Go(func() (err error) {
-			if len(helpers) > 0 && want.to < rest.to { // They may not have stored the last entries yet.
-				if parts[i], helperErrs[i] = r.fetchRange(ctx, helpers[i%len(helpers)], want); helperErrs[i] == nil {
+			if len(followers) > 0 && want.to < rest.to { // They may not have stored the last entries yet.
+				if parts[i], followerErrs[i] = r.fetchRange(ctx, followers[i%len(followers)], want); followerErrs[i] == nil {
 					return nil
 				}
 			}
@@ -162,9 +162,9 @@ func (r *replica) fetchWindow(ctx context.Context, rest entryRange, holder int, 
 		})
 	}
 	err := g.Wait()
-	for i, helperErr := range helperErrs {
-		if helperErr != nil {
-			failed[helpers[i%len(helpers)]] = true
+	for i, followerErr := range followerErrs {
+		if followerErr != nil {
+			failed[followers[i%len(followers)]] = true
 		}
 	}
 	return slices.Concat(parts...), err

@@ -9,12 +9,15 @@ import (
 	"text/tabwriter"
 )
 
+// MotionOptions returns the names of For, Against and Abstain.
+func MotionOptions() []string { return []string{"For", "Against", "Abstain"} }
+
 // WriteReport writes the count for people to read. names has one name for each
 // candidate; a motion needs none. With stages, it shows every stage of an STV
 // count, each with the totals that changed; without, only the first.
 func (r *ContestResult) WriteReport(w io.Writer, names []string, stages bool) error {
 	if r.Rule == Motion {
-		names = []string{"For", "Against", "Abstain"}
+		names = MotionOptions()
 	}
 	out := bufio.NewWriter(w) // It keeps its first error for Flush.
 	fmt.Fprintf(out, "%d valid, %d blank", r.Valid, r.Blank)
@@ -61,7 +64,7 @@ func (r *ContestResult) writeStage(out io.Writer, i int, names []string) {
 		}
 		total := votes.String()
 		if r.Rule != ScottishSTV {
-			total, _, _ = strings.Cut(total, ".")
+			total = votes.Short()
 		}
 		fmt.Fprintf(table, "%s\t  %s%s\n", total, oneLine(names[option]), note)
 	}

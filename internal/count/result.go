@@ -97,6 +97,9 @@ const OneVote Votes = 100_000
 // String gives all five decimal places.
 func (v Votes) String() string { return fmt.Sprintf("%d.%05d", v/OneVote, v%OneVote) }
 
+// Short is String without the decimal places of a whole number.
+func (v Votes) Short() string { return strings.TrimSuffix(v.String(), ".00000") }
+
 // MarshalText implements encoding.TextMarshaler.
 func (v Votes) MarshalText() ([]byte, error) { return []byte(v.String()), nil }
 

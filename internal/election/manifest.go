@@ -110,7 +110,7 @@ func (c Contest) Counting() count.Contest {
 // OptionNames returns the names of what a voter can choose. The first is option 1.
 func (c Contest) OptionNames() []string {
 	if c.Rule == count.Motion {
-		return []string{"For", "Against", "Abstain"}
+		return count.MotionOptions()
 	}
 	names := make([]string, len(c.Candidates))
 	for i, candidate := range c.Candidates {

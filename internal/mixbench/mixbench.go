@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"time"
 
+	"hustings/internal/cputime"
 	"hustings/internal/crypto/group"
 	"hustings/internal/crypto/schnorr"
 	"hustings/internal/crypto/shuffle"
@@ -78,7 +79,7 @@ func round(v float64) float64 { return math.Round(v*1000) / 1000 }
 
 func measure(run func() error) (cpu, wall time.Duration, err error) {
 	runtime.GC()
-	before, err := cpuTime()
+	before, err := cputime.Used()
 	if err != nil {
 		return 0, 0, err
 	}
@@ -87,7 +88,7 @@ func measure(run func() error) (cpu, wall time.Duration, err error) {
 		return 0, 0, err
 	}
 	wall = time.Since(start)
-	after, err := cpuTime()
+	after, err := cputime.Used()
 	return after - before, wall, err
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"hustings/internal/node"
 	"hustings/internal/record"
+	"hustings/internal/wait"
 )
 
 // statusWait is how long a request for the status waits for news.
@@ -27,7 +28,7 @@ type report struct {
 
 	mu       sync.Mutex
 	status   record.MixerReport
-	changed  signal
+	changed  wait.Broadcast
 	closedAt time.Time
 }
 
@@ -64,7 +65,7 @@ func (r *report) announce(change func(*record.MixerReport)) {
 	defer r.mu.Unlock()
 	change(&r.status)
 	r.status.Serial++
-	r.changed.raise()
+	r.changed.Raise()
 }
 
 func (r *report) released(release record.Release) {
@@ -76,7 +77,7 @@ func (r *report) sending(entry []byte) { r.announce(func(s *record.MixerReport) 
 func (r *report) snapshot() (record.MixerReport, <-chan struct{}) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.status, r.changed.next()
+	return r.status, r.changed.Next()
 }
 
 func (r *report) serve(w http.ResponseWriter, request *http.Request) {
@@ -119,21 +120,4 @@ func (r *report) note(message string, began time.Time, attributes ...any) {
 		attributes = append(attributes, "took_s", seconds(began))
 	}
 	r.log.Info(message, attributes...)
-}
-
-// signal wakes those who wait for a change. Its owner's lock guards it.
-type signal struct{ waiting chan struct{} }
-
-func (s *signal) next() <-chan struct{} {
-	if s.waiting == nil {
-		s.waiting = make(chan struct{})
-	}
-	return s.waiting
-}
-
-func (s *signal) raise() {
-	if s.waiting != nil {
-		close(s.waiting)
-		s.waiting = nil
-	}
 }

@@ -9,6 +9,7 @@ import (
 	"hustings/audit"
 	"hustings/internal/election"
 	"hustings/internal/record"
+	"hustings/internal/wait"
 )
 
 // maxGuesses is how many of its attempts a mixer will stake on unverified lists.
@@ -17,9 +18,7 @@ const maxGuesses = 32
 
 // rumours holds the last output that each other mixer has announced.
 type rumours struct {
-	mu      sync.Mutex
-	outputs map[election.Party]record.Release
-	changed signal
+	wait.Value[map[election.Party]record.Release]
 }
 
 // listen follows the other mixers' announcements.
@@ -42,19 +41,12 @@ func (m *mixer) listen(ctx context.Context) error {
 }
 
 func (r *rumours) hear(from election.Party, release record.Release) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	outputs := map[election.Party]record.Release{}
-	maps.Copy(outputs, r.outputs)
-	outputs[from] = release
-	r.outputs = outputs
-	r.changed.raise()
-}
-
-func (r *rumours) snapshot() (map[election.Party]record.Release, <-chan struct{}) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.outputs, r.changed.next()
+	r.Update(func(old map[election.Party]record.Release) map[election.Party]record.Release {
+		outputs := map[election.Party]record.Release{} // Sights share the old map.
+		maps.Copy(outputs, old)
+		outputs[from] = release
+		return outputs
+	})
 }
 
 // sight is all that a mixer knows at one moment. Its methods decide what the
@@ -106,7 +98,7 @@ func newSight(status audit.Status, notices []election.Notice, heard map[election
 func (m *mixer) await(ctx context.Context, done func(sight) bool) (sight, error) {
 	for {
 		status, logged := m.Engine.Status()
-		heard, announced := m.rumours.snapshot()
+		heard, announced := m.rumours.Watch()
 		s := newSight(status, m.State.Notices(0), heard)
 		if s.phase = m.State.Summary().Phase; done(s) {
 			return s, nil

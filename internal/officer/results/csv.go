@@ -14,7 +14,7 @@ func (s *summary) writeCounts(w io.Writer) error {
 	for _, c := range s.Contests {
 		for _, stage := range c.Result.Stages {
 			row := func(option, name string, v count.Votes, event string) {
-				out.Row(sheet.Text(c.ID), sheet.Text(c.Title), strconv.Itoa(stage.Stage), c.Action(stage), option, sheet.Text(name), votes(v), event)
+				out.Row(sheet.Text(c.ID), sheet.Text(c.Title), strconv.Itoa(stage.Stage), c.Action(stage), option, sheet.Text(name), v.Short(), event)
 			}
 			for i, v := range stage.Votes {
 				row(strconv.Itoa(i+1), c.Names[i], v, c.Event(stage, i))

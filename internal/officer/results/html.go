@@ -21,7 +21,7 @@ const stagesPerTable = 5
 var reportSource string
 
 var report = template.Must(template.New("report").Funcs(template.FuncMap{
-	"votes": func(v count.Votes) string { return grouped(votes(v)) },
+	"votes": func(v count.Votes) string { return grouped(v.Short()) },
 	"n":     func(n int) string { return grouped(strconv.Itoa(n)) },
 	"group": grouped,
 	"date":  func(seconds int64) string { return time.Unix(seconds, 0).UTC().Format("2 January 2006, 15:04 UTC") },

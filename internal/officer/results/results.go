@@ -98,15 +98,13 @@ func summarise(r *audit.Report) *summary {
 	for i, listed := range r.Manifest.Contests {
 		c := contest{Contest: listed, Result: &r.Result.Contests[i], Names: listed.OptionNames(), BLT: fmt.Sprintf("contest-%d.blt", i+1)}
 		if margin, ok := r.Margins[c.ID]; ok {
-			c.Margin = votes(margin)
+			c.Margin = margin.Short()
 			c.Close = r.UnusedCredentials > 0 && count.Votes(r.UnusedCredentials)*count.OneVote >= margin
 		}
 		s.Contests = append(s.Contests, c)
 	}
 	return s
 }
-
-func votes(v count.Votes) string { return strings.TrimSuffix(v.String(), ".00000") }
 
 // Outcome says in a sentence who or what won.
 func (c contest) Outcome() string {

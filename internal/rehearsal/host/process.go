@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"hustings/internal/cputime"
 )
 
 const (
@@ -115,7 +117,8 @@ func (p *Process) Stop() {
 
 // OwnUsage is what the calling process has cost so far, without its children.
 func OwnUsage() Usage {
-	return Usage{CPUSeconds: ownCPU().Seconds(), PeakRSSMiB: mebibytes(peakMemory(os.Getpid()))}
+	cpu, _ := cputime.Used() // Without a figure, the report shows 0.
+	return Usage{CPUSeconds: cpu.Seconds(), PeakRSSMiB: mebibytes(peakMemory(os.Getpid()))}
 }
 
 // LastWords returns the line of a log that best says why its writer ended: a

@@ -12,12 +12,12 @@ import (
 	"fmt"
 	"io"
 	"math/big"
-	"os"
 	"slices"
 	"strconv"
 	"time"
 
 	"hustings/internal/count"
+	"hustings/internal/record"
 )
 
 // Limits on a workload file.
@@ -118,12 +118,7 @@ type Behaviour struct {
 
 // Load reads and checks a workload file.
 func Load(path string) (*Workload, error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	data, err := io.ReadAll(io.LimitReader(f, maxFileSize+1))
+	data, err := record.ReadFile(path, maxFileSize)
 	if err != nil {
 		return nil, err
 	}

@@ -1,14 +1,14 @@
 //go:build unix
 
-package mixbench
+package cputime
 
 import (
 	"syscall"
 	"time"
 )
 
-// cpuTime is the processor time that this process has used, over all threads.
-func cpuTime() (time.Duration, error) {
+// Used is the processor time that this process has used, over all threads.
+func Used() (time.Duration, error) {
 	var usage syscall.Rusage
 	err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), err

@@ -1,12 +1,12 @@
-package mixbench
+package cputime
 
 import (
 	"syscall"
 	"time"
 )
 
-// cpuTime is the processor time that this process has used, over all threads.
-func cpuTime() (time.Duration, error) {
+// Used is the processor time that this process has used, over all threads.
+func Used() (time.Duration, error) {
 	process, err := syscall.GetCurrentProcess()
 	if err != nil {
 		return 0, err
