@@ -2,7 +2,6 @@ package audit
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -14,6 +13,7 @@ import (
 	"hustings/internal/chunk"
 	"hustings/internal/durable"
 	"hustings/internal/election"
+	"hustings/internal/engine"
 	"hustings/internal/parallel"
 	"hustings/internal/record"
 )
@@ -36,7 +36,7 @@ func openFolder(dir string, scratch *chunk.Store) (*folder, error) {
 		return nil, fmt.Errorf("%s is neither a folder nor an http or https URL", dir)
 	}
 	if _, err := os.Stat(filepath.Join(dir, record.ManifestFile)); err != nil {
-		return nil, failf(checkManifest, thePublisher, "%s is not a record: %v", dir, err)
+		return nil, engine.Failf(engine.CheckManifest, engine.ThePublisher, "%s is not a record: %v", dir, err)
 	}
 	f := &folder{dir: dir, files: map[string]bool{}, scratch: scratch}
 	root := os.DirFS(dir)
@@ -46,7 +46,7 @@ func openFolder(dir string, scratch *chunk.Store) (*folder, error) {
 		}
 		if !entry.Type().IsRegular() { // Reading a pipe or a device might never end.
 			if info, err := fs.Stat(root, path); err != nil || !info.Mode().IsRegular() {
-				return failf(checkFiles, thePublisher, "%.200q is not a plain file", path)
+				return engine.Failf(engine.CheckFiles, engine.ThePublisher, "%.200q is not a plain file", path)
 			}
 		}
 		f.files[path] = true
@@ -81,18 +81,15 @@ func (f *folder) readChunk(ctx context.Context, h election.Hash) ([]byte, error)
 
 // checkFiles shows that no byte in the folder has gone unchecked.
 func (f *folder) checkFiles(ctx context.Context, size int64, notices []election.Notice) error {
-	var hashes []election.Hash
+	var blobs []election.Blob
 	for _, n := range notices {
-		for _, b := range election.Blobs(n.Entry) {
-			hashes = append(hashes, b.Index)
-			if r, err := chunk.Open(ctx, f, b); err == nil {
-				hashes = append(hashes, r.Hashes...)
-			} else if !errors.Is(err, chunk.ErrMalformed) {
-				return err
-			}
-		}
+		blobs = append(blobs, election.Blobs(n.Entry)...)
 	}
-	err := parallel.Ranges(len(hashes), 1, func(i, _ int) (err error) {
+	hashes, err := chunk.Named(ctx, f, blobs)
+	if err != nil {
+		return err
+	}
+	err = parallel.Ranges(len(hashes), 1, func(i, _ int) (err error) {
 		if _, done := f.read.Load(hashes[i]); !done {
 			_, err = f.readChunk(ctx, hashes[i])
 		}
@@ -113,7 +110,7 @@ func (f *folder) checkFiles(ctx context.Context, size int64, notices []election.
 	}
 	if len(strays) > 0 {
 		first := slices.Min(slices.Collect(maps.Keys(strays)))
-		return failf(checkFiles, thePublisher, "the folder holds files that are no part of the record, %d in all, such as %.200q", len(strays), first)
+		return engine.Failf(engine.CheckFiles, engine.ThePublisher, "the folder holds files that are no part of the record, %d in all, such as %.200q", len(strays), first)
 	}
 	return nil
 }
@@ -134,9 +131,9 @@ func (e *chunkError) finding(ctx context.Context, state *election.State, src chu
 		for _, b := range election.Blobs(n.Entry) {
 			if r, err := chunk.Open(ctx, src, b); b.Index == e.hash || err == nil && slices.Contains(r.Hashes, e.hash) {
 				author, _ := state.Election().Author(n.Entry)
-				return failf(checkChunk, thePublisher, "in the %s data of %s, %v", n.Entry.Kind(), author, e.err).at(n.Index)
+				return engine.Failf(engine.CheckChunk, engine.ThePublisher, "in the %s data of %s, %v", n.Entry.Kind(), author, e.err).At(n.Index)
 			}
 		}
 	}
-	return failf(checkChunk, thePublisher, "%v", e.err)
+	return engine.Failf(engine.CheckChunk, engine.ThePublisher, "%v", e.err)
 }

@@ -11,6 +11,7 @@ import (
 
 	"hustings/internal/chunk"
 	"hustings/internal/election"
+	"hustings/internal/engine"
 	"hustings/internal/hedge"
 	"hustings/internal/record"
 )
@@ -83,7 +84,7 @@ func (r *remote) open(ctx context.Context, e *election.Election) (*record.Log, c
 
 // anticipate takes lists and entries straight from the mixers of a closed poll,
 // ahead of the log, until ctx ends. Nothing that it gets counts until it is logged.
-func (r *remote) anticipate(ctx context.Context, e *Engine) {
+func (r *remote) anticipate(ctx context.Context, e *engine.Engine) {
 	status, _ := e.Status()
 	r.Prefetch(status.Input)
 	var wg sync.WaitGroup

@@ -10,7 +10,26 @@ import (
 
 	"hustings/internal/count"
 	"hustings/internal/election"
+	"hustings/internal/engine"
 	"hustings/internal/record"
+)
+
+// The types of a Report's parts.
+type (
+	// Finding is a check that failed, and who is at fault.
+	Finding = engine.Finding
+	// Link is one shuffle in the chain.
+	Link = engine.Link
+	// Election is a checked manifest.
+	Election = election.Election
+	// Result is the outcome of a whole election.
+	Result = count.Result
+	// ContestResult is the outcome of one contest.
+	ContestResult = count.ContestResult
+	// Stage is one stage of a contest's count.
+	Stage = count.Stage
+	// Votes is a number of votes, to five decimal places.
+	Votes = count.Votes
 )
 
 // Report is what Verify found. After a failure, it holds what was known by then,
@@ -51,15 +70,15 @@ type Report struct {
 
 	Chain []Link `json:"chain,omitempty"`
 	// Rejected names each wrong shuffle or decryption. None is part of the result.
-	Rejected []*Finding    `json:"rejected,omitempty"`
-	Seed     count.Seed    `json:"seed,omitzero"`
-	Result   *count.Result `json:"result"`
+	Rejected []*Finding `json:"rejected,omitempty"`
+	Seed     count.Seed `json:"seed,omitzero"`
+	Result   *Result    `json:"result"`
 	// Margins holds the ContestResult.Margin of each contest that has a loser.
-	Margins map[string]count.Votes `json:"margins,omitempty"`
+	Margins map[string]Votes `json:"margins,omitempty"`
 
 	// Manifest and Tally let a caller export the result.
-	Manifest *election.Election `json:"-"`
-	Tally    *count.Tally       `json:"-"`
+	Manifest *Election    `json:"-"`
+	Tally    *count.Tally `json:"-"`
 }
 
 func (r *Report) describe(e *election.Election) {
@@ -67,14 +86,14 @@ func (r *Report) describe(e *election.Election) {
 	r.Suite, r.Groups, r.Insecure = e.Suite, []string{e.Group.Name(), e.Blind.Name()}, e.Insecure()
 }
 
-func (r *Report) summarise(s election.Summary, c record.Checkpoint, status Status) {
+func (r *Report) summarise(s election.Summary, c record.Checkpoint, status engine.Status) {
 	r.Members, r.Struck, r.Reissues, r.Claims, r.Ballots = s.Members, s.Struck, s.Reissues, s.Claims, s.Ballots
 	r.UnusedCredentials, r.Deadline = s.Claims-s.Ballots, s.Deadline
 	r.Checkpoint, r.Phase, r.Chain, r.Rejected = string(c.Note), s.Phase, status.Chain, status.Rejected
 }
 
-func (r *Report) accept(c *Count) {
-	r.Seed, r.Result, r.Tally, r.Margins = c.Seed, c.Result, c.Tally, map[string]count.Votes{}
+func (r *Report) accept(c *engine.Count) {
+	r.Seed, r.Result, r.Tally, r.Margins = c.Seed, c.Result, c.Tally, map[string]Votes{}
 	for _, contest := range c.Result.Contests {
 		if margin, ok := contest.Margin(); ok {
 			r.Margins[contest.ID] = margin

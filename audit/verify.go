@@ -16,6 +16,7 @@ import (
 
 	"hustings/internal/chunk"
 	"hustings/internal/election"
+	"hustings/internal/engine"
 	"hustings/internal/record"
 )
 
@@ -109,18 +110,18 @@ func (c *checker) run(ctx context.Context, location string) (err error) {
 func (c *checker) loadManifest(ctx context.Context) (*election.Election, error) {
 	data, err := c.copy.manifest(ctx)
 	if err != nil {
-		return nil, failf(checkManifest, thePublisher, "cannot read the manifest: %v", err)
+		return nil, engine.Failf(engine.CheckManifest, engine.ThePublisher, "cannot read the manifest: %v", err)
 	}
 	e, err := election.Load(data, true)
 	if err != nil {
-		return nil, failf(checkManifest, thePublisher, "%v", err)
+		return nil, engine.Failf(engine.CheckManifest, engine.ThePublisher, "%v", err)
 	}
 	c.report.describe(e)
 	if c.Election != "" && e.CheckIdentity(c.Election) != nil {
-		return nil, failf(checkIdentity, thePublisher, "this is the record of election %s (fingerprint %s), not %.80q", e.ID, e.Fingerprint(), c.Election)
+		return nil, engine.Failf(engine.CheckIdentity, engine.ThePublisher, "this is the record of election %s (fingerprint %s), not %.80q", e.ID, e.Fingerprint(), c.Election)
 	}
 	if e.Insecure() && !c.AllowInsecure {
-		return nil, failf(checkSuite, election.Party{Role: election.Officer}.String(), "%v; give --allow-insecure to check it anyway", election.ErrInsecure)
+		return nil, engine.Failf(engine.CheckSuite, election.Party{Role: election.Officer}.String(), "%v; give --allow-insecure to check it anyway", election.ErrInsecure)
 	}
 	return e, nil
 }
@@ -131,7 +132,7 @@ func (c *checker) reportFork(e *election.Election, fork *record.Fork) error {
 		return fmt.Errorf("the file is no proof of a fork: %w", err)
 	}
 	c.report.Fork = fork
-	return failf(checkFork, joinParties(signers), "%v, and these replicas signed both", fork)
+	return engine.Failf(engine.CheckFork, engine.JoinParties(signers), "%v, and these replicas signed both", fork)
 }
 
 // checkRecord runs the checks from the checkpoint on.
@@ -140,25 +141,25 @@ func (c *checker) checkRecord(ctx context.Context, state *election.State) error 
 	if err := c.recall(state.Election(), log); err != nil {
 		return err
 	}
-	engine := NewEngine(EngineConfig{State: state, Put: c.scratch.Put, Chunks: chunks, Scope: ScopeAll, Progress: c.Progress})
+	mix := engine.New(engine.Config{State: state, Put: c.scratch.Put, Chunks: chunks, Scope: engine.ScopeAll, Progress: c.Progress})
 	working, stop := context.WithCancel(ctx)
 	defer stop()
 	g, working := errgroup.WithContext(working)
-	g.Go(func() error { return engine.Run(working) })
+	g.Go(func() error { return mix.Run(working) })
 	server, online := c.copy.(*remote)
 	if online {
 		g.Go(func() error { return server.Run(working) })
 	}
 
 	repeats := new(repeatFinder)
-	r := &reader{log: log, engine: engine, observe: func(index int64, entry election.Entry) {
+	r := &engine.Reader{Log: log, Engine: mix, Observe: func(index int64, entry election.Entry) {
 		switch entry := entry.(type) {
 		case *election.Ballot:
 			repeats.add(index, entry.Ciphertext)
 		case *election.Close:
 			g.Go(func() error {
 				if online && c.Follow {
-					server.anticipate(working, engine)
+					server.anticipate(working, mix)
 				}
 				return nil
 			})
@@ -173,12 +174,12 @@ func (c *checker) checkRecord(ctx context.Context, state *election.State) error 
 		if err := c.readLog(working, r, online && c.Follow); err != nil {
 			return err
 		}
-		_, err := engine.Wait(working, func(s Status) bool { return s.Settled })
+		_, err := mix.Wait(working, func(s engine.Status) bool { return s.Settled })
 		return err
 	})
 	err := g.Wait()
-	status, _ := engine.Status()
-	c.report.summarise(state.Summary(), r.checkpoint, status)
+	status, _ := mix.Status()
+	c.report.summarise(state.Summary(), r.Checkpoint, status)
 	if err != nil {
 		return err
 	}
@@ -186,7 +187,7 @@ func (c *checker) checkRecord(ctx context.Context, state *election.State) error 
 		return err
 	}
 	if f, ok := c.copy.(*folder); ok {
-		if err := f.checkFiles(ctx, r.checkpoint.N, state.Notices(0)); err != nil {
+		if err := f.checkFiles(ctx, r.Checkpoint.N, state.Notices(0)); err != nil {
 			return err
 		}
 	}
@@ -213,60 +214,60 @@ func (c *checker) recall(e *election.Election, log *record.Log) error {
 	return nil
 }
 
-func (c *checker) readLog(ctx context.Context, r *reader, live bool) error {
+func (c *checker) readLog(ctx context.Context, r *engine.Reader, live bool) error {
 	// A follower starts with Next, since a board that has just started has no checkpoint.
 	if live && c.Seen == nil {
-		return r.follow(ctx)
+		return r.Follow(ctx)
 	}
-	checkpoint, err := r.log.Latest(ctx)
+	checkpoint, err := r.Log.Latest(ctx)
 	if _, forked := errors.AsType[*record.Fork](err); forked || ctx.Err() != nil {
 		return cmp.Or(err, ctx.Err())
 	} else if errors.Is(err, record.ErrBehind) {
-		return failf(checkFork, thePublisher, "%v", err)
+		return engine.Failf(engine.CheckFork, engine.ThePublisher, "%v", err)
 	} else if err != nil {
-		return failf(checkCheckpoint, thePublisher, "%v", err)
+		return engine.Failf(engine.CheckCheckpoint, engine.ThePublisher, "%v", err)
 	}
-	if err := r.read(ctx, checkpoint); err != nil || !live {
+	if err := r.Read(ctx, checkpoint); err != nil || !live {
 		return err
 	}
-	return r.follow(ctx)
+	return r.Follow(ctx)
 }
 
 // checkOutcome compares the end of the log with what a settled engine has found.
-func checkOutcome(state *election.State, s Status) error {
+func checkOutcome(state *election.State, s engine.Status) error {
 	summary := state.Summary()
 	if !s.Closed {
-		return failf(checkFinished, theBoard, "the record has no result: the election is in the phase %q", summary.Phase)
+		return engine.Failf(engine.CheckFinished, engine.TheBoard, "the record has no result: the election is in the phase %q", summary.Phase)
 	}
 	if !s.Complete {
 		next := s.Order[len(s.Chain)]
-		return failf(checkChain, next.String(), "the chain of shuffles stops after %d of %d: it has no valid shuffle of %s%s",
+		return engine.Failf(engine.CheckChain, next.String(), "the chain of shuffles stops after %d of %d: it has no valid shuffle of %s%s",
 			len(s.Chain), len(s.Order), nameOfLast(s), lastRejection(s, next))
 	}
 	if s.Count == nil {
-		return failf(checkDecrypted, joinParties(s.Undecrypted), "there is no valid decryption of the last list%s", lastRejection(s, s.Undecrypted...))
+		return engine.Failf(engine.CheckDecrypted, engine.JoinParties(s.Undecrypted), "there is no valid decryption of the last list%s", lastRejection(s, s.Undecrypted...))
 	}
 	if summary.Phase != election.Final {
-		return failf(checkFinished, theBoard, "the mix is complete, but the replicas have not signed a result")
+		return engine.Failf(engine.CheckFinished, engine.TheBoard, "the mix is complete, but the replicas have not signed a result")
 	}
 	last := state.Notices(summary.Size - 1)[0]
 	switch result := last.Entry.(*election.Result); {
 	case result.List != s.Last.Index:
-		return failf(checkResult, theBoard, "the result is for another list than the chain's last").at(last.Index)
+		return engine.Failf(engine.CheckResult, engine.TheBoard, "the result is for another list than the chain's last").At(last.Index)
 	case result.Count != s.Count.Result.Digest():
-		return failf(checkResult, theBoard, "the result is not the count of the decrypted ballots").at(last.Index)
+		return engine.Failf(engine.CheckResult, engine.TheBoard, "the result is not the count of the decrypted ballots").At(last.Index)
 	}
 	return nil
 }
 
-func nameOfLast(s Status) string {
+func nameOfLast(s engine.Status) string {
 	if len(s.Chain) == 0 {
 		return "the ballots on the board"
 	}
 	return "the output of " + s.Chain[len(s.Chain)-1].Party.String()
 }
 
-func lastRejection(s Status, parties ...election.Party) string {
+func lastRejection(s engine.Status, parties ...election.Party) string {
 	for _, f := range slices.Backward(s.Rejected) {
 		if slices.ContainsFunc(parties, func(p election.Party) bool { return p.String() == f.Party }) {
 			return fmt.Sprintf(" (%v)", f)

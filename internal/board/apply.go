@@ -11,6 +11,7 @@ import (
 
 	"hustings/internal/board/consensus"
 	"hustings/internal/board/logstore"
+	"hustings/internal/chunk"
 	"hustings/internal/election"
 	"hustings/internal/record"
 	"hustings/internal/wait"
@@ -122,7 +123,7 @@ func (r *replica) applyEntry(ctx context.Context, state *election.State, c elect
 	if outcome.Refusal != nil {
 		return outcome, nil
 	}
-	return outcome, r.blobs.loadRoll(ctx, roll, state)
+	return outcome, chunk.Stream(ctx, r.blobs.swarm, roll.Keys, state.LoadRoll)
 }
 
 // runSyncer makes what is applied durable, with one sync for all that came

@@ -73,42 +73,6 @@ func (b *blobs) checkKeys(ctx context.Context, roll *election.Roll) error {
 	})
 }
 
-// loadRoll gives a state the keys of the Roll entry that it has just applied.
-func (b *blobs) loadRoll(ctx context.Context, roll *election.Roll, state *election.State) error {
-	reader, err := chunk.Open(ctx, b.swarm, roll.Keys)
-	if err != nil {
-		return err
-	}
-	for i := range reader.Hashes {
-		rows, err := reader.Chunk(ctx, i)
-		if err != nil {
-			return err
-		}
-		state.LoadRoll(rows)
-	}
-	return nil
-}
-
-// recordChunks returns the hash of every chunk that the entries make part of the record.
-func recordChunks(ctx context.Context, src chunk.Source, entries []election.Entry) (map[election.Hash]bool, error) {
-	hashes := map[election.Hash]bool{}
-	for _, entry := range entries {
-		for _, blob := range election.Blobs(entry) {
-			hashes[blob.Index] = true
-			reader, err := chunk.Open(ctx, src, blob)
-			if errors.Is(err, chunk.ErrMalformed) {
-				continue // Its index alone shows that.
-			} else if err != nil {
-				return nil, err
-			}
-			for _, h := range reader.Hashes {
-				hashes[h] = true
-			}
-		}
-	}
-	return hashes, nil
-}
-
 // proposeOnceHeld proposes an entry when a quorum of replicas hold its blobs durably.
 func (r *replica) proposeOnceHeld(ctx context.Context, t *ticket) {
 	ctx, cancel := context.WithCancel(ctx)

@@ -8,10 +8,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"hustings/audit"
+	"hustings/internal/chunk"
 	"hustings/internal/count"
 	"hustings/internal/durable"
 	"hustings/internal/election"
+	"hustings/internal/engine"
 	"hustings/internal/record"
 	"hustings/internal/wait"
 )
@@ -56,13 +57,13 @@ func (r *replica) runCounter(ctx context.Context) error {
 	return durable.WriteFile(r.path(resultFile), report, 0o600)
 }
 
-// runEngine runs audit's engine on the log until it has a count.
-func (r *replica) runEngine(ctx context.Context) (audit.Status, error) {
+// runEngine runs the engine on the log until it has a count.
+func (r *replica) runEngine(ctx context.Context) (engine.Status, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	g, running := errgroup.WithContext(ctx)
 	g.Go(func() error { return r.engine.Run(running) })
 	g.Go(func() error { return r.feedEngine(running) })
-	status, err := r.engine.Wait(running, func(s audit.Status) bool { return s.Count != nil })
+	status, err := r.engine.Wait(running, func(s engine.Status) bool { return s.Count != nil })
 	cancel()
 	_ = g.Wait() // A failure before the count is the cause that Wait returned.
 	return status, err
@@ -128,13 +129,17 @@ func (r *replica) loadResult() bool {
 }
 
 func (r *replica) prune(ctx context.Context) error {
-	var entries []election.Entry
+	var blobs []election.Blob
 	for _, notice := range r.state.Notices(0) {
-		entries = append(entries, notice.Entry)
+		blobs = append(blobs, election.Blobs(notice.Entry)...)
 	}
-	keep, err := recordChunks(ctx, r.blobs.swarm, entries)
+	named, err := chunk.Named(ctx, r.blobs.swarm, blobs)
 	if err != nil {
 		return err
+	}
+	keep := map[election.Hash]bool{}
+	for _, h := range named {
+		keep[h] = true
 	}
 	return r.blobs.store.Prune(func(h election.Hash) bool { return keep[h] })
 }

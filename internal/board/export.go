@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -74,7 +73,7 @@ type exporter struct {
 
 	pending [][]byte    // entries that do not fill a bundle yet
 	roots   []tlog.Hash // of each full bundle so far
-	named   []election.Entry
+	named   []election.Blob
 }
 
 func (x *exporter) readServers(ctx context.Context) (record.Checkpoint, error) {
@@ -118,9 +117,8 @@ func (x *exporter) add(entries [][]byte) error {
 		if len(raw) == 0 || election.Kind(raw[0]).Author() == "" {
 			continue
 		}
-		if entry, _ := x.e.Parse(raw); election.Blobs(entry) != nil { // What does not parse is for a checker to find.
-			x.named = append(x.named, entry)
-		}
+		entry, _ := x.e.Parse(raw) // What does not parse is for a checker to find.
+		x.named = append(x.named, election.Blobs(entry)...)
 	}
 	x.pending = append(x.pending, entries...)
 	first, full := len(x.roots), len(x.pending)/record.TileWidth
@@ -171,13 +169,13 @@ func (x *exporter) finishTiles() error {
 }
 
 func (x *exporter) copyChunks(ctx context.Context) error {
-	hashes, err := recordChunks(ctx, x, x.named)
+	hashes, err := chunk.Named(ctx, x, x.named)
 	if err != nil {
 		return err
 	}
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(exportWidth)
-	for h := range maps.Keys(hashes) {
+	for _, h := range hashes {
 		g.Go(func() error {
 			_, err := x.Get(ctx, h)
 			return err

@@ -40,12 +40,12 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
-	"hustings/audit"
 	"hustings/internal/board/consensus"
 	"hustings/internal/board/logstore"
 	"hustings/internal/chunk"
 	"hustings/internal/durable"
 	"hustings/internal/election"
+	"hustings/internal/engine"
 	"hustings/internal/node"
 	"hustings/internal/record"
 	"hustings/internal/wait"
@@ -96,7 +96,7 @@ type replica struct {
 	tickets   *tickets
 	notary    *notary
 	blobs     *blobs
-	engine    *audit.Engine
+	engine    *engine.Engine
 	metrics   *metrics
 
 	applied    wait.Value[applied]
@@ -202,7 +202,7 @@ func (r *replica) openRest(options Options) error {
 		return err
 	}
 	r.blobs = &blobs{e: r.e, store: chunks, swarm: chunk.NewSwarm(chunks, r.node.Holders())}
-	r.engine = audit.NewEngine(audit.EngineConfig{State: r.state, Put: chunks.Put, Chunks: r.blobs.swarm, Scope: audit.ScopeCount})
+	r.engine = engine.New(engine.Config{State: r.state, Put: chunks.Put, Chunks: r.blobs.swarm, Scope: engine.ScopeCount})
 
 	config := consensus.Config{
 		Self: r.self + 1, Replicas: len(r.e.Replicas), Dir: r.path(consensusDir), Dial: r.dialConsensus,

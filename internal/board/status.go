@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"hustings/audit"
 	"hustings/internal/board/consensus"
 	"hustings/internal/chunk"
 	"hustings/internal/election"
+	"hustings/internal/engine"
 	"hustings/internal/record"
 	"hustings/internal/wait"
 )
@@ -48,10 +48,10 @@ func (r *replica) status() record.Status {
 	return s
 }
 
-func (r *replica) mixerStatus(index int, phase election.Phase, mix audit.Status) record.MixerStatus {
+func (r *replica) mixerStatus(index int, phase election.Phase, mix engine.Status) record.MixerStatus {
 	party, state := election.Party{Role: election.Mixer, Index: index}, r.state.Mixer(index)
 	m := record.MixerStatus{Party: party, Name: r.e.Mixers[index].Name, Stage: record.StageWaiting, Attempts: state.Attempts}
-	own := func(link audit.Link) bool { return link.Party == party }
+	own := func(link engine.Link) bool { return link.Party == party }
 	switch {
 	case phase == election.Final || slices.Contains(mix.Decrypted, party):
 		m.Stage = record.StageDecrypted
@@ -130,7 +130,7 @@ func (r *replica) boardWaits(cluster consensus.Status) (string, []election.Owed)
 }
 
 // electionWaits says what must happen next in a phase, and who must do it.
-func (r *replica) electionWaits(s election.Summary, mix audit.Status) (string, []election.Owed) {
+func (r *replica) electionWaits(s election.Summary, mix engine.Status) (string, []election.Owed) {
 	officer := func(what string) []election.Owed {
 		return []election.Owed{{Party: election.Party{Role: election.Officer}, What: what}}
 	}
@@ -161,7 +161,7 @@ func (r *replica) electionWaits(s election.Summary, mix audit.Status) (string, [
 	return "The result is final.", nil
 }
 
-func (r *replica) mixWaits(mix audit.Status) (string, []election.Owed) {
+func (r *replica) mixWaits(mix engine.Status) (string, []election.Owed) {
 	if next := len(mix.Chain) + len(mix.Pending); next < len(mix.Order) {
 		return fmt.Sprintf("%d of %d shuffles are on the board.", next, len(mix.Order)),
 			[]election.Owed{{Party: mix.Order[next], What: "publish a valid shuffle"}}

@@ -1,6 +1,7 @@
 package chunk
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -8,7 +9,6 @@ import (
 	"slices"
 
 	"hustings/internal/election"
-	"hustings/internal/parallel"
 )
 
 // ErrMalformed marks a blob whose chunks do not have the sizes that its name promises.
@@ -98,12 +98,6 @@ func WriteIndex(sink Sink, rows, rowSize int, hashes []election.Hash) (election.
 	return election.Blob{Rows: rows, RowSize: rowSize, Index: h}, err
 }
 
-// Span returns the rows [lo, hi) that chunk i of a blob holds.
-func Span(b election.Blob, i int) (lo, hi int) {
-	lo = i * b.ChunkRows()
-	return lo, min(lo+b.ChunkRows(), b.Rows)
-}
-
 // Reader reads one blob. Its methods may be called concurrently.
 type Reader struct {
 	Blob election.Blob
@@ -152,54 +146,47 @@ func (r *Reader) Chunk(ctx context.Context, i int) ([]byte, error) {
 }
 
 func (r *Reader) checkSize(i, size int) error {
-	if lo, hi := Span(r.Blob, i); size != (hi-lo)*r.Blob.RowSize {
-		return fmt.Errorf("%w: chunk %s has %d bytes for %d rows of %d", ErrMalformed, r.Hashes[i], size, hi-lo, r.Blob.RowSize)
+	if rows := min(r.Blob.ChunkRows(), r.Blob.Rows-i*r.Blob.ChunkRows()); size != rows*r.Blob.RowSize {
+		return fmt.Errorf("%w: chunk %s has %d bytes for %d rows of %d", ErrMalformed, r.Hashes[i], size, rows, r.Blob.RowSize)
 	}
 	return nil
 }
 
-// Rows returns rows [lo, hi). It reads and hashes every chunk that they touch,
-// so ranges should be long or follow the chunks.
-func (r *Reader) Rows(ctx context.Context, lo, hi int) ([]byte, error) {
-	if lo < 0 || lo > hi || hi > r.Blob.Rows {
-		return nil, fmt.Errorf("rows %d to %d lie outside a blob of %d", lo, hi, r.Blob.Rows)
+// Stream gives use each chunk of a blob's data, in order.
+func Stream(ctx context.Context, src Source, b election.Blob, use func(rows []byte)) error {
+	r, err := Open(ctx, src, b)
+	if err != nil {
+		return err
 	}
-	var out []byte
-	size := r.Blob.RowSize
-	for at := lo; at < hi; {
-		i := at / r.Blob.ChunkRows()
-		data, err := r.Chunk(ctx, i)
-		if err != nil {
-			return nil, err
-		}
-		first, end := Span(r.Blob, i)
-		end = min(end, hi)
-		data, at = data[(at-first)*size:(end-first)*size], end
-		if out == nil {
-			out = slices.Grow(data, (hi-end)*size)
-		} else {
-			out = append(out, data...)
-		}
-	}
-	return out, nil
-}
-
-// Each calls f on every chunk, with the number of its first row, on all cores.
-func (r *Reader) Each(ctx context.Context, f func(firstRow int, data []byte) error) error {
-	return parallel.Ranges(len(r.Hashes), 1, func(i, _ int) error {
-		data, err := r.Chunk(ctx, i)
+	for i := range r.Hashes {
+		rows, err := r.Chunk(ctx, i)
 		if err != nil {
 			return err
 		}
-		return f(i*r.Blob.ChunkRows(), data)
-	})
+		use(rows)
+	}
+	return nil
+}
+
+// Named returns, each once, the hashes of the chunks that some blobs make part of the record.
+// Of a malformed blob that is the index alone, which shows the fault.
+func Named(ctx context.Context, src Source, blobs []election.Blob) (hashes []election.Hash, err error) {
+	for _, b := range blobs {
+		hashes = append(hashes, b.Index)
+		r, err := Open(ctx, src, b)
+		if errors.Is(err, ErrMalformed) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		hashes = append(hashes, r.Hashes...)
+	}
+	slices.SortFunc(hashes, func(a, b election.Hash) int { return bytes.Compare(a[:], b[:]) })
+	return slices.Compact(hashes), nil
 }
 
 // ReadAll returns a whole blob. The caller must have checked that it is small enough.
-func ReadAll(ctx context.Context, src Source, b election.Blob) ([]byte, error) {
-	r, err := Open(ctx, src, b)
-	if err != nil {
-		return nil, err
-	}
-	return r.Rows(ctx, 0, b.Rows)
+func ReadAll(ctx context.Context, src Source, b election.Blob) (all []byte, err error) {
+	err = Stream(ctx, src, b, func(rows []byte) { all = append(all, rows...) })
+	return all, err
 }

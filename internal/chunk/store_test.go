@@ -33,8 +33,6 @@ func TestRowsComeBackAsWritten(t *testing.T) {
 	rapid.Check(t, func(rt *rapid.T) {
 		size := rapid.SampledFrom([]int{1, 64, 96, 8224, election.ChunkSize}).Draw(rt, "row size")
 		rows := rapid.IntRange(0, len(all)/size).Draw(rt, "rows")
-		lo := rapid.IntRange(0, rows).Draw(rt, "lo")
-		hi := rapid.IntRange(lo, rows).Draw(rt, "hi")
 		data := all[:rows*size]
 
 		w := NewWriter(store.Put, size)
@@ -45,25 +43,10 @@ func TestRowsComeBackAsWritten(t *testing.T) {
 		if whole := must(Write(Discard, size, data)); blob != whole {
 			rt.Fatalf("the name depends on how the rows were written: %v, %v", blob, whole)
 		}
-		r := must(Open(t.Context(), store, blob))
-		if !bytes.Equal(must(r.Rows(t.Context(), lo, hi)), data[lo*size:hi*size]) {
-			rt.Fatal("Rows gave other bytes")
+		if !bytes.Equal(must(ReadAll(t.Context(), store, blob)), data) {
+			rt.Fatal("other bytes came back")
 		}
 	})
-}
-
-func TestEachVisitsEveryRow(t *testing.T) {
-	store := must(OpenStore(t.TempDir()))
-	data := noise(2, 96*30000)
-	r := must(Open(t.Context(), store, must(Write(store.Put, 96, data))))
-	got := make([]byte, len(data))
-	err := r.Each(t.Context(), func(first int, rows []byte) error {
-		copy(got[first*96:], rows)
-		return nil
-	})
-	if err != nil || !bytes.Equal(got, data) {
-		t.Fatalf("Each gave other bytes, error %v", err)
-	}
 }
 
 func TestEmptyBlobIsItsEmptyIndex(t *testing.T) {

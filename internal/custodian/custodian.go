@@ -18,11 +18,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"hustings/audit"
 	"hustings/internal/chunk"
 	"hustings/internal/crypto/shuffle"
 	"hustings/internal/durable"
 	"hustings/internal/election"
+	"hustings/internal/engine"
 	"hustings/internal/hedge"
 	"hustings/internal/node"
 	"hustings/internal/trustee"
@@ -114,7 +114,7 @@ func (s StandIn) Run(ctx context.Context) error {
 
 func (s StandIn) serve(ctx context.Context, v *trustee.View) error {
 	for {
-		status, err := v.Engine.Wait(ctx, func(status audit.Status) bool {
+		status, err := v.Engine.Wait(ctx, func(status engine.Status) bool {
 			return final(v) || status.Closed && v.State.Lost(s.Mixer) && (status.Complete || s.mayShuffle(status))
 		})
 		if err != nil || final(v) {
@@ -133,14 +133,14 @@ func final(v *trustee.View) bool { return v.State.Summary().Phase == election.Fi
 
 // mayShuffle reports whether the verified chain waits for a custodian's link
 // that this one could supply.
-func (s StandIn) mayShuffle(status audit.Status) bool {
+func (s StandIn) mayShuffle(status engine.Status) bool {
 	next := len(status.Chain)
 	return len(status.Pending) == 0 && status.Order[next].Role == election.Custodian && !slices.Contains(status.Order[:next], s.Self)
 }
 
 // shuffle offers the chain's next link. If another custodian's comes first, this
 // one is passed by. The seed lives only in memory, and serves only this call.
-func (s StandIn) shuffle(ctx context.Context, v *trustee.View, status audit.Status) error {
+func (s StandIn) shuffle(ctx context.Context, v *trustee.View, status engine.Status) error {
 	s.Log.Info("shuffling", "position", len(status.Chain), "ballots", status.Ballots)
 	var seed [32]byte
 	rand.Read(seed[:])

@@ -9,7 +9,7 @@
 //  4. Only the party that the manifest names wrote each kind of entry.
 //  5. Every signature and proof binds the election's identity.
 //
-// Whether a mixer's proofs hold is left to package audit, since they lie in
+// Whether a mixer's proofs hold is left to package engine, since they lie in
 // blobs outside the log. docs/specification/log.md gives the bytes and rules.
 package election
 

@@ -3,28 +3,28 @@ package electiontest
 import (
 	"fmt"
 
-	"hustings/audit"
 	"hustings/internal/count"
 	"hustings/internal/crypto/group"
 	"hustings/internal/crypto/shuffle"
 	"hustings/internal/crypto/transcript"
 	"hustings/internal/election"
+	"hustings/internal/engine"
 )
 
 // Spoil changes a mixer's rows before it proves them. Nil leaves them alone.
 type Spoil func(rows []byte)
 
-func (p *Poll) mix() *audit.Mix {
+func (p *Poll) mix() *engine.Mix {
 	if p.mixing == nil {
 		var err error
-		p.mixing, err = audit.NewMix(p.State)
+		p.mixing, err = engine.NewMix(p.State)
 		p.check(err)
 	}
 	return p.mixing
 }
 
 func (p *Poll) list(b election.Blob) shuffle.List {
-	list, err := audit.OpenList(p.t.Context(), p.Chunks, b)
+	list, err := engine.OpenList(p.t.Context(), p.Chunks, b)
 	p.check(err)
 	return list
 }
@@ -51,7 +51,7 @@ func (p *Poll) shuffleBy(author election.Party, number, position int, input elec
 		Number: number, Output: p.Write(input.RowSize, rows),
 		Shuffling: election.Shuffling{Position: position, Input: input.Index, Rows: shuffle.DefaultRows(input.Rows, p.Width())},
 	}
-	proof, err := shuffler.Prove(p.t.Context(), audit.ShuffleStatement(author, c.Shuffling, c.Output), p.list(c.Output), shuffle.Work{})
+	proof, err := shuffler.Prove(p.t.Context(), engine.ShuffleStatement(author, c.Shuffling, c.Output), p.list(c.Output), shuffle.Work{})
 	p.check(err)
 	c.Proof = p.Write(1, proof)
 	return c

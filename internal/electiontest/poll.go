@@ -18,12 +18,12 @@ import (
 	"slices"
 	"testing"
 
-	"hustings/audit"
 	"hustings/internal/chunk"
 	"hustings/internal/count"
 	"hustings/internal/crypto/dkg"
 	"hustings/internal/crypto/group"
 	"hustings/internal/election"
+	"hustings/internal/engine"
 	"hustings/internal/parallel"
 	"hustings/internal/party"
 )
@@ -57,7 +57,7 @@ type Poll struct {
 	nextSlot int
 	keys     map[election.Party]*party.Key
 	shares   []dkg.Scalar
-	mixing   *audit.Mix
+	mixing   *engine.Mix
 }
 
 // New makes every party's key and the manifest. The log is empty.

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"sync"
 
-	"hustings/audit"
 	"hustings/internal/election"
+	"hustings/internal/engine"
 	"hustings/internal/record"
 	"hustings/internal/wait"
 )
@@ -52,7 +52,7 @@ func (r *rumours) hear(from election.Party, release record.Release) {
 // sight is all that a mixer knows at one moment. Its methods decide what the
 // mixer does, and read nothing else.
 type sight struct {
-	audit.Status
+	engine.Status
 	phase election.Phase
 	// attempts holds each mixer's attempts, in order.
 	attempts map[election.Party][]attempt
@@ -72,7 +72,7 @@ type attempt struct {
 
 func (a attempt) open() bool { return a.completion == nil && !a.failed }
 
-func newSight(status audit.Status, notices []election.Notice, heard map[election.Party]record.Release) sight {
+func newSight(status engine.Status, notices []election.Notice, heard map[election.Party]record.Release) sight {
 	s := sight{Status: status, attempts: map[election.Party][]attempt{}, heard: heard}
 	latest := func(mixer int) *attempt {
 		all := s.attempts[election.Party{Role: election.Mixer, Index: mixer}]
@@ -88,7 +88,7 @@ func newSight(status audit.Status, notices []election.Notice, heard map[election
 		case *election.Completion:
 			a := latest(entry.Mixer)
 			a.completion = entry
-			a.failed = slices.ContainsFunc(status.Rejected, func(f *audit.Finding) bool { return *f.Entry == n.Index })
+			a.failed = slices.ContainsFunc(status.Rejected, func(f *engine.Finding) bool { return *f.Entry == n.Index })
 		}
 	}
 	return s

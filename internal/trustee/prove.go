@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"slices"
 
-	"hustings/audit"
 	"hustings/internal/chunk"
 	"hustings/internal/crypto/group"
 	"hustings/internal/crypto/shuffle"
 	"hustings/internal/election"
+	"hustings/internal/engine"
 )
 
 // Task is one seed's shuffle of one statement.
@@ -42,15 +42,15 @@ func (v *View) Entry(t Task, output, proof election.Blob) election.Entry {
 // Shuffle re-encrypts the task's input as it arrives, and returns the output.
 func (v *View) Shuffle(ctx context.Context, t Task, work shuffle.Work) (*chunk.Memory, error) {
 	blob := v.List(t.Input)
-	input, err := audit.OpenList(ctx, v.Swarm, blob)
+	input, err := engine.OpenList(ctx, v.Swarm, blob)
 	if err != nil {
 		return nil, err
 	}
-	output, err := t.Shuffler.Shuffle(ctx, input, blob.Rows, v.gate.during(work))
+	output, err := t.Shuffler.Shuffle(ctx, input, blob.Rows, v.brake.during(work))
 	if err != nil {
 		return nil, err
 	}
-	v.gate.shut() // The proof follows.
+	v.brake.apply() // The proof follows.
 	return chunk.Cut(output, blob.RowSize)
 }
 
@@ -60,9 +60,9 @@ var ErrOwnProof = errors.New("this party's own proof does not hold, so its memor
 // Prove returns the checked proof of the task's output. A proof that a fault has
 // spoiled could reveal the permutation beside the right one, so none is returned.
 func (v *View) Prove(ctx context.Context, t Task, output *chunk.Memory, work shuffle.Work) (*chunk.Memory, error) {
-	defer v.gate.open()
-	statement := audit.ShuffleStatement(v.Self, t.Shuffling, output.Blob)
-	encoded, err := t.Shuffler.Prove(ctx, statement, shuffle.Bytes(output.Data, output.Blob.RowSize), v.gate.during(work))
+	defer v.brake.release()
+	statement := engine.ShuffleStatement(v.Self, t.Shuffling, output.Blob)
+	encoded, err := t.Shuffler.Prove(ctx, statement, shuffle.Bytes(output.Data, output.Blob.RowSize), v.brake.during(work))
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +70,7 @@ func (v *View) Prove(ctx context.Context, t Task, output *chunk.Memory, work shu
 	if err != nil {
 		return nil, err
 	}
-	err = v.Engine.Check(ctx, v.Entry(t, output.Blob, proof.Blob), urgentSource{proof.Over(output.Over(v.Swarm)), &v.gate})
+	err = v.Engine.Check(ctx, v.Entry(t, output.Blob, proof.Blob), urgentSource{proof.Over(output.Over(v.Swarm)), &v.brake})
 	if Wrong(err) {
 		return nil, fmt.Errorf("%w: %w", ErrOwnProof, err)
 	} else if err != nil {
@@ -130,8 +130,8 @@ var (
 )
 
 // MayDecrypt says why the party must not now decrypt with a mixer's keys.
-func (v *View) MayDecrypt(status audit.Status, mixer int) error {
-	own := func(link audit.Link) bool { return link.Party == v.Self }
+func (v *View) MayDecrypt(status engine.Status, mixer int) error {
+	own := func(link engine.Link) bool { return link.Party == v.Self }
 	switch {
 	case !status.Closed:
 		return ErrPollOpen
@@ -158,12 +158,12 @@ func (v *View) Decrypt(ctx context.Context, duty Duty, sink chunk.Sink, work shu
 	if err := v.pin(status.Last.Index); err != nil {
 		return nil, err
 	}
-	defer v.gate.open()
-	list, err := audit.OpenList(ctx, v.Swarm, status.Last)
+	defer v.brake.release()
+	list, err := engine.OpenList(ctx, v.Swarm, status.Last)
 	if err != nil {
 		return nil, err
 	}
-	work, params := v.gate.during(work), status.Mix.Params
+	work, params := v.brake.during(work), status.Mix.Params
 	shares := chunk.NewWriter(sink, params.ShareSize())
 	emit := func(rows []byte) error {
 		_, err := shares.Write(rows)

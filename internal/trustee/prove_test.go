@@ -6,12 +6,12 @@ import (
 	"sync"
 	"testing"
 
-	"hustings/audit"
 	"hustings/internal/chunk"
 	"hustings/internal/count"
 	"hustings/internal/crypto/shuffle"
 	"hustings/internal/election"
 	"hustings/internal/electiontest"
+	"hustings/internal/engine"
 	"hustings/internal/node"
 	"hustings/internal/record"
 )
@@ -40,7 +40,7 @@ func settledView(t *testing.T, p *poll, keyDir string) *View {
 		Identity: &node.Identity{Election: p.Election, Key: p.Key(election.Mixer, 0), Self: election.Party{Role: election.Mixer}},
 		State:    p.State, Store: store, Swarm: chunk.NewSwarm(store, nil), keyDir: keyDir,
 	}
-	v.Engine = audit.NewEngine(audit.EngineConfig{State: p.State, Put: store.Put, Chunks: v.Swarm, Gate: v.gate.pass})
+	v.Engine = engine.New(engine.Config{State: p.State, Put: store.Put, Chunks: v.Swarm, Gate: v.gate.pass})
 	for i, raw := range p.Entries {
 		entry := must(p.Parse(raw))
 		for _, b := range election.Blobs(entry) {
@@ -53,7 +53,7 @@ func settledView(t *testing.T, p *poll, keyDir string) *View {
 	var wg sync.WaitGroup
 	t.Cleanup(wg.Wait)
 	wg.Go(func() { _ = v.Engine.Run(t.Context()) }) // The wait below fails if it does.
-	must(v.Engine.Wait(t.Context(), func(s audit.Status) bool { return s.Settled }))
+	must(v.Engine.Wait(t.Context(), func(s engine.Status) bool { return s.Settled }))
 	return v
 }
 

@@ -10,9 +10,9 @@ import (
 	"io/fs"
 	"path/filepath"
 
-	"hustings/audit"
 	"hustings/internal/durable"
 	"hustings/internal/election"
+	"hustings/internal/engine"
 	"hustings/internal/record"
 )
 
@@ -47,7 +47,7 @@ func (v *View) mac(data []byte) []byte {
 
 // savePoll waits for the close and writes the note, as its HMAC and its JSON.
 func (v *View) savePoll(ctx context.Context) error {
-	status, err := v.Engine.Wait(ctx, func(s audit.Status) bool { return s.Closed })
+	status, err := v.Engine.Wait(ctx, func(s engine.Status) bool { return s.Closed })
 	if err != nil {
 		return err
 	}

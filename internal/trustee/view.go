@@ -14,9 +14,9 @@ import (
 	"errors"
 	"time"
 
-	"hustings/audit"
 	"hustings/internal/chunk"
 	"hustings/internal/election"
+	"hustings/internal/engine"
 	"hustings/internal/node"
 	"hustings/internal/record"
 )
@@ -25,13 +25,13 @@ import (
 type View struct {
 	*node.Identity
 	State  *election.State
-	Engine *audit.Engine
+	Engine *engine.Engine
 	Store  *chunk.Store
 	Swarm  *chunk.Swarm
 
 	keyDir string
 	log    *record.Log
-	gate   gate
+	brake  brake
 }
 
 // Open starts a view with the party's key folder, and a data folder that may be
@@ -53,8 +53,8 @@ func Open(id *node.Identity, keyDir, dataDir string) (*View, error) {
 		}
 		v.log.Recall(saved.checkpoint)
 	}
-	v.Engine = audit.NewEngine(audit.EngineConfig{
-		State: v.State, Put: store.Put, Chunks: v.Swarm, Scope: audit.ScopeChain, Gate: v.gate.pass,
+	v.Engine = engine.New(engine.Config{
+		State: v.State, Put: store.Put, Chunks: v.Swarm, Scope: engine.ScopeChain, Gate: v.brake.pass,
 	})
 	if resumed {
 		err = v.Engine.Resume(saved.Input)
@@ -65,14 +65,14 @@ func Open(id *node.Identity, keyDir, dataDir string) (*View, error) {
 // Tasks returns the work that keeps the view current. Each task runs until its
 // context ends, or returns nil when it has no more to do.
 func (v *View) Tasks() []func(context.Context) error {
-	follow := func(ctx context.Context) error { return audit.Follow(ctx, v.log, v.Engine) }
-	return []func(context.Context) error{v.Swarm.Run, v.Engine.Run, follow, v.savePoll, v.prefetch}
+	reader := &engine.Reader{Log: v.log, Engine: v.Engine}
+	return []func(context.Context) error{v.Swarm.Run, v.Engine.Run, reader.Follow, v.savePoll, v.prefetch}
 }
 
 // prefetch follows hints while lists are still to come. The hints after that
 // are of shares, which only those who count need.
 func (v *View) prefetch(ctx context.Context) error {
-	_, err := v.Engine.Wait(ctx, func(s audit.Status) bool {
+	_, err := v.Engine.Wait(ctx, func(s engine.Status) bool {
 		if s.Closed && len(s.Chain)+len(s.Pending) < len(s.Order) {
 			v.Swarm.Prefetch(s.Input)
 		} else {
@@ -85,7 +85,7 @@ func (v *View) prefetch(ctx context.Context) error {
 
 // Await waits until done holds of the state machine's summary.
 func (v *View) Await(ctx context.Context, done func(election.Summary) bool) error {
-	_, err := v.Engine.Wait(ctx, func(audit.Status) bool { return done(v.State.Summary()) })
+	_, err := v.Engine.Wait(ctx, func(engine.Status) bool { return done(v.State.Summary()) })
 	return err
 }
 

@@ -1,4 +1,4 @@
-package audit
+package engine
 
 import (
 	"context"
@@ -181,7 +181,7 @@ func (m *Mix) openClaims(ctx context.Context, src chunk.Source, decryptions []it
 func (m *Mix) verifyLot(ctx context.Context, s shuffle.DecryptionStatement, d *election.Decryption) (shuffle.Decryption, error) {
 	size := m.Params.ShareSize()
 	if len(d.Lot) != size+shuffle.DecryptionProofSize {
-		return shuffle.Decryption{}, &shuffle.CheckError{Check: checkLot, Reason: "its part of the lot has the wrong length"}
+		return shuffle.Decryption{}, &shuffle.CheckError{Check: CheckLot, Reason: "its part of the lot has the wrong length"}
 	}
 	lot := shuffle.Decryption{
 		Statement: m.lotStatement(s, d.Lot[:size]),
@@ -190,7 +190,7 @@ func (m *Mix) verifyLot(ctx context.Context, s shuffle.DecryptionStatement, d *e
 	}
 	err := m.Params.VerifyDecryptions(ctx, m.lotList(), []shuffle.Decryption{lot}, shuffle.Work{})
 	if verdict := verdictOf(err); verdict != nil {
-		return lot, &shuffle.CheckError{Check: checkLot, Reason: "its part of the lot fails " + verdict.Error()}
+		return lot, &shuffle.CheckError{Check: CheckLot, Reason: "its part of the lot fails " + verdict.Error()}
 	}
 	return lot, err
 }

@@ -1,4 +1,4 @@
-package audit
+package engine
 
 import (
 	"errors"
@@ -13,23 +13,23 @@ import (
 // The checks of docs/specification/checker.md. Those of a shuffle (S) and of a
 // decryption (D) are numbered by package shuffle.
 const (
-	checkManifest   = "A1"
-	checkIdentity   = "A2"
-	checkSuite      = "A3"
-	checkCheckpoint = "A4"
-	checkTiles      = "A5"
-	checkEntry      = "A6"
-	checkChunk      = "A7"
-	checkRoll       = "A8"
-	checkBlob       = "A9"
-	checkLastList   = "A10"
-	checkLot        = "A11"
-	checkChain      = "A12"
-	checkDecrypted  = "A13"
-	checkFinished   = "A14"
-	checkResult     = "A15"
-	checkFiles      = "A16"
-	checkFork       = "A17"
+	CheckManifest   = "A1"
+	CheckIdentity   = "A2"
+	CheckSuite      = "A3"
+	CheckCheckpoint = "A4"
+	CheckTiles      = "A5"
+	CheckEntry      = "A6"
+	CheckChunk      = "A7"
+	CheckRoll       = "A8"
+	CheckBlob       = "A9"
+	CheckLastList   = "A10"
+	CheckLot        = "A11"
+	CheckChain      = "A12"
+	CheckDecrypted  = "A13"
+	CheckFinished   = "A14"
+	CheckResult     = "A15"
+	CheckFiles      = "A16"
+	CheckFork       = "A17"
 )
 
 // Finding is a check that failed, and who is at fault. As an error it ends an
@@ -45,9 +45,10 @@ type Finding struct {
 	Message string `json:"message"`
 }
 
+// Those at fault who are no one party. See Finding.Party.
 const (
-	theBoard     = "board"
-	thePublisher = "publisher"
+	TheBoard     = "board"
+	ThePublisher = "publisher"
 )
 
 func (f *Finding) Error() string {
@@ -58,11 +59,13 @@ func (f *Finding) Error() string {
 	return fmt.Sprintf("check %s failed%s: %s: %s", f.Check, where, f.Party, f.Message)
 }
 
-func failf(check, party, format string, args ...any) *Finding {
+// Failf returns a finding with a formatted message.
+func Failf(check, party, format string, args ...any) *Finding {
 	return &Finding{Check: check, Party: party, Message: fmt.Sprintf(format, args...)}
 }
 
-func (f *Finding) at(index int64) *Finding {
+// At ties the finding to an entry of the log, and returns it.
+func (f *Finding) At(index int64) *Finding {
 	f.Entry = &index
 	return f
 }
@@ -71,13 +74,14 @@ func (f *Finding) at(index int64) *Finding {
 // only says that the work could not be checked.
 func verdictOf(err error) *shuffle.CheckError {
 	if errors.Is(err, chunk.ErrMalformed) {
-		return &shuffle.CheckError{Check: checkBlob, Reason: err.Error()}
+		return &shuffle.CheckError{Check: CheckBlob, Reason: err.Error()}
 	}
 	verdict, _ := errors.AsType[*shuffle.CheckError](err)
 	return verdict
 }
 
-func joinParties(parties []election.Party) string {
+// JoinParties names several parties, as Finding.Party does.
+func JoinParties(parties []election.Party) string {
 	names := make([]string, len(parties))
 	for i, p := range parties {
 		names[i] = p.String()

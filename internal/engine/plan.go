@@ -1,4 +1,4 @@
-package audit
+package engine
 
 import (
 	"context"
@@ -126,7 +126,7 @@ func (e *Engine) Run(ctx context.Context) error {
 	)
 	for {
 		e.mu.Lock()
-		next, changed, fresh := e.plan(slices.Concat(e.logged, e.previews)), e.changed, e.logged[fetched:]
+		next, changed, fresh := e.plan(slices.Concat(e.logged, e.previews)), e.changed.Next(), e.logged[fetched:]
 		e.mu.Unlock()
 		fetched += len(fresh)
 		e.fetch(working, &wg, fresh)
@@ -218,6 +218,6 @@ func (e *Engine) work(j *job) shuffle.Work {
 	for i, it := range j.items {
 		authors[i] = it.author
 	}
-	step := "the " + noun(j.items[0]) + " of " + joinParties(authors)
+	step := "the " + noun(j.items[0]) + " of " + JoinParties(authors)
 	return shuffle.Work{Progress: func(fraction float64) { e.config.Progress(step, fraction) }}
 }

@@ -1,4 +1,4 @@
-package audit
+package engine
 
 import (
 	"context"
@@ -12,6 +12,7 @@ import (
 	"hustings/internal/chunk"
 	"hustings/internal/election"
 	"hustings/internal/record"
+	"hustings/internal/wait"
 )
 
 const (
@@ -23,44 +24,36 @@ const (
 	batchesAhead = 2
 )
 
+// Reader takes a log through the state machine and into an engine.
+type Reader struct {
+	Log    *record.Log
+	Engine *Engine
+	// Observe, if set, sees each entry after the engine.
+	Observe func(index int64, entry election.Entry)
+	// Checkpoint is the latest one that was read to its end.
+	Checkpoint record.Checkpoint
+}
+
 // Follow reads a live log from where the engine's State has got to, checks and
 // applies every entry, and adds it to the engine. It returns nil after the Result
 // entry. A *Finding or a *record.Fork says that the board has broken its rules.
-func Follow(ctx context.Context, log *record.Log, e *Engine) error {
-	r := reader{log: log, engine: e}
-	return r.follow(ctx)
-}
-
-// reader takes a log through the state machine and into an engine.
-type reader struct {
-	log    *record.Log
-	engine *Engine
-	// observe, if set, sees each entry after the engine.
-	observe func(index int64, entry election.Entry)
-	// checkpoint is the latest one that was read to its end.
-	checkpoint record.Checkpoint
-}
-
-func (r *reader) follow(ctx context.Context) error {
-	r.log.Patient = true
-	for state := r.engine.config.State; state.Summary().Phase != election.Final; {
+func (r *Reader) Follow(ctx context.Context) error {
+	r.Log.Patient = true
+	for state := r.Engine.config.State; state.Summary().Phase != election.Final; {
 		// A checkpoint that the log was told to recall may have entries left to read.
-		checkpoint, err := r.log.Seen(), error(nil)
+		checkpoint, err := r.Log.Seen(), error(nil)
 		if checkpoint.N <= state.Summary().Size {
-			checkpoint, err = r.log.Next(ctx)
+			checkpoint, err = r.Log.Next(ctx)
 		}
 		if err != nil {
 			return err
 		}
 		pause := time.After(pollPause)
-		if err := r.read(ctx, checkpoint); err != nil {
+		if err := r.Read(ctx, checkpoint); err != nil {
 			return err
 		}
 		if state.Summary().Phase == election.Voting {
-			select {
-			case <-pause:
-			case <-ctx.Done():
-			}
+			wait.For(ctx, pause)
 		}
 	}
 	return nil
@@ -73,10 +66,10 @@ type batch struct {
 	applied chan struct{}
 }
 
-// read takes in the entries that a checkpoint adds. Fetching, checking and
+// Read takes in the entries that a checkpoint adds. Fetching, checking and
 // applying run side by side.
-func (r *reader) read(ctx context.Context, c record.Checkpoint) error {
-	state, queue := r.engine.config.State, make(chan batch, batchesAhead)
+func (r *Reader) Read(ctx context.Context, c record.Checkpoint) error {
+	state, queue := r.Engine.config.State, make(chan batch, batchesAhead)
 	from := state.Summary().Size
 	g, running := errgroup.WithContext(ctx)
 	enqueue := func(first int64, entries [][]byte) error {
@@ -98,19 +91,16 @@ func (r *reader) read(ctx context.Context, c record.Checkpoint) error {
 				return nil
 			})
 			if first, entries = first+int64(end), entries[end:]; barrier {
-				select {
-				case <-b.applied:
-				case <-running.Done():
-				}
+				wait.For(running, b.applied)
 			}
 		}
 		return nil
 	}
 	g.Go(func() error {
 		defer close(queue)
-		err := r.log.Read(running, c, from, enqueue)
+		err := r.Log.Read(running, c, from, enqueue)
 		if err != nil && running.Err() == nil {
-			return failf(checkTiles, thePublisher, "%v", err)
+			return Failf(CheckTiles, ThePublisher, "%v", err)
 		}
 		return err
 	})
@@ -126,7 +116,7 @@ func (r *reader) read(ctx context.Context, c record.Checkpoint) error {
 	if err := g.Wait(); err != nil {
 		return err
 	}
-	r.checkpoint = c
+	r.Checkpoint = c
 	return nil
 }
 
@@ -138,12 +128,12 @@ func bringsKeys(raw []byte) bool {
 	return kind == election.KindConfirm || kind == election.KindMixerKey || kind == election.KindRoll
 }
 
-func (r *reader) apply(ctx context.Context, first int64, checked []election.Checked, size int64) error {
-	config := r.engine.config
+func (r *Reader) apply(ctx context.Context, first int64, checked []election.Checked, size int64) error {
+	config := r.Engine.config
 	for i, c := range checked {
 		index := first + int64(i)
 		if refusal := config.State.Apply(c).Refusal; refusal != nil {
-			return failf(checkEntry, theBoard, "the replicas signed an entry that is not allowed (%s): %v", refusal.Reason, refusal).at(index)
+			return Failf(CheckEntry, TheBoard, "the replicas signed an entry that is not allowed (%s): %v", refusal.Reason, refusal).At(index)
 		}
 		switch entry := c.Entry.(type) {
 		case *election.Roll:
@@ -153,11 +143,11 @@ func (r *reader) apply(ctx context.Context, first int64, checked []election.Chec
 		case *election.Close:
 			config.State.ForgetVoters()
 		}
-		if err := r.engine.Add(index, c.Entry); err != nil {
+		if err := r.Engine.Add(index, c.Entry); err != nil {
 			return err
 		}
-		if r.observe != nil {
-			r.observe(index, c.Entry)
+		if r.Observe != nil {
+			r.Observe(index, c.Entry)
 		}
 	}
 	if s := config.State.Summary(); config.Progress != nil {
@@ -166,17 +156,11 @@ func (r *reader) apply(ctx context.Context, first int64, checked []election.Chec
 	return nil
 }
 
-func (r *reader) loadRoll(ctx context.Context, index int64, entry *election.Roll) error {
-	keys, err := chunk.Open(ctx, r.engine.config.Chunks, entry.Keys)
-	for i := 0; err == nil && i < len(keys.Hashes); i++ {
-		var rows []byte
-		if rows, err = keys.Chunk(ctx, i); err == nil {
-			r.engine.config.State.LoadRoll(rows)
-		}
-	}
+func (r *Reader) loadRoll(ctx context.Context, index int64, entry *election.Roll) error {
+	err := chunk.Stream(ctx, r.Engine.config.Chunks, entry.Keys, r.Engine.config.State.LoadRoll)
 	if errors.Is(err, chunk.ErrMalformed) {
-		author, _ := r.engine.election.Author(entry)
-		return failf(checkRoll, author.String(), "its roll is a %v", err).at(index)
+		author, _ := r.Engine.election.Author(entry)
+		return Failf(CheckRoll, author.String(), "its roll is a %v", err).At(index)
 	}
 	return err
 }

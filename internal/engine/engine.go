@@ -1,4 +1,4 @@
-package audit
+package engine
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 	"hustings/internal/chunk"
 	"hustings/internal/crypto/shuffle"
 	"hustings/internal/election"
+	"hustings/internal/wait"
 )
 
 // Scope is how much of the mix an Engine checks.
@@ -27,8 +28,8 @@ const (
 // ballotsPerSignal is how many ballots make a change that Status signals.
 const ballotsPerSignal = 1 << 14
 
-// EngineConfig is what an Engine works with.
-type EngineConfig struct {
+// Config is what an Engine works with.
+type Config struct {
 	// State is the state machine to which the added entries were applied.
 	State *election.State
 	// Put stores the first list, which is made from the ballots as they come.
@@ -47,12 +48,12 @@ type EngineConfig struct {
 // of work starts as soon as its inputs exist. One goroutine calls Add and one
 // calls Run; the other methods are safe for concurrent use.
 type Engine struct {
-	config   EngineConfig
+	config   Config
 	election *election.Election
 	first    *chunk.Writer
 
 	mu       sync.Mutex
-	changed  chan struct{}
+	changed  wait.Broadcast
 	mix      *Mix
 	ballots  int
 	prepared int // the number of ballots for which the generators are ready
@@ -64,12 +65,12 @@ type Engine struct {
 	count    *Count // perhaps from previews, so not yet to be shown
 }
 
-// NewEngine returns the engine of an empty log.
-func NewEngine(config EngineConfig) *Engine {
+// New returns the engine of an empty log.
+func New(config Config) *Engine {
 	e := config.State.Election()
 	return &Engine{
 		config: config, election: e, first: chunk.NewWriter(config.Put, e.CiphertextSize()),
-		changed: make(chan struct{}), verdicts: verdicts{},
+		verdicts: verdicts{},
 	}
 }
 
@@ -78,12 +79,7 @@ func (e *Engine) update(change func()) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	change()
-	e.signal()
-}
-
-func (e *Engine) signal() {
-	close(e.changed)
-	e.changed = make(chan struct{})
+	e.changed.Raise()
 }
 
 // Add takes the log's entries in order, each after the State has applied it.
@@ -97,7 +93,7 @@ func (e *Engine) Add(index int64, entry election.Entry) error {
 		e.mu.Lock()
 		defer e.mu.Unlock()
 		if e.ballots++; e.ballots%ballotsPerSignal == 0 {
-			e.signal()
+			e.changed.Raise()
 		}
 	case *election.Confirm, *election.MixerKey:
 		if e.config.State.Keys() != nil && e.mix == nil {
@@ -211,12 +207,12 @@ func (e *Engine) Status() (Status, <-chan struct{}) {
 	}
 	for _, it := range e.logged {
 		if verdict := e.verdicts[it.key]; verdict != nil {
-			s.Rejected = append(s.Rejected, failf(verdict.Check, it.author.String(), "its %s is wrong: %s", noun(it), verdict.Reason).at(it.Index))
+			s.Rejected = append(s.Rejected, Failf(verdict.Check, it.author.String(), "its %s is wrong: %s", noun(it), verdict.Reason).At(it.Index))
 		} else if d := it.decryption; d != nil && s.Complete && d.List != s.Last.Index {
-			s.Rejected = append(s.Rejected, failf(checkLastList, it.author.String(), "it decrypted a list that is not the chain's last").at(it.Index))
+			s.Rejected = append(s.Rejected, Failf(CheckLastList, it.author.String(), "it decrypted a list that is not the chain's last").At(it.Index))
 		}
 	}
-	return s, e.changed
+	return s, e.changed.Next()
 }
 
 func noun(it item) string {
@@ -237,9 +233,7 @@ func (e *Engine) Wait(ctx context.Context, done func(Status) bool) (Status, erro
 		if done(s) {
 			return s, nil
 		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
+		if !wait.For(ctx, changed) {
 			return s, context.Cause(ctx)
 		}
 	}

@@ -1,4 +1,4 @@
-package audit
+package engine
 
 import (
 	"context"
