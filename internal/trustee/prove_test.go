@@ -40,7 +40,7 @@ func settledView(t *testing.T, p *poll, keyDir string) *View {
 		Identity: &node.Identity{Election: p.Election, Key: p.Key(election.Mixer, 0), Self: election.Party{Role: election.Mixer}},
 		State:    p.State, Store: store, Swarm: chunk.NewSwarm(store, nil), keyDir: keyDir,
 	}
-	v.Engine = engine.New(engine.Config{State: p.State, Put: store.Put, Chunks: v.Swarm, Gate: v.gate.pass})
+	v.Engine = engine.New(engine.Config{State: p.State, Put: store.Put, Chunks: v.Swarm, Gate: v.brake.pass})
 	for i, raw := range p.Entries {
 		entry := must(p.Parse(raw))
 		for _, b := range election.Blobs(entry) {
