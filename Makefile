@@ -5,7 +5,7 @@ STAMP = -X hustings/internal/node.version=$(shell git describe --tags --always -
 GOLANGCI := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 WEB_PACKAGES := web/node_modules/.package-lock.json
 
-.PHONY: second-check pages browser build demo test lint install release clean
+.PHONY: fuzz second-check pages browser build demo test lint install release clean
 
 build: pages
 	$(TUNED) go build -trimpath -ldflags='$(STAMP)' -o bin/hustings ./cmd/hustings
@@ -18,6 +18,12 @@ test: build browser
 	CGO_ENABLED=0 go test ./internal/crypto/...
 	cd web && npm test
 	go test -C internal/record/tessera ./...
+
+# Fuzzes each target in turn, for FUZZTIME.
+fuzz:
+	grep -rE --include='*_test.go' '^func Fuzz' audit internal voter | sed -E 's|/[^/]*:func ([A-Za-z0-9]*).*| \1|' | while read -r dir name; do \
+		$(TUNED) go test ./$$dir -run '^$$' -fuzz "^$$name\$$" -fuzztime $(or $(FUZZTIME),1m) || exit; \
+	done
 
 lint: bin/golangci-lint $(WEB_PACKAGES)
 	$(TUNED) bin/golangci-lint run --allow-parallel-runners

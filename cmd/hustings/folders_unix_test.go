@@ -68,7 +68,7 @@ func startNode(t *testing.T, role election.Role, dir string) (cmd *exec.Cmd, lin
 func wantLine(t *testing.T, line, part string) {
 	t.Helper()
 	if !strings.Contains(line, part) {
-		t.Errorf("the node said %q, want %q", line, part)
+		t.Errorf("the command said %q, want %q", line, part)
 	}
 }
 
@@ -124,6 +124,17 @@ func TestHugeFilesAndPipesInANodesFolders(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestExportRefusesAPipeForALog(t *testing.T) {
+	dir, _ := loneNode(t, election.Board)
+	noError(t, os.Rename(filepath.Join(dir, "manifest.json"), filepath.Join(dir, record.ManifestFile)))
+	noError(t, os.WriteFile(filepath.Join(dir, record.CheckpointFile), nil, 0o600))
+	noError(t, syscall.Mkfifo(filepath.Join(dir, "log"), 0o600))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	output, _ := exec.CommandContext(ctx, "hustings", "export", "--allow-insecure", dir, t.TempDir()).CombinedOutput()
+	wantLine(t, string(output), "log is not a plain file")
 }
 
 func TestASecondInterruptEndsACommandThatWaitsForAPipe(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"hustings/internal/durable"
@@ -34,7 +35,7 @@ func (f Folder) Get(ctx context.Context, h election.Hash) ([]byte, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	file, err := durable.Open(f.Path(h))
+	file, err := durable.Open(f.Path(h), os.O_RDONLY)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("chunk %s is %w", h, ErrMissing)
 	} else if err != nil {

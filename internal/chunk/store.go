@@ -56,9 +56,6 @@ func OpenStore(dir string) (*Store, error) {
 	}
 	for _, e := range entries {
 		if h, err := election.ParseHash(e.Name()); err == nil {
-			if e.Type()&^fs.ModeSymlink != 0 { // Syncing a pipe would never end.
-				return nil, fmt.Errorf("%s is not a plain file", s.folder.Path(h))
-			}
 			s.held[h] = &file{}
 			s.feed.add(h, itemHeld)
 		} else if left, _ := filepath.Match(partPrefix+"*", e.Name()); left {
@@ -283,7 +280,7 @@ func (s *Store) syncFile(h election.Hash) error {
 	if was.synced {
 		return nil
 	}
-	handle, err := os.OpenFile(s.folder.Path(h), os.O_WRONLY, 0)
+	handle, err := durable.Open(s.folder.Path(h), os.O_WRONLY)
 	if f == nil || errors.Is(err, fs.ErrNotExist) {
 		if err == nil {
 			_ = handle.Close() // Nothing was written.

@@ -6,13 +6,13 @@ import (
 	"path/filepath"
 )
 
-// Open opens a stored file for reading. It refuses a pipe or a device, which
-// might never open or never end.
-func Open(path string) (*os.File, error) {
+// Open opens a stored file that exists, with a flag of os.OpenFile. It refuses a
+// pipe or a device, which might never open or never end.
+func Open(path string, flag int) (*os.File, error) {
 	if _, err := plainSize(path); err != nil {
 		return nil, err
 	}
-	return os.Open(filepath.Clean(path))
+	return os.OpenFile(filepath.Clean(path), flag, 0)
 }
 
 // ReadFile returns a stored file. It refuses what Open does, and a file of more

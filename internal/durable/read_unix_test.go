@@ -32,7 +32,7 @@ func TestOnlyPlainFilesWithinTheLimitAreRead(t *testing.T) {
 	}
 	for _, name := range []string{"pipe", "device", "folder"} {
 		_, readErr := ReadFile(name, 4)
-		_, openErr := Open(name)
+		_, openErr := Open(name, os.O_RDONLY)
 		for _, err := range []error{readErr, openErr} {
 			if err == nil || err.Error() != name+" is not a plain file" {
 				t.Errorf("%s: %v", name, err)

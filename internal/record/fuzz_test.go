@@ -87,8 +87,10 @@ func TestASilentServerIsNamed(t *testing.T) {
 	}
 }
 
-func TestAnAddressBookEndsWithItsObject(t *testing.T) {
-	if _, err := record.ParseNetwork([]byte(`{"version":1} {"version":1}`)); err == nil || !strings.Contains(err.Error(), "more text") {
-		t.Errorf("got %v", err)
+func TestAnAddressBookIsOneObject(t *testing.T) {
+	for text, want := range map[string]string{"": "empty", `{"version":1} {"version":1}`: "more text"} {
+		if _, err := record.ParseNetwork([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %v, want %q", text, err, want)
+		}
 	}
 }

@@ -64,7 +64,9 @@ func ParseNetwork(data []byte) (*Network, error) {
 	n := new(Network)
 	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff"))))
 	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(n); err != nil {
+	if err := decoder.Decode(n); errors.Is(err, io.EOF) {
+		return nil, errors.New("address book: it is empty")
+	} else if err != nil {
 		return nil, fmt.Errorf("address book: %w", err)
 	}
 	if _, err := decoder.Token(); err != io.EOF {

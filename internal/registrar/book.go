@@ -23,6 +23,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -176,7 +177,7 @@ func (b *Book) readMembers() error {
 
 // readLines checks a file's heading, and hands on each later line.
 func readLines(path, heading string, use func(line []byte) error) error {
-	f, err := durable.Open(path)
+	f, err := durable.Open(path, os.O_RDONLY)
 	if err != nil {
 		return err
 	}

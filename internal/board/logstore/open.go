@@ -11,7 +11,6 @@ import (
 	"io/fs"
 	"math"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"hustings/internal/durable"
@@ -84,7 +83,7 @@ func emptyLog(election [sha256.Size]byte) []byte {
 }
 
 func open(path string, flag int, election [sha256.Size]byte) (*Store, error) {
-	f, err := os.OpenFile(filepath.Clean(path), flag, 0)
+	f, err := durable.Open(path, flag)
 	if err != nil {
 		return nil, err
 	}
@@ -129,7 +128,7 @@ func (s *Store) readSlots(election [sha256.Size]byte) ([]slot, error) {
 	}
 	id, ok := bytes.CutPrefix(head, []byte(magic))
 	if !ok {
-		return nil, errors.New("not a board log of a version that this program reads: if it is damaged, move it away, and the replica fetches it from the others")
+		return nil, errors.New("not a board log of a version that this program reads: if it is damaged, move the data folder aside, and the replica fetches it from the others")
 	}
 	if !bytes.HasPrefix(id, election[:]) {
 		return nil, fmt.Errorf("the log belongs to another election, %x", id[:len(election)])

@@ -80,9 +80,9 @@ func Open(dir string) (*Log, Contents, error) {
 	var contents Contents
 	for _, file := range files {
 		number, _ := strconv.ParseUint(strings.TrimSuffix(file.Name(), ".wal"), 16, 63)
-		if path := filepath.Join(dir, file.Name()); path == l.path(number) {
+		if filepath.Join(dir, file.Name()) == l.path(number) {
 			if err := l.load(number, &contents); err != nil {
-				return nil, Contents{}, fmt.Errorf("read %s: %w", path, err)
+				return nil, Contents{}, err
 			}
 		}
 	}
@@ -102,7 +102,7 @@ func (l *Log) load(number uint64, contents *Contents) error {
 	}
 	records, good, err := parseSegment(data)
 	if err != nil {
-		return err
+		return fmt.Errorf("%s: %w", path, err)
 	}
 	l.segments = append(l.segments, segment{number: number})
 	l.note(records)
