@@ -190,7 +190,8 @@ func (p *player) takePart(ctx context.Context) error {
 // rest waits until the processes of a saved poll have caught up and precomputed,
 // as they would have while it was open. They are then idle.
 func (p *player) rest(ctx context.Context, checker *checker) error {
-	const window, idle = 3 * time.Second, 0.1 // CPU seconds of each process for each second
+	// A replica's heartbeats alone can take a tenth of a core.
+	const window, idle = 3 * time.Second, 0.3 // CPU seconds of each process for each second
 	spent := func() (cpu []float64) {
 		for _, who := range p.Nodes {
 			cpu = append(cpu, p.nodes[who.String()].CPUSeconds())
