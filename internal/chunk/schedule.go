@@ -50,7 +50,7 @@ func (s *Swarm) schedule(ctx context.Context, wg *sync.WaitGroup, fail func(erro
 // assign gives each peer with room its best chunk, and reports whether any got one.
 func (s *Swarm) assign(now time.Time, start func(*peer, *want)) bool {
 	var open, openToRush, unknown peerSet
-	reserved := now.Before(s.rushUntil) && s.rushing()
+	reserved := now.Before(s.rushUntil) && s.rushing() || s.handingOn()
 	for _, p := range s.peers {
 		if now.Before(p.restUntil) {
 			continue

@@ -21,6 +21,8 @@ const (
 	// peer can keep the uplink for longer than a slow link would need.
 	rushCredit = 50 * time.Millisecond
 	rushHold   = 500 * time.Millisecond
+	// rushStart is how long the peer has to hear of the blob and ask for it.
+	rushStart = time.Second
 	// The header and value, from RFC 9218, that mark a rushed request.
 	priorityHeader = "Priority"
 	priorityRush   = "u=0"
@@ -36,6 +38,8 @@ const (
 type Server struct {
 	store  *Store
 	checks chan struct{}
+	// swarm, if set, shares the server's link.
+	swarm *Swarm
 
 	mu        sync.Mutex
 	unrushed  map[election.Hash]bool
@@ -47,6 +51,11 @@ type Server struct {
 func NewServer(store *Store) *Server {
 	return &Server{store: store, checks: make(chan struct{}, maxChecks)}
 }
+
+// ShareLink makes the server and a swarm keep both directions of their link for a
+// rush by either. A transfer's requests and acknowledgements travel against it, so
+// a queue in that direction slows it as much as a rival would. Call it before either runs.
+func (s *Server) ShareLink(swarm *Swarm) { s.swarm, swarm.handingOn = swarm, s.HandingOn }
 
 // Routes is where a Server registers its handlers, such as an http.ServeMux.
 type Routes interface {
@@ -141,7 +150,7 @@ func (s *Server) HandOn(m *Memory) error {
 		return err
 	}
 	s.mu.Lock()
-	s.unrushed, s.rushUntil = map[election.Hash]bool{}, time.Now().Add(rushHold)
+	s.unrushed, s.rushUntil = map[election.Hash]bool{}, time.Now().Add(rushStart)
 	for _, h := range m.hashes {
 		s.unrushed[h] = true
 	}
@@ -158,6 +167,9 @@ func (s *Server) HandingOn() bool {
 
 // admit reports whether the uplink is open to a request.
 func (s *Server) admit(h election.Hash, rush bool) bool {
+	if !rush && s.swarm != nil && s.swarm.receivingRush() {
+		return false
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	held := max(time.Until(s.rushUntil), 0)

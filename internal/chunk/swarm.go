@@ -29,6 +29,8 @@ type Swarm struct {
 	store *Store
 	peers []*peer
 	wake  chan struct{}
+	// handingOn reports whether a peer is rushing a blob from this node.
+	handingOn func() bool
 
 	mu      sync.Mutex
 	holders map[election.Hash]peerSet
@@ -77,6 +79,8 @@ func NewSwarm(store *Store, peers []Peer) *Swarm {
 		wake:    make(chan struct{}, 1),
 		holders: map[election.Hash]peerSet{},
 		wants:   map[election.Hash]*want{},
+
+		handingOn: func() bool { return false },
 	}
 	for i, p := range peers[:min(len(peers), maxPeers)] {
 		s.peers = append(s.peers, &peer{Peer: p, bit: 1 << i})
@@ -145,6 +149,14 @@ func (s *Swarm) Rush(ctx context.Context, from string, hashes ...election.Hash) 
 	if len(wants) > 0 {
 		context.AfterFunc(ctx, func() { s.release(wants, true) })
 	}
+}
+
+// receivingRush reports whether rushed chunks are flowing, or were a moment ago:
+// a mixer that has taken in its input is about to hand on its output.
+func (s *Swarm) receivingRush() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Now().Before(s.rushUntil)
 }
 
 // Fetch waits until the store holds the blobs whole, and checks their form.

@@ -89,6 +89,7 @@ func RunWith(ctx context.Context, n *node.Node, options Options) error {
 	if options.Wrap != nil {
 		m.prover = options.Wrap(view)
 	}
+	m.chunks.ShareLink(view.Swarm)
 	n.WatchState(view.State.Summary)
 	m.chunks.Public(n.Public)
 	m.chunks.Peer(n.Private)
