@@ -141,12 +141,16 @@ func (c *checker) checkRecord(ctx context.Context, state *election.State) error 
 	if err := c.recall(state.Election(), log); err != nil {
 		return err
 	}
-	mix := engine.New(engine.Config{State: state, Put: c.scratch.Put, Chunks: chunks, Scope: engine.ScopeAll, Progress: c.Progress})
+	server, online := c.copy.(*remote)
+	config := engine.Config{State: state, Put: c.scratch.Put, Chunks: chunks, Scope: engine.ScopeAll, Progress: c.Progress}
+	if online && c.Follow {
+		config.Store = c.scratch
+	}
+	mix := engine.New(config)
 	working, stop := context.WithCancel(ctx)
 	defer stop()
 	g, working := errgroup.WithContext(working)
 	g.Go(func() error { return mix.Run(working) })
-	server, online := c.copy.(*remote)
 	if online {
 		g.Go(func() error { return server.Run(working) })
 	}

@@ -202,7 +202,7 @@ func (r *replica) openRest(options Options) error {
 		return err
 	}
 	r.blobs = &blobs{e: r.e, store: chunks, swarm: chunk.NewSwarm(chunks, r.node.Holders())}
-	r.engine = engine.New(engine.Config{State: r.state, Put: chunks.Put, Chunks: r.blobs.swarm, Scope: engine.ScopeCount})
+	r.engine = engine.New(engine.Config{State: r.state, Put: chunks.Put, Chunks: r.blobs.swarm, Store: chunks, Scope: engine.ScopeCount})
 
 	config := consensus.Config{
 		Self: r.self + 1, Replicas: len(r.e.Replicas), Dir: r.path(consensusDir), Dial: r.dialConsensus,

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"iter"
 	"math/rand/v2"
 	"slices"
 
@@ -85,6 +86,33 @@ func (s *Store) awaitFeed(ctx context.Context, at cursor) page {
 			return p
 		}
 	}
+}
+
+// Arrivals yields the chunks that enter the store after this call, until ctx
+// ends. It may miss those that come just before a Withdraw.
+func (s *Store) Arrivals(ctx context.Context) iter.Seq[election.Hash] {
+	at := s.feedEnd()
+	return func(yield func(election.Hash) bool) {
+		for ctx.Err() == nil {
+			p := s.awaitFeed(ctx, at)
+			if p.epoch != at.epoch {
+				at = s.feedEnd()
+				continue
+			}
+			at = p.next()
+			for _, it := range p.items {
+				if it.kind == itemHeld && !yield(it.hash) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (s *Store) feedEnd() cursor {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return cursor{s.feed.epoch, uint32(len(s.feed.items))}
 }
 
 func (p page) encode() []byte {

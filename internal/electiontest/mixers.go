@@ -24,7 +24,7 @@ func (p *Poll) mix() *engine.Mix {
 }
 
 func (p *Poll) list(b election.Blob) shuffle.List {
-	list, err := engine.OpenList(p.t.Context(), p.Chunks, b)
+	list, err := p.mix().OpenList(p.t.Context(), p.Chunks, b)
 	p.check(err)
 	return list
 }

@@ -22,6 +22,8 @@ type item struct {
 	decryption *election.Decryption
 	// weight is set on a holder's decryption that was chosen to open the list.
 	weight *group.Scalar
+	// verified is set on a chosen decryption that has been found valid already.
+	verified bool
 }
 
 func newItem(e *election.Election, n election.Notice) item {

@@ -36,7 +36,10 @@ type Config struct {
 	Put chunk.Sink
 	// Chunks gives the record's chunks, and those that Put stored.
 	Chunks chunk.Source
-	Scope  Scope
+	// Store, if set, is where Chunks puts what it fetches. The engine then begins to
+	// decode lists as they arrive, in a scratch file as large as they are.
+	Store *chunk.Store
+	Scope Scope
 	// Gate, if set, is called before Run reads each chunk, and holds its work back
 	// by blocking.
 	Gate func(context.Context) error

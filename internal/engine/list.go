@@ -10,15 +10,27 @@ import (
 
 // OpenList presents a blob as the list that package shuffle reads. A source that
 // fetches starts on the whole blob, and goes on until ctx ends.
-func OpenList(ctx context.Context, src chunk.Source, b election.Blob) (shuffle.List, error) {
+func (m *Mix) OpenList(ctx context.Context, src chunk.Source, b election.Blob) (shuffle.List, error) {
 	r, err := chunk.Open(ctx, src, b)
 	if err != nil {
 		return nil, err
 	}
-	return blobList{r}, nil
+	return blobList{r, src, m}, nil
 }
 
-type blobList struct{ *chunk.Reader }
+type blobList struct {
+	*chunk.Reader
+	src chunk.Source
+	mix *Mix
+}
+
+// Roots implements shuffle.Rooted.
+func (l blobList) Roots(ctx context.Context, i int) []byte {
+	if kept := l.mix.roots.Load(); kept != nil {
+		return kept.of(ctx, l.src, l.Hashes[i])
+	}
+	return nil
+}
 
 func (l blobList) Size() int64 { return l.Blob.Size() }
 

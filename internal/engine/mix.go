@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"slices"
+	"sync/atomic"
 
 	"hustings/internal/chunk"
 	"hustings/internal/count"
@@ -26,6 +27,8 @@ type Mix struct {
 	// fixed by the mixers' keys, yet unknown until the last of them decrypts.
 	lotRow []byte
 	state  *election.State
+	// roots is set while an Engine decodes ahead.
+	roots atomic.Pointer[rootFile]
 }
 
 // NewMix prepares the mix of an election whose keys are complete.
@@ -124,7 +127,7 @@ func (u unchecked) Unwrap() error { return u.error }
 func (m *Mix) verifyShuffles(ctx context.Context, src chunk.Source, completions []item, work shuffle.Work) error {
 	first := completions[0].shuffle.Output
 	first.Index = completions[0].shuffle.Input
-	input, err := OpenList(ctx, src, first)
+	input, err := m.OpenList(ctx, src, first)
 	if err != nil {
 		return blame(0, err)
 	}
@@ -132,10 +135,10 @@ func (m *Mix) verifyShuffles(ctx context.Context, src chunk.Source, completions 
 	for i, it := range completions {
 		c := it.shuffle
 		links[i].Statement = ShuffleStatement(it.author, c.Shuffling, c.Output)
-		if links[i].Proof, err = OpenList(ctx, src, c.Proof); err != nil {
+		if links[i].Proof, err = m.OpenList(ctx, src, c.Proof); err != nil {
 			return blame(i, err)
 		}
-		if links[i].Output, err = OpenList(ctx, src, c.Output); err != nil {
+		if links[i].Output, err = m.OpenList(ctx, src, c.Output); err != nil {
 			return blame(i, err)
 		}
 	}
@@ -151,7 +154,7 @@ type claims struct {
 // openClaims also checks each decryption's part of the lot.
 func (m *Mix) openClaims(ctx context.Context, src chunk.Source, decryptions []item) (c claims, err error) {
 	list := election.Blob{Rows: decryptions[0].decryption.Shares.Rows, RowSize: m.Params.RowSize(), Index: decryptions[0].decryption.List}
-	if c.list, err = OpenList(ctx, src, list); err != nil {
+	if c.list, err = m.OpenList(ctx, src, list); err != nil {
 		return c, blame(0, err)
 	}
 	for i, it := range decryptions {
@@ -167,13 +170,16 @@ func (m *Mix) openClaims(ctx context.Context, src chunk.Source, decryptions []it
 		if len(d.Proof) != shuffle.DecryptionProofSize {
 			return c, blame(i, &shuffle.CheckError{Check: "D1", Reason: "the proof has the wrong length"})
 		}
-		shares, err := OpenList(ctx, src, d.Shares)
+		shares, err := m.OpenList(ctx, src, d.Shares)
 		if err != nil {
 			return c, blame(i, err)
 		}
 		lot.Coefficient = it.weight
 		c.lots = append(c.lots, lot)
-		c.shares = append(c.shares, shuffle.Decryption{Statement: statement, Shares: shares, Proof: shuffle.DecryptionProof(d.Proof), Coefficient: it.weight})
+		c.shares = append(c.shares, shuffle.Decryption{
+			Statement: statement, Shares: shares, Proof: shuffle.DecryptionProof(d.Proof),
+			Coefficient: it.weight, Verified: it.verified,
+		})
 	}
 	return c, nil
 }

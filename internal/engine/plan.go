@@ -52,10 +52,13 @@ func (e *Engine) plan(items []item) *job {
 	if r.complete() && e.config.Scope >= ScopeCount {
 		chosen, missing := r.decryptions(items, func(it item) bool { return !e.verdicts.wrong(it) })
 		if missing == nil && e.count == nil {
+			for i := range chosen {
+				chosen[i].verified = e.verdicts.known(chosen[i]) && !e.verdicts.wrong(chosen[i])
+			}
 			return &job{mix: e.mix, items: chosen, count: true}
 		}
-		// Until all have come, the pass that opens the list cannot start. It would
-		// repeat this work, but a wrong decryption must not wait to be named.
+		// Until all have come, the pass that opens the list cannot start. This
+		// shortens it, and a wrong decryption must not wait to be named.
 		if batch := slices.DeleteFunc(chosen, func(it item) bool { return e.verdicts.known(it) || it.Index == previewed }); len(batch) > 0 {
 			return &job{mix: e.mix, items: batch}
 		}
@@ -118,11 +121,15 @@ func (e *Engine) Run(ctx context.Context) error {
 	if e.config.Gate != nil {
 		src = gatedSource{src, e.config.Gate}
 	}
+	if e.config.Store != nil {
+		wg.Go(func() { e.decodeAhead(working, src) })
+	}
 	var (
 		running *job
 		cancel  = func() {}
 		ended   = make(chan error, 1)
 		fetched int
+		passed  = e.config.Gate == nil
 	)
 	for {
 		e.mu.Lock()
@@ -131,14 +138,20 @@ func (e *Engine) Run(ctx context.Context) error {
 		fetched += len(fresh)
 		e.fetch(working, &wg, fresh)
 
-		if running == nil && next != nil {
+		switch {
+		case running == nil && next != nil && !passed:
+			// A job is chosen only once it may run, since a longer batch is cheaper.
+			running, passed = &job{}, true
+			wg.Go(func() { ended <- e.config.Gate(working) })
+		case running == nil && next != nil:
+			passed = e.config.Gate == nil
 			jobCtx, cancelJob := context.WithCancel(working)
 			running, cancel = next, cancelJob
 			wg.Go(func() {
 				defer cancelJob()
 				ended <- e.judge(jobCtx, next, src)
 			})
-		} else if running != nil && next.supersedes(running) {
+		case running != nil && next.supersedes(running):
 			cancel()
 		}
 		select {

@@ -39,10 +39,15 @@ func (v *View) Entry(t Task, output, proof election.Blob) election.Entry {
 	return &election.Completion{Mixer: v.Self.Index, Number: t.Number, Shuffling: t.Shuffling, Output: output, Proof: proof}
 }
 
+func (v *View) openList(ctx context.Context, src chunk.Source, b election.Blob) (shuffle.List, error) {
+	status, _ := v.Engine.Status()
+	return status.Mix.OpenList(ctx, src, b)
+}
+
 // Shuffle re-encrypts the task's input as it arrives, and returns the output.
 func (v *View) Shuffle(ctx context.Context, t Task, work shuffle.Work) (*chunk.Memory, error) {
 	blob := v.List(t.Input)
-	input, err := engine.OpenList(ctx, v.Swarm, blob)
+	input, err := v.openList(ctx, v.Swarm, blob)
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +67,11 @@ var ErrOwnProof = errors.New("this party's own proof does not hold, so its memor
 func (v *View) Prove(ctx context.Context, t Task, output *chunk.Memory, work shuffle.Work) (*chunk.Memory, error) {
 	defer v.brake.release()
 	statement := engine.ShuffleStatement(v.Self, t.Shuffling, output.Blob)
-	encoded, err := t.Shuffler.Prove(ctx, statement, shuffle.Bytes(output.Data, output.Blob.RowSize), v.brake.during(work))
+	list, err := v.openList(ctx, output.Over(v.Swarm), output.Blob)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := t.Shuffler.Prove(ctx, statement, list, v.brake.during(work))
 	if err != nil {
 		return nil, err
 	}
@@ -159,7 +168,7 @@ func (v *View) Decrypt(ctx context.Context, duty Duty, sink chunk.Sink, work shu
 		return nil, err
 	}
 	defer v.brake.release()
-	list, err := engine.OpenList(ctx, v.Swarm, status.Last)
+	list, err := status.Mix.OpenList(ctx, v.Swarm, status.Last)
 	if err != nil {
 		return nil, err
 	}

@@ -54,7 +54,7 @@ func Open(id *node.Identity, keyDir, dataDir string) (*View, error) {
 		v.log.Recall(saved.checkpoint)
 	}
 	v.Engine = engine.New(engine.Config{
-		State: v.State, Put: store.Put, Chunks: v.Swarm, Scope: engine.ScopeChain, Gate: v.brake.pass,
+		State: v.State, Put: store.Put, Chunks: v.Swarm, Store: store, Scope: engine.ScopeChain, Gate: v.brake.pass,
 	})
 	if resumed {
 		err = v.Engine.Resume(saved.Input)

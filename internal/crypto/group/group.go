@@ -58,6 +58,13 @@ type Group interface {
 	// identity's included, and returns a *DecodeError for the first other one.
 	// The elements before that one are then decoded, and the rest are unchanged.
 	Decode(dst Points, src []byte) error
+	// Roots returns the costly part of decoding src: a square root for each element,
+	// as long as its encoding. It may return nil, as it does if one has no root.
+	Roots(src []byte) []byte
+	// DecodeWithRoots is Decode, about ten times as fast if roots is Roots(src). It
+	// checks each root, and gives the same result whatever roots holds. Its time
+	// depends on which of them are right.
+	DecodeWithRoots(dst Points, src, roots []byte) error
 	// Encode writes src.Len() canonical encodings.
 	Encode(dst []byte, src Points)
 	// FromUniform maps each 64 uniform bytes to an element of unknown logarithm.

@@ -27,7 +27,8 @@ var fastest = sync.OnceValue(func() Group {
 
 // arithmetic is an implementation of ristretto255. portable.Arithmetic documents the methods.
 type arithmetic interface {
-	Decode(dst []portable.Point, src []byte) int
+	Decode(dst []portable.Point, src, roots []byte) int
+	Roots(dst, src []byte) bool
 	Encode(dst []byte, src []portable.Point)
 	FromUniform(dst []portable.Point, src []byte)
 	Add(dst, a, b []portable.Point, subtract bool)
@@ -51,7 +52,7 @@ var generator = Element{
 
 func newRistretto(a arithmetic) *ristretto {
 	g, base := &ristretto{arithmetic: a}, make(curvePoints, 1)
-	a.Decode(base, generator[:])
+	a.Decode(base, generator[:], nil)
 	g.base = g.NewTable(base, 1<<20)
 	return g
 }
@@ -61,9 +62,25 @@ func (*ristretto) Generator() Element     { return generator }
 func (g *ristretto) Base() Table          { return g.base }
 func (*ristretto) NewPoints(n int) Points { return make(curvePoints, n) }
 
-func (g *ristretto) Decode(dst Points, src []byte) error {
+func (g *ristretto) Decode(dst Points, src []byte) error { return g.DecodeWithRoots(dst, src, nil) }
+
+func (g *ristretto) Roots(src []byte) []byte {
+	if len(src)%ElementSize != 0 {
+		return nil
+	}
+	roots := make([]byte, len(src))
+	if !g.arithmetic.Roots(roots, src) {
+		return nil
+	}
+	return roots
+}
+
+func (g *ristretto) DecodeWithRoots(dst Points, src, roots []byte) error {
 	sameLength(dst.Len()*ElementSize, len(src))
-	if n := g.arithmetic.Decode(dst.(curvePoints), src); n < dst.Len() {
+	if len(roots) != len(src) {
+		roots = nil
+	}
+	if n := g.arithmetic.Decode(dst.(curvePoints), src, roots); n < dst.Len() {
 		return &DecodeError{Index: n}
 	}
 	return nil
@@ -104,7 +121,7 @@ func (g *ristretto) MultiMulVarTime(dst Points, k []Scalar, p Points) {
 
 func (g *ristretto) Embed(payload *[PayloadSize]byte) Element {
 	scratch := make(curvePoints, 1)
-	return embed(payload, func(e *Element) bool { return g.arithmetic.Decode(scratch, e[:]) == 1 })
+	return embed(payload, func(e *Element) bool { return g.arithmetic.Decode(scratch, e[:], nil) == 1 })
 }
 
 func (*ristretto) Extract(e *Element) ([PayloadSize]byte, bool) { return extract(e) }

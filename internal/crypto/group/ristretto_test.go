@@ -2,8 +2,10 @@ package group
 
 import (
 	"bytes"
+	"crypto/subtle"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -109,6 +111,7 @@ func BenchmarkRistretto(b *testing.B) {
 	in, out, buffer := Ristretto255().NewPoints(most), Ristretto255().NewPoints(most), make([]byte, most*ElementSize)
 	Ristretto255().Base().MulVarTime(in, k)
 	encodings := encoded(Ristretto255(), in.Slice(0, 4096))
+	roots := Ristretto255().Roots(encodings)
 	short, long := []int{1, 2, 8, 4096}, []int{1, 2, 8, 32, 128, 200, 1 << 10, 1 << 14, 1 << 17, most}
 	for _, op := range []struct {
 		name  string
@@ -116,6 +119,9 @@ func BenchmarkRistretto(b *testing.B) {
 		run   func(g Group, n int)
 	}{
 		{"Decode", short, func(g Group, n int) { _ = g.Decode(out.Slice(0, n), encodings[:n*ElementSize]) }},
+		{"DecodeWithRoots", short, func(g Group, n int) {
+			_ = g.DecodeWithRoots(out.Slice(0, n), encodings[:n*ElementSize], roots[:n*ElementSize])
+		}},
 		{"Encode", short, func(g Group, n int) { g.Encode(buffer[:n*ElementSize], in.Slice(0, n)) }},
 		{"FromUniform", short, func(g Group, n int) { g.FromUniform(out.Slice(0, n), uniform[:64*n]) }},
 		{"Add", short, func(g Group, n int) { g.Add(out.Slice(0, n), in.Slice(0, n), in.Slice(n, 2*n)) }},
@@ -138,4 +144,37 @@ func BenchmarkRistretto(b *testing.B) {
 			}
 		}
 	}
+}
+
+// FuzzRoots reads the input as encodings, and spoils their roots with noise.
+func FuzzRoots(f *testing.F) {
+	v := readVectors(f).Groups["ristretto255"]
+	valid := encoded(Ristretto255(), timesG(Ristretto255(), randomScalars(seeded(7), 77, 64)...))
+	f.Add(valid, []byte{})
+	f.Add(valid, append(make([]byte, 40*ElementSize), 1))
+	f.Add(valid, randomBytes(seeded(8), len(valid)))
+	for _, bad := range v.Invalid {
+		f.Add(slices.Concat(valid[:9*ElementSize], []byte(bad)), []byte{})
+	}
+	groups := curves()
+	f.Fuzz(func(t *testing.T, src, noise []byte) {
+		src = src[:len(src)/ElementSize*ElementSize]
+		roots := make([]byte, len(src))
+		for i := 0; i < len(src); i += ElementSize {
+			copy(roots[i:], Ristretto255().Roots(src[i:i+ElementSize]))
+		}
+		for name, g := range groups {
+			if all := g.Roots(src); all != nil && !bytes.Equal(all, roots) {
+				t.Fatalf("%s gives other roots", name)
+			}
+		}
+		subtle.XORBytes(roots, roots, noise)
+		for name, g := range groups {
+			plain, helped := g.NewPoints(len(src)/ElementSize), g.NewPoints(len(src)/ElementSize)
+			want, got := g.Decode(plain, src), g.DecodeWithRoots(helped, src, roots)
+			if !reflect.DeepEqual(got, want) || !reflect.DeepEqual(helped, plain) {
+				t.Fatalf("%s decodes differently with roots: %v, not %v", name, got, want)
+			}
+		}
+	})
 }

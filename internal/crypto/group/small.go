@@ -37,6 +37,10 @@ func (small) Decode(dst Points, src []byte) error {
 	return nil
 }
 
+func (small) Roots([]byte) []byte { return nil }
+
+func (g small) DecodeWithRoots(dst Points, src, _ []byte) error { return g.Decode(dst, src) }
+
 func (small) Encode(dst []byte, src Points) {
 	s := src.(smallPoints)
 	sameLength(len(s)*ElementSize, len(dst))

@@ -50,10 +50,10 @@ func (p *Params) Decrypt(ctx context.Context, secrets []group.Scalar, list List,
 			return nil, err
 		}
 		return j.step(key, fmt.Sprint("shares-", first), rows, func() ([]byte, error) {
-			shares := make([]byte, (end-first)*size)
+			shares, all := make([]byte, (end-first)*size), in.spanOf(ctx, first, rows)
 			return shares, parallel.Ranges(end-first, pointBlock, func(lo, hi int) error {
 				r, share := p.g.NewPoints(hi-lo), p.g.NewPoints(hi-lo)
-				if err := in.component(p.g, r, rows[lo*in.rowSize:hi*in.rowSize], first+lo, 1, 0); err != nil {
+				if err := all.part(lo, hi).component(p.g, r, 0); err != nil {
 					return err
 				}
 				for c := range secrets {

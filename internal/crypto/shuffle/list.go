@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"hustings/internal/crypto/group"
+	"hustings/internal/parallel"
 )
 
 // chunkSize bounds a chunk, which holds as many whole rows as fit.
@@ -19,6 +21,12 @@ type List interface {
 	// Chunk returns chunk i, and may wait until it arrives. It is called from many
 	// goroutines, in roughly rising order. The bytes are never changed.
 	Chunk(ctx context.Context, i int) ([]byte, error)
+}
+
+// Rooted is a List that remembers the costly part of decoding its chunks.
+type Rooted interface {
+	// Roots returns group.Roots of chunk i. Anything else costs only time.
+	Roots(ctx context.Context, i int) []byte
 }
 
 // Sink takes the chunks of a new list, one call at a time and in order. It may
@@ -86,35 +94,84 @@ func (r *reader) rows(ctx context.Context, lo, hi int) ([]byte, error) {
 	return rows, nil
 }
 
-// points decodes rows lo to hi-1, element after element.
-func (r *reader) points(ctx context.Context, g group.Group, lo, hi int) (group.Points, error) {
-	rows, err := r.rows(ctx, lo, hi)
-	if err != nil {
-		return nil, err
-	}
-	points := g.NewPoints(len(rows) / group.ElementSize)
-	if bad, failed := errors.AsType[*group.DecodeError](g.Decode(points, rows)); failed {
-		return nil, r.invalid(lo + bad.Index*group.ElementSize/r.rowSize)
-	}
-	return points, nil
+// span is successive rows of a list, ready to decode.
+type span struct {
+	*reader
+	first int
+	// roots is nil, or lies as rows does.
+	rows, roots []byte
 }
 
-// component decodes element c of every step-th row of rows, which start at row
-// first of the list. The rest of dst is left alone.
-func (r *reader) component(g group.Group, dst group.Points, rows []byte, first, step, c int) error {
-	encoded := make([]byte, 0, dst.Len()*group.ElementSize)
-	for at := c * group.ElementSize; at < len(rows); at += step * r.rowSize {
-		encoded = append(encoded, rows[at:at+group.ElementSize]...)
+// span returns rows lo to hi-1.
+func (r *reader) span(ctx context.Context, lo, hi int) (span, error) {
+	rows, err := r.rows(ctx, lo, hi)
+	if err != nil {
+		return span{}, err
 	}
-	err := g.Decode(dst.Slice(0, len(encoded)/group.ElementSize), encoded)
+	return r.spanOf(ctx, lo, rows), nil
+}
+
+// spanOf adds to rows, which start at row first, any roots that the list has.
+func (r *reader) spanOf(ctx context.Context, first int, rows []byte) span {
+	s := span{reader: r, first: first, rows: rows}
+	list, ok := r.list.(Rooted)
+	if !ok || len(rows) == 0 {
+		return s
+	}
+	stride := chunkRows(r.rowSize) * r.rowSize
+	start, skip := first/chunkRows(r.rowSize), first%chunkRows(r.rowSize)*r.rowSize
+	if skip == 0 && len(rows) <= stride {
+		if roots := list.Roots(ctx, start); len(roots) >= len(rows) {
+			s.roots = roots[:len(rows)]
+		}
+		return s
+	}
+	var allocate sync.Once
+	parallel.Do(ceilDiv(skip+len(rows), stride), 1, func(i, _ int) {
+		at := i*stride - skip
+		if roots := list.Roots(ctx, start+i); len(roots) > max(-at, 0) && len(roots) <= stride {
+			allocate.Do(func() { s.roots = make([]byte, len(rows)) })
+			copy(s.roots[max(at, 0):], roots[max(-at, 0):])
+		}
+	})
+	return s
+}
+
+// part returns rows lo to hi-1 of the span, or as many of them as it has.
+func (s span) part(lo, hi int) span {
+	from, to := min(lo*s.rowSize, len(s.rows)), min(hi*s.rowSize, len(s.rows))
+	s.first, s.rows = s.first+lo, s.rows[from:to]
+	if s.roots != nil {
+		s.roots = s.roots[from:to]
+	}
+	return s
+}
+
+// decode decodes so many elements, from element c on, of every step-th row. The
+// rest of dst is left alone.
+func (s span) decode(g group.Group, dst group.Points, step, c, elements int) error {
+	pick := func(rows []byte) []byte {
+		size := elements * group.ElementSize
+		if size == step*s.rowSize {
+			return rows
+		}
+		picked := make([]byte, 0, ceilDiv(len(rows), step*s.rowSize)*size)
+		for at := c * group.ElementSize; at < len(rows); at += step * s.rowSize {
+			picked = append(picked, rows[at:at+size]...)
+		}
+		return picked
+	}
+	encoded := pick(s.rows)
+	err := g.DecodeWithRoots(dst.Slice(0, len(encoded)/group.ElementSize), encoded, pick(s.roots))
 	if bad, failed := errors.AsType[*group.DecodeError](err); failed {
-		return r.invalid(first + bad.Index*step)
+		return failf(s.check, "row %d of the %s holds an invalid element", s.first+bad.Index/elements*step+1, s.name)
 	}
 	return err
 }
 
-func (r *reader) invalid(row int) error {
-	return failf(r.check, "row %d of the %s holds an invalid element", row+1, r.name)
+// component decodes element c of each row.
+func (s span) component(g group.Group, dst group.Points, c int) error {
+	return s.decode(g, dst, 1, c, 1)
 }
 
 // setComponent encodes points as element c of successive rows.

@@ -3,7 +3,6 @@ package shuffle
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 
@@ -18,6 +17,9 @@ type Decryption struct {
 	// Coefficient is the Lagrange coefficient of a holder who stands in for a
 	// lost mixer, and nil for a mixer. Only Open uses it.
 	Coefficient *group.Scalar
+	// Verified says that VerifyDecryptions has accepted these very shares and proof,
+	// so that check D5 need not be made again.
+	Verified bool
 }
 
 // Lagrange returns the coefficients that take a polynomial's values at distinct
@@ -71,6 +73,7 @@ type shareClaim struct {
 	*batching
 	shares                *reader
 	coefficient           *group.Scalar
+	verified              bool
 	baseScale, shareScale group.Scalar
 	rest                  group.Element
 }
@@ -84,7 +87,7 @@ func (p *Params) newShareClaim(d Decryption) (*shareClaim, error) {
 	if err != nil || p.g.Decode(p.g.NewPoints(2), d.Proof[:2*group.ElementSize]) != nil {
 		return nil, failf("D1", "the proof holds an invalid element or scalar")
 	}
-	claim := &shareClaim{batching: p.newBatching(s), coefficient: d.Coefficient}
+	claim := &shareClaim{batching: p.newBatching(s), coefficient: d.Coefficient, verified: d.Verified}
 	if claim.shares, err = newReader(d.Shares, s.Count, p.ShareSize(), "D3", "list of shares"); err != nil {
 		return nil, err
 	}
@@ -92,6 +95,9 @@ func (p *Params) newShareClaim(d Decryption) (*shareClaim, error) {
 	key := weighted(p.g, claim.keyWeights, s.Keys...)
 	if weighted(p.g, vector{response, neg(c)}, p.g.Generator(), key) != group.Element(d.Proof[:]) {
 		return nil, failf("D4", "the proof does not match the party's keys")
+	}
+	if d.Verified {
+		return claim, nil
 	}
 	weight := group.RandomScalar()
 	claim.baseScale, claim.shareScale = neg(mul(weight, response)), mul(weight, c)
@@ -158,15 +164,20 @@ func (p *Params) openRows(ctx context.Context, in *reader, claims []*shareClaim,
 		return group.Element{}, nil, err
 	}
 	var part terms
-	baseWeights := make(vector, hi-lo)
+	baseWeights, shares := make(vector, hi-lo), p.g.NewPoints((hi-lo)*p.width())
 	for _, claim := range claims {
-		shares, err := claim.shares.points(ctx, p.g, lo, hi)
+		rows, err := claim.shares.span(ctx, lo, hi)
+		if err == nil {
+			err = rows.decode(p.g, shares, 1, 0, p.width())
+		}
 		if err != nil {
 			return group.Element{}, nil, err
 		}
-		weights := shortWeights(&claim.seed, lo, hi)
-		combine(baseWeights, vector{claim.baseScale}, weights)
-		part.plus(vector{claim.shareScale}, multiMul(p.g, outer(weights, claim.keyWeights), shares))
+		if !claim.verified {
+			weights := shortWeights(&claim.seed, lo, hi)
+			combine(baseWeights, vector{claim.baseScale}, weights)
+			part.plus(vector{claim.shareScale}, multiMul(p.g, outer(weights, claim.keyWeights), shares))
+		}
 		if wanted {
 			if claim.coefficient != nil {
 				p.g.Mul(shares, claim.coefficient, shares)
@@ -182,25 +193,18 @@ func (p *Params) openRows(ctx context.Context, in *reader, claims []*shareClaim,
 
 // splitRows decodes the first element of rows lo to hi-1 and, if wanted, the others.
 func (p *Params) splitRows(ctx context.Context, in *reader, lo, hi int, wanted bool) (bases, masked group.Points, err error) {
-	rows, err := in.rows(ctx, lo, hi)
+	rows, err := in.span(ctx, lo, hi)
 	if err != nil {
 		return nil, nil, err
 	}
 	bases = p.g.NewPoints(hi - lo)
-	if err := in.component(p.g, bases, rows, lo, 1, 0); err != nil {
-		return nil, nil, err
+	if err := rows.component(p.g, bases, 0); err != nil || !wanted {
+		return bases, p.g.NewPoints(0), err
 	}
-	var rest []byte
-	if wanted {
-		rest = make([]byte, 0, (hi-lo)*p.ShareSize())
-		for row := range slices.Chunk(rows, in.rowSize) {
-			rest = append(rest, row[group.ElementSize:]...)
-		}
-	}
-	masked = p.g.NewPoints(len(rest) / group.ElementSize)
-	if bad, failed := errors.AsType[*group.DecodeError](p.g.Decode(masked, rest)); failed {
-		// The list comes from a verified shuffle, so this is no party's fault.
-		return nil, nil, fmt.Errorf("check D2: row %d of the %s holds an invalid element", lo+bad.Index/p.width()+1, in.name)
+	masked = p.g.NewPoints((hi - lo) * p.width())
+	if err := rows.decode(p.g, masked, 1, 1, p.width()); err != nil {
+		// The list comes from a verified shuffle, so this is no verdict on any party.
+		return nil, nil, errors.New(err.Error())
 	}
 	return bases, masked, nil
 }

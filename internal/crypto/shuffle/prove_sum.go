@@ -116,8 +116,7 @@ func (p *prover) multiplyOutput() ([]group.Element, error) {
 // decodeColumns returns columns lo to hi-1 of the padded output: for each
 // component, the m coefficients of C'(X).
 func (p *prover) decodeColumns(lo, hi int) ([]group.Points, error) {
-	first := lo * p.m
-	rows, err := p.output.rows(p.job.ctx, first, min(hi*p.m, p.count))
+	rows, err := p.output.span(p.job.ctx, lo*p.m, min(hi*p.m, p.count))
 	if err != nil {
 		return nil, err
 	}
@@ -125,7 +124,7 @@ func (p *prover) decodeColumns(lo, hi int) ([]group.Points, error) {
 	return decoded, parallel.Ranges(len(decoded), 1, func(task, _ int) error {
 		c, i := task/p.m, p.m-1-task%p.m
 		decoded[task] = p.g.NewPoints(hi - lo)
-		return p.output.component(p.g, decoded[task], rows[min(i*p.output.rowSize, len(rows)):], first+i, p.m, c)
+		return rows.part(i, (hi-lo)*p.m).decode(p.g, decoded[task], p.m, c, 1)
 	})
 }
 

@@ -3,7 +3,6 @@ package shuffle
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 
 	"hustings/internal/crypto/elgamal"
@@ -116,7 +115,7 @@ func (s *Shuffler) Shuffle(ctx context.Context, input List, count int, work Work
 			return err
 		}
 		fresh, err := j.step(s.secret, fmt.Sprint("shuffle-", chunk), rows, func() ([]byte, error) {
-			return s.reencrypt(in, rows, lo, precomputed[chunk])
+			return s.reencrypt(in.spanOf(ctx, lo, rows), precomputed[chunk])
 		})
 		if err != nil {
 			return err
@@ -136,17 +135,17 @@ func (s *Shuffler) Shuffle(ctx context.Context, input List, count int, work Work
 	return output, nil
 }
 
-// reencrypt adds their factors to rows, which start at row first of the input.
-func (s *Shuffler) reencrypt(in *reader, rows []byte, first int, factors []group.Points) ([]byte, error) {
+// reencrypt adds their factors to some rows of the input.
+func (s *Shuffler) reencrypt(in span, factors []group.Points) ([]byte, error) {
 	size := in.rowSize
-	if !covers(factors, len(rows)/size) {
-		factors = s.computeFactors(first, len(rows)/size)
+	if !covers(factors, len(in.rows)/size) {
+		factors = s.computeFactors(in.first, len(in.rows)/size)
 	}
-	fresh := slices.Clone(rows)
-	return fresh, parallel.Ranges(len(rows)/size, pointBlock, func(lo, hi int) error {
+	fresh := make([]byte, len(in.rows))
+	return fresh, parallel.Ranges(len(fresh)/size, pointBlock, func(lo, hi int) error {
 		part, points := fresh[lo*size:hi*size], s.g.NewPoints(hi-lo)
 		for c := range factors {
-			if err := in.component(s.g, points, part, first+lo, 1, c); err != nil {
+			if err := in.part(lo, hi).component(s.g, points, c); err != nil {
 				return err
 			}
 			s.g.Add(points, points, factors[c].Slice(lo, hi))

@@ -102,14 +102,14 @@ func (p *Params) verifyTogether(j *job, lists []List, links []Link) error {
 // weighRows returns the sum of k[i]·components[c]·(element c of row first+i). It
 // leaves out the elements past the end of components.
 func (p *Params) weighRows(ctx context.Context, list *reader, first int, k, components vector) (group.Element, error) {
-	rows, err := list.rows(ctx, first, first+len(k))
+	rows, err := list.span(ctx, first, first+len(k))
 	if err != nil {
 		return group.Element{}, err
 	}
 	sums := make([]group.Element, len(components))
 	err = parallel.Ranges(len(sums), 1, func(c, _ int) error {
 		points := p.g.NewPoints(len(k))
-		if err := list.component(p.g, points, rows, first, 1, c); err != nil {
+		if err := rows.component(p.g, points, c); err != nil {
 			return err
 		}
 		sums[c] = multiMul(p.g, k, points)

@@ -18,7 +18,8 @@
 // # Constant time
 //
 // Outside functions that serve MultiMulVarTime, no branch or address depends on
-// a scalar or a coordinate, except that Decode stops at an invalid encoding.
+// a scalar or a coordinate, except that Decode stops at an invalid encoding,
+// and skips the square roots that it is given.
 // Floating-point values are zero or lie between 2⁻⁵¹ and 2⁶², so none is
 // subnormal, the one case in which these instructions vary in time.
 package avx512

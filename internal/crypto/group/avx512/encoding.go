@@ -14,10 +14,11 @@ import (
 const blockPoints = blockVectors * lanes
 
 // Decode reads 32 bytes for each of dst. It returns how many it read before the
-// first that is not a canonical encoding.
-func (m Arithmetic) Decode(dst []portable.Point, src []byte) int {
+// first that is not a canonical encoding. roots is nil, or holds a guess at each
+// result of Roots.
+func (m Arithmetic) Decode(dst []portable.Point, src, roots []byte) int {
 	if len(dst) < 2 {
-		return m.short.Decode(dst, src)
+		return m.short.Decode(dst, src, roots)
 	}
 	w := acquire()
 	defer w.release()
@@ -27,7 +28,10 @@ func (m Arithmetic) Decode(dst []portable.Point, src []byte) int {
 		for j := range n {
 			wellFormed[j] = w.startDecoding(j, src[32*(start+j*lanes):])
 		}
-		wasSquare := w.sqrtRatio(n)
+		wasSquare := [blockVectors]laneSet{allLanes, allLanes, allLanes, allLanes}
+		if roots == nil || !w.guessRoots(n, roots[32*start:]) {
+			wasSquare = w.sqrtRatio(n)
+		}
 		for j := range n {
 			i, x, y := start+j*lanes, &w.g, &w.h
 			valid := wellFormed[j] & wasSquare[j] & w.finishDecoding(j, x, y)
@@ -41,6 +45,43 @@ func (m Arithmetic) Decode(dst []portable.Point, src []byte) int {
 		}
 	}
 	return len(dst)
+}
+
+// Roots writes the inverse square root that decoding takes, for each 32 bytes of
+// src. It reports false if one has none.
+func (Arithmetic) Roots(dst, src []byte) bool {
+	w := acquire()
+	defer w.release()
+	for start := 0; start < len(src)/32; start += blockPoints {
+		n, good := min(vectors(len(src)/32-start), blockVectors), allLanes
+		for j := range n {
+			good &= w.startDecoding(j, src[32*(start+j*lanes):])
+		}
+		wasSquare := w.sqrtRatio(n)
+		for j := range n {
+			good &= wasSquare[j]
+			new(rows).setBytes(dst[32*(start+j*lanes):], 32).store(w.root[j].words())
+		}
+		if good != allLanes {
+			return false
+		}
+	}
+	return true
+}
+
+// guessRoots loads the first n of w.root, and reports whether all are right. Either
+// sign will do, as finishDecoding ignores it.
+func (w *workspace) guessRoots(n int, roots []byte) bool {
+	for j := range n {
+		w.root[j].setWords(new(rows).setBytes(roots[32*j*lanes:], 32).load())
+		w.e.square(&w.root[j])
+		w.e.mul(&w.e, &w.v[j])
+		w.e.sub(&w.e, &w.one) // size 2
+		if w.e.isZero() != allLanes {
+			return false
+		}
+	}
+	return true
 }
 
 // startDecoding returns the lanes whose s is canonical and not negative.

@@ -6,34 +6,64 @@ import (
 	"filippo.io/edwards25519/field"
 )
 
-// Decode reads 32 bytes for each of dst. It returns how many it read before the
-// first that is not a canonical encoding.
-func (Arithmetic) Decode(dst []Point, src []byte) int {
+// Decode reads 32 bytes for each of dst, by RFC 9496, section 4.3.1. It returns how
+// many it read before the first that is not a canonical encoding. roots is nil, or
+// holds a guess at each result of Roots.
+func (Arithmetic) Decode(dst []Point, src, roots []byte) int {
 	for i := range dst {
-		if !dst[i].decode(src[32*i:][:32]) {
+		var d decoding
+		if !d.start(src[32*i:][:32]) {
+			return i
+		}
+		guessed := roots != nil && d.guessRoot(roots[32*i:][:32])
+		if !guessed && inverseRoot(&d.root, &d.radicand) == 0 || !d.finish(&dst[i]) {
 			return i
 		}
 	}
 	return len(dst)
 }
 
-// decode follows RFC 9496, section 4.3.1.
-func (p *Point) decode(b []byte) bool {
-	var s, u1, u2, u2Squared, v, invSqrt, denX, x, y, t field.Element
-	if setBytes(&s, b); !bytes.Equal(s.Bytes(), b) || s.IsNegative() == 1 {
-		return false
+// Roots writes the inverse square root that decoding takes, for each 32 bytes of
+// src. It reports false if one has none.
+func (Arithmetic) Roots(dst, src []byte) bool {
+	for i := 0; i < len(src); i += 32 {
+		var d decoding
+		if !d.start(src[i:][:32]) || inverseRoot(&d.root, &d.radicand) == 0 {
+			return false
+		}
+		copy(dst[i:], d.root.Bytes())
 	}
-	t.Square(&s)
-	u1.Subtract(one, &t)
-	u2.Add(one, &t)
-	u2Squared.Square(&u2)
-	v.Multiply(v.Square(&u1), D)
-	v.Negate(v.Add(&v, &u2Squared))
-	wasSquare := inverseRoot(&invSqrt, t.Multiply(&v, &u2Squared))
-	denX.Multiply(&invSqrt, &u2)
-	x.Absolute(x.Multiply(x.Add(&s, &s), &denX))
-	y.Multiply(&u1, y.Multiply(y.Multiply(&invSqrt, &denX), &v))
-	if wasSquare == 0 || t.Multiply(&x, &y).IsNegative() == 1 || y.Equal(new(field.Element)) == 1 {
+	return true
+}
+
+// decoding is the RFC's decoder, cut in two around its square root.
+type decoding struct{ s, u1, u2, v, radicand, root field.Element }
+
+// start reports whether s is canonical and not negative.
+func (d *decoding) start(b []byte) bool {
+	var t field.Element
+	t.Square(setBytes(&d.s, b))
+	d.u1.Subtract(one, &t)
+	t.Square(d.u2.Add(one, &t))
+	d.v.Multiply(d.v.Square(&d.u1), D)
+	d.v.Negate(d.v.Add(&d.v, &t))
+	d.radicand.Multiply(&d.v, &t)
+	return bytes.Equal(d.s.Bytes(), b) && b[0]&1 == 0
+}
+
+// guessRoot reports whether b is the root. Either sign will do, as finish ignores it.
+func (d *decoding) guessRoot(b []byte) bool {
+	var check field.Element
+	return check.Multiply(check.Square(setBytes(&d.root, b)), &d.radicand).Equal(one) == 1
+}
+
+// finish sets p, unless xy is negative or y is 0.
+func (d *decoding) finish(p *Point) bool {
+	var denX, x, y, t field.Element
+	denX.Multiply(&d.root, &d.u2)
+	x.Absolute(x.Multiply(x.Add(&d.s, &d.s), &denX))
+	y.Multiply(&d.u1, y.Multiply(y.Multiply(&d.root, &denX), &d.v))
+	if t.Multiply(&x, &y).IsNegative() == 1 || y.Equal(new(field.Element)) == 1 {
 		return false
 	}
 	p.setCoordinates(&x, &y)
