@@ -17,7 +17,8 @@ var (
 	OneMinusDSquared = constant("1159843021668779879193775521855586647937357759715417654439879720876111806838")
 	DMinusOneSquared = constant("40440834346308536858101042469323190826248399146238708352240133220865137265952")
 
-	one = constant("1")
+	one      = constant("1")
+	inverseD = new(field.Element).Invert(D)
 )
 
 func constant(decimal string) *field.Element {

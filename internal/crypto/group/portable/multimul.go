@@ -31,8 +31,8 @@ func multiMul(k []scalar.Scalar, p []Point) *extended {
 	// The library doubles 256 times, and for each term builds a table and adds at every sixth bit.
 	best, least := 0, 200+len(k)*(12+length/5)
 	for width := 1; width <= maxBucketWidth; width++ {
-		// A bucket takes two full additions to sum, and each bit a doubling.
-		if cost := scalar.Windows(length, width) * (len(k) + 5<<width/4 + 5*width/4); cost < least {
+		// A bucket takes two full additions to sum, but its first term is nearly free. Each bit takes a doubling.
+		if cost := scalar.Windows(length, width) * (len(k) + 7<<width/8 + 5*width/4); cost < least {
 			best, least = width, cost
 		}
 	}
@@ -59,23 +59,28 @@ func bucketed(k []scalar.Scalar, p []Point, length, width int) *extended {
 	for i := range p {
 		addends[i].load(&p[i])
 	}
-	buckets := make([]extended, 1<<(width-1))
+	buckets, used := make([]extended, 1<<(width-1)), make([]bool, 1<<(width-1))
 	sum := identity
 	for w := scalar.Windows(length, width) - 1; w >= 0; w-- {
-		for j := range buckets {
-			buckets[j] = identity
-		}
+		clear(used)
 		window := scalar.NewWindow(w, width)
 		for i := range k {
-			if d := window.Digit(&k[i]); d != 0 {
+			switch d := window.Digit(&k[i]); {
+			case d == 0:
+			case used[max(d, -d)-1]:
 				buckets[max(d, -d)-1].addAffine(&addends[i], d < 0)
+			default:
+				used[max(d, -d)-1] = true
+				buckets[max(d, -d)-1].setAffine(&addends[i], d < 0)
 			}
 		}
 		// Bucket j is in j+1 of the running sums.
 		sum.shift(width)
 		running := identity
 		for j := len(buckets) - 1; j >= 0; j-- {
-			running.add(&buckets[j])
+			if used[j] {
+				running.add(&buckets[j])
+			}
 			sum.add(&running)
 		}
 	}

@@ -90,6 +90,18 @@ func libraryScalar(k *scalar.Scalar) *edwards25519.Scalar {
 	return s
 }
 
+// setAffine sets p to q, or to −q if negative, as (2x : 2y : 2 : 2xy). It branches on negative.
+func (p *extended) setAffine(q *addend, negative bool) {
+	p.x.Subtract(&q.sum, &q.diff)
+	p.y.Add(&q.sum, &q.diff)
+	p.z.Add(one, one)
+	p.t.Multiply(&q.t2d, inverseD)
+	if negative {
+		p.x.Negate(&p.x)
+		p.t.Negate(&p.t)
+	}
+}
+
 // addAffine adds q to p, or subtracts it if negative. It branches on negative.
 // The formulas are the complete ones of Hisil, Wong, Carter and Dawson for a = −1.
 func (p *extended) addAffine(q *addend, negative bool) {

@@ -5,6 +5,8 @@ import (
 	"math/bits"
 
 	"filippo.io/edwards25519/field"
+
+	"hustings/internal/crypto/group/scalar"
 )
 
 // A square root is nearly all of the cost of an encoding, and is mostly squarings.
@@ -60,20 +62,11 @@ func (v *words) shiftMul(a *words, n int, b *words) {
 	for range n {
 		x0, x1, x2, x3 = square(x0, x1, x2, x3)
 	}
-	var t [8]uint64
-	for i, x := range [...]uint64{x0, x1, x2, x3} {
-		var carry uint64
-		for j, y := range b {
-			// x·y + t + carry is below 2¹²⁸.
-			hi, lo := bits.Mul64(x, y)
-			lo, c := bits.Add64(lo, t[i+j], 0)
-			hi, _ = bits.Add64(hi, 0, c)
-			t[i+j], c = bits.Add64(lo, carry, 0)
-			carry, _ = bits.Add64(hi, 0, c)
-		}
-		t[i+4] = carry
-	}
-	v[0], v[1], v[2], v[3] = fold(t[0], t[1], t[2], t[3], t[4], t[5], t[6], t[7])
+	t0, t1, t2, t3, t4 := scalar.MulAddRow((*[4]uint64)(b), x0, 0, 0, 0, 0)
+	t1, t2, t3, t4, t5 := scalar.MulAddRow((*[4]uint64)(b), x1, t1, t2, t3, t4)
+	t2, t3, t4, t5, t6 := scalar.MulAddRow((*[4]uint64)(b), x2, t2, t3, t4, t5)
+	t3, t4, t5, t6, t7 := scalar.MulAddRow((*[4]uint64)(b), x3, t3, t4, t5, t6)
+	v[0], v[1], v[2], v[3] = fold(t0, t1, t2, t3, t4, t5, t6, t7)
 }
 
 func square(x0, x1, x2, x3 uint64) (z0, z1, z2, z3 uint64) {

@@ -47,7 +47,7 @@ func fromWords(x *[8]uint64) Scalar {
 	// The top word is folded in first, which leaves x below 2⁴⁴⁹.
 	pow448 := [4]uint64{0x79daf520a00acb65, 0xe24babbe38d1d7a9, 0xb399411b7c309a3d, 0xed9ce5a30a2c131} // 2⁴⁴⁸ mod ℓ
 	var carry uint64
-	x[0], x[1], x[2], x[3], carry = mulAddRow(&pow448, x[7], x[0], x[1], x[2], x[3])
+	x[0], x[1], x[2], x[3], carry = MulAddRow(&pow448, x[7], x[0], x[1], x[2], x[3])
 	x[4], carry = bits.Add64(x[4], carry, 0)
 	x[5], carry = bits.Add64(x[5], 0, carry)
 	x[6], x[7] = bits.Add64(x[6], 0, carry)
@@ -132,10 +132,10 @@ func (s *Scalar) Multiply(x, y *Scalar) *Scalar { return s.MultiplyAdd(x, y, &Sc
 
 // MultiplyAdd sets s = x·y + z and returns s.
 func (s *Scalar) MultiplyAdd(x, y, z *Scalar) *Scalar {
-	w0, w1, w2, w3, w4 := mulAddRow(&x.w, y.w[0], z.w[0], z.w[1], z.w[2], z.w[3])
-	w1, w2, w3, w4, w5 := mulAddRow(&x.w, y.w[1], w1, w2, w3, w4)
-	w2, w3, w4, w5, w6 := mulAddRow(&x.w, y.w[2], w2, w3, w4, w5)
-	w3, w4, w5, w6, w7 := mulAddRow(&x.w, y.w[3], w3, w4, w5, w6)
+	w0, w1, w2, w3, w4 := MulAddRow(&x.w, y.w[0], z.w[0], z.w[1], z.w[2], z.w[3])
+	w1, w2, w3, w4, w5 := MulAddRow(&x.w, y.w[1], w1, w2, w3, w4)
+	w2, w3, w4, w5, w6 := MulAddRow(&x.w, y.w[2], w2, w3, w4, w5)
+	w3, w4, w5, w6, w7 := MulAddRow(&x.w, y.w[3], w3, w4, w5, w6)
 	s.reduce(w0, w1, w2, w3, w4, w5, w6, w7)
 	return s
 }
@@ -172,8 +172,8 @@ func (s *Scalar) reduce(x0, x1, x2, x3, x4, x5, x6, x7 uint64) {
 	const low = order3 - 1
 	// x = x' + 2²⁵²·h with h < 2²⁵⁴, so x ≡ x' − y with y = h·c < 2³⁷⁹.
 	h := [4]uint64{x3>>60 | x4<<4, x4>>60 | x5<<4, x5>>60 | x6<<4, x6>>60 | x7<<4}
-	y0, y1, y2, y3, y4 := mulAddRow(&h, order0, 0, 0, 0, 0)
-	y1, y2, y3, y4, y5 := mulAddRow(&h, order1, y1, y2, y3, y4)
+	y0, y1, y2, y3, y4 := MulAddRow(&h, order0, 0, 0, 0, 0)
+	y1, y2, y3, y4, y5 := MulAddRow(&h, order1, y1, y2, y3, y4)
 
 	// y = y' + 2²⁵²·g with g < 2¹²⁷, so x ≡ x' − y' + z with z = g·c < 2²⁵².
 	g0, g1 := y3>>60|y4<<4, y4>>60|y5<<4
@@ -191,8 +191,8 @@ func (s *Scalar) reduce(x0, x1, x2, x3, x4, x5, x6, x7 uint64) {
 	s.Add(s, &Scalar{[4]uint64{z0, z1, z2, z3}})
 }
 
-// mulAddRow returns the five words of x·y + z.
-func mulAddRow(x *[4]uint64, y, z0, z1, z2, z3 uint64) (w0, w1, w2, w3, w4 uint64) {
+// MulAddRow returns the five words of x·y + z.
+func MulAddRow(x *[4]uint64, y, z0, z1, z2, z3 uint64) (w0, w1, w2, w3, w4 uint64) {
 	h0, l0 := bits.Mul64(x[0], y)
 	h1, l1 := bits.Mul64(x[1], y)
 	h2, l2 := bits.Mul64(x[2], y)

@@ -12,10 +12,10 @@ func InnerProduct(a, b []Scalar) Scalar {
 		var x [8]uint64
 		for i := range a[:n] {
 			p, q := &a[i].w, &b[i].w
-			w0, w1, w2, w3, w4 := mulAddRow(p, q[0], x[0], x[1], x[2], x[3])
-			w1, w2, w3, w4, w5 := mulAddRow(p, q[1], w1, w2, w3, w4)
-			w2, w3, w4, w5, w6 := mulAddRow(p, q[2], w2, w3, w4, w5)
-			w3, w4, w5, w6, w7 := mulAddRow(p, q[3], w3, w4, w5, w6)
+			w0, w1, w2, w3, w4 := MulAddRow(p, q[0], x[0], x[1], x[2], x[3])
+			w1, w2, w3, w4, w5 := MulAddRow(p, q[1], w1, w2, w3, w4)
+			w2, w3, w4, w5, w6 := MulAddRow(p, q[2], w2, w3, w4, w5)
+			w3, w4, w5, w6, w7 := MulAddRow(p, q[3], w3, w4, w5, w6)
 			w4, c := bits.Add64(x[4], w4, 0)
 			w5, c = bits.Add64(x[5], w5, c)
 			w6, c = bits.Add64(x[6], w6, c)
