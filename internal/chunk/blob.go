@@ -63,6 +63,9 @@ func (w *Writer) flush() error {
 	return err
 }
 
+// Hashes names the chunks that are written so far.
+func (w *Writer) Hashes() []election.Hash { return slices.Clip(w.hashes) }
+
 // Finish writes the last chunk and the index, and returns the blob's name.
 func (w *Writer) Finish() (election.Blob, error) {
 	if w.size%w.blob.RowSize != 0 {

@@ -52,7 +52,8 @@ func TestCascade(t *testing.T) {
 
 		began, lists := time.Now(), []election.Hash(nil)
 		for i := range mixers - 1 {
-			handed, list := time.Now(), offer(nodes[i].server.HandOn, *listChunks)
+			handed := time.Now()
+			list := offer(func(m *Memory) error { return nodes[i].server.HandOn(m, func() {}) }, *listChunks)
 			nodes[i+1].swarm.Rush(t.Context(), nodes[i].url, list...)
 			within("one hop", handed, line, list, nodes[i+1])
 			lists = append(lists, list...)

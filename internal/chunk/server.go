@@ -1,13 +1,16 @@
 package chunk
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
 	"os"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"hustings/internal/election"
@@ -40,6 +43,8 @@ type Server struct {
 	checks chan struct{}
 	// swarm, if set, shares the server's link.
 	swarm *Swarm
+	// unstored is the blob that HandOn is writing.
+	unstored atomic.Pointer[Memory]
 
 	mu        sync.Mutex
 	unrushed  map[election.Hash]bool
@@ -123,7 +128,10 @@ func (s *Server) serveChunk(w http.ResponseWriter, r *http.Request, rush bool) {
 }
 
 // open checks a chunk and returns its file, so that a slow reader holds no memory.
-func (s *Server) open(ctx context.Context, h election.Hash) (*os.File, error) {
+func (s *Server) open(ctx context.Context, h election.Hash) (io.ReadSeekCloser, error) {
+	if m := s.unstored.Load(); m != nil && m.chunks[h] != nil {
+		return memoryFile{bytes.NewReader(m.chunks[h])}, nil
+	}
 	s.checks <- struct{}{}
 	defer func() { <-s.checks }()
 	if _, err := s.store.Get(ctx, h); err != nil {
@@ -131,6 +139,10 @@ func (s *Server) open(ctx context.Context, h election.Hash) (*os.File, error) {
 	}
 	return os.Open(s.store.folder.Path(h))
 }
+
+type memoryFile struct{ io.ReadSeeker }
+
+func (memoryFile) Close() error { return nil }
 
 // Offer stores a blob that this node made, and hints at it.
 func (s *Server) Offer(m *Memory) error {
@@ -144,17 +156,18 @@ func (s *Server) Offer(m *Memory) error {
 }
 
 // HandOn is Offer for a blob that one peer is about to rush. While it does, the
-// uplink takes no other request.
-func (s *Server) HandOn(m *Memory) error {
-	if err := s.store.Keep(m); err != nil {
-		return err
-	}
+// uplink takes no other request. HandOn calls ready as soon as the peer can be
+// served, which is from memory until the blob is stored.
+func (s *Server) HandOn(m *Memory, ready func()) error {
 	s.mu.Lock()
 	s.unrushed, s.rushUntil = map[election.Hash]bool{}, time.Now().Add(rushStart)
 	for _, h := range m.hashes {
 		s.unrushed[h] = true
 	}
 	s.mu.Unlock()
+	s.unstored.Store(m)
+	defer s.unstored.Store(nil)
+	ready()
 	return s.Offer(m)
 }
 

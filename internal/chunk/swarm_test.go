@@ -78,6 +78,7 @@ func newScaledNetwork(t *testing.T, count, servers, scale int) []*node {
 			}
 		}
 		nd.swarm = NewSwarm(nd.store, peers)
+		nd.server.ShareLink(nd.swarm)
 		wg.Go(func() {
 			if err := nd.swarm.Run(t.Context()); err != nil {
 				t.Error(err)

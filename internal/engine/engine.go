@@ -60,6 +60,7 @@ type Engine struct {
 	mix      *Mix
 	ballots  int
 	prepared int // the number of ballots for which the generators are ready
+	begun    []election.Hash
 	closed   bool
 	input    election.Blob
 	logged   []item
@@ -96,6 +97,7 @@ func (e *Engine) Add(index int64, entry election.Entry) error {
 		e.mu.Lock()
 		defer e.mu.Unlock()
 		if e.ballots++; e.ballots%ballotsPerSignal == 0 {
+			e.begun = e.first.Hashes()
 			e.changed.Raise()
 		}
 	case *election.Confirm, *election.MixerKey:
@@ -160,6 +162,8 @@ type Status struct {
 	// Mix is nil until the keys are complete.
 	Mix     *Mix
 	Ballots int
+	// Begun names chunks that are stored, and that Input will start with.
+	Begun []election.Hash
 	// Closed says that Input, the list of the ballots' ciphertexts, is stored.
 	Closed bool
 	Input  election.Blob
@@ -188,7 +192,7 @@ func (e *Engine) Status() (Status, <-chan struct{}) {
 	defer e.mu.Unlock()
 	r := e.replay(e.logged)
 	s := Status{
-		Mix: e.mix, Ballots: e.ballots, Closed: e.closed, Input: e.input, Last: e.input,
+		Mix: e.mix, Ballots: e.ballots, Begun: e.begun, Closed: e.closed, Input: e.input, Last: e.input,
 		Order: r.order, Complete: r.complete(), Settled: e.plan(e.logged) == nil,
 	}
 	for i, it := range r.links {

@@ -15,6 +15,7 @@ import (
 	"hustings/internal/crypto/shuffle"
 	"hustings/internal/election"
 	"hustings/internal/hedge"
+	"hustings/internal/parallel"
 	"hustings/internal/record"
 	"hustings/internal/trustee"
 )
@@ -29,6 +30,8 @@ type spare struct {
 	shuffler *shuffle.Shuffler
 	// ready is the number of ballots that are precomputed.
 	ready int
+	// reencrypted is the number of chunks of ballots that are re-encrypted already.
+	reencrypted int
 }
 
 // shuffles makes attempts until one of them is in the chain.
@@ -113,6 +116,19 @@ func (m *mixer) precompute(ctx context.Context, s sight, next *spare) {
 		next.ready = count
 		m.report.precomputed(count)
 	}
+	// The first mixer's input grows during the poll, so it need not wait for the close.
+	if s.Closed || s.Order[0] != m.Self {
+		return
+	}
+	first := next.reencrypted
+	next.reencrypted = len(s.Begun)
+	_ = parallel.Ranges(len(s.Begun)-first, 1, func(i, _ int) error { // The shuffle does whatever is left.
+		rows, err := m.Store.Get(ctx, s.Begun[first+i])
+		if err == nil {
+			err = next.shuffler.Anticipate(ctx, first+i, rows)
+		}
+		return err
+	})
 }
 
 // begin seals a fresh seed to the statement of a place, and makes that attempt.
@@ -232,15 +248,16 @@ func (m *mixer) complete(ctx context.Context, t trustee.Task, steps string, onBo
 	if err := onBoard(); err != nil {
 		return nil, err
 	}
-	offer := m.chunks.Offer
+	release := record.Release{Attempt: t.Number, Output: output.Blob.Index}
+	announce := func() { m.report.released(release) }
 	if t.Position+1 < len(m.Election.Mixers) {
-		offer = m.chunks.HandOn
+		err = m.chunks.HandOn(output, announce)
+	} else if err = m.chunks.Offer(output); err == nil {
+		announce()
 	}
-	if err := offer(output); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	release := record.Release{Attempt: t.Number, Output: output.Blob.Index}
-	m.report.released(release)
 	m.report.note("output released", began, "attempt", t.Number)
 
 	// Everyone downstream waits for this list, and nobody yet for its proof. With
@@ -258,7 +275,7 @@ func (m *mixer) complete(ctx context.Context, t trustee.Task, steps string, onBo
 		return nil, err
 	}
 	release.Proof = proof.Blob.Index
-	m.report.released(release)
+	announce()
 	m.report.note("proof made, checked and released", began, "attempt", t.Number)
 	return m.Entry(t, output.Blob, proof.Blob), nil
 }

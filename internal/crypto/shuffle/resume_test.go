@@ -164,3 +164,27 @@ func TestPermutationsAreEquallyLikely(t *testing.T) {
 		}
 	}
 }
+
+func TestSameBytesWhateverWasAnticipated(t *testing.T) {
+	const width = 127
+	per := chunkRows((width + 1) * group.ElementSize)
+	p := newPoll(t, group.TestSmall(), 3*per+5, width)
+	want := must(p.shuffler(0).Shuffle(t.Context(), p.list(p.ballots), p.count, Work{}))
+
+	s := p.shuffler(0)
+	if err := s.Precompute(t.Context(), p.count); err != nil {
+		t.Fatal(err)
+	}
+	// Chunk 1 is guessed wrongly, and chunk 3 is not whole.
+	for chunk, from := range map[int]int{0: 0, 1: 2, 3: 3} {
+		if err := s.Anticipate(t.Context(), chunk, must(p.list(p.ballots).Chunk(t.Context(), from))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if len(s.early) != 2 {
+		t.Fatalf("%d chunks were anticipated, not 2", len(s.early))
+	}
+	if !bytes.Equal(must(s.Shuffle(t.Context(), p.list(p.ballots), p.count, Work{})), want) {
+		t.Fatal("the output changed")
+	}
+}

@@ -2,6 +2,7 @@ package shuffle
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"sync"
 
@@ -29,7 +30,14 @@ type Shuffler struct {
 
 	factorsMu sync.Mutex
 	factors   map[int][]group.Points // by chunk of the input, then by component
-	started   bool                   // Shuffle has begun, so factors must not grow
+	early     map[int]anticipated    // takes the place of a chunk's factors
+	started   bool                   // Shuffle has begun, so neither map may change
+}
+
+// anticipated is the re-encryption of the chunk of input with the given hash.
+type anticipated struct {
+	input [sha256.Size]byte
+	rows  []byte
 }
 
 // NewShuffler takes a fresh or recovered secret seed. The expected number of
@@ -40,7 +48,10 @@ func NewShuffler(p *Params, seed [32]byte, expected int) *Shuffler {
 		panic(err) // NewParams has checked the key
 	}
 	secret := newSecret(transcript.New("hustings/mixer/1", p.election), seed[:])
-	return &Shuffler{Params: p, seed: seed, secret: secret, tables: tables, factors: map[int][]group.Points{}}
+	return &Shuffler{
+		Params: p, seed: seed, secret: secret, tables: tables,
+		factors: map[int][]group.Points{}, early: map[int]anticipated{},
+	}
 }
 
 // randomness returns the scalars that re-encrypt input rows lo to hi-1.
@@ -56,7 +67,7 @@ func (s *Shuffler) Precompute(ctx context.Context, count int) error {
 	return Work{}.start(ctx).each(1, ceilDiv(count, per), func(chunk int) error {
 		rows := min(per, count-chunk*per)
 		s.factorsMu.Lock()
-		needless := s.started || covers(s.factors[chunk], rows)
+		needless := s.started || s.early[chunk].rows != nil || covers(s.factors[chunk], rows)
 		s.factorsMu.Unlock()
 		if needless {
 			return nil
@@ -69,6 +80,32 @@ func (s *Shuffler) Precompute(ctx context.Context, count int) error {
 		}
 		return nil
 	})
+}
+
+// Anticipate re-encrypts the rows that the input's given chunk is expected to hold,
+// if Precompute has covered it. The result stays in memory, in place of the
+// factors, and Shuffle uses it only if the input does hold those rows.
+func (s *Shuffler) Anticipate(ctx context.Context, chunk int, rows []byte) error {
+	size, per := s.RowSize(), chunkRows(s.RowSize())
+	s.factorsMu.Lock()
+	factors := s.factors[chunk]
+	s.factorsMu.Unlock()
+	if len(rows) != per*size || !covers(factors, per) {
+		return nil
+	}
+	in := &reader{rowSize: size, check: "S3", name: "input list"}
+	fresh, err := s.reencrypt(in.spanOf(ctx, chunk*per, rows), factors)
+	if err != nil {
+		return err
+	}
+	result := anticipated{sha256.Sum256(rows), fresh}
+	s.factorsMu.Lock()
+	defer s.factorsMu.Unlock()
+	if !s.started {
+		s.early[chunk] = result
+		delete(s.factors, chunk)
+	}
+	return nil
 }
 
 func covers(factors []group.Points, rows int) bool { return factors != nil && factors[0].Len() >= rows }
@@ -102,7 +139,7 @@ func (s *Shuffler) Shuffle(ctx context.Context, input List, count int, work Work
 		return nil, err
 	}
 	s.factorsMu.Lock()
-	precomputed := s.factors
+	precomputed, early := s.factors, s.early
 	s.started = true
 	s.factorsMu.Unlock()
 
@@ -115,6 +152,9 @@ func (s *Shuffler) Shuffle(ctx context.Context, input List, count int, work Work
 			return err
 		}
 		fresh, err := j.step(s.secret, fmt.Sprint("shuffle-", chunk), rows, func() ([]byte, error) {
+			if done, ok := early[chunk]; ok && done.input == sha256.Sum256(rows) {
+				return done.rows, nil
+			}
 			return s.reencrypt(in.spanOf(ctx, lo, rows), precomputed[chunk])
 		})
 		if err != nil {
@@ -129,7 +169,7 @@ func (s *Shuffler) Shuffle(ctx context.Context, input List, count int, work Work
 		return nil, err
 	}
 	s.factorsMu.Lock()
-	s.factors = nil
+	s.factors, s.early = nil, nil
 	s.factorsMu.Unlock()
 	j.finish()
 	return output, nil
