@@ -125,7 +125,7 @@ func (m *mixer) precompute(ctx context.Context, s sight, next *spare) {
 	_ = parallel.Ranges(len(s.Begun)-first, 1, func(i, _ int) error { // The shuffle does whatever is left.
 		rows, err := m.Store.Get(ctx, s.Begun[first+i])
 		if err == nil {
-			err = next.shuffler.Anticipate(ctx, first+i, rows)
+			err = next.shuffler.Anticipate(first+i, rows)
 		}
 		return err
 	})

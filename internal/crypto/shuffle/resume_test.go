@@ -177,7 +177,7 @@ func TestSameBytesWhateverWasAnticipated(t *testing.T) {
 	}
 	// Chunk 1 is guessed wrongly, and chunk 3 is not whole.
 	for chunk, from := range map[int]int{0: 0, 1: 2, 3: 3} {
-		if err := s.Anticipate(t.Context(), chunk, must(p.list(p.ballots).Chunk(t.Context(), from))); err != nil {
+		if err := s.Anticipate(chunk, must(p.list(p.ballots).Chunk(t.Context(), from))); err != nil {
 			t.Fatal(err)
 		}
 	}

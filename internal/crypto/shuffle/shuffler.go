@@ -85,7 +85,7 @@ func (s *Shuffler) Precompute(ctx context.Context, count int) error {
 // Anticipate re-encrypts the rows that the input's given chunk is expected to hold,
 // if Precompute has covered it. The result stays in memory, in place of the
 // factors, and Shuffle uses it only if the input does hold those rows.
-func (s *Shuffler) Anticipate(ctx context.Context, chunk int, rows []byte) error {
+func (s *Shuffler) Anticipate(chunk int, rows []byte) error {
 	size, per := s.RowSize(), chunkRows(s.RowSize())
 	s.factorsMu.Lock()
 	factors := s.factors[chunk]
@@ -94,7 +94,7 @@ func (s *Shuffler) Anticipate(ctx context.Context, chunk int, rows []byte) error
 		return nil
 	}
 	in := &reader{rowSize: size, check: "S3", name: "input list"}
-	fresh, err := s.reencrypt(in.spanOf(ctx, chunk*per, rows), factors)
+	fresh, err := s.reencrypt(span{reader: in, first: chunk * per, rows: rows}, factors)
 	if err != nil {
 		return err
 	}
@@ -155,7 +155,8 @@ func (s *Shuffler) Shuffle(ctx context.Context, input List, count int, work Work
 			if done, ok := early[chunk]; ok && done.input == sha256.Sum256(rows) {
 				return done.rows, nil
 			}
-			return s.reencrypt(in.spanOf(ctx, lo, rows), precomputed[chunk])
+			// The whole cascade waits for this, so keeping the roots is left to others.
+			return s.reencrypt(span{reader: in, first: lo, rows: rows}, precomputed[chunk])
 		})
 		if err != nil {
 			return err
