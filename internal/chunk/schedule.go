@@ -14,7 +14,7 @@ import (
 const (
 	// window and rushWindow bound the transfers from one peer.
 	window     = 3
-	rushWindow = 8
+	rushWindow = 12
 	// patience is the least time that a holder gets before another is asked too.
 	patience = 600 * time.Millisecond
 	// rareHolders is the most holders of a chunk that has yet to spread: its

@@ -60,7 +60,7 @@ func NewServer(store *Store) *Server {
 // ShareLink makes the server and a swarm keep both directions of their link for a
 // rush by either. A transfer's requests and acknowledgements travel against it, so
 // a queue in that direction slows it as much as a rival would. Call it before either runs.
-func (s *Server) ShareLink(swarm *Swarm) { s.swarm, swarm.handingOn = swarm, s.HandingOn }
+func (s *Server) ShareLink(swarm *Swarm) { s.swarm, swarm.handingOn = swarm, s.handingOn }
 
 // Routes is where a Server registers its handlers, such as an http.ServeMux.
 type Routes interface {
@@ -171,8 +171,8 @@ func (s *Server) HandOn(m *Memory, ready func()) error {
 	return s.Offer(m)
 }
 
-// HandingOn reports whether the peer is still taking the blob given to HandOn.
-func (s *Server) HandingOn() bool {
+// handingOn reports whether the peer is still taking the blob given to HandOn.
+func (s *Server) handingOn() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return len(s.unrushed) > 0 && time.Now().Before(s.rushUntil)

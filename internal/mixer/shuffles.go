@@ -260,12 +260,6 @@ func (m *mixer) complete(ctx context.Context, t trustee.Task, steps string, onBo
 	}
 	m.report.note("output released", began, "attempt", t.Number)
 
-	// Everyone downstream waits for this list, and nobody yet for its proof. With
-	// every core busy, the runtime would serve the network late.
-	began = time.Now()
-	m.Rest(ctx, m.chunks.HandingOn)
-	m.report.note("output handed on", began, "attempt", t.Number)
-
 	began = time.Now()
 	proof, err := m.prover.Prove(ctx, t, output, m.work(Proof, steps))
 	if err != nil {

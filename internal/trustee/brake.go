@@ -35,14 +35,6 @@ func (b *brake) pass(ctx context.Context) error {
 	return nil
 }
 
-// Rest keeps the party's checking off the processor for as long as busy is true.
-func (v *View) Rest(ctx context.Context, busy func() bool) {
-	for busy() && ctx.Err() == nil {
-		v.brake.apply()
-		time.Sleep(brakePoll)
-	}
-}
-
 // during makes the progress of work apply the brake.
 func (b *brake) during(work shuffle.Work) shuffle.Work {
 	report := work.Progress
