@@ -80,12 +80,24 @@ func (f *rootFile) of(ctx context.Context, src chunk.Source, h election.Hash) []
 }
 
 // decodeAhead spends the wait for proofs on the square roots of the lists that
-// have come, which are a third of the cost of checking them. A mixer has the time
-// from the close on. Those who count keep up with the shuffles anyway, and
-// gain only on the last list and its shares.
+// have come, which are a third of the cost of checking them.
 func (e *Engine) decodeAhead(ctx context.Context, src chunk.Source) {
-	counts := e.config.Scope >= ScopeCount
-	status, err := e.Wait(ctx, func(s Status) bool { return s.Complete || s.Closed && !counts })
+	complete := func(s Status) bool { return s.Complete }
+	if e.config.Scope < ScopeCount {
+		// A mixer needs the last list's roots to decrypt, and stores only its own shares.
+		e.keepRoots(ctx, src, complete, func(Status) bool { return e.config.State.Summary().Phase == election.Final })
+		return
+	}
+	// The shares' roots take the place of the lists', so that a disk never holds both.
+	counted := func(s Status) bool { return s.Count != nil }
+	e.keepRoots(ctx, src, complete, complete)
+	e.keepRoots(ctx, src, counted, counted)
+}
+
+// keepRoots starts a file of roots once the poll is closed. It adds those of the
+// chain's last list and of all that arrives until enough holds, and removes it once over does.
+func (e *Engine) keepRoots(ctx context.Context, src chunk.Source, enough, over func(Status) bool) {
+	status, err := e.Wait(ctx, func(s Status) bool { return s.Closed })
 	if err != nil {
 		return
 	}
@@ -94,21 +106,19 @@ func (e *Engine) decodeAhead(ctx context.Context, src chunk.Source) {
 		return // The checks work without it.
 	}
 	defer discard()
-	roots := newRootFile(e.election.Group, file, (len(e.election.Mixers)+2)*(status.Input.Chunks()+1))
+	// Each list has its slots, and so has each proof, though it leaves them empty.
+	lists := len(e.election.Mixers)*3/2 + 2
+	roots := newRootFile(e.election.Group, file, lists*(status.Input.Chunks()+2))
 	status.Mix.roots.Store(roots)
 	defer status.Mix.roots.Store(nil)
 
 	ahead, stop := context.WithCancel(ctx)
 	var taking sync.WaitGroup
 	taking.Go(func() { roots.takeAll(ahead, src, status.Last, e.config.Store) })
-	if !counts {
-		// What a mixer stores after this is its own shares.
-		_, _ = e.Wait(ctx, func(s Status) bool { return s.Complete })
-		stop()
-	}
-	_, _ = e.Wait(ctx, func(s Status) bool { return s.Count != nil || e.config.State.Summary().Phase == election.Final })
+	_, _ = e.Wait(ctx, enough) // It fails only if ctx has ended.
 	stop()
 	taking.Wait()
+	_, _ = e.Wait(ctx, over)
 }
 
 // takeAll takes the roots of a list, and then of each chunk that enters the store,

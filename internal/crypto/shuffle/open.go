@@ -164,7 +164,9 @@ func (p *Params) openRows(ctx context.Context, in *reader, claims []*shareClaim,
 		return group.Element{}, nil, err
 	}
 	var part terms
-	baseWeights, shares := make(vector, hi-lo), p.g.NewPoints((hi-lo)*p.width())
+	var baseScales vector
+	var baseWeights []vector
+	shares := p.g.NewPoints((hi-lo)*p.width())
 	for _, claim := range claims {
 		rows, err := claim.shares.span(ctx, lo, hi)
 		if err == nil {
@@ -175,7 +177,7 @@ func (p *Params) openRows(ctx context.Context, in *reader, claims []*shareClaim,
 		}
 		if !claim.verified {
 			weights := shortWeights(&claim.seed, lo, hi)
-			combine(baseWeights, vector{claim.baseScale}, weights)
+			baseScales, baseWeights = append(baseScales, claim.baseScale), append(baseWeights, weights)
 			part.plus(vector{claim.shareScale}, multiMul(p.g, outer(weights, claim.keyWeights), shares))
 		}
 		if wanted {
@@ -185,7 +187,14 @@ func (p *Params) openRows(ctx context.Context, in *reader, claims []*shareClaim,
 			p.g.Sub(messages, messages, shares)
 		}
 	}
-	part.plus(vector{one}, multiMul(p.g, baseWeights, bases))
+	if len(baseWeights) > 1 { // One claim's weights are better left short.
+		joint := make(vector, hi-lo)
+		combine(joint, baseScales, baseWeights...)
+		baseScales, baseWeights = vector{one}, []vector{joint}
+	}
+	if len(baseWeights) == 1 {
+		part.plus(baseScales, multiMul(p.g, baseWeights[0], bases))
+	}
 	plaintexts := make([]byte, messages.Len()*group.ElementSize)
 	p.g.Encode(plaintexts, messages)
 	return part.sum(p.g), plaintexts, nil
