@@ -35,10 +35,6 @@ export function uint(size: number, value: number): Uint8Array {
   return numberToBytesBE(value, size);
 }
 
-export function base64(bytes: Uint8Array): string {
-  return btoa(Array.from(bytes, (byte) => String.fromCharCode(byte)).join(""));
-}
-
 /** Decodes canonical base 64 with padding, and nothing else. */
 export function fromBase64(text: string): Uint8Array | undefined {
   try {
