@@ -166,7 +166,7 @@ func (p *Params) openRows(ctx context.Context, in *reader, claims []*shareClaim,
 	var part terms
 	var baseScales vector
 	var baseWeights []vector
-	shares := p.g.NewPoints((hi-lo)*p.width())
+	shares := p.g.NewPoints((hi - lo) * p.width())
 	for _, claim := range claims {
 		rows, err := claim.shares.span(ctx, lo, hi)
 		if err == nil {
