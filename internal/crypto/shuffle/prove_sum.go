@@ -92,6 +92,7 @@ func (p *prover) multiplyOutput() ([]group.Element, error) {
 		lo, hi := split(p.n, blocks, block)
 		// A block whose steps are all stored is never read.
 		decoded := sync.OnceValues(func() ([]group.Points, error) { return p.decodeColumns(lo, hi) })
+		shared := make([]sync.Map, components)
 		err := p.job.each(p.share(p.productCost()*float64(components))/float64(blocks), len(parts), func(task int) error {
 			part, err := p.elementStep(fmt.Sprintf("e-%d-%d-%d", task, lo, hi), func() (group.Element, error) {
 				rows, err := decoded()
@@ -99,7 +100,8 @@ func (p *prover) multiplyOutput() ([]group.Element, error) {
 					return group.Element{}, err
 				}
 				c, i := task/len(p.products), task%len(p.products)
-				return p.multiply(p.products[i], rows[c*p.m:][:p.m], lo, hi), nil
+				points := p.addUp(&shared[c], rows[c*p.m:][:p.m], p.products[i].first)
+				return p.multiply(p.products[i], points, lo, hi), nil
 			})
 			parts[task] = append(parts[task], part)
 			return err
@@ -128,16 +130,22 @@ func (p *prover) decodeColumns(lo, hi int) ([]group.Points, error) {
 	})
 }
 
-// multiply computes one product over columns lo to hi-1.
-func (p *prover) multiply(plan product, coefficients []group.Points, lo, hi int) group.Element {
-	points := coefficients[plan.first[0]]
-	if len(plan.first) > 1 {
-		total := p.g.NewPoints(hi - lo)
-		for _, i := range plan.first[1:] {
-			p.g.Add(total, points, coefficients[i])
-			points = total
-		}
+// addUp returns the sum of the chosen coefficients. Karatsuba's method makes each
+// sum from two earlier ones, which are the halves of chosen, so shared keeps them all.
+func (p *prover) addUp(shared *sync.Map, coefficients []group.Points, chosen []int) group.Points {
+	if len(chosen) == 1 {
+		return coefficients[chosen[0]]
 	}
+	once, _ := shared.LoadOrStore(fmt.Sprint(chosen), sync.OnceValue(func() group.Points {
+		half, total := ceilDiv(len(chosen), 2), p.g.NewPoints(coefficients[0].Len())
+		p.g.Add(total, p.addUp(shared, coefficients, chosen[:half]), p.addUp(shared, coefficients, chosen[half:]))
+		return total
+	}))
+	return once.(func() group.Points)()
+}
+
+// multiply computes one product over columns lo to hi-1, given its sum of points.
+func (p *prover) multiply(plan product, points group.Points, lo, hi int) group.Element {
 	k := slices.Clone(p.exponents[plan.second[0]].v[lo:hi])
 	for _, i := range plan.second[1:] {
 		v := p.exponents[i].v[lo:hi]
