@@ -82,9 +82,8 @@ func (c *connection) offer(ctx context.Context, m Mail) (err error) {
 	}
 	err = c.transfer(m)
 	if reply, ok := errors.AsType[*smtp.SMTPError](err); ok && reply.Code != closing {
-		if c.client.Reset() != nil {
-			c.hangUp()
-		}
+		// The library greets again after a reset, which some servers refuse.
+		c.quit()
 		return &Refusal{fmt.Sprintf("%d %s", reply.Code, reply.Message)}
 	}
 	return err
@@ -113,7 +112,7 @@ func (c *connection) greet() (err error) {
 		c.client = smtp.NewClient(tls.Client(c.socket, c.tls))
 	case startTLS:
 		if c.client, err = smtp.NewClientStartTLS(c.socket, c.tls); err != nil {
-			return fmt.Errorf("TLS is required: %w", err)
+			return fmt.Errorf("TLS is required, unless you give --smtp-no-tls: %w", err)
 		}
 	}
 	c.client.CommandTimeout, c.client.SubmissionTimeout = timeout, timeout
