@@ -135,7 +135,7 @@ func (r *Report) WriteText(w io.Writer, stages bool) error {
 			"They are counted, but a faulty device may have exposed those votes.\n", first[0], first[1], len(r.RepeatedRandomness))
 	}
 	if r.OK {
-		fmt.Fprintf(out, "\nVerified: every claim and ballot, %d shuffles, their decryption and the count.\n", len(r.Chain))
+		fmt.Fprint(out, "\nVerified: every claim, ballot and shuffle, the decryption and the count.\n")
 	} else {
 		fmt.Fprint(out, "\nNOT verified.\n")
 	}
@@ -149,7 +149,7 @@ func (r *Report) writeCount(out io.Writer, stages bool) {
 		fmt.Fprintf(out, "\n== %s\n", contest.Title)
 		_ = r.Result.Contests[i].WriteReport(out, contest.OptionNames(), stages) // out keeps the error.
 		if margin, ok := r.Margins[contest.ID]; ok {
-			fmt.Fprintf(out, "Margin: %s votes, beside %d unused credentials.\n", margin.Short(), r.UnusedCredentials)
+			fmt.Fprintf(out, "Margin in votes: %s. Unused credentials: %d.\n", margin.Short(), r.UnusedCredentials)
 		}
 	}
 }

@@ -242,7 +242,7 @@ func TestV1RepeatedRandomnessIsReported(t *testing.T) {
 		if !reflect.DeepEqual(r.RepeatedRandomness, [][]int64{want}) || !strings.Contains(textOf(t, r), "share their randomness") {
 			t.Errorf("got repeats %v, want %v", r.RepeatedRandomness, want)
 		}
-		if r.UnusedCredentials != 1 || !strings.Contains(textOf(t, r), "Margin: 2 votes, beside 1 unused") {
+		if r.UnusedCredentials != 1 || !strings.Contains(textOf(t, r), "Margin in votes: 2. Unused credentials: 1.") {
 			t.Errorf("the report reads:\n%s", textOf(t, r))
 		}
 	}

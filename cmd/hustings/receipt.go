@@ -105,7 +105,8 @@ func printReceipt(cmd *cobra.Command, e *voter.Election, receipt *voter.Receipt,
 			"credential": fmt.Sprintf("%x", ballot.Credential[:]), "receipt": path,
 		})
 	}
-	_, err = fmt.Fprintf(cmd.OutOrStdout(), "Your ballot is saved, as entry %d of the public record.\nElection:    %s\nFingerprint: %s\nReceipt:     %s\n",
+	_, err = fmt.Fprintf(cmd.OutOrStdout(), "Your ballot is saved, as entry %d of the public record.\n"+
+		"Election:           %s\nBallot fingerprint: %s\nReceipt:            %s\n",
 		receipt.Index, e.Title, fingerprint, path)
 	return err
 }

@@ -151,7 +151,10 @@ func newRollImportCommand() *cobra.Command {
 			fmt.Fprintln(out, "If a code went to a wrong address, replace it with 'hustings roll reissue'.")
 		}
 		if done.Added > 0 {
-			fmt.Fprintln(out, "Next, run 'hustings roll publish', and back up the data folder.")
+			fmt.Fprintln(out, "Next, once the officer has started the election, run 'hustings roll publish', and back up the data folder.")
+			if o.Slots == "" {
+				fmt.Fprintln(out, "Any other registrars need your slot file, from 'hustings roll slots'.")
+			}
 		}
 		return nil
 	})

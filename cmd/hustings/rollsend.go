@@ -167,7 +167,7 @@ func withCodeFiles(cmd *cobra.Command, s *registrar.Selection, write codeWriter)
 		case err != nil:
 			return err
 		case n == 0:
-			fmt.Fprintln(cmd.ErrOrStderr(), "Nothing to write. To repeat codes that have gone out, give --again or --member.")
+			fmt.Fprintln(cmd.ErrOrStderr(), "Nothing to write. Name a member with --member, or give --again to repeat codes that have gone out.")
 		default:
 			fmt.Fprintf(cmd.ErrOrStderr(), "Codes written: %d. Whoever reads these files holds the codes, so delete them after use.\n", n)
 		}

@@ -102,7 +102,7 @@ func TestVoterCommands(t *testing.T) {
 		if len(shown) != 2 || shown[0][1] == shown[1][1] {
 			t.Fatalf("want a fresh encryption after the challenge:\n%s", out.stderr)
 		}
-		term.find(out.stdout, "Fingerprint: "+shown[1][1])
+		term.find(out.stdout, "Ballot fingerprint: "+shown[1][1])
 
 		challenge := term.write("challenge", term.find(out.stderr, `(?m)^\{.*\}$`))
 		term.find(term.run(newChallengeCommand(), "", term.online(challenge)...).stdout, `(?s)`+shown[0][1]+`.*Candidate 3.*Candidate 1.*Against`)
@@ -137,7 +137,7 @@ func TestVoterCommands(t *testing.T) {
 		away.find(away.voteByFlags("--mark", "audit=1").failure, "already used.*--recovery-code")
 		away.dir = t.TempDir()
 		away.find(away.voteByFlags("--mark", "audit=1", "--recovery-code", home.codes[0]).failure, "this is a voting code")
-		fingerprint := away.find(away.voteByFlags("--mark", "audit=1", "--recovery-code", recovery).stdout, `Fingerprint: (\S+)`)
+		fingerprint := away.find(away.voteByFlags("--mark", "audit=1", "--recovery-code", recovery).stdout, `Ballot fingerprint: (\S+)`)
 		home.find(home.run(newReceiptCommand(), "", home.online(filepath.Join(home.dir, "found"), "--recovery-code", recovery)...).stdout, fingerprint)
 		home.find(home.voteByFlags("--mark", "audit=2").failure, "already voted")
 	})
@@ -150,7 +150,7 @@ func TestVoterCommands(t *testing.T) {
 			"contest audit":                  {"--mark", "audit=1,2,3"},
 			`no option is called "perhaps"`:  {"--mark", "merger=perhaps"},
 			"marked twice":                   {"--mark", "board=1", "--mark", "board=2"},
-			"stopped before anything":        nil,
+			"you need your code from":        nil,
 			"not that of the election named": {"--election", strings.Repeat("0", 64)},
 		} {
 			term.find(term.voteByFlags(args...).failure, want)

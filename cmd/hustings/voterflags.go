@@ -83,5 +83,5 @@ func fromAnyBoard[T any](urls []string, fetch func(url string) (T, error)) (valu
 		}
 		errs = append(errs, fmt.Errorf("%s: %w", url, err))
 	}
-	return value, errors.Join(errs...)
+	return value, withHint(errors.Join(errs...), "nothing was sent; check the address and the fingerprint against your letter, or give another of its addresses")
 }

@@ -64,7 +64,7 @@ func (b *Booth) Codes(given []string) (codes []voter.Code, err error) {
 		if err != nil {
 			return err
 		}
-		if slices.ContainsFunc(codes, func(c voter.Code) bool { return c.Registrar == code.Registrar }) {
+		if hasCodeFrom(codes, code.Registrar) {
 			return fmt.Errorf("you have already given the code from %s", b.e.Registrars[code.Registrar].Name)
 		}
 		codes = append(codes, code)
@@ -76,11 +76,27 @@ func (b *Booth) Codes(given []string) (codes []voter.Code, err error) {
 		}
 	}
 	for len(codes) < len(b.e.Registrars) {
-		if err := b.ask(fmt.Sprintf("Voting code %d of %d", len(codes)+1, len(b.e.Registrars)), accept); err != nil {
-			return nil, err
+		question := fmt.Sprintf("Voting code %d of %d", len(codes)+1, len(b.e.Registrars))
+		if err := b.ask(question, accept); err != nil {
+			return nil, fmt.Errorf("%w: you need your code from %s", err, b.missing(codes))
 		}
 	}
 	return codes, nil
+}
+
+// missing names the registrars from whom codes has none.
+func (b *Booth) missing(codes []voter.Code) string {
+	var names []string
+	for i, registrar := range b.e.Registrars {
+		if !hasCodeFrom(codes, i) {
+			names = append(names, registrar.Name)
+		}
+	}
+	return strings.Join(names, ", and from ")
+}
+
+func hasCodeFrom(codes []voter.Code, registrar int) bool {
+	return slices.ContainsFunc(codes, func(c voter.Code) bool { return c.Registrar == registrar })
 }
 
 // Marks reads marks given as CONTEST=CHOICES, and leaves other contests blank.

@@ -22,7 +22,7 @@ func (r *ContestResult) WriteReport(w io.Writer, names []string, stages bool) er
 	out := bufio.NewWriter(w) // It keeps its first error for Flush.
 	fmt.Fprintf(out, "%d valid, %d blank", r.Valid, r.Blank)
 	if r.Rule == ScottishSTV {
-		fmt.Fprintf(out, ", quota %d, %d stages", r.Quota, len(r.Stages))
+		fmt.Fprintf(out, ", quota %d, decided at stage %d", r.Quota, len(r.Stages))
 	}
 	fmt.Fprintln(out)
 	for i := range r.Stages {

@@ -69,7 +69,7 @@ func (s *State) Missing() []Owed {
 
 func (s *State) missing() []Owed {
 	if s.summary.Phase == Unstarted {
-		return []Owed{{Party{Officer, 0}, "sign the manifest"}}
+		return []Owed{{Party{Officer, 0}, "start the election"}}
 	}
 	if s.summary.Phase != Setup {
 		return nil

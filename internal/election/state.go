@@ -6,6 +6,7 @@ import (
 	"sort"
 	"strings"
 	"sync"
+	"time"
 
 	"hustings/internal/crypto/group"
 )
@@ -269,7 +270,8 @@ func (s *State) checkRules(entry Entry) *Refusal {
 			return refuse(TooLate, "the officer has stopped the poll")
 		}
 		if entry.Deadline <= s.summary.Deadline || entry.Deadline > maxTime {
-			return refuse(OutOfOrder, "an extension must move the deadline later, and not past the year 9999")
+			return refuse(OutOfOrder, "an extension must move the deadline later than %s UTC, and not past the year 9999",
+				time.Unix(s.summary.Deadline, 0).UTC().Format(time.DateTime))
 		}
 	case *Stop:
 		if !s.e.ClosesByHand {

@@ -171,7 +171,7 @@ func Gather[T any](ctx context.Context, p *Pool, plan Plan, try func(node int) (
 }
 
 // Do is Gather for one answer. It returns the node that gave it too, or else
-// every node's error.
+// the nodes' errors, each wording once.
 func Do[T any](ctx context.Context, p *Pool, first int, try func(node int) (T, error)) (none T, _ int, _ error) {
 	good, failed := Gather(ctx, p, Plan{First: first, Need: 1}, try)
 	for node, value := range good {
@@ -182,7 +182,9 @@ func Do[T any](ctx context.Context, p *Pool, first int, try func(node int) (T, e
 	}
 	var errs []error
 	for _, node := range slices.Sorted(maps.Keys(failed)) {
-		errs = append(errs, failed[node])
+		if !slices.ContainsFunc(errs, func(err error) bool { return err.Error() == failed[node].Error() }) {
+			errs = append(errs, failed[node])
+		}
 	}
 	return none, 0, errors.Join(errs...)
 }

@@ -27,8 +27,8 @@ func TestSlowNodeCostsOneDelayAndIsThenPassedOver(t *testing.T) {
 }
 
 func TestEveryNodeIsAskedOnceBeforeFailing(t *testing.T) {
-	errs := []error{errors.New("a"), errors.New("b"), errors.New("c")}
-	_, _, err := Do(t.Context(), NewPool(3, time.Hour, time.Hour), 2, func(node int) (int, error) { return 0, errs[node] })
+	errs := []error{errors.New("a"), errors.New("b"), errors.New("c"), errors.New("a")}
+	_, _, err := Do(t.Context(), NewPool(4, time.Hour, time.Hour), 2, func(node int) (int, error) { return 0, errs[node] })
 	if err == nil || err.Error() != "a\nb\nc" {
 		t.Fatalf("got %v", err)
 	}

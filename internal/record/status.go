@@ -153,7 +153,7 @@ func (s *Status) WriteText(w io.Writer) error {
 	for _, r := range s.Replicas {
 		state := "up"
 		if !r.Up {
-			state = "DOWN"
+			state = "DOWN or not joined"
 		} else if r.Party.Index+1 == s.Leader {
 			state = "leader"
 		}

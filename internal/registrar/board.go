@@ -80,7 +80,7 @@ func (b *Book) sync(ctx context.Context) error {
 		err = v.log.Read(ctx, checkpoint, v.Read, func(_ int64, entries [][]byte) error { return v.apply(b, entries) })
 	}
 	if err != nil {
-		return fmt.Errorf("reading the board: %w", err)
+		return fmt.Errorf("reading the board, whose state 'hustings status' shows: %w", err)
 	}
 	if !bytes.Equal(v.Checkpoint, checkpoint.Note) {
 		v.Checkpoint = checkpoint.Note
