@@ -150,12 +150,13 @@ func TestVoterCommands(t *testing.T) {
 			"contest audit":                  {"--mark", "audit=1,2,3"},
 			`no option is called "perhaps"`:  {"--mark", "merger=perhaps"},
 			"marked twice":                   {"--mark", "board=1", "--mark", "board=2"},
-			"you need your code from":        nil,
+			"stopped before anything":        nil,
 			"not that of the election named": {"--election", strings.Repeat("0", 64)},
 		} {
 			term.find(term.voteByFlags(args...).failure, want)
 		}
 		term.find(term.vote(strings.Join(slices.Concat(term.codes, []string{"quit"}), "\n"), "--mark", "board=1").failure, "stopped before anything")
+		term.find(term.vote("", "--code", term.codes[0]).failure, "you need your code from")
 		term.find(term.vote("", "--code", term.codes[0], "--code", early.codes[1]).failure, "different members")
 		term.find(term.voteByFlags("--check").stdout, "Nobody has used")
 		if left, _ := os.ReadDir(term.dir); len(left) != 0 {
