@@ -30,7 +30,8 @@ const (
 	pendingFile = "pending"
 	receiptFile = "receipt"
 
-	secretHeader    = "hustings voter secret, version 1\n"
+	secretFormat    = "hustings voter secret, version "
+	secretHeader    = secretFormat + "1\n"
 	signatureHeader = "hustings voter signature, version 1\n"
 )
 
@@ -109,6 +110,10 @@ func (w *Wallet) keepFirst(secret Secret) (Secret, error) {
 	data, err := durable.ReadFile(path, 1<<10)
 	if err != nil {
 		return Secret{}, err
+	}
+	var version int
+	if _, err := fmt.Sscanf(string(data), secretFormat+"%d", &version); err == nil && version > 1 {
+		return Secret{}, fmt.Errorf("%s has version %d, and this release reads version 1: keep the file, and use a later release", path, version)
 	}
 	if secret, err = ParseRecoveryCode(e, strings.TrimPrefix(string(data), secretHeader)); err != nil {
 		return Secret{}, fmt.Errorf("%s is damaged: %w", path, err)

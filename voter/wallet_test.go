@@ -185,3 +185,17 @@ func FuzzParseRecoveryCode(f *testing.F) {
 		}
 	})
 }
+
+func TestLaterSecretIsNotCalledDamaged(t *testing.T) {
+	t.Parallel()
+	b := newBooth(t, votertest.Start(t, election.TestSmall).Open())
+	wallet := must(b.Wallet(t.TempDir(), b.NextMember()))
+	must(wallet.Secret())
+	file := filepath.Join(filepath.Dir(wallet.ReceiptPath()), "secret")
+	if err := os.WriteFile(file, []byte("hustings voter secret, version 2\nanything\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := wallet.Secret(); err == nil || !strings.Contains(err.Error(), "has version 2") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -15,6 +15,7 @@ package election
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -95,7 +96,7 @@ func Load(data []byte, allowInsecure bool) (*Election, error) {
 	}
 	var m Manifest
 	if err := json.Unmarshal(data, &m); err != nil {
-		return nil, fmt.Errorf("manifest: %w", err)
+		return nil, fmt.Errorf("manifest: %w", cmp.Or(RefuseLater(data, Version), err))
 	}
 	e, err := New(m)
 	switch {

@@ -48,9 +48,12 @@ func openSealer(keys string, id election.Hash) (sealer, error) {
 	}
 	if errors.Is(err, fs.ErrExist) {
 		data, err = durable.ReadFile(path, maxSealingSize)
+		if later := election.RefuseLater(data, fileVersion); later != nil {
+			return sealer{}, fmt.Errorf("%s: %w", path, later)
+		}
 		stored = sealingFile{}
 		if err == nil && (json.Unmarshal(data, &stored) != nil || stored.Version != fileVersion || stored.Key == election.Hash{}) {
-			err = fmt.Errorf("%s is damaged or of another release: delete it, and the mixer will abandon any open attempt and start afresh", path)
+			err = fmt.Errorf("%s is damaged: delete it, and the mixer will abandon any open attempt and start afresh", path)
 		}
 	}
 	if err != nil {

@@ -1,6 +1,8 @@
 package mixer
 
 import (
+	"os"
+	"strings"
 	"testing"
 
 	"hustings/internal/crypto/group"
@@ -37,5 +39,15 @@ func TestP9ASealedSeedOpensForOneStatement(t *testing.T) {
 		if _, ok := sealer.open(first.Sealed, context(other)); ok {
 			t.Errorf("the seed opened for another %s", name)
 		}
+	}
+}
+
+func TestLaterSealingKeyIsNotCalledDamaged(t *testing.T) {
+	keys := t.TempDir()
+	if err := os.WriteFile(sealingPath(keys, election.Hash{}), []byte(`{"version": 2}`), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := openSealer(keys, election.Hash{}); err == nil || !strings.Contains(err.Error(), "has version 2") {
+		t.Errorf("got %v", err)
 	}
 }

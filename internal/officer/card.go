@@ -99,7 +99,7 @@ func parseCard(name string, data []byte) (c Card, err error) {
 		return c, fmt.Errorf("%s is a party's secret key, not its card: that party must make a new key", name)
 	}
 	var f cardFile
-	d, err := decodeDocument(name, data, &f)
+	d, err := decodeDocument(name, data, cardVersion, &f)
 	if err != nil {
 		return c, err
 	}

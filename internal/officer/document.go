@@ -30,8 +30,8 @@ type problem struct {
 }
 
 // decodeDocument fills the struct v from a file in UTF-8, or in UTF-16 with a
-// byte-order mark. It refuses a setting that v lacks.
-func decodeDocument(name string, data []byte, v any) (*document, error) {
+// byte-order mark. It refuses a setting that v lacks, and a later version.
+func decodeDocument(name string, data []byte, version int, v any) (*document, error) {
 	text, _, err := transform.Bytes(transform.Chain(unicode.BOMOverride(unicode.UTF8.NewDecoder()), norm.NFC), data)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
@@ -45,6 +45,15 @@ func decodeDocument(name string, data []byte, v any) (*document, error) {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
 	err = toml.NewDecoder(bytes.NewReader(d.text)).DisallowUnknownFields().Decode(v)
+	// A later format may have settings that this one lacks, which are then no mistakes.
+	var head struct {
+		Version int `toml:"version"`
+	}
+	if err != nil && toml.Unmarshal(d.text, &head) == nil && head.Version > version {
+		d.index()
+		d.checkVersion(head.Version, version)
+		return nil, d.err()
+	}
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		for _, e := range unknown.Errors {
 			line, _ := e.Position()
@@ -180,7 +189,9 @@ func (d *document) failLine(line int, err error) { d.problems = append(d.problem
 
 // checkVersion notes a version of the format that this release cannot read.
 func (d *document) checkVersion(version, want int) {
-	if version != want {
+	if version > want {
+		d.failf("version", "it has version %d, and this release reads version %d: use a later release", version, want)
+	} else if version != want {
 		d.failf("version", "this release reads version %d: the file must begin with version = %d", want, want)
 	}
 }

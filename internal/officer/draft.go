@@ -86,7 +86,7 @@ func ReadDraft(path string) (*Draft, error) {
 
 func parseDraft(name string, data []byte) (*Draft, error) {
 	f := draftFile{Language: "en", Grace: "5m", MixerDeadline: "15m", Cards: []string{"cards/*.card"}}
-	doc, err := decodeDocument(name, data, &f)
+	doc, err := decodeDocument(name, data, draftVersion, &f)
 	if err != nil {
 		return nil, err
 	}

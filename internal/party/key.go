@@ -107,11 +107,11 @@ func (k *Key) Bytes() []byte {
 // Parse reads the content of a key file. Its errors never quote it.
 func Parse(data []byte) (*Key, error) {
 	var stored keyFile
-	if json.Unmarshal(data, &stored) != nil || stored.Version == 0 {
-		return nil, errors.New("not a key file, or a damaged one")
+	if err := election.RefuseLater(data, keyVersion); err != nil {
+		return nil, fmt.Errorf("the key file: %w", err)
 	}
-	if stored.Version != keyVersion {
-		return nil, fmt.Errorf("the key file has version %d, and this release reads version %d", stored.Version, keyVersion)
+	if json.Unmarshal(data, &stored) != nil || stored.Version != keyVersion {
+		return nil, errors.New("not a key file, or a damaged one")
 	}
 	k := expand(stored)
 	if k.stored != stored {

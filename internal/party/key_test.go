@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"testing"
 
 	"hustings/internal/election"
@@ -55,4 +56,10 @@ func FuzzKeyFile(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestLaterKeyFileIsRefusedForItsVersion(t *testing.T) {
+	if _, err := Parse([]byte(`{"version": 2, "seed": ["of another type"]}`)); err == nil || !strings.Contains(err.Error(), "has version 2") {
+		t.Errorf("got %v", err)
+	}
 }

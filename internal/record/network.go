@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -62,12 +63,13 @@ func ParseNetwork(data []byte) (*Network, error) {
 		return nil, fmt.Errorf("address book: longer than %d bytes", MaxNetworkSize)
 	}
 	n := new(Network)
-	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff"))))
+	data = bytes.TrimPrefix(data, []byte("\ufeff"))
+	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(n); errors.Is(err, io.EOF) {
 		return nil, errors.New("address book: it is empty")
 	} else if err != nil {
-		return nil, fmt.Errorf("address book: %w", err)
+		return nil, fmt.Errorf("address book: %w", cmp.Or(election.RefuseLater(data, NetworkVersion), err))
 	}
 	if _, err := decoder.Token(); err != io.EOF {
 		return nil, errors.New("address book: there is more text after it")

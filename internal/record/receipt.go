@@ -13,7 +13,10 @@ import (
 // MaxReceiptSize is above the size of the receipt for the largest entry.
 const MaxReceiptSize = 128 << 10
 
-const receiptHeader = "c2sp.org/tlog-proof@v1\nextra "
+const (
+	receiptFormat = "c2sp.org/tlog-proof@v"
+	receiptHeader = receiptFormat + "1\nextra "
+)
 
 // ErrReceipt marks a receipt that is malformed or proves nothing.
 var ErrReceipt = errors.New("bad receipt")
@@ -52,6 +55,11 @@ func (v *Verifier) Receipt(text []byte) (*Receipt, error) {
 		return nil, fmt.Errorf("%w: longer than %d bytes", ErrReceipt, MaxReceiptSize)
 	}
 	rest, ok := bytes.CutPrefix(text, []byte(receiptHeader))
+	if version := 0; !ok {
+		if _, err := fmt.Sscanf(string(text), receiptFormat+"%d", &version); err == nil && version > 1 {
+			return nil, fmt.Errorf("%w: it has version %d, and this release reads version 1", ErrReceipt, version)
+		}
+	}
 	head, note, _ := bytes.Cut(rest, []byte("\n\n"))
 	lines := bytes.Split(head, []byte("\n"))
 	if !ok || len(lines) < 2 {

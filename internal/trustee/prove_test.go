@@ -3,6 +3,7 @@ package trustee
 import (
 	"errors"
 	"os"
+	"strings"
 	"sync"
 	"testing"
 
@@ -160,5 +161,15 @@ func TestSavedPollIsTrustedOnlyUnchanged(t *testing.T) {
 			t.Fatalf("a change to byte %d went unseen", at)
 		}
 		good[at] ^= 1
+	}
+}
+
+func TestLaterPinIsNotTakenForAFork(t *testing.T) {
+	v := settledView(t, openPoll(t), t.TempDir())
+	if err := os.WriteFile(v.file(".pin"), []byte(`{"version": 2}`), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if err := v.pin(election.Hash{}); err == nil || !strings.Contains(err.Error(), "has version 2") {
+		t.Errorf("got %v", err)
 	}
 }

@@ -84,6 +84,9 @@ func (v *View) pin(list election.Hash) error {
 	if err != nil {
 		return err
 	}
+	if err := election.RefuseLater(pinned, fileVersion); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
 	if string(pinned) != want {
 		return fmt.Errorf("refusing to decrypt %s: %w (see %s)", list, ErrOtherList, path)
 	}

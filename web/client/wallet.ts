@@ -9,8 +9,8 @@ import type { Code } from "../protocol/code.ts";
 import type { Election } from "../protocol/manifest.ts";
 import { Transcript } from "../protocol/transcript.ts";
 
-const DATABASE = "hustings";
-const VERSION = 1;
+/** The format's version is in the name, so that pages of different releases can share an origin. */
+const DATABASE = "hustings/v1";
 const STORE = "wallets";
 
 /** `secret` is this device's own, and `restored` one from another device. `pending` is a ballot with no receipt yet. */
@@ -24,7 +24,7 @@ let connection: Promise<IDBDatabase> | undefined;
 
 function connect(): Promise<IDBDatabase> {
   return new Promise((resolve, reject) => {
-    const opening = indexedDB.open(DATABASE, VERSION);
+    const opening = indexedDB.open(DATABASE);
     opening.onupgradeneeded = () => opening.result.createObjectStore(STORE);
     opening.onsuccess = () => resolve(opening.result);
     opening.onerror = () => reject(opening.error ?? new StorageError());

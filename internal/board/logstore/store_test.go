@@ -227,6 +227,15 @@ func TestAnotherElectionsLogIsRefused(t *testing.T) {
 	}
 }
 
+func TestLaterLogIsRefusedAndKept(t *testing.T) {
+	path, id := filepath.Join(t.TempDir(), "log"), [32]byte{1}
+	later := bytes.Replace(emptyLog(id), []byte("log v1"), []byte("log v2"), 1)
+	noError(t, os.WriteFile(path, later, 0o600))
+	if _, err := Open(path, id); err == nil || errors.Is(err, ErrDamaged) || !bytes.Equal(must(os.ReadFile(path)), later) {
+		t.Fatalf("got %v, want a refusal that is not damage, and the file unchanged", err)
+	}
+}
+
 func FuzzOpen(f *testing.F) {
 	path, _, _ := twoCommits(f)
 	good := must(os.ReadFile(path))
