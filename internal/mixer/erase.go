@@ -22,7 +22,7 @@ var ErrNotFinal = errors.New("the board shows no final result, and the count may
 var ErrKeyInUse = errors.New("the mixer's key is not erased, since another election may need it to count")
 
 // Erase destroys the secrets in a mixer's key folder, and the steps in its data
-// folder, if the board proves that the result is final.
+// folder, if the board proves that the result is final and the mixer has stopped.
 func Erase(ctx context.Context, id *node.Identity, keys, data string) error {
 	receipts, err := id.Board.Entries(ctx, 0, 1, election.KindResult)
 	if err == nil {
@@ -31,6 +31,12 @@ func Erase(ctx context.Context, id *node.Identity, keys, data string) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrNotFinal, err)
 	}
+	// A mixer that is running would keep its secrets in memory.
+	lock, err := durable.Lock(data)
+	if err != nil {
+		return fmt.Errorf("nothing was erased: %w", err)
+	}
+	defer lock.Close()
 	// The party's key goes last, so that a failed run can be repeated.
 	if err := errors.Join(shred(sealingPath(keys, id.Election.ID)), os.RemoveAll(stepsRoot(data))); err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"hustings/audit"
+	"hustings/internal/durable"
 	"hustings/internal/election"
 	"hustings/internal/electiontest"
 	"hustings/internal/mixer"
@@ -137,12 +138,18 @@ func TestEraseWaitsForTheResult(t *testing.T) {
 	c.StopPoll()
 	c.Verify()
 	c.Stop(0)
+	running, err := durable.Lock(data)
+	c.Check(err)
+	if err := mixer.Erase(c.Ctx, id, keys, data); !errors.Is(err, durable.ErrLocked) {
+		t.Fatalf("erasing under a running mixer gave %v", err)
+	}
+	c.Check(running.Close())
 	other := filepath.Join(keys, election.Hash{1}.String()+".sealing")
 	c.Check(os.WriteFile(other, nil, 0o600))
 	if err := mixer.Erase(c.Ctx, id, keys, data); !errors.Is(err, mixer.ErrKeyInUse) {
 		t.Fatalf("erasing a key that serves another election gave %v", err)
 	}
-	_, err := party.Load(keys)
+	_, err = party.Load(keys)
 	c.Check(errors.Join(err, os.Remove(other), mixer.Erase(c.Ctx, id, keys, data)))
 	left, err := filepath.Glob(filepath.Join(keys, "*"))
 	c.Check(err)
