@@ -62,7 +62,7 @@ release: pages
 		os=$${platform%-*}; type=tar.gz; extras="packaging/install.sh packaging/hustings@.service packaging/hustings.sysusers"; \
 		if [ $$os = windows ]; then type=zip; extras=; fi; \
 		GOOS=$$os GOARCH=$${platform#*-} GOAMD64=v1 GOARM64=v8.0 $(TUNED) go build -trimpath -buildvcs=false -ldflags='-s -w $(STAMP)' -o dist/build/ ./cmd/hustings; \
-		$(TUNED) go run ./packaging/archive dist/hustings-$$platform.$$type dist/build/* $$extras LICENSE $(wildcard README.md) docs >>dist/SHA256SUMS; \
+		$(TUNED) go run ./packaging/archive dist/hustings-$$platform.$$type dist/build/* $$extras LICENSE README.md CHANGELOG.md docs >>dist/SHA256SUMS; \
 		rm -r dist/build; \
 	done
 	cat dist/SHA256SUMS
