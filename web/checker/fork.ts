@@ -22,6 +22,7 @@ function parseJson(text: string): Record<string, unknown> {
 /** Makes check R6 on a proof's JSON, and returns the replicas at fault. */
 export function verifyFork(election: Election, text: string): string {
   const { version, short, long, prefix, proof } = parseJson(text);
+  demand(typeof version !== "number" || version <= 1, "R6", "the proof has a later version than this checker reads");
   const isText = (value: unknown) => typeof value === "string";
   const typed = isText(short) && isText(long) && isText(prefix) && Array.isArray(proof) && proof.every(isText);
   demand(version === 1 && typed, "R6", "the JSON is not a proof of a fork");

@@ -193,6 +193,10 @@ test("record.json: proofs of a fork", () => {
   }
 });
 
+test("a later proof of a fork is refused for its version", () => {
+  assert.throws(() => verifyFork(recordElection, '{"version": 2}'), /later version/);
+});
+
 test("fuzz: a changed proof of a fork is refused, unless its value is the same", () => {
   const good = record.forks["good"];
   const below = seeded("fork");

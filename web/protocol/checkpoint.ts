@@ -61,6 +61,7 @@ export function verifyReceipt(election: Election, text: string, verified = new M
   const form = /^c2sp\.org\/tlog-proof@v1\nextra (\S*)\nindex (0|[1-9]\d{0,9})\n((?:\S{44}\n){0,32})\n(.*)$/s.exec(
     text,
   );
+  demand(!/^c2sp\.org\/tlog-proof@v(?!1\b)\d/.test(text), "R5", "the receipt has a version other than 1");
   demand(form, "R5", "the text is not a receipt");
   const [index, note] = [Number(form[2]), at(form, 4)];
   const entry = required(fromBase64(at(form, 1)), "R5", "the receipt's entry is not in base 64");
