@@ -6,7 +6,6 @@ import (
 	"sort"
 	"strings"
 	"sync"
-	"time"
 
 	"hustings/internal/crypto/group"
 )
@@ -270,8 +269,7 @@ func (s *State) checkRules(entry Entry) *Refusal {
 			return refuse(TooLate, "the officer has stopped the poll")
 		}
 		if entry.Deadline <= s.summary.Deadline || entry.Deadline > maxTime {
-			return refuse(OutOfOrder, "an extension must move the deadline later than %s UTC, and not past the year 9999",
-				time.Unix(s.summary.Deadline, 0).UTC().Format(time.DateTime))
+			return refuse(OutOfOrder, "an extension must be later than the present closing time, and not past the year 9999")
 		}
 	case *Stop:
 		if !s.e.ClosesByHand {
