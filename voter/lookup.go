@@ -39,7 +39,7 @@ func FetchNetwork(ctx context.Context, url string) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	return record.ParseNetwork(data)
+	return LoadNetwork(data)
 }
 
 func fetch(ctx context.Context, url, path string, limit int64) ([]byte, error) {

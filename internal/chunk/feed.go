@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"hustings/internal/election"
+	"hustings/internal/wait"
 )
 
 // The kinds of item in a feed.
@@ -49,19 +50,18 @@ func (p page) next() cursor { return cursor{p.epoch, p.from + uint32(len(p.items
 type feed struct {
 	epoch   uint64
 	items   []item
-	changed chan struct{} // closed and replaced at each change
+	changed wait.Broadcast
 }
 
-func newFeed() feed { return feed{epoch: rand.Uint64() | 1, changed: make(chan struct{})} }
+func newFeed() feed { return feed{epoch: rand.Uint64() | 1} }
 
 func (f *feed) add(h election.Hash, kind byte) {
 	f.items = append(f.items, item{kind, h})
-	close(f.changed)
-	f.changed = make(chan struct{})
+	f.changed.Raise()
 }
 
 func (f *feed) restart() {
-	close(f.changed)
+	f.changed.Raise()
 	*f = newFeed()
 }
 
@@ -70,6 +70,7 @@ func (f *feed) restart() {
 func (s *Store) awaitFeed(ctx context.Context, at cursor) page {
 	for {
 		s.mu.Lock()
+		changed := s.feed.changed.Next()
 		f := s.feed
 		s.mu.Unlock()
 		p := page{cursor: at}
@@ -77,12 +78,7 @@ func (s *Store) awaitFeed(ctx context.Context, at cursor) page {
 			p.cursor = cursor{epoch: f.epoch}
 		}
 		p.items = f.items[p.from:min(len(f.items), int(p.from)+maxPageItems)]
-		if len(p.items) > 0 || p.cursor != at {
-			return p
-		}
-		select {
-		case <-f.changed:
-		case <-ctx.Done():
+		if len(p.items) > 0 || p.cursor != at || !wait.For(ctx, changed) {
 			return p
 		}
 	}

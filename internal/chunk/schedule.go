@@ -162,7 +162,7 @@ func (s *Swarm) start(ctx context.Context, wg *sync.WaitGroup, fail func(error),
 func (s *Swarm) finish(p *peer, w *want, took time.Duration, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	defer s.poke()
+	defer s.wake.Raise()
 	p.active--
 	w.fetching &^= p.bit
 	defer s.dropIfUnwanted(w)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"hustings/internal/election"
+	"hustings/internal/wait"
 )
 
 const (
@@ -28,7 +29,7 @@ type peerSet uint64
 type Swarm struct {
 	store *Store
 	peers []*peer
-	wake  chan struct{}
+	wake  wait.Signal
 	// handingOn reports whether a peer is rushing a blob from this node.
 	handingOn func() bool
 
@@ -76,7 +77,7 @@ type want struct {
 func NewSwarm(store *Store, peers []Peer) *Swarm {
 	s := &Swarm{
 		store:   store,
-		wake:    make(chan struct{}, 1),
+		wake:    wait.NewSignal(),
 		holders: map[election.Hash]peerSet{},
 		wants:   map[election.Hash]*want{},
 
@@ -197,7 +198,7 @@ func (s *Swarm) Prefetch(list election.Blob) {
 	for _, p := range s.peers {
 		s.takeHints(p)
 	}
-	s.poke()
+	s.wake.Raise()
 }
 
 // PausePrefetch takes no more hints until Prefetch is called again.
@@ -221,7 +222,7 @@ func (s *Swarm) need(hashes []election.Hash, also func(*want)) []*want {
 			wants = append(wants, w)
 		}
 	}
-	s.poke()
+	s.wake.Raise()
 	return wants
 }
 
@@ -267,13 +268,6 @@ func (s *Swarm) arrived(h election.Hash) {
 	}
 }
 
-func (s *Swarm) poke() {
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
-}
-
 // follow keeps up with one peer's feed.
 func (s *Swarm) follow(ctx context.Context, p *peer) {
 	var at cursor
@@ -295,11 +289,8 @@ func (s *Swarm) follow(ctx context.Context, p *peer) {
 			at = got.next()
 		}
 		s.mu.Unlock()
-		s.poke()
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
-		}
+		s.wake.Raise()
+		wait.Sleep(ctx, pause)
 	}
 }
 
