@@ -101,7 +101,7 @@ ballots on four cores of the busy machine:
 
 - Scalars use four words and reduce by folding, since the order is 2^252 plus a 125-bit number. They are 2% of the mix's profile,
   so they have no SIMD version.
-- A squaring loop in four saturated words had a median of 12 ns against the library's 18, which would cut the portable decoder by
-  a third. The portable path is the one that an auditor can trust on the library's record, so it keeps the library's field.
+- The portable path keeps the library's field, which an auditor can trust on its record, except for the exponentiation in a
+  square root. [Close to verified](close-to-verified.md#the-portable-verifier) has that change.
 - Field multiplication and squaring are 62% of the mix's profile, and multiplication is near its floor.
   The next large gain is the 52-bit multiply-add, if Go exposes it.

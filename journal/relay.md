@@ -53,8 +53,8 @@ hold: 50 ms a chunk.
 
 A run across machines with that first design showed hops of 1.6 s where the wire needs 0.65 s. The lapse is one suspect.
 The other is that the sender began its proof at once, on every core, and Go polls the network late when no core is idle.
-Only the last mixer's proof is on the serial path, so the sender now waits until its list has gone. Neither change had been
-measured across machines when this was written.
+Neither was the main cause: the receiver was relaying the list while it took it in. The simulated links carry no
+acknowledgements, so they could not show that. See [Close to verified](close-to-verified.md).
 
 Mixers stop following hints once every shuffle is on the board. They have no use for one another's shares, and fetching
 them would double that traffic.
