@@ -122,7 +122,7 @@ for (const [suite, voters] of [
   test(`T5: the second checker passes a fresh rehearsal on ${suite}, and names its cheats`, async (t) => {
     const folder = await rehearse(t, suite, voters);
     const second = async () => {
-      const { status, stdout, stderr } = await secondCheck(folder, "--json");
+      const { status, stdout, stderr } = await secondCheck(folder, "--json --allow-insecure");
       assert.equal(status, 0, stdout + stderr);
       return JSON.parse(stdout) as Report;
     };
@@ -133,8 +133,10 @@ for (const [suite, voters] of [
       ["mixer:2", "mixer:3"],
     );
     if (suite === "production") return;
-    assert.match((await secondCheck(folder)).stdout, /VERIFIED, but on INSECURE groups/);
-    assert.equal((await checkRecord(folderSource(folder))).failure?.check, "A3");
+    assert.match((await secondCheck(folder, "--allow-insecure")).stdout, /VERIFIED, but on INSECURE groups/);
+    const refused = await secondCheck(folder);
+    assert.equal(refused.status, 1);
+    assert.match(refused.stdout, /FAILED check A3/);
   });
 }
 

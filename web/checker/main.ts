@@ -7,13 +7,13 @@ import { describe } from "./text.ts";
 
 const USAGE = `usage: make second-check RECORD=DIR|URL [FLAGS='OPTION...']
 
-Checks a whole record, and exits 1 unless it is verified. A record on test-small is checked too, and marked INSECURE.
+Checks a whole record, and exits 1 unless it is verified.
 
-  --election ID   the identity or fingerprint that the election must have
-  --production    refuse a record on test-small
-  --seen FILE     a receipt or checkpoint that the record must agree with; may be repeated
-  --fork FILE     a proof that the replicas signed two conflicting logs
-  --json          print the report, with every stage of the count, as JSON`;
+  --election ID     the identity or fingerprint that the election must have
+  --allow-insecure  accept the INSECURE suite test-small
+  --seen FILE       a receipt or checkpoint that the record must agree with; may be repeated
+  --fork FILE       a proof that the replicas signed two conflicting logs
+  --json            print the report, with every stage of the count, as JSON`;
 
 /** Returns a function that prints progress to standard error: each new step, and otherwise every 5 seconds. */
 function progressPrinter(): (progress: Progress) => void {
@@ -34,7 +34,7 @@ async function main(): Promise<boolean> {
     allowPositionals: true,
     options: {
       election: { type: "string" },
-      production: { type: "boolean" },
+      "allow-insecure": { type: "boolean" },
       seen: { type: "string", multiple: true },
       fork: { type: "string" },
       json: { type: "boolean" },
@@ -44,7 +44,7 @@ async function main(): Promise<boolean> {
   if (!place || positionals.length > 1) throw new Error(`name one record\n${USAGE}`);
   const report = await checkRecord(/^https?:\/\//.test(place) ? httpSource(place) : folderSource(place), {
     election: values.election,
-    allowInsecure: !values.production,
+    allowInsecure: values["allow-insecure"],
     seen: await Promise.all((values.seen ?? []).map(readText)),
     fork: values.fork === undefined ? undefined : await readText(values.fork),
     onProgress: progressPrinter(),
