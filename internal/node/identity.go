@@ -16,7 +16,6 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"time"
 
 	"hustings/internal/chunk"
 	"hustings/internal/election"
@@ -101,12 +100,10 @@ func (id *Identity) Caller(r *http.Request) (election.Party, bool) {
 	return partyOf(id.Election, r.TLS)
 }
 
-const dialTimeout = 5 * time.Second
-
 // Dial opens an authenticated connection to a party's peer listener.
 func (id *Identity) Dial(ctx context.Context, to election.Party) (net.Conn, error) {
 	dialer := tls.Dialer{
-		NetDialer: &net.Dialer{Timeout: dialTimeout},
+		NetDialer: record.NewDialer(),
 		Config:    id.tlsConfig(func(p election.Party) bool { return p == to }),
 	}
 	conn, err := dialer.DialContext(ctx, "tcp", id.Network.Nodes[to].Peer)
