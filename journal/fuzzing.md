@@ -1,0 +1,120 @@
+# Fuzzing, and input past the limits
+
+Every parser of outside bytes must refuse bad input quickly, clearly, and without harm to other requests. Two checks were made
+apart from the writing of the code: each parser was fuzzed, and the built program was given bad files, requests and servers.
+
+**The fuzzer found no crash. Every serious fault came from size, not shape**: a file of 50 GB, 1,500 connections, five million
+empty objects. A fuzzer's inputs are a few kilobytes, so it cannot find those.
+
+## What was found
+
+Commands ran under a cap of 4 GB of address space, on two cores of a busy machine.
+
+| input | what happened | now |
+| --- | --- | --- |
+| 1,500 idle connections, with a limit of 1,024 open files | The replica stopped, unable to write its checkpoint. An intake node answered nobody. | A listener has a bound, and closes its stalest connection. Both nodes serve throughout. |
+| 100,000 waits for a checkpoint, on 500 HTTP/2 connections | All were held, in 986 MiB, with no bound. | 8,192 are held and the rest are `busy`: 320 MiB. |
+| two nodes on one data folder | Nothing stopped the second. | Replicas, mixers, custodians and clubs lock the folder, as registrars did. |
+| a sparse file of 50 GB, or `/dev/zero`, as a key, segment, manifest, result, turnout, sealing key or saved poll | The node ran out of memory, or read without end. | It goes on without a file that it can make again, and names any other. |
+| a pipe in place of those, the checkpoint or the page; or of the log, for `export` | The command hung. | The same. |
+| an interrupt while waiting for a pipe | It was ignored, however often it came. | Another one, 2 s later, ends the command. |
+| a manifest of 16 MiB of `{}` | 1.6 GB and 7 s | The items are counted first: 53 MB and 0.1 s. |
+| an election file with a million names, or with one list of five million tables | Over 8 s, since the TOML decoder is quadratic in a table's names; or out of memory | Refused in 0.3 s. The largest ballot, 100 contests of 1,000, is read in 0.8 s. |
+| a workload with 1.3 million bad faults | 1.3 GB, and an error of 124 MB | The first 20 are named. |
+| a server's refusal with escape codes and 100 kB of text | It could clear the terminal and print "Verified". | One printable line of up to 500 characters. |
+| a turnout file with a good checksum and an absurd time | A replica looped for ever. | It ends. |
+| `verify --seen` with a longer checkpoint than the record's | A4, for a missing tile | A17: the copy is out of date. |
+| a shuffle whose input is a malformed blob | The Go checker named it, and the TypeScript one did not. | Both do, and a vector says so. |
+| text after an address book; a workload with a byte-order mark | The first was accepted, and the second refused. | The reverse. |
+| `GET /` without a voting page (`FuzzRequests`, after 46 s) | Plain text, where the specification promised JSON | The specification lists the answers that are not JSON. |
+
+A listener could instead stop accepting when full. Then idle connections would keep voters out for the two minutes of the idle
+timeout. Closing the stalest costs its owner a retry, which every request allows.
+
+**The failure without an input.** `FuzzSplitBatch` once printed `FAIL` and saved nothing. The likely cause is a race in Go 1.26's
+fuzzer, which can report the end of `-fuzztime` as `context deadline exceeded` (Go issue 75804). In 400 runs of 150 ms it failed
+in just that way 6 times under Go 1.26.8, and never under 1.27.3, which has the fix. `make fuzz` uses the latter.
+
+## What held
+
+- A record with its manifest, checkpoint, a bundle, a tile or a chunk empty, halved, sparse, a pipe, a device, a folder or a broken
+  link: each is refused with its check, within 0.3 s and 54 MB.
+- Oversized heads and bodies, bad numbers and paths, and silent or slow clients, which are dropped at 10 s and 30 s.
+- Four times the BLT ballots or CSV rows take 3.1 and 4.4 times as long.
+- Whole rehearsals at the edges of a workload's ranges: 100 contests, 1,000 candidates, width 256, each share at 1, fractional
+  rates, one member, and no voters.
+
+## What is left
+
+- `verify` gives up on a stalled server after 15 to 30 s, but waits 2 minutes for a chunk, even if the server says that it has
+  none. With `--follow` it waits for a checkpoint without end, by design.
+- A registrar may publish a roll of up to 10⁹ slots before the opening, and replicas and checkers keep 32 bytes for each. A roll
+  that repeats one chunk is small on disk. This was seen in the code, and not tried.
+- Each unknown setting in an election file costs the TOML decoder a pass over the file: 200,000 of them take over 20 s.
+- Over 1 MiB of empty lines in a member CSV is refused as one long row.
+
+## Targets
+
+Each ran for 10 minutes 5 seconds on one worker at the lowest priority, under Go 1.27.3 with the tuned arithmetic: 191 million
+inputs in all. `FuzzRequests` ran again in full after its finding.
+
+| package | target | reads | thousands of inputs |
+| --- | --- | --- | --- |
+| `election` | `FuzzManifest` | a manifest | 1,940 |
+| `election` | `FuzzEntry` | an entry | 2,886 |
+| `election` | `FuzzSignedEntry` | any entry that a party signs, at any point of a log | 1,758 |
+| `election` | `FuzzCode` | a voting code | 3,788 |
+| `election` | `FuzzNames` | hashes, parties, kinds, phases | 4,135 |
+| `record` | `FuzzCheckpoint` | a checkpoint | 5,399 |
+| `record` | `FuzzReceipt` | a receipt | 2,939 |
+| `record` | `FuzzFork` | a proof of a fork | 3,879 |
+| `record` | `FuzzAnswers` | the answer to a submission | 4,122 |
+| `record` | `FuzzServerAnswers` | problems, statuses, lists of entries | 3,087 |
+| `record` | `FuzzBundleAndPath` | a bundle, a tile's path | 5,244 |
+| `record` | `FuzzNetwork` | an address book | 4,285 |
+| `audit` | `FuzzRecord` | a record with any file changed or cut | 77 |
+| `chunk` | `FuzzBlob` | a blob's index and chunks | 3,474 |
+| `chunk` | `FuzzParsePage` | a page of a feed | 2,936 |
+| `gate` | `FuzzGate` | a voter's request | 3,880 |
+| `board` | `FuzzRequests` | any path, submission or hold | 1,046 |
+| `board` | `FuzzSplitBatch` | a consensus batch | 2,514 |
+| `board` | `FuzzParseDescriptor` | a snapshot's descriptor | 2,044 |
+| `board` | `FuzzReadFrame` | the stream of signatures | 2,039 |
+| `board` | `FuzzTurnout` | the turnout file | 793 |
+| `board/logstore` | `FuzzOpen` | the log file | 371 |
+| `board/consensus/core` | `FuzzMessageHasOneEncoding` | a peer's message | 5,626 |
+| `board/consensus/core` | `FuzzReceive` | the same, acted on | 414 |
+| `board/consensus/core` | `FuzzRecordsReplay` | write-ahead records | 5,843 |
+| `board/consensus/transport` | `FuzzStream` | a peer's stream | 6,833 |
+| `board/consensus/wal` | `FuzzSegmentHasOneEncoding` | a write-ahead segment | 6,888 |
+| `count` | `FuzzReadBLT` | a BLT file | 2,559 |
+| `count` | `FuzzUnpack` | a plaintext | 5,643 |
+| `count` | `FuzzResult` | a result's JSON | 6,710 |
+| `crypto/group` | `FuzzDecode` | group elements | 983 |
+| `crypto/group` | `FuzzArithmetic` | operands, against the library | 668 |
+| `crypto/group/scalar` | `FuzzDecode` | a scalar | 9,546 |
+| `crypto/group/avx512` | `FuzzLimbBounds` | limbs at their bounds | 154 |
+| `crypto/blindsig` | `FuzzDecode` | blinded values, shares, signatures | 2,860 |
+| `crypto/dkg` | `FuzzCheckDeal` | a deal | 3,692 |
+| `crypto/schnorr` | `FuzzVerify` | a proof of knowledge | 3,828 |
+| `crypto/shuffle` | `FuzzShuffleProof` | a shuffle's proof | 4,392 |
+| `crypto/shuffle` | `FuzzDecryptionProof` | a decryption's proof | 3,874 |
+| `mixer` | `FuzzSealing` | the sealing key, a sealed seed | 295 |
+| `party` | `FuzzKeyFile` | a key file | 9,245 |
+| `party` | `FuzzBackup` | an encrypted backup | 7,113 |
+| `officer` | `FuzzElectionFile` | an election file | 2,901 |
+| `officer` | `FuzzCard` | a card | 2,636 |
+| `officer` | `FuzzTime` | a time | 4,639 |
+| `registrar` | `FuzzBook` | the members file and journal | 353 |
+| `registrar` | `FuzzParseEvent` | a journal line | 2,212 |
+| `registrar` | `FuzzSlotFile` | a slot file | 65 |
+| `registrar/members` | `FuzzRead` | a member CSV | 4,710 |
+| `voter` | `FuzzOpenChallenge` | a challenge or a pending ballot | 2,462 |
+| `voter` | `FuzzParseRecoveryCode` | a recovery code or a stored secret | 2,668 |
+| `booth` | `FuzzParseMarks` | typed marks | 7,131 |
+| `rehearsal` | `FuzzParseHosts` | a hosts file | 3,396 |
+| `rehearsal/workload` | `FuzzParse` | a workload | 7,684 |
+
+These have no target of their own: files that are parsed only once their MAC, cipher or SHA-256 checksum holds (a saved poll,
+a mixer's steps, a registrar's view of the board); JSON that only the standard library decodes into plain fields (a mixer's status,
+a slot's status); what a rehearsal's processes write for one another; and TLS, HTTP and SMTP, which libraries parse.
