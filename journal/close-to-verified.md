@@ -1,0 +1,120 @@
+# Close to verified at 6 million ballots
+
+## Method
+
+One poll of 6 million voters, 5,949,785 of whose ballots count, was saved before its close. Each run closes and mixes a copy
+(`hustings rehearse play --from`), with the whole history check. There are 5 replicas, 7 mixers and a checker, each on its
+own virtual machine with 8 vCPUs of an AMD Zen 5, capped at 1 Gbit/s each way.
+
+Those vCPUs share cores with other work. With all eight busy, a term of a multi-scalar multiplication takes 1.0 µs, against
+0.6 on a quiet core, and the same step differs by up to 40% between machines. Traffic goes through tunnels that take about a
+fifth of a machine at full rate. So a difference under about 4 s between two runs means nothing. Each row below is one run;
+the timelines come from the mixers' logs and from each machine's CPU and traffic, sampled every second.
+
+## The steps
+
+Seconds after the close:
+
+| change | last attempt begins | last completion | last decryption | verified |
+| --- | --- | --- | --- | --- |
+| none | 36.9 | 63.1 | 94.0 | 105.4 |
+| both directions of a link kept for the hop | 23.9 | 50.0 | 82.5 | 94.4 |
+| mixers take square roots ahead; no share is checked twice | 26.0 | 49.6 | 75.9 | 81.6 |
+| first list re-encrypted in the poll; hand-on from memory; no roots kept in a hop | 19.0 | 44.5 | 69.4 | 77.5 |
+| replicas take roots ahead; the sender does not rest; shared sums | 18.8 | 40.6 | 67.7 | 71.6 |
+| the same again | 20.8 | 43.2 | 67.8 | 75.2 |
+
+**The hop.** It took 6.1 to 7.6 s where the wire needs 3.1. The sender's uplink carried nothing else, yet ran at 70 MB/s. The
+receiver's uplink was full: it relayed the list to twelve others as it came in, and its own requests and acknowledgements
+waited behind that. Now a mixer that takes in or hands on a list starts no other transfer in either direction, and a hop takes
+3.2 to 4.2 s.
+
+**A wrong guess about the scheduler.** The sender used to leave its cores idle until the list had gone, since Go polls a busy
+network late. With the real cause gone, hops took as long without that rest, with twelve requests in flight for eight. It was
+removed in "Start the proof while the list is still being handed on".
+
+**Square roots ahead.** After the hops, the path is the processor of the last three mixers. They idle for 15 to 20 s, since no proof
+exists yet, and then prove, check and decrypt without a break. The only work on a list that needs no proof is decoding it, and
+the last mixer decoded eleven lists' worth. Decoded points take 128 bytes a ballot for each list, which is 6 GB, and a disk that
+changed one would change a verdict. But nearly all of decoding is one square root, which takes 32 bytes and is checked by two
+multiplications. So the roots go to a scratch file that nothing trusts.
+
+- The first version also kept the roots of the list being shuffled. That third write of 380 MB made the receiver finish up to
+  1.3 s after the wire, and cost 2 s over the cascade. The shuffle now decodes plainly.
+- I gave replicas roots only for the shares, supposing that they keep up with the shuffles. They were busy from the first proof to
+  the count, and ended 8 s after the last decryption. With the lists' roots too, they end 4 to 7 s after it.
+
+**Batches.** A mixer used to pick its next check when the first proof came, and then pause it for its own work. That proof was checked alone
+even if five had come since. It now picks when it is free. And the count checked again every decryption that had already passed.
+
+**The first shuffle** took 3.2 s, all arithmetic. Re-encryption goes by input position, and the first mixer's input grows during
+the poll, so it now works chunk by chunk and keeps the rows in place of their factors. The close leaves 0.6 to 1.0 s.
+
+**Karatsuba's sums** of rows were each made from scratch: 160 additions of rows, where 65 do if they are shared.
+
+## What did not help
+
+Cache misses looked like a seventh of the multi-scalar multiplication, as two threads may share a core's cache. On five machines with all
+cores busy, ns a term with full scalars:
+
+| digit width | plain | next buckets touched early | all of a vector's buckets touched |
+| --- | --- | --- | --- |
+| 9 | 1,043–1,148 | 1,107–1,208 | 1,096–1,240 |
+| **10** | **1,018–1,118** | 986–1,177 | 985–1,080 |
+| 11 | 990–1,259 | 986–1,331 | 980–1,178 |
+| 12 | 1,268–1,668 | 1,222–1,576 | 1,122–1,318 |
+
+Nothing changed. Three more ideas were dropped on paper:
+
+- Announcing a proof's first round early would let idle mixers weigh its input. But in a chain that list is also an output, whose
+  full scalars absorb the short ones for free.
+- Decrypting ahead in memory frees no time on the mixers that are last, and would blur the rule that guards the key.
+- The 52-bit multiply-add needs assembly, and the system is written in Go.
+
+## Faults
+
+| fault | verified | what it cost |
+| --- | --- | --- |
+| mixer 4 killed halfway through its shuffle, and restarted at once | 75.3 s | That hop took 6.3 s. The mixer lost its precomputed factors and its roots, and kept its steps. |
+| mixer 3 changes a vote | 110.2 s | The others named it at 35 to 50 s, each after finishing its own proof. Five links were then made again. |
+
+The cheat's links stay in the record, so a replica's disk ended at 1,528 bytes a ballot, against 1,155 without one.
+
+## Where the time goes now
+
+Along the path of the run that took 71.6 s:
+
+| step | seconds | bound by |
+| --- | --- | --- |
+| the first shuffle, and four hops to mixer 5 | 15.0 | the link: 3.05 s a hop |
+| its proof, and its check of that proof | 22.3 | its processor, a quarter of which relays lists |
+| its check of the six other links | 21.9 | its processor |
+| its decryption | 8.5 | its processor |
+| the replicas' check of that, and the count | 3.9 | their processors |
+
+Mixer 5 had the slowest machine, and was last in most runs. Mixer 7 got its list at 22 s and had decrypted by 62 s. The links are idle for
+most of the second half, so the aim of 60 s needs faster cores or more of them.
+
+Peak memory was 2.5 GiB for a mixer (2.8 with the cheat), 1.4 for a replica and 1.5 for the checker. The roots are a cost in disk.
+Sampled in one run, they took a replica to 1,507 bytes a ballot before the count, which is right at its limit of 1.5 KB, and
+added 3.2 GiB to a mixer's 3.8.
+
+Checking the whole record from a folder took 110 s on 8 cores with a cold page cache, 101 s with a warm one, and 698 s on one core, in 1.5 GiB.
+
+## The portable verifier
+
+The target is 0.85 X. Half of the time is square roots, and nearly all the rest is additions to buckets.
+
+One decode took 3.5 to 5.4 µs with the library's root, on four machines. Taking four roots side by side on the library's field gave 4.3 to
+5.2, and squaring in four full words 4.2 to 4.4. At a quieter moment, removing the calls from that loop went from 3.4–3.7 to 3.1–3.8.
+
+Working side by side hides latency, but a core that is shared has none to hide. The library's field still checks every root. A
+bucket's first term now costs no addition, too. At one million ballots on 8 cores, verifying went from 41.6 µs in one run to 30.7–40.6 in nine.
+
+**That does not bring it clearly under the target on these machines.** Fifteen runs of the final code, at 100,000 to 6 million ballots, gave 0.63 to
+1.11 X, with a median of 0.85. Most of the spread is the yardstick. X is the quickest of many short trials, and ran from 36 µs
+on a core that was briefly quiet to 57 on one that never was, while each step is an average over seconds. The yardstick was left as it is.
+The SIMD verifier took 0.11 to 0.16 X on the same machines.
+
+By count of instructions, moving the buckets to four-word arithmetic would gain another 6%, and affine buckets with shared
+inversions 7%. Either would leave little of the portable path on the library, so neither was built.
