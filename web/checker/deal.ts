@@ -1,10 +1,10 @@
 /** The public side of sharing a secret (credentials.md). */
+import { zip } from "../protocol/batch.ts";
 import { Cursor } from "../protocol/bytes.ts";
 import { demand, required } from "../protocol/failure.ts";
 import { addVectors, decodeAllProper, decodeProper, type Group, type Point } from "../protocol/group.ts";
 import { at, generate } from "../protocol/lists.ts";
 import { Transcript } from "../protocol/transcript.ts";
-import { zip } from "./batch.ts";
 
 const SEALED_SHARE_SIZE = 80;
 

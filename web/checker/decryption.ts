@@ -1,9 +1,9 @@
 /** Checks decryption shares, and turns them into plaintexts (decryption.md). */
+import { equate, firstFalseEquation, zip } from "../protocol/batch.ts";
 import { demand, Failure, required } from "../protocol/failure.ts";
 import { addVectors, decodeAll, encodeAll, type Point, type Term } from "../protocol/group.ts";
 import { at, generate } from "../protocol/lists.ts";
 import { Transcript, weights } from "../protocol/transcript.ts";
-import { equate, firstFalseEquation, zip } from "./batch.ts";
 import { component, type List, type Setting } from "./list.ts";
 
 export interface DecryptionStatement extends Setting {

@@ -1,14 +1,14 @@
 /** Claims and ballots (L14 to L21). Their equations wait to be checked in a batch. */
 import { ballotContext, claimContext } from "../protocol/ballot.ts";
+import { firstFalseEquation, firstFalseSignature, type Equation, type Signed } from "../protocol/batch.ts";
 import { join } from "../protocol/bytes.ts";
 import { credentialMessage } from "../protocol/credential.ts";
 import type { Entry } from "../protocol/entry.ts";
 import { demand, Failure, required } from "../protocol/failure.ts";
 import { decodeAllProper, decodeProper } from "../protocol/group.ts";
 import type { Election } from "../protocol/manifest.ts";
-import { proofTerms } from "../protocol/schnorr.ts";
+import { readProof } from "../protocol/schnorr.ts";
 import type { Transcript } from "../protocol/transcript.ts";
-import { firstFalseEquation, firstFalseSignature, type Equation, type Signed } from "./batch.ts";
 import type { Ceremony } from "./ceremony.ts";
 import { within } from "./fault.ts";
 import type { Roll } from "./roll.ts";
@@ -42,7 +42,7 @@ export class Poll {
     const upToDate = current.every(({ version }, i) => version === versions[i]);
     demand(upToDate, "L15", "a code is not the current one");
     const context = claimContext(this.election, slot, versions, blinded);
-    const terms = within("L16", () => proofTerms(group, context, join(current.map(({ key }) => key)), proof));
+    const { terms } = within("L16", () => readProof(group, context, join(current.map(({ key }) => key)), proof));
     demand(decodeProper(g1, blinded), "L17", "the blinded credential is not a point of G1");
     this.proofs.push({ check: "L16", index, terms });
     if (this.proofs.length >= this.batchSize) this.settle();
@@ -57,7 +57,7 @@ export class Poll {
     this.ballotContext ??= ballotContext(this.election, keys.ballot);
     const context = this.ballotContext.copy().append("ciphertext", ciphertext);
     const publics = join([ciphertext.subarray(0, 32), credential]);
-    const terms = within("L19", () => proofTerms(suite.group, context, publics, proof));
+    const { terms } = within("L19", () => readProof(suite.group, context, publics, proof));
     const signature = required(decodeProper(suite.g1, entry.signature), "L20", "the signature is not a point of G1");
     demand(this.ciphertexts.length < this.roll.claimed.size, "L21", "there would be more ballots than claims");
     this.proofs.push({ check: "L19", index, terms });

@@ -1,11 +1,11 @@
 /** Checks a Bayer–Groth proof. The names are those of shuffle.md, but arrays count from 0. */
+import { equate, firstFalseEquation, zip } from "../protocol/batch.ts";
 import { Cursor, split } from "../protocol/bytes.ts";
 import { demand, Failure, required } from "../protocol/failure.ts";
 import { decodeAll, encodeAll, type Group, type Point, type Term } from "../protocol/group.ts";
 import { at, generate } from "../protocol/lists.ts";
 import type { Suite } from "../protocol/suite.ts";
 import { expand, Transcript, weights } from "../protocol/transcript.ts";
-import { equate, firstFalseEquation, zip } from "./batch.ts";
 import { component, type List, type Setting } from "./list.ts";
 
 export interface ShuffleStatement extends Setting {

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { firstFalseEquation } from "../protocol/batch.ts";
 import { fromHex, fromUtf8, hex, split, utf8 } from "../protocol/bytes.ts";
 import { encodeAll } from "../protocol/group.ts";
 import { at, generate } from "../protocol/lists.ts";
@@ -8,7 +9,6 @@ import { Layout, type Marks, type Rule } from "../protocol/marks.ts";
 import { resultDigest, type Result } from "../protocol/result.ts";
 import { suites, type SuiteName } from "../protocol/suite.ts";
 import { bytes64, mutate, points, readVectors, seeded, verdict, type LogVectors } from "../protocol/testing.ts";
-import { firstFalseEquation } from "./batch.ts";
 import { count } from "./count.ts";
 import { issuerKeys, verifyDeal } from "./deal.ts";
 import { plaintexts, verifyDecryption } from "./decryption.ts";

@@ -52,6 +52,14 @@ test("the joint keys need every issuer and mixer", () => {
   }
 });
 
+test("the joint keys need each mixer's own proof", () => {
+  const copied = log.steps.find(({ name }) => name === "L7 another mixer's key and proof") ?? assert.fail();
+  assert.equal(
+    verdict(() => jointKeys(election, [bytes64(copied.entry), ...entries])),
+    "K3",
+  );
+});
+
 test("record.json: checkpoints and receipts", () => {
   for (const [name, note] of Object.entries(record.checkpoints)) {
     const found = verdict(() => verifyCheckpoint(recordElection, note));

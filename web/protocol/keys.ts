@@ -1,10 +1,11 @@
+import { firstFalseEquation } from "./batch.ts";
 import { equalBytes } from "./bytes.ts";
 import { parseEntry, verifySignatures, type Entry } from "./entry.ts";
 import { demand, required } from "./failure.ts";
-import { addVectors, decodeAllProper, decodeProper, type Point } from "./group.ts";
+import { addVectors, decodeProper, type Point } from "./group.ts";
 import { at } from "./lists.ts";
 import { partyName, type Election, type Role } from "./manifest.ts";
-import { verifyProof } from "./schnorr.ts";
+import { readProof } from "./schnorr.ts";
 import { Transcript } from "./transcript.ts";
 
 /** The joint keys that a voter needs. */
@@ -60,10 +61,16 @@ export function jointKeys(election: Election, encoded: readonly Uint8Array[]): K
   const { jointKey, publicShares, body } = at(confirms, 0);
   const agreed = confirms.every((each) => equalBytes(each.body.subarray(2), body.subarray(2)));
   demand(agreed, "L6", "the issuers confirm different keys");
-  const mixerKeys = posted.map((entry) => {
-    verifyProof(suite.group, mixerKeyContext(election, entry), entry.keys, entry.proof);
-    return decodeAllProper(suite.group, entry.keys, layout.width, "L7");
-  });
+  const proofs = posted.map((entry) =>
+    readProof(suite.group, mixerKeyContext(election, entry), entry.keys, entry.proof),
+  );
+  demand(!firstFalseEquation(suite.group, proofs), "K3", "a mixer's proof of its key does not hold");
+  const mixerKeys = proofs.map(({ points }) => points);
+  demand(
+    mixerKeys.every((key) => key.length === layout.width),
+    "L7",
+    "a mixer's key is not as wide as a ballot",
+  );
   const credential = required(decodeProper(suite.g2, jointKey), "L6", "the issuers' key does not decode");
   return { ballot: ballotKey(mixerKeys), credential, publicShares };
 }

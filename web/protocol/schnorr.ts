@@ -1,6 +1,6 @@
 import { join } from "./bytes.ts";
 import { demand, required } from "./failure.ts";
-import { decodeAllProper, decodeProper, encodeAll, type Group, type Term } from "./group.ts";
+import { decodeAllProper, decodeProper, encodeAll, type Group, type Point, type Term } from "./group.ts";
 import { at } from "./lists.ts";
 import type { Transcript } from "./transcript.ts";
 
@@ -26,17 +26,26 @@ export function prove(group: Group, context: Transcript, secrets: readonly bigin
   return join([commitment, scalars.encode(scalars.reduce(response))]);
 }
 
-/** Makes checks K1 and K2, and returns the terms that add up to the identity if K3 holds. */
-export function proofTerms(group: Group, context: Transcript, publics: Uint8Array, proof: Uint8Array): Term[] {
+/** Makes checks K1 and K2. It returns the decoded `publics`, and the terms that add up to the identity if K3 holds. */
+export function readProof(
+  group: Group,
+  context: Transcript,
+  publics: Uint8Array,
+  proof: Uint8Array,
+): { points: Point[]; terms: Term[] } {
   const points = decodeAllProper(group, publics, Math.max(1, Math.floor(publics.length / group.size)), "K1");
   const commitment = proof.subarray(0, group.size);
   const R = required(decodeProper(group, commitment), "K1", "the proof's commitment is not a proper element");
   const s = required(group.scalars.decode(proof.subarray(group.size)), "K2", "the proof's response is not a scalar");
   const powers = challenges(group, context, publics, commitment);
-  return [[-s, group.base], [1n, R], ...points.map((point, i): Term => [at(powers, i), point])];
+  return { points, terms: [[-s, group.base], [1n, R], ...points.map((point, i): Term => [at(powers, i), point])] };
 }
 
 /** Makes checks K1 to K3 on a proof for the encoded elements `publics`. */
 export function verifyProof(group: Group, context: Transcript, publics: Uint8Array, proof: Uint8Array): void {
-  demand(group.sum(proofTerms(group, context, publics, proof)).is0(), "K3", "the proof of knowledge does not hold");
+  demand(
+    group.sum(readProof(group, context, publics, proof).terms).is0(),
+    "K3",
+    "the proof of knowledge does not hold",
+  );
 }

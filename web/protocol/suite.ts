@@ -3,6 +3,7 @@ import { ristretto255, ristretto255_hasher } from "@noble/curves/ed25519.js";
 import { sha512 } from "@noble/hashes/sha2.js";
 import { join } from "./bytes.ts";
 import { curveGroup, type Group, type Point } from "./group.ts";
+import { pairs, type G1, type G2 } from "./pairing.ts";
 import { Scalars } from "./scalars.ts";
 
 export type SuiteName = "production" | "test-small";
@@ -25,9 +26,6 @@ export interface Suite {
 const ballotScalars = new Scalars(ristretto255.Point.Fn.ORDER, "little");
 const credentialScalars = new Scalars(bls12_381.fields.Fr.ORDER, "big");
 
-type G1 = typeof bls12_381.G1.Point.BASE;
-type G2 = typeof bls12_381.G2.Point.BASE;
-
 const production: Suite = {
   name: "production",
   description: "ristretto255 and BLS12-381",
@@ -37,15 +35,7 @@ const production: Suite = {
   g2: curveGroup(bls12_381.G2.Point, 96, credentialScalars),
   hashToG1: (message) =>
     bls12_381.G1.hashToCurve(message, { DST: "HUSTINGS-V01-CS01-with-BLS12381G1_XMD:SHA-256_SSWU_RO_" }),
-  pairs(signature, message, key) {
-    if (signature.is0() || message.is0()) return signature.equals(message);
-    const { Fp12 } = bls12_381.fields;
-    const quotient = bls12_381.pairingBatch([
-      { g1: (signature as G1).negate(), g2: bls12_381.G2.Point.BASE },
-      { g1: message as G1, g2: key as G2 },
-    ]);
-    return Fp12.eql(quotient, Fp12.ONE);
-  },
+  pairs: (signature, message, key) => pairs(signature as G1, message as G1, key as G2),
 };
 
 /** An element of a test-small group, which is its own logarithm. */

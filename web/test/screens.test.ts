@@ -159,6 +159,19 @@ test("when a member cannot go on", async () => {
   await heading(cheated, en.faultTitle);
   await inspect(cheated, "fault");
 
+  // The device's randomness fails just as the marks are encrypted, which no other screen explains.
+  const broken = await context.open(cluster.member().link);
+  await broken.evaluate(() => {
+    const draw = crypto.getRandomValues.bind(crypto);
+    crypto.getRandomValues = (bytes) => {
+      if (bytes.byteLength === 64) throw new Error("no randomness for a scalar");
+      return draw(bytes);
+    };
+  });
+  await mark(broken);
+  await heading(broken, en.brokenTitle);
+  await inspect(broken, "broken");
+
   for (const [screen, slot] of [
     ["oldCodeTitle", { on_roll: true, versions: [1, 0] }],
     ["notOnRollTitle", { on_roll: true, struck: true }],

@@ -1,9 +1,9 @@
 /** Checks many equations for about the price of one, by adding them up under fresh random weights. */
 import { bytesToNumberLE } from "@noble/curves/utils.js";
 import { randomBytes } from "@noble/hashes/utils.js";
-import type { Group, Point, Term } from "../protocol/group.ts";
-import { at } from "../protocol/lists.ts";
-import type { Suite } from "../protocol/suite.ts";
+import type { Group, Point, Term } from "./group.ts";
+import { at } from "./lists.ts";
+import type { Suite } from "./suite.ts";
 
 /** Holds if its terms add up to the identity. */
 export interface Equation {
