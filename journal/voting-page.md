@@ -71,6 +71,37 @@ shares only if that fails.
 noble builds a table for the base point at its first use. For twelve multiplications from cold, the median of five runs was
 45 ms with its 6-bit windows, 31 ms with 3 bits and 34 ms with 2, so the page uses 3.
 
+## Cutting the first pairing
+
+The figures above were over the limit of a second. A profile of the middle step, with the CPU slowed four times, showed that
+the pairing check took 351 ms, and that two thirds of it was noble preparing for later pairings that never come.
+
+| cost | before, ms | change | after, ms |
+| --- | --- | --- | --- |
+| a table of 1,400 points, built to check G₂'s own subgroup | 133 | pair with −G₂, which has no table | 0 |
+| the final exponentiation, which derived twelve Frobenius maps' constants | 147 | `protocol/pairing.ts` repeats one map | 38 |
+| seven mixers' proofs, one at a time, with each key decoded twice | 67 | one sum under random weights, as in the checker | 48 |
+
+In Node at full speed, the first pairing check fell from 215 ms to 59 ms. Later ones take 27 to 28 ms either way, so the checker
+loses nothing.
+
+These are the medians and ranges of 15 fresh profiles of each version, in five alternating rounds of `npm run measure`, at load
+averages of 11 to 18 on 32 cores. They include drawing.
+
+| step, CPU slowed four times | before, ms | after, ms |
+| --- | --- | --- |
+| opening | 776 (605 to 1,030) | 729 (402 to 945) |
+| checking the keys, encrypting, claiming, unblinding | 1,125 (663 to 1,327) | 663 (369 to 878) |
+| the ballot's proof, and checking the receipt | 189 (116 to 239) | 187 (138 to 227) |
+| the last two together | 1,282 (836 to 1,547) | 853 (560 to 1,061) |
+
+The aim for the last row was 700 ms, and it is not met. In one profile whose total was 863 ms, about 620 ms was cryptography,
+160 ms was drawing, and the rest was requests and storage. Opening held about 110 ms more of checking and hashing.
+
+Of what is left, Ed25519 checks take about 100 ms. Neither way to cut them was built. A batch does not give the verdict of the
+equation without the cofactor. WebCrypto needs a secure context, so it would be a second path, whose verdicts on odd signatures
+would be each browser's own.
+
 ## The gap before the cast
 
 The gap is uniform up to 5 seconds. In a simulation of 20,000 voters who each cast the moment that they claim, matching the
