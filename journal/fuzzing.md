@@ -119,4 +119,4 @@ These have no target of their own: files that are parsed only once their MAC, ci
 a mixer's steps, a registrar's view of the board); JSON that only the standard library decodes into plain fields (a mixer's status,
 a slot's status); what a rehearsal's processes write for one another; and TLS, HTTP and SMTP, which libraries parse.
 
-Two later targets, `FuzzRoots` in `crypto/group` and `FuzzInverseRoot` in `crypto/group/portable`, ran for only 4½ minutes each, and found nothing.
+Two later targets, `FuzzRoots` in `crypto/group` and `FuzzInverseRoot` in `crypto/group/portable`, ran as long afterwards, and found nothing.

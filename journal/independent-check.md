@@ -44,7 +44,7 @@ second shuffle and one changed vote. Each was reported under the right promise.
 
 ## Runs
 
-Both runs on the cluster had these faults:
+All three runs on the cluster had these faults:
 
 - The leader killed, paused, wiped, rolled back, and killed again between the last call and the close.
 - Two issuers and an intake node down at once. A 2–3 split that also divided the issuers and intake nodes. One-way cuts.
@@ -54,12 +54,14 @@ Both runs on the cluster had these faults:
 
 The first also cut the power of every issuer and intake node during the poll. The second had ballots of two elements and 45 more kills
 and pauses at random. It cut all the replicas' power four times: twice in 4 s just after two had lost their data, between the last
-call and the close, and during the mix.
+call and the close, and during the mix. The third came after the last change to the code, with the first's faults and as many
+random ones as the second.
 
 | commit | voters | claim and cast requests | ballots saved | after the last call | broken promises |
 | --- | --- | --- | --- | --- | --- |
 | "Split the shared style sheet, and drop an unused encoder" | 524,130 | 3.3 million | 468,464 | 5,606 | none |
 | "Keep the time package out of the election's rules" | 524,729 | 3.1 million | 476,821 | 13,740 | none |
+| "Note the two fuzz targets that ran for less than ten minutes" | 522,749 | 3.1 million | 467,243 | 5,530 | none |
 
 The other voters had no valid ballot, or came too late on purpose. Four runs on one machine, at 100 voters a second and without
 partitions or power cuts, also passed. One of them had receipts that need four replicas.
@@ -72,13 +74,14 @@ partitions or power cuts, also passed. One of them had receipts that need four r
   about 2 s after it had a median of at most 0.4 s, against the usual 0.1 s.
 - **After a power cut on every replica, mixers may read nothing for 15 s.** In the second run the first mixer saw the close 9 s late, and
   15 s after the cut. That is the timeout on a read: its waiting requests to all five had died without a word. After the cut in the
-  mix, the mixers voted to move an honest one, since this election gave each only 15 s. It costs time and no promise, so it was left.
-  A mixers' deadline should be well above 15 s.
+  mix, the mixers voted to move an honest one, since this election gave each only 15 s. It cost time and no promise.
+  Parties and the checker now probe a quiet connection after 2 s, which a restarted machine answers with a reset. The third run had
+  no power cut at that moment, so it does not show the cure.
 
 ## What it does not show
 
 - The proofs of shuffle and decryption were checked by `hustings verify`, not again here. The plaintexts show that the mix changed
-  nothing. The judge paired one credential in 499 itself, and it draws no lots, which neither large run needed.
+  nothing. The judge paired one credential in 499 itself, and it draws no lots, which no large run needed.
 - Nobody lied: no cheating mixer, issuer or replica was run. The clocks agreed, and the roll did not change.
 - Readers sample, so they can miss what is wrong for under about 20 ms.
 - Voters used plain HTTP and shared connections, and none used the web page.
