@@ -1,7 +1,7 @@
 # The tuned arithmetic needs Go 1.27's SIMD intrinsics. The go command fetches
 # that toolchain by itself. A plain `go build` gives the portable arithmetic.
 TUNED := GOTOOLCHAIN=go1.27.3 GOEXPERIMENT=simd CGO_ENABLED=0
-STAMP = -X hustings/internal/node.version=$(shell git describe --tags --always --dirty --abbrev=12 2>/dev/null)
+STAMP = -X hustings/internal/server/node.version=$(shell git describe --tags --always --dirty --abbrev=12 2>/dev/null)
 GOLANGCI := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 WEB_PACKAGES := web/node_modules/.package-lock.json
 
@@ -17,7 +17,7 @@ test: build browser
 	$(TUNED) go test -timeout 60m ./...
 	CGO_ENABLED=0 go test ./internal/crypto/...
 	cd web && npm test
-	go test -C internal/record/tessera ./...
+	go test -C internal/protocol/record/tessera ./...
 
 # Fuzzes each target in turn, for FUZZTIME.
 fuzz:

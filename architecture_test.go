@@ -133,7 +133,7 @@ func reach(imports map[string][]string, dir string) []string {
 }
 
 func TestClientAndCheckerImportNoServer(t *testing.T) {
-	server := regexp.MustCompile(`^hustings/(web|internal/(board|issuer|intake|mixer|node|gate|trustee|party))\b|raft|prometheus`)
+	server := regexp.MustCompile(`^hustings/(web|internal/(party|server))\b|raft|prometheus`)
 	imports := product(t)
 	for _, dir := range []string{"voter", "audit"} {
 		all := reach(imports, dir)
@@ -147,7 +147,7 @@ func TestClientAndCheckerImportNoServer(t *testing.T) {
 }
 
 func TestRulesAndCryptographyDoNoIO(t *testing.T) {
-	pure := regexp.MustCompile(`^internal/(election|count|crypto)\b`)
+	pure := regexp.MustCompile(`^internal/(protocol/(election|count)|crypto)\b`)
 	outside := regexp.MustCompile(`^(os|net|syscall|time|log|io/fs|io/ioutil|path/filepath)\b`)
 	imports := product(t)
 	for dir := range imports {

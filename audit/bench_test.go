@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"hustings/audit"
-	"hustings/internal/count"
-	"hustings/internal/election"
-	"hustings/internal/electiontest"
+	"hustings/internal/protocol/count"
+	"hustings/internal/protocol/election"
+	"hustings/internal/testkit/electiontest"
 )
 
 var (

@@ -9,13 +9,13 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
-	"hustings/internal/count"
 	"hustings/internal/crypto/elgamal"
 	"hustings/internal/crypto/group"
 	"hustings/internal/crypto/schnorr"
-	"hustings/internal/election"
-	"hustings/internal/electiontest"
-	"hustings/internal/record"
+	"hustings/internal/protocol/count"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/testkit/electiontest"
 )
 
 // recordCase makes a record from a closed poll of five ballots and three mixers.
@@ -338,8 +338,8 @@ func runCasesOn(t *testing.T, config electiontest.Config, cases []recordCase) {
 
 func TestCheatsAreNamedAndTheResultStands(t *testing.T) { runCases(t, goodRecords) }
 
-func TestT1EveryJoinIsChecked(t *testing.T) { runCases(t, brokenJoins) }
+func TestEveryJoinIsChecked(t *testing.T) { runCases(t, brokenJoins) }
 
-func TestP5RogueKeysAreRefused(t *testing.T) { runCases(t, rogueKeys) }
+func TestRogueKeysAreRefused(t *testing.T) { runCases(t, rogueKeys) }
 
 func TestBadRecordsFailTheirCheck(t *testing.T) { runCases(t, badRecords) }

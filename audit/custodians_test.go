@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"hustings/internal/crypto/group"
-	"hustings/internal/election"
-	"hustings/internal/electiontest"
+	"hustings/internal/protocol/election"
+	"hustings/internal/testkit/electiontest"
 )
 
 // The cases below start from a closed poll of four mixers and three custodians,

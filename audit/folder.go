@@ -10,12 +10,12 @@ import (
 	"slices"
 	"sync"
 
-	"hustings/internal/chunk"
-	"hustings/internal/durable"
-	"hustings/internal/election"
-	"hustings/internal/engine"
-	"hustings/internal/parallel"
-	"hustings/internal/record"
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/verifier"
+	"hustings/internal/util/durable"
+	"hustings/internal/util/parallel"
 )
 
 // folder is a record on disk. It must hold the record's files and no others.
@@ -36,7 +36,7 @@ func openFolder(dir string, scratch *chunk.Store) (*folder, error) {
 		return nil, fmt.Errorf("%s is neither a folder nor an http or https URL", dir)
 	}
 	if _, err := os.Stat(filepath.Join(dir, record.ManifestFile)); err != nil {
-		return nil, engine.Failf(engine.CheckManifest, engine.ThePublisher, "%s is not a record: %v", dir, err)
+		return nil, verifier.Failf(verifier.CheckManifest, verifier.ThePublisher, "%s is not a record: %v", dir, err)
 	}
 	f := &folder{dir: dir, files: map[string]bool{}, scratch: scratch}
 	root := os.DirFS(dir)
@@ -46,7 +46,7 @@ func openFolder(dir string, scratch *chunk.Store) (*folder, error) {
 		}
 		if !entry.Type().IsRegular() { // Reading a pipe or a device might never end.
 			if info, err := fs.Stat(root, path); err != nil || !info.Mode().IsRegular() {
-				return engine.Failf(engine.CheckFiles, engine.ThePublisher, "%.200q is not a plain file", path)
+				return verifier.Failf(verifier.CheckFiles, verifier.ThePublisher, "%.200q is not a plain file", path)
 			}
 		}
 		f.files[path] = true
@@ -110,7 +110,7 @@ func (f *folder) checkFiles(ctx context.Context, size int64, notices []election.
 	}
 	if len(strays) > 0 {
 		first := slices.Min(slices.Collect(maps.Keys(strays)))
-		return engine.Failf(engine.CheckFiles, engine.ThePublisher, "the folder holds files that are no part of the record, %d in all, such as %.200q", len(strays), first)
+		return verifier.Failf(verifier.CheckFiles, verifier.ThePublisher, "the folder holds files that are no part of the record, %d in all, such as %.200q", len(strays), first)
 	}
 	return nil
 }
@@ -131,9 +131,9 @@ func (e *chunkError) finding(ctx context.Context, state *election.State, src chu
 		for _, b := range election.Blobs(n.Entry) {
 			if r, err := chunk.Open(ctx, src, b); b.Index == e.hash || err == nil && slices.Contains(r.Hashes, e.hash) {
 				author, _ := state.Election().Author(n.Entry)
-				return engine.Failf(engine.CheckChunk, engine.ThePublisher, "in the %s data of %s, %v", n.Entry.Kind(), author, e.err).At(n.Index)
+				return verifier.Failf(verifier.CheckChunk, verifier.ThePublisher, "in the %s data of %s, %v", n.Entry.Kind(), author, e.err).At(n.Index)
 			}
 		}
 	}
-	return engine.Failf(engine.CheckChunk, engine.ThePublisher, "%v", e.err)
+	return verifier.Failf(verifier.CheckChunk, verifier.ThePublisher, "%v", e.err)
 }

@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"hustings/audit"
-	"hustings/internal/election"
-	"hustings/internal/electiontest"
+	"hustings/internal/protocol/election"
+	"hustings/internal/testkit/electiontest"
 )
 
 // FuzzRecord overwrites and cuts any file of a good record.

@@ -8,9 +8,9 @@ import (
 	"testing"
 
 	"hustings/audit"
-	"hustings/internal/election"
-	"hustings/internal/electiontest"
-	"hustings/internal/record"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/testkit/electiontest"
 )
 
 // mirror is a web server whose copy of the record grows.
@@ -98,7 +98,7 @@ func TestFollowingChecksEachStepAsItLandsAndOutlivesItsServer(t *testing.T) {
 	wantResult(t, <-f.report, p)
 }
 
-func TestB1AFollowerKeepsProofOfAFork(t *testing.T) {
+func TestAFollowerKeepsProofOfAFork(t *testing.T) {
 	p := openPoll(t, electiontest.Config{}, 2)
 	other := p.Branch(t)
 	p.Vote(markings[0])

@@ -9,11 +9,11 @@ import (
 	"sync"
 	"time"
 
-	"hustings/internal/chunk"
-	"hustings/internal/election"
-	"hustings/internal/engine"
-	"hustings/internal/hedge"
-	"hustings/internal/record"
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/verifier"
+	"hustings/internal/util/hedge"
 )
 
 const (
@@ -85,7 +85,7 @@ func (r *remote) open(ctx context.Context, e *election.Election) (*record.Log, c
 
 // anticipate takes lists and entries straight from the mixers of a closed poll,
 // ahead of the log, until ctx ends. Nothing that it gets counts until it is logged.
-func (r *remote) anticipate(ctx context.Context, e *engine.Engine) {
+func (r *remote) anticipate(ctx context.Context, e *verifier.Verifier) {
 	status, _ := e.Status()
 	r.Prefetch(status.Input)
 	var wg sync.WaitGroup

@@ -8,18 +8,18 @@ import (
 	"io"
 	"strings"
 
-	"hustings/internal/count"
-	"hustings/internal/election"
-	"hustings/internal/engine"
-	"hustings/internal/record"
+	"hustings/internal/protocol/count"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/verifier"
 )
 
 // The types of a Report's parts.
 type (
 	// Finding is a check that failed, and who is at fault.
-	Finding = engine.Finding
+	Finding = verifier.Finding
 	// Link is one shuffle in the chain.
-	Link = engine.Link
+	Link = verifier.Link
 	// Election is a checked manifest.
 	Election = election.Election
 	// Result is the outcome of a whole election.
@@ -86,13 +86,13 @@ func (r *Report) describe(e *election.Election) {
 	r.Suite, r.Groups, r.Insecure = e.Suite, []string{e.Group.Name(), e.Blind.Name()}, e.Insecure()
 }
 
-func (r *Report) summarise(s election.Summary, c record.Checkpoint, status engine.Status) {
+func (r *Report) summarise(s election.Summary, c record.Checkpoint, status verifier.Status) {
 	r.Members, r.Struck, r.Reissues, r.Claims, r.Ballots = s.Members, s.Struck, s.Reissues, s.Claims, s.Ballots
 	r.UnusedCredentials, r.Deadline = s.Claims-s.Ballots, s.Deadline
 	r.Checkpoint, r.Phase, r.Chain, r.Rejected = string(c.Note), s.Phase, status.Chain, status.Rejected
 }
 
-func (r *Report) accept(c *engine.Count) {
+func (r *Report) accept(c *verifier.Count) {
 	r.Seed, r.Result, r.Tally, r.Margins = c.Seed, c.Result, c.Tally, map[string]Votes{}
 	for _, contest := range c.Result.Contests {
 		if margin, ok := contest.Margin(); ok {

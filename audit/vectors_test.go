@@ -12,9 +12,9 @@ import (
 	"strings"
 	"testing"
 
-	"hustings/internal/count"
-	"hustings/internal/election"
-	"hustings/internal/electiontest"
+	"hustings/internal/protocol/count"
+	"hustings/internal/protocol/election"
+	"hustings/internal/testkit/electiontest"
 )
 
 var update = flag.Bool("update", false, "make the test vectors afresh")

@@ -14,10 +14,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"hustings/internal/chunk"
-	"hustings/internal/election"
-	"hustings/internal/engine"
-	"hustings/internal/record"
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/verifier"
 )
 
 // Options says how to check a record. The zero value checks it as it stands.
@@ -110,18 +110,18 @@ func (c *checker) run(ctx context.Context, location string) (err error) {
 func (c *checker) loadManifest(ctx context.Context) (*election.Election, error) {
 	data, err := c.copy.manifest(ctx)
 	if err != nil {
-		return nil, engine.Failf(engine.CheckManifest, engine.ThePublisher, "cannot read the manifest: %v", err)
+		return nil, verifier.Failf(verifier.CheckManifest, verifier.ThePublisher, "cannot read the manifest: %v", err)
 	}
 	e, err := election.Load(data, true)
 	if err != nil {
-		return nil, engine.Failf(engine.CheckManifest, engine.ThePublisher, "%v", err)
+		return nil, verifier.Failf(verifier.CheckManifest, verifier.ThePublisher, "%v", err)
 	}
 	c.report.describe(e)
 	if c.Election != "" && e.CheckIdentity(c.Election) != nil {
-		return nil, engine.Failf(engine.CheckIdentity, engine.ThePublisher, "this is the record of election %s (fingerprint %s), not %.80q", e.ID, e.Fingerprint(), c.Election)
+		return nil, verifier.Failf(verifier.CheckIdentity, verifier.ThePublisher, "this is the record of election %s (fingerprint %s), not %.80q", e.ID, e.Fingerprint(), c.Election)
 	}
 	if e.Insecure() && !c.AllowInsecure {
-		return nil, engine.Failf(engine.CheckSuite, election.Party{Role: election.Officer}.String(), "%v; give --allow-insecure to check it anyway", election.ErrInsecure)
+		return nil, verifier.Failf(verifier.CheckSuite, election.Party{Role: election.Officer}.String(), "%v; give --allow-insecure to check it anyway", election.ErrInsecure)
 	}
 	return e, nil
 }
@@ -132,7 +132,7 @@ func (c *checker) reportFork(e *election.Election, fork *record.Fork) error {
 		return fmt.Errorf("the file is no proof of a fork: %w", err)
 	}
 	c.report.Fork = fork
-	return engine.Failf(engine.CheckFork, engine.JoinParties(signers), "%v, and these replicas signed both", fork)
+	return verifier.Failf(verifier.CheckFork, verifier.JoinParties(signers), "%v, and these replicas signed both", fork)
 }
 
 // checkRecord runs the checks from the checkpoint on.
@@ -142,11 +142,11 @@ func (c *checker) checkRecord(ctx context.Context, state *election.State) error 
 		return err
 	}
 	server, online := c.copy.(*remote)
-	config := engine.Config{State: state, Put: c.scratch.Put, Chunks: chunks, Scope: engine.ScopeAll, Progress: c.Progress}
+	config := verifier.Config{State: state, Put: c.scratch.Put, Chunks: chunks, Scope: verifier.ScopeAll, Progress: c.Progress}
 	if online && c.Follow {
 		config.Store = c.scratch
 	}
-	mix := engine.New(config)
+	mix := verifier.New(config)
 	working, stop := context.WithCancel(ctx)
 	defer stop()
 	g, working := errgroup.WithContext(working)
@@ -156,7 +156,7 @@ func (c *checker) checkRecord(ctx context.Context, state *election.State) error 
 	}
 
 	repeats := new(repeatFinder)
-	r := &engine.Reader{Log: log, Engine: mix, Observe: func(index int64, entry election.Entry) {
+	r := &verifier.Reader{Log: log, Verifier: mix, Observe: func(index int64, entry election.Entry) {
 		switch entry := entry.(type) {
 		case *election.Ballot:
 			repeats.add(index, entry.Ciphertext)
@@ -178,7 +178,7 @@ func (c *checker) checkRecord(ctx context.Context, state *election.State) error 
 		if err := c.readLog(working, r, online && c.Follow); err != nil {
 			return err
 		}
-		_, err := mix.Wait(working, func(s engine.Status) bool { return s.Settled })
+		_, err := mix.Wait(working, func(s verifier.Status) bool { return s.Settled })
 		return err
 	})
 	err := g.Wait()
@@ -218,7 +218,7 @@ func (c *checker) recall(e *election.Election, log *record.Log) error {
 	return nil
 }
 
-func (c *checker) readLog(ctx context.Context, r *engine.Reader, live bool) error {
+func (c *checker) readLog(ctx context.Context, r *verifier.Reader, live bool) error {
 	// A follower starts with Next, since a board that has just started has no checkpoint.
 	if live && c.Seen == nil {
 		return r.Follow(ctx)
@@ -227,9 +227,9 @@ func (c *checker) readLog(ctx context.Context, r *engine.Reader, live bool) erro
 	if _, forked := errors.AsType[*record.Fork](err); forked || ctx.Err() != nil {
 		return cmp.Or(err, ctx.Err())
 	} else if errors.Is(err, record.ErrBehind) {
-		return engine.Failf(engine.CheckFork, engine.ThePublisher, "%v", err)
+		return verifier.Failf(verifier.CheckFork, verifier.ThePublisher, "%v", err)
 	} else if err != nil {
-		return engine.Failf(engine.CheckCheckpoint, engine.ThePublisher, "%v", err)
+		return verifier.Failf(verifier.CheckCheckpoint, verifier.ThePublisher, "%v", err)
 	}
 	if err := r.Read(ctx, checkpoint); err != nil || !live {
 		return err
@@ -238,40 +238,40 @@ func (c *checker) readLog(ctx context.Context, r *engine.Reader, live bool) erro
 }
 
 // checkOutcome compares the end of the log with what a settled engine has found.
-func checkOutcome(state *election.State, s engine.Status) error {
+func checkOutcome(state *election.State, s verifier.Status) error {
 	summary := state.Summary()
 	if !s.Closed {
-		return engine.Failf(engine.CheckFinished, engine.TheBoard, "the record has no result: the election is in the phase %q", summary.Phase)
+		return verifier.Failf(verifier.CheckFinished, verifier.TheBoard, "the record has no result: the election is in the phase %q", summary.Phase)
 	}
 	if !s.Complete {
 		next := s.Order[len(s.Chain)]
-		return engine.Failf(engine.CheckChain, next.String(), "the chain of shuffles stops after %d of %d: it has no valid shuffle of %s%s",
+		return verifier.Failf(verifier.CheckChain, next.String(), "the chain of shuffles stops after %d of %d: it has no valid shuffle of %s%s",
 			len(s.Chain), len(s.Order), nameOfLast(s), lastRejection(s, next))
 	}
 	if s.Count == nil {
-		return engine.Failf(engine.CheckDecrypted, engine.JoinParties(s.Undecrypted), "there is no valid decryption of the last list%s", lastRejection(s, s.Undecrypted...))
+		return verifier.Failf(verifier.CheckDecrypted, verifier.JoinParties(s.Undecrypted), "there is no valid decryption of the last list%s", lastRejection(s, s.Undecrypted...))
 	}
 	if summary.Phase != election.Final {
-		return engine.Failf(engine.CheckFinished, engine.TheBoard, "the mix is complete, but the replicas have not signed a result")
+		return verifier.Failf(verifier.CheckFinished, verifier.TheBoard, "the mix is complete, but the replicas have not signed a result")
 	}
 	last := state.Notices(summary.Size - 1)[0]
 	switch result := last.Entry.(*election.Result); {
 	case result.List != s.Last.Index:
-		return engine.Failf(engine.CheckResult, engine.TheBoard, "the result is for another list than the chain's last").At(last.Index)
+		return verifier.Failf(verifier.CheckResult, verifier.TheBoard, "the result is for another list than the chain's last").At(last.Index)
 	case result.Count != s.Count.Result.Digest():
-		return engine.Failf(engine.CheckResult, engine.TheBoard, "the result is not the count of the decrypted ballots").At(last.Index)
+		return verifier.Failf(verifier.CheckResult, verifier.TheBoard, "the result is not the count of the decrypted ballots").At(last.Index)
 	}
 	return nil
 }
 
-func nameOfLast(s engine.Status) string {
+func nameOfLast(s verifier.Status) string {
 	if len(s.Chain) == 0 {
 		return "the ballots on the board"
 	}
 	return "the output of " + s.Chain[len(s.Chain)-1].Party.String()
 }
 
-func lastRejection(s engine.Status, parties ...election.Party) string {
+func lastRejection(s verifier.Status, parties ...election.Party) string {
 	for _, f := range slices.Backward(s.Rejected) {
 		if slices.ContainsFunc(parties, func(p election.Party) bool { return p.String() == f.Party }) {
 			return fmt.Sprintf(" (%v)", f)

@@ -16,12 +16,12 @@ import (
 	"testing"
 
 	"hustings/audit"
-	"hustings/internal/count"
 	"hustings/internal/crypto/elgamal"
 	"hustings/internal/crypto/group"
-	"hustings/internal/election"
-	"hustings/internal/electiontest"
-	"hustings/internal/record"
+	"hustings/internal/protocol/count"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/testkit/electiontest"
 )
 
 var everyByte = flag.Bool("every-byte", false, "change every byte of a record in turn, not a sample")
@@ -133,7 +133,7 @@ func TestDamageIsTracedToItsEntry(t *testing.T) {
 	}
 }
 
-func TestT3AnyNumberOfBallotsAndJunkPlaintexts(t *testing.T) {
+func TestAnyNumberOfBallotsAndJunkPlaintexts(t *testing.T) {
 	t.Parallel()
 	junk := []count.Payload{count.Payload(bytes.Repeat([]byte{0xff}, count.PayloadSize))}
 	for _, suite := range suites {
@@ -150,7 +150,7 @@ func TestT3AnyNumberOfBallotsAndJunkPlaintexts(t *testing.T) {
 	}
 }
 
-func TestT3APlaintextWithNoPayloadIsSpoiled(t *testing.T) {
+func TestAPlaintextWithNoPayloadIsSpoiled(t *testing.T) {
 	t.Parallel()
 	p := openPoll(t, electiontest.Config{}, 2)
 	v, r := p.NewVoters(1)[0], group.RandomScalar()
@@ -184,7 +184,7 @@ func TestWideBallotsAndListsOfManyChunks(t *testing.T) {
 	}
 }
 
-func TestP6TheTestSuiteIsRefusedAndGroupsAreNamed(t *testing.T) {
+func TestTheTestSuiteIsRefusedAndGroupsAreNamed(t *testing.T) {
 	t.Parallel()
 	for _, suite := range suites {
 		p := finishedPoll(t, electiontest.Config{Suite: suite, Mixers: 1}, 1)
@@ -224,7 +224,7 @@ func TestTheIdentityMustBeTheOneGiven(t *testing.T) {
 	}
 }
 
-func TestV1RepeatedRandomnessIsReported(t *testing.T) {
+func TestRepeatedRandomnessIsReported(t *testing.T) {
 	t.Parallel()
 	for _, suite := range suites {
 		p := openPoll(t, electiontest.Config{Suite: suite, Mixers: 1}, 3)
@@ -248,7 +248,7 @@ func TestV1RepeatedRandomnessIsReported(t *testing.T) {
 	}
 }
 
-func TestB1TwoConflictingCheckpointsProveAFork(t *testing.T) {
+func TestTwoConflictingCheckpointsProveAFork(t *testing.T) {
 	t.Parallel()
 	p := openPoll(t, electiontest.Config{Mixers: 1}, 2)
 	earlier, other := p.Files()[record.CheckpointFile], p.Branch(t)

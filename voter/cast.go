@@ -10,7 +10,7 @@ import (
 	"slices"
 
 	"hustings/internal/crypto/group"
-	"hustings/internal/election"
+	"hustings/internal/protocol/election"
 )
 
 // Encryption is a marking, encrypted and not yet bound to a credential. It holds

@@ -8,7 +8,7 @@ import (
 	"fmt"
 
 	"hustings/internal/crypto/group"
-	"hustings/internal/election"
+	"hustings/internal/protocol/election"
 )
 
 // MaxChallengeSize is above the size of the challenge for the widest ballot.

@@ -13,9 +13,9 @@ import (
 	"testing"
 	"time"
 
-	"hustings/internal/election"
-	"hustings/internal/record"
-	"hustings/internal/votertest"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/testkit/votertest"
 	"hustings/voter"
 )
 
@@ -35,7 +35,7 @@ func silent(_ http.ResponseWriter, r *http.Request, _ http.Handler) {
 }
 
 // Two issuers and two intake nodes, the ones asked first, misbehave in each way.
-func TestC4AndC6VoterIsServedDespiteLiars(t *testing.T) {
+func TestVoterIsServedDespiteLiars(t *testing.T) {
 	t.Parallel()
 	p := votertest.Start(t, election.Production).Open()
 	setup := newBooth(t, p)
@@ -140,7 +140,7 @@ func TestOneRefusalIsNeverReportedAsFact(t *testing.T) {
 	}
 }
 
-func TestC7RequestsCarryNothingButTheEntry(t *testing.T) {
+func TestRequestsCarryNothingButTheEntry(t *testing.T) {
 	t.Parallel()
 	b := newBooth(t, votertest.Start(t, election.TestSmall).Open())
 	var seen atomic.Int32

@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"hustings/internal/election"
-	"hustings/internal/record"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 )
 
 const fetchTimeout = 30 * time.Second

@@ -12,10 +12,10 @@ import (
 	"time"
 	"unicode"
 
-	"hustings/internal/election"
-	"hustings/internal/hedge"
-	"hustings/internal/record"
-	"hustings/internal/wait"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/util/hedge"
+	"hustings/internal/util/wait"
 )
 
 // AnyNode lets the client pick at random the node that it asks first.

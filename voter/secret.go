@@ -8,7 +8,7 @@ import (
 
 	"hustings/internal/crypto/group"
 	"hustings/internal/crypto/transcript"
-	"hustings/internal/election"
+	"hustings/internal/protocol/election"
 )
 
 // Secret gives a voter's credential key and blinding factor. It is fresh and

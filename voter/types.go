@@ -1,10 +1,10 @@
 package voter
 
 import (
-	"hustings/internal/count"
 	"hustings/internal/crypto/group"
-	"hustings/internal/election"
-	"hustings/internal/record"
+	"hustings/internal/protocol/count"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 )
 
 // The types that a voter shares with the other parties.

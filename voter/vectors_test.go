@@ -8,7 +8,7 @@ import (
 
 	"hustings/internal/crypto/blindsig"
 	"hustings/internal/crypto/group"
-	"hustings/internal/election"
+	"hustings/internal/protocol/election"
 )
 
 func TestSpecificationVectors(t *testing.T) {

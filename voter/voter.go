@@ -22,11 +22,11 @@ import (
 	"net/http"
 	"time"
 
-	"hustings/internal/batch"
 	"hustings/internal/crypto/blindsig"
 	"hustings/internal/crypto/elgamal"
-	"hustings/internal/election"
-	"hustings/internal/record"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/util/batch"
 )
 
 // Config says which election a Client votes in, and how it reaches the nodes.

@@ -10,12 +10,12 @@ import (
 	"testing"
 	"time"
 
-	"hustings/internal/count"
 	"hustings/internal/crypto/blindsig"
 	"hustings/internal/crypto/group"
-	"hustings/internal/election"
-	"hustings/internal/record"
-	"hustings/internal/votertest"
+	"hustings/internal/protocol/count"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/testkit/votertest"
 	"hustings/voter"
 )
 
@@ -153,7 +153,7 @@ func TestIneligibleVotersAreRefused(t *testing.T) {
 	}
 }
 
-func TestC1IssuersSignOneRequestForEachVoter(t *testing.T) {
+func TestIssuersSignOneRequestForEachVoter(t *testing.T) {
 	t.Parallel()
 	b := newBooth(t, votertest.Start(t, election.TestSmall).Open())
 	secrets := []voter.Secret{voter.NewSecret(), voter.NewSecret(), voter.NewSecret(), voter.NewSecret(), voter.NewSecret()}
@@ -175,7 +175,7 @@ func TestC1IssuersSignOneRequestForEachVoter(t *testing.T) {
 	}
 }
 
-func TestC5RestartedIssuersSignTheSameAndNothingElse(t *testing.T) {
+func TestRestartedIssuersSignTheSameAndNothingElse(t *testing.T) {
 	t.Parallel()
 	b := newBooth(t, votertest.Start(t, election.Production).Open())
 	codes := b.NextMember()
@@ -196,7 +196,7 @@ func TestC5RestartedIssuersSignTheSameAndNothingElse(t *testing.T) {
 	}
 }
 
-func TestP3CopiedBallotIsRefused(t *testing.T) {
+func TestCopiedBallotIsRefused(t *testing.T) {
 	t.Parallel()
 	b := newBooth(t, votertest.Start(t, election.Production).Open())
 	victim, thief := b.ballot(), b.credential()
@@ -209,7 +209,7 @@ func TestP3CopiedBallotIsRefused(t *testing.T) {
 	}
 }
 
-func TestP4RelatedCiphertextIsRefused(t *testing.T) {
+func TestRelatedCiphertextIsRefused(t *testing.T) {
 	t.Parallel()
 	b := newBooth(t, votertest.Start(t, election.Production).Open())
 	victim, thief := b.ballot(), b.credential()

@@ -15,10 +15,10 @@ import (
 	"time"
 
 	"hustings/internal/crypto/blindsig"
-	"hustings/internal/durable"
-	"hustings/internal/election"
-	"hustings/internal/record"
-	"hustings/internal/wait"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/util/durable"
+	"hustings/internal/util/wait"
 )
 
 // The files of a wallet.

@@ -14,9 +14,9 @@ import (
 	"strings"
 	"testing"
 
-	"hustings/internal/election"
-	"hustings/internal/electiontest"
-	"hustings/internal/votertest"
+	"hustings/internal/protocol/election"
+	"hustings/internal/testkit/electiontest"
+	"hustings/internal/testkit/votertest"
 	"hustings/voter"
 )
 
@@ -34,7 +34,7 @@ func interrupt(t *testing.T, b booth, role election.Role) context.Context {
 	return ctx
 }
 
-func TestV3VoteResumesAfterALostReply(t *testing.T) {
+func TestVoteResumesAfterALostReply(t *testing.T) {
 	t.Parallel()
 	b := newBooth(t, votertest.Start(t, election.TestSmall).Open())
 	dir, codes := t.TempDir(), b.NextMember()
@@ -91,7 +91,7 @@ func TestRecoveryCodeCarriesAVoteToAnotherDevice(t *testing.T) {
 	}
 }
 
-func TestC7AnEarlyClaimIsNotRepeatedAtTheCast(t *testing.T) {
+func TestAnEarlyClaimIsNotRepeatedAtTheCast(t *testing.T) {
 	t.Parallel()
 	b := newBooth(t, votertest.Start(t, election.TestSmall).Open())
 	dir, codes := t.TempDir(), b.NextMember()

@@ -9,7 +9,7 @@ import (
 
 	"hustings/internal/crypto/elgamal"
 	"hustings/internal/crypto/shuffle"
-	"hustings/internal/mixbench"
+	"hustings/internal/rehearsal/mixbench"
 )
 
 func init() { register(newBenchCommand) }

@@ -5,10 +5,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hustings/internal/board"
-	"hustings/internal/election"
-	"hustings/internal/node"
-	"hustings/internal/record"
+	"hustings/internal/party/board"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
 	"hustings/web"
 )
 

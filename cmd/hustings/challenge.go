@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hustings/internal/booth"
-	"hustings/internal/record"
+	"hustings/cmd/hustings/prompt"
+	"hustings/internal/protocol/record"
 	"hustings/voter"
 )
 
@@ -55,7 +55,7 @@ on that device.`,
 				return printJSON(cmd, map[string]any{"fingerprint": fingerprint, "marks": byContest})
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "The encryption with the fingerprint %s holds these marks.\n\n", fingerprint)
-			booth.PrintMarks(cmd.OutOrStdout(), e, marks)
+			prompt.PrintMarks(cmd.OutOrStdout(), e, marks)
 			return nil
 		},
 	}

@@ -9,7 +9,7 @@ import (
 
 	"hustings/audit"
 	"hustings/internal/club"
-	"hustings/internal/officer"
+	"hustings/internal/party/officer"
 )
 
 func init() { register(newClubCommand) }

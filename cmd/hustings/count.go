@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hustings/internal/count"
+	"hustings/internal/protocol/count"
 )
 
 func init() { register(newCountCommand) }

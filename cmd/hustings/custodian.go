@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hustings/internal/custodian"
-	"hustings/internal/election"
-	"hustings/internal/node"
+	"hustings/internal/party/custodian"
+	"hustings/internal/protocol/election"
+	"hustings/internal/server/node"
 )
 
 func init() { register(newCustodianCommand) }

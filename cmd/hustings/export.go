@@ -9,11 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hustings/internal/board"
-	"hustings/internal/chunk"
-	"hustings/internal/durable"
-	"hustings/internal/election"
-	"hustings/internal/record"
+	"hustings/internal/party/board"
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/util/durable"
 )
 
 func init() { register(newExportCommand) }

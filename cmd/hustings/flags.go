@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hustings/internal/election"
-	"hustings/internal/node"
+	"hustings/internal/protocol/election"
+	"hustings/internal/server/node"
 )
 
 // insecureFlag adds the flag without which test-small is refused.

@@ -15,9 +15,9 @@ import (
 	"testing"
 	"time"
 
-	"hustings/internal/election"
-	"hustings/internal/electiontest"
-	"hustings/internal/record"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/testkit/electiontest"
 )
 
 func noError(t *testing.T, err error) {

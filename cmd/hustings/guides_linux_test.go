@@ -14,8 +14,8 @@ import (
 	"testing"
 	"time"
 
-	"hustings/internal/record"
-	"hustings/internal/registrar/smtptest"
+	"hustings/internal/party/registrar/smtptest"
+	"hustings/internal/protocol/record"
 	"hustings/voter"
 )
 

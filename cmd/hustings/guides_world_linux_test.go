@@ -19,8 +19,8 @@ import (
 	"testing"
 	"time"
 
-	"hustings/internal/hedge"
-	"hustings/internal/node/selfsigned"
+	"hustings/internal/server/node/selfsigned"
+	"hustings/internal/util/hedge"
 )
 
 // Each machine in the guides gets a loopback address of its own, so ports can be fixed.

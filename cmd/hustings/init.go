@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hustings/internal/node"
-	"hustings/internal/officer"
-	"hustings/internal/party"
+	"hustings/internal/party/officer"
+	"hustings/internal/server/node"
+	"hustings/internal/server/partykey"
 )
 
 func init() { register(newInitCommand, newPreviewCommand, newFingerprintCommand) }
@@ -97,7 +97,7 @@ func newFingerprintCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			key, err := party.Load(files.KeyDir)
+			key, err := partykey.Load(files.KeyDir)
 			switch {
 			case errors.Is(err, fs.ErrNotExist) && !cmd.Flags().Changed("keys"):
 				fmt.Fprintf(cmd.ErrOrStderr(), "%s. There is no key folder here, so no party's key was looked for.\n", e.Title)

@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"hustings/internal/election"
-	"hustings/internal/intake"
+	"hustings/internal/party/intake"
+	"hustings/internal/protocol/election"
 )
 
 func init() { register(newIntakeCommand) }

@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"hustings/internal/election"
-	"hustings/internal/issuer"
+	"hustings/internal/party/issuer"
+	"hustings/internal/protocol/election"
 )
 
 func init() { register(newIssuerCommand) }

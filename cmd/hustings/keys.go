@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hustings/internal/durable"
-	"hustings/internal/election"
-	"hustings/internal/officer"
-	"hustings/internal/party"
+	"hustings/internal/party/officer"
+	"hustings/internal/protocol/election"
+	"hustings/internal/server/partykey"
+	"hustings/internal/util/durable"
 )
 
 func init() { register(newKeysCommand) }
@@ -30,7 +30,7 @@ func newKeysCommand() *cobra.Command {
 }
 
 // cardCommand completes a command that writes the card of the key that get returns.
-func cardCommand(cmd *cobra.Command, get func() (*party.Key, error), keep func(*party.Key) error) *cobra.Command {
+func cardCommand(cmd *cobra.Command, get func() (*partykey.Key, error), keep func(*partykey.Key) error) *cobra.Command {
 	var card officer.Card
 	flags := cmd.Flags()
 	flags.StringVar((*string)(&card.Role), "role", "", fmt.Sprintf("the party's `role`: one of %v", election.Roles))
@@ -80,16 +80,16 @@ func newKeysCreateCommand(dir *string) *cobra.Command {
 	}
 	name := cmd.Flags().String("name", "", "the `name` by which members know this party")
 	require(cmd, "name")
-	return cardCommand(cmd, func() (*party.Key, error) { return party.Generate(*name), nil }, func(key *party.Key) error {
+	return cardCommand(cmd, func() (*partykey.Key, error) { return partykey.Generate(*name), nil }, func(key *partykey.Key) error {
 		if err := saveKey(key, *dir); err != nil {
 			return err
 		}
-		fmt.Fprintf(cmd.ErrOrStderr(), "The secret key is %s. Back it up now with 'hustings keys backup'.\n", filepath.Join(*dir, party.KeyFile))
+		fmt.Fprintf(cmd.ErrOrStderr(), "The secret key is %s. Back it up now with 'hustings keys backup'.\n", filepath.Join(*dir, partykey.KeyFile))
 		return nil
 	})
 }
 
-func saveKey(key *party.Key, dir string) error {
+func saveKey(key *partykey.Key, dir string) error {
 	err := key.Save(dir)
 	if errors.Is(err, fs.ErrExist) {
 		return withHint(fmt.Errorf("%s holds a key already, and none is ever replaced", dir), "each role needs a folder of its own: name one with --keys")
@@ -99,7 +99,7 @@ func saveKey(key *party.Key, dir string) error {
 
 func newKeysCardCommand(dir *string) *cobra.Command {
 	cmd := &cobra.Command{Use: "card --role ROLE", Short: "Write the public card again, as with new addresses"}
-	return cardCommand(cmd, func() (*party.Key, error) { return party.Load(*dir) }, func(*party.Key) error { return nil })
+	return cardCommand(cmd, func() (*partykey.Key, error) { return partykey.Load(*dir) }, func(*partykey.Key) error { return nil })
 }
 
 func newKeysBackupCommand(dir *string) *cobra.Command {
@@ -111,7 +111,7 @@ func newKeysBackupCommand(dir *string) *cobra.Command {
 			"FILE is a short text in the age format. Keep it off this machine, apart from its passphrase.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			key, err := party.Load(*dir)
+			key, err := partykey.Load(*dir)
 			if err != nil {
 				return err
 			}
@@ -141,7 +141,7 @@ func newKeysRestoreCommand(dir *string) *cobra.Command {
 		Short: "Restore the key from a backup, into a new key folder",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			key, err := party.ReadBackup(args[0], *dir, secret.reader(cmd))
+			key, err := partykey.ReadBackup(args[0], *dir, secret.reader(cmd))
 			if err != nil {
 				return err
 			}

@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"hustings/internal/record"
+	"hustings/internal/protocol/record"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"

@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hustings/internal/election"
-	"hustings/internal/mixer"
-	"hustings/internal/node"
-	"hustings/internal/party"
+	"hustings/internal/party/mixer"
+	"hustings/internal/protocol/election"
+	"hustings/internal/server/node"
+	"hustings/internal/server/partykey"
 )
 
 func init() { register(newMixerCommand) }
@@ -36,11 +36,11 @@ func newShowBackupCommand() *cobra.Command {
 	}
 	partyFlags(cmd, &files)
 	secret.addFlag(cmd)
-	cmd.Flags().StringVar(&backup, "backup", "", "the `file` from 'hustings keys backup', or a folder with a copy of "+party.KeyFile)
+	cmd.Flags().StringVar(&backup, "backup", "", "the `file` from 'hustings keys backup', or a folder with a copy of "+partykey.KeyFile)
 	require(cmd, "backup")
 	wait := waitFlag(cmd, time.Minute)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		key, err := party.ReadBackup(backup, files.KeyDir, secret.reader(cmd))
+		key, err := partykey.ReadBackup(backup, files.KeyDir, secret.reader(cmd))
 		if err != nil {
 			return err
 		}
@@ -80,7 +80,7 @@ func newEraseCommand() *cobra.Command {
 			return err
 		}
 		fmt.Fprintf(cmd.ErrOrStderr(), "The secrets of %s are erased from this machine.\n"+
-			"Now destroy every backup of %s: while one exists, the key does too.\n", id.Self, party.KeyFile)
+			"Now destroy every backup of %s: while one exists, the key does too.\n", id.Self, partykey.KeyFile)
 		return nil
 	})
 }

@@ -9,11 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hustings/internal/durable"
-	"hustings/internal/election"
-	"hustings/internal/node"
-	"hustings/internal/officer"
-	"hustings/internal/party"
+	"hustings/internal/party/officer"
+	"hustings/internal/protocol/election"
+	"hustings/internal/server/node"
+	"hustings/internal/server/partykey"
+	"hustings/internal/util/durable"
 	"hustings/web"
 )
 
@@ -50,7 +50,7 @@ func newManifestCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			key, err := party.Load(files.KeyDir)
+			key, err := partykey.Load(files.KeyDir)
 			if err != nil {
 				return err
 			}

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hustings/internal/durable"
+	"hustings/internal/util/durable"
 	"hustings/web"
 )
 

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"hustings/internal/record"
+	"hustings/internal/protocol/record"
 )
 
 // maxSecretSize bounds a file that holds a passphrase or a password.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hustings/internal/durable"
-	"hustings/internal/record"
+	"hustings/internal/protocol/record"
+	"hustings/internal/util/durable"
 	"hustings/voter"
 )
 

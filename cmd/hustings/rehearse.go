@@ -11,13 +11,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hustings/internal/election"
-	"hustings/internal/node"
-	"hustings/internal/record"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 	"hustings/internal/rehearsal"
 	"hustings/internal/rehearsal/puppet"
 	"hustings/internal/rehearsal/report"
 	"hustings/internal/rehearsal/workload"
+	"hustings/internal/server/node"
 )
 
 func init() { register(newRehearseCommand) }

@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"hustings/audit"
-	"hustings/internal/node"
-	"hustings/internal/officer/results"
+	"hustings/internal/party/officer/results"
+	"hustings/internal/server/node"
 )
 
 func init() { register(newResultsCommand) }

@@ -14,11 +14,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hustings/internal/election"
-	"hustings/internal/node"
-	"hustings/internal/registrar"
-	"hustings/internal/registrar/members"
-	"hustings/internal/sheet"
+	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/members"
+	"hustings/internal/protocol/election"
+	"hustings/internal/server/node"
+	"hustings/internal/util/sheet"
 )
 
 func init() { register(newRollCommand) }

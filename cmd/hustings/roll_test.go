@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"hustings/internal/election"
-	"hustings/internal/registrar/smtptest"
-	"hustings/internal/votertest"
+	"hustings/internal/party/registrar/smtptest"
+	"hustings/internal/protocol/election"
+	"hustings/internal/testkit/votertest"
 )
 
 func TestRollCommands(t *testing.T) {

@@ -10,11 +10,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hustings/internal/node"
-	"hustings/internal/record"
-	"hustings/internal/registrar"
-	"hustings/internal/registrar/letter"
-	"hustings/internal/registrar/mailer"
+	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/letter"
+	"hustings/internal/party/registrar/mailer"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
 )
 
 // smtpPasswordVariable holds the mail password. No flag does, since other users can see flags.

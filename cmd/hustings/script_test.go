@@ -8,9 +8,9 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"hustings/internal/count"
-	"hustings/internal/election"
-	"hustings/internal/electiontest"
+	"hustings/internal/protocol/count"
+	"hustings/internal/protocol/election"
+	"hustings/internal/testkit/electiontest"
 )
 
 func TestMain(m *testing.M) {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hustings/internal/election"
-	"hustings/internal/record"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 )
 
 func init() { register(newStatusCommand) }

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"hustings/audit"
-	"hustings/internal/election"
-	"hustings/internal/record"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 )
 
 func init() { register(newVerifyCommand) }

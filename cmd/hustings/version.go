@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"hustings/internal/crypto/group"
-	"hustings/internal/election"
-	"hustings/internal/node"
+	"hustings/internal/protocol/election"
+	"hustings/internal/server/node"
 	"hustings/web"
 )
 

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hustings/internal/booth"
-	"hustings/internal/election"
+	"hustings/cmd/hustings/prompt"
+	"hustings/internal/protocol/election"
 	"hustings/voter"
 )
 
@@ -68,7 +68,7 @@ func (o *voteOptions) run(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	b := booth.New(cmd.Context(), e, cmd.InOrStdin(), cmd.ErrOrStderr())
+	b := prompt.New(cmd.Context(), e, cmd.InOrStdin(), cmd.ErrOrStderr())
 	codes, err := b.Codes(o.codes)
 	if err != nil {
 		return err
@@ -89,7 +89,7 @@ func (o *voteOptions) run(cmd *cobra.Command) error {
 	return o.cast(cmd, b, client, wallet)
 }
 
-func (o *voteOptions) cast(cmd *cobra.Command, b *booth.Booth, client *voter.Client, wallet *voter.Wallet) error {
+func (o *voteOptions) cast(cmd *cobra.Command, b *prompt.Booth, client *voter.Client, wallet *voter.Wallet) error {
 	e := client.Election()
 	marks, err := b.Marks(o.marks)
 	if err != nil {
@@ -142,7 +142,7 @@ func (o *voteOptions) openWallet(ctx context.Context, client *voter.Client, code
 	return wallet, wallet.Restore(ctx, secret)
 }
 
-func (o *voteOptions) claim(cmd *cobra.Command, b *booth.Booth, e *voter.Election, wallet *voter.Wallet) error {
+func (o *voteOptions) claim(cmd *cobra.Command, b *prompt.Booth, e *voter.Election, wallet *voter.Wallet) error {
 	secret, err := wallet.Secret()
 	if err != nil {
 		return err

@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hustings/internal/election"
-	"hustings/internal/votertest"
+	"hustings/internal/protocol/election"
+	"hustings/internal/testkit/votertest"
 )
 
 // terminal is one member at the command line of one device.

@@ -25,19 +25,19 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"hustings/audit"
-	"hustings/internal/board"
-	"hustings/internal/durable"
-	"hustings/internal/election"
-	"hustings/internal/intake"
-	"hustings/internal/issuer"
-	"hustings/internal/mixer"
-	"hustings/internal/node"
-	"hustings/internal/officer"
-	"hustings/internal/party"
-	"hustings/internal/record"
-	"hustings/internal/registrar/letter"
-	"hustings/internal/registrar/mailer"
-	"hustings/internal/registrar/members"
+	"hustings/internal/party/board"
+	"hustings/internal/party/intake"
+	"hustings/internal/party/issuer"
+	"hustings/internal/party/mixer"
+	"hustings/internal/party/officer"
+	"hustings/internal/party/registrar/letter"
+	"hustings/internal/party/registrar/mailer"
+	"hustings/internal/party/registrar/members"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
+	"hustings/internal/server/partykey"
+	"hustings/internal/util/durable"
 )
 
 // Trust is what a club gives up by holding every key on one machine.
@@ -80,13 +80,13 @@ var (
 type club struct {
 	Config
 	e    *election.Election
-	keys map[election.Role]*party.Key
+	keys map[election.Role]*partykey.Key
 	ids  map[election.Role]*node.Identity
 }
 
 // Run holds the election, and then serves its result until ctx ends.
 func Run(ctx context.Context, config Config) error {
-	c := &club{Config: config, keys: map[election.Role]*party.Key{}, ids: map[election.Role]*node.Identity{}}
+	c := &club{Config: config, keys: map[election.Role]*partykey.Key{}, ids: map[election.Role]*node.Identity{}}
 	if err := c.load(); err != nil {
 		return err
 	}
@@ -136,7 +136,7 @@ func (c *club) load() (err error) {
 		return err
 	}
 	for _, role := range roles {
-		if c.keys[role], err = party.Load(c.keyDir(role)); err != nil {
+		if c.keys[role], err = partykey.Load(c.keyDir(role)); err != nil {
 			return err
 		}
 	}
@@ -156,8 +156,8 @@ func (c *club) create(manifest string) error {
 	var cards []officer.Card
 	for _, role := range roles {
 		// A start that stopped halfway may have left some keys.
-		if c.keys[role], err = party.Load(c.keyDir(role)); errors.Is(err, fs.ErrNotExist) {
-			c.keys[role] = party.Generate("The club's " + string(role))
+		if c.keys[role], err = partykey.Load(c.keyDir(role)); errors.Is(err, fs.ErrNotExist) {
+			c.keys[role] = partykey.Generate("The club's " + string(role))
 		} else if err != nil {
 			return err
 		}

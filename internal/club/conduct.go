@@ -10,17 +10,17 @@ import (
 	"time"
 
 	"hustings/audit"
-	"hustings/internal/board"
-	"hustings/internal/durable"
-	"hustings/internal/election"
-	"hustings/internal/hedge"
-	"hustings/internal/mixer"
-	"hustings/internal/node"
-	"hustings/internal/officer"
-	"hustings/internal/party"
-	"hustings/internal/record"
-	"hustings/internal/registrar"
-	"hustings/internal/wait"
+	"hustings/internal/party/board"
+	"hustings/internal/party/mixer"
+	"hustings/internal/party/officer"
+	"hustings/internal/party/registrar"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
+	"hustings/internal/server/partykey"
+	"hustings/internal/util/durable"
+	"hustings/internal/util/hedge"
+	"hustings/internal/util/wait"
 )
 
 // mailRetry is the wait before a mailing that failed is tried again.
@@ -74,14 +74,14 @@ func (c *club) backUp(ctx context.Context) error {
 		if err := durable.MkdirAll(dir, 0o700); err != nil {
 			return err
 		}
-		if err := durable.WriteFile(filepath.Join(dir, party.KeyFile), key.Bytes(), 0o600); err != nil {
+		if err := durable.WriteFile(filepath.Join(dir, partykey.KeyFile), key.Bytes(), 0o600); err != nil {
 			return err
 		}
 	}
 	if err := durable.WriteFile(filepath.Join(folder, "manifest.json"), c.e.Bytes, 0o600); err != nil {
 		return err
 	}
-	key, err := party.ReadBackup(filepath.Join(folder, "keys", string(election.Mixer)), c.keyDir(election.Mixer),
+	key, err := partykey.ReadBackup(filepath.Join(folder, "keys", string(election.Mixer)), c.keyDir(election.Mixer),
 		func() (string, error) { return "", errors.New("it has changed since it was written") })
 	if err != nil {
 		return err

@@ -5,8 +5,8 @@ import (
 	"crypto/x509"
 	"os"
 
-	"hustings/internal/durable"
-	"hustings/internal/node/selfsigned"
+	"hustings/internal/server/node/selfsigned"
+	"hustings/internal/util/durable"
 )
 
 // writeCertificate stores one self-signed certificate for all the machines,

@@ -13,14 +13,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"hustings/internal/election"
-	"hustings/internal/mixer"
-	"hustings/internal/node"
-	"hustings/internal/record"
-	"hustings/internal/registrar"
+	"hustings/internal/party/mixer"
+	"hustings/internal/party/registrar"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 	"hustings/internal/rehearsal/cue"
 	"hustings/internal/rehearsal/report"
 	"hustings/internal/rehearsal/workload"
+	"hustings/internal/server/node"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"hustings/internal/count"
-	"hustings/internal/election"
+	"hustings/internal/protocol/count"
+	"hustings/internal/protocol/election"
 	"hustings/internal/rehearsal/report"
 	"hustings/internal/rehearsal/workload"
 )

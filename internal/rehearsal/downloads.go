@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"hustings/internal/election"
-	"hustings/internal/record"
-	"hustings/internal/wait"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/util/wait"
 )
 
 // download runs the machine's share of the readers who fetch the whole log over

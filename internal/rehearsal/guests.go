@@ -4,10 +4,10 @@ import (
 	"context"
 	"fmt"
 
-	"hustings/internal/election"
-	"hustings/internal/party"
-	"hustings/internal/record"
-	"hustings/internal/registrar"
+	"hustings/internal/party/registrar"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/partykey"
 	"hustings/web"
 )
 
@@ -81,7 +81,7 @@ func (c *conductor) pause(ctx context.Context, moment Moment) error {
 func (p *Plan) registrarCodes() ([]registrar.Codes, error) {
 	all := make([]registrar.Codes, len(p.election.Registrars))
 	for i := range all {
-		key, err := party.Load(p.keyDir(election.Party{Role: election.Registrar, Index: i}))
+		key, err := partykey.Load(p.keyDir(election.Party{Role: election.Registrar, Index: i}))
 		if err != nil {
 			return nil, err
 		}

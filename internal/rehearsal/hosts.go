@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"hustings/internal/election"
+	"hustings/internal/protocol/election"
 	"hustings/internal/rehearsal/workload"
 )
 

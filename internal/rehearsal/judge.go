@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"hustings/audit"
-	"hustings/internal/board"
-	"hustings/internal/election"
-	"hustings/internal/record"
+	"hustings/internal/party/board"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 	"hustings/internal/rehearsal/fault"
 	"hustings/internal/rehearsal/history"
 	"hustings/internal/rehearsal/host"

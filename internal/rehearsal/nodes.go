@@ -13,13 +13,13 @@ import (
 	"strings"
 	"sync"
 
-	"hustings/internal/durable"
-	"hustings/internal/election"
-	"hustings/internal/node"
-	"hustings/internal/record"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 	"hustings/internal/rehearsal/fault"
 	"hustings/internal/rehearsal/host"
 	"hustings/internal/rehearsal/workload"
+	"hustings/internal/server/node"
+	"hustings/internal/util/durable"
 )
 
 // PuppetCommand is the subcommand of "hustings rehearse" that runs a mixer

@@ -6,12 +6,12 @@ import (
 	"sync"
 	"time"
 
-	"hustings/internal/chunk"
-	"hustings/internal/election"
-	"hustings/internal/hedge"
-	"hustings/internal/record"
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 	"hustings/internal/rehearsal/fault"
-	"hustings/internal/wait"
+	"hustings/internal/util/hedge"
+	"hustings/internal/util/wait"
 )
 
 const (

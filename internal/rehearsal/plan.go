@@ -14,13 +14,13 @@ import (
 	"strings"
 	"time"
 
-	"hustings/internal/count"
-	"hustings/internal/durable"
-	"hustings/internal/election"
-	"hustings/internal/node"
-	"hustings/internal/party"
-	"hustings/internal/record"
+	"hustings/internal/protocol/count"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 	"hustings/internal/rehearsal/workload"
+	"hustings/internal/server/node"
+	"hustings/internal/server/partykey"
+	"hustings/internal/util/durable"
 	"hustings/web"
 )
 
@@ -93,7 +93,7 @@ func Prepare(dir string, w *workload.Workload, machines Machines, s Settings, ne
 	s.Quorum = cmp.Or(s.Quorum, election.Majority(machines.counts()[election.Board]))
 
 	p := &Plan{Version: planVersion, Settings: s, Machines: machines, Token: rand.Text(), dir: dir, workload: w}
-	keys := map[election.Party]*party.Key{}
+	keys := map[election.Party]*partykey.Key{}
 	if p.election, err = election.New(p.manifest(keys)); err != nil {
 		return nil, err
 	}
@@ -125,11 +125,11 @@ func PortsFrom(port int) func() (int, error) {
 }
 
 // manifest describes the workload's election, and puts each party's new key in keys.
-func (p *Plan) manifest(keys map[election.Party]*party.Key) election.Manifest {
+func (p *Plan) manifest(keys map[election.Party]*partykey.Key) election.Manifest {
 	cards := func(role election.Role, n int) (cards []election.Card) {
 		for i := range min(n, election.MaxParties+1) {
 			who := election.Party{Role: role, Index: i}
-			keys[who] = party.Generate(who.String())
+			keys[who] = partykey.Generate(who.String())
 			cards = append(cards, keys[who].Card())
 		}
 		return cards

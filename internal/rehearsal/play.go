@@ -18,7 +18,7 @@ import (
 	"hustings/internal/rehearsal/host"
 	"hustings/internal/rehearsal/report"
 	"hustings/internal/rehearsal/workload"
-	"hustings/internal/wait"
+	"hustings/internal/util/wait"
 )
 
 // The cues. The package comment gives their order.

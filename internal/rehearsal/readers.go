@@ -10,12 +10,12 @@ import (
 	"sync"
 	"time"
 
-	"hustings/internal/chunk"
-	"hustings/internal/count"
-	"hustings/internal/election"
-	"hustings/internal/record"
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/count"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 	"hustings/internal/rehearsal/history"
-	"hustings/internal/wait"
+	"hustings/internal/util/wait"
 )
 
 const (

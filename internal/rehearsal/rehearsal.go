@@ -22,7 +22,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"hustings/internal/election"
+	"hustings/internal/protocol/election"
 	"hustings/internal/rehearsal/host"
 	"hustings/internal/rehearsal/report"
 	"hustings/internal/rehearsal/workload"

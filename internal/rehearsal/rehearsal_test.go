@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"hustings/audit"
-	"hustings/internal/election"
+	"hustings/internal/protocol/election"
 	"hustings/internal/rehearsal/report"
 	"hustings/internal/rehearsal/workload"
 )
@@ -87,7 +87,7 @@ func requirePass(t *testing.T, r *report.Report, o Options) {
 	}
 }
 
-func TestT3ShortListsEndCleanlyThroughFaults(t *testing.T) {
+func TestShortListsEndCleanlyThroughFaults(t *testing.T) {
 	t.Parallel()
 	for ballots := range 3 {
 		t.Run(fmt.Sprint(ballots), func(t *testing.T) {
@@ -119,7 +119,7 @@ func TestEveryBehaviourThroughEveryFault(t *testing.T) {
 		workload.Standard, testSuite, newOptions(t))
 }
 
-func TestC4EveryVoterIsServedWithTwoIssuersDown(t *testing.T) {
+func TestEveryVoterIsServedWithTwoIssuersDown(t *testing.T) {
 	t.Parallel()
 	// The issuers that most voters ask first stay down until long after the run.
 	w := newWorkload(t, 400, 1, `"intake_zipf": 2`)

@@ -7,9 +7,9 @@ import (
 	"path/filepath"
 	"slices"
 
-	"hustings/internal/hedge"
 	"hustings/internal/rehearsal/crowd"
 	"hustings/internal/rehearsal/history"
+	"hustings/internal/util/hedge"
 	"hustings/voter"
 )
 

@@ -159,7 +159,7 @@ func TestEmptyBatches(t *testing.T) {
 
 // Issuers sign one request for each voter, which the issuer package tests. Here:
 // shares on other requests, or too few, make no further credential.
-func TestC1SharesDoNotPool(t *testing.T) {
+func TestSharesDoNotPool(t *testing.T) {
 	eachSuite(t, func(t *testing.T, is *issuers) {
 		_, answers := is.answers(t, 3)
 		extra := is.Blind(is.election, label("a fourth credential"), label("its secret"))
@@ -169,7 +169,7 @@ func TestC1SharesDoNotPool(t *testing.T) {
 	})
 }
 
-func TestC2CancellingSignaturesAreRefused(t *testing.T) {
+func TestCancellingSignaturesAreRefused(t *testing.T) {
 	eachSuite(t, func(t *testing.T, is *issuers) {
 		messages, sigs := is.issue(t, 50)
 		sigs[7] = shift(t, is.Suite, sigs[7], 1, sigs[0])
@@ -233,7 +233,7 @@ func unreduced(good [pointSize]byte) (bad [pointSize]byte, ok bool) {
 	return bad, x.BitLen() <= 381
 }
 
-func TestC3ASignatureHasOneEncoding(t *testing.T) {
+func TestASignatureHasOneEncoding(t *testing.T) {
 	is := newIssuers(t, BLS12381())
 	messages, good := is.issue(t, 60)
 	for name, bad := range badSpellings(t, good[5]) {
@@ -256,7 +256,7 @@ func TestC3ASignatureHasOneEncoding(t *testing.T) {
 	wantRefused(t, is.VerifyBatch(messages, sigs), respelled...)
 }
 
-func TestP8BadPointsAreRefused(t *testing.T) {
+func TestBadPointsAreRefused(t *testing.T) {
 	is := newIssuers(t, BLS12381())
 	_, answers := is.answers(t, 1)
 	request, good := answers[0].Request, answers[0].Shares[1]
@@ -280,7 +280,7 @@ func TestP8BadPointsAreRefused(t *testing.T) {
 	}
 }
 
-func TestP8BadKeysAreRefused(t *testing.T) {
+func TestBadKeysAreRefused(t *testing.T) {
 	eachSuite(t, func(t *testing.T, is *issuers) {
 		var u bls.E2
 		u.A0.SetUint64(5)
@@ -302,7 +302,7 @@ func TestP8BadKeysAreRefused(t *testing.T) {
 	})
 }
 
-func TestC6IssuerCannotTagAVoter(t *testing.T) {
+func TestIssuerCannotTagAVoter(t *testing.T) {
 	eachSuite(t, func(t *testing.T, is *issuers) {
 		_, answers := is.answers(t, 3)
 		tagged := answers[1]
@@ -320,7 +320,7 @@ func TestC6IssuerCannotTagAVoter(t *testing.T) {
 	})
 }
 
-func TestC6CredentialOfAnotherElectionIsRefused(t *testing.T) {
+func TestCredentialOfAnotherElectionIsRefused(t *testing.T) {
 	eachSuite(t, func(t *testing.T, is *issuers) {
 		messages, sigs := is.issue(t, 2)
 		other, err := is.NewVerifier(label("another election"), is.joint)

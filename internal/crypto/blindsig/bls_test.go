@@ -131,7 +131,7 @@ func TestWeighMatchesPlain(t *testing.T) {
 }
 
 // With one sum for the whole batch, a point of order 3 would pass one time in three.
-func TestP8TorsionNeverPassesABatch(t *testing.T) {
+func TestTorsionNeverPassesABatch(t *testing.T) {
 	for _, order := range []int64{3, 11} {
 		small := torsion(t, order)
 		points := somePoints(60)

@@ -103,7 +103,7 @@ func TestBallotKeyEscrow(t *testing.T) {
 	})
 }
 
-func TestP2DealBindsEveryInput(t *testing.T) {
+func TestDealBindsEveryInput(t *testing.T) {
 	s := blindsig.TestSmall()
 	_, public := holders(5)
 	sharing := dkg.Sharing[blindsig.Key]{Group: s, Election: election, Purpose: "key", Dealer: 1, Threshold: 3, Holders: 5}
@@ -131,7 +131,7 @@ func TestP2DealBindsEveryInput(t *testing.T) {
 	}
 }
 
-func TestP5RogueDealIsRefused(t *testing.T) {
+func TestRogueDealIsRefused(t *testing.T) {
 	s := blindsig.BLS12381()
 	_, public := holders(3)
 	deals := dealAll(s, 2, public)
@@ -166,7 +166,7 @@ func (g *lyingGroup) Commit(k dkg.Scalar) blindsig.Key {
 	return g.Suite.Commit(k)
 }
 
-func TestP8IdentityCommitmentIsRefused(t *testing.T) {
+func TestIdentityCommitmentIsRefused(t *testing.T) {
 	s := blindsig.BLS12381()
 	_, public := holders(3)
 	deal := must(dkg.Deal(&lyingGroup{Suite: s, lie: blindsig.Key{0xc0}}, election, 1, 2, public, label("seed")))

@@ -72,7 +72,7 @@ func TestJointKeySumsGoodShares(t *testing.T) {
 }
 
 // A proof of knowledge of r over the whole row stops every related ciphertext.
-func TestP4DerivedCiphertextHasNoProof(t *testing.T) {
+func TestDerivedCiphertextHasNoProof(t *testing.T) {
 	statement := func(row []byte) schnorr.Statement {
 		tr := transcript.New("test", [32]byte{})
 		tr.Append("ciphertext", row)

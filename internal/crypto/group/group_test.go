@@ -211,7 +211,7 @@ func TestDecodeNamesTheFirstBadElement(t *testing.T) {
 	})
 }
 
-func TestP7EveryPayloadEmbedsInThePrimeOrderGroup(t *testing.T) {
+func TestEveryPayloadEmbedsInThePrimeOrderGroup(t *testing.T) {
 	forEachGroup(t, func(t *testing.T, g Group) {
 		one := ScalarFromUint64(1)
 		orderLessOne := new(Scalar).Negate(&one)

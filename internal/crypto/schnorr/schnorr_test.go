@@ -64,7 +64,7 @@ func TestBatchGivesEachMemberItsOwnVerdict(t *testing.T) {
 	})
 }
 
-func TestC2BadProofsDoNotCancel(t *testing.T) {
+func TestBadProofsDoNotCancel(t *testing.T) {
 	var statements []Statement
 	for i := range uint64(9) {
 		statements = append(statements, honest(i, 2))
@@ -79,7 +79,7 @@ func TestC2BadProofsDoNotCancel(t *testing.T) {
 	}
 }
 
-func TestP2ChallengeBindsTheStatement(t *testing.T) {
+func TestChallengeBindsTheStatement(t *testing.T) {
 	challengeOf := func(s Statement) group.Scalar { return challenge(bindPublics(s.Transcript, s.Publics), &s.Proof) }
 	for name, change := range map[string]func(*Statement){
 		"election": func(s *Statement) {
@@ -100,7 +100,7 @@ func TestP2ChallengeBindsTheStatement(t *testing.T) {
 }
 
 // The last party publishes z·G minus an honest key, so that the sum is its own.
-func TestP5RogueKeyHasNoProof(t *testing.T) {
+func TestRogueKeyHasNoProof(t *testing.T) {
 	victim, z := honest(1, 1), []group.Scalar{group.RandomScalar()}
 	sum, theirs := g.NewPoints(1), g.NewPoints(1)
 	g.Base().Mul(sum, z)

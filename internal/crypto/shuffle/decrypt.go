@@ -9,7 +9,7 @@ import (
 	"hustings/internal/crypto/group"
 	"hustings/internal/crypto/schnorr"
 	"hustings/internal/crypto/transcript"
-	"hustings/internal/parallel"
+	"hustings/internal/util/parallel"
 )
 
 // DecryptionProofSize is the length of a DecryptionProof.

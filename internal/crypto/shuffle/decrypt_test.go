@@ -51,7 +51,7 @@ func TestWrongDecryptionIsNamed(t *testing.T) {
 	}
 }
 
-func TestC2WrongSharesDoNotCancel(t *testing.T) {
+func TestWrongSharesDoNotCancel(t *testing.T) {
 	p := newPoll(t, group.Ristretto255(), 6, 2)
 	for _, other := range []int{1, 2} { // another key's share, then another row's
 		d := p.decrypt(p.secrets[0], p.ballots, func(shares []byte) {
@@ -64,7 +64,7 @@ func TestC2WrongSharesDoNotCancel(t *testing.T) {
 	}
 }
 
-func TestP2DecryptionChallengesBindEverything(t *testing.T) {
+func TestDecryptionChallengesBindEverything(t *testing.T) {
 	p := newPoll(t, group.TestSmall(), 3, 2)
 	d := p.decrypt(p.secrets[0], p.ballots, nil)
 	original := p.newBatching(d.Statement)

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"hustings/internal/crypto/group"
-	"hustings/internal/parallel"
+	"hustings/internal/util/parallel"
 )
 
 // equation says that a sum of the proof's commitments, plus

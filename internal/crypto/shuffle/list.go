@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"hustings/internal/crypto/group"
-	"hustings/internal/parallel"
+	"hustings/internal/util/parallel"
 )
 
 // chunkSize bounds a chunk, which holds as many whole rows as fit.

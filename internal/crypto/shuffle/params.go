@@ -7,7 +7,7 @@ import (
 	"hustings/internal/crypto/elgamal"
 	"hustings/internal/crypto/group"
 	"hustings/internal/crypto/transcript"
-	"hustings/internal/parallel"
+	"hustings/internal/util/parallel"
 )
 
 // Params is an election's group, key and commitment generators. It is safe for

@@ -6,7 +6,7 @@ import (
 
 	"hustings/internal/crypto/group"
 	"hustings/internal/crypto/transcript"
-	"hustings/internal/parallel"
+	"hustings/internal/util/parallel"
 )
 
 // Prove returns the proof that output, which Shuffle made from this seed, is a

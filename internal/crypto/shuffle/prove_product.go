@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"hustings/internal/crypto/group"
-	"hustings/internal/parallel"
+	"hustings/internal/util/parallel"
 )
 
 // productState is the witness of the product argument (section 5 of the paper):

@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"hustings/internal/crypto/group"
-	"hustings/internal/parallel"
+	"hustings/internal/util/parallel"
 )
 
 // maxBlockElements bounds the part of the output that the prover holds decoded.

@@ -51,7 +51,7 @@ func TestSameBytesWhateverWasPrecomputed(t *testing.T) {
 }
 
 // Each run is stopped at a fraction, and a new Shuffler goes on from the store.
-func TestP9ResumeGivesTheSameBytesAndRepeatsNoStoredStep(t *testing.T) {
+func TestResumeGivesTheSameBytesAndRepeatsNoStoredStep(t *testing.T) {
 	p := newPoll(t, group.TestSmall(), 70_000, 1)
 	want := p.mix(0, 7, p.ballots, nil)
 	shares := p.decrypt(p.secrets[0], p.ballots, nil).Shares.(memoryList).rows
@@ -100,7 +100,7 @@ func TestP9ResumeGivesTheSameBytesAndRepeatsNoStoredStep(t *testing.T) {
 	}
 }
 
-func TestP9AnotherStatementSharesNoNonceOrStep(t *testing.T) {
+func TestAnotherStatementSharesNoNonceOrStep(t *testing.T) {
 	p := newPoll(t, group.TestSmall(), 20, 1)
 	m, work := p.mix(0, 3, p.ballots, nil), Work{Store: &memoryStore{values: map[string][]byte{}}}
 	var elements []group.Element

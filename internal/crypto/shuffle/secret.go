@@ -10,7 +10,7 @@ import (
 
 	"hustings/internal/crypto/group"
 	"hustings/internal/crypto/transcript"
-	"hustings/internal/parallel"
+	"hustings/internal/util/parallel"
 )
 
 // secret is the source of a prover's random values at one point of a transcript.

@@ -27,7 +27,7 @@ func roundTrip(t testing.TB, g group.Group, count, width, rows int) {
 	}
 }
 
-func TestT3EverySizeEndsCleanly(t *testing.T) {
+func TestEverySizeEndsCleanly(t *testing.T) {
 	for _, count := range []int{0, 1, 2, 3, 7, 101} {
 		roundTrip(t, group.Ristretto255(), count, 1, DefaultRows(count, 1))
 	}

@@ -9,7 +9,7 @@ import (
 	"hustings/internal/crypto/elgamal"
 	"hustings/internal/crypto/group"
 	"hustings/internal/crypto/transcript"
-	"hustings/internal/parallel"
+	"hustings/internal/util/parallel"
 )
 
 const (

@@ -154,7 +154,7 @@ func TestChainNamesTheFirstWrongLink(t *testing.T) {
 	}
 }
 
-func TestC2ErrorsOfTwoEquationsOrLinksDoNotCancel(t *testing.T) {
+func TestErrorsOfTwoEquationsOrLinksDoNotCancel(t *testing.T) {
 	p := newPoll(t, group.TestSmall(), 10, 1)
 	first := p.mix(0, 3, p.ballots, nil)
 	second := p.mix(1, 3, first.output, nil)
@@ -175,7 +175,7 @@ func TestC2ErrorsOfTwoEquationsOrLinksDoNotCancel(t *testing.T) {
 	}
 }
 
-func TestP1ProofOverOtherGeneratorsFails(t *testing.T) {
+func TestProofOverOtherGeneratorsFails(t *testing.T) {
 	p := newPoll(t, group.Ristretto255(), 6, 1)
 	rigged := *p
 	rigged.Params = must(NewParams(p.g, p.election, p.key))
@@ -193,7 +193,7 @@ func TestP1ProofOverOtherGeneratorsFails(t *testing.T) {
 	}
 }
 
-func TestP2ShuffleChallengesBindEverything(t *testing.T) {
+func TestShuffleChallengesBindEverything(t *testing.T) {
 	p := newPoll(t, group.TestSmall(), 5, 1)
 	m := p.mix(0, 2, p.ballots, nil)
 	pr := p.decode(m)

@@ -6,7 +6,7 @@ import (
 	"math/bits"
 
 	"hustings/internal/crypto/group"
-	"hustings/internal/parallel"
+	"hustings/internal/util/parallel"
 )
 
 // Sizes of the pieces of work that go to one core.

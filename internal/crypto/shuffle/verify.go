@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"hustings/internal/crypto/group"
-	"hustings/internal/parallel"
+	"hustings/internal/util/parallel"
 )
 
 // Link is a shuffle as a mixer published it. The rows of Proof are single bytes.

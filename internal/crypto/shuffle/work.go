@@ -4,7 +4,7 @@ import (
 	"context"
 	"sync"
 
-	"hustings/internal/parallel"
+	"hustings/internal/util/parallel"
 )
 
 // Work holds the optional hooks of a long operation.

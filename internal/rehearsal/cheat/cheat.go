@@ -6,12 +6,12 @@ import (
 	"context"
 	"sync"
 
-	"hustings/internal/chunk"
 	"hustings/internal/crypto/group"
 	"hustings/internal/crypto/shuffle"
-	"hustings/internal/election"
-	"hustings/internal/mixer"
-	"hustings/internal/trustee"
+	"hustings/internal/party/mixer"
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+	"hustings/internal/server/keyholder"
 )
 
 // Cheat is a mixer's prover that is honest until Arm is called, and again after
@@ -59,7 +59,7 @@ func (c *Cheat) fire(stage mixer.Stage) bool {
 
 // Shuffle changes a vote by swapping two elements of the first ciphertext. The
 // list stays well formed, so the mixers downstream work on it.
-func (c *Cheat) Shuffle(ctx context.Context, t trustee.Task, work shuffle.Work) (*chunk.Memory, error) {
+func (c *Cheat) Shuffle(ctx context.Context, t keyholder.Task, work shuffle.Work) (*chunk.Memory, error) {
 	output, err := c.Prover.Shuffle(ctx, t, work)
 	if c.honest = output; err != nil || len(output.Data) == 0 || !c.isArmed(mixer.Shuffle) {
 		return output, err
@@ -73,7 +73,7 @@ func (c *Cheat) Shuffle(ctx context.Context, t trustee.Task, work shuffle.Work) 
 // Prove passes off the true output's proof as that of a forged one. With no
 // vote to change, it spoils the proof. The lie is spent only here, so an attempt
 // that is abandoned first does not use it up.
-func (c *Cheat) Prove(ctx context.Context, t trustee.Task, output *chunk.Memory, work shuffle.Work) (*chunk.Memory, error) {
+func (c *Cheat) Prove(ctx context.Context, t keyholder.Task, output *chunk.Memory, work shuffle.Work) (*chunk.Memory, error) {
 	honest := c.honest
 	c.honest = nil
 	proof, err := c.Prover.Prove(ctx, t, honest, work)
@@ -84,7 +84,7 @@ func (c *Cheat) Prove(ctx context.Context, t trustee.Task, output *chunk.Memory,
 }
 
 // Decrypt replaces one share by the identity, or spoils the proof if none is left to make.
-func (c *Cheat) Decrypt(ctx context.Context, duty trustee.Duty, sink chunk.Sink, work shuffle.Work) (election.Entry, error) {
+func (c *Cheat) Decrypt(ctx context.Context, duty keyholder.Duty, sink chunk.Sink, work shuffle.Work) (election.Entry, error) {
 	forged := false
 	entry, err := c.Prover.Decrypt(ctx, duty, func(data []byte) (election.Hash, error) {
 		if !forged && len(data) > 0 && c.isArmed(mixer.Decrypt) {

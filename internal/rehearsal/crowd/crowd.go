@@ -16,10 +16,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"hustings/internal/registrar"
+	"hustings/internal/party/registrar"
 	"hustings/internal/rehearsal/history"
 	"hustings/internal/rehearsal/workload"
-	"hustings/internal/wait"
+	"hustings/internal/util/wait"
 	"hustings/voter"
 )
 

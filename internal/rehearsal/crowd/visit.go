@@ -11,7 +11,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"hustings/internal/crypto/blindsig"
-	"hustings/internal/election"
+	"hustings/internal/protocol/election"
 	"hustings/internal/rehearsal/history"
 	"hustings/internal/rehearsal/workload"
 	"hustings/voter"

@@ -21,7 +21,7 @@ import (
 	"sync"
 	"time"
 
-	"hustings/internal/wait"
+	"hustings/internal/util/wait"
 )
 
 const (

@@ -15,10 +15,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"hustings/internal/election"
+	"hustings/internal/protocol/election"
 	"hustings/internal/rehearsal/host"
 	"hustings/internal/rehearsal/workload"
-	"hustings/internal/wait"
+	"hustings/internal/util/wait"
 )
 
 // Target is a node that faults can hit.

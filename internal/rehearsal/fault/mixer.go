@@ -5,11 +5,11 @@ import (
 	"encoding/json"
 	"time"
 
-	"hustings/internal/election"
-	"hustings/internal/mixer"
+	"hustings/internal/party/mixer"
+	"hustings/internal/protocol/election"
 	"hustings/internal/rehearsal/puppet"
 	"hustings/internal/rehearsal/workload"
-	"hustings/internal/wait"
+	"hustings/internal/util/wait"
 )
 
 // Work names one attempt or decryption of a mixer.

@@ -8,10 +8,10 @@ import (
 	"path/filepath"
 	"time"
 
-	"hustings/internal/election"
+	"hustings/internal/protocol/election"
 	"hustings/internal/rehearsal/host"
 	"hustings/internal/rehearsal/workload"
-	"hustings/internal/wait"
+	"hustings/internal/util/wait"
 )
 
 // While the moment of a rollback is not known, its node is copied this many

@@ -5,9 +5,9 @@ import (
 	"maps"
 	"slices"
 
-	"hustings/internal/count"
-	"hustings/internal/election"
-	"hustings/internal/record"
+	"hustings/internal/protocol/count"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 )
 
 // Promise names something that an election promises.

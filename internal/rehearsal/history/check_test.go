@@ -9,12 +9,12 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
-	"hustings/internal/count"
 	"hustings/internal/crypto/group"
-	"hustings/internal/election"
-	"hustings/internal/electiontest"
-	"hustings/internal/record"
+	"hustings/internal/protocol/count"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 	"hustings/internal/rehearsal/workload"
+	"hustings/internal/testkit/electiontest"
 )
 
 var (

@@ -19,11 +19,11 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
-	"hustings/internal/count"
-	"hustings/internal/election"
-	"hustings/internal/parallel"
-	"hustings/internal/record"
+	"hustings/internal/protocol/count"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 	"hustings/internal/rehearsal/workload"
+	"hustings/internal/util/parallel"
 )
 
 // Millis is a time in milliseconds. Moments count from the start of the first segment.

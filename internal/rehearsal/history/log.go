@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
-	"hustings/internal/chunk"
-	"hustings/internal/election"
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
 )
 
 // log is what the check remembers of the public log.

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"hustings/internal/election"
-	"hustings/internal/record"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 )
 
 // AddSighting judges what a reader saw.

@@ -3,7 +3,7 @@ package history
 import (
 	"bytes"
 
-	"hustings/internal/election"
+	"hustings/internal/protocol/election"
 	"hustings/internal/rehearsal/workload"
 )
 

@@ -6,7 +6,7 @@ import (
 	"net"
 	"sync"
 
-	"hustings/internal/wait"
+	"hustings/internal/util/wait"
 )
 
 // Gate carries TCP connections, and can be shut. While it is shut nothing

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"hustings/internal/cputime"
+	"hustings/internal/util/cputime"
 )
 
 const (

@@ -10,13 +10,13 @@ import (
 	"io"
 	"sync"
 
-	"hustings/internal/chunk"
 	"hustings/internal/crypto/shuffle"
-	"hustings/internal/election"
-	"hustings/internal/mixer"
-	"hustings/internal/node"
+	"hustings/internal/party/mixer"
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
 	"hustings/internal/rehearsal/cheat"
-	"hustings/internal/trustee"
+	"hustings/internal/server/keyholder"
+	"hustings/internal/server/node"
 )
 
 // Prompt is one line of JSON from a puppet.
@@ -71,17 +71,17 @@ func (p *puppet) begin(number int) mixer.Prover {
 	return p.prover.Wrap(p.honest)
 }
 
-func (p *puppet) Shuffle(ctx context.Context, t trustee.Task, work shuffle.Work) (*chunk.Memory, error) {
+func (p *puppet) Shuffle(ctx context.Context, t keyholder.Task, work shuffle.Work) (*chunk.Memory, error) {
 	return p.begin(t.Number).Shuffle(ctx, t, work)
 }
 
-func (p *puppet) Prove(ctx context.Context, t trustee.Task, output *chunk.Memory, work shuffle.Work) (*chunk.Memory, error) {
+func (p *puppet) Prove(ctx context.Context, t keyholder.Task, output *chunk.Memory, work shuffle.Work) (*chunk.Memory, error) {
 	p.mu.Lock()
 	prover := p.prover
 	p.mu.Unlock()
 	return prover.Prove(ctx, t, output, work)
 }
 
-func (p *puppet) Decrypt(ctx context.Context, duty trustee.Duty, sink chunk.Sink, work shuffle.Work) (election.Entry, error) {
+func (p *puppet) Decrypt(ctx context.Context, duty keyholder.Duty, sink chunk.Sink, work shuffle.Work) (election.Entry, error) {
 	return p.begin(duty.Number).Decrypt(ctx, duty, sink, work)
 }

@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"time"
 
-	"hustings/internal/election"
+	"hustings/internal/protocol/election"
 )
 
 // Action is what a fault does to its node.

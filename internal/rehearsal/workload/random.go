@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"strings"
 
-	"hustings/internal/count"
-	"hustings/internal/election"
+	"hustings/internal/protocol/count"
+	"hustings/internal/protocol/election"
 )
 
 // Random returns a small workload with every behaviour and a schedule of faults

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"hustings/internal/count"
+	"hustings/internal/protocol/count"
 )
 
 // Intent is what a voter has come to do.

@@ -16,8 +16,8 @@ import (
 	"strconv"
 	"time"
 
-	"hustings/internal/count"
-	"hustings/internal/record"
+	"hustings/internal/protocol/count"
+	"hustings/internal/protocol/record"
 )
 
 // Limits on a workload file.

@@ -18,8 +18,8 @@ import (
 	"sync"
 	"time"
 
-	"hustings/internal/count"
-	"hustings/internal/election"
+	"hustings/internal/protocol/count"
+	"hustings/internal/protocol/election"
 	"hustings/internal/rehearsal"
 	"hustings/internal/rehearsal/workload"
 )

@@ -1,0 +1,181 @@
+package audit_test
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"hustings/internal/crypto/group"
+	"hustings/internal/crypto/shuffle"
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/verifier"
+	"hustings/internal/testkit/electiontest"
+)
+
+// These tests drive package engine directly, on the records that test Verify.
+
+// slowSource makes a reader wait for a chunk that is missing, as a swarm does.
+type slowSource struct {
+	*electiontest.Chunks
+	reads atomic.Int64
+}
+
+func (s *slowSource) Get(ctx context.Context, h election.Hash) ([]byte, error) {
+	s.reads.Add(1)
+	data, err := s.Chunks.Get(ctx, h)
+	if errors.Is(err, chunk.ErrMissing) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return data, err
+}
+
+// rig feeds a poll's log to a running engine, as a replica does.
+type rig struct {
+	*verifier.Verifier
+	t      *testing.T
+	p      *poll
+	source *slowSource
+	state  *election.State
+}
+
+func newRig(t *testing.T, p *poll, config verifier.Config) *rig {
+	r := &rig{t: t, p: p, source: &slowSource{Chunks: p.Chunks}, state: election.NewState(p.Election)}
+	config.State, config.Put, config.Chunks = r.state, p.Chunks.Put, r.source
+	r.Verifier = verifier.New(config)
+	var wg sync.WaitGroup
+	t.Cleanup(wg.Wait)
+	wg.Go(func() {
+		if err := r.Run(t.Context()); err != nil {
+			t.Error(err)
+		}
+	})
+	return r
+}
+
+// feed adds the log's entries up to size.
+func (r *rig) feed(size int) {
+	for _, raw := range r.p.Entries[r.state.Summary().Size:size] {
+		c := r.p.Vouch(raw)
+		index := r.state.Apply(c).Index
+		if roll, ok := c.Entry.(*election.Roll); ok {
+			r.state.LoadRoll(r.p.Read(roll.Keys))
+		}
+		if err := r.Add(index, c.Entry); err != nil {
+			r.t.Fatal(err)
+		}
+	}
+}
+
+func (r *rig) settle(size int) verifier.Status {
+	r.feed(size)
+	return must(r.Wait(r.t.Context(), func(s verifier.Status) bool { return s.Settled }))
+}
+
+func linksOf(s verifier.Status) (entries []int64) {
+	for _, link := range s.Chain {
+		entries = append(entries, link.Entry)
+	}
+	return entries
+}
+
+func TestTheChainDoesNotDependOnTiming(t *testing.T) {
+	base := openPoll(t, electiontest.Config{}, len(markings))
+	base.Close()
+	for _, c := range goodRecords {
+		p := base.Branch(t)
+		c.build(p)
+		want := newRig(t, p, verifier.Config{Scope: verifier.ScopeAll}).settle(len(p.Entries))
+
+		stepwise := newRig(t, p, verifier.Config{Scope: verifier.ScopeAll})
+		var got verifier.Status
+		for size := len(base.Entries); size <= len(p.Entries); size++ {
+			stepwise.Preview(p.Entries[size-1])
+			got = stepwise.settle(size)
+			if !slices.Equal(linksOf(got), linksOf(want)[:len(got.Chain)]) {
+				t.Errorf("%s: the chain was %v on its way to %v", c.name, linksOf(got), linksOf(want))
+			}
+		}
+		if got.Count.Result.Digest() != want.Count.Result.Digest() || !slices.Equal(rejections(got.Rejected), c.rejected) {
+			t.Errorf("%s: entry by entry gives %+v", c.name, got)
+		}
+		if s := newRig(t, p, verifier.Config{}).settle(len(p.Entries)); !s.Complete || s.Last != want.Last || s.Count != nil {
+			t.Errorf("%s: a mixer's engine gives %+v", c.name, s)
+		}
+	}
+}
+
+func TestPreviewsDoTheWorkEarlyAndShowNothing(t *testing.T) {
+	p := openPoll(t, electiontest.Config{Mixers: 2}, 4)
+	list := p.Shuffle(p.Close(), 0, 0, 1)
+	counted := make(chan bool, 10)
+	r := newRig(t, p, verifier.Config{Scope: verifier.ScopeCount, Progress: func(step string, fraction float64) {
+		if strings.HasPrefix(step, "the decryption") && fraction == 1 {
+			counted <- true
+		}
+	}})
+	r.settle(len(p.Entries))
+	honest := []election.Entry{p.NewDecryption(0, list, nil), p.NewDecryption(1, list, nil)}
+	r.Preview(p.Sign(honest[0]))
+	r.Preview(p.Sign(honest[1]))
+	<-counted
+	if s, _ := r.Status(); s.Count != nil || len(s.Decrypted) > 0 {
+		t.Errorf("previews alone give %+v", s)
+	}
+
+	// The log then gets a wrong decryption in place of the previewed one.
+	p.Post(honest[0], p.NewDecryption(1, list, duplicateRow(group.ElementSize)))
+	if s := r.settle(len(p.Entries)); s.Count != nil || !slices.Equal(rejections(s.Rejected), []string{"mixer:2 D5"}) {
+		t.Errorf("got %+v", s)
+	}
+	p.Decrypt(list, 1)
+	if s := r.settle(len(p.Entries)); s.Count == nil || s.Count.Result.Digest() != p.Expected().Digest() {
+		t.Errorf("got %+v", s)
+	}
+}
+
+func TestAPreviewWhoseChunksNeverComeHoldsNothingUp(t *testing.T) {
+	p := openPoll(t, electiontest.Config{Mixers: 1}, 4)
+	c := p.NewShuffle(0, 0, p.Close(), nil)
+	p.Post(&election.Attempt{Number: 1, Shuffling: c.Shuffling})
+	r := newRig(t, p, verifier.Config{Scope: verifier.ScopeCount})
+	r.settle(len(p.Entries))
+
+	phantom := *c
+	phantom.Proof.Index = election.Hash{1}
+	r.Preview(p.Sign(&phantom))
+	for r.source.reads.Load() == 0 {
+		runtime.Gosched()
+	}
+	p.Post(c)
+	if s := r.settle(len(p.Entries)); !s.Complete || len(s.Rejected) > 0 {
+		t.Errorf("got %+v", s)
+	}
+}
+
+func TestAMixerChecksItsOwnWorkOnce(t *testing.T) {
+	p := openPoll(t, electiontest.Config{Mixers: 1}, 4)
+	first := p.Close()
+	r := newRig(t, p, verifier.Config{Gate: func(context.Context) error { return errors.New("the work was repeated") }})
+	r.settle(len(p.Entries))
+	wrong, right := p.NewShuffle(0, 0, first, duplicateRow(first.RowSize)), p.NewShuffle(0, 0, first, nil)
+	if _, verdict := errors.AsType[*shuffle.CheckError](r.Check(t.Context(), wrong, p.Chunks)); !verdict {
+		t.Error("a wrong shuffle passes")
+	}
+	if err := r.Check(t.Context(), right, new(electiontest.Chunks)); !errors.Is(err, chunk.ErrMissing) {
+		t.Errorf("a missing chunk gives %v", err)
+	}
+	if err := r.Check(t.Context(), right, p.Chunks); err != nil {
+		t.Error(err)
+	}
+	p.PostShuffle(right)
+	if s := r.settle(len(p.Entries)); !s.Complete {
+		t.Errorf("got %+v", s)
+	}
+}

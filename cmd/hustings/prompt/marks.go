@@ -1,0 +1,66 @@
+package prompt
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"hustings/internal/protocol/count"
+	"hustings/internal/protocol/election"
+	"hustings/voter"
+)
+
+// parseMarks reads a voter's choices in one contest, in order of preference:
+// numbers apart by commas or spaces, or whole names apart by commas. An empty
+// text leaves the contest blank.
+func parseMarks(contest election.Contest, text string) ([]int, error) {
+	names := contest.OptionNames()
+	var marks []int
+	for part := range strings.SplitSeq(text, ",") {
+		part = strings.TrimSpace(part)
+		if !strings.ContainsFunc(part, func(r rune) bool { return !unicode.IsDigit(r) && !unicode.IsSpace(r) }) {
+			for number := range strings.FieldsSeq(part) {
+				n, err := strconv.Atoi(number)
+				if err != nil {
+					return nil, fmt.Errorf("%.20q is not the number of an option", number)
+				}
+				marks = append(marks, n)
+			}
+			continue
+		}
+		named := func(name string) bool { return strings.EqualFold(name, part) }
+		i := slices.IndexFunc(names, named)
+		if i < 0 {
+			return nil, fmt.Errorf("no option is called %.40q: give its number, from 1 to %d", part, len(names))
+		}
+		if slices.ContainsFunc(names[i+1:], named) {
+			return nil, fmt.Errorf("more than one option is called %.40q: give its number", part)
+		}
+		marks = append(marks, i+1)
+	}
+	if err := contest.Counting().CheckMarks(marks); err != nil {
+		return nil, err
+	}
+	return marks, nil
+}
+
+// PrintMarks shows a valid marking in words.
+func PrintMarks(w io.Writer, e *voter.Election, marks voter.Marks) {
+	for i, contest := range e.Contests {
+		fmt.Fprintln(w, contest.Title)
+		names := contest.OptionNames()
+		for rank, option := range marks[i] {
+			if contest.Rule == count.ScottishSTV {
+				fmt.Fprintf(w, "  preference %d: %s (number %d)\n", rank+1, names[option-1], option)
+			} else {
+				fmt.Fprintf(w, "  %s (number %d)\n", names[option-1], option)
+			}
+		}
+		if len(marks[i]) == 0 {
+			fmt.Fprintln(w, "  BLANK: no vote in this contest")
+		}
+	}
+}

@@ -1,0 +1,39 @@
+package prompt
+
+import (
+	"slices"
+	"testing"
+
+	"hustings/internal/protocol/count"
+	"hustings/internal/protocol/election"
+)
+
+var contest = election.Contest{ID: "board", Rule: count.ScottishSTV, Seats: 1, Candidates: []election.Candidate{
+	{Name: "Ada Ng"}, {Name: "Øyvind"}, {Name: "Sam Lee"}, {Name: "sam lee"},
+}}
+
+func TestParseMarks(t *testing.T) {
+	for text, want := range map[string][]int{
+		"": nil, " , ": nil, "3 1\t2": {3, 1, 2}, "3,1, 2,": {3, 1, 2}, "øyvind, 4, ADA NG": {2, 4, 1},
+	} {
+		if got, err := parseMarks(contest, text); err != nil || !slices.Equal(got, want) {
+			t.Errorf("%q gave %v, %v", text, got, err)
+		}
+	}
+	for _, text := range []string{"0", "5", "-1", "1 1", "1, Ada Ng", "Ada", "Sam Lee", "1.2", "99999999999999999999", "٣"} {
+		if got, err := parseMarks(contest, text); err == nil {
+			t.Errorf("%q gave %v", text, got)
+		}
+	}
+}
+
+func FuzzParseMarks(f *testing.F) {
+	f.Add("2, Ada Ng")
+	f.Fuzz(func(t *testing.T, text string) {
+		marks, _ := parseMarks(contest, text)
+		sorted := slices.Compact(slices.Sorted(slices.Values(marks)))
+		if len(sorted) != len(marks) || len(marks) > 0 && (sorted[0] < 1 || sorted[len(sorted)-1] > len(contest.Candidates)) {
+			t.Fatalf("accepted %v", marks)
+		}
+	})
+}

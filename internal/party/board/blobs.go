@@ -1,0 +1,156 @@
+package board
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+	"hustings/internal/util/parallel"
+	"hustings/internal/util/wait"
+)
+
+const (
+	// holdWait is how long one try waits for an entry's blobs. Chunks that came
+	// are kept, so the next try goes on from there.
+	holdWait = 50 * time.Second
+	// holdRetry is the pause before asking a replica again to hold blobs.
+	holdRetry = 200 * time.Millisecond
+	// scrubGap is how often a replica looks for chunks that it has lost.
+	scrubGap = 30 * time.Second
+)
+
+// blobs is a replica's bulk data.
+type blobs struct {
+	e     *election.Election
+	store *chunk.Store
+	swarm *chunk.Swarm
+	// goodKeys holds the hash of each chunk of the roll whose keys are checked.
+	goodKeys sync.Map
+}
+
+// hold returns once an entry's blobs are whole and durable here. It returns an
+// *election.Refusal if no replica could ever accept them.
+func (b *blobs) hold(ctx context.Context, entry election.Entry, checkKeys bool) error {
+	named := election.Blobs(entry)
+	for {
+		err := b.swarm.Fetch(ctx, named...)
+		if roll, ok := entry.(*election.Roll); ok && checkKeys && err == nil {
+			err = b.checkKeys(ctx, roll)
+		}
+		if err == nil {
+			err = b.store.Sync(ctx, named...)
+		}
+		switch {
+		case errors.Is(err, chunk.ErrMalformed):
+			return &election.Refusal{Reason: election.Malformed, Message: fmt.Sprintf("the %s entry: %v", entry.Kind(), err)}
+		case !errors.Is(err, chunk.ErrMissing): // A chunk that was found damaged is fetched again.
+			return err
+		}
+	}
+}
+
+func (b *blobs) checkKeys(ctx context.Context, roll *election.Roll) error {
+	reader, err := chunk.Open(ctx, b.swarm, roll.Keys)
+	if err != nil {
+		return err
+	}
+	return parallel.Ranges(len(reader.Hashes), 1, func(i, _ int) error {
+		if _, good := b.goodKeys.Load(reader.Hashes[i]); good {
+			return nil
+		}
+		rows, err := reader.Chunk(ctx, i)
+		if err == nil {
+			err = b.e.CheckCodeKeys(rows)
+		}
+		if err == nil {
+			b.goodKeys.Store(reader.Hashes[i], true)
+		}
+		return err
+	})
+}
+
+// proposeOnceHeld proposes an entry when a quorum of replicas hold its blobs durably.
+func (r *replica) proposeOnceHeld(ctx context.Context, t *ticket) {
+	ctx, cancel := context.WithCancel(ctx)
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	defer cancel()
+
+	r.engine.Preview(t.raw)
+	held := make(chan struct{}, len(r.e.Replicas))
+	for replica := range r.e.Replicas {
+		asking.Go(func() {
+			if r.askToHold(ctx, replica, t) {
+				held <- struct{}{}
+			}
+		})
+	}
+	for range r.e.ReceiptQuorum {
+		select {
+		case <-held:
+		case <-t.done:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+	r.propose([]*ticket{t})
+}
+
+// askToHold reports true once a replica holds a ticket's blobs. Only this
+// replica's own refusal is believed.
+func (r *replica) askToHold(ctx context.Context, replica int, t *ticket) bool {
+	if replica == r.self {
+		err := r.blobs.hold(ctx, t.entry, true)
+		if refusal, ok := errors.AsType[*election.Refusal](err); ok {
+			r.tickets.settle(t, election.Outcome{Refusal: refusal})
+		} else if err != nil && ctx.Err() == nil {
+			_ = r.fail(fmt.Errorf("store a blob: %w", err))
+		}
+		return err == nil
+	}
+	for {
+		if _, err := r.call(ctx, replica, "/hold", t.raw, 0, holdWait); err == nil {
+			return true
+		}
+		if !wait.Sleep(ctx, holdRetry) {
+			return false
+		}
+	}
+}
+
+// runKeeper makes this replica hold every blob of the record, and fetch again
+// any chunk that is found damaged.
+func (r *replica) runKeeper(ctx context.Context) error {
+	for next := int64(0); ; {
+		_, changed := r.applied.Watch()
+		for _, notice := range r.state.Notices(next) {
+			next = notice.Index + 1
+			if election.Blobs(notice.Entry) != nil {
+				r.tasks.Go(func() { r.keep(ctx, notice.Entry) })
+			}
+		}
+		if !wait.For(ctx, changed) {
+			return nil
+		}
+	}
+}
+
+func (r *replica) keep(ctx context.Context, entry election.Entry) {
+	for {
+		err := r.blobs.hold(ctx, entry, false)
+		if _, refused := errors.AsType[*election.Refusal](err); refused || ctx.Err() != nil {
+			return
+		}
+		if err != nil {
+			_ = r.fail(fmt.Errorf("store a blob: %w", err))
+		}
+		if !wait.Sleep(ctx, scrubGap) {
+			return
+		}
+	}
+}

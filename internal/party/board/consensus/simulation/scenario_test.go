@@ -1,0 +1,329 @@
+package simulation
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"hustings/internal/party/board/consensus/core"
+)
+
+// scenario runs a script on several seeds, each from a healthy cluster with some history.
+func scenario(t *testing.T, replicas int, script func(w *world)) {
+	t.Helper()
+	t.Parallel()
+	for seed := range uint64(5) {
+		w := newWorld(seed, replicas)
+		if err := catch(func() {
+			w.startAll()
+			w.progress()
+			script(w)
+		}); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+func (w *world) runLoaded(d time.Duration) {
+	stop := w.load(20 * ms)
+	w.run(d)
+	stop()
+	w.run(100 * ms)
+}
+
+// mustStall demands that nothing is committed, and that the replicas named do not join.
+func (w *world) mustStall(waiting ...int) {
+	before := len(w.truth)
+	w.runLoaded(10 * time.Second)
+	if len(w.truth) != before {
+		w.failf("%d batches were committed without a quorum", len(w.truth)-before)
+	}
+	for _, id := range waiting {
+		if s := w.replica(id).status; s.Phase != core.Waiting {
+			w.failf("replica %d is %v", id, s.Phase)
+		}
+	}
+}
+
+// commitOn commits new batches on the replicas named, and on no others.
+func (w *world) commitOn(ids ...int) {
+	w.split(ids...)
+	before := len(w.truth)
+	if w.runLoaded(3 * time.Second); len(w.truth) == before {
+		w.failf("replicas %v committed nothing", ids)
+	}
+}
+
+// timeToCommit measures how long a replica takes to apply a batch that it
+// proposes, and proposes again whenever it learns of a new leader.
+func (w *world) timeToCommit(r *replica) time.Duration {
+	start, before := w.now, r.applied
+	var leader int
+	if !w.runUntil(time.Minute, func() bool {
+		if r.status.Leader != leader {
+			leader = r.status.Leader
+			w.propose(r)
+		}
+		return r.applied > before
+	}) {
+		w.failf("replica %d never applied its batch", r.id)
+	}
+	return w.now - start
+}
+
+func (w *world) follower() *replica { return w.replica(w.leader().id%len(w.replicas) + 1) }
+
+func TestPowerCutAtEachStep(t *testing.T) {
+	t.Parallel()
+	for _, replicas := range []int{1, 5} {
+		for step := range 300 {
+			w := newWorld(uint64(step), replicas)
+			if err := catch(func() {
+				w.startAll()
+				w.progress()
+				stop, steps := w.load(5*ms), 0
+				w.afterEvent = func(*replica) { steps++ }
+				w.runUntil(time.Minute, func() bool { return steps >= step })
+				stop()
+				for _, r := range w.replicas {
+					r.restart()
+				}
+				w.progress()
+			}); err != nil {
+				t.Fatalf("%d replicas, step %d: %v", replicas, step, err)
+			}
+		}
+	}
+}
+
+func TestWipedReplicaUndoesNoCommit(t *testing.T) {
+	scenario(t, 5, func(w *world) {
+		w.commitOn(1, 2, 3)
+		w.replica(3).replaceDisk(disk{})
+		w.replica(1).pausedUntil = w.now + 11*time.Second
+		w.split(1, 2)
+		w.replica(3).start()
+		w.mustStall(3)
+		w.split()
+		w.progress()
+	})
+}
+
+func TestDeposedLeaderCommitsNothing(t *testing.T) {
+	scenario(t, 5, func(w *world) {
+		old, other := w.leader(), w.follower()
+		w.run(time.Second)
+		w.split(old.id)
+		lost := w.propose(old)
+		applied := old.applied
+		w.timeToCommit(other)
+		if w.run(time.Second); old.applied != applied || old.status.Leader != 0 {
+			w.failf("the cut-off leader went on: %+v", old.status)
+		}
+		w.split()
+		w.progress()
+		if slices.ContainsFunc(w.truth, func(b core.Batch) bool { return string(b.Data) == lost }) {
+			w.failf("a batch that only the cut-off leader had was committed")
+		}
+	})
+}
+
+func TestWipeAndRollbackAtOnceCostNoElection(t *testing.T) {
+	scenario(t, 5, func(w *world) {
+		wiped := w.follower()
+		rolled := w.replica(wiped.id%5 + 1)
+		old, term := rolled.backUp(), w.leader().status.Term
+		w.runLoaded(2 * time.Second)
+		wiped.replaceDisk(disk{})
+		rolled.replaceDisk(old)
+		w.startAll()
+		if w.progress(); w.leader().status.Term != term {
+			w.failf("the rejoins deposed the leader")
+		}
+	})
+}
+
+func TestPowerCutKeepsWhatOnlyOneDiskHolds(t *testing.T) {
+	scenario(t, 5, func(w *world) {
+		old := w.replica(2).backUp()
+		w.commitOn(1, 2, 3)
+		w.replica(1).replaceDisk(disk{})
+		w.replica(2).replaceDisk(old)
+		for _, r := range w.replicas {
+			r.crash()
+		}
+		w.split(3)
+		w.startAll()
+		w.mustStall(1, 2, 3, 4, 5)
+		if got := w.replica(1).status.WaitingFor; !slices.Equal(got, []int{3}) {
+			w.failf("replica 1 waits for %v", got)
+		}
+		w.split()
+		w.progress()
+	})
+}
+
+func TestAdmissionOfAnEarlierStartIsIgnored(t *testing.T) {
+	scenario(t, 5, func(w *world) {
+		r := w.follower()
+		var old []func()
+		w.tap = func(to int, deliver func()) {
+			if to == r.id {
+				old = append(old, deliver)
+			}
+		}
+		r.restart()
+		w.progress()
+		w.tap = nil
+		w.runLoaded(time.Second)
+		r.replaceDisk(disk{})
+		w.split(r.id)
+		r.start()
+		for _, deliver := range old {
+			deliver()
+		}
+		if w.run(time.Second); r.status.Phase != core.Waiting {
+			w.failf("old messages made the replica %v", r.status.Phase)
+		}
+	})
+}
+
+func TestGoingOnWithoutAReplica(t *testing.T) {
+	scenario(t, 5, func(w *world) {
+		w.replica(5).crash()
+		w.replica(1).crash()
+		w.replica(2).crash()
+		w.run(100 * ms)
+		w.replica(1).start()
+		w.replica(2).start()
+		w.mustStall(1, 2)
+		for _, r := range w.replicas[:4] {
+			r.without = []int{5}
+			r.restart()
+		}
+		w.progress()
+		w.replica(5).start() // It lost nothing, so it may return.
+		w.progress()
+	})
+}
+
+func TestReplicaThatWasWronglyGivenUpStops(t *testing.T) {
+	scenario(t, 5, func(w *world) {
+		w.run(time.Second)
+		known, gone := len(w.truth), w.replica(5)
+		w.retain = 1 << 20
+		w.commitOn(3, 4, 5)
+		w.run(time.Second)
+		for _, r := range w.replicas {
+			r.crash()
+		}
+		w.replica(3).replaceDisk(disk{})
+		w.replica(4).replaceDisk(disk{})
+		// The risk comes true: the others write another history.
+		lost := w.snapshot(gone.disk.stored)
+		w.truth = w.truth[:known]
+		w.split()
+		for _, r := range w.replicas[:4] {
+			r.without = []int{5}
+			r.start()
+		}
+		w.progress()
+		w.runLoaded(5 * time.Second)
+		gone.mayStop = true
+		gone.startFrom(lost)
+		if w.run(5 * time.Second); !errors.Is(gone.stoppedBy, core.ErrDiverged) {
+			w.failf("the replica is %+v, with error %v", gone.status, gone.stoppedBy)
+		}
+	})
+}
+
+func TestLoneReplicaThatLostItsStateStops(t *testing.T) {
+	scenario(t, 1, func(w *world) {
+		w.runLoaded(3 * time.Second)
+		r := w.replica(1)
+		whole := r.backUp()
+		r.replaceDisk(disk{records: whole.records})
+		r.mayStop = true
+		if r.start(); !errors.Is(r.stoppedBy, core.ErrLost) {
+			w.failf("the replica is %+v, with error %v", r.status, r.stoppedBy)
+		}
+		r.disk.stored = whole.stored
+		r.start()
+		w.progress()
+	})
+}
+
+func TestCatchingUpConvergesUnderLoad(t *testing.T) {
+	scenario(t, 5, func(w *world) {
+		defer w.load(20 * ms)()
+		w.run(10 * time.Second)
+		r, term := w.follower(), w.leader().status.Term
+		r.restoreTime = 7 * ms // Not much faster than batches arrive.
+		r.replaceDisk(disk{})
+		r.start()
+		if !w.runUntil(2*time.Minute, func() bool { return r.status.Phase == core.Joined && r.applied == len(w.truth) }) {
+			w.failf("the replica has %d of %d batches", r.applied, len(w.truth))
+		}
+		if w.restores < 3 || w.leader().status.Term != term {
+			w.failf("%d restores, and term %d after %d", w.restores, w.leader().status.Term, term)
+		}
+	})
+}
+
+func TestSlowLeaderDiskDelaysNoCommit(t *testing.T) {
+	scenario(t, 5, func(w *world) {
+		w.run(time.Second)
+		w.leader().syncTime = time.Second
+		for range 20 {
+			if took := w.timeToCommit(w.follower()); took > 5*ms {
+				w.failf("a commit took %v of simulated time", took)
+			}
+		}
+	})
+}
+
+func TestStuckDiskBoundsMemoryAndCostsTheLead(t *testing.T) {
+	scenario(t, 5, func(w *world) {
+		w.backlog = 8000
+		for _, r := range w.replicas {
+			r.restart()
+		}
+		w.progress()
+		stuck, other := w.leader(), w.follower()
+		stuck.syncTime = time.Hour
+		w.runLoaded(5 * time.Second)
+		held := len(stuck.unsynced)
+		w.runLoaded(5 * time.Second)
+		if w.leader() == stuck || len(stuck.unsynced) != held {
+			w.failf("the replica is %+v, with %d records unsynced after %d", stuck.status, len(stuck.unsynced), held)
+		}
+		w.timeToCommit(other)
+	})
+}
+
+func TestSlowDisksAndLinksStillElect(t *testing.T) {
+	scenario(t, 5, func(w *world) {
+		w.latency = 100 * ms
+		for _, r := range w.replicas {
+			r.syncTime = 500 * ms
+			r.restart()
+		}
+		w.progress()
+	})
+}
+
+func TestOneElectionReplacesALeaderAt40msRoundTrips(t *testing.T) {
+	scenario(t, 5, func(w *world) {
+		w.latency, w.jitter = 19*ms, 2*ms
+		term := w.leader().status.Term
+		w.runLoaded(10 * time.Second)
+		w.run(time.Second)
+		old, other := w.leader(), w.follower()
+		w.split(old.id)
+		took := w.timeToCommit(other)
+		if took > 600*ms || other.status.Term != term+1 {
+			w.failf("%v of simulated time, and term %d after %d", took, other.status.Term, term)
+		}
+	})
+}

@@ -1,0 +1,229 @@
+package simulation
+
+import (
+	"container/heap"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"hustings/internal/party/board/consensus/core"
+)
+
+const (
+	ms        = time.Millisecond
+	maxEvents = 3_000_000 // many times what any run needs
+)
+
+// A violation is a broken invariant. The world panics with it.
+type violation string
+
+// A world is a cluster with its clock, its network and the truth about its log.
+type world struct {
+	rand     *rand.Rand
+	now      time.Duration
+	events   eventQueue
+	count    uint64 // events scheduled, which orders those at the same time
+	replicas []*replica
+	retain   uint64
+	backlog  uint64
+	trace    func(string)
+
+	cut     map[[2]int]bool // from, to
+	latency time.Duration
+	jitter  time.Duration
+	mishaps float64 // the chance each that a message is lost, doubled or seconds late
+
+	afterEvent func(*replica)               // a chance to strike at an exact step
+	tap        func(to int, deliver func()) // a chance to repeat a message later
+	proposed   int
+	truth      []core.Batch   // every batch that any application was handed
+	leaders    map[uint64]int // by term
+	restores   int
+}
+
+type event struct {
+	at    time.Duration
+	order uint64
+	run   func()
+}
+
+type eventQueue []*event
+
+func (q eventQueue) Len() int      { return len(q) }
+func (q eventQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
+func (q eventQueue) Less(i, j int) bool {
+	return q[i].at < q[j].at || q[i].at == q[j].at && q[i].order < q[j].order
+}
+func (q *eventQueue) Push(e any) { *q = append(*q, e.(*event)) }
+func (q *eventQueue) Pop() any {
+	last := (*q)[len(*q)-1]
+	*q = (*q)[:len(*q)-1]
+	return last
+}
+
+// newWorld returns a healthy cluster on a fast network, with no replica started.
+func newWorld(seed uint64, replicas int) *world {
+	w := &world{
+		rand: rand.New(rand.NewPCG(seed, 0)), retain: 2000, latency: ms / 4,
+		cut: map[[2]int]bool{}, leaders: map[uint64]int{},
+	}
+	for id := 1; id <= replicas; id++ {
+		w.replicas = append(w.replicas, &replica{
+			w: w, id: id, tick: core.TickInterval, syncTime: ms, restoreTime: ms,
+		})
+	}
+	return w
+}
+
+func (w *world) replica(id int) *replica { return w.replicas[id-1] }
+
+func (w *world) logf(format string, args ...any) {
+	if w.trace != nil {
+		w.trace(fmt.Sprintf("%9.3fs ", w.now.Seconds()) + fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *world) failf(format string, args ...any) {
+	panic(violation(fmt.Sprintf("at %v: ", w.now) + fmt.Sprintf(format, args...)))
+}
+
+func (w *world) chance(p float64) bool { return w.rand.Float64() < p }
+
+func (w *world) upTo(d time.Duration) time.Duration {
+	return time.Duration(w.rand.Int64N(int64(d) + 1))
+}
+
+func pick[T any](w *world, options ...T) T { return options[w.rand.IntN(len(options))] }
+
+func (w *world) after(d time.Duration, run func()) {
+	if w.count++; w.count > maxEvents {
+		w.failf("a storm of messages")
+	}
+	heap.Push(&w.events, &event{w.now + d, w.count, run})
+}
+
+// runUntil reports whether done became true within limit.
+func (w *world) runUntil(limit time.Duration, done func() bool) bool {
+	end := w.now + limit
+	for !done() {
+		if len(w.events) == 0 || w.events[0].at > end {
+			w.now = end
+			return false
+		}
+		e := heap.Pop(&w.events).(*event)
+		w.now = e.at
+		e.run()
+	}
+	return true
+}
+
+func (w *world) run(d time.Duration) { w.runUntil(d, func() bool { return false }) }
+
+// send carries a message, which may well reach a later start of its addressee.
+func (w *world) send(from int, e core.Envelope) {
+	if w.cut[[2]int{from, e.To}] || w.chance(w.mishaps) {
+		return
+	}
+	delay := w.latency + w.upTo(w.jitter)
+	if w.chance(w.mishaps) {
+		delay += w.upTo(3 * time.Second)
+	}
+	if w.chance(w.mishaps) {
+		w.send(from, e)
+	}
+	deliver := func() {
+		to := w.replica(e.To)
+		to.handle(to.core, func() {
+			if err := to.core.Receive(from, e.Data); err != nil {
+				w.failf("replica %d refused a message from %d: %v", e.To, from, err)
+			}
+		})
+	}
+	w.after(delay, deliver)
+	if w.tap != nil {
+		w.tap(e.To, deliver)
+	}
+}
+
+// split cuts the given replicas off from the others, both ways.
+func (w *world) split(side ...int) {
+	w.logf("split %v off", side)
+	inside := map[int]bool{}
+	for _, id := range side {
+		inside[id] = true
+	}
+	for _, a := range w.replicas {
+		for _, b := range w.replicas {
+			w.cut[[2]int{a.id, b.id}] = inside[a.id] != inside[b.id]
+		}
+	}
+}
+
+func (w *world) startAll() {
+	for _, r := range w.replicas {
+		r.start()
+	}
+}
+
+// propose makes a new batch on a replica, and returns it.
+func (w *world) propose(r *replica) string {
+	w.proposed++
+	batch := fmt.Sprintf("batch %d", w.proposed)
+	r.handle(r.core, func() { _ = r.core.Propose([]byte(batch)) })
+	return batch
+}
+
+// load proposes on random replicas, at random gaps up to gap, until it is stopped.
+func (w *world) load(gap time.Duration) (stop func()) {
+	stopped := false
+	var next func()
+	next = func() {
+		if !stopped {
+			w.propose(pick(w, w.replicas...))
+			w.after(w.upTo(gap), next)
+		}
+	}
+	next()
+	return func() { stopped = true }
+}
+
+// leader returns the running replica that leads in the highest term, or nil.
+func (w *world) leader() (leader *replica) {
+	for _, r := range w.replicas {
+		if r.core != nil && r.status.Leader == r.id && (leader == nil || r.status.Term > leader.status.Term) {
+			leader = r
+		}
+	}
+	return leader
+}
+
+// progress demands that every running replica joins, and applies all that was
+// ever committed and something new.
+func (w *world) progress() {
+	defer w.load(100 * ms)()
+	want := len(w.truth) + 1
+	if !w.runUntil(time.Minute, func() bool {
+		for _, r := range w.replicas {
+			if r.core != nil && (r.status.Phase != core.Joined || r.applied < want) {
+				return false
+			}
+		}
+		return true
+	}) {
+		for _, r := range w.replicas {
+			w.logf("replica %d has %d of %d batches: %+v", r.id, r.applied, want, r.status)
+		}
+		w.failf("no progress")
+	}
+}
+
+// catch returns the violation or other panic that script causes, if any.
+func catch(script func()) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%v", cause)
+		}
+	}()
+	script()
+	return nil
+}

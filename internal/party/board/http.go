@@ -1,0 +1,296 @@
+package board
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"hustings/internal/crypto/group"
+	"hustings/internal/party/board/logstore"
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
+)
+
+const (
+	// pollWait is how long GET /checkpoint?after= waits for a larger checkpoint.
+	pollWait = 10 * time.Second
+	// maxPollers keeps the public's waits for a checkpoint from crowding out other requests.
+	maxPollers = 8192
+	// lookupWait is how long a look-up waits for a checkpoint over what it found.
+	lookupWait = 2 * time.Second
+
+	binaryType = "application/octet-stream"
+	textType   = "text/plain; charset=utf-8"
+	jsonType   = "application/json"
+)
+
+// A handler answers a request, or returns the problem to answer it with.
+type handler func(http.ResponseWriter, *http.Request) error
+
+func (r *replica) handle(h handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, req *http.Request) {
+		if err := h(w, req); err != nil {
+			record.WriteProblem(w, r.failIfDamaged(err))
+		}
+	}
+}
+
+func (r *replica) addRoutes(readRate int) {
+	public, peer := r.node.Public, r.node.Private
+	readers := newReaders(r, readRate)
+	for pattern, h := range map[string]handler{
+		"GET /manifest":            r.serveManifest,
+		"GET /tile/":               r.serveTile,
+		"GET /entries":             r.serveEntries,
+		"GET /slot/{slot}":         r.serveSlot,
+		"GET /ballot/{credential}": r.serveBallot,
+		"GET /result":              r.serveResult,
+	} {
+		readers.HandleFunc(pattern, r.handle(h))
+		peer.HandleFunc(pattern, r.handle(h))
+	}
+	public.Handle("GET /checkpoint", node.Bound(maxPollers, r.handle(r.serveCheckpoint)))
+	peer.Handle("GET /checkpoint", r.handle(r.serveCheckpoint))
+	r.node.HandleFunc("GET /status", r.handle(func(w http.ResponseWriter, _ *http.Request) error { return replyJSON(w, r.status()) }))
+	network := r.node.Network.Public().Bytes()
+	r.node.HandleFunc("GET /network", r.handle(func(w http.ResponseWriter, _ *http.Request) error { return reply(w, jsonType, network) }))
+	public.HandleFunc("/", r.handle(func(http.ResponseWriter, *http.Request) error {
+		return record.Problemf(record.NotFound, "a replica has no such path")
+	}))
+
+	chunks := chunk.NewServer(r.blobs.store)
+	chunks.Public(readers)
+	chunks.Peer(peer)
+	peer.HandleFunc(chunk.PutPattern, r.only(chunks.ServePut, election.Registrar, election.Custodian))
+	peer.HandleFunc("POST /submit", r.handle(r.serveSubmit))
+	peer.HandleFunc("POST /hold", r.only(r.handle(r.serveHold), election.Board))
+	peer.HandleFunc("GET /log", r.only(newThrottle(r, readRate).limit(r.handle(r.serveRange)), election.Board))
+	peer.HandleFunc("GET "+consensusPath, r.only(r.serveConsensus, election.Board))
+	peer.HandleFunc("GET "+gossipPath, r.only(r.serveGossip, election.Board))
+}
+
+func readBody(w http.ResponseWriter, req *http.Request, limit int64) ([]byte, error) {
+	tooLarge := func() error { return record.Problemf(election.TooLarge, "the request has more than %d bytes", limit) }
+	if req.ContentLength > limit {
+		return nil, tooLarge()
+	}
+	body, err := io.ReadAll(http.MaxBytesReader(w, req.Body, limit))
+	if errors.As(err, new(*http.MaxBytesError)) {
+		return nil, tooLarge()
+	}
+	return body, err
+}
+
+func reply(w http.ResponseWriter, contentType string, body []byte) error {
+	header := w.Header()
+	header.Set("Content-Type", contentType)
+	header.Set("Content-Length", strconv.Itoa(len(body)))
+	if header.Get("Cache-Control") == "" {
+		header.Set("Cache-Control", "no-store")
+	}
+	_, _ = w.Write(body) // A client that has gone needs no answer.
+	return nil
+}
+
+func replyJSON(w http.ResponseWriter, v any) error {
+	body, err := json.Marshal(v)
+	if err != nil {
+		return err
+	}
+	return reply(w, jsonType, append(body, '\n'))
+}
+
+// number reads a whole number from a request. An empty text gives fallback.
+func number(name, text string, fallback int64) (int64, error) {
+	if text == "" {
+		return fallback, nil
+	}
+	n, err := strconv.ParseUint(text, 10, 32)
+	if err != nil {
+		return 0, record.Problemf(election.Malformed, "%s must be a whole number below 2^32", name)
+	}
+	return int64(n), nil
+}
+
+// latest returns the checkpoint that the replica serves. It waits up to wait
+// for one of at least size entries, and otherwise gives a smaller one.
+func (r *replica) latest(ctx context.Context, size int64, wait time.Duration) (*record.Checkpoint, error) {
+	if !r.joined.Load() {
+		return nil, errNotJoined
+	}
+	c := r.checkpoint.Load()
+	if c == nil || c.N < size {
+		ctx, cancel := context.WithTimeout(ctx, wait)
+		defer cancel()
+		c, _ = r.covering(ctx, size)
+	}
+	if c == nil {
+		return nil, record.Problemf(record.Busy, "too few replicas have signed a checkpoint yet")
+	}
+	return c, nil
+}
+
+func (r *replica) serveManifest(w http.ResponseWriter, _ *http.Request) error {
+	return reply(w, jsonType, r.e.Bytes)
+}
+
+func (r *replica) serveCheckpoint(w http.ResponseWriter, req *http.Request) error {
+	after, err := number("after", req.FormValue("after"), -1)
+	if err != nil {
+		return err
+	}
+	wait := pollWait
+	if after < 0 {
+		wait = lookupWait
+	}
+	c, err := r.latest(req.Context(), after+1, wait)
+	if err != nil {
+		return err
+	}
+	return reply(w, textType, c.Note)
+}
+
+func (r *replica) serveTile(w http.ResponseWriter, req *http.Request) error {
+	tile, err := record.ParseTilePath(strings.TrimPrefix(req.URL.Path, "/"))
+	if err != nil {
+		return record.Problemf(record.NotFound, "%v", err)
+	}
+	c, err := r.latest(req.Context(), 0, lookupWait)
+	if err != nil {
+		return err
+	}
+	if !logstore.Covers(c.N, tile) {
+		// The reader may have its checkpoint from a replica that is a moment ahead.
+		ctx, cancel := context.WithTimeout(req.Context(), heartbeat)
+		defer cancel()
+		if _, ok := r.checkpoint.Until(ctx, func(c *record.Checkpoint) bool { return logstore.Covers(c.N, tile) }); !ok {
+			return record.Problemf(record.NotFound, "the log does not reach this tile yet")
+		}
+	}
+	data, err := r.store.Tile(tile)
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Cache-Control", "public, max-age=31536000, immutable")
+	return reply(w, binaryType, data)
+}
+
+// receipts returns the texts of the receipts for entries, which are in rising order.
+func (r *replica) receipts(ctx context.Context, indexes ...int64) ([]string, error) {
+	var size int64
+	if len(indexes) > 0 {
+		size = indexes[len(indexes)-1] + 1
+	}
+	c, err := r.latest(ctx, size, lookupWait)
+	if err != nil {
+		return nil, err
+	}
+	if c.N < size {
+		return nil, record.Problemf(record.Busy, "too few replicas have signed the entry yet")
+	}
+	prover, err := r.store.Prover(c.N)
+	if err != nil {
+		return nil, err
+	}
+	texts := make([]string, len(indexes))
+	for i, index := range indexes {
+		receipt := record.Receipt{Index: index, Checkpoint: *c}
+		if receipt.Entry, receipt.Proof, err = prover.Prove(index); err != nil {
+			return nil, err
+		}
+		texts[i] = string(receipt.Text())
+	}
+	return texts, nil
+}
+
+func (r *replica) serveEntries(w http.ResponseWriter, req *http.Request) error {
+	from, err := number("from", req.FormValue("from"), 0)
+	if err != nil {
+		return err
+	}
+	var kinds []election.Kind
+	for name := range strings.FieldsFuncSeq(req.FormValue("kind"), func(c rune) bool { return c == ',' }) {
+		kind, err := election.ParseKind(name)
+		if err != nil || kind.Author() == "" {
+			return record.Problemf(election.Malformed, "%.40q is no kind of entry that a party writes", name)
+		}
+		if !slices.Contains(kinds, kind) {
+			kinds = append(kinds, kind)
+		}
+	}
+	var indexes []int64
+	for _, notice := range r.state.Notices(from) {
+		if kinds == nil || slices.Contains(kinds, notice.Entry.Kind()) {
+			if indexes = append(indexes, notice.Index); len(indexes) == record.MaxListed {
+				break
+			}
+		}
+	}
+	texts, err := r.receipts(req.Context(), indexes...)
+	if err != nil {
+		return err
+	}
+	return replyJSON(w, texts)
+}
+
+func (r *replica) serveSlot(w http.ResponseWriter, req *http.Request) error {
+	n, err := number("the slot", req.PathValue("slot"), 0)
+	if err != nil {
+		return err
+	}
+	if !r.joined.Load() {
+		return errNotJoined
+	}
+	slot := r.state.Slot(int(n))
+	status := record.SlotStatus{OnRoll: slot.OnRoll, Struck: slot.Struck, Versions: append([]int{}, slot.Versions...)}
+	if slot.Claim != 0 {
+		texts, err := r.receipts(req.Context(), slot.Claim)
+		if err != nil {
+			return err
+		}
+		status.Receipt = texts[0]
+	}
+	return replyJSON(w, status)
+}
+
+func (r *replica) serveBallot(w http.ResponseWriter, req *http.Request) error {
+	credential, err := election.ParseHash(req.PathValue("credential"))
+	if err != nil {
+		return record.Problemf(election.Malformed, "the credential: %v", err)
+	}
+	if !r.joined.Load() {
+		return errNotJoined
+	}
+	index, ok := r.state.Ballot(group.Element(credential))
+	if !ok {
+		return record.Problemf(record.NotFound, "this replica has no ballot under that credential")
+	}
+	texts, err := r.receipts(req.Context(), index)
+	if err != nil {
+		return err
+	}
+	return reply(w, textType, []byte(texts[0]))
+}
+
+func (r *replica) serveResult(w http.ResponseWriter, req *http.Request) error {
+	final := r.finalResult()
+	if final == nil && r.joined.Load() {
+		return record.Problemf(record.NotFound, "there is no result yet")
+	}
+	if _, err := r.receipts(req.Context(), r.state.Summary().Size-1); err != nil {
+		return err
+	}
+	counted := r.counted.Load()
+	if counted == nil || final == nil || *counted.entry != *final {
+		return record.Problemf(record.Busy, "this replica is still checking the result")
+	}
+	return reply(w, jsonType, counted.report)
+}

@@ -1,0 +1,94 @@
+package board
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"hustings/internal/party/board/consensus"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/testkit/electiontest"
+)
+
+func TestLyingLeaderCannotAddAnInvalidEntry(t *testing.T) {
+	t.Parallel()
+	c := openPoll(t, electiontest.Config{}, Options{})
+	v := c.newVoters(3)
+	c.decided(0, v[0].claim, v[1].claim)
+	size := len(c.audit())
+	lone, _ := c.Assemble(&election.LastCall{Deadline: c.Closes}, nil)
+	c.eventually("the leader's batches commit", func() bool {
+		leader := c.at(c.leader())
+		for _, batch := range [][]byte{
+			{9, 9, 9},
+			{batchVersion, 0, 200, 1},
+			record.AppendBundle([]byte{batchVersion}, flipped(v[0].ballot), flipped(v[2].claim), lone, nil, v[0].claim, v[1].ballot, v[1].second),
+		} {
+			_ = leader.consensus.Propose(batch)
+		}
+		return leader.state.Summary().Ballots > 0
+	})
+	if entries := c.audit(); len(entries) != size+1 || !slices.Equal(entries[size], v[1].ballot) {
+		t.Errorf("the log grew by %d entries", len(entries)-size)
+	}
+}
+
+func TestInvalidEntryFromPeersStopsTheReplica(t *testing.T) {
+	t.Parallel()
+	for name, signed := range map[string]bool{"beyond the checkpoint": false, "under a checkpoint": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := openPoll(t, electiontest.Config{Replicas: 3}, Options{})
+			v := c.newVoters(1)
+			c.audit(c.post(v[0].claim))
+			c.partition([]int{0, 1})
+
+			liar, victim := c.at(0), c.at(1)
+			tree := liar.store.Append([][]byte{flipped(v[0].ballot)})
+			liar.durable.Update(func(a applied) applied { return applied{tree, a.Position} })
+			within := liar.checkpoint.Load()
+			if signed {
+				forged := record.NewCheckpoint(c.Election, tree, [][]byte{liar.notary.sign(tree), nil, c.at(2).notary.sign(tree)})
+				within = &forged
+			}
+			snapshot := consensus.Snapshot{Position: victim.applied.Load().Position, Descriptor: describe(tree, within)}
+			snapshot.Index++
+			go func() { _ = application{victim.replica}.Restore(t.Context(), snapshot, 1) }()
+			if err := c.awaitFailure(1); !errors.Is(err, errInvalidLog) {
+				t.Fatalf("the replica stopped with %v", err)
+			}
+			if !signed && victim.notary.signedSize(1) == tree.N {
+				t.Error("the replica signed an entry that nobody had checked")
+			}
+		})
+	}
+}
+
+func TestWrongEntriesFromPeersChangeNothing(t *testing.T) {
+	t.Parallel()
+	c := openPoll(t, electiontest.Config{Replicas: 3}, Options{})
+	v := c.newVoters(2)
+	c.audit(c.post(v[0].claim))
+	victim := c.at(1)
+	tree := victim.applied.Load().Tree
+	tree.Hash[0] ^= 1
+	if err := (application{victim.replica}).Restore(c.context(), consensus.Snapshot{Descriptor: describe(tree, nil)}, 1); err == nil {
+		t.Fatal("a snapshot with a wrong root was restored")
+	}
+	c.audit(c.vote(v, 0)()...)
+}
+
+func TestWipedReplicaChecksWhatItFetched(t *testing.T) {
+	t.Parallel()
+	const n = 1200 // so that the log spans several ranges
+	c := openPoll(t, electiontest.Config{Members: n}, alwaysRestore)
+	receipts := c.vote(c.newVoters(n), 0)()
+	c.replace(3, "")
+	c.start(3)
+	c.audit(receipts...)
+	c.eventually("it has checked every entry", func() bool { return c.at(3).status().Unchecked == 0 })
+	if checks := c.checks(3); checks < 2*n {
+		t.Errorf("the replica checked %v of %d entries", checks, 2*n)
+	}
+}

@@ -1,0 +1,161 @@
+package logstore
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"os"
+	"slices"
+
+	"hustings/internal/protocol/record"
+	"hustings/internal/util/durable"
+)
+
+// The header and each slot have a page of their own, so that a write torn by a
+// power cut spoils only the slot that it was replacing.
+const (
+	magic         = "hustings board log v1\n"
+	pageSize      = 4096
+	entriesOffset = 3 * pageSize
+)
+
+// A slot holds a commit, followed on disk by its SHA-256. Commits alternate between two slots.
+type slot struct {
+	Sequence uint64
+	Commit
+}
+
+func (s slot) offset() int64 { return pageSize * int64(1+s.Sequence%2) }
+
+func (s slot) encode() []byte {
+	data, err := binary.Append(nil, binary.BigEndian, s)
+	if err != nil {
+		panic(err) // A slot has a fixed size.
+	}
+	sum := sha256.Sum256(data)
+	return append(data, sum[:]...)
+}
+
+func decodeSlot(page []byte) (slot, bool) {
+	var s slot
+	_, err := binary.Decode(page, binary.BigEndian, &s)
+	return s, err == nil && s.N >= 0 && bytes.HasPrefix(page, s.encode())
+}
+
+// Open opens the log of an election at path, or creates an empty one. It reads
+// and hashes the whole file, and drops whatever follows the last commit.
+func Open(path string, election [sha256.Size]byte) (*Store, error) {
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		if err := durable.CreateFile(path, emptyLog(election), 0o600); err != nil {
+			return nil, err
+		}
+	}
+	s, err := open(path, os.O_RDWR, election)
+	if err != nil {
+		return nil, err
+	}
+	// The sync covers a commit that a killed process wrote but never synced.
+	if err := errors.Join(s.file.Truncate(entriesOffset+s.written), s.file.Sync()); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+// OpenReadOnly is Open for a reader. A replica may be writing the file meanwhile.
+func OpenReadOnly(path string, election [sha256.Size]byte) (*Store, error) {
+	return open(path, os.O_RDONLY, election)
+}
+
+func emptyLog(election [sha256.Size]byte) []byte {
+	data := make([]byte, entriesOffset)
+	copy(data, magic+string(election[:]))
+	for sequence := range uint64(2) {
+		s := slot{Sequence: sequence, Commit: Commit{Tree: new(tree).head()}}
+		copy(data[s.offset():], s.encode())
+	}
+	return data
+}
+
+func open(path string, flag int, election [sha256.Size]byte) (*Store, error) {
+	f, err := durable.Open(path, flag)
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{file: f, starts: []int64{0}}
+	if err := s.load(election); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), f.Close())
+	}
+	return s, nil
+}
+
+// load brings the store to the newest slot whose root matches the entries.
+func (s *Store) load(election [sha256.Size]byte) error {
+	slots, err := s.readSlots(election)
+	if err != nil {
+		return err
+	}
+	for _, candidate := range slots {
+		if err := s.scan(candidate.N); err != nil {
+			return err
+		}
+		if s.tree.size() < candidate.N {
+			continue
+		}
+		if err := s.cut(candidate.N); err != nil {
+			return err
+		}
+		if s.tree.head() == candidate.Tree {
+			s.sequence, s.committed = candidate.Sequence, candidate.Commit
+			return nil
+		}
+	}
+	return fmt.Errorf("%w: its entries match neither of the last two commits", ErrDamaged)
+}
+
+// readSlots checks the header and returns the intact slots, the newest first.
+func (s *Store) readSlots(election [sha256.Size]byte) ([]slot, error) {
+	head := make([]byte, entriesOffset)
+	if _, err := s.file.ReadAt(head, 0); errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("%w: it has no header", ErrDamaged)
+	} else if err != nil {
+		return nil, err
+	}
+	id, ok := bytes.CutPrefix(head, []byte(magic))
+	if !ok {
+		return nil, errors.New("not a board log of a version that this program reads: if it is damaged, move the data folder aside, and the replica fetches it from the others")
+	}
+	if !bytes.HasPrefix(id, election[:]) {
+		return nil, fmt.Errorf("the log belongs to another election, %x", id[:len(election)])
+	}
+	var slots []slot
+	for page := range slices.Chunk(head[pageSize:], pageSize) {
+		if candidate, ok := decodeSlot(page); ok {
+			slots = append(slots, candidate)
+		}
+	}
+	slices.SortFunc(slots, func(a, b slot) int { return cmp.Compare(b.Sequence, a.Sequence) })
+	return slots, nil
+}
+
+// scan indexes the file's entries until the tree has size of them, or the file ends.
+func (s *Store) scan(size int64) error {
+	block := make([]byte, min(max(size, 1), 128)*(lengthSize+math.MaxUint16))
+	for s.tree.size() < size {
+		n, err := s.file.ReadAt(block, entriesOffset+s.written)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		entries, _ := record.SplitBundle(block[:n], int(min(size-s.tree.size(), int64(n))))
+		if len(entries) == 0 {
+			break
+		}
+		s.written = s.index(entries, HashLeaves(entries), s.written)
+	}
+	return nil
+}

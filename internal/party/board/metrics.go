@@ -1,0 +1,62 @@
+package board
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+)
+
+const metricPrefix = "hustings_board_"
+
+type metrics struct {
+	checked prometheus.Counter
+	answers *prometheus.CounterVec
+	waits   prometheus.Histogram
+}
+
+func newMetrics(r *replica) *metrics {
+	r.node.WatchState(func() election.Summary { return r.state.Summary() })
+	add := promauto.With(r.node.Metrics)
+	gauge := func(name, help string, value func() int64) {
+		add.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, func() float64 { return float64(value()) })
+	}
+	gauge("applied_entries", "Entries in this replica's log.", func() int64 { return r.applied.Load().N })
+	gauge("durable_entries", "Entries that this replica has synced.", func() int64 { return r.durable.Load().N })
+	gauge("signed_entries", "Entries under the latest checkpoint.", r.signedSize)
+	gauge("unchecked_entries", "Entries from other replicas that await a check.", func() int64 { return r.unchecked.Load().size() })
+	gauge("waiting_entries", "Submitted entries that have no outcome yet.", func() int64 { return int64(r.tickets.waiting()) })
+	gauge("replicas_up", "Replicas that have joined and can be heard.", func() int64 { return int64(len(r.peers) - len(r.unheard())) })
+	gauge("leader", "The leader's number, or 0.", func() int64 {
+		status, _ := r.consensus.Status()
+		return int64(status.Leader)
+	})
+	return &metrics{
+		checked: add.NewCounter(prometheus.CounterOpts{Name: metricPrefix + "checks_total", Help: "Entries whose signatures and proofs were checked."}),
+		answers: add.NewCounterVec(prometheus.CounterOpts{Name: metricPrefix + "answers_total", Help: "Submitted entries, by their answer."}, []string{"answer"}),
+		waits: add.NewHistogram(prometheus.HistogramOpts{
+			Name: metricPrefix + "submit_seconds", Help: "Time from a submission to its answer.", Buckets: prometheus.ExponentialBuckets(0.005, 2, 11),
+		}),
+	}
+}
+
+func (m *metrics) answered(answers []record.Answer, wait time.Duration) {
+	m.waits.Observe(wait.Seconds())
+	counts := map[string]float64{}
+	for _, a := range answers {
+		switch {
+		case a.Refusal != nil:
+			counts[string(a.Refusal.Reason)]++
+		case a.Earlier != nil:
+			counts[string(election.Taken)]++
+		default:
+			counts["saved"]++
+		}
+	}
+	for answer, n := range counts {
+		m.answers.WithLabelValues(answer).Add(n)
+	}
+}

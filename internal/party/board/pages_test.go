@@ -1,0 +1,44 @@
+package board
+
+import (
+	"crypto/sha256"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/server/node"
+)
+
+func TestReplicaKeepsTheElectionsPageThroughAnUpgrade(t *testing.T) {
+	page, dir := []byte("the page of an earlier release"), t.TempDir()
+	start := func(given []byte) (status int, err error) {
+		r := &replica{node: &node.Node{DataDir: dir, Public: http.NewServeMux()}, e: new(election.Election), log: slog.New(slog.DiscardHandler)}
+		r.e.Page = sha256.Sum256(page)
+		err = r.addPages(given)
+		response := httptest.NewRecorder()
+		r.node.Public.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/", nil))
+		if response.Code == http.StatusOK && response.Body.String() != string(page) {
+			t.Errorf("served %.40q", response.Body)
+		}
+		return response.Code, err
+	}
+	expect := func(when string, given []byte, want int) {
+		if got, err := start(given); err != nil || got != want {
+			t.Errorf("%s: got %d, %v, want %d", when, got, err, want)
+		}
+	}
+	if _, err := start([]byte("another page")); err == nil {
+		t.Error("a replica started with the wrong page")
+	}
+	expect("with only its own page", nil, http.StatusNotFound)
+	expect("given the page", page, http.StatusOK)
+	expect("at the next start", nil, http.StatusOK)
+	if err := os.WriteFile(filepath.Join(dir, pageFile), []byte("damaged"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	expect("with a damaged copy", nil, http.StatusNotFound)
+}

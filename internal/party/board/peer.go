@@ -1,0 +1,88 @@
+package board
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+)
+
+// call makes a request of another replica.
+func (r *replica) call(ctx context.Context, replica int, path string, body []byte, limit int64, timeout time.Duration) ([]byte, error) {
+	peer := r.node.Peer(replicaParty(replica))
+	return record.Call(ctx, peer.Client, peer.URL+path, body, limit, timeout)
+}
+
+// only refuses a request from a party of any other role.
+func (r *replica) only(handler http.HandlerFunc, roles ...election.Role) http.HandlerFunc {
+	return func(w http.ResponseWriter, req *http.Request) {
+		if caller, ok := r.node.Caller(req); !ok || !slices.Contains(roles, caller.Role) {
+			record.WriteProblem(w, record.Problemf(election.Forged, "only a party of the roles %v may use this path", roles))
+			return
+		}
+		handler(w, req)
+	}
+}
+
+func (r *replica) serveConsensus(w http.ResponseWriter, req *http.Request) {
+	if !r.replayed.Load() {
+		record.WriteProblem(w, errNotJoined)
+		return
+	}
+	caller, _ := r.node.Caller(req)
+	if conn, ok := accept(w, req); ok {
+		r.consensus.Accept(caller.Index+1, conn)
+	}
+}
+
+// serveGossip holds the stream back until this replica has joined, for a while.
+func (r *replica) serveGossip(w http.ResponseWriter, req *http.Request) {
+	ctx, cancel := context.WithTimeout(req.Context(), upgradeTimeout/2)
+	defer cancel()
+	if _, ok := r.joined.Until(ctx, func(joined bool) bool { return joined }); !ok {
+		record.WriteProblem(w, errNotJoined)
+	} else if conn, ok := accept(w, req); ok {
+		r.writeGossip(req.Context(), conn)
+	}
+}
+
+// serveRange gives a restoring replica a range of the durable log, as a bundle.
+// It needs no checkpoint, since after a power cut there may be none.
+func (r *replica) serveRange(w http.ResponseWriter, req *http.Request) error {
+	from, errFrom := strconv.ParseInt(req.FormValue("from"), 10, 64)
+	to, errTo := strconv.ParseInt(req.FormValue("to"), 10, 64)
+	if errFrom != nil || errTo != nil || from < 0 || to < from || to-from > rangeEntries {
+		return record.Problemf(election.Malformed, "from and to must name a range of at most %d entries", rangeEntries)
+	}
+	if to > r.durable.Load().N {
+		return record.Problemf(record.NotFound, "this replica has not stored entry %d", to-1)
+	}
+	entries, err := r.store.Entries(from, to)
+	if err != nil {
+		return err
+	}
+	return reply(w, binaryType, record.AppendBundle(nil, entries...))
+}
+
+// serveHold answers once this replica durably holds the blobs of the entry in the request.
+func (r *replica) serveHold(w http.ResponseWriter, req *http.Request) error {
+	raw, err := readBody(w, req, election.MaxEntrySize)
+	if err != nil {
+		return err
+	}
+	entry, err := r.e.Authenticate(raw)
+	if err != nil {
+		return err
+	}
+	if refusal := r.state.Peek(entry).Refusal; refusal != nil {
+		return refusal
+	}
+	r.engine.Preview(raw)
+	ctx, cancel := context.WithTimeout(req.Context(), holdWait)
+	defer cancel()
+	return r.blobs.hold(ctx, entry, true)
+}

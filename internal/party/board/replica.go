@@ -1,0 +1,319 @@
+// Package board is a replica of the public bulletin board.
+//
+// A submitted entry is parsed and peeked at, checked in a batch unless it is a
+// ballot, and proposed to consensus. Every replica checks each committed entry
+// that it has not checked already, applies it to the election's state machine,
+// and appends it to the public log if the state machine accepts it. It syncs the
+// log, signs the new checkpoint, and gathers the other replicas' signatures. The
+// answer leaves once a quorum has signed a checkpoint that covers the outcome.
+//
+// On every replica:
+//  1. The log is a function of the committed batches alone. A leader can delay
+//     or drop an entry, but cannot put in one that the state machine refuses.
+//  2. The replica signs only while it has joined, and only logs that are committed
+//     and durable here. So it never signs two that conflict, whatever disk it started with.
+//  3. It serves no entry, tile or receipt beyond a checkpoint that a quorum signed.
+//  4. A refusal that a lagging replica could give wrongly is given only after a
+//     round through consensus.
+//  5. An entry that names blobs is proposed only once a quorum holds them durably.
+//  6. It endorses a result only after it has itself checked every entry, shuffle
+//     and decryption.
+//
+// The log is the replica's only state: a start replays it.
+// docs/specification/http.md gives the endpoints and their limits.
+package board
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"hustings/internal/party/board/consensus"
+	"hustings/internal/party/board/logstore"
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/verifier"
+	"hustings/internal/server/node"
+	"hustings/internal/util/durable"
+	"hustings/internal/util/wait"
+)
+
+// What a data folder holds, beside its chunks, the manifest and a recent checkpoint.
+const (
+	logFile        = "log"
+	damagedLogFile = "log.damaged"
+	consensusDir   = "raft"
+	turnoutFile    = "turnout.json"
+	resultFile     = "result.json"
+)
+
+// DefaultReadRate is the default of Options.ReadRate.
+const DefaultReadRate = 48 << 20
+
+// Options are a replica's settings. The zero value is right for most elections.
+type Options struct {
+	// ReadRate is the bytes a second of tiles and chunks that the public may
+	// read before the poll has closed.
+	ReadRate int
+	// Without lists, from 1, the replicas that are gone for good. See [WithoutRisk].
+	Without []int
+	// Retain is how many bytes of consensus batches are kept for replicas that lag.
+	Retain uint64
+	// Clock gives the time by which the poll opens and closes.
+	Clock func() time.Time
+	// Page is the election's voting page, for a program whose own is another.
+	Page []byte
+}
+
+// WithoutRisk is what to tell an operator who sets Options.Without.
+const WithoutRisk = consensus.WithoutRisk
+
+// replica is one running replica.
+type replica struct {
+	node *node.Node
+	e    *election.Election
+	self int // from 0
+	key  ed25519.PrivateKey
+	log  *slog.Logger
+	now  func() time.Time
+
+	store     *logstore.Store
+	state     *election.State
+	consensus *consensus.Node
+	tickets   *tickets
+	notary    *notary
+	blobs     *blobs
+	engine    *verifier.Verifier
+	metrics   *metrics
+
+	applied    wait.Value[applied]
+	durable    wait.Value[applied]
+	unchecked  wait.Value[entryRange] // restored entries whose proofs await runChecker
+	joined     wait.Value[bool]
+	checkpoint wait.Value[*record.Checkpoint] // nil until a quorum signs one after the replica joins
+	counted    wait.Value[*counted]
+	turnout    wait.Value[[]record.Turnout]
+	mixers     wait.Value[[]record.MixerReport]
+	peers      []wait.Value[peerView] // by replica; of this one, only the endorsement
+	endorsing  wait.Signal
+
+	saved           *record.Checkpoint // from the last run, if any
+	replayed        atomic.Bool
+	submitting      atomic.Int64 // bytes of the submissions in progress
+	followersMisled bool         // only Restore uses it
+
+	tasks   sync.WaitGroup
+	failure wait.Value[error]
+}
+
+// Run runs a replica on a node until ctx ends. It returns an error if the
+// replica cannot go on safely, as when its disk is full or damaged.
+func Run(ctx context.Context, n *node.Node, options Options) error {
+	r, err := open(n, options)
+	if err != nil {
+		return err
+	}
+	return r.serve(ctx)
+}
+
+func (r *replica) serve(ctx context.Context) error {
+	return errors.Join(r.node.Serve(ctx, r.run), r.store.Close())
+}
+
+func open(n *node.Node, options Options) (*replica, error) {
+	e := n.Election
+	r := &replica{
+		node: n, e: e, self: n.Self.Index, key: n.Key.Signing(), log: n.Log, now: options.Clock,
+		state: election.NewState(e), tickets: newTickets(),
+		peers: make([]wait.Value[peerView], len(e.Replicas)), endorsing: wait.NewSignal(),
+	}
+	if r.now == nil {
+		r.now = time.Now
+	}
+	r.notary = &notary{
+		self: r.self, quorum: e.ReceiptQuorum, news: wait.NewSignal(), signatures: make([][]treeSignature, len(e.Replicas)),
+		sign: func(tree tlog.Tree) []byte { return ed25519.Sign(r.key, record.CheckpointBody(e, tree)) },
+		verify: func(replica int, tree tlog.Tree, signature []byte) bool {
+			return ed25519.Verify(e.Replicas[replica].SigningKey[:], record.CheckpointBody(e, tree), signature)
+		},
+	}
+	if err := r.openLog(); err != nil {
+		return nil, err
+	}
+	if err := r.openRest(options); err != nil {
+		return nil, errors.Join(err, r.store.Close())
+	}
+	return r, nil
+}
+
+func (r *replica) path(name string) string { return filepath.Join(r.node.DataDir, name) }
+
+// openLog opens the log. One that is damaged is set aside until the replica has
+// fetched it again from the others.
+func (r *replica) openLog() (err error) {
+	r.store, err = logstore.Open(r.path(logFile), r.e.ID)
+	if errors.Is(err, logstore.ErrDamaged) {
+		r.log.Warn("setting the log aside, to fetch it again from other replicas", "error", err)
+		if err := os.Rename(r.path(logFile), r.path(damagedLogFile)); err != nil {
+			return err
+		}
+		r.store, err = logstore.Open(r.path(logFile), r.e.ID)
+	}
+	if err != nil {
+		return err
+	}
+	commit := r.store.Committed()
+	start := applied{commit.Tree, consensus.Position{Index: commit.Mark.Index, Term: commit.Mark.Term}}
+	r.applied.Set(start)
+	r.durable.Set(start)
+	r.notary.applied(start.Tree)
+	r.unchecked.Set(entryRange{min(commit.Mark.UncheckedFrom, commit.N), min(commit.Mark.UncheckedTo, commit.N)})
+	return nil
+}
+
+func (r *replica) openRest(options Options) error {
+	// With the manifest, the folder can be exported by itself.
+	if held, _ := durable.ReadFile(r.path(record.ManifestFile), election.MaxManifestSize); !bytes.Equal(held, r.e.Bytes) {
+		if err := durable.WriteFile(r.path(record.ManifestFile), r.e.Bytes, 0o600); err != nil {
+			return err
+		}
+	}
+	r.saved, _ = savedCheckpoint(r.e, r.node.DataDir, r.store) // It only spares a restoring replica some checks.
+	r.loadTurnout()
+	if err := r.addPages(options.Page); err != nil {
+		return err
+	}
+
+	chunks, err := chunk.OpenStore(r.node.DataDir)
+	if err != nil {
+		return err
+	}
+	r.blobs = &blobs{e: r.e, store: chunks, swarm: chunk.NewSwarm(chunks, r.node.Holders())}
+	r.engine = verifier.New(verifier.Config{State: r.state, Put: chunks.Put, Chunks: r.blobs.swarm, Store: chunks, Scope: verifier.ScopeCount})
+
+	config := consensus.Config{
+		Self: r.self + 1, Replicas: len(r.e.Replicas), Dir: r.path(consensusDir), Dial: r.dialConsensus,
+		App: application{r}, Without: options.Without, Retain: options.Retain, Logger: r.log,
+	}
+	if start := r.applied.Load(); start.Index > 0 {
+		config.Stored = consensus.Snapshot{Position: start.Position, Descriptor: describe(start.Tree, r.saved)}
+	}
+	if r.consensus, err = consensus.Open(config); err != nil {
+		return err
+	}
+	r.metrics = newMetrics(r)
+	r.node.Health = r.health
+	r.addRoutes(cmp.Or(options.ReadRate, DefaultReadRate))
+	return nil
+}
+
+// run does all of the replica's work but answering requests.
+func (r *replica) run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	start := func(tasks ...func(context.Context) error) {
+		for _, task := range tasks {
+			r.tasks.Go(func() {
+				if err := task(ctx); err != nil && ctx.Err() == nil {
+					_ = r.fail(err)
+				}
+			})
+		}
+	}
+	start(r.blobs.swarm.Run, r.blobs.store.SyncBehind, func(ctx context.Context) error {
+		// The replay needs the swarm if a chunk of the roll is damaged.
+		began := time.Now()
+		err := r.replay(ctx, r.state, r.applied.Load().N, trustAll)
+		if err != nil {
+			cancelled, cancel := context.WithCancel(ctx)
+			cancel()
+			return errors.Join(err, r.consensus.Run(cancelled)) // That closes its files.
+		}
+		r.log.Info("replayed the log", "entries", r.applied.Load().N, "seconds", time.Since(began).Seconds())
+		r.replayed.Store(true)
+		start(r.consensus.Run, r.runMembership, r.runProposer, r.runRetries, r.runSyncer, r.runNotary,
+			r.runSaver, r.runEndorser, r.runKeeper, r.runChecker, r.runCounter, r.runTurnout, r.runMixerWatch)
+		for replica := range r.peers {
+			if replica != r.self {
+				start(func(ctx context.Context) error { return r.runGossip(ctx, replica) })
+			}
+		}
+		return nil
+	})
+	err, _ := r.failure.Until(ctx, func(err error) bool { return err != nil })
+	r.joined.Set(false)
+	cancel()
+	r.tasks.Wait()
+	if err != nil {
+		return fmt.Errorf("the replica has stopped: %w", err)
+	}
+	return nil
+}
+
+// fail stops the replica, and returns err.
+func (r *replica) fail(err error) error {
+	r.failure.Update(func(first error) error { return cmp.Or(first, err) })
+	return err
+}
+
+// failIfDamaged stops the replica if err says that its log has changed on disk.
+func (r *replica) failIfDamaged(err error) error {
+	if errors.Is(err, logstore.ErrDamaged) {
+		return r.fail(fmt.Errorf("%w; start the replica again, and it fetches the log from the others", err))
+	}
+	return err
+}
+
+// runMembership follows whether the replica has joined.
+func (r *replica) runMembership(ctx context.Context) error {
+	for {
+		status, changed := r.consensus.Status()
+		if joined := status.Phase == consensus.Joined; joined != r.joined.Load() {
+			// Before a restart it may have served any checkpoint up to this size.
+			r.notary.raiseFloor(r.applied.Load().N)
+			r.joined.Set(joined)
+			r.notary.news.Raise()
+			if joined {
+				if err := os.Remove(r.path(damagedLogFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+					return err
+				}
+			}
+		}
+		if !wait.For(ctx, changed) {
+			return nil
+		}
+	}
+}
+
+var errNotJoined = record.Problemf(record.Busy, "this replica has not joined the others yet")
+
+// health says why the replica cannot take submissions. A change of leader is
+// too short to count: the submissions wait for it.
+func (r *replica) health() error {
+	switch status, _ := r.consensus.Status(); {
+	case !r.joined.Load():
+		return errNotJoined
+	case status.Restoring:
+		return record.Problemf(record.Busy, "this replica has fallen behind, and is catching up")
+	case len(r.peers)-len(r.unheard()) < r.e.ReceiptQuorum:
+		return record.Problemf(record.Busy, "this replica hears too few of the others to give receipts")
+	}
+	return nil
+}
+
+func replicaParty(index int) election.Party {
+	return election.Party{Role: election.Board, Index: index}
+}

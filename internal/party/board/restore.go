@@ -1,0 +1,184 @@
+package board
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+	"golang.org/x/sync/errgroup"
+
+	"hustings/internal/party/board/consensus"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+)
+
+const (
+	// rangeEntries is the most entries in one answer to GET /log.
+	rangeEntries = 1 << 10
+	// restoreWindow is how many ranges a replica asks for at once.
+	restoreWindow = 16
+	rangeTimeout  = 5 * time.Second
+
+	descriptorVersion = 1
+	descriptorHead    = 1 + 8 + tlog.HashSize
+)
+
+// describe returns a snapshot's descriptor: its tree, then the latest
+// checkpoint within it, if there is one.
+func describe(tree tlog.Tree, within *record.Checkpoint) []byte {
+	data := append(binary.BigEndian.AppendUint64([]byte{descriptorVersion}, uint64(tree.N)), tree.Hash[:]...)
+	if within != nil {
+		data = append(data, within.Note...)
+	}
+	return data
+}
+
+func parseDescriptor(data []byte) (tree tlog.Tree, note []byte, err error) {
+	if len(data) < descriptorHead || data[0] != descriptorVersion || data[1] >= 0x80 {
+		return tree, nil, errors.New("the snapshot's descriptor is malformed")
+	}
+	return tlog.Tree{N: int64(binary.BigEndian.Uint64(data[1:])), Hash: tlog.Hash(data[9:])}, data[descriptorHead:], nil
+}
+
+// An entryRange is the entries in [from, to).
+type entryRange struct{ from, to int64 }
+
+func (u entryRange) size() int64 { return u.to - u.from }
+
+// Restore implements consensus.Application.
+//
+// Voters' entries under a checkpoint were checked by the replicas that signed
+// it, so their proofs wait for runChecker. All others are checked here, before
+// this replica can sign them.
+func (a application) Restore(ctx context.Context, snapshot consensus.Snapshot, from int) error {
+	tree, note, err := parseDescriptor(snapshot.Descriptor)
+	if err != nil {
+		return err
+	}
+	have := a.applied.Load().N
+	a.log.Info("restoring the log from other replicas", "have", have, "want", tree.N)
+	if err := a.download(ctx, have, tree, from-1); err != nil {
+		if cut := a.store.Truncate(have); cut != nil {
+			return a.fail(cut)
+		}
+		return err
+	}
+	signed := have
+	if c, err := openCheckpoint(a.e, a.store, note); err == nil {
+		signed = max(have, c.N)
+	}
+
+	// From here on the state changes, so an error stops the replica.
+	if err := a.replay(ctx, a.state, signed, trustVoters); err != nil {
+		return a.fail(err)
+	}
+	if err := a.replay(ctx, a.state, tree.N, trustNone); err != nil {
+		return a.fail(err)
+	}
+	if signed > have {
+		a.unchecked.Update(func(u entryRange) entryRange {
+			if u.size() == 0 {
+				u.from = have
+			}
+			return entryRange{u.from, signed}
+		})
+	}
+	restored := applied{tree, snapshot.Position}
+	a.notary.applied(tree)
+	a.applied.Set(restored)
+	a.durable.Until(ctx, func(now applied) bool { return now == restored })
+	return ctx.Err()
+}
+
+// download extends the store from have entries to the given tree, and fetches
+// the roll that the new entries name. The state is not touched.
+func (r *replica) download(ctx context.Context, have int64, tree tlog.Tree, holder int) error {
+	failed := make([]bool, len(r.peers))
+	var rolls []election.Entry
+	for next := have; next < tree.N; {
+		raws, err := r.fetchWindow(ctx, entryRange{next, tree.N}, holder, failed)
+		if err != nil {
+			return err
+		}
+		r.store.Append(raws)
+		if err := r.store.Flush(); err != nil {
+			return err
+		}
+		for _, raw := range raws {
+			if len(raw) > 0 && election.Kind(raw[0]) == election.KindRoll {
+				entry, err := r.e.Authenticate(raw)
+				if err != nil {
+					r.followersMisled = true
+					return err
+				}
+				rolls = append(rolls, entry)
+			}
+		}
+		next += int64(len(raws))
+	}
+	if r.store.Append(nil) != tree {
+		r.followersMisled = true
+		return errors.New("the entries from other replicas do not match the snapshot")
+	}
+	ctx, cancel := context.WithTimeout(ctx, holdWait)
+	defer cancel()
+	for _, roll := range rolls {
+		if err := r.blobs.hold(ctx, roll, false); err != nil {
+			return fmt.Errorf("fetch the roll: %w", err)
+		}
+	}
+	return nil
+}
+
+// fetchWindow fetches the first entries of a range, and notes the replicas that fail.
+//
+// The holder is the leader, whose uplink voters need, so the others are asked
+// first. Only the root shows a wrong answer, and from then on they are left out.
+func (r *replica) fetchWindow(ctx context.Context, rest entryRange, holder int, failed []bool) ([][]byte, error) {
+	var followers []int
+	for replica := range r.peers {
+		if replica != r.self && replica != holder && !r.followersMisled && !failed[replica] && r.hears(replica) {
+			followers = append(followers, replica)
+		}
+	}
+	parts := make([][][]byte, min(restoreWindow, (rest.size()+rangeEntries-1)/rangeEntries))
+	followerErrs := make([]error, len(parts))
+	g, ctx := errgroup.WithContext(ctx)
+	for i := range parts {
+		from := rest.from + int64(i)*rangeEntries
+		want := entryRange{from, min(from+rangeEntries, rest.to)}
+		g.Go(func() (err error) {
+			if len(followers) > 0 && want.to < rest.to { // They may not have stored the last entries yet.
+				if parts[i], followerErrs[i] = r.fetchRange(ctx, followers[i%len(followers)], want); followerErrs[i] == nil {
+					return nil
+				}
+			}
+			parts[i], err = r.fetchRange(ctx, holder, want)
+			return err
+		})
+	}
+	err := g.Wait()
+	for i, followerErr := range followerErrs {
+		if followerErr != nil {
+			failed[followers[i%len(followers)]] = true
+		}
+	}
+	return slices.Concat(parts...), err
+}
+
+func (r *replica) fetchRange(ctx context.Context, replica int, want entryRange) ([][]byte, error) {
+	count := want.size()
+	data, err := r.call(ctx, replica, fmt.Sprintf("/log?from=%d&to=%d", want.from, want.to), nil, count*(2+election.MaxEntrySize), rangeTimeout)
+	if err != nil {
+		return nil, err
+	}
+	entries, rest := record.SplitBundle(data, int(count))
+	if len(entries) != int(count) || len(rest) != 0 {
+		return nil, fmt.Errorf("%s sent a malformed range of the log", replicaParty(replica))
+	}
+	return entries, nil
+}

@@ -1,0 +1,193 @@
+package board
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"hustings/internal/party/board/consensus"
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/verifier"
+	"hustings/internal/util/wait"
+)
+
+// mixerPoll is how often a replica asks the mixers for their progress.
+const mixerPoll = time.Second
+
+func (r *replica) signedSize() int64 {
+	if c := r.checkpoint.Load(); c != nil {
+		return c.N
+	}
+	return 0
+}
+
+func (r *replica) status() record.Status {
+	cluster, _ := r.consensus.Status()
+	mix, _ := r.engine.Status()
+	s := record.Status{
+		Election: r.e.ID, Title: r.e.Title, Suite: r.e.Suite, Opens: r.e.Opens,
+		Replica: r.node.Self, Joined: r.joined.Load(), Leader: cluster.Leader, Term: cluster.Term,
+		Unchecked: r.unchecked.Load().size(), Summary: r.state.Summary(), Signed: r.signedSize(),
+		Turnout: append([]record.Turnout{}, r.turnout.Load()...), WaitingFor: []election.Owed{},
+	}
+	for i, card := range r.e.Replicas {
+		s.Replicas = append(s.Replicas, record.ReplicaStatus{Party: replicaParty(i), Name: card.Name, Up: r.hears(i), Signed: r.notary.signedSize(i)})
+	}
+	for i := range r.e.Mixers {
+		s.Mixers = append(s.Mixers, r.mixerStatus(i, s.Phase, mix))
+	}
+	var owed []election.Owed
+	if s.Waiting, owed = r.boardWaits(cluster); s.Waiting == "" {
+		s.Waiting, owed = r.electionWaits(s.Summary, mix)
+	}
+	s.WaitingFor = append(s.WaitingFor, owed...)
+	return s
+}
+
+func (r *replica) mixerStatus(index int, phase election.Phase, mix verifier.Status) record.MixerStatus {
+	party, state := election.Party{Role: election.Mixer, Index: index}, r.state.Mixer(index)
+	m := record.MixerStatus{Party: party, Name: r.e.Mixers[index].Name, Stage: record.StageWaiting, Attempts: state.Attempts}
+	own := func(link verifier.Link) bool { return link.Party == party }
+	switch {
+	case phase == election.Final || slices.Contains(mix.Decrypted, party):
+		m.Stage = record.StageDecrypted
+	case mix.Complete:
+		m.Stage = record.StageDecrypting
+	case slices.ContainsFunc(mix.Chain, own):
+		m.Stage = record.StageShuffled
+	case slices.ContainsFunc(mix.Pending, own):
+		m.Stage = record.StageChecking
+	case state.Open != nil:
+		m.Stage = record.StageShuffling
+	}
+	if reports := r.mixers.Load(); reports != nil {
+		m.Activity, m.Progress = reports[index].Stage, reports[index].Progress
+	}
+	for _, finding := range mix.Rejected {
+		if finding.Party == party.String() {
+			m.Rejected = append(m.Rejected, finding.Error())
+		}
+	}
+	return m
+}
+
+// runMixerWatch asks the mixers how far they are, from the close to the result.
+func (r *replica) runMixerWatch(ctx context.Context) error {
+	defer r.mixers.Set(nil)
+	for wait.Sleep(ctx, mixerPoll) && r.state.Summary().Phase < election.Final {
+		if r.state.Summary().Phase < election.Mixing {
+			continue
+		}
+		reports := make([]record.MixerReport, len(r.e.Mixers))
+		var asking sync.WaitGroup
+		for i, mixer := range r.node.Peers(election.Mixer) {
+			asking.Go(func() { reports[i] = askMixer(ctx, mixer) })
+		}
+		asking.Wait()
+		r.mixers.Set(reports)
+	}
+	return nil
+}
+
+func askMixer(ctx context.Context, mixer chunk.Peer) record.MixerReport {
+	const maxStage = 32
+	report, err := record.AskMixer(ctx, mixer, 2*mixerPoll)
+	if err != nil || len(report.Stage) > maxStage || report.Progress < 0 || report.Progress > 1 {
+		return record.MixerReport{Stage: record.Unreachable}
+	}
+	return report
+}
+
+func owedByReplicas(what string, indexes []int) (owed []election.Owed) {
+	for _, i := range indexes {
+		owed = append(owed, election.Owed{Party: replicaParty(i), What: what})
+	}
+	return owed
+}
+
+// boardWaits says what keeps the board itself from working, if anything does.
+func (r *replica) boardWaits(cluster consensus.Status) (string, []election.Owed) {
+	const comeBack = "start, or be reachable"
+	var absent []int
+	for _, number := range cluster.WaitingFor {
+		absent = append(absent, number-1)
+	}
+	switch {
+	case !r.replayed.Load():
+		return "This replica is reading its log.", owedByReplicas("read its log", []int{r.self})
+	case len(absent) > 0:
+		return "The board is waiting for more of its replicas.", owedByReplicas(comeBack, absent)
+	case !r.joined.Load():
+		return "This replica is catching up with the others.", owedByReplicas("catch up", []int{r.self})
+	case !r.serving() && len(r.unheard()) > 0:
+		return fmt.Sprintf("The board needs %d replicas to give receipts.", r.e.ReceiptQuorum), owedByReplicas(comeBack, r.unheard())
+	}
+	return "", nil
+}
+
+// electionWaits says what must happen next in a phase, and who must do it.
+func (r *replica) electionWaits(s election.Summary, mix verifier.Status) (string, []election.Owed) {
+	officer := func(what string) []election.Owed {
+		return []election.Owed{{Party: election.Party{Role: election.Officer}, What: what}}
+	}
+	now := r.now().Unix()
+	switch s.Phase {
+	case election.Unstarted, election.Setup:
+		if missing := r.state.Missing(); missing != nil {
+			return "The election is being set up.", missing
+		}
+		return "Keys, backups and roll are ready.", officer("approve the opening")
+	case election.Approved:
+		if now < r.e.Opens {
+			return "The poll opens at " + utc(r.e.Opens) + ".", nil
+		}
+		return "The poll is due to open.", r.unendorsed("sign the opening")
+	case election.Voting:
+		if now < s.Deadline && r.e.ClosesByHand {
+			return "Members may vote until " + utc(s.Deadline) + ", or until the officer stops the poll.", nil
+		} else if now < s.Deadline {
+			return "Members may vote until " + utc(s.Deadline) + ".", nil
+		}
+		return "The deadline has passed.", r.unendorsed("sign the last call")
+	case election.Closing:
+		return "Members who hold a credential may still cast, for the grace period.", r.unendorsed("sign the close")
+	case election.Mixing:
+		return r.mixWaits(mix)
+	}
+	return "The result is final.", nil
+}
+
+func (r *replica) mixWaits(mix verifier.Status) (string, []election.Owed) {
+	if next := len(mix.Chain) + len(mix.Pending); next < len(mix.Order) {
+		return fmt.Sprintf("%d of %d shuffles are on the board.", next, len(mix.Order)),
+			[]election.Owed{{Party: mix.Order[next], What: "publish a valid shuffle"}}
+	}
+	if !mix.Complete {
+		return "The shuffles are being checked.", r.unendorsed("check the shuffles")
+	}
+	var owed []election.Owed
+	for _, party := range mix.Undecrypted {
+		owed = append(owed, election.Owed{Party: party, What: "publish a valid decryption"})
+	}
+	if owed != nil && mix.Count == nil {
+		return "The shuffles are verified, and the last list is being decrypted.", owed
+	}
+	return "The votes are being counted.", r.unendorsed("sign the result")
+}
+
+// unendorsed lists the replicas that endorse nothing.
+func (r *replica) unendorsed(what string) []election.Owed {
+	var indexes []int
+	for i := range r.peers {
+		if !r.hears(i) || r.peers[i].Load().endorsement.kind != frameEndorsement {
+			indexes = append(indexes, i)
+		}
+	}
+	return owedByReplicas(what, indexes)
+}
+
+func utc(seconds int64) string { return time.Unix(seconds, 0).UTC().Format("2006-01-02 15:04:05 UTC") }

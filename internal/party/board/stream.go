@@ -1,0 +1,98 @@
+package board
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+)
+
+// Two paths of the peer listener turn a connection into a stream between replicas.
+const (
+	consensusPath = "/stream/consensus"
+	gossipPath    = "/stream/signatures"
+
+	upgradeProtocol = "hustings-stream/1"
+	upgradeTimeout  = 2 * time.Second
+)
+
+func (r *replica) dialConsensus(ctx context.Context, number int) (net.Conn, error) {
+	return r.dial(ctx, number-1, consensusPath)
+}
+
+// dial opens a stream to another replica.
+func (r *replica) dial(ctx context.Context, replica int, path string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, upgradeTimeout)
+	defer cancel()
+	conn, err := r.node.Dial(ctx, replicaParty(replica))
+	if err != nil {
+		return nil, err
+	}
+	keep := context.AfterFunc(ctx, func() { _ = conn.Close() })
+	stream, err := upgrade(conn, path)
+	if !keep() || err != nil {
+		return nil, errors.Join(err, ctx.Err(), conn.Close())
+	}
+	return stream, nil
+}
+
+func upgrade(conn net.Conn, path string) (net.Conn, error) {
+	if _, err := fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: board\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", path, upgradeProtocol); err != nil {
+		return nil, err
+	}
+	const maxReply = 4 << 10
+	in := bufio.NewReader(io.LimitReader(conn, maxReply))
+	reply, err := http.ReadResponse(in, nil) //nolint:bodyclose // The body is the connection.
+	if err != nil {
+		return nil, err
+	}
+	if reply.StatusCode != http.StatusSwitchingProtocols {
+		return nil, fmt.Errorf("%s: %s", path, reply.Status)
+	}
+	return withBuffered(conn, in), nil
+}
+
+// bufferedConn is a connection whose first bytes were read with an HTTP head.
+type bufferedConn struct {
+	net.Conn
+	early []byte
+}
+
+func withBuffered(conn net.Conn, in *bufio.Reader) net.Conn {
+	early, _ := in.Peek(in.Buffered()) // They are there.
+	return &bufferedConn{conn, early}
+}
+
+func (c *bufferedConn) Read(p []byte) (int, error) {
+	if len(c.early) == 0 {
+		return c.Conn.Read(p)
+	}
+	n := copy(p, c.early)
+	c.early = c.early[n:]
+	return n, nil
+}
+
+// accept turns a request into a stream. On failure it has answered the request.
+func accept(w http.ResponseWriter, req *http.Request) (net.Conn, bool) {
+	if req.Header.Get("Upgrade") != upgradeProtocol {
+		record.WriteProblem(w, record.Problemf(election.Malformed, "this path needs an upgrade to %s", upgradeProtocol))
+		return nil, false
+	}
+	conn, buffers, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		record.WriteProblem(w, err)
+		return nil, false
+	}
+	if _, err := fmt.Fprintf(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", upgradeProtocol); err != nil {
+		_ = conn.Close() // The dialler tries again.
+		return nil, false
+	}
+	return withBuffered(conn, buffers.Reader), true
+}

@@ -1,0 +1,88 @@
+package board
+
+import (
+	"context"
+	"encoding/json"
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/util/durable"
+	"hustings/internal/util/wait"
+)
+
+// The log holds no times, so the turnout chart is each replica's own diary.
+const (
+	turnoutVersion = 1
+	// turnoutPoints is about how many points span the poll so far.
+	turnoutPoints  = 128
+	turnoutGap     = time.Second
+	turnoutSave    = time.Minute
+	maxTurnoutSize = 1 << 20
+)
+
+type turnoutDiary struct {
+	Version int             `json:"version"`
+	Points  json.RawMessage `json:"points"`
+	CRC     uint32          `json:"crc"`
+}
+
+// loadTurnout reads the chart of earlier runs. One that is missing or damaged starts afresh.
+func (r *replica) loadTurnout() {
+	var diary turnoutDiary
+	var points []record.Turnout
+	data, _ := durable.ReadFile(r.path(turnoutFile), maxTurnoutSize)
+	if json.Unmarshal(data, &diary) == nil && diary.Version == turnoutVersion &&
+		diary.CRC == crc32.ChecksumIEEE(diary.Points) && json.Unmarshal(diary.Points, &points) == nil {
+		r.turnout.Set(points)
+	}
+}
+
+func (r *replica) saveTurnout() error {
+	points, err := json.Marshal(r.turnout.Load())
+	if err != nil {
+		return err
+	}
+	data, err := json.Marshal(turnoutDiary{turnoutVersion, points, crc32.ChecksumIEEE(points)})
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(r.path(turnoutFile), data, 0o600)
+}
+
+// runTurnout notes the turnout from the opening to the close.
+func (r *replica) runTurnout(ctx context.Context) error {
+	for saved := time.Now(); r.state.Summary().Phase < election.Mixing; {
+		running := wait.Sleep(ctx, turnoutGap)
+		s := r.state.Summary()
+		if r.joined.Load() && s.Phase >= election.Voting {
+			r.turnout.Set(withPoint(r.turnout.Load(), record.Turnout{Time: r.now().Unix(), Claims: s.Claims, Ballots: s.Ballots}))
+		}
+		if !running {
+			break
+		}
+		if time.Since(saved) > turnoutSave {
+			if err := r.saveTurnout(); err != nil {
+				return err
+			}
+			saved = time.Now()
+		}
+	}
+	return r.saveTurnout()
+}
+
+// withPoint returns a chart that ends at latest, thinned to even steps.
+func withPoint(points []record.Turnout, latest record.Turnout) []record.Turnout {
+	if len(points) == 0 {
+		return []record.Turnout{latest}
+	}
+	start, step := points[0].Time, int64(1)
+	for step <= (latest.Time-start-1)/turnoutPoints {
+		step *= 2
+	}
+	return append(slices.CompactFunc(slices.Clone(points), func(a, b record.Turnout) bool {
+		return (a.Time-start)/step == (b.Time-start)/step
+	}), latest)
+}

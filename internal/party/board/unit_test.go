@@ -1,0 +1,288 @@
+package board
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+	"pgregory.net/rapid"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
+	"hustings/internal/testkit/electiontest"
+	"hustings/internal/util/wait"
+)
+
+func TestTimetable(t *testing.T) {
+	const opens, deadline, grace = 100, 200, 30
+	// dueAt serves each second but those in the outage, and returns when each entry first falls due.
+	dueAt := func(down, up, extendAt int64) map[election.Kind]int64 {
+		table := newTimetable(&election.Election{Manifest: election.Manifest{Opens: opens, GraceSeconds: grace}})
+		s, due := election.Summary{Phase: election.Approved, Deadline: deadline}, map[election.Kind]int64{}
+		for now := int64(1); now < 1000; now++ {
+			if now == extendAt {
+				s.Deadline += 100
+			}
+			if down <= now && now < up {
+				continue
+			}
+			if entry := table.due(time.Unix(now, 0), s); entry != nil {
+				due[entry.Kind()] = now
+				s.Phase++
+			}
+		}
+		return due
+	}
+	for name, tc := range map[string]struct{ down, up, extendAt, open, lastCall, close int64 }{
+		"no outage":            {0, 0, 0, 100, 200, 231},
+		"a change of leader":   {198, 199, 0, 100, 200, 231},
+		"an early outage":      {120, 160, 0, 100, 200, 231},
+		"an outage near it":    {180, 190, 0, 100, 220, 251},
+		"an outage across it":  {190, 500, 0, 100, 530, 561},
+		"an outage in grace":   {210, 400, 0, 100, 200, 430},
+		"down since before":    {50, 600, 0, 600, 631, 662},
+		"an extension at last": {0, 0, 200, 100, 300, 331},
+	} {
+		due := dueAt(tc.down, tc.up, tc.extendAt)
+		if due[election.KindOpen] != tc.open || due[election.KindLastCall] != tc.lastCall || due[election.KindClose] != tc.close {
+			t.Errorf("%s: got %v, want %+v", name, due, tc)
+		}
+	}
+}
+
+func fakeSignature(replica int, tree tlog.Tree) []byte { return fmt.Append(nil, replica, tree) }
+
+func fakeNotary(quorum int, verified *int) *notary {
+	return &notary{
+		quorum: quorum, news: wait.NewSignal(), signatures: make([][]treeSignature, 5),
+		sign: func(tree tlog.Tree) []byte { return fakeSignature(0, tree) },
+		verify: func(replica int, tree tlog.Tree, signature []byte) bool {
+			*verified++
+			return bytes.Equal(signature, fakeSignature(replica, tree))
+		},
+	}
+}
+
+// Replicas sync at any pace, and one lies. The checkpoint is always the largest
+// that a quorum has truly signed.
+func TestNotaryGathersTheLargestQuorum(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var verified int
+		n := fakeNotary(rapid.IntRange(3, 4).Draw(t, "quorum"), &verified)
+		applied, gathered, synced := int64(0), int64(0), make([]int64, 5)
+		const liar = 4
+		t.Repeat(map[string]func(*rapid.T){
+			"apply": func(*rapid.T) {
+				applied++
+				n.applied(tlog.Tree{N: applied})
+			},
+			"sync": func(t *rapid.T) {
+				synced[0] = rapid.Int64Range(synced[0], applied).Draw(t, "size")
+				n.signUpTo(synced[0])
+			},
+			"hear": func(t *rapid.T) {
+				replica := rapid.IntRange(1, liar).Draw(t, "replica")
+				for range rapid.IntRange(1, 3).Draw(t, "count") {
+					synced[replica]++
+					tree := tlog.Tree{N: synced[replica], Hash: tlog.Hash{byte(replica / liar)}}
+					n.add(replica, treeSignature{tree.N, fakeSignature(replica, tree)})
+				}
+			},
+			"": func(t *rapid.T) {
+				verified = 0
+				if signed := must(n.gather()); signed != nil {
+					gathered = signed.N
+					count := 0
+					for replica, signature := range signed.signatures {
+						if bytes.Equal(signature, fakeSignature(replica, signed.Tree)) {
+							count++
+						} else if signature != nil {
+							t.Fatalf("the checkpoint has a bad signature of replica %d", replica)
+						}
+					}
+					if count != n.quorum {
+						t.Fatalf("the checkpoint has %d signatures", count)
+					}
+				} else if verified > 0 && synced[liar] == 0 {
+					t.Fatal("signatures were checked for nothing")
+				}
+				if want := min(applied, slices.Sorted(slices.Values(synced[:liar]))[liar-n.quorum]); gathered != want {
+					t.Fatalf("gathered %d, want %d", gathered, want)
+				}
+				if n.signedSize(0) > synced[0] {
+					t.Fatal("signed what is not durable")
+				}
+			},
+		})
+	})
+}
+
+func TestNotaryStopsWhenTheMajoritySignsAnotherLog(t *testing.T) {
+	n := fakeNotary(3, new(int))
+	n.applied(tlog.Tree{N: 7})
+	for replica := 1; replica <= 3; replica++ {
+		n.add(replica, treeSignature{7, fakeSignature(replica, tlog.Tree{N: 7, Hash: tlog.Hash{1}})})
+	}
+	if _, err := n.gather(); !errors.Is(err, errDisagrees) {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestTicketsAreBoundedSharedAndExpire(t *testing.T) {
+	ts, now := newTickets(), time.Now()
+	a := ts.submit([]byte("a"), nil, now, 2)
+	b := ts.submit([]byte("b"), nil, now.Add(time.Hour), 2)
+	if ts.submit([]byte("c"), nil, now, 2) != nil || ts.submit([]byte("a"), nil, now, 2) != a || ts.committed([]byte("b"), nil) != b {
+		t.Fatal("a full table must take copies of its entries, and nothing else")
+	}
+	ts.proposed(ts.take(9), now, false)
+	later := now.Add(time.Second)
+	if due := ts.overdue(later, later); !slices.Equal(due, []*ticket{b}) || a.wait(t.Context()) != undecided || ts.waiting() != 1 {
+		t.Fatalf("after one expired, %d are due and %d wait", len(due), ts.waiting())
+	}
+	ts.submit([]byte("c"), nil, now, 2)
+	if ts.overdue(later, later); len(ts.take(9)) != 0 {
+		t.Error("a ticket that expired in the queue stayed there")
+	}
+}
+
+func TestThrottleSharesItsRateAndBoundsItsQueue(t *testing.T) {
+	r := &replica{state: electiontest.New(t, electiontest.Config{}).State}
+	r.joined.Set(true)
+	synctest.Test(t, func(t *testing.T) {
+		const rate, size, extra = 1 << 20, 1 << 16, 50
+		body := make([]byte, size)
+		limited := newThrottle(r, rate).limit(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(body) })
+		began := time.Now()
+		var served, refused atomic.Int64
+		var wg sync.WaitGroup
+		for range maxReaders + extra {
+			wg.Go(func() {
+				w := httptest.NewRecorder()
+				if limited(w, httptest.NewRequest(http.MethodGet, "/", nil)); w.Code == http.StatusOK {
+					served.Add(int64(w.Body.Len()))
+				} else if w.Header().Get("Retry-After") != "" {
+					refused.Add(1)
+				}
+			})
+		}
+		wg.Wait()
+		if served.Load() != (maxReaders+extra-refused.Load())*size || refused.Load() == 0 || refused.Load() > extra {
+			t.Errorf("served %d bytes and refused %d readers", served.Load(), refused.Load())
+		}
+		if got := float64(served.Load()) / time.Since(began).Seconds(); got < 0.9*rate || got > 1.1*rate {
+			t.Errorf("served %.0f bytes a second", got)
+		}
+	})
+}
+
+func TestTurnoutChartStaysSmallAndEven(t *testing.T) {
+	var points []record.Turnout
+	const end = 20_000
+	for now := range end + 1 {
+		points = withPoint(points, record.Turnout{Time: int64(now), Ballots: now})
+	}
+	if len(points) < turnoutPoints/2 || len(points) > turnoutPoints+2 || points[0].Time != 0 || points[len(points)-1].Ballots != end {
+		t.Fatalf("%d points from %v to %v", len(points), points[0], points[len(points)-1])
+	}
+	for i := 1; i < len(points); i++ {
+		if points[i].Time-points[i-1].Time > 2*end/turnoutPoints {
+			t.Fatalf("a gap after %v", points[i-1])
+		}
+	}
+}
+
+func FuzzSplitBatch(f *testing.F) {
+	f.Add(record.AppendBundle([]byte{batchVersion}, []byte("one"), nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if entries := splitBatch(data); entries != nil && !bytes.Equal(record.AppendBundle([]byte{batchVersion}, entries...), data) {
+			t.Fatal("a batch has two encodings")
+		}
+	})
+}
+
+func FuzzParseDescriptor(f *testing.F) {
+	f.Add(describe(tlog.Tree{N: 9}, &record.Checkpoint{Note: []byte("note")}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		tree, note, err := parseDescriptor(data)
+		if err == nil && (tree.N < 0 || !bytes.Equal(describe(tree, &record.Checkpoint{Note: note}), data)) {
+			t.Fatal("a descriptor has two encodings")
+		}
+	})
+}
+
+func FuzzReadFrame(f *testing.F) {
+	f.Add(frame{kind: frameTree, size: 9}.appendTo(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if got, err := readFrame(bytes.NewReader(data)); err == nil && !bytes.HasPrefix(data, got.appendTo(nil)) {
+			t.Fatal("a frame has two encodings")
+		}
+	})
+}
+
+// FuzzTurnout gives a replica any diary with a good checksum.
+func FuzzTurnout(f *testing.F) {
+	f.Add([]byte(`[{"time":5,"claims":1,"ballots":0},{"time":-9000000000000000000}]`))
+	f.Add([]byte(`[{"time":-9000000000000000000}]`))
+	r := &replica{node: &node.Node{DataDir: f.TempDir()}}
+	f.Fuzz(func(t *testing.T, points []byte) {
+		diary := fmt.Appendf(nil, `{"version":%d,"crc":%d,"points":%s}`, turnoutVersion, crc32.ChecksumIEEE(points), points)
+		if err := os.WriteFile(r.path(turnoutFile), diary, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		r.turnout.Set(nil)
+		r.loadTurnout()
+		latest := record.Turnout{Time: 1 << 31}
+		if chart := withPoint(r.turnout.Load(), latest); chart[len(chart)-1] != latest {
+			t.Fatalf("the chart %v lacks its last point", chart)
+		}
+	})
+}
+
+// FuzzRequests gives a replica any path and any submission. It must answer with
+// a success or a problem, and go on running.
+func FuzzRequests(f *testing.F) {
+	for _, target := range []string{"/tile/0/x001/002.p/3", "/entries?kind=roll,deal&from=2", "/slot/3", "/ballot/00", "/checkpoint?after=1", "/", "/chunks?epoch=1&from=2", "/chunk/00", "/?from=0&to=2"} {
+		f.Add(target, []byte{0, 2, byte(election.KindStop), 0})
+	}
+	c := openPoll(f, electiontest.Config{Replicas: 1}, Options{})
+	f.Add("/status", record.AppendBundle(nil, c.newVoters(1)[0].claim, c.Entries[0]))
+	r := c.at(0)
+	f.Fuzz(func(t *testing.T, target string, submission []byte) {
+		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+		defer cancel()
+		serve := func(mux http.Handler, req *http.Request) {
+			w := httptest.NewRecorder()
+			mux.ServeHTTP(w, req)
+			var problem record.Problem
+			isPage := req.URL.Path == "/" || req.URL.Path == "/board"
+			if w.Code >= http.StatusBadRequest && w.Code != http.StatusMethodNotAllowed && !isPage && (json.Unmarshal(w.Body.Bytes(), &problem) != nil || problem.Code == "") {
+				t.Fatalf("%s: status %d: %s", req.URL, w.Code, w.Body)
+			}
+		}
+		if req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://board/"+strings.TrimPrefix(target, "/"), nil); err == nil {
+			serve(r.node.Public, req)
+			serve(r.handle(r.serveRange), req)
+		}
+		serve(r.node.Private, httptest.NewRequestWithContext(ctx, http.MethodPost, "/submit", bytes.NewReader(submission)))
+		serve(r.handle(r.serveHold), httptest.NewRequestWithContext(ctx, http.MethodPost, "/hold", bytes.NewReader(submission)))
+		if err := r.failure.Load(); err != nil {
+			t.Fatal(err)
+		}
+	})
+}

@@ -1,0 +1,223 @@
+// Package custodian is the offline party that can stand in for a lost mixer.
+//
+// Before the poll, a custodian confirms its shares of the mixers' keys. If a
+// mixer never returns, a majority of custodians vote to go on without it. Unless
+// its shuffle is already in the chain, as many custodians then shuffle in its
+// place, so one honest shuffle remains while only a minority is corrupt. Each
+// verifies the whole chain and decrypts its last list under its shares. No key
+// is ever rebuilt. Package trustee guards that decryption.
+package custodian
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"hustings/internal/crypto/shuffle"
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/verifier"
+	"hustings/internal/server/keyholder"
+	"hustings/internal/server/node"
+	"hustings/internal/util/durable"
+	"hustings/internal/util/hedge"
+)
+
+var errNoCustodian = errors.New("this key is not a custodian's")
+
+// Confirm opens and checks every share that the mixers have dealt to the
+// custodian, and says so on the board. The poll cannot open without it.
+func Confirm(ctx context.Context, id *node.Identity) error {
+	if id.Self.Role != election.Custodian {
+		return errNoCustodian
+	}
+	e := id.Election
+	var notices []election.Notice
+	for from := int64(0); len(notices) < len(e.Mixers)*e.Width(); {
+		receipts, err := id.Board.Entries(ctx, from, 1, election.KindEscrow)
+		if err != nil {
+			return fmt.Errorf("not every mixer has put its key in escrow yet: %w", err)
+		}
+		for _, r := range receipts {
+			entry, err := e.Authenticate(r.Entry)
+			if err != nil {
+				return err
+			}
+			notices, from = append(notices, election.Notice{Index: r.Index, Entry: entry}), r.Index+1
+		}
+	}
+	hold, err := e.NewHold(notices, id.Self, id.Key.Box())
+	if err != nil {
+		return err
+	}
+	_, err = id.Board.Post(ctx, id.Sign(hold))
+	return err
+}
+
+// StandIn is a custodian's part in going on without a mixer.
+type StandIn struct {
+	*node.Identity
+	// KeyDir is the custodian's key folder, and DataDir holds the lists meanwhile.
+	KeyDir, DataDir string
+	// Mixer is the index of the lost mixer.
+	Mixer int
+	Log   *slog.Logger
+}
+
+// Run votes, verifies the poll, waits for a majority of custodians, shuffles if
+// the chain needs it, and decrypts. It can be stopped and run again.
+func (s StandIn) Run(ctx context.Context) error {
+	if s.Self.Role != election.Custodian {
+		return errNoCustodian
+	}
+	if s.Mixer < 0 || s.Mixer >= len(s.Election.Mixers) {
+		return fmt.Errorf("there is no mixer %d: the election has %d", s.Mixer+1, len(s.Election.Mixers))
+	}
+	lock, err := durable.Lock(s.DataDir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	view, err := keyholder.Open(s.Identity, s.KeyDir, s.DataDir)
+	if err != nil {
+		return err
+	}
+	if _, err := s.Board.Submit(ctx, s.Sign(&election.StandIn{Custodian: s.Self.Index, Target: s.Mixer})); err != nil {
+		return fmt.Errorf("vote to stand in: %w", err)
+	}
+	s.Log.Info("voted to stand in; now verifying the poll, and waiting for a majority of custodians")
+
+	life, stop := context.WithCancel(ctx)
+	defer stop()
+	g, running := errgroup.WithContext(life)
+	for _, task := range view.Tasks() {
+		g.Go(func() error { return task(running) })
+	}
+	finished := false
+	g.Go(func() error {
+		err := s.serve(running, view)
+		if finished = err == nil; finished {
+			stop()
+		}
+		return err
+	})
+	if err := g.Wait(); !finished {
+		return err
+	}
+	return nil
+}
+
+func (s StandIn) serve(ctx context.Context, v *keyholder.View) error {
+	for {
+		status, err := v.Verifier.Wait(ctx, func(status verifier.Status) bool {
+			return final(v) || status.Closed && v.State.Lost(s.Mixer) && (status.Complete || s.mayShuffle(status))
+		})
+		if err != nil || final(v) {
+			return err
+		}
+		if status.Complete {
+			return s.decrypt(ctx, v)
+		}
+		if err := s.shuffle(ctx, v, status); err != nil {
+			return err
+		}
+	}
+}
+
+func final(v *keyholder.View) bool { return v.State.Summary().Phase == election.Final }
+
+// mayShuffle reports whether the verified chain waits for a custodian's link
+// that this one could supply.
+func (s StandIn) mayShuffle(status verifier.Status) bool {
+	next := len(status.Chain)
+	return len(status.Pending) == 0 && status.Order[next].Role == election.Custodian && !slices.Contains(status.Order[:next], s.Self)
+}
+
+// shuffle offers the chain's next link. If another custodian's comes first, this
+// one is passed by. The seed lives only in memory, and serves only this call.
+func (s StandIn) shuffle(ctx context.Context, v *keyholder.View, status verifier.Status) error {
+	s.Log.Info("shuffling", "position", len(status.Chain), "ballots", status.Ballots)
+	var seed [32]byte
+	rand.Read(seed[:])
+	task := keyholder.Task{
+		Shuffler: shuffle.NewShuffler(status.Mix.Params, seed, status.Ballots),
+		Number:   1, Shuffling: v.Statement(len(status.Chain), status.Last),
+	}
+	for _, n := range v.State.Notices(0) {
+		if own, ok := n.Entry.(*election.StandInShuffle); ok && own.Custodian == s.Self.Index {
+			task.Number = own.Number + 1
+		}
+	}
+	output, err := v.Shuffle(ctx, task, shuffle.Work{})
+	if err != nil {
+		return err
+	}
+	proof, err := v.Prove(ctx, task, output, shuffle.Work{})
+	if err != nil {
+		return err
+	}
+	if now, _ := v.Verifier.Status(); len(now.Chain) > task.Position {
+		return nil
+	}
+	if err := errors.Join(v.Store.Keep(output), v.Store.Keep(proof)); err != nil {
+		return err
+	}
+	return s.publish(ctx, v, v.Entry(task, output.Blob, proof.Blob))
+}
+
+func (s StandIn) decrypt(ctx context.Context, v *keyholder.View) error {
+	for !final(v) {
+		duty, owed, err := v.Owes(ctx, s.Mixer)
+		if err != nil || !owed {
+			return err
+		}
+		s.Log.Info("the chain is verified; decrypting its last list")
+		if duty.Secrets, err = v.HeldSecrets(s.Mixer); err != nil {
+			return err
+		}
+		entry, err := v.Decrypt(ctx, duty, v.Store.Put, shuffle.Work{})
+		if err != nil {
+			return err
+		}
+		if err := v.Verifier.Check(ctx, entry, v.Swarm); err != nil {
+			return fmt.Errorf("check this custodian's own decryption: %w", err)
+		}
+		if err := s.publish(ctx, v, entry); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// publish posts an entry once a majority of replicas have its blobs. A custodian
+// has no listener, so they cannot fetch them.
+func (s StandIn) publish(ctx context.Context, v *keyholder.View, entry election.Entry) error {
+	replicas := s.Peers(election.Board)
+	needed := election.Majority(len(replicas))
+	for try := 0; needed > 0; try++ {
+		var err error
+		for _, b := range election.Blobs(entry) {
+			if err == nil {
+				err = chunk.Upload(ctx, replicas[0], v.Store, b)
+			}
+		}
+		if err == nil {
+			replicas, needed = replicas[1:], needed-1
+			continue
+		}
+		s.Log.Warn("a replica did not take the upload", "error", err)
+		if err := hedge.Pause(ctx, try); err != nil {
+			return err
+		}
+		if final(v) {
+			return nil
+		}
+		replicas = append(replicas[1:], replicas[0])
+	}
+	return v.Post(ctx, entry)
+}

@@ -1,0 +1,83 @@
+package custodian_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"hustings/internal/crypto/shuffle"
+	"hustings/internal/party/custodian"
+	"hustings/internal/party/mixer"
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+	"hustings/internal/server/keyholder"
+	"hustings/internal/testkit/electiontest"
+	"hustings/internal/testkit/mixtest"
+)
+
+func standIn(ctx context.Context, c *mixtest.Cluster, index, lost int) func() error {
+	p := election.Party{Role: election.Custodian, Index: index}
+	c.Restore(p)
+	s := custodian.StandIn{Identity: c.Identity(p), Mixer: lost, Log: c.Log()}
+	s.KeyDir, s.DataDir = c.Folders(p)
+	return func() error { return s.Run(ctx) }
+}
+
+// Two of seven mixers and one of three custodians is the stated limit.
+func TestCountSurvivesAsManyLostKeysAsPromised(t *testing.T) {
+	t.Parallel()
+	c := mixtest.New(t, mixtest.Config{Config: electiontest.Config{Mixers: 7, Custodians: 3}, Ballots: 7})
+	c.Stop(1)
+	c.Stop(4)
+	c.StopPoll()
+	var g errgroup.Group
+	for _, index := range []int{0, 2} {
+		// The vote for the second comes first, since a stand-in waits for the whole chain.
+		_, err := c.Officer.Board.Post(c.Ctx, c.Sign(&election.StandIn{Custodian: index, Target: 4}))
+		c.Check(err)
+		first, second := standIn(c.Ctx, c, index, 1), standIn(c.Ctx, c, index, 4)
+		g.Go(func() error {
+			if err := first(); err != nil {
+				return err
+			}
+			return second()
+		})
+	}
+	c.Check(g.Wait())
+	order := mixtest.Order(c.Verify())
+	slices.Sort(order[5:])
+	if want := []string{"mixer:1", "mixer:3", "mixer:4", "mixer:6", "mixer:7", "custodian:1", "custodian:3"}; !slices.Equal(order, want) {
+		t.Errorf("the chain is %v", order)
+	}
+}
+
+// withholder shuffles, and never decrypts.
+type withholder struct{ mixer.Prover }
+
+func (withholder) Decrypt(ctx context.Context, _ keyholder.Duty, _ chunk.Sink, _ shuffle.Work) (election.Entry, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestStandInForAMixerThatWithholdsItsShares(t *testing.T) {
+	t.Parallel()
+	c := mixtest.New(t, mixtest.Config{
+		Config: electiontest.Config{Suite: election.Production, Mixers: 3, Custodians: 3}, Ballots: 3,
+		Options: map[int]mixer.Options{2: {Wrap: func(p mixer.Prover) mixer.Prover { return withholder{p} }}},
+	})
+	c.StopPoll()
+	c.Await(2, election.KindDecryption)
+	var g errgroup.Group
+	g.Go(standIn(c.Ctx, c, 0, 2))
+	c.Await(1, election.KindStandIn)
+	if early := c.Await(0, election.KindMixerHolderDecryption); len(early) > 0 {
+		t.Fatal("a holder decrypted on one custodian's word")
+	}
+	g.Go(standIn(c.Ctx, c, 1, 2))
+	c.Check(g.Wait())
+	if order := mixtest.Order(c.Verify()); !slices.Equal(order, []string{"mixer:1", "mixer:2", "mixer:3"}) {
+		t.Errorf("the chain is %v", order)
+	}
+}

@@ -1,0 +1,65 @@
+// Package intake is a node that takes voters' ballots to the board.
+//
+// It checks ballots in batches, so that forgeries and overload stop here, and
+// answers with the board's receipt. It stores nothing and decides nothing: every
+// replica checks a ballot again, and the board alone says which ballot of a
+// credential came first. So any number of intake nodes may run, fail or lie.
+package intake
+
+import (
+	"context"
+	"time"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/server/admission"
+	"hustings/internal/server/node"
+	"hustings/internal/util/batch"
+	"hustings/internal/util/hedge"
+)
+
+// A batch costs a pairing check, and each forgery in it about three more. The
+// pace bounds the first cost, and the size the delay that forgeries can cause.
+var checkOptions = batch.Options{Size: 128, Pace: 10 * time.Millisecond}
+
+type intake struct {
+	*node.Node
+	checking *admission.Awaited[*batch.Queue[*election.Ballot, *election.Refusal]]
+}
+
+// Run serves POST /ballot until ctx ends.
+func Run(ctx context.Context, n *node.Node) error {
+	in := &intake{n, admission.NewAwaited[*batch.Queue[*election.Ballot, *election.Refusal]]("the election's keys are not on the board yet")}
+	blank := &election.Ballot{Ciphertext: make([]byte, n.Election.CiphertextSize())}
+	n.Public.Handle("POST /ballot", admission.New(n.Election, blank, "text/plain; charset=utf-8", n.Metrics, in.answer))
+	n.Health = in.checking.Ready
+	return n.Serve(ctx, in.fetchKeys)
+}
+
+func (in *intake) fetchKeys(ctx context.Context) error {
+	keys, err := hedge.Retry(ctx, func() (*election.Keys, error) { return in.Board.Keys(ctx) })
+	if err != nil {
+		return err
+	}
+	in.checking.Set(batch.New(checkOptions, keys.CheckBallots))
+	in.Log.Info("has the election's keys")
+	return nil
+}
+
+func (in *intake) answer(ctx context.Context, ballot *election.Ballot, raw []byte) ([]byte, error) {
+	checking, err := in.checking.Wait(ctx)
+	if err != nil {
+		return nil, err
+	}
+	refusal, err := checking.Do(ctx, ballot)
+	if err != nil {
+		return nil, err
+	}
+	if refusal != nil {
+		return nil, refusal
+	}
+	receipt, err := in.Board.Submit(ctx, raw)
+	if err != nil {
+		return nil, err
+	}
+	return receipt.Text(), nil
+}

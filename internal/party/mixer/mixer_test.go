@@ -1,0 +1,161 @@
+package mixer_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+
+	"hustings/audit"
+	"hustings/internal/party/mixer"
+	"hustings/internal/protocol/election"
+	"hustings/internal/rehearsal/cheat"
+	"hustings/internal/server/partykey"
+	"hustings/internal/testkit/electiontest"
+	"hustings/internal/testkit/mixtest"
+	"hustings/internal/util/durable"
+)
+
+func wantOrder(t *testing.T, report *audit.Report, want ...string) {
+	t.Helper()
+	if got := mixtest.Order(report); !slices.Equal(got, want) {
+		t.Errorf("the chain is %v, want %v", got, want)
+	}
+}
+
+func TestMixesAnyNumberOfBallots(t *testing.T) {
+	for _, ballots := range []int{0, 1, 2, 13} {
+		t.Run(fmt.Sprint(ballots), func(t *testing.T) {
+			t.Parallel()
+			var mu sync.Mutex
+			reached := map[mixer.Stage][]float64{}
+			watch := mixer.Options{Progress: func(stage mixer.Stage, fraction float64) {
+				mu.Lock()
+				defer mu.Unlock()
+				reached[stage] = append(reached[stage], fraction)
+			}}
+			c := mixtest.New(t, mixtest.Config{Ballots: ballots, Options: map[int]mixer.Options{1: watch}})
+			c.StopPoll()
+			wantOrder(t, c.Verify(), "mixer:1", "mixer:2", "mixer:3")
+			if attempts := c.Await(3, election.KindAttempt); len(attempts) != 3 {
+				t.Errorf("%d attempts for 3 links", len(attempts))
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			for _, stage := range []mixer.Stage{mixer.Shuffle, mixer.Proof, mixer.Decrypt} {
+				if f := reached[stage]; len(f) == 0 || f[0] != 0 || f[len(f)-1] != 1 || !slices.IsSorted(f) {
+					t.Errorf("the progress of %s was %v", stage, f)
+				}
+			}
+		})
+	}
+}
+
+func TestOneMixerOnProductionGroups(t *testing.T) {
+	t.Parallel()
+	c := mixtest.New(t, mixtest.Config{Config: electiontest.Config{Suite: election.Production, Mixers: 1}, Ballots: 5})
+	c.StopPoll()
+	wantOrder(t, c.Verify(), "mixer:1")
+}
+
+func cheating(stage mixer.Stage, times int) mixer.Options {
+	c := new(cheat.Cheat)
+	for range times {
+		c.Arm(stage)
+	}
+	return mixer.Options{Wrap: c.Wrap}
+}
+
+func TestCheatIsNamedAndRedone(t *testing.T) {
+	for _, stage := range []mixer.Stage{mixer.Shuffle, mixer.Proof, mixer.Decrypt} {
+		for _, ballots := range []int{0, 7} {
+			t.Run(fmt.Sprint(stage, ballots), func(t *testing.T) {
+				t.Parallel()
+				c := mixtest.New(t, mixtest.Config{Ballots: ballots, Options: map[int]mixer.Options{0: cheating(stage, 1)}})
+				c.StopPoll()
+				report := c.Verify()
+				wantOrder(t, report, "mixer:1", "mixer:2", "mixer:3")
+				if len(report.Rejected) != 1 || report.Rejected[0].Party != "mixer:1" {
+					t.Errorf("rejected: %v", report.Rejected)
+				}
+			})
+		}
+	}
+}
+
+func TestSilentMixerIsMovedToTheEnd(t *testing.T) {
+	t.Parallel()
+	c := mixtest.New(t, mixtest.Config{Ballots: 5, DeadlineSeconds: 1})
+	c.Stop(0)
+	c.StopPoll()
+	c.Await(2, election.KindCompletion)
+	if decryptions := c.Await(0, election.KindDecryption); len(decryptions) > 0 {
+		t.Fatal("a mixer decrypted a chain that lacks a link")
+	}
+	c.Start(0, mixer.Options{})
+	if order := mixtest.Order(c.Verify()); order[0] == "mixer:1" {
+		t.Errorf("the chain is %v", order)
+	}
+}
+
+func TestThriceFailedMixerIsMovedToTheEnd(t *testing.T) {
+	t.Parallel()
+	c := mixtest.New(t, mixtest.Config{Ballots: 5, Options: map[int]mixer.Options{0: cheating(mixer.Shuffle, election.MaxAttempts)}})
+	c.StopPoll()
+	c.Await(2, election.KindMove)
+	c.Stop(0)
+	c.Start(0, mixer.Options{})
+	wantOrder(t, c.Verify(), "mixer:2", "mixer:3", "mixer:1")
+}
+
+func TestEveryMixerRestoresFromItsBackup(t *testing.T) {
+	t.Parallel()
+	c := mixtest.New(t, mixtest.Config{Ballots: 5})
+	for i := range c.Mixers {
+		c.Stop(i)
+		keys, data := c.Folders(mixtest.Mixer(i))
+		c.Check(errors.Join(os.RemoveAll(keys), os.RemoveAll(data)))
+		c.Start(i, mixer.Options{})
+	}
+	c.StopPoll()
+	c.Verify()
+}
+
+func TestEraseWaitsForTheResult(t *testing.T) {
+	t.Parallel()
+	c := mixtest.New(t, mixtest.Config{Ballots: 2})
+	id := c.Identity(mixtest.Mixer(0))
+	keys, data := c.Folders(id.Self)
+	if err := mixer.Erase(c.Ctx, id, keys, data); !errors.Is(err, mixer.ErrNotFinal) {
+		t.Fatalf("erasing during the poll gave %v", err)
+	}
+	if _, err := partykey.Load(keys); err != nil {
+		t.Fatal(err)
+	}
+	c.StopPoll()
+	c.Verify()
+	c.Stop(0)
+	running, err := durable.Lock(data)
+	c.Check(err)
+	if err := mixer.Erase(c.Ctx, id, keys, data); !errors.Is(err, durable.ErrLocked) {
+		t.Fatalf("erasing under a running mixer gave %v", err)
+	}
+	c.Check(running.Close())
+	other := filepath.Join(keys, election.Hash{1}.String()+".sealing")
+	c.Check(os.WriteFile(other, nil, 0o600))
+	if err := mixer.Erase(c.Ctx, id, keys, data); !errors.Is(err, mixer.ErrKeyInUse) {
+		t.Fatalf("erasing a key that serves another election gave %v", err)
+	}
+	_, err = partykey.Load(keys)
+	c.Check(errors.Join(err, os.Remove(other), mixer.Erase(c.Ctx, id, keys, data)))
+	left, err := filepath.Glob(filepath.Join(keys, "*"))
+	c.Check(err)
+	for _, path := range left {
+		if ext := filepath.Ext(path); ext != ".pin" && ext != ".poll" {
+			t.Errorf("%s is left", path)
+		}
+	}
+}

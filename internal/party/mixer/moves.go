@@ -1,0 +1,74 @@
+package mixer
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"hustings/internal/protocol/election"
+)
+
+const (
+	// maxFailures is how many failed attempts in its own turn get a mixer moved.
+	maxFailures = 3
+	// maxDoublings bounds how often a moved mixer's deadline doubles. The doubling
+	// keeps two lost mixers from being moved past each other without end.
+	maxDoublings = 6
+)
+
+// holdUp is a mixer whose turn it is, and who has no completion to show.
+type holdUp struct {
+	mixer election.Party
+	at    place
+}
+
+// holdUp returns who keeps another mixer waiting, if anyone does.
+func (s sight) holdUp() (holdUp, bool) {
+	rest := s.Order[len(s.Chain):]
+	if !s.Closed || len(s.Pending) > 0 || len(rest) < 2 || rest[1].Role != election.Mixer {
+		return holdUp{}, false
+	}
+	return holdUp{rest[0], place{len(s.Chain), s.Last.Index}}, true
+}
+
+// moves votes to send to the end of the order a mixer that lets the manifest's
+// deadline pass in its turn, or fails three times in it.
+func (m *mixer) moves(ctx context.Context) error {
+	for {
+		var current holdUp
+		s, err := m.await(ctx, func(s sight) (held bool) {
+			current, held = s.holdUp()
+			return s.Complete || held && current.mixer != m.Self
+		})
+		if err != nil || s.Complete {
+			return err
+		}
+		vote := &election.Move{Mixer: m.Self.Index, Target: current.mixer.Index, Round: m.State.Mixer(current.mixer.Index).Moves}
+		// The turn lasts through completions that prove wrong.
+		over := func(s sight) bool {
+			return len(s.Chain) != current.at.position || slices.Index(s.Order, current.mixer) != current.at.position ||
+				m.State.Mixer(vote.Target).Moves != vote.Round
+		}
+		deadline := time.Duration(m.Election.MixerDeadlineSeconds) * time.Second << min(vote.Round, maxDoublings)
+		timed, cancel := context.WithTimeout(ctx, deadline)
+		_, err = m.await(timed, func(s sight) bool { return over(s) || s.failures(current.mixer, current.at) >= maxFailures })
+		cancel()
+		if err != nil && !errors.Is(err, context.DeadlineExceeded) {
+			return err
+		}
+		// A completion that has come in time gets its verdict first.
+		if s, err = m.await(ctx, func(s sight) bool { return over(s) || len(s.Pending) == 0 }); err != nil {
+			return err
+		}
+		if !over(s) {
+			m.node.Log.Warn("voting to move a mixer to the end", "target", current.mixer, "failed_attempts", s.failures(current.mixer, current.at))
+			if err := m.postOnce(ctx, vote); err != nil {
+				return err
+			}
+		}
+		if _, err := m.await(ctx, over); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,123 @@
+package mixer
+
+import (
+	"encoding/json"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
+	"hustings/internal/util/wait"
+)
+
+// statusWait is how long a request for the status waits for news.
+const statusWait = 10 * time.Second
+
+// report is what a mixer tells others of its work: its status, log and metrics.
+type report struct {
+	log      *slog.Logger
+	fraction *prometheus.GaugeVec
+
+	mu       sync.Mutex
+	status   record.MixerReport
+	changed  wait.Broadcast
+	closedAt time.Time
+}
+
+func newReport(n *node.Node) *report {
+	return &report{
+		log: n.Log,
+		fraction: promauto.With(n.Metrics).NewGaugeVec(prometheus.GaugeOpts{
+			Name: "hustings_mixer_progress", Help: "How far each stage of the mixer's work is, from 0 to 1.",
+		}, []string{"stage"}),
+		// A random start keeps a reader from taking a restart for no news.
+		status: record.MixerReport{Stage: string(waiting), Released: []record.Release{}, Serial: rand.Uint32()>>1 + 1},
+	}
+}
+
+func (r *report) progress(stage Stage, fraction float64) {
+	if stage != waiting {
+		r.fraction.WithLabelValues(string(stage)).Set(fraction)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.status.Stage != string(done) {
+		r.status.Stage, r.status.Progress = string(stage), fraction
+	}
+}
+
+func (r *report) precomputed(ballots int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.status.Precomputed = ballots
+}
+
+func (r *report) announce(change func(*record.MixerReport)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change(&r.status)
+	r.status.Serial++
+	r.changed.Raise()
+}
+
+func (r *report) released(release record.Release) {
+	r.announce(func(s *record.MixerReport) { s.Released = append(slices.Clip(s.Released), release) })
+}
+
+func (r *report) sending(entry []byte) { r.announce(func(s *record.MixerReport) { s.Entry = entry }) }
+
+func (r *report) snapshot() (record.MixerReport, <-chan struct{}) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.status, r.changed.Next()
+}
+
+func (r *report) serve(w http.ResponseWriter, request *http.Request) {
+	status, changed := r.snapshot()
+	if request.URL.Query().Get("after") == strconv.FormatUint(uint64(status.Serial), 10) {
+		select {
+		case <-changed:
+		case <-time.After(statusWait):
+		case <-request.Context().Done():
+		}
+		status, _ = r.snapshot()
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Cache-Control", "no-store")
+	_ = json.NewEncoder(w).Encode(status) // A client that has gone needs no answer.
+}
+
+// closed starts the clock of the log's notes, and reports whether this call did.
+func (r *report) closed() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.closedAt.IsZero() {
+		return false
+	}
+	r.closedAt = time.Now()
+	return true
+}
+
+// note logs a step with its time since this process saw the close, and its
+// length if it began at a known time.
+func (r *report) note(message string, began time.Time, attributes ...any) {
+	seconds := func(since time.Time) float64 { return float64(time.Since(since).Milliseconds()) / 1000 }
+	r.mu.Lock()
+	closedAt := r.closedAt
+	r.mu.Unlock()
+	if !closedAt.IsZero() {
+		attributes = append(attributes, "since_close_s", seconds(closedAt))
+	}
+	if !began.IsZero() {
+		attributes = append(attributes, "took_s", seconds(began))
+	}
+	r.log.Info(message, attributes...)
+}

@@ -1,0 +1,193 @@
+package mixer_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"hustings/internal/crypto/shuffle"
+	"hustings/internal/party/mixer"
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+	"hustings/internal/server/keyholder"
+	"hustings/internal/testkit/mixtest"
+)
+
+// witness stands between a mixer and its prover through all its restarts. It
+// notes what the mixer releases, and holds it still at chosen moments.
+type witness struct {
+	mixer.Prover
+	t       *testing.T
+	cluster func() *mixtest.Cluster
+	reached chan struct{}
+
+	mu      sync.Mutex
+	stopAt  string
+	outputs map[int]map[election.Hash]bool // by attempt
+	proofs  map[int]map[election.Hash]bool
+}
+
+func (w *witness) options(stopAt string) mixer.Options {
+	w.stopAt = stopAt
+	return mixer.Options{Wrap: func(honest mixer.Prover) mixer.Prover {
+		w.Prover = honest
+		return w
+	}}
+}
+
+// pass blocks at the chosen moment until the mixer is stopped.
+func (w *witness) pass(ctx context.Context, moment string) error {
+	if moment == w.stopAt {
+		w.reached <- struct{}{}
+		<-ctx.Done()
+	}
+	return ctx.Err()
+}
+
+// midway makes work pass a moment once it is half done.
+func (w *witness) midway(ctx context.Context, moment string, work shuffle.Work) shuffle.Work {
+	work.Progress = func(fraction float64) {
+		if fraction >= 0.5 && ctx.Err() == nil {
+			_ = w.pass(ctx, moment) // The work finds that ctx has ended.
+		}
+	}
+	return work
+}
+
+func (w *witness) note(seen map[int]map[election.Hash]bool, attempt int, b election.Blob) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if seen[attempt] == nil {
+		seen[attempt] = map[election.Hash]bool{}
+	}
+	seen[attempt][b.Index] = true
+}
+
+func (w *witness) Shuffle(ctx context.Context, t keyholder.Task, work shuffle.Work) (*chunk.Memory, error) {
+	output, err := w.Prover.Shuffle(ctx, t, w.midway(ctx, "shuffling", work))
+	return output, errors.Join(err, ctx.Err())
+}
+
+// Prove is called just after the output is released, and its proof is released next.
+func (w *witness) Prove(ctx context.Context, t keyholder.Task, output *chunk.Memory, work shuffle.Work) (*chunk.Memory, error) {
+	w.note(w.outputs, t.Number, output.Blob)
+	if !onBoard(w.cluster(), t) {
+		w.t.Errorf("the output of attempt %d left before the attempt was on the board", t.Number)
+	}
+	if err := w.pass(ctx, "released"); err != nil {
+		return nil, err
+	}
+	proof, err := w.Prover.Prove(ctx, t, output, w.midway(ctx, "proving", work))
+	if err != nil {
+		return nil, err
+	}
+	w.note(w.proofs, t.Number, proof.Blob)
+	return proof, w.pass(ctx, "proved")
+}
+
+func (w *witness) Decrypt(ctx context.Context, duty keyholder.Duty, sink chunk.Sink, work shuffle.Work) (election.Entry, error) {
+	entry, err := w.Prover.Decrypt(ctx, duty, sink, w.midway(ctx, "decrypting", work))
+	return entry, errors.Join(err, ctx.Err())
+}
+
+const watched = 1
+
+func onBoard(c *mixtest.Cluster, t keyholder.Task) bool {
+	for _, entry := range c.Await(0, election.KindAttempt) {
+		if a := entry.(*election.Attempt); a.Mixer == watched && a.Number == t.Number && a.Shuffling == t.Shuffling {
+			return true
+		}
+	}
+	return false
+}
+
+func watchedCluster(t *testing.T, stopAt string) (*mixtest.Cluster, *witness) {
+	var c *mixtest.Cluster
+	ready := make(chan struct{})
+	w := &witness{
+		t: t, reached: make(chan struct{}, 1), outputs: map[int]map[election.Hash]bool{}, proofs: map[int]map[election.Hash]bool{},
+		cluster: func() *mixtest.Cluster { <-ready; return c },
+	}
+	c = mixtest.New(t, mixtest.Config{Ballots: 11, Options: map[int]mixer.Options{watched: w.options(stopAt)}})
+	close(ready)
+	return c, w
+}
+
+func (w *witness) stopMixer(c *mixtest.Cluster) {
+	select {
+	case <-w.reached:
+	case <-c.Ctx.Done():
+		w.t.Fatalf("the mixer never came to %q", w.stopAt)
+	}
+	c.Stop(watched)
+}
+
+// TestP9 stops one mixer at every stage of one attempt, and harms its disk each time.
+func TestOneAttemptGivesOneShuffleAndProof(t *testing.T) {
+	moments := []string{"shuffling", "released", "proving", "proved", "proving", "proved", "decrypting", "never"}
+	for _, harm := range []string{"kill", "wipe", "rollback", "rot"} {
+		t.Run(harm, func(t *testing.T) {
+			t.Parallel()
+			c, w := watchedCluster(t, moments[0])
+			_, data := c.Folders(mixtest.Mixer(watched))
+			c.StopPoll()
+			copies := t.TempDir()
+			for i, next := range moments[1:] {
+				w.stopMixer(c)
+				c.Check(os.CopyFS(filepath.Join(copies, fmt.Sprint(i)), os.DirFS(data)))
+				switch harm {
+				case "wipe":
+					c.Check(os.RemoveAll(data))
+				case "rollback":
+					c.Check(errors.Join(os.RemoveAll(data), os.CopyFS(data, os.DirFS(filepath.Join(copies, fmt.Sprint(i/2))))))
+				case "rot":
+					c.Check(rot(data))
+				}
+				c.Start(watched, w.options(next))
+			}
+			report := c.Verify()
+			link := report.Chain[watched].Completion
+			if len(report.Rejected) > 0 || link.Number != 1 {
+				t.Errorf("attempt %d is in the chain, and these were rejected: %v", link.Number, report.Rejected)
+			}
+			c.Stop(watched)
+			if len(w.outputs) != 1 || len(w.outputs[1]) != 1 || len(w.proofs[1]) != 1 || !w.outputs[1][link.Output.Index] || !w.proofs[1][link.Proof.Index] {
+				t.Errorf("it released the outputs %v and the proofs %v", w.outputs, w.proofs)
+			}
+		})
+	}
+}
+
+// rot flips a bit in every file of a folder.
+func rot(dir string) error {
+	return filepath.WalkDir(dir, func(path string, entry os.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		data, err := os.ReadFile(path)
+		if err != nil || len(data) == 0 {
+			return err
+		}
+		data[len(data)/2] ^= 1
+		return os.WriteFile(path, data, 0o600)
+	})
+}
+
+func TestLostSealingKeyMeansAFreshSeed(t *testing.T) {
+	t.Parallel()
+	c, w := watchedCluster(t, "proving")
+	c.StopPoll()
+	w.stopMixer(c)
+	keys, _ := c.Folders(mixtest.Mixer(watched))
+	c.Check(os.RemoveAll(keys))
+	c.Start(watched, w.options("never"))
+	link := c.Verify().Chain[watched].Completion
+	c.Stop(watched)
+	if link.Number != 2 || w.outputs[1][link.Output.Index] || len(w.outputs[1]) != 1 {
+		t.Errorf("attempt %d is in the chain, after the outputs %v", link.Number, w.outputs)
+	}
+}

@@ -1,0 +1,53 @@
+package mixer
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"hustings/internal/crypto/group"
+	"hustings/internal/protocol/election"
+)
+
+func TestASealedSeedOpensForOneStatement(t *testing.T) {
+	type statement struct {
+		election election.Election
+		jointKey [2]group.Element
+		election.Attempt
+	}
+	context := func(s statement) []byte { return seedContext(&s.election, s.jointKey[:], s.Attempt) }
+	sealer, err := openSealer(t.TempDir(), election.Hash{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var first statement
+	first.Sealed = sealer.seal([]byte("seed"), context(first))
+	if seed, _ := sealer.open(first.Sealed, context(first)); string(seed) != "seed" {
+		t.Fatalf("its own statement opened %q", seed)
+	}
+	for name, change := range map[string]func(*statement){
+		"election":  func(s *statement) { s.election.ID[0]++ },
+		"joint key": func(s *statement) { s.jointKey[1][0]++ },
+		"mixer":     func(s *statement) { s.Mixer++ },
+		"number":    func(s *statement) { s.Number++ },
+		"position":  func(s *statement) { s.Position++ },
+		"input":     func(s *statement) { s.Input[0]++ },
+		"row count": func(s *statement) { s.Rows++ },
+	} {
+		other := first
+		change(&other)
+		if _, ok := sealer.open(first.Sealed, context(other)); ok {
+			t.Errorf("the seed opened for another %s", name)
+		}
+	}
+}
+
+func TestLaterSealingKeyIsNotCalledDamaged(t *testing.T) {
+	keys := t.TempDir()
+	if err := os.WriteFile(sealingPath(keys, election.Hash{}), []byte(`{"version": 2}`), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := openSealer(keys, election.Hash{}); err == nil || !strings.Contains(err.Error(), "has version 2") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -1,0 +1,34 @@
+package mixer
+
+import (
+	"os"
+	"path/filepath"
+
+	"hustings/internal/util/durable"
+)
+
+// steps is a folder of finished steps: a shuffle.Store. The prover seals and
+// checks what it puts there, and does again whatever is lost, so nothing is
+// synced and failures are ignored.
+type steps string
+
+const maxStepSize = 1 << 30
+
+func stepsRoot(dataDir string) string { return filepath.Join(dataDir, "steps") }
+
+func newSteps(dataDir, name string) steps {
+	dir := filepath.Join(stepsRoot(dataDir), name)
+	_ = os.MkdirAll(dir, 0o700)
+	return steps(dir)
+}
+
+func (s steps) Get(name string) []byte {
+	data, _ := durable.ReadFile(filepath.Join(string(s), name), maxStepSize)
+	return data
+}
+
+func (s steps) Put(name string, data []byte) {
+	path := filepath.Join(string(s), name)
+	_ = os.Remove(path) // What is there may be no plain file.
+	_ = os.WriteFile(path, data, 0o600)
+}

@@ -1,0 +1,124 @@
+package officer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
+	"hustings/internal/util/hedge"
+)
+
+// Start puts the officer's signature on the manifest as the board's first entry.
+// It can safely be repeated, as can Open, Extend and Stop.
+func Start(ctx context.Context, id *node.Identity) error {
+	_, err := id.Board.Submit(ctx, id.Sign(&election.Start{}))
+	return err
+}
+
+// NotReady is the error of Open while something is missing.
+type NotReady struct {
+	Election *election.Election
+	Missing  []election.Owed
+}
+
+func (n *NotReady) Error() string {
+	lines := []string{"the poll cannot open yet:"}
+	for _, owed := range n.Missing {
+		card, _ := n.Election.Card(owed.Party)
+		lines = append(lines, fmt.Sprintf("  %s (%s) has yet to %s", owed.Party, card.Name, strings.Trim(fmt.Sprintf("%.200q", owed.What), `"`)))
+	}
+	return strings.Join(lines, "\n")
+}
+
+// Open approves the opening, for the time in the manifest. It waits, until ctx
+// ends, for the keys, backups and roll. If members is not 0, the roll must be of
+// that size. It returns the size of the roll.
+func Open(ctx context.Context, id *node.Identity, members int) (int, error) {
+	// An approval that is signed too soon could be kept and posted by a replica at
+	// any later time, so none leaves until the board says that all is ready.
+	var (
+		status  *record.Status
+		missing error
+	)
+	for try := 0; ; try++ {
+		var err error
+		if status, err = Status(ctx, id); err == nil {
+			if missing = notReady(id.Election, status); missing == nil {
+				break
+			}
+		} else if missing == nil {
+			missing = fmt.Errorf("the board does not answer: %w", err)
+		}
+		if hedge.Pause(ctx, try) != nil {
+			return 0, missing
+		}
+	}
+	if members != 0 && members != status.Members {
+		return 0, fmt.Errorf("the roll has %d members, not the %d that you expect: ask the registrars why", status.Members, members)
+	}
+	_, err := id.Board.Submit(ctx, id.Sign(&election.Approve{}))
+	return status.Members, err
+}
+
+func notReady(e *election.Election, s *record.Status) error {
+	approval := func(o election.Owed) bool { return o.Party.Role == election.Officer && s.Phase == election.Setup }
+	if missing := slices.DeleteFunc(s.WaitingFor, approval); s.Phase < election.Approved && len(missing) > 0 {
+		return &NotReady{e, missing}
+	}
+	return nil
+}
+
+// Status returns what the most advanced replica says of the election.
+func Status(ctx context.Context, id *node.Identity) (*record.Status, error) {
+	return record.BestStatus(ctx, id.Peers(election.Board))
+}
+
+// Extend moves the closing time later.
+func Extend(ctx context.Context, id *node.Identity, closes time.Time) error {
+	_, err := id.Board.Submit(ctx, id.Sign(&election.Extend{Deadline: closes.Unix()}))
+	return err
+}
+
+// Stop ends the poll now, where the manifest allows it.
+func Stop(ctx context.Context, id *node.Identity) error {
+	if !id.Election.ClosesByHand {
+		return errors.New("the manifest does not let the officer end the poll early: it closes by itself at its closing time")
+	}
+	if status, err := Status(ctx, id); err == nil && status.Joined && status.Phase < election.Voting {
+		return errors.New("the poll has not opened")
+	}
+	_, err := id.Board.Submit(ctx, id.Sign(&election.Stop{}))
+	return err
+}
+
+// Unhealthy returns an error for each node that a voter could not use from here.
+func Unhealthy(ctx context.Context, id *node.Identity) []error {
+	const maxAnswer, patience = 4 << 10, 5 * time.Second
+	var (
+		errs   []error
+		mu     sync.Mutex
+		asking sync.WaitGroup
+	)
+	for _, role := range []election.Role{election.Board, election.Issuer, election.Intake} {
+		for i, url := range id.Network.URLs(id.Election, role) {
+			asking.Go(func() {
+				if _, err := record.Call(ctx, http.DefaultClient, url+"/healthz", nil, maxAnswer, patience); err != nil {
+					mu.Lock()
+					defer mu.Unlock()
+					errs = append(errs, fmt.Errorf("voters may not reach %s: %w", election.Party{Role: role, Index: i}, err))
+				}
+			})
+		}
+	}
+	asking.Wait()
+	slices.SortFunc(errs, func(a, b error) int { return strings.Compare(a.Error(), b.Error()) })
+	return errs
+}

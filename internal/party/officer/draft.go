@@ -1,0 +1,319 @@
+// Package officer is the returning officer's side of an election: the election
+// file and the parties' cards, the manifest and address book that follow from
+// them, and the officer's four entries on the board.
+//
+// The officer gathers public cards only, and so holds no other party's secret.
+package officer
+
+import (
+	"cmp"
+	"crypto/rand"
+	_ "embed" // for the template
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"hustings/internal/protocol/count"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+)
+
+const draftVersion = 1
+
+//go:embed election.toml
+var template string
+
+// Template returns a commented election file, for a poll a fortnight after now.
+func Template(now time.Time) []byte {
+	day := func(ahead int) string { return now.UTC().AddDate(0, 0, ahead).Format(time.DateOnly) + " 12:00 UTC" }
+	return []byte(strings.NewReplacer("{{opens}}", day(14), "{{closes}}", day(17)).Replace(template))
+}
+
+type draftFile struct {
+	Version  int    `toml:"version"`
+	Title    string `toml:"title"`
+	Language string `toml:"language"`
+	// A time is text, or one of TOML's own.
+	Opens           any                          `toml:"opens"`
+	Closes          any                          `toml:"closes"`
+	ClosesByHand    bool                         `toml:"closes_by_hand"`
+	Grace           string                       `toml:"grace"`
+	MixerDeadline   string                       `toml:"mixer_deadline"`
+	Cards           []string                     `toml:"cards"`
+	ReceiptQuorum   int                          `toml:"receipt_quorum"`
+	IssuerThreshold int                          `toml:"issuer_threshold"`
+	Contests        []draftContest               `toml:"contest"`
+	Translations    map[string]map[string]string `toml:"translations"`
+}
+
+type draftContest struct {
+	ID         string               `toml:"id"`
+	Rule       count.Rule           `toml:"rule"`
+	Title      string               `toml:"title"`
+	Text       string               `toml:"text"`
+	Seats      int                  `toml:"seats"`
+	Shuffle    bool                 `toml:"shuffle"`
+	Candidates []election.Candidate `toml:"candidate"`
+}
+
+// Draft is a checked election file.
+type Draft struct {
+	// Manifest has no parties, salt or page yet.
+	Manifest election.Manifest
+	// Zone is the officer's: that of the closing time, or this machine's if that is UTC.
+	Zone *time.Location
+
+	doc      *document
+	patterns []string
+	// texts holds every text that voters read.
+	texts map[string]bool
+}
+
+// ReadDraft reads an election file. Its error gives every problem, by line.
+func ReadDraft(path string) (*Draft, error) {
+	data, err := record.ReadFile(path, election.MaxManifestSize)
+	if err != nil {
+		return nil, err
+	}
+	return parseDraft(path, data)
+}
+
+func parseDraft(name string, data []byte) (*Draft, error) {
+	f := draftFile{Language: "en", Grace: "5m", MixerDeadline: "15m", Cards: []string{"cards/*.card"}}
+	doc, err := decodeDocument(name, data, draftVersion, &f)
+	if err != nil {
+		return nil, err
+	}
+	d := &Draft{doc: doc, patterns: f.Cards, texts: map[string]bool{}, Zone: time.Local}
+	doc.checkVersion(f.Version, draftVersion)
+	doc.check("language", election.CheckLanguage(f.Language))
+	opens, closes := d.time("opens", f.Opens), d.time("closes", f.Closes)
+	if !opens.IsZero() && !closes.IsZero() && !closes.After(opens) {
+		doc.failf("closes", "the poll must close after it opens: move one of the two times")
+	}
+	if closes.Location() != time.UTC {
+		d.Zone = closes.Location()
+	}
+	d.Manifest = election.Manifest{
+		Version: election.Version, Suite: election.Production,
+		Title: d.text("title", f.Title, election.CheckLine), Language: f.Language,
+		Opens: opens.Unix(), Closes: closes.Unix(), ClosesByHand: f.ClosesByHand,
+		GraceSeconds: d.seconds("grace", f.Grace), MixerDeadlineSeconds: d.seconds("mixer_deadline", f.MixerDeadline),
+		ReceiptQuorum: f.ReceiptQuorum, IssuerThreshold: f.IssuerThreshold,
+	}
+	d.addContests(f.Contests)
+	d.addTranslations(f.Translations)
+	if err := doc.err(); err != nil {
+		return nil, err
+	}
+	return d, nil
+}
+
+func (d *Draft) text(path, text string, check func(field, text string) error) string {
+	text = strings.TrimSpace(text)
+	d.doc.check(path, check(path[strings.LastIndex(path, "/")+1:], text))
+	d.texts[text] = true
+	return text
+}
+
+func (d *Draft) time(path string, value any) time.Time {
+	switch t := value.(type) {
+	case nil:
+		d.doc.failf(path, `%s is missing: add a line such as %[1]s = "2030-05-01 09:00 Europe/London" near the top`, path)
+		return time.Time{}
+	case time.Time:
+		return t
+	}
+	t, err := ParseTime(fmt.Sprint(value))
+	d.doc.check(path, err)
+	return t
+}
+
+func (d *Draft) seconds(path, text string) int64 {
+	length, err := time.ParseDuration(text)
+	if err != nil || length < time.Second || length > 365*24*time.Hour {
+		d.doc.failf(path, `%s must be from a second to a year, written as "90s", "5m" or "2h"`, path)
+	}
+	return int64(length / time.Second)
+}
+
+// contestID is what can stand in a file's name, and in `hustings vote --mark`.
+var contestID = regexp.MustCompile(`^[a-z0-9][a-z0-9_-]{0,39}$`)
+
+func (d *Draft) addContests(contests []draftContest) {
+	before, ids := len(d.doc.problems), map[string]bool{}
+	var counted []count.Contest
+	for i, c := range contests {
+		at := fmt.Sprintf("contest/%d/", i)
+		if !contestID.MatchString(c.ID) {
+			d.doc.failf(at+"id", `a contest needs an id of up to 40 small letters, digits and dashes, such as id = "board"`)
+		} else if ids[c.ID] {
+			d.doc.failf(at+"id", "another contest has the id %q: give this one its own", c.ID)
+		}
+		ids[c.ID] = true
+		contest := election.Contest{
+			ID: c.ID, Rule: c.Rule, Seats: c.Seats, Shuffle: c.Shuffle, Candidates: d.candidates(at, c.Candidates),
+			Title: d.text(at+"title", c.Title, election.CheckLine), Text: d.text(at+"text", c.Text, election.CheckText),
+		}
+		switch err := contest.Counting().Validate(); {
+		case c.Rule == count.Motion && (c.Seats != 0 || c.Shuffle || len(c.Candidates) > 0):
+			d.doc.failf(at+"rule", "a motion has no seats, shuffle or candidates: remove them, or choose another rule")
+		case c.Rule != count.ScottishSTV && c.Rule != count.Approval:
+			d.doc.check(at+"rule", err)
+		case len(c.Candidates) == 0:
+			d.doc.failf(at, "this contest has no candidates: add a [[contest.candidate]] with a name for each")
+		default:
+			d.doc.check(at+"seats", err)
+		}
+		d.Manifest.Contests, counted = append(d.Manifest.Contests, contest), append(counted, contest.Counting())
+	}
+	if len(contests) == 0 {
+		d.doc.failf("contest", "the ballot is empty: add a [[contest]]")
+	} else if len(d.doc.problems) == before {
+		_, err := count.NewLayout(counted)
+		d.doc.check("contest/0", err)
+	}
+}
+
+func (d *Draft) candidates(contest string, listed []election.Candidate) []election.Candidate {
+	names := map[string]bool{}
+	for i := range listed {
+		c, at := &listed[i], fmt.Sprintf("%scandidate/%d/", contest, i)
+		c.Name, c.Statement = d.text(at+"name", c.Name, election.CheckLine), d.text(at+"statement", c.Statement, election.CheckText)
+		name := strings.ToLower(strings.Join(strings.Fields(c.Name), " "))
+		if names[name] {
+			d.doc.failf(at+"name", "two candidates are called %q: add something that tells them apart", c.Name)
+		}
+		names[name] = true
+	}
+	return listed
+}
+
+func (d *Draft) addTranslations(languages map[string]map[string]string) {
+	d.Manifest.Translations = map[string]map[string]string{}
+	for _, language := range slices.Sorted(maps.Keys(languages)) {
+		at, texts := "translations/"+language, map[string]string{}
+		d.doc.check(at, election.CheckLanguage(language))
+		for from, to := range languages[language] {
+			original, to := strings.TrimSpace(from), strings.TrimSpace(to)
+			if original == "" || !d.texts[original] {
+				d.doc.failf(at+"/"+from, "the election has no text %.60q: copy the original exactly, in quotes", from)
+			} else if to == "" {
+				d.doc.failf(at+"/"+from, "the translation is empty: fill it in, or remove the line")
+			}
+			d.doc.check(at+"/"+from, election.CheckText("the translation", to))
+			texts[original] = to
+		}
+		if len(texts) > 0 {
+			d.Manifest.Translations[language] = texts
+		}
+	}
+}
+
+// Cards reads the cards that the file lists, each once, in the file's order.
+func (d *Draft) Cards() ([]Card, error) {
+	var (
+		cards []Card
+		errs  []error
+		read  = map[string]bool{}
+	)
+	for _, pattern := range d.patterns {
+		folder := filepath.Dir(filepath.FromSlash(pattern))
+		if !filepath.IsAbs(folder) {
+			folder = filepath.Join(filepath.Dir(d.doc.name), folder)
+		}
+		files, _ := os.ReadDir(folder) // A folder that cannot be read holds no match.
+		found := false
+		for _, file := range files {
+			path := filepath.Join(folder, file.Name())
+			if match, _ := filepath.Match(filepath.Base(pattern), file.Name()); match && file.Name()[0] != '.' {
+				if found = true; !read[path] {
+					card, err := ReadCard(path)
+					cards, errs, read[path] = append(cards, card), append(errs, err), true
+				}
+			}
+		}
+		if !found && !strings.Contains(pattern, "*") {
+			errs = append(errs, d.errorAt("cards", fmt.Errorf("there is no card %q: check the file's name", pattern)))
+		}
+	}
+	return cards, errors.Join(errs...)
+}
+
+func (d *Draft) errorAt(path string, err error) error {
+	doc := *d.doc
+	doc.problems = nil
+	doc.check(path, err)
+	return doc.err()
+}
+
+// WithParties returns the manifest so far and the address book, for the parties
+// whose cards these are. Its error says what keeps them from holding the election.
+func (d *Draft) WithParties(cards []Card) (election.Manifest, *record.Network, error) {
+	m := d.Manifest
+	network := &record.Network{Version: record.NetworkVersion, Nodes: map[election.Party]record.Address{}}
+	roles := map[election.Role][]election.Card{}
+	holders := map[string]election.Party{}
+	var errs []error
+	for _, c := range cards {
+		p := election.Party{Role: c.Role, Index: len(roles[c.Role])}
+		roles[c.Role] = append(roles[c.Role], c.Card)
+		if c.Address != (record.Address{}) {
+			network.Nodes[p] = c.Address
+		}
+		// Nodes of different roles may share a URL, since their paths differ.
+		for _, held := range [][2]string{{"key", string(c.SigningKey[:])}, {"peer address", c.Address.Peer}, {string(c.Role) + " URL", c.Address.Public}} {
+			if other, taken := holders[held[0]+held[1]]; taken && held[1] != "" {
+				errs = append(errs, d.errorAt("cards", fmt.Errorf("%s (%s) has the same %s as %s: remove a card, or ask for a new one", p, c.Name, held[0], other)))
+			}
+			holders[held[0]+held[1]] = p
+		}
+	}
+	var missing []election.Role
+	for _, role := range election.Roles {
+		if len(roles[role]) == 0 && role != election.Custodian {
+			missing = append(missing, role)
+		}
+	}
+	if missing != nil {
+		errs = append(errs, d.errorAt("cards", fmt.Errorf("there is no card for the roles %v: each party makes its own with 'hustings keys create'", missing)))
+	}
+	if officers := roles[election.Officer]; len(officers) > 1 {
+		errs = append(errs, d.errorAt("cards", fmt.Errorf("there are %d officers' cards: keep one", len(officers))))
+	} else if len(officers) == 1 {
+		m.Officer = officers[0]
+	}
+	m.Registrars, m.Replicas, m.Issuers = roles[election.Registrar], roles[election.Board], roles[election.Issuer]
+	m.Intakes, m.Mixers, m.Custodians = roles[election.Intake], roles[election.Mixer], roles[election.Custodian]
+	majority := func(setting string, value, n int) int {
+		if value = cmp.Or(value, election.Majority(n)); n > 0 && (value < election.Majority(n) || value > n) {
+			errs = append(errs, d.errorAt(setting, fmt.Errorf("%s must be from %d to %d with these cards: change it, or remove the line", setting, election.Majority(n), n)))
+		}
+		return value
+	}
+	m.ReceiptQuorum = majority("receipt_quorum", m.ReceiptQuorum, len(m.Replicas))
+	m.IssuerThreshold = majority("issuer_threshold", m.IssuerThreshold, len(m.Issuers))
+	return m, network, errors.Join(errs...)
+}
+
+// Seal makes a new election, with an identity of its own, from the draft, the
+// parties' cards and the hash of the voting page.
+func (d *Draft) Seal(cards []Card, page election.Hash, now time.Time) (*election.Election, *record.Network, error) {
+	m, network, err := d.WithParties(cards)
+	if m.Closes <= now.Unix() {
+		err = errors.Join(d.errorAt("closes", errors.New("the closing time has passed: choose a later one")), err)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	m.Page = page
+	rand.Read(m.Salt[:])
+	e, err := election.New(m)
+	return e, network, d.errorAt("cards", err)
+}

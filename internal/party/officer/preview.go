@@ -1,0 +1,137 @@
+package officer
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"hustings/internal/protocol/count"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+)
+
+// Preview is an election as people check it before they agree to it.
+type Preview struct {
+	Manifest election.Manifest
+	// Network may be nil.
+	Network *record.Network
+	// Zone gives the local times.
+	Zone *time.Location
+	// Language, if set, chooses a translation of the ballot.
+	Language string
+}
+
+// Write shows the times, the ballot, the parties and the trust placed in them.
+func (p Preview) Write(w io.Writer) error {
+	m := &p.Manifest
+	languages := slices.Sorted(maps.Keys(m.Translations))
+	if p.Language != "" && p.Language != m.Language && !slices.Contains(languages, p.Language) {
+		return fmt.Errorf("the election is in %v, not in %.40q", append(languages, m.Language), p.Language)
+	}
+	out := bufio.NewWriter(w) // It keeps its first error for Flush.
+	fmt.Fprintf(out, "%s\n\n", p.translate(m.Title))
+	if m.Suite != election.Production {
+		fmt.Fprintf(out, "INSECURE: anyone can break the suite %s.\n\n", m.Suite)
+	}
+	fmt.Fprintf(out, "Opens   %s\nCloses  %s\n", FormatTime(m.Opens, p.Zone), FormatTime(m.Closes, p.Zone))
+	fmt.Fprintf(out, "Length  %s, then %s for those who have started to finish\n", formatLength(m.Closes-m.Opens), formatLength(m.GraceSeconds))
+	if m.ClosesByHand {
+		fmt.Fprintln(out, "The officer can extend the poll, and can also END IT EARLY.")
+	} else {
+		fmt.Fprintln(out, "The officer can extend the poll, but cannot end it early.")
+	}
+	if len(languages) > 0 {
+		fmt.Fprintf(out, "Written in %s, with translations into %s.\n", m.Language, strings.Join(languages, ", "))
+	}
+	for _, c := range m.Contests {
+		p.writeContest(out, c)
+	}
+	p.writeParties(out)
+	return out.Flush()
+}
+
+func (p Preview) translate(text string) string {
+	if translated, ok := p.Manifest.Translations[p.Language][text]; ok {
+		return translated
+	}
+	return text
+}
+
+func (p Preview) writeContest(out io.Writer, c election.Contest) {
+	paragraph := func(indent, text string) {
+		for line := range strings.Lines(p.translate(text)) {
+			fmt.Fprintln(out, indent+strings.TrimSuffix(line, "\n"))
+		}
+	}
+	fmt.Fprintf(out, "\n== %s (%s)\n", p.translate(c.Title), c.ID)
+	paragraph("", c.Text)
+	switch c.Rule {
+	case count.Motion:
+		fmt.Fprintln(out, "Mark one.\n  [ ] For\n  [ ] Against\n  [ ] Abstain")
+	case count.Approval:
+		fmt.Fprintf(out, "%s. Mark up to %d.\n", plural(c.Seats, "seat"), c.Seats)
+	default:
+		fmt.Fprintf(out, "%s, by Scottish STV. Rank as many as you like.\n", plural(c.Seats, "seat"))
+	}
+	if c.Shuffle {
+		fmt.Fprintln(out, "Each voter sees the candidates in an order of their own.")
+	}
+	for i, candidate := range c.Candidates {
+		fmt.Fprintf(out, "  [ ] %d. %s\n", i+1, p.translate(candidate.Name))
+		paragraph("         ", candidate.Statement)
+	}
+}
+
+func (p Preview) writeParties(out io.Writer) {
+	m := &p.Manifest
+	var lines []string
+	for _, role := range election.Roles {
+		for i, card := range m.Cards(role) {
+			who, address := election.Party{Role: role, Index: i}, record.Address{}
+			if p.Network != nil {
+				address = p.Network.Nodes[who]
+			}
+			if card.Name != "" {
+				line := fmt.Sprintf("%-13s%.16s  %s  %s", who, election.Hash(card.SigningKey), card.Name, strings.TrimSpace(address.Public+"  "+address.Peer))
+				lines = append(lines, strings.TrimSpace(line))
+			}
+		}
+	}
+	if lines == nil {
+		return
+	}
+	fmt.Fprintf(out, "\n== Parties, with the start of each key\n%s\n", strings.Join(lines, "\n"))
+	if len(m.Registrars) > 0 && len(m.Replicas) > 0 && len(m.Issuers) > 0 && len(m.Mixers) > 0 {
+		fmt.Fprintf(out, "\n== Trust\n%s", Trust(m))
+	}
+}
+
+// Trust says in plain words whom an election relies on, and for what.
+func Trust(m *election.Manifest) string {
+	all := func(n int, noun string) string {
+		if n == 1 {
+			return "the one " + noun
+		}
+		if n == 2 {
+			return "both " + noun + "s together"
+		}
+		return fmt.Sprintf("all %d %ss together", n, noun)
+	}
+	var b strings.Builder
+	fmt.Fprintf(&b, "Voting needs %d of %s, %d of %s and one intake node to be up.\n",
+		m.ReceiptQuorum, plural(len(m.Replicas), "replica"), m.IssuerThreshold, plural(len(m.Issuers), "issuer"))
+	fmt.Fprintf(&b, "It takes %s to vote for members who do not, and %s to forge credentials.\n",
+		all(len(m.Registrars), "registrar"), plural(m.IssuerThreshold, "issuer"))
+	fmt.Fprintf(&b, "It takes %s to open ballots that have not been shuffled.\n", all(len(m.Mixers), "mixer"))
+	if len(m.Custodians) == 0 {
+		b.WriteString("There are no custodians: if a mixer refuses to count, or loses its key and its backup, there is no result.\n")
+	} else {
+		fmt.Fprintf(&b, "There are custodians, so the count can go on without a mixer. In return, %d of the %d, together with\n"+
+			"most of the mixers, could also open ballots that have not been shuffled.\n", election.Majority(len(m.Custodians)), len(m.Custodians))
+	}
+	return b.String()
+}

@@ -1,0 +1,48 @@
+package results
+
+import (
+	_ "embed" // for the template
+	"fmt"
+	"html/template"
+	"io"
+	"slices"
+	"strconv"
+	"time"
+
+	"hustings/internal/party/officer"
+	"hustings/internal/protocol/count"
+	"hustings/internal/protocol/election"
+)
+
+// stagesPerTable is as many as fit across a sheet of A4.
+const stagesPerTable = 5
+
+//go:embed report.html
+var reportSource string
+
+var report = template.Must(template.New("report").Funcs(template.FuncMap{
+	"votes": func(v count.Votes) string { return grouped(v.Short()) },
+	"n":     func(n int) string { return grouped(strconv.Itoa(n)) },
+	"group": grouped,
+	"date":  func(seconds int64) string { return time.Unix(seconds, 0).UTC().Format("2 January 2006, 15:04 UTC") },
+	"share": func(part, whole int) string { return fmt.Sprintf("%.1f%%", 100*float64(part)/float64(max(whole, 1))) },
+	"pages": func(stages []count.Stage) [][]count.Stage {
+		return slices.Collect(slices.Chunk(stages, stagesPerTable))
+	},
+	"trust": func(e *election.Election) string { return officer.Trust(&e.Manifest) },
+	"name": func(e *election.Election, p election.Party) string {
+		card, _ := e.Card(p)
+		return card.Name
+	},
+}).Parse(reportSource))
+
+func (s *summary) writeHTML(w io.Writer) error { return report.Execute(w, s) }
+
+// grouped puts commas between the thousands of a decimal number.
+func grouped(number string) string {
+	point := slices.Index([]byte(number+"."), '.')
+	for at := point - 3; at > 0; at -= 3 {
+		number = number[:at] + "," + number[at:]
+	}
+	return number
+}

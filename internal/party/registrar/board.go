@@ -1,0 +1,180 @@
+package registrar
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/util/durable"
+)
+
+// boardView is what a registrar needs of the log up to a checkpoint. It is kept
+// between commands, so that each reads only the entries since the last.
+//
+// Every entry is checked against the signed checkpoint. That the log obeys the
+// rules is left to the replicas who signed it, and to the checker.
+type boardView struct {
+	Checkpoint []byte `json:"checkpoint"`
+	// Read is the number of entries that the rest reflects.
+	Read     int64 `json:"read"`
+	Deadline int64 `json:"deadline"`
+	// Opened and LastCall say whether the log holds those entries.
+	Opened   bool `json:"opened"`
+	LastCall bool `json:"last_call"`
+	// Lengths holds the number of slots that each registrar has published.
+	Lengths []int `json:"lengths"`
+	// Claims has a bit for each slot.
+	Claims []byte       `json:"claims"`
+	Struck map[int]bool `json:"struck"`
+	// Versions holds the version of each code that this registrar has reissued.
+	Versions map[int]int `json:"versions"`
+
+	log *record.Log
+	// least is a size that the log is known to have reached.
+	least int64
+}
+
+// maxBoardViewSize allows for tens of millions of struck slots and reissued codes.
+const maxBoardViewSize = 1 << 30
+
+// loadBoard returns the saved view, or an empty one if that is missing or damaged.
+func (b *Book) loadBoard() *boardView {
+	e := b.id.Election
+	log := record.NewLog(e, b.id.Peers(election.Board))
+	data, _ := durable.ReadFile(b.path(boardFile), maxBoardViewSize)
+	if end := bytes.LastIndexByte(data, '\n'); end >= 0 && bytes.Equal(data, seal(slices.Clone(data[:end]))) {
+		saved := &boardView{log: log}
+		if body, ok := bytes.CutPrefix(data[:end], []byte(b.heading(boardFile))); ok && json.Unmarshal(body, saved) == nil {
+			if checkpoint, err := record.OpenCheckpoint(e, saved.Checkpoint); err == nil {
+				log.Recall(checkpoint)
+				return saved
+			}
+		}
+	}
+	return &boardView{Deadline: e.Closes, Lengths: make([]int, len(e.Registrars)), Struck: map[int]bool{}, Versions: map[int]int{}, log: log}
+}
+
+// seal appends a checksum.
+func seal(data []byte) []byte { return fmt.Appendf(data, "\n%x", sha256.Sum256(data)) }
+
+// sync brings the view up to date.
+func (b *Book) sync(ctx context.Context) error {
+	if len(b.rows) == 0 {
+		return errEmpty
+	}
+	if b.board == nil {
+		b.board = b.loadBoard()
+	}
+	v := b.board
+	v.least = max(v.least, b.longestLog(ctx))
+	checkpoint, err := v.log.Latest(ctx)
+	for err == nil && checkpoint.N < v.least {
+		checkpoint, err = v.log.Next(ctx)
+	}
+	if err == nil {
+		err = v.log.Read(ctx, checkpoint, v.Read, func(_ int64, entries [][]byte) error { return v.apply(b, entries) })
+	}
+	if err != nil {
+		return fmt.Errorf("reading the board, whose state 'hustings status' shows: %w", err)
+	}
+	if !bytes.Equal(v.Checkpoint, checkpoint.Note) {
+		v.Checkpoint = checkpoint.Note
+		body, _ := json.Marshal(v) // Every field can be marshalled.
+		if err := durable.WriteFile(b.path(boardFile), seal(append([]byte(b.heading(boardFile)), body...)), 0o600); err != nil {
+			return err
+		}
+	}
+	if published := v.Lengths[b.id.Self.Index]; published > min(b.journal.owned, len(b.rows)) {
+		return fmt.Errorf("the board has %d slots from %s that %s does not know of, so its codes would go to the wrong members: "+
+			"restore the folder from a backup, or import into a new one with --slots and the slot file", published, b.id.Self, b.dir)
+	}
+	return nil
+}
+
+// longestLog returns the longest signed size among the first majority of
+// replicas to answer. Any one replica may lag, and hide a claim or a reissue.
+func (b *Book) longestLog(ctx context.Context) (longest int64) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	replicas := b.id.Peers(election.Board)
+	sizes := make(chan int64, len(replicas))
+	for i := range replicas {
+		go func() {
+			checkpoint, _ := record.NewLog(b.id.Election, replicas[i:i+1]).Latest(ctx) // A failure counts as no answer.
+			sizes <- checkpoint.N
+		}()
+	}
+	for asked, heard := 0, 0; asked < len(replicas) && heard < election.Majority(len(replicas)); asked++ {
+		if size := <-sizes; size > 0 {
+			longest, heard = max(longest, size), heard+1
+		}
+	}
+	return longest
+}
+
+func (v *boardView) apply(b *Book, entries [][]byte) error {
+	for _, raw := range entries {
+		// Half of the log is ballots, which say nothing of the roll.
+		if len(raw) == 0 || election.Kind(raw[0]) != election.KindBallot {
+			entry, err := b.id.Election.Parse(raw)
+			if err != nil {
+				return fmt.Errorf("entry %d: %w", v.Read, err)
+			}
+			v.note(entry, b.id.Self.Index)
+		}
+		v.Read++
+	}
+	return nil
+}
+
+func (v *boardView) note(entry election.Entry, self int) {
+	switch x := entry.(type) {
+	case *election.Roll:
+		v.Lengths[x.Registrar] = x.First + x.Keys.Rows
+	case *election.Strike:
+		v.Struck[x.Slot] = true
+	case *election.Reissue:
+		if x.Registrar == self {
+			v.Versions[x.Slot] = x.Version
+		}
+	case *election.Claim:
+		if missing := x.Slot/8 + 1 - len(v.Claims); missing > 0 {
+			v.Claims = append(v.Claims, make([]byte, missing)...)
+		}
+		v.Claims[x.Slot/8] |= 1 << (x.Slot % 8)
+	case *election.Extend:
+		v.Deadline = x.Deadline
+	case *election.Open:
+		v.Opened = true
+	case *election.LastCall:
+		v.LastCall = true
+	}
+}
+
+// state returns where a slot's member stands, as of the last sync.
+func (b *Book) state(slot int) State {
+	v := b.board
+	switch sent := b.journal.slot(slot); {
+	case slot >= slices.Min(v.Lengths):
+		return Unpublished
+	case v.Struck[slot]:
+		return Struck
+	case slot/8 < len(v.Claims) && v.Claims[slot/8]&(1<<(slot%8)) != 0:
+		return Claimed
+	case sent.state == 0 || int(sent.version) != v.Versions[slot]:
+		return Waiting
+	default:
+		return States[sent.state]
+	}
+}
+
+// code returns a slot's current code.
+func (b *Book) code(slot int) election.Code { return b.codes.Code(slot, b.board.Versions[slot]) }
+
+// witness makes the next sync read at least as far as a receipt.
+func (b *Book) witness(r *record.Receipt) { b.board.least = max(b.board.least, r.Checkpoint.N) }

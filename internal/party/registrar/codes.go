@@ -1,0 +1,103 @@
+package registrar
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+
+	"hustings/internal/crypto/group"
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
+	"hustings/internal/server/partykey"
+	"hustings/internal/util/hedge"
+	"hustings/internal/util/parallel"
+)
+
+// Codes derives one registrar's codes from its key, so that none need be stored.
+type Codes struct {
+	registrar int
+	secret    [32]byte
+}
+
+// NewCodes returns the codes of the registrar whose key is key.
+func NewCodes(e *election.Election, key *partykey.Key) (Codes, error) {
+	self, err := key.As(e, election.Registrar)
+	return Codes{self.Index, key.Secret(e.ID, "voting codes")}, err
+}
+
+// Code returns a version of the code for a slot.
+func (c Codes) Code(slot, version int) election.Code {
+	sum := sha256.Sum256(append(binary.BigEndian.AppendUint32(c.secret[:], uint32(slot)), byte(version)))
+	return election.Code{Slot: slot, Registrar: c.registrar, Version: version, Secret: [election.CodeSecretSize]byte(sum[:])}
+}
+
+// Publish adds the slots from first to first+n-1 to the roll. It can safely be
+// repeated.
+func Publish(ctx context.Context, id *node.Identity, first, n int) error {
+	_, err := publish(ctx, id, first, n)
+	return err
+}
+
+func publish(ctx context.Context, id *node.Identity, first, n int) (*record.Receipt, error) {
+	codes, err := NewCodes(id.Election, id.Key)
+	if err != nil {
+		return nil, err
+	}
+	dir, err := os.MkdirTemp("", "hustings-roll-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(dir)
+	store, err := chunk.OpenStore(dir)
+	if err != nil {
+		return nil, err
+	}
+	blob, err := codes.writeKeys(id.Election, store.Put, first, n)
+	if err != nil {
+		return nil, err
+	}
+	if err := upload(ctx, id, store, blob); err != nil {
+		return nil, err
+	}
+	return id.Board.Post(ctx, id.Sign(&election.Roll{Registrar: id.Self.Index, First: first, Keys: blob}))
+}
+
+func (c Codes) writeKeys(e *election.Election, sink chunk.Sink, first, n int) (election.Blob, error) {
+	shape := election.Blob{Rows: n, RowSize: group.ElementSize}
+	hashes := make([]election.Hash, shape.Chunks())
+	err := parallel.Ranges(n, shape.ChunkRows(), func(lo, hi int) (err error) {
+		codes := make([]election.Code, hi-lo)
+		for i := range codes {
+			codes[i] = c.Code(first+lo+i, 0)
+		}
+		rows := make([]byte, 0, len(codes)*group.ElementSize)
+		for _, key := range e.CodeKeys(codes) {
+			rows = append(rows, key[:]...)
+		}
+		hashes[lo/shape.ChunkRows()], err = sink(rows)
+		return err
+	})
+	if err != nil {
+		return shape, err
+	}
+	return chunk.WriteIndex(sink, n, group.ElementSize, hashes)
+}
+
+// upload gives a blob to any one replica, from which the others fetch it.
+func upload(ctx context.Context, id *node.Identity, src chunk.Source, blob election.Blob) error {
+	replicas := id.Peers(election.Board)
+	for try := 0; ; try++ {
+		err := chunk.Upload(ctx, replicas[(id.Self.Index+try)%len(replicas)], src, blob)
+		if err == nil {
+			return nil
+		}
+		if stopped := hedge.Pause(ctx, try); stopped != nil {
+			return fmt.Errorf("no replica took the roll: %w", errors.Join(stopped, err))
+		}
+	}
+}

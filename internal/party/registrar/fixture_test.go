@@ -1,0 +1,149 @@
+package registrar_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/letter"
+	"hustings/internal/party/registrar/mailer"
+	"hustings/internal/party/registrar/members"
+	"hustings/internal/party/registrar/smtptest"
+	"hustings/internal/protocol/election"
+	"hustings/internal/server/node"
+	"hustings/internal/testkit/votertest"
+	"hustings/internal/util/hedge"
+	"hustings/voter"
+)
+
+// must returns a value, and panics on an error, which fails the test.
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func wantError(t *testing.T, err error, part string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), part) {
+		t.Errorf("got the error %v, want %q", err, part)
+	}
+}
+
+func list(rows string) *members.List {
+	return must(members.Read(strings.NewReader("id,name,email\n" + rows)))
+}
+
+// numbered returns the rows of the members m<lo> to m<hi-1>.
+func numbered(lo, hi int) (rows string) {
+	for i := lo; i < hi; i++ {
+		rows += fmt.Sprintf("m%d,Member %d,m%d@example.org\n", i, i, i)
+	}
+	return rows
+}
+
+// office is one registrar, with a mail server of its own.
+type office struct {
+	*registrar.Book
+	t    *testing.T
+	id   *node.Identity
+	dir  string
+	smtp *smtptest.Server
+}
+
+func newOffice(t *testing.T, id *node.Identity) *office {
+	o := &office{t: t, id: id, dir: t.TempDir(), smtp: smtptest.Start(t, smtptest.Options{})}
+	o.Book = must(registrar.Open(o.dir, id))
+	t.Cleanup(func() { _ = o.Close() })
+	return o
+}
+
+// reopen leaves the office with nothing but what is on disk.
+func (o *office) reopen() {
+	check(o.Close())
+	o.Book = must(registrar.Open(o.dir, o.id))
+}
+
+func (o *office) server() *mailer.Server {
+	return must(mailer.New(mailer.Config{URL: o.smtp.URL, From: "vote@example.org", Rate: 1e4}))
+}
+
+func (o *office) send(s registrar.Selection) registrar.Tally {
+	return must(o.Send(o.t.Context(), o.server(), s, letter.Options{}))
+}
+
+func (o *office) slotFile() string {
+	path := filepath.Join(o.t.TempDir(), "slots")
+	check(o.WriteSlots(path))
+	return path
+}
+
+// code returns the last code that was mailed to a member.
+func (o *office) code(id string) (code election.Code) {
+	for _, m := range o.smtp.Messages() {
+		if strings.Contains(m.Body, "for member "+id+" alone") {
+			code = must(o.id.Election.ParseCode(m.Code()))
+		}
+	}
+	return code
+}
+
+// undelivered describes the members who have no code.
+func (o *office) undelivered() (lines []string) {
+	for s := range must(o.List(o.t.Context(), registrar.State.Undelivered)) {
+		lines = append(lines, strings.TrimSpace(fmt.Sprint(s.ID, " ", s.State, " ", s.Reason)))
+	}
+	return lines
+}
+
+// poll is a running election with two registrars.
+type poll struct {
+	*votertest.Poll
+	t             *testing.T
+	first, second *office
+}
+
+func newPoll(t *testing.T, rows string) *poll {
+	t.Parallel()
+	p := &poll{Poll: votertest.StartWithoutRoll(t, election.TestSmall), t: t}
+	p.first, p.second = newOffice(t, p.Registrar(0)), newOffice(t, p.Registrar(1))
+	p.add(rows)
+	return p
+}
+
+// add has both registrars import and publish members.
+func (p *poll) add(rows string) {
+	must(p.first.Import(list(rows), registrar.ImportOptions{}))
+	must(p.second.Import(list(rows), registrar.ImportOptions{Slots: p.first.slotFile()}))
+	check(errors.Join(p.first.Publish(p.t.Context()), p.second.Publish(p.t.Context())))
+}
+
+// claim obtains a credential as a member would.
+func (p *poll) claim(codes ...election.Code) error {
+	client := must(hedge.Retry(p.t.Context(), func() (*voter.Client, error) {
+		return voter.Connect(p.t.Context(), voter.Config{Election: p.Election, Network: p.Network})
+	}))
+	claim, err := client.NewClaim(p.t.Context(), voter.NewSecret(), codes)
+	if err == nil {
+		_, err = client.Obtain(p.t.Context(), claim, 0)
+	}
+	return err
+}
+
+func (p *poll) claimAs(id string) error { return p.claim(p.first.code(id), p.second.code(id)) }
+
+func read(path string) string { return string(must(os.ReadFile(path))) }
+
+func write(path, text string) string {
+	check(os.WriteFile(path, []byte(text), 0o600))
+	return path
+}

@@ -1,0 +1,197 @@
+package registrar
+
+import (
+	"cmp"
+	crand "crypto/rand"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+
+	"hustings/internal/party/registrar/members"
+	"hustings/internal/protocol/election"
+)
+
+// ImportOptions changes how a list is imported.
+type ImportOptions struct {
+	// Slots is the path of another registrar's slot file. Every registrar but
+	// the first needs one.
+	Slots string
+	// SkipProblems leaves out the rows that the list refused, and imports the rest.
+	SkipProblems bool
+	// Update takes the list's name and addresses for members who are already there.
+	Update bool
+}
+
+// Imported says what an import did with a list's members.
+type Imported struct {
+	Added, Updated, Unchanged int
+	// Absent is the number of earlier members that the list lacks. They stay.
+	Absent int
+}
+
+// Import gives a slot to each member of a list who has none. It does all of
+// that or nothing, and does not use the board.
+func (b *Book) Import(list *members.List, o ImportOptions) (Imported, error) {
+	if b.lock == nil {
+		return Imported{}, errShared
+	}
+	if err := list.Err(); err != nil && (!o.SkipProblems || list.Partial || list.Len() == 0) {
+		return Imported{}, err
+	}
+	m := &merger{list: list, rows: slices.Grow(slices.Clone(b.rows), list.Len()), placed: make([]bool, list.Len())}
+	if err := m.matchEarlier(o.Update); err != nil {
+		return Imported{}, err
+	}
+	switch {
+	case o.Slots != "":
+		if err := m.follow(o.Slots, b.slotsHeading()); err != nil {
+			return Imported{}, err
+		}
+	case b.id.Self.Index > 0 && slices.Contains(m.placed, false):
+		return Imported{}, fmt.Errorf("%s must give members the same slots as the first registrar: ask %s to run 'hustings roll slots', and name that file with --slots",
+			b.id.Self, b.id.Election.Registrars[0].Name)
+	default:
+		m.draw()
+	}
+	if len(m.rows) > election.MaxMembers {
+		return Imported{}, fmt.Errorf("a roll has at most %d members", election.MaxMembers)
+	}
+	if m.Added = len(m.rows) - len(b.rows); m.Added+m.Updated > 0 {
+		if err := b.writeMembers(m.rows); err != nil {
+			return Imported{}, err
+		}
+	}
+	if o.Slots != "" {
+		// These slots are the agreed ones, even if a lost folder published them.
+		return m.Imported, b.own(m.followed)
+	}
+	return m.Imported, nil
+}
+
+// own notes that the first n slots are this book's to send codes for.
+func (b *Book) own(n int) error {
+	if n <= b.journal.owned {
+		return nil
+	}
+	return b.journal.record(event{kind: owned, slot: n})
+}
+
+// merger adds a list to the members that already have slots.
+type merger struct {
+	Imported
+	list *members.List
+	rows []members.Row
+	// placed says which of the list's members have a slot.
+	placed []bool
+	// followed is the number of slots that were read from a slot file.
+	followed int
+}
+
+func (m *merger) matchEarlier(update bool) error {
+	var problems members.Problems
+	for slot, row := range m.rows {
+		i, ok := m.list.Find(row.ID())
+		if !ok {
+			m.Absent++
+			continue
+		}
+		m.placed[i] = true
+		switch listed := m.list.Over(i, row); {
+		case listed == row:
+			m.Unchanged++
+		case listed.ID() != row.ID():
+			problems = m.note(problems, i, "the id %q differs only in case or spaces from %q, which was imported before", listed.ID(), row.ID())
+		case update:
+			m.rows[slot] = listed
+			m.Updated++
+		default:
+			problems = m.note(problems, i, "member %q was imported before with another name or address: give --update to change it", row.ID())
+		}
+	}
+	if problems == nil {
+		return nil
+	}
+	slices.SortFunc(problems, func(a, b members.Problem) int { return cmp.Compare(a.Line, b.Line) })
+	return problems
+}
+
+func (m *merger) note(problems members.Problems, i int, format string, args ...any) members.Problems {
+	return append(problems, members.Problem{Line: m.list.Line(i), Message: fmt.Sprintf(format, args...)})
+}
+
+// draw gives the new members the next slots in a secret order, so that knowing
+// the list tells nobody whose a slot is.
+func (m *merger) draw() {
+	first := len(m.rows)
+	for i, row := range m.list.Rows {
+		if !m.placed[i] {
+			m.rows = append(m.rows, row)
+		}
+	}
+	var seed [32]byte
+	crand.Read(seed[:])
+	added := m.rows[first:]
+	rand.New(rand.NewChaCha8(seed)).Shuffle(len(added), func(i, j int) { added[i], added[j] = added[j], added[i] })
+}
+
+// follow gives the new members the slots that a slot file gives them. It trusts
+// the file with their order alone: the file must keep every earlier slot, and
+// add exactly the list's new members, once each.
+func (m *merger) follow(path, heading string) error {
+	earlier := len(m.rows)
+	err := readLines(path, heading, func(line []byte) error {
+		id, slot := string(line), m.followed
+		m.followed++
+		where := func() string { return path + ", line " + strconv.Itoa(slot+2) }
+		if slot < earlier {
+			if was := m.rows[slot].ID(); members.KeyOf(id) != members.KeyOf(was) {
+				return fmt.Errorf("%s: %.80q has the slot that already belongs to %q", where(), id, was)
+			}
+			return nil
+		}
+		i, ok := m.list.Find(id)
+		if !ok {
+			return fmt.Errorf("%s: %.80q is not on your member list: the registrars' lists must agree", where(), id)
+		}
+		if m.placed[i] {
+			return fmt.Errorf("%s: %q is given a second slot", where(), id)
+		}
+		m.rows, m.placed[i] = append(m.rows, m.list.Rows[i]), true
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	var problems members.Problems
+	for i, placed := range m.placed {
+		if !placed {
+			problems = m.note(problems, i, "member %q has no slot in %s: the registrars' lists must agree", m.list.Rows[i].ID(), path)
+		}
+	}
+	if problems != nil {
+		return problems
+	}
+	return nil
+}
+
+func (b *Book) slotsHeading() string {
+	return fmt.Sprintf("hustings-slots %d %s\n", formatVersion, b.id.Election.ID)
+}
+
+// WriteSlots writes the slot file for the other registrars: a heading, then each
+// slot's member id on a line. It lets nobody vote, but with the board it shows
+// who has claimed.
+func (b *Book) WriteSlots(path string) error {
+	if len(b.rows) == 0 {
+		return errEmpty
+	}
+	return writePrivate(path, func(w io.Writer) error {
+		_, err := io.WriteString(w, b.slotsHeading())
+		for slot := 0; slot < len(b.rows) && err == nil; slot++ {
+			_, err = io.WriteString(w, b.rows[slot].ID()+"\n")
+		}
+		return err
+	})
+}

@@ -1,0 +1,108 @@
+package letter
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/csv"
+	"html"
+	"image/png"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/makiuchi-d/gozxing"
+	"github.com/makiuchi-d/gozxing/qrcode"
+
+	"hustings/internal/party/registrar/members"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/testkit/electiontest"
+)
+
+var (
+	ann  = members.Member{ID: "007", Name: "Zoë Lee", Email: "zoe@example.org", Address: "1 Quay Street\nLeith\nEH6 6AA"}
+	code = election.Code{Slot: 5, Secret: [13]byte{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13}}
+)
+
+func newForm(t *testing.T, registrars int, page election.Hash, o Options) *Form {
+	e := electiontest.New(t, electiontest.Config{Registrars: registrars, Edit: func(m *election.Manifest) { m.Page = page }}).Election
+	network := &record.Network{Nodes: map[election.Party]record.Address{
+		{Role: election.Board, Index: 1}: {Public: "https://one.example.org"},
+		{Role: election.Board, Index: 2}: {Public: "https://two.example.org"},
+	}}
+	f, err := NewForm(e, network, 0, e.Closes, o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return f
+}
+
+func page(t *testing.T, letters ...Letter) string {
+	var out strings.Builder
+	if err := WritePages(&out, slices.Values(letters)); err != nil {
+		t.Fatal(err)
+	}
+	return out.String()
+}
+
+func TestQRCodeHoldsTheLink(t *testing.T) {
+	for url, want := range map[string]string{
+		"":                                  "https://one.example.org/#e=ID&c=CODE",
+		"https://club.example.org/vote.htm": "https://club.example.org/vote.htm#e=ID&c=CODE&b=https%3A%2F%2Fone.example.org",
+	} {
+		f := newForm(t, 1, election.Hash{1}, Options{Page: url})
+		source := regexp.MustCompile(`src="data:image/png;base64,([^"]*)"`).FindStringSubmatch(page(t, f.Letter(ann, code)))
+		data, _ := base64.StdEncoding.DecodeString(html.UnescapeString(source[1]))
+		image, err := png.Decode(bytes.NewReader(data))
+		if err != nil {
+			t.Fatal(err)
+		}
+		bitmap, _ := gozxing.NewBinaryBitmapFromImage(image)
+		got, err := qrcode.NewQRCodeReader().Decode(bitmap, nil)
+		if want = strings.NewReplacer("ID", f.e.ID.String(), "CODE", f.e.FormatCode(code)).Replace(want); err != nil || got.GetText() != want {
+			t.Errorf("got %v, %v; want %s", got, err, want)
+		}
+	}
+}
+
+func TestWhatALetterSays(t *testing.T) {
+	reissued := code
+	reissued.Version = 1
+	for _, c := range []struct {
+		letter     Letter
+		has, lacks []string
+	}{
+		{newForm(t, 1, election.Hash{1}, Options{Contact: "desk 4"}).Letter(ann, code),
+			[]string{"Dear Zoë Lee,", "desk 4", "https://two.example.org"}, []string{"not enough", "replaces", "hustings vote"}},
+		{newForm(t, 2, election.Hash{}, Options{}).Letter(members.Member{ID: "8"}, reissued),
+			[]string{"Dear member,", "not enough", "replaces", "hustings vote --board https://one.example.org"}, []string{"<img", "#e="}},
+	} {
+		l := c.letter
+		for _, text := range []string{l.Mail().Body, page(t, l)} {
+			for _, part := range slices.Concat(c.has, c.lacks, l.Others, []string{l.Code, l.e.Fingerprint(), l.Closes}) {
+				if strings.Contains(text, part) == slices.Contains(c.lacks, part) {
+					t.Errorf("%q is wrongly there or missing in:\n%s", part, text)
+				}
+			}
+		}
+	}
+}
+
+func TestTextStaysText(t *testing.T) {
+	f := newForm(t, 2, election.Hash{1}, Options{Contact: "<script>"})
+	f.Title, f.Others = "@SUM(1)<script>", []string{"-1<script>"}
+	l := f.Letter(members.Member{ID: "+1<script>", Name: `=HYPERLINK("x"),<script>{{.Code}}`, Address: "a\n<script>"}, code)
+	if text := page(t, l); strings.Contains(text, "<script") || strings.Count(text, l.Code) != 1 {
+		t.Errorf("text became markup:\n%s", text)
+	}
+	var out strings.Builder
+	if err := WriteMerge(&out, slices.Values([]Letter{l})); err != nil {
+		t.Fatal(err)
+	}
+	rows, err := csv.NewReader(strings.NewReader(out.String())).ReadAll()
+	want := []string{"'" + l.ID, "'" + l.Name, "", l.Address, l.Code, l.Link, l.Fingerprint, "'" + l.Title, l.Closes, "'-1<script>"}
+	if err != nil || len(rows) != 2 || !slices.Equal(rows[1], want) {
+		t.Errorf("got %q, %v", rows, err)
+	}
+}

@@ -1,0 +1,195 @@
+package chunk
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"hustings/internal/protocol/election"
+)
+
+// ErrMalformed marks a blob whose chunks do not have the sizes that its name promises.
+var ErrMalformed = errors.New("malformed blob")
+
+// Source is where a Reader finds chunks: a Folder, a Store or a Swarm.
+type Source interface {
+	// Get returns the chunk with the given hash, checked against it.
+	Get(ctx context.Context, h election.Hash) ([]byte, error)
+}
+
+// Sink takes one chunk and returns its hash. It must not keep data.
+// Store.Put, Store.Offer and Discard are sinks.
+type Sink func(data []byte) (election.Hash, error)
+
+// Discard is the Sink for a caller who needs only a blob's name.
+func Discard(data []byte) (election.Hash, error) { return sha256.Sum256(data), nil }
+
+// Writer cuts a stream of rows into chunks.
+type Writer struct {
+	sink    Sink
+	blob    election.Blob
+	size    int
+	pending []byte
+	hashes  []election.Hash
+}
+
+// NewWriter starts a blob whose rows have rowSize bytes.
+func NewWriter(sink Sink, rowSize int) *Writer {
+	return &Writer{sink: sink, blob: election.Blob{RowSize: rowSize}}
+}
+
+// Write appends to the blob. It need not be given whole rows.
+func (w *Writer) Write(data []byte) (int, error) {
+	full := w.blob.ChunkRows() * w.blob.RowSize
+	for rest := data; len(rest) > 0; {
+		n := min(len(rest), full-len(w.pending))
+		w.pending, rest = append(w.pending, rest[:n]...), rest[n:]
+		if len(w.pending) == full {
+			if err := w.flush(); err != nil {
+				return 0, err
+			}
+		}
+	}
+	w.size += len(data)
+	return len(data), nil
+}
+
+func (w *Writer) flush() error {
+	h, err := w.sink(w.pending)
+	w.hashes, w.pending = append(w.hashes, h), w.pending[:0]
+	return err
+}
+
+// Hashes names the chunks that are written so far.
+func (w *Writer) Hashes() []election.Hash { return slices.Clip(w.hashes) }
+
+// Finish writes the last chunk and the index, and returns the blob's name.
+func (w *Writer) Finish() (election.Blob, error) {
+	if w.size%w.blob.RowSize != 0 {
+		return election.Blob{}, fmt.Errorf("%d bytes are not whole rows of %d", w.size, w.blob.RowSize)
+	}
+	if len(w.pending) > 0 {
+		if err := w.flush(); err != nil {
+			return election.Blob{}, err
+		}
+	}
+	return WriteIndex(w.sink, w.size/w.blob.RowSize, w.blob.RowSize, w.hashes)
+}
+
+// Write stores data as one blob.
+func Write(sink Sink, rowSize int, data []byte) (election.Blob, error) {
+	w := NewWriter(sink, rowSize)
+	if _, err := w.Write(data); err != nil {
+		return election.Blob{}, err
+	}
+	return w.Finish()
+}
+
+// WriteIndex ends a blob whose chunks the caller has cut and stored itself.
+func WriteIndex(sink Sink, rows, rowSize int, hashes []election.Hash) (election.Blob, error) {
+	if len(hashes)*sha256.Size > election.MaxIndexSize {
+		return election.Blob{}, fmt.Errorf("%d rows of %d bytes are too many for one blob", rows, rowSize)
+	}
+	index := make([]byte, 0, len(hashes)*sha256.Size)
+	for _, h := range hashes {
+		index = append(index, h[:]...)
+	}
+	h, err := sink(index)
+	return election.Blob{Rows: rows, RowSize: rowSize, Index: h}, err
+}
+
+// Reader reads one blob. Its methods may be called concurrently.
+type Reader struct {
+	Blob election.Blob
+	// Hashes names the blob's chunks of data, in order.
+	Hashes []election.Hash
+	src    Source
+}
+
+// Open reads a blob's index. A Swarm then starts to fetch the whole blob, and
+// goes on until it has it or ctx ends.
+func Open(ctx context.Context, src Source, b election.Blob) (*Reader, error) {
+	const mostChunks = election.MaxIndexSize / sha256.Size
+	if b.RowSize < 1 || b.RowSize > election.ChunkSize || b.Rows < 0 ||
+		int64(b.Rows) > int64(mostChunks)*int64(b.ChunkRows()) {
+		return nil, fmt.Errorf("%w: %d rows of %d bytes", ErrMalformed, b.Rows, b.RowSize)
+	}
+	index, err := src.Get(ctx, b.Index)
+	if err != nil {
+		return nil, err
+	}
+	if len(index) != b.Chunks()*sha256.Size {
+		return nil, fmt.Errorf("%w: index %s has %d bytes for %d chunks", ErrMalformed, b.Index, len(index), b.Chunks())
+	}
+	r := &Reader{Blob: b, src: src, Hashes: make([]election.Hash, 0, b.Chunks())}
+	for h := range slices.Chunk(index, sha256.Size) {
+		r.Hashes = append(r.Hashes, election.Hash(h))
+	}
+	if w, ok := src.(Wanter); ok {
+		w.Want(ctx, r.Hashes...)
+	}
+	return r, nil
+}
+
+// Wanter is a Source that gains from knowing what will be read.
+type Wanter interface {
+	Want(ctx context.Context, hashes ...election.Hash)
+}
+
+// Chunk returns chunk i of the blob's data.
+func (r *Reader) Chunk(ctx context.Context, i int) ([]byte, error) {
+	data, err := r.src.Get(ctx, r.Hashes[i])
+	if err != nil {
+		return nil, err
+	}
+	return data, r.checkSize(i, len(data))
+}
+
+func (r *Reader) checkSize(i, size int) error {
+	if rows := min(r.Blob.ChunkRows(), r.Blob.Rows-i*r.Blob.ChunkRows()); size != rows*r.Blob.RowSize {
+		return fmt.Errorf("%w: chunk %s has %d bytes for %d rows of %d", ErrMalformed, r.Hashes[i], size, rows, r.Blob.RowSize)
+	}
+	return nil
+}
+
+// Stream gives use each chunk of a blob's data, in order.
+func Stream(ctx context.Context, src Source, b election.Blob, use func(rows []byte)) error {
+	r, err := Open(ctx, src, b)
+	if err != nil {
+		return err
+	}
+	for i := range r.Hashes {
+		rows, err := r.Chunk(ctx, i)
+		if err != nil {
+			return err
+		}
+		use(rows)
+	}
+	return nil
+}
+
+// Named returns, each once, the hashes of the chunks that some blobs make part of the record.
+// Of a malformed blob that is the index alone, which shows the fault.
+func Named(ctx context.Context, src Source, blobs []election.Blob) (hashes []election.Hash, err error) {
+	for _, b := range blobs {
+		hashes = append(hashes, b.Index)
+		r, err := Open(ctx, src, b)
+		if errors.Is(err, ErrMalformed) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		hashes = append(hashes, r.Hashes...)
+	}
+	slices.SortFunc(hashes, func(a, b election.Hash) int { return bytes.Compare(a[:], b[:]) })
+	return slices.Compact(hashes), nil
+}
+
+// ReadAll returns a whole blob. The caller must have checked that it is small enough.
+func ReadAll(ctx context.Context, src Source, b election.Blob) (all []byte, err error) {
+	err = Stream(ctx, src, b, func(rows []byte) { all = append(all, rows...) })
+	return all, err
+}

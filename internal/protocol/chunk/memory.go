@@ -1,0 +1,58 @@
+package chunk
+
+import (
+	"context"
+	"crypto/sha256"
+	"slices"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/util/parallel"
+)
+
+// Memory is a blob that has its name but is in no store yet, and so is private.
+type Memory struct {
+	Blob election.Blob
+	// Data is the blob's rows. It must not be changed.
+	Data []byte
+
+	hashes []election.Hash // of the index, then of each chunk of data
+	chunks map[election.Hash][]byte
+}
+
+// Cut names data, which must be whole rows, hashing on every core.
+func Cut(data []byte, rowSize int) (*Memory, error) {
+	pieces := slices.Collect(slices.Chunk(data, election.Blob{RowSize: rowSize}.ChunkRows()*rowSize))
+	hashes := make([]election.Hash, len(pieces))
+	parallel.Do(len(pieces), 1, func(i, _ int) { hashes[i] = sha256.Sum256(pieces[i]) })
+	m := &Memory{Data: data, chunks: map[election.Hash][]byte{}}
+	for i, h := range hashes {
+		m.chunks[h] = pieces[i]
+	}
+	var err error
+	m.Blob, err = WriteIndex(func(index []byte) (election.Hash, error) {
+		h := election.Hash(sha256.Sum256(index))
+		m.chunks[h], m.hashes = index, append([]election.Hash{h}, hashes...)
+		return h, nil
+	}, len(data)/rowSize, rowSize, hashes)
+	return m, err
+}
+
+// Over returns the Source that reads the blob from memory, and all else from rest.
+func (m *Memory) Over(rest Source) Source { return overlay{m, rest} }
+
+type overlay struct {
+	top  *Memory
+	rest Source
+}
+
+func (o overlay) Get(ctx context.Context, h election.Hash) ([]byte, error) {
+	if data, ok := o.top.chunks[h]; ok {
+		return data, ctx.Err()
+	}
+	return o.rest.Get(ctx, h)
+}
+
+// Keep stores a blob from memory, on every core.
+func (s *Store) Keep(m *Memory) error {
+	return parallel.Ranges(len(m.hashes), 1, func(i, _ int) error { return s.put(m.hashes[i], m.chunks[m.hashes[i]]) })
+}

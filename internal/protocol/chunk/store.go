@@ -1,0 +1,314 @@
+package chunk
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/util/durable"
+)
+
+const (
+	partPrefix = ".part-"
+	// syncWidth is how many files are synced at once, so that they share the
+	// file system's journal commits.
+	syncWidth = 16
+)
+
+// Store keeps chunks in the chunk/HEX files of a folder that one process owns.
+//
+// Put does not wait for the disk. A power cut may therefore leave a file short,
+// which is harmless: every read is checked, and a damaged file is dropped.
+// Sync makes a blob durable.
+type Store struct {
+	folder Folder
+
+	mu      sync.Mutex
+	held    map[election.Hash]*file
+	feed    feed
+	arrived func(election.Hash) // set by the store's Swarm
+}
+
+type file struct {
+	size    int
+	checked bool // this process has seen its bytes match its name
+	synced  bool
+	offered bool
+}
+
+// OpenStore opens the store in dir/chunk, and creates it if need be.
+func OpenStore(dir string) (*Store, error) {
+	s := &Store{folder: Folder(dir), held: map[election.Hash]*file{}, feed: newFeed()}
+	if err := durable.MkdirAll(s.folder.dir(), 0o755); err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(s.folder.dir())
+	if err != nil {
+		return nil, err
+	}
+	for _, e := range entries {
+		if h, err := election.ParseHash(e.Name()); err == nil {
+			s.held[h] = &file{}
+			s.feed.add(h, itemHeld)
+		} else if left, _ := filepath.Match(partPrefix+"*", e.Name()); left {
+			if err := os.Remove(filepath.Join(s.folder.dir(), e.Name())); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return s, nil
+}
+
+// Put stores a chunk. It is a Sink.
+func (s *Store) Put(data []byte) (election.Hash, error) {
+	h := sha256.Sum256(data)
+	return h, s.put(h, data)
+}
+
+// Offer stores a chunk that this node made, and hints to its peers that they
+// will need it. It is a Sink.
+func (s *Store) Offer(data []byte) (election.Hash, error) {
+	h, err := s.Put(data)
+	if err == nil {
+		s.hint(h)
+	}
+	return h, err
+}
+
+func (s *Store) hint(h election.Hash) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if f := s.held[h]; f != nil && !f.offered {
+		f.offered = true
+		s.feed.add(h, itemOffered)
+	}
+}
+
+// Withdraw takes back every hint, so that peers stop fetching what is no longer needed.
+func (s *Store) Withdraw() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.feed.restart()
+	for h, f := range s.held {
+		f.offered = false
+		s.feed.add(h, itemHeld)
+	}
+}
+
+// put stores data, which the caller has checked against h.
+func (s *Store) put(h election.Hash, data []byte) error {
+	if _, err := s.size(h); err == nil {
+		return nil
+	}
+	part, err := os.CreateTemp(s.folder.dir(), partPrefix+"*")
+	if err != nil {
+		return fmt.Errorf("store chunk: %w", err)
+	}
+	_, err = part.Write(data)
+	if err = errors.Join(err, part.Chmod(0o644), part.Close()); err == nil {
+		err = s.adopt(part.Name(), h, len(data))
+	}
+	if err != nil {
+		_ = os.Remove(part.Name()) // The first error is the one to report.
+		return fmt.Errorf("store chunk: %w", err)
+	}
+	return nil
+}
+
+// adopt names a written file, unless that would replace one that may be synced.
+func (s *Store) adopt(part string, h election.Hash, size int) error {
+	s.mu.Lock()
+	if f := s.held[h]; f != nil && f.checked {
+		s.mu.Unlock()
+		return os.Remove(part)
+	}
+	err := os.Rename(part, s.folder.Path(h))
+	if err == nil {
+		s.held[h] = &file{size: size, checked: true}
+		s.feed.add(h, itemHeld)
+	}
+	arrived := s.arrived
+	s.mu.Unlock()
+	if err == nil && arrived != nil {
+		arrived(h)
+	}
+	return err
+}
+
+// Scratch returns an empty file on the store's disk, and the function that
+// removes it. A crash leaves it no longer than the next OpenStore.
+func (s *Store) Scratch() (scratch *os.File, discard func(), err error) {
+	if scratch, err = os.CreateTemp(s.folder.dir(), partPrefix+"*"); err != nil {
+		return nil, nil, err
+	}
+	_ = os.Remove(scratch.Name()) // Windows refuses until the file is closed.
+	return scratch, func() {
+		_ = errors.Join(scratch.Close(), os.Remove(scratch.Name())) // Nothing in it matters.
+	}, nil
+}
+
+// Has reports whether the store has a file for the chunk. Only Get checks it.
+func (s *Store) Has(h election.Hash) bool {
+	f, _ := s.file(h)
+	return f != nil
+}
+
+// file returns the record of a chunk's file, if any, and a copy of its fields.
+func (s *Store) file(h election.Hash) (*file, file) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if f := s.held[h]; f != nil {
+		return f, *f
+	}
+	return nil, file{}
+}
+
+// Get implements Source. It never waits: a chunk that the store lacks, or that
+// it finds damaged and drops, gives ErrMissing.
+func (s *Store) Get(ctx context.Context, h election.Hash) ([]byte, error) {
+	f, _ := s.file(h)
+	if f == nil {
+		return nil, fmt.Errorf("chunk %s is %w", h, ErrMissing)
+	}
+	data, err := s.folder.Get(ctx, h)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case err == nil:
+		f.size, f.checked = len(data), true
+	case errors.Is(err, ErrDamaged) || errors.Is(err, ErrMissing):
+		if s.held[h] == f {
+			if err := s.remove(h); err != nil {
+				return nil, err
+			}
+		}
+		return nil, fmt.Errorf("chunk %s was damaged and is %w", h, ErrMissing)
+	}
+	return data, err
+}
+
+// size returns a chunk's length, and reads it only if it has never been checked.
+func (s *Store) size(h election.Hash) (int, error) {
+	if _, f := s.file(h); f.checked {
+		return f.size, nil
+	}
+	data, err := s.Get(context.Background(), h)
+	return len(data), err
+}
+
+func (s *Store) remove(h election.Hash) error {
+	delete(s.held, h)
+	if err := os.Remove(s.folder.Path(h)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// Prune deletes every chunk for which keep is false. keep must not use the store.
+func (s *Store) Prune(keep func(election.Hash) bool) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for h := range s.held {
+		if !keep(h) {
+			if err := s.remove(h); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Sync returns nil once the blobs are whole, well formed and on stable storage.
+// It fails with ErrMissing if a chunk is not there; Swarm.Fetch gets them all.
+func (s *Store) Sync(ctx context.Context, blobs ...election.Blob) error {
+	var hashes []election.Hash
+	for _, b := range blobs {
+		r, err := Open(ctx, s, b)
+		if err != nil {
+			return err
+		}
+		if err := r.checkSizes(s.size); err != nil {
+			return err
+		}
+		hashes = append(append(hashes, b.Index), r.Hashes...)
+	}
+	if err := s.syncFiles(hashes); err != nil {
+		return err
+	}
+	return durable.SyncDir(s.folder.dir())
+}
+
+// checkSizes checks the length of every chunk, as size reports it.
+func (r *Reader) checkSizes(size func(election.Hash) (int, error)) error {
+	for i, h := range r.Hashes {
+		n, err := size(h)
+		if err != nil {
+			return err
+		}
+		if err := r.checkSize(i, n); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// SyncBehind syncs chunks as they arrive, until ctx ends or the disk fails, so
+// that a later Sync has little left to do.
+func (s *Store) SyncBehind(ctx context.Context) error {
+	var at cursor
+	for ctx.Err() == nil {
+		p := s.awaitFeed(ctx, at)
+		at = p.next()
+		hashes := make([]election.Hash, len(p.items))
+		for i, it := range p.items {
+			hashes[i] = it.hash
+		}
+		if err := s.syncFiles(hashes); err != nil && !errors.Is(err, ErrMissing) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) syncFiles(hashes []election.Hash) error {
+	var g errgroup.Group
+	g.SetLimit(syncWidth)
+	for _, h := range hashes {
+		g.Go(func() error { return s.syncFile(h) })
+	}
+	return g.Wait()
+}
+
+func (s *Store) syncFile(h election.Hash) error {
+	f, was := s.file(h)
+	if was.synced {
+		return nil
+	}
+	handle, err := durable.Open(s.folder.Path(h), os.O_WRONLY)
+	if f == nil || errors.Is(err, fs.ErrNotExist) {
+		if err == nil {
+			_ = handle.Close() // Nothing was written.
+		}
+		_, _ = s.Get(context.Background(), h) // Forgets a file that has gone.
+		return fmt.Errorf("chunk %s is %w", h, ErrMissing)
+	} else if err != nil {
+		return err
+	}
+	err = errors.Join(handle.Sync(), handle.Close())
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err != nil {
+		// A second sync could report success for pages that the kernel has dropped.
+		return errors.Join(err, s.remove(h))
+	}
+	f.synced = true
+	return nil
+}

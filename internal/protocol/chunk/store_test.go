@@ -1,0 +1,125 @@
+package chunk
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"hustings/internal/protocol/election"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func noise(seed byte, size int) []byte {
+	data := make([]byte, size)
+	must(rand.NewChaCha8([32]byte{seed}).Read(data))
+	return data
+}
+
+func TestRowsComeBackAsWritten(t *testing.T) {
+	store := must(OpenStore(t.TempDir()))
+	all := noise(1, 3*election.ChunkSize)
+	rapid.Check(t, func(rt *rapid.T) {
+		size := rapid.SampledFrom([]int{1, 64, 96, 8224, election.ChunkSize}).Draw(rt, "row size")
+		rows := rapid.IntRange(0, len(all)/size).Draw(rt, "rows")
+		data := all[:rows*size]
+
+		w := NewWriter(store.Put, size)
+		cut := rapid.IntRange(0, len(data)).Draw(rt, "cut")
+		must(w.Write(data[:cut]))
+		must(w.Write(data[cut:]))
+		blob := must(w.Finish())
+		if whole := must(Write(Discard, size, data)); blob != whole {
+			rt.Fatalf("the name depends on how the rows were written: %v, %v", blob, whole)
+		}
+		if !bytes.Equal(must(ReadAll(t.Context(), store, blob)), data) {
+			rt.Fatal("other bytes came back")
+		}
+	})
+}
+
+func TestEmptyBlobIsItsEmptyIndex(t *testing.T) {
+	if b := must(Write(Discard, 64, nil)); b.Index != sha256.Sum256(nil) || b.Rows != 0 {
+		t.Fatalf("got %v", b)
+	}
+}
+
+func TestMalformedBlobs(t *testing.T) {
+	store := must(OpenStore(t.TempDir()))
+	good := must(Write(store.Put, 64, noise(3, 640)))
+	for name, b := range map[string]election.Blob{
+		"no row size":    {Rows: 10, Index: good.Index},
+		"negative rows":  {Rows: -1, RowSize: 64, Index: good.Index},
+		"too many rows":  {Rows: 1 << 30, RowSize: election.ChunkSize, Index: good.Index},
+		"index too long": {Rows: 0, RowSize: 64, Index: good.Index},
+		"chunk too long": {Rows: 9, RowSize: 64, Index: good.Index},
+	} {
+		if _, err := ReadAll(t.Context(), store, b); !errors.Is(err, ErrMalformed) {
+			t.Errorf("%s: reading gave %v", name, err)
+		}
+		if err := store.Sync(t.Context(), b); !errors.Is(err, ErrMalformed) {
+			t.Errorf("%s: syncing gave %v", name, err)
+		}
+	}
+}
+
+func TestDamageIsReportedByAFolderAndDroppedByAStore(t *testing.T) {
+	dir := t.TempDir()
+	data := noise(4, 1000)
+	blob := must(Write(must(OpenStore(dir)).Put, 1, data))
+	h := sha256.Sum256(data)
+	// A power cut can leave an unsynced file short.
+	if err := os.Truncate(Folder(dir).Path(h), 10); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := ReadAll(t.Context(), Folder(dir), blob); !errors.Is(err, ErrDamaged) {
+		t.Fatalf("the folder gave %v", err)
+	}
+	store := must(OpenStore(dir))
+	if err := store.Sync(t.Context(), blob); !errors.Is(err, ErrMissing) || store.Has(h) {
+		t.Fatalf("Sync gave %v, and Has %v", err, store.Has(h))
+	}
+	must(store.Put(data))
+	if err := store.Sync(t.Context(), blob); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestConcurrentPutsLeaveOneFile(t *testing.T) {
+	dir := t.TempDir()
+	store := must(OpenStore(dir))
+	var wg sync.WaitGroup
+	for range 8 {
+		wg.Go(func() { must(store.Put(noise(5, 1<<16))) })
+	}
+	wg.Wait()
+	if files := must(os.ReadDir(store.folder.dir())); len(files) != 1 {
+		t.Fatalf("%d files", len(files))
+	}
+	if err := store.Prune(func(election.Hash) bool { return false }); err != nil {
+		t.Fatal(err)
+	}
+	if files := must(os.ReadDir(store.folder.dir())); len(files) != 0 {
+		t.Fatalf("%d files after pruning", len(files))
+	}
+}
+
+func FuzzParsePage(f *testing.F) {
+	f.Add(page{cursor{1, 2}, []item{{itemHeld, election.Hash{1}}, {itemOffered, election.Hash{2}}}}.encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if p, err := parsePage(data); err == nil && !bytes.Equal(p.encode(), data) {
+			t.Fatal("a page has two encodings")
+		}
+	})
+}

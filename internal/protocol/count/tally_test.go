@@ -1,0 +1,201 @@
+package count
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"flag"
+	"math/rand/v2"
+	"os"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var update = flag.Bool("update", false, "rewrite the answers in the test vectors")
+
+// randomBallots draws n ballots of about six marks a contest, favouring low numbers.
+func randomBallots(l *Layout, n int) (payloads []Payload) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range n {
+		marks := make(Marks, len(l.contests))
+		for i, c := range l.contests {
+			for range random.IntN(min(c.MaxMarks(), 14) + 1) {
+				if option := 1 + min(random.IntN(c.Options()), random.IntN(c.Options())); !slices.Contains(marks[i], option) {
+					marks[i] = append(marks[i], option)
+				}
+			}
+		}
+		payloads = append(payloads, must(l.Pack(marks))...)
+	}
+	return payloads
+}
+
+func TestResultIgnoresOrderAndBatching(t *testing.T) {
+	l := must(NewLayout(harbourline))
+	payloads := randomBallots(l, 100_000) // More than two bundles.
+	whole, pieces := NewTally(l), NewTally(l)
+	whole.Add(payloads)
+	slices.Reverse(payloads)
+	for piece := range slices.Chunk(payloads, 777) {
+		pieces.Add(piece)
+	}
+	want := whole.Count(Seed{1})
+	if got := pieces.Count(Seed{1}); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v\nwant %+v", got, want)
+	}
+
+	board := want.Contests[0]
+	exported := written(t, &BLT{Title: "board", Seats: 9, Names: make([]string, 24), Blank: board.Blank, Papers: whole.Papers(0)})
+	if got := mustReadBLT(t, exported).Count(board.Seed); !reflect.DeepEqual(got, board) {
+		t.Errorf("the exported ballots give %+v\nwant %+v", got, board)
+	}
+}
+
+func TestJunkIsSpoiledAndTinyPollsEnd(t *testing.T) {
+	l := must(NewLayout(harbourline))
+	junk := Payload(bytes.Repeat([]byte{0xff}, PayloadSize))
+	for _, n := range []int{0, 1, 2, 7} {
+		tally := NewTally(l)
+		tally.Add(slices.Concat(randomBallots(l, n), slices.Repeat([]Payload{junk}, n)))
+		tally.AddSpoiled(n)
+		r := tally.Count(Seed{})
+		if r.Ballots != 3*n || r.Spoiled != 2*n || len(r.Contests[0].Winners) != 9 || len(r.Contests[1].Winners) != 3 {
+			t.Errorf("%d ballots: got %+v", n, r)
+		}
+	}
+}
+
+func TestApprovalAndMotionReports(t *testing.T) {
+	l := must(NewLayout([]Contest{{"a", Approval, 2, 3}, {ID: "m", Rule: Motion}}))
+	tally := NewTally(l)
+	for _, marks := range []Marks{{{3, 1}, {For}}, {{3}, {Against}}, {{}, {Abstain}}, {{}, {}}} {
+		tally.Add(must(l.Pack(marks)))
+	}
+	var out strings.Builder
+	r := tally.Count(Seed{})
+	for _, c := range r.Contests {
+		if err := c.WriteReport(&out, []string{"Ann", "Bo", "Cy"}, true); err != nil {
+			t.Fatal(err)
+		}
+	}
+	want := "2 valid, 2 blank\n  1  Ann (elected)\n  0  Bo\n  2  Cy (elected)\n\nElected: Ann; Cy\n" +
+		"3 valid, 1 blank\n  1  For\n  1  Against\n  1  Abstain\n\nThe motion is not carried.\n"
+	if out.String() != want || r.Blank != 1 {
+		t.Errorf("%d blank, and the report:\n%s", r.Blank, out.String())
+	}
+}
+
+func TestMargin(t *testing.T) {
+	for ballots, want := range map[string]string{
+		"3 1\n9 1 0\n4 2 0\n1 3 0\n":   "5.00000", // elected at once
+		"3 1\n5 1 0\n4 2 0\n3 3 2 0\n": "2.00000", // elected on a transfer
+		"3 1\n5 1 0\n4 2 0\n3 3 0\n":   "1.00000", // elected by the last exclusion
+		"3 3\n5 1 0\n":                 "none",
+	} {
+		result, got := mustReadBLT(t, ballots+"0\nA\nB\nC\n").Count(Seed{}), "none"
+		if margin, ok := result.Margin(); ok {
+			got = margin.String()
+		}
+		if got != want {
+			t.Errorf("%q: margin %s, want %s", ballots, got, want)
+		}
+	}
+}
+
+type vector struct {
+	Name     string `json:"name"`
+	Contests []struct {
+		ID         string `json:"id"`
+		Rule       Rule   `json:"rule"`
+		Seats      int    `json:"seats,omitempty"`
+		Candidates int    `json:"candidates,omitempty"`
+	} `json:"contests"`
+	Width   int  `json:"width"`
+	Seed    Seed `json:"seed"`
+	Ballots []struct {
+		Copies  int    `json:"copies"`
+		Marks   Marks  `json:"marks"` // null if spoiled
+		Payload string `json:"payload"`
+	} `json:"ballots"`
+	Result *Result `json:"result"`
+	Digest string  `json:"digest"`
+}
+
+// solve works out every answer in v from its contests, seed and marks.
+func (v *vector) solve() {
+	var contests []Contest
+	for _, c := range v.Contests {
+		contests = append(contests, Contest(c))
+	}
+	l := must(NewLayout(contests))
+	tally := NewTally(l)
+	for i := range v.Ballots {
+		b := &v.Ballots[i]
+		if b.Marks != nil {
+			b.Payload = ""
+			for _, p := range must(l.Pack(b.Marks)) {
+				b.Payload += hex.EncodeToString(p[:])
+			}
+		}
+		var payloads []Payload
+		for p := range slices.Chunk(must(hex.DecodeString(b.Payload)), PayloadSize) {
+			payloads = append(payloads, Payload(p))
+		}
+		tally.Add(slices.Repeat(payloads, b.Copies))
+	}
+	v.Width, v.Result = l.Width(), tally.Count(v.Seed)
+	digest := v.Result.Digest()
+	v.Digest = hex.EncodeToString(digest[:])
+}
+
+func TestVectors(t *testing.T) {
+	const path = "../../../docs/specification/vectors/count.json"
+	stored := must(os.ReadFile(path))
+	var vectors []vector
+	if err := json.Unmarshal(stored, &vectors); err != nil {
+		t.Fatal(err)
+	}
+	var lines [][]byte
+	for _, v := range vectors {
+		v.solve()
+		lines = append(lines, must(json.Marshal(v)))
+	}
+	got := slices.Concat([]byte("[\n"), bytes.Join(lines, []byte(",\n")), []byte("\n]\n"))
+	if *update {
+		if err := os.WriteFile(path, got, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	} else if !bytes.Equal(got, stored) {
+		t.Errorf("the code no longer gives the answers in %s", path)
+	}
+}
+
+func BenchmarkSixMillion(b *testing.B) {
+	for name, contests := range map[string][]Contest{
+		"harbourline":     harbourline,
+		"1000 candidates": {{"a", ScottishSTV, 100, 1000}},
+	} {
+		l := must(NewLayout(contests))
+		payloads := randomBallots(l, 100_000)
+		fill := func() *Tally {
+			tally := NewTally(l)
+			for range 60 {
+				tally.Add(payloads)
+			}
+			return tally
+		}
+		b.Run(name+"/unpack", func(b *testing.B) {
+			for b.Loop() {
+				fill()
+			}
+		})
+		b.Run(name+"/count", func(b *testing.B) {
+			tally := fill()
+			for b.Loop() {
+				tally.Count(Seed{})
+			}
+		})
+	}
+}

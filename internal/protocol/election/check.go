@@ -1,0 +1,141 @@
+package election
+
+import (
+	"runtime"
+	"slices"
+
+	"hustings/internal/crypto/blindsig"
+	"hustings/internal/crypto/dkg"
+	"hustings/internal/crypto/group"
+	"hustings/internal/util/parallel"
+)
+
+// Checked is an entry with the verdict on its signatures and proofs. Only
+// State.Check and Election.Vouch make one that Apply accepts.
+type Checked struct {
+	Raw []byte
+	// Entry is nil if Raw does not parse.
+	Entry Entry
+	// Refusal is set if the entry is malformed or forged.
+	Refusal *Refusal
+	// proved is false while a proof needs keys that the log did not hold at the
+	// time of the check. Apply then checks that proof by itself.
+	proved bool
+	signed bool
+}
+
+// Vouch stands in for Check where the caller has checked these very bytes
+// before, as a replica has those in its own log.
+func (e *Election) Vouch(raw []byte) Checked {
+	entry, _, refusal := e.parse(raw)
+	return Checked{Raw: raw, Entry: entry, Refusal: refusal, proved: true, signed: true}
+}
+
+// minBatch is the fewest entries that are worth a batch of their own: below it,
+// a batch's pairings cost more than another core saves.
+const minBatch = 48
+
+// Check parses entries and verifies their signatures and proofs, in batches on
+// all cores. It may run ahead of Apply and beside it, since the keys that it
+// reads never change. A claim or ballot that is checked before its keys are
+// applied costs Apply a slow check of its own.
+func (s *State) Check(entries [][]byte) []Checked {
+	checked := make([]Checked, len(entries))
+	// Only ballots need pairings, so they get batches of their own.
+	var ballots, rest []*Checked
+	for i, raw := range entries {
+		if checked[i].Raw = raw; len(raw) > 0 && Kind(raw[0]) == KindBallot {
+			ballots = append(ballots, &checked[i])
+		} else {
+			rest = append(rest, &checked[i])
+		}
+	}
+	batches := append(evenBatches(ballots), evenBatches(rest)...)
+	parallel.Do(len(batches), 1, func(i, _ int) { s.checkBatch(batches[i]) })
+	return checked
+}
+
+// evenBatches cuts entries into a batch for each core, as far as their number allows.
+func evenBatches(entries []*Checked) [][]*Checked {
+	count := max(1, min(len(entries)/minBatch, runtime.GOMAXPROCS(0)))
+	size := min((len(entries)+count-1)/count, 2*blindsig.BatchSize)
+	return slices.Collect(slices.Chunk(entries, max(1, size)))
+}
+
+func (s *State) checkBatch(checked []*Checked) {
+	for _, c := range checked {
+		c.Entry, c.Refusal = s.e.authenticate(c.Raw)
+		c.signed = true
+	}
+	var (
+		claims            []*Claim
+		codeKeys          [][]group.Element
+		ballots           []*Ballot
+		claimAt, ballotAt []int
+	)
+	s.mu.RLock()
+	keys := s.setup.keys
+	for i := range checked {
+		switch entry := checked[i].Entry.(type) {
+		case *Claim:
+			if k := s.roll.codeKeys(entry); k != nil {
+				claims, codeKeys, claimAt = append(claims, entry), append(codeKeys, k), append(claimAt, i)
+			}
+		case *Ballot:
+			if keys != nil {
+				ballots, ballotAt = append(ballots, entry), append(ballotAt, i)
+			}
+		}
+	}
+	s.mu.RUnlock()
+
+	settle := func(at []int, refusals []*Refusal) {
+		for j, i := range at {
+			checked[i].Refusal, checked[i].proved = refusals[j], true
+		}
+	}
+	if len(claims) > 0 {
+		settle(claimAt, s.e.checkClaims(claims, codeKeys))
+	}
+	if len(ballots) > 0 {
+		settle(ballotAt, keys.CheckBallots(ballots))
+	}
+}
+
+// verdict finishes the checks on an entry that the rules allow.
+func (s *State) verdict(c Checked) *Refusal {
+	if !c.signed {
+		panic("election: applying an entry that was never checked")
+	}
+	if c.Refusal != nil || c.proved {
+		return c.Refusal
+	}
+	var refusal *Refusal
+	switch entry := c.Entry.(type) {
+	case *Claim:
+		return s.e.checkClaims([]*Claim{entry}, [][]group.Element{s.roll.codeKeys(entry)})[0]
+	case *Ballot:
+		return s.setup.keys.CheckBallots([]*Ballot{entry})[0]
+	case *Deal:
+		if err := dkg.CheckDeal(s.e.Blind, s.e.ID, entry.Issuer+1, s.e.IssuerThreshold, len(s.e.Issuers), entry.Deal); err != nil {
+			return refuse(Forged, "the deal of %s: %v", Party{Issuer, entry.Issuer}, err)
+		}
+	case *Confirm:
+		if refusal = s.checkConfirm(entry); refusal == nil {
+			_, refusal = s.keysWith(entry)
+		}
+	case *MixerKey:
+		if refusal = s.e.checkMixerProof(KindMixerKey, entry.Mixer, entry.Keys, entry.Proof); refusal == nil {
+			_, refusal = s.keysWith(entry)
+		}
+	case *Backup:
+		return s.e.checkMixerProof(KindBackup, entry.Mixer, s.setup.mixers[entry.Mixer].Keys, entry.Proof)
+	case *Escrow:
+		return s.escrowVerdict(entry)
+	case *Reissue:
+		if err := checkElements(s.e.Group, entry.Key[:], 1)[0]; err != nil {
+			return refuse(Forged, "the key that %s reissues: %v", Party{Registrar, entry.Registrar}, err)
+		}
+	}
+	return refusal
+}

@@ -1,0 +1,147 @@
+// Package election defines what an election's record may hold: the manifest,
+// the entries of the log, and the state machine that says which entry may
+// follow which. It reads no clock, disk or socket.
+//
+// In every log that a State accepts:
+//  1. A slot of the roll has at most one claim, made under its current codes.
+//  2. A credential has at most one ballot, and the issuers signed it.
+//  3. Every ballot lies between the Open and the Close entry.
+//  4. Only the party that the manifest names wrote each kind of entry.
+//  5. Every signature and proof binds the election's identity.
+//
+// Whether a mixer's proofs hold is left to package verifier, since they lie in
+// blobs outside the log. docs/specification/log.md gives the bytes and rules.
+package election
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+
+	"hustings/internal/crypto/blindsig"
+	"hustings/internal/crypto/elgamal"
+	"hustings/internal/crypto/group"
+	"hustings/internal/crypto/transcript"
+	"hustings/internal/protocol/count"
+)
+
+// ErrInsecure refuses the test-small suite where nobody asked for it.
+var ErrInsecure = errors.New("this election uses the INSECURE suite test-small, which is for tests only")
+
+// Election is a checked manifest, with all that follows from it. It must not be
+// changed, and is safe for concurrent use.
+type Election struct {
+	Manifest
+	// ID is the election's identity: the SHA-256 of Bytes.
+	ID Hash
+	// Bytes is the manifest's one valid encoding.
+	Bytes []byte
+	// Group holds ballots, codes and the mix.
+	Group group.Group
+	// Blind is the signature scheme of credentials.
+	Blind blindsig.Suite
+	// Layout packs marks into a ballot.
+	Layout *count.Layout
+}
+
+// New checks a manifest and encodes it.
+func New(m Manifest) (*Election, error) {
+	e := &Election{Manifest: m, Group: group.Ristretto255(), Blind: blindsig.BLS12381()}
+	if e.Insecure() {
+		e.Group, e.Blind = group.TestSmall(), blindsig.TestSmall()
+	}
+	if m.Version != Version {
+		return nil, fmt.Errorf("manifest: version %d is not known: this release reads version %d", m.Version, Version)
+	}
+	contests := make([]count.Contest, len(m.Contests))
+	for i, c := range m.Contests {
+		contests[i] = c.Counting()
+	}
+	var err error
+	if e.Layout, err = count.NewLayout(contests); err != nil {
+		return nil, fmt.Errorf("manifest: %w", err)
+	}
+	if err := m.validate(); err != nil {
+		return nil, fmt.Errorf("manifest: %w", err)
+	}
+
+	var out bytes.Buffer
+	encoder := json.NewEncoder(&out)
+	encoder.SetEscapeHTML(false)
+	encoder.SetIndent("", " ")
+	if err := encoder.Encode(m); err != nil {
+		return nil, err
+	}
+	if out.Len() > MaxManifestSize {
+		return nil, errManifestSize
+	}
+	e.Bytes, e.ID = out.Bytes(), sha256.Sum256(out.Bytes())
+	return e, nil
+}
+
+var errManifestSize = fmt.Errorf("manifest: larger than %d MiB", MaxManifestSize>>20)
+
+// Load reads an encoded manifest. Unless allowInsecure is set, it refuses the
+// test-small suite with ErrInsecure.
+func Load(data []byte, allowInsecure bool) (*Election, error) {
+	if len(data) > MaxManifestSize {
+		return nil, errManifestSize
+	}
+	if listItems(data) > maxListItems {
+		return nil, fmt.Errorf("manifest: it lists more than %d contests, candidates and parties", maxListItems)
+	}
+	var m Manifest
+	if err := json.Unmarshal(data, &m); err != nil {
+		return nil, fmt.Errorf("manifest: %w", cmp.Or(RefuseLater(data, Version), err))
+	}
+	e, err := New(m)
+	switch {
+	case err != nil:
+		return nil, err
+	case !bytes.Equal(e.Bytes, data):
+		return nil, errors.New("manifest: not in its one valid encoding: it was edited, or an editor or mail program changed its line ends")
+	case e.Insecure() && !allowInsecure:
+		return nil, ErrInsecure
+	}
+	return e, nil
+}
+
+// Insecure reports whether the election runs on groups that anyone can break.
+func (e *Election) Insecure() bool { return e.Suite == TestSmall }
+
+// Width is the number of group elements that a ballot carries.
+func (e *Election) Width() int { return e.Layout.Width() }
+
+// CiphertextSize is the length of a ballot's ciphertext: one row of a list.
+func (e *Election) CiphertextSize() int { return elgamal.CiphertextSize(e.Width()) }
+
+// Fingerprint is the start of the identity, in groups that people can read
+// aloud. Its 160 bits resist even an officer who searches for a collision.
+func (e *Election) Fingerprint() string { return Spell(e.ID[:20]) }
+
+// CheckIdentity refuses an election that is not the one whose identity or
+// fingerprint a person has typed.
+func (e *Election) CheckIdentity(typed string) error {
+	hash, err := ParseHash(strings.ToLower(strings.NewReplacer("-", "", " ", "").Replace(strings.TrimSpace(typed))))
+	want := hash[:]
+	if err != nil {
+		if want, err = ReadSpelling(typed, "fingerprint"); err != nil {
+			return err
+		}
+	}
+	if !bytes.HasPrefix(e.ID[:], want) {
+		return errors.New("the manifest is not that of the election named")
+	}
+	return nil
+}
+
+// prefix starts every label that this package signs or hashes.
+const prefix = "hustings/v1/"
+
+func (e *Election) transcript(label string) *transcript.Transcript {
+	return transcript.New(prefix+label, e.ID)
+}

@@ -1,0 +1,300 @@
+package election
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"filippo.io/edwards25519"
+
+	"hustings/internal/protocol/count"
+)
+
+// Version is the version of the manifest, and of every format in the record.
+const Version = 1
+
+// Limits on a manifest.
+const (
+	MaxManifestSize = 16 << 20
+	// MaxMembers is the most slots in a roll.
+	MaxMembers = count.MaxBallots
+	// MaxRegistrars is the most that a voting code can tell apart.
+	MaxRegistrars = 8
+	// MaxParties is the most parties in any other role.
+	MaxParties = 64
+
+	maxLine      = 500
+	maxStatement = 20_000
+	// maxTime keeps times exact in any JSON reader: the end of the year 9999.
+	maxTime = 253_402_300_799
+)
+
+// The suites.
+const (
+	// Production is ristretto255 and BLS12-381.
+	Production = "production"
+	// TestSmall runs the same protocols on groups that anyone can break.
+	TestSmall = "test-small"
+)
+
+// Manifest fixes everything about an election before its first entry.
+// Times are seconds since 1970, in UTC.
+type Manifest struct {
+	Version int    `json:"version"`
+	Suite   string `json:"suite"`
+	// Salt tells apart elections that are otherwise alike.
+	Salt  Hash   `json:"salt"`
+	Title string `json:"title"`
+	// Language is the BCP 47 tag of the manifest's own text.
+	Language string    `json:"language"`
+	Contests []Contest `json:"contests"`
+	// Translations maps a language to the translation of each text above.
+	Translations map[string]map[string]string `json:"translations,omitempty"`
+
+	Opens int64 `json:"opens"`
+	// Closes is the first deadline: the last call follows it.
+	Closes int64 `json:"closes"`
+	// ClosesByHand lets the officer bring the last call forward.
+	ClosesByHand bool `json:"closes_by_hand"`
+	// GraceSeconds is the time from the last call to the close.
+	GraceSeconds int64 `json:"grace_seconds"`
+	// MixerDeadlineSeconds is how long the mixers wait for the one whose turn
+	// it is, before they vote to move it to the end.
+	MixerDeadlineSeconds int64 `json:"mixer_deadline_seconds"`
+
+	// ReceiptQuorum is the number of replicas that must sign a checkpoint.
+	ReceiptQuorum int `json:"receipt_quorum"`
+	// IssuerThreshold is the number of issuers that make a credential.
+	IssuerThreshold int `json:"issuer_threshold"`
+	// Page is the SHA-256 of the voting page, or zero if there is none.
+	Page Hash `json:"page"`
+
+	Officer    Card   `json:"officer"`
+	Registrars []Card `json:"registrars"`
+	Replicas   []Card `json:"replicas"`
+	Issuers    []Card `json:"issuers"`
+	Intakes    []Card `json:"intakes"`
+	Mixers     []Card `json:"mixers"`
+	Custodians []Card `json:"custodians,omitempty"`
+}
+
+// Contest is one question as voters see it. A motion has no seats or candidates.
+type Contest struct {
+	ID    string     `json:"id"`
+	Rule  count.Rule `json:"rule"`
+	Title string     `json:"title"`
+	// Text explains the contest, or is the wording of a motion.
+	Text  string `json:"text,omitempty"`
+	Seats int    `json:"seats,omitempty"`
+	// Shuffle shows each voter the candidates in an order of their own.
+	Shuffle    bool        `json:"shuffle,omitempty"`
+	Candidates []Candidate `json:"candidates,omitempty"`
+}
+
+// Candidate is one option in a contest.
+type Candidate struct {
+	Name      string `json:"name"`
+	Statement string `json:"statement,omitempty"`
+}
+
+// Counting is the part of the contest that the count needs.
+func (c Contest) Counting() count.Contest {
+	return count.Contest{ID: c.ID, Rule: c.Rule, Seats: c.Seats, Candidates: len(c.Candidates)}
+}
+
+// OptionNames returns the names of what a voter can choose. The first is option 1.
+func (c Contest) OptionNames() []string {
+	if c.Rule == count.Motion {
+		return count.MotionOptions()
+	}
+	names := make([]string, len(c.Candidates))
+	for i, candidate := range c.Candidates {
+		names[i] = candidate.Name
+	}
+	return names
+}
+
+// Cards returns the parties of a role, in order.
+func (m *Manifest) Cards(role Role) []Card {
+	switch role {
+	case Officer:
+		return []Card{m.Officer}
+	case Registrar:
+		return m.Registrars
+	case Board:
+		return m.Replicas
+	case Issuer:
+		return m.Issuers
+	case Intake:
+		return m.Intakes
+	case Mixer:
+		return m.Mixers
+	case Custodian:
+		return m.Custodians
+	}
+	return nil
+}
+
+// Card returns the card of p, if the manifest has such a party.
+func (m *Manifest) Card(p Party) (Card, bool) {
+	cards := m.Cards(p.Role)
+	if p.Index < 0 || p.Index >= len(cards) {
+		return Card{}, false
+	}
+	return cards[p.Index], true
+}
+
+// Find returns the party whose signing key is key.
+func (m *Manifest) Find(key PublicKey) (Party, bool) {
+	for _, role := range Roles {
+		for i, card := range m.Cards(role) {
+			if card.SigningKey == key {
+				return Party{role, i}, true
+			}
+		}
+	}
+	return Party{}, false
+}
+
+// Majority is the smallest number that is more than half of n.
+func Majority(n int) int { return n/2 + 1 }
+
+func (m *Manifest) validate() error {
+	if m.Suite != Production && m.Suite != TestSmall {
+		return fmt.Errorf("suite %.40q is not known: want %s or %s", m.Suite, Production, TestSmall)
+	}
+	return errors.Join(m.validateTexts(), m.validateTimes(), m.validateParties())
+}
+
+var languageTag = regexp.MustCompile(`^[a-z]{2,3}(-[A-Za-z0-9]{2,8}){0,3}$`)
+
+func (m *Manifest) validateTexts() error {
+	errs := []error{CheckLine("title", m.Title)}
+	for _, c := range m.Contests {
+		where := fmt.Sprintf("contest %.40q", c.ID)
+		errs = append(errs, CheckLine(where+": id", c.ID), CheckLine(where+": title", c.Title), CheckText(where+": text", c.Text))
+		if c.Rule == count.Motion && (c.Seats != 0 || len(c.Candidates) != 0 || c.Shuffle) {
+			errs = append(errs, fmt.Errorf("%s: a motion has no seats or candidates", where))
+		}
+		for i, candidate := range c.Candidates {
+			where := fmt.Sprintf("%s: candidate %d", where, i+1)
+			errs = append(errs, CheckLine(where+": name", candidate.Name), CheckText(where+": statement", candidate.Statement))
+		}
+	}
+	for _, language := range append(slices.Sorted(maps.Keys(m.Translations)), m.Language) {
+		errs = append(errs, CheckLanguage(language))
+	}
+	for language, texts := range m.Translations {
+		where := fmt.Sprintf("translations into %.40s", language)
+		if len(texts) == 0 {
+			errs = append(errs, fmt.Errorf("%s: there are none", where))
+		}
+		for from, to := range texts {
+			errs = append(errs, CheckText(where, from), CheckText(where, to))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// CheckLanguage checks the tag of a language.
+func CheckLanguage(tag string) error {
+	if !languageTag.MatchString(tag) {
+		return fmt.Errorf("language %.40q is not a tag such as en or pt-BR", tag)
+	}
+	return nil
+}
+
+// CheckLine checks a name or title.
+func CheckLine(field, text string) error {
+	switch {
+	case strings.TrimSpace(text) == "":
+		return fmt.Errorf("%s is empty", field)
+	case len(text) > maxLine || strings.Contains(text, "\n"):
+		return fmt.Errorf("%s must be one line of at most %d bytes", field, maxLine)
+	}
+	return CheckText(field, text)
+}
+
+// CheckText allows only characters that every JSON writer spells alike.
+func CheckText(field, text string) error {
+	if len(text) > maxStatement {
+		return fmt.Errorf("%s is longer than %d bytes", field, maxStatement)
+	}
+	for _, r := range text {
+		if r == utf8.RuneError || r == '\u2028' || r == '\u2029' || unicode.IsControl(r) && r != '\n' {
+			return fmt.Errorf("%s holds the character %U, which is not allowed", field, r)
+		}
+	}
+	return nil
+}
+
+func (m *Manifest) validateTimes() error {
+	const year = 366 * 24 * 60 * 60
+	switch {
+	case m.Opens < 0 || m.Closes <= m.Opens || m.Closes > maxTime:
+		return errors.New("the poll must close after it opens, between the years 1970 and 9999")
+	case m.GraceSeconds < 0 || m.GraceSeconds > year:
+		return errors.New("grace_seconds must be from 0 to a year")
+	case m.MixerDeadlineSeconds < 1 || m.MixerDeadlineSeconds > year:
+		return errors.New("mixer_deadline_seconds must be from 1 to a year")
+	}
+	return nil
+}
+
+func (m *Manifest) validateParties() error {
+	var errs []error
+	holders := map[PublicKey]Party{}
+	for _, role := range Roles {
+		cards, least, most := m.Cards(role), 1, MaxParties
+		if role == Custodian {
+			least = 0
+		}
+		if role == Registrar {
+			most = MaxRegistrars
+		}
+		if len(cards) < least || len(cards) > most {
+			return fmt.Errorf("there are %d parties in the role %s: want %d to %d", len(cards), role, least, most)
+		}
+		for i, card := range cards {
+			p := Party{role, i}
+			errs = append(errs, CheckLine(p.String()+": name", card.Name))
+			if !isSigningKey(card.SigningKey) {
+				errs = append(errs, fmt.Errorf("%s: signing_key is not an Ed25519 key of prime order", p))
+			}
+			for _, key := range []PublicKey{card.SigningKey, card.BoxKey} {
+				if other, ok := holders[key]; ok {
+					errs = append(errs, fmt.Errorf("%s has a key of %s: each party needs keys of its own", p, other))
+				}
+				holders[key] = p
+			}
+		}
+	}
+	if len(m.Custodians) > 0 && len(m.Mixers) < 2 {
+		errs = append(errs, errors.New("custodians need at least 2 mixers, or they alone could open the ballots"))
+	}
+	if n := len(m.Replicas); m.ReceiptQuorum < Majority(n) || m.ReceiptQuorum > n {
+		errs = append(errs, fmt.Errorf("receipt_quorum must be from %d to %d, with %d replicas", Majority(n), n, n))
+	}
+	if n := len(m.Issuers); m.IssuerThreshold < Majority(n) || m.IssuerThreshold > n {
+		errs = append(errs, fmt.Errorf("issuer_threshold must be from %d to %d, with %d issuers", Majority(n), n, n))
+	}
+	return errors.Join(errs...)
+}
+
+// isSigningKey reports whether key is the canonical encoding of a point of
+// prime order. Under any other key, Ed25519 libraries disagree on what verifies.
+func isSigningKey(key PublicKey) bool {
+	p, err := new(edwards25519.Point).SetBytes(key[:])
+	if err != nil || PublicKey(p.Bytes()) != key || p.Equal(edwards25519.NewIdentityPoint()) == 1 {
+		return false
+	}
+	// Dividing by 8 after multiplying by it removes any part of small order.
+	eighth, _ := edwards25519.NewScalar().SetCanonicalBytes(append([]byte{8}, make([]byte, 31)...))
+	cleared := new(edwards25519.Point).MultByCofactor(p)
+	return cleared.ScalarMult(eighth.Invert(eighth), cleared).Equal(p) == 1
+}

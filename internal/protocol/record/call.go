@@ -1,0 +1,96 @@
+package record
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+	"unicode"
+
+	"hustings/internal/protocol/chunk"
+)
+
+// Call makes one request, a POST if body is not nil, and returns an answer of
+// at most limit bytes. A server's own refusal comes as a *Problem, whose
+// message is one short line.
+func Call(ctx context.Context, client *http.Client, url string, body []byte, limit int64, timeout time.Duration) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	request, err := newRequest(ctx, url, body)
+	if err != nil {
+		return nil, err
+	}
+	response, err := client.Do(request)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return nil, fmt.Errorf("%s did not answer in time: %w", url, context.DeadlineExceeded)
+	} else if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		limit = 2 * MaxReceiptSize
+	}
+	data, err := io.ReadAll(io.LimitReader(response.Body, limit+1))
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("%s: %w", url, err)
+	case int64(len(data)) > limit:
+		return nil, fmt.Errorf("%s: the answer is longer than %d bytes", url, limit)
+	case response.StatusCode == http.StatusOK:
+		return data, nil
+	}
+	if p := new(Problem); json.Unmarshal(data, p) == nil && p.Code != "" {
+		p.Message = fmt.Sprintf("%.500s", strings.Join(strings.Fields(Printable(cmp.Or(p.Message, string(p.Code)))), " "))
+		return nil, p
+	}
+	return nil, fmt.Errorf("%s: status %d", url, response.StatusCode)
+}
+
+// Printable replaces the control characters of a text, other than its line
+// feeds, so that what a server or a file says cannot steer a terminal.
+func Printable(text string) string {
+	return strings.Map(func(r rune) rune {
+		if r != '\n' && unicode.IsControl(r) {
+			return unicode.ReplacementChar
+		}
+		return r
+	}, text)
+}
+
+func newRequest(ctx context.Context, url string, body []byte) (*http.Request, error) {
+	if body == nil {
+		return http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	if err == nil {
+		// Every POST here can be repeated. This key says so, without being sent,
+		// and lets the transport retry when an idle connection turns out dead.
+		request.Header["Idempotency-Key"] = nil
+	}
+	return request, err
+}
+
+// callJSON decodes a server's answer to a GET into v.
+func callJSON(ctx context.Context, server chunk.Peer, path string, limit int64, timeout time.Duration, v any) error {
+	data, err := Call(ctx, server.Client, server.URL+path, nil, limit, timeout)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(data, v)
+}
+
+// Servers returns the servers at the URLs that are not empty, under one client.
+func Servers(client *http.Client, urls ...string) (servers []chunk.Peer) {
+	for _, url := range urls {
+		if url != "" {
+			servers = append(servers, chunk.Peer{URL: strings.TrimRight(url, "/"), Client: client})
+		}
+	}
+	return servers
+}

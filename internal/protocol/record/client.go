@@ -1,0 +1,243 @@
+package record
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math/bits"
+	"slices"
+	"strings"
+	"time"
+
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+	"hustings/internal/util/batch"
+	"hustings/internal/util/hedge"
+)
+
+const (
+	// voterTimeout bounds a submission of claims and ballots, and partyTimeout one
+	// of a party's entry, which may wait for its blobs to reach a majority.
+	voterTimeout = 5 * time.Second
+	partyTimeout = time.Minute
+	readTimeout  = 15 * time.Second
+
+	// MaxListed is the most receipts in one answer from /entries.
+	MaxListed = 1000
+	// MaxResultSize is above the size of any count's JSON.
+	MaxResultSize = 256 << 20
+)
+
+// Client talks to the board's replicas. It is safe for concurrent use.
+type Client struct {
+	*Verifier
+	replicas []chunk.Peer
+	pool     *hedge.Pool
+	// lanes[i] gathers the claims and ballots that go to replica i while it is well.
+	lanes []*batch.Queue[[]byte, reply]
+}
+
+// reply is one replica's checked answer for one entry.
+type reply struct {
+	replica int
+	receipt *Receipt
+	err     error
+}
+
+// NewClient returns a client of the given replicas. Submit needs their peer
+// listeners; for the rest, public ones will do.
+func NewClient(e *election.Election, replicas []chunk.Peer) *Client {
+	c := &Client{Verifier: NewVerifier(e), replicas: replicas, pool: hedge.NewPool(len(replicas), 150*time.Millisecond, time.Second)}
+	largest := 256 + e.CiphertextSize()
+	options := batch.Options{
+		Size:    min(MaxSubmissionEntries, MaxSubmissionSize/largest),
+		Pace:    10 * time.Millisecond,
+		Workers: 16, // Each holds a connection. Under a slow board, batches grow instead.
+		Limit:   8192,
+	}
+	for i := range replicas {
+		c.lanes = append(c.lanes, batch.New(options, func(entries [][]byte) []reply {
+			return c.send(context.Background(), i, entries, voterTimeout)
+		}))
+	}
+	return c
+}
+
+// Submit puts an entry on the board, and returns its checked receipt. It tries
+// until ctx ends, through any failure of replicas, and can safely be repeated.
+// Its own errors are a *TakenError; an *election.Refusal, which has no proof and
+// so must come from two replicas; and a Busy *Problem when too many calls wait.
+func (c *Client) Submit(ctx context.Context, raw []byte) (*Receipt, error) {
+	entry, err := c.e.Parse(raw)
+	if err != nil {
+		return nil, err
+	}
+	// Every issuer's copy of a claim meets at one replica, which proposes it once.
+	first := int(crc32.ChecksumIEEE(raw) % uint32(len(c.replicas)))
+	var refusers uint64
+	for try := 0; ; try++ {
+		r := c.submitOnce(ctx, (first+try)%len(c.replicas), entry.Kind(), raw)
+		refusal, refused := errors.AsType[*election.Refusal](r.err)
+		switch {
+		case r.receipt != nil || errors.As(r.err, new(*TakenError)):
+			return r.receipt, r.err
+		case errors.Is(r.err, batch.ErrFull):
+			return nil, Problemf(Busy, "too many entries are waiting for the board")
+		case refused && refusal.Reason != Busy && refusers&(1<<r.replica) == 0:
+			refusers |= 1 << r.replica
+			if bits.OnesCount64(refusers) == min(2, len(c.replicas)) {
+				return nil, refusal
+			}
+			first = r.replica + len(c.replicas) - try%len(c.replicas)
+		default:
+			if err := hedge.Pause(ctx, try); err != nil {
+				// One replica's refusal is not to be believed, so it is not wrapped.
+				return nil, fmt.Errorf("no receipt from the board: %w (the last answer: %s)", err, r.err.Error())
+			}
+		}
+	}
+}
+
+func (c *Client) submitOnce(ctx context.Context, first int, kind election.Kind, raw []byte) reply {
+	if kind.Author() != "" {
+		return c.send(ctx, first, [][]byte{raw}, partyTimeout)[0]
+	}
+	r, err := c.lanes[first].Do(ctx, raw)
+	if err != nil {
+		return reply{err: err}
+	}
+	return r
+}
+
+// send gets one replica's answers for a batch.
+func (c *Client) send(ctx context.Context, first int, entries [][]byte, timeout time.Duration) []reply {
+	body := AppendBundle(nil, entries...)
+	limit := int64(MaxCheckpointSize + len(entries)*(election.MaxEntrySize+2048))
+	replies, _, err := hedge.Do(ctx, c.pool, first, func(i int) ([]reply, error) {
+		data, err := Call(ctx, c.replicas[i].Client, c.replicas[i].URL+"/submit", body, limit, timeout)
+		if err != nil {
+			return nil, err
+		}
+		return c.checkAnswers(i, entries, data)
+	})
+	if err != nil {
+		replies = make([]reply, len(entries))
+		for i := range replies {
+			replies[i].err = err
+		}
+	}
+	return replies
+}
+
+// checkAnswers fails as a whole if the replica gave any false proof.
+func (c *Client) checkAnswers(replica int, entries [][]byte, data []byte) ([]reply, error) {
+	note, answers, err := DecodeAnswers(data, len(entries))
+	if err != nil {
+		return nil, err
+	}
+	var checkpoint Checkpoint
+	if len(note) > 0 {
+		if checkpoint, err = c.Checkpoint(note); err != nil {
+			return nil, err
+		}
+	}
+	replies := make([]reply, len(entries))
+	for i, a := range answers {
+		replies[i].replica = replica
+		receipt := &Receipt{entries[i], a.Index, a.Proof, checkpoint}
+		switch {
+		case a.Refusal != nil && a.Refusal.Reason != election.Taken:
+			replies[i].err = a.Refusal
+			continue
+		case len(a.Earlier) == 0:
+			replies[i].receipt = receipt
+		case c.Conflict(a.Earlier, entries[i]):
+			receipt.Entry, replies[i].err = a.Earlier, &TakenError{receipt}
+		default:
+			return nil, fmt.Errorf("%w: the earlier entry is no rival of the submitted one", ErrReceipt)
+		}
+		if err := receipt.check(); err != nil {
+			return nil, err
+		}
+	}
+	return replies, nil
+}
+
+// Conflict reports whether two different encoded entries exclude one another.
+func (v *Verifier) Conflict(a, b []byte) bool {
+	x, errX := v.e.Parse(a)
+	y, errY := v.e.Parse(b)
+	return errX == nil && errY == nil && string(a) != string(b) && election.Conflict(x, y)
+}
+
+// Get reads a path from the first replica whose answer read accepts. It asks
+// each at most once.
+func Get[T any](ctx context.Context, c *Client, path string, limit int64, read func([]byte) (T, error)) (T, error) {
+	value, _, err := hedge.Do(ctx, c.pool, 0, func(i int) (value T, err error) {
+		data, err := Call(ctx, c.replicas[i].Client, c.replicas[i].URL+path, nil, limit, readTimeout)
+		if err != nil {
+			return value, err
+		}
+		return read(data)
+	})
+	return value, err
+}
+
+// Entries returns checked receipts for up to MaxListed parties' entries of the
+// given kinds, from an index on. A replica may leave entries out, so the caller
+// says how many it needs: one that lists fewer is passed over.
+func (c *Client) Entries(ctx context.Context, from int64, need int, kinds ...election.Kind) ([]*Receipt, error) {
+	names := make([]string, len(kinds))
+	for i, kind := range kinds {
+		names[i] = kind.String()
+	}
+	list := strings.Join(names, ",")
+	return Get(ctx, c, fmt.Sprintf("/entries?kind=%s&from=%d", list, from), MaxListed*MaxReceiptSize, func(data []byte) ([]*Receipt, error) {
+		var texts []string
+		if err := json.Unmarshal(data, &texts); err != nil {
+			return nil, err
+		}
+		receipts, next := make([]*Receipt, len(texts)), from
+		for i, text := range texts {
+			r, err := c.Receipt([]byte(text))
+			if err != nil {
+				return nil, err
+			}
+			if r.Index < next || len(r.Entry) == 0 || !slices.Contains(kinds, election.Kind(r.Entry[0])) {
+				return nil, fmt.Errorf("the replica lists entry %d, which was not asked for", r.Index)
+			}
+			receipts[i], next = r, r.Index+1
+		}
+		if len(receipts) < need {
+			return nil, Problemf(election.TooEarly, "the board has %d of the %d %s entries", len(receipts), need, list)
+		}
+		return receipts, nil
+	})
+}
+
+// Keys returns the election's joint keys, checked against the parties' own
+// signatures and against the log. It fails while the board lacks any.
+func (c *Client) Keys(ctx context.Context) (*election.Keys, error) {
+	receipts, err := c.Entries(ctx, 0, len(c.e.Issuers)+len(c.e.Mixers), election.KindConfirm, election.KindMixerKey)
+	if err != nil {
+		return nil, err
+	}
+	entries := make([][]byte, len(receipts))
+	for i, r := range receipts {
+		entries[i] = r.Entry
+	}
+	return c.e.KeysFrom(entries)
+}
+
+// Post is Submit for a party that can wait: it tries again for as
+// long as the board says that it is too early.
+func (c *Client) Post(ctx context.Context, raw []byte) (*Receipt, error) {
+	for try := 0; ; try++ {
+		receipt, err := c.Submit(ctx, raw)
+		if refusal, ok := errors.AsType[*election.Refusal](err); !ok || refusal.Reason != election.TooEarly || hedge.Pause(ctx, try) != nil {
+			return receipt, err
+		}
+	}
+}

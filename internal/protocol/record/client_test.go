@@ -1,0 +1,60 @@
+package record_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"testing"
+	"time"
+
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/testkit/electiontest"
+)
+
+func TestSubmitBelievesOnlyProofOrTwoReplicas(t *testing.T) {
+	p := electiontest.New(t, electiontest.Config{})
+	claim := func(slot int, blinded byte) []byte {
+		return p.Encode(&election.Claim{Slot: slot, Versions: []byte{0, 0}, Blinded: [48]byte{blinded}})
+	}
+	b := newBoard(p, "entry", 5)
+	b.add(claim(1, 1))
+	b.add(claim(2, 1))
+	replica := func(note []byte, a record.Answer) chunk.Peer {
+		return serve(t, func(w http.ResponseWriter, _ *http.Request) {
+			_, _ = w.Write(record.EncodeAnswers(note, []record.Answer{a}))
+		})
+	}
+	note, proof := b.checkpoint().Note, b.receipt(5).Proof
+	honest := replica(note, record.Answer{Index: 5, Proof: proof})
+	refusing := replica(nil, record.Answer{Refusal: &election.Refusal{Reason: election.Forged}})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	submit := func(entry []byte, replicas ...chunk.Peer) (*record.Receipt, error) {
+		return record.NewClient(p.Election, replicas).Submit(ctx, entry)
+	}
+
+	for name, liar := range map[string]chunk.Peer{
+		"refusal":         refusing,
+		"wrong index":     replica(note, record.Answer{Index: 4, Proof: proof}),
+		"no checkpoint":   replica(nil, record.Answer{Index: 5, Proof: proof}),
+		"two signatures":  replica(b.signed(7, 0, 1).Note, record.Answer{Index: 5, Proof: proof}),
+		"unrelated rival": replica(note, record.Answer{Index: 6, Proof: b.receipt(6).Proof, Earlier: claim(2, 1)}),
+		"taken, unproved": replica(nil, record.Answer{Refusal: &election.Refusal{Reason: election.Taken}}),
+		"busy":            serve(t, func(w http.ResponseWriter, _ *http.Request) { record.WriteProblem(w, context.Canceled) }),
+	} {
+		for _, replicas := range [][]chunk.Peer{{liar, honest}, {honest, liar}} {
+			if receipt, err := submit(claim(1, 1), replicas...); err != nil || receipt.Index != 5 {
+				t.Errorf("%s: got %+v, %v", name, receipt, err)
+			}
+		}
+	}
+	if _, err := submit(claim(1, 1), refusing, refusing); !errors.As(err, new(*election.Refusal)) {
+		t.Errorf("two refusals: got %v", err)
+	}
+	_, err := submit(claim(1, 2), replica(note, record.Answer{Index: 5, Proof: proof, Earlier: claim(1, 1)}))
+	if taken, ok := errors.AsType[*record.TakenError](err); !ok || string(taken.Earlier.Text()) != string(b.receipt(5).Text()) {
+		t.Errorf("a second claim: got %v", err)
+	}
+}

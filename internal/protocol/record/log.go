@@ -1,0 +1,209 @@
+package record
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+	"golang.org/x/sync/errgroup"
+
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+	"hustings/internal/util/durable"
+	"hustings/internal/util/hedge"
+)
+
+// ErrBehind marks a copy whose log is shorter than one already seen, when no
+// copy has the hashes with which to compare them.
+var ErrBehind = errors.New("this copy of the log is out of date")
+
+// getter reads a file of at most limit bytes from one copy of the record.
+type getter func(ctx context.Context, path string, limit int64) ([]byte, error)
+
+// Log reads the log from a folder, or from replicas and mirrors. When one of
+// those fails or lies, it asks another. One goroutine at a time may use it.
+type Log struct {
+	// Patient makes Latest and Read try again until their context ends, as Next does.
+	Patient bool
+
+	verifier *Verifier
+	copies   []getter
+	// folder says that the one copy is a folder, all of whose tiles are checked.
+	folder bool
+	// polls is apart from pool because a poll's wait says nothing of a copy's speed.
+	pool, polls *hedge.Pool
+	first       int
+	seen        atomic.Pointer[Checkpoint]
+	// tiles holds the full tiles above level 0 that were found good.
+	tiles sync.Map
+}
+
+func newLog(e *election.Election, copies []getter) *Log {
+	return &Log{
+		verifier: NewVerifier(e),
+		copies:   copies,
+		pool:     hedge.NewPool(len(copies), 500*time.Millisecond, 3*time.Second),
+		polls:    hedge.NewPool(len(copies), 200*time.Millisecond, 200*time.Millisecond),
+		first:    rand.IntN(len(copies)),
+	}
+}
+
+// OpenFolder returns the log of a record folder.
+func OpenFolder(e *election.Election, dir string) *Log {
+	l := newLog(e, []getter{func(_ context.Context, path string, limit int64) ([]byte, error) {
+		return durable.ReadFile(filepath.Join(dir, filepath.FromSlash(path)), limit)
+	}})
+	l.folder = true
+	return l
+}
+
+// ReadFile reads at most limit bytes from a file that the user has named, which
+// may be a pipe. For the files inside a folder, there is durable.ReadFile.
+func ReadFile(path string, limit int64) ([]byte, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	data, err := io.ReadAll(io.LimitReader(f, limit+1))
+	if err == nil && int64(len(data)) > limit {
+		return nil, fmt.Errorf("%s is longer than %d bytes", path, limit)
+	}
+	return data, err
+}
+
+// NewLog returns the log that one or more servers hold.
+func NewLog(e *election.Election, servers []chunk.Peer) *Log {
+	copies := make([]getter, len(servers))
+	for i, server := range servers {
+		copies[i] = func(ctx context.Context, path string, limit int64) ([]byte, error) {
+			return Call(ctx, server.Client, server.URL+"/"+path, nil, limit, readTimeout)
+		}
+	}
+	return newLog(e, copies)
+}
+
+// ask returns the first good answer of any copy.
+func ask[T any](ctx context.Context, l *Log, pool *hedge.Pool, first int, patient bool, try func(getter) (T, error)) (T, error) {
+	once := func() (T, error) {
+		value, _, err := hedge.Do(ctx, pool, first, func(i int) (T, error) { return try(l.copies[i]) })
+		return value, err
+	}
+	if patient && !l.folder {
+		return hedge.Retry(ctx, once)
+	}
+	return once()
+}
+
+// Recall makes a new Log treat a checkpoint from elsewhere as the last one seen.
+func (l *Log) Recall(c Checkpoint) { l.seen.Store(&c) }
+
+// Seen returns the longest checkpoint so far. Any goroutine may call it.
+func (l *Log) Seen() Checkpoint {
+	if c := l.seen.Load(); c != nil {
+		return *c
+	}
+	return Checkpoint{}
+}
+
+// Latest returns a copy's checkpoint, or the last one seen if that is longer.
+// The error is a *Fork if the two conflict.
+func (l *Log) Latest(ctx context.Context) (Checkpoint, error) {
+	return l.advance(ctx, CheckpointFile, 0, l.Patient)
+}
+
+// Next waits for a checkpoint longer than the last one seen. It fails only when
+// ctx ends, with a *Fork, or at the end of a folder.
+func (l *Log) Next(ctx context.Context) (Checkpoint, error) {
+	path := CheckpointFile
+	if !l.folder {
+		path = fmt.Sprintf("%s?after=%d", path, l.Seen().N)
+	}
+	return l.advance(ctx, path, l.Seen().N+1, true)
+}
+
+func (l *Log) advance(ctx context.Context, path string, least int64, patient bool) (Checkpoint, error) {
+	type found struct {
+		Checkpoint
+		fork *Fork
+	}
+	seen := l.Seen()
+	next, err := ask(ctx, l, l.polls, l.first, patient, func(get getter) (f found, err error) {
+		note, err := get(ctx, path, MaxCheckpointSize)
+		if err != nil {
+			return f, err
+		}
+		if f.Checkpoint, err = l.verifier.Checkpoint(note); err != nil {
+			return f, err
+		}
+		short, long := seen, f.Checkpoint
+		if long.N < short.N {
+			short, long = long, short
+		}
+		// A copy that lags cannot serve the longer log's tiles, so any copy may.
+		f.fork, err = ask(ctx, l, l.pool, l.first, false, func(get getter) (*Fork, error) {
+			return findFork(short, long, l.hashes(ctx, get, long.Tree))
+		})
+		if err != nil && f.N < seen.N {
+			err = fmt.Errorf("%w: it has %d entries, and a signed log has %d", ErrBehind, f.N, seen.N)
+		}
+		if f.Checkpoint = long; err == nil && f.fork == nil && long.N < least {
+			err = fmt.Errorf("the log ends after %d entries", long.N)
+		}
+		return f, err
+	})
+	if err != nil {
+		return Checkpoint{}, err
+	}
+	if next.fork != nil {
+		return Checkpoint{}, next.fork
+	}
+	l.Recall(next.Checkpoint)
+	return next.Checkpoint, nil
+}
+
+// hashes reads the hashes of a tree from one copy, and authenticates them.
+func (l *Log) hashes(ctx context.Context, get getter, tree tlog.Tree) tlog.HashReader {
+	return tlog.TileHashReader(tree, tileReader{&l.tiles, func(t tlog.Tile) ([]byte, error) {
+		return get(ctx, TilePath(t), int64(t.W*tlog.HashSize))
+	}})
+}
+
+type tileReader struct {
+	good  *sync.Map
+	fetch func(tlog.Tile) ([]byte, error)
+}
+
+func (tileReader) Height() int { return TileHeight }
+
+func (r tileReader) ReadTiles(tiles []tlog.Tile) (data [][]byte, err error) {
+	data = make([][]byte, len(tiles))
+	var group errgroup.Group
+	for i, t := range tiles {
+		if kept, ok := r.good.Load(t); ok {
+			data[i] = kept.([]byte)
+			continue
+		}
+		group.Go(func() (err error) {
+			data[i], err = r.fetch(t)
+			return err
+		})
+	}
+	return data, group.Wait()
+}
+
+func (r tileReader) SaveTiles(tiles []tlog.Tile, data [][]byte) {
+	for i, t := range tiles {
+		if t.L > 0 && t.W == TileWidth {
+			r.good.Store(t, data[i])
+		}
+	}
+}

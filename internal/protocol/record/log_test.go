@@ -1,0 +1,123 @@
+package record_test
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/record"
+	"hustings/internal/testkit/electiontest"
+)
+
+func readAll(t *testing.T, log *record.Log, from int64) (entries [][]byte, err error) {
+	c, err := log.Latest(t.Context())
+	if err != nil {
+		return nil, err
+	}
+	err = log.Read(t.Context(), c, from, func(first int64, span [][]byte) error {
+		if first != from+int64(len(entries)) {
+			t.Errorf("a span begins at %d", first)
+		}
+		entries = append(entries, span...)
+		return nil
+	})
+	return entries, err
+}
+
+func TestFolderIsReadWholeAndEveryFileCounts(t *testing.T) {
+	p := electiontest.New(t, electiontest.Config{})
+	for _, size := range []int{1, 255, 256, 257, 777, 66_000} {
+		b, dir := newBoard(p, "entry", size), t.TempDir()
+		write := func(path string, data []byte) {
+			path = filepath.Join(dir, path)
+			if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, data, 0o600)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		files := b.files()
+		for path, data := range files {
+			write(path, data)
+		}
+		for _, from := range []int{0, size / 2, size} {
+			got, err := readAll(t, record.OpenFolder(p.Election, dir), int64(from))
+			if err != nil || !slices.EqualFunc(got, b.log[from:], bytes.Equal) {
+				t.Fatalf("%d entries from %d: got %d, %v", size, from, len(got), err)
+			}
+		}
+		for path, data := range files {
+			if tile, _ := record.ParseTilePath(path); tile.N > 3 {
+				continue
+			}
+			flipped := slices.Clone(data)
+			flipped[len(data)/3] ^= 1
+			for _, changed := range [][]byte{flipped, data[:len(data)-1], append(slices.Clone(data), 0)} {
+				write(path, changed)
+				if _, err := readAll(t, record.OpenFolder(p.Election, dir), 0); err == nil {
+					t.Errorf("%d entries: %s can be changed", size, path)
+				}
+			}
+			write(path, data)
+		}
+	}
+}
+
+func TestReaderPassesOverALyingMirror(t *testing.T) {
+	p := electiontest.New(t, electiontest.Config{})
+	b := newBoard(p, "entry", 700)
+	good, bad := b.files(), newBoard(p, "other", 700).files()
+	bad[record.CheckpointFile] = good[record.CheckpointFile]
+	liar := mirror(t, func() map[string][]byte { return bad })
+	got, err := readAll(t, record.NewLog(p.Election, []chunk.Peer{liar, liar, mirror(t, func() map[string][]byte { return good })}), 0)
+	if err != nil || !slices.EqualFunc(got, b.log, bytes.Equal) {
+		t.Fatalf("got %d entries, %v", len(got), err)
+	}
+}
+
+// forkOf shows a reader a log of 300 entries, and then a different one.
+func forkOf(t *testing.T, p *electiontest.Poll, size int) *record.Fork {
+	var shown atomic.Value
+	shown.Store(newBoard(p, "entry", 300).files())
+	log := record.NewLog(p.Election, []chunk.Peer{mirror(t, func() map[string][]byte { return shown.Load().(map[string][]byte) })})
+	must(log.Next(t.Context()))
+	shown.Store(newBoard(p, "other", size).files())
+	_, err := log.Next(t.Context())
+	fork, ok := errors.AsType[*record.Fork](err)
+	if !ok {
+		t.Fatalf("got %v", err)
+	}
+	return fork
+}
+
+func TestReaderRejectsConflictingCheckpoints(t *testing.T) {
+	p := electiontest.New(t, electiontest.Config{})
+	for _, size := range []int{300, 301, 1000} {
+		if signers, err := forkOf(t, p, size).Check(p.Election); err != nil || len(signers) != 3 {
+			t.Errorf("the proof against a log of %d names %v, %v", size, signers, err)
+		}
+	}
+}
+
+func TestReaderNeverGoesBack(t *testing.T) {
+	p := electiontest.New(t, electiontest.Config{})
+	b := newBoard(p, "entry", 300)
+	files := b.files()
+	var stale atomic.Bool
+	log := record.NewLog(p.Election, []chunk.Peer{mirror(t, func() map[string][]byte {
+		if stale.Load() {
+			old := b.files()
+			old[record.CheckpointFile] = b.signed(100, 0, 1, 2).Note
+			return old
+		}
+		return files
+	})})
+	must(log.Latest(t.Context()))
+	stale.Store(true)
+	if c, err := log.Latest(t.Context()); err != nil || c.N != 300 {
+		t.Fatalf("got %d entries, %v", c.N, err)
+	}
+}

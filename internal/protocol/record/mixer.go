@@ -1,0 +1,60 @@
+package record
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+	"hustings/internal/util/hedge"
+)
+
+const maxMixerReportSize = 1 << 20
+
+// MixerReport is a mixer's answer to GET /status. It is off the record: a hint
+// of what the log will hold, which only that mixer vouches for.
+type MixerReport struct {
+	// Stage is "waiting", "shuffle", "proof", "decrypt" or "done", and Progress
+	// how far that is, from 0 to 1.
+	Stage    string  `json:"stage"`
+	Progress float64 `json:"progress"`
+	// Precomputed is the number of ballots whose re-encryption is prepared.
+	Precomputed int `json:"precomputed"`
+	// Released lists what has left the mixer since it started, oldest first.
+	Released []Release `json:"released"`
+	// Entry is the last signed entry with blobs that the mixer sent to the board.
+	Entry []byte `json:"entry,omitempty"`
+	// Serial changes with Released and Entry. GET /status?after=SERIAL waits up
+	// to 10 s for that.
+	Serial uint32 `json:"serial"`
+}
+
+// Release names the output of an attempt, and later its proof.
+type Release struct {
+	Attempt int           `json:"attempt"`
+	Output  election.Hash `json:"output"`
+	Proof   election.Hash `json:"proof,omitzero"`
+}
+
+// AskMixer returns a mixer's status.
+func AskMixer(ctx context.Context, mixer chunk.Peer, timeout time.Duration) (report MixerReport, err error) {
+	err = callJSON(ctx, mixer, "/status", maxMixerReportSize, timeout, &report)
+	return report, err
+}
+
+// WatchMixer gives heard a mixer's status whenever its Serial changes, until ctx
+// ends. It waits out any failure.
+func WatchMixer(ctx context.Context, mixer chunk.Peer, heard func(MixerReport)) {
+	var serial uint32
+	for failures := 0; hedge.Pause(ctx, failures) == nil; failures++ {
+		var status MixerReport
+		if callJSON(ctx, mixer, fmt.Sprint("/status?after=", serial), maxMixerReportSize, readTimeout, &status) != nil {
+			continue
+		}
+		if failures = -1; status.Serial != serial {
+			serial = status.Serial
+			heard(status)
+		}
+	}
+}

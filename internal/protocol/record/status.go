@@ -1,0 +1,182 @@
+package record
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"text/tabwriter"
+	"time"
+
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+)
+
+const (
+	maxStatusSize = 16 << 20
+	statusTimeout = 3 * time.Second
+)
+
+// Status is one replica's answer to GET /status. Nothing proves it.
+type Status struct {
+	Election election.Hash `json:"election"`
+	Title    string        `json:"title"`
+	Suite    string        `json:"suite"`
+	Opens    int64         `json:"opens"`
+
+	// Replica is who answers. Until it has Joined, what it says may be out of date.
+	Replica election.Party `json:"replica"`
+	Joined  bool           `json:"joined"`
+	// Leader is the number, from 1, of the replica that leads in Term, or 0.
+	Leader int    `json:"leader"`
+	Term   uint64 `json:"term"`
+	// Unchecked counts the entries from other replicas that it has yet to check itself.
+	Unchecked int64 `json:"unchecked"`
+
+	election.Summary
+	// Signed is the size of the latest checkpoint.
+	Signed   int64           `json:"signed"`
+	Replicas []ReplicaStatus `json:"replicas"`
+	Mixers   []MixerStatus   `json:"mixers"`
+	// Turnout is what this replica saw at some moments of the poll, oldest first.
+	Turnout []Turnout `json:"turnout"`
+
+	// Waiting is a sentence on what must happen next, and WaitingFor lists the
+	// parties, if any, who must act for that.
+	Waiting    string          `json:"waiting"`
+	WaitingFor []election.Owed `json:"waiting_for"`
+}
+
+// ReplicaStatus is what the answering replica knows of another, or of itself.
+type ReplicaStatus struct {
+	Party election.Party `json:"party"`
+	Name  string         `json:"name"`
+	// Up says that it has joined and can be heard.
+	Up bool `json:"up"`
+	// Signed is the size of the last log that it signed.
+	Signed int64 `json:"signed"`
+}
+
+// MixerStatus is how far a mixer has come, as the record shows it.
+type MixerStatus struct {
+	Party    election.Party `json:"party"`
+	Name     string         `json:"name"`
+	Stage    MixerStage     `json:"stage"`
+	Attempts int            `json:"attempts"`
+	// Activity and Progress are the mixer's own word during the mix: the Stage and
+	// Progress of its MixerReport, or Unreachable.
+	Activity string  `json:"activity,omitempty"`
+	Progress float64 `json:"progress"`
+	// Rejected says what was wrong with each of its entries that was set aside.
+	Rejected []string `json:"rejected,omitempty"`
+}
+
+// Unreachable is the activity of a mixer that does not answer.
+const Unreachable = "unreachable"
+
+// MixerStage is a step of a mixer's work.
+type MixerStage string
+
+// The stages, in order.
+const (
+	StageWaiting    MixerStage = "waiting"
+	StageShuffling  MixerStage = "shuffling"
+	StageChecking   MixerStage = "checking" // its shuffle is on the board, and not yet verified
+	StageShuffled   MixerStage = "shuffled"
+	StageDecrypting MixerStage = "decrypting"
+	StageDecrypted  MixerStage = "decrypted"
+)
+
+// Turnout is the number of claims and ballots at a time, in seconds since 1970.
+type Turnout struct {
+	Time    int64 `json:"time"`
+	Claims  int   `json:"claims"`
+	Ballots int   `json:"ballots"`
+}
+
+// SlotStatus is the answer to GET /slot/N. Only Receipt proves anything.
+type SlotStatus struct {
+	OnRoll bool `json:"on_roll"`
+	Struck bool `json:"struck"`
+	// Versions holds the version of each registrar's current code.
+	Versions []int `json:"versions"`
+	// Receipt is the text of the receipt for the slot's claim, if it has one.
+	Receipt string `json:"receipt,omitempty"`
+}
+
+// AskStatus returns one replica's status.
+func AskStatus(ctx context.Context, replica chunk.Peer, timeout time.Duration) (*Status, error) {
+	s := new(Status)
+	if err := callJSON(ctx, replica, "/status", maxStatusSize, timeout, s); err != nil {
+		return nil, err
+	}
+	if s.Replica.Role != election.Board {
+		return nil, fmt.Errorf("%s is not a replica of the board", replica.URL)
+	}
+	return s, nil
+}
+
+// BestStatus asks replicas all at once, and returns the answer of the one that
+// has come furthest.
+func BestStatus(ctx context.Context, replicas []chunk.Peer) (*Status, error) {
+	statuses, errs := make([]*Status, len(replicas)), make([]error, len(replicas))
+	var wg sync.WaitGroup
+	for i, replica := range replicas {
+		wg.Go(func() { statuses[i], errs[i] = AskStatus(ctx, replica, statusTimeout) })
+	}
+	wg.Wait()
+	var best *Status
+	for _, s := range statuses {
+		if s != nil && (best == nil || s.Joined && !best.Joined || s.Joined == best.Joined && s.Size > best.Size) {
+			best = s
+		}
+	}
+	if best == nil {
+		return nil, errors.Join(append([]error{errors.New("no replica answers")}, errs...)...)
+	}
+	return best, nil
+}
+
+// WriteText writes the status for people.
+func (s *Status) WriteText(w io.Writer) error {
+	var text bytes.Buffer
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "%s\n", s.Title)
+	if s.Suite != election.Production {
+		fmt.Fprintf(table, "INSECURE: the suite is %s\n", s.Suite)
+	}
+	fmt.Fprintf(table, "election\t%s\nphase\t%s, according to %s\n", s.Election, s.Phase, s.Replica)
+	fmt.Fprintf(table, "turnout\t%d members, %d claims, %d ballots\n\n", s.Members, s.Claims, s.Ballots)
+	for _, r := range s.Replicas {
+		state := "up"
+		if !r.Up {
+			state = "DOWN or not joined"
+		} else if r.Party.Index+1 == s.Leader {
+			state = "leader"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s, signed %d entries\n", r.Party, r.Name, state, r.Signed)
+	}
+	for _, m := range s.Mixers {
+		state := string(m.Stage)
+		if m.Progress > 0 {
+			state += fmt.Sprintf(" (%s, %.0f%%)", m.Activity, 100*m.Progress)
+		} else if m.Activity == Unreachable {
+			state += " (UNREACHABLE)"
+		}
+		if s.Phase >= election.Mixing {
+			fmt.Fprintf(table, "%s\t%s\t%s\n", m.Party, m.Name, strings.Join(append([]string{state}, m.Rejected...), "; "))
+		}
+	}
+	fmt.Fprintf(table, "\n%s\n", s.Waiting)
+	for _, owed := range s.WaitingFor {
+		fmt.Fprintf(table, "  %s\n", owed)
+	}
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	_, err := io.WriteString(w, Printable(text.String()))
+	return err
+}

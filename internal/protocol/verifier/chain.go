@@ -1,0 +1,190 @@
+package verifier
+
+import (
+	"slices"
+
+	"hustings/internal/crypto/group"
+	"hustings/internal/crypto/shuffle"
+	"hustings/internal/protocol/election"
+)
+
+// previewed is the index of an entry that is not in the log yet.
+const previewed = -1
+
+// item is a shuffle, a decryption, or a vote on the order of the chain.
+type item struct {
+	election.Notice
+	author election.Party
+	// key is the entry's encoding, under which its verdict is kept.
+	key string
+	// shuffle or decryption is what the entry claims, whoever its author.
+	shuffle    *election.Completion
+	decryption *election.Decryption
+	// weight is set on a holder's decryption that was chosen to open the list.
+	weight *group.Scalar
+	// verified is set on a chosen decryption that has been found valid already.
+	verified bool
+}
+
+func newItem(e *election.Election, n election.Notice) item {
+	author, _ := e.Author(n.Entry)
+	return item{
+		Notice: n, author: author, key: string(e.Encode(n.Entry)),
+		shuffle: election.ShuffleOf(n.Entry), decryption: election.DecryptionOf(n.Entry),
+	}
+}
+
+// verdicts holds nil for each entry whose proofs are known to hold, and the
+// reason for each whose proofs do not. An entry's verdict is about its own
+// statement, wherever that stands in the chain.
+type verdicts map[string]*shuffle.CheckError
+
+func (v verdicts) known(it item) bool {
+	_, ok := v[it.key]
+	return ok
+}
+
+func (v verdicts) wrong(it item) bool { return v[it.key] != nil }
+
+// stands reports whether an entry is valid, and in the log.
+func (v verdicts) stands(it item) bool { return v.known(it) && !v.wrong(it) && it.Index != previewed }
+
+// replay is the valid chain that the items give if every proof holds that is not
+// known to fail. Up to its first link that does not stand, it is final.
+type replay struct {
+	election *election.Election
+	verdicts verdicts
+	// order has one party for each link of a complete chain: mixers, then any
+	// custodians. A custodian's place is open to any other custodian too.
+	order []election.Party
+	links []item
+	// last is the output of the last link, or the ballots.
+	last election.Blob
+	// lost holds the mixers that the custodians stand in for.
+	lost []int
+}
+
+func newReplay(e *election.Election, input election.Blob, items []item, v verdicts) *replay {
+	r := &replay{election: e, verdicts: v, last: input}
+	for i := range e.Mixers {
+		r.order = append(r.order, mixer(i))
+	}
+	var shuffles []item
+	voters := map[int][]election.Party{}
+	for _, it := range items {
+		switch entry := it.Entry.(type) {
+		case *election.Completion, *election.StandInShuffle:
+			shuffles = append(shuffles, it)
+		case *election.Move:
+			if it.Carried && r.remove(mixer(entry.Target)) {
+				r.order = slices.Insert(r.order, r.mixers(), mixer(entry.Target))
+			}
+		case *election.StandIn:
+			if voters[entry.Target] = append(voters[entry.Target], it.author); it.Carried {
+				r.lost = append(r.lost, entry.Target)
+				if r.remove(mixer(entry.Target)) && r.mixers() == len(r.order) {
+					r.order = append(r.order, voters[entry.Target]...)
+				}
+			}
+		default:
+			continue
+		}
+		r.extend(shuffles)
+	}
+	return r
+}
+
+// remove takes a party out of the order, if it is there and has no link.
+func (r *replay) remove(p election.Party) bool {
+	at := slices.Index(r.order, p)
+	if at >= len(r.links) {
+		r.order = slices.Delete(r.order, at, at+1)
+	}
+	return at >= len(r.links)
+}
+
+// mixers is the number of mixers in the order.
+func (r *replay) mixers() int {
+	if at := slices.IndexFunc(r.order, func(p election.Party) bool { return p.Role == election.Custodian }); at >= 0 {
+		return at
+	}
+	return len(r.order)
+}
+
+func (r *replay) extend(shuffles []item) {
+	for at := len(r.links); at < len(r.order); at++ {
+		next := slices.IndexFunc(shuffles, func(it item) bool {
+			due := it.author == r.order[at] ||
+				at >= r.mixers() && it.author.Role == election.Custodian && !slices.Contains(r.order[:at], it.author)
+			return due && it.shuffle.Position == at && it.shuffle.Input == r.last.Index && !r.verdicts.wrong(it)
+		})
+		if next < 0 {
+			return
+		}
+		link := shuffles[next]
+		if was := slices.Index(r.order, link.author); was >= 0 {
+			r.order[was] = r.order[at]
+		}
+		r.order[at], r.links, r.last = link.author, append(r.links, link), link.shuffle.Output
+	}
+}
+
+// standing is the number of links that are final.
+func (r *replay) standing() int {
+	if i := slices.IndexFunc(r.links, func(it item) bool { return !r.verdicts.stands(it) }); i >= 0 {
+		return i
+	}
+	return len(r.links)
+}
+
+// complete reports whether last is the list to decrypt.
+func (r *replay) complete() bool { return r.standing() == len(r.order) }
+
+// decryptions returns, for each mixer in turn, what opens its part of a complete
+// chain's last list, and who must still supply something. Only the decryptions
+// that usable accepts are looked at.
+func (r *replay) decryptions(items []item, usable func(item) bool) (chosen []item, missing []election.Party) {
+	for i := range r.election.Mixers {
+		// Each party's earliest one counts.
+		var earliest []item
+		for _, it := range items {
+			if d := it.decryption; d != nil && d.Mixer == i && d.List == r.last.Index && usable(it) && !hasAuthor(earliest, it.author) {
+				earliest = append(earliest, it)
+			}
+		}
+		if own := slices.IndexFunc(earliest, func(it item) bool { return it.author == mixer(i) }); own >= 0 {
+			chosen = append(chosen, earliest[own])
+		} else if !slices.Contains(r.lost, i) {
+			missing = append(missing, mixer(i))
+		} else {
+			for _, role := range election.HolderRoles {
+				held, absent := r.holders(earliest, role, i)
+				chosen, missing = append(chosen, held...), append(missing, absent...)
+			}
+		}
+	}
+	return chosen, missing
+}
+
+// holders picks the first decryptions by a lost mixer's holders of one role, and
+// weights them. If they are too few, it also says who could add one.
+func (r *replay) holders(earliest []item, role election.Role, lost int) (held []item, absent []election.Party) {
+	var numbers []int
+	for _, it := range earliest {
+		if it.author.Role == role && len(held) < r.election.HolderThreshold(role) {
+			held, numbers = append(held, it), append(numbers, r.election.HolderNumber(it.author, lost))
+		}
+	}
+	if len(held) < r.election.HolderThreshold(role) {
+		return held, slices.DeleteFunc(r.election.Holders(role, lost), func(p election.Party) bool { return hasAuthor(held, p) })
+	}
+	weights, _ := shuffle.Lagrange(numbers) // The holders are distinct.
+	for i := range held {
+		held[i].weight = &weights[i]
+	}
+	return held, nil
+}
+
+func hasAuthor(items []item, p election.Party) bool {
+	return slices.ContainsFunc(items, func(it item) bool { return it.author == p })
+}

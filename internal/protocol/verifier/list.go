@@ -1,0 +1,58 @@
+package verifier
+
+import (
+	"context"
+
+	"hustings/internal/crypto/shuffle"
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+)
+
+// OpenList presents a blob as the list that package shuffle reads. A source that
+// fetches starts on the whole blob, and goes on until ctx ends.
+func (m *Mix) OpenList(ctx context.Context, src chunk.Source, b election.Blob) (shuffle.List, error) {
+	r, err := chunk.Open(ctx, src, b)
+	if err != nil {
+		return nil, err
+	}
+	return blobList{r, src, m}, nil
+}
+
+type blobList struct {
+	*chunk.Reader
+	src chunk.Source
+	mix *Mix
+}
+
+// Roots implements shuffle.Rooted.
+func (l blobList) Roots(ctx context.Context, i int) []byte {
+	if kept := l.mix.roots.Load(); kept != nil {
+		return kept.of(ctx, l.src, l.Hashes[i])
+	}
+	return nil
+}
+
+func (l blobList) Size() int64 { return l.Blob.Size() }
+
+// Chunk reports a chunk of the wrong size as a verdict, so that a check of
+// several lists at once can say whose it is.
+func (l blobList) Chunk(ctx context.Context, i int) ([]byte, error) {
+	data, err := l.Reader.Chunk(ctx, i)
+	if verdict := verdictOf(err); verdict != nil {
+		return nil, verdict
+	}
+	return data, err
+}
+
+// gatedSource asks leave before each read.
+type gatedSource struct {
+	chunk.Source
+	gate func(context.Context) error
+}
+
+func (s gatedSource) Get(ctx context.Context, h election.Hash) ([]byte, error) {
+	if err := s.gate(ctx); err != nil {
+		return nil, err
+	}
+	return s.Source.Get(ctx, h)
+}

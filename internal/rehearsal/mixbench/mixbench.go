@@ -1,0 +1,204 @@
+// Package mixbench times the code that mixers and checkers run, on fresh random
+// ballots. Every step starts and ends with encoded bytes, and pays for hashing
+// its output and for any setup that grows with the list. Every proof is checked.
+package mixbench
+
+import (
+	"context"
+	"crypto/ecdh"
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"math"
+	"runtime"
+	"time"
+
+	"hustings/internal/crypto/group"
+	"hustings/internal/crypto/schnorr"
+	"hustings/internal/crypto/shuffle"
+	"hustings/internal/util/cputime"
+	"hustings/internal/util/parallel"
+)
+
+// Steps holds one figure for each step.
+type Steps struct {
+	Precompute    float64 `json:"precompute"`
+	Shuffle       float64 `json:"shuffle"`
+	Prove         float64 `json:"prove"`
+	Verify        float64 `json:"verify"`
+	Decrypt       float64 `json:"decrypt"`
+	VerifyDecrypt float64 `json:"verify_decrypt"`
+}
+
+// Report is the result of a run.
+type Report struct {
+	Ballots    int     `json:"ballots"`
+	Width      int     `json:"width"`
+	Rows       int     `json:"rows"`
+	Arithmetic string  `json:"arithmetic"`
+	ProofBytes float64 `json:"proof_bytes_per_ballot"`
+	CPU        Steps   `json:"cpu_us_per_ballot"`
+	Wall       Steps   `json:"wall_seconds"`
+	// X25519 is the time of one key exchange, a yardstick across machines.
+	X25519 float64 `json:"x25519_us"`
+}
+
+// Run mixes and decrypts ballots of a width, with a proof of so many rows.
+func Run(ctx context.Context, ballots, width, rows int) (*Report, error) {
+	b, err := newBench(ctx, ballots, width, rows)
+	if err != nil {
+		return nil, err
+	}
+	r := &Report{Ballots: ballots, Width: width, Rows: rows, Arithmetic: group.Arithmetic()}
+	if r.X25519, err = timeExchange(); err != nil {
+		return nil, err
+	}
+	for _, step := range []struct {
+		name      string
+		run       func() error
+		cpu, wall *float64
+	}{
+		{"precomputing", b.precompute, &r.CPU.Precompute, &r.Wall.Precompute},
+		{"shuffling", b.shuffle, &r.CPU.Shuffle, &r.Wall.Shuffle},
+		{"proving", b.prove, &r.CPU.Prove, &r.Wall.Prove},
+		{"verifying", b.verify, &r.CPU.Verify, &r.Wall.Verify},
+		{"decrypting", b.decrypt, &r.CPU.Decrypt, &r.Wall.Decrypt},
+		{"verifying the decryption", b.verifyDecrypt, &r.CPU.VerifyDecrypt, &r.Wall.VerifyDecrypt},
+	} {
+		cpu, wall, err := measure(step.run)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", step.name, err)
+		}
+		*step.cpu, *step.wall = round(cpu.Seconds()*1e6/float64(ballots)), round(wall.Seconds())
+	}
+	r.ProofBytes = round(float64(len(b.proof)) / float64(ballots))
+	return r, nil
+}
+
+func round(v float64) float64 { return math.Round(v*1000) / 1000 }
+
+func measure(run func() error) (cpu, wall time.Duration, err error) {
+	runtime.GC()
+	before, err := cputime.Used()
+	if err != nil {
+		return 0, 0, err
+	}
+	start := time.Now()
+	if err := run(); err != nil {
+		return 0, 0, err
+	}
+	wall = time.Since(start)
+	after, err := cputime.Used()
+	return after - before, wall, err
+}
+
+// timeExchange returns the time of one X25519 exchange, in microseconds. It takes
+// the quickest of many runs, so that a busy machine cannot flatter figures given in X.
+func timeExchange() (float64, error) {
+	const runs, exchanges = 100, 50
+	key, err := ecdh.X25519().GenerateKey(rand.Reader)
+	if err != nil {
+		return 0, err
+	}
+	best := time.Duration(math.MaxInt64)
+	for range runs {
+		start := time.Now()
+		for range exchanges {
+			if _, err := key.ECDH(key.PublicKey()); err != nil {
+				return 0, err
+			}
+		}
+		best = min(best, time.Since(start))
+	}
+	return round(best.Seconds() * 1e6 / exchanges), nil
+}
+
+// bench is one mixer, and a checker that shares nothing with it.
+type bench struct {
+	ctx            context.Context
+	mixer, checker *shuffle.Params
+	secrets        []group.Scalar
+	shuffler       *shuffle.Shuffler
+
+	statement            shuffle.Statement
+	decryption           shuffle.Decryption
+	input, output, proof []byte
+}
+
+func newBench(ctx context.Context, ballots, width, rows int) (b *bench, err error) {
+	g := group.Ristretto255()
+	b = &bench{ctx: ctx, statement: shuffle.Statement{Prover: "mixer:1", Count: ballots, Rows: rows}}
+	for range width {
+		b.secrets = append(b.secrets, group.RandomScalar())
+	}
+	election, keys := randomSeed(), schnorr.Publics(g, b.secrets)
+	b.decryption.Statement = shuffle.DecryptionStatement{Prover: "mixer:1", Keys: keys, Count: ballots}
+	if b.mixer, err = shuffle.NewParams(g, election, keys); err != nil {
+		return nil, err
+	}
+	if b.checker, err = shuffle.NewParams(g, election, keys); err != nil {
+		return nil, err
+	}
+	if _, err := b.mixer.ProofSize(b.statement); err != nil {
+		return nil, err
+	}
+	// Uniform elements are exactly the encryptions of uniform messages.
+	b.input = make([]byte, ballots*b.mixer.RowSize())
+	err = parallel.Ranges(len(b.input)/group.ElementSize, 4096, func(lo, hi int) error {
+		uniform, points := make([]byte, (hi-lo)*64), g.NewPoints(hi-lo)
+		rand.Read(uniform)
+		g.FromUniform(points, uniform)
+		g.Encode(b.input[lo*group.ElementSize:hi*group.ElementSize], points)
+		return ctx.Err()
+	})
+	b.statement.Input = sha256.Sum256(b.input)
+	return b, err
+}
+
+func randomSeed() (seed [32]byte) {
+	rand.Read(seed[:])
+	return seed
+}
+
+func (b *bench) list(rows []byte) shuffle.List { return shuffle.Bytes(rows, b.mixer.RowSize()) }
+
+func (b *bench) precompute() error {
+	b.shuffler = shuffle.NewShuffler(b.mixer, randomSeed(), b.statement.Count)
+	return b.shuffler.Precompute(b.ctx, b.statement.Count)
+}
+
+func (b *bench) shuffle() (err error) {
+	b.output, err = b.shuffler.Shuffle(b.ctx, b.list(b.input), b.statement.Count, shuffle.Work{})
+	b.statement.Output = sha256.Sum256(b.output)
+	return err
+}
+
+func (b *bench) prove() (err error) {
+	b.proof, err = b.shuffler.Prove(b.ctx, b.statement, b.list(b.output), shuffle.Work{})
+	return err
+}
+
+func (b *bench) verify() error {
+	link := shuffle.Link{Statement: b.statement, Output: b.list(b.output), Proof: shuffle.Bytes(b.proof, 1)}
+	return b.checker.Verify(b.ctx, b.list(b.input), link, shuffle.Work{})
+}
+
+func (b *bench) decrypt() error {
+	d, list := &b.decryption, b.list(b.output)
+	shares := make([]byte, 0, d.Statement.Count*b.mixer.ShareSize())
+	err := b.mixer.Decrypt(b.ctx, b.secrets, list, d.Statement.Count, func(chunk []byte) error {
+		shares = append(shares, chunk...)
+		return nil
+	}, shuffle.Work{})
+	if err != nil {
+		return err
+	}
+	d.Shares = shuffle.Bytes(shares, b.mixer.ShareSize())
+	d.Statement.List, d.Statement.Shares = b.statement.Output, sha256.Sum256(shares)
+	d.Proof, err = b.mixer.ProveDecryption(b.ctx, d.Statement, b.secrets, list, shuffle.Work{})
+	return err
+}
+
+func (b *bench) verifyDecrypt() error {
+	return b.checker.VerifyDecryptions(b.ctx, b.list(b.output), []shuffle.Decryption{b.decryption}, shuffle.Work{})
+}

@@ -1,0 +1,168 @@
+package admission_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/admission"
+	"hustings/internal/testkit/electiontest"
+)
+
+// door is a gate for claims, whose work is counted.
+type door struct {
+	http.Handler
+	e     *election.Election
+	calls atomic.Int64
+}
+
+func newDoor(t testing.TB, work func(context.Context) error) *door {
+	d := &door{e: electiontest.New(t, electiontest.Config{}).Election}
+	blank := &election.Claim{Versions: make([]byte, 2)}
+	d.Handler = admission.New(d.e, blank, "text/plain", prometheus.NewRegistry(), func(ctx context.Context, _ *election.Claim, raw []byte) ([]byte, error) {
+		d.calls.Add(1)
+		return raw, work(ctx)
+	})
+	return d
+}
+
+func succeed(context.Context) error { return nil }
+
+func (d *door) claim(slot int) []byte {
+	return d.e.Encode(&election.Claim{Slot: slot, Versions: make([]byte, 2)})
+}
+
+func (d *door) send(ctx context.Context, body io.Reader) *httptest.ResponseRecorder {
+	w := httptest.NewRecorder()
+	d.ServeHTTP(w, httptest.NewRequestWithContext(ctx, http.MethodPost, "/claim", body))
+	return w
+}
+
+func (d *door) sendClaim(slot int) *httptest.ResponseRecorder {
+	return d.send(context.Background(), bytes.NewReader(d.claim(slot)))
+}
+
+type endless struct{}
+
+func (endless) Read(p []byte) (int, error) { return len(p), nil }
+
+func TestBadBodiesNeverReachTheWork(t *testing.T) {
+	d := newDoor(t, succeed)
+	good := d.claim(1)
+	for name, c := range map[string]struct {
+		body   io.Reader
+		status int
+	}{
+		"empty":        {nil, http.StatusBadRequest},
+		"short":        {bytes.NewReader(good[:len(good)-1]), http.StatusBadRequest},
+		"another kind": {bytes.NewReader(append([]byte{byte(election.KindBallot)}, good[1:]...)), http.StatusBadRequest},
+		"long":         {bytes.NewReader(append(d.claim(1), 0)), http.StatusRequestEntityTooLarge},
+		"endless":      {endless{}, http.StatusRequestEntityTooLarge},
+	} {
+		if w := d.send(t.Context(), c.body); w.Code != c.status || !strings.Contains(w.Body.String(), "claim") {
+			t.Errorf("%s: %d %s", name, w.Code, w.Body)
+		}
+	}
+	if d.calls.Load() != 0 {
+		t.Error("the work ran")
+	}
+}
+
+func TestCopiesShareOnePieceOfWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		release := make(chan struct{})
+		d := newDoor(t, func(ctx context.Context) error {
+			<-release
+			return ctx.Err()
+		})
+		// The voter whose request began the work leaves.
+		ctx, leave := context.WithCancel(t.Context())
+		go d.send(ctx, bytes.NewReader(d.claim(1)))
+		synctest.Wait()
+		leave()
+		var wg sync.WaitGroup
+		for range 50 {
+			wg.Go(func() {
+				if w := d.sendClaim(1); !bytes.Equal(w.Body.Bytes(), d.claim(1)) {
+					t.Errorf("got %d %s", w.Code, w.Body)
+				}
+			})
+		}
+		synctest.Wait()
+		close(release)
+		wg.Wait()
+		if d.sendClaim(1); d.calls.Load() != 1 {
+			t.Errorf("the work ran %d times", d.calls.Load())
+		}
+	})
+}
+
+func TestOnlyFinalAnswersAreRemembered(t *testing.T) {
+	taken := &record.TakenError{Earlier: &record.Receipt{Entry: []byte{byte(election.KindClaim)}}}
+	for err, want := range map[error]int64{taken: 1, &election.Refusal{Reason: election.TooEarly}: 2, errors.New("no board"): 2} {
+		d := newDoor(t, func(context.Context) error { return err })
+		if first, second := d.sendClaim(1), d.sendClaim(1); first.Code != second.Code || d.calls.Load() != want {
+			t.Errorf("%T: the work ran %d times, want %d", err, d.calls.Load(), want)
+		}
+	}
+}
+
+func TestMemoryOfAnswersIsBounded(t *testing.T) {
+	d := newDoor(t, succeed)
+	for slot := range 3 * admission.Limit {
+		d.sendClaim(slot)
+	}
+	if d.sendClaim(0); d.calls.Load() != 3*admission.Limit+1 {
+		t.Error("the oldest answer is still held")
+	}
+}
+
+func TestOverloadIsShedAndStuckWorkEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var stuck atomic.Bool
+		stuck.Store(true)
+		d := newDoor(t, func(ctx context.Context) error {
+			if stuck.Load() {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		})
+		var wg sync.WaitGroup
+		for slot := range admission.Limit {
+			wg.Go(func() { d.sendClaim(slot) })
+		}
+		synctest.Wait()
+		if w := d.sendClaim(admission.Limit); w.Code != http.StatusServiceUnavailable || w.Header().Get("Retry-After") == "" || d.calls.Load() != admission.Limit {
+			t.Errorf("past the limit: %d %s", w.Code, w.Body)
+		}
+		wg.Wait()
+		stuck.Store(false)
+		if w := d.sendClaim(0); w.Code != http.StatusOK {
+			t.Errorf("after the overload: %d %s", w.Code, w.Body)
+		}
+	})
+}
+
+func FuzzGate(f *testing.F) {
+	d := newDoor(f, succeed)
+	f.Add(d.claim(7))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		entry, _ := d.e.Parse(body)
+		_, valid := entry.(*election.Claim)
+		if w := d.send(t.Context(), bytes.NewReader(body)); valid != (w.Code == http.StatusOK) {
+			t.Fatalf("valid = %v, but got %d %s", valid, w.Code, w.Body)
+		}
+	})
+}

@@ -1,0 +1,175 @@
+package keyholder
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+
+	"hustings/internal/crypto/shuffle"
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/count"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/verifier"
+	"hustings/internal/server/node"
+	"hustings/internal/testkit/electiontest"
+)
+
+type poll = electiontest.Poll
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func openPoll(t *testing.T) *poll {
+	p := electiontest.New(t, electiontest.Config{Mixers: 3, Custodians: 1})
+	p.Open()
+	p.Vote(count.Marks{{1}, {1}, {count.For}}, count.Marks{{2}, {2}, {count.Against}}, count.Marks{{3}, {}, {}})
+	return p
+}
+
+// settledView is the first mixer's view, once it has checked all that a board
+// shows it. No other party runs.
+func settledView(t *testing.T, p *poll, keyDir string) *View {
+	store := must(chunk.OpenStore(t.TempDir()))
+	v := &View{
+		Identity: &node.Identity{Election: p.Election, Key: p.Key(election.Mixer, 0), Self: election.Party{Role: election.Mixer}},
+		State:    p.State, Store: store, Swarm: chunk.NewSwarm(store, nil), keyDir: keyDir,
+	}
+	v.Verifier = verifier.New(verifier.Config{State: p.State, Put: store.Put, Chunks: v.Swarm, Gate: v.brake.pass})
+	for i, raw := range p.Entries {
+		entry := must(p.Parse(raw))
+		for _, b := range election.Blobs(entry) {
+			must(chunk.Write(store.Put, b.RowSize, p.Read(b)))
+		}
+		if err := v.Verifier.Add(int64(i), entry); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var wg sync.WaitGroup
+	t.Cleanup(wg.Wait)
+	wg.Go(func() { _ = v.Verifier.Run(t.Context()) }) // The wait below fails if it does.
+	must(v.Verifier.Wait(t.Context(), func(s verifier.Status) bool { return s.Settled }))
+	return v
+}
+
+// decrypt fails the test if a refusal lets any share out.
+func decrypt(t *testing.T, v *View, mixer int) error {
+	chunks := 0
+	_, err := v.Decrypt(t.Context(), Duty{Mixer: mixer, Number: 1, Secrets: v.Key.BallotSecrets(v.Election)}, func(data []byte) (election.Hash, error) {
+		chunks++
+		return chunk.Discard(data)
+	}, shuffle.Work{})
+	if (err == nil) != (chunks > 0) {
+		t.Errorf("%d chunks left, with the error %v", chunks, err)
+	}
+	return err
+}
+
+func TestRefusesToDecrypt(t *testing.T) {
+	base := openPoll(t)
+	for _, c := range []struct {
+		name  string
+		want  error
+		mixer int
+		play  func(p *poll)
+	}{
+		{"before the close", ErrPollOpen, 0, func(*poll) {}},
+		{"the unmixed ballots", ErrIncomplete, 0, func(p *poll) { p.Close() }},
+		{"a short chain", ErrIncomplete, 0, func(p *poll) { p.Shuffle(p.Close(), 0, 0, 1) }},
+		{"a chain that repeats a mixer", ErrIncomplete, 0, func(p *poll) { p.Shuffle(p.Close(), 0, 0, 1, 1) }},
+		{"one mixer's chain", ErrIncomplete, 0, func(p *poll) { p.Shuffle(p.Close(), 0, 1, 1, 1) }},
+		{"a chain with a wrong link", ErrIncomplete, 0, func(p *poll) {
+			first := p.Shuffle(p.Close(), 0, 0)
+			wrong := p.NewShuffle(1, 1, first, func(rows []byte) { copy(rows, rows[first.RowSize:]) })
+			p.Shuffle(p.PostShuffle(wrong), 2, 2)
+		}},
+		{"on the others' word", ErrIncomplete, 0, func(p *poll) { p.Decrypt(p.Shuffle(p.Close(), 0, 0), 1, 2) }},
+		{"a complete chain without its own shuffle", ErrNotInChain, 0, func(p *poll) {
+			list := p.Close()
+			p.StandIn(0, 0)
+			p.StandInShuffle(0, 1, 2, p.Shuffle(list, 0, 1, 2), nil)
+		}},
+		{"for a mixer that is not lost", ErrNotLost, 1, func(p *poll) { p.Shuffle(p.Close(), 0, 0, 1, 2) }},
+		{"but not a good chain", nil, 0, func(p *poll) { p.Shuffle(p.Close(), 0, 0, 1, 2) }},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			p := base.Branch(t)
+			c.play(p)
+			if err := decrypt(t, settledView(t, p, t.TempDir()), c.mixer); !errors.Is(err, c.want) {
+				t.Errorf("got %v, want %v", err, c.want)
+			}
+		})
+	}
+}
+
+// A board that forks can show a mixer two chains, each valid by itself.
+func TestDecryptsOneListOnly(t *testing.T) {
+	one, keyDir := openPoll(t), t.TempDir()
+	other := one.Branch(t)
+	other.Vote(count.Marks{{4}, {}, {}})
+	for _, p := range []*poll{one, other} {
+		p.Shuffle(p.Close(), 0, 0, 1, 2)
+	}
+	for i, want := range []error{nil, ErrOtherList, nil} {
+		if err := decrypt(t, settledView(t, []*poll{one, other}[i%2], keyDir), 0); !errors.Is(err, want) {
+			t.Errorf("run %d gave %v, want %v", i+1, err, want)
+		}
+	}
+}
+
+func TestSpoiledProofIsNotReturned(t *testing.T) {
+	p := openPoll(t)
+	list := p.Close()
+	v := settledView(t, p, t.TempDir())
+	status, _ := v.Verifier.Status()
+	task := Task{Shuffler: shuffle.NewShuffler(status.Mix.Params, [32]byte{1}, list.Rows), Number: 1, Shuffling: v.Statement(0, list)}
+	rows := must(v.Shuffle(t.Context(), task, shuffle.Work{})).Data
+	copy(rows, rows[list.RowSize:]) // as a fault in memory might
+	if proof, err := v.Prove(t.Context(), task, must(chunk.Cut(rows, list.RowSize)), shuffle.Work{}); proof != nil || !errors.Is(err, ErrOwnProof) {
+		t.Fatalf("got the error %v", err)
+	}
+}
+
+func TestSavedPollIsTrustedOnlyUnchanged(t *testing.T) {
+	p := openPoll(t)
+	list := p.Close()
+	v, dir := settledView(t, p, t.TempDir()), t.TempDir()
+	if err := p.Files().Save(dir); err != nil {
+		t.Fatal(err)
+	}
+	v.log = record.OpenFolder(p.Election, dir)
+	must(v.log.Latest(t.Context()))
+	if err := v.savePoll(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if saved, ok := v.loadPoll(); !ok || saved.Input != list || saved.checkpoint.N != int64(len(p.Entries)) {
+		t.Fatalf("loaded %v", saved.Input)
+	}
+	good := must(os.ReadFile(v.file(".poll")))
+	for at := 0; at < len(good); at += 41 {
+		good[at] ^= 1
+		if err := os.WriteFile(v.file(".poll"), good, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, ok := v.loadPoll(); ok {
+			t.Fatalf("a change to byte %d went unseen", at)
+		}
+		good[at] ^= 1
+	}
+}
+
+func TestLaterPinIsNotTakenForAFork(t *testing.T) {
+	v := settledView(t, openPoll(t), t.TempDir())
+	if err := os.WriteFile(v.file(".pin"), []byte(`{"version": 2}`), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if err := v.pin(election.Hash{}); err == nil || !strings.Contains(err.Error(), "has version 2") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -1,0 +1,123 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"hustings/internal/util/durable"
+
+	"golang.org/x/crypto/acme"
+	"golang.org/x/crypto/acme/autocert"
+)
+
+// LetsEncrypt is the default ACME authority.
+const LetsEncrypt = autocert.DefaultACMEDirectory
+
+const (
+	reloadEvery = 2 * time.Second
+	// An authority locks out a name whose validation fails more than a few times an hour.
+	acmeEvery  = 15 * time.Minute
+	acmeFolder = "acme"
+
+	// MaxPEMSize bounds a file of certificates or keys.
+	MaxPEMSize = 4 << 20
+)
+
+// useCertificateFiles serves the public listener under a certificate that
+// another program renews.
+func (n *Node) useCertificateFiles(certFile, keyFile string) error {
+	load := func() (*tls.Certificate, error) {
+		chain, chainErr := durable.ReadFile(certFile, MaxPEMSize)
+		key, keyErr := durable.ReadFile(keyFile, MaxPEMSize)
+		if err := errors.Join(chainErr, keyErr); err != nil {
+			return nil, err
+		}
+		certificate, err := tls.X509KeyPair(chain, key)
+		return &certificate, err
+	}
+	first, err := load()
+	if err != nil {
+		return fmt.Errorf("the TLS certificate: %w", err)
+	}
+	current := n.watchCertificate(reloadEvery, load)
+	current.Store(first)
+	n.PublicTLS = publicTLS(&tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return current.Load(), nil }})
+	return nil
+}
+
+// useACME serves the public listener under a certificate for host that the node
+// itself gets and renews, by the challenge tls-alpn-01.
+func (n *Node) useACME(f Front, host string) error {
+	if !strings.Contains(host, ".") || net.ParseIP(host) != nil {
+		return fmt.Errorf("--acme needs a domain name in the public URL of %s, not %q", n.Self, host)
+	}
+	manager := &autocert.Manager{
+		Prompt:     autocert.AcceptTOS,
+		HostPolicy: autocert.HostWhitelist(host),
+		Cache:      autocert.DirCache(filepath.Join(n.KeyDir, acmeFolder)),
+		Client:     &acme.Client{DirectoryURL: f.ACMEDirectory},
+		Email:      f.ACMEEmail,
+	}
+	// Asking at once spares the first voter the wait, and puts any failure in the log.
+	n.watchCertificate(acmeEvery, func() (*tls.Certificate, error) {
+		return manager.GetCertificate(&tls.ClientHelloInfo{ServerName: host, CipherSuites: []uint16{tls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256}})
+	})
+	n.PublicTLS = publicTLS(manager.TLSConfig())
+	return nil
+}
+
+func publicTLS(config *tls.Config) *tls.Config {
+	config.MinVersion = tls.VersionTLS12
+	// A ticket would let the server tell that two connections are one voter's.
+	config.SessionTicketsDisabled = true
+	return config
+}
+
+// watchCertificate calls get again and again while the node serves, and keeps
+// the last good certificate. It logs each change, and exports the expiry.
+func (n *Node) watchCertificate(every time.Duration, get func() (*tls.Certificate, error)) *atomic.Pointer[tls.Certificate] {
+	current := new(atomic.Pointer[tls.Certificate])
+	n.gauge("certificate_expiry_timestamp_seconds", "When the public certificate expires, or 0 if there is none yet.", func() float64 {
+		if c := current.Load(); c != nil {
+			return float64(c.Leaf.NotAfter.Unix())
+		}
+		return 0
+	})
+	var failure string
+	refresh := func() {
+		c, err := get()
+		if err != nil {
+			if err.Error() != failure {
+				n.Log.Warn("no new certificate", "error", err)
+			}
+			failure = err.Error()
+			return
+		}
+		if old := current.Swap(c); old == nil || !old.Leaf.Equal(c.Leaf) {
+			n.Log.Info("has a new certificate", "expires", c.Leaf.NotAfter)
+		}
+		failure = ""
+	}
+	n.tasks = append(n.tasks, func(ctx context.Context) error {
+		// An authority may take minutes to answer, and a stop does not wait for it.
+		go func() {
+			for tick := time.Tick(every); ; {
+				refresh()
+				select {
+				case <-ctx.Done():
+					return
+				case <-tick:
+				}
+			}
+		}()
+		return nil
+	})
+	return current
+}

@@ -1,0 +1,99 @@
+package node
+
+import (
+	"cmp"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/partykey"
+	"hustings/internal/util/durable"
+)
+
+// Files names what any party needs, online or not.
+type Files struct {
+	Manifest, Network, KeyDir string
+	// AllowInsecure accepts a manifest with the test-small suite.
+	AllowInsecure bool
+}
+
+// Load reads the files of a party, which must have role.
+func (f Files) Load(role election.Role) (*Identity, error) {
+	key, err := partykey.Load(f.KeyDir)
+	if err != nil {
+		return nil, err
+	}
+	return f.LoadWith(key, role)
+}
+
+// Election reads the manifest.
+func (f Files) Election() (*election.Election, error) {
+	data, err := record.ReadFile(f.Manifest, election.MaxManifestSize)
+	if err != nil {
+		return nil, err
+	}
+	return election.Load(data, f.AllowInsecure)
+}
+
+// LoadWith is Load with a key from elsewhere than the key folder.
+func (f Files) LoadWith(key *partykey.Key, role election.Role) (*Identity, error) {
+	e, err := f.Election()
+	if err != nil {
+		return nil, err
+	}
+	network, err := record.ReadNetwork(f.Network)
+	if err != nil {
+		return nil, err
+	}
+	return NewIdentity(e, network, key, role)
+}
+
+// Config is how an operator starts a node.
+type Config struct {
+	Files
+	Front
+	DataDir string
+	// PeerListen is the peer listener's address. By default it has the port of the
+	// node's peer address in the address book.
+	PeerListen string
+}
+
+// Open loads a node's files, locks its data folder and opens its listeners. It
+// logs JSON lines to standard error.
+func (c Config) Open(role election.Role) (*Node, error) {
+	id, err := c.Load(role)
+	if err != nil {
+		return nil, err
+	}
+	n := New(id, slog.New(slog.NewJSONHandler(os.Stderr, nil)))
+	n.KeyDir, n.DataDir = c.KeyDir, c.DataDir
+	if HasData(role) {
+		if n.lock, err = durable.Lock(c.DataDir); err != nil {
+			return nil, err
+		}
+		if n.PeerListener, err = net.Listen("tcp", cmp.Or(c.PeerListen, ListenAddress(id.Network.Nodes[id.Self].Peer))); err != nil {
+			n.Close()
+			return nil, err
+		}
+	}
+	if err := n.OpenFront(c.Front); err != nil {
+		n.Close()
+		return nil, err
+	}
+	return n, nil
+}
+
+// Close frees the listeners and the data folder of a node that is not being served.
+func (n *Node) Close() {
+	for _, held := range []io.Closer{n.PublicListener, n.PeerListener, n.MetricsListener, n.lock} {
+		if held != nil {
+			_ = held.Close() // Serve may have closed it.
+		}
+	}
+}
+
+// HasData reports whether a role keeps a data folder and serves other parties.
+func HasData(role election.Role) bool { return role == election.Board || role == election.Mixer }

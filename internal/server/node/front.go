@@ -1,0 +1,77 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+
+	"hustings/internal/protocol/election"
+)
+
+// Front says how a node faces the public and its own operator.
+type Front struct {
+	// Listen is the public listener's address. By default it has the port of the
+	// node's public URL in the address book, and a mixer without one has none.
+	Listen string
+	// TLSCert and TLSKey are PEM files for the public listener.
+	TLSCert, TLSKey string
+	// ACME gets the certificate for the public URL's host from ACMEDirectory instead.
+	ACME                     bool
+	ACMEDirectory, ACMEEmail string
+	// PlainHTTP allows a public listener without TLS off loopback, as behind a proxy.
+	PlainHTTP bool
+	// MetricsListen, if set, is the metrics listener's address.
+	MetricsListen string
+}
+
+// OpenFront opens the node's public and metrics listeners.
+func (n *Node) OpenFront(f Front) (err error) {
+	if f.MetricsListen != "" {
+		if n.MetricsListener, err = net.Listen("tcp", f.MetricsListen); err != nil {
+			return err
+		}
+	}
+	public, err := url.Parse(n.Network.Nodes[n.Self].Public)
+	switch {
+	case err != nil:
+		return err
+	case f.Listen == "" && public.Host == "" && n.Self.Role == election.Mixer:
+		return nil
+	case f.Listen == "" && public.Host == "":
+		return fmt.Errorf("the address book has no public URL for %s: add one, or give --listen", n.Self)
+	case f.ACME:
+		err = n.useACME(f, public.Hostname())
+	case f.TLSCert != "" || f.TLSKey != "":
+		err = n.useCertificateFiles(f.TLSCert, f.TLSKey)
+	case f.Listen == "" && public.Scheme == "https":
+		err = errors.New(public.String() + " needs a certificate: give --tls-cert and --tls-key, or --acme, or --listen behind a proxy that adds TLS")
+	}
+	if err != nil {
+		return err
+	}
+	listen := cmp.Or(f.Listen, ListenAddress(net.JoinHostPort(public.Hostname(), cmp.Or(public.Port(), defaultPorts[public.Scheme]))))
+	address, err := net.ResolveTCPAddr("tcp", listen)
+	if err != nil {
+		return err
+	}
+	if n.PublicTLS == nil && !f.PlainHTTP && !address.IP.IsLoopback() {
+		return fmt.Errorf("%s would serve voters in plain text: give --tls-cert and --tls-key, or --acme, or --plain-http behind a proxy that adds TLS", listen)
+	}
+	n.PublicListener, err = net.Listen("tcp", address.String())
+	return err
+}
+
+var defaultPorts = map[string]string{"http": "80", "https": "443"}
+
+// IsLoopback reports whether a host's name or address is that of this machine alone.
+func IsLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
+
+// ListenAddress turns an address at which others reach this machine into one to listen on.
+func ListenAddress(address string) string {
+	if host, port, _ := net.SplitHostPort(address); !IsLoopback(host) {
+		return ":" + port
+	}
+	return address
+}

@@ -1,0 +1,152 @@
+// Package node is what the parties share: a place in the manifest, connections
+// to one another, and for the online ones their listeners.
+//
+// Parties reach one another over TLS 1.3, and each side proves a signing key
+// that the manifest pins. No certificate authority, name or date plays a part.
+package node
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"sync"
+
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/partykey"
+)
+
+// Identity is a party in an election, able to reach the others. It is safe for
+// concurrent use.
+type Identity struct {
+	Election *election.Election
+	Network  *record.Network
+	Key      *partykey.Key
+	Self     election.Party
+	// Board is the party's client of the replicas.
+	Board *record.Client
+
+	certificate tls.Certificate
+	peers       sync.Map
+}
+
+// NewIdentity finds the party that key is in an election, which must have role.
+func NewIdentity(e *election.Election, network *record.Network, key *partykey.Key, role election.Role) (*Identity, error) {
+	self, err := key.As(e, role)
+	if err != nil {
+		return nil, err
+	}
+	for _, listener := range []election.Role{election.Board, election.Mixer} {
+		for i := range e.Cards(listener) {
+			if p := (election.Party{Role: listener, Index: i}); network.Nodes[p].Peer == "" {
+				return nil, fmt.Errorf("the address book has no peer address for %s", p)
+			}
+		}
+	}
+	der, err := x509.CreateCertificate(rand.Reader, new(x509.Certificate), new(x509.Certificate), key.Signing().Public(), key.Signing())
+	if err != nil {
+		return nil, err
+	}
+	id := &Identity{Election: e, Network: network, Key: key, Self: self}
+	id.certificate = tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key.Signing()}
+	id.Board = record.NewClient(e, id.Peers(election.Board))
+	return id, nil
+}
+
+// Sign returns an entry under the party's signature.
+func (id *Identity) Sign(entry election.Entry) []byte {
+	return id.Election.Sign(entry, id.Key.Signing())
+}
+
+// tlsConfig accepts the parties for which allow is true, as client or server.
+func (id *Identity) tlsConfig(allow func(election.Party) bool) *tls.Config {
+	return &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{id.certificate},
+		ClientAuth:   tls.RequireAnyClientCert,
+		// The pinned key below takes the place of a chain of certificates.
+		InsecureSkipVerify:          true,
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if p, ok := partyOf(id.Election, &state); !ok || !allow(p) {
+				return errors.New("the other side's key is not the one that the manifest pins")
+			}
+			return nil
+		},
+	}
+}
+
+func partyOf(e *election.Election, state *tls.ConnectionState) (election.Party, bool) {
+	if state == nil || len(state.PeerCertificates) == 0 {
+		return election.Party{}, false
+	}
+	key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	if !ok {
+		return election.Party{}, false
+	}
+	return e.Find(election.PublicKey(key))
+}
+
+// Caller returns the party that sent a request to the peer listener.
+func (id *Identity) Caller(r *http.Request) (election.Party, bool) {
+	return partyOf(id.Election, r.TLS)
+}
+
+// Dial opens an authenticated connection to a party's peer listener.
+func (id *Identity) Dial(ctx context.Context, to election.Party) (net.Conn, error) {
+	dialer := tls.Dialer{
+		NetDialer: record.NewDialer(),
+		Config:    id.tlsConfig(func(p election.Party) bool { return p == to }),
+	}
+	conn, err := dialer.DialContext(ctx, "tcp", id.Network.Nodes[to].Peer)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", to, err)
+	}
+	return conn, nil
+}
+
+// Peer returns the HTTP client of a party's peer listener. It speaks HTTP/1.1,
+// so bulk data never delays a small request on a shared connection.
+func (id *Identity) Peer(to election.Party) chunk.Peer {
+	peer, _ := id.peers.LoadOrStore(to, chunk.Peer{
+		URL:   "https://" + id.Network.Nodes[to].Peer,
+		Mixer: to.Role == election.Mixer,
+		Client: &http.Client{Transport: &http.Transport{
+			DialTLSContext:      func(ctx context.Context, _, _ string) (net.Conn, error) { return id.Dial(ctx, to) },
+			MaxIdleConnsPerHost: 128,
+			IdleConnTimeout:     idleTimeout / 2,
+			DisableCompression:  true,
+		}},
+	})
+	return peer.(chunk.Peer)
+}
+
+// Peers returns Peer for every party of a role, in order, this one included.
+func (id *Identity) Peers(role election.Role) []chunk.Peer {
+	peers := make([]chunk.Peer, len(id.Election.Cards(role)))
+	for i := range peers {
+		peers[i] = id.Peer(election.Party{Role: role, Index: i})
+	}
+	return peers
+}
+
+// Holders returns the other parties that hold chunks: replicas and mixers.
+func (id *Identity) Holders() []chunk.Peer {
+	var holders []chunk.Peer
+	for _, role := range []election.Role{election.Board, election.Mixer} {
+		for i, peer := range id.Peers(role) {
+			if (election.Party{Role: role, Index: i}) != id.Self {
+				holders = append(holders, peer)
+			}
+		}
+	}
+	return holders
+}

@@ -1,0 +1,97 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"hustings/internal/crypto/group"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+)
+
+// version is set by the Makefile.
+var version string
+
+// Version names this build: its release tag, or its commit.
+func Version() string { return cmp.Or(version, "unknown") }
+
+// operatorRoutes are the metrics listener's. Metrics are not for the public:
+// they time each voter's request at one node, show an attacker what their load
+// achieves, and trace a mixer's memory and CPU through a shuffle.
+func (n *Node) operatorRoutes() http.Handler {
+	routes := http.NewServeMux()
+	routes.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 2}))
+	routes.HandleFunc("GET /healthz", n.serveHealth)
+	return routes
+}
+
+func (n *Node) gauge(name, help string, value func() float64) {
+	n.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "hustings_" + name, Help: help}, value))
+}
+
+func (n *Node) addMetrics() {
+	info := prometheus.NewGauge(prometheus.GaugeOpts{Name: "hustings_info", Help: "Which node this is, in its labels.", ConstLabels: prometheus.Labels{
+		"party": n.Self.String(), "election": n.Election.Fingerprint(), "version": Version(), "arithmetic": group.Arithmetic(),
+	}})
+	info.Set(1)
+	n.Metrics.MustRegister(info, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	n.gauge("healthy", "1 if GET /healthz answers ok, and otherwise 0.", func() float64 {
+		if n.health() != nil {
+			return 0
+		}
+		return 1
+	})
+}
+
+// WatchState exports how far the election has come, for a role that follows the log.
+func (n *Node) WatchState(summary func() election.Summary) {
+	n.gauge("phase", "0 unstarted, 1 setup, 2 approved, 3 voting, 4 closing, 5 mixing, 6 final.", func() float64 { return float64(summary().Phase) })
+	n.gauge("claims", "Claims in the log, as far as this node has checked it.", func() float64 { return float64(summary().Claims) })
+	n.gauge("ballots", "Ballots in the log, as far as this node has checked it.", func() float64 { return float64(summary().Ballots) })
+	n.gauge("deadline_timestamp_seconds", "The closing time, or 0 after a stop.", func() float64 { return float64(summary().Deadline) })
+}
+
+func (n *Node) serveHealth(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Cache-Control", "no-store")
+	if err := n.health(); err != nil {
+		record.WriteProblem(w, record.Problemf(record.Busy, "%v", err))
+		return
+	}
+	fmt.Fprintln(w, "ok")
+}
+
+// health adds to the role's own word that no other role works without the board.
+func (n *Node) health() error {
+	if n.Self.Role != election.Board && !n.boardHealth.up(n.Board) {
+		return errors.New("no healthy replica answers this node")
+	}
+	return n.Health()
+}
+
+// boardProbe asks the board at most once a second, however many ask the node.
+type boardProbe struct {
+	mu      sync.Mutex
+	checked time.Time
+	ok      bool
+}
+
+func (p *boardProbe) up(board *record.Client) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if time.Since(p.checked) > time.Second {
+		ctx, cancel := context.WithTimeout(context.Background(), 3*time.Second)
+		defer cancel()
+		_, err := record.Get(ctx, board, "/healthz", 4<<10, func(answer []byte) ([]byte, error) { return answer, nil })
+		p.checked, p.ok = time.Now(), err == nil
+	}
+	return p.ok
+}

@@ -1,0 +1,180 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"hustings/internal/protocol/election"
+)
+
+// Limits on every listener. A handler that needs longer moves its own deadline
+// with http.ResponseController.
+const (
+	headerTimeout = 10 * time.Second
+	readTimeout   = 30 * time.Second
+	writeTimeout  = 2 * time.Minute
+	idleTimeout   = 2 * time.Minute
+	maxHeaderSize = 16 << 10
+	// drainTime is how long requests may still run after a node is told to stop.
+	drainTime = time.Second
+)
+
+// Node is an online party. A role adds its routes and calls Serve.
+type Node struct {
+	*Identity
+	// KeyDir and DataDir are the party's two folders.
+	KeyDir, DataDir string
+	// PublicListener takes voters and checkers. Only replicas and mixers have a
+	// PeerListener, which Serve wraps in mutual TLS. MetricsListener is for the
+	// node's own operator. Any of them may be nil.
+	PublicListener, PeerListener, MetricsListener net.Listener
+	// PublicTLS is nil where the public listener speaks plain text.
+	PublicTLS *tls.Config
+
+	// Public and Private hold the routes of the public and the peer listener.
+	Public, Private *http.ServeMux
+	Log             *slog.Logger
+	Metrics         *prometheus.Registry
+	// Health says why the role cannot do its work now. Anyone may read the reason.
+	Health func() error
+
+	boardHealth boardProbe
+	// lock keeps other processes out of DataDir.
+	lock io.Closer
+	// tasks run beside the role's own.
+	tasks []func(context.Context) error
+}
+
+// New returns a node that has no folders or listeners yet.
+func New(id *Identity, log *slog.Logger) *Node {
+	n := &Node{
+		Identity: id,
+		Public:   http.NewServeMux(),
+		Private:  http.NewServeMux(),
+		Log:      log.With("node", id.Self.String()),
+		Metrics:  prometheus.NewRegistry(),
+		Health:   func() error { return nil },
+	}
+	n.addMetrics()
+	n.HandleFunc("GET /healthz", n.serveHealth)
+	return n
+}
+
+// HandleFunc adds a route to both listeners.
+func (n *Node) HandleFunc(pattern string, handler func(http.ResponseWriter, *http.Request)) {
+	n.Public.HandleFunc(pattern, handler)
+	n.Private.HandleFunc(pattern, handler)
+}
+
+// Serve answers requests and runs the role's tasks until ctx ends or a task
+// fails. A task that returns nil has merely finished. At a stop, the listeners
+// close first, and the tasks go on until the requests in flight are answered.
+func (n *Node) Serve(ctx context.Context, tasks ...func(context.Context) error) error {
+	life, end := context.WithCancel(context.WithoutCancel(ctx))
+	defer end()
+	group, running := errgroup.WithContext(life)
+
+	public := newServer(running, anyOrigin(Bound(maxRequests, n.Public)))
+	public.Protocols = new(http.Protocols)
+	public.Protocols.SetHTTP1(true)
+	public.Protocols.SetHTTP2(true)
+	public.Protocols.SetUnencryptedHTTP2(true)
+	public.TLSConfig = n.PublicTLS
+	peers, metrics := newServer(running, n.Private), newServer(running, n.operatorRoutes())
+	public.ConnState = newCrowd(maxPublic, publicShare).track
+	peers.ConnState = newCrowd(maxHandshakes, handshakeShare).trackHandshakes
+
+	serve := func(run func() error) {
+		group.Go(func() error {
+			if err := run(); !errors.Is(err, http.ErrServerClosed) {
+				return err
+			}
+			return nil
+		})
+	}
+	if n.PublicTLS != nil {
+		serve(func() error { return public.ServeTLS(n.PublicListener, "", "") })
+	} else if n.PublicListener != nil {
+		serve(func() error { return public.Serve(n.PublicListener) })
+	}
+	if n.MetricsListener != nil {
+		serve(func() error { return metrics.Serve(n.MetricsListener) })
+	}
+	if n.PeerListener != nil {
+		anyParty := n.tlsConfig(func(election.Party) bool { return true })
+		serve(func() error { return peers.Serve(tls.NewListener(n.PeerListener, anyParty)) })
+	}
+	for _, task := range slices.Concat(tasks, n.tasks) {
+		group.Go(func() error {
+			if err := task(running); life.Err() == nil {
+				return err
+			}
+			return nil
+		})
+	}
+	n.Log.Info("started", "election", n.Election.ID.String(), "suite", n.Election.Suite, "version", Version())
+
+	select {
+	case <-ctx.Done():
+	case <-running.Done():
+	}
+	drain, cancel := context.WithTimeout(running, drainTime)
+	defer cancel()
+	var stopping errgroup.Group
+	for _, server := range []*http.Server{public, peers, metrics} {
+		stopping.Go(func() error { return errors.Join(server.Shutdown(drain), server.Close()) })
+	}
+	_ = stopping.Wait() // Requests that outlast the drain are cut, and their clients retry.
+	end()
+	if err := group.Wait(); err != nil {
+		n.Log.Error("failed", "error", err)
+		return err
+	}
+	n.Log.Info("stopped")
+	return nil
+}
+
+func newServer(ctx context.Context, handler http.Handler) *http.Server {
+	return &http.Server{
+		Handler:           handler,
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ReadHeaderTimeout: headerTimeout,
+		ReadTimeout:       readTimeout,
+		WriteTimeout:      writeTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderSize,
+		// The server's own messages would hold voters' addresses.
+		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError),
+	}
+}
+
+var (
+	star    = []string{"*"}
+	noSniff = []string{"nosniff"}
+)
+
+// anyOrigin lets a page from any host, or from disk, call a public listener.
+// Nothing here uses cookies, so that gives a page nothing that curl lacks.
+func anyOrigin(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		header := w.Header()
+		header["Access-Control-Allow-Origin"], header["X-Content-Type-Options"] = star, noSniff
+		if r.Method == http.MethodOptions {
+			header["Access-Control-Allow-Headers"] = star
+			header.Set("Access-Control-Max-Age", "86400")
+			w.WriteHeader(http.StatusNoContent)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}

@@ -1,0 +1,183 @@
+// Package clustertest runs real nodes inside a test's process, on loopback, under
+// the keys of an election from package electiontest. Packages mixtest and
+// votertest build on it.
+package clustertest
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"hustings/internal/party/board"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
+	"hustings/internal/testkit/electiontest"
+	"hustings/internal/util/hedge"
+)
+
+// patience is how long a test may take on a busy machine.
+const patience = 3 * time.Minute
+
+// Cluster has an address for each node of an election. Whatever runs there
+// stops when the test ends.
+type Cluster struct {
+	// Poll holds every party's key. Its log is apart from the board's.
+	*electiontest.Poll
+	Network *record.Network
+	// Ctx ends with the test, or when it has taken too long.
+	Ctx context.Context
+	// Officer is a party from which to reach the board.
+	Officer *node.Identity
+
+	t            testing.TB
+	dir          string
+	public, peer map[election.Party]*port
+	stops        map[election.Party]func()
+}
+
+// New makes an election whose poll opens once it is approved, and closes by
+// hand. It starts no node.
+func New(t testing.TB, config electiontest.Config) *Cluster {
+	t.Helper()
+	edit := config.Edit
+	config.Edit = func(m *election.Manifest) {
+		m.Opens, m.Closes, m.ClosesByHand = time.Now().Unix()-1, time.Now().Add(time.Hour).Unix(), true
+		if edit != nil {
+			edit(m)
+		}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	t.Cleanup(cancel)
+	c := &Cluster{
+		Poll: electiontest.New(t, config), Ctx: ctx, t: t, dir: t.TempDir(),
+		Network: &record.Network{Version: record.NetworkVersion, Nodes: map[election.Party]record.Address{}},
+		public:  map[election.Party]*port{}, peer: map[election.Party]*port{}, stops: map[election.Party]func(){},
+	}
+	for _, role := range []election.Role{election.Board, election.Issuer, election.Intake, election.Mixer} {
+		for i := range c.Cards(role) {
+			c.reserve(election.Party{Role: role, Index: i})
+		}
+	}
+	t.Cleanup(func() {
+		for _, stop := range c.stops {
+			stop()
+		}
+	})
+	c.Officer = c.Identity(election.Party{Role: election.Officer})
+	return c
+}
+
+func (c *Cluster) reserve(p election.Party) {
+	c.public[p] = newPort(c.t)
+	address := record.Address{Public: "http://" + c.public[p].Addr().String()}
+	if node.HasData(p.Role) {
+		c.peer[p] = newPort(c.t)
+		address.Peer = c.peer[p].Addr().String()
+	}
+	c.Network.Nodes[p] = address
+}
+
+// Check fails the test on an error.
+func (c *Cluster) Check(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// Identity returns a party of the election.
+func (c *Cluster) Identity(p election.Party) *node.Identity {
+	id, err := node.NewIdentity(c.Election, c.Network, c.Key(p.Role, p.Index), p.Role)
+	c.Check(err)
+	return id
+}
+
+// Folders returns a party's key folder and data folder.
+func (c *Cluster) Folders(p election.Party) (keys, data string) {
+	dir := filepath.Join(c.dir, string(p.Role), strconv.Itoa(p.Index+1))
+	return filepath.Join(dir, "keys"), filepath.Join(dir, "data")
+}
+
+// Restore makes a party's key folder from its backup, unless it has one.
+func (c *Cluster) Restore(p election.Party) {
+	keys, _ := c.Folders(p)
+	if err := c.Key(p.Role, p.Index).Save(keys); !errors.Is(err, fs.ErrExist) {
+		c.Check(err)
+	}
+}
+
+// Log returns a logger that writes to the test's output.
+func (c *Cluster) Log() *slog.Logger { return slog.New(slog.NewTextHandler(c.t.Output(), nil)) }
+
+// StartNode runs a party's node, on whatever its folders hold.
+func (c *Cluster) StartNode(p election.Party, run func(context.Context, *node.Node) error) {
+	n := node.New(c.Identity(p), c.Log())
+	n.PublicListener = c.public[p].listen()
+	if node.HasData(p.Role) {
+		c.Restore(p)
+		n.KeyDir, n.DataDir = c.Folders(p)
+		c.Check(os.MkdirAll(n.DataDir, 0o700))
+		n.PeerListener = c.peer[p].listen()
+	}
+
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() {
+		if err := run(ctx, n); err != nil && !errors.Is(err, net.ErrClosed) {
+			c.t.Errorf("%s: %v", p, err)
+		}
+	})
+	c.stops[p] = func() {
+		cancel()
+		n.Close() // As at a kill, no request is drained.
+		running.Wait()
+	}
+}
+
+// StopNode ends a node that was started.
+func (c *Cluster) StopNode(p election.Party) { c.stops[p]() }
+
+// StartBoard runs every replica.
+func (c *Cluster) StartBoard() {
+	for i := range c.Replicas {
+		c.StartNode(election.Party{Role: election.Board, Index: i}, func(ctx context.Context, n *node.Node) error {
+			return board.Run(ctx, n, board.Options{})
+		})
+	}
+}
+
+// Submit puts a signed entry on the board.
+func (c *Cluster) Submit(raw []byte) {
+	c.t.Helper()
+	_, err := c.Officer.Board.Post(c.Ctx, raw)
+	c.Check(err)
+}
+
+// Await waits until the board has at least need entries of a kind, and returns all that it has.
+func (c *Cluster) Await(need int, kind election.Kind) (entries []election.Entry) {
+	c.t.Helper()
+	receipts, err := hedge.Retry(c.Ctx, func() ([]*record.Receipt, error) { return c.Officer.Board.Entries(c.Ctx, 0, need, kind) })
+	c.Check(err)
+	for _, r := range receipts {
+		entry, err := c.Parse(r.Entry)
+		c.Check(err)
+		entries = append(entries, entry)
+	}
+	return entries
+}
+
+// StopPoll closes the poll.
+func (c *Cluster) StopPoll() {
+	c.t.Helper()
+	c.Submit(c.Sign(&election.Stop{}))
+	c.Await(1, election.KindClose)
+}

@@ -1,0 +1,160 @@
+package electiontest
+
+import (
+	"fmt"
+
+	"hustings/internal/crypto/group"
+	"hustings/internal/crypto/shuffle"
+	"hustings/internal/crypto/transcript"
+	"hustings/internal/protocol/count"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/verifier"
+)
+
+// Spoil changes a mixer's rows before it proves them. Nil leaves them alone.
+type Spoil func(rows []byte)
+
+func (p *Poll) mix() *verifier.Mix {
+	if p.mixing == nil {
+		var err error
+		p.mixing, err = verifier.NewMix(p.State)
+		p.check(err)
+	}
+	return p.mixing
+}
+
+func (p *Poll) list(b election.Blob) shuffle.List {
+	list, err := p.mix().OpenList(p.t.Context(), p.Chunks, b)
+	p.check(err)
+	return list
+}
+
+// NewShuffle shuffles input and stores the output and proof. It posts nothing.
+// Two branches of a poll that take the same steps get the same bytes.
+func (p *Poll) NewShuffle(mixer, position int, input election.Blob, spoil Spoil) *election.Completion {
+	p.t.Helper()
+	c := p.shuffleBy(election.Party{Role: election.Mixer, Index: mixer}, p.State.Mixer(mixer).Attempts+1, position, input, spoil)
+	c.Mixer = mixer
+	return c
+}
+
+func (p *Poll) shuffleBy(author election.Party, number, position int, input election.Blob, spoil Spoil) *election.Completion {
+	p.t.Helper()
+	seed := p.keys[author].Secret(p.ID, fmt.Sprint("test seed ", number, input.Index))
+	shuffler := shuffle.NewShuffler(p.mix().Params, seed, input.Rows)
+	rows, err := shuffler.Shuffle(p.t.Context(), p.list(input), input.Rows, shuffle.Work{})
+	p.check(err)
+	if spoil != nil {
+		spoil(rows)
+	}
+	c := &election.Completion{
+		Number: number, Output: p.Write(input.RowSize, rows),
+		Shuffling: election.Shuffling{Position: position, Input: input.Index, Rows: shuffle.DefaultRows(input.Rows, p.Width())},
+	}
+	proof, err := shuffler.Prove(p.t.Context(), verifier.ShuffleStatement(author, c.Shuffling, c.Output), p.list(c.Output), shuffle.Work{})
+	p.check(err)
+	c.Proof = p.Write(1, proof)
+	return c
+}
+
+// PostShuffle posts a completion after the attempt that it ends, and returns its output.
+func (p *Poll) PostShuffle(c *election.Completion) election.Blob {
+	p.t.Helper()
+	p.Post(&election.Attempt{Mixer: c.Mixer, Number: c.Number, Shuffling: c.Shuffling, Sealed: []byte("sealed seed")}, c)
+	return c.Output
+}
+
+// Shuffle posts an honest shuffle by each of the mixers in turn, the first at
+// position, and returns the last output.
+func (p *Poll) Shuffle(list election.Blob, position int, mixers ...int) election.Blob {
+	p.t.Helper()
+	for i, mixer := range mixers {
+		list = p.PostShuffle(p.NewShuffle(mixer, position+i, list, nil))
+	}
+	return list
+}
+
+// NewDecryption stores a mixer's shares of a list, and proves them. It posts nothing.
+func (p *Poll) NewDecryption(mixer int, list election.Blob, spoil Spoil) *election.Decryption {
+	p.t.Helper()
+	d := &election.Decryption{Mixer: mixer, Number: p.State.Mixer(mixer).Decryptions + 1}
+	p.decryptInto(d, p.MixerSecrets(mixer), list, spoil)
+	return d
+}
+
+func (p *Poll) decryptInto(entry election.Entry, secrets []group.Scalar, list election.Blob, spoil Spoil) {
+	p.t.Helper()
+	var shares []byte
+	params := p.mix().Params
+	p.check(params.Decrypt(p.t.Context(), secrets, p.list(list), list.Rows, func(rows []byte) error {
+		shares = append(shares, rows...)
+		return nil
+	}, shuffle.Work{}))
+	if spoil != nil {
+		spoil(shares)
+	}
+	d := election.DecryptionOf(entry)
+	d.List, d.Shares = list.Index, p.Write(params.ShareSize(), shares)
+	p.check(p.mix().ProveDecryption(p.t.Context(), entry, secrets, p.list(list), shuffle.Work{}))
+}
+
+// Decrypt posts an honest decryption of a list by each of the mixers.
+func (p *Poll) Decrypt(list election.Blob, mixers ...int) {
+	p.t.Helper()
+	for _, mixer := range mixers {
+		p.Post(p.NewDecryption(mixer, list, nil))
+	}
+}
+
+// AllMixers returns the indexes of the mixers, in the manifest's order.
+func (p *Poll) AllMixers() []int {
+	all := make([]int, len(p.Mixers))
+	for i := range all {
+		all[i] = i
+	}
+	return all
+}
+
+// Seed works out the seed of the lots from the mixers' secrets, by the
+// specification and without the checker.
+func (p *Poll) Seed() count.Seed {
+	uniform := transcript.New("hustings/v1/lot-point", p.ID).Digest("point")
+	point, product := p.Group.NewPoints(1), p.Group.NewPoints(1)
+	p.Group.FromUniform(point, uniform[:])
+	keys := make([]group.Scalar, p.Width())
+	for mixer := range p.Mixers {
+		for i, secret := range p.MixerSecrets(mixer) {
+			keys[i].Subtract(&keys[i], &secret)
+		}
+	}
+	plaintext := make([]group.Element, len(keys))
+	for i := range keys {
+		p.Group.Mul(product, &keys[i], point)
+		p.Group.Encode(plaintext[i][:], product)
+	}
+	t := transcript.New("hustings/v1/lot-seed", p.ID)
+	t.Append("plaintext", group.Join(plaintext))
+	digest := t.Digest("seed")
+	return count.Seed(digest[:])
+}
+
+// Expected is the count of the votes that were cast, taken from their plaintexts.
+func (p *Poll) Expected() *count.Result {
+	tally := count.NewTally(p.Layout)
+	tally.Add(p.cast)
+	return tally.Count(p.Seed())
+}
+
+// PostResult posts the expected result, for a chain that ends in list.
+func (p *Poll) PostResult(list election.Blob) {
+	p.t.Helper()
+	p.Post(&election.Result{List: list.Index, Count: p.Expected().Digest()})
+}
+
+// Finish posts an honest mix of a closed poll, and the result.
+func (p *Poll) Finish() {
+	p.t.Helper()
+	last := p.Shuffle(p.FirstList(), 0, p.AllMixers()...)
+	p.Decrypt(last, p.AllMixers()...)
+	p.PostResult(last)
+}

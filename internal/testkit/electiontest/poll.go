@@ -1,0 +1,276 @@
+// Package electiontest holds whole elections in memory, for tests. One Poll
+// plays every party with the real cryptography, and no server.
+//
+//	p := electiontest.New(t, electiontest.Config{})
+//	p.Open()
+//	p.Vote(count.Marks{{2, 1}, {3}, {count.For}})
+//	p.Close()
+//	p.Finish()
+//
+// Each step is built from smaller ones, so that a test can make a party misbehave.
+package electiontest
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"testing"
+
+	"hustings/internal/crypto/dkg"
+	"hustings/internal/crypto/group"
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/count"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/verifier"
+	"hustings/internal/server/partykey"
+	"hustings/internal/util/parallel"
+)
+
+// Config shapes an election. The zero value is a small one on the test suite.
+type Config struct {
+	// Suite is test-small by default.
+	Suite string
+	// Contests are by default 2 of 4 by STV, 2 of 3 by approval, and a motion.
+	Contests []count.Contest
+	// The defaults are 20 members, 2 registrars, 5 replicas, 3 issuers, 1 intake node and 3 mixers.
+	Members, Registrars, Replicas, Issuers, Intakes, Mixers, Custodians int
+	// Edit, if set, changes the manifest before it is fixed.
+	Edit func(*election.Manifest)
+}
+
+// Poll is an election in progress. Its methods fail the test on any error.
+type Poll struct {
+	*election.Election
+	// State has applied every entry that was posted.
+	State *election.State
+	// Entries is the log, and Chunks holds its blobs.
+	Entries [][]byte
+	Chunks  *Chunks
+	// Ballots holds the ciphertexts of the posted ballots, in order.
+	Ballots []byte
+
+	t        testing.TB
+	cast     []count.Payload
+	members  int
+	nextSlot int
+	keys     map[election.Party]*partykey.Key
+	shares   []dkg.Scalar
+	mixing   *verifier.Mix
+}
+
+// New makes every party's key and the manifest. The log is empty.
+func New(t testing.TB, c Config) *Poll {
+	t.Helper()
+	p := &Poll{t: t, members: cmp.Or(c.Members, 20), keys: map[election.Party]*partykey.Key{}, Chunks: new(Chunks)}
+	cards := func(role election.Role, n int) (cards []election.Card) {
+		for i := range n {
+			who := election.Party{Role: role, Index: i}
+			p.keys[who] = partykey.Generate(who.String())
+			cards = append(cards, p.keys[who].Card())
+		}
+		return cards
+	}
+	m := election.Manifest{
+		Version: election.Version, Suite: cmp.Or(c.Suite, election.TestSmall), Title: "Test election", Language: "en",
+		Contests: contests(c.Contests),
+		Opens:    1_800_000_000, Closes: 1_800_003_600, GraceSeconds: 60, MixerDeadlineSeconds: 600,
+		Officer:    cards(election.Officer, 1)[0],
+		Registrars: cards(election.Registrar, cmp.Or(c.Registrars, 2)),
+		Replicas:   cards(election.Board, cmp.Or(c.Replicas, 5)),
+		Issuers:    cards(election.Issuer, cmp.Or(c.Issuers, 3)),
+		Intakes:    cards(election.Intake, cmp.Or(c.Intakes, 1)),
+		Mixers:     cards(election.Mixer, cmp.Or(c.Mixers, 3)),
+		Custodians: cards(election.Custodian, c.Custodians),
+	}
+	m.ReceiptQuorum, m.IssuerThreshold = election.Majority(len(m.Replicas)), election.Majority(len(m.Issuers))
+	if c.Edit != nil {
+		c.Edit(&m)
+	}
+	var err error
+	p.Election, err = election.New(m)
+	p.check(err)
+	p.State = election.NewState(p.Election)
+	return p
+}
+
+func contests(given []count.Contest) (all []election.Contest) {
+	if given == nil {
+		given = []count.Contest{
+			{ID: "board", Rule: count.ScottishSTV, Seats: 2, Candidates: 4},
+			{ID: "audit", Rule: count.Approval, Seats: 2, Candidates: 3},
+			{ID: "merger", Rule: count.Motion},
+		}
+	}
+	for _, c := range given {
+		contest := election.Contest{ID: c.ID, Rule: c.Rule, Title: "Contest " + c.ID, Seats: c.Seats}
+		for i := range c.Candidates {
+			contest.Candidates = append(contest.Candidates, election.Candidate{Name: fmt.Sprint("Candidate ", i+1)})
+		}
+		all = append(all, contest)
+	}
+	return all
+}
+
+func (p *Poll) check(errs ...error) {
+	p.t.Helper()
+	for _, err := range errs {
+		if err != nil {
+			p.t.Fatal(err)
+		}
+	}
+}
+
+// Key returns a party's key.
+func (p *Poll) Key(role election.Role, index int) *partykey.Key {
+	return p.keys[election.Party{Role: role, Index: index}]
+}
+
+// Sign returns an entry with the signatures that its kind needs.
+func (p *Poll) Sign(entry election.Entry) []byte {
+	if author, ok := p.Author(entry); ok {
+		return p.Election.Sign(entry, p.keys[author].Signing())
+	}
+	if entry.Kind().Author() != election.Board {
+		return p.Encode(entry)
+	}
+	var endorsements []election.Endorsement
+	for i := range p.Replicas {
+		endorsements = append(endorsements, p.Endorse(entry, i, p.Key(election.Board, i).Signing()))
+	}
+	raw, _ := p.Assemble(entry, endorsements)
+	return raw
+}
+
+// Post signs entries and appends them. The state machine must accept each.
+func (p *Poll) Post(entries ...election.Entry) {
+	p.t.Helper()
+	raw := make([][]byte, len(entries))
+	for i, entry := range entries {
+		raw[i] = p.Sign(entry)
+	}
+	p.apply(p.State.Check(raw)...)
+}
+
+func (p *Poll) apply(checked ...election.Checked) {
+	p.t.Helper()
+	for _, c := range checked {
+		if refusal := p.State.Apply(c).Refusal; refusal != nil {
+			p.t.Fatalf("entry %d is refused: %v", len(p.Entries), refusal)
+		}
+		p.Entries = append(p.Entries, c.Raw)
+		switch entry := c.Entry.(type) {
+		case *election.Roll:
+			p.State.LoadRoll(p.Read(entry.Keys))
+		case *election.Ballot:
+			p.Ballots = append(p.Ballots, entry.Ciphertext...)
+		}
+	}
+}
+
+// Branch returns a copy of the poll that goes on by itself, in the test t.
+func (p *Poll) Branch(t testing.TB) *Poll {
+	b := *p
+	b.mixing = nil
+	b.t, b.State, b.Entries, b.Ballots, b.cast = t, election.NewState(p.Election), nil, nil, slices.Clone(p.cast)
+	for _, raw := range p.Entries {
+		b.apply(p.Vouch(raw))
+	}
+	return &b
+}
+
+// Write stores a blob.
+func (p *Poll) Write(rowSize int, data []byte) election.Blob {
+	b, err := chunk.Write(p.Chunks.Put, rowSize, data)
+	p.check(err)
+	return b
+}
+
+// Read returns a copy of a stored blob.
+func (p *Poll) Read(b election.Blob) []byte {
+	data, err := chunk.ReadAll(context.Background(), p.Chunks, b)
+	p.check(err)
+	return data
+}
+
+// Open posts everything up to the opening of the poll.
+func (p *Poll) Open() {
+	p.t.Helper()
+	p.Post(&election.Start{})
+	p.PostIssuerKeys()
+	for i := range p.Mixers {
+		p.Post(p.NewMixerKey(i, p.MixerSecrets(i)), p.NewBackup(i, p.MixerSecrets(i)))
+	}
+	if len(p.Custodians) > 0 {
+		p.PostEscrows()
+	}
+	p.PostRoll()
+	p.Post(&election.Approve{}, &election.Open{})
+}
+
+// PostIssuerKeys posts every issuer's deal and confirmation.
+func (p *Poll) PostIssuerKeys() {
+	p.t.Helper()
+	var boxes [][32]byte
+	for _, card := range p.Issuers {
+		boxes = append(boxes, card.BoxKey)
+	}
+	var deals [][]byte
+	for i := range p.Issuers {
+		deal, err := dkg.Deal(p.Blind, p.ID, i+1, p.IssuerThreshold, boxes, p.Key(election.Issuer, i).Secret(p.ID, "test deal"))
+		p.check(err)
+		p.Post(&election.Deal{Issuer: i, Deal: deal})
+		deals = append(deals, deal)
+	}
+	joint, publics, err := dkg.Combine(p.Blind, p.IssuerThreshold, len(p.Issuers), deals)
+	p.check(err)
+	for i := range p.Issuers {
+		share, err := dkg.Open(p.Blind, p.ID, i+1, p.IssuerThreshold, deals, p.Key(election.Issuer, i).Box())
+		p.check(err)
+		p.shares = append(p.shares, share)
+		p.Post(&election.Confirm{Issuer: i, Joint: joint, Shares: publics})
+	}
+}
+
+// MixerSecrets returns a mixer's secret key for each element of a ballot.
+func (p *Poll) MixerSecrets(mixer int) []group.Scalar {
+	return p.Key(election.Mixer, mixer).BallotSecrets(p.Election)
+}
+
+// Codes returns a member's voting code from each registrar.
+func (p *Poll) Codes(slot int) []election.Code {
+	codes := make([]election.Code, len(p.Registrars))
+	for i := range codes {
+		secret := sha256.Sum256(fmt.Append(nil, p.ID, i, slot))
+		codes[i] = election.Code{Slot: slot, Registrar: i, Secret: [election.CodeSecretSize]byte(secret[:])}
+	}
+	return codes
+}
+
+// PostRoll posts every registrar's code keys.
+func (p *Poll) PostRoll() {
+	p.t.Helper()
+	for registrar := range p.Registrars {
+		keys := make([]group.Element, p.members)
+		parallel.Do(p.members, batchSize, func(lo, hi int) {
+			var codes []election.Code
+			for slot := lo; slot < hi; slot++ {
+				codes = append(codes, p.Codes(slot)[registrar])
+			}
+			copy(keys[lo:], p.CodeKeys(codes))
+		})
+		p.Post(&election.Roll{Registrar: registrar, Keys: p.Write(group.ElementSize, group.Join(keys))})
+	}
+}
+
+// Close posts the last call and the close, and returns the first list.
+func (p *Poll) Close() election.Blob {
+	p.t.Helper()
+	deadline := p.State.Summary().Deadline
+	p.Post(&election.LastCall{Deadline: deadline}, &election.Close{Deadline: deadline})
+	return p.FirstList()
+}
+
+// FirstList stores the ciphertexts of the ballots so far.
+func (p *Poll) FirstList() election.Blob { return p.Write(p.CiphertextSize(), p.Ballots) }

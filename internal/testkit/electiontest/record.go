@@ -1,0 +1,102 @@
+package electiontest
+
+import (
+	"crypto/ed25519"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+)
+
+// Files is a record: the content of each file, by its path with slashes.
+type Files map[string][]byte
+
+// Files returns the record of the log so far.
+func (p *Poll) Files() Files { return p.FilesOf(p.Entries) }
+
+// FilesOf returns the record that a quorum of replicas would sign for any log,
+// whether or not the rules allow it.
+func (p *Poll) FilesOf(entries [][]byte) Files {
+	p.t.Helper()
+	files, size := Files{record.ManifestFile: p.Bytes}, int64(len(entries))
+	var stored []tlog.Hash
+	hashes := tlog.HashReaderFunc(func(indexes []int64) (out []tlog.Hash, _ error) {
+		for _, i := range indexes {
+			out = append(out, stored[i])
+		}
+		return out, nil
+	})
+	for i, raw := range entries {
+		more, err := tlog.StoredHashes(int64(i), raw, hashes)
+		p.check(err)
+		stored = append(stored, more...)
+		if entry, err := p.Parse(raw); err == nil {
+			p.addChunks(files, election.Blobs(entry))
+		}
+	}
+	root, err := tlog.TreeHash(size, hashes)
+	p.check(err)
+	files[record.CheckpointFile] = p.Checkpoint(tlog.Tree{N: size, Hash: root}).Note
+	for _, tile := range record.Tiles(size) {
+		if tile.L < 0 {
+			files[record.TilePath(tile)] = record.AppendBundle(nil, entries[tile.N*record.TileWidth:][:tile.W]...)
+			continue
+		}
+		files[record.TilePath(tile)], err = tlog.ReadTileData(tile, hashes)
+		p.check(err)
+	}
+	return files
+}
+
+func (p *Poll) addChunks(files Files, blobs []election.Blob) {
+	for _, b := range blobs {
+		names := []election.Hash{b.Index}
+		if r, err := chunk.Open(p.t.Context(), p.Chunks, b); err == nil {
+			names = append(names, r.Hashes...)
+		}
+		for _, h := range names {
+			if data, ok := p.Chunks.byHash.Load(h); ok {
+				files["chunk/"+h.String()] = data.([]byte)
+			}
+		}
+	}
+}
+
+// Checkpoint signs any tree with the first quorum of replicas.
+func (p *Poll) Checkpoint(tree tlog.Tree) record.Checkpoint {
+	signatures := make([][]byte, len(p.Replicas))
+	for i := range p.ReceiptQuorum {
+		signatures[i] = ed25519.Sign(p.Key(election.Board, i).Signing(), record.CheckpointBody(p.Election, tree))
+	}
+	return record.NewCheckpoint(p.Election, tree, signatures)
+}
+
+// Save writes the files below dir.
+func (f Files) Save(dir string) error {
+	for name, data := range f {
+		path := filepath.Join(dir, filepath.FromSlash(name))
+		if err := os.MkdirAll(filepath.Dir(path), 0o750); err != nil {
+			return err
+		}
+		if err := os.WriteFile(path, data, 0o600); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ServeHTTP serves the files as a plain web server would.
+func (f Files) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	data, ok := f[strings.TrimPrefix(r.URL.Path, "/")]
+	if !ok {
+		http.NotFound(w, r)
+		return
+	}
+	_, _ = w.Write(data) // A client that has gone needs no answer.
+}

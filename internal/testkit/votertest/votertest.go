@@ -1,0 +1,167 @@
+// Package votertest opens a poll inside a test's process, on loopback: real
+// replicas, five real issuers and three real intake nodes. A test can restart an
+// issuer or intake node, or put a liar in front of it. No mixer runs.
+package votertest
+
+import (
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"sync/atomic"
+	"testing"
+
+	"hustings/internal/party/intake"
+	"hustings/internal/party/issuer"
+	"hustings/internal/party/registrar"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
+	"hustings/internal/testkit/clustertest"
+	"hustings/internal/testkit/electiontest"
+	"hustings/voter"
+)
+
+// Members is the size of the roll.
+const Members = 500
+
+// Poll is a running poll. It stops when its test ends.
+type Poll struct {
+	*election.Election
+	Network *record.Network
+
+	cluster  *clustertest.Cluster
+	fronts   map[election.Party]*front
+	nextSlot atomic.Int64
+}
+
+// Lie answers a request in a node's place. It may call the honest node.
+type Lie func(w http.ResponseWriter, r *http.Request, honest http.Handler)
+
+// front is the proxy through which voters reach an issuer or intake node.
+type front struct {
+	honest    *httputil.ReverseProxy
+	transport http.Transport
+	lie       atomic.Pointer[Lie]
+}
+
+func (f *front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if lie := f.lie.Load(); lie != nil {
+		(*lie)(w, r, f.honest)
+	} else {
+		f.honest.ServeHTTP(w, r)
+	}
+}
+
+// Start runs an election on the given suite, up to but not including the
+// officer's approval. Claims are taken from then on, and ballots after Open.
+func Start(t testing.TB, suite string) *Poll {
+	t.Helper()
+	p := StartWithoutRoll(t, suite)
+	for i := range p.Registrars {
+		p.cluster.Check(registrar.Publish(p.cluster.Ctx, p.Registrar(i), 0, Members))
+	}
+	return p
+}
+
+// StartWithoutRoll is Start for a test that publishes a roll of its own.
+func StartWithoutRoll(t testing.TB, suite string) *Poll {
+	t.Helper()
+	c := clustertest.New(t, electiontest.Config{
+		Suite: suite, Replicas: 3, Issuers: 5, Intakes: 3, Mixers: 2,
+		Edit: func(m *election.Manifest) { m.GraceSeconds = 1 },
+	})
+	p := &Poll{Election: c.Election, Network: c.Network, cluster: c, fronts: map[election.Party]*front{}}
+	for who, address := range c.Network.Nodes {
+		if !node.HasData(who.Role) {
+			c.Network.Nodes[who] = record.Address{Public: p.addFront(t, who, address.Public)}
+		}
+	}
+	c.StartBoard()
+	for who := range p.fronts {
+		p.start(who)
+	}
+
+	c.Submit(c.Sign(&election.Start{}))
+	for i := range p.Mixers {
+		c.Submit(c.Sign(p.NewMixerKey(i, c.MixerSecrets(i))))
+		c.Submit(c.Sign(p.NewBackup(i, c.MixerSecrets(i))))
+	}
+	c.Await(len(p.Issuers), election.KindConfirm)
+	return p
+}
+
+// addFront puts a proxy before the node at a URL, and returns the proxy's.
+func (p *Poll) addFront(t testing.TB, who election.Party, nodeURL string) string {
+	target, err := url.Parse(nodeURL)
+	p.cluster.Check(err)
+	f := &front{honest: httputil.NewSingleHostReverseProxy(target)}
+	f.honest.Transport, f.honest.ErrorLog = &f.transport, log.New(io.Discard, "", 0)
+	p.fronts[who] = f
+	server := httptest.NewServer(f)
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func (p *Poll) start(who election.Party) {
+	if who.Role == election.Issuer {
+		p.cluster.StartNode(who, issuer.Run)
+	} else {
+		p.cluster.StartNode(who, intake.Run)
+	}
+}
+
+// Registrar returns the identity of one of the two registrars.
+func (p *Poll) Registrar(index int) *node.Identity {
+	return p.cluster.Identity(election.Party{Role: election.Registrar, Index: index})
+}
+
+// Open opens the poll, and returns it.
+func (p *Poll) Open() *Poll {
+	p.cluster.Submit(p.cluster.Sign(&election.Approve{}))
+	p.cluster.Await(1, election.KindOpen)
+	return p
+}
+
+// Close closes the poll.
+func (p *Poll) Close() { p.cluster.StopPoll() }
+
+// Client returns a new client, which knows nothing yet of how the nodes behave.
+func (p *Poll) Client() *voter.Client {
+	c, err := voter.Connect(p.cluster.Ctx, voter.Config{Election: p.Election, Network: p.Network})
+	p.cluster.Check(err)
+	return c
+}
+
+// NextMember returns the codes of a member whom it has not returned before.
+func (p *Poll) NextMember() (codes []voter.Code) {
+	slot := int(p.nextSlot.Add(1) - 1)
+	for i := range p.Registrars {
+		c, err := registrar.NewCodes(p.Election, p.cluster.Key(election.Registrar, i))
+		p.cluster.Check(err)
+		codes = append(codes, c.Code(slot, 0))
+	}
+	return codes
+}
+
+// URL returns a node's public URL.
+func (p *Poll) URL(role election.Role, index int) string {
+	return p.Network.URLs(p.Election, role)[index]
+}
+
+// Replace puts lie in front of an issuer or intake node until the test t ends.
+func (p *Poll) Replace(t testing.TB, role election.Role, index int, lie Lie) {
+	f := p.fronts[election.Party{Role: role, Index: index}]
+	f.lie.Store(&lie)
+	t.Cleanup(func() { f.lie.Store(nil) })
+}
+
+// Restart stops an issuer or intake node, and starts it with nothing but its key.
+func (p *Poll) Restart(role election.Role, index int) {
+	who := election.Party{Role: role, Index: index}
+	p.cluster.StopNode(who)
+	p.fronts[who].transport.CloseIdleConnections()
+	p.start(who)
+}

@@ -1,0 +1,130 @@
+// Package batch gathers the requests of many goroutines into batches, for work
+// that costs less in bulk.
+//
+// A request that finds the queue idle starts at once. Under load, batches start
+// a pace apart, or sooner when one is full, so the fixed cost of a batch is paid
+// a bounded number of times a second. When every worker is busy the batches
+// grow, and when the queue is full a request is refused without waiting. An idle
+// queue holds no goroutine, so it needs no closing.
+package batch
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"sync"
+	"time"
+
+	"hustings/internal/util/wait"
+)
+
+// ErrFull means that the queue is at its limit, and the request was not taken.
+var ErrFull = errors.New("too many requests are waiting")
+
+// Options shape a Queue.
+type Options struct {
+	// Size is the most requests in one batch. It must be positive.
+	Size int
+	// Pace is the least time from the start of one batch to that of the next,
+	// unless the next is full.
+	Pace time.Duration
+	// Workers is the most batches that run at once. Zero means one for each core.
+	Workers int
+	// Limit is the most requests that wait for a batch. Zero means no limit.
+	Limit int
+}
+
+// Queue runs a function on batches of requests. It is safe for concurrent use.
+type Queue[In, Out any] struct {
+	options Options
+	run     func([]In) []Out
+
+	mu        sync.Mutex
+	waiting   []*group[In, Out] // oldest first; all but the last are full
+	count     int               // of the requests in waiting
+	running   int
+	lastStart time.Time
+	timerSet  bool
+}
+
+type group[In, Out any] struct {
+	in   []In
+	out  []Out
+	done chan struct{}
+}
+
+// New returns a queue that calls run, which must return one result for each request.
+func New[In, Out any](options Options, run func([]In) []Out) *Queue[In, Out] {
+	if options.Workers == 0 {
+		options.Workers = runtime.GOMAXPROCS(0)
+	}
+	return &Queue[In, Out]{options: options, run: run}
+}
+
+// Do adds a request to a batch and waits for its result. If ctx ends first, the
+// request still runs.
+func (q *Queue[In, Out]) Do(ctx context.Context, in In) (out Out, err error) {
+	q.mu.Lock()
+	if q.options.Limit > 0 && q.count >= q.options.Limit {
+		q.mu.Unlock()
+		return out, ErrFull
+	}
+	if q.count%q.options.Size == 0 {
+		q.waiting = append(q.waiting, &group[In, Out]{done: make(chan struct{})})
+	}
+	g := q.waiting[len(q.waiting)-1]
+	place := len(g.in)
+	g.in = append(g.in, in)
+	q.count++
+	q.dispatch()
+	q.mu.Unlock()
+
+	if !wait.For(ctx, g.done) {
+		return out, context.Cause(ctx)
+	}
+	return g.out[place], nil
+}
+
+// Len returns the number of requests that wait for a batch to start.
+func (q *Queue[In, Out]) Len() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.count
+}
+
+// dispatch starts the batches that are due. The caller holds q.mu.
+func (q *Queue[In, Out]) dispatch() {
+	for len(q.waiting) > 0 && q.running < q.options.Workers {
+		g := q.waiting[0]
+		if early := q.options.Pace - time.Since(q.lastStart); early > 0 && len(g.in) < q.options.Size {
+			if !q.timerSet {
+				q.timerSet = true
+				time.AfterFunc(early, q.wake)
+			}
+			return
+		}
+		q.waiting[0] = nil
+		q.waiting = q.waiting[1:]
+		q.count -= len(g.in)
+		q.running++
+		q.lastStart = time.Now()
+		go q.work(g)
+	}
+}
+
+func (q *Queue[In, Out]) wake() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.timerSet = false
+	q.dispatch()
+}
+
+func (q *Queue[In, Out]) work(g *group[In, Out]) {
+	g.out = q.run(g.in)
+	close(g.done)
+
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.running--
+	q.dispatch()
+}

@@ -1,0 +1,210 @@
+// Package hedge asks one of several equal nodes, and asks the next as well when
+// the first fails or is slow. A dead, paused or cut-off node then costs a
+// request one short delay, and is passed over for a while afterwards.
+package hedge
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"hustings/internal/util/wait"
+)
+
+const (
+	// shunTime is how long a node that failed or lost a race is asked last. Then one
+	// call tries it in its usual place, and a good answer restores it.
+	shunTime = 2 * time.Second
+	// maxDoublings bounds the growth of the delay between one hedge and the next.
+	maxDoublings = 4
+	// maxHedging is the most calls of a pool that ask spare nodes at once. When
+	// every node is slow, hedging all calls would multiply the load that slows them.
+	maxHedging = 256
+)
+
+// Pool remembers which of a set of nodes are doing well. It is safe for
+// concurrent use.
+type Pool struct {
+	least, most time.Duration
+	hedging     chan struct{}
+
+	mu      sync.Mutex
+	shunned []time.Time
+	// usual is a moving average of the time that good answers take.
+	usual time.Duration
+}
+
+// NewPool returns a pool of n nodes. It waits for three times the usual answer
+// before it asks another node, but no less than least and no more than most.
+func NewPool(n int, least, most time.Duration) *Pool {
+	return &Pool{least: least, most: most, hedging: make(chan struct{}, maxHedging), shunned: make([]time.Time, n)}
+}
+
+// Shun makes a node be asked last for a while, as after a wrong answer.
+func (p *Pool) Shun(node int, d time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.shunned[node] = time.Now().Add(d)
+}
+
+// Plan says whom Gather asks, and for how many answers.
+type Plan struct {
+	// First is the node to start from, and Need the number of good answers wanted.
+	First, Need int
+	// Skip, if set, leaves nodes out.
+	Skip func(node int) bool
+	// Impatient stops waiting for silent nodes once every node has been asked, one
+	// has failed, and the pool's longest delay has passed. The caller can then try
+	// the failed ones again.
+	Impatient bool
+}
+
+// order returns the plan's nodes from its first on, the shunned ones last.
+func (p *Pool) order(plan Plan) (order []int, delay time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	var last []int
+	now := time.Now()
+	for i := range p.shunned {
+		switch node := (plan.First + i) % len(p.shunned); {
+		case plan.Skip != nil && plan.Skip(node):
+		case p.shunned[node].IsZero():
+			order = append(order, node)
+		case now.After(p.shunned[node]) && len(order) < plan.Need:
+			order, p.shunned[node] = append(order, node), now.Add(shunTime)
+		default:
+			last = append(last, node)
+		}
+	}
+	return append(order, last...), min(max(3*p.usual, p.least), p.most)
+}
+
+// settle notes that winner gave the last answer that was needed, in took. Those
+// asked before it that gave none are shunned.
+func (p *Pool) settle(asked []int, winner int, took time.Duration, answered func(node int) bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.usual += (min(took, p.most) - p.usual) / 16
+	until := time.Now().Add(shunTime)
+	for i, node := range asked {
+		if answered(node) {
+			p.shunned[node] = time.Time{}
+		} else if slices.Contains(asked[i:], winner) && until.After(p.shunned[node]) {
+			p.shunned[node] = until
+		}
+	}
+}
+
+// Gather asks plan.Need nodes at once, and one more whenever one fails or the
+// answers are slow. It returns, by node, the good answers and the failures so
+// far, when it has enough of the first, no node is left or ctx ends. Calls that
+// lose the race run on, since ending one may cost its connection, so try must
+// limit its own time.
+func Gather[T any](ctx context.Context, p *Pool, plan Plan, try func(node int) (T, error)) (map[int]T, map[int]error) {
+	type answer struct {
+		value T
+		node  int
+		took  time.Duration
+		err   error
+	}
+	order, delay := p.order(plan)
+	answers := make(chan answer, len(order))
+	timer := time.NewTimer(delay)
+	defer timer.Stop()
+	good, failed := map[int]T{}, map[int]error{}
+	var (
+		asked, spare int
+		helped       bool
+		// turn is set while the call waits for its place among those that hedge.
+		turn chan<- struct{}
+	)
+	defer func() {
+		// A hedge that did not help keeps its place a while. Otherwise places would
+		// pass quickly among calls that were about to be answered anyway.
+		if helped {
+			<-p.hedging
+		} else if spare > 0 {
+			time.AfterFunc(delay, func() { <-p.hedging })
+		}
+	}()
+	for len(good)+len(failed) < len(order) {
+		for ; asked < min(plan.Need+spare+len(failed), len(order)); asked++ {
+			go func(node int) {
+				start := time.Now()
+				value, err := try(node)
+				answers <- answer{value, node, time.Since(start), err}
+			}(order[asked])
+			if timer.Reset(delay << min(spare, maxDoublings)); asked == len(order)-1 {
+				timer.Reset(p.most)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return good, failed
+		case turn <- struct{}{}:
+			turn, spare = nil, 1
+		case <-timer.C:
+			switch {
+			case asked < len(order) && spare == 0:
+				turn = p.hedging
+			case asked < len(order):
+				spare++
+			case plan.Impatient && len(failed) > 0:
+				return good, failed
+			default:
+				timer.Reset(p.most)
+			}
+		case a := <-answers:
+			if a.err != nil {
+				failed[a.node] = a.err
+			} else if good[a.node] = a.value; len(good) == plan.Need {
+				helped = spare > 0 && slices.Index(order, a.node) >= plan.Need
+				p.settle(order[:asked], a.node, a.took, func(node int) bool { _, ok := good[node]; return ok })
+				return good, failed
+			}
+		}
+	}
+	return good, failed
+}
+
+// Do is Gather for one answer. It returns the node that gave it too, or else
+// the nodes' errors, each wording once.
+func Do[T any](ctx context.Context, p *Pool, first int, try func(node int) (T, error)) (none T, _ int, _ error) {
+	good, failed := Gather(ctx, p, Plan{First: first, Need: 1}, try)
+	for node, value := range good {
+		return value, node, nil
+	}
+	if ctx.Err() != nil {
+		return none, 0, context.Cause(ctx)
+	}
+	var errs []error
+	for _, node := range slices.Sorted(maps.Keys(failed)) {
+		if !slices.ContainsFunc(errs, func(err error) bool { return err.Error() == failed[node].Error() }) {
+			errs = append(errs, failed[node])
+		}
+	}
+	return none, 0, errors.Join(errs...)
+}
+
+// Retry calls try until it succeeds or ctx ends, with a Pause after each failure.
+func Retry[T any](ctx context.Context, try func() (T, error)) (T, error) {
+	for retry := 0; ; retry++ {
+		value, err := try()
+		if err == nil {
+			return value, nil
+		}
+		if stopped := Pause(ctx, retry); stopped != nil {
+			return value, errors.Join(stopped, err)
+		}
+	}
+}
+
+// Pause waits before the retry numbered from 0: briefly at first, and at most
+// half a second. It fails when ctx ends.
+func Pause(ctx context.Context, retry int) error {
+	wait.Sleep(ctx, min(20*time.Millisecond<<min(retry, 5), 500*time.Millisecond))
+	return context.Cause(ctx)
+}
