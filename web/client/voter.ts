@@ -7,8 +7,10 @@
  *
  * It never looks a ballot up on the board, since the replica that was asked about the slot could then link the two.
  */
+import { sha256 } from "@noble/hashes/sha2.js";
+import { randomBytes } from "@noble/hashes/utils.js";
 import { makeBallot, makeClaim } from "../protocol/ballot.ts";
-import { equalBytes, fromUtf8, hex, utf8 } from "../protocol/bytes.ts";
+import { equalBytes, fromUtf8, hex, join, uint, utf8 } from "../protocol/bytes.ts";
 import type { Code } from "../protocol/code.ts";
 import { isShare, unblind } from "../protocol/credential.ts";
 import { parseEntry, type Entry } from "../protocol/entry.ts";
@@ -52,6 +54,7 @@ interface Credential {
 export class Voter {
   readonly election: Election;
   private readonly wallet: Wallet;
+  private orderSeed: Uint8Array = randomBytes(32);
   private claiming?: Promise<Credential>;
 
   /** `codes` has one code from each registrar, in their order. All that the voter does ends with `signal`. */
@@ -97,11 +100,19 @@ export class Voter {
     return true;
   }
 
-  /** Returns the options of a contest in the order to show them, which is the same at each of the member's visits. */
+  /** Reads this device's seed for the order of candidates, which it draws at the member's first visit. */
+  async loadOrder(): Promise<void> {
+    this.orderSeed = await this.wallet.keepFirst("order", this.orderSeed);
+  }
+
+  /**
+   * Returns the options of a contest in the order to show them. Rankings are published, and many follow the order on
+   * the screen, so the order must owe nothing to the codes: whoever holds them could otherwise recognise the ballot.
+   */
   order(contest: number): number[] {
     const options = generate(at(this.election.layout.contests, contest).options, (i) => i + 1);
     if (!at(this.election.manifest.contests, contest).shuffle) return options;
-    const tickets = options.map((option) => hex(this.wallet.derive(`order ${contest} ${option}`)));
+    const tickets = options.map((option) => hex(sha256(join([this.orderSeed, uint(4, contest), uint(4, option)]))));
     return options.sort((a, b) => (at(tickets, a - 1) < at(tickets, b - 1) ? -1 : 1));
   }
 

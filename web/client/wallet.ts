@@ -14,7 +14,7 @@ const DATABASE = "hustings/v1";
 const STORE = "wallets";
 
 /** `secret` is this device's own, and `restored` one from another device. `pending` is a ballot with no receipt yet. */
-export const ITEMS = ["secret", "restored", "signature", "draft", "pending", "receipt"] as const;
+export const ITEMS = ["secret", "restored", "signature", "order", "draft", "pending", "receipt"] as const;
 export type Item = (typeof ITEMS)[number];
 
 /** The browser would not store or return something. */
@@ -56,11 +56,6 @@ export class Wallet {
     for (const { secret } of codes) this.root.append("code", suite.group.scalars.encode(secret));
   }
 
-  /** Returns 64 bytes for a purpose that only this member's codes give. */
-  derive(purpose: string): Uint8Array {
-    return this.root.copy().digest(purpose);
-  }
-
   async get(item: Item): Promise<Uint8Array | undefined> {
     const sealed = await transact("readonly", (store) => store.get(this.name(item)));
     try {
@@ -88,6 +83,11 @@ export class Wallet {
 
   async erase(...items: Item[]): Promise<void> {
     for (const item of items) await transact("readwrite", (store) => store.delete(this.name(item)));
+  }
+
+  /** This is private because the registrars can compute it too: nothing that leaves the device may depend on it. */
+  private derive(item: Item): Uint8Array {
+    return this.root.copy().digest(item);
   }
 
   private name(item: Item): string {

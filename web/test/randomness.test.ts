@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { en } from "../locale/en.ts";
 import { generate } from "../protocol/lists.ts";
-import { device, heading, launch, mark, shows } from "./browser.ts";
+import { device, fact, heading, launch, mark, shows } from "./browser.ts";
 import { startCluster } from "./cluster.ts";
 
 const [cluster, browser] = await Promise.all([startCluster(), launch()]);
@@ -45,6 +45,24 @@ test("V1: 10,000 ballots from the shipped page share no randomness", async () =>
     const ones = scalars.filter((scalar) => (scalar.readUInt8(bit >> 3) >> (bit % 8)) & 1).length;
     assert.ok(ones > 4500 && ones < 5500, `bit ${bit} is set in ${ones}`);
   }
+});
+
+test("the order of candidates and the encryption owe nothing to the voting codes", async () => {
+  const { link } = cluster.member();
+  async function visit() {
+    const context = await device(browser);
+    await context.route("**/claim", (route) => route.abort());
+    const page = await context.open(link);
+    await heading(page, "Election to the board");
+    const order = await page.locator(".pick").allInnerTexts();
+    await mark(page);
+    const fingerprint = await fact(page, "ballotFingerprint");
+    await context.close();
+    return { order, fingerprint };
+  }
+  const [one, other] = [await visit(), await visit()];
+  assert.notDeepEqual(one.order, other.order);
+  assert.notEqual(one.fingerprint, other.fingerprint);
 });
 
 test("V1: without secure randomness the page stops, and sends nothing", async () => {

@@ -496,10 +496,10 @@ test("on a shared computer the next person learns nothing, and can vote", async 
   }
 
   const vote = { board: ["Old Harbour Pilots"], audit: [], ferry: "" };
+  const before = await stored();
   await page.goto(cluster.member().link);
   await heading(page, FIRST_CONTEST);
   assert.equal(await page.locator(".chosen").count(), 0);
-  const before = await stored();
   await mark(page, vote);
   await page.getByLabel(en.blankConfirm).check();
   await finish(page, vote);

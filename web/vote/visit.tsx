@@ -59,6 +59,7 @@ export function Visit({ board, codes, onLeave }: VisitProps) {
     const pending = await voter.pending();
     if (pending) return cast(pending);
 
+    await voter.loadOrder();
     const readPoll = () => persist(() => board.poll(signal), signal);
     const [hasClaimed, first] = await Promise.all([voter.hasClaimed(), readPoll()]);
     setClaimed(hasClaimed);
