@@ -13,7 +13,7 @@ import (
 // in which two of the other mixers and two custodians can replace the mixer lost.
 const lost = 1
 
-var withCustodians = electiontest.Config{Suite: election.Production, Mixers: 4, Custodians: 3}
+var withCustodians = electiontest.Config{Version: 1, Suite: election.Production, Mixers: 4, Custodians: 3}
 
 func holder(role election.Role, index int) election.Party {
 	return election.Party{Role: role, Index: index}

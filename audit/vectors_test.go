@@ -95,7 +95,7 @@ func makeVectors(t *testing.T, base *poll, good func(*poll) files, cases []recor
 
 func TestVectors(t *testing.T) {
 	checkVectors(t, "checker.json", func() vectors {
-		base := openPoll(t, electiontest.Config{Suite: election.Production}, len(markings))
+		base := openPoll(t, electiontest.Config{Version: 1, Suite: election.Production}, len(markings))
 		base.Close()
 		return makeVectors(t, base, honest, slices.Concat(goodRecords, brokenJoins, rogueKeys, badRecords))
 	})

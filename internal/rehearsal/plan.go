@@ -40,6 +40,8 @@ const (
 type Settings struct {
 	Suite      string `json:"suite"`
 	Registrars int    `json:"registrars"`
+	// RecordVersion is the manifest's version, and election.Version by default.
+	RecordVersion int `json:"record_version,omitempty"`
 	// Quorum is the number of replicas that must sign a receipt.
 	Quorum int `json:"quorum"`
 	// MixerDeadline is how long a silent mixer keeps its turn.
@@ -136,7 +138,7 @@ func (p *Plan) manifest(keys map[election.Party]*partykey.Key) election.Manifest
 	}
 	counts, now := p.Machines.counts(), time.Now()
 	m := election.Manifest{
-		Version: election.Version, Suite: p.Suite, Title: "Rehearsal", Language: "en", Page: web.Hash(),
+		Suite: p.Suite, Title: "Rehearsal", Language: "en", Page: web.Hash(),
 		Opens: now.Add(-time.Hour).Unix(), Closes: now.AddDate(1, 0, 0).Unix(), ClosesByHand: true,
 		GraceSeconds: 1, MixerDeadlineSeconds: int64(p.MixerDeadline / time.Second),
 		ReceiptQuorum: p.Quorum, IssuerThreshold: election.Majority(counts[election.Issuer]),
@@ -147,6 +149,7 @@ func (p *Plan) manifest(keys map[election.Party]*partykey.Key) election.Manifest
 		Intakes:    cards(election.Intake, counts[election.Intake]),
 		Mixers:     cards(election.Mixer, counts[election.Mixer]),
 	}
+	m.SetVersion(cmp.Or(p.RecordVersion, election.Version))
 	_, _ = rand.Read(m.Salt[:]) // It never fails.
 	for _, c := range p.workload.Contests {
 		contest := election.Contest{ID: c.ID, Rule: c.Rule, Title: c.ID}

@@ -191,7 +191,7 @@ func (d *document) failLine(line int, err error) { d.problems = append(d.problem
 func (d *document) checkVersion(version, want int) {
 	if version > want {
 		d.failf("version", "it has version %d, and this release reads version %d: use a later release", version, want)
-	} else if version != want {
+	} else if version < 1 {
 		d.failf("version", "this release reads version %d: the file must begin with version = %d", want, want)
 	}
 }

@@ -24,7 +24,8 @@ import (
 	"hustings/internal/protocol/record"
 )
 
-const draftVersion = 1
+// draftVersion is the election file's. Files of version 1 make the same manifests.
+const draftVersion = 2
 
 //go:embed election.toml
 var template string
@@ -101,7 +102,7 @@ func parseDraft(name string, data []byte) (*Draft, error) {
 		d.Zone = closes.Location()
 	}
 	d.Manifest = election.Manifest{
-		Version: election.Version, Suite: election.Production,
+		Version: election.Version, Suite: election.Production, TimeZone: zoneName(closes),
 		Title: d.text("title", f.Title, election.CheckLine), Language: f.Language,
 		Opens: opens.Unix(), Closes: closes.Unix(), ClosesByHand: f.ClosesByHand,
 		GraceSeconds: d.seconds("grace", f.Grace), MixerDeadlineSeconds: d.seconds("mixer_deadline", f.MixerDeadline),

@@ -45,6 +45,14 @@ func ParseTime(text string) (time.Time, error) {
 	return time.Time{}, fmt.Errorf("%.60q is not a time zone: use a name such as America/New_York, an offset such as -05:00, or UTC", zone)
 }
 
+// zoneName returns the zone of a time from the election file, as a manifest writes it.
+func zoneName(t time.Time) string {
+	if name := t.Location().String(); name == "UTC" || strings.Contains(name, "/") {
+		return name
+	}
+	return t.Format("-07:00")
+}
+
 // inPlace finds the one moment at which the clocks of a place show what wall does.
 func inPlace(wall time.Time, place *time.Location) (found time.Time, err error) {
 	const day = 24 * time.Hour

@@ -130,8 +130,8 @@ func (s *State) verdict(c Checked) *Refusal {
 		}
 	case *Backup:
 		return s.e.checkMixerProof(KindBackup, entry.Mixer, s.setup.mixers[entry.Mixer].Keys, entry.Proof)
-	case *Escrow:
-		return s.escrowVerdict(entry)
+	case proved:
+		return entry.verify(s)
 	case *Reissue:
 		if err := checkElements(s.e.Group, entry.Key[:], 1)[0]; err != nil {
 			return refuse(Forged, "the key that %s reissues: %v", Party{Registrar, entry.Registrar}, err)

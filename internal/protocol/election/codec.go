@@ -110,12 +110,6 @@ func (c *codec) blob(b *Blob, rowSize int) {
 	}
 }
 
-func (c *codec) shuffling(s *Shuffling) {
-	number(c, &s.Position, 1)
-	c.fixed(s.Input[:])
-	number(c, &s.Rows, 2)
-}
-
 // Encode returns an entry without signatures, which is the whole of a claim or
 // a ballot. A field of the wrong size for this election is a bug, and panics.
 func (e *Election) Encode(entry Entry) []byte {
@@ -141,7 +135,7 @@ func (e *Election) parse(raw []byte) (Entry, []byte, *Refusal) {
 		return nil, nil, refuse(TooLarge, "an entry has at most %d bytes", MaxEntrySize)
 	case len(raw) == 0:
 		return nil, nil, refuse(Malformed, "the entry is empty")
-	case kinds[raw[0]].create == nil:
+	case !e.Has(Kind(raw[0])):
 		return nil, nil, refuse(Malformed, "there is no entry of %s", Kind(raw[0]))
 	}
 	entry := kinds[raw[0]].create()

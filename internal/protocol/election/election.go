@@ -54,8 +54,8 @@ func New(m Manifest) (*Election, error) {
 	if e.Insecure() {
 		e.Group, e.Blind = group.TestSmall(), blindsig.TestSmall()
 	}
-	if m.Version != Version {
-		return nil, fmt.Errorf("manifest: version %d is not known: this release reads version %d", m.Version, Version)
+	if m.Version < 1 || m.Version > Version {
+		return nil, fmt.Errorf("manifest: version %d is not known: this release reads versions 1 to %d", m.Version, Version)
 	}
 	contests := make([]count.Contest, len(m.Contests))
 	for i, c := range m.Contests {

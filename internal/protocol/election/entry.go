@@ -16,6 +16,31 @@ type Entry interface {
 	fields(*codec)
 }
 
+// An entry's type gives its rules by implementing any of the interfaces below.
+// The State's lock is held while check, verify and apply run.
+type (
+	// A keyed entry says which others it excludes. The log holds at most one entry
+	// of any kind that is not keyed.
+	keyed interface{ key() uniqueKey }
+	// A ruled entry has rules beyond its phases and its key. They do no cryptography.
+	ruled interface{ check(*State) *Refusal }
+	// A proved entry carries more to verify than its author's signature.
+	proved interface{ verify(*State) *Refusal }
+	// An effective entry changes the state. It reports whether it is the vote that
+	// completes a majority.
+	effective interface{ apply(*State) (decisive bool) }
+	// A bulky entry makes blobs part of the record.
+	bulky interface{ blobs() []Blob }
+)
+
+// Blobs returns the blobs that an entry makes part of the record.
+func Blobs(entry Entry) []Blob {
+	if entry, ok := entry.(bulky); ok {
+		return entry.blobs()
+	}
+	return nil
+}
+
 // Kind is the first byte of an entry.
 type Kind byte
 
@@ -62,36 +87,41 @@ type kindInfo struct {
 }
 
 var kinds = [256]kindInfo{
-	KindStart:      {"start", Officer, Unstarted, Unstarted, func() Entry { return new(Start) }},
-	KindDeal:       {"deal", Issuer, Setup, Setup, func() Entry { return new(Deal) }},
-	KindConfirm:    {"confirm", Issuer, Setup, Setup, func() Entry { return new(Confirm) }},
-	KindMixerKey:   {"mixer-key", Mixer, Setup, Setup, func() Entry { return new(MixerKey) }},
-	KindBackup:     {"backup", Mixer, Setup, Setup, func() Entry { return new(Backup) }},
-	KindRoll:       {"roll", Registrar, Setup, Approved, func() Entry { return new(Roll) }},
-	KindStrike:     {"strike", Registrar, Setup, Approved, func() Entry { return new(Strike) }},
-	KindReissue:    {"reissue", Registrar, Setup, Voting, func() Entry { return new(Reissue) }},
-	KindApprove:    {"approve", Officer, Setup, Setup, func() Entry { return new(Approve) }},
-	KindOpen:       {"open", Board, Approved, Approved, func() Entry { return new(Open) }},
-	KindClaim:      {"claim", "", Setup, Voting, func() Entry { return new(Claim) }},
-	KindBallot:     {"ballot", "", Voting, Closing, func() Entry { return new(Ballot) }},
-	KindExtend:     {"extend", Officer, Setup, Voting, func() Entry { return new(Extend) }},
-	KindStop:       {"stop", Officer, Voting, Voting, func() Entry { return new(Stop) }},
-	KindLastCall:   {"last-call", Board, Voting, Voting, func() Entry { return new(LastCall) }},
-	KindClose:      {"close", Board, Closing, Closing, func() Entry { return new(Close) }},
-	KindAttempt:    {"attempt", Mixer, Mixing, Mixing, func() Entry { return new(Attempt) }},
-	KindCompletion: {"completion", Mixer, Mixing, Mixing, func() Entry { return new(Completion) }},
-	KindAbandon:    {"abandon", Mixer, Mixing, Mixing, func() Entry { return new(Abandon) }},
-	KindMove:       {"move", Mixer, Mixing, Mixing, func() Entry { return new(Move) }},
-	KindDecryption: {"decryption", Mixer, Mixing, Mixing, func() Entry { return new(Decryption) }},
-	KindResult:     {"result", Board, Mixing, Mixing, func() Entry { return new(Result) }},
+	KindStart:    {"start", Officer, Unstarted, Unstarted, func() Entry { return new(Start) }},
+	KindDeal:     {"deal", Issuer, Setup, Setup, func() Entry { return new(Deal) }},
+	KindConfirm:  {"confirm", Issuer, Setup, Setup, func() Entry { return new(Confirm) }},
+	KindMixerKey: {"mixer-key", Mixer, Setup, Setup, func() Entry { return new(MixerKey) }},
+	KindBackup:   {"backup", Mixer, Setup, Setup, func() Entry { return new(Backup) }},
+	KindRoll:     {"roll", Registrar, Setup, Approved, func() Entry { return new(Roll) }},
+	KindStrike:   {"strike", Registrar, Setup, Approved, func() Entry { return new(Strike) }},
+	KindReissue:  {"reissue", Registrar, Setup, Voting, func() Entry { return new(Reissue) }},
+	KindApprove:  {"approve", Officer, Setup, Setup, func() Entry { return new(Approve) }},
+	KindOpen:     {"open", Board, Approved, Approved, func() Entry { return new(Open) }},
+	KindClaim:    {"claim", "", Setup, Voting, func() Entry { return new(Claim) }},
+	KindBallot:   {"ballot", "", Voting, Closing, func() Entry { return new(Ballot) }},
+	KindExtend:   {"extend", Officer, Setup, Voting, func() Entry { return new(Extend) }},
+	KindStop:     {"stop", Officer, Voting, Voting, func() Entry { return new(Stop) }},
+	KindLastCall: {"last-call", Board, Voting, Voting, func() Entry { return new(LastCall) }},
+	KindClose:    {"close", Board, Closing, Closing, func() Entry { return new(Close) }},
+	KindResult:   {"result", Board, Mixing, Mixing, func() Entry { return new(Result) }},
+}
 
-	KindEscrow:                {"escrow", Mixer, Setup, Setup, func() Entry { return new(Escrow) }},
-	KindMixerHold:             {"mixer-hold", Mixer, Setup, Setup, func() Entry { return &Hold{Party{Role: Mixer}} }},
-	KindCustodianHold:         {"custodian-hold", Custodian, Setup, Setup, func() Entry { return &Hold{Party{Role: Custodian}} }},
-	KindStandIn:               {"stand-in", Custodian, Mixing, Mixing, func() Entry { return new(StandIn) }},
-	KindStandInShuffle:        {"stand-in-shuffle", Custodian, Mixing, Mixing, func() Entry { return new(StandInShuffle) }},
-	KindMixerHolderDecryption: {"holder-decryption", Mixer, Mixing, Mixing, func() Entry { return &HolderDecryption{Holder: Party{Role: Mixer}} }},
-	KindCustodianDecryption:   {"custodian-decryption", Custodian, Mixing, Mixing, func() Entry { return &HolderDecryption{Holder: Party{Role: Custodian}} }},
+// firstOfVersion2 is the lowest number of a kind that version 1 lacks.
+const firstOfVersion2 Kind = 30
+
+// define adds kinds of entry. The file that holds their types calls it from init.
+func define(more map[Kind]kindInfo) {
+	for kind, info := range more {
+		if kinds[kind].create != nil {
+			panic(fmt.Sprintf("election: %s and %s have one number", kind, info.name))
+		}
+		kinds[kind] = info
+	}
+}
+
+// Has reports whether the election's version has a kind of entry.
+func (e *Election) Has(kind Kind) bool {
+	return kinds[kind].create != nil && (kind < firstOfVersion2 || e.Version >= 2)
 }
 
 func (k Kind) String() string {
@@ -202,80 +232,10 @@ type LastCall struct{ Deadline int64 }
 // Close says that the grace after the last call has passed. No ballot follows it.
 type Close struct{ Deadline int64 }
 
-// Shuffling is the statement that one attempt at a shuffle is about.
-type Shuffling struct {
-	// Position is the number of links before this one in the chain.
-	Position int
-	// Input is the Index of the list to shuffle.
-	Input Hash
-	// Rows is m, the number of rows in which the proof lays the list out.
-	Rows int
-}
-
-// Attempt ties a sealed seed to one statement, before any output leaves.
-type Attempt struct {
-	Mixer int
-	// Number counts the mixer's attempts from 1.
-	Number int
-	Shuffling
-	Sealed []byte
-}
-
-// Completion ends an attempt with its output and proof.
-type Completion struct {
-	Mixer  int
-	Number int
-	Shuffling
-	Output, Proof Blob
-}
-
-// Abandon ends an attempt with nothing.
-type Abandon struct {
-	Mixer  int
-	Number int
-}
-
-// Move is a mixer's vote to send Target to the end of the order.
-type Move struct {
-	Mixer  int
-	Target int
-	// Round is the number of times that a majority has moved Target before.
-	Round int
-}
-
-// Decryption is a mixer's shares for a list, one row for each ciphertext.
-type Decryption struct {
-	Mixer int
-	// Number counts the mixer's decryptions from 1.
-	Number int
-	List   Hash
-	Shares Blob
-	Proof  []byte
-	// Lot is the mixer's proved part of the seed for lots.
-	Lot []byte
-}
-
 // Result says that the replicas have checked the mix and counted.
 type Result struct {
 	// List is the Index of the chain's last list.
 	List Hash
 	// Count is the digest of the count.
 	Count Hash
-}
-
-// Blobs returns the blobs that an entry makes part of the record.
-func Blobs(entry Entry) []Blob {
-	switch entry := entry.(type) {
-	case *Roll:
-		return []Blob{entry.Keys}
-	case *Completion:
-		return []Blob{entry.Output, entry.Proof}
-	case *Decryption:
-		return []Blob{entry.Shares}
-	case *StandInShuffle:
-		return []Blob{entry.Output, entry.Proof}
-	case *HolderDecryption:
-		return []Blob{entry.Shares}
-	}
-	return nil
 }

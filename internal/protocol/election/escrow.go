@@ -10,6 +10,14 @@ import (
 	"hustings/internal/crypto/group"
 )
 
+func init() {
+	define(map[Kind]kindInfo{
+		KindEscrow:        {"escrow", Mixer, Setup, Setup, func() Entry { return new(Escrow) }},
+		KindMixerHold:     {"mixer-hold", Mixer, Setup, Setup, func() Entry { return &Hold{Party{Role: Mixer}} }},
+		KindCustodianHold: {"custodian-hold", Custodian, Setup, Setup, func() Entry { return &Hold{Party{Role: Custodian}} }},
+	})
+}
+
 // Escrow shares one of a mixer's keys, where the manifest names custodians. The
 // key is the sum of two parts, so neither group of holders can use it alone.
 // Election.NewEscrow makes it.
@@ -44,6 +52,13 @@ func (x *Escrow) fields(c *codec) {
 func (x *Hold) Kind() Kind { return byRole(x.Holder, KindMixerHold, KindCustodianHold) }
 
 func (x *Hold) fields(c *codec) { c.party(x.Holder.Role, &x.Holder.Index) }
+
+func (x *Escrow) key() uniqueKey          { return keyFor(x.Kind(), x.Mixer, x.Element, 0) }
+func (x *Escrow) check(s *State) *Refusal { return s.checkCustody(x) }
+func (x *Escrow) apply(s *State) bool     { return s.applyCustody(x) }
+
+func (x *Hold) key() uniqueKey          { return keyFor(x.Kind(), x.Holder.Index, 0, 0) }
+func (x *Hold) check(s *State) *Refusal { return s.checkCustody(x) }
 
 func byRole(holder Party, mixer, custodian Kind) Kind {
 	if holder.Role == Custodian {
@@ -214,7 +229,7 @@ func (s *State) missingEscrow() []Owed {
 	}
 	for _, role := range HolderRoles {
 		for i := range s.e.Cards(role) {
-			if _, ok := s.turns[turnOf(&Hold{Party{role, i}})]; !ok {
+			if _, ok := s.taken[keyOf(&Hold{Party{role, i}})]; !ok {
 				owed = append(owed, Owed{Party{role, i}, "confirm its shares of the mixers' keys"})
 			}
 		}

@@ -56,6 +56,8 @@ func (x *Roll) fields(c *codec) {
 	c.blob(&x.Keys, group.ElementSize)
 }
 
+func (x *Roll) blobs() []Blob { return []Blob{x.Keys} }
+
 // Kind implements Entry.
 func (*Strike) Kind() Kind { return KindStrike }
 
@@ -123,56 +125,6 @@ func (x *LastCall) fields(c *codec) { number(c, &x.Deadline, 6) }
 func (*Close) Kind() Kind { return KindClose }
 
 func (x *Close) fields(c *codec) { number(c, &x.Deadline, 6) }
-
-// Kind implements Entry.
-func (*Attempt) Kind() Kind { return KindAttempt }
-
-func (x *Attempt) fields(c *codec) {
-	c.party(Mixer, &x.Mixer)
-	number(c, &x.Number, 2)
-	c.shuffling(&x.Shuffling)
-	c.sized(&x.Sealed)
-}
-
-// Kind implements Entry.
-func (*Completion) Kind() Kind { return KindCompletion }
-
-func (x *Completion) fields(c *codec) {
-	c.party(Mixer, &x.Mixer)
-	number(c, &x.Number, 2)
-	c.shuffling(&x.Shuffling)
-	c.blob(&x.Output, c.e.CiphertextSize())
-	c.blob(&x.Proof, 1)
-}
-
-// Kind implements Entry.
-func (*Abandon) Kind() Kind { return KindAbandon }
-
-func (x *Abandon) fields(c *codec) {
-	c.party(Mixer, &x.Mixer)
-	number(c, &x.Number, 2)
-}
-
-// Kind implements Entry.
-func (*Move) Kind() Kind { return KindMove }
-
-func (x *Move) fields(c *codec) {
-	c.party(Mixer, &x.Mixer)
-	c.party(Mixer, &x.Target)
-	number(c, &x.Round, 2)
-}
-
-// Kind implements Entry.
-func (*Decryption) Kind() Kind { return KindDecryption }
-
-func (x *Decryption) fields(c *codec) {
-	c.party(Mixer, &x.Mixer)
-	number(c, &x.Number, 2)
-	c.fixed(x.List[:])
-	c.blob(&x.Shares, c.e.Width()*group.ElementSize)
-	c.sized(&x.Proof)
-	c.sized(&x.Lot)
-}
 
 // Kind implements Entry.
 func (*Result) Kind() Kind { return KindResult }

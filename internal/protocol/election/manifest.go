@@ -15,8 +15,9 @@ import (
 	"hustings/internal/protocol/count"
 )
 
-// Version is the version of the manifest, and of every format in the record.
-const Version = 1
+// Version is the version of the manifest and record that new elections get.
+// Those of every earlier version, from 1, still load.
+const Version = 2
 
 // Limits on a manifest.
 const (
@@ -56,7 +57,10 @@ type Manifest struct {
 	// Translations maps a language to the translation of each text above.
 	Translations map[string]map[string]string `json:"translations,omitempty"`
 
-	Opens int64 `json:"opens"`
+	// TimeZone is where the election is held: a name such as Europe/London, an
+	// offset such as +05:30, or UTC. Version 1 has none.
+	TimeZone string `json:"time_zone,omitempty"`
+	Opens    int64  `json:"opens"`
 	// Closes is the first deadline: the last call follows it.
 	Closes int64 `json:"closes"`
 	// ClosesByHand lets the officer bring the last call forward.
@@ -168,7 +172,7 @@ func (m *Manifest) validate() error {
 	if m.Suite != Production && m.Suite != TestSmall {
 		return fmt.Errorf("suite %.40q is not known: want %s or %s", m.Suite, Production, TestSmall)
 	}
-	return errors.Join(m.validateTexts(), m.validateTimes(), m.validateParties())
+	return errors.Join(m.validateTexts(), m.validateTimes(), m.validateZone(), m.validateParties())
 }
 
 var languageTag = regexp.MustCompile(`^[a-z]{2,3}(-[A-Za-z0-9]{2,8}){0,3}$`)

@@ -90,7 +90,7 @@ func checkRows(author Party, b Blob, ballots int) *Refusal {
 
 // applyMix records a mixer's entry, and reports whether it is the vote that
 // makes a majority for a move.
-func (s *State) applyMix(entry Entry) (carried bool) {
+func (s *State) applyMix(entry Entry) (decisive bool) {
 	switch entry := entry.(type) {
 	case *Attempt:
 		s.mixers[entry.Mixer].Attempts++

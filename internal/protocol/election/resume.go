@@ -47,7 +47,7 @@ func Resume(e *Election, poll ClosedPoll) (*State, error) {
 		if err != nil {
 			return nil, fmt.Errorf("the closed poll's entry %d: %w", kept.Index, err)
 		}
-		s.turns[turnOf(entry)] = kept.Index
+		s.taken[keyOf(entry)] = kept.Index
 		s.notices = append(s.notices, Notice{kept.Index, entry, s.applyNotice(entry)})
 	}
 	if s.setup.keys == nil || poll.Summary.Phase != Mixing {

@@ -1,5 +1,14 @@
 package election
 
+func init() {
+	define(map[Kind]kindInfo{
+		KindStandIn:               {"stand-in", Custodian, Mixing, Mixing, func() Entry { return new(StandIn) }},
+		KindStandInShuffle:        {"stand-in-shuffle", Custodian, Mixing, Mixing, func() Entry { return new(StandInShuffle) }},
+		KindMixerHolderDecryption: {"holder-decryption", Mixer, Mixing, Mixing, func() Entry { return &HolderDecryption{Holder: Party{Role: Mixer}} }},
+		KindCustodianDecryption:   {"custodian-decryption", Custodian, Mixing, Mixing, func() Entry { return &HolderDecryption{Holder: Party{Role: Custodian}} }},
+	})
+}
+
 // StandIn is a custodian's vote to go on without the mixer Target.
 type StandIn struct {
 	Custodian int
@@ -53,6 +62,21 @@ func (x *HolderDecryption) fields(c *codec) {
 	x.Decryption.fields(c)
 }
 
+func (x *StandIn) key() uniqueKey          { return keyFor(x.Kind(), x.Custodian, x.Target, 0) }
+func (x *StandIn) check(s *State) *Refusal { return s.checkCustody(x) }
+func (x *StandIn) apply(s *State) bool     { return s.applyCustody(x) }
+
+func (x *StandInShuffle) key() uniqueKey          { return keyFor(x.Kind(), x.Custodian, 0, x.Number) }
+func (x *StandInShuffle) check(s *State) *Refusal { return s.checkCustody(x) }
+func (x *StandInShuffle) apply(s *State) bool     { return s.applyCustody(x) }
+func (x *StandInShuffle) blobs() []Blob           { return []Blob{x.Output, x.Proof} }
+
+func (x *HolderDecryption) key() uniqueKey {
+	return keyFor(x.Kind(), x.Holder.Index, x.Mixer, x.Number)
+}
+func (x *HolderDecryption) check(s *State) *Refusal { return s.checkCustody(x) }
+func (x *HolderDecryption) apply(s *State) bool     { return s.applyCustody(x) }
+
 // ShuffleOf returns what a mixer's or a custodian's shuffle claims, and nil for
 // any other entry. Election.Author says whose it is.
 func ShuffleOf(entry Entry) *Completion {
@@ -87,12 +111,12 @@ type custody struct {
 	escrows []int // by mixer
 	votes   []int // to stand in, by mixer
 	lost    int
-	// written counts each party's numbered entries, under their turn with no round.
-	written map[turn]int
+	// written counts each party's numbered entries, under their key with no round.
+	written map[uniqueKey]int
 }
 
 func newCustody(e *Election) custody {
-	return custody{escrows: make([]int, len(e.Mixers)), votes: make([]int, len(e.Mixers)), written: map[turn]int{}}
+	return custody{escrows: make([]int, len(e.Mixers)), votes: make([]int, len(e.Mixers)), written: map[uniqueKey]int{}}
 }
 
 // Lost reports whether a majority of custodians has voted to stand in for a mixer.
@@ -145,13 +169,13 @@ func (s *State) checkCustody(entry Entry) *Refusal {
 }
 
 // series names all the numbered entries of which this is one.
-func series(entry Entry) turn {
-	t := turnOf(entry)
+func series(entry Entry) uniqueKey {
+	t := keyOf(entry)
 	t.round = 0
 	return t
 }
 
-func (s *State) escrowVerdict(x *Escrow) *Refusal {
+func (x *Escrow) verify(s *State) *Refusal {
 	if err := s.e.checkEscrow(x, s.setup.mixers[x.Mixer].Keys[x.Element]); err != nil {
 		return refuse(Forged, "the escrow of %s: %v", Party{Mixer, x.Mixer}, err)
 	}
@@ -160,17 +184,17 @@ func (s *State) escrowVerdict(x *Escrow) *Refusal {
 
 // applyCustody records an entry, and reports whether it is the vote that makes
 // a majority for a stand-in.
-func (s *State) applyCustody(entry Entry) (carried bool) {
+func (s *State) applyCustody(entry Entry) (decisive bool) {
 	switch entry := entry.(type) {
 	case *Escrow:
 		s.custody.escrows[entry.Mixer]++
 	case *StandIn:
 		s.custody.votes[entry.Target]++
-		if carried = s.custody.votes[entry.Target] == s.e.HolderThreshold(Custodian); carried {
+		if decisive = s.custody.votes[entry.Target] == s.e.HolderThreshold(Custodian); decisive {
 			s.custody.lost++
 		}
 	case *StandInShuffle, *HolderDecryption:
 		s.custody.written[series(entry)]++
 	}
-	return carried
+	return decisive
 }

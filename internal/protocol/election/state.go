@@ -21,9 +21,9 @@ type State struct {
 	roll    roll
 	mixers  []MixerState
 	custody custody
-	// ballots and turns hold the index of the entry that took each.
+	// ballots and taken hold the index of the entry that took each.
 	ballots map[group.Element]uint32
-	turns   map[turn]int64
+	taken   map[uniqueKey]int64
 	notices []Notice
 }
 
@@ -46,8 +46,8 @@ type Summary struct {
 type Notice struct {
 	Index int64
 	Entry Entry
-	// Carried marks the Move or StandIn that makes a majority.
-	Carried bool
+	// Decisive marks the vote, such as a Move, that completes a majority.
+	Decisive bool
 }
 
 // Outcome is what becomes of an entry. Without a refusal it stands at Index.
@@ -68,7 +68,7 @@ func NewState(e *Election) *State {
 		mixers:  make([]MixerState, len(e.Mixers)),
 		custody: newCustody(e),
 		ballots: map[group.Element]uint32{},
-		turns:   map[turn]int64{},
+		taken:   map[uniqueKey]int64{},
 	}
 }
 
@@ -158,58 +158,41 @@ func (s *State) Apply(c Checked) Outcome {
 	return outcome
 }
 
-// turn names an entry of which a log holds at most one.
-type turn struct {
+// uniqueKey names an entry of which a log holds at most one.
+type uniqueKey struct {
 	kind                  Kind
 	party, subject, round int64
 }
 
-func turnOf(entry Entry) turn {
-	at := func(kind Kind, party, subject, round int) turn {
-		return turn{kind, int64(party), int64(subject), int64(round)}
-	}
-	switch x := entry.(type) {
-	case *Deal:
-		return at(KindDeal, x.Issuer, 0, 0)
-	case *Confirm:
-		return at(KindConfirm, x.Issuer, 0, 0)
-	case *MixerKey:
-		return at(KindMixerKey, x.Mixer, 0, 0)
-	case *Backup:
-		return at(KindBackup, x.Mixer, 0, 0)
-	case *Roll:
-		return at(KindRoll, x.Registrar, x.First, 0)
-	case *Strike:
-		return at(KindStrike, 0, x.Slot, 0)
-	case *Reissue:
-		return at(KindReissue, x.Registrar, x.Slot, x.Version)
-	case *Extend:
-		return turn{kind: KindExtend, subject: x.Deadline}
-	case *Attempt:
-		return at(KindAttempt, x.Mixer, 0, x.Number)
-	case *Completion:
-		return at(KindCompletion, x.Mixer, 0, x.Number)
-	case *Abandon:
-		return at(KindAbandon, x.Mixer, 0, x.Number)
-	case *Move:
-		return at(KindMove, x.Mixer, x.Target, x.Round)
-	case *Decryption:
-		return at(KindDecryption, x.Mixer, 0, x.Number)
-	case *Escrow:
-		return at(KindEscrow, x.Mixer, x.Element, 0)
-	case *Hold:
-		return at(x.Kind(), x.Holder.Index, 0, 0)
-	case *StandIn:
-		return at(KindStandIn, x.Custodian, x.Target, 0)
-	case *StandInShuffle:
-		return at(KindStandInShuffle, x.Custodian, 0, x.Number)
-	case *HolderDecryption:
-		return at(x.Kind(), x.Holder.Index, x.Mixer, x.Number)
-	}
-	return turn{kind: entry.Kind()}
+func keyFor(kind Kind, party, subject, round int) uniqueKey {
+	return uniqueKey{kind, int64(party), int64(subject), int64(round)}
 }
 
-// earlier finds the entry that holds this one's slot, credential or turn.
+func keyOf(entry Entry) uniqueKey {
+	switch x := entry.(type) {
+	case keyed:
+		return x.key()
+	case *Deal:
+		return keyFor(KindDeal, x.Issuer, 0, 0)
+	case *Confirm:
+		return keyFor(KindConfirm, x.Issuer, 0, 0)
+	case *MixerKey:
+		return keyFor(KindMixerKey, x.Mixer, 0, 0)
+	case *Backup:
+		return keyFor(KindBackup, x.Mixer, 0, 0)
+	case *Roll:
+		return keyFor(KindRoll, x.Registrar, x.First, 0)
+	case *Strike:
+		return keyFor(KindStrike, 0, x.Slot, 0)
+	case *Reissue:
+		return keyFor(KindReissue, x.Registrar, x.Slot, x.Version)
+	case *Extend:
+		return uniqueKey{kind: KindExtend, subject: x.Deadline}
+	}
+	return uniqueKey{kind: entry.Kind()}
+}
+
+// earlier finds the entry that holds this one's slot, credential or key.
 func (s *State) earlier(entry Entry) (index int64, what string) {
 	switch entry := entry.(type) {
 	case *Claim:
@@ -221,14 +204,14 @@ func (s *State) earlier(entry Entry) (index int64, what string) {
 			return int64(index), "this credential already has a ballot"
 		}
 	default:
-		if index, ok := s.turns[turnOf(entry)]; ok {
+		if index, ok := s.taken[keyOf(entry)]; ok {
 			return index, "the log already has this " + entry.Kind().String() + " entry"
 		}
 	}
 	return 0, ""
 }
 
-// checkRules holds every rule but for turns, signatures and proofs.
+// checkRules holds every rule but for uniqueness, signatures and proofs.
 func (s *State) checkRules(entry Entry) *Refusal {
 	if refusal := s.summary.Phase.admits(entry.Kind()); refusal != nil {
 		return refusal
@@ -279,10 +262,8 @@ func (s *State) checkRules(entry Entry) *Refusal {
 		return s.checkDeadline(entry.Deadline)
 	case *Close:
 		return s.checkDeadline(entry.Deadline)
-	case *Escrow, *Hold, *StandIn, *StandInShuffle, *HolderDecryption:
-		return s.checkCustody(entry)
-	default:
-		return s.checkMix(entry)
+	case ruled:
+		return entry.check(s)
 	}
 	return nil
 }
@@ -308,12 +289,12 @@ func (s *State) append(c Checked) {
 	default:
 		// A notice is kept, so it must not share the caller's buffer.
 		kept, _, _ := s.e.parse(bytes.Clone(c.Raw))
-		s.turns[turnOf(kept)] = index
+		s.taken[keyOf(kept)] = index
 		s.notices = append(s.notices, Notice{index, kept, s.applyNotice(kept)})
 	}
 }
 
-func (s *State) applyNotice(entry Entry) (carried bool) {
+func (s *State) applyNotice(entry Entry) (decisive bool) {
 	switch entry := entry.(type) {
 	case *Start, *Approve, *Open, *Close, *Result:
 		s.summary.Phase++
@@ -343,15 +324,13 @@ func (s *State) applyNotice(entry Entry) (carried bool) {
 		s.summary.Deadline = entry.Deadline
 	case *Stop:
 		s.summary.Deadline = 0
-	case *Escrow, *Hold, *StandIn, *StandInShuffle, *HolderDecryption:
-		return s.applyCustody(entry)
-	default:
-		return s.applyMix(entry)
+	case effective:
+		return entry.apply(s)
 	}
 	return false
 }
 
-// Conflict reports whether two entries want the same slot, credential or turn,
+// Conflict reports whether two entries want the same slot, credential or key,
 // so that a log which holds one refuses the other as Taken.
 func Conflict(a, b Entry) bool {
 	switch a := a.(type) {
@@ -362,5 +341,5 @@ func Conflict(a, b Entry) bool {
 		b, ok := b.(*Ballot)
 		return ok && a.Credential == b.Credential
 	}
-	return turnOf(a) == turnOf(b)
+	return keyOf(a) == keyOf(b)
 }

@@ -45,7 +45,7 @@ func (s *story) refuse(name string, reason election.Reason, entry election.Entry
 
 func tell(t *testing.T, suite string) *story {
 	s := &story{Poll: electiontest.New(t, electiontest.Config{
-		Suite: suite, Members: 6, Mixers: 3,
+		Version: 1, Suite: suite, Members: 6, Mixers: 3,
 		Edit: func(m *election.Manifest) { m.ClosesByHand = true },
 	})}
 	s.setUp()

@@ -10,6 +10,9 @@ import (
 	"hustings/internal/protocol/election"
 )
 
+// ForkVersion is the version of a Fork's JSON form.
+const ForkVersion = 1
+
 // Fork proves that a quorum of replicas signed two logs, neither of which
 // extends the other. Its JSON form is what a reader keeps and publishes.
 type Fork struct {
@@ -42,13 +45,13 @@ func findFork(short, long Checkpoint, hashes tlog.HashReader) (*Fork, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Fork{election.Version, string(short.Note), string(long.Note), prefix, proof}, nil
+	return &Fork{ForkVersion, string(short.Note), string(long.Note), prefix, proof}, nil
 }
 
 // Check verifies the proof, and returns the replicas that signed both logs.
 func (f *Fork) Check(e *election.Election) ([]election.Party, error) {
-	if f.Version != election.Version {
-		return nil, fmt.Errorf("the proof has version %d, and this release reads version %d", f.Version, election.Version)
+	if f.Version != ForkVersion {
+		return nil, fmt.Errorf("the proof has version %d, and this release reads version %d", f.Version, ForkVersion)
 	}
 	short, err := OpenCheckpoint(e, []byte(f.Short))
 	if err != nil {

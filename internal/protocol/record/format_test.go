@@ -29,7 +29,7 @@ type vectors struct {
 }
 
 func writeVectors(t *testing.T) {
-	p := electiontest.New(t, electiontest.Config{Suite: election.Production})
+	p := electiontest.New(t, electiontest.Config{Version: 1, Suite: election.Production})
 	b := newBoard(p, "entry", 13)
 	good, receipt := string(b.checkpoint().Note), string(b.receipt(6).Text())
 	lines := strings.SplitAfter(good, "\n")

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"hustings/internal/protocol/chunk"
-	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 )
 
@@ -30,7 +29,7 @@ func FuzzCheckpoint(f *testing.F) {
 func FuzzFork(f *testing.F) {
 	v, e := readVectors(f)
 	good := must(record.NewVerifier(e).Receipt([]byte(v.Receipts["good"]))).Checkpoint
-	f.Add(must(json.Marshal(record.Fork{Version: election.Version, Short: string(good.Note), Long: string(good.Note), Prefix: good.Hash})))
+	f.Add(must(json.Marshal(record.Fork{Version: record.ForkVersion, Short: string(good.Note), Long: string(good.Note), Prefix: good.Hash})))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var fork record.Fork
 		if json.Unmarshal(data, &fork) != nil {

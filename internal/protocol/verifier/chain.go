@@ -76,11 +76,11 @@ func newReplay(e *election.Election, input election.Blob, items []item, v verdic
 		case *election.Completion, *election.StandInShuffle:
 			shuffles = append(shuffles, it)
 		case *election.Move:
-			if it.Carried && r.remove(mixer(entry.Target)) {
+			if it.Decisive && r.remove(mixer(entry.Target)) {
 				r.order = slices.Insert(r.order, r.mixers(), mixer(entry.Target))
 			}
 		case *election.StandIn:
-			if voters[entry.Target] = append(voters[entry.Target], it.author); it.Carried {
+			if voters[entry.Target] = append(voters[entry.Target], it.author); it.Decisive {
 				r.lost = append(r.lost, entry.Target)
 				if r.remove(mixer(entry.Target)) && r.mixers() == len(r.order) {
 					r.order = append(r.order, voters[entry.Target]...)

@@ -30,6 +30,8 @@ import (
 
 // Config shapes an election. The zero value is a small one on the test suite.
 type Config struct {
+	// Version is election.Version by default.
+	Version int
 	// Suite is test-small by default.
 	Suite string
 	// Contests are by default 2 of 4 by STV, 2 of 3 by approval, and a motion.
@@ -73,7 +75,7 @@ func New(t testing.TB, c Config) *Poll {
 		return cards
 	}
 	m := election.Manifest{
-		Version: election.Version, Suite: cmp.Or(c.Suite, election.TestSmall), Title: "Test election", Language: "en",
+		Suite: cmp.Or(c.Suite, election.TestSmall), Title: "Test election", Language: "en",
 		Contests: contests(c.Contests),
 		Opens:    1_800_000_000, Closes: 1_800_003_600, GraceSeconds: 60, MixerDeadlineSeconds: 600,
 		Officer:    cards(election.Officer, 1)[0],
@@ -84,6 +86,7 @@ func New(t testing.TB, c Config) *Poll {
 		Mixers:     cards(election.Mixer, cmp.Or(c.Mixers, 3)),
 		Custodians: cards(election.Custodian, c.Custodians),
 	}
+	m.SetVersion(cmp.Or(c.Version, election.Version))
 	m.ReceiptQuorum, m.IssuerThreshold = election.Majority(len(m.Replicas)), election.Majority(len(m.Issuers))
 	if c.Edit != nil {
 		c.Edit(&m)

@@ -53,7 +53,7 @@ func main() {
 		}
 	}
 	settings := rehearsal.DefaultSettings
-	settings.Edit = describe
+	settings.RecordVersion, settings.Edit = 1, describe
 	options := rehearsal.Options{
 		Program: os.Args[1], Dir: os.Args[2], Logf: func(string, ...any) {},
 		Guests: rehearsal.Guests{Members: 40, Pause: pause},

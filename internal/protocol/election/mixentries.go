@@ -1,0 +1,146 @@
+package election
+
+import "hustings/internal/crypto/group"
+
+// This file holds the mixers' entries after the close. Their rules are in mix.go.
+
+func init() {
+	define(map[Kind]kindInfo{
+		KindAttempt:    {"attempt", Mixer, Mixing, Mixing, func() Entry { return new(Attempt) }},
+		KindCompletion: {"completion", Mixer, Mixing, Mixing, func() Entry { return new(Completion) }},
+		KindAbandon:    {"abandon", Mixer, Mixing, Mixing, func() Entry { return new(Abandon) }},
+		KindMove:       {"move", Mixer, Mixing, Mixing, func() Entry { return new(Move) }},
+		KindDecryption: {"decryption", Mixer, Mixing, Mixing, func() Entry { return new(Decryption) }},
+	})
+}
+
+// Shuffling is the statement that one attempt at a shuffle is about.
+type Shuffling struct {
+	// Position is the number of links before this one in the chain.
+	Position int
+	// Input is the Index of the list to shuffle.
+	Input Hash
+	// Rows is m, the number of rows in which the proof lays the list out.
+	Rows int
+}
+
+// Attempt ties a sealed seed to one statement, before any output leaves.
+type Attempt struct {
+	Mixer int
+	// Number counts the mixer's attempts from 1.
+	Number int
+	Shuffling
+	Sealed []byte
+}
+
+// Completion ends an attempt with its output and proof.
+type Completion struct {
+	Mixer  int
+	Number int
+	Shuffling
+	Output, Proof Blob
+}
+
+// Abandon ends an attempt with nothing.
+type Abandon struct {
+	Mixer  int
+	Number int
+}
+
+// Move is a mixer's vote to send Target to the end of the order.
+type Move struct {
+	Mixer  int
+	Target int
+	// Round is the number of times that a majority has moved Target before.
+	Round int
+}
+
+// Decryption is a mixer's shares for a list, one row for each ciphertext.
+type Decryption struct {
+	Mixer int
+	// Number counts the mixer's decryptions from 1.
+	Number int
+	List   Hash
+	Shares Blob
+	Proof  []byte
+	// Lot is the mixer's proved part of the seed for lots.
+	Lot []byte
+}
+
+func (c *codec) shuffling(s *Shuffling) {
+	number(c, &s.Position, 1)
+	c.fixed(s.Input[:])
+	number(c, &s.Rows, 2)
+}
+
+// Kind implements Entry.
+func (*Attempt) Kind() Kind { return KindAttempt }
+
+func (x *Attempt) fields(c *codec) {
+	c.party(Mixer, &x.Mixer)
+	number(c, &x.Number, 2)
+	c.shuffling(&x.Shuffling)
+	c.sized(&x.Sealed)
+}
+
+// Kind implements Entry.
+func (*Completion) Kind() Kind { return KindCompletion }
+
+func (x *Completion) fields(c *codec) {
+	c.party(Mixer, &x.Mixer)
+	number(c, &x.Number, 2)
+	c.shuffling(&x.Shuffling)
+	c.blob(&x.Output, c.e.CiphertextSize())
+	c.blob(&x.Proof, 1)
+}
+
+// Kind implements Entry.
+func (*Abandon) Kind() Kind { return KindAbandon }
+
+func (x *Abandon) fields(c *codec) {
+	c.party(Mixer, &x.Mixer)
+	number(c, &x.Number, 2)
+}
+
+// Kind implements Entry.
+func (*Move) Kind() Kind { return KindMove }
+
+func (x *Move) fields(c *codec) {
+	c.party(Mixer, &x.Mixer)
+	c.party(Mixer, &x.Target)
+	number(c, &x.Round, 2)
+}
+
+// Kind implements Entry.
+func (*Decryption) Kind() Kind { return KindDecryption }
+
+func (x *Decryption) fields(c *codec) {
+	c.party(Mixer, &x.Mixer)
+	number(c, &x.Number, 2)
+	c.fixed(x.List[:])
+	c.blob(&x.Shares, c.e.Width()*group.ElementSize)
+	c.sized(&x.Proof)
+	c.sized(&x.Lot)
+}
+
+func (x *Attempt) key() uniqueKey          { return keyFor(x.Kind(), x.Mixer, 0, x.Number) }
+func (x *Attempt) check(s *State) *Refusal { return s.checkMix(x) }
+func (x *Attempt) apply(s *State) bool     { return s.applyMix(x) }
+
+func (x *Completion) key() uniqueKey          { return keyFor(x.Kind(), x.Mixer, 0, x.Number) }
+func (x *Completion) check(s *State) *Refusal { return s.checkMix(x) }
+func (x *Completion) apply(s *State) bool     { return s.applyMix(x) }
+func (x *Completion) blobs() []Blob           { return []Blob{x.Output, x.Proof} }
+
+func (x *Abandon) key() uniqueKey          { return keyFor(x.Kind(), x.Mixer, 0, x.Number) }
+func (x *Abandon) check(s *State) *Refusal { return s.checkMix(x) }
+func (x *Abandon) apply(s *State) bool     { return s.applyMix(x) }
+
+func (x *Move) key() uniqueKey          { return keyFor(x.Kind(), x.Mixer, x.Target, x.Round) }
+func (x *Move) check(s *State) *Refusal { return s.checkMix(x) }
+func (x *Move) apply(s *State) bool     { return s.applyMix(x) }
+
+func (x *Decryption) key() uniqueKey          { return keyFor(x.Kind(), x.Mixer, 0, x.Number) }
+func (x *Decryption) check(s *State) *Refusal { return s.checkMix(x) }
+func (x *Decryption) apply(s *State) bool     { return s.applyMix(x) }
+func (x *Decryption) blobs() []Blob           { return []Blob{x.Shares} }
