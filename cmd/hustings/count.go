@@ -38,10 +38,16 @@ func newCountCommand() *cobra.Command {
 			if drawn && !cmd.Flags().Changed("seed") {
 				cmd.PrintErrln("note: a tie was settled by lot from the all-zero seed; give --seed for a draw that nobody could foresee")
 			}
+			if last := file.Names[len(file.Names)-1]; file.Title == "" && !asJSON {
+				cmd.PrintErrf("note: the file has no title; if %.80q is meant as one, a name is missing and the names below may be wrong\n", last)
+			}
 			if asJSON {
 				return printJSON(cmd, result)
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), file.Title)
+			for _, candidate := range file.Withdrawn {
+				fmt.Fprintf(cmd.OutOrStdout(), "%s withdrew.\n", file.Names[candidate-1])
+			}
 			return result.WriteReport(cmd.OutOrStdout(), file.Names, true)
 		},
 	}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -86,10 +85,15 @@ func ReadBLT(r io.Reader) (*BLT, error) {
 	number := 1
 	for ; lines.Scan(); number++ {
 		line := strings.TrimFunc(lines.Text(), isSeparator)
-		if line == "" || line[0] == '#' {
-			continue
+		var err error
+		switch {
+		case line == "":
+		case p.names != nil:
+			err = p.names.add(number, line)
+		case line[0] != '#':
+			err = p.parse(line)
 		}
-		if err := p.parse(line); err != nil {
+		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", number, err)
 		}
 	}
@@ -118,9 +122,8 @@ type bltParser struct {
 	file    BLT
 	parse   func(line string) error // for the part that comes next
 	contest Contest
-	ended   bool // the 0 after the ballots has been read
 	ranking []int
-	texts   []string
+	names   *bltNames // nil until the 0 after the ballots
 }
 
 func numberFields(line string) []string {
@@ -169,7 +172,7 @@ func (p *bltParser) ballot(line string) error {
 	}
 	fields := numberFields(line)
 	if len(fields) == 1 && fields[0] == "0" {
-		p.ended, p.parse = true, p.name
+		p.names = &bltNames{candidates: p.contest.Candidates, labelled: map[int]string{}}
 		return nil
 	}
 	if len(fields) < 2 || fields[len(fields)-1] != "0" {
@@ -220,60 +223,19 @@ func (p *bltParser) readRanking(fields []string) error {
 	return nil
 }
 
-var (
-	ballotLine   = regexp.MustCompile(`^\d+[\d\s,;]*[\s,;]0$`)
-	quotedField  = regexp.MustCompile(`"(?:[^"]|"")*"`)
-	quotedFields = regexp.MustCompile(`^("(?:[^"]|"")*"[\s,;]*)+(#.*)?$`)
-)
-
-// name takes a name or the title. Later lines are remarks, and are dropped.
-func (p *bltParser) name(line string) error {
-	if ballotLine.MatchString(line) {
-		return fmt.Errorf("the ballot %.40q comes after the 0 that ends the ballots", line)
-	}
-	if len(p.texts) <= p.contest.Candidates {
-		p.texts = append(p.texts, line)
-	}
-	return nil
-}
-
 func (p *bltParser) finish() (*BLT, error) {
-	n := p.contest.Candidates
-	if n == 0 {
+	if p.contest.Candidates == 0 {
 		return nil, errors.New("the file is empty")
 	}
-	if !p.ended {
+	if p.names == nil {
 		return nil, errors.New("the file ends before the 0 that ends the ballots, so it may have been cut short")
 	}
-	if len(p.texts) < n { // Several quoted names may share a line.
-		if fields := quotedField.FindAllString(strings.Join(p.texts, " "), n+2); len(fields) == n || len(fields) == n+1 {
-			p.texts = fields
-		}
-	}
-	if len(p.texts) < n {
-		return nil, fmt.Errorf("the file has %d candidates, but only %d lines of names after the ballots", n, len(p.texts))
-	}
+	var err error
 	p.file.Seats = p.contest.Seats
-	for _, text := range p.texts[:n] {
-		p.file.Names = append(p.file.Names, unquote(text))
-	}
-	if len(p.texts) > n {
-		p.file.Title = unquote(p.texts[n])
+	if p.file.Names, p.file.Title, err = p.names.finish(); err != nil {
+		return nil, err
 	}
 	return &p.file, nil
-}
-
-// unquote joins a line of quoted fields, such as "Name" "Party", into one text.
-func unquote(line string) string {
-	match := quotedFields.FindStringSubmatch(line)
-	if match == nil {
-		return oneLine(line)
-	}
-	fields := quotedField.FindAllString(strings.TrimSuffix(line, match[2]), -1)
-	for i, field := range fields {
-		fields[i] = strings.ReplaceAll(field[1:len(field)-1], `""`, `"`)
-	}
-	return oneLine(strings.Join(fields, " "))
 }
 
 // oneLine turns each run of spaces and control characters into one space.

@@ -86,7 +86,7 @@ func TestBadBLTIsRefusedByLine(t *testing.T) {
 		"2 1\n1000000000 1 0\n1 0\n": "line 3: the file holds more",
 		"2 1\n1 1 0\n":               "cut short",
 		"2 1\n0\n4 2 0\n0\nA\nB\n":   "line 3: the ballot \"4 2 0\" comes after",
-		"2 1\n0\nA\n":                "only 1 lines of names",
+		"2 1\n0\nA\n":                "line 3: the file has 2 candidates, but 1 names",
 
 		"2 1\n" + strings.Repeat("1", maxBLTLine+1): "line 2 is longer",
 	} {
