@@ -202,6 +202,7 @@ func (r *replica) openRest(options Options) error {
 		return err
 	}
 	r.blobs = &blobs{e: r.e, store: chunks, swarm: chunk.NewSwarm(chunks, r.node.Holders())}
+	r.node.WatchSwarm(r.blobs.swarm)
 	r.engine = verifier.New(verifier.Config{State: r.state, Put: chunks.Put, Chunks: r.blobs.swarm, Store: chunks, Scope: verifier.ScopeCount})
 
 	config := consensus.Config{

@@ -33,6 +33,7 @@ func (r *replica) status() record.Status {
 		Replica: r.node.Self, Joined: r.joined.Load(), Leader: cluster.Leader, Term: cluster.Term,
 		Unchecked: r.unchecked.Load().size(), Summary: r.state.Summary(), Signed: r.signedSize(),
 		Turnout: append([]record.Turnout{}, r.turnout.Load()...), WaitingFor: []election.Owed{},
+		Troubles: r.blobs.swarm.Troubles(),
 	}
 	for i, card := range r.e.Replicas {
 		s.Replicas = append(s.Replicas, record.ReplicaStatus{Party: replicaParty(i), Name: card.Name, Up: r.hears(i), Signed: r.notary.signedSize(i)})
@@ -65,7 +66,7 @@ func (r *replica) mixerStatus(index int, phase election.Phase, mix verifier.Stat
 		m.Stage = record.StageShuffling
 	}
 	if reports := r.mixers.Load(); reports != nil {
-		m.Activity, m.Progress = reports[index].Stage, reports[index].Progress
+		m.Activity, m.Progress, m.Troubles = reports[index].Stage, reports[index].Progress, reports[index].Troubles
 	}
 	for _, finding := range mix.Rejected {
 		if finding.Party == party.String() {
@@ -94,9 +95,9 @@ func (r *replica) runMixerWatch(ctx context.Context) error {
 }
 
 func askMixer(ctx context.Context, mixer chunk.Peer) record.MixerReport {
-	const maxStage = 32
+	const maxStage, maxTroubles = 32, 64 << 10
 	report, err := record.AskMixer(ctx, mixer, 2*mixerPoll)
-	if err != nil || len(report.Stage) > maxStage || report.Progress < 0 || report.Progress > 1 {
+	if err != nil || len(report.Stage) > maxStage || report.Progress < 0 || report.Progress > 1 || len(fmt.Sprint(report.Troubles)) > maxTroubles {
 		return record.MixerReport{Stage: record.Unreachable}
 	}
 	return report

@@ -84,12 +84,13 @@ func RunWith(ctx context.Context, n *node.Node, options Options) error {
 	}
 	m := &mixer{
 		View: view, node: n, options: options, prover: view, sealer: sealer,
-		chunks: chunk.NewServer(view.Store), report: newReport(n),
+		chunks: chunk.NewServer(view.Store), report: newReport(n, view.Swarm),
 	}
 	if options.Wrap != nil {
 		m.prover = options.Wrap(view)
 	}
 	m.chunks.ShareLink(view.Swarm)
+	n.WatchSwarm(view.Swarm)
 	n.WatchState(view.State.Summary)
 	m.chunks.Public(n.Public)
 	m.chunks.Peer(n.Private)

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
 	"hustings/internal/util/wait"
@@ -24,6 +25,7 @@ const statusWait = 10 * time.Second
 // report is what a mixer tells others of its work: its status, log and metrics.
 type report struct {
 	log      *slog.Logger
+	swarm    *chunk.Swarm
 	fraction *prometheus.GaugeVec
 
 	mu       sync.Mutex
@@ -32,9 +34,9 @@ type report struct {
 	closedAt time.Time
 }
 
-func newReport(n *node.Node) *report {
+func newReport(n *node.Node, swarm *chunk.Swarm) *report {
 	return &report{
-		log: n.Log,
+		log: n.Log, swarm: swarm,
 		fraction: promauto.With(n.Metrics).NewGaugeVec(prometheus.GaugeOpts{
 			Name: "hustings_mixer_progress", Help: "How far each stage of the mixer's work is, from 0 to 1.",
 		}, []string{"stage"}),
@@ -90,6 +92,7 @@ func (r *report) serve(w http.ResponseWriter, request *http.Request) {
 		}
 		status, _ = r.snapshot()
 	}
+	status.Troubles = r.swarm.Troubles()
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Cache-Control", "no-store")
 	_ = json.NewEncoder(w).Encode(status) // A client that has gone needs no answer.

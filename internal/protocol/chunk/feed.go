@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"iter"
 	"math/rand/v2"
 	"slices"
@@ -121,15 +122,17 @@ func (p page) encode() []byte {
 	return out
 }
 
+var errBadFeed = errors.New("the feed of chunks is malformed")
+
 func parsePage(data []byte) (page, error) {
 	if len(data) < pageHeaderSize || len(data) > maxPageSize || data[0] != feedVersion ||
 		(len(data)-pageHeaderSize)%itemSize != 0 {
-		return page{}, errors.New("feed page has a wrong length or version")
+		return page{}, fmt.Errorf("%w: a page has a wrong length or version", errBadFeed)
 	}
 	p := page{cursor: cursor{binary.BigEndian.Uint64(data[1:]), binary.BigEndian.Uint32(data[9:])}}
 	for raw := range slices.Chunk(data[pageHeaderSize:], itemSize) {
 		if raw[0] > itemOffered {
-			return page{}, errors.New("feed page has an item of unknown kind")
+			return page{}, fmt.Errorf("%w: a page has an item of unknown kind", errBadFeed)
 		}
 		p.items = append(p.items, item{raw[0], election.Hash(raw[1:])})
 	}

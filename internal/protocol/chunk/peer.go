@@ -22,6 +22,8 @@ var errBusy = errors.New("peer is busy")
 
 // Peer is a node, or a plain web server with a copy of the record, that may hold chunks.
 type Peer struct {
+	// Name is the party, as in "mixer:3", if the peer is known to be one.
+	Name string
 	// URL is the base below which the peer serves /chunk/HEX.
 	URL    string
 	Client *http.Client
@@ -53,7 +55,7 @@ func (p Peer) do(ctx context.Context, method, path string, body []byte, rush boo
 	case http.StatusServiceUnavailable:
 		return errBusy
 	}
-	return fmt.Errorf("%s answered %s: %q", p.URL, resp.Status, bytes.TrimSpace(reason))
+	return fmt.Errorf("%w %d to %s %s: %q", errRefused, resp.StatusCode, method, req.URL, bytes.TrimSpace(reason))
 }
 
 func (p Peer) get(ctx context.Context, h election.Hash, limit int64, rush bool) (data []byte, err error) {

@@ -166,6 +166,7 @@ func (s *Swarm) finish(p *peer, w *want, took time.Duration, err error) {
 	p.active--
 	w.fetching &^= p.bit
 	defer s.dropIfUnwanted(w)
+	s.note(p, &p.chunkTrouble, err)
 	now := time.Now()
 	switch {
 	case err == nil:

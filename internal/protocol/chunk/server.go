@@ -118,7 +118,7 @@ func (s *Server) serveChunk(w http.ResponseWriter, r *http.Request, rush bool) {
 		refuse(w, http.StatusNotFound, "not-found", "this node does not hold the chunk")
 		return
 	} else if err != nil {
-		refuse(w, http.StatusServiceUnavailable, "busy", "the chunk could not be read")
+		refuse(w, http.StatusInternalServerError, "internal", "the node could not read the chunk from its disk")
 		return
 	}
 	defer file.Close()

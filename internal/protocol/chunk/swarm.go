@@ -32,6 +32,7 @@ type Swarm struct {
 	wake  wait.Signal
 	// handingOn reports whether a peer is rushing a blob from this node.
 	handingOn func() bool
+	report    func(Trouble, bool)
 
 	mu      sync.Mutex
 	holders map[election.Hash]peerSet
@@ -54,6 +55,8 @@ type peer struct {
 	spent     int
 	active    int
 	restUntil time.Time
+	// Each trouble is nil unless the last such request failed.
+	chunkTrouble, feedTrouble *Trouble
 }
 
 // want is a chunk that the store lacks, and who is waiting for it.
@@ -82,6 +85,7 @@ func NewSwarm(store *Store, peers []Peer) *Swarm {
 		wants:   map[election.Hash]*want{},
 
 		handingOn: func() bool { return false },
+		report:    func(Trouble, bool) {},
 	}
 	for i, p := range peers[:min(len(peers), maxPeers)] {
 		s.peers = append(s.peers, &peer{Peer: p, bit: 1 << i})
@@ -275,6 +279,10 @@ func (s *Swarm) follow(ctx context.Context, p *peer) {
 		got, err := p.readFeed(ctx, at)
 		pause := feedPause
 		s.mu.Lock()
+		s.note(p, &p.feedTrouble, err)
+		if err == nil && p.chunkTrouble != nil && p.chunkTrouble.Cause == NoAnswer {
+			p.chunkTrouble = nil
+		}
 		p.following = err == nil && p.listed < maxListed
 		switch {
 		case errors.Is(err, ErrMissing):

@@ -25,6 +25,8 @@ type MixerReport struct {
 	Released []Release `json:"released"`
 	// Entry is the last signed entry with blobs that the mixer sent to the board.
 	Entry []byte `json:"entry,omitempty"`
+	// Troubles names the peers that fail to supply the mixer with bulk data.
+	Troubles []chunk.Trouble `json:"troubles,omitempty"`
 	// Serial changes with Released and Entry. GET /status?after=SERIAL waits up
 	// to 10 s for that.
 	Serial uint32 `json:"serial"`

@@ -41,6 +41,8 @@ type Status struct {
 	Signed   int64           `json:"signed"`
 	Replicas []ReplicaStatus `json:"replicas"`
 	Mixers   []MixerStatus   `json:"mixers"`
+	// Troubles names the peers that fail to supply this replica with bulk data.
+	Troubles []chunk.Trouble `json:"troubles,omitempty"`
 	// Turnout is what this replica saw at some moments of the poll, oldest first.
 	Turnout []Turnout `json:"turnout"`
 
@@ -72,6 +74,8 @@ type MixerStatus struct {
 	Progress float64 `json:"progress"`
 	// Rejected says what was wrong with each of its entries that was set aside.
 	Rejected []string `json:"rejected,omitempty"`
+	// Troubles is the mixer's own word on the peers that fail to supply it.
+	Troubles []chunk.Trouble `json:"troubles,omitempty"`
 }
 
 // Unreachable is the activity of a mixer that does not answer.
@@ -170,6 +174,10 @@ func (s *Status) WriteText(w io.Writer) error {
 			fmt.Fprintf(table, "%s\t%s\t%s\n", m.Party, m.Name, strings.Join(append([]string{state}, m.Rejected...), "; "))
 		}
 	}
+	writeTroubles(table, s.Replica, s.Troubles)
+	for _, m := range s.Mixers {
+		writeTroubles(table, m.Party, m.Troubles)
+	}
 	fmt.Fprintf(table, "\n%s\n", s.Waiting)
 	for _, owed := range s.WaitingFor {
 		fmt.Fprintf(table, "  %s\n", owed)
@@ -179,4 +187,10 @@ func (s *Status) WriteText(w io.Writer) error {
 	}
 	_, err := io.WriteString(w, Printable(text.String()))
 	return err
+}
+
+func writeTroubles(w io.Writer, reader election.Party, troubles []chunk.Trouble) {
+	for _, t := range troubles {
+		fmt.Fprintf(w, "%s cannot fetch from %s\n", reader, strings.Join(strings.Fields(t.String()), " "))
+	}
 }

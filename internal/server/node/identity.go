@@ -117,6 +117,7 @@ func (id *Identity) Dial(ctx context.Context, to election.Party) (net.Conn, erro
 // so bulk data never delays a small request on a shared connection.
 func (id *Identity) Peer(to election.Party) chunk.Peer {
 	peer, _ := id.peers.LoadOrStore(to, chunk.Peer{
+		Name:  to.String(),
 		URL:   "https://" + id.Network.Nodes[to].Peer,
 		Mixer: to.Role == election.Mixer,
 		Client: &http.Client{Transport: &http.Transport{
