@@ -2,7 +2,7 @@
 //
 // The board is an append-only log in C2SP tiles (c2sp.org/tlog-tiles). Nothing
 // in this package trusts a server:
-//  1. A checkpoint counts only with the manifest's quorum of replicas' signatures.
+//  1. A checkpoint counts only if it stands: see [Quorum].
 //  2. An entry is handed on only after it hashes into such a checkpoint.
 //  3. A Log never goes back, and two checkpoints that conflict stop it with a
 //     Fork, which proves the conflict to anyone.
@@ -12,14 +12,8 @@ package record
 
 import (
 	"bytes"
-	"crypto/ed25519"
-	"crypto/sha256"
-	"encoding/base64"
 	"errors"
 	"fmt"
-	"slices"
-	"strconv"
-	"strings"
 	"sync"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -28,91 +22,47 @@ import (
 	"hustings/internal/util/recent"
 )
 
-// MaxCheckpointSize is above the size of a checkpoint that every replica signed.
+// MaxCheckpointSize is above the size of a checkpoint that every replica and witness signed.
 const MaxCheckpointSize = 16 << 10
 
-// Checkpoint is a state of the log that a quorum of replicas signed.
+// Checkpoint is a state of the log that stands.
 type Checkpoint struct {
 	tlog.Tree
 	// Note is the signed text.
 	Note []byte
 }
 
-// Origin is the first line of an election's checkpoints.
-func Origin(e *election.Election) string { return "hustings/" + e.ID.String() }
-
-// KeyName is the name under which a replica signs checkpoints.
-func KeyName(replica int) string { return "replica-" + strconv.Itoa(replica+1) }
-
 // CheckpointBody is the text that replicas sign for a tree, with Ed25519.
-func CheckpointBody(e *election.Election, tree tlog.Tree) []byte {
-	return fmt.Appendf(nil, "%s\n%d\n%s\n", Origin(e), tree.N, tree.Hash)
-}
+func CheckpointBody(e *election.Election, tree tlog.Tree) []byte { return Head{Tree: tree}.Body(e) }
 
 // NewCheckpoint writes the note for a tree. signatures[i] is replica i's
 // signature on the body, or nil. They are not checked.
 func NewCheckpoint(e *election.Election, tree tlog.Tree, signatures [][]byte) Checkpoint {
-	note := append(CheckpointBody(e, tree), '\n')
-	for i, signature := range signatures {
-		if signature != nil {
-			const algorithmEd25519 = "\x01"
-			id := sha256.Sum256(append([]byte(KeyName(i)+"\n"+algorithmEd25519), e.Replicas[i].SigningKey[:]...))
-			note = fmt.Appendf(note, "— %s %s\n", KeyName(i), base64.StdEncoding.EncodeToString(slices.Concat(id[:4], signature)))
-		}
-	}
-	return Checkpoint{tree, note}
+	s := SignedTree{Head: Head{Tree: tree}, Signatures: signatures}
+	return Checkpoint{tree, s.Note(e)}
 }
 
 // ErrCheckpoint marks a checkpoint that is malformed or not properly signed.
 var ErrCheckpoint = errors.New("bad checkpoint")
 
-// OpenCheckpoint accepts a note only in its one encoding, with a quorum of
-// signatures of which every one is good.
+// OpenCheckpoint accepts a note only if it is a standing checkpoint, and every
+// signature in it from a key of the manifest is good.
 func OpenCheckpoint(e *election.Election, note []byte) (Checkpoint, error) {
-	fail := func(format string, args ...any) (Checkpoint, error) {
-		return Checkpoint{}, fmt.Errorf("%w: %s", ErrCheckpoint, fmt.Sprintf(format, args...))
+	s, err := ParseNote(e, note)
+	if err != nil {
+		return Checkpoint{}, fmt.Errorf("%w: %w", ErrCheckpoint, err)
 	}
-	if len(note) > MaxCheckpointSize {
-		return fail("longer than %d bytes", MaxCheckpointSize)
+	if err := s.Verify(ManifestKeys{e}); err != nil {
+		return Checkpoint{}, fmt.Errorf("%w: %w", ErrCheckpoint, err)
 	}
-	lines := strings.Split(string(note), "\n")
-	if len(lines) < 5 {
-		return fail("cut short")
+	switch q := QuorumOf(e); {
+	case s.Provisional:
+		return Checkpoint{}, fmt.Errorf("%w: it is provisional", ErrCheckpoint)
+	case !q.Stands(s) && Count(s.Signatures) < q.Signers:
+		return Checkpoint{}, fmt.Errorf("%w: it does not stand: %d replicas and %d mixers signed it, and it needs %s",
+			ErrCheckpoint, Count(s.Signatures), Count(s.Cosignatures), q)
 	}
-	if lines[0] != Origin(e) {
-		return fail("not of this election")
-	}
-	// What these lenient reads get wrong shows when the note is written again.
-	var tree tlog.Tree
-	size, _ := strconv.ParseUint(lines[1], 10, 32)
-	tree.N = int64(size)
-	tree.Hash, _ = tlog.ParseHash(lines[2])
-	signatures := make([][]byte, len(e.Replicas))
-	for _, line := range lines[4:] {
-		number, encoded, _ := strings.Cut(strings.TrimPrefix(line, "— replica-"), " ")
-		n, _ := strconv.Atoi(number)
-		if raw, _ := base64.StdEncoding.DecodeString(encoded); n >= 1 && n <= len(signatures) && len(raw) > 4 {
-			signatures[n-1] = raw[4:]
-		}
-	}
-	c := NewCheckpoint(e, tree, signatures)
-	if !bytes.Equal(c.Note, note) {
-		return fail("not in its one valid encoding")
-	}
-	body, signed := CheckpointBody(e, tree), 0
-	for i, signature := range signatures {
-		if signature == nil {
-			continue
-		}
-		if !ed25519.Verify(e.Replicas[i].SigningKey[:], body, signature) {
-			return fail("the signature of %s does not hold", election.Party{Role: election.Board, Index: i})
-		}
-		signed++
-	}
-	if signed < e.ReceiptQuorum {
-		return fail("%d replicas signed it, and %d must", signed, e.ReceiptQuorum)
-	}
-	return c, nil
+	return Checkpoint{s.Tree, bytes.Clone(note)}, nil
 }
 
 // Verifier checks checkpoints and receipts. It remembers recent checkpoints,

@@ -3,7 +3,6 @@ package record
 import (
 	"errors"
 	"fmt"
-	"strings"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -13,7 +12,7 @@ import (
 // ForkVersion is the version of a Fork's JSON form.
 const ForkVersion = 1
 
-// Fork proves that a quorum of replicas signed two logs, neither of which
+// Fork proves that two checkpoints stand, though neither log
 // extends the other. Its JSON form is what a reader keeps and publishes.
 type Fork struct {
 	Version int `json:"version"`
@@ -48,7 +47,7 @@ func findFork(short, long Checkpoint, hashes tlog.HashReader) (*Fork, error) {
 	return &Fork{ForkVersion, string(short.Note), string(long.Note), prefix, proof}, nil
 }
 
-// Check verifies the proof, and returns the replicas that signed both logs.
+// Check verifies the proof, and returns the replicas and mixers that signed both logs.
 func (f *Fork) Check(e *election.Election) ([]election.Party, error) {
 	if f.Version != ForkVersion {
 		return nil, fmt.Errorf("the proof has version %d, and this release reads version %d", f.Version, ForkVersion)
@@ -67,11 +66,16 @@ func (f *Fork) Check(e *election.Election) ([]election.Party, error) {
 	if f.Prefix == short.Hash {
 		return nil, errors.New("the two checkpoints agree")
 	}
-	var both []election.Party
-	for i := range e.Replicas {
-		if line := "\n— " + KeyName(i) + " "; strings.Contains(f.Short, line) && strings.Contains(f.Long, line) {
-			both = append(both, election.Party{Role: election.Board, Index: i})
+	a, _ := ParseNote(e, short.Note) // Both have been opened.
+	b, _ := ParseNote(e, long.Note)
+	return append(signedBoth(election.Board, a.Signatures, b.Signatures), signedBoth(election.Mixer, a.Cosignatures, b.Cosignatures)...), nil
+}
+
+func signedBoth(role election.Role, a, b [][]byte) (both []election.Party) {
+	for i := range a {
+		if a[i] != nil && b[i] != nil {
+			both = append(both, election.Party{Role: role, Index: i})
 		}
 	}
-	return both, nil
+	return both
 }

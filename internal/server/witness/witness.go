@@ -1,0 +1,151 @@
+package witness
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
+	"hustings/internal/util/durable"
+)
+
+// HeadFile is the file of a mixer's data folder that holds the note of its head.
+const HeadFile = "witnessed"
+
+const textType = "text/plain; charset=utf-8"
+
+type witness struct {
+	node *node.Node
+	path string
+
+	moving sync.Mutex // held from the check of an addition until its head is on disk
+	head   atomic.Pointer[head]
+	warned rate.Sometimes
+}
+
+type head struct {
+	record.Head
+	note []byte
+}
+
+// Mount adds a witness's routes to a mixer's node. It does nothing in an election
+// that has no witnesses.
+func Mount(n *node.Node) error {
+	if record.QuorumOf(n.Election).Witnesses == 0 {
+		return nil
+	}
+	w := &witness{node: n, path: filepath.Join(n.DataDir, HeadFile), warned: rate.Sometimes{Interval: time.Minute}}
+	stored, err := w.load()
+	if err != nil {
+		return fmt.Errorf("the witness's head in %s: %w; delete the file if it is damaged, and the mixer takes a new head from the board", w.path, err)
+	}
+	w.head.Store(stored)
+	n.Private.HandleFunc("POST "+record.AddCheckpointPath, w.serveAddition)
+	n.HandleFunc("GET "+record.WitnessHeadPath, w.serveHead)
+	return nil
+}
+
+// load reads the head. A damaged one counts as lost, like the rest of a mixer's data folder.
+func (w *witness) load() (*head, error) {
+	note, err := durable.ReadFile(w.path, record.MaxCheckpointSize)
+	if errors.Is(err, fs.ErrNotExist) {
+		return new(head), nil
+	} else if err != nil {
+		return nil, err
+	}
+	s, err := record.ParseNote(w.node.Election, note)
+	if err == nil {
+		err = s.Verify(record.ManifestKeys{Election: w.node.Election})
+	}
+	if err != nil {
+		w.node.Log.Warn("the witness's head is damaged, so it starts without one", "file", w.path, "error", err)
+		return new(head), nil
+	}
+	return &head{s.Head, note}, nil
+}
+
+// move checks an addition, and makes its tree the head.
+func (w *witness) move(a *record.Addition) error {
+	w.moving.Lock()
+	defer w.moving.Unlock()
+	e, old := w.node.Election, w.head.Load()
+	if err := Check(record.QuorumOf(e), record.ManifestKeys{Election: e}, old.Tree, a); err != nil || a.Head == old.Head {
+		return err
+	}
+	next := &head{a.Head, a.Note(e)}
+	if err := durable.WriteFile(w.path, next.note, 0o600); err != nil {
+		w.node.Log.Error("the witness cannot store its head, so it does not cosign", "error", err)
+		return err
+	}
+	w.head.Store(next)
+	return nil
+}
+
+func (w *witness) serveAddition(out http.ResponseWriter, req *http.Request) {
+	e := w.node.Election
+	text, err := io.ReadAll(http.MaxBytesReader(out, req.Body, record.MaxAdditionSize))
+	if err != nil {
+		http.Error(out, err.Error(), http.StatusBadRequest)
+		return
+	}
+	a, err := record.ParseAddition(e, text)
+	if errors.Is(err, record.ErrOrigin) {
+		http.Error(out, err.Error(), http.StatusNotFound)
+		return
+	} else if err != nil {
+		http.Error(out, err.Error(), http.StatusBadRequest)
+		return
+	}
+	if err := w.move(a); err != nil {
+		w.refuse(out, a, err)
+		return
+	}
+	cosignature := record.Cosign(e, w.node.Key.Signing(), a.Head, uint64(max(1, time.Now().Unix())))
+	reply(out, http.StatusOK, textType, record.CosignatureLine(e, w.node.Self.Index, cosignature))
+}
+
+// refuse answers with the status that c2sp.org/tlog-witness gives to a reason.
+func (w *witness) refuse(out http.ResponseWriter, a *record.Addition, reason error) {
+	if old, ok := errors.AsType[*record.OldSizeError](reason); ok {
+		reply(out, http.StatusConflict, record.SizeType, fmt.Appendf(nil, "%d\n", old.Size))
+		return
+	}
+	status := http.StatusInternalServerError
+	switch {
+	case errors.Is(reason, ErrUnsigned):
+		status = http.StatusForbidden
+	case errors.Is(reason, ErrOldTooLarge):
+		status = http.StatusBadRequest
+	case errors.Is(reason, ErrOtherRoot):
+		status = http.StatusConflict
+	case errors.Is(reason, ErrInconsistent):
+		status = http.StatusUnprocessableEntity
+	}
+	if status == http.StatusConflict || status == http.StatusUnprocessableEntity {
+		w.warned.Do(func() {
+			w.node.Log.Warn("replicas signed a log that is not shown to extend this witness's head",
+				"offered", string(a.Note(w.node.Election)), "head", string(w.head.Load().note))
+		})
+	}
+	http.Error(out, reason.Error(), status)
+}
+
+func (w *witness) serveHead(out http.ResponseWriter, _ *http.Request) {
+	reply(out, http.StatusOK, textType, w.head.Load().note)
+}
+
+func reply(out http.ResponseWriter, status int, contentType string, body []byte) {
+	out.Header().Set("Content-Type", contentType)
+	out.Header().Set("Cache-Control", "no-store")
+	out.WriteHeader(status)
+	_, _ = out.Write(body) // A client that has gone needs no answer.
+}
