@@ -28,6 +28,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/keyholder"
 	"hustings/internal/server/node"
+	"hustings/internal/server/witness"
 )
 
 // Stage is a part of a mixer's work.
@@ -74,6 +75,9 @@ func Run(ctx context.Context, n *node.Node) error { return RunWith(ctx, n, Optio
 
 // RunWith is Run with options.
 func RunWith(ctx context.Context, n *node.Node, options Options) error {
+	if err := witness.Mount(n); err != nil {
+		return err
+	}
 	sealer, err := openSealer(n.KeyDir, n.Election.ID)
 	if err != nil {
 		return err

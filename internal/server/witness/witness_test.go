@@ -1,0 +1,172 @@
+package witness_test
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/base64"
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
+	"hustings/internal/server/witness"
+	"hustings/internal/testkit/electiontest"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// A branch is the hashes of a log of 20 entries, whose first five are common to all branches.
+type branch []tlog.Hash
+
+func newBranch(name string) (b branch) {
+	for i := range int64(20) {
+		entry := fmt.Sprint("common", i)
+		if i >= 5 {
+			entry = fmt.Sprint(name, i)
+		}
+		b = append(b, must(tlog.StoredHashes(i, []byte(entry), b))...)
+	}
+	return b
+}
+
+func (b branch) ReadHashes(indexes []int64) (hashes []tlog.Hash, _ error) {
+	for _, i := range indexes {
+		hashes = append(hashes, b[i])
+	}
+	return hashes, nil
+}
+
+type fixture struct {
+	*electiontest.Poll
+	dir  string
+	node *node.Node
+}
+
+func newFixture(t testing.TB) *fixture {
+	f := &fixture{Poll: electiontest.New(t, electiontest.Config{}), dir: t.TempDir()}
+	f.start(t)
+	return f
+}
+
+func (f *fixture) start(t testing.TB) {
+	id := &node.Identity{Election: f.Election, Key: f.Key(election.Mixer, 1), Self: election.Party{Role: election.Mixer, Index: 1}}
+	f.node = node.New(id, slog.New(slog.DiscardHandler))
+	f.node.DataDir = f.dir
+	if err := witness.Mount(f.node); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (f *fixture) addition(b branch, old, size int64, signers int) *record.Addition {
+	head := record.Head{Tree: tlog.Tree{N: size, Hash: must(tlog.TreeHash(size, b))}}
+	a := &record.Addition{Old: old, SignedTree: &record.SignedTree{Head: head}}
+	for i := range signers {
+		a.Signatures = append(a.Signatures, ed25519.Sign(f.Key(election.Board, i).Signing(), head.Body(f.Election)))
+	}
+	if old > 0 && old <= size {
+		a.Proof = must(tlog.ProveTree(size, old, b))
+	}
+	return a
+}
+
+func (f *fixture) call(method, path string, body []byte) *httptest.ResponseRecorder {
+	answer := httptest.NewRecorder()
+	f.node.Private.ServeHTTP(answer, httptest.NewRequest(method, path, bytes.NewReader(body)))
+	return answer
+}
+
+func (f *fixture) add(a *record.Addition) *httptest.ResponseRecorder {
+	return f.call(http.MethodPost, record.AddCheckpointPath, a.Text(f.Election))
+}
+
+func TestWitnessMovesOnlyToAnExtensionOrAStandingCheckpoint(t *testing.T) {
+	f, x, y := newFixture(t), newBranch("x"), newBranch("y")
+	forged := f.addition(x, 8, 9, 3)
+	forged.Signatures[2] = forged.Signatures[1]
+	head := ""
+	for _, step := range []struct {
+		name string
+		*record.Addition
+		status int
+	}{
+		{"two signatures", f.addition(x, 0, 8, 2), 403},
+		{"the first head", f.addition(x, 0, 8, 3), 200},
+		{"the same again", f.addition(x, 8, 8, 3), 200},
+		{"a forged signature", forged, 403},
+		{"a wrong old size", f.addition(x, 0, 9, 3), 409},
+		{"a shorter log", f.addition(x, 8, 6, 3), 400},
+		{"a shorter log that stands", f.addition(x, 8, 4, 4), 400},
+		{"another root", f.addition(y, 8, 8, 3), 409},
+		{"a longer branch", f.addition(y, 8, 20, 3), 422},
+		{"an extension", f.addition(x, 8, 10, 3), 200},
+		{"a branch that stands", f.addition(y, 10, 10, 4), 200},
+		{"the branch that lost", f.addition(x, 10, 20, 3), 422},
+	} {
+		if answer := f.add(step.Addition); answer.Code != step.status {
+			t.Fatalf("%s: got %d %s", step.name, answer.Code, answer.Body)
+		} else if answer.Code == http.StatusOK {
+			head = string(step.Note(f.Election))
+		}
+		f.start(t) // A restart forgets nothing.
+		if got := f.call(http.MethodGet, record.WitnessHeadPath, nil); got.Code != http.StatusOK || got.Body.String() != head {
+			t.Fatalf("after %s, the head is %d %q", step.name, got.Code, got.Body)
+		}
+	}
+}
+
+func TestAnswersHaveTheStandardForm(t *testing.T) {
+	f, x := newFixture(t), newBranch("x")
+	a := f.addition(x, 0, 8, 3)
+	answer := f.call(http.MethodPost, record.AddCheckpointPath, append(a.Text(f.Election), "— example.org/other AAAAAAAA\n"...))
+	raw := must(base64.StdEncoding.DecodeString(strings.TrimPrefix(answer.Body.String(), "— witness-2 ")))
+	message := fmt.Sprintf("cosignature/v1\ntime %d\nhustings/%s\n8\n%s\n", binary.BigEndian.Uint64(raw[4:]), f.ID, a.Hash)
+	if !ed25519.Verify(f.Mixers[1].SigningKey[:], []byte(message), raw[12:]) {
+		t.Errorf("the cosignature %q does not hold", answer.Body)
+	}
+	answer = f.add(f.addition(x, 0, 9, 3))
+	if answer.Body.String() != "8\n" || answer.Header().Get("Content-Type") != "text/x.tlog.size" {
+		t.Errorf("got %q, %v", answer.Body, answer.Header())
+	}
+	other := bytes.Replace(a.Text(f.Election), []byte("hustings/"), []byte("other/"), 1)
+	if code := f.call(http.MethodPost, record.AddCheckpointPath, other).Code; code != http.StatusNotFound {
+		t.Errorf("another log got %d", code)
+	}
+}
+
+func TestWitnessThatCannotStoreItsHeadDoesNotCosign(t *testing.T) {
+	f := newFixture(t)
+	if err := os.Mkdir(filepath.Join(f.dir, witness.HeadFile), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	if answer := f.add(f.addition(newBranch("x"), 0, 8, 3)); answer.Code != http.StatusInternalServerError {
+		t.Errorf("got %d %s", answer.Code, answer.Body)
+	}
+}
+
+func FuzzAddition(f *testing.F) {
+	p := newFixture(f)
+	f.Add(p.addition(newBranch("x"), 3, 8, 3).Text(p.Election))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		if a, err := record.ParseAddition(p.Election, text); err == nil && record.Count(a.Signatures) > 0 {
+			again, err := record.ParseAddition(p.Election, a.Text(p.Election))
+			if err != nil || !bytes.Equal(again.Text(p.Election), a.Text(p.Election)) {
+				t.Fatalf("it does not survive being written again: %v", err)
+			}
+		}
+	})
+}
