@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -61,7 +62,7 @@ func newRehearseCommand() *cobra.Command {
 	} {
 		counts[role] = cmd.Flags().Int(name, workload.Standard[role], "the number of "+string(role)+" nodes")
 	}
-	cmd.AddCommand(newPrepareCommand(), newPlayCommand(), newRandomCommand(), newPuppetCommand())
+	cmd.AddCommand(newPrepareCommand(), newPlayCommand(), newRandomCommand(), newPuppetCommand(), newFloodCommand())
 	return cmd
 }
 
@@ -79,6 +80,7 @@ func settingsFlags(cmd *cobra.Command, s *rehearsal.Settings) {
 	flags.DurationVar(&s.MixerDeadline, "mixer-deadline", 0, "how long a silent mixer keeps its turn (default: a minute, and more for long lists)")
 	flags.DurationVar(&s.Patience, "patience", 0, "how long the log may stand still before the run fails (default: 5 minutes, and more for long lists)")
 	flags.BoolVar(&s.FreshTLS, "fresh-tls", false, "make a new TLS connection for each request of each voter")
+	flags.Float64Var(&s.NewDevices, "new-devices", s.NewDevices, "the `share` of voters who first load the voting page and its data")
 	flags.IntVar(&s.Downloads, "downloads", 0, "the number of readers who download the log while the poll is open")
 }
 
@@ -220,4 +222,26 @@ func newPuppetCommand() *cobra.Command {
 	})
 	cmd.Use, cmd.Hidden = rehearsal.PuppetCommand, true
 	return cmd
+}
+
+func newFloodCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    rehearsal.FloodCommand + " PLAN FAULT NODE",
+		Short:  "Send the flood that a fault of a rehearsal describes",
+		Hidden: true,
+		Args:   cobra.ExactArgs(3),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			plan, unread := rehearsal.LoadPlan(args[0])
+			fault, badNumber := strconv.Atoi(args[1])
+			who, badNode := election.ParseParty(args[2])
+			if err := errors.Join(unread, badNumber, badNode); err != nil {
+				return err
+			}
+			sent, err := plan.Flood(cmd.Context(), fault, who)
+			if err == nil {
+				fmt.Fprintf(cmd.ErrOrStderr(), "%s got %d stalled requests and %d slow reads\n", who, sent.Stalled, sent.Readers)
+			}
+			return err
+		},
+	}
 }

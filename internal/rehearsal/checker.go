@@ -46,7 +46,7 @@ func (p *player) startChecker() (*checker, error) {
 	cmd := exec.Command(p.Program, append(args, p.suiteFlags()...)...)
 	c := new(checker)
 	cmd.Stdout, cmd.Stderr = c, log
-	c.Process, err = host.Start(cmd)
+	c.Process, err = host.Start(cmd, "")
 	return c, err
 }
 

@@ -21,6 +21,7 @@ import (
 	"hustings/internal/rehearsal/report"
 	"hustings/internal/rehearsal/workload"
 	"hustings/internal/server/node"
+	"hustings/internal/util/wait"
 )
 
 const (
@@ -35,6 +36,8 @@ type conductor struct {
 	began, started, closed, verified time.Time
 	setUp                            time.Duration
 	checker                          verdict
+	// closes is the closing time of a poll that closes by the clock.
+	closes int64
 }
 
 // conduct plays the machine's own parts as any other does, and conducts beside them.
@@ -132,6 +135,9 @@ func (c *conductor) open(ctx context.Context) error {
 		if err := c.pause(ctx, BeforeOpen); err != nil {
 			return err
 		}
+		if _, err := c.closeAfter(ctx, time.Now().Add(readySlack+c.workload.LeadIn())); err != nil {
+			return err
+		}
 		if err := c.postAsOfficer(ctx, new(election.Approve)); err != nil {
 			return err
 		}
@@ -181,19 +187,22 @@ func (c *conductor) poll(ctx context.Context) error {
 	if err := c.awaitAll(ctx, cueReady); err != nil {
 		return err
 	}
-	start := time.Now().Add(startDelay + c.workload.LeadIn())
+	start, err := c.closeAfter(ctx, time.Now().Add(startDelay+c.workload.LeadIn()))
+	if err != nil {
+		return err
+	}
 	if c.From != "" {
-		start = time.Now().Add(-c.workload.Duration())
+		start = time.Now().Add(startDelay - c.workload.FirstFault())
 	} else {
 		c.Logf("the poll is open after %.1f s: %d voters arrive over %v", c.setUp.Seconds(), c.workload.Voters(), c.workload.Duration())
 	}
-	err := c.cues.Give(ctx, cueStart, start, nil)
-	if err == nil {
+	if err = c.cues.Give(ctx, cueStart, start, nil); err == nil {
 		c.started, err = c.start(ctx)
 	}
 	if err != nil {
 		return err
 	}
+	wait.Sleep(ctx, time.Until(c.started.Add(c.workload.Duration())))
 	return c.awaitAll(ctx, cueVoted)
 }
 
@@ -202,9 +211,11 @@ func (c *conductor) mix(ctx context.Context) error {
 	if err := c.pause(ctx, BeforeClose); err != nil {
 		return err
 	}
-	c.Logf("closing the poll")
-	if err := c.postAsOfficer(ctx, new(election.Stop)); err != nil {
-		return err
+	if !c.workload.ByClock() {
+		c.Logf("closing the poll")
+		if err := c.postAsOfficer(ctx, new(election.Stop)); err != nil {
+			return err
+		}
 	}
 	if err := c.board.awaitPhase(ctx, election.Mixing); err != nil {
 		return err

@@ -45,6 +45,9 @@ func (c *conductor) readRecord(ctx context.Context, failed bool) (*history.Check
 		return nil, err
 	}
 	check := history.NewCheck(c.election, checkpoint.N)
+	if c.workload.ByClock() {
+		check.ExcuseLateVoters(history.MillisOf(c.workload.InTime()))
+	}
 	err = log.Read(ctx, checkpoint, 0, func(_ int64, entries [][]byte) error {
 		for _, entry := range entries {
 			check.AddEntry(entry)
@@ -136,9 +139,16 @@ func (c *conductor) judgeFaults(r *report.Report, firings []fault.Firing) {
 	cheats := map[string]bool{}
 	for i, f := range c.workload.Faults {
 		line := report.Fault{Fault: f}
-		if at := slices.IndexFunc(firings, func(x fault.Firing) bool { return x.Fault == i }); at >= 0 {
-			line.Fired, line.Hit, line.FiredAt = true, firings[at].Node.String(), rounded(firings[at].After)
-		} else {
+		for _, firing := range firings {
+			if firing.Fault != i {
+				continue
+			}
+			if line.Fired {
+				r.Violations = append(r.Violations, fmt.Sprintf("the fault %q at %s hit both %s and %s", f.Do, f.At, line.Hit, firing.Node))
+			}
+			line.Fired, line.Hit, line.FiredAt = true, firing.Node.String(), rounded(firing.After)
+		}
+		if !line.Fired {
 			r.Violations = append(r.Violations, fmt.Sprintf("not tested: the fault %q on %s at %s never fired", f.Do, f.Node, f.At))
 		}
 		cheats[f.Node] = cheats[f.Node] || f.Do == workload.Cheat
@@ -181,7 +191,7 @@ func (c *conductor) judgeHistory(r *report.Report, check *history.Check) error {
 		outcome = &c.checker.Outcome
 	}
 	verdict := check.Verdict(outcome)
-	r.Voters, r.Saved, r.WithoutReceipt = verdict.Voters, verdict.Saved, verdict.WithoutReceipt
+	r.Voters, r.Saved, r.WithoutReceipt, r.TooLate = verdict.Voters, verdict.Saved, verdict.WithoutReceipt, verdict.TooLate
 	r.Violations = append(r.Violations, verdict.Violations...)
 	if planned := c.workload.Voters(); verdict.Voters != planned {
 		r.Violations = append(r.Violations, fmt.Sprintf("the history has %d of the %d voters", verdict.Voters, planned))

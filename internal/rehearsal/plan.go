@@ -52,12 +52,14 @@ type Settings struct {
 	FreshTLS bool `json:"fresh_tls"`
 	// Downloads is the number of readers who download the log over and over.
 	Downloads int `json:"downloads"`
+	// NewDevices is the share of voters who first load the voting page and its data.
+	NewDevices float64 `json:"new_devices"`
 	// Edit, if set, may change the manifest before it is fixed.
 	Edit func(*election.Manifest) `json:"-"`
 }
 
 // DefaultSettings are those of a rehearsal that is told nothing else.
-var DefaultSettings = Settings{Suite: election.Production, Registrars: 2}
+var DefaultSettings = Settings{Suite: election.Production, Registrars: 2, NewDevices: 0.01}
 
 // Plan is everything that the machines of one rehearsal share. Its folder holds
 // every party's key, so it must never serve a real election.
@@ -83,6 +85,9 @@ func Prepare(dir string, w *workload.Workload, machines Machines, s Settings, ne
 	}
 	if s.Patience < 0 || s.Downloads < 0 {
 		return nil, errors.New("the patience and the number of downloads cannot be negative")
+	}
+	if !(s.NewDevices >= 0 && s.NewDevices <= 1) {
+		return nil, errors.New("the share of new devices must be from 0 to 1")
 	}
 	// A mixer on two busy cores needs well under a millisecond for each element.
 	layout, err := w.Layout()
@@ -140,7 +145,7 @@ func (p *Plan) manifest(keys map[election.Party]*partykey.Key) election.Manifest
 	m := election.Manifest{
 		Suite: p.Suite, Title: "Rehearsal", Language: "en", Page: web.Hash(),
 		Opens: now.Add(-time.Hour).Unix(), Closes: now.AddDate(1, 0, 0).Unix(), ClosesByHand: true,
-		GraceSeconds: 1, MixerDeadlineSeconds: int64(p.MixerDeadline / time.Second),
+		GraceSeconds: int64(p.workload.Grace() / time.Second), MixerDeadlineSeconds: int64(p.MixerDeadline / time.Second),
 		ReceiptQuorum: p.Quorum, IssuerThreshold: election.Majority(counts[election.Issuer]),
 		Officer:    cards(election.Officer, 1)[0],
 		Registrars: cards(election.Registrar, p.Registrars),
@@ -150,6 +155,9 @@ func (p *Plan) manifest(keys map[election.Party]*partykey.Key) election.Manifest
 		Mixers:     cards(election.Mixer, counts[election.Mixer]),
 	}
 	m.SetVersion(cmp.Or(p.RecordVersion, election.Version))
+	if p.workload.ByClock() {
+		m.Closes, m.ClosesByHand = now.Unix(), false // The conductor extends it.
+	}
 	_, _ = rand.Read(m.Salt[:]) // It never fails.
 	for _, c := range p.workload.Contests {
 		contest := election.Contest{ID: c.ID, Rule: c.Rule, Title: c.ID}

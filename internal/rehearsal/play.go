@@ -2,6 +2,7 @@ package rehearsal
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -13,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"hustings/internal/protocol/election"
 	"hustings/internal/rehearsal/cue"
 	"hustings/internal/rehearsal/fault"
 	"hustings/internal/rehearsal/host"
@@ -33,6 +35,8 @@ const (
 	cueEnd      = "end"
 	cuePart     = "part/"
 	cueFailed   = "failed"
+	// cueLeader, with a fault's number, names the replica that the fault hits.
+	cueLeader = "leader/"
 )
 
 // leastPatience is how long a machine waits for a conductor that it cannot reach.
@@ -50,7 +54,10 @@ type player struct {
 	// start waits for the start cue. It asks once, so that all here use one moment.
 	start func(context.Context) (time.Time, error)
 
-	downloaded atomic.Int64
+	// faultNumbers gives the place in the plan of each fault that this run fires.
+	faultNumbers []int
+	flooding     sync.WaitGroup
+	downloaded   atomic.Int64
 
 	mu   sync.Mutex
 	part part
@@ -76,16 +83,15 @@ func Play(ctx context.Context, plan *Plan, hostName string, o Options) (*report.
 	if err := errors.Join(o.checkFrom(), os.MkdirAll(o.Dir, 0o700)); err != nil {
 		return nil, err
 	}
-	plan.workload = new(*plan.workload)
-	plan.workload.Faults = slices.DeleteFunc(slices.Clone(plan.workload.Faults), func(f workload.Fault) bool {
-		mixing := f.Anchor().IsStage() || f.Anchor() == workload.AfterClose || f.Do == workload.Cheat
-		return o.Save && mixing || o.From != "" && !mixing
-	})
+	if o.Save && plan.workload.ByClock() {
+		return nil, errors.New("a poll with grace_seconds closes by itself, so it cannot be saved")
+	}
 	p := &player{
 		Plan: plan, Options: o, Machine: machine,
 		cues: cue.NewClient(plan.Conductor, plan.Token, max(plan.Patience, leastPatience)), board: newObserver(plan),
 		nodes: map[string]*host.Node{}, part: part{Nodes: map[string]host.Usage{}},
 	}
+	p.selectFaults()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	p.start = p.cues.Once(ctx, cueStart)
@@ -93,6 +99,39 @@ func Play(ctx context.Context, plan *Plan, hostName string, o Options) (*report.
 		return p.conduct(ctx)
 	}
 	return nil, p.perform(ctx)
+}
+
+// selectFaults leaves out the faults of the part of the election that the run skips.
+func (p *player) selectFaults() {
+	all := p.workload.Faults
+	p.workload = new(*p.workload)
+	p.workload.Faults = nil
+	for i, f := range all {
+		mixing := f.Anchor().IsStage() || f.Anchor() == workload.AfterClose || f.Do == workload.Cheat
+		if mixing && !p.Save || !mixing && (p.From == "" || f.Anchor() == workload.BeforeEnd) {
+			p.workload.Faults, p.faultNumbers = append(p.workload.Faults, f), append(p.faultNumbers, i)
+		}
+	}
+}
+
+// agreeOnLeader returns the replica that a fault hits: the leader that any machine
+// saw first. No machine acts before the conductor has that answer, so a machine that
+// looks late, and sees the successor, is told of the earlier one.
+func (p *player) agreeOnLeader(ctx context.Context, fault int) (leader election.Party, err error) {
+	name := fmt.Sprint(cueLeader, fault)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		// Either step fails only if ctx ends or the conductor is lost, which Await reports.
+		if seen, err := p.board.leader(ctx); err == nil {
+			_ = p.give(ctx, name, seen)
+		}
+	}()
+	agreed, err := p.cues.Await(ctx, name)
+	if err == nil {
+		err = json.Unmarshal(agreed.Note, &leader)
+	}
+	return leader, err
 }
 
 func (p *player) conducts() bool { return p.Host == p.Machines.generators()[0] }
@@ -114,6 +153,7 @@ func (p *player) perform(ctx context.Context) error {
 		p.fail(working, err)
 	}
 	err := <-ended
+	p.flooding.Wait()
 	p.stopNodes()
 	if err != nil {
 		return err
@@ -123,7 +163,8 @@ func (p *player) perform(ctx context.Context) error {
 
 func (p *player) work(ctx context.Context, nextPort func() (int, error)) error {
 	p.director = fault.NewDirector(p.workload, fault.Stage{
-		Start: p.start, Close: p.cues.Once(ctx, cueClose), Leader: p.board.leader, Published: p.board.published,
+		Start: p.start, Close: p.cues.Once(ctx, cueClose), Leader: p.agreeOnLeader, Published: p.board.published,
+		Floods: p.floods, Flood: p.startFlood,
 		Logf: p.Logf, Failed: func(err error) { p.fail(ctx, err) },
 	})
 	for _, who := range p.Nodes {
@@ -142,8 +183,8 @@ func (p *player) work(ctx context.Context, nextPort func() (int, error)) error {
 		})
 	}
 	background(func(ctx context.Context) error {
-		if err := p.director.Run(ctx); err != nil {
-			return err
+		if p.director.Run(ctx) != nil {
+			return nil // The director has told of it.
 		}
 		return p.give(ctx, cueSettled+p.Host, nil)
 	})

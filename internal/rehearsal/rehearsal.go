@@ -38,6 +38,7 @@ const (
 	historyFile   = "history.jsonl"
 	sightingsFile = "readers.jsonl"
 	checkerLog    = "checker.log"
+	floodLog      = "flood.log"
 )
 
 // Options is how one machine plays its parts.
@@ -48,8 +49,8 @@ type Options struct {
 	Dir string
 	// Save ends the rehearsal before the close, so that Dir can serve as From.
 	Save bool
-	// From is the Dir of a saved poll, which is copied, closed and mixed. Only
-	// the faults that follow the close are fired.
+	// From is the Dir of a saved poll, which is copied, closed and mixed. The
+	// faults that are timed from the start of the voting are left out.
 	From string
 	// Export copies the public record to RecordFolder in Dir.
 	Export bool
@@ -109,7 +110,7 @@ func (o Options) checkFrom() error {
 // A folder that no rehearsal wrote must hold none of those names.
 func clearEarlierRun(o Options) error {
 	_, foreign := os.Stat(filepath.Join(o.Dir, planFolder, planFile))
-	for _, name := range []string{nodesFolder, inboxFolder, RecordFolder, historyFile, sightingsFile, checkerLog, planFolder} {
+	for _, name := range []string{nodesFolder, inboxFolder, RecordFolder, historyFile, sightingsFile, checkerLog, floodLog, planFolder} {
 		path := filepath.Join(o.Dir, name)
 		if _, err := os.Lstat(path); err == nil && foreign != nil {
 			return fmt.Errorf("%s is in the way, and no rehearsal made it: name another folder", path)

@@ -4,18 +4,24 @@ package rehearsal
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"hustings/audit"
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/rehearsal/cue"
 	"hustings/internal/rehearsal/report"
 	"hustings/internal/rehearsal/workload"
 )
@@ -38,7 +44,7 @@ func TestMain(m *testing.M) {
 
 var (
 	small     = workload.Counts{election.Board: 3, election.Issuer: 3, election.Intake: 2, election.Mixer: 3}
-	testSuite = Settings{Suite: election.TestSmall, Registrars: 2, Patience: 2 * time.Minute}
+	testSuite = Settings{Suite: election.TestSmall, Registrars: 2, NewDevices: 0.1, Patience: 2 * time.Minute}
 )
 
 const misbehaviour = `"behaviour": {"retry_same": 0.3, "second_ballot": 0.2, "second_credential": 0.2, "abandon": 0.05,
@@ -119,6 +125,48 @@ func TestEveryBehaviourThroughEveryFault(t *testing.T) {
 		workload.Standard, testSuite, newOptions(t))
 }
 
+func TestAPollClosesByTheClockThroughLostAndFloodedNodes(t *testing.T) {
+	t.Parallel()
+	w := newWorkload(t, 200, 4, misbehaviour, `"grace_seconds": 10, "faults": [
+		{"at": "voting+0.5s", "do": "destroy", "node": "board:leader"},
+		{"at": "voting+1s", "do": "destroy", "node": "issuer:2"},
+		{"at": "voting+1s", "do": "destroy", "node": "intake:1"},
+		{"at": "voting+0s", "do": "flood", "node": "issuer:1", "for_seconds": 1}]`)
+	o := newOptions(t)
+	r := rehearse(t, w, workload.Counts{election.Board: 5, election.Issuer: 3, election.Intake: 3, election.Mixer: 2}, testSuite, o)
+	if lost := r.Nodes[r.Faults[0].Hit]; lost.DiskMiB != 0 || lost.PeakDiskMiB == 0 || r.NewDeviceWait.P50 == 0 {
+		t.Errorf("the destroyed replica used %+v, and new devices waited %+v", lost, r.NewDeviceWait)
+	}
+	if log, err := os.ReadFile(filepath.Join(o.Dir, floodLog)); err != nil || !strings.Contains(string(log), "issuer:1 got") {
+		t.Errorf("the flood says %q (%v)", log, err)
+	}
+}
+
+// A machine that looks for the leader after another has killed it must not hit its successor too.
+func TestMachinesAgreeOnTheLeaderThatAFaultHits(t *testing.T) {
+	var leader atomic.Int64
+	var urls []string
+	for i := range 3 {
+		replica := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			_ = json.NewEncoder(w).Encode(record.Status{Replica: replica(i), Leader: int(leader.Load())}) // The asker may have gone.
+		}))
+		defer replica.Close()
+		urls = append(urls, replica.URL)
+	}
+	sheet := httptest.NewServer(cue.NewSheet("token", t.TempDir()))
+	defer sheet.Close()
+	for _, c := range []struct{ leader, fault, want int }{{1, 0, 1}, {2, 0, 1}, {2, 1, 2}} {
+		leader.Store(int64(c.leader))
+		machine := &player{
+			cues:  cue.NewClient(sheet.Listener.Addr().String(), "token", time.Minute),
+			board: &observer{replicas: record.Servers(sheet.Client(), urls...)},
+		}
+		if hit, err := machine.agreeOnLeader(t.Context(), c.fault); err != nil || hit != replica(c.want-1) {
+			t.Errorf("%+v: the fault hits %s (%v)", c, hit, err)
+		}
+	}
+}
+
 func TestEveryVoterIsServedWithTwoIssuersDown(t *testing.T) {
 	t.Parallel()
 	// The issuers that most voters ask first stay down until long after the run.
@@ -135,10 +183,13 @@ func TestEveryVoterIsServedWithTwoIssuersDown(t *testing.T) {
 
 func TestASavedPollIsMixedAgain(t *testing.T) {
 	t.Parallel()
-	w, saved, again := newWorkload(t, 50, 0.5, `"faults": [{"at": "proof:10%", "do": "kill", "node": "mixer:2"}]`), newOptions(t), newOptions(t)
+	w, saved, again := newWorkload(t, 50, 0.5, `"faults": [{"at": "proof:10%", "do": "kill", "node": "mixer:2"},
+		{"at": "voting+0s", "do": "kill", "node": "intake:1"},
+		{"at": "close-1s", "do": "kill", "node": "mixer:1", "for_seconds": 0.5},
+		{"at": "close+0s", "do": "wipe", "node": "mixer:3"}]`), newOptions(t), newOptions(t)
 	saved.Save, again.From = true, saved.Dir
 	rehearse(t, w, small, testSuite, saved)
-	if r := rehearse(t, w, small, testSuite, again); r.Counted != 50 || !r.Faults[0].Fired {
+	if r := rehearse(t, w, small, testSuite, again); r.Counted != 50 || len(r.Faults) != 3 || r.Nodes["mixer:2"].PeakDiskMiB == 0 {
 		t.Errorf("%d counted, with the faults %+v", r.Counted, r.Faults)
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 	"hustings/internal/rehearsal/crowd"
 	"hustings/internal/rehearsal/history"
 	"hustings/internal/util/hedge"
@@ -16,7 +18,10 @@ import (
 // vote runs the machine's share of the voters.
 func (p *player) vote(ctx context.Context) (err error) {
 	generators := p.Machines.generators()
-	c := &crowd.Crowd{Workload: p.workload, Shard: slices.Index(generators, p.Host), Shards: len(generators)}
+	c := &crowd.Crowd{
+		Workload: p.workload, Shard: slices.Index(generators, p.Host), Shards: len(generators),
+		NewDevices: p.NewDevices, Replicas: p.network.URLs(p.election, election.Board), Verifier: record.NewVerifier(p.election),
+	}
 	if c.Registrars, err = p.registrarCodes(); err != nil {
 		return err
 	}

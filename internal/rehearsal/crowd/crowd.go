@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"hustings/internal/party/registrar"
+	"hustings/internal/protocol/record"
 	"hustings/internal/rehearsal/history"
 	"hustings/internal/rehearsal/workload"
 	"hustings/internal/util/wait"
@@ -38,6 +39,11 @@ type Crowd struct {
 	// Registrars gives each member their codes.
 	Registrars []registrar.Codes
 	History    *history.Writer[history.Voter]
+	// NewDevices is the share of voters who first load the page from Replicas, which are
+	// URLs, and check its data with Verifier.
+	NewDevices float64
+	Replicas   []string
+	Verifier   *record.Verifier
 
 	// recent is an honest ballot, for a cheat to copy.
 	recent atomic.Pointer[voter.Ballot]

@@ -51,6 +51,13 @@ func (c *Crowd) visit(ctx context.Context, a workload.Arrival, moment time.Time)
 }
 
 func (v *visit) run() {
+	if v.isNewDevice(v.Number) {
+		if err := v.loadPage(v.ctx, v.Number, v.Slot); err != nil {
+			v.noteClaim(history.Claim{Exchange: history.Exchange{Answer: history.Unanswered}})
+			return
+		}
+		v.record.Loaded = history.MillisOf(time.Since(v.moment))
+	}
 	var claim *voter.Claim
 	var credential voter.Credential
 	var ballot *marked

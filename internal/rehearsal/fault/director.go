@@ -35,12 +35,16 @@ type Target struct {
 type Stage struct {
 	// Start gives the start of the first segment, and Close the time of the close entry.
 	Start, Close func(context.Context) (time.Time, error)
-	// Leader gives the replica that leads.
-	Leader func(context.Context) (election.Party, error)
+	// Leader gives the replica that led when a fault fell due. Every machine gets the
+	// same answer for one fault, even one that asks after the fault has deposed it.
+	Leader func(ctx context.Context, fault int) (election.Party, error)
+	// Floods reports whether this machine sends a fault's flood, and Flood starts it.
+	Floods func(fault int) bool
+	Flood  func(ctx context.Context, fault int, node election.Party) error
 	// Published says whether a mixer's finished work is on the record, or was abandoned.
 	Published func(context.Context, Work) (bool, error)
 	Logf      func(format string, args ...any)
-	// Failed is told of a fault with a stage that could not be carried out.
+	// Failed is told of a fault that could not be carried out.
 	Failed func(error)
 }
 
@@ -92,11 +96,21 @@ func (d *Director) Run(ctx context.Context) error {
 	for key, p := range d.pasts {
 		go p.keep(ctx, d, d.w.Faults[key.fault])
 	}
-	timed, ctx := errgroup.WithContext(ctx)
+	var timed errgroup.Group
 	nodes := slices.Collect(maps.Keys(d.targets))
 	for i, f := range d.w.Faults {
-		if !f.Anchor().IsStage() && f.Do != workload.Cheat && slices.ContainsFunc(nodes, f.MayHit) {
-			timed.Go(func() error { return d.runTimed(ctx, i, f) })
+		here := slices.ContainsFunc(nodes, f.MayHit)
+		if f.Do == workload.Flood {
+			here = d.stage.Floods(i)
+		}
+		if here && !f.Anchor().IsStage() && f.Do != workload.Cheat {
+			timed.Go(func() error {
+				err := d.runTimed(ctx, i, f)
+				if err != nil && ctx.Err() == nil {
+					d.stage.Failed(err) // The other faults may be far off.
+				}
+				return err
+			})
 		}
 	}
 	return timed.Wait()
@@ -123,9 +137,9 @@ func (d *Director) runTimed(ctx context.Context, i int, f workload.Fault) error 
 	}
 	node, err := election.ParseParty(f.Node)
 	if f.Node == workload.Leader {
-		node, err = d.stage.Leader(ctx)
+		node, err = d.stage.Leader(ctx, i)
 	}
-	if _, here := d.targets[node]; err != nil || !here {
+	if _, here := d.targets[node]; err != nil || !here && f.Do != workload.Flood {
 		return err
 	}
 	return d.fire(ctx, i, node)
@@ -133,7 +147,7 @@ func (d *Director) runTimed(ctx context.Context, i int, f workload.Fault) error 
 
 // fire does fault i to node, and undoes it when its time is up.
 func (d *Director) fire(ctx context.Context, i int, node election.Party) (err error) {
-	var undo func()
+	undo := func() {}
 	f, now := d.w.Faults[i], time.Now()
 	d.mu.Lock()
 	target, past := d.targets[node], d.pasts[pastKey{i, node}]
@@ -149,6 +163,10 @@ func (d *Director) fire(ctx context.Context, i int, node election.Party) (err er
 		undo, err = target.Node.Replace("")
 	case workload.Rollback:
 		undo, err = past.rollBack(now)
+	case workload.Destroy:
+		_, err = target.Node.Replace("")
+	case workload.Flood:
+		err = d.stage.Flood(ctx, i, node)
 	}
 	if err != nil {
 		return fmt.Errorf("%s %s at %s: %w", f.Do, node, f.At, err)

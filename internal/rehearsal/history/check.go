@@ -50,6 +50,9 @@ type Check struct {
 	firsts   map[int64]Millis // when each size of the log was first seen
 	released map[attempt]record.Release
 
+	// inTime is the last moment at which an arriving voter is owed a receipt, or nil if all are.
+	inTime *Millis
+
 	verdict Verdict
 	broken  map[Promise]int
 }
@@ -61,6 +64,8 @@ type Verdict struct {
 	Saved int
 	// WithoutReceipt counts the eligible voters who tried to cast a valid ballot and hold none.
 	WithoutReceipt int
+	// TooLate counts the voters who came at the very end, and were refused for that.
+	TooLate int
 	// Violations has a line for each broken promise, which starts with its name.
 	Violations []string
 }
@@ -73,6 +78,10 @@ func NewCheck(e *election.Election, size int64) *Check {
 		released: map[attempt]record.Release{}, broken: map[Promise]int{},
 	}
 }
+
+// ExcuseLateVoters is for a poll that closes by the clock. It allows voters who arrive
+// after a moment to be refused as late.
+func (c *Check) ExcuseLateVoters(after Millis) { c.inTime = &after }
 
 func (c *Check) violate(p Promise, format string, args ...any) {
 	if c.broken[p]++; c.broken[p] <= maxExamples {

@@ -233,3 +233,19 @@ func TestAHistoryComesBackFromItsFile(t *testing.T) {
 		t.Errorf("got %+v (%v), want %+v", got, err, want)
 	}
 }
+
+func TestOnlyAVoterWhoCameAtTheEndMayBeRefusedAsLate(t *testing.T) {
+	w := newWorld(t, nil)
+	for _, c := range []struct {
+		at      Millis
+		answer  election.Reason
+		excused bool
+	}{{8001, election.TooLate, true}, {8000, election.TooLate, false}, {8001, election.Forged, false}} {
+		check := NewCheck(w.Election, 0)
+		check.ExcuseLateVoters(8000)
+		check.AddVoter(&Voter{Intent: workload.Vote, At: c.at, Claims: []Claim{{Exchange: Exchange{Answer: Answer(c.answer)}}}})
+		if v := check.verdict; (v.TooLate == 1) != c.excused || (v.WithoutReceipt == 0) != c.excused || (v.Violations == nil) != c.excused {
+			t.Errorf("%+v: got %+v", c, v)
+		}
+	}
+}

@@ -47,6 +47,8 @@ type Voter struct {
 	Late Millis `json:"late_ms"`
 	// Wait runs from At to the first checked receipt, if there was one.
 	Wait Millis `json:"wait_ms,omitempty"`
+	// Loaded runs from At until a new device had the page's data. It is 0 for other voters.
+	Loaded Millis `json:"loaded_ms,omitempty"`
 	// Claims and Ballots list each request with its answer, as the answers came.
 	Claims  []Claim  `json:"claims,omitempty"`
 	Ballots []Ballot `json:"ballots,omitempty"`

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"slices"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/rehearsal/workload"
@@ -13,8 +14,24 @@ const tallyBatch = 1 << 16
 // AddVoter judges the answers that one voter got.
 func (c *Check) AddVoter(v *Voter) {
 	c.verdict.Voters++
+	if c.cameTooLate(v) {
+		c.verdict.TooLate++
+	}
 	c.checkClaims(v)
 	c.checkBallots(v)
+}
+
+// cameTooLate reports whether the voter may be refused as late, and was: on every
+// ballot, or else on every claim.
+func (c *Check) cameTooLate(v *Voter) bool {
+	const late = Answer(election.TooLate)
+	switch {
+	case c.inTime == nil || v.At <= *c.inTime:
+		return false
+	case len(v.Ballots) > 0:
+		return !slices.ContainsFunc(v.Ballots, func(b Ballot) bool { return b.Answer != late })
+	}
+	return len(v.Claims) > 0 && !slices.ContainsFunc(v.Claims, func(c Claim) bool { return c.Answer != late })
 }
 
 func (c *Check) checkClaims(v *Voter) {
@@ -38,7 +55,7 @@ func (c *Check) checkClaims(v *Voter) {
 		return
 	}
 	if granted == nil {
-		if len(v.Claims) > 0 {
+		if len(v.Claims) > 0 && !c.cameTooLate(v) {
 			c.violate(Served, "voter %d got no credential: %s", v.Number, v.Claims[0].Answer)
 		}
 		return
@@ -63,7 +80,7 @@ func (c *Check) checkBallots(v *Voter) {
 	}
 	saved := v.Saved()
 	if saved == nil {
-		if v.Intent.CastsValidBallot() {
+		if v.Intent.CastsValidBallot() && !c.cameTooLate(v) {
 			c.verdict.WithoutReceipt++
 			if len(v.Ballots) > 0 {
 				c.violate(Served, "voter %d got no receipt: %s", v.Number, v.Ballots[0].Answer)
@@ -94,6 +111,8 @@ func (c *Check) checkRival(p Promise, v *Voter, x, winner Exchange, index int64)
 	switch {
 	case x.Answer == Unanswered:
 		c.violate(Served, "voter %d sent a further request that was never answered", v.Number)
+	case x.Answer == Answer(election.TooLate) && want != Accepted && c.inTime != nil:
+		// A rival that comes after the last call is refused either way.
 	case x.Answer != want:
 		c.violate(p, "voter %d sent a further request, and the answer was %s instead of %s", v.Number, x.Answer, want)
 	case x.Receipt.Index != index && (want != Accepted || x.Receipt != Receipt{}):

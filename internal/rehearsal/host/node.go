@@ -68,7 +68,7 @@ func (n *Node) start() error {
 			return err
 		}
 	}
-	p, err := Start(cmd)
+	p, err := Start(cmd, n.spec.Data)
 	if err != nil {
 		return err
 	}
@@ -204,5 +204,6 @@ func (n *Node) Stop() Usage {
 	n.stopped = true
 	n.end((*Process).Stop)
 	n.usage.DiskMiB = mebibytes(folderSize(n.spec.Data))
+	n.usage.PeakDiskMiB = max(n.usage.PeakDiskMiB, n.usage.DiskMiB)
 	return n.usage
 }

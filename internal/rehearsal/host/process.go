@@ -19,29 +19,32 @@ const (
 
 // Usage is what a node or process has cost.
 type Usage struct {
-	CPUSeconds float64 `json:"cpu_s"`
-	PeakRSSMiB float64 `json:"peak_rss_mib"`
-	DiskMiB    float64 `json:"disk_mib"`
+	CPUSeconds  float64 `json:"cpu_s"`
+	PeakRSSMiB  float64 `json:"peak_rss_mib"`
+	DiskMiB     float64 `json:"disk_mib"`
+	PeakDiskMiB float64 `json:"peak_disk_mib"`
 }
 
 func (u *Usage) add(other Usage) {
 	u.CPUSeconds += other.CPUSeconds
 	u.PeakRSSMiB = max(u.PeakRSSMiB, other.PeakRSSMiB)
+	u.PeakDiskMiB = max(u.PeakDiskMiB, other.PeakDiskMiB)
 }
 
 func mebibytes(n int64) float64 { return float64(n) / (1 << 20) }
 
 // Process is one run of a program.
 type Process struct {
-	cmd    *exec.Cmd
-	exited chan struct{}
-	err    error // set before exited closes
-	peak   atomic.Int64
+	cmd            *exec.Cmd
+	exited         chan struct{}
+	err            error // set before exited closes
+	peak, peakDisk atomic.Int64
 }
 
 // Start starts cmd in a process group of its own, so that an interrupt at the
-// terminal reaches the supervisor alone.
-func Start(cmd *exec.Cmd) (*Process, error) {
+// terminal reaches the supervisor alone. The folder data, if one is named, counts
+// toward its use of the disk.
+func Start(cmd *exec.Cmd, data string) (*Process, error) {
 	p := &Process{cmd: cmd, exited: make(chan struct{})}
 	cmd.SysProcAttr = childAttributes()
 	started := make(chan error)
@@ -60,6 +63,7 @@ func Start(cmd *exec.Cmd) (*Process, error) {
 		return nil, err
 	}
 	go p.watchMemory()
+	go p.watchDisk(data)
 	return p, nil
 }
 
@@ -90,8 +94,9 @@ func (p *Process) Wait() (Usage, error) {
 	<-p.exited
 	state := p.cmd.ProcessState
 	return Usage{
-		CPUSeconds: (state.UserTime() + state.SystemTime()).Seconds(),
-		PeakRSSMiB: mebibytes(p.peak.Load()),
+		CPUSeconds:  (state.UserTime() + state.SystemTime()).Seconds(),
+		PeakRSSMiB:  mebibytes(p.peak.Load()),
+		PeakDiskMiB: mebibytes(p.peakDisk.Load()),
 	}, p.err
 }
 

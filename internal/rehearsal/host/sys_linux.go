@@ -25,6 +25,19 @@ func peakMemory(pid int) int64 {
 	return kibibytes << 10
 }
 
+// deletedFiles adds up the disk blocks of the files that a process holds open and that have no name.
+func deletedFiles(pid int) (size int64) {
+	dir := fmt.Sprintf("/proc/%d/fd/", pid)
+	open, _ := os.ReadDir(dir) // One that has ended has none.
+	for _, fd := range open {
+		var stat unix.Stat_t
+		if unix.Stat(dir+fd.Name(), &stat) == nil && stat.Mode&unix.S_IFMT == unix.S_IFREG && stat.Nlink == 0 {
+			size += stat.Blocks * 512
+		}
+	}
+	return size
+}
+
 // liveCPU reads the clock that counts a process's CPU time, which is 0 once it has ended.
 func liveCPU(pid int) time.Duration {
 	const schedulerClock = 2 // as in clock_getcpuclockid(3)

@@ -29,3 +29,5 @@ func Reserve() (int, io.Closer, error) {
 	}
 	return l.Addr().(*net.TCPAddr).Port, io.NopCloser(nil), l.Close()
 }
+
+func deletedFiles(int) int64 { return 0 }

@@ -22,8 +22,11 @@ type Report struct {
 	Saved          int    `json:"saved"`
 	Counted        int    `json:"counted"`
 	WithoutReceipt int    `json:"without_receipt"`
+	TooLate        int    `json:"too_late,omitempty"`
 
-	Wait            Percentiles `json:"wait_ms"`
+	Wait Percentiles `json:"wait_ms"`
+	// NewDeviceWait is the wait of those voters alone who first loaded the page.
+	NewDeviceWait   Percentiles `json:"new_device_wait_ms"`
 	Segments        []Segment   `json:"segments"`
 	CloseToVerified float64     `json:"close_to_verified_s"`
 	Faults          []Fault     `json:"faults"`
@@ -87,6 +90,9 @@ func (r *Report) Write(path string) error {
 func (r *Report) Summarise(w io.Writer) {
 	fmt.Fprintf(w, "%d voters: %d saved, %d counted, %d without a receipt\n", r.Voters, r.Saved, r.Counted, r.WithoutReceipt)
 	fmt.Fprintf(w, "wait: p50 %.0f ms, p99 %.0f ms, max %.0f ms\n", r.Wait.P50, r.Wait.P99, r.Wait.Max)
+	if wait := r.NewDeviceWait; wait.Max > 0 {
+		fmt.Fprintf(w, "wait of new devices: p50 %.0f ms, p99 %.0f ms, max %.0f ms\n", wait.P50, wait.P99, wait.Max)
+	}
 	if r.CloseToVerified > 0 {
 		fmt.Fprintf(w, "close to verified: %.2f s\n", r.CloseToVerified)
 	}

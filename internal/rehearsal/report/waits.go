@@ -21,7 +21,7 @@ type Percentiles struct {
 }
 
 // Waits gathers the timing of every voter, in 16 bytes each.
-type Waits struct{ voters timings }
+type Waits struct{ voters, newDevices timings }
 
 type timing struct {
 	at         history.Millis
@@ -33,13 +33,16 @@ type timings []timing
 // Add takes one voter.
 func (w *Waits) Add(v *history.Voter) {
 	w.voters = append(w.voters, timing{v.At, float32(v.Late), float32(v.Wait)})
+	if v.Loaded > 0 {
+		w.newDevices = append(w.newDevices, w.voters[len(w.voters)-1])
+	}
 }
 
 // Fill sets every figure of r that is about waits. r.Faults must be filled already.
 func (w *Waits) Fill(r *Report, segments []workload.Segment) {
 	all := w.voters
 	slices.SortFunc(all, func(a, b timing) int { return cmp.Compare(a.at, b.at) })
-	r.Wait, r.Late = all.waits(), all.lateness()
+	r.Wait, r.Late, r.NewDeviceWait = all.waits(), all.lateness(), w.newDevices.waits()
 
 	var end time.Duration
 	r.Segments, r.Timeline = []Segment{}, []Second{}

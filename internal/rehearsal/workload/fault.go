@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"hustings/internal/protocol/election"
@@ -22,9 +23,14 @@ const (
 	Wipe     Action = "wipe"     // killed, and restarted with an empty data folder
 	Rollback Action = "rollback" // killed, and restarted with an older data folder
 	Cheat    Action = "cheat"    // a mixer publishes one wrong shuffle or decryption
+	Destroy  Action = "destroy"  // killed, and never seen again
+	Flood    Action = "flood"    // tied up by stalled requests and slow readers
 )
 
-var actions = []Action{Kill, Pause, Isolate, Wipe, Rollback, Cheat}
+// maxDestroyed is the most nodes of one role that a workload may destroy.
+const maxDestroyed = 2
+
+var actions = []Action{Kill, Pause, Isolate, Wipe, Rollback, Cheat, Destroy, Flood}
 
 // Leader names whichever replica leads when the fault fires.
 const Leader = "board:leader"
@@ -92,17 +98,24 @@ func (w *Workload) Offset(f Fault) time.Duration {
 	return seconds(amount)
 }
 
-// LeadIn is how long before the first segment the earliest fault fires.
-func (w *Workload) LeadIn() time.Duration {
-	var lead time.Duration
+// FirstFault is the time of the earliest fault that is timed from the end of the last
+// segment. Without such a fault, it is that end.
+func (w *Workload) FirstFault() time.Duration {
+	first := w.Duration()
 	for _, f := range w.Faults {
-		lead = max(lead, -w.Offset(f))
+		if f.Anchor() == BeforeEnd {
+			first = min(first, w.Offset(f))
+		}
 	}
-	return lead
+	return first
 }
 
+// LeadIn is how long before the first segment the earliest fault fires.
+func (w *Workload) LeadIn() time.Duration { return max(0, -w.FirstFault()) }
+
 // LongestLull is a bound on how long the workload itself can keep the log from
-// growing: while nobody arrives, while faults last, and while one is awaited.
+// growing: while nobody arrives, while faults last, while one is awaited, and in the
+// grace periods before the last call and the close.
 func (w *Workload) LongestLull() time.Duration {
 	latest, lengths := w.Duration(), time.Duration(0)
 	for _, f := range w.Faults {
@@ -110,7 +123,7 @@ func (w *Workload) LongestLull() time.Duration {
 			latest = max(latest, w.Offset(f))
 		}
 	}
-	return w.LeadIn() + latest + lengths
+	return w.LeadIn() + latest + lengths + 2*w.Grace()
 }
 
 // Length is the time until the restart, resume or reconnection.
@@ -143,6 +156,8 @@ func (f Fault) validate() error {
 		return fmt.Errorf("node: %.40q is not board:leader, board:N, issuer:N, intake:N or mixer:N", f.Node)
 	case f.Do == Cheat && node.Role != election.Mixer:
 		return fmt.Errorf("do: only a mixer can cheat, and %s is none", f.Node)
+	case (f.Do == Destroy || f.Do == Flood) && node.Role == election.Mixer:
+		return fmt.Errorf("do: %s is for replicas, issuers and intake nodes, and %s is none", f.Do, f.Node)
 	case anchor.IsStage() && node.Role != election.Mixer:
 		return fmt.Errorf("at: only a mixer reaches %s, and %s is none", f.At, f.Node)
 	case f.AgeSeconds != nil && f.Do != Rollback:
@@ -172,12 +187,31 @@ func (c Counts) Nodes() []election.Party {
 	return nodes
 }
 
-// Fits checks that every fault names a node of the cluster.
+// role returns the role of the fault's node.
+func (f Fault) role() election.Role {
+	role, _, _ := strings.Cut(f.Node, ":")
+	return election.Role(role)
+}
+
+// Fits checks that every fault names a node of the cluster, and that enough nodes outlive the faults.
 func (w *Workload) Fits(c Counts) error {
+	destroyed, seen := Counts{}, map[string]bool{}
 	for i, f := range w.Faults {
 		if !slices.ContainsFunc(c.Nodes(), f.MayHit) {
 			node, _ := election.ParseParty(f.Node)
 			return fmt.Errorf("faults[%d].node: there is no %s: they run from 1 to %d", i, f.Node, c[node.Role])
+		}
+		if f.Do != Destroy || seen[f.Node] {
+			continue
+		}
+		role := f.role()
+		needed := election.Majority(c[role])
+		if role == election.Intake {
+			needed = 1
+		}
+		seen[f.Node] = f.Node != Leader // Each leader is another replica.
+		if destroyed[role]++; destroyed[role] > min(maxDestroyed, c[role]-needed) {
+			return fmt.Errorf("faults[%d].do: at most %d of the %d %s nodes can be destroyed", i, destroyed[role]-1, c[role], role)
 		}
 	}
 	return nil

@@ -3,7 +3,7 @@ package workload
 import (
 	"fmt"
 	"math/rand/v2"
-	"strings"
+	"slices"
 
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
@@ -43,6 +43,25 @@ func Random(seed Seed) *Workload {
 		}
 		w.Faults = append(w.Faults, f)
 	}
+	if r.IntN(3) == 0 {
+		role := pick(r, election.Board, election.Issuer, election.Intake)
+		w.Faults = append(w.Faults, Fault{At: timeDuring(r, w), Do: Flood, Node: nodeOf(r, role), ForSeconds: float64(1 + r.IntN(8))})
+	}
+	for _, role := range []election.Role{election.Board, election.Issuer, election.Intake} {
+		if r.IntN(4) == 0 {
+			w.Faults = slices.Insert(w.Faults, 0, Fault{At: timeDuring(r, w), Do: Destroy, Node: nodeOf(r, role)})
+		}
+	}
+	if r.IntN(3) == 0 {
+		w.GraceSeconds = new(float64(minGraceSeconds))
+		// Every node of one role is out across the closing time, and for longer than the grace period.
+		if role := pick(r, election.Board, election.Issuer, election.Intake, ""); role != "" {
+			at, length := fmt.Sprintf("close-%.1fs", 2+4*r.Float64()), float64(8+r.IntN(12))
+			for _, node := range (Counts{role: Standard[role]}).Nodes() {
+				w.Faults = append(w.Faults, Fault{At: at, Do: Kill, Node: node.String(), ForSeconds: length})
+			}
+		}
+	}
 	spareDisks(w.Faults)
 	return w
 }
@@ -52,7 +71,7 @@ func Random(seed Seed) *Workload {
 func spareDisks(faults []Fault) {
 	lost := 0
 	for i, f := range faults {
-		if (f.Do == Wipe || f.Do == Rollback) && strings.HasPrefix(f.Node, string(election.Board)) {
+		if (f.Do == Wipe || f.Do == Rollback || f.Do == Destroy) && f.role() == election.Board {
 			if lost++; lost > 2 {
 				faults[i].Do, faults[i].AgeSeconds = Kill, nil
 			}

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/big"
 	"slices"
 	"strconv"
@@ -22,10 +23,11 @@ import (
 
 // Limits on a workload file.
 const (
-	maxFileSize = 4 << 20
-	maxMembers  = 500_000_000
-	maxSeconds  = 30 * 24 * 3600
-	maxRepeats  = 100_000_000
+	maxFileSize     = 4 << 20
+	maxMembers      = 500_000_000
+	maxSeconds      = 30 * 24 * 3600
+	maxRepeats      = 100_000_000
+	minGraceSeconds = 10
 	// maxProblems is the most items of one list that an error names.
 	maxProblems = 20
 )
@@ -41,7 +43,25 @@ type Workload struct {
 	IntakeZipf float64   `json:"intake_zipf"`
 	Behaviour  Behaviour `json:"behaviour"`
 	Faults     []Fault   `json:"faults"`
+	// GraceSeconds, if it is given, makes the poll close by the clock.
+	GraceSeconds *float64 `json:"grace_seconds,omitempty"`
 }
+
+// ByClock reports whether the poll's closing time is the end of the last segment.
+// Otherwise the officer stops the poll once the last voter has finished.
+func (w *Workload) ByClock() bool { return w.GraceSeconds != nil }
+
+// Grace is the poll's grace period, rounded up to whole seconds.
+func (w *Workload) Grace() time.Duration {
+	if !w.ByClock() {
+		return time.Second
+	}
+	return seconds(math.Ceil(*w.GraceSeconds))
+}
+
+// InTime returns the last moment at which a voter who arrives is owed a receipt in a
+// poll that closes by the clock.
+func (w *Workload) InTime() time.Duration { return w.Duration() - 2*time.Second }
 
 // Seed is any whole number that fits 64 bits, signed or not.
 type Seed uint64
@@ -171,6 +191,9 @@ func (w *Workload) Validate() error {
 		w.validateContests(),
 		w.validateArrivals(),
 		w.Behaviour.validate(),
+	}
+	if w.ByClock() {
+		problems = append(problems, inRange("grace_seconds", *w.GraceSeconds, minGraceSeconds, maxSeconds))
 	}
 	for i, f := range w.Faults {
 		if err := f.validate(); err != nil {

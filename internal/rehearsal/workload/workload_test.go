@@ -50,6 +50,9 @@ func TestRefusalsNameTheField(t *testing.T) {
 		{`close-112s`, `proof:1%`, "faults[0].at"},
 		{`"kill"`, `"cheat"`, "faults[0].do"},
 		{`"kill"`, `"burn"`, "faults[0].do"},
+		{`"cheat"`, `"destroy"`, "faults[1].do"},
+		{`"cheat"`, `"flood"`, "faults[1].do"},
+		{`"seed": 7`, `"grace_seconds": 9`, "grace_seconds"},
 		{`mixer:3`, `officer:1`, "faults[1].node"},
 		{`"for_seconds": 5`, `"for_seconds": -5`, "faults[0].for_seconds"},
 		{`"for_seconds": 5`, `"age_seconds": 5`, "faults[0].age_seconds"},
@@ -64,6 +67,13 @@ func TestRefusalsNameTheField(t *testing.T) {
 	w.Faults[1].Node = "mixer:8"
 	if err := w.Fits(Standard); err == nil || !strings.Contains(err.Error(), "faults[1].node") {
 		t.Errorf("an eighth mixer: got %v", err)
+	}
+	w.Faults = nil
+	for _, node := range []string{"board:1", "board:1", "issuer:1", Leader, Leader} {
+		w.Faults = append(w.Faults, Fault{At: "voting+1s", Do: Destroy, Node: node})
+	}
+	if err := w.Fits(Standard); err == nil || !strings.Contains(err.Error(), "faults[4].do: at most 2 of the 5") {
+		t.Errorf("a third replica destroyed: got %v", err)
 	}
 }
 

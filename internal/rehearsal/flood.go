@@ -1,0 +1,67 @@
+package rehearsal
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/rehearsal/flood"
+	"hustings/internal/rehearsal/host"
+	"hustings/internal/rehearsal/workload"
+)
+
+// FloodCommand is the subcommand of "hustings rehearse" that calls Plan.Flood. Each
+// flood is a process of its own, since one process may not open enough files for all.
+const FloodCommand = "flood"
+
+// floods reports whether this machine sends the flood of fault i. A flood comes from
+// where the downloads do, so that it takes none of the node's own processor.
+func (p *player) floods(i int) bool {
+	hosts := p.Machines.downloaders()
+	return hosts[i%len(hosts)] == p.Host
+}
+
+// startFlood starts the flood of fault i, which ends by itself or with ctx.
+func (p *player) startFlood(ctx context.Context, i int, who election.Party) error {
+	path := filepath.Join(p.Dir, floodLog)
+	log, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd := exec.Command(p.Program, "rehearse", FloodCommand, p.dir, strconv.Itoa(p.faultNumbers[i]), who.String())
+	cmd.Stdout, cmd.Stderr = log, log
+	process, err := host.Start(cmd, "")
+	if err != nil {
+		return err
+	}
+	p.flooding.Go(func() {
+		defer context.AfterFunc(ctx, process.Stop)()
+		if _, err := process.Wait(); err != nil && ctx.Err() == nil {
+			p.problem(fmt.Errorf("the flood of %s failed: %s", who, host.LastWords(path)))
+		}
+	})
+	return nil
+}
+
+// Flood sends the flood that a fault of the plan's workload describes, to one of the
+// plan's own nodes. It returns how many requests it sent.
+func (p *Plan) Flood(ctx context.Context, fault int, who election.Party) (sent flood.Size, err error) {
+	faults := p.workload.Faults
+	if fault < 0 || fault >= len(faults) || faults[fault].Do != workload.Flood || !faults[fault].MayHit(who) ||
+		!slices.Contains(p.Machines.counts().Nodes(), who) {
+		return sent, fmt.Errorf("fault %d of the plan is no flood of %s", fault, who)
+	}
+	target := flood.Target{URL: p.network.Nodes[who].Public, Role: who.Role}
+	if p.servesTLS(who) {
+		if target.TLS, err = trustCertificate(p.path(certificateFile)); err != nil {
+			return sent, err
+		}
+	}
+	return flood.Run(ctx, target, flood.Full, faults[fault].Length())
+}
