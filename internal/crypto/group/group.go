@@ -8,9 +8,9 @@
 // vector over cores. An operation takes constant time in its scalars unless its
 // name ends in VarTime. Vectors of unequal length are a bug, and panic.
 //
-// Ristretto255 runs on package avx512 where it can, and on package portable
-// elsewhere. Both keep points affine, so a call that computes points pays for one
-// inversion: pass whole vectors, not one element at a time.
+// Ristretto255 runs on package lanes where the processor has AVX-512 or AVX2, and on
+// package portable elsewhere. Both keep points affine, so a call that computes points
+// pays for one inversion: pass whole vectors, not one element at a time.
 package group
 
 const (

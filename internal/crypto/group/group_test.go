@@ -9,15 +9,13 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
-
-	"hustings/internal/crypto/group/portable"
 )
 
 // curves are the implementations of ristretto255 that can run here.
 func curves() map[string]Group {
-	groups := map[string]Group{"portable": newRistretto(portable.Arithmetic{})}
-	if Arithmetic() == "simd" {
-		groups["simd"] = Ristretto255()
+	groups := map[string]Group{}
+	for _, p := range paths() {
+		groups[p.name] = newRistretto(p.arithmetic)
 	}
 	return groups
 }

@@ -10,20 +10,27 @@ import (
 // this build and this processor allow. A decoded element takes 64 bytes.
 func Ristretto255() Group { return fastest() }
 
-// Arithmetic names the code behind Ristretto255: "simd" or "portable".
+// Path names the code behind Ristretto255: "avx512", "avx2" or "portable".
+func Path() string { return paths()[0].name }
+
+// Arithmetic names the kind of that code: "simd" or "portable".
 func Arithmetic() string {
-	if tunedArithmetic() != nil {
+	if len(paths()) > 1 {
 		return "simd"
 	}
 	return "portable"
 }
 
-var fastest = sync.OnceValue(func() Group {
-	if a := tunedArithmetic(); a != nil {
-		return newRistretto(a)
-	}
-	return newRistretto(portable.Arithmetic{})
-})
+var fastest = sync.OnceValue(func() Group { return newRistretto(paths()[0].arithmetic) })
+
+// A path is one of the arithmetics that the program can choose from.
+type path struct {
+	name       string
+	arithmetic arithmetic
+}
+
+// paths returns those that can run here, the fastest first.
+var paths = sync.OnceValue(func() []path { return append(tunedPaths(), path{"portable", portable.Arithmetic{}}) })
 
 // arithmetic is an implementation of ristretto255. portable.Arithmetic documents the methods.
 type arithmetic interface {

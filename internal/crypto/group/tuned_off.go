@@ -2,5 +2,5 @@
 
 package group
 
-// tunedArithmetic returns nil: this build has no SIMD intrinsics.
-func tunedArithmetic() arithmetic { return nil }
+// tunedPaths returns nil: this build has no SIMD intrinsics.
+func tunedPaths() []path { return nil }

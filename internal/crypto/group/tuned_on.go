@@ -2,12 +2,18 @@
 
 package group
 
-import "hustings/internal/crypto/group/avx512"
+import (
+	"hustings/internal/crypto/group/avx2"
+	"hustings/internal/crypto/group/avx512"
+)
 
-// tunedArithmetic returns the SIMD arithmetic, or nil if the processor cannot run it.
-func tunedArithmetic() arithmetic {
-	if !avx512.Supported() {
-		return nil
+// tunedPaths returns the SIMD arithmetics that this processor can run, the fastest first.
+func tunedPaths() (supported []path) {
+	if avx512.Supported() {
+		supported = append(supported, path{"avx512", avx512.New()})
 	}
-	return avx512.Arithmetic{}
+	if avx2.Supported() {
+		supported = append(supported, path{"avx2", avx2.New()})
+	}
+	return supported
 }

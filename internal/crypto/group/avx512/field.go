@@ -2,10 +2,26 @@
 
 package avx512
 
-import "simd/archsimd"
+import (
+	"simd/archsimd"
+
+	"hustings/internal/crypto/group/lanes"
+)
+
+// Supported reports whether this processor can run the arithmetic.
+func Supported() bool { return archsimd.X86.AVX512() }
+
+// New returns ristretto255 on this package's field.
+func New() *lanes.Arithmetic[element] { return lanes.New(newField) }
+
+// field is a lanes.Field, whose comments say what each method does.
+type field struct{}
+
+func newField() lanes.Field[element] { return new(field) }
+
+func (*field) Finish() { archsimd.ClearAVXUpperBits() }
 
 const (
-	lanes    = 8
 	limbBits = 51
 	limbMask = 1<<limbBits - 1
 )
@@ -13,18 +29,13 @@ const (
 type vec = archsimd.Int64x8
 
 // element is eight independent integers modulo p = 2²⁵⁵ − 19. Vector i holds
-// limb i of each. The receiver of a method may be one of its arguments.
+// limb i of each.
 type element [5]vec
-
-// laneSet has bit i set for lane i.
-type laneSet = uint8
-
-const allLanes laneSet = 1<<lanes - 1
 
 func splat(x int64) vec { return archsimd.BroadcastInt64x8(x) }
 
 // The compiler keeps to source order, except that it moves inlined calls last,
-// which makes it spill registers. So mul and square call intrinsics only: they
+// which makes it spill registers. So Mul and Square call intrinsics only: they
 // repeat their last lines, and load their constants instead of broadcasting them.
 var (
 	nineteens       = repeat[int64](19)
@@ -34,9 +45,9 @@ var (
 	scaledNineteens = repeat(19 * 0x1p-51)
 )
 
-func repeat[T any](x T) [lanes]T { return [lanes]T{x, x, x, x, x, x, x, x} }
+func repeat[T any](x T) [lanes.Count]T { return [lanes.Count]T{x, x, x, x, x, x, x, x} }
 
-// mul sets v = a·b. The sizes of a and b must multiply to at most 16.
+// Mul sets v = a·b. The sizes of a and b must multiply to at most 16.
 //
 // The intrinsics have no high half of a 64-bit product. So each column S, a sum
 // of five products, is computed twice: exactly modulo 2⁶⁴ in integers, and
@@ -53,7 +64,7 @@ func repeat[T any](x T) [lanes]T { return [lanes]T{x, x, x, x, x, x, x, x} }
 // Limb k is tₖ = rₖ + qₖ₋₁, and t₀ = r₀ + 19·q₄ has the largest bound:
 // (8.01·77 + 4.04·95)·16.01·2⁴⁹ + 2⁵¹ < 16,030·2⁴⁹ < 2⁶³. Carrying each tₖ once
 // moves at most 2¹², or 19·2¹² < 2¹⁷ into limb 0, so the result has size 1.
-func (v *element) mul(a, b *element) {
+func (*field) Mul(v, a, b *element) {
 	i19 := archsimd.LoadInt64x8Array(&nineteens)
 	a0, a1, a2, a3, a4 := a[0], a[1], a[2], a[3], a[4]
 	b0, b1, b2, b3, b4 := b[0], b[1], b[2], b[3], b[4]
@@ -84,9 +95,9 @@ func (v *element) mul(a, b *element) {
 	v[3], v[4] = t3.And(mask).Add(t2.ShiftAllRight(limbBits)), t4.And(mask).Add(t3.ShiftAllRight(limbBits))
 }
 
-// square sets v = a², for a of size at most 4. It is mul with equal terms
+// Square sets v = a², for a of size at most 4. It is Mul with equal terms
 // merged, so the same proof holds.
-func (v *element) square(a *element) {
+func (*field) Square(v, a *element) {
 	i19 := archsimd.LoadInt64x8Array(&nineteens)
 	a0, a1, a2, a3, a4 := a[0], a[1], a[2], a[3], a[4]
 	scale, f19 := archsimd.LoadFloat64x8Array(&scales), archsimd.LoadFloat64x8Array(&scaledNineteens)
@@ -118,21 +129,20 @@ func (v *element) square(a *element) {
 
 func carry(t, below, mask vec) vec { return t.And(mask).Add(below.ShiftAllRight(limbBits)) }
 
-// set sets v = a. An assignment would copy 16 bytes at a time.
-func (v *element) set(a *element) {
+// Set avoids an assignment, which would copy 16 bytes at a time.
+func (*field) Set(v, a *element) {
 	v[0], v[1], v[2], v[3], v[4] = a[0], a[1], a[2], a[3], a[4]
 }
 
-func (v *element) add(a, b *element) {
+func (*field) Add(v, a, b *element) {
 	v[0], v[1], v[2], v[3], v[4] = a[0].Add(b[0]), a[1].Add(b[1]), a[2].Add(b[2]), a[3].Add(b[3]), a[4].Add(b[4])
 }
 
-func (v *element) sub(a, b *element) {
+func (*field) Sub(v, a, b *element) {
 	v[0], v[1], v[2], v[3], v[4] = a[0].Sub(b[0]), a[1].Sub(b[1]), a[2].Sub(b[2]), a[3].Sub(b[3]), a[4].Sub(b[4])
 }
 
-// addSub sets sum = a + b and diff = a − b.
-func addSub(sum, diff, a, b *element) {
+func (*field) AddSub(sum, diff, a, b *element) {
 	sum[0], diff[0] = a[0].Add(b[0]), a[0].Sub(b[0])
 	sum[1], diff[1] = a[1].Add(b[1]), a[1].Sub(b[1])
 	sum[2], diff[2] = a[2].Add(b[2]), a[2].Sub(b[2])
@@ -140,15 +150,13 @@ func addSub(sum, diff, a, b *element) {
 	sum[4], diff[4] = a[4].Add(b[4]), a[4].Sub(b[4])
 }
 
-// choose sets v to a in the given lanes, and to b in the others.
-func (v *element) choose(in laneSet, a, b *element) {
+func (*field) Choose(v *element, in lanes.Set, a, b *element) {
 	m := archsimd.Mask64x8FromBits(in)
 	v[0], v[1], v[2] = a[0].IfElse(m, b[0]), a[1].IfElse(m, b[1]), a[2].IfElse(m, b[2])
 	v[3], v[4] = a[3].IfElse(m, b[3]), a[4].IfElse(m, b[4])
 }
 
-// swap exchanges a and b in the given lanes.
-func swap(in laneSet, a, b *element) {
+func (*field) Swap(in lanes.Set, a, b *element) {
 	m := archsimd.Mask64x8FromBits(in)
 	a[0], b[0] = b[0].IfElse(m, a[0]), a[0].IfElse(m, b[0])
 	a[1], b[1] = b[1].IfElse(m, a[1]), a[1].IfElse(m, b[1])
@@ -157,8 +165,7 @@ func swap(in laneSet, a, b *element) {
 	a[4], b[4] = b[4].IfElse(m, a[4]), a[4].IfElse(m, b[4])
 }
 
-// negate sets v to −a in the given lanes, and to a in the others.
-func (v *element) negate(in laneSet, a *element) {
+func (*field) Negate(v *element, in lanes.Set, a *element) {
 	m := archsimd.Mask64x8FromBits(in)
 	v[0], v[1], v[2] = a[0].Neg().IfElse(m, a[0]), a[1].Neg().IfElse(m, a[1]), a[2].Neg().IfElse(m, a[2])
 	v[3], v[4] = a[3].Neg().IfElse(m, a[3]), a[4].Neg().IfElse(m, a[4])
@@ -184,17 +191,12 @@ func (v *element) canonical() (l0, l1, l2, l3, l4 vec) {
 	return l0.And(mask), l1.And(mask), l2.And(mask), l3.And(mask), l4.And(mask)
 }
 
-// isZero returns the lanes in which v is 0.
-func (v *element) isZero() laneSet {
+func (*field) IsZero(v *element) lanes.Set {
 	l0, l1, l2, l3, l4 := v.canonical()
 	return l0.Or(l1).Or(l2).Or(l3).Or(l4).Equal(vec{}).ToBits()
 }
 
-// isNegative returns the lanes in which the least residue of v is odd.
-func (v *element) isNegative() laneSet {
+func (*field) IsNegative(v *element) lanes.Set {
 	l0, _, _, _, _ := v.canonical() //nolint:dogsled // only the low limb matters
 	return l0.ShiftAllLeft(63).Less(vec{}).ToBits()
 }
-
-// absolute sets v to whichever of a and −a is not negative.
-func (v *element) absolute(a *element) { v.negate(a.isNegative(), a) }

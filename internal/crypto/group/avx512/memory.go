@@ -5,35 +5,16 @@ package avx512
 import (
 	"simd/archsimd"
 
+	"hustings/internal/crypto/group/lanes"
 	"hustings/internal/crypto/group/portable"
 )
 
 // Memory holds one value after another, and a vector holds one word of eight
 // values. This file transposes between the two, 32 bytes of each value at a time.
 
-// rows names the 32 bytes of each lane. When fewer than eight values remain, the
-// spare lanes name the last one again.
-type rows [lanes]*[32]byte
-
-// setBytes points r at the start of each stride of b.
-func (r *rows) setBytes(b []byte, stride int) *rows {
-	last := (len(b) - 1) / stride
-	for i := range r {
-		r[i] = (*[32]byte)(b[min(i, last)*stride:])
-	}
-	return r
-}
-
-func setPointRows(x, y *rows, p []portable.Point) {
-	for i := range lanes {
-		q := &p[min(i, len(p)-1)]
-		x[i], y[i] = &q.X, &q.Y
-	}
-}
-
 var (
-	evenPairs = [lanes]uint64{0, 1, 8, 9, 4, 5, 12, 13}
-	oddPairs  = [lanes]uint64{2, 3, 10, 11, 6, 7, 14, 15}
+	evenPairs = [lanes.Count]uint64{0, 1, 8, 9, 4, 5, 12, 13}
+	oddPairs  = [lanes.Count]uint64{2, 3, 10, 11, 6, 7, 14, 15}
 )
 
 // transpose transposes the 4×4 words in the low halves of its arguments, and those in the high halves.
@@ -51,12 +32,11 @@ func loadPair(low, high *[32]byte) vec {
 
 func bytesOf(v vec) archsimd.Uint8x64 { return v.ToBits().ReshapeToUint8s() }
 
-func (r *rows) load() (w0, w1, w2, w3 vec) {
+func loadRows(r *lanes.Rows) (w0, w1, w2, w3 vec) {
 	return transpose(loadPair(r[0], r[4]), loadPair(r[1], r[5]), loadPair(r[2], r[6]), loadPair(r[3], r[7]))
 }
 
-// store writes the lanes from the last to the first, so spare lanes are overwritten.
-func (r *rows) store(w0, w1, w2, w3 vec) {
+func storeRows(r *lanes.Rows, w0, w1, w2, w3 vec) {
 	w0, w1, w2, w3 = transpose(w0, w1, w2, w3)
 	storeHighs(r[4], r[5], r[6], r[7], w0, w1, w2, w3)
 	storeLows(r[0], r[1], r[2], r[3], w0, w1, w2, w3)
@@ -96,20 +76,29 @@ func (v *element) words() (w0, w1, w2, w3 vec) {
 // shiftRight shifts in zeros, where ShiftAllRight would copy the sign.
 func shiftRight(v vec, n uint64) vec { return v.ToBits().ShiftAllRight(n).BitsToInt64() }
 
-// loadAffine reads the first eight of src.
-func loadAffine(x, y *element, src []portable.Point) {
-	var xRows, yRows rows
-	setPointRows(&xRows, &yRows, src)
-	x.setWords(xRows.load())
-	y.setWords(yRows.load())
+func (*field) Load(v *element, src []byte, stride int) {
+	v.setWords(loadRows(new(lanes.Rows).SetBytes(src, stride)))
+}
+
+func (*field) Store(dst []byte, v *element) {
+	r := new(lanes.Rows).SetBytes(dst, 32)
+	w0, w1, w2, w3 := v.words()
+	storeRows(r, w0, w1, w2, w3)
+}
+
+func (*field) LoadPoints(x, y *element, src []portable.Point) {
+	var xRows, yRows lanes.Rows
+	lanes.SetPointRows(&xRows, &yRows, src)
+	x.setWords(loadRows(&xRows))
+	y.setWords(loadRows(&yRows))
 	y[0] = y[0].Xor(splat(1))
 }
 
-// storeAffine writes the first eight of dst.
-func storeAffine(dst []portable.Point, x, y *element) {
-	var xRows, yRows rows
-	setPointRows(&xRows, &yRows, dst)
-	xRows.store(x.words())
-	w0, w1, w2, w3 := y.words()
-	yRows.store(w0.Xor(splat(1)), w1, w2, w3)
+func (*field) StorePoints(dst []portable.Point, x, y *element) {
+	var xRows, yRows lanes.Rows
+	lanes.SetPointRows(&xRows, &yRows, dst)
+	w0, w1, w2, w3 := x.words()
+	storeRows(&xRows, w0, w1, w2, w3)
+	w0, w1, w2, w3 = y.words()
+	storeRows(&yRows, w0.Xor(splat(1)), w1, w2, w3)
 }

@@ -1,0 +1,66 @@
+package lanes
+
+import (
+	"hustings/internal/crypto/group/portable"
+	"hustings/internal/crypto/group/scalar"
+)
+
+const (
+	// strausWidth is the digit width for a variable base.
+	strausWidth = 4
+	// strausVectors is the most vectors of terms that share their doublings.
+	strausVectors = 16
+)
+
+// multiples holds the addends of 1 to 8 times each of eight points.
+type multiples[E any] struct {
+	sum, diff, t2d, z2 [ScanEntries]E
+}
+
+// Mul sets dst[i] = k·src[i] in constant time.
+func (m *Arithmetic[E]) Mul(dst []portable.Point, k *scalar.Scalar, src []portable.Point) {
+	w := m.acquire()
+	defer m.release(w)
+	everyLane := [Count]scalar.Scalar{*k, *k, *k, *k, *k, *k, *k, *k}
+	w.produce(dst, func(p *Point[E], i int) { w.straus(p, everyLane[:], src[i:], scalar.Bits) })
+}
+
+// straus sets lane l of sum to the sum of k[i]·p[i] over all i ≡ l mod 8. The
+// scalars have at most length bits, and its time depends on nothing else of theirs.
+func (w *workspace[E]) straus(sum *Point[E], k []scalar.Scalar, p []portable.Point, length int) {
+	tables := w.multiples[:vectors(len(k))]
+	for j := range tables {
+		w.fill(&tables[j], p[j*Count:])
+		w.scalars[j].load(k[j*Count:])
+	}
+	w.setIdentity(sum)
+	for i := scalar.Windows(length, strausWidth) - 1; i >= 0; i-- {
+		for j := range tables {
+			q, m, d := &w.addend, &tables[j], &w.digits[0]
+			w.Cut(d, &w.scalars[j], i, &sameWindow, strausWidth)
+			w.Scan(&q.z2, &m.z2, d, &w.two)
+			w.Scan(&q.t2d, &m.t2d, d, &w.zero)
+			w.Scan(&q.sum, &m.sum, d, &w.one)
+			w.Scan(&q.diff, &m.diff, d, &w.one)
+			w.negateAddend(q, d.Negative)
+			w.add(sum, q)
+		}
+		if i > 0 {
+			w.shift(sum, strausWidth)
+		}
+	}
+}
+
+func (w *workspace[E]) fill(m *multiples[E], src []portable.Point) {
+	p, q := &w.spare[0], &w.addend
+	w.load(p, src)
+	w.loadAddend(q, src)
+	for j := range m.sum {
+		if j > 0 {
+			w.addAffine(p, q)
+		}
+		w.Mul(&m.t2d[j], &p.T, &w.twoD)
+		w.AddSub(&m.sum[j], &m.diff[j], &p.Y, &p.X)
+		w.Add(&m.z2[j], &p.Z, &p.Z)
+	}
+}

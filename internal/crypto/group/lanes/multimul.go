@@ -1,0 +1,136 @@
+package lanes
+
+import (
+	"math"
+	"math/bits"
+
+	"hustings/internal/crypto/group/portable"
+	"hustings/internal/crypto/group/scalar"
+)
+
+// Pippenger's bucket method, arranged so that lanes never collide.
+//
+// There are eight sets of buckets, and at each step every lane adds to a different
+// set. A pass over the terms serves eight windows, one for each set: it loads eight
+// terms, one to a lane, and in eight steps turns the sets past the lanes. So a term is
+// read once for eight additions, nothing is stored for it, and equal scalars
+// cost no more than random ones. Windows left over take passes of four, two or
+// one, in which each window has several sets.
+
+// maxBucketWidth gives 660 kB of buckets. Wider ones leave the core's own cache, and are slower.
+const maxBucketWidth = 10
+
+// stagedTerms is how many terms are copied into the workspace at a time. The
+// intrinsics have no prefetch, and one copy waits for memory less than many loads.
+const stagedTerms = 256
+
+// MultiMulVarTime sets dst[0] to the sum of k[i]·p[i].
+func (m *Arithmetic[E]) MultiMulVarTime(dst []portable.Point, k []scalar.Scalar, p []portable.Point) {
+	w := m.acquire()
+	defer m.release(w)
+	w.produce(dst, func(sum *Point[E], _ int) {
+		length := scalar.MaxBitsVarTime(k)
+		if width := bucketWidth(vectors(len(k)), length); width > 0 {
+			w.pippenger(sum, k, p, length, width)
+		} else {
+			w.straus(sum, k, p, length)
+		}
+		w.sumLanes(sum)
+	})
+}
+
+// bucketWidth returns the cheapest digit width for n vectors of terms, or 0 if
+// Straus's method is cheaper. Costs are in eighths of an addition to a bucket.
+func bucketWidth(n, length int) int {
+	best, least := 0, math.MaxInt
+	if n <= strausVectors {
+		least = n * (9*scalar.Windows(length, strausWidth) + 64)
+	}
+	for width := 2; width <= maxBucketWidth; width++ {
+		windows := scalar.Windows(length, width)
+		passes := windows/Count + bits.OnesCount(uint(windows%Count))
+		if cost := 8*(n+1)*windows + passes*(3*n+18<<(width-1)); cost < least {
+			best, least = width, cost
+		}
+	}
+	return best
+}
+
+// pippenger leaves in the lanes of sum eight parts of the sum of k[i]·p[i].
+func (w *workspace[E]) pippenger(sum *Point[E], k []scalar.Scalar, p []portable.Point, length, width int) {
+	// Each set has a bucket for each magnitude of a digit. That of magnitude 0 is never summed.
+	largest := 1 << (width - 1)
+	w.setIdentity(sum)
+	for left := scalar.Windows(length, width); left > 0; {
+		served := min(Count, left&-left)
+		left -= served
+		w.buckets.Reset(largest + 1)
+		for i := 0; i < len(k); i += stagedTerms {
+			n := copy(w.nextScalars[:], k[i:])
+			copy(w.nextPoints[:], p[i:])
+			w.accumulate(w.nextScalars[:n], w.nextPoints[:n], left, served, width)
+		}
+		totals := w.reduce(largest)
+		firstSets := All / Set(1<<served-1) // the sets of the pass's lowest window
+		for i := served - 1; i >= 0; i-- {
+			w.shift(sum, width)
+			w.keep(&w.spare[0], firstSets<<i, totals)
+			w.addPoint(sum, &w.spare[0])
+		}
+	}
+}
+
+// accumulate adds each term to one bucket for each of the served windows, from first up.
+func (w *workspace[E]) accumulate(k []scalar.Scalar, p []portable.Point, first, served, width int) {
+	sums, q := &w.spare[0], &w.addend
+	for turn := range served {
+		for lane := range Count {
+			w.windows[turn][lane] = int64((lane ^ turn) & (served - 1))
+		}
+	}
+	for i := 0; i < len(k); i += Count {
+		w.scalars[0].load(k[i:])
+		for turn := range served {
+			w.Cut(&w.digits[turn], &w.scalars[0], first, &w.windows[turn], width)
+		}
+		w.loadAddend(q, p[i:])
+		var negated Set
+		for turn := range served {
+			d := &w.digits[turn]
+			if d.Zero == All {
+				continue
+			}
+			w.buckets.Gather(sums, &d.Magnitude, turn)
+			w.negateAddend(q, negated^d.Negative)
+			negated = d.Negative
+			w.addAffine(sums, q)
+			w.buckets.Scatter(sums)
+		}
+	}
+}
+
+// reduce returns, for each set, the sum of its buckets, each times its number.
+func (w *workspace[E]) reduce(largest int) *Point[E] {
+	next, running, total, numbers := &w.spare[0], &w.spare[1], &w.spare[2], &w.digits[0].Magnitude
+	w.setIdentity(running)
+	w.setIdentity(total)
+	for n := int64(largest); n > 0; n-- {
+		*numbers = [Count]int64{n, n, n, n, n, n, n, n}
+		w.buckets.Gather(next, numbers, 0)
+		w.addPoint(running, next)
+		w.addPoint(total, running)
+	}
+	return total
+}
+
+// sumLanes sets every lane of p to the sum of all its lanes. It moves points between lanes through the buckets.
+func (w *workspace[E]) sumLanes(p *Point[E]) {
+	q, first := &w.spare[0], new([Count]int64)
+	w.buckets.Reset(1)
+	for distance := 1; distance < Count; distance *= 2 {
+		w.buckets.Gather(q, first, 0)
+		w.buckets.Scatter(p)
+		w.buckets.Gather(q, first, distance)
+		w.addPoint(p, q)
+	}
+}

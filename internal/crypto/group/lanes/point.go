@@ -1,0 +1,149 @@
+package lanes
+
+import "hustings/internal/crypto/group/portable"
+
+// Point is eight points (X : Y : Z : T), with x = X/Z, y = Y/Z and xy = T/Z.
+// Every coordinate has size 1.
+type Point[E any] struct{ X, Y, Z, T E }
+
+// addend is eight points made ready for addition: Y+X, Y−X and 2Z, of size 2,
+// and 2dT. An affine addend has Z = 1, and leaves z2 unset.
+type addend[E any] struct{ sum, diff, t2d, z2 E }
+
+// keep sets p to q in the given lanes, and to the identity in the others.
+func (w *workspace[E]) keep(p *Point[E], in Set, q *Point[E]) {
+	w.Choose(&p.X, in, &q.X, &w.zero)
+	w.Choose(&p.Y, in, &q.Y, &w.one)
+	w.Choose(&p.Z, in, &q.Z, &w.one)
+	w.Choose(&p.T, in, &q.T, &w.zero)
+}
+
+func (w *workspace[E]) setIdentity(p *Point[E]) { w.keep(p, 0, p) }
+
+// load sets p to the first eight of src.
+func (w *workspace[E]) load(p *Point[E], src []portable.Point) {
+	w.LoadPoints(&p.X, &p.Y, src)
+	w.Set(&p.Z, &w.one)
+	w.Mul(&p.T, &p.X, &p.Y)
+}
+
+// loadAddend sets the affine addend q to the first eight of src.
+func (w *workspace[E]) loadAddend(q *addend[E], src []portable.Point) {
+	x, y := &w.e, &w.f
+	w.LoadPoints(x, y, src)
+	w.Mul(&q.t2d, x, y)
+	w.AddSub(&q.sum, &q.diff, y, x)
+	w.Mul(&q.t2d, &q.t2d, &w.twoD)
+}
+
+func (w *workspace[E]) setAddend(q *addend[E], p *Point[E]) {
+	w.Mul(&q.t2d, &p.T, &w.twoD)
+	w.AddSub(&q.sum, &q.diff, &p.Y, &p.X)
+	w.Add(&q.z2, &p.Z, &p.Z)
+}
+
+// negateAddend negates q in the given lanes.
+func (w *workspace[E]) negateAddend(q *addend[E], in Set) {
+	w.Swap(in, &q.sum, &q.diff)
+	w.Negate(&q.t2d, in, &q.t2d)
+}
+
+// addPoint adds q to p. It overwrites w.addend.
+func (w *workspace[E]) addPoint(p, q *Point[E]) {
+	w.setAddend(&w.addend, q)
+	w.add(p, &w.addend)
+}
+
+// add adds q to p.
+func (w *workspace[E]) add(p *Point[E], q *addend[E]) {
+	w.Mul(&w.g, &p.Z, &q.z2)
+	w.finishAddition(p, q)
+}
+
+// addAffine adds the affine addend q to p.
+func (w *workspace[E]) addAffine(p *Point[E], q *addend[E]) {
+	w.Add(&w.g, &p.Z, &p.Z)
+	w.finishAddition(p, q)
+}
+
+// finishAddition is the complete addition of Hisil, Wong, Carter and Dawson for
+// a = −1, given 2·Z₁·Z₂, of size at most 2, in w.g.
+func (w *workspace[E]) finishAddition(p *Point[E], q *addend[E]) {
+	e, f, g, h := &w.e, &w.f, &w.g, &w.h
+	w.AddSub(h, e, &p.Y, &p.X) // size 2
+	w.Mul(f, &p.T, &q.t2d)
+	w.Mul(h, h, &q.sum)
+	w.Mul(e, e, &q.diff)
+	w.AddSub(g, f, g, f) // size 3
+	w.Mul(&p.Z, f, g)
+	w.AddSub(h, e, h, e) // size 2
+	w.Mul(&p.Y, g, h)
+	w.Mul(&p.X, e, f)
+	w.Mul(&p.T, e, h)
+}
+
+// shift multiplies p by 2ⁿ, for n ≥ 1. A doubling does not read T, so only the last computes it.
+func (w *workspace[E]) shift(p *Point[E], n int) {
+	e, f, g, h := &w.e, &w.f, &w.g, &w.h
+	for range n {
+		w.Square(h, &p.Y)
+		w.Square(g, &p.X)
+		w.Add(e, &p.X, &p.Y) // size 2
+		w.Square(f, &p.Z)
+		w.Square(e, e)
+		w.AddSub(h, g, h, g) // size 2
+		w.Mul(&p.Y, g, h)
+		w.Add(f, f, f)
+		w.Sub(f, f, g) // size 4
+		w.Sub(e, e, h) // size 3
+		w.Mul(&p.X, e, f)
+		w.Mul(&p.Z, f, g)
+	}
+	w.Mul(&p.T, e, h)
+}
+
+// produce sets dst[i:i+8], for each multiple i of 8, to the points that compute
+// leaves in its first argument. It calls compute before it writes those points.
+// A batch shares one inversion; Z is never zero, as the formulas are complete.
+func (w *workspace[E]) produce(dst []portable.Point, compute func(p *Point[E], i int)) {
+	for start := 0; start < len(dst); start += batchVectors * Count {
+		batch := w.batch[:min(vectors(len(dst)-start), batchVectors)]
+		for j := range batch {
+			compute(&batch[j], start+j*Count)
+		}
+		// T is no longer needed: it keeps the product of the earlier Z.
+		product := &w.spare[0].Z
+		w.Set(product, &w.one)
+		for j := range batch {
+			w.Set(&batch[j].T, product)
+			w.Mul(product, product, &batch[j].Z)
+		}
+		w.invert(product)
+		for j := len(batch) - 1; j >= 0; j-- {
+			p := &batch[j]
+			w.Mul(&p.T, &p.T, product)
+			w.Mul(product, product, &p.Z)
+			w.Mul(&p.X, &p.X, &p.T)
+			w.Mul(&p.Y, &p.Y, &p.T)
+			w.StorePoints(dst[start+j*Count:], &p.X, &p.Y)
+		}
+	}
+}
+
+// Add sets dst[i] = a[i] + b[i], or a[i] − b[i] if subtract is set.
+func (m *Arithmetic[E]) Add(dst, a, b []portable.Point, subtract bool) {
+	if len(dst) < Count {
+		m.short.Add(dst, a, b, subtract)
+		return
+	}
+	w := m.acquire()
+	defer m.release(w)
+	w.produce(dst, func(p *Point[E], i int) {
+		w.load(p, a[i:])
+		w.loadAddend(&w.addend, b[i:])
+		if subtract {
+			w.negateAddend(&w.addend, All)
+		}
+		w.addAffine(p, &w.addend)
+	})
+}

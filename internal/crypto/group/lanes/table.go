@@ -1,0 +1,71 @@
+package lanes
+
+import (
+	"sync"
+
+	"hustings/internal/crypto/group/portable"
+	"hustings/internal/crypto/group/scalar"
+)
+
+const (
+	// tableWidth is the digit width for a fixed base. A table takes 165 kB.
+	tableWidth   = 6
+	tableWindows = scalar.Bits/tableWidth + 1
+)
+
+// tableWindow holds the affine addends of 1 to 32 times one power of the base,
+// one multiple to a lane, so that a permutation of registers looks them up.
+type tableWindow[E any] struct{ sum, diff, t2d [TableVectors]E }
+
+// table is built when it is first used.
+type table[E any] struct {
+	arithmetic *Arithmetic[E]
+	windows    func() *[tableWindows]tableWindow[E]
+}
+
+// NewTable prepares base for multiplications. One size of table suits any number.
+func (m *Arithmetic[E]) NewTable(base portable.Point, _ int) portable.Table {
+	return &table[E]{m, sync.OnceValue(func() *[tableWindows]tableWindow[E] { return m.newWindows(&base) })}
+}
+
+func (m *Arithmetic[E]) newWindows(base *portable.Point) *[tableWindows]tableWindow[E] {
+	points := portable.Multiples(base, tableWidth, m.Add)
+	w := m.acquire()
+	defer m.release(w)
+	windows := new([tableWindows]tableWindow[E])
+	for i := range windows {
+		for j := range TableVectors {
+			var eight [Count]portable.Point
+			for l := range eight {
+				eight[l] = points[(j*Count+l)*tableWindows+i]
+			}
+			w.loadAddend(&w.addend, eight[:])
+			w.Set(&windows[i].sum[j], &w.addend.sum)
+			w.Set(&windows[i].diff[j], &w.addend.diff)
+			w.Set(&windows[i].t2d[j], &w.addend.t2d)
+		}
+	}
+	return windows
+}
+
+func (t *table[E]) Mul(dst []portable.Point, k []scalar.Scalar) {
+	m, windows := t.arithmetic, t.windows()
+	w := m.acquire()
+	defer m.release(w)
+	w.produce(dst, func(p *Point[E], i int) {
+		w.scalars[0].load(k[i:])
+		w.setIdentity(p)
+		for j := range windows {
+			q, window, d := &w.addend, &windows[j], &w.digits[0]
+			w.Cut(d, &w.scalars[0], j, &sameWindow, tableWidth)
+			w.LookUp(&q.t2d, &window.t2d, d, &w.zero)
+			w.LookUp(&q.sum, &window.sum, d, &w.one)
+			w.LookUp(&q.diff, &window.diff, d, &w.one)
+			w.negateAddend(q, d.Negative)
+			w.addAffine(p, q)
+		}
+	})
+}
+
+// MulVarTime is Mul, which is too quick for a wider table to be worth its memory.
+func (t *table[E]) MulVarTime(dst []portable.Point, k []scalar.Scalar) { t.Mul(dst, k) }
