@@ -2,93 +2,236 @@ package node
 
 import (
 	"container/list"
+	"context"
 	"crypto/tls"
 	"net"
 	"net/http"
 	"sync"
-	"sync/atomic"
-
-	"hustings/internal/protocol/record"
+	"time"
 )
 
-// The most connections that strangers may hold to each listener, and the share
-// of the process's files that those may take. The rest is kept for the disk and
-// for other parties.
 const (
-	maxPublic, publicShare        = 1 << 16, 2.0 / 3
-	maxHandshakes, handshakeShare = 1 << 12, 1.0 / 16
+	// publicMemory is what the public's connections and requests may hold together.
+	// Each counts as about the memory that it takes in package http.
+	publicMemory     = 256 << 20
+	connectionMemory = 32 << 10
+	requestMemory    = 12 << 10
+	// handshakeMemory is the same for connections to the peer listener that have yet to prove a key.
+	handshakeMemory = 64 << 20
+
+	// These shares of the process's files may go to the public's connections, to
+	// handshakes, and to lingering sockets. The rest is for the disk and other parties.
+	publicFiles, handshakeFiles, lingerFiles = 5.0 / 8, 1.0 / 16, 1.0 / 8
+	// lingerTime is how long the socket of a stalled request stays open, unread, after
+	// its connection is dropped. A flood that saw it close would send the requests again at once.
+	lingerTime = 10 * time.Second
 )
 
-// maxRequests is the most requests in progress on a public listener, where one
-// connection may carry hundreds.
-const maxRequests = 1 << 15
+// occupancy bounds what strangers hold on a listener, and never refuses a newcomer.
+//
+// Connections and requests stand in one queue. A request joins it when it begins,
+// and a connection moves to the back whenever one of its requests does. While the
+// queue holds too much, the connection of its oldest member is dropped. So stalled
+// bodies, slow readers, long polls and idle connections make room for a voter,
+// whose request is over long before it gets to the front.
+type occupancy struct {
+	maxMemory, maxConnections int
+	// lingering has a place for each socket that lingers.
+	lingering chan struct{}
 
-// Bound answers busy while next has limit requests in progress.
-func Bound(limit int64, next http.Handler) http.Handler {
-	var running atomic.Int64
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		defer running.Add(-1)
-		if running.Add(1) > limit {
-			record.WriteProblem(w, record.Problemf(record.Busy, "this node has too many requests in progress"))
-			return
+	mu          sync.Mutex
+	queue       list.List // of *occupant, the oldest first
+	memory      int
+	connections map[net.Conn]*connection
+}
+
+// connection is one that the listener has accepted.
+type connection struct {
+	net.Conn
+	self occupant
+	// memory is that of the connection and its requests.
+	memory int
+	// Once it is dropped, it no longer counts. stalled says that it had a request in the queue then.
+	dropped, stalled bool
+}
+
+// An occupant is a connection or a request.
+type occupant struct {
+	of     *occupancy
+	conn   *connection
+	memory int
+	place  *list.Element // nil while it is not in the queue
+}
+
+func newOccupancy(memory int, files float64) *occupancy {
+	share := func(part float64) int { return max(1, int(part*min(float64(fileLimit()), 1<<20))) }
+	return &occupancy{
+		maxMemory: memory, maxConnections: share(files),
+		lingering: make(chan struct{}, share(lingerFiles)), connections: map[net.Conn]*connection{},
+	}
+}
+
+// The keys of a request's *connection and *occupant in its context.
+type (
+	connectionKey struct{}
+	requestKey    struct{}
+)
+
+// guard puts a server's connections and requests under the bound.
+func (o *occupancy) guard(server *http.Server) {
+	next := server.Handler
+	server.ConnContext = o.accept
+	server.ConnState = func(conn net.Conn, state http.ConnState) {
+		if state == http.StateClosed || state == http.StateHijacked {
+			o.forget(conn)
 		}
-		next.ServeHTTP(w, r)
+	}
+	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		request := &occupant{of: o, conn: r.Context().Value(connectionKey{}).(*connection), memory: requestMemory}
+		o.change(func() {
+			request.conn.self.enter()
+			request.enter()
+		})
+		defer o.change(request.leave)
+		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), requestKey{}, request)))
+		if r.ProtoMajor == 2 {
+			// Otherwise the end of the answer would wait for its reader outside the bound.
+			_ = http.NewResponseController(w).Flush() // The client may have gone.
+		}
 	})
 }
 
-// A crowd bounds a server's connections. When it is full, it closes the one on
-// which nothing has happened for longest, so idle or slow clients never keep a
-// newcomer out. Every request may be sent again.
-type crowd struct {
-	limit int
-
-	mu     sync.Mutex
-	queue  list.List // of net.Conn, the stalest first
-	places map[net.Conn]*list.Element
-}
-
-func newCrowd(most int, share float64) *crowd {
-	return &crowd{limit: max(1, int(min(float64(most), share*float64(fileLimit())))), places: map[net.Conn]*list.Element{}}
-}
-
-// track is an http.Server's ConnState.
-func (c *crowd) track(conn net.Conn, state http.ConnState) {
-	switch stalest := c.move(conn, state).(type) {
-	case *tls.Conn:
-		_ = stalest.NetConn().Close() // A TLS farewell could wait for the client.
-	case net.Conn:
-		_ = stalest.Close()
-	}
-}
-
-// trackHandshakes is track for a peer listener, where only a party gets as far as a request.
-func (c *crowd) trackHandshakes(conn net.Conn, state http.ConnState) {
-	if state != http.StateNew {
-		state = http.StateClosed
-	}
-	c.track(conn, state)
-}
-
-// move notes a connection's new state, and returns the one to close, if any.
-func (c *crowd) move(conn net.Conn, state http.ConnState) net.Conn {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	switch place, known := c.places[conn]; {
-	case state == http.StateNew:
-		if c.places[conn] = c.queue.PushBack(conn); c.queue.Len() > c.limit {
-			return c.remove(c.queue.Front())
+// guardHandshakes is guard for a peer listener, where only a party gets as far as a request.
+func (o *occupancy) guardHandshakes(server *http.Server) {
+	server.ConnContext = o.accept
+	server.ConnState = func(conn net.Conn, state http.ConnState) {
+		if state != http.StateNew {
+			o.forget(conn)
 		}
-	case !known:
-	case state == http.StateActive || state == http.StateIdle:
-		c.queue.MoveToBack(place)
-	default:
-		c.remove(place)
 	}
-	return nil
 }
 
-func (c *crowd) remove(place *list.Element) net.Conn {
-	conn := c.queue.Remove(place).(net.Conn)
-	delete(c.places, conn)
-	return conn
+func (o *occupancy) accept(ctx context.Context, conn net.Conn) context.Context {
+	c := &connection{Conn: conn}
+	c.self = occupant{of: o, conn: c, memory: connectionMemory}
+	o.change(func() {
+		o.connections[conn] = c
+		c.self.enter()
+	})
+	return context.WithValue(ctx, connectionKey{}, c)
+}
+
+func (o *occupancy) forget(conn net.Conn) {
+	o.change(func() {
+		if c := o.connections[conn]; c != nil {
+			o.release(c)
+		}
+	})
+}
+
+// change runs edit under the lock, and then drops connections until the rest fit.
+func (o *occupancy) change(edit func()) {
+	var victims []*connection
+	o.mu.Lock()
+	for edit(); o.memory > o.maxMemory || len(o.connections) > o.maxConnections; {
+		oldest := o.queue.Front().Value.(*occupant)
+		if c := oldest.conn; !c.dropped {
+			c.stalled = c.memory > connectionMemory
+			o.release(c)
+			victims = append(victims, c)
+		}
+		oldest.leave()
+	}
+	o.mu.Unlock()
+	for _, victim := range victims {
+		o.close(victim)
+	}
+}
+
+// release stops counting a connection and its requests.
+func (o *occupancy) release(c *connection) {
+	c.self.leave()
+	o.memory -= c.memory
+	c.dropped = true
+	delete(o.connections, c.Conn)
+}
+
+// close ends a dropped connection.
+func (o *occupancy) close(c *connection) {
+	conn := c.Conn
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn() // A TLS farewell could wait for the client.
+	}
+	if socket, ok := conn.(*net.TCPConn); ok && c.stalled {
+		o.linger(socket)
+	}
+	_ = conn.Close() // The client may have closed it first.
+}
+
+// linger keeps a copy of a socket open for a while, if there is a place for it.
+func (o *occupancy) linger(socket *net.TCPConn) {
+	select {
+	case o.lingering <- struct{}{}:
+	default:
+		return
+	}
+	file, err := socket.File()
+	if err != nil { // It is closed already, or the process is short of files.
+		<-o.lingering
+		return
+	}
+	time.AfterFunc(lingerTime, func() {
+		_ = file.Close() // Nothing was written through it.
+		<-o.lingering
+	})
+}
+
+// enter puts the occupant at the back of the queue. The caller holds the lock.
+func (x *occupant) enter() {
+	switch {
+	case x.conn.dropped:
+	case x.place != nil:
+		x.of.queue.MoveToBack(x.place)
+	default:
+		x.place = x.of.queue.PushBack(x)
+		x.count(x.memory)
+	}
+}
+
+// leave takes the occupant out of the queue. The caller holds the lock.
+func (x *occupant) leave() {
+	if x.place != nil {
+		x.of.queue.Remove(x.place)
+		x.place = nil
+		x.count(-x.memory)
+	}
+}
+
+func (x *occupant) count(memory int) {
+	if !x.conn.dropped {
+		x.conn.memory += memory
+		x.of.memory += memory
+	}
+}
+
+// Charge adds memory that a public request holds for its answer, until it ends.
+// Bytes that all requests share need no charge.
+func Charge(ctx context.Context, memory int) {
+	if request, ok := ctx.Value(requestKey{}).(*occupant); ok {
+		request.of.change(func() {
+			if request.memory += memory; request.place != nil {
+				request.count(memory)
+			}
+		})
+	}
+}
+
+// Exempt runs work for a public request that waits for the node, not for its
+// client. Meanwhile the request does not count, so the caller must bound such work.
+func Exempt(ctx context.Context, work func()) {
+	if request, ok := ctx.Value(requestKey{}).(*occupant); ok {
+		request.of.change(request.leave)
+		defer request.of.change(request.enter)
+	}
+	work()
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"log"
 	"log/slog"
 	"net"
 	"net/http"
@@ -25,6 +26,9 @@ const (
 	writeTimeout  = 2 * time.Minute
 	idleTimeout   = 2 * time.Minute
 	maxHeaderSize = 16 << 10
+	// On one HTTP/2 connection, a frame has at most maxFrameSize bytes, and the
+	// bodies that no handler has read yet have at most maxUnread.
+	maxFrameSize, maxUnread = 16 << 10, 64 << 10
 	// drainTime is how long requests may still run after a node is told to stop.
 	drainTime = time.Second
 )
@@ -49,6 +53,7 @@ type Node struct {
 	Health func() error
 
 	boardHealth boardProbe
+	failures    failures
 	// lock keeps other processes out of DataDir.
 	lock io.Closer
 	// tasks run beside the role's own.
@@ -65,6 +70,7 @@ func New(id *Identity, log *slog.Logger) *Node {
 		Metrics:  prometheus.NewRegistry(),
 		Health:   func() error { return nil },
 	}
+	n.failures = newFailures(n.Metrics)
 	n.addMetrics()
 	n.HandleFunc("GET /healthz", n.serveHealth)
 	return n
@@ -76,23 +82,24 @@ func (n *Node) HandleFunc(pattern string, handler func(http.ResponseWriter, *htt
 	n.Private.HandleFunc(pattern, handler)
 }
 
-// Serve answers requests and runs the role's tasks until ctx ends or a task
-// fails. A task that returns nil has merely finished. At a stop, the listeners
+// Serve answers requests and runs the role's tasks until ctx ends, a task
+// fails or Fail is called. A task that returns nil has merely finished. At a stop, the listeners
 // close first, and the tasks go on until the requests in flight are answered.
 func (n *Node) Serve(ctx context.Context, tasks ...func(context.Context) error) error {
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
 	group, running := errgroup.WithContext(life)
 
-	public := newServer(running, anyOrigin(Bound(maxRequests, n.Public)))
+	public := n.newServer(running, anyOrigin(n.Public))
 	public.Protocols = new(http.Protocols)
 	public.Protocols.SetHTTP1(true)
 	public.Protocols.SetHTTP2(true)
 	public.Protocols.SetUnencryptedHTTP2(true)
 	public.TLSConfig = n.PublicTLS
-	peers, metrics := newServer(running, n.Private), newServer(running, n.operatorRoutes())
-	public.ConnState = newCrowd(maxPublic, publicShare).track
-	peers.ConnState = newCrowd(maxHandshakes, handshakeShare).trackHandshakes
+	public.HTTP2 = &http.HTTP2Config{MaxReadFrameSize: maxFrameSize, MaxReceiveBufferPerConnection: maxUnread, MaxReceiveBufferPerStream: maxUnread}
+	peers, metrics := n.newServer(running, n.Private), n.newServer(running, n.operatorRoutes())
+	newOccupancy(publicMemory, publicFiles).guard(public)
+	newOccupancy(handshakeMemory, handshakeFiles).guardHandshakes(peers)
 
 	serve := func(run func() error) {
 		group.Go(func() error {
@@ -114,7 +121,7 @@ func (n *Node) Serve(ctx context.Context, tasks ...func(context.Context) error) 
 		anyParty := n.tlsConfig(func(election.Party) bool { return true })
 		serve(func() error { return peers.Serve(tls.NewListener(n.PeerListener, anyParty)) })
 	}
-	for _, task := range slices.Concat(tasks, n.tasks) {
+	for _, task := range append(slices.Concat(tasks, n.tasks), n.awaitFailure) {
 		group.Go(func() error {
 			if err := task(running); life.Err() == nil {
 				return err
@@ -144,17 +151,16 @@ func (n *Node) Serve(ctx context.Context, tasks ...func(context.Context) error) 
 	return nil
 }
 
-func newServer(ctx context.Context, handler http.Handler) *http.Server {
+func (n *Node) newServer(ctx context.Context, handler http.Handler) *http.Server {
 	return &http.Server{
-		Handler:           handler,
+		Handler:           n.recovering(handler),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       readTimeout,
 		WriteTimeout:      writeTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderSize,
-		// The server's own messages would hold voters' addresses.
-		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError),
+		ErrorLog:          log.New(serverLog{n}, "", 0),
 	}
 }
 
