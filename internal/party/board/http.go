@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -22,8 +21,6 @@ import (
 const (
 	// pollWait is how long GET /checkpoint?after= waits for a larger checkpoint.
 	pollWait = 10 * time.Second
-	// maxPollers keeps the public's waits for a checkpoint from crowding out other requests.
-	maxPollers = 8192
 	// lookupWait is how long a look-up waits for a checkpoint over what it found.
 	lookupWait = 2 * time.Second
 
@@ -38,7 +35,7 @@ type handler func(http.ResponseWriter, *http.Request) error
 func (r *replica) handle(h handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, req *http.Request) {
 		if err := h(w, req); err != nil {
-			record.WriteProblem(w, r.failIfDamaged(err))
+			r.node.Refuse(w, req, r.failIfDamaged(err))
 		}
 	}
 }
@@ -49,7 +46,7 @@ func (r *replica) addRoutes(readRate int) {
 	for pattern, h := range map[string]handler{
 		"GET /manifest":            r.serveManifest,
 		"GET /tile/":               r.serveTile,
-		"GET /entries":             r.serveEntries,
+		"GET /entries":             (&listing{replica: r}).serve,
 		"GET /slot/{slot}":         r.serveSlot,
 		"GET /ballot/{credential}": r.serveBallot,
 		"GET /result":              r.serveResult,
@@ -57,9 +54,8 @@ func (r *replica) addRoutes(readRate int) {
 		readers.HandleFunc(pattern, r.handle(h))
 		peer.HandleFunc(pattern, r.handle(h))
 	}
-	public.Handle("GET /checkpoint", node.Bound(maxPollers, r.handle(r.serveCheckpoint)))
-	peer.Handle("GET /checkpoint", r.handle(r.serveCheckpoint))
-	r.node.HandleFunc("GET /status", r.handle(func(w http.ResponseWriter, _ *http.Request) error { return replyJSON(w, r.status()) }))
+	r.node.HandleFunc("GET /checkpoint", r.handle(r.serveCheckpoint))
+	r.node.HandleFunc("GET /status", r.handle(func(w http.ResponseWriter, req *http.Request) error { return replyJSON(w, req, r.status()) }))
 	network := r.node.Network.Public().Bytes()
 	r.node.HandleFunc("GET /network", r.handle(func(w http.ResponseWriter, _ *http.Request) error { return reply(w, jsonType, network) }))
 	public.HandleFunc("/", r.handle(func(http.ResponseWriter, *http.Request) error {
@@ -72,7 +68,7 @@ func (r *replica) addRoutes(readRate int) {
 	peer.HandleFunc(chunk.PutPattern, r.only(chunks.ServePut, election.Registrar, election.Custodian))
 	peer.HandleFunc("POST /submit", r.handle(r.serveSubmit))
 	peer.HandleFunc("POST /hold", r.only(r.handle(r.serveHold), election.Board))
-	peer.HandleFunc("GET /log", r.only(newThrottle(r, readRate).limit(r.handle(r.serveRange)), election.Board))
+	peer.HandleFunc("GET /log", r.only(newThrottle(r, readRate).limit(requestBytes, r.handle(r.serveRange)), election.Board))
 	peer.HandleFunc("GET "+consensusPath, r.only(r.serveConsensus, election.Board))
 	peer.HandleFunc("GET "+gossipPath, r.only(r.serveGossip, election.Board))
 }
@@ -100,11 +96,12 @@ func reply(w http.ResponseWriter, contentType string, body []byte) error {
 	return nil
 }
 
-func replyJSON(w http.ResponseWriter, v any) error {
+func replyJSON(w http.ResponseWriter, req *http.Request, v any) error {
 	body, err := json.Marshal(v)
 	if err != nil {
 		return err
 	}
+	node.Charge(req.Context(), len(body))
 	return reply(w, jsonType, append(body, '\n'))
 }
 
@@ -179,66 +176,41 @@ func (r *replica) serveTile(w http.ResponseWriter, req *http.Request) error {
 	if err != nil {
 		return err
 	}
+	node.Charge(req.Context(), len(data))
 	w.Header().Set("Cache-Control", "public, max-age=31536000, immutable")
 	return reply(w, binaryType, data)
 }
 
-// receipts returns the texts of the receipts for entries, which are in rising order.
-func (r *replica) receipts(ctx context.Context, indexes ...int64) ([]string, error) {
-	var size int64
-	if len(indexes) > 0 {
-		size = indexes[len(indexes)-1] + 1
-	}
-	c, err := r.latest(ctx, size, lookupWait)
-	if err != nil {
-		return nil, err
-	}
-	if c.N < size {
+// checkpointOver returns a checkpoint that covers the entry at index.
+func (r *replica) checkpointOver(ctx context.Context, index int64) (*record.Checkpoint, error) {
+	c, err := r.latest(ctx, index+1, lookupWait)
+	if err == nil && c.N <= index {
 		return nil, record.Problemf(record.Busy, "too few replicas have signed the entry yet")
 	}
-	prover, err := r.store.Prover(c.N)
+	return c, err
+}
+
+// receipt returns the text of an entry's receipt.
+func (r *replica) receipt(ctx context.Context, index int64) ([]byte, error) {
+	c, err := r.checkpointOver(ctx, index)
 	if err != nil {
 		return nil, err
 	}
-	texts := make([]string, len(indexes))
-	for i, index := range indexes {
-		receipt := record.Receipt{Index: index, Checkpoint: *c}
-		if receipt.Entry, receipt.Proof, err = prover.Prove(index); err != nil {
-			return nil, err
-		}
-		texts[i] = string(receipt.Text())
-	}
-	return texts, nil
+	text, err := receiptText(r.store, c, index)
+	node.Charge(ctx, len(text))
+	return text, err
 }
 
-func (r *replica) serveEntries(w http.ResponseWriter, req *http.Request) error {
-	from, err := number("from", req.FormValue("from"), 0)
+func receiptText(store *logstore.Store, c *record.Checkpoint, index int64) ([]byte, error) {
+	prover, err := store.Prover(c.N)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	var kinds []election.Kind
-	for name := range strings.FieldsFuncSeq(req.FormValue("kind"), func(c rune) bool { return c == ',' }) {
-		kind, err := election.ParseKind(name)
-		if err != nil || kind.Author() == "" {
-			return record.Problemf(election.Malformed, "%.40q is no kind of entry that a party writes", name)
-		}
-		if !slices.Contains(kinds, kind) {
-			kinds = append(kinds, kind)
-		}
+	receipt := record.Receipt{Index: index, Checkpoint: *c}
+	if receipt.Entry, receipt.Proof, err = prover.Prove(index); err != nil {
+		return nil, err
 	}
-	var indexes []int64
-	for _, notice := range r.state.Notices(from) {
-		if kinds == nil || slices.Contains(kinds, notice.Entry.Kind()) {
-			if indexes = append(indexes, notice.Index); len(indexes) == record.MaxListed {
-				break
-			}
-		}
-	}
-	texts, err := r.receipts(req.Context(), indexes...)
-	if err != nil {
-		return err
-	}
-	return replyJSON(w, texts)
+	return receipt.Text(), nil
 }
 
 func (r *replica) serveSlot(w http.ResponseWriter, req *http.Request) error {
@@ -252,13 +224,13 @@ func (r *replica) serveSlot(w http.ResponseWriter, req *http.Request) error {
 	slot := r.state.Slot(int(n))
 	status := record.SlotStatus{OnRoll: slot.OnRoll, Struck: slot.Struck, Versions: append([]int{}, slot.Versions...)}
 	if slot.Claim != 0 {
-		texts, err := r.receipts(req.Context(), slot.Claim)
+		text, err := r.receipt(req.Context(), slot.Claim)
 		if err != nil {
 			return err
 		}
-		status.Receipt = texts[0]
+		status.Receipt = string(text)
 	}
-	return replyJSON(w, status)
+	return replyJSON(w, req, status)
 }
 
 func (r *replica) serveBallot(w http.ResponseWriter, req *http.Request) error {
@@ -273,11 +245,11 @@ func (r *replica) serveBallot(w http.ResponseWriter, req *http.Request) error {
 	if !ok {
 		return record.Problemf(record.NotFound, "this replica has no ballot under that credential")
 	}
-	texts, err := r.receipts(req.Context(), index)
+	text, err := r.receipt(req.Context(), index)
 	if err != nil {
 		return err
 	}
-	return reply(w, textType, []byte(texts[0]))
+	return reply(w, textType, text)
 }
 
 func (r *replica) serveResult(w http.ResponseWriter, req *http.Request) error {
@@ -285,7 +257,7 @@ func (r *replica) serveResult(w http.ResponseWriter, req *http.Request) error {
 	if final == nil && r.joined.Load() {
 		return record.Problemf(record.NotFound, "there is no result yet")
 	}
-	if _, err := r.receipts(req.Context(), r.state.Summary().Size-1); err != nil {
+	if _, err := r.checkpointOver(req.Context(), r.state.Summary().Size-1); err != nil {
 		return err
 	}
 	counted := r.counted.Load()

@@ -161,32 +161,30 @@ func TestTicketsAreBoundedSharedAndExpire(t *testing.T) {
 	}
 }
 
-func TestThrottleSharesItsRateAndBoundsItsQueue(t *testing.T) {
+func TestReadersShareARateAndAVoterDoesNotWaitForThem(t *testing.T) {
 	r := &replica{state: electiontest.New(t, electiontest.Config{}).State}
 	r.joined.Set(true)
 	synctest.Test(t, func(t *testing.T) {
-		const rate, size, extra = 1 << 20, 1 << 16, 50
-		body := make([]byte, size)
-		limited := newThrottle(r, rate).limit(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(body) })
+		const rate, size, readers = 1 << 20, 1 << 16, 2000
+		shared, body := newThrottle(r, rate), make([]byte, size)
+		var served atomic.Int64
+		read := func(limited func(int, http.HandlerFunc) http.HandlerFunc, first int) {
+			w := httptest.NewRecorder()
+			limited(first, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(body) })(w, httptest.NewRequest(http.MethodGet, "/", nil))
+			served.Add(int64(w.Body.Len()))
+		}
 		began := time.Now()
-		var served, refused atomic.Int64
 		var wg sync.WaitGroup
-		for range maxReaders + extra {
-			wg.Go(func() {
-				w := httptest.NewRecorder()
-				if limited(w, httptest.NewRequest(http.MethodGet, "/", nil)); w.Code == http.StatusOK {
-					served.Add(int64(w.Body.Len()))
-				} else if w.Header().Get("Retry-After") != "" {
-					refused.Add(1)
-				}
-			})
+		for range readers {
+			wg.Go(func() { read(shared.limit, requestBytes) })
+		}
+		synctest.Wait()
+		if read(shared.limitBeyond, size); time.Since(began) > 0 {
+			t.Errorf("a voter waited %v", time.Since(began))
 		}
 		wg.Wait()
-		if served.Load() != (maxReaders+extra-refused.Load())*size || refused.Load() == 0 || refused.Load() > extra {
-			t.Errorf("served %d bytes and refused %d readers", served.Load(), refused.Load())
-		}
-		if got := float64(served.Load()) / time.Since(began).Seconds(); got < 0.9*rate || got > 1.1*rate {
-			t.Errorf("served %.0f bytes a second", got)
+		if got := float64(served.Load()) / time.Since(began).Seconds(); served.Load() != (readers+1)*size || got < 0.9*rate || got > 1.1*rate {
+			t.Errorf("served %d bytes, at %.0f a second", served.Load(), got)
 		}
 	})
 }

@@ -7,6 +7,7 @@
 package intake
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -30,8 +31,9 @@ type intake struct {
 func Run(ctx context.Context, n *node.Node) error {
 	in := &intake{n, admission.NewAwaited[*batch.Queue[*election.Ballot, *election.Refusal]]("the election's keys are not on the board yet")}
 	blank := &election.Ballot{Ciphertext: make([]byte, n.Election.CiphertextSize())}
-	n.Public.Handle("POST /ballot", admission.New(n.Election, blank, "text/plain; charset=utf-8", n.Metrics, in.answer))
-	n.Health = in.checking.Ready
+	gate := admission.New(n, blank, "text/plain; charset=utf-8", in.answer)
+	n.Public.Handle("POST /ballot", gate)
+	n.Health = func() error { return cmp.Or(in.checking.Ready(), gate.Health()) }
 	return n.Serve(ctx, in.fetchKeys)
 }
 

@@ -9,6 +9,7 @@
 package issuer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,8 +42,9 @@ func Run(ctx context.Context, n *node.Node) error {
 	// The board answers in bursts, so a short pace fills a batch.
 	is.signing = batch.New(batch.Options{Size: 64, Pace: 5 * time.Millisecond}, is.signBatch)
 	blank := &election.Claim{Versions: make([]byte, len(n.Election.Registrars))}
-	n.Public.Handle("POST /claim", admission.New(n.Election, blank, "application/octet-stream", n.Metrics, is.answer))
-	n.Health = is.share.Ready
+	gate := admission.New(n, blank, "application/octet-stream", is.answer)
+	n.Public.Handle("POST /claim", gate)
+	n.Health = func() error { return cmp.Or(is.share.Ready(), gate.Health()) }
 	return n.Serve(ctx, is.generateKey)
 }
 

@@ -1,4 +1,4 @@
-// Package admission is the door that issuers and intake nodes show to voters.
+// Package admission takes voters' requests at issuers and intake nodes.
 //
 // It reads one kind of entry, and hands it to the role's work. However voters behave:
 //  1. No more of a body is read than an entry of that kind can hold.
@@ -6,6 +6,9 @@
 //     rest are told at once to retry, so memory and waits stay bounded.
 //  3. Copies of one entry share one piece of work, and a recent final answer is
 //     repeated from memory, so retries cost a hash.
+//  4. Work that has begun goes on if its voter leaves, since a page that is being
+//     closed sends its ballot and does not wait.
+//  5. Health fails while voters are turned away or kept waiting.
 //
 // Nothing here logs a request or sees an address. What it remembers is only a
 // cache: the board alone decides which entry came first.
@@ -13,6 +16,7 @@ package admission
 
 import (
 	"cmp"
+	"container/list"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -26,6 +30,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
 	"hustings/internal/util/recent"
 )
 
@@ -34,17 +39,22 @@ const (
 	Limit = 8192
 	// Timeout is the longest that a node works on one entry.
 	Timeout = 8 * time.Second
+	// tooSlow is the longest that a healthy node keeps a voter waiting.
+	tooSlow = 2 * time.Second
+	// recovery is how long a node counts as overloaded after it has failed a voter.
+	// It covers the pause that the voter makes before trying again.
+	recovery = 2 * time.Second
 	// remembered is the least number of final answers that are kept.
 	remembered = 8192
 )
 
 // Work answers a parsed entry, whose bytes are raw. A success must stay true for
-// ever. An error is answered as record.WriteProblem does.
+// ever. An error is answered as node.Node.Refuse does.
 type Work[E election.Entry] func(ctx context.Context, entry E, raw []byte) ([]byte, error)
 
 // Gate is the handler for entries of the type E.
 type Gate[E election.Entry] struct {
-	e           *election.Election
+	node        *node.Node
 	kind        election.Kind
 	size        int
 	contentType []string
@@ -54,11 +64,17 @@ type Gate[E election.Entry] struct {
 
 	mu      sync.Mutex
 	running map[election.Hash]*job
+	byAge   list.List // of the running jobs, the oldest first
 	final   recent.Map[election.Hash, *job]
+	// failed is when the node last turned a voter away, or answered one too slowly.
+	failed time.Time
 }
 
 // job is the work on one entry. Its outcome is set when done closes.
 type job struct {
+	id     election.Hash
+	began  time.Time
+	place  *list.Element
 	done   chan struct{}
 	answer []byte
 	err    error
@@ -66,12 +82,12 @@ type job struct {
 
 // New returns a gate for entries of the kind and size of blank, whose successes
 // have the given content type.
-func New[E election.Entry](e *election.Election, blank E, contentType string, metrics prometheus.Registerer, work Work[E]) *Gate[E] {
+func New[E election.Entry](n *node.Node, blank E, contentType string, work Work[E]) *Gate[E] {
 	g := &Gate[E]{
-		e: e, kind: blank.Kind(), size: len(e.Encode(blank)), contentType: []string{contentType}, work: work,
+		node: n, kind: blank.Kind(), size: len(n.Election.Encode(blank)), contentType: []string{contentType}, work: work,
 		running: map[election.Hash]*job{}, final: recent.Map[election.Hash, *job]{Size: remembered},
 	}
-	factory := promauto.With(metrics)
+	factory := promauto.With(n.Metrics)
 	g.answers = factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "hustings_voter_requests_total", Help: "Claims or ballots answered, by outcome.",
 	}, []string{"outcome"})
@@ -95,7 +111,7 @@ func (g *Gate[E]) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	answer, err := g.answer(r)
 	g.answers.WithLabelValues(outcome(err)).Inc()
 	if err != nil {
-		record.WriteProblem(w, err)
+		g.node.Refuse(w, r, err)
 		return
 	}
 	header := w.Header()
@@ -108,14 +124,12 @@ func (g *Gate[E]) answer(r *http.Request) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	id := sha256.Sum256(raw)
-	j, mine := g.join(id)
+	j, mine := g.join(sha256.Sum256(raw))
 	if j == nil {
 		return nil, record.Problemf(record.Busy, "this node is at its limit: try another, or again in a moment")
 	}
 	if mine {
-		// Others may wait for this job, so it outlives the request that began it.
-		g.run(context.WithoutCancel(r.Context()), id, j, entry, raw)
+		node.Exempt(r.Context(), func() { g.run(context.WithoutCancel(r.Context()), j, entry, raw) })
 	}
 	select {
 	case <-j.done:
@@ -136,7 +150,7 @@ func (g *Gate[E]) read(r *http.Request) (entry E, raw []byte, err error) {
 	if n < g.size || election.Kind(raw[0]) != g.kind {
 		return entry, nil, record.Problemf(election.Malformed, "the request is not a %s, which has %d bytes and begins with the byte %d", g.kind, g.size, byte(g.kind))
 	}
-	parsed, err := g.e.Parse(raw[:n])
+	parsed, err := g.node.Election.Parse(raw[:n])
 	entry, _ = parsed.(E)
 	return entry, raw[:n], err
 }
@@ -146,29 +160,53 @@ func (g *Gate[E]) read(r *http.Request) (entry E, raw []byte, err error) {
 func (g *Gate[E]) join(id election.Hash) (j *job, mine bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if j = cmp.Or(g.running[id], g.final.Get(id)); j != nil || len(g.running) >= Limit {
+	if j = cmp.Or(g.running[id], g.final.Get(id)); j != nil {
 		return j, false
 	}
-	j = &job{done: make(chan struct{})}
-	g.running[id] = j
+	if len(g.running) >= Limit {
+		g.failed = time.Now()
+		return nil, false
+	}
+	j = &job{id: id, began: time.Now(), done: make(chan struct{}), err: errPanicked}
+	g.running[id], j.place = j, g.byAge.PushBack(j)
 	return j, true
 }
 
-func (g *Gate[E]) run(ctx context.Context, id election.Hash, j *job, entry E, raw []byte) {
-	start := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, Timeout)
-	j.answer, j.err = g.work(ctx, entry, raw)
-	cancel()
-	g.seconds.Observe(time.Since(start).Seconds())
+// errPanicked is the outcome of work that never returned.
+var errPanicked = record.Problemf(record.Busy, "this node failed on the request: try another")
 
+func (g *Gate[E]) run(ctx context.Context, j *job, entry E, raw []byte) {
+	defer g.finish(j)
+	ctx, cancel := context.WithTimeout(ctx, Timeout)
+	defer cancel()
+	j.answer, j.err = g.work(ctx, entry, raw)
+}
+
+func (g *Gate[E]) finish(j *job) {
+	took := time.Since(j.began)
+	g.seconds.Observe(took.Seconds())
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	delete(g.running, id)
+	delete(g.running, j.id)
+	g.byAge.Remove(j.place)
+	if took > tooSlow || outcome(j.err) == "busy" {
+		g.failed = time.Now()
+	}
 	// Any other refusal may lapse, as "too early" does.
 	if j.err == nil || errors.As(j.err, new(*record.TakenError)) {
-		g.final.Put(id, j)
+		g.final.Put(j.id, j)
 	}
 	close(j.done)
+}
+
+// Health says why a voter who came now could not count on an answer in good time.
+func (g *Gate[E]) Health() error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if oldest := g.byAge.Front(); time.Since(g.failed) < recovery || oldest != nil && time.Since(oldest.Value.(*job).began) > tooSlow {
+		return errors.New("this node is turning voters away or keeping them waiting: it is overloaded, or a node that it needs is out")
+	}
+	return nil
 }
 
 // outcome is the label of an answer in the metrics, from a fixed set.

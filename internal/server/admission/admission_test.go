@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -12,26 +13,27 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
-
-	"github.com/prometheus/client_golang/prometheus"
+	"time"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/admission"
+	"hustings/internal/server/node"
 	"hustings/internal/testkit/electiontest"
 )
 
-// door is a gate for claims, whose work is counted.
-type door struct {
-	http.Handler
+// countedGate is a gate for claims, whose work is counted.
+type countedGate struct {
+	*admission.Gate[*election.Claim]
 	e     *election.Election
 	calls atomic.Int64
 }
 
-func newDoor(t testing.TB, work func(context.Context) error) *door {
-	d := &door{e: electiontest.New(t, electiontest.Config{}).Election}
+func newGate(t testing.TB, work func(context.Context) error) *countedGate {
+	d := &countedGate{e: electiontest.New(t, electiontest.Config{}).Election}
+	n := node.New(&node.Identity{Election: d.e, Self: election.Party{Role: election.Issuer}}, slog.New(slog.DiscardHandler))
 	blank := &election.Claim{Versions: make([]byte, 2)}
-	d.Handler = admission.New(d.e, blank, "text/plain", prometheus.NewRegistry(), func(ctx context.Context, _ *election.Claim, raw []byte) ([]byte, error) {
+	d.Gate = admission.New(n, blank, "text/plain", func(ctx context.Context, _ *election.Claim, raw []byte) ([]byte, error) {
 		d.calls.Add(1)
 		return raw, work(ctx)
 	})
@@ -40,17 +42,17 @@ func newDoor(t testing.TB, work func(context.Context) error) *door {
 
 func succeed(context.Context) error { return nil }
 
-func (d *door) claim(slot int) []byte {
+func (d *countedGate) claim(slot int) []byte {
 	return d.e.Encode(&election.Claim{Slot: slot, Versions: make([]byte, 2)})
 }
 
-func (d *door) send(ctx context.Context, body io.Reader) *httptest.ResponseRecorder {
+func (d *countedGate) send(ctx context.Context, body io.Reader) *httptest.ResponseRecorder {
 	w := httptest.NewRecorder()
 	d.ServeHTTP(w, httptest.NewRequestWithContext(ctx, http.MethodPost, "/claim", body))
 	return w
 }
 
-func (d *door) sendClaim(slot int) *httptest.ResponseRecorder {
+func (d *countedGate) sendClaim(slot int) *httptest.ResponseRecorder {
 	return d.send(context.Background(), bytes.NewReader(d.claim(slot)))
 }
 
@@ -59,7 +61,7 @@ type endless struct{}
 func (endless) Read(p []byte) (int, error) { return len(p), nil }
 
 func TestBadBodiesNeverReachTheWork(t *testing.T) {
-	d := newDoor(t, succeed)
+	d := newGate(t, succeed)
 	good := d.claim(1)
 	for name, c := range map[string]struct {
 		body   io.Reader
@@ -83,7 +85,7 @@ func TestBadBodiesNeverReachTheWork(t *testing.T) {
 func TestCopiesShareOnePieceOfWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		release := make(chan struct{})
-		d := newDoor(t, func(ctx context.Context) error {
+		d := newGate(t, func(ctx context.Context) error {
 			<-release
 			return ctx.Err()
 		})
@@ -112,7 +114,7 @@ func TestCopiesShareOnePieceOfWork(t *testing.T) {
 func TestOnlyFinalAnswersAreRemembered(t *testing.T) {
 	taken := &record.TakenError{Earlier: &record.Receipt{Entry: []byte{byte(election.KindClaim)}}}
 	for err, want := range map[error]int64{taken: 1, &election.Refusal{Reason: election.TooEarly}: 2, errors.New("no board"): 2} {
-		d := newDoor(t, func(context.Context) error { return err })
+		d := newGate(t, func(context.Context) error { return err })
 		if first, second := d.sendClaim(1), d.sendClaim(1); first.Code != second.Code || d.calls.Load() != want {
 			t.Errorf("%T: the work ran %d times, want %d", err, d.calls.Load(), want)
 		}
@@ -120,7 +122,7 @@ func TestOnlyFinalAnswersAreRemembered(t *testing.T) {
 }
 
 func TestMemoryOfAnswersIsBounded(t *testing.T) {
-	d := newDoor(t, succeed)
+	d := newGate(t, succeed)
 	for slot := range 3 * admission.Limit {
 		d.sendClaim(slot)
 	}
@@ -133,7 +135,7 @@ func TestOverloadIsShedAndStuckWorkEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var stuck atomic.Bool
 		stuck.Store(true)
-		d := newDoor(t, func(ctx context.Context) error {
+		d := newGate(t, func(ctx context.Context) error {
 			if stuck.Load() {
 				<-ctx.Done()
 			}
@@ -147,6 +149,9 @@ func TestOverloadIsShedAndStuckWorkEnds(t *testing.T) {
 		if w := d.sendClaim(admission.Limit); w.Code != http.StatusServiceUnavailable || w.Header().Get("Retry-After") == "" || d.calls.Load() != admission.Limit {
 			t.Errorf("past the limit: %d %s", w.Code, w.Body)
 		}
+		if d.Health() == nil {
+			t.Error("a node that turns voters away is healthy")
+		}
 		wg.Wait()
 		stuck.Store(false)
 		if w := d.sendClaim(0); w.Code != http.StatusOK {
@@ -155,8 +160,49 @@ func TestOverloadIsShedAndStuckWorkEnds(t *testing.T) {
 	})
 }
 
+func TestHealthFailsWhileVotersWaitButNotForRefusals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		outcomes := make(chan error)
+		d := newGate(t, func(context.Context) error { return <-outcomes })
+		go d.sendClaim(1)
+		outcomes <- &election.Refusal{Reason: election.Forged}
+		go d.sendClaim(2)
+		for _, step := range []struct {
+			do      func()
+			healthy bool
+		}{
+			{func() { time.Sleep(time.Second) }, true},
+			{func() { time.Sleep(2 * time.Second) }, false},
+			{func() { outcomes <- nil }, false},
+			{func() { time.Sleep(3 * time.Second) }, true},
+		} {
+			step.do()
+			if synctest.Wait(); (d.Health() == nil) != step.healthy {
+				t.Fatalf("health is %v, want healthy = %v", d.Health(), step.healthy)
+			}
+		}
+	})
+}
+
+func TestAPanicFreesItsPlace(t *testing.T) {
+	var broken atomic.Bool
+	d := newGate(t, func(context.Context) error {
+		if broken.CompareAndSwap(false, true) {
+			panic("a bug")
+		}
+		return nil
+	})
+	func() {
+		defer func() { _ = recover() }()
+		d.sendClaim(1)
+	}()
+	if w := d.sendClaim(1); w.Code != http.StatusOK {
+		t.Errorf("after a panic: %d %s", w.Code, w.Body)
+	}
+}
+
 func FuzzGate(f *testing.F) {
-	d := newDoor(f, succeed)
+	d := newGate(f, succeed)
 	f.Add(d.claim(7))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		entry, _ := d.e.Parse(body)

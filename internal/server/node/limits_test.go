@@ -2,7 +2,9 @@ package node
 
 import (
 	"bufio"
+	"context"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -13,16 +15,22 @@ import (
 // visitor is one connection to a server.
 type visitor struct{ net.Conn }
 
-func crowdedServer(t *testing.T, track func(net.Conn, http.ConnState)) (visit func() visitor) {
-	server := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
-	server.Config.ConnState = track
+func guardedServer(t *testing.T, guard func(*http.Server), handler http.HandlerFunc) *httptest.Server {
+	server := httptest.NewUnstartedServer(handler)
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetHTTP1(true)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	guard(server.Config)
 	server.Start()
 	t.Cleanup(server.Close)
+	t.Cleanup(server.CloseClientConnections)
+	return server
+}
+
+func crowdedServer(t *testing.T, guard func(*http.Server)) (visit func() visitor) {
+	server := guardedServer(t, guard, func(http.ResponseWriter, *http.Request) {})
 	return func() visitor {
-		conn, err := net.Dial("tcp", server.Listener.Addr().String())
-		if err != nil {
-			t.Fatal(err)
-		}
+		conn := must(net.Dial("tcp", server.Listener.Addr().String()))
 		t.Cleanup(func() { _ = conn.Close() })
 		_ = conn.SetDeadline(time.Now().Add(time.Minute))
 		return visitor{conn}
@@ -36,7 +44,9 @@ func (v visitor) isServed() bool {
 }
 
 func TestAFullListenerDropsItsStalestConnection(t *testing.T) {
-	visit := crowdedServer(t, newCrowd(3, 1).track)
+	o := newOccupancy(publicMemory, 1)
+	o.maxConnections = 3
+	visit := crowdedServer(t, o.guard)
 	regular, silent, other := visit(), visit(), visit()
 	if !other.isServed() || !regular.isServed() {
 		t.Fatal("a connection within the limit was dropped")
@@ -50,7 +60,7 @@ func TestAFullListenerDropsItsStalestConnection(t *testing.T) {
 }
 
 func TestStrangersCannotDisplaceAParty(t *testing.T) {
-	visit := crowdedServer(t, newCrowd(2, 1).trackHandshakes)
+	visit := crowdedServer(t, newOccupancy(2*connectionMemory, 1).guardHandshakes)
 	party := visit()
 	if !party.isServed() {
 		t.Fatal("the party was not served")
@@ -61,19 +71,62 @@ func TestStrangersCannotDisplaceAParty(t *testing.T) {
 	}
 }
 
-func TestRequestsBeyondTheBoundAreBusy(t *testing.T) {
-	var bounded http.Handler
-	status := func(path string) int {
-		w := httptest.NewRecorder()
-		bounded.ServeHTTP(w, httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil))
-		return w.Code
-	}
-	bounded = Bound(1, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/with-another" {
-			w.WriteHeader(status("/"))
-		}
-	}))
-	if during, after := status("/with-another"), status("/"); during != http.StatusServiceUnavailable || after != http.StatusOK {
-		t.Errorf("got %d during another request, and %d after it", during, after)
+func TestStalledRequestsMakeRoomForAVoter(t *testing.T) {
+	const room, floods, each = 1 << 20, 12, 20
+	for name, stall := range map[string]http.HandlerFunc{
+		"a body that never comes": func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) },
+		"a long poll":             func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() },
+		"an answer that is never read": func(w http.ResponseWriter, r *http.Request) {
+			Charge(r.Context(), 8<<10)
+			for err := error(nil); err == nil; {
+				_, err = w.Write(make([]byte, 8<<10))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o, began, ended, working := newOccupancy(room, 1), make(chan bool), make(chan bool, floods*each), make(chan bool)
+			server := guardedServer(t, o.guard, func(w http.ResponseWriter, r *http.Request) {
+				switch r.URL.Path {
+				case "/stall":
+					began <- true
+					stall(w, r)
+					ended <- true
+				case "/work":
+					Exempt(r.Context(), func() { working <- true; <-working })
+				}
+			})
+			newClient := func() *http.Client {
+				transport := &http.Transport{Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 1 << 10}}
+				transport.Protocols.SetUnencryptedHTTP2(true)
+				return &http.Client{Transport: transport}
+			}
+			post := func(ctx context.Context, client *http.Client, path string, body io.Reader) error {
+				response, err := client.Do(must(http.NewRequestWithContext(ctx, http.MethodPost, server.URL+path, body)))
+				if err == nil {
+					context.AfterFunc(ctx, func() { _ = response.Body.Close() })
+				}
+				return err
+			}
+			voter, answered := newClient(), make(chan error)
+			go func() { answered <- post(t.Context(), voter, "/work", nil) }()
+			<-working
+			for range floods {
+				flood := newClient()
+				for range each {
+					never, _ := io.Pipe()
+					go func() { _ = post(t.Context(), flood, "/stall", never) }()
+					<-began
+				}
+				if err := post(t.Context(), voter, "/", nil); err != nil {
+					t.Fatal("a voter was shut out:", err)
+				}
+			}
+			for range floods*each - room/requestMemory {
+				<-ended
+			}
+			if working <- true; <-answered != nil {
+				t.Error("a request that the node was working on was dropped")
+			}
+		})
 	}
 }
