@@ -48,6 +48,7 @@ func newClubCommand() *cobra.Command {
 	flags.StringVar(&config.Backup, "backup", "", "a `folder` on other storage for a copy of the keys")
 	flags.StringVar(&config.Dir, "dir", "club", "the election's `folder`")
 	frontFlags(cmd, &config.Front)
+	listFlags(cmd, &config.Reading)
 	mail.add(cmd)
 	letterFlags(cmd, &config.Letter)
 	require(cmd, "public", "backup")

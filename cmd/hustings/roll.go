@@ -1,9 +1,7 @@
 package main
 
 import (
-	"bufio"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -65,59 +63,6 @@ func withBook(cmd *cobra.Command, open func(string, *node.Identity) (*registrar.
 	return cmd
 }
 
-func newRollCheckCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "check FILE.csv",
-		Short: "Read a member list as an import would, and change nothing",
-		Args:  cobra.ExactArgs(1),
-	}
-	asJSON := cmd.Flags().Bool("json", false, "print the members and problems as JSON")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		list, err := members.ReadFile(args[0])
-		if err != nil {
-			return err
-		}
-		out := bufio.NewWriter(cmd.OutOrStdout())
-		if *asJSON {
-			writeListJSON(out, list)
-		} else {
-			writeListText(out, list)
-		}
-		if err := out.Flush(); err != nil || list.Err() == nil {
-			return err
-		}
-		return fmt.Errorf("%s has problems, the first on %s", args[0], list.Problems[0])
-	}
-	return cmd
-}
-
-// writeListJSON streams the object, which may hold millions of members.
-func writeListJSON(out *bufio.Writer, list *members.List) {
-	fmt.Fprint(out, `{"members":[`)
-	for i, row := range list.Rows {
-		if i > 0 {
-			fmt.Fprint(out, ",")
-		}
-		member, _ := json.Marshal(row.Member()) // Every field can be marshalled.
-		_, _ = out.Write(member)                // Flush reports any failure.
-	}
-	problems, _ := json.Marshal(append(members.Problems{}, list.Problems...))
-	fmt.Fprintf(out, "],\"problems\":%s}\n", problems)
-}
-
-func writeListText(out io.Writer, list *members.List) {
-	for _, problem := range list.Problems {
-		fmt.Fprintln(out, problem)
-	}
-	byMail := 0
-	for _, row := range list.Rows {
-		if row.Member().Email != "" {
-			byMail++
-		}
-	}
-	fmt.Fprintf(out, "Members: %d (%d with an email address, %d without). Problems: %d.\n", list.Len(), byMail, list.Len()-byMail, len(list.Problems))
-}
-
 func newRollImportCommand() *cobra.Command {
 	var o registrar.ImportOptions
 	cmd := &cobra.Command{
@@ -130,11 +75,14 @@ func newRollImportCommand() *cobra.Command {
 	cmd.Flags().StringVar(&o.Slots, "slots", "", "the first registrar's slot `file`, which every other registrar needs")
 	cmd.Flags().BoolVar(&o.SkipProblems, "skip-problems", false, "leave out the rows that have problems, and import the rest")
 	cmd.Flags().BoolVar(&o.Update, "update", false, "change the names and addresses of members who were imported before")
+	var reading members.Options
+	listFlags(cmd, &reading)
 	return withBook(cmd, registrar.Open, func(book *registrar.Book, args []string) error {
-		list, err := members.ReadFile(args[0])
+		list, err := members.ReadFile(args[0], reading)
 		if err != nil {
 			return err
 		}
+		fmt.Fprint(cmd.ErrOrStderr(), list.Describe(someWarnings))
 		done, err := book.Import(list, o)
 		if err != nil {
 			return withHint(err, "nothing was imported")

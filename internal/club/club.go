@@ -54,6 +54,8 @@ type Config struct {
 	Dir, Backup string
 	// ElectionFile is read only for a new election, and MembersFile until the poll opens.
 	ElectionFile, MembersFile string
+	// Reading says how to read MembersFile.
+	Reading members.Options
 	// Public is the one URL at which members reach every node.
 	Public string
 	Front  node.Front
@@ -150,9 +152,11 @@ func (c *club) create(manifest string) error {
 	if err != nil {
 		return err
 	}
-	if _, err := c.readMembers(); err != nil {
+	list, err := c.readMembers()
+	if err != nil {
 		return err
 	}
+	c.Say("%s", list.Describe(len(list.Warnings)))
 	var cards []officer.Card
 	for _, role := range roles {
 		// A start that stopped halfway may have left some keys.
@@ -175,7 +179,7 @@ func (c *club) create(manifest string) error {
 }
 
 func (c *club) readMembers() (*members.List, error) {
-	list, err := members.ReadFile(c.MembersFile)
+	list, err := members.ReadFile(c.MembersFile, c.Reading)
 	if err != nil {
 		return nil, err
 	}

@@ -25,6 +25,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 
 	"hustings/internal/party/registrar/members"
@@ -38,7 +40,8 @@ const (
 	boardFile   = "board"
 
 	// formatVersion is the version of every file in a book, and of slot files.
-	formatVersion = 1
+	// Version 1 is also read: it lacks classes, languages and the times of events.
+	formatVersion = 2
 )
 
 // Book is a registrar's private data. One goroutine at a time may use it.
@@ -120,9 +123,9 @@ func checkHeading(path, line, want string) error {
 	switch {
 	case len(got) < 2 || got[0] != wanted[0]:
 		return fmt.Errorf("%s is not a %s file", path, wanted[0])
-	case got[1] != wanted[1]:
-		return fmt.Errorf("%s has version %.10s, and this release reads version %s", path, got[1], wanted[1])
-	case strings.Join(got, " ") != strings.Join(wanted, " "):
+	case got[1] != "1" && got[1] != strconv.Itoa(formatVersion):
+		return fmt.Errorf("%s has version %.10s, and this release reads versions 1 to %d", path, got[1], formatVersion)
+	case !slices.Equal(got[2:], wanted[2:]):
 		return fmt.Errorf("%s belongs to another election or registrar", path)
 	}
 	return nil
@@ -153,9 +156,9 @@ func (b *Book) writeMembers(rows []members.Row) error {
 func (b *Book) readMembers() error {
 	path := b.path(membersFile)
 	sum, sealed := sha256.New(), false
-	err := readLines(path, b.heading(membersFile), func(line []byte) error {
+	err := readLines(path, b.heading(membersFile), func(heading string, line []byte) error {
 		if len(b.rows) == 0 {
-			sum.Write([]byte(b.heading(membersFile)))
+			fmt.Fprintln(sum, heading)
 		}
 		// Every row has tabs, and the checksum has none.
 		row := string(line)
@@ -175,8 +178,8 @@ func (b *Book) readMembers() error {
 	return err
 }
 
-// readLines checks a file's heading, and hands on each later line.
-func readLines(path, heading string, use func(line []byte) error) error {
+// readLines checks a file's heading, and hands on each later line with it.
+func readLines(path, want string, use func(heading string, line []byte) error) error {
 	f, err := durable.Open(path, os.O_RDONLY)
 	if err != nil {
 		return err
@@ -184,11 +187,13 @@ func readLines(path, heading string, use func(line []byte) error) error {
 	defer f.Close()
 	lines := bufio.NewScanner(f)
 	lines.Buffer(make([]byte, 1<<20), 16<<20)
-	if lines.Scan(); lines.Err() == nil {
-		err = checkHeading(path, lines.Text(), heading)
+	lines.Scan()
+	heading := lines.Text()
+	if lines.Err() == nil {
+		err = checkHeading(path, heading, want)
 	}
 	for err == nil && lines.Scan() {
-		err = use(lines.Bytes())
+		err = use(heading, lines.Bytes())
 	}
 	if lines.Err() != nil {
 		return fmt.Errorf("%s: %w", path, lines.Err())

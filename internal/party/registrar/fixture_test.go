@@ -40,7 +40,7 @@ func wantError(t *testing.T, err error, part string) {
 }
 
 func list(rows string) *members.List {
-	return must(members.Read(strings.NewReader("id,name,email\n" + rows)))
+	return must(members.Read(strings.NewReader("id,name,email\n"+rows), members.Options{}))
 }
 
 // numbered returns the rows of the members m<lo> to m<hi-1>.

@@ -141,7 +141,7 @@ func (m *merger) draw() {
 // add exactly the list's new members, once each.
 func (m *merger) follow(path, heading string) error {
 	earlier := len(m.rows)
-	err := readLines(path, heading, func(line []byte) error {
+	err := readLines(path, heading, func(_ string, line []byte) error {
 		id, slot := string(line), m.followed
 		m.followed++
 		where := func() string { return path + ", line " + strconv.Itoa(slot+2) }
@@ -176,8 +176,10 @@ func (m *merger) follow(path, heading string) error {
 	return nil
 }
 
+// slotsHeading has the election's version, so that a registrar who still runs
+// the release that began a version 1 election can read the file.
 func (b *Book) slotsHeading() string {
-	return fmt.Sprintf("hustings-slots %d %s\n", formatVersion, b.id.Election.ID)
+	return fmt.Sprintf("hustings-slots %d %s\n", b.id.Election.Version, b.id.Election.ID)
 }
 
 // WriteSlots writes the slot file for the other registrars: a heading, then each

@@ -83,7 +83,7 @@ type journal struct {
 
 func readJournal(path, heading string) (*journal, error) {
 	j := &journal{path: path, heading: heading, reasons: map[int]string{}}
-	err := readLines(path, heading, func(line []byte) error {
+	err := readLines(path, heading, func(_ string, line []byte) error {
 		if e, ok := parseEvent(line); ok {
 			j.apply(e)
 		}

@@ -38,7 +38,7 @@ type bltNames struct {
 }
 
 func (b *bltNames) add(number int, line string) error {
-	if match := labelledName.FindStringSubmatch(line); match != nil {
+	if match := labelledName.FindStringSubmatch(oneLine(line)); match != nil {
 		candidate, _ := strconv.Atoi(match[1]) // The pattern allows only a short number.
 		if _, twice := b.labelled[candidate]; twice || candidate < 1 || candidate > b.candidates {
 			return fmt.Errorf("candidate %d is named twice, or is not one of the %d", candidate, b.candidates)

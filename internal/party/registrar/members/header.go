@@ -1,117 +1,105 @@
 package members
 
 import (
+	"fmt"
 	"slices"
 	"strings"
-	"unicode"
 )
 
-// headings lists what a column may be headed, with only its letters and digits
-// kept. Where a file has columns from several groups, the first group wins.
-type headings [][]string
+// maxColumns is the most cells in a header, or in a row of a workbook.
+const maxColumns = 1000
 
-var (
-	idHeadings = headings{
-		{"id"},
-		{"memberid", "membernumber", "memberno", "membershipid", "membershipnumber", "membershipno", "voterid"},
-	}
-	nameHeadings    = headings{{"name"}, {"fullname", "membername", "votername"}}
-	givenHeadings   = headings{{"firstname", "givenname", "forename"}}
-	familyHeadings  = headings{{"lastname", "familyname", "surname"}}
-	emailHeadings   = headings{{"email"}, {"emailaddress", "memberemail", "voteremail"}, {"mail"}}
-	addressHeadings = []string{
-		"address", "postaladdress", "address1", "addressline1", "street", "address2", "addressline2", "address3", "addressline3",
-		"town", "city", "county", "state", "postcode", "postalcode", "zip", "zipcode", "country",
-	}
-)
-
-// header says how a file's rows are laid out. A column that it lacks is -1.
+// header says how a file's rows are laid out.
 type header struct {
 	// above is the number of lines above the header.
 	above     int
 	separator rune
-	// width is the number of cells in the header.
-	width                          int
-	id, name, given, family, email int
-	address                        []int
-	// twice is a heading that stands over two columns, if there is one.
-	twice string
+	columns   []Column
+	// fields holds the indexes of each field's columns.
+	fields map[Field][]int
+	// doubt says why the columns cannot be used as they are.
+	doubt error
 }
 
-func simplify(heading string) string {
-	return strings.Map(func(r rune) rune {
-		if unicode.IsLetter(r) || unicode.IsDigit(r) {
-			return unicode.ToLower(r)
-		}
-		return -1
-	}, heading)
+func (h *header) has(fields ...Field) bool {
+	return slices.ContainsFunc(fields, func(f Field) bool { return len(h.fields[f]) > 0 })
 }
 
-// parseHeader returns nil unless text starts with a row that has an id column
-// and a column of names or email addresses.
-func parseHeader(text string, separator rune) *header {
+// column returns the index of a field's column, or -1.
+func (h *header) column(f Field) int {
+	if columns := h.fields[f]; len(columns) > 0 {
+		return columns[0]
+	}
+	return -1
+}
+
+// cell returns a field's cell in a row, trimmed, or nothing.
+func (h *header) cell(cells []string, f Field) string { return trim(cell(cells, h.column(f))) }
+
+// parseHeader reads the first row of text as a header, if it can be one.
+func parseHeader(text string, separator rune, o *Options) *header {
 	cells, err := newCSV(strings.NewReader(text), separator).Read()
 	// UTF-16 without a mark has a zero byte beside each letter.
-	if err != nil || strings.Contains(strings.Join(cells, ""), "\x00") {
+	if err != nil || len(cells) < 2 || len(cells) > maxColumns || strings.Contains(strings.Join(cells, ""), "\x00") {
 		return nil
 	}
-	h := &header{separator: separator, width: len(cells)}
-	simple := make([]string, len(cells))
-	for i, cell := range cells {
-		simple[i] = simplify(cell)
+	h := &header{separator: separator, fields: map[Field][]int{}}
+	for _, cell := range cells {
+		h.columns = append(h.columns, Column{Heading: oneLine(cell)})
 	}
-	find := func(groups headings) int {
-		for _, group := range groups {
-			matches := func(s string) bool { return slices.Contains(group, s) }
-			if i := slices.IndexFunc(simple, matches); i >= 0 {
-				if slices.ContainsFunc(simple[i+1:], matches) {
-					h.twice = cells[i]
-				}
-				return i
-			}
-		}
-		return -1
-	}
-	h.id, h.name, h.email = find(idHeadings), find(nameHeadings), find(emailHeadings)
-	h.given, h.family = find(givenHeadings), find(familyHeadings)
-	if h.id < 0 || max(h.name, h.given, h.family, h.email) < 0 {
-		return nil
-	}
-	for _, heading := range addressHeadings {
-		if i := slices.Index(simple, heading); i >= 0 {
-			h.address = append(h.address, i)
-		}
-	}
+	h.doubt = h.assignColumns(o)
 	return h
+}
+
+// lack says which of the needed columns the header lacks, if any.
+func (h *header) lack() error {
+	switch {
+	case !h.has(ID):
+		return fmt.Errorf("no id column was found among the headings %s: %s, or add a column headed id", h.listHeadings(), nameIt(ID))
+	case !h.has(Name, FirstName, LastName, Email):
+		return fmt.Errorf("no column of names or email addresses was found among the headings %s: correct the heading, or %s", h.listHeadings(), nameIt(Email))
+	}
+	return nil
 }
 
 // findHeader returns the first header among a file's first lines, or notes why
 // there is none.
-func (l *List) findHeader(lines []string) *header {
+func (l *List) findHeader(lines []string, o *Options) *header {
 	rest := strings.Join(lines, "")
+	var likeliest *header
 	for above, line := range lines {
 		for _, separator := range ",;\t|" {
 			if !strings.ContainsRune(line, separator) && !strings.Contains(line, `"`) {
 				continue
 			}
-			h := parseHeader(rest, separator)
-			if h == nil {
+			h := parseHeader(rest, separator, o)
+			if h == nil || len(h.fields) == 0 {
 				continue
 			}
-			if h.twice != "" {
-				l.spoil(above+1, "two columns could be the %.40q column: rename or delete one", h.twice)
-				return nil
-			}
 			h.above = above
-			l.checkTitles(lines[:above], h)
-			return h
+			switch lacks := h.lack() != nil; {
+			case !lacks && h.doubt == nil:
+				l.checkTitles(lines[:above], h)
+				return h
+			case !lacks:
+				l.spoil(above+1, "%v", h.doubt)
+				return nil
+			case likeliest == nil || len(h.fields) > len(likeliest.fields):
+				likeliest = h
+			}
 		}
 		rest = rest[len(line):]
 	}
-	if slices.ContainsFunc(lines, func(line string) bool { return strings.Contains(line, "\x00") }) {
-		l.spoil(1, "the file is not UTF-8 text or UTF-16 with a byte-order mark, and may be a workbook: %s", saveAs)
-	} else {
-		l.spoil(1, `there is no header: one of the first rows must name the columns, as in "id,name,email"`)
+	switch garbled := slices.IndexFunc(lines, isGarbled); {
+	case slices.ContainsFunc(lines, func(line string) bool { return strings.Contains(line, "\x00") }):
+		l.spoil(1, "the file is not UTF-8 text, UTF-16 with a byte-order mark, or an .xlsx workbook without a password: %s", saveAs)
+	case garbled >= 0 && (likeliest == nil || garbled <= likeliest.above):
+		l.refuseEncoding(garbled + 1)
+	case likeliest != nil:
+		l.spoil(likeliest.above+1, "%v", firstError(likeliest.doubt, "%w", likeliest.lack()))
+	default:
+		l.spoil(1, `there is no header that is known: one of the first rows must name the columns, as in "id,name,email"; `+
+			`for other headings give --column "id=HEADING" --column "name=HEADING"`)
 	}
 	return nil
 }
@@ -120,17 +108,27 @@ func (l *List) findHeader(lines []string) *header {
 func (l *List) checkTitles(lines []string, h *header) {
 	for i, line := range lines {
 		cells, err := newCSV(strings.NewReader(line), h.separator).Read()
-		if err == nil && isFilled(cell(cells, h.id)) && IsEmail(trim(cell(cells, h.email))) {
+		if err == nil && h.cell(cells, ID) != "" && IsEmail(h.cell(cells, Email)) {
 			l.spoil(i+1, "this looks like a member, but stands above the header on line %d: move the header to the top", h.above+1)
 		}
 	}
 }
 
-// strayEmail returns the column of an email address in a file that seems to
-// have none, or -1. Such a file would quietly send every member a letter.
-func (h *header) strayEmail(cells []string) int {
-	if h.email >= 0 {
-		return -1
+// repeats reports whether a row is the header again, as where two files were joined.
+func (h *header) repeats(cells []string) bool {
+	same := func(f Field) bool {
+		return h.has(f) && strings.EqualFold(h.cell(cells, f), h.columns[h.column(f)].Heading)
 	}
-	return slices.IndexFunc(cells, func(cell string) bool { return IsEmail(trim(cell)) })
+	return same(ID) && slices.ContainsFunc([]Field{Name, FirstName, LastName, Email}, same)
+}
+
+// strayEmail returns the index of an unread column that holds an email address,
+// or -1. Its member would quietly get a letter and no mail.
+func (h *header) strayEmail(cells []string) int {
+	for i, c := range h.columns {
+		if (c.Field == "" && !c.told || c.Field == Address) && IsEmail(trim(cell(cells, i))) {
+			return i
+		}
+	}
+	return -1
 }

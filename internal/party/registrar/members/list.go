@@ -23,16 +23,40 @@ type Member struct {
 	Email string `json:"email"`
 	// Address is the postal address.
 	Address string `json:"-"`
+	// Class is the id of the member's class, if the election has classes.
+	Class string `json:"class,omitempty"`
+	// Language is a tag or a name, as the list gives it.
+	Language string `json:"language,omitempty"`
+	// NoEmail says that the member wants no mail, even if they have an address.
+	NoEmail bool `json:"no_email,omitempty"`
+}
+
+// Mailbox returns the address to which the member may be mailed, or nothing.
+func (m Member) Mailbox() string {
+	if m.NoEmail {
+		return ""
+	}
+	return m.Email
 }
 
 // Row is a Member packed into one line of text, to save memory: the id, the
 // name, the email address and the lines of the postal address, apart by tabs.
-// Rows sort by id.
+// If any is set, the class, the language and a mark for no email follow, each
+// after a unit separator. Rows sort by id.
 type Row string
+
+const unitSeparator = "\x1f"
 
 // Row packs a member.
 func (m Member) Row() Row {
-	return Row(m.ID + "\t" + m.Name + "\t" + m.Email + "\t" + strings.ReplaceAll(m.Address, "\n", "\t"))
+	rest := ""
+	if m.Class != "" || m.Language != "" || m.NoEmail {
+		rest = unitSeparator + m.Class + unitSeparator + m.Language
+	}
+	if m.NoEmail {
+		rest += unitSeparator
+	}
+	return Row(m.ID + "\t" + m.Name + "\t" + m.Email + "\t" + strings.ReplaceAll(m.Address, "\n", "\t") + rest)
 }
 
 // Member unpacks a row.
@@ -41,7 +65,10 @@ func (r Row) Member() (m Member) {
 	m.ID, rest, _ = strings.Cut(rest, "\t")
 	m.Name, rest, _ = strings.Cut(rest, "\t")
 	m.Email, rest, _ = strings.Cut(rest, "\t")
-	m.Address = strings.ReplaceAll(rest, "\t", "\n")
+	m.Address, rest, _ = strings.Cut(rest, unitSeparator)
+	m.Address = strings.ReplaceAll(m.Address, "\t", "\n")
+	m.Class, rest, _ = strings.Cut(rest, unitSeparator)
+	m.Language, _, m.NoEmail = strings.Cut(rest, unitSeparator)
 	return m
 }
 
@@ -108,10 +135,18 @@ type List struct {
 	// Partial says that a problem concerns more than one row, so that nobody
 	// can tell how many members are missing.
 	Partial bool
+	// Warnings tell of rows that were loaded, but that a person should look at.
+	Warnings []Problem
+	// Columns says what became of each of the file's columns.
+	Columns []Column
 
 	header *header
 	lines  []int32
 	index  map[Key]int32
+	// alike holds the latest row with each likeness, while the file is read.
+	alike    map[uint64]int32
+	strays   strayEmails
+	statuses map[string]int
 }
 
 // Len is the number of members.
@@ -133,14 +168,23 @@ func (l *List) Over(i int, earlier Row) Row {
 		return earlier
 	}
 	m, was, h := l.Rows[i].Member(), earlier.Member(), l.header
-	if max(h.name, h.given, h.family) < 0 {
+	if !h.has(Name, FirstName, LastName) {
 		m.Name = was.Name
 	}
-	if h.email < 0 {
+	if !h.has(Email) {
 		m.Email = was.Email
 	}
-	if len(h.address) == 0 {
+	if !h.has(Address) {
 		m.Address = was.Address
+	}
+	if !h.has(Class) {
+		m.Class = was.Class
+	}
+	if !h.has(Language) {
+		m.Language = was.Language
+	}
+	if !h.has(NoEmail) {
+		m.NoEmail = was.NoEmail
 	}
 	return m.Row()
 }
@@ -157,6 +201,7 @@ func (l *List) add(line int, m Member) {
 	key := KeyOf(m.ID)
 	i, taken := l.index[key]
 	switch {
+	case !taken && l.isDuplicate(line, m):
 	case !taken:
 		l.index[key] = int32(len(l.Rows))
 		l.Rows, l.lines = append(l.Rows, m.Row()), append(l.lines, int32(line))
@@ -170,6 +215,10 @@ func (l *List) add(line int, m Member) {
 // refuse notes a problem of one row.
 func (l *List) refuse(line int, format string, args ...any) {
 	l.Problems = append(l.Problems, Problem{line, fmt.Sprintf(format, args...)})
+}
+
+func (l *List) warn(line int, format string, args ...any) {
+	l.Warnings = append(l.Warnings, Problem{line, fmt.Sprintf(format, args...)})
 }
 
 // spoil notes a problem that may hide other rows.

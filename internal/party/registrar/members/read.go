@@ -3,14 +3,17 @@ package members
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"slices"
 	"strings"
 	"unicode/utf8"
 
+	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
@@ -26,21 +29,53 @@ const (
 
 var errLongRow = errors.New("row too long")
 
+// Options says what a file cannot say of itself. The zero value suits most files.
+type Options struct {
+	// Columns names columns by their headings. One with no Field is ignored.
+	Columns []Column
+	// Encoding is that of a CSV file with no byte-order mark. If nil, it is UTF-8.
+	Encoding encoding.Encoding
+	// Sheet is the sheet to read from a workbook that has several.
+	Sheet string
+}
+
 // ReadFile is Read for the file at path.
-func ReadFile(path string) (*List, error) {
+func ReadFile(path string, o Options) (*List, error) {
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer f.Close()
-	return Read(f)
+	return Read(f, o)
 }
 
-// Read reads a member list. It fails only if r does: whatever is wrong with the
-// content is among the list's problems.
-func Read(r io.Reader) (*List, error) {
-	l := &List{index: map[Key]int32{}}
-	text := bufio.NewReaderSize(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), headSize)
+// Read reads a member list in CSV or .xlsx. It fails only if r does: whatever is
+// wrong with the content is among the list's problems.
+func Read(r io.Reader, o Options) (*List, error) {
+	l := &List{index: map[Key]int32{}, alike: map[uint64]int32{}, statuses: map[string]int{}}
+	defer func() { l.alike = nil }()
+	file := bufio.NewReader(r)
+	if magic, err := file.Peek(len(zipMagic)); err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	} else if string(magic) != zipMagic {
+		return l.readCSV(file, &o)
+	}
+	workbook, err := io.ReadAll(io.LimitReader(file, maxWorkbookSize+1))
+	if err != nil {
+		return nil, err
+	}
+	text, err := workbookText(workbook, o.Sheet)
+	if err != nil {
+		l.spoil(1, "the workbook cannot be read: %v; or %s", err, saveAs)
+		return l, nil
+	}
+	o.Encoding = nil
+	return l.readCSV(bytes.NewReader(text), &o)
+}
+
+func (l *List) readCSV(r io.Reader, o *Options) (*List, error) {
+	decoder := unicode.BOMOverride(cmp.Or(o.Encoding, encoding.Nop).NewDecoder())
+	text := bufio.NewReaderSize(transform.NewReader(r, decoder), headSize)
 	head, err := text.Peek(headSize)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
@@ -51,17 +86,18 @@ func Read(r io.Reader) (*List, error) {
 		source.lineEnd = '\r'
 	}
 	lines := strings.SplitAfter(strings.ReplaceAll(string(head), string(source.lineEnd), "\n"), "\n")
-	h := l.findHeader(lines)
+	h := l.findHeader(lines, o)
 	if h == nil {
 		return l, nil
 	}
-	l.header = h
+	l.header, l.Columns = h, h.columns
 	if _, err := text.Discard(len(strings.Join(lines[:h.above], ""))); err != nil {
 		return nil, err
 	}
 	if err := l.readRows(source, h); err != nil {
 		return nil, err
 	}
+	l.judgeStrayEmails()
 	if l.Len() == 0 && len(l.Problems) == 0 {
 		l.spoil(h.above+1, "there are no members below the header")
 	}
@@ -126,21 +162,61 @@ func (l *List) readRows(source *rowSource, h *header) error {
 			l.refuseEncoding(line)
 			return nil
 		}
-		if !slices.ContainsFunc(cells, isFilled) {
-			continue
-		}
-		if column := h.strayEmail(cells); column >= 0 {
-			l.spoil(line, `column %d holds an email address, but no column is headed "email": rename it`, column+1)
-			return nil
-		}
-		if h.swallowsRows(cells) {
-			l.spoil(line, "a cell runs over several lines that look like other rows: look for a stray quotation mark")
-		} else if m, err := h.member(cells); err != nil {
-			l.refuse(line, "%v", err)
-		} else {
-			l.add(line, m)
+		if slices.ContainsFunc(cells, isFilled) {
+			l.readRow(line, cells)
 		}
 	}
+}
+
+func (l *List) readRow(line int, cells []string) {
+	h := l.header
+	switch m, err := h.member(cells); {
+	case h.repeats(cells):
+		l.refuse(line, "the header is repeated here: delete this row")
+	case h.swallowsRows(cells):
+		l.spoil(line, "a cell runs over several lines that look like other rows: look for a stray quotation mark")
+	case err != nil:
+		l.refuse(line, "%v", err)
+	default:
+		loaded := l.Len()
+		if l.add(line, m); l.Len() > loaded && h.has(Status) {
+			l.countStatus(h.cell(cells, Status))
+		}
+	}
+	if h.cell(cells, Email) != "" {
+		l.strays.anyRead = true
+	} else if column := h.strayEmail(cells); column >= 0 {
+		if l.strays.rows++; l.strays.rows == 1 {
+			l.strays.line, l.strays.column = line, column
+		}
+	}
+}
+
+// strayEmails tells of the rows whose only email address is in a column that is not read.
+type strayEmails struct {
+	// line and column locate the first.
+	rows, line, column int
+	// anyRead says that the email column holds something in some row.
+	anyRead bool
+}
+
+func (l *List) judgeStrayEmails() {
+	s, h := l.strays, l.header
+	if s.rows == 0 {
+		return
+	}
+	heading := h.columns[s.column].Heading
+	where := fmt.Sprintf("column %d, %.40q, holds email addresses", s.column+1, heading)
+	fix := fmt.Sprintf("give --column %.50q, or --ignore %.40q to send letters", "email="+heading, heading)
+	switch {
+	case s.anyRead:
+		l.warn(s.line, "%s that are not used, and %d members who have no other will get letters", where, s.rows)
+	case h.has(Email):
+		l.spoil(s.line, "%s, and %.40q holds none: %s", where, h.columns[h.column(Email)].Heading, fix)
+	default:
+		l.spoil(s.line, `%s, but no column is headed "email": %s`, where, fix)
+	}
+	slices.SortStableFunc(l.Problems, func(a, b Problem) int { return cmp.Compare(a.Line, b.Line) })
 }
 
 func (l *List) refuseQuote(first, last int) {
@@ -155,5 +231,5 @@ func (l *List) refuseQuote(first, last int) {
 func isGarbled(cell string) bool { return strings.ContainsRune(cell, utf8.RuneError) }
 
 func (l *List) refuseEncoding(line int) {
-	l.spoil(line, "the text is not UTF-8 or marked UTF-16, and may be in an older encoding such as Windows-1252: %s", saveAs)
+	l.spoil(line, "the text is not UTF-8 or marked UTF-16, or has lost a character: give its encoding, as in --encoding windows-1252 for Excel's plain CSV in western Europe and the Americas, or %s", saveAs)
 }

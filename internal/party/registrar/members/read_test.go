@@ -29,7 +29,7 @@ var cleanMembers = []Member{
 }
 
 func read(t interface{ Fatal(...any) }, text string) (*List, []Member) {
-	l, err := Read(strings.NewReader(text))
+	l, err := Read(strings.NewReader(text), Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -69,7 +69,7 @@ var sameAsClean = map[string]string{
 func TestSpreadsheetFormsReadAlike(t *testing.T) {
 	for name, text := range sameAsClean {
 		if l, got := read(t, text); l.Err() != nil || !slices.Equal(got, cleanMembers) {
-			t.Errorf("%s: got %q, %v", name, got, l.Err())
+			t.Errorf("%s: got %v, %v", name, got, l.Err())
 		}
 	}
 }
@@ -77,7 +77,7 @@ func TestSpreadsheetFormsReadAlike(t *testing.T) {
 func TestPostalAddress(t *testing.T) {
 	_, got := read(t, "postcode,id,name,address,town\nAB1 2CD,1,Ann,\"Flat 2\r\n1 Quay St\",Leith\n")
 	if want := "Flat 2\n1 Quay St\nLeith\nAB1 2CD"; len(got) != 1 || got[0].Address != want {
-		t.Errorf("got %q", got)
+		t.Errorf("got %v", got)
 	}
 }
 
@@ -101,7 +101,7 @@ func TestEachRowIsLoadedOnceOrRefusedByLine(t *testing.T) {
 		{"11,B\x00o,", "U+0000"},
 		{"4.17E+11,Bo,", "rounded"},
 		{"#N/A,Bo,", "spreadsheet's error"},
-		{"id,name,email", "not one email address"},
+		{"id,name,email", "header is repeated"},
 		{"12,Last,last@example.org", ""},
 		{"Total,12,", "total"},
 	}
@@ -141,7 +141,7 @@ func TestProblemsThatMayHideMembers(t *testing.T) {
 		{utf16(unicode.LittleEndian, unicode.IgnoreBOM, clean), 1, "byte-order mark"},
 		{"PK\x03\x04\x14\x00\x06\x00", 1, "workbook"},
 		{"id,name,Email,E-mail\n", 1, "two columns"},
-		{"id,name,courriel\n1,Ann,\n2,Bo,bo@example.org\n", 3, `headed "email"`},
+		{"id,name,emial\n1,Ann,\n2,Bo,bo@example.org\n", 3, `headed "email"`},
 		{"1,Ann,ann@example.org\nid,name,email\nx,Bo,\n", 1, "above the header"},
 		{"id,name,email\n1,\"Ann,\n2,Bo,\n3,Cy,\n", 2, "lines 2 to 4"},
 		{"id,name,email\n1,\"Ann,\n2,Bo\",\n3,Cy,\n", 2, "stray quotation mark"},
@@ -158,7 +158,7 @@ func TestReadErrorIsNotTheEndOfTheList(t *testing.T) {
 	broken := errors.New("disk error")
 	for _, rows := range []int{1, headSize} {
 		text := strings.NewReader("id,name,email\n" + strings.Repeat(",,\n", rows))
-		if _, err := Read(io.MultiReader(text, iotest.ErrReader(broken))); !errors.Is(err, broken) {
+		if _, err := Read(io.MultiReader(text, iotest.ErrReader(broken)), Options{}); !errors.Is(err, broken) {
 			t.Errorf("after %d rows: got %v", rows, err)
 		}
 	}
@@ -186,7 +186,7 @@ func TestWhatACSVWriterSavesIsReadBack(t *testing.T) {
 		}
 		w.Flush()
 		if l, got := read(t, text.String()); l.Err() != nil || !slices.Equal(got, want) {
-			t.Fatalf("%q: got %q, %v", text.String(), got, l.Err())
+			t.Fatalf("%q: got %v, %v", text.String(), got, l.Err())
 		}
 	})
 }
@@ -202,7 +202,7 @@ func FuzzRead(f *testing.F) {
 		}
 		for i, m := range got {
 			if found, ok := l.Find(m.ID); !ok || found != i || m.check() != nil || m.Row() != l.Rows[i] || strings.ContainsAny(string(l.Rows[i]), "\r\n") {
-				t.Fatalf("member %d is %q", i, m)
+				t.Fatalf("member %d is %v", i, m)
 			}
 			if i > 0 && l.Line(i) <= l.Line(i-1) || slices.ContainsFunc(l.Problems, func(p Problem) bool { return p.Line == l.Line(i) && !l.Partial }) {
 				t.Fatalf("line %d has two outcomes", l.Line(i))
@@ -212,11 +212,12 @@ func FuzzRead(f *testing.F) {
 }
 
 func TestACorrectionKeepsWhatItHasNoColumnFor(t *testing.T) {
-	was := Member{"1", "Ann", "old@example.org", "1 Quay St\nLeith"}
+	was := Member{"1", "Ann", "old@example.org", "1 Quay St\nLeith", "north", "cy", true}
 	for text, want := range map[string]Member{
-		"id,email\n1,new@example.org\n":     {"1", was.Name, "new@example.org", was.Address},
-		"id,name,address\n1,Nan,2 Low Rd\n": {"1", "Nan", was.Email, "2 Low Rd"},
-		"id,name,email\n1,Ann,\n":           {"1", "Ann", "", was.Address},
+		"id,email\n1,new@example.org\n":          {"1", was.Name, "new@example.org", was.Address, "north", "cy", true},
+		"id,name,language,no email\n1,Ann,en,\n": {"1", was.Name, was.Email, was.Address, "north", "en", false},
+		"id,name,address\n1,Nan,2 Low Rd\n":      {"1", "Nan", was.Email, "2 Low Rd", "north", "cy", true},
+		"id,name,email\n1,Ann,\n":                {"1", "Ann", "", was.Address, "north", "cy", true},
 	} {
 		if l, _ := read(t, text); l.Over(0, was.Row()).Member() != want {
 			t.Errorf("%q: got %q", text, l.Over(0, was.Row()))

@@ -6,6 +6,7 @@ import (
 	"net/mail"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 )
@@ -23,6 +24,12 @@ var (
 	// formulaErrors are what a spreadsheet saves for a formula that failed.
 	formulaErrors = []string{"#N/A", "#REF!", "#VALUE!", "#NAME?", "#DIV/0!", "#NUM!", "#NULL!"}
 	totals        = []string{"total", "totals", "subtotal", "grandtotal", "sum", "count"}
+
+	yeses = []string{"yes", "y", "true", "t", "1", "x"}
+	noes  = []string{"no", "n", "false", "f", "0"}
+	// departures are the statuses that membership systems give to those who have no vote.
+	departures = strings.Fields("lapsed expired inactive resigned left former exmember expelled suspended terminated cancelled canceled " +
+		"deceased dead archived deleted removed ineligible noteligible nonmember nonvoting")
 )
 
 func cell(cells []string, i int) string {
@@ -46,44 +53,77 @@ func splitLines(s string) []string {
 	return slices.DeleteFunc(lines, func(line string) bool { return line == "" })
 }
 
+func oneLine(s string) string { return strings.Join(splitLines(s), " ") }
+
 // swallowsRows reports whether an id, name or email address runs over several
 // lines with the separators of a whole row, as when two stray quotation marks pair up.
 func (h *header) swallowsRows(cells []string) bool {
-	return slices.ContainsFunc([]int{h.id, h.name, h.given, h.family, h.email}, func(i int) bool {
-		text := trim(cell(cells, i))
-		return strings.Contains(text, "\n") && strings.Count(text, string(h.separator)) >= h.width-1
+	return slices.ContainsFunc([]Field{ID, Name, FirstName, LastName, Email}, func(f Field) bool {
+		text := h.cell(cells, f)
+		return strings.Contains(text, "\n") && strings.Count(text, string(h.separator)) >= len(h.columns)-1
 	})
 }
 
 // member reads a row that is not empty.
 func (h *header) member(cells []string) (Member, error) {
-	m := Member{ID: trim(cell(cells, h.id)), Name: cell(cells, h.name), Email: trim(cell(cells, h.email))}
+	m := Member{
+		ID: h.cell(cells, ID), Name: h.cell(cells, Name), Email: h.cell(cells, Email),
+		Class: oneLine(h.cell(cells, Class)), Language: oneLine(h.cell(cells, Language)),
+	}
 	// Exports write ="007" to keep a spreadsheet from dropping the zeros.
 	if len(m.ID) >= 3 && strings.HasPrefix(m.ID, `="`) && strings.HasSuffix(m.ID, `"`) {
 		m.ID = trim(m.ID[2 : len(m.ID)-1])
 	}
-	if !isFilled(m.Name) {
-		m.Name = cell(cells, h.given) + "\n" + cell(cells, h.family)
-	} else if h.given < 0 && !strings.Contains(m.Name, trim(cell(cells, h.family))) {
-		m.Name += "\n" + cell(cells, h.family) // Beside a surname, "name" is the given name.
+	if last := h.cell(cells, LastName); m.Name == "" {
+		m.Name = h.cell(cells, FirstName) + "\n" + last
+	} else if first := h.cell(cells, FirstName); !h.has(LastName) && !strings.Contains(m.Name, first) {
+		m.Name = first + "\n" + m.Name // Beside a first name, "name" is the surname.
+	} else if !h.has(FirstName) && !strings.Contains(m.Name, last) {
+		m.Name += "\n" + last // Beside a surname, "name" is the given name.
 	}
 	if i := strings.IndexFunc(m.Name, func(r rune) bool { return unicode.IsControl(r) && !unicode.IsSpace(r) }); i >= 0 {
 		return m, fmt.Errorf("the name holds the control character %U", []rune(m.Name[i:])[0])
 	}
-	m.Name = strings.Join(splitLines(m.Name), " ")
+	m.Name = oneLine(m.Name)
 	var address []string
-	for _, i := range h.address {
+	for _, i := range h.fields[Address] {
 		address = append(address, splitLines(cell(cells, i))...)
 	}
 	m.Address = strings.Join(address, "\n")
 
-	switch {
-	case len(cells) > h.width && slices.ContainsFunc(cells[h.width:], isFilled):
-		return m, fmt.Errorf("the row has %d cells and the header has %d: put quotes around a cell that holds %q", len(cells), h.width, h.separator)
+	noEmail := simplify(h.cell(cells, NoEmail))
+	m.NoEmail = slices.Contains(yeses, noEmail)
+
+	switch width := len(h.columns); {
+	case len(cells) > width && slices.ContainsFunc(cells[width:], isFilled):
+		return m, fmt.Errorf("the row has %d cells and the header has %d: put quotes around a cell that holds %q", len(cells), width, h.separator)
 	case m.Email == "" && IsEmail(m.Name):
 		return m, errors.New("the name is an email address and the email cell is empty: the cells may have shifted")
+	case !m.NoEmail && h.cell(cells, NoEmail) != "" && !slices.Contains(noes, noEmail):
+		return m, h.refuseCell(cells, NoEmail, "write yes or no")
 	}
-	return m, m.check()
+	if err := m.check(); err != nil {
+		return m, err
+	}
+	return m, h.checkRights(cells)
+}
+
+// checkRights refuses a row which says that its member has no vote, or more than
+// one. On the roll they would have exactly one.
+func (h *header) checkRights(cells []string) error {
+	if status := simplify(h.cell(cells, Status)); slices.Contains(noes, status) || slices.Contains(departures, status) {
+		return h.refuseCell(cells, Status, "if this member may not vote, delete the row or import with --skip-problems")
+	}
+	votes := h.cell(cells, Votes)
+	if n, err := strconv.ParseFloat(votes, 64); votes == "" || err == nil && (n == 1 || n > 1 && h.has(Class)) {
+		return nil
+	}
+	return h.refuseCell(cells, Votes, "a member has one vote, unless the election gives their class a weight")
+}
+
+func (h *header) refuseCell(cells []string, f Field, advice string) error {
+	heading := h.columns[h.column(f)].Heading
+	return fmt.Errorf("%.40q is %.40q: %s; --ignore %.40q leaves the column unread", heading, h.cell(cells, f), advice, heading)
 }
 
 func (m Member) check() error {
@@ -102,6 +142,8 @@ func (m Member) check() error {
 		return fmt.Errorf("the row %.40q has no name or address, so no code could reach it", m.ID)
 	case len(m.Name) > maxText || len(m.Address) > maxText:
 		return fmt.Errorf("the name or postal address is longer than %d bytes", maxText)
+	case len(m.Class) > maxID || len(m.Language) > maxID:
+		return fmt.Errorf("the class or language is longer than %d bytes", maxID)
 	case m.Email != "" && !IsEmail(m.Email):
 		return fmt.Errorf("%.80q is not one email address such as ann@example.org: correct it, or empty the cell to send a letter", m.Email)
 	}

@@ -1,0 +1,113 @@
+package main
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/htmlindex"
+
+	"hustings/internal/party/registrar/members"
+)
+
+// someWarnings is the most warnings about a member list that an import prints.
+const someWarnings = 20
+
+// listFlags adds the flags that say how to read a member list.
+func listFlags(cmd *cobra.Command, o *members.Options) {
+	flags := cmd.Flags()
+	flags.Func("column", fmt.Sprintf("`FIELD=HEADING` reads that column as one of %v; can be repeated", members.Fields), func(text string) error {
+		name, heading, _ := strings.Cut(text, "=")
+		field := members.Field(strings.ToLower(strings.TrimSpace(name)))
+		if !slices.Contains(members.Fields, field) || heading == "" {
+			return fmt.Errorf(`want a field and a heading, as in "id=Card number"; the fields are %v`, members.Fields)
+		}
+		if field != members.Address && slices.ContainsFunc(o.Columns, func(c members.Column) bool { return c.Field == field }) {
+			return fmt.Errorf("the %s can have only one column", field)
+		}
+		o.Columns = append(o.Columns, members.Column{Field: field, Heading: heading})
+		return nil
+	})
+	flags.Func("ignore", "leave the column with this `heading` unread; can be repeated", func(heading string) error {
+		o.Columns = append(o.Columns, members.Column{Heading: heading})
+		return nil
+	})
+	flags.Func("encoding", "the `name` of a CSV file's encoding, such as windows-1252 (default UTF-8)", func(name string) (err error) {
+		if o.Encoding, err = htmlindex.Get(name); err != nil {
+			return fmt.Errorf("want a name such as windows-1252, windows-1250, macintosh or shift_jis: %w", err)
+		}
+		return nil
+	})
+	flags.StringVar(&o.Sheet, "sheet", "", "the `name` of the sheet to read, in a workbook with several")
+}
+
+func newRollCheckCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "check FILE",
+		Short: "Read a member list, in CSV or .xlsx, as an import would, and change nothing",
+		Args:  cobra.ExactArgs(1),
+	}
+	var reading members.Options
+	listFlags(cmd, &reading)
+	asJSON := cmd.Flags().Bool("json", false, "print the members and problems as JSON")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		list, err := members.ReadFile(args[0], reading)
+		if err != nil {
+			return err
+		}
+		out := bufio.NewWriter(cmd.OutOrStdout())
+		if *asJSON {
+			fmt.Fprint(cmd.ErrOrStderr(), list.Describe(someWarnings))
+			writeListJSON(out, list)
+		} else {
+			writeListText(out, list)
+		}
+		if err := out.Flush(); err != nil || list.Err() == nil {
+			return err
+		}
+		return fmt.Errorf("%s has problems, the first on %s", args[0], list.Problems[0])
+	}
+	return cmd
+}
+
+// writeListJSON streams the object, which may hold millions of members.
+func writeListJSON(out *bufio.Writer, list *members.List) {
+	fmt.Fprint(out, `{"members":[`)
+	for i, row := range list.Rows {
+		if i > 0 {
+			fmt.Fprint(out, ",")
+		}
+		member, _ := json.Marshal(row.Member()) // Every field can be marshalled.
+		_, _ = out.Write(member)                // Flush reports any failure.
+	}
+	rest := struct {
+		Problems members.Problems  `json:"problems"`
+		Warnings []members.Problem `json:"warnings,omitempty"`
+		Ignored  []string          `json:"ignored_columns,omitempty"`
+	}{Problems: append(members.Problems{}, list.Problems...), Warnings: list.Warnings}
+	for _, column := range list.Columns {
+		if column.Field == "" && column.Heading != "" {
+			rest.Ignored = append(rest.Ignored, column.Heading)
+		}
+	}
+	object, _ := json.Marshal(rest)
+	fmt.Fprintf(out, "],%s\n", object[1:])
+}
+
+func writeListText(out io.Writer, list *members.List) {
+	fmt.Fprint(out, list.Describe(len(list.Warnings)))
+	for _, problem := range list.Problems {
+		fmt.Fprintln(out, problem)
+	}
+	byMail := 0
+	for _, row := range list.Rows {
+		if row.Member().Mailbox() != "" {
+			byMail++
+		}
+	}
+	fmt.Fprintf(out, "Members: %d (%d with an email address, %d without). Problems: %d.\n", list.Len(), byMail, list.Len()-byMail, len(list.Problems))
+}

@@ -1,0 +1,197 @@
+package members
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"unicode"
+)
+
+// Field is what a column can hold.
+type Field string
+
+// The fields. Only Address can take several columns.
+const (
+	ID        Field = "id"
+	Name      Field = "name"
+	FirstName Field = "first-name"
+	LastName  Field = "last-name"
+	Email     Field = "email"
+	Address   Field = "address"
+	Class     Field = "class"
+	Language  Field = "language"
+	NoEmail   Field = "no-email"
+	// Status and Votes are not kept. They are read to refuse a row whose member
+	// may not vote, or should have more than one vote.
+	Status Field = "status"
+	Votes  Field = "votes"
+)
+
+// Fields lists the fields.
+var Fields = []Field{ID, Name, FirstName, LastName, Email, Address, Class, Language, NoEmail, Status, Votes}
+
+// headings gives each field's usual headings in groups, as simplify spells them.
+// Where a file has columns from several groups, the earliest group wins. An
+// Address takes one column from each group, in the order of an envelope.
+var headings = map[Field][]string{
+	ID: {
+		"id",
+		"memberid membernumber memberno membershipid membershipnumber membershipno voterid",
+		"membernum membernr membershipnum membershipnr memberref memberreference membershipref membercode memno memnumber memid mbrno " +
+			"idnumber idno voternumber voterno voteridentifier mitgliedsnummer mitgliedsnr lidnummer numérodemembre numérodadhérent númerodesocio",
+		"contactid constituentid userid customerid customernumber personid individualid supporterid profileid recordid uniqueid",
+		"accountid accountnumber accountno shareholderid shareholdernumber cardnumber employeeid employeenumber studentid studentnumber",
+	},
+	Name:      {"name", "fullname membername votername", "displayname contactname namefull naam nombrecompleto"},
+	FirstName: {"firstname givenname forename", "firstnames givennames forenames first fname memberfirstname contactfirstname vorname prénom voornaam"},
+	LastName:  {"lastname familyname surname", "last lname memberlastname contactlastname nachname nomdefamille achternaam apellidos"},
+	Email: {
+		"email", "emailaddress memberemail voteremail",
+		"primaryemail primaryemailaddress emailprimary preferredemail preferredemailaddress mainemail",
+		"contactemail memberemailaddress useremail email1 emailaddress1 email1value emailadresse adresseemail courriel correoelectrónico",
+		"personalemail homeemail emailhome", "mail",
+	},
+	Address: {
+		"address postaladdress mailingaddress homeaddress fulladdress adresse",
+		"address1 addressline1 addr1 mailingaddress1 mailingaddressline1 streetaddress1 street1",
+		"street streetaddress mailingstreet addressstreet straße strasse",
+		"address2 addressline2 addr2 mailingaddress2 mailingaddressline2 streetaddress2 street2 supplementaladdress1",
+		"address3 addressline3 addr3 street3 supplementaladdress2",
+		"address4 addressline4 addr4", "address5 addressline5", "suburb locality",
+		"town towncity citytown posttown townorcity", "city mailingcity addresscity ort ville",
+		"county countystate statecounty", "state province stateprovince provincestate stateregion mailingstate mailingstateprovince addressstate",
+		"postcode postalcode zippostalcode postalzipcode postcodezip zippostcode mailingzippostalcode mailingpostalcode eircode plz codepostal",
+		"zip zipcode mailingzip addresszip", "country mailingcountry addresscountry countryregion",
+	},
+	Class:    {"class", "votingclass", "memberclass membershipclass"},
+	Language: {"language", "preferredlanguage languagepreference correspondencelanguage lang locale"},
+	NoEmail:  {"noemail donotemail dontemail", "emailoptout optoutofemail optedoutofemail hasoptedoutofemail postonly postalonly"},
+	Status:   {"eligible eligibletovote canvote votingeligible", "membershipstatus memberstatus votingstatus", "status", "active isactive"},
+	Votes:    {"votes", "weight voteweight votingweight numberofvotes votingpower"},
+}
+
+// simplify keeps a heading's letters and digits, in lower case. "Member #" becomes "membernumber".
+func simplify(heading string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsLetter(r) || unicode.IsDigit(r) {
+			return unicode.ToLower(r)
+		}
+		return -1
+	}, numberSigns.Replace(heading))
+}
+
+var numberSigns = strings.NewReplacer("#", "number", "№", "number", "n°", "number", "N°", "number")
+
+// Column says what became of one of a file's columns.
+type Column struct {
+	Heading string
+	// Field is empty for a column that was ignored.
+	Field Field
+	// told says that the options named the column.
+	told bool
+}
+
+// assignColumns gives each field the columns that the options name, or else the
+// one with a usual heading. It reports the first thing that it would have to guess.
+func (h *header) assignColumns(o *Options) (err error) {
+	simple := make([]string, len(h.columns))
+	for i, c := range h.columns {
+		simple[i] = simplify(c.Heading)
+	}
+	assign := func(field Field, names []string, told bool) (found bool) {
+		for i, c := range h.columns {
+			switch {
+			case c.Field != "" || c.told || simple[i] == "" || !slices.Contains(names, simple[i]):
+			case found && field != "" && field != Address:
+				first := h.columns[h.column(field)].Heading
+				err = firstError(err, "two columns could be the %s, %.40q and %.40q: delete one, or %s", field, first, c.Heading, nameIt(field))
+			default:
+				found, h.columns[i].Field, h.columns[i].told = true, field, told
+				h.fields[field] = append(h.fields[field], i)
+			}
+		}
+		return found
+	}
+	for _, told := range o.Columns {
+		if !assign(told.Field, []string{simplify(told.Heading)}, true) {
+			err = firstError(err, "no column is headed %.40q, or it was named twice: the headings are %s", told.Heading, h.listHeadings())
+		}
+	}
+	for _, field := range Fields {
+		if h.has(field) {
+			continue
+		}
+		for _, group := range headings[field] {
+			if assign(field, strings.Fields(group), false) && field != Address {
+				break
+			}
+		}
+	}
+	return err
+}
+
+func firstError(earlier error, format string, args ...any) error {
+	if earlier != nil {
+		return earlier
+	}
+	return fmt.Errorf(format, args...)
+}
+
+func nameIt(field Field) string {
+	return fmt.Sprintf(`name the right one with --column "%s=HEADING"`, field)
+}
+
+func (h *header) listHeadings() string {
+	const most = 40
+	var quoted []string
+	for _, c := range h.columns {
+		if c.Heading != "" && len(quoted) < most {
+			quoted = append(quoted, fmt.Sprintf("%.40q", c.Heading))
+		}
+	}
+	return strings.Join(quoted, ", ")
+}
+
+// Describe says what became of each column, and gives at most the given number
+// of warnings, in lines for a person to read.
+func (l *List) Describe(warnings int) string {
+	var read, ignored []string
+	for i, c := range l.Columns {
+		if c.Field != "" {
+			read = append(read, fmt.Sprintf("%.40q as %s", c.Heading, c.Field))
+		} else if c.Heading != "" {
+			ignored = append(ignored, fmt.Sprintf("%.40q (column %d)", c.Heading, i+1))
+		}
+	}
+	var text strings.Builder
+	if len(read) > 0 {
+		fmt.Fprintf(&text, "Columns read: %s.\n", strings.Join(read, ", "))
+	}
+	if len(ignored) > 0 {
+		fmt.Fprintf(&text, "Columns ignored: %s.\n", strings.Join(ignored, ", "))
+	}
+	if len(l.statuses) > 0 {
+		var counts []string
+		for _, status := range slices.Sorted(maps.Keys(l.statuses)) {
+			counts = append(counts, fmt.Sprintf("%.40q (%d)", status, l.statuses[status]))
+		}
+		fmt.Fprintf(&text, "Members with these statuses get a vote: %s.\n", strings.Join(counts, ", "))
+	}
+	for _, w := range l.Warnings[:min(warnings, len(l.Warnings))] {
+		fmt.Fprintf(&text, "warning: %s\n", w)
+	}
+	if more := len(l.Warnings) - warnings; more > 0 {
+		fmt.Fprintf(&text, "warning: and %d more, which 'hustings roll check' lists\n", more)
+	}
+	return text.String()
+}
+
+// countStatus counts a loaded member's status. Beyond the first few kinds, all count as one.
+func (l *List) countStatus(status string) {
+	const most = 30
+	if l.statuses[status] == 0 && len(l.statuses) >= most {
+		status = "…"
+	}
+	l.statuses[status]++
+}

@@ -1,0 +1,108 @@
+package members
+
+import (
+	"archive/zip"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/xuri/excelize/v2"
+)
+
+// workbook returns a sheet of members below a title, after any edit.
+func workbook(t testing.TB, edit func(*excelize.File) error) string {
+	book := excelize.NewFile()
+	sixDigits := "000000"
+	padded, err := book.NewStyle(&excelize.Style{CustomNumFmt: &sixDigits})
+	for i, row := range [][]any{
+		{"Members in May"}, {}, {"Member #", "Name", "Email", "Address"},
+		{42, "Zoë \"Z\" Lee", "z@example.org", "1 Quay St\nLeith"},
+		{417000000001234, "Bo"},
+	} {
+		err = errors.Join(err, book.SetSheetRow("Sheet1", fmt.Sprint("A", i+1), &row))
+	}
+	if err = errors.Join(err, book.SetCellStyle("Sheet1", "A4", "A4", padded)); edit != nil {
+		err = errors.Join(err, edit(book))
+	}
+	var file bytes.Buffer
+	if err := errors.Join(err, book.Write(&file)); err != nil {
+		t.Fatal(err)
+	}
+	return file.String()
+}
+
+// withSheetXML returns the workbook with its sheet's XML changed.
+func withSheetXML(t testing.TB, change func(string) string) string {
+	file := workbook(t, nil)
+	in, err := zip.NewReader(strings.NewReader(file), int64(len(file)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var changed bytes.Buffer
+	out := zip.NewWriter(&changed)
+	for _, part := range in.File {
+		r, _ := part.Open()
+		data, _ := io.ReadAll(r)
+		if strings.HasSuffix(part.Name, "sheet1.xml") {
+			data = []byte(change(string(data)))
+		}
+		w, _ := out.Create(part.Name)
+		_, _ = w.Write(data)
+	}
+	if err := out.Close(); err != nil {
+		t.Fatal(err)
+	}
+	return changed.String()
+}
+
+func addSheet(book *excelize.File) error {
+	_, err := book.NewSheet("Notes")
+	return errors.Join(err, book.SetCellValue("Notes", "A1", "Ask Di"))
+}
+
+func TestAWorkbookReadsAsItIsShown(t *testing.T) {
+	want := []Row{
+		Member{ID: "000042", Name: `Zoë "Z" Lee`, Email: "z@example.org", Address: "1 Quay St\nLeith"}.Row(),
+		Member{ID: "417000000001234", Name: "Bo"}.Row(),
+	}
+	for _, l := range []*List{readWith(t, workbook(t, nil), Options{}), readWith(t, workbook(t, addSheet), Options{Sheet: "Sheet1"})} {
+		if l.Err() != nil || !slices.Equal(l.Rows, want) || l.Line(1) != 5 {
+			t.Errorf("got %q, %v", l.Rows, l.Err())
+		}
+	}
+}
+
+func TestAWorkbookThatMayHideMembersIsRefused(t *testing.T) {
+	before := func(part, text string) string {
+		return withSheetXML(t, func(xml string) string { return strings.Replace(xml, part, text+part, 1) })
+	}
+	for want, file := range map[string]string{
+		"name one with --sheet":  workbook(t, addSheet),
+		"row 5 is hidden":        workbook(t, func(b *excelize.File) error { return b.SetRowVisible("Sheet1", 5, false) }),
+		"more than 1000 columns": workbook(t, func(b *excelize.File) error { return b.SetCellValue("Sheet1", "XFD4", 1) }),
+		"far more text": workbook(t, func(b *excelize.File) error {
+			return b.SetSheetRow("Sheet1", "A6", new(slices.Repeat([]string{strings.Repeat("x", 30_000)}, 900)))
+		}),
+		"is damaged":        before(`<row r="5"`, "<"),
+		"nested too deeply": before(`<row r="5"`, strings.Repeat("<a>", 200)),
+		"unpacks to more":   before(`<row r="5"`, strings.Repeat(" ", 9<<20)),
+	} {
+		if l := readWith(t, file, Options{}); !l.Partial || l.Len() > 0 || !strings.Contains(l.Problems[0].Message, want) {
+			t.Errorf("got %v, want %q", l.Problems, want)
+		}
+	}
+}
+
+// FuzzSheet gives a workbook any sheet.
+func FuzzSheet(f *testing.F) {
+	withSheetXML(f, func(xml string) string { f.Add(xml); return xml })
+	f.Fuzz(func(t *testing.T, xml string) {
+		if l := readWith(t, withSheetXML(t, func(string) string { return xml }), Options{}); l.Len() == 0 && l.Err() == nil {
+			t.Fatal("no members, and no problem")
+		}
+	})
+}
