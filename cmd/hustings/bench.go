@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"hustings/internal/crypto/elgamal"
-	"hustings/internal/crypto/shuffle"
 	"hustings/internal/rehearsal/mixbench"
 )
 
@@ -36,9 +35,6 @@ func newBenchMixCommand() *cobra.Command {
 			}
 			if most := maxBenchElements / (width + 1); ballots < 1 || ballots > most {
 				return usagef("--ballots must be from 1 to %d", most)
-			}
-			if rows == 0 {
-				rows = shuffle.DefaultRows(ballots, width)
 			}
 			report, err := mixbench.Run(cmd.Context(), ballots, width, rows)
 			if err != nil {

@@ -1,13 +1,15 @@
 // Package shuffle is the cryptography of the mix: a re-encryption shuffle with
 // the proof of Bayer and Groth (Eurocrypt 2012), and proved decryption. Where
 // the paper weights the ciphertexts by powers of one challenge, this takes
-// independent 128-bit weights, which are cheaper to multiply by.
-// docs/specification/shuffle.md and decryption.md give every equation, and the
-// numbered checks that a CheckError cites.
+// independent 128-bit weights, which are cheaper to multiply by. Version 2 cuts the
+// multi-exponentiation argument into bands, and version 1 is the case of one band.
+// docs/specification/shuffle.md, shuffle-bands.md and decryption.md give every
+// equation, and the numbered checks that a CheckError cites.
 //
 // A mixer makes one Shuffler for each seed, and calls Precompute while the poll
 // is open, then Shuffle, then Prove. It decrypts with Decrypt and
-// ProveDecryption. A checker calls Verify or VerifyChain, then Open.
+// ProveDecryption. A checker calls ReadClaim for each proof and Weigh for each
+// list, or VerifyChain for all at once, and then Open.
 //
 // Invariants:
 //  1. Output and proof are functions of the seed and the statement, whatever
@@ -18,7 +20,7 @@
 //  4. A *CheckError is a verdict on the bytes given. Any other error, such as a
 //     failed read or a cancelled context, is no verdict.
 //
-// The package does no I/O and hashes no list. The caller vouches that each List
+// The package does no I/O. The caller vouches that each List
 // holds the bytes that its digest in the statement names.
 //
 // Shuffling and proving take variable time. Decryption takes constant time in

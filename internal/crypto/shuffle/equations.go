@@ -21,15 +21,16 @@ type verifier struct {
 	*Params
 	*proof
 	challenges
-	m, n int
+	basis basis
 }
 
 func (p *Params) newVerifier(s Statement, pr *proof) *verifier {
-	v := &verifier{Params: p, proof: pr, m: s.Rows, n: s.columns()}
+	v := &verifier{Params: p, proof: pr}
 	t := p.transcript(s)
 	for round := range pr.rounds {
 		v.answer(t, pr, round)
 	}
+	v.basis = v.basisAt(v.e)
 	return v
 }
 
@@ -61,9 +62,7 @@ func (v *verifier) hold(equations ...*equation) bool {
 	weights, openings := make(vector, len(equations)), make([]opening, len(equations))
 	for i, eq := range equations {
 		weights[i], openings[i] = group.RandomScalar(), eq.opening
-		scaled := make(vector, len(eq.k))
-		combine(scaled, weights[i:], eq.k)
-		left.plus(scaled, eq.elements...)
+		left.plus(scaled(weights[i], eq.k), eq.elements...)
 		everywhere.MultiplyAdd(&weights[i], &eq.everywhere, &everywhere)
 	}
 	right := make(vector, max(v.n, v.width()))
@@ -139,12 +138,15 @@ func (v *verifier) stepEquations() []*equation {
 
 // sumEquations are the multi-exponentiation argument's checks on commitments.
 func (v *verifier) sumEquations() []*equation {
-	e := powers(v.e, 2*v.m)
-	exponents := &equation{check: "S10", reason: "the exponents do not open", opening: opening{v.exponents, v.sumBlinds[0]}}
-	exponents.plus(e, slices.Concat(v.B0, v.B)...)
-	masks := &equation{check: "S11", reason: "the masks do not open", opening: opening{v.masks, v.sumBlinds[1]}}
-	masks.plus(without(e, v.m), v.K...)
-	return []*equation{exponents, masks}
+	var equations []*equation
+	for g := range v.bands() {
+		eq := &equation{check: "S10", reason: "the exponents do not open", opening: opening{v.exponents[g*v.n:][:v.n], v.bandBlinds[g]}}
+		eq.plus(v.basis.exponents, band(v.shape, v.B0, v.B, g)...)
+		equations = append(equations, eq)
+	}
+	masks := &equation{check: "S11", reason: "the masks do not open", opening: opening{v.masks, v.sumBlinds[0]}}
+	masks.plus(without(v.basis.sums, v.h), v.K...)
+	return append(equations, masks)
 }
 
 // targetProduct returns the product of y·p + t_p − z over every position p, padding included.

@@ -29,6 +29,29 @@ func must[T any](v T, err error) T {
 	return v
 }
 
+// newBandedPoll is newPoll in version 2, for the second of two boxes.
+func newBandedPoll(t testing.TB, g group.Group, count, width int) *poll {
+	p := newPoll(t, g, count, width)
+	p.Params = p.again()
+	p.version, p.box = 2, 1
+	return p
+}
+
+// again returns the poll's parameters as another process would hold them.
+func (p *poll) again() *Params {
+	fresh := must(NewParams(p.g, p.election, p.key))
+	fresh.version, fresh.box = p.version, p.box
+	return fresh
+}
+
+type pollMaker func(t testing.TB, g group.Group, count, width int) *poll
+
+// inBothVersions runs a test for each version of the proof.
+func inBothVersions(t *testing.T, test func(t *testing.T, newPoll pollMaker)) {
+	t.Run("version 1", func(t *testing.T) { test(t, newPoll) })
+	t.Run("version 2", func(t *testing.T) { test(t, newBandedPoll) })
+}
+
 func newPoll(t testing.TB, g group.Group, count, width int) *poll {
 	source := new(secret)
 	p := &poll{t: t, count: count, secrets: []vector{source.scalars("1", 0, width), source.scalars("2", 0, width)}}

@@ -2,12 +2,9 @@ package shuffle
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"sync"
 
 	"hustings/internal/crypto/group"
-	"hustings/internal/util/parallel"
 )
 
 // chunkSize bounds a chunk, which holds as many whole rows as fit.
@@ -56,17 +53,31 @@ type reader struct {
 	list           List
 	count, rowSize int
 	check, name    string
+	kept           []*keptList
 }
 
 func newReader(list List, count, rowSize int, check, name string) (*reader, error) {
 	if size := list.Size(); size%int64(rowSize) != 0 || size/int64(rowSize) != int64(count) {
 		return nil, failf(check, "the %s has %d bytes, not %d × %d", name, size, count, rowSize)
 	}
-	return &reader{list, count, rowSize, check, name}, nil
+	return &reader{list: list, count: count, rowSize: rowSize, check: check, name: name}, nil
 }
 
 // blockRows is the number of rows that one core multiplies at a time.
-func (r *reader) blockRows() int { return min(termBlock, 8*chunkRows(r.rowSize)) }
+func (r *reader) blockRows() int { return min(termBlock, 16*chunkRows(r.rowSize)) }
+
+// chunk returns chunk i, which the caller must not change.
+func (r *reader) chunk(ctx context.Context, i int) ([]byte, error) {
+	chunk, err := r.list.Chunk(ctx, i)
+	if err != nil {
+		return nil, fmt.Errorf("reading chunk %d of the %s: %w", i, r.name, err)
+	}
+	per := chunkRows(r.rowSize)
+	if want := min(per, r.count-i*per) * r.rowSize; len(chunk) != want {
+		return nil, failf(r.check, "chunk %d of the %s has %d bytes, not %d", i, r.name, len(chunk), want)
+	}
+	return chunk, nil
+}
 
 // rows returns rows lo to hi-1, which the caller must not change.
 func (r *reader) rows(ctx context.Context, lo, hi int) ([]byte, error) {
@@ -74,12 +85,9 @@ func (r *reader) rows(ctx context.Context, lo, hi int) ([]byte, error) {
 	per := chunkRows(r.rowSize)
 	for at := lo; at < hi; {
 		i := at / per
-		chunk, err := r.list.Chunk(ctx, i)
+		chunk, err := r.chunk(ctx, i)
 		if err != nil {
-			return nil, fmt.Errorf("reading chunk %d of the %s: %w", i, r.name, err)
-		}
-		if want := min(per, r.count-i*per) * r.rowSize; len(chunk) != want {
-			return nil, failf(r.check, "chunk %d of the %s has %d bytes, not %d", i, r.name, len(chunk), want)
+			return nil, err
 		}
 		end := min(hi, (i+1)*per)
 		part := chunk[(at-i*per)*r.rowSize : (end-i*per)*r.rowSize]
@@ -92,86 +100,6 @@ func (r *reader) rows(ctx context.Context, lo, hi int) ([]byte, error) {
 		rows, at = append(rows, part...), end
 	}
 	return rows, nil
-}
-
-// span is successive rows of a list, ready to decode.
-type span struct {
-	*reader
-	first int
-	// roots is nil, or lies as rows does.
-	rows, roots []byte
-}
-
-// span returns rows lo to hi-1.
-func (r *reader) span(ctx context.Context, lo, hi int) (span, error) {
-	rows, err := r.rows(ctx, lo, hi)
-	if err != nil {
-		return span{}, err
-	}
-	return r.spanOf(ctx, lo, rows), nil
-}
-
-// spanOf adds to rows, which start at row first, any roots that the list has.
-func (r *reader) spanOf(ctx context.Context, first int, rows []byte) span {
-	s := span{reader: r, first: first, rows: rows}
-	list, ok := r.list.(Rooted)
-	if !ok || len(rows) == 0 {
-		return s
-	}
-	stride := chunkRows(r.rowSize) * r.rowSize
-	start, skip := first/chunkRows(r.rowSize), first%chunkRows(r.rowSize)*r.rowSize
-	if skip == 0 && len(rows) <= stride {
-		if roots := list.Roots(ctx, start); len(roots) >= len(rows) {
-			s.roots = roots[:len(rows)]
-		}
-		return s
-	}
-	var allocate sync.Once
-	parallel.Do(ceilDiv(skip+len(rows), stride), 1, func(i, _ int) {
-		at := i*stride - skip
-		if roots := list.Roots(ctx, start+i); len(roots) > max(-at, 0) && len(roots) <= stride {
-			allocate.Do(func() { s.roots = make([]byte, len(rows)) })
-			copy(s.roots[max(at, 0):], roots[max(-at, 0):])
-		}
-	})
-	return s
-}
-
-// part returns rows lo to hi-1 of the span, or as many of them as it has.
-func (s span) part(lo, hi int) span {
-	from, to := min(lo*s.rowSize, len(s.rows)), min(hi*s.rowSize, len(s.rows))
-	s.first, s.rows = s.first+lo, s.rows[from:to]
-	if s.roots != nil {
-		s.roots = s.roots[from:to]
-	}
-	return s
-}
-
-// decode decodes so many elements, from element c on, of every step-th row. The
-// rest of dst is left alone.
-func (s span) decode(g group.Group, dst group.Points, step, c, elements int) error {
-	pick := func(rows []byte) []byte {
-		size := elements * group.ElementSize
-		if size == step*s.rowSize {
-			return rows
-		}
-		picked := make([]byte, 0, ceilDiv(len(rows), step*s.rowSize)*size)
-		for at := c * group.ElementSize; at < len(rows); at += step * s.rowSize {
-			picked = append(picked, rows[at:at+size]...)
-		}
-		return picked
-	}
-	encoded := pick(s.rows)
-	err := g.DecodeWithRoots(dst.Slice(0, len(encoded)/group.ElementSize), encoded, pick(s.roots))
-	if bad, failed := errors.AsType[*group.DecodeError](err); failed {
-		return failf(s.check, "row %d of the %s holds an invalid element", s.first+bad.Index/elements*step+1, s.name)
-	}
-	return err
-}
-
-// component decodes element c of each row.
-func (s span) component(g group.Group, dst group.Points, c int) error {
-	return s.decode(g, dst, 1, c, 1)
 }
 
 // setComponent encodes points as element c of successive rows.

@@ -4,11 +4,13 @@ import (
 	"errors"
 
 	"hustings/internal/crypto/group"
+	"hustings/internal/util/parallel"
 )
 
 // proof is four rounds of commitments and one of responses, under the
 // specification's names. The named fields are views of elements and scalars.
 type proof struct {
+	shape
 	elements []group.Element
 	scalars  vector
 	rounds   [4][]group.Element
@@ -18,7 +20,8 @@ type proof struct {
 
 	F []group.Element // F₂…F_m, the running products of rows
 	V []group.Element // the single-value product argument's three commitments
-	// The multi-exponentiation argument. K and E skip index m; each E is a ciphertext.
+	// The multi-exponentiation argument. B0 has one element for each band, K skips
+	// index h, and each E is a ciphertext.
 	B0, K, E []group.Element
 
 	// The zero argument: L₀ and R_m, then the diagonals without index m+1.
@@ -26,21 +29,23 @@ type proof struct {
 
 	left, right, zeroBlinds      vector
 	values, prefixes, stepBlinds vector
-	exponents, masks, sumBlinds  vector
+	exponents, masks             vector // exponents holds n scalars for each band in turn
+	bandBlinds, sumBlinds        vector
 }
 
 // layout lists the parts of a proof in order, with their lengths.
-func (pr *proof) layout(m, n, w int) (rounds [4][]part[group.Element], responses []part[group.Scalar]) {
+func (pr *proof) layout(w int) (rounds [4][]part[group.Element], responses []part[group.Scalar]) {
+	m, n, bands, sums := pr.m, pr.n, pr.bands(), len(stated(pr.shape, sequence(0, 2*pr.h)))
 	rounds = [4][]part[group.Element]{
 		{{&pr.A, m}},
 		{{&pr.B, m}},
-		{{&pr.F, m - 1}, {&pr.V, 3}, {&pr.B0, 1}, {&pr.K, 2*m - 1}, {&pr.E, (2*m - 1) * (w + 1)}},
+		{{&pr.F, m - 1}, {&pr.V, 3}, {&pr.B0, bands}, {&pr.K, 2*pr.h - 1}, {&pr.E, sums * (w + 1)}},
 		{{&pr.ends, 2}, {&pr.Z, 2 * m}},
 	}
 	return rounds, []part[group.Scalar]{
 		{&pr.left, n}, {&pr.right, n}, {&pr.zeroBlinds, 3},
 		{&pr.values, n}, {&pr.prefixes, n}, {&pr.stepBlinds, 2},
-		{&pr.exponents, n}, {&pr.masks, w}, {&pr.sumBlinds, 3},
+		{&pr.exponents, bands * n}, {&pr.masks, w}, {&pr.bandBlinds, bands}, {&pr.sumBlinds, 2},
 	}
 }
 
@@ -68,10 +73,10 @@ func carve[T any](storage []T, parts []part[T]) []T {
 	return storage[:at]
 }
 
-// newProof returns a proof of zeros for a statement that has been checked.
-func (p *Params) newProof(s Statement) *proof {
-	pr := new(proof)
-	rounds, responses := pr.layout(s.Rows, s.columns(), p.width())
+// newProof returns a proof of zeros.
+func (p *Params) newProof(s shape) *proof {
+	pr := &proof{shape: s}
+	rounds, responses := pr.layout(p.width())
 	pr.elements = make([]group.Element, totalLength(rounds[:]...))
 	rest := pr.elements
 	for i, parts := range rounds {
@@ -84,16 +89,25 @@ func (p *Params) newProof(s Statement) *proof {
 
 // ProofSize returns the length of the proof of s, or an error if s is out of range.
 func (p *Params) ProofSize(s Statement) (int, error) {
-	if err := s.check(); err != nil {
+	layout, err := p.shapeOf(s)
+	if err != nil {
 		return 0, err
 	}
-	rounds, responses := new(proof).layout(s.Rows, s.columns(), p.width())
-	return totalLength(rounds[:]...)*group.ElementSize + totalLength(responses)*group.ScalarSize, nil
+	return p.proofSize(layout), nil
+}
+
+func (p *Params) proofSize(s shape) int {
+	rounds, responses := (&proof{shape: s}).layout(p.width())
+	return totalLength(rounds[:]...)*group.ElementSize + totalLength(responses)*group.ScalarSize
 }
 
 func (pr *proof) encode() []byte {
-	encoded := make([]byte, 0, len(pr.elements)*group.ElementSize+len(pr.scalars)*group.ScalarSize)
-	return appendScalars(append(encoded, group.Join(pr.elements)...), pr.scalars)
+	encoded := make([]byte, len(pr.elements)*group.ElementSize+len(pr.scalars)*group.ScalarSize)
+	head := copy(encoded, group.Join(pr.elements))
+	parallel.Do(len(pr.scalars), scalarBlock, func(lo, hi int) {
+		appendScalars(encoded[:head+lo*group.ScalarSize], pr.scalars[lo:hi])
+	})
+	return encoded
 }
 
 func appendScalars(encoded []byte, scalars vector) []byte {
@@ -114,15 +128,16 @@ func decodeScalars(dst vector, encoded []byte) (err error) {
 
 // readProof reads and decodes the proof of s.
 func (p *Params) readProof(j *job, s Statement, list List) (*proof, error) {
-	size, err := p.ProofSize(s)
+	layout, err := p.shapeOf(s)
 	if err != nil {
 		return nil, err
 	}
+	size := p.proofSize(layout)
 	r, err := newReader(list, size, 1, "S2", "proof")
 	if err != nil {
 		return nil, err
 	}
-	pr := p.newProof(s)
+	pr := p.newProof(layout)
 	head := len(pr.elements) * group.ElementSize
 	encoded, err := r.rows(j.ctx, 0, head)
 	if err != nil {

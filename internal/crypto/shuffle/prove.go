@@ -11,8 +11,9 @@ import (
 
 // Prove returns the proof that output, which Shuffle made from this seed, is a
 // shuffle of the statement's input. It needs nothing else from Shuffle, so it
-// may run after a restart. Verify the proof before releasing it: a proof spoiled
-// by a fault, together with the right one, would reveal the permutation.
+// may run after a restart. Never release two different results for one
+// statement: a proof spoiled by a fault, together with the right one, would reveal
+// the permutation.
 func (s *Shuffler) Prove(ctx context.Context, st Statement, output List, work Work) ([]byte, error) {
 	p, err := s.newProver(work.start(ctx), st, output)
 	if err != nil {
@@ -37,10 +38,11 @@ type opening struct {
 // prover is one run of the proof. Its matrices have m rows and n columns.
 type prover struct {
 	*Shuffler
+	shape
 	challenges
 	job        *job
 	count      int
-	m, n       int
+	plan       plan
 	output     *reader
 	transcript *transcript.Transcript
 	nonces     *secret // of the round in play
@@ -48,34 +50,29 @@ type prover struct {
 
 	source []uint32  // the input position, from 0, of each output, padding included
 	a, b   []opening // the source positions from 1, and their weights
+	// weightedRandomness is Σ t_p·r_p over the input positions.
+	weightedRandomness group.Scalar
 	productState
 	sumState
 }
 
 func (s *Shuffler) newProver(j *job, st Statement, output List) (*prover, error) {
-	if err := st.check(); err != nil {
-		return nil, err
-	}
-	out, err := newReader(output, st.Count, s.RowSize(), "S4", "output list")
+	layout, err := s.shapeOf(st)
 	if err != nil {
 		return nil, err
 	}
-	p := &prover{
-		Shuffler: s, job: j, count: st.Count, m: st.Rows, n: st.columns(),
-		output: out, transcript: s.transcript(st), proof: s.newProof(st),
+	out, err := s.ciphertexts(output, st.Count, "S4", "output list")
+	if err != nil {
+		return nil, err
 	}
-	p.products = karatsuba(p.m)
-	p.source = make([]uint32, p.m*p.n)
-	places := s.secret.permutation(st.Count)
-	parallel.Do(len(p.source), scalarBlock, func(lo, hi int) {
-		for from := lo; from < hi; from++ {
-			if from < len(places) {
-				p.source[places[from]] = uint32(from)
-			} else {
-				p.source[from] = uint32(from)
-			}
-		}
-	})
+	if output.Size() < chunkSize {
+		j.Store = nil // Storing the steps would take longer than repeating them.
+	}
+	p := &prover{
+		Shuffler: s, shape: layout, job: j, count: st.Count, plan: layout.plan(),
+		output: out, transcript: s.transcript(st), proof: s.newProof(layout),
+	}
+	p.source = sources(s.places(st.Count), p.m*p.n)
 	return p, nil
 }
 
@@ -109,7 +106,7 @@ const positionCost, weightCost = 0.12, 0.53
 // share is the part of the whole proof that work of the given cost makes up. The
 // unit is a commitment to n full scalars, and a row of the zero argument counts as one.
 func (p *prover) share(cost float64) float64 {
-	total := float64(p.m)*(positionCost+weightCost+2) + 4
+	total := float64(p.m)*(positionCost+weightCost+2) + float64(p.bands()) + 3
 	return cost / (total + p.productCost()*float64(p.width()+1))
 }
 
@@ -119,8 +116,10 @@ func (p *prover) commitPermutation() error {
 }
 
 func (p *prover) commitWeights() error {
-	weights := make(vector, len(p.source))
-	parallel.Do(len(weights), scalarBlock, func(lo, hi int) { copy(weights[lo:], shortWeights(&p.t, lo, hi)) })
+	weights := shortWeights(&p.t, 0, len(p.source))
+	p.weightedRandomness = sumBlocks(p.count, func(lo, hi int) group.Scalar {
+		return group.InnerProduct(weights[lo:hi], p.randomness(lo, hi))
+	})
 	p.b = p.layOut("b", func(position uint32) group.Scalar { return weights[position-1] })
 	return p.commitAll("b", weightCost, p.proof.B, p.b)
 }
@@ -128,7 +127,7 @@ func (p *prover) commitWeights() error {
 // layOut returns the matrix of a function of each output's source position, from 1.
 func (p *prover) layOut(label string, value func(position uint32) group.Scalar) []opening {
 	rows := p.blinded(label, newMatrix(p.m, p.n)...)
-	parallel.Do(p.n, scalarBlock, func(lo, hi int) {
+	parallel.Do(p.n, cacheBlock, func(lo, hi int) {
 		for j := lo; j < hi; j++ {
 			for i := range rows {
 				rows[i].v[j] = value(p.source[j*p.m+i] + 1)
@@ -152,7 +151,7 @@ func (p *prover) blinded(label string, vectors ...vector) []opening {
 
 // commitAll commits to long vectors, of the given relative cost each, in stored steps.
 func (p *prover) commitAll(label string, cost float64, dst []group.Element, openings []opening) error {
-	generators, blocks := p.generators(p.n), ceilDiv(p.n, termBlock)
+	generators, blocks := p.generators(p.n), blocks(p.n, termBlock, len(openings))
 	parts := make([]group.Element, len(openings)*blocks)
 	err := p.job.each(p.share(cost*float64(len(openings))), len(parts), func(task int) (err error) {
 		v := openings[task/blocks].v

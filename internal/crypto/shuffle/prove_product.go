@@ -29,7 +29,7 @@ func (p *prover) commitProducts() error {
 		p.d[i].blind = add(mul(p.y, p.d[i].blind), p.b[i].blind)
 	}
 	p.f[0].blind = p.d[0].blind
-	parallel.Do(p.n, scalarBlock, func(lo, hi int) {
+	parallel.Do(p.n, cacheBlock, func(lo, hi int) {
 		for i := range p.d {
 			for j := lo; j < hi; j++ {
 				d := &p.d[i].v[j]
@@ -99,9 +99,12 @@ func (p *prover) commitZero() error {
 // rightScales are the powers of α that the rows of p.right still lack.
 func (p *prover) rightScales() vector { return append(geometric(p.alpha, p.alpha, p.m-1), one, one) }
 
+// diagonalBlock is the number of columns in one task of sumDiagonals.
+const diagonalBlock = 1 << 10
+
 // sumDiagonals returns, for k from 0 to 2m, the sum of left[i] ∗ right[j] with i + m − j = k.
 func (p *prover) sumDiagonals() (vector, error) {
-	parts := newMatrix(ceilDiv(p.n, scalarBlock), 2*p.m+1)
+	parts := newMatrix(ceilDiv(p.n, diagonalBlock), 2*p.m+1)
 	err := p.job.each(p.share(float64(p.m-1)), len(parts), func(block int) error {
 		lo, hi := split(p.n, len(parts), block)
 		encoded, err := p.job.step(p.nonces, fmt.Sprintf("proof-z-%d-%d", lo, hi), nil, func() ([]byte, error) {

@@ -4,51 +4,53 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"hustings/internal/crypto/group"
 	"hustings/internal/util/parallel"
 )
 
-// maxBlockElements bounds the part of the output that the prover holds decoded.
-const maxBlockElements = 1 << 22
+const (
+	// maxTaskPoints bounds the points in all the slots of one core's task: 32 MiB.
+	maxTaskPoints = 1 << 19
+	// maxTaskBytes bounds the part of the output that one task reads.
+	maxTaskBytes = 128 << 20
+)
 
 // sumState is the witness of the multi-exponentiation argument (section 4 of the
 // paper): the output weighted by b re-encrypts the input weighted by t.
 //
-// With C'(X) = Σ C'ᵢ·X^(m−i) over the output's rows and b(X) = Σ bⱼ·Xʲ, the
-// ciphertext E_k hides coefficient k of their inner product.
+// Each band gives a polynomial of ciphertexts and one of weights. The ciphertexts
+// E_k hide their inner product, summed over the bands.
 type sumState struct {
-	products  []product
-	exponents []opening // b₀ to b_m
-	masks     []opening // the logarithms of the messages that hide each E_k
-	tau       vector    // the randomness that hides each E_k
+	b0    []opening // the mask of each band
+	masks []opening // the logarithms of the messages that hide each E_k
+	tau   vector    // the randomness that hides each E_k
 }
 
 func (p *prover) commitSums() error {
-	m, w := p.m, p.width()
-	p.exponents = append(p.blinded("b0", p.random("b0", p.n)), p.b...)
-	if err := p.commitAll("b0", 1, p.proof.B0, p.exponents[:1]); err != nil {
+	h, w := p.h, p.width()
+	p.b0 = p.blinded("b0", slices.Collect(slices.Chunk(p.random("b0", p.bands()*p.n), p.n))...)
+	if err := p.commitAll("b0", 1, p.proof.B0, p.b0); err != nil {
 		return err
 	}
-	p.masks = p.blinded("k", slices.Collect(slices.Chunk(p.random("masks", 2*m*w), w))...)
-	p.tau = p.random("tau", 2*m)
-	p.masks[m], p.tau[m] = opening{}, neg(p.weightedRandomness())
-	p.commitShort(p.proof.K, p.masks, m)
+	p.masks = p.blinded("k", slices.Collect(slices.Chunk(p.random("masks", 2*h*w), w))...)
+	p.tau = p.random("tau", 2*h)
+	p.masks[h], p.tau[h] = opening{v: make(vector, w)}, neg(p.weightedRandomness)
+	p.commitShort(p.proof.K, p.masks, h)
 
-	sums, err := p.multiplyOutput()
+	products, err := p.multiplyOutput()
 	if err != nil {
 		return err
 	}
+	indices := stated(p.shape, sequence(0, 2*h))
 	return p.job.each(0, len(p.proof.E), func(task int) error {
-		k, c := task/(w+1), task%(w+1)
-		if k >= m {
-			k++
-		}
+		k, c := indices[task/(w+1)], task%(w+1)
 		var t terms
 		p.addEncryption(&t, one, c, p.masks[k].v, p.tau[k])
-		for i, product := range p.products {
+		for i, product := range p.plan.products {
 			if weight := product.weights[k]; weight != 0 {
-				t.plus(vector{signed(weight)}, sums[c*len(p.products)+i])
+				t.plus(vector{signed(weight)}, products[c][i])
 			}
 		}
 		p.proof.E[task] = t.sum(p.g)
@@ -56,109 +58,137 @@ func (p *prover) commitSums() error {
 	})
 }
 
-func signed(v int) group.Scalar {
-	if v < 0 {
-		return neg(signed(-v))
+// productCost is what one component's products cost, for all the bands.
+func (p *prover) productCost() float64 {
+	return float64(p.bands()*len(p.plan.products)) * (1 + weightCost) / 2
+}
+
+// multiplyOutput returns each product of the plan, by component. It goes through
+// the output once, in blocks of columns. A task is one component of one block.
+func (p *prover) multiplyOutput() ([][]group.Element, error) {
+	if err := p.decodeAndKeep(p.job, p.output); err != nil {
+		return nil, err
 	}
-	return group.ScalarFromUint64(uint64(v))
-}
-
-// weightedRandomness returns Σ t_p·r_p over the input positions.
-func (p *prover) weightedRandomness() group.Scalar {
-	return sumBlocks(p.count, func(lo, hi int) group.Scalar {
-		return group.InnerProduct(shortWeights(&p.t, lo, hi), p.randomness(lo, hi))
-	})
-}
-
-// productCost is what one component's products cost. Only b₀ holds full scalars.
-func (p *prover) productCost() (cost float64) {
-	for _, product := range p.products {
-		if slices.Contains(product.second, 0) {
-			cost++
-		} else {
-			cost += weightCost
-		}
-	}
-	return cost
-}
-
-// multiplyOutput returns each product of the plan, for each component in turn.
-// It goes through the output once, in blocks of columns.
-func (p *prover) multiplyOutput() ([]group.Element, error) {
 	components := p.width() + 1
-	blocks := ceilDiv(p.n, min(termBlock, maxBlockElements/(p.m*components)))
-	parts := make([][]group.Element, components*len(p.products))
-	for block := range blocks {
-		lo, hi := split(p.n, blocks, block)
-		// A block whose steps are all stored is never read.
-		decoded := sync.OnceValues(func() ([]group.Points, error) { return p.decodeColumns(lo, hi) })
-		shared := make([]sync.Map, components)
-		err := p.job.each(p.share(p.productCost()*float64(components))/float64(blocks), len(parts), func(task int) error {
-			part, err := p.elementStep(fmt.Sprintf("e-%d-%d-%d", task, lo, hi), func() (group.Element, error) {
-				rows, err := decoded()
-				if err != nil {
-					return group.Element{}, err
-				}
-				c, i := task/len(p.products), task%len(p.products)
-				points := p.addUp(&shared[c], rows[c*p.m:][:p.m], p.products[i].first)
-				return p.multiply(p.products[i], points, lo, hi), nil
-			})
-			parts[task] = append(parts[task], part)
-			return err
-		})
-		if err != nil {
-			return nil, err
-		}
+	most := min(maxTaskPoints/p.plan.points.slots, maxTaskBytes/(p.h*p.RowSize()))
+	count := blocks(p.n*p.bands(), most, components)
+	// A block whose steps are all stored is never read, and none outlives its tasks.
+	type source struct {
+		read func() (columnBlock, error)
+		done atomic.Int32
 	}
-	sums := make([]group.Element, len(parts))
-	parallel.Do(len(sums), 1, func(i, _ int) { sums[i] = sum(p.g, parts[i]...) })
-	return sums, nil
-}
-
-// decodeColumns returns columns lo to hi-1 of the padded output: for each
-// component, the m coefficients of C'(X).
-func (p *prover) decodeColumns(lo, hi int) ([]group.Points, error) {
-	rows, err := p.output.span(p.job.ctx, lo*p.m, min(hi*p.m, p.count))
+	sources := make([]source, count)
+	for i := range sources {
+		sources[i].read = sync.OnceValues(func() (columnBlock, error) { return p.readColumns(split(p.n, count, i)) })
+	}
+	parts := make([][]byte, count*components)
+	err := p.job.each(p.share(p.productCost()*float64(components)), len(parts), func(task int) (err error) {
+		from, c := &sources[task/components], task%components
+		lo, hi := split(p.n, count, task/components)
+		parts[task], err = p.job.step(p.nonces, fmt.Sprintf("proof-sums-%d-%d-%d", c, lo, hi), nil, func() ([]byte, error) {
+			block, err := from.read()
+			if err != nil {
+				return nil, err
+			}
+			return p.multiply(block, c)
+		})
+		if int(from.done.Add(1)) == components {
+			from.read = nil
+		}
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	decoded := make([]group.Points, (p.width()+1)*p.m)
-	return decoded, parallel.Ranges(len(decoded), 1, func(task, _ int) error {
-		c, i := task/p.m, p.m-1-task%p.m
-		decoded[task] = p.g.NewPoints(hi - lo)
-		return rows.part(i, (hi-lo)*p.m).decode(p.g, decoded[task], p.m, c, 1)
-	})
-}
-
-// addUp returns the sum of the chosen coefficients. Karatsuba's method makes each
-// sum from two earlier ones, which are the halves of chosen, so shared keeps them all.
-func (p *prover) addUp(shared *sync.Map, coefficients []group.Points, chosen []int) group.Points {
-	if len(chosen) == 1 {
-		return coefficients[chosen[0]]
-	}
-	once, _ := shared.LoadOrStore(fmt.Sprint(chosen), sync.OnceValue(func() group.Points {
-		half, total := ceilDiv(len(chosen), 2), p.g.NewPoints(coefficients[0].Len())
-		p.g.Add(total, p.addUp(shared, coefficients, chosen[:half]), p.addUp(shared, coefficients, chosen[half:]))
-		return total
-	}))
-	return once.(func() group.Points)()
-}
-
-// multiply computes one product over columns lo to hi-1, given its sum of points.
-func (p *prover) multiply(plan product, points group.Points, lo, hi int) group.Element {
-	k := slices.Clone(p.exponents[plan.second[0]].v[lo:hi])
-	for _, i := range plan.second[1:] {
-		v := p.exponents[i].v[lo:hi]
-		for j := range k {
-			k[j].Add(&k[j], &v[j])
+	products := make([][]group.Element, components)
+	parallel.Do(components, 1, func(c, _ int) {
+		for i := range p.plan.products {
+			elements := make([]group.Element, count)
+			for block := range elements {
+				elements[block] = group.Element(parts[block*components+c][i*group.ElementSize:])
+			}
+			products[c] = append(products[c], sum(p.g, elements...))
 		}
+	})
+	return products, nil
+}
+
+// columnBlock is some columns of the output, with the plan's slots of scalars for
+// them. A slot has an entry for each column and, within it, for each band.
+type columnBlock struct {
+	rows    span
+	scalars []vector
+}
+
+func (p *prover) readColumns(lo, hi int) (columnBlock, error) {
+	rows, err := p.output.span(p.job.ctx, min(lo*p.m, p.count), min(hi*p.m, p.count))
+	if err != nil {
+		return columnBlock{}, err
 	}
-	return multiMul(p.g, k, points)
+	bands := p.bands()
+	slots := newMatrix(p.plan.scalars.slots, (hi-lo)*bands)
+	parallel.Do(hi-lo, max(1, cacheBlock/bands), func(from, to int) {
+		for g := range bands {
+			for slot, row := range band(p.shape, p.b0, p.b, g) {
+				for j := from; j < to; j++ {
+					slots[slot][j*bands+g] = row.v[lo+j]
+				}
+			}
+		}
+		for _, op := range p.plan.scalars.steps {
+			dst, a, b := slots[op.dst], slots[op.a], slots[op.b]
+			for j := from * bands; j < to*bands; j++ {
+				if op.subtract {
+					dst[j].Subtract(&a[j], &b[j])
+				} else {
+					dst[j].Add(&a[j], &b[j])
+				}
+			}
+		}
+	})
+	return columnBlock{rows, slots}, nil
+}
+
+// multiply returns the plan's products for component c of a block, one after another.
+func (p *prover) multiply(block columnBlock, c int) ([]byte, error) {
+	n := len(block.scalars[0])
+	room, giveBack := p.borrow(n * p.plan.points.slots)
+	defer giveBack()
+	slot := func(i, lo, hi int) group.Points { return room.Slice(i*n+lo, i*n+hi) }
+	err := parallel.Ranges(n, pointBlock, func(lo, hi int) error {
+		for i := range p.h {
+			if block.rows.first+hi*p.h > p.count { // The padding is the identity.
+				p.g.Sub(slot(i, lo, hi), p.g.NewPoints(hi-lo), p.g.NewPoints(hi-lo))
+			}
+			if err := block.rows.part(lo*p.h+i, hi*p.h).decode(p.g, slot(i, lo, hi), p.h, c, 1); err != nil {
+				return err
+			}
+		}
+		for _, op := range p.plan.points.steps {
+			apply := p.g.Add
+			if op.subtract {
+				apply = p.g.Sub
+			}
+			apply(slot(op.dst, lo, hi), slot(op.a, lo, hi), slot(op.b, lo, hi))
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	products := make([]group.Element, len(p.plan.products))
+	parallel.Do(len(products), 1, func(i, _ int) {
+		product := p.plan.products[i]
+		products[i] = multiMul(p.g, block.scalars[product.scalars], slot(product.points, 0, n))
+	})
+	return group.Join(products), nil
 }
 
 func (p *prover) respondSums() {
-	e := powers(p.e, 2*p.m)
-	p.proof.sumBlinds[0] = mix(p.proof.exponents, e, p.exponents...)
-	p.proof.sumBlinds[1] = mix(p.proof.masks, e, p.masks...)
-	p.proof.sumBlinds[2] = group.InnerProduct(e, p.tau)
+	basis := p.basisAt(p.e)
+	for g := range p.bands() {
+		p.proof.bandBlinds[g] = mix(p.proof.exponents[g*p.n:][:p.n], basis.exponents, band(p.shape, p.b0, p.b, g)...)
+	}
+	p.proof.sumBlinds[0] = mix(p.proof.masks, basis.sums, p.masks...)
+	p.proof.sumBlinds[1] = group.InnerProduct(basis.sums, p.tau)
 }

@@ -34,7 +34,7 @@ func TestEveryRowOfASpanGetsItsOwnRoots(t *testing.T) {
 	r := must(newReader(rootedList{Bytes(rows, size), copyingGroup{}, rightRoots}, count, size, "S3", "list"))
 	for _, at := range [][2]int{{0, 1}, {0, per}, {0, per + 1}, {3, 9}, {per - 1, per + 1}, {per, count}, {1, count - 1}} {
 		s := must(r.span(t.Context(), at[0], at[1]))
-		if part := s.part(1, 4); !bytes.Equal(s.roots, s.rows) || !bytes.Equal(part.roots, part.rows) {
+		if slices.ContainsFunc(append(s.part(1, 4).pieces, s.pieces...), func(p piece) bool { return !bytes.Equal(p.roots, p.rows) }) {
 			t.Errorf("rows %d to %d have other rows' roots", at[0], at[1])
 		}
 	}

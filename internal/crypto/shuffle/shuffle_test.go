@@ -11,11 +11,11 @@ import (
 )
 
 // roundTrip mixes twice, verifies, decrypts, and compares the votes.
-func roundTrip(t testing.TB, g group.Group, count, width, rows int) {
-	p := newPoll(t, g, count, width)
+func roundTrip(p *poll, rows int) {
+	t, count, width := p.t, p.count, p.width()
 	first := p.mix(0, rows, p.ballots, nil)
-	second := p.mix(1, DefaultRows(count, width), first.output, nil)
-	if err := p.VerifyChain(t.Context(), p.list(p.ballots), []Link{p.link(first), p.link(second)}, Work{}); err != nil {
+	second := p.mix(1, p.DefaultRows(count), first.output, nil)
+	if err := p.again().VerifyChain(t.Context(), p.list(p.ballots), []Link{p.link(first), p.link(second)}, Work{}); err != nil {
 		t.Fatalf("%d ballots of width %d in %d rows: %v", count, width, rows, err)
 	}
 	votes := must(p.open(second.output))
@@ -28,20 +28,41 @@ func roundTrip(t testing.TB, g group.Group, count, width, rows int) {
 }
 
 func TestEverySizeEndsCleanly(t *testing.T) {
-	for _, count := range []int{0, 1, 2, 3, 7, 101} {
-		roundTrip(t, group.Ristretto255(), count, 1, DefaultRows(count, 1))
-	}
+	inBothVersions(t, func(t *testing.T, newPoll pollMaker) {
+		for _, count := range []int{0, 1, 2, 3, 7, 101} {
+			p := newPoll(t, group.Ristretto255(), count, 1)
+			roundTrip(p, p.DefaultRows(count))
+		}
+	})
 }
 
 func TestAnyShape(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
-		roundTrip(t, group.TestSmall(), rapid.IntRange(0, 100).Draw(r, "count"),
-			rapid.IntRange(1, 5).Draw(r, "width"), rapid.IntRange(1, MaxRows).Draw(r, "rows"))
+		count, width := rapid.IntRange(0, 100).Draw(r, "count"), rapid.IntRange(1, 5).Draw(r, "width")
+		roundTrip(newPoll(t, group.TestSmall(), count, width), rapid.IntRange(1, 31).Draw(r, "rows"))
+		height := map[bool]int{true: 4, false: 2}[width == 1]
+		roundTrip(newBandedPoll(t, group.TestSmall(), count, width), height*rapid.IntRange(1, 32/height).Draw(r, "bands"))
 	})
 }
 
 func TestListsOfManyChunksAndBlocks(t *testing.T) {
-	roundTrip(t, group.TestSmall(), 2*termBlock+11, 1, 2)
-	roundTrip(t, group.TestSmall(), 1100, 256, 3)
-	roundTrip(t, group.Ristretto255(), 3, 256, 1)
+	roundTrip(newPoll(t, group.TestSmall(), 2*termBlock+11, 1), 2)
+	roundTrip(newBandedPoll(t, group.TestSmall(), 4*termBlock+11, 1), 12)
+	inBothVersions(t, func(t *testing.T, newPoll pollMaker) {
+		roundTrip(newPoll(t, group.TestSmall(), 1100, 256), 6)
+		roundTrip(newPoll(t, group.Ristretto255(), 3, 256), 2)
+	})
+}
+
+func TestDefaultRowsAreValidAtEverySize(t *testing.T) {
+	inBothVersions(t, func(t *testing.T, newPoll pollMaker) {
+		for _, width := range []int{1, 2, 50} {
+			p := newPoll(t, group.TestSmall(), 0, width)
+			for count := 1; count <= MaxCount; count *= 2 {
+				if _, err := p.ProofSize(Statement{Count: count, Rows: p.DefaultRows(count)}); err != nil {
+					t.Error(err)
+				}
+			}
+		}
+	})
 }

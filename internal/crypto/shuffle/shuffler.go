@@ -5,10 +5,10 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"hustings/internal/crypto/elgamal"
 	"hustings/internal/crypto/group"
-	"hustings/internal/crypto/transcript"
 	"hustings/internal/util/parallel"
 )
 
@@ -31,7 +31,10 @@ type Shuffler struct {
 	factorsMu sync.Mutex
 	factors   map[int][]group.Points // by chunk of the input, then by component
 	early     map[int]anticipated    // takes the place of a chunk's factors
-	started   bool                   // Shuffle has begun, so neither map may change
+	started   bool                   // Shuffle has begun, so neither map may grow
+
+	orderMu sync.Mutex
+	order   []uint32 // the last permutation drawn
 }
 
 // anticipated is the re-encryption of the chunk of input with the given hash.
@@ -47,7 +50,7 @@ func NewShuffler(p *Params, seed [32]byte, expected int) *Shuffler {
 	if err != nil {
 		panic(err) // NewParams has checked the key
 	}
-	secret := newSecret(transcript.New("hustings/mixer/1", p.election), seed[:])
+	secret := newSecret(p.newTranscript("mixer"), seed[:])
 	return &Shuffler{
 		Params: p, seed: seed, secret: secret, tables: tables,
 		factors: map[int][]group.Points{}, early: map[int]anticipated{},
@@ -56,6 +59,32 @@ func NewShuffler(p *Params, seed [32]byte, expected int) *Shuffler {
 
 // randomness returns the scalars that re-encrypt input rows lo to hi-1.
 func (s *Shuffler) randomness(lo, hi int) vector { return s.secret.scalars("re-encryption", lo, hi) }
+
+// places returns the output position of each of count input rows.
+func (s *Shuffler) places(count int) []uint32 {
+	s.orderMu.Lock()
+	defer s.orderMu.Unlock()
+	if len(s.order) != count {
+		s.order = s.secret.permutation(count)
+	}
+	return s.order
+}
+
+// sources returns the input position of each of n outputs. Those past the end of
+// places are padding, and stay where they are.
+func sources(places []uint32, n int) []uint32 {
+	source := make([]uint32, n)
+	parallel.Do(n, scalarBlock, func(lo, hi int) {
+		for from := lo; from < hi; from++ {
+			if from < len(places) {
+				source[places[from]] = uint32(from)
+			} else {
+				source[from] = uint32(from)
+			}
+		}
+	})
+	return source
+}
 
 // Precompute prepares the generators and re-encryption factors for a list that
 // will have at least count rows. Call it again as the poll grows. It holds at
@@ -93,8 +122,7 @@ func (s *Shuffler) Anticipate(chunk int, rows []byte) error {
 	if len(rows) != per*size || !covers(factors, per) {
 		return nil
 	}
-	in := &reader{rowSize: size, check: "S3", name: "input list"}
-	fresh, err := s.reencrypt(span{reader: in, first: chunk * per, rows: rows}, factors)
+	fresh, err := s.reencrypt(chunk*per, rows, factors, nil, nil)
 	if err != nil {
 		return err
 	}
@@ -112,10 +140,7 @@ func covers(factors []group.Points, rows int) bool { return factors != nil && fa
 
 // computeFactors returns Enc(0; r), by component, for the input rows from first on.
 func (s *Shuffler) computeFactors(first, rows int) []group.Points {
-	factors := make([]group.Points, s.width()+1)
-	for c := range factors {
-		factors[c] = s.g.NewPoints(rows)
-	}
+	factors := s.newComponents(rows)
 	parallel.Do(rows, pointBlock, func(lo, hi int) {
 		r := s.randomness(first+lo, first+hi)
 		for c := range factors {
@@ -127,10 +152,12 @@ func (s *Shuffler) computeFactors(first, rows int) []group.Points {
 
 // Shuffle returns the shuffled list of count ciphertexts. It re-encrypts each
 // chunk as it arrives and puts the rows in their places, so the whole output is
-// ready as soon as the last chunk is in. On success it releases the
-// precomputed factors. A malformed input gives a *CheckError.
+// ready as soon as the last chunk is in. It uses up the precomputed factors. A
+// malformed input gives a *CheckError.
+//
+// If memory allows, the Params keep both lists decoded, in place of any earlier ones.
 func (s *Shuffler) Shuffle(ctx context.Context, input List, count int, work Work) ([]byte, error) {
-	if err := (Statement{Count: count, Rows: MaxRows}).check(); err != nil {
+	if err := checkCount(count); err != nil {
 		return nil, err
 	}
 	size, per := s.RowSize(), chunkRows(s.RowSize())
@@ -139,35 +166,50 @@ func (s *Shuffler) Shuffle(ctx context.Context, input List, count int, work Work
 		return nil, err
 	}
 	s.factorsMu.Lock()
-	precomputed, early := s.factors, s.early
 	s.started = true
 	s.factorsMu.Unlock()
+	s.Release()
+	keptOutput, keptInput := s.newKept(count), s.newKept(count)
 
 	j, output := work.start(ctx), make([]byte, count*size)
-	places := sync.OnceValue(func() []uint32 { return s.secret.permutation(count) })
+	var computed atomic.Int64
+	source := make(chan []uint32, 1)
+	go func() { source <- sources(s.places(count), count) }()
 	err = j.each(1, ceilDiv(count, per), func(chunk int) error {
-		lo, hi := chunk*per, min((chunk+1)*per, count)
-		rows, err := in.rows(ctx, lo, hi)
+		rows, err := in.chunk(ctx, chunk)
 		if err != nil {
 			return err
 		}
+		factors, early := s.take(chunk)
 		fresh, err := j.step(s.secret, fmt.Sprint("shuffle-", chunk), rows, func() ([]byte, error) {
-			if done, ok := early[chunk]; ok && done.input == sha256.Sum256(rows) {
-				return done.rows, nil
+			if early.rows != nil && early.input == sha256.Sum256(rows) {
+				return early.rows, nil
 			}
-			// The whole cascade waits for this, so keeping the roots is left to others.
-			return s.reencrypt(span{reader: in, first: lo, rows: rows}, precomputed[chunk])
+			computed.Add(1)
+			if keptInput != nil {
+				keptInput.chunks[chunk] = fingerprintOf(rows)
+			}
+			return s.reencrypt(chunk*per, rows, factors, keptInput, keptOutput)
 		})
 		if err != nil {
 			return err
 		}
-		for i, place := range places()[lo:hi] {
+		for i, place := range s.places(count)[chunk*per:][:len(rows)/size] {
 			copy(output[int(place)*size:], fresh[i*size:][:size])
 		}
 		return nil
 	})
 	if err != nil {
+		s.Release()
 		return nil, err
+	}
+	if keptOutput != nil && int(computed.Load()) == len(keptOutput.chunks) {
+		keptOutput.source = <-source
+		parallel.Do(len(output), per*size, func(lo, hi int) { keptOutput.chunks[lo/(per*size)] = fingerprintOf(output[lo:hi]) })
+		s.keep(keptOutput)
+		s.keep(keptInput)
+	} else {
+		s.Release() // Some rows were never decoded. Prove makes room for the output again.
 	}
 	s.factorsMu.Lock()
 	s.factors, s.early = nil, nil
@@ -176,21 +218,40 @@ func (s *Shuffler) Shuffle(ctx context.Context, input List, count int, work Work
 	return output, nil
 }
 
-// reencrypt adds their factors to some rows of the input.
-func (s *Shuffler) reencrypt(in span, factors []group.Points) ([]byte, error) {
-	size := in.rowSize
-	if !covers(factors, len(in.rows)/size) {
-		factors = s.computeFactors(in.first, len(in.rows)/size)
+// take removes and returns what was prepared for a chunk.
+func (s *Shuffler) take(chunk int) ([]group.Points, anticipated) {
+	s.factorsMu.Lock()
+	defer s.factorsMu.Unlock()
+	factors, early := s.factors[chunk], s.early[chunk]
+	delete(s.factors, chunk)
+	delete(s.early, chunk)
+	return factors, early
+}
+
+// reencrypt adds their factors to the rows of the input from row first on. It
+// leaves their points from before and after, by input position, in any lists given.
+// The whole cascade waits for this, so it leaves keeping the roots to others.
+func (s *Shuffler) reencrypt(first int, rows []byte, factors []group.Points, before, after *keptList) ([]byte, error) {
+	size := s.RowSize()
+	if !covers(factors, len(rows)/size) {
+		factors = s.computeFactors(first, len(rows)/size)
 	}
-	fresh := make([]byte, len(in.rows))
-	return fresh, parallel.Ranges(len(fresh)/size, pointBlock, func(lo, hi int) error {
-		part, points := fresh[lo*size:hi*size], s.g.NewPoints(hi-lo)
+	in := span{&reader{rowSize: size, check: "S3", name: "input list"}, first, []piece{{first: first, rows: rows}}}
+	fresh := make([]byte, len(rows))
+	return fresh, parallel.Ranges(len(rows)/size, pointBlock, func(lo, hi int) error {
+		room := func(list *keptList, c int) group.Points {
+			if list == nil {
+				return s.g.NewPoints(hi - lo)
+			}
+			return list.components[c].Slice(first+lo, first+hi)
+		}
 		for c := range factors {
-			if err := in.part(lo, hi).component(s.g, points, c); err != nil {
+			old, changed := room(before, c), room(after, c)
+			if err := in.part(lo, hi).component(s.g, old, c); err != nil {
 				return err
 			}
-			s.g.Add(points, points, factors[c].Slice(lo, hi))
-			setComponent(s.g, part, size, c, points)
+			s.g.Add(changed, old, factors[c].Slice(lo, hi))
+			setComponent(s.g, fresh[lo*size:hi*size], size, c, changed)
 		}
 		return nil
 	})

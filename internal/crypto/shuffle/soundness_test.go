@@ -53,7 +53,7 @@ func (p *poll) forgeries(good mixed) map[string]mixed {
 		}
 	}
 	return map[string]mixed{
-		"S1":  edit(func(m *mixed) { m.Rows = MaxRows + 1 }),
+		"S1":  edit(func(m *mixed) { m.Rows = 32 + 4*(p.version-1) }),
 		"S2":  edit(func(m *mixed) { m.proof[len(m.proof)-1] |= 0x80 }),
 		"S3":  edit(func(m *mixed) { m.input[31] |= 0x80 }),
 		"S4":  edit(func(m *mixed) { m.output[31] |= 0x80 }),
@@ -62,8 +62,8 @@ func (p *poll) forgeries(good mixed) map[string]mixed {
 		"S7":  nudge(func(pr *proof) *group.Scalar { return &pr.zeroBlinds[2] }),
 		"S8":  nudge(func(pr *proof) *group.Scalar { return &pr.stepBlinds[0] }),
 		"S9":  nudge(func(pr *proof) *group.Scalar { return &pr.stepBlinds[1] }),
-		"S10": nudge(func(pr *proof) *group.Scalar { return &pr.sumBlinds[0] }),
-		"S11": nudge(func(pr *proof) *group.Scalar { return &pr.sumBlinds[1] }),
+		"S10": nudge(func(pr *proof) *group.Scalar { return &pr.bandBlinds[pr.bands()-1] }),
+		"S11": nudge(func(pr *proof) *group.Scalar { return &pr.sumBlinds[0] }),
 		"S12": p.startElsewhere(good, repeatSource),
 		"S13": p.cheat(good, repeatSource),
 		"S14": p.mix(good.Position, good.Rows, good.input, func(output []byte) { p.shift(output[32:], 1) }),
@@ -75,7 +75,7 @@ func (p *poll) startElsewhere(m mixed, falsify func(int, *prover)) mixed {
 	pr := must(p.shuffler(m.Position).newProver(Work{}.start(p.t.Context()), m.Statement, p.list(m.output)))
 	falsify(0, pr)
 	err := errors.Join(pr.play(0), pr.play(1), pr.commitProducts())
-	target := (&verifier{challenges: pr.challenges, m: pr.m, n: pr.n}).targetProduct()
+	target := (&verifier{challenges: pr.challenges, proof: pr.proof}).targetProduct()
 	scaled := make(vector, pr.n)
 	combine(scaled, vector{mul(target, *new(group.Scalar).Invert(&pr.prefixes[pr.n-1]))}, pr.prefixes)
 	pr.prefixes = scaled
@@ -160,7 +160,7 @@ func TestErrorsOfTwoEquationsOrLinksDoNotCancel(t *testing.T) {
 	second := p.mix(1, 3, first.output, nil)
 	shifted := func(m mixed, tau, left, right int) Link {
 		pr := p.decode(m)
-		pr.sumBlinds[2] = add(pr.sumBlinds[2], signed(tau))
+		pr.sumBlinds[1] = add(pr.sumBlinds[1], signed(tau))
 		pr.zeroBlinds[0], pr.zeroBlinds[1] = add(pr.zeroBlinds[0], signed(left)), add(pr.zeroBlinds[1], signed(right))
 		m.proof = pr.encode()
 		return p.link(m)
@@ -179,8 +179,8 @@ func TestProofOverOtherGeneratorsFails(t *testing.T) {
 	p := newPoll(t, group.Ristretto255(), 6, 1)
 	rigged := *p
 	rigged.Params = must(NewParams(p.g, p.election, p.key))
-	rigged.hashed = p.g.NewPoints(8)
-	p.g.Base().Mul(rigged.hashed, new(secret).scalars("trapdoor", 0, 8))
+	rigged.shared.hashed = p.g.NewPoints(8)
+	p.g.Base().Mul(rigged.shared.hashed, new(secret).scalars("trapdoor", 0, 8))
 	m := rigged.mix(0, 2, p.ballots, nil)
 	if own, public := verdict(rigged.verify(m)), verdict(p.verify(m)); own != "ok" || public != "S5" {
 		t.Errorf("under the rigged generators %s, under the hashed ones %s", own, public)
@@ -231,7 +231,7 @@ func FuzzShuffleProof(f *testing.F) {
 	p := newPoll(f, group.TestSmall(), 3, 1)
 	good := p.mix(0, 2, p.ballots, nil)
 	f.Add(good.proof, 3, 2)
-	f.Add([]byte{}, MaxCount, MaxRows)
+	f.Add([]byte{}, MaxCount, 31)
 	f.Fuzz(func(t *testing.T, data []byte, count, rows int) {
 		m := good
 		m.proof, m.Count, m.Rows = data, count, rows

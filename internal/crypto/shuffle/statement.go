@@ -5,12 +5,8 @@ import (
 	"hustings/internal/crypto/transcript"
 )
 
-const (
-	// MaxCount is the most ciphertexts in a list.
-	MaxCount = 1 << 30
-	// MaxRows is the most rows that a proof lays a list out in.
-	MaxRows = 31
-)
+// MaxCount is the most ciphertexts in a list.
+const MaxCount = 1 << 30
 
 // Statement says that one list is a shuffle of another.
 type Statement struct {
@@ -20,15 +16,31 @@ type Statement struct {
 	Position int
 	// Count is the number of ciphertexts in each list.
 	Count int
-	// Rows is m, the number of rows in the proof's layout. See DefaultRows.
+	// Rows is m, the number of rows in the proof's layout. See Params.DefaultRows.
 	Rows int
 	// Input and Output are the digests of the lists.
 	Input, Output [32]byte
 }
 
-// DefaultRows returns the best number of rows for count ballots of a width. A
-// proof takes 160/m bytes a ballot, and the prover's cost grows as (width+1)·√m or so.
-// That cost is least just below a power of two.
+// DefaultRows returns the best number of rows for a list of count ciphertexts. More
+// rows make a shorter proof, but each brings some commitments of its own.
+func (p *Params) DefaultRows(count int) int {
+	switch {
+	case p.version == 1:
+		return DefaultRows(count, p.width())
+	case count >= 1<<19:
+		return 32
+	case count >= 1<<14:
+		return 16
+	case count >= 1<<9:
+		return 8
+	default:
+		return 4
+	}
+}
+
+// DefaultRows is Params.DefaultRows for version 1. Its prover's cost grows as
+// (width+1)·√m or so, and is least just below a power of two.
 func DefaultRows(count, width int) int {
 	rows := 3
 	switch {
@@ -46,23 +58,53 @@ func DefaultRows(count, width int) int {
 // minRows keeps a prover from choosing a proof that exhausts a checker's memory.
 func minRows(count int) int { return min(15, max(1, ceilDiv(count, 1<<20))) }
 
-func (s Statement) check() error {
-	if s.Count < 0 || s.Count > MaxCount {
-		return failf("S1", "a list has 0 to %d ciphertexts, not %d", MaxCount, s.Count)
-	}
-	if least := minRows(s.Count); s.Rows < least || s.Rows > MaxRows {
-		return failf("S1", "a proof for %d ciphertexts has %d to %d rows, not %d", s.Count, least, MaxRows, s.Rows)
+func checkCount(count int) error {
+	if count < 0 || count > MaxCount {
+		return failf("S1", "a list has 0 to %d ciphertexts, not %d", MaxCount, count)
 	}
 	return nil
 }
 
-// columns is n. Ciphertext p, from 0, lies in row p mod m and column ⌊p/m⌋, so
-// a run of columns is a run of the list, and the padding comes last.
-func (s Statement) columns() int { return max(2, ceilDiv(s.Count, s.Rows)) }
+// shapeOf returns the layout of the proof of s, or an error if s is out of range.
+func (p *Params) shapeOf(s Statement) (shape, error) {
+	if err := checkCount(s.Count); err != nil {
+		return shape{}, err
+	}
+	least, most := minRows(s.Count), 32
+	if p.version == 1 {
+		most = 31
+	}
+	if s.Rows < least || s.Rows > most {
+		return shape{}, failf("S1", "a proof for %d ciphertexts has %d to %d rows, not %d", s.Count, least, most, s.Rows)
+	}
+	layout := shape{m: s.Rows, n: columns(s.Count, s.Rows), h: s.Rows}
+	if p.version > 1 {
+		// Low bands are cheaper to prove, which matters more than size once ballots are wide.
+		if layout.byValues, layout.h = true, 2; p.width() == 1 {
+			layout.h = 4
+		}
+	}
+	if s.Rows%layout.h != 0 {
+		return shape{}, failf("S1", "%d rows do not make bands of %d", s.Rows, layout.h)
+	}
+	return layout, nil
+}
+
+func columns(count, rows int) int { return max(2, ceilDiv(count, rows)) }
+
+// newTranscript starts a transcript that is bound to the version, the election and the box.
+func (p *Params) newTranscript(name string) *transcript.Transcript {
+	if p.version == 1 {
+		return transcript.New("hustings/"+name+"/1", p.election)
+	}
+	t := transcript.New("hustings/"+name+"/2", p.election)
+	t.AppendUint64("box", uint64(p.box))
+	return t
+}
 
 // transcript holds the whole statement.
 func (p *Params) transcript(s Statement) *transcript.Transcript {
-	t := transcript.New("hustings/shuffle/1", p.election)
+	t := p.newTranscript("shuffle")
 	t.Append("prover", []byte(s.Prover))
 	t.AppendUint64("position", uint64(s.Position))
 	t.Append("key", group.Join(p.key))

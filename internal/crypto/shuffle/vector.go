@@ -4,6 +4,7 @@ import (
 	"crypto/sha512"
 	"encoding/binary"
 	"math/bits"
+	"runtime"
 
 	"hustings/internal/crypto/group"
 	"hustings/internal/util/parallel"
@@ -12,9 +13,18 @@ import (
 // Sizes of the pieces of work that go to one core.
 const (
 	scalarBlock = 1 << 13 // scalar operations
+	cacheBlock  = 1 << 9  // scalars of each of many vectors, which stay in the cache together
 	pointBlock  = 1 << 11 // point operations
 	termBlock   = 1 << 16 // terms of a multi-scalar multiplication, which get cheaper in bulk
 )
+
+// blocks returns the number of parts to cut n terms into, none longer than most.
+// It makes more, if they stay long enough to be cheap, so that every core has work
+// when each part makes the given number of tasks.
+func blocks(n, most, tasks int) int {
+	const least = 1 << 14
+	return max(ceilDiv(n, most), min(n/least, ceilDiv(runtime.GOMAXPROCS(0), max(1, tasks))))
+}
 
 // vector is a list of scalars.
 type vector = []group.Scalar
@@ -25,6 +35,19 @@ func mul(a, b group.Scalar) group.Scalar { return *a.Multiply(&a, &b) }
 func add(a, b group.Scalar) group.Scalar { return *a.Add(&a, &b) }
 func sub(a, b group.Scalar) group.Scalar { return *a.Subtract(&a, &b) }
 func neg(a group.Scalar) group.Scalar    { return *a.Negate(&a) }
+
+func signed(v int) group.Scalar {
+	if v < 0 {
+		return neg(signed(-v))
+	}
+	return group.ScalarFromUint64(uint64(v))
+}
+
+func scaled(factor group.Scalar, v vector) vector {
+	products := make(vector, len(v))
+	combine(products, vector{factor}, v)
+	return products
+}
 
 func power(x group.Scalar, exponent int) group.Scalar {
 	result := one
@@ -60,7 +83,7 @@ func newMatrix(rows, columns int) []vector {
 
 // combine adds the sum of weights[i]·vectors[i] to dst. A short vector ends in zeros.
 func combine(dst, weights vector, vectors ...vector) {
-	parallel.Do(len(dst), scalarBlock, func(lo, hi int) {
+	parallel.Do(len(dst), cacheBlock, func(lo, hi int) {
 		for i, v := range vectors {
 			for j := lo; j < min(hi, len(v)); j++ {
 				dst[j].MultiplyAdd(&weights[i], &v[j], &dst[j])
@@ -103,18 +126,23 @@ func expand(seed *[64]byte, i int) [64]byte {
 // shortWeights returns values lo to hi-1 of the public 128-bit weights that seed
 // stands for. They cost half as much as full scalars to multiply by.
 func shortWeights(seed *[64]byte, lo, hi int) vector {
+	weights := make(vector, hi-lo)
+	parallel.Do(len(weights), scalarBlock, func(from, to int) { fillWeights(weights[from:to], seed, lo+from) })
+	return weights
+}
+
+// fillWeights sets weights to the values from lo on.
+func fillWeights(weights vector, seed *[64]byte, lo int) {
 	const size, perBlock = 16, 4
 	var block [size * perBlock]byte
 	var padded [group.ScalarSize]byte
-	weights := make(vector, hi-lo)
-	for i := lo; i < hi; i++ {
+	for i := lo; i < lo+len(weights); i++ {
 		if i == lo || i%perBlock == 0 {
 			block = expand(seed, i/perBlock)
 		}
 		copy(padded[:size], block[i%perBlock*size:])
 		weights[i-lo], _ = group.DecodeScalar(padded[:]) // below 2¹²⁸, so reduced
 	}
-	return weights
 }
 
 // multiMul returns the sum of k[i]·points[i], on the calling goroutine.

@@ -1,13 +1,14 @@
 // Package mixbench times the code that mixers and checkers run, on fresh random
 // ballots. Every step starts and ends with encoded bytes, and pays for hashing
 // its output and for any setup that grows with the list. Every proof is checked.
+// As in a mixer, the proof takes the output's points from the shuffle when the
+// output's hashes match. The checker decodes both lists.
 package mixbench
 
 import (
 	"context"
 	"crypto/ecdh"
 	"crypto/rand"
-	"crypto/sha256"
 	"fmt"
 	"math"
 	"runtime"
@@ -16,6 +17,7 @@ import (
 	"hustings/internal/crypto/group"
 	"hustings/internal/crypto/schnorr"
 	"hustings/internal/crypto/shuffle"
+	"hustings/internal/protocol/chunk"
 	"hustings/internal/util/cputime"
 	"hustings/internal/util/parallel"
 )
@@ -43,13 +45,14 @@ type Report struct {
 	X25519 float64 `json:"x25519_us"`
 }
 
-// Run mixes and decrypts ballots of a width, with a proof of so many rows.
+// Run mixes and decrypts ballots of a width, with a proof of so many rows. With 0
+// rows it chooses as a mixer does.
 func Run(ctx context.Context, ballots, width, rows int) (*Report, error) {
 	b, err := newBench(ctx, ballots, width, rows)
 	if err != nil {
 		return nil, err
 	}
-	r := &Report{Ballots: ballots, Width: width, Rows: rows, Arithmetic: group.Arithmetic()}
+	r := &Report{Ballots: ballots, Width: width, Rows: b.statement.Rows, Arithmetic: group.Arithmetic()}
 	if r.X25519, err = timeExchange(); err != nil {
 		return nil, err
 	}
@@ -133,11 +136,15 @@ func newBench(ctx context.Context, ballots, width, rows int) (b *bench, err erro
 	}
 	election, keys := randomSeed(), schnorr.Publics(g, b.secrets)
 	b.decryption.Statement = shuffle.DecryptionStatement{Prover: "mixer:1", Keys: keys, Count: ballots}
-	if b.mixer, err = shuffle.NewParams(g, election, keys); err != nil {
-		return nil, err
+	for _, party := range []**shuffle.Params{&b.mixer, &b.checker} {
+		boxes, err := shuffle.NewBoxes(g, election, [][]group.Element{keys})
+		if err != nil {
+			return nil, err
+		}
+		*party = boxes[0]
 	}
-	if b.checker, err = shuffle.NewParams(g, election, keys); err != nil {
-		return nil, err
+	if rows == 0 {
+		b.statement.Rows = b.mixer.DefaultRows(ballots)
 	}
 	if _, err := b.mixer.ProofSize(b.statement); err != nil {
 		return nil, err
@@ -151,8 +158,20 @@ func newBench(ctx context.Context, ballots, width, rows int) (b *bench, err erro
 		g.Encode(b.input[lo*group.ElementSize:hi*group.ElementSize], points)
 		return ctx.Err()
 	})
-	b.statement.Input = sha256.Sum256(b.input)
+	if err != nil {
+		return nil, err
+	}
+	b.statement.Input, err = digest(b.input, b.mixer.RowSize())
 	return b, err
+}
+
+// digest names a list as the record does.
+func digest(rows []byte, rowSize int) ([32]byte, error) {
+	blob, err := chunk.Cut(rows, rowSize)
+	if err != nil {
+		return [32]byte{}, err
+	}
+	return blob.Blob.Index, nil
 }
 
 func randomSeed() (seed [32]byte) {
@@ -169,12 +188,18 @@ func (b *bench) precompute() error {
 
 func (b *bench) shuffle() (err error) {
 	b.output, err = b.shuffler.Shuffle(b.ctx, b.list(b.input), b.statement.Count, shuffle.Work{})
-	b.statement.Output = sha256.Sum256(b.output)
+	if err == nil {
+		b.statement.Output, err = digest(b.output, b.mixer.RowSize())
+	}
 	return err
 }
 
 func (b *bench) prove() (err error) {
 	b.proof, err = b.shuffler.Prove(b.ctx, b.statement, b.list(b.output), shuffle.Work{})
+	if err == nil {
+		_, err = digest(b.proof, 1)
+	}
+	b.mixer.Release() // Most mixers decrypt another's output, so no later step may use these points.
 	return err
 }
 
@@ -194,7 +219,10 @@ func (b *bench) decrypt() error {
 		return err
 	}
 	d.Shares = shuffle.Bytes(shares, b.mixer.ShareSize())
-	d.Statement.List, d.Statement.Shares = b.statement.Output, sha256.Sum256(shares)
+	d.Statement.List = b.statement.Output
+	if d.Statement.Shares, err = digest(shares, b.mixer.ShareSize()); err != nil {
+		return err
+	}
 	d.Proof, err = b.mixer.ProveDecryption(b.ctx, d.Statement, b.secrets, list, shuffle.Work{})
 	return err
 }

@@ -1,0 +1,144 @@
+package shuffle
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+
+	"hustings/internal/crypto/group"
+)
+
+// maxKept bounds the decoded points that all of an election's boxes keep: 2 GiB.
+const maxKept = 1 << 25
+
+// keptList is a list of ciphertexts in decoded form. It stands in for any chunk
+// that has the same place and the same hash, so it can never be taken for another list.
+type keptList struct {
+	chunks     []fingerprint
+	components []group.Points
+	// source says where in components each row is. Nil means in order.
+	source []uint32
+}
+
+// fingerprint names a chunk. Its first element spares hashing the chunks of other lists.
+type fingerprint struct {
+	first, hash [32]byte
+}
+
+func fingerprintOf(chunk []byte) fingerprint {
+	return fingerprint{[32]byte(chunk), sha256.Sum256(chunk)}
+}
+
+func (k *keptList) holds(i int, chunk []byte) bool {
+	return i < len(k.chunks) && bytes.HasPrefix(chunk, k.chunks[i].first[:]) &&
+		k.chunks[i] == fingerprintOf(chunk)
+}
+
+// gather sets dst to element c of every step-th row, from row first on.
+func (k *keptList) gather(g group.Group, dst group.Points, first, step, c int) {
+	index := make([]uint32, dst.Len())
+	for i := range index {
+		index[i] = uint32(first + i*step)
+		if k.source != nil {
+			index[i] = k.source[index[i]]
+		}
+	}
+	g.Gather(dst, k.components[c], index)
+}
+
+// newKept returns room for a list of count ciphertexts, or nil if the budget is
+// spent. The room counts until Release.
+func (p *Params) newKept(count int) *keptList {
+	points := count * (p.width() + 1)
+	p.shared.keptMu.Lock()
+	fits := p.shared.keptPoints+points <= maxKept
+	if fits {
+		p.shared.keptPoints += points
+		p.keptPoints += points
+	}
+	p.shared.keptMu.Unlock()
+	if !fits {
+		return nil
+	}
+	return &keptList{chunks: make([]fingerprint, ceilDiv(count, chunkRows(p.RowSize()))), components: p.newComponents(count)}
+}
+
+func (p *Params) newComponents(count int) []group.Points {
+	components := make([]group.Points, p.width()+1)
+	for c := range components {
+		components[c] = p.g.NewPoints(count)
+	}
+	return components
+}
+
+// keep lets readers use a finished list, which may be nil.
+func (p *Params) keep(list *keptList) {
+	p.shared.keptMu.Lock()
+	defer p.shared.keptMu.Unlock()
+	if list != nil {
+		p.kept = append(p.kept, list)
+	}
+}
+
+// Release frees the decoded input and output that Shuffle and Prove have kept for
+// later proofs, checks and decryptions.
+func (p *Params) Release() {
+	p.shared.keptMu.Lock()
+	defer p.shared.keptMu.Unlock()
+	p.shared.keptPoints -= p.keptPoints
+	p.kept, p.keptPoints = nil, 0
+}
+
+// Kept reports whether the chunk with this SHA-256 is held in decoded form.
+func (p *Params) Kept(chunkHash [32]byte) bool {
+	p.shared.keptMu.Lock()
+	defer p.shared.keptMu.Unlock()
+	return slices.ContainsFunc(p.kept, func(list *keptList) bool {
+		return slices.ContainsFunc(list.chunks, func(f fingerprint) bool { return f.hash == chunkHash })
+	})
+}
+
+// ciphertexts returns a reader that takes what it can from the kept lists.
+func (p *Params) ciphertexts(list List, count int, check, name string) (*reader, error) {
+	r, err := newReader(list, count, p.RowSize(), check, name)
+	if err != nil {
+		return nil, err
+	}
+	p.shared.keptMu.Lock()
+	defer p.shared.keptMu.Unlock()
+	r.kept = p.kept
+	return r, nil
+}
+
+// decodeAndKeep makes r read from a kept copy of its list, if there is room for one.
+// A shuffle that went on from stored or anticipated rows has left none.
+func (p *Params) decodeAndKeep(j *job, r *reader) error {
+	per := chunkRows(r.rowSize)
+	head, err := r.span(j.ctx, 0, min(per, r.count))
+	if err != nil || r.count == 0 || head.pieces[0].kept != nil {
+		return err
+	}
+	list := p.newKept(r.count)
+	if list == nil {
+		return nil
+	}
+	err = j.each(0, len(list.chunks), func(i int) error {
+		lo, hi := i*per, min((i+1)*per, r.count)
+		rows, err := r.span(j.ctx, lo, hi)
+		if err != nil {
+			return err
+		}
+		for c, points := range list.components {
+			if err := rows.component(p.g, points.Slice(lo, hi), c); err != nil {
+				return err
+			}
+		}
+		list.chunks[i] = fingerprintOf(rows.pieces[0].rows)
+		return nil
+	})
+	if err == nil {
+		p.keep(list)
+		r.kept = []*keptList{list}
+	}
+	return err
+}

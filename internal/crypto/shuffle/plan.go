@@ -1,0 +1,139 @@
+package shuffle
+
+// plan is a way to multiply a band's two polynomials with few multi-scalar
+// multiplications. Each side is a program over slots. The first slots of points
+// hold the band's rows of ciphertexts, and those of scalars hold its mask and then
+// its rows of weights.
+type plan struct {
+	points, scalars program
+	products        []product
+}
+
+// product is the inner product of one slot of each side. It counts weights[k] times in E_k.
+type product struct {
+	points, scalars int
+	weights         []int
+}
+
+// program is a list of additions and subtractions among numbered slots.
+type program struct {
+	slots int
+	steps []operation
+}
+
+type operation struct {
+	dst, a, b int
+	subtract  bool
+}
+
+// derive puts a + b or a − b in a new slot, and returns that slot.
+func (p *program) derive(a, b int, subtract bool) int {
+	p.steps = append(p.steps, operation{p.slots, a, b, subtract})
+	p.slots++
+	return p.slots - 1
+}
+
+// reduce subtracts slot b from slot a, in place.
+func (p *program) reduce(a, b int) { p.steps = append(p.steps, operation{a, a, b, true}) }
+
+func sequence(first, n int) []int {
+	values := make([]int, n)
+	for i := range values {
+		values[i] = first + i
+	}
+	return values
+}
+
+// planValues plans the product's values at 0 to 2h−1, for a band of h rows that
+// are the values at h to 2h−1. So only h of its 2h products involve the mask, and
+// the others have short scalars.
+func planValues(h int) plan {
+	p := plan{points: program{slots: h}, scalars: program{slots: h + 1}}
+	points := p.points.extend(sequence(0, h), h)
+	scalars := p.scalars.extend(sequence(0, h+1), h-1)
+	for x := range 2 * h {
+		weights := make([]int, 2*h)
+		weights[x], weights[min(x, h)] = 1, 1
+		p.products = append(p.products, product{points[x], scalars[x], weights})
+	}
+	return p
+}
+
+// extend takes the slots of a polynomial's values at successive integers, and
+// returns them after those of its values at the n integers below. It uses finite differences.
+func (p *program) extend(values []int, n int) []int {
+	var differences []int
+	for i := 1; i < len(values); i++ {
+		differences = append(differences, p.derive(values[i], values[i-1], true))
+	}
+	for order := 1; order < len(differences); order++ {
+		for i := len(differences) - 1; i >= order; i-- {
+			p.reduce(differences[i], differences[i-1])
+		}
+	}
+	for range n {
+		for i := len(differences) - 2; i >= 0; i-- {
+			p.reduce(differences[i], differences[i+1])
+		}
+		values = append([]int{p.derive(values[0], differences[0], true)}, values...)
+	}
+	return values
+}
+
+// planCoefficients plans the product's coefficients by Karatsuba's method, for a
+// band of h rows that are coefficients in falling order. For h = 7 it takes 26
+// multiplications rather than 56, and for h = 15, 80 rather than 240.
+func planCoefficients(h int) plan {
+	p := plan{points: program{slots: h}, scalars: program{slots: h + 1}}
+	rows, weights := make([]int, h), make([]int, 2*h)
+	for i := range rows {
+		rows[i] = h - 1 - i
+	}
+	weights[0] = 1
+	p.karatsuba(rows, sequence(0, h+1), weights)
+	return p
+}
+
+// karatsuba adds to the plan a·b·weights, where a and b list their coefficients' slots.
+func (p *plan) karatsuba(a, b, weights []int) {
+	half := ceilDiv(max(len(a), len(b)), 2)
+	switch {
+	case len(a) == 1 && len(b) == 1:
+		p.products = append(p.products, product{a[0], b[0], weights})
+	case len(a) <= half:
+		p.karatsuba(a, b[:half], weights)
+		p.karatsuba(a, b[half:], shifted(weights, half, -1))
+	case len(b) <= half:
+		p.karatsuba(a[:half], b, weights)
+		p.karatsuba(a[half:], b, shifted(weights, half, -1))
+	default:
+		// With Y = X^half, (a₀+a₁Y)(b₀+b₁Y) = a₀b₀(1−Y) + a₁b₁(Y²−Y) + (a₀+a₁)(b₀+b₁)Y.
+		p.karatsuba(a[:half], b[:half], shifted(weights, 0, half))
+		p.karatsuba(a[half:], b[half:], shifted(weights, 2*half, half))
+		p.karatsuba(p.points.fold(a, half), p.scalars.fold(b, half), shifted(weights, half, -1))
+	}
+}
+
+// shifted returns weights·(X^plus − X^minus), with no second term if minus is
+// negative. Coefficients past the end cancel in the whole plan, and are dropped.
+func shifted(weights []int, plus, minus int) []int {
+	result := make([]int, len(weights))
+	for k := range result {
+		if k >= plus {
+			result[k] += weights[k-plus]
+		}
+		if minus >= 0 && k >= minus {
+			result[k] -= weights[k-minus]
+		}
+	}
+	return result
+}
+
+// fold adds the coefficients from half on to the first ones.
+func (p *program) fold(coefficients []int, half int) []int {
+	folded := append([]int(nil), coefficients[:half]...)
+	for i, high := range coefficients[half:] {
+		folded[i] = p.derive(folded[i], high, false)
+	}
+	return folded
+}
