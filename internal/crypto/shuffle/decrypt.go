@@ -38,7 +38,7 @@ func (p *Params) Decrypt(ctx context.Context, secrets []group.Scalar, list List,
 	if len(secrets) != p.width() {
 		return fmt.Errorf("decrypting takes %d secret keys, not %d", p.width(), len(secrets))
 	}
-	in, err := newReader(list, count, p.RowSize(), "D2", "list of ciphertexts")
+	in, err := p.ciphertexts(list, count, "D2", "list of ciphertexts")
 	if err != nil {
 		return err
 	}
@@ -75,7 +75,7 @@ func (p *Params) ProveDecryption(ctx context.Context, s DecryptionStatement, sec
 	if len(secrets) != p.width() || !slices.Equal(schnorr.Publics(p.g, secrets), s.Keys) {
 		return proof, errors.New("the secret keys do not match the statement's public keys")
 	}
-	in, err := newReader(list, s.Count, p.RowSize(), "D2", "list of ciphertexts")
+	in, err := p.ciphertexts(list, s.Count, "D2", "list of ciphertexts")
 	if err != nil {
 		return proof, err
 	}

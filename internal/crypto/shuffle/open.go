@@ -111,7 +111,7 @@ func (p *Params) openTogether(j *job, list List, decryptions []Decryption, emit 
 	var residue terms
 	claims := make([]*shareClaim, len(decryptions))
 	for i, d := range decryptions {
-		if in, err = newReader(list, d.Statement.Count, p.RowSize(), "D2", "list of ciphertexts"); err != nil {
+		if in, err = p.ciphertexts(list, d.Statement.Count, "D2", "list of ciphertexts"); err != nil {
 			return err
 		}
 		if claims[i], err = p.newShareClaim(d); err != nil {

@@ -35,7 +35,7 @@ func SliceRows(count, rowSize, i, n int) (rows int) {
 // given that chunk of every mixer's shares. It proves nothing, and gives a
 // *CheckError only if some shares are malformed.
 func (p *Params) Plaintexts(ctx context.Context, list List, count, chunk int, shares [][]byte) ([]byte, error) {
-	in, err := newReader(list, count, p.RowSize(), "D2", "list of ciphertexts")
+	in, err := p.ciphertexts(list, count, "D2", "list of ciphertexts")
 	if err != nil {
 		return nil, err
 	}
@@ -45,7 +45,7 @@ func (p *Params) Plaintexts(ctx context.Context, list List, count, chunk int, sh
 	if err != nil {
 		return nil, err
 	}
-	n := len(rows.rows) / p.RowSize()
+	n := min(chunkRows(size), count-first)
 	if i := slices.IndexFunc(shares, func(s []byte) bool { return len(s) != n*size }); i >= 0 {
 		return nil, &CheckError{Index: i, Check: "D3", Reason: "a chunk of the shares has the wrong length"}
 	}
@@ -131,7 +131,7 @@ func (d dealt) Roots(ctx context.Context, i int) []byte {
 // fold returns the weighted sum of the list's first elements and then, unless
 // plaintexts is nil, that of M − Q for each other element Q and its plaintext M.
 func (p *Params) fold(j *job, s SliceStatement, list List, plaintexts *reader) ([]group.Element, error) {
-	in, err := newReader(list, s.Count, p.RowSize(), "D2", "list of ciphertexts")
+	in, err := p.ciphertexts(list, s.Count, "D2", "list of ciphertexts")
 	if err != nil {
 		return nil, errors.New(err.Error()) // The list comes from a verified shuffle, so this is no verdict.
 	}
