@@ -5,12 +5,18 @@ linters:
     - bodyclose
     - copyloopvar
     - errorlint
+    - forbidigo
     - misspell
     - nolintlint
     - revive
     - unconvert
     - usestdlibvars
   settings:
+    forbidigo:
+      analyze-types: true
+      forbid:
+        - pattern: ^os\.File\.Sync$
+          msg: call durable.Sync, which the power-cut tests watch
     revive:
       rules:
         - name: context-as-argument

@@ -5,7 +5,7 @@ STAMP = -X hustings/internal/server/node.version=$(shell git describe --tags --a
 GOLANGCI := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 WEB_PACKAGES := web/node_modules/.package-lock.json
 
-.PHONY: fuzz second-check pages browser build demo test lint install release clean
+.PHONY: race fuzz second-check pages browser build demo test lint install release clean
 
 build: pages
 	$(TUNED) go build -trimpath -ldflags='$(STAMP)' -o bin/hustings ./cmd/hustings
@@ -18,6 +18,12 @@ test: build browser
 	CGO_ENABLED=0 go test ./internal/crypto/...
 	cd web && npm test
 	go test -C internal/protocol/record/tessera ./...
+
+# The packages whose goroutines share state. The race detector needs cgo and a C compiler.
+CONCURRENT := ./internal/party/... ./internal/server/... ./internal/util/... ./internal/protocol/chunk/... \
+	./internal/protocol/record/... ./internal/protocol/verifier/... ./audit/... ./voter/...
+race:
+	$(TUNED) CGO_ENABLED=1 go test -race -short -timeout 30m $(CONCURRENT)
 
 # Fuzzes each target in turn, for FUZZTIME.
 fuzz:

@@ -123,36 +123,6 @@ func TestFlippedBitInEveryFile(t *testing.T) {
 	}
 }
 
-// cutPower leaves each replica with its files as they are now, with no clean stop.
-func (c *cluster) cutPower() {
-	c.partition([]int{0}, []int{1}, []int{2}, []int{3})
-	var dirs []string
-	for i := range c.replicas {
-		dirs = append(dirs, c.backup(i))
-	}
-	c.stop(c.all()...)
-	for i, dir := range dirs {
-		c.replace(i, dir)
-	}
-	c.partition()
-}
-
-func TestEveryReceiptSurvivesPowerCuts(t *testing.T) {
-	t.Parallel()
-	c := openPoll(t, electiontest.Config{Members: 300}, Options{})
-	wait := c.vote(c.newVoters(300), 5*time.Second)
-	for range 2 {
-		time.Sleep(500 * time.Millisecond)
-		c.cutPower()
-		c.start(c.all()...)
-		c.leader()
-	}
-	receipts := wait()
-	c.post(c.Sign(&election.Stop{}))
-	c.awaitPhase(election.Mixing, c.all()...)
-	c.wantMixInput(c.audit(receipts...), 300)
-}
-
 // wantMixInput checks that the first list is the log's ballots, each once.
 func (c *cluster) wantMixInput(entries [][]byte, ballots int) {
 	c.t.Helper()

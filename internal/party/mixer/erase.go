@@ -74,7 +74,7 @@ func shred(path string) error {
 	if err == nil {
 		_, err = f.Write(make([]byte, info.Size()))
 	}
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+	if err := errors.Join(err, durable.Sync(f), f.Close()); err != nil {
 		return err
 	}
 	return os.Remove(path)

@@ -132,7 +132,7 @@ func (j *journal) record(events ...event) error {
 	if _, err := j.file.Write(lines); err != nil {
 		return err
 	}
-	if err := j.file.Sync(); err != nil {
+	if err := durable.Sync(j.file); err != nil {
 		return err
 	}
 	j.mu.Lock()

@@ -302,7 +302,7 @@ func (s *Store) syncFile(h election.Hash) error {
 	} else if err != nil {
 		return err
 	}
-	err = errors.Join(handle.Sync(), handle.Close())
+	err = errors.Join(durable.Sync(handle), handle.Close())
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err != nil {

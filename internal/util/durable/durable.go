@@ -94,7 +94,7 @@ func fillAndSync(f *os.File, perm fs.FileMode, fill func(io.Writer) error) error
 	if err := f.Chmod(perm); err != nil && !errors.Is(err, errors.ErrUnsupported) {
 		return err
 	}
-	return f.Sync()
+	return Sync(f)
 }
 
 // writeError names the path that the caller asked for in place of the temporary one.

@@ -82,12 +82,17 @@ func emptyLog(election [sha256.Size]byte) []byte {
 	return data
 }
 
+// diskFile is a file on the disk. Tests put failing ones in its place.
+type diskFile struct{ *os.File }
+
+func (f diskFile) Sync() error { return durable.Sync(f.File) }
+
 func open(path string, flag int, election [sha256.Size]byte) (*Store, error) {
 	f, err := durable.Open(path, flag)
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{file: f, starts: []int64{0}}
+	s := &Store{file: diskFile{f}, starts: []int64{0}}
 	if err := s.load(election); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), f.Close())
 	}

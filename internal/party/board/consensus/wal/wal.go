@@ -115,7 +115,7 @@ func (l *Log) load(number uint64, contents *Contents) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Truncate(int64(good)), file.Sync(), file.Close())
+	return errors.Join(file.Truncate(int64(good)), durable.Sync(file), file.Close())
 }
 
 // parseSegment returns the records before the first bad frame, and where that begins.
@@ -186,7 +186,7 @@ func (l *Log) write(records []core.Record) error {
 	if _, err := l.file.Write(l.buffer); err != nil {
 		return err
 	}
-	return l.file.Sync()
+	return durable.Sync(l.file)
 }
 
 func (l *Log) startSegment() error {

@@ -1,0 +1,31 @@
+package durable
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"runtime"
+)
+
+var syncFile = (*os.File).Sync //nolint:forbidigo // This is the one place.
+
+// Sync makes durable what has been written to an open file. Every sync in the
+// program goes through here, so that tests can see what a power cut would keep.
+func Sync(f *os.File) error { return syncFile(f) }
+
+// ReplaceSync is for package disktest, which calls it before any test starts.
+func ReplaceSync(sync func(*os.File) error) { syncFile = sync }
+
+// SyncDir makes durable the creations, renames and removals of files in dir.
+// On Windows, which cannot sync a folder and journals those changes itself, it
+// only checks that dir can be opened.
+func SyncDir(dir string) error {
+	f, err := os.Open(filepath.Clean(dir))
+	if err != nil {
+		return err
+	}
+	if runtime.GOOS == "windows" {
+		return f.Close()
+	}
+	return errors.Join(Sync(f), f.Close())
+}
