@@ -32,12 +32,12 @@ func (s *memoryStore) Put(name string, data []byte) {
 }
 
 func TestSameBytesWhateverWasPrecomputed(t *testing.T) {
-	p := newPoll(t, group.TestSmall(), 40_000, 1)
-	want := p.mix(0, 7, p.ballots, nil)
+	p := newBandedPoll(t, group.TestSmall(), 140_000, 1)
+	want := p.mix(0, 8, p.ballots, nil)
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
-	for i, steps := range [][]int{{5, 20_000}, {100, 40_000}, {90_000}} {
+	for i, steps := range [][]int{{5, 20_000}, {100, 140_000}, {190_000}} {
 		runtime.GOMAXPROCS(1 + i)
-		s := NewShuffler(must(NewParams(p.g, p.election, p.key)), [32]byte{}, i*1000)
+		s := NewShuffler(p.again(), [32]byte{}, i*1000)
 		for _, count := range steps {
 			if err := s.Precompute(t.Context(), count); err != nil {
 				t.Fatal(err)
@@ -51,9 +51,11 @@ func TestSameBytesWhateverWasPrecomputed(t *testing.T) {
 }
 
 // Each run is stopped at a fraction, and a new Shuffler goes on from the store.
-func TestResumeGivesTheSameBytesAndRepeatsNoStoredStep(t *testing.T) {
+func TestResumeGivesTheSameBytesAndRepeatsNoStoredStep(t *testing.T) { inBothVersions(t, resumes) }
+
+func resumes(t *testing.T, newPoll pollMaker) {
 	p := newPoll(t, group.TestSmall(), 70_000, 1)
-	want := p.mix(0, 7, p.ballots, nil)
+	want := p.mix(0, 8, p.ballots, nil)
 	shares := p.decrypt(p.secrets[0], p.ballots, nil).Shares.(memoryList).rows
 	for name, op := range map[string]struct {
 		run  func(context.Context, Work) ([]byte, error)
@@ -101,8 +103,8 @@ func TestResumeGivesTheSameBytesAndRepeatsNoStoredStep(t *testing.T) {
 }
 
 func TestAnotherStatementSharesNoNonceOrStep(t *testing.T) {
-	p := newPoll(t, group.TestSmall(), 20, 1)
-	m, work := p.mix(0, 3, p.ballots, nil), Work{Store: &memoryStore{values: map[string][]byte{}}}
+	p := newBandedPoll(t, group.TestSmall(), 20_000, 1)
+	m, work := p.mix(0, 8, p.ballots, nil), Work{Store: &memoryStore{values: map[string][]byte{}}}
 	var elements []group.Element
 	for m.Prover = range map[string]bool{"mixer:1": true, "mixer:2": true} {
 		m.proof = must(p.shuffler(0).Prove(t.Context(), m.Statement, p.list(m.output), work))

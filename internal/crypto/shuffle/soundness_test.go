@@ -52,7 +52,7 @@ func (p *poll) forgeries(good mixed) map[string]mixed {
 			pr.source[last] = pr.source[last-1]
 		}
 	}
-	return map[string]mixed{
+	forgeries := map[string]mixed{
 		"S1":  edit(func(m *mixed) { m.Rows = 32 + 4*(p.version-1) }),
 		"S2":  edit(func(m *mixed) { m.proof[len(m.proof)-1] |= 0x80 }),
 		"S3":  edit(func(m *mixed) { m.input[31] |= 0x80 }),
@@ -66,8 +66,20 @@ func (p *poll) forgeries(good mixed) map[string]mixed {
 		"S11": nudge(func(pr *proof) *group.Scalar { return &pr.sumBlinds[0] }),
 		"S12": p.startElsewhere(good, repeatSource),
 		"S13": p.cheat(good, repeatSource),
-		"S14": p.mix(good.Position, good.Rows, good.input, func(output []byte) { p.shift(output[32:], 1) }),
+		"S14": nudge(func(pr *proof) *group.Scalar { return &pr.sumBlinds[1] }),
 	}
+	// An honest prover on a changed output gets everything right but the input's sum.
+	changed := p.mix(good.Position, good.Rows, good.input, func(output []byte) { p.shift(output[32:], 1) })
+	forgeries[p.changedVote()] = changed
+	return forgeries
+}
+
+// changedVote names the check that fails when an honest prover runs on a changed output.
+func (p *poll) changedVote() string {
+	if p.version == 1 {
+		return "S14"
+	}
+	return "S15"
 }
 
 // startElsewhere scales the running product of a false witness to end at the right value.
@@ -90,15 +102,53 @@ func (p *poll) startElsewhere(m mixed, falsify func(int, *prover)) mixed {
 }
 
 func TestEachCheckIsNeeded(t *testing.T) {
-	p := newPoll(t, group.Ristretto255(), 7, 2)
-	for check, forged := range p.forgeries(p.mix(0, 3, p.ballots, nil)) {
-		if got := verdict(p.verify(forged)); got != check {
-			t.Errorf("the forgery for %s gave %s", check, got)
+	inBothVersions(t, func(t *testing.T, newPoll pollMaker) {
+		for _, width := range []int{1, 2} {
+			p := newPoll(t, group.Ristretto255(), 19, width)
+			for check, forged := range p.forgeries(p.mix(0, 8, p.ballots, nil)) {
+				if got := verdict(p.verify(forged)); got != check {
+					t.Errorf("at width %d, the forgery for %s gave %s", width, check, got)
+				}
+			}
+		}
+	})
+}
+
+func TestRowsMustMakeWholeBands(t *testing.T) {
+	for width, rows := range map[int]int{1: 6, 2: 3} {
+		if _, err := newBandedPoll(t, group.TestSmall(), 0, width).ProofSize(Statement{Count: 9, Rows: rows}); verdict(err) != "S1" {
+			t.Errorf("%d rows at width %d: %v", rows, width, err)
 		}
 	}
 }
 
-func TestChangedBallotsFail(t *testing.T) {
+// A prover who changes a vote can make E_h come out right in two ways, and each has a check against it.
+func TestTheInputsSumCannotBeMended(t *testing.T) {
+	p := newBandedPoll(t, group.Ristretto255(), 19, 1)
+	changed := p.mix(0, 8, p.ballots, func(output []byte) { p.shift(output[32:], 1) })
+	for want, hideInMask := range map[string]bool{"S14": false, "S11": true} {
+		pr := must(p.shuffler(0).newProver(Work{}.start(t.Context()), changed.Statement, p.list(changed.output)))
+		err := errors.Join(pr.play(0), pr.play(1), pr.commitProducts(), pr.commitSteps(), pr.commitSums())
+		excess, stated := pr.b[0].v[0], &pr.proof.E[2*pr.h+1]
+		*stated = weighted(p.g, vector{one, neg(excess)}, *stated, p.g.Generator())
+		if hideInMask {
+			pr.masks[pr.h].v[0] = neg(excess)
+		}
+		pr.answer(pr.transcript, pr.proof, 2)
+		if err = errors.Join(err, pr.play(3)); err != nil {
+			t.Fatal(err)
+		}
+		pr.respond()
+		changed.proof = pr.proof.encode()
+		if got := verdict(p.verify(changed)); got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+}
+
+func TestChangedBallotsFail(t *testing.T) { inBothVersions(t, changedBallotsFail) }
+
+func changedBallotsFail(t *testing.T, newPoll pollMaker) {
 	p := newPoll(t, group.Ristretto255(), 9, 2)
 	size := p.RowSize()
 	for name, spoil := range map[string]func([]byte){
@@ -107,17 +157,20 @@ func TestChangedBallotsFail(t *testing.T) {
 		"first element":       func(out []byte) { p.shift(out, 1) },
 		"last element":        func(out []byte) { p.shift(out[len(out)-32:], 1) },
 		"cancel across rows":  func(out []byte) { p.shift(out[32:], 1); p.shift(out[size+32:], -1) },
+		"cancel across bands": func(out []byte) { p.shift(out[32:], 1); p.shift(out[2*size+32:], -1) },
 		"cancel within a row": func(out []byte) { p.shift(out[32:], 1); p.shift(out[64:], -1) },
 	} {
-		if got := verdict(p.verify(p.mix(0, 3, p.ballots, spoil))); got != "S14" {
+		if got := verdict(p.verify(p.mix(0, 4, p.ballots, spoil))); got != p.changedVote() {
 			t.Errorf("%s: %s", name, got)
 		}
 	}
 }
 
-func TestEveryWordOfProofAndListsCounts(t *testing.T) {
+func TestEveryWordOfProofAndListsCounts(t *testing.T) { inBothVersions(t, everyWordCounts) }
+
+func everyWordCounts(t *testing.T, newPoll pollMaker) {
 	p := newPoll(t, group.TestSmall(), 5, 2)
-	m := p.mix(0, 2, p.ballots, nil)
+	m := p.mix(0, 4, p.ballots, nil)
 	for name, data := range map[string][]byte{"proof": m.proof, "input": m.input, "output": m.output} {
 		for at := 0; at < len(data); at += 32 {
 			data[at] ^= 2
@@ -129,13 +182,15 @@ func TestEveryWordOfProofAndListsCounts(t *testing.T) {
 	}
 }
 
-func TestChainNamesTheFirstWrongLink(t *testing.T) {
+func TestChainNamesTheFirstWrongLink(t *testing.T) { inBothVersions(t, chainNamesTheFirstWrongLink) }
+
+func chainNamesTheFirstWrongLink(t *testing.T, newPoll pollMaker) {
 	p := newPoll(t, group.TestSmall(), 10, 1)
 	for cheat := range 3 {
 		var links []Link
 		input := p.ballots
 		for position := range 4 {
-			m := p.mix(position, 3, input, func(output []byte) {
+			m := p.mix(position, 4, input, func(output []byte) {
 				if position == cheat {
 					p.shift(output[32:], 1)
 				}
@@ -147,17 +202,19 @@ func TestChainNamesTheFirstWrongLink(t *testing.T) {
 		}
 		for _, chain := range [][]Link{links, links[:3]} {
 			err := p.VerifyChain(t.Context(), p.list(p.ballots), chain, Work{})
-			if wrong, ok := errors.AsType[*CheckError](err); !ok || wrong.Index != cheat || wrong.Check != "S14" {
+			if wrong, ok := errors.AsType[*CheckError](err); !ok || wrong.Index != cheat || wrong.Check != p.changedVote() {
 				t.Errorf("mixer %d of %d cheated: %#v", cheat, len(chain), err)
 			}
 		}
 	}
 }
 
-func TestErrorsOfTwoEquationsOrLinksDoNotCancel(t *testing.T) {
+func TestErrorsOfTwoEquationsOrLinksDoNotCancel(t *testing.T) { inBothVersions(t, errorsDoNotCancel) }
+
+func errorsDoNotCancel(t *testing.T, newPoll pollMaker) {
 	p := newPoll(t, group.TestSmall(), 10, 1)
-	first := p.mix(0, 3, p.ballots, nil)
-	second := p.mix(1, 3, first.output, nil)
+	first := p.mix(0, 4, p.ballots, nil)
+	second := p.mix(1, 4, first.output, nil)
 	shifted := func(m mixed, tau, left, right int) Link {
 		pr := p.decode(m)
 		pr.sumBlinds[1] = add(pr.sumBlinds[1], signed(tau))
@@ -193,14 +250,17 @@ func TestProofOverOtherGeneratorsFails(t *testing.T) {
 	}
 }
 
-func TestShuffleChallengesBindEverything(t *testing.T) {
+func TestShuffleChallengesBindEverything(t *testing.T) { inBothVersions(t, challengesBindEverything) }
+
+func challengesBindEverything(t *testing.T, newPoll pollMaker) {
 	p := newPoll(t, group.TestSmall(), 5, 1)
-	m := p.mix(0, 2, p.ballots, nil)
+	m := p.mix(0, 4, p.ballots, nil)
 	pr := p.decode(m)
 	original := p.newVerifier(m.Statement, pr).challenges
 	for name, change := range map[string]func(*Params, *Statement){
 		"election": func(p *Params, _ *Statement) { p.election[0]++ },
 		"key":      func(p *Params, _ *Statement) { p.key[0] = schnorr.Publics(p.g, vector{one})[0] },
+		"version":  func(p *Params, _ *Statement) { p.version = 3 - p.version },
 		"prover":   func(_ *Params, s *Statement) { s.Prover = "mixer:2" },
 		"position": func(_ *Params, s *Statement) { s.Position++ },
 		"count":    func(_ *Params, s *Statement) { s.Count++ },
@@ -208,7 +268,7 @@ func TestShuffleChallengesBindEverything(t *testing.T) {
 		"input":    func(_ *Params, s *Statement) { s.Input[31]++ },
 		"output":   func(_ *Params, s *Statement) { s.Output[31]++ },
 	} {
-		params, s := must(NewParams(p.g, p.election, p.key)), m.Statement
+		params, s := p.again(), m.Statement
 		change(params, &s)
 		if params.newVerifier(s, pr).t == original.t {
 			t.Errorf("t does not depend on the %s", name)
@@ -227,12 +287,31 @@ func TestShuffleChallengesBindEverything(t *testing.T) {
 	}
 }
 
+func TestBoxesShareNoProofAndNoSecret(t *testing.T) {
+	p := newBandedPoll(t, group.TestSmall(), 30, 1)
+	boxes := must(NewBoxes(p.g, p.election, [][]group.Element{p.key, p.key}))
+	m := p.mix(0, 4, p.ballots, nil)
+	for box, want := range []string{"S5", "ok"} {
+		if got := verdict(boxes[box].Verify(t.Context(), p.list(m.input), p.link(m), Work{})); got != want {
+			t.Errorf("box 1's proof in box %d: %s", box, got)
+		}
+	}
+	first, second := NewShuffler(boxes[0], [32]byte{}, 0), NewShuffler(boxes[1], [32]byte{}, 0)
+	if slices.Equal(first.places(30), second.places(30)) || first.randomness(0, 1)[0] == second.randomness(0, 1)[0] {
+		t.Error("one seed gives two boxes the same secrets")
+	}
+}
+
 func FuzzShuffleProof(f *testing.F) {
-	p := newPoll(f, group.TestSmall(), 3, 1)
-	good := p.mix(0, 2, p.ballots, nil)
-	f.Add(good.proof, 3, 2)
-	f.Add([]byte{}, MaxCount, 31)
-	f.Fuzz(func(t *testing.T, data []byte, count, rows int) {
+	polls := map[bool]*poll{false: newPoll(f, group.TestSmall(), 3, 1), true: newBandedPoll(f, group.TestSmall(), 3, 1)}
+	goods := map[bool]mixed{}
+	for banded, p := range polls {
+		goods[banded] = p.mix(0, 8, p.ballots, nil)
+		f.Add(goods[banded].proof, 3, 8, banded)
+		f.Add([]byte{}, MaxCount, 28, banded)
+	}
+	f.Fuzz(func(t *testing.T, data []byte, count, rows int, banded bool) {
+		p, good := polls[banded], goods[banded]
 		m := good
 		m.proof, m.Count, m.Rows = data, count, rows
 		if pr, err := p.readProof(Work{}.start(t.Context()), m.Statement, Bytes(data, 1)); err == nil && !bytes.Equal(pr.encode(), data) {

@@ -19,6 +19,13 @@ const vectorFolder = "../../../docs/specification/vectors/"
 
 // The vectors also pin the prover's bytes, on which a restarted mixer depends.
 func TestShuffleVectors(t *testing.T) {
+	pinShuffles(t, "shuffle.json", newPoll, [][3]int{{7, 2, 3}, {0, 1, 3}, {1, 3, 1}, {6, 1, 2}}, [3]int{2, 1, 2})
+	pinShuffles(t, "v2/shuffle.json", newBandedPoll, [][3]int{{19, 1, 8}, {0, 1, 4}, {1, 3, 2}, {13, 2, 6}}, [3]int{2, 1, 8})
+}
+
+// pinShuffles pins valid shuffles of some shapes, and a forgery for each check in one
+// more. A shape is a count, a width and a number of rows.
+func pinShuffles(t *testing.T, file string, newPoll pollMaker, shapes [][3]int, forged [3]int) {
 	var cases []object
 	record := func(p *poll, name, want string, m mixed) {
 		if got := verdict(p.verify(m)); got != want {
@@ -30,26 +37,34 @@ func TestShuffleVectors(t *testing.T) {
 			"input": hex(m.Input[:]), "output": hex(m.Output[:]),
 			"input_list": hex(m.input), "output_list": hex(m.output), "proof": hex(m.proof),
 		}
+		if p.version > 1 {
+			c["box"] = p.box
+		}
 		if want == "ok" {
 			v := p.newVerifier(m.Statement, p.decode(m))
-			c["challenges"] = map[string]hex{
+			challenges := map[string]hex{
 				"t": v.t[:], "weights": appendScalars(nil, shortWeights(&v.t, 0, 5)),
 				"y": v.y.Bytes(), "z": v.z.Bytes(), "alpha": v.alpha.Bytes(), "beta": v.beta.Bytes(), "e": v.e.Bytes(),
 			}
+			if p.version > 1 {
+				challenges["phi"], challenges["psi"] = appendScalars(nil, v.basis.rows), appendScalars(nil, v.basis.exponents)
+				challenges["sigma"] = appendScalars(nil, v.basis.sums)
+			}
+			c["challenges"] = challenges
 		}
 		cases = append(cases, c)
 	}
-	for position, shape := range [][3]int{{7, 2, 3}, {0, 1, 3}, {1, 3, 1}, {6, 1, 2}} {
+	for position, shape := range shapes {
 		p := newPoll(t, group.Ristretto255(), shape[0], shape[1])
 		record(p, fmt.Sprintf("N = %d, w = %d, m = %d", shape[0], shape[1], shape[2]), "ok", p.mix(position, shape[2], p.ballots, nil))
 	}
-	p := newPoll(t, group.Ristretto255(), 2, 1)
-	forgeries := p.forgeries(p.mix(0, 2, p.ballots, nil))
+	p := newPoll(t, group.Ristretto255(), forged[0], forged[1])
+	forgeries := p.forgeries(p.mix(0, forged[2], p.ballots, nil))
 	for i := range len(forgeries) {
 		check := fmt.Sprint("S", i+1)
 		record(p, "fails "+check, check, forgeries[check])
 	}
-	vectortest.Pin(t, vectorFolder+"shuffle.json", object{
+	vectortest.Pin(t, vectorFolder+file, object{
 		"election": hex(p.election[:]), "generators": hex(group.Join(group.Elements(p.g, p.generators(2)))), "cases": cases,
 	})
 }
