@@ -39,6 +39,18 @@ func (f *File) Sum(split, onto string, terms []Term) {
 	}
 }
 
+// SquareFactor returns what limb j of b is multiplied by, in the term (i, j) of b².
+// Two equal terms are merged into one, and the other's factor is empty.
+func SquareFactor(i, j int) string {
+	switch {
+	case i < j:
+		return fmt.Sprintf("b%d.Add(b%[1]d)", i)
+	case i == j:
+		return fmt.Sprintf("b%d", i)
+	}
+	return ""
+}
+
 // Check fails unless the named file of package pkg holds this source. With the
 // flag -regenerate, it writes the file.
 func (f *File) Check(t *testing.T, pkg, name string) {

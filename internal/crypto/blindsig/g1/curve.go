@@ -12,29 +12,46 @@ import (
 // maxLanes is the most field elements in a vector.
 const maxLanes = 8
 
-// vector is a pointer to V, which holds some field elements, one in each lane.
-// No method branches on, or indexes by, an element. Operands may be the receiver.
-type vector[V any] interface {
-	*V
+// field computes with vectors of type V, which hold a field element in each lane.
+// No method branches on, or indexes by, an element. A result may share its place
+// with an operand. A field serves one goroutine at a time.
+type field[V any] interface {
 	lanes() int
 	// load and store convert up to lanes() elements.
-	load(x []fp.Element)
-	store(x []fp.Element)
-	add(x, y *V)
-	sub(x, y *V)
-	mul(x, y *V)
+	load(z *V, x []fp.Element)
+	store(z *V, x []fp.Element)
+	add(z, x, y *V)
+	sub(z, x, y *V)
+	mul(z, x, y *V)
+	square(z, x *V)
 	// assign copies those lanes of x whose bits are set.
-	assign(x *V, lanes uint8)
+	assign(z, x *V, lanes uint8)
 }
 
 // point is (x/z, y/z) in each lane. The identity is (0, 1, 0).
 type point[V any] struct{ x, y, z V }
 
-// calculator works on one vector of points at a time. It holds every temporary,
-// since a generic function would put its own on the heap at each call. The
-// numbers in comments bound the size of a value, in multiples of p, for vectors
-// that reduce only products. A coordinate is below 4 and a product below 2.
-type calculator[V any, F vector[V]] struct {
+// calculator works on one vector of points at a time.
+//
+// The SIMD fields reduce only products, so the formulas must keep to two rules.
+// A value has size s if it lies within s·p of zero. A loaded element and a product
+// have size 1, and the sizes of a sum's operands add.
+//
+//  1. No value has a size above maxSize.
+//  2. The smaller of two factors has a size of at most maxSmallerSize.
+//
+// A coordinate has a size of at most 2, and comments give the larger sizes.
+// TestFormulasKeepToTheSizes checks them all.
+type calculator[V any] struct {
+	field[V]
+	*registers[V]
+}
+
+const maxSize, maxSmallerSize = 37, 13
+
+// registers holds every temporary, since one that is passed to a field would go
+// on the heap at each call. It holds no pointer, so the allocator aligns its vectors.
+type registers[V any] struct {
 	zero, one, beta V
 
 	table     [1 << (windowBits - 1)]point[V] // a point times 1, 2, and so on
@@ -43,17 +60,15 @@ type calculator[V any, F vector[V]] struct {
 	xx, yy, zz, xy, yz, xz, plus, minus, s, t V
 }
 
-func newCalculator[V any, F vector[V]]() *calculator[V, F] {
-	c := new(calculator[V, F])
-	F(&c.one).load(slices.Repeat([]fp.Element{fp.One()}, c.lanes()))
-	F(&c.beta).load(slices.Repeat([]fp.Element{beta}, c.lanes()))
+func newCalculator[V any](f field[V]) *calculator[V] {
+	c := &calculator[V]{f, new(registers[V])}
+	c.load(&c.one, slices.Repeat([]fp.Element{fp.One()}, c.lanes()))
+	c.load(&c.beta, slices.Repeat([]fp.Element{beta}, c.lanes()))
 	return c
 }
 
-func (c *calculator[V, F]) lanes() int { return F(&c.one).lanes() }
-
-// load sets the table's first entry, and returns it.
-func (c *calculator[V, F]) load(points []bls.G1Affine) *point[V] {
+// loadPoints sets the table's first entry, and returns it.
+func (c *calculator[V]) loadPoints(points []bls.G1Affine) *point[V] {
 	coordinates := make([]fp.Element, 3*len(points))
 	x, y, z := coordinates[:len(points)], coordinates[len(points):2*len(points)], coordinates[2*len(points):]
 	for i, p := range points {
@@ -62,49 +77,56 @@ func (c *calculator[V, F]) load(points []bls.G1Affine) *point[V] {
 		}
 	}
 	p := &c.table[0]
-	F(&p.x).load(x)
-	F(&p.y).load(y)
-	F(&p.z).load(z)
+	c.load(&p.x, x)
+	c.load(&p.y, y)
+	c.load(&p.z, z)
 	return p
 }
 
-func (c *calculator[V, F]) storeSum(x, y, z []fp.Element) {
-	F(&c.sum.x).store(x)
-	F(&c.sum.y).store(y)
-	F(&c.sum.z).store(z)
+func (c *calculator[V]) storeSum(x, y, z []fp.Element) {
+	c.store(&c.sum.x, x)
+	c.store(&c.sum.y, y)
+	c.store(&c.sum.z, z)
 }
 
-// rootExponent is (p − 3)/4, in big-endian bytes.
-var rootExponent = new(big.Int).Rsh(fp.Modulus(), 2).Bytes()
+// rootExponent is (p − 3)/4.
+var rootExponent = new(big.Int).Rsh(fp.Modulus(), 2)
 
-func (c *calculator[V, F]) power(x []fp.Element) {
-	powers := &c.table // x¹ to x¹⁵, in the x coordinates
-	F(&powers[1].x).load(x)
-	for i := 2; i < 16; i++ {
-		F(&powers[i].x).mul(&powers[i-1].x, &powers[1].x)
+// power raises x to rootExponent, which it reads in odd runs of at most windowBits bits.
+func (c *calculator[V]) power(x []fp.Element) {
+	powers := &c.table // x¹, x³ and so on, in the x coordinates
+	c.load(&powers[0].x, x)
+	c.square(&c.t, &powers[0].x)
+	for i := 1; i < len(powers); i++ {
+		c.mul(&powers[i].x, &powers[i-1].x, &c.t)
 	}
 	c.t = c.one
-	for _, b := range rootExponent {
-		for _, digit := range [2]byte{b >> 4, b & 15} {
-			for range 4 {
-				F(&c.t).mul(&c.t, &c.t)
-			}
-			if digit != 0 {
-				F(&c.t).mul(&c.t, &powers[digit].x)
+	for top := rootExponent.BitLen() - 1; top >= 0; {
+		low, digit := top, uint(0)
+		if rootExponent.Bit(top) == 1 {
+			for low = max(top-windowBits+1, 0); rootExponent.Bit(low) == 0; {
+				low++
 			}
 		}
+		for ; top >= low; top-- {
+			c.square(&c.t, &c.t)
+			digit = 2*digit + rootExponent.Bit(top)
+		}
+		if digit != 0 {
+			c.mul(&c.t, &c.t, &powers[digit/2].x)
+		}
 	}
-	F(&c.t).store(x)
+	c.store(&c.t, x)
 }
 
-// mul sets the sum to k·p, as low·p + high·(λ·p), which halves the doublings.
-func (c *calculator[V, F]) mul(points []bls.G1Affine, k [][32]byte) {
-	p := c.load(points)
+// multiply sets the sum to k·p, as low·p + high·(λ·p), which halves the doublings.
+func (c *calculator[V]) multiply(points []bls.G1Affine, k [][32]byte) {
+	p := c.loadPoints(points)
 	for i := 1; i < len(c.table); i++ {
 		if i%2 == 1 {
 			c.double(&c.table[i], &c.table[i/2])
 		} else {
-			c.add(&c.table[i], &c.table[i-1], p)
+			c.addPoints(&c.table[i], &c.table[i-1], p)
 		}
 	}
 	var low, high [maxLanes][windows]int64
@@ -115,10 +137,10 @@ func (c *calculator[V, F]) mul(points []bls.G1Affine, k [][32]byte) {
 	c.sum = point[V]{y: c.one}
 	for i := windows - 1; ; i-- {
 		c.lookup(low[:len(k)], i)
-		c.add(&c.sum, &c.sum, &c.term)
+		c.addPoints(&c.sum, &c.sum, &c.term)
 		c.lookup(high[:len(k)], i)
-		F(&c.term.x).mul(&c.term.x, &c.beta)
-		c.add(&c.sum, &c.sum, &c.term)
+		c.mul(&c.term.x, &c.term.x, &c.beta)
+		c.addPoints(&c.sum, &c.sum, &c.term)
 		if i == 0 {
 			return
 		}
@@ -130,7 +152,7 @@ func (c *calculator[V, F]) mul(points []bls.G1Affine, k [][32]byte) {
 
 // lookup sets the term to the table's point times each lane's digit at place.
 // It reads every entry.
-func (c *calculator[V, F]) lookup(digits [][windows]int64, place int) {
+func (c *calculator[V]) lookup(digits [][windows]int64, place int) {
 	c.term.x, c.term.y, c.term.z = c.zero, c.one, c.zero
 	var negative uint8
 	var sizes [maxLanes]uint64
@@ -144,111 +166,111 @@ func (c *calculator[V, F]) lookup(digits [][windows]int64, place int) {
 		for lane := range digits {
 			match |= uint8(((sizes[lane]^uint64(i+1))-1)>>63) << lane
 		}
-		F(&c.term.x).assign(&c.table[i].x, match)
-		F(&c.term.y).assign(&c.table[i].y, match)
-		F(&c.term.z).assign(&c.table[i].z, match)
+		c.assign(&c.term.x, &c.table[i].x, match)
+		c.assign(&c.term.y, &c.table[i].y, match)
+		c.assign(&c.term.z, &c.table[i].z, match)
 	}
-	F(&c.t).sub(&c.zero, &c.term.y)
-	F(&c.term.y).assign(&c.t, negative)
+	c.sub(&c.t, &c.zero, &c.term.y)
+	c.assign(&c.term.y, &c.t, negative)
 }
 
 // seed is the size of the curve's parameter u, which is negative.
 const seed = 0xd201000000010000
 
 // timesSeed multiplies the sum by seed.
-func (c *calculator[V, F]) timesSeed() {
+func (c *calculator[V]) timesSeed() {
 	c.term = c.sum
 	for i := bits.Len64(seed) - 2; i >= 0; i-- {
 		if c.double(&c.sum, &c.sum); uint64(seed)>>i&1 == 1 {
-			c.add(&c.sum, &c.sum, &c.term)
+			c.addPoints(&c.sum, &c.sum, &c.term)
 		}
 	}
 }
 
 // clearCofactor sets the sum to (1 − u)·p, as RFC 9380 does.
-func (c *calculator[V, F]) clearCofactor(points []bls.G1Affine) {
-	p := c.load(points)
+func (c *calculator[V]) clearCofactor(points []bls.G1Affine) {
+	p := c.loadPoints(points)
 	c.sum = *p
 	c.timesSeed()
-	c.add(&c.sum, &c.sum, p)
+	c.addPoints(&c.sum, &c.sum, p)
 }
 
 // membership sets the sum to u²·(β·x, y) + (x, y), which is the identity exactly
 // for the points of G1. It is the library's test.
-func (c *calculator[V, F]) membership(points []bls.G1Affine) {
-	p := c.load(points)
+func (c *calculator[V]) membership(points []bls.G1Affine) {
+	p := c.loadPoints(points)
 	c.sum = *p
-	F(&c.sum.x).mul(&p.x, &c.beta)
+	c.mul(&c.sum.x, &p.x, &c.beta)
 	c.timesSeed()
 	c.timesSeed()
-	c.add(&c.sum, &c.sum, p)
+	c.addPoints(&c.sum, &c.sum, p)
 }
 
-// add is algorithm 7 of Renes, Costello and Batina, "Complete addition formulas
+// addPoints is algorithm 7 of Renes, Costello and Batina, "Complete addition formulas
 // for prime order elliptic curves". It has no special cases on a curve of odd order.
-func (c *calculator[V, F]) add(q, a, b *point[V]) {
-	F(&c.xx).mul(&a.x, &b.x)
-	F(&c.yy).mul(&a.y, &b.y)
-	F(&c.zz).mul(&a.z, &b.z)
-	c.crossTerms(&c.xy, &a.x, &a.y, &b.x, &b.y, &c.xx, &c.yy) // 6
-	c.crossTerms(&c.yz, &a.y, &a.z, &b.y, &b.z, &c.yy, &c.zz) // 6
+func (c *calculator[V]) addPoints(q, a, b *point[V]) {
+	c.mul(&c.xx, &a.x, &b.x)
+	c.mul(&c.yy, &a.y, &b.y)
+	c.mul(&c.zz, &a.z, &b.z)
+	c.crossTerms(&c.xy, &a.x, &a.y, &b.x, &b.y, &c.xx, &c.yy) // size 3
+	c.crossTerms(&c.yz, &a.y, &a.z, &b.y, &b.z, &c.yy, &c.zz) // size 3
 	c.crossTerms(&c.xz, &a.x, &a.z, &b.x, &b.z, &c.xx, &c.zz)
-	c.triple(&c.xx, &c.xx)        // 6
-	c.timesThreeB(&c.zz)          // 24
-	c.timesThreeB(&c.xz)          // 72
-	F(&c.plus).add(&c.yy, &c.zz)  // 26
-	F(&c.minus).sub(&c.yy, &c.zz) // 26
+	c.triple(&c.xx, &c.xx)        // size 3
+	c.timesThreeB(&c.zz)          // size 12
+	c.timesThreeB(&c.xz)          // size 36
+	c.add(&c.plus, &c.yy, &c.zz)  // size 13
+	c.sub(&c.minus, &c.yy, &c.zz) // size 13
 	c.products(&c.xy, &c.minus, &c.yz, &c.xz)
-	F(&q.x).sub(&c.s, &c.t)
-	c.products(&c.plus, &c.minus, &c.xx, &c.xz) // 676 is the largest product of bounds
-	F(&q.y).add(&c.s, &c.t)
+	c.sub(&q.x, &c.s, &c.t)
+	c.products(&c.plus, &c.minus, &c.xx, &c.xz)
+	c.add(&q.y, &c.s, &c.t)
 	c.products(&c.yz, &c.plus, &c.xx, &c.xy)
-	F(&q.z).add(&c.s, &c.t)
+	c.add(&q.z, &c.s, &c.t)
 }
 
 // double is algorithm 9 of the same paper.
-func (c *calculator[V, F]) double(q, a *point[V]) {
-	F(&c.yy).mul(&a.y, &a.y)
-	F(&c.zz).mul(&a.z, &a.z)
-	F(&c.xy).mul(&a.x, &a.y)
-	F(&c.yz).mul(&a.y, &a.z)
-	c.timesThreeB(&c.zz)         // 24
-	F(&c.plus).add(&c.yy, &c.zz) // 26
+func (c *calculator[V]) double(q, a *point[V]) {
+	c.square(&c.yy, &a.y)
+	c.square(&c.zz, &a.z)
+	c.mul(&c.xy, &a.x, &a.y)
+	c.mul(&c.yz, &a.y, &a.z)
+	c.timesThreeB(&c.zz)         // size 12
+	c.add(&c.plus, &c.yy, &c.zz) // size 13
 	c.triple(&c.minus, &c.zz)
-	F(&c.minus).sub(&c.yy, &c.minus) // 74
+	c.sub(&c.minus, &c.yy, &c.minus) // size 37
 	for range 3 {
-		F(&c.yy).add(&c.yy, &c.yy) // 16
+		c.add(&c.yy, &c.yy, &c.yy) // size 8
 	}
-	F(&q.x).mul(&c.minus, &c.xy)
-	F(&q.x).add(&q.x, &q.x)
-	c.products(&c.plus, &c.minus, &c.zz, &c.yy) // 1924 is the largest product of bounds
-	F(&q.y).add(&c.s, &c.t)
-	F(&q.z).mul(&c.yz, &c.yy)
+	c.mul(&q.x, &c.minus, &c.xy)
+	c.add(&q.x, &q.x, &q.x)
+	c.products(&c.plus, &c.minus, &c.zz, &c.yy)
+	c.add(&q.y, &c.s, &c.t)
+	c.mul(&q.z, &c.yz, &c.yy)
 }
 
 // products sets s = a·b and t = x·y.
-func (c *calculator[V, F]) products(a, b, x, y *V) {
-	F(&c.s).mul(a, b)
-	F(&c.t).mul(x, y)
+func (c *calculator[V]) products(a, b, x, y *V) {
+	c.mul(&c.s, a, b)
+	c.mul(&c.t, x, y)
 }
 
 // crossTerms sets z = a₁b₂ + a₂b₁, given first = a₁b₁ and second = a₂b₂.
-func (c *calculator[V, F]) crossTerms(z, a1, a2, b1, b2, first, second *V) {
-	F(z).add(a1, a2)
-	F(&c.t).add(b1, b2)
-	F(z).mul(z, &c.t)
-	F(z).sub(z, first)
-	F(z).sub(z, second)
+func (c *calculator[V]) crossTerms(z, a1, a2, b1, b2, first, second *V) {
+	c.add(z, a1, a2)
+	c.add(&c.t, b1, b2)
+	c.mul(z, z, &c.t)
+	c.sub(z, z, first)
+	c.sub(z, z, second)
 }
 
-func (c *calculator[V, F]) triple(z, x *V) {
-	F(&c.t).add(x, x)
-	F(z).add(x, &c.t)
+func (c *calculator[V]) triple(z, x *V) {
+	c.add(&c.t, x, x)
+	c.add(z, x, &c.t)
 }
 
 // timesThreeB multiplies z by 12, three times the curve's constant.
-func (c *calculator[V, F]) timesThreeB(z *V) {
+func (c *calculator[V]) timesThreeB(z *V) {
 	c.triple(z, z)
-	F(z).add(z, z)
-	F(z).add(z, z)
+	c.add(z, z, z)
+	c.add(z, z, z)
 }

@@ -2,9 +2,9 @@
 // points of the BLS12-381 curve y² = x³ + 4.
 //
 // The formulas are written once, over a vector of field elements. A vector holds
-// eight in AVX-512 registers where the build and the processor allow, and one
-// otherwise. No branch or address in Mul depends on a scalar, which the library's
-// multiplication does not promise. Everything runs on the calling goroutine.
+// eight with AVX-512 or four with AVX2, where the build and the processor allow,
+// and one otherwise. No branch or address in Mul depends on a scalar, which the
+// library's multiplication does not promise. Everything runs on the calling goroutine.
 package g1
 
 import (
@@ -19,7 +19,7 @@ import (
 type worker interface {
 	lanes() int
 	power(x []fp.Element)
-	mul(points []bls.G1Affine, k [][32]byte)
+	multiply(points []bls.G1Affine, k [][32]byte)
 	clearCofactor(points []bls.G1Affine)
 	membership(points []bls.G1Affine)
 	storeSum(x, y, z []fp.Element)
@@ -28,17 +28,17 @@ type worker interface {
 // engine is a pool of workers of one kind.
 type engine struct{ sync.Pool }
 
-func newEngine[V any, F vector[V]]() *engine {
-	return &engine{sync.Pool{New: func() any { return newCalculator[V, F]() }}}
+func newEngine[V any](newField func() field[V]) *engine {
+	return &engine{sync.Pool{New: func() any { return newCalculator(newField()) }}}
 }
 
 var (
-	portable = newEngine[single]()
-	tuned    *engine // nil without AVX-512
+	portable = newEngine(func() field[single] { return new(singleField) })
+	tuned    = tunedEngines() // those that this processor can run, the fastest first
 )
 
-// useTuned reports whether n elements fill enough lanes to pay for all eight.
-func useTuned(n int) bool { return tuned != nil && n > 2 }
+// useTuned reports whether n elements fill enough lanes to pay for a whole vector.
+func useTuned(n int) bool { return len(tuned) > 0 && n > 2 }
 
 // each calls step on every vector's worth of [0, n).
 func (e *engine) each(n int, step func(w worker, lo, hi int)) {
@@ -63,7 +63,7 @@ func (e *engine) sums(n int, step func(w worker, lo, hi int)) (x, y, z []fp.Elem
 // root of x if it has one, and otherwise of −x.
 func RootPower(x []fp.Element) {
 	if useTuned(len(x)) {
-		tuned.each(len(x), func(w worker, lo, hi int) { w.power(x[lo:hi]) })
+		tuned[0].each(len(x), func(w worker, lo, hi int) { w.power(x[lo:hi]) })
 		return
 	}
 	for i := range x {
@@ -76,7 +76,7 @@ func AllInGroup(points []bls.G1Affine) bool {
 	if !useTuned(len(points)) {
 		return !slices.ContainsFunc(points, func(p bls.G1Affine) bool { return !p.IsInSubGroup() })
 	}
-	_, _, z := tuned.sums(len(points), func(w worker, lo, hi int) { w.membership(points[lo:hi]) })
+	_, _, z := tuned[0].sums(len(points), func(w worker, lo, hi int) { w.membership(points[lo:hi]) })
 	return !slices.ContainsFunc(z, func(z fp.Element) bool { return !z.IsZero() })
 }
 
@@ -88,7 +88,7 @@ func ClearCofactor(points []bls.G1Affine) {
 		}
 		return
 	}
-	x, y, z := tuned.sums(len(points), func(w worker, lo, hi int) { w.clearCofactor(points[lo:hi]) })
+	x, y, z := tuned[0].sums(len(points), func(w worker, lo, hi int) { w.clearCofactor(points[lo:hi]) })
 	normalize(points, x, y, z)
 }
 
@@ -97,9 +97,9 @@ func ClearCofactor(points []bls.G1Affine) {
 func Mul(points []bls.G1Affine, k [][32]byte) {
 	e := portable
 	if useTuned(len(points)) {
-		e = tuned
+		e = tuned[0]
 	}
-	x, y, z := e.sums(len(points), func(w worker, lo, hi int) { w.mul(points[lo:hi], k[lo:hi]) })
+	x, y, z := e.sums(len(points), func(w worker, lo, hi int) { w.multiply(points[lo:hi], k[lo:hi]) })
 	normalize(points, x, y, z)
 }
 

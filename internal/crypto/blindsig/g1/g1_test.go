@@ -1,6 +1,7 @@
 package g1
 
 import (
+	"fmt"
 	"math/big"
 	"slices"
 	"testing"
@@ -10,6 +11,16 @@ import (
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 	"pgregory.net/rapid"
 )
+
+// checkEachPath runs a property with each SIMD field in turn as the fastest, and then with none.
+func checkEachPath(t *testing.T, property func(*rapid.T)) {
+	all := tuned
+	defer func() { tuned = all }()
+	for i := range len(all) + 1 {
+		tuned = all[i:]
+		rapid.Check(t, property)
+	}
+}
 
 // Each test draws batches of 1 to 20, so in a tuned build it meets both vectors.
 func batchOf[T any](member *rapid.Generator[T]) *rapid.Generator[[]T] {
@@ -54,7 +65,7 @@ var curvePoints = rapid.Map(elements, func(x fp.Element) (p bls.G1Affine) {
 var groupPoints = rapid.Map(curvePoints, func(p bls.G1Affine) bls.G1Affine { return *p.ClearCofactor(&p) })
 
 func TestRootPowerMatchesLibrary(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	checkEachPath(t, func(t *rapid.T) {
 		x := batchOf(elements).Draw(t, "x")
 		got := slices.Clone(x)
 		RootPower(got)
@@ -70,7 +81,7 @@ func TestMulMatchesLibrary(t *testing.T) {
 	lambda := new(big.Int).Lsh(new(big.Int).SetUint64(lambdaHigh), 64)
 	lambda.Add(lambda, big.NewInt(lambdaLow))
 	scalars := below(fr.Modulus(), lambda, new(big.Int).Mul(lambda, lambda))
-	rapid.Check(t, func(t *rapid.T) {
+	checkEachPath(t, func(t *rapid.T) {
 		points := batchOf(groupPoints).Draw(t, "points")
 		want, k := make([]bls.G1Affine, len(points)), make([][32]byte, len(points))
 		for i := range points {
@@ -85,7 +96,7 @@ func TestMulMatchesLibrary(t *testing.T) {
 }
 
 func TestCofactorMatchesLibrary(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	checkEachPath(t, func(t *rapid.T) {
 		points := batchOf(curvePoints).Draw(t, "points")
 		cleared := slices.Clone(points)
 		ClearCofactor(cleared)
@@ -102,4 +113,24 @@ func TestCofactorMatchesLibrary(t *testing.T) {
 			t.Fatalf("wrong verdict on point %d", i)
 		}
 	})
+}
+
+func BenchmarkPaths(b *testing.B) {
+	all := tuned
+	defer func() { tuned = all }()
+	x, k := slices.Repeat([]fp.Element{beta}, 64), slices.Repeat([][32]byte{{1, 2, 3}}, 64)
+	points := slices.Repeat([]bls.G1Affine{groupPoints.Example(1)}, 64)
+	for name, run := range map[string]func(){
+		"RootPower": func() { RootPower(x) }, "Mul": func() { Mul(points, k) }, "AllInGroup": func() { AllInGroup(points) },
+	} {
+		for i := range len(all) + 1 {
+			tuned = all[i:]
+			b.Run(fmt.Sprintf("%s/path%d", name, i), func(b *testing.B) {
+				for b.Loop() {
+					run()
+				}
+				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(x)), "ns/element")
+			})
+		}
+	}
 }

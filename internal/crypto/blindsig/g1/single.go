@@ -21,15 +21,19 @@ const (
 // multiplication does not on amd64 with ADX or on arm64.
 type single fp.Element
 
-func (*single) lanes() int { return 1 }
+type singleField struct{}
 
-func (z *single) load(x []fp.Element) { *z = single(x[0]) }
+func (*singleField) lanes() int { return 1 }
 
-func (z *single) store(x []fp.Element) { x[0] = fp.Element(*z) }
+func (*singleField) load(z *single, x []fp.Element) { *z = single(x[0]) }
 
-func (z *single) mul(x, y *single) { (*fp.Element)(z).Mul((*fp.Element)(x), (*fp.Element)(y)) }
+func (*singleField) store(z *single, x []fp.Element) { x[0] = fp.Element(*z) }
 
-func (z *single) assign(x *single, lanes uint8) {
+func (*singleField) mul(z, x, y *single) { (*fp.Element)(z).Mul((*fp.Element)(x), (*fp.Element)(y)) }
+
+func (f *singleField) square(z, x *single) { f.mul(z, x, x) }
+
+func (*singleField) assign(z, x *single, lanes uint8) {
 	mask := -uint64(lanes & 1)
 	z[0] ^= mask & (z[0] ^ x[0])
 	z[1] ^= mask & (z[1] ^ x[1])
@@ -40,7 +44,7 @@ func (z *single) assign(x *single, lanes uint8) {
 }
 
 // add needs no seventh word: the modulus has 381 bits.
-func (z *single) add(x, y *single) {
+func (*singleField) add(z, x, y *single) {
 	s0, c := bits.Add64(x[0], y[0], 0)
 	s1, c := bits.Add64(x[1], y[1], c)
 	s2, c := bits.Add64(x[2], y[2], c)
@@ -57,7 +61,7 @@ func (z *single) add(x, y *single) {
 	z[3], z[4], z[5] = d3^(-b&(d3^s3)), d4^(-b&(d4^s4)), d5^(-b&(d5^s5))
 }
 
-func (z *single) sub(x, y *single) {
+func (*singleField) sub(z, x, y *single) {
 	d0, b := bits.Sub64(x[0], y[0], 0)
 	d1, b := bits.Sub64(x[1], y[1], b)
 	d2, b := bits.Sub64(x[2], y[2], b)

@@ -9,157 +9,125 @@ import (
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 )
 
+// The SIMD fields share one design, and generate_test.go writes its code for each
+// width of vector. This file holds its constants and conversions.
+//
+// An element is the signed number Σ limb[k]·B^k, for B = 2⁴⁸ and eight whole
+// floating-point limbs. Every operation ends by carrying, which leaves the lower
+// seven limbs within B/2 + 2⁶ of zero. The size of the element then bounds the top limb.
+// No value is subnormal, the one case in which these instructions vary in time.
+//
+// A column, which is a sum of products of limbs, is summed exactly as in package
+// group/avx2: a running sum is rounded to a multiple of B, and each rounding error is
+// recovered by a second fused multiply-add. That is exact while the column stays below 2⁹⁹,
+// and the errors' sum below 2⁵³. A multiplication has three steps:
+//
+//  1. It sums the 15 columns of the product into limbs t₀ to t₁₅, and carries t₈ to t₁₅.
+//  2. Replacing each B^j, for j ≥ 8, by its residue rⱼ nearest to zero gives a number n
+//     congruent to the product. It estimates q = n/p in floating point, and rounds that.
+//  3. It sums the eight columns of n − q·p. The rounding moved q by at most 1/2, and
+//     the estimate was off by less than 1/2, so the result has size 1.
+//
+// TestProductsAreExactInTheWorstCase computes each of these bounds for the largest factors.
+
 const (
-	limbs    = 14
-	limbBits = 28
-	limbMask = 1<<limbBits - 1
-	// minusInverse is −1/p modulo 2^limbBits.
-	minusInverse = 0xffcfffd
+	limbs    = 8
+	limbBits = 48
+	radix    = 1 << limbBits
+
+	// Adding and then subtracting these rounds to a whole number, and to a multiple of the radix.
+	toWhole = 0x1.8p52
+	toRadix = toWhole * radix
 )
 
-// wide is a vector of eight elements in AVX-512 registers. Each is a signed
-// number Σ limb[i]·2^(28i), congruent to the element times R = 2^392.
-//
-// Limbs. Every operation leaves the lower 13 limbs between −4 and 2^28 + 4. The
-// top one is below 2^24 in size, since no value reaches 80p. A column of a product
-// gathers 28 terms below 2^56.1 and a carry, so it stays below 2^61.
-//
-// Values. Sums are not reduced. A product of values below αp and βp in size is
-// below (1 + αβ/2500)·p, because R > 2500p. The formulas in curve.go keep αβ
-// below 2500, so every product is below 2p.
-type wide [limbs]archsimd.Int64x8
-
-// Constants, with the same value in every lane. They are set only if the processor has AVX-512.
-var wideModulus, fromLibrary, toLibrary wide
-
-func init() {
-	if !archsimd.X86.AVX512() {
-		return
+func tunedEngines() (supported []*engine) {
+	if archsimd.X86.AVX512() {
+		supported = append(supported, newEngine(newAVX512Field))
 	}
-	set := func(z *wide, n *big.Int) {
-		for i := range z {
-			limb := new(big.Int).Rsh(n, uint(i*limbBits))
-			z[i] = archsimd.BroadcastInt64x8(limb.And(limb, big.NewInt(limbMask)).Int64())
-		}
+	if archsimd.X86.AVX2() && archsimd.X86.FMA() {
+		supported = append(supported, newEngine(newAVX2Field))
 	}
-	power := func(e int64) *big.Int { return new(big.Int).Exp(big.NewInt(2), big.NewInt(e), fp.Modulus()) }
-	set(&wideModulus, fp.Modulus())
-	// The library's form is the element times 2^384.
-	set(&fromLibrary, power(2*limbs*limbBits-384))
-	set(&toLibrary, power(384))
-	archsimd.ClearAVXUpperBits()
-	tuned = newEngine[wide]()
+	return supported
 }
 
-func (*wide) lanes() int { return maxLanes }
+// limbTable holds limb k of each lane at index k.
+type limbTable [limbs][maxLanes]float64
 
-func (z *wide) load(x []fp.Element) {
-	for i := range z {
-		word, shift := i*limbBits/64, i*limbBits%64
-		var limb [maxLanes]int64
-		for lane := range x {
-			v := x[lane][word] >> shift
-			if word+1 < fp.Limbs {
-				v |= x[lane][word+1] << (64 - shift)
+// constants holds a field's constants, each as a number or as a vector of copies of it.
+type constants[T any] struct {
+	// residues holds the limbs of r₈ to r₁₅, and then those of −p.
+	residues [limbs + 1][limbs]T
+	// ratios holds B⁷/p, and then r₈/p to r₁₅/p.
+	ratios [limbs + 1]T
+	// The library keeps an element times 2³⁸⁴. These are 2⁻³⁸⁴ and 2³⁸⁴.
+	fromLibrary, toLibrary [limbs]T
+
+	toWhole, toRadix, inverseRadix T
+}
+
+// newConstants returns the constants, each as splat converts it.
+func newConstants[T any](splat func(float64) T) *constants[T] {
+	p, c := fp.Modulus(), &constants[T]{toWhole: splat(toWhole), toRadix: splat(toRadix), inverseRadix: splat(1.0 / radix)}
+	split := func(n *big.Int) (z [limbs]T) {
+		for k := range z {
+			limb := nearestResidue(n, big.NewInt(radix))
+			z[k], n = splat(float64(limb.Int64())), new(big.Int).Rsh(new(big.Int).Sub(n, limb), limbBits)
+		}
+		return z
+	}
+	power := func(j int) *big.Int {
+		return nearestResidue(new(big.Int).Exp(big.NewInt(radix), big.NewInt(int64(j)), p), p)
+	}
+	for j := range c.ratios {
+		ratio, _ := new(big.Rat).SetFrac(power(limbs-1+j), p).Float64()
+		c.ratios[j] = splat(ratio)
+	}
+	for j := range limbs {
+		c.residues[j] = split(power(limbs + j))
+	}
+	c.residues[limbs] = split(new(big.Int).Neg(p))
+	c.fromLibrary, c.toLibrary = split(power(-limbs)), split(power(limbs))
+	return c
+}
+
+// nearestResidue returns the number nearest to zero that is congruent to n modulo m.
+func nearestResidue(n, m *big.Int) *big.Int {
+	half := new(big.Int).Rsh(m, 1)
+	r := new(big.Int).Add(n, half)
+	return r.Mod(r, m).Sub(r, half)
+}
+
+// set gives each lane the limbs of one of x, as the library keeps it. They are not yet carried.
+func (t *limbTable) set(x []fp.Element) {
+	for lane := range x {
+		for k := 0; k < limbs; k += 4 { // Three words make four limbs.
+			w := x[lane][k/4*3:]
+			for i, limb := range [4]uint64{w[0], w[0]>>48 | w[1]<<16, w[1]>>32 | w[2]<<32, w[2] >> 16} {
+				t[k+i][lane] = float64(int64(limb % radix))
 			}
-			limb[lane] = int64(v & limbMask)
 		}
-		z[i] = archsimd.LoadInt64x8Array(&limb)
 	}
-	z.mul(z, &fromLibrary)
-	archsimd.ClearAVXUpperBits()
 }
 
-func (z *wide) store(x []fp.Element) {
-	// The product lies above −p/2 and below 3p/2, so adding p makes it positive.
-	var t wide
-	t.mul(z, &toLibrary)
-	var plain [limbs][maxLanes]int64
-	for i := range t {
-		t[i].Add(wideModulus[i]).StoreArray(&plain[i])
-	}
-	archsimd.ClearAVXUpperBits()
+// get sets each of x to the least residue of a lane, which has size 1.
+func (t *limbTable) get(x []fp.Element) {
 	for lane := range x {
 		var v single
 		var carry int64
-		for i := range plain {
-			carry += plain[i][lane]
-			limb, word, shift := uint64(carry&limbMask), i*limbBits/64, i*limbBits%64
-			carry >>= limbBits
-			v[word] |= limb << shift
-			if word+1 < fp.Limbs {
-				v[word+1] |= limb >> (64 - shift)
+		for k := 0; k < limbs; k += 4 {
+			var l [4]uint64
+			for i := range l {
+				carry += int64(t[k+i][lane])
+				l[i], carry = uint64(carry)%radix, carry>>limbBits
 			}
+			w := v[k/4*3:]
+			w[0], w[1], w[2] = l[0]|l[1]<<48, l[1]>>16|l[2]<<32, l[2]>>32|l[3]<<16
 		}
-		// Each addition subtracts p if it can.
-		v.add(&v, &single{})
-		v.add(&v, &single{})
-		x[lane] = fp.Element(v)
+		// v is now in two's complement. If it is negative, adding p wraps round to
+		// the least residue. If not, the addition subtracts p again.
+		new(singleField).add((*single)(&x[lane]), &v, &single{p0, p1, p2, p3, p4, p5})
 	}
 }
 
-// mul is Montgomery's multiplication, one limb of x at a time.
-func (z *wide) mul(x, y *wide) {
-	mask, inverse := archsimd.BroadcastInt64x8(limbMask), archsimd.BroadcastInt64x8(minusInverse)
-	p := &wideModulus
-	var t0, t1, t2, t3, t4, t5, t6, t7, t8, t9, t10, t11, t12 archsimd.Int64x8
-	for i := range x {
-		a := x[i]
-		low := t0.Add(a.Mul(y[0]))
-		m := low.Mul(inverse).And(mask)
-		t0 = t1.Add(a.Mul(y[1])).Add(m.Mul(p[1])).Add(low.Add(m.Mul(p[0])).ShiftAllRight(limbBits))
-		t1 = t2.Add(a.Mul(y[2])).Add(m.Mul(p[2]))
-		t2 = t3.Add(a.Mul(y[3])).Add(m.Mul(p[3]))
-		t3 = t4.Add(a.Mul(y[4])).Add(m.Mul(p[4]))
-		t4 = t5.Add(a.Mul(y[5])).Add(m.Mul(p[5]))
-		t5 = t6.Add(a.Mul(y[6])).Add(m.Mul(p[6]))
-		t6 = t7.Add(a.Mul(y[7])).Add(m.Mul(p[7]))
-		t7 = t8.Add(a.Mul(y[8])).Add(m.Mul(p[8]))
-		t8 = t9.Add(a.Mul(y[9])).Add(m.Mul(p[9]))
-		t9 = t10.Add(a.Mul(y[10])).Add(m.Mul(p[10]))
-		t10 = t11.Add(a.Mul(y[11])).Add(m.Mul(p[11]))
-		t11 = t12.Add(a.Mul(y[12])).Add(m.Mul(p[12]))
-		t12 = a.Mul(y[13]).Add(m.Mul(p[13]))
-	}
-	carry := func(t, below archsimd.Int64x8) archsimd.Int64x8 { return t.Add(below.ShiftAllRight(limbBits)) }
-	z[0], t1 = t0.And(mask), carry(t1, t0)
-	z[1], t2 = t1.And(mask), carry(t2, t1)
-	z[2], t3 = t2.And(mask), carry(t3, t2)
-	z[3], t4 = t3.And(mask), carry(t4, t3)
-	z[4], t5 = t4.And(mask), carry(t5, t4)
-	z[5], t6 = t5.And(mask), carry(t6, t5)
-	z[6], t7 = t6.And(mask), carry(t7, t6)
-	z[7], t8 = t7.And(mask), carry(t8, t7)
-	z[8], t9 = t8.And(mask), carry(t9, t8)
-	z[9], t10 = t9.And(mask), carry(t10, t9)
-	z[10], t11 = t10.And(mask), carry(t11, t10)
-	z[11], t12 = t11.And(mask), carry(t12, t11)
-	z[12], z[13] = t12.And(mask), t12.ShiftAllRight(limbBits)
-}
-
-func (z *wide) add(x, y *wide) {
-	mask := archsimd.BroadcastInt64x8(limbMask)
-	var carry archsimd.Int64x8
-	for i := range limbs - 1 {
-		sum := x[i].Add(y[i])
-		z[i], carry = sum.And(mask).Add(carry), sum.ShiftAllRight(limbBits)
-	}
-	z[limbs-1] = x[limbs-1].Add(y[limbs-1]).Add(carry)
-}
-
-func (z *wide) sub(x, y *wide) {
-	mask := archsimd.BroadcastInt64x8(limbMask)
-	var carry archsimd.Int64x8
-	for i := range limbs - 1 {
-		difference := x[i].Sub(y[i])
-		z[i], carry = difference.And(mask).Add(carry), difference.ShiftAllRight(limbBits)
-	}
-	z[limbs-1] = x[limbs-1].Sub(y[limbs-1]).Add(carry)
-}
-
-func (z *wide) assign(x *wide, lanes uint8) {
-	mask := archsimd.Mask64x8FromBits(lanes).ToInt64x8()
-	for i := range z {
-		z[i] = z[i].Xor(z[i].Xor(x[i]).And(mask))
-	}
-}
+// laneBits holds the bit of each lane in a set of lanes.
+var laneBits = [maxLanes]uint64{1, 2, 4, 8, 16, 32, 64, 128}

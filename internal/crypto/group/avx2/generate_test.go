@@ -14,15 +14,7 @@ func TestProductsAreAsGenerated(t *testing.T) {
 	writeProduct(&f, func(i, _ int) string { return fmt.Sprintf("a[%d]", i) })
 	f.Line("\n// Square is Mul with equal terms merged, so the same proof holds.")
 	f.Line("func (f *field) Square(v, first *element) {\nfor i := range v {\nb := &first[i]")
-	writeProduct(&f, func(i, j int) string {
-		switch {
-		case i < j:
-			return fmt.Sprintf("b%d.Add(b%[1]d)", i)
-		case i == j:
-			return fmt.Sprintf("b%d", i)
-		}
-		return ""
-	})
+	writeProduct(&f, unrolltest.SquareFactor)
 	f.Check(t, "avx2", "products.go")
 }
 
