@@ -5,7 +5,7 @@ STAMP = -X hustings/internal/server/node.version=$(shell git describe --tags --a
 GOLANGCI := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 WEB_PACKAGES := web/node_modules/.package-lock.json
 
-.PHONY: race fuzz second-check pages browser build demo test lint install release clean
+.PHONY: every-path emulated race fuzz second-check pages browser build demo test lint install release clean
 
 build: pages
 	$(TUNED) go build -trimpath -ldflags='$(STAMP)' -o bin/hustings ./cmd/hustings
@@ -24,6 +24,24 @@ CONCURRENT := ./internal/party/... ./internal/server/... ./internal/util/... ./i
 	./internal/protocol/record/... ./internal/protocol/verifier/... ./audit/... ./voter/...
 race:
 	$(TUNED) CGO_ENABLED=1 go test -race -short -timeout 30m $(CONCURRENT)
+
+# Tests the arithmetic, and fails if this processor made it skip a path. So a release needs AVX-512.
+ARITHMETIC := ./internal/crypto/group/... ./internal/crypto/blindsig/...
+every-path:
+	@log=$$($(TUNED) go test -count=1 -v $(ARITHMETIC)) || { echo "$$log"; exit 1; }; \
+	if echo "$$log" | grep -B1 -e '--- SKIP'; then echo 'A path of the arithmetic was not tested. Use a processor with AVX-512.' >&2; exit 1; fi
+
+# Runs under QEMU what this processor cannot show: that the AVX2 path needs no later
+# instruction, and that the arm64 build holds elections and agrees with this one.
+ARM64 := RAPID_CHECKS=10 GOARCH=arm64 $(TUNED)
+emulated: build
+	@command -v qemu-aarch64 >/dev/null || \
+		$$(test "$$(id -u)" = 0 || echo sudo) sh -c 'apt-get update -q && DEBIAN_FRONTEND=noninteractive apt-get install -qy qemu-user'
+	RAPID_CHECKS=10 $(TUNED) go test -exec 'qemu-x86_64 -cpu Haswell' $(ARITHMETIC)
+	$(ARM64) go test -exec qemu-aarch64 ./internal/crypto/...
+	$(ARM64) go test -exec qemu-aarch64 -run 'OnProductionGroups|WideBallots' ./audit ./internal/party/mixer
+	$(ARM64) go build -o bin/hustings-arm64 ./cmd/hustings
+	rm -rf bin/emulated && bin/hustings demo --dir bin/emulated && qemu-aarch64 bin/hustings-arm64 verify bin/emulated/record
 
 # Fuzzes each target in turn, for FUZZTIME.
 fuzz:
@@ -62,7 +80,7 @@ install: $(if $(SUDO_USER),,build)
 
 # The same commit gives the same bytes on any machine. dist/SHA256SUMS lists them.
 PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
-release: pages
+release: pages every-path
 	rm -rf dist && mkdir dist
 	set -e; for platform in $(PLATFORMS); do \
 		os=$${platform%-*}; type=tar.gz; extras="packaging/install.sh packaging/hustings@.service packaging/hustings.sysusers"; \

@@ -55,7 +55,7 @@ func newBenchMixCommand() *cobra.Command {
 
 func printMixBench(out io.Writer, r *mixbench.Report) error {
 	w := tabwriter.NewWriter(out, 0, 0, 3, ' ', 0)
-	fmt.Fprintf(w, "%d ballots of width %d, on %s arithmetic\n", r.Ballots, r.Width, r.Arithmetic)
+	fmt.Fprintf(w, "%d ballots of width %d, on %s arithmetic\n", r.Ballots, r.Width, r.Path)
 	fmt.Fprintf(w, "proof: %d rows, %.1f bytes a ballot\n", r.Rows, r.ProofBytes)
 	fmt.Fprintf(w, "X, the time of one X25519 exchange: %.1f µs\n\n", r.X25519)
 	fmt.Fprintln(w, "step\tCPU µs a ballot\tin X\twall seconds")

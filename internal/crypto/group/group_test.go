@@ -20,6 +20,15 @@ func curves() map[string]Group {
 	return groups
 }
 
+// The other tests run on the paths that this build and processor have. A release refuses this test's skip.
+func TestEveryPathIsTested(t *testing.T) {
+	for _, name := range []string{"avx512", "avx2", "portable"} {
+		if curves()[name] == nil {
+			t.Skipf("the path %s cannot run here", name)
+		}
+	}
+}
+
 func forEachGroup(t *testing.T, test func(*testing.T, Group)) {
 	groups := curves()
 	groups["small"] = TestSmall()

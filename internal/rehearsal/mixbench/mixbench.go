@@ -38,6 +38,7 @@ type Report struct {
 	Width      int     `json:"width"`
 	Rows       int     `json:"rows"`
 	Arithmetic string  `json:"arithmetic"`
+	Path       string  `json:"arithmetic_path"`
 	ProofBytes float64 `json:"proof_bytes_per_ballot"`
 	CPU        Steps   `json:"cpu_us_per_ballot"`
 	Wall       Steps   `json:"wall_seconds"`
@@ -52,7 +53,7 @@ func Run(ctx context.Context, ballots, width, rows int) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Report{Ballots: ballots, Width: width, Rows: b.statement.Rows, Arithmetic: group.Arithmetic()}
+	r := &Report{Ballots: ballots, Width: width, Rows: b.statement.Rows, Arithmetic: group.Arithmetic(), Path: group.Path()}
 	if r.X25519, err = timeExchange(); err != nil {
 		return nil, err
 	}

@@ -22,6 +22,13 @@ func checkEachPath(t *testing.T, property func(*rapid.T)) {
 	}
 }
 
+// A release refuses this test's skip.
+func TestEveryPathIsTested(t *testing.T) {
+	if len(tuned) < 2 {
+		t.Skipf("only %d of the 2 SIMD fields can run here", len(tuned))
+	}
+}
+
 // Each test draws batches of 1 to 20, so in a tuned build it meets both vectors.
 func batchOf[T any](member *rapid.Generator[T]) *rapid.Generator[[]T] {
 	return rapid.Custom(func(t *rapid.T) []T {
