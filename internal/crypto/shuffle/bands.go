@@ -23,7 +23,7 @@ func (s shape) plan() plan {
 	if s.byValues {
 		return planValues(s.h)
 	}
-	return planCoefficients(s.h)
+	return planCoefficients(s.h, s.h+1)
 }
 
 // stated returns those of the values for E₀ to E_2h−1 whose E is in the proof.

@@ -24,16 +24,24 @@ const (
 // random factor. In version 2 each residue must be the identity. In version 1 they
 // share their factor, and must add up to the identity.
 type Claim struct {
-	shape
-	count      int
-	t          [64]byte
-	inputScale group.Scalar
-	// An output's weight is the factor of its row in its band, times its band's exponent for its column.
-	rows, exponents vector
-	rests           [2]group.Element
+	made     bool // by ReadClaim, so that the zero value proves nothing
+	byValues bool
 
 	mu       sync.Mutex
-	residues [2]*group.Element // of the sides that have passed
+	open     [2]*listClaim    // nil once the side has passed, which frees its weights
+	residues [2]group.Element // of the sides that have passed
+}
+
+// listClaim is one side of a claim.
+type listClaim struct {
+	shape
+	count int
+	rest  group.Element
+	// An input's weights are those that t stands for, times scale.
+	t     [64]byte
+	scale group.Scalar
+	// An output's weight is the factor of its row in its band, times its band's exponent for its column.
+	rows, exponents vector
 }
 
 // ReadClaim checks a proof as far as that is possible without the lists.
@@ -61,28 +69,35 @@ func (p *Params) readClaim(j *job, s Statement, proof List) (*Claim, error) {
 // claim returns checks S14 and S15, summed over the components under their secret weights.
 func (v *verifier) claim(count int) *Claim {
 	weight := group.RandomScalar()
-	c := &Claim{shape: v.shape, count: count, t: v.t, exponents: v.exponents, rows: scaled(neg(weight), v.basis.rows)}
 	sums := scaled(weight, v.basis.sums)
+	input := &listClaim{count: count, t: v.t, scale: sums[v.h]}
+	output := &listClaim{shape: v.shape, count: count, exponents: v.exponents, rows: scaled(neg(weight), v.basis.rows)}
 	var rest terms
 	rest.plus(outer(stated(v.shape, sums), v.components), v.E...)
 	for i, component := range v.components {
 		v.addEncryption(&rest, neg(mul(weight, component)), i, v.masks, v.sumBlinds[1])
 	}
-	c.rests[outputSide], c.inputScale = rest.sum(v.g), sums[v.h]
+	output.rest = rest.sum(v.g)
 	if v.byValues {
-		c.inputScale = group.RandomScalar()
-		c.rests[inputSide] = weighted(v.g, scaled(neg(c.inputScale), v.components), v.E[v.h*len(v.components):][:len(v.components)]...)
+		input.scale = group.RandomScalar()
+		input.rest = weighted(v.g, scaled(neg(input.scale), v.components), v.E[v.h*len(v.components):][:len(v.components)]...)
 	}
-	return c
+	return &Claim{made: true, byValues: v.byValues, open: [2]*listClaim{input, output}}
 }
 
 // Proven reports whether both lists have passed Weigh, so that the shuffle is right.
-func (c *Claim) Proven() bool { return c != nil && c.passed(inputSide) && c.passed(outputSide) }
+func (c *Claim) Proven() bool {
+	return c != nil && c.made && c.pending(inputSide) == nil && c.pending(outputSide) == nil
+}
 
-func (c *Claim) passed(s side) bool {
+// pending returns a side, or nil if it has passed or c is nil.
+func (c *Claim) pending(s side) *listClaim {
+	if c == nil {
+		return nil
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.residues[s] != nil
+	return c.open[s]
 }
 
 // settle judges the residue of one side.
@@ -90,14 +105,14 @@ func (c *Claim) settle(g group.Group, s side, residue group.Element) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var left group.Element
-	if other := c.residues[1-s]; c.byValues {
+	if c.byValues {
 		left = residue
-	} else if other != nil {
-		left = sum(g, residue, *other)
+	} else if c.open[1-s] == nil {
+		left = sum(g, residue, c.residues[1-s])
 	}
 	switch {
 	case left == group.Element{}:
-		c.residues[s] = &residue
+		c.open[s], c.residues[s] = nil, residue
 		return nil
 	case c.byValues && s == inputSide:
 		return failf("S15", "the proof misstates the weighted sum of the input")
@@ -122,15 +137,10 @@ func (p *Params) Weigh(ctx context.Context, list List, made, used *Claim, work W
 }
 
 func (p *Params) weigh(j *job, share float64, list List, made, used *Claim) error {
-	if made != nil && made.passed(outputSide) {
-		made = nil
-	}
-	if used != nil && used.passed(inputSide) {
-		used = nil
-	}
-	together := made != nil && used != nil && made.byValues
+	output, input := made.pending(outputSide), used.pending(inputSide)
+	together := output != nil && input != nil && made.byValues
 	if together {
-		residue, err := p.residue(j, share, list, made, used)
+		residue, err := p.residue(j, share, list, output, input)
 		if err == nil && residue == (group.Element{}) {
 			return errors.Join(made.settle(p.g, outputSide, residue), used.settle(p.g, inputSide, residue))
 		} else if err != nil && !isVerdict(err) {
@@ -138,8 +148,8 @@ func (p *Params) weigh(j *job, share float64, list List, made, used *Claim) erro
 		}
 		share = 0
 	}
-	if made != nil {
-		residue, err := p.residue(j, share, list, made, nil)
+	if output != nil {
+		residue, err := p.residue(j, share, list, output, nil)
 		if err == nil {
 			err = made.settle(p.g, outputSide, residue)
 		}
@@ -147,8 +157,8 @@ func (p *Params) weigh(j *job, share float64, list List, made, used *Claim) erro
 			return err
 		}
 	}
-	if used != nil {
-		residue, err := p.residue(j, share, list, nil, used)
+	if input != nil {
+		residue, err := p.residue(j, share, list, nil, input)
 		if err == nil {
 			err = used.settle(p.g, inputSide, residue)
 		}
@@ -164,16 +174,16 @@ func (p *Params) weigh(j *job, share float64, list List, made, used *Claim) erro
 
 // residue returns the sum of the residues of list as the output of made and as the
 // input of used. One of them may be nil.
-func (p *Params) residue(j *job, share float64, list List, made, used *Claim) (_ group.Element, err error) {
+func (p *Params) residue(j *job, share float64, list List, made, used *listClaim) (_ group.Element, err error) {
 	var r *reader
 	var rests []group.Element
 	if used != nil {
 		r, err = p.ciphertexts(list, used.count, "S3", "input list")
-		rests = append(rests, used.rests[inputSide])
+		rests = append(rests, used.rest)
 	}
 	if made != nil && err == nil {
 		r, err = p.ciphertexts(list, made.count, "S4", "output list")
-		rests = append(rests, made.rests[outputSide])
+		rests = append(rests, made.rest)
 	}
 	if err != nil {
 		return group.Element{}, err
@@ -189,14 +199,14 @@ func (p *Params) residue(j *job, share float64, list List, made, used *Claim) (_
 	}
 	total := sum(p.g, parts...)
 	if made == nil {
-		total = weighted(p.g, vector{used.inputScale}, total)
+		total = weighted(p.g, vector{used.scale}, total)
 	}
 	return sum(p.g, append(rests, total)...), nil
 }
 
 // listWeights returns the weights of rows lo to hi-1. Those of an input alone lack
 // their common factor, which leaves them short.
-func listWeights(made, used *Claim, lo, hi int) (k vector) {
+func listWeights(made, used *listClaim, lo, hi int) (k vector) {
 	if used != nil {
 		k = shortWeights(&used.t, lo, hi)
 	} else {
@@ -209,7 +219,7 @@ func listWeights(made, used *Claim, lo, hi int) (k vector) {
 		column, g, row := (lo+from)/made.m, (lo+from)%made.m/made.h, (lo+from)%made.h
 		for i := from; i < to; i++ {
 			if used != nil {
-				k[i].Multiply(&k[i], &used.inputScale)
+				k[i].Multiply(&k[i], &used.scale)
 			}
 			k[i].MultiplyAdd(&made.rows[row], &made.exponents[g*made.n+column], &k[i])
 			if row++; row == made.h {

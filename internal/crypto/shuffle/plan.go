@@ -1,18 +1,20 @@
 package shuffle
 
-// plan is a way to multiply a band's two polynomials with few multi-scalar
-// multiplications. Each side is a program over slots. The first slots of points
-// hold the band's rows of ciphertexts, and those of scalars hold its mask and then
-// its rows of weights.
+import "slices"
+
+// plan is a way to multiply two polynomials of vectors with few inner products. Each
+// side is a program over slots, the first of which hold that side's inputs. For a
+// band, the left inputs are its rows of ciphertexts, and the right ones are its
+// mask and then its rows of weights.
 type plan struct {
-	points, scalars program
-	products        []product
+	left, right program
+	products    []product
 }
 
-// product is the inner product of one slot of each side. It counts weights[k] times in E_k.
+// product is the inner product of one slot of each side. It counts weights[k] times in result k.
 type product struct {
-	points, scalars int
-	weights         []int
+	left, right int
+	weights     []int
 }
 
 // program is a list of additions and subtractions among numbered slots.
@@ -36,6 +38,20 @@ func (p *program) derive(a, b int, subtract bool) int {
 // reduce subtracts slot b from slot a, in place.
 func (p *program) reduce(a, b int) { p.steps = append(p.steps, operation{a, a, b, true}) }
 
+// run works out entries lo to hi-1 of every slot of scalars.
+func (p *program) run(slots []vector, lo, hi int) {
+	for _, op := range p.steps {
+		dst, a, b := slots[op.dst][lo:hi], slots[op.a][lo:hi], slots[op.b][lo:hi]
+		for j := range dst {
+			if op.subtract {
+				dst[j].Subtract(&a[j], &b[j])
+			} else {
+				dst[j].Add(&a[j], &b[j])
+			}
+		}
+	}
+}
+
 func sequence(first, n int) []int {
 	values := make([]int, n)
 	for i := range values {
@@ -48,9 +64,9 @@ func sequence(first, n int) []int {
 // are the values at h to 2h−1. So only h of its 2h products involve the mask, and
 // the others have short scalars.
 func planValues(h int) plan {
-	p := plan{points: program{slots: h}, scalars: program{slots: h + 1}}
-	points := p.points.extend(sequence(0, h), h)
-	scalars := p.scalars.extend(sequence(0, h+1), h-1)
+	p := plan{left: program{slots: h}, right: program{slots: h + 1}}
+	points := p.left.extend(sequence(0, h), h)
+	scalars := p.right.extend(sequence(0, h+1), h-1)
 	for x := range 2 * h {
 		weights := make([]int, 2*h)
 		weights[x], weights[min(x, h)] = 1, 1
@@ -80,17 +96,15 @@ func (p *program) extend(values []int, n int) []int {
 	return values
 }
 
-// planCoefficients plans the product's coefficients by Karatsuba's method, for a
-// band of h rows that are coefficients in falling order. For h = 7 it takes 26
-// multiplications rather than 56, and for h = 15, 80 rather than 240.
-func planCoefficients(h int) plan {
-	p := plan{points: program{slots: h}, scalars: program{slots: h + 1}}
-	rows, weights := make([]int, h), make([]int, 2*h)
-	for i := range rows {
-		rows[i] = h - 1 - i
-	}
+// planCoefficients plans the product's coefficients by Karatsuba's method. The left
+// polynomial's coefficients are given in falling order. For 7 and 8 coefficients it
+// takes 26 products rather than 56, and for 15 and 16, 80 rather than 240.
+func planCoefficients(left, right int) plan {
+	p := plan{left: program{slots: left}, right: program{slots: right}}
+	falling, weights := sequence(0, left), make([]int, left+right-1)
+	slices.Reverse(falling)
 	weights[0] = 1
-	p.karatsuba(rows, sequence(0, h+1), weights)
+	p.karatsuba(falling, sequence(0, right), weights)
 	return p
 }
 
@@ -110,7 +124,7 @@ func (p *plan) karatsuba(a, b, weights []int) {
 		// With Y = X^half, (a₀+a₁Y)(b₀+b₁Y) = a₀b₀(1−Y) + a₁b₁(Y²−Y) + (a₀+a₁)(b₀+b₁)Y.
 		p.karatsuba(a[:half], b[:half], shifted(weights, 0, half))
 		p.karatsuba(a[half:], b[half:], shifted(weights, 2*half, half))
-		p.karatsuba(p.points.fold(a, half), p.scalars.fold(b, half), shifted(weights, half, -1))
+		p.karatsuba(p.left.fold(a, half), p.right.fold(b, half), shifted(weights, half, -1))
 	}
 }
 
@@ -131,7 +145,7 @@ func shifted(weights []int, plus, minus int) []int {
 
 // fold adds the coefficients from half on to the first ones.
 func (p *program) fold(coefficients []int, half int) []int {
-	folded := append([]int(nil), coefficients[:half]...)
+	folded := slices.Clone(coefficients[:half])
 	for i, high := range coefficients[half:] {
 		folded[i] = p.derive(folded[i], high, false)
 	}

@@ -100,13 +100,14 @@ func (p *prover) respond() {
 	p.respondSums()
 }
 
-// What a vector of positions, and one of weights, cost beside one of full scalars.
-const positionCost, weightCost = 0.12, 0.53
+// What a vector of positions, one of weights and a row of the zero argument cost,
+// beside a commitment to full scalars.
+const positionCost, weightCost, diagonalCost = 0.12, 0.53, 0.4
 
 // share is the part of the whole proof that work of the given cost makes up. The
-// unit is a commitment to n full scalars, and a row of the zero argument counts as one.
+// unit is a commitment to n full scalars.
 func (p *prover) share(cost float64) float64 {
-	total := float64(p.m)*(positionCost+weightCost+2) + float64(p.bands()) + 3
+	total := float64(p.m)*(positionCost+weightCost+1) + float64(p.m-1)*diagonalCost + float64(p.bands()) + 4
 	return cost / (total + p.productCost()*float64(p.width()+1))
 }
 

@@ -99,16 +99,15 @@ func (p *prover) commitZero() error {
 // rightScales are the powers of α that the rows of p.right still lack.
 func (p *prover) rightScales() vector { return append(geometric(p.alpha, p.alpha, p.m-1), one, one) }
 
-// diagonalBlock is the number of columns in one task of sumDiagonals.
-const diagonalBlock = 1 << 10
-
 // sumDiagonals returns, for k from 0 to 2m, the sum of left[i] ∗ right[j] with i + m − j = k.
+// These are the coefficients of a product of polynomials.
 func (p *prover) sumDiagonals() (vector, error) {
-	parts := newMatrix(ceilDiv(p.n, diagonalBlock), 2*p.m+1)
-	err := p.job.each(p.share(float64(p.m-1)), len(parts), func(block int) error {
+	plan := planCoefficients(p.m+1, p.m+1)
+	parts := newMatrix(blocks(p.n*p.m, 1<<17, 1), 2*p.m+1)
+	err := p.job.each(p.share(float64(p.m-1)*diagonalCost), len(parts), func(block int) error {
 		lo, hi := split(p.n, len(parts), block)
 		encoded, err := p.job.step(p.nonces, fmt.Sprintf("proof-z-%d-%d", lo, hi), nil, func() ([]byte, error) {
-			return appendScalars(nil, p.diagonalsOf(lo, hi)), nil
+			return appendScalars(nil, p.diagonalsOf(plan, lo, hi)), nil
 		})
 		if err != nil {
 			return err
@@ -120,17 +119,33 @@ func (p *prover) sumDiagonals() (vector, error) {
 	return total, err
 }
 
-// diagonalsOf is the part of sumDiagonals that columns lo to hi-1 make.
-func (p *prover) diagonalsOf(lo, hi int) vector {
-	diagonals, scales := make(vector, 2*p.m+1), p.rightScales()
-	weights, weighted := geometric(power(p.beta, lo+1), p.beta, hi-lo), make(vector, hi-lo)
-	for i, left := range p.left {
-		for c := range weighted {
-			weighted[c].Multiply(&weights[c], &left.v[lo+c])
+// diagonalsOf is the part of sumDiagonals that columns lo to hi-1 make. The plan
+// wants falling coefficients on its left, so the argument's sides swap places in it.
+func (p *prover) diagonalsOf(plan plan, lo, hi int) vector {
+	run := min(32, hi-lo) // so that all the slots stay in the cache
+	falling, rising := newMatrix(plan.left.slots, run), newMatrix(plan.right.slots, run)
+	products, scales, weight := make(vector, len(plan.products)), p.rightScales(), power(p.beta, lo)
+	for at := lo; at < hi; at += run {
+		n := min(run, hi-at)
+		for c := range n {
+			weight.Multiply(&weight, &p.beta)
+			for i := range p.left {
+				rising[i][c].Multiply(&weight, &p.left[i].v[at+c])
+				falling[i][c].Multiply(&scales[i], &p.right[i].v[at+c])
+			}
 		}
-		for j, right := range p.right {
-			product := group.InnerProduct(weighted, right.v[lo:hi])
-			diagonals[i+p.m-j].MultiplyAdd(&scales[j], &product, &diagonals[i+p.m-j])
+		plan.left.run(falling, 0, n)
+		plan.right.run(rising, 0, n)
+		for i, product := range plan.products {
+			products[i] = add(products[i], group.InnerProduct(falling[product.left][:n], rising[product.right][:n]))
+		}
+	}
+	diagonals := make(vector, 2*p.m+1)
+	for i, product := range plan.products {
+		for k, weight := range product.weights {
+			if weight != 0 {
+				diagonals[k] = add(diagonals[k], mul(signed(weight), products[i]))
+			}
 		}
 	}
 	return diagonals

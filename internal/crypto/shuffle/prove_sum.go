@@ -70,7 +70,7 @@ func (p *prover) multiplyOutput() ([][]group.Element, error) {
 		return nil, err
 	}
 	components := p.width() + 1
-	most := min(maxTaskPoints/p.plan.points.slots, maxTaskBytes/(p.h*p.RowSize()))
+	most := min(maxTaskPoints/p.plan.left.slots, maxTaskBytes/(p.h*p.RowSize()))
 	count := blocks(p.n*p.bands(), most, components)
 	// A block whose steps are all stored is never read, and none outlives its tasks.
 	type source struct {
@@ -126,7 +126,7 @@ func (p *prover) readColumns(lo, hi int) (columnBlock, error) {
 		return columnBlock{}, err
 	}
 	bands := p.bands()
-	slots := newMatrix(p.plan.scalars.slots, (hi-lo)*bands)
+	slots := newMatrix(p.plan.right.slots, (hi-lo)*bands)
 	parallel.Do(hi-lo, max(1, cacheBlock/bands), func(from, to int) {
 		for g := range bands {
 			for slot, row := range band(p.shape, p.b0, p.b, g) {
@@ -135,16 +135,7 @@ func (p *prover) readColumns(lo, hi int) (columnBlock, error) {
 				}
 			}
 		}
-		for _, op := range p.plan.scalars.steps {
-			dst, a, b := slots[op.dst], slots[op.a], slots[op.b]
-			for j := from * bands; j < to*bands; j++ {
-				if op.subtract {
-					dst[j].Subtract(&a[j], &b[j])
-				} else {
-					dst[j].Add(&a[j], &b[j])
-				}
-			}
-		}
+		p.plan.right.run(slots, from*bands, to*bands)
 	})
 	return columnBlock{rows, slots}, nil
 }
@@ -152,7 +143,7 @@ func (p *prover) readColumns(lo, hi int) (columnBlock, error) {
 // multiply returns the plan's products for component c of a block, one after another.
 func (p *prover) multiply(block columnBlock, c int) ([]byte, error) {
 	n := len(block.scalars[0])
-	room, giveBack := p.borrow(n * p.plan.points.slots)
+	room, giveBack := p.borrow(n * p.plan.left.slots)
 	defer giveBack()
 	slot := func(i, lo, hi int) group.Points { return room.Slice(i*n+lo, i*n+hi) }
 	err := parallel.Ranges(n, pointBlock, func(lo, hi int) error {
@@ -164,7 +155,7 @@ func (p *prover) multiply(block columnBlock, c int) ([]byte, error) {
 				return err
 			}
 		}
-		for _, op := range p.plan.points.steps {
+		for _, op := range p.plan.left.steps {
 			apply := p.g.Add
 			if op.subtract {
 				apply = p.g.Sub
@@ -179,7 +170,7 @@ func (p *prover) multiply(block columnBlock, c int) ([]byte, error) {
 	products := make([]group.Element, len(p.plan.products))
 	parallel.Do(len(products), 1, func(i, _ int) {
 		product := p.plan.products[i]
-		products[i] = multiMul(p.g, block.scalars[product.scalars], slot(product.points, 0, n))
+		products[i] = multiMul(p.g, block.scalars[product.right], slot(product.left, 0, n))
 	})
 	return group.Join(products), nil
 }

@@ -52,7 +52,7 @@ func (p *Params) verifyAsOne(j *job, input List, links []Link) error {
 		if made == nil && used == nil {
 			return nil
 		}
-		residue, err := p.residue(j, share, list, made, used)
+		residue, err := p.residue(j, share, list, made.pending(outputSide), used.pending(inputSide))
 		residues = append(residues, residue)
 		return err
 	})
