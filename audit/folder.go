@@ -54,8 +54,12 @@ func openFolder(dir string, scratch *chunk.Store) (*folder, error) {
 	})
 }
 
-func (f *folder) manifest(context.Context) ([]byte, error) {
-	return durable.ReadFile(filepath.Join(f.dir, record.ManifestFile), election.MaxManifestSize)
+func (f *folder) manifest(_ context.Context, check func([]byte) error) ([]byte, error) {
+	data, err := durable.ReadFile(filepath.Join(f.dir, record.ManifestFile), election.MaxManifestSize)
+	if err != nil {
+		return nil, verifier.Failf(verifier.CheckManifest, verifier.ThePublisher, "cannot read the manifest: %v", err)
+	}
+	return data, check(data)
 }
 
 func (f *folder) open(_ context.Context, e *election.Election) (*record.Log, chunk.Source) {
@@ -115,7 +119,7 @@ func (f *folder) checkFiles(ctx context.Context, size int64, notices []election.
 	return nil
 }
 
-// chunkError is a chunk that the copy of the record cannot supply.
+// chunkError is a chunk that a folder cannot supply.
 type chunkError struct {
 	hash election.Hash
 	err  error

@@ -119,5 +119,5 @@ func TestAMirrorIsCheckedWithoutFollowing(t *testing.T) {
 	p.Close()
 	p.Finish()
 	wantResult(t, verifyAt(t, serve(t, p.Files()).URL+"/", audit.Options{}), p)
-	wantFailure(t, verifyAt(t, serve(t, files{}).URL, audit.Options{}), "A1", "publisher")
+	wantFailure(t, verifyAt(t, serve(t, files{"manifest": []byte("{}")}).URL, audit.Options{}), "A1", "publisher")
 }

@@ -17,20 +17,27 @@ import (
 )
 
 const (
-	// startTimeout bounds the wait for the manifest, and for the address book.
-	startTimeout = 30 * time.Second
+	// retries is how often every server is asked again after a download failed, over
+	// about 3 s. A follower waits about 30 s for the manifest, and for all else without end.
+	retries, followerRetries = 9, 60
+	// bookRetries is lower because a mirror has no address book.
+	bookRetries = 4
+	// hedgeDelay is how long a server may be silent before the next is asked too.
+	hedgeDelay = time.Second
 	// chunkTimeout bounds the wait for one chunk, unless the election is followed live.
 	chunkTimeout = 2 * time.Minute
 )
 
-// remote is a record on a replica or a mirror. If that server has the address
+// remote is a record on replicas or mirrors. If one of those servers has the address
 // book, every replica and mixer in it is used too.
 type remote struct {
-	url     string
+	servers []chunk.Peer
 	client  *http.Client
 	follow  bool
 	scratch *chunk.Store
-	peers   []chunk.Peer
+	// peers is every server that may have chunks, of which logCopies have the log.
+	peers     []chunk.Peer
+	logCopies int
 	*chunk.Swarm
 }
 
@@ -46,25 +53,34 @@ func newClient() *http.Client {
 	}}
 }
 
-// get reads a file from the first server. A follower allows for its being restarted.
-func (r *remote) get(ctx context.Context, path string, limit int64, patient bool) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
-	defer cancel()
-	for retry := 0; ; retry++ {
-		data, err := record.Call(ctx, r.client, r.url+"/"+path, nil, limit, startTimeout)
-		if err == nil || !patient || hedge.Pause(ctx, retry) != nil {
+// download returns a file from the first server whose copy passes check.
+func (r *remote) download(ctx context.Context, path string, limit int64, retries int, check func([]byte) error) ([]byte, error) {
+	pool := hedge.NewPool(len(r.servers), hedgeDelay, hedgeDelay)
+	return record.RetryDownload(ctx, retries, func() ([]byte, error) {
+		data, _, err := hedge.Do(ctx, pool, 0, func(i int) ([]byte, error) {
+			data, err := record.Download(ctx, r.servers[i], path, limit)
+			if err == nil {
+				err = check(data)
+			}
 			return data, err
-		}
-	}
+		})
+		return data, err
+	})
 }
 
-func (r *remote) manifest(ctx context.Context) ([]byte, error) {
-	return r.get(ctx, record.ManifestFile, election.MaxManifestSize, r.follow)
+func (r *remote) manifest(ctx context.Context, check func([]byte) error) ([]byte, error) {
+	if r.follow {
+		return r.download(ctx, record.ManifestFile, election.MaxManifestSize, followerRetries, check)
+	}
+	return r.download(ctx, record.ManifestFile, election.MaxManifestSize, retries, check)
 }
 
 func (r *remote) open(ctx context.Context, e *election.Election) (*record.Log, chunk.Source) {
-	peers := []chunk.Peer{{URL: r.url, Client: r.client}}
-	data, _ := r.get(ctx, "network", record.MaxNetworkSize, false) // A mirror has none.
+	peers := slices.Clone(r.servers)
+	data, _ := r.download(ctx, "network", record.MaxNetworkSize, bookRetries, func(data []byte) error { // A mirror has none.
+		_, err := record.ParseNetwork(data)
+		return err
+	})
 	network, err := record.ParseNetwork(data)
 	add := func(role election.Role) {
 		if err != nil {
@@ -78,6 +94,7 @@ func (r *remote) open(ctx context.Context, e *election.Election) (*record.Log, c
 	}
 	add(election.Board)
 	log := record.NewLog(e, slices.Clone(peers))
+	log.Retries, r.logCopies = retries, len(peers)
 	add(election.Mixer)
 	r.peers, r.Swarm = peers, chunk.NewSwarm(r.scratch, peers)
 	return log, r
@@ -106,7 +123,7 @@ func (r *remote) Get(ctx context.Context, h election.Hash) ([]byte, error) {
 	defer cancel()
 	data, err := r.Swarm.Get(waiting, h)
 	if err != nil && waiting.Err() != nil && ctx.Err() == nil {
-		return nil, &chunkError{h, fmt.Errorf("no server has supplied chunk %s in %v", h, chunkTimeout)}
+		return nil, fmt.Errorf("%w: no server has supplied chunk %s in %v; the servers that failed: %v", ErrUnavailable, h, chunkTimeout, r.Troubles())
 	}
 	return data, err
 }

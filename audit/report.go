@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"hustings/internal/protocol/count"
@@ -32,6 +33,20 @@ type (
 	Votes = count.Votes
 )
 
+// Verdict says how a run of Verify ended.
+type Verdict string
+
+// The verdicts.
+const (
+	// Verified: every check passed.
+	Verified Verdict = "verified"
+	// Wrong: a check failed, so this copy of the record must not be believed.
+	Wrong Verdict = "wrong"
+	// Unfinished: nothing was found wrong, but the checks did not come to an end. A
+	// download failed, the run was stopped, or the election has no result yet.
+	Unfinished Verdict = "unfinished"
+)
+
 // Report is what Verify found. After a failure, it holds what was known by then,
 // and never a result.
 type Report struct {
@@ -39,6 +54,7 @@ type Report struct {
 	// Error says what went wrong, and Failure says it in parts if a check failed.
 	Error   string   `json:"error,omitempty"`
 	Failure *Finding `json:"failure,omitempty"`
+	Verdict Verdict  `json:"verdict"`
 	// Fork is the proof of a fork, for others to check.
 	Fork *record.Fork `json:"fork,omitempty"`
 
@@ -106,13 +122,24 @@ func (r *Report) conclude(err error) {
 		r.Error = err.Error()
 		r.Failure, _ = errors.AsType[*Finding](err)
 	}
+	// These checks fail for any election that is still running.
+	early := []string{verifier.CheckChain, verifier.CheckDecrypted, verifier.CheckFinished}
+	switch {
+	case r.OK:
+		r.Verdict = Verified
+	case r.Failure == nil || r.Phase != election.Final && slices.Contains(early, r.Failure.Check):
+		r.Verdict = Unfinished
+	default:
+		r.Verdict = Wrong
+	}
 }
 
 // WriteText writes the report for people to read, without the error. With
 // stages, it shows every stage of each STV count.
 func (r *Report) WriteText(w io.Writer, stages bool) error {
 	if r.Manifest == nil {
-		return nil
+		_, err := fmt.Fprintln(w, lastWords[r.Verdict])
+		return err
 	}
 	out := bufio.NewWriter(w) // It keeps its first error for Flush.
 	fmt.Fprintf(out, "%s\nElection     %s\nFingerprint  %s\nGroups       %s\n", r.Title, r.Election, r.Fingerprint, strings.Join(r.Groups, ", "))
@@ -134,12 +161,14 @@ func (r *Report) WriteText(w io.Writer, stages bool) error {
 		fmt.Fprintf(out, "\nWarning: some ballots share their randomness, such as entries %d and %d (sets of them: %d).\n"+
 			"They are counted, but a faulty device may have exposed those votes.\n", first[0], first[1], len(r.RepeatedRandomness))
 	}
-	if r.OK {
-		fmt.Fprint(out, "\nVerified: every claim, ballot and shuffle, the decryption and the count.\n")
-	} else {
-		fmt.Fprint(out, "\nNOT verified.\n")
-	}
+	fmt.Fprintf(out, "\n%s\n", lastWords[r.Verdict])
 	return out.Flush()
+}
+
+var lastWords = map[Verdict]string{
+	Verified:   "Verified: every claim, ballot and shuffle, the decryption and the count.",
+	Wrong:      "NOT verified. This copy of the record is wrong.",
+	Unfinished: "The check could not finish. It proves no result, and it does not show that the record is wrong.",
 }
 
 func (r *Report) writeCount(out io.Writer, stages bool) {

@@ -10,7 +10,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
-	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,6 +26,8 @@ type Options struct {
 	Election string
 	// Follow stays with the election at a URL until it has a result.
 	Follow bool
+	// Mirrors are further URLs of the same record, for whatever the first does not supply.
+	Mirrors []string
 	// AllowInsecure accepts the test-small suite.
 	AllowInsecure bool
 	// Seen, if set, is a checkpoint or a receipt that the record must agree with.
@@ -41,9 +43,20 @@ type Options struct {
 	Progress func(step string, fraction float64)
 }
 
+// ErrUnavailable marks a run that ended because no server supplied a part of the record.
+var ErrUnavailable = record.ErrUnavailable
+
+// unavailable is an error that matches ErrUnavailable and holds no Finding.
+type unavailable string
+
+func (u unavailable) Error() string { return string(u) }
+
+func (unavailable) Unwrap() error { return ErrUnavailable }
+
 // recordCopy is a folder or a remote.
 type recordCopy interface {
-	manifest(context.Context) ([]byte, error)
+	// manifest returns a manifest that passes check.
+	manifest(ctx context.Context, check func([]byte) error) ([]byte, error)
 	open(context.Context, *election.Election) (*record.Log, chunk.Source)
 }
 
@@ -56,12 +69,16 @@ type checker struct {
 }
 
 // Verify checks the record in a folder or at a URL. The report is never nil, and
-// is OK exactly when the error is nil. A failed check is a *Finding.
+// is OK exactly when the error is nil. A failed check is a *Finding. A failed
+// download is not, and matches ErrUnavailable.
 func Verify(ctx context.Context, location string, o Options) (*Report, error) {
 	c := &checker{Options: o, report: new(Report)}
 	err := c.run(ctx, location)
 	if err != nil && ctx.Err() != nil {
 		err = fmt.Errorf("stopped before the checks were finished: %w", context.Cause(ctx))
+	} else if errors.Is(err, ErrUnavailable) {
+		// What some servers supplied may have been wrong, but the others' copies were never seen.
+		err = unavailable("the checks could not be finished: " + err.Error())
 	}
 	c.report.conclude(err)
 	return c.report, err
@@ -78,7 +95,10 @@ func (c *checker) run(ctx context.Context, location string) (err error) {
 		return err
 	}
 	if isURL(location) {
-		c.copy = &remote{url: strings.TrimRight(location, "/"), client: cmp.Or(c.Client, newClient()), follow: c.Follow, scratch: c.scratch}
+		client := cmp.Or(c.Client, newClient())
+		c.copy = &remote{servers: record.Servers(client, append([]string{location}, c.Mirrors...)...), client: client, follow: c.Follow, scratch: c.scratch}
+	} else if len(c.Mirrors) > 0 {
+		return errors.New("a folder is checked by itself: give one folder, or one or more URLs")
 	} else if c.copy, err = openFolder(location, c.scratch); err != nil {
 		return err
 	}
@@ -99,29 +119,37 @@ func (c *checker) run(ctx context.Context, location string) (err error) {
 		return c.reportFork(e, fork)
 	}
 	if missing, ok := errors.AsType[*chunkError](err); ok {
-		if f, ok := c.copy.(*folder); ok {
-			return missing.finding(ctx, state, f)
-		}
-		return missing.finding(ctx, state, c.scratch)
+		return missing.finding(ctx, state, c.copy.(*folder))
 	}
 	return err
 }
 
 func (c *checker) loadManifest(ctx context.Context) (*election.Election, error) {
-	data, err := c.copy.manifest(ctx)
+	data, err := c.copy.manifest(ctx, func(data []byte) error {
+		_, err := c.parseManifest(data)
+		return err
+	})
 	if err != nil {
-		return nil, verifier.Failf(verifier.CheckManifest, verifier.ThePublisher, "cannot read the manifest: %v", err)
+		return nil, err
 	}
+	e, err := c.parseManifest(data)
+	if err != nil {
+		return nil, err
+	}
+	c.report.describe(e)
+	if e.Insecure() && !c.AllowInsecure {
+		return nil, verifier.Failf(verifier.CheckSuite, election.Party{Role: election.Officer}.String(), "%v; give --allow-insecure to check it anyway", election.ErrInsecure)
+	}
+	return e, nil
+}
+
+func (c *checker) parseManifest(data []byte) (*election.Election, error) {
 	e, err := election.Load(data, true)
 	if err != nil {
 		return nil, verifier.Failf(verifier.CheckManifest, verifier.ThePublisher, "%v", err)
 	}
-	c.report.describe(e)
 	if c.Election != "" && e.CheckIdentity(c.Election) != nil {
 		return nil, verifier.Failf(verifier.CheckIdentity, verifier.ThePublisher, "this is the record of election %s (fingerprint %s), not %.80q", e.ID, e.Fingerprint(), c.Election)
-	}
-	if e.Insecure() && !c.AllowInsecure {
-		return nil, verifier.Failf(verifier.CheckSuite, election.Party{Role: election.Officer}.String(), "%v; give --allow-insecure to check it anyway", election.ErrInsecure)
 	}
 	return e, nil
 }
@@ -175,7 +203,7 @@ func (c *checker) checkRecord(ctx context.Context, state *election.State) error 
 	}}
 	g.Go(func() error {
 		defer stop()
-		if err := c.readLog(working, r, online && c.Follow); err != nil {
+		if err := c.readLog(working, r, state, online && c.Follow); err != nil {
 			return err
 		}
 		_, err := mix.Wait(working, func(s verifier.Status) bool { return s.Settled })
@@ -218,23 +246,43 @@ func (c *checker) recall(e *election.Election, log *record.Log) error {
 	return nil
 }
 
-func (c *checker) readLog(ctx context.Context, r *verifier.Reader, live bool) error {
+func (c *checker) readLog(ctx context.Context, r *verifier.Reader, state *election.State, live bool) error {
 	// A follower starts with Next, since a board that has just started has no checkpoint.
 	if live && c.Seen == nil {
 		return r.Follow(ctx)
 	}
 	checkpoint, err := r.Log.Latest(ctx)
-	if _, forked := errors.AsType[*record.Fork](err); forked || ctx.Err() != nil {
+	if _, forked := errors.AsType[*record.Fork](err); forked || ctx.Err() != nil || errors.Is(err, ErrUnavailable) {
 		return cmp.Or(err, ctx.Err())
 	} else if errors.Is(err, record.ErrBehind) {
 		return verifier.Failf(verifier.CheckFork, verifier.ThePublisher, "%v", err)
 	} else if err != nil {
 		return verifier.Failf(verifier.CheckCheckpoint, verifier.ThePublisher, "%v", err)
 	}
-	if err := r.Read(ctx, checkpoint); err != nil || !live {
+	if err := r.Read(ctx, checkpoint); err != nil {
 		return err
 	}
-	return r.Follow(ctx)
+	if live {
+		return r.Follow(ctx)
+	}
+	if server, online := c.copy.(*remote); online && server.logCopies > 1 && state.Summary().Phase != election.Final {
+		return readFurther(ctx, r)
+	}
+	return nil
+}
+
+// readFurther asks the other servers for a longer log, since the one that answered first may lag.
+func readFurther(ctx context.Context, r *verifier.Reader) error {
+	const patience = 2 * time.Second
+	asking, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	checkpoint, err := r.Log.Next(asking)
+	if fork, forked := errors.AsType[*record.Fork](err); forked {
+		return fork
+	} else if err != nil {
+		return ctx.Err() // Nobody has more.
+	}
+	return r.Read(ctx, checkpoint)
 }
 
 // checkOutcome compares the end of the log with what a settled engine has found.

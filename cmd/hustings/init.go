@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -98,9 +99,13 @@ func newFingerprintCommand() *cobra.Command {
 				return err
 			}
 			key, err := partykey.Load(files.KeyDir)
+			// A key folder without its key must fail: its owner would take silence for a match.
+			_, noFolder := os.Lstat(files.KeyDir)
 			switch {
-			case errors.Is(err, fs.ErrNotExist) && !cmd.Flags().Changed("keys"):
+			case errors.Is(noFolder, fs.ErrNotExist) && !cmd.Flags().Changed("keys"):
 				fmt.Fprintf(cmd.ErrOrStderr(), "%s. There is no key folder here, so no party's key was looked for.\n", e.Title)
+			case errors.Is(err, fs.ErrNotExist):
+				return withHint(err, "if the key was erased or lost, 'hustings keys restore' brings it back from a backup")
 			case err != nil:
 				return err
 			default:

@@ -28,13 +28,14 @@ func newVerifyCommand() *cobra.Command {
 		asJSON, stages bool
 	)
 	cmd := &cobra.Command{
-		Use:   "verify DIR|URL",
+		Use:   "verify DIR|URL...",
 		Short: "Check an election's record and print the result",
 		Long: "Check every claim, ballot, shuffle and decryption in a record, count the votes, and compare\n" +
-			"the count with the signed result. Give --election, or the record may be of another election.\n\n" +
+			"the count with the signed result. Give --election, or the record may be of another election.\n" +
+			"What one URL does not supply is asked of the others, and of the replicas that they name.\n\n" +
 			"Lists are kept in the temporary folder (TMPDIR): 64 bytes a ballot for a folder, and about\n" +
 			"800 for a URL with seven mixers, or more for wide ballots.",
-		Args: cobra.ExactArgs(1),
+		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			// Removing gigabytes of lists takes a while, so it waits until the result is out.
 			if options.Scratch, err = os.MkdirTemp("", "hustings-verify-"); err != nil {
@@ -42,8 +43,11 @@ func newVerifyCommand() *cobra.Command {
 			}
 			defer os.RemoveAll(options.Scratch)
 
+			options.Mirrors = args[1:]
 			report, err := runChecker(cmd, args[0], options)
-			if report.Phase != election.Final && report.Checkpoint != "" && !options.Follow {
+			if errors.Is(err, audit.ErrUnavailable) {
+				err = withHint(err, "try again, or add the URLs of other replicas or mirrors")
+			} else if report.Phase != election.Final && report.Checkpoint != "" && !options.Follow {
 				err = withHint(err, "if the election is still running, give a replica's URL with --follow to wait for the result")
 			}
 			if asJSON {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"hustings/audit"
+	"hustings/internal/protocol/election"
 	"hustings/internal/rehearsal/history"
 	"hustings/internal/rehearsal/host"
 )
@@ -42,7 +43,8 @@ func (p *player) startChecker() (*checker, error) {
 		return nil, err
 	}
 	defer log.Close()
-	args := []string{"verify", p.board.replicas[0].URL, "--follow", "--json", "--election", p.election.ID.String()}
+	args := []string{"verify", "--follow", "--json", "--election", p.election.ID.String()}
+	args = append(args, p.network.URLs(p.election, election.Board)...)
 	cmd := exec.Command(p.Program, append(args, p.suiteFlags()...)...)
 	c := new(checker)
 	cmd.Stdout, cmd.Stderr = c, log

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,15 @@ import (
 // copy has the hashes with which to compare them.
 var ErrBehind = errors.New("this copy of the log is out of date")
 
+// ErrUnavailable marks a file that a server did not supply. Unlike a file with the
+// wrong bytes, it says nothing about the record.
+var ErrUnavailable = errors.New("a download failed")
+
+// ElectionQuery is the query parameter with which a reader names the election whose
+// tile it wants. Without it no cache may keep a tile, since a later election at the
+// same address has other tiles at the same paths.
+const ElectionQuery = "election"
+
 // getter reads a file of at most limit bytes from one copy of the record.
 type getter func(ctx context.Context, path string, limit int64) ([]byte, error)
 
@@ -33,6 +43,8 @@ type getter func(ctx context.Context, path string, limit int64) ([]byte, error)
 type Log struct {
 	// Patient makes Latest and Read try again until their context ends, as Next does.
 	Patient bool
+	// Retries is how often they otherwise ask every server again, after a download failed.
+	Retries int
 
 	verifier *Verifier
 	copies   []getter
@@ -85,10 +97,32 @@ func NewLog(e *election.Election, servers []chunk.Peer) *Log {
 	copies := make([]getter, len(servers))
 	for i, server := range servers {
 		copies[i] = func(ctx context.Context, path string, limit int64) ([]byte, error) {
-			return Call(ctx, server.Client, server.URL+"/"+path, nil, limit, readTimeout)
+			if strings.HasPrefix(path, "tile/") {
+				path += "?" + ElectionQuery + "=" + e.ID.String()
+			}
+			return Download(ctx, server, path, limit)
 		}
 	}
 	return newLog(e, copies)
+}
+
+// Download returns a file from a server. Any failure matches ErrUnavailable.
+func Download(ctx context.Context, server chunk.Peer, path string, limit int64) ([]byte, error) {
+	data, err := Call(ctx, server.Client, server.URL+"/"+path, nil, limit, readTimeout)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return data, nil
+}
+
+// RetryDownload calls try again, at most retries times, while it fails with ErrUnavailable.
+func RetryDownload[T any](ctx context.Context, retries int, try func() (T, error)) (T, error) {
+	for retry := 0; ; retry++ {
+		value, err := try()
+		if retry == retries || !errors.Is(err, ErrUnavailable) || hedge.Pause(ctx, retry) != nil {
+			return value, err
+		}
+	}
 }
 
 // ask returns the first good answer of any copy.
@@ -100,7 +134,7 @@ func ask[T any](ctx context.Context, l *Log, pool *hedge.Pool, first int, patien
 	if patient && !l.folder {
 		return hedge.Retry(ctx, once)
 	}
-	return once()
+	return RetryDownload(ctx, l.Retries, once)
 }
 
 // Recall makes a new Log treat a checkpoint from elsewhere as the last one seen.
@@ -149,8 +183,8 @@ func (l *Log) advance(ctx context.Context, path string, least int64, patient boo
 			short, long = long, short
 		}
 		// A copy that lags cannot serve the longer log's tiles, so any copy may.
-		f.fork, err = ask(ctx, l, l.pool, l.first, false, func(get getter) (*Fork, error) {
-			return findFork(short, long, l.hashes(ctx, get, long.Tree))
+		f.fork, _, err = hedge.Do(ctx, l.pool, l.first, func(i int) (*Fork, error) {
+			return findFork(short, long, l.hashes(ctx, l.copies[i], long.Tree))
 		})
 		if err != nil && f.N < seen.N {
 			err = fmt.Errorf("%w: it has %d entries, and a signed log has %d", ErrBehind, f.N, seen.N)

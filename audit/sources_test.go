@@ -1,0 +1,78 @@
+package audit_test
+
+import (
+	"maps"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+
+	"hustings/audit"
+	"hustings/internal/testkit/electiontest"
+)
+
+// refusing is a server that answers 503 wherever refuses says so.
+func refusing(f files, refuses func(path string) bool) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if refuses(r.URL.Path) {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		f.ServeHTTP(w, r)
+	})
+}
+
+func TestAFailedDownloadIsTriedElsewhereAndIsNoFailedCheck(t *testing.T) {
+	p := openPoll(t, electiontest.Config{}, 4)
+	running := p.Files()
+	p.Close()
+	p.Finish()
+	good, other := p.Files(), openPoll(t, electiontest.Config{}, 0).Files()
+	damaged := maps.Clone(good)
+	for path, data := range damaged {
+		if strings.HasPrefix(path, "tile/entries") {
+			damaged[path] = data[1:]
+		}
+	}
+	without := func(prefix string) http.Handler {
+		return refusing(good, func(path string) bool { return strings.HasPrefix(path, prefix) })
+	}
+	var asked sync.Map
+	secondTry := refusing(good, func(path string) bool {
+		_, again := asked.LoadOrStore(path, true)
+		return !again
+	})
+	for name, c := range map[string]struct {
+		servers []http.Handler
+		want    audit.Verdict
+	}{
+		"no manifest":                     {[]http.Handler{without("/manifest")}, audit.Unfinished},
+		"no checkpoint":                   {[]http.Handler{without("/checkpoint")}, audit.Unfinished},
+		"no result yet":                   {[]http.Handler{running}, audit.Unfinished},
+		"a damaged tile":                  {[]http.Handler{damaged}, audit.Wrong},
+		"another election":                {[]http.Handler{other}, audit.Wrong},
+		"each file at the second try":     {[]http.Handler{secondTry}, audit.Verified},
+		"one server is down":              {[]http.Handler{without("/"), good}, audit.Verified},
+		"each server lacks a part":        {[]http.Handler{without("/tile"), without("/manifest")}, audit.Verified},
+		"one server has a damaged tile":   {[]http.Handler{damaged, without("/checkpoint")}, audit.Verified},
+		"one server has another election": {[]http.Handler{other, good}, audit.Verified},
+		"most servers lag":                {[]http.Handler{running, running, running, good}, audit.Verified},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var urls []string
+			for _, h := range c.servers {
+				urls = append(urls, serve(t, h).URL)
+			}
+			r := verifyAt(t, urls[0], audit.Options{Mirrors: urls[1:], Election: p.ID.String()})
+			var text strings.Builder
+			if err := r.WriteText(&text, false); err != nil || r.Verdict != c.want {
+				t.Fatalf("the verdict is %s, want %s: %s (%v)", r.Verdict, c.want, r.Error, err)
+			}
+			if strings.Contains(text.String(), "NOT verified") != (c.want == audit.Wrong) ||
+				strings.Contains(text.String(), "could not finish") != (c.want == audit.Unfinished) {
+				t.Errorf("the report says:\n%s", &text)
+			}
+		})
+	}
+}
