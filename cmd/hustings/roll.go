@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"runtime/debug"
-	"slices"
 	"strings"
 	"time"
 
@@ -16,7 +15,6 @@ import (
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
-	"hustings/internal/util/sheet"
 )
 
 func init() { register(newRollCommand) }
@@ -36,7 +34,7 @@ func newRollCommand() *cobra.Command {
 	cmd.AddCommand(
 		newRollCheckCommand(), newRollImportCommand(), newRollSlotsCommand(), newRollPublishCommand(),
 		newRollStrikeCommand(), newRollReissueCommand(), newRollStatusCommand(), newRollListCommand(),
-		newRollSendCommand(), newRollRemindCommand(), newRollLettersCommand(), newRollExportCommand(),
+		newRollSendCommand(), newRollRemindCommand(), newRollLettersCommand(), newRollExportCommand(), newRollEraseCommand(),
 	)
 	return cmd
 }
@@ -193,27 +191,4 @@ func adviseOnRoll(out io.Writer, s registrar.Status) {
 			fmt.Fprintf(out, "%s: %d.\n", advice.text, advice.members)
 		}
 	}
-}
-
-func newRollListCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "list", Short: "List members and what has become of their codes, as CSV"}
-	undelivered := cmd.Flags().Bool("undelivered", false, "only the members whose code has not gone out")
-	only := cmd.Flags().String("state", "", fmt.Sprintf("only the members in one `state`: %v", registrar.States))
-	cmd.MarkFlagsMutuallyExclusive("undelivered", "state")
-	return withBook(cmd, registrar.OpenShared, func(book *registrar.Book, _ []string) error {
-		if *only != "" && !slices.Contains(registrar.States, registrar.State(*only)) {
-			return usagef("--state must be one of %v", registrar.States)
-		}
-		list, err := book.List(cmd.Context(), func(s registrar.State) bool {
-			return (!*undelivered || s.Undelivered()) && (*only == "" || *only == string(s))
-		})
-		if err != nil {
-			return err
-		}
-		rows := sheet.NewWriter(cmd.OutOrStdout(), "id", "name", "email", "address", "state", "reason")
-		for s := range list {
-			rows.InertRow(s.ID, s.Name, s.Email, s.Address, string(s.State), s.Reason)
-		}
-		return rows.Flush()
-	})
 }

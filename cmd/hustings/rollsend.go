@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -80,8 +81,25 @@ func newRollSendCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "send --smtp URL --from ADDRESS", Short: "Mail their codes to the members who have none yet"}
 	selectionFlags(cmd, &s)
 	cmd.Flags().BoolVar(&s.Failed, "failed", false, "also try again for the members whose mail was refused")
+	limit := cmd.Flags().Uint32("limit", 0, "send at most this `number` of codes, to stay within a daily quota (default all)")
+	testOnly := cmd.Flags().Bool("test", false, "only mail the sender a sample in each language")
+	confirm := yesFlag(cmd)
 	hint := "correct their addresses with 'hustings roll import --update' and send with --failed, or run 'hustings roll letters'"
 	return withMailing(cmd, hint, func(book *registrar.Book, server *mailer.Server, o letter.Options) (registrar.Tally, error) {
+		if *testOnly {
+			refusal, err := book.SendTest(cmd.Context(), server, o)
+			if err == nil && refusal != "" {
+				err = errors.New(registrar.DescribeTest(server, refusal))
+			} else if err == nil {
+				fmt.Fprintln(cmd.ErrOrStderr(), registrar.DescribeTest(server, refusal))
+			}
+			return registrar.Tally{}, err
+		}
+		book.Tested = func(refusal string) error {
+			fmt.Fprintln(cmd.ErrOrStderr(), registrar.DescribeTest(server, refusal))
+			return confirm("Mail the members now?")
+		}
+		s.Limit = int(*limit)
 		return book.Send(cmd.Context(), server, s, o)
 	})
 }
@@ -89,7 +107,8 @@ func newRollSendCommand() *cobra.Command {
 func newRollRemindCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "remind --smtp URL --from ADDRESS", Short: "Mail a reminder to the members who have not used their code"}
 	round := cmd.Flags().Int("round", 1, "each member gets one reminder in a round: raise this `number` to remind them again")
-	return withMailing(cmd, "the next round tries those addresses again", func(book *registrar.Book, server *mailer.Server, o letter.Options) (registrar.Tally, error) {
+	hint := "later rounds skip those addresses until 'hustings roll import --update' changes them"
+	return withMailing(cmd, hint, func(book *registrar.Book, server *mailer.Server, o letter.Options) (registrar.Tally, error) {
 		return book.Remind(cmd.Context(), server, *round, o)
 	})
 }
@@ -106,26 +125,31 @@ func withMailing(cmd *cobra.Command, hint string, send func(*registrar.Book, *ma
 		if err != nil {
 			return err
 		}
-		report := func(t registrar.Tally) {
-			fmt.Fprintf(cmd.ErrOrStderr(), "Mails sent: %d of %d. Refused: %d.\n", t.Sent, t.Total, t.Failed)
-		}
 		reported := time.Now()
 		book.Progress = func(t registrar.Tally) {
 			if time.Since(reported) > 10*time.Second {
-				reported = time.Now()
-				report(t)
+				reported, t.Troubles = time.Now(), nil
+				fmt.Fprintln(cmd.ErrOrStderr(), t)
 			}
 		}
 		tally, err := send(book, server, o)
-		if err != nil && tally.Total == 0 {
+		if err == nil || tally.Total > 0 {
+			fmt.Fprintln(cmd.ErrOrStderr(), tally)
+		}
+		switch {
+		case errors.Is(err, mailer.ErrQuota):
+			return withHint(err, "run the command again when the quota allows, which is usually tomorrow, or with another --smtp; it goes on where it stopped")
+		case err != nil && tally.Total > 0:
+			return withHint(err, "run the command again, and it goes on where it stopped")
+		case err != nil:
 			return err
 		}
-		if report(tally); err != nil {
-			return withHint(err, "run the command again, and it goes on where it stopped")
-		}
 		adviseOnBook(cmd, book)
-		if tally.Failed > 0 {
-			return withHint(fmt.Errorf("the mail server refused %d of the mails", tally.Failed), hint)
+		switch {
+		case tally.Deferred > 0:
+			return withHint(fmt.Errorf("the mail server wants %d of the mails later", tally.Deferred), "run the same command again in half an hour")
+		case tally.Failed > 0:
+			return withHint(fmt.Errorf("the mail server refused, or never answered, %d of the mails", tally.Failed), hint)
 		}
 		return nil
 	})

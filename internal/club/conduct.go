@@ -3,6 +3,7 @@ package club
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -23,8 +24,8 @@ import (
 	"hustings/internal/util/wait"
 )
 
-// mailRetry is the wait before a mailing that failed is tried again.
-const mailRetry = time.Minute
+// The wait before a mailing that failed is tried again doubles from the first to the last.
+const firstMailRetry, lastMailRetry = time.Minute, 32 * time.Minute
 
 // conduct takes the steps of the officer, the registrar and the mixer's operator.
 func (c *club) conduct(ctx context.Context) error {
@@ -127,13 +128,13 @@ func (c *club) enrol(ctx context.Context) error {
 // deliver gives a code to each member who has none yet. The poll goes on whatever
 // the mail server does, so a failure is reported and tried again until the close.
 func (c *club) deliver(ctx context.Context) {
-	for {
+	for pause := firstMailRetry; ; pause = min(2*pause, lastMailRetry) {
 		err := c.withBook(func(book *registrar.Book) error { return c.sendCodes(ctx, book) })
 		if err == nil || ctx.Err() != nil {
 			return
 		}
-		c.Say("warning: not every code has gone out, so this will be tried again in a minute: %v", err)
-		if !wait.Sleep(ctx, mailRetry) {
+		c.Say("warning: not every code has gone out, so this will be tried again in %.0f min: %v", pause.Minutes(), err)
+		if !wait.Sleep(ctx, pause) {
 			return
 		}
 		if status, err := c.status(ctx); err != nil || status.Phase > election.Voting {
@@ -144,9 +145,19 @@ func (c *club) deliver(ctx context.Context) {
 
 func (c *club) sendCodes(ctx context.Context, book *registrar.Book) (mailErr error) {
 	if c.Mail != nil {
+		book.Tested = func(refusal string) error {
+			c.Say("%s", registrar.DescribeTest(c.Mail, refusal))
+			return nil
+		}
 		var tally registrar.Tally
 		if tally, mailErr = book.Send(ctx, c.Mail, registrar.Selection{}, c.Letter); tally.Sent+tally.Failed > 0 {
 			c.Say("Codes mailed: %d. Refused by the mail server: %d.", tally.Sent, tally.Failed)
+		}
+		for _, trouble := range tally.Troubles {
+			c.Say("Set aside: %s", trouble)
+		}
+		if mailErr == nil && tally.Deferred > 0 {
+			mailErr = fmt.Errorf("the mail server wants %d of the mails later", tally.Deferred)
 		}
 	}
 	files, n, err := book.Letters(ctx, c.path("letters"), registrar.Selection{All: c.Mail == nil}, c.Letter)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -38,13 +37,13 @@ func Erase(ctx context.Context, id *node.Identity, keys, data string) error {
 	}
 	defer lock.Close()
 	// The party's key goes last, so that a failed run can be repeated.
-	if err := errors.Join(shred(sealingPath(keys, id.Election.ID)), os.RemoveAll(stepsRoot(data))); err != nil {
+	if err := errors.Join(durable.Shred(sealingPath(keys, id.Election.ID)), os.RemoveAll(stepsRoot(data))); err != nil {
 		return err
 	}
 	if err := errors.Join(durable.SyncDir(keys), checkUnused(keys)); err != nil {
 		return err
 	}
-	if err := shred(filepath.Join(keys, partykey.KeyFile)); err != nil {
+	if err := durable.Shred(filepath.Join(keys, partykey.KeyFile)); err != nil {
 		return err
 	}
 	return durable.SyncDir(keys)
@@ -60,22 +59,4 @@ func checkUnused(keys string) error {
 		}
 	}
 	return err
-}
-
-// shred overwrites a file and deletes it. A disk that remaps writes may keep the old bytes.
-func shred(path string) error {
-	f, err := os.OpenFile(filepath.Clean(path), os.O_WRONLY, 0)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	info, err := f.Stat()
-	if err == nil {
-		_, err = f.Write(make([]byte, info.Size()))
-	}
-	if err := errors.Join(err, durable.Sync(f), f.Close()); err != nil {
-		return err
-	}
-	return os.Remove(path)
 }

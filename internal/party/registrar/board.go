@@ -23,9 +23,10 @@ type boardView struct {
 	// Read is the number of entries that the rest reflects.
 	Read     int64 `json:"read"`
 	Deadline int64 `json:"deadline"`
-	// Opened and LastCall say whether the log holds those entries.
+	// Opened, LastCall and Result say whether the log holds those entries.
 	Opened   bool `json:"opened"`
 	LastCall bool `json:"last_call"`
+	Result   bool `json:"result"`
 	// Lengths holds the number of slots that each registrar has published.
 	Lengths []int `json:"lengths"`
 	// Claims has a bit for each slot.
@@ -62,11 +63,22 @@ func (b *Book) loadBoard() *boardView {
 // seal appends a checksum.
 func seal(data []byte) []byte { return fmt.Appendf(data, "\n%x", sha256.Sum256(data)) }
 
-// sync brings the view up to date.
+// sync brings the view up to date, and checks that the book agrees with it.
 func (b *Book) sync(ctx context.Context) error {
 	if len(b.rows) == 0 {
 		return errEmpty
 	}
+	if err := b.readBoard(ctx); err != nil {
+		return err
+	}
+	if published := b.board.Lengths[b.id.Self.Index]; published > min(b.journal.owned, len(b.rows)) {
+		return fmt.Errorf("the board has %d slots from %s that %s does not know of, so its codes would go to the wrong members: "+
+			"restore the folder from a backup, or import into a new one with --slots and the slot file", published, b.id.Self, b.dir)
+	}
+	return nil
+}
+
+func (b *Book) readBoard(ctx context.Context) error {
 	if b.board == nil {
 		b.board = b.loadBoard()
 	}
@@ -82,18 +94,12 @@ func (b *Book) sync(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("reading the board, whose state 'hustings status' shows: %w", err)
 	}
-	if !bytes.Equal(v.Checkpoint, checkpoint.Note) {
-		v.Checkpoint = checkpoint.Note
-		body, _ := json.Marshal(v) // Every field can be marshalled.
-		if err := durable.WriteFile(b.path(boardFile), seal(append([]byte(b.heading(boardFile)), body...)), 0o600); err != nil {
-			return err
-		}
+	if bytes.Equal(v.Checkpoint, checkpoint.Note) {
+		return nil
 	}
-	if published := v.Lengths[b.id.Self.Index]; published > min(b.journal.owned, len(b.rows)) {
-		return fmt.Errorf("the board has %d slots from %s that %s does not know of, so its codes would go to the wrong members: "+
-			"restore the folder from a backup, or import into a new one with --slots and the slot file", published, b.id.Self, b.dir)
-	}
-	return nil
+	v.Checkpoint = checkpoint.Note
+	body, _ := json.Marshal(v) // Every field can be marshalled.
+	return durable.WriteFile(b.path(boardFile), seal(append([]byte(b.heading(boardFile)), body...)), 0o600)
 }
 
 // longestLog returns the longest signed size among the first majority of
@@ -153,6 +159,8 @@ func (v *boardView) note(entry election.Entry, self int) {
 		v.Opened = true
 	case *election.LastCall:
 		v.LastCall = true
+	case *election.Result:
+		v.Result = true
 	}
 }
 

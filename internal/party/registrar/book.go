@@ -6,6 +6,7 @@
 //	members   each slot's member; replaced whole
 //	journal   how much was published, and what was sent; only appended to
 //	board     what the verified log said when it was last read; can be deleted
+//	erased    all that is left after Erase
 //
 // Whenever a command stops:
 //  1. A slot's member never changes, and a member has one slot.
@@ -38,6 +39,7 @@ const (
 	membersFile = "members"
 	journalFile = "journal"
 	boardFile   = "board"
+	erasedFile  = "erased"
 
 	// formatVersion is the version of every file in a book, and of slot files.
 	// Version 1 is also read: it lacks classes, languages and the times of events.
@@ -48,6 +50,9 @@ const (
 type Book struct {
 	// Progress, if not nil, is called after each mail, by one goroutine at a time.
 	Progress func(Tally)
+	// Tested, if not nil, is called when the test mail before a book's first mailing
+	// has gone to the sender, with what SendTest returned. Its error stops the mailing.
+	Tested func(refusal string) error
 
 	dir   string
 	id    *node.Identity
@@ -83,6 +88,9 @@ func OpenShared(dir string, id *node.Identity) (_ *Book, err error) {
 	b := &Book{dir: dir, id: id}
 	if b.codes, err = NewCodes(id.Election, id.Key); err != nil {
 		return nil, err
+	}
+	if _, err := os.Stat(b.path(erasedFile)); err == nil {
+		return nil, fmt.Errorf("%s: %w: use another folder for another election", dir, ErrErased)
 	}
 	// The journal comes first, since it never speaks of a slot before the members do.
 	if b.journal, err = readJournal(b.path(journalFile), b.heading(journalFile)); err != nil {

@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,6 +34,8 @@ type Selection struct {
 	Again bool
 	// Members, if not empty, replaces all of that with the members who have these ids.
 	Members []string
+	// Limit, if not 0, leaves the members beyond that number for another time.
+	Limit int
 }
 
 // prepare reads the board, and returns the form for the letters.
@@ -58,9 +61,10 @@ func (s State) canVote() bool { return s != Unpublished && s != Claimed && s != 
 // selected returns the slots of a selection. suits narrows it, unless it names members.
 func (b *Book) selected(s Selection, suits func(slot int, state State) bool) ([]int, error) {
 	if len(s.Members) == 0 {
-		return b.slotsWhere(func(slot int, state State) bool {
+		slots := b.deferredLast(b.slotsWhere(func(slot int, state State) bool {
 			return (state == Waiting || s.Failed && state == Failed || s.Again && state.canVote()) && suits(slot, state)
-		}), nil
+		}))
+		return slots[:min(len(slots), cmp.Or(s.Limit, len(slots)))], nil
 	}
 	slots, err := b.find(s.Members)
 	for _, slot := range slots {
@@ -71,19 +75,19 @@ func (b *Book) selected(s Selection, suits func(slot int, state State) bool) ([]
 	return slots, err
 }
 
-func (b *Book) hasEmail(slot int) bool { return b.rows[slot].Member().Email != "" }
+func (b *Book) hasEmail(slot int) bool { return b.rows[slot].Member().Mailbox() != "" }
 
 // Letters writes printable letters, into new files in the folder dir, for the
 // members whom mail cannot reach. It returns the files and the number of letters.
 func (b *Book) Letters(ctx context.Context, dir string, s Selection, o letter.Options) ([]string, int, error) {
-	return b.writeFiles(ctx, dir, s, o, output{"letters-%04d.html", lettersPerFile, Printed, letter.WritePages, func(slot int, state State) bool {
+	return b.writeFiles(ctx, dir, s, o, output{"letters-%04d.html", lettersPerFile, Printed, (*letter.Form).WritePages, func(slot int, state State) bool {
 		return s.All || state == Failed || state == Printed || !b.hasEmail(slot)
 	}})
 }
 
 // Export is Letters for a mail merge, and for members with any address or none.
 func (b *Book) Export(ctx context.Context, dir string, s Selection, o letter.Options) ([]string, int, error) {
-	return b.writeFiles(ctx, dir, s, o, output{"codes-%04d.csv", rowsPerFile, Exported, letter.WriteMerge, func(int, State) bool { return true }})
+	return b.writeFiles(ctx, dir, s, o, output{"codes-%04d.csv", rowsPerFile, Exported, (*letter.Form).WriteMerge, func(int, State) bool { return true }})
 }
 
 // output is a kind of file that holds codes.
@@ -91,7 +95,7 @@ type output struct {
 	name    string
 	perFile int
 	state   State
-	write   func(io.Writer, iter.Seq[letter.Letter]) error
+	write   func(*letter.Form, io.Writer, iter.Seq[letter.Letter]) error
 	suits   func(slot int, state State) bool
 }
 
@@ -138,7 +142,7 @@ func (b *Book) writeFile(path string, form *letter.Form, slots []int, out output
 			}
 		}
 	}
-	if err := writePrivate(path, func(w io.Writer) error { return out.write(w, letters) }); err != nil {
+	if err := writePrivate(path, func(w io.Writer) error { return out.write(form, w, letters) }); err != nil {
 		return err
 	}
 	events := make([]event, len(slots))

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/letter"
@@ -74,7 +75,7 @@ func (o *office) reopen() {
 }
 
 func (o *office) server() *mailer.Server {
-	return must(mailer.New(mailer.Config{URL: o.smtp.URL, From: "vote@example.org", Rate: 1e4}))
+	return must(mailer.New(mailer.Config{URL: o.smtp.URL, From: "vote@example.org", Rate: 1e4, Pause: time.Millisecond}))
 }
 
 func (o *office) send(s registrar.Selection) registrar.Tally {

@@ -59,6 +59,10 @@ func (b *Book) Import(list *members.List, o ImportOptions) (Imported, error) {
 		return Imported{}, fmt.Errorf("a roll has at most %d members", election.MaxMembers)
 	}
 	if m.Added = len(m.rows) - len(b.rows); m.Added+m.Updated > 0 {
+		// The journal goes first, so that a crash cannot leave a new address noted as mailed.
+		if err := b.journal.record(m.readdressed...); err != nil {
+			return Imported{}, err
+		}
 		if err := b.writeMembers(m.rows); err != nil {
 			return Imported{}, err
 		}
@@ -87,6 +91,8 @@ type merger struct {
 	placed []bool
 	// followed is the number of slots that were read from a slot file.
 	followed int
+	// readdressed has an event for each member whose email address changes.
+	readdressed []event
 }
 
 func (m *merger) matchEarlier(update bool) error {
@@ -104,6 +110,9 @@ func (m *merger) matchEarlier(update bool) error {
 		case listed.ID() != row.ID():
 			problems = m.note(problems, i, "the id %q differs only in case or spaces from %q, which was imported before", listed.ID(), row.ID())
 		case update:
+			if listed.Member().Email != row.Member().Email {
+				m.readdressed = append(m.readdressed, event{kind: readdressed, slot: slot})
+			}
 			m.rows[slot] = listed
 			m.Updated++
 		default:

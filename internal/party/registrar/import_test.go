@@ -78,7 +78,7 @@ func TestASlotFileIsTrustedForOrderAlone(t *testing.T) {
 	wantError(t, follow(heading+"\nm0\nm1\nm2\nM1\n"), "second slot")
 	wantError(t, follow(heading+"\nm0\nm2\n"), `line 3: member "m1" has no slot`)
 	wantError(t, follow(heading+"0\nm0\nm1\nm2\n"), "another election")
-	wantError(t, follow(strings.Replace(heading, " 1 ", " 2 ", 1)), "has version 2")
+	wantError(t, follow(strings.Replace(heading, " 2 ", " 3 ", 1)), "has version 3")
 	wantError(t, follow(""), "not a hustings-slots file")
 	for range 2 {
 		check(follow(heading + "\r\nm2\r\nm0\r\nm1\r\n"))

@@ -2,6 +2,7 @@ package registrar
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -11,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/util/durable"
@@ -49,11 +51,19 @@ func (s State) Undelivered() bool { return s == Unpublished || s == Waiting || s
 const (
 	// owned says that the slots below the event's are this book's to send codes for.
 	owned State = "owned"
-	// reminded says that a reminder of the event's round was taken or refused.
-	reminded State = "reminded"
+	// tested says that the sender has had a test mail.
+	tested State = "tested"
+	// reminded and reminderRefused are the outcomes of a reminder in the event's round.
+	reminded        State = "reminded"
+	reminderRefused State = "reminder-refused"
+	// deferred says that the mail server wants a mail later. The member's state stays.
+	deferred State = "deferred"
+	// readdressed says that the member's email address was changed.
+	readdressed State = "readdressed"
 )
 
-// event is one line of the journal: a CRC-32, then these fields, apart by spaces.
+// event is one line of the journal: a CRC-32, then these fields, apart by spaces,
+// and the time joined to the kind by @.
 type event struct {
 	kind State
 	slot int
@@ -61,13 +71,27 @@ type event struct {
 	number int
 	// reason is a line from the mail server.
 	reason string
+	// time is in seconds since 1970, and 0 in an event of version 1.
+	time int64
 }
 
 // sending is what the journal knows of one slot.
 type sending struct {
 	// state is an index into States, and 0 before any event.
 	state, version, round uint8
+	mailbox               mailbox
+	// deferred says that the last mail was.
+	deferred bool
 }
+
+// mailbox is what is known of a member's present email address.
+type mailbox uint8
+
+const (
+	mailboxUntried mailbox = iota
+	mailboxHasCode
+	mailboxRefused
+)
 
 // journal is the record of what was sent. To lose an event is safe: it can only
 // cause a code to be sent again. So a line that a crash has torn is skipped.
@@ -77,6 +101,7 @@ type journal struct {
 
 	mu      sync.Mutex
 	owned   int
+	tested  bool
 	slots   []sending
 	reasons map[int]string
 }
@@ -105,7 +130,7 @@ func (j *journal) openForWriting() (err error) {
 
 // appendTo starts with a line feed, which parts the event from any torn line.
 func (e event) appendTo(out []byte) []byte {
-	body := fmt.Appendf(nil, "%s %d %d %s", e.kind, e.slot, e.number, e.reason)
+	body := fmt.Appendf(nil, "%s@%d %d %d %s", e.kind, e.time, e.slot, e.number, e.reason)
 	return fmt.Appendf(out, "\n%08x %s", crc32.ChecksumIEEE(body), body)
 }
 
@@ -117,7 +142,9 @@ func parseEvent(line []byte) (event, bool) {
 	}
 	slot, errSlot := strconv.ParseUint(fields[1], 10, 31)
 	number, errNumber := strconv.ParseUint(fields[2], 10, 8)
-	return event{State(fields[0]), int(slot), int(number), fields[3]}, errSlot == nil && errNumber == nil && slot <= election.MaxMembers
+	kind, when, _ := strings.Cut(fields[0], "@")
+	seconds, errTime := strconv.ParseInt(cmp.Or(when, "0"), 10, 64)
+	return event{State(kind), int(slot), int(number), fields[3], seconds}, errors.Join(errSlot, errNumber, errTime) == nil && slot <= election.MaxMembers
 }
 
 // record stores events durably. Several goroutines may call it, and then share syncs.
@@ -127,6 +154,7 @@ func (j *journal) record(events ...event) error {
 	}
 	var lines []byte
 	for _, e := range events {
+		e.time = time.Now().Unix()
 		lines = e.appendTo(lines)
 	}
 	if _, err := j.file.Write(lines); err != nil {
@@ -148,16 +176,30 @@ func (j *journal) apply(e event) {
 		j.owned = max(j.owned, e.slot)
 		return
 	}
+	if j.tested = j.tested || e.kind == tested || e.kind == Mailed; e.kind == tested {
+		return
+	}
 	if missing := e.slot + 1 - len(j.slots); missing > 0 {
 		j.slots = append(j.slots, make([]sending, missing)...)
 	}
 	s := &j.slots[e.slot]
-	if e.kind == reminded {
-		s.round = uint8(e.number)
-		return
+	s.deferred = e.kind == deferred
+	switch e.kind {
+	case Mailed:
+		s.mailbox = mailboxHasCode
+	case Failed, reminderRefused:
+		s.mailbox = mailboxRefused
+	case readdressed:
+		s.mailbox = mailboxUntried
 	}
-	s.state, s.version = uint8(max(0, slices.Index(States, e.kind))), uint8(e.number)
-	if delete(j.reasons, e.slot); e.kind == Failed {
+	switch state := slices.Index(States, e.kind); {
+	case state >= 0:
+		s.state, s.version = uint8(state), uint8(e.number)
+		delete(j.reasons, e.slot)
+	case e.kind == reminded || e.kind == reminderRefused:
+		s.round = uint8(e.number)
+	}
+	if e.reason != "" {
 		j.reasons[e.slot] = e.reason
 	}
 }

@@ -39,8 +39,8 @@ func TestUndeliveredCodesAreListedAndResent(t *testing.T) {
 	o.smtp.Reject("full@example.org", "gone@example.org", "tpyo@example.org")
 	wantTally(t, o.send(everyone), 2, 4)
 	o.reopen()
-	const noBox = " failed 550 no such mailbox"
-	if got := o.undelivered(); !slices.Equal(got, []string{"full" + noBox, "gone" + noBox, "post waiting", "spam failed 554 blocked link c=…", "typo" + noBox}) {
+	const noBox = " failed 550 5.1.1 no such mailbox"
+	if got := o.undelivered(); !slices.Equal(got, []string{"full" + noBox, "gone" + noBox, "post waiting", "spam failed 554 5.0.0 blocked link c=…", "typo" + noBox}) {
 		t.Errorf("undelivered: %q", got)
 	}
 	wantTally(t, o.send(everyone), 0, 0)

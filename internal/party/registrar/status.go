@@ -31,7 +31,7 @@ func (b *Book) Status(ctx context.Context) (Status, error) {
 	}
 	for slot, row := range b.rows {
 		state := b.state(slot)
-		if s.Members[state]++; state == Waiting && row.Member().Email == "" {
+		if s.Members[state]++; state == Waiting && row.Member().Mailbox() == "" {
 			s.NeedLetters++
 		}
 	}
@@ -52,7 +52,7 @@ func (b *Book) behind() []string {
 type Standing struct {
 	members.Member
 	State State
-	// Reason is what the mail server said, if the state is Failed.
+	// Reason is what the mail server said, if it refused or deferred the code.
 	Reason string
 }
 
@@ -66,7 +66,7 @@ func (b *Book) List(ctx context.Context, keep func(State) bool) (iter.Seq[Standi
 	return func(yield func(Standing) bool) {
 		for _, slot := range slots {
 			s := Standing{Member: b.rows[slot].Member(), State: b.state(slot)}
-			if s.State == Failed {
+			if s.State.Undelivered() {
 				s.Reason = b.journal.reasons[slot]
 			}
 			if !yield(s) {

@@ -4,159 +4,176 @@
 package letter
 
 import (
-	"cmp"
 	_ "embed"
 	"encoding/base64"
-	"errors"
 	"fmt"
-	html "html/template"
+	"html/template"
 	"io"
 	"iter"
-	"net/url"
-	"slices"
+	"net/http"
 	"strings"
-	text "text/template"
-	"time"
 
 	"rsc.io/qr"
 
 	"hustings/internal/party/registrar/mailer"
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/protocol/election"
-	"hustings/internal/protocol/record"
 	"hustings/internal/util/sheet"
-	"hustings/web"
 )
-
-// Options is what a registrar may add to its letters.
-type Options struct {
-	// Page is the voting page's URL. The default is the first replica's.
-	Page string
-	// Contact says where a member turns for help.
-	Contact string
-}
-
-// Form is what all of one registrar's letters share.
-type Form struct {
-	Title, Fingerprint string
-	Opens, Closes      string
-	Registrar, Contact string
-	// Others names the other registrars, whose codes a member also needs.
-	Others []string
-	// Page is the voting page's URL, or empty if the election has none.
-	Page string
-	// Boards holds the replicas' public URLs.
-	Boards []string
-
-	e *election.Election
-}
-
-// NewForm returns the form of the registrar with the given index. deadline is
-// the poll's current one.
-func NewForm(e *election.Election, network *record.Network, registrar int, deadline int64, o Options) (*Form, error) {
-	const layout = "Monday 2 January 2006 at 15:04 UTC"
-	f := &Form{
-		Title: e.Title, Fingerprint: e.Fingerprint(),
-		Opens: time.Unix(e.Opens, 0).UTC().Format(layout), Closes: time.Unix(deadline, 0).UTC().Format(layout),
-		Registrar: e.Registrars[registrar].Name, Contact: o.Contact,
-		Page:   o.Page,
-		Boards: slices.DeleteFunc(network.URLs(e, election.Board), func(u string) bool { return u == "" }),
-		e:      e,
-	}
-	if len(f.Boards) == 0 {
-		return nil, errors.New("the address book has no public URL for any replica, so a letter cannot say where to vote")
-	}
-	if u, err := url.Parse(o.Page); o.Page != "" && (err != nil || u.Host == "" || u.Scheme != "https" && u.Scheme != "http") {
-		return nil, fmt.Errorf("the voting page %.80q is not a URL such as https://vote.example.org", o.Page)
-	}
-	if e.Page != (election.Hash{}) {
-		f.Page = cmp.Or(o.Page, f.Boards[0])
-	}
-	for i, card := range e.Registrars {
-		if i != registrar {
-			f.Others = append(f.Others, card.Name)
-		}
-	}
-	return f, nil
-}
 
 // Letter is a form filled in for one member.
 type Letter struct {
 	*Form
+	*Text
 	members.Member
 	Code string
-	// Link opens the voting page with the code filled in. It is empty without a page.
+	// Link opens the voting page, with the code filled in if there is one. It is empty without a page.
 	Link string
 	// Reissued says that the code replaces an earlier one.
 	Reissued bool
 }
 
-// Letter returns the letter that gives a member a code.
-func (f *Form) Letter(m members.Member, code election.Code) Letter {
-	spelled := f.e.FormatCode(code)
-	return Letter{Form: f, Member: m, Code: spelled, Link: f.link(spelled), Reissued: code.Version > 0}
+// Plain returns a letter that holds no code.
+func (f *Form) Plain(m members.Member) Letter {
+	i, _ := f.languages.Find(m.Language)
+	return Letter{Form: f, Text: f.texts[i], Member: m, Link: f.link()}
 }
 
-func (f *Form) link(codes ...string) string {
-	if f.Page == "" {
-		return ""
+// Letter returns the letter that gives a member a code.
+func (f *Form) Letter(m members.Member, code election.Code) Letter {
+	l := f.Plain(m)
+	l.Code, l.Reissued = f.e.FormatCode(code), code.Version > 0
+	l.Link = f.link(l.Code)
+	return l
+}
+
+// Samples returns a mail in each language as members will get it, but with no code.
+func (f *Form) Samples(to string) (mails []mailer.Mail) {
+	for _, text := range f.texts {
+		l := f.Plain(members.Member{ID: "0000", Name: "A. Member", Email: to, Language: text.Tag})
+		l.Code = "XXXX-XXXX-…"
+		mail := l.Mail()
+		mail.Subject = "[Test] " + mail.Subject
+		mails = append(mails, mail)
 	}
-	board := f.Boards[0]
-	if slices.Contains(f.Boards, strings.TrimRight(f.Page, "/")) {
-		board = ""
+	return mails
+}
+
+// Say returns a phrase with its blanks filled in. What fills a blank is never read for more blanks.
+func (l Letter) Say(phrase string) string {
+	if phrase == "greeting" && l.Name == "" {
+		phrase = "plain_greeting"
 	}
-	return web.Link(f.Page, f.e.ID, board, codes...)
+	if !strings.Contains(l.phrases[phrase], "{") {
+		return l.phrases[phrase]
+	}
+	return strings.NewReplacer(
+		"{name}", l.Name, "{member}", l.ID, "{title}", l.Title, "{opens}", l.Opens, "{closes}", l.Closes, "{registrar}", l.Registrar,
+		"{others}", strings.Join(l.Others, "; "), "{addresses}", strings.Join(l.Boards, ", "), "{contact}", l.Contact,
+	).Replace(l.phrases[phrase])
+}
+
+// Command is how to vote in an election that has no page.
+func (l Letter) Command() string {
+	return fmt.Sprintf("hustings vote --board %s --election %s", l.Boards[0], l.Fingerprint)
+}
+
+// paragraph is some text, and then a code, link or the like on a line of its own.
+type paragraph struct {
+	Text, Value string
+	IsLink      bool
+}
+
+// Mail returns the letter as a mail.
+func (l Letter) Mail() mailer.Mail {
+	personal := l.Say("personal")
+	if l.Reissued {
+		personal += " " + l.Say("reissued")
+	}
+	return l.mail("subject",
+		paragraph{Text: l.Introduction}, paragraph{Text: l.Say("invitation") + "\n" + l.Say("times")},
+		paragraph{Text: l.Say("code"), Value: l.Code}, paragraph{Text: personal})
+}
+
+// Reminder returns the mail to a member who has not used their code. Its link
+// holds the code, if the letter has one.
+func (l Letter) Reminder() mailer.Mail {
+	return l.mail("reminder_subject", paragraph{Text: l.Say("reminder") + "\n" + l.Say("closing")}, l.sayIf(l.Code == "" || l.Link == "", "earlier_code"))
+}
+
+func (l Letter) sayIf(condition bool, phrase string) paragraph {
+	if !condition {
+		return paragraph{}
+	}
+	return paragraph{Text: l.Say(phrase)}
+}
+
+func (l Letter) mail(subject string, opening ...paragraph) mailer.Mail {
+	how := paragraph{l.Say("link"), l.Link, true}
+	if l.Link == "" {
+		how = paragraph{Text: l.Say("command"), Value: l.Command()}
+	}
+	paragraphs := append([]paragraph{{Text: l.Say("greeting")}}, opening...)
+	paragraphs = append(paragraphs,
+		l.sayIf(len(l.Others) > 0, "others"), how, l.sayIf(len(l.Boards) > 1, "fallback"),
+		paragraph{Text: l.Say("fingerprint"), Value: l.Fingerprint}, paragraph{Text: l.Say("care")},
+		l.sayIf(l.Contact != "", "contact"), paragraph{Text: l.Say("signature")})
+
+	var plain, html strings.Builder
+	for _, p := range paragraphs {
+		if p.Text != "" {
+			plain.WriteString(p.Text + "\n\n")
+		}
+		if p.Value != "" {
+			plain.WriteString("    " + p.Value + "\n\n")
+		}
+	}
+	if l.Logo != nil {
+		err := layouts.ExecuteTemplate(&html, "mail", map[string]any{"Tag": l.Tag, "Logo": template.URL(mailer.ImageURL), "Paragraphs": paragraphs})
+		if err != nil {
+			panic(err) // The layout is fixed, and no data can make it fail.
+		}
+	}
+	return mailer.Mail{To: l.Email, Subject: l.Say(subject), Body: strings.TrimSuffix(plain.String(), "\n"), HTML: html.String(), Image: l.Logo}
 }
 
 var (
-	//go:embed words.tmpl
-	words string
 	//go:embed mail.tmpl
 	mailLayout string
 	//go:embed page.tmpl
 	pageLayout string
 
-	mails = text.Must(text.New("").Parse(words + mailLayout))
-	pages = html.Must(html.New("").Parse(words + pageLayout))
+	layouts = template.Must(template.New("").Parse(mailLayout + pageLayout))
 )
 
-// Mail returns the letter as a mail.
-func (l Letter) Mail() mailer.Mail { return l.mail("code", "Your voting code: ") }
-
-// Reminder returns the mail to a member who has not used their code. It holds no code.
-func (f *Form) Reminder(m members.Member) mailer.Mail {
-	return Letter{Form: f, Member: m, Link: f.link()}.mail("reminder", "Reminder to vote: ")
-}
-
-func (l Letter) mail(layout, subject string) mailer.Mail {
-	var body strings.Builder
-	if err := mails.ExecuteTemplate(&body, layout, l); err != nil {
-		panic(err) // The layouts are fixed, and no data can make them fail.
-	}
-	// A household that shares an address must see two mails, not one thread.
-	return mailer.Mail{To: l.Email, Subject: fmt.Sprintf("%s%s (member %s)", subject, l.Title, l.ID), Body: body.String()}
+func dataURL(image []byte) template.URL {
+	return template.URL("data:" + http.DetectContentType(image) + ";base64," + base64.StdEncoding.EncodeToString(image))
 }
 
 // QR returns the link as a QR code, in a data URL.
-func (l Letter) QR() (html.URL, error) {
+func (l Letter) QR() (template.URL, error) {
 	code, err := qr.Encode(l.Link, qr.M)
 	if err != nil {
 		return "", err
 	}
-	return html.URL("data:image/png;base64," + base64.StdEncoding.EncodeToString(code.PNG())), nil
+	return dataURL(code.PNG()), nil
 }
 
 // WritePages writes an HTML file that prints one letter to a page, and loads
 // nothing from elsewhere.
-func WritePages(w io.Writer, letters iter.Seq[Letter]) error {
-	return pages.ExecuteTemplate(w, "pages", letters)
+func (f *Form) WritePages(w io.Writer, letters iter.Seq[Letter]) error {
+	pages := map[string]any{"Letters": letters}
+	if f.Logo != nil {
+		pages["Logo"] = dataURL(f.Logo)
+	}
+	return layouts.ExecuteTemplate(w, "pages", pages)
 }
 
 // WriteMerge writes a CSV file with a row for each letter.
-func WriteMerge(w io.Writer, letters iter.Seq[Letter]) error {
-	rows := sheet.NewWriter(w, "id", "name", "email", "address", "code", "link", "fingerprint", "election", "closes", "also_needs_code_from")
+func (*Form) WriteMerge(w io.Writer, letters iter.Seq[Letter]) error {
+	rows := sheet.NewWriter(w, "id", "name", "email", "address", "code", "link", "fingerprint", "election", "closes", "also_needs_code_from", "language", "class")
 	for l := range letters {
-		rows.InertRow(l.ID, l.Name, l.Email, l.Address, l.Code, l.Link, l.Fingerprint, l.Title, l.Closes, strings.Join(l.Others, "; "))
+		rows.InertRow(l.ID, l.Name, l.Mailbox(), l.Address, l.Code, l.Link, l.Fingerprint, l.Title, l.Closes, strings.Join(l.Others, "; "), l.Tag, l.Class)
 	}
 	return rows.Flush()
 }

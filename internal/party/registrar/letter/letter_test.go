@@ -40,7 +40,7 @@ func newForm(t *testing.T, registrars int, page election.Hash, o Options) *Form 
 
 func page(t *testing.T, letters ...Letter) string {
 	var out strings.Builder
-	if err := WritePages(&out, slices.Values(letters)); err != nil {
+	if err := letters[0].WritePages(&out, slices.Values(letters)); err != nil {
 		t.Fatal(err)
 	}
 	return out.String()
@@ -91,17 +91,17 @@ func TestWhatALetterSays(t *testing.T) {
 
 func TestTextStaysText(t *testing.T) {
 	f := newForm(t, 2, election.Hash{1}, Options{Contact: "<script>"})
-	f.Title, f.Others = "@SUM(1)<script>", []string{"-1<script>"}
-	l := f.Letter(members.Member{ID: "+1<script>", Name: `=HYPERLINK("x"),<script>{{.Code}}`, Address: "a\n<script>"}, code)
+	f.texts[0].Title, f.Others = "@SUM(1)<script>", []string{"-1<script>"}
+	l := f.Letter(members.Member{ID: "+1<script>", Name: `=HYPERLINK("x"),<script>{{.Code}}{member}`, Address: "a\n<script>"}, code)
 	if text := page(t, l); strings.Contains(text, "<script") || strings.Count(text, l.Code) != 1 {
 		t.Errorf("text became markup:\n%s", text)
 	}
 	var out strings.Builder
-	if err := WriteMerge(&out, slices.Values([]Letter{l})); err != nil {
+	if err := f.WriteMerge(&out, slices.Values([]Letter{l})); err != nil {
 		t.Fatal(err)
 	}
 	rows, err := csv.NewReader(strings.NewReader(out.String())).ReadAll()
-	want := []string{"'" + l.ID, "'" + l.Name, "", l.Address, l.Code, l.Link, l.Fingerprint, "'" + l.Title, l.Closes, "'-1<script>"}
+	want := []string{"'" + l.ID, "'" + l.Name, "", l.Address, l.Code, l.Link, l.Fingerprint, "'" + l.Title, l.Closes, "'-1<script>", "en", ""}
 	if err != nil || len(rows) != 2 || !slices.Equal(rows[1], want) {
 		t.Errorf("got %q, %v", rows, err)
 	}

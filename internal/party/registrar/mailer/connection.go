@@ -6,134 +6,156 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/smtp"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
 
-	"hustings/internal/util/wait"
-
 	"github.com/emersion/go-sasl"
-	"github.com/emersion/go-smtp"
 )
 
 const (
-	// tries is how often a mail is offered, each time on a new connection, and
-	// firstPause the wait after the first failure. It doubles with each.
-	tries      = 5
-	firstPause = 100 * time.Millisecond
-
-	timeout = 2 * time.Minute
+	dialTimeout = time.Minute
+	// These two are the waits of RFC 5321, section 4.5.3.2. To give up sooner on
+	// the reply to a whole mail would send its member a second copy.
+	commandTimeout = 5 * time.Minute
+	sentTimeout    = 10 * time.Minute
 	// finishTime is how long a mail under way may go on after an interrupt, so
 	// that its outcome is known and it is not sent again.
 	finishTime = 5 * time.Second
-
-	// closing is the reply of a server that is about to hang up.
-	closing = 421
 )
 
-// connection is one sender's line to the server. It dials when it has none.
+// connection is one line to the server. It dials when it has none.
 type connection struct {
 	*Server
 	socket net.Conn
 	client *smtp.Client
 }
 
-// send offers a mail until the server takes or refuses it. Servers hang up on
-// idle or long connections, so a broken one is no reason to stop.
-func (c *connection) send(ctx context.Context, m Mail) error {
-	for try := 0; ; try++ {
-		if err := c.limiter.Wait(ctx); err != nil {
-			return err
-		}
-		err := c.offer(ctx, m)
-		if err == nil || errors.As(err, new(*Refusal)) {
-			return err
-		}
-		c.hangUp()
-		// To repeat a wrong password could lock the account.
-		if reply, ok := errors.AsType[*smtp.SMTPError](err); ok && !reply.Temporary() || try == tries-1 {
-			return err
-		}
-		if !wait.Sleep(ctx, firstPause<<try) {
-			return context.Cause(ctx)
-		}
+// tlsError is a certificate that another try would not make good.
+type tlsError = tls.CertificateVerificationError
+
+// offer hands the server a mail. Servers hang up on idle or long connections,
+// so if a used one ends before the mail is sent, it tries a new one.
+func (c *connection) offer(ctx context.Context, to string, text []byte) (stage, error) {
+	used := c.client != nil
+	at, err := c.offerOnce(ctx, to, text)
+	if err == nil {
+		return at, nil
 	}
+	v := judge(err, at)
+	if v != refused && v != deferred || c.allow(commandTimeout) != nil || c.client.Reset() != nil {
+		c.hangUp()
+	}
+	if used && v == busy && at < sent && ctx.Err() == nil {
+		return c.offer(ctx, to, text)
+	}
+	return at, err
 }
 
-func (c *connection) offer(ctx context.Context, m Mail) (err error) {
+func (c *connection) offerOnce(ctx context.Context, to string, text []byte) (_ stage, err error) {
 	if c.socket == nil {
-		if c.socket, err = (&net.Dialer{Timeout: timeout}).DialContext(ctx, "tcp", c.address); err != nil {
-			return err
+		if c.socket, err = (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", c.address); err != nil {
+			return opening, err
 		}
 	}
 	socket := c.socket
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(finishTime, func() { _ = socket.Close() }) })()
+	if err := c.allow(commandTimeout); err != nil {
+		return opening, err
+	}
 	if c.client == nil {
 		if err := c.greet(); err != nil {
-			return err
+			return opening, err
 		}
 	}
-	wide := strings.ContainsFunc(c.from.Address+m.To, func(r rune) bool { return r > unicode.MaxASCII })
-	if able, _ := c.client.Extension("SMTPUTF8"); wide && !able {
-		return &Refusal{"the mail server takes only ASCII addresses"}
+	// The library's Mail asks for SMTPUTF8 whenever it can, which a later server may lack.
+	options := ""
+	if strings.ContainsFunc(c.from.Address+to, func(r rune) bool { return r > unicode.MaxASCII }) {
+		if able, _ := c.client.Extension("SMTPUTF8"); !able {
+			return sending, errNoUTF8
+		}
+		options = " SMTPUTF8"
 	}
-	if err := c.client.Mail(c.from.Address, &smtp.MailOptions{UTF8: wide}); err != nil {
-		return fmt.Errorf("it did not take mail from %s: %w", c.from.Address, err)
+	if err = c.client.Text.PrintfLine("MAIL FROM:<%s>%s", c.from.Address, options); err == nil {
+		_, _, err = c.client.Text.ReadResponse(250)
 	}
-	err = c.transfer(m)
-	if reply, ok := errors.AsType[*smtp.SMTPError](err); ok && reply.Code != closing {
-		// The library greets again after a reset, which some servers refuse.
-		c.quit()
-		return &Refusal{fmt.Sprintf("%d %s", reply.Code, reply.Message)}
+	if err != nil {
+		return opening, fmt.Errorf("it did not take mail from %s: %w", c.from.Address, err)
 	}
-	return err
+	return c.transfer(to, text)
 }
 
-func (c *connection) transfer(m Mail) error {
-	if err := c.client.Rcpt(m.To, nil); err != nil {
-		return err
+func (c *connection) transfer(to string, text []byte) (stage, error) {
+	if err := errors.Join(c.allow(commandTimeout), c.client.Rcpt(to), c.allow(commandTimeout)); err != nil {
+		return sending, err
 	}
 	data, err := c.client.Data()
 	if err != nil {
-		return err
+		return sending, err
 	}
-	if _, err := data.Write(m.encode(c.from, time.Now())); err != nil {
-		return err
+	if _, err := data.Write(text); err != nil {
+		return sending, err
 	}
-	return data.Close()
+	if err := c.allow(sentTimeout); err != nil {
+		return sending, err
+	}
+	return sent, data.Close()
 }
 
-// greet starts TLS and logs in.
+func (c *connection) allow(d time.Duration) error { return c.socket.SetDeadline(time.Now().Add(d)) }
+
+// greet names the sender's domain, starts TLS and logs in.
 func (c *connection) greet() (err error) {
-	switch c.security {
-	case plain:
-		c.client = smtp.NewClient(c.socket)
-	case implicitTLS:
-		c.client = smtp.NewClient(tls.Client(c.socket, c.tls))
-	case startTLS:
-		if c.client, err = smtp.NewClientStartTLS(c.socket, c.tls); err != nil {
-			return fmt.Errorf("TLS is required, unless you give --smtp-no-tls: %w", err)
-		}
+	line := c.socket
+	if c.security == implicitTLS {
+		line = tls.Client(line, c.tls)
 	}
-	c.client.CommandTimeout, c.client.SubmissionTimeout = timeout, timeout
-	if err := c.client.Hello(domain(c.from)); err != nil || c.user == "" {
+	if c.client, err = smtp.NewClient(line, c.tls.ServerName); err != nil {
 		return err
 	}
-	login := sasl.NewPlainClient("", c.user, c.password)
-	if !c.client.SupportsAuth(sasl.Plain) && c.client.SupportsAuth(sasl.Login) {
-		login = sasl.NewLoginClient(c.user, c.password)
+	if err := c.client.Hello(domain(c.from)); err != nil {
+		return fmt.Errorf("it did not accept a greeting from %s: %w", domain(c.from), err)
 	}
-	if err := c.client.Auth(login); err != nil {
+	if c.security == startTLS {
+		if able, _ := c.client.Extension("STARTTLS"); !able {
+			return errNoTLS
+		}
+		if err := c.client.StartTLS(c.tls); err != nil {
+			return fmt.Errorf("starting TLS: %w", err)
+		}
+	}
+	if c.user == "" {
+		return nil
+	}
+	method := sasl.NewPlainClient("", c.user, c.password)
+	_, offered := c.client.Extension("AUTH")
+	if methods := strings.Fields(offered); !slices.Contains(methods, sasl.Plain) && slices.Contains(methods, sasl.Login) {
+		method = sasl.NewLoginClient(c.user, c.password)
+	}
+	if err := c.client.Auth(login{method}); err != nil {
 		return fmt.Errorf("it did not let %q log in: %w", c.user, err)
 	}
 	return nil
 }
 
+// login fits a SASL method to package smtp, which has no LOGIN of its own.
+type login struct{ method sasl.Client }
+
+func (l login) Start(*smtp.ServerInfo) (string, []byte, error) { return l.method.Start() }
+
+func (l login) Next(challenge []byte, more bool) ([]byte, error) {
+	if !more {
+		return nil, nil
+	}
+	return l.method.Next(challenge)
+}
+
 // quit ends the session politely. Every mail's outcome is known by now, so a
 // failure changes nothing.
 func (c *connection) quit() {
-	if c.client != nil {
-		c.client.CommandTimeout = finishTime
+	if c.client != nil && c.allow(finishTime) == nil {
 		_ = c.client.Quit()
 	}
 	c.hangUp()

@@ -3,20 +3,31 @@ package mailer
 import (
 	"bytes"
 	"crypto/rand"
+	"encoding/base64"
 	"fmt"
 	"mime"
 	"mime/quotedprintable"
+	"net/http"
 	"net/mail"
+	"slices"
 	"strings"
 	"time"
 )
 
-// Mail is a message in plain text. Subject and Body may hold any text.
+// Mail is a message. Subject and Body may hold any text.
 type Mail struct {
 	// To is a bare address.
 	To            string
 	Subject, Body string
+	// HTML, if not empty, says the same as Body. It shows Image as ImageURL.
+	HTML  string
+	Image []byte
 }
+
+// ImageURL is how a mail's HTML refers to its image.
+const ImageURL = "cid:" + imageID
+
+const imageID = "logo@hustings.invalid"
 
 func domain(a *mail.Address) string { return a.Address[strings.LastIndexByte(a.Address, '@')+1:] }
 
@@ -32,14 +43,39 @@ func (m Mail) encode(from *mail.Address, now time.Time) []byte {
 		{"Message-ID", "<" + rand.Text() + "@" + domain(from) + ">"},
 		{"Auto-Submitted", "auto-generated"}, // Asks for no out-of-office reply, which would quote the code.
 		{"MIME-Version", "1.0"},
-		{"Content-Type", "text/plain; charset=utf-8"},
-		{"Content-Transfer-Encoding", "quoted-printable"},
 	} {
 		fmt.Fprintf(&out, "%s: %s\r\n", field[0], strings.ReplaceAll(field[1], "?= =?", "?=\r\n =?"))
 	}
-	out.WriteString("\r\n")
-	body := quotedprintable.NewWriter(&out)
-	_, _ = body.Write([]byte(m.Body)) // A buffer cannot fail.
+	body := textPart("plain", m.Body)
+	if m.HTML != "" {
+		body = multipart("alternative", body, multipart(`related; type="text/html"`, textPart("html", m.HTML), imagePart(m.Image)))
+	}
+	return append(out.Bytes(), body...)
+}
+
+func textPart(subtype, text string) []byte {
+	out := bytes.NewBufferString("Content-Type: text/" + subtype + "; charset=utf-8\r\nContent-Transfer-Encoding: quoted-printable\r\n\r\n")
+	body := quotedprintable.NewWriter(out)
+	_, _ = body.Write([]byte(text)) // A buffer cannot fail.
 	_ = body.Close()
 	return out.Bytes()
+}
+
+func imagePart(image []byte) []byte {
+	const bytesPerLine = 57
+	out := fmt.Appendf(nil, "Content-Type: %s\r\nContent-Transfer-Encoding: base64\r\nContent-ID: <%s>\r\nContent-Disposition: inline\r\n",
+		http.DetectContentType(image), imageID)
+	for line := range slices.Chunk(image, bytesPerLine) {
+		out = base64.StdEncoding.AppendEncode(append(out, "\r\n"...), line)
+	}
+	return out
+}
+
+func multipart(subtype string, parts ...[]byte) []byte {
+	boundary := rand.Text()
+	out := fmt.Appendf(nil, "Content-Type: multipart/%s; boundary=%s\r\n", subtype, boundary)
+	for _, part := range parts {
+		out = fmt.Appendf(out, "\r\n--%s\r\n%s", boundary, part)
+	}
+	return fmt.Appendf(out, "\r\n--%s--\r\n", boundary)
 }

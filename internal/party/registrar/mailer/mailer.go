@@ -7,25 +7,23 @@ package mailer
 
 import (
 	"cmp"
-	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"iter"
 	"net"
 	"net/mail"
 	"net/url"
 	"strings"
+	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 )
 
-// Defaults that most mail providers accept.
+// Defaults that most mail providers accept. Exchange Online allows three connections.
 const (
 	DefaultRate        = 10
-	DefaultConnections = 4
+	DefaultConnections = 2
 
 	maxConnections = 256
 )
@@ -44,6 +42,8 @@ type Config struct {
 	// Rate is the most mails in a second, over all Connections.
 	Rate        float64
 	Connections int
+	// Pause is the first wait after the server has asked for one. The default is a second.
+	Pause time.Duration
 }
 
 type security int
@@ -63,6 +63,7 @@ type Server struct {
 	from           *mail.Address
 	limiter        *rate.Limiter
 	connections    int
+	pause          time.Duration
 }
 
 // New checks a configuration. It makes no connection.
@@ -79,6 +80,7 @@ func New(c Config) (*Server, error) {
 		password:    c.Password,
 		limiter:     rate.NewLimiter(rate.Limit(cmp.Or(c.Rate, DefaultRate)), 1),
 		connections: cmp.Or(c.Connections, DefaultConnections),
+		pause:       cmp.Or(c.Pause, time.Second),
 	}
 	local := u.Hostname() == "localhost" || net.ParseIP(u.Hostname()).IsLoopback()
 	if u.Scheme == "smtps" {
@@ -103,49 +105,5 @@ func New(c Config) (*Server, error) {
 	return s, nil
 }
 
-// Refusal is the server's no to one mail, which says nothing of the others.
-type Refusal struct{ Reason string }
-
-func (r *Refusal) Error() string { return r.Reason }
-
-// Send sends each mail, and calls done, from several goroutines, once the
-// server has taken or refused it. It stops at a failure that is not particular
-// to one mail, or when done fails. If a connection breaks just as the server
-// takes a mail, that mail may arrive twice.
-func Send[T any](ctx context.Context, s *Server, mails iter.Seq2[T, Mail], done func(T, *Refusal) error) error {
-	type job struct {
-		tag  T
-		mail Mail
-	}
-	jobs := make(chan job)
-	group, running := errgroup.WithContext(ctx)
-	for range s.connections {
-		group.Go(func() error {
-			c := connection{Server: s}
-			defer c.quit()
-			for j := range jobs {
-				err := c.send(running, j.mail)
-				refusal, refused := errors.AsType[*Refusal](err)
-				if err != nil && !refused {
-					return fmt.Errorf("the mail server %s: %w", s.address, err)
-				}
-				if err := done(j.tag, refusal); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-	}
-	group.Go(func() error {
-		defer close(jobs)
-		for tag, m := range mails {
-			select {
-			case jobs <- job{tag, m}:
-			case <-running.Done():
-				return context.Cause(running)
-			}
-		}
-		return nil
-	})
-	return group.Wait()
-}
+// Sender returns the address that mail comes from.
+func (s *Server) Sender() string { return s.from.Address }

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"mime"
-	"net"
-	"net/textproto"
 	"slices"
 	"strings"
 	"sync"
@@ -24,13 +22,14 @@ func send(t *testing.T, c Config, mails ...Mail) (map[int]string, error) {
 	if c.From = "Wahlbüro <vote@example.org>"; c.Rate == 0 {
 		c.Rate = 1e4
 	}
+	c.Pause = 2 * time.Millisecond
 	server, err := New(c)
 	if err != nil {
 		t.Fatal(err)
 	}
 	var mu sync.Mutex
 	refused := map[int]string{}
-	err = Send(t.Context(), server, slices.All(mails), func(i int, r *Refusal) error {
+	err = Send(t.Context(), server, slices.All(mails), func(i int, r *Failure) error {
 		mu.Lock()
 		defer mu.Unlock()
 		if r != nil {
@@ -114,7 +113,7 @@ func TestRefusalsHurtNoOtherMail(t *testing.T) {
 		case m.To == "m2@example.org":
 			return &smtp.SMTPError{Code: 452, Message: "mailbox full"}
 		case m.To == "m3@example.org" && !hungUp.Swap(true):
-			return &smtp.SMTPError{Code: closing, Message: "too many mails on one connection"}
+			return &smtp.SMTPError{Code: 421, Message: "too many mails on one connection"}
 		}
 		return nil
 	}})
@@ -122,51 +121,9 @@ func TestRefusalsHurtNoOtherMail(t *testing.T) {
 	mails := some(6)
 	mails[4].To = "zoë@example.org"
 	refused, err := send(t, Config{URL: s.URL, Connections: 1}, mails...)
-	want := map[int]string{1: "550 no such mailbox", 2: "452 mailbox full", 4: "the mail server takes only ASCII addresses"}
+	want := map[int]string{1: "550 5.1.1 no such mailbox", 2: "452 4.0.0 mailbox full", 4: "553 5.1.3 the mail server takes only ASCII addresses"}
 	if err != nil || !maps.Equal(refused, want) || len(s.Messages()) != 3 {
 		t.Errorf("refused %v and took %d: %v", refused, len(s.Messages()), err)
-	}
-}
-
-// greetOnce serves SMTP as Python's smtpd does, which refuses a second greeting.
-func greetOnce(socket net.Conn, rejected string) {
-	conn, greeted := textproto.NewConn(socket), false
-	defer conn.Close()
-	for reply := "220 ready"; conn.PrintfLine("%s", reply) == nil; {
-		line, err := conn.ReadLine()
-		switch reply = "250 ok"; {
-		case err != nil:
-			return
-		case strings.HasPrefix(line, "EHLO"), strings.HasPrefix(line, "HELO"):
-			if greeted {
-				reply = "503 Duplicate HELO/EHLO"
-			}
-			greeted = true
-		case strings.Contains(line, rejected):
-			reply = "550 no such user"
-		case line == "DATA":
-			_ = conn.PrintfLine("354 go on") // A failure shows in the next reply.
-			_, _ = conn.ReadDotBytes()
-		case line == "QUIT":
-			reply = "221 bye"
-		}
-	}
-}
-
-func TestRefusalByAServerThatIsGreetedOnce(t *testing.T) {
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer listener.Close()
-	go func() {
-		for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
-			go greetOnce(socket, "m1@example.org")
-		}
-	}()
-	refused, err := send(t, Config{URL: "smtp://" + listener.Addr().String(), Connections: 1}, some(3)...)
-	if err != nil || !maps.Equal(refused, map[int]string{1: "550 no such user"}) {
-		t.Errorf("refused %v: %v", refused, err)
 	}
 }
 

@@ -5,8 +5,12 @@ package smtptest
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/base64"
+	"errors"
 	"io"
 	"log"
+	"mime"
+	"mime/multipart"
 	"mime/quotedprintable"
 	"net"
 	"net/http/httptest"
@@ -38,6 +42,8 @@ type Message struct {
 	Header mail.Header
 	// Body is decoded, and its lines end in line feeds.
 	Body string
+	// HTML and Image are the other parts, if there are any.
+	HTML, Image string
 	// TLS says that the mail came over TLS.
 	TLS bool
 }
@@ -107,8 +113,13 @@ func (s *Server) Reject(addresses ...string) {
 	s.rejected = addresses
 }
 
-// Messages returns the mail taken so far, oldest first.
+// Messages returns the mail taken so far, oldest first, but for a sender's mail to itself.
 func (s *Server) Messages() []Message {
+	return slices.DeleteFunc(s.All(), func(m Message) bool { return strings.Contains(m.Header.Get("From"), "<"+m.To+">") })
+}
+
+// All returns all the mail taken so far, oldest first.
+func (s *Server) All() []Message {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return slices.Clone(s.messages)
@@ -145,7 +156,7 @@ func (s *session) Rcpt(to string, _ *smtp.RcptOptions) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if slices.Contains(s.rejected, to) {
-		return &smtp.SMTPError{Code: 550, Message: "no such mailbox"}
+		return &smtp.SMTPError{Code: 550, EnhancedCode: smtp.EnhancedCode{5, 1, 1}, Message: "no such mailbox"}
 	}
 	s.to = to
 	return nil
@@ -156,11 +167,10 @@ func (s *session) Data(r io.Reader) error {
 	if err != nil {
 		return err
 	}
-	body, err := io.ReadAll(quotedprintable.NewReader(parsed.Body))
-	if err != nil {
+	m := Message{To: s.to, Header: parsed.Header}
+	if err := m.readPart(parsed.Header.Get, parsed.Body); err != nil {
 		return err
 	}
-	m := Message{To: s.to, Header: parsed.Header, Body: strings.ReplaceAll(string(body), "\r\n", "\n")}
 	_, m.TLS = s.conn.TLSConnectionState()
 	if s.options.Screen != nil {
 		if err := s.options.Screen(m); err != nil {
@@ -171,4 +181,34 @@ func (s *session) Data(r io.Reader) error {
 	defer s.mu.Unlock()
 	s.messages = append(s.messages, m)
 	return nil
+}
+
+func (m *Message) readPart(header func(string) string, r io.Reader) error {
+	kind, parameters, err := mime.ParseMediaType(header("Content-Type"))
+	if err != nil {
+		return err
+	}
+	if strings.HasPrefix(kind, "multipart/") {
+		for parts := multipart.NewReader(r, parameters["boundary"]); err == nil; {
+			var part *multipart.Part
+			if part, err = parts.NextRawPart(); errors.Is(err, io.EOF) {
+				return nil
+			} else if err == nil {
+				err = m.readPart(part.Header.Get, part)
+			}
+		}
+		return err
+	}
+	if header("Content-Transfer-Encoding") == "base64" {
+		image, err := io.ReadAll(base64.NewDecoder(base64.StdEncoding, r))
+		m.Image = string(image)
+		return err
+	}
+	data, err := io.ReadAll(quotedprintable.NewReader(r))
+	if text := strings.ReplaceAll(string(data), "\r\n", "\n"); kind == "text/html" {
+		m.HTML = text
+	} else {
+		m.Body = text
+	}
+	return err
 }

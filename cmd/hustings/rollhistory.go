@@ -1,0 +1,112 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"hustings/internal/party/registrar"
+	"hustings/internal/protocol/election"
+	"hustings/internal/server/node"
+	"hustings/internal/util/sheet"
+)
+
+func newRollListCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list", Short: "List members and what has become of their codes, as CSV, or give one member's history"}
+	undelivered := cmd.Flags().Bool("undelivered", false, "only the members whose code has not gone out")
+	only := cmd.Flags().String("state", "", fmt.Sprintf("only the members in one `state`: %v", registrar.States))
+	member := cmd.Flags().String("member", "", "give the history of the member with this `id`, and what to tell them")
+	asJSON := cmd.Flags().Bool("json", false, "with --member, print the history as JSON")
+	cmd.MarkFlagsMutuallyExclusive("undelivered", "state", "member")
+	return withBook(cmd, registrar.OpenShared, func(book *registrar.Book, _ []string) error {
+		switch {
+		case cmd.Flags().Changed("member"):
+			return printHistory(cmd, book, *member, *asJSON)
+		case *asJSON:
+			return usagef("--json needs --member")
+		case *only != "" && !slices.Contains(registrar.States, registrar.State(*only)):
+			return usagef("--state must be one of %v", registrar.States)
+		}
+		list, err := book.List(cmd.Context(), func(s registrar.State) bool {
+			return (!*undelivered || s.Undelivered()) && (*only == "" || *only == string(s))
+		})
+		if err != nil {
+			return err
+		}
+		rows := sheet.NewWriter(cmd.OutOrStdout(), "id", "name", "email", "address", "state", "reason")
+		for s := range list {
+			rows.InertRow(s.ID, s.Name, s.Email, s.Address, string(s.State), s.Reason)
+		}
+		return rows.Flush()
+	})
+}
+
+func printHistory(cmd *cobra.Command, book *registrar.Book, id string, asJSON bool) error {
+	h, err := book.History(cmd.Context(), id)
+	if err != nil {
+		return err
+	}
+	if asJSON {
+		return printJSON(cmd, h)
+	}
+	line := func(label, text string) {
+		if text != "" {
+			fmt.Fprintf(cmd.OutOrStdout(), "%-22s %s\n", label, text)
+		}
+	}
+	if h.NoEmail {
+		h.Email += " (wants no email)"
+	}
+	line("Member", h.ID)
+	line("Name", h.Name)
+	line("Email", h.Email)
+	line("Address", strings.ReplaceAll(h.Address, "\n", ", "))
+	line("Class", h.Class)
+	line("Language", h.Language)
+	line("State", string(h.State))
+	for _, event := range h.Events {
+		when := "Earlier"
+		if !event.Time.IsZero() {
+			when = event.Time.Local().Format("2006-01-02 15:04 MST")
+		}
+		line(when, event.What)
+	}
+	line("Tell the member", h.Tell)
+	line("What you can do", h.Do)
+	return nil
+}
+
+func newRollEraseCommand() *cobra.Command {
+	var files node.Files
+	cmd := &cobra.Command{
+		Use:   "erase",
+		Short: "Destroy the map from slots to members, once the time for disputes has passed",
+		Long: "Overwrites and deletes the members and the record of what was sent. Afterwards this folder cannot\n" +
+			"show who claimed a credential. It needs the result on the board, or, if the board no longer\n" +
+			"answers, a closing time that has passed.",
+		Args: cobra.NoArgs,
+	}
+	partyFlags(cmd, &files)
+	dir := cmd.Flags().String("data", "roll", "the registrar's private data `folder`")
+	confirm, wait := yesFlag(cmd), waitFlag(cmd, 2*time.Minute)
+	cmd.RunE = func(*cobra.Command, []string) error {
+		id, err := files.Load(election.Registrar)
+		if err != nil {
+			return err
+		}
+		ctx, cancel := wait()
+		defer cancel()
+		err = registrar.Erase(ctx, *dir, id, func() error {
+			return confirm("Nobody will be able to look up a member's claim again. Has the time for disputes passed?")
+		})
+		if err == nil {
+			fmt.Fprintf(cmd.ErrOrStderr(), "The map from slots to members is erased from %s.\n"+
+				"Also destroy its backups, slot files, letters, mail-merge files and sent mail, and ask the other registrars to erase theirs.\n", *dir)
+		}
+		return err
+	}
+	return cmd
+}

@@ -1,0 +1,53 @@
+package registrar_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"hustings/internal/party/registrar"
+	"hustings/internal/protocol/election"
+	"hustings/internal/testkit/electiontest"
+)
+
+func agree() error { return nil }
+
+func TestNothingIsErasedWhileTheBoardShowsNoResult(t *testing.T) {
+	o := newPoll(t, numbered(0, 3)).first
+	check(o.Close())
+	wantError(t, registrar.Erase(t.Context(), o.dir, o.id, agree), "no result yet")
+	if must(registrar.OpenShared(o.dir, o.id)).Len() != 3 {
+		t.Error("members were lost")
+	}
+}
+
+func TestEraseLeavesNoMemberOnceThePollIsOver(t *testing.T) {
+	closing := func(seconds int64) *office {
+		poll := electiontest.New(t, electiontest.Config{Edit: func(m *election.Manifest) { m.Opens, m.Closes = 1, seconds }})
+		o := newOffice(t, offlineIdentity(poll, 0))
+		must(o.Import(list(numbered(0, 3)), registrar.ImportOptions{}))
+		check(o.Close())
+		return o
+	}
+	running, over := closing(1<<36), closing(2)
+	wantError(t, registrar.Erase(t.Context(), running.dir, running.id, agree), "has not passed")
+	wantError(t, registrar.Erase(t.Context(), running.dir, over.id, agree), "another election")
+	wantError(t, registrar.Erase(t.Context(), over.dir, over.id, func() error { return errors.New("not yet") }), "not yet")
+
+	// A second name for the file shows what becomes of its bytes.
+	link := filepath.Join(t.TempDir(), "members")
+	check(os.Link(filepath.Join(over.dir, "members"), link))
+	for range 2 {
+		check(registrar.Erase(t.Context(), over.dir, over.id, agree))
+	}
+	for _, path := range append(must(filepath.Glob(filepath.Join(over.dir, "*"))), link) {
+		if strings.Contains(read(path), "Member") || strings.Contains(read(path), "journal") {
+			t.Errorf("%s holds %q", path, read(path))
+		}
+	}
+	if _, err := registrar.Open(over.dir, over.id); !errors.Is(err, registrar.ErrErased) {
+		t.Errorf("opening it again: %v", err)
+	}
+}

@@ -1,0 +1,156 @@
+package letter
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/text/language"
+	"golang.org/x/text/language/display"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/wording"
+	"hustings/internal/util/zone"
+	"hustings/web"
+)
+
+// Options is what a registrar may add to its letters.
+type Options struct {
+	// Page is the voting page's URL. The default is the first replica's.
+	Page string
+	// Contact says where a member turns for help.
+	Contact string
+}
+
+// Form is what all of one registrar's letters share.
+type Form struct {
+	Fingerprint        string
+	Registrar, Contact string
+	// Others names the other registrars, whose codes a member also needs.
+	Others []string
+	// Page is the voting page's URL, or empty if the election has none.
+	Page string
+	// Boards holds the replicas' public URLs.
+	Boards []string
+	// Logo is the election's, as a PNG or JPEG file, or nil.
+	Logo []byte
+
+	e *election.Election
+	// texts has one item for each of the election's languages, the main one first.
+	texts     []*Text
+	languages *Languages
+}
+
+// Text is the part of a form that depends on the member's language.
+type Text struct {
+	Tag                 string
+	Title, Introduction string
+	Opens, Closes       string
+	phrases             wording.Phrases
+}
+
+// NewForm returns the form of the registrar with the given index. deadline is
+// the poll's current one.
+func NewForm(e *election.Election, network *record.Network, registrar int, deadline int64, o Options) (*Form, error) {
+	f := &Form{
+		Fingerprint: e.Fingerprint(), Registrar: e.Registrars[registrar].Name, Contact: o.Contact, Page: o.Page,
+		Boards: slices.DeleteFunc(network.URLs(e, election.Board), func(u string) bool { return u == "" }),
+		e:      e, languages: NewLanguages(e),
+	}
+	if len(f.Boards) == 0 {
+		return nil, errors.New("the address book has no public URL for any replica, so a letter cannot say where to vote")
+	}
+	if u, err := url.Parse(o.Page); o.Page != "" && (err != nil || u.Host == "" || u.Scheme != "https" && u.Scheme != "http") {
+		return nil, fmt.Errorf("the voting page %.80q is not a URL such as https://vote.example.org", o.Page)
+	}
+	if e.Page != (election.Hash{}) {
+		f.Page = cmp.Or(o.Page, f.Boards[0])
+	}
+	for i, card := range e.Registrars {
+		if i != registrar {
+			f.Others = append(f.Others, card.Name)
+		}
+	}
+	for _, tag := range languagesOf(e) {
+		translate := func(text string) string { return cmp.Or(e.Translations[tag][text], text) }
+		f.texts = append(f.texts, &Text{
+			Tag: tag, Title: translate(e.Title), Introduction: "",
+			Opens: FormatTime(e, e.Opens, tag), Closes: FormatTime(e, deadline, tag),
+			phrases: wording.In(tag, e.Language, nil),
+		})
+	}
+	return f, nil
+}
+
+// FormatTime gives a time in the election's own zone, and names the zone. Only
+// English has names for days and months, so other languages get digits.
+func FormatTime(e *election.Election, seconds int64, tag string) string {
+	layout := "2006-01-02 15:04"
+	if base, _, _ := strings.Cut(tag, "-"); base == "en" {
+		layout = "Monday 2 January 2006 at 15:04"
+	}
+	t := time.Unix(seconds, 0).In(zone.Location(e.TimeZone))
+	switch place := t.Location().String(); {
+	case place == "UTC":
+		return t.Format(layout + " UTC")
+	case strings.Contains(place, "/"):
+		return fmt.Sprintf("%s (%s, %s)", t.Format(layout), strings.ReplaceAll(place, "_", " "), t.Format("UTC-07:00"))
+	}
+	return t.Format(layout + " (UTC-07:00)")
+}
+
+func (f *Form) link(codes ...string) string {
+	if f.Page == "" {
+		return ""
+	}
+	board := f.Boards[0]
+	if slices.Contains(f.Boards, strings.TrimRight(f.Page, "/")) {
+		board = ""
+	}
+	return web.Link(f.Page, f.e.ID, board, codes...)
+}
+
+// Languages finds a member's language among an election's.
+type Languages struct {
+	// indexes maps each way to write a language, in lower case, to its place in Election.Languages.
+	indexes map[string]int
+}
+
+// NewLanguages knows each of an election's languages by its tag, its English name and its own name.
+func NewLanguages(e *election.Election) *Languages {
+	l := &Languages{map[string]int{}}
+	tags := languagesOf(e)
+	for i, tag := range slices.Backward(tags) {
+		base, _ := language.Make(tag).Base()
+		for _, name := range []string{base.String(), base.ISO3(), display.English.Languages().Name(base), display.Self.Name(base)} {
+			l.indexes[strings.ToLower(name)] = i
+		}
+	}
+	for i, tag := range tags {
+		l.indexes[strings.ToLower(tag)] = i
+	}
+	l.indexes[""] = 0
+	return l
+}
+
+// Find returns the index of a language that a member list writes as "pt_BR",
+// "Portuguese (Brazil)" or the like. If the election lacks it, that is the main one.
+func (l *Languages) Find(written string) (index int, found bool) {
+	written = strings.ReplaceAll(strings.ToLower(written), "_", "-")
+	if index, found = l.indexes[written]; !found {
+		if end := strings.IndexAny(written, "- ("); end > 0 {
+			index, found = l.indexes[written[:end]]
+		}
+	}
+	return index, found
+}
+
+func languagesOf(e *election.Election) []string {
+	return append([]string{e.Language}, slices.Sorted(maps.Keys(e.Translations))...)
+}

@@ -1,0 +1,102 @@
+package registrar_test
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/emersion/go-smtp"
+
+	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/letter"
+	"hustings/internal/party/registrar/members"
+	"hustings/internal/party/registrar/smtptest"
+)
+
+func recipients(messages []smtptest.Message) (to []string) {
+	for _, m := range messages {
+		to = append(to, strings.TrimSuffix(m.To, "@example.org"))
+	}
+	slices.Sort(to)
+	return to
+}
+
+func TestTheSenderGetsATestMailFirst(t *testing.T) {
+	o := newPoll(t, numbered(0, 2)).first
+	declined := errors.New("the wording is wrong")
+	o.Tested = func(string) error { return declined }
+	if _, err := o.Send(t.Context(), o.server(), everyone, letter.Options{}); !errors.Is(err, declined) {
+		t.Fatal(err)
+	}
+	if got := o.smtp.All(); len(got) != 1 || got[0].To != "vote@example.org" || got[0].Code() != "" {
+		t.Fatalf("got %v", got)
+	}
+	o.reopen()
+	wantTally(t, o.send(registrar.Selection{Limit: 1}), 1, 0)
+	wantTally(t, o.send(everyone), 1, 0)
+	if got := recipients(o.smtp.All()); !slices.Equal(got, []string{"m0", "m1", "vote", "vote"}) {
+		t.Errorf("mail went to %v", got)
+	}
+}
+
+func TestADeferredCodeGoesWithTheNextMailing(t *testing.T) {
+	o := newPoll(t, numbered(0, 3)).first
+	var emptied atomic.Bool
+	o.smtp = smtptest.Start(t, smtptest.Options{Screen: func(m smtptest.Message) error {
+		if m.To == "m1@example.org" && !emptied.Load() {
+			return &smtp.SMTPError{Code: 452, Message: "full"}
+		}
+		return nil
+	}})
+	if tally := o.send(everyone); tally.Sent != 2 || tally.Deferred != 1 || !strings.Contains(tally.String(), `member "m1"`) {
+		t.Errorf("got %v", tally)
+	}
+	o.reopen()
+	if got := o.undelivered(); !slices.Equal(got, []string{"m1 waiting 452 4.0.0 full"}) {
+		t.Errorf("undelivered: %q", got)
+	}
+	emptied.Store(true)
+	wantTally(t, o.send(everyone), 1, 0)
+}
+
+func TestRemindersSkipRefusedAddressesAndThoseWhoWantNoEmail(t *testing.T) {
+	o := newPoll(t, numbered(0, 4)).first
+	update := func(text string) {
+		must(o.Import(must(members.Read(strings.NewReader(text), members.Options{})), registrar.ImportOptions{Update: true}))
+	}
+	update("id,name,do not email\nm3,Member 3,yes\n")
+	o.smtp.Reject("m2@example.org")
+	wantTally(t, o.send(everyone), 2, 1)
+	if _, n, err := o.Letters(t.Context(), t.TempDir(), everyone, letter.Options{}); n != 2 {
+		t.Fatalf("%d letters: %v", n, err)
+	}
+	o.smtp.Reject("m1@example.org")
+	wantTally(t, must(o.Remind(t.Context(), o.server(), 1, letter.Options{})), 1, 1)
+	o.smtp.Reject()
+	update("id,email\nm2,new@example.org\n")
+	before := len(o.smtp.Messages())
+	must(o.Remind(t.Context(), o.server(), 2, letter.Options{}))
+	if got := recipients(o.smtp.Messages()[before:]); !slices.Equal(got, []string{"m0", "new"}) {
+		t.Errorf("reminded %v", got)
+	}
+}
+
+func TestTheHelpDeskSeesAMembersHistory(t *testing.T) {
+	p, ctx := newPoll(t, numbered(0, 2)), t.Context()
+	o := p.first
+	o.send(everyone)
+	p.second.send(everyone)
+	p.Open()
+	must(o.Reissue(ctx, []string{"m1"}))
+	if h := must(o.History(ctx, "M1")); !strings.Contains(h.Tell, "earlier code no longer works") || !strings.Contains(h.Do, "roll send") {
+		t.Errorf("got %+v", h)
+	}
+	o.send(everyone)
+	check(p.claimAs("m1"))
+	h := must(o.History(ctx, "m1"))
+	if len(h.Events) != 2 || h.Events[1].Time.IsZero() || !strings.Contains(h.Events[1].What, "replacement code 1") || !strings.Contains(h.Tell, "A claim is not a cast") {
+		t.Errorf("got %+v", h)
+	}
+}

@@ -1,0 +1,94 @@
+package mailer
+
+import (
+	"errors"
+	"fmt"
+	"net/textproto"
+	"regexp"
+	"strings"
+)
+
+// stage is how far the offer of a mail had come when it failed.
+type stage int
+
+const (
+	// opening is everything before the recipient is named.
+	opening stage = iota
+	sending
+	// sent is the wait for the reply to a whole mail.
+	sent
+)
+
+// verdict is what a failure means for its mail, and for the others.
+type verdict int
+
+const (
+	// refused is a lasting no to this mail.
+	refused verdict = iota
+	// deferred asks for this mail again later.
+	deferred
+	// busy asks for less mail, or fewer connections.
+	busy
+	// unanswered is a mail that the server may or may not have taken.
+	unanswered
+	// overQuota and fatal end the mailing.
+	overQuota
+	fatal
+)
+
+// ErrQuota says that the sender's account may send no more mail today.
+var ErrQuota = errors.New("the day's quota of mail is used up")
+
+var (
+	errNoTLS  = errors.New("it does not offer STARTTLS: TLS is required, unless you give --smtp-no-tls")
+	errNoUTF8 = &textproto.Error{Code: 553, Msg: "5.1.3 the mail server takes only ASCII addresses"}
+
+	// aboutRecipient matches the status codes of RFC 3463 for an address or a
+	// mailbox. X.2.0 is left out, since Exchange gives it for the sender's quota.
+	aboutRecipient = regexp.MustCompile(`^[45]\.(1\.[0-6]|1\.10|2\.[1-4])\b`)
+	// No standard gives a code for a quota or a rate limit, so these match providers' words.
+	aboutQuota = regexp.MustCompile(`(?i)^5\.4\.5\b|daily|(per|a|the|this) day\b|24.hours?|(sending|submission|sender|message) ?quota|sending limit`)
+	aboutLoad  = regexp.MustCompile(`(?i)^4\.(3\.\d+|4\.5|7\.28)\b|too many|too (fast|quickly)|\brate\b|rate.?limit|throttl|concurren|busy`)
+)
+
+// judge reads a failure by RFC 5321, section 4.2.1: a reply from 400 to 499, or
+// none at all, is no reason to give a mail up.
+func judge(err error, at stage) verdict {
+	const closing, loginRequired = 421, 530
+	reply, replied := errors.AsType[*textproto.Error](err)
+	switch {
+	case errors.Is(err, errNoTLS) || errors.As(err, new(*tlsError)):
+		return fatal
+	case !replied && at == sent:
+		return unanswered
+	case !replied:
+		return busy
+	}
+	lasting, personal := reply.Code >= 500, at > opening && aboutRecipient.MatchString(reply.Msg)
+	switch {
+	case !personal && aboutQuota.MatchString(reply.Msg):
+		return overQuota
+	case lasting && (at == opening || reply.Code == loginRequired):
+		return fatal // To repeat a wrong password could lock the account.
+	case lasting:
+		return refused
+	case at == opening || reply.Code == closing || !personal && aboutLoad.MatchString(reply.Msg):
+		return busy
+	}
+	return deferred
+}
+
+// isAboutSender reports whether a failure may well befall every mail, as a
+// refusal to relay does. A bare 550 is how many servers say "no such user".
+func isAboutSender(err error) bool {
+	reply, replied := errors.AsType[*textproto.Error](err)
+	return !replied || !aboutRecipient.MatchString(reply.Msg) && (reply.Code != 550 || strings.HasPrefix(reply.Msg, "5."))
+}
+
+// describe gives a reply as the server wrote it.
+func describe(err error) string {
+	if reply, replied := errors.AsType[*textproto.Error](err); replied {
+		return fmt.Sprintf("%d %s", reply.Code, reply.Msg)
+	}
+	return err.Error()
+}

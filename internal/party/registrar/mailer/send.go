@@ -1,0 +1,195 @@
+package mailer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"net/textproto"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"hustings/internal/util/wait"
+)
+
+const (
+	// A mail is offered mailTries times, and a connection is pushed back
+	// connectionTries times in a row. Each pause is twice the last.
+	mailTries       = 6
+	connectionTries = 8
+	// maxHeld is the most mails that wait for another try. No new one is begun beyond it.
+	maxHeld = 200
+	// maxFailedInARow ends a mailing before a fault of the sender's is held against every member.
+	maxFailedInARow = 20
+)
+
+// Failure says why a mail did not go out, or may not have.
+type Failure struct {
+	Reason string
+	// Later says that the server asked for the mail later, and still did at the last try.
+	Later bool
+}
+
+// job is a mail on its way.
+type job[T any] struct {
+	tag   T
+	to    string
+	text  []byte
+	tries int
+	due   time.Time
+}
+
+// mailing is one call of Send.
+type mailing[T any] struct {
+	*Server
+	done func(T, *Failure) error
+	// Each job goes to a connection by offers. It comes back by returns if it needs another try, and else nil does.
+	offers, returns chan *job[T]
+
+	failedInARow, connected atomic.Int64
+	answered                atomic.Bool
+}
+
+// Send sends each mail, and calls done, from several goroutines, once it has gone
+// or failed. A mail that the server defers is tried again while others go on. A
+// mail whose last reply never comes is not, since it may have arrived.
+//
+// A connection that the server pushes back waits ever longer, and then ends. Send
+// stops when the last has ended, at a failure that is not particular to one
+// mail, such as ErrQuota, or when done fails.
+func Send[T any](ctx context.Context, s *Server, mails iter.Seq2[T, Mail], done func(T, *Failure) error) error {
+	m := &mailing[T]{Server: s, done: done, offers: make(chan *job[T]), returns: make(chan *job[T])}
+	m.connected.Store(int64(s.connections))
+	group, running := errgroup.WithContext(ctx)
+	running, finish := context.WithCancel(running)
+	defer finish()
+	for range s.connections {
+		group.Go(func() error { return m.work(running) })
+	}
+	group.Go(func() error {
+		defer finish()
+		return m.dispatch(running, mails)
+	})
+	return group.Wait()
+}
+
+// dispatch hands out mails that are due again, and otherwise new ones, until each has an outcome.
+func (m *mailing[T]) dispatch(ctx context.Context, mails iter.Seq2[T, Mail]) error {
+	next, stop := iter.Pull2(mails)
+	defer stop()
+	var ready *job[T]
+	var held []*job[T] // in order of due
+	for out := 0; ; {
+		if ready == nil && len(held) > 0 && time.Until(held[0].due) <= 0 {
+			ready, held = held[0], held[1:]
+		} else if ready == nil && len(held) < maxHeld {
+			if tag, mail, ok := next(); ok {
+				ready = &job[T]{tag: tag, to: mail.To, text: mail.encode(m.from, time.Now())}
+			}
+		}
+		var offers chan<- *job[T]
+		var due <-chan time.Time
+		switch {
+		case ready != nil:
+			offers = m.offers
+		case len(held) > 0:
+			due = time.After(time.Until(held[0].due))
+		case out == 0:
+			return nil
+		}
+		select {
+		case offers <- ready:
+			ready, out = nil, out+1
+		case j := <-m.returns:
+			if out--; j != nil {
+				i, _ := slices.BinarySearchFunc(held, j.due, func(h *job[T], due time.Time) int { return h.due.Compare(due) })
+				held = slices.Insert(held, i, j)
+			}
+		case <-due:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// work sends mails over one connection. dispatch reports an interrupt.
+func (m *mailing[T]) work(ctx context.Context) error {
+	c := &connection{Server: m.Server}
+	defer c.quit()
+	for pushedBack := 0; ; {
+		var j *job[T]
+		select {
+		case j = <-m.offers:
+		case <-ctx.Done():
+			return nil
+		}
+		if !wait.Sleep(ctx, m.limiter.Reserve().Delay()) {
+			return nil
+		}
+		at, failure := c.offer(ctx, j.to, j.text)
+		if failure != nil && ctx.Err() != nil {
+			return nil
+		}
+		again, err := m.settle(j, at, failure)
+		if err != nil {
+			return err
+		}
+		select {
+		case m.returns <- again:
+		case <-ctx.Done():
+			return nil
+		}
+		if failure == nil || judge(failure, at) != busy {
+			pushedBack = 0
+			continue
+		}
+		// A server that has never answered is more likely misspelled than busy.
+		if pushedBack++; pushedBack == connectionTries || pushedBack > 1 && !m.answered.Load() {
+			if m.connected.Add(-1) > 0 {
+				return nil
+			}
+			return fmt.Errorf("the mail server %s: %w", m.address, failure)
+		}
+		wait.Sleep(ctx, m.pause<<(pushedBack-1))
+	}
+}
+
+// settle reports an offer's outcome, or returns the job if it needs another try.
+func (m *mailing[T]) settle(j *job[T], at stage, failure error) (*job[T], error) {
+	if at > opening || errors.As(failure, new(*textproto.Error)) {
+		m.answered.Store(true)
+	}
+	if failure == nil {
+		m.failedInARow.Store(0)
+		return nil, m.done(j.tag, nil)
+	}
+	outcome := &Failure{Reason: describe(failure)}
+	switch judge(failure, at) {
+	case fatal:
+		return nil, fmt.Errorf("the mail server %s: %w", m.address, failure)
+	case overQuota:
+		return nil, fmt.Errorf("%w: %s says %s", ErrQuota, m.address, outcome.Reason)
+	case unanswered:
+		outcome.Reason = "no answer came after the mail was sent, so it may have arrived: " + outcome.Reason
+	case busy, deferred:
+		if at == opening {
+			return j, nil // The server has not seen this mail.
+		}
+		if j.tries++; j.tries < mailTries {
+			j.due = time.Now().Add(m.pause << (j.tries - 1))
+			return j, nil
+		}
+		outcome.Later = true
+	case refused:
+	}
+	if err := m.done(j.tag, outcome); err != nil {
+		return nil, err
+	}
+	if isAboutSender(failure) && m.failedInARow.Add(1) == maxFailedInARow {
+		return nil, fmt.Errorf("the mail server %s took none of the last %d mails: %s", m.address, maxFailedInARow, outcome.Reason)
+	}
+	return nil, nil
+}

@@ -1,0 +1,179 @@
+package mailer
+
+import (
+	"cmp"
+	"crypto/x509"
+	"errors"
+	"maps"
+	"net"
+	"net/textproto"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+)
+
+// script is a mail server that answers as a test tells it to.
+type script struct {
+	// answer is given a command, or "." and the recipient for the end of a mail. It
+	// returns a reply, nothing for the usual one, or hangUp. It runs under the lock.
+	answer func(s *script, connection int, line string) string
+
+	mu      sync.Mutex
+	greeted []int
+	seen    map[string]int
+	copies  map[string]int
+}
+
+const hangUp = "hang up"
+
+func (s *script) start(t *testing.T) (url string) {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = listener.Close() })
+	s.seen, s.copies = map[string]int{}, map[string]int{}
+	go func() {
+		for number := 0; ; number++ {
+			socket, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go s.serve(textproto.NewConn(socket), number)
+		}
+	}()
+	return "smtp://" + listener.Addr().String()
+}
+
+func (s *script) serve(conn *textproto.Conn, number int) {
+	defer conn.Close()
+	to := ""
+	for reply := "220 ready"; reply != hangUp && conn.PrintfLine("%s", reply) == nil; {
+		line, err := conn.ReadLine()
+		if err != nil {
+			return
+		}
+		if rest, ok := strings.CutPrefix(line, "RCPT TO:"); ok {
+			to = rest
+		}
+		if line == "DATA" {
+			_ = conn.PrintfLine("354 go on") // A failure shows in the next reply.
+			_, _ = conn.ReadDotBytes()
+			line = ". " + to
+		}
+		s.mu.Lock()
+		s.seen[line]++
+		if reply = cmp.Or(s.answer(s, number, line), "250 ok"); line[0] == '.' && (reply[0] == '2' || reply == hangUp) {
+			s.copies[to]++
+		}
+		s.mu.Unlock()
+	}
+}
+
+// received returns how many members have a mail, and how many mails there are.
+func (s *script) received() (members, mails int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, n := range s.copies {
+		mails += n
+	}
+	return len(s.copies), mails
+}
+
+func when(condition bool, reply string) string {
+	if condition {
+		return reply
+	}
+	return ""
+}
+
+func TestEachMemberGetsOneCopyFromADifficultServer(t *testing.T) {
+	const n, seventh = 30, "<m7@example.org>"
+	for name, c := range map[string]struct {
+		answer func(s *script, connection int, line string) string
+		// failure is what is said of the seventh mail, and missing is 1 if it never arrives.
+		failure string
+		missing int
+	}{
+		"defers each address once": {answer: func(s *script, _ int, line string) string {
+			return when(strings.HasPrefix(line, "RCPT") && s.seen[line] == 1, "451 4.7.1 try later")
+		}},
+		"takes mail on one connection only": {answer: func(s *script, connection int, line string) string {
+			return when(connection > 0 && line[0] == '.', "432 4.3.2 Concurrent connections limit exceeded")
+		}},
+		"limits the rate": {answer: func(s *script, _ int, line string) string {
+			return when(strings.HasPrefix(line, "MAIL") && s.seen[line]%10 > 6, "450 4.7.1 slow down")
+		}},
+		"hangs up now and then": {answer: func(s *script, _ int, line string) string {
+			return when(strings.HasPrefix(line, "MAIL") && s.seen[line]%3 == 0, hangUp)
+		}},
+		"hangs up after taking one mail": {failure: "may have arrived", answer: func(_ *script, _ int, line string) string {
+			return when(line == ". "+seventh, hangUp)
+		}},
+		"hangs up at one address": {failure: "EOF", missing: 1, answer: func(_ *script, _ int, line string) string {
+			return when(line == "RCPT TO:"+seventh, hangUp)
+		}},
+		"has one full mailbox": {failure: "552 5.2.2", missing: 1, answer: func(_ *script, _ int, line string) string {
+			return when(line == "RCPT TO:"+seventh, "552 5.2.2 the mailbox is over its daily quota")
+		}},
+		"wants one greeting, with a real name": {failure: "550", missing: 1, answer: func(s *script, connection int, line string) string {
+			if line == "EHLO example.org" && !slices.Contains(s.greeted, connection) {
+				s.greeted = append(s.greeted, connection)
+				return ""
+			}
+			return cmp.Or(when(strings.Contains(line, "LO "), "503 no"), when(line == "RCPT TO:"+seventh, "550 no such user"))
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := &script{answer: c.answer}
+			failed, err := send(t, Config{URL: s.start(t), Connections: 4}, some(n)...)
+			if members, mails := s.received(); err != nil || members != n-c.missing || mails != members {
+				t.Errorf("%d members got %d mails: %v", members, mails, err)
+			}
+			if !strings.Contains(failed[7], c.failure) || len(failed) != min(1, len(c.failure)) {
+				t.Errorf("failed: %v", failed)
+			}
+		})
+	}
+}
+
+func TestAQuotaStopsTheMailingAndBlamesNoMember(t *testing.T) {
+	for command, reply := range map[string]string{
+		"MAIL": "550 5.4.5 Daily user sending limit exceeded.",
+		"RCPT": "454 Throttling failure: Daily message quota exceeded.",
+		". ":   "554 5.2.0 STOREDRV.Submission.Exception:SubmissionQuotaExceededException",
+	} {
+		s := &script{answer: func(s *script, _ int, line string) string {
+			return when(len(s.copies) >= 5 && strings.HasPrefix(line, command), reply)
+		}}
+		failed, err := send(t, Config{URL: s.start(t), Connections: 1}, some(30)...)
+		if members, _ := s.received(); !errors.Is(err, ErrQuota) || len(failed) > 0 || members != 5 {
+			t.Errorf("%s: %d got mail and %v failed: %v", reply, members, failed, err)
+		}
+	}
+}
+
+func TestAServerThatTakesNothingEndsTheMailing(t *testing.T) {
+	for command, reply := range map[string]string{
+		"RCPT": "554 5.7.1 Relay access denied",
+		"MAIL": "421 4.3.2 shutting down",
+		". ":   "451 4.7.1 try later",
+	} {
+		s := &script{answer: func(_ *script, _ int, line string) string { return when(strings.HasPrefix(line, command), reply) }}
+		failed, err := send(t, Config{URL: s.start(t), Connections: 1}, some(1000)...)
+		if err == nil || !strings.Contains(err.Error(), reply[4:]) || len(failed) > maxFailedInARow {
+			t.Errorf("%s: %d failed: %v", reply, len(failed), err)
+		}
+	}
+}
+
+func TestTheGreetingBeforeTLSNamesTheSender(t *testing.T) {
+	s := &script{answer: func(*script, int, string) string { return "" }}
+	_, err := send(t, Config{URL: s.start(t), Roots: x509.NewCertPool()}, some(1)...)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !errors.Is(err, errNoTLS) || !maps.Equal(s.seen, map[string]int{"EHLO example.org": 1}) {
+		t.Errorf("the server saw %v: %v", s.seen, err)
+	}
+}

@@ -1,0 +1,58 @@
+// Package wording holds the phrases of the mail and letters that members get.
+// An election's manifest may replace any of them, in each of its languages. The
+// code, the link and the fingerprint are no phrases, so no wording can hide them.
+package wording
+
+import (
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// Phrases maps the name of a phrase to its text in one language.
+type Phrases = map[string]string
+
+// Blanks are what a phrase may hold for a letter to fill in.
+var Blanks = []string{"{name}", "{member}", "{title}", "{opens}", "{closes}", "{registrar}", "{others}", "{addresses}", "{contact}"}
+
+var blank = regexp.MustCompile(`\{[^{}]*\}`)
+
+// Check checks an officer's text for a phrase.
+func Check(name, text string) error {
+	if _, known := builtIn["en"][name]; !known {
+		return fmt.Errorf("there is no phrase %.40q: the phrases are %s", name, strings.Join(slices.Sorted(maps.Keys(builtIn["en"])), ", "))
+	}
+	if strings.HasSuffix(name, "subject") && strings.Contains(text, "\n") {
+		return fmt.Errorf("the %s must be one line", name)
+	}
+	for _, found := range blank.FindAllString(text, -1) {
+		if !slices.Contains(Blanks, found) {
+			return fmt.Errorf("%.40s cannot be filled in: use %s", found, strings.Join(Blanks, ", "))
+		}
+	}
+	return nil
+}
+
+// In returns every phrase in a language such as pt-BR. Each is the first that
+// exists of the officer's and the built-in one in that language, the same two in
+// the election's main language, and the English one.
+func In(language, main string, officer map[string]Phrases) Phrases {
+	phrases := maps.Clone(builtIn["en"])
+	for _, tag := range []string{main, language} {
+		base, _, _ := strings.Cut(tag, "-")
+		for _, better := range []Phrases{builtIn[base], officer[base], officer[tag]} {
+			maps.Copy(phrases, better)
+		}
+	}
+	return phrases
+}
+
+// Missing returns the phrases that a reader of a language would get in another.
+func Missing(language string, officer map[string]Phrases) []string {
+	base, _, _ := strings.Cut(language, "-")
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(builtIn["en"])), func(name string) bool {
+		return builtIn[base][name]+officer[base][name]+officer[language][name] != ""
+	})
+}

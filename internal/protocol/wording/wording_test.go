@@ -1,0 +1,33 @@
+package wording
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestEachBuiltInLanguageHasEveryPhraseAndBlank(t *testing.T) {
+	for language, phrases := range builtIn {
+		for name, english := range builtIn["en"] {
+			got, want := blank.FindAllString(phrases[name], -1), blank.FindAllString(english, -1)
+			if err := Check(name, phrases[name]); err != nil || phrases[name] == "" || !slices.Equal(got, want) {
+				t.Errorf("%s in %s has %v, want %v: %v", name, language, got, want, err)
+			}
+		}
+	}
+}
+
+func TestAPhraseFallsBackToTheNearestLanguage(t *testing.T) {
+	officer := map[string]Phrases{"es": {"code": "Clave:"}, "cy": {"link": "Agorwch:"}, "en": {"care": "Take care."}}
+	welsh, english := In("cy", "es", officer), In("en-GB", "es", officer)
+	for got, want := range map[string]string{
+		welsh["link"]: "Agorwch:", welsh["code"]: "Clave:", welsh["care"]: builtIn["es"]["care"],
+		english["code"]: builtIn["en"]["code"], english["care"]: "Take care.",
+	} {
+		if got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+	if missing := Missing("cy", officer); len(missing) != len(builtIn["en"])-1 || len(Missing("es-MX", nil)) > 0 {
+		t.Errorf("Welsh lacks %v", missing)
+	}
+}
