@@ -2,6 +2,7 @@ package registrar_test
 
 import (
 	"errors"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -9,6 +10,8 @@ import (
 
 	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
 	"hustings/internal/testkit/electiontest"
 )
 
@@ -26,7 +29,15 @@ func TestNothingIsErasedWhileTheBoardShowsNoResult(t *testing.T) {
 func TestEraseLeavesNoMemberOnceThePollIsOver(t *testing.T) {
 	closing := func(seconds int64) *office {
 		poll := electiontest.New(t, electiontest.Config{Edit: func(m *election.Manifest) { m.Opens, m.Closes = 1, seconds }})
-		o := newOffice(t, offlineIdentity(poll, 0))
+		gone := httptest.NewServer(nil)
+		gone.Close()
+		network := &record.Network{Nodes: map[election.Party]record.Address{}}
+		for _, role := range election.Roles {
+			for i := range poll.Cards(role) {
+				network.Nodes[election.Party{Role: role, Index: i}] = record.Address{Peer: gone.Listener.Addr().String(), Public: gone.URL}
+			}
+		}
+		o := newOffice(t, must(node.NewIdentity(poll.Election, network, poll.Key(election.Registrar, 0), election.Registrar)))
 		must(o.Import(list(numbered(0, 3)), registrar.ImportOptions{}))
 		check(o.Close())
 		return o
