@@ -3,6 +3,7 @@
 TUNED := GOTOOLCHAIN=go1.27.3 GOEXPERIMENT=simd CGO_ENABLED=0
 STAMP = -X hustings/internal/server/node.version=$(shell git describe --tags --always --dirty --abbrev=12 2>/dev/null)
 GOLANGCI := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+PEBBLE := github.com/letsencrypt/pebble/v2/cmd/...@v2.10.3
 WEB_PACKAGES := web/node_modules/.package-lock.json
 
 .PHONY: every-path emulated race fuzz second-check pages browser build demo test lint install release clean
@@ -13,7 +14,7 @@ build: pages
 demo: build
 	bin/hustings demo $(if $(OPEN),--open)
 
-test: build browser
+test: build browser bin/pebble
 	$(TUNED) go test -timeout 60m ./...
 	CGO_ENABLED=0 go test ./internal/crypto/...
 	cd web && npm test
@@ -93,6 +94,10 @@ release: pages every-path
 
 bin/golangci-lint:
 	GOTOOLCHAIN=go1.27.3 GOBIN=$(CURDIR)/bin go install $(GOLANGCI)
+
+# Let's Encrypt's test authority, and its name server.
+bin/pebble:
+	GOTOOLCHAIN=go1.27.3 GOBIN=$(CURDIR)/bin go install $(PEBBLE)
 
 clean:
 	rm -rf bin dist web/node_modules web/dist/*.html

@@ -3,15 +3,19 @@ package node
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
+	"net/url"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"hustings/internal/util/durable"
+	"hustings/internal/util/wait"
 
 	"golang.org/x/crypto/acme"
 	"golang.org/x/crypto/acme/autocert"
@@ -46,7 +50,8 @@ func (n *Node) useCertificateFiles(certFile, keyFile string) error {
 	if err != nil {
 		return fmt.Errorf("the TLS certificate: %w", err)
 	}
-	current := n.watchCertificate(reloadEvery, load)
+	n.watchCertificate(reloadEvery, load)
+	current := &n.publicCertificate.current
 	current.Store(first)
 	n.PublicTLS = publicTLS(&tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return current.Load(), nil }})
 	return nil
@@ -67,7 +72,11 @@ func (n *Node) useACME(f Front, host string) error {
 	}
 	// Asking at once spares the first voter the wait, and puts any failure in the log.
 	n.watchCertificate(acmeEvery, func() (*tls.Certificate, error) {
-		return manager.GetCertificate(&tls.ClientHelloInfo{ServerName: host, CipherSuites: []uint16{tls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256}})
+		c, err := manager.GetCertificate(&tls.ClientHelloInfo{ServerName: host, CipherSuites: []uint16{tls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256}})
+		if err != nil {
+			return nil, fmt.Errorf("the authority, which must reach this machine as %s on port 443, gave none: %w", host, err)
+		}
+		return c, nil
 	})
 	n.PublicTLS = publicTLS(manager.TLSConfig())
 	return nil
@@ -80,30 +89,66 @@ func publicTLS(config *tls.Config) *tls.Config {
 	return config
 }
 
+// certificate is what a node knows of its public listener's certificate.
+type certificate struct {
+	current atomic.Pointer[tls.Certificate]
+	// failure is why the last try to get one failed. tried closes after the first try.
+	failure atomic.Pointer[error]
+	tried   chan struct{}
+}
+
+// CheckCertificate says why a browser would refuse the public listener's certificate:
+// there is none, it is out of date, or it is for another host. It waits until a serving
+// node has tried to get one. A listener that speaks plain text passes.
+func (n *Node) CheckCertificate(ctx context.Context) error {
+	if n.publicCertificate == nil {
+		return nil
+	}
+	if !wait.For(ctx, n.publicCertificate.tried) {
+		return context.Cause(ctx)
+	}
+	c := n.publicCertificate.current.Load()
+	if c == nil {
+		return fmt.Errorf("there is no TLS certificate: %w", *n.publicCertificate.failure.Load())
+	}
+	public, err := url.Parse(n.Network.Nodes[n.Self].Public)
+	if err != nil {
+		return err
+	}
+	// Which authorities the members' browsers trust cannot be known here.
+	itself := x509.NewCertPool()
+	itself.AddCert(c.Leaf)
+	if _, err := c.Leaf.Verify(x509.VerifyOptions{DNSName: public.Hostname(), Roots: itself}); err != nil {
+		return fmt.Errorf("the TLS certificate is of no use: %w", err)
+	}
+	return nil
+}
+
 // watchCertificate calls get again and again while the node serves, and keeps
 // the last good certificate. It logs each change, and exports the expiry.
-func (n *Node) watchCertificate(every time.Duration, get func() (*tls.Certificate, error)) *atomic.Pointer[tls.Certificate] {
-	current := new(atomic.Pointer[tls.Certificate])
+func (n *Node) watchCertificate(every time.Duration, get func() (*tls.Certificate, error)) {
+	n.publicCertificate = &certificate{tried: make(chan struct{})}
+	current, failure := &n.publicCertificate.current, &n.publicCertificate.failure
+	tried := sync.OnceFunc(func() { close(n.publicCertificate.tried) })
 	n.gauge("certificate_expiry_timestamp_seconds", "When the public certificate expires, or 0 if there is none yet.", func() float64 {
 		if c := current.Load(); c != nil {
 			return float64(c.Leaf.NotAfter.Unix())
 		}
 		return 0
 	})
-	var failure string
 	refresh := func() {
+		defer tried()
 		c, err := get()
 		if err != nil {
-			if err.Error() != failure {
+			if last := failure.Swap(&err); last == nil || (*last).Error() != err.Error() {
 				n.Log.Warn("no new certificate", "error", err)
 			}
-			failure = err.Error()
 			return
 		}
 		if old := current.Swap(c); old == nil || !old.Leaf.Equal(c.Leaf) {
 			n.Log.Info("has a new certificate", "expires", c.Leaf.NotAfter)
 		}
-		failure = ""
+		failure.Store(nil)
 	}
 	n.tasks = append(n.tasks, func(ctx context.Context) error {
 		// An authority may take minutes to answer, and a stop does not wait for it.
@@ -119,5 +164,4 @@ func (n *Node) watchCertificate(every time.Duration, get func() (*tls.Certificat
 		}()
 		return nil
 	})
-	return current
 }

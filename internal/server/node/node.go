@@ -52,8 +52,9 @@ type Node struct {
 	// Health says why the role cannot do its work now. Anyone may read the reason.
 	Health func() error
 
-	boardHealth boardProbe
-	failures    failures
+	publicCertificate *certificate
+	boardHealth       boardProbe
+	failures          failures
 	// lock keeps other processes out of DataDir.
 	lock io.Closer
 	// tasks run beside the role's own.

@@ -3,18 +3,11 @@ package node
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/base64"
-	"encoding/json"
-	"encoding/pem"
-	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -22,8 +15,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"golang.org/x/crypto/acme"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -212,97 +203,4 @@ func TestRenewedCertificateIsServed(t *testing.T) {
 	}
 	must(0, os.WriteFile(file, renewed, 0o600))
 	p.await("the renewal", func() bool { return serves(renewed) })
-}
-
-// authority is an ACME server for one order. It signs only after it has met the
-// challenge's certificate at the node's listener.
-type authority struct {
-	*httptest.Server
-	root    tls.Certificate
-	target  atomic.Pointer[Node]
-	proved  atomic.Bool
-	chain   atomic.Value
-	signed  atomic.Int32
-	rootPEM []byte
-}
-
-const acmeHost = "vote.club.example"
-
-func newAuthority(t *testing.T) *authority {
-	a := &authority{rootPEM: must(selfsigned.New("authority.example"))}
-	a.root = must(tls.X509KeyPair(a.rootPEM, a.rootPEM))
-	a.Server = httptest.NewServer(a)
-	t.Cleanup(a.Close)
-	return a
-}
-
-func (a *authority) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	w.Header().Set("Replay-Nonce", rand.Text())
-	w.Header().Set("Location", a.URL+"/order")
-	authorised, order := "pending", "pending"
-	if a.proved.Load() {
-		authorised, order = "valid", "ready"
-	}
-	reply := func(status int, format string, args ...any) {
-		w.WriteHeader(status)
-		_, _ = io.WriteString(w, strings.ReplaceAll(fmt.Sprintf(format, args...), "@", a.URL+"/"))
-	}
-	const orderForm = `{"status":%q, "authorizations":["@authz"], "finalize":"@finalize", "certificate":"@certificate"}`
-	switch r.URL.Path {
-	case "/":
-		reply(http.StatusOK, `{"newNonce":"@nonce", "newAccount":"@account", "newOrder":"@new-order"}`)
-	case "/account":
-		reply(http.StatusCreated, `{"status":"valid"}`)
-	case "/new-order":
-		reply(http.StatusCreated, orderForm, order)
-	case "/order":
-		reply(http.StatusOK, orderForm, order)
-	case "/authz":
-		reply(http.StatusOK, `{"status":%q, "identifier":{"type":"dns","value":%q}, "challenges":[{"type":"tls-alpn-01","url":"@challenge","token":"t"}]}`, authorised, acmeHost)
-	case "/challenge":
-		shown, err := handshake(a.target.Load().PublicListener, &tls.Config{ServerName: acmeHost, NextProtos: []string{acme.ALPNProto}, InsecureSkipVerify: true})
-		a.proved.Store(err == nil && len(shown.UnhandledCriticalExtensions) == 1 && shown.VerifyHostname(acmeHost) == nil)
-		reply(http.StatusOK, `{"status":"processing"}`)
-	case "/finalize":
-		a.sign(r.Body)
-		reply(http.StatusOK, orderForm, "valid")
-	case "/certificate":
-		_, _ = w.Write(a.chain.Load().([]byte))
-	}
-}
-
-func (a *authority) sign(body io.Reader) {
-	var message struct{ Payload, CSR string }
-	must(0, json.NewDecoder(body).Decode(&message))
-	must(0, json.Unmarshal(must(base64.RawURLEncoding.DecodeString(message.Payload)), &message))
-	request := must(x509.ParseCertificateRequest(must(base64.RawURLEncoding.DecodeString(message.CSR))))
-	template := &x509.Certificate{DNSNames: request.DNSNames, NotBefore: time.Now().Add(-time.Hour), NotAfter: time.Now().AddDate(0, 3, 0)}
-	der := must(x509.CreateCertificate(rand.Reader, template, a.root.Leaf, request.PublicKey, a.root.PrivateKey))
-	a.chain.Store(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}))
-	a.signed.Add(1)
-}
-
-func TestACMEGetsOneCertificateAndKeepsIt(t *testing.T) {
-	p, a, keys := newPlace(t), newAuthority(t), t.TempDir()
-	for range 2 {
-		n := p.node(election.Issuer, "https://"+acmeHost)
-		n.KeyDir = keys
-		a.target.Store(n)
-		stop := p.serve(n, Front{Listen: "127.0.0.1:0", ACME: true, ACMEDirectory: a.URL + "/"})
-		p.await("an order that no voter prompted", func() bool { return a.signed.Load() > 0 })
-		if _, err := handshake(n.PublicListener, trusting(a.chain.Load().([]byte), acmeHost)); err != nil {
-			t.Fatal(err)
-		}
-		if _, err := handshake(n.PublicListener, &tls.Config{ServerName: "other.example", InsecureSkipVerify: true}); err == nil {
-			t.Error("the node has a certificate for another host")
-		}
-		p.await("the stored certificate", func() bool {
-			_, err := os.Stat(filepath.Join(keys, acmeFolder, acmeHost))
-			return err == nil
-		})
-		stop()
-	}
-	if n := a.signed.Load(); n != 1 {
-		t.Errorf("the authority signed %d certificates, want 1", n)
-	}
 }
