@@ -48,6 +48,7 @@ func TestAFailedDownloadIsTriedElsewhereAndIsNoFailedCheck(t *testing.T) {
 	}{
 		"no manifest":                     {[]http.Handler{without("/manifest")}, audit.Unfinished},
 		"no checkpoint":                   {[]http.Handler{without("/checkpoint")}, audit.Unfinished},
+		"no tiles":                        {[]http.Handler{without("/tile")}, audit.Unfinished},
 		"no result yet":                   {[]http.Handler{running}, audit.Unfinished},
 		"a damaged tile":                  {[]http.Handler{damaged}, audit.Wrong},
 		"another election":                {[]http.Handler{other}, audit.Wrong},

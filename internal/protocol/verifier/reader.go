@@ -99,7 +99,7 @@ func (r *Reader) Read(ctx context.Context, c record.Checkpoint) error {
 	g.Go(func() error {
 		defer close(queue)
 		err := r.Log.Read(running, c, from, enqueue)
-		if err != nil && running.Err() == nil {
+		if err != nil && running.Err() == nil && !errors.Is(err, record.ErrUnavailable) {
 			return Failf(CheckTiles, ThePublisher, "%v", err)
 		}
 		return err
