@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"hustings/internal/crypto/group"
+	"hustings/internal/util/parallel"
 )
 
 // maxKept bounds the decoded points that all of an election's boxes keep: 2 GiB.
@@ -46,28 +47,27 @@ func (k *keptList) gather(g group.Group, dst group.Points, first, step, c int) {
 	g.Gather(dst, k.components[c], index)
 }
 
-// newKept returns room for a list of count ciphertexts, or nil if the budget is
-// spent. The room counts until Release.
-func (p *Params) newKept(count int) *keptList {
+// reserve reports whether the budget has room for one more list of count
+// ciphertexts, and takes that room until Release.
+func (p *Params) reserve(count int) bool {
 	points := count * (p.width() + 1)
 	p.shared.keptMu.Lock()
-	fits := p.shared.keptPoints+points <= maxKept
-	if fits {
-		p.shared.keptPoints += points
-		p.keptPoints += points
+	defer p.shared.keptMu.Unlock()
+	if p.shared.keptPoints+points > maxKept {
+		return false
 	}
-	p.shared.keptMu.Unlock()
-	if !fits {
-		return nil
-	}
+	p.shared.keptPoints += points
+	p.keptPoints += points
+	return true
+}
+
+func (p *Params) newKept(count int) *keptList {
 	return &keptList{chunks: make([]fingerprint, ceilDiv(count, chunkRows(p.RowSize()))), components: p.newComponents(count)}
 }
 
 func (p *Params) newComponents(count int) []group.Points {
 	components := make([]group.Points, p.width()+1)
-	for c := range components {
-		components[c] = p.g.NewPoints(count)
-	}
+	parallel.Do(len(components), 1, func(c, _ int) { components[c] = p.g.NewPoints(count) })
 	return components
 }
 
@@ -118,10 +118,10 @@ func (p *Params) decodeAndKeep(j *job, r *reader) error {
 	if err != nil || r.count == 0 || head.pieces[0].kept != nil {
 		return err
 	}
-	list := p.newKept(r.count)
-	if list == nil {
+	if !p.reserve(r.count) {
 		return nil
 	}
+	list := p.newKept(r.count)
 	err = j.each(0, len(list.chunks), func(i int) error {
 		lo, hi := i*per, min((i+1)*per, r.count)
 		rows, err := r.span(j.ctx, lo, hi)

@@ -158,7 +158,7 @@ func TestPermutationsAreEquallyLikely(t *testing.T) {
 	const each = 1000
 	seen := map[[4]uint32]int{}
 	for i := range 24 * each {
-		seen[[4]uint32((&secret{byte(i), byte(i >> 8)}).permutation(4))]++
+		seen[[4]uint32((&secret{byte(i), byte(i >> 8)}).permutation().grow(4))]++
 	}
 	for order, n := range seen {
 		if len(seen) != 24 || n < each*85/100 || n > each*115/100 {

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 
 	"hustings/internal/crypto/group"
 	"hustings/internal/crypto/transcript"
@@ -64,19 +65,32 @@ func (s *secret) scalars(label string, lo, hi int) []group.Scalar {
 	return values
 }
 
-// permutation returns a uniform permutation of 0 to count-1. It spells out
+// permutation is a uniform permutation that can grow. Its order depends only on
+// the secret and its length.
+type permutation struct {
+	source *rand.ChaCha8
+	order  []uint32
+}
+
+func (s *secret) permutation() *permutation {
+	return &permutation{source: rand.NewChaCha8(s.key("permutation"))}
+}
+
+// grow makes it a permutation of 0 to count-1, if it is shorter. It spells out
 // Fisher–Yates since only the ChaCha8 stream is fixed across Go releases.
-func (s *secret) permutation(count int) []uint32 {
-	source, order := rand.NewChaCha8(s.key("permutation")), make([]uint32, count)
-	for i := range order {
+func (p *permutation) grow(count int) []uint32 {
+	order := slices.Grow(p.order, max(0, count-len(p.order)))
+	for i := len(order); i < count; i++ {
 		// Lemire's method: the high word is uniform once the uneven low words are refused.
 		bound := uint64(i + 1)
-		j, low := bits.Mul64(source.Uint64(), bound)
+		j, low := bits.Mul64(p.source.Uint64(), bound)
 		for low < bound && low < -bound%bound {
-			j, low = bits.Mul64(source.Uint64(), bound)
+			j, low = bits.Mul64(p.source.Uint64(), bound)
 		}
+		order = order[:i+1]
 		order[i] = order[j]
 		order[j] = uint32(i)
 	}
+	p.order = order
 	return order
 }

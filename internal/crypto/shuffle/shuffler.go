@@ -34,7 +34,8 @@ type Shuffler struct {
 	started   bool                   // Shuffle has begun, so neither map may grow
 
 	orderMu sync.Mutex
-	order   []uint32 // the last permutation drawn
+	order   *permutation
+	placed  bool // order has been given out, so it may not grow in place
 }
 
 // anticipated is the re-encryption of the chunk of input with the given hash.
@@ -52,7 +53,7 @@ func NewShuffler(p *Params, seed [32]byte, expected int) *Shuffler {
 	}
 	secret := newSecret(p.newTranscript("mixer"), seed[:])
 	return &Shuffler{
-		Params: p, seed: seed, secret: secret, tables: tables,
+		Params: p, seed: seed, secret: secret, tables: tables, order: secret.permutation(),
 		factors: map[int][]group.Points{}, early: map[int]anticipated{},
 	}
 }
@@ -64,10 +65,20 @@ func (s *Shuffler) randomness(lo, hi int) vector { return s.secret.scalars("re-e
 func (s *Shuffler) places(count int) []uint32 {
 	s.orderMu.Lock()
 	defer s.orderMu.Unlock()
-	if len(s.order) != count {
-		s.order = s.secret.permutation(count)
+	if have := len(s.order.order); have > count || have < count && s.placed {
+		s.order = s.secret.permutation()
 	}
-	return s.order
+	s.placed = true
+	return s.order.grow(count)
+}
+
+// prepareOrder draws the start of the permutation, which only one core can do.
+func (s *Shuffler) prepareOrder(count int) {
+	s.orderMu.Lock()
+	defer s.orderMu.Unlock()
+	if !s.placed {
+		s.order.grow(count)
+	}
 }
 
 // sources returns the input position of each of n outputs. Those past the end of
@@ -86,15 +97,18 @@ func sources(places []uint32, n int) []uint32 {
 	return source
 }
 
-// Precompute prepares the generators and re-encryption factors for a list that
-// will have at least count rows. Call it again as the poll grows. It holds at
+// Precompute prepares the generators, permutation and re-encryption factors for
+// a list that will have at least count rows. Call it again as the poll grows. It holds at
 // most 1 GiB, and Shuffle computes whatever is missing.
 func (s *Shuffler) Precompute(ctx context.Context, count int) error {
+	var ordering sync.WaitGroup
+	defer ordering.Wait()
+	ordering.Go(func() { s.prepareOrder(count) })
 	s.Prepare(count)
-	count = min(count, maxPrecomputed/(s.width()+1))
+	covered := min(count, maxPrecomputed/(s.width()+1))
 	per := chunkRows(s.RowSize())
-	return Work{}.start(ctx).each(1, ceilDiv(count, per), func(chunk int) error {
-		rows := min(per, count-chunk*per)
+	return Work{}.start(ctx).each(1, ceilDiv(covered, per), func(chunk int) error {
+		rows := min(per, covered-chunk*per)
 		s.factorsMu.Lock()
 		needless := s.started || s.early[chunk].rows != nil || covers(s.factors[chunk], rows)
 		s.factorsMu.Unlock()
@@ -169,12 +183,19 @@ func (s *Shuffler) Shuffle(ctx context.Context, input List, count int, work Work
 	s.started = true
 	s.factorsMu.Unlock()
 	s.Release()
-	keptOutput, keptInput := s.newKept(count), s.newKept(count)
-
-	j, output := work.start(ctx), make([]byte, count*size)
-	var computed atomic.Int64
 	source := make(chan []uint32, 1)
 	go func() { source <- sources(s.places(count), count) }()
+	// Clearing this much memory takes a while, and the next mixer is waiting.
+	var keptOutput, keptInput *keptList
+	var clearing sync.WaitGroup
+	for _, list := range []**keptList{&keptOutput, &keptInput} {
+		if s.reserve(count) {
+			clearing.Go(func() { *list = s.newKept(count) })
+		}
+	}
+	j, output := work.start(ctx), make([]byte, count*size)
+	clearing.Wait()
+	var computed atomic.Int64
 	err = j.each(1, ceilDiv(count, per), func(chunk int) error {
 		rows, err := in.chunk(ctx, chunk)
 		if err != nil {

@@ -75,9 +75,12 @@ func powers(x group.Scalar, n int) vector { return geometric(one, x, n) }
 
 func newMatrix(rows, columns int) []vector {
 	matrix := make([]vector, rows)
-	for i := range matrix {
-		matrix[i] = make(vector, columns)
-	}
+	// Clearing memory takes long enough to be worth sharing out.
+	parallel.Do(rows, ceilDiv(scalarBlock, max(1, columns)), func(lo, hi int) {
+		for i := lo; i < hi; i++ {
+			matrix[i] = make(vector, columns)
+		}
+	})
 	return matrix
 }
 
