@@ -22,8 +22,11 @@ const (
 	MaxCandidates = 1000
 	// MaxWidth is the most payloads that one ballot may need.
 	MaxWidth = 256
-	// MaxBallots keeps the products of a surplus transfer within 64 bits.
 	MaxBallots = 1_000_000_000
+	// MaxWeight is the most votes that one ballot may carry.
+	MaxWeight = 1_000_000
+	// MaxVotes bounds the weight of all ballots together, so that totals fit in 64 bits.
+	MaxVotes = 10_000_000_000_000
 )
 
 // Rule says how a contest is marked and counted.
@@ -73,7 +76,7 @@ func (c Contest) MaxMarks() int {
 	case Motion:
 		return 1
 	case Approval:
-		return c.Seats
+		return min(c.Seats, c.Candidates)
 	default:
 		return c.Candidates
 	}
@@ -88,8 +91,8 @@ func (c Contest) Validate() error {
 		return fmt.Errorf("unknown rule %q: use %s, %s or %s", c.Rule, ScottishSTV, Approval, Motion)
 	case c.Candidates < 1 || c.Candidates > MaxCandidates:
 		return fmt.Errorf("candidates must be from 1 to %d, not %d", MaxCandidates, c.Candidates)
-	case c.Seats < 1 || c.Seats > c.Candidates:
-		return fmt.Errorf("seats must be from 1 to the number of candidates (%d), not %d", c.Candidates, c.Seats)
+	case c.Seats < 1 || c.Seats > MaxCandidates:
+		return fmt.Errorf("seats must be from 1 to %d, not %d", MaxCandidates, c.Seats)
 	}
 	return nil
 }
@@ -110,7 +113,8 @@ func (c Contest) CheckMarks(options []int) error {
 	return nil
 }
 
-func validateContests(contests []Contest) error {
+// ValidateContests checks the contests of one election.
+func ValidateContests(contests []Contest) error {
 	if len(contests) < 1 || len(contests) > MaxContests {
 		return fmt.Errorf("a ballot has 1 to %d contests, not %d", MaxContests, len(contests))
 	}

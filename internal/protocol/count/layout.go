@@ -33,7 +33,7 @@ type Layout struct {
 
 // NewLayout checks the contests and lays them out.
 func NewLayout(contests []Contest) (*Layout, error) {
-	if err := validateContests(contests); err != nil {
+	if err := ValidateContests(contests); err != nil {
 		return nil, err
 	}
 	l := &Layout{contests: slices.Clone(contests), markings: big.NewInt(1)}

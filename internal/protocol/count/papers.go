@@ -2,6 +2,7 @@ package count
 
 import (
 	"iter"
+	"slices"
 )
 
 // bundleSize is the number of marks at which a bundle is full. A bundle is the
@@ -17,28 +18,29 @@ type Papers struct {
 
 type bundle struct {
 	marks   []uint16 // rankings, each ended by 0
-	weights []uint32 // how many papers carry each ranking
+	copies []uint32 // how many papers carry each ranking
+	weight int // the votes that each of those papers carries
 }
 
 // Len is the number of papers.
 func (p *Papers) Len() int { return p.total }
 
-// All yields each ranking with the number of papers that carry it. A ranking
+// All yields each ranking with the number of votes that carry it. A ranking
 // may come more than once, and its slice is reused.
 func (p *Papers) All() iter.Seq2[[]int, int] {
 	return func(yield func([]int, int) bool) {
 		var ranking []int
 		for _, b := range p.bundles {
-			weights := b.weights
+			copies := b.copies
 			for _, mark := range b.marks {
 				if mark != 0 {
 					ranking = append(ranking, int(mark))
 					continue
 				}
-				if !yield(ranking, int(weights[0])) {
+				if !yield(ranking, int(copies[0])*b.weight) {
 					return
 				}
-				ranking, weights = ranking[:0], weights[1:]
+				ranking, copies = ranking[:0], copies[1:]
 			}
 		}
 	}
@@ -47,20 +49,20 @@ func (p *Papers) All() iter.Seq2[[]int, int] {
 // open returns the bundle that new papers go to.
 func (p *Papers) open() *bundle {
 	if n := len(p.bundles); n == 0 || len(p.bundles[n-1].marks) >= bundleSize {
-		p.bundles = append(p.bundles, bundle{})
+		p.bundles = append(p.bundles, bundle{weight: 1})
 	}
 	return &p.bundles[len(p.bundles)-1]
 }
 
-// add stores weight papers with a ranking that is valid and not blank.
-func (p *Papers) add(ranking []int, weight int) {
+// add stores several papers with a ranking that is valid and not blank.
+func (p *Papers) add(ranking []int, copies int) {
 	b := p.open()
 	for _, candidate := range ranking {
 		b.marks = append(b.marks, uint16(candidate))
 	}
 	b.marks = append(b.marks, 0)
-	b.weights = append(b.weights, uint32(weight))
-	p.total += weight
+	b.copies = append(b.copies, uint32(copies))
+	p.total += copies
 }
 
 // merge copies the papers of other.
@@ -68,7 +70,36 @@ func (p *Papers) merge(other *Papers) {
 	for _, from := range other.bundles {
 		b := p.open()
 		b.marks = append(b.marks, from.marks...)
-		b.weights = append(b.weights, from.weights...)
+		b.copies = append(b.copies, from.copies...)
 	}
 	p.total += other.total
+}
+
+// share takes in the papers of other at a weight, without copying them. Nothing may be
+// added to either afterwards.
+func (p *Papers) share(other *Papers, weight int) {
+	for _, b := range other.bundles {
+		b.weight = weight
+		p.bundles = append(p.bundles, b)
+	}
+	p.total += other.total
+}
+
+// ranking counts the papers that rank any of the candidates who are marked in standing.
+func (p *Papers) ranking(standing []bool) (papers int) {
+	if !slices.Contains(standing[1:], false) {
+		return p.total
+	}
+	for _, b := range p.bundles {
+		copies, found := b.copies, false
+		for _, mark := range b.marks {
+			if found = found || standing[mark]; mark == 0 {
+				if found {
+					papers += int(copies[0])
+				}
+				copies, found = copies[1:], false
+			}
+		}
+	}
+	return papers
 }

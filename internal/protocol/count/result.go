@@ -12,14 +12,34 @@ import (
 	"strings"
 )
 
-// Result is the outcome of a whole election.
+// Result is the outcome of a whole election. The order of the fields here, and of
+// those of its parts, is part of the record's format.
 type Result struct {
-	// Ballots includes the blank and the spoiled ones.
+	// Version is the record's. The JSON of version 1 leaves it out.
+	Version int `json:"version,omitempty"`
+	// Ballots is the number of members who voted. A ballot puts one paper into each
+	// box of its class, so in an election of one box, ballots and papers are the same.
 	Ballots int `json:"ballots"`
-	// Blank counts the ballots that mark nothing in any contest.
+	// Blank counts the papers that mark nothing, and Spoiled those that hold no valid marking.
 	Blank    int             `json:"blank"`
 	Spoiled  int             `json:"spoiled"`
+	Classes  []Turnout       `json:"classes,omitempty"`
+	Boxes    []BoxResult     `json:"boxes,omitempty"`
 	Contests []ContestResult `json:"contests"`
+}
+
+// Turnout is how many of one class's members claimed a credential, and how many voted.
+type Turnout struct {
+	Members int `json:"members"`
+	Claims  int `json:"claims"`
+	Ballots int `json:"ballots"`
+}
+
+// BoxResult counts the papers in one box. Papers includes the blank and the spoiled ones.
+type BoxResult struct {
+	Papers  int `json:"papers"`
+	Blank   int `json:"blank"`
+	Spoiled int `json:"spoiled"`
 }
 
 // ContestResult is the outcome of one contest, stage by stage. Approval and
@@ -27,29 +47,62 @@ type Result struct {
 type ContestResult struct {
 	ID   string `json:"id"`
 	Rule Rule   `json:"rule"`
-	// Valid and Blank count the unspoiled ballots with and without a mark here.
-	Valid int `json:"valid"`
-	Blank int `json:"blank"`
-	// Winners is in rising order. A motion has one: For if more voted for it
-	// than against, and otherwise Against.
+	// Electorate is the number of members who could vote in the contest.
+	Electorate int `json:"electorate,omitempty"`
+	// Valid and Blank count the unspoiled papers with and without a mark here. An STV
+	// paper that ranks only withdrawn candidates is blank.
+	Valid   int `json:"valid"`
+	Blank   int `json:"blank"`
+	Spoiled int `json:"spoiled,omitempty"`
+	// ValidVotes is the weight of the valid papers. Quota and Stages are in such votes.
+	ValidVotes int `json:"valid_votes,omitempty"`
+	// Unfilled is the number of Seats for which there was no candidate.
+	Seats     int   `json:"seats,omitempty"`
+	Unfilled  int   `json:"unfilled,omitempty"`
+	Withdrawn []int `json:"withdrawn,omitempty"`
+	// Winners is in rising order. A motion has one: For if it is carried, and otherwise Against.
 	Winners []int `json:"winners"`
 	// Quota is 0 unless the rule is STV.
-	Quota  int     `json:"quota,omitempty"`
-	Stages []Stage `json:"stages"`
+	Quota  int           `json:"quota,omitempty"`
+	Motion *MotionResult `json:"motion,omitempty"`
+	Stages []Stage       `json:"stages"`
 	// Seed is what this contest's lots are drawn from.
 	Seed Seed `json:"seed"`
+}
+
+// MotionResult gives a motion's rule, and whether each part of it was met.
+type MotionResult struct {
+	// Majority is empty if the motion needs only more votes for it than against.
+	Majority Share `json:"majority,omitempty"`
+	// VotesNeeded is how many of the votes for and against had to be for.
+	VotesNeeded int    `json:"votes_needed"`
+	MajorityMet bool   `json:"majority_met"`
+	Quorum      Quorum `json:"quorum,omitempty"`
+	// MembersNeeded is how many members had to mark For, Against or Abstain.
+	MembersNeeded int  `json:"members_needed"`
+	QuorumMet     bool `json:"quorum_met"`
+}
+
+func newContestResult(c Contest, withdrawn []int, seed Seed) ContestResult {
+	return ContestResult{ID: c.ID, Rule: c.Rule, Seats: c.Seats, Unfilled: c.Seats, Withdrawn: withdrawn, Winners: []int{}, Seed: seed}
+}
+
+// elect adds to the winners.
+func (r *ContestResult) elect(candidates []int) {
+	r.Winners, r.Unfilled = append(r.Winners, candidates...), r.Unfilled-len(candidates)
+	slices.Sort(r.Winners)
 }
 
 // Margin is the lowest winner's lead over the highest loser, at the last stage
 // at which a loser was still in the count. It reports false if nobody lost. In
 // STV it shows how close the last seat was: fewer ballots might change the
-// result through an earlier stage.
+// result through an earlier stage. A motion's margin leaves its quorum aside.
 func (r *ContestResult) Margin() (Votes, bool) {
 	totals := r.Stages[len(r.Stages)-1].Votes
 	if r.Rule == Motion {
-		totals = totals[:Against]
+		return r.motionMargin(int(totals[For-1]/OneVote), int(totals[Against-1]/OneVote)), true
 	}
-	continuing := len(totals) - len(r.Winners)
+	continuing := len(totals) - len(r.Winners) - len(r.Withdrawn)
 	if continuing == 0 {
 		return 0, false
 	}
@@ -72,13 +125,33 @@ func (r *ContestResult) Margin() (Votes, bool) {
 	return slices.Min(winners) - slices.Max(losers), true
 }
 
+// motionMargin is the number of further votes for the side that is behind which would
+// bring a motion to the edge of its majority.
+func (r *ContestResult) motionMargin(votesFor, against int) Votes {
+	n, d := 1, 2
+	if r.Motion != nil && r.Motion.Majority != "" {
+		n, d = r.Motion.Majority.fraction()
+	}
+	margin := against // No number of votes for it makes a motion unanimous.
+	if ahead := votesFor*(d-n) - against*n; ahead >= 0 {
+		margin = ahead / n
+	} else if n < d {
+		margin = (-ahead + d - n - 1) / (d - n)
+	}
+	return Votes(min(margin, MaxVotes)) * OneVote
+}
+
 // Stage is the first preferences, one surplus or one exclusion.
 type Stage struct {
 	Stage int `json:"stage"`
 	// Surplus or Excluded is the candidate whose papers moved, after stage 1.
 	Surplus  int `json:"surplus,omitempty"`
 	Excluded int `json:"excluded,omitempty"`
-	// Lot lists the tied candidates, if a lot decided this stage.
+	// Tied lists the candidates who were level when this stage had to choose among them.
+	Tied []int `json:"tied,omitempty"`
+	// TieBrokenAt is the earlier stage whose totals broke that tie, if no lot was needed.
+	TieBrokenAt int `json:"tie_broken_at,omitempty"`
+	// Lot lists those whom no earlier stage told apart, if a lot decided this stage.
 	Lot []int `json:"lot,omitempty"`
 	// Votes holds the totals at the end of the stage.
 	Votes Totals `json:"votes"`
@@ -143,33 +216,6 @@ func (t *Totals) UnmarshalJSON(data []byte) error {
 		(*t)[option-1] = v
 	}
 	return nil
-}
-
-// Digest is a hash of the numbers of ballots, the winners, and every total at
-// every stage. Two counts agree exactly when their digests do.
-func (r *Result) Digest() [sha256.Size]byte {
-	h := sha256.New()
-	buf := []byte("hustings/v1/result")
-	put := func(values ...int) {
-		for _, v := range values {
-			buf = binary.BigEndian.AppendUint64(buf, uint64(v))
-		}
-	}
-	put(r.Ballots, r.Blank, r.Spoiled, len(r.Contests))
-	for _, c := range r.Contests {
-		put(c.Valid, c.Blank, c.Quota, len(c.Winners))
-		put(c.Winners...)
-		put(len(c.Stages))
-		for _, stage := range c.Stages {
-			for _, v := range stage.Votes {
-				buf = binary.BigEndian.AppendUint64(buf, uint64(v))
-			}
-			h.Write(buf)
-			buf = buf[:0]
-		}
-	}
-	h.Write(buf)
-	return [sha256.Size]byte(h.Sum(nil))
 }
 
 // Seed is the randomness that lots are drawn from. Its text form is hexadecimal.

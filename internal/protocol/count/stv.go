@@ -2,6 +2,7 @@ package count
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"sync"
 
@@ -14,8 +15,10 @@ import (
 type stv struct {
 	seed       Seed
 	quota      Votes
+	// vacancies leaves out the seats of the protected candidates.
 	vacancies  int
 	continuing []bool
+	protected []bool
 	votes      []Votes
 	// standing ranks the candidates by their totals at the latest stage, then at
 	// the one before, and so on. It is equal for those level at every stage.
@@ -37,27 +40,32 @@ type paper struct {
 	weight uint32
 }
 
-// countSTV counts the papers of a valid contest. The withdrawn candidates are
-// on no paper, and take no part.
-func countSTV(c Contest, papers *Papers, withdrawn []int, seed Seed) ContestResult {
-	quota := papers.Len()/(c.Seats+1) + 1
+// countSTV counts the papers of a valid contest. Papers pass over the withdrawn
+// candidates. The protected ones, who sit already, are never excluded and keep their seats.
+func countSTV(c Contest, papers *Papers, withdrawn, protected []int, seed Seed) ContestResult {
 	s := &stv{
-		seed: seed, quota: Votes(quota) * OneVote, vacancies: c.Seats,
+		seed: seed, vacancies: c.Seats - len(protected),
 		continuing: make([]bool, c.Candidates+1),
+		protected:  make([]bool, c.Candidates+1),
 		votes:      make([]Votes, c.Candidates+1),
 		standing:   make([]int, c.Candidates+1),
 		tables:     make([]table, len(papers.bundles)),
-		result:     ContestResult{ID: c.ID, Rule: c.Rule, Valid: papers.Len(), Quota: quota, Seed: seed},
+		result:     newContestResult(c, withdrawn, seed),
 	}
 	for candidate := 1; candidate <= c.Candidates; candidate++ {
-		s.continuing[candidate] = !slices.Contains(withdrawn, candidate)
+		s.continuing[candidate], s.protected[candidate] = !slices.Contains(withdrawn, candidate), slices.Contains(protected, candidate)
 	}
+	s.result.Valid = papers.ranking(s.continuing)
 	s.firstPreferences(papers)
+	for _, v := range s.votes {
+		s.result.ValidVotes += int(v / OneVote)
+	}
+	s.result.Quota = s.result.ValidVotes/(c.Seats+1) + 1
+	s.quota = Votes(s.result.Quota) * OneVote
 	s.endStage(Stage{})
-	for s.vacancies > 0 {
+	for slices.Contains(s.continuing, true) && s.vacancies > 0 {
 		s.endStage(s.nextStage())
 	}
-	slices.Sort(s.result.Winners)
 	return s.result
 }
 
@@ -66,8 +74,8 @@ func (s *stv) firstPreferences(papers *Papers) {
 		b, t := papers.bundles[i], &s.tables[i]
 		*t = table{marks: b.marks, piles: make([][]paper, len(s.votes))}
 		start := 0
-		for _, weight := range b.weights {
-			t.place(paper{next: uint32(start), value: uint32(OneVote), weight: weight}, s.continuing, gains)
+		for _, copies := range b.copies {
+			t.place(paper{next: uint32(start), value: uint32(OneVote), weight: copies * uint32(b.weight)}, s.continuing, gains)
 			start += slices.Index(b.marks[start:], 0) + 1
 		}
 	})
@@ -77,28 +85,37 @@ func (s *stv) firstPreferences(papers *Papers) {
 func (s *stv) nextStage() Stage {
 	var stage Stage
 	if waiting := s.candidates(func(c int) bool { return s.votes[c] > s.quota }); len(waiting) > 0 {
-		stage.Surplus, stage.Lot = s.pick(waiting, slices.MaxFunc)
+		stage.Surplus = s.pick(&stage, waiting, slices.MaxFunc)
 		total := uint64(s.votes[stage.Surplus])
 		s.transfer(stage.Surplus, total-uint64(s.quota), total)
 		s.votes[stage.Surplus] = s.quota
 		return stage
 	}
-	stage.Excluded, stage.Lot = s.pick(s.candidates(s.isContinuing), slices.MinFunc)
+	stage.Excluded = s.pick(&stage, s.candidates(s.isContender), slices.MinFunc)
 	s.continuing[stage.Excluded] = false
 	s.transfer(stage.Excluded, 1, 1)
 	s.votes[stage.Excluded] = 0
 	return stage
 }
 
-// pick returns the candidate with the extreme standing, and those in the lot if
-// it took one.
-func (s *stv) pick(among []int, extreme func([]int, func(a, b int) int) int) (picked int, lot []int) {
-	picked = extreme(among, func(a, b int) int { return cmp.Compare(s.standing[a], s.standing[b]) })
-	tied := slices.DeleteFunc(among, func(c int) bool { return s.standing[c] != s.standing[picked] })
+// pick returns the candidate with the extreme standing, and notes in stage how any tie was broken.
+func (s *stv) pick(stage *Stage, among []int, extreme func([]int, func(a, b int) int) int) int {
+	picked := extreme(among, func(a, b int) int { return cmp.Compare(s.standing[a], s.standing[b]) })
+	tied := slices.DeleteFunc(among, func(c int) bool { return s.votes[c] != s.votes[picked] })
 	if len(tied) == 1 {
-		return picked, nil
+		return picked
 	}
-	return s.seed.draw(len(s.result.Stages)+1, tied)[0], tied
+	stage.Tied = slices.Clone(tied)
+	if lot := slices.DeleteFunc(slices.Clone(tied), func(c int) bool { return s.standing[c] != s.standing[picked] }); len(lot) > 1 {
+		stage.Lot = lot
+		return s.seed.draw(len(s.result.Stages)+1, lot)[0]
+	}
+	for stage.TieBrokenAt = len(s.result.Stages); len(tied) > 1; {
+		stage.TieBrokenAt--
+		votes := s.result.Stages[stage.TieBrokenAt-1].Votes
+		tied = slices.DeleteFunc(tied, func(c int) bool { return votes[c-1] != votes[picked-1] })
+	}
+	return picked
 }
 
 // transfer passes on all of a candidate's papers, each at its value times the
@@ -107,7 +124,9 @@ func (s *stv) transfer(from int, numerator, denominator uint64) {
 	s.atEachTable(func(i int, gains []Votes) {
 		t := &s.tables[i]
 		for _, p := range t.piles[from] {
-			p.value = uint32(numerator * uint64(p.value) / denominator)
+			hi, lo := bits.Mul64(numerator, uint64(p.value))
+			value, _ := bits.Div64(hi, lo, denominator)
+			p.value = uint32(value)
 			t.place(p, s.continuing, gains)
 		}
 		t.piles[from] = nil
@@ -143,21 +162,30 @@ func (t *table) place(p paper, continuing []bool, gains []Votes) {
 }
 
 // endStage elects those who have reached the quota, fills the last vacancies if
-// only as many candidates continue, and records the stage.
+// no more candidates than that continue, and records the stage.
 func (s *stv) endStage(stage Stage) {
-	lastVacancies := len(s.candidates(s.isContinuing)) == s.vacancies
+	elected := s.candidates(s.isContender)
+	if len(elected) > s.vacancies {
+		elected = slices.DeleteFunc(elected, func(c int) bool { return s.votes[c] < s.quota })
+	}
+	// Only where seats are protected can more reach the quota than there are vacancies.
+	elected, lot := highest(elected, s.vacancies, s.votes[1:], s.seed, len(s.result.Stages)+1)
+	if lot != nil {
+		stage.Tied, stage.TieBrokenAt, stage.Lot = lot, 0, lot
+	}
+	s.vacancies -= len(elected)
+	over := s.vacancies == 0 || len(elected) == len(s.candidates(s.isContender))
 	stage.Elected = s.candidates(func(c int) bool {
-		return s.continuing[c] && (lastVacancies || s.votes[c] >= s.quota)
+		return slices.Contains(elected, c) || s.continuing[c] && s.protected[c] && (over || s.votes[c] >= s.quota)
 	})
 	for _, c := range stage.Elected {
 		s.continuing[c] = false
 	}
-	s.vacancies -= len(stage.Elected)
-	s.result.Winners = append(s.result.Winners, stage.Elected...)
+	s.result.elect(stage.Elected)
 
 	stage.Stage = len(s.result.Stages) + 1
 	stage.Votes = slices.Clone(s.votes[1:])
-	stage.NonTransferable = Votes(s.result.Valid) * OneVote
+	stage.NonTransferable = Votes(s.result.ValidVotes) * OneVote
 	for _, v := range stage.Votes {
 		stage.NonTransferable -= v
 	}
@@ -180,7 +208,8 @@ func (s *stv) updateStanding() {
 	}
 }
 
-func (s *stv) isContinuing(c int) bool { return s.continuing[c] }
+// isContender reports whether a candidate may yet win or lose.
+func (s *stv) isContender(c int) bool { return s.continuing[c] && !s.protected[c] }
 
 // candidates lists, in rising order, those for whom keep holds.
 func (s *stv) candidates(keep func(c int) bool) []int {

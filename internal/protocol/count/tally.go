@@ -10,14 +10,14 @@ import (
 // payloadsPerTask is how much one core unpacks between merges.
 const payloadsPerTask = 4096
 
-// Tally gathers up to MaxBallots ballots, in any order, and counts them. It
+// Tally gathers the papers of one box, up to MaxBallots and in any order. It
 // keeps only totals for approval and motions, and the rankings for STV.
 // It is safe for concurrent use.
 type Tally struct {
 	layout *Layout
 
 	mu                      sync.Mutex
-	ballots, blank, spoiled int
+	papers, blank, spoiled int
 	contests                []contestTally
 }
 
@@ -53,7 +53,7 @@ func (t *Tally) Add(payloads []Payload) {
 				part.spoiled++
 			}
 		}
-		part.ballots = hi - lo
+		part.papers = hi - lo
 		t.merge(part)
 	})
 }
@@ -62,7 +62,7 @@ func (t *Tally) Add(payloads []Payload) {
 func (t *Tally) AddSpoiled(n int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.ballots += n
+	t.papers += n
 	t.spoiled += n
 }
 
@@ -91,7 +91,7 @@ func (t *Tally) addMarks(marks Marks) {
 func (t *Tally) merge(part *Tally) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.ballots += part.ballots
+	t.papers += part.papers
 	t.blank += part.blank
 	t.spoiled += part.spoiled
 	for i := range t.contests {
@@ -104,58 +104,15 @@ func (t *Tally) merge(part *Tally) {
 	}
 }
 
+// Count counts the tally as a whole election of version 1, which has one box.
+func (t *Tally) Count(seed Seed) *Result {
+	p := Poll{Version: 1, Boxes: []Box{{Weight: 1, Tally: t}}, Classes: []Turnout{{Ballots: t.papers}}}
+	for i, c := range t.layout.contests {
+		p.Questions, p.Boxes[0].Questions = append(p.Questions, Question{Contest: c}), append(p.Boxes[0].Questions, i)
+	}
+	return p.Count(seed)
+}
+
 // Papers returns the rankings of the contest at index i, which are none unless
 // its rule is STV. Add must not be called while they are in use.
 func (t *Tally) Papers(i int) *Papers { return &t.contests[i].papers }
-
-// Count counts every contest, drawing any lots from seed.
-func (t *Tally) Count(seed Seed) *Result {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	r := &Result{Ballots: t.ballots, Blank: t.blank, Spoiled: t.spoiled, Contests: make([]ContestResult, len(t.contests))}
-	parallel.Do(len(t.contests), 1, func(i, _ int) {
-		c, tally, out := t.layout.contests[i], &t.contests[i], &r.Contests[i]
-		switch c.Rule {
-		case ScottishSTV:
-			*out = countSTV(c, &tally.papers, nil, seed.forContest(i))
-		case Approval:
-			*out = countApproval(c, tally.marks, seed.forContest(i))
-		case Motion:
-			*out = countMotion(c, tally.marks, seed.forContest(i))
-		}
-		out.Valid, out.Blank = tally.valid, t.ballots-t.spoiled-tally.valid
-	})
-	return r
-}
-
-// countApproval elects those with most marks. A lot settles a tie for the last seats.
-func countApproval(c Contest, marks Totals, seed Seed) ContestResult {
-	lowestWinning := slices.Sorted(slices.Values(marks))[c.Candidates-c.Seats]
-	var winners, level []int
-	for i, v := range marks {
-		if v > lowestWinning {
-			winners = append(winners, i+1)
-		} else if v == lowestWinning {
-			level = append(level, i+1)
-		}
-	}
-	stage := Stage{Stage: 1, Votes: slices.Clone(marks)}
-	if left := c.Seats - len(winners); left < len(level) {
-		stage.Lot = level
-		level = seed.draw(stage.Stage, level)[:left]
-	}
-	winners = append(winners, level...)
-	slices.Sort(winners)
-	stage.Elected = winners
-	return ContestResult{ID: c.ID, Rule: c.Rule, Winners: winners, Stages: []Stage{stage}, Seed: seed}
-}
-
-// countMotion carries a motion that has more votes for it than against.
-func countMotion(c Contest, marks Totals, seed Seed) ContestResult {
-	winner := Against
-	if marks[For-1] > marks[Against-1] {
-		winner = For
-	}
-	stage := Stage{Stage: 1, Votes: slices.Clone(marks)}
-	return ContestResult{ID: c.ID, Rule: c.Rule, Winners: []int{winner}, Stages: []Stage{stage}, Seed: seed}
-}
