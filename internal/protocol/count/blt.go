@@ -36,7 +36,7 @@ type BLT struct {
 // Seed of an election's ContestResult, it repeats that contest's lots.
 func (b *BLT) Count(seed Seed) ContestResult {
 	contest := Contest{ID: b.Title, Rule: ScottishSTV, Seats: b.Seats, Candidates: len(b.Names)}
-	result := countSTV(contest, b.Papers, b.Withdrawn, seed)
+	result := countSTV(contest, b.Papers, b.Withdrawn, nil, seed)
 	result.Blank = b.Blank
 	return result
 }

@@ -21,7 +21,7 @@ const (
 	MaxContests   = 100
 	MaxCandidates = 1000
 	// MaxWidth is the most payloads that one ballot may need.
-	MaxWidth = 256
+	MaxWidth   = 256
 	MaxBallots = 1_000_000_000
 	// MaxWeight is the most votes that one ballot may carry.
 	MaxWeight = 1_000_000

@@ -75,4 +75,3 @@ func (r *Result) digestOfVersion1() [sha256.Size]byte {
 	h.Write(buf)
 	return [sha256.Size]byte(h.Sum(nil))
 }
-

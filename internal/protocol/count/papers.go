@@ -17,9 +17,9 @@ type Papers struct {
 }
 
 type bundle struct {
-	marks   []uint16 // rankings, each ended by 0
+	marks  []uint16 // rankings, each ended by 0
 	copies []uint32 // how many papers carry each ranking
-	weight int // the votes that each of those papers carries
+	weight int      // the votes that each of those papers carries
 }
 
 // Len is the number of papers.

@@ -13,12 +13,12 @@ import (
 // of the Scottish Local Government Elections Order 2007. Its slices are indexed
 // by candidate, from 1.
 type stv struct {
-	seed       Seed
-	quota      Votes
+	seed  Seed
+	quota Votes
 	// vacancies leaves out the seats of the protected candidates.
 	vacancies  int
 	continuing []bool
-	protected []bool
+	protected  []bool
 	votes      []Votes
 	// standing ranks the candidates by their totals at the latest stage, then at
 	// the one before, and so on. It is equal for those level at every stage.

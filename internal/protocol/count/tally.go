@@ -16,9 +16,9 @@ const payloadsPerTask = 4096
 type Tally struct {
 	layout *Layout
 
-	mu                      sync.Mutex
+	mu                     sync.Mutex
 	papers, blank, spoiled int
-	contests                []contestTally
+	contests               []contestTally
 }
 
 type contestTally struct {

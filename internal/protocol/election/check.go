@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"hustings/internal/crypto/blindsig"
-	"hustings/internal/crypto/dkg"
 	"hustings/internal/crypto/group"
 	"hustings/internal/util/parallel"
 )
@@ -66,6 +65,10 @@ func (s *State) checkBatch(checked []*Checked) {
 	for _, c := range checked {
 		c.Entry, c.Refusal = s.e.authenticate(c.Raw)
 		c.signed = true
+		// A deal needs nothing from the log, and an election of many classes has thousands.
+		if deal, ok := c.Entry.(*Deal); ok && c.Refusal == nil {
+			c.Refusal, c.proved = deal.verify(s), true
+		}
 	}
 	var (
 		claims            []*Claim
@@ -78,7 +81,7 @@ func (s *State) checkBatch(checked []*Checked) {
 	for i := range checked {
 		switch entry := checked[i].Entry.(type) {
 		case *Claim:
-			if k := s.roll.codeKeys(entry); k != nil {
+			if k := s.roll.codeKeys(entry); k != nil && keys != nil {
 				claims, codeKeys, claimAt = append(claims, entry), append(codeKeys, k), append(claimAt, i)
 			}
 		case *Ballot:
@@ -95,7 +98,7 @@ func (s *State) checkBatch(checked []*Checked) {
 		}
 	}
 	if len(claims) > 0 {
-		settle(claimAt, s.e.checkClaims(claims, codeKeys))
+		settle(claimAt, keys.checkClaims(claims, codeKeys))
 	}
 	if len(ballots) > 0 {
 		settle(ballotAt, keys.CheckBallots(ballots))
@@ -110,32 +113,8 @@ func (s *State) verdict(c Checked) *Refusal {
 	if c.Refusal != nil || c.proved {
 		return c.Refusal
 	}
-	var refusal *Refusal
-	switch entry := c.Entry.(type) {
-	case *Claim:
-		return s.e.checkClaims([]*Claim{entry}, [][]group.Element{s.roll.codeKeys(entry)})[0]
-	case *Ballot:
-		return s.setup.keys.CheckBallots([]*Ballot{entry})[0]
-	case *Deal:
-		if err := dkg.CheckDeal(s.e.Blind, s.e.ID, entry.Issuer+1, s.e.IssuerThreshold, len(s.e.Issuers), entry.Deal); err != nil {
-			return refuse(Forged, "the deal of %s: %v", Party{Issuer, entry.Issuer}, err)
-		}
-	case *Confirm:
-		if refusal = s.checkConfirm(entry); refusal == nil {
-			_, refusal = s.keysWith(entry)
-		}
-	case *MixerKey:
-		if refusal = s.e.checkMixerProof(KindMixerKey, entry.Mixer, entry.Keys, entry.Proof); refusal == nil {
-			_, refusal = s.keysWith(entry)
-		}
-	case *Backup:
-		return s.e.checkMixerProof(KindBackup, entry.Mixer, s.setup.mixers[entry.Mixer].Keys, entry.Proof)
-	case proved:
+	if entry, ok := c.Entry.(proved); ok {
 		return entry.verify(s)
-	case *Reissue:
-		if err := checkElements(s.e.Group, entry.Key[:], 1)[0]; err != nil {
-			return refuse(Forged, "the key that %s reissues: %v", Party{Registrar, entry.Registrar}, err)
-		}
 	}
-	return refusal
+	return nil
 }

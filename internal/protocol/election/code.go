@@ -33,18 +33,24 @@ var crockford = base32.NewEncoding(codeAlphabet).WithPadding(base32.NoPadding)
 // Code is the part of a member's voting code that one registrar gives.
 type Code struct {
 	Slot, Registrar, Version int
-	Secret                   [CodeSecretSize]byte
+	// Class is the member's. In an election of several classes, it takes the place of
+	// the secret's first byte, so that a device need not ask which contests to show.
+	Class  int
+	Secret [CodeSecretSize]byte
 }
 
-// body is 30 bits of slot, 3 of registrar and 7 of version, then the secret.
-func (c Code) body() []byte {
+// codeBody is 30 bits of slot, 3 of registrar and 7 of version, then the secret.
+func (e *Election) codeBody(c Code) []byte {
+	if len(e.Classes) > 1 {
+		c.Secret[0] = byte(c.Class)
+	}
 	header := uint64(c.Slot)<<10 | uint64(c.Registrar)<<7 | uint64(c.Version)
 	return append(binary.BigEndian.AppendUint64(make([]byte, 0, 24), header)[3:], c.Secret[:]...)
 }
 
 // FormatCode spells a code as a letter prints it: eight groups of four.
 func (e *Election) FormatCode(c Code) string {
-	body := c.body()
+	body := e.codeBody(c)
 	// The checksum makes the whole number congruent to the identity's first two bytes.
 	rest := 0
 	for _, b := range append(body, 0, 0) {
@@ -98,7 +104,10 @@ func (e *Election) ParseCode(typed string) (Code, error) {
 	header := binary.BigEndian.Uint64(raw) >> 24
 	c := Code{Slot: int(header >> 10), Registrar: int(header >> 7 & 7), Version: int(header & MaxCodeVersion)}
 	copy(c.Secret[:], raw[5:])
-	if e.FormatCode(c) != Spell(raw) || c.Registrar >= len(e.Registrars) {
+	if len(e.Classes) > 1 {
+		c.Class = int(c.Secret[0])
+	}
+	if e.FormatCode(c) != Spell(raw) || c.Registrar >= len(e.Registrars) || c.Class >= len(e.Classes) {
 		return Code{}, errors.New("the voting code has a typing mistake, or is for another election")
 	}
 	return c, nil
@@ -108,7 +117,7 @@ func (e *Election) codeSecrets(codes []Code) []group.Scalar {
 	secrets := make([]group.Scalar, len(codes))
 	for i, c := range codes {
 		t := e.transcript("code")
-		t.Append("code", c.body())
+		t.Append("code", e.codeBody(c))
 		secrets[i] = t.Challenge("secret")
 	}
 	return secrets

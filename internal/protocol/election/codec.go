@@ -96,6 +96,25 @@ func (c *codec) party(role Role, index *int) {
 	}
 }
 
+// class is left out of version 1, which has only one.
+func (c *codec) class(index *int) {
+	if c.e.Version >= 2 {
+		number(c, index, 1)
+	}
+	if c.decoding && *index >= len(c.e.Classes) {
+		c.fail("names class %d of %d", *index+1, len(c.e.Classes))
+		*index = 0
+	}
+}
+
+// text is sized, and the entry's rules say what it may hold.
+func (c *codec) text(s *string) {
+	b := []byte(*s)
+	if c.sized(&b); c.decoding {
+		*s = string(b)
+	}
+}
+
 // blob leaves out the size of a row, which the kind of entry fixes.
 func (c *codec) blob(b *Blob, rowSize int) {
 	if c.decoding {

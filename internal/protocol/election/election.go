@@ -4,7 +4,8 @@
 //
 // In every log that a State accepts:
 //  1. A slot of the roll has at most one claim, made under its current codes.
-//  2. A credential has at most one ballot, and the issuers signed it.
+//  2. A credential has at most one ballot, and the issuers signed it for the
+//     ballot's class, so that its papers go only to that class's boxes.
 //  3. Every ballot lies between the Open and the Close entry.
 //  4. Only the party that the manifest names wrote each kind of entry.
 //  5. Every signature and proof binds the election's identity.
@@ -23,7 +24,6 @@ import (
 	"strings"
 
 	"hustings/internal/crypto/blindsig"
-	"hustings/internal/crypto/elgamal"
 	"hustings/internal/crypto/group"
 	"hustings/internal/crypto/transcript"
 	"hustings/internal/protocol/count"
@@ -44,8 +44,13 @@ type Election struct {
 	Group group.Group
 	// Blind is the signature scheme of credentials.
 	Blind blindsig.Suite
-	// Layout packs marks into a ballot.
+	// Classes and Boxes each hold at least one.
+	Classes []*Class
+	Boxes   []*Box
+	// Layout is that of the first box.
 	Layout *count.Layout
+
+	width int
 }
 
 // New checks a manifest and encodes it.
@@ -57,17 +62,13 @@ func New(m Manifest) (*Election, error) {
 	if m.Version < 1 || m.Version > Version {
 		return nil, fmt.Errorf("manifest: version %d is not known: this release reads versions 1 to %d", m.Version, Version)
 	}
-	contests := make([]count.Contest, len(m.Contests))
-	for i, c := range m.Contests {
-		contests[i] = c.Counting()
-	}
-	var err error
-	if e.Layout, err = count.NewLayout(contests); err != nil {
-		return nil, fmt.Errorf("manifest: %w", err)
-	}
 	if err := m.validate(); err != nil {
 		return nil, fmt.Errorf("manifest: %w", err)
 	}
+	if err := e.sortIntoBoxes(); err != nil {
+		return nil, fmt.Errorf("manifest: %w", err)
+	}
+	e.Layout = e.Boxes[0].Layout
 
 	var out bytes.Buffer
 	encoder := json.NewEncoder(&out)
@@ -113,11 +114,8 @@ func Load(data []byte, allowInsecure bool) (*Election, error) {
 // Insecure reports whether the election runs on groups that anyone can break.
 func (e *Election) Insecure() bool { return e.Suite == TestSmall }
 
-// Width is the number of group elements that a ballot carries.
-func (e *Election) Width() int { return e.Layout.Width() }
-
-// CiphertextSize is the length of a ballot's ciphertext: one row of a list.
-func (e *Election) CiphertextSize() int { return elgamal.CiphertextSize(e.Width()) }
+// CiphertextSize is that of the first box.
+func (e *Election) CiphertextSize() int { return e.Boxes[0].CiphertextSize() }
 
 // Fingerprint is the start of the identity, in groups that people can read
 // aloud. Its 160 bits resist even an officer who searches for a collision.

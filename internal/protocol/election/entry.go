@@ -1,14 +1,8 @@
 package election
 
-import (
-	"fmt"
+import "fmt"
 
-	"hustings/internal/crypto/blindsig"
-	"hustings/internal/crypto/group"
-	"hustings/internal/crypto/schnorr"
-)
-
-// Entry is one item of the log: a pointer to one of the types below. Fields
+// Entry is one item of the log: a pointer to the type of its kind. Fields
 // named after a role hold the author's index in the manifest, from 0.
 type Entry interface {
 	Kind() Kind
@@ -44,7 +38,7 @@ func Blobs(entry Entry) []Blob {
 // Kind is the first byte of an entry.
 type Kind byte
 
-// The kinds of entry. Their numbers are part of the record's format.
+// The kinds of entry in version 1. Their numbers are part of the record's format.
 const (
 	KindStart Kind = iota + 1
 	KindDeal
@@ -86,25 +80,8 @@ type kindInfo struct {
 	create      func() Entry
 }
 
-var kinds = [256]kindInfo{
-	KindStart:    {"start", Officer, Unstarted, Unstarted, func() Entry { return new(Start) }},
-	KindDeal:     {"deal", Issuer, Setup, Setup, func() Entry { return new(Deal) }},
-	KindConfirm:  {"confirm", Issuer, Setup, Setup, func() Entry { return new(Confirm) }},
-	KindMixerKey: {"mixer-key", Mixer, Setup, Setup, func() Entry { return new(MixerKey) }},
-	KindBackup:   {"backup", Mixer, Setup, Setup, func() Entry { return new(Backup) }},
-	KindRoll:     {"roll", Registrar, Setup, Approved, func() Entry { return new(Roll) }},
-	KindStrike:   {"strike", Registrar, Setup, Approved, func() Entry { return new(Strike) }},
-	KindReissue:  {"reissue", Registrar, Setup, Voting, func() Entry { return new(Reissue) }},
-	KindApprove:  {"approve", Officer, Setup, Setup, func() Entry { return new(Approve) }},
-	KindOpen:     {"open", Board, Approved, Approved, func() Entry { return new(Open) }},
-	KindClaim:    {"claim", "", Setup, Voting, func() Entry { return new(Claim) }},
-	KindBallot:   {"ballot", "", Voting, Closing, func() Entry { return new(Ballot) }},
-	KindExtend:   {"extend", Officer, Setup, Voting, func() Entry { return new(Extend) }},
-	KindStop:     {"stop", Officer, Voting, Voting, func() Entry { return new(Stop) }},
-	KindLastCall: {"last-call", Board, Voting, Voting, func() Entry { return new(LastCall) }},
-	KindClose:    {"close", Board, Closing, Closing, func() Entry { return new(Close) }},
-	KindResult:   {"result", Board, Mixing, Mixing, func() Entry { return new(Result) }},
-}
+// kinds is filled by define.
+var kinds [256]kindInfo
 
 // firstOfVersion2 is the lowest number of a kind that version 1 lacks.
 const firstOfVersion2 Kind = 30
@@ -143,99 +120,4 @@ func ParseKind(name string) (Kind, error) {
 		}
 	}
 	return 0, fmt.Errorf("%.40q is no kind of entry", name)
-}
-
-// Start is the officer's signature on the manifest, and the first entry.
-type Start struct{}
-
-// Deal is an issuer's part in generating the credential key. See package dkg.
-type Deal struct {
-	Issuer int
-	Deal   []byte
-}
-
-// Confirm says that an issuer holds a good share. It repeats the outcome of the
-// key generation, so that a voter need not work it out.
-type Confirm struct {
-	Issuer int
-	Joint  blindsig.Key
-	Shares []blindsig.Key
-}
-
-// MixerKey is a mixer's part of each ballot key. Election.NewMixerKey makes it.
-type MixerKey struct {
-	Mixer int
-	Keys  []group.Element
-	Proof schnorr.Proof
-}
-
-// Backup is made from a mixer's backup, to show that it restores the mixer's
-// secrets. Election.NewBackup makes it.
-type Backup struct {
-	Mixer int
-	Proof schnorr.Proof
-}
-
-// Roll adds a registrar's code keys, one a row, for the slots from First on.
-type Roll struct {
-	Registrar int
-	First     int
-	Keys      Blob
-}
-
-// Strike takes an unclaimed slot off the roll.
-type Strike struct {
-	Registrar int
-	Slot      int
-}
-
-// Reissue replaces one registrar's code key at an unclaimed slot.
-type Reissue struct {
-	Registrar int
-	Slot      int
-	Version   int
-	Key       group.Element
-}
-
-// Approve is the officer's word that keys, backups and roll are ready.
-type Approve struct{}
-
-// Open says that the opening time has come.
-type Open struct{}
-
-// Claim asks for a slot's one credential. Election.NewClaim makes it.
-type Claim struct {
-	Slot int
-	// Versions holds the version of each registrar's code.
-	Versions []byte
-	Blinded  blindsig.Blinded
-	Proof    schnorr.Proof
-}
-
-// Ballot is an encrypted vote under a credential. Keys.NewBallot makes it.
-type Ballot struct {
-	Credential group.Element
-	Signature  blindsig.Signature
-	Ciphertext []byte
-	Proof      schnorr.Proof
-}
-
-// Extend moves the deadline later.
-type Extend struct{ Deadline int64 }
-
-// Stop makes the deadline 0, where the manifest closes by hand.
-type Stop struct{}
-
-// LastCall says that the current deadline has passed. No claim follows it.
-type LastCall struct{ Deadline int64 }
-
-// Close says that the grace after the last call has passed. No ballot follows it.
-type Close struct{ Deadline int64 }
-
-// Result says that the replicas have checked the mix and counted.
-type Result struct {
-	// List is the Index of the chain's last list.
-	List Hash
-	// Count is the digest of the count.
-	Count Hash
 }

@@ -52,8 +52,10 @@ type Manifest struct {
 	Salt  Hash   `json:"salt"`
 	Title string `json:"title"`
 	// Language is the BCP 47 tag of the manifest's own text.
-	Language string    `json:"language"`
-	Contests []Contest `json:"contests"`
+	Language string `json:"language"`
+	// ClassList is empty if all members have the same contests and one vote each.
+	ClassList []ClassSpec `json:"classes,omitempty"`
+	Contests  []Contest   `json:"contests"`
 	// Translations maps a language to the translation of each text above.
 	Translations map[string]map[string]string `json:"translations,omitempty"`
 
@@ -93,8 +95,13 @@ type Contest struct {
 	Rule  count.Rule `json:"rule"`
 	Title string     `json:"title"`
 	// Text explains the contest, or is the wording of a motion.
-	Text  string `json:"text,omitempty"`
-	Seats int    `json:"seats,omitempty"`
+	Text string `json:"text,omitempty"`
+	// Classes holds the ids of those who may vote, in the manifest's order. It is empty if all may.
+	Classes []string `json:"classes,omitempty"`
+	// Majority and Quorum are a motion's. Without them, it needs only more votes for it than against.
+	Majority count.Share  `json:"majority,omitempty"`
+	Quorum   count.Quorum `json:"quorum,omitempty"`
+	Seats    int          `json:"seats,omitempty"`
 	// Shuffle shows each voter the candidates in an order of their own.
 	Shuffle    bool        `json:"shuffle,omitempty"`
 	Candidates []Candidate `json:"candidates,omitempty"`
@@ -172,7 +179,39 @@ func (m *Manifest) validate() error {
 	if m.Suite != Production && m.Suite != TestSmall {
 		return fmt.Errorf("suite %.40q is not known: want %s or %s", m.Suite, Production, TestSmall)
 	}
-	return errors.Join(m.validateTexts(), m.validateTimes(), m.validateZone(), m.validateParties())
+	return errors.Join(m.validateContests(), m.validateClasses(), m.validateTexts(), m.validateTimes(), m.validateZone(), m.validateParties())
+}
+
+func (m *Manifest) validateContests() error {
+	var errs []error
+	contests := make([]count.Contest, len(m.Contests))
+	for i, c := range m.Contests {
+		contests[i] = c.Counting()
+		if err := c.validateRules(m.Version); err != nil {
+			errs = append(errs, fmt.Errorf("contest %.40q: %w", c.ID, err))
+		}
+	}
+	if m.Version == 1 && len(m.ClassList) > 0 {
+		errs = append(errs, errors.New("version 1 has no classes"))
+	}
+	return errors.Join(count.ValidateContests(contests), errors.Join(errs...))
+}
+
+func (c Contest) validateRules(version int) error {
+	special := c.Majority != "" || c.Quorum != ""
+	switch {
+	case c.Rule == count.Motion && (c.Seats != 0 || len(c.Candidates) != 0 || c.Shuffle):
+		return errors.New("a motion has no seats or candidates")
+	case special && (c.Rule != count.Motion || version == 1):
+		return errors.New("only a motion has a majority or a quorum, and none in version 1")
+	case version == 1 && c.Seats > len(c.Candidates):
+		return errors.New("version 1 has no more seats than candidates")
+	case c.Majority != "" && c.Majority.CheckMajority() != nil:
+		return c.Majority.CheckMajority()
+	case c.Quorum != "":
+		return c.Quorum.Check()
+	}
+	return nil
 }
 
 var languageTag = regexp.MustCompile(`^[a-z]{2,3}(-[A-Za-z0-9]{2,8}){0,3}$`)
@@ -182,9 +221,6 @@ func (m *Manifest) validateTexts() error {
 	for _, c := range m.Contests {
 		where := fmt.Sprintf("contest %.40q", c.ID)
 		errs = append(errs, CheckLine(where+": id", c.ID), CheckLine(where+": title", c.Title), CheckText(where+": text", c.Text))
-		if c.Rule == count.Motion && (c.Seats != 0 || len(c.Candidates) != 0 || c.Shuffle) {
-			errs = append(errs, fmt.Errorf("%s: a motion has no seats or candidates", where))
-		}
 		for i, candidate := range c.Candidates {
 			where := fmt.Sprintf("%s: candidate %d", where, i+1)
 			errs = append(errs, CheckLine(where+": name", candidate.Name), CheckText(where+": statement", candidate.Statement))

@@ -23,8 +23,11 @@ const (
 	TooLate Reason = "too-late"
 	// OutOfOrder is a party's entry that does not follow from the earlier ones.
 	OutOfOrder Reason = "out-of-order"
-	// Taken is an entry whose slot, credential or turn an earlier entry holds.
+	// Taken is an entry whose slot, credential or key an earlier entry holds.
 	Taken Reason = "taken"
+	// Excess is a valid ballot beyond the claims of its class. The log holds it as
+	// proof that credentials were forged, and the election can have no result.
+	Excess Reason = "excess"
 )
 
 // Refusal says why an entry may not follow the log.

@@ -4,14 +4,17 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+
+	"hustings/internal/protocol/count"
 )
 
 // ClosedPoll is all that a reader needs of the log up to the Close entry, if it
 // goes on to check only the mix. It proves nothing: whoever resumes from one
 // must know that they made it themselves.
 type ClosedPoll struct {
-	Summary Summary `json:"summary"`
-	// Keys holds the Confirm, MixerKey and Escrow entries, without signatures.
+	Summary Summary         `json:"summary"`
+	Turnout []count.Turnout `json:"turnout,omitempty"`
+	// Keys holds the Confirm, MixerKey, Escrow and Withdraw entries, without signatures.
 	Keys []IndexedEntry `json:"keys"`
 }
 
@@ -23,13 +26,13 @@ type IndexedEntry struct {
 
 // ClosedPoll returns the state as it was at the Close entry, if that has come.
 func (s *State) ClosedPoll() (ClosedPoll, bool) {
-	poll := ClosedPoll{Summary: s.Summary()}
+	poll := ClosedPoll{Summary: s.Summary(), Turnout: s.Facts().Turnout}
 	if poll.Summary.Phase < Mixing {
 		return poll, false
 	}
 	for _, n := range s.Notices(0) {
 		switch n.Entry.(type) {
-		case *Confirm, *MixerKey, *Escrow:
+		case *Confirm, *MixerKey, *Escrow, *Withdraw:
 			poll.Keys = append(poll.Keys, IndexedEntry{n.Index, s.e.Encode(n.Entry)})
 		case *Close:
 			poll.Summary.Phase, poll.Summary.Size = Mixing, n.Index+1
@@ -39,7 +42,7 @@ func (s *State) ClosedPoll() (ClosedPoll, bool) {
 }
 
 // Resume returns the state that follows a closed poll. It knows no slot or
-// credential, and of the notices so far only the keys and the close.
+// credential, and of the notices so far only the keys, the withdrawals and the close.
 func Resume(e *Election, poll ClosedPoll) (*State, error) {
 	s := NewState(e)
 	for _, kept := range poll.Keys {
@@ -47,14 +50,18 @@ func Resume(e *Election, poll ClosedPoll) (*State, error) {
 		if err != nil {
 			return nil, fmt.Errorf("the closed poll's entry %d: %w", kept.Index, err)
 		}
-		s.taken[keyOf(entry)] = kept.Index
-		s.notices = append(s.notices, Notice{kept.Index, entry, s.applyNotice(entry)})
+		s.addNotice(kept.Index, entry)
 	}
 	if s.setup.keys == nil || poll.Summary.Phase != Mixing {
 		return nil, errors.New("the closed poll lacks its keys or its close")
 	}
 	s.notices = append(s.notices, Notice{Index: poll.Summary.Size - 1, Entry: &Close{poll.Summary.Deadline}})
 	s.summary = poll.Summary
-	s.summary.Struck = 0 // Of a roll that is no longer known.
+	if s.turnout = poll.Turnout; s.turnout == nil { // Releases that knew only one class saved none.
+		s.turnout = []count.Turnout{{Members: s.summary.Members, Claims: s.summary.Claims, Ballots: s.summary.Ballots}}
+	}
+	if len(s.turnout) != len(e.Classes) {
+		return nil, errors.New("the closed poll has the wrong number of classes")
+	}
 	return s, nil
 }

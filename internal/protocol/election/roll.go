@@ -17,7 +17,17 @@ type roll struct {
 	lengths []int
 	// reissued holds the keys from version 1 on.
 	reissued map[part][]group.Element
-	struck   map[int]bool
+	classes  []*[pageSize]uint8
+	// size is the number of slots that have joined the roll, struck or not. Beyond it,
+	// waiting counts by class those that every registrar has listed and none disputes.
+	size    int
+	waiting []int
+	// A disputed slot counts as struck: the registrars do not give it one valid class.
+	struck, disputed map[int]bool
+	// removals counts, for each slot, the registrars who have asked to strike it since the approval.
+	removals map[int]int
+	// hash covers every Roll, Strike and Removal entry so far.
+	hash Hash
 	// claims holds the index of each slot's claim, or 0, which no claim has.
 	claims []*[pageSize]uint32
 
@@ -27,24 +37,29 @@ type roll struct {
 
 type part struct{ slot, registrar int }
 
-func newRoll(registrars int) roll {
+func newRoll(e *Election) roll {
 	return roll{
-		keys:     make([][]*[pageSize]group.Element, registrars),
-		lengths:  make([]int, registrars),
+		keys:     make([][]*[pageSize]group.Element, len(e.Registrars)),
+		lengths:  make([]int, len(e.Registrars)),
+		waiting:  make([]int, len(e.Classes)),
 		reissued: map[part][]group.Element{},
 		struck:   map[int]bool{},
+		disputed: map[int]bool{},
+		removals: map[int]int{},
 	}
 }
 
-// size is the number of slots for which every registrar has given a key.
-func (r *roll) size() int { return slices.Min(r.lengths) }
+// class is the class that the first registrar to list a slot gave it.
+func (r *roll) class(slot int) int { return int(r.classes[slot/pageSize][slot%pageSize]) }
+
+func (r *roll) isStruck(slot int) bool { return r.struck[slot] || r.disputed[slot] }
 
 func (r *roll) version(slot, registrar int) int { return len(r.reissued[part{slot, registrar}]) }
 
 // codeKeys returns the keys that a claim names, or nil if they are not all
 // known. A known key never changes.
 func (r *roll) codeKeys(c *Claim) []group.Element {
-	if r.keys == nil || c.Slot >= r.size() {
+	if r.keys == nil || c.Slot >= r.size {
 		return nil
 	}
 	keys := make([]group.Element, len(c.Versions))
@@ -72,9 +87,9 @@ func (r *roll) claim(slot int) int64 {
 // checkFree refuses a slot that is not on the roll, or is claimed.
 func (r *roll) checkFree(slot int) *Refusal {
 	switch {
-	case slot >= r.size():
+	case slot >= r.size:
 		return refuse(NotOnRoll, "slot %d is not on the roll", slot)
-	case r.struck[slot]:
+	case r.isStruck(slot):
 		return refuse(NotOnRoll, "slot %d was struck off the roll", slot)
 	case r.claim(slot) != 0:
 		return refuse(TooLate, "slot %d is already claimed", slot)
@@ -82,41 +97,33 @@ func (r *roll) checkFree(slot int) *Refusal {
 	return nil
 }
 
-func (r *roll) checkClaim(c *Claim) *Refusal {
-	if refusal := r.checkFree(c.Slot); refusal != nil {
-		return refusal
-	}
-	for registrar, version := range c.Versions {
-		if current := r.version(c.Slot, registrar); int(version) != current {
-			return refuse(OldCode, "the code from %s has version %d, and the current one has %d", Party{Registrar, registrar}, version, current)
+// RollRowSize is the length of a row of the roll: a code key, and then the member's class
+// if the election has several.
+func (e *Election) RollRowSize() int { return group.ElementSize + min(len(e.Classes)-1, 1) }
+
+// RollRows returns the rows that publish one registrar's codes.
+func (e *Election) RollRows(codes []Code) []byte {
+	rows := make([]byte, 0, len(codes)*e.RollRowSize())
+	for i, key := range e.CodeKeys(codes) {
+		if rows = append(rows, key[:]...); len(e.Classes) > 1 {
+			rows = append(rows, byte(codes[i].Class))
 		}
 	}
-	return nil
+	return rows
 }
 
-func (r *roll) checkRoll(entry *Roll) *Refusal {
-	switch length := r.lengths[entry.Registrar]; {
-	case entry.First != length:
-		return refuse(OutOfOrder, "the keys of %s go on at slot %d, not %d", Party{Registrar, entry.Registrar}, length, entry.First)
-	case entry.Keys.Rows == 0:
-		return refuse(Malformed, "the roll entry adds no slot")
-	case entry.Keys.Rows > MaxMembers-length:
-		return refuse(TooLarge, "a roll has at most %d slots", MaxMembers)
+// CheckCodeKeys refuses rows of a roll that hold an invalid key or the identity.
+// No claim can hold under such a key, so the board keeps it out.
+func (e *Election) CheckCodeKeys(rows []byte) (err error) {
+	keys := make([]byte, 0, len(rows))
+	for row := range slices.Chunk(rows, e.RollRowSize()) {
+		keys = append(keys, row[:group.ElementSize]...)
 	}
-	return nil
-}
-
-func (r *roll) checkReissue(entry *Reissue) *Refusal {
-	if refusal := r.checkFree(entry.Slot); refusal != nil {
-		return refusal
-	}
-	if next := r.version(entry.Slot, entry.Registrar) + 1; entry.Version != next {
-		return refuse(OutOfOrder, "the next code for slot %d has version %d, not %d", entry.Slot, next, entry.Version)
-	}
-	if entry.Version > MaxCodeVersion {
-		return refuse(TooLarge, "a code can be reissued at most %d times", MaxCodeVersion)
-	}
-	return nil
+	checkElements(e.Group, keys, func(bad int) int {
+		err = refuse(Forged, "code key %d of a chunk of the roll: %v", bad, errElement)
+		return len(keys)
+	})
+	return err
 }
 
 // LoadRoll takes the next whole rows of the blob that the last entry, a Roll,
@@ -124,27 +131,73 @@ func (r *roll) checkReissue(entry *Reissue) *Refusal {
 func (s *State) LoadRoll(rows []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	r := &s.roll
-	if len(rows)%group.ElementSize != 0 || len(rows)/group.ElementSize > r.owed {
+	r, size := &s.roll, s.e.RollRowSize()
+	if len(rows)%size != 0 || len(rows)/size > r.owed {
 		panic("election: LoadRoll was given rows that no Roll entry names")
 	}
-	for key := range slices.Chunk(rows, group.ElementSize) {
-		slot := r.lengths[r.loading]
-		if slot%pageSize == 0 {
-			r.keys[r.loading] = append(r.keys[r.loading], new([pageSize]group.Element))
+	for row := range slices.Chunk(rows, size) {
+		class := 0
+		if size > group.ElementSize {
+			class = int(row[group.ElementSize])
 		}
-		if slot/pageSize == len(r.claims) {
-			r.claims = append(r.claims, new([pageSize]uint32))
-		}
-		r.keys[r.loading][slot/pageSize][slot%pageSize] = group.Element(key)
-		r.lengths[r.loading]++
-		r.owed--
+		r.load(group.Element(row), class)
 	}
+	if !s.rollIsFixed() {
+		s.admitListed()
+	}
+}
+
+// load appends one row to the list of the registrar whose blob is being loaded.
+func (r *roll) load(key group.Element, class int) {
+	slot := r.lengths[r.loading]
+	page, at := slot/pageSize, slot%pageSize
+	if at == 0 {
+		r.keys[r.loading] = append(r.keys[r.loading], new([pageSize]group.Element))
+	}
+	if page == len(r.claims) {
+		r.claims, r.classes = append(r.claims, new([pageSize]uint32)), append(r.classes, new([pageSize]uint8))
+	}
+	if slot == slices.Max(r.lengths) {
+		r.classes[page][at] = uint8(class)
+	}
+	if class != r.class(slot) || class >= len(r.waiting) {
+		r.disputed[slot] = true
+	}
+	r.keys[r.loading][page][at] = key
+	r.lengths[r.loading]++
+	r.owed--
+	if slices.Min(r.lengths) > slot && !r.disputed[slot] {
+		r.waiting[class]++
+	}
+}
+
+// admitListed puts on the roll the slots that every registrar has listed.
+func (s *State) admitListed() {
+	r := &s.roll
+	listed := slices.Min(r.lengths)
+	disputed := listed - r.size
+	for class, n := range r.waiting {
+		s.turnout[class].Members += n
+		s.summary.Members += n
+		disputed -= n
+	}
+	clear(r.waiting)
+	r.size = listed
+	s.summary.Struck, s.summary.Disputed = s.summary.Struck+disputed, s.summary.Disputed+disputed
+}
+
+// strike takes a free slot off the roll.
+func (s *State) strike(slot int) {
+	s.roll.struck[slot] = true
+	s.turnout[s.roll.class(slot)].Members--
+	s.summary.Members--
+	s.summary.Struck++
 }
 
 // Slot is what anyone may know of one place on the roll.
 type Slot struct {
 	OnRoll, Struck bool
+	Class          int
 	// Versions holds the version of each registrar's current code.
 	Versions []int
 	// Claim is the index of the slot's claim, or 0 if there is none.
@@ -155,10 +208,10 @@ type Slot struct {
 func (s *State) Slot(slot int) Slot {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if slot < 0 || slot >= s.roll.size() {
+	if slot < 0 || slot >= s.roll.size {
 		return Slot{}
 	}
-	found := Slot{OnRoll: !s.roll.struck[slot], Struck: s.roll.struck[slot], Claim: s.roll.claim(slot)}
+	found := Slot{OnRoll: !s.roll.isStruck(slot), Struck: s.roll.isStruck(slot), Class: s.roll.class(slot), Claim: s.roll.claim(slot)}
 	for registrar := range s.e.Registrars {
 		found.Versions = append(found.Versions, s.roll.version(slot, registrar))
 	}

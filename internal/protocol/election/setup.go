@@ -1,55 +1,74 @@
 package election
 
 import (
+	"fmt"
 	"slices"
-
-	"hustings/internal/crypto/dkg"
 )
 
 // setup is what the issuers and mixers have posted before the poll.
 type setup struct {
-	deals    [][]byte
-	confirms []*Confirm
-	mixers   []*MixerKey
-	backups  []bool
-	keys     *Keys
+	keyParts
+	deals   [][][]byte // by class, then by issuer
+	backups []bool
+	// partsOwed is the number of Confirm and MixerKey entries that keys waits for.
+	partsOwed int
+	keys      *Keys
 }
 
 func newSetup(e *Election) setup {
 	return setup{
-		deals:    make([][]byte, len(e.Issuers)),
-		confirms: make([]*Confirm, len(e.Issuers)),
-		mixers:   make([]*MixerKey, len(e.Mixers)),
-		backups:  make([]bool, len(e.Mixers)),
+		keyParts: newKeyParts(e), deals: byClassAndIssuer[[]byte](e), backups: make([]bool, len(e.Mixers)),
+		partsOwed: len(e.Classes)*len(e.Issuers) + len(e.Mixers),
 	}
 }
 
-// checkConfirm compares a confirmation with the outcome of the deals.
-func (s *State) checkConfirm(c *Confirm) *Refusal {
-	joint, shares, err := dkg.Combine(s.e.Blind, s.e.IssuerThreshold, len(s.e.Issuers), s.setup.deals)
-	if err != nil {
-		return refuse(Forged, "the issuers' deals: %v", err)
+// checkKeysWith refuses a Confirm or MixerKey that would complete joint keys that are unusable.
+func (u *setup) checkKeysWith(e *Election, entry Entry) *Refusal {
+	if u.partsOwed > 1 {
+		return nil
 	}
-	if c.Joint != joint || !slices.Equal(c.Shares, shares) {
-		return refuse(Forged, "%s confirms a key that the deals do not give", Party{Issuer, c.Issuer})
+	parts := keyParts{mixers: slices.Clone(u.mixers)}
+	for _, confirms := range u.confirms {
+		parts.confirms = append(parts.confirms, slices.Clone(confirms))
 	}
-	return nil
+	parts.add(entry)
+	_, refusal := parts.join(e)
+	return refusal
 }
 
-// keysWith returns the joint keys that a Confirm or MixerKey would complete, or
-// nil if more are needed.
-func (s *State) keysWith(entry Entry) (*Keys, *Refusal) {
-	confirms, mixers := slices.Clone(s.setup.confirms), slices.Clone(s.setup.mixers)
-	switch entry := entry.(type) {
-	case *Confirm:
-		confirms[entry.Issuer] = entry
-	case *MixerKey:
-		mixers[entry.Mixer] = entry
+func (u *setup) addKeyPart(e *Election, entry Entry) {
+	u.add(entry)
+	if u.partsOwed--; u.partsOwed == 0 {
+		u.keys, _ = u.join(e) // The entry has passed checkKeysWith.
 	}
-	if slices.Contains(confirms, nil) || slices.Contains(mixers, nil) {
-		return nil, nil
+}
+
+// undealt returns the first issuer without a deal for a class, or -1.
+func (u *setup) undealt(class int) int {
+	return slices.IndexFunc(u.deals[class], func(deal []byte) bool { return deal == nil })
+}
+
+// owedBy says what an issuer can do next for the credential keys, if anything.
+func (u *setup) owedBy(issuer int) string {
+	var deals, confirms int
+	for class := range u.deals {
+		if u.deals[class][issuer] == nil {
+			deals++
+		} else if u.confirms[class][issuer] == nil && u.undealt(class) < 0 {
+			confirms++
+		}
 	}
-	return s.e.joinKeys(confirms, mixers)
+	what, left := "deal its part of the credential key", deals
+	if deals == 0 {
+		what, left = "confirm the credential key", confirms
+	}
+	switch {
+	case left == 0:
+		return ""
+	case len(u.deals) > 1:
+		return fmt.Sprintf("%s for %d of the %d classes", what, left, len(u.deals))
+	}
+	return what
 }
 
 // Owed is something that the election waits for from one party.
@@ -75,11 +94,9 @@ func (s *State) missing() []Owed {
 		return nil
 	}
 	var owed []Owed
-	for i, deal := range s.setup.deals {
-		if deal == nil {
-			owed = append(owed, Owed{Party{Issuer, i}, "deal its part of the credential key"})
-		} else if s.setup.confirms[i] == nil && s.undealt() < 0 {
-			owed = append(owed, Owed{Party{Issuer, i}, "confirm the credential key"})
+	for i := range s.e.Issuers {
+		if what := s.setup.owedBy(i); what != "" {
+			owed = append(owed, Owed{Party{Issuer, i}, what})
 		}
 	}
 	for i, key := range s.setup.mixers {
@@ -98,11 +115,6 @@ func (s *State) missing() []Owed {
 		}
 	}
 	return owed
-}
-
-// undealt returns the first issuer without a deal, or -1.
-func (s *State) undealt() int {
-	return slices.IndexFunc(s.setup.deals, func(deal []byte) bool { return deal == nil })
 }
 
 // Keys returns the joint keys, or nil while a part of them is missing.

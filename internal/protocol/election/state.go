@@ -3,11 +3,12 @@ package election
 import (
 	"bytes"
 	"math"
+	"slices"
 	"sort"
-	"strings"
 	"sync"
 
 	"hustings/internal/crypto/group"
+	"hustings/internal/protocol/count"
 )
 
 // State is the state machine: what a log so far allows to follow. One goroutine
@@ -19,6 +20,9 @@ type State struct {
 	summary Summary
 	setup   setup
 	roll    roll
+	turnout []count.Turnout // by class
+	excess  []int64
+	changes changes
 	mixers  []MixerState
 	custody custody
 	// ballots and taken hold the index of the entry that took each.
@@ -33,11 +37,18 @@ type Summary struct {
 	// Size is the number of entries in the log.
 	Size int64 `json:"size"`
 	// Members is the number of slots on the roll, less the Struck ones.
-	Members  int `json:"members"`
-	Struck   int `json:"struck"`
+	Members int `json:"members"`
+	Struck  int `json:"struck"`
+	// Disputed counts those of the struck slots whose class the registrars disagree on.
+	Disputed int `json:"disputed,omitempty"`
+	// Added and Removed count the members who joined or were struck after the approval.
+	Added    int `json:"added,omitempty"`
+	Removed  int `json:"removed,omitempty"`
 	Reissues int `json:"reissues"`
 	Claims   int `json:"claims"`
 	Ballots  int `json:"ballots"`
+	// Excess counts the ballots that went beyond the claims of their class.
+	Excess int `json:"excess,omitempty"`
 	// Deadline is the time for the last call, and 0 after a Stop.
 	Deadline int64 `json:"deadline"`
 }
@@ -46,6 +57,8 @@ type Summary struct {
 type Notice struct {
 	Index int64
 	Entry Entry
+	// Ballots is the number of ballots before it.
+	Ballots int
 	// Decisive marks the vote, such as a Move, that completes a majority.
 	Decisive bool
 }
@@ -64,7 +77,8 @@ func NewState(e *Election) *State {
 		e:       e,
 		summary: Summary{Deadline: e.Closes},
 		setup:   newSetup(e),
-		roll:    newRoll(len(e.Registrars)),
+		roll:    newRoll(e),
+		turnout: make([]count.Turnout, len(e.Classes)),
 		mixers:  make([]MixerState, len(e.Mixers)),
 		custody: newCustody(e),
 		ballots: map[group.Element]uint32{},
@@ -79,9 +93,7 @@ func (s *State) Election() *Election { return s.e }
 func (s *State) Summary() Summary {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	summary := s.summary
-	summary.Members = s.roll.size() - summary.Struck
-	return summary
+	return s.summary
 }
 
 // Notices returns, in order, the notices whose index is at least from. The
@@ -151,7 +163,8 @@ func (s *State) Apply(c Checked) Outcome {
 		return Outcome{Refusal: refusal}
 	}
 	// Peek leaves this out: a replica that lags may not have seen the ballot's claim.
-	if c.Entry.Kind() == KindBallot && s.summary.Ballots >= s.summary.Claims {
+	// Version 2 keeps such a ballot, as evidence.
+	if ballot, ok := c.Entry.(*Ballot); ok && s.e.Version == 1 && s.exceedsClaims(ballot) {
 		return Outcome{Refusal: refuse(Forged, "the ballots would outnumber the claims: a credential is forged")}
 	}
 	s.append(c)
@@ -169,25 +182,8 @@ func keyFor(kind Kind, party, subject, round int) uniqueKey {
 }
 
 func keyOf(entry Entry) uniqueKey {
-	switch x := entry.(type) {
-	case keyed:
-		return x.key()
-	case *Deal:
-		return keyFor(KindDeal, x.Issuer, 0, 0)
-	case *Confirm:
-		return keyFor(KindConfirm, x.Issuer, 0, 0)
-	case *MixerKey:
-		return keyFor(KindMixerKey, x.Mixer, 0, 0)
-	case *Backup:
-		return keyFor(KindBackup, x.Mixer, 0, 0)
-	case *Roll:
-		return keyFor(KindRoll, x.Registrar, x.First, 0)
-	case *Strike:
-		return keyFor(KindStrike, 0, x.Slot, 0)
-	case *Reissue:
-		return keyFor(KindReissue, x.Registrar, x.Slot, x.Version)
-	case *Extend:
-		return uniqueKey{kind: KindExtend, subject: x.Deadline}
+	if entry, ok := entry.(keyed); ok {
+		return entry.key()
 	}
 	return uniqueKey{kind: entry.Kind()}
 }
@@ -219,58 +215,8 @@ func (s *State) checkRules(entry Entry) *Refusal {
 	if s.summary.Size == math.MaxUint32 {
 		return refuse(TooLarge, "the log is full")
 	}
-	switch entry := entry.(type) {
-	case *Claim:
-		if s.setup.keys == nil {
-			return refuse(TooEarly, "too early for a claim: the election's keys are not ready")
-		}
-		return s.roll.checkClaim(entry)
-	case *Roll:
-		return s.roll.checkRoll(entry)
-	case *Strike:
-		return s.roll.checkFree(entry.Slot)
-	case *Reissue:
-		return s.roll.checkReissue(entry)
-	case *Confirm:
-		if i := s.undealt(); i >= 0 {
-			return refuse(TooEarly, "too early to confirm: %s has not dealt", Party{Issuer, i})
-		}
-	case *Backup:
-		if s.setup.mixers[entry.Mixer] == nil {
-			return refuse(TooEarly, "too early for a backup: %s has not posted its key", Party{Mixer, entry.Mixer})
-		}
-	case *Approve:
-		var owed []string
-		for _, o := range s.missing() {
-			owed = append(owed, o.String())
-		}
-		if owed != nil {
-			return refuse(TooEarly, "the poll cannot open: %s", strings.Join(owed, "; "))
-		}
-	case *Extend:
-		if s.summary.Deadline == 0 {
-			return refuse(TooLate, "the officer has stopped the poll")
-		}
-		if entry.Deadline <= s.summary.Deadline || entry.Deadline > maxTime {
-			return refuse(OutOfOrder, "an extension must be later than the present closing time, and not past the year 9999")
-		}
-	case *Stop:
-		if !s.e.ClosesByHand {
-			return refuse(OutOfOrder, "the manifest does not let the officer cut the poll short")
-		}
-	case *LastCall:
-		return s.checkDeadline(entry.Deadline)
-	case *Close:
-		return s.checkDeadline(entry.Deadline)
-	case ruled:
+	if entry, ok := entry.(ruled); ok {
 		return entry.check(s)
-	}
-	return nil
-}
-
-func (s *State) checkDeadline(deadline int64) *Refusal {
-	if deadline != s.summary.Deadline {
-		return refuse(OutOfOrder, "the replicas signed for the deadline %d, and the current one is %d", deadline, s.summary.Deadline)
 	}
 	return nil
 }
@@ -282,52 +228,42 @@ func (s *State) append(c Checked) {
 	switch entry := c.Entry.(type) {
 	case *Claim:
 		s.roll.claims[entry.Slot/pageSize][entry.Slot%pageSize] = uint32(index)
+		s.turnout[entry.Class].Claims++
 		s.summary.Claims++
 	case *Ballot:
+		if s.exceedsClaims(entry) {
+			s.excess = append(s.excess, index)
+			s.summary.Excess++
+		}
 		s.ballots[entry.Credential] = uint32(index)
+		s.turnout[entry.Class].Ballots++
 		s.summary.Ballots++
 	default:
 		// A notice is kept, so it must not share the caller's buffer.
 		kept, _, _ := s.e.parse(bytes.Clone(c.Raw))
-		s.taken[keyOf(kept)] = index
-		s.notices = append(s.notices, Notice{index, kept, s.applyNotice(kept)})
+		s.addNotice(index, kept)
 	}
 }
 
-func (s *State) applyNotice(entry Entry) (decisive bool) {
-	switch entry := entry.(type) {
-	case *Start, *Approve, *Open, *Close, *Result:
-		s.summary.Phase++
-	case *LastCall:
-		s.summary.Phase++
-		s.roll.keys = nil // No claim can follow.
-	case *Deal:
-		s.setup.deals[entry.Issuer] = entry.Deal
-	case *Confirm:
-		s.setup.keys, _ = s.keysWith(entry)
-		s.setup.confirms[entry.Issuer] = entry
-	case *MixerKey:
-		s.setup.keys, _ = s.keysWith(entry)
-		s.setup.mixers[entry.Mixer] = entry
-	case *Backup:
-		s.setup.backups[entry.Mixer] = true
-	case *Roll:
-		s.roll.owed, s.roll.loading = entry.Keys.Rows, entry.Registrar
-	case *Strike:
-		s.roll.struck[entry.Slot] = true
-		s.summary.Struck++
-	case *Reissue:
-		at := part{entry.Slot, entry.Registrar}
-		s.roll.reissued[at] = append(s.roll.reissued[at], entry.Key)
-		s.summary.Reissues++
-	case *Extend:
-		s.summary.Deadline = entry.Deadline
-	case *Stop:
-		s.summary.Deadline = 0
-	case effective:
-		return entry.apply(s)
+func (s *State) addNotice(index int64, entry Entry) {
+	notice := Notice{Index: index, Entry: entry, Ballots: s.summary.Ballots}
+	if entry, ok := entry.(effective); ok {
+		notice.Decisive = entry.apply(s)
 	}
-	return false
+	s.taken[keyOf(entry)], s.notices = index, append(s.notices, notice)
+}
+
+// exceedsClaims reports whether a valid ballot proves that credentials were forged.
+func (s *State) exceedsClaims(b *Ballot) bool {
+	return s.turnout[b.Class].Ballots >= s.turnout[b.Class].Claims
+}
+
+// Excess returns, in rising order, the index of each ballot that went beyond the claims
+// of its class. The caller must not change them.
+func (s *State) Excess() []int64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.Clip(s.excess)
 }
 
 // Conflict reports whether two entries want the same slot, credential or key,

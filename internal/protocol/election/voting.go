@@ -3,87 +3,214 @@ package election
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"hustings/internal/crypto/blindsig"
 	"hustings/internal/crypto/group"
 	"hustings/internal/crypto/schnorr"
-	"hustings/internal/crypto/transcript"
 )
 
-// NewClaim signs a blinded credential under a member's codes, one from each
-// registrar, in any order. Equal arguments give equal bytes.
-func (e *Election) NewClaim(codes []Code, blinded blindsig.Blinded) (*Claim, error) {
+func init() {
+	define(map[Kind]kindInfo{
+		KindClaim:  {"claim", "", Setup, Voting, func() Entry { return new(Claim) }},
+		KindBallot: {"ballot", "", Voting, Closing, func() Entry { return new(Ballot) }},
+	})
+}
+
+// Claim asks for a slot's one credential. ClassKeys.NewClaim makes it.
+type Claim struct {
+	Class, Slot int
+	// Versions holds the version of each registrar's code.
+	Versions []byte
+	Blinded  blindsig.Blinded
+	Proof    schnorr.Proof
+}
+
+// Ballot is an encrypted vote under a credential. ClassKeys.NewBallot makes it.
+type Ballot struct {
+	Class      int
+	Credential group.Element
+	Signature  blindsig.Signature
+	// Ciphertext joins one ciphertext for each box of the class. Election.Rows parts them.
+	Ciphertext []byte
+	Proof      schnorr.Proof
+}
+
+// Kind implements Entry.
+func (*Claim) Kind() Kind { return KindClaim }
+
+func (x *Claim) fields(c *codec) {
+	c.class(&x.Class)
+	number(c, &x.Slot, 4)
+	c.bytes(&x.Versions, len(c.e.Registrars))
+	c.fixed(x.Blinded[:])
+	c.fixed(x.Proof[:])
+}
+
+func (x *Claim) check(s *State) *Refusal {
+	if s.setup.keys == nil {
+		return refuse(TooEarly, "too early for a claim: the election's keys are not ready")
+	}
+	if refusal := s.roll.checkFree(x.Slot); refusal != nil {
+		return refusal
+	}
+	for registrar, version := range x.Versions {
+		if current := s.roll.version(x.Slot, registrar); int(version) != current {
+			return refuse(OldCode, "the code from %s has version %d, and the current one has %d", Party{Registrar, registrar}, version, current)
+		}
+	}
+	if x.Class != s.roll.class(x.Slot) {
+		return refuse(Forged, "the claim is for another class than the roll gives slot %d", x.Slot)
+	}
+	return nil
+}
+
+func (x *Claim) verify(s *State) *Refusal {
+	return s.setup.keys.checkClaims([]*Claim{x}, [][]group.Element{s.roll.codeKeys(x)})[0]
+}
+
+// Kind implements Entry.
+func (*Ballot) Kind() Kind { return KindBallot }
+
+func (x *Ballot) fields(c *codec) {
+	c.class(&x.Class)
+	c.fixed(x.Credential[:])
+	c.fixed(x.Signature[:])
+	c.bytes(&x.Ciphertext, c.e.Classes[x.Class].CiphertextSize())
+	c.fixed(x.Proof[:])
+}
+
+func (x *Ballot) verify(s *State) *Refusal { return s.setup.keys.CheckBallots([]*Ballot{x})[0] }
+
+// OrderCodes checks that codes are one member's, one from each registrar, and returns
+// them in the registrars' order.
+func (e *Election) OrderCodes(codes []Code) ([]Code, error) {
 	if len(codes) != len(e.Registrars) {
 		return nil, fmt.Errorf("this election needs %d voting codes, one from each registrar, not %d", len(e.Registrars), len(codes))
 	}
-	claim := &Claim{Slot: codes[0].Slot, Versions: make([]byte, len(codes)), Blinded: blinded}
 	ordered, given := make([]Code, len(codes)), make([]bool, len(codes))
 	for _, c := range codes {
-		if c.Registrar < 0 || c.Registrar >= len(codes) || given[c.Registrar] {
+		switch {
+		case c.Registrar < 0 || c.Registrar >= len(codes) || given[c.Registrar]:
 			return nil, errors.New("two of the voting codes are from the same registrar")
-		}
-		if c.Slot != claim.Slot {
+		case c.Slot != codes[0].Slot:
 			return nil, errors.New("the voting codes belong to different members")
+		case c.Class != codes[0].Class || c.Class < 0 || c.Class >= len(e.Classes):
+			return nil, errors.New("the voting codes are for different classes of member: ask the registrars")
 		}
-		ordered[c.Registrar], given[c.Registrar], claim.Versions[c.Registrar] = c, true, byte(c.Version)
+		ordered[c.Registrar], given[c.Registrar] = c, true
 	}
-	secrets := e.codeSecrets(ordered)
-	claim.Proof = schnorr.Prove(e.Group, e.claimTranscript(claim), secrets, schnorr.Publics(e.Group, secrets))
+	return ordered, nil
+}
+
+// NewClaim signs a blinded credential under a member's codes, one from each
+// registrar, in any order. Equal arguments give equal bytes.
+func (k *ClassKeys) NewClaim(codes []Code, blinded blindsig.Blinded) (*Claim, error) {
+	e := k.Class.e
+	codes, err := e.OrderCodes(codes)
+	if err != nil {
+		return nil, err
+	}
+	claim := &Claim{Class: k.Class.Index, Slot: codes[0].Slot, Blinded: blinded}
+	for _, c := range codes {
+		claim.Versions = append(claim.Versions, byte(c.Version))
+	}
+	secrets := e.codeSecrets(codes)
+	s := k.claimStatement(claim, schnorr.Publics(e.Group, secrets))
+	claim.Proof = schnorr.Prove(e.Group, s.Transcript, secrets, s.Publics)
 	return claim, nil
 }
 
-func (e *Election) claimTranscript(c *Claim) *transcript.Transcript {
-	t := e.transcript("claim")
+func (k *ClassKeys) claimStatement(c *Claim, codeKeys []group.Element) schnorr.Statement {
+	t := k.claimTranscript.Clone()
 	t.AppendUint64("slot", uint64(c.Slot))
 	t.Append("versions", c.Versions)
 	t.Append("blinded", c.Blinded[:])
-	return t
+	return schnorr.Statement{Transcript: t, Publics: codeKeys, Proof: c.Proof}
 }
 
-// checkClaims verifies claims[i] under the code keys in keys[i].
-func (e *Election) checkClaims(claims []*Claim, keys [][]group.Element) []*Refusal {
+// checkClaims verifies claims[i] under the code keys in codeKeys[i].
+func (k *Keys) checkClaims(claims []*Claim, codeKeys [][]group.Element) []*Refusal {
 	statements := make([]schnorr.Statement, len(claims))
 	for i, c := range claims {
-		statements[i] = schnorr.Statement{Transcript: e.claimTranscript(c), Publics: keys[i], Proof: c.Proof}
+		statements[i] = k.classes[c.Class].claimStatement(c, codeKeys[i])
 	}
 	verdicts := make(verdicts, len(claims))
-	verdicts.note(schnorr.VerifyBatch(e.Group, statements), "the claim is not signed under the slot's voting codes")
+	verdicts.note(schnorr.VerifyBatch(k.e.Group, statements), "the claim is not signed under the slot's voting codes")
 	blinded := survivors(verdicts, claims, func(c *Claim) blindsig.Blinded { return c.Blinded })
-	verdicts.note(e.Blind.CheckBlindedBatch(blinded), "the claim's blinded credential")
+	verdicts.note(k.e.Blind.CheckBlindedBatch(blinded), "the claim's blinded credential")
 	return verdicts
 }
 
-// NewBallot binds a ciphertext that was made with r to the credential whose
-// secret key is secret.
-func (k *Keys) NewBallot(credential group.Element, secret *group.Scalar, signature blindsig.Signature, ciphertext []byte, r *group.Scalar) *Ballot {
-	b := &Ballot{Credential: credential, Signature: signature, Ciphertext: ciphertext}
+// NewBallot binds ciphertexts to the credential whose secret key is secret. The
+// ciphertext for the class's box i was made with randomness[i].
+func (k *ClassKeys) NewBallot(credential group.Element, secret *group.Scalar, signature blindsig.Signature, ciphertext []byte, randomness ...group.Scalar) *Ballot {
+	b := &Ballot{Class: k.Class.Index, Credential: credential, Signature: signature, Ciphertext: ciphertext}
 	s := k.ballotStatement(b)
-	b.Proof = schnorr.Prove(k.e.Group, s.Transcript, []group.Scalar{*r, *secret}, s.Publics)
+	b.Proof = schnorr.Prove(k.Class.e.Group, s.Transcript, append(slices.Clip(randomness), *secret), s.Publics)
 	return b
 }
 
-func (k *Keys) ballotStatement(b *Ballot) schnorr.Statement {
+func (k *ClassKeys) ballotStatement(b *Ballot) schnorr.Statement {
 	t := k.ballotTranscript.Clone()
 	t.Append("ciphertext", b.Ciphertext)
-	return schnorr.Statement{Transcript: t, Publics: []group.Element{group.Element(b.Ciphertext), b.Credential}, Proof: b.Proof}
+	publics := make([]group.Element, 0, len(k.Class.Boxes)+1)
+	for _, row := range k.Class.Rows(b.Ciphertext) {
+		publics = append(publics, group.Element(row))
+	}
+	return schnorr.Statement{Transcript: t, Publics: append(publics, b.Credential), Proof: b.Proof}
 }
 
-// CheckBallots verifies parsed ballots as one batch, on the calling goroutine,
-// and returns nil for each good one. The cheap checks come first, so that junk
-// never costs a pairing.
+// CheckBallots verifies parsed ballots of any classes as one batch, on the calling
+// goroutine, and returns nil for each good one. The cheap checks come first, so that
+// junk never costs a pairing.
 func (k *Keys) CheckBallots(ballots []*Ballot) []*Refusal {
 	verdicts := make(verdicts, len(ballots))
-	size := k.e.Width() * group.ElementSize
-	elements := make([]byte, 0, len(ballots)*size)
-	for _, b := range ballots {
-		elements = append(elements, b.Ciphertext[group.ElementSize:]...)
-	}
-	verdicts.note(checkElements(k.e.Group, elements, k.e.Width()), "the ballot's ciphertext")
-	verdicts.note(schnorr.VerifyBatch(k.e.Group, survivors(verdicts, ballots, k.ballotStatement)), "the ballot's proof")
-	messages := survivors(verdicts, ballots, func(b *Ballot) [32]byte { return b.Credential })
-	signatures := survivors(verdicts, ballots, func(b *Ballot) blindsig.Signature { return b.Signature })
-	verdicts.note(k.Verifier.VerifyBatch(messages, signatures), "the ballot's credential")
+	verdicts.note(k.checkCiphertexts(ballots), "the ballot's ciphertext")
+	statements := survivors(verdicts, ballots, func(b *Ballot) schnorr.Statement { return k.classes[b.Class].ballotStatement(b) })
+	verdicts.note(schnorr.VerifyBatch(k.e.Group, statements), "the ballot's proof")
+	verdicts.note(k.checkCredentials(survivors(verdicts, ballots, func(b *Ballot) *Ballot { return b })), "the ballot's credential")
 	return verdicts
+}
+
+// checkCiphertexts checks the elements that a ballot's proof does not: all but the first of each row.
+func (k *Keys) checkCiphertexts(ballots []*Ballot) []error {
+	var elements []byte
+	var owners []int
+	for i, b := range ballots {
+		for box, row := range k.e.Rows(b) {
+			elements = append(elements, row[group.ElementSize:]...)
+			for range box.Width() {
+				owners = append(owners, i)
+			}
+		}
+	}
+	errs := make([]error, len(ballots))
+	checkElements(k.e.Group, elements, func(bad int) (next int) {
+		errs[owners[bad]] = errElement
+		next, _ = slices.BinarySearch(owners, owners[bad]+1)
+		return next
+	})
+	return errs
+}
+
+// checkCredentials verifies each ballot's credential under the key of its class.
+func (k *Keys) checkCredentials(ballots []*Ballot) []error {
+	byClass := map[int][]int{}
+	for i, b := range ballots {
+		byClass[b.Class] = append(byClass[b.Class], i)
+	}
+	errs := make([]error, len(ballots))
+	for class, members := range byClass {
+		messages, signatures := make([][32]byte, len(members)), make([]blindsig.Signature, len(members))
+		for j, i := range members {
+			messages[j], signatures[j] = ballots[i].Credential, ballots[i].Signature
+		}
+		for j, err := range k.classes[class].Verifier.VerifyBatch(messages, signatures) {
+			errs[members[j]] = err
+		}
+	}
+	return errs
 }
 
 // verdicts holds nil for each member of a batch that has passed every check so far.
@@ -115,38 +242,25 @@ func (v verdicts) note(errs []error, what string) {
 
 var errElement = errors.New("an element is invalid or the identity")
 
-// checkElements returns an error for each row of width elements that holds an
-// invalid one or the identity.
-func checkElements(g group.Group, rows []byte, width int) []error {
+// checkElements calls found with the index of each element that is invalid or the
+// identity. found returns the index at which to go on.
+func checkElements(g group.Group, elements []byte, found func(bad int) (next int)) {
 	// A bad element costs a fresh start on the rest of its block, so blocks are small.
 	const block = 64
-	n := len(rows) / group.ElementSize
-	errs := make([]error, n/width)
+	n := len(elements) / group.ElementSize
 	points := g.NewPoints(min(n, block))
 	for lo := 0; lo < n; {
 		hi := min(lo+block, n)
-		err := g.Decode(points.Slice(0, hi-lo), rows[lo*group.ElementSize:hi*group.ElementSize])
-		if bad, ok := errors.AsType[*group.DecodeError](err); ok {
-			row := (lo + bad.Index) / width
-			errs[row], hi = errElement, (row+1)*width
+		bad := hi
+		err := g.Decode(points.Slice(0, hi-lo), elements[lo*group.ElementSize:hi*group.ElementSize])
+		if invalid, ok := errors.AsType[*group.DecodeError](err); ok {
+			bad = lo + invalid.Index
 		}
-		lo = hi
-	}
-	for i := range n {
-		if group.Element(rows[i*group.ElementSize:]) == (group.Element{}) {
-			errs[i/width] = errElement
+		for lo < bad && group.Element(elements[lo*group.ElementSize:]) != (group.Element{}) {
+			lo++
 		}
-	}
-	return errs
-}
-
-// CheckCodeKeys refuses rows of a roll that hold an invalid key or the identity.
-// No claim can hold under such a key, so the board keeps it out.
-func (e *Election) CheckCodeKeys(rows []byte) error {
-	for i, err := range checkElements(e.Group, rows, 1) {
-		if err != nil {
-			return refuse(Forged, "code key %d of a chunk of the roll: %v", i, err)
+		if lo < hi {
+			lo = found(lo)
 		}
 	}
-	return nil
 }

@@ -1,0 +1,194 @@
+package election
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+
+	"hustings/internal/protocol/count"
+)
+
+// This file holds the entries by which the officer agrees to one exact roll.
+
+// KindAmend is new in version 2.
+const KindAmend Kind = 31
+
+func init() {
+	define(map[Kind]kindInfo{
+		KindApprove: {"approve", Officer, Setup, Setup, func() Entry { return new(Approve) }},
+		KindAmend:   {"amend", Officer, Approved, Voting, func() Entry { return new(Amend) }},
+	})
+}
+
+// Proposal is the roll as the registrars' entries so far would have it.
+type Proposal struct {
+	// Roll is a hash of those entries.
+	Roll Hash `json:"roll"`
+	// Members counts the members of each class.
+	Members []int `json:"members"`
+	// Added and Struck count the changes that wait for the officer's Amend.
+	Added  int `json:"added"`
+	Struck int `json:"struck"`
+}
+
+// Total is the number of members in all classes.
+func (p *Proposal) Total() int { return sum(p.Members) }
+
+// Approve returns the entry that approves the proposal before the poll.
+func (p *Proposal) Approve() *Approve { return &Approve{Members: p.Total(), Roll: p.Roll} }
+
+// Amend returns the entry that makes the waiting changes.
+func (p *Proposal) Amend() *Amend { return &Amend{Added: p.Added, Struck: p.Struck, Roll: p.Roll} }
+
+func sum(numbers []int) (total int) {
+	for _, n := range numbers {
+		total += n
+	}
+	return total
+}
+
+// Proposal returns what the officer's next Approve or Amend has to name.
+func (s *State) Proposal() *Proposal {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.proposal()
+}
+
+func (s *State) proposal() *Proposal {
+	p := &Proposal{Roll: s.roll.hash, Members: slices.Clone(s.roll.waiting), Added: sum(s.roll.waiting)}
+	for class, t := range s.turnout {
+		p.Members[class] += t.Members
+	}
+	for _, slot := range s.agreedRemovals() {
+		p.Members[s.roll.class(slot)]--
+		p.Struck++
+	}
+	return p
+}
+
+// agreedRemovals returns the free slots that every registrar has asked to strike.
+func (s *State) agreedRemovals() (slots []int) {
+	for slot, registrars := range s.roll.removals {
+		if registrars == len(s.e.Registrars) && s.roll.claim(slot) == 0 {
+			slots = append(slots, slot)
+		}
+	}
+	return slots
+}
+
+// CheckElectorates refuses a roll, given as the members of each class, whose votes could
+// not be counted or could not be kept secret.
+func (e *Election) CheckElectorates(members []int) *Refusal {
+	if len(members) != len(e.Classes) {
+		return refuse(Malformed, "the roll has %d classes, not %d", len(members), len(e.Classes))
+	}
+	votes := 0
+	for _, class := range e.Classes {
+		votes += members[class.Index] * class.Weight
+	}
+	if votes > count.MaxVotes {
+		return refuse(TooLarge, "the members hold %d votes between them, and the limit is %d", votes, count.MaxVotes)
+	}
+	for _, box := range e.Boxes {
+		size, open := 0, true
+		for _, class := range box.Classes {
+			size, open = size+members[class], open && e.Classes[class].OpenVotes
+		}
+		if len(e.Boxes) > 1 && size < MinBoxMembers && !open {
+			return refuse(OutOfOrder, "%s would have %d members, and fewer than %d cannot vote in secret: "+
+				"add members, or make a new manifest that merges classes or gives them open_votes = true", e.DescribeBox(box), size, MinBoxMembers)
+		}
+	}
+	return nil
+}
+
+// DescribeBox names a box for people, by its first contest and its first few classes.
+func (e *Election) DescribeBox(box *Box) string {
+	const most = 3
+	var ids []string
+	for _, class := range box.Classes[:min(len(box.Classes), most)] {
+		ids = append(ids, fmt.Sprintf("%.40q", e.Classes[class].ID))
+	}
+	if len(box.Classes) > most {
+		ids = append(ids, fmt.Sprintf("%d more", len(box.Classes)-most))
+	}
+	return fmt.Sprintf("the ballot box of contest %.40q for %s", e.Contests[box.Contests[0]].ID, strings.Join(ids, ", "))
+}
+
+// Approve is the officer's word that keys, backups and roll are ready. In version 1 it
+// has no fields, and so names no roll.
+type Approve struct {
+	Members int
+	Roll    Hash
+}
+
+// Kind implements Entry.
+func (*Approve) Kind() Kind { return KindApprove }
+
+func (x *Approve) fields(c *codec) {
+	if c.e.Version >= 2 {
+		number(c, &x.Members, 4)
+		c.fixed(x.Roll[:])
+	}
+}
+
+func (x *Approve) check(s *State) *Refusal {
+	var owed []string
+	for _, o := range s.missing() {
+		owed = append(owed, o.String())
+	}
+	if owed != nil {
+		return refuse(TooEarly, "the poll cannot open: %s", strings.Join(owed, "; "))
+	}
+	p := s.proposal()
+	if s.e.Version >= 2 && *x != *p.Approve() {
+		return refuse(OutOfOrder, "the approval is for another roll than the board's, which has %d members", p.Total())
+	}
+	return s.e.CheckElectorates(p.Members)
+}
+
+func (*Approve) apply(s *State) bool { return s.enter(Approved) }
+
+// Amend is the officer's consent to the changes that all the registrars have asked for
+// since the approval or the last Amend.
+type Amend struct {
+	Added, Struck int
+	Roll          Hash
+}
+
+// Kind implements Entry.
+func (*Amend) Kind() Kind { return KindAmend }
+
+func (x *Amend) fields(c *codec) {
+	number(c, &x.Added, 4)
+	number(c, &x.Struck, 4)
+	c.fixed(x.Roll[:])
+}
+
+// key holds 24 bytes of the roll's hash, which is enough to tell any two rolls apart.
+func (x *Amend) key() uniqueKey {
+	word := func(i int) int64 { return int64(binary.BigEndian.Uint64(x.Roll[8*i:])) }
+	return uniqueKey{KindAmend, word(0), word(1), word(2)}
+}
+
+func (x *Amend) check(s *State) *Refusal {
+	switch p := s.proposal(); {
+	case p.Added+p.Struck == 0:
+		return refuse(OutOfOrder, "no change to the roll has the agreement of every registrar")
+	case *x != *p.Amend():
+		return refuse(OutOfOrder, "the amendment is for other changes than the board's, which add %d members and strike %d", p.Added, p.Struck)
+	default:
+		return s.e.CheckElectorates(p.Members)
+	}
+}
+
+func (x *Amend) apply(s *State) bool {
+	for _, slot := range s.agreedRemovals() {
+		s.strike(slot)
+		delete(s.roll.removals, slot)
+	}
+	s.admitListed()
+	s.summary.Added, s.summary.Removed = s.summary.Added+x.Added, s.summary.Removed+x.Struck
+	return false
+}

@@ -1,0 +1,279 @@
+package election
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"hustings/internal/crypto/elgamal"
+	"hustings/internal/crypto/group"
+	"hustings/internal/protocol/count"
+)
+
+const (
+	// MaxClasses is the most that one byte of a voting code can tell apart.
+	MaxClasses = 256
+	// MinBoxMembers is the fewest members whose votes a box can keep secret.
+	MinBoxMembers = 20
+	// maxBallotElements bounds the ciphertexts of one ballot, so that it fits in an entry.
+	maxBallotElements = 512
+)
+
+// ClassSpec is a class as the manifest lists it.
+type ClassSpec struct {
+	ID    string `json:"id"`
+	Title string `json:"title"`
+	// Weight is the number of votes that each member's ballot carries.
+	Weight int `json:"weight"`
+	// OpenVotes allows these members a box that is too small to keep their votes
+	// secret. Their ballots must say so.
+	OpenVotes bool `json:"open_votes,omitempty"`
+}
+
+// Class is a set of members who have the same contests and the same weight. A manifest
+// that lists no classes has one, with no ID or title, that holds everyone.
+type Class struct {
+	ClassSpec
+	Index int
+	// Contests holds indexes into the manifest's contests, in rising order.
+	Contests []int
+	// Boxes are those to which each ballot of the class gives a ciphertext, in that order.
+	Boxes []*Box
+
+	e *Election
+}
+
+// Box holds the papers of the contests that share one electorate and one weight. Each
+// box is shuffled, decrypted and tallied by itself, under the first Width ballot keys.
+type Box struct {
+	Index int
+	// Contests and Classes hold indexes, in rising order.
+	Contests, Classes []int
+	Weight            int
+	// Layout packs the marks of those contests into a paper.
+	Layout *count.Layout
+}
+
+// Width is the number of group elements that a paper carries.
+func (b *Box) Width() int { return b.Layout.Width() }
+
+// CiphertextSize is the length of a paper's ciphertext, which is one row of the box's lists.
+func (b *Box) CiphertextSize() int { return elgamal.CiphertextSize(b.Width()) }
+
+// CiphertextSize is the length of all of a ballot's ciphertexts together.
+func (c *Class) CiphertextSize() (size int) {
+	for _, box := range c.Boxes {
+		size += box.CiphertextSize()
+	}
+	return size
+}
+
+// Rows cuts a ballot's ciphertexts, which must have CiphertextSize bytes, into each box's own.
+func (c *Class) Rows(ciphertext []byte) iter.Seq2[*Box, []byte] {
+	return func(yield func(*Box, []byte) bool) {
+		rest := ciphertext
+		for _, box := range c.Boxes {
+			size := box.CiphertextSize()
+			if !yield(box, rest[:size:size]) {
+				return
+			}
+			rest = rest[size:]
+		}
+	}
+}
+
+// Rows yields a parsed ballot's ciphertext for each box of its class.
+func (e *Election) Rows(b *Ballot) iter.Seq2[*Box, []byte] {
+	return e.Classes[b.Class].Rows(b.Ciphertext)
+}
+
+// Width is the number of payloads that a ballot's papers carry together.
+func (c *Class) Width() (width int) {
+	for _, box := range c.Boxes {
+		width += box.Width()
+	}
+	return width
+}
+
+// Pack encodes marks as the payloads of one paper after another. The marks have a list
+// for every contest of the election, which is empty where the class has no vote.
+func (c *Class) Pack(marks count.Marks) ([]count.Payload, error) {
+	if len(marks) != len(c.e.Contests) {
+		return nil, fmt.Errorf("marks for %d contests, but the election has %d", len(marks), len(c.e.Contests))
+	}
+	for i, options := range marks {
+		if len(options) > 0 && !slices.Contains(c.Contests, i) {
+			return nil, fmt.Errorf("contest %q: members of the class %q have no vote in it", c.e.Contests[i].ID, c.Title)
+		}
+	}
+	var payloads []count.Payload
+	for _, box := range c.Boxes {
+		own := make(count.Marks, len(box.Contests))
+		for i, contest := range box.Contests {
+			own[i] = marks[contest]
+		}
+		paper, err := box.Layout.Pack(own)
+		if err != nil {
+			return nil, err
+		}
+		payloads = append(payloads, paper...)
+	}
+	return payloads, nil
+}
+
+// Unpack is the inverse of Pack. The only error is count.ErrSpoiled.
+func (c *Class) Unpack(payloads []count.Payload) (count.Marks, error) {
+	if len(payloads) != c.Width() {
+		return nil, count.ErrSpoiled
+	}
+	marks := make(count.Marks, len(c.e.Contests))
+	for _, box := range c.Boxes {
+		own, err := box.Layout.Unpack(payloads[:box.Width()])
+		if err != nil {
+			return nil, err
+		}
+		for i, contest := range box.Contests {
+			marks[contest] = own[i]
+		}
+		payloads = payloads[box.Width():]
+	}
+	return marks, nil
+}
+
+// ClassByID returns the class that the manifest lists under an id, or nil.
+func (e *Election) ClassByID(id string) *Class {
+	if i := slices.IndexFunc(e.ClassList, func(c ClassSpec) bool { return c.ID == id }); i >= 0 {
+		return e.Classes[i]
+	}
+	return nil
+}
+
+// Width is the number of ballot keys, which is the width of the widest box.
+func (e *Election) Width() int { return e.width }
+
+// MaxCiphertextSize is the longest that any ballot's ciphertexts are together.
+func (e *Election) MaxCiphertextSize() (size int) {
+	for _, class := range e.Classes {
+		size = max(size, class.CiphertextSize())
+	}
+	return size
+}
+
+// MaxVoterEntrySize is at least the length of any claim or ballot.
+func (e *Election) MaxVoterEntrySize() int { return 160 + e.MaxCiphertextSize() }
+
+// CheckWeight checks the weight of a class.
+func CheckWeight(weight int) error {
+	if weight < 1 || weight > count.MaxWeight {
+		return fmt.Errorf("weight must be from 1 to %d, not %d", count.MaxWeight, weight)
+	}
+	return nil
+}
+
+func (m *Manifest) validateClasses() error {
+	if len(m.ClassList) > MaxClasses {
+		return fmt.Errorf("there are %d classes, and the limit is %d", len(m.ClassList), MaxClasses)
+	}
+	var errs []error
+	place := map[string]int{} // It counts from 1.
+	for i, c := range m.ClassList {
+		where := fmt.Sprintf("class %.40q", c.ID)
+		errs = append(errs, CheckLine(where+": id", c.ID), CheckLine(where+": title", c.Title))
+		if err := CheckWeight(c.Weight); err != nil {
+			errs = append(errs, fmt.Errorf("%s: %w", where, err))
+		}
+		if place[c.ID] != 0 {
+			errs = append(errs, fmt.Errorf("two classes have the id %.40q", c.ID))
+		}
+		place[c.ID] = i + 1
+	}
+	for _, c := range m.Contests {
+		previous := 0
+		for _, id := range c.Classes {
+			if place[id] <= previous {
+				errs = append(errs, fmt.Errorf("contest %.40q: the class %.40q is unknown, repeated or out of order", c.ID, id))
+				break
+			}
+			previous = place[id]
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// sortIntoBoxes works out the classes and boxes of a valid manifest. Each contest's
+// classes are grouped by weight, and contests with the same group share its box.
+//
+// Take north and south at weight 1, and societies at 250. A board that all elect and a
+// council for the north then give three boxes: the board's for north and south, the
+// board's for societies, and the council's.
+func (e *Election) sortIntoBoxes() error {
+	specs := e.ClassList
+	if len(specs) == 0 {
+		specs = []ClassSpec{{Weight: 1}}
+	}
+	for i, spec := range specs {
+		e.Classes = append(e.Classes, &Class{ClassSpec: spec, Index: i, e: e})
+	}
+	boxOf := map[string]*Box{}
+	for i, contest := range e.Contests {
+		byWeight := map[int][]int{}
+		var weights []int
+		for _, class := range e.Classes {
+			if len(contest.Classes) == 0 || slices.Contains(contest.Classes, class.ID) {
+				if byWeight[class.Weight] == nil {
+					weights = append(weights, class.Weight)
+				}
+				class.Contests, byWeight[class.Weight] = append(class.Contests, i), append(byWeight[class.Weight], class.Index)
+			}
+		}
+		for _, weight := range weights {
+			name := fmt.Sprint(byWeight[weight])
+			if boxOf[name] == nil {
+				boxOf[name] = &Box{Index: len(e.Boxes), Classes: byWeight[weight], Weight: weight}
+				e.Boxes = append(e.Boxes, boxOf[name])
+			}
+			boxOf[name].Contests = append(boxOf[name].Contests, i)
+		}
+	}
+	if err := e.layOutBoxes(); err != nil {
+		return err
+	}
+	return e.checkClassSizes()
+}
+
+func (e *Election) layOutBoxes() error {
+	layouts := map[string]*count.Layout{} // Boxes of the same contests share a layout's tables.
+	for _, box := range e.Boxes {
+		name := fmt.Sprint(box.Contests)
+		if layouts[name] == nil {
+			var contests []count.Contest
+			for _, i := range box.Contests {
+				contests = append(contests, e.Contests[i].Counting())
+			}
+			layout, err := count.NewLayout(contests)
+			if err != nil {
+				return err
+			}
+			layouts[name] = layout
+		}
+		box.Layout = layouts[name]
+		e.width = max(e.width, box.Width())
+		for _, i := range box.Classes {
+			e.Classes[i].Boxes = append(e.Classes[i].Boxes, box)
+		}
+	}
+	return nil
+}
+
+func (e *Election) checkClassSizes() error {
+	for _, class := range e.Classes {
+		if len(class.Contests) == 0 {
+			return fmt.Errorf("class %.40q may vote in no contest", class.ID)
+		}
+		if n := class.CiphertextSize() / group.ElementSize; n > maxBallotElements {
+			return fmt.Errorf("class %.40q needs a ballot of %d group elements, and the limit is %d: use fewer contests or candidates", class.ID, n, maxBallotElements)
+		}
+	}
+	return nil
+}

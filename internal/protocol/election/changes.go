@@ -1,0 +1,248 @@
+package election
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// This file holds the entries by which the officer changes what a ballot paper shows.
+
+// These kinds are new in version 2.
+const (
+	KindWithdraw Kind = 32
+	KindCorrect  Kind = 33
+)
+
+// MaxCorrections bounds the Correct entries of one election, all of which a device reads.
+const MaxCorrections = 1000
+
+func init() {
+	define(map[Kind]kindInfo{
+		KindWithdraw: {"withdraw", Officer, Setup, Closing, func() Entry { return new(Withdraw) }},
+		KindCorrect:  {"correct", Officer, Setup, Closing, func() Entry { return new(Correct) }},
+	})
+}
+
+// changes holds those entries in the log's order.
+type changes struct {
+	withdrawals []*Withdraw
+	corrections []*Correct
+}
+
+// Withdraw takes a candidate, numbered from 1, out of the contest at an index. It cannot
+// follow the close, so its author can know nothing of the votes.
+type Withdraw struct{ Contest, Candidate int }
+
+// Kind implements Entry.
+func (*Withdraw) Kind() Kind { return KindWithdraw }
+
+func (x *Withdraw) fields(c *codec) {
+	number(c, &x.Contest, 1)
+	number(c, &x.Candidate, 2)
+	if c.decoding && (x.Candidate == 0 || !c.e.hasPlace(Place{Contest: x.Contest, Candidate: x.Candidate})) {
+		c.fail("names no candidate of this election")
+	}
+}
+
+func (x *Withdraw) key() uniqueKey { return keyFor(KindWithdraw, 0, x.Contest, x.Candidate) }
+
+func (x *Withdraw) apply(s *State) bool {
+	s.changes.withdrawals = append(s.changes.withdrawals, x)
+	return false
+}
+
+func withdrawn(entries []*Withdraw) map[int][]int {
+	byContest := map[int][]int{}
+	for _, x := range entries {
+		byContest[x.Contest] = append(byContest[x.Contest], x.Candidate)
+	}
+	for _, candidates := range byContest {
+		slices.Sort(candidates)
+	}
+	return byContest
+}
+
+// WholeElection stands for the contest of the Place that is the election's own title.
+const WholeElection = 255
+
+// Place is where one text stands in the manifest.
+type Place struct {
+	// Contest is an index, or WholeElection.
+	Contest int `json:"contest"`
+	// Candidate counts from 1, and is 0 for the contest's own title and text.
+	Candidate int `json:"candidate"`
+	// Long marks a contest's text or a candidate's statement, as against the title or name.
+	Long bool `json:"long"`
+}
+
+func (m *Manifest) hasPlace(p Place) bool {
+	return p == Place{Contest: WholeElection} || p.Contest < len(m.Contests) && p.Candidate <= len(m.Contests[p.Contest].Candidates)
+}
+
+// textAt points to the text at a place that the manifest has.
+func textAt(title *string, contests []Contest, p Place) *string {
+	if p.Contest == WholeElection {
+		return title
+	}
+	line, long := &contests[p.Contest].Title, &contests[p.Contest].Text
+	if p.Candidate > 0 {
+		candidate := &contests[p.Contest].Candidates[p.Candidate-1]
+		line, long = &candidate.Name, &candidate.Statement
+	}
+	if p.Long {
+		return long
+	}
+	return line
+}
+
+// Correct replaces one text. The manifest keeps the original, and the options keep their numbers.
+type Correct struct {
+	// Number counts the corrections from 1.
+	Number int `json:"number"`
+	Place
+	// Language is that of a translation, or empty to correct the text in every language.
+	Language string `json:"language,omitempty"`
+	Text     string `json:"text"`
+}
+
+// Kind implements Entry.
+func (*Correct) Kind() Kind { return KindCorrect }
+
+func (x *Correct) fields(c *codec) {
+	long := 0
+	if x.Long {
+		long = 1
+	}
+	number(c, &x.Number, 2)
+	number(c, &x.Contest, 1)
+	number(c, &x.Candidate, 2)
+	number(c, &long, 1)
+	c.text(&x.Language)
+	c.text(&x.Text)
+	if c.decoding {
+		if x.Long = long == 1; long > 1 || !c.e.hasPlace(x.Place) {
+			c.fail("names no text of this election")
+		}
+	}
+}
+
+func (x *Correct) key() uniqueKey { return keyFor(KindCorrect, 0, 0, x.Number) }
+
+func (x *Correct) check(s *State) *Refusal {
+	switch next := len(s.changes.corrections) + 1; {
+	case x.Number != next:
+		return refuse(OutOfOrder, "the next correction has number %d, not %d", next, x.Number)
+	case x.Number > MaxCorrections:
+		return refuse(TooLarge, "an election has at most %d corrections", MaxCorrections)
+	}
+	if err := x.checkText(s.e); err != nil {
+		return refuse(Malformed, "%v", err)
+	}
+	if other := x.namesake(s.e, s.changes.corrections); other != 0 {
+		return refuse(OutOfOrder, "candidate %d has or had that name, and a correction may not swap candidates", other)
+	}
+	return nil
+}
+
+func (x *Correct) checkText(e *Election) error {
+	check := CheckLine
+	if x.Long {
+		check = CheckText
+	}
+	if x.Language != "" && e.Translations[x.Language] == nil {
+		return errors.Join(CheckLanguage(x.Language), fmt.Errorf("the election has no translations into %.40q", x.Language))
+	}
+	return check("the corrected text", x.Text)
+}
+
+// namesake returns another candidate of the contest who has ever had, in any language,
+// the name that x gives. It returns 0 if there is none.
+func (x *Correct) namesake(e *Election, earlier []*Correct) int {
+	if x.Candidate == 0 || x.Long {
+		return 0
+	}
+	name := foldName(x.Text)
+	for _, c := range earlier {
+		if c.Contest == x.Contest && c.Candidate != 0 && c.Candidate != x.Candidate && !c.Long && foldName(c.Text) == name {
+			return c.Candidate
+		}
+	}
+	for i, candidate := range e.Contests[x.Contest].Candidates {
+		same := foldName(candidate.Name) == name
+		for _, texts := range e.Translations {
+			translated, ok := texts[candidate.Name]
+			same = same || ok && foldName(translated) == name
+		}
+		if same && i+1 != x.Candidate {
+			return i + 1
+		}
+	}
+	return 0
+}
+
+// foldName drops ASCII spaces and punctuation, and lowers ASCII letters. It uses no table
+// of Unicode, since checkers have different editions of those.
+func foldName(name string) string {
+	return strings.Map(func(r rune) rune {
+		switch {
+		case 'A' <= r && r <= 'Z':
+			return r - 'A' + 'a'
+		case 'a' <= r && r <= 'z', '0' <= r && r <= '9', r > 0x7f:
+			return r
+		}
+		return -1
+	}, name)
+}
+
+func (x *Correct) apply(s *State) bool {
+	s.changes.corrections = append(s.changes.corrections, x)
+	return false
+}
+
+// Wording is what the ballot paper says in one language, after the officer's changes.
+type Wording struct {
+	Title    string
+	Contests []Contest
+	// Withdrawn maps a contest's index to its withdrawn candidates, in rising order.
+	Withdrawn map[int][]int
+	// Corrections lists those that show in this language, in the log's order.
+	Corrections []Correction
+}
+
+// Correction is a Correct entry with the text that it replaced.
+type Correction struct {
+	Correct
+	Was string `json:"was"`
+}
+
+// Wording applies the Withdraw and Correct entries among those given, in their order.
+// An empty language is the manifest's own.
+func (e *Election) Wording(entries []Entry, language string) *Wording {
+	translate := func(text string) string { return cmp.Or(e.Translations[language][text], text) }
+	w := &Wording{Title: translate(e.Title), Contests: slices.Clone(e.Contests)}
+	for i := range w.Contests {
+		c := &w.Contests[i]
+		c.Title, c.Text, c.Candidates = translate(c.Title), translate(c.Text), slices.Clone(c.Candidates)
+		for j := range c.Candidates {
+			candidate := &c.Candidates[j]
+			candidate.Name, candidate.Statement = translate(candidate.Name), translate(candidate.Statement)
+		}
+	}
+	var withdrawals []*Withdraw
+	for _, entry := range entries {
+		switch x := entry.(type) {
+		case *Withdraw:
+			withdrawals = append(withdrawals, x)
+		case *Correct:
+			if x.Language == "" || x.Language == language {
+				text := textAt(&w.Title, w.Contests, x.Place)
+				w.Corrections, *text = append(w.Corrections, Correction{*x, *text}), x.Text
+			}
+		}
+	}
+	w.Withdrawn = withdrawn(withdrawals)
+	return w
+}

@@ -1,0 +1,72 @@
+package election
+
+import (
+	"slices"
+
+	"hustings/internal/protocol/count"
+)
+
+// Facts are what the count needs from the log, beside the papers.
+type Facts struct {
+	// Turnout has an item for each class.
+	Turnout []count.Turnout `json:"turnout"`
+	// Withdrawn maps a contest's index to its withdrawn candidates, in rising order.
+	Withdrawn map[int][]int `json:"withdrawn,omitempty"`
+}
+
+// Facts returns the facts so far. They do not change after the close.
+func (s *State) Facts() Facts {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return Facts{slices.Clone(s.turnout), withdrawn(s.changes.withdrawals)}
+}
+
+// BoxBallots is the number of ciphertexts that the ballots so far have put in the box at an index.
+func (s *State) BoxBallots(box int) int {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.boxBallots(box)
+}
+
+func (s *State) boxBallots(box int) (ballots int) {
+	for _, class := range s.e.Boxes[box].Classes {
+		ballots += s.turnout[class].Ballots
+	}
+	return ballots
+}
+
+// NewTallies returns an empty tally for each box.
+func (e *Election) NewTallies() []*count.Tally {
+	tallies := make([]*count.Tally, len(e.Boxes))
+	for i, box := range e.Boxes {
+		tallies[i] = count.NewTally(box.Layout)
+	}
+	return tallies
+}
+
+// Poll joins the facts and each box's tally into all that a count starts from.
+func (e *Election) Poll(facts Facts, tallies []*count.Tally) *count.Poll {
+	p := &count.Poll{Version: e.Version, Classes: facts.Turnout}
+	for i, c := range e.Contests {
+		p.Questions = append(p.Questions, count.Question{Contest: c.Counting(), Majority: c.Majority, Quorum: c.Quorum, Withdrawn: facts.Withdrawn[i]})
+	}
+	for _, class := range e.Classes {
+		for _, i := range class.Contests {
+			p.Questions[i].Electorate += facts.Turnout[class.Index].Members
+		}
+	}
+	for i, box := range e.Boxes {
+		p.Boxes = append(p.Boxes, count.Box{Questions: box.Contests, Weight: box.Weight, Tally: tallies[i]})
+	}
+	return p
+}
+
+// Count counts an election from its facts and each box's tally.
+func (e *Election) Count(facts Facts, tallies []*count.Tally, seed count.Seed) *count.Result {
+	return e.Poll(facts, tallies).Count(seed)
+}
+
+// Count counts a closed poll from each box's tally.
+func (s *State) Count(tallies []*count.Tally, seed count.Seed) *count.Result {
+	return s.e.Count(s.Facts(), tallies, seed)
+}

@@ -1,0 +1,166 @@
+package election
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"hustings/internal/crypto/group"
+)
+
+// This file holds the registrars' entries.
+
+// KindRemoval is new in version 2.
+const KindRemoval Kind = 30
+
+func init() {
+	define(map[Kind]kindInfo{
+		KindRoll:    {"roll", Registrar, Setup, Voting, func() Entry { return new(Roll) }},
+		KindStrike:  {"strike", Registrar, Setup, Approved, func() Entry { return new(Strike) }},
+		KindRemoval: {"removal", Registrar, Approved, Voting, func() Entry { return new(Removal) }},
+		KindReissue: {"reissue", Registrar, Setup, Voting, func() Entry { return new(Reissue) }},
+	})
+}
+
+// rollIsFixed reports whether registrars can no longer change the roll by themselves.
+// In version 1 they can until the poll opens.
+func (s *State) rollIsFixed() bool {
+	return s.summary.Phase > Approved || s.summary.Phase == Approved && s.e.Version >= 2
+}
+
+// noteRollEntry extends the hash by which the officer names one exact roll.
+func (s *State) noteRollEntry(entry Entry) {
+	s.roll.hash = sha256.Sum256(slices.Concat([]byte("hustings/v2/roll"), s.roll.hash[:], s.e.Encode(entry)))
+}
+
+// Roll lists a registrar's code keys for the slots from First on. Election.RollRows makes
+// its rows. After the approval, the slots join the roll only with the officer's Amend.
+type Roll struct {
+	Registrar int
+	First     int
+	Keys      Blob
+}
+
+// Kind implements Entry.
+func (*Roll) Kind() Kind { return KindRoll }
+
+func (x *Roll) fields(c *codec) {
+	c.party(Registrar, &x.Registrar)
+	number(c, &x.First, 4)
+	c.blob(&x.Keys, c.e.RollRowSize())
+}
+
+func (x *Roll) key() uniqueKey { return keyFor(KindRoll, x.Registrar, x.First, 0) }
+func (x *Roll) blobs() []Blob  { return []Blob{x.Keys} }
+
+func (x *Roll) check(s *State) *Refusal {
+	switch length := s.roll.lengths[x.Registrar]; {
+	case s.rollIsFixed() && !s.e.Has(KindAmend):
+		return refuse(TooLate, "too late for a roll entry: the poll is open")
+	case x.First != length:
+		return refuse(OutOfOrder, "the keys of %s go on at slot %d, not %d", Party{Registrar, x.Registrar}, length, x.First)
+	case x.Keys.Rows == 0:
+		return refuse(Malformed, "the roll entry adds no slot")
+	case x.Keys.Rows > MaxMembers-length:
+		return refuse(TooLarge, "a roll has at most %d slots", MaxMembers)
+	}
+	return nil
+}
+
+func (x *Roll) apply(s *State) bool {
+	s.roll.owed, s.roll.loading = x.Keys.Rows, x.Registrar
+	s.noteRollEntry(x)
+	return false
+}
+
+// Strike takes an unclaimed slot off the roll, before the officer has approved it.
+type Strike struct {
+	Registrar int
+	Slot      int
+}
+
+// Kind implements Entry.
+func (*Strike) Kind() Kind { return KindStrike }
+
+func (x *Strike) fields(c *codec) {
+	c.party(Registrar, &x.Registrar)
+	number(c, &x.Slot, 4)
+}
+
+func (x *Strike) key() uniqueKey { return keyFor(KindStrike, 0, x.Slot, 0) }
+
+func (x *Strike) check(s *State) *Refusal {
+	if s.rollIsFixed() {
+		return refuse(TooLate, "too late for a strike entry: the officer has approved the roll")
+	}
+	return s.roll.checkFree(x.Slot)
+}
+
+func (x *Strike) apply(s *State) bool {
+	s.strike(x.Slot)
+	s.noteRollEntry(x)
+	return false
+}
+
+// Removal asks to strike a slot from an approved roll. The officer's next Amend strikes
+// it, if every registrar has asked and the slot is still unclaimed.
+type Removal Strike
+
+// Kind implements Entry.
+func (*Removal) Kind() Kind                { return KindRemoval }
+func (x *Removal) fields(c *codec)         { (*Strike)(x).fields(c) }
+func (x *Removal) key() uniqueKey          { return keyFor(KindRemoval, x.Registrar, x.Slot, 0) }
+func (x *Removal) check(s *State) *Refusal { return s.roll.checkFree(x.Slot) }
+
+func (x *Removal) apply(s *State) bool {
+	s.roll.removals[x.Slot]++
+	s.noteRollEntry(x)
+	return s.roll.removals[x.Slot] == len(s.e.Registrars)
+}
+
+// Reissue replaces one registrar's code key at an unclaimed slot.
+type Reissue struct {
+	Registrar int
+	Slot      int
+	Version   int
+	Key       group.Element
+}
+
+// Kind implements Entry.
+func (*Reissue) Kind() Kind { return KindReissue }
+
+func (x *Reissue) fields(c *codec) {
+	c.party(Registrar, &x.Registrar)
+	number(c, &x.Slot, 4)
+	number(c, &x.Version, 1)
+	c.fixed(x.Key[:])
+}
+
+func (x *Reissue) key() uniqueKey { return keyFor(KindReissue, x.Registrar, x.Slot, x.Version) }
+
+func (x *Reissue) check(s *State) *Refusal {
+	if refusal := s.roll.checkFree(x.Slot); refusal != nil {
+		return refusal
+	}
+	if next := s.roll.version(x.Slot, x.Registrar) + 1; x.Version != next {
+		return refuse(OutOfOrder, "the next code for slot %d has version %d, not %d", x.Slot, next, x.Version)
+	}
+	if x.Version > MaxCodeVersion {
+		return refuse(TooLarge, "a code can be reissued at most %d times", MaxCodeVersion)
+	}
+	return nil
+}
+
+func (x *Reissue) verify(s *State) (refusal *Refusal) {
+	checkElements(s.e.Group, x.Key[:], func(int) int {
+		refusal = refuse(Forged, "the key that %s reissues: %v", Party{Registrar, x.Registrar}, errElement)
+		return 1
+	})
+	return refusal
+}
+
+func (x *Reissue) apply(s *State) bool {
+	at := part{x.Slot, x.Registrar}
+	s.roll.reissued[at] = append(s.roll.reissued[at], x.Key)
+	s.summary.Reissues++
+	return false
+}

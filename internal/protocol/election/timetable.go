@@ -1,0 +1,134 @@
+package election
+
+// This file holds the entries that take an election from one phase to the next, and
+// those that move its deadline.
+
+func init() {
+	define(map[Kind]kindInfo{
+		KindStart:    {"start", Officer, Unstarted, Unstarted, func() Entry { return new(Start) }},
+		KindOpen:     {"open", Board, Approved, Approved, func() Entry { return new(Open) }},
+		KindExtend:   {"extend", Officer, Setup, Voting, func() Entry { return new(Extend) }},
+		KindStop:     {"stop", Officer, Voting, Voting, func() Entry { return new(Stop) }},
+		KindLastCall: {"last-call", Board, Voting, Voting, func() Entry { return new(LastCall) }},
+		KindClose:    {"close", Board, Closing, Closing, func() Entry { return new(Close) }},
+		KindResult:   {"result", Board, Mixing, Mixing, func() Entry { return new(Result) }},
+	})
+}
+
+// enter begins a phase. It returns what an entry's apply method does.
+func (s *State) enter(phase Phase) (decisive bool) {
+	s.summary.Phase = phase
+	return false
+}
+
+// Start is the officer's signature on the manifest, and the first entry.
+type Start struct{}
+
+// Kind implements Entry.
+func (*Start) Kind() Kind          { return KindStart }
+func (*Start) fields(*codec)       {}
+func (*Start) apply(s *State) bool { return s.enter(Setup) }
+
+// Open says that the opening time has come.
+type Open struct{}
+
+// Kind implements Entry.
+func (*Open) Kind() Kind          { return KindOpen }
+func (*Open) fields(*codec)       {}
+func (*Open) apply(s *State) bool { return s.enter(Voting) }
+
+// Extend moves the deadline later.
+type Extend struct{ Deadline int64 }
+
+// Kind implements Entry.
+func (*Extend) Kind() Kind        { return KindExtend }
+func (x *Extend) fields(c *codec) { number(c, &x.Deadline, 6) }
+func (x *Extend) key() uniqueKey  { return uniqueKey{kind: KindExtend, subject: x.Deadline} }
+
+func (x *Extend) check(s *State) *Refusal {
+	if s.summary.Deadline == 0 {
+		return refuse(TooLate, "the officer has stopped the poll")
+	}
+	if x.Deadline <= s.summary.Deadline || x.Deadline > maxTime {
+		return refuse(OutOfOrder, "an extension must be later than the present closing time, and not past the year 9999")
+	}
+	return nil
+}
+
+func (x *Extend) apply(s *State) bool {
+	s.summary.Deadline = x.Deadline
+	return false
+}
+
+// Stop makes the deadline 0, where the manifest closes by hand.
+type Stop struct{}
+
+// Kind implements Entry.
+func (*Stop) Kind() Kind    { return KindStop }
+func (*Stop) fields(*codec) {}
+
+func (*Stop) check(s *State) *Refusal {
+	if !s.e.ClosesByHand {
+		return refuse(OutOfOrder, "the manifest does not let the officer cut the poll short")
+	}
+	return nil
+}
+
+func (*Stop) apply(s *State) bool {
+	s.summary.Deadline = 0
+	return false
+}
+
+// LastCall says that the current deadline has passed. No claim follows it.
+type LastCall struct{ Deadline int64 }
+
+// Kind implements Entry.
+func (*LastCall) Kind() Kind                { return KindLastCall }
+func (x *LastCall) fields(c *codec)         { number(c, &x.Deadline, 6) }
+func (x *LastCall) check(s *State) *Refusal { return s.checkDeadline(x.Deadline) }
+func (*LastCall) apply(s *State) bool       { return s.enter(Closing) }
+
+// Close says that the grace after the last call has passed. No ballot follows it.
+type Close struct{ Deadline int64 }
+
+// Kind implements Entry.
+func (*Close) Kind() Kind                { return KindClose }
+func (x *Close) fields(c *codec)         { number(c, &x.Deadline, 6) }
+func (x *Close) check(s *State) *Refusal { return s.checkDeadline(x.Deadline) }
+
+func (*Close) apply(s *State) bool {
+	s.roll.keys = nil // No claim can follow.
+	return s.enter(Mixing)
+}
+
+func (s *State) checkDeadline(deadline int64) *Refusal {
+	if deadline != s.summary.Deadline {
+		return refuse(OutOfOrder, "the replicas signed for the deadline %d, and the current one is %d", deadline, s.summary.Deadline)
+	}
+	return nil
+}
+
+// Result says that the replicas have checked the mix and counted.
+type Result struct {
+	// List is the Index of the chain's last list.
+	List Hash
+	// Count is the digest of the count.
+	Count Hash
+}
+
+// Kind implements Entry.
+func (*Result) Kind() Kind { return KindResult }
+
+func (x *Result) fields(c *codec) {
+	c.fixed(x.List[:])
+	c.fixed(x.Count[:])
+}
+
+func (*Result) check(s *State) *Refusal {
+	if s.summary.Excess > 0 {
+		return refuse(OutOfOrder, "the election can have no result: it has more ballots than claims, so credentials were forged")
+	}
+	return nil
+}
+
+func (*Result) apply(s *State) bool { return s.enter(Final) }
