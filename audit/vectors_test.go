@@ -7,7 +7,6 @@ import (
 	"maps"
 	"os"
 	"path"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -117,7 +116,7 @@ func checkVectors(t *testing.T, name string, afresh func() vectors) {
 			r := verify(t, c.apply(v.Files))
 			if c.Check != "" {
 				wantFailure(t, r, c.Check, c.Party)
-			} else if r.Election != v.Election || r.Seed != v.Seed || !reflect.DeepEqual(r.Result, v.Result) {
+			} else if r.Election != v.Election || r.Seed != v.Seed || string(must(json.Marshal(r.Result))) != string(must(json.Marshal(v.Result))) {
 				t.Errorf("got %+v", r)
 			}
 			if got := rejections(r.Rejected); !slices.Equal(got, c.Rejected) {

@@ -156,7 +156,7 @@ func TestAPlaintextWithNoPayloadIsSpoiled(t *testing.T) {
 	v, r := p.NewVoters(1)[0], group.RandomScalar()
 	key := must(elgamal.NewPublicKey(p.Group, p.State.Keys().Ballot, 1))
 	ofIdentity := must(key.Encrypt(make([]group.Element, 1), &r))
-	p.Post(v.Claim, p.State.Keys().NewBallot(v.Credential, &v.Secret, v.Signature, ofIdentity, &r))
+	p.Post(v.Claim, p.State.Keys().Class(0).NewBallot(v.Credential, &v.Secret, v.Signature, ofIdentity, r))
 	last := p.Shuffle(p.Close(), 0, p.AllMixers()...)
 	p.Decrypt(last, p.AllMixers()...)
 	want := p.Expected()

@@ -17,13 +17,16 @@ import (
 // its randomness, so it is as secret as the vote. A voter either seals and casts
 // it, or challenges it and encrypts afresh.
 type Encryption struct {
+	Class int
+	// Ciphertext joins one ciphertext for each box of the class, and each has its own randomness.
 	Ciphertext []byte
-	randomness group.Scalar
+	randomness []group.Scalar
 }
 
-// Encrypt checks marks and encrypts them.
+// Encrypt checks marks and encrypts them. They have a list for every contest of the
+// election, which is empty where the class has no vote.
 func (c *Client) Encrypt(marks Marks) (*Encryption, error) {
-	payloads, err := c.e.Layout.Pack(marks)
+	payloads, err := c.Class().Pack(marks)
 	if err != nil {
 		return nil, err
 	}
@@ -33,14 +36,21 @@ func (c *Client) Encrypt(marks Marks) (*Encryption, error) {
 // EncryptPayloads encrypts any bytes. Those that are no valid marking are
 // counted as a spoiled ballot.
 func (c *Client) EncryptPayloads(payloads []Payload) (*Encryption, error) {
+	if width := c.Class().Width(); len(payloads) != width {
+		return nil, fmt.Errorf("the ballot carries %d payloads, not %d", width, len(payloads))
+	}
 	message := make([]group.Element, len(payloads))
 	for i := range payloads {
 		message[i] = c.e.Group.Embed(&payloads[i])
 	}
-	x := &Encryption{randomness: group.RandomScalar()}
-	var err error
-	if x.Ciphertext, err = c.ballotKey.Encrypt(message, &x.randomness); err != nil {
-		return nil, err
+	x := &Encryption{Class: c.Class().Index}
+	for _, box := range c.Class().Boxes {
+		r := group.RandomScalar()
+		row, err := c.ballotKey.Prefix(box.Width()).Encrypt(message[:box.Width()], &r)
+		if err != nil {
+			return nil, err
+		}
+		x.Ciphertext, x.randomness, message = append(x.Ciphertext, row...), append(x.randomness, r), message[box.Width():]
 	}
 	return x, nil
 }
@@ -54,7 +64,7 @@ func Fingerprint(ciphertext []byte) string {
 
 // Seal binds an encryption to a credential. Equal arguments give an equal ballot.
 func (c *Client) Seal(credential Credential, x *Encryption) *Ballot {
-	return c.keys.NewBallot(credential.Key, &credential.secret, credential.Signature, bytes.Clone(x.Ciphertext), &x.randomness)
+	return c.keys.NewBallot(credential.Key, &credential.secret, credential.Signature, bytes.Clone(x.Ciphertext), x.randomness...)
 }
 
 // Cast sends a ballot through the intake nodes, from the one whose index is first
@@ -64,8 +74,8 @@ func (c *Client) Seal(credential Credential, x *Encryption) *Ballot {
 // A *TakenError proves that the credential has a different ballot, and a *Refusal
 // is what most intake nodes say.
 func (c *Client) Cast(ctx context.Context, ballot *Ballot, first int) (*Receipt, error) {
-	if size := c.e.CiphertextSize(); len(ballot.Ciphertext) != size {
-		return nil, fmt.Errorf("the ballot's ciphertext has %d bytes, not %d", len(ballot.Ciphertext), size)
+	if size := c.Class().CiphertextSize(); len(ballot.Ciphertext) != size || ballot.Class != c.Class().Index {
+		return nil, fmt.Errorf("the ballot is not one of this client's class, whose ciphertexts have %d bytes", size)
 	}
 	entry := c.e.Encode(ballot)
 	x := &exchange[*Receipt]{

@@ -6,13 +6,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"hustings/internal/crypto/group"
 	"hustings/internal/protocol/election"
 )
 
 // MaxChallengeSize is above the size of the challenge for the widest ballot.
-const MaxChallengeSize = 32 << 10
+const MaxChallengeSize = 64 << 10
 
 const challengeVersion = 1
 
@@ -20,6 +21,7 @@ const challengeVersion = 1
 type challenge struct {
 	Version    int           `json:"version"`
 	Election   election.Hash `json:"election"`
+	Class      int           `json:"class,omitempty"`
 	Ciphertext string        `json:"ciphertext"`
 	Randomness string        `json:"randomness"`
 }
@@ -29,8 +31,12 @@ type challenge struct {
 // encryption must not be cast afterwards. It holds no proof and no credential,
 // so nobody can cast it for the voter.
 func (c *Client) Challenge(x *Encryption) []byte {
+	var randomness []byte
+	for i := range x.randomness {
+		randomness = append(randomness, x.randomness[i].Bytes()...)
+	}
 	data, _ := json.Marshal(challenge{ // Every field can be marshalled.
-		challengeVersion, c.e.ID, hex.EncodeToString(x.Ciphertext), hex.EncodeToString(x.randomness.Bytes()),
+		challengeVersion, c.e.ID, x.Class, hex.EncodeToString(x.Ciphertext), hex.EncodeToString(randomness),
 	})
 	return append(data, '\n')
 }
@@ -41,9 +47,14 @@ func (c *Client) OpenChallenge(data []byte) (*Encryption, Marks, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("the challenge: %w", err)
 	}
-	message, err := c.ballotKey.Open(x.Ciphertext, &x.randomness)
-	if err != nil {
-		return nil, nil, fmt.Errorf("%w: %w", ErrDishonest, err)
+	class := c.e.Classes[x.Class]
+	var message []group.Element
+	for box, row := range class.Rows(x.Ciphertext) {
+		opened, err := c.ballotKey.Prefix(box.Width()).Open(row, &x.randomness[slices.Index(class.Boxes, box)])
+		if err != nil {
+			return nil, nil, fmt.Errorf("%w: %w", ErrDishonest, err)
+		}
+		message = append(message, opened...)
 	}
 	payloads := make([]Payload, len(message))
 	for i := range message {
@@ -52,7 +63,7 @@ func (c *Client) OpenChallenge(data []byte) (*Encryption, Marks, error) {
 			return nil, nil, fmt.Errorf("%w: it holds no marks under this election's key", ErrDishonest)
 		}
 	}
-	marks, err := c.e.Layout.Unpack(payloads)
+	marks, err := class.Unpack(payloads)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", ErrDishonest, err)
 	}
@@ -80,17 +91,32 @@ func (c *Client) parseChallenge(data []byte) (*Encryption, error) {
 	if err != nil {
 		return nil, fmt.Errorf("ciphertext: %w", err)
 	}
-	x := &Encryption{Ciphertext: ciphertext}
 	randomness, err := hex.DecodeString(stored.Randomness)
-	if err == nil {
-		x.randomness, err = group.DecodeScalar(randomness)
-	}
 	if err != nil {
 		return nil, fmt.Errorf("randomness: %w", err)
 	}
-	// Under zero, the ciphertext would show its marks to everyone.
-	if x.randomness == (group.Scalar{}) {
-		return nil, fmt.Errorf("%w: its randomness is zero", ErrDishonest)
+	return c.newEncryption(stored.Class, ciphertext, randomness)
+}
+
+// newEncryption checks the sizes of an exported encryption, and decodes its randomness.
+func (c *Client) newEncryption(class int, ciphertext, randomness []byte) (*Encryption, error) {
+	if class < 0 || class >= len(c.e.Classes) {
+		return nil, errors.New("it is for a class that the election does not have")
+	}
+	if want := c.e.Classes[class]; len(ciphertext) != want.CiphertextSize() || len(randomness) != len(want.Boxes)*group.ScalarSize {
+		return nil, errors.New("its ciphertext or its randomness has the wrong length")
+	}
+	x := &Encryption{Class: class, Ciphertext: ciphertext}
+	for encoded := range slices.Chunk(randomness, group.ScalarSize) {
+		r, err := group.DecodeScalar(encoded)
+		if err != nil {
+			return nil, fmt.Errorf("randomness: %w", err)
+		}
+		// Under zero, the ciphertext would show its marks to everyone.
+		if r == (group.Scalar{}) {
+			return nil, fmt.Errorf("%w: its randomness is zero", ErrDishonest)
+		}
+		x.randomness = append(x.randomness, r)
 	}
 	return x, nil
 }

@@ -39,11 +39,14 @@ func (s Secret) Credential(e *Election) Credential {
 // NewClaim makes the claim for secret's credential, under one code from each
 // registrar. It sends nothing. Equal arguments give an equal claim.
 func (c *Client) NewClaim(ctx context.Context, secret Secret, codes []Code) (*Claim, error) {
+	if err := c.checkCodes(codes); err != nil {
+		return nil, err
+	}
 	claim, err := c.blinding.Do(ctx, secret)
 	if err != nil {
 		return nil, err
 	}
-	entry, err := c.e.NewClaim(codes, claim.request.Blinded())
+	entry, err := c.keys.NewClaim(codes, claim.request.Blinded())
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +54,16 @@ func (c *Client) NewClaim(ctx context.Context, secret Secret, codes []Code) (*Cl
 	return claim, nil
 }
 
-func (c *Client) blindBatch(secrets []Secret) []*Claim {
+// checkCodes refuses codes that do not belong together, or are not of the client's class.
+func (c *Client) checkCodes(codes []Code) error {
+	_, err := c.e.OrderCodes(codes)
+	if err == nil && codes[0].Class != c.Class().Index {
+		return fmt.Errorf("the voting codes are for the class %q, and the client is for %q", c.e.Classes[codes[0].Class].ID, c.Class().ID)
+	}
+	return err
+}
+
+func (c *connection) blindBatch(secrets []Secret) []*Claim {
 	keys := make([]group.Scalar, len(secrets))
 	messages, seeds := make([][32]byte, len(secrets)), make([][32]byte, len(secrets))
 	for i, s := range secrets {

@@ -14,6 +14,8 @@ type (
 	Election = election.Election
 	// Contest is one question on the ballot.
 	Contest = election.Contest
+	// Class is a set of members who have the same contests and weight.
+	Class = election.Class
 	// Candidate is one option in a contest.
 	Candidate = election.Candidate
 	// Network is the address book of an election's nodes.

@@ -37,7 +37,7 @@ func TestSpecificationVectors(t *testing.T) {
 		t.Fatal(err)
 	}
 	key, blinding := secret.derive(e)
-	claim := (&Client{e: e}).blindBatch([]Secret{secret})[0]
+	claim := (&connection{e: e}).blindBatch([]Secret{secret})[0]
 	ciphertext, _ := hex.DecodeString(v.Ciphertext)
 	for _, c := range [][2]string{
 		{hex.EncodeToString(secret[:]), v.Secret},

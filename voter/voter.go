@@ -33,6 +33,8 @@ import (
 type Config struct {
 	Election *Election
 	Network  *Network
+	// Class is that of the voter's codes. It is 0 in an election without classes.
+	Class int
 	// HTTP makes the requests. If it is nil, claims and casts each get a client
 	// of their own, with no cookies, and so never share a connection.
 	HTTP *http.Client
@@ -41,20 +43,24 @@ type Config struct {
 	Voters int
 }
 
-// Client talks to an election's nodes. It is safe for concurrent use, and voters
-// who share one have their signatures made and checked in batches.
+// Client talks to an election's nodes, for the members of one class. It is safe for
+// concurrent use, and voters who share one have their signatures made and checked in batches.
 type Client struct {
-	e                *Election
-	keys             *election.Keys
-	ballotKey        *elgamal.PublicKey
-	board            *record.Client
-	issuers, intakes *nodes
-
-	blinding   *batch.Queue[Secret, *Claim]
+	*connection
+	keys       *election.ClassKeys
 	unblinding *batch.Queue[blindsig.Answer, unblinded]
 }
 
-// Connect fetches the election's keys from the board, and checks them against
+// connection is what the clients of all classes share.
+type connection struct {
+	e                *Election
+	ballotKey        *elgamal.PublicKey
+	board            *record.Client
+	issuers, intakes *nodes
+	blinding         *batch.Queue[Secret, *Claim]
+}
+
+// Connect fetches the keys of one class from the board, and checks them against
 // the manifest. It asks each replica once, and fails while the keys are not ready.
 func Connect(ctx context.Context, config Config) (*Client, error) {
 	e := config.Election
@@ -64,7 +70,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		}
 		return NewHTTPClient()
 	}
-	c := &Client{e: e}
+	c := &Client{connection: &connection{e: e}}
 	var err error
 	if c.board, err = newBoardClient(e, config.Network, httpClient()); err != nil {
 		return nil, err
@@ -75,17 +81,34 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	if c.intakes, err = newNodes(config, election.Intake, 1, httpClient()); err != nil {
 		return nil, err
 	}
-	if c.keys, err = c.board.Keys(ctx); err != nil {
-		return nil, fmt.Errorf("fetch the election's keys: %w", err)
+	if c, err = c.ForClass(ctx, config.Class); err != nil {
+		return nil, err
 	}
 	if c.ballotKey, err = elgamal.NewPublicKey(e.Group, c.keys.Ballot, max(1, config.Voters)); err != nil {
 		return nil, err
 	}
-	// Blinding has almost no fixed cost. Unblinding has a pairing check's.
 	c.blinding = batch.New(batch.Options{Size: 64, Pace: 4 * time.Millisecond}, c.blindBatch)
-	c.unblinding = batch.New(batch.Options{Size: 128, Pace: 10 * time.Millisecond}, c.unblindBatch)
 	return c, nil
 }
+
+// ForClass fetches the keys of another class, and returns a client for its members that
+// shares this one's connections and tables.
+func (c *Client) ForClass(ctx context.Context, class int) (*Client, error) {
+	if class < 0 || class >= len(c.e.Classes) {
+		return nil, fmt.Errorf("the election has no class with the index %d", class)
+	}
+	keys, err := c.board.ClassKeys(ctx, class)
+	if err != nil {
+		return nil, fmt.Errorf("fetch the election's keys: %w", err)
+	}
+	other := &Client{connection: c.connection, keys: keys}
+	// Unblinding has the fixed cost of a pairing check, so its batches wait longer than blinding's.
+	other.unblinding = batch.New(batch.Options{Size: 128, Pace: 10 * time.Millisecond}, other.unblindBatch)
+	return other, nil
+}
+
+// Class returns the class whose members the client votes for.
+func (c *Client) Class() *Class { return c.keys.Class }
 
 // Election returns the election that the client votes in.
 func (c *Client) Election() *Election { return c.e }

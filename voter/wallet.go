@@ -48,7 +48,7 @@ type Wallet struct {
 // Members who share a device, and elections, each get a folder of their own.
 func (c *Client) Wallet(dir string, codes []Code) (*Wallet, error) {
 	// Codes that do not belong together are refused before anything is stored.
-	if _, err := c.e.NewClaim(codes, blindsig.Blinded{}); err != nil {
+	if err := c.checkCodes(codes); err != nil {
 		return nil, err
 	}
 	return &Wallet{c, codes, filepath.Join(dir, c.e.Fingerprint(), strconv.Itoa(codes[0].Slot))}, nil
@@ -144,8 +144,8 @@ func (w *Wallet) Unfinished(marks Marks) *Encryption {
 		return nil
 	}
 	// Equal markings pack alike, whatever the order of their approval marks.
-	want, err := w.client.e.Layout.Pack(marks)
-	if got, _ := w.client.e.Layout.Pack(earlier); err != nil || !slices.Equal(got, want) {
+	want, err := w.client.Class().Pack(marks)
+	if got, _ := w.client.Class().Pack(earlier); err != nil || !slices.Equal(got, want) {
 		return nil
 	}
 	return x

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"hustings/internal/party/mixer"
+	"hustings/internal/party/officer"
 	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -138,7 +139,7 @@ func (c *conductor) open(ctx context.Context) error {
 		if _, err := c.closeAfter(ctx, time.Now().Add(readySlack+c.workload.LeadIn())); err != nil {
 			return err
 		}
-		if err := c.postAsOfficer(ctx, new(election.Approve)); err != nil {
+		if err := c.approve(ctx); err != nil {
 			return err
 		}
 	}
@@ -155,6 +156,15 @@ func (c *conductor) open(ctx context.Context) error {
 	}
 	c.setUp = time.Since(c.began)
 	return c.give(ctx, cueOpen, nil)
+}
+
+// approve waits for the keys and the roll, and approves them.
+func (c *conductor) approve(ctx context.Context) error {
+	id, err := c.identity(election.Party{Role: election.Officer})
+	if err == nil {
+		_, err = officer.Open(ctx, id, 0)
+	}
+	return err
 }
 
 func (c *conductor) postAsOfficer(ctx context.Context, entry election.Entry) error {

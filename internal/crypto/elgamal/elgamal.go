@@ -83,6 +83,11 @@ func decodeKey(g group.Group, elements []group.Element) (group.Points, error) {
 // Width is the number of elements that a ciphertext under k carries.
 func (k *PublicKey) Width() int { return len(k.elements) }
 
+// Prefix returns the key that carries only the first width elements.
+func (k *PublicKey) Prefix(width int) *PublicKey {
+	return &PublicKey{k.g, k.elements[:width], k.tables[:width+1]}
+}
+
 // Elements returns Y₁…Y_w.
 func (k *PublicKey) Elements() []group.Element { return slices.Clone(k.elements) }
 

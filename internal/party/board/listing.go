@@ -76,6 +76,10 @@ func (l *listing) selected(req *http.Request) (indexes []int64, err error) {
 	if err != nil {
 		return nil, err
 	}
+	class, err := number("class", req.FormValue("class"), -1)
+	if err != nil {
+		return nil, err
+	}
 	var kinds []election.Kind
 	for name := range strings.FieldsFuncSeq(req.FormValue("kind"), func(c rune) bool { return c == ',' }) {
 		kind, err := election.ParseKind(name)
@@ -87,7 +91,7 @@ func (l *listing) selected(req *http.Request) (indexes []int64, err error) {
 		}
 	}
 	for _, notice := range l.state.Notices(from) {
-		if kinds == nil || slices.Contains(kinds, notice.Entry.Kind()) {
+		if (kinds == nil || slices.Contains(kinds, notice.Entry.Kind())) && (class < 0 || election.ForClass(notice.Entry, int(class))) {
 			if indexes = append(indexes, notice.Index); len(indexes) == record.MaxListed {
 				break
 			}

@@ -83,7 +83,7 @@ func (r *replica) answer(ctx context.Context, raws [][]byte, outcomes []election
 				return nil, nil, err
 			}
 			if bytes.Equal(a.Earlier, raws[i]) {
-				a.Earlier = nil
+				a.Earlier, a.Refusal = nil, r.state.Evidence(o.Index)
 			}
 		}
 	}

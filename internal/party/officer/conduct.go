@@ -61,11 +61,21 @@ func Open(ctx context.Context, id *node.Identity, members int) (int, error) {
 			return 0, missing
 		}
 	}
-	if members != 0 && members != status.Members {
-		return 0, fmt.Errorf("the roll has %d members, not the %d that you expect: ask the registrars why", status.Members, members)
+	roll := &election.Proposal{Members: []int{status.Members}} // An approval of version 1 names no roll.
+	if id.Election.Version >= 2 && status.Phase == election.Setup {
+		var err error
+		if roll, err = id.Board.Proposal(ctx); err != nil {
+			return 0, err
+		}
 	}
-	_, err := id.Board.Submit(ctx, id.Sign(&election.Approve{}))
-	return status.Members, err
+	if members != 0 && members != roll.Total() {
+		return 0, fmt.Errorf("the roll has %d members, not the %d that you expect: ask the registrars why", roll.Total(), members)
+	}
+	if status.Phase > election.Setup {
+		return roll.Total(), nil
+	}
+	_, err := id.Board.Submit(ctx, id.Sign(roll.Approve()))
+	return roll.Total(), err
 }
 
 func notReady(e *election.Election, s *record.Status) error {

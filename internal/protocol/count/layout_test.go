@@ -101,7 +101,7 @@ func TestBadContestsAndMarksAreRefused(t *testing.T) {
 		"two contests":       {harbourline[0], harbourline[0]},
 		"unknown rule":       {{"a", "borda", 1, 2}},
 		"1000, not 1001":     {{"a", Approval, 1, 1001}},
-		"seats must be":      {{"a", ScottishSTV, 3, 2}},
+		"seats must be":      {{"a", ScottishSTV, 0, 2}},
 		"285 group elements": repeatContest(Contest{Rule: ScottishSTV, Seats: 1, Candidates: 1000}, 8),
 	} {
 		_, err := NewLayout(contests)

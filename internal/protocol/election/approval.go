@@ -23,13 +23,20 @@ func init() {
 
 // Proposal is the roll as the registrars' entries so far would have it.
 type Proposal struct {
-	// Roll is a hash of those entries.
-	Roll Hash `json:"roll"`
+	// Size is the number of entries in the log, and Roll a hash of the registrars' among them.
+	Size int64 `json:"size"`
+	Roll Hash  `json:"roll"`
 	// Members counts the members of each class.
 	Members []int `json:"members"`
 	// Added and Struck count the changes that wait for the officer's Amend.
 	Added  int `json:"added"`
 	Struck int `json:"struck"`
+}
+
+// Fits reports whether a proposal from elsewhere has numbers that this election could have.
+func (p *Proposal) Fits(e *Election) bool {
+	numbers := append([]int{p.Added, p.Struck, p.Total()}, p.Members...)
+	return len(p.Members) == len(e.Classes) && slices.Min(numbers) >= 0 && slices.Max(numbers) <= MaxMembers
 }
 
 // Total is the number of members in all classes.
@@ -56,7 +63,7 @@ func (s *State) Proposal() *Proposal {
 }
 
 func (s *State) proposal() *Proposal {
-	p := &Proposal{Roll: s.roll.hash, Members: slices.Clone(s.roll.waiting), Added: sum(s.roll.waiting)}
+	p := &Proposal{Size: s.summary.Size, Roll: s.roll.hash, Members: slices.Clone(s.roll.waiting), Added: sum(s.roll.waiting)}
 	for class, t := range s.turnout {
 		p.Members[class] += t.Members
 	}
@@ -80,9 +87,6 @@ func (s *State) agreedRemovals() (slots []int) {
 // CheckElectorates refuses a roll, given as the members of each class, whose votes could
 // not be counted or could not be kept secret.
 func (e *Election) CheckElectorates(members []int) *Refusal {
-	if len(members) != len(e.Classes) {
-		return refuse(Malformed, "the roll has %d classes, not %d", len(members), len(e.Classes))
-	}
 	votes := 0
 	for _, class := range e.Classes {
 		votes += members[class.Index] * class.Weight

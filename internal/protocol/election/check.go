@@ -1,6 +1,7 @@
 package election
 
 import (
+	"bytes"
 	"runtime"
 	"slices"
 
@@ -48,6 +49,10 @@ func (s *State) Check(entries [][]byte) []Checked {
 		} else {
 			rest = append(rest, &checked[i])
 		}
+	}
+	// Each class in a batch costs a pairing, so the ballots of one class stay together.
+	if len(s.e.Classes) > 1 {
+		slices.SortFunc(ballots, func(a, b *Checked) int { return bytes.Compare(a.Raw[:min(2, len(a.Raw))], b.Raw[:min(2, len(b.Raw))]) })
 	}
 	batches := append(evenBatches(ballots), evenBatches(rest)...)
 	parallel.Do(len(batches), 1, func(i, _ int) { s.checkBatch(batches[i]) })

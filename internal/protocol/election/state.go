@@ -266,6 +266,16 @@ func (s *State) Excess() []int64 {
 	return slices.Clip(s.excess)
 }
 
+// Evidence returns what to tell the sender of the entry at an index, in place of a
+// receipt, if it is such a ballot. Otherwise it returns nil.
+func (s *State) Evidence(index int64) *Refusal {
+	if _, found := slices.BinarySearch(s.Excess(), index); !found {
+		return nil
+	}
+	return refuse(Excess, "the ballot is on the record as entry %d, but it makes more ballots than credentials were claimed: "+
+		"somebody has forged credentials, so this election can have no result", index)
+}
+
 // Conflict reports whether two entries want the same slot, credential or key,
 // so that a log which holds one refuses the other as Taken.
 func Conflict(a, b Entry) bool {

@@ -138,7 +138,7 @@ func (s *story) vote(t *testing.T) {
 	honest := s.NewBallot(voters[0], marks, r)
 	for name, element := range map[string]byte{"L18 identity in a ciphertext": 0, "L18 invalid element": 0xff} {
 		ciphertext := slices.Concat(honest.Ciphertext[:32], bytes.Repeat([]byte{element}, 32))
-		s.refuse(name, election.Forged, s.State.Keys().NewBallot(honest.Credential, &voters[0].Secret, honest.Signature, ciphertext, &r))
+		s.refuse(name, election.Forged, s.State.Keys().Class(0).NewBallot(honest.Credential, &voters[0].Secret, honest.Signature, ciphertext, r))
 	}
 	honest.Signature = voters[2].Signature
 	s.refuse("L20 another credential's signature", election.Forged, honest)

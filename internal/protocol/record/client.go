@@ -50,7 +50,7 @@ type reply struct {
 // listeners; for the rest, public ones will do.
 func NewClient(e *election.Election, replicas []chunk.Peer) *Client {
 	c := &Client{Verifier: NewVerifier(e), replicas: replicas, pool: hedge.NewPool(len(replicas), 150*time.Millisecond, time.Second)}
-	largest := 256 + e.CiphertextSize()
+	largest := 96 + e.MaxVoterEntrySize()
 	options := batch.Options{
 		Size:    min(MaxSubmissionEntries, MaxSubmissionSize/largest),
 		Pace:    10 * time.Millisecond,
@@ -189,12 +189,17 @@ func Get[T any](ctx context.Context, c *Client, path string, limit int64, read f
 // given kinds, from an index on. A replica may leave entries out, so the caller
 // says how many it needs: one that lists fewer is passed over.
 func (c *Client) Entries(ctx context.Context, from int64, need int, kinds ...election.Kind) ([]*Receipt, error) {
+	return c.list(ctx, "", from, need, kinds)
+}
+
+// list is Entries, with more of a query.
+func (c *Client) list(ctx context.Context, query string, from int64, need int, kinds []election.Kind) ([]*Receipt, error) {
 	names := make([]string, len(kinds))
 	for i, kind := range kinds {
 		names[i] = kind.String()
 	}
 	list := strings.Join(names, ",")
-	return Get(ctx, c, fmt.Sprintf("/entries?kind=%s&from=%d", list, from), MaxListed*MaxReceiptSize, func(data []byte) ([]*Receipt, error) {
+	return Get(ctx, c, fmt.Sprintf("/entries?kind=%s&from=%d%s", list, from, query), MaxListed*MaxReceiptSize, func(data []byte) ([]*Receipt, error) {
 		var texts []string
 		if err := json.Unmarshal(data, &texts); err != nil {
 			return nil, err
@@ -215,20 +220,6 @@ func (c *Client) Entries(ctx context.Context, from int64, need int, kinds ...ele
 		}
 		return receipts, nil
 	})
-}
-
-// Keys returns the election's joint keys, checked against the parties' own
-// signatures and against the log. It fails while the board lacks any.
-func (c *Client) Keys(ctx context.Context) (*election.Keys, error) {
-	receipts, err := c.Entries(ctx, 0, len(c.e.Issuers)+len(c.e.Mixers), election.KindConfirm, election.KindMixerKey)
-	if err != nil {
-		return nil, err
-	}
-	entries := make([][]byte, len(receipts))
-	for i, r := range receipts {
-		entries[i] = r.Entry
-	}
-	return c.e.KeysFrom(entries)
 }
 
 // Post is Submit for a party that can wait: it tries again for as

@@ -27,7 +27,7 @@ func (l *Log) Read(ctx context.Context, c Checkpoint, from int64, use func(first
 		first   int64
 		entries [][]byte
 	}
-	bundles := int64(max(1, spanSize/TileWidth/(256+l.verifier.e.CiphertextSize())))
+	bundles := int64(max(1, spanSize/TileWidth/l.verifier.e.MaxVoterEntrySize()))
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	spans := make(chan span)

@@ -140,9 +140,7 @@ func (p *Poll) Seed() count.Seed {
 
 // Expected is the count of the votes that were cast, taken from their plaintexts.
 func (p *Poll) Expected() *count.Result {
-	tally := count.NewTally(p.Layout)
-	tally.Add(p.cast)
-	return tally.Count(p.Seed())
+	return p.Tallies()[0].Count(p.Seed())
 }
 
 // PostResult posts the expected result, for a chain that ends in list.

@@ -36,6 +36,9 @@ type Config struct {
 	Suite string
 	// Contests are by default 2 of 4 by STV, 2 of 3 by approval, and a motion.
 	Contests []count.Contest
+	// Classes take the slots in turn. ContestClasses lists, by a contest's id, those who may vote in it.
+	Classes        []election.ClassSpec
+	ContestClasses map[string][]string
 	// The defaults are 20 members, 2 registrars, 5 replicas, 3 issuers, 1 intake node and 3 mixers.
 	Members, Registrars, Replicas, Issuers, Intakes, Mixers, Custodians int
 	// Edit, if set, changes the manifest before it is fixed.
@@ -50,15 +53,15 @@ type Poll struct {
 	// Entries is the log, and Chunks holds its blobs.
 	Entries [][]byte
 	Chunks  *Chunks
-	// Ballots holds the ciphertexts of the posted ballots, in order.
+	// Ballots holds the first box's ciphertexts of the posted ballots, in order.
 	Ballots []byte
 
 	t        testing.TB
-	cast     []count.Payload
+	cast     []vote
 	members  int
 	nextSlot int
 	keys     map[election.Party]*partykey.Key
-	shares   []dkg.Scalar
+	shares   [][]dkg.Scalar // by class, then by issuer
 	mixing   *verifier.Mix
 }
 
@@ -85,6 +88,10 @@ func New(t testing.TB, c Config) *Poll {
 		Intakes:    cards(election.Intake, cmp.Or(c.Intakes, 1)),
 		Mixers:     cards(election.Mixer, cmp.Or(c.Mixers, 3)),
 		Custodians: cards(election.Custodian, c.Custodians),
+	}
+	m.ClassList = c.Classes
+	for i, contest := range m.Contests {
+		m.Contests[i].Classes = c.ContestClasses[contest.ID]
 	}
 	m.SetVersion(cmp.Or(c.Version, election.Version))
 	m.ReceiptQuorum, m.IssuerThreshold = election.Majority(len(m.Replicas)), election.Majority(len(m.Issuers))
@@ -167,7 +174,9 @@ func (p *Poll) apply(checked ...election.Checked) {
 		case *election.Roll:
 			p.State.LoadRoll(p.Read(entry.Keys))
 		case *election.Ballot:
-			p.Ballots = append(p.Ballots, entry.Ciphertext...)
+			if p.Classes[entry.Class].Boxes[0].Index == 0 {
+				p.Ballots = append(p.Ballots, entry.Ciphertext[:p.Boxes[0].CiphertextSize()]...)
+			}
 		}
 	}
 }
@@ -209,30 +218,25 @@ func (p *Poll) Open() {
 		p.PostEscrows()
 	}
 	p.PostRoll()
-	p.Post(&election.Approve{}, &election.Open{})
+	p.Post(p.State.Proposal().Approve(), &election.Open{})
 }
 
 // PostIssuerKeys posts every issuer's deal and confirmation.
 func (p *Poll) PostIssuerKeys() {
 	p.t.Helper()
-	var boxes [][32]byte
-	for _, card := range p.Issuers {
-		boxes = append(boxes, card.BoxKey)
-	}
-	var deals [][]byte
-	for i := range p.Issuers {
-		deal, err := dkg.Deal(p.Blind, p.ID, i+1, p.IssuerThreshold, boxes, p.Key(election.Issuer, i).Secret(p.ID, "test deal"))
-		p.check(err)
-		p.Post(&election.Deal{Issuer: i, Deal: deal})
-		deals = append(deals, deal)
-	}
-	joint, publics, err := dkg.Combine(p.Blind, p.IssuerThreshold, len(p.Issuers), deals)
-	p.check(err)
-	for i := range p.Issuers {
-		share, err := dkg.Open(p.Blind, p.ID, i+1, p.IssuerThreshold, deals, p.Key(election.Issuer, i).Box())
-		p.check(err)
-		p.shares = append(p.shares, share)
-		p.Post(&election.Confirm{Issuer: i, Joint: joint, Shares: publics})
+	p.shares = make([][]dkg.Scalar, len(p.Classes))
+	for class := range p.Classes {
+		for i := range p.Issuers {
+			deal, err := p.NewDeal(i, class, p.Key(election.Issuer, i).Secret(p.ID, "test deal"))
+			p.check(err)
+			p.Post(deal)
+		}
+		for i := range p.Issuers {
+			share, confirm, err := p.OpenDeals(i, class, p.State.Deals(class), p.Key(election.Issuer, i).Box())
+			p.check(err)
+			p.shares[class] = append(p.shares[class], share)
+			p.Post(confirm)
+		}
 	}
 }
 
@@ -246,25 +250,33 @@ func (p *Poll) Codes(slot int) []election.Code {
 	codes := make([]election.Code, len(p.Registrars))
 	for i := range codes {
 		secret := sha256.Sum256(fmt.Append(nil, p.ID, i, slot))
-		codes[i] = election.Code{Slot: slot, Registrar: i, Secret: [election.CodeSecretSize]byte(secret[:])}
+		codes[i] = election.Code{Slot: slot, Registrar: i, Class: p.ClassOf(slot).Index, Secret: [election.CodeSecretSize]byte(secret[:])}
 	}
 	return codes
 }
+
+// ClassOf returns the class of a slot. The classes take the slots in turn.
+func (p *Poll) ClassOf(slot int) *election.Class { return p.Classes[slot%len(p.Classes)] }
 
 // PostRoll posts every registrar's code keys.
 func (p *Poll) PostRoll() {
 	p.t.Helper()
 	for registrar := range p.Registrars {
-		keys := make([]group.Element, p.members)
-		parallel.Do(p.members, batchSize, func(lo, hi int) {
-			var codes []election.Code
-			for slot := lo; slot < hi; slot++ {
-				codes = append(codes, p.Codes(slot)[registrar])
-			}
-			copy(keys[lo:], p.CodeKeys(codes))
-		})
-		p.Post(&election.Roll{Registrar: registrar, Keys: p.Write(group.ElementSize, group.Join(keys))})
+		p.Post(p.NewRoll(registrar, 0, p.members))
 	}
+}
+
+// NewRoll stores a registrar's rows for n slots from first on, and returns their entry.
+func (p *Poll) NewRoll(registrar, first, n int) *election.Roll {
+	rows := make([]byte, n*p.RollRowSize())
+	parallel.Do(n, batchSize, func(lo, hi int) {
+		var codes []election.Code
+		for slot := first + lo; slot < first+hi; slot++ {
+			codes = append(codes, p.Codes(slot)[registrar])
+		}
+		copy(rows[lo*p.RollRowSize():], p.RollRows(codes))
+	})
+	return &election.Roll{Registrar: registrar, First: first, Keys: p.Write(p.RollRowSize(), rows)}
 }
 
 // Close posts the last call and the close, and returns the first list.

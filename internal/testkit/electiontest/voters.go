@@ -24,19 +24,54 @@ type Voter struct {
 	Signature  blindsig.Signature
 }
 
+// vote is the plaintext of a ballot that was posted.
+type vote struct {
+	class    int
+	payloads []count.Payload
+}
+
+// Tallies returns each box's tally of the votes that were cast, taken from their plaintexts.
+func (p *Poll) Tallies() []*count.Tally {
+	papers := make([][]count.Payload, len(p.Boxes))
+	for _, v := range p.cast {
+		for _, box := range p.Classes[v.class].Boxes {
+			papers[box.Index], v.payloads = append(papers[box.Index], v.payloads[:box.Width()]...), v.payloads[box.Width():]
+		}
+	}
+	tallies := p.NewTallies()
+	for i, tally := range tallies {
+		tally.Add(papers[i])
+	}
+	return tallies
+}
+
 // NewVoters makes claims and credentials for the next n members. It posts nothing.
 func (p *Poll) NewVoters(n int) []Voter {
 	p.t.Helper()
 	voters, first := make([]Voter, n), p.nextSlot
 	p.nextSlot += n
-	p.check(parallel.Ranges(n, batchSize, func(lo, hi int) error { return p.issue(voters[lo:hi], first+lo) }))
+	p.check(parallel.Ranges(n, batchSize, func(lo, hi int) (err error) {
+		for start := lo; start < min(hi, lo+len(p.Classes)) && err == nil; start++ {
+			var slots []int
+			for i := start; i < hi; i += len(p.Classes) {
+				slots = append(slots, first+i)
+			}
+			var issued []Voter
+			issued, err = p.issue(slots)
+			for i, v := range issued {
+				voters[slots[i]-first] = v
+			}
+		}
+		return err
+	}))
 	return voters
 }
 
-func (p *Poll) issue(voters []Voter, firstSlot int) error {
-	n := len(voters)
+// issue makes the voters at some slots of one class.
+func (p *Poll) issue(slots []int) ([]Voter, error) {
+	n, keys := len(slots), p.State.Keys().Class(p.ClassOf(slots[0]).Index)
 	secrets, messages, blinds := make([]group.Scalar, n), make([][32]byte, n), make([][32]byte, n)
-	for i := range voters {
+	for i := range slots {
 		secrets[i] = group.RandomScalar()
 		rand.Read(blinds[i][:])
 	}
@@ -47,32 +82,46 @@ func (p *Poll) issue(voters []Voter, firstSlot int) error {
 	for i, request := range p.Blind.BlindBatch(p.ID, messages, blinds) {
 		answers[i], blinded[i] = blindsig.Answer{Request: request, Shares: map[int]blindsig.Share{}}, request.Blinded()
 	}
-	for issuer, secret := range p.shares[:p.IssuerThreshold] {
+	for issuer, secret := range p.shares[keys.Class.Index][:p.IssuerThreshold] {
 		shares, errs := p.Blind.SignBatch(secret, blinded)
 		if err := errors.Join(errs...); err != nil {
-			return err
+			return nil, err
 		}
 		for i, share := range shares {
 			answers[i].Shares[issuer+1] = share
 		}
 	}
-	signatures, errs := p.State.Keys().Verifier.UnblindBatch(answers)
-	for i := range voters {
-		claim, err := p.NewClaim(p.Codes(firstSlot+i), blinded[i])
+	signatures, errs := keys.Verifier.UnblindBatch(answers)
+	voters := make([]Voter, n)
+	for i, slot := range slots {
+		claim, err := p.NewClaim(p.Codes(slot), blinded[i])
 		voters[i], errs = Voter{claim, secrets[i], messages[i], signatures[i]}, append(errs, err)
 	}
-	return errors.Join(errs...)
+	return voters, errors.Join(errs...)
 }
 
-// Pack returns the payloads of valid marks.
-func (p *Poll) Pack(marks count.Marks) []count.Payload {
+// NewClaim makes a claim under the keys of the codes' class. It posts nothing.
+func (p *Poll) NewClaim(codes []election.Code, blinded blindsig.Blinded) (*election.Claim, error) {
+	return p.State.Keys().Class(codes[0].Class).NewClaim(codes, blinded)
+}
+
+// Pack returns the payloads of valid marks, for the first class.
+func (p *Poll) Pack(marks count.Marks) []count.Payload { return p.PackFor(p.Classes[0], marks) }
+
+// PackFor returns the payloads of valid marks, without the contests in which the class has no vote.
+func (p *Poll) PackFor(class *election.Class, marks count.Marks) []count.Payload {
 	p.t.Helper()
-	payloads, err := p.Layout.Pack(marks)
+	own := make(count.Marks, len(marks))
+	for _, i := range class.Contests {
+		own[i] = marks[i]
+	}
+	payloads, err := class.Pack(own)
 	p.check(err)
 	return payloads
 }
 
-// NewBallot encrypts payloads with r, under a voter's credential. It posts nothing.
+// NewBallot encrypts payloads under a voter's credential, with r for the first box and
+// fresh randomness for any others. It posts nothing.
 func (p *Poll) NewBallot(v Voter, payloads []count.Payload, r group.Scalar) *election.Ballot {
 	p.t.Helper()
 	ballot, err := p.newBallot(p.ballotKey(1), v, payloads, r)
@@ -91,19 +140,26 @@ func (p *Poll) newBallot(key *elgamal.PublicKey, v Voter, payloads []count.Paylo
 	for i := range payloads {
 		message[i] = p.Group.Embed(&payloads[i])
 	}
-	ciphertext, err := key.Encrypt(message, &r)
-	if err != nil {
-		return nil, err
+	keys := p.State.Keys().Class(v.Claim.Class)
+	var ciphertext []byte
+	var randomness []group.Scalar
+	for _, box := range keys.Class.Boxes {
+		row, err := key.Prefix(box.Width()).Encrypt(message[:box.Width()], &r)
+		if err != nil {
+			return nil, err
+		}
+		ciphertext, randomness, message, r = append(ciphertext, row...), append(randomness, r), message[box.Width():], group.RandomScalar()
 	}
-	return p.State.Keys().NewBallot(v.Credential, &v.Secret, v.Signature, ciphertext, &r), nil
+	return keys.NewBallot(v.Credential, &v.Secret, v.Signature, ciphertext, randomness...), nil
 }
 
-// Vote posts a claim and a ballot for each marking, from the next members.
+// Vote posts a claim and a ballot for each marking, from the next members. Each leaves
+// out the contests in which their class has no vote.
 func (p *Poll) Vote(markings ...count.Marks) {
 	p.t.Helper()
 	plaintexts := make([][]count.Payload, len(markings))
 	for i, marks := range markings {
-		plaintexts[i] = p.Pack(marks)
+		plaintexts[i] = p.PackFor(p.ClassOf(p.nextSlot+i), marks)
 	}
 	p.Cast(plaintexts...)
 }
@@ -121,8 +177,8 @@ func (p *Poll) Cast(plaintexts ...[]count.Payload) {
 		return err
 	}))
 	p.Post(entries...)
-	for _, payloads := range plaintexts {
-		p.cast = append(p.cast, payloads...)
+	for i, payloads := range plaintexts {
+		p.cast = append(p.cast, vote{voters[i].Claim.Class, payloads})
 	}
 }
 
@@ -130,5 +186,5 @@ func (p *Poll) Cast(plaintexts ...[]count.Payload) {
 func (p *Poll) PostBallot(v Voter, payloads []count.Payload, r group.Scalar) {
 	p.t.Helper()
 	p.Post(v.Claim, p.NewBallot(v, payloads, r))
-	p.cast = append(p.cast, payloads...)
+	p.cast = append(p.cast, vote{v.Claim.Class, payloads})
 }

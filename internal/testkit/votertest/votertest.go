@@ -120,7 +120,9 @@ func (p *Poll) Registrar(index int) *node.Identity {
 
 // Open opens the poll, and returns it.
 func (p *Poll) Open() *Poll {
-	p.cluster.Submit(p.cluster.Sign(&election.Approve{}))
+	proposal, err := p.cluster.Officer.Board.Proposal(p.cluster.Ctx)
+	p.cluster.Check(err)
+	p.cluster.Submit(p.cluster.Sign(proposal.Approve()))
 	p.cluster.Await(1, election.KindOpen)
 	return p
 }
