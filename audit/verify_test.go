@@ -159,8 +159,9 @@ func TestAPlaintextWithNoPayloadIsSpoiled(t *testing.T) {
 	p.Post(v.Claim, p.State.Keys().Class(0).NewBallot(v.Credential, &v.Secret, v.Signature, ofIdentity, r))
 	last := p.Shuffle(p.Close(), 0, p.AllMixers()...)
 	p.Decrypt(last, p.AllMixers()...)
-	want := p.Expected()
-	want.Ballots, want.Spoiled = 3, 1
+	tallies := p.Tallies()
+	tallies[0].AddSpoiled(1)
+	want := p.State.Count(tallies, p.Seed())
 	p.Post(&election.Result{List: last.Index, Count: want.Digest()})
 	if got := verify(t, p.Files()); !reflect.DeepEqual(got.Result, want) {
 		t.Errorf("got %+v, %s", got.Result, got.Error)

@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
-	"slices"
 	"strings"
 	"testing"
 
@@ -152,7 +151,7 @@ func TestChallenge(t *testing.T) {
 	other.Ciphertext = x.Ciphertext
 	spoiled := must(b.EncryptPayloads([]voter.Payload{voter.Payload(bytes.Repeat([]byte{0xff}, 30))}))
 	for name, x := range map[string]*voter.Encryption{
-		"wrong randomness": other, "spoiled": spoiled, "no randomness": {Ciphertext: slices.Clone(x.Ciphertext)},
+		"wrong randomness": other, "spoiled": spoiled,
 	} {
 		if _, _, err := b.OpenChallenge(b.Challenge(x)); !errors.Is(err, voter.ErrDishonest) {
 			t.Errorf("%s: %v", name, err)

@@ -336,9 +336,9 @@ func TestRecodedCredentialIsNoSecondBallot(t *testing.T) {
 	}
 }
 
-func TestRollChangesAreRefusedOrShown(t *testing.T) {
+func TestVersion1RollChangesAreRefusedOrShown(t *testing.T) {
 	t.Parallel()
-	c := openPoll(t, electiontest.Config{Replicas: 3}, Options{})
+	c := openPoll(t, electiontest.Config{Version: 1, Replicas: 3}, Options{})
 	v := c.newVoters(3)
 	key := c.CodeKeys(c.Codes(19))[0]
 	c.decided(0, v[0].claim)

@@ -37,7 +37,7 @@ func TestErrorsNameTheLineAndTheFix(t *testing.T) {
 		{`title = "Annual election"`, "title = \"Caf\xe9\"", "save the file again"},
 		{"seats = 2", "seat = 2", "check its spelling"},
 		{"seats = 2", `seats = "2"`, "wrong kind"},
-		{"seats = 2", "seats = 4", "from 1 to the number of candidates (3)"},
+		{"seats = 2", "seats = 0", "from 1 to 1000"},
 		{"seats = 2", "seats = 2\nseats = 3", "remove one of the two"},
 		{`rule = "motion"`, `rule = "yes-no"`, "use scottish-stv, approval or motion"},
 		{`id = "rules"`, `id = "board"`, "give this one its own"},

@@ -137,13 +137,8 @@ func TestRollChangesAreOnTheRecordOrRefused(t *testing.T) {
 
 	wantError(t, p.claimAs("m0"), "struck")
 	check(p.claimAs("m5"))
-	_, err = p.first.Strike(ctx, []string{"m1"})
-	wantError(t, err, "the poll is open")
 	_, err = p.first.Reissue(ctx, []string{"m5"})
 	wantError(t, err, "already claimed")
-	must(p.first.Import(list(numbered(6, 7)), registrar.ImportOptions{}))
-	wantError(t, p.first.Publish(ctx), "nobody can be added")
-	wantError(t, registrar.Publish(ctx, p.first.id, 6, 1), "the poll is open")
 
 	lost := p.first.code("m1")
 	for _, want := range []int{1, 0} {

@@ -240,7 +240,7 @@ func (m *Mix) count(ctx context.Context, src chunk.Source, decryptions []item, w
 	if err != nil {
 		return nil, err
 	}
-	return &Count{Result: tally.Count(seed), Seed: seed, Tally: tally}, nil
+	return &Count{Result: m.state.Count([]*count.Tally{tally}, seed), Seed: seed, Tally: tally}, nil
 }
 
 func (m *Mix) addPlaintexts(tally *count.Tally, plaintexts []byte) {

@@ -125,7 +125,7 @@ func (c *Check) checkCount(checker Outcome) {
 		return
 	}
 	c.tally.Add(c.payloads)
-	want := c.tally.Count(checker.Seed)
+	want := c.e.Count(c.log.facts(), []*count.Tally{c.tally}, checker.Seed)
 	if digest := want.Digest(); digest != checker.Count || digest != c.log.result.Count {
 		c.violate(TrueCount, "the result, of %d ballots, is not the count of the %d saved votes", checker.Ballots, want.Ballots)
 	}

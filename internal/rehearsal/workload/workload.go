@@ -216,6 +216,9 @@ func (w *Workload) validateContests() error {
 	var problems []error
 	for i, c := range w.Contests {
 		problems = append(problems, notNegative(fmt.Sprintf("contests[%d].zipf", i), c.Zipf))
+		if c.Rule != count.Motion {
+			problems = append(problems, inRange(fmt.Sprintf("contests[%d].seats", i), c.Seats, 1, c.Candidates))
+		}
 		if c.MeanMarks != nil {
 			name := fmt.Sprintf("contests[%d].mean_marks", i)
 			problems = append(problems, inRange(name, *c.MeanMarks, 1, float64(c.Count().MaxMarks())))

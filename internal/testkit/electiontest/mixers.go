@@ -140,7 +140,7 @@ func (p *Poll) Seed() count.Seed {
 
 // Expected is the count of the votes that were cast, taken from their plaintexts.
 func (p *Poll) Expected() *count.Result {
-	return p.Tallies()[0].Count(p.Seed())
+	return p.State.Count(p.Tallies(), p.Seed())
 }
 
 // PostResult posts the expected result, for a chain that ends in list.
