@@ -74,7 +74,10 @@ type Config struct {
 var (
 	roles   = []election.Role{election.Officer, election.Registrar, election.Board, election.Issuer, election.Intake, election.Mixer}
 	servers = map[election.Role]func(context.Context, *node.Node) error{
-		election.Board:  func(ctx context.Context, n *node.Node) error { return board.Run(ctx, n, board.Options{}) },
+		election.Board: func(ctx context.Context, n *node.Node) error {
+			// Every node runs in this process, and the machine may be unable to reach its own public URL.
+			return board.Run(ctx, n, board.Options{AskHealth: func(context.Context, election.Party) error { return nil }})
+		},
 		election.Issuer: issuer.Run, election.Intake: intake.Run, election.Mixer: mixer.Run,
 	}
 )

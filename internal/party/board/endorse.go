@@ -10,53 +10,18 @@ import (
 const (
 	// clockTick is how often a replica looks at the time.
 	clockTick = 50 * time.Millisecond
-	// outage is the shortest time without service that earns voters a fresh grace period.
-	outage = 2 * time.Second
+	// signingPatience is how long an entry may wait for a checkpoint on a board that is working.
+	signingPatience = 2 * time.Second
 )
-
-// A timetable says when the poll opens and closes, by one replica's clock.
-//
-// The last call and the close are each due once the deadline has passed and the
-// board has served voters, in the current phase, for a grace period without an
-// outage. So the two lie a grace period apart, and a board that was down near
-// the end stays open for a grace period after it returns.
-type timetable struct {
-	opens time.Time
-	grace time.Duration
-
-	phase       election.Phase
-	since, last time.Time // the current stretch of service
-}
-
-func newTimetable(e *election.Election) *timetable {
-	return &timetable{opens: time.Unix(e.Opens, 0), grace: time.Duration(e.GraceSeconds) * time.Second}
-}
-
-// due notes that the board is serving at the time now, and returns the entry
-// that is due, or nil.
-func (t *timetable) due(now time.Time, s election.Summary) election.Entry {
-	if s.Phase != t.phase || now.Sub(t.last) > outage {
-		t.phase, t.since = s.Phase, now
-	}
-	t.last = now
-	over := now.Unix() >= s.Deadline && now.Sub(t.since) >= t.grace
-	switch {
-	case s.Phase == election.Approved && !now.Before(t.opens):
-		return &election.Open{}
-	case s.Phase == election.Voting && over:
-		return &election.LastCall{Deadline: s.Deadline}
-	case s.Phase == election.Closing && over:
-		return &election.Close{Deadline: s.Deadline}
-	}
-	return nil
-}
 
 // runEndorser signs the entry that this replica thinks is due, and submits it
 // once a majority of replicas have signed the same.
 func (r *replica) runEndorser(ctx context.Context) error {
 	ticker := time.NewTicker(clockTick)
 	defer ticker.Stop()
-	timetable := newTimetable(r.e)
+	timetable := newTimetable(r.e, r.lastTurnoutTime())
+	// The log had awaited entries at the time awaitedSince, and no checkpoint covered them then.
+	awaited, awaitedSince := int64(0), time.Now()
 	for {
 		select {
 		case <-ticker.C:
@@ -64,11 +29,15 @@ func (r *replica) runEndorser(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		}
+		if r.signedSize() >= awaited {
+			awaited, awaitedSince = r.applied.Load().N, time.Now()
+		}
 		if !r.serving() {
 			continue
 		}
 		summary := r.state.Summary()
-		entry := timetable.due(r.now(), summary)
+		served := r.lackingServices() == nil && time.Since(awaitedSince) < signingPatience
+		entry := timetable.due(moment{time.Now(), r.now(), summary, served})
 		if counted := r.counted.Load(); counted != nil && summary.Phase == election.Mixing && r.unchecked.Load().size() == 0 {
 			entry = counted.entry
 		}

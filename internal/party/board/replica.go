@@ -74,6 +74,9 @@ type Options struct {
 	Retain uint64
 	// Clock gives the time by which the poll opens and closes.
 	Clock func() time.Time
+	// AskHealth says why voters cannot use an issuer or intake node. By default the
+	// replica asks at the node's public URL.
+	AskHealth func(context.Context, election.Party) error
 	// Page is the election's voting page, for a program whose own is another.
 	Page []byte
 }
@@ -98,6 +101,9 @@ type replica struct {
 	blobs     *blobs
 	engine    *verifier.Verifier
 	metrics   *metrics
+
+	issuers, intakes *service
+	askHealth        func(context.Context, election.Party) error
 
 	applied    wait.Value[applied]
 	durable    wait.Value[applied]
@@ -143,6 +149,10 @@ func open(n *node.Node, options Options) (*replica, error) {
 	if r.now == nil {
 		r.now = time.Now
 	}
+	if r.askHealth = options.AskHealth; r.askHealth == nil {
+		r.askHealth = n.AskHealth
+	}
+	r.issuers, r.intakes = r.newService(election.Issuer, e.IssuerThreshold), r.newService(election.Intake, 1)
 	r.notary = &notary{
 		self: r.self, quorum: e.ReceiptQuorum, news: wait.NewSignal(), signatures: make([][]treeSignature, len(e.Replicas)),
 		sign: func(tree tlog.Tree) []byte { return ed25519.Sign(r.key, record.CheckpointBody(e, tree)) },
@@ -234,6 +244,7 @@ func (r *replica) run(ctx context.Context) error {
 			})
 		}
 	}
+	start(r.healthWatches()...)
 	start(r.blobs.swarm.Run, r.blobs.store.SyncBehind, func(ctx context.Context) error {
 		// The replay needs the swarm if a chunk of the roll is damaged.
 		began := time.Now()

@@ -33,10 +33,13 @@ func (r *replica) status() record.Status {
 		Replica: r.node.Self, Joined: r.joined.Load(), Leader: cluster.Leader, Term: cluster.Term,
 		Unchecked: r.unchecked.Load().size(), Summary: r.state.Summary(), Signed: r.signedSize(),
 		Turnout: append([]record.Turnout{}, r.turnout.Load()...), WaitingFor: []election.Owed{},
-		Troubles: r.blobs.swarm.Troubles(),
+		Troubles: r.blobs.swarm.Troubles(), Issuers: []record.NodeStatus{}, Intakes: []record.NodeStatus{},
 	}
 	for i, card := range r.e.Replicas {
 		s.Replicas = append(s.Replicas, record.ReplicaStatus{Party: replicaParty(i), Name: card.Name, Up: r.hears(i), Signed: r.notary.signedSize(i)})
+	}
+	if s.Phase < election.Mixing {
+		s.Issuers, s.Intakes = r.issuers.status(r.e), r.intakes.status(r.e)
 	}
 	for i := range r.e.Mixers {
 		s.Mixers = append(s.Mixers, r.mixerStatus(i, s.Phase, mix))
@@ -46,6 +49,7 @@ func (r *replica) status() record.Status {
 		s.Waiting, owed = r.electionWaits(s.Summary, mix)
 	}
 	s.WaitingFor = append(s.WaitingFor, owed...)
+	s.HeldOpen = r.heldOpen(s.Summary)
 	return s
 }
 
@@ -136,6 +140,9 @@ func (r *replica) electionWaits(s election.Summary, mix verifier.Status) (string
 		return []election.Owed{{Party: election.Party{Role: election.Officer}, What: what}}
 	}
 	now := r.now().Unix()
+	if lacking := r.lackingServices(); lacking != nil && (s.Phase == election.Voting || s.Phase == election.Closing) {
+		return "No member can vote now. The poll will not close until they have had a grace period.", lacking
+	}
 	switch s.Phase {
 	case election.Unstarted, election.Setup:
 		if missing := r.state.Missing(); missing != nil {
@@ -153,13 +160,19 @@ func (r *replica) electionWaits(s election.Summary, mix verifier.Status) (string
 		} else if now < s.Deadline {
 			return "Members may vote until " + utc(s.Deadline) + ".", nil
 		}
-		return "The deadline has passed.", r.unendorsed("sign the last call")
+		return "The closing time has passed. The last call follows once members have had a grace period without an outage.", r.unendorsed("sign the last call")
 	case election.Closing:
 		return "Members who hold a credential may still cast, for the grace period.", r.unendorsed("sign the close")
 	case election.Mixing:
 		return r.mixWaits(mix)
 	}
 	return "The result is final.", nil
+}
+
+// heldOpen reports whether an outage is keeping the poll open past its closing time.
+func (r *replica) heldOpen(s election.Summary) bool {
+	overdue := (s.Phase == election.Voting || s.Phase == election.Closing) && r.now().Unix() >= s.Deadline
+	return overdue && (r.lackingServices() != nil || !r.serving())
 }
 
 func (r *replica) mixWaits(mix verifier.Status) (string, []election.Owed) {

@@ -19,7 +19,7 @@ const (
 	// turnoutPoints is about how many points span the poll so far.
 	turnoutPoints  = 128
 	turnoutGap     = time.Second
-	turnoutSave    = time.Minute
+	turnoutSave    = 5 * time.Second
 	maxTurnoutSize = 1 << 20
 )
 
@@ -38,6 +38,14 @@ func (r *replica) loadTurnout() {
 		diary.CRC == crc32.ChecksumIEEE(diary.Points) && json.Unmarshal(diary.Points, &points) == nil {
 		r.turnout.Set(points)
 	}
+}
+
+// lastTurnoutTime returns about when an earlier run last saw the poll open, or the zero time.
+func (r *replica) lastTurnoutTime() time.Time {
+	if points := r.turnout.Load(); len(points) > 0 {
+		return time.Now().Add(time.Unix(points[len(points)-1].Time, 0).Sub(r.now()))
+	}
+	return time.Time{}
 }
 
 func (r *replica) saveTurnout() error {

@@ -28,43 +28,6 @@ import (
 	"hustings/internal/util/wait"
 )
 
-func TestTimetable(t *testing.T) {
-	const opens, deadline, grace = 100, 200, 30
-	// dueAt serves each second but those in the outage, and returns when each entry first falls due.
-	dueAt := func(down, up, extendAt int64) map[election.Kind]int64 {
-		table := newTimetable(&election.Election{Manifest: election.Manifest{Opens: opens, GraceSeconds: grace}})
-		s, due := election.Summary{Phase: election.Approved, Deadline: deadline}, map[election.Kind]int64{}
-		for now := int64(1); now < 1000; now++ {
-			if now == extendAt {
-				s.Deadline += 100
-			}
-			if down <= now && now < up {
-				continue
-			}
-			if entry := table.due(time.Unix(now, 0), s); entry != nil {
-				due[entry.Kind()] = now
-				s.Phase++
-			}
-		}
-		return due
-	}
-	for name, tc := range map[string]struct{ down, up, extendAt, open, lastCall, close int64 }{
-		"no outage":            {0, 0, 0, 100, 200, 231},
-		"a change of leader":   {198, 199, 0, 100, 200, 231},
-		"an early outage":      {120, 160, 0, 100, 200, 231},
-		"an outage near it":    {180, 190, 0, 100, 220, 251},
-		"an outage across it":  {190, 500, 0, 100, 530, 561},
-		"an outage in grace":   {210, 400, 0, 100, 200, 430},
-		"down since before":    {50, 600, 0, 600, 631, 662},
-		"an extension at last": {0, 0, 200, 100, 300, 331},
-	} {
-		due := dueAt(tc.down, tc.up, tc.extendAt)
-		if due[election.KindOpen] != tc.open || due[election.KindLastCall] != tc.lastCall || due[election.KindClose] != tc.close {
-			t.Errorf("%s: got %v, want %+v", name, due, tc)
-		}
-	}
-}
-
 func fakeSignature(replica int, tree tlog.Tree) []byte { return fmt.Append(nil, replica, tree) }
 
 func fakeNotary(quorum int, verified *int) *notary {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"text/tabwriter"
@@ -40,7 +41,12 @@ type Status struct {
 	// Signed is the size of the latest checkpoint.
 	Signed   int64           `json:"signed"`
 	Replicas []ReplicaStatus `json:"replicas"`
-	Mixers   []MixerStatus   `json:"mixers"`
+	// Issuers and Intakes are empty after the close.
+	Issuers []NodeStatus  `json:"issuers"`
+	Intakes []NodeStatus  `json:"intakes"`
+	Mixers  []MixerStatus `json:"mixers"`
+	// HeldOpen says that the closing time has passed, and an outage keeps the poll open.
+	HeldOpen bool `json:"held_open"`
 	// Troubles names the peers that fail to supply this replica with bulk data.
 	Troubles []chunk.Trouble `json:"troubles,omitempty"`
 	// Turnout is what this replica saw at some moments of the poll, oldest first.
@@ -60,6 +66,15 @@ type ReplicaStatus struct {
 	Up bool `json:"up"`
 	// Signed is the size of the last log that it signed.
 	Signed int64 `json:"signed"`
+}
+
+// NodeStatus is what the answering replica hears from an issuer or intake node.
+type NodeStatus struct {
+	Party election.Party `json:"party"`
+	Name  string         `json:"name"`
+	// Up says that voters can use it. If they cannot, Problem says why.
+	Up      bool   `json:"up"`
+	Problem string `json:"problem,omitempty"`
 }
 
 // MixerStatus is how far a mixer has come, as the record shows it.
@@ -162,6 +177,13 @@ func (s *Status) WriteText(w io.Writer) error {
 			state = "leader"
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s, signed %d entries\n", r.Party, r.Name, state, r.Signed)
+	}
+	for _, n := range slices.Concat(s.Issuers, s.Intakes) {
+		state := "up"
+		if !n.Up {
+			state = "DOWN: " + strings.Join(strings.Fields(n.Problem), " ")
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\n", n.Party, n.Name, state)
 	}
 	for _, m := range s.Mixers {
 		state := string(m.Stage)

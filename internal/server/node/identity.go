@@ -33,8 +33,8 @@ type Identity struct {
 	// Board is the party's client of the replicas.
 	Board *record.Client
 
-	certificate tls.Certificate
-	peers       sync.Map
+	certificate        tls.Certificate
+	peers, publicPeers sync.Map
 }
 
 // NewIdentity finds the party that key is in an election, which must have role.

@@ -90,7 +90,7 @@ func (p *boardProbe) up(board *record.Client) bool {
 	if time.Since(p.checked) > time.Second {
 		ctx, cancel := context.WithTimeout(context.Background(), 3*time.Second)
 		defer cancel()
-		_, err := record.Get(ctx, board, "/healthz", 4<<10, func(answer []byte) ([]byte, error) { return answer, nil })
+		_, err := record.Get(ctx, board, "/healthz", maxHealthSize, func(answer []byte) ([]byte, error) { return answer, nil })
 		p.checked, p.ok = time.Now(), err == nil
 	}
 	return p.ok

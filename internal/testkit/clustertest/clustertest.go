@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -42,6 +43,7 @@ type Cluster struct {
 	dir          string
 	public, peer map[election.Party]*port
 	stops        map[election.Party]func()
+	started      sync.Map // holds each role of which a node has been started
 }
 
 // New makes an election whose poll opens once it is approved, and closes by
@@ -122,9 +124,11 @@ func (c *Cluster) Log() *slog.Logger { return slog.New(slog.NewTextHandler(c.t.O
 func (c *Cluster) StartNode(p election.Party, run func(context.Context, *node.Node) error) {
 	n := node.New(c.Identity(p), c.Log())
 	n.PublicListener = c.public[p].listen()
+	c.started.Store(p.Role, true)
+	c.Restore(p)
+	n.KeyDir, _ = c.Folders(p)
 	if node.HasData(p.Role) {
-		c.Restore(p)
-		n.KeyDir, n.DataDir = c.Folders(p)
+		_, n.DataDir = c.Folders(p)
 		c.Check(os.MkdirAll(n.DataDir, 0o700))
 		n.PeerListener = c.peer[p].listen()
 	}
@@ -150,7 +154,14 @@ func (c *Cluster) StopNode(p election.Party) { c.stops[p]() }
 func (c *Cluster) StartBoard() {
 	for i := range c.Replicas {
 		c.StartNode(election.Party{Role: election.Board, Index: i}, func(ctx context.Context, n *node.Node) error {
-			return board.Run(ctx, n, board.Options{})
+			return board.Run(ctx, n, board.Options{AskHealth: func(ctx context.Context, p election.Party) error {
+				if _, ok := c.started.Load(p.Role); !ok {
+					return nil // The test does without this role, so the poll must not wait for it.
+				}
+				// It asks the node itself, since a test may put a liar at the public URL.
+				_, err := record.Call(ctx, http.DefaultClient, "http://"+c.public[p].Addr().String()+"/healthz", nil, 4<<10, patience)
+				return err
+			}})
 		})
 	}
 }

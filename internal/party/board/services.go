@@ -1,0 +1,112 @@
+package board
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/util/wait"
+)
+
+const (
+	// healthPoll is how often a replica asks each issuer and intake node for its
+	// health. A good answer counts for healthLife from when it was asked for.
+	healthPoll    = 400 * time.Millisecond
+	healthLife    = 1200 * time.Millisecond
+	healthTimeout = 3 * time.Second
+)
+
+// A service is the nodes of one role that voters need beside the board.
+type service struct {
+	// need is how many must be working for a voter to finish.
+	need  int
+	nodes []*serviceNode
+}
+
+type serviceNode struct {
+	party election.Party
+	// listed is false for a node without a public URL, which no voter can use.
+	listed bool
+	health wait.Value[healthAnswer]
+}
+
+type healthAnswer struct {
+	asked time.Time
+	err   error
+}
+
+// newService never needs more nodes than the address book lists. That is how the
+// operators stop waiting for nodes that are gone, where no officer's entry can.
+func (r *replica) newService(role election.Role, need int) *service {
+	s, listed := new(service), 0
+	for i, url := range r.node.Network.URLs(r.e, role) {
+		s.nodes = append(s.nodes, &serviceNode{party: election.Party{Role: role, Index: i}, listed: url != ""})
+		if url != "" {
+			listed++
+		}
+	}
+	s.need = min(need, listed)
+	return s
+}
+
+// healthWatches returns the tasks that ask each issuer and intake node for its health, until the close.
+func (r *replica) healthWatches() []func(context.Context) error {
+	var tasks []func(context.Context) error
+	for _, n := range slices.Concat(r.issuers.nodes, r.intakes.nodes) {
+		tasks = append(tasks, func(ctx context.Context) error {
+			for asked := time.Now(); n.listed && r.state.Summary().Phase < election.Mixing; asked = time.Now() {
+				asking, cancel := context.WithTimeout(ctx, healthTimeout)
+				n.health.Set(healthAnswer{asked, r.askHealth(asking, n.party)})
+				if cancel(); !wait.Sleep(ctx, healthPoll-time.Since(asked)) {
+					break
+				}
+			}
+			return nil
+		})
+	}
+	return tasks
+}
+
+// problem says why voters cannot count on the node, or is empty.
+func (n *serviceNode) problem() string {
+	switch answer := n.health.Load(); {
+	case !n.listed:
+		return "the address book has no public URL for it"
+	case answer.err != nil:
+		return fmt.Sprintf("%.200s", record.Printable(answer.err.Error()))
+	case time.Since(answer.asked) > healthLife:
+		return "it does not answer in time"
+	}
+	return ""
+}
+
+// lacking returns the nodes that are not working, if the rest are too few.
+func (s *service) lacking() (owed []election.Owed) {
+	for _, n := range s.nodes {
+		if n.problem() != "" {
+			owed = append(owed, election.Owed{Party: n.party, What: "serve voters"})
+		}
+	}
+	if len(s.nodes)-len(owed) >= s.need {
+		return nil
+	}
+	return owed
+}
+
+// lackingServices returns the issuers and intake nodes for want of which no voter can finish.
+func (r *replica) lackingServices() []election.Owed {
+	return append(r.issuers.lacking(), r.intakes.lacking()...)
+}
+
+func (s *service) status(e *election.Election) []record.NodeStatus {
+	statuses := make([]record.NodeStatus, len(s.nodes))
+	for i, n := range s.nodes {
+		card, _ := e.Card(n.party)
+		problem := n.problem()
+		statuses[i] = record.NodeStatus{Party: n.party, Name: card.Name, Up: problem == "", Problem: problem}
+	}
+	return statuses
+}

@@ -1,0 +1,57 @@
+package board
+
+import (
+	"testing"
+	"time"
+
+	"hustings/internal/protocol/election"
+)
+
+func TestTimetable(t *testing.T) {
+	const opens, deadline, grace = 100, 200, 30
+	type span struct{ from, to int64 }
+	type story struct {
+		// In these seconds the board is out, the issuers or intake nodes are out, and voters come.
+		board, services, voters span
+		extendAt                int64
+		open, lastCall, close   int64
+	}
+	for name, tc := range map[string]story{
+		"no outage":                    {open: 100, lastCall: 202, close: 233},
+		"voters who keep coming":       {voters: span{0, 999}, open: 100, lastCall: 202, close: 233},
+		"an early outage":              {board: span{120, 160}, open: 100, lastCall: 202, close: 233},
+		"an outage near it":            {board: span{180, 190}, open: 100, lastCall: 220, close: 251},
+		"an outage across it":          {board: span{190, 500}, open: 100, lastCall: 530, close: 561},
+		"an outage in grace":           {board: span{210, 400}, open: 100, lastCall: 202, close: 430},
+		"down since before":            {board: span{50, 600}, open: 600, lastCall: 631, close: 662},
+		"an extension at last":         {extendAt: 200, open: 100, lastCall: 302, close: 333},
+		"no issuers across it":         {services: span{198, 500}, open: 100, lastCall: 530, close: 561},
+		"no intake node in grace":      {services: span{232, 240}, open: 100, lastCall: 202, close: 270},
+		"no issuers at the opening":    {services: span{50, 110}, open: 100, lastCall: 202, close: 233},
+		"a backlog beyond the grace":   {services: span{150, 300}, voters: span{300, 360}, open: 100, lastCall: 361, close: 392},
+		"a backlog that never ends":    {services: span{150, 300}, voters: span{300, 999}, open: 100, lastCall: 451, close: 482},
+		"a backlog that is long since": {services: span{110, 140}, voters: span{0, 999}, open: 100, lastCall: 202, close: 233},
+	} {
+		table := newTimetable(&election.Election{Manifest: election.Manifest{Opens: opens, GraceSeconds: grace}}, time.Time{})
+		s, due := election.Summary{Phase: election.Approved, Deadline: deadline}, map[election.Kind]int64{}
+		for now := int64(1); now < 1000; now++ {
+			within := func(s span) bool { return s.from <= now && now < s.to }
+			if now == tc.extendAt {
+				s.Deadline += 100
+			}
+			if within(tc.voters) {
+				s.Ballots++
+			}
+			if within(tc.board) {
+				continue
+			}
+			if entry := table.due(moment{time.Unix(now, 0), time.Unix(now, 0), s, !within(tc.services)}); entry != nil {
+				due[entry.Kind()] = now
+				s.Phase++
+			}
+		}
+		if due[election.KindOpen] != tc.open || due[election.KindLastCall] != tc.lastCall || due[election.KindClose] != tc.close {
+			t.Errorf("%s: got %v, want %+v", name, due, tc)
+		}
+	}
+}
