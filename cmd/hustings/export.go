@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"path/filepath"
@@ -9,7 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"hustings/audit"
 	"hustings/internal/party/board"
+	"hustings/internal/party/officer/results"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -19,12 +22,13 @@ import (
 func init() { register(newExportCommand) }
 
 func newExportCommand() *cobra.Command {
-	var allowInsecure bool
+	var allowInsecure, noIndex bool
 	cmd := &cobra.Command{
 		Use:   "export URL|DATA DIR",
 		Short: "Save the public record as static files",
 		Long: "Copy the record from a replica's URL, or from its data folder, into the new folder DIR.\n" +
-			"Any web server can host DIR, and 'hustings verify' checks it with no election running.",
+			"Any web server can host DIR, and 'hustings verify' checks it with no election running.\n" +
+			"If the copy verifies, it also gets an index page with the result and how to check it.",
 		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			var (
@@ -51,9 +55,19 @@ func newExportCommand() *cobra.Command {
 				return err
 			}
 			fmt.Fprintf(cmd.ErrOrStderr(), "saved %d entries of election %s in %s\n", c.N, e.Fingerprint(), args[1])
-			return nil
+			if noIndex {
+				return nil
+			}
+			report, err := runChecker(cmd, args[1], audit.Options{Election: e.ID.String(), AllowInsecure: allowInsecure})
+			if err != nil {
+				// The copy of an unfinished or faulty record is worth having too.
+				fmt.Fprintf(cmd.ErrOrStderr(), "the copy has no index page, since it has no verified result: %.500s\n", record.Printable(err.Error()))
+				return context.Cause(cmd.Context())
+			}
+			return results.WriteIndex(args[1], report)
 		},
 	}
+	cmd.Flags().BoolVar(&noIndex, "no-index", false, "only copy the record, and do not verify it for an index page")
 	insecureFlag(cmd, &allowInsecure)
 	return cmd
 }

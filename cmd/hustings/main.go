@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"hustings/internal/protocol/record"
+	"hustings/web"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
@@ -48,7 +49,13 @@ func (h hinted) Unwrap() error { return h.error }
 
 func withHint(err error, hint string) error { return hinted{err, hint} }
 
-func main() { os.Exit(run(os.Args[1:])) }
+func main() {
+	// 'go build' and 'go install' cannot bundle the pages, and cannot say so themselves.
+	if _, err := web.VotingPage(); err != nil {
+		fmt.Fprintln(os.Stderr, "warning:", err)
+	}
+	os.Exit(run(os.Args[1:]))
+}
 
 func run(args []string) int {
 	root := &cobra.Command{

@@ -14,6 +14,7 @@ import (
 	"hustings/internal/party/board"
 	"hustings/internal/party/mixer"
 	"hustings/internal/party/officer"
+	"hustings/internal/party/officer/results"
 	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -187,7 +188,7 @@ func (c *club) declare(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := c.Declare(report); err != nil {
+	if err := errors.Join(results.WriteIndex(folder, report), c.Declare(report)); err != nil {
 		return err
 	}
 	c.Say("Publish %s, then delete %s and the backup. Members can see the result at %s/board until you press Ctrl-C.", folder, c.path("keys"), c.Public)

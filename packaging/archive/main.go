@@ -1,7 +1,8 @@
 // Command archive packs a release: archive OUT.tar.gz|OUT.zip FILE|FOLDER...
 //
 // Its bytes depend on the names and contents of the files alone: not on their
-// times, owners or order, nor on this machine's tar, zip and gzip.
+// times, owners or order, nor on this machine's tar, zip and gzip. It refuses
+// to pack a page that links to something outside the archive.
 package main
 
 import (
@@ -63,6 +64,9 @@ func pack(name string, sources []string) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
+	}
+	if err := checkLinks(files); err != nil {
+		return nil, err
 	}
 	var out bytes.Buffer
 	var err error
