@@ -81,13 +81,14 @@ install: $(if $(SUDO_USER),,build)
 
 # The same commit gives the same bytes on any machine. dist/SHA256SUMS lists them.
 PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
+DOCUMENTS := LICENSE README.md CHANGELOG.md docs journal
 release: pages every-path
 	rm -rf dist && mkdir dist
 	set -e; for platform in $(PLATFORMS); do \
 		os=$${platform%-*}; type=tar.gz; extras="packaging/install.sh packaging/hustings@.service packaging/hustings.sysusers"; \
 		if [ $$os = windows ]; then type=zip; extras=; fi; \
 		GOOS=$$os GOARCH=$${platform#*-} GOAMD64=v1 GOARM64=v8.0 $(TUNED) go build -trimpath -buildvcs=false -ldflags='-s -w $(STAMP)' -o dist/build/ ./cmd/hustings; \
-		$(TUNED) go run ./packaging/archive dist/hustings-$$platform.$$type dist/build/* $$extras LICENSE README.md CHANGELOG.md docs >>dist/SHA256SUMS; \
+		$(TUNED) go run ./packaging/archive dist/hustings-$$platform.$$type dist/build/* $$extras $(DOCUMENTS) >>dist/SHA256SUMS; \
 		rm -r dist/build; \
 	done
 	cat dist/SHA256SUMS

@@ -106,6 +106,7 @@ func (f *folder) checkFiles(ctx context.Context, size int64, notices []election.
 	strays := maps.Clone(f.files)
 	delete(strays, record.ManifestFile)
 	delete(strays, record.CheckpointFile)
+	delete(strays, record.IndexFile)
 	for _, tile := range record.Tiles(size) {
 		delete(strays, record.TilePath(tile))
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"os"
 	"os/exec"
 	"strconv"
 	"testing"
@@ -14,7 +15,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	testscript.Main(m, map[string]func(){"hustings": main})
+	testscript.Main(m, map[string]func(){"hustings": func() { os.Exit(run(os.Args[1:])) }})
 }
 
 // TestScripts runs each file in testdata. Beside testscript's own commands:

@@ -84,7 +84,7 @@ export class RecordCopy {
 
   /** Makes check A16, once every file that belongs to the record has been read. */
   async checkNoOtherFile(): Promise<void> {
-    const stray = (await this.source.list?.())?.find((path) => !this.paths.has(path));
+    const stray = (await this.source.list?.())?.find((path) => !this.paths.has(path) && path !== "index.html");
     if (stray !== undefined) throw damaged("A16", `${JSON.stringify(stray)} is no part of the record`);
   }
 

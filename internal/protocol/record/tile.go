@@ -21,6 +21,8 @@ const (
 const (
 	ManifestFile   = "manifest"
 	CheckpointFile = "checkpoint"
+	// IndexFile is a page for people that may stand beside the record. No checker reads it.
+	IndexFile = "index.html"
 )
 
 // TilePath returns the C2SP path of a tile, or at level -1 of an entry bundle.

@@ -8,12 +8,9 @@ import (
 	"path/filepath"
 
 	"hustings/audit"
+	"hustings/internal/protocol/record"
 	"hustings/internal/util/durable"
 )
-
-// IndexFile is the page that a web server shows for the folder of a record. It is
-// for people, and is no part of what a checker checks.
-const IndexFile = "index.html"
 
 //go:embed index.html
 var indexSource string
@@ -21,9 +18,9 @@ var indexSource string
 var index = template.Must(template.New("index").Parse(indexSource))
 
 // WriteIndex puts into a record's folder a page with its verified result, and how to check it.
-func WriteIndex(record string, r *audit.Report) error {
+func WriteIndex(dir string, r *audit.Report) error {
 	if !r.OK {
 		return errors.New("the record is not verified, so it has no result")
 	}
-	return durable.WriteStream(filepath.Join(record, IndexFile), 0o644, func(w io.Writer) error { return index.Execute(w, summarise(r)) })
+	return durable.WriteStream(filepath.Join(dir, record.IndexFile), 0o644, func(w io.Writer) error { return index.Execute(w, summarise(r)) })
 }

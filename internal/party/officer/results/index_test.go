@@ -32,7 +32,7 @@ func TestTheIndexGivesTheResultAndLeavesTheRecordValid(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	data, err := os.ReadFile(filepath.Join(record, IndexFile))
+	data, err := os.ReadFile(filepath.Join(record, "index.html"))
 	page := string(data)
 	if err != nil || strings.Contains(page, markup) || !strings.Contains(page, "is carried") || !strings.Contains(page, "--election "+p.Fingerprint()) {
 		t.Errorf("got %s, %v", page, err)
