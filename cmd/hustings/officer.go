@@ -57,7 +57,7 @@ func newManifestCommand() *cobra.Command {
 			if _, err := key.As(e, election.Officer); err != nil {
 				return withHint(err, "put your own card among the others")
 			}
-			if err := durable.WriteFile(files.Network, network.Bytes(), 0o644); err != nil {
+			if err := errors.Join(draft.SaveImages(files.Manifest), durable.WriteFile(files.Network, network.Bytes(), 0o644)); err != nil {
 				return err
 			}
 			if err := createFile(files.Manifest, e.Bytes, 0o644); err != nil {
@@ -104,6 +104,9 @@ func newStartCommand() *cobra.Command {
 	}
 	return asOfficer(cmd, time.Minute, func(ctx context.Context, id *node.Identity) error {
 		if err := officer.Start(ctx, id); err != nil {
+			return err
+		}
+		if err := officer.PostImages(ctx, id, cmd.Flag("manifest").Value.String()); err != nil {
 			return err
 		}
 		fmt.Fprintln(cmd.ErrOrStderr(), "The election has started. Issuers and mixers now post their keys by themselves.\n"+

@@ -37,9 +37,11 @@ func Template(now time.Time) []byte {
 }
 
 type draftFile struct {
-	Version  int    `toml:"version"`
-	Title    string `toml:"title"`
-	Language string `toml:"language"`
+	Version      int    `toml:"version"`
+	Title        string `toml:"title"`
+	Language     string `toml:"language"`
+	Introduction string `toml:"introduction"`
+	Logo         string `toml:"logo"`
 	// A time is text, or one of TOML's own.
 	Opens           any                          `toml:"opens"`
 	Closes          any                          `toml:"closes"`
@@ -51,16 +53,23 @@ type draftFile struct {
 	IssuerThreshold int                          `toml:"issuer_threshold"`
 	Contests        []draftContest               `toml:"contest"`
 	Translations    map[string]map[string]string `toml:"translations"`
+	Mail            map[string]map[string]string `toml:"mail"`
 }
 
 type draftContest struct {
-	ID         string               `toml:"id"`
-	Rule       count.Rule           `toml:"rule"`
-	Title      string               `toml:"title"`
-	Text       string               `toml:"text"`
-	Seats      int                  `toml:"seats"`
-	Shuffle    bool                 `toml:"shuffle"`
-	Candidates []election.Candidate `toml:"candidate"`
+	ID         string           `toml:"id"`
+	Rule       count.Rule       `toml:"rule"`
+	Title      string           `toml:"title"`
+	Text       string           `toml:"text"`
+	Seats      int              `toml:"seats"`
+	Shuffle    bool             `toml:"shuffle"`
+	Candidates []draftCandidate `toml:"candidate"`
+}
+
+type draftCandidate struct {
+	Name      string `toml:"name"`
+	Statement string `toml:"statement"`
+	Photo     string `toml:"photo"`
 }
 
 // Draft is a checked election file.
@@ -74,6 +83,8 @@ type Draft struct {
 	patterns []string
 	// texts holds every text that voters read.
 	texts map[string]bool
+	// images holds the logo and photographs, by hash.
+	images map[election.Hash][]byte
 }
 
 // ReadDraft reads an election file. Its error gives every problem, by line.
@@ -91,7 +102,7 @@ func parseDraft(name string, data []byte) (*Draft, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Draft{doc: doc, patterns: f.Cards, texts: map[string]bool{}, Zone: time.Local}
+	d := &Draft{doc: doc, patterns: f.Cards, texts: map[string]bool{}, images: map[election.Hash][]byte{}, Zone: time.Local}
 	doc.checkVersion(f.Version, draftVersion)
 	doc.check("language", election.CheckLanguage(f.Language))
 	opens, closes := d.time("opens", f.Opens), d.time("closes", f.Closes)
@@ -104,12 +115,14 @@ func parseDraft(name string, data []byte) (*Draft, error) {
 	d.Manifest = election.Manifest{
 		Version: election.Version, Suite: election.Production, TimeZone: zoneName(closes),
 		Title: d.text("title", f.Title, election.CheckLine), Language: f.Language,
+		Introduction: d.text("introduction", f.Introduction, election.CheckText), Logo: d.image("logo", f.Logo, maxLogoSize),
 		Opens: opens.Unix(), Closes: closes.Unix(), ClosesByHand: f.ClosesByHand,
 		GraceSeconds: d.seconds("grace", f.Grace), MixerDeadlineSeconds: d.seconds("mixer_deadline", f.MixerDeadline),
 		ReceiptQuorum: f.ReceiptQuorum, IssuerThreshold: f.IssuerThreshold,
 	}
 	d.addContests(f.Contests)
 	d.addTranslations(f.Translations)
+	d.addMail(f.Mail)
 	if err := doc.err(); err != nil {
 		return nil, err
 	}
@@ -182,7 +195,7 @@ func (d *Draft) addContests(contests []draftContest) {
 	}
 }
 
-func (d *Draft) candidates(contest string, listed []election.Candidate) []election.Candidate {
+func (d *Draft) candidates(contest string, listed []draftCandidate) (candidates []election.Candidate) {
 	names := map[string]bool{}
 	for i := range listed {
 		c, at := &listed[i], fmt.Sprintf("%scandidate/%d/", contest, i)
@@ -192,8 +205,9 @@ func (d *Draft) candidates(contest string, listed []election.Candidate) []electi
 			d.doc.failf(at+"name", "two candidates are called %q: add something that tells them apart", c.Name)
 		}
 		names[name] = true
+		candidates = append(candidates, election.Candidate{Name: c.Name, Statement: c.Statement, Photo: d.image(at+"photo", c.Photo, election.MaxImageSize)})
 	}
-	return listed
+	return candidates
 }
 
 func (d *Draft) addTranslations(languages map[string]map[string]string) {

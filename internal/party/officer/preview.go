@@ -47,6 +47,7 @@ func (p Preview) Write(w io.Writer) error {
 	if len(languages) > 0 {
 		fmt.Fprintf(out, "Written in %s, with translations into %s.\n", m.Language, strings.Join(languages, ", "))
 	}
+	p.writePresentation(out)
 	for _, c := range m.Contests {
 		p.writeContest(out, c)
 	}

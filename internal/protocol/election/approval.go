@@ -170,10 +170,12 @@ func (x *Amend) fields(c *codec) {
 	c.fixed(x.Roll[:])
 }
 
-// key holds 24 bytes of the roll's hash, which is enough to tell any two rolls apart.
-func (x *Amend) key() uniqueKey {
-	word := func(i int) int64 { return int64(binary.BigEndian.Uint64(x.Roll[8*i:])) }
-	return uniqueKey{KindAmend, word(0), word(1), word(2)}
+func (x *Amend) key() uniqueKey { return keyForHash(KindAmend, x.Roll) }
+
+// keyForHash holds 24 bytes of a hash, which is enough to tell any two apart.
+func keyForHash(kind Kind, h Hash) uniqueKey {
+	word := func(i int) int64 { return int64(binary.BigEndian.Uint64(h[8*i:])) }
+	return uniqueKey{kind, word(0), word(1), word(2)}
 }
 
 func (x *Amend) check(s *State) *Refusal {

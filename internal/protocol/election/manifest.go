@@ -51,6 +51,9 @@ type Manifest struct {
 	// Salt tells apart elections that are otherwise alike.
 	Salt  Hash   `json:"salt"`
 	Title string `json:"title"`
+	// Introduction is for members to read first, and Logo the SHA-256 of an image.
+	Introduction string `json:"introduction,omitempty"`
+	Logo         Hash   `json:"logo,omitzero"`
 	// Language is the BCP 47 tag of the manifest's own text.
 	Language string `json:"language"`
 	// ClassList is empty if all members have the same contests and one vote each.
@@ -58,6 +61,8 @@ type Manifest struct {
 	Contests  []Contest   `json:"contests"`
 	// Translations maps a language to the translation of each text above.
 	Translations map[string]map[string]string `json:"translations,omitempty"`
+	// Mail maps a language to the officer's text for phrases of package wording.
+	Mail map[string]map[string]string `json:"mail,omitempty"`
 
 	// TimeZone is where the election is held: a name such as Europe/London, an
 	// offset such as +05:30, or UTC. Version 1 has none.
@@ -111,6 +116,8 @@ type Contest struct {
 type Candidate struct {
 	Name      string `json:"name"`
 	Statement string `json:"statement,omitempty"`
+	// Photo is the SHA-256 of an image.
+	Photo Hash `json:"photo,omitzero"`
 }
 
 // Counting is the part of the contest that the count needs.
@@ -179,7 +186,7 @@ func (m *Manifest) validate() error {
 	if m.Suite != Production && m.Suite != TestSmall {
 		return fmt.Errorf("suite %.40q is not known: want %s or %s", m.Suite, Production, TestSmall)
 	}
-	return errors.Join(m.validateContests(), m.validateClasses(), m.validateTexts(), m.validateTimes(), m.validateZone(), m.validateParties())
+	return errors.Join(m.validateContests(), m.validateClasses(), m.validateTexts(), m.validatePresentation(), m.validateTimes(), m.validateZone(), m.validateParties())
 }
 
 func (m *Manifest) validateContests() error {

@@ -26,6 +26,8 @@ type roll struct {
 	struck, disputed map[int]bool
 	// removals counts, for each slot, the registrars who have asked to strike it since the approval.
 	removals map[int]int
+	// deliveries holds each registrar's latest report.
+	deliveries []Delivery
 	// hash covers every Roll, Strike and Removal entry so far.
 	hash Hash
 	// claims holds the index of each slot's claim, or 0, which no claim has.
@@ -39,13 +41,14 @@ type part struct{ slot, registrar int }
 
 func newRoll(e *Election) roll {
 	return roll{
-		keys:     make([][]*[pageSize]group.Element, len(e.Registrars)),
-		lengths:  make([]int, len(e.Registrars)),
-		waiting:  make([]int, len(e.Classes)),
-		reissued: map[part][]group.Element{},
-		struck:   map[int]bool{},
-		disputed: map[int]bool{},
-		removals: map[int]int{},
+		keys:       make([][]*[pageSize]group.Element, len(e.Registrars)),
+		lengths:    make([]int, len(e.Registrars)),
+		waiting:    make([]int, len(e.Classes)),
+		reissued:   map[part][]group.Element{},
+		struck:     map[int]bool{},
+		disputed:   map[int]bool{},
+		removals:   map[int]int{},
+		deliveries: make([]Delivery, len(e.Registrars)),
 	}
 }
 

@@ -45,6 +45,8 @@ type Status struct {
 	Issuers []NodeStatus  `json:"issuers"`
 	Intakes []NodeStatus  `json:"intakes"`
 	Mixers  []MixerStatus `json:"mixers"`
+	// Codes holds each registrar's word on how many codes it has sent. Version 1 has none.
+	Codes []election.Delivery `json:"codes,omitempty"`
 	// HeldOpen says that the closing time has passed, and an outage keeps the poll open.
 	HeldOpen bool `json:"held_open"`
 	// Troubles names the peers that fail to supply this replica with bulk data.
@@ -169,6 +171,11 @@ func (s *Status) WriteText(w io.Writer) error {
 	}
 	fmt.Fprintf(table, "election\t%s\nphase\t%s, according to %s\n", s.Election, s.Phase, s.Replica)
 	fmt.Fprintf(table, "turnout\t%d members, %d claims, %d ballots\n\n", s.Members, s.Claims, s.Ballots)
+	for i, d := range s.Codes {
+		if s.Phase < election.Mixing {
+			fmt.Fprintf(table, "%s\t\t%d codes sent, %d unsent\n", election.Party{Role: election.Registrar, Index: i}, d.Sent, d.Unsent)
+		}
+	}
 	for _, r := range s.Replicas {
 		state := "up"
 		if !r.Up {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"net/url"
 	"slices"
 	"strings"
@@ -77,12 +76,12 @@ func NewForm(e *election.Election, network *record.Network, registrar int, deadl
 			f.Others = append(f.Others, card.Name)
 		}
 	}
-	for _, tag := range languagesOf(e) {
+	for _, tag := range e.Languages() {
 		translate := func(text string) string { return cmp.Or(e.Translations[tag][text], text) }
 		f.texts = append(f.texts, &Text{
-			Tag: tag, Title: translate(e.Title), Introduction: "",
+			Tag: tag, Title: translate(e.Title), Introduction: translate(e.Introduction),
 			Opens: FormatTime(e, e.Opens, tag), Closes: FormatTime(e, deadline, tag),
-			phrases: wording.In(tag, e.Language, nil),
+			phrases: wording.In(tag, e.Language, e.Mail),
 		})
 	}
 	return f, nil
@@ -125,7 +124,7 @@ type Languages struct {
 // NewLanguages knows each of an election's languages by its tag, its English name and its own name.
 func NewLanguages(e *election.Election) *Languages {
 	l := &Languages{map[string]int{}}
-	tags := languagesOf(e)
+	tags := e.Languages()
 	for i, tag := range slices.Backward(tags) {
 		base, _ := language.Make(tag).Base()
 		for _, name := range []string{base.String(), base.ISO3(), display.English.Languages().Name(base), display.Self.Name(base)} {
@@ -149,8 +148,4 @@ func (l *Languages) Find(written string) (index int, found bool) {
 		}
 	}
 	return index, found
-}
-
-func languagesOf(e *election.Election) []string {
-	return append([]string{e.Language}, slices.Sorted(maps.Keys(e.Translations))...)
 }

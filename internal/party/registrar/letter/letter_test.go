@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/makiuchi-d/gozxing"
 	"github.com/makiuchi-d/gozxing/qrcode"
@@ -104,5 +105,43 @@ func TestTextStaysText(t *testing.T) {
 	want := []string{"'" + l.ID, "'" + l.Name, "", l.Address, l.Code, l.Link, l.Fingerprint, "'" + l.Title, l.Closes, "'-1<script>", "en", ""}
 	if err != nil || len(rows) != 2 || !slices.Equal(rows[1], want) {
 		t.Errorf("got %q, %v", rows, err)
+	}
+}
+
+func TestEachMemberGetsTheOfficersWordingInTheirLanguage(t *testing.T) {
+	e := electiontest.New(t, electiontest.Config{Edit: func(m *election.Manifest) {
+		m.Introduction, m.Translations = "Have <your> say.", map[string]map[string]string{"es": {"Have <your> say.": "Opine."}}
+		m.Mail = map[string]map[string]string{"en": {"greeting": "Ahoy {name}!"}, "cy": {"greeting": "Annwyl {name},"}}
+		m.TimeZone = "America/Los_Angeles"
+	}}).Election
+	network := &record.Network{Nodes: map[election.Party]record.Address{{Role: election.Board}: {Public: "https://one.example.org"}}}
+	f, err := NewForm(e, network, 0, time.Date(2040, 5, 5, 3, 0, 0, 0, time.UTC).Unix(), Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.Logo = []byte("\x89PNG\r\n\x1a\n")
+	english := []string{"Ahoy {title}!", "Have <your> say.", "Friday 4 May 2040 at 20:00 (America/Los Angeles, UTC-07:00)"}
+	spanish := []string{"Hola, {title}:", "Opine.", "2040-05-04 20:00 (America/Los Angeles, UTC-07:00)"}
+	for written, want := range map[string][]string{
+		"": english, "Klingon": english, "es_MX": spanish, "Spanish (Spain)": spanish, "Español": spanish, "Cymraeg": {"Annwyl {title},", "Your voting code"},
+	} {
+		l := f.Letter(members.Member{ID: "1", Name: "{title}", Language: written}, code)
+		mail, printed := l.Mail(), page(t, l)
+		for _, part := range append(want, l.Code, l.Fingerprint) {
+			if escaped := html.EscapeString(part); !strings.Contains(mail.Body, part) || !strings.Contains(mail.HTML, escaped) || !strings.Contains(printed, escaped) {
+				t.Errorf("%q: no %q in one of:\n%s\n%s\n%s", written, part, mail.Body, mail.HTML, printed)
+			}
+		}
+		if !strings.Contains(printed, `url("data:image/png;base64,`) {
+			t.Errorf("no logo in %s", printed)
+		}
+	}
+}
+
+func TestAZoneMayBeAnOffset(t *testing.T) {
+	for zone, want := range map[string]string{"+05:30": "1970-01-01 05:30 (UTC+05:30)", "": "1970-01-01 00:00 UTC"} {
+		if got := FormatTime(&election.Election{Manifest: election.Manifest{TimeZone: zone}}, 0, "es"); got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
 	}
 }

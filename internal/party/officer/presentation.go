@@ -1,0 +1,147 @@
+package officer
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"image"
+	_ "image/jpeg" // for DecodeConfig
+	_ "image/png"
+	"io"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/wording"
+	"hustings/internal/server/node"
+	"hustings/internal/util/durable"
+)
+
+const (
+	// ImagesFolder stands beside the officer's manifest, and holds each image under its hash.
+	ImagesFolder = "manifest-images"
+
+	// maxLogoSize is low because every member's mail carries the logo.
+	maxLogoSize = 64 << 10
+	maxPixels   = 2000
+)
+
+// image reads the file that a setting names, if any, and returns its hash.
+func (d *Draft) image(setting, name string, limit int64) election.Hash {
+	if name == "" {
+		return election.Hash{}
+	}
+	path := filepath.FromSlash(name)
+	if !filepath.IsAbs(path) {
+		path = filepath.Join(filepath.Dir(d.doc.name), path)
+	}
+	const advice = "save it as a JPEG or PNG file about 400 pixels wide"
+	data, err := durable.ReadFile(path, limit)
+	if err != nil {
+		d.doc.failf(setting, "%v: check the name, or, if it is over %d KiB, %s", err, limit>>10, advice)
+		return election.Hash{}
+	}
+	if size, format, err := image.DecodeConfig(bytes.NewReader(data)); err != nil || format != "jpeg" && format != "png" {
+		d.doc.failf(setting, "%.80q is not a JPEG or PNG image: %s", name, advice)
+	} else if max(size.Width, size.Height) > maxPixels {
+		d.doc.failf(setting, "%.80q is more than %d pixels across: %s", name, maxPixels, advice)
+	}
+	hash := sha256.Sum256(data)
+	if len(d.images) == election.MaxImages && d.images[hash] == nil {
+		d.doc.failf(setting, "an election has at most %d images", election.MaxImages)
+	} else {
+		d.images[hash] = data
+	}
+	return hash
+}
+
+func (d *Draft) addMail(languages map[string]wording.Phrases) {
+	for _, language := range slices.Sorted(maps.Keys(languages)) {
+		at, phrases := "mail/"+language, languages[language]
+		d.doc.check(at, election.CheckLanguage(language))
+		for name, text := range phrases {
+			phrases[name] = strings.TrimSpace(text)
+			if phrases[name] == "" {
+				d.doc.failf(at+"/"+name, "the phrase is empty: fill it in, or remove the line")
+			}
+			d.doc.check(at+"/"+name, wording.Check(name, phrases[name]))
+			d.doc.check(at+"/"+name, election.CheckText("the phrase", phrases[name]))
+		}
+		if len(phrases) == 0 {
+			delete(languages, language)
+		}
+	}
+	if len(languages) > 0 {
+		d.Manifest.Mail = languages
+	}
+}
+
+// SaveImages keeps the election's images beside the manifest at a path, for PostImages.
+func (d *Draft) SaveImages(manifest string) error {
+	for hash, data := range d.images {
+		path := imagePath(manifest, hash)
+		if err := durable.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+			return err
+		}
+		if err := durable.WriteFile(path, data, 0o644); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func imagePath(manifest string, hash election.Hash) string {
+	return filepath.Join(filepath.Dir(manifest), ImagesFolder, hash.String())
+}
+
+// PostImages puts on the board the images that SaveImages kept. It follows Start,
+// and can safely be repeated.
+func PostImages(ctx context.Context, id *node.Identity, manifest string) error {
+	for _, hash := range id.Election.Images() {
+		data, err := record.ReadFile(imagePath(manifest, hash), election.MaxImageSize)
+		if err == nil && sha256.Sum256(data) != hash {
+			err = fmt.Errorf("%s has changed", imagePath(manifest, hash))
+		}
+		if err != nil {
+			return fmt.Errorf("an image that the manifest names: %w", err)
+		}
+		file, err := chunk.Cut(data, 1)
+		if err != nil {
+			return err
+		}
+		if err := chunk.UploadToAny(ctx, id.Peers(election.Board), 0, file.Over(nil), file.Blob); err != nil {
+			return err
+		}
+		if _, err := id.Board.Post(ctx, id.Sign(&election.Image{File: file.Blob})); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writePresentation shows what the manifest has for members beside the ballot.
+func (p Preview) writePresentation(out io.Writer) {
+	m := &p.Manifest
+	if m.Introduction != "" {
+		fmt.Fprintf(out, "\n%s\n", p.translate(m.Introduction))
+	}
+	if n := len(m.Images()); n > 0 {
+		fmt.Fprintf(out, "\nImages, as the logo and candidates' photographs: %d.\n", n)
+	}
+	for _, language := range m.Languages() {
+		if phrases := m.Mail[language]; len(phrases) > 0 {
+			fmt.Fprintf(out, "\nThe officer's wording for members' mail in %s:\n", language)
+			for _, name := range slices.Sorted(maps.Keys(phrases)) {
+				fmt.Fprintf(out, "  %s: %s\n", name, strings.ReplaceAll(phrases[name], "\n", "\n    "))
+			}
+		}
+		if missing := wording.Missing(language, m.Mail); len(missing) > 0 {
+			fmt.Fprintf(out, "\nMembers' mail in %s has these phrases in another language: %s.\n", language, strings.Join(missing, ", "))
+		}
+	}
+}

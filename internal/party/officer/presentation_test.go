@@ -1,0 +1,56 @@
+package officer
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"image"
+	"image/png"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestImagesAndWordingAreCheckedByLine(t *testing.T) {
+	dir := t.TempDir()
+	var small, wide bytes.Buffer
+	err := errors.Join(png.Encode(&small, image.NewGray(image.Rect(0, 0, 8, 8))), png.Encode(&wide, image.NewGray(image.Rect(0, 0, 3000, 1))))
+	for name, data := range map[string][]byte{"a.png": small.Bytes(), "wide.png": wide.Bytes(), "a.svg": []byte("<svg/>"), "big.png": make([]byte, 65<<10)} {
+		err = errors.Join(err, os.WriteFile(filepath.Join(dir, name), data, 0o600))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	parse := func(logo, phrase string) (*Draft, error) {
+		return parseDraft(filepath.Join(dir, "e.toml"), []byte(`logo = "`+logo+`"
+version = 2
+title = "T"
+opens = "2040-05-01 09:00 UTC"
+closes = "2040-05-02 09:00 UTC"
+mail.en.`+phrase+`
+[[contest]]
+id = "c"
+rule = "approval"
+title = "C"
+seats = 1
+candidate = [{name = "Ann", photo = "a.png"}, {name = "Bo"}]
+`))
+	}
+	const good = `greeting = "Ahoy {name}"`
+	for want, c := range map[string][2]string{
+		"not a JPEG or PNG": {"a.svg", good}, "pixels across": {"wide.png", good}, "over 64 KiB": {"big.png", good}, "gone.png": {"gone.png", good},
+		"no phrase": {"a.png", `greting = "Ahoy"`}, "{code} cannot be filled in": {"a.png", `subject = "{code}"`},
+	} {
+		if _, err := parse(c[0], c[1]); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+	d, err := parse("a.png", good)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if m, hash := d.Manifest, sha256.Sum256(small.Bytes()); m.Logo != hash || m.Contests[0].Candidates[0].Photo != hash || len(m.Images()) != 1 || m.Mail["en"]["greeting"] != "Ahoy {name}" {
+		t.Errorf("got %+v", m)
+	}
+}
