@@ -184,7 +184,7 @@ func (c *conductor) postRollAndBackups(ctx context.Context) error {
 			case err != nil:
 				return err
 			case who.Role == election.Registrar:
-				return registrar.Publish(ctx, id, 0, c.workload.Members+c.Guests.Members)
+				return registrar.PublishClasses(ctx, id, 0, c.workload.Members+c.Guests.Members, c.workload.Roll().Class)
 			}
 			return mixer.ShowBackup(ctx, id)
 		})

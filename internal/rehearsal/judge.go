@@ -44,7 +44,7 @@ func (c *conductor) readRecord(ctx context.Context, failed bool) (*history.Check
 	if err != nil {
 		return nil, err
 	}
-	check := history.NewCheck(c.election, checkpoint.N)
+	check := history.NewCheck(c.election, c.workload.Roll(), checkpoint.N)
 	if c.workload.ByClock() {
 		check.ExcuseLateVoters(history.MillisOf(c.workload.InTime()))
 	}

@@ -159,8 +159,18 @@ func (p *Plan) manifest(keys map[election.Party]*partykey.Key) election.Manifest
 		m.Closes, m.ClosesByHand = now.Unix(), false // The conductor extends it.
 	}
 	_, _ = rand.Read(m.Salt[:]) // It never fails.
+	roll := p.workload.Roll()
+	for i, c := range p.workload.Classes {
+		// A box that is too small holds only classes that are.
+		m.ClassList = append(m.ClassList, election.ClassSpec{ID: c.ID, Title: c.ID, Weight: c.Votes(), OpenVotes: roll.Members(i) < election.MinBoxMembers})
+	}
 	for _, c := range p.workload.Contests {
 		contest := election.Contest{ID: c.ID, Rule: c.Rule, Title: c.ID}
+		for i, class := range p.workload.Classes {
+			if c.Classes != nil && p.workload.OpenTo(c, i) {
+				contest.Classes = append(contest.Classes, class.ID)
+			}
+		}
 		if c.Rule != count.Motion {
 			contest.Seats = c.Seats
 			for i := range c.Candidates {

@@ -12,6 +12,7 @@ import (
 	"hustings/internal/rehearsal/crowd"
 	"hustings/internal/rehearsal/history"
 	"hustings/internal/util/hedge"
+	"hustings/internal/util/parallel"
 	"hustings/voter"
 )
 
@@ -25,7 +26,7 @@ func (p *player) vote(ctx context.Context) (err error) {
 	if c.Registrars, err = p.registrarCodes(); err != nil {
 		return err
 	}
-	if c.Client, err = p.connectVoters(ctx); err != nil {
+	if c.Clients, err = p.connectVoters(ctx); err != nil {
 		return err
 	}
 	if c.History, err = history.Append[history.Voter](filepath.Join(p.Dir, historyFile)); err != nil {
@@ -42,7 +43,8 @@ func (p *player) vote(ctx context.Context) (err error) {
 	return c.Run(ctx, start)
 }
 
-func (p *player) connectVoters(ctx context.Context) (client *voter.Client, err error) {
+// connectVoters returns a client for each class.
+func (p *player) connectVoters(ctx context.Context) (clients []*voter.Client, err error) {
 	var fresh *tls.Config
 	if p.FreshTLS {
 		if fresh, err = trustCertificate(p.path(certificateFile)); err != nil {
@@ -50,5 +52,12 @@ func (p *player) connectVoters(ctx context.Context) (client *voter.Client, err e
 		}
 	}
 	config := voter.Config{Election: p.election, Network: p.network, HTTP: crowd.NewHTTPClient(fresh), Voters: p.workload.Voters()}
-	return hedge.Retry(ctx, func() (*voter.Client, error) { return voter.Connect(ctx, config) })
+	clients = make([]*voter.Client, len(p.election.Classes))
+	if clients[0], err = hedge.Retry(ctx, func() (*voter.Client, error) { return voter.Connect(ctx, config) }); err != nil {
+		return nil, err
+	}
+	return clients, parallel.Ranges(len(clients)-1, 1, func(i, _ int) (err error) {
+		clients[i+1], err = hedge.Retry(ctx, func() (*voter.Client, error) { return clients[0].ForClass(ctx, i+1) })
+		return err
+	})
 }

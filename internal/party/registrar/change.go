@@ -31,7 +31,7 @@ func (b *Book) Publish(ctx context.Context) error {
 	if err := b.own(len(b.rows)); err != nil {
 		return err
 	}
-	receipt, err := publish(ctx, b.id, first, len(b.rows)-first)
+	receipt, err := publish(ctx, b.id, first, len(b.rows)-first, func(int) int { return 0 })
 	// An interrupted run may have landed fewer slots since the board was read.
 	taken, raced := errors.AsType[*record.TakenError](err)
 	if raced {

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"os"
 
-	"hustings/internal/crypto/group"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -36,14 +35,19 @@ func (c Codes) Code(slot, version int) election.Code {
 	return election.Code{Slot: slot, Registrar: c.registrar, Version: version, Secret: [election.CodeSecretSize]byte(sum[:])}
 }
 
-// Publish adds the slots from first to first+n-1 to the roll. It can safely be
-// repeated.
+// Publish adds the slots from first to first+n-1 to the roll of an election without
+// classes. It can safely be repeated.
 func Publish(ctx context.Context, id *node.Identity, first, n int) error {
-	_, err := publish(ctx, id, first, n)
+	return PublishClasses(ctx, id, first, n, func(int) int { return 0 })
+}
+
+// PublishClasses is Publish for any election. It puts each slot in the class that classOf gives.
+func PublishClasses(ctx context.Context, id *node.Identity, first, n int, classOf func(slot int) int) error {
+	_, err := publish(ctx, id, first, n, classOf)
 	return err
 }
 
-func publish(ctx context.Context, id *node.Identity, first, n int) (*record.Receipt, error) {
+func publish(ctx context.Context, id *node.Identity, first, n int, classOf func(slot int) int) (*record.Receipt, error) {
 	codes, err := NewCodes(id.Election, id.Key)
 	if err != nil {
 		return nil, err
@@ -57,7 +61,7 @@ func publish(ctx context.Context, id *node.Identity, first, n int) (*record.Rece
 	if err != nil {
 		return nil, err
 	}
-	blob, err := codes.writeKeys(id.Election, store.Put, first, n)
+	blob, err := codes.writeKeys(id.Election, store.Put, first, n, classOf)
 	if err != nil {
 		return nil, err
 	}
@@ -67,25 +71,22 @@ func publish(ctx context.Context, id *node.Identity, first, n int) (*record.Rece
 	return id.Board.Post(ctx, id.Sign(&election.Roll{Registrar: id.Self.Index, First: first, Keys: blob}))
 }
 
-func (c Codes) writeKeys(e *election.Election, sink chunk.Sink, first, n int) (election.Blob, error) {
-	shape := election.Blob{Rows: n, RowSize: group.ElementSize}
+func (c Codes) writeKeys(e *election.Election, sink chunk.Sink, first, n int, classOf func(slot int) int) (election.Blob, error) {
+	shape := election.Blob{Rows: n, RowSize: e.RollRowSize()}
 	hashes := make([]election.Hash, shape.Chunks())
 	err := parallel.Ranges(n, shape.ChunkRows(), func(lo, hi int) (err error) {
 		codes := make([]election.Code, hi-lo)
 		for i := range codes {
 			codes[i] = c.Code(first+lo+i, 0)
+			codes[i].Class = classOf(codes[i].Slot)
 		}
-		rows := make([]byte, 0, len(codes)*group.ElementSize)
-		for _, key := range e.CodeKeys(codes) {
-			rows = append(rows, key[:]...)
-		}
-		hashes[lo/shape.ChunkRows()], err = sink(rows)
+		hashes[lo/shape.ChunkRows()], err = sink(e.RollRows(codes))
 		return err
 	})
 	if err != nil {
 		return shape, err
 	}
-	return chunk.WriteIndex(sink, n, group.ElementSize, hashes)
+	return chunk.WriteIndex(sink, n, shape.RowSize, hashes)
 }
 
 // upload gives a blob to any one replica, from which the others fetch it.

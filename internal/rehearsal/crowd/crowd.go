@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"hustings/internal/party/registrar"
+	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/rehearsal/history"
 	"hustings/internal/rehearsal/workload"
@@ -35,7 +36,8 @@ type Crowd struct {
 	Workload *workload.Workload
 	// Shard, from 0, picks one of Shards equal shares.
 	Shard, Shards int
-	Client        *voter.Client
+	// Clients has a client for each class.
+	Clients []*voter.Client
 	// Registrars gives each member their codes.
 	Registrars []registrar.Codes
 	History    *history.Writer[history.Voter]
@@ -45,8 +47,8 @@ type Crowd struct {
 	Replicas   []string
 	Verifier   *record.Verifier
 
-	// recent is an honest ballot, for a cheat to copy.
-	recent atomic.Pointer[voter.Ballot]
+	// recent is an honest ballot of each class, for a cheat to copy.
+	recent [election.MaxClasses]atomic.Pointer[voter.Ballot]
 }
 
 // Run starts each voter at their moment after start, and returns when all are

@@ -14,6 +14,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/rehearsal/workload"
 	"hustings/internal/util/hedge"
 )
 
@@ -42,12 +43,12 @@ type device struct {
 
 // loadPage fetches what the voting page needs before it can claim, in the page's order.
 // It tries until ctx ends.
-func (c *Crowd) loadPage(ctx context.Context, voter, slot int) error {
+func (c *Crowd) loadPage(ctx context.Context, a workload.Arrival) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel() // Requests that lost a race end here.
-	d := &device{c, ctx, &http.Client{Transport: new(http.Transport)}, hedge.NewPool(len(c.Replicas), leastHedge, mostHedge), voter % len(c.Replicas)}
+	d := &device{c, ctx, &http.Client{Transport: new(http.Transport)}, hedge.NewPool(len(c.Replicas), leastHedge, mostHedge), a.Number % len(c.Replicas)}
 	defer d.http.CloseIdleConnections()
-	e := c.Client.Election()
+	e := c.Clients[0].Election()
 	if e.Page != (election.Hash{}) {
 		if err := d.load(map[string]reader{"/": func([]byte) error { return nil }}); err != nil {
 			return err
@@ -69,9 +70,9 @@ func (c *Crowd) loadPage(ctx context.Context, voter, slot int) error {
 		return err
 	}
 	return d.load(map[string]reader{
-		"/entries?kind=confirm,mixer-key":           d.readReceipts,
-		"/entries?kind=open,extend,last-call,close": d.readReceipts,
-		fmt.Sprint("/slot/", slot):                  func(body []byte) error { return json.Unmarshal(body, new(record.SlotStatus)) },
+		fmt.Sprint("/entries?kind=confirm,mixer-key&class=", a.Class): d.readReceipts,
+		"/entries?kind=open,extend,last-call,close":                   d.readReceipts,
+		fmt.Sprint("/slot/", a.Slot):                                  func(body []byte) error { return json.Unmarshal(body, new(record.SlotStatus)) },
 	})
 }
 

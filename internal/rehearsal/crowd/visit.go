@@ -29,6 +29,7 @@ type visit struct {
 	*Crowd
 	workload.Arrival
 	workload.Choices
+	Client *voter.Client
 	ctx    context.Context
 	moment time.Time
 	// sending holds the requests under way. A voter goes on at the first good answer.
@@ -39,8 +40,8 @@ type visit struct {
 }
 
 func (c *Crowd) visit(ctx context.Context, a workload.Arrival, moment time.Time) history.Voter {
-	e := c.Client.Election()
-	v := &visit{Crowd: c, Arrival: a, ctx: ctx, moment: moment, record: history.Voter{
+	e := c.Clients[0].Election()
+	v := &visit{Crowd: c, Arrival: a, Client: c.Clients[a.Class], ctx: ctx, moment: moment, record: history.Voter{
 		Number: a.Number, Intent: a.Intent, Slot: a.Slot,
 		At: history.MillisOf(a.At), Late: history.MillisOf(time.Since(moment)),
 	}}
@@ -52,7 +53,7 @@ func (c *Crowd) visit(ctx context.Context, a workload.Arrival, moment time.Time)
 
 func (v *visit) run() {
 	if v.isNewDevice(v.Number) {
-		if err := v.loadPage(v.ctx, v.Number, v.Slot); err != nil {
+		if err := v.loadPage(v.ctx, v.Arrival); err != nil {
 			v.noteClaim(history.Claim{Exchange: history.Exchange{Answer: history.Unanswered}})
 			return
 		}
@@ -146,9 +147,10 @@ func (v *visit) newClaim() *voter.Claim {
 	codes := make([]voter.Code, len(v.Registrars))
 	for i, registrar := range v.Registrars {
 		codes[i] = registrar.Code(v.Slot, 0)
+		codes[i].Class = v.Class
 	}
 	if v.Intent == workload.Ineligible {
-		codes[v.Number%len(codes)].Secret[0]++
+		codes[v.Number%len(codes)].Secret[election.CodeSecretSize-1]++
 	}
 	claim, err := v.Client.NewClaim(v.ctx, voter.NewSecret(), codes)
 	if err != nil {
@@ -183,7 +185,7 @@ func (v *visit) forge() voter.Credential {
 	return credential
 }
 
-// marked is a ballot with the vote inside it.
+// marked is a ballot with the vote inside it, which has a list for each of its class's contests.
 type marked struct {
 	*voter.Ballot
 	marks voter.Marks
@@ -205,7 +207,7 @@ func (v *visit) newBallot(credential voter.Credential, marks voter.Marks) *marke
 	if v.Intent == workload.Undecodable {
 		marks = nil
 		ones := voter.Payload(slices.Repeat([]byte{0xff}, len(voter.Payload{})))
-		encryption, err = v.Client.EncryptPayloads(slices.Repeat([]voter.Payload{ones}, v.Client.Election().Width()))
+		encryption, err = v.Client.EncryptPayloads(slices.Repeat([]voter.Payload{ones}, v.Client.Class().Width()))
 	} else {
 		encryption, err = v.Client.Encrypt(marks)
 	}
@@ -213,7 +215,7 @@ func (v *visit) newBallot(credential voter.Credential, marks voter.Marks) *marke
 		panic("crowd: the workload drew marks that do not fit its own ballot: " + err.Error())
 	}
 	if v.Intent == workload.CopiedCiphertext {
-		victim := v.recent.Load()
+		victim := v.recent[v.Class].Load()
 		if victim == nil {
 			victim = v.Client.Seal(v.forge(), encryption) // Nobody has voted yet.
 		}
@@ -223,9 +225,15 @@ func (v *visit) newBallot(credential voter.Credential, marks voter.Marks) *marke
 	}
 	ballot := v.Client.Seal(credential, encryption)
 	if v.Intent.CastsValidBallot() {
-		v.recent.Store(ballot)
+		v.recent[v.Class].Store(ballot)
 	}
-	return &marked{ballot, marks}
+	var own voter.Marks
+	if marks != nil {
+		for _, contest := range v.Client.Class().Contests {
+			own = append(own, marks[contest])
+		}
+	}
+	return &marked{ballot, own}
 }
 
 func (v *visit) cast(ballot *marked, first int) bool {

@@ -8,6 +8,7 @@ import (
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/rehearsal/workload"
 )
 
 // Promise names something that an election promises.
@@ -44,8 +45,8 @@ type Check struct {
 	e   *election.Election
 	log log
 
-	tally    *count.Tally
-	payloads []count.Payload // not yet in the tally
+	roll     workload.Roll
+	votes    votes
 	readers  map[election.Party]int64
 	firsts   map[int64]Millis // when each size of the log was first seen
 	released map[attempt]record.Release
@@ -70,10 +71,11 @@ type Verdict struct {
 	Violations []string
 }
 
-// NewCheck starts the check of an election whose log has size entries.
-func NewCheck(e *election.Election, size int64) *Check {
+// NewCheck starts the check of an election whose log has size entries, and whose
+// members are in the classes that roll says.
+func NewCheck(e *election.Election, roll workload.Roll, size int64) *Check {
 	return &Check{
-		e: e, log: newLog(e, size), tally: count.NewTally(e.Layout),
+		e: e, log: newLog(e, size), roll: roll, votes: newVotes(e),
 		readers: map[election.Party]int64{}, firsts: map[int64]Millis{},
 		released: map[attempt]record.Release{}, broken: map[Promise]int{},
 	}
@@ -113,20 +115,4 @@ func (c *Check) Verdict(checker *Outcome) Verdict {
 		}
 	}
 	return c.verdict
-}
-
-func (c *Check) checkCount(checker Outcome) {
-	if c.log.result == nil {
-		c.violate(TrueCount, "the log holds no result")
-		return
-	}
-	if !checker.Accepted {
-		c.violate(ProvenResult, "the log holds a result that the checker did not accept")
-		return
-	}
-	c.tally.Add(c.payloads)
-	want := c.e.Count(c.log.facts(), []*count.Tally{c.tally}, checker.Seed)
-	if digest := want.Digest(); digest != checker.Count || digest != c.log.result.Count {
-		c.violate(TrueCount, "the result, of %d ballots, is not the count of the %d saved votes", checker.Ballots, want.Ballots)
-	}
 }

@@ -33,7 +33,7 @@ type world struct {
 
 // checkpoint is that of the log so far.
 func (w *world) checkpoint() Checkpoint {
-	c := NewCheck(w.Election, 0)
+	c := NewCheck(w.Election, workload.Roll{0}, 0)
 	for _, entry := range w.Entries {
 		c.AddEntry(entry)
 	}
@@ -88,7 +88,7 @@ func newWorld(t *testing.T, beforeClose func(*world)) *world {
 }
 
 func (w *world) judge() (*Check, Verdict) {
-	c := NewCheck(w.Election, int64(len(w.Entries)))
+	c := NewCheck(w.Election, workload.Roll{0}, int64(len(w.Entries)))
 	for _, entry := range w.Entries {
 		c.AddEntry(entry)
 	}
@@ -241,7 +241,7 @@ func TestOnlyAVoterWhoCameAtTheEndMayBeRefusedAsLate(t *testing.T) {
 		answer  election.Reason
 		excused bool
 	}{{8001, election.TooLate, true}, {8000, election.TooLate, false}, {8001, election.Forged, false}} {
-		check := NewCheck(w.Election, 0)
+		check := NewCheck(w.Election, workload.Roll{0}, 0)
 		check.ExcuseLateVoters(8000)
 		check.AddVoter(&Voter{Intent: workload.Vote, At: c.at, Claims: []Claim{{Exchange: Exchange{Answer: Answer(c.answer)}}}})
 		if v := check.verdict; (v.TooLate == 1) != c.excused || (v.WithoutReceipt == 0) != c.excused || (v.Violations == nil) != c.excused {

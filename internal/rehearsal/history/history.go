@@ -105,7 +105,8 @@ type Claim struct {
 // Ballot is a request to save a ballot.
 type Ballot struct {
 	Exchange
-	// Marks is the vote inside, and is absent if the plaintext is no valid marking.
+	// Marks is the vote inside, with a list for each contest of the voter's class. It is
+	// absent if the plaintext is no valid marking.
 	Marks count.Marks `json:"marks,omitempty"`
 }
 

@@ -22,7 +22,9 @@ type log struct {
 	claims      []int64 // by slot; 0 for none
 	credentials []spent
 	notices     []election.Notice
-	firstList   *chunk.Writer
+	// ballots counts those of each class, and firstLists hashes the ciphertexts of each box.
+	ballots    []int
+	firstLists []*chunk.Writer
 	// closeAt and resultAt are indexes, or 0 if there is no such entry.
 	closeAt, resultAt int64
 	result            *election.Result
@@ -35,11 +37,15 @@ type spent struct {
 }
 
 func newLog(e *election.Election, size int64) log {
-	return log{
-		hashes:    make([]tlog.Hash, 0, tlog.StoredHashCount(size)),
-		roots:     map[int64]tlog.Hash{},
-		firstList: chunk.NewWriter(chunk.Discard, e.CiphertextSize()),
+	l := log{
+		hashes:  make([]tlog.Hash, 0, tlog.StoredHashCount(size)),
+		roots:   map[int64]tlog.Hash{},
+		ballots: make([]int, len(e.Classes)),
 	}
+	for _, box := range e.Boxes {
+		l.firstLists = append(l.firstLists, chunk.NewWriter(chunk.Discard, box.CiphertextSize()))
+	}
+	return l
 }
 
 // ReadHashes implements tlog.HashReader.
@@ -97,6 +103,8 @@ func (c *Check) addClaim(index int64, claim *election.Claim) {
 	switch {
 	case claim.Slot >= len(l.claims):
 		c.violate(Eligibility, "entry %d claims slot %d, which is not on the roll", index, claim.Slot)
+	case claim.Class != c.roll.Class(claim.Slot):
+		c.violate(Eligibility, "entry %d claims slot %d for a class that is not its own", index, claim.Slot)
 	case l.claims[claim.Slot] != 0:
 		c.violate(OneCredential, "entries %d and %d both claim slot %d", l.claims[claim.Slot], index, claim.Slot)
 	default:
@@ -113,7 +121,10 @@ func (c *Check) addBallot(index int64, ballot *election.Ballot) {
 		c.violate(SavedOnce, "entry %d is a ballot after the close", index)
 		return
 	}
-	_, _ = l.firstList.Write(ballot.Ciphertext) // Its sink cannot fail.
+	l.ballots[ballot.Class]++
+	for box, row := range c.e.Rows(ballot) {
+		_, _ = l.firstLists[box.Index].Write(row) // Its sink cannot fail.
+	}
 }
 
 func (c *Check) addNotice(index int64, entry election.Entry) {

@@ -58,7 +58,7 @@ func (c *Check) SinceClose() []Appearance {
 
 // checkMix follows the mixers' entries. The proofs themselves are the checker's to verify.
 func (c *Check) checkMix() {
-	ballots, _ := c.log.firstList.Finish() // Its sink cannot fail.
+	ballots, _ := c.log.firstLists[0].Finish() // Its sink cannot fail.
 	seeds := map[string]bool{}
 	decrypted := map[election.Hash]map[int]bool{}
 	for _, notice := range c.log.notices {

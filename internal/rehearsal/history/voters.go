@@ -8,9 +8,6 @@ import (
 	"hustings/internal/rehearsal/workload"
 )
 
-// tallyBatch is how many payloads gather before they are counted.
-const tallyBatch = 1 << 16
-
 // AddVoter judges the answers that one voter got.
 func (c *Check) AddVoter(v *Voter) {
 	c.verdict.Voters++
@@ -132,20 +129,5 @@ func (c *Check) requireRefusal(v *Voter, x Exchange) {
 func (c *Check) checkReceipt(v *Voter, r Receipt) {
 	if r != (Receipt{}) && !c.log.extends(r.Checkpoint) {
 		c.violate(OneLog, "voter %d holds a checkpoint of size %d that the final log does not extend", v.Number, r.Size)
-	}
-}
-
-func (c *Check) addVote(v *Voter, saved *Ballot) {
-	if saved.Marks == nil {
-		c.tally.AddSpoiled(1)
-		return
-	}
-	payloads, err := c.e.Layout.Pack(saved.Marks)
-	if err != nil {
-		c.violate(TrueCount, "voter %d has marks that fit no ballot: %v", v.Number, err)
-	}
-	if c.payloads = append(c.payloads, payloads...); len(c.payloads) >= tallyBatch {
-		c.tally.Add(c.payloads)
-		c.payloads = c.payloads[:0]
 	}
 }

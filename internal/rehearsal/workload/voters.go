@@ -39,6 +39,8 @@ type Arrival struct {
 	// Slot is the voter's place in the roll. An ineligible voter aims at
 	// somebody else's slot with a wrong code, or at one past the end.
 	Slot int
+	// Class is the index of the slot's class.
+	Class int
 	// RetrySame, SecondBallot and SecondCredential go with any intent.
 	RetrySame, SecondBallot, SecondCredential bool
 	// Later puts the request for a second credential after the first is answered.
@@ -68,7 +70,7 @@ func (s Seed) stream(purpose, number int) *rand.Rand {
 func (w *Workload) Schedule() iter.Seq[Arrival] {
 	return func(yield func(Arrival) bool) {
 		r := w.Seed.stream(streamSchedule, 0)
-		stride, offset := coprime(r, w.Members), r.IntN(w.Members)
+		stride, offset, roll := evenStride(w.Members), r.IntN(w.Members), w.Roll()
 		voters, hot := w.Voters(), w.Behaviour.HotVoters
 		number, member := 0, 0
 		for at := range w.moments(r) {
@@ -80,6 +82,7 @@ func (w *Workload) Schedule() iter.Seq[Arrival] {
 				a.Slot = (member*stride + offset) % w.Members
 				member++
 			}
+			a.Class = roll.Class(a.Slot % w.Members)
 			if r.IntN(voters-number) < hot {
 				a.Repeats = w.Behaviour.HotRepeats
 				hot--
@@ -110,10 +113,10 @@ func (w *Workload) moments(r *rand.Rand) iter.Seq[time.Duration] {
 	}
 }
 
-// coprime returns a stride that visits each of n slots once.
-func coprime(r *rand.Rand, n int) int {
-	for {
-		stride := 1 + r.IntN(n)
+// evenStride returns a stride that visits each of n slots once. It is close to n over the
+// golden ratio, so the voters of any stretch of time spread evenly over the classes.
+func evenStride(n int) int {
+	for stride := max(1, int(math.Round(float64(n)/math.Phi))); ; stride++ {
 		a, b := stride, n
 		for b != 0 {
 			a, b = b, a%b
@@ -157,21 +160,24 @@ type Choices struct {
 // Choose draws the choices of a voter who has so many issuers and intake nodes to pick from.
 func (w *Workload) Choose(a Arrival, issuers, intakes int) Choices {
 	r := w.Seed.stream(streamChoices, a.Number)
-	c := Choices{Marks: w.drawMarks(r, a.Intent)}
+	c := Choices{Marks: w.drawMarks(r, a)}
 	if a.SecondBallot {
-		c.OtherMarks = w.drawMarks(r, a.Intent)
+		c.OtherMarks = w.drawMarks(r, a)
 	}
 	c.Issuer = drawZipf(r, issuers, 1, w.IntakeZipf)[0] - 1
 	c.Intake = drawZipf(r, intakes, 1, w.IntakeZipf)[0] - 1
 	return c
 }
 
-func (w *Workload) drawMarks(r *rand.Rand, intent Intent) count.Marks {
+func (w *Workload) drawMarks(r *rand.Rand, a Arrival) count.Marks {
 	marks := make(count.Marks, len(w.Contests))
-	if intent == Blank {
+	if a.Intent == Blank {
 		return marks
 	}
 	for i, c := range w.Contests {
+		if !w.OpenTo(c, a.Class) {
+			continue
+		}
 		// One mark is certain, and each further one has the chance that gives the mean.
 		n, further := 1, c.Count().MaxMarks()-1
 		if c.MeanMarks != nil {

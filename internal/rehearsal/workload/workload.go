@@ -38,6 +38,7 @@ type Workload struct {
 	Name       string    `json:"name"`
 	Seed       Seed      `json:"seed"`
 	Members    int       `json:"members"`
+	Classes    []Class   `json:"classes,omitempty"`
 	Contests   []Contest `json:"contests"`
 	Arrivals   []Segment `json:"arrivals"`
 	IntakeZipf float64   `json:"intake_zipf"`
@@ -86,6 +87,8 @@ type Contest struct {
 	Rule       count.Rule `json:"rule"`
 	Seats      int        `json:"seats,omitempty"`
 	Candidates int        `json:"candidates,omitempty"`
+	// Classes names those who may vote in it. Without it, all may.
+	Classes []string `json:"classes,omitempty"`
 	// Zipf gives option k the weight 1/k^Zipf.
 	Zipf float64 `json:"zipf"`
 	// MeanMarks is 1 if it is absent.
@@ -189,6 +192,7 @@ func (w *Workload) Validate() error {
 		inRange("members", w.Members, 1, maxMembers),
 		notNegative("intake_zipf", w.IntakeZipf),
 		w.validateContests(),
+		w.validateClasses(),
 		w.validateArrivals(),
 		w.Behaviour.validate(),
 	}
