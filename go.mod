@@ -20,6 +20,7 @@ require (
 	go.etcd.io/raft/v3 v3.7.0 // the order of the board's entries
 	golang.org/x/crypto v0.62.0 // ACME, XChaCha20-Poly1305 and cryptobyte
 	golang.org/x/mod v0.44.0 // tlog: the log's Merkle tree, tiles and proofs
+	golang.org/x/net v0.65.0 // HTTP/2 frames, for the floods of a rehearsal
 	golang.org/x/sync v0.25.0 // errgroup and semaphore
 	golang.org/x/sys v0.51.0 // system calls that package syscall lacks
 	golang.org/x/term v0.49.0 // reading a passphrase without echo
@@ -46,7 +47,6 @@ require (
 	github.com/tiendc/go-deepcopy v1.7.2 // indirect
 	github.com/xuri/efp v0.0.3-0.20260924042702-217b81952dec // indirect
 	github.com/xuri/nfp v0.0.2-0.20250530014748-2ddeb826f9a9 // indirect
-	golang.org/x/net v0.65.0 // indirect
 	golang.org/x/tools v0.53.0 // indirect
 	golang.org/x/xerrors v0.0.0-20200804184101-5ec99f83aff1 // indirect
 	google.golang.org/protobuf v1.36.12 // indirect

@@ -161,6 +161,10 @@ func (r *replica) serveTile(w http.ResponseWriter, req *http.Request) error {
 	if err != nil {
 		return record.Problemf(record.NotFound, "%v", err)
 	}
+	wanted := req.URL.Query().Get(record.ElectionQuery)
+	if wanted != "" && wanted != r.e.ID.String() {
+		return record.Problemf(record.NotFound, "this replica holds another election, %s", r.e.ID)
+	}
 	c, err := r.latest(req.Context(), 0, lookupWait)
 	if err != nil {
 		return err
@@ -178,7 +182,9 @@ func (r *replica) serveTile(w http.ResponseWriter, req *http.Request) error {
 		return err
 	}
 	node.Charge(req.Context(), len(data))
-	w.Header().Set("Cache-Control", "public, max-age=31536000, immutable")
+	if wanted != "" {
+		w.Header().Set("Cache-Control", "public, max-age=31536000, immutable")
+	}
 	return reply(w, binaryType, data)
 }
 
