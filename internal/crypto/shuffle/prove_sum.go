@@ -66,12 +66,19 @@ func (p *prover) productCost() float64 {
 // multiplyOutput returns each product of the plan, by component. It goes through
 // the output once, in blocks of columns. A task is one component of one block.
 func (p *prover) multiplyOutput() ([][]group.Element, error) {
-	if err := p.decodeAndKeep(p.job, p.output); err != nil {
-		return nil, err
-	}
 	components := p.width() + 1
 	most := min(maxTaskPoints/p.plan.left.slots, maxTaskBytes/(p.h*p.RowSize()))
 	count := blocks(p.n*p.bands(), most, components)
+	name := func(task int) string {
+		lo, hi := split(p.n, count, task/components)
+		return fmt.Sprintf("proof-sums-%d-%d-%d", task%components, lo, hi)
+	}
+	// A run that goes on from stored steps needs only part of the output.
+	if p.job.Store == nil || p.job.Store.Get(name(0)) == nil {
+		if err := p.decodeAndKeep(p.job, p.output); err != nil {
+			return nil, err
+		}
+	}
 	// A block whose steps are all stored is never read, and none outlives its tasks.
 	type source struct {
 		read func() (columnBlock, error)
@@ -84,8 +91,7 @@ func (p *prover) multiplyOutput() ([][]group.Element, error) {
 	parts := make([][]byte, count*components)
 	err := p.job.each(p.share(p.productCost()*float64(components)), len(parts), func(task int) (err error) {
 		from, c := &sources[task/components], task%components
-		lo, hi := split(p.n, count, task/components)
-		parts[task], err = p.job.step(p.nonces, fmt.Sprintf("proof-sums-%d-%d-%d", c, lo, hi), nil, func() ([]byte, error) {
+		parts[task], err = p.job.step(p.nonces, name(task), nil, func() ([]byte, error) {
 			block, err := from.read()
 			if err != nil {
 				return nil, err
