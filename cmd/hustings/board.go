@@ -20,6 +20,8 @@ func newBoardCommand() *cobra.Command {
 		readMiB    int
 		acceptRisk bool
 		pageFile   string
+		without    []int
+		liar       int
 	)
 	cmd := nodeCommand(election.Board, "Run a replica of the public board", func(ctx context.Context, n *node.Node) error {
 		options.ReadRate = readMiB << 20
@@ -33,21 +35,32 @@ func newBoardCommand() *cobra.Command {
 	})
 	cmd.Long = "Run a replica of the public board. A replica with an empty, old or damaged data folder\n" +
 		"fetches what it lacks from the others, so a new machine needs only the key folder.\n\n" +
-		"When most replicas start at once, they wait for all the rest. If one is gone for good, start\n" +
-		"each of the others with --without and its number."
+		"When most replicas start at once, they wait for the rest. Four of five go on by themselves\n" +
+		"once the mixers answer. If two are gone for good, or one in an election of version 1, start\n" +
+		"each of the others with --without and their numbers. If the status says that the log has\n" +
+		"split, start each of the others with --resolve-split and the number of the one that lied."
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		if readMiB < 1 || readMiB > 1<<10 {
 			return usagef("--read-rate must be from 1 to 1024")
 		}
-		if len(options.Without) > 0 && !acceptRisk {
-			return usagef("%s. To go on all the same, add --accept-risk", board.WithoutRisk)
+		risk := board.WithoutRisk
+		if options.Split = cmd.Flags().Changed("resolve-split"); options.Split {
+			without, risk = append(without, liar), board.SplitRisk
+		}
+		if len(without) > 0 && !acceptRisk {
+			return usagef("%s. To go on all the same, add --accept-risk", risk)
+		}
+		for _, number := range without {
+			options.Without = append(options.Without, number-1)
 		}
 		return nil
 	}
 	flags := cmd.Flags()
 	flags.IntVar(&readMiB, "read-rate", board.DefaultReadRate>>20, "the `MiB` a second of the record that the public may download until the poll closes")
 	flags.StringVar(&pageFile, "page", "", "the election's voting page, a `file` from hustings page, if this release has another")
-	flags.IntSliceVar(&options.Without, "without", nil, "go on without the replicas with these `numbers`, which are gone for good")
-	flags.BoolVar(&acceptRisk, "accept-risk", false, "accept the risk that --without states")
+	flags.IntSliceVar(&without, "without", nil, "go on without the replicas with these `numbers`, which are gone for good")
+	flags.IntVar(&liar, "resolve-split", 0, "choose one branch of a split log, without the replica with this `number`")
+	flags.BoolVar(&acceptRisk, "accept-risk", false, "accept the risk that --without or --resolve-split states")
+	cmd.MarkFlagsMutuallyExclusive("without", "resolve-split")
 	return cmd
 }

@@ -57,13 +57,8 @@ func nodeCommand(role election.Role, short string, run func(context.Context, *no
 		Short: short,
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			n, err := config.Open(role)
-			if err != nil {
-				return err
-			}
-			defer n.Close()
 			go node.TuneCollector(cmd.Context())
-			return run(cmd.Context(), n)
+			return config.Run(cmd.Context(), role, run)
 		},
 	}
 	partyFlags(cmd, &config.Files)

@@ -11,6 +11,7 @@ import (
 
 	"hustings/internal/party/board/consensus"
 	"hustings/internal/party/board/logstore"
+	"hustings/internal/party/board/notary"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -34,7 +35,7 @@ func (a application) Apply(ctx context.Context, batches []consensus.Batch) error
 	started := time.Now()
 	for len(batches) > 0 {
 		run := a.nextRun(batches)
-		if err := a.applyRun(ctx, run, batches[len(run)-1].Position); err != nil {
+		if err := a.applyRun(ctx, run, batches); err != nil {
 			return err
 		}
 		batches = batches[len(run):]
@@ -73,8 +74,8 @@ func splitBatch(data []byte) [][]byte {
 	return entries
 }
 
-// applyRun checks a run of batches on all cores, then applies them in order.
-func (r *replica) applyRun(ctx context.Context, run [][]*ticket, position consensus.Position) error {
+// applyRun checks the first batches, whose tickets are run, on all cores, then applies them in order.
+func (r *replica) applyRun(ctx context.Context, run [][]*ticket, batches []consensus.Batch) error {
 	var fresh []*ticket
 	for b, batch := range run {
 		run[b] = r.dropTaken(batch)
@@ -83,8 +84,8 @@ func (r *replica) applyRun(ctx context.Context, run [][]*ticket, position consen
 	r.tickets.check(fresh, r.check)
 
 	tree := r.applied.Load().Tree
-	var trees []tlog.Tree
-	for _, batch := range run {
+	var steps []notary.Step
+	for b, batch := range run {
 		var accepted [][]byte
 		for _, t := range batch {
 			outcome, err := r.applyEntry(ctx, r.state, t.checked, true)
@@ -98,12 +99,18 @@ func (r *replica) applyRun(ctx context.Context, run [][]*ticket, position consen
 		}
 		if len(accepted) > 0 {
 			tree = r.store.Append(accepted)
-			trees = append(trees, tree)
+			steps = append(steps, notary.Step{Tree: tree, Position: batches[b].Position})
 		}
 	}
-	r.notary.applied(trees...)
-	r.applied.Set(applied{tree, position})
+	r.reach(applied{tree, batches[len(run)-1].Position}, steps...)
 	return nil
+}
+
+// reach announces how far the state machine has come.
+func (r *replica) reach(now applied, steps ...notary.Step) {
+	r.notary.Applied(r.fence(now), steps...)
+	r.applied.Set(now)
+	r.notarising.Raise()
 }
 
 // applyEntry applies one entry to a state. For a Roll it waits for the blob,

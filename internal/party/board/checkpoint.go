@@ -1,12 +1,16 @@
 package board
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"path/filepath"
+	"io/fs"
+	"os"
 	"time"
 
+	"hustings/internal/party/board/consensus"
 	"hustings/internal/party/board/logstore"
+	"hustings/internal/party/board/notary"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/util/durable"
@@ -16,28 +20,84 @@ import (
 // saveGap is how often the latest checkpoint is written to the data folder.
 const saveGap = time.Second
 
-// runNotary signs what is durable, and publishes each checkpoint that gains a quorum.
+// openNotary starts the notary from the log and the saved checkpoint. It returns
+// what consensus needs to know of the witnesses, or nil if there are none.
+func (r *replica) openNotary(split bool) (*consensus.Witnessed, error) {
+	config := notary.Config{
+		Quorum: r.quorum, Self: r.self, Keys: signingKeys{record.ManifestKeys{Election: r.e}, r.key},
+		Log: r.store, Start: r.applied.Load().Tree, Split: split,
+	}
+	// The saved checkpoint may be longer than the log, which then must catch up with it.
+	note, err := durable.ReadFile(r.path(record.CheckpointFile), record.MaxCheckpointSize)
+	if err == nil {
+		_, err = record.OpenCheckpoint(r.e, note)
+	}
+	if err == nil {
+		config.Saved, err = record.ParseNote(r.e, note)
+		r.saved, _ = openCheckpoint(r.e, r.store, note) // It only spares a restoring peer some checks.
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		r.log.Warn("the saved checkpoint is damaged, and will be written again", "error", err)
+	}
+	r.notary = notary.New(config)
+	if err := r.loadLiars(); err != nil || r.quorum.Witnesses == 0 {
+		return nil, err
+	}
+	return &consensus.Witnessed{
+		Log: r.notary, Heads: config.Heads(), MayOmit: r.quorum.MayOmit(), Alone: r.quorum.Alone,
+		Split: split, Barred: r.liars.Barred, Term: r.liars.Term,
+	}, nil
+}
+
+// runNotary drives the notary.
 func (r *replica) runNotary(ctx context.Context) error {
+	ticker := time.NewTicker(consensus.TickInterval)
+	defer ticker.Stop()
 	for {
-		durable, changed := r.durable.Watch()
-		if r.joined.Load() {
-			r.notary.signUpTo(durable.N)
-			signed, err := r.notary.gather()
-			if err != nil {
-				return err
-			}
-			if signed != nil {
-				c := record.NewCheckpoint(r.e, signed.Tree, signed.signatures)
-				r.checkpoint.Set(&c)
-			}
+		durable, synced := r.durable.Watch()
+		status, changed := r.consensus.Status()
+		if err := r.carryOut(ctx, r.notary.Advance(notary.View{Consensus: status, Durable: durable.N})); err != nil {
+			return r.failIfDamaged(err)
 		}
 		select {
+		case <-ticker.C:
+			r.notary.Tick()
+		case <-synced:
 		case <-changed:
-		case <-r.notary.news:
+		case <-r.notarising:
 		case <-ctx.Done():
 			return nil
 		}
 	}
+}
+
+func (r *replica) carryOut(ctx context.Context, out notary.Output) error {
+	if out.LiarTerm != 0 {
+		r.consensus.Accuse(out.LiarTerm)
+	}
+	status, _ := r.consensus.Status()
+	if err := cmp.Or(r.noteBarred(status.Barred), out.Err); err != nil {
+		return err
+	}
+	if out.Ready != r.joined.Load() {
+		r.joined.Set(out.Ready)
+		r.announced.Set(struct{}{})
+		if out.Ready {
+			if err := os.Remove(r.path(damagedLogFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+		}
+	}
+	if c := out.Checkpoint; c != nil {
+		r.checkpoint.Set(&record.Checkpoint{Tree: c.Tree, Note: c.Note(r.e)})
+	}
+	if out.News {
+		r.announced.Set(struct{}{})
+	}
+	for _, request := range out.Requests {
+		r.tasks.Go(func() { r.askWitness(ctx, request) })
+	}
+	return nil
 }
 
 // covering waits for a checkpoint of at least size entries.
@@ -63,15 +123,6 @@ func (r *replica) runSaver(ctx context.Context) error {
 		}
 		wait.Sleep(ctx, saveGap) // A stop cuts this short, and the loop saves once more.
 	}
-}
-
-// savedCheckpoint returns the checkpoint in a data folder, if it is of the folder's log.
-func savedCheckpoint(e *election.Election, dir string, store *logstore.Store) (*record.Checkpoint, error) {
-	note, err := durable.ReadFile(filepath.Join(dir, record.CheckpointFile), record.MaxCheckpointSize)
-	if err != nil {
-		return nil, err
-	}
-	return openCheckpoint(e, store, note)
 }
 
 // openCheckpoint accepts a checkpoint of a prefix of the log in store.

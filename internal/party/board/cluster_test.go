@@ -27,9 +27,10 @@ const patience = 90 * time.Second
 // connection passes a link that a test can cut.
 type cluster struct {
 	*electiontest.Poll
-	t        testing.TB
-	options  Options
-	replicas []*member
+	t         testing.TB
+	options   Options
+	replicas  []*member
+	witnesses []*witnessNode
 	// client is an outside party that no partition affects.
 	client *node.Identity
 
@@ -44,11 +45,13 @@ type member struct {
 	network *record.Network
 	skew    atomic.Int64 // of its clock, as a time.Duration
 	run     atomic.Pointer[run]
+	wrap    func(Stream) net.Conn
 }
 
 type run struct {
 	*replica
 	url  string
+	life context.Context // ends when it stops
 	stop context.CancelFunc
 	done chan struct{}
 	err  error
@@ -82,6 +85,9 @@ func newCluster(t testing.TB, config electiontest.Config, options Options) *clus
 	for range c.Replicas {
 		c.replicas = append(c.replicas, &member{dir: filepath.Join(t.TempDir(), "data")})
 	}
+	for i := range c.Mixers {
+		c.witnesses = append(c.witnesses, c.newWitness(i))
+	}
 	for i, m := range c.replicas {
 		m.network = c.linksFrom(i)
 	}
@@ -114,8 +120,7 @@ func listen() net.Listener { return must(net.Listen("tcp", "127.0.0.1:0")) }
 
 const outside = -1
 
-// linksFrom returns an address book whose every address is a link of its own.
-// The links to mixers lead nowhere.
+// linksFrom returns an address book in which each replica's address is a link of its own.
 func (c *cluster) linksFrom(from int) *record.Network {
 	network := &record.Network{Version: record.NetworkVersion, Nodes: map[election.Party]record.Address{}}
 	link := func(p election.Party, serve func(net.Conn)) {
@@ -135,7 +140,7 @@ func (c *cluster) linksFrom(from int) *record.Network {
 		link(replicaParty(to), func(conn net.Conn) { c.relay(conn, from, to) })
 	}
 	for i := range c.Mixers {
-		link(election.Party{Role: election.Mixer, Index: i}, func(net.Conn) {})
+		network.Nodes[election.Party{Role: election.Mixer, Index: i}] = record.Address{Peer: c.witnesses[i].Addr().String()}
 	}
 	return network
 }
@@ -195,13 +200,17 @@ func (c *cluster) start(replicas ...int) {
 		n.DataDir, n.PublicListener, n.PeerListener = m.dir, listen(), listen()
 		options := c.options
 		options.Clock = func() time.Time { return time.Now().Add(time.Duration(m.skew.Load())) }
+		if m.wrap != nil {
+			options.WrapStream = m.wrap
+		}
 		r, err := open(n, options)
 		c.check(err)
 		ctx, stop := context.WithCancel(context.Background())
-		running := &run{replica: r, url: "http://" + n.PublicListener.Addr().String(), stop: stop, done: make(chan struct{})}
+		running := &run{replica: r, url: "http://" + n.PublicListener.Addr().String(), life: ctx, stop: stop, done: make(chan struct{})}
 		m.run.Store(running)
 		go func() {
 			defer close(running.done)
+			defer stop()
 			running.err = r.serve(ctx)
 		}()
 	}

@@ -1,9 +1,11 @@
 package board
 
 import (
+	"cmp"
 	"context"
 	"time"
 
+	"hustings/internal/party/board/consensus"
 	"hustings/internal/protocol/election"
 )
 
@@ -41,14 +43,14 @@ func (r *replica) runEndorser(ctx context.Context) error {
 		if counted := r.counted.Load(); counted != nil && summary.Phase == election.Mixing && r.unchecked.Load().size() == 0 {
 			entry = counted.entry
 		}
-		r.endorse(entry)
+		r.endorse(cmp.Or(r.dueRestart(), entry))
 	}
 }
 
 // serving reports whether the board can give receipts, as far as this replica can tell.
 func (r *replica) serving() bool {
 	status, _ := r.consensus.Status()
-	return status.Leader != 0 && r.health() == nil
+	return status.Leader != consensus.Nobody && r.health() == nil
 }
 
 // unheard lists the replicas that have not joined, or cannot be heard from here.

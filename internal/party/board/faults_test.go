@@ -178,7 +178,7 @@ func TestWipedReplicaMakesNoQuorum(t *testing.T) {
 	c.start(2)
 	before := c.at(3).applied.Load().N
 	c.wantNoAnswer(v[5].claim, 2, 3, 4)
-	if c.at(2).joined.Load() || c.at(3).applied.Load().N != before || c.at(2).notary.signedSize(2) != 0 {
+	if c.at(2).joined.Load() || c.at(3).applied.Load().N != before || c.at(2).notary.SignedSize(2) != 0 {
 		t.Fatal("replicas 3 to 5 went on by themselves")
 	}
 	c.awaitWaitingFor(2, "board:1", "board:2")
@@ -308,9 +308,9 @@ func TestFourOfFive(t *testing.T) {
 	c.audit(append(receipts, c.vote(v[3:], 0)()...)...)
 }
 
-func TestGoingOnWithoutALostReplica(t *testing.T) {
+func TestGoingOnWithoutALostReplicaInVersion1(t *testing.T) {
 	t.Parallel()
-	c := openPoll(t, electiontest.Config{}, Options{})
+	c := openPoll(t, electiontest.Config{Version: 1}, Options{})
 	v := c.newVoters(4)
 	receipts := c.vote(v[:3], 0)()
 	c.stop(c.all()...)
@@ -318,7 +318,7 @@ func TestGoingOnWithoutALostReplica(t *testing.T) {
 	c.awaitWaitingFor(0, "board:5")
 	c.wantNoAnswer(v[3].claim, 0)
 	c.stop(c.all()...)
-	c.options.Without = []int{5}
+	c.options.Without = []int{4}
 	c.start(others(4)...)
 	c.audit(append(receipts, c.vote(v[3:], 0)()...)...)
 }

@@ -30,8 +30,8 @@ func TestFullDiskStopsTheReplicaCleanly(t *testing.T) {
 	}
 	c.check(syscall.Setrlimit(syscall.RLIMIT_FSIZE, &unlimited))
 	c.start(0)
-	if stored := c.at(0).store.Committed().N; signed.signedSize(0) > stored {
-		t.Errorf("it signed %d entries and stored %d", signed.signedSize(0), stored)
+	if stored := c.at(0).store.Committed().N; signed.SignedSize(0) > stored {
+		t.Errorf("it signed %d entries and stored %d", signed.SignedSize(0), stored)
 	}
 	c.audit(append(receipts, wait()...)...)
 }

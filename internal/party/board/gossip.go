@@ -5,16 +5,21 @@ import (
 	"context"
 	"crypto/ed25519"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"io"
 	"net"
 	"time"
 
+	"golang.org/x/mod/sumdb/tlog"
+
+	"hustings/internal/party/board/notary"
+	"hustings/internal/protocol/record"
 	"hustings/internal/util/wait"
 )
 
 // Each replica keeps a stream open to every other, on which it reads that
-// replica's signatures. A stream carries frames only while its writer has
+// replica's signatures. A stream carries endorsements only while its writer has
 // joined, so it also tells who is up.
 const (
 	heartbeat = 250 * time.Millisecond
@@ -26,11 +31,15 @@ const (
 // A frame is a type, a size and a signature. Fields that a type does not use are zero.
 const (
 	frameIdle        = iota // the writer endorses nothing
-	frameTree               // its signature on the checkpoint of a size
+	frameTree               // in version 1, its signature on the checkpoint of a size
 	frameEndorsement        // its signature on the entry that it thinks is due
+	frameNews               // in version 2, a notary.News follows as JSON of this size
 
-	frameSize = 1 + 8 + ed25519.SignatureSize
+	frameSize   = 1 + 8 + ed25519.SignatureSize
+	maxNewsSize = 1 << 20
 )
+
+var errMalformedFrame = errors.New("malformed frame")
 
 type frame struct {
 	kind      byte
@@ -48,8 +57,8 @@ func readFrame(r io.Reader) (frame, error) {
 		return frame{}, err
 	}
 	f := frame{data[0], int64(binary.BigEndian.Uint64(data[1:])), [ed25519.SignatureSize]byte(data[9:])}
-	if f.kind > frameEndorsement || f.size < 0 {
-		return frame{}, errors.New("malformed frame")
+	if f.kind > frameNews || f.size < 0 {
+		return frame{}, errMalformedFrame
 	}
 	return f, nil
 }
@@ -69,21 +78,55 @@ func (r *replica) hears(replica int) bool {
 	return time.Since(r.peers[replica].Load().heard) < silence
 }
 
-// writeGossip sends this replica's signatures until the stream fails or ctx ends.
-func (r *replica) writeGossip(ctx context.Context, conn net.Conn) {
+// gossips reports whether the replica has anything to say. With witnesses it always
+// has, since a checkpoint that it knows may decide how the others restart.
+func (r *replica) gossips(joined bool) bool { return joined || r.quorum.Witnesses > 0 }
+
+// appendNews encodes the notary's news as the election's version does.
+func (r *replica) appendNews(data []byte, news notary.News) ([]byte, error) {
+	if r.quorum.Witnesses > 0 {
+		text, err := json.Marshal(news)
+		return append(frame{kind: frameNews, size: int64(len(text))}.appendTo(data), text...), err
+	}
+	for _, s := range news.Signatures {
+		data = frame{frameTree, s.N, [ed25519.SignatureSize]byte(s.Bytes)}.appendTo(data)
+	}
+	return data, nil
+}
+
+// readNews reads the news that begins with a frame.
+func (r *replica) readNews(in io.Reader, f frame) (news notary.News, err error) {
+	if (f.kind == frameNews) != (r.quorum.Witnesses > 0) || f.kind == frameNews && f.size > maxNewsSize {
+		return news, errMalformedFrame
+	}
+	if f.kind == frameTree {
+		news.Signatures = []notary.Signature{{Head: record.Head{Tree: tlog.Tree{N: f.size}}, Bytes: f.signature[:]}}
+		return news, nil
+	}
+	text := make([]byte, f.size)
+	if _, err := io.ReadFull(in, text); err != nil {
+		return news, err
+	}
+	return news, json.Unmarshal(text, &news)
+}
+
+// writeGossip sends this replica's news to another until the stream fails or ctx ends.
+func (r *replica) writeGossip(ctx context.Context, replica int, conn net.Conn) {
 	defer conn.Close()
 	ticker := time.NewTicker(heartbeat)
 	defer ticker.Stop()
 	var data []byte
-	for next := int64(0); ; {
-		_, signed := r.notary.signed.Watch()
+	var cursor notary.Cursor
+	for full := true; ; {
+		_, announced := r.announced.Watch()
 		own, endorsed := r.peers[r.self].Watch()
-		if !r.joined.Load() {
-			return
+		joined := r.joined.Load()
+		if data = data[:0]; joined {
+			data = own.endorsement.appendTo(data)
 		}
-		data = own.endorsement.appendTo(data[:0])
-		for _, s := range r.notary.ownFrom(next) {
-			data, next = frame{frameTree, s.size, [ed25519.SignatureSize]byte(s.signature)}.appendTo(data), s.size+1
+		var err error
+		if data, err = r.appendNews(data, r.notary.News(replica, &cursor, full)); err != nil || !r.gossips(joined) {
+			return
 		}
 		if conn.SetWriteDeadline(time.Now().Add(silence)) != nil {
 			return
@@ -92,9 +135,12 @@ func (r *replica) writeGossip(ctx context.Context, conn net.Conn) {
 			return
 		}
 		select {
-		case <-signed:
+		case <-announced:
+			full = false
 		case <-endorsed:
+			full = false
 		case <-ticker.C:
+			full = true
 		case <-ctx.Done():
 			return
 		}
@@ -121,8 +167,13 @@ func (r *replica) readGossip(ctx context.Context, replica int, conn net.Conn) {
 		if err != nil {
 			return
 		}
-		if f.kind == frameTree {
-			r.notary.add(replica, treeSignature{f.size, f.signature[:]})
+		if f.kind == frameTree || f.kind == frameNews {
+			news, err := r.readNews(in, f)
+			if err != nil {
+				return
+			}
+			r.notary.Hear(replica, news)
+			r.notarising.Raise()
 			continue
 		}
 		r.peers[replica].Set(peerView{time.Now(), f})

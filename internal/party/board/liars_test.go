@@ -46,19 +46,23 @@ func TestInvalidEntryFromPeersStopsTheReplica(t *testing.T) {
 
 			liar, victim := c.at(0), c.at(1)
 			tree := liar.store.Append([][]byte{flipped(v[0].ballot)})
-			liar.durable.Update(func(a applied) applied { return applied{tree, a.Position} })
 			within := liar.checkpoint.Load()
 			if signed {
-				forged := record.NewCheckpoint(c.Election, tree, [][]byte{liar.notary.sign(tree), nil, c.at(2).notary.sign(tree)})
-				within = &forged
+				within = new(c.Checkpoint(tree))
 			}
 			snapshot := consensus.Snapshot{Position: victim.applied.Load().Position, Descriptor: describe(tree, within)}
 			snapshot.Index++
-			go func() { _ = application{victim.replica}.Restore(t.Context(), snapshot, 1) }()
+			// A repeated proposal may still commit. The liar then forgets that it has
+			// stored the bad entry, and the restore fails, so it is tried again.
+			c.eventually("the victim takes the liar's log", func() bool {
+				liar.durable.Update(func(a applied) applied { return applied{tree, a.Position} })
+				err := application{victim.replica}.Restore(victim.life, snapshot, 0)
+				return err == nil || victim.life.Err() != nil || errors.Is(err, errInvalidLog)
+			})
 			if err := c.awaitFailure(1); !errors.Is(err, errInvalidLog) {
 				t.Fatalf("the replica stopped with %v", err)
 			}
-			if !signed && victim.notary.signedSize(1) == tree.N {
+			if !signed && victim.notary.SignedSize(1) == tree.N {
 				t.Error("the replica signed an entry that nobody had checked")
 			}
 		})
@@ -73,7 +77,7 @@ func TestWrongEntriesFromPeersChangeNothing(t *testing.T) {
 	victim := c.at(1)
 	tree := victim.applied.Load().Tree
 	tree.Hash[0] ^= 1
-	if err := (application{victim.replica}).Restore(c.context(), consensus.Snapshot{Descriptor: describe(tree, nil)}, 1); err == nil {
+	if err := (application{victim.replica}).Restore(c.context(), consensus.Snapshot{Descriptor: describe(tree, nil)}, 0); err == nil {
 		t.Fatal("a snapshot with a wrong root was restored")
 	}
 	c.audit(c.vote(v, 0)()...)

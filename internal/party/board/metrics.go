@@ -32,7 +32,11 @@ func newMetrics(r *replica) *metrics {
 	gauge("replicas_up", "Replicas that have joined and can be heard.", func() int64 { return int64(len(r.peers) - len(r.unheard())) })
 	gauge("leader", "The leader's number, or 0.", func() int64 {
 		status, _ := r.consensus.Status()
-		return int64(status.Leader)
+		return int64(status.Leader + 1)
+	})
+	gauge("barred_replicas", "Replicas that lied as leaders, and may not lead again.", func() int64 {
+		status, _ := r.consensus.Status()
+		return int64(len(status.Barred))
 	})
 	return &metrics{
 		checked: add.NewCounter(prometheus.CounterOpts{Name: metricPrefix + "checks_total", Help: "Entries whose signatures and proofs were checked."}),

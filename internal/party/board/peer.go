@@ -34,19 +34,20 @@ func (r *replica) serveConsensus(w http.ResponseWriter, req *http.Request) {
 		return
 	}
 	caller, _ := r.node.Caller(req)
-	if conn, ok := accept(w, req); ok {
-		r.consensus.Accept(caller.Index+1, conn)
+	if conn, ok := r.accept(w, req); ok {
+		r.consensus.Accept(caller.Index, conn)
 	}
 }
 
-// serveGossip holds the stream back until this replica has joined, for a while.
+// serveGossip holds the stream back for a while, until this replica has something to say.
 func (r *replica) serveGossip(w http.ResponseWriter, req *http.Request) {
 	ctx, cancel := context.WithTimeout(req.Context(), upgradeTimeout/2)
 	defer cancel()
-	if _, ok := r.joined.Until(ctx, func(joined bool) bool { return joined }); !ok {
+	if _, ok := r.joined.Until(ctx, r.gossips); !ok {
 		record.WriteProblem(w, errNotJoined)
-	} else if conn, ok := accept(w, req); ok {
-		r.writeGossip(req.Context(), conn)
+	} else if conn, ok := r.accept(w, req); ok {
+		caller, _ := r.node.Caller(req)
+		r.writeGossip(req.Context(), caller.Index, conn)
 	}
 }
 

@@ -157,7 +157,7 @@ func (r *replica) runProposer(ctx context.Context) error {
 func (r *replica) awaitLeader(ctx context.Context) bool {
 	for {
 		status, changed := r.consensus.Status()
-		if status.Leader != 0 {
+		if status.Leader != consensus.Nobody {
 			return true
 		}
 		if !wait.For(ctx, changed) {

@@ -5,14 +5,14 @@
 // that it has not checked already, applies it to the election's state machine,
 // and appends it to the public log if the state machine accepts it. It syncs the
 // log, signs the new checkpoint, and gathers the other replicas' signatures. The
-// answer leaves once a quorum has signed a checkpoint that covers the outcome.
+// answer leaves once a standing checkpoint covers the outcome.
 //
 // On every replica:
 //  1. The log is a function of the committed batches alone. A leader can delay
 //     or drop an entry, but cannot put in one that the state machine refuses.
 //  2. The replica signs only while it has joined, and only logs that are committed
-//     and durable here. So it never signs two that conflict, whatever disk it started with.
-//  3. It serves no entry, tile or receipt beyond a checkpoint that a quorum signed.
+//     and durable here. Package notary has the rules for signing.
+//  3. It serves no entry, tile or receipt beyond a standing checkpoint.
 //  4. A refusal that a lagging replica could give wrongly is given only after a
 //     round through consensus.
 //  5. An entry that names blobs is proposed only once a quorum holds them durably.
@@ -30,18 +30,17 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/mod/sumdb/tlog"
-
 	"hustings/internal/party/board/consensus"
 	"hustings/internal/party/board/logstore"
+	"hustings/internal/party/board/notary"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -58,6 +57,8 @@ const (
 	consensusDir   = "raft"
 	turnoutFile    = "turnout.json"
 	resultFile     = "result.json"
+	liarsFile      = "liars.json"
+	setAsidePrefix = "set-aside-"
 )
 
 // DefaultReadRate is the default of Options.ReadRate.
@@ -68,8 +69,10 @@ type Options struct {
 	// ReadRate is the bytes a second of tiles and chunks that the public may
 	// read before the poll has closed.
 	ReadRate int
-	// Without lists, from 1, the replicas that are gone for good. See [WithoutRisk].
+	// Without lists the indexes of the replicas that are gone for good. See [WithoutRisk].
 	Without []int
+	// Split resolves a split log without the one replica in Without. See [SplitRisk].
+	Split bool
 	// Retain is how many bytes of consensus batches are kept for replicas that lag.
 	Retain uint64
 	// Clock gives the time by which the poll opens and closes.
@@ -79,25 +82,32 @@ type Options struct {
 	AskHealth func(context.Context, election.Party) error
 	// Page is the election's voting page, for a program whose own is another.
 	Page []byte
+	// WrapStream lets another program stand between this replica and its streams to the others.
+	WrapStream func(Stream) net.Conn
 }
 
 // WithoutRisk is what to tell an operator who sets Options.Without.
 const WithoutRisk = consensus.WithoutRisk
 
+// SplitRisk is what to tell an operator who sets Options.Split.
+const SplitRisk = "resolving a split takes the branch that more than half of all the mixers have cosigned or could cosign: " +
+	"with seven mixers no receipt is lost if one of them has lied or lost its data, but with two such mixers receipts may be lost"
+
 // replica is one running replica.
 type replica struct {
-	node *node.Node
-	e    *election.Election
-	self int // from 0
-	key  ed25519.PrivateKey
-	log  *slog.Logger
-	now  func() time.Time
+	node   *node.Node
+	e      *election.Election
+	self   int
+	quorum record.Quorum
+	key    ed25519.PrivateKey
+	log    *slog.Logger
+	now    func() time.Time
 
 	store     *logstore.Store
 	state     *election.State
 	consensus *consensus.Node
 	tickets   *tickets
-	notary    *notary
+	notary    *notary.Notary
 	blobs     *blobs
 	engine    *verifier.Verifier
 	metrics   *metrics
@@ -105,18 +115,24 @@ type replica struct {
 	issuers, intakes *service
 	askHealth        func(context.Context, election.Party) error
 
-	applied    wait.Value[applied]
-	durable    wait.Value[applied]
-	unchecked  wait.Value[entryRange] // restored entries whose proofs await runChecker
-	joined     wait.Value[bool]
-	checkpoint wait.Value[*record.Checkpoint] // nil until a quorum signs one after the replica joins
-	counted    wait.Value[*counted]
-	turnout    wait.Value[[]record.Turnout]
-	mixers     wait.Value[[]record.MixerReport]
-	peers      []wait.Value[peerView] // by replica; of this one, only the endorsement
-	endorsing  wait.Signal
+	applied       wait.Value[applied]
+	durable       wait.Value[applied]
+	unchecked     wait.Value[entryRange] // restored entries whose proofs await runChecker
+	joined        wait.Value[bool]
+	checkpoint    wait.Value[*record.Checkpoint] // nil until one stands after the replica joins
+	counted       wait.Value[*counted]
+	turnout       wait.Value[[]record.Turnout]
+	mixers        wait.Value[[]record.MixerReport]
+	peers         []wait.Value[peerView] // by replica; of this one, only the endorsement
+	endorsing     wait.Signal
+	notarising    wait.Signal          // the notary has had news
+	announced     wait.Value[struct{}] // the notary has news for peers
+	witnessErrors []wait.Value[error]  // by mixer, of the last request
+	wrapStream    func(Stream) net.Conn
 
 	saved           *record.Checkpoint // from the last run, if any
+	liars           liars              // only runNotary changes it
+	floor           uint64             // see consensus.Config
 	replayed        atomic.Bool
 	submitting      atomic.Int64 // bytes of the submissions in progress
 	followersMisled bool         // only Restore uses it
@@ -126,7 +142,8 @@ type replica struct {
 }
 
 // Run runs a replica on a node until ctx ends. It returns an error if the
-// replica cannot go on safely, as when its disk is full or damaged.
+// replica cannot go on safely, as when its disk is full or damaged, and
+// node.ErrRestart once it has set aside a log that has lost to another.
 func Run(ctx context.Context, n *node.Node, options Options) error {
 	r, err := open(n, options)
 	if err != nil {
@@ -136,7 +153,7 @@ func Run(ctx context.Context, n *node.Node, options Options) error {
 }
 
 func (r *replica) serve(ctx context.Context) error {
-	return errors.Join(r.node.Serve(ctx, r.run), r.store.Close())
+	return errors.Join(r.setAsideFor(r.node.Serve(ctx, r.run)), r.store.Close())
 }
 
 func open(n *node.Node, options Options) (*replica, error) {
@@ -144,7 +161,11 @@ func open(n *node.Node, options Options) (*replica, error) {
 	r := &replica{
 		node: n, e: e, self: n.Self.Index, key: n.Key.Signing(), log: n.Log, now: options.Clock,
 		state: election.NewState(e), tickets: newTickets(),
-		peers: make([]wait.Value[peerView], len(e.Replicas)), endorsing: wait.NewSignal(),
+		peers: make([]wait.Value[peerView], len(e.Replicas)), endorsing: wait.NewSignal(), notarising: wait.NewSignal(),
+		quorum: record.QuorumOf(e), witnessErrors: make([]wait.Value[error], len(e.Mixers)), wrapStream: options.WrapStream,
+	}
+	if options.Split && r.quorum.Witnesses == 0 {
+		return nil, errors.New("a split cannot be resolved in an election of version 1, which has no witnesses")
 	}
 	if r.now == nil {
 		r.now = time.Now
@@ -153,13 +174,6 @@ func open(n *node.Node, options Options) (*replica, error) {
 		r.askHealth = n.AskHealth
 	}
 	r.issuers, r.intakes = r.newService(election.Issuer, e.IssuerThreshold), r.newService(election.Intake, 1)
-	r.notary = &notary{
-		self: r.self, quorum: e.ReceiptQuorum, news: wait.NewSignal(), signatures: make([][]treeSignature, len(e.Replicas)),
-		sign: func(tree tlog.Tree) []byte { return ed25519.Sign(r.key, record.CheckpointBody(e, tree)) },
-		verify: func(replica int, tree tlog.Tree, signature []byte) bool {
-			return ed25519.Verify(e.Replicas[replica].SigningKey[:], record.CheckpointBody(e, tree), signature)
-		},
-	}
 	if err := r.openLog(); err != nil {
 		return nil, err
 	}
@@ -174,6 +188,7 @@ func (r *replica) path(name string) string { return filepath.Join(r.node.DataDir
 // openLog opens the log. One that is damaged is set aside until the replica has
 // fetched it again from the others.
 func (r *replica) openLog() (err error) {
+	r.floor = max(logstore.HighestIndex(r.path(logFile), r.e.ID), logstore.HighestIndex(r.path(damagedLogFile), r.e.ID))
 	r.store, err = logstore.Open(r.path(logFile), r.e.ID)
 	if errors.Is(err, logstore.ErrDamaged) {
 		r.log.Warn("setting the log aside, to fetch it again from other replicas", "error", err)
@@ -189,7 +204,6 @@ func (r *replica) openLog() (err error) {
 	start := applied{commit.Tree, consensus.Position{Index: commit.Mark.Index, Term: commit.Mark.Term}}
 	r.applied.Set(start)
 	r.durable.Set(start)
-	r.notary.applied(start.Tree)
 	r.unchecked.Set(entryRange{min(commit.Mark.UncheckedFrom, commit.N), min(commit.Mark.UncheckedTo, commit.N)})
 	return nil
 }
@@ -201,7 +215,10 @@ func (r *replica) openRest(options Options) error {
 			return err
 		}
 	}
-	r.saved, _ = savedCheckpoint(r.e, r.node.DataDir, r.store) // It only spares a restoring replica some checks.
+	witnessed, err := r.openNotary(options.Split)
+	if err != nil {
+		return err
+	}
 	r.loadTurnout()
 	if err := r.addPages(options.Page); err != nil {
 		return err
@@ -216,8 +233,9 @@ func (r *replica) openRest(options Options) error {
 	r.engine = verifier.New(verifier.Config{State: r.state, Put: chunks.Put, Chunks: r.blobs.swarm, Store: chunks, Scope: verifier.ScopeCount})
 
 	config := consensus.Config{
-		Self: r.self + 1, Replicas: len(r.e.Replicas), Dir: r.path(consensusDir), Dial: r.dialConsensus,
+		Self: r.self, Replicas: len(r.e.Replicas), Dir: r.path(consensusDir), Dial: r.dialConsensus,
 		App: application{r}, Without: options.Without, Retain: options.Retain, Logger: r.log,
+		Floor: r.floor, Witnessed: witnessed,
 	}
 	if start := r.applied.Load(); start.Index > 0 {
 		config.Stored = consensus.Snapshot{Position: start.Position, Descriptor: describe(start.Tree, r.saved)}
@@ -255,8 +273,9 @@ func (r *replica) run(ctx context.Context) error {
 			return errors.Join(err, r.consensus.Run(cancelled)) // That closes its files.
 		}
 		r.log.Info("replayed the log", "entries", r.applied.Load().N, "seconds", time.Since(began).Seconds())
+		r.notary.Applied(r.fence(r.applied.Load()))
 		r.replayed.Store(true)
-		start(r.consensus.Run, r.runMembership, r.runProposer, r.runRetries, r.runSyncer, r.runNotary,
+		start(r.consensus.Run, r.runProposer, r.runRetries, r.runSyncer, r.runNotary,
 			r.runSaver, r.runEndorser, r.runKeeper, r.runChecker, r.runCounter, r.runTurnout, r.runMixerWatch)
 		for replica := range r.peers {
 			if replica != r.self {
@@ -287,27 +306,6 @@ func (r *replica) failIfDamaged(err error) error {
 		return r.fail(fmt.Errorf("%w; start the replica again, and it fetches the log from the others", err))
 	}
 	return err
-}
-
-// runMembership follows whether the replica has joined.
-func (r *replica) runMembership(ctx context.Context) error {
-	for {
-		status, changed := r.consensus.Status()
-		if joined := status.Phase == consensus.Joined; joined != r.joined.Load() {
-			// Before a restart it may have served any checkpoint up to this size.
-			r.notary.raiseFloor(r.applied.Load().N)
-			r.joined.Set(joined)
-			r.notary.news.Raise()
-			if joined {
-				if err := os.Remove(r.path(damagedLogFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-					return err
-				}
-			}
-		}
-		if !wait.For(ctx, changed) {
-			return nil
-		}
-	}
 }
 
 var errNotJoined = record.Problemf(record.Busy, "this replica has not joined the others yet")

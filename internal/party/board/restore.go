@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"hustings/internal/party/board/consensus"
+	"hustings/internal/party/board/notary"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 )
@@ -61,7 +62,7 @@ func (a application) Restore(ctx context.Context, snapshot consensus.Snapshot, f
 	}
 	have := a.applied.Load().N
 	a.log.Info("restoring the log from other replicas", "have", have, "want", tree.N)
-	if err := a.download(ctx, have, tree, from-1); err != nil {
+	if err := a.download(ctx, have, tree, from); err != nil {
 		if cut := a.store.Truncate(have); cut != nil {
 			return a.fail(cut)
 		}
@@ -88,8 +89,7 @@ func (a application) Restore(ctx context.Context, snapshot consensus.Snapshot, f
 		})
 	}
 	restored := applied{tree, snapshot.Position}
-	a.notary.applied(tree)
-	a.applied.Set(restored)
+	a.reach(restored, notary.Step{Tree: tree, Position: snapshot.Position, Restored: true})
 	a.durable.Until(ctx, func(now applied) bool { return now == restored })
 	return ctx.Err()
 }

@@ -30,13 +30,13 @@ func (r *replica) status() record.Status {
 	mix, _ := r.engine.Status()
 	s := record.Status{
 		Election: r.e.ID, Title: r.e.Title, Suite: r.e.Suite, Opens: r.e.Opens,
-		Replica: r.node.Self, Joined: r.joined.Load(), Leader: cluster.Leader, Term: cluster.Term,
+		Replica: r.node.Self, Joined: r.joined.Load(), Leader: cluster.Leader + 1, Term: cluster.Term,
 		Unchecked: r.unchecked.Load().size(), Summary: r.state.Summary(), Signed: r.signedSize(),
 		Turnout: append([]record.Turnout{}, r.turnout.Load()...), WaitingFor: []election.Owed{},
 		Troubles: r.blobs.swarm.Troubles(), Issuers: []record.NodeStatus{}, Intakes: []record.NodeStatus{},
 	}
 	for i, card := range r.e.Replicas {
-		s.Replicas = append(s.Replicas, record.ReplicaStatus{Party: replicaParty(i), Name: card.Name, Up: r.hears(i), Signed: r.notary.signedSize(i)})
+		s.Replicas = append(s.Replicas, record.ReplicaStatus{Party: replicaParty(i), Name: card.Name, Up: r.hears(i), Signed: r.notary.SignedSize(i)})
 	}
 	if s.Phase < election.Mixing {
 		s.Issuers, s.Intakes = r.issuers.status(r.e), r.intakes.status(r.e)
@@ -117,14 +117,19 @@ func owedByReplicas(what string, indexes []int) (owed []election.Owed) {
 // boardWaits says what keeps the board itself from working, if anything does.
 func (r *replica) boardWaits(cluster consensus.Status) (string, []election.Owed) {
 	const comeBack = "start, or be reachable"
-	var absent []int
-	for _, number := range cluster.WaitingFor {
-		absent = append(absent, number-1)
+	absent, rivals, witnesses := cluster.WaitingFor, r.notary.Rivals(), r.owedByWitnesses()
+	if r.serving() {
+		absent = r.unheard()
 	}
 	switch {
 	case !r.replayed.Load():
 		return "This replica is reading its log.", owedByReplicas("read its log", []int{r.self})
-	case len(absent) > 0:
+	case rivals != nil && r.notary.Stalled():
+		return splitAdvice(cluster.Barred), owedByReplicas("hold the same log as this replica", rivals)
+	case witnesses != nil && r.notary.Stalled() && (r.serving() || cluster.Phase == consensus.Waiting && len(absent) == 1 && r.quorum.MayOmit()):
+		return fmt.Sprintf("The board is waiting for mixers or replicas. A receipt needs %s, and a restart needs every replica or the mixers.", r.quorum),
+			append(owedByReplicas(comeBack, absent), witnesses...)
+	case len(cluster.WaitingFor) > 0:
 		return "The board is waiting for more of its replicas.", owedByReplicas(comeBack, absent)
 	case !r.joined.Load():
 		return "This replica is catching up with the others.", owedByReplicas("catch up", []int{r.self})
@@ -132,6 +137,15 @@ func (r *replica) boardWaits(cluster consensus.Status) (string, []election.Owed)
 		return fmt.Sprintf("The board needs %d replicas to give receipts.", r.e.ReceiptQuorum), owedByReplicas(comeBack, r.unheard())
 	}
 	return "", nil
+}
+
+func splitAdvice(barred []int) string {
+	liar := "the one that led when receipts stopped"
+	if len(barred) == 1 {
+		liar = replicaParty(barred[0]).String() + ", which lied"
+	}
+	return "The log has split, and neither branch stands. If that lasts, stop " + liar +
+		", and restart each other replica with --resolve-split and that one's number."
 }
 
 // electionWaits says what must happen next in a phase, and who must do it.

@@ -23,8 +23,24 @@ const (
 	upgradeTimeout  = 2 * time.Second
 )
 
-func (r *replica) dialConsensus(ctx context.Context, number int) (net.Conn, error) {
-	return r.dial(ctx, number-1, consensusPath)
+// A Stream is a connection between this replica and another. Consensus messages go
+// from the side that dialled it, and signatures go towards that side.
+type Stream struct {
+	net.Conn
+	Replica   int
+	Consensus bool
+	Dialled   bool
+}
+
+func (r *replica) wrap(s Stream) net.Conn {
+	if r.wrapStream == nil {
+		return s.Conn
+	}
+	return r.wrapStream(s)
+}
+
+func (r *replica) dialConsensus(ctx context.Context, replica int) (net.Conn, error) {
+	return r.dial(ctx, replica, consensusPath)
 }
 
 // dial opens a stream to another replica.
@@ -40,7 +56,7 @@ func (r *replica) dial(ctx context.Context, replica int, path string) (net.Conn,
 	if !keep() || err != nil {
 		return nil, errors.Join(err, ctx.Err(), conn.Close())
 	}
-	return stream, nil
+	return r.wrap(Stream{stream, replica, path == consensusPath, true}), nil
 }
 
 func upgrade(conn net.Conn, path string) (net.Conn, error) {
@@ -80,7 +96,7 @@ func (c *bufferedConn) Read(p []byte) (int, error) {
 }
 
 // accept turns a request into a stream. On failure it has answered the request.
-func accept(w http.ResponseWriter, req *http.Request) (net.Conn, bool) {
+func (r *replica) accept(w http.ResponseWriter, req *http.Request) (net.Conn, bool) {
 	if req.Header.Get("Upgrade") != upgradeProtocol {
 		record.WriteProblem(w, record.Problemf(election.Malformed, "this path needs an upgrade to %s", upgradeProtocol))
 		return nil, false
@@ -94,5 +110,6 @@ func accept(w http.ResponseWriter, req *http.Request) (net.Conn, bool) {
 		_ = conn.Close() // The dialler tries again.
 		return nil, false
 	}
-	return withBuffered(conn, buffers.Reader), true
+	caller, _ := r.node.Caller(req)
+	return r.wrap(Stream{withBuffered(conn, buffers.Reader), caller.Index, req.URL.Path == consensusPath, false}), true
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"net/http"
@@ -19,92 +18,12 @@ import (
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
-	"pgregory.net/rapid"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
 	"hustings/internal/testkit/electiontest"
-	"hustings/internal/util/wait"
 )
-
-func fakeSignature(replica int, tree tlog.Tree) []byte { return fmt.Append(nil, replica, tree) }
-
-func fakeNotary(quorum int, verified *int) *notary {
-	return &notary{
-		quorum: quorum, news: wait.NewSignal(), signatures: make([][]treeSignature, 5),
-		sign: func(tree tlog.Tree) []byte { return fakeSignature(0, tree) },
-		verify: func(replica int, tree tlog.Tree, signature []byte) bool {
-			*verified++
-			return bytes.Equal(signature, fakeSignature(replica, tree))
-		},
-	}
-}
-
-// Replicas sync at any pace, and one lies. The checkpoint is always the largest
-// that a quorum has truly signed.
-func TestNotaryGathersTheLargestQuorum(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		var verified int
-		n := fakeNotary(rapid.IntRange(3, 4).Draw(t, "quorum"), &verified)
-		applied, gathered, synced := int64(0), int64(0), make([]int64, 5)
-		const liar = 4
-		t.Repeat(map[string]func(*rapid.T){
-			"apply": func(*rapid.T) {
-				applied++
-				n.applied(tlog.Tree{N: applied})
-			},
-			"sync": func(t *rapid.T) {
-				synced[0] = rapid.Int64Range(synced[0], applied).Draw(t, "size")
-				n.signUpTo(synced[0])
-			},
-			"hear": func(t *rapid.T) {
-				replica := rapid.IntRange(1, liar).Draw(t, "replica")
-				for range rapid.IntRange(1, 3).Draw(t, "count") {
-					synced[replica]++
-					tree := tlog.Tree{N: synced[replica], Hash: tlog.Hash{byte(replica / liar)}}
-					n.add(replica, treeSignature{tree.N, fakeSignature(replica, tree)})
-				}
-			},
-			"": func(t *rapid.T) {
-				verified = 0
-				if signed := must(n.gather()); signed != nil {
-					gathered = signed.N
-					count := 0
-					for replica, signature := range signed.signatures {
-						if bytes.Equal(signature, fakeSignature(replica, signed.Tree)) {
-							count++
-						} else if signature != nil {
-							t.Fatalf("the checkpoint has a bad signature of replica %d", replica)
-						}
-					}
-					if count != n.quorum {
-						t.Fatalf("the checkpoint has %d signatures", count)
-					}
-				} else if verified > 0 && synced[liar] == 0 {
-					t.Fatal("signatures were checked for nothing")
-				}
-				if want := min(applied, slices.Sorted(slices.Values(synced[:liar]))[liar-n.quorum]); gathered != want {
-					t.Fatalf("gathered %d, want %d", gathered, want)
-				}
-				if n.signedSize(0) > synced[0] {
-					t.Fatal("signed what is not durable")
-				}
-			},
-		})
-	})
-}
-
-func TestNotaryStopsWhenTheMajoritySignsAnotherLog(t *testing.T) {
-	n := fakeNotary(3, new(int))
-	n.applied(tlog.Tree{N: 7})
-	for replica := 1; replica <= 3; replica++ {
-		n.add(replica, treeSignature{7, fakeSignature(replica, tlog.Tree{N: 7, Hash: tlog.Hash{1}})})
-	}
-	if _, err := n.gather(); !errors.Is(err, errDisagrees) {
-		t.Fatalf("got %v", err)
-	}
-}
 
 func TestTicketsAreBoundedSharedAndExpire(t *testing.T) {
 	ts, now := newTickets(), time.Now()

@@ -16,7 +16,7 @@ import (
 	"hustings/internal/testkit/electiontest"
 )
 
-// board is a log in memory that three of a poll's replicas sign.
+// board is a log in memory that a poll's replicas sign.
 type board struct {
 	*electiontest.Poll
 	log    [][]byte
@@ -61,7 +61,11 @@ func (b *board) signed(size int, replicas ...int) record.Checkpoint {
 	return record.NewCheckpoint(b.Election, tree, signatures)
 }
 
-func (b *board) checkpoint() record.Checkpoint { return b.signed(len(b.log), 0, 2, 3) }
+func (b *board) checkpoint() record.Checkpoint { return b.standing(len(b.log)) }
+
+func (b *board) standing(size int) record.Checkpoint {
+	return b.signed(size, []int{0, 2, 3, 4}[:record.QuorumOf(b.Election).Alone]...)
+}
 
 func (b *board) receipt(index int) *record.Receipt {
 	c := b.checkpoint()

@@ -58,7 +58,7 @@ func OpenCheckpoint(e *election.Election, note []byte) (Checkpoint, error) {
 	switch q := QuorumOf(e); {
 	case s.Provisional:
 		return Checkpoint{}, fmt.Errorf("%w: it is provisional", ErrCheckpoint)
-	case !q.Stands(s) && Count(s.Signatures) < q.Signers:
+	case !q.Stands(s):
 		return Checkpoint{}, fmt.Errorf("%w: it does not stand: %d replicas and %d mixers signed it, and it needs %s",
 			ErrCheckpoint, Count(s.Signatures), Count(s.Cosignatures), q)
 	}

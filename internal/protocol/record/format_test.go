@@ -72,8 +72,10 @@ func writeVectors(t *testing.T) {
 	}
 }
 
-func readVectors(t testing.TB) (v vectors, e *election.Election) {
-	if err := json.Unmarshal(must(os.ReadFile(vectorFile)), &v); err != nil {
+func readVectors(t testing.TB) (vectors, *election.Election) { return readVectorFile(t, vectorFile) }
+
+func readVectorFile(t testing.TB, path string) (v vectors, e *election.Election) {
+	if err := json.Unmarshal(must(os.ReadFile(path)), &v); err != nil {
 		t.Fatal(err)
 	}
 	return v, must(election.Load([]byte(v.Manifest), false))
@@ -83,7 +85,11 @@ func TestVectors(t *testing.T) {
 	if *update {
 		writeVectors(t)
 	}
-	v, e := readVectors(t)
+	judgeVectors(t, vectorFile)
+}
+
+func judgeVectors(t *testing.T, path string) {
+	v, e := readVectorFile(t, path)
 	judge := func(name string, err error) {
 		if (err == nil) != strings.HasPrefix(name, "good") {
 			t.Errorf("%s: got %v", name, err)

@@ -96,7 +96,7 @@ func forkOf(t *testing.T, p *electiontest.Poll, size int) *record.Fork {
 func TestReaderRejectsConflictingCheckpoints(t *testing.T) {
 	p := electiontest.New(t, electiontest.Config{})
 	for _, size := range []int{300, 301, 1000} {
-		if signers, err := forkOf(t, p, size).Check(p.Election); err != nil || len(signers) != 3 {
+		if signers, err := forkOf(t, p, size).Check(p.Election); err != nil || len(signers) != 4 {
 			t.Errorf("the proof against a log of %d names %v, %v", size, signers, err)
 		}
 	}
@@ -110,7 +110,7 @@ func TestReaderNeverGoesBack(t *testing.T) {
 	log := record.NewLog(p.Election, []chunk.Peer{mirror(t, func() map[string][]byte {
 		if stale.Load() {
 			old := b.files()
-			old[record.CheckpointFile] = b.signed(100, 0, 1, 2).Note
+			old[record.CheckpointFile] = b.standing(100).Note
 			return old
 		}
 		return files

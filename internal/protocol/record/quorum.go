@@ -44,6 +44,10 @@ func (q Quorum) Stands(s *SignedTree) bool {
 	return !s.Provisional && (signers >= q.Alone || signers >= q.Signers && Count(s.Cosignatures) >= q.Cosigners)
 }
 
+// MayOmit reports whether all replicas but one may restart the board. They may if
+// a checkpoint that stands without witnesses has a majority of signers among them.
+func (q Quorum) MayOmit() bool { return q.Witnesses > 0 && q.Alone > election.Majority(q.Replicas) }
+
 func (q Quorum) String() string {
 	if q.Alone == q.Signers {
 		return fmt.Sprintf("%d of %d replicas", q.Alone, q.Replicas)

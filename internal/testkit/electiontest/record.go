@@ -68,10 +68,10 @@ func (p *Poll) addChunks(files Files, blobs []election.Blob) {
 	}
 }
 
-// Checkpoint signs any tree with the first quorum of replicas.
+// Checkpoint signs any tree with the first replicas, as many as make it stand.
 func (p *Poll) Checkpoint(tree tlog.Tree) record.Checkpoint {
 	signatures := make([][]byte, len(p.Replicas))
-	for i := range p.ReceiptQuorum {
+	for i := range record.QuorumOf(p.Election).Alone {
 		signatures[i] = ed25519.Sign(p.Key(election.Board, i).Signing(), record.CheckpointBody(p.Election, tree))
 	}
 	return record.NewCheckpoint(p.Election, tree, signatures)

@@ -6,7 +6,7 @@
 // protocol and its invariants; this package connects it to a clock, a
 // write-ahead log (package wal) and the other replicas (package transport).
 //
-// Replicas are numbered from 1.
+// Replicas count from 0, and from 1 only in text for people.
 package consensus
 
 import (
@@ -27,6 +27,10 @@ type (
 	Snapshot = core.Snapshot
 	// Status is a replica's view of the cluster; see [core.Status].
 	Status = core.Status
+	// Witnessed holds the settings of a board that has witnesses; see [core.Witnessed].
+	Witnessed = core.Witnessed
+	// A LosingBranchError asks for the log to be set aside; see [core.LosingBranchError].
+	LosingBranchError = core.LosingBranchError
 )
 
 // The values of Status.Phase. The application may sign and answer only while Joined.
@@ -35,6 +39,18 @@ const (
 	CatchingUp = core.CatchingUp
 	Joined     = core.Joined
 )
+
+// TickInterval is the period of the protocol's clock.
+const TickInterval = core.TickInterval
+
+// Nobody is Status.Leader while no leader is known.
+const Nobody = core.Nobody
+
+// Epoch returns the epoch of a term; see [core.Epoch].
+func Epoch(term uint64) uint64 { return core.Epoch(term) }
+
+// ErrLost stops a replica that knows of entries which no replica has.
+var ErrLost = core.ErrLost
 
 // MaxBatch is the size in bytes of the largest proposal.
 const MaxBatch = core.MaxBatch
@@ -66,7 +82,7 @@ type Application interface {
 
 // Config describes one replica.
 type Config struct {
-	// Self is this replica's number, from 1 to Replicas.
+	// Self is this replica's index.
 	Self     int
 	Replicas int
 	// Dir is a folder for the write-ahead log alone. Open creates it.
@@ -81,6 +97,12 @@ type Config struct {
 	// An application that finds its files damaged starts from an earlier
 	// snapshot, or the zero one, and is repaired from the log or from its peers.
 	Stored Snapshot
+	// Floor is the highest index that App has any sign of having applied. The
+	// replica stops with ErrLost rather than go on from a shorter log.
+	Floor uint64
+
+	// Witnessed is nil on a board that has no witnesses.
+	Witnessed *Witnessed
 
 	// Without names replicas that an operator has declared gone for good, so
 	// that a cluster which has lost its quorum restarts without their reports.

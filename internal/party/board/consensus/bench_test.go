@@ -17,7 +17,7 @@ func BenchmarkCommit(b *testing.B) {
 			c := newCluster(b, 5, 0)
 			c.members[0].commitMany(1)
 			c.agree(c.members[0])
-			m := c.members[c.leader().id%5]
+			m := c.members[(c.leader().id+1)%5]
 			start, waits := time.Now(), make(chan time.Duration, b.N)
 			m.set(func() {
 				m.onApply = func(batch Batch) error {
@@ -67,7 +67,7 @@ func BenchmarkFailover(b *testing.B) {
 				case "stop":
 					old.cancel()
 				}
-				c.members[(old.id+1)%5].commitMany(1)
+				c.members[(old.id+2)%5].commitMany(1)
 				waits = append(waits, time.Since(start))
 				old.kill()
 				old.start()

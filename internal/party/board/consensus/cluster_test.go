@@ -48,7 +48,7 @@ type record struct {
 
 func newCluster(t testing.TB, size int, retain uint64) *cluster {
 	c := &cluster{t: t, retain: retain}
-	for id := 1; id <= size; id++ {
+	for id := range size {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
 			t.Fatal(err)
@@ -87,7 +87,7 @@ func (m *member) accept() {
 }
 
 func (m *member) dial(ctx context.Context, peer int) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", m.c.members[peer-1].listener.Addr().String())
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", m.c.members[peer].listener.Addr().String())
 	if err != nil {
 		return nil, err
 	}
@@ -163,7 +163,7 @@ func (m *member) Apply(_ context.Context, batches []Batch) error {
 
 func (m *member) Restore(_ context.Context, snapshot Snapshot, from int) error {
 	count, _ := strconv.Atoi(string(snapshot.Descriptor))
-	records := m.c.members[from-1].records()
+	records := m.c.members[from].records()
 	if len(records) < count {
 		return errors.New("the peer lacks the snapshot")
 	}

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -26,6 +27,8 @@ const (
 
 // errStopped is the cause of a stop that the caller asked for.
 var errStopped = errors.New("stopped")
+
+var errInvariant = errors.New("an invariant of replication is broken; keep the log of this run, and start the replica again")
 
 // A Node is one running replica. Its methods may be called from any goroutine.
 //
@@ -56,7 +59,7 @@ func Open(cfg Config) (*Node, error) {
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	coreCfg := core.Config{
 		Self: cfg.Self, Replicas: cfg.Replicas, Stored: cfg.Stored, Without: cfg.Without, Retain: cfg.Retain,
-		Rand: rand.New(rand.NewChaCha8(seed)),
+		Floor: cfg.Floor, Witnessed: cfg.Witnessed, Rand: rand.New(rand.NewChaCha8(seed)),
 	}
 	if err := coreCfg.Check(); err != nil {
 		return nil, err
@@ -67,7 +70,7 @@ func Open(cfg Config) (*Node, error) {
 	}
 	n := &Node{
 		app: cfg.App, self: cfg.Self, wal: log, logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
-		written: wait.NewSignal(), tasks: make(chan *core.Task, 1),
+		written: wait.NewSignal(), tasks: make(chan *core.Task, 1), status: Status{Leader: Nobody},
 	}
 	for _, cut := range contents.Cuts {
 		n.logger.Warn("dropped torn or damaged bytes from the write-ahead log",
@@ -77,7 +80,7 @@ func Open(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	var peers []int
-	for peer := 1; peer <= cfg.Replicas; peer++ {
+	for peer := range cfg.Replicas {
 		if peer != cfg.Self {
 			peers = append(peers, peer)
 		}
@@ -111,7 +114,7 @@ func (n *Node) Run(ctx context.Context) error {
 	case <-n.life.Done():
 	}
 	n.mu.Lock()
-	n.publish(Status{Term: n.status.Term})
+	n.publish(Status{Leader: Nobody, Term: n.status.Term, Barred: n.status.Barred})
 	n.mu.Unlock()
 	wg.Wait()
 	err := context.Cause(n.life)
@@ -137,11 +140,16 @@ func (n *Node) Stored(snapshot Snapshot) {
 	n.do(func() { n.core.Stored(snapshot) })
 }
 
+// Accuse notes that a term's leader gave replicas different entries.
+func (n *Node) Accuse(term uint64) {
+	n.do(func() { n.core.Accuse(term) })
+}
+
 // Accept serves a stream that the replica peer dialled, until it ends, and
 // closes it. The caller must have authenticated the peer.
 func (n *Node) Accept(peer int, conn net.Conn) {
 	if err := n.transport.Serve(n.life, peer, conn); err != nil {
-		n.logger.Warn("closed a replica's stream", "peer", peer, "error", err)
+		n.logger.Warn("closed a replica's stream", "peer", peer+1, "error", err)
 	}
 }
 
@@ -154,12 +162,22 @@ func (n *Node) Status() (Status, <-chan struct{}) {
 }
 
 // do gives the core an event and queues its output, unless the replica has stopped.
+//
+// A panic here is a broken invariant, such as one of Raft's assertions. It stops
+// the replica, because the caller may be an HTTP handler, whose server would
+// recover and leave the core half changed.
 func (n *Node) do(event func()) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.life.Err() != nil {
 		return
 	}
+	defer func() {
+		if cause := recover(); cause != nil {
+			n.logger.Error("an invariant of replication is broken", "cause", fmt.Sprint(cause), "stack", string(debug.Stack()))
+			n.stop(fmt.Errorf("%w: %v", errInvariant, cause))
+		}
+	}()
 	event()
 	out := n.core.Output()
 	if out.Err != nil {
@@ -182,7 +200,8 @@ func (n *Node) do(event func()) {
 func (n *Node) publish(s Status) {
 	old := n.status
 	if s.Phase == old.Phase && s.Leader == old.Leader && s.Term == old.Term &&
-		s.Restoring == old.Restoring && slices.Equal(s.WaitingFor, old.WaitingFor) {
+		s.Restoring == old.Restoring && s.Diverged == old.Diverged &&
+		slices.Equal(s.WaitingFor, old.WaitingFor) && slices.Equal(s.Barred, old.Barred) {
 		return
 	}
 	n.status = s
@@ -201,12 +220,20 @@ func (n *Node) tick() {
 		case <-changed:
 			var s Status
 			s, changed = n.Status()
-			n.logger.Info("replication status", "phase", s.Phase.String(), "leader", s.Leader, "term", s.Term,
-				"restoring", s.Restoring, "waiting_for", s.WaitingFor)
+			n.logger.Info("replication status", "phase", s.Phase.String(), "leader", s.Leader+1, "term", s.Term,
+				"restoring", s.Restoring, "waiting_for", fromOne(s.WaitingFor), "diverged", s.Diverged, "barred", fromOne(s.Barred))
 		case <-n.life.Done():
 			return
 		}
 	}
+}
+
+// fromOne returns replicas' numbers as people know them.
+func fromOne(indexes []int) (numbers []int) {
+	for _, i := range indexes {
+		numbers = append(numbers, i+1)
+	}
+	return numbers
 }
 
 // persist writes the core's records. All that arrive during one sync share the next.
@@ -241,7 +268,7 @@ func (n *Node) serveApplication() {
 				n.stop(err)
 			}
 		} else if err = n.app.Restore(n.life, task.Snapshot, task.From); err != nil && n.life.Err() == nil {
-			n.logger.Warn("could not restore a snapshot; will try again", "peer", task.From, "error", err)
+			n.logger.Warn("could not restore a snapshot; will try again", "peer", task.From+1, "error", err)
 			wait.Sleep(n.life, restorePause)
 		}
 		n.do(func() { n.core.Done(err == nil) })
@@ -254,7 +281,7 @@ func (n *Node) handOver() {
 	n.do(func() { asked = n.core.HandOver() })
 	for deadline := time.After(handOverWait); asked; {
 		status, changed := n.Status()
-		if status.Leader != 0 && status.Leader != n.self {
+		if status.Leader != Nobody && status.Leader != n.self {
 			return
 		}
 		select {

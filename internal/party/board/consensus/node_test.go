@@ -91,7 +91,7 @@ func TestFrozenLeaderIsReplacedAndBlocksNobody(t *testing.T) {
 	c.agree(c.members[0])
 	old := c.leader()
 	old.set(func() { old.frozen = true })
-	other := c.members[old.id%5]
+	other := c.members[(old.id+1)%5]
 	for i := range 12 { // Far more than a socket holds.
 		other.commit(bytes.Repeat([]byte{byte(i)}, 1<<20))
 	}
@@ -112,7 +112,7 @@ func TestStoppingLeaderHandsOver(t *testing.T) {
 	if s := old.status(); s.Phase != Waiting || !errors.Is(old.running().Propose([]byte{1}), ErrNoLeader) {
 		t.Errorf("a stopped replica still takes part: %+v", s)
 	}
-	c.members[old.id%3].commitMany(1)
+	c.members[(old.id+1)%3].commitMany(1)
 }
 
 func TestStatusNamesWhomItWaitsFor(t *testing.T) {
@@ -126,7 +126,7 @@ func TestStatusNamesWhomItWaitsFor(t *testing.T) {
 	}
 	c.await("replica 1 to miss replica 5 alone", func() bool {
 		s := c.members[0].status()
-		return s.Phase == Waiting && slices.Equal(s.WaitingFor, []int{5})
+		return s.Phase == Waiting && slices.Equal(s.WaitingFor, []int{4})
 	})
 }
 
@@ -143,12 +143,24 @@ func TestApplicationErrorStopsTheReplica(t *testing.T) {
 	}
 }
 
+func TestBrokenInvariantOnAStreamStopsTheReplica(t *testing.T) {
+	t.Parallel()
+	m := newCluster(t, 1, 0).leader()
+	func() {
+		defer func() { _ = recover() }() // As net/http does for a handler.
+		m.running().do(func() { m.running().core.Synced(1 << 20) })
+	}()
+	if err := m.wait(); !errors.Is(err, errInvariant) {
+		t.Errorf("Run returned %v", err)
+	}
+}
+
 func TestBadArgumentsAreRefused(t *testing.T) {
 	t.Parallel()
 	for want, cfg := range map[string]Config{
 		"1 to 255 replicas": {Self: 1},
-		"no replica 6":      {Self: 6, Replicas: 5},
-		"no replica 0":      {Self: 1, Replicas: 5, Without: []int{0}},
+		"no replica 6":      {Self: 5, Replicas: 5},
+		"no replica 0":      {Self: 1, Replicas: 5, Without: []int{-1}},
 		"without itself":    {Self: 1, Replicas: 5, Without: []int{1}},
 		"needs 3":           {Self: 1, Replicas: 5, Without: []int{2, 3, 4}},
 	} {

@@ -52,7 +52,7 @@ func decodeSlot(page []byte) (slot, bool) {
 // and hashes the whole file, and drops whatever follows the last commit.
 func Open(path string, election [sha256.Size]byte) (*Store, error) {
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		if err := durable.CreateFile(path, emptyLog(election), 0o600); err != nil {
+		if err := durable.CreateFile(path, header(election, Commit{Tree: new(tree).head()}), 0o600); err != nil {
 			return nil, err
 		}
 	}
@@ -72,11 +72,12 @@ func OpenReadOnly(path string, election [sha256.Size]byte) (*Store, error) {
 	return open(path, os.O_RDONLY, election)
 }
 
-func emptyLog(election [sha256.Size]byte) []byte {
+// header returns the start of a log file whose two slots hold the same commit.
+func header(election [sha256.Size]byte, c Commit) []byte {
 	data := make([]byte, entriesOffset)
 	copy(data, magic+string(election[:]))
 	for sequence := range uint64(2) {
-		s := slot{Sequence: sequence, Commit: Commit{Tree: new(tree).head()}}
+		s := slot{Sequence: sequence, Commit: c}
 		copy(data[s.offset():], s.encode())
 	}
 	return data

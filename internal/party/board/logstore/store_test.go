@@ -229,7 +229,7 @@ func TestAnotherElectionsLogIsRefused(t *testing.T) {
 
 func TestLaterLogIsRefusedAndKept(t *testing.T) {
 	path, id := filepath.Join(t.TempDir(), "log"), [32]byte{1}
-	later := bytes.Replace(emptyLog(id), []byte("log v1"), []byte("log v2"), 1)
+	later := bytes.Replace(header(id, Commit{Tree: new(tree).head()}), []byte("log v1"), []byte("log v2"), 1)
 	noError(t, os.WriteFile(path, later, 0o600))
 	if _, err := Open(path, id); err == nil || errors.Is(err, ErrDamaged) || !bytes.Equal(must(os.ReadFile(path)), later) {
 		t.Fatalf("got %v, want a refusal that is not damage, and the file unchanged", err)
@@ -241,7 +241,7 @@ func FuzzOpen(f *testing.F) {
 	good := must(os.ReadFile(path))
 	f.Add(good[pageSize:][:128], good[2*pageSize:][:128], good[entriesOffset:])
 	f.Fuzz(func(t *testing.T, even, odd, entries []byte) {
-		data := append(emptyLog(testElection), entries...)
+		data := append(header(testElection, Commit{Tree: new(tree).head()}), entries...)
 		copy(data[pageSize:2*pageSize], even)
 		copy(data[2*pageSize:entriesOffset], odd)
 		path := filepath.Join(t.TempDir(), "log")

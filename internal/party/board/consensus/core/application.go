@@ -70,8 +70,9 @@ func (c *Core) setSnapshot(snapshot Snapshot) {
 func (c *Core) deliver() {
 	for c.raft != nil && c.task == nil {
 		// An exchange's goal may be uncommitted, and be overwritten in a later term.
-		if c.handed >= c.goal.Index || c.log.at(c.handed).Term > c.goal.Term {
-			c.arrived = true
+		term := c.log.at(c.handed).Term
+		if (c.handed >= c.goal.Index || term > c.goal.Term) && !c.newEpoch(term, c.term) {
+			c.arrived, c.supplier = true, Nobody
 		}
 		if c.handed == c.commit {
 			return
@@ -81,12 +82,20 @@ func (c *Core) deliver() {
 			c.handed++
 			if len(e.Data) > 0 && e.Data[0] == entryBatch {
 				batches = append(batches, Batch{c.log.at(c.handed), e.Data[1:]})
+			} else if c.newEpoch(term, e.GetTerm()) {
+				batches = append(batches, Batch{Position: c.log.at(c.handed)})
 			}
+			term = e.GetTerm()
 		}
 		if len(batches) > 0 {
 			c.assign(&Task{Batches: batches})
 		}
 	}
+}
+
+// newEpoch reports whether the application must learn of a step from one term to a later one.
+func (c *Core) newEpoch(from, to uint64) bool {
+	return c.cfg.Witnessed != nil && Epoch(from) != Epoch(to)
 }
 
 // assign gives the application a task, unless it has one.

@@ -22,9 +22,9 @@ type goal struct {
 
 // pursue ends the wait, and starts to fetch the log up to g.
 func (c *Core) pursue(g *goal, term uint64) {
-	c.own.waiting, c.goal = false, g
+	c.own.waiting, c.goal, c.divergedAt = false, g, 0
 	c.raiseTerm(term)
-	c.vote = uint64(c.cfg.Self)
+	c.vote = raftID(c.cfg.Self)
 	c.broadcastReport()
 	switch {
 	case c.log.contains(g.Position) && c.commit <= g.Index:
@@ -32,14 +32,14 @@ func (c *Core) pursue(g *goal, term uint64) {
 	case c.commit < g.Index:
 		c.advance(c.commit)
 	default:
-		c.out.Err = ErrDiverged
+		c.diverge()
 	}
 }
 
 // raiseTerm moves up to term, in which the replica may once have voted.
 func (c *Core) raiseTerm(term uint64) {
 	if term > c.term {
-		c.term, c.vote = term, uint64(c.cfg.Self)
+		c.term, c.vote = term, raftID(c.cfg.Self)
 	}
 }
 
@@ -74,7 +74,7 @@ func (c *Core) tickCatchUp() {
 	g.idle++
 	// A goal is given up only when another can be had: it may be the last one going.
 	hasLeader := slices.ContainsFunc(c.peers, func(p *peer) bool { return p.report != nil && p.report.leading })
-	if g.idle >= stallTicks && (hasLeader || len(c.missing()) == 0) {
+	if g.idle >= stallTicks && (hasLeader || c.exchangePossible()) {
 		c.wait()
 	} else if g.idle%fetchTicks == 0 {
 		next := slices.IndexFunc(c.peers, func(p *peer) bool { return p.id > g.source })
@@ -107,7 +107,7 @@ func (c *Core) onChunk(ch *chunk) {
 		return
 	}
 	if !c.log.contains(ch.prev) {
-		c.out.Err = ErrDiverged
+		c.diverge()
 		return
 	}
 	// Entries that match stay, with those after them, which may be committed.

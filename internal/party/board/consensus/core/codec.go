@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/mod/sumdb/tlog"
 )
 
 // maxNumber keeps terms and indexes far from overflowing.
@@ -78,6 +79,17 @@ func (c *codec) flags(values ...*bool) {
 }
 
 func (c *codec) position(p *Position) { c.numbers(&p.Index, &p.Term) }
+
+func (c *codec) size(size *int64) {
+	number := uint64(*size)
+	c.numbers(&number)
+	*size = int64(number)
+}
+
+func (c *codec) tree(t *tlog.Tree) {
+	c.size(&t.N)
+	c.fixed(t.Hash[:])
+}
 
 func (c *codec) bytes(b *[]byte, limit uint64) {
 	length := uint64(len(*b))

@@ -21,6 +21,16 @@
 // The replica fetches the log up to its goal from any peer, syncs it, and
 // enters Raft with its vote in that term spent.
 //
+// # With witnesses
+//
+// A board that has witnesses follows three more rules. See [Witnessed].
+//
+//   - An exchange needs the replicas' signed logs to agree. It may leave one
+//     replica out if the others' log extends the witnesses' heads, and then goes
+//     on in a new [Epoch].
+//   - Followers depose a leader that does not order what they propose.
+//   - A leader that gave followers different entries is barred from leading.
+//
 // # Invariants
 //
 // Call a replica stale from the moment it loses synced data until it next
@@ -33,9 +43,10 @@
 //  4. A replica is Joined only once its application has every batch that was
 //     committed before the replica began to wait.
 //
-// Replicas are trusted to follow the protocol. Malformed messages are refused,
-// but a replica that lies can stall or fork the order; the application's
-// signed checkpoints are what expose that.
+// These hold among replicas that follow the protocol, and within one epoch. A
+// leader that lies can give replicas different orders, and a new epoch can drop
+// committed batches that no standing checkpoint covers. Package notary keeps
+// readers from ever seeing either.
 package core
 
 import (
@@ -58,11 +69,16 @@ const (
 
 // Config describes one start of one replica.
 type Config struct {
-	// Self is the replica's number, from 1 to Replicas.
+	// Self is the replica's index. Replicas count from 0, and from 1 only in text for people.
 	Self     int
 	Replicas int
 	// Stored is the state that the application starts with.
 	Stored Snapshot
+	// Floor is an index that the application knows to have been committed, though
+	// it may have lost the state that went with it.
+	Floor uint64
+	// Witnessed is nil on a board that has no witnesses.
+	Witnessed *Witnessed
 	// Without names the replicas that an exchange need not wait for.
 	Without []int
 	// Retain is how many bytes of entries that the application has stored are
@@ -81,12 +97,12 @@ func (cfg Config) Check() error {
 		return fmt.Errorf("a board has 1 to %d replicas, not %d", MaxReplicas, cfg.Replicas)
 	}
 	for _, replica := range append([]int{cfg.Self}, cfg.Without...) {
-		if replica < 1 || replica > cfg.Replicas {
-			return fmt.Errorf("there is no replica %d: they are numbered 1 to %d", replica, cfg.Replicas)
+		if replica < 0 || replica >= cfg.Replicas {
+			return fmt.Errorf("there is no replica %d: they are numbered 1 to %d", replica+1, cfg.Replicas)
 		}
 	}
 	if slices.Contains(cfg.Without, cfg.Self) {
-		return fmt.Errorf("replica %d cannot go on without itself", cfg.Self)
+		return fmt.Errorf("replica %d cannot go on without itself", cfg.Self+1)
 	}
 	if gone := slices.Compact(slices.Sorted(slices.Values(cfg.Without))); cfg.Replicas-len(gone) < cfg.majority() {
 		return fmt.Errorf("a board of %d replicas needs %d to go on; start new machines with the lost replicas' keys",
@@ -135,13 +151,21 @@ type Core struct {
 	unsynced uint64 // bytes in pending
 
 	// The replica is waiting while goal is nil, and then catching up until raft is set.
-	own     report // frozen when the wait ends
-	blocked int    // ticks for which too few have been left to commit
-	goal    *goal
-	raft    *raft.RawNode
-	vote    uint64
-	leader  int
-	timer   electionTimer
+	own      report // frozen when the wait ends
+	began    int    // the tick at which the wait began
+	survey   uint64 // rises whenever the witnesses must be asked afresh
+	omitted  int    // the replica that the last exchange left out, or Nobody
+	supplier int    // whose log the last exchange chose, until this replica has joined; or Nobody
+	refuted  int64  // see search
+	blocked  int    // ticks for which too few have been left to commit
+	goal     *goal
+	raft     *raft.RawNode
+	vote     uint64
+	leader   int
+	timer    electionTimer
+
+	divergedAt int // the tick at which the others' log was found to contradict this one, or 0
+	watch      leaderWatch
 
 	task    *Task  // what the application is working on
 	handed  uint64 // the index that it reaches once it has applied all it was given
@@ -155,8 +179,8 @@ func New(cfg Config, records []Record) (*Core, error) {
 		return nil, err
 	}
 	cfg.Retain, cfg.Backlog = cmp.Or(cfg.Retain, defaultRetain), cmp.Or(cfg.Backlog, defaultBacklog)
-	c := &Core{cfg: cfg, log: &entryLog{}}
-	for id := 1; id <= cfg.Replicas; id++ {
+	c := &Core{cfg: cfg, log: &entryLog{}, supplier: Nobody, watch: newLeaderWatch(cfg)}
+	for id := range cfg.Replicas {
 		if id != cfg.Self {
 			c.peers = append(c.peers, &peer{id: id, gone: slices.Contains(cfg.Without, id)})
 		}
@@ -165,6 +189,15 @@ func New(cfg Config, records []Record) (*Core, error) {
 		return nil, err
 	}
 	c.adopt(cfg.Stored)
+	c.floor = max(c.floor, cfg.Floor)
+	if w := cfg.Witnessed; w != nil {
+		c.raiseTerm(w.Term)
+		if w.Split {
+			// Entries that were never applied, and so never signed, may be of either branch.
+			c.floor = c.handed
+			c.write(c.log.at(c.handed), nil)
+		}
+	}
 	c.wait()
 	return c, nil
 }
@@ -174,6 +207,7 @@ func (c *Core) Tick() {
 	c.now++
 	if c.raft != nil {
 		c.tickRaft()
+		c.tickWatch()
 	} else if c.goal != nil {
 		c.tickCatchUp()
 	}
@@ -185,16 +219,19 @@ func (c *Core) Tick() {
 func (c *Core) Receive(from int, data []byte) error {
 	p := c.peer(from)
 	if p == nil {
-		return fmt.Errorf("replica %d is not a peer", from)
+		return fmt.Errorf("replica %d is not a peer", from+1)
 	}
 	m, err := parseMessage(data)
 	if err != nil {
 		return err
 	}
+	if c.ignores(p, m) {
+		return nil
+	}
 	switch m := m.(type) {
 	case *report:
-		if len(m.seen) != c.cfg.Replicas {
-			return fmt.Errorf("replica %d belongs to a board of %d replicas, not %d", from, len(m.seen), c.cfg.Replicas)
+		if len(m.seen) != c.cfg.Replicas || m.witnessed != (c.cfg.Witnessed != nil) {
+			return fmt.Errorf("replica %d belongs to another kind of board than this one of %d replicas", from+1, c.cfg.Replicas)
 		}
 		c.onReport(p, m)
 	case *admission:
@@ -218,12 +255,13 @@ func (c *Core) Propose(batch []byte) error {
 	switch {
 	case len(batch) == 0 || len(batch) > MaxBatch:
 		return fmt.Errorf("a batch has 1 to %d bytes, not %d", MaxBatch, len(batch))
-	case c.leader == 0:
+	case c.leader == Nobody:
 		return ErrNoLeader
 	case c.leading():
 		return c.appendEntry(entryBatch, batch)
 	}
 	c.send(c.leader, &proposal{batch})
+	c.follow(batch)
 	return nil
 }
 
@@ -238,14 +276,19 @@ func (c *Core) Output() Output {
 
 // Status returns the replica's view of the cluster.
 func (c *Core) Status() Status {
-	s := Status{Leader: c.leader, Term: c.term, Restoring: c.restoring()}
+	s := Status{Leader: c.leader, Term: c.term, Restoring: c.restoring(), Diverged: c.divergedAt > 0}
 	if c.arrived {
 		s.Phase = Joined
 	} else if c.goal != nil {
 		s.Phase = CatchingUp
 	}
-	if c.leader == 0 {
+	if c.leader == Nobody {
 		s.WaitingFor = c.missing()
+	}
+	for id, accused := range c.watch.accused {
+		if accused {
+			s.Barred = append(s.Barred, id)
+		}
 	}
 	return s
 }

@@ -6,14 +6,14 @@ import (
 )
 
 // Only a leader is ticked inside the library. A follower's timer is kept here,
-// so that its chance comes from Config.Rand, and so that followers can take
-// turns to stand instead of splitting the vote.
+// so that its chance comes from Config.Rand, and so that followers can stand
+// one after another instead of splitting the vote.
 const (
 	heartbeatTicks = 5
 	quorumTicks    = 50 // a leader that hears no majority for this long steps down
 	leaseTicks     = 30 // a follower backs no candidate for this long after hearing its leader
 	graceTicks     = 3  // for the others' leases to end too
-	turnTicks      = 7  // between one follower's turn and the next: enough to win at 40 ms round trips
+	staggerTicks   = 7  // between one follower's timeout and the next's: enough to win at 40 ms round trips
 	retryTicks     = 20 // the least wait after a failed election; it doubles with each term
 	maxDoublings   = 4
 	handOverTicks  = 500 // between an overloaded leader's attempts to hand over
@@ -37,13 +37,13 @@ func (c *Core) tickRaft() {
 		}
 		c.raft.Tick()
 		c.drain()
-	case c.leader == 0 && len(c.pending) > 0:
+	case c.leader == Nobody && len(c.pending) > 0:
 		// Its own disk is what the election is waiting for.
 	default:
 		t.elapsed++
 		if t.elapsed >= t.timeout {
 			c.campaign()
-		} else if t.elapsed >= leaseTicks && c.leader != 0 {
+		} else if t.elapsed >= leaseTicks && c.leader != Nobody {
 			c.forgetLeader()
 		}
 	}
@@ -60,11 +60,11 @@ func (c *Core) forgetLeader() {
 	c.drain()
 }
 
-// heardLeader restarts the timer. Turns go by number, starting after the leader.
+// heardLeader restarts the timer. Followers stand in order of index, starting after the leader.
 func (c *Core) heardLeader() {
-	turn := (c.cfg.Self - c.leader - 1 + c.cfg.Replicas) % c.cfg.Replicas
+	place := (c.cfg.Self - c.leader - 1 + c.cfg.Replicas) % c.cfg.Replicas
 	c.timer.elapsed, c.timer.terms = 0, 0
-	c.timer.timeout = leaseTicks + graceTicks + turn*turnTicks
+	c.timer.timeout = leaseTicks + graceTicks + place*staggerTicks
 }
 
 // termBegan gives an election time to finish: more each time one has failed,
@@ -95,7 +95,7 @@ func (c *Core) HandOver() bool {
 	}
 	var heir, match uint64
 	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if p := c.peer(int(id)); p != nil && p.report != nil && !p.report.waiting && progress.Match > match {
+		if p := c.peer(replicaOf(id)); p != nil && p.report != nil && !p.report.waiting && !c.refuses(p.id) && progress.Match > match {
 			heir, match = id, progress.Match
 		}
 	})

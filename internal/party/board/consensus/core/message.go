@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/mod/sumdb/tlog"
 )
 
 // MaxMessage is the size in bytes of the largest message.
@@ -71,7 +72,7 @@ func (m *proposal) fields(c *codec) {
 
 // A report goes to every peer several times a second. While its sender waits,
 // it asks for a marker and takes part in any exchange. Afterwards all but its
-// flags stay as they were, for peers who have yet to finish that exchange.
+// flags, accusations and complaint stay as they were, for peers who have yet to finish that exchange.
 type report struct {
 	waiting bool
 	leading bool
@@ -79,6 +80,20 @@ type report struct {
 	term    uint64
 	floor   uint64
 	seen    []nonce // each replica's latest nonce, the sender's own included
+
+	// The rest is sent only on a board with witnesses.
+	witnessed bool
+	tree      tlog.Tree // the sender's signed log
+	extends   []bool    // for each replica, whether tree extends the one in its report
+	heads     uint64    // how many witnesses' heads tree extends, asked since seen last changed
+	accused   []bool    // for each replica, whether the sender knows that it lied
+	complaint uint64    // a term whose leader does not order the sender's proposals, or 0
+
+	// These serve the search of split.go.
+	backed   int64
+	searched bool
+	question tlog.Tree
+	answers  []answer // to each replica's question
 }
 
 func (*report) tag() byte { return tagReport }
@@ -94,6 +109,25 @@ func (m *report) fields(c *codec) {
 	}
 	for i := range m.seen {
 		c.fixed(m.seen[i][:])
+	}
+	if c.reading && len(c.data) > 0 {
+		m.witnessed, m.extends, m.accused = true, make([]bool, len(m.seen)), make([]bool, len(m.seen))
+		m.answers = make([]answer, len(m.seen))
+	}
+	if !m.witnessed {
+		return
+	}
+	c.tree(&m.tree)
+	c.tree(&m.question)
+	c.size(&m.backed)
+	c.flags(&m.searched)
+	for i := range m.answers {
+		c.size(&m.answers[i].size)
+		c.flags(&m.answers[i].extends)
+	}
+	c.numbers(&m.heads, &m.complaint)
+	for i := range m.seen {
+		c.flags(&m.extends[i], &m.accused[i])
 	}
 }
 

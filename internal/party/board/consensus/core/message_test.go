@@ -15,6 +15,7 @@ func samples() [][]byte {
 		&raftMessage{kind: pb.MsgApp, term: 2, at: Position{1, 2}, commit: 3, entries: entries},
 		&proposal{[]byte("batch")},
 		&report{waiting: true, last: Position{4, 2}, term: 2, seen: []nonce{{1}, {2}, {3}}},
+		&report{seen: []nonce{{1}, {2}, {3}}, witnessed: true, heads: 5, extends: []bool{true, false, true}, accused: make([]bool, 3), answers: make([]answer, 3)},
 		&admission{nonce{1}, Position{4, 2}},
 		&fetch{goal: Position{1, 2}},
 		&chunk{goal: Position{2, 2}, entries: entries},
@@ -87,12 +88,12 @@ func FuzzReceive(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, to uint8, first, second []byte) {
-		cores := []*Core{start(t, 1), start(t, 2), start(t, 3)}
+		cores := []*Core{start(t, 0), start(t, 1), start(t, 2)}
 		run(cores, 2*retryTicks)
-		if cores[0].leader == 0 {
+		if cores[0].leader == Nobody {
 			t.Fatal("no leader was elected")
 		}
-		cores[cores[0].leader%3].wait()
+		cores[(cores[0].leader+1)%3].wait()
 		c := cores[to%3]
 		for _, data := range [][]byte{first, second} {
 			_ = c.Receive(c.peers[to/3%2].id, data)
@@ -129,7 +130,7 @@ func run(cores []*Core, ticks int) {
 				c.Done(true)
 			}
 			for _, e := range out.Send {
-				if to := cores[e.To-1]; to.out.Err == nil {
+				if to := cores[e.To]; to.out.Err == nil {
 					_ = to.Receive(c.cfg.Self, e.Data)
 				}
 			}

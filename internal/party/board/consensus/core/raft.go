@@ -23,14 +23,18 @@ type quietLogger struct{ *raft.DefaultLogger }
 
 func (quietLogger) Infof(string, ...any) {}
 
+// The library keeps 0 for no replica, so its numbers are one above ours.
+func raftID(replica int) uint64 { return uint64(replica + 1) }
+func replicaOf(id uint64) int   { return int(id) - 1 }
+
 // startRaft enters Raft as a follower, from the log, term and vote as they stand.
 func (c *Core) startRaft() {
 	storage := raftStorage{log: c.log, state: &pb.HardState{Term: new(c.term), Vote: new(c.vote), Commit: new(c.commit)}}
 	for i := range c.cfg.Replicas {
-		storage.voters = append(storage.voters, uint64(i+1))
+		storage.voters = append(storage.voters, raftID(i))
 	}
 	node, err := raft.NewRawNode(&raft.Config{
-		ID:                        uint64(c.cfg.Self),
+		ID:                        raftID(c.cfg.Self),
 		ElectionTick:              quorumTicks,
 		HeartbeatTick:             heartbeatTicks,
 		Storage:                   storage,
@@ -49,7 +53,8 @@ func (c *Core) startRaft() {
 		c.out.Err = err
 		return
 	}
-	c.raft, c.leader, c.timer = node, 0, electionTimer{}
+	c.raft, c.leader, c.timer = node, Nobody, electionTimer{}
+	c.watch.leaderless, c.watch.proposal = 0, nil
 	c.retryLater()
 	if len(c.peers) == 0 {
 		c.campaign()
@@ -84,9 +89,13 @@ func (c *Core) step(from int, m *raftMessage) {
 		if len(m.entries) > 0 && c.overloaded() {
 			return
 		}
+		if m.kind == pb.MsgApp && c.contradictsCommitted(m) {
+			c.diverge()
+			return
+		}
 	}
 	msg := &pb.Message{
-		Type: m.kind.Enum(), From: new(uint64(from)), To: new(uint64(c.cfg.Self)), Term: &m.term,
+		Type: m.kind.Enum(), From: new(raftID(from)), To: new(raftID(c.cfg.Self)), Term: &m.term,
 		Index: &m.at.Index, LogTerm: &m.at.Term, Commit: &m.commit,
 		Reject: &m.reject, RejectHint: &m.hint, Entries: m.entries,
 	}
@@ -100,17 +109,30 @@ func (c *Core) step(from int, m *raftMessage) {
 	}
 }
 
+// contradictsCommitted reports whether an append has another term at a committed
+// index. The library takes that to be impossible, and would acknowledge it.
+func (c *Core) contradictsCommitted(m *raftMessage) bool {
+	at := m.at
+	if at.Index > c.commit {
+		return false
+	}
+	if n := min(uint64(len(m.entries)), c.commit-at.Index); n > 0 {
+		at = Position{at.Index + n, m.entries[n-1].GetTerm()}
+	}
+	return at.Index >= c.log.base.Index && !c.log.contains(at)
+}
+
 // drain carries out all that the library has ready. Entries are sent to
 // followers while they are being written here, not after.
 func (c *Core) drain() {
 	for c.raft.HasReady() {
 		ready := c.raft.Ready()
-		newTerm := ready.GetTerm() > c.term
+		newTerm, committed := ready.GetTerm() > c.term, c.commit
 		if ready.HardState != nil {
 			c.term, c.vote, c.commit = ready.GetTerm(), ready.GetVote(), ready.GetCommit()
 		}
 		if ready.SoftState != nil {
-			c.leader = int(ready.Lead)
+			c.leader = replicaOf(ready.Lead)
 		}
 		if newTerm {
 			c.termBegan()
@@ -120,6 +142,7 @@ func (c *Core) drain() {
 		} else if newTerm {
 			c.write(c.log.last(), nil)
 		}
+		c.noteProgress(committed)
 		for _, m := range ready.Messages {
 			if !raft.IsLocalMsgTarget(m.GetTo()) {
 				c.dispatch(m)
@@ -139,7 +162,7 @@ func (c *Core) drain() {
 
 // dispatch sends one of the library's messages on its way.
 func (c *Core) dispatch(m *pb.Message) {
-	switch to := int(m.GetTo()); {
+	switch to := replicaOf(m.GetTo()); {
 	case to == c.cfg.Self:
 		_ = c.raft.Step(m) // Its own responses are always welcome.
 	case m.GetType() == pb.MsgSnap:

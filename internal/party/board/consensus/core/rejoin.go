@@ -2,7 +2,8 @@ package core
 
 import (
 	"encoding/binary"
-	"slices"
+
+	"golang.org/x/mod/sumdb/tlog"
 )
 
 const (
@@ -10,9 +11,8 @@ const (
 	silentTicks  = 100 // without a report before a peer counts as absent
 	blockedTicks = 30  // of a lost quorum before a replica leaves Raft for an exchange
 
-	// riskyTermGap puts a cluster that goes on without a replica in terms that
-	// the absent one cannot have used, so that their logs are never confused.
-	riskyTermGap = 1 << 20
+	leaderlessTicks = 200 // without a leader before a replica joins a waiting peer, if it has witnesses
+	divergedTicks   = 200 // for which a replica whose log has diverged takes no marker
 )
 
 // A nonce names one period of waiting by one replica. Zero means none.
@@ -24,6 +24,8 @@ type peer struct {
 	gone    bool    // declared gone for good
 	report  *report // its latest, or nil if it has been silent
 	heardAt int
+	// compared holds this replica's tree and the peer's, as they were last compared.
+	compared *[2]tlog.Tree
 
 	// The marker last appended for it, by this replica as leader.
 	marked   nonce
@@ -34,12 +36,18 @@ type peer struct {
 // wait leaves Raft, if the replica was in it, and starts a period of waiting.
 // From here on it sends no vote or acknowledgement, not even one already held.
 func (c *Core) wait() {
-	c.raft, c.goal, c.leader, c.arrived, c.blocked = nil, nil, 0, false, 0
+	c.raft, c.goal, c.leader, c.arrived, c.blocked = nil, nil, Nobody, false, 0
+	c.began, c.omitted = c.now, Nobody
+	c.survey++
 	for i := range c.pending {
 		c.pending[i].held = nil
 	}
-	c.own = report{waiting: true, seen: make([]nonce, c.cfg.Replicas)}
-	fresh := c.own.seen[c.cfg.Self-1][:]
+	c.own = report{waiting: true, seen: make([]nonce, c.cfg.Replicas), witnessed: c.cfg.Witnessed != nil, extends: make([]bool, c.cfg.Replicas), answers: make([]answer, c.cfg.Replicas)}
+	c.restartSearch()
+	for _, p := range c.peers {
+		p.compared = nil
+	}
+	fresh := c.own.seen[c.cfg.Self][:]
 	binary.BigEndian.PutUint64(fresh, c.cfg.Rand.Uint64()|1)
 	binary.BigEndian.PutUint64(fresh[8:], c.cfg.Rand.Uint64())
 	c.exchange()
@@ -68,7 +76,7 @@ func (c *Core) tickRejoin() {
 }
 
 func (c *Core) broadcastReport() {
-	c.own.leading = c.leading()
+	c.own.leading, c.own.accused, c.own.complaint = c.leading(), c.watch.accused, c.watch.complaint
 	for _, p := range c.peers {
 		c.send(p.id, &c.own)
 	}
@@ -76,16 +84,17 @@ func (c *Core) broadcastReport() {
 
 func (c *Core) onReport(p *peer, r *report) {
 	p.report, p.heardAt = r, c.now
+	c.judgeLeaders()
 	if c.own.waiting {
 		c.exchange()
 	} else if r.waiting && c.leading() {
-		c.mark(p, r.seen[p.id-1])
+		c.mark(p, r.seen[p.id])
 	}
 }
 
 // mark appends a marker for a waiting peer, unless it has one that stands.
 func (c *Core) mark(p *peer, n nonce) {
-	c.raft.ReportUnreachable(uint64(p.id)) // It ignores entries for now.
+	c.raft.ReportUnreachable(raftID(p.id)) // It ignores entries for now.
 	p.admitted = false                     // An admission already sent may have been lost.
 	if p.marked != n || p.marker.Term != c.term {
 		if c.appendEntry(entryMarker, n[:]) != nil {
@@ -107,64 +116,43 @@ func (c *Core) admit() {
 }
 
 func (c *Core) onAdmission(from int, a *admission) {
-	if c.own.waiting && a.nonce == c.own.seen[c.cfg.Self-1] {
+	resting := c.divergedAt > 0 && c.now-c.divergedAt < divergedTicks
+	if c.own.waiting && a.nonce == c.own.seen[c.cfg.Self] && !resting {
 		c.pursue(&goal{Position: a.marker, committed: true, source: from}, a.marker.Term)
 	}
 }
 
-// exchange brings a waiting replica's report up to date, and ends the wait if
-// every replica has made a report that names the same nonces.
-func (c *Core) exchange() {
-	c.own.last, c.own.term, c.own.floor = c.log.last(), c.term, c.floor
-	before := slices.Clone(c.own.seen)
-	for _, p := range c.peers {
-		c.own.seen[p.id-1] = nonce{}
-		if p.report != nil {
-			c.own.seen[p.id-1] = p.report.seen[p.id-1]
-		}
-	}
-	if !slices.Equal(before, c.own.seen) {
-		c.broadcastReport()
-	}
-
-	best := &goal{Position: c.own.last, source: c.cfg.Self}
-	term, floor, gap := c.term, c.floor, uint64(1)
-	for _, p := range c.peers {
-		if p.report == nil && p.gone {
-			gap = riskyTermGap
-			continue
-		}
-		if p.report == nil || !slices.Equal(p.report.seen, c.own.seen) {
-			return
-		}
-		term, floor = max(term, p.report.term), max(floor, p.report.floor)
-		if p.report.last.after(best.Position) {
-			best.Position, best.source = p.report.last, p.id
-		}
-	}
-	if best.Index < floor {
-		c.out.Err = ErrLost
-		return
-	}
-	c.pursue(best, term+gap)
-}
-
-// quorumLost reports whether an exchange is both needed and possible: too many
-// replicas wait for any marker to commit, and none is missing.
+// quorumLost reports whether an exchange is both needed and possible: no marker
+// can commit, and enough replicas are there.
 func (c *Core) quorumLost() bool {
-	able := c.cfg.Replicas
+	able, waiting := c.cfg.Replicas, false
 	for _, p := range c.peers {
 		switch {
-		case p.report == nil && !p.gone:
-			return false
 		case p.report == nil:
 			able--
-		case p.report.waiting && !slices.Equal(p.report.seen, c.own.seen):
+		case p.report.waiting:
+			waiting = true
 			// With the same nonces, it is about to finish the exchange that this replica has.
-			able--
+			if !c.sameNonces(p.report, c.omitted) {
+				able--
+			}
 		}
 	}
-	return able < c.cfg.majority()
+	// A liar may seem able, and yet help nobody to commit.
+	stuck := waiting && c.raft != nil && c.watch.leaderless >= leaderlessTicks
+	return (able < c.cfg.majority() || stuck) && c.exchangePossible()
+}
+
+// diverge handles the finding that the others' log lacks entries that this
+// replica holds as committed. With witnesses that is no proof of which side is
+// right, so the replica waits for a standing checkpoint to decide.
+func (c *Core) diverge() {
+	if c.cfg.Witnessed == nil {
+		c.out.Err = ErrDiverged
+		return
+	}
+	c.divergedAt = max(c.now, 1)
+	c.wait()
 }
 
 // missing lists the silent replicas that are not declared gone.

@@ -1,6 +1,10 @@
 package core
 
-import "errors"
+import (
+	"errors"
+
+	"golang.org/x/mod/sumdb/tlog"
+)
 
 // Limits on what replicas accept from the application and from one another.
 const (
@@ -19,8 +23,56 @@ var (
 var (
 	ErrDiverged = errors.New("this replica has applied entries that the others went on without; " +
 		"set its data folder aside and start it with an empty one")
-	ErrLost = errors.New("committed entries are missing from every replica; restore a data folder that holds them")
+	ErrLost = errors.New("the log was once longer than it is now, and no other replica has the missing entries, " +
+		"so going on could lose saved ballots and let members vote twice; " +
+		"restore a copy of a data folder that holds them, or else hold the election again")
 )
+
+// A LosingBranchError stops a replica whose branch was not chosen when the
+// operators resolved a split. It must set its log aside, and start with Term.
+type LosingBranchError struct{ Term uint64 }
+
+func (*LosingBranchError) Error() string { return "the witnesses favour another branch of the log" }
+
+// Nobody stands where no replica is meant.
+const Nobody = -1
+
+// epochBits sets the number of terms in an epoch, which elections alone do not use up.
+const epochBits = 20
+
+// Epoch returns the epoch of a term. A board starts in epoch 0, and moves to
+// another when it goes on without a replica.
+func Epoch(term uint64) uint64 { return term >> epochBits }
+
+// Witnessed is the part of a Config for a board that has witnesses.
+type Witnessed struct {
+	Log SignedLog
+	// Heads is how many witnesses' heads a log must extend for an exchange to
+	// leave any replica out.
+	Heads int
+	// MayOmit lets an exchange leave out one replica that Without does not name.
+	MayOmit bool
+	// Split says that the operators have asked to resolve a split. The replicas in
+	// Without are then never heard, and those on the losing branch stop.
+	Split bool
+	// Alone is how many replicas' signatures make a checkpoint stand without witnesses.
+	Alone int
+	// Barred is the last Status.Barred of an earlier start.
+	Barred []int
+	// Term is that of an earlier start's LosingBranchError, if there was one.
+	Term uint64
+}
+
+// A SignedLog is the application's public log, of which replicas sign checkpoints.
+type SignedLog interface {
+	// Tree returns the whole log's size and root.
+	Tree() tlog.Tree
+	// Prefix returns the tree of the log's first entries.
+	Prefix(size int64) tlog.Tree
+	// Heads returns how many witnesses have a head that the log extends, counting
+	// only those asked after the first call with this survey number.
+	Heads(survey uint64) int
+}
 
 // A Position names one entry of the replicated log, and with it all the
 // entries before. The zero Position is the start of the log.
@@ -36,6 +88,7 @@ func (p Position) after(q Position) bool {
 
 // A Batch is a committed proposal. Indexes rise, with gaps where the log holds
 // entries of its own. Data is shared with the log and must not be changed.
+// On a board with witnesses, each new epoch begins with a batch that has no Data.
 type Batch struct {
 	Position
 	Data []byte
@@ -71,7 +124,7 @@ func (p Phase) String() string {
 // Status is a replica's view of the cluster.
 type Status struct {
 	Phase Phase
-	// Leader is the leader's number, or 0 if none is known.
+	// Leader is the leader's index, or Nobody.
 	Leader int
 	Term   uint64
 	// Restoring is true while the application fetches a snapshot's state.
@@ -79,4 +132,9 @@ type Status struct {
 	// WaitingFor lists the replicas whose absence keeps this one without a
 	// leader. It is empty while there is one.
 	WaitingFor []int
+	// Diverged says that the others went on without entries that this replica has
+	// applied. Only a board with witnesses reports it; any other stops with ErrDiverged.
+	Diverged bool
+	// Barred lists the replicas that lied as leaders, and that this one never votes for.
+	Barred []int
 }

@@ -20,27 +20,41 @@ var (
 )
 
 func TestRandomFaults(t *testing.T) {
-	var next, batches, terms, restores atomic.Uint64
+	const maxFailures = 10
+	var next, failures atomic.Uint64
+	var mu sync.Mutex
+	var total tally
+	var entries, terms, epochs int
 	var wg sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		wg.Go(func() {
-			for i := next.Add(1) - 1; i < *seeds && !t.Failed(); i = next.Add(1) - 1 {
+			for i := next.Add(1) - 1; i < *seeds && failures.Load() < maxFailures; i = next.Add(1) - 1 {
 				seed := *firstSeed + i
 				w := randomWorld(seed)
 				if *trace {
 					w.trace = func(line string) { fmt.Println(line) }
 				}
 				if err := catch(w.suffer); err != nil {
+					failures.Add(1)
 					t.Errorf("seed %d: %v\nreplay with -run Random -first %d -seeds 1 -trace", seed, err, seed)
 				}
-				batches.Add(uint64(len(w.truth)))
-				terms.Add(uint64(len(w.leaders)))
-				restores.Add(uint64(w.restores))
+				mu.Lock()
+				entries, terms, epochs = entries+int(w.standing.tree.N), terms+len(w.leaders), epochs+w.epochs()
+				total = tally{total.restores + w.restores, total.setAsides + w.setAsides, total.splits + w.splits, total.halts + w.halts}
+				mu.Unlock()
 			}
 		})
 	}
 	wg.Wait()
-	t.Logf("%d batches, %d leaders, %d restores", batches.Load(), terms.Load(), restores.Load())
+	t.Logf("%d standing entries, %d leaders, %d new epochs, %+v", entries, terms, epochs, total)
+}
+
+func (w *world) epochs() int {
+	epochs := map[uint64]bool{0: true}
+	for term := range w.leaders {
+		epochs[core.Epoch(term)] = true
+	}
+	return len(epochs) - 1
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
@@ -57,13 +71,28 @@ func TestSeedReplaysExactly(t *testing.T) {
 	}
 }
 
-// randomWorld has five replicas, except that every tenth seed tries another size.
+// randomWorld has five replicas and seven witnesses, except that every tenth seed
+// tries other sizes, and every seventh has no witnesses. With witnesses, it has
+// either a liar or stale replicas, since the two together can fork the log.
 func randomWorld(seed uint64) *world {
-	size := 5
+	size, witnesses := 5, 7
 	if seed%10 == 0 {
-		size = []int{1, 2, 3, 4, 7}[seed/10%5]
+		size, witnesses = []int{1, 2, 3, 4, 7}[seed/10%5], []int{1, 3, 4, 7}[seed/50%4]
 	}
-	w := newWorld(seed, size)
+	if seed%7 == 0 {
+		witnesses = 0
+	}
+	w := newWorld(seed, size, witnesses)
+	if witnesses > 0 && size > 2 && w.chance(0.45) {
+		w.corrupt(pick(w, w.replicas...))
+	}
+	// Any two quorums of witnesses have a good one in common.
+	w.maxBadWitnesses = max(0, 2*w.quorum().Cosigners-witnesses-pick(w, 1, 2))
+	for _, m := range w.witnesses {
+		if m.syncTime = pick(w, ms, ms, 10*ms, 100*ms); w.chance(0.1) && w.badWitnesses() < w.maxBadWitnesses {
+			w.liars.witnesses |= 1 << m.id
+		}
+	}
 	w.retain = pick[uint64](w, 1, 1000, 1<<20)
 	w.backlog = pick[uint64](w, 0, 0, 8000)
 	w.latency = pick(w, ms/4, 2*ms, 20*ms)
@@ -80,10 +109,22 @@ func randomWorld(seed uint64) *world {
 // suffer runs a random mix of faults under load, heals everything, and demands progress.
 func (w *world) suffer() {
 	// Each seed has its own few kinds of fault, so that rare combinations come up often.
+	faults := []func(){
+		w.splitRandomly, w.splitRandomly, w.cutOneWay, w.crashOne, w.crashSeveral,
+		w.pauseOne, w.loseData, w.loseData, w.crashAtNextStep, w.handOver, w.strandLeader,
+	}
 	var mix []func()
+	if w.witnesses != nil {
+		faults = append(faults, w.stopWitnesses, w.loseHeads, w.replayHead, w.restartWithoutOne, w.strandCheckpoint, w.strandCheckpoint)
+	}
+	if w.liar != nil {
+		mix = append(mix, w.lie, w.misbehave)
+	}
+	if w.witnesses != nil && w.chance(0.1) {
+		w.after(w.upTo(20*time.Second), func() { w.finishing = true })
+	}
 	for range 2 + w.rand.IntN(6) {
-		mix = append(mix, pick(w, w.splitRandomly, w.splitRandomly, w.cutOneWay, w.crashOne, w.crashSeveral,
-			w.pauseOne, w.loseData, w.loseData, w.crashAtNextStep, w.handOver, w.strandLeader))
+		mix = append(mix, pick(w, faults...))
 	}
 	gap := pick(w, 300*ms, time.Second, 2*time.Second)
 	w.startAll()
@@ -93,6 +134,9 @@ func (w *world) suffer() {
 		pick(w, mix...)()
 		r := pick(w, w.replicas...)
 		r.backups = append(r.backups, r.backUp())
+		for _, m := range w.witnesses {
+			m.backups = append(m.backups, m.head)
+		}
 		if w.chance(0.15) {
 			w.split()
 		}
@@ -101,7 +145,82 @@ func (w *world) suffer() {
 	w.split()
 	w.mishaps, w.afterEvent = 0, nil
 	w.startAll()
+	w.recover()
+}
+
+// recover demands progress from the honest replicas, whatever the liar does now.
+// The operators may step in only if neither of two branches stands.
+func (w *world) recover() {
+	if w.liar != nil && len(w.replicas) >= 5 {
+		*w.liar.lies = pick(w, lies{}, lies{censors: true}, lies{shirks: true, withholds: true}, lies{withholds: true, boasts: true})
+		if w.logf("the liar's plan is %+v", *w.liar.lies); w.chance(0.2) {
+			w.liar.pausedUntil = time.Hour
+		}
+	} else if w.liar != nil {
+		*w.liar.lies = lies{}
+	}
+	if w.progressWithin(25 * time.Second) {
+		return
+	}
+	for _, r := range w.honest() {
+		if r.serves != nil && slices.ContainsFunc(w.honest(), func(other *replica) bool { return other.applied.conflicts(r.serves) }) {
+			w.failf("a replica stays on a branch that the checkpoint of replica %d contradicts", r.id)
+		}
+	}
+	if !w.splitHalts() {
+		w.failf("no progress")
+	}
+	// A majority of witnesses and a quorum of them must have a good one in common.
+	if q := w.quorum(); w.badWitnesses() >= q.Witnesses/2+1+q.Cosigners-q.Witnesses {
+		w.halts++
+		return
+	}
+	w.resolveSplit()
 	w.progress()
+}
+
+// restartWithoutOne cuts all power, and keeps one replica away for a while.
+func (w *world) restartWithoutOne() {
+	away := w.victim()
+	for _, r := range w.replicas {
+		if r.crash(); r != away {
+			w.restartSoon(r)
+		}
+	}
+	w.run(w.upTo(5 * time.Second))
+	away.start()
+}
+
+// strandCheckpoint has a bare majority sign a log that few witnesses see. Then all
+// but one of them lose it, and the rest restart without that one. Meanwhile the
+// checkpoint is still on its way.
+func (w *world) strandCheckpoint() {
+	leader := w.leader()
+	if leader == nil || len(w.replicas) < 3 {
+		return
+	}
+	side := append(w.others(leader)[:len(w.replicas)/2], leader.id)
+	w.rand.Shuffle(len(side), func(i, j int) { side[i], side[j] = side[j], side[i] })
+	w.split(side...)
+	backups, seen := map[int]disk{}, w.chance(0.3)
+	for _, id := range side {
+		backups[id], w.replica(id).isolated = w.replica(id).backUp(), !seen
+	}
+	w.run(w.upTo(time.Second))
+	head := w.latestHead(w.replica(side[0]))
+	w.split(side[0])
+	w.replica(side[0]).isolated = true
+	for _, r := range w.replicas {
+		if slices.Contains(side[1:], r.id) && w.mayLoseData(r) {
+			r.replaceDisk(pick(w, backups[r.id], w.emptyDisk()))
+		} else if r.id != side[0] || w.chance(0.3) {
+			r.crash()
+		}
+		w.restartSoon(r)
+	}
+	if w.run(time.Second + w.upTo(4*time.Second)); head.N > 0 {
+		w.submit(head, w.someWitnesses()...)
+	}
 }
 
 // victim favours the leader.
@@ -180,7 +299,7 @@ func (w *world) crashAtNextStep() {
 	busy := pick(w,
 		func(r *replica) bool { return len(r.unsynced) > 0 },
 		func(r *replica) bool { return r.status.Phase == core.CatchingUp },
-		func(r *replica) bool { return r.status.Phase == core.Joined && r.status.Leader == 0 },
+		func(r *replica) bool { return r.status.Phase == core.Joined && r.status.Leader == core.Nobody },
 	)
 	w.afterEvent = func(r *replica) {
 		if busy(r) && w.chance(0.2) {
@@ -188,7 +307,7 @@ func (w *world) crashAtNextStep() {
 			if w.chance(0.5) || !w.mayLoseData(r) {
 				r.crash()
 			} else {
-				r.replaceDisk(disk{})
+				r.replaceDisk(w.emptyDisk())
 			}
 			w.restartSoon(r)
 		}
@@ -215,7 +334,7 @@ func (w *world) mayLoseData(r *replica) bool {
 			stale++
 		}
 	}
-	return stale <= len(w.replicas)/2
+	return stale <= len(w.replicas)/2 && (w.liar == nil || w.liar == r)
 }
 
 // loseData wipes, rolls back or damages one or two replicas' disks.
@@ -229,8 +348,11 @@ func (w *world) loseData() {
 		old := pick(w, append(r.backups, now)...)
 		from := w.rand.IntN(len(now.records) + 1)
 		holed := slices.Concat(now.records[:from], now.records[from+w.rand.IntN(len(now.records)-from+1):])
-		r.replaceDisk(pick(w, disk{}, disk{}, old, old,
-			disk{holed, now.stored}, disk{old.records, now.stored}, disk{now.records, old.stored}, disk{now.records, 0}))
+		with := func(records []core.Record, stored *state) disk {
+			return disk{records, stored, now.checkpoint, now.barred, now.term}
+		}
+		r.replaceDisk(pick(w, w.emptyDisk(), w.emptyDisk(), old, old,
+			with(holed, now.stored), with(old.records, now.stored), with(now.records, old.stored), with(now.records, w.states[0])))
 		w.restartSoon(r)
 	}
 }

@@ -1,21 +1,26 @@
 package simulation
 
 import (
-	"bytes"
 	"math/rand/v2"
 	"slices"
 	"strconv"
 	"time"
 
 	"hustings/internal/party/board/consensus/core"
+	"hustings/internal/party/board/notary"
+	"hustings/internal/protocol/record"
 )
 
-// A disk is what survives a power cut. The application's state is a number of
-// batches: the world checks that they are the first so many of the truth.
+// A disk is what survives a power cut.
 type disk struct {
-	records []core.Record
-	stored  int
+	records    []core.Record
+	stored     *state
+	checkpoint *record.SignedTree
+	barred     []int
+	term       uint64
 }
+
+func (w *world) emptyDisk() disk { return disk{stored: w.states[0]} }
 
 // A replica is a machine, and the driver and application that run on it.
 type replica struct {
@@ -23,9 +28,12 @@ type replica struct {
 	id        int
 	disk      disk
 	backups   []disk
-	stale     bool // it has lost synced data and not been in Raft since
+	stale     bool // it has lost synced data and not caught up since
 	without   []int
-	mayStop   bool // an error that stops it is expected
+	split     bool  // its operator has asked to resolve a split
+	lies      *lies // nil if it is honest
+	isolated  bool  // from the witnesses
+	mayStop   bool  // an error that stops it is expected
 	stoppedBy error
 
 	tick, syncTime time.Duration
@@ -37,37 +45,35 @@ type replica struct {
 	unsynced []core.Record
 	compact  uint64
 	syncing  bool
-	applied  int
+	applied  *state
 	owed     int // batches committed before it began to wait
-}
 
-func (w *world) snapshot(batches int) core.Snapshot {
-	if batches == 0 {
-		return core.Snapshot{}
-	}
-	return core.Snapshot{Position: w.truth[batches-1].Position, Descriptor: []byte(strconv.Itoa(batches))}
+	notary  *notary.Notary
+	cursors []notary.Cursor
+	ticks   int
+	ready   bool
+	serves  *state // the log of its checkpoint
 }
 
 func (r *replica) start() {
-	if r.core == nil {
-		r.startFrom(r.w.snapshot(r.disk.stored))
-	}
-}
-
-func (r *replica) startFrom(stored core.Snapshot) {
 	w := r.w
-	w.logf("replica %d starts with %d records and %d batches", r.id, len(r.disk.records), r.disk.stored)
+	if r.core != nil {
+		return
+	}
+	w.logf("replica %d starts with %d records and %v", r.id, len(r.disk.records), r.disk.stored)
+	r.applied, r.owed, r.stoppedBy = r.disk.stored, len(w.truth), nil
 	c, err := core.New(core.Config{
-		Self: r.id, Replicas: len(w.replicas), Stored: stored, Without: r.without,
+		Self: r.id, Replicas: len(w.replicas), Stored: r.applied.snapshot(), Without: r.without, Witnessed: r.startNotary(),
 		Retain: w.retain, Backlog: w.backlog, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 	}, r.disk.records)
 	if err != nil {
 		w.failf("replica %d cannot start: %v", r.id, err)
 	}
-	r.core, r.applied, r.owed = c, r.disk.stored, len(w.truth)
+	r.core = c
 	var tick func()
 	tick = func() {
 		c.Tick()
+		r.tickNotary()
 		r.later(r.tick, tick)
 	}
 	r.later(w.upTo(r.tick), tick)
@@ -82,7 +88,8 @@ func (r *replica) crash() {
 	kept := pick(r.w, 0, r.w.rand.IntN(len(r.unsynced)+1))
 	r.w.logf("replica %d crashes and keeps %d of %d unsynced records", r.id, kept, len(r.unsynced))
 	r.disk.records = append(r.disk.records, r.unsynced[:kept]...)
-	r.core, r.status, r.unsynced, r.syncing, r.pausedUntil = nil, core.Status{}, nil, false, 0
+	r.core, r.status, r.unsynced, r.syncing, r.pausedUntil = nil, core.Status{Leader: core.Nobody}, nil, false, 0
+	r.ready, r.serves = false, nil
 }
 
 func (r *replica) restart() {
@@ -102,10 +109,15 @@ func (r *replica) kill() {
 func (r *replica) replaceDisk(d disk) {
 	r.crash()
 	r.w.logf("replica %d loses data", r.id)
-	r.disk, r.stale = disk{slices.Clone(d.records), d.stored}, true
+	d.records = slices.Clone(d.records)
+	r.disk, r.stale, r.w.lostData = d, true, true
 }
 
-func (r *replica) backUp() disk { return disk{slices.Clone(r.disk.records), r.disk.stored} }
+func (r *replica) backUp() disk {
+	d := r.disk
+	d.records = slices.Clone(d.records)
+	return d
+}
 
 // later schedules an event for this start of the replica.
 func (r *replica) later(d time.Duration, event func()) {
@@ -126,15 +138,11 @@ func (r *replica) handle(c *core.Core, event func()) {
 	event()
 	out := c.Output()
 	if out.Err != nil {
-		if !r.mayStop {
-			w.failf("replica %d stopped: %v", r.id, out.Err)
-		}
-		r.stoppedBy = out.Err
-		r.crash()
+		r.stop(out.Err)
 		return
 	}
 	for _, e := range out.Send {
-		w.send(r.id, e)
+		w.send(r, e)
 	}
 	r.unsynced, r.compact = append(r.unsynced, out.Write...), out.Compact
 	r.sync()
@@ -144,7 +152,9 @@ func (r *replica) handle(c *core.Core, event func()) {
 		r.restore(task.Snapshot, w.replica(task.From))
 	}
 	r.observe(c.Status())
-	if w.afterEvent != nil {
+	if err := r.advance(); err != nil {
+		r.stop(err)
+	} else if w.afterEvent != nil {
 		w.afterEvent(r)
 	}
 }
@@ -169,62 +179,74 @@ func (r *replica) sync() {
 func (r *replica) apply(batches []core.Batch) {
 	w := r.w
 	for _, b := range batches {
-		if r.applied == len(w.truth) {
-			if last := w.snapshot(r.applied); b.Index <= last.Index {
-				w.failf("replica %d was handed index %d after %d", r.id, b.Index, last.Index)
-			}
-			w.truth = append(w.truth, b)
+		if b.Index <= r.applied.batch.Index {
+			w.failf("replica %d was handed index %d after %v", r.id, b.Index, r.applied)
 		}
-		if want := w.truth[r.applied]; b.Position != want.Position || !bytes.Equal(b.Data, want.Data) {
-			w.failf("fork: replica %d was handed %q at %v in place of %q at %v",
-				r.id, b.Data, b.Position, want.Data, want.Position)
+		r.applied = w.next(r.applied, b)
+		r.notary.Applied(r.applied.fence, notary.Step{Tree: r.applied.tree, Position: b.Position})
+		if w.orderly && r.applied.batches > len(w.truth) {
+			w.truth = append(w.truth, r.applied)
 		}
-		r.applied++
+		if w.orderly && w.truth[r.applied.batches-1] != r.applied {
+			w.failf("fork: replica %d was handed %v in place of %v", r.id, r.applied, w.truth[r.applied.batches-1])
+		}
 	}
 	applied := r.applied
 	r.later(w.upTo(ms), func() { r.core.Done(true) })
 	r.later(w.upTo(20*r.syncTime), func() {
-		r.disk.stored = max(r.disk.stored, applied)
-		r.core.Stored(w.snapshot(applied))
+		if applied.batch.Index > r.disk.stored.batch.Index {
+			r.disk.stored = applied
+		}
+		r.core.Stored(applied.snapshot())
 	})
 }
 
 func (r *replica) restore(snapshot core.Snapshot, from *replica) {
 	w := r.w
-	batches, _ := strconv.Atoi(string(snapshot.Descriptor))
-	if batches <= r.applied || snapshot.Position != w.snapshot(batches).Position {
-		w.failf("replica %d, with %d batches, was told to restore %v", r.id, r.applied, snapshot)
+	target := w.states[must(strconv.Atoi(string(snapshot.Descriptor)))]
+	if snapshot.Index <= r.applied.batch.Index || snapshot.Position != target.batch.Position {
+		w.failf("replica %d, with %v, was told to restore %v", r.id, r.applied, snapshot)
 	}
-	r.later(time.Duration(batches-r.applied)*r.restoreTime, func() {
-		ok := from.core != nil && from.disk.stored >= batches && !w.cut[[2]int{from.id, r.id}]
-		if ok {
-			r.applied, r.disk.stored = batches, batches
-			w.restores++
+	r.later(time.Duration(max(1, target.batches-r.applied.batches))*r.restoreTime, func() {
+		ok := from.core != nil && from.disk.stored.extends(target.tree) && target.extends(r.applied.tree) && !w.cut[[2]int{from.id, r.id}]
+		if !ok {
+			r.later(200*ms, func() { r.core.Done(false) })
+			return
 		}
-		r.core.Done(ok)
+		r.applied, r.disk.stored = target, target
+		r.notary.Applied(target.fence, notary.Step{Tree: target.tree, Position: snapshot.Position, Restored: true})
+		w.restores++
+		r.core.Done(true)
 	})
 }
 
 // observe checks what a replica says of itself.
 func (r *replica) observe(s core.Status) {
 	w, old := r.w, r.status
-	r.status = s
-	if s.Phase != old.Phase || s.Leader != old.Leader || s.Term != old.Term {
+	r.status, r.disk.barred = s, s.Barred
+	if s.Phase != old.Phase || s.Leader != old.Leader || s.Term != old.Term || len(s.Barred) != len(old.Barred) {
 		w.logf("replica %d: %+v", r.id, s)
+	}
+	if w.witnesses != nil && w.lostData && core.Epoch(s.Term) > 0 {
+		w.orderly = false // The restart may have dropped batches that only lost disks and the absent replica held.
 	}
 	if s.Phase == core.Waiting && old.Phase != core.Waiting {
 		r.owed = len(w.truth)
 	}
-	if s.Phase == core.Joined && r.applied < r.owed {
-		w.failf("replica %d joined with %d batches of %d", r.id, r.applied, r.owed)
+	if w.orderly && s.Phase == core.Joined && r.applied.batches < r.owed {
+		w.failf("replica %d joined with %d batches of %d", r.id, r.applied.batches, r.owed)
 	}
-	if s.Phase == core.Joined || s.Leader != 0 {
+	// In a new epoch it stays stale until a checkpoint shuts out what it has forgotten.
+	if w.witnesses == nil && s.Leader != core.Nobody || r.ready && r.applied.fence == 0 {
 		r.stale = false
 	}
-	if s.Leader != 0 {
-		if other := w.leaders[s.Term]; other != 0 && other != s.Leader {
+	if s.Leader != core.Nobody {
+		if other, led := w.leaders[s.Term]; led && other != s.Leader && w.orderly {
 			w.failf("replicas %d and %d both led term %d", other, s.Leader, s.Term)
 		}
 		w.leaders[s.Term] = s.Leader
+	}
+	if r.lies == nil && len(s.Barred) > 0 && (len(s.Barred) > 2 || w.liar == nil) {
+		w.failf("replica %d has barred %v", r.id, s.Barred)
 	}
 }

@@ -14,7 +14,7 @@ func scenario(t *testing.T, replicas int, script func(w *world)) {
 	t.Helper()
 	t.Parallel()
 	for seed := range uint64(5) {
-		w := newWorld(seed, replicas)
+		w := newWorld(seed, replicas, 0)
 		if err := catch(func() {
 			w.startAll()
 			w.progress()
@@ -59,26 +59,26 @@ func (w *world) commitOn(ids ...int) {
 // proposes, and proposes again whenever it learns of a new leader.
 func (w *world) timeToCommit(r *replica) time.Duration {
 	start, before := w.now, r.applied
-	var leader int
+	leader := core.Nobody
 	if !w.runUntil(time.Minute, func() bool {
 		if r.status.Leader != leader {
 			leader = r.status.Leader
 			w.propose(r)
 		}
-		return r.applied > before
+		return r.applied != before
 	}) {
 		w.failf("replica %d never applied its batch", r.id)
 	}
 	return w.now - start
 }
 
-func (w *world) follower() *replica { return w.replica(w.leader().id%len(w.replicas) + 1) }
+func (w *world) follower() *replica { return w.replica((w.leader().id + 1) % len(w.replicas)) }
 
 func TestPowerCutAtEachStep(t *testing.T) {
 	t.Parallel()
 	for _, replicas := range []int{1, 5} {
 		for step := range 300 {
-			w := newWorld(uint64(step), replicas)
+			w := newWorld(uint64(step), replicas, 0)
 			if err := catch(func() {
 				w.startAll()
 				w.progress()
@@ -99,12 +99,12 @@ func TestPowerCutAtEachStep(t *testing.T) {
 
 func TestWipedReplicaUndoesNoCommit(t *testing.T) {
 	scenario(t, 5, func(w *world) {
-		w.commitOn(1, 2, 3)
-		w.replica(3).replaceDisk(disk{})
-		w.replica(1).pausedUntil = w.now + 11*time.Second
-		w.split(1, 2)
-		w.replica(3).start()
-		w.mustStall(3)
+		w.commitOn(0, 1, 2)
+		w.replica(2).replaceDisk(w.emptyDisk())
+		w.replica(0).pausedUntil = w.now + 11*time.Second
+		w.split(0, 1)
+		w.replica(2).start()
+		w.mustStall(2)
 		w.split()
 		w.progress()
 	})
@@ -118,12 +118,12 @@ func TestDeposedLeaderCommitsNothing(t *testing.T) {
 		lost := w.propose(old)
 		applied := old.applied
 		w.timeToCommit(other)
-		if w.run(time.Second); old.applied != applied || old.status.Leader != 0 {
+		if w.run(time.Second); old.applied != applied || old.status.Leader != core.Nobody {
 			w.failf("the cut-off leader went on: %+v", old.status)
 		}
 		w.split()
 		w.progress()
-		if slices.ContainsFunc(w.truth, func(b core.Batch) bool { return string(b.Data) == lost }) {
+		if slices.ContainsFunc(w.truth, func(s *state) bool { return string(s.batch.Data) == lost }) {
 			w.failf("a batch that only the cut-off leader had was committed")
 		}
 	})
@@ -132,10 +132,10 @@ func TestDeposedLeaderCommitsNothing(t *testing.T) {
 func TestWipeAndRollbackAtOnceCostNoElection(t *testing.T) {
 	scenario(t, 5, func(w *world) {
 		wiped := w.follower()
-		rolled := w.replica(wiped.id%5 + 1)
+		rolled := w.replica((wiped.id + 1) % 5)
 		old, term := rolled.backUp(), w.leader().status.Term
 		w.runLoaded(2 * time.Second)
-		wiped.replaceDisk(disk{})
+		wiped.replaceDisk(w.emptyDisk())
 		rolled.replaceDisk(old)
 		w.startAll()
 		if w.progress(); w.leader().status.Term != term {
@@ -146,18 +146,18 @@ func TestWipeAndRollbackAtOnceCostNoElection(t *testing.T) {
 
 func TestPowerCutKeepsWhatOnlyOneDiskHolds(t *testing.T) {
 	scenario(t, 5, func(w *world) {
-		old := w.replica(2).backUp()
-		w.commitOn(1, 2, 3)
-		w.replica(1).replaceDisk(disk{})
-		w.replica(2).replaceDisk(old)
+		old := w.replica(1).backUp()
+		w.commitOn(0, 1, 2)
+		w.replica(0).replaceDisk(w.emptyDisk())
+		w.replica(1).replaceDisk(old)
 		for _, r := range w.replicas {
 			r.crash()
 		}
-		w.split(3)
+		w.split(2)
 		w.startAll()
-		w.mustStall(1, 2, 3, 4, 5)
-		if got := w.replica(1).status.WaitingFor; !slices.Equal(got, []int{3}) {
-			w.failf("replica 1 waits for %v", got)
+		w.mustStall(0, 1, 2, 3, 4)
+		if got := w.replica(0).status.WaitingFor; !slices.Equal(got, []int{2}) {
+			w.failf("replica 0 waits for %v", got)
 		}
 		w.split()
 		w.progress()
@@ -177,7 +177,7 @@ func TestAdmissionOfAnEarlierStartIsIgnored(t *testing.T) {
 		w.progress()
 		w.tap = nil
 		w.runLoaded(time.Second)
-		r.replaceDisk(disk{})
+		r.replaceDisk(w.emptyDisk())
 		w.split(r.id)
 		r.start()
 		for _, deliver := range old {
@@ -191,19 +191,19 @@ func TestAdmissionOfAnEarlierStartIsIgnored(t *testing.T) {
 
 func TestGoingOnWithoutAReplica(t *testing.T) {
 	scenario(t, 5, func(w *world) {
-		w.replica(5).crash()
+		w.replica(4).crash()
+		w.replica(0).crash()
 		w.replica(1).crash()
-		w.replica(2).crash()
 		w.run(100 * ms)
+		w.replica(0).start()
 		w.replica(1).start()
-		w.replica(2).start()
-		w.mustStall(1, 2)
+		w.mustStall(0, 1)
 		for _, r := range w.replicas[:4] {
-			r.without = []int{5}
+			r.without = []int{4}
 			r.restart()
 		}
 		w.progress()
-		w.replica(5).start() // It lost nothing, so it may return.
+		w.replica(4).start() // It lost nothing, so it may return.
 		w.progress()
 	})
 }
@@ -211,27 +211,26 @@ func TestGoingOnWithoutAReplica(t *testing.T) {
 func TestReplicaThatWasWronglyGivenUpStops(t *testing.T) {
 	scenario(t, 5, func(w *world) {
 		w.run(time.Second)
-		known, gone := len(w.truth), w.replica(5)
+		known, gone := len(w.truth), w.replica(4)
 		w.retain = 1 << 20
-		w.commitOn(3, 4, 5)
+		w.commitOn(2, 3, 4)
 		w.run(time.Second)
 		for _, r := range w.replicas {
 			r.crash()
 		}
-		w.replica(3).replaceDisk(disk{})
-		w.replica(4).replaceDisk(disk{})
+		w.replica(2).replaceDisk(w.emptyDisk())
+		w.replica(3).replaceDisk(w.emptyDisk())
 		// The risk comes true: the others write another history.
-		lost := w.snapshot(gone.disk.stored)
-		w.truth = w.truth[:known]
+		w.truth, w.risky = w.truth[:known], true
 		w.split()
 		for _, r := range w.replicas[:4] {
-			r.without = []int{5}
+			r.without = []int{4}
 			r.start()
 		}
 		w.progress()
 		w.runLoaded(5 * time.Second)
 		gone.mayStop = true
-		gone.startFrom(lost)
+		gone.start()
 		if w.run(5 * time.Second); !errors.Is(gone.stoppedBy, core.ErrDiverged) {
 			w.failf("the replica is %+v, with error %v", gone.status, gone.stoppedBy)
 		}
@@ -241,9 +240,9 @@ func TestReplicaThatWasWronglyGivenUpStops(t *testing.T) {
 func TestLoneReplicaThatLostItsStateStops(t *testing.T) {
 	scenario(t, 1, func(w *world) {
 		w.runLoaded(3 * time.Second)
-		r := w.replica(1)
+		r := w.replica(0)
 		whole := r.backUp()
-		r.replaceDisk(disk{records: whole.records})
+		r.replaceDisk(disk{records: whole.records, stored: w.states[0]})
 		r.mayStop = true
 		if r.start(); !errors.Is(r.stoppedBy, core.ErrLost) {
 			w.failf("the replica is %+v, with error %v", r.status, r.stoppedBy)
@@ -260,10 +259,10 @@ func TestCatchingUpConvergesUnderLoad(t *testing.T) {
 		w.run(10 * time.Second)
 		r, term := w.follower(), w.leader().status.Term
 		r.restoreTime = 7 * ms // Not much faster than batches arrive.
-		r.replaceDisk(disk{})
+		r.replaceDisk(w.emptyDisk())
 		r.start()
-		if !w.runUntil(2*time.Minute, func() bool { return r.status.Phase == core.Joined && r.applied == len(w.truth) }) {
-			w.failf("the replica has %d of %d batches", r.applied, len(w.truth))
+		if !w.runUntil(2*time.Minute, func() bool { return r.status.Phase == core.Joined && r.applied.batches == len(w.truth) }) {
+			w.failf("the replica has %d of %d batches", r.applied.batches, len(w.truth))
 		}
 		if w.restores < 3 || w.leader().status.Term != term {
 			w.failf("%d restores, and term %d after %d", w.restores, w.leader().status.Term, term)

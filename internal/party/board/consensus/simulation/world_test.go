@@ -4,9 +4,13 @@ import (
 	"container/heap"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
+	"golang.org/x/mod/sumdb/tlog"
+
 	"hustings/internal/party/board/consensus/core"
+	"hustings/internal/protocol/record"
 )
 
 const (
@@ -36,10 +40,29 @@ type world struct {
 	afterEvent func(*replica)               // a chance to strike at an exact step
 	tap        func(to int, deliver func()) // a chance to repeat a message later
 	proposed   int
-	truth      []core.Batch   // every batch that any application was handed
+	truth      []*state       // after each batch that any application was handed, while it is orderly
 	leaders    map[uint64]int // by term
-	restores   int
+	orderly    bool           // nothing has yet happened that lets replicas' orders differ
+	lostData   bool
+	finishing  bool // every proposal is of the last entry
+
+	states   []*state // by id; the first is empty
+	logs     map[tlog.Tree]*state
+	signed   map[record.Head]signers
+	heads    []record.Head // the keys of signed, oldest first
+	standing *state        // the longest log that stands
+	risky    bool          // the operators have accepted a risk that may have come true
+
+	witnesses       []*mixer // nil in version 1
+	maxBadWitnesses int
+	liar            *replica
+	liars           signers
+
+	tally
 }
+
+// A tally counts what a run went through.
+type tally struct{ restores, setAsides, splits, halts int }
 
 type event struct {
 	at    time.Duration
@@ -62,20 +85,25 @@ func (q *eventQueue) Pop() any {
 }
 
 // newWorld returns a healthy cluster on a fast network, with no replica started.
-func newWorld(seed uint64, replicas int) *world {
+func newWorld(seed uint64, replicas, witnesses int) *world {
+	empty := &state{tree: tlog.Tree{Hash: must(tlog.TreeHash(0, nil))}}
 	w := &world{
 		rand: rand.New(rand.NewPCG(seed, 0)), retain: 2000, latency: ms / 4,
-		cut: map[[2]int]bool{}, leaders: map[uint64]int{},
+		cut: map[[2]int]bool{}, leaders: map[uint64]int{}, orderly: true,
+		states: []*state{empty}, logs: map[tlog.Tree]*state{empty.tree: empty}, signed: map[record.Head]signers{}, standing: empty,
 	}
-	for id := 1; id <= replicas; id++ {
+	for id := range replicas {
 		w.replicas = append(w.replicas, &replica{
-			w: w, id: id, tick: core.TickInterval, syncTime: ms, restoreTime: ms,
+			w: w, id: id, disk: w.emptyDisk(), applied: empty, tick: core.TickInterval, syncTime: ms, restoreTime: ms,
 		})
+	}
+	for id := range witnesses {
+		w.witnesses = append(w.witnesses, &mixer{w: w, id: id, syncTime: ms})
 	}
 	return w
 }
 
-func (w *world) replica(id int) *replica { return w.replicas[id-1] }
+func (w *world) replica(id int) *replica { return w.replicas[id] }
 
 func (w *world) logf(format string, args ...any) {
 	if w.trace != nil {
@@ -119,30 +147,40 @@ func (w *world) runUntil(limit time.Duration, done func() bool) bool {
 
 func (w *world) run(d time.Duration) { w.runUntil(d, func() bool { return false }) }
 
-// send carries a message, which may well reach a later start of its addressee.
-func (w *world) send(from int, e core.Envelope) {
-	if w.cut[[2]int{from, e.To}] || w.chance(w.mishaps) {
-		return
-	}
+func (w *world) delay() time.Duration {
 	delay := w.latency + w.upTo(w.jitter)
 	if w.chance(w.mishaps) {
 		delay += w.upTo(3 * time.Second)
 	}
-	if w.chance(w.mishaps) {
-		w.send(from, e)
+	return delay
+}
+
+// carry delivers a message, which may well reach a later start of its addressee.
+func (w *world) carry(from, to int, deliver func()) {
+	if w.cut[[2]int{from, to}] || w.chance(w.mishaps) {
+		return
 	}
-	deliver := func() {
-		to := w.replica(e.To)
+	if w.chance(w.mishaps) {
+		w.carry(from, to, deliver)
+	}
+	w.after(w.delay(), deliver)
+	if w.tap != nil {
+		w.tap(to, deliver)
+	}
+}
+
+func (w *world) send(from *replica, e core.Envelope) {
+	data, to := from.tamper(e), w.replica(e.To)
+	if data == nil {
+		return
+	}
+	w.carry(from.id, to.id, func() {
 		to.handle(to.core, func() {
-			if err := to.core.Receive(from, e.Data); err != nil {
-				w.failf("replica %d refused a message from %d: %v", e.To, from, err)
+			if err := to.core.Receive(from.id, data); err != nil {
+				w.failf("replica %d refused a message from %d: %v", to.id, from.id, err)
 			}
 		})
-	}
-	w.after(delay, deliver)
-	if w.tap != nil {
-		w.tap(e.To, deliver)
-	}
+	})
 }
 
 // split cuts the given replicas off from the others, both ways.
@@ -153,6 +191,7 @@ func (w *world) split(side ...int) {
 		inside[id] = true
 	}
 	for _, a := range w.replicas {
+		a.isolated = false
 		for _, b := range w.replicas {
 			w.cut[[2]int{a.id, b.id}] = inside[a.id] != inside[b.id]
 		}
@@ -169,7 +208,14 @@ func (w *world) startAll() {
 func (w *world) propose(r *replica) string {
 	w.proposed++
 	batch := fmt.Sprintf("batch %d", w.proposed)
-	r.handle(r.core, func() { _ = r.core.Propose([]byte(batch)) })
+	if w.finishing {
+		batch = lastEntry
+	}
+	r.handle(r.core, func() {
+		if r.ready || w.witnesses == nil {
+			_ = r.core.Propose([]byte(batch))
+		}
+	})
 	return batch
 }
 
@@ -197,24 +243,32 @@ func (w *world) leader() (leader *replica) {
 	return leader
 }
 
-// progress demands that every running replica joins, and applies all that was
-// ever committed and something new.
+// progress demands that the board goes on within a minute.
 func (w *world) progress() {
-	defer w.load(100 * ms)()
-	want := len(w.truth) + 1
-	if !w.runUntil(time.Minute, func() bool {
-		for _, r := range w.replicas {
-			if r.core != nil && (r.status.Phase != core.Joined || r.applied < want) {
-				return false
-			}
-		}
-		return true
-	}) {
-		for _, r := range w.replicas {
-			w.logf("replica %d has %d of %d batches: %+v", r.id, r.applied, want, r.status)
-		}
+	if !w.progressWithin(time.Minute) {
 		w.failf("no progress")
 	}
+}
+
+// progressWithin reports whether every running honest replica joins, and serves a
+// checkpoint of all that ever stood and of something new.
+func (w *world) progressWithin(limit time.Duration) bool {
+	defer w.load(100 * ms)()
+	batches, stood := len(w.truth), w.standing
+	behind := func(r *replica) bool {
+		return r.core != nil && r.lies == nil && (!r.ready || r.serves == nil || w.orderly && r.applied.batches <= batches ||
+			!r.serves.final && r.serves.tree.N <= stood.tree.N || !w.risky && !r.serves.extends(stood.tree))
+	}
+	if w.runUntil(limit, func() bool { return !slices.ContainsFunc(w.replicas, behind) }) {
+		return true
+	}
+	for _, r := range w.replicas {
+		w.logf("replica %d has %v, fence %d, and serves %v: %+v", r.id, r.applied, r.applied.fence, r.serves, r.status)
+	}
+	for _, m := range w.witnesses {
+		w.logf("witness %d has %v", m.id, w.logs[m.tree()])
+	}
+	return false
 }
 
 // catch returns the violation or other panic that script causes, if any.

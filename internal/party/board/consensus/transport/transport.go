@@ -102,7 +102,7 @@ func (t *Transport) Serve(ctx context.Context, peer int, conn net.Conn) error {
 	defer closeWith(ctx, conn)()
 	lanes, ok := t.lanes[peer]
 	if !ok {
-		return fmt.Errorf("replica %d is not a peer", peer)
+		return fmt.Errorf("replica %d is not a peer", peer+1)
 	}
 	r := bufio.NewReaderSize(&echoReader{conn: conn}, bufferSize)
 	hello := make([]byte, len(greeting)+1)

@@ -1,0 +1,199 @@
+package core
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	resendTicks    = 50  // between tries of the proposal that a follower is watching
+	complaintTicks = 200 // until it complains; this doubles while leaders keep being deposed
+	refusalTicks   = 400 // for which a deposed leader gets no votes; this doubles each time
+	pardonTicks    = 300 // without any leader before the deposed ones get votes again
+
+	maxComplaintDoublings = 3
+	maxRefusalDoublings   = 10
+	rememberedTerms       = 64
+)
+
+// A leaderWatch is what a replica holds against leaders, on a board with witnesses.
+//
+// A follower watches one of its proposals at a time, and complains if that is
+// not committed. Two complaints depose the leader. One is not enough, since the
+// fault may lie with the follower. In the same way a liar is barred once two
+// replicas accuse it.
+type leaderWatch struct {
+	proposal   []byte // the batch being watched
+	proposedIn uint64 // its term
+	age        int    // its ticks
+	complaint  uint64 // the term whose leader this replica complains of, or 0
+	deposals   int    // since a proposal was last committed promptly
+	deposedIn  uint64 // the last term whose leader was deposed
+	leaderless int    // ticks
+
+	leaders map[uint64]int // of recent terms
+	// By replica:
+	accused      []bool
+	refusals     []int
+	refusedUntil []int
+}
+
+func newLeaderWatch(cfg Config) leaderWatch {
+	n := cfg.Replicas
+	w := leaderWatch{leaders: map[uint64]int{}, accused: make([]bool, n), refusals: make([]int, n), refusedUntil: make([]int, n)}
+	if cfg.Witnessed != nil {
+		for id := range n {
+			w.accused[id] = slices.Contains(cfg.Witnessed.Barred, id)
+		}
+	}
+	return w
+}
+
+// follow starts to watch a batch that was sent to the leader, unless another is being watched.
+func (c *Core) follow(batch []byte) {
+	if w := &c.watch; c.cfg.Witnessed != nil && w.proposal == nil {
+		w.proposal, w.proposedIn, w.age = bytes.Clone(batch), c.term, 0
+	}
+}
+
+// noteProgress notes the leader, and looks for the watched batch among the
+// entries that were committed after the given index.
+func (c *Core) noteProgress(after uint64) {
+	w := &c.watch
+	if c.cfg.Witnessed == nil || c.leader == Nobody {
+		return
+	}
+	if _, known := w.leaders[c.term]; !known {
+		if len(w.leaders) == rememberedTerms {
+			delete(w.leaders, slices.Min(slices.Collect(maps.Keys(w.leaders))))
+		}
+		w.leaders[c.term] = c.leader
+	}
+	for _, e := range c.log.entries[after-c.log.base.Index : c.commit-c.log.base.Index] {
+		if w.proposal != nil && len(e.Data) > 0 && bytes.Equal(e.Data[1:], w.proposal) {
+			if w.proposal, w.complaint = nil, 0; w.age < resendTicks {
+				w.deposals = 0
+			}
+		}
+	}
+}
+
+func (c *Core) tickWatch() {
+	w := &c.watch
+	if c.cfg.Witnessed == nil {
+		return
+	}
+	if w.proposedIn != c.term {
+		w.proposal = nil
+	}
+	if c.leader == Nobody {
+		if w.leaderless++; w.leaderless == pardonTicks {
+			clear(w.refusedUntil)
+		}
+		return
+	}
+	if w.leaderless = 0; w.proposal == nil || c.restoring() || c.overloaded() {
+		return
+	}
+	if w.age++; w.age%resendTicks == 0 {
+		c.send(c.leader, &proposal{w.proposal})
+	}
+	if w.age >= complaintTicks<<min(w.deposals, maxComplaintDoublings) && w.complaint != c.term {
+		w.complaint = c.term
+		c.broadcastReport()
+		c.judgeLeaders()
+	}
+}
+
+// Accuse notes that a term's leader gave replicas different entries.
+func (c *Core) Accuse(term uint64) {
+	if leader, known := c.watch.leaders[term]; known {
+		c.accuse(leader)
+		c.judgeLeaders()
+	}
+}
+
+// accuse always leaves a majority who may lead.
+func (c *Core) accuse(id int) {
+	accused := 0
+	for _, is := range c.watch.accused {
+		if is {
+			accused++
+		}
+	}
+	if !c.watch.accused[id] && accused < c.cfg.Replicas-c.cfg.majority() {
+		c.watch.accused[id] = true
+		c.broadcastReport()
+	}
+}
+
+// seconded reports whether two replicas say something, or as many as a small board has.
+func (c *Core) seconded(own bool, says func(*report) bool) bool {
+	count := 0
+	if own {
+		count++
+	}
+	for _, p := range c.peers {
+		if p.report != nil && p.report.witnessed && says(p.report) {
+			count++
+		}
+	}
+	return count > 0 && count >= min(2, len(c.peers))
+}
+
+// judgeLeaders acts on the accusations and complaints that have been heard.
+func (c *Core) judgeLeaders() {
+	w := &c.watch
+	if c.cfg.Witnessed == nil {
+		return
+	}
+	for id := range w.accused {
+		if c.barred(id) {
+			c.accuse(id)
+		}
+	}
+	leader, known := w.leaders[c.term]
+	if known && w.deposedIn != c.term && c.seconded(w.complaint == c.term, func(r *report) bool { return r.complaint == c.term }) {
+		w.refusedUntil[leader] = c.now + refusalTicks<<min(w.refusals[leader], maxRefusalDoublings)
+		w.refusals[leader]++
+		w.deposedIn, w.deposals = c.term, w.deposals+1
+	}
+	if c.leader != Nobody && c.refuses(c.leader) {
+		c.Disconnected(c.leader)
+	}
+}
+
+func (c *Core) barred(id int) bool {
+	return c.seconded(c.watch.accused[id], func(r *report) bool { return r.accused[id] })
+}
+
+// refuses reports whether this replica will not follow another at the moment.
+func (c *Core) refuses(id int) bool {
+	return c.now < c.watch.refusedUntil[id] || c.watch.accused[id] && c.barred(id)
+}
+
+// ignores reports whether a message is to be dropped: one by which a refused
+// replica would lead, or any from the liar whom a split is resolved without.
+func (c *Core) ignores(p *peer, m message) bool {
+	if w := c.cfg.Witnessed; w == nil || w.Split && p.gone {
+		return w != nil
+	}
+	switch m := m.(type) {
+	case *admission:
+		return c.refuses(p.id)
+	case *offer:
+		return m.term > 0 && c.refuses(p.id)
+	case *raftMessage:
+		switch m.kind {
+		case pb.MsgPreVote, pb.MsgVote:
+			return c.watch.accused[p.id] || c.refuses(p.id)
+		case pb.MsgApp, pb.MsgHeartbeat, pb.MsgTimeoutNow:
+			return c.refuses(p.id)
+		default:
+		}
+	}
+	return false
+}

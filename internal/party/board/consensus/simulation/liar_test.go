@@ -1,0 +1,172 @@
+package simulation
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"hustings/internal/party/board/consensus/core"
+	"hustings/internal/party/board/notary"
+	"hustings/internal/protocol/record"
+)
+
+// lies says how a lying replica behaves at the moment. It runs the real code, and
+// changes what that sends. Its key signs anything.
+type lies struct {
+	misled    []int // these replicas get other entries than the rest
+	scatters  bool  // each of them gets different ones
+	censors   bool  // it sends no entries
+	shirks    bool  // it sends only reports, so it seems to be there
+	withholds bool  // it sends no signatures or checkpoints
+	boasts    bool  // its reports vouch for everything, and blame the honest
+	echoes    bool  // it signs whatever a peer has signed
+}
+
+const tagReport = 3
+
+// corrupt makes one replica the liar.
+func (w *world) corrupt(r *replica) {
+	w.logf("replica %d is the liar", r.id)
+	r.lies, w.liar, w.liars.replicas = new(lies), r, 1<<r.id
+}
+
+// tamper returns a message as the liar sends it, or nil.
+func (r *replica) tamper(e core.Envelope) []byte {
+	switch l := r.lies; {
+	case l == nil:
+	case l.shirks && e.Data[0] != tagReport, l.censors && e.Bulk:
+		return nil
+	case l.boasts && e.Data[0] == tagReport:
+		return r.boast(slices.Clone(e.Data))
+	case slices.Contains(l.misled, e.To) && e.Bulk && r.status.Leader == r.id:
+		r.w.orderly = false
+		other := []byte("botch")
+		if l.scatters {
+			other[4] = byte('0' + e.To)
+		}
+		return bytes.ReplaceAll(e.Data, []byte("batch"), other)
+	}
+	return e.Data
+}
+
+// boast rewrites a report, which ends with heads, a complaint and two flags for each replica.
+func (r *replica) boast(report []byte) []byte {
+	flags := len(report) - 2*len(r.w.replicas)
+	binary.BigEndian.PutUint64(report[flags-16:], uint64(len(r.w.witnesses)))
+	binary.BigEndian.PutUint64(report[flags-8:], r.status.Term)
+	for i := flags; i < len(report); i++ {
+		report[i] = 1
+	}
+	return report
+}
+
+// echo gives a peer the liar's signature on all that the peer has signed.
+func (r *replica) echo(peer *replica, news notary.News) {
+	if r.lies != nil && r.lies.echoes && len(news.Signatures) > 0 {
+		r.tell(peer, notary.News{Signatures: news.Signatures, Tree: news.Tree})
+	}
+}
+
+// others returns the indexes of the replicas but one, shuffled.
+func (w *world) others(r *replica) []int {
+	return slices.DeleteFunc(w.rand.Perm(len(w.replicas)), func(id int) bool { return id == r.id })
+}
+
+// seizeLead has leaders hand over, or cuts them off, until the liar leads.
+func (w *world) seizeLead() {
+	for try := 0; try < 6 && w.leader() != w.liar; try++ {
+		if leader := w.leader(); leader != nil {
+			w.split(leader.id)
+			w.run(450 * ms)
+			w.split()
+		}
+		w.run(150 * ms)
+	}
+}
+
+// lie gives some followers other entries. The witnesses may get either branch, both, or none.
+func (w *world) lie() {
+	if w.liar == nil {
+		return
+	}
+	w.seizeLead()
+	others := w.others(w.liar)
+	*w.liar.lies = lies{misled: others[:pick(w, 1, len(others)/2, len(others)/2, len(others)-1)], scatters: w.chance(0.2), echoes: w.chance(0.6), withholds: w.chance(0.5)}
+	w.logf("the liar's plan is %+v", *w.liar.lies)
+	for range w.rand.IntN(4) {
+		w.run(w.upTo(300 * ms))
+		w.replayHead()
+	}
+}
+
+// misbehave changes the liar's other habits.
+func (w *world) misbehave() {
+	if w.liar == nil {
+		return
+	}
+	*w.liar.lies = lies{censors: w.chance(0.3), shirks: w.chance(0.2), withholds: w.chance(0.3), boasts: w.chance(0.3), echoes: w.chance(0.5)}
+	w.logf("the liar's plan is %+v", *w.liar.lies)
+	if w.chance(0.3) {
+		w.liar.replaceDisk(pick(w, append(w.liar.backups, w.emptyDisk())...))
+	}
+	w.after(w.upTo(time.Second), w.liar.start)
+	// It shows one replica a checkpoint with every signature that exists, which may be too few.
+	if len(w.heads) > 0 {
+		offer := notary.Offer{SignedTree: *w.assemble(pick(w, w.heads[max(0, len(w.heads)-20):]...))}
+		if w.chance(0.3) {
+			offer.SignedTree.Signatures = slices.Repeat([][]byte{mark}, len(w.replicas))
+		}
+		w.liar.tell(w.replica(w.others(w.liar)[0]), notary.News{Offers: []notary.Offer{offer}, Standing: 1 << 30})
+	}
+}
+
+// splitHalts reports whether honest replicas or witnesses are on different branches.
+func (w *world) splitHalts() bool {
+	var logs []*state
+	for _, r := range w.honest() {
+		logs = append(logs, r.applied)
+	}
+	for _, m := range w.witnesses {
+		if m.head != nil {
+			logs = append(logs, w.logs[m.head.Tree])
+		}
+	}
+	return slices.ContainsFunc(logs, func(a *state) bool { return slices.ContainsFunc(logs, a.conflicts) })
+}
+
+// resolveSplit restarts the replicas as the runbook says: without the liar or, if
+// there is none, without one whose log conflicts with the most witnesses' heads.
+func (w *world) resolveSplit() {
+	out := w.liar
+	if out == nil {
+		out = slices.MaxFunc(w.replicas, func(a, b *replica) int { return w.against(a) - w.against(b) })
+	}
+	w.logf("the operators resolve a split without replica %d", out.id)
+	w.tally.splits++
+	for _, r := range w.replicas {
+		if r.crash(); r != out {
+			r.without, r.split = []int{out.id}, true
+			r.start()
+		}
+	}
+}
+
+func (w *world) against(r *replica) (count int) {
+	for _, m := range w.witnesses {
+		if m.head != nil && !r.applied.extends(m.head.Tree) {
+			count++
+		}
+	}
+	return count
+}
+
+// latestHead returns the last head that a replica has signed.
+func (w *world) latestHead(r *replica) record.Head {
+	for _, h := range slices.Backward(w.heads) {
+		if w.signed[h].replicas&(1<<r.id) != 0 {
+			return h
+		}
+	}
+	return record.Head{}
+}

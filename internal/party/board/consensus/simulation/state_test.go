@@ -1,0 +1,102 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"hustings/internal/party/board/consensus/core"
+	"hustings/internal/party/board/notary"
+)
+
+// lastEntry ends the log, as the result does.
+const lastEntry = "result"
+
+// A state is an application after some batches, each of which is one entry of its
+// public log unless the log already holds it. All states of a world form one tree.
+type state struct {
+	id       int
+	parent   *state
+	children []*state
+	batch    core.Batch
+	batches  int
+	tree     tlog.Tree
+	hashes   []tlog.Hash
+	final    bool
+	fence    int64
+}
+
+func (s *state) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
+	hashes := make([]tlog.Hash, len(indexes))
+	for i, index := range indexes {
+		hashes[i] = s.hashes[index]
+	}
+	return hashes, nil
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func restartEntry(term uint64) string { return fmt.Sprint("restart ", core.Epoch(term)) }
+
+// next returns the state after one more batch.
+func (w *world) next(s *state, b core.Batch) *state {
+	for _, child := range s.children {
+		if child.batch.Position == b.Position && string(child.batch.Data) == string(b.Data) {
+			return child
+		}
+	}
+	child := &state{id: len(w.states), parent: s, batch: b, batches: s.batches + 1, tree: s.tree, hashes: slices.Clip(s.hashes), final: s.final}
+	if entry := string(b.Data); entry != "" && !s.final && s.sizeAfter(entry) == 0 {
+		child.hashes = append(child.hashes, must(tlog.StoredHashes(s.tree.N, b.Data, s))...)
+		child.tree = tlog.Tree{N: s.tree.N + 1, Hash: must(tlog.TreeHash(s.tree.N+1, child))}
+		child.final = entry == lastEntry
+		w.logs[child.tree] = child
+	}
+	if w.witnesses != nil && core.Epoch(b.Term) > 0 {
+		if child.fence = child.sizeAfter(restartEntry(b.Term)); child.fence == 0 && child.final {
+			child.fence = child.tree.N
+		} else if child.fence == 0 {
+			child.fence = notary.Unfenced
+		}
+	}
+	s.children, w.states = append(s.children, child), append(w.states, child)
+	return child
+}
+
+// sizeAfter returns the log's size just after an entry, or 0 if it lacks the entry.
+func (s *state) sizeAfter(entry string) int64 {
+	for ; s.parent != nil; s = s.parent {
+		if s.tree.N > s.parent.tree.N && string(s.batch.Data) == entry {
+			return s.tree.N
+		}
+	}
+	return 0
+}
+
+func (s *state) extends(tree tlog.Tree) bool {
+	for s.tree.N > tree.N {
+		s = s.parent
+	}
+	return s.tree == tree
+}
+
+func (s *state) conflicts(other *state) bool { return !s.extends(other.tree) && !other.extends(s.tree) }
+
+func (s *state) snapshot() core.Snapshot {
+	if s.parent == nil {
+		return core.Snapshot{}
+	}
+	return core.Snapshot{Position: s.batch.Position, Descriptor: []byte(strconv.Itoa(s.id))}
+}
+
+func (s *state) String() string {
+	return strings.TrimSpace(fmt.Sprintf("%d entries (%.6s) at %v", s.tree.N, s.tree.Hash, s.batch.Position))
+}

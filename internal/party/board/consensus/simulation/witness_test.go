@@ -1,0 +1,157 @@
+package simulation
+
+import (
+	"errors"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"hustings/internal/party/board/notary"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/witness"
+)
+
+const requestTimeout = 3 * time.Second
+
+var errNoAnswer = errors.New("no answer")
+
+// A mixer is a witness's machine.
+type mixer struct {
+	w        *world
+	id       int
+	head     *record.SignedTree
+	backups  []*record.SignedTree
+	cosigned int64 // the longest tree that it ever cosigned
+	stale    bool
+	down     bool
+	syncTime time.Duration
+}
+
+func (m *mixer) lies() bool { return m.w.liars.witnesses&(1<<m.id) != 0 }
+
+func (m *mixer) tree() tlog.Tree {
+	if m.head == nil {
+		return tlog.Tree{}
+	}
+	return m.head.Tree
+}
+
+// serve answers a request. A liar shows no head, and cosigns anything.
+func (m *mixer) serve(a *record.Addition) notary.Answer {
+	w := m.w
+	switch {
+	case m.down:
+		return notary.Answer{Err: errNoAnswer}
+	case m.lies():
+		return notary.Answer{Cosignature: mark}
+	case a == nil:
+		return notary.Answer{Head: m.head}
+	}
+	if err := witness.Check(w.quorum(), w, m.tree(), a); err != nil {
+		return notary.Answer{Err: err}
+	}
+	if m.head == nil || m.head.Head != a.Head {
+		m.head = a.SignedTree
+	}
+	m.stale = m.stale && (a.N < m.cosigned || !w.quorum().Stands(a.SignedTree))
+	m.cosigned = max(m.cosigned, a.N)
+	w.sign(a.Head, signers{witnesses: 1 << m.id})
+	return notary.Answer{Cosignature: mark}
+}
+
+// ask carries a request to a witness. It may arrive after the asker has given up.
+func (r *replica) ask(request notary.Request) {
+	w, m, start, answered := r.w, r.w.witnesses[request.Witness], r.core, false
+	answer := func(a notary.Answer) {
+		r.handle(start, func() {
+			if !answered {
+				answered = true
+				r.notary.Answer(request, a)
+			}
+		})
+	}
+	there, back := w.delay(), w.delay()+m.syncTime
+	if r.isolated || w.chance(w.mishaps) {
+		w.after(requestTimeout, func() { answer(notary.Answer{Err: errNoAnswer}) })
+		return
+	}
+	w.after(there, func() {
+		a := m.serve(request.Addition)
+		w.after(back, func() { answer(a) })
+	})
+	if there+back > requestTimeout {
+		w.after(requestTimeout, func() { answer(notary.Answer{Err: errNoAnswer}) })
+	}
+}
+
+// submit gives a head to some witnesses, with every signature that it has, as anybody could.
+func (w *world) submit(h record.Head, to ...*mixer) {
+	for _, m := range to {
+		a := &record.Addition{Old: m.tree().N, SignedTree: w.assemble(h)}
+		if 0 < a.Old && a.Old <= h.N {
+			a.Proof = must(tlog.ProveTree(h.N, a.Old, w.logs[h.Tree]))
+		}
+		if m.serve(a).Err == nil {
+			w.logf("witness %d takes %v from a third party", m.id, w.logs[h.Tree])
+		}
+	}
+}
+
+// badWitnesses counts those that lie or are stale.
+func (w *world) badWitnesses() (count int) {
+	for _, m := range w.witnesses {
+		if m.stale || m.lies() {
+			count++
+		}
+	}
+	return count
+}
+
+func (w *world) someWitnesses() (some []*mixer) {
+	share := pick(w, 0.3, 0.6, 1)
+	for _, m := range w.witnesses {
+		if w.chance(share) {
+			some = append(some, m)
+		}
+	}
+	return some
+}
+
+func (w *world) stopWitnesses() {
+	for _, m := range w.someWitnesses() {
+		m.down = true
+		w.after(w.upTo(4*time.Second), func() { m.down = false })
+	}
+}
+
+func (w *world) loseHeads() {
+	for _, m := range w.someWitnesses() {
+		if m.stale || w.badWitnesses() < w.maxBadWitnesses {
+			w.logf("witness %d loses data", m.id)
+			m.head, m.stale = pick(w, append(m.backups, nil)...), true
+		}
+	}
+}
+
+// replayHead submits an old head: at best one that has lost, and else any.
+func (w *world) replayHead() {
+	if len(w.heads) == 0 {
+		return
+	}
+	h := pick(w, w.heads...)
+	if losers := w.rivalHeads(); len(losers) > 0 {
+		h = pick(w, losers...)
+	}
+	w.submit(h, w.someWitnesses()...)
+}
+
+// rivalHeads returns the heads that witnesses may take, and that conflict with the latest one.
+func (w *world) rivalHeads() (heads []record.Head) {
+	latest := w.logs[w.heads[len(w.heads)-1].Tree]
+	for _, h := range w.heads {
+		if w.logs[h.Tree].conflicts(latest) && record.Count(w.assemble(h).Signatures) >= w.quorum().Signers {
+			heads = append(heads, h)
+		}
+	}
+	return heads
+}

@@ -1,0 +1,82 @@
+package board
+
+import (
+	"context"
+	"crypto/ed25519"
+	"time"
+
+	"hustings/internal/party/board/consensus"
+	"hustings/internal/party/board/notary"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+)
+
+// witnessTimeout bounds one request to a witness.
+const witnessTimeout = 3 * time.Second
+
+// signingKeys are a replica's notary.Keys.
+type signingKeys struct {
+	record.ManifestKeys
+	key ed25519.PrivateKey
+}
+
+func (k signingKeys) Sign(h record.Head) []byte { return ed25519.Sign(k.key, h.Body(k.Election)) }
+
+// askWitness carries out one of the notary's requests.
+func (r *replica) askWitness(ctx context.Context, request notary.Request) {
+	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
+	defer cancel()
+	var answer notary.Answer
+	witness := r.node.Peer(election.Party{Role: election.Mixer, Index: request.Witness})
+	if request.Addition == nil {
+		answer.Head, answer.Err = record.AskHead(ctx, r.e, witness)
+	} else {
+		answer.Cosignature, answer.Err = record.AddCheckpoint(ctx, r.e, request.Witness, witness, request.Addition)
+	}
+	r.witnessErrors[request.Witness].Set(answer.Err)
+	r.notary.Answer(request, answer)
+	r.notarising.Raise()
+}
+
+// restartEntry returns the entry that a log needs in the epoch of a term, or nil in the first epoch.
+func (r *replica) restartEntry(term uint64) election.Entry {
+	if epoch := consensus.Epoch(term); epoch > 0 && r.quorum.Witnesses > 0 {
+		return &election.Restart{Epoch: int64(epoch)}
+	}
+	return nil
+}
+
+// fence returns what notary.Applied needs, for the state machine as it is after now.
+func (r *replica) fence(now applied) int64 {
+	entry := r.restartEntry(now.Term)
+	if entry == nil {
+		return 0
+	}
+	switch outcome := r.state.Peek(entry); {
+	case outcome.Refusal == nil:
+		return notary.Unfenced
+	case outcome.Refusal.Reason == election.Taken:
+		return outcome.Index + 1
+	}
+	return now.N
+}
+
+// dueRestart returns the restart entry if the log still lacks it, or nil.
+func (r *replica) dueRestart() election.Entry {
+	if now := r.applied.Load(); r.fence(now) == notary.Unfenced {
+		return r.restartEntry(now.Term)
+	}
+	return nil
+}
+
+// owedByWitnesses lists the mixers for whom the board is waiting as witnesses.
+func (r *replica) owedByWitnesses() (owed []election.Owed) {
+	for _, i := range r.notary.Unhelpful() {
+		what := "cosign, but it holds a log that this replica lacks"
+		if err := r.witnessErrors[i].Load(); err != nil {
+			what = "cosign: " + err.Error()
+		}
+		owed = append(owed, election.Owed{Party: election.Party{Role: election.Mixer, Index: i}, What: what})
+	}
+	return owed
+}

@@ -1,0 +1,53 @@
+package logstore
+
+import (
+	"crypto/sha256"
+	"errors"
+	"io"
+	"os"
+
+	"hustings/internal/util/durable"
+)
+
+// WritePrefix makes a new log file at path, which holds this log up to an earlier commit.
+func (s *Store) WritePrefix(path string, election [sha256.Size]byte, c Commit) error {
+	if err := s.Flush(); err != nil {
+		return err
+	}
+	group := c.N / groupSize
+	last, err := s.Entries(group*groupSize, c.N)
+	if err != nil {
+		return err
+	}
+	s.mu.RLock()
+	size := s.starts[group]
+	s.mu.RUnlock()
+	for _, entry := range last {
+		size += int64(lengthSize + len(entry))
+	}
+	return durable.WriteStream(path, 0o600, func(w io.Writer) error {
+		if _, err := w.Write(header(election, c)); err != nil {
+			return err
+		}
+		_, err := io.CopyBuffer(struct{ io.Writer }{w}, io.NewSectionReader(s.file, entriesOffset, size), make([]byte, 1<<20))
+		return err
+	})
+}
+
+// HighestIndex returns the highest Mark.Index that a log file's header still shows,
+// whether or not the entries of that commit are there. A file that is missing or
+// has no readable header shows none.
+func HighestIndex(path string, election [sha256.Size]byte) (index uint64) {
+	f, err := durable.Open(path, os.O_RDONLY)
+	if err != nil {
+		return 0
+	}
+	slots, err := (&Store{file: diskFile{f}}).readSlots(election)
+	if errors.Join(err, f.Close()) != nil {
+		return 0
+	}
+	for _, s := range slots {
+		index = max(index, s.Mark.Index)
+	}
+	return index
+}

@@ -1,0 +1,138 @@
+package notary
+
+import (
+	"slices"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"hustings/internal/protocol/record"
+)
+
+// News is what one replica's notary tells another's. It may be lost or repeated.
+type News struct {
+	Signatures []Signature `json:",omitempty"`
+	// Tree is the sender's whole log, and Standing the size of its longest standing checkpoint.
+	Tree     tlog.Tree
+	Standing int64
+	Offers   []Offer `json:",omitempty"`
+}
+
+// An Offer is a standing checkpoint, or a provisional head with its cosignatures.
+// For a peer whose log is shorter, Prefix is the offered log at the peer's size
+// and Proof shows that, so that the peer can tell lagging from diverging.
+type Offer struct {
+	record.SignedTree
+	Prefix tlog.Tree
+	Proof  tlog.TreeProof
+}
+
+// A Cursor says how much of a notary's news one peer has been sent. The zero Cursor is nothing.
+type Cursor struct {
+	signatures int
+	witnessed  *record.SignedTree
+}
+
+// A peer is what a notary has heard from another replica.
+type peer struct {
+	signatures []Signature // in rising order
+	heard      bool
+	tree       tlog.Tree
+	standing   int64
+	partedIn   uint64 // the last term in which its log and this one parted
+}
+
+// peersWith counts the other replicas of which something holds.
+func (n *Notary) peersWith(holds func(*peer) bool) (count int) {
+	for replica := range n.peers {
+		if replica != n.cfg.Self && holds(&n.peers[replica]) {
+			count++
+		}
+	}
+	return count
+}
+
+// News returns what a peer has not been sent, and moves its cursor. A few times a
+// second the driver asks for the full news, which repeats enough to repair any loss.
+func (n *Notary) News(replica int, cursor *Cursor, full bool) News {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	unsent := n.made - cursor.signatures
+	if full {
+		unsent = max(unsent, 1)
+	}
+	news := News{Signatures: slices.Clone(n.own[max(0, len(n.own)-unsent):]), Tree: n.tip(), Standing: size(n.standing)}
+	if w := n.witnessed; w != nil && w.N >= size(n.standing) && (w != cursor.witnessed && n.announce || full && w.Provisional) {
+		news.Offers = append(news.Offers, Offer{SignedTree: *w})
+	}
+	if best := n.best(); full && best != nil {
+		offer := Offer{SignedTree: *best}
+		if theirs := n.peers[replica].tree.N; best == n.standing && 0 < theirs && theirs < best.N {
+			offer.Prefix, offer.Proof = n.prefix(theirs), n.prove(best.N, theirs)
+		}
+		news.Offers = append(news.Offers, offer)
+	}
+	*cursor = Cursor{n.made, n.witnessed}
+	return news
+}
+
+// Hear takes a peer's news. Nothing in it is trusted.
+func (n *Notary) Hear(replica int, news News) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	p := &n.peers[replica]
+	p.heard, p.tree, p.standing = true, news.Tree, news.Standing
+	for _, s := range news.Signatures {
+		s.verified = false
+		p.add(s)
+		n.tally(s.Head)
+		if at := n.stepsUpTo(s.Before.N); at < len(n.steps) {
+			n.compare(n.steps[at], p, s)
+		}
+	}
+	for _, offer := range news.Offers[:min(2, len(news.Offers))] {
+		n.consider(offer)
+	}
+}
+
+// consider takes in an offer, unless it is old news or not properly signed.
+func (n *Notary) consider(offer Offer) {
+	c, q := &offer.SignedTree, n.cfg.Quorum
+	if c.Provisional {
+		if c.N > n.confirmed() && record.Count(c.Cosignatures) >= n.cfg.Heads() && n.extends(c.Tree) && n.wellSigned(c) {
+			n.confirm(c, false)
+		}
+		return
+	}
+	if c.N <= size(n.standing) && n.standing != nil && n.extends(c.Tree) || !q.Stands(c) || !n.wellSigned(c) {
+		return
+	}
+	if prefix := offer.Prefix; prefix.N <= n.tip().N && !n.extends(prefix) &&
+		tlog.CheckTree(offer.Proof, c.N, c.Hash, prefix.N, prefix.Hash) == nil {
+		n.contradicted(c)
+		return
+	}
+	if c.N > size(n.best()) {
+		n.progressed()
+	}
+	n.learn(c)
+}
+
+// wellSigned reports whether a quorum of replicas signed a tree, and all its signatures are good.
+func (n *Notary) wellSigned(c *record.SignedTree) bool {
+	q := n.cfg.Quorum
+	return len(c.Signatures) == q.Replicas && len(c.Cosignatures) == q.Witnesses &&
+		record.Count(c.Signatures) >= q.Signers && c.Verify(n.cfg.Keys) == nil
+}
+
+// Rivals lists the replicas whose logs are known to be on another branch than this one.
+func (n *Notary) Rivals() (replicas []int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for replica, p := range n.peers {
+		// Of a longer log, only the step at which it parted can be compared.
+		if p.heard && (p.tree.N <= n.tip().N && !n.extends(p.tree) || p.tree.N > n.tip().N && p.partedIn != 0) {
+			replicas = append(replicas, replica)
+		}
+	}
+	return replicas
+}

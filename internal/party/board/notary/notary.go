@@ -1,0 +1,348 @@
+// Package notary turns one replica's log into standing checkpoints. It signs the
+// log, gathers the other replicas' signatures, and asks the witnesses to cosign
+// when too few replicas sign. It has no clock, disk, socket or goroutine: a
+// driver tells it what happened, calls [Notary.Advance], and carries out the Output.
+//
+// Its rules hold whatever a leader does to the order of entries:
+//  1. It signs only the replica's own log, once that is durable and the replica
+//     has joined. That log only grows, so one data folder never signs two branches.
+//  2. It signs nothing while it knows of a standing checkpoint beyond its log.
+//  3. If a standing checkpoint contradicts its log, it stops with a [SetAside].
+//     The next start is given that checkpoint, and so signs only what extends it.
+//  4. In a new epoch it signs only provisional heads, until witnesses have
+//     cosigned one that holds the epoch's restart entry. From then on they refuse
+//     any older checkpoint that the restart dropped and that is still on its way.
+//
+// Without witnesses, as in version 1, only the first two apply.
+package notary
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"hustings/internal/party/board/consensus/core"
+	"hustings/internal/protocol/record"
+)
+
+const (
+	// window is how many of the latest steps, and of each replica's signatures, are kept.
+	window = 1024
+	// lostTicks is how long every peer must lack a known checkpoint before the replica stops.
+	lostTicks = 500
+)
+
+// Unfenced is the fence of a log that still lacks its epoch's restart entry.
+const Unfenced = math.MaxInt64
+
+// Errors that stop a replica for good.
+var (
+	ErrDisagrees = errors.New("a quorum of replicas signed another log than this replica's; " +
+		"set its data folder aside and start it with an empty one")
+	ErrForked = errors.New("the board has forked: two standing checkpoints conflict; keep every data folder as evidence")
+)
+
+// A SetAside stops a replica whose log can no longer become the board's.
+type SetAside struct {
+	// Standing is the checkpoint that the next start must be given.
+	Standing *record.SignedTree
+}
+
+func (s *SetAside) Error() string {
+	return fmt.Sprintf("the standing checkpoint of %d entries is on another branch than this replica's", s.Standing.N)
+}
+
+// Keys signs as one replica, and verifies everyone's signatures.
+type Keys interface {
+	record.SignatureChecker
+	Sign(record.Head) []byte
+}
+
+// Config describes one start of one replica.
+type Config struct {
+	Quorum record.Quorum
+	Self   int
+	Keys   Keys
+	// Log reads the hashes of the replica's log, which begins as Start.
+	Log   tlog.HashReader
+	Start tlog.Tree
+	// Saved is a standing checkpoint from an earlier start, or nil.
+	Saved *record.SignedTree
+	// Split says that the operators have asked to resolve a split.
+	Split bool
+}
+
+// Heads is how many witnesses must back a restart. To resolve a split, a bare
+// majority will do, which is safe only if at most one of them is bad.
+func (cfg Config) Heads() int {
+	if cfg.Split {
+		return cfg.Quorum.Witnesses/2 + 1
+	}
+	return cfg.Quorum.Cosigners
+}
+
+// A Step is the log after a consensus batch that lengthened it, or after a restore.
+type Step struct {
+	tlog.Tree
+	Position core.Position
+	Restored bool
+}
+
+// A step also has the log before it.
+type step struct {
+	Step
+	before tlog.Tree
+}
+
+// A View is what Advance needs to know of the rest of the replica.
+type View struct {
+	Consensus core.Status
+	// Durable is how many entries are on disk.
+	Durable int64
+}
+
+// Output is what the driver must do next.
+type Output struct {
+	// Ready says that the replica may answer: it has joined, and has reached every
+	// standing checkpoint that it knew of by then.
+	Ready bool
+	// Checkpoint, if not nil, is a new one to serve.
+	Checkpoint *record.SignedTree
+	// News says that peers should be sent their [Notary.News] now.
+	News bool
+	// Requests are for witnesses. Each needs one call of [Notary.Answer], however it ends.
+	Requests []Request
+	// LiarTerm, if not 0, is a term whose leader gave replicas different entries.
+	LiarTerm uint64
+	// Err, if not nil, means that the replica must stop.
+	Err error
+}
+
+// A Notary is the signing state of one replica. It is safe for concurrent use.
+type Notary struct {
+	cfg Config
+
+	mu  sync.Mutex
+	out Output
+	now int // ticks
+
+	steps  []step // in rising order, and never empty
+	fence  int64  // the size that witnesses must have cosigned in this epoch
+	signed record.Head
+	own    []Signature // the latest that this replica has made, oldest first
+	made   int         // how many it has made in all
+	peers  []peer      // by replica; of this one, only the signatures
+	// The longest heads, or nil, with signatures enough to stand alone, to be
+	// cosigned, and to be cosigned as provisional.
+	complete, partial, provisional *record.Head
+
+	// Of this log, standing is the longest standing checkpoint, and witnessed the
+	// latest tree for which witnesses' cosignatures came, provisional or not.
+	standing, witnessed *record.SignedTree
+	served              *record.SignedTree
+	agreed              Step // the last that a standing checkpoint covered
+	// Of the standing checkpoints beyond the log, these are the first heard of and the longest.
+	next, longest *record.SignedTree
+
+	joined bool
+	floor  int64 // the log's size on joining: no shorter checkpoint is served
+	owed   int64 // the size of the longest standing checkpoint known then
+	lost   int   // ticks for which no peer has had that many entries
+
+	cosigning
+}
+
+// New returns the notary of a replica that has not joined. The caller must call
+// Applied, if only to give the fence, before it calls Advance.
+func New(cfg Config) *Notary {
+	n := &Notary{cfg: cfg, steps: []step{{Step: Step{Tree: cfg.Start, Restored: true}}}, peers: make([]peer, cfg.Quorum.Replicas)}
+	n.signed.N, n.fence = -1, Unfenced
+	n.witnesses = make([]witness, cfg.Quorum.Witnesses)
+	if cfg.Saved != nil {
+		n.learn(cfg.Saved)
+	}
+	return n
+}
+
+// Applied notes the log's growth. The fence is 0 in the first epoch. In a later
+// one it is the log's size just after that epoch's restart entry, or Unfenced.
+// A log that can take no restart entry, such as a finished one, is its own fence.
+func (n *Notary) Applied(fence int64, steps ...Step) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.fence = fence
+	for _, s := range steps {
+		if s.N > n.tip().N {
+			n.steps = lastOf(append(n.steps, step{s, n.tip()}))
+			n.compareStep(n.steps[len(n.steps)-1])
+			n.tally(record.Head{Tree: s.Tree})
+		}
+	}
+	for n.next != nil && n.next.N <= n.tip().N {
+		reached := n.next
+		if n.next = n.longest; reached == n.longest {
+			n.next, n.longest = nil, nil
+		}
+		n.learn(reached)
+	}
+}
+
+// Tick advances the notary's clock by core.TickInterval.
+func (n *Notary) Tick() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.now++
+	n.tickCosigning()
+	if n.lost++; !n.joined || n.tip().N >= n.owed || n.peersWith(func(p *peer) bool { return !p.heard || p.tree.N >= n.owed }) > 0 {
+		n.lost = 0
+	}
+}
+
+// Advance does all that has become possible, and returns what is left to the driver.
+func (n *Notary) Advance(v View) Output {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if joined := v.Consensus.Phase == core.Joined; joined != n.joined {
+		n.joined, n.floor, n.owed = joined, n.tip().N, size(n.longest)
+	}
+	n.checkFate(v.Consensus)
+	if n.out.Err == nil {
+		n.sign(v.Durable)
+		n.gather()
+		n.cosign(v.Consensus.Leader)
+	}
+	out := n.out
+	n.out = Output{Err: out.Err}
+	out.Ready = n.joined && n.tip().N >= n.owed && out.Err == nil
+	if out.Ready && n.standing != n.served && n.standing.N >= n.floor {
+		n.served, out.Checkpoint = n.standing, n.standing
+	}
+	return out
+}
+
+// checkFate stops a replica that can never reach the board's log from its own.
+func (n *Notary) checkFate(consensus core.Status) {
+	q := n.cfg.Quorum
+	if n.joined && n.longest != nil && (q.Witnesses == 0 || q.Replicas == 1 || n.lost >= lostTicks) {
+		n.stop(fmt.Errorf("a checkpoint of %d entries was signed, and the log has %d: %w", n.longest.N, n.tip().N, core.ErrLost))
+	}
+	// Its Raft log is of no more use. It gives its entries up only once peers hold them under a checkpoint.
+	holders := n.peersWith(func(p *peer) bool { return p.heard && p.standing >= n.tip().N })
+	if best := n.best(); consensus.Diverged && best != nil && best.N >= n.tip().N && holders >= min(2, q.Replicas-1) {
+		n.stop(&SetAside{best})
+	}
+}
+
+func (n *Notary) stop(err error) {
+	if n.out.Err == nil {
+		n.out.Err = err
+	}
+}
+
+// learn takes in a standing checkpoint whose signatures are good.
+func (n *Notary) learn(c *record.SignedTree) {
+	switch {
+	case c.N > n.tip().N:
+		if n.next == nil {
+			n.next = c
+		}
+		if c.N > size(n.longest) {
+			n.longest = c
+		}
+	case !n.extends(c.Tree):
+		n.contradicted(c)
+	case n.standing == nil || c.N > n.standing.N:
+		n.standing, n.stalled = c, 0
+		if at := n.stepsUpTo(c.N); at > 0 && n.steps[at-1].Position.Index > 0 {
+			n.agreed = n.steps[at-1].Step
+		}
+	}
+}
+
+func (n *Notary) contradicted(c *record.SignedTree) {
+	switch q := n.cfg.Quorum; {
+	case c.N <= size(n.standing):
+		n.stop(ErrForked)
+	case q.Witnesses == 0 || q.Replicas == 1:
+		n.stop(ErrDisagrees)
+	case c.N < size(n.longest):
+		n.stop(&SetAside{n.longest})
+	default:
+		n.stop(&SetAside{c})
+	}
+}
+
+// Agreed returns the last step of this start that a standing checkpoint covers,
+// or the zero Step. A replica that sets its log aside may keep that much of it.
+func (n *Notary) Agreed() Step {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.agreed
+}
+
+// best returns the longest standing checkpoint that is known, in this log or beyond it.
+func (n *Notary) best() *record.SignedTree {
+	if n.longest != nil {
+		return n.longest
+	}
+	return n.standing
+}
+
+// confirmed is the size up to which this log stands, or was cosigned as provisional.
+func (n *Notary) confirmed() int64 { return max(size(n.standing), size(n.witnessed)) }
+
+func (n *Notary) tip() tlog.Tree { return n.steps[len(n.steps)-1].Tree }
+
+// Tree implements core.SignedLog.
+func (n *Notary) Tree() tlog.Tree {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.tip()
+}
+
+// Prefix implements core.SignedLog.
+func (n *Notary) Prefix(size int64) tlog.Tree {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.prefix(size)
+}
+
+func (n *Notary) extends(tree tlog.Tree) bool {
+	return tree.N == 0 || tree.N > 0 && tree.N <= n.tip().N && n.prefix(tree.N) == tree
+}
+
+// prefix returns the tree of the log's first entries. A failed read stops the replica.
+func (n *Notary) prefix(size int64) tlog.Tree {
+	if at := n.stepsUpTo(size); at > 0 && n.steps[at-1].N == size {
+		return n.steps[at-1].Tree
+	}
+	hash, err := tlog.TreeHash(size, n.cfg.Log)
+	if err != nil {
+		n.stop(err)
+	}
+	return tlog.Tree{N: size, Hash: hash}
+}
+
+// prove shows that the log's first size entries extend its first old ones.
+func (n *Notary) prove(size, old int64) tlog.TreeProof {
+	if old == 0 {
+		return nil
+	}
+	proof, err := tlog.ProveTree(size, old, n.cfg.Log)
+	if err != nil {
+		n.stop(err)
+	}
+	return proof
+}
+
+func size(s *record.SignedTree) int64 {
+	if s == nil {
+		return 0
+	}
+	return s.N
+}
+
+func lastOf[T any](s []T) []T { return s[max(0, len(s)-window):] }

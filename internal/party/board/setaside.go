@@ -1,0 +1,112 @@
+package board
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"hustings/internal/party/board/consensus"
+	"hustings/internal/party/board/logstore"
+	"hustings/internal/party/board/notary"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
+	"hustings/internal/util/durable"
+)
+
+const (
+	liarsVersion = 1
+	maxLiarsSize = 4 << 10
+)
+
+// liars is what a replica must remember of lying leaders, also when it sets its log aside.
+type liars struct {
+	Version int `json:"version"`
+	// Barred holds the indexes of the replicas that may never lead.
+	Barred []int `json:"barred"`
+	// Term is the least in which the replica may go on, after a split that it lost.
+	Term uint64 `json:"term"`
+}
+
+func (r *replica) loadLiars() error {
+	data, err := durable.ReadFile(r.path(liarsFile), maxLiarsSize)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err == nil {
+		err = json.Unmarshal(data, &r.liars)
+	}
+	if err == nil && r.liars.Version != liarsVersion {
+		err = fmt.Errorf("it has version %d, and this release reads version %d", r.liars.Version, liarsVersion)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w; if the file is damaged, delete it, and the replica learns from the others who is barred", r.path(liarsFile), err)
+	}
+	return nil
+}
+
+func (r *replica) saveLiars() error {
+	r.liars.Version = liarsVersion
+	data, err := json.Marshal(r.liars)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(r.path(liarsFile), data, 0o600)
+}
+
+// noteBarred stores the list of barred replicas if it has changed.
+func (r *replica) noteBarred(barred []int) error {
+	if slices.Equal(barred, r.liars.Barred) {
+		return nil
+	}
+	for _, replica := range barred {
+		r.log.Error("a replica gave the others different entries while it led, and is barred from leading", "party", replicaParty(replica))
+	}
+	r.liars.Barred = barred
+	return r.saveLiars()
+}
+
+// setAsideFor looks at why the replica stopped. If its log is on a branch that has
+// lost, it moves the log away as evidence, and returns node.ErrRestart.
+//
+// What makes the next start safe is written first. The new log begins as the part
+// of the old one that is known to stand, so that little must be fetched again.
+func (r *replica) setAsideFor(cause error) error {
+	var err error
+	if aside, ok := errors.AsType[*notary.SetAside](cause); ok {
+		err = durable.WriteFile(r.path(record.CheckpointFile), aside.Standing.Note(r.e), 0o600)
+	} else if losing, ok := errors.AsType[*consensus.LosingBranchError](cause); ok {
+		r.liars.Term = losing.Term
+		err = r.saveLiars()
+	} else {
+		return cause
+	}
+	if err != nil {
+		return err
+	}
+	dir, err := os.MkdirTemp(r.node.DataDir, setAsidePrefix)
+	if err != nil {
+		return err
+	}
+	for _, name := range []string{consensusDir, logFile, resultFile} {
+		if err := os.Rename(r.path(name), filepath.Join(dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if err := errors.Join(durable.SyncDir(dir), durable.SyncDir(r.node.DataDir)); err != nil {
+		return err
+	}
+	kept, unchecked := r.notary.Agreed(), r.unchecked.Load()
+	if kept.N > 0 {
+		if err := r.store.WritePrefix(r.path(logFile), r.e.ID, logstore.Commit{Tree: kept.Tree, Mark: logstore.Mark{
+			Index: kept.Position.Index, Term: kept.Position.Term, UncheckedFrom: unchecked.from, UncheckedTo: unchecked.to,
+		}}); err != nil {
+			return err
+		}
+	}
+	r.log.Error("set the log aside as evidence, and will fetch the board's from the other replicas", "folder", dir, "kept_entries", kept.N, "cause", cause)
+	return node.ErrRestart
+}
