@@ -14,6 +14,7 @@ import (
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
 )
 
@@ -56,6 +57,7 @@ func withBook(cmd *cobra.Command, open func(string, *node.Identity) (*registrar.
 		if err != nil {
 			return err
 		}
+		book.Warn = func(err error) { fmt.Fprintln(cmd.ErrOrStderr(), "warning:", record.Printable(err.Error())) }
 		return errors.Join(run(book, args), book.Close())
 	}
 	return cmd
@@ -93,6 +95,9 @@ func newRollImportCommand() *cobra.Command {
 		if done.Absent > 0 {
 			fmt.Fprintf(out, "Earlier members who are not in this file: %d. They stay unless you strike them out.\n", done.Absent)
 		}
+		if done.OtherLanguage > 0 {
+			fmt.Fprintf(out, "Members whose language the election lacks, and who get its main one: %d.\n", done.OtherLanguage)
+		}
 		if done.Updated > 0 {
 			fmt.Fprintln(out, "If a code went to a wrong address, replace it with 'hustings roll reissue'.")
 		}
@@ -129,13 +134,14 @@ func newRollPublishCommand() *cobra.Command {
 			return err
 		}
 		fmt.Fprintf(cmd.ErrOrStderr(), "The board has this registrar's keys for all %d slots.\n", book.Len())
+		adviseOnBook(cmd, book)
 		return nil
 	})
 }
 
 func newRollStrikeCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "strike ID...", Short: "Take members off the roll for good, before the poll opens"}
-	return withChange(cmd, (*registrar.Book).Strike, "Members newly struck off the roll: %d.\n")
+	cmd := &cobra.Command{Use: "strike ID...", Short: "Take members off the roll for good, unless they have claimed"}
+	return withChange(cmd, (*registrar.Book).Strike, "Members whom this registrar has newly struck off the roll: %d.\n")
 }
 
 func newRollReissueCommand() *cobra.Command {
@@ -152,6 +158,7 @@ func withChange(cmd *cobra.Command, change func(*registrar.Book, context.Context
 		n, err := change(book, ctx, ids)
 		if err == nil || n > 0 {
 			fmt.Fprintf(cmd.ErrOrStderr(), report, n)
+			adviseOnBook(cmd, book)
 		}
 		return err
 	})
@@ -178,11 +185,19 @@ func newRollStatusCommand() *cobra.Command {
 
 // adviseOnRoll says what it takes to reach the members who have no code yet.
 func adviseOnRoll(out io.Writer, s registrar.Status) {
+	var steps []string
+	if len(s.Behind) > 0 {
+		steps = append(steps, "'hustings roll publish' by "+strings.Join(s.Behind, " and "))
+	}
+	if s.NeedsOfficer {
+		steps = append(steps, "'hustings officer amend'")
+	}
 	for _, advice := range []struct {
 		members int
 		text    string
 	}{
-		{s.Members[registrar.Unpublished], "Waiting for 'hustings roll publish' by " + strings.Join(s.Behind, " and ")},
+		{s.Members[registrar.Unpublished], "Waiting for " + strings.Join(steps, ", and then ")},
+		{s.Members[registrar.Striking], "Able to vote until every registrar has run 'hustings roll strike', and then the officer 'hustings officer amend'"},
 		{s.Members[registrar.Waiting] - s.NeedLetters, "Waiting for 'hustings roll send'"},
 		{s.NeedLetters, "Without an email address, and waiting for 'hustings roll letters'"},
 		{s.Members[registrar.Failed], "Refused by the mail server (see 'hustings roll list --undelivered')"},

@@ -3,15 +3,20 @@ package main
 import (
 	"bufio"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/text/encoding/htmlindex"
 
+	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/members"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
 )
 
 // someWarnings is the most warnings about a member list that an import prints.
@@ -53,11 +58,23 @@ func newRollCheckCommand() *cobra.Command {
 	}
 	var reading members.Options
 	listFlags(cmd, &reading)
+	var files node.Files
+	cmd.Flags().StringVar(&files.Manifest, "manifest", "manifest.json", "check the classes against this manifest `file`, if it exists")
+	insecureFlag(cmd, &files.AllowInsecure)
 	asJSON := cmd.Flags().Bool("json", false, "print the members and problems as JSON")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		list, err := members.ReadFile(args[0], reading)
 		if err != nil {
 			return err
+		}
+		if e, err := files.Election(); err == nil {
+			if problems, ok := errors.AsType[members.Problems](registrar.FitClasses(list, &e.Manifest, true)); ok {
+				list.Problems = append(list.Problems, problems...)
+			}
+		} else if cmd.Flags().Changed("manifest") {
+			return err
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			fmt.Fprintln(cmd.ErrOrStderr(), "warning: classes are not checked:", record.Printable(err.Error()))
 		}
 		out := bufio.NewWriter(cmd.OutOrStdout())
 		if *asJSON {

@@ -6,7 +6,10 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"math/bits"
+	"os"
 	"slices"
+	"time"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -23,15 +26,22 @@ type boardView struct {
 	// Read is the number of entries that the rest reflects.
 	Read     int64 `json:"read"`
 	Deadline int64 `json:"deadline"`
-	// Opened, LastCall and Result say whether the log holds those entries.
-	Opened   bool `json:"opened"`
+	// Fixed says that registrars can no longer change the roll by themselves.
+	Fixed bool `json:"fixed"`
+	// LastCall and Result say whether the log holds those entries.
 	LastCall bool `json:"last_call"`
 	Result   bool `json:"result"`
 	// Lengths holds the number of slots that each registrar has published.
 	Lengths []int `json:"lengths"`
+	// Size is the number of slots that have joined the roll.
+	Size int `json:"size"`
 	// Claims has a bit for each slot.
 	Claims []byte       `json:"claims"`
 	Struck map[int]bool `json:"struck"`
+	// Removals has, for a slot, a bit for each registrar who has asked to strike it.
+	Removals map[int]int `json:"removals"`
+	// Delivery is this registrar's last report.
+	Delivery election.Delivery `json:"delivery"`
 	// Versions holds the version of each code that this registrar has reissued.
 	Versions map[int]int `json:"versions"`
 
@@ -57,7 +67,7 @@ func (b *Book) loadBoard() *boardView {
 			}
 		}
 	}
-	return &boardView{Deadline: e.Closes, Lengths: make([]int, len(e.Registrars)), Struck: map[int]bool{}, Versions: map[int]int{}, log: log}
+	return &boardView{Deadline: e.Closes, Lengths: make([]int, len(e.Registrars)), Struck: map[int]bool{}, Removals: map[int]int{}, Versions: map[int]int{}, log: log}
 }
 
 // seal appends a checksum.
@@ -131,17 +141,34 @@ func (v *boardView) apply(b *Book, entries [][]byte) error {
 			if err != nil {
 				return fmt.Errorf("entry %d: %w", v.Read, err)
 			}
-			v.note(entry, b.id.Self.Index)
+			v.note(b.id.Election, entry, b.id.Self.Index)
 		}
 		v.Read++
 	}
 	return nil
 }
 
-func (v *boardView) note(entry election.Entry, self int) {
+func (v *boardView) note(e *election.Election, entry election.Entry, self int) {
 	switch x := entry.(type) {
 	case *election.Roll:
-		v.Lengths[x.Registrar] = x.First + x.Keys.Rows
+		if v.Lengths[x.Registrar] = x.First + x.Keys.Rows; !v.Fixed {
+			v.Size = slices.Min(v.Lengths)
+		}
+	case *election.Removal:
+		v.Removals[x.Slot] |= 1 << x.Registrar
+	case *election.Approve:
+		v.Fixed = e.Has(election.KindAmend)
+	case *election.Amend:
+		for slot, askers := range v.Removals {
+			if bits.OnesCount(uint(askers)) == len(v.Lengths) && !v.claimed(slot) {
+				v.Struck[slot] = true
+			}
+		}
+		v.Size = slices.Min(v.Lengths)
+	case *election.Delivery:
+		if x.Registrar == self {
+			v.Delivery = *x
+		}
 	case *election.Strike:
 		v.Struck[x.Slot] = true
 	case *election.Reissue:
@@ -154,9 +181,9 @@ func (v *boardView) note(entry election.Entry, self int) {
 		}
 		v.Claims[x.Slot/8] |= 1 << (x.Slot % 8)
 	case *election.Extend:
-		v.Deadline = x.Deadline
+		v.Deadline, v.LastCall = x.Deadline, false
 	case *election.Open:
-		v.Opened = true
+		v.Fixed = true
 	case *election.LastCall:
 		v.LastCall = true
 	case *election.Result:
@@ -164,16 +191,31 @@ func (v *boardView) note(entry election.Entry, self int) {
 	}
 }
 
+func (v *boardView) claimed(slot int) bool {
+	return slot/8 < len(v.Claims) && v.Claims[slot/8]&(1<<(slot%8)) != 0
+}
+
+// boardSaved returns when a command last saved the view, or the zero time.
+func (b *Book) boardSaved() time.Time {
+	info, err := os.Stat(b.path(boardFile))
+	if err != nil {
+		return time.Time{}
+	}
+	return info.ModTime()
+}
+
 // state returns where a slot's member stands, as of the last sync.
 func (b *Book) state(slot int) State {
 	v := b.board
 	switch sent := b.journal.slot(slot); {
-	case slot >= slices.Min(v.Lengths):
+	case slot >= v.Size:
 		return Unpublished
 	case v.Struck[slot]:
 		return Struck
-	case slot/8 < len(v.Claims) && v.Claims[slot/8]&(1<<(slot%8)) != 0:
+	case v.claimed(slot):
 		return Claimed
+	case v.Removals[slot]&(1<<b.id.Self.Index) != 0:
+		return Striking
 	case sent.state == 0 || int(sent.version) != v.Versions[slot]:
 		return Waiting
 	default:
@@ -182,7 +224,13 @@ func (b *Book) state(slot int) State {
 }
 
 // code returns a slot's current code.
-func (b *Book) code(slot int) election.Code { return b.codes.Code(slot, b.board.Versions[slot]) }
+func (b *Book) code(slot int) election.Code { return b.codeVersion(slot, b.board.Versions[slot]) }
 
-// witness makes the next sync read at least as far as a receipt.
-func (b *Book) witness(r *record.Receipt) { b.board.least = max(b.board.least, r.Checkpoint.N) }
+func (b *Book) codeVersion(slot, version int) election.Code {
+	code := b.codes.Code(slot, version)
+	code.Class = b.classOf(slot)
+	return code
+}
+
+// readAtLeast makes the next sync read at least as far as a receipt.
+func (b *Book) readAtLeast(r *record.Receipt) { b.board.least = max(b.board.least, r.Checkpoint.N) }

@@ -53,15 +53,20 @@ type Book struct {
 	// Tested, if not nil, is called when the test mail before a book's first mailing
 	// has gone to the sender, with what SendTest returned. Its error stops the mailing.
 	Tested func(refusal string) error
+	// Warn, if not nil, is told of failures that stop nothing.
+	Warn func(error)
 
 	dir   string
 	id    *node.Identity
 	codes Codes
 	lock  io.Closer
 	// rows holds each slot's member.
-	rows    []members.Row
+	rows []members.Row
+	// classes maps the id of each class to its index.
+	classes map[string]int
 	journal *journal
 	board   *boardView
+	logo    []byte
 }
 
 // Open opens the book in a folder, which it makes if need be. Only one process
@@ -85,7 +90,10 @@ func Open(dir string, id *node.Identity) (*Book, error) {
 // OpenShared opens a book that another process may have open, as during a long
 // mailing. It can list, strike out and reissue, but not import, publish or send.
 func OpenShared(dir string, id *node.Identity) (_ *Book, err error) {
-	b := &Book{dir: dir, id: id}
+	b := &Book{dir: dir, id: id, classes: map[string]int{}}
+	for _, class := range id.Election.Classes {
+		b.classes[class.ID] = class.Index
+	}
 	if b.codes, err = NewCodes(id.Election, id.Key); err != nil {
 		return nil, err
 	}

@@ -16,7 +16,8 @@ import (
 const posters = 16
 
 // Publish puts on the board the code keys of every slot that has none yet from
-// this registrar. The board refuses that once the poll has opened.
+// this registrar. Once the officer has approved the roll, the slots join it only
+// with the officer's amendment.
 func (b *Book) Publish(ctx context.Context) error {
 	if err := b.sync(ctx); err != nil {
 		return err
@@ -25,35 +26,40 @@ func (b *Book) Publish(ctx context.Context) error {
 	if first == len(b.rows) {
 		return nil
 	}
-	if b.board.Opened {
-		return fmt.Errorf("the poll has opened, so nobody can be added to the roll: %d imported members stay off it", len(b.rows)-first)
+	if b.board.LastCall || b.board.Fixed && !b.id.Election.Has(election.KindAmend) {
+		return fmt.Errorf("it is too late to add to the roll: %d imported members stay off it", len(b.rows)-first)
 	}
 	if err := b.own(len(b.rows)); err != nil {
 		return err
 	}
-	receipt, err := publish(ctx, b.id, first, len(b.rows)-first, func(int) int { return 0 })
+	receipt, err := publish(ctx, b.id, first, len(b.rows)-first, b.classOf)
 	// An interrupted run may have landed fewer slots since the board was read.
 	taken, raced := errors.AsType[*record.TakenError](err)
 	if raced {
-		b.witness(taken.Earlier)
+		b.readAtLeast(taken.Earlier)
 		return b.Publish(ctx)
 	}
 	if err != nil {
 		return err
 	}
-	b.witness(receipt)
+	b.readAtLeast(receipt)
+	defer b.report(ctx)
 	return b.sync(ctx)
 }
 
 // Strike takes members off the roll for good, by a public entry for each. It
-// returns how many were not off it already.
+// returns how many entries it posted. Once the officer has approved the roll, an
+// entry only asks: every registrar and the officer must agree.
 func (b *Book) Strike(ctx context.Context, ids []string) (int, error) {
 	return b.change(ctx, ids, func(slot int, state State) (election.Entry, error) {
 		switch state {
-		case Struck:
+		case Struck, Striking:
 			return nil, nil
 		case Claimed, Unpublished:
 			return nil, b.unfit(slot, state)
+		}
+		if b.board.Fixed && b.id.Election.Has(election.KindRemoval) {
+			return &election.Removal{Registrar: b.id.Self.Index, Slot: slot}, nil
 		}
 		return &election.Strike{Registrar: b.id.Self.Index, Slot: slot}, nil
 	})
@@ -66,12 +72,12 @@ func (b *Book) Reissue(ctx context.Context, ids []string) (int, error) {
 	return b.change(ctx, ids, func(slot int, state State) (election.Entry, error) {
 		version := b.board.Versions[slot]
 		switch {
-		case state == Struck || state == Claimed || state == Unpublished:
+		case !state.canVote():
 			return nil, b.unfit(slot, state)
 		case state == Waiting && version > 0:
 			return nil, nil
 		}
-		key := b.id.Election.CodeKeys([]election.Code{b.codes.Code(slot, version+1)})[0]
+		key := b.id.Election.CodeKeys([]election.Code{b.codeVersion(slot, version+1)})[0]
 		return &election.Reissue{Registrar: b.id.Self.Index, Slot: slot, Version: version + 1, Key: key}, nil
 	})
 }
@@ -106,8 +112,9 @@ func (b *Book) change(ctx context.Context, ids []string, decide func(slot int, s
 	_ = group.Wait() // One member's refusal must not stop the others, so errs has them.
 	receipts = slices.DeleteFunc(receipts, func(r *record.Receipt) bool { return r == nil })
 	for _, receipt := range receipts {
-		b.witness(receipt)
+		b.readAtLeast(receipt)
 	}
+	defer b.report(ctx)
 	return len(receipts), errors.Join(append(errs, b.sync(ctx))...)
 }
 
@@ -125,8 +132,9 @@ func (b *Book) post(ctx context.Context, slot int, entry election.Entry) (*recor
 // unfit says why nothing can be done for a member.
 func (b *Book) unfit(slot int, state State) error {
 	return fmt.Errorf("member %q %s", b.rows[slot].ID(), map[State]string{
-		Unpublished: "is not on the roll yet: every registrar must first run 'hustings roll publish'",
+		Unpublished: "is not on the roll yet: every registrar must first run 'hustings roll publish', and after the approval the officer 'hustings officer amend'",
 		Claimed:     "has already claimed a credential, which nothing can undo",
+		Striking:    "is being struck off the roll",
 		Struck:      "was struck off the roll",
 	}[state])
 }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
-	"fmt"
 	"os"
 
 	"hustings/internal/protocol/chunk"
@@ -13,7 +11,6 @@ import (
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
-	"hustings/internal/util/hedge"
 	"hustings/internal/util/parallel"
 )
 
@@ -65,7 +62,7 @@ func publish(ctx context.Context, id *node.Identity, first, n int, classOf func(
 	if err != nil {
 		return nil, err
 	}
-	if err := upload(ctx, id, store, blob); err != nil {
+	if err := chunk.UploadToAny(ctx, id.Peers(election.Board), id.Self.Index, store, blob); err != nil {
 		return nil, err
 	}
 	return id.Board.Post(ctx, id.Sign(&election.Roll{Registrar: id.Self.Index, First: first, Keys: blob}))
@@ -87,18 +84,4 @@ func (c Codes) writeKeys(e *election.Election, sink chunk.Sink, first, n int, cl
 		return shape, err
 	}
 	return chunk.WriteIndex(sink, n, shape.RowSize, hashes)
-}
-
-// upload gives a blob to any one replica, from which the others fetch it.
-func upload(ctx context.Context, id *node.Identity, src chunk.Source, blob election.Blob) error {
-	replicas := id.Peers(election.Board)
-	for try := 0; ; try++ {
-		err := chunk.Upload(ctx, replicas[(id.Self.Index+try)%len(replicas)], src, blob)
-		if err == nil {
-			return nil
-		}
-		if stopped := hedge.Pause(ctx, try); stopped != nil {
-			return fmt.Errorf("no replica took the roll: %w", errors.Join(stopped, err))
-		}
-	}
 }

@@ -14,6 +14,8 @@ import (
 	"strings"
 
 	"hustings/internal/party/registrar/letter"
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
 	"hustings/internal/util/durable"
 )
 
@@ -49,14 +51,27 @@ func (b *Book) prepare(ctx context.Context, o letter.Options) (*letter.Form, err
 	if b.board.LastCall {
 		return nil, errors.New("the poll has closed, so a code is of no use")
 	}
-	if slices.Min(b.board.Lengths) == 0 {
+	if b.board.Size == 0 {
 		return nil, fmt.Errorf("nobody is on the roll yet: %s must first run 'hustings roll publish'", strings.Join(b.behind(), " and "))
 	}
-	return letter.NewForm(b.id.Election, b.id.Network, b.id.Self.Index, b.board.Deadline, o)
+	e := b.id.Election
+	form, err := letter.NewForm(e, b.id.Network, b.id.Self.Index, b.board.Deadline, o)
+	if err != nil || e.Logo == (election.Hash{}) {
+		return form, err
+	}
+	if b.logo == nil {
+		if b.logo, err = chunk.GetFromAny(ctx, b.id.Peers(election.Board), e.Logo, election.MaxImageSize); err != nil {
+			return nil, fmt.Errorf("no replica has the election's logo: ask the officer to run 'hustings officer start' again: %w", err)
+		}
+	}
+	form.Logo = b.logo
+	return form, nil
 }
 
 // canVote reports whether a member in this state has a use for a code.
-func (s State) canVote() bool { return s != Unpublished && s != Claimed && s != Struck }
+func (s State) canVote() bool {
+	return s != Unpublished && s != Claimed && s != Striking && s != Struck
+}
 
 // selected returns the slots of a selection. suits narrows it, unless it names members.
 func (b *Book) selected(s Selection, suits func(slot int, state State) bool) ([]int, error) {
@@ -112,6 +127,7 @@ func (b *Book) writeFiles(ctx context.Context, dir string, s Selection, o letter
 	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return nil, 0, err
 	}
+	defer b.report(ctx)
 	number := 0
 	for part := range slices.Chunk(slots, out.perFile) {
 		// An earlier file may not have been printed yet, so none is replaced.

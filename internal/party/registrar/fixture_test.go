@@ -41,7 +41,7 @@ func wantError(t *testing.T, err error, part string) {
 }
 
 func list(rows string) *members.List {
-	return must(members.Read(strings.NewReader("id,name,email\n"+rows), members.Options{}))
+	return listOf("id,name,email\n" + rows)
 }
 
 // numbered returns the rows of the members m<lo> to m<hi-1>.

@@ -82,6 +82,8 @@ func (b *Book) advise(slot int) (tell, do string) {
 		return "Your codes have been used to claim a credential. A claim is not a cast: nobody, not even the registrar, can see whether a ballot followed. " +
 				"If you have a receipt, your ballot is saved. If not, go back to the voting page on the same device, or use your recovery code, while the poll is open.",
 			"A claim cannot be undone, and no new code can help. If the member never used the codes, tell the returning officer."
+	case state == Striking:
+		return "You are being struck off the roll.", "The codes work until every registrar has run 'hustings roll strike', and the officer 'hustings officer amend'."
 	case state == Struck:
 		return "You were struck off the roll, and cannot vote in this election.", "Only the returning officer can hear an appeal."
 	case v.LastCall:

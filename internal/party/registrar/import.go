@@ -8,7 +8,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 
+	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/protocol/election"
 )
@@ -29,6 +31,8 @@ type Imported struct {
 	Added, Updated, Unchanged int
 	// Absent is the number of earlier members that the list lacks. They stay.
 	Absent int
+	// OtherLanguage counts the list's members whose language the election lacks.
+	OtherLanguage int
 }
 
 // Import gives a slot to each member of a list who has none. It does all of
@@ -40,10 +44,19 @@ func (b *Book) Import(list *members.List, o ImportOptions) (Imported, error) {
 	if err := list.Err(); err != nil && (!o.SkipProblems || list.Partial || list.Len() == 0) {
 		return Imported{}, err
 	}
-	m := &merger{list: list, rows: slices.Grow(slices.Clone(b.rows), list.Len()), placed: make([]bool, list.Len())}
+	m := &merger{list: list, rows: slices.Grow(slices.Clone(b.rows), list.Len()), placed: make([]bool, list.Len()), book: b}
+	if err := FitClasses(list, &b.id.Election.Manifest, false); err != nil {
+		return Imported{}, err
+	}
 	if err := m.matchEarlier(o.Update); err != nil {
 		return Imported{}, err
 	}
+	if !list.Has(members.Class) && slices.Contains(m.placed, false) {
+		if err := FitClasses(list, &b.id.Election.Manifest, true); err != nil {
+			return Imported{}, err
+		}
+	}
+	m.countLanguages(letter.NewLanguages(b.id.Election))
 	switch {
 	case o.Slots != "":
 		if err := m.follow(o.Slots, b.slotsHeading()); err != nil {
@@ -85,6 +98,7 @@ func (b *Book) own(n int) error {
 // merger adds a list to the members that already have slots.
 type merger struct {
 	Imported
+	book *Book
 	list *members.List
 	rows []members.Row
 	// placed says which of the list's members have a slot.
@@ -109,6 +123,9 @@ func (m *merger) matchEarlier(update bool) error {
 			m.Unchanged++
 		case listed.ID() != row.ID():
 			problems = m.note(problems, i, "the id %q differs only in case or spaces from %q, which was imported before", listed.ID(), row.ID())
+		case m.book.slotClass(listed) != m.book.slotClass(row) && slot < m.book.journal.owned:
+			problems = m.note(problems, i, "member %q is in the class %q, which cannot change once it is published or taken from a slot file: "+
+				"strike the member, and add them under another id", row.ID(), row.Member().Class)
 		case update:
 			if listed.Member().Email != row.Member().Email {
 				m.readdressed = append(m.readdressed, event{kind: readdressed, slot: slot})
@@ -130,6 +147,14 @@ func (m *merger) note(problems members.Problems, i int, format string, args ...a
 	return append(problems, members.Problem{Line: m.list.Line(i), Message: fmt.Sprintf(format, args...)})
 }
 
+func (m *merger) countLanguages(languages *letter.Languages) {
+	for i := 0; i < m.list.Len() && m.list.Has(members.Language); i++ {
+		if _, found := languages.Find(m.list.Rows[i].Member().Language); !found {
+			m.OtherLanguage++
+		}
+	}
+}
+
 // draw gives the new members the next slots in a secret order, so that knowing
 // the list tells nobody whose a slot is.
 func (m *merger) draw() {
@@ -147,18 +172,25 @@ func (m *merger) draw() {
 
 // follow gives the new members the slots that a slot file gives them. It trusts
 // the file with their order alone: the file must keep every earlier slot, and
-// add exactly the list's new members, once each.
+// add exactly the list's new members, once each and in the list's classes.
 func (m *merger) follow(path, heading string) error {
 	earlier := len(m.rows)
 	err := readLines(path, heading, func(_ string, line []byte) error {
-		id, slot := string(line), m.followed
+		id, class, _ := strings.Cut(string(line), "\t")
+		slot := m.followed
 		m.followed++
 		where := func() string { return path + ", line " + strconv.Itoa(slot+2) }
+		checkClass := func() error {
+			if own := m.book.slotClass(m.rows[slot]); own != class {
+				return fmt.Errorf("%s: %q is in the class %.40q, but in %q on your list: the registrars' lists must agree", where(), id, class, own)
+			}
+			return nil
+		}
 		if slot < earlier {
 			if was := m.rows[slot].ID(); members.KeyOf(id) != members.KeyOf(was) {
 				return fmt.Errorf("%s: %.80q has the slot that already belongs to %q", where(), id, was)
 			}
-			return nil
+			return checkClass()
 		}
 		i, ok := m.list.Find(id)
 		if !ok {
@@ -168,7 +200,7 @@ func (m *merger) follow(path, heading string) error {
 			return fmt.Errorf("%s: %q is given a second slot", where(), id)
 		}
 		m.rows, m.placed[i] = append(m.rows, m.list.Rows[i]), true
-		return nil
+		return checkClass()
 	})
 	if err != nil {
 		return err
@@ -192,7 +224,8 @@ func (b *Book) slotsHeading() string {
 }
 
 // WriteSlots writes the slot file for the other registrars: a heading, then each
-// slot's member id on a line. It lets nobody vote, but with the board it shows
+// slot's member id on a line, with a tab and their class if the election has classes.
+// It lets nobody vote, but with the board it shows
 // who has claimed.
 func (b *Book) WriteSlots(path string) error {
 	if len(b.rows) == 0 {
@@ -201,7 +234,7 @@ func (b *Book) WriteSlots(path string) error {
 	return writePrivate(path, func(w io.Writer) error {
 		_, err := io.WriteString(w, b.slotsHeading())
 		for slot := 0; slot < len(b.rows) && err == nil; slot++ {
-			_, err = io.WriteString(w, b.rows[slot].ID()+"\n")
+			_, err = io.WriteString(w, strings.TrimSuffix(b.rows[slot].ID()+"\t"+b.slotClass(b.rows[slot]), "\t")+"\n")
 		}
 		return err
 	})

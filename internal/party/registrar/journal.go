@@ -23,7 +23,7 @@ type State string
 
 // The states of a member. Those from Mailed to Failed are also events in the journal.
 const (
-	// Unpublished is a slot that some registrar has yet to publish.
+	// Unpublished is a slot that some registrar has yet to publish, or the officer to admit.
 	Unpublished State = "unpublished"
 	// Waiting is a member whose current code has not gone out.
 	Waiting State = "waiting"
@@ -37,12 +37,15 @@ const (
 	Failed State = "failed"
 	// Claimed is a member who has used their codes.
 	Claimed State = "claimed"
+	// Striking is a member whom this registrar has asked to strike from the approved roll.
+	// Their codes work until the other registrars and the officer agree.
+	Striking State = "striking"
 	// Struck is a member who was struck off the roll.
 	Struck State = "struck"
 )
 
 // States lists the states, in the order in which members pass through them.
-var States = []State{Unpublished, Waiting, Failed, Mailed, Printed, Exported, Claimed, Struck}
+var States = []State{Unpublished, Waiting, Failed, Mailed, Printed, Exported, Claimed, Striking, Struck}
 
 // Undelivered reports whether a member in this state still needs a code.
 func (s State) Undelivered() bool { return s == Unpublished || s == Waiting || s == Failed }

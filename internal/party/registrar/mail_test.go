@@ -11,7 +11,6 @@ import (
 
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/letter"
-	"hustings/internal/party/registrar/members"
 	"hustings/internal/party/registrar/smtptest"
 )
 
@@ -64,7 +63,7 @@ func TestADeferredCodeGoesWithTheNextMailing(t *testing.T) {
 func TestRemindersSkipRefusedAddressesAndThoseWhoWantNoEmail(t *testing.T) {
 	o := newPoll(t, numbered(0, 4)).first
 	update := func(text string) {
-		must(o.Import(must(members.Read(strings.NewReader(text), members.Options{})), registrar.ImportOptions{Update: true}))
+		must(o.Import(listOf(text), registrar.ImportOptions{Update: true}))
 	}
 	update("id,name,do not email\nm3,Member 3,yes\n")
 	o.smtp.Reject("m2@example.org")

@@ -128,14 +128,19 @@ func (b *Book) Remind(ctx context.Context, server *mailer.Server, round int, o l
 // mail sends what compose gives for each slot, and records the event that goes with it.
 func (b *Book) mail(ctx context.Context, server *mailer.Server, slots []int, compose func(slot int) (event, mailer.Mail)) (Tally, error) {
 	mails := func(yield func(event, mailer.Mail) bool) {
-		synced := time.Now()
+		synced, reported, saved := time.Now(), time.Now(), b.boardSaved()
 		for _, slot := range slots {
-			if time.Since(synced) > syncEvery {
+			// A strike or a reissue beside this mailing saves the view of the board.
+			if time.Since(synced) > syncEvery || !b.boardSaved().Equal(saved) {
 				// Members need their codes even while the board is out of reach.
 				brief, cancel := context.WithTimeout(ctx, syncEvery/4)
 				_ = b.sync(brief)
 				cancel()
-				synced = time.Now()
+				synced, saved = time.Now(), b.boardSaved()
+			}
+			if time.Since(reported) > reportEvery {
+				b.report(ctx)
+				reported = time.Now()
 			}
 			if b.board.LastCall || b.state(slot).canVote() && !yield(compose(slot)) {
 				return
@@ -169,6 +174,7 @@ func (b *Book) mail(ctx context.Context, server *mailer.Server, slots []int, com
 		}
 		return nil
 	})
+	b.report(ctx)
 	return tally, err
 }
 

@@ -18,14 +18,17 @@ type Status struct {
 	NeedLetters int `json:"need_letters"`
 	// Behind lists the registrars who have published fewer slots than the book has.
 	Behind []string `json:"behind"`
+	// NeedsOfficer says that a change to the roll now also takes the officer's amendment.
+	NeedsOfficer bool `json:"needs_officer"`
 }
 
-// Status reads the board, and counts the members.
+// Status reads the board, counts the members, and brings the board's count of codes sent up to date.
 func (b *Book) Status(ctx context.Context) (Status, error) {
 	if err := b.sync(ctx); err != nil {
 		return Status{}, err
 	}
-	s := Status{Members: map[State]int{}, Behind: b.behind()}
+	b.report(ctx)
+	s := Status{Members: map[State]int{}, Behind: b.behind(), NeedsOfficer: b.board.Fixed && b.id.Election.Has(election.KindAmend)}
 	for _, state := range States {
 		s.Members[state] = 0
 	}

@@ -139,6 +139,8 @@ type List struct {
 	Warnings []Problem
 	// Columns says what became of each of the file's columns.
 	Columns []Column
+	// Weights holds the first line of each pair of a class and a number of votes.
+	Weights map[Weight]int
 
 	header *header
 	lines  []int32
@@ -148,6 +150,15 @@ type List struct {
 	strays   strayEmails
 	statuses map[string]int
 }
+
+// Weight is the number of votes that a list gives to a member of a class.
+type Weight struct {
+	Class string
+	Votes float64
+}
+
+// Has reports whether the file has a column for a field.
+func (l *List) Has(f Field) bool { return l.header != nil && l.header.has(f) }
 
 // Len is the number of members.
 func (l *List) Len() int { return len(l.Rows) }

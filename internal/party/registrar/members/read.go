@@ -52,7 +52,7 @@ func ReadFile(path string, o Options) (*List, error) {
 // Read reads a member list in CSV or .xlsx. It fails only if r does: whatever is
 // wrong with the content is among the list's problems.
 func Read(r io.Reader, o Options) (*List, error) {
-	l := &List{index: map[Key]int32{}, alike: map[uint64]int32{}, statuses: map[string]int{}}
+	l := &List{index: map[Key]int32{}, alike: map[uint64]int32{}, statuses: map[string]int{}, Weights: map[Weight]int{}}
 	defer func() { l.alike = nil }()
 	file := bufio.NewReader(r)
 	if magic, err := file.Peek(len(zipMagic)); err != nil && !errors.Is(err, io.EOF) {
@@ -179,8 +179,8 @@ func (l *List) readRow(line int, cells []string) {
 		l.refuse(line, "%v", err)
 	default:
 		loaded := l.Len()
-		if l.add(line, m); l.Len() > loaded && h.has(Status) {
-			l.countStatus(h.cell(cells, Status))
+		if l.add(line, m); l.Len() > loaded {
+			l.noteRights(line, m, cells)
 		}
 	}
 	if h.cell(cells, Email) != "" {
@@ -189,6 +189,16 @@ func (l *List) readRow(line int, cells []string) {
 		if l.strays.rows++; l.strays.rows == 1 {
 			l.strays.line, l.strays.column = line, column
 		}
+	}
+}
+
+// noteRights keeps what a loaded row says of its member's right to vote.
+func (l *List) noteRights(line int, m Member, cells []string) {
+	if l.Has(Status) {
+		l.countStatus(l.header.cell(cells, Status))
+	}
+	if votes, ok := parseVotes(l.header.cell(cells, Votes)); ok && l.Weights[Weight{m.Class, votes}] == 0 {
+		l.Weights[Weight{m.Class, votes}] = line
 	}
 }
 

@@ -115,10 +115,18 @@ func (h *header) checkRights(cells []string) error {
 		return h.refuseCell(cells, Status, "if this member may not vote, delete the row or import with --skip-problems")
 	}
 	votes := h.cell(cells, Votes)
-	if n, err := strconv.ParseFloat(votes, 64); votes == "" || err == nil && (n == 1 || n > 1 && h.has(Class)) {
+	if n, ok := parseVotes(votes); votes == "" || ok && (n == 1 || n > 1 && h.has(Class)) {
 		return nil
 	}
 	return h.refuseCell(cells, Votes, "a member has one vote, unless the election gives their class a weight")
+}
+
+func parseVotes(text string) (float64, bool) {
+	if text == "" {
+		return 0, false
+	}
+	votes, err := strconv.ParseFloat(text, 64)
+	return votes, err == nil
 }
 
 func (h *header) refuseCell(cells []string, f Field, advice string) error {

@@ -1,0 +1,75 @@
+package registrar_test
+
+import (
+	"slices"
+	"testing"
+
+	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/letter"
+	"hustings/internal/protocol/election"
+)
+
+func TestChangesDuringThePollTakeEveryRegistrarAndTheOfficer(t *testing.T) {
+	p, ctx := newPoll(t, numbered(0, 3)), t.Context()
+	o := p.first
+	o.send(everyone)
+	p.second.send(everyone)
+	p.Open()
+	wantStates := func(want ...registrar.State) {
+		t.Helper()
+		o.reopen()
+		var got []registrar.State
+		for s := range must(o.List(ctx, func(registrar.State) bool { return true })) {
+			got = append(got, s.State)
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("got %v, want %v", got, want)
+		}
+	}
+
+	// A code that was reissued before the strike never goes out.
+	must(o.Reissue(ctx, []string{"m0"}))
+	must(o.Strike(ctx, []string{"m0", "m1", "m2"}))
+	must(p.second.Strike(ctx, []string{"m0", "m1"}))
+	p.add(numbered(3, 4))
+	wantTally(t, o.send(registrar.Selection{Again: true}), 0, 0)
+	_, err := o.Reissue(ctx, []string{"m2"})
+	wantError(t, err, "being struck")
+	wantStates(registrar.Striking, registrar.Striking, registrar.Striking, registrar.Unpublished)
+
+	check(p.claimAs("m1"))
+	p.Amend()
+	wantStates(registrar.Struck, registrar.Claimed, registrar.Striking, registrar.Waiting)
+	wantTally(t, o.send(everyone), 1, 0)
+	wantTally(t, p.second.send(everyone), 1, 0)
+	check(p.claimAs("m3"))
+}
+
+func TestAMemberStruckDuringAMailingGetsNoCode(t *testing.T) {
+	p := newPoll(t, numbered(10, 30))
+	o := p.first
+	o.Progress = func(tally registrar.Tally) {
+		if tally.Sent == 1 {
+			must(must(registrar.OpenShared(o.dir, o.id)).Strike(t.Context(), []string{"m29"}))
+		}
+	}
+	wantTally(t, o.send(everyone), 19, 0)
+}
+
+func TestTheBoardLearnsHowManyCodesHaveGoneOut(t *testing.T) {
+	o := newPoll(t, numbered(0, 3)+"post,P,\n").first
+	o.Warn = func(err error) { t.Error(err) }
+	o.send(everyone)
+	_, _, err := o.Letters(t.Context(), t.TempDir(), everyone, letter.Options{})
+	check(err)
+	must(o.Status(t.Context()))
+	var got [][2]int
+	for _, receipt := range must(o.id.Board.Entries(t.Context(), 0, 4, election.KindDelivery)) {
+		if d := must(o.id.Election.Parse(receipt.Entry)).(*election.Delivery); d.Registrar == 0 {
+			got = append(got, [2]int{d.Sent, d.Unsent})
+		}
+	}
+	if !slices.Equal(got, [][2]int{{0, 4}, {3, 1}, {4, 0}}) {
+		t.Errorf("sent and unsent: %v", got)
+	}
+}

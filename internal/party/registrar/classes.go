@@ -1,0 +1,76 @@
+package registrar
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"hustings/internal/party/registrar/members"
+	"hustings/internal/protocol/election"
+)
+
+// FitClasses checks a list against an election's classes, and spells each member's
+// class as its id. A list may give a class by its id or its title, in any case.
+// Its error names by line each unknown class, and each number of votes that is not
+// the class's weight.
+//
+// A list of corrections needs no class column, so the caller says whether one is needed.
+func FitClasses(list *members.List, m *election.Manifest, needed bool) error {
+	classes := map[members.Key]election.ClassSpec{}
+	var ids []string
+	for _, class := range m.ClassList {
+		classes[members.KeyOf(class.Title)], ids = class, append(ids, class.ID)
+	}
+	for _, class := range m.ClassList {
+		classes[members.KeyOf(class.ID)] = class
+	}
+	var problems members.Problems
+	refuse := func(line int, format string, args ...any) {
+		problems = append(problems, members.Problem{Line: line, Message: fmt.Sprintf(format, args...)})
+	}
+	known := fmt.Sprintf("%.300s", strings.Join(ids, ", "))
+	switch {
+	case ids == nil:
+	case list.Has(members.Class):
+		for i, row := range list.Rows {
+			member := row.Member()
+			if class, ok := classes[members.KeyOf(member.Class)]; !ok || member.Class == "" {
+				refuse(list.Line(i), "the class %.40q is not one of the election's: %s", member.Class, known)
+			} else if member.Class != class.ID {
+				member.Class = class.ID
+				list.Rows[i] = member.Row()
+			}
+		}
+	case needed && list.Len() > 0:
+		refuse(list.Line(0), `the election has classes, so the list needs a column headed "class", or --column "class=HEADING", with one of: %s`, known)
+	}
+	for given, line := range list.Weights {
+		class, ok := classes[members.KeyOf(given.Class)]
+		if weight := cmp.Or(class.Weight, 1); given.Votes != float64(weight) && (ok || ids == nil) {
+			refuse(line, "the list gives this member %v votes, and the election gives them %d: correct the class, or the election file's weights", given.Votes, weight)
+		}
+	}
+	if problems == nil {
+		return nil
+	}
+	slices.SortFunc(problems, func(a, b members.Problem) int { return cmp.Compare(a.Line, b.Line) })
+	return problems
+}
+
+// classOf returns the index of a slot's class.
+func (b *Book) classOf(slot int) int {
+	if len(b.id.Election.Classes) == 1 {
+		return 0
+	}
+	return b.classes[b.rows[slot].Member().Class]
+}
+
+// slotClass is the class that registrars must agree on. In an election without
+// classes it is empty, whatever a list's column of that name holds.
+func (b *Book) slotClass(row members.Row) string {
+	if len(b.id.Election.ClassList) == 0 {
+		return ""
+	}
+	return row.Member().Class
+}

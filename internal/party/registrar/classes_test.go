@@ -1,0 +1,71 @@
+package registrar_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"hash/crc32"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/members"
+	"hustings/internal/protocol/election"
+	"hustings/internal/testkit/electiontest"
+)
+
+func listOf(text string) *members.List {
+	return must(members.Read(strings.NewReader(text), members.Options{}))
+}
+
+func TestRegistrarsMustAgreeOnEachMembersClass(t *testing.T) {
+	p := electiontest.New(t, electiontest.Config{Classes: []election.ClassSpec{
+		{ID: "north", Title: "North coast", Weight: 1}, {ID: "societies", Title: "Societies", Weight: 250},
+	}})
+	first, second := newOffice(t, offlineIdentity(p, 0)), newOffice(t, offlineIdentity(p, 1))
+	load := func(o *office, text string, options registrar.ImportOptions) error {
+		_, err := o.Import(listOf(text), options)
+		return err
+	}
+	for text, want := range map[string]string{
+		"id,name\n1,Ann\n":                                    `needs a column headed "class"`,
+		"id,name,class\n1,Ann,north\n2,Bo,south\n":            `line 3: the class "south" is not one of`,
+		"id,name,class\n1,Ann,\n":                             `line 2: the class ""`,
+		"id,name,class,votes\n1,Ann,north,1\n2,Q,north,250\n": "line 3: the list gives this member 250 votes, and the election gives them 1",
+	} {
+		wantError(t, load(first, text, registrar.ImportOptions{}), want)
+	}
+	check(load(first, "id,name,class,votes\n1,Ann,North Coast,1\n2,Quay,SOCIETIES,250\n", registrar.ImportOptions{}))
+	check(load(first, "id,name\n1,Nan\n", registrar.ImportOptions{Update: true}))
+	first.reopen()
+
+	slots := registrar.ImportOptions{Slots: first.slotFile()}
+	wantError(t, load(second, "id,name,class\n1,Ann,north\n2,Quay,north\n", slots), `"2" is in the class "societies", but in "north" on your list`)
+	check(load(second, "id,name,class\n1,Ann,north\n2,Quay,societies\n", slots))
+	wantError(t, load(second, "id,name,class\n2,Quay,north\n", registrar.ImportOptions{Update: true}), "cannot change")
+}
+
+func TestAClassColumnGivesNoWeightWithoutClasses(t *testing.T) {
+	o, _ := offline(t)
+	_, err := o.Import(listOf("id,name,class,votes\n1,Quay,society,250\n"), registrar.ImportOptions{})
+	wantError(t, err, "the election gives them 1")
+}
+
+// These are the bytes that the first release wrote, but for the election's identity.
+func TestAFolderAndASlotFileOfVersion1StillOpen(t *testing.T) {
+	p := electiontest.New(t, electiontest.Config{Version: 1})
+	dir, id := t.TempDir(), offlineIdentity(p, 0)
+	rows := fmt.Sprintf("hustings-members 1 %s registrar:1\nm1\tMember 1\tm1@example.org\t\nm0\tMember 0\tm0@example.org\t\n", p.ID)
+	write(filepath.Join(dir, "members"), fmt.Sprintf("%s%x\n", rows, sha256.Sum256([]byte(rows))))
+	const event = "owned 2 0 "
+	write(filepath.Join(dir, "journal"), fmt.Sprintf("hustings-journal 1 %s registrar:1\n\n%08x %s", p.ID, crc32.ChecksumIEEE([]byte(event)), event))
+	first := &office{Book: must(registrar.Open(dir, id)), t: t, id: id, dir: dir}
+	if got := must(first.Import(list(numbered(0, 2)), registrar.ImportOptions{})); got.Unchanged != 2 {
+		t.Errorf("got %+v", got)
+	}
+	if got := read(first.slotFile()); got != fmt.Sprintf("hustings-slots 1 %s\nm1\nm0\n", p.ID) {
+		t.Errorf("the slot file is %q", got)
+	}
+	must(newOffice(t, offlineIdentity(p, 1)).Import(list(numbered(0, 2)), registrar.ImportOptions{Slots: first.slotFile()}))
+	check(first.Close())
+}
