@@ -49,7 +49,7 @@ func TestRollCommands(t *testing.T) {
 		{"first", "send --test" + smtp, "A test mail went to vote@example.org", false},
 		{"first", "list --member 2", "The mail with the code failed: 550", false},
 		{"first", "erase", "no result yet", true},
-		{"first", "status --json", `"mailed":1,"printed":2,"struck":1`, false},
+		{"first", "status --json", `"mailed":1,"printed":2,"striking":0,"struck":1`, false},
 		{"second", "export --out OUT", "codes-0001.csv", false},
 	} {
 		args := strings.Fields(step.command)
