@@ -33,13 +33,31 @@ func FetchElection(ctx context.Context, url, identity string, allowInsecure bool
 	return e, nil
 }
 
-// FetchNetwork gets the address book from a replica's URL.
-func FetchNetwork(ctx context.Context, url string) (*Network, error) {
+// FetchNetwork gets the address book from a replica's URL, and checks that each party
+// has signed its own address.
+func FetchNetwork(ctx context.Context, e *Election, url string) (*Network, error) {
 	data, err := fetch(ctx, url, "network", record.MaxNetworkSize)
 	if err != nil {
 		return nil, err
 	}
-	return LoadNetwork(data)
+	network, err := LoadNetwork(data)
+	if err == nil {
+		err = network.Verify(e)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return network, nil
+}
+
+// Wording returns what the ballot paper now says, after the officer's withdrawals and
+// corrections. An empty language is the manifest's own.
+func (c *Client) Wording(ctx context.Context, language string) (*Wording, error) {
+	w, err := c.board.Wording(ctx, language)
+	if err != nil {
+		return nil, fmt.Errorf("fetch the changes to the ballot paper: %w", err)
+	}
+	return w, nil
 }
 
 func fetch(ctx context.Context, url, path string, limit int64) ([]byte, error) {

@@ -16,6 +16,8 @@ type (
 	Contest = election.Contest
 	// Class is a set of members who have the same contests and weight.
 	Class = election.Class
+	// Wording is what the ballot paper says, after the officer's changes.
+	Wording = election.Wording
 	// Candidate is one option in a contest.
 	Candidate = election.Candidate
 	// Network is the address book of an election's nodes.
@@ -66,6 +68,8 @@ const (
 	NotOnRoll = election.NotOnRoll
 	// Forged is a wrong code, or a credential that the issuers did not sign.
 	Forged = election.Forged
+	// Excess says that the ballot is on the record as proof that credentials were forged.
+	Excess = election.Excess
 )
 
 // LoadElection reads a manifest. Unless allowInsecure is set, it refuses an

@@ -36,7 +36,7 @@ on that device.`,
 			if err != nil {
 				return err
 			}
-			client, err := source.connect(cmd.Context(), e)
+			client, err := source.connect(cmd.Context(), e, 0) // Every class has the same ballot keys.
 			if err != nil {
 				return err
 			}
@@ -49,13 +49,17 @@ on that device.`,
 			fingerprint := voter.Fingerprint(x.Ciphertext)
 			if asJSON {
 				byContest := map[string][]int{}
-				for i, contest := range e.Contests {
-					byContest[contest.ID] = append([]int{}, marks[i]...)
+				for _, i := range e.Classes[x.Class].Contests {
+					byContest[e.Contests[i].ID] = append([]int{}, marks[i]...)
 				}
 				return printJSON(cmd, map[string]any{"fingerprint": fingerprint, "marks": byContest})
 			}
+			wording, err := client.Wording(cmd.Context(), "")
+			if err != nil {
+				return err
+			}
 			fmt.Fprintf(cmd.OutOrStdout(), "The encryption with the fingerprint %s holds these marks.\n\n", fingerprint)
-			prompt.PrintMarks(cmd.OutOrStdout(), e, marks)
+			prompt.Paper{Class: e.Classes[x.Class], Wording: wording}.PrintMarks(cmd.OutOrStdout(), marks)
 			return nil
 		},
 	}

@@ -45,9 +45,6 @@ func newCountCommand() *cobra.Command {
 				return printJSON(cmd, result)
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), file.Title)
-			for _, candidate := range file.Withdrawn {
-				fmt.Fprintf(cmd.OutOrStdout(), "%s withdrew.\n", file.Names[candidate-1])
-			}
 			return result.WriteReport(cmd.OutOrStdout(), file.Names, true)
 		},
 	}

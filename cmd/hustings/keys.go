@@ -49,7 +49,7 @@ func cardCommand(cmd *cobra.Command, get func() (*partykey.Key, error), keep fun
 		if err != nil {
 			return err
 		}
-		card.Card = key.Card()
+		card = officer.NewCard(key, card.Role, card.Address)
 		if err := card.Check(); err != nil {
 			return usageError{err}
 		}

@@ -35,7 +35,7 @@ If you have lost the receipt, --recovery-code fetches it into FILE.`,
 			}
 			var client *voter.Client
 			if source.online() || recovery != "" {
-				if client, err = source.connect(cmd.Context(), e); err != nil {
+				if client, err = source.connect(cmd.Context(), e, 0); err != nil {
 					return err
 				}
 			}

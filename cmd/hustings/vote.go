@@ -64,12 +64,12 @@ func (o *voteOptions) run(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	client, err := o.source.connect(cmd.Context(), e)
+	b := prompt.New(cmd.Context(), e, cmd.InOrStdin(), cmd.ErrOrStderr())
+	codes, err := b.Codes(o.codes)
 	if err != nil {
 		return err
 	}
-	b := prompt.New(cmd.Context(), e, cmd.InOrStdin(), cmd.ErrOrStderr())
-	codes, err := b.Codes(o.codes)
+	client, err := o.source.connect(cmd.Context(), e, codes[0].Class)
 	if err != nil {
 		return err
 	}
@@ -89,9 +89,14 @@ func (o *voteOptions) run(cmd *cobra.Command) error {
 	return o.cast(cmd, b, client, wallet)
 }
 
-func (o *voteOptions) cast(cmd *cobra.Command, b *prompt.Booth, client *voter.Client, wallet *voter.Wallet) error {
+func (o *voteOptions) cast(cmd *cobra.Command, b *prompt.Dialogue, client *voter.Client, wallet *voter.Wallet) error {
 	e := client.Election()
-	marks, err := b.Marks(o.marks)
+	wording, err := client.Wording(cmd.Context(), "")
+	if err != nil {
+		return withHint(err, "nothing was sent; try again")
+	}
+	paper := prompt.Paper{Class: client.Class(), Wording: wording}
+	marks, err := b.Marks(paper, o.marks)
 	if err != nil {
 		return err
 	}
@@ -102,7 +107,7 @@ func (o *voteOptions) cast(cmd *cobra.Command, b *prompt.Booth, client *voter.Cl
 	case o.yes:
 		x, err = client.Encrypt(marks)
 	default:
-		x, err = b.Review(client, marks)
+		x, err = b.Review(client, paper, marks)
 	}
 	if err != nil {
 		return err
@@ -142,7 +147,7 @@ func (o *voteOptions) openWallet(ctx context.Context, client *voter.Client, code
 	return wallet, wallet.Restore(ctx, secret)
 }
 
-func (o *voteOptions) claim(cmd *cobra.Command, b *prompt.Booth, e *voter.Election, wallet *voter.Wallet) error {
+func (o *voteOptions) claim(cmd *cobra.Command, b *prompt.Dialogue, e *voter.Election, wallet *voter.Wallet) error {
 	secret, err := wallet.Secret()
 	if err != nil {
 		return err
@@ -196,6 +201,9 @@ func explainVoteError(err error, wallet *voter.Wallet) error {
 	refusal, ok := errors.AsType[*voter.Refusal](err)
 	if !ok {
 		return withHint(fmt.Errorf("no receipt yet; your ballot may already be saved: %w", err), "run the same command again; it cannot count twice")
+	}
+	if refusal.Reason == voter.Excess {
+		return withHint(err, "your own ballot may well be honest; tell the election officer at once")
 	}
 	hint := "tell the election officer"
 	switch refusal.Reason {

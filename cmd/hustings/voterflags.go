@@ -56,13 +56,13 @@ func (s *voterSource) readManifest() (*voter.Election, error) {
 	return e, err
 }
 
-func (s *voterSource) connect(ctx context.Context, e *voter.Election) (c *voter.Client, err error) {
-	config := voter.Config{Election: e}
+func (s *voterSource) connect(ctx context.Context, e *voter.Election, class int) (c *voter.Client, err error) {
+	config := voter.Config{Election: e, Class: class}
 	switch {
 	case s.network != "":
 		config.Network, err = record.ReadNetwork(s.network)
 	case len(s.boards) > 0:
-		config.Network, err = fromAnyBoard(s.boards, func(url string) (*voter.Network, error) { return voter.FetchNetwork(ctx, url) })
+		config.Network, err = fromAnyBoard(s.boards, func(url string) (*voter.Network, error) { return voter.FetchNetwork(ctx, e, url) })
 	default:
 		err = usagef("say where the election is held: give --board or --network")
 	}

@@ -2,15 +2,12 @@ package prompt
 
 import (
 	"fmt"
-	"io"
 	"slices"
 	"strconv"
 	"strings"
 	"unicode"
 
-	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
-	"hustings/voter"
 )
 
 // parseMarks reads a voter's choices in one contest, in order of preference:
@@ -45,22 +42,4 @@ func parseMarks(contest election.Contest, text string) ([]int, error) {
 		return nil, err
 	}
 	return marks, nil
-}
-
-// PrintMarks shows a valid marking in words.
-func PrintMarks(w io.Writer, e *voter.Election, marks voter.Marks) {
-	for i, contest := range e.Contests {
-		fmt.Fprintln(w, contest.Title)
-		names := contest.OptionNames()
-		for rank, option := range marks[i] {
-			if contest.Rule == count.ScottishSTV {
-				fmt.Fprintf(w, "  preference %d: %s (number %d)\n", rank+1, names[option-1], option)
-			} else {
-				fmt.Fprintf(w, "  %s (number %d)\n", names[option-1], option)
-			}
-		}
-		if len(marks[i]) == 0 {
-			fmt.Fprintln(w, "  BLANK: no vote in this contest")
-		}
-	}
 }

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -19,8 +18,8 @@ import (
 // ErrLeft means that the voter quit, or that the input ended, before an answer.
 var ErrLeft = errors.New("stopped before anything was sent")
 
-// Booth asks one voter questions.
-type Booth struct {
+// Dialogue asks one voter questions.
+type Dialogue struct {
 	e   *voter.Election
 	in  *bufio.Scanner
 	out io.Writer
@@ -28,44 +27,44 @@ type Booth struct {
 	interrupted <-chan struct{}
 }
 
-// New returns a booth that reads answers from in until ctx ends.
-func New(ctx context.Context, e *voter.Election, in io.Reader, out io.Writer) *Booth {
+// New returns a dialogue that reads answers from in until ctx ends.
+func New(ctx context.Context, e *voter.Election, in io.Reader, out io.Writer) *Dialogue {
 	fmt.Fprintf(out, "%s\nElection fingerprint: %s\n", e.Title, e.Fingerprint())
-	return &Booth{e, bufio.NewScanner(in), out, ctx.Done()}
+	return &Dialogue{e, bufio.NewScanner(in), out, ctx.Done()}
 }
 
 // ask repeats a question until accept takes the answer.
-func (b *Booth) ask(question string, accept func(answer string) error) error {
+func (d *Dialogue) ask(question string, accept func(answer string) error) error {
 	for {
-		fmt.Fprintf(b.out, "%s: ", question)
+		fmt.Fprintf(d.out, "%s: ", question)
 		scanned := make(chan bool, 1)
-		go func() { scanned <- b.in.Scan() }()
+		go func() { scanned <- d.in.Scan() }()
 		select {
-		case <-b.interrupted:
+		case <-d.interrupted:
 			return ErrLeft
 		case ok := <-scanned:
 			if !ok {
-				fmt.Fprintln(b.out)
+				fmt.Fprintln(d.out)
 				return ErrLeft
 			}
 		}
-		err := accept(strings.TrimSpace(b.in.Text()))
+		err := accept(strings.TrimSpace(d.in.Text()))
 		if err == nil || errors.Is(err, ErrLeft) {
 			return err
 		}
-		fmt.Fprintf(b.out, "  %v\n", err)
+		fmt.Fprintf(d.out, "  %v\n", err)
 	}
 }
 
 // Codes reads the given voting codes, and asks for any that are missing.
-func (b *Booth) Codes(given []string) (codes []voter.Code, err error) {
+func (d *Dialogue) Codes(given []string) (codes []voter.Code, err error) {
 	accept := func(typed string) error {
-		code, err := b.e.ParseCode(typed)
+		code, err := d.e.ParseCode(typed)
 		if err != nil {
 			return err
 		}
 		if hasCodeFrom(codes, code.Registrar) {
-			return fmt.Errorf("you have already given the code from %s", b.e.Registrars[code.Registrar].Name)
+			return fmt.Errorf("you have already given the code from %s", d.e.Registrars[code.Registrar].Name)
 		}
 		codes = append(codes, code)
 		return nil
@@ -75,19 +74,19 @@ func (b *Booth) Codes(given []string) (codes []voter.Code, err error) {
 			return nil, fmt.Errorf("code %d: %w", i+1, err)
 		}
 	}
-	for len(codes) < len(b.e.Registrars) {
-		question := fmt.Sprintf("Voting code %d of %d", len(codes)+1, len(b.e.Registrars))
-		if err := b.ask(question, accept); err != nil {
-			return nil, fmt.Errorf("%w: you need your code from %s", err, b.missing(codes))
+	for len(codes) < len(d.e.Registrars) {
+		question := fmt.Sprintf("Voting code %d of %d", len(codes)+1, len(d.e.Registrars))
+		if err := d.ask(question, accept); err != nil {
+			return nil, fmt.Errorf("%w: you need your code from %s", err, d.missing(codes))
 		}
 	}
 	return codes, nil
 }
 
 // missing names the registrars from whom codes has none.
-func (b *Booth) missing(codes []voter.Code) string {
+func (d *Dialogue) missing(codes []voter.Code) string {
 	var names []string
-	for i, registrar := range b.e.Registrars {
+	for i, registrar := range d.e.Registrars {
 		if !hasCodeFrom(codes, i) {
 			names = append(names, registrar.Name)
 		}
@@ -100,40 +99,42 @@ func hasCodeFrom(codes []voter.Code, registrar int) bool {
 }
 
 // Marks reads marks given as CONTEST=CHOICES, and leaves other contests blank.
-// If none is given, it asks about every contest.
-func (b *Booth) Marks(given []string) (voter.Marks, error) {
+// If none is given, it asks about every contest of the paper.
+func (d *Dialogue) Marks(p Paper, given []string) (voter.Marks, error) {
+	p.printNotes(d.out)
 	if len(given) == 0 {
-		return b.askMarks()
+		return d.askMarks(p)
 	}
 	var ids []string
-	for _, contest := range b.e.Contests {
-		ids = append(ids, contest.ID)
+	for _, i := range p.Class.Contests {
+		ids = append(ids, p.Contests[i].ID)
 	}
-	marks, seen := make(voter.Marks, len(ids)), map[int]bool{}
+	marks, seen := make(voter.Marks, len(p.Contests)), map[int]bool{}
 	for _, text := range given {
 		id, choices, ok := strings.Cut(text, "=")
-		i := slices.Index(ids, id)
-		if !ok || i < 0 {
-			return nil, fmt.Errorf("%.40q is not CONTEST=CHOICES for one of the contests: %s", text, strings.Join(ids, ", "))
+		at := slices.Index(ids, id)
+		if !ok || at < 0 {
+			return nil, fmt.Errorf("%.40q is not CONTEST=CHOICES for one of the contests in which you have a vote: %s", text, strings.Join(ids, ", "))
 		}
+		i := p.Class.Contests[at]
 		if seen[i] {
 			return nil, fmt.Errorf("contest %s is marked twice: give all its choices together, apart by commas", id)
 		}
 		seen[i] = true
 		var err error
-		if marks[i], err = parseMarks(b.e.Contests[i], choices); err != nil {
+		if marks[i], err = p.parseMarks(i, choices); err != nil {
 			return nil, fmt.Errorf("contest %s: %w", id, err)
 		}
 	}
 	return marks, nil
 }
 
-func (b *Booth) askMarks() (voter.Marks, error) {
-	marks := make(voter.Marks, len(b.e.Contests))
-	for i, contest := range b.e.Contests {
-		b.show(contest)
-		err := b.ask(question(contest)+", or nothing to leave it blank", func(answer string) (err error) {
-			marks[i], err = parseMarks(contest, answer)
+func (d *Dialogue) askMarks(p Paper) (voter.Marks, error) {
+	marks := make(voter.Marks, len(p.Contests))
+	for _, i := range p.Class.Contests {
+		p.printContest(d.out, i)
+		err := d.ask(question(p.Contests[i])+", or nothing to leave it blank", func(answer string) (err error) {
+			marks[i], err = p.parseMarks(i, answer)
 			return err
 		})
 		if err != nil {
@@ -141,21 +142,6 @@ func (b *Booth) askMarks() (voter.Marks, error) {
 		}
 	}
 	return marks, nil
-}
-
-func (b *Booth) show(contest election.Contest) {
-	fmt.Fprintf(b.out, "\n%s\n", strings.TrimSpace(contest.Title+"\n"+contest.Text))
-	names := contest.OptionNames()
-	order := rand.Perm(len(names))
-	if !contest.Shuffle {
-		slices.Sort(order)
-	}
-	for _, i := range order {
-		fmt.Fprintf(b.out, "%4d  %s\n", i+1, names[i])
-		if i < len(contest.Candidates) && contest.Candidates[i].Statement != "" {
-			fmt.Fprintf(b.out, "      %s\n", strings.ReplaceAll(contest.Candidates[i].Statement, "\n", "\n      "))
-		}
-	}
 }
 
 func question(contest election.Contest) string {
@@ -171,17 +157,17 @@ func question(contest election.Contest) string {
 
 // Review shows the marks and commits to an encryption of them, before the voter
 // says whether to cast it or challenge it. It returns the one to cast.
-func (b *Booth) Review(client *voter.Client, marks voter.Marks) (*voter.Encryption, error) {
-	fmt.Fprintln(b.out, "\nYour ballot, not yet cast:")
-	PrintMarks(b.out, b.e, marks)
+func (d *Dialogue) Review(client *voter.Client, p Paper, marks voter.Marks) (*voter.Encryption, error) {
+	fmt.Fprintln(d.out, "\nYour ballot, not yet cast:")
+	p.PrintMarks(d.out, marks)
 	for {
 		x, err := client.Encrypt(marks)
 		if err != nil {
 			return nil, err
 		}
-		fmt.Fprintf(b.out, "\nIt is encrypted, with the fingerprint %s.\n", voter.Fingerprint(x.Ciphertext))
+		fmt.Fprintf(d.out, "\nIt is encrypted, with the fingerprint %s.\n", voter.Fingerprint(x.Ciphertext))
 		var choice string
-		err = b.ask(`Type "cast" to cast it, "challenge" to check this device first, or "quit"`, func(answer string) error {
+		err = d.ask(`Type "cast" to cast it, "challenge" to check this device first, or "quit"`, func(answer string) error {
 			switch choice = strings.ToLower(answer); choice {
 			case "cast", "challenge":
 				return nil
@@ -196,16 +182,16 @@ func (b *Booth) Review(client *voter.Client, marks voter.Marks) (*voter.Encrypti
 		if choice == "cast" {
 			return x, nil
 		}
-		fmt.Fprintf(b.out, "\nSave this line in a file on another device, and run 'hustings challenge FILE' there.\n"+
+		fmt.Fprintf(d.out, "\nSave this line in a file on another device, and run 'hustings challenge FILE' there.\n"+
 			"It shows your marks, so it will not be cast.\n\n%s", client.Challenge(x))
 	}
 }
 
 // ConfirmRecoveryCode shows the recovery code, and has the voter type it back.
-func (b *Booth) ConfirmRecoveryCode(secret voter.Secret) error {
-	fmt.Fprintf(b.out, "\nYour recovery code is %s.\nWrite it down. Once you claim, you cannot vote without it or this device.\n", secret.RecoveryCode(b.e))
-	return b.ask("Type it back", func(answer string) error {
-		typed, err := voter.ParseRecoveryCode(b.e, answer)
+func (d *Dialogue) ConfirmRecoveryCode(secret voter.Secret) error {
+	fmt.Fprintf(d.out, "\nYour recovery code is %s.\nWrite it down. Once you claim, you cannot vote without it or this device.\n", secret.RecoveryCode(d.e))
+	return d.ask("Type it back", func(answer string) error {
+		typed, err := voter.ParseRecoveryCode(d.e, answer)
 		if err == nil && typed != secret {
 			return errors.New("that is another recovery code")
 		}

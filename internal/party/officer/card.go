@@ -13,10 +13,11 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
+	"hustings/internal/server/partykey"
 )
 
 const (
-	cardVersion = 1
+	cardVersion = 2
 	maxCardSize = 16 << 10
 )
 
@@ -35,6 +36,12 @@ type cardFile struct {
 	BoxKey     string `toml:"box_key"`
 	Public     string `toml:"public,omitempty"`
 	Peer       string `toml:"peer,omitempty"`
+	Signature  string `toml:"signature,omitempty"`
+}
+
+// NewCard returns a party's card, on which it has signed its public URL.
+func NewCard(key *partykey.Key, role election.Role, address record.Address) Card {
+	return Card{key.Card(), role, address.Signed(role, key.Signing())}
 }
 
 // Check checks the card's role and name, and that it has the addresses that the role needs.
@@ -45,7 +52,7 @@ func (c Card) Check() error {
 	if err := errors.Join(election.CheckLine("name", c.Name), c.Address.Check()); err != nil {
 		return err
 	}
-	servesVoters := c.Role == election.Board || c.Role == election.Issuer || c.Role == election.Intake
+	servesVoters := record.ServesVoters(c.Role)
 	switch a := c.Address; {
 	case servesVoters && a.Public == "":
 		return fmt.Errorf("the role %s needs a public URL, such as https://vote.example.org", c.Role)
@@ -80,7 +87,7 @@ func (c Card) Bytes() []byte {
 	data, _ := toml.Marshal(cardFile{ // Every field can be marshalled.
 		Version: cardVersion, Role: string(c.Role), Name: c.Name,
 		SigningKey: election.Hash(c.SigningKey).String(), BoxKey: election.Hash(c.BoxKey).String(),
-		Public: c.Address.Public, Peer: c.Address.Peer,
+		Public: c.Address.Public, Peer: c.Address.Peer, Signature: c.Address.Signature,
 	})
 	return append([]byte("# A Hustings party's public card, for the officer. It holds no secret.\n"), data...)
 }
@@ -103,7 +110,7 @@ func parseCard(name string, data []byte) (c Card, err error) {
 	if err != nil {
 		return c, err
 	}
-	c.Role, c.Name, c.Address = election.Role(f.Role), f.Name, record.Address{Public: strings.TrimRight(f.Public, "/"), Peer: f.Peer}
+	c.Role, c.Name, c.Address = election.Role(f.Role), f.Name, record.Address{Public: strings.TrimRight(f.Public, "/"), Peer: f.Peer, Signature: f.Signature}
 	d.checkVersion(f.Version, cardVersion)
 	if c.SigningKey.UnmarshalText([]byte(f.SigningKey)) != nil {
 		d.failf("signing_key", "signing_key is damaged: ask for the card again")
@@ -112,5 +119,8 @@ func parseCard(name string, data []byte) (c Card, err error) {
 		d.failf("box_key", "box_key is damaged: ask for the card again")
 	}
 	d.check("", c.Check())
+	if len(d.problems) == 0 && !c.Address.SignedBy(c.Role, c.SigningKey) {
+		d.failf("public", "the party has not signed this public URL, as voters' devices require: it must write its card again with 'hustings keys card'")
+	}
 	return c, d.err()
 }

@@ -12,7 +12,7 @@ import (
 )
 
 func FuzzCard(f *testing.F) {
-	f.Add(Card{partykey.Generate("North").Card(), election.Board, record.Address{Public: "https://a.example", Peer: "a.example:7443"}}.Bytes())
+	f.Add(NewCard(partykey.Generate("North"), election.Board, record.Address{Public: "https://a.example", Peer: "a.example:7443"}).Bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		card, err := parseCard("card", data)
 		if err != nil {

@@ -25,7 +25,7 @@ type BLT struct {
 	Seats int
 	// Names has one name for each candidate.
 	Names []string
-	// Withdrawn candidates, in rising order, are struck from every paper.
+	// Withdrawn candidates, in rising order, are passed over on every paper.
 	Withdrawn []int
 	// Blank is the number of papers that rank nobody.
 	Blank  int
@@ -160,9 +160,6 @@ func (p *bltParser) withdrawals(line string) error {
 			p.file.Withdrawn = slices.Insert(p.file.Withdrawn, i, -n)
 		}
 	}
-	if left := p.contest.Candidates - len(p.file.Withdrawn); left < p.contest.Seats {
-		return fmt.Errorf("the withdrawals leave %d candidates for %d seats", left, p.contest.Seats)
-	}
 	return nil
 }
 
@@ -183,16 +180,17 @@ func (p *bltParser) ballot(line string) error {
 	if err != nil || weight < 0 {
 		return fmt.Errorf("the weight %.40q is not a whole number of papers", fields[0])
 	}
-	if weight > MaxBallots-p.file.Blank-p.file.Papers.Len() {
-		return fmt.Errorf("the file holds more than %d papers", MaxBallots)
+	if weight > MaxVotes-p.file.Blank-p.file.Papers.Len() {
+		return fmt.Errorf("the file holds more than %d papers", MaxVotes)
 	}
 	if err := p.readRanking(fields[1 : len(fields)-1]); err != nil {
 		return err
 	}
 	if len(p.ranking) == 0 {
 		p.file.Blank += weight
-	} else if weight > 0 {
-		p.file.Papers.add(p.ranking, weight)
+	}
+	for ; weight > 0 && len(p.ranking) > 0; weight -= MaxBallots {
+		p.file.Papers.add(p.ranking, min(weight, MaxBallots))
 	}
 	return nil
 }

@@ -54,7 +54,7 @@ func (p *Papers) open() *bundle {
 	return &p.bundles[len(p.bundles)-1]
 }
 
-// add stores several papers with a ranking that is valid and not blank.
+// add stores up to MaxBallots papers with a ranking that is valid and not blank.
 func (p *Papers) add(ranking []int, copies int) {
 	b := p.open()
 	for _, candidate := range ranking {

@@ -12,6 +12,94 @@ import (
 // MotionOptions returns the names of For, Against and Abstain.
 func MotionOptions() []string { return []string{"For", "Against", "Abstain"} }
 
+// MotionRule says in a sentence what a motion needs to be carried.
+func MotionRule(majority Share, quorum Quorum) string {
+	rule := "To be carried, it needs more votes for it than against"
+	if majority != "" {
+		rule = fmt.Sprintf("To be carried, it needs at least %s of the votes for and against", majority)
+	}
+	switch {
+	case quorum == "":
+		return rule + "."
+	case membersForm.MatchString(string(quorum)):
+		return fmt.Sprintf("%s, and at least %s members must mark For, Against or Abstain.", rule, quorum)
+	}
+	return fmt.Sprintf("%s, and at least %s of its electorate must mark For, Against or Abstain.", rule, quorum)
+}
+
+// Outcome says in a sentence who or what won. names has one name for each candidate.
+func (r *ContestResult) Outcome(names []string) string {
+	switch {
+	case r.Rule == Motion && r.Winners[0] == For:
+		return "The motion is carried."
+	case r.Rule == Motion && r.Motion != nil && !r.Motion.QuorumMet:
+		return "The motion is not carried: it lacks its quorum."
+	case r.Rule == Motion:
+		return "The motion is not carried."
+	case len(r.Winners) == 0:
+		return "Nobody is elected."
+	}
+	return "Elected: " + ListNames(r.Winners, names)
+}
+
+// Notes gives, a sentence each, what else a declaration must say: a motion's rule and
+// whether each part was met, who withdrew, and how many seats stay unfilled.
+func (r *ContestResult) Notes(names []string) (notes []string) {
+	if m := r.Motion; m != nil {
+		met := map[bool]string{true: "met", false: "NOT met"}
+		votes := r.Stages[0].Votes
+		notes = append(notes, MotionRule(m.Majority, m.Quorum), fmt.Sprintf("Majority %s: %s of %s votes were for, and %d were needed.",
+			met[m.MajorityMet], votes[For-1].Short(), (votes[For-1]+votes[Against-1]).Short(), m.VotesNeeded))
+		if m.Quorum != "" {
+			notes = append(notes, fmt.Sprintf("Quorum %s: %d of %d members took part, and %d were needed.", met[m.QuorumMet], r.Valid, r.Electorate, m.MembersNeeded))
+		}
+	}
+	for _, c := range r.Withdrawn {
+		notes = append(notes, oneLine(names[c-1])+" withdrew.")
+	}
+	if r.Unfilled > 0 {
+		notes = append(notes, fmt.Sprintf("Seats left unfilled, for want of candidates: %d of %d.", r.Unfilled, r.Seats))
+	}
+	return notes
+}
+
+// Reasons explains, a sentence each, why the stage at an index came out as it did.
+func (r *ContestResult) Reasons(i int, names []string) (reasons []string) {
+	stage := r.Stages[i]
+	say := func(format string, args ...any) { reasons = append(reasons, fmt.Sprintf(format, args...)) }
+	if c := stage.Surplus; c != 0 {
+		surplus := r.Stages[i-1].Votes[c-1] - stage.Votes[c-1]
+		say("%s has the largest surplus above the quota, of %s, which passes to the next preferences.", oneLine(names[c-1]), surplus.Short())
+	}
+	if c := stage.Excluded; c != 0 {
+		say("No surplus is left, and %s has the fewest votes, so is excluded.", oneLine(names[c-1]))
+	}
+	if stage.TieBrokenAt != 0 {
+		say("There was a tie between %s. Their totals at stage %d decided it.", ListNames(stage.Tied, names), stage.TieBrokenAt)
+	}
+	if len(stage.Lot) > 0 {
+		say("There was a tie between %s. It was decided by lot.", ListNames(stage.Lot, names))
+	}
+	if r.Rule != ScottishSTV {
+		return reasons
+	}
+	var reached, below []int
+	for _, c := range stage.Elected {
+		if stage.Votes[c-1] >= Votes(r.Quota)*OneVote {
+			reached = append(reached, c)
+		} else {
+			below = append(below, c)
+		}
+	}
+	if reached != nil {
+		say("Elected on reaching the quota: %s.", ListNames(reached, names))
+	}
+	if below != nil {
+		say("Elected below the quota, since no more candidates remain than seats: %s.", ListNames(below, names))
+	}
+	return reasons
+}
+
 // WriteReport writes the count for people to read. names has one name for each
 // candidate; a motion needs none. With stages, it shows every stage of an STV
 // count, each with the totals that changed; without, only the first.
@@ -21,6 +109,9 @@ func (r *ContestResult) WriteReport(w io.Writer, names []string, stages bool) er
 	}
 	out := bufio.NewWriter(w) // It keeps its first error for Flush.
 	fmt.Fprintf(out, "%d valid, %d blank", r.Valid, r.Blank)
+	if r.ValidVotes > r.Valid {
+		fmt.Fprintf(out, ", %d votes after weighting", r.ValidVotes)
+	}
 	if r.Rule == ScottishSTV {
 		fmt.Fprintf(out, ", quota %d, decided at stage %d", r.Quota, len(r.Stages))
 	}
@@ -30,14 +121,7 @@ func (r *ContestResult) WriteReport(w io.Writer, names []string, stages bool) er
 			r.writeStage(out, i, names)
 		}
 	}
-	switch {
-	case r.Rule != Motion:
-		fmt.Fprintf(out, "\nElected: %s\n", listNames(r.Winners, names))
-	case r.Winners[0] == For:
-		fmt.Fprint(out, "\nThe motion is carried.\n")
-	default:
-		fmt.Fprint(out, "\nThe motion is not carried.\n")
-	}
+	fmt.Fprintf(out, "\n%s\n", strings.Join(append(r.Notes(names), r.Outcome(names)), "\n"))
 	return out.Flush()
 }
 
@@ -45,21 +129,21 @@ func (r *ContestResult) writeStage(out io.Writer, i int, names []string) {
 	stage := r.Stages[i]
 	switch {
 	case stage.Surplus != 0:
-		fmt.Fprintf(out, "\nStage %d: the surplus of %s\n", stage.Stage, listNames([]int{stage.Surplus}, names))
+		fmt.Fprintf(out, "\nStage %d: the surplus of %s\n", stage.Stage, ListNames([]int{stage.Surplus}, names))
 	case stage.Excluded != 0:
-		fmt.Fprintf(out, "\nStage %d: the exclusion of %s\n", stage.Stage, listNames([]int{stage.Excluded}, names))
+		fmt.Fprintf(out, "\nStage %d: the exclusion of %s\n", stage.Stage, ListNames([]int{stage.Excluded}, names))
 	case r.Rule == ScottishSTV:
 		fmt.Fprint(out, "\nStage 1: first preferences\n")
 	}
-	if len(stage.Lot) > 0 {
-		fmt.Fprintf(out, "  Decided by lot among %d tied candidates.\n", len(stage.Lot))
+	for _, reason := range r.Reasons(i, names) {
+		fmt.Fprintf(out, "  %s\n", reason)
 	}
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
 	for option, votes := range stage.Votes {
 		note := ""
 		if slices.Contains(stage.Elected, option+1) {
 			note = " (elected)"
-		} else if i > 0 && votes == r.Stages[i-1].Votes[option] {
+		} else if slices.Contains(r.Withdrawn, option+1) || i > 0 && votes == r.Stages[i-1].Votes[option] {
 			continue
 		}
 		total := votes.String()
@@ -74,7 +158,8 @@ func (r *ContestResult) writeStage(out io.Writer, i int, names []string) {
 	_ = table.Flush() // out keeps the error.
 }
 
-func listNames(candidates []int, names []string) string {
+// ListNames joins the names of some candidates on one line.
+func ListNames(candidates []int, names []string) string {
 	listed := make([]string, len(candidates))
 	for i, c := range candidates {
 		listed[i] = oneLine(names[c-1])

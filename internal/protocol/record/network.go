@@ -21,9 +21,8 @@ const NetworkVersion = 1
 const MaxNetworkSize = 1 << 20
 
 // Network is the address book. It is no part of the record, so a machine can move
-// during an election. The manifest pins every key, so a false one forges nothing.
-// But whoever supplies a voter's can route both the claim and the cast to
-// themselves, and so learn which encrypted ballot is that voter's.
+// during an election. The manifest pins every key, so a false one forges nothing. A
+// voter who gets one from a server must still Verify it.
 type Network struct {
 	Version int                        `json:"version"`
 	Nodes   map[election.Party]Address `json:"nodes"`
@@ -35,6 +34,8 @@ type Address struct {
 	Public string `json:"public,omitempty"`
 	// Peer is the host and port for other parties. Replicas and mixers have one.
 	Peer string `json:"peer,omitempty"`
+	// Signature is the party's on Public, in hexadecimal.
+	Signature string `json:"signature,omitempty"`
 }
 
 // Check checks the form of each address that is set.
@@ -81,7 +82,7 @@ func ParseNetwork(data []byte) (*Network, error) {
 		if err := a.Check(); err != nil {
 			return nil, fmt.Errorf("address book: %s: %w", p, err)
 		}
-		n.Nodes[p] = Address{strings.TrimRight(a.Public, "/"), a.Peer}
+		n.Nodes[p] = Address{strings.TrimRight(a.Public, "/"), a.Peer, a.Signature}
 	}
 	return n, nil
 }
@@ -97,7 +98,7 @@ func (n *Network) Public() *Network {
 	public := &Network{NetworkVersion, map[election.Party]Address{}}
 	for p, a := range n.Nodes {
 		if a.Public != "" {
-			public.Nodes[p] = Address{Public: a.Public}
+			public.Nodes[p] = Address{Public: a.Public, Signature: a.Signature}
 		}
 	}
 	return public
