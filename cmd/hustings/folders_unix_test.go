@@ -37,9 +37,10 @@ func loneNode(t *testing.T, role election.Role) (dir, id string) {
 	noError(t, err)
 	t.Cleanup(func() { _ = silent.Close() })
 	network := record.Network{Version: record.NetworkVersion, Nodes: map[election.Party]record.Address{}}
-	for _, peers := range []election.Role{election.Board, election.Mixer} {
-		for i := range p.Cards(peers) {
-			network.Nodes[election.Party{Role: peers, Index: i}] = record.Address{Peer: silent.Addr().String()}
+	address := record.Address{Public: "http://" + silent.Addr().String(), Peer: silent.Addr().String()}
+	for _, role := range []election.Role{election.Board, election.Issuer, election.Intake, election.Mixer} {
+		for i := range p.Cards(role) {
+			network.Nodes[election.Party{Role: role, Index: i}] = address.Signed(role, p.Key(role, i).Signing())
 		}
 	}
 	noError(t, os.WriteFile(filepath.Join(dir, "network.json"), network.Bytes(), 0o600))

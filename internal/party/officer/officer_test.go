@@ -99,11 +99,11 @@ func TestParseTime(t *testing.T) {
 
 func cardsFor(roles ...election.Role) (cards []Card) {
 	for i, role := range roles {
-		card := Card{Card: partykey.Generate(fmt.Sprint("Party ", i)).Card(), Role: role}
+		var address record.Address
 		if role == election.Board {
-			card.Address = record.Address{Public: fmt.Sprintf("https://%d.example", i), Peer: fmt.Sprintf("%d.example:7443", i)}
+			address = record.Address{Public: fmt.Sprintf("https://%d.example", i), Peer: fmt.Sprintf("%d.example:7443", i)}
 		}
-		cards = append(cards, card)
+		cards = append(cards, NewCard(partykey.Generate(fmt.Sprint("Party ", i)), role, address))
 	}
 	return cards
 }
@@ -151,10 +151,11 @@ func TestCards(t *testing.T) {
 		t.Errorf("got %v, %v", got, err)
 	}
 	for want, bad := range map[string]string{
-		"secret key":               string(partykey.Generate("North").Bytes()),
-		"begins with https://":     strings.Replace(string(card.Bytes()), "https", "http", 1),
-		"has no peer address":      strings.Replace(string(card.Bytes()), "'board'", "'issuer'", 1),
-		"line 6: box_key is damag": strings.Replace(string(card.Bytes()), "box_key = '", "box_key = '0", 1),
+		"secret key":                     string(partykey.Generate("North").Bytes()),
+		"begins with https://":           strings.Replace(string(card.Bytes()), "https", "http", 1),
+		"has not signed this public URL": strings.Replace(string(card.Bytes()), "https://0.", "https://other.", 1),
+		"has no peer address":            strings.Replace(string(card.Bytes()), "'board'", "'issuer'", 1),
+		"line 6: box_key is damag":       strings.Replace(string(card.Bytes()), "box_key = '", "box_key = '0", 1),
 	} {
 		if _, err := parseCard("c", []byte(bad)); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("got %v, want %s", err, want)

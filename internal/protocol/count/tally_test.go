@@ -81,7 +81,8 @@ func TestApprovalAndMotionReports(t *testing.T) {
 		}
 	}
 	want := "2 valid, 2 blank\n  1  Ann (elected)\n  0  Bo\n  2  Cy (elected)\n\nElected: Ann; Cy\n" +
-		"3 valid, 1 blank\n  1  For\n  1  Against\n  1  Abstain\n\nThe motion is not carried.\n"
+		"3 valid, 1 blank\n  1  For\n  1  Against\n  1  Abstain\n\n" +
+		"To be carried, it needs more votes for it than against.\nMajority NOT met: 1 of 2 votes were for, and 2 were needed.\nThe motion is not carried.\n"
 	if out.String() != want || r.Blank != 1 {
 		t.Errorf("%d blank, and the report:\n%s", r.Blank, out.String())
 	}

@@ -150,8 +150,13 @@ func (c *Cluster) StartNode(p election.Party, run func(context.Context, *node.No
 // StopNode ends a node that was started.
 func (c *Cluster) StopNode(p election.Party) { c.stops[p]() }
 
-// StartBoard runs every replica.
+// StartBoard has each party sign its address as it then is, and runs every replica.
 func (c *Cluster) StartBoard() {
+	for p, address := range c.Network.Nodes {
+		if !address.SignedBy(p.Role, c.Key(p.Role, p.Index).Card().SigningKey) {
+			c.Network.Sign(c.Election, p, c.Key(p.Role, p.Index).Signing())
+		}
+	}
 	for i := range c.Replicas {
 		c.StartNode(election.Party{Role: election.Board, Index: i}, func(ctx context.Context, n *node.Node) error {
 			return board.Run(ctx, n, board.Options{AskHealth: func(ctx context.Context, p election.Party) error {
