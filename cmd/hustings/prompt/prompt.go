@@ -114,7 +114,7 @@ func (d *Dialogue) Marks(p Paper, given []string) (voter.Marks, error) {
 		id, choices, ok := strings.Cut(text, "=")
 		at := slices.Index(ids, id)
 		if !ok || at < 0 {
-			return nil, fmt.Errorf("%.40q is not CONTEST=CHOICES for one of the contests in which you have a vote: %s", text, strings.Join(ids, ", "))
+			return nil, fmt.Errorf("%.40q is not CONTEST=CHOICES for one of the contests: %s. You have a vote in no other", text, strings.Join(ids, ", "))
 		}
 		i := p.Class.Contests[at]
 		if seen[i] {
