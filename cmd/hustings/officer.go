@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -120,11 +121,27 @@ func newOpenCommand() *cobra.Command {
 		Use:   "open",
 		Short: "Check that keys, backups and roll are ready, and approve the opening",
 		Long: "Approve the opening, or name what is missing. The poll then opens by itself at its opening\n" +
-			"time, or at once if that has passed. From then on no member can be added or struck out.",
+			"time, or at once if that has passed. From then on, a change to the roll takes every registrar and you.",
 	}
 	members := cmd.Flags().Int("members", 0, "refuse unless the roll has this `number` of members")
+	confirm := yesFlag(cmd)
 	// What is missing is most often a person's step, so it is named without a long wait.
 	return asOfficer(cmd, 10*time.Second, func(ctx context.Context, id *node.Identity) error {
+		status, err := officer.AwaitReady(ctx, id)
+		if err != nil {
+			return err
+		}
+		if unsent := officer.Unsent(id.Election, status); len(unsent) > 0 {
+			fmt.Fprintln(cmd.ErrOrStderr(), strings.Join(unsent, "\n"))
+			if status.Phase == election.Setup {
+				if err := confirm("Members cannot vote until they have their codes. Approve the opening all the same?"); err != nil {
+					return err
+				}
+			}
+		}
+		// The answer may have taken longer than --wait allows.
+		ctx, cancel := context.WithTimeout(cmd.Context(), time.Minute)
+		defer cancel()
 		n, err := officer.Open(ctx, id, *members)
 		if err != nil {
 			return err

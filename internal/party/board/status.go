@@ -32,7 +32,7 @@ func (r *replica) status() record.Status {
 		Election: r.e.ID, Title: r.e.Title, Suite: r.e.Suite, Opens: r.e.Opens,
 		Replica: r.node.Self, Joined: r.joined.Load(), Leader: cluster.Leader + 1, Term: cluster.Term,
 		Unchecked: r.unchecked.Load().size(), Summary: r.state.Summary(), Signed: r.signedSize(),
-		Turnout: append([]record.Turnout{}, r.turnout.Load()...), WaitingFor: []election.Owed{},
+		Codes: r.state.Deliveries(), Turnout: append([]record.Turnout{}, r.turnout.Load()...), WaitingFor: []election.Owed{},
 		Troubles: r.blobs.swarm.Troubles(), Issuers: []record.NodeStatus{}, Intakes: []record.NodeStatus{},
 	}
 	for i, card := range r.e.Replicas {

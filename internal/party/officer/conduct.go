@@ -38,32 +38,45 @@ func (n *NotReady) Error() string {
 	return strings.Join(lines, "\n")
 }
 
-// Open approves the opening, for the time in the manifest. It waits, until ctx
-// ends, for the keys, backups and roll. If members is not 0, the roll must be of
-// that size. It returns the size of the roll.
-func Open(ctx context.Context, id *node.Identity, members int) (int, error) {
-	// An approval that is signed too soon could be kept and posted by a replica at
-	// any later time, so none leaves until the board says that all is ready.
-	var (
-		status  *record.Status
-		missing error
-	)
+// AwaitReady waits, until ctx ends, for the keys, backups and roll.
+func AwaitReady(ctx context.Context, id *node.Identity) (*record.Status, error) {
+	var missing error
 	for try := 0; ; try++ {
-		var err error
-		if status, err = Status(ctx, id); err == nil {
+		if status, err := Status(ctx, id); err == nil {
 			if missing = notReady(id.Election, status); missing == nil {
-				break
+				return status, nil
 			}
 		} else if missing == nil {
 			missing = fmt.Errorf("the board does not answer: %w", err)
 		}
 		if hedge.Pause(ctx, try) != nil {
-			return 0, missing
+			return nil, missing
 		}
+	}
+}
+
+// Unsent returns a sentence for each registrar that has codes yet to send.
+func Unsent(e *election.Election, s *record.Status) (sentences []string) {
+	for i, d := range s.Codes[:min(len(s.Codes), len(e.Registrars))] {
+		if d.Unsent > 0 {
+			sentences = append(sentences, fmt.Sprintf("%s (%s) has sent %d codes, and %d are unsent.",
+				election.Party{Role: election.Registrar, Index: i}, e.Registrars[i].Name, d.Sent, d.Unsent))
+		}
+	}
+	return sentences
+}
+
+// Open approves the opening, for the time in the manifest, after AwaitReady. If
+// members is not 0, the roll must be of that size. It returns the size of the roll.
+func Open(ctx context.Context, id *node.Identity, members int) (int, error) {
+	// An approval that is signed too soon could be kept and posted by a replica at
+	// any later time, so none leaves until the board says that all is ready.
+	status, err := AwaitReady(ctx, id)
+	if err != nil {
+		return 0, err
 	}
 	roll := &election.Proposal{Members: []int{status.Members}} // An approval of version 1 names no roll.
 	if id.Election.Version >= 2 && status.Phase == election.Setup {
-		var err error
 		if roll, err = id.Board.Proposal(ctx); err != nil {
 			return 0, err
 		}
@@ -74,7 +87,7 @@ func Open(ctx context.Context, id *node.Identity, members int) (int, error) {
 	if status.Phase > election.Setup {
 		return roll.Total(), nil
 	}
-	_, err := id.Board.Submit(ctx, id.Sign(roll.Approve()))
+	_, err = id.Board.Submit(ctx, id.Sign(roll.Approve()))
 	return roll.Total(), err
 }
 
