@@ -81,7 +81,7 @@ func (c *Client) Cast(ctx context.Context, ballot *Ballot, first int) (*Receipt,
 	x := &exchange[*Receipt]{
 		nodes: c.intakes, verifier: c.board.Verifier, path: "/ballot", entry: entry, first: first,
 		good: map[int]*Receipt{},
-		read: func(body []byte) (*Receipt, error) {
+		read: func(_ int, body []byte) (*Receipt, error) {
 			receipt, err := c.board.Receipt(body)
 			if err == nil && !bytes.Equal(receipt.Entry, entry) {
 				return nil, errors.New("its receipt is for another entry")

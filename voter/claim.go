@@ -86,19 +86,25 @@ func (c *connection) blindBatch(secrets []Secret) []*Claim {
 // It tries until ctx ends. A *TakenError proves that the slot was claimed with
 // another secret, and a *Refusal is what too many issuers say.
 func (c *Client) Obtain(ctx context.Context, claim *Claim, first int) (Credential, error) {
-	x := &exchange[blindsig.Share]{
+	x := &exchange[shares]{
 		nodes: c.issuers, verifier: c.board.Verifier, path: "/claim", entry: claim.Entry, first: first,
-		read: readShare, good: map[int]blindsig.Share{}, liars: map[int]bool{},
+		read: c.readShares, good: map[int]shares{}, done: map[int]bool{},
 	}
-	for len(x.urls)-len(x.liars) >= c.e.IssuerThreshold {
-		if err := x.collect(ctx, c.e.IssuerThreshold); err != nil {
+	// checked holds the shares that have each been found right, after some made no signature.
+	checked := shares{}
+	var liars []string
+	for {
+		need := max(0, c.e.IssuerThreshold-len(checked))
+		if c.e.IssuersGather() {
+			need = min(need, 1)
+		}
+		if len(x.urls)-len(x.done) < need {
+			return Credential{}, fmt.Errorf("too few issuers are left to make a credential: wrong shares came from %s", strings.Join(slices.Sorted(slices.Values(liars)), ", "))
+		}
+		if err := x.collect(ctx, need); err != nil {
 			return Credential{}, err
 		}
-		answer := blindsig.Answer{Request: claim.request, Shares: map[int]blindsig.Share{}}
-		for node, share := range x.good {
-			answer.Shares[node+1] = share
-		}
-		result, err := c.unblinding.Do(ctx, answer)
+		result, err := c.unblinding.Do(ctx, blindsig.Answer{Request: claim.request, Shares: checked.toppedUp(x.good, c.e.IssuerThreshold)})
 		if err != nil {
 			return Credential{}, err
 		}
@@ -107,34 +113,63 @@ func (c *Client) Obtain(ctx context.Context, claim *Claim, first int) (Credentia
 			credential.Signature = result.signature
 			return credential, nil
 		}
-		if !c.dropLiars(x, claim.request.Blinded()) {
+		if len(x.good) == 0 {
 			return Credential{}, errors.New("the issuers' shares are right but make no credential: the keys that they confirmed do not fit together")
 		}
+		for node, answer := range x.good {
+			// An issuer answers for its own share alone: it passes the others on unchecked.
+			if c.keepRight(checked, answer, claim.request.Blinded()); checked[node+1] != answer[node+1] || answer[node+1] == (blindsig.Share{}) {
+				liars = append(liars, x.party(node).String())
+				x.pool.Shun(node, liarPenalty)
+			}
+			x.done[node] = true
+		}
+		clear(x.good)
 	}
-	var names []string
-	for _, node := range slices.Sorted(maps.Keys(x.liars)) {
-		names = append(names, x.party(node).String())
-	}
-	return Credential{}, fmt.Errorf("too few issuers are left to make a credential: wrong shares came from %s", strings.Join(names, ", "))
 }
 
-func readShare(body []byte) (share blindsig.Share, err error) {
-	if len(body) != len(share) {
-		return share, fmt.Errorf("a share has %d bytes, not %d", len(share), len(body))
-	}
-	return blindsig.Share(body), nil
-}
+// shares holds shares of one signature, by their issuers' numbers from 1.
+type shares map[int]blindsig.Share
 
-// dropLiars checks each share by itself, and reports whether any was wrong.
-func (c *Client) dropLiars(x *exchange[blindsig.Share], blinded blindsig.Blinded) (found bool) {
-	for node, share := range x.good {
-		if c.e.Blind.CheckShare(c.keys.IssuerShares[node], blinded, share) != nil {
-			delete(x.good, node)
-			x.liars[node], found = true, true
-			x.pool.Shun(node, liarPenalty)
+// readShares reads an issuer's answer to a claim.
+func (c *Client) readShares(node int, body []byte) (shares, error) {
+	const size = 1 + len(blindsig.Share{})
+	want := c.e.IssuerThreshold
+	if !c.e.IssuersGather() {
+		want, body = 1, append([]byte{byte(node)}, body...)
+	}
+	got := shares{}
+	for part := range slices.Chunk(body, size) {
+		if len(part) == size && int(part[0]) < len(c.e.Issuers) {
+			got[int(part[0])+1] = blindsig.Share(part[1:])
 		}
 	}
-	return found
+	if _, own := got[node+1]; !own || len(got) != want || len(body) != want*size {
+		return nil, errors.New("its answer does not hold the shares that it must")
+	}
+	return got, nil
+}
+
+// toppedUp returns threshold shares: those of s, and then those in some answers.
+func (s shares) toppedUp(answers map[int]shares, threshold int) shares {
+	picked := shares{}
+	for _, from := range slices.AppendSeq([]shares{s}, maps.Values(answers)) {
+		for issuer, share := range from {
+			if _, have := picked[issuer]; !have && len(picked) < threshold {
+				picked[issuer] = share
+			}
+		}
+	}
+	return picked
+}
+
+// keepRight checks each share of an answer by itself, and adds the right ones to checked.
+func (c *Client) keepRight(checked, answer shares, blinded blindsig.Blinded) {
+	for issuer, share := range answer {
+		if _, have := checked[issuer]; !have && c.e.Blind.CheckShare(c.keys.IssuerShares[issuer-1], blinded, share) == nil {
+			checked[issuer] = share
+		}
+	}
 }
 
 type unblinded struct {

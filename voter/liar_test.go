@@ -34,6 +34,22 @@ func silent(_ http.ResponseWriter, r *http.Request, _ http.Handler) {
 	<-r.Context().Done()
 }
 
+// spoilShares replaces the shares of some issuers, whoever passes them on.
+func spoilShares(t *testing.T, p *votertest.Poll, wrong []byte, issuers ...byte) {
+	for i := range p.Issuers {
+		p.Replace(t, election.Issuer, i, func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+			recorded := httptest.NewRecorder()
+			honest.ServeHTTP(recorded, r)
+			for part := range slices.Chunk(recorded.Body.Bytes(), 1+len(wrong)) {
+				if slices.Contains(issuers, part[0]) {
+					copy(part[1:], wrong)
+				}
+				_, _ = w.Write(part)
+			}
+		})
+	}
+}
+
 // Two issuers and two intake nodes, the ones asked first, misbehave in each way.
 func TestVoterIsServedDespiteLiars(t *testing.T) {
 	t.Parallel()
@@ -88,10 +104,14 @@ func TestVoterIsServedDespiteLiars(t *testing.T) {
 		must(b.Cast(b.ctx, b.ballot(), 0))
 	})
 
+	t.Run("two wrong shares", func(t *testing.T) {
+		spoilShares(t, p, otherShare[1:49], 1, 2)
+		b := newBooth(t, p)
+		together(10, func(i int) { must(b.Obtain(b.ctx, b.claim(p.NextMember()), i%5)) })
+	})
+
 	t.Run("three wrong shares", func(t *testing.T) {
-		for _, i := range []int{0, 2, 4} {
-			p.Replace(t, election.Issuer, i, answer(otherShare))
-		}
+		spoilShares(t, p, otherShare[1:49], 0, 2, 4)
 		b := newBooth(t, p)
 		_, err := b.Obtain(b.ctx, b.claim(p.NextMember()), 0)
 		if err == nil || !strings.Contains(err.Error(), "issuer:1, issuer:3, issuer:5") {

@@ -67,11 +67,11 @@ type exchange[T any] struct {
 	entry    []byte
 	first    int
 	// read checks the body of a success.
-	read func([]byte) (T, error)
+	read func(node int, body []byte) (T, error)
 
-	// good holds the answers so far, and liars the nodes not to ask again.
-	good  map[int]T
-	liars map[int]bool
+	// good holds the answers so far, and done the nodes whose answers have been used up.
+	good map[int]T
+	done map[int]bool
 }
 
 // reply is a node's well-formed answer: a value, a proved refusal or a bare one.
@@ -116,7 +116,7 @@ func (x *exchange[T]) round(ctx context.Context, need int) (settled bool, err er
 	refusals, failed := map[int]*Refusal{}, map[int]error{}
 	plan := hedge.Plan{First: x.first, Impatient: true, Skip: func(node int) bool {
 		_, answered := x.good[node]
-		return answered || x.liars[node] || refusals[node] != nil || failed[node] != nil || x.urls[node] == ""
+		return answered || x.done[node] || refusals[node] != nil || failed[node] != nil || x.urls[node] == ""
 	}}
 	for len(x.good) < need {
 		plan.Need = need - len(x.good)
@@ -145,7 +145,7 @@ func (x *exchange[T]) round(ctx context.Context, need int) (settled bool, err er
 func (x *exchange[T]) ask(ctx context.Context, node int) (r reply[T], err error) {
 	body, err := record.Call(ctx, x.http, x.urls[node]+x.path, x.entry, record.MaxReceiptSize, requestTimeout)
 	if err == nil {
-		r.value, err = x.read(body)
+		r.value, err = x.read(node, body)
 		return r, err
 	}
 	problem, ok := errors.AsType[*record.Problem](err)

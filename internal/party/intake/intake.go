@@ -30,8 +30,7 @@ type intake struct {
 // Run serves POST /ballot until ctx ends.
 func Run(ctx context.Context, n *node.Node) error {
 	in := &intake{n, admission.NewAwaited[*batch.Queue[*election.Ballot, *election.Refusal]]("the election's keys are not on the board yet")}
-	blank := &election.Ballot{Ciphertext: make([]byte, n.Election.CiphertextSize())}
-	gate := admission.New(n, blank, "text/plain; charset=utf-8", in.answer)
+	gate := admission.New(n, election.KindBallot, n.Election.MaxVoterEntrySize(), "text/plain; charset=utf-8", in.answer)
 	n.Public.Handle("POST /ballot", gate)
 	n.Health = func() error { return cmp.Or(in.checking.Ready(), gate.Health()) }
 	return n.Serve(ctx, in.fetchKeys)

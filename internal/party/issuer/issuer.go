@@ -1,21 +1,28 @@
 // Package issuer is a node that signs voters' credentials, blind.
 //
-// An issuer passes each claim to the board, and signs the blinded message only
-// when a checked receipt shows it as the one claim of its slot. So:
-//  1. All issuers together sign at most one blinded message for each slot.
-//  2. A share is a function of that claim, and a retry gets the same one.
-//  3. An issuer stores nothing. Its key folder and the board restore it, and no
-//     crash, wipe or rollback can make it sign twice.
+// An issuer passes a voter's claim to the board, but takes no replica's word for
+// anything. It follows the log itself, and:
+//  1. It signs only the first claim of a slot in the one log that it has followed,
+//     and only if that claim holds under the slot's codes in the registrars' roll.
+//  2. After a start it signs nothing until it has caught up with a log that extends
+//     its own last head and the other issuers'.
+//  3. It confirms one key for each class, and never signs under another.
+//  4. A share is a function of the claim, so a retry gets the same one.
+//  5. From version 2 on, a share leaves the issuers only in a threshold of them.
+//     Issuers whom a forked board has split therefore cannot each sign for their own
+//     branch, which would let the shares of a few slots add up to one credential more.
+//
+// Its key folder and the board restore an issuer.
 package issuer
 
 import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
-	"hustings/internal/crypto/blindsig"
+	"golang.org/x/time/rate"
+
 	"hustings/internal/crypto/dkg"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -25,119 +32,88 @@ import (
 	"hustings/internal/util/hedge"
 )
 
+// The board answers in bursts, and at every issuer at about the same moment. So a
+// short wait fills a batch.
+var (
+	answerOptions = batch.Options{Size: maxGathered, Linger: time.Millisecond, Workers: 32}
+	signOptions   = batch.Options{Size: 4, Linger: time.Millisecond}
+)
+
 type issuer struct {
 	*node.Node
-	share   *admission.Awaited[dkg.Scalar]
-	signing *batch.Queue[blindsig.Blinded, signed]
+	claimSize int
+
+	log *follower
+	// stored is the head that the key folder held at the start.
+	stored   record.Checkpoint
+	caughtUp chan struct{}
+	// shares holds this issuer's share of each class's key. It is set after caughtUp.
+	shares *admission.Awaited[[]dkg.Scalar]
+
+	// signs ends, with the reason, when halt is called.
+	signs context.Context
+	halt  context.CancelCauseFunc
+
+	answering *batch.Queue[request, answer]
+	signing   *batch.Queue[[]claim, []signed]
+	channels  []node.Channel // by issuer
+	others    *hedge.Pool
 }
 
-type signed struct {
-	share blindsig.Share
-	err   error
-}
-
-// Run takes part in generating the credential key, and serves POST /claim until ctx ends.
+// Run takes part in generating the credential keys, and serves POST /claim until ctx ends.
 func Run(ctx context.Context, n *node.Node) error {
-	is := &issuer{Node: n, share: admission.NewAwaited[dkg.Scalar]("the issuers have not finished generating their key")}
-	// The board answers in bursts, so a short pace fills a batch.
-	is.signing = batch.New(batch.Options{Size: 64, Pace: 5 * time.Millisecond}, is.signBatch)
-	blank := &election.Claim{Versions: make([]byte, len(n.Election.Registrars))}
-	gate := admission.New(n, blank, "application/octet-stream", is.answer)
+	e := n.Election
+	is := &issuer{
+		Node: n, caughtUp: make(chan struct{}), channels: make([]node.Channel, len(e.Issuers)),
+		claimSize: len(e.Encode(&election.Claim{Versions: make([]byte, len(e.Registrars))})),
+		shares:    admission.NewAwaited[[]dkg.Scalar]("this issuer is reading the log, or the issuers have not finished generating their key"),
+		others:    hedge.NewPool(len(e.Issuers), 100*time.Millisecond, time.Second),
+	}
+	is.log, is.stored = newFollower(e, n.Board, is.warner("cannot read the board's log")), is.loadHead()
+	is.signs, is.halt = context.WithCancelCause(context.Background())
+	is.answering, is.signing = batch.New(answerOptions, is.answerBatch), batch.New(signOptions, is.signGroups)
+	for i := range is.channels {
+		var err error
+		if is.channels[i], err = n.Channel(issuerParty(i)); err != nil {
+			return err
+		}
+	}
+	gate := admission.New(n, election.KindClaim, is.claimSize, "application/octet-stream", is.answer)
 	n.Public.Handle("POST /claim", gate)
-	n.Health = func() error { return cmp.Or(is.share.Ready(), gate.Health()) }
-	return n.Serve(ctx, is.generateKey)
+	n.Public.HandleFunc("POST /shares", is.serveShares)
+	n.Public.HandleFunc("GET /checkpoint", is.serveHead)
+	n.Health = func() error { return cmp.Or(context.Cause(is.signs), is.shares.Ready(), gate.Health()) }
+	return n.Serve(ctx, is.follow, is.saveHeads, is.generateKeys)
 }
 
-func (is *issuer) answer(ctx context.Context, claim *election.Claim, raw []byte) ([]byte, error) {
-	if _, err := is.share.Wait(ctx); err != nil {
+// warner returns a function that logs a failure which may repeat many times a second.
+func (is *issuer) warner(message string) func(error) {
+	seldom := &rate.Sometimes{Interval: 10 * time.Second}
+	return func(err error) { seldom.Do(func() { is.Log.Warn(message, "error", err) }) }
+}
+
+func (is *issuer) answer(ctx context.Context, entry *election.Claim, raw []byte) ([]byte, error) {
+	if err := is.awaitReady(ctx); err != nil {
 		return nil, err
 	}
-	if _, err := is.Board.Submit(ctx, raw); err != nil && !is.standsAlready(claim, err) {
+	r := request{claim: claim{entry, raw}}
+	var err error
+	if r.checkpoint, err = is.submit(ctx, r.claim); err != nil {
 		return nil, err
 	}
-	result, err := is.signing.Do(ctx, claim.Blinded)
-	return result.share[:], errors.Join(err, result.err)
+	a, err := is.answering.Do(ctx, r)
+	return a.body, cmp.Or(err, a.err)
 }
 
-// standsAlready reports whether err proves that the slot's claim asks for the
-// same credential as this one, under a proof that is spelled differently.
-func (is *issuer) standsAlready(claim *election.Claim, err error) bool {
-	taken, ok := errors.AsType[*record.TakenError](err)
-	if !ok {
-		return false
+// submit puts a claim on the board, and returns a checkpoint that covers it. An
+// earlier claim that differs only in its proof will do as well.
+func (is *issuer) submit(ctx context.Context, c claim) (record.Checkpoint, error) {
+	receipt, err := is.Board.Submit(ctx, c.raw)
+	if taken, ok := errors.AsType[*record.TakenError](err); ok && is.log.digestOf(claim{raw: taken.Earlier.Entry}) == is.log.digestOf(c) {
+		receipt, err = taken.Earlier, nil
 	}
-	entry, _ := is.Election.Parse(taken.Earlier.Entry)
-	earlier, ok := entry.(*election.Claim)
-	return ok && earlier.Slot == claim.Slot && earlier.Blinded == claim.Blinded
-}
-
-func (is *issuer) signBatch(blinded []blindsig.Blinded) []signed {
-	secret, _ := is.share.Wait(context.Background()) // No claim gets here before it is set.
-	shares, errs := is.Election.Blind.SignBatch(secret, blinded)
-	results := make([]signed, len(blinded))
-	for i := range results {
-		results[i] = signed{shares[i], errs[i]}
-	}
-	return results
-}
-
-// generateKey deals, opens this issuer's share and confirms it. Every start runs
-// all of it, and the board keeps only the first of each entry.
-func (is *issuer) generateKey(ctx context.Context) error {
-	e, self := is.Election, is.Self.Index
-	recipients := make([][32]byte, len(e.Issuers))
-	for i, card := range e.Issuers {
-		recipients[i] = card.BoxKey
-	}
-	deal, err := dkg.Deal(e.Blind, e.ID, self+1, e.IssuerThreshold, recipients, is.Key.Secret(e.ID, "credential key"))
 	if err != nil {
-		return err
+		return record.Checkpoint{}, err
 	}
-	if err := is.post(ctx, &election.Deal{Issuer: self, Deal: deal}); err != nil {
-		return err
-	}
-	deals, err := is.allDeals(ctx)
-	if err != nil {
-		return err
-	}
-	secret, err := dkg.Open(e.Blind, e.ID, self+1, e.IssuerThreshold, deals, is.Key.Box())
-	if err != nil {
-		return fmt.Errorf("this issuer cannot confirm the credential key, so the election needs a new manifest: %w", err)
-	}
-	joint, shares, err := dkg.Combine(e.Blind, e.IssuerThreshold, len(deals), deals)
-	if err != nil {
-		return err
-	}
-	is.share.Set(secret)
-	is.Log.Info("holds its share of the credential key")
-	return is.post(ctx, &election.Confirm{Issuer: self, Joint: joint, Shares: shares})
-}
-
-// post returns once the board holds this entry, or an earlier start's.
-func (is *issuer) post(ctx context.Context, entry election.Entry) error {
-	if _, err := is.Board.Post(ctx, is.Sign(entry)); err != nil && !errors.As(err, new(*record.TakenError)) {
-		return fmt.Errorf("post the %s entry: %w", entry.Kind(), err)
-	}
-	return nil
-}
-
-// allDeals waits for the deal of every issuer, and checks who signed each.
-func (is *issuer) allDeals(ctx context.Context) ([][]byte, error) {
-	deals := make([][]byte, len(is.Election.Issuers))
-	receipts, err := hedge.Retry(ctx, func() ([]*record.Receipt, error) {
-		return is.Board.Entries(ctx, 0, len(deals), election.KindDeal)
-	})
-	if err != nil {
-		return nil, err
-	}
-	for _, receipt := range receipts {
-		entry, err := is.Election.Authenticate(receipt.Entry)
-		if err != nil {
-			return nil, fmt.Errorf("entry %d of the log: %w", receipt.Index, err)
-		}
-		if deal, ok := entry.(*election.Deal); ok {
-			deals[deal.Issuer] = deal.Deal
-		}
-	}
-	return deals, nil
+	return receipt.Checkpoint, nil
 }

@@ -131,14 +131,36 @@ func (k *ClassKeys) claimStatement(c *Claim, codeKeys []group.Element) schnorr.S
 
 // checkClaims verifies claims[i] under the code keys in codeKeys[i].
 func (k *Keys) checkClaims(claims []*Claim, codeKeys [][]group.Element) []*Refusal {
+	verdicts := k.checkClaimProofs(claims, codeKeys)
+	blinded := survivors(verdicts, claims, func(c *Claim) blindsig.Blinded { return c.Blinded })
+	verdicts.note(k.e.Blind.CheckBlindedBatch(blinded), "the claim's blinded credential")
+	return verdicts
+}
+
+// CheckClaimProofs verifies, on the calling goroutine, that claims are signed under
+// the voting codes that they name. The state must have applied each claim, or one that
+// differs only in its proof, and must not have applied the close.
+func (s *State) CheckClaimProofs(claims []*Claim) []*Refusal {
+	codeKeys := make([][]group.Element, len(claims))
+	s.mu.RLock()
+	keys := s.setup.keys
+	for i, c := range claims {
+		codeKeys[i] = s.roll.codeKeys(c)
+	}
+	s.mu.RUnlock()
+	if len(claims) == 0 {
+		return nil // There may be no keys yet.
+	}
+	return keys.checkClaimProofs(claims, codeKeys)
+}
+
+func (k *Keys) checkClaimProofs(claims []*Claim, codeKeys [][]group.Element) verdicts {
 	statements := make([]schnorr.Statement, len(claims))
 	for i, c := range claims {
 		statements[i] = k.classes[c.Class].claimStatement(c, codeKeys[i])
 	}
 	verdicts := make(verdicts, len(claims))
 	verdicts.note(schnorr.VerifyBatch(k.e.Group, statements), "the claim is not signed under the slot's voting codes")
-	blinded := survivors(verdicts, claims, func(c *Claim) blindsig.Blinded { return c.Blinded })
-	verdicts.note(k.e.Blind.CheckBlindedBatch(blinded), "the claim's blinded credential")
 	return verdicts
 }
 

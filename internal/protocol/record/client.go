@@ -33,6 +33,10 @@ const (
 // Client talks to the board's replicas. It is safe for concurrent use.
 type Client struct {
 	*Verifier
+	// Home picks the replica that gets this client's claims and ballots while it is
+	// well. Nodes that differ in it share the work, and each sends few, large batches.
+	Home int
+
 	replicas []chunk.Peer
 	pool     *hedge.Pool
 	// lanes[i] gathers the claims and ballots that go to replica i while it is well.
@@ -74,8 +78,11 @@ func (c *Client) Submit(ctx context.Context, raw []byte) (*Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Every issuer's copy of a claim meets at one replica, which proposes it once.
-	first := int(crc32.ChecksumIEEE(raw) % uint32(len(c.replicas)))
+	first := c.Home
+	if entry.Kind().Author() != "" || entry.Kind() == election.KindClaim && !c.e.IssuersGather() {
+		// Where several issuers send one claim, the copies meet at one replica, which proposes it once.
+		first = int(crc32.ChecksumIEEE(raw) % uint32(len(c.replicas)))
+	}
 	var refusers uint64
 	for try := 0; ; try++ {
 		r := c.submitOnce(ctx, (first+try)%len(c.replicas), entry.Kind(), raw)

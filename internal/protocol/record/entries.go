@@ -84,7 +84,8 @@ func (l *Log) readSpan(ctx context.Context, tree tlog.Tree, lo, hi int64) ([][]b
 			want = want[:1]
 		}
 		group.Go(func() (err error) {
-			bundles[i], err = ask(ctx, l, l.pool, l.first, l.Patient, func(get getter) ([][]byte, error) {
+			// Each copy serves a share, so a long read fills nobody's uplink.
+			bundles[i], err = ask(ctx, l, l.pool, (l.first+i)%len(l.copies), l.Patient, func(get getter) ([][]byte, error) {
 				return l.readBundle(ctx, get, bundleTile(lo+int64(i), tree.N), want)
 			})
 			return err

@@ -178,14 +178,8 @@ func (l *Log) advance(ctx context.Context, path string, least int64, patient boo
 		if f.Checkpoint, err = l.verifier.Checkpoint(note); err != nil {
 			return f, err
 		}
-		short, long := seen, f.Checkpoint
-		if long.N < short.N {
-			short, long = long, short
-		}
-		// A copy that lags cannot serve the longer log's tiles, so any copy may.
-		f.fork, _, err = hedge.Do(ctx, l.pool, l.first, func(i int) (*Fork, error) {
-			return findFork(short, long, l.hashes(ctx, l.copies[i], long.Tree))
-		})
+		var long Checkpoint
+		long, f.fork, err = l.compare(ctx, seen, f.Checkpoint)
 		if err != nil && f.N < seen.N {
 			err = fmt.Errorf("%w: it has %d entries, and a signed log has %d", ErrBehind, f.N, seen.N)
 		}
@@ -202,6 +196,18 @@ func (l *Log) advance(ctx context.Context, path string, least int64, patient boo
 	}
 	l.Recall(next.Checkpoint)
 	return next.Checkpoint, nil
+}
+
+// compare returns the longer of two checkpoints, and the proof if they conflict.
+func (l *Log) compare(ctx context.Context, short, long Checkpoint) (Checkpoint, *Fork, error) {
+	if long.N < short.N {
+		short, long = long, short
+	}
+	// A copy that lags cannot serve the longer log's tiles, so any copy may.
+	fork, _, err := hedge.Do(ctx, l.pool, l.first, func(i int) (*Fork, error) {
+		return findFork(short, long, l.hashes(ctx, l.copies[i], long.Tree))
+	})
+	return long, fork, err
 }
 
 // hashes reads the hashes of a tree from one copy, and authenticates them.

@@ -80,11 +80,11 @@ type job struct {
 	err    error
 }
 
-// New returns a gate for entries of the kind and size of blank, whose successes
+// New returns a gate for entries of a kind, of at most size bytes, whose successes
 // have the given content type.
-func New[E election.Entry](n *node.Node, blank E, contentType string, work Work[E]) *Gate[E] {
+func New[E election.Entry](n *node.Node, kind election.Kind, size int, contentType string, work Work[E]) *Gate[E] {
 	g := &Gate[E]{
-		node: n, kind: blank.Kind(), size: len(n.Election.Encode(blank)), contentType: []string{contentType}, work: work,
+		node: n, kind: kind, size: size, contentType: []string{contentType}, work: work,
 		running: map[election.Hash]*job{}, final: recent.Map[election.Hash, *job]{Size: remembered},
 	}
 	factory := promauto.With(n.Metrics)
@@ -140,19 +140,21 @@ func (g *Gate[E]) answer(r *http.Request) ([]byte, error) {
 }
 
 func (g *Gate[E]) read(r *http.Request) (entry E, raw []byte, err error) {
-	n := 0
-	if raw = make([]byte, g.size+1); r.ContentLength <= int64(g.size) {
-		n, _ = io.ReadFull(r.Body, raw) // A body that is cut short fails below.
+	if r.ContentLength <= int64(g.size) {
+		node.Charge(r.Context(), g.size)
+		raw = make([]byte, g.size+1)
+		n, _ := io.ReadFull(r.Body, raw) // A body that is cut short fails below.
+		raw = raw[:n]
 	}
-	if n > g.size || r.ContentLength > int64(g.size) {
-		return entry, nil, record.Problemf(election.TooLarge, "a %s has %d bytes, and this request is longer", g.kind, g.size)
+	if len(raw) > g.size || r.ContentLength > int64(g.size) {
+		return entry, nil, record.Problemf(election.TooLarge, "a %s has at most %d bytes, and this request is longer", g.kind, g.size)
 	}
-	if n < g.size || election.Kind(raw[0]) != g.kind {
-		return entry, nil, record.Problemf(election.Malformed, "the request is not a %s, which has %d bytes and begins with the byte %d", g.kind, g.size, byte(g.kind))
+	if len(raw) == 0 || election.Kind(raw[0]) != g.kind {
+		return entry, nil, record.Problemf(election.Malformed, "the request is not a %s, which begins with the byte %d", g.kind, byte(g.kind))
 	}
-	parsed, err := g.node.Election.Parse(raw[:n])
+	parsed, err := g.node.Election.Parse(raw)
 	entry, _ = parsed.(E)
-	return entry, raw[:n], err
+	return entry, raw, err
 }
 
 // join finds the job for an entry, or makes one that the caller must run. It

@@ -32,8 +32,7 @@ type countedGate struct {
 func newGate(t testing.TB, work func(context.Context) error) *countedGate {
 	d := &countedGate{e: electiontest.New(t, electiontest.Config{}).Election}
 	n := node.New(&node.Identity{Election: d.e, Self: election.Party{Role: election.Issuer}}, slog.New(slog.DiscardHandler))
-	blank := &election.Claim{Versions: make([]byte, 2)}
-	d.Gate = admission.New(n, blank, "text/plain", func(ctx context.Context, _ *election.Claim, raw []byte) ([]byte, error) {
+	d.Gate = admission.New(n, election.KindClaim, len(d.claim(0)), "text/plain", func(ctx context.Context, _ *election.Claim, raw []byte) ([]byte, error) {
 		d.calls.Add(1)
 		return raw, work(ctx)
 	})

@@ -57,6 +57,9 @@ func NewIdentity(e *election.Election, network *record.Network, key *partykey.Ke
 	id := &Identity{Election: e, Network: network, Key: key, Self: self}
 	id.certificate = tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key.Signing()}
 	id.Board = record.NewClient(e, id.Peers(election.Board))
+	if id.Board.Home = self.Index; role == election.Intake {
+		id.Board.Home += len(e.Issuers) + len(e.Replicas)/2 // The first of each role, often the busiest, get different replicas.
+	}
 	return id, nil
 }
 

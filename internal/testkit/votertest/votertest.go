@@ -37,7 +37,7 @@ type Poll struct {
 	nextSlot atomic.Int64
 }
 
-// Lie answers a request in a node's place. It may call the honest node.
+// Lie answers a voter's request in a node's place. It may call the honest node.
 type Lie func(w http.ResponseWriter, r *http.Request, honest http.Handler)
 
 // front is the proxy through which voters reach an issuer or intake node.
@@ -48,7 +48,7 @@ type front struct {
 }
 
 func (f *front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if lie := f.lie.Load(); lie != nil {
+	if lie := f.lie.Load(); lie != nil && (r.URL.Path == "/claim" || r.URL.Path == "/ballot") {
 		(*lie)(w, r, f.honest)
 	} else {
 		f.honest.ServeHTTP(w, r)
@@ -160,10 +160,16 @@ func (p *Poll) Replace(t testing.TB, role election.Role, index int, lie Lie) {
 	t.Cleanup(func() { f.lie.Store(nil) })
 }
 
-// Restart stops an issuer or intake node, and starts it with nothing but its key.
-func (p *Poll) Restart(role election.Role, index int) {
+// Stop stops an issuer or intake node, and returns the function that starts it again.
+func (p *Poll) Stop(role election.Role, index int) (start func()) {
 	who := election.Party{Role: role, Index: index}
 	p.cluster.StopNode(who)
 	p.fronts[who].transport.CloseIdleConnections()
-	p.start(who)
+	return func() { p.start(who) }
 }
+
+// Restart stops an issuer or intake node, and starts it with nothing but its key folder.
+func (p *Poll) Restart(role election.Role, index int) { p.Stop(role, index)() }
+
+// Cluster returns the nodes beneath the poll.
+func (p *Poll) Cluster() *clustertest.Cluster { return p.cluster }

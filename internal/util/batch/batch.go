@@ -28,6 +28,9 @@ type Options struct {
 	// Pace is the least time from the start of one batch to that of the next,
 	// unless the next is full.
 	Pace time.Duration
+	// Linger is how long a batch that is not full waits after its first request,
+	// so that requests which come in a burst share it.
+	Linger time.Duration
 	// Workers is the most batches that run at once. Zero means one for each core.
 	Workers int
 	// Limit is the most requests that wait for a batch. Zero means no limit.
@@ -51,6 +54,8 @@ type group[In, Out any] struct {
 	in   []In
 	out  []Out
 	done chan struct{}
+	// opened is when its first request came.
+	opened time.Time
 }
 
 // New returns a queue that calls run, which must return one result for each request.
@@ -70,7 +75,7 @@ func (q *Queue[In, Out]) Do(ctx context.Context, in In) (out Out, err error) {
 		return out, ErrFull
 	}
 	if q.count%q.options.Size == 0 {
-		q.waiting = append(q.waiting, &group[In, Out]{done: make(chan struct{})})
+		q.waiting = append(q.waiting, &group[In, Out]{done: make(chan struct{}), opened: time.Now()})
 	}
 	g := q.waiting[len(q.waiting)-1]
 	place := len(g.in)
@@ -96,7 +101,8 @@ func (q *Queue[In, Out]) Len() int {
 func (q *Queue[In, Out]) dispatch() {
 	for len(q.waiting) > 0 && q.running < q.options.Workers {
 		g := q.waiting[0]
-		if early := q.options.Pace - time.Since(q.lastStart); early > 0 && len(g.in) < q.options.Size {
+		early := max(q.options.Pace-time.Since(q.lastStart), q.options.Linger-time.Since(g.opened))
+		if early > 0 && len(g.in) < q.options.Size {
 			if !q.timerSet {
 				q.timerSet = true
 				time.AfterFunc(early, q.wake)

@@ -1,0 +1,196 @@
+package issuer
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"hustings/internal/crypto/blindsig"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
+	"hustings/internal/util/hedge"
+)
+
+// This file is how the issuer whom a voter asks gets the other issuers' shares.
+// docs/specification/http.md gives the messages.
+
+const (
+	// maxGathered is the most claims in one request to another issuer.
+	maxGathered = 256
+	// gatherTimeout bounds the work on one batch, here and at the others.
+	gatherTimeout = 4 * time.Second
+
+	shareSize = len(blindsig.Share{})
+)
+
+// A request is a voter's claim, with a checkpoint that covers the slot's first claim.
+type request struct {
+	claim
+	checkpoint record.Checkpoint
+}
+
+// answer is what a voter gets.
+type answer struct {
+	body []byte
+	err  error
+}
+
+// answerBatch signs some claims and, at the same time, has enough other issuers sign them.
+func (is *issuer) answerBatch(requests []request) []answer {
+	claims, latest := make([]claim, len(requests)), requests[0].checkpoint
+	for i, r := range requests {
+		if claims[i] = r.claim; r.checkpoint.N > latest.N {
+			latest = r.checkpoint
+		}
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), gatherTimeout)
+	defer cancel()
+	own := sync.OnceValues(func() ([]signed, error) { return is.sign(ctx, latest, claims) })
+	go own() //nolint:errcheck // The call below gets its outcome.
+	others, othersErr := is.gather(ctx, latest, claims, own)
+	mine, err := own()
+
+	answers := make([]answer, len(requests))
+	for i := range answers {
+		switch a := &answers[i]; {
+		case err != nil:
+			a.err = err
+		case mine[i].err != nil:
+			a.err = mine[i].err
+		case othersErr != nil:
+			a.err = othersErr
+		case !is.Election.IssuersGather():
+			a.body = mine[i].share[:]
+		default:
+			a.body = append(append(make([]byte, 0, (1+len(others))*(1+shareSize)), byte(is.Self.Index)), mine[i].share[:]...)
+			for _, other := range slices.Sorted(maps.Keys(others)) {
+				a.body = append(append(a.body, byte(other)), others[other][i*shareSize:][:shareSize]...)
+			}
+		}
+	}
+	return answers
+}
+
+// gather returns, by issuer, the shares that make a threshold with this issuer's own.
+// Another issuer counts only if it signs every claim that this one does.
+func (is *issuer) gather(ctx context.Context, c record.Checkpoint, claims []claim, own func() ([]signed, error)) (map[int][]byte, error) {
+	need := is.Election.IssuerThreshold - 1
+	if !is.Election.IssuersGather() || need == 0 {
+		return nil, nil
+	}
+	message := record.AppendBundle(binary.BigEndian.AppendUint32(nil, uint32(c.N)), c.Note)
+	for _, claim := range claims {
+		message = record.AppendBundle(message, claim.raw)
+	}
+	plan := hedge.Plan{First: rand.IntN(len(is.channels)), Need: need, Skip: func(other int) bool { return other == is.Self.Index }}
+	shares, failures := hedge.Gather(ctx, is.others, plan, func(other int) ([]byte, error) {
+		shares, err := is.ask(other, message, len(claims)*shareSize)
+		if err != nil {
+			return nil, err
+		}
+		mine, _ := own() // If that failed, so does the whole batch.
+		for i, s := range mine {
+			if s.err == nil && blindsig.Share(shares[i*shareSize:]) == (blindsig.Share{}) {
+				return nil, errors.New("it will not sign a claim that comes first in this issuer's log")
+			}
+		}
+		return shares, nil
+	})
+	if len(shares) == need {
+		return shares, nil
+	}
+	err := fmt.Errorf("%d other issuers gave their shares, and %d must", len(shares), need)
+	for other, failure := range failures {
+		// Another issuer's words are no answer to the voter, so they are not wrapped.
+		err = fmt.Errorf("%w; %s: %s", err, issuerParty(other), failure.Error())
+	}
+	return nil, err
+}
+
+// ask sends a message to another issuer, and returns its answer of size bytes. A call
+// that has lost its race runs on, since ending it would cost its connection.
+func (is *issuer) ask(other int, message []byte, size int) ([]byte, error) {
+	peer, channel := is.PublicPeer(issuerParty(other)), is.channels[other]
+	sealed := channel.Seal([]byte{byte(is.Self.Index)}, message, nil)
+	data, err := record.Call(context.Background(), peer.Client, peer.URL+"/shares", sealed, int64(size+node.ChannelOverhead), gatherTimeout)
+	if err != nil {
+		return nil, err
+	}
+	shares, err := channel.Open(data, sealed[1:])
+	if err == nil && len(shares) != size {
+		return nil, fmt.Errorf("it gave %d bytes of shares, not %d", len(shares), size)
+	}
+	return shares, err
+}
+
+// serveShares answers another issuer's request for this one's shares.
+func (is *issuer) serveShares(w http.ResponseWriter, r *http.Request) {
+	body, err := is.sharesFor(r)
+	if err != nil {
+		is.Refuse(w, r, err)
+		return
+	}
+	w.Header().Set("Content-Type", "application/octet-stream")
+	_, _ = w.Write(body) // An issuer who has gone asks another.
+}
+
+var errNoIssuer = record.Problemf(election.Forged, "only another issuer of this election may ask for shares")
+
+func (is *issuer) sharesFor(r *http.Request) ([]byte, error) {
+	limit := 1 + node.ChannelOverhead + 6 + record.MaxCheckpointSize + maxGathered*(2+is.claimSize)
+	node.Charge(r.Context(), limit)
+	sealed, err := io.ReadAll(io.LimitReader(r.Body, int64(limit)))
+	if err != nil || len(sealed) == 0 || int(sealed[0]) >= len(is.channels) || int(sealed[0]) == is.Self.Index {
+		return nil, errNoIssuer
+	}
+	channel := is.channels[sealed[0]]
+	message, err := channel.Open(sealed[1:], nil)
+	if err != nil {
+		return nil, errNoIssuer
+	}
+	size, note, claims, err := parseRequest(is.Election, message)
+	if err != nil {
+		return nil, err
+	}
+	var c record.Checkpoint
+	if size > is.log.size.Load() { // Otherwise its signatures need no check.
+		if c, err = is.Board.Checkpoint(note); err != nil {
+			return nil, record.Problemf(election.Forged, "%v", err)
+		}
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), gatherTimeout)
+	defer cancel()
+	results, err := is.sign(ctx, c, claims)
+	if err != nil {
+		return nil, err
+	}
+	shares := make([]byte, 0, len(results)*shareSize)
+	for _, s := range results {
+		shares = append(shares, s.share[:]...)
+	}
+	return channel.Seal(nil, shares, sealed[1:]), nil
+}
+
+// parseRequest reads another issuer's message: the size and note of a checkpoint, and claims.
+func parseRequest(e *election.Election, message []byte) (size int64, note []byte, claims []claim, err error) {
+	parts, rest := record.SplitBundle(message[min(4, len(message)):], 1+maxGathered)
+	for _, raw := range parts[min(1, len(parts)):] {
+		entry, _ := e.Parse(raw)
+		if c, ok := entry.(*election.Claim); ok {
+			claims = append(claims, claim{c, raw})
+		}
+	}
+	if len(claims) == 0 || len(claims) != len(parts)-1 || len(rest) > 0 {
+		return 0, nil, nil, record.Problemf(election.Malformed, "a request for shares is a size, a checkpoint and 1 to %d claims", maxGathered)
+	}
+	return int64(binary.BigEndian.Uint32(message)), parts[0], claims, nil
+}

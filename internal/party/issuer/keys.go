@@ -1,0 +1,103 @@
+package issuer
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"hustings/internal/crypto/dkg"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/util/durable"
+	"hustings/internal/util/wait"
+)
+
+const (
+	pinVersion = 1
+	// maxPosting is how many entries an issuer has on their way to the board at once.
+	maxPosting = 32
+)
+
+// generateKeys deals for each class, opens this issuer's shares and confirms them.
+// Every start runs all of it, and posts only what the log lacks.
+func (is *issuer) generateKeys(ctx context.Context) error {
+	if !wait.For(ctx, is.caughtUp) {
+		return nil
+	}
+	e, self, state := is.Election, is.Self.Index, is.log.state
+	err := is.forEachClass(ctx, maxPosting, func(ctx context.Context, class int) error {
+		if state.Deals(class) != nil {
+			return nil
+		}
+		deal, err := e.NewDeal(self, class, is.Key.Secret(e.ID, "credential key"))
+		if err != nil {
+			return err
+		}
+		return is.post(ctx, deal)
+	})
+	if err != nil {
+		return err
+	}
+
+	shares, confirms := make([]dkg.Scalar, len(e.Classes)), make([]*election.Confirm, len(e.Classes))
+	err = is.forEachClass(ctx, runtime.GOMAXPROCS(0), func(ctx context.Context, class int) (err error) {
+		if _, ok := is.log.size.Until(ctx, func(int64) bool { return state.Deals(class) != nil }); !ok {
+			return ctx.Err()
+		}
+		if shares[class], confirms[class], err = e.OpenDeals(self, class, state.Deals(class), is.Key.Box()); err != nil {
+			return fmt.Errorf("this issuer cannot confirm the credential key, so the election needs a new manifest: %w", err)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if err := is.pin(confirms); err != nil {
+		return err
+	}
+	is.shares.Set(shares)
+	is.Log.Info("holds its share of the credential key")
+	return is.forEachClass(ctx, maxPosting, func(ctx context.Context, class int) error { return is.post(ctx, confirms[class]) })
+}
+
+func (is *issuer) forEachClass(ctx context.Context, limit int, do func(ctx context.Context, class int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(limit)
+	for class := range is.Election.Classes {
+		group.Go(func() error { return do(ctx, class) })
+	}
+	return group.Wait()
+}
+
+// post returns once the board holds this entry, or an earlier start's.
+func (is *issuer) post(ctx context.Context, entry election.Entry) error {
+	if refusal := is.log.state.Peek(entry).Refusal; refusal != nil && refusal.Reason == election.Taken {
+		return nil
+	}
+	if _, err := is.Board.Post(ctx, is.Sign(entry)); err != nil && !errors.As(err, new(*record.TakenError)) {
+		return fmt.Errorf("post the %s entry: %w", entry.Kind(), err)
+	}
+	return nil
+}
+
+// pin makes these the only keys that the issuer will ever confirm or sign under.
+// With two, a forked board could give one voter a key of their own, which would tag them.
+func (is *issuer) pin(confirms []*election.Confirm) error {
+	hash := sha256.New()
+	for _, confirm := range confirms {
+		hash.Write(is.Election.Encode(confirm))
+	}
+	path := is.file(pinFile)
+	pinned, err := durable.WriteOnce(path, fmt.Appendf(nil, "{\"version\": %d, \"keys\": \"%x\"}\n", pinVersion, hash.Sum(nil)), 0o600)
+	if errors.Is(err, durable.ErrDiffers) {
+		if err := election.RefuseLater(pinned, pinVersion); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		return fmt.Errorf("the board's log gives other credential keys than this issuer has confirmed (see %s): the board may have shown it two logs", path)
+	}
+	return err
+}

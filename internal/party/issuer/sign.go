@@ -1,0 +1,94 @@
+package issuer
+
+import (
+	"context"
+	"slices"
+
+	"hustings/internal/crypto/blindsig"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+)
+
+// A claim is a parsed claim entry, with its bytes.
+type claim struct {
+	*election.Claim
+	raw []byte
+}
+
+// signed is this issuer's share for one claim, or the reason why it gives none.
+type signed struct {
+	share blindsig.Share
+	err   error
+}
+
+var errNotFirst = record.Problemf(record.Busy, "the log that this issuer follows does not show this claim as its slot's first")
+
+// sign is the one way to a share. It reads the log as far as a checkpoint, and
+// signs those claims that come first for their slots and hold under the slots' codes.
+func (is *issuer) sign(ctx context.Context, upTo record.Checkpoint, claims []claim) ([]signed, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(is.signs, cancel)()
+	if err := is.awaitReady(ctx); err != nil {
+		return nil, err
+	}
+	if err := is.log.reach(ctx, upTo); err != nil {
+		return nil, err
+	}
+	return is.signing.Do(ctx, claims)
+}
+
+// awaitReady waits until the issuer has caught up and holds its shares, unless it has halted.
+func (is *issuer) awaitReady(ctx context.Context) error {
+	if err := context.Cause(is.signs); err != nil {
+		return err
+	}
+	_, err := is.shares.Wait(ctx)
+	return err
+}
+
+// signGroups signs several requests' claims as one batch.
+func (is *issuer) signGroups(groups [][]claim) [][]signed {
+	all, results := is.signBatch(slices.Concat(groups...)), make([][]signed, len(groups))
+	for i, group := range groups {
+		results[i], all = all[:len(group)], all[len(group):]
+	}
+	return results
+}
+
+func (is *issuer) signBatch(claims []claim) []signed {
+	results := make([]signed, len(claims))
+	var (
+		first  []*election.Claim
+		places []int
+	)
+	for i, c := range claims {
+		if is.log.isFirst(c) {
+			first, places = append(first, c.Claim), append(places, i)
+		} else {
+			results[i].err = errNotFirst
+		}
+	}
+	byClass := map[int][]int{}
+	for j, refusal := range is.log.state.CheckClaimProofs(first) {
+		if refusal != nil {
+			results[places[j]].err = refusal
+		} else {
+			byClass[first[j].Class] = append(byClass[first[j].Class], places[j])
+		}
+	}
+	secrets, _ := is.shares.Wait(context.Background()) // No claim gets here before they are set.
+	for class, places := range byClass {
+		blinded := make([]blindsig.Blinded, len(places))
+		for j, i := range places {
+			blinded[j] = claims[i].Blinded
+		}
+		shares, errs := is.Election.Blind.SignBatch(secrets[class], blinded)
+		for j, i := range places {
+			if results[i].share = shares[j]; errs[j] != nil {
+				results[i].err = &election.Refusal{Reason: election.Forged, Message: "the claim's blinded credential: " + errs[j].Error()}
+			}
+		}
+	}
+	return results
+}

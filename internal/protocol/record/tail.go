@@ -1,0 +1,169 @@
+package record
+
+import (
+	"context"
+	"errors"
+	"math/bits"
+	"slices"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+	"golang.org/x/sync/errgroup"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/util/hedge"
+)
+
+// shortStep is the most bundles that a Tail checks by their root alone.
+const shortStep = 16
+
+// Tail reads a log in many short steps, for a reader who must keep up with its
+// end. It remembers the tree's right edge, from which new entries give the new
+// root. So a step costs one round of requests, for its bundles, and no tile.
+// One goroutine at a time may use it.
+type Tail struct {
+	log   *Log
+	steps *hedge.Pool
+	// edge is that of the entries handed on so far.
+	edge edge
+	// asked counts the calls of Latest.
+	asked int
+}
+
+// NewTail returns a reader of the replicas' log, which has handed on no entry yet.
+func (c *Client) NewTail() *Tail {
+	log := NewLog(c.e, c.replicas)
+	log.verifier, log.first = c.Verifier, c.Home%len(c.replicas)
+	return &Tail{log: log, steps: hedge.NewPool(len(c.replicas), 100*time.Millisecond, time.Second)}
+}
+
+// Latest returns the checkpoint of one replica, and of the next one at the next
+// call. It is not yet compared with the log.
+func (t *Tail) Latest(ctx context.Context) (Checkpoint, error) {
+	t.asked++
+	return ask(ctx, t.log, t.log.polls, t.asked%len(t.log.copies), false, func(get getter) (Checkpoint, error) {
+		note, err := get(ctx, CheckpointFile, MaxCheckpointSize)
+		if err != nil {
+			return Checkpoint{}, err
+		}
+		return t.log.verifier.Checkpoint(note)
+	})
+}
+
+// Require binds the tail to logs that agree with a checkpoint, and returns the
+// longest that it is bound to. The error is a *Fork if two of those conflict.
+func (t *Tail) Require(ctx context.Context, c Checkpoint) (Checkpoint, error) {
+	longest, fork, err := t.log.compare(ctx, t.log.Seen(), c)
+	if fork != nil {
+		return Checkpoint{}, fork
+	} else if err != nil {
+		return Checkpoint{}, err
+	}
+	t.log.Recall(longest)
+	return longest, nil
+}
+
+// Advance hands on, in order, the entries up to a checkpoint that it has not handed
+// on before. After a failed download it can be called again. The error is a *Fork
+// if the checkpoint conflicts with an earlier one.
+func (t *Tail) Advance(ctx context.Context, c Checkpoint, use func(entries [][]byte) error) error {
+	if c.N <= t.edge.size {
+		return nil
+	}
+	if t.edge.whole() && t.edge.size == t.log.Seen().N && c.N/TileWidth-t.edge.size/TileWidth < shortStep {
+		// If no replica's entries give the root, the tiles below show who is at fault.
+		if s, err := ask(ctx, t.log, t.steps, t.log.first, false, t.edge.step(ctx, c.Tree)); err == nil {
+			t.log.Recall(c)
+			t.edge = s.edge
+			return use(s.entries)
+		}
+	}
+	c, err := t.Require(ctx, c)
+	if err != nil {
+		return err
+	}
+	err = t.log.Read(ctx, c, t.edge.size, func(first int64, entries [][]byte) error {
+		t.edge = edge{size: first + int64(len(entries))}
+		return use(entries)
+	})
+	if err != nil {
+		return err
+	}
+	// Without the edge, the next step is merely a slow one.
+	t.edge.roots, _ = ask(ctx, t.log, t.log.pool, t.log.first, false, func(get getter) ([]tlog.Hash, error) {
+		return t.log.hashes(ctx, get, c.Tree).ReadHashes(edgeIndexes(c.N))
+	})
+	return nil
+}
+
+// An edge is the roots of the full subtrees that make up a tree, the largest first.
+// There is one for each set bit of the size.
+type edge struct {
+	size  int64
+	roots []tlog.Hash
+}
+
+func (e edge) whole() bool { return len(e.roots) == bits.OnesCount64(uint64(e.size)) }
+
+func edgeIndexes(size int64) (indexes []int64) {
+	for level := bits.Len64(uint64(size)) - 1; level >= 0; level-- {
+		if size>>level&1 == 1 {
+			indexes = append(indexes, tlog.StoredHashIndex(level, size>>level-1))
+		}
+	}
+	return indexes
+}
+
+// with returns the edge of the tree that has one or more entries more, and that tree.
+func (e edge) with(entries [][]byte) (edge, tlog.Tree) {
+	e.roots = slices.Clone(e.roots)
+	for _, entry := range entries {
+		hash := tlog.RecordHash(entry)
+		for carry := e.size; carry&1 == 1; carry >>= 1 {
+			last := len(e.roots) - 1
+			hash, e.roots = tlog.NodeHash(e.roots[last], hash), e.roots[:last]
+		}
+		e.size, e.roots = e.size+1, append(e.roots, hash)
+	}
+	root := e.roots[len(e.roots)-1]
+	for _, left := range slices.Backward(e.roots[:len(e.roots)-1]) {
+		root = tlog.NodeHash(left, root)
+	}
+	return e, tlog.Tree{N: e.size, Hash: root}
+}
+
+// A step is the entries that lead to a new edge.
+type step struct {
+	entries [][]byte
+	edge    edge
+}
+
+var errStep = errors.New("the entries do not give the signed checkpoint")
+
+// step returns the function that gets from one copy the entries between e and a larger tree.
+func (e edge) step(ctx context.Context, to tlog.Tree) func(getter) (step, error) {
+	return func(get getter) (step, error) {
+		first := e.size / TileWidth
+		bundles := make([][][]byte, (to.N+TileWidth-1)/TileWidth-first)
+		var group errgroup.Group
+		for i := range bundles {
+			group.Go(func() error {
+				tile := bundleTile(first+int64(i), to.N)
+				data, err := get(ctx, TilePath(tile), int64(tile.W*(2+election.MaxEntrySize)))
+				if bundles[i], _ = SplitBundle(data, tile.W); err == nil && len(bundles[i]) != tile.W {
+					return errStep
+				}
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return step{}, err
+		}
+		entries := slices.Concat(bundles...)[e.size%TileWidth:]
+		next, tree := e.with(entries)
+		if tree != to {
+			return step{}, errStep
+		}
+		return step{entries, next}, nil
+	}
+}

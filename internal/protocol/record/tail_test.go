@@ -1,0 +1,66 @@
+package record_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"hustings/internal/protocol/record"
+	"hustings/internal/testkit/electiontest"
+)
+
+func TestATailTakesStepsOfAnySizePastALiarAndStopsAtAFork(t *testing.T) {
+	p, random := electiontest.New(t, electiontest.Config{}), rand.New(rand.NewPCG(1, 2))
+	var (
+		files atomic.Pointer[electiontest.Files]
+		tiles atomic.Int64
+		log   [][]byte
+		got   [][]byte
+	)
+	honest := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !strings.Contains(r.URL.Path, "entries") && strings.Contains(r.URL.Path, "tile") {
+			tiles.Add(1)
+		}
+		files.Load().ServeHTTP(w, r)
+	}))
+	defer honest.Close()
+	liar := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, _ = w.Write(bytes.ReplaceAll((*files.Load())[r.URL.Path[1:]], []byte("entry"), []byte("other")))
+	}))
+	defer liar.Close()
+	tail := record.NewClient(p.Election, record.Servers(honest.Client(), liar.URL, honest.URL)).NewTail()
+	advance := func(more int) error {
+		for range more {
+			log = append(log, fmt.Append(nil, "entry ", len(log)))
+		}
+		files.Store(new(p.FilesOf(log)))
+		c, err := tail.Latest(t.Context())
+		if err != nil {
+			return err
+		}
+		return tail.Advance(t.Context(), c, func(entries [][]byte) error {
+			got = append(got, entries...)
+			return nil
+		})
+	}
+	for _, more := range []int{1, 1, 254, 256, 5000, 1, 1 + random.IntN(600), 1 + random.IntN(600), 0, 3} {
+		before := tiles.Load()
+		if err := advance(more); err != nil || !slices.EqualFunc(got, log, bytes.Equal) {
+			t.Fatalf("a step of %d gave %d of %d entries: %v", more, len(got), len(log), err)
+		}
+		if more < 1000 && tiles.Load() != before {
+			t.Errorf("a step of %d needed tiles", more)
+		}
+	}
+	log[len(log)-1] = []byte("a changed entry")
+	if err := advance(1); !errors.As(err, new(*record.Fork)) || len(got) != len(log)-1 {
+		t.Errorf("a changed log gave %v", err)
+	}
+}
