@@ -2,11 +2,14 @@ package voter
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
+	"unicode"
 
 	"hustings/internal/crypto/group"
 	"hustings/internal/protocol/election"
@@ -15,15 +18,20 @@ import (
 // MaxChallengeSize is above the size of the challenge for the widest ballot.
 const MaxChallengeSize = 64 << 10
 
-const challengeVersion = 1
+const (
+	challengeHeader = "hustings-test-2"
+	checksumSize    = 4
+)
 
-// challenge is the stored form of an Encryption.
-type challenge struct {
-	Version    int           `json:"version"`
-	Election   election.Hash `json:"election"`
-	Class      int           `json:"class,omitempty"`
-	Ciphertext string        `json:"ciphertext"`
-	Randomness string        `json:"randomness"`
+// challengeForm matches a challenge that has lost its spaces and punctuation.
+var challengeForm = regexp.MustCompile(`^hustingstest(\d)((?:[0-9a-f]{2})+)$`)
+
+// ErrMiscopied marks a challenge whose checksum fails. It says nothing about the device.
+var ErrMiscopied = errors.New("it was miscopied, or is from another election")
+
+func challengeChecksum(e *Election, body []byte) []byte {
+	sum := sha256.Sum256(slices.Concat([]byte("hustings/v2/test-encryption"), e.ID[:], body))
+	return sum[:checksumSize]
 }
 
 // Challenge exports an encryption with its randomness, so that another device
@@ -31,14 +39,15 @@ type challenge struct {
 // encryption must not be cast afterwards. It holds no proof and no credential,
 // so nobody can cast it for the voter.
 func (c *Client) Challenge(x *Encryption) []byte {
-	var randomness []byte
+	body := append([]byte{byte(x.Class)}, x.Ciphertext...)
 	for i := range x.randomness {
-		randomness = append(randomness, x.randomness[i].Bytes()...)
+		body = append(body, x.randomness[i].Bytes()...)
 	}
-	data, _ := json.Marshal(challenge{ // Every field can be marshalled.
-		challengeVersion, c.e.ID, x.Class, hex.EncodeToString(x.Ciphertext), hex.EncodeToString(randomness),
-	})
-	return append(data, '\n')
+	text := []byte(challengeHeader)
+	for group := range slices.Chunk(append(body, challengeChecksum(c.e, body)...), 4) {
+		text = fmt.Appendf(text, " %x", group)
+	}
+	return append(text, '\n')
 }
 
 // OpenChallenge returns the encryption that a device exported, and the marks in it.
@@ -77,12 +86,52 @@ func (c *Client) parseChallenge(data []byte) (*Encryption, error) {
 	if len(data) > MaxChallengeSize {
 		return nil, fmt.Errorf("longer than %d bytes", MaxChallengeSize)
 	}
-	var stored challenge
+	if bytes.Contains(data, []byte(`"version"`)) {
+		return c.parseChallengeOfVersion1(data)
+	}
+	// Mail breaks lines anywhere, and puts signs before those that it quotes.
+	form := challengeForm.FindSubmatch(bytes.Map(func(r rune) rune {
+		if r == '<' || r == '>' || unicode.In(r, unicode.White_Space, unicode.Cf, unicode.Punct, unicode.Dash) {
+			return -1
+		}
+		return unicode.ToLower(r)
+	}, data))
+	if form == nil {
+		return nil, ErrMiscopied
+	}
+	if string(form[1]) != "2" {
+		return nil, fmt.Errorf("version %s is not known: this release reads versions 1 and 2", form[1])
+	}
+	raw, _ := hex.DecodeString(string(form[2])) // The pattern has checked the digits.
+	body := raw[:max(0, len(raw)-checksumSize)]
+	if len(body) == 0 || !bytes.Equal(raw[len(body):], challengeChecksum(c.e, body)) {
+		return nil, ErrMiscopied
+	}
+	class, rest := int(body[0]), body[1:]
+	size := 0
+	if class < len(c.e.Classes) {
+		size = min(len(rest), c.e.Classes[class].CiphertextSize())
+	}
+	x, err := c.newEncryption(class, rest[:size], rest[size:])
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDishonest, err) // The checksum shows that the device wrote this.
+	}
+	return x, nil
+}
+
+// parseChallengeOfVersion1 reads the JSON that the pages of version 1 elections still write.
+func (c *Client) parseChallengeOfVersion1(data []byte) (*Encryption, error) {
+	var stored struct {
+		Version    int           `json:"version"`
+		Election   election.Hash `json:"election"`
+		Ciphertext string        `json:"ciphertext"`
+		Randomness string        `json:"randomness"`
+	}
 	if err := json.Unmarshal(bytes.TrimPrefix(data, []byte("\ufeff")), &stored); err != nil {
 		return nil, fmt.Errorf("not a challenge file: %w", err)
 	}
-	if stored.Version != challengeVersion {
-		return nil, fmt.Errorf("version %d is not known: this release reads version %d", stored.Version, challengeVersion)
+	if stored.Version != 1 {
+		return nil, fmt.Errorf("version %d is not known: this release reads versions 1 and 2", stored.Version)
 	}
 	if stored.Election != c.e.ID {
 		return nil, errors.New("it is from another election")
@@ -95,7 +144,7 @@ func (c *Client) parseChallenge(data []byte) (*Encryption, error) {
 	if err != nil {
 		return nil, fmt.Errorf("randomness: %w", err)
 	}
-	return c.newEncryption(stored.Class, ciphertext, randomness)
+	return c.newEncryption(0, ciphertext, randomness)
 }
 
 // newEncryption checks the sizes of an exported encryption, and decodes its randomness.
@@ -114,7 +163,7 @@ func (c *Client) newEncryption(class int, ciphertext, randomness []byte) (*Encry
 		}
 		// Under zero, the ciphertext would show its marks to everyone.
 		if r == (group.Scalar{}) {
-			return nil, fmt.Errorf("%w: its randomness is zero", ErrDishonest)
+			return nil, errors.New("its randomness is zero")
 		}
 		x.randomness = append(x.randomness, r)
 	}

@@ -70,9 +70,10 @@ func fetch(ctx context.Context, url, path string, limit int64) ([]byte, error) {
 	return data, nil
 }
 
-// CheckReceipt verifies the text of a ballot's receipt. It needs no network.
+// CheckReceipt verifies a ballot's receipt, which may have been printed or mailed
+// and may have other text around it. It needs no network.
 func CheckReceipt(e *Election, text []byte) (*Receipt, *Ballot, error) {
-	receipt, err := record.NewVerifier(e).Receipt(text)
+	receipt, err := record.NewVerifier(e).Receipt(findReceipt(text))
 	if err != nil {
 		return nil, nil, err
 	}

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"bytes"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -26,7 +27,7 @@ const (
 	secretFile = "secret"
 	// signatureFile holds the issuers' signature on the secret's credential.
 	signatureFile = "signature"
-	// pendingFile holds the encryption from before it is sent until it has a receipt.
+	// pendingFile holds the encryption from before the claim until it has a receipt.
 	pendingFile = "pending"
 	receiptFile = "receipt"
 
@@ -37,7 +38,7 @@ const (
 
 // Wallet is the folder in which a device keeps one member's progress, so that a
 // vote that stops at any point can go on. It is secret: it ties the member to
-// the encrypted ballot, and shows the marks while they have no receipt.
+// the encrypted ballot, and shows the marks until there is a receipt. It then keeps only that.
 type Wallet struct {
 	client *Client
 	codes  []Code
@@ -128,7 +129,7 @@ func (w *Wallet) Receipt() *Receipt {
 	if err != nil {
 		return nil
 	}
-	receipt, _ := w.client.board.Receipt(text) // Voting again replaces a damaged one.
+	receipt, _ := w.client.board.Receipt(text) // A damaged receipt is no receipt.
 	return receipt
 }
 
@@ -187,23 +188,35 @@ func (w *Wallet) stored(secret Secret) (Credential, bool) {
 	return credential, w.client.keys.Verifier.Verify(credential.Key, credential.Signature) == nil
 }
 
-// Vote claims the credential, casts the encryption and stores the receipt. In
-// between it waits for a random time below gap, since a cast that follows its
-// claim at once can be matched to it.
+// DefaultGap is the longest wait between a claim and its cast, as on the voting page.
+const DefaultGap = 15 * time.Second
+
+// Vote stores the secret and the encryption, claims the credential, casts the
+// ballot and stores the receipt. Before the cast it waits for a random time below
+// gap, since a cast that follows its claim at once can be matched to it.
 //
 // Its errors are those of Obtain and Cast. If the member had cast another ballot
 // before, the error is a *TakenError, and that ballot's receipt is stored. If
 // only storing fails, Vote returns the receipt along with the error.
 func (w *Wallet) Vote(ctx context.Context, x *Encryption, gap time.Duration) (*Receipt, error) {
+	if receipt := w.Receipt(); receipt != nil {
+		if ballot, err := BallotOf(w.client.e, receipt); err == nil && bytes.Equal(ballot.Ciphertext, x.Ciphertext) {
+			return receipt, nil
+		}
+		return nil, &TakenError{Earlier: receipt}
+	}
+	if _, err := w.Secret(); err != nil {
+		return nil, err
+	}
+	if err := durable.WriteFile(filepath.Join(w.dir, pendingFile), w.client.Challenge(x), 0o600); err != nil {
+		return nil, err
+	}
 	credential, err := w.Claim(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if gap > 0 {
 		wait.Sleep(ctx, rand.N(gap))
-	}
-	if err := durable.WriteFile(filepath.Join(w.dir, pendingFile), w.client.Challenge(x), 0o600); err != nil {
-		return nil, err
 	}
 	receipt, err := w.client.Cast(ctx, w.client.Seal(credential, x), AnyNode)
 	if taken, ok := errors.AsType[*TakenError](err); ok {
@@ -215,13 +228,16 @@ func (w *Wallet) Vote(ctx context.Context, x *Encryption, gap time.Duration) (*R
 	return receipt, w.finish(receipt)
 }
 
-// finish stores the receipt, and forgets the marks.
+// finish stores the receipt, and then erases the marks and the secret, which would
+// prove whose ballot it is.
 func (w *Wallet) finish(receipt *Receipt) error {
 	if err := durable.WriteFile(w.ReceiptPath(), receipt.Text(), 0o600); err != nil {
 		return err
 	}
-	if err := os.Remove(filepath.Join(w.dir, pendingFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	for _, name := range []string{pendingFile, signatureFile, secretFile} {
+		if err := os.Remove(filepath.Join(w.dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
 	return durable.SyncDir(w.dir)
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -137,6 +138,22 @@ func TestNothingIsSentWithoutAStoredSecret(t *testing.T) {
 	}
 }
 
+func TestTheBallotIsStoredBeforeTheClaimAndOnlyTheReceiptAfterIt(t *testing.T) {
+	t.Parallel()
+	poll := votertest.Start(t, election.Production)
+	b := newBooth(t, poll)
+	wallet := must(b.Wallet(t.TempDir(), poll.NextMember()))
+	x := must(b.Encrypt(someMarks))
+	if _, err := wallet.Vote(t.Context(), x, 0); err == nil || wallet.Unfinished(someMarks) == nil {
+		t.Fatalf("a claim before the opening gave %v, and must leave the ballot stored", err)
+	}
+	poll.Open()
+	must(wallet.Vote(t.Context(), x, 0))
+	if files := must(os.ReadDir(filepath.Dir(wallet.ReceiptPath()))); len(files) != 1 || wallet.Receipt() == nil {
+		t.Errorf("the wallet keeps %v", files)
+	}
+}
+
 func TestChallenge(t *testing.T) {
 	t.Parallel()
 	b := newBooth(t, votertest.Start(t, election.Production))
@@ -147,6 +164,18 @@ func TestChallenge(t *testing.T) {
 	}
 	if voter.Fingerprint(x.Ciphertext) == voter.Fingerprint(other.Ciphertext) {
 		t.Error("two encryptions share a fingerprint")
+	}
+	text := string(b.Challenge(x))
+	mailed := "> " + strings.Join(regexp.MustCompile(`.{1,50}`).FindAllString(text, -1), "\r\n> ")
+	if _, marks, err := b.OpenChallenge([]byte(mailed)); err != nil || !reflect.DeepEqual(marks, someMarks) {
+		t.Errorf("a challenge that mail has wrapped and quoted: %v, %v", marks, err)
+	}
+	for i := len("hustings-test-2"); i < len(text); i++ {
+		if slip := text[:i] + "7" + text[i+1:]; slip != text {
+			if _, _, err := b.OpenChallenge([]byte(slip)); !errors.Is(err, voter.ErrMiscopied) {
+				t.Fatalf("a slip at character %d: %v", i, err)
+			}
+		}
 	}
 	other.Ciphertext = x.Ciphertext
 	spoiled := must(b.EncryptPayloads([]voter.Payload{voter.Payload(bytes.Repeat([]byte{0xff}, 30))}))

@@ -42,7 +42,9 @@ on that device.`,
 			}
 			x, marks, err := client.OpenChallenge(data)
 			if errors.Is(err, voter.ErrDishonest) {
-				return withHint(err, "unless the file was changed on its way here, vote on another device and tell the election officer")
+				return withHint(err, "vote on another device, and tell the election officer")
+			} else if errors.Is(err, voter.ErrMiscopied) {
+				return withHint(err, "this says nothing about the device: bring the text over again, and if even its own file fails, vote on another")
 			} else if err != nil {
 				return err
 			}

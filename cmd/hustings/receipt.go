@@ -76,9 +76,6 @@ func checkReceiptFile(cmd *cobra.Command, e *voter.Election, client *voter.Clien
 		return nil, err
 	}
 	receipt, ballot, err := voter.CheckReceipt(e, text)
-	if err != nil && bytes.Contains(text, []byte("\r\n")) {
-		return nil, withHint(err, "an editor or a mail program changed the file's line ends; use the file as it was saved")
-	}
 	if err != nil || client == nil {
 		return receipt, err
 	}

@@ -49,7 +49,7 @@ reason, run it again: it goes on where it was, and a ballot cannot count twice.`
 	flags.BoolVar(&o.check, "check", false, "only say whether anyone has used your codes")
 	flags.StringVar(&o.recovery, "recovery-code", "", "go on with the `code` that another device showed")
 	flags.StringVar(&o.dir, "dir", "", "the `folder` for your secret and receipt (default: hustings in your configuration folder)")
-	flags.DurationVar(&o.gap, "gap", 5*time.Second, "the longest random wait between the claim and the cast, which hides their link")
+	flags.DurationVar(&o.gap, "gap", voter.DefaultGap, "the longest random wait between the claim and the cast, which hides their link")
 	flags.DurationVar(&o.timeout, "timeout", 2*time.Minute, "how long to go on trying")
 	flags.BoolVar(&o.asJSON, "json", false, "print the outcome as JSON")
 	cmd.MarkFlagsMutuallyExclusive("claim-only", "check", "mark")

@@ -104,7 +104,7 @@ func TestVoterCommands(t *testing.T) {
 		}
 		term.find(out.stdout, "Ballot fingerprint: "+shown[1][1])
 
-		challenge := term.write("challenge", term.find(out.stderr, `(?m)^\{.*\}$`))
+		challenge := term.write("challenge", term.find(out.stderr, `(?m)^hustings-test-2 .*$`))
 		term.find(term.run(newChallengeCommand(), "", term.online(challenge)...).stdout, `(?s)`+shown[0][1]+`.*Candidate 3.*Candidate 1.*Against`)
 		term.find(term.run(newChallengeCommand(), "", term.online(challenge, "--json")...).stdout, `"marks":\{"audit":\[\],"board":\[3,1\],"merger":\[2\]\}`)
 	})
@@ -125,7 +125,8 @@ func TestVoterCommands(t *testing.T) {
 			t.Fatal(err)
 		}
 		term.find(check(term.write("moved", strings.Replace(string(text), "\nindex ", "\nindex 1", 1))).failure, "bad receipt")
-		term.find(check(term.write("mailed", strings.ReplaceAll(string(text), "\n", "\r\n"))).failure, "line ends")
+		mailed := "My receipt:\r\n> " + strings.Join(regexp.MustCompile(`.{1,37}`).FindAllString(string(text), -1), "\r\n> ") + "\r\nThanks"
+		term.find(check(term.write("mailed", mailed)).stdout, saved.Fingerprint)
 	})
 
 	t.Run("claim at home and vote away", func(t *testing.T) {

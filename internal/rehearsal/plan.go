@@ -50,6 +50,9 @@ type Settings struct {
 	Patience time.Duration `json:"patience_ns"`
 	// FreshTLS gives each voter TLS connections of their own.
 	FreshTLS bool `json:"fresh_tls"`
+	// ReplicaTLS, with FreshTLS, has the replicas serve HTTPS too. Their readers do not know the
+	// rehearsal's certificate, so SSL_CERT_FILE must name plan/tls.pem in the rehearsal's folder.
+	ReplicaTLS bool `json:"replica_tls,omitempty"`
 	// Downloads is the number of readers who download the log over and over.
 	Downloads int `json:"downloads"`
 	// NewDevices is the share of voters who first load the voting page and its data.
@@ -251,7 +254,7 @@ func (p *Plan) identity(who election.Party) (*node.Identity, error) {
 }
 
 func (p *Plan) servesTLS(who election.Party) bool {
-	return p.FreshTLS && (who.Role == election.Issuer || who.Role == election.Intake)
+	return p.FreshTLS && (who.Role == election.Issuer || who.Role == election.Intake || p.ReplicaTLS && who.Role == election.Board)
 }
 
 func writeJSON(path string, v any) error {

@@ -3,6 +3,7 @@ import { generate } from "../protocol/lists.ts";
 import { useText } from "../ui/text.tsx";
 
 export interface Line {
+  readonly name?: string;
   /** Each x runs from 0 to 1, and each y is a value. */
   readonly points: readonly (readonly [x: number, y: number])[];
   /** The line's classes in the style sheet. `area` also fills what is beneath it. */
@@ -42,6 +43,7 @@ export function Chart({ lines, labels, description }: ChartProps) {
         <path class="grid" d={generate(GRID_STEPS + 1, (i) => `M0 ${(100 * i) / GRID_STEPS}h100`).join("")} />
         {lines.map((line, i) => (
           <g key={i} class={line.style}>
+            {line.name && <title>{line.name}</title>}
             {line.style === "area" && <polygon points={`0,100 ${path(line)} 100,100`} />}
             <polyline points={path(line)} />
           </g>

@@ -4,8 +4,10 @@ import type { Board } from "../client/board.ts";
 import { Refusal } from "../client/nodes.ts";
 import type { Code } from "../protocol/code.ts";
 import { readCode } from "../ui/code.ts";
-import { Busy, Field, Form, Notice, useTask, type Tone } from "../ui/parts.tsx";
+import { Field, Form } from "../ui/forms.tsx";
+import { Busy, Notice, type Tone } from "../ui/parts.tsx";
 import { useText, type Key } from "../ui/text.tsx";
+import { useTask } from "../ui/watch.ts";
 import { Panel } from "./panel.tsx";
 
 function Answer({ board, code }: { board: Board; code: Code }) {
@@ -32,19 +34,18 @@ export function SlotCheck({ board }: { board: Board }) {
   const { t } = useText();
   const [typed, setTyped] = useState("");
   const [asked, setAsked] = useState<Code | Key>();
-  function submit() {
-    const code = readCode(board.election, typed);
-    setAsked(code);
-    if (typeof code !== "string") setTyped("");
+  function edit(text: string) {
+    setTyped(text);
+    setAsked(undefined);
   }
   return (
     <Panel title={t("slotTitle")}>
       <p class="muted">{t("slotHelp")}</p>
-      <Form onSubmit={submit}>
+      <Form onSubmit={() => setAsked(readCode(board.election, typed))}>
         <Field
           label={t("code")}
           value={typed}
-          onInput={setTyped}
+          onInput={edit}
           hint="codeFormat"
           error={typeof asked === "string" ? asked : undefined}
         />

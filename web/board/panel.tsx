@@ -18,13 +18,3 @@ export function Badge({ tone, icon, label }: { tone?: Tone; icon?: IconName; lab
     </span>
   );
 }
-
-/** A bar that is filled to a share from 0 to 1, and may have a mark at another. The figure stands beside it. */
-export function Bar({ share, mark }: { share: number; mark?: number }) {
-  return (
-    <span class="bar" aria-hidden="true">
-      <span class="fill" style={{ width: `${100 * share}%` }} />
-      {mark !== undefined && <span class="mark" style={{ insetInlineStart: `${100 * mark}%` }} />}
-    </span>
-  );
-}

@@ -1,18 +1,22 @@
-/** The panels on the replicas and on the mixers. */
+/** The panels on the election's servers. */
 import type { Board } from "../client/board.ts";
-import { Busy, Notice } from "../ui/parts.tsx";
+import type { Election } from "../protocol/manifest.ts";
+import { Bar, Busy, Notice } from "../ui/parts.tsx";
 import { Own, useText, type Key } from "../ui/text.tsx";
+import { useWatch } from "../ui/watch.ts";
 import { readAgreement } from "./agreement.ts";
-import { Badge, Bar, Panel } from "./panel.tsx";
-import { readMixers, useWatch, type Status } from "./watch.ts";
+import { Badge, Panel } from "./panel.tsx";
+import type { Status } from "./status.ts";
 
 const AGREEMENT_PAUSE_MS = 10_000;
-const MIXERS_PAUSE_MS = 2000;
 
 export function Replicas({ board }: { board: Board }) {
   const { t } = useText();
   const cards = board.election.cards.board;
-  const { value: agreement } = useWatch((signal) => readAgreement(board, signal), AGREEMENT_PAUSE_MS);
+  const { value: agreement } = useWatch(
+    (signal) => readAgreement(board, signal),
+    () => AGREEMENT_PAUSE_MS,
+  );
   if (!agreement) {
     return (
       <Panel title={t("replicas")}>
@@ -61,20 +65,16 @@ const STAGES = new Map<string, readonly [label: Key, before: number, within: num
   ["decrypted", ["stageDecrypted", 1, 0]],
 ]);
 
-export function Mixers({ board, status }: { board: Board; status: Status }) {
+export function Mixers({ election, status }: { election: Election; status: Status }) {
   const { t } = useText();
   const mixing = status.phase === "mixing";
-  const { value: progress } = useWatch(
-    async (signal) => (mixing ? readMixers(board, signal) : new Map<number, number>()),
-    MIXERS_PAUSE_MS,
-    () => !mixing,
-  );
+  const unreachable = (i: number) => mixing && status.mixers[i]?.activity === "unreachable";
   return (
     <Panel title={t("mixers")}>
       <p class="muted">{t("mixersHelp")}</p>
       <ul class="plain rows">
-        {board.election.cards.mixer.map(({ name }, i) => {
-          const { stage = "", rejected = [] } = status.mixers[i] ?? {};
+        {election.cards.mixer.map(({ name }, i) => {
+          const { stage = "", rejected = [], progress = 0 } = status.mixers[i] ?? {};
           const [label, before, within] = STAGES.get(stage) ?? ["stageWaiting", 0, 0];
           return (
             <li key={i}>
@@ -82,16 +82,57 @@ export function Mixers({ board, status }: { board: Board; status: Status }) {
                 <Own text={name} />
               </span>
               {rejected.length > 0 && <span class="error">{t("mixerRejected", { n: rejected.length })}</span>}
+              {unreachable(i) && before < 1 && <Badge tone="warn" label="replicaDown" />}
               {before === 1 ? (
                 <Badge tone="good" icon="good" label={label} />
               ) : (
                 <Badge tone={before ? "info" : undefined} label={label} />
               )}
-              {mixing && <Bar share={before + within * (progress?.get(i) ?? 0)} />}
+              {mixing && <Bar share={before + within * Math.min(1, progress)} />}
             </li>
           );
         })}
       </ul>
+      {status.mixers.some(({ stage }, i) => unreachable(i) && stage !== "decrypted") && (
+        <Notice tone="warn">{t("mixerUnreachable")}</Notice>
+      )}
+      {status.mixers.some(({ rejected }) => rejected?.length) && <p class="muted">{t("mixerRejectedText")}</p>}
     </Panel>
+  );
+}
+
+/** The issuers and the intake nodes, on which voting depends. */
+export function Services({ election, status }: { election: Election; status: Status }) {
+  const { t } = useText();
+  const roles = [
+    { name: "issuers", cards: election.cards.issuer, seen: status.issuers, need: election.manifest.issuer_threshold },
+    { name: "intakes", cards: election.cards.intake, seen: status.intakes, need: 1 },
+  ] as const;
+  return (
+    <div class="columns">
+      {roles.map(
+        ({ name, cards, seen, need }) =>
+          seen && (
+            <Panel key={name} title={t(name)}>
+              <p class="muted">{t(`${name}Help`, { n: need })}</p>
+              {seen.filter(({ up }) => up).length < need && <Notice tone="bad">{t("servicesDown")}</Notice>}
+              <ul class="plain rows">
+                {cards.map((card, i) => (
+                  <li key={i}>
+                    <span class="name">
+                      <Own text={card.name} />
+                    </span>
+                    {seen[i]?.up ? (
+                      <Badge tone="good" icon="good" label="serviceUp" />
+                    ) : (
+                      <Badge tone="warn" label="serviceDown" />
+                    )}
+                  </li>
+                ))}
+              </ul>
+            </Panel>
+          ),
+      )}
+    </div>
   );
 }

@@ -3,9 +3,10 @@ import { useLayoutEffect, useState } from "preact/hooks";
 import type { Board } from "../client/board.ts";
 import { call, first, MAX_RECEIPT_SIZE } from "../client/nodes.ts";
 import { hex } from "../protocol/bytes.ts";
-import { Notice, useTask } from "../ui/parts.tsx";
+import { Bar, Notice } from "../ui/parts.tsx";
 import { useText } from "../ui/text.tsx";
-import { Bar, Panel } from "./panel.tsx";
+import { useTask } from "../ui/watch.ts";
+import { Panel } from "./panel.tsx";
 import type { News, Order } from "./worker.ts";
 
 /** The bundle of worker.ts, which the build puts here. */

@@ -24,7 +24,7 @@ test("a build in another folder, time zone and locale gives the same bytes", (t)
   const copy = mkdtempSync(join(tmpdir(), "hustings-build-"));
   t.after(() => rmSync(copy, { recursive: true }));
   const web = fileURLToPath(new URL("..", import.meta.url));
-  const unused = /\/(dist|node_modules\/(?!@noble|@esbuild|esbuild|preact)[^/]+)$/;
+  const unused = /\/(dist|node_modules\/(?!@noble|@esbuild|esbuild|preact|qr$)[^/]+)$/;
   cpSync(web, copy, { recursive: true, filter: (path) => !unused.test(path) || path.includes("node_modules/preact") });
   mkdirSync(join(copy, "dist"));
   const env = { ...process.env, TZ: "Pacific/Auckland", LC_ALL: "tr_TR.UTF-8" };

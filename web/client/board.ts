@@ -28,11 +28,15 @@ export function prove<K extends Kind>(election: Election, kind: K, text: string)
   return { text, receipt, entry: entry as Entry<K> };
 }
 
-/** How far the poll has come, and its deadline. */
+/** How far the poll has come. From the last call, which begins `closing`, only those who have claimed can cast. */
 export interface Poll {
   readonly phase: "early" | "open" | "closing" | "closed";
   readonly deadline: number;
+  /** Whether the officer ended the poll by hand, so that the deadline no longer holds. */
+  readonly stopped: boolean;
 }
+
+const POLL_KINDS = ["open", "extend", "stop", "last-call", "close"] as const;
 
 /** The servers hold an election, but not one to vote in. */
 export class WrongElection extends Error {
@@ -45,6 +49,7 @@ type AddressBook = Partial<Record<string, { public?: string }>>;
 
 export class Board {
   private knownKeys?: Keys;
+  private readonly pollEntries = new Map<string, Entry>();
 
   private constructor(
     readonly election: Election,
@@ -104,22 +109,26 @@ export class Board {
     return (this.knownKeys ??= await persist(fetchKeys, signal));
   }
 
-  /** Returns the poll's state. That it has opened or closed is proved; that it has not opened is a majority's word. */
+  /**
+   * Returns the poll's state. That it has opened or closed is proved; that it has not opened is a majority's word. Every
+   * proved entry is remembered, so a replica that lags cannot take the poll back.
+   */
   async poll(signal: AbortSignal): Promise<Poll> {
-    let deadline = this.election.manifest.closes;
-    const read = (encoded: Uint8Array[]): Poll => {
-      const entries = encoded.map((bytes) => parseEntry(this.election, bytes));
-      const has = (kind: Kind) => entries.some((entry) => entry.kind === kind);
-      for (const entry of entries) if (entry.kind === "extend") deadline = Math.max(deadline, entry.deadline);
+    const has = (kind: Kind) => [...this.pollEntries.values()].some((entry) => entry.kind === kind);
+    const read = (encoded: Uint8Array[]) => {
+      for (const bytes of encoded) this.pollEntries.set(hex(bytes), parseEntry(this.election, bytes));
       if (!has("open")) throw new Refusal("too-early");
-      return { phase: has("close") ? "closed" : has("last-call") ? "closing" : "open", deadline };
     };
-    try {
-      return await this.entries(["open", "extend", "last-call", "close"], read, signal);
-    } catch (error) {
+    await this.entries(POLL_KINDS, read, signal).catch((error: unknown) => {
       if (!(error instanceof Refusal)) throw error;
-      return { phase: "early", deadline };
-    }
+    });
+    const entries = [...this.pollEntries.values()];
+    const extensions = entries.filter((entry) => entry.kind === "extend");
+    const deadline = Math.max(this.election.manifest.closes, ...extensions.map((entry) => entry.deadline));
+    const stopped = has("stop");
+    // An extension that follows a last call opens the poll again.
+    const closing = entries.some((entry) => entry.kind === "last-call" && (stopped || entry.deadline === deadline));
+    return { phase: has("close") ? "closed" : closing ? "closing" : has("open") ? "open" : "early", deadline, stopped };
   }
 
   /**
@@ -145,12 +154,18 @@ export class Board {
     }
   }
 
-  /** Throws unless a replica shows this very ballot at the same place in the log. */
-  confirm({ entry, receipt }: Proved<"ballot">, signal: AbortSignal): Promise<void> {
+  /** Returns the ballot under a credential, or undefined if most replicas say that they have none. */
+  async ballot(credential: Uint8Array, signal: AbortSignal): Promise<Proved<"ballot"> | undefined> {
     const read = (body: Uint8Array) => {
-      const now = verifyReceipt(this.election, fromUtf8(body));
-      if (now.index !== receipt.index || !equalBytes(now.entry, receipt.entry)) throw new RangeError("another history");
+      const ballot = prove(this.election, "ballot", fromUtf8(body));
+      if (!equalBytes(ballot.entry.credential, credential)) throw new RangeError("the receipt is for someone else");
+      return ballot;
     };
-    return this.get(`/ballot/${hex(entry.credential)}`, MAX_RECEIPT_SIZE, read, signal);
+    try {
+      return await this.get(`/ballot/${hex(credential)}`, MAX_RECEIPT_SIZE, read, signal);
+    } catch (error) {
+      if (error instanceof Refusal) return undefined;
+      throw error;
+    }
   }
 }

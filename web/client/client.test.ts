@@ -8,11 +8,11 @@ import { SpellingError } from "../protocol/code.ts";
 import { generate } from "../protocol/lists.ts";
 import { suites } from "../protocol/suite.ts";
 import { readVectors } from "../protocol/testing.ts";
+import { drawGap } from "./casting.ts";
 import { fingerprint } from "./encryption.ts";
 import { publicFragment, readLink, readUrl } from "./link.ts";
 import { call, chance, first, gather, NoAnswer, Proven, Refusal } from "./nodes.ts";
 import { derive, parseRecoveryCode, recoveryCode } from "./secret.ts";
-import { drawGap } from "./voter.ts";
 
 const { signal } = new AbortController();
 
@@ -77,10 +77,10 @@ test("a node's answer may not be too long, or send the voter elsewhere", async (
   await assert.rejects(call(`${url}/moved`, 5, signal), TypeError);
 });
 
-test("C7: matching the order of claims to the order of casts succeeds no more often than the guide says", (t) => {
+test("matching the order of claims to the order of casts succeeds no more often than the guide says", (t) => {
   // These voters are the easiest to match: each casts the moment that the claim is made.
   function matched(perSecond: number): number {
-    const voters = 20_000;
+    const voters = 50_000;
     const claims = generate(voters, () => (chance() * voters * 1000) / perSecond).sort((a, b) => a - b);
     const casts = claims.map((time, voter) => ({ voter, time: time + drawGap(600) })).sort((a, b) => a.time - b.time);
     const share = casts.filter(({ voter }, place) => voter === place).length / voters;
@@ -88,7 +88,7 @@ test("C7: matching the order of claims to the order of casts succeeds no more of
     return share;
   }
   assert.ok(matched(1 / 60) > 0.9);
-  assert.ok(matched(1) < 1 / 2);
-  assert.ok(matched(10) < 1 / 20);
-  assert.ok(matched(100) < 1 / 100);
+  assert.ok(matched(1) < 0.09);
+  assert.ok(matched(15) < 0.006);
+  assert.ok(matched(100) < 0.002);
 });

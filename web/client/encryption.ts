@@ -1,7 +1,7 @@
-/** Encrypts marks, and lets another device check that it was done honestly (voter.md, "Challenging the device"). */
+/** Encrypts marks, and opens an encryption with its randomness. */
 import { sha256 } from "@noble/hashes/sha2.js";
 import { encryptMarks } from "../protocol/ballot.ts";
-import { fromHex, hex } from "../protocol/bytes.ts";
+import { join, uint } from "../protocol/bytes.ts";
 import { spell } from "../protocol/code.ts";
 import { reveal } from "../protocol/elgamal.ts";
 import { decodeAllProper } from "../protocol/group.ts";
@@ -9,7 +9,7 @@ import type { Keys } from "../protocol/keys.ts";
 import type { Election } from "../protocol/manifest.ts";
 import type { Marks } from "../protocol/marks.ts";
 
-/** It holds its randomness, so it is as secret as the vote. It is either cast or challenged, never both. */
+/** It holds its randomness, so it is as secret as the vote. It is either cast or tested, never both. */
 export interface Encryption {
   readonly ciphertext: Uint8Array;
   readonly r: bigint;
@@ -24,26 +24,23 @@ export function fingerprint(ciphertext: Uint8Array): string {
   return spell(sha256(ciphertext));
 }
 
-/** Returns the text of the challenge file. */
-export function challenge({ id, suite }: Election, { ciphertext, r }: Encryption): string {
-  const randomness = hex(suite.group.scalars.encode(r));
-  return `${JSON.stringify({ version: 1, election: hex(id), ciphertext: hex(ciphertext), randomness })}\n`;
+/** Returns the class's number, the ciphertext and its randomness, as a wallet and a test encryption hold them. */
+export function encodeEncryption({ suite }: Election, { ciphertext, r }: Encryption): Uint8Array {
+  return join([uint(1, 0), ciphertext, suite.group.scalars.encode(r)]);
 }
 
-/** Reads a challenge file of this election, or throws. Its marks are undefined if no honest device would make it. */
-export function openChallenge(election: Election, keys: Keys, text: string): { fingerprint: string; marks?: Marks } {
-  const { group } = election.suite;
-  const file = JSON.parse(text.trim()) as Record<string, unknown>;
-  const ciphertext = fromHex(String(file.ciphertext));
-  const r = group.scalars.decode(fromHex(String(file.randomness)));
-  if (file.version !== 1 || file.election !== hex(election.id) || r === undefined) {
-    throw new RangeError("not a challenge of this election");
-  }
-  const opened = { fingerprint: fingerprint(ciphertext) };
-  try {
-    const plaintext = reveal(group, keys.ballot, decodeAllProper(group, ciphertext, keys.ballot.length + 1, "L18"), r);
-    return { ...opened, marks: plaintext && election.layout.fromPlaintext(plaintext) };
-  } catch {
-    return opened;
-  }
+/** It throws a RangeError for bytes that `encodeEncryption` cannot have made. */
+export function decodeEncryption({ suite }: Election, bytes: Uint8Array): Encryption {
+  const r = suite.group.scalars.decode(bytes.subarray(-32));
+  if (bytes[0] !== 0 || r === undefined) throw new RangeError("not an encryption");
+  return { ciphertext: bytes.subarray(1, -32), r };
+}
+
+/** Returns the marks in an encryption. It throws if no honest device would make it. */
+export function openEncryption({ suite, layout }: Election, keys: Keys, { ciphertext, r }: Encryption): Marks {
+  const points = decodeAllProper(suite.group, ciphertext, keys.ballot.length + 1, "L18");
+  const plaintext = reveal(suite.group, keys.ballot, points, r);
+  const marks = plaintext && layout.fromPlaintext(plaintext);
+  if (!marks) throw new RangeError("the encryption holds no valid marks");
+  return marks;
 }

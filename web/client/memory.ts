@@ -5,7 +5,8 @@ import { hex } from "../protocol/bytes.ts";
 const RELOAD_MS = 10_000;
 /** The time that a member has between one letter's link and the next. */
 const NEXT_LETTER_MS = 15 * 60_000;
-const REPLICAS_MS = 30 * 24 * 3600_000;
+/** This is longer than a poll usually lasts. */
+const MONTH_MS = 30 * 24 * 3600_000;
 
 class Note {
   constructor(
@@ -46,4 +47,11 @@ export const acrossLetters = new Note(() => localStorage, "hustings/v1/letters",
 
 /** The replicas of the election with an identity or fingerprint, for when the one in the link is down. */
 export const knownReplicas = (identity: Uint8Array) =>
-  new Note(() => localStorage, `hustings/v1/replicas/${hex(identity.subarray(0, 20))}`, REPLICAS_MS);
+  new Note(() => localStorage, `hustings/v1/replicas/${hex(identity.subarray(0, 20))}`, MONTH_MS);
+
+/** The language that the reader chose, which outlasts the link that they chose it on. */
+export const chosenLanguage = new Note(() => localStorage, "hustings/v1/language", MONTH_MS);
+
+/** Random values that change when a tab writes to a wallet, and when one locks. */
+export const lastChange = new Note(() => localStorage, "hustings/v1/change", MONTH_MS);
+export const lastLock = new Note(() => localStorage, "hustings/v1/lock", MONTH_MS);

@@ -49,7 +49,7 @@ export function sleep(milliseconds: number, signal: AbortSignal): Promise<void> 
 }
 
 /** Runs `work` with a signal of its own, which also ends with `outer` and when the work is over. */
-async function scoped<T>(outer: AbortSignal, work: (scope: AbortController) => Promise<T>): Promise<T> {
+export async function scoped<T>(outer: AbortSignal, work: (scope: AbortController) => Promise<T>): Promise<T> {
   outer.throwIfAborted();
   const scope = new AbortController();
   const end = () => scope.abort();
@@ -72,6 +72,13 @@ function refusalIn(body: Uint8Array): Error {
   return new Refusal(code, typeof receipt === "string" ? receipt : "");
 }
 
+const ANONYMOUS = { credentials: "omit", referrerPolicy: "no-referrer", redirect: "error", cache: "no-store" } as const;
+
+/** Posts bytes in a request that outlives the page. It has no header of its own, so it needs no preflight. */
+export function postAndLeave(url: string, body: Uint8Array): Promise<Response> {
+  return fetch(url, { ...ANONYMOUS, method: "POST", body: body.slice(), keepalive: true });
+}
+
 /** Makes one request, a POST if it has a body, and returns an answer of at most `limit` bytes. */
 export function call(url: string, limit: number, signal: AbortSignal, body?: Uint8Array): Promise<Uint8Array> {
   return scoped(signal, async (scope) => {
@@ -81,10 +88,7 @@ export function call(url: string, limit: number, signal: AbortSignal, body?: Uin
     try {
       const response = await fetch(url, {
         ...(body && { method: "POST", body: body.slice() }),
-        credentials: "omit",
-        referrerPolicy: "no-referrer",
-        redirect: "error",
-        cache: "no-store",
+        ...ANONYMOUS,
         signal: scope.signal,
       });
       const reader = response.body?.getReader();
@@ -167,4 +171,10 @@ export async function persist<T>(attempt: () => Promise<T>, signal: AbortSignal)
     }
     await sleep(pause * (1 + chance()), signal);
   }
+}
+
+/** Returns the unchecked receipt that comes with a `taken` refusal, and throws any other error again. */
+export function earlierReceipt(error: unknown): string {
+  if (error instanceof Refusal && error.reason === "taken") return error.receipt;
+  throw error;
 }

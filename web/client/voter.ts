@@ -1,44 +1,27 @@
 /**
  * One member's vote, from the codes to the receipt (voter.md). It can stop at any point and go on in another tab:
- *  1. The secret is stored before any claim is sent, and is never replaced.
- *  2. A ballot is stored before it is sent, and the same bytes are sent until they have a receipt.
- *  3. A ballot is called saved only with a checked receipt.
- *  4. Once it has the credential, it names the slot to nobody again, so that an early claim stays apart from the cast.
- *
- * It never looks a ballot up on the board, since the replica that was asked about the slot could then link the two.
+ *  1. Nothing is claimed until the member presses Cast, or asks to claim early.
+ *  2. The secret and the encrypted ballot are stored before the claim is sent, and are never replaced.
+ *  3. Once the claim is sent, storage that fails no longer stops the vote.
+ *  4. A ballot is called saved only with a checked receipt. The secret is then erased.
+ *  5. Once it has the credential, it names the slot to nobody again, so that an early claim stays apart from the cast.
  */
 import { sha256 } from "@noble/hashes/sha2.js";
 import { randomBytes } from "@noble/hashes/utils.js";
-import { makeBallot, makeClaim } from "../protocol/ballot.ts";
+import { makeBallot } from "../protocol/ballot.ts";
 import { equalBytes, fromUtf8, hex, join, uint, utf8 } from "../protocol/bytes.ts";
 import type { Code } from "../protocol/code.ts";
-import { isShare, unblind } from "../protocol/credential.ts";
-import { parseEntry, type Entry } from "../protocol/entry.ts";
-import { at, generate, majority } from "../protocol/lists.ts";
+import type { Entry } from "../protocol/entry.ts";
+import { at, generate } from "../protocol/lists.ts";
 import type { Election } from "../protocol/manifest.ts";
 import type { Marks } from "../protocol/marks.ts";
 import { prove, type Board, type Proved } from "./board.ts";
-import type { Encryption } from "./encryption.ts";
-import { call, chance, first, gather, MAX_RECEIPT_SIZE, persist, Proven, Refusal, sleep } from "./nodes.ts";
+import { deliver, drawGap } from "./casting.ts";
+import { obtainSignature, Used } from "./claiming.ts";
+import { decodeEncryption, encodeEncryption, type Encryption } from "./encryption.ts";
+import { persist, Refusal } from "./nodes.ts";
 import { derive, newSecret, parseRecoveryCode, recoveryCode } from "./secret.ts";
-import { ITEMS, Wallet } from "./wallet.ts";
-
-const LONGEST_GAP_MS = 5000;
-
-/** Draws the wait before a cast. It stays well inside the grace period, so a claim at the last call can still vote. */
-export function drawGap(graceSeconds: number): number {
-  return chance() * Math.min(LONGEST_GAP_MS, (1000 * graceSeconds) / 4);
-}
-
-/** Proof that the slot was claimed with another secret. */
-export class Used extends Proven {
-  constructor(readonly claim: Proved<"claim">) {
-    super("the slot was claimed with another secret");
-  }
-}
-
-/** Too many issuers gave wrong shares for the rest to make a credential. */
-export class BadIssuers extends Error {}
+import { Wallet } from "./wallet.ts";
 
 /** A saved ballot: the one just cast, the one from an `earlier` visit, or an `other` one that came first. */
 export interface Saved {
@@ -49,13 +32,15 @@ export interface Saved {
 interface Credential {
   readonly key: bigint;
   readonly signature: Uint8Array;
+  /** The time from which the ballot may be sent, by `performance.now`. */
+  readonly castFrom: number;
 }
 
 export class Voter {
   readonly election: Election;
   private readonly wallet: Wallet;
-  private orderSeed: Uint8Array = randomBytes(32);
   private claiming?: Promise<Credential>;
+  private claimSeen = false;
 
   /** `codes` has one code from each registrar, in their order. All that the voter does ends with `signal`. */
   constructor(
@@ -67,29 +52,57 @@ export class Voter {
     this.wallet = new Wallet(board.election, codes);
   }
 
+  /** Reads what this browser holds for the member, including what other tabs have stored. */
+  async load(): Promise<void> {
+    const { wallet } = this;
+    await this.store(wallet.load());
+    if (!wallet.get("receipt") && !wallet.get("order")) await this.store(wallet.keepFirst("order", randomBytes(32)));
+  }
+
   /** Returns the ballot that this browser has a receipt for. */
-  async saved(): Promise<Saved | undefined> {
-    const text = await this.wallet.get("receipt");
+  saved(): Saved | undefined {
+    const text = this.wallet.get("receipt");
     return text && { ballot: prove(this.election, "ballot", fromUtf8(text)), which: "earlier" };
   }
 
-  /** Returns the ballot that was cast from this browser and has no receipt yet. */
-  pending(): Promise<Uint8Array | undefined> {
-    return this.wallet.get("pending");
+  /** Returns the encryption for which the member pressed Cast in this browser, if it has no receipt yet. */
+  confirmed(): Encryption | undefined {
+    const bytes = this.wallet.get("confirmed");
+    return bytes && decodeEncryption(this.election, bytes);
   }
 
-  /** Tells whether this browser's secret has claimed the slot. It throws Used if another has. */
-  async hasClaimed(): Promise<boolean> {
-    if (await this.wallet.get("signature")) return true;
-    const claim = await persist(() => this.board.claim(this.codes, false, this.signal), this.signal);
-    if (!claim) return false;
-    const secret = (await this.wallet.get("restored")) ?? (await this.wallet.get("secret"));
+  /** Whether this browser's secret is known to have claimed the slot. */
+  get claimed(): boolean {
+    return this.claimSeen || !!this.wallet.get("signature");
+  }
+
+  /** Asks the board who has claimed the slot. It throws Used if another secret has, and a Refusal for bad codes. */
+  async checkSlot(signal: AbortSignal): Promise<void> {
+    if (this.claimed) return;
+    const claim = await persist(() => this.board.claim(this.codes, false, signal), signal);
+    if (!claim) return;
+    await this.wallet.load(); // Another tab may have made the claim just now.
+    const secret = this.wallet.get("restored") ?? this.wallet.get("secret");
     if (!secret || !this.made(claim.entry, secret)) throw new Used(claim);
-    return true;
+    this.claimSeen = true;
+  }
+
+  /**
+   * Looks for a ballot that another device has cast with the recovery code, and keeps its receipt. Only the member may
+   * ask for this, because the replica that saw their slot could then recognise their encrypted ballot.
+   */
+  async findBallot(): Promise<Saved | undefined> {
+    const { key } = derive(this.election, await this.secret());
+    const ballot = await this.board.ballot(this.election.suite.group.base.multiply(key).toBytes(), this.signal);
+    if (ballot) await this.wallet.clear(utf8(ballot.text));
+    return this.saved();
   }
 
   async recoveryCode(): Promise<string> {
-    return recoveryCode(this.election, await this.secret());
+    return recoveryCode(
+      this.election,
+      this.wallet.get("restored") ?? this.wallet.get("secret") ?? (await this.secret()),
+    );
   }
 
   /** Takes over from the device that made a claim. It tells whether this is that device's recovery code. */
@@ -100,11 +113,6 @@ export class Voter {
     return true;
   }
 
-  /** Reads this device's seed for the order of candidates, which it draws at the member's first visit. */
-  async loadOrder(): Promise<void> {
-    this.orderSeed = await this.wallet.keepFirst("order", this.orderSeed);
-  }
-
   /**
    * Returns the options of a contest in the order to show them. Rankings are published, and many follow the order on
    * the screen, so the order must owe nothing to the codes: whoever holds them could otherwise recognise the ballot.
@@ -112,18 +120,21 @@ export class Voter {
   order(contest: number): number[] {
     const options = generate(at(this.election.layout.contests, contest).options, (i) => i + 1);
     if (!at(this.election.manifest.contests, contest).shuffle) return options;
-    const tickets = options.map((option) => hex(sha256(join([this.orderSeed, uint(4, contest), uint(4, option)]))));
+    const seed = this.wallet.get("order") ?? randomBytes(32);
+    const tickets = options.map((option) => hex(sha256(join([seed, uint(4, contest), uint(4, option)]))));
     return options.sort((a, b) => (at(tickets, a - 1) < at(tickets, b - 1) ? -1 : 1));
   }
 
-  async draft(): Promise<Marks | undefined> {
-    const packed = await this.wallet.get("draft");
-    return packed && this.election.layout.unpack(packed);
+  /** Returns the marks so far. */
+  marks(): Marks {
+    const { layout } = this.election;
+    const packed = this.wallet.get("draft");
+    return (packed && layout.unpack(packed)) ?? layout.contests.map(() => []);
   }
 
   /** Stores the marks so far. They are packed, so their size tells nothing. */
-  keepDraft(marks: Marks): Promise<void> {
-    return this.wallet.put("draft", this.election.layout.pack(marks));
+  keepMarks(marks: Marks): Promise<void> {
+    return this.store(this.wallet.put("draft", this.election.layout.pack(marks)));
   }
 
   /** Claims the credential, once. It throws Used, BadIssuers or a Refusal if there will be none. */
@@ -134,44 +145,45 @@ export class Voter {
     }));
   }
 
-  /** Binds an encryption to the credential, and stores the ballot in place of the marks. */
-  async seal({ ciphertext, r }: Encryption): Promise<Uint8Array> {
-    const [{ key, signature }, keys] = [await this.claim(), await this.board.keys(this.signal)];
-    const ballot = makeBallot(this.election, keys.ballot, { ciphertext, r, credentialSecret: key, signature });
-    await this.wallet.put("pending", ballot);
-    await this.wallet.erase("draft");
-    return ballot;
-  }
-
-  /** Sends a sealed ballot until it has a receipt, or most intake nodes give one Refusal. */
-  async cast(ballot: Uint8Array): Promise<Saved> {
-    const { election, signal } = this;
-    const { credential } = parseEntry(election, ballot) as Entry<"ballot">;
-    const ask = async (url: string, signal: AbortSignal): Promise<Saved> => {
-      const text = await call(`${url}/ballot`, MAX_RECEIPT_SIZE, signal, ballot).then(fromUtf8, earlierReceipt);
-      const saved = prove(election, "ballot", text);
-      if (!equalBytes(saved.entry.credential, credential)) throw new RangeError("the receipt is for someone else");
-      return { ballot: saved, which: equalBytes(saved.receipt.entry, ballot) ? "this" : "other" };
-    };
-    const urls = this.board.urls("intake");
-    await sleep(drawGap(election.manifest.grace_seconds), signal);
-    const saved = await persist(() => first({ urls, ask, belief: majority(urls.size) }, signal), signal);
+  /**
+   * Stores an encryption, claims, waits and casts. If another tab has confirmed an encryption first, that one is cast.
+   * `onWait` hears how long the wait will be. The errors are those of `claim`, and a Refusal of the ballot.
+   */
+  async cast(wanted: Encryption, onWait: (milliseconds: number) => void): Promise<Saved> {
+    const { election, board, signal, wallet } = this;
+    const keys = await board.keys(signal);
+    await this.store(wallet.keepFirst("confirmed", encodeEncryption(election, wanted)));
+    const encryption = this.confirmed() ?? wanted;
     try {
-      await this.wallet.put("receipt", utf8(saved.ballot.text));
-      await this.wallet.erase("pending", "draft");
-    } catch {
-      // The ballot is saved all the same, and a next visit gets the receipt again by sending it again.
+      const { key, signature, castFrom } = await this.claim();
+      const entry = makeBallot(election, keys.ballot, { ...encryption, credentialSecret: key, signature });
+      const waitMs = Math.max(0, castFrom - performance.now());
+      onWait(waitMs);
+      const ballot = await deliver(board, entry, waitMs, signal);
+      await wallet.clear(utf8(ballot.text)).catch(carryOn);
+      return { ballot, which: equalBytes(ballot.entry.ciphertext, wanted.ciphertext) ? "this" : "other" };
+    } catch (error) {
+      // The member is told that this ballot was not cast, so no later visit may send it unasked.
+      if (error instanceof Refusal || error instanceof Used) await wallet.erase("confirmed").catch(carryOn);
+      throw error;
     }
-    return saved;
   }
 
   /** Erases all that this browser holds for the member. */
   forget(): Promise<void> {
-    return this.wallet.erase(...ITEMS);
+    return this.wallet.clear();
   }
 
-  private async secret(): Promise<Uint8Array> {
-    return (await this.wallet.get("restored")) ?? this.wallet.keepFirst("secret", newSecret());
+  /** Waits for the wallet. Its failure stops only a member who has not claimed, and so can still start elsewhere. */
+  private async store(work: Promise<unknown>): Promise<void> {
+    await (this.claimed ? work.catch(carryOn) : work);
+  }
+
+  /** Returns the secret once it is stored. It is stored afresh if the browser has lost it since this page drew it. */
+  private secret(): Promise<Uint8Array> {
+    // The browser may otherwise clear its storage when space is short. It may refuse, and is not waited for.
+    void (navigator.storage as StorageManager | undefined)?.persist().catch(carryOn);
+    return this.wallet.keepFirst(this.wallet.get("restored") ? "restored" : "secret", newSecret());
   }
 
   private made(claim: Entry<"claim">, secret: Uint8Array): boolean {
@@ -179,44 +191,20 @@ export class Voter {
   }
 
   private async obtain(): Promise<Credential> {
-    const { election, signal } = this;
-    const { key, blinding } = derive(election, await this.secret());
+    const { election, wallet } = this;
+    const held = this.claimed && (wallet.get("restored") ?? wallet.get("secret"));
+    const { key, blinding } = derive(election, held || (await this.secret()));
     // The wallet authenticates its items, and a signature goes in only once it is checked.
-    const kept = await this.wallet.get("signature");
-    if (kept) return { key, signature: kept };
-    const keys = await this.board.keys(signal);
-    const entry = makeClaim(election, this.codes, blinding.blinded);
-    const ask = (url: string, signal: AbortSignal) =>
-      call(`${url}/claim`, MAX_RECEIPT_SIZE, signal, entry).catch((error: unknown) => {
-        const earlier = prove(election, "claim", earlierReceipt(error));
-        const rival =
-          earlier.entry.slot === at(this.codes, 0).slot && !equalBytes(earlier.entry.blinded, blinding.blinded);
-        throw rival ? new Used(earlier) : new RangeError("the receipt shows no rival claim");
-      });
-
-    const need = election.manifest.issuer_threshold;
-    const urls = this.board.urls("issuer");
-    const belief = urls.size - need + 1;
-    const shares = new Map<number, Uint8Array>();
-    while (urls.size >= need) {
-      await persist(() => gather({ urls, ask, belief }, shares, need, signal), signal);
-      const signature = unblind(election, blinding, shares, keys.credential);
-      if (signature) return { key, signature: await this.wallet.keepFirst("signature", signature) };
-      const liars = [...shares].filter(
-        ([node, share]) => !isShare(election, blinding, share, at(keys.publicShares, node)),
-      );
-      if (liars.length === 0) break;
-      for (const [node] of liars) {
-        shares.delete(node);
-        urls.delete(node);
-      }
-    }
-    throw new BadIssuers();
+    const kept = wallet.get("signature");
+    if (kept) return { key, signature: kept, castFrom: 0 };
+    const signature = await obtainSignature(this.board, this.codes, blinding, this.signal);
+    // The cast does not wait for the disk: until it has the ballot ready, a page that closes cannot send it.
+    void wallet.put("signature", signature).catch(carryOn);
+    return { key, signature, castFrom: performance.now() + drawGap(election.manifest.grace_seconds) };
   }
 }
 
-/** Returns the unchecked receipt that comes with a `taken` refusal, and throws any other error again. */
-function earlierReceipt(error: unknown): string {
-  if (error instanceof Refusal && error.reason === "taken") return error.receipt;
-  throw error;
+/** Reports a failure of storage that must not stop the vote, since the page holds all that it needs in memory. */
+function carryOn(error: unknown): void {
+  console.warn(error);
 }

@@ -8,13 +8,17 @@ import { hex } from "../protocol/bytes.ts";
 import type { Code } from "../protocol/code.ts";
 import type { Election } from "../protocol/manifest.ts";
 import { Transcript } from "../protocol/transcript.ts";
+import { announceChange } from "./tabs.ts";
 
 /** The format's version is in the name, so that pages of different releases can share an origin. */
 const DATABASE = "hustings/v1";
 const STORE = "wallets";
 
-/** `secret` is this device's own, and `restored` one from another device. `pending` is a ballot with no receipt yet. */
-export const ITEMS = ["secret", "restored", "signature", "order", "draft", "pending", "receipt"] as const;
+/**
+ * `secret` is this device's own, and `restored` one from another device. `order` is the seed for the order of candidates.
+ * `confirmed` is the encryption for which the member pressed Cast, until it has a receipt.
+ */
+const ITEMS = ["secret", "restored", "signature", "order", "draft", "confirmed", "receipt"] as const;
 export type Item = (typeof ITEMS)[number];
 
 /** The browser would not store or return something. */
@@ -26,29 +30,42 @@ function connect(): Promise<IDBDatabase> {
   return new Promise((resolve, reject) => {
     const opening = indexedDB.open(DATABASE);
     opening.onupgradeneeded = () => opening.result.createObjectStore(STORE);
-    opening.onsuccess = () => resolve(opening.result);
+    opening.onsuccess = () => {
+      // The browser closes the connection when the site's data is cleared.
+      opening.result.onclose = opening.result.onversionchange = () => {
+        opening.result.close();
+        connection = undefined;
+      };
+      resolve(opening.result);
+    };
     opening.onerror = () => reject(opening.error ?? new StorageError());
   });
 }
 
-/** Runs one transaction, and returns its request's result once all is on the disk. */
-async function transact(mode: IDBTransactionMode, work: (store: IDBObjectStore) => IDBRequest): Promise<unknown> {
+/** Runs one transaction, and returns what `work` returned once all is on the disk. */
+async function transact<T>(mode: IDBTransactionMode, work: (store: IDBObjectStore) => T): Promise<T> {
   try {
     const transaction = (await (connection ??= connect())).transaction(STORE, mode, { durability: "strict" });
-    const request = work(transaction.objectStore(STORE));
+    const requests = work(transaction.objectStore(STORE));
     await new Promise((resolve, reject) => {
       transaction.oncomplete = resolve;
       transaction.onabort = () => reject(transaction.error ?? new StorageError());
     });
-    return request.result;
+    if (mode === "readwrite") announceChange();
+    return requests;
   } catch (cause) {
     connection = undefined;
     throw new StorageError("the browser's storage failed", { cause });
   }
 }
 
+/**
+ * All of a browser's tabs share one wallet for each member. A tab also holds every item that it has seen in memory, so
+ * it can finish the vote even if the browser clears its storage meanwhile.
+ */
 export class Wallet {
   private readonly root: Transcript;
+  private readonly held = new Map<Item, Uint8Array>();
 
   /** `codes` is in the registrars' order. */
   constructor({ id, suite }: Election, codes: readonly Code[]) {
@@ -56,33 +73,60 @@ export class Wallet {
     for (const { secret } of codes) this.root.append("code", suite.group.scalars.encode(secret));
   }
 
-  async get(item: Item): Promise<Uint8Array | undefined> {
-    const sealed = await transact("readonly", (store) => store.get(this.name(item)));
-    try {
-      return sealed === undefined ? undefined : this.cipher(item).decrypt(sealed as Uint8Array);
-    } catch (cause) {
-      throw new StorageError("a stored item is damaged", { cause });
-    }
+  /** Reads what other tabs and earlier visits have stored. */
+  async load(): Promise<void> {
+    const reads = await transact("readonly", (store) =>
+      ITEMS.map((item) => [item, store.get(this.name(item))] as const),
+    );
+    for (const [item, read] of reads) this.hold(item, read);
+    if (this.held.has("receipt")) for (const item of ITEMS) if (item !== "receipt") this.held.delete(item);
   }
 
+  get(item: Item): Uint8Array | undefined {
+    return this.held.get(item);
+  }
+
+  /** Holds a value at once, and then stores it. */
   async put(item: Item, value: Uint8Array): Promise<void> {
+    this.held.set(item, value);
     await transact("readwrite", (store) => store.put(this.cipher(item).encrypt(value), this.name(item)));
   }
 
   /** Stores a value unless the item has one, even if another tab races this one, and returns the value that it has. */
-  async keepFirst(item: Item, value: Uint8Array): Promise<Uint8Array> {
-    await transact("readwrite", (store) => {
-      const earlier = store.count(this.name(item));
-      earlier.onsuccess = () => earlier.result > 0 || store.add(this.cipher(item).encrypt(value), this.name(item));
-      return earlier;
+  async keepFirst(item: Item, fresh: Uint8Array): Promise<Uint8Array> {
+    const value = this.held.get(item) ?? fresh;
+    const earlier = await transact("readwrite", (store) => {
+      const read = store.get(this.name(item));
+      read.onsuccess = () => read.result !== undefined || store.add(this.cipher(item).encrypt(value), this.name(item));
+      return read;
     });
-    const kept = await this.get(item);
-    if (!kept) throw new StorageError("the browser lost what it had stored");
-    return kept;
+    this.held.set(item, value);
+    return this.hold(item, earlier) ?? value;
   }
 
-  async erase(...items: Item[]): Promise<void> {
-    for (const item of items) await transact("readwrite", (store) => store.delete(this.name(item)));
+  async erase(item: Item): Promise<void> {
+    this.held.delete(item);
+    await transact("readwrite", (store) => store.delete(this.name(item)));
+  }
+
+  /** Erases every item, and in the same step stores a receipt if there is one. */
+  async clear(receipt?: Uint8Array): Promise<void> {
+    this.held.clear();
+    if (receipt) this.held.set("receipt", receipt);
+    await transact("readwrite", (store) => {
+      for (const item of ITEMS) store.delete(this.name(item));
+      if (receipt) store.put(this.cipher("receipt").encrypt(receipt), this.name("receipt"));
+    });
+  }
+
+  /** Decrypts and holds what a finished read has found, if anything. */
+  private hold(item: Item, read: IDBRequest): Uint8Array | undefined {
+    if (read.result === undefined) return undefined;
+    try {
+      return this.held.set(item, this.cipher(item).decrypt(read.result as Uint8Array)).get(item);
+    } catch (cause) {
+      throw new StorageError("a stored item is damaged", { cause });
+    }
   }
 
   /** This is private because the registrars can compute it too: nothing that leaves the device may depend on it. */

@@ -35,11 +35,17 @@ export function spell(bytes: Uint8Array): string {
   return characters.join("").replace(/.{4}(?=.)/g, "$&-");
 }
 
-/** Reads 20 bytes as a person typed them, forgiving case, spaces, dashes and look-alike characters. */
-export function readSpelling(typed: string): Uint8Array {
-  const characters = typed
+/** Drops spaces, punctuation and invisible marks, and turns an Arabic or Persian keyboard's digits into 0 to 9. */
+export function plainCharacters(typed: string): string {
+  return typed
     .normalize("NFKC")
-    .replace(/[\p{White_Space}\p{Dash}\p{Cf}]/gu, "")
+    .replace(/[\p{White_Space}\p{Dash}\p{Cf}\p{P}]/gu, "")
+    .replace(/[\u0660-\u0669\u06f0-\u06f9]/g, (digit) => String(digit.charCodeAt(0) % 16));
+}
+
+/** Reads 20 bytes as a person typed them, forgiving case, spaces, punctuation and look-alike characters. */
+export function readSpelling(typed: string): Uint8Array {
+  const characters = plainCharacters(typed)
     .toUpperCase()
     .replaceAll("O", "0")
     .replace(/[IL]/g, "1")

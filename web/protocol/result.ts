@@ -7,6 +7,8 @@ export interface Stage {
   readonly stage: number;
   readonly surplus?: number;
   readonly excluded?: number;
+  readonly tied?: readonly number[];
+  readonly tie_broken_at?: number;
   readonly lot?: readonly number[];
   /** Each option's total, with five decimal places. */
   readonly votes: Readonly<Record<number, string>>;
@@ -14,13 +16,26 @@ export interface Stage {
   readonly non_transferable?: string;
 }
 
+export interface MotionResult {
+  readonly majority?: string;
+  readonly votes_needed: number;
+  readonly majority_met: boolean;
+  readonly quorum?: string;
+  readonly members_needed: number;
+  readonly quorum_met: boolean;
+}
+
 export interface ContestResult {
   readonly id: string;
   readonly rule: Rule;
   readonly valid: number;
   readonly blank: number;
+  readonly valid_votes?: number;
+  readonly unfilled?: number;
+  readonly withdrawn?: readonly number[];
   readonly winners: readonly number[];
   readonly quota?: number;
+  readonly motion?: MotionResult;
   readonly stages: readonly Stage[];
   readonly seed: string;
 }

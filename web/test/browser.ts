@@ -7,15 +7,23 @@ import { en } from "../locale/en.ts";
 import type { Key } from "../ui/text.tsx";
 
 /** Nothing here waits this long unless it is broken, even on two busy cores. */
-const PATIENCE_MS = 90_000;
+export const PATIENCE_MS = Number(process.env.PATIENCE_MS ?? 90_000);
 
 export const PHONE = { width: 375, height: 740 };
 
+/** Returns the path of a program that is on PATH, or that an environment variable names. */
+export function program(name: string, variable: string): string {
+  const onPath = (process.env.PATH ?? "").split(delimiter).map((dir) => join(dir, name));
+  const path = process.env[variable] ?? onPath.find(existsSync);
+  return path ?? assert.fail(`the browser tests need ${name} on PATH, or its path in ${variable}`);
+}
+
+/** Starts Chromium, which can reach nothing but this machine. */
 export function launch(): Promise<Browser> {
-  const onPath = (process.env.PATH ?? "").split(delimiter).map((dir) => join(dir, "chromium"));
-  const executablePath = process.env.CHROMIUM ?? onPath.find(existsSync);
-  assert.ok(executablePath, "the browser tests need chromium on PATH, or its path in CHROMIUM");
-  return chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+  const offline = ["--disable-background-networking", "--no-proxy-server"];
+  const noNames = "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1";
+  const args = ["--disable-gpu", "--disable-quic", ...offline, noNames];
+  return chromium.launch({ executablePath: program("chromium", "CHROMIUM"), args });
 }
 
 /** Returns a browser profile of its own. An uncaught error or a breach of the content policy in it fails the run. */
@@ -36,10 +44,13 @@ export async function device(browser: Browser, options: BrowserContextOptions = 
 }
 
 export const press = (page: Page, key: Key) => page.getByRole("button", { name: en[key], exact: true }).click();
-export const unfold = (page: Page, key: Key) => page.locator("summary", { hasText: en[key] }).click();
+export const unfold = (page: Page, key: Key) => page.locator(`summary:text-is("${en[key]}")`).click();
 export const heading = (page: Page, name: string) => page.getByRole("heading", { level: 1, name }).waitFor();
-export const shows = (page: Page, key: Key) => page.getByText(en[key].replace(/\{.*/, "")).first().waitFor();
-export const fact = (page: Page, key: Key) => page.locator(`main dt:text-is("${en[key]}") + dd`).first().innerText();
+export const shows = (page: Page, key: Key) =>
+  page.getByText(en[key].replace(/\{.*/, "")).filter({ visible: true }).first().waitFor();
+/** Returns the value under a label, without any note below it. */
+export const fact = async (page: Page, key: Key) =>
+  (await page.locator(`main dt:text-is("${en[key]}") + dd`).first().innerText()).replace(/\n.*/s, "");
 
 export async function downloaded(page: Page, key: Key): Promise<{ path: string; text: string }> {
   const [download] = await Promise.all([page.waitForEvent("download"), press(page, key)]);
@@ -62,8 +73,24 @@ export interface Vote {
 
 export const USUAL: Vote = { board: ["Saltmarsh Pilots", "North Quay Chandlers"], audit: ["Ice Plant"], ferry: "For" };
 
-/** Marks each contest, and opens the review. */
-export async function mark(page: Page, { board, audit, ferry }: Vote = USUAL): Promise<void> {
+export const FIRST_CONTEST = "Election to the board";
+
+/** Goes from the start of a visit to the first contest. */
+export async function start(page: Page): Promise<void> {
+  await press(page, "start");
+  await heading(page, FIRST_CONTEST);
+}
+
+/** Has the page ask the board again, as it does when the member comes back to it. */
+export const comeBack = (page: Page) => page.evaluate(() => dispatchEvent(new Event("focus")));
+
+/** Marks each contest from the start of a visit, and opens the review. */
+export async function mark(page: Page, vote: Vote = USUAL): Promise<void> {
+  await start(page);
+  await markFromFirst(page, vote);
+}
+
+export async function markFromFirst(page: Page, { board, audit, ferry }: Vote = USUAL): Promise<void> {
   for (const name of board) await page.getByRole("button", { name, exact: true }).click();
   await press(page, "next");
   for (const name of audit) await page.getByRole("checkbox", { name }).check();

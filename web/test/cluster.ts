@@ -29,9 +29,9 @@ export interface Member {
 export type Cluster = Awaited<ReturnType<typeof startCluster>>;
 
 /** Starts an election whose keys and roll are on their way, and whose poll opens at the first `next`. */
-export async function startCluster() {
+export async function startCluster(...flags: string[]) {
   const dir = mkdtempSync(join(tmpdir(), "hustings-web-"));
-  const child = spawn("go", ["run", "./cluster", PROGRAM, dir], {
+  const child = spawn("go", ["run", "./cluster", ...flags, PROGRAM, dir], {
     cwd: fileURLToPath(new URL(".", import.meta.url)),
     stdio: ["pipe", "pipe", "inherit"],
   });

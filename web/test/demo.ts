@@ -28,6 +28,7 @@ export function startDemo() {
 
 /** Marks the demo's ballot, up to the review. */
 export async function markDemo(page: Page): Promise<void> {
+  await press(page, "start");
   await page.getByRole("button", { name: "Chandlers", exact: true }).click();
   await press(page, "next");
   await page.getByRole("radio", { name: "For" }).check();

@@ -27,11 +27,11 @@ for (let run = 0; run < 3; run++) {
   const session = await context.newCDPSession(page);
   await session.send("Profiler.enable");
   await session.send("Emulation.setCPUThrottlingRate", { rate: 4 });
-  const opening = await scriptTime(session, () => page.goto(link).then(() => shows(page, "yourRanking")));
+  const opening = await scriptTime(session, () => page.goto(link).then(() => shows(page, "startTitle")));
   await markDemo(page);
-  const claiming = await scriptTime(session, () => press(page, "toReview").then(() => shows(page, "claimed")));
+  const encrypting = await scriptTime(session, () => press(page, "toReview").then(() => shows(page, "cast")));
   const casting = await scriptTime(session, () => cast(page));
-  console.log(`opening ${opening} ms, keys + encryption + claim ${claiming} ms, proof + receipt ${casting} ms`);
+  console.log(`opening ${opening} ms, keys + encryption ${encrypting} ms, claim + proof + receipt ${casting} ms`);
   await context.close();
 }
 await browser.close();

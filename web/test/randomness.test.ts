@@ -1,24 +1,27 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
+import { readChallenge } from "../client/challenge.ts";
 import { en } from "../locale/en.ts";
+import { fromHex, hex } from "../protocol/bytes.ts";
 import { generate } from "../protocol/lists.ts";
-import { device, fact, heading, launch, mark, shows } from "./browser.ts";
+import { device, fact, heading, launch, mark, markFromFirst, shows, start } from "./browser.ts";
 import { startCluster } from "./cluster.ts";
 
 const [cluster, browser] = await Promise.all([startCluster(), launch()]);
 after(() => Promise.all([browser.close(), cluster.stop()]));
 await cluster.next();
 
-test("V1: 10,000 ballots from the shipped page share no randomness", async () => {
+test("10,000 ballots from the shipped page share no randomness", async () => {
   const DEVICES = 5;
   async function challenges(count: number): Promise<string[]> {
     const context = await device(browser);
     const page = await context.open(cluster.member().link);
     await mark(page);
-    await shows(page, "claimed");
+    await shows(page, "cast");
     const files = await page.evaluate(
       async ({ count, labels }) => {
         document.body.hidden = true; // This spares the browser 20,000 layouts.
+        history.pushState = () => undefined; // The browser limits how fast a page may add to its history.
         const files: string[] = [];
         while (files.length < count) {
           for (const label of labels) {
@@ -36,7 +39,10 @@ test("V1: 10,000 ballots from the shipped page share no randomness", async () =>
     return files;
   }
   const files = (await Promise.all(generate(DEVICES, () => challenges(10_000 / DEVICES)))).flat();
-  const opened = files.map((file) => JSON.parse(file) as { ciphertext: string; randomness: string });
+  const opened = files.map((file) => {
+    const body = readChallenge({ id: fromHex(cluster.election) }, file) ?? assert.fail(file);
+    return { ciphertext: hex(body.subarray(1, -32)), randomness: hex(body.subarray(-32)) };
+  });
   assert.equal(new Set(opened.map(({ randomness }) => randomness)).size, 10_000);
   assert.equal(new Set(opened.map(({ ciphertext }) => ciphertext.slice(0, 64))).size, 10_000);
   // Each bit below the group's order is a fair coin. The bounds are ten standard deviations out.
@@ -51,11 +57,10 @@ test("the order of candidates and the encryption owe nothing to the voting codes
   const { link } = cluster.member();
   async function visit() {
     const context = await device(browser);
-    await context.route("**/claim", (route) => route.abort());
     const page = await context.open(link);
-    await heading(page, "Election to the board");
+    await start(page);
     const order = await page.locator(".pick").allInnerTexts();
-    await mark(page);
+    await markFromFirst(page);
     const fingerprint = await fact(page, "ballotFingerprint");
     await context.close();
     return { order, fingerprint };
@@ -65,7 +70,7 @@ test("the order of candidates and the encryption owe nothing to the voting codes
   assert.notEqual(one.fingerprint, other.fingerprint);
 });
 
-test("V1: without secure randomness the page stops, and sends nothing", async () => {
+test("without secure randomness the page stops, and sends nothing", async () => {
   for (const broken of ["undefined", "(bytes) => bytes"]) {
     const context = await device(browser);
     const requests: string[] = [];

@@ -11,6 +11,7 @@ import { en } from "../locale/en.ts";
 import {
   answer,
   cast,
+  comeBack,
   device,
   downloaded,
   heading,
@@ -19,6 +20,7 @@ import {
   PHONE,
   press,
   shows,
+  start,
   unfold,
   USUAL,
 } from "./browser.ts";
@@ -30,9 +32,10 @@ const boardPage = `${cluster.url("board:1")}/board`;
 
 /** The last is the one that the tests go on in. */
 const SETTINGS = [
+  { language: "cy", viewport: { width: 1200, height: 800 }, colorScheme: "light", textSize: "100%" },
   { language: "es", viewport: { width: 320, height: 640 }, colorScheme: "light", textSize: "200%" },
   { language: "ar", viewport: PHONE, colorScheme: "dark", textSize: "100%" },
-  { language: "en", viewport: { width: 1200, height: 800 }, colorScheme: "light", textSize: "100%" },
+  { language: "en", viewport: PHONE, colorScheme: "light", textSize: "100%" },
 ] as const;
 
 async function inspect(page: Page, screen: string) {
@@ -41,15 +44,23 @@ async function inspect(page: Page, screen: string) {
     await page.setViewportSize(viewport);
     await page.emulateMedia({ colorScheme });
     await page.evaluate((size) => (document.documentElement.style.fontSize = size), textSize);
-    if (await page.locator("header select").count()) {
-      await page.locator("header select").selectOption(language);
-      await page.locator(`html[lang=${language}][dir=${language === "ar" ? "rtl" : "ltr"}]`).waitFor();
+    if (await page.locator(`header option[value=${language}]`).count()) {
+      await page.locator("header select").selectOption(language, { force: true }); // A dialog may cover it.
+      await page
+        .locator(`html[lang=${language === "cy" ? "en" : language}][dir=${language === "ar" ? "rtl" : "ltr"}]`)
+        .waitFor();
     }
     const { SCREENSHOTS } = process.env;
-    if (SCREENSHOTS) await page.screenshot({ path: join(SCREENSHOTS, `${screen}-${language}.png`), fullPage: true });
+    if (SCREENSHOTS) {
+      const fullPage = (await page.locator("dialog, .pager").count()) === 0;
+      await page.screenshot({ path: join(SCREENSHOTS, `${screen}-${language}.png`), fullPage });
+    }
+    // The bar at the bottom covers some row at any position, which the reader scrolls out from under it.
+    await page.evaluate(() => document.querySelector<HTMLElement>(".pager")?.style.setProperty("position", "static"));
     const { violations } = await page.evaluate<axe.AxeResults>(
       `axe.run({ rules: { "target-size": { enabled: true } }, resultTypes: ["violations"] })`,
     );
+    await page.evaluate(() => document.querySelector<HTMLElement>(".pager")?.style.removeProperty("position"));
     const found = violations.map(({ id, nodes }) => `${id}: ${nodes[0]?.html} ${nodes[0]?.failureSummary}`);
     assert.deepEqual(found, [], `${screen} in ${language}`);
     assert.ok(
@@ -77,7 +88,7 @@ test("before the poll opens", async () => {
   await shows(board, "replicaAgrees");
   await inspect(board, "board-setup");
   await cluster.next();
-  await heading(page, "Election to the board");
+  await heading(page, en.startTitle);
   await context.close();
 });
 
@@ -94,10 +105,16 @@ test("a whole vote", async () => {
   await inspect(page, "welcome-typo");
   await page.getByLabel("Voting code 2").fill(codes[1] ?? "");
   await press(page, "continue");
+  await heading(page, en.startTitle);
+  await inspect(page, "start");
+  await start(page);
 
   for (const name of USUAL.board) await page.getByRole("button", { name, exact: true }).click();
   await page.locator(".option summary").first().click();
   await inspect(page, "ranking");
+  await page.locator(".pager .tally").click();
+  await inspect(page, "reordering");
+  await press(page, "done");
   await press(page, "next");
   for (const box of (await page.getByRole("checkbox").all()).slice(0, 3)) await box.click();
   await shows(page, "tooMany");
@@ -105,10 +122,9 @@ test("a whole vote", async () => {
   await press(page, "next");
   await inspect(page, "motion");
   await press(page, "toReview");
-  await shows(page, "claimed");
   await press(page, "cast");
   await shows(page, "blankUnconfirmed");
-  await unfold(page, "recoveryTitle");
+  await unfold(page, "reserveTitle");
   await unfold(page, "challengeTitle");
   await inspect(page, "review");
   await press(page, "challengeDo");
@@ -119,11 +135,14 @@ test("a whole vote", async () => {
   await page.route("**/ballot", (route) => route.abort());
   await page.getByLabel(en.blankConfirm).check();
   await press(page, "cast");
-  await heading(page, en.castingTitle);
+  await shows(page, "castingStalled");
   await inspect(page, "casting");
   await page.unrouteAll();
   await heading(page, en.savedTitle);
   await inspect(page, "saved");
+  await press(page, "forget");
+  await inspect(page, "erase");
+  await press(page, "back");
   const receipt = await downloaded(page, "downloadReceipt");
   await press(page, "forget");
   await heading(page, en.leftTitle);
@@ -134,15 +153,15 @@ test("a whole vote", async () => {
   await page.getByLabel(en.chooseFile).setInputFiles(receipt.path);
   await shows(page, "receiptOnBoard");
   await inspect(page, "check-receipt");
-  await press(page, "back");
+  await page.goBack();
   await press(page, "openTitle");
   await page.getByLabel(en.chooseFile).setInputFiles(challenge.path);
   await shows(page, "openGood");
   await inspect(page, "check-challenge");
 
-  await page.goto(link);
-  await heading(page, en.usedTitle);
-  await inspect(page, "used");
+  const returning = await context.open(link);
+  await heading(returning, en.usedTitle);
+  await inspect(returning, "used");
   await context.close();
 });
 
@@ -154,8 +173,9 @@ test("when a member cannot go on", async () => {
   await inspect(page, "find");
 
   await context.route("**/claim", (route) => answer(route, "no share"));
-  const cheated = await context.open(link);
+  const cheated = await context.open(cluster.member().link);
   await mark(cheated);
+  await press(cheated, "cast");
   await heading(cheated, en.faultTitle);
   await inspect(cheated, "fault");
 
@@ -206,20 +226,31 @@ test("the close and the result", async () => {
   await cast(voter);
   const late = await context.open(cluster.member().link);
   await mark(late);
-  await shows(late, "claimed");
+  await shows(late, "cast");
+  await late.route("**/entries?kind=open*", (route) => route.abort()); // It does not hear of the close.
+  const hurried = await context.newPage();
+  await hurried.clock.setFixedTime(Date.now() + 3 * 24 * 3600_000 - 4 * 60_000);
+  await hurried.goto(cluster.member().link);
+  await start(hurried);
+  await inspect(hurried, "closing-soon");
 
   await cluster.kill("board:5");
+  await cluster.kill("issuer:2");
   const board = await context.open(boardPage);
   await shows(board, "replicaDown");
+  await shows(board, "serviceDown");
   await board.getByLabel(en.code).fill(cluster.member().codes[0] ?? "");
   await board.keyboard.press("Enter");
   await shows(board, "slotFree");
   await inspect(board, "board-open");
   await cluster.restart("board:5");
+  await cluster.restart("issuer:2");
 
   await cluster.kill("mixer:2");
   await cluster.next(async () => {
     await shows(board, "stageShuffled");
+    await shows(board, "mixerUnreachable");
+    await shows(board, "stoppedText");
     await inspect(board, "board-mixing");
     await cluster.restart("mixer:2");
   });
@@ -231,8 +262,8 @@ test("the close and the result", async () => {
   await press(late, "cast");
   await shows(late, "lateText");
   await inspect(late, "late");
-  const closed = await context.open(cluster.member().link);
-  await shows(closed, "closedText");
-  await inspect(closed, "closed");
+  await comeBack(hurried);
+  await shows(hurried, "closedText");
+  await inspect(hurried, "closed");
   await context.close();
 });

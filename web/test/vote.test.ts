@@ -6,7 +6,9 @@ import { join } from "node:path";
 import { after, test } from "node:test";
 import { pathToFileURL } from "node:url";
 import type { BrowserContext, Page, Request } from "playwright-core";
+import { decodeQR } from "qr/decode.js";
 import { Board } from "../client/board.ts";
+import { readChallenge, writeChallenge } from "../client/challenge.ts";
 import { encrypt } from "../client/encryption.ts";
 import { call } from "../client/nodes.ts";
 import { en } from "../locale/en.ts";
@@ -23,11 +25,14 @@ import {
   device,
   downloaded,
   fact,
+  FIRST_CONTEST,
   heading,
   launch,
   mark,
+  markFromFirst,
   press,
   shows,
+  start,
   unfold,
   USUAL,
   type Vote,
@@ -39,7 +44,6 @@ after(() => Promise.all([browser.close(), cluster.stop()]));
 const { signal } = new AbortController();
 const board = await Board.find([cluster.url("board:1")], fromHex(cluster.election), signal);
 const { election } = board;
-const FIRST_CONTEST = "Election to the board";
 
 /** Every vote that got a receipt. */
 const votes: Vote[] = [];
@@ -72,7 +76,7 @@ const posts = (requests: Request[], path: string) => requests.filter((each) => e
 const bodyOf = (request: Request) => new Uint8Array(request.postDataBuffer() ?? []);
 const codeFlags = ({ codes }: Member) => codes.flatMap((code) => ["--code", code]);
 
-test("C7: a member claims early, after typing the recovery code back, and later votes without naming their slot", async () => {
+test("a member claims early, after typing the recovery code back, and later votes without naming their slot", async () => {
   const context = await device(browser);
   const requests = requestsOf(context);
   const member = cluster.member();
@@ -82,12 +86,13 @@ test("C7: a member claims early, after typing the recovery code back, and later 
   await press(page, "earlyClaimStart");
   const recoveryCode = await fact(page, "recoveryCode");
   await press(page, "earlyClaimWritten");
+  await page.getByLabel(en.earlyClaimType).and(page.locator(":focus")).waitFor();
   await press(page, "earlyClaimDo");
   await shows(page, "recoveryBad");
   assert.equal(posts(requests, "/claim").length, 0);
   await page.getByLabel(en.earlyClaimType).fill(recoveryCode.toLowerCase());
   await press(page, "earlyClaimDo");
-  await shows(page, "claimed");
+  await page.locator(":focus").getByText(en.claimed).waitFor();
 
   await page.close();
   await cluster.next();
@@ -106,7 +111,10 @@ test("C7: a member claims early, after typing the recovery code back, and later 
   // The page cannot know of that ballot until it casts its own, and then says which one counts.
   requests.length = 0;
   page = await context.open(member.link);
+  await shows(page, "startClaimed");
   await mark(page);
+  await shows(page, "notCastHere");
+  assert.equal(await page.getByText(en.notCast).count(), 0);
   await press(page, "cast");
   await shows(page, "otherText");
   assert.equal(requests.filter((each) => /slot|claim/.test(each.url())).length, 0, "the later visit names no slot");
@@ -119,7 +127,18 @@ test("C7: a member claims early, after typing the recovery code back, and later 
   await shows(checker, "receiptBad");
   await checker.getByLabel(en.chooseFile).setInputFiles(receipt);
   await shows(checker, "receiptOnBoard");
+  await checker.getByLabel(en.orPaste).pressSequentially("x");
+  await checker.getByText(en.receiptGood).waitFor({ state: "detached" });
+  await checker.route("**/ballot/*", (route) => route.abort());
+  await checker.getByLabel(en.orPaste).fill(readFileSync(receipt, "utf8"));
+  await checker.getByRole("button", { name: en.check, exact: true }).first().click();
+  await shows(checker, "receiptOffline");
+
+  await checker.route("**/slot/*", (route) => route.abort());
   await checker.getByLabel(en.code).fill(at(member.codes, 1));
+  await checker.keyboard.press("Enter");
+  await shows(checker, "slotUnknown");
+  await checker.unrouteAll();
   await checker.keyboard.press("Enter");
   await shows(checker, "slotClaimed");
   await context.close();
@@ -134,6 +153,8 @@ test("a member claims on the command line, and finishes on the page with the rec
   const context = await device(browser);
   const page = await context.open(member.link);
   await heading(page, en.usedTitle);
+  assert.doesNotMatch(await page.locator("main").innerText(), /entry|recovery/i);
+  await unfold(page, "usedUnfinishedTitle");
   await page.getByLabel(en.recoveryCode).fill(at(member.codes, 0));
   await press(page, "continue");
   await shows(page, "recoveryBad");
@@ -148,7 +169,15 @@ test("a member claims on the command line, and finishes on the page with the rec
   );
 
   await page.emulateMedia({ media: "print" });
-  assert.equal(await page.locator("pre:visible").textContent(), receipt.text);
+  const printed = await page.locator("pre:visible").innerText();
+  assert.match(receipt.text, /^Harbourline Cooperative Federation\n.*Your ballot is saved\n/s);
+  assert.ok(receipt.text.endsWith(`\n\n${printed}`));
+
+  // A printout breaks its lines anywhere, and the reader may copy the whole page.
+  const checker = await context.open(`${cluster.url("board:3")}/board`);
+  await checker.getByLabel(en.orPaste).fill((await page.locator("body").innerText()).replace(/.{61}/g, "$&\n"));
+  await checker.getByRole("button", { name: en.check, exact: true }).first().click();
+  await shows(checker, "receiptOnBoard");
   await context.close();
 });
 
@@ -175,7 +204,7 @@ test("slips in a code are forgiven, and a typo or a stranger's code is caught be
   );
   await page.getByLabel("Voting code 2").fill(first.replaceAll("-", ""));
   await page.keyboard.press("Enter");
-  await heading(page, FIRST_CONTEST);
+  await start(page);
 
   await page.locator("header select").selectOption("cy");
   assert.equal(await page.locator("h1 [lang=cy]").innerText(), "Etholiad i'r bwrdd");
@@ -185,7 +214,7 @@ test("slips in a code are forgiven, and a typo or a stranger's code is caught be
 test("the two letters' links work in two tabs, and each voter has an order of their own", async () => {
   const context = await device(browser);
   const order = async (page: Page) => {
-    await heading(page, FIRST_CONTEST);
+    await start(page);
     return page.locator(".pick").allInnerTexts();
   };
   const { codes, link } = cluster.member();
@@ -200,7 +229,7 @@ test("the two letters' links work in two tabs, and each voter has an order of th
   await context.close();
 });
 
-test("V2 and C7: a vote calls the election's nodes alone, its cast names no member, and markup shows as text", async () => {
+test("a vote calls the election's nodes alone, its cast names no member, and markup shows as text", async () => {
   const context = await device(browser);
   await context.addCookies([{ name: "tag", value: "member", url: cluster.url("intake:1") }]);
   const requests = requestsOf(context);
@@ -208,12 +237,11 @@ test("V2 and C7: a vote calls the election's nodes alone, its cast names no memb
   const markup = `<img src="/injected"><b>Bold</b>`;
   const vote = { ...USUAL, audit: [markup] };
   const page = await context.open(member.link);
-  await heading(page, FIRST_CONTEST);
-  assert.equal(posts(requests, "/claim").length, 0, "reading the ballot claims nothing");
   await mark(page, vote);
   await page.getByText(markup).waitFor();
   assert.equal(await page.locator("main img, main b").count(), 0);
-  await shows(page, "claimed");
+  await shows(page, "cast");
+  assert.equal(posts(requests, "/claim").length, 0, "nothing is claimed before Cast");
   await finish(page, vote);
 
   const [document, ...calls] = requests;
@@ -246,12 +274,14 @@ test("V2 and C7: a vote calls the election's nodes alone, its cast names no memb
   }
   assert.equal((await context.cookies()).length, 1);
   for (const node of readdirSync(join(cluster.dir, "nodes"))) {
-    assert.doesNotMatch(readFileSync(join(cluster.dir, "nodes", node, "log"), "utf8"), /127\.0\.0\.1|Chrome/, node);
+    // A line about one of the node's peers may give that peer's address.
+    const lines = readFileSync(join(cluster.dir, "nodes", node, "log"), "utf8").replace(/.*"peer":".*/g, "");
+    assert.doesNotMatch(lines, /127\.0\.0\.1|Chrome/, node);
   }
   await context.close();
 });
 
-test("V3: a closed tab or a lost reply at any step loses nothing, and only a checked receipt is success", async () => {
+test("a closed tab or a lost reply at any step loses nothing, and only a checked receipt is success", async () => {
   const context = await device(browser);
   const requests = requestsOf(context);
   const { link } = cluster.member();
@@ -271,22 +301,22 @@ test("V3: a closed tab or a lost reply at any step loses nothing, and only a che
     });
 
   let page = await context.open(link);
+  await start(page);
   await page.getByRole("button", { name: "Saltmarsh Pilots", exact: true }).click();
   await press(page, "next");
-  await page.reload();
-  await shows(page, "resumed");
   page = await reopen(page);
   await shows(page, "resumed");
-  await press(page, "back");
+  await press(page, "continue");
   await page.getByRole("button", { name: "Saltmarsh Pilots, choice 1" }).waitFor();
-
-  const claimLost = loseReplies(page, "/claim");
-  await mark(page, { ...USUAL, board: USUAL.board.slice(1) });
-  await claimLost;
-  page = await reopen(page);
-  await shows(page, "claimed");
-  await shows(page, "notCast");
+  await markFromFirst(page, { ...USUAL, board: USUAL.board.slice(1) });
   const fingerprint = await fact(page, "ballotFingerprint");
+  const claimLost = loseReplies(page, "/claim");
+  await press(page, "cast");
+  await claimLost;
+  await shows(page, "castingStalled");
+  assert.ok((await downloaded(page, "recoveryDownload")).text.includes(await fact(page, "recoveryCode")));
+  await press(page, "leave");
+  await heading(page, en.leftUnconfirmedTitle);
 
   // Intake nodes that answer with someone else's receipt, or with none.
   const slot = await call(
@@ -299,12 +329,13 @@ test("V3: a closed tab or a lost reply at any step loses nothing, and only a che
     await someReceipt(),
     "saved",
   ];
-  await page.route("**/ballot", (route) => answer(route, lies.shift() ?? ""));
-  await press(page, "cast");
+  await context.route("**/ballot", (route) => answer(route, lies.shift() ?? ""));
+  page = await reopen(page);
   await page.waitForRequest(() => posts(requests, "/ballot").length > 3);
   await heading(page, en.castingTitle);
 
   await page.close();
+  await context.unrouteAll();
   page = await context.newPage();
   const castLost = loseReplies(page, "/ballot");
   await page.goto(link);
@@ -337,8 +368,13 @@ async function tabTo(page: Page, name: string, key = "Enter") {
     page.evaluate(() => {
       const element = document.activeElement ?? document.body;
       const { left, right, top, bottom } = element.getBoundingClientRect();
+      const bar = element.closest(".pager, dialog") ? undefined : document.querySelector(".pager");
+      const covered = !!bar && bar.getBoundingClientRect().top < Math.max(top, 0) + 10;
       const label = element.getAttribute("aria-label") ?? (element.closest("label") ?? element).textContent;
-      return { name: label.trim(), inView: left >= 0 && right <= innerWidth && bottom > 0 && top < innerHeight };
+      return {
+        name: label.trim(),
+        inView: !covered && left >= 0 && right <= innerWidth && bottom > 0 && top < innerHeight,
+      };
     });
   let presses = 0;
   for (; (await focused()).name !== name; presses++) {
@@ -349,18 +385,23 @@ async function tabTo(page: Page, name: string, key = "Enter") {
   await page.keyboard.press(key);
 }
 
-test("V4: every option can be picked by keyboard at 320 px with 200% text, and decrypts to what was shown", async () => {
+test("every option can be picked by keyboard at 320 px with 200% text, and decrypts to what was shown", async () => {
   const context = await device(browser, { viewport: { width: 320, height: 640 } });
   const page = await context.open(cluster.member().link);
-  await heading(page, FIRST_CONTEST);
+  await heading(page, en.startTitle);
   await page.evaluate(() => (document.documentElement.style.fontSize = "200%"));
+  await tabTo(page, en.start);
+  await heading(page, FIRST_CONTEST);
   const ranking = await page.locator(".pick").allInnerTexts();
   assert.equal(new Set(ranking).size, 24);
   for (const name of ranking) await tabTo(page, name, "Space");
   const third = at(ranking, 2);
-  await tabTo(page, `Move ${third} up`);
-  await page.keyboard.press("Enter");
-  await page.getByRole("status").getByText(`${third} is now choice 1.`).waitFor();
+  await tabTo(page, "See or change your ranking: 24 of 24");
+  await tabTo(page, `Place of ${third}`, "ArrowUp");
+  await page.getByRole("dialog").getByText(`${third} is now choice 2.`).waitFor();
+  await page.keyboard.press("ArrowUp");
+  await page.getByRole("dialog").getByText(`${third} is now choice 1.`).waitFor();
+  await page.keyboard.press("Escape");
   const ranked = [third, ...ranking.filter((name) => name !== third)];
   await tabTo(page, en.next);
 
@@ -372,12 +413,14 @@ test("V4: every option can be picked by keyboard at 320 px with 200% text, and d
   ];
   let earlier = { audit: [] as string[], ferry: "For" };
   for (const { audit, ferry, key } of rounds) {
-    if (earlier.audit.length > 0) await tabTo(page, "Change: Audit committee");
+    const changing = earlier.audit.length > 0;
+    if (changing) await tabTo(page, "Change: Audit committee");
     for (const name of [...earlier.audit, ...audit]) await tabTo(page, name, "Space");
-    await tabTo(page, en.next);
+    await tabTo(page, changing ? en.backToReview : en.next);
+    if (changing) await tabTo(page, "Change: Buy a second ferry");
     await tabTo(page, earlier.ferry, key);
-    await tabTo(page, en.toReview);
-    await shows(page, "claimed");
+    await tabTo(page, changing ? en.backToReview : en.toReview);
+    await shows(page, "cast");
     assert.deepEqual(await page.locator(".marked .name").allInnerTexts(), [...ranked, ...audit, ferry]);
 
     const fingerprint = await fact(page, "ballotFingerprint");
@@ -396,33 +439,52 @@ test("V4: every option can be picked by keyboard at 320 px with 200% text, and d
   await context.close();
 });
 
-test("another device tells an honest challenge from a changed one", async () => {
-  const context = await device(browser);
+test("another device checks a test encryption by QR code or mail, and tells a slip from a dishonest device", async () => {
+  const context = await device(browser, { permissions: ["clipboard-read", "clipboard-write"] });
   const page = await context.open(cluster.member().link);
   await mark(page);
   const fingerprint = await fact(page, "ballotFingerprint");
   await unfold(page, "challengeTitle");
   await press(page, "challengeDo");
-  const file = JSON.parse(await page.locator("pre").first().innerText()) as Record<string, unknown>;
-  assert.deepEqual(Object.keys(file), ["version", "election", "ciphertext", "randomness"]);
+  assert.equal(await fact(page, "testFingerprint"), fingerprint);
+  await press(page, "copy");
+  await shows(page, "copied");
+  const text = await page.evaluate(() => navigator.clipboard.readText());
 
-  const other = await context.open(cluster.page);
-  await press(other, "openTitle");
-  for (const [change, verdict] of [
-    [{ election: "0".repeat(64) }, "openBad"],
-    [{ randomness: `01${"0".repeat(62)}` }, "openDishonest"],
-    [{}, "openGood"],
+  const picture = `data:image/png;base64,${(await page.locator(".qr").screenshot()).toString("base64")}`;
+  const pixels = await page.evaluate(async (src) => {
+    const image = Object.assign(new Image(), { src });
+    await image.decode();
+    const canvas = new OffscreenCanvas(image.width, image.height).getContext("2d");
+    canvas?.drawImage(image, 0, 0);
+    const data = [...(canvas?.getImageData(0, 0, image.width, image.height).data ?? [])];
+    return { width: image.width, height: image.height, data };
+  }, picture);
+  const scanned = await context.open(decodeQR({ ...pixels, data: Uint8Array.from(pixels.data) }));
+  assert.equal(await fact(scanned, "testFingerprint"), fingerprint);
+  assert.doesNotMatch(scanned.url(), /hustings-test/);
+
+  const other = await context.open(`${cluster.url("board:2")}/board`);
+  await other.getByRole("link", { name: en.openTitle }).click();
+  await heading(other, en.openTitle);
+  const body = readChallenge(election, text) ?? assert.fail();
+  const otherRandomness = Uint8Array.from([...body.subarray(0, -32), 1, ...new Uint8Array(31)]);
+  for (const [given, verdict] of [
+    [text.replace(/ (.)(.{7})$/, (_, digit, rest) => ` ${digit === "0" ? "1" : "0"}${rest}`), "openBad"],
+    [writeChallenge(election, otherRandomness), "openDishonest"],
+    [writeChallenge({ id: new Uint8Array(32) }, body), "openBad"],
+    [text.replace(/.{1,50}/g, "> $&\r\n"), "openGood"],
   ] as const) {
-    await other.getByLabel(en.orPaste).fill(JSON.stringify({ ...file, ...change }));
+    await other.getByLabel(en.orPaste).fill(given);
     await press(other, "check");
     await shows(other, verdict);
   }
-  assert.equal(await fact(other, "ballotFingerprint"), fingerprint);
+  assert.equal(await fact(other, "testFingerprint"), fingerprint);
   assert.deepEqual(await other.locator(".marked .name").allInnerTexts(), [...USUAL.board, ...USUAL.audit, USUAL.ferry]);
   await context.close();
 });
 
-test("C6: the page refuses shares under any key but the published one", async () => {
+test("the page refuses shares under any key but the published one", async () => {
   const context = await device(browser);
   const requests = requestsOf(context);
   let liars = cluster.urls("issuer");
@@ -434,17 +496,19 @@ test("C6: the page refuses shares under any key but the published one", async ()
   });
   const page = await context.open(cluster.member().link);
   await mark(page);
+  await press(page, "cast");
   await heading(page, en.faultTitle);
+  await shows(page, "recoveryText");
   assert.equal(posts(requests, "/ballot").length, 0);
 
   liars = liars.slice(0, 2);
   await press(page, "tryAgain");
-  await press(page, "toReview");
-  await finish(page);
+  await heading(page, en.savedTitle);
+  votes.push(USUAL);
   await context.close();
 });
 
-test("C6: a credential that the issuers signed for another election is refused", async () => {
+test("a credential that the issuers signed for another election is refused", async () => {
   const keys = await board.keys(signal);
   const { group } = election.suite;
   const credentialSecret = group.scalars.random();
@@ -484,9 +548,13 @@ test("on a shared computer the next person learns nothing, and can vote", async 
   const first = cluster.member();
   const page = await context.open(first.link);
   await mark(page);
+  await unfold(page, "reserveTitle");
+  await press(page, "reserveDo");
   await unfold(page, "recoveryTitle");
   const recoveryCode = await fact(page, "recoveryCode");
   await press(page, "leave");
+  await heading(page, en.leftUncastTitle);
+  await page.waitForFunction(() => history.state === null);
   await page.reload();
   await heading(page, en.welcomeTitle);
   const left = (await stored()) + page.url() + (await page.evaluate(() => JSON.stringify(sessionStorage)));
@@ -496,19 +564,24 @@ test("on a shared computer the next person learns nothing, and can vote", async 
   }
 
   const vote = { board: ["Old Harbour Pilots"], audit: [], ferry: "" };
-  const before = await stored();
+  const items = async () => (await stored()).match(/"key":"[0-9a-f]{64}"/g)?.length ?? 0;
+  const before = await items();
   await page.goto(cluster.member().link);
-  await heading(page, FIRST_CONTEST);
+  await start(page);
   assert.equal(await page.locator(".chosen").count(), 0);
-  await mark(page, vote);
+  await markFromFirst(page, vote);
   await page.getByLabel(en.blankConfirm).check();
   await finish(page, vote);
+  assert.equal(await items(), before + 1, "after the receipt, the secret is gone and only the receipt is kept");
   await press(page, "forget");
+  await press(page, "forgetAnyway");
   await shows(page, "forgottenText");
-  assert.equal((await stored()).length, before.length, "all of the second member's is erased, and none of the first's");
+  assert.equal(await items(), before, "all of the second member's is erased, and none of the first's");
 
   await page.goto(first.link);
-  await heading(page, en.reviewTitle);
+  await shows(page, "resumed");
+  await press(page, "continue");
+  await press(page, "toReview");
   await finish(page);
   await context.close();
 });
@@ -542,6 +615,7 @@ test("a member goes on while the replica that served the page, two issuers and t
   const context = await device(browser);
   const { link } = cluster.member();
   const page = await context.open(link);
+  await start(page);
   await page.getByRole("button", { name: "Saltmarsh Pilots", exact: true }).click();
   await press(page, "next");
   await page.getByRole("checkbox", { name: "Ice Plant" }).check();
@@ -551,6 +625,9 @@ test("a member goes on while the replica that served the page, two issuers and t
   for (const party of dead) await cluster.kill(party);
   await page.close();
   const again = await context.open(link);
+  await shows(again, "resumed");
+  await press(again, "continue");
+  await press(again, "next");
   await again.getByRole("radio", { name: "Against" }).check();
   await press(again, "toReview");
   await finish(again, { board: ["Saltmarsh Pilots"], audit: ["Ice Plant"], ferry: "Against" });
@@ -576,6 +653,7 @@ test("the verified count holds exactly those votes, and the board page shows it"
   await context.route("**/result", (route) => (lies.length > 0 ? answer(route, lies.pop() ?? "") : route.continue()));
   const page = await context.open(`${cluster.url("board:2")}/board`);
   assert.equal(await fact(page, "blankBallots"), String(result.blank));
+  await page.getByRole("heading", { name: "Stage 1 of" }).waitFor();
   const winners = await page.locator(".outcome").first().locator("bdi").allInnerTexts();
   assert.deepEqual(marksOf({ ...USUAL, board: winners }).board, at(result.contests, 0).winners);
 

@@ -1,7 +1,9 @@
 /** The small parts that both pages are made of. */
 import type { ComponentChildren } from "preact";
-import { useEffect, useId, useLayoutEffect, useRef, useState } from "preact/hooks";
+import { useId, useLayoutEffect, useRef } from "preact/hooks";
+import { guardTaps } from "./taps.ts";
 import { useText, type Key } from "./text.tsx";
+import { useElapsed } from "./watch.ts";
 
 /** After this long, a wait is explained. */
 const SLOW_MS = 8000;
@@ -16,8 +18,7 @@ const ICONS = {
   receipt: "M6 3h12v18l-3-2-3 2-3-2-3 2zM9.5 8h5M9.5 12h5",
   eye: "M2 12s3.5-7 10-7 10 7 10 7-3.5 7-10 7S2 12 2 12M12 9a3 3 0 100 6 3 3 0 000-6",
   clock: "M12 3a9 9 0 100 18 9 9 0 000-18M12 7v5l3 2",
-  up: "M6 15l6-6 6 6",
-  down: "M6 9l6 6 6-6",
+  list: "M10 6h11M10 12h11M10 18h11M4 6h.01M4 12h.01M4 18h.01",
   cross: "M7 7l10 10M17 7L7 17",
 };
 
@@ -32,12 +33,16 @@ export function Icon({ name }: { name: IconName }) {
   );
 }
 
-/** A screen's heading. It takes the focus and names the tab, so that a screen reader says where the reader is. */
+/**
+ * A screen's heading, which marks the arrival of a new screen. It guards against a stray tap, and takes the focus and
+ * names the tab so that a screen reader says where the reader is.
+ */
 export function Heading({ children }: { children: ComponentChildren }) {
   const heading = useRef<HTMLHeadingElement>(null);
   useLayoutEffect(() => {
     heading.current?.focus({ preventScroll: true });
     scrollTo(0, 0);
+    guardTaps();
   }, []);
   useLayoutEffect(() => {
     document.title = heading.current?.textContent ?? "";
@@ -81,11 +86,7 @@ export function Progress({ label, steps, current }: { label: Key; steps: readonl
 /** Shows that the page is at work, and says so if that takes long. */
 export function Busy({ label }: { label: Key }) {
   const { t } = useText();
-  const [slow, setSlow] = useState(false);
-  useEffect(() => {
-    const timer = setTimeout(() => setSlow(true), SLOW_MS);
-    return () => clearTimeout(timer);
-  }, []);
+  const slow = useElapsed(SLOW_MS);
   return (
     <div class="stack tight">
       <p class="busy">{t(label)}</p>
@@ -121,105 +122,46 @@ export function Disclosure({ title, children }: { title: Key; children: Componen
   );
 }
 
-interface FormProps {
-  onSubmit: () => void;
-  children: ComponentChildren;
-}
-
-/** A form that goes nowhere. After each try, its first wrong field takes the focus. */
-export function Form({ onSubmit, children }: FormProps) {
-  const form = useRef<HTMLFormElement>(null);
-  const [tries, setTries] = useState(0);
-  useLayoutEffect(() => form.current?.querySelector<HTMLElement>("[aria-invalid=true]")?.focus(), [tries]);
-  function submit(event: Event) {
-    event.preventDefault();
-    onSubmit();
-    setTries(tries + 1);
-  }
+/** Asks a question over the page. The phone's Back and the Escape key close it. */
+export function Dialog({ title, onClose, children }: { title: Key; onClose: () => void; children: ComponentChildren }) {
+  const dialog = useRef<HTMLDialogElement>(null);
+  const id = useId();
+  useLayoutEffect(() => {
+    const opener = document.activeElement as HTMLElement | null;
+    const element = dialog.current;
+    element?.showModal();
+    guardTaps();
+    return () => {
+      element?.close();
+      opener?.focus({ preventScroll: true });
+      guardTaps();
+    };
+  }, []);
   return (
-    <form class="stack" ref={form} onSubmit={submit} noValidate>
+    <dialog ref={dialog} aria-labelledby={id} onClose={onClose}>
+      <h2 id={id} tabIndex={-1} autofocus>
+        {useText().t(title)}
+      </h2>
       {children}
-    </form>
+    </dialog>
   );
 }
 
-interface FieldProps {
-  label: string;
-  value: string;
-  onInput: (value: string) => void;
-  hint?: Key;
-  error?: Key;
-  success?: Key;
-  lines?: number;
-}
-
-/** A field for a code or an address. The browser neither remembers nor corrects what is typed. */
-export function Field({ label, value, onInput, hint, error, success, lines }: FieldProps) {
-  const { t } = useText();
-  const id = useId();
-  function submitAtEnter(event: KeyboardEvent) {
-    if (lines || event.key !== "Enter" || event.isComposing) return;
-    event.preventDefault();
-    (event.currentTarget as HTMLTextAreaElement).form?.querySelector("button")?.click();
-  }
+export function Action({ label, primary, onClick }: { label: Key; primary?: boolean; onClick: () => void }) {
   return (
-    <div class="field">
-      <label for={id}>{label}</label>
-      <textarea
-        id={id}
-        class={lines ? undefined : "line"}
-        rows={lines ?? 2}
-        value={value}
-        dir="ltr"
-        autocomplete="off"
-        autocorrect="off"
-        autocapitalize="off"
-        spellcheck={false}
-        aria-invalid={!!error}
-        aria-describedby={`${id}-note`}
-        onInput={(event) => onInput(event.currentTarget.value)}
-        onKeyDown={submitAtEnter}
-      />
-      <div id={`${id}-note`} role="status">
-        {error ? (
-          <p class="error">{t(error)}</p>
-        ) : success ? (
-          <p class="success">
-            <Icon name="good" /> {t(success)}
-          </p>
-        ) : (
-          hint && <p class="muted">{t(hint)}</p>
-        )}
-      </div>
-    </div>
+    <button type="button" class={primary ? "button primary" : "button"} onClick={onClick}>
+      {useText().t(label)}
+    </button>
   );
 }
 
-/** Takes a small text file, chosen or pasted. */
-export function FileForm({ limit, onText }: { limit: number; onText: (text: string) => void }) {
-  const { t } = useText();
-  const id = useId();
-  const [text, setText] = useState("");
-  const [tooLarge, setTooLarge] = useState(false);
-  async function read(file?: File) {
-    setTooLarge(!!file && file.size > limit);
-    if (!file || file.size > limit) return;
-    const content = await file.text();
-    setText(content);
-    onText(content);
-  }
+/** A bar that is filled to a share from 0 to 1, and may have a mark at another. The figure stands beside it. */
+export function Bar({ share, mark }: { share: number; mark?: number }) {
   return (
-    <Form onSubmit={() => onText(text)}>
-      <div class="field">
-        <label for={id}>{t("chooseFile")}</label>
-        <input id={id} type="file" onChange={(event) => void read(event.currentTarget.files?.[0])} />
-        {tooLarge && <Notice tone="bad">{t("fileTooLarge")}</Notice>}
-      </div>
-      <Field label={t("orPaste")} value={text} onInput={setText} lines={3} />
-      <div class="actions">
-        <button class="button primary">{t("check")}</button>
-      </div>
-    </Form>
+    <span class="bar" aria-hidden="true">
+      <span class="fill" style={{ width: `${100 * share}%` }} />
+      {mark !== undefined && <span class="mark" style={{ insetInlineStart: `${100 * mark}%` }} />}
+    </span>
   );
 }
 
@@ -228,19 +170,4 @@ export function download(name: string, text: string): void {
   const href = URL.createObjectURL(new Blob([text], { type: "application/octet-stream" }));
   Object.assign(document.createElement("a"), { href, download: name }).click();
   setTimeout(() => URL.revokeObjectURL(href), 60_000);
-}
-
-/** Runs a task for as long as the component and `inputs` last. A task that is cut short is no failure. */
-export function useTask(
-  task: (signal: AbortSignal) => Promise<void>,
-  onError: (error: unknown) => void,
-  inputs: readonly unknown[],
-): void {
-  useLayoutEffect(() => {
-    const life = new AbortController();
-    task(life.signal).catch((error: unknown) => {
-      if (!life.signal.aborted) onError(error);
-    });
-    return () => life.abort();
-  }, inputs);
 }

@@ -3,8 +3,12 @@ import { useState } from "preact/hooks";
 import { prove, type Board, type Proved } from "../client/board.ts";
 import { fingerprint } from "../client/encryption.ts";
 import { MAX_RECEIPT_SIZE } from "../client/nodes.ts";
-import { Busy, Code, Fact, FileForm, Notice, useTask } from "./parts.tsx";
+import { findReceipt } from "../client/receipt.ts";
+import { equalBytes } from "../protocol/bytes.ts";
+import { FileForm } from "./forms.tsx";
+import { Busy, Code, Fact, Notice } from "./parts.tsx";
 import { useText } from "./text.tsx";
+import { useTask } from "./watch.ts";
 
 export function ReceiptFacts({ board, ballot: { entry, receipt } }: { board: Board; ballot: Proved<"ballot"> }) {
   const { t, number } = useText();
@@ -23,20 +27,21 @@ export function ReceiptFacts({ board, ballot: { entry, receipt } }: { board: Boa
 
 function Genuine({ board, ballot }: { board: Board; ballot: Proved<"ballot"> }) {
   const { t } = useText();
-  const [held, setHeld] = useState<boolean>();
+  const [answer, setAnswer] = useState<"receiptOnBoard" | "receiptNotOnBoard" | "receiptOffline">();
   useTask(
     async (signal) => {
-      setHeld(undefined);
-      await board.confirm(ballot, signal);
-      setHeld(true);
+      setAnswer(undefined);
+      const now = (await board.ballot(ballot.entry.credential, signal))?.receipt;
+      const same = now?.index === ballot.receipt.index && equalBytes(now.entry, ballot.receipt.entry);
+      setAnswer(same ? "receiptOnBoard" : "receiptNotOnBoard");
     },
-    () => setHeld(false),
+    () => setAnswer("receiptOffline"),
     [ballot],
   );
   return (
     <div class="stack">
-      <Notice tone={held === false ? "warn" : "good"} title={t("receiptGood")}>
-        {held === undefined ? <Busy label="receiptAsking" /> : t(held ? "receiptOnBoard" : "receiptNotOnBoard")}
+      <Notice tone={answer === "receiptNotOnBoard" ? "warn" : "good"} title={t("receiptGood")}>
+        {answer ? t(answer) : <Busy label="receiptAsking" />}
       </Notice>
       <ReceiptFacts board={board} ballot={ballot} />
     </div>
@@ -46,10 +51,9 @@ function Genuine({ board, ballot }: { board: Board; ballot: Proved<"ballot"> }) 
 export function ReceiptCheck({ board }: { board: Board }) {
   const { t } = useText();
   const [ballot, setBallot] = useState<Proved<"ballot"> | "bad">();
-  function check(text: string) {
+  function check(text?: string) {
     try {
-      // Pasting and mailing change the line ends, and the space around the text.
-      setBallot(prove(board.election, "ballot", `${text.replaceAll("\r\n", "\n").trim()}\n`));
+      setBallot(text === undefined ? undefined : prove(board.election, "ballot", findReceipt(text)));
     } catch {
       setBallot("bad");
     }

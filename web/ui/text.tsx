@@ -56,7 +56,8 @@ export class Text {
     this.locale = spoken ? primary(language) : "en";
     this.messages = spoken?.messages ?? en;
     this.dir = spoken?.dir ?? "ltr";
-    this.numbers = new Intl.NumberFormat(this.locale, { maximumFractionDigits: 2 });
+    // STV counts to five places, and fewer would show two different totals as a tie.
+    this.numbers = new Intl.NumberFormat(this.locale, { maximumFractionDigits: 5 });
   }
 
   readonly t = (key: Key, values: Readonly<Record<string, string | number>> = {}): string =>
@@ -66,6 +67,21 @@ export class Text {
     });
 
   readonly number = (value: number): string => this.numbers.format(value);
+
+  /** Rounds down, so that a share which falls short of a threshold is never shown as reaching it. */
+  readonly percent = (share: number): string =>
+    new Intl.NumberFormat(this.locale, { style: "percent", maximumFractionDigits: 2 }).format(
+      Math.floor(share * 10_000 + 1e-9) / 10_000,
+    );
+
+  readonly list = (items: readonly string[]): string =>
+    new Intl.ListFormat(this.locale === "en" ? "en-GB" : this.locale).format(items);
+
+  /** Gives a length of time in whole minutes, or in seconds if it is under two minutes. */
+  readonly duration = (seconds: number): string => {
+    const [value, unit] = seconds < 120 ? [seconds, "second"] : [seconds / 60, "minute"];
+    return new Intl.NumberFormat(this.locale, { style: "unit", unit, unitDisplay: "long" }).format(Math.floor(value));
+  };
 
   /** Gives a time in the reader's own zone. */
   readonly time = (seconds: number, options: Intl.DateTimeFormatOptions = FULL_TIME): string =>

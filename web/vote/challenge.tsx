@@ -1,73 +1,126 @@
-/** The two ends of a challenge: the device that opens its encryption, and the one that checks it. */
-import { useState } from "preact/hooks";
+/** The two ends of a test: the device that opens its encryption, and the one that checks it. */
+import { useRef, useState } from "preact/hooks";
 import type { Board } from "../client/board.ts";
-import { openChallenge } from "../client/encryption.ts";
+import { MAX_CHALLENGE_SIZE, readChallenge, writeChallenge } from "../client/challenge.ts";
+import {
+  decodeEncryption,
+  encodeEncryption,
+  fingerprint,
+  openEncryption,
+  type Encryption,
+} from "../client/encryption.ts";
 import { spell } from "../protocol/code.ts";
-import { Busy, Code, download, Fact, FileForm, Heading, Notice, useTask } from "../ui/parts.tsx";
+import type { Marks } from "../protocol/marks.ts";
+import { FileForm } from "../ui/forms.tsx";
+import { Action, Busy, Code, Disclosure, download, Fact, Heading, Notice } from "../ui/parts.tsx";
+import { usePageLink } from "../ui/site.tsx";
 import { useText } from "../ui/text.tsx";
+import { useTask } from "../ui/watch.ts";
 import { Marked } from "./marks.tsx";
-import { Action, Steps } from "./screen.tsx";
+import { MAX_QR_LENGTH, QrCode } from "./qr.tsx";
+import { Steps } from "./screen.tsx";
 
-const MAX_CHALLENGE_SIZE = 32 * 1024;
-const FILE_NAME = "challenge.json";
+const FILE_NAME = "test-encryption.txt";
 
-export function Challenged({ board, file, onBack }: { board: Board; file: string; onBack: () => void }) {
+export function Challenged({ board, opened, onBack }: { board: Board; opened: Encryption; onBack: () => void }) {
   const { t } = useText();
+  const { election } = board;
   const [replica] = board.urls("board").values();
+  const text = writeChallenge(election, encodeEncryption(election, opened));
+  const link = `${usePageLink(board, "/")}&t=${text.replaceAll(" ", "")}`;
+  const shown = useRef<HTMLPreElement>(null);
+  const [copying, setCopying] = useState<"copied" | "copyYourself">();
+  async function copy() {
+    if (shown.current) getSelection()?.selectAllChildren(shown.current);
+    await navigator.clipboard.writeText(text); // A page without HTTPS has no clipboard.
+    setCopying("copied");
+  }
   return (
     <div class="stack narrow">
       <Steps current="stepReview" />
       <Heading>{t("challengedTitle")}</Heading>
-      <Notice tone="info" title={t("notCast")} />
+      <Notice tone="info" title={t("challengedNotCast")}>
+        {t("challengedText")}
+      </Notice>
       <div class="card">
-        <p>{t("challengedText")}</p>
-        <h2>{t("challengeFile")}</h2>
-        <pre dir="ltr">{file}</pre>
+        <dl class="facts">
+          <Fact label="testFingerprint" wide>
+            <Code>{fingerprint(opened.ciphertext)}</Code>
+          </Fact>
+        </dl>
+        {link.length <= MAX_QR_LENGTH && (
+          <>
+            <QrCode text={link} label={t("challengeQr")} />
+            <p>{t("challengedScan")}</p>
+          </>
+        )}
+        <p>{t("challengedPaste")}</p>
+        <pre dir="ltr" ref={shown}>
+          {text}
+        </pre>
         <div class="actions">
-          <Action label="download" onClick={() => download(FILE_NAME, file)} />
+          <Action label="copy" onClick={() => void copy().catch(() => setCopying("copyYourself"))} />
+          <Action label="download" onClick={() => download(FILE_NAME, `${text}\n`)} />
+          <span role="status">{copying && t(copying)}</span>
         </div>
-        <p>{t("challengedCommand")}</p>
-        <pre dir="ltr">{`hustings challenge ${FILE_NAME} --board ${replica} --election ${spell(board.election.id)}`}</pre>
+        <Disclosure title="challengedCommand">
+          <pre dir="ltr">{`hustings challenge ${FILE_NAME} --board ${replica} --election ${spell(election.id)}`}</pre>
+        </Disclosure>
       </div>
       <Action label="backToReview" primary onClick={onBack} />
     </div>
   );
 }
 
-function Opened({ board, file }: { board: Board; file: string }) {
+function Opened({ board, body }: { board: Board; body: Uint8Array }) {
   const { t } = useText();
-  const [opened, setOpened] = useState<ReturnType<typeof openChallenge> | "bad">();
+  const { election } = board;
+  const [opened, setOpened] = useState<{ encryption: Encryption; marks: Marks } | "dishonest">();
   useTask(
-    async (signal) => setOpened(openChallenge(board.election, await board.keys(signal), file)),
-    () => setOpened("bad"),
-    [file],
+    async (signal) => {
+      const encryption = decodeEncryption(election, body);
+      setOpened({ encryption, marks: openEncryption(election, await board.keys(signal), encryption) });
+    },
+    () => setOpened("dishonest"),
+    [],
   );
   if (!opened) return <Busy label="loading" />;
-  if (opened === "bad") return <Notice tone="bad">{t("openBad")}</Notice>;
-  const { fingerprint, marks } = opened;
-  if (!marks) return <Notice tone="bad">{t("openDishonest")}</Notice>;
+  if (opened === "dishonest") return <Notice tone="bad">{t("openDishonest")}</Notice>;
   return (
     <div class="stack">
       <Notice tone="info">{t("openGood")}</Notice>
       <dl class="facts">
-        <Fact label="ballotFingerprint" wide>
-          <Code>{fingerprint}</Code>
+        <Fact label="testFingerprint" wide>
+          <Code>{fingerprint(opened.encryption.ciphertext)}</Code>
         </Fact>
       </dl>
-      {board.election.manifest.contests.map((contest, i) => (
-        <Marked key={contest.id} contest={contest} marked={marks[i] ?? []} />
+      {election.manifest.contests.map((contest, i) => (
+        <Marked key={contest.id} contest={contest} marked={opened.marks[i] ?? []} />
       ))}
     </div>
   );
 }
 
-export function ChallengeCheck({ board }: { board: Board }) {
-  const [file, setFile] = useState<string>();
+/** `given` is the text that came in the link, if any did. */
+export function ChallengeCheck({ board, given }: { board: Board; given?: string }) {
+  const { t } = useText();
+  const [text, setText] = useState(given || undefined);
+  const body = text === undefined ? undefined : readChallenge(board.election, text);
+  const verdict = (
+    <div role="status">
+      {body ? (
+        <Opened key={text} board={board} body={body} />
+      ) : (
+        text !== undefined && <Notice tone="warn">{t("openBad")}</Notice>
+      )}
+    </div>
+  );
+  if (given && body && text === given) return verdict;
   return (
     <>
-      <p class="muted">{useText().t("openHelp")}</p>
-      <FileForm limit={MAX_CHALLENGE_SIZE} onText={setFile} />
-      <div role="status">{file !== undefined && <Opened board={board} file={file} />}</div>
+      <p class="muted">{t("openHelp")}</p>
+      <FileForm limit={MAX_CHALLENGE_SIZE} initial={given} onText={setText} />
+      {verdict}
     </>
   );
 }

@@ -1,24 +1,36 @@
 /** Everything outside a member's visit: giving the codes, the two checks that need none, and leaving. */
 import { useLayoutEffect, useState } from "preact/hooks";
 import type { Board } from "../client/board.ts";
-import { acrossLetters, acrossReload } from "../client/memory.ts";
+import type { Link } from "../client/link.ts";
+import { acrossLetters, acrossReload, chosenLanguage } from "../client/memory.ts";
+import { lockOtherTabs, onLock } from "../client/tabs.ts";
 import type { Election } from "../protocol/manifest.ts";
 import { readCode, type TypedCode } from "../ui/code.ts";
-import { Heading } from "../ui/parts.tsx";
+import { Action, Heading } from "../ui/parts.tsx";
 import { ReceiptCheck } from "../ui/receipt.tsx";
-import { usePageLink } from "../ui/site.tsx";
+import { takeLink, usePageLink } from "../ui/site.tsx";
 import { useText } from "../ui/text.tsx";
+import { useListeners } from "../ui/watch.ts";
 import { ChallengeCheck } from "./challenge.tsx";
-import { Action, Message } from "./screen.tsx";
-import { Visit } from "./visit.tsx";
+import { usePoll } from "./deadline.tsx";
+import { useNavigation } from "./place.ts";
+import { Message } from "./screen.tsx";
+import { Visit, type Farewell } from "./visit.tsx";
 import { completeSet, Welcome } from "./welcome.tsx";
 
 type View =
   | { readonly is: "welcome"; readonly typed: readonly string[] }
   | { readonly is: "visit"; readonly codes: readonly TypedCode[] }
-  | { readonly is: "receiptTitle" | "openTitle" | "leftText" | "forgottenText" };
+  | { readonly is: "left"; readonly farewell: Farewell };
 
-const START: View = { is: "welcome", typed: [] };
+const FAREWELLS = {
+  uncast: { tone: "warn", title: "leftUncastTitle", text: "leftUncastText" },
+  unconfirmed: { tone: "warn", title: "leftUnconfirmedTitle", text: "leftUnconfirmedText" },
+  locked: { tone: "info", title: "leftTitle", text: "leftText" },
+  erased: { tone: "info", title: "leftTitle", text: "forgottenText" },
+} as const;
+
+const CHECKS = { checkReceipt: "receiptTitle", checkTest: "openTitle" } as const;
 
 /** Returns the view for a link's codes, joined by those of the same member's other letters. */
 function arrive(election: Election, linked: readonly string[]): View {
@@ -37,48 +49,79 @@ function arrive(election: Election, linked: readonly string[]): View {
   return { is: "welcome", typed };
 }
 
-function afterReload(): string[] {
-  const codes = acrossReload.read();
-  acrossReload.write([]);
-  return codes;
+function codesIn(view?: View): readonly string[] {
+  return view?.is === "visit" ? view.codes.map(({ text }) => text) : view?.is === "welcome" ? view.typed : [];
 }
 
-export function Lobby({ board, linked }: { board: Board; linked: readonly string[] }) {
+export function Lobby({ board, link }: { board: Board; link: Link }) {
   const { t } = useText();
   const boardPage = usePageLink(board, "/board");
+  const poll = usePoll(board);
+  const navigation = useNavigation();
+  const { place, go, restart } = navigation;
   const [view, setView] = useState<View>();
 
   useLayoutEffect(() => {
-    const parked = afterReload();
-    setView(arrive(board.election, linked.length > 0 ? linked : parked));
-  }, [board, linked]);
+    // Going back through the history can change the fragment too, and that must not end a visit.
+    if (!view || link.codes.length > 0) setView(arrive(board.election, link.codes));
+    if (link.test !== undefined) go({ is: "checkTest" });
+  }, [link]);
 
-  useLayoutEffect(() => {
-    if (view?.is === "visit") acrossLetters.write([]);
-    // The browser may keep a page that was left, and show it to whoever presses Back.
-    const hide = () => {
-      acrossReload.write(view?.is === "visit" ? view.codes.map(({ text }) => text) : []);
-      setView(undefined);
-    };
-    const show = (event: PageTransitionEvent) => event.persisted && setView(arrive(board.election, afterReload()));
-    addEventListener("pagehide", hide);
-    addEventListener("pageshow", show);
-    return () => {
-      removeEventListener("pagehide", hide);
-      removeEventListener("pageshow", show);
-    };
-  }, [view]);
+  function lock(farewell: Farewell) {
+    setView({ is: "left", farewell });
+    restart();
+  }
+  function leave(farewell: Farewell) {
+    lockOtherTabs();
+    acrossLetters.write([]);
+    if (farewell === "erased") chosenLanguage.write([]);
+    lock(farewell);
+  }
+  useListeners(
+    (signal) => {
+      if (view?.is === "visit") acrossLetters.write([]);
+      if (codesIn(view).length > 0) onLock(() => lock("locked"), signal);
+      // The browser may keep a page that was left, and show it to whoever presses Back.
+      function hide() {
+        acrossReload.write(codesIn(view));
+        setView(undefined);
+      }
+      const show = (event: PageTransitionEvent) => event.persisted && setView(arrive(board.election, takeLink().codes));
+      addEventListener("pagehide", hide, { signal });
+      addEventListener("pageshow", show, { signal });
+    },
+    [view],
+  );
 
+  if (place.is === "checkReceipt" || place.is === "checkTest") {
+    return (
+      <div class="stack narrow">
+        <Heading key={place.is}>{t(CHECKS[place.is])}</Heading>
+        <div class="card">
+          {place.is === "checkTest" ? (
+            <ChallengeCheck key={link.test} board={board} given={link.test} />
+          ) : (
+            <ReceiptCheck board={board} />
+          )}
+        </div>
+        <div class="actions">
+          <Action label="back" onClick={restart} />
+        </div>
+      </div>
+    );
+  }
   switch (view?.is) {
     case undefined:
       return null;
     case "visit":
       return (
         <Visit
-          key={view.codes.map(({ text }) => text).join()}
+          key={codesIn(view).join()}
           board={board}
           codes={view.codes}
-          onLeave={(forgotten) => setView({ is: forgotten ? "forgottenText" : "leftText" })}
+          poll={poll}
+          navigation={navigation}
+          onLeave={leave}
         />
       );
     case "welcome":
@@ -86,13 +129,14 @@ export function Lobby({ board, linked }: { board: Board; linked: readonly string
         <Welcome
           key={view.typed.join()}
           board={board}
+          poll={poll}
           given={view.typed}
           onCodes={(codes) => setView({ is: "visit", codes })}
         >
           <div class="links">
-            {(["receiptTitle", "openTitle"] as const).map((is) => (
-              <button key={is} class="link" onClick={() => setView({ is })}>
-                {t(is)}
+            {(["checkReceipt", "checkTest"] as const).map((is) => (
+              <button key={is} class="link" onClick={() => go({ is })}>
+                {t(CHECKS[is])}
               </button>
             ))}
             <a class="link" href={boardPage}>
@@ -101,25 +145,11 @@ export function Lobby({ board, linked }: { board: Board; linked: readonly string
           </div>
         </Welcome>
       );
-    case "receiptTitle":
-    case "openTitle":
+    case "left":
       return (
-        <div class="stack narrow">
-          <Heading>{t(view.is)}</Heading>
-          <div class="card">
-            {view.is === "openTitle" ? <ChallengeCheck board={board} /> : <ReceiptCheck board={board} />}
-          </div>
+        <Message icon="lock" {...FAREWELLS[view.farewell]}>
           <div class="actions">
-            <Action label="back" onClick={() => setView(START)} />
-          </div>
-        </div>
-      );
-    case "leftText":
-    case "forgottenText":
-      return (
-        <Message tone="info" icon="lock" title="leftTitle" text={view.is}>
-          <div class="actions">
-            <Action label="startAgain" primary onClick={() => setView(START)} />
+            <Action label="startAgain" primary onClick={() => setView({ is: "welcome", typed: [] })} />
           </div>
         </Message>
       );

@@ -22,9 +22,5 @@ function NoRandomness() {
   );
 }
 
-const page = hasRandomness() ? (
-  <Site>{(board, codes) => <Lobby board={board} linked={codes} />}</Site>
-) : (
-  <NoRandomness />
-);
+const page = hasRandomness() ? <Site>{(board, link) => <Lobby board={board} link={link} />}</Site> : <NoRandomness />;
 render(page, document.body.appendChild(document.createElement("div")));

@@ -1,70 +1,70 @@
-/** The review. Opening it claims the credential, so that the member's reading stands between the claim and the cast. */
+/** The review, on which the member casts the ballot or tests the device. */
 import { useState } from "preact/hooks";
-import { challenge, encrypt, fingerprint, type Encryption } from "../client/encryption.ts";
-import type { Voter } from "../client/voter.ts";
+import { encrypt, fingerprint, type Encryption } from "../client/encryption.ts";
 import type { Keys } from "../protocol/keys.ts";
-import type { Marks } from "../protocol/marks.ts";
-import { Busy, Code, Disclosure, Fact, Form, Heading, Icon, Notice, useTask } from "../ui/parts.tsx";
+import { Form } from "../ui/forms.tsx";
+import { Action, Busy, Code, Disclosure, Fact, Heading, Icon, Notice } from "../ui/parts.tsx";
+import { guardTaps } from "../ui/taps.ts";
 import { useText } from "../ui/text.tsx";
+import { useTask } from "../ui/watch.ts";
 import { Challenged } from "./challenge.tsx";
+import { Claimed } from "./credential.tsx";
+import { ClosesByHand, Deadline } from "./deadline.tsx";
 import { Marked } from "./marks.tsx";
-import { Action, Steps } from "./screen.tsx";
+import { Steps } from "./screen.tsx";
+import type { BallotProps } from "./start.tsx";
 
-interface ReviewProps {
-  voter: Voter;
-  marks: Marks;
-  claim: () => Promise<void>;
-  onChange: (contest: number) => void;
-  onCast: (encryption: Encryption) => void;
-  onError: (error: unknown) => void;
-}
-
-export function Review({ voter, marks, claim, onChange, onCast, onError }: ReviewProps) {
+export function Review({ vote, poll, go, testing }: BallotProps & { testing: boolean }) {
   const { t, own } = useText();
+  const { voter } = vote;
   const { election } = voter;
+  const marks = voter.marks();
+  const shown = JSON.stringify(marks);
   const [ready, setReady] = useState<{ keys: Keys; encryption: Encryption }>();
-  const [recoveryCode, setRecoveryCode] = useState<string>();
-  const [claimed, setClaimed] = useState(false);
-  const [opened, setOpened] = useState<string>();
+  const [opened, setOpened] = useState<Encryption>();
   const [blank, setBlank] = useState<"unasked" | "unconfirmed" | "confirmed">("unasked");
   useTask(
     async (signal) => {
+      // Another tab may have changed the marks, and only the ones in view may be cast.
+      setReady(undefined);
+      setBlank("unasked");
       const keys = await voter.board.keys(signal);
+      signal.throwIfAborted();
       setReady({ keys, encryption: encrypt(election, keys, marks) });
-      setRecoveryCode(await voter.recoveryCode());
-      await claim();
-      setClaimed(true);
+      guardTaps();
     },
-    onError,
-    [voter, marks],
+    vote.stop,
+    [shown],
   );
 
   /** The encryption that is opened is replaced in the same step, so it can never be cast. */
   function open({ keys, encryption }: NonNullable<typeof ready>) {
     setReady({ keys, encryption: encrypt(election, keys, marks) });
-    setOpened(challenge(election, encryption));
+    setOpened(encryption);
+    go({ is: "test" });
   }
-  if (opened) return <Challenged board={voter.board} file={opened} onBack={() => setOpened(undefined)} />;
+  if (testing && opened) return <Challenged board={voter.board} opened={opened} onBack={() => go({ is: "review" })} />;
 
   const hasBlank = marks.some((marked) => marked.length === 0);
   function submit() {
     if (hasBlank && blank !== "confirmed") setBlank("unconfirmed");
-    else if (ready) onCast(ready.encryption);
+    else if (ready) vote.cast(ready.encryption);
   }
   return (
     <div class="stack narrow">
       <Steps current="stepReview" />
       <Heading>{t("reviewTitle")}</Heading>
-      <Notice tone="info" title={t("notCast")}>
-        {t("notCastText")}
+      <Notice tone="info" title={t(voter.claimed ? "notCastHere" : "notCast")}>
+        {t(voter.claimed ? "notCastHereText" : "notCastText")}
       </Notice>
+      <Deadline vote={vote} poll={poll} />
       <div class="card">
         {election.manifest.contests.map((contest, i) => (
           <Marked key={contest.id} contest={contest} marked={marks[i] ?? []}>
             <button
               class="link"
               aria-label={t("changeContest", { name: own(contest.title).text })}
-              onClick={() => onChange(i)}
+              onClick={() => go({ is: "contest", index: i, changing: true })}
             >
               {t("change")}
             </button>
@@ -89,30 +89,24 @@ export function Review({ voter, marks, claim, onChange, onCast, onError }: Revie
             </p>
           </Notice>
         )}
-        {ready && (
-          <>
-            <dl class="facts">
-              <Fact label="ballotFingerprint" wide>
-                <Code>{fingerprint(ready.encryption.ciphertext)}</Code>
-              </Fact>
-            </dl>
-            <button class="button primary">
-              <Icon name="ballot" /> {t("cast")}
-            </button>
-          </>
+        {ready ? (
+          <button class="button primary large">
+            <Icon name="ballot" /> {t("cast")}
+          </button>
+        ) : (
+          <Busy label="encrypting" />
         )}
       </Form>
-      <div role="status">{claimed ? <p class="muted">{t("claimed")}</p> : <Busy label="claiming" />}</div>
-      {ready && recoveryCode && (
+      <ClosesByHand vote={vote} poll={poll} />
+      <div role="status">{voter.claimed && <Claimed vote={vote} />}</div>
+      {ready && (
         <div class="card extras">
-          <Disclosure title="recoveryTitle">
-            <p>{t("recoveryText")}</p>
-            <dl class="facts">
-              <Fact label="recoveryCode" wide>
-                <Code>{recoveryCode}</Code>
-              </Fact>
-            </dl>
-          </Disclosure>
+          <dl class="facts">
+            <Fact label="ballotFingerprint" wide>
+              <Code>{fingerprint(ready.encryption.ciphertext)}</Code>
+              <p class="muted note">{t("ballotFingerprintHelp")}</p>
+            </Fact>
+          </dl>
           <Disclosure title="challengeTitle">
             <p>{t("challengeText")}</p>
             <div class="actions">

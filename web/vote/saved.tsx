@@ -1,26 +1,13 @@
-/** The wait for the receipt, and the only screen that says a ballot is saved. */
+/** The only screen that says a ballot is saved. */
+import { useState } from "preact/hooks";
 import type { Board } from "../client/board.ts";
 import type { Saved } from "../client/voter.ts";
 import { spell } from "../protocol/code.ts";
-import { Busy, Code, download, Fact, Heading, Notice } from "../ui/parts.tsx";
+import { Action, Code, Dialog, download, Fact } from "../ui/parts.tsx";
 import { ReceiptFacts } from "../ui/receipt.tsx";
 import { usePageLink } from "../ui/site.tsx";
 import { useText } from "../ui/text.tsx";
-import { Action, Message, Steps } from "./screen.tsx";
-
-export function Casting() {
-  const { t } = useText();
-  return (
-    <div class="stack narrow">
-      <Steps current="stepReceipt" />
-      <Heading>{t("castingTitle")}</Heading>
-      <div class="card">
-        <Busy label="castingText" />
-      </div>
-      <Notice tone="info">{t("castingSafe")}</Notice>
-    </div>
-  );
-}
+import { Message } from "./screen.tsx";
 
 const WORDS = {
   this: { title: "savedTitle", text: "savedText" },
@@ -29,8 +16,18 @@ const WORDS = {
 } as const;
 
 export function SavedScreen({ board, saved, onForget }: { board: Board; saved: Saved; onForget: () => void }) {
-  const { t } = useText();
+  const { t, own } = useText();
   const { ballot, which } = saved;
+  const fingerprint = spell(board.election.id);
+  const [downloaded, setDownloaded] = useState(false);
+  const [asking, setAsking] = useState(false);
+  function save() {
+    const title = own(board.election.manifest.title).text;
+    const words = [title, `${t("fingerprint")}: ${fingerprint}`, "", t("savedTitle"), t("receiptHelp"), "", ""];
+    download(`receipt-${fingerprint.slice(0, 9)}.txt`, words.join("\n") + ballot.text);
+    setDownloaded(true);
+    setAsking(false);
+  }
   return (
     <Message tone="good" {...WORDS[which]}>
       <section class="card receipt">
@@ -39,7 +36,7 @@ export function SavedScreen({ board, saved, onForget }: { board: Board; saved: S
         <div class="print-only">
           <dl class="facts">
             <Fact label="fingerprint" wide>
-              <Code>{spell(board.election.id)}</Code>
+              <Code>{fingerprint}</Code>
             </Fact>
             <Fact label="receiptText" wide>
               <pre dir="ltr">{ballot.text}</pre>
@@ -48,7 +45,7 @@ export function SavedScreen({ board, saved, onForget }: { board: Board; saved: S
         </div>
         <p class="muted">{t("receiptHelp")}</p>
         <div class="actions">
-          <Action label="downloadReceipt" primary onClick={() => download("receipt.txt", ballot.text)} />
+          <Action label="downloadReceipt" primary onClick={save} />
           <Action label="print" onClick={() => print()} />
         </div>
       </section>
@@ -56,9 +53,17 @@ export function SavedScreen({ board, saved, onForget }: { board: Board; saved: S
         <h2>{t("forgetTitle")}</h2>
         <p>{t("forgetText")}</p>
         <div class="actions">
-          <Action label="forget" onClick={onForget} />
+          <Action label="forget" onClick={() => (downloaded ? onForget() : setAsking(true))} />
         </div>
       </section>
+      {asking && (
+        <Dialog title="forgetAskTitle" onClose={() => setAsking(false)}>
+          <p>{t("forgetAskText")}</p>
+          <Action label="downloadReceipt" primary onClick={save} />
+          <Action label="forgetAnyway" onClick={onForget} />
+          <Action label="back" onClick={() => setAsking(false)} />
+        </Dialog>
+      )}
       <a class="link screen-only" href={usePageLink(board, "/board")}>
         {t("seeResult")}
       </a>

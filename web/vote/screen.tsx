@@ -1,7 +1,9 @@
 /** The shapes that the voting page's screens share. */
 import type { ComponentChildren } from "preact";
-import type { Manifest } from "../protocol/manifest.ts";
-import { Fact, Heading, Icon, Progress, type IconName, type Tone } from "../ui/parts.tsx";
+import type { Poll } from "../client/board.ts";
+import { spell } from "../protocol/code.ts";
+import type { Election } from "../protocol/manifest.ts";
+import { Code, Fact, Heading, Icon, Progress, type IconName, type Tone } from "../ui/parts.tsx";
 import { useText, type Key } from "../ui/text.tsx";
 
 const STEPS = ["stepCode", "stepMark", "stepReview", "stepReceipt"] as const;
@@ -15,12 +17,11 @@ interface MessageProps {
   icon?: IconName;
   title: Key;
   text: Key;
-  values?: Record<string, number>;
   children?: ComponentChildren;
 }
 
 /** A screen that tells the member how things stand. */
-export function Message({ tone, icon, title, text, values, children }: MessageProps) {
+export function Message({ tone, icon, title, text, children }: MessageProps) {
   const { t } = useText();
   return (
     <div class="stack narrow">
@@ -29,27 +30,24 @@ export function Message({ tone, icon, title, text, values, children }: MessagePr
       </div>
       <div class="stack tight">
         <Heading key={title}>{t(title)}</Heading>
-        <p class="lead">{t(text, values)}</p>
+        <p class="lead">{t(text)}</p>
       </div>
       {children}
     </div>
   );
 }
 
-export function Dates({ manifest, deadline }: { manifest: Manifest; deadline: number }) {
-  const { time } = useText();
+/** The poll's times, and the fingerprint that the member's letter asks them to compare. */
+export function ElectionFacts({ election, poll }: { election: Election; poll?: Poll }) {
+  const { t, time } = useText();
   return (
     <dl class="facts">
-      <Fact label="opens">{time(manifest.opens)}</Fact>
-      <Fact label="closes">{time(deadline)}</Fact>
+      {poll?.phase === "early" && <Fact label="opens">{time(election.manifest.opens)}</Fact>}
+      {!poll?.stopped && <Fact label="closes">{time(poll?.deadline ?? election.manifest.closes)}</Fact>}
+      <Fact label="fingerprint" wide>
+        <Code>{spell(election.id)}</Code>
+        <p class="muted note">{t("fingerprintHelp")}</p>
+      </Fact>
     </dl>
-  );
-}
-
-export function Action({ label, primary, onClick }: { label: Key; primary?: boolean; onClick: () => void }) {
-  return (
-    <button type="button" class={primary ? "button primary" : "button"} onClick={onClick}>
-      {useText().t(label)}
-    </button>
   );
 }

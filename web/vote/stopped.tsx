@@ -1,51 +1,75 @@
 /** Why a member cannot go on. Each screen says whether a ballot is saved, and what to do next. */
 import { useState } from "preact/hooks";
-import type { Board, Proved } from "../client/board.ts";
+import type { Poll, Proved } from "../client/board.ts";
+import { BadIssuers, Used } from "../client/claiming.ts";
 import { Refusal } from "../client/nodes.ts";
-import { BadIssuers, Used, type Voter } from "../client/voter.ts";
 import { StorageError } from "../client/wallet.ts";
-import { Field, Form } from "../ui/parts.tsx";
+import { Field, Form } from "../ui/forms.tsx";
+import { Action, Disclosure } from "../ui/parts.tsx";
 import { usePageLink } from "../ui/site.tsx";
 import { useText } from "../ui/text.tsx";
-import { Action, Message } from "./screen.tsx";
+import { FinishedElsewhere, RecoveryCode } from "./credential.tsx";
+import { Message } from "./screen.tsx";
+import type { Vote } from "./standing.ts";
 
-export function Closed({ board, text }: { board: Board; text: "closedText" | "lateText" }) {
+function BoardLink({ vote }: { vote: Vote }) {
+  return (
+    <div class="actions">
+      <a class="button" href={usePageLink(vote.voter.board, "/board")}>
+        {useText().t("seeResult")}
+      </a>
+    </div>
+  );
+}
+
+export function Closed({ vote, text }: { vote: Vote; text: "closedText" | "lateText" }) {
   return (
     <Message tone="warn" icon="clock" title="closedTitle" text={text}>
-      <div class="actions">
-        <a class="button primary" href={usePageLink(board, "/board")}>
-          {useText().t("seeResult")}
-        </a>
-      </div>
+      {vote.voter.claimed && text === "closedText" && (
+        <div class="card extras">
+          <FinishedElsewhere vote={vote} />
+        </div>
+      )}
+      <BoardLink vote={vote} />
     </Message>
   );
 }
 
-function UsedCode({ voter, claim, onRestored }: { voter: Voter; claim: Proved<"claim">; onRestored: () => void }) {
+function Restore({ vote, claim }: { vote: Vote; claim: Proved<"claim"> }) {
   const { t } = useText();
   const [typed, setTyped] = useState("");
   const [error, setError] = useState<"recoveryBad" | "storageTitle">();
   function restore() {
-    voter.restore(claim, typed).then(
-      (right) => (right ? onRestored() : setError("recoveryBad")),
+    vote.voter.restore(claim, typed).then(
+      (right) => (right ? vote.refresh() : setError("recoveryBad")),
       (error: unknown) => setError(error instanceof StorageError ? "storageTitle" : "recoveryBad"),
     );
   }
   return (
-    <Message tone="warn" title="usedTitle" text="usedText" values={{ n: claim.receipt.index }}>
-      <div class="card">
-        <ul class="cases">
-          <li>{t("usedVoted")}</li>
-          <li>{t("usedUnfinished")}</li>
-          <li>{t("usedNotYou")}</li>
-        </ul>
-        <Form onSubmit={restore}>
-          <Field label={t("recoveryCode")} value={typed} onInput={setTyped} hint="codeFormat" error={error} />
-          <div class="actions">
-            <button class="button primary">{t("continue")}</button>
-          </div>
-        </Form>
+    <Disclosure title="usedUnfinishedTitle">
+      <p>{t("usedUnfinished")}</p>
+      <Form onSubmit={restore}>
+        <Field label={t("recoveryCode")} value={typed} onInput={setTyped} hint="codeFormat" error={error} />
+        <div class="actions">
+          <button class="button primary">{t("continue")}</button>
+        </div>
+      </Form>
+    </Disclosure>
+  );
+}
+
+/** Nearly everyone who sees this has simply voted already, so the other two cases are folded away. */
+function UsedCode({ vote, claim, closed }: { vote: Vote; claim: Proved<"claim">; closed: boolean }) {
+  const { t } = useText();
+  return (
+    <Message tone="info" icon="ballot" title="usedTitle" text={closed ? "usedClosedText" : "usedText"}>
+      <div class="card extras">
+        {!closed && <Restore vote={vote} claim={claim} />}
+        <Disclosure title="usedNotYouTitle">
+          <p>{t("usedNotYou", { n: claim.receipt.index })}</p>
+        </Disclosure>
       </div>
+      <BoardLink vote={vote} />
     </Message>
   );
 }
@@ -58,14 +82,20 @@ function cause(error: unknown) {
   return error.reason === "not-on-roll" || error.reason === "forged" ? "notOnRoll" : "fault";
 }
 
-export function Stopped({ voter, error, onRetry }: { voter: Voter; error: unknown; onRetry: () => void }) {
-  if (error instanceof Used) return <UsedCode voter={voter} claim={error.claim} onRestored={onRetry} />;
+export function Stopped({ vote, poll, error }: { vote: Vote; poll?: Poll; error: unknown }) {
+  if (error instanceof Used) return <UsedCode vote={vote} claim={error.claim} closed={poll?.phase === "closed"} />;
+  const { voter } = vote;
   const why = cause(error);
   return (
     <Message tone="bad" title={`${why}Title`} text={`${why}Text`}>
       <div class="actions">
-        <Action label="tryAgain" primary onClick={onRetry} />
+        <Action label="tryAgain" primary onClick={vote.refresh} />
       </div>
+      {why !== "storage" && (voter.claimed || voter.confirmed()) && (
+        <div class="card">
+          <RecoveryCode voter={voter} />
+        </div>
+      )}
     </Message>
   );
 }

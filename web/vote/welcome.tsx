@@ -3,10 +3,11 @@ import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
 import type { Board, Poll } from "../client/board.ts";
 import type { Election } from "../protocol/manifest.ts";
-import { readCode, type TypedCode } from "../ui/code.ts";
-import { Field, Form, Heading, Icon, Notice, useTask } from "../ui/parts.tsx";
+import { readCode, splitCodes, type TypedCode } from "../ui/code.ts";
+import { Field, Form } from "../ui/forms.tsx";
+import { Heading, Icon, Notice } from "../ui/parts.tsx";
 import { useText, type Key } from "../ui/text.tsx";
-import { Dates, Steps } from "./screen.tsx";
+import { ElectionFacts, Steps } from "./screen.tsx";
 
 /** Returns, for each field, its code or what is wrong with it. */
 function judge(election: Election, typed: readonly string[]): (TypedCode | Key)[] {
@@ -35,25 +36,22 @@ const PROMISES = [
   ["eye", "promiseOpen", "promiseOpenText"],
 ] as const;
 
+const PHASE_TITLES = { early: "earlyTitle", closing: "closingTitle", closed: "closedTitle" } as const;
+
 interface WelcomeProps {
   board: Board;
+  poll?: Poll;
   /** What the member's links have given so far. */
   given: readonly string[];
   onCodes: (codes: TypedCode[]) => void;
   children: ComponentChildren;
 }
 
-export function Welcome({ board, given, onCodes, children }: WelcomeProps) {
+export function Welcome({ board, poll, given, onCodes, children }: WelcomeProps) {
   const { t } = useText();
   const { election } = board;
   const [typed, setTyped] = useState(election.cards.registrar.map((_, i) => given[i] ?? ""));
   const [tried, setTried] = useState(typed.map((text) => text !== ""));
-  const [poll, setPoll] = useState<Poll>();
-  useTask(
-    async (signal) => setPoll(await board.poll(signal)),
-    () => setPoll(undefined),
-    [board],
-  );
 
   function submit() {
     const codes = completeSet(election, typed);
@@ -61,7 +59,10 @@ export function Welcome({ board, given, onCodes, children }: WelcomeProps) {
     else setTried(typed.map(() => true));
   }
   function edit(field: number, value: string) {
-    setTyped(typed.map((text, i) => (i === field ? value : text)));
+    // Several codes that are pasted into one field go on into the next ones.
+    const codes = splitCodes(value);
+    const values = codes.length > 1 && codes.length <= typed.length ? codes : [value];
+    setTyped(typed.map((text, i) => values[(i - field + typed.length) % typed.length] ?? text));
     setTried(tried.map((was, i) => was && i !== field));
   }
 
@@ -74,9 +75,7 @@ export function Welcome({ board, given, onCodes, children }: WelcomeProps) {
         <p class="lead">{t(several ? "welcomeMany" : "welcomeOne", { n: typed.length })}</p>
       </div>
       <div role="status">
-        {(poll?.phase === "early" || poll?.phase === "closed") && (
-          <Notice tone="warn" title={t(poll.phase === "early" ? "earlyTitle" : "closedTitle")} />
-        )}
+        {poll && poll.phase !== "open" && <Notice tone="warn" title={t(PHASE_TITLES[poll.phase])} />}
       </div>
       <div class="card">
         <Form onSubmit={submit}>
@@ -96,7 +95,7 @@ export function Welcome({ board, given, onCodes, children }: WelcomeProps) {
           </div>
         </Form>
         <hr />
-        <Dates manifest={election.manifest} deadline={poll?.deadline ?? election.manifest.closes} />
+        <ElectionFacts election={election} poll={poll} />
       </div>
       <ul class="plain promises">
         {PROMISES.map(([icon, title, text]) => (

@@ -79,8 +79,11 @@ func ReadSpelling(typed, name string) ([]byte, error) {
 		return nil, fmt.Errorf("a %s has %d letters and digits, and this is far longer", name, codeLength)
 	}
 	text := []rune(lookAlikes.Replace(strings.Map(func(r rune) rune {
-		if unicode.In(r, unicode.White_Space, unicode.Dash, unicode.Cf) {
+		if unicode.In(r, unicode.White_Space, unicode.Dash, unicode.Cf, unicode.Punct) {
 			return -1
+		}
+		if '\u0660' <= r && r <= '\u0669' || '\u06f0' <= r && r <= '\u06f9' {
+			return '0' + r%16 // Arabic and Persian keyboards have digits of their own.
 		}
 		return unicode.ToUpper(r)
 	}, norm.NFKC.String(typed))))

@@ -1,6 +1,6 @@
 // Command cluster holds an election of real nodes for the browser tests.
 //
-//	cluster PROGRAM DIR
+//	cluster [-grace SECONDS] [-https] PROGRAM DIR
 //
 // At each moment of the rehearsal it prints one line of JSON, and waits for the
 // line "next". From the first moment on it obeys "kill PARTY" and "restart PARTY",
@@ -11,9 +11,11 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"log"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"time"
@@ -24,9 +26,15 @@ import (
 	"hustings/internal/rehearsal/workload"
 )
 
+var (
+	grace = flag.Int64("grace", 4, "the grace period, in seconds")
+	https = flag.Bool("https", false, "serve voters over HTTPS, with a certificate of the rehearsal's own")
+)
+
 func main() {
-	if len(os.Args) != 3 {
-		log.Fatal("usage: cluster PROGRAM DIR")
+	flag.Parse()
+	if flag.NArg() != 2 {
+		log.Fatal("usage: cluster [-grace SECONDS] [-https] PROGRAM DIR")
 	}
 	w := &workload.Workload{Name: "browser", Members: 1, Contests: []workload.Contest{
 		{ID: "board", Rule: count.ScottishSTV, Seats: 3, Candidates: 24},
@@ -54,9 +62,13 @@ func main() {
 	}
 	settings := rehearsal.DefaultSettings
 	settings.RecordVersion, settings.Edit = 1, describe
+	settings.FreshTLS, settings.ReplicaTLS = *https, *https
+	if err := os.Setenv("SSL_CERT_FILE", filepath.Join(flag.Arg(1), "plan", "tls.pem")); err != nil {
+		log.Fatal(err)
+	}
 	options := rehearsal.Options{
-		Program: os.Args[1], Dir: os.Args[2], Logf: func(string, ...any) {},
-		Guests: rehearsal.Guests{Members: 40, Pause: pause},
+		Program: flag.Arg(0), Dir: flag.Arg(1), Logf: func(string, ...any) {},
+		Guests: rehearsal.Guests{Members: 60, Pause: pause},
 	}
 	report, err := rehearsal.Rehearse(ctx, w, counts, settings, options)
 	switch {
@@ -70,7 +82,7 @@ func main() {
 
 func describe(m *election.Manifest) {
 	board, audit, ferry := &m.Contests[0], &m.Contests[1], &m.Contests[2]
-	m.Title, m.GraceSeconds = "Harbourline Cooperative Federation", 4
+	m.Title, m.GraceSeconds = "Harbourline Cooperative Federation", *grace
 	m.Closes = time.Now().AddDate(0, 0, 3).Unix()
 	board.Title, board.Shuffle = "Election to the board", true
 	for i := range board.Candidates {

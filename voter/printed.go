@@ -1,0 +1,43 @@
+package voter
+
+import (
+	"bytes"
+	"fmt"
+	"regexp"
+	"slices"
+	"unicode"
+)
+
+// These match a receipt without its white space. Every hash and signature has a
+// fixed length, which shows where it starts.
+var (
+	squeezedReceipt = regexp.MustCompile(
+		`c2sp\.org/tlog-proof@v1extra([\w+/=]+?)index(\d{1,10}?)((?:[\w+/]{43}=)*)(hustings/[0-9a-f]{64})(\d{1,10}?)([\w+/]{43}=)`)
+	squeezedSignature = regexp.MustCompile(`((?:replica|witness)-\d\d??)([\w+/]{102}==|[\w+/]{91}=)`)
+)
+
+// findReceipt finds the receipt in a text, and gives it back its own lines. A printout
+// or a mail breaks lines anywhere, and a saved file has words for the member above it.
+// A text with no receipt comes back as it is.
+func findReceipt(text []byte) []byte {
+	squeezed := bytes.Map(func(r rune) rune {
+		if r == '>' || unicode.In(r, unicode.White_Space, unicode.Cf) {
+			return -1
+		}
+		return r
+	}, text)
+	found := squeezedReceipt.FindSubmatch(squeezed)
+	if found == nil {
+		return text
+	}
+	receipt := fmt.Appendf(nil, "c2sp.org/tlog-proof@v1\nextra %s\nindex %s\n", found[1], found[2])
+	for hash := range slices.Chunk(found[3], 44) {
+		receipt = fmt.Appendf(receipt, "%s\n", hash)
+	}
+	receipt = fmt.Appendf(receipt, "\n%s\n%s\n%s\n\n", found[4], found[5], found[6])
+	_, rest, _ := bytes.Cut(squeezed, found[0])
+	for _, line := range squeezedSignature.FindAllSubmatch(rest, -1) {
+		receipt = fmt.Appendf(receipt, "— %s %s\n", line[1], line[2])
+	}
+	return receipt
+}

@@ -1,0 +1,109 @@
+/** Reads the result, and keeps only what the replicas' signatures cover. */
+import { formatTotals, formatUnits, VOTE } from "../checker/totals.ts";
+import type { Board } from "../client/board.ts";
+import { parseJson } from "../client/nodes.ts";
+import { equalBytes } from "../protocol/bytes.ts";
+import { parseEntry, type Entry } from "../protocol/entry.ts";
+import { at, generate } from "../protocol/lists.ts";
+import type { Shape } from "../protocol/marks.ts";
+import { resultDigest, type ContestResult, type Result, type Stage } from "../protocol/result.ts";
+import { MAX_REPORT_SIZE } from "./status.ts";
+
+/** Each stage's totals, in units of 0.00001, with option 1 first. */
+type Table = readonly (readonly number[])[];
+
+/** A replica's JSON may hold anything in a number's place. */
+const count = (value: unknown) => Number(value);
+
+/** Says who was level with the candidate whose ballots moved, and what told them apart. */
+function tie(earlier: Table, moved: number, rivals: readonly number[]): Partial<Stage> {
+  const level = (among: readonly number[], totals: readonly number[]) =>
+    among.filter((option) => totals[option - 1] === totals[moved - 1]);
+  const tied = level(rivals, at(earlier, earlier.length - 1));
+  if (tied.length === 1) return {};
+  let lot = tied;
+  for (let stage = earlier.length - 1; stage >= 1; stage--) {
+    lot = level(lot, at(earlier, stage - 1));
+    if (lot.length === 1) return { tied, tie_broken_at: stage };
+  }
+  return { tied, lot };
+}
+
+function stvStages({ options, seats }: Shape, { valid, winners, quota = 0 }: ContestResult, table: Table): Stage[] {
+  let continuing = generate(options, (i) => i + 1);
+  const won: number[] = [];
+  let nameless = false;
+  return table.map((totals, i): Stage => {
+    let cause: Partial<Stage> = {};
+    if (i > 0) {
+      const before = at(table, i - 1);
+      const empty = continuing.filter((option) => before[option - 1] === 0 && !winners.includes(option));
+      const fallen = totals.findIndex((total, place) => total < at(before, place)) + 1;
+      const moved = fallen || at(empty, 0);
+      const reason = won.includes(moved) ? { surplus: moved } : { excluded: moved };
+      // Excluding a candidate who has no votes changes no total, so among several the totals do not show which it was.
+      nameless = !fallen && (nameless || empty.length > 1);
+      if (!nameless) cause = { ...reason, ...tie(table.slice(0, i), moved, won.includes(moved) ? won : continuing) };
+      continuing = continuing.filter((option) => option !== moved);
+    }
+    const all = continuing.length + won.length === seats;
+    const elected = continuing.filter((option) => all || at(totals, option - 1) >= quota * VOTE);
+    continuing = continuing.filter((option) => !elected.includes(option));
+    won.push(...elected);
+    won.sort((a, b) => a - b);
+    const gone = totals.reduce((left, total) => left - total, valid * VOTE);
+    return {
+      stage: i + 1,
+      ...cause,
+      votes: formatTotals(totals),
+      ...(gone > 0 && { non_transferable: formatUnits(gone) }),
+      ...(elected.length > 0 && { elected }),
+    };
+  });
+}
+
+function onlyStage({ rule }: Shape, { winners }: ContestResult, totals: readonly number[]): Stage {
+  const stage = { stage: 1, votes: formatTotals(totals) };
+  if (rule === "motion") return stage;
+  const least = Math.min(...winners.map((option) => at(totals, option - 1)));
+  const lot = totals.flatMap((total, i) => (total === least ? [i + 1] : []));
+  return { ...stage, elected: winners, ...(lot.some((option) => !winners.includes(option)) && { lot }) };
+}
+
+/**
+ * The digest of version 1 covers the winners and the totals, but not who moved or was elected at each stage. This works
+ * the rest out again from those numbers, and takes nothing else from the replica's copy.
+ */
+export function fromSignedNumbers(shapes: readonly Shape[], result: Result): Result {
+  const contests = shapes.map((shape, i): ContestResult => {
+    const given = at(result.contests, i);
+    const table = given.stages.map(({ votes }) => Object.values(votes).map((total) => Number(total.replace(".", ""))));
+    if (table.some((totals) => totals.length !== shape.options)) throw new RangeError("a stage has the wrong options");
+    const signed = {
+      id: shape.id,
+      rule: shape.rule,
+      valid: count(given.valid),
+      blank: count(given.blank),
+      winners: given.winners.map(count),
+      quota: count(given.quota ?? 0),
+      stages: [],
+      seed: "",
+    };
+    const ranked = shape.rule === "scottish-stv";
+    return { ...signed, stages: ranked ? stvStages(shape, signed, table) : [onlyStage(shape, signed, at(table, 0))] };
+  });
+  return { ballots: count(result.ballots), blank: count(result.blank), spoiled: count(result.spoiled), contests };
+}
+
+/** Returns the result whose digest is in the log's result entry. */
+export async function readResult(board: Board, signal: AbortSignal): Promise<Result> {
+  const { election } = board;
+  const resultEntry = (all: Uint8Array[]) => parseEntry(election, at(all, 0)) as Entry<"result">;
+  const signed = await board.entries(["result"], resultEntry, signal);
+  function read(body: Uint8Array) {
+    const result = fromSignedNumbers(election.layout.contests, parseJson(body) as Result);
+    if (!equalBytes(resultDigest(result), signed.count)) throw new RangeError("not the result that was signed");
+    return result;
+  }
+  return board.get("/result", MAX_REPORT_SIZE, read, signal);
+}

@@ -1,0 +1,60 @@
+/** Takes a finished ballot to the intake nodes (voter.md, "Casting"). */
+import { equalBytes, fromUtf8 } from "../protocol/bytes.ts";
+import { parseEntry, type Entry } from "../protocol/entry.ts";
+import { majority } from "../protocol/lists.ts";
+import { prove, type Board, type Proved } from "./board.ts";
+import {
+  call,
+  chance,
+  earlierReceipt,
+  first,
+  MAX_RECEIPT_SIZE,
+  persist,
+  postAndLeave,
+  scoped,
+  sleep,
+} from "./nodes.ts";
+
+/** A shorter gap lets more ballots be matched to their claims by time (journal/voting-page.md). */
+export const LONGEST_GAP_MS = 15_000;
+
+/** Draws the wait before a cast. It stays well inside the grace period, so a claim at the last call can still vote. */
+export function drawGap(graceSeconds: number): number {
+  return chance() * Math.min(LONGEST_GAP_MS, (1000 * graceSeconds) / 4);
+}
+
+/**
+ * Waits, and then sends a ballot until its credential has a checked receipt or most intake nodes give one Refusal.
+ *
+ * A page that is hidden may never run again. So if it is hidden or closed, or `signal` ends, the ballot goes at once to
+ * every intake node, since there will be no chance to try a second.
+ */
+export function deliver(board: Board, ballot: Uint8Array, waitMs: number, signal: AbortSignal) {
+  const { election } = board;
+  const { credential } = parseEntry(election, ballot) as Entry<"ballot">;
+  const urls = board.urls("intake");
+  async function ask(url: string, signal: AbortSignal): Promise<Proved<"ballot">> {
+    const text = await call(`${url}/ballot`, MAX_RECEIPT_SIZE, signal, ballot).then(fromUtf8, earlierReceipt);
+    const saved = prove(election, "ballot", text);
+    if (!equalBytes(saved.entry.credential, credential)) throw new RangeError("the receipt is for someone else");
+    return saved;
+  }
+
+  const over = new AbortController();
+  const leaving = new Promise<void>((resolve) => {
+    function sendNow() {
+      // The answers are not read: the member gets the receipt by sending the same bytes again.
+      void Promise.allSettled([...urls.values()].map((url) => postAndLeave(`${url}/ballot`, ballot)));
+      resolve();
+    }
+    const options = { signal: over.signal };
+    document.addEventListener("visibilitychange", () => document.hidden && sendNow(), options);
+    addEventListener("pagehide", sendNow, options);
+    signal.addEventListener("abort", sendNow, options);
+    if (document.hidden || signal.aborted) sendNow();
+  });
+  return scoped(signal, async ({ signal }) => {
+    await Promise.race([sleep(waitMs, signal), leaving]);
+    return persist(() => first({ urls, ask, belief: majority(urls.size) }, signal), signal);
+  }).finally(() => over.abort());
+}

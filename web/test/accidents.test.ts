@@ -1,0 +1,235 @@
+/** Slips of the finger, second tabs, reloads and the phone's Back: none may cast a ballot, lose marks or mislead. */
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import type { Locator, Page } from "playwright-core";
+import { ar } from "../locale/ar.ts";
+import { en } from "../locale/en.ts";
+import { fromHex } from "../protocol/bytes.ts";
+import { spell } from "../protocol/code.ts";
+import { at } from "../protocol/lists.ts";
+import {
+  cast,
+  comeBack,
+  device,
+  fact,
+  FIRST_CONTEST,
+  heading,
+  launch,
+  mark,
+  markFromFirst,
+  PHONE,
+  press,
+  shows,
+  start,
+  unfold,
+  USUAL,
+} from "./browser.ts";
+import { startCluster } from "./cluster.ts";
+
+const [cluster, browser] = await Promise.all([startCluster(), launch()]);
+after(() => Promise.all([browser.close(), cluster.stop()]));
+await cluster.next();
+
+const button = (page: Page, name: string) => page.getByRole("button", { name, exact: true });
+const ranked = (page: Page) => page.locator(".ranking .card .name").allTextContents();
+
+/**
+ * Taps a button, and then whatever the next screen shows at `target`, as the second tap of a double tap might. The
+ * page's clock stands still in between, so that a busy machine does not make it a slow one.
+ */
+async function doubleTap(page: Page, first: Locator, target: Locator) {
+  await first.tap({ trial: true });
+  await page.clock.pauseAt((await page.evaluate(() => Date.now())) + 2000);
+  await first.tap();
+  await target.scrollIntoViewIfNeeded();
+  const { x, y, width, height } = (await target.boundingBox()) ?? assert.fail();
+  for (let taps = 0; taps < 3; taps++) {
+    await page.clock.runFor(300);
+    await page.touchscreen.tap(x + width / 2, y + height / 2);
+  }
+  await page.clock.resume();
+}
+
+test("a new screen does not take a tap that was meant for the old one", async () => {
+  const context = await device(browser, { hasTouch: true });
+  await context.clock.install();
+  const page = await context.open(cluster.member().link);
+  await start(page);
+  await button(page, "Saltmarsh Pilots").tap();
+  await doubleTap(page, button(page, en.next), page.getByRole("checkbox", { name: "Ice Plant" }));
+  await heading(page, "Audit committee");
+  assert.equal(await page.locator(".chosen").count(), 0);
+  await page.getByRole("checkbox", { name: "Ice Plant" }).tap();
+  await doubleTap(page, button(page, en.next), button(page, en.toReview));
+  await page.getByRole("radio", { name: "For" }).tap();
+  await doubleTap(page, button(page, en.toReview), button(page, en.cast));
+  await heading(page, en.reviewTitle);
+
+  await page.route("**/claim", (route) => route.abort());
+  await press(page, "cast");
+  await heading(page, en.castingTitle);
+  assert.equal(await button(page, en.leave).count(), 0, "nothing under the finger can stop the cast");
+  await context.close();
+});
+
+test("cleared marks can be put back, and a receipt that was never downloaded is not erased unasked", async () => {
+  const context = await device(browser);
+  const page = await context.open(cluster.member().link);
+  await start(page);
+  for (const name of USUAL.board) await button(page, name).click();
+  await press(page, "clear");
+  assert.deepEqual(await ranked(page), []);
+  await press(page, "undo");
+  assert.deepEqual(await ranked(page), USUAL.board);
+
+  await markFromFirst(page, { ...USUAL, board: [] });
+  await cast(page);
+  await press(page, "forget");
+  await shows(page, "forgetAskText");
+  await page.keyboard.press("Escape");
+  await page.reload();
+  await shows(page, "earlierText");
+  await context.close();
+});
+
+test("tabs share one ballot, and locking or erasing in one clears the others", async () => {
+  const context = await device(browser);
+  const { link } = cluster.member();
+  const one = await context.open(link);
+  await mark(one);
+  let other = await context.open(link);
+  await press(other, "continue");
+  await other.getByRole("radio", { name: "Against" }).check();
+  await one.locator(".marked").getByText("Against").waitFor();
+
+  await press(one, "leave");
+  await heading(one, en.leftUncastTitle);
+  await heading(other, en.leftTitle);
+  await other.goForward();
+  await other.reload();
+  await heading(other, en.welcomeTitle);
+
+  // A phone freezes the tab that is not in view, and it hears nothing until the member returns to it.
+  const frozen = await context.newPage();
+  await frozen.addInitScript(() => addEventListener("storage", (event) => event.stopImmediatePropagation()));
+  await frozen.goto(link);
+  await press(frozen, "continue");
+  const watching = await context.open(link);
+  await shows(watching, "resumed");
+  other = await context.open(link);
+  await press(other, "continue");
+  await press(other, "toReview");
+  await cast(other);
+  await shows(watching, "earlierText");
+  await press(other, "forget");
+  await press(other, "forgetAnyway");
+  await heading(watching, en.leftTitle);
+  await comeBack(frozen);
+  await heading(frozen, en.leftTitle);
+  await context.close();
+});
+
+test("a member who finished on another device is not told that their ballot is still to cast", async () => {
+  const [phone, laptop] = [await device(browser), await device(browser)];
+  const { link } = cluster.member();
+  const first = await phone.open(link);
+  await mark(first);
+  await shows(first, "cast");
+  const second = await laptop.open(link);
+  await mark(second);
+  await cast(second);
+  await comeBack(first);
+  await heading(first, en.usedTitle);
+
+  // One who claimed here and finished elsewhere with the recovery code can fetch the receipt.
+  const early = cluster.member();
+  const claimed = await phone.open(early.link);
+  await mark(claimed);
+  await unfold(claimed, "reserveTitle");
+  await press(claimed, "reserveDo");
+  await unfold(claimed, "recoveryTitle");
+  await unfold(claimed, "elsewhereTitle");
+  await press(claimed, "elsewhereDo");
+  await shows(claimed, "elsewhereNone");
+  const finisher = await laptop.open(early.link);
+  await unfold(finisher, "usedUnfinishedTitle");
+  await finisher.getByLabel(en.recoveryCode).fill(`${await fact(claimed, "recoveryCode")}.`);
+  await press(finisher, "continue");
+  await mark(finisher);
+  await cast(finisher);
+  await press(claimed, "elsewhereDo");
+  await heading(claimed, en.earlierTitle);
+  assert.equal(await fact(claimed, "ballotFingerprint"), await fact(finisher, "ballotFingerprint"));
+  await Promise.all([phone.close(), laptop.close()]);
+});
+
+test("a reload, the phone's Back and Change all keep the member's place", async () => {
+  const context = await device(browser);
+  const page = await context.open(cluster.member().link);
+  assert.equal(await fact(page, "fingerprint"), spell(fromHex(cluster.election)));
+  await start(page);
+  const order = await page.locator(".pick").allInnerTexts();
+  await button(page, at(USUAL.board, 0)).click();
+  await page.waitForFunction(() => localStorage.getItem("hustings/v1/change"));
+  await press(page, "next");
+  await page.goBack();
+  await page.reload();
+  await heading(page, FIRST_CONTEST);
+  assert.deepEqual(await page.locator(".pick").allInnerTexts(), order);
+  await markFromFirst(page, { ...USUAL, board: USUAL.board.slice(1) });
+  await page.reload();
+  await button(page, `Change: ${FIRST_CONTEST}`).click();
+
+  // However long the list, the count and the way on are in view, and the ranking is one tap away.
+  for (const control of [button(page, en.backToReview), button(page, "See or change your ranking: 2 of 24")]) {
+    const { y, height } = (await control.boundingBox()) ?? assert.fail();
+    assert.ok(y > 0 && y + height <= PHONE.height && height >= 44);
+  }
+  await button(page, "See or change your ranking: 2 of 24").click();
+  await page
+    .getByRole("dialog")
+    .getByLabel(`Place of ${at(USUAL.board, 1)}`)
+    .selectOption("1");
+  for (const control of await page.getByRole("dialog").locator("button, select").all()) {
+    const { width, height } = (await control.boundingBox()) ?? assert.fail();
+    assert.ok(width >= 44 && height >= 44);
+  }
+  await press(page, "done");
+  await press(page, "backToReview");
+  await heading(page, en.reviewTitle);
+  assert.deepEqual(await page.locator(".marked ol .name").allInnerTexts(), [...USUAL.board].reverse());
+  await context.close();
+});
+
+test("a failed request and a reload on opening the link lose nothing, and the language outlasts the link", async () => {
+  const context = await device(browser);
+  await context.route("**/manifest", (route) => route.abort());
+  const page = await context.open(cluster.member().link);
+  await shows(page, "findUnreachable");
+  assert.ok(await page.getByLabel(en.findBoard).isHidden());
+  await page.reload();
+  await shows(page, "findUnreachable");
+  await context.unrouteAll();
+  await heading(page, en.startTitle);
+
+  await page.locator("header select").selectOption("ar");
+  await heading(await context.open(cluster.member().link), ar.startTitle);
+  await context.close();
+});
+
+test("codes are read with a full stop, with Arabic digits, and pasted two to a field", async () => {
+  const context = await device(browser);
+  const { codes } = cluster.member();
+  const arabic = (code: string) => code.replace(/\d/g, (digit) => String.fromCharCode(0x660 + Number(digit)));
+  for (const typed of [
+    [`${at(codes, 0)}.`, arabic(at(codes, 1))],
+    [codes.join(", ")],
+    [codes.map((code) => `${cluster.page}&c=${code}.`).join("\n")],
+  ]) {
+    const page = await context.open(cluster.page);
+    for (const [i, text] of typed.entries()) await page.getByLabel(`Voting code ${i + 1}`).fill(text);
+    await press(page, "continue");
+    await heading(page, en.startTitle);
+  }
+  await context.close();
+});

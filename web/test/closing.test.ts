@@ -1,0 +1,43 @@
+/** Pages that are open while the poll closes. */
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { en } from "../locale/en.ts";
+import { cast, comeBack, device, heading, launch, mark, markFromFirst, press, shows, start } from "./browser.ts";
+import { startCluster } from "./cluster.ts";
+
+const [cluster, browser] = await Promise.all([startCluster("-grace", "30"), launch()]);
+after(() => Promise.all([browser.close(), cluster.stop()]));
+await cluster.next();
+
+test("a member is warned of the close, can claim to finish in the grace period, and learns when it is over", async () => {
+  const [context, elsewhere] = [await device(browser), await device(browser)];
+  const { deadline } = (await (await fetch(`${cluster.url("board:1")}/status`)).json()) as { deadline: number };
+  const slow = await context.newPage();
+  await slow.clock.setFixedTime(1000 * (deadline - 20 * 60));
+  const { link } = cluster.member();
+  await slow.goto(link);
+  await start(slow);
+  await slow.locator(".pager").getByText("The poll closes in 20 minutes").waitFor();
+  assert.equal(await slow.getByText(en.reserveDo).count(), 0);
+  await slow.clock.setFixedTime(1000 * (deadline - 4 * 60));
+  await press(slow, "reserveDo");
+  await shows(slow, "reserved");
+  await markFromFirst(slow);
+
+  const unclaimed = await elsewhere.open(cluster.member().link);
+  await mark(unclaimed);
+  const board = await elsewhere.open(`${cluster.url("board:2")}/board`);
+  await cluster.next(async () => {
+    await shows(board, "lastCallText");
+    await comeBack(slow);
+    await shows(slow, "closingText");
+    await cast(slow);
+    await shows(unclaimed, "closedText"); // Nobody has touched this page.
+  });
+
+  const returning = await elsewhere.open(link);
+  await heading(returning, en.usedTitle);
+  await shows(returning, "usedClosedText");
+  assert.equal(await returning.getByText(en.usedUnfinishedTitle).count(), 0);
+  await Promise.all([context.close(), elsewhere.close()]);
+});

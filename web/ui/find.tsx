@@ -1,0 +1,82 @@
+/** Finds the election that a link names, or asks the reader where it is. */
+import { useState } from "preact/hooks";
+import { Board, WrongElection } from "../client/board.ts";
+import { readIdentity, readUrl, type Link } from "../client/link.ts";
+import { knownReplicas } from "../client/memory.ts";
+import { persist } from "../client/nodes.ts";
+import { SpellingError } from "../protocol/code.ts";
+import { Field, Form } from "./forms.tsx";
+import { Disclosure, Heading, Notice } from "./parts.tsx";
+import { useText, type Key } from "./text.tsx";
+
+/** Asks until a replica answers, and tells `onSilence` of each round in which none did. */
+export async function find({ election, boards }: Link, onSilence: () => void, signal: AbortSignal): Promise<Board> {
+  // Only the server that sent the page may name the election by itself, since the reader trusts it already.
+  const identity = election || boards.length > 0 ? readIdentity(election) : new Uint8Array();
+  const given = (boards.length > 0 ? boards : [new URL(".", location.href).href]).flatMap((url) => readUrl(url) ?? []);
+  async function attempt() {
+    try {
+      return await Board.find(given, identity, signal).catch((error: unknown) => {
+        const others = knownReplicas(identity).read();
+        if (others.length === 0) throw error;
+        return Board.find(others, identity, signal);
+      });
+    } catch (error) {
+      if (!signal.aborted) onSilence();
+      throw error;
+    }
+  }
+  const board = await persist(attempt, signal);
+  knownReplicas(board.election.id).write([...board.urls("board").values()]);
+  return board;
+}
+
+export function explain(error: unknown): Key {
+  if (error instanceof WrongElection) return error.insecure ? "findInsecure" : "findWrong";
+  return error instanceof SpellingError ? "findBadFingerprint" : "brokenTitle";
+}
+
+/** Without a `problem`, the search is still going on. */
+export function FindElection({ link, problem, onFind }: { link: Link; problem?: Key; onFind: (link: Link) => void }) {
+  const { t } = useText();
+  const [board, setBoard] = useState(link.boards[0] ?? (link.election && readUrl(location.origin + "/")) ?? "");
+  const [election, setElection] = useState(link.election);
+  const [errors, setErrors] = useState<{ board?: Key; election?: Key }>({});
+  function submit() {
+    const url = readUrl(board);
+    try {
+      readIdentity(election);
+      if (url) onFind({ ...link, election: election.trim(), boards: [url] });
+      else setErrors({ board: "findBadBoard" });
+    } catch {
+      setErrors({ board: url ? undefined : "findBadBoard", election: "findBadFingerprint" });
+    }
+  }
+  const form = (
+    <>
+      <p>{t("findHelp")}</p>
+      <Form onSubmit={submit}>
+        <Field label={t("findBoard")} value={board} onInput={setBoard} error={errors.board} />
+        <Field label={t("fingerprint")} value={election} onInput={setElection} error={errors.election} />
+        <div class="actions">
+          <button class="button primary">{t("continue")}</button>
+        </div>
+      </Form>
+    </>
+  );
+  const waiting = !problem && link.election && (link.boards.length > 0 || location.protocol !== "file:");
+  return (
+    <div class="stack narrow">
+      <Heading>{t(waiting ? "loading" : "findTitle")}</Heading>
+      {problem && <Notice tone="bad">{t(problem)}</Notice>}
+      {waiting && <p class="busy">{t("findUnreachable")}</p>}
+      {waiting ? (
+        <div class="card extras">
+          <Disclosure title="findElsewhere">{form}</Disclosure>
+        </div>
+      ) : (
+        <div class="card">{form}</div>
+      )}
+    </div>
+  );
+}

@@ -1,0 +1,83 @@
+/** Work that a component does in the background: a task, a value that is read again and again, and the clock. */
+import { useLayoutEffect, useState } from "preact/hooks";
+import { scoped, sleep } from "../client/nodes.ts";
+import { onReturn } from "../client/tabs.ts";
+
+/** Runs a task for as long as the component and `inputs` last. A task that is cut short is no failure. */
+export function useTask(
+  task: (signal: AbortSignal) => Promise<void>,
+  onError: (error: unknown) => void,
+  inputs: readonly unknown[],
+): void {
+  useListeners((signal) => {
+    task(signal).catch((error: unknown) => {
+      if (!signal.aborted) onError(error);
+    });
+  }, inputs);
+}
+
+/** Calls `listen` with a signal that ends with the component, or when `inputs` change. */
+export function useListeners(listen: (signal: AbortSignal) => void, inputs: readonly unknown[]): void {
+  useLayoutEffect(() => {
+    const life = new AbortController();
+    listen(life.signal);
+    return () => life.abort();
+  }, inputs);
+}
+
+const RETRY_MS = 2000;
+const LONGEST_RETRY_MS = 15_000;
+
+/**
+ * Reads something over and over while the page is in view, and at once when the reader returns to it. `pause` gives the
+ * milliseconds until the next read, or nothing if the value is final. It returns the latest value, and whether the
+ * latest try failed.
+ */
+export function useWatch<T>(
+  read: (signal: AbortSignal) => Promise<T>,
+  pause: (value: T) => number | undefined,
+): { value?: T; failed?: boolean } {
+  const [seen, setSeen] = useState<{ value?: T; failed?: boolean }>({});
+  const fail = () => setSeen(({ value }) => ({ value, failed: true }));
+  async function watch(signal: AbortSignal) {
+    for (let failures = 0; ;) {
+      let waitMs: number | undefined = RETRY_MS;
+      try {
+        if (!document.hidden) {
+          const value = await read(signal);
+          setSeen({ value });
+          [failures, waitMs] = [0, pause(value)];
+        }
+      } catch {
+        fail();
+        waitMs = Math.min(RETRY_MS * ++failures, LONGEST_RETRY_MS);
+      }
+      if (waitMs === undefined) return;
+      await scoped(signal, ({ signal }) =>
+        Promise.race([sleep(waitMs, signal), new Promise<void>((resolve) => onReturn(resolve, signal))]),
+      );
+    }
+  }
+  useTask(watch, fail, []);
+  return seen;
+}
+
+/** Draws the component again at an interval, for one that shows the time. */
+export function useTicks(intervalMs: number): void {
+  const [, setTicks] = useState(0);
+  useLayoutEffect(() => {
+    const timer = setInterval(() => setTicks((ticks) => ticks + 1), intervalMs);
+    return () => clearInterval(timer);
+  }, [intervalMs]);
+}
+
+/** Tells whether the component has lasted for some time since `inputs` last changed. */
+export function useElapsed(milliseconds: number, inputs: readonly unknown[] = []): boolean {
+  const [elapsed, setElapsed] = useState(false);
+  useLayoutEffect(() => {
+    setElapsed(false);
+    const timer = setTimeout(() => setElapsed(true), milliseconds);
+    return () => clearTimeout(timer);
+  }, inputs);
+  return elapsed;
+}

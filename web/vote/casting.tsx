@@ -1,0 +1,60 @@
+/** The screen between pressing Cast and the receipt. */
+import { useMemo, useRef } from "preact/hooks";
+import type { Voter } from "../client/voter.ts";
+import { Action, Bar, Heading, Icon, Notice } from "../ui/parts.tsx";
+import { useText } from "../ui/text.tsx";
+import { useElapsed, useTicks } from "../ui/watch.ts";
+import { RecoveryCode } from "./credential.tsx";
+import { Steps } from "./screen.tsx";
+
+/** A claim or a cast that takes this long has stalled. */
+const STALL_MS = 5000;
+
+const TASKS = ["castingClaim", "castingWait", "castingSend"] as const;
+
+/** `waitMs` is absent until the credential has come. */
+export function Casting({ voter, waitMs, onLeave }: { voter: Voter; waitMs?: number; onLeave: () => void }) {
+  const { t } = useText();
+  useTicks(100);
+  const began = useMemo(() => performance.now(), [waitMs]);
+  const waited = waitMs === undefined ? 0 : Math.min(1, (performance.now() - began + 1) / (waitMs + 1));
+  const task = waitMs === undefined ? 0 : waited < 1 ? 1 : 2;
+  // The recovery code stays once it is shown, since the member may be writing it down.
+  const stalled = useRef(false);
+  const slow = useElapsed(STALL_MS, [task]);
+  stalled.current ||= slow && task !== 1;
+  return (
+    <div class="stack narrow">
+      <Steps current="stepReceipt" />
+      <div class="stack tight">
+        <Heading>{t("castingTitle")}</Heading>
+        <p class="lead">{t("castingText")}</p>
+      </div>
+      <div class="card">
+        <Bar share={[0.05, 0.1 + 0.8 * waited, 0.95][task] ?? 0} />
+        <ol class="plain tasks">
+          {TASKS.map((key, i) => (
+            <li key={key} class={i === task ? "busy" : i < task ? "done" : "later"} aria-current={i === task && "step"}>
+              {i < task && <Icon name="good" />}
+              {t(key)}
+            </li>
+          ))}
+        </ol>
+      </div>
+      <div role="status">
+        {stalled.current && (
+          <Notice tone="warn" title={t("slow")}>
+            <p>{t("castingStalled")}</p>
+            <RecoveryCode voter={voter} />
+          </Notice>
+        )}
+      </div>
+      <p class="muted">{t("castingSafe")}</p>
+      {stalled.current && (
+        <div class="actions">
+          <Action label="leave" onClick={onLeave} />
+        </div>
+      )}
+    </div>
+  );
+}

@@ -1,0 +1,89 @@
+/** The page's one live view of the poll, and its warnings as the close comes near. */
+import { useLayoutEffect, useState } from "preact/hooks";
+import type { Board, Poll } from "../client/board.ts";
+import { chance } from "../client/nodes.ts";
+import { Action, Busy, Disclosure, Notice } from "../ui/parts.tsx";
+import { guardTaps } from "../ui/taps.ts";
+import { useText } from "../ui/text.tsx";
+import { useTicks, useWatch } from "../ui/watch.ts";
+import type { Vote } from "./standing.ts";
+
+const WARN_SECONDS = 30 * 60;
+const OFFER_SECONDS = 5 * 60;
+
+const secondsUntil = (time: number) => time - Date.now() / 1000;
+
+/**
+ * Watches the poll. Hundreds of thousands of pages may be open at once, so each asks often only when a change is due,
+ * and at moments of its own. It also asks about once a minute, in case the device's clock is wrong.
+ */
+export function usePoll(board: Board): Poll | undefined {
+  const { opens, closes_by_hand } = board.election.manifest;
+  function pause({ phase, deadline }: Poll) {
+    if (phase === "closed") return undefined;
+    const due = phase === "closing" ? 0 : secondsUntil(phase === "early" ? opens : deadline);
+    return 1000 * (Math.max(0, Math.min(due, closes_by_hand ? 15 : 60)) + 3 + 4 * chance());
+  }
+  return useWatch((signal) => board.poll(signal), pause).value;
+}
+
+/** Returns a few words on the time that is left, once there is little. */
+export function useTimeLeft({ phase, deadline, stopped }: Poll): { words?: string; seconds: number } {
+  const { t, duration } = useText();
+  useTicks(5000);
+  const seconds = stopped || phase === "closing" ? 0 : secondsUntil(deadline);
+  if (phase === "early" || seconds > WARN_SECONDS) return { seconds };
+  return { seconds, words: seconds < 1 ? t("closingTitle") : t("closesIn", { time: duration(seconds) }) };
+}
+
+/** The last call refuses claims, but a member who has claimed may cast until the grace period ends. */
+function ClaimNow({ vote }: { vote: Vote }) {
+  const { t, duration } = useText();
+  const [asked, setAsked] = useState(false);
+  function claim() {
+    setAsked(true);
+    void vote.claim().finally(() => setAsked(false));
+  }
+  return (
+    <>
+      <p>{t("reserveText", { time: duration(vote.voter.election.manifest.grace_seconds) })}</p>
+      <div class="actions">
+        <Action label="reserveDo" onClick={claim} />
+      </div>
+      {asked && <Busy label="claiming" />}
+    </>
+  );
+}
+
+const mayClaim = ({ voter }: Vote) => !voter.claimed && voter.election.manifest.grace_seconds > 0;
+
+/** Warns of the close, and in the last minutes offers to claim. */
+export function Deadline({ vote, poll }: { vote: Vote; poll: Poll }) {
+  const { t } = useText();
+  const { words, seconds } = useTimeLeft(poll);
+  const offer = mayClaim(vote) && seconds <= OFFER_SECONDS;
+  // The warning pushes the ballot down the screen.
+  useLayoutEffect(guardTaps, [!words, offer]);
+  if (!words) return null;
+  return (
+    <Notice tone="warn" title={words}>
+      <p role="alert">{t(!vote.voter.claimed ? "closesSoon" : seconds < 1 ? "closingText" : "reserved")}</p>
+      {offer && <ClaimNow vote={vote} />}
+    </Notice>
+  );
+}
+
+/** Offers to claim in a poll that the officer may end at any moment. */
+export function ClosesByHand({ vote, poll }: { vote: Vote; poll: Poll }) {
+  const { t } = useText();
+  const { seconds } = useTimeLeft(poll);
+  if (!mayClaim(vote) || !vote.voter.election.manifest.closes_by_hand || seconds <= OFFER_SECONDS) return null;
+  return (
+    <div class="card extras">
+      <Disclosure title="reserveTitle">
+        <p>{t("closesByHand")}</p>
+        <ClaimNow vote={vote} />
+      </Disclosure>
+    </div>
+  );
+}
