@@ -61,7 +61,7 @@ type witness struct {
 	busy  bool  // a request is on its way
 	askAt int
 	// In the current survey:
-	extended bool // this log extends its head
+	answered, extended bool // it gave its head, and this log extends that
 	// In the current round:
 	tries  int
 	failed bool
@@ -223,7 +223,8 @@ func (n *Notary) takeHead(w *witness, r Request, a Answer) {
 	}
 	w.size, w.known = size(head), true
 	extended := head == nil || n.extends(head.Tree)
-	w.extended = extended && r.survey == n.survey
+	w.answered = r.survey == n.survey
+	w.extended = extended && w.answered
 	switch {
 	case head == nil:
 	case n.cfg.Quorum.Stands(head):
@@ -235,18 +236,20 @@ func (n *Notary) takeHead(w *witness, r Request, a Answer) {
 }
 
 // Heads implements core.SignedLog.
-func (n *Notary) Heads(survey uint64) (count int) {
+func (n *Notary) Heads(survey uint64) (extended, others int) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for i := range n.witnesses {
 		if w := &n.witnesses[i]; survey != n.survey {
-			w.extended, w.askAt = false, 0
+			w.answered, w.extended, w.askAt = false, false, 0
 		} else if w.extended && n.longest == nil {
-			count++
+			extended++
+		} else if w.answered {
+			others++
 		}
 	}
 	n.survey, n.surveyAt = survey, n.now
-	return count
+	return extended, others
 }
 
 // Stalled reports whether the replica has been waiting to join, or for a checkpoint, for a while.

@@ -35,11 +35,13 @@ type Cursor struct {
 // A peer is what a notary has heard from another replica.
 type peer struct {
 	signatures []Signature // in rising order
-	heard      bool
+	heardUntil int         // the tick until which the next two are current
 	tree       tlog.Tree
 	standing   int64
 	partedIn   uint64 // the last term in which its log and this one parted
 }
+
+func (n *Notary) hears(p *peer) bool { return n.now < p.heardUntil }
 
 // peersWith counts the other replicas of which something holds.
 func (n *Notary) peersWith(holds func(*peer) bool) (count int) {
@@ -80,7 +82,7 @@ func (n *Notary) Hear(replica int, news News) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	p := &n.peers[replica]
-	p.heard, p.tree, p.standing = true, news.Tree, news.Standing
+	p.heardUntil, p.tree, p.standing = n.now+silentTicks, news.Tree, news.Standing
 	for _, s := range news.Signatures {
 		s.verified = false
 		p.add(s)
@@ -128,9 +130,9 @@ func (n *Notary) wellSigned(c *record.SignedTree) bool {
 func (n *Notary) Rivals() (replicas []int) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for replica, p := range n.peers {
+	for replica := range n.peers {
 		// Of a longer log, only the step at which it parted can be compared.
-		if p.heard && (p.tree.N <= n.tip().N && !n.extends(p.tree) || p.tree.N > n.tip().N && p.partedIn != 0) {
+		if p := &n.peers[replica]; n.hears(p) && (p.tree.N <= n.tip().N && !n.extends(p.tree) || p.tree.N > n.tip().N && p.partedIn != 0) {
 			replicas = append(replicas, replica)
 		}
 	}

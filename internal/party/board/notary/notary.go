@@ -33,6 +33,8 @@ const (
 	window = 1024
 	// lostTicks is how long every peer must lack a known checkpoint before the replica stops.
 	lostTicks = 500
+	// silentTicks is how long a peer's news counts as current.
+	silentTicks = 100
 )
 
 // Unfenced is the fence of a log that still lacks its epoch's restart entry.
@@ -196,7 +198,7 @@ func (n *Notary) Tick() {
 	defer n.mu.Unlock()
 	n.now++
 	n.tickCosigning()
-	if n.lost++; !n.joined || n.tip().N >= n.owed || n.peersWith(func(p *peer) bool { return !p.heard || p.tree.N >= n.owed }) > 0 {
+	if n.lost++; !n.joined || n.tip().N >= n.owed || n.peersWith(func(p *peer) bool { return !n.hears(p) || p.tree.N >= n.owed }) > 0 {
 		n.lost = 0
 	}
 }
@@ -216,7 +218,8 @@ func (n *Notary) Advance(v View) Output {
 	}
 	out := n.out
 	n.out = Output{Err: out.Err}
-	out.Ready = n.joined && n.tip().N >= n.owed && out.Err == nil
+	// A new epoch may have dropped that checkpoint. Only its restart entry will show that.
+	out.Ready = n.joined && (n.tip().N >= n.owed || n.fence == Unfenced) && out.Err == nil
 	if out.Ready && n.standing != n.served && n.standing.N >= n.floor {
 		n.served, out.Checkpoint = n.standing, n.standing
 	}
@@ -230,7 +233,7 @@ func (n *Notary) checkFate(consensus core.Status) {
 		n.stop(fmt.Errorf("a checkpoint of %d entries was signed, and the log has %d: %w", n.longest.N, n.tip().N, core.ErrLost))
 	}
 	// Its Raft log is of no more use. It gives its entries up only once peers hold them under a checkpoint.
-	holders := n.peersWith(func(p *peer) bool { return p.heard && p.standing >= n.tip().N })
+	holders := n.peersWith(func(p *peer) bool { return n.hears(p) && p.standing >= n.tip().N })
 	if best := n.best(); consensus.Diverged && best != nil && best.N >= n.tip().N && holders >= min(2, q.Replicas-1) {
 		n.stop(&SetAside{best})
 	}

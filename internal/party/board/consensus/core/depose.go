@@ -95,6 +95,9 @@ func (c *Core) tickWatch() {
 		}
 		return
 	}
+	if !c.arrived && !c.leading() && c.handed == c.commit {
+		c.follow([]byte{0}) // Its application proposes nothing until it has joined.
+	}
 	if w.leaderless = 0; w.proposal == nil || c.restoring() || c.overloaded() {
 		return
 	}

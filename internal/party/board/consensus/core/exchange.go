@@ -60,9 +60,11 @@ func (c *Core) compareLogs() (changed bool) {
 			p.compared, own.extends[p.id], changed = &trees, c.extends(p.report.tree), true
 		}
 	}
-	if heads := uint64(log.Heads(c.survey)); heads > own.heads {
-		own.heads, changed = heads, true
+	extended, others := log.Heads(c.survey)
+	if uint64(extended) > own.heads {
+		own.heads, changed = uint64(extended), true
 	}
+	own.outvoted = others >= c.cfg.Witnessed.Heads
 	return c.cfg.Witnessed.Split && c.search() || changed
 }
 

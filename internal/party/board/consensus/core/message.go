@@ -92,6 +92,7 @@ type report struct {
 	// These serve the search of split.go.
 	backed   int64
 	searched bool
+	outvoted bool // so many witnesses hold another log that this one cannot win
 	question tlog.Tree
 	answers  []answer // to each replica's question
 }
@@ -120,7 +121,7 @@ func (m *report) fields(c *codec) {
 	c.tree(&m.tree)
 	c.tree(&m.question)
 	c.size(&m.backed)
-	c.flags(&m.searched)
+	c.flags(&m.searched, &m.outvoted)
 	for i := range m.answers {
 		c.size(&m.answers[i].size)
 		c.flags(&m.answers[i].extends)

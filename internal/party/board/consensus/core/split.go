@@ -65,6 +65,15 @@ func (c *Core) search() (changed bool) {
 	return true
 }
 
+// support ranks a member by its longest shared prefix. Most witnesses can be against
+// such a log only if replicas lost their data, and it was then signed as provisional.
+func (m member) support() int64 {
+	if m.outvoted {
+		return -1
+	}
+	return m.backed
+}
+
 // yield stops this replica if the winner's branch conflicts with its own. Those
 // who lack the longest shared log go first, so that it stays the longest.
 func (c *Core) yield(members []member) bool {
@@ -72,10 +81,10 @@ func (c *Core) yield(members []member) bool {
 		return false
 	}
 	winner := slices.MaxFunc(members, func(a, b member) int {
-		return cmp.Or(cmp.Compare(a.backed, b.backed), cmp.Compare(a.heads, b.heads), cmp.Compare(a.tree.N, b.tree.N), cmp.Compare(b.id, a.id))
+		return cmp.Or(cmp.Compare(a.support(), b.support()), cmp.Compare(a.heads, b.heads), cmp.Compare(a.tree.N, b.tree.N), cmp.Compare(b.id, a.id))
 	})
 	loses := func(m member) bool { return !winner.extends[m.id] && !m.extends[winner.id] }
-	goesFirst := func(m member) bool { return loses(m) && m.backed < winner.backed }
+	goesFirst := func(m member) bool { return loses(m) && m.support() < winner.support() }
 	if self := members[0]; winner.heads < uint64(c.cfg.Witnessed.Heads) || !loses(self) || !goesFirst(self) && slices.ContainsFunc(members, goesFirst) {
 		return false
 	}

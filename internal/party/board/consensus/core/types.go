@@ -69,9 +69,10 @@ type SignedLog interface {
 	Tree() tlog.Tree
 	// Prefix returns the tree of the log's first entries.
 	Prefix(size int64) tlog.Tree
-	// Heads returns how many witnesses have a head that the log extends, counting
-	// only those asked after the first call with this survey number.
-	Heads(survey uint64) int
+	// Heads returns how many witnesses have a head that the log extends, and how
+	// many have another. It counts only those asked after the first call with this
+	// survey number. A log that is short of a known standing checkpoint extends none.
+	Heads(survey uint64) (extended, others int)
 }
 
 // A Position names one entry of the replicated log, and with it all the
@@ -88,7 +89,8 @@ func (p Position) after(q Position) bool {
 
 // A Batch is a committed proposal. Indexes rise, with gaps where the log holds
 // entries of its own. Data is shared with the log and must not be changed.
-// On a board with witnesses, each new epoch begins with a batch that has no Data.
+// On a board with witnesses, each new epoch begins with a batch that has no Data,
+// and a replica that is testing its leader may propose a single zero byte.
 type Batch struct {
 	Position
 	Data []byte

@@ -175,8 +175,11 @@ func (w *world) recover() {
 		w.halts++
 		return
 	}
-	w.resolveSplit()
-	w.progress()
+	if w.resolveSplit(); len(w.replicas) > w.quorum().Alone {
+		w.progress()
+	} else if !w.progressWithin(10 * time.Second) {
+		w.halts++ // The rest are too few to sign without the witnesses, who may be split.
+	}
 }
 
 // restartWithoutOne cuts all power, and keeps one replica away for a while.

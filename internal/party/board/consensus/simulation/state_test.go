@@ -54,7 +54,7 @@ func (w *world) next(s *state, b core.Batch) *state {
 		}
 	}
 	child := &state{id: len(w.states), parent: s, batch: b, batches: s.batches + 1, tree: s.tree, hashes: slices.Clip(s.hashes), final: s.final}
-	if entry := string(b.Data); entry != "" && !s.final && s.sizeAfter(entry) == 0 {
+	if entry := string(b.Data); len(entry) > 1 && !s.final && s.sizeAfter(entry) == 0 {
 		child.hashes = append(child.hashes, must(tlog.StoredHashes(s.tree.N, b.Data, s))...)
 		child.tree = tlog.Tree{N: s.tree.N + 1, Hash: must(tlog.TreeHash(s.tree.N+1, child))}
 		child.final = entry == lastEntry
