@@ -34,6 +34,7 @@ const (
 // conductor leads a rehearsal from the set-up to the report.
 type conductor struct {
 	*player
+	evidence
 	began, started, closed, verified time.Time
 	setUp                            time.Duration
 	checker                          verdict
@@ -68,13 +69,13 @@ func (p *player) conduct(ctx context.Context) (*report.Report, error) {
 	go func() { performed <- p.perform(ctx) }()
 	c := &conductor{player: p, began: time.Now()}
 	failure := c.lead(ctx)
-	check, unread := c.readRecord(ctx, failure != nil)
+	unread := c.readRecord(ctx, failure != nil)
 	if err := errors.Join(p.give(ctx, cueEnd, nil), <-performed); ctx.Err() != nil {
 		return nil, errors.New("the rehearsal was interrupted, and its nodes are stopped")
 	} else if err != nil {
 		return nil, err
 	}
-	return c.judge(ctx, check, failure, unread), nil
+	return c.judge(ctx, failure, unread), nil
 }
 
 // errMachineFailed needs no line in the report, since the machine gives its own.
@@ -194,6 +195,13 @@ func (c *conductor) postRollAndBackups(ctx context.Context) error {
 
 // poll starts the voters, and returns when all have finished.
 func (c *conductor) poll(ctx context.Context) error {
+	if c.From != "" {
+		// The voters are known already, so they are checked while the nodes catch up.
+		if err := errors.Join(c.readLog(ctx), c.readVoters()); err != nil {
+			return err
+		}
+		c.Logf("the saved voters are checked; waiting until the nodes have caught up")
+	}
 	if err := c.awaitAll(ctx, cueReady); err != nil {
 		return err
 	}

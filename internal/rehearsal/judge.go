@@ -1,6 +1,7 @@
 package rehearsal
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -27,37 +28,73 @@ import (
 // lastLook is how long a run that has failed may spend on reading the record.
 const lastLook = 20 * time.Second
 
-// readRecord gives the log to a new check, and exports the record, while the replicas still run.
-func (c *conductor) readRecord(ctx context.Context, failed bool) (*history.Check, error) {
+// evidence is the part of the log and of the history that has been read.
+type evidence struct {
+	log *record.Log
+	// check is nil until it has the whole log so far.
+	check   *history.Check
+	entries int64
+	waits   report.Waits
+	// hasVoters says that the check and the waits have had the voters.
+	hasVoters bool
+}
+
+// readLog gives the check the entries that it has not had, up to the end of the log.
+func (c *conductor) readLog(ctx context.Context) error {
+	if c.log == nil {
+		c.log = record.NewLog(c.election, c.board.replicas)
+		c.log.Patient = true
+	}
+	check := c.check
+	c.check = nil
+	checkpoint, err := c.log.Latest(ctx)
+	for size := c.board.longest(ctx); err == nil && checkpoint.N < size; {
+		checkpoint, err = c.log.Next(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	if check == nil {
+		check, c.entries, c.hasVoters = history.NewCheck(c.election, c.workload.Roll(), checkpoint.N), 0, false
+		if c.workload.ByClock() {
+			check.ExcuseLateVoters(history.MillisOf(c.workload.InTime()))
+		}
+	}
+	err = c.log.Read(ctx, checkpoint, c.entries, func(_ int64, entries [][]byte) error {
+		for _, entry := range entries {
+			check.AddEntry(entry)
+		}
+		return nil
+	})
+	if err == nil {
+		c.check, c.entries = check, checkpoint.N
+	}
+	return err
+}
+
+// readVoters makes one pass over the history, for the check and for the waits.
+func (c *conductor) readVoters() error {
+	if c.hasVoters {
+		return nil
+	}
+	c.waits, c.hasVoters = report.Waits{}, true
+	return history.Read(filepath.Join(cmp.Or(c.From, c.Dir), historyFile), func(v *history.Voter) {
+		if c.waits.Add(v); c.check != nil {
+			c.check.AddVoter(v)
+		}
+	})
+}
+
+// readRecord reads the rest of the log, and exports the record, while the replicas still run.
+func (c *conductor) readRecord(ctx context.Context, failed bool) error {
 	limit := c.Patience + c.workload.LongestLull()
 	if failed {
 		limit = lastLook + c.Patience/10
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	log := record.NewLog(c.election, c.board.replicas)
-	log.Patient = true
-	checkpoint, err := log.Latest(ctx)
-	for size := c.board.longest(ctx); err == nil && checkpoint.N < size; {
-		checkpoint, err = log.Next(ctx)
-	}
-	if err != nil {
-		return nil, err
-	}
-	check := history.NewCheck(c.election, c.workload.Roll(), checkpoint.N)
-	if c.workload.ByClock() {
-		check.ExcuseLateVoters(history.MillisOf(c.workload.InTime()))
-	}
-	err = log.Read(ctx, checkpoint, 0, func(_ int64, entries [][]byte) error {
-		for _, entry := range entries {
-			check.AddEntry(entry)
-		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	if c.Export && !c.Save {
+	err := c.readLog(ctx)
+	if err == nil && c.Export && !c.Save {
 		from := board.Source{Servers: c.board.replicas}
 		for _, who := range c.Nodes {
 			if who.Role == election.Board {
@@ -66,11 +103,11 @@ func (c *conductor) readRecord(ctx context.Context, failed bool) (*history.Check
 		}
 		_, err = board.Export(ctx, c.election, from, filepath.Join(c.Dir, RecordFolder))
 	}
-	return check, err
+	return err
 }
 
 // judge gathers every machine's part, checks the history, and makes the report.
-func (c *conductor) judge(ctx context.Context, check *history.Check, failure, unread error) *report.Report {
+func (c *conductor) judge(ctx context.Context, failure, unread error) *report.Report {
 	r := &report.Report{
 		Name: c.workload.Name, Suite: c.Suite, Election: c.election.ID.String(),
 		Counted: c.checker.Ballots, Setup: rounded(c.setUp),
@@ -97,7 +134,7 @@ func (c *conductor) judge(ctx context.Context, check *history.Check, failure, un
 		r.Violations, firings = append(r.Violations, part.Problems...), append(firings, part.Firings...)
 	}
 	c.judgeFaults(r, firings)
-	if err := c.judgeHistory(r, check); err != nil {
+	if err := c.judgeHistory(r); err != nil {
 		violate(fmt.Errorf("the history could not be read: %w", err))
 	}
 	r.OK = failure == nil && len(r.Violations) == 0
@@ -167,24 +204,15 @@ func (c *conductor) judgeFaults(r *report.Report, firings []fault.Firing) {
 	}
 }
 
-// judgeHistory makes one pass over the history, for the check and for the waits.
-func (c *conductor) judgeHistory(r *report.Report, check *history.Check) error {
-	var waits report.Waits
-	defer waits.Fill(r, c.workload.Arrivals)
+// judgeHistory reads what is left of the history, and adds the check's verdict and the waits to the report.
+func (c *conductor) judgeHistory(r *report.Report) error {
+	defer c.waits.Fill(r, c.workload.Arrivals)
+	check := c.check
 	if check == nil || c.Guests.Pause != nil {
-		return history.Read(filepath.Join(c.Dir, historyFile), waits.Add)
+		return c.readVoters()
 	}
 	c.Logf("checking the history against the record")
-	voters := filepath.Join(c.Dir, historyFile)
-	if c.From != "" {
-		voters = filepath.Join(c.From, historyFile)
-	}
-	err := errors.Join(
-		history.Read(voters, func(v *history.Voter) {
-			check.AddVoter(v)
-			waits.Add(v)
-		}),
-		history.Read(filepath.Join(c.Dir, sightingsFile), check.AddSighting))
+	err := errors.Join(c.readVoters(), history.Read(filepath.Join(c.Dir, sightingsFile), check.AddSighting))
 
 	var outcome *history.Outcome
 	if !c.Save {

@@ -70,6 +70,10 @@ func (p *player) startNode(ctx context.Context, who election.Party, nextPort fun
 	} else {
 		spec.Command = append(spec.Command, "--plain-http")
 	}
+	if who.Role == election.Board && p.From != "" {
+		// The limit protects voters, and a saved poll has none. It ends at the close anyway.
+		spec.Command = append(spec.Command, "--read-rate", "100000")
+	}
 	spec.Command = append(spec.Command, p.suiteFlags()...)
 
 	var err error
@@ -92,13 +96,16 @@ func (p *Plan) suiteFlags() []string {
 	return nil
 }
 
+// isChunk reports whether a file is one that its node never rewrites.
+func isChunk(path string) bool { return filepath.Base(filepath.Dir(path)) == "chunk" }
+
 // furnish fills a node's folder, unless it is there from before a power cut.
 func (p *player) furnish(dir string, who election.Party) error {
 	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	if p.From != "" {
-		return host.CopyFolder(dir, filepath.Join(p.From, nodesFolder, folderName(who)))
+		return host.ShareFolder(dir, filepath.Join(p.From, nodesFolder, folderName(who)), isChunk)
 	}
 	id, err := p.identity(who)
 	if err != nil {

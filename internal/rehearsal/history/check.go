@@ -39,8 +39,9 @@ const (
 // maxExamples is how many violations of one promise are spelled out.
 const maxExamples = 10
 
-// Check judges one history. Give it the whole log first, then every voter and
-// sighting in any order that keeps each reader's own, and then ask for the Verdict.
+// Check judges one history. Give it the log up to the last ballot before any voter, and
+// the whole log before any sighting. Each reader's sightings must keep their order. Then
+// ask for the Verdict.
 type Check struct {
 	e   *election.Election
 	log log

@@ -38,7 +38,7 @@ type spent struct {
 
 func newLog(e *election.Election, size int64) log {
 	l := log{
-		hashes:  make([]tlog.Hash, 0, tlog.StoredHashCount(size)),
+		hashes:  make([]tlog.Hash, 0, tlog.StoredHashCount(size+min(size, 1<<17))), // The mix's entries may follow.,
 		roots:   map[int64]tlog.Hash{},
 		ballots: make([]int, len(e.Classes)),
 	}

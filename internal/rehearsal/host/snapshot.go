@@ -99,6 +99,17 @@ func CopyFolder(to, from string) error {
 	return copyTree(to, from, copyFile)
 }
 
+// ShareFolder is CopyFolder, but links the files for which unchanging is true, where the
+// file system allows.
+func ShareFolder(to, from string, unchanging func(path string) bool) error {
+	return copyTree(to, from, func(from, to string) error {
+		if unchanging(from) && os.Link(from, to) == nil {
+			return nil
+		}
+		return copyFile(from, to)
+	})
+}
+
 func copyTree(to, from string, file func(from, to string) error) error {
 	return fs.WalkDir(os.DirFS(from), ".", func(name string, d fs.DirEntry, err error) error {
 		switch {
