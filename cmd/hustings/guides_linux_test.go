@@ -16,6 +16,7 @@ import (
 
 	"hustings/internal/party/registrar/smtptest"
 	"hustings/internal/protocol/record"
+	"hustings/internal/server/node/selfsigned"
 	"hustings/voter"
 )
 
@@ -245,7 +246,7 @@ func castBallot(ctx context.Context, client *voter.Client, typed string, first i
 
 func (g *guided) declare() {
 	g.officer("End the poll early")
-	g.contains(g.officer("Declare the result"), "Elected: First Candidate; Third Candidate", "The motion is carried", "Verified")
+	g.contains(g.officer("Declare the result"), "Elected: First Nominee; Third Nominee", "The motion is carried", "Verified")
 	g.contains(g.read("officer/results/turnout.csv"),
 		fmt.Sprintf(",members,%d\r", len(g.codes)), fmt.Sprintf(",ballots,%d\r", g.ballots), ",unused_credentials,1\r")
 }
@@ -253,7 +254,7 @@ func (g *guided) declare() {
 func (g *guided) audit() {
 	g.contains(g.read("auditor/followed.txt"), "Verified")
 	g.run("auditor", g.guide("auditor", "Keep a copy and check it", "south"))
-	g.contains(g.run("auditor", g.guide("auditor", "Count again", "south")), "Elected: First Candidate; Third Candidate")
+	g.contains(g.run("auditor", g.guide("auditor", "Count again", "south")), "Elected: First Nominee; Third Nominee")
 	g.contains(g.run("auditor", g.guide("auditor", "Check a member's receipt", "south")), "Verified")
 	for _, file := range []string{"report.html", "results.csv", "turnout.csv", "contest-1.blt"} {
 		if g.read("auditor/results/"+file) != g.read("officer/results/"+file) {
@@ -324,10 +325,22 @@ func TestGuidesClubSurvivesACrash(t *testing.T) {
 	mail := smtptest.Start(t, smtptest.Options{})
 	mail.Reject("member2@members.example")
 	w.run("", "hustings init")
-	w.editElection("election.toml")
 	w.write("members.csv", memberList(3))
 	command := strings.NewReplacer("--acme", "--tls-cert cert.pem --tls-key key.pem", "/media/stick", "stick", "smtps://me@mail.club.example", mail.URL).
 		Replace(strings.TrimSpace(w.guide("officer", clubHeading, "club")))
+	refused := func(command, why string) {
+		out, err := w.try("", command)
+		if w.contains(out, why); err == nil || len(mail.Messages()) > 0 {
+			t.Fatalf("the club went ahead:\n%s", out)
+		}
+	}
+	refused(command, `"Second Candidate" is the template's example`)
+	w.editElection("election.toml")
+	stranger, err := selfsigned.New("another.example")
+	w.check(err)
+	w.write("another.pem", string(stranger))
+	refused(strings.NewReplacer("cert.pem", "another.pem", "key.pem", "another.pem").Replace(command), "the TLS certificate is of no use")
+
 	start := func(output string) *process {
 		w.write(output, "")
 		p := w.start("", command+" >"+output+" 2>&1 &")
@@ -346,6 +359,10 @@ func TestGuidesClubSurvivesACrash(t *testing.T) {
 	w.await("the opening", func() bool { return strings.Contains(w.run("club", "hustings status"), "Members may vote") })
 	w.run("first", vote+mail.Messages()[0].Code())
 
+	const edited = "members.csv differs from the roll, and that has no effect: 2 members are new"
+	w.write("members.csv", memberList(5))
+	w.await("a warning of the edit", func() bool { return strings.Contains(w.read("first.txt"), edited) })
+
 	w.check(club.cmd.Cancel())
 	_ = club.wait()
 	w.await("the port", func() bool {
@@ -353,12 +370,13 @@ func TestGuidesClubSurvivesACrash(t *testing.T) {
 		return err == nil && listener.Close() == nil
 	})
 	club = start("second.txt")
+	w.contains(w.read("second.txt"), edited)
 	w.run("second", vote+smtptest.Codes(w.read("club/letters/letters-0001.html"))[0])
 	w.run("club", "hustings officer stop --keys keys/officer")
 	w.await("the result", func() bool { return strings.Contains(w.read("second.txt"), "Ctrl-C") })
 	w.check(club.stop())
 
-	w.contains(w.run("", "hustings verify club/record"), "Ballots      2", "Elected: Second Candidate; Third Candidate")
+	w.contains(w.run("", "hustings verify club/record"), "Ballots      2", "Elected: Second Nominee; Third Nominee")
 	w.contains(w.read("club/results/report.html"), "The motion is carried", "Ended by hand")
 	if sent := len(mail.Messages()); sent != 2 {
 		t.Errorf("%d mails were sent, want 2", sent)

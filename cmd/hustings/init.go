@@ -61,6 +61,9 @@ func newPreviewCommand() *cobra.Command {
 			if err := (officer.Preview{Manifest: m, Network: network, Zone: draft.Zone, Language: language}).Write(cmd.OutOrStdout()); err != nil {
 				return err
 			}
+			if err := draft.CheckExamples(); err != nil {
+				fmt.Fprintf(cmd.ErrOrStderr(), "\nStill to edit:\n%v\n", err)
+			}
 			if incomplete != nil {
 				fmt.Fprintf(cmd.ErrOrStderr(), "\nStill to do before 'hustings officer manifest' (but not for 'hustings club'):\n%v\n", incomplete)
 			}

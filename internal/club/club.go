@@ -20,6 +20,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,6 +31,7 @@ import (
 	"hustings/internal/party/issuer"
 	"hustings/internal/party/mixer"
 	"hustings/internal/party/officer"
+	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/mailer"
 	"hustings/internal/party/registrar/members"
@@ -87,6 +89,9 @@ type club struct {
 	e    *election.Election
 	keys map[election.Role]*partykey.Key
 	ids  map[election.Role]*node.Identity
+	// front is the node whose public listener members reach.
+	front     *node.Node
+	usingBook sync.Mutex
 }
 
 // Run holds the election, and then serves its result until ctx ends.
@@ -112,6 +117,7 @@ func Run(ctx context.Context, config Config) error {
 		}
 		return err
 	}
+	c.front = nodes[election.Board]
 	c.Say("%s\nFingerprint %s\n\n%s\n", c.e.Title, c.e.Fingerprint(), Trust)
 	group, running := errgroup.WithContext(ctx)
 	for role, n := range nodes {
@@ -159,6 +165,9 @@ func (c *club) create(manifest string) error {
 	if err != nil {
 		return err
 	}
+	if err := registrar.FitClasses(list, &draft.Manifest, true); err != nil {
+		return fmt.Errorf("%s: %w", c.MembersFile, err)
+	}
 	c.Say("%s", list.Describe(len(list.Warnings)))
 	var cards []officer.Card
 	for _, role := range roles {
@@ -177,6 +186,9 @@ func (c *club) create(manifest string) error {
 		if err := key.Save(c.keyDir(role)); err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
 		}
+	}
+	if err := draft.SaveImages(manifest); err != nil {
+		return err
 	}
 	return durable.CreateFile(manifest, c.e.Bytes, 0o644)
 }

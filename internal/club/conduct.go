@@ -39,13 +39,19 @@ func (c *club) conduct(ctx context.Context) error {
 		return err
 	}
 	if status.Phase == election.Setup {
+		if err := c.front.CheckCertificate(ctx); err != nil {
+			return fmt.Errorf("members could not reach %s, so no code was sent: %w", c.Public, err)
+		}
+		if err := officer.PostImages(ctx, self, c.path("manifest.json")); err != nil {
+			return err
+		}
 		if err := c.backUp(ctx); err != nil {
 			return err
 		}
 	}
 	if status.Phase == election.Setup || status.Phase == election.Approved && time.Now().Unix() < c.e.Opens {
 		// Once the opening is approved, a bad list must not keep the poll from running.
-		if err := c.enrol(ctx); err != nil && status.Phase == election.Setup {
+		if err := c.enrol(ctx, status.Phase); err != nil && status.Phase == election.Setup {
 			return err
 		} else if err != nil {
 			c.Say("warning: the roll stays as it was: %v", err)
@@ -56,6 +62,9 @@ func (c *club) conduct(ctx context.Context) error {
 		return err
 	}
 	if status.Phase <= election.Voting && status.Deadline != 0 {
+		files := c.stampFiles()
+		c.compareMembers()
+		go c.watchFiles(ctx, files)
 		c.Say("Members  %d\nOpens    %s\nCloses   %s\nVote at  %s\n", n,
 			officer.FormatTime(c.e.Opens, time.Local), officer.FormatTime(status.Deadline, time.Local), c.Public)
 		c.deliver(ctx)
@@ -102,6 +111,8 @@ func (c *club) backUp(ctx context.Context) error {
 // withBook holds the registrar's book only while it is used, so that the
 // commands under `hustings roll` work beside a running election.
 func (c *club) withBook(use func(*registrar.Book) error) error {
+	c.usingBook.Lock()
+	defer c.usingBook.Unlock()
 	book, err := registrar.Open(c.path("roll"), c.ids[election.Registrar])
 	if err != nil {
 		return err
@@ -109,21 +120,28 @@ func (c *club) withBook(use func(*registrar.Book) error) error {
 	return errors.Join(use(book), book.Close())
 }
 
-func (c *club) enrol(ctx context.Context) error {
+// enrol puts the list's new members on the roll.
+func (c *club) enrol(ctx context.Context, phase election.Phase) error {
 	list, err := c.readMembers()
 	if err != nil {
 		return err
 	}
-	return c.withBook(func(book *registrar.Book) error {
-		imported, err := book.Import(list, registrar.ImportOptions{Update: true})
-		if err != nil {
+	err = c.withBook(func(book *registrar.Book) error {
+		if _, err := book.Import(list, registrar.ImportOptions{Update: true}); err != nil {
 			return err
-		}
-		if imported.Absent > 0 {
-			c.Say("warning: %d members on the roll are no longer in %s; only 'hustings roll strike' takes them off", imported.Absent, c.MembersFile)
 		}
 		return book.Publish(ctx)
 	})
+	if err != nil || phase == election.Setup || c.e.Version < 2 {
+		return err
+	}
+	// The approval named the roll as it was, so the officer must agree to the change.
+	self := c.ids[election.Officer]
+	roll, err := self.Board.Proposal(ctx)
+	if err == nil && roll.Added > 0 {
+		_, err = self.Board.Submit(ctx, self.Sign(roll.Amend()))
+	}
+	return err
 }
 
 // deliver gives a code to each member who has none yet. The poll goes on whatever
@@ -145,6 +163,9 @@ func (c *club) deliver(ctx context.Context) {
 }
 
 func (c *club) sendCodes(ctx context.Context, book *registrar.Book) (mailErr error) {
+	if err := c.front.CheckCertificate(ctx); err != nil {
+		return err
+	}
 	if c.Mail != nil {
 		book.Tested = func(refusal string) error {
 			c.Say("%s", registrar.DescribeTest(c.Mail, refusal))

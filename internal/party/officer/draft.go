@@ -321,6 +321,7 @@ func (d *Draft) WithParties(cards []Card) (election.Manifest, *record.Network, e
 // parties' cards and the hash of the voting page.
 func (d *Draft) Seal(cards []Card, page election.Hash, now time.Time) (*election.Election, *record.Network, error) {
 	m, network, err := d.WithParties(cards)
+	err = errors.Join(d.CheckExamples(), err)
 	if m.Closes <= now.Unix() {
 		err = errors.Join(d.errorAt("closes", errors.New("the closing time has passed: choose a later one")), err)
 	}

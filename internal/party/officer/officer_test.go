@@ -110,6 +110,14 @@ func cardsFor(roles ...election.Role) (cards []Card) {
 
 func TestSeal(t *testing.T) {
 	text, _ := edited(t, `12:00 UTC"`+"\n# You", `12:00 Asia/Tokyo"`+"\n# You")
+	unedited, err := parseDraft("e.toml", []byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, _, err := unedited.Seal(cardsFor(election.Roles...), election.Hash{}, today); strings.Count(fmt.Sprint(err), "is the template's example") != 5 {
+		t.Errorf("the template's candidates, statement and wording: got %v", err)
+	}
+	text = strings.NewReplacer(" Candidate", " Nominee", "statement = ", "# ", "The wording of", "That we pass").Replace(text)
 	draft, err := parseDraft("e.toml", []byte(text+"[translations.es]\n\"Annual election\" = \"Elección del año\""))
 	if err != nil {
 		t.Fatal(err)

@@ -24,6 +24,8 @@ type ImportOptions struct {
 	SkipProblems bool
 	// Update takes the list's name and addresses for members who are already there.
 	Update bool
+	// DryRun only says what the import would do.
+	DryRun bool
 }
 
 // Imported says what an import did with a list's members.
@@ -71,7 +73,10 @@ func (b *Book) Import(list *members.List, o ImportOptions) (Imported, error) {
 	if len(m.rows) > election.MaxMembers {
 		return Imported{}, fmt.Errorf("a roll has at most %d members", election.MaxMembers)
 	}
-	if m.Added = len(m.rows) - len(b.rows); m.Added+m.Updated > 0 {
+	if m.Added = len(m.rows) - len(b.rows); o.DryRun {
+		return m.Imported, nil
+	}
+	if m.Added+m.Updated > 0 {
 		// The journal goes first, so that a crash cannot leave a new address noted as mailed.
 		if err := b.journal.record(m.readdressed...); err != nil {
 			return Imported{}, err

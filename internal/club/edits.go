@@ -1,0 +1,66 @@
+package club
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"hustings/internal/party/registrar"
+	"hustings/internal/util/wait"
+)
+
+// An officer who edits the election file or the member list of a running election
+// expects that to count. It does not, so the club says so.
+
+const watchInterval = time.Second
+
+// stamps change when the election file or the member list does.
+type stamps struct{ election, members string }
+
+func (c *club) stampFiles() stamps {
+	stamp := func(path string) string {
+		info, err := os.Stat(path)
+		if err != nil {
+			return err.Error()
+		}
+		return fmt.Sprint(info.Size(), info.ModTime())
+	}
+	return stamps{stamp(c.ElectionFile), stamp(c.MembersFile)}
+}
+
+func (c *club) watchFiles(ctx context.Context, last stamps) {
+	for wait.Sleep(ctx, watchInterval) {
+		now := c.stampFiles()
+		if now.election != last.election {
+			c.Say("warning: %s has changed, which has no effect on this election. See 'hustings officer --help' for what can still change.", c.ElectionFile)
+		}
+		if now.members != last.members {
+			c.compareMembers()
+		}
+		last = now
+	}
+}
+
+// compareMembers warns if the member list differs from the roll.
+func (c *club) compareMembers() {
+	var differences registrar.Imported
+	list, err := c.readMembers()
+	if err == nil {
+		err = c.withBook(func(book *registrar.Book) (err error) {
+			differences, err = book.Import(list, registrar.ImportOptions{Update: true, DryRun: true})
+			return err
+		})
+	}
+	advice := "The poll is open, so only the commands under 'hustings roll' change the roll."
+	if time.Now().Unix() < c.e.Opens {
+		advice = "To add or change members, stop this and give the same command again. Only 'hustings roll strike' takes one off."
+	}
+	switch {
+	case err != nil:
+		c.Say("warning: %s cannot be compared with the roll, which stays as it was: %v", c.MembersFile, err)
+	case differences.Added+differences.Updated+differences.Absent > 0:
+		c.Say("warning: %s differs from the roll, and that has no effect: %d members are new, %d have changed and %d are missing. %s",
+			c.MembersFile, differences.Added, differences.Updated, differences.Absent, advice)
+	}
+}
