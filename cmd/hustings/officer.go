@@ -23,11 +23,11 @@ func init() { register(newOfficerCommand) }
 func newOfficerCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "officer",
-		Short: "Make the manifest, and start, open, extend or stop the poll",
+		Short: "Make the manifest, and start, open, extend, stop or end the poll",
 		Long: "The officer's steps, in order: 'hustings init', 'hustings preview', then manifest, start and\n" +
 			"open. The poll closes and is counted by itself. 'hustings results' writes the report.",
 	}
-	cmd.AddCommand(newManifestCommand(), newStartCommand(), newOpenCommand(), newExtendCommand(), newStopCommand())
+	cmd.AddCommand(newManifestCommand(), newStartCommand(), newOpenCommand(), newExtendCommand(), newStopCommand(), newEndCommand())
 	return cmd
 }
 
@@ -153,42 +153,4 @@ func newOpenCommand() *cobra.Command {
 		return nil
 	})
 
-}
-
-func newExtendCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "extend --until TIME",
-		Short: "Move the closing time later",
-		Long: "Move the closing time later, in public on the record. It cannot be moved back, and it must be\n" +
-			"done before the current closing time. Members' codes stay the same.",
-		Example: `  hustings officer extend --until "2030-05-04 18:00 Europe/London"`,
-	}
-	var closes time.Time
-	cmd.Flags().Func("until", "the new closing `time`, with its zone", func(text string) (err error) {
-		closes, err = officer.ParseTime(text)
-		return err
-	})
-	require(cmd, "until")
-	return asOfficer(cmd, time.Minute, func(ctx context.Context, id *node.Identity) error {
-		if err := officer.Extend(ctx, id, closes); err != nil {
-			return err
-		}
-		fmt.Fprintf(cmd.ErrOrStderr(), "The poll now closes on %s.\n", officer.FormatTime(closes.Unix(), closes.Location()))
-		return nil
-	})
-}
-
-func newStopCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "stop",
-		Short: "End the poll now, if the election file set closes_by_hand",
-		Long:  "End the poll now. This cannot be undone. Members who have started to vote get the grace period to finish.",
-	}
-	return asOfficer(cmd, time.Minute, func(ctx context.Context, id *node.Identity) error {
-		if err := officer.Stop(ctx, id); err != nil {
-			return err
-		}
-		fmt.Fprintln(cmd.ErrOrStderr(), "The poll is ending. The count follows by itself after the grace period.")
-		return nil
-	})
 }

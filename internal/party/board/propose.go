@@ -101,6 +101,10 @@ func (r *replica) enter(raw []byte) (election.Outcome, *ticket) {
 	if outcome := r.state.Peek(entry); outcome.Refusal != nil {
 		return outcome, nil
 	}
+	// The state machine has no clock, and an early End would give up the grace for outages yet to come.
+	if end, ok := entry.(*election.End); ok && r.now().Unix() < end.Deadline {
+		return election.Outcome{Refusal: &election.Refusal{Reason: election.TooEarly, Message: "the poll cannot be ended before its closing time"}}, nil
+	}
 	life, limit := ticketLife, maxWaiting
 	if entry.Kind().Author() != "" {
 		limit += partyMargin

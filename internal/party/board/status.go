@@ -154,7 +154,7 @@ func (r *replica) electionWaits(s election.Summary, mix verifier.Status) (string
 		return []election.Owed{{Party: election.Party{Role: election.Officer}, What: what}}
 	}
 	now := r.now().Unix()
-	if lacking := r.lackingServices(); lacking != nil && (s.Phase == election.Voting || s.Phase == election.Closing) {
+	if lacking := r.lackingServices(); lacking != nil && !s.Ended && (s.Phase == election.Voting || s.Phase == election.Closing) {
 		return "No member can vote now. The poll will not close until they have had a grace period.", lacking
 	}
 	switch s.Phase {
@@ -186,7 +186,7 @@ func (r *replica) electionWaits(s election.Summary, mix verifier.Status) (string
 // heldOpen reports whether an outage is keeping the poll open past its closing time.
 func (r *replica) heldOpen(s election.Summary) bool {
 	overdue := (s.Phase == election.Voting || s.Phase == election.Closing) && r.now().Unix() >= s.Deadline
-	return overdue && (r.lackingServices() != nil || !r.serving())
+	return overdue && (r.lackingServices() != nil && !s.Ended || !r.serving())
 }
 
 func (r *replica) mixWaits(mix verifier.Status) (string, []election.Owed) {

@@ -30,6 +30,9 @@ const (
 // poll also stays open while voters keep coming, until it has served them for as
 // long as it was out. For example, with a grace of 5 minutes and an outage of 20
 // that ends after the closing time, the last call comes 5 to 20 minutes later.
+//
+// The officer's End entry brings the last call at once, and the close a grace period
+// later, whatever becomes of the issuers and intake nodes.
 type timetable struct {
 	opens int64
 	grace time.Duration
@@ -64,12 +67,13 @@ func (t *timetable) due(m moment) election.Entry {
 	if m.Phase == election.Approved && m.clock.Unix() >= t.opens {
 		return &election.Open{}
 	}
-	if m.Phase != election.Voting && m.Phase != election.Closing || !m.served {
+	if m.Phase != election.Voting && m.Phase != election.Closing || !m.served && !m.Ended {
 		return nil
 	}
 	t.noteService(m)
-	draining := t.backlog > 0 && m.at.Sub(t.voted) < quietTime && m.Deadline != 0
-	if m.clock.Before(time.Unix(m.Deadline, 0).Add(lastCallDelay)) || m.at.Sub(t.since) < t.grace || draining {
+	draining := t.backlog > 0 && m.at.Sub(t.voted) < quietTime && m.Deadline != 0 && !m.Ended
+	inGrace := m.at.Sub(t.since) < t.grace && (m.Phase == election.Closing || !m.Ended)
+	if m.clock.Before(time.Unix(m.Deadline, 0).Add(lastCallDelay)) || inGrace || draining {
 		return nil
 	}
 	if m.Phase == election.Voting {

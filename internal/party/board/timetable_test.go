@@ -13,7 +13,7 @@ func TestTimetable(t *testing.T) {
 	type story struct {
 		// In these seconds the board is out, the issuers or intake nodes are out, and voters come.
 		board, services, voters span
-		extendAt                int64
+		extendAt, endAt         int64
 		open, lastCall, close   int64
 	}
 	for name, tc := range map[string]story{
@@ -25,6 +25,10 @@ func TestTimetable(t *testing.T) {
 		"an outage in grace":           {board: span{210, 400}, open: 100, lastCall: 202, close: 430},
 		"down since before":            {board: span{50, 600}, open: 600, lastCall: 631, close: 662},
 		"an extension at last":         {extendAt: 200, open: 100, lastCall: 302, close: 333},
+		"an extension in grace":        {extendAt: 220, open: 100, lastCall: 302, close: 333},
+		"the officer ends it":          {services: span{198, 999}, endAt: 400, open: 100, lastCall: 400, close: 431},
+		"the officer ends its grace":   {services: span{210, 999}, endAt: 400, open: 100, lastCall: 202, close: 430},
+		"an end that comes too soon":   {endAt: 150, open: 100, lastCall: 202, close: 233},
 		"no issuers across it":         {services: span{198, 500}, open: 100, lastCall: 530, close: 561},
 		"no intake node in grace":      {services: span{232, 240}, open: 100, lastCall: 202, close: 270},
 		"no issuers at the opening":    {services: span{50, 110}, open: 100, lastCall: 202, close: 233},
@@ -37,8 +41,9 @@ func TestTimetable(t *testing.T) {
 		for now := int64(1); now < 1000; now++ {
 			within := func(s span) bool { return s.from <= now && now < s.to }
 			if now == tc.extendAt {
-				s.Deadline += 100
+				s.Deadline, s.Phase = s.Deadline+100, election.Voting
 			}
+			s.Ended = s.Ended || now == tc.endAt
 			if within(tc.voters) {
 				s.Ballots++
 			}

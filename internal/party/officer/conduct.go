@@ -2,7 +2,6 @@ package officer
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -102,24 +101,6 @@ func notReady(e *election.Election, s *record.Status) error {
 // Status returns what the most advanced replica says of the election.
 func Status(ctx context.Context, id *node.Identity) (*record.Status, error) {
 	return record.BestStatus(ctx, id.Peers(election.Board))
-}
-
-// Extend moves the closing time later.
-func Extend(ctx context.Context, id *node.Identity, closes time.Time) error {
-	_, err := id.Board.Submit(ctx, id.Sign(&election.Extend{Deadline: closes.Unix()}))
-	return err
-}
-
-// Stop ends the poll now, where the manifest allows it.
-func Stop(ctx context.Context, id *node.Identity) error {
-	if !id.Election.ClosesByHand {
-		return errors.New("the manifest does not let the officer end the poll early: it closes by itself at its closing time")
-	}
-	if status, err := Status(ctx, id); err == nil && status.Joined && status.Phase < election.Voting {
-		return errors.New("the poll has not opened")
-	}
-	_, err := id.Board.Submit(ctx, id.Sign(&election.Stop{}))
-	return err
 }
 
 // Unhealthy returns an error for each node that a voter could not use from here.

@@ -51,6 +51,8 @@ type Summary struct {
 	Excess int `json:"excess,omitempty"`
 	// Deadline is the time for the last call, and 0 after a Stop.
 	Deadline int64 `json:"deadline"`
+	// Ended says that the officer has told the replicas to wait for no outage at this deadline.
+	Ended bool `json:"ended,omitempty"`
 }
 
 // Notice is an entry of the log that is neither a claim nor a ballot.

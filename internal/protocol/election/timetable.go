@@ -3,12 +3,16 @@ package election
 // This file holds the entries that take an election from one phase to the next, and
 // those that move its deadline.
 
+// KindEnd is new in version 2.
+const KindEnd Kind = 45
+
 func init() {
 	define(map[Kind]kindInfo{
 		KindStart:    {"start", Officer, Unstarted, Unstarted, func() Entry { return new(Start) }},
 		KindOpen:     {"open", Board, Approved, Approved, func() Entry { return new(Open) }},
-		KindExtend:   {"extend", Officer, Setup, Voting, func() Entry { return new(Extend) }},
+		KindExtend:   {"extend", Officer, Setup, Closing, func() Entry { return new(Extend) }},
 		KindStop:     {"stop", Officer, Voting, Voting, func() Entry { return new(Stop) }},
+		KindEnd:      {"end", Officer, Voting, Closing, func() Entry { return new(End) }},
 		KindLastCall: {"last-call", Board, Voting, Voting, func() Entry { return new(LastCall) }},
 		KindClose:    {"close", Board, Closing, Closing, func() Entry { return new(Close) }},
 		KindResult:   {"result", Board, Mixing, Mixing, func() Entry { return new(Result) }},
@@ -37,7 +41,8 @@ func (*Open) Kind() Kind          { return KindOpen }
 func (*Open) fields(*codec)       {}
 func (*Open) apply(s *State) bool { return s.enter(Voting) }
 
-// Extend moves the deadline later.
+// Extend moves the deadline later. From version 2 on it may follow the last call, and
+// then lets members claim again.
 type Extend struct{ Deadline int64 }
 
 // Kind implements Entry.
@@ -46,6 +51,9 @@ func (x *Extend) fields(c *codec) { number(c, &x.Deadline, 6) }
 func (x *Extend) key() uniqueKey  { return uniqueKey{kind: KindExtend, subject: x.Deadline} }
 
 func (x *Extend) check(s *State) *Refusal {
+	if s.summary.Phase == Closing && !s.e.Has(KindEnd) {
+		return refuse(TooLate, "too late for an extension: the last call has passed")
+	}
 	if s.summary.Deadline == 0 {
 		return refuse(TooLate, "the officer has stopped the poll")
 	}
@@ -56,7 +64,22 @@ func (x *Extend) check(s *State) *Refusal {
 }
 
 func (x *Extend) apply(s *State) bool {
-	s.summary.Deadline = x.Deadline
+	s.summary.Deadline, s.summary.Ended = x.Deadline, false
+	return s.enter(min(s.summary.Phase, Voting))
+}
+
+// End tells the replicas to stop holding the poll open past its deadline for issuers
+// and intake nodes that are out. It does not move the deadline.
+type End struct{ Deadline int64 }
+
+// Kind implements Entry.
+func (*End) Kind() Kind                { return KindEnd }
+func (x *End) fields(c *codec)         { number(c, &x.Deadline, 6) }
+func (x *End) key() uniqueKey          { return uniqueKey{kind: KindEnd, subject: x.Deadline} }
+func (x *End) check(s *State) *Refusal { return s.checkDeadline(x.Deadline) }
+
+func (*End) apply(s *State) bool {
+	s.summary.Ended = true
 	return false
 }
 
@@ -79,12 +102,14 @@ func (*Stop) apply(s *State) bool {
 	return false
 }
 
-// LastCall says that the current deadline has passed. No claim follows it.
+// LastCall says that the current deadline has passed. No claim follows it, unless
+// the officer extends the poll.
 type LastCall struct{ Deadline int64 }
 
 // Kind implements Entry.
 func (*LastCall) Kind() Kind                { return KindLastCall }
 func (x *LastCall) fields(c *codec)         { number(c, &x.Deadline, 6) }
+func (x *LastCall) key() uniqueKey          { return uniqueKey{kind: KindLastCall, subject: x.Deadline} }
 func (x *LastCall) check(s *State) *Refusal { return s.checkDeadline(x.Deadline) }
 func (*LastCall) apply(s *State) bool       { return s.enter(Closing) }
 
@@ -103,7 +128,7 @@ func (*Close) apply(s *State) bool {
 
 func (s *State) checkDeadline(deadline int64) *Refusal {
 	if deadline != s.summary.Deadline {
-		return refuse(OutOfOrder, "the replicas signed for the deadline %d, and the current one is %d", deadline, s.summary.Deadline)
+		return refuse(OutOfOrder, "the entry is for the deadline %d, and the current one is %d", deadline, s.summary.Deadline)
 	}
 	return nil
 }
