@@ -6,7 +6,7 @@ GOLANGCI := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 PEBBLE := github.com/letsencrypt/pebble/v2/cmd/...@v2.10.3
 WEB_PACKAGES := web/node_modules/.package-lock.json
 
-.PHONY: every-path emulated race fuzz second-check pages browser build demo test lint install release clean
+.PHONY: postfix every-path emulated race fuzz second-check pages browser build demo test lint install release clean
 
 build: pages
 	$(TUNED) go build -trimpath -ldflags='$(STAMP)' -o bin/hustings ./cmd/hustings
@@ -14,7 +14,7 @@ build: pages
 demo: build
 	bin/hustings demo $(if $(OPEN),--open)
 
-test: build browser bin/pebble
+test: build browser postfix bin/pebble
 	$(TUNED) go test -timeout 60m ./...
 	CGO_ENABLED=0 go test ./internal/crypto/...
 	cd web && npm test
@@ -77,6 +77,13 @@ BROWSERS = $(strip $(call needs,CHROMIUM,chromium,chromium) $(call needs,FIREFOX
 browser:
 	@test -z "$(BROWSERS)" || \
 		$$(test "$$(id -u)" = 0 || echo sudo) sh -c 'apt-get update -q && DEBIAN_FRONTEND=noninteractive apt-get install -qy $(BROWSERS)'
+
+# One test starts a Postfix of its own on loopback, which only root can do. Installed with
+# no configuration, the package runs no mail service.
+postfix:
+	@test -x /usr/sbin/postfix || test "$$(id -u)" != 0 || { \
+		echo 'postfix postfix/main_mailer_type select No configuration' | debconf-set-selections && \
+		apt-get update -q && DEBIAN_FRONTEND=noninteractive apt-get install -qy --no-install-recommends --no-remove postfix; }
 
 # PREFIX is /usr/local unless you give another. Under sudo it installs what `make build` made.
 install: $(if $(SUDO_USER),,build)
