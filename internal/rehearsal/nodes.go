@@ -72,7 +72,7 @@ func (p *player) startNode(ctx context.Context, who election.Party, nextPort fun
 	}
 	if who.Role == election.Board && p.From != "" {
 		// The limit protects voters, and a saved poll has none. It ends at the close anyway.
-		spec.Command = append(spec.Command, "--read-rate", "100000")
+		spec.Command = append(spec.Command, "--read-rate", "1024")
 	}
 	spec.Command = append(spec.Command, p.suiteFlags()...)
 
