@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -32,6 +33,18 @@ type (
 	poll  = electiontest.Poll
 	files = electiontest.Files
 )
+
+// rejectedIn returns what a version rejects. The wrong shuffles here fail S14 in
+// version 1, and in version 2 already S15, which comes first.
+func (c recordCase) rejectedIn(version int) (rejected []string) {
+	for _, finding := range c.rejected {
+		if version > 1 {
+			finding = strings.Replace(finding, "S14", "S15", 1)
+		}
+		rejected = append(rejected, finding)
+	}
+	return rejected
+}
 
 // conclude has every mixer decrypt list, and the replicas sign the honest count.
 func conclude(p *poll, list election.Blob) files {
@@ -328,8 +341,8 @@ func runCasesOn(t *testing.T, config electiontest.Config, cases []recordCase) {
 				} else {
 					wantFailure(t, r, c.check, c.party)
 				}
-				if got := rejections(r.Rejected); !slices.Equal(got, c.rejected) {
-					t.Errorf("rejected %q, want %q", got, c.rejected)
+				if got := rejections(r.Rejected); !slices.Equal(got, c.rejectedIn(p.Version)) {
+					t.Errorf("rejected %q, want %q", got, c.rejectedIn(p.Version))
 				}
 			})
 		}

@@ -134,9 +134,15 @@ var custodianRecords = []recordCase{
 func TestCustodians(t *testing.T) { runCasesOn(t, withCustodians, custodianRecords) }
 
 func TestCustodianVectors(t *testing.T) {
-	checkVectors(t, "custodians.json", func() vectors {
-		base := openPoll(t, withCustodians, len(markings))
-		base.Close()
-		return makeVectors(t, base, stoodIn, custodianRecords)
-	})
+	for name, version := range map[string]int{"custodians.json": 1, "v2/custodians.json": 2} {
+		t.Run(name, func(t *testing.T) {
+			checkVectors(t, name, func() vectors {
+				config := withCustodians
+				config.Version = version
+				base := openPoll(t, config, len(markings))
+				base.Close()
+				return makeVectors(t, base, stoodIn, custodianRecords)
+			})
+		})
+	}
 }

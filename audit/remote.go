@@ -104,7 +104,7 @@ func (r *remote) open(ctx context.Context, e *election.Election) (*record.Log, c
 // ahead of the log, until ctx ends. Nothing that it gets counts until it is logged.
 func (r *remote) anticipate(ctx context.Context, e *verifier.Verifier) {
 	status, _ := e.Status()
-	r.Prefetch(status.Input)
+	r.Prefetch(status.Inputs()...)
 	var wg sync.WaitGroup
 	for _, peer := range r.peers {
 		if peer.Mixer {

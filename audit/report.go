@@ -84,6 +84,7 @@ type Report struct {
 	// encrypted with the same randomness. They count, but a device is at fault.
 	RepeatedRandomness [][]int64 `json:"repeated_randomness,omitempty"`
 
+	// Chain holds the verified shuffles of each box in turn.
 	Chain []Link `json:"chain,omitempty"`
 	// Rejected names each wrong shuffle or decryption. None is part of the result.
 	Rejected []*Finding `json:"rejected,omitempty"`
@@ -92,9 +93,9 @@ type Report struct {
 	// Margins holds the ContestResult.Margin of each contest that has a loser.
 	Margins map[string]Votes `json:"margins,omitempty"`
 
-	// Manifest and Tally let a caller export the result.
-	Manifest *Election    `json:"-"`
-	Tally    *count.Tally `json:"-"`
+	// Manifest and Poll let a caller export the result.
+	Manifest *Election   `json:"-"`
+	Poll     *count.Poll `json:"-"`
 }
 
 func (r *Report) describe(e *election.Election) {
@@ -105,11 +106,14 @@ func (r *Report) describe(e *election.Election) {
 func (r *Report) summarise(s election.Summary, c record.Checkpoint, status verifier.Status) {
 	r.Members, r.Struck, r.Reissues, r.Claims, r.Ballots = s.Members, s.Struck, s.Reissues, s.Claims, s.Ballots
 	r.UnusedCredentials, r.Deadline = s.Claims-s.Ballots, s.Deadline
-	r.Checkpoint, r.Phase, r.Chain, r.Rejected = string(c.Note), s.Phase, status.Chain, status.Rejected
+	r.Checkpoint, r.Phase, r.Rejected = string(c.Note), s.Phase, status.Rejected
+	for _, box := range status.Boxes {
+		r.Chain = append(r.Chain, box.Chain...)
+	}
 }
 
 func (r *Report) accept(c *verifier.Count) {
-	r.Seed, r.Result, r.Tally, r.Margins = c.Seed, c.Result, c.Tally, map[string]Votes{}
+	r.Seed, r.Result, r.Poll, r.Margins = c.Seed, c.Result, c.Poll, map[string]Votes{}
 	for _, contest := range c.Result.Contests {
 		if margin, ok := contest.Margin(); ok {
 			r.Margins[contest.ID] = margin

@@ -79,7 +79,7 @@ func diff(good files, name string, data []byte) (p patch) {
 func makeVectors(t *testing.T, base *poll, good func(*poll) files, cases []recordCase) vectors {
 	v := vectors{Election: base.ID, Seed: base.Seed(), Result: base.Expected(), Files: good(base.Branch(t))}
 	for _, c := range cases {
-		made := vectorCase{Name: c.name, Check: c.check, Party: c.party, Rejected: c.rejected, Write: map[string]patch{}}
+		made := vectorCase{Name: c.name, Check: c.check, Party: c.party, Rejected: c.rejectedIn(base.Version), Write: map[string]patch{}}
 		f := c.build(base.Branch(t))
 		for name, data := range f {
 			if good, ok := v.Files[name]; !ok || !bytes.Equal(good, data) {
@@ -97,6 +97,14 @@ func TestVectors(t *testing.T) {
 		base := openPoll(t, electiontest.Config{Version: 1, Suite: election.Production}, len(markings))
 		base.Close()
 		return makeVectors(t, base, honest, slices.Concat(goodRecords, brokenJoins, rogueKeys, badRecords))
+	})
+}
+
+func TestVersion2Vectors(t *testing.T) {
+	checkVectors(t, "v2/checker.json", func() vectors {
+		base := openPoll(t, electiontest.Config{Suite: election.Production}, len(markings))
+		base.Close()
+		return makeVectors(t, base, sliced(sliceFaults{}), slices.Concat(slicedRecords, brokenSlices, goodRecords, brokenJoins))
 	})
 }
 

@@ -11,14 +11,13 @@ import (
 	"testing"
 
 	"hustings/internal/crypto/group"
-	"hustings/internal/crypto/shuffle"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/verifier"
 	"hustings/internal/testkit/electiontest"
 )
 
-// These tests drive package engine directly, on the records that test Verify.
+// These tests drive package verifier directly, on the records that test Verify.
 
 // slowSource makes a reader wait for a chunk that is missing, as a swarm does.
 type slowSource struct {
@@ -36,7 +35,7 @@ func (s *slowSource) Get(ctx context.Context, h election.Hash) ([]byte, error) {
 	return data, err
 }
 
-// rig feeds a poll's log to a running engine, as a replica does.
+// rig feeds a poll's log to a running verifier, as a replica does.
 type rig struct {
 	*verifier.Verifier
 	t      *testing.T
@@ -79,7 +78,7 @@ func (r *rig) settle(size int) verifier.Status {
 }
 
 func linksOf(s verifier.Status) (entries []int64) {
-	for _, link := range s.Chain {
+	for _, link := range s.Boxes[0].Chain {
 		entries = append(entries, link.Entry)
 	}
 	return entries
@@ -88,7 +87,7 @@ func linksOf(s verifier.Status) (entries []int64) {
 func TestTheChainDoesNotDependOnTiming(t *testing.T) {
 	base := openPoll(t, electiontest.Config{}, len(markings))
 	base.Close()
-	for _, c := range goodRecords {
+	for _, c := range slices.Concat(goodRecords, slicedRecords) {
 		p := base.Branch(t)
 		c.build(p)
 		want := newRig(t, p, verifier.Config{Scope: verifier.ScopeAll}).settle(len(p.Entries))
@@ -98,15 +97,15 @@ func TestTheChainDoesNotDependOnTiming(t *testing.T) {
 		for size := len(base.Entries); size <= len(p.Entries); size++ {
 			stepwise.Preview(p.Entries[size-1])
 			got = stepwise.settle(size)
-			if !slices.Equal(linksOf(got), linksOf(want)[:len(got.Chain)]) {
+			if !slices.Equal(linksOf(got), linksOf(want)[:len(linksOf(got))]) {
 				t.Errorf("%s: the chain was %v on its way to %v", c.name, linksOf(got), linksOf(want))
 			}
 		}
-		if got.Count.Result.Digest() != want.Count.Result.Digest() || !slices.Equal(rejections(got.Rejected), c.rejected) {
+		if got.Count.Result.Digest() != want.Count.Result.Digest() || !slices.Equal(rejections(got.Rejected), c.rejectedIn(p.Version)) {
 			t.Errorf("%s: entry by entry gives %+v", c.name, got)
 		}
-		if s := newRig(t, p, verifier.Config{}).settle(len(p.Entries)); !s.Complete || s.Last != want.Last || s.Count != nil {
-			t.Errorf("%s: a mixer's engine gives %+v", c.name, s)
+		if s := newRig(t, p, verifier.Config{}).settle(len(p.Entries)); !s.Complete || s.ChainEnds() != want.ChainEnds() || s.Count != nil {
+			t.Errorf("%s: a mixer's verifier gives %+v", c.name, s)
 		}
 	}
 }
@@ -125,7 +124,7 @@ func TestPreviewsDoTheWorkEarlyAndShowNothing(t *testing.T) {
 	r.Preview(p.Sign(honest[0]))
 	r.Preview(p.Sign(honest[1]))
 	<-counted
-	if s, _ := r.Status(); s.Count != nil || len(s.Decrypted) > 0 {
+	if s, _ := r.Status(); s.Count != nil || s.Boxes[0].Opened || len(s.Boxes[0].Undecrypted) != 2 {
 		t.Errorf("previews alone give %+v", s)
 	}
 
@@ -159,23 +158,27 @@ func TestAPreviewWhoseChunksNeverComeHoldsNothingUp(t *testing.T) {
 	}
 }
 
-func TestAMixerChecksItsOwnWorkOnce(t *testing.T) {
-	p := openPoll(t, electiontest.Config{Mixers: 1}, 4)
-	first := p.Close()
-	r := newRig(t, p, verifier.Config{Gate: func(context.Context) error { return errors.New("the work was repeated") }})
-	r.settle(len(p.Entries))
-	wrong, right := p.NewShuffle(0, 0, first, duplicateRow(first.RowSize)), p.NewShuffle(0, 0, first, nil)
-	if _, verdict := errors.AsType[*shuffle.CheckError](r.Check(t.Context(), wrong, p.Chunks)); !verdict {
-		t.Error("a wrong shuffle passes")
+// memory is a verifier.Memory that lasts for one test.
+type memory struct{ sync.Map }
+
+func (m *memory) Remember(entry string) { m.Store(entry, true) }
+
+func (m *memory) Knows(entry string) bool {
+	_, known := m.Load(entry)
+	return known
+}
+
+func TestARestartChecksNoValidShuffleAgain(t *testing.T) {
+	p, kept := openPoll(t, electiontest.Config{Mixers: 2}, 4), new(memory)
+	first := p.Shuffle(p.Close(), 0, 0)
+	p.PostShuffle(p.NewShuffle(1, 1, first, duplicateRow(first.RowSize)))
+	if s := newRig(t, p, verifier.Config{Memory: kept}).settle(len(p.Entries)); s.Complete || len(s.Rejected) != 1 {
+		t.Fatalf("got %+v", s)
 	}
-	if err := r.Check(t.Context(), right, new(electiontest.Chunks)); !errors.Is(err, chunk.ErrMissing) {
-		t.Errorf("a missing chunk gives %v", err)
-	}
-	if err := r.Check(t.Context(), right, p.Chunks); err != nil {
-		t.Error(err)
-	}
-	p.PostShuffle(right)
-	if s := r.settle(len(p.Entries)); !s.Complete {
-		t.Errorf("got %+v", s)
+	p.Shuffle(first, 1, 1)
+	var steps sync.Map
+	s := newRig(t, p, verifier.Config{Memory: kept, Progress: func(step string, _ float64) { steps.Store(step, true) }}).settle(len(p.Entries))
+	if _, again := steps.Load("the shuffle of mixer:1"); again || !s.Complete || len(s.Rejected) != 1 {
+		t.Errorf("got %+v, and the first link was checked again: %v", s, again)
 	}
 }

@@ -187,7 +187,9 @@ func (c *checker) checkRecord(ctx context.Context, state *election.State) error 
 	r := &verifier.Reader{Log: log, Verifier: mix, Observe: func(index int64, entry election.Entry) {
 		switch entry := entry.(type) {
 		case *election.Ballot:
-			repeats.add(index, entry.Ciphertext)
+			for _, row := range state.Election().Rows(entry) {
+				repeats.add(index, row)
+			}
 		case *election.Close:
 			g.Go(func() error {
 				if online && c.Follow {
@@ -215,7 +217,7 @@ func (c *checker) checkRecord(ctx context.Context, state *election.State) error 
 	if err != nil {
 		return err
 	}
-	if err := checkOutcome(state, status); err != nil {
+	if err := checkOutcome(state, mix.Boxes, status); err != nil {
 		return err
 	}
 	if f, ok := c.copy.(*folder); ok {
@@ -285,26 +287,31 @@ func readFurther(ctx context.Context, r *verifier.Reader) error {
 	return r.Read(ctx, checkpoint)
 }
 
-// checkOutcome compares the end of the log with what a settled engine has found.
-func checkOutcome(state *election.State, s verifier.Status) error {
+// checkOutcome compares the end of the log with what a settled verifier has found.
+func checkOutcome(state *election.State, boxes []*verifier.Box, s verifier.Status) error {
 	summary := state.Summary()
 	if !s.Closed {
 		return verifier.Failf(verifier.CheckFinished, verifier.TheBoard, "the record has no result: the election is in the phase %q", summary.Phase)
 	}
-	if !s.Complete {
-		next := s.Order[len(s.Chain)]
-		return verifier.Failf(verifier.CheckChain, next.String(), "the chain of shuffles stops after %d of %d: it has no valid shuffle of %s%s",
-			len(s.Chain), len(s.Order), nameOfLast(s), lastRejection(s, next))
+	for i, box := range s.Boxes {
+		if !box.Complete {
+			next := box.Order[len(box.Chain)]
+			return verifier.Failf(verifier.CheckChain, next.String(), "the chain of shuffles%s stops after %d of %d: it has no valid shuffle of %s%s",
+				boxes[i].Suffix(), len(box.Chain), len(box.Order), nameOfLast(box), lastRejection(box, next))
+		}
 	}
-	if s.Count == nil {
-		return verifier.Failf(verifier.CheckDecrypted, verifier.JoinParties(s.Undecrypted), "there is no valid decryption of the last list%s", lastRejection(s, s.Undecrypted...))
+	for i, box := range s.Boxes {
+		if !box.Opened {
+			return verifier.Failf(verifier.CheckDecrypted, verifier.JoinParties(box.Undecrypted), "there is no valid decryption of the last list%s%s",
+				boxes[i].Suffix(), lastRejection(box, box.Undecrypted...))
+		}
 	}
 	if summary.Phase != election.Final {
 		return verifier.Failf(verifier.CheckFinished, verifier.TheBoard, "the mix is complete, but the replicas have not signed a result")
 	}
 	last := state.Notices(summary.Size - 1)[0]
 	switch result := last.Entry.(*election.Result); {
-	case result.List != s.Last.Index:
+	case result.List != s.ChainEnds():
 		return verifier.Failf(verifier.CheckResult, verifier.TheBoard, "the result is for another list than the chain's last").At(last.Index)
 	case result.Count != s.Count.Result.Digest():
 		return verifier.Failf(verifier.CheckResult, verifier.TheBoard, "the result is not the count of the decrypted ballots").At(last.Index)
@@ -312,14 +319,14 @@ func checkOutcome(state *election.State, s verifier.Status) error {
 	return nil
 }
 
-func nameOfLast(s verifier.Status) string {
+func nameOfLast(s *verifier.BoxStatus) string {
 	if len(s.Chain) == 0 {
 		return "the ballots on the board"
 	}
 	return "the output of " + s.Chain[len(s.Chain)-1].Party.String()
 }
 
-func lastRejection(s verifier.Status, parties ...election.Party) string {
+func lastRejection(s *verifier.BoxStatus, parties ...election.Party) string {
 	for _, f := range slices.Backward(s.Rejected) {
 		if slices.ContainsFunc(parties, func(p election.Party) bool { return p.String() == f.Party }) {
 			return fmt.Sprintf(" (%v)", f)

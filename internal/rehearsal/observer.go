@@ -103,7 +103,7 @@ func (o *observer) published(ctx context.Context, work fault.Work) (bool, error)
 	client, from := record.NewClient(o.e, o.replicas), int64(0)
 	for {
 		receipts, err := hedge.Retry(ctx, func() ([]*record.Receipt, error) {
-			return client.Entries(ctx, from, 1, election.KindCompletion, election.KindAbandon, election.KindDecryption)
+			return client.Entries(ctx, from, 1, election.KindCompletion, election.KindAbandon, election.KindDecryption, election.KindSharesDigest)
 		})
 		if err != nil {
 			return false, err
@@ -111,7 +111,10 @@ func (o *observer) published(ctx context.Context, work fault.Work) (bool, error)
 		for _, receipt := range receipts {
 			entry, _ := o.e.Parse(receipt.Entry) // One that does not parse matches nothing.
 			ended := fault.Work{Mixer: election.Party{Role: election.Mixer}}
+			ended.Box, _ = election.BoxOf(entry)
 			switch entry := entry.(type) {
+			case *election.SharesDigest:
+				ended.Mixer.Index, ended.Decryption = entry.Mixer, true
 			case *election.Completion:
 				ended.Mixer.Index, ended.Number = entry.Mixer, entry.Number
 			case *election.Abandon:

@@ -17,7 +17,7 @@ import (
 	"hustings/internal/util/wait"
 )
 
-// feedGap is how often the engine is given new ballots while the poll is open.
+// feedGap is how often the verifier is given new ballots while the poll is open.
 const feedGap = 100 * time.Millisecond
 
 // counted is this replica's own count.
@@ -32,7 +32,7 @@ func (r *replica) runCounter(ctx context.Context) error {
 	if r.loadResult() {
 		return nil
 	}
-	status, err := r.runEngine(ctx)
+	status, err := r.runVerifier(ctx)
 	if err != nil {
 		return err
 	}
@@ -40,10 +40,10 @@ func (r *replica) runCounter(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	own := &election.Result{List: status.Last.Index, Count: status.Count.Result.Digest()}
+	own := &election.Result{List: status.ChainEnds(), Count: status.Count.Result.Digest()}
 	r.counted.Set(&counted{own, report})
 	r.endorsing.Raise()
-	r.log.Info("checked the mix and counted", "ballots", status.Ballots)
+	r.log.Info("checked the mix and counted", "ballots", status.Count.Result.Ballots)
 
 	if _, ok := r.applied.Until(ctx, func(applied) bool { return r.finalResult() != nil }); !ok {
 		return nil
@@ -57,20 +57,20 @@ func (r *replica) runCounter(ctx context.Context) error {
 	return durable.WriteFile(r.path(resultFile), report, 0o600)
 }
 
-// runEngine runs the engine on the log until it has a count.
-func (r *replica) runEngine(ctx context.Context) (verifier.Status, error) {
+// runVerifier runs the verifier on the log until it has a count.
+func (r *replica) runVerifier(ctx context.Context) (verifier.Status, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	g, running := errgroup.WithContext(ctx)
 	g.Go(func() error { return r.engine.Run(running) })
-	g.Go(func() error { return r.feedEngine(running) })
+	g.Go(func() error { return r.feedVerifier(running) })
 	status, err := r.engine.Wait(running, func(s verifier.Status) bool { return s.Count != nil })
 	cancel()
 	_ = g.Wait() // A failure before the count is the cause that Wait returned.
 	return status, err
 }
 
-// feedEngine reads the log back for the engine, so that its writes never delay apply.
-func (r *replica) feedEngine(ctx context.Context) error {
+// feedVerifier reads the log back for the verifier, so that its writes never delay apply.
+func (r *replica) feedVerifier(ctx context.Context) error {
 	for next := int64(0); ; {
 		now, ok := r.applied.Until(ctx, func(a applied) bool { return a.N > next })
 		if !ok || ctx.Err() != nil {
@@ -100,10 +100,12 @@ func (r *replica) feed(index int64, raw []byte) error {
 	if err != nil {
 		return err
 	}
-	if entry.Kind() == election.KindClose {
-		r.blobs.swarm.Prefetch(election.Blob{Rows: r.state.Summary().Ballots, RowSize: r.e.CiphertextSize()})
+	if err := r.engine.Add(index, entry); err != nil || entry.Kind() != election.KindClose {
+		return err
 	}
-	return r.engine.Add(index, entry)
+	status, _ := r.engine.Status()
+	r.blobs.swarm.Prefetch(status.Inputs()...)
+	return nil
 }
 
 // finalResult returns the log's Result entry, or nil.

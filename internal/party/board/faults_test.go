@@ -139,7 +139,7 @@ func (c *cluster) wantMixInput(entries [][]byte, ballots int) {
 	for i := range c.replicas {
 		c.eventually("the first list is the ballots", func() bool {
 			status, _ := c.at(i).engine.Status()
-			return status.Input == want
+			return status.Boxes[0].Input == want
 		})
 	}
 }

@@ -3,7 +3,6 @@ package board
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -54,21 +53,8 @@ func (r *replica) status() record.Status {
 }
 
 func (r *replica) mixerStatus(index int, phase election.Phase, mix verifier.Status) record.MixerStatus {
-	party, state := election.Party{Role: election.Mixer, Index: index}, r.state.Mixer(index)
-	m := record.MixerStatus{Party: party, Name: r.e.Mixers[index].Name, Stage: record.StageWaiting, Attempts: state.Attempts}
-	own := func(link verifier.Link) bool { return link.Party == party }
-	switch {
-	case phase == election.Final || slices.Contains(mix.Decrypted, party):
-		m.Stage = record.StageDecrypted
-	case mix.Complete:
-		m.Stage = record.StageDecrypting
-	case slices.ContainsFunc(mix.Chain, own):
-		m.Stage = record.StageShuffled
-	case slices.ContainsFunc(mix.Pending, own):
-		m.Stage = record.StageChecking
-	case state.Open != nil:
-		m.Stage = record.StageShuffling
-	}
+	party := election.Party{Role: election.Mixer, Index: index}
+	m := record.MixerStatus{Party: party, Name: r.e.Mixers[index].Name, Stage: r.mixerStage(party, phase, mix), Attempts: r.state.Mixer(index).Attempts}
 	if reports := r.mixers.Load(); reports != nil {
 		m.Activity, m.Progress, m.Troubles = reports[index].Stage, reports[index].Progress, reports[index].Troubles
 	}
@@ -187,24 +173,6 @@ func (r *replica) electionWaits(s election.Summary, mix verifier.Status) (string
 func (r *replica) heldOpen(s election.Summary) bool {
 	overdue := (s.Phase == election.Voting || s.Phase == election.Closing) && r.now().Unix() >= s.Deadline
 	return overdue && (r.lackingServices() != nil && !s.Ended || !r.serving())
-}
-
-func (r *replica) mixWaits(mix verifier.Status) (string, []election.Owed) {
-	if next := len(mix.Chain) + len(mix.Pending); next < len(mix.Order) {
-		return fmt.Sprintf("%d of %d shuffles are on the board.", next, len(mix.Order)),
-			[]election.Owed{{Party: mix.Order[next], What: "publish a valid shuffle"}}
-	}
-	if !mix.Complete {
-		return "The shuffles are being checked.", r.unendorsed("check the shuffles")
-	}
-	var owed []election.Owed
-	for _, party := range mix.Undecrypted {
-		owed = append(owed, election.Owed{Party: party, What: "publish a valid decryption"})
-	}
-	if owed != nil && mix.Count == nil {
-		return "The shuffles are verified, and the last list is being decrypted.", owed
-	}
-	return "The votes are being counted.", r.unendorsed("sign the result")
 }
 
 // unendorsed lists the replicas that endorse nothing.

@@ -5,7 +5,7 @@
 // its shuffle is already in the chain, as many custodians then shuffle in its
 // place, so one honest shuffle remains while only a minority is corrupt. Each
 // verifies the whole chain and decrypts its last list under its shares. No key
-// is ever rebuilt. Package trustee guards that decryption.
+// is ever rebuilt. Package keyholder guards that decryption.
 package custodian
 
 import (
@@ -112,43 +112,49 @@ func (s StandIn) Run(ctx context.Context) error {
 	return nil
 }
 
+// serve does the custodian's part for each box in turn.
 func (s StandIn) serve(ctx context.Context, v *keyholder.View) error {
-	for {
-		status, err := v.Verifier.Wait(ctx, func(status verifier.Status) bool {
-			return final(v) || status.Closed && v.State.Lost(s.Mixer) && (status.Complete || s.mayShuffle(status))
-		})
-		if err != nil || final(v) {
-			return err
-		}
-		if status.Complete {
-			return s.decrypt(ctx, v)
-		}
-		if err := s.shuffle(ctx, v, status); err != nil {
-			return err
+	for _, box := range v.Verifier.Boxes {
+		for shuffled := false; !shuffled; {
+			status, err := box.Wait(ctx, func(status verifier.BoxStatus) bool {
+				return final(v) || status.Closed && v.State.Lost(s.Mixer) && (status.Complete || s.mayShuffle(status))
+			})
+			if err != nil || final(v) {
+				return err
+			}
+			if shuffled = status.Complete; !shuffled {
+				err = s.shuffle(ctx, v, box, status)
+			} else if !status.Opened {
+				err = s.decrypt(ctx, v, box)
+			}
+			if err != nil {
+				return err
+			}
 		}
 	}
+	return nil
 }
 
 func final(v *keyholder.View) bool { return v.State.Summary().Phase == election.Final }
 
 // mayShuffle reports whether the verified chain waits for a custodian's link
 // that this one could supply.
-func (s StandIn) mayShuffle(status verifier.Status) bool {
+func (s StandIn) mayShuffle(status verifier.BoxStatus) bool {
 	next := len(status.Chain)
 	return len(status.Pending) == 0 && status.Order[next].Role == election.Custodian && !slices.Contains(status.Order[:next], s.Self)
 }
 
 // shuffle offers the chain's next link. If another custodian's comes first, this
 // one is passed by. The seed lives only in memory, and serves only this call.
-func (s StandIn) shuffle(ctx context.Context, v *keyholder.View, status verifier.Status) error {
-	s.Log.Info("shuffling", "position", len(status.Chain), "ballots", status.Ballots)
+func (s StandIn) shuffle(ctx context.Context, v *keyholder.View, box *verifier.Box, status verifier.BoxStatus) error {
+	s.Log.Info("shuffling", "box", box.Index+1, "position", len(status.Chain), "ballots", status.Ballots)
 	var seed [32]byte
 	rand.Read(seed[:])
-	task := keyholder.Task{
+	task := keyholder.ShuffleTask{
 		Shuffler: shuffle.NewShuffler(status.Mix.Params, seed, status.Ballots),
-		Number:   1, Shuffling: v.Statement(len(status.Chain), status.Last),
+		Number:   1, Shuffling: v.Statement(box.Index, len(status.Chain), status.Last.Index),
 	}
-	for _, n := range v.State.Notices(0) {
+	for _, n := range status.Entries {
 		if own, ok := n.Entry.(*election.StandInShuffle); ok && own.Custodian == s.Self.Index {
 			task.Number = own.Number + 1
 		}
@@ -161,7 +167,7 @@ func (s StandIn) shuffle(ctx context.Context, v *keyholder.View, status verifier
 	if err != nil {
 		return err
 	}
-	if now, _ := v.Verifier.Status(); len(now.Chain) > task.Position {
+	if now, _ := box.Status(); len(now.Chain) > task.Position {
 		return nil
 	}
 	if err := errors.Join(v.Store.Keep(output), v.Store.Keep(proof)); err != nil {
@@ -170,21 +176,18 @@ func (s StandIn) shuffle(ctx context.Context, v *keyholder.View, status verifier
 	return s.publish(ctx, v, v.Entry(task, output.Blob, proof.Blob))
 }
 
-func (s StandIn) decrypt(ctx context.Context, v *keyholder.View) error {
+func (s StandIn) decrypt(ctx context.Context, v *keyholder.View, box *verifier.Box) error {
 	for !final(v) {
-		duty, owed, err := v.Owes(ctx, s.Mixer)
+		task, owed, err := v.Owes(ctx, box.Index, s.Mixer)
 		if err != nil || !owed {
 			return err
 		}
-		s.Log.Info("the chain is verified; decrypting its last list")
-		if duty.Secrets, err = v.HeldSecrets(s.Mixer); err != nil {
-			return err
-		}
-		entry, err := v.Decrypt(ctx, duty, v.Store.Put, shuffle.Work{})
+		s.Log.Info("the chain is verified; decrypting its last list", "box", box.Index+1)
+		entry, err := v.Decrypt(ctx, task, v.Store.Put, shuffle.Work{})
 		if err != nil {
 			return err
 		}
-		if err := v.Verifier.Check(ctx, entry, v.Swarm); err != nil {
+		if err := box.CheckDecryption(ctx, entry); err != nil {
 			return fmt.Errorf("check this custodian's own decryption: %w", err)
 		}
 		if err := s.publish(ctx, v, entry); err != nil {

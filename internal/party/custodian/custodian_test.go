@@ -56,7 +56,7 @@ func TestCountSurvivesAsManyLostKeysAsPromised(t *testing.T) {
 // withholder shuffles, and never decrypts.
 type withholder struct{ mixer.Prover }
 
-func (withholder) Decrypt(ctx context.Context, _ keyholder.Duty, _ chunk.Sink, _ shuffle.Work) (election.Entry, error) {
+func (withholder) Decrypt(ctx context.Context, _ keyholder.DecryptionTask, _ chunk.Sink, _ shuffle.Work) (election.Entry, error) {
 	<-ctx.Done()
 	return nil, ctx.Err()
 }
@@ -68,7 +68,7 @@ func TestStandInForAMixerThatWithholdsItsShares(t *testing.T) {
 		Options: map[int]mixer.Options{2: {Wrap: func(p mixer.Prover) mixer.Prover { return withholder{p} }}},
 	})
 	c.StopPoll()
-	c.Await(2, election.KindDecryption)
+	c.Await(2, election.KindSharesDigest)
 	var g errgroup.Group
 	g.Go(standIn(c.Ctx, c, 0, 2))
 	c.Await(1, election.KindStandIn)
@@ -79,5 +79,21 @@ func TestStandInForAMixerThatWithholdsItsShares(t *testing.T) {
 	c.Check(g.Wait())
 	if order := mixtest.Order(c.Verify()); !slices.Equal(order, []string{"mixer:1", "mixer:2", "mixer:3"}) {
 		t.Errorf("the chain is %v", order)
+	}
+}
+
+// The others can then go offline, and the record shows whom the count waits for.
+func TestMixersPublishTheirSharesWhenOneLetsTheDeadlinePass(t *testing.T) {
+	t.Parallel()
+	c := mixtest.New(t, mixtest.Config{
+		Ballots: 3, DeadlineSeconds: 1,
+		Options: map[int]mixer.Options{2: {Wrap: func(p mixer.Prover) mixer.Prover { return withholder{p} }}},
+	})
+	c.StopPoll()
+	c.Await(2, election.KindDecryption)
+	c.Stop(2)
+	c.Start(2, mixer.Options{})
+	if rejected := c.Verify().Rejected; len(rejected) > 0 {
+		t.Errorf("rejected: %v", rejected)
 	}
 }

@@ -11,27 +11,34 @@ import (
 	"hustings/internal/util/hedge"
 )
 
-// decryptions decrypts the final list under the mixer's own keys, and under its
-// shares of any mixer's that the custodians stand in for.
-func (m *mixer) decryptions(ctx context.Context) error {
-	s, err := m.await(ctx, func(s sight) bool { return s.final() || s.Complete })
+// decryptions opens the box by slices. If those fail, it publishes its shares in
+// full: under its own keys, and under its shares of any mixer's that the custodians
+// stand in for.
+func (b *box) decryptions(ctx context.Context) error {
+	s, err := b.await(ctx, func(s snapshot) bool { return s.final() || s.Complete })
 	if err != nil || s.final() {
 		return err
 	}
-	m.report.note("chain verified", time.Time{})
-	if err := m.MayDecrypt(s.Status, m.Self.Index); errors.Is(err, keyholder.ErrNotInChain) {
-		m.node.Log.Warn("the custodians stood in for this mixer", "error", err)
+	b.note("chain verified", time.Time{})
+	defer s.Mix.Params.Release()
+	if err := b.MayDecrypt(s.BoxStatus, b.Self.Index); errors.Is(err, keyholder.ErrNotInChain) {
+		b.node.Log.Warn("the custodians stood in for this mixer", "error", err)
 		return nil
 	}
+	if b.Election.Has(election.KindSlice) {
+		if opened, err := b.decryptBySlices(ctx, s); opened || err != nil {
+			return err
+		}
+	}
 	served := map[int]bool{}
-	for next := m.Self.Index; ; {
-		if err := m.decryptFor(ctx, next); err != nil {
+	for next := b.Self.Index; ; {
+		if err := b.decryptFor(ctx, next); err != nil {
 			return err
 		}
 		served[next] = true
-		s, err := m.await(ctx, func(s sight) bool {
-			for next = range m.Election.Mixers {
-				if !served[next] && m.State.Lost(next) {
+		s, err := b.await(ctx, func(s snapshot) bool {
+			for next = range b.Election.Mixers {
+				if !served[next] && b.State.Lost(next) {
 					return true
 				}
 			}
@@ -43,35 +50,35 @@ func (m *mixer) decryptions(ctx context.Context) error {
 	}
 }
 
-// decryptFor posts decryptions with one mixer's keys until a valid one is in the log.
-func (m *mixer) decryptFor(ctx context.Context, mixer int) error {
-	for try := 0; m.State.Summary().Phase < election.Final; try++ {
-		duty, owed, err := m.Owes(ctx, mixer)
+// sharesSteps names the stored steps of a decryption. The first full one takes over
+// those made for the slices. Each later one has its own, in case a step was what went wrong.
+func sharesSteps(t keyholder.DecryptionTask) string {
+	return fmt.Sprintf("decryption-%d-%d", t.Mixer, max(t.Number, 1))
+}
+
+// decryptFor posts full decryptions with one mixer's keys until a valid one is in the log.
+func (b *box) decryptFor(ctx context.Context, mixer int) error {
+	for try := 0; b.State.Summary().Phase < election.Final; try++ {
+		task, owed, err := b.Owes(ctx, b.index, mixer)
 		if err != nil || !owed {
 			return err
 		}
-		if duty.Number > 1 {
-			m.node.Log.Warn("this mixer's last decryption is wrong, so it makes another")
+		if task.Number > 1 {
+			b.node.Log.Warn("this mixer's last decryption is wrong, so it makes another")
 			_ = hedge.Pause(ctx, try) // If ctx has ended, Decrypt says so.
 		}
-		if mixer == m.Self.Index {
-			duty.Secrets = m.Key.BallotSecrets(m.Election)
-		} else if duty.Secrets, err = m.HeldSecrets(mixer); err != nil {
-			return err
-		}
-		// Each try has its own steps, in case one of those was what went wrong.
-		began, steps := time.Now(), fmt.Sprintf("decryption-%d-%d", mixer, duty.Number)
-		entry, err := m.prover.Decrypt(ctx, duty, m.Store.Offer, m.work(Decrypt, steps))
+		began := time.Now()
+		entry, err := b.prover.Decrypt(ctx, task, b.Store.Offer, b.work(Decrypt, sharesSteps(task)))
 		if err != nil {
 			return err
 		}
 		owner := election.Party{Role: election.Mixer, Index: mixer}
-		m.report.note("decrypted", began, "for", owner)
+		b.note("decrypted", began, "for", owner)
 		began = time.Now()
-		if err := m.publish(ctx, entry); err != nil {
+		if err := b.publish(ctx, entry); err != nil {
 			return err
 		}
-		m.report.note("decryption on the record", began, "for", owner)
+		b.note("decryption on the record", began, "for", owner)
 	}
 	return nil
 }

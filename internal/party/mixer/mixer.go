@@ -4,7 +4,8 @@
 // re-encryptions while the poll is open. After the close it shuffles its
 // predecessor's list as soon as that exists, without waiting for the proof, hands
 // its own list on, and then proves it. If anything upstream turns out wrong, it
-// abandons the attempt and starts another. Package trustee guards its decryption.
+// abandons the attempt and starts another. Package keyholder guards its decryption.
+// It does all this for each ballot box, and for all boxes at once.
 //
 // Whatever happens to its data folder, and whatever the board tells it:
 //  1. A seed is drawn in memory, and is stored only sealed to one statement, in
@@ -20,15 +21,21 @@ package mixer
 
 import (
 	"context"
+	"fmt"
+	"math"
 	"os"
+	"sync"
 	"time"
 
 	"hustings/internal/crypto/shuffle"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/verifier"
 	"hustings/internal/server/keyholder"
 	"hustings/internal/server/node"
 	"hustings/internal/server/witness"
+	"hustings/internal/util/wait"
 )
 
 // Stage is a part of a mixer's work.
@@ -43,18 +50,18 @@ const (
 	done    Stage = "done"
 )
 
-// Prover makes what a mixer publishes. A *trustee.View is the honest one.
+// Prover makes what a mixer publishes. A *keyholder.View is the honest one.
 type Prover interface {
-	Shuffle(context.Context, keyholder.Task, shuffle.Work) (output *chunk.Memory, err error)
-	Prove(_ context.Context, _ keyholder.Task, output *chunk.Memory, _ shuffle.Work) (proof *chunk.Memory, err error)
-	Decrypt(context.Context, keyholder.Duty, chunk.Sink, shuffle.Work) (election.Entry, error)
+	Shuffle(context.Context, keyholder.ShuffleTask, shuffle.Work) (output *chunk.Memory, err error)
+	Prove(_ context.Context, _ keyholder.ShuffleTask, output *chunk.Memory, _ shuffle.Work) (proof *chunk.Memory, err error)
+	Decrypt(context.Context, keyholder.DecryptionTask, chunk.Sink, shuffle.Work) (election.Entry, error)
 }
 
 // Options let another program watch a mixer, or stand between it and its prover.
 type Options struct {
-	// Progress hears how far each stage is, from 0 to 1, both always included.
+	// Progress hears how far each stage of a box is, from 0 to 1, both always included.
 	// The work waits while it runs.
-	Progress func(stage Stage, fraction float64)
+	Progress func(box int, stage Stage, fraction float64)
 	// Wrap returns the Prover to use in place of the given one.
 	Wrap func(Prover) Prover
 }
@@ -67,7 +74,18 @@ type mixer struct {
 	sealer  sealer
 	chunks  *chunk.Server
 	report  *report
-	rumours rumours
+	boxes   []*box
+}
+
+// box is the mixer's work on one ballot box.
+type box struct {
+	*mixer
+	index    int
+	verifier *verifier.Box
+	// announced holds the last output that each other mixer has announced.
+	announced wait.Value[map[election.Party]record.Release]
+	// shares holds the chunks of the mixer's shares so far, and last their index.
+	shares wait.Value[[][]byte]
 }
 
 // Run serves as a mixer until ctx ends.
@@ -93,52 +111,97 @@ func RunWith(ctx context.Context, n *node.Node, options Options) error {
 	if options.Wrap != nil {
 		m.prover = options.Wrap(view)
 	}
-	m.chunks.ShareLink(view.Swarm)
+	tasks := append(view.Tasks(), m.setUp, m.listen, m.finish)
+	for i, verifier := range view.Verifier.Boxes {
+		b := &box{mixer: m, index: i, verifier: verifier}
+		m.boxes, tasks = append(m.boxes, b), append(tasks, b.shuffles, b.moves, b.decryptions, b.narrate)
+	}
 	n.WatchSwarm(view.Swarm)
 	n.WatchState(view.State.Summary)
 	m.chunks.Public(n.Public)
 	m.chunks.Peer(n.Private)
 	n.HandleFunc("GET /status", m.report.serve)
-	return n.Serve(ctx, append(view.Tasks(), m.setUp, m.listen, m.shuffles, m.moves, m.decryptions, m.narrate)...)
+	n.Private.HandleFunc("GET /shares/{box}/{chunk}", m.serveShares)
+	return n.Serve(ctx, tasks...)
+}
+
+// listen follows the other mixers' announcements.
+func (m *mixer) listen(ctx context.Context) error {
+	var wg sync.WaitGroup
+	for i, peer := range m.Peers(election.Mixer) {
+		if other := (election.Party{Role: election.Mixer, Index: i}); other != m.Self {
+			wg.Go(func() {
+				record.WatchMixer(ctx, peer, func(status record.MixerReport) {
+					for _, release := range status.Released {
+						if release.Box >= 0 && release.Box < len(m.boxes) {
+							m.boxes[release.Box].hear(other, release)
+						}
+					}
+					m.Verifier.Preview(status.Entry)
+				})
+			})
+		}
+	}
+	wg.Wait()
+	return nil
 }
 
 // work returns the hooks of one stage, whose steps are kept under name.
-func (m *mixer) work(stage Stage, name string) shuffle.Work {
-	return shuffle.Work{Store: newSteps(m.node.DataDir, name), Progress: func(fraction float64) {
-		m.report.progress(stage, fraction)
-		if m.options.Progress != nil {
-			m.options.Progress(stage, fraction)
+func (b *box) work(stage Stage, name string) shuffle.Work {
+	return shuffle.Work{Store: b.steps(name), Progress: func(fraction float64) {
+		b.progress(stage, fraction)
+		if b.options.Progress != nil {
+			b.options.Progress(b.index, stage, fraction)
 		}
 	}}
 }
 
-// publish posts an entry that names blobs, and shows it to those who would check it early.
-func (m *mixer) publish(ctx context.Context, entry election.Entry) error {
-	m.report.progress(waiting, 0)
-	m.report.sending(m.Sign(entry))
-	return m.Post(ctx, entry)
+func (b *box) steps(name string) steps {
+	return newSteps(b.node.DataDir, fmt.Sprintf("box-%d-%s", b.index+1, name))
 }
 
-// narrate logs the election's milestones, and clears up after the last.
-func (m *mixer) narrate(ctx context.Context) error {
+func (b *box) progress(stage Stage, fraction float64) {
+	b.report.progress(b.State.BoxBallots(b.index), stage, fraction)
+}
+
+func (b *box) note(message string, began time.Time, attributes ...any) {
+	b.report.note(message, began, append([]any{"box", b.index + 1}, attributes...)...)
+}
+
+// publish posts an entry that names blobs, and shows it to those who would check it early.
+func (b *box) publish(ctx context.Context, entry election.Entry) error {
+	b.progress(waiting, 0)
+	signed := b.Sign(entry)
+	b.report.sending(signed)
+	b.Verifier.Preview(signed)
+	return b.Post(ctx, entry)
+}
+
+// narrate logs the box's milestones.
+func (b *box) narrate(ctx context.Context) error {
 	var links, rejected int
-	_, err := m.await(ctx, func(s sight) bool {
-		if s.Closed && m.report.closed() {
-			m.report.note("poll closed and verified", time.Time{}, "ballots", s.Ballots)
+	_, err := b.await(ctx, func(s snapshot) bool {
+		if s.Closed && b.report.closed() {
+			b.report.note("poll closed and verified", time.Time{}, "ballots", b.State.Summary().Ballots)
 		}
 		for ; links < len(s.Chain); links++ {
-			m.report.note("link verified", time.Time{}, "position", links, "party", s.Chain[links].Party)
+			b.note("link verified", time.Time{}, "position", links, "party", s.Chain[links].Party)
 		}
 		if len(s.Rejected) > rejected {
 			rejected = len(s.Rejected)
-			m.node.Log.Warn("entries rejected", "findings", s.Rejected)
+			b.node.Log.Warn("entries rejected", "findings", s.Rejected)
 		}
 		return s.final()
 	})
-	if err != nil {
+	return err
+}
+
+// finish clears up once the result is final.
+func (m *mixer) finish(ctx context.Context) error {
+	if err := m.Await(ctx, func(s election.Summary) bool { return s.Phase == election.Final }); err != nil {
 		return err
 	}
-	m.report.progress(done, 1)
+	m.report.progress(math.MaxInt, done, 1)
 	m.report.note("the result is final: the secrets can now be erased", time.Time{})
 	if err := os.RemoveAll(stepsRoot(m.node.DataDir)); err != nil {
 		m.node.Log.Warn("stored steps could not be deleted", "error", err)

@@ -1,6 +1,8 @@
 package mixer_test
 
 import (
+	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -10,9 +12,13 @@ import (
 	"testing"
 
 	"hustings/audit"
+	"hustings/internal/crypto/shuffle"
 	"hustings/internal/party/mixer"
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/rehearsal/cheat"
+	"hustings/internal/server/keyholder"
 	"hustings/internal/server/partykey"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/testkit/mixtest"
@@ -32,7 +38,7 @@ func TestMixesAnyNumberOfBallots(t *testing.T) {
 			t.Parallel()
 			var mu sync.Mutex
 			reached := map[mixer.Stage][]float64{}
-			watch := mixer.Options{Progress: func(stage mixer.Stage, fraction float64) {
+			watch := mixer.Options{Progress: func(_ int, stage mixer.Stage, fraction float64) {
 				mu.Lock()
 				defer mu.Unlock()
 				reached[stage] = append(reached[stage], fraction)
@@ -86,13 +92,88 @@ func TestCheatIsNamedAndRedone(t *testing.T) {
 	}
 }
 
+func TestAVersion1PollIsOpenedByFullDecryptions(t *testing.T) {
+	t.Parallel()
+	c := mixtest.New(t, mixtest.Config{Config: electiontest.Config{Version: 1}, Ballots: 5, Options: map[int]mixer.Options{2: cheating(mixer.Decrypt, 1)}})
+	c.StopPoll()
+	if report := c.Verify(); len(report.Rejected) != 1 || report.Rejected[0].Check != "D5" || len(c.Await(0, election.KindDecryption)) != 4 {
+		t.Errorf("rejected: %v", report.Rejected)
+	}
+}
+
+// A ballot of 36 elements puts 910 plaintexts in a chunk, so these make two slices.
+func TestHonestMixersPublishSlicesAndNoShares(t *testing.T) {
+	t.Parallel()
+	c := mixtest.New(t, mixtest.Config{Config: electiontest.Config{Contests: wideContests}, Ballots: 920})
+	c.StopPoll()
+	c.Verify()
+	filled := 0
+	for _, entry := range c.Await(3, election.KindSlice) {
+		filled += min(entry.(*election.Slice).Plaintexts.Rows, 1)
+	}
+	if shares := c.Await(0, election.KindDecryption); filled != 2 || len(shares) > 0 {
+		t.Errorf("%d slices have rows at width %d, beside %d lists of shares", filled, c.Width(), len(shares))
+	}
+}
+
+var wideContests = []count.Contest{
+	{ID: "board", Rule: count.ScottishSTV, Seats: 2, Candidates: 1000},
+	{ID: "audit", Rule: count.Approval, Seats: 2, Candidates: 3},
+	{ID: "merger", Rule: count.Motion},
+}
+
+// twoFaced gives the other mixers other shares than its digest names.
+type twoFaced struct{ mixer.Prover }
+
+func (p twoFaced) Decrypt(ctx context.Context, t keyholder.DecryptionTask, sink chunk.Sink, work shuffle.Work) (election.Entry, error) {
+	lied := t.Number > 0
+	return p.Prover.Decrypt(ctx, t, func(data []byte) (election.Hash, error) {
+		if lied {
+			return sink(data)
+		}
+		lied = true
+		_, err := sink(make([]byte, len(data)))
+		return sha256.Sum256(data), err
+	}, work)
+}
+
+func TestWrongSharesUnderARightDigestGetNoHonestMixerBlamed(t *testing.T) {
+	t.Parallel()
+	wrap := mixer.Options{Wrap: func(honest mixer.Prover) mixer.Prover { return twoFaced{honest} }}
+	c := mixtest.New(t, mixtest.Config{Ballots: 5, Options: map[int]mixer.Options{2: wrap}})
+	c.StopPoll()
+	if report := c.Verify(); len(report.Rejected) > 0 || len(c.Await(0, election.KindDecryption)) != 3 {
+		t.Errorf("rejected: %v", report.Rejected)
+	}
+}
+
+func TestEachBoxHasItsOwnChainThroughACheatAndARestart(t *testing.T) {
+	t.Parallel()
+	c := mixtest.New(t, mixtest.Config{Ballots: 11, Options: map[int]mixer.Options{0: cheating(mixer.Proof, 1), 1: cheating(mixer.Decrypt, 1)}, Config: electiontest.Config{
+		Classes:        []election.ClassSpec{{ID: "north", Title: "North", Weight: 1, OpenVotes: true}, {ID: "south", Title: "South", Weight: 3, OpenVotes: true}},
+		ContestClasses: map[string][]string{"audit": {"north"}},
+	}})
+	c.StopPoll()
+	c.Await(2, election.KindCompletion)
+	c.Stop(2)
+	c.Start(2, mixer.Options{})
+	report := c.Verify()
+	named := map[string]bool{}
+	for _, finding := range report.Rejected {
+		named[finding.Party] = true
+	}
+	if len(c.Boxes) < 2 || len(report.Chain) != 3*len(c.Boxes) || len(named) != 2 || !named["mixer:1"] || !named["mixer:2"] {
+		t.Errorf("%d boxes have %d links, and these were rejected: %v", len(c.Boxes), len(report.Chain), report.Rejected)
+	}
+}
+
 func TestSilentMixerIsMovedToTheEnd(t *testing.T) {
 	t.Parallel()
 	c := mixtest.New(t, mixtest.Config{Ballots: 5, DeadlineSeconds: 1})
 	c.Stop(0)
 	c.StopPoll()
 	c.Await(2, election.KindCompletion)
-	if decryptions := c.Await(0, election.KindDecryption); len(decryptions) > 0 {
+	if len(c.Await(0, election.KindDecryption))+len(c.Await(0, election.KindSharesDigest)) > 0 {
 		t.Fatal("a mixer decrypted a chain that lacks a link")
 	}
 	c.Start(0, mixer.Options{})

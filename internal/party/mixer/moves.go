@@ -17,57 +17,57 @@ const (
 	maxDoublings = 6
 )
 
-// holdUp is a mixer whose turn it is, and who has no completion to show.
-type holdUp struct {
+// blocker is the mixer whose shuffle a chain needs next, while it has no completion to show.
+type blocker struct {
 	mixer election.Party
 	at    place
 }
 
-// holdUp returns who keeps another mixer waiting, if anyone does.
-func (s sight) holdUp() (holdUp, bool) {
+// blocker returns who keeps another mixer waiting, if anyone does.
+func (s snapshot) blocker() (blocker, bool) {
 	rest := s.Order[len(s.Chain):]
 	if !s.Closed || len(s.Pending) > 0 || len(rest) < 2 || rest[1].Role != election.Mixer {
-		return holdUp{}, false
+		return blocker{}, false
 	}
-	return holdUp{rest[0], place{len(s.Chain), s.Last.Index}}, true
+	return blocker{rest[0], place{len(s.Chain), s.Last.Index}}, true
 }
 
 // moves votes to send to the end of the order a mixer that lets the manifest's
 // deadline pass in its turn, or fails three times in it.
-func (m *mixer) moves(ctx context.Context) error {
+func (b *box) moves(ctx context.Context) error {
 	for {
-		var current holdUp
-		s, err := m.await(ctx, func(s sight) (held bool) {
-			current, held = s.holdUp()
-			return s.Complete || held && current.mixer != m.Self
+		var current blocker
+		s, err := b.await(ctx, func(s snapshot) (held bool) {
+			current, held = s.blocker()
+			return s.Complete || held && current.mixer != b.Self
 		})
 		if err != nil || s.Complete {
 			return err
 		}
-		vote := &election.Move{Mixer: m.Self.Index, Target: current.mixer.Index, Round: m.State.Mixer(current.mixer.Index).Moves}
+		vote := &election.Move{Mixer: b.Self.Index, Target: current.mixer.Index, Round: b.State.Mixer(current.mixer.Index).Moves}
 		// The turn lasts through completions that prove wrong.
-		over := func(s sight) bool {
+		over := func(s snapshot) bool {
 			return len(s.Chain) != current.at.position || slices.Index(s.Order, current.mixer) != current.at.position ||
-				m.State.Mixer(vote.Target).Moves != vote.Round
+				b.State.Mixer(vote.Target).Moves != vote.Round
 		}
-		deadline := time.Duration(m.Election.MixerDeadlineSeconds) * time.Second << min(vote.Round, maxDoublings)
+		deadline := time.Duration(b.Election.MixerDeadlineSeconds) * time.Second << min(vote.Round, maxDoublings)
 		timed, cancel := context.WithTimeout(ctx, deadline)
-		_, err = m.await(timed, func(s sight) bool { return over(s) || s.failures(current.mixer, current.at) >= maxFailures })
+		_, err = b.await(timed, func(s snapshot) bool { return over(s) || s.failures(current.mixer, current.at) >= maxFailures })
 		cancel()
 		if err != nil && !errors.Is(err, context.DeadlineExceeded) {
 			return err
 		}
 		// A completion that has come in time gets its verdict first.
-		if s, err = m.await(ctx, func(s sight) bool { return over(s) || len(s.Pending) == 0 }); err != nil {
+		if s, err = b.await(ctx, func(s snapshot) bool { return over(s) || len(s.Pending) == 0 }); err != nil {
 			return err
 		}
 		if !over(s) {
-			m.node.Log.Warn("voting to move a mixer to the end", "target", current.mixer, "failed_attempts", s.failures(current.mixer, current.at))
-			if err := m.postOnce(ctx, vote); err != nil {
+			b.node.Log.Warn("voting to move a mixer to the end", "target", current.mixer, "failed_attempts", s.failures(current.mixer, current.at))
+			if err := b.postOnce(ctx, vote); err != nil {
 				return err
 			}
 		}
-		if _, err := m.await(ctx, over); err != nil {
+		if _, err := b.await(ctx, over); err != nil {
 			return err
 		}
 	}

@@ -28,8 +28,12 @@ type report struct {
 	swarm    *chunk.Swarm
 	fraction *prometheus.GaugeVec
 
-	mu       sync.Mutex
-	status   record.MixerReport
+	mu     sync.Mutex
+	status record.MixerReport
+	// serials holds the serial number that each of status.Released came with.
+	serials []uint32
+	// largest is the size of the box whose progress stands for all.
+	largest  int
 	changed  wait.Broadcast
 	closedAt time.Time
 }
@@ -45,21 +49,23 @@ func newReport(n *node.Node, swarm *chunk.Swarm) *report {
 	}
 }
 
-func (r *report) progress(stage Stage, fraction float64) {
+// progress takes the progress of a box that holds so many ballots.
+func (r *report) progress(ballots int, stage Stage, fraction float64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if ballots < r.largest {
+		return
+	}
+	r.largest, r.status.Stage, r.status.Progress = ballots, string(stage), fraction
 	if stage != waiting {
 		r.fraction.WithLabelValues(string(stage)).Set(fraction)
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.status.Stage != string(done) {
-		r.status.Stage, r.status.Progress = string(stage), fraction
-	}
 }
 
-func (r *report) precomputed(ballots int) {
+func (r *report) precomputed(more int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.status.Precomputed = ballots
+	r.status.Precomputed += more
 }
 
 func (r *report) announce(change func(*record.MixerReport)) {
@@ -71,26 +77,35 @@ func (r *report) announce(change func(*record.MixerReport)) {
 }
 
 func (r *report) released(release record.Release) {
-	r.announce(func(s *record.MixerReport) { s.Released = append(slices.Clip(s.Released), release) })
+	r.announce(func(s *record.MixerReport) {
+		s.Released, r.serials = append(s.Released, release), append(r.serials, s.Serial+1)
+	})
 }
 
 func (r *report) sending(entry []byte) { r.announce(func(s *record.MixerReport) { s.Entry = entry }) }
 
-func (r *report) snapshot() (record.MixerReport, <-chan struct{}) {
+// since returns the status, without the releases that a reader with that serial number has.
+func (r *report) since(after uint32) (record.MixerReport, <-chan struct{}) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.status, r.changed.Next()
+	status := r.status
+	if after <= status.Serial { // A larger one is from an earlier run.
+		first, _ := slices.BinarySearch(r.serials, after+1)
+		status.Released = status.Released[first:]
+	}
+	return status, r.changed.Next()
 }
 
 func (r *report) serve(w http.ResponseWriter, request *http.Request) {
-	status, changed := r.snapshot()
-	if request.URL.Query().Get("after") == strconv.FormatUint(uint64(status.Serial), 10) {
+	after, _ := strconv.ParseUint(request.URL.Query().Get("after"), 10, 32) // Without a number, the reader gets all.
+	status, changed := r.since(uint32(after))
+	if uint32(after) == status.Serial {
 		select {
 		case <-changed:
 		case <-time.After(statusWait):
 		case <-request.Context().Done():
 		}
-		status, _ = r.snapshot()
+		status, _ = r.since(uint32(after))
 	}
 	status.Troubles = r.swarm.Troubles()
 	w.Header().Set("Content-Type", "application/json")

@@ -17,9 +17,9 @@ import (
 	"hustings/internal/testkit/mixtest"
 )
 
-// witness stands between a mixer and its prover through all its restarts. It
+// watcher stands between a mixer and its prover through all its restarts. It
 // notes what the mixer releases, and holds it still at chosen moments.
-type witness struct {
+type watcher struct {
 	mixer.Prover
 	t       *testing.T
 	cluster func() *mixtest.Cluster
@@ -31,7 +31,7 @@ type witness struct {
 	proofs  map[int]map[election.Hash]bool
 }
 
-func (w *witness) options(stopAt string) mixer.Options {
+func (w *watcher) options(stopAt string) mixer.Options {
 	w.stopAt = stopAt
 	return mixer.Options{Wrap: func(honest mixer.Prover) mixer.Prover {
 		w.Prover = honest
@@ -40,7 +40,7 @@ func (w *witness) options(stopAt string) mixer.Options {
 }
 
 // pass blocks at the chosen moment until the mixer is stopped.
-func (w *witness) pass(ctx context.Context, moment string) error {
+func (w *watcher) pass(ctx context.Context, moment string) error {
 	if moment == w.stopAt {
 		w.reached <- struct{}{}
 		<-ctx.Done()
@@ -49,7 +49,7 @@ func (w *witness) pass(ctx context.Context, moment string) error {
 }
 
 // midway makes work pass a moment once it is half done.
-func (w *witness) midway(ctx context.Context, moment string, work shuffle.Work) shuffle.Work {
+func (w *watcher) midway(ctx context.Context, moment string, work shuffle.Work) shuffle.Work {
 	work.Progress = func(fraction float64) {
 		if fraction >= 0.5 && ctx.Err() == nil {
 			_ = w.pass(ctx, moment) // The work finds that ctx has ended.
@@ -58,7 +58,7 @@ func (w *witness) midway(ctx context.Context, moment string, work shuffle.Work) 
 	return work
 }
 
-func (w *witness) note(seen map[int]map[election.Hash]bool, attempt int, b election.Blob) {
+func (w *watcher) note(seen map[int]map[election.Hash]bool, attempt int, b election.Blob) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if seen[attempt] == nil {
@@ -67,13 +67,13 @@ func (w *witness) note(seen map[int]map[election.Hash]bool, attempt int, b elect
 	seen[attempt][b.Index] = true
 }
 
-func (w *witness) Shuffle(ctx context.Context, t keyholder.Task, work shuffle.Work) (*chunk.Memory, error) {
+func (w *watcher) Shuffle(ctx context.Context, t keyholder.ShuffleTask, work shuffle.Work) (*chunk.Memory, error) {
 	output, err := w.Prover.Shuffle(ctx, t, w.midway(ctx, "shuffling", work))
 	return output, errors.Join(err, ctx.Err())
 }
 
 // Prove is called just after the output is released, and its proof is released next.
-func (w *witness) Prove(ctx context.Context, t keyholder.Task, output *chunk.Memory, work shuffle.Work) (*chunk.Memory, error) {
+func (w *watcher) Prove(ctx context.Context, t keyholder.ShuffleTask, output *chunk.Memory, work shuffle.Work) (*chunk.Memory, error) {
 	w.note(w.outputs, t.Number, output.Blob)
 	if !onBoard(w.cluster(), t) {
 		w.t.Errorf("the output of attempt %d left before the attempt was on the board", t.Number)
@@ -89,14 +89,14 @@ func (w *witness) Prove(ctx context.Context, t keyholder.Task, output *chunk.Mem
 	return proof, w.pass(ctx, "proved")
 }
 
-func (w *witness) Decrypt(ctx context.Context, duty keyholder.Duty, sink chunk.Sink, work shuffle.Work) (election.Entry, error) {
-	entry, err := w.Prover.Decrypt(ctx, duty, sink, w.midway(ctx, "decrypting", work))
+func (w *watcher) Decrypt(ctx context.Context, t keyholder.DecryptionTask, sink chunk.Sink, work shuffle.Work) (election.Entry, error) {
+	entry, err := w.Prover.Decrypt(ctx, t, sink, w.midway(ctx, "decrypting", work))
 	return entry, errors.Join(err, ctx.Err())
 }
 
 const watched = 1
 
-func onBoard(c *mixtest.Cluster, t keyholder.Task) bool {
+func onBoard(c *mixtest.Cluster, t keyholder.ShuffleTask) bool {
 	for _, entry := range c.Await(0, election.KindAttempt) {
 		if a := entry.(*election.Attempt); a.Mixer == watched && a.Number == t.Number && a.Shuffling == t.Shuffling {
 			return true
@@ -105,10 +105,10 @@ func onBoard(c *mixtest.Cluster, t keyholder.Task) bool {
 	return false
 }
 
-func watchedCluster(t *testing.T, stopAt string) (*mixtest.Cluster, *witness) {
+func watchedCluster(t *testing.T, stopAt string) (*mixtest.Cluster, *watcher) {
 	var c *mixtest.Cluster
 	ready := make(chan struct{})
-	w := &witness{
+	w := &watcher{
 		t: t, reached: make(chan struct{}, 1), outputs: map[int]map[election.Hash]bool{}, proofs: map[int]map[election.Hash]bool{},
 		cluster: func() *mixtest.Cluster { <-ready; return c },
 	}
@@ -117,7 +117,7 @@ func watchedCluster(t *testing.T, stopAt string) (*mixtest.Cluster, *witness) {
 	return c, w
 }
 
-func (w *witness) stopMixer(c *mixtest.Cluster) {
+func (w *watcher) stopMixer(c *mixtest.Cluster) {
 	select {
 	case <-w.reached:
 	case <-c.Ctx.Done():
@@ -126,7 +126,7 @@ func (w *witness) stopMixer(c *mixtest.Cluster) {
 	c.Stop(watched)
 }
 
-// TestP9 stops one mixer at every stage of one attempt, and harms its disk each time.
+// One mixer is stopped at every stage of one attempt, and its disk is harmed each time.
 func TestOneAttemptGivesOneShuffleAndProof(t *testing.T) {
 	moments := []string{"shuffling", "released", "proving", "proved", "proving", "proved", "decrypting", "never"}
 	for _, harm := range []string{"kill", "wipe", "rollback", "rot"} {

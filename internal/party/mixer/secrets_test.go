@@ -7,6 +7,7 @@ import (
 
 	"hustings/internal/crypto/group"
 	"hustings/internal/protocol/election"
+	"hustings/internal/testkit/electiontest"
 )
 
 func TestASealedSeedOpensForOneStatement(t *testing.T) {
@@ -20,7 +21,8 @@ func TestASealedSeedOpensForOneStatement(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var first statement
+	first := statement{election: *electiontest.New(t, electiontest.Config{}).Election}
+	first.election.Boxes = append(first.election.Boxes, first.election.Boxes[0])
 	first.Sealed = sealer.seal([]byte("seed"), context(first))
 	if seed, _ := sealer.open(first.Sealed, context(first)); string(seed) != "seed" {
 		t.Fatalf("its own statement opened %q", seed)
@@ -30,6 +32,7 @@ func TestASealedSeedOpensForOneStatement(t *testing.T) {
 		"joint key": func(s *statement) { s.jointKey[1][0]++ },
 		"mixer":     func(s *statement) { s.Mixer++ },
 		"number":    func(s *statement) { s.Number++ },
+		"box":       func(s *statement) { s.Box++ },
 		"position":  func(s *statement) { s.Position++ },
 		"input":     func(s *statement) { s.Input[0]++ },
 		"row count": func(s *statement) { s.Rows++ },

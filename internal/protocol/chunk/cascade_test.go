@@ -19,7 +19,7 @@ func TestCascade(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const mixers, servers, chunkBytes = 7, 12, 256
 		nodes := newScaledNetwork(t, servers+1, servers, election.ChunkSize/chunkBytes)
-		line := time.Duration(*listChunks) * election.ChunkSize * 8 * time.Nanosecond
+		oneList := time.Duration(*listChunks) * election.ChunkSize * 8 * time.Nanosecond
 		for _, nd := range nodes {
 			nd.swarm.Prefetch(election.Blob{Rows: *listChunks, RowSize: election.ChunkSize})
 		}
@@ -54,12 +54,12 @@ func TestCascade(t *testing.T) {
 		for i := range mixers - 1 {
 			handed := time.Now()
 			list := offer(func(m *Memory) error { return nodes[i].server.HandOn(m, func() {}) }, *listChunks)
-			nodes[i+1].swarm.Rush(t.Context(), nodes[i].url, list...)
-			within("one hop", handed, line, list, nodes[i+1])
+			nodes[i+1].swarm.WantUrgently(t.Context(), nodes[i].url, list...)
+			within("one hop", handed, oneList, list, nodes[i+1])
 			lists = append(lists, list...)
 		}
 		lists = append(lists, offer(nodes[mixers-1].server.Offer, *listChunks)...)
-		within("every list on every node", began, (mixers+1)*line, lists, nodes...)
+		within("every list on every node", began, (mixers+1)*oneList, lists, nodes...)
 
 		began = time.Now()
 		var shares []election.Hash
@@ -69,7 +69,7 @@ func TestCascade(t *testing.T) {
 		for _, nd := range nodes[:mixers] {
 			shares = slices.Concat(shares, offer(nd.server.Offer, *listChunks/2))
 		}
-		within("every share on the replicas and the checker", began, mixers*line/2, shares, nodes[mixers:]...)
+		within("every share on the replicas and the checker", began, mixers*oneList/2, shares, nodes[mixers:]...)
 
 		var received int64
 		for _, nd := range nodes {

@@ -30,7 +30,7 @@ func TestABlobIsHandedOnBeforeItIsStored(t *testing.T) {
 	}
 }
 
-func TestANodeRelaysNothingWhileItRushes(t *testing.T) {
+func TestANodeRelaysLessThanItTakesInUrgently(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		nodes := newScaledNetwork(t, 3, 2, 1)
 		maker, next, reader := nodes[0], nodes[1], nodes[2].swarm.peers[1]
@@ -38,14 +38,16 @@ func TestANodeRelaysNothingWhileItRushes(t *testing.T) {
 		if err := maker.server.HandOn(blob, func() {}); err != nil {
 			t.Fatal(err)
 		}
-		next.swarm.Rush(t.Context(), maker.url, blob.hashes...)
+		next.swarm.WantUrgently(t.Context(), maker.url, blob.hashes...)
 		must(next.swarm.Get(t.Context(), blob.hashes[1]))
+		synctest.Wait()
+		must(reader.get(t.Context(), earlier, election.ChunkSize, false)) // Two urgent chunks pay for one.
 		if _, err := reader.get(t.Context(), earlier, election.ChunkSize, false); !errors.Is(err, errBusy) {
-			t.Errorf("during the rush, got %v", err)
+			t.Errorf("during the hand-over, got %v", err)
 		}
-		time.Sleep(rushHold)
+		time.Sleep(urgentHold)
 		if _, err := reader.get(t.Context(), earlier, election.ChunkSize, false); err != nil {
-			t.Errorf("after the rush, got %v", err)
+			t.Errorf("after the hand-over, got %v", err)
 		}
 	})
 }

@@ -32,13 +32,13 @@ type Peer struct {
 }
 
 // do sends one request and gives a successful answer to read.
-func (p Peer) do(ctx context.Context, method, path string, body []byte, rush bool, read func(*http.Response) error) error {
+func (p Peer) do(ctx context.Context, method, path string, body []byte, urgent bool, read func(*http.Response) error) error {
 	req, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(p.URL, "/")+path, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
-	if rush {
-		req.Header.Set(priorityHeader, priorityRush)
+	if urgent {
+		req.Header.Set(priorityHeader, priorityUrgent)
 	}
 	resp, err := p.Client.Do(req)
 	if err != nil {
@@ -58,10 +58,10 @@ func (p Peer) do(ctx context.Context, method, path string, body []byte, rush boo
 	return fmt.Errorf("%w %d to %s %s: %q", errRefused, resp.StatusCode, method, req.URL, bytes.TrimSpace(reason))
 }
 
-func (p Peer) get(ctx context.Context, h election.Hash, limit int64, rush bool) (data []byte, err error) {
+func (p Peer) get(ctx context.Context, h election.Hash, limit int64, urgent bool) (data []byte, err error) {
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
-	err = p.do(ctx, http.MethodGet, "/chunk/"+h.String(), nil, rush, func(resp *http.Response) (err error) {
+	err = p.do(ctx, http.MethodGet, "/chunk/"+h.String(), nil, urgent, func(resp *http.Response) (err error) {
 		data, err = readChecked(resp.Body, resp.ContentLength, limit, h)
 		return err
 	})
@@ -90,7 +90,7 @@ func Upload(ctx context.Context, to Peer, src Source, b election.Blob) error {
 		return err
 	}
 	g, ctx := errgroup.WithContext(ctx)
-	g.SetLimit(rushWindow)
+	g.SetLimit(urgentWindow)
 	for _, h := range append(r.Hashes, b.Index) {
 		g.Go(func() error {
 			data, err := src.Get(ctx, h)

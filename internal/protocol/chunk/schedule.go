@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// window and rushWindow bound the transfers from one peer.
-	window     = 3
-	rushWindow = 12
+	// window and urgentWindow bound the transfers from one peer.
+	window       = 3
+	urgentWindow = 12
 	// patience is the least time that a holder gets before another is asked too.
 	patience = 600 * time.Millisecond
 	// rareHolders is the most holders of a chunk that has yet to spread: its
@@ -49,14 +49,15 @@ func (s *Swarm) schedule(ctx context.Context, wg *sync.WaitGroup, fail func(erro
 
 // assign gives each peer with room its best chunk, and reports whether any got one.
 func (s *Swarm) assign(now time.Time, start func(*peer, *want)) bool {
-	var open, openToRush, unknown peerSet
-	reserved := now.Before(s.rushUntil) && s.rushing() || s.handingOn()
+	var open, openToUrgent, unknown peerSet
+	lacksUrgent := s.lacksUrgent()
+	reserved := !s.store.link.mayFetch(lacksUrgent)
 	for _, p := range s.peers {
 		if now.Before(p.restUntil) {
 			continue
 		}
-		if p.active < rushWindow {
-			openToRush |= p.bit
+		if p.active < urgentWindow {
+			openToUrgent |= p.bit
 		}
 		if p.active < window && !reserved {
 			open |= p.bit
@@ -80,8 +81,8 @@ func (s *Swarm) assign(now time.Time, start func(*peer, *want)) bool {
 			from |= unknown
 		}
 		from &^= w.fetching | w.failed
-		if w.rushed > 0 {
-			from &= openToRush
+		if w.urgent > 0 {
+			from &= openToUrgent
 		} else {
 			from &= open
 		}
@@ -94,7 +95,7 @@ func (s *Swarm) assign(now time.Time, start func(*peer, *want)) bool {
 	// Peers may share a best chunk. A random one gets it, and the rest choose again.
 	started := false
 	for _, i := range rand.Perm(len(s.peers)) {
-		if w := best[i]; w != nil && (w.fetching == 0 || !w.started.After(overdue)) {
+		if w := best[i]; w != nil && (w.fetching == 0 || !w.started.After(overdue)) && (w.urgent > 0 || s.store.link.mayFetch(lacksUrgent)) {
 			start(s.peers[i], w)
 			started = true
 		}
@@ -102,21 +103,21 @@ func (s *Swarm) assign(now time.Time, start func(*peer, *want)) bool {
 	return started
 }
 
-func (s *Swarm) rushing() bool {
+func (s *Swarm) lacksUrgent() bool {
 	for _, w := range s.wants {
-		if w.rushed > 0 {
+		if w.urgent > 0 {
 			return true
 		}
 	}
 	return false
 }
 
-// rank orders chunks, lowest first: rushed, then needed, then hinted. Within the
+// rank orders chunks, lowest first: urgent, then needed, then hinted. Within the
 // last two, rare chunks come first and at random, so that nodes take different
 // ones from their maker and then trade. The rest come in the order of reading.
 func (w *want) rank() uint64 {
 	const common, needed, hinted = 1 << 60, 1 << 61, 1 << 62
-	if w.rushed > 0 {
+	if w.urgent > 0 {
 		return uint64(w.order)
 	}
 	rank := uint64(hinted)
@@ -132,13 +133,13 @@ func (w *want) rank() uint64 {
 // start begins one transfer. The caller holds s.mu.
 func (s *Swarm) start(ctx context.Context, wg *sync.WaitGroup, fail func(error), p *peer, w *want) {
 	ctx, cancel := context.WithCancel(ctx)
-	began, rush := time.Now(), w.rushed > 0
+	began, urgent := time.Now(), w.urgent > 0
 	limit := int64(election.ChunkSize) // what a hint pays for
 	if w.needed > 0 {
 		limit = election.MaxIndexSize
 	}
-	if rush && w.failed == 0 {
-		s.rushUntil = began.Add(rushHold)
+	if !urgent || w.failed == 0 { // A maker that does not answer must not keep the link.
+		s.store.link.fetching(urgent)
 	}
 	if w.fetching == 0 {
 		w.cancels = nil
@@ -148,7 +149,7 @@ func (s *Swarm) start(ctx context.Context, wg *sync.WaitGroup, fail func(error),
 	w.started, w.cancels = began, append(w.cancels, cancel)
 	wg.Go(func() {
 		defer cancel()
-		data, err := p.get(ctx, w.hash, limit, rush)
+		data, err := p.get(ctx, w.hash, limit, urgent)
 		if err == nil {
 			if err := s.store.put(w.hash, data); err != nil {
 				fail(err)

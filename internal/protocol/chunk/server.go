@@ -10,7 +10,6 @@ import (
 	"os"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"hustings/internal/protocol/election"
@@ -19,16 +18,9 @@ import (
 const (
 	// feedWait is how long a request for the feed waits for news.
 	feedWait = 5 * time.Second
-	// Each chunk of an offered blob that is rushed keeps the uplink for rushCredit
-	// more, up to rushHold ahead. So a steady stream rides out its gaps, and no
-	// peer can keep the uplink for longer than a slow link would need.
-	rushCredit = 50 * time.Millisecond
-	rushHold   = 500 * time.Millisecond
-	// rushStart is how long the peer has to hear of the blob and ask for it.
-	rushStart = time.Second
-	// The header and value, from RFC 9218, that mark a rushed request.
+	// The header and value, from RFC 9218, that mark an urgent request.
 	priorityHeader = "Priority"
-	priorityRush   = "u=0"
+	priorityUrgent = "u=0"
 	// maxChecks bounds the chunks that a Server holds in memory at once.
 	maxChecks = 16
 )
@@ -41,14 +33,8 @@ const (
 type Server struct {
 	store  *Store
 	checks chan struct{}
-	// swarm, if set, shares the server's link.
-	swarm *Swarm
-	// unstored is the blob that HandOn is writing.
-	unstored atomic.Pointer[Memory]
-
-	mu        sync.Mutex
-	unrushed  map[election.Hash]bool
-	rushUntil time.Time
+	// unstored holds, by hash, the chunks that HandOn is writing.
+	unstored sync.Map
 }
 
 // NewServer returns the server of a store. A node needs one, however many
@@ -56,11 +42,6 @@ type Server struct {
 func NewServer(store *Store) *Server {
 	return &Server{store: store, checks: make(chan struct{}, maxChecks)}
 }
-
-// ShareLink makes the server and a swarm keep both directions of their link for a
-// rush by either. A transfer's requests and acknowledgements travel against it, so
-// a queue in that direction slows it as much as a rival would. Call it before either runs.
-func (s *Server) ShareLink(swarm *Swarm) { s.swarm, swarm.handingOn = swarm, s.handingOn }
 
 // Routes is where a Server registers its handlers, such as an http.ServeMux.
 type Routes interface {
@@ -73,11 +54,11 @@ func (s *Server) Public(mux Routes) {
 	mux.HandleFunc("GET /chunk/{hash}", func(w http.ResponseWriter, r *http.Request) { s.serveChunk(w, r, false) })
 }
 
-// Peer adds the same routes for the election's own parties, who may rush a chunk.
+// Peer adds the same routes for the election's own parties, who may mark a request as urgent.
 func (s *Server) Peer(mux Routes) {
 	mux.HandleFunc("GET /chunks", s.serveFeed)
 	mux.HandleFunc("GET /chunk/{hash}", func(w http.ResponseWriter, r *http.Request) {
-		s.serveChunk(w, r, r.Header.Get(priorityHeader) == priorityRush)
+		s.serveChunk(w, r, r.Header.Get(priorityHeader) == priorityUrgent)
 	})
 }
 
@@ -103,13 +84,13 @@ func (s *Server) ServePut(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (s *Server) serveChunk(w http.ResponseWriter, r *http.Request, rush bool) {
+func (s *Server) serveChunk(w http.ResponseWriter, r *http.Request, urgent bool) {
 	h, err := election.ParseHash(r.PathValue("hash"))
 	if err != nil {
 		refuse(w, http.StatusBadRequest, "malformed", err.Error())
 		return
 	}
-	if !s.admit(h, rush) {
+	if !s.store.link.maySend(h, urgent) {
 		refuse(w, http.StatusServiceUnavailable, "busy", "the next mixer is being served first")
 		return
 	}
@@ -129,8 +110,8 @@ func (s *Server) serveChunk(w http.ResponseWriter, r *http.Request, rush bool) {
 
 // open checks a chunk and returns its file, so that a slow reader holds no memory.
 func (s *Server) open(ctx context.Context, h election.Hash) (io.ReadSeekCloser, error) {
-	if m := s.unstored.Load(); m != nil && m.chunks[h] != nil {
-		return memoryFile{bytes.NewReader(m.chunks[h])}, nil
+	if data, ok := s.unstored.Load(h); ok {
+		return memoryFile{bytes.NewReader(data.([]byte))}, nil
 	}
 	s.checks <- struct{}{}
 	defer func() { <-s.checks }()
@@ -155,44 +136,17 @@ func (s *Server) Offer(m *Memory) error {
 	return nil
 }
 
-// HandOn is Offer for a blob that one peer is about to rush. While it does, the
-// uplink takes no other request. HandOn calls ready as soon as the peer can be
+// HandOn is Offer for a blob that one peer is about to want urgently. Meanwhile
+// the uplink takes no other request. HandOn calls ready as soon as the peer can be
 // served, which is from memory until the blob is stored.
 func (s *Server) HandOn(m *Memory, ready func()) error {
-	s.mu.Lock()
-	s.unrushed, s.rushUntil = map[election.Hash]bool{}, time.Now().Add(rushStart)
-	for _, h := range m.hashes {
-		s.unrushed[h] = true
+	s.store.link.handOn(m.hashes)
+	for h, data := range m.chunks {
+		s.unstored.Store(h, data)
+		defer s.unstored.Delete(h)
 	}
-	s.mu.Unlock()
-	s.unstored.Store(m)
-	defer s.unstored.Store(nil)
 	ready()
 	return s.Offer(m)
-}
-
-// handingOn reports whether the peer is still taking the blob given to HandOn.
-func (s *Server) handingOn() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return len(s.unrushed) > 0 && time.Now().Before(s.rushUntil)
-}
-
-// admit reports whether the uplink is open to a request.
-func (s *Server) admit(h election.Hash, rush bool) bool {
-	if !rush && s.swarm != nil && s.swarm.receivingRush() {
-		return false
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	held := max(time.Until(s.rushUntil), 0)
-	if rush && s.unrushed[h] {
-		if delete(s.unrushed, h); len(s.unrushed) == 0 {
-			held = 0
-		}
-		s.rushUntil = time.Now().Add(min(held+rushCredit, rushHold))
-	}
-	return rush || held == 0
 }
 
 func (s *Server) serveFeed(w http.ResponseWriter, r *http.Request) {

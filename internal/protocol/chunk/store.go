@@ -30,6 +30,7 @@ const (
 // Sync makes a blob durable.
 type Store struct {
 	folder Folder
+	link   link // shared by the store's Server and Swarm
 
 	mu      sync.Mutex
 	held    map[election.Hash]*file
@@ -143,17 +144,8 @@ func (s *Store) adopt(part string, h election.Hash, size int) error {
 	return err
 }
 
-// Scratch returns an empty file on the store's disk, and the function that
-// removes it. A crash leaves it no longer than the next OpenStore.
-func (s *Store) Scratch() (scratch *os.File, discard func(), err error) {
-	if scratch, err = os.CreateTemp(s.folder.dir(), partPrefix+"*"); err != nil {
-		return nil, nil, err
-	}
-	_ = os.Remove(scratch.Name()) // Windows refuses until the file is closed.
-	return scratch, func() {
-		_ = errors.Join(scratch.Close(), os.Remove(scratch.Name())) // Nothing in it matters.
-	}, nil
-}
+// Beside returns the path of a folder next to the store's own, on the same disk.
+func (s *Store) Beside(name string) string { return filepath.Join(string(s.folder), name) }
 
 // Has reports whether the store has a file for the chunk. Only Get checks it.
 func (s *Store) Has(h election.Hash) bool {

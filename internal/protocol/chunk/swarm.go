@@ -27,20 +27,16 @@ type peerSet uint64
 
 // Swarm is a Source that fills a Store from peers. Run must be running.
 type Swarm struct {
-	store *Store
-	peers []*peer
-	wake  wait.Signal
-	// handingOn reports whether a peer is rushing a blob from this node.
-	handingOn func() bool
-	report    func(Trouble, bool)
+	store  *Store
+	peers  []*peer
+	wake   wait.Signal
+	report func(Trouble, bool)
 
 	mu      sync.Mutex
 	holders map[election.Hash]peerSet
 	wants   map[election.Hash]*want
 	asked   int // counts wants, to order them
 	quota   int
-	// rushUntil is when a rush that has stalled stops keeping the downlink.
-	rushUntil time.Time
 	// usual is a moving average of the time that a transfer takes.
 	usual time.Duration
 }
@@ -66,7 +62,7 @@ type want struct {
 	holders  peerSet
 	hintedBy peerSet
 	needed   int // callers who wait for it
-	rushed   int // those of them who called Rush
+	urgent   int // those of them who called WantUrgently
 	done     chan struct{}
 
 	fetching peerSet
@@ -84,8 +80,7 @@ func NewSwarm(store *Store, peers []Peer) *Swarm {
 		holders: map[election.Hash]peerSet{},
 		wants:   map[election.Hash]*want{},
 
-		handingOn: func() bool { return false },
-		report:    func(Trouble, bool) {},
+		report: func(Trouble, bool) {},
 	}
 	for i, p := range peers[:min(len(peers), maxPeers)] {
 		s.peers = append(s.peers, &peer{Peer: p, bit: 1 << i})
@@ -139,12 +134,12 @@ func (s *Swarm) Want(ctx context.Context, hashes ...election.Hash) {
 	}
 }
 
-// Rush is Want for chunks that the whole election is waiting for, and that the
+// WantUrgently is Want for chunks that the whole election is waiting for, and that the
 // peer at the URL from has just made. While they flow, this node's downlink and
 // that peer's uplink start nothing else.
-func (s *Swarm) Rush(ctx context.Context, from string, hashes ...election.Hash) {
+func (s *Swarm) WantUrgently(ctx context.Context, from string, hashes ...election.Hash) {
 	wants := s.need(hashes, func(w *want) {
-		w.rushed++
+		w.urgent++
 		for _, p := range s.peers {
 			if p.URL == from {
 				w.holders |= p.bit
@@ -154,14 +149,6 @@ func (s *Swarm) Rush(ctx context.Context, from string, hashes ...election.Hash) 
 	if len(wants) > 0 {
 		context.AfterFunc(ctx, func() { s.release(wants, true) })
 	}
-}
-
-// receivingRush reports whether rushed chunks are flowing, or were a moment ago:
-// a mixer that has taken in its input is about to hand on its output.
-func (s *Swarm) receivingRush() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return time.Now().Before(s.rushUntil)
 }
 
 // Fetch waits until the store holds the blobs whole, and checks their form.
@@ -192,13 +179,16 @@ func (s *Swarm) Fetch(ctx context.Context, blobs ...election.Blob) error {
 }
 
 // Prefetch starts to follow mixers' hints, so that lists and shares arrive ahead
-// of the entries that name them. Call it at the close with the shape of a list,
-// whose Index is ignored: it sets each mixer's quota.
-func (s *Swarm) Prefetch(list election.Blob) {
+// of the entries that name them. Call it at the close with each box's first list,
+// whose sizes set each mixer's quota.
+func (s *Swarm) Prefetch(lists ...election.Blob) {
 	const proofsAndIndexes = 8
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.quota = listsPerMixer * (list.Chunks() + proofsAndIndexes)
+	s.quota = 0
+	for _, list := range lists {
+		s.quota += listsPerMixer * (list.Chunks() + proofsAndIndexes)
+	}
 	for _, p := range s.peers {
 		s.takeHints(p)
 	}
@@ -230,13 +220,13 @@ func (s *Swarm) need(hashes []election.Hash, also func(*want)) []*want {
 	return wants
 }
 
-func (s *Swarm) release(wants []*want, rushed bool) {
+func (s *Swarm) release(wants []*want, urgent bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, w := range wants {
 		w.needed--
-		if rushed {
-			w.rushed--
+		if urgent {
+			w.urgent--
 		}
 		s.dropIfUnwanted(w)
 	}

@@ -33,17 +33,17 @@ type node struct {
 	handler  atomic.Pointer[http.HandlerFunc]
 	server   *Server
 	mux      *http.ServeMux
-	up, down link
+	up, down line
 }
 
-type link struct {
+type line struct {
 	mu    sync.Mutex
 	free  time.Time
 	bytes atomic.Int64
 }
 
 // book returns when the link will have carried size more bytes.
-func (l *link) book(size int) time.Time {
+func (l *line) book(size int) time.Time {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.bytes.Add(int64(size))
@@ -78,7 +78,6 @@ func newScaledNetwork(t *testing.T, count, servers, scale int) []*node {
 			}
 		}
 		nd.swarm = NewSwarm(nd.store, peers)
-		nd.server.ShareLink(nd.swarm)
 		wg.Go(func() {
 			if err := nd.swarm.Run(t.Context()); err != nil {
 				t.Error(err)

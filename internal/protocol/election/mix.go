@@ -1,16 +1,25 @@
 package election
 
-// MaxAttempts bounds each mixer's attempts, decryptions and moves.
+// MaxAttempts bounds each mixer's moves, and its attempts and decryptions in each box.
 const MaxAttempts = 1000
 
 // MixerState is what one mixer has put on the record since the close.
 type MixerState struct {
-	Attempts, Completions, Decryptions int
-	// Open is the attempt that has neither a completion nor an abandon entry.
-	Open *Attempt
+	// Attempts counts its attempts in all boxes, and Open those that have not ended.
+	Attempts, Open int
 	// Moves is the number of times that a majority voted to move this mixer.
 	Moves int
 	votes int
+	boxes map[int]BoxWork
+}
+
+// BoxWork is what one mixer has put on the record for one box.
+type BoxWork struct {
+	Attempts, Decryptions int
+	// Open is the attempt that has neither a completion nor an abandon entry.
+	Open *Attempt
+	// sliced counts its entries of decryption by slices, which come in a fixed order.
+	sliced int
 }
 
 // Mixer returns the state of the mixer at an index of the manifest.
@@ -20,15 +29,30 @@ func (s *State) Mixer(index int) MixerState {
 	return s.mixers[index]
 }
 
+// BoxWork returns what a mixer has put on the record for a box.
+func (s *State) BoxWork(mixer, box int) BoxWork {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.mixers[mixer].boxes[box]
+}
+
+func (m *MixerState) change(box int, change func(*BoxWork)) {
+	if m.boxes == nil {
+		m.boxes = map[int]BoxWork{}
+	}
+	work := m.boxes[box]
+	change(&work)
+	m.boxes[box] = work
+}
+
 // maxProofSize is far above any honest proof for a list of n ciphertexts.
 func maxProofSize(n int) int64 { return 16<<20 + 256*int64(n) }
 
 // checkMix holds the rules for mixers' entries that need no blob.
 func (s *State) checkMix(entry Entry) *Refusal {
-	ballots := s.summary.Ballots
 	switch entry := entry.(type) {
 	case *Attempt:
-		m := s.mixers[entry.Mixer]
+		m := s.mixers[entry.Mixer].boxes[entry.Box]
 		if m.Open != nil {
 			return refuse(OutOfOrder, "%s has not ended attempt %d", Party{Mixer, entry.Mixer}, m.Open.Number)
 		}
@@ -37,22 +61,22 @@ func (s *State) checkMix(entry Entry) *Refusal {
 		}
 		return checkNumber(entry, Party{Mixer, entry.Mixer}, entry.Number, m.Attempts+1)
 	case *Completion:
-		if refusal := s.checkOpen(entry.Mixer, entry.Number); refusal != nil {
+		if refusal := s.checkOpen(entry.Mixer, entry.Box, entry.Number); refusal != nil {
 			return refusal
 		}
-		if entry.Shuffling != s.mixers[entry.Mixer].Open.Shuffling {
+		if entry.Shuffling != s.mixers[entry.Mixer].boxes[entry.Box].Open.Shuffling {
 			return refuse(OutOfOrder, "%s completes another statement than it attempted", Party{Mixer, entry.Mixer})
 		}
-		return checkShuffleSize(Party{Mixer, entry.Mixer}, entry.Output, entry.Proof, ballots)
+		return checkShuffleSize(Party{Mixer, entry.Mixer}, entry.Output, entry.Proof, s.boxBallots(entry.Box))
 	case *Abandon:
-		return s.checkOpen(entry.Mixer, entry.Number)
+		return s.checkOpen(entry.Mixer, entry.Box, entry.Number)
 	case *Move:
 		return checkNumber(entry, Party{Mixer, entry.Mixer}, entry.Round, s.mixers[entry.Target].Moves)
 	case *Decryption:
-		if refusal := checkNumber(entry, Party{Mixer, entry.Mixer}, entry.Number, s.mixers[entry.Mixer].Decryptions+1); refusal != nil {
+		if refusal := checkNumber(entry, Party{Mixer, entry.Mixer}, entry.Number, s.mixers[entry.Mixer].boxes[entry.Box].Decryptions+1); refusal != nil {
 			return refusal
 		}
-		return checkRows(Party{Mixer, entry.Mixer}, entry.Shares, ballots)
+		return checkRows(Party{Mixer, entry.Mixer}, entry.Shares, s.boxBallots(entry.Box))
 	}
 	return nil
 }
@@ -67,8 +91,8 @@ func checkNumber(entry Entry, author Party, got, want int) *Refusal {
 	return nil
 }
 
-func (s *State) checkOpen(mixer, number int) *Refusal {
-	if open := s.mixers[mixer].Open; open == nil || open.Number != number {
+func (s *State) checkOpen(mixer, box, number int) *Refusal {
+	if open := s.mixers[mixer].boxes[box].Open; open == nil || open.Number != number {
 		return refuse(OutOfOrder, "%s has no open attempt %d", Party{Mixer, mixer}, number)
 	}
 	return nil
@@ -93,15 +117,15 @@ func checkRows(author Party, b Blob, ballots int) *Refusal {
 func (s *State) applyMix(entry Entry) (decisive bool) {
 	switch entry := entry.(type) {
 	case *Attempt:
-		s.mixers[entry.Mixer].Attempts++
-		s.mixers[entry.Mixer].Open = entry
+		m := &s.mixers[entry.Mixer]
+		m.Attempts, m.Open = m.Attempts+1, m.Open+1
+		m.change(entry.Box, func(w *BoxWork) { w.Attempts, w.Open = w.Attempts+1, entry })
 	case *Completion:
-		s.mixers[entry.Mixer].Completions++
-		s.mixers[entry.Mixer].Open = nil
+		s.mixers[entry.Mixer].endAttempt(entry.Box)
 	case *Abandon:
-		s.mixers[entry.Mixer].Open = nil
+		s.mixers[entry.Mixer].endAttempt(entry.Box)
 	case *Decryption:
-		s.mixers[entry.Mixer].Decryptions++
+		s.mixers[entry.Mixer].change(entry.Box, func(w *BoxWork) { w.Decryptions++ })
 	case *Move:
 		target := &s.mixers[entry.Target]
 		target.votes++
@@ -112,4 +136,9 @@ func (s *State) applyMix(entry Entry) (decisive bool) {
 		}
 	}
 	return false
+}
+
+func (m *MixerState) endAttempt(box int) {
+	m.Open--
+	m.change(box, func(w *BoxWork) { w.Open = nil })
 }

@@ -16,6 +16,8 @@ func init() {
 
 // Shuffling is the statement that one attempt at a shuffle is about.
 type Shuffling struct {
+	// Box is the index of the box whose list this is.
+	Box int
 	// Position is the number of links before this one in the chain.
 	Position int
 	// Input is the Index of the list to shuffle.
@@ -27,7 +29,7 @@ type Shuffling struct {
 // Attempt ties a sealed seed to one statement, before any output leaves.
 type Attempt struct {
 	Mixer int
-	// Number counts the mixer's attempts from 1.
+	// Number counts the mixer's attempts in the box from 1.
 	Number int
 	Shuffling
 	Sealed []byte
@@ -45,9 +47,10 @@ type Completion struct {
 type Abandon struct {
 	Mixer  int
 	Number int
+	Box    int
 }
 
-// Move is a mixer's vote to send Target to the end of the order.
+// Move is a mixer's vote to send Target to the end of the order, in every box.
 type Move struct {
 	Mixer  int
 	Target int
@@ -58,8 +61,9 @@ type Move struct {
 // Decryption is a mixer's shares for a list, one row for each ciphertext.
 type Decryption struct {
 	Mixer int
-	// Number counts the mixer's decryptions from 1.
+	// Number counts the mixer's decryptions in the box from 1.
 	Number int
+	Box    int
 	List   Hash
 	Shares Blob
 	Proof  []byte
@@ -67,11 +71,38 @@ type Decryption struct {
 	Lot []byte
 }
 
-func (c *codec) shuffling(s *Shuffling) {
+// box visits the index of a box, which version 1 leaves out, and returns that box.
+func (c *codec) box(index *int) *Box {
+	if c.e.Version > 1 {
+		number(c, index, 2)
+	}
+	if *index >= len(c.e.Boxes) {
+		c.fail("names box %d, and the election has %d", *index+1, len(c.e.Boxes))
+		return c.e.Boxes[0]
+	}
+	return c.e.Boxes[*index]
+}
+
+// shuffling returns the size of a row of the lists.
+func (c *codec) shuffling(s *Shuffling) (rowSize int) {
+	rowSize = c.box(&s.Box).CiphertextSize()
 	number(c, &s.Position, 1)
 	c.fixed(s.Input[:])
 	number(c, &s.Rows, 2)
+	return rowSize
 }
+
+// BoxOf returns the index of the box that an entry of the mix is about, if it is about one.
+func BoxOf(entry Entry) (int, bool) {
+	if entry, ok := entry.(interface{ box() int }); ok {
+		return entry.box(), true
+	}
+	return 0, false
+}
+
+func (s Shuffling) box() int   { return s.Box }
+func (x *Abandon) box() int    { return x.Box }
+func (x *Decryption) box() int { return x.Box }
 
 // Kind implements Entry.
 func (*Attempt) Kind() Kind { return KindAttempt }
@@ -89,8 +120,7 @@ func (*Completion) Kind() Kind { return KindCompletion }
 func (x *Completion) fields(c *codec) {
 	c.party(Mixer, &x.Mixer)
 	number(c, &x.Number, 2)
-	c.shuffling(&x.Shuffling)
-	c.blob(&x.Output, c.e.CiphertextSize())
+	c.blob(&x.Output, c.shuffling(&x.Shuffling))
 	c.blob(&x.Proof, 1)
 }
 
@@ -100,6 +130,7 @@ func (*Abandon) Kind() Kind { return KindAbandon }
 func (x *Abandon) fields(c *codec) {
 	c.party(Mixer, &x.Mixer)
 	number(c, &x.Number, 2)
+	c.box(&x.Box)
 }
 
 // Kind implements Entry.
@@ -117,22 +148,23 @@ func (*Decryption) Kind() Kind { return KindDecryption }
 func (x *Decryption) fields(c *codec) {
 	c.party(Mixer, &x.Mixer)
 	number(c, &x.Number, 2)
+	box := c.box(&x.Box)
 	c.fixed(x.List[:])
-	c.blob(&x.Shares, c.e.Width()*group.ElementSize)
+	c.blob(&x.Shares, box.Width()*group.ElementSize)
 	c.sized(&x.Proof)
 	c.sized(&x.Lot)
 }
 
-func (x *Attempt) key() uniqueKey          { return keyFor(x.Kind(), x.Mixer, 0, x.Number) }
+func (x *Attempt) key() uniqueKey          { return keyFor(x.Kind(), x.Mixer, x.Box, x.Number) }
 func (x *Attempt) check(s *State) *Refusal { return s.checkMix(x) }
 func (x *Attempt) apply(s *State) bool     { return s.applyMix(x) }
 
-func (x *Completion) key() uniqueKey          { return keyFor(x.Kind(), x.Mixer, 0, x.Number) }
+func (x *Completion) key() uniqueKey          { return keyFor(x.Kind(), x.Mixer, x.Box, x.Number) }
 func (x *Completion) check(s *State) *Refusal { return s.checkMix(x) }
 func (x *Completion) apply(s *State) bool     { return s.applyMix(x) }
 func (x *Completion) blobs() []Blob           { return []Blob{x.Output, x.Proof} }
 
-func (x *Abandon) key() uniqueKey          { return keyFor(x.Kind(), x.Mixer, 0, x.Number) }
+func (x *Abandon) key() uniqueKey          { return keyFor(x.Kind(), x.Mixer, x.Box, x.Number) }
 func (x *Abandon) check(s *State) *Refusal { return s.checkMix(x) }
 func (x *Abandon) apply(s *State) bool     { return s.applyMix(x) }
 
@@ -140,7 +172,7 @@ func (x *Move) key() uniqueKey          { return keyFor(x.Kind(), x.Mixer, x.Tar
 func (x *Move) check(s *State) *Refusal { return s.checkMix(x) }
 func (x *Move) apply(s *State) bool     { return s.applyMix(x) }
 
-func (x *Decryption) key() uniqueKey          { return keyFor(x.Kind(), x.Mixer, 0, x.Number) }
+func (x *Decryption) key() uniqueKey          { return keyFor(x.Kind(), x.Mixer, x.Box, x.Number) }
 func (x *Decryption) check(s *State) *Refusal { return s.checkMix(x) }
 func (x *Decryption) apply(s *State) bool     { return s.applyMix(x) }
 func (x *Decryption) blobs() []Blob           { return []Blob{x.Shares} }

@@ -19,7 +19,7 @@ type StandIn struct {
 // a custodian keeps no seed and releases its output only with the proof.
 type StandInShuffle struct {
 	Custodian int
-	// Number counts the custodian's shuffles from 1.
+	// Number counts the custodian's shuffles in the box from 1.
 	Number int
 	Shuffling
 	Output, Proof Blob
@@ -27,7 +27,7 @@ type StandInShuffle struct {
 
 // HolderDecryption is a Decryption under a holder's shares of a lost mixer's
 // keys. Its Mixer is the lost one, and Number counts this holder's decryptions
-// for that mixer.
+// for that mixer in the box.
 type HolderDecryption struct {
 	Holder Party
 	Decryption
@@ -47,8 +47,7 @@ func (*StandInShuffle) Kind() Kind { return KindStandInShuffle }
 func (x *StandInShuffle) fields(c *codec) {
 	c.party(Custodian, &x.Custodian)
 	number(c, &x.Number, 2)
-	c.shuffling(&x.Shuffling)
-	c.blob(&x.Output, c.e.CiphertextSize())
+	c.blob(&x.Output, c.shuffling(&x.Shuffling))
 	c.blob(&x.Proof, 1)
 }
 
@@ -66,13 +65,13 @@ func (x *StandIn) key() uniqueKey          { return keyFor(x.Kind(), x.Custodian
 func (x *StandIn) check(s *State) *Refusal { return s.checkCustody(x) }
 func (x *StandIn) apply(s *State) bool     { return s.applyCustody(x) }
 
-func (x *StandInShuffle) key() uniqueKey          { return keyFor(x.Kind(), x.Custodian, 0, x.Number) }
+func (x *StandInShuffle) key() uniqueKey          { return keyFor(x.Kind(), x.Custodian, x.Box, x.Number) }
 func (x *StandInShuffle) check(s *State) *Refusal { return s.checkCustody(x) }
 func (x *StandInShuffle) apply(s *State) bool     { return s.applyCustody(x) }
 func (x *StandInShuffle) blobs() []Blob           { return []Blob{x.Output, x.Proof} }
 
 func (x *HolderDecryption) key() uniqueKey {
-	return keyFor(x.Kind(), x.Holder.Index, x.Mixer, x.Number)
+	return keyFor(x.Kind(), x.Holder.Index, x.Box*MaxParties+x.Mixer, x.Number)
 }
 func (x *HolderDecryption) check(s *State) *Refusal { return s.checkCustody(x) }
 func (x *HolderDecryption) apply(s *State) bool     { return s.applyCustody(x) }
@@ -155,7 +154,7 @@ func (s *State) checkCustody(entry Entry) *Refusal {
 		if refusal := checkNumber(entry, author, entry.Number, next); refusal != nil {
 			return refusal
 		}
-		return checkShuffleSize(author, entry.Output, entry.Proof, s.summary.Ballots)
+		return checkShuffleSize(author, entry.Output, entry.Proof, s.boxBallots(entry.Box))
 	case *HolderDecryption:
 		if lost := (Party{Mixer, entry.Mixer}); !s.lost(entry.Mixer) || author == lost {
 			return refuse(OutOfOrder, "%s may not decrypt for %s: only other holders may, after a majority of custodians has voted to stand in", author, lost)
@@ -163,7 +162,7 @@ func (s *State) checkCustody(entry Entry) *Refusal {
 		if refusal := checkNumber(entry, author, entry.Number, next); refusal != nil {
 			return refusal
 		}
-		return checkRows(author, entry.Shares, s.summary.Ballots)
+		return checkRows(author, entry.Shares, s.boxBallots(entry.Box))
 	}
 	return nil
 }

@@ -10,7 +10,7 @@ import (
 	"hustings/internal/util/hedge"
 )
 
-const maxMixerReportSize = 1 << 20
+const maxMixerReportSize = 4 << 20
 
 // MixerReport is a mixer's answer to GET /status. It is off the record: a hint
 // of what the log will hold, which only that mixer vouches for.
@@ -19,9 +19,10 @@ type MixerReport struct {
 	// how far that is, from 0 to 1.
 	Stage    string  `json:"stage"`
 	Progress float64 `json:"progress"`
-	// Precomputed is the number of ballots whose re-encryption is prepared.
+	// Precomputed is the number of ciphertexts whose re-encryption is prepared.
 	Precomputed int `json:"precomputed"`
-	// Released lists what has left the mixer since it started, oldest first.
+	// Released lists what has left the mixer since it started, oldest first. With
+	// ?after=SERIAL, it leaves out what had left by then.
 	Released []Release `json:"released"`
 	// Entry is the last signed entry with blobs that the mixer sent to the board.
 	Entry []byte `json:"entry,omitempty"`
@@ -34,6 +35,8 @@ type MixerReport struct {
 
 // Release names the output of an attempt, and later its proof.
 type Release struct {
+	// Box is the index of the attempt's box.
+	Box     int           `json:"box,omitempty"`
 	Attempt int           `json:"attempt"`
 	Output  election.Hash `json:"output"`
 	Proof   election.Hash `json:"proof,omitzero"`

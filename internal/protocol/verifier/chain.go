@@ -2,6 +2,7 @@ package verifier
 
 import (
 	"slices"
+	"strings"
 
 	"hustings/internal/crypto/group"
 	"hustings/internal/crypto/shuffle"
@@ -11,7 +12,7 @@ import (
 // previewed is the index of an entry that is not in the log yet.
 const previewed = -1
 
-// item is a shuffle, a decryption, or a vote on the order of the chain.
+// item is an entry that concerns a box.
 type item struct {
 	election.Notice
 	author election.Party
@@ -32,6 +33,26 @@ func newItem(e *election.Election, n election.Notice) item {
 		Notice: n, author: author, key: string(e.Encode(n.Entry)),
 		shuffle: election.ShuffleOf(n.Entry), decryption: election.DecryptionOf(n.Entry),
 	}
+}
+
+func (it item) noun() string {
+	switch {
+	case it.shuffle != nil:
+		return "shuffle"
+	case it.decryption != nil:
+		return "decryption"
+	}
+	return strings.ReplaceAll(it.Entry.Kind().String(), "-", " ")
+}
+
+// decrypts returns the list that the entry says it decrypts, if it says so.
+func (it item) decrypts() (election.Hash, bool) {
+	if digest, ok := it.Entry.(*election.SharesDigest); ok {
+		return digest.List, true
+	} else if it.decryption != nil {
+		return it.decryption.List, true
+	}
+	return election.Hash{}, false
 }
 
 // verdicts holds nil for each entry whose proofs are known to hold, and the

@@ -30,6 +30,9 @@ const (
 	CheckResult     = "A15"
 	CheckFiles      = "A16"
 	CheckFork       = "A17"
+	CheckSliceProof = "A30"
+	CheckDigest     = "A31"
+	CheckSlice      = "A32"
 )
 
 // Finding is a check that failed, and who is at fault. As an error it ends an

@@ -15,21 +15,20 @@ func (m *Mix) OpenList(ctx context.Context, src chunk.Source, b election.Blob) (
 	if err != nil {
 		return nil, err
 	}
-	return blobList{r, src, m}, nil
+	return blobList{r, m}, nil
 }
 
 type blobList struct {
 	*chunk.Reader
-	src chunk.Source
 	mix *Mix
 }
 
 // Roots implements shuffle.Rooted.
-func (l blobList) Roots(ctx context.Context, i int) []byte {
-	if kept := l.mix.roots.Load(); kept != nil {
-		return kept.of(ctx, l.src, l.Hashes[i])
+func (l blobList) Roots(_ context.Context, i int) []byte {
+	if l.mix.roots == nil {
+		return nil
 	}
-	return nil
+	return l.mix.roots.of(l.Hashes[i])
 }
 
 func (l blobList) Size() int64 { return l.Blob.Size() }
@@ -44,14 +43,14 @@ func (l blobList) Chunk(ctx context.Context, i int) ([]byte, error) {
 	return data, err
 }
 
-// gatedSource asks leave before each read.
-type gatedSource struct {
+// pausedSource waits for leave before each read.
+type pausedSource struct {
 	chunk.Source
-	gate func(context.Context) error
+	pause func(context.Context) error
 }
 
-func (s gatedSource) Get(ctx context.Context, h election.Hash) ([]byte, error) {
-	if err := s.gate(ctx); err != nil {
+func (s pausedSource) Get(ctx context.Context, h election.Hash) ([]byte, error) {
+	if err := s.pause(ctx); err != nil {
 		return nil, err
 	}
 	return s.Source.Get(ctx, h)

@@ -4,45 +4,55 @@ import (
 	"context"
 	"crypto/sha256"
 	"slices"
-	"sync/atomic"
 
 	"hustings/internal/crypto/group"
 	"hustings/internal/crypto/shuffle"
 	"hustings/internal/crypto/transcript"
-	"hustings/internal/protocol/chunk"
-	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
-	"hustings/internal/util/parallel"
 )
 
-// Mix says what mixers' entries claim, for those who prove it and those who
-// check it. It is safe for concurrent use.
+// Mix says what mixers' entries for one box claim, for those who prove it and
+// those who check it. It is safe for concurrent use.
 type Mix struct {
 	Election *election.Election
+	Box      *election.Box
 	Keys     *election.Keys
 	// Params caches the commitment generators, so share it.
 	Params *shuffle.Params
 
-	// lotRow is a ciphertext whose randomness nobody knows. Its plaintext is
+	// lotBase starts a ciphertext whose randomness nobody knows. Its plaintext is
 	// fixed by the mixers' keys, yet unknown until the last of them decrypts.
-	lotRow []byte
-	state  *election.State
-	// roots is set while a Verifier decodes ahead.
-	roots atomic.Pointer[rootFile]
+	lotBase group.Element
+	state   *election.State
+	roots   *rootCache
 }
 
-// NewMix prepares the mix of an election whose keys are complete.
-func NewMix(state *election.State) (*Mix, error) {
+// NewMixes prepares the mix of each box of an election whose keys are complete.
+func NewMixes(state *election.State) ([]*Mix, error) {
 	e, keys := state.Election(), state.Keys()
-	params, err := shuffle.NewParams(e.Group, e.ID, keys.Ballot)
+	params, err := newParams(e, keys)
 	if err != nil {
 		return nil, err
 	}
 	uniform, point := transcript.New("hustings/v1/lot-point", e.ID).Digest("point"), e.Group.NewPoints(1)
 	e.Group.FromUniform(point, uniform[:])
-	row := make([]byte, e.CiphertextSize())
-	e.Group.Encode(row[:group.ElementSize], point)
-	return &Mix{Election: e, Keys: keys, Params: params, lotRow: row, state: state}, nil
+	mixes := make([]*Mix, len(e.Boxes))
+	for i, box := range e.Boxes {
+		mixes[i] = &Mix{Election: e, Box: box, Keys: keys, Params: params[i], lotBase: group.Elements(e.Group, point)[0], state: state}
+	}
+	return mixes, nil
+}
+
+func newParams(e *election.Election, keys *election.Keys) ([]*shuffle.Params, error) {
+	if e.Version == 1 {
+		params, err := shuffle.NewParams(e.Group, e.ID, keys.Ballot)
+		return []*shuffle.Params{params}, err
+	}
+	boxKeys := make([][]group.Element, len(e.Boxes))
+	for i, box := range e.Boxes {
+		boxKeys[i] = keys.Ballot[:box.Width()]
+	}
+	return shuffle.NewBoxes(e.Group, e.ID, boxKeys)
 }
 
 func mixer(index int) election.Party { return election.Party{Role: election.Mixer, Index: index} }
@@ -55,26 +65,24 @@ func ShuffleStatement(author election.Party, s election.Shuffling, output electi
 	}
 }
 
-// sharesStatement is what a decryption proves: under the mixer's keys, or under
-// a holder's shares of them.
-func (m *Mix) sharesStatement(it item) (s shuffle.DecryptionStatement, err error) {
+// prover starts the statement of a decryption by author with the keys of a mixer:
+// its own, or a holder's shares of a lost one's.
+func (m *Mix) prover(author election.Party, owner int) (s shuffle.DecryptionStatement, err error) {
+	keys := m.Keys.Mixers[owner]
+	if author != mixer(owner) {
+		if keys, err = m.Election.HolderKeys(election.Escrows(m.state.Notices(0), owner), author); err != nil {
+			return s, err
+		}
+	}
+	return shuffle.DecryptionStatement{Prover: author.String(), Keys: keys[:m.Box.Width()]}, nil
+}
+
+func (m *Mix) sharesStatement(it item) (shuffle.DecryptionStatement, error) {
 	d := it.decryption
-	s = shuffle.DecryptionStatement{
-		Prover: it.author.String(), Keys: m.Keys.Mixers[d.Mixer],
-		Count: d.Shares.Rows, List: d.List, Shares: d.Shares.Index,
-	}
-	if it.author != mixer(d.Mixer) {
-		s.Keys, err = m.Election.HolderKeys(election.Escrows(m.state.Notices(0), d.Mixer), it.author)
-	}
+	s, err := m.prover(it.author, d.Mixer)
+	s.Count, s.List, s.Shares = d.Shares.Rows, d.List, d.Shares.Index
 	return s, err
 }
-
-func (m *Mix) lotStatement(s shuffle.DecryptionStatement, shares []byte) shuffle.DecryptionStatement {
-	s.Count, s.List, s.Shares = 1, sha256.Sum256(m.lotRow), sha256.Sum256(shares)
-	return s
-}
-
-func (m *Mix) lotList() shuffle.List { return shuffle.Bytes(m.lotRow, len(m.lotRow)) }
 
 // ProveDecryption fills in the Proof and Lot of a mixer's or a holder's decryption,
 // whose Shares Params.Decrypt made from secrets and list.
@@ -88,16 +96,57 @@ func (m *Mix) ProveDecryption(ctx context.Context, entry election.Entry, secrets
 	if err != nil {
 		return err
 	}
+	d.Proof = proof[:]
+	d.Lot, err = m.proveRow(ctx, statement, secrets, m.lotBase)
+	return err
+}
+
+// row returns the list of the one ciphertext (base, O, …, O), and the statement
+// that some shares are the prover's shares of it.
+func (m *Mix) row(s shuffle.DecryptionStatement, base group.Element, shares []byte) (shuffle.List, shuffle.DecryptionStatement) {
+	row := append(base[:], make([]byte, m.Params.ShareSize())...)
+	s.Count, s.List, s.Shares = 1, sha256.Sum256(row), sha256.Sum256(shares)
+	return shuffle.Bytes(row, len(row)), s
+}
+
+// proveRow returns the prover's shares of the one ciphertext that starts with base,
+// and then their proof.
+func (m *Mix) proveRow(ctx context.Context, prover shuffle.DecryptionStatement, secrets []group.Scalar, base group.Element) ([]byte, error) {
 	var shares []byte
-	if err := m.Params.Decrypt(ctx, secrets, m.lotList(), 1, appendTo(&shares), shuffle.Work{}); err != nil {
-		return err
+	list, _ := m.row(prover, base, nil)
+	if err := m.Params.Decrypt(ctx, secrets, list, 1, appendTo(&shares), shuffle.Work{}); err != nil {
+		return nil, err
 	}
-	lotProof, err := m.Params.ProveDecryption(ctx, m.lotStatement(statement, shares), secrets, m.lotList(), shuffle.Work{})
-	if err != nil {
-		return err
+	_, statement := m.row(prover, base, shares)
+	proof, err := m.Params.ProveDecryption(ctx, statement, secrets, list, shuffle.Work{})
+	return slices.Concat(shares, proof[:]), err
+}
+
+// verifyRow checks what proveRow made. A verdict cites check, and calls the proof what.
+func (m *Mix) verifyRow(ctx context.Context, prover shuffle.DecryptionStatement, base group.Element, proved []byte, check, what string) (shuffle.Decryption, error) {
+	size := m.Params.ShareSize()
+	if len(proved) != size+shuffle.DecryptionProofSize {
+		return shuffle.Decryption{}, &shuffle.CheckError{Check: check, Reason: what + " has the wrong length"}
 	}
-	d.Proof, d.Lot = proof[:], slices.Concat(shares, lotProof[:])
-	return nil
+	list, statement := m.row(prover, base, proved[:size])
+	d := shuffle.Decryption{Statement: statement, Shares: shuffle.Bytes(proved[:size], size), Proof: shuffle.DecryptionProof(proved[size:])}
+	err := m.Params.VerifyDecryptions(ctx, list, []shuffle.Decryption{d}, shuffle.Work{})
+	if verdict := verdictOf(err); verdict != nil {
+		return d, &shuffle.CheckError{Check: check, Reason: what + " fails " + verdict.Error()}
+	}
+	d.Verified = true
+	return d, err
+}
+
+func (m *Mix) verifyLot(ctx context.Context, prover shuffle.DecryptionStatement, proved []byte) (shuffle.Decryption, error) {
+	return m.verifyRow(ctx, prover, m.lotBase, proved, CheckLot, "its part of the lot")
+}
+
+// openRow returns the plaintext of the one ciphertext that starts with base.
+func (m *Mix) openRow(ctx context.Context, base group.Element, parts []shuffle.Decryption) (plaintext []byte, err error) {
+	list, _ := m.row(shuffle.DecryptionStatement{}, base, nil)
+	err = m.Params.Open(ctx, list, parts, appendTo(&plaintext), shuffle.Work{})
+	return plaintext, err
 }
 
 func appendTo(all *[]byte) shuffle.Sink {
@@ -105,161 +154,4 @@ func appendTo(all *[]byte) shuffle.Sink {
 		*all = append(*all, data...)
 		return nil
 	}
-}
-
-// blame ties a verdict to the entry at position i of a batch.
-func blame(i int, err error) error {
-	verdict := verdictOf(err)
-	if verdict == nil {
-		return err
-	}
-	return unchecked{&shuffle.CheckError{Index: i, Check: verdict.Check, Reason: verdict.Reason}}
-}
-
-// unchecked is a verdict that was reached before the work on a batch began, so
-// it says nothing of the entries before the wrong one.
-type unchecked struct{ error }
-
-func (u unchecked) Unwrap() error { return u.error }
-
-// verifyShuffles checks completions of which each starts from the output of the
-// one before.
-func (m *Mix) verifyShuffles(ctx context.Context, src chunk.Source, completions []item, work shuffle.Work) error {
-	first := completions[0].shuffle.Output
-	first.Index = completions[0].shuffle.Input
-	input, err := m.OpenList(ctx, src, first)
-	if err != nil {
-		return blame(0, err)
-	}
-	links := make([]shuffle.Link, len(completions))
-	for i, it := range completions {
-		c := it.shuffle
-		links[i].Statement = ShuffleStatement(it.author, c.Shuffling, c.Output)
-		if links[i].Proof, err = m.OpenList(ctx, src, c.Proof); err != nil {
-			return blame(i, err)
-		}
-		if links[i].Output, err = m.OpenList(ctx, src, c.Output); err != nil {
-			return blame(i, err)
-		}
-	}
-	return m.Params.VerifyChain(ctx, input, links, work)
-}
-
-// claims are decryptions of one list, in the form that package shuffle checks.
-type claims struct {
-	list         shuffle.List
-	shares, lots []shuffle.Decryption
-}
-
-// openClaims also checks each decryption's part of the lot.
-func (m *Mix) openClaims(ctx context.Context, src chunk.Source, decryptions []item) (c claims, err error) {
-	list := election.Blob{Rows: decryptions[0].decryption.Shares.Rows, RowSize: m.Params.RowSize(), Index: decryptions[0].decryption.List}
-	if c.list, err = m.OpenList(ctx, src, list); err != nil {
-		return c, blame(0, err)
-	}
-	for i, it := range decryptions {
-		d := it.decryption
-		statement, err := m.sharesStatement(it)
-		if err != nil {
-			return c, err
-		}
-		lot, err := m.verifyLot(ctx, statement, d)
-		if err != nil {
-			return c, blame(i, err)
-		}
-		if len(d.Proof) != shuffle.DecryptionProofSize {
-			return c, blame(i, &shuffle.CheckError{Check: "D1", Reason: "the proof has the wrong length"})
-		}
-		shares, err := m.OpenList(ctx, src, d.Shares)
-		if err != nil {
-			return c, blame(i, err)
-		}
-		lot.Coefficient = it.weight
-		c.lots = append(c.lots, lot)
-		c.shares = append(c.shares, shuffle.Decryption{
-			Statement: statement, Shares: shares, Proof: shuffle.DecryptionProof(d.Proof),
-			Coefficient: it.weight, Verified: it.verified,
-		})
-	}
-	return c, nil
-}
-
-func (m *Mix) verifyLot(ctx context.Context, s shuffle.DecryptionStatement, d *election.Decryption) (shuffle.Decryption, error) {
-	size := m.Params.ShareSize()
-	if len(d.Lot) != size+shuffle.DecryptionProofSize {
-		return shuffle.Decryption{}, &shuffle.CheckError{Check: CheckLot, Reason: "its part of the lot has the wrong length"}
-	}
-	lot := shuffle.Decryption{
-		Statement: m.lotStatement(s, d.Lot[:size]),
-		Shares:    shuffle.Bytes(d.Lot[:size], size),
-		Proof:     shuffle.DecryptionProof(d.Lot[size:]),
-	}
-	err := m.Params.VerifyDecryptions(ctx, m.lotList(), []shuffle.Decryption{lot}, shuffle.Work{})
-	if verdict := verdictOf(err); verdict != nil {
-		return lot, &shuffle.CheckError{Check: CheckLot, Reason: "its part of the lot fails " + verdict.Error()}
-	}
-	return lot, err
-}
-
-func (m *Mix) verifyDecryptions(ctx context.Context, src chunk.Source, decryptions []item, work shuffle.Work) error {
-	c, err := m.openClaims(ctx, src, decryptions)
-	if err != nil {
-		return err
-	}
-	return m.Params.VerifyDecryptions(ctx, c.list, c.shares, work)
-}
-
-// Count is the count of a verified mix.
-type Count struct {
-	Result *count.Result
-	// Seed is what the lots were drawn from.
-	Seed count.Seed
-	// Tally holds the plaintext rankings, as for a BLT file.
-	Tally *count.Tally
-}
-
-// count checks the decryptions that open a list, and counts the plaintexts in the same pass.
-func (m *Mix) count(ctx context.Context, src chunk.Source, decryptions []item, work shuffle.Work) (*Count, error) {
-	c, err := m.openClaims(ctx, src, decryptions)
-	if err != nil {
-		return nil, err
-	}
-	var lot []byte
-	if err := m.Params.Open(ctx, m.lotList(), c.lots, appendTo(&lot), shuffle.Work{}); err != nil {
-		return nil, err
-	}
-	t := transcript.New("hustings/v1/lot-seed", m.Election.ID)
-	t.Append("plaintext", lot)
-	digest := t.Digest("seed")
-	seed, tally := count.Seed(digest[:]), count.NewTally(m.Election.Layout)
-
-	err = m.Params.Open(ctx, c.list, c.shares, func(plaintexts []byte) error {
-		m.addPlaintexts(tally, plaintexts)
-		return nil
-	}, work)
-	if err != nil {
-		return nil, err
-	}
-	return &Count{Result: m.state.Count([]*count.Tally{tally}, seed), Seed: seed, Tally: tally}, nil
-}
-
-func (m *Mix) addPlaintexts(tally *count.Tally, plaintexts []byte) {
-	const elementsPerTask = 2048
-	w, size := m.Election.Width(), m.Params.ShareSize()
-	parallel.Do(len(plaintexts)/size, elementsPerTask/w, func(lo, hi int) {
-		payloads := make([]count.Payload, 0, (hi-lo)*w)
-		for row := range slices.Chunk(plaintexts[lo*size:hi*size], size) {
-			start := len(payloads)
-			for element := range slices.Chunk(row, group.ElementSize) {
-				payload, ok := m.Election.Group.Extract((*group.Element)(element))
-				if !ok {
-					payloads = payloads[:start]
-					break
-				}
-				payloads = append(payloads, payload)
-			}
-		}
-		tally.Add(payloads)
-		tally.AddSpoiled(hi - lo - len(payloads)/w)
-	})
 }

@@ -30,6 +30,11 @@ type Reader struct {
 	Verifier *Verifier
 	// Observe, if set, sees each entry after the engine.
 	Observe func(index int64, entry election.Entry)
+	// Checked is the number of entries at the start of the log that the caller
+	// verified in an earlier run. Log must have recalled a checkpoint over them.
+	Checked int64
+	// OnRead, if set, hears of each checkpoint that has been read to its end.
+	OnRead func(record.Checkpoint)
 	// Checkpoint is the latest one that was read to its end.
 	Checkpoint record.Checkpoint
 }
@@ -87,7 +92,7 @@ func (r *Reader) Read(ctx context.Context, c record.Checkpoint) error {
 				return running.Err()
 			}
 			g.Go(func() error {
-				b.checked <- state.Check(part)
+				b.checked <- r.check(b.first, part)
 				return nil
 			})
 			if first, entries = first+int64(end), entries[end:]; barrier {
@@ -116,8 +121,19 @@ func (r *Reader) Read(ctx context.Context, c record.Checkpoint) error {
 	if err := g.Wait(); err != nil {
 		return err
 	}
-	r.Checkpoint = c
+	if r.Checkpoint = c; r.OnRead != nil {
+		r.OnRead(c)
+	}
 	return nil
+}
+
+func (r *Reader) check(first int64, entries [][]byte) []election.Checked {
+	known := min(max(r.Checked-first, 0), int64(len(entries)))
+	checked := make([]election.Checked, known, len(entries))
+	for i := range checked {
+		checked[i] = r.Verifier.election.Vouch(entries[i])
+	}
+	return append(checked, r.Verifier.config.State.Check(entries[known:])...)
 }
 
 func bringsKeys(raw []byte) bool {

@@ -2,8 +2,9 @@ package verifier
 
 import (
 	"context"
-	"iter"
+	"errors"
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -13,133 +14,173 @@ import (
 	"hustings/internal/crypto/group"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
+	"hustings/internal/util/durable"
+	"hustings/internal/util/wait"
 )
 
-// rootFile keeps the square roots that decoding takes, for the latest chunks, in
-// a ring of slots. A decoder checks each root before it uses it, so nothing here is
-// trusted: a slot that was lost, damaged or overwritten costs only time.
-type rootFile struct {
+// rootCache keeps, in a file for each chunk, the square roots that decoding it
+// takes. They are half the cost of checking a list, and need no proof, so they are
+// taken while proofs are awaited. A decoder checks each root before it uses it. So
+// nothing here is trusted, and a file that is lost or damaged costs only time.
+type rootCache struct {
 	group group.Group
-	file  *os.File
+	dir   string
 
-	mu     sync.Mutex
-	slots  map[election.Hash]rootSlot
-	owners []election.Hash
-	next   int
+	mu sync.Mutex
+	// held has the size of each file, and spent the chunks that need none any more.
+	held    map[election.Hash]int
+	spent   map[election.Hash]bool
+	size    int64
+	shrunk  wait.Broadcast
+	started sync.Once
 }
 
-type rootSlot struct {
-	offset int64
-	// fill writes the roots, the first time that it is called, and returns their length.
-	fill func() int
+func newRootCache(g group.Group, store *chunk.Store) *rootCache {
+	return &rootCache{group: g, dir: store.Beside("roots"), held: map[election.Hash]int{}, spent: map[election.Hash]bool{}}
 }
 
-func newRootFile(g group.Group, file *os.File, slots int) *rootFile {
-	return &rootFile{group: g, file: file, slots: map[election.Hash]rootSlot{}, owners: make([]election.Hash, slots)}
-}
+func (c *rootCache) path(h election.Hash) string { return filepath.Join(c.dir, h.String()) }
 
-// slot returns a chunk's slot, and takes the oldest one if it has none.
-func (f *rootFile) slot(ctx context.Context, src chunk.Source, h election.Hash) (s rootSlot, err error) {
-	f.mu.Lock()
-	s, ok := f.slots[h]
-	f.mu.Unlock()
-	if ok {
-		return s, nil
-	}
-	// The read may wait, so it comes before others can depend on it.
-	data, err := src.Get(ctx, h)
-	if err != nil {
-		return s, err
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if s, ok := f.slots[h]; ok {
-		return s, nil
-	}
-	s.offset = int64(f.next) * election.ChunkSize
-	s.fill = sync.OnceValue(func() int {
-		n, _ := f.file.WriteAt(f.group.Roots(data[:min(len(data), election.ChunkSize)]), s.offset) // Fewer roots are no roots.
-		return n
+// lock also finds the files of an earlier run, the first time.
+func (c *rootCache) lock() {
+	c.mu.Lock()
+	c.started.Do(func() {
+		files, _ := os.ReadDir(c.dir) // A missing folder is an empty cache.
+		for _, file := range files {
+			if h, err := election.ParseHash(file.Name()); err == nil {
+				c.held[h], c.size = election.ChunkSize, c.size+election.ChunkSize
+			}
+		}
 	})
-	delete(f.slots, f.owners[f.next])
-	f.slots[h], f.owners[f.next], f.next = s, h, (f.next+1)%len(f.owners)
-	return s, nil
 }
 
 // of returns the roots of a chunk, or nil.
-func (f *rootFile) of(ctx context.Context, src chunk.Source, h election.Hash) []byte {
-	s, err := f.slot(ctx, src, h)
-	if err != nil {
+func (c *rootCache) of(h election.Hash) []byte {
+	c.lock()
+	size := c.held[h]
+	c.mu.Unlock()
+	if size == 0 {
 		return nil
 	}
-	roots := make([]byte, s.fill())
-	if _, err := f.file.ReadAt(roots, s.offset); err != nil {
-		return nil
-	}
+	roots, _ := durable.ReadFile(c.path(h), election.ChunkSize) // Without them the chunk is decoded in full.
 	return roots
 }
 
-// decodeAhead spends the wait for proofs on the square roots of the lists that
-// have come, which are a third of the cost of checking them.
-func (e *Verifier) decodeAhead(ctx context.Context, src chunk.Source) {
-	complete := func(s Status) bool { return s.Complete }
-	if e.config.Scope < ScopeCount {
-		// A mixer needs the last list's roots to decrypt, and stores only its own shares.
-		e.keepRoots(ctx, src, complete, func(Status) bool { return e.config.State.Summary().Phase == election.Final })
-		return
-	}
-	// The shares' roots take the place of the lists', so that a disk never holds both.
-	counted := func(s Status) bool { return s.Count != nil }
-	e.keepRoots(ctx, src, complete, complete)
-	e.keepRoots(ctx, src, counted, counted)
+func (c *rootCache) needs(h election.Hash) bool {
+	c.lock()
+	defer c.mu.Unlock()
+	_, held := c.held[h]
+	return !held && !c.spent[h]
 }
 
-// keepRoots starts a file of roots once the poll is closed. It adds those of the
-// chain's last list and of all that arrives until enough holds, and removes it once over does.
-func (e *Verifier) keepRoots(ctx context.Context, src chunk.Source, enough, over func(Status) bool) {
-	status, err := e.Wait(ctx, func(s Status) bool { return s.Closed })
-	if err != nil {
-		return
+// take works out and stores the roots of a chunk. One that is no list has none.
+func (c *rootCache) take(h election.Hash, data []byte) {
+	roots := c.group.Roots(data[:min(len(data), election.ChunkSize)])
+	if len(roots) > 0 && errors.Join(os.MkdirAll(c.dir, 0o700), os.WriteFile(c.path(h), roots, 0o600)) != nil {
+		roots = nil // A full disk must not stop the checks.
 	}
-	file, discard, err := e.config.Store.Scratch()
-	if err != nil {
-		return // The checks work without it.
+	c.lock()
+	c.size += int64(len(roots) - c.held[h])
+	c.held[h] = len(roots)
+	spent := c.spent[h]
+	c.mu.Unlock()
+	if spent {
+		c.forget([]election.Hash{h})
 	}
-	defer discard()
-	// Each list has its slots, and so has each proof, though it leaves them empty.
-	lists := len(e.election.Mixers)*3/2 + 2
-	roots := newRootFile(e.election.Group, file, lists*(status.Input.Chunks()+2))
-	status.Mix.roots.Store(roots)
-	defer status.Mix.roots.Store(nil)
-
-	ahead, stop := context.WithCancel(ctx)
-	var taking sync.WaitGroup
-	taking.Go(func() { roots.takeAll(ahead, src, status.Last, e.config.Store) })
-	_, _ = e.Wait(ctx, enough) // It fails only if ctx has ended.
-	stop()
-	taking.Wait()
-	_, _ = e.Wait(ctx, over)
 }
 
-// takeAll takes the roots of a list, and then of each chunk that enters the store,
-// until ctx ends. It leaves half the cores to the network.
-func (f *rootFile) takeAll(ctx context.Context, src chunk.Source, list election.Blob, store *chunk.Store) {
-	arrivals := store.Arrivals(ctx)
-	r, err := chunk.Open(ctx, src, list)
-	if err != nil {
-		return
+// forget deletes the roots of chunks that have been checked.
+func (c *rootCache) forget(hashes []election.Hash) {
+	var files []string
+	c.lock()
+	for _, h := range hashes {
+		if c.spent[h] = true; c.held[h] > 0 {
+			files, c.size = append(files, c.path(h)), c.size-int64(c.held[h])
+		}
+		delete(c.held, h)
 	}
-	var g errgroup.Group
-	g.SetLimit(max(1, runtime.GOMAXPROCS(0)/2))
-	for _, hashes := range []iter.Seq[election.Hash]{slices.Values(r.Hashes), arrivals} {
-		for h := range hashes {
-			g.Go(func() error {
-				if s, err := f.slot(ctx, src, h); err == nil {
-					s.fill()
-				}
-				return nil
-			})
+	c.shrunk.Raise()
+	c.mu.Unlock()
+	for _, file := range files {
+		_ = os.Remove(file) // Whatever is left goes with the folder.
+	}
+}
+
+// clear deletes every file.
+func (c *rootCache) clear() {
+	c.lock()
+	defer c.mu.Unlock()
+	_ = os.RemoveAll(c.dir) // A file that is left is found by the next run.
+	c.held, c.size = map[election.Hash]int{}, 0
+	c.shrunk.Raise()
+}
+
+// awaitRoom waits until the files take at most limit bytes.
+func (c *rootCache) awaitRoom(ctx context.Context, limit int64) bool {
+	for {
+		c.lock()
+		size, shrunk := c.size, c.shrunk.Next()
+		c.mu.Unlock()
+		if size <= limit {
+			return true
+		} else if !wait.For(ctx, shrunk) {
+			return false
 		}
 	}
-	_ = g.Wait() // No task fails.
+}
+
+// takeRoots takes the roots of stored chunks, unless a shuffle has kept them decoded.
+func (v *Verifier) takeRoots(ctx context.Context, src chunk.Source, hashes []election.Hash) {
+	for _, h := range hashes {
+		if v.roots == nil || !v.roots.needs(h) {
+			continue
+		}
+		// The read may be paused for long, so the question is asked again.
+		if data, err := src.Get(ctx, h); err == nil && v.roots.needs(h) && !slices.ContainsFunc(v.Boxes, func(b *Box) bool { return b.mix.Params.Kept(h) }) {
+			v.roots.take(h, data)
+		}
+	}
+}
+
+// decodeAhead takes the roots of each chunk that arrives after the close, as long
+// as lists are still to be checked, and deletes them all at the end.
+func (v *Verifier) decodeAhead(ctx context.Context, src chunk.Source) error {
+	status, err := v.Wait(ctx, func(s Status) bool { return s.Closed })
+	if err != nil {
+		return err
+	}
+	// A mixer falls behind while it proves. Others keep up, and need their disks for the record.
+	lists, limit := 3, int64(0)
+	if v.config.Scope == ScopeChain {
+		lists = len(v.election.Mixers)
+	}
+	for _, input := range status.Inputs() {
+		limit += int64(lists) * input.Size()
+	}
+	ahead, stop := context.WithCancel(ctx)
+	var taking errgroup.Group
+	taking.SetLimit(1 + max(1, runtime.GOMAXPROCS(0)/2)) // Half the cores are left to the network.
+	arrivals := v.config.Store.Arrivals(ahead)
+	taking.Go(func() error {
+		for h := range arrivals {
+			if v.roots.awaitRoom(ahead, limit) {
+				taking.Go(func() error {
+					v.takeRoots(ahead, src, []election.Hash{h})
+					return nil
+				})
+			}
+		}
+		return nil
+	})
+	_, err = v.Wait(ctx, func(s Status) bool { return s.Count != nil || v.config.Scope < ScopeCount && s.Complete })
+	stop()
+	_ = taking.Wait() // No task fails.
+	if err == nil && v.config.Scope < ScopeCount {
+		// A mixer still needs the last lists' roots to decrypt.
+		_, err = v.Wait(ctx, func(Status) bool { return v.config.State.Summary().Phase == election.Final })
+	}
+	if err == nil {
+		v.roots.clear()
+	}
+	return err
 }

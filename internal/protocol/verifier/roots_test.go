@@ -2,6 +2,8 @@ package verifier
 
 import (
 	"bytes"
+	"context"
+	"os"
 	"testing"
 
 	"hustings/internal/crypto/group"
@@ -10,32 +12,26 @@ import (
 	"hustings/internal/protocol/election"
 )
 
-func TestRootsStayWithinTheirSlots(t *testing.T) {
+func TestRootsOutlastARestartAndGoOnceTheirListIsChecked(t *testing.T) {
 	g := group.Ristretto255()
 	store, err := chunk.OpenStore(t.TempDir())
 	if err != nil {
 		t.Fatal(err)
 	}
-	file, discard, err := store.Scratch()
-	if err != nil {
-		t.Fatal(err)
+	h, data := election.Hash{1}, group.Join(schnorr.Publics(g, []group.Scalar{group.ScalarFromUint64(7)}))
+	newRootCache(g, store).take(h, data)
+
+	roots := newRootCache(g, store)
+	if !bytes.Equal(roots.of(h), g.Roots(data)) || roots.needs(h) {
+		t.Fatal("the roots were lost")
 	}
-	roots := newRootFile(g, file, 2)
-	var h election.Hash
-	for _, n := range []uint64{1, 2, 1, 3, 4, 1} {
-		data := group.Join(schnorr.Publics(g, []group.Scalar{group.ScalarFromUint64(n)}))
-		if h, err = store.Put(data); err != nil {
-			t.Fatal(err)
-		}
-		if !bytes.Equal(roots.of(t.Context(), store, h), g.Roots(data)) {
-			t.Fatalf("chunk %d has another's roots", n)
-		}
+	ended, cancel := context.WithCancel(t.Context())
+	if cancel(); roots.awaitRoom(ended, 0) {
+		t.Error("a full cache has room")
 	}
-	if info, err := file.Stat(); err != nil || info.Size() > 2*election.ChunkSize || len(roots.slots) != 2 {
-		t.Fatalf("two slots took more room: %v", err)
-	}
-	discard()
-	if roots.of(t.Context(), store, h) != nil {
-		t.Fatal("a discarded file gave roots")
+	roots.forget([]election.Hash{h})
+	roots.take(h, data) // as if it had begun before the check ended
+	if files, err := os.ReadDir(roots.dir); err != nil || len(files) > 0 || roots.of(h) != nil || roots.needs(h) || !roots.awaitRoom(ended, 0) {
+		t.Errorf("a checked chunk left %v: %v", files, err)
 	}
 }

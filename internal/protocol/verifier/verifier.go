@@ -6,7 +6,8 @@ import (
 	"slices"
 	"sync"
 
-	"hustings/internal/crypto/shuffle"
+	"golang.org/x/sync/errgroup"
+
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/util/wait"
@@ -17,253 +18,209 @@ type Scope int
 
 // The scopes. Each includes the one before.
 const (
-	// ScopeChain checks the shuffles that may join the chain, as a mixer must.
+	// ScopeChain checks the shuffles that may join a chain, and whether the slices
+	// hold, as a mixer must.
 	ScopeChain Scope = iota
-	// ScopeCount also checks the decryptions and counts, as a replica must.
+	// ScopeCount also checks full decryptions and counts, as a replica must.
 	ScopeCount
-	// ScopeAll then checks the shuffles that the chain passed by, to name every cheat.
+	// ScopeAll then checks the entries that the result does not rest on, to name every cheat.
 	ScopeAll
 )
 
-// ballotsPerSignal is how many ballots make a change that Status signals.
-const ballotsPerSignal = 1 << 14
+// maxJobs is how many boxes are worked on at once. Each job uses every core, so
+// more would only take memory, and fewer would leave cores idle on small boxes.
+const maxJobs = 4
 
 // Config is what a Verifier works with.
 type Config struct {
 	// State is the state machine to which the added entries were applied.
 	State *election.State
-	// Put stores the first list, which is made from the ballots as they come.
+	// Put stores the first lists, which are made from the ballots as they come.
 	Put chunk.Sink
 	// Chunks gives the record's chunks, and those that Put stored.
 	Chunks chunk.Source
-	// Store, if set, is where Chunks puts what it fetches. The engine then begins to
-	// decode lists as they arrive, in a scratch file as large as they are.
+	// Store, if set, is where Chunks puts what it fetches. The verifier then begins to
+	// decode lists as they arrive, in scratch files beside it.
 	Store *chunk.Store
 	Scope Scope
-	// Gate, if set, is called before Run reads each chunk, and holds its work back
+	// Memory, if set, lets the verifier skip the shuffles that it verified before a restart.
+	Memory Memory
+	// Pause, if set, is called before Run reads each chunk, and holds its work back
 	// by blocking.
-	Gate func(context.Context) error
+	Pause func(context.Context) error
 	// Progress, if set, hears how far the current step is, from 0 to 1.
 	Progress func(step string, fraction float64)
 }
 
-// Verifier works out the valid chain and the count of a growing log. Each piece
+// Memory holds the encodings of valid shuffles where nobody else can add one.
+type Memory interface {
+	Knows(entry string) bool
+	Remember(entry string)
+}
+
+// Verifier works out the valid chains and the count of a growing log. Each piece
 // of work starts as soon as its inputs exist. One goroutine calls Add and one
 // calls Run; the other methods are safe for concurrent use.
 type Verifier struct {
+	// Boxes follows the election's boxes, in order.
+	Boxes []*Box
+
 	config   Config
 	election *election.Election
-	first    *chunk.Writer
+	jobs     chan struct{}
+	roots    *rootCache
 
-	mu       sync.Mutex
-	changed  wait.Broadcast
-	mix      *Mix
-	ballots  int
-	prepared int // the number of ballots for which the generators are ready
-	begun    []election.Hash
-	closed   bool
-	input    election.Blob
-	logged   []item
-	previews []item // at most one of each kind for each party
-	verdicts verdicts
-	count    *Count // perhaps from previews, so not yet to be shown
+	// mu guards the fields below, and those of every Box.
+	mu      sync.Mutex
+	changed wait.Broadcast
+	status  *Status // nil while it is out of date
+	size    int64
+	count   *Count // perhaps from previews, so not yet to be shown
 }
 
-// New returns the engine of an empty log.
+// New returns the verifier of an empty log.
 func New(config Config) *Verifier {
-	e := config.State.Election()
-	return &Verifier{
-		config: config, election: e, first: chunk.NewWriter(config.Put, e.CiphertextSize()),
-		verdicts: verdicts{},
+	v := &Verifier{config: config, election: config.State.Election(), jobs: make(chan struct{}, maxJobs)}
+	if config.Store != nil {
+		v.roots = newRootCache(v.election.Group, config.Store)
 	}
+	for _, box := range v.election.Boxes {
+		v.Boxes = append(v.Boxes, newBox(v, box))
+	}
+	return v
 }
 
-// update changes the engine under its lock, and wakes whoever waits on it.
-func (e *Verifier) update(change func()) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
+// update changes the verifier under its lock, and wakes whoever waits on it or on
+// one of the given boxes.
+func (v *Verifier) update(change func(), boxes ...*Box) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
 	change()
-	e.changed.Raise()
+	v.status = nil
+	v.changed.Raise()
+	for _, b := range boxes {
+		b.status = nil
+		b.changed.Raise()
+	}
 }
 
 // Add takes the log's entries in order, each after the State has applied it.
 // Claims may be left out. It keeps no reference to entry.
-func (e *Verifier) Add(index int64, entry election.Entry) error {
+func (v *Verifier) Add(index int64, entry election.Entry) error {
+	boxes := v.Boxes
+	var change func(*Box)
 	switch entry := entry.(type) {
+	case *election.Claim:
+		return nil
 	case *election.Ballot:
-		if _, err := e.first.Write(entry.Ciphertext); err != nil {
-			return fmt.Errorf("store the list of ballots: %w", err)
+		for box, row := range v.election.Rows(entry) {
+			if err := v.Boxes[box.Index].addBallot(row); err != nil {
+				return err
+			}
 		}
-		e.mu.Lock()
-		defer e.mu.Unlock()
-		if e.ballots++; e.ballots%ballotsPerSignal == 0 {
-			e.begun = e.first.Hashes()
-			e.changed.Raise()
-		}
+		return nil
 	case *election.Confirm, *election.MixerKey:
-		if e.config.State.Keys() != nil && e.mix == nil {
-			mix, err := NewMix(e.config.State)
-			e.update(func() { e.mix = mix })
-			return err
+		if v.config.State.Keys() != nil && v.Boxes[0].mix == nil {
+			mixes, err := v.newMixes()
+			if err != nil {
+				return err
+			}
+			change = func(b *Box) { b.mix = mixes[b.Index] }
 		}
 	case *election.Close:
-		input, err := e.first.Finish()
-		if err != nil {
-			return fmt.Errorf("store the list of ballots: %w", err)
+		inputs := make([]election.Blob, len(v.Boxes))
+		for i, b := range v.Boxes {
+			var err error
+			if inputs[i], err = b.first.Finish(); err != nil {
+				return fmt.Errorf("store the list of ballots: %w", err)
+			}
 		}
-		e.update(func() { e.closed, e.input = true, input })
-	case *election.Completion, *election.Move, *election.Decryption,
-		*election.StandIn, *election.StandInShuffle, *election.HolderDecryption:
-		it := newItem(e.election, e.config.State.Notices(index)[0])
-		e.update(func() { e.logged = append(e.logged, it) })
-	case *election.Claim:
+		change = func(b *Box) { b.closed, b.input = true, inputs[b.Index] }
 	default:
-		e.update(func() {})
+		box, inOne := election.BoxOf(entry)
+		if inOne {
+			boxes = boxes[box : box+1]
+		}
+		if inOne || entry.Kind() == election.KindMove || entry.Kind() == election.KindStandIn {
+			it := newItem(v.election, v.config.State.Notices(index)[0])
+			change = func(b *Box) { b.log(it) }
+		}
 	}
+	v.update(func() {
+		for _, b := range boxes {
+			if change != nil {
+				change(b)
+			}
+		}
+		v.size = index + 1
+	}, boxes...)
 	return nil
 }
 
-// Resume takes the place of the entries up to the close, for a State that
-// election.Resume made. The caller must have made input from those entries before.
-func (e *Verifier) Resume(input election.Blob) error {
-	mix, err := NewMix(e.config.State)
-	e.update(func() { e.mix, e.ballots, e.closed, e.input = mix, input.Rows, true, input })
-	return err
+func (v *Verifier) newMixes() ([]*Mix, error) {
+	mixes, err := NewMixes(v.config.State)
+	for _, m := range mixes {
+		m.roots = v.roots
+	}
+	return mixes, err
 }
 
-// Preview takes a signed completion or decryption that is on its way to the log,
-// so that checking can start while its chunks still travel. A preview never adds
-// to what Status shows. Anything else, and anything forged, is ignored.
-func (e *Verifier) Preview(raw []byte) {
-	if len(raw) == 0 || election.Kind(raw[0]) != election.KindCompletion && election.Kind(raw[0]) != election.KindDecryption {
+// Resume takes the place of the entries up to the close, for a State that
+// election.Resume made. The caller must have made each box's first list from those
+// entries before.
+func (v *Verifier) Resume(inputs []election.Blob) error {
+	mixes, err := v.newMixes()
+	if err != nil {
+		return err
+	}
+	v.update(func() {
+		for i, b := range v.Boxes {
+			b.mix, b.ballots, b.closed, b.input = mixes[i], inputs[i].Rows, true, inputs[i]
+		}
+		v.size = v.config.State.Summary().Size
+	}, v.Boxes...)
+	return nil
+}
+
+// Preview takes a mixer's signed entry with blobs that is on its way to the log, so
+// that checking can start while its chunks still travel. A preview never adds to
+// what a status shows. Anything else, and anything forged, is ignored.
+func (v *Verifier) Preview(raw []byte) {
+	if len(raw) == 0 || !slices.Contains([]election.Kind{election.KindCompletion, election.KindDecryption, election.KindSlice}, election.Kind(raw[0])) {
 		return
 	}
-	entry, err := e.election.Authenticate(slices.Clone(raw))
-	if err != nil || e.config.State.Peek(entry).Refusal != nil {
+	entry, err := v.election.Authenticate(slices.Clone(raw))
+	if err != nil || v.config.State.Peek(entry).Refusal != nil {
 		return
 	}
-	it := newItem(e.election, election.Notice{Index: previewed, Entry: entry})
-	e.update(func() {
-		e.previews = append(slices.DeleteFunc(e.previews, func(old item) bool {
+	box, _ := election.BoxOf(entry)
+	it, b := newItem(v.election, election.Notice{Index: previewed, Entry: entry}), v.Boxes[box]
+	v.update(func() {
+		b.previews = append(slices.DeleteFunc(b.previews, func(old item) bool {
 			return old.author == it.author && old.Entry.Kind() == entry.Kind()
 		}), it)
-	})
+	}, b)
 }
 
-// Link is one shuffle in the chain.
-type Link struct {
-	Entry      int64                `json:"entry"`
-	Party      election.Party       `json:"party"`
-	Completion *election.Completion `json:"-"`
-}
-
-// Status is what a Verifier knows at one moment.
-type Status struct {
-	// Mix is nil until the keys are complete.
-	Mix     *Mix
-	Ballots int
-	// Begun names chunks that are stored, and that Input will start with.
-	Begun []election.Hash
-	// Closed says that Input, the list of the ballots' ciphertexts, is stored.
-	Closed bool
-	Input  election.Blob
-	// Chain holds the links that are verified, and Pending those that follow if
-	// their proofs hold. Order is the order of mixers on the same assumption.
-	Chain, Pending []Link
-	Order          []election.Party
-	// Last is the output of Chain, or Input. Once Complete, it is the list to decrypt.
-	Last     election.Blob
-	Complete bool
-	// Decrypted lists who has a valid decryption in the log, and Undecrypted whose
-	// decryption a complete chain still needs: a mixer's, or a lost one's holders'.
-	Decrypted, Undecrypted []election.Party
-	// Rejected holds, in log order, the entries that were found wrong.
-	Rejected []*Finding
-	// Count is nil until the whole mix is verified.
-	Count *Count
-	// Settled says that nothing in the entries so far is left to check.
-	Settled bool
-}
-
-// Status returns a snapshot, and a channel that is closed when it is out of
-// date, or when any entry but a claim or ballot is added.
-func (e *Verifier) Status() (Status, <-chan struct{}) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	r := e.replay(e.logged)
-	s := Status{
-		Mix: e.mix, Ballots: e.ballots, Begun: e.begun, Closed: e.closed, Input: e.input, Last: e.input,
-		Order: r.order, Complete: r.complete(), Settled: e.plan(e.logged) == nil,
+// Run does the checking, until ctx ends or a chunk cannot be read. It returns
+// nil in the first case.
+func (v *Verifier) Run(ctx context.Context) error {
+	g, running := errgroup.WithContext(ctx)
+	src := v.config.Chunks
+	if v.config.Pause != nil {
+		src = pausedSource{src, v.config.Pause}
 	}
-	for i, it := range r.links {
-		link := Link{it.Index, it.author, it.shuffle}
-		if i < r.standing() {
-			s.Chain, s.Last = append(s.Chain, link), link.Completion.Output
-		} else {
-			s.Pending = append(s.Pending, link)
-		}
+	if v.roots != nil {
+		g.Go(func() error { return v.decodeAhead(running, src) })
 	}
-	if s.Complete {
-		chosen, missing := r.decryptions(e.logged, e.verdicts.stands)
-		for _, it := range chosen {
-			s.Decrypted = append(s.Decrypted, it.author)
-		}
-		if s.Undecrypted = missing; missing == nil {
-			s.Count = e.count
-		}
+	if v.config.Scope >= ScopeCount {
+		g.Go(func() error { return v.countVotes(running) })
 	}
-	for _, it := range e.logged {
-		if verdict := e.verdicts[it.key]; verdict != nil {
-			s.Rejected = append(s.Rejected, Failf(verdict.Check, it.author.String(), "its %s is wrong: %s", noun(it), verdict.Reason).At(it.Index))
-		} else if d := it.decryption; d != nil && s.Complete && d.List != s.Last.Index {
-			s.Rejected = append(s.Rejected, Failf(CheckLastList, it.author.String(), "it decrypted a list that is not the chain's last").At(it.Index))
-		}
+	for _, b := range v.Boxes {
+		g.Go(func() error { return b.run(running, src) })
 	}
-	return s, e.changed.Next()
-}
-
-func noun(it item) string {
-	if it.shuffle != nil {
-		return "shuffle"
-	}
-	return "decryption"
-}
-
-func (e *Verifier) replay(items []item) *replay {
-	return newReplay(e.election, e.input, items, e.verdicts)
-}
-
-// Wait returns the first status of which done holds, or fails when ctx ends.
-func (e *Verifier) Wait(ctx context.Context, done func(Status) bool) (Status, error) {
-	for {
-		s, changed := e.Status()
-		if done(s) {
-			return s, nil
-		}
-		if !wait.For(ctx, changed) {
-			return s, context.Cause(ctx)
-		}
-	}
-}
-
-// Check verifies a completion or a decryption now, whether or not it is in the
-// log, reading src and not asking Gate. The keys must be complete. A
-// *shuffle.CheckError says that the entry is wrong. The verdict is kept, so a mixer
-// that checks its own work before releasing it does not check it again.
-func (e *Verifier) Check(ctx context.Context, entry election.Entry, src chunk.Source) error {
-	it := newItem(e.election, election.Notice{Index: previewed, Entry: entry})
-	e.mu.Lock()
-	known, mix := e.verdicts.known(it), e.mix
-	e.mu.Unlock()
-	if !known {
-		if err := e.judge(ctx, &job{mix: mix, items: []item{it}}, src); err != nil {
-			return err
-		}
-	}
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if verdict := e.verdicts[it.key]; verdict != nil {
-		return &shuffle.CheckError{Check: verdict.Check, Reason: verdict.Reason}
+	if err := g.Wait(); ctx.Err() == nil {
+		return err
 	}
 	return nil
 }

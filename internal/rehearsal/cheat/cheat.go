@@ -21,8 +21,8 @@ type Cheat struct {
 
 	mu    sync.Mutex
 	armed map[mixer.Stage]int
-	// honest is the true output, while a forged one stands in its place.
-	honest *chunk.Memory
+	// honest holds, by box, the true output while a forged one may stand in its place.
+	honest sync.Map
 }
 
 // Wrap is a mixer.Options.Wrap.
@@ -59,9 +59,9 @@ func (c *Cheat) fire(stage mixer.Stage) bool {
 
 // Shuffle changes a vote by swapping two elements of the first ciphertext. The
 // list stays well formed, so the mixers downstream work on it.
-func (c *Cheat) Shuffle(ctx context.Context, t keyholder.Task, work shuffle.Work) (*chunk.Memory, error) {
+func (c *Cheat) Shuffle(ctx context.Context, t keyholder.ShuffleTask, work shuffle.Work) (*chunk.Memory, error) {
 	output, err := c.Prover.Shuffle(ctx, t, work)
-	if c.honest = output; err != nil || len(output.Data) == 0 || !c.isArmed(mixer.Shuffle) {
+	if c.honest.Store(t.Box, output); err != nil || len(output.Data) == 0 || !c.isArmed(mixer.Shuffle) {
 		return output, err
 	}
 	forged := bytes.Clone(output.Data)
@@ -73,9 +73,9 @@ func (c *Cheat) Shuffle(ctx context.Context, t keyholder.Task, work shuffle.Work
 // Prove passes off the true output's proof as that of a forged one. With no
 // vote to change, it spoils the proof. The lie is spent only here, so an attempt
 // that is abandoned first does not use it up.
-func (c *Cheat) Prove(ctx context.Context, t keyholder.Task, output *chunk.Memory, work shuffle.Work) (*chunk.Memory, error) {
-	honest := c.honest
-	c.honest = nil
+func (c *Cheat) Prove(ctx context.Context, t keyholder.ShuffleTask, output *chunk.Memory, work shuffle.Work) (*chunk.Memory, error) {
+	kept, _ := c.honest.LoadAndDelete(t.Box)
+	honest := kept.(*chunk.Memory)
 	proof, err := c.Prover.Prove(ctx, t, honest, work)
 	if err != nil || !c.fire(mixer.Shuffle) && !c.fire(mixer.Proof) || output != honest {
 		return proof, err
@@ -83,20 +83,25 @@ func (c *Cheat) Prove(ctx context.Context, t keyholder.Task, output *chunk.Memor
 	return chunk.Cut(spoil(proof.Data), 1)
 }
 
-// Decrypt replaces one share by the identity, or spoils the proof if none is left to make.
-func (c *Cheat) Decrypt(ctx context.Context, duty keyholder.Duty, sink chunk.Sink, work shuffle.Work) (election.Entry, error) {
+// Decrypt replaces one share by the identity. If none is left to make, it spoils
+// the proof, or names another list in the digest.
+func (c *Cheat) Decrypt(ctx context.Context, t keyholder.DecryptionTask, sink chunk.Sink, work shuffle.Work) (election.Entry, error) {
 	forged := false
-	entry, err := c.Prover.Decrypt(ctx, duty, func(data []byte) (election.Hash, error) {
+	entry, err := c.Prover.Decrypt(ctx, t, func(data []byte) (election.Hash, error) {
 		if !forged && len(data) > 0 && c.isArmed(mixer.Decrypt) {
 			forged, data = true, append(make([]byte, group.ElementSize), data[group.ElementSize:]...)
 		}
 		return sink(data)
 	}, work)
-	if err == nil && c.fire(mixer.Decrypt) && !forged {
-		d := election.DecryptionOf(entry)
-		d.Proof = spoil(d.Proof)
+	if err != nil || !c.fire(mixer.Decrypt) || forged {
+		return entry, err
 	}
-	return entry, err
+	if d := election.DecryptionOf(entry); d != nil {
+		d.Proof = spoil(d.Proof)
+	} else {
+		entry.(*election.SharesDigest).List[0] ^= 1
+	}
+	return entry, nil
 }
 
 // spoil changes the scalar that ends a proof.

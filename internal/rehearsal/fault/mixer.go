@@ -15,6 +15,7 @@ import (
 // Work names one attempt or decryption of a mixer.
 type Work struct {
 	Mixer      election.Party
+	Box        int
 	Decryption bool
 	Number     int
 }
@@ -64,10 +65,10 @@ func reached(f workload.Fault, p puppet.Prompt) bool {
 
 // cheat reports whether fault i makes the work in hand wrong.
 func (d *Director) cheat(ctx context.Context, i int, node election.Party, p puppet.Prompt, lies map[int]lie) (bool, error) {
-	work := Work{node, p.Stage == mixer.Decrypt, p.Number}
+	work := Work{node, p.Box, p.Stage == mixer.Decrypt, p.Number}
 	if l, given := lies[i]; given {
-		if l.work == work {
-			return l.stage == p.Stage, nil
+		if l.work == work || l.work.Box != work.Box { // Only later work in its own box shows that it has ended.
+			return l.work == work && l.stage == p.Stage, nil
 		}
 		delete(lies, i)
 		if published, err := d.stage.Published(ctx, l.work); err != nil {

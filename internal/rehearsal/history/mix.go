@@ -58,10 +58,37 @@ func (c *Check) SinceClose() []Appearance {
 
 // checkMix follows the mixers' entries. The proofs themselves are the checker's to verify.
 func (c *Check) checkMix() {
-	ballots, _ := c.log.firstLists[0].Finish() // Its sink cannot fail.
-	seeds := map[string]bool{}
-	decrypted := map[election.Hash]map[int]bool{}
+	byBox := make([][]election.Notice, len(c.e.Boxes))
 	for _, notice := range c.log.notices {
+		if box, ok := election.BoxOf(notice.Entry); ok {
+			byBox[box] = append(byBox[box], notice)
+		}
+	}
+	seeds, ends := map[string]bool{}, make([]election.Hash, len(byBox))
+	for box, notices := range byBox {
+		ends[box] = c.checkBox(box, notices, seeds)
+	}
+	if c.log.result != nil && c.log.result.List != election.ChainEnds(ends) {
+		c.violate(ProvenResult, "the result, entry %d, comes before every mixer has shuffled and decrypted its lists", c.log.resultAt)
+	}
+}
+
+// checkBox returns the list that every mixer had shuffled and decrypted before the result, if any.
+func (c *Check) checkBox(box int, notices []election.Notice, seeds map[string]bool) (end election.Hash) {
+	ballots, _ := c.log.firstLists[box].Finish() // Its sink cannot fail.
+	// A mixer has decrypted once it has logged its shares, or its proof of the slices.
+	decrypted, named := map[election.Hash]map[int]bool{}, map[int]election.Hash{}
+	var links []*election.Completion
+	note := func(list election.Hash, mixer int, done bool) {
+		if decrypted[list] == nil {
+			decrypted[list] = map[int]bool{}
+		}
+		if done {
+			decrypted[list][mixer] = true
+		}
+	}
+	for _, notice := range notices {
+		inTime := c.log.result == nil || notice.Index < c.log.resultAt
 		switch entry := notice.Entry.(type) {
 		case *election.Attempt:
 			seed := fmt.Sprintf("%d/%s", entry.Mixer, entry.Sealed)
@@ -73,47 +100,48 @@ func (c *Check) checkMix() {
 				c.violate(SavedOnce, "entry %d mixes a list that is not the %d ballots of the log", notice.Index, ballots.Rows)
 			}
 		case *election.Completion:
-			c.addRelease(entry.Mixer, record.Release{Attempt: entry.Number, Output: entry.Output.Index, Proof: entry.Proof.Index})
+			c.addRelease(entry.Mixer, record.Release{Box: box, Attempt: entry.Number, Output: entry.Output.Index, Proof: entry.Proof.Index})
+			if inTime {
+				links = append(links, entry)
+			}
 		case *election.Decryption:
-			if decrypted[entry.List] == nil {
-				decrypted[entry.List] = map[int]bool{}
-			}
-			decrypted[entry.List][entry.Mixer] = true
-		case *election.Result:
-			if !c.chainReaches(entry.List, ballots.Index, notice.Index) || len(decrypted[entry.List]) < len(c.e.Mixers) {
-				c.violate(ProvenResult, "the result, entry %d, comes before every mixer has shuffled and decrypted its list", notice.Index)
-			}
+			note(entry.List, entry.Mixer, inTime)
+		case *election.SharesDigest:
+			named[entry.Mixer] = entry.List
+		case *election.SliceProof:
+			note(named[entry.Mixer], entry.Mixer, inTime)
 		}
 	}
 	if len(decrypted) > 1 {
 		c.violate(OneVersion, "the mixers decrypted %d different lists", len(decrypted))
 	}
+	for list, mixers := range decrypted {
+		if len(mixers) == len(c.e.Mixers) && c.chainReaches(links, ballots.Index, list, nil) {
+			end = list
+		}
+	}
+	return end
 }
 
-// chainReaches reports whether completions before an index lead from the first
-// list to the last, with one from each mixer.
-func (c *Check) chainReaches(last, first election.Hash, before int64) bool {
-	var reaches func(list election.Hash, used []int) bool
-	reaches = func(list election.Hash, used []int) bool {
-		if len(used) == len(c.e.Mixers) {
-			return list == last
-		}
-		return slices.ContainsFunc(c.log.notices, func(n election.Notice) bool {
-			link, ok := n.Entry.(*election.Completion)
-			return ok && n.Index < before && link.Position == len(used) && link.Input == list &&
-				!slices.Contains(used, link.Mixer) && reaches(link.Output.Index, append(slices.Clip(used), link.Mixer))
-		})
+// chainReaches reports whether links lead from one list to another, with one from
+// each mixer that is not used yet.
+func (c *Check) chainReaches(links []*election.Completion, from, to election.Hash, used []int) bool {
+	if len(used) == len(c.e.Mixers) {
+		return from == to
 	}
-	return reaches(first, nil)
+	return slices.ContainsFunc(links, func(link *election.Completion) bool {
+		return link.Position == len(used) && link.Input == from && !slices.Contains(used, link.Mixer) &&
+			c.chainReaches(links, link.Output.Index, to, append(slices.Clip(used), link.Mixer))
+	})
 }
 
 // attempt names one attempt of one mixer.
-type attempt struct{ mixer, number int }
+type attempt struct{ mixer, box, number int }
 
 // addRelease compares what a mixer released, or put on the record, with all that
 // is known of that attempt.
 func (c *Check) addRelease(mixer int, r record.Release) {
-	id := attempt{mixer, r.Attempt}
+	id := attempt{mixer, r.Box, r.Attempt}
 	known, seen := c.released[id]
 	if seen && (r.Output != known.Output || r.Proof != known.Proof && r.Proof != election.Hash{} && known.Proof != election.Hash{}) {
 		c.violate(OneVersion, "%s released two versions of attempt %d", election.Party{Role: election.Mixer, Index: mixer}, r.Attempt)

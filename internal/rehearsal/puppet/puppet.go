@@ -22,6 +22,7 @@ import (
 // Prompt is one line of JSON from a puppet.
 type Prompt struct {
 	Stage mixer.Stage
+	Box   int
 	// Number is that of the attempt or decryption, and Percent how far it is.
 	Number  int
 	Percent float64
@@ -35,9 +36,12 @@ type puppet struct {
 	answers *bufio.Scanner
 	prompts *json.Encoder
 
-	mu sync.Mutex
-	// The work in hand. Each attempt or decryption has a prover of its own, so
-	// that a lie ends with it.
+	mu     sync.Mutex
+	inHand map[int]*work // by box
+}
+
+// work is one attempt or decryption. Each has a prover of its own, so that a lie ends with it.
+type work struct {
 	number int
 	prover *cheat.Cheat
 	armed  bool
@@ -45,43 +49,44 @@ type puppet struct {
 
 // Run serves as a mixer until ctx ends.
 func Run(ctx context.Context, n *node.Node, answers io.Reader, prompts io.Writer) error {
-	p := &puppet{answers: bufio.NewScanner(answers), prompts: json.NewEncoder(prompts)}
+	p := &puppet{answers: bufio.NewScanner(answers), prompts: json.NewEncoder(prompts), inHand: map[int]*work{}}
 	return mixer.RunWith(ctx, n, mixer.Options{Progress: p.progress, Wrap: func(honest mixer.Prover) mixer.Prover {
 		p.honest = honest
 		return p
 	}})
 }
 
-func (p *puppet) progress(stage mixer.Stage, fraction float64) {
+func (p *puppet) progress(box int, stage mixer.Stage, fraction float64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.prompts.Encode(Prompt{stage, p.number, 100 * fraction}) != nil || !p.answers.Scan() {
+	w := p.inHand[box]
+	if p.prompts.Encode(Prompt{stage, box, w.number, 100 * fraction}) != nil || !p.answers.Scan() {
 		return // With no supervisor, it is an honest mixer.
 	}
-	if p.answers.Text() == Lie && !p.armed {
-		p.armed = true
-		p.prover.Arm(stage)
+	if p.answers.Text() == Lie && !w.armed {
+		w.armed = true
+		w.prover.Arm(stage)
 	}
 }
 
-func (p *puppet) begin(number int) mixer.Prover {
+func (p *puppet) begin(box, number int) mixer.Prover {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.number, p.prover, p.armed = number, new(cheat.Cheat), false
-	return p.prover.Wrap(p.honest)
+	p.inHand[box] = &work{number: number, prover: new(cheat.Cheat)}
+	return p.inHand[box].prover.Wrap(p.honest)
 }
 
-func (p *puppet) Shuffle(ctx context.Context, t keyholder.Task, work shuffle.Work) (*chunk.Memory, error) {
-	return p.begin(t.Number).Shuffle(ctx, t, work)
+func (p *puppet) Shuffle(ctx context.Context, t keyholder.ShuffleTask, work shuffle.Work) (*chunk.Memory, error) {
+	return p.begin(t.Box, t.Number).Shuffle(ctx, t, work)
 }
 
-func (p *puppet) Prove(ctx context.Context, t keyholder.Task, output *chunk.Memory, work shuffle.Work) (*chunk.Memory, error) {
+func (p *puppet) Prove(ctx context.Context, t keyholder.ShuffleTask, output *chunk.Memory, work shuffle.Work) (*chunk.Memory, error) {
 	p.mu.Lock()
-	prover := p.prover
+	prover := p.inHand[t.Box].prover
 	p.mu.Unlock()
 	return prover.Prove(ctx, t, output, work)
 }
 
-func (p *puppet) Decrypt(ctx context.Context, duty keyholder.Duty, sink chunk.Sink, work shuffle.Work) (election.Entry, error) {
-	return p.begin(duty.Number).Decrypt(ctx, duty, sink, work)
+func (p *puppet) Decrypt(ctx context.Context, t keyholder.DecryptionTask, sink chunk.Sink, work shuffle.Work) (election.Entry, error) {
+	return p.begin(t.Box, t.Number).Decrypt(ctx, t, sink, work)
 }

@@ -39,9 +39,9 @@ func settledView(t *testing.T, p *poll, keyDir string) *View {
 	store := must(chunk.OpenStore(t.TempDir()))
 	v := &View{
 		Identity: &node.Identity{Election: p.Election, Key: p.Key(election.Mixer, 0), Self: election.Party{Role: election.Mixer}},
-		State:    p.State, Store: store, Swarm: chunk.NewSwarm(store, nil), keyDir: keyDir,
+		State:    p.State, Store: store, Swarm: chunk.NewSwarm(store, nil), keyDir: keyDir, working: make(chan struct{}, maxWorking),
 	}
-	v.Verifier = verifier.New(verifier.Config{State: p.State, Put: store.Put, Chunks: v.Swarm, Gate: v.brake.pass})
+	v.Verifier = verifier.New(verifier.Config{State: p.State, Put: store.Put, Chunks: v.Swarm, Pause: v.priority.pause})
 	for i, raw := range p.Entries {
 		entry := must(p.Parse(raw))
 		for _, b := range election.Blobs(entry) {
@@ -61,10 +61,13 @@ func settledView(t *testing.T, p *poll, keyDir string) *View {
 // decrypt fails the test if a refusal lets any share out.
 func decrypt(t *testing.T, v *View, mixer int) error {
 	chunks := 0
-	_, err := v.Decrypt(t.Context(), Duty{Mixer: mixer, Number: 1, Secrets: v.Key.BallotSecrets(v.Election)}, func(data []byte) (election.Hash, error) {
+	_, err := v.Decrypt(t.Context(), DecryptionTask{Mixer: mixer}, func(data []byte) (election.Hash, error) {
 		chunks++
 		return chunk.Discard(data)
 	}, shuffle.Work{})
+	if _, proving := v.ProveSlices(t.Context(), 0); mixer == 0 && (proving == nil) != (err == nil) {
+		t.Errorf("decrypting gave %v, and proving slices %v", err, proving)
+	}
 	if (err == nil) != (chunks > 0) {
 		t.Errorf("%d chunks left, with the error %v", chunks, err)
 	}
@@ -123,16 +126,37 @@ func TestDecryptsOneListOnly(t *testing.T) {
 	}
 }
 
-func TestSpoiledProofIsNotReturned(t *testing.T) {
-	p := openPoll(t)
+func TestASecondProofOfOneListIsNotReturned(t *testing.T) {
+	p, keyDir := openPoll(t), t.TempDir()
 	list := p.Close()
-	v := settledView(t, p, t.TempDir())
-	status, _ := v.Verifier.Status()
-	task := Task{Shuffler: shuffle.NewShuffler(status.Mix.Params, [32]byte{1}, list.Rows), Number: 1, Shuffling: v.Statement(0, list)}
-	rows := must(v.Shuffle(t.Context(), task, shuffle.Work{})).Data
-	copy(rows, rows[list.RowSize:]) // as a fault in memory might
-	if proof, err := v.Prove(t.Context(), task, must(chunk.Cut(rows, list.RowSize)), shuffle.Work{}); proof != nil || !errors.Is(err, ErrOwnProof) {
-		t.Fatalf("got the error %v", err)
+	prove := func(spoil bool) (*chunk.Memory, error) {
+		v := settledView(t, p, keyDir)
+		task := ShuffleTask{Shuffler: shuffle.NewShuffler(v.boxStatus(0).Mix.Params, [32]byte{1}, list.Rows), Number: 1, Sealed: []byte{1}, Shuffling: v.Statement(0, 0, list.Index)}
+		output := must(v.Shuffle(t.Context(), task, shuffle.Work{}))
+		if spoil { // The list has left, and then a fault changes the copy in memory.
+			copy(output.Data, output.Data[list.RowSize:])
+		}
+		return v.Prove(t.Context(), task, output, shuffle.Work{})
+	}
+	for _, first := range []bool{true, false} {
+		keyDir = t.TempDir()
+		if one, again := must(prove(first)), must(prove(first)); one.Blob != again.Blob {
+			t.Fatal("a restart gave another proof")
+		}
+		if proof, err := prove(!first); proof != nil || !errors.Is(err, ErrOtherProof) {
+			t.Fatalf("a right and a spoiled proof both left, with the error %v", err)
+		}
+	}
+}
+
+func TestOnlyThePartyCanNoteAShuffleAsVerified(t *testing.T) {
+	p, dir := openPoll(t), t.TempDir()
+	own, other := validShuffles{settledView(t, p, t.TempDir()), dir}, validShuffles{settledView(t, p, t.TempDir()), dir}
+	other.Key = p.Key(election.Mixer, 1)
+	own.Remember("one")
+	other.Remember("two")
+	if !own.Knows("one") || own.Knows("two") {
+		t.Error("the notes are lost or mixed up")
 	}
 }
 
@@ -148,8 +172,8 @@ func TestSavedPollIsTrustedOnlyUnchanged(t *testing.T) {
 	if err := v.savePoll(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	if saved, ok := v.loadPoll(); !ok || saved.Input != list || saved.checkpoint.N != int64(len(p.Entries)) {
-		t.Fatalf("loaded %v", saved.Input)
+	if saved, ok := v.loadPoll(); !ok || saved.Inputs[0] != list || saved.checkpoint.N != int64(len(p.Entries)) {
+		t.Fatalf("loaded %v", saved.Inputs)
 	}
 	good := must(os.ReadFile(v.file(".poll")))
 	for at := 0; at < len(good); at += 41 {
@@ -169,7 +193,7 @@ func TestLaterPinIsNotTakenForAFork(t *testing.T) {
 	if err := os.WriteFile(v.file(".pin"), []byte(`{"version": 2}`), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if err := v.pin(election.Hash{}); err == nil || !strings.Contains(err.Error(), "has version 2") {
+	if err := v.pinList(0, election.Hash{}); err == nil || !strings.Contains(err.Error(), "has version 2") {
 		t.Errorf("got %v", err)
 	}
 }

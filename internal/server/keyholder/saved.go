@@ -4,32 +4,38 @@ import (
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
-	"errors"
-	"fmt"
-	"io/fs"
+	"os"
 	"path/filepath"
+	"slices"
+	"time"
 
+	"hustings/internal/crypto/group"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/verifier"
 	"hustings/internal/util/durable"
 )
 
-// fileVersion is the version of the two files that a view adds to a key folder.
-const fileVersion = 1
+const (
+	pollVersion = 2
+	// maxPollSize is above the keys of the largest election, which are most of a saved poll.
+	maxPollSize = 64 << 20
+	// saveGap is how much of an open poll a restart may have to verify again.
+	saveGap = 2 * time.Second
+)
 
-// maxFileSize is above the keys of the largest election, which are most of a saved poll.
-const maxFileSize = 64 << 20
-
-// savedPoll is a party's note to itself that it has verified a poll up to its
-// close. Checking millions of ballots again would take a restart minutes.
+// savedPoll is a party's note to itself of how far it has verified a poll.
+// Checking millions of ballots again would take a restart minutes.
 type savedPoll struct {
-	Version int                 `json:"version"`
-	Poll    election.ClosedPoll `json:"poll"`
-	Input   election.Blob       `json:"input"`
-	// Checkpoint covers the close, so that the party goes on in the same log.
+	Version int `json:"version"`
+	// Checkpoint makes the party go on in the same log. Until the close, every entry
+	// under it is verified.
 	Checkpoint []byte `json:"checkpoint"`
+	// After the close, Closed and each box's first list spare reading the poll at all.
+	Closed *election.ClosedPoll `json:"closed,omitempty"`
+	Inputs []election.Blob      `json:"inputs,omitempty"`
 
 	checkpoint record.Checkpoint
 }
@@ -38,58 +44,76 @@ func (v *View) file(suffix string) string {
 	return filepath.Join(v.keyDir, v.Election.ID.String()+suffix)
 }
 
-func (v *View) mac(data []byte) []byte {
-	key := v.Key.Secret(v.Election.ID, "verified poll")
+func (v *View) mac(purpose string, data []byte) []byte {
+	key := v.Key.Secret(v.Election.ID, purpose)
 	mac := hmac.New(sha256.New, key[:])
 	mac.Write(data)
 	return mac.Sum(nil)
 }
 
-// savePoll waits for the close and writes the note, as its HMAC and its JSON.
+// savePoll keeps the note current until the close.
 func (v *View) savePoll(ctx context.Context) error {
-	status, err := v.Verifier.Wait(ctx, func(s verifier.Status) bool { return s.Closed })
+	for size := v.checked; ; {
+		timed, cancel := context.WithTimeout(ctx, saveGap)
+		status, _ := v.Verifier.Wait(timed, func(s verifier.Status) bool { return s.Closed }) // It fails when the gap has passed.
+		if cancel(); ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if status.Closed {
+			poll, _ := v.State.ClosedPoll()
+			return v.writePoll(savedPoll{Checkpoint: v.log.Seen().Note, Closed: &poll, Inputs: status.Inputs()})
+		}
+		if read := v.read.Load(); read.N > size {
+			if err := v.writePoll(savedPoll{Checkpoint: read.Note}); err != nil {
+				return err
+			}
+			size = read.N
+		}
+	}
+}
+
+// writePoll writes the note as its HMAC and its JSON.
+func (v *View) writePoll(saved savedPoll) error {
+	saved.Version = pollVersion
+	data, err := json.Marshal(saved)
 	if err != nil {
 		return err
 	}
-	poll, _ := v.State.ClosedPoll()
-	data, err := json.Marshal(savedPoll{Version: fileVersion, Poll: poll, Input: status.Input, Checkpoint: v.log.Seen().Note})
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(v.file(".poll"), append(v.mac(data), data...), 0o600)
+	return durable.WriteFile(v.file(".poll"), append(v.mac("verified poll", data), data...), 0o600)
 }
 
 // loadPoll reads the note. Without a good one, the party verifies the poll again.
 func (v *View) loadPoll() (saved savedPoll, ok bool) {
-	data, err := durable.ReadFile(v.file(".poll"), maxFileSize)
-	if err != nil || len(data) < sha256.Size || !hmac.Equal(data[:sha256.Size], v.mac(data[sha256.Size:])) ||
-		json.Unmarshal(data[sha256.Size:], &saved) != nil || saved.Version != fileVersion {
+	data, err := durable.ReadFile(v.file(".poll"), maxPollSize)
+	if err != nil || len(data) < sha256.Size || !hmac.Equal(data[:sha256.Size], v.mac("verified poll", data[sha256.Size:])) ||
+		json.Unmarshal(data[sha256.Size:], &saved) != nil || saved.Version != pollVersion {
 		return saved, false
 	}
 	saved.checkpoint, err = record.OpenCheckpoint(v.Election, saved.Checkpoint)
 	return saved, err == nil
 }
 
-// ErrOtherList refuses to decrypt a second list.
-var ErrOtherList = errors.New("this party has pinned another list, and decrypts only one: the board may have shown it two logs")
+// validShuffles is a verifier.Memory. It keeps an empty file for each shuffle that
+// the party has verified, named by a hash that only the party can work out.
+type validShuffles struct {
+	*View
+	dir string
+}
 
-// pin makes list the only one that the party will ever decrypt.
-func (v *View) pin(list election.Hash) error {
-	path, want := v.file(".pin"), fmt.Sprintf("{\"version\": %d, \"list\": %q}\n", fileVersion, list)
-	err := durable.CreateFile(path, []byte(want), 0o600)
-	if !errors.Is(err, fs.ErrExist) {
-		return err
+// path covers the joint key, which a shuffle's proof depends on and its entry does not hold.
+func (m validShuffles) path(entry string) string {
+	name := m.mac("verified shuffle 1", slices.Concat(group.Join(m.State.Keys().Ballot), []byte(entry)))
+	return filepath.Join(m.dir, hex.EncodeToString(name))
+}
+
+func (m validShuffles) Knows(entry string) bool {
+	_, err := os.Lstat(m.path(entry))
+	return err == nil
+}
+
+// Remember may fail, since a shuffle that is forgotten is only verified again.
+func (m validShuffles) Remember(entry string) {
+	if os.MkdirAll(m.dir, 0o700) == nil {
+		_ = os.WriteFile(m.path(entry), nil, 0o600)
 	}
-	pinned, err := durable.ReadFile(path, maxFileSize)
-	if err != nil {
-		return err
-	}
-	if err := election.RefuseLater(pinned, fileVersion); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	if string(pinned) != want {
-		return fmt.Errorf("refusing to decrypt %s: %w (see %s)", list, ErrOtherList, path)
-	}
-	// An earlier run may have died before its pin was durable.
-	return durable.SyncDir(v.keyDir)
 }

@@ -1,17 +1,18 @@
 // Package keyholder is what mixers and custodians share: their own verified view
-// of the record, the proving of a shuffle, and the one gate to decryption.
+// of the record, the proving of a shuffle, and the one way to decrypt.
 //
 // For every holder of a share of the ballot key:
 //  1. It decrypts only the last list of a complete chain that it has verified
 //     itself, from the first entry of the log on.
 //  2. A mixer decrypts only if that chain holds its own shuffle.
-//  3. It pins the list in its key folder first, and never decrypts another.
-//  4. No shuffle's proof leaves its memory before it has checked it.
+//  3. It pins a box's list in its key folder first, and never decrypts another.
+//  4. It pins a shuffle's proof there too, and never releases another from that seed.
 package keyholder
 
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"hustings/internal/protocol/chunk"
@@ -19,6 +20,7 @@ import (
 	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/verifier"
 	"hustings/internal/server/node"
+	"hustings/internal/util/wait"
 )
 
 // View is a party's own check of the record. Its Tasks must be running.
@@ -31,11 +33,21 @@ type View struct {
 
 	keyDir string
 	log    *record.Log
-	brake  brake
+	// checked is the size of the log that an earlier run verified.
+	checked int64
+	// read is the latest checkpoint that this run has verified.
+	read     wait.Value[record.Checkpoint]
+	priority priority
+	// working has a place for each proof or decryption that may run at once.
+	working chan struct{}
 }
 
+// Each proof or decryption uses every core, so more than maxWorking at once would
+// only delay the first.
+const maxWorking = 2
+
 // Open starts a view with the party's key folder, and a data folder that may be
-// empty or old. If the party has verified the closed poll before, it goes on from there.
+// empty or old. It does not check again what the party has verified before.
 func Open(id *node.Identity, keyDir, dataDir string) (*View, error) {
 	store, err := chunk.OpenStore(dataDir)
 	if err != nil {
@@ -44,20 +56,26 @@ func Open(id *node.Identity, keyDir, dataDir string) (*View, error) {
 	v := &View{
 		Identity: id, State: election.NewState(id.Election), keyDir: keyDir,
 		Store: store, Swarm: chunk.NewSwarm(store, id.Holders()),
-		log: record.NewLog(id.Election, id.Peers(election.Board)),
+		log: record.NewLog(id.Election, id.Peers(election.Board)), working: make(chan struct{}, maxWorking),
 	}
-	saved, resumed := v.loadPoll()
-	if resumed {
-		if v.State, err = election.Resume(id.Election, saved.Poll); err != nil {
-			return nil, err
-		}
+	saved, found := v.loadPoll()
+	if found {
 		v.log.Recall(saved.checkpoint)
 	}
+	resumed := found && saved.Closed != nil
+	if resumed {
+		if v.State, err = election.Resume(id.Election, *saved.Closed); err != nil {
+			return nil, err
+		}
+	} else if found {
+		v.checked = saved.checkpoint.N
+	}
 	v.Verifier = verifier.New(verifier.Config{
-		State: v.State, Put: store.Put, Chunks: v.Swarm, Store: store, Scope: verifier.ScopeChain, Gate: v.brake.pass,
+		State: v.State, Put: store.Put, Chunks: v.Swarm, Scope: verifier.ScopeChain, Pause: v.priority.pause,
+		Store: store, Memory: validShuffles{v, store.Beside("verified")},
 	})
 	if resumed {
-		err = v.Verifier.Resume(saved.Input)
+		err = v.Verifier.Resume(saved.Inputs)
 	}
 	return v, err
 }
@@ -65,16 +83,16 @@ func Open(id *node.Identity, keyDir, dataDir string) (*View, error) {
 // Tasks returns the work that keeps the view current. Each task runs until its
 // context ends, or returns nil when it has no more to do.
 func (v *View) Tasks() []func(context.Context) error {
-	reader := &verifier.Reader{Log: v.log, Verifier: v.Verifier}
+	reader := &verifier.Reader{Log: v.log, Verifier: v.Verifier, Checked: v.checked, OnRead: v.read.Set}
 	return []func(context.Context) error{v.Swarm.Run, v.Verifier.Run, reader.Follow, v.savePoll, v.prefetch}
 }
 
 // prefetch follows hints while lists are still to come. The hints after that
-// are of shares, which only those who count need.
+// are of shares or plaintexts, which only those who count need.
 func (v *View) prefetch(ctx context.Context) error {
 	_, err := v.Verifier.Wait(ctx, func(s verifier.Status) bool {
-		if s.Closed && len(s.Chain)+len(s.Pending) < len(s.Order) {
-			v.Swarm.Prefetch(s.Input)
+		if s.Closed && slices.ContainsFunc(s.Boxes, func(b *verifier.BoxStatus) bool { return len(b.Chain)+len(b.Pending) < len(b.Order) }) {
+			v.Swarm.Prefetch(s.Inputs()...)
 		} else {
 			v.Swarm.PausePrefetch()
 		}
@@ -125,5 +143,24 @@ func (v *View) Post(ctx context.Context, entry election.Entry) error {
 
 // AwaitRefusal waits until the view's log would refuse an entry, as it does one that it holds.
 func (v *View) AwaitRefusal(ctx context.Context, entry election.Entry) error {
-	return v.Await(ctx, func(election.Summary) bool { return v.State.Peek(entry).Refusal != nil })
+	if err := v.Await(ctx, func(election.Summary) bool { return v.State.Peek(entry).Refusal != nil }); err != nil {
+		return err
+	}
+	// The state machine takes each entry a moment before the boxes do.
+	now := v.State.Summary()
+	_, err := v.Verifier.Wait(ctx, func(s verifier.Status) bool { return now.Phase < election.Mixing || s.Size >= now.Size })
+	return err
+}
+
+// work waits for a place to prove or decrypt, and returns the function that frees it.
+func (v *View) work(ctx context.Context) (done func(), err error) {
+	select {
+	case v.working <- struct{}{}:
+		return func() {
+			v.priority.release()
+			<-v.working
+		}, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }

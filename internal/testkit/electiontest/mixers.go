@@ -15,12 +15,12 @@ import (
 type Spoil func(rows []byte)
 
 func (p *Poll) mix() *verifier.Mix {
-	if p.mixing == nil {
+	if p.mixes == nil {
 		var err error
-		p.mixing, err = verifier.NewMix(p.State)
+		p.mixes, err = verifier.NewMixes(p.State)
 		p.check(err)
 	}
-	return p.mixing
+	return p.mixes[p.Box]
 }
 
 func (p *Poll) list(b election.Blob) shuffle.List {
@@ -33,7 +33,7 @@ func (p *Poll) list(b election.Blob) shuffle.List {
 // Two branches of a poll that take the same steps get the same bytes.
 func (p *Poll) NewShuffle(mixer, position int, input election.Blob, spoil Spoil) *election.Completion {
 	p.t.Helper()
-	c := p.shuffleBy(election.Party{Role: election.Mixer, Index: mixer}, p.State.Mixer(mixer).Attempts+1, position, input, spoil)
+	c := p.shuffleBy(election.Party{Role: election.Mixer, Index: mixer}, p.State.BoxWork(mixer, p.Box).Attempts+1, position, input, spoil)
 	c.Mixer = mixer
 	return c
 }
@@ -49,7 +49,7 @@ func (p *Poll) shuffleBy(author election.Party, number, position int, input elec
 	}
 	c := &election.Completion{
 		Number: number, Output: p.Write(input.RowSize, rows),
-		Shuffling: election.Shuffling{Position: position, Input: input.Index, Rows: shuffle.DefaultRows(input.Rows, p.Width())},
+		Shuffling: election.Shuffling{Box: p.Box, Position: position, Input: input.Index, Rows: p.mix().Params.DefaultRows(input.Rows)},
 	}
 	proof, err := shuffler.Prove(p.t.Context(), verifier.ShuffleStatement(author, c.Shuffling, c.Output), p.list(c.Output), shuffle.Work{})
 	p.check(err)
@@ -77,25 +77,28 @@ func (p *Poll) Shuffle(list election.Blob, position int, mixers ...int) election
 // NewDecryption stores a mixer's shares of a list, and proves them. It posts nothing.
 func (p *Poll) NewDecryption(mixer int, list election.Blob, spoil Spoil) *election.Decryption {
 	p.t.Helper()
-	d := &election.Decryption{Mixer: mixer, Number: p.State.Mixer(mixer).Decryptions + 1}
+	d := &election.Decryption{Mixer: mixer, Number: p.State.BoxWork(mixer, p.Box).Decryptions + 1}
 	p.decryptInto(d, p.MixerSecrets(mixer), list, spoil)
 	return d
 }
 
-func (p *Poll) decryptInto(entry election.Entry, secrets []group.Scalar, list election.Blob, spoil Spoil) {
+func (p *Poll) sharesOf(secrets []group.Scalar, list election.Blob, spoil Spoil) (shares []byte) {
 	p.t.Helper()
-	var shares []byte
-	params := p.mix().Params
-	p.check(params.Decrypt(p.t.Context(), secrets, p.list(list), list.Rows, func(rows []byte) error {
+	p.check(p.mix().Params.Decrypt(p.t.Context(), secrets[:p.mix().Box.Width()], p.list(list), list.Rows, func(rows []byte) error {
 		shares = append(shares, rows...)
 		return nil
 	}, shuffle.Work{}))
 	if spoil != nil {
 		spoil(shares)
 	}
-	d := election.DecryptionOf(entry)
-	d.List, d.Shares = list.Index, p.Write(params.ShareSize(), shares)
-	p.check(p.mix().ProveDecryption(p.t.Context(), entry, secrets, p.list(list), shuffle.Work{}))
+	return shares
+}
+
+func (p *Poll) decryptInto(entry election.Entry, secrets []group.Scalar, list election.Blob, spoil Spoil) {
+	p.t.Helper()
+	d, m := election.DecryptionOf(entry), p.mix()
+	d.Box, d.List, d.Shares = p.Box, list.Index, p.Write(m.Params.ShareSize(), p.sharesOf(secrets, list, spoil))
+	p.check(m.ProveDecryption(p.t.Context(), entry, secrets[:m.Box.Width()], p.list(list), shuffle.Work{}))
 }
 
 // Decrypt posts an honest decryption of a list by each of the mixers.
@@ -133,7 +136,9 @@ func (p *Poll) Seed() count.Seed {
 		p.Group.Encode(plaintext[i][:], product)
 	}
 	t := transcript.New("hustings/v1/lot-seed", p.ID)
-	t.Append("plaintext", group.Join(plaintext))
+	for _, box := range p.Boxes {
+		t.Append("plaintext", group.Join(plaintext[:box.Width()]))
+	}
 	digest := t.Digest("seed")
 	return count.Seed(digest[:])
 }
@@ -143,16 +148,28 @@ func (p *Poll) Expected() *count.Result {
 	return p.State.Count(p.Tallies(), p.Seed())
 }
 
-// PostResult posts the expected result, for a chain that ends in list.
-func (p *Poll) PostResult(list election.Blob) {
+// PostResult posts the expected result, for chains that end in lists.
+func (p *Poll) PostResult(lists ...election.Blob) {
 	p.t.Helper()
-	p.Post(&election.Result{List: list.Index, Count: p.Expected().Digest()})
+	ends := make([]election.Hash, len(lists))
+	for i, list := range lists {
+		ends[i] = list.Index
+	}
+	p.Post(&election.Result{List: election.ChainEnds(ends), Count: p.Expected().Digest()})
 }
 
-// Finish posts an honest mix of a closed poll, and the result.
+// Finish posts an honest mix of each box of a closed poll, and the result.
 func (p *Poll) Finish() {
 	p.t.Helper()
-	last := p.Shuffle(p.FirstList(), 0, p.AllMixers()...)
-	p.Decrypt(last, p.AllMixers()...)
-	p.PostResult(last)
+	lists := make([]election.Blob, len(p.Boxes))
+	for p.Box = range p.Boxes {
+		lists[p.Box] = p.Shuffle(p.FirstList(), 0, p.AllMixers()...)
+		if p.Has(election.KindSlice) {
+			p.DecryptBySlices(lists[p.Box], SliceFaults{})
+		} else {
+			p.Decrypt(lists[p.Box], p.AllMixers()...)
+		}
+	}
+	p.Box = 0
+	p.PostResult(lists...)
 }

@@ -55,6 +55,8 @@ type Poll struct {
 	Chunks  *Chunks
 	// Ballots holds the first box's ciphertexts of the posted ballots, in order.
 	Ballots []byte
+	// Box is the index of the box that the methods of the mix work on.
+	Box int
 
 	t        testing.TB
 	cast     []vote
@@ -62,7 +64,7 @@ type Poll struct {
 	nextSlot int
 	keys     map[election.Party]*partykey.Key
 	shares   [][]dkg.Scalar // by class, then by issuer
-	mixing   *verifier.Mix
+	mixes    []*verifier.Mix
 }
 
 // New makes every party's key and the manifest. The log is empty.
@@ -184,7 +186,7 @@ func (p *Poll) apply(checked ...election.Checked) {
 // Branch returns a copy of the poll that goes on by itself, in the test t.
 func (p *Poll) Branch(t testing.TB) *Poll {
 	b := *p
-	b.mixing = nil
+	b.mixes = nil
 	b.t, b.State, b.Entries, b.Ballots, b.cast = t, election.NewState(p.Election), nil, nil, slices.Clone(p.cast)
 	for _, raw := range p.Entries {
 		b.apply(p.Vouch(raw))
@@ -287,5 +289,19 @@ func (p *Poll) Close() election.Blob {
 	return p.FirstList()
 }
 
-// FirstList stores the ciphertexts of the ballots so far.
-func (p *Poll) FirstList() election.Blob { return p.Write(p.CiphertextSize(), p.Ballots) }
+// FirstList stores the box's ciphertexts of the ballots so far.
+func (p *Poll) FirstList() election.Blob {
+	var rows []byte
+	for _, raw := range p.Entries {
+		if election.Kind(raw[0]) == election.KindBallot {
+			ballot, err := p.Parse(raw)
+			p.check(err)
+			for box, row := range p.Rows(ballot.(*election.Ballot)) {
+				if box.Index == p.Box {
+					rows = append(rows, row...)
+				}
+			}
+		}
+	}
+	return p.Write(p.Boxes[p.Box].CiphertextSize(), rows)
+}

@@ -46,7 +46,8 @@ func Write(dir string, r *audit.Report) (paths []string, err error) {
 	write(JSONFile, s.writeJSON)
 	for i, c := range s.Contests {
 		if c.Rule == count.ScottishSTV {
-			blt := count.BLT{Title: c.Title, Seats: c.Seats, Names: c.Names, Blank: c.Result.Blank, Papers: r.Tally.Papers(i)}
+			papers, _ := r.Poll.Papers(i)
+			blt := count.BLT{Title: c.Title, Seats: c.Seats, Names: c.Names, Blank: c.Result.Blank, Papers: papers}
 			write(c.BLT, blt.Write)
 		}
 	}

@@ -4,62 +4,36 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/verifier"
-	"hustings/internal/util/wait"
 )
 
 // maxGuesses is how many of its attempts a mixer will stake on unverified lists.
 // After that it waits for verified ones, so nobody upstream can use them all up.
 const maxGuesses = 32
 
-// rumours holds the last output that each other mixer has announced.
-type rumours struct {
-	wait.Value[map[election.Party]record.Release]
-}
-
-// listen follows the other mixers' announcements.
-func (m *mixer) listen(ctx context.Context) error {
-	var wg sync.WaitGroup
-	for i, peer := range m.Peers(election.Mixer) {
-		if other := (election.Party{Role: election.Mixer, Index: i}); other != m.Self {
-			wg.Go(func() {
-				record.WatchMixer(ctx, peer, func(status record.MixerReport) {
-					if len(status.Released) > 0 {
-						m.rumours.hear(other, status.Released[len(status.Released)-1])
-					}
-					m.Verifier.Preview(status.Entry)
-				})
-			})
-		}
-	}
-	wg.Wait()
-	return nil
-}
-
-func (r *rumours) hear(from election.Party, release record.Release) {
-	r.Update(func(old map[election.Party]record.Release) map[election.Party]record.Release {
-		outputs := map[election.Party]record.Release{} // Sights share the old map.
+func (b *box) hear(from election.Party, release record.Release) {
+	b.announced.Update(func(old map[election.Party]record.Release) map[election.Party]record.Release {
+		outputs := map[election.Party]record.Release{} // Snapshots share the old map.
 		maps.Copy(outputs, old)
 		outputs[from] = release
 		return outputs
 	})
 }
 
-// sight is all that a mixer knows at one moment. Its methods decide what the
-// mixer does, and read nothing else.
-type sight struct {
-	verifier.Status
+// snapshot is all that a mixer knows of a box at one moment. Its methods decide
+// what the mixer does, and read nothing else.
+type snapshot struct {
+	verifier.BoxStatus
 	phase election.Phase
 	// attempts holds each mixer's attempts, in order.
 	attempts map[election.Party][]attempt
 	heard    map[election.Party]record.Release
 }
 
-func (s sight) final() bool { return s.phase == election.Final }
+func (s snapshot) final() bool { return s.phase == election.Final }
 
 // attempt is an Attempt entry and what became of it.
 type attempt struct {
@@ -72,13 +46,13 @@ type attempt struct {
 
 func (a attempt) open() bool { return a.completion == nil && !a.failed }
 
-func newSight(status verifier.Status, notices []election.Notice, heard map[election.Party]record.Release) sight {
-	s := sight{Status: status, attempts: map[election.Party][]attempt{}, heard: heard}
+func newSnapshot(status verifier.BoxStatus, heard map[election.Party]record.Release) snapshot {
+	s := snapshot{BoxStatus: status, attempts: map[election.Party][]attempt{}, heard: heard}
 	latest := func(mixer int) *attempt {
 		all := s.attempts[election.Party{Role: election.Mixer, Index: mixer}]
 		return &all[len(all)-1] // The state machine lets only an open attempt end.
 	}
-	for _, n := range notices {
+	for _, n := range status.Entries {
 		switch entry := n.Entry.(type) {
 		case *election.Attempt:
 			author := election.Party{Role: election.Mixer, Index: entry.Mixer}
@@ -94,13 +68,13 @@ func newSight(status verifier.Status, notices []election.Notice, heard map[elect
 	return s
 }
 
-// await returns the first sight of which done holds.
-func (m *mixer) await(ctx context.Context, done func(sight) bool) (sight, error) {
+// await returns the first snapshot of which done holds.
+func (b *box) await(ctx context.Context, done func(snapshot) bool) (snapshot, error) {
 	for {
-		status, logged := m.Verifier.Status()
-		heard, announced := m.rumours.Watch()
-		s := newSight(status, m.State.Notices(0), heard)
-		if s.phase = m.State.Summary().Phase; done(s) {
+		status, logged := b.verifier.Status()
+		heard, announced := b.announced.Watch()
+		s := newSnapshot(status, heard)
+		if s.phase = b.State.Summary().Phase; done(s) {
 			return s, nil
 		}
 		select {
@@ -113,17 +87,17 @@ func (m *mixer) await(ctx context.Context, done func(sight) bool) (sight, error)
 }
 
 // until returns a context that ends once over holds.
-func (m *mixer) until(ctx context.Context, over func(sight) bool) (context.Context, context.CancelFunc) {
+func (b *box) until(ctx context.Context, over func(snapshot) bool) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
 		defer cancel()
-		_, _ = m.await(ctx, over) // It fails only if ctx has already ended.
+		_, _ = b.await(ctx, over) // It fails only if ctx has already ended.
 	}()
 	return ctx, cancel
 }
 
 // openAttempt returns the attempt that a mixer has yet to end, if any.
-func (s sight) openAttempt(mixer election.Party) *election.Attempt {
+func (s snapshot) openAttempt(mixer election.Party) *election.Attempt {
 	if all := s.attempts[mixer]; len(all) > 0 && all[len(all)-1].open() {
 		return all[len(all)-1].Attempt
 	}
@@ -139,13 +113,13 @@ type place struct {
 func placeOf(a *election.Attempt) place { return place{a.Position, a.Input} }
 
 // due reports whether the chain still needs a shuffle by mixer.
-func (s sight) due(mixer election.Party) bool {
+func (s snapshot) due(mixer election.Party) bool {
 	return !s.final() && slices.Index(s.Order, mixer) >= len(s.Chain)
 }
 
-// turn returns the place that a mixer's shuffle will have if every list upstream
+// nextPlace returns the place that a mixer's shuffle will have if every list upstream
 // proves good. It reports false until those lists exist.
-func (s sight) turn(mixer election.Party) (place, bool) {
+func (s snapshot) nextPlace(mixer election.Party) (place, bool) {
 	at := place{len(s.Chain), s.Last.Index}
 	if !s.Closed || !s.due(mixer) {
 		return at, false
@@ -162,7 +136,7 @@ func (s sight) turn(mixer election.Party) (place, bool) {
 
 // output returns a mixer's list for a place: that of its earliest completion
 // not known to be wrong, or else the one announced for its open attempt.
-func (s sight) output(mixer election.Party, at place) (election.Hash, bool) {
+func (s snapshot) output(mixer election.Party, at place) (election.Hash, bool) {
 	for _, a := range s.attempts[mixer] {
 		switch {
 		case a.failed || placeOf(a.Attempt) != at:
@@ -176,7 +150,7 @@ func (s sight) output(mixer election.Party, at place) (election.Hash, bool) {
 }
 
 // failures counts a mixer's failed attempts at a place.
-func (s sight) failures(mixer election.Party, at place) (count int) {
+func (s snapshot) failures(mixer election.Party, at place) (count int) {
 	for _, a := range s.attempts[mixer] {
 		if a.failed && placeOf(a.Attempt) == at {
 			count++

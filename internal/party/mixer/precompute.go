@@ -1,0 +1,63 @@
+package mixer
+
+import (
+	"context"
+
+	"hustings/internal/crypto/shuffle"
+	"hustings/internal/util/parallel"
+)
+
+// precomputeAhead is how many ballots the precomputation keeps ahead of the poll. It
+// is twice the step at which the verifier signals, so the close finds it finished.
+const precomputeAhead = 1 << 15
+
+// preparedSeed is a fresh seed that no statement has taken yet.
+type preparedSeed struct {
+	seed     [32]byte
+	shuffler *shuffle.Shuffler
+	// ready is the number of ballots that are precomputed.
+	ready int
+	// reencrypted is the number of chunks of ballots that are re-encrypted already.
+	reencrypted int
+}
+
+// expected is the number of ballots to precompute for.
+func (b *box) expected(s snapshot) int {
+	if s.Closed {
+		return s.Ballots
+	}
+	return min(b.State.BoxMembers(b.index), s.Ballots/(precomputeAhead/2)*(precomputeAhead/2)+precomputeAhead)
+}
+
+func (b *box) newShuffler(s snapshot, seed [32]byte) *shuffle.Shuffler {
+	if s.Closed {
+		return shuffle.NewShuffler(s.Mix.Params, seed, s.Ballots)
+	}
+	return shuffle.NewShuffler(s.Mix.Params, seed, b.State.BoxMembers(b.index))
+}
+
+// precompute prepares a seed, and gives way as soon as the mixer's input exists.
+func (b *box) precompute(ctx context.Context, s snapshot, next *preparedSeed) {
+	ctx, cancel := b.until(ctx, func(s snapshot) bool {
+		_, ready := s.nextPlace(b.Self)
+		return ready
+	})
+	defer cancel()
+	if count := b.expected(s); next.shuffler.Precompute(ctx, count) == nil {
+		b.report.precomputed(count - next.ready)
+		next.ready = count
+	}
+	// The first mixer's input grows during the poll, so it need not wait for the close.
+	if s.Closed || s.Order[0] != b.Self {
+		return
+	}
+	first := next.reencrypted
+	next.reencrypted = len(s.Begun)
+	_ = parallel.Ranges(len(s.Begun)-first, 1, func(i, _ int) error { // The shuffle does whatever is left.
+		rows, err := b.Store.Get(ctx, s.Begun[first+i])
+		if err == nil {
+			err = next.shuffler.Anticipate(first+i, rows)
+		}
+		return err
+	})
+}

@@ -1,0 +1,122 @@
+package election
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"hustings/internal/crypto/group"
+	"hustings/internal/crypto/shuffle"
+)
+
+// The kinds of entry by which mixers decrypt a box without publishing their shares.
+// Each mixer writes one of each, and all write one kind before any writes the next.
+const (
+	KindSharesDigest Kind = iota + 55
+	KindSlice
+	KindSliceProof
+)
+
+func init() {
+	define(map[Kind]kindInfo{
+		KindSharesDigest: {"shares-digest", Mixer, Mixing, Mixing, func() Entry { return new(SharesDigest) }},
+		KindSlice:        {"slice", Mixer, Mixing, Mixing, func() Entry { return new(Slice) }},
+		KindSliceProof:   {"slice-proof", Mixer, Mixing, Mixing, func() Entry { return new(SliceProof) }},
+	})
+}
+
+// MixerBox says who writes an entry, and for which box.
+type MixerBox struct{ Mixer, Box int }
+
+// SharesDigest names the shares of a list that a mixer gives the other mixers.
+// They are not part of the record, but the digest lets a checker blame wrong ones.
+type SharesDigest struct {
+	MixerBox
+	List, Shares Hash
+}
+
+// Slice is the part of a box's plaintexts that a mixer worked out from everyone's shares.
+type Slice struct {
+	MixerBox
+	Plaintexts Blob
+}
+
+// SliceProof is a mixer's part of the proof that all of a box's slices are right.
+type SliceProof struct {
+	MixerBox
+	// Sum is its proved shares of the list's weighted sum, and Lot its proved part
+	// of the seed for lots.
+	Sum, Lot []byte
+}
+
+// SliceOf returns the number of the slice, from 0, that a mixer publishes for a
+// box. A small box has rows only in slice 0, so the mixers take that in turns.
+func (e *Election) SliceOf(x MixerBox) int { return (x.Mixer + x.Box) % len(e.Mixers) }
+
+// ChainEnds returns the List of a Result, given the last list of each box's chain.
+func ChainEnds(lists []Hash) Hash {
+	ends := lists[0]
+	for _, list := range lists[1:] {
+		ends = sha256.Sum256(slices.Concat(ends[:], list[:]))
+	}
+	return ends
+}
+
+// Kind implements Entry.
+func (*SharesDigest) Kind() Kind { return KindSharesDigest }
+
+// Kind implements Entry.
+func (*Slice) Kind() Kind { return KindSlice }
+
+// Kind implements Entry.
+func (*SliceProof) Kind() Kind { return KindSliceProof }
+
+func (x *MixerBox) visit(c *codec) *Box {
+	c.party(Mixer, &x.Mixer)
+	return c.box(&x.Box)
+}
+
+func (x *SharesDigest) fields(c *codec) {
+	x.visit(c)
+	c.fixed(x.List[:])
+	c.fixed(x.Shares[:])
+}
+
+func (x *Slice) fields(c *codec) { c.blob(&x.Plaintexts, x.visit(c).Width()*group.ElementSize) }
+
+func (x *SliceProof) fields(c *codec) {
+	x.visit(c)
+	c.sized(&x.Sum)
+	c.sized(&x.Lot)
+}
+
+func (x *SharesDigest) key() uniqueKey { return keyFor(x.Kind(), x.Mixer, x.Box, 0) }
+func (x *Slice) key() uniqueKey        { return keyFor(x.Kind(), x.Mixer, x.Box, 0) }
+func (x *SliceProof) key() uniqueKey   { return keyFor(x.Kind(), x.Mixer, x.Box, 0) }
+
+func (x *Slice) blobs() []Blob { return []Blob{x.Plaintexts} }
+
+func (x MixerBox) box() int { return x.Box }
+
+func (x MixerBox) apply(s *State) bool {
+	s.mixers[x.Mixer].change(x.Box, func(w *BoxWork) { w.sliced++ })
+	return false
+}
+
+func (x *Slice) check(s *State) *Refusal {
+	if refusal := s.checkAllWrote(KindSharesDigest, x.Box); refusal != nil {
+		return refusal
+	}
+	rows := shuffle.SliceRows(s.boxBallots(x.Box), x.Plaintexts.RowSize, s.e.SliceOf(x.MixerBox), len(s.mixers))
+	return checkRows(Party{Mixer, x.Mixer}, x.Plaintexts, rows)
+}
+
+func (x *SliceProof) check(s *State) *Refusal { return s.checkAllWrote(KindSlice, x.Box) }
+
+func (s *State) checkAllWrote(kind Kind, box int) *Refusal {
+	for i, m := range s.mixers {
+		if m.boxes[box].sliced <= int(kind-KindSharesDigest) {
+			return refuse(TooEarly, "too early: %s has written no %s entry for box %d", Party{Mixer, i}, kind, box+1)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,179 @@
+package verifier
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"hustings/internal/crypto/shuffle"
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+	"hustings/internal/util/wait"
+)
+
+// ballotsPerSignal is how many ballots in a box make a change that its status signals.
+const ballotsPerSignal = 1 << 14
+
+// Box follows one ballot box: its list of ballots, its chain and its decryption.
+type Box struct {
+	*election.Box
+	v     *Verifier
+	first *chunk.Writer
+
+	// The Verifier's lock guards the fields below.
+	changed  wait.Broadcast
+	status   *BoxStatus // nil while it is out of date
+	mix      *Mix
+	ballots  int
+	prepared int // the number of ballots for which the generators are ready
+	begun    []election.Hash
+	closed   bool
+	input    election.Blob
+	logged   []item
+	previews []item // at most one of each kind for each party
+	verdicts verdicts
+	partial  map[string]partialCheck // of the shuffles that have no verdict yet
+	folded   *foldedSlices
+	opened   *openedBox // from full decryptions, which may be previews
+}
+
+func newBox(v *Verifier, box *election.Box) *Box {
+	return &Box{
+		Box: box, v: v, first: chunk.NewWriter(v.config.Put, box.CiphertextSize()),
+		verdicts: verdicts{}, partial: map[string]partialCheck{},
+	}
+}
+
+func (b *Box) update(change func()) { b.v.update(change, b) }
+
+func (b *Box) addBallot(row []byte) error {
+	if _, err := b.first.Write(row); err != nil {
+		return fmt.Errorf("store the list of ballots: %w", err)
+	}
+	b.v.mu.Lock()
+	b.ballots++
+	signal := b.ballots%ballotsPerSignal == 0
+	b.status = nil
+	b.v.mu.Unlock()
+	if signal {
+		b.update(func() { b.begun = b.first.Hashes() })
+	}
+	return nil
+}
+
+// log adds an entry of the log that concerns the box.
+func (b *Box) log(it item) {
+	b.logged = append(b.logged, it)
+	b.previews = slices.DeleteFunc(b.previews, func(old item) bool { return old.key == it.key })
+	if memory := b.v.config.Memory; it.shuffle != nil && memory != nil && memory.Knows(it.key) {
+		b.verdicts[it.key] = nil
+	}
+}
+
+func (b *Box) replay(items []item) *replay {
+	return newReplay(b.v.election, b.input, items, b.verdicts)
+}
+
+// run does one job after another, and drops one that is no longer needed.
+func (b *Box) run(ctx context.Context, src chunk.Source) error {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	var (
+		running *job
+		cancel  = func() {}
+		ended   = make(chan error, 1)
+		fetched int
+	)
+	for {
+		b.v.mu.Lock()
+		next, changed, fresh := b.plan(slices.Concat(b.logged, b.previews)), b.changed.Next(), b.logged[fetched:]
+		b.v.mu.Unlock()
+		fetched += len(fresh)
+		b.fetch(ctx, &wg, fresh)
+
+		if running == nil && next != nil {
+			jobCtx, cancelJob := context.WithCancel(ctx)
+			running, cancel = next, cancelJob
+			wg.Go(func() {
+				defer cancelJob() // Ends the fetching that the job starts.
+				ended <- b.start(jobCtx, next, src)
+			})
+		} else if running != nil && next.supersedes(running) {
+			cancel()
+		}
+		select {
+		case <-changed:
+		case err := <-ended:
+			if running = nil; err != nil && !errors.Is(err, context.Canceled) {
+				return err
+			}
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// start waits until the job may run. If it had to wait, it plans again, since a
+// job that takes in what has come meanwhile is cheaper than two.
+func (b *Box) start(ctx context.Context, j *job, src chunk.Source) error {
+	// A preview's chunks may never come, so its job must not keep another box waiting.
+	if !j.previews() {
+		select {
+		case b.v.jobs <- struct{}{}:
+			defer func() { <-b.v.jobs }()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	if pause := b.v.config.Pause; pause != nil {
+		if err := pause(ctx); err != nil {
+			return err
+		}
+	}
+	b.v.mu.Lock()
+	now := b.plan(slices.Concat(b.logged, b.previews))
+	b.v.mu.Unlock()
+	if now == nil || len(now.items) != len(j.items) {
+		return nil
+	}
+	return j.run(ctx, src)
+}
+
+// fetch asks for the blobs of new entries ahead of their turn.
+func (b *Box) fetch(ctx context.Context, wg *sync.WaitGroup, items []item) {
+	for _, it := range items {
+		if it.shuffle == nil && b.v.config.Scope < ScopeCount {
+			continue
+		}
+		for _, blob := range election.Blobs(it.Entry) {
+			// A failure comes up again when the blob is checked.
+			wg.Go(func() { _, _ = chunk.Open(ctx, b.v.config.Chunks, blob) })
+		}
+	}
+}
+
+// progress returns the hooks of the work on some items.
+func (b *Box) progress(items ...item) shuffle.Work {
+	report := b.v.config.Progress
+	if report == nil {
+		return shuffle.Work{}
+	}
+	authors := make([]election.Party, len(items))
+	for i, it := range items {
+		authors[i] = it.author
+	}
+	step := "the " + items[0].noun() + b.Suffix() + " of " + JoinParties(authors)
+	return shuffle.Work{Progress: func(fraction float64) { report(step, fraction) }}
+}
+
+// Suffix names the box for a message, as in " in box 3", unless it is the only one.
+func (b *Box) Suffix() string {
+	if len(b.v.Boxes) == 1 {
+		return ""
+	}
+	return fmt.Sprint(" in box ", b.Index+1)
+}

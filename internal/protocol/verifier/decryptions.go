@@ -1,0 +1,136 @@
+package verifier
+
+import (
+	"context"
+	"crypto/sha256"
+	"slices"
+
+	"hustings/internal/crypto/shuffle"
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/count"
+	"hustings/internal/protocol/election"
+)
+
+// openedBox is a box's last list, decrypted.
+type openedBox struct {
+	tally *count.Tally
+	// lot is the plaintext that the seed of the lots comes from.
+	lot []byte
+	// chunks holds the hash of each chunk of the plaintexts.
+	chunks []election.Hash
+}
+
+// planDecryptions checks the full decryptions of a complete chain's last list.
+func (b *Box) planDecryptions(r *replay, items []item) *job {
+	if scope := b.v.config.Scope; scope < ScopeCount || scope < ScopeAll && b.folded.hold(b.slicesOf(items)) {
+		return nil
+	}
+	chosen, missing := r.decryptions(items, func(it item) bool { return !b.verdicts.wrong(it) })
+	if missing == nil && b.opened == nil {
+		for i := range chosen {
+			chosen[i].verified = b.verdicts.known(chosen[i])
+		}
+		return &job{items: chosen, whole: true, run: func(ctx context.Context, src chunk.Source) error {
+			return b.checkDecryptions(ctx, src, chosen, true)
+		}}
+	}
+	// Until all have come, the pass that opens the list cannot start. This
+	// shortens it, and a wrong decryption must not wait to be named.
+	batch := slices.DeleteFunc(slices.Clone(chosen), func(it item) bool { return b.verdicts.known(it) || it.Index == previewed })
+	if len(batch) > 0 {
+		return &job{items: batch, run: func(ctx context.Context, src chunk.Source) error { return b.checkDecryptions(ctx, src, batch, false) }}
+	}
+	if b.opened != nil && b.v.config.Scope == ScopeAll {
+		return b.planBlame(r, chosen)
+	}
+	return nil
+}
+
+// CheckDecryption verifies a full decryption now, whether or not it is in the log.
+// The keys must be complete. A *shuffle.CheckError says that the entry is wrong.
+func (b *Box) CheckDecryption(ctx context.Context, entry election.Entry) error {
+	it := newItem(b.v.election, election.Notice{Index: previewed, Entry: entry})
+	b.v.mu.Lock()
+	known := b.verdicts.known(it)
+	b.v.mu.Unlock()
+	if !known {
+		ctx, cancel := context.WithCancel(ctx) // Ends the fetching.
+		defer cancel()
+		if err := b.checkDecryptions(ctx, b.v.config.Chunks, []item{it}, false); err != nil {
+			return err
+		}
+	}
+	b.v.mu.Lock()
+	defer b.v.mu.Unlock()
+	if verdict := b.verdicts[it.key]; verdict != nil {
+		return &shuffle.CheckError{Check: verdict.Check, Reason: verdict.Reason}
+	}
+	return nil
+}
+
+// checkDecryptions checks decryptions of one list in one pass. If open is set they
+// suffice to open the list, and the same pass tallies the plaintexts.
+func (b *Box) checkDecryptions(ctx context.Context, src chunk.Source, decryptions []item, open bool) error {
+	m, first := b.mix, decryptions[0].decryption
+	list, err := m.OpenList(ctx, src, election.Blob{Rows: first.Shares.Rows, RowSize: m.Params.RowSize(), Index: first.List})
+	if err != nil {
+		return b.reject(decryptions[0], err)
+	}
+	shares, lots := make([]shuffle.Decryption, len(decryptions)), make([]shuffle.Decryption, len(decryptions))
+	for i, it := range decryptions {
+		if shares[i], lots[i], err = m.readDecryption(ctx, src, it); err != nil {
+			return b.reject(it, err)
+		}
+	}
+	var opened *openedBox
+	if open {
+		opened = &openedBox{tally: count.NewTally(b.Layout)}
+		if opened.lot, err = m.openRow(ctx, m.lotBase, lots); err != nil {
+			return err
+		}
+		err = m.Params.Open(ctx, list, shares, func(plaintexts []byte) error {
+			opened.chunks = append(opened.chunks, sha256.Sum256(plaintexts))
+			m.addPlaintexts(opened.tally, plaintexts)
+			return nil
+		}, b.progress(decryptions...))
+	} else {
+		err = m.Params.VerifyDecryptions(ctx, list, shares, b.progress(decryptions...))
+	}
+	verdict, valid := verdictOf(err), decryptions
+	if verdict != nil {
+		valid, opened = decryptions[:verdict.Index], nil
+	} else if err != nil {
+		return err
+	}
+	b.update(func() {
+		for _, it := range valid {
+			b.verdicts[it.key] = nil
+		}
+		if verdict != nil {
+			b.verdicts[decryptions[verdict.Index].key] = verdict
+		}
+		if opened != nil {
+			b.opened = opened
+		}
+	})
+	return nil
+}
+
+// readDecryption returns a decryption's shares in the form that package shuffle
+// checks, and its part of the lot, which it checks itself.
+func (m *Mix) readDecryption(ctx context.Context, src chunk.Source, it item) (shares, lot shuffle.Decryption, err error) {
+	d := it.decryption
+	if shares.Statement, err = m.sharesStatement(it); err != nil {
+		return shares, lot, err
+	}
+	if lot, err = m.verifyLot(ctx, shares.Statement, d.Lot); err != nil {
+		return shares, lot, err
+	}
+	if len(d.Proof) != shuffle.DecryptionProofSize {
+		return shares, lot, &shuffle.CheckError{Check: "D1", Reason: "the proof has the wrong length"}
+	}
+	shares.Proof, shares.Verified = shuffle.DecryptionProof(d.Proof), it.verified
+	shares.Coefficient, lot.Coefficient = it.weight, it.weight
+	shares.Shares, err = m.OpenList(ctx, src, d.Shares)
+	return shares, lot, err
+}

@@ -1,0 +1,285 @@
+package verifier
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"hustings/internal/crypto/group"
+	"hustings/internal/crypto/shuffle"
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/count"
+	"hustings/internal/protocol/election"
+	"hustings/internal/util/parallel"
+)
+
+// SliceStatus is how far the decryption by slices of a complete chain has come.
+type SliceStatus struct {
+	// Digests holds every mixer's digest, by mixer, or is nil while one is missing.
+	Digests []*election.SharesDigest
+	// Slices holds every slice, by its number, or is nil while one is missing.
+	Slices []election.Blob
+	// Awaited lists the mixers who have yet to write the present kind of entry.
+	Awaited []election.Party
+	// Hold says that the slices are proved. Failed says that they never will be, or
+	// that a mixer has given up on them, so that full decryptions are needed.
+	Hold, Failed bool
+}
+
+// foldedSlices is the outcome of the pass over some slices.
+type foldedSlices struct {
+	slices []item
+	// base and plaintext are as shuffle.Params.FoldSlices returns them.
+	base      group.Element
+	plaintext []byte
+	tally     *count.Tally
+	// opened is set once every mixer's proof is valid and their sum is right.
+	opened *openedBox
+}
+
+func (f *foldedSlices) isOf(parts []item) bool {
+	return f != nil && slices.EqualFunc(f.slices, parts, func(a, b item) bool { return a.key == b.key })
+}
+
+func (f *foldedSlices) hold(parts []item) bool { return f.isOf(parts) && f.opened != nil }
+
+// byMixer returns each mixer's first item of a kind, or else who has none.
+func (b *Box) byMixer(items []item, kind election.Kind) (found []item, missing []election.Party) {
+	for i := range b.v.election.Mixers {
+		if at := slices.IndexFunc(items, func(it item) bool { return it.Entry.Kind() == kind && it.author.Index == i }); at >= 0 {
+			found = append(found, items[at])
+		} else {
+			missing = append(missing, mixer(i))
+		}
+	}
+	if missing != nil {
+		return nil, missing
+	}
+	return found, nil
+}
+
+// slicesOf returns the slices by their numbers, or nil while one is missing.
+func (b *Box) slicesOf(items []item) []item {
+	parts, _ := b.byMixer(items, election.KindSlice)
+	number := func(it item) int { return b.v.election.SliceOf(it.Entry.(*election.Slice).MixerBox) }
+	slices.SortFunc(parts, func(a, b item) int { return number(a) - number(b) })
+	return parts
+}
+
+func blobsOf(parts []item) (blobs []election.Blob) {
+	for _, it := range parts {
+		blobs = append(blobs, it.Entry.(*election.Slice).Plaintexts)
+	}
+	return blobs
+}
+
+func (b *Box) sliceStatus(r *replay) (s SliceStatus) {
+	digests, missing := b.byMixer(b.logged, election.KindSharesDigest)
+	for _, it := range digests {
+		s.Digests = append(s.Digests, it.Entry.(*election.SharesDigest))
+	}
+	if missing == nil {
+		_, missing = b.byMixer(b.logged, election.KindSlice)
+	}
+	proofs, unproved := b.byMixer(b.logged, election.KindSliceProof)
+	if missing == nil {
+		missing = unproved
+	}
+	parts := b.slicesOf(b.logged)
+	s.Slices, s.Awaited, s.Hold = blobsOf(parts), missing, b.folded.hold(parts)
+	givenUp := func(it item) bool {
+		list, names := it.decrypts()
+		return it.decryption != nil || names && list != r.last.Index || it.shuffle == nil && b.verdicts.wrong(it)
+	}
+	judged := proofs != nil && !slices.ContainsFunc(proofs, func(it item) bool { return !b.verdicts.known(it) })
+	s.Failed = !s.Hold && (judged || len(r.lost) > 0 || slices.ContainsFunc(b.logged, givenUp))
+	return s
+}
+
+// planSlices folds the slices of a complete chain's last list, and then checks
+// the mixers' proofs of them.
+func (b *Box) planSlices(r *replay, items []item) *job {
+	parts, scope := b.slicesOf(items), b.v.config.Scope
+	proofs, _ := b.byMixer(items, election.KindSliceProof)
+	malformed := func(it item) bool { return b.verdicts.wrong(it) && b.verdicts[it.key].Check != CheckSlice }
+	switch {
+	case parts == nil || slices.ContainsFunc(parts, malformed):
+		return nil
+	case scope == ScopeChain && proofs == nil: // A mixer's own proof comes first.
+		return nil
+	case !b.folded.isOf(parts):
+		j := &job{items: parts, whole: true, run: func(ctx context.Context, src chunk.Source) error { return b.fold(ctx, src, r.last, parts) }}
+		// A preview's chunks may never come, so it must not delay full decryptions.
+		if j.previews() && slices.ContainsFunc(items, func(it item) bool { return it.decryption != nil }) {
+			return nil
+		}
+		return j
+	case proofs != nil && !b.verdicts.known(proofs[0]):
+		folded := *b.folded
+		return &job{items: proofs, whole: true, run: func(ctx context.Context, _ chunk.Source) error { return b.checkSliceProofs(ctx, folded, proofs) }}
+	}
+	return nil
+}
+
+func sliceStatement(list election.Blob, parts []election.Blob) shuffle.SliceStatement {
+	s := shuffle.SliceStatement{Count: list.Rows, List: list.Index}
+	for _, part := range parts {
+		s.Slices = append(s.Slices, part.Index)
+	}
+	return s
+}
+
+// ProveSlices returns a mixer's proof for the slices of a list.
+func (m *Mix) ProveSlices(ctx context.Context, src chunk.Source, author int, secrets []group.Scalar, last election.Blob, parts []election.Blob, work shuffle.Work) (*election.SliceProof, error) {
+	list, err := m.OpenList(ctx, src, last)
+	if err != nil {
+		return nil, err
+	}
+	base, err := m.Params.FoldBases(ctx, sliceStatement(last, parts), list, work)
+	if err != nil {
+		return nil, err
+	}
+	prover, err := m.prover(mixer(author), author)
+	if err != nil {
+		return nil, err
+	}
+	proof := &election.SliceProof{MixerBox: election.MixerBox{Mixer: author, Box: m.Box.Index}}
+	if proof.Sum, err = m.proveRow(ctx, prover, secrets, base); err != nil {
+		return nil, err
+	}
+	proof.Lot, err = m.proveRow(ctx, prover, secrets, m.lotBase)
+	return proof, err
+}
+
+// fold weighs the slices against the list and, beside that, tallies them.
+func (b *Box) fold(ctx context.Context, src chunk.Source, last election.Blob, parts []item) error {
+	m, blobs := b.mix, blobsOf(parts)
+	list, err := m.OpenList(ctx, src, last)
+	if err != nil {
+		return err
+	}
+	lists := make([]shuffle.List, len(parts))
+	for i, it := range parts {
+		if lists[i], err = m.OpenList(ctx, src, blobs[i]); err != nil {
+			return b.reject(it, err)
+		}
+	}
+	folded := &foldedSlices{slices: parts, tally: count.NewTally(b.Layout)}
+	var tallying errgroup.Group
+	if b.v.config.Scope >= ScopeCount {
+		tallying.Go(func() error { return m.tallySlices(ctx, folded.tally, lists) })
+	}
+	folded.base, folded.plaintext, err = m.Params.FoldSlices(ctx, sliceStatement(last, blobs), list, lists, b.progress(parts...))
+	tallyErr := tallying.Wait()
+	if verdict := verdictOf(err); verdict != nil {
+		return b.reject(parts[verdict.Index], err)
+	} else if err != nil {
+		return err
+	} else if tallyErr != nil {
+		return tallyErr
+	}
+	b.update(func() { b.folded = folded })
+	return nil
+}
+
+func (m *Mix) tallySlices(ctx context.Context, tally *count.Tally, parts []shuffle.List) error {
+	return parallel.Ranges(len(parts), 1, func(i, _ int) error {
+		for chunk := range parts[i].(blobList).Hashes {
+			plaintexts, err := parts[i].Chunk(ctx, chunk)
+			if err != nil {
+				return err
+			}
+			m.addPlaintexts(tally, plaintexts)
+		}
+		return nil
+	})
+}
+
+// checkSliceProofs judges every mixer's proof, and then the slices themselves.
+func (b *Box) checkSliceProofs(ctx context.Context, folded foldedSlices, proofs []item) error {
+	m, found := b.mix, verdicts{}
+	var sums, lots []shuffle.Decryption
+	for _, it := range proofs {
+		proof := it.Entry.(*election.SliceProof)
+		prover, err := m.prover(it.author, proof.Mixer)
+		var sum, lot shuffle.Decryption
+		if err == nil {
+			sum, err = m.verifyRow(ctx, prover, folded.base, proof.Sum, CheckSliceProof, "its shares of the weighted sum")
+		}
+		if err == nil {
+			lot, err = m.verifyLot(ctx, prover, proof.Lot)
+		}
+		if found[it.key] = verdictOf(err); err == nil {
+			sums, lots = append(sums, sum), append(lots, lot)
+		} else if found[it.key] == nil {
+			return err
+		}
+	}
+	if len(sums) == len(proofs) {
+		plaintext, err := m.openRow(ctx, folded.base, sums)
+		if err != nil {
+			return err
+		}
+		lot, err := m.openRow(ctx, m.lotBase, lots)
+		if err != nil {
+			return err
+		}
+		if bytes.Equal(plaintext, folded.plaintext) {
+			folded.opened = &openedBox{tally: folded.tally, lot: lot}
+		}
+	}
+	b.update(func() {
+		for key, verdict := range found {
+			b.verdicts[key] = verdict
+		}
+		b.folded = &folded
+	})
+	return nil
+}
+
+// planBlame compares digests and slices with the full decryptions that opened the
+// list. A slice can be right only if every digest is, so only then is one blamed.
+func (b *Box) planBlame(r *replay, decryptions []item) *job {
+	var judged []item
+	found, trueDigests := verdicts{}, 0
+	for _, it := range b.logged {
+		digest, ok := it.Entry.(*election.SharesDigest)
+		own := slices.IndexFunc(decryptions, func(d item) bool { return d.author == it.author && d.decryption.Mixer == it.author.Index })
+		switch {
+		case !ok || own < 0 || digest.List != r.last.Index:
+		case decryptions[own].decryption.Shares.Index == digest.Shares:
+			trueDigests++
+		case !b.verdicts.known(it):
+			judged = append(judged, it)
+			found[it.key] = &shuffle.CheckError{Check: CheckDigest, Reason: "it gave the other mixers shares that are not those which it later proved"}
+		}
+	}
+	mixers := len(b.v.election.Mixers)
+	for _, it := range b.logged {
+		slice, ok := it.Entry.(*election.Slice)
+		if !ok || trueDigests < mixers || b.verdicts.known(it) {
+			continue
+		}
+		var hashes []election.Hash
+		for i := b.v.election.SliceOf(slice.MixerBox); i < len(b.opened.chunks); i += mixers {
+			hashes = append(hashes, b.opened.chunks[i])
+		}
+		if want, _ := chunk.WriteIndex(chunk.Discard, 0, 1, hashes); want.Index != slice.Plaintexts.Index { // Discard cannot fail.
+			judged = append(judged, it)
+			found[it.key] = &shuffle.CheckError{Check: CheckSlice, Reason: "it does not hold the plaintexts that the shares give"}
+		}
+	}
+	if judged == nil {
+		return nil
+	}
+	return &job{items: judged, whole: true, run: func(context.Context, chunk.Source) error {
+		b.update(func() {
+			for key, verdict := range found {
+				b.verdicts[key] = verdict
+			}
+		})
+		return nil
+	}}
+}

@@ -1,0 +1,177 @@
+package verifier
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/util/wait"
+)
+
+// Status is what a Verifier knows at one moment. Its parts must not be changed.
+type Status struct {
+	// Size is one more than the index of the last entry added, claims and ballots aside.
+	Size  int64
+	Boxes []*BoxStatus
+	// Closed, Complete and Settled say that every box is so.
+	Closed, Complete, Settled bool
+	// Rejected holds, in log order, the entries that were found wrong.
+	Rejected []*Finding
+	// Count is nil until the whole mix is verified.
+	Count *Count
+}
+
+// Link is one shuffle in a chain.
+type Link struct {
+	Entry int64          `json:"entry"`
+	Party election.Party `json:"party"`
+	// Box counts from 1.
+	Box        int                  `json:"box"`
+	Completion *election.Completion `json:"-"`
+}
+
+// BoxStatus is what a Verifier knows of one box. Its parts must not be changed.
+type BoxStatus struct {
+	// Mix is nil until the keys are complete.
+	Mix     *Mix
+	Ballots int
+	// Begun names chunks that are stored, and that Input will start with.
+	Begun []election.Hash
+	// Closed says that Input, the list of the box's ciphertexts, is stored.
+	Closed bool
+	Input  election.Blob
+	// Entries holds the log's entries that concern the box.
+	Entries []election.Notice
+	// Chain holds the links that are verified, and Pending those that follow if
+	// their proofs hold. Order is the order of mixers on the same assumption.
+	Chain, Pending []Link
+	Order          []election.Party
+	// Last is the output of Chain, or Input. Once Complete, it is the list to decrypt.
+	Last     election.Blob
+	Complete bool
+	// Slices is how far the decryption by slices has come.
+	Slices SliceStatus
+	// Undecrypted lists whose decryption a complete chain still needs: a mixer's,
+	// or a lost one's holders'.
+	Undecrypted []election.Party
+	// Opened says that the log holds a verified decryption of Last.
+	Opened   bool
+	Rejected []*Finding
+	// Settled says that nothing in the entries so far is left to check.
+	Settled bool
+}
+
+// Status returns a snapshot, and a channel that is closed when it is out of
+// date, or when any entry but a claim or ballot is added.
+func (v *Verifier) Status() (Status, <-chan struct{}) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.status == nil {
+		s, opened := &Status{Size: v.size, Closed: true, Complete: true, Settled: true}, true
+		for _, b := range v.Boxes {
+			box := b.snapshot()
+			s.Boxes, s.Rejected = append(s.Boxes, box), append(s.Rejected, box.Rejected...)
+			s.Closed, s.Complete, s.Settled = s.Closed && box.Closed, s.Complete && box.Complete, s.Settled && box.Settled
+			opened = opened && box.Opened
+		}
+		slices.SortFunc(s.Rejected, func(a, b *Finding) int { return cmp.Compare(*a.Entry, *b.Entry) })
+		if opened && v.config.Scope >= ScopeCount {
+			s.Count, s.Settled = v.count, s.Settled && v.count != nil
+		}
+		v.status = s
+	}
+	return *v.status, v.changed.Next()
+}
+
+// Status returns a snapshot, and a channel that is closed when it is out of date,
+// or when any entry is added that is not a claim, a ballot or another box's.
+func (b *Box) Status() (BoxStatus, <-chan struct{}) {
+	b.v.mu.Lock()
+	defer b.v.mu.Unlock()
+	return *b.snapshot(), b.changed.Next()
+}
+
+func (b *Box) snapshot() *BoxStatus {
+	if b.status != nil {
+		return b.status
+	}
+	r := b.replay(b.logged)
+	s := &BoxStatus{
+		Mix: b.mix, Ballots: b.ballots, Begun: b.begun, Closed: b.closed, Input: b.input, Last: b.input,
+		Order: r.order, Complete: r.complete(), Settled: b.plan(b.logged) == nil,
+	}
+	for i, it := range r.links {
+		link := Link{it.Index, it.author, b.Index + 1, it.shuffle}
+		if i < r.standing() {
+			s.Chain, s.Last = append(s.Chain, link), link.Completion.Output
+		} else {
+			s.Pending = append(s.Pending, link)
+		}
+	}
+	if s.Complete {
+		s.Slices = b.sliceStatus(r)
+		_, missing := r.decryptions(b.logged, b.verdicts.stands)
+		if s.Opened = s.Slices.Hold || missing == nil && b.opened != nil; !s.Slices.Hold {
+			s.Undecrypted = missing
+		}
+	}
+	for _, it := range b.logged {
+		s.Entries = append(s.Entries, it.Notice)
+		if verdict := b.verdicts[it.key]; verdict != nil {
+			s.Rejected = append(s.Rejected, Failf(verdict.Check, it.author.String(), "its %s%s is wrong: %s", it.noun(), b.Suffix(), verdict.Reason).At(it.Index))
+		} else if list, names := it.decrypts(); names && s.Complete && list != s.Last.Index {
+			s.Rejected = append(s.Rejected, Failf(CheckLastList, it.author.String(), "it decrypted a list%s that is not the chain's last", b.Suffix()).At(it.Index))
+		}
+	}
+	b.status = s
+	return s
+}
+
+// Awaited lists whose entries the decryption of a complete chain waits for now.
+func (s *BoxStatus) Awaited() []election.Party {
+	if s.Opened || s.Slices.Failed || s.Mix.Election.Version == 1 {
+		return s.Undecrypted
+	}
+	return s.Slices.Awaited
+}
+
+// ChainEnds returns the List that a Result entry must have, once every chain is complete.
+func (s Status) ChainEnds() election.Hash {
+	lists := make([]election.Hash, len(s.Boxes))
+	for i, box := range s.Boxes {
+		lists[i] = box.Last.Index
+	}
+	return election.ChainEnds(lists)
+}
+
+// Inputs returns each box's first list, once the poll is closed.
+func (s Status) Inputs() []election.Blob {
+	inputs := make([]election.Blob, len(s.Boxes))
+	for i, box := range s.Boxes {
+		inputs[i] = box.Input
+	}
+	return inputs
+}
+
+// Wait returns the first status of which done holds, or fails when ctx ends.
+func (v *Verifier) Wait(ctx context.Context, done func(Status) bool) (Status, error) {
+	return await(ctx, v.Status, done)
+}
+
+// Wait returns the first status of which done holds, or fails when ctx ends.
+func (b *Box) Wait(ctx context.Context, done func(BoxStatus) bool) (BoxStatus, error) {
+	return await(ctx, b.Status, done)
+}
+
+func await[S any](ctx context.Context, status func() (S, <-chan struct{}), done func(S) bool) (S, error) {
+	for {
+		s, changed := status()
+		if done(s) {
+			return s, nil
+		}
+		if !wait.For(ctx, changed) {
+			return s, context.Cause(ctx)
+		}
+	}
+}

@@ -1,0 +1,154 @@
+package keyholder
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"hustings/internal/crypto/group"
+	"hustings/internal/crypto/shuffle"
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/verifier"
+)
+
+// DecryptionTask is one decryption of a box's last list.
+type DecryptionTask struct {
+	Box int
+	// Mixer is whose keys are used: the party's own, or a lost mixer's in escrow.
+	Mixer int
+	// Number is that of the entry which will carry the shares. It is 0 for shares that
+	// go only to the other mixers, whose entry is a digest.
+	Number int
+}
+
+// Owes returns the party's next full decryption of a box for a mixer, unless the
+// log already holds a valid one. The box's chain must be complete.
+func (v *View) Owes(ctx context.Context, box, mixer int) (DecryptionTask, bool, error) {
+	task, status := DecryptionTask{Box: box, Mixer: mixer, Number: 1}, v.boxStatus(box)
+	var last election.Entry
+	for _, n := range status.Entries {
+		if d := election.DecryptionOf(n.Entry); d != nil && d.Mixer == mixer {
+			if author, _ := v.Election.Author(n.Entry); author == v.Self {
+				last, task.Number = n.Entry, d.Number+1
+			}
+		}
+	}
+	if last == nil || election.DecryptionOf(last).List != status.Last.Index {
+		return task, true, nil
+	}
+	err := v.Verifier.Boxes[box].CheckDecryption(ctx, last)
+	if Wrong(err) {
+		return task, true, nil
+	}
+	return task, false, err
+}
+
+// The refusals of MayDecrypt.
+var (
+	ErrPollOpen   = errors.New("refusing to decrypt before the close")
+	ErrIncomplete = errors.New("refusing to decrypt before the whole chain of shuffles is verified")
+	ErrNotInChain = errors.New("refusing to decrypt a chain that lacks this mixer's own shuffle")
+	ErrNotLost    = errors.New("refusing to decrypt for a mixer that no majority of custodians has voted to stand in for")
+)
+
+func (v *View) isMixer(index int) bool {
+	return v.Self == election.Party{Role: election.Mixer, Index: index}
+}
+
+// MayDecrypt says why the party must not now decrypt a box with a mixer's keys.
+func (v *View) MayDecrypt(status verifier.BoxStatus, mixer int) error {
+	own := func(link verifier.Link) bool { return link.Party == v.Self }
+	switch {
+	case !status.Closed:
+		return ErrPollOpen
+	case !status.Complete:
+		return ErrIncomplete
+	case v.Self.Role == election.Mixer && !slices.ContainsFunc(status.Chain, own):
+		return ErrNotInChain
+	case !v.isMixer(mixer) && !v.State.Lost(mixer):
+		return ErrNotLost
+	}
+	return nil
+}
+
+// secrets is the only way to the keys for a box: a mixer's own, or the party's shares
+// of a lost one's. It pins the one list that they may be used on.
+func (v *View) secrets(status verifier.BoxStatus, mixer int) (secrets []group.Scalar, err error) {
+	if err := v.MayDecrypt(status, mixer); err != nil {
+		return nil, err
+	}
+	box := status.Mix.Box
+	if err := v.pinList(box.Index, status.Last.Index); err != nil {
+		return nil, err
+	}
+	if v.isMixer(mixer) {
+		secrets = v.Key.BallotSecrets(v.Election)
+	} else if secrets, err = v.Election.HolderSecrets(election.Escrows(v.State.Notices(0), mixer), v.Self, v.Key.Box()); err != nil {
+		return nil, err
+	}
+	return secrets[:box.Width()], nil
+}
+
+// provingShare is the part of a full decryption's time that its proof takes.
+const provingShare = 0.12
+
+// Decrypt gives sink the shares of a chain's last list as they are made, and then
+// their index, and returns their entry. The caller cannot name the list.
+func (v *View) Decrypt(ctx context.Context, t DecryptionTask, sink chunk.Sink, work shuffle.Work) (election.Entry, error) {
+	status := v.boxStatus(t.Box)
+	secrets, err := v.secrets(status, t.Mixer)
+	if err != nil {
+		return nil, err
+	}
+	done, err := v.work(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	list, err := status.Mix.OpenList(ctx, v.Swarm, status.Last)
+	if err != nil {
+		return nil, err
+	}
+	work, params := v.priority.during(work), status.Mix.Params
+	shares, sharesEnd := chunk.NewWriter(sink, params.ShareSize()), 1.0
+	if t.Number > 0 {
+		sharesEnd -= provingShare
+	}
+	emit := func(rows []byte) error {
+		_, err := shares.Write(rows)
+		return err
+	}
+	if err := params.Decrypt(ctx, secrets, list, status.Last.Rows, emit, part(work, 0, sharesEnd)); err != nil {
+		return nil, err
+	}
+	d := election.Decryption{Mixer: t.Mixer, Number: t.Number, Box: t.Box, List: status.Last.Index}
+	if d.Shares, err = shares.Finish(); err != nil {
+		return nil, err
+	}
+	if t.Number == 0 {
+		return &election.SharesDigest{MixerBox: election.MixerBox{Mixer: t.Mixer, Box: t.Box}, List: d.List, Shares: d.Shares.Index}, nil
+	}
+	var entry election.Entry = &d
+	if !v.isMixer(t.Mixer) {
+		entry = &election.HolderDecryption{Holder: v.Self, Decryption: d}
+	}
+	return entry, status.Mix.ProveDecryption(ctx, entry, secrets, list, part(work, sharesEnd, 1))
+}
+
+// ProveSlices returns a mixer's proof for a box's slices, which must all be in the log.
+func (v *View) ProveSlices(ctx context.Context, box int) (*election.SliceProof, error) {
+	status := v.boxStatus(box)
+	secrets, err := v.secrets(status, v.Self.Index)
+	if err != nil {
+		return nil, err
+	}
+	return status.Mix.ProveSlices(ctx, v.Swarm, v.Self.Index, secrets, status.Last, status.Slices.Slices, shuffle.Work{})
+}
+
+// part makes one operation's progress run between two fractions of the whole.
+func part(work shuffle.Work, from, to float64) shuffle.Work {
+	report := work.Progress
+	work.Progress = func(fraction float64) { report(from*(1-fraction) + to*fraction) }
+	return work
+}

@@ -1,0 +1,47 @@
+package keyholder
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"hustings/internal/crypto/shuffle"
+	"hustings/internal/util/wait"
+)
+
+const (
+	// priorityHold is how long one sign of progress keeps the checks paused.
+	priorityHold = 1500 * time.Millisecond
+	priorityPoll = 10 * time.Millisecond
+)
+
+// priority pauses the checking of others' proofs while the party's own work, which
+// others wait for, is moving. Work that is stuck, as on a list that never comes,
+// pauses nothing: the checking may be what ends it.
+type priority struct{ until atomic.Pointer[time.Time] }
+
+func (p *priority) claim() { p.until.Store(new(time.Now().Add(priorityHold))) }
+
+func (p *priority) release() { p.until.Store(nil) }
+
+// pause returns once the party's own work has ended or is stuck.
+func (p *priority) pause(ctx context.Context) error {
+	for until := p.until.Load(); until != nil && time.Now().Before(*until); until = p.until.Load() {
+		if !wait.Sleep(ctx, priorityPoll) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// during makes each sign of work's progress claim the priority.
+func (p *priority) during(work shuffle.Work) shuffle.Work {
+	report := work.Progress
+	work.Progress = func(fraction float64) {
+		p.claim()
+		if report != nil {
+			report(fraction)
+		}
+	}
+	return work
+}

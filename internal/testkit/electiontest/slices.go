@@ -1,0 +1,56 @@
+package electiontest
+
+import (
+	"slices"
+
+	"hustings/internal/crypto/shuffle"
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+)
+
+// SliceFaults says, by mixer, what goes wrong in a decryption by slices.
+type SliceFaults struct {
+	// Shares changes what a mixer gives the others, and Slice what it makes of theirs.
+	Shares, Slice map[int]Spoil
+	// Proof changes its proof.
+	Proof map[int]func(*election.SliceProof)
+}
+
+// DecryptBySlices posts every mixer's digest, slice and proof for a list.
+func (p *Poll) DecryptBySlices(list election.Blob, faults SliceFaults) {
+	p.t.Helper()
+	m, mixers := p.mix(), len(p.Mixers)
+	size := m.Params.ShareSize()
+	shares := make([][][]byte, election.Blob{Rows: list.Rows, RowSize: size}.Chunks()) // by chunk, then by mixer
+	for mixer := range mixers {
+		rows := p.sharesOf(p.MixerSecrets(mixer), list, faults.Shares[mixer])
+		blob, err := chunk.Write(chunk.Discard, size, rows)
+		p.check(err)
+		for i, part := range slices.Collect(slices.Chunk(rows, blob.ChunkRows()*size)) {
+			shares[i] = append(shares[i], part)
+		}
+		p.Post(&election.SharesDigest{MixerBox: election.MixerBox{Mixer: mixer, Box: p.Box}, List: list.Index, Shares: blob.Index})
+	}
+	parts := make([]election.Blob, mixers)
+	for mixer := range mixers {
+		who, rows := election.MixerBox{Mixer: mixer, Box: p.Box}, []byte(nil)
+		for i := p.SliceOf(who); i < len(shares); i += mixers {
+			plaintexts, err := m.Params.Plaintexts(p.t.Context(), p.list(list), list.Rows, i, shares[i])
+			p.check(err)
+			rows = append(rows, plaintexts...)
+		}
+		if spoil := faults.Slice[mixer]; spoil != nil {
+			spoil(rows)
+		}
+		parts[p.SliceOf(who)] = p.Write(size, rows)
+		p.Post(&election.Slice{MixerBox: who, Plaintexts: parts[p.SliceOf(who)]})
+	}
+	for mixer := range mixers {
+		proof, err := m.ProveSlices(p.t.Context(), p.Chunks, mixer, p.MixerSecrets(mixer)[:m.Box.Width()], list, parts, shuffle.Work{})
+		p.check(err)
+		if spoil := faults.Proof[mixer]; spoil != nil {
+			spoil(proof)
+		}
+		p.Post(proof)
+	}
+}
