@@ -11,11 +11,8 @@ import (
 // bucket is one point. Vector k holds limb k of X, Y, Z and T.
 type bucket [limbs]words
 
-// buckets is a lanes.Buckets. Bucket n of set s is all[n·lanes.Count + s].
-type buckets struct {
-	all    []bucket
-	chosen [lanes.Count]*bucket
-}
+// buckets is a lanes.Buckets.
+type buckets struct{ all []bucket }
 
 func (*field) NewBuckets() lanes.Buckets[element] { return new(buckets) }
 
@@ -24,24 +21,28 @@ func (b *buckets) Reset(n int) {
 	b.all = lanes.Refill(b.all, n*lanes.Count, identity)
 }
 
-func (b *buckets) Gather(p *lanes.Point[element], numbers *[lanes.Count]int64, turn int) {
-	for lane, n := range numbers {
-		b.chosen[lane] = &b.all[int(n)*lanes.Count+(lane^turn)]
-	}
+// chosen returns the buckets of half i.
+func (b *buckets) chosen(d *lanes.Digits, turn, i int) (b0, b1, b2, b3 *bucket) {
+	return &b.all[d.Bucket(4*i, turn)], &b.all[d.Bucket(4*i+1, turn)], &b.all[d.Bucket(4*i+2, turn)], &b.all[d.Bucket(4*i+3, turn)]
+}
+
+func (b *buckets) Gather(p *lanes.Point[element], d *lanes.Digits, turn int) {
 	for i := range p.X {
-		b0, b1, b2, b3 := b.chosen[4*i], b.chosen[4*i+1], b.chosen[4*i+2], b.chosen[4*i+3]
+		b0, b1, b2, b3 := b.chosen(d, turn, i)
+		x, y, z, t, sign := &p.X[i], &p.Y[i], &p.Z[i], &p.T[i], maskOf(d.Negative, i).ShiftAllLeft(63)
 		for k := range limbs {
-			x, y, z, t := transpose(b0[k], b1[k], b2[k], b3[k])
-			p.X[i][k], p.Y[i][k], p.Z[i][k], p.T[i][k] = x.BitsToFloat64(), y.BitsToFloat64(), z.BitsToFloat64(), t.BitsToFloat64()
+			w0, w1, w2, w3 := transpose(b0[k], b1[k], b2[k], b3[k])
+			x[k], y[k], z[k], t[k] = w0.Xor(sign).BitsToFloat64(), w1.BitsToFloat64(), w2.BitsToFloat64(), w3.Xor(sign).BitsToFloat64()
 		}
 	}
 }
 
-func (b *buckets) Scatter(p *lanes.Point[element]) {
+func (b *buckets) Scatter(p *lanes.Point[element], d *lanes.Digits, turn int) {
 	for i := range p.X {
-		b0, b1, b2, b3 := b.chosen[4*i], b.chosen[4*i+1], b.chosen[4*i+2], b.chosen[4*i+3]
+		b0, b1, b2, b3 := b.chosen(d, turn, i)
+		x, y, z, t, sign := &p.X[i], &p.Y[i], &p.Z[i], &p.T[i], maskOf(d.Negative, i).ShiftAllLeft(63)
 		for k := range limbs {
-			b0[k], b1[k], b2[k], b3[k] = transpose(p.X[i][k].ToBits(), p.Y[i][k].ToBits(), p.Z[i][k].ToBits(), p.T[i][k].ToBits())
+			b0[k], b1[k], b2[k], b3[k] = transpose(x[k].ToBits().Xor(sign), y[k].ToBits(), z[k].ToBits(), t[k].ToBits().Xor(sign))
 		}
 	}
 }

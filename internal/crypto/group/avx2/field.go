@@ -96,6 +96,14 @@ func (*field) AddSub(sum, diff, a, b *element) {
 	}
 }
 
+func (*field) TwiceAddSub(sum, diff, a, b *element) {
+	for k := range limbs {
+		a0, a1 := a[0][k].Add(a[0][k]), a[1][k].Add(a[1][k])
+		sum[0][k], diff[0][k] = a0.Add(b[0][k]), a0.Sub(b[0][k])
+		sum[1][k], diff[1][k] = a1.Add(b[1][k]), a1.Sub(b[1][k])
+	}
+}
+
 func splat(x uint64) words { return archsimd.BroadcastUint64x4(x) }
 
 // laneBits holds the bit of each lane in a lanes.Set, for each half.

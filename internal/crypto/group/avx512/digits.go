@@ -19,7 +19,7 @@ func (*field) Cut(d *lanes.Digits, k *lanes.Scalars, first int, offsets *[lanes.
 		top = top.Or(w.ShiftLeft(left.ToBits())).Or(w.ShiftRight(left.Neg().ToBits()))
 		left = left.Add(word)
 	}
-	digit := top.BitsToInt64().ShiftAllRight(uint64(63 - width)).Add(one).ShiftAllRight(1)
+	digit := top.BitsToInt64().ShiftRight(splat(int64(63 - width)).ToBits()).Add(one).ShiftAllRight(1)
 	digit.Abs().StoreArray(&d.Magnitude)
 	d.Negative, d.Zero = digit.Less(vec{}).ToBits(), digit.Equal(vec{}).ToBits()
 }

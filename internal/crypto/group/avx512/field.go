@@ -150,6 +150,14 @@ func (*field) AddSub(sum, diff, a, b *element) {
 	sum[4], diff[4] = a[4].Add(b[4]), a[4].Sub(b[4])
 }
 
+func (*field) TwiceAddSub(sum, diff, a, b *element) {
+	sum[0], diff[0] = a[0].Add(a[0]).Add(b[0]), a[0].Add(a[0]).Sub(b[0])
+	sum[1], diff[1] = a[1].Add(a[1]).Add(b[1]), a[1].Add(a[1]).Sub(b[1])
+	sum[2], diff[2] = a[2].Add(a[2]).Add(b[2]), a[2].Add(a[2]).Sub(b[2])
+	sum[3], diff[3] = a[3].Add(a[3]).Add(b[3]), a[3].Add(a[3]).Sub(b[3])
+	sum[4], diff[4] = a[4].Add(a[4]).Add(b[4]), a[4].Add(a[4]).Sub(b[4])
+}
+
 func (*field) Choose(v *element, in lanes.Set, a, b *element) {
 	m := archsimd.Mask64x8FromBits(in)
 	v[0], v[1], v[2] = a[0].IfElse(m, b[0]), a[1].IfElse(m, b[1]), a[2].IfElse(m, b[2])

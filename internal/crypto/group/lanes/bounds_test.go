@@ -34,6 +34,7 @@ func (sizes) Set(v, a *int)                                  { *v = *a }
 func (sizes) Add(v, a, b *int)                               { *v = *a + *b }
 func (sizes) Sub(v, a, b *int)                               { *v = *a + *b }
 func (sizes) AddSub(sum, diff, a, b *int)                    { *sum, *diff = *a+*b, *a+*b }
+func (sizes) TwiceAddSub(sum, diff, a, b *int)               { *sum, *diff = 2**a+*b, 2**a+*b }
 func (sizes) Choose(v *int, _ Set, a, b *int)                { *v = max(*a, *b) }
 func (sizes) Swap(_ Set, a, b *int)                          { *a, *b = max(*a, *b), max(*a, *b) }
 func (sizes) Negate(v *int, _ Set, a *int)                   { *v = *a }
@@ -47,8 +48,8 @@ func (sizes) Cut(*Digits, *Scalars, int, *[Count]int64, int) {}
 func (s sizes) NewBuckets() Buckets[int]                     { return s }
 func (sizes) Finish()                                        {}
 func (sizes) Reset(int)                                      {}
-func (sizes) Gather(p *Point[int], _ *[Count]int64, _ int)   { *p = Point[int]{1, 1, 1, 1} }
-func (s sizes) Scatter(p *Point[int])                        { s.atMost(1, "a bucket", p.X, p.Y, p.Z, p.T) }
+func (sizes) Gather(p *Point[int], _ *Digits, _ int)         { *p = Point[int]{1, 1, 1, 1} }
+func (s sizes) Scatter(p *Point[int], _ *Digits, _ int)      { s.atMost(1, "a bucket", p.X, p.Y, p.Z, p.T) }
 
 func (sizes) Scan(v *int, entries *[ScanEntries]int, _ *Digits, forZero *int) {
 	*v = max(slices.Max(entries[:]), *forZero)

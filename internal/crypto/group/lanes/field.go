@@ -32,6 +32,8 @@ type Field[E any] interface {
 	Sub(v, a, b *E)
 	// AddSub sets sum = a + b and diff = a − b.
 	AddSub(sum, diff, a, b *E)
+	// TwiceAddSub sets sum = 2a + b and diff = 2a − b.
+	TwiceAddSub(sum, diff, a, b *E)
 	Mul(v, a, b *E)
 	Square(v, a *E)
 
@@ -72,10 +74,11 @@ type Field[E any] interface {
 type Buckets[E any] interface {
 	// Reset gives each set n buckets that hold the identity.
 	Reset(n int)
-	// Gather reads into each lane of p the bucket numbers[lane] of the set lane^turn.
-	Gather(p *Point[E], numbers *[Count]int64, turn int)
-	// Scatter writes p to the buckets that were gathered last.
-	Scatter(p *Point[E])
+	// Gather reads into each lane of p a bucket of the set lane^turn. The lane's digit gives
+	// the bucket's number by its magnitude. Where it is negative, the point is negated.
+	Gather(p *Point[E], d *Digits, turn int)
+	// Scatter is the reverse of Gather.
+	Scatter(p *Point[E], d *Digits, turn int)
 }
 
 // Scalars is a scalar for each lane. Row i holds word i of each.
@@ -97,6 +100,9 @@ type Digits struct {
 	Negative, Zero Set
 	_              [62]byte // keeps the next Digits on its own cache line
 }
+
+// Bucket returns the index of a lane's bucket in a turn, where bucket n of set s has index n·Count + s.
+func (d *Digits) Bucket(lane, turn int) int { return int(d.Magnitude[lane])*Count + (lane ^ turn) }
 
 // sameWindow is the offsets that give every lane the same window.
 var sameWindow [Count]int64

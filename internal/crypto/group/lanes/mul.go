@@ -12,9 +12,9 @@ const (
 	strausVectors = 16
 )
 
-// multiples holds the addends of 1 to 8 times each of eight points.
+// multiples holds the addends, and the Z, of 1 to 8 times each of eight points.
 type multiples[E any] struct {
-	sum, diff, t2d, z2 [ScanEntries]E
+	sum, diff, t2d, z [ScanEntries]E
 }
 
 // Mul sets dst[i] = k·src[i] in constant time.
@@ -38,12 +38,17 @@ func (w *workspace[E]) straus(sum *Point[E], k []scalar.Scalar, p []portable.Poi
 		for j := range tables {
 			q, m, d := &w.addend, &tables[j], &w.digits[0]
 			w.Cut(d, &w.scalars[j], i, &sameWindow, strausWidth)
-			w.Scan(&q.z2, &m.z2, d, &w.two)
+			w.Scan(&w.e, &m.z, d, &w.one)
+			w.Mul(&sum.Z, &sum.Z, &w.e)
 			w.Scan(&q.t2d, &m.t2d, d, &w.zero)
 			w.Scan(&q.sum, &m.sum, d, &w.one)
 			w.Scan(&q.diff, &m.diff, d, &w.one)
 			w.negateAddend(q, d.Negative)
-			w.add(sum, q)
+			if i > 0 && j == len(tables)-1 {
+				w.addAffineBeforeShift(sum, q)
+			} else {
+				w.addAffine(sum, q)
+			}
 		}
 		if i > 0 {
 			w.shift(sum, strausWidth)
@@ -61,6 +66,6 @@ func (w *workspace[E]) fill(m *multiples[E], src []portable.Point) {
 		}
 		w.Mul(&m.t2d[j], &p.T, &w.twoD)
 		w.AddSub(&m.sum[j], &m.diff[j], &p.Y, &p.X)
-		w.Add(&m.z2[j], &p.Z, &p.Z)
+		w.Set(&m.z[j], &p.Z)
 	}
 }

@@ -94,29 +94,27 @@ func (w *workspace[E]) accumulate(k []scalar.Scalar, p []portable.Point, first, 
 			w.Cut(&w.digits[turn], &w.scalars[0], first, &w.windows[turn], width)
 		}
 		w.loadAddend(q, p[i:])
-		var negated Set
 		for turn := range served {
 			d := &w.digits[turn]
 			if d.Zero == All {
 				continue
 			}
-			w.buckets.Gather(sums, &d.Magnitude, turn)
-			w.negateAddend(q, negated^d.Negative)
-			negated = d.Negative
+			// For a negative digit, this makes the bucket −(−bucket + term).
+			w.buckets.Gather(sums, d, turn)
 			w.addAffine(sums, q)
-			w.buckets.Scatter(sums)
+			w.buckets.Scatter(sums, d, turn)
 		}
 	}
 }
 
 // reduce returns, for each set, the sum of its buckets, each times its number.
 func (w *workspace[E]) reduce(largest int) *Point[E] {
-	next, running, total, numbers := &w.spare[0], &w.spare[1], &w.spare[2], &w.digits[0].Magnitude
+	next, running, total, d := &w.spare[0], &w.spare[1], &w.spare[2], &w.digits[0]
 	w.setIdentity(running)
 	w.setIdentity(total)
 	for n := int64(largest); n > 0; n-- {
-		*numbers = [Count]int64{n, n, n, n, n, n, n, n}
-		w.buckets.Gather(next, numbers, 0)
+		*d = Digits{Magnitude: [Count]int64{n, n, n, n, n, n, n, n}}
+		w.buckets.Gather(next, d, 0)
 		w.addPoint(running, next)
 		w.addPoint(total, running)
 	}
@@ -125,11 +123,10 @@ func (w *workspace[E]) reduce(largest int) *Point[E] {
 
 // sumLanes sets every lane of p to the sum of all its lanes. It moves points between lanes through the buckets.
 func (w *workspace[E]) sumLanes(p *Point[E]) {
-	q, first := &w.spare[0], new([Count]int64)
+	q, first := &w.spare[0], new(Digits)
 	w.buckets.Reset(1)
 	for distance := 1; distance < Count; distance *= 2 {
-		w.buckets.Gather(q, first, 0)
-		w.buckets.Scatter(p)
+		w.buckets.Scatter(p, first, 0)
 		w.buckets.Gather(q, first, distance)
 		w.addPoint(p, q)
 	}

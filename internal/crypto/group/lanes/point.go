@@ -6,9 +6,9 @@ import "hustings/internal/crypto/group/portable"
 // Every coordinate has size 1.
 type Point[E any] struct{ X, Y, Z, T E }
 
-// addend is eight points made ready for addition: Y+X, Y−X and 2Z, of size 2,
-// and 2dT. An affine addend has Z = 1, and leaves z2 unset.
-type addend[E any] struct{ sum, diff, t2d, z2 E }
+// addend is eight points made ready for addition: Y+X and Y−X, of size 2,
+// and 2dT. It is affine if Z = 1.
+type addend[E any] struct{ sum, diff, t2d E }
 
 // keep sets p to q in the given lanes, and to the identity in the others.
 func (w *workspace[E]) keep(p *Point[E], in Set, q *Point[E]) {
@@ -36,12 +36,6 @@ func (w *workspace[E]) loadAddend(q *addend[E], src []portable.Point) {
 	w.Mul(&q.t2d, &q.t2d, &w.twoD)
 }
 
-func (w *workspace[E]) setAddend(q *addend[E], p *Point[E]) {
-	w.Mul(&q.t2d, &p.T, &w.twoD)
-	w.AddSub(&q.sum, &q.diff, &p.Y, &p.X)
-	w.Add(&q.z2, &p.Z, &p.Z)
-}
-
 // negateAddend negates q in the given lanes.
 func (w *workspace[E]) negateAddend(q *addend[E], in Set) {
 	w.Swap(in, &q.sum, &q.diff)
@@ -50,36 +44,31 @@ func (w *workspace[E]) negateAddend(q *addend[E], in Set) {
 
 // addPoint adds q to p. It overwrites w.addend.
 func (w *workspace[E]) addPoint(p, q *Point[E]) {
-	w.setAddend(&w.addend, q)
-	w.add(p, &w.addend)
+	w.Mul(&w.addend.t2d, &q.T, &w.twoD)
+	w.AddSub(&w.addend.sum, &w.addend.diff, &q.Y, &q.X)
+	w.Mul(&p.Z, &p.Z, &q.Z)
+	w.addAffine(p, &w.addend)
 }
 
-// add adds q to p.
-func (w *workspace[E]) add(p *Point[E], q *addend[E]) {
-	w.Mul(&w.g, &p.Z, &q.z2)
-	w.finishAddition(p, q)
-}
-
-// addAffine adds the affine addend q to p.
+// addAffine adds q to p. If q is not affine, p.Z must first be multiplied by its Z.
 func (w *workspace[E]) addAffine(p *Point[E], q *addend[E]) {
-	w.Add(&w.g, &p.Z, &p.Z)
-	w.finishAddition(p, q)
+	w.addAffineBeforeShift(p, q)
+	w.Mul(&p.T, &w.e, &w.h)
 }
 
-// finishAddition is the complete addition of Hisil, Wong, Carter and Dawson for
-// a = −1, given 2·Z₁·Z₂, of size at most 2, in w.g.
-func (w *workspace[E]) finishAddition(p *Point[E], q *addend[E]) {
+// addAffineBeforeShift is the complete addition of Hisil, Wong, Carter and Dawson
+// for a = −1. It does not compute T, which is w.e·w.h.
+func (w *workspace[E]) addAffineBeforeShift(p *Point[E], q *addend[E]) {
 	e, f, g, h := &w.e, &w.f, &w.g, &w.h
 	w.AddSub(h, e, &p.Y, &p.X) // size 2
 	w.Mul(f, &p.T, &q.t2d)
 	w.Mul(h, h, &q.sum)
 	w.Mul(e, e, &q.diff)
-	w.AddSub(g, f, g, f) // size 3
+	w.TwiceAddSub(g, f, &p.Z, f) // size 3
 	w.Mul(&p.Z, f, g)
 	w.AddSub(h, e, h, e) // size 2
 	w.Mul(&p.Y, g, h)
 	w.Mul(&p.X, e, f)
-	w.Mul(&p.T, e, h)
 }
 
 // shift multiplies p by 2ⁿ, for n ≥ 1. A doubling does not read T, so only the last computes it.
@@ -90,11 +79,10 @@ func (w *workspace[E]) shift(p *Point[E], n int) {
 		w.Square(g, &p.X)
 		w.Add(e, &p.X, &p.Y) // size 2
 		w.Square(f, &p.Z)
-		w.Square(e, e)
 		w.AddSub(h, g, h, g) // size 2
+		w.Square(e, e)
+		w.TwiceAddSub(&p.T, f, f, g) // size 4; the sum is not used
 		w.Mul(&p.Y, g, h)
-		w.Add(f, f, f)
-		w.Sub(f, f, g) // size 4
 		w.Sub(e, e, h) // size 3
 		w.Mul(&p.X, e, f)
 		w.Mul(&p.Z, f, g)

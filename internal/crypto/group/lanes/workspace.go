@@ -32,7 +32,7 @@ type workspace[E any] struct {
 	buckets Buckets[E]
 	_       [32]byte // fills the first cache line
 
-	zero, one, two, d, twoD, sqrtM1    E
+	zero, one, d, twoD, sqrtM1         E
 	sqrtADMinusOne, invSqrtAMinusD     E
 	oneMinusDSquared, dMinusOneSquared E
 
@@ -52,10 +52,9 @@ type workspace[E any] struct {
 }
 
 func newWorkspace[E any](f Field[E]) *workspace[E] {
-	w, one := &workspace[E]{Field: f, buckets: f.NewBuckets()}, new(field.Element).One()
+	w := &workspace[E]{Field: f, buckets: f.NewBuckets()}
 	for dst, c := range map[*E]*field.Element{
-		&w.one: one, &w.two: new(field.Element).Add(one, one),
-		&w.d: portable.D, &w.twoD: portable.TwoD, &w.sqrtM1: portable.SqrtM1,
+		&w.one: new(field.Element).One(), &w.d: portable.D, &w.twoD: portable.TwoD, &w.sqrtM1: portable.SqrtM1,
 		&w.sqrtADMinusOne: portable.SqrtADMinusOne, &w.invSqrtAMinusD: portable.InvSqrtAMinusD,
 		&w.oneMinusDSquared: portable.OneMinusDSquared, &w.dMinusOneSquared: portable.DMinusOneSquared,
 	} {
