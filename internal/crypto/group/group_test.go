@@ -122,7 +122,12 @@ func TestOperationsAgreeWithLogarithms(t *testing.T) {
 			wantLogs(t, g, "Sub", out, differences...)
 			g.Add(out, a, b)
 			wantLogs(t, g, "Add", out, sums...)
+			direct := make([]byte, n*ElementSize)
+			g.EncodeMul(direct, &k, out)
 			g.Mul(out, &k, out)
+			if !bytes.Equal(direct, encoded(g, out)) {
+				t.Fatalf("EncodeMul is wrong on %d elements", n)
+			}
 			wantLogs(t, g, "Mul in place", out, scaled(&k, sums)...)
 			if err := g.Decode(out, encoded(g, a)); err != nil {
 				t.Fatal(err)
@@ -182,6 +187,27 @@ func TestLongMultiMul(t *testing.T) {
 			check(rapid.SliceOfN(anyScalar, n, n).Example(n))
 		}
 		check(randomScalars(source, most, 5))
+	})
+}
+
+// A decoded element, and a difference of two equal ones, may be any of four points of the curve.
+// One identity in a batch must not spoil the inversion that the others share.
+func TestEncodeMulOnEveryFormOfTheIdentity(t *testing.T) {
+	forEachGroup(t, func(t *testing.T, g Group) {
+		const n = 64
+		p, q := g.NewPoints(n), g.NewPoints(n)
+		g.FromUniform(p, randomBytes(seeded(9), 64*n))
+		if err := g.Decode(q, encoded(g, p)); err != nil {
+			t.Fatal(err)
+		}
+		g.Sub(p.Slice(0, n-9), p.Slice(0, n-9), q.Slice(0, n-9))
+		for _, k := range append(randomScalars(seeded(10), 8, 64), Scalar{}, ScalarFromUint64(2)) {
+			got := make([]byte, n*ElementSize)
+			g.EncodeMul(got, &k, p)
+			if g.Mul(q, &k, p); !bytes.Equal(got, encoded(g, q)) {
+				t.Fatalf("EncodeMul by %x is wrong", k.Bytes())
+			}
+		}
 	})
 }
 
@@ -257,6 +283,7 @@ func TestUnequalLengthsPanic(t *testing.T) {
 			"Add":         func() { g.Add(one, one, two) },
 			"Sub":         func() { g.Sub(one, two, one) },
 			"Mul":         func() { g.Mul(one, &k[0], two) },
+			"EncodeMul":   func() { g.EncodeMul(make([]byte, 32), &k[0], two) },
 			"MultiMul":    func() { g.MultiMulVarTime(one, k[:1], two) },
 			"NewTable":    func() { g.NewTable(two, 1) },
 			"Table.Mul":   func() { g.Base().Mul(one, k) },

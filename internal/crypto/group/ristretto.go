@@ -40,6 +40,7 @@ type arithmetic interface {
 	FromUniform(dst []portable.Point, src []byte)
 	Add(dst, a, b []portable.Point, subtract bool)
 	Mul(dst []portable.Point, k *Scalar, src []portable.Point)
+	EncodeMul(dst []byte, k *Scalar, src []portable.Point)
 	MultiMulVarTime(dst []portable.Point, k []Scalar, p []portable.Point)
 	NewTable(base portable.Point, uses int) portable.Table
 }
@@ -118,6 +119,11 @@ func (g *ristretto) add(dst, a, b Points, subtract bool) {
 func (g *ristretto) Mul(dst Points, k *Scalar, src Points) {
 	sameLength(dst.Len(), src.Len())
 	g.arithmetic.Mul(dst.(curvePoints), k, src.(curvePoints))
+}
+
+func (g *ristretto) EncodeMul(dst []byte, k *Scalar, src Points) {
+	sameLength(len(dst), src.Len()*ElementSize)
+	g.arithmetic.EncodeMul(dst, k, src.(curvePoints))
 }
 
 func (g *ristretto) MultiMulVarTime(dst Points, k []Scalar, p Points) {

@@ -94,6 +94,10 @@ func FuzzArithmetic(f *testing.F) {
 			check("FromUniform", p, elements)
 			g.Mul(q, &k[0], p)
 			check("Mul", q, products)
+			direct := make([]byte, len(products))
+			if g.EncodeMul(direct, &k[0], p); !bytes.Equal(direct, products) {
+				t.Fatalf("%s EncodeMul differs from the library", name)
+			}
 			g.Base().Mul(q, k)
 			check("Table.Mul", q, bases)
 			g.Add(q, q, p)
@@ -126,6 +130,7 @@ func BenchmarkRistretto(b *testing.B) {
 		{"FromUniform", short, func(g Group, n int) { g.FromUniform(out.Slice(0, n), uniform[:64*n]) }},
 		{"Add", short, func(g Group, n int) { g.Add(out.Slice(0, n), in.Slice(0, n), in.Slice(n, 2*n)) }},
 		{"Mul", short, func(g Group, n int) { g.Mul(out.Slice(0, n), &k[0], in.Slice(0, n)) }},
+		{"EncodeMul", short, func(g Group, n int) { g.EncodeMul(buffer[:n*ElementSize], &k[0], in.Slice(0, n)) }},
 		{"Base", short, func(g Group, n int) { g.Base().Mul(out.Slice(0, n), k[:n]) }},
 		{"BaseVarTime", short, func(g Group, n int) { g.Base().MulVarTime(out.Slice(0, n), k[:n]) }},
 		{"NewTable", []int{1}, func(g Group, n int) { g.NewTable(in.Slice(0, 1), 100).Mul(out.Slice(0, n), k[:n]) }},

@@ -86,6 +86,12 @@ func (small) Mul(dst Points, k *Scalar, src Points) {
 	}
 }
 
+func (g small) EncodeMul(dst []byte, k *Scalar, src Points) {
+	products := g.NewPoints(src.Len())
+	g.Mul(products, k, src)
+	g.Encode(dst, products)
+}
+
 func (small) MultiMulVarTime(dst Points, k []Scalar, p Points) {
 	sameLength(dst.Len(), 1)
 	dst.(smallPoints)[0] = InnerProduct(k, p.(smallPoints))

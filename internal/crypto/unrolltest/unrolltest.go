@@ -22,15 +22,14 @@ func (f *File) Line(text string, args ...any) { fmt.Fprintf(&f.body, text+"\n", 
 // A Term is two expressions to be multiplied.
 type Term struct{ X, Y string }
 
-// Sum adds code that sums the terms exactly, in the vectors x, h, next and low.
+// Sum adds code that sums the terms exactly, in the vectors h, next and low.
 // With C for the value of split, it leaves the sum as (h − C) + low, where h − C
 // is a multiple of C's last bit. If onto is not empty, low starts from it.
 func (f *File) Sum(split, onto string, terms []Term) {
 	f.Line("h = %s", split)
 	for _, term := range terms {
-		f.Line("x = %s", term.X)
-		f.Line("next = x.MulAdd(%s, h)", term.Y)
-		lost := fmt.Sprintf("x.MulAdd(%s, h.Sub(next))", term.Y)
+		f.Line("next = %s.MulAdd(%s, h)", term.X, term.Y)
+		lost := fmt.Sprintf("%s.MulAdd(%s, h.Sub(next))", term.X, term.Y)
 		if onto != "" {
 			lost = fmt.Sprintf("%s.Add(%s)", onto, lost)
 		}

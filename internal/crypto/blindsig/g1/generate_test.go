@@ -127,7 +127,7 @@ func (g *generator) join(k int) { g.Line("f.t[%d] = high%d.MulAdd(f.inverseRadix
 func (g *generator) product(signature string, factor func(i, j int) string) {
 	const n = unrolledLimbs
 	g.method(signature)
-	g.Line("var x, h, next, low %s", g.vector)
+	g.Line("var h, next, low %s", g.vector)
 	g.Line("b0, b1, b2, b3, b4, b5, b6, b7 := b[0], b[1], b[2], b[3], b[4], b[5], b[6], b[7]")
 	for k := 2*n - 2; k >= 0; k-- {
 		var terms []unrolltest.Term
@@ -158,7 +158,7 @@ func (g *generator) product(signature string, factor func(i, j int) string) {
 func (g *generator) reduce() {
 	const n = unrolledLimbs
 	g.method("reduce(z *%sVector)")
-	g.Line("var x, h, next, low %s", g.vector)
+	g.Line("var h, next, low %s", g.vector)
 	g.Line("u0, u1, u2, u3, u4, u5, u6, u7, u8 := f.t[8], f.t[9], f.t[10], f.t[11], f.t[12], f.t[13], f.t[14], f.t[15], f.q")
 	for k := n - 1; k >= 0; k-- {
 		var terms []unrolltest.Term

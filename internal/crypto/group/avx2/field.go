@@ -54,6 +54,20 @@ func newField() lanes.Field[element] {
 
 func (*field) Finish() { archsimd.ClearAVXUpperBits() }
 
+func (f *field) Mul(v, a, b *element) {
+	f.mul(&a[0], &b[0])
+	f.carry(&v[0])
+	f.mul(&a[1], &b[1])
+	f.carry(&v[1])
+}
+
+func (f *field) Square(v, a *element) {
+	f.square(&a[0])
+	f.carry(&v[0])
+	f.square(&a[1])
+	f.carry(&v[1])
+}
+
 // carry sets v to f.t, with the excess of each limb moved to the next.
 func (f *field) carry(v *half) {
 	t, r := &f.t, &f.round

@@ -9,11 +9,11 @@ import (
 
 func TestProductsAreAsGenerated(t *testing.T) {
 	var f unrolltest.File
-	f.Line("// Mul follows the steps in the package comment. Each wⱼ is bⱼ·19·2⁻²⁵⁵.")
-	f.Line("func (f *field) Mul(v, first, second *element) {\nfor i := range v {\na, b := &first[i], &second[i]")
+	f.Line("// mul sets f.t by steps 1 to 4 of the package comment. Each wⱼ is bⱼ·19·2⁻²⁵⁵.")
+	f.Line("func (f *field) mul(a, b *half) {")
 	writeProduct(&f, func(i, _ int) string { return fmt.Sprintf("a[%d]", i) })
-	f.Line("\n// Square is Mul with equal terms merged, so the same proof holds.")
-	f.Line("func (f *field) Square(v, first *element) {\nfor i := range v {\nb := &first[i]")
+	f.Line("\n// square is mul with equal terms merged, so the same proof holds.")
+	f.Line("func (f *field) square(b *half) {")
 	writeProduct(&f, unrolltest.SquareFactor)
 	f.Check(t, "avx2", "products.go")
 }
@@ -22,7 +22,7 @@ func TestProductsAreAsGenerated(t *testing.T) {
 // It goes from the highest column down, so that each wⱼ can take the register of bⱼ.
 func writeProduct(f *unrolltest.File, factor func(i, j int) string) {
 	const n = 6
-	f.Line("var x, h, next, low vec\nb0, b1, b2, b3, b4, b5 := b[0], b[1], b[2], b[3], b[4], b[5]")
+	f.Line("var h, next, low vec\nb0, b1, b2, b3, b4, b5 := b[0], b[1], b[2], b[3], b[4], b[5]")
 	var wrapped [n]bool
 	for k := n - 1; k >= 0; k-- {
 		f.Line("\n// Column %d.", k)
@@ -49,5 +49,5 @@ func writeProduct(f *unrolltest.File, factor func(i, j int) string) {
 		}
 		f.Line("low%d := low", k)
 	}
-	f.Line("f.t[0] = f.t[0].MulAdd(f.wrap, low0)\nf.carry(&v[i])\n}\n}")
+	f.Line("f.t[0] = f.t[0].MulAdd(f.wrap, low0)\n}")
 }

@@ -4,263 +4,198 @@
 
 package avx2
 
-// Mul follows the steps in the package comment. Each wⱼ is bⱼ·19·2⁻²⁵⁵.
-func (f *field) Mul(v, first, second *element) {
-	for i := range v {
-		a, b := &first[i], &second[i]
-		var x, h, next, low vec
-		b0, b1, b2, b3, b4, b5 := b[0], b[1], b[2], b[3], b[4], b[5]
+// mul sets f.t by steps 1 to 4 of the package comment. Each wⱼ is bⱼ·19·2⁻²⁵⁵.
+func (f *field) mul(a, b *half) {
+	var h, next, low vec
+	b0, b1, b2, b3, b4, b5 := b[0], b[1], b[2], b[3], b[4], b[5]
 
-		// Column 5.
-		h = f.split[5]
-		x = a[0]
-		next = x.MulAdd(b5, h)
-		low, h = x.MulAdd(b5, h.Sub(next)), next
-		x = a[1]
-		next = x.MulAdd(b4, h)
-		low, h = low.Add(x.MulAdd(b4, h.Sub(next))), next
-		x = a[2]
-		next = x.MulAdd(b3, h)
-		low, h = low.Add(x.MulAdd(b3, h.Sub(next))), next
-		x = a[3]
-		next = x.MulAdd(b2, h)
-		low, h = low.Add(x.MulAdd(b2, h.Sub(next))), next
-		x = a[4]
-		next = x.MulAdd(b1, h)
-		low, h = low.Add(x.MulAdd(b1, h.Sub(next))), next
-		x = a[5]
-		next = x.MulAdd(b0, h)
-		low, h = low.Add(x.MulAdd(b0, h.Sub(next))), next
-		f.t[0] = h.Sub(f.split[5])
-		low5 := low
+	// Column 5.
+	h = f.split[5]
+	next = a[0].MulAdd(b5, h)
+	low, h = a[0].MulAdd(b5, h.Sub(next)), next
+	next = a[1].MulAdd(b4, h)
+	low, h = low.Add(a[1].MulAdd(b4, h.Sub(next))), next
+	next = a[2].MulAdd(b3, h)
+	low, h = low.Add(a[2].MulAdd(b3, h.Sub(next))), next
+	next = a[3].MulAdd(b2, h)
+	low, h = low.Add(a[3].MulAdd(b2, h.Sub(next))), next
+	next = a[4].MulAdd(b1, h)
+	low, h = low.Add(a[4].MulAdd(b1, h.Sub(next))), next
+	next = a[5].MulAdd(b0, h)
+	low, h = low.Add(a[5].MulAdd(b0, h.Sub(next))), next
+	f.t[0] = h.Sub(f.split[5])
+	low5 := low
 
-		// Column 4.
-		w5 := b5.Mul(f.wrap)
-		h = f.split[4]
-		x = a[0]
-		next = x.MulAdd(b4, h)
-		low, h = x.MulAdd(b4, h.Sub(next)), next
-		x = a[1]
-		next = x.MulAdd(b3, h)
-		low, h = low.Add(x.MulAdd(b3, h.Sub(next))), next
-		x = a[2]
-		next = x.MulAdd(b2, h)
-		low, h = low.Add(x.MulAdd(b2, h.Sub(next))), next
-		x = a[3]
-		next = x.MulAdd(b1, h)
-		low, h = low.Add(x.MulAdd(b1, h.Sub(next))), next
-		x = a[4]
-		next = x.MulAdd(b0, h)
-		low, h = low.Add(x.MulAdd(b0, h.Sub(next))), next
-		x = a[5]
-		next = x.MulAdd(w5, h)
-		low, h = low.Add(x.MulAdd(w5, h.Sub(next))), next
-		f.t[5] = low5.Add(h.Sub(f.split[4]))
-		low4 := low
+	// Column 4.
+	w5 := b5.Mul(f.wrap)
+	h = f.split[4]
+	next = a[0].MulAdd(b4, h)
+	low, h = a[0].MulAdd(b4, h.Sub(next)), next
+	next = a[1].MulAdd(b3, h)
+	low, h = low.Add(a[1].MulAdd(b3, h.Sub(next))), next
+	next = a[2].MulAdd(b2, h)
+	low, h = low.Add(a[2].MulAdd(b2, h.Sub(next))), next
+	next = a[3].MulAdd(b1, h)
+	low, h = low.Add(a[3].MulAdd(b1, h.Sub(next))), next
+	next = a[4].MulAdd(b0, h)
+	low, h = low.Add(a[4].MulAdd(b0, h.Sub(next))), next
+	next = a[5].MulAdd(w5, h)
+	low, h = low.Add(a[5].MulAdd(w5, h.Sub(next))), next
+	f.t[5] = low5.Add(h.Sub(f.split[4]))
+	low4 := low
 
-		// Column 3.
-		w4 := b4.Mul(f.wrap)
-		h = f.split[3]
-		x = a[0]
-		next = x.MulAdd(b3, h)
-		low, h = x.MulAdd(b3, h.Sub(next)), next
-		x = a[1]
-		next = x.MulAdd(b2, h)
-		low, h = low.Add(x.MulAdd(b2, h.Sub(next))), next
-		x = a[2]
-		next = x.MulAdd(b1, h)
-		low, h = low.Add(x.MulAdd(b1, h.Sub(next))), next
-		x = a[3]
-		next = x.MulAdd(b0, h)
-		low, h = low.Add(x.MulAdd(b0, h.Sub(next))), next
-		x = a[4]
-		next = x.MulAdd(w5, h)
-		low, h = low.Add(x.MulAdd(w5, h.Sub(next))), next
-		x = a[5]
-		next = x.MulAdd(w4, h)
-		low, h = low.Add(x.MulAdd(w4, h.Sub(next))), next
-		f.t[4] = low4.Add(h.Sub(f.split[3]))
-		low3 := low
+	// Column 3.
+	w4 := b4.Mul(f.wrap)
+	h = f.split[3]
+	next = a[0].MulAdd(b3, h)
+	low, h = a[0].MulAdd(b3, h.Sub(next)), next
+	next = a[1].MulAdd(b2, h)
+	low, h = low.Add(a[1].MulAdd(b2, h.Sub(next))), next
+	next = a[2].MulAdd(b1, h)
+	low, h = low.Add(a[2].MulAdd(b1, h.Sub(next))), next
+	next = a[3].MulAdd(b0, h)
+	low, h = low.Add(a[3].MulAdd(b0, h.Sub(next))), next
+	next = a[4].MulAdd(w5, h)
+	low, h = low.Add(a[4].MulAdd(w5, h.Sub(next))), next
+	next = a[5].MulAdd(w4, h)
+	low, h = low.Add(a[5].MulAdd(w4, h.Sub(next))), next
+	f.t[4] = low4.Add(h.Sub(f.split[3]))
+	low3 := low
 
-		// Column 2.
-		w3 := b3.Mul(f.wrap)
-		h = f.split[2]
-		x = a[0]
-		next = x.MulAdd(b2, h)
-		low, h = x.MulAdd(b2, h.Sub(next)), next
-		x = a[1]
-		next = x.MulAdd(b1, h)
-		low, h = low.Add(x.MulAdd(b1, h.Sub(next))), next
-		x = a[2]
-		next = x.MulAdd(b0, h)
-		low, h = low.Add(x.MulAdd(b0, h.Sub(next))), next
-		x = a[3]
-		next = x.MulAdd(w5, h)
-		low, h = low.Add(x.MulAdd(w5, h.Sub(next))), next
-		x = a[4]
-		next = x.MulAdd(w4, h)
-		low, h = low.Add(x.MulAdd(w4, h.Sub(next))), next
-		x = a[5]
-		next = x.MulAdd(w3, h)
-		low, h = low.Add(x.MulAdd(w3, h.Sub(next))), next
-		f.t[3] = low3.Add(h.Sub(f.split[2]))
-		low2 := low
+	// Column 2.
+	w3 := b3.Mul(f.wrap)
+	h = f.split[2]
+	next = a[0].MulAdd(b2, h)
+	low, h = a[0].MulAdd(b2, h.Sub(next)), next
+	next = a[1].MulAdd(b1, h)
+	low, h = low.Add(a[1].MulAdd(b1, h.Sub(next))), next
+	next = a[2].MulAdd(b0, h)
+	low, h = low.Add(a[2].MulAdd(b0, h.Sub(next))), next
+	next = a[3].MulAdd(w5, h)
+	low, h = low.Add(a[3].MulAdd(w5, h.Sub(next))), next
+	next = a[4].MulAdd(w4, h)
+	low, h = low.Add(a[4].MulAdd(w4, h.Sub(next))), next
+	next = a[5].MulAdd(w3, h)
+	low, h = low.Add(a[5].MulAdd(w3, h.Sub(next))), next
+	f.t[3] = low3.Add(h.Sub(f.split[2]))
+	low2 := low
 
-		// Column 1.
-		w2 := b2.Mul(f.wrap)
-		h = f.split[1]
-		x = a[0]
-		next = x.MulAdd(b1, h)
-		low, h = x.MulAdd(b1, h.Sub(next)), next
-		x = a[1]
-		next = x.MulAdd(b0, h)
-		low, h = low.Add(x.MulAdd(b0, h.Sub(next))), next
-		x = a[2]
-		next = x.MulAdd(w5, h)
-		low, h = low.Add(x.MulAdd(w5, h.Sub(next))), next
-		x = a[3]
-		next = x.MulAdd(w4, h)
-		low, h = low.Add(x.MulAdd(w4, h.Sub(next))), next
-		x = a[4]
-		next = x.MulAdd(w3, h)
-		low, h = low.Add(x.MulAdd(w3, h.Sub(next))), next
-		x = a[5]
-		next = x.MulAdd(w2, h)
-		low, h = low.Add(x.MulAdd(w2, h.Sub(next))), next
-		f.t[2] = low2.Add(h.Sub(f.split[1]))
-		low1 := low
+	// Column 1.
+	w2 := b2.Mul(f.wrap)
+	h = f.split[1]
+	next = a[0].MulAdd(b1, h)
+	low, h = a[0].MulAdd(b1, h.Sub(next)), next
+	next = a[1].MulAdd(b0, h)
+	low, h = low.Add(a[1].MulAdd(b0, h.Sub(next))), next
+	next = a[2].MulAdd(w5, h)
+	low, h = low.Add(a[2].MulAdd(w5, h.Sub(next))), next
+	next = a[3].MulAdd(w4, h)
+	low, h = low.Add(a[3].MulAdd(w4, h.Sub(next))), next
+	next = a[4].MulAdd(w3, h)
+	low, h = low.Add(a[4].MulAdd(w3, h.Sub(next))), next
+	next = a[5].MulAdd(w2, h)
+	low, h = low.Add(a[5].MulAdd(w2, h.Sub(next))), next
+	f.t[2] = low2.Add(h.Sub(f.split[1]))
+	low1 := low
 
-		// Column 0.
-		w1 := b1.Mul(f.wrap)
-		h = f.split[0]
-		x = a[0]
-		next = x.MulAdd(b0, h)
-		low, h = x.MulAdd(b0, h.Sub(next)), next
-		x = a[1]
-		next = x.MulAdd(w5, h)
-		low, h = low.Add(x.MulAdd(w5, h.Sub(next))), next
-		x = a[2]
-		next = x.MulAdd(w4, h)
-		low, h = low.Add(x.MulAdd(w4, h.Sub(next))), next
-		x = a[3]
-		next = x.MulAdd(w3, h)
-		low, h = low.Add(x.MulAdd(w3, h.Sub(next))), next
-		x = a[4]
-		next = x.MulAdd(w2, h)
-		low, h = low.Add(x.MulAdd(w2, h.Sub(next))), next
-		x = a[5]
-		next = x.MulAdd(w1, h)
-		low, h = low.Add(x.MulAdd(w1, h.Sub(next))), next
-		f.t[1] = low1.Add(h.Sub(f.split[0]))
-		low0 := low
-		f.t[0] = f.t[0].MulAdd(f.wrap, low0)
-		f.carry(&v[i])
-	}
+	// Column 0.
+	w1 := b1.Mul(f.wrap)
+	h = f.split[0]
+	next = a[0].MulAdd(b0, h)
+	low, h = a[0].MulAdd(b0, h.Sub(next)), next
+	next = a[1].MulAdd(w5, h)
+	low, h = low.Add(a[1].MulAdd(w5, h.Sub(next))), next
+	next = a[2].MulAdd(w4, h)
+	low, h = low.Add(a[2].MulAdd(w4, h.Sub(next))), next
+	next = a[3].MulAdd(w3, h)
+	low, h = low.Add(a[3].MulAdd(w3, h.Sub(next))), next
+	next = a[4].MulAdd(w2, h)
+	low, h = low.Add(a[4].MulAdd(w2, h.Sub(next))), next
+	next = a[5].MulAdd(w1, h)
+	low, h = low.Add(a[5].MulAdd(w1, h.Sub(next))), next
+	f.t[1] = low1.Add(h.Sub(f.split[0]))
+	low0 := low
+	f.t[0] = f.t[0].MulAdd(f.wrap, low0)
 }
 
-// Square is Mul with equal terms merged, so the same proof holds.
-func (f *field) Square(v, first *element) {
-	for i := range v {
-		b := &first[i]
-		var x, h, next, low vec
-		b0, b1, b2, b3, b4, b5 := b[0], b[1], b[2], b[3], b[4], b[5]
+// square is mul with equal terms merged, so the same proof holds.
+func (f *field) square(b *half) {
+	var h, next, low vec
+	b0, b1, b2, b3, b4, b5 := b[0], b[1], b[2], b[3], b[4], b[5]
 
-		// Column 5.
-		h = f.split[5]
-		x = b0.Add(b0)
-		next = x.MulAdd(b5, h)
-		low, h = x.MulAdd(b5, h.Sub(next)), next
-		x = b1.Add(b1)
-		next = x.MulAdd(b4, h)
-		low, h = low.Add(x.MulAdd(b4, h.Sub(next))), next
-		x = b2.Add(b2)
-		next = x.MulAdd(b3, h)
-		low, h = low.Add(x.MulAdd(b3, h.Sub(next))), next
-		f.t[0] = h.Sub(f.split[5])
-		low5 := low
+	// Column 5.
+	h = f.split[5]
+	next = b0.Add(b0).MulAdd(b5, h)
+	low, h = b0.Add(b0).MulAdd(b5, h.Sub(next)), next
+	next = b1.Add(b1).MulAdd(b4, h)
+	low, h = low.Add(b1.Add(b1).MulAdd(b4, h.Sub(next))), next
+	next = b2.Add(b2).MulAdd(b3, h)
+	low, h = low.Add(b2.Add(b2).MulAdd(b3, h.Sub(next))), next
+	f.t[0] = h.Sub(f.split[5])
+	low5 := low
 
-		// Column 4.
-		w5 := b5.Mul(f.wrap)
-		h = f.split[4]
-		x = b0.Add(b0)
-		next = x.MulAdd(b4, h)
-		low, h = x.MulAdd(b4, h.Sub(next)), next
-		x = b1.Add(b1)
-		next = x.MulAdd(b3, h)
-		low, h = low.Add(x.MulAdd(b3, h.Sub(next))), next
-		x = b2
-		next = x.MulAdd(b2, h)
-		low, h = low.Add(x.MulAdd(b2, h.Sub(next))), next
-		x = b5
-		next = x.MulAdd(w5, h)
-		low, h = low.Add(x.MulAdd(w5, h.Sub(next))), next
-		f.t[5] = low5.Add(h.Sub(f.split[4]))
-		low4 := low
+	// Column 4.
+	w5 := b5.Mul(f.wrap)
+	h = f.split[4]
+	next = b0.Add(b0).MulAdd(b4, h)
+	low, h = b0.Add(b0).MulAdd(b4, h.Sub(next)), next
+	next = b1.Add(b1).MulAdd(b3, h)
+	low, h = low.Add(b1.Add(b1).MulAdd(b3, h.Sub(next))), next
+	next = b2.MulAdd(b2, h)
+	low, h = low.Add(b2.MulAdd(b2, h.Sub(next))), next
+	next = b5.MulAdd(w5, h)
+	low, h = low.Add(b5.MulAdd(w5, h.Sub(next))), next
+	f.t[5] = low5.Add(h.Sub(f.split[4]))
+	low4 := low
 
-		// Column 3.
-		h = f.split[3]
-		x = b0.Add(b0)
-		next = x.MulAdd(b3, h)
-		low, h = x.MulAdd(b3, h.Sub(next)), next
-		x = b1.Add(b1)
-		next = x.MulAdd(b2, h)
-		low, h = low.Add(x.MulAdd(b2, h.Sub(next))), next
-		x = b4.Add(b4)
-		next = x.MulAdd(w5, h)
-		low, h = low.Add(x.MulAdd(w5, h.Sub(next))), next
-		f.t[4] = low4.Add(h.Sub(f.split[3]))
-		low3 := low
+	// Column 3.
+	h = f.split[3]
+	next = b0.Add(b0).MulAdd(b3, h)
+	low, h = b0.Add(b0).MulAdd(b3, h.Sub(next)), next
+	next = b1.Add(b1).MulAdd(b2, h)
+	low, h = low.Add(b1.Add(b1).MulAdd(b2, h.Sub(next))), next
+	next = b4.Add(b4).MulAdd(w5, h)
+	low, h = low.Add(b4.Add(b4).MulAdd(w5, h.Sub(next))), next
+	f.t[4] = low4.Add(h.Sub(f.split[3]))
+	low3 := low
 
-		// Column 2.
-		w4 := b4.Mul(f.wrap)
-		h = f.split[2]
-		x = b0.Add(b0)
-		next = x.MulAdd(b2, h)
-		low, h = x.MulAdd(b2, h.Sub(next)), next
-		x = b1
-		next = x.MulAdd(b1, h)
-		low, h = low.Add(x.MulAdd(b1, h.Sub(next))), next
-		x = b3.Add(b3)
-		next = x.MulAdd(w5, h)
-		low, h = low.Add(x.MulAdd(w5, h.Sub(next))), next
-		x = b4
-		next = x.MulAdd(w4, h)
-		low, h = low.Add(x.MulAdd(w4, h.Sub(next))), next
-		f.t[3] = low3.Add(h.Sub(f.split[2]))
-		low2 := low
+	// Column 2.
+	w4 := b4.Mul(f.wrap)
+	h = f.split[2]
+	next = b0.Add(b0).MulAdd(b2, h)
+	low, h = b0.Add(b0).MulAdd(b2, h.Sub(next)), next
+	next = b1.MulAdd(b1, h)
+	low, h = low.Add(b1.MulAdd(b1, h.Sub(next))), next
+	next = b3.Add(b3).MulAdd(w5, h)
+	low, h = low.Add(b3.Add(b3).MulAdd(w5, h.Sub(next))), next
+	next = b4.MulAdd(w4, h)
+	low, h = low.Add(b4.MulAdd(w4, h.Sub(next))), next
+	f.t[3] = low3.Add(h.Sub(f.split[2]))
+	low2 := low
 
-		// Column 1.
-		h = f.split[1]
-		x = b0.Add(b0)
-		next = x.MulAdd(b1, h)
-		low, h = x.MulAdd(b1, h.Sub(next)), next
-		x = b2.Add(b2)
-		next = x.MulAdd(w5, h)
-		low, h = low.Add(x.MulAdd(w5, h.Sub(next))), next
-		x = b3.Add(b3)
-		next = x.MulAdd(w4, h)
-		low, h = low.Add(x.MulAdd(w4, h.Sub(next))), next
-		f.t[2] = low2.Add(h.Sub(f.split[1]))
-		low1 := low
+	// Column 1.
+	h = f.split[1]
+	next = b0.Add(b0).MulAdd(b1, h)
+	low, h = b0.Add(b0).MulAdd(b1, h.Sub(next)), next
+	next = b2.Add(b2).MulAdd(w5, h)
+	low, h = low.Add(b2.Add(b2).MulAdd(w5, h.Sub(next))), next
+	next = b3.Add(b3).MulAdd(w4, h)
+	low, h = low.Add(b3.Add(b3).MulAdd(w4, h.Sub(next))), next
+	f.t[2] = low2.Add(h.Sub(f.split[1]))
+	low1 := low
 
-		// Column 0.
-		w3 := b3.Mul(f.wrap)
-		h = f.split[0]
-		x = b0
-		next = x.MulAdd(b0, h)
-		low, h = x.MulAdd(b0, h.Sub(next)), next
-		x = b1.Add(b1)
-		next = x.MulAdd(w5, h)
-		low, h = low.Add(x.MulAdd(w5, h.Sub(next))), next
-		x = b2.Add(b2)
-		next = x.MulAdd(w4, h)
-		low, h = low.Add(x.MulAdd(w4, h.Sub(next))), next
-		x = b3
-		next = x.MulAdd(w3, h)
-		low, h = low.Add(x.MulAdd(w3, h.Sub(next))), next
-		f.t[1] = low1.Add(h.Sub(f.split[0]))
-		low0 := low
-		f.t[0] = f.t[0].MulAdd(f.wrap, low0)
-		f.carry(&v[i])
-	}
+	// Column 0.
+	w3 := b3.Mul(f.wrap)
+	h = f.split[0]
+	next = b0.MulAdd(b0, h)
+	low, h = b0.MulAdd(b0, h.Sub(next)), next
+	next = b1.Add(b1).MulAdd(w5, h)
+	low, h = low.Add(b1.Add(b1).MulAdd(w5, h.Sub(next))), next
+	next = b2.Add(b2).MulAdd(w4, h)
+	low, h = low.Add(b2.Add(b2).MulAdd(w4, h.Sub(next))), next
+	next = b3.MulAdd(w3, h)
+	low, h = low.Add(b3.MulAdd(w3, h.Sub(next))), next
+	f.t[1] = low1.Add(h.Sub(f.split[0]))
+	low0 := low
+	f.t[0] = f.t[0].MulAdd(f.wrap, low0)
 }

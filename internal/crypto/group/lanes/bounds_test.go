@@ -73,6 +73,7 @@ func TestFormulasKeepToTheLimbBounds(t *testing.T) {
 		m.FromUniform(p, b)
 		m.Add(p, p, p, true)
 		m.Mul(p, &k[0], p)
+		m.EncodeMul(b[:32*n], &k[0], p)
 		m.NewTable(p[0], n).Mul(p, k)
 		m.MultiMulVarTime(p[:1], k[:20], p[:20])
 		m.MultiMulVarTime(p[:1], k, p)

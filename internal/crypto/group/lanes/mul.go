@@ -21,8 +21,12 @@ type multiples[E any] struct {
 func (m *Arithmetic[E]) Mul(dst []portable.Point, k *scalar.Scalar, src []portable.Point) {
 	w := m.acquire()
 	defer m.release(w)
-	everyLane := [Count]scalar.Scalar{*k, *k, *k, *k, *k, *k, *k, *k}
+	everyLane := inEveryLane(k)
 	w.produce(dst, func(p *Point[E], i int) { w.straus(p, everyLane[:], src[i:], scalar.Bits) })
+}
+
+func inEveryLane(k *scalar.Scalar) [Count]scalar.Scalar {
+	return [Count]scalar.Scalar{*k, *k, *k, *k, *k, *k, *k, *k}
 }
 
 // straus sets lane l of sum to the sum of k[i]·p[i] over all i ≡ l mod 8. The

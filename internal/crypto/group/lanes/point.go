@@ -92,29 +92,42 @@ func (w *workspace[E]) shift(p *Point[E], n int) {
 
 // produce sets dst[i:i+8], for each multiple i of 8, to the points that compute
 // leaves in its first argument. It calls compute before it writes those points.
-// A batch shares one inversion; Z is never zero, as the formulas are complete.
 func (w *workspace[E]) produce(dst []portable.Point, compute func(p *Point[E], i int)) {
-	for start := 0; start < len(dst); start += batchVectors * Count {
-		batch := w.batch[:min(vectors(len(dst)-start), batchVectors)]
+	w.produceBatches(dst, func(batch []Point[E], start int) {
 		for j := range batch {
 			compute(&batch[j], start+j*Count)
 		}
-		// T is no longer needed: it keeps the product of the earlier Z.
-		product := &w.spare[0].Z
-		w.Set(product, &w.one)
+	})
+}
+
+// produceBatches is produce for a function that computes many vectors at a time.
+// Z is never zero, as the formulas are complete.
+func (w *workspace[E]) produceBatches(dst []portable.Point, compute func(batch []Point[E], start int)) {
+	for start := 0; start < len(dst); start += batchVectors * Count {
+		batch := w.batch[:min(vectors(len(dst)-start), batchVectors)]
+		compute(batch, start)
+		w.invertEachZ(batch)
 		for j := range batch {
-			w.Set(&batch[j].T, product)
-			w.Mul(product, product, &batch[j].Z)
-		}
-		w.invert(product)
-		for j := len(batch) - 1; j >= 0; j-- {
 			p := &batch[j]
-			w.Mul(&p.T, &p.T, product)
-			w.Mul(product, product, &p.Z)
 			w.Mul(&p.X, &p.X, &p.T)
 			w.Mul(&p.Y, &p.Y, &p.T)
 			w.StorePoints(dst[start+j*Count:], &p.X, &p.Y)
 		}
+	}
+}
+
+// invertEachZ sets each T to 1/Z, with one inversion for them all. No Z may be zero.
+func (w *workspace[E]) invertEachZ(batch []Point[E]) {
+	product := &w.spare[0].Z
+	w.Set(product, &w.one)
+	for j := range batch {
+		w.Set(&batch[j].T, product) // the product of the earlier Z
+		w.Mul(product, product, &batch[j].Z)
+	}
+	w.invert(product)
+	for j := len(batch) - 1; j >= 0; j-- {
+		w.Mul(&batch[j].T, &batch[j].T, product)
+		w.Mul(product, product, &batch[j].Z)
 	}
 }
 

@@ -1,6 +1,7 @@
 package lanes
 
 import (
+	"slices"
 	"sync"
 
 	"hustings/internal/crypto/group/portable"
@@ -8,12 +9,14 @@ import (
 )
 
 const (
-	// tableWidth is the digit width for a fixed base. A table takes 165 kB.
-	tableWidth   = 6
+	// tableWidth is the digit width for a fixed base. A table takes 280 to 340 kB.
+	tableWidth   = 7
 	tableWindows = scalar.Bits/tableWidth + 1
+	// tableSharers is the number of vectors that go through a table together.
+	tableSharers = 8
 )
 
-// tableWindow holds the affine addends of 1 to 32 times one power of the base,
+// tableWindow holds the affine addends of 1 to 64 times one power of the base,
 // one multiple to a lane, so that a permutation of registers looks them up.
 type tableWindow[E any] struct{ sum, diff, t2d [TableVectors]E }
 
@@ -52,19 +55,34 @@ func (t *table[E]) Mul(dst []portable.Point, k []scalar.Scalar) {
 	m, windows := t.arithmetic, t.windows()
 	w := m.acquire()
 	defer m.release(w)
-	w.produce(dst, func(p *Point[E], i int) {
-		w.scalars[0].load(k[i:])
-		w.setIdentity(p)
-		for j := range windows {
-			q, window, d := &w.addend, &windows[j], &w.digits[0]
-			w.Cut(d, &w.scalars[0], j, &sameWindow, tableWidth)
+	w.produceBatches(dst, func(batch []Point[E], start int) {
+		for part := range slices.Chunk(batch, tableSharers) {
+			w.mulTable(part, windows, k[start:])
+			start += len(part) * Count
+		}
+	})
+}
+
+// mulTable takes all of p through one window before the next, while that window is in the nearest cache.
+func (w *workspace[E]) mulTable(p []Point[E], windows *[tableWindows]tableWindow[E], k []scalar.Scalar) {
+	for j := range p {
+		w.scalars[j].load(k[j*Count:])
+		w.setIdentity(&p[j])
+	}
+	for i := range windows {
+		q, window := &w.addend, &windows[i]
+		for j := range p {
+			w.Cut(&w.digits[j], &w.scalars[j], i, &sameWindow, tableWidth)
+		}
+		for j := range p {
+			d := &w.digits[j]
 			w.LookUp(&q.t2d, &window.t2d, d, &w.zero)
 			w.LookUp(&q.sum, &window.sum, d, &w.one)
 			w.LookUp(&q.diff, &window.diff, d, &w.one)
 			w.negateAddend(q, d.Negative)
-			w.addAffine(p, q)
+			w.addAffine(&p[j], q)
 		}
-	})
+	}
 }
 
 // MulVarTime is Mul, which is too quick for a wider table to be worth its memory.

@@ -46,6 +46,7 @@ type workspace[E any] struct {
 	scalars     [strausVectors]Scalars
 	spare       [3]Point[E]
 	batch       [batchVectors]Point[E]
+	doubles     [batchVectors]doubled[E]
 	multiples   [strausVectors]multiples[E]
 	nextPoints  [stagedTerms]portable.Point
 	nextScalars [stagedTerms]scalar.Scalar

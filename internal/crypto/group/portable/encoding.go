@@ -4,6 +4,8 @@ import (
 	"bytes"
 
 	"filippo.io/edwards25519/field"
+
+	"hustings/internal/crypto/group/scalar"
 )
 
 // Decode reads 32 bytes for each of dst, by RFC 9496, section 4.3.1. It returns how
@@ -121,4 +123,11 @@ func (p *extended) elligator(b []byte) {
 	p.y.Multiply(&w2, &w1)
 	p.z.Multiply(&w1, &w3)
 	p.t.Multiply(&w0, &w2)
+}
+
+// EncodeMul writes 32 bytes for each k·src[i], in constant time.
+func (m Arithmetic) EncodeMul(dst []byte, k *scalar.Scalar, src []Point) {
+	products := make([]Point, len(src))
+	m.Mul(products, k, src)
+	m.Encode(dst, products)
 }
