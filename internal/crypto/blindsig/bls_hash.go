@@ -30,9 +30,15 @@ func hashToCurve(tag string, messages [][]byte) []bls.G1Affine {
 		}
 		inputs = append(inputs, u...)
 	}
+	// The isogeny respects addition, so each message's two points are added first.
+	points, pairs := simplifiedSWU(inputs), make([]addition, len(messages))
+	for i := range pairs {
+		pairs[i] = addition{&points[2*i], points[2*i+1]}
+	}
+	addAll(pairs, &sswuA)
 	sums := make([]bls.G1Jac, len(messages))
-	for i, p := range simplifiedSWU(inputs) {
-		sums[i/2].AddAssign(new(isogeny(&p)))
+	for i := range pairs {
+		sums[i] = isogeny(pairs[i].sum)
 	}
 	return toAffine(sums)
 }
@@ -72,6 +78,9 @@ func simplifiedSWU(u []fp.Element) []bls.G1Affine {
 // isogeny is the map of RFC 9380, appendix E.2. Where a denominator vanishes so
 // does Z, which gives the identity, as the RFC asks.
 func isogeny(p *bls.G1Affine) (q bls.G1Jac) {
+	if p.IsInfinity() {
+		return q
+	}
 	var value [4]fp.Element // x's numerator and denominator, then y's
 	for i, coefficients := range isogenyMap {
 		v := &value[i]

@@ -117,7 +117,8 @@ func TestWeighMatchesPlain(t *testing.T) {
 		points, weights := somePoints(n), randomWeights(n)
 		copy(weights, []weight{weightCount / 2, -(weightCount / 2), 0, 1, -1, 121, -122})
 		if n > 10 {
-			points[9], weights[9] = points[8], weights[8] // A bucket must double.
+			points[9], weights[9] = points[8], weights[8]    // A bucket must double.
+			points[10], weights[10] = points[7], -weights[7] // Two terms must cancel.
 		}
 		var want bls.G1Affine
 		for i := range points {
@@ -126,6 +127,26 @@ func TestWeighMatchesPlain(t *testing.T) {
 		got, ok := blsCurve{}.weighChecked(points, weights)
 		if !ok || !got.Equal(&want) {
 			t.Errorf("%d points: wrong sum, or in group = %v", n, ok)
+		}
+	}
+}
+
+// The isogeny carries sums on the isogenous curve to the one that the library can add on.
+func TestAddAllInEverySpecialCase(t *testing.T) {
+	points := simplifiedSWU([]fp.Element{fp.NewElement(1), fp.NewElement(2)})
+	points = append(points, *new(bls.G1Affine).Neg(&points[0]), bls.G1Affine{})
+	var additions []addition
+	var want []bls.G1Jac
+	for _, p := range points {
+		for _, q := range points {
+			additions = append(additions, addition{new(p), q})
+			want = append(want, *new(isogeny(&p)).AddAssign(new(isogeny(&q))))
+		}
+	}
+	addAll(additions, &sswuA)
+	for i := range additions {
+		if got := isogeny(additions[i].sum); !got.Equal(&want[i]) {
+			t.Errorf("the sum of points %d and %d is wrong", i/len(points), i%len(points))
 		}
 	}
 }

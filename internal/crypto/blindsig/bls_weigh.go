@@ -1,9 +1,8 @@
 package blindsig
 
 import (
-	"slices"
-
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 
 	"hustings/internal/crypto/blindsig/g1"
 )
@@ -20,53 +19,94 @@ func (blsCurve) weigh(points []bls.G1Affine, w []weight) bls.G1Affine {
 func (blsCurve) weighChecked(points []bls.G1Affine, w []weight) (bls.G1Affine, bool) {
 	sums := digitSums(points, w)
 	if len(points) > len(sums) {
-		points = toAffine(sums)
+		points = sums
 	}
 	return fromDigitSums(sums), g1.AllInGroup(points)
 }
 
-func fromDigitSums(sums []bls.G1Jac) (p bls.G1Affine) {
+func fromDigitSums(sums []bls.G1Affine) (p bls.G1Affine) {
 	var total bls.G1Jac
 	for d := len(sums) - 1; d >= 0; d-- {
 		triple := total
-		total.DoubleAssign().AddAssign(&triple).AddAssign(&sums[d])
+		total.DoubleAssign().AddAssign(&triple).AddMixed(&sums[d])
 	}
 	return *p.FromJacobian(&total)
 }
 
+// A term stands for value·3^place·point, where value is positive.
+type term struct {
+	point        bls.G1Affine
+	place, value int64
+}
+
+// appendTerm appends value·3^place·p, for a value of either sign.
+func appendTerm(terms []term, p bls.G1Affine, place, value int64) []term {
+	if value == 0 {
+		return terms
+	}
+	if value < 0 {
+		p.Neg(&p)
+	}
+	return append(terms, term{p, place, max(value, -value)})
+}
+
 // digitSums returns, for each digit of the weights, the sum of every point times
-// its weight's digit there. It is a bucket method: it sorts the points by
-// several digits at once, and then takes those digits off the buckets one by one.
-func digitSums(points []bls.G1Affine, w []weight) []bls.G1Jac {
-	width, span := 1, int64(3) // span = 3^width
-	for _, wider := range []struct{ from, width, span int }{{8, 2, 9}, {80, 4, 81}, {900, 5, 243}} {
-		if len(points) >= wider.from {
-			width, span = wider.width, int64(wider.span)
+// its weight's digit there. It is a bucket method. It cuts each weight into values
+// of several digits, and adds the points that have the same value in the same place.
+// Then it takes the digits off those values one by one, until every value is 1.
+func digitSums(points []bls.G1Affine, w []weight) []bls.G1Affine {
+	width, span := int64(1), int64(3) // span = 3^width
+	for _, wider := range []struct{ from, width, span int64 }{{8, 2, 9}, {80, 4, 81}, {900, 5, 243}} {
+		if int64(len(points)) >= wider.from {
+			width, span = wider.width, wider.span
 		}
 	}
-	rest := slices.Clone(w)
-	sums := make([]bls.G1Jac, weightDigits)
-	buckets := make([]bls.G1Jac, span/2+1) // The points in buckets[v] count v times.
-	for low := 0; low < weightDigits; low += width {
-		clear(buckets)
-		for i := range points {
-			v := (rest[i]%span+span+span/2)%span - span/2
-			rest[i] = (rest[i] - v) / span
-			if v > 0 {
-				buckets[v].AddMixed(&points[i])
-			} else if v < 0 {
-				buckets[-v].AddMixed(new(bls.G1Affine).Neg(&points[i]))
+	terms := make([]term, 0, len(points)*int(weightDigits/width))
+	for i, rest := range w[:len(points)] {
+		for place := int64(0); place < weightDigits; place += width {
+			value := (rest%span+span+span/2)%span - span/2
+			terms, rest = appendTerm(terms, points[i], place, value), (rest-value)/span
+		}
+	}
+	terms = mergeTerms(terms, span)
+	for digit, unit := width-1, span/3; digit > 0; digit, unit = digit-1, unit/3 {
+		for i := range len(terms) {
+			// The values within unit/2 of unit have 1 for this digit.
+			if t := terms[i]; t.value > unit/2 {
+				terms[i].place, terms[i].value = t.place+digit, 1
+				terms = appendTerm(terms, t.point, t.place, t.value-unit)
 			}
 		}
-		for d, unit := width-1, span/3; d >= 0; d, unit = d-1, unit/3 {
-			// The values within unit/2 of unit have 1 for their digit d.
-			sums[low+d] = buckets[unit]
-			for v := int64(1); v <= unit/2; v++ {
-				above, below := &buckets[unit+v], &buckets[unit-v]
-				sums[low+d].AddAssign(above).AddAssign(below)
-				buckets[v].AddAssign(above).SubAssign(below)
-			}
-		}
+		terms = mergeTerms(terms, span)
+	}
+	sums := make([]bls.G1Affine, weightDigits)
+	for _, t := range terms {
+		sums[t.place] = t.point
 	}
 	return sums
+}
+
+// mergeTerms adds up the terms that have the same place and value. Values are below span.
+// Each round adds such terms in pairs, with one inversion for all the pairs.
+func mergeTerms(terms []term, span int64) []term {
+	unpaired := make([]*bls.G1Affine, weightDigits*span)
+	pairs := make([]addition, 0, len(terms)/2)
+	for {
+		kept := terms[:0]
+		for i := range terms {
+			t := &terms[i]
+			if partner := &unpaired[t.place*span+t.value]; *partner != nil {
+				pairs, *partner = append(pairs, addition{*partner, t.point}), nil
+			} else {
+				kept = append(kept, *t)
+				*partner = &kept[len(kept)-1].point
+			}
+		}
+		if len(pairs) == 0 {
+			return kept
+		}
+		addAll(pairs, new(fp.Element))
+		terms, pairs = kept, pairs[:0]
+		clear(unpaired)
+	}
 }
