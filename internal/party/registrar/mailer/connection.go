@@ -24,12 +24,15 @@ const (
 	// finishTime is how long a mail under way may go on after an interrupt, so
 	// that its outcome is known and it is not sent again.
 	finishTime = 5 * time.Second
+
+	// maxReplySize also has room for a TLS handshake.
+	maxReplySize = 256 << 10
 )
 
 // connection is one line to the server. It dials when it has none.
 type connection struct {
 	*Server
-	socket net.Conn
+	socket *socket
 	client *smtp.Client
 }
 
@@ -54,14 +57,16 @@ func (c *connection) offer(ctx context.Context, to string, text []byte) (stage, 
 	return at, err
 }
 
-func (c *connection) offerOnce(ctx context.Context, to string, text []byte) (_ stage, err error) {
+func (c *connection) offerOnce(ctx context.Context, to string, text []byte) (stage, error) {
 	if c.socket == nil {
-		if c.socket, err = (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", c.address); err != nil {
+		conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", c.address)
+		if err != nil {
 			return opening, err
 		}
+		c.socket = &socket{Conn: conn}
 	}
-	socket := c.socket
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(finishTime, func() { _ = socket.Close() }) })()
+	open := c.socket
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(finishTime, func() { _ = open.Close() }) })()
 	if err := c.allow(commandTimeout); err != nil {
 		return opening, err
 	}
@@ -78,7 +83,8 @@ func (c *connection) offerOnce(ctx context.Context, to string, text []byte) (_ s
 		}
 		options = " SMTPUTF8"
 	}
-	if err = c.client.Text.PrintfLine("MAIL FROM:<%s>%s", c.from.Address, options); err == nil {
+	err := c.client.Text.PrintfLine("MAIL FROM:<%s>%s", c.from.Address, options)
+	if err == nil {
 		_, _, err = c.client.Text.ReadResponse(250)
 	}
 	if err != nil {
@@ -104,11 +110,30 @@ func (c *connection) transfer(to string, text []byte) (stage, error) {
 	return sent, data.Close()
 }
 
-func (c *connection) allow(d time.Duration) error { return c.socket.SetDeadline(time.Now().Add(d)) }
+// allow gives the next step of the dialogue a time, and room for its replies.
+func (c *connection) allow(d time.Duration) error {
+	c.socket.read = 0
+	return c.socket.SetDeadline(time.Now().Add(d))
+}
+
+// socket bounds what a server can make package smtp hold in memory.
+type socket struct {
+	net.Conn
+	read int
+}
+
+func (s *socket) Read(p []byte) (int, error) {
+	if s.read > maxReplySize {
+		return 0, errors.New("its reply is far too long")
+	}
+	n, err := s.Conn.Read(p)
+	s.read += n
+	return n, err
+}
 
 // greet names the sender's domain, starts TLS and logs in.
 func (c *connection) greet() (err error) {
-	line := c.socket
+	var line net.Conn = c.socket
 	if c.security == implicitTLS {
 		line = tls.Client(line, c.tls)
 	}

@@ -47,8 +47,11 @@ var (
 	// mailbox. X.2.0 is left out, since Exchange gives it for the sender's quota.
 	aboutRecipient = regexp.MustCompile(`^[45]\.(1\.[0-6]|1\.10|2\.[1-4])\b`)
 	// No standard gives a code for a quota or a rate limit, so these match providers' words.
-	aboutQuota = regexp.MustCompile(`(?i)^5\.4\.5\b|daily|(per|a|the|this) day\b|24.hours?|(sending|submission|sender|message) ?quota|sending limit`)
-	aboutLoad  = regexp.MustCompile(`(?i)^4\.(3\.\d+|4\.5|7\.28)\b|too many|too (fast|quickly)|\brate\b|rate.?limit|throttl|concurren|busy`)
+	aboutQuota = regexp.MustCompile(`(?is)^5\.4\.5\b|\b(daily|24.hours?)\b.*(limit|quota)|(limit|quota|too many).*\b(daily|today|day|24.hours?)\b|` +
+		`(sending|submission|sender) ?(quota|limit)`)
+	// quoted matches an address or a link in a reply, whose words mean nothing.
+	quoted    = regexp.MustCompile(`\S*(@|://)\S*`)
+	aboutLoad = regexp.MustCompile(`(?i)^4\.(3\.\d+|4\.5|7\.28)\b|too many|too (fast|quickly)|\brate\b|rate.?limit|throttl|concurren|busy`)
 )
 
 // judge reads a failure by RFC 5321, section 4.2.1: a reply from 400 to 499, or
@@ -64,15 +67,16 @@ func judge(err error, at stage) verdict {
 	case !replied:
 		return busy
 	}
+	words := quoted.ReplaceAllString(reply.Msg, "")
 	lasting, personal := reply.Code >= 500, at > opening && aboutRecipient.MatchString(reply.Msg)
 	switch {
-	case !personal && aboutQuota.MatchString(reply.Msg):
+	case !personal && aboutQuota.MatchString(words):
 		return overQuota
 	case lasting && (at == opening || reply.Code == loginRequired):
 		return fatal // To repeat a wrong password could lock the account.
 	case lasting:
 		return refused
-	case at == opening || reply.Code == closing || !personal && aboutLoad.MatchString(reply.Msg):
+	case at == opening || reply.Code == closing || !personal && aboutLoad.MatchString(words):
 		return busy
 	}
 	return deferred

@@ -171,7 +171,9 @@ func (m *mailing[T]) settle(j *job[T], at stage, failure error) (*job[T], error)
 	case fatal:
 		return nil, fmt.Errorf("the mail server %s: %w", m.address, failure)
 	case overQuota:
-		return nil, fmt.Errorf("%w: %s says %s", ErrQuota, m.address, outcome.Reason)
+		// If the reply was misread, and is about this one mail, the caller can put it last next time.
+		outcome.Later = true
+		return nil, errors.Join(fmt.Errorf("%w: %s says %s", ErrQuota, m.address, outcome.Reason), m.done(j.tag, outcome))
 	case unanswered:
 		outcome.Reason = "no answer came after the mail was sent, so it may have arrived: " + outcome.Reason
 	case busy, deferred:

@@ -117,6 +117,12 @@ func TestEachMemberGetsOneCopyFromADifficultServer(t *testing.T) {
 		"has one full mailbox": {failure: "552 5.2.2", missing: 1, answer: func(_ *script, _ int, line string) string {
 			return when(line == "RCPT TO:"+seventh, "552 5.2.2 the mailbox is over its daily quota")
 		}},
+		"quotes an address that reads like a quota": {failure: "550", missing: 1, answer: func(_ *script, _ int, line string) string {
+			return when(line == "RCPT TO:"+seventh, "550 <daily.limit@example.org> is unknown")
+		}},
+		"answers one address without end": {failure: "too long", missing: 1, answer: func(_ *script, _ int, line string) string {
+			return when(line == "RCPT TO:"+seventh, strings.Repeat("550-no\r\n", maxReplySize))
+		}},
 		"wants one greeting, with a real name": {failure: "550", missing: 1, answer: func(s *script, connection int, line string) string {
 			if line == "EHLO example.org" && !slices.Contains(s.greeted, connection) {
 				s.greeted = append(s.greeted, connection)
@@ -138,7 +144,7 @@ func TestEachMemberGetsOneCopyFromADifficultServer(t *testing.T) {
 	}
 }
 
-func TestAQuotaStopsTheMailingAndBlamesNoMember(t *testing.T) {
+func TestAQuotaStopsTheMailingAtOnce(t *testing.T) {
 	for command, reply := range map[string]string{
 		"MAIL": "550 5.4.5 Daily user sending limit exceeded.",
 		"RCPT": "454 Throttling failure: Daily message quota exceeded.",
@@ -148,7 +154,7 @@ func TestAQuotaStopsTheMailingAndBlamesNoMember(t *testing.T) {
 			return when(len(s.copies) >= 5 && strings.HasPrefix(line, command), reply)
 		}}
 		failed, err := send(t, Config{URL: s.start(t), Connections: 1}, some(30)...)
-		if members, _ := s.received(); !errors.Is(err, ErrQuota) || len(failed) > 0 || members != 5 {
+		if members, _ := s.received(); !errors.Is(err, ErrQuota) || len(failed) > 1 || members != 5 {
 			t.Errorf("%s: %d got mail and %v failed: %v", reply, members, failed, err)
 		}
 	}
