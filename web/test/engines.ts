@@ -2,9 +2,11 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { createServer, type AddressInfo } from "node:net";
+import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { connect, createServer, type AddressInfo } from "node:net";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
-import { firefox, type Browser } from "playwright-core";
 import { launch, PATIENCE_MS, program } from "./browser.ts";
 
 /** A browser with one tab. It accepts the test cluster's certificate. */
@@ -27,9 +29,9 @@ export async function until<T>(what: string, check: () => Promise<T>): Promise<N
   assert.fail(`waited in vain for ${what}`);
 }
 
-async function byPlaywright(browser: Browser): Promise<Engine> {
+async function startChromium(): Promise<Engine> {
+  const browser = await launch();
   const context = await browser.newContext({ ignoreHTTPSErrors: true });
-  await context.newPage(); // This keeps the profile alive while the other tab is closed.
   let page = await context.newPage();
   return {
     async reopen(url) {
@@ -43,16 +45,41 @@ async function byPlaywright(browser: Browser): Promise<Engine> {
   };
 }
 
-/** Playwright drives an ordinary Firefox by WebDriver BiDi. */
-async function startFirefox(): Promise<Engine> {
-  const firefoxUserPrefs = {
-    "network.dns.disabled": true,
-    "network.proxy.type": 0,
-    "network.captive-portal-service.enabled": false,
-    "network.connectivity-service.enabled": false,
+/** The WebDriver commands in use, by Firefox's names for them, with the method and path that they have over HTTP. */
+const COMMANDS = {
+  GetWindowHandle: ["GET", "/window"],
+  SwitchToWindow: ["POST", "/window"],
+  NewWindow: ["POST", "/window/new"],
+  CloseWindow: ["DELETE", "/window"],
+  Navigate: ["POST", "/url"],
+  ExecuteScript: ["POST", "/execute/sync"],
+  PerformActions: ["POST", "/actions"],
+} as const;
+
+type Send = (command: keyof typeof COMMANDS, parameters?: object) => Promise<unknown>;
+
+async function byWebDriver(send: Send, quit: () => Promise<void>): Promise<Engine> {
+  const blank = await send("GetWindowHandle"); // This window keeps the session alive while the other is closed.
+  async function newWindow() {
+    await send("SwitchToWindow", { handle: blank });
+    const { handle } = (await send("NewWindow", { type: "window" })) as { handle: string };
+    await send("SwitchToWindow", { handle });
+  }
+  await newWindow();
+  return {
+    async reopen(url) {
+      await send("CloseWindow");
+      await newWindow();
+      await send("Navigate", { url });
+    },
+    evaluate: (expression) => send("ExecuteScript", { script: `return ${expression}`, args: [] }),
+    async click(x, y) {
+      const press = ["pointerDown", "pointerUp"].map((type) => ({ type, button: 0 }));
+      const mouse = { type: "pointer", id: "mouse", actions: [{ type: "pointerMove", x, y }, ...press] };
+      await send("PerformActions", { actions: [mouse] });
+    },
+    quit,
   };
-  const executablePath = program("firefox-esr", "FIREFOX");
-  return byPlaywright(await firefox.launch({ channel: "moz-firefox", executablePath, firefoxUserPrefs }));
 }
 
 async function freePort(): Promise<number> {
@@ -63,62 +90,94 @@ async function freePort(): Promise<number> {
   return port;
 }
 
-/** WebKitGTK speaks classic WebDriver, and needs a display. */
-async function startWebKit(): Promise<Engine> {
-  const display = spawn(program("Xvfb", "XVFB"), [
-    "-displayfd",
-    "1",
-    "-nolisten",
-    "tcp",
-    "-screen",
-    "0",
-    "1280x1024x24",
-  ]);
-  const DISPLAY = `:${String((await once(display.stdout, "data"))[0]).trim()}`;
-  const port = await freePort();
-  const driver = spawn(program("WebKitWebDriver", "WEBKIT_WEBDRIVER"), [`--port=${port}`, "--host=127.0.0.1"], {
-    env: { PATH: process.env.PATH, HOME: process.env.HOME, LANG: "en_GB.UTF-8", DISPLAY },
-    stdio: "ignore",
+/** Starts a program with a home folder of its own. `stop` ends it and removes that folder. */
+function run(path: string, args: (home: string) => string[], env: object = {}) {
+  const home = mkdtempSync(join(tmpdir(), "hustings-browser-"));
+  const child = spawn(path, args(home), {
+    env: { PATH: process.env.PATH, HOME: home, LANG: "en_GB.UTF-8", ...env },
+    stdio: ["ignore", "pipe", "ignore"],
   });
-  const end = () => [driver, display].forEach((child) => child.kill());
-  process.once("exit", end);
+  const exited = once(child, "exit");
+  process.once("exit", () => child.kill());
+  async function stop() {
+    child.kill();
+    await exited;
+    rmSync(home, { recursive: true, force: true, maxRetries: 10 });
+  }
+  return { output: child.stdout.resume(), stop };
+}
 
-  let base = `http://127.0.0.1:${port}`;
-  async function send<T>(method: string, path: string, body?: object): Promise<T> {
-    const response = await fetch(base + path, { method, body: JSON.stringify(body) });
-    const { value } = (await response.json()) as { value: T };
+/** Firefox has WebDriver built in, as Marionette: over one connection, each message is its length, a colon and JSON. */
+async function startFirefox(): Promise<Engine> {
+  const port = await freePort();
+  const preferences = Object.entries({
+    "marionette.port": port,
+    "network.dns.disabled": true,
+    "network.proxy.type": 0,
+    "network.captive-portal-service.enabled": false,
+    "network.connectivity-service.enabled": false,
+    "network.trr.mode": 5,
+  }).map((entry) => `user_pref(${JSON.stringify(entry).slice(1, -1)});\n`);
+  const { stop } = run(program("firefox-esr", "FIREFOX"), (home) => {
+    writeFileSync(join(home, "user.js"), preferences.join(""));
+    return ["--headless", "--marionette", "--no-remote", "--profile", home];
+  });
+  const socket = await until("Firefox", async () => {
+    const socket = connect(port, "127.0.0.1");
+    return once(socket, "connect").then(
+      () => socket,
+      () => undefined,
+    );
+  });
+
+  const chunks = socket[Symbol.asyncIterator]() as AsyncIterator<Buffer, undefined>;
+  let buffer = Buffer.alloc(0);
+  async function receive(): Promise<unknown> {
+    for (;;) {
+      const start = buffer.indexOf(":") + 1;
+      const end = start + parseInt(buffer.toString("latin1", 0, start));
+      if (end <= buffer.length) {
+        const message: unknown = JSON.parse(buffer.toString("utf8", start, end));
+        buffer = buffer.subarray(end);
+        return message;
+      }
+      buffer = Buffer.concat([buffer, (await chunks.next()).value ?? assert.fail("Firefox has gone")]);
+    }
+  }
+  async function send(command: string, parameters: object = {}) {
+    const message = JSON.stringify([0, 1, `WebDriver:${command}`, parameters]);
+    socket.write(`${Buffer.byteLength(message)}:${message}`);
+    const [, , error, result] = (await receive()) as [1, 1, object | null, object];
+    assert.equal(error, null, command);
+    return "value" in result ? result.value : result;
+  }
+  await receive(); // Firefox speaks first.
+  await send("NewSession", { acceptInsecureCerts: true });
+  return byWebDriver(send, () => (socket.destroy(), stop()));
+}
+
+/** WebKitGTK has a driver that speaks WebDriver over HTTP. It needs a display. */
+async function startWebKit(): Promise<Engine> {
+  const display = run(program("Xvfb", "XVFB"), () => ["-displayfd", "1", "-nolisten", "tcp"]);
+  const DISPLAY = `:${String((await once(display.output, "data"))[0]).trim()}`;
+  const port = await freePort();
+  const driver = run(program("WebKitWebDriver", "WEBKIT_WEBDRIVER"), () => [`--port=${port}`], { DISPLAY });
+  async function call(method: string, path: string, body?: object) {
+    const response = await fetch(`http://127.0.0.1:${port}${path}`, { method, body: JSON.stringify(body) });
+    const { value } = (await response.json()) as { value: unknown };
     assert.ok(response.ok, `${path}: ${JSON.stringify(value)}`);
     return value;
   }
-  await until("WebKit's driver", () => send("GET", "/status").catch(() => false));
+  await until("WebKit's driver", () => call("GET", "/status").catch(() => false));
   const capabilities = { alwaysMatch: { acceptInsecureCerts: true, proxy: { proxyType: "direct" } } };
-  base += `/session/${(await send<{ sessionId: string }>("POST", "/session", { capabilities })).sessionId}`;
-  const blank = await send<string>("GET", "/window");
-  async function newTab() {
-    await send("POST", "/window", { handle: blank });
-    await send("POST", "/window", await send<{ handle: string }>("POST", "/window/new", { type: "tab" }));
-  }
-  await newTab();
-  return {
-    async reopen(url) {
-      await send("DELETE", "/window");
-      await newTab();
-      await send("POST", "/url", { url });
+  const { sessionId } = (await call("POST", "/session", { capabilities })) as { sessionId: string };
+  const session = `/session/${sessionId}`;
+  return byWebDriver(
+    (command, parameters) => call(COMMANDS[command][0], session + COMMANDS[command][1], parameters),
+    async () => {
+      await call("DELETE", session).finally(() => Promise.all([driver.stop(), display.stop()]));
     },
-    evaluate: (expression) => send("POST", "/execute/sync", { script: `return ${expression}`, args: [] }),
-    async click(x, y) {
-      const actions = [
-        { type: "pointerMove", x, y },
-        ...["pointerDown", "pointerUp"].map((type) => ({ type, button: 0 })),
-      ];
-      await send("POST", "/actions", { actions: [{ type: "pointer", id: "mouse", actions }] });
-    },
-    quit: () => send<undefined>("DELETE", "").finally(end),
-  };
+  );
 }
 
-export const ENGINES = {
-  Chromium: async () => byPlaywright(await launch()),
-  Firefox: startFirefox,
-  WebKit: startWebKit,
-};
+export const ENGINES = { Chromium: startChromium, Firefox: startFirefox, WebKit: startWebKit };
