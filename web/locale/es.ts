@@ -106,7 +106,7 @@ export const es: Messages = {
   yourRanking: "Su orden de preferencia",
   rankingEmpty: "Nadie todavía. Su primera opción aparecerá aquí.",
   rankingHelp: "Para mover una candidatura, cambie su número.",
-  rankedCount: "Ver o cambiar su orden: {n} de {total}",
+  rankedCount: "Su orden: {n} de {total}",
   placeOf: "Posición de {name}",
   rankedAs: "{name}, opción {n}",
   remove: "Quitar a {name}",
@@ -186,8 +186,9 @@ export const es: Messages = {
   castingClaim: "Obteniendo su credencial anónima",
   castingWait: "Haciendo una pausa para que el momento no le delate",
   castingSend: "Enviando su papeleta y esperando el recibo",
+  castingSlow: "Está tardando más de lo normal",
   castingStalled:
-    "No se ha confirmado que su papeleta esté guardada. Conserve este código por si tiene que cerrar la página.",
+    "No se ha confirmado que su papeleta esté guardada. La página sigue intentándolo: compruebe su conexión. Conserve este código por si tiene que cerrarla.",
   castingSafe:
     "Si esta página se cierra, use de nuevo su carta en este navegador. Su papeleta no puede contar dos veces.",
   savedTitle: "Su papeleta está guardada",

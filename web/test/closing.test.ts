@@ -2,7 +2,19 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { en } from "../locale/en.ts";
-import { cast, comeBack, device, heading, launch, mark, markFromFirst, press, shows, start } from "./browser.ts";
+import {
+  cast,
+  comeBack,
+  device,
+  heading,
+  launch,
+  mark,
+  markFromFirst,
+  press,
+  shows,
+  start,
+  unfold,
+} from "./browser.ts";
 import { startCluster } from "./cluster.ts";
 
 const [cluster, browser] = await Promise.all([startCluster("-grace", "30"), launch()]);
@@ -20,6 +32,7 @@ test("a member is warned of the close, can claim to finish in the grace period, 
   await slow.locator(".pager").getByText("The poll closes in 20 minutes").waitFor();
   assert.equal(await slow.getByText(en.reserveDo).count(), 0);
   await slow.clock.setFixedTime(1000 * (deadline - 4 * 60));
+  await unfold(slow, "reserveTitle");
   await press(slow, "reserveDo");
   await shows(slow, "reserved");
   await markFromFirst(slow);

@@ -43,7 +43,7 @@ export function Casting({ voter, waitMs, onLeave }: { voter: Voter; waitMs?: num
       </div>
       <div role="status">
         {stalled.current && (
-          <Notice tone="warn" title={t("slow")}>
+          <Notice tone="warn" title={t("castingSlow")}>
             <p>{t("castingStalled")}</p>
             <RecoveryCode voter={voter} />
           </Notice>

@@ -124,7 +124,7 @@ export function ContestScreen({ vote, poll, go, index, changing }: BallotProps &
           {t(HELP[contest.rule], { n: contest.seats ?? 1 })} {contest.shuffle && t("shuffled")}
         </p>
       </div>
-      <Deadline vote={vote} poll={poll} />
+      <Deadline vote={vote} poll={poll} folded />
       <Clear {...marking} />
       {ranked ? (
         <div class="ranking">

@@ -57,8 +57,8 @@ function ClaimNow({ vote }: { vote: Vote }) {
 
 const mayClaim = ({ voter }: Vote) => !voter.claimed && voter.election.manifest.grace_seconds > 0;
 
-/** Warns of the close, and in the last minutes offers to claim. */
-export function Deadline({ vote, poll }: { vote: Vote; poll: Poll }) {
+/** Warns of the close, and in the last minutes offers to claim. Above a contest the offer is `folded`, to leave room. */
+export function Deadline({ vote, poll, folded }: { vote: Vote; poll: Poll; folded?: boolean }) {
   const { t } = useText();
   const { words, seconds } = useTimeLeft(poll);
   const offer = mayClaim(vote) && seconds <= OFFER_SECONDS;
@@ -68,7 +68,12 @@ export function Deadline({ vote, poll }: { vote: Vote; poll: Poll }) {
   return (
     <Notice tone="warn" title={words}>
       <p role="alert">{t(!vote.voter.claimed ? "closesSoon" : seconds < 1 ? "closingText" : "reserved")}</p>
-      {offer && <ClaimNow vote={vote} />}
+      {offer && !folded && <ClaimNow vote={vote} />}
+      {offer && folded && (
+        <Disclosure title="reserveTitle">
+          <ClaimNow vote={vote} />
+        </Disclosure>
+      )}
     </Notice>
   );
 }
