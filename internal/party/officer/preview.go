@@ -48,6 +48,7 @@ func (p Preview) Write(w io.Writer) error {
 		fmt.Fprintf(out, "Written in %s, with translations into %s.\n", m.Language, strings.Join(languages, ", "))
 	}
 	p.writePresentation(out)
+	p.writeClasses(out)
 	for _, c := range m.Contests {
 		p.writeContest(out, c)
 	}
@@ -62,6 +63,24 @@ func (p Preview) translate(text string) string {
 	return text
 }
 
+func (p Preview) writeClasses(out io.Writer) {
+	if len(p.Manifest.ClassList) > 0 {
+		fmt.Fprintln(out, "\n== Classes of member")
+	}
+	for _, class := range p.Manifest.ClassList {
+		var ids []string
+		for _, c := range p.Manifest.Contests {
+			if len(c.Classes) == 0 || slices.Contains(c.Classes, class.ID) {
+				ids = append(ids, c.ID)
+			}
+		}
+		fmt.Fprintf(out, "%s (%s): %s each, in %s\n", p.translate(class.Title), class.ID, plural(class.Weight, "vote"), strings.Join(ids, ", "))
+		if class.OpenVotes {
+			fmt.Fprintln(out, "  Their votes MAY NOT BE SECRET, and their ballots say so.")
+		}
+	}
+}
+
 func (p Preview) writeContest(out io.Writer, c election.Contest) {
 	paragraph := func(indent, text string) {
 		for line := range strings.Lines(p.translate(text)) {
@@ -70,13 +89,20 @@ func (p Preview) writeContest(out io.Writer, c election.Contest) {
 	}
 	fmt.Fprintf(out, "\n== %s (%s)\n", p.translate(c.Title), c.ID)
 	paragraph("", c.Text)
+	if len(c.Classes) > 0 {
+		fmt.Fprintf(out, "Only for: %s.\n", strings.Join(c.Classes, ", "))
+	}
 	switch c.Rule {
 	case count.Motion:
+		fmt.Fprintln(out, count.MotionRule(c.Majority, c.Quorum))
 		fmt.Fprintln(out, "Mark one.\n  [ ] For\n  [ ] Against\n  [ ] Abstain")
 	case count.Approval:
-		fmt.Fprintf(out, "%s. Mark up to %d.\n", plural(c.Seats, "seat"), c.Seats)
+		fmt.Fprintf(out, "%s. Mark up to %d.\n", plural(c.Seats, "seat"), c.Counting().MaxMarks())
 	default:
 		fmt.Fprintf(out, "%s, by Scottish STV. Rank as many as you like.\n", plural(c.Seats, "seat"))
+	}
+	if unfilled := c.Seats - len(c.Candidates); unfilled > 0 {
+		fmt.Fprintf(out, "There are FEWER CANDIDATES THAN SEATS: all will be elected, and %s will stay unfilled.\n", plural(unfilled, "seat"))
 	}
 	if c.Shuffle {
 		fmt.Fprintln(out, "Each voter sees the candidates in an order of their own.")

@@ -201,6 +201,14 @@ func (m *Manifest) validateClasses() error {
 	return errors.Join(errs...)
 }
 
+// CheckBallot checks a manifest's contests and classes, before it has its parties.
+func (m *Manifest) CheckBallot() error {
+	if err := errors.Join(m.validateContests(), m.validateClasses()); err != nil {
+		return err
+	}
+	return (&Election{Manifest: *m}).sortIntoBoxes()
+}
+
 // sortIntoBoxes works out the classes and boxes of a valid manifest. Each contest's
 // classes are grouped by weight, and contests with the same group share its box.
 //

@@ -2,7 +2,6 @@ package election
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -29,7 +28,7 @@ func init() {
 // changes holds those entries in the log's order.
 type changes struct {
 	withdrawals []*Withdraw
-	corrections []*Correct
+	corrections []Entry
 }
 
 // Withdraw takes a candidate, numbered from 1, out of the contest at an index. It cannot
@@ -82,6 +81,21 @@ func (m *Manifest) hasPlace(p Place) bool {
 	return p == Place{Contest: WholeElection} || p.Contest < len(m.Contests) && p.Candidate <= len(m.Contests[p.Contest].Candidates)
 }
 
+// DescribePlace names a place for people, at the start of a sentence.
+func (m *Manifest) DescribePlace(p Place) string {
+	switch {
+	case p.Contest == WholeElection:
+		return "The election's title"
+	case p.Candidate == 0 && p.Long:
+		return "The text of contest " + m.Contests[p.Contest].ID
+	case p.Candidate == 0:
+		return "The title of contest " + m.Contests[p.Contest].ID
+	case p.Long:
+		return fmt.Sprintf("The statement of candidate %d in contest %s", p.Candidate, m.Contests[p.Contest].ID)
+	}
+	return fmt.Sprintf("The name of candidate %d in contest %s", p.Candidate, m.Contests[p.Contest].ID)
+}
+
 // textAt points to the text at a place that the manifest has.
 func textAt(title *string, contests []Contest, p Place) *string {
 	if p.Contest == WholeElection {
@@ -131,17 +145,20 @@ func (x *Correct) fields(c *codec) {
 
 func (x *Correct) key() uniqueKey { return keyFor(KindCorrect, 0, 0, x.Number) }
 
-func (x *Correct) check(s *State) *Refusal {
-	switch next := len(s.changes.corrections) + 1; {
+func (x *Correct) check(s *State) *Refusal { return s.e.CheckCorrection(x, s.changes.corrections) }
+
+// CheckCorrection refuses a correction, of a place that exists, that may not follow the earlier Correct entries.
+func (e *Election) CheckCorrection(x *Correct, earlier []Entry) *Refusal {
+	switch next := len(earlier) + 1; {
 	case x.Number != next:
 		return refuse(OutOfOrder, "the next correction has number %d, not %d", next, x.Number)
 	case x.Number > MaxCorrections:
 		return refuse(TooLarge, "an election has at most %d corrections", MaxCorrections)
 	}
-	if err := x.checkText(s.e); err != nil {
+	if err := x.checkText(e); err != nil {
 		return refuse(Malformed, "%v", err)
 	}
-	if other := x.namesake(s.e, s.changes.corrections); other != 0 {
+	if other := x.namesake(e, earlier); other != 0 {
 		return refuse(OutOfOrder, "candidate %d has or had that name, and a correction may not swap candidates", other)
 	}
 	return nil
@@ -153,20 +170,20 @@ func (x *Correct) checkText(e *Election) error {
 		check = CheckText
 	}
 	if x.Language != "" && e.Translations[x.Language] == nil {
-		return errors.Join(CheckLanguage(x.Language), fmt.Errorf("the election has no translations into %.40q", x.Language))
+		return fmt.Errorf("the election has no translations into %.40q", x.Language)
 	}
 	return check("the corrected text", x.Text)
 }
 
 // namesake returns another candidate of the contest who has ever had, in any language,
 // the name that x gives. It returns 0 if there is none.
-func (x *Correct) namesake(e *Election, earlier []*Correct) int {
+func (x *Correct) namesake(e *Election, earlier []Entry) int {
 	if x.Candidate == 0 || x.Long {
 		return 0
 	}
 	name := foldName(x.Text)
-	for _, c := range earlier {
-		if c.Contest == x.Contest && c.Candidate != 0 && c.Candidate != x.Candidate && !c.Long && foldName(c.Text) == name {
+	for _, entry := range earlier {
+		if c := entry.(*Correct); c.Contest == x.Contest && c.Candidate != 0 && c.Candidate != x.Candidate && !c.Long && foldName(c.Text) == name {
 			return c.Candidate
 		}
 	}

@@ -1,0 +1,143 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"hustings/internal/party/officer"
+	"hustings/internal/protocol/election"
+	"hustings/internal/server/node"
+)
+
+// changeCommand completes an officer's command that prepares a change, shows it, and makes it.
+func changeCommand(cmd *cobra.Command, prepare func(context.Context, *node.Identity, []string) (officer.Change, error)) *cobra.Command {
+	confirm, args := yesFlag(cmd), cmd.Args
+	asOfficer(cmd, time.Minute, func(ctx context.Context, id *node.Identity) error {
+		change, err := prepare(ctx, id, cmd.Flags().Args())
+		if err != nil {
+			return err
+		}
+		if change.Entry == nil {
+			fmt.Fprintln(cmd.ErrOrStderr(), "There is nothing to do.", change.Effect)
+			return nil
+		}
+		if err := confirm(change.Effect + "\nThis is public, and stays on the record. Go on?"); err != nil {
+			return err
+		}
+		ctx, cancel := waitAgain(cmd)
+		defer cancel()
+		if err := change.Make(ctx, id); err != nil {
+			return err
+		}
+		fmt.Fprintln(cmd.ErrOrStderr(), change.Effect)
+		return nil
+	})
+	cmd.Args = args
+	return cmd
+}
+
+// waitAgain restarts the clock of --wait, which a question at the terminal may have used up.
+func waitAgain(cmd *cobra.Command) (context.Context, context.CancelFunc) {
+	wait, err := cmd.Flags().GetDuration("wait")
+	cobra.CheckErr(err)
+	return context.WithTimeout(cmd.Context(), wait)
+}
+
+// candidateArguments reads CONTEST NUMBER.
+func candidateArguments(e *election.Election, args []string) (election.Place, error) {
+	number, err := strconv.Atoi(args[1])
+	if err != nil {
+		return election.Place{}, usagef("%.40q is not a candidate's number: 'hustings preview' lists them, from 1", args[1])
+	}
+	return officer.FindCandidate(e, args[0], number)
+}
+
+func newWithdrawCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "withdraw CONTEST NUMBER",
+		Short: "Withdraw a candidate, at any time before the close",
+		Long: "Withdraw a candidate, counted from 1 as in 'hustings preview'. This cannot be undone. Voters are no\n" +
+			"longer offered the candidate, and the count passes over them on ballots that are already cast.",
+		Example: "  hustings officer withdraw board 3",
+		Args:    cobra.ExactArgs(2),
+	}
+	return changeCommand(cmd, func(ctx context.Context, id *node.Identity, args []string) (officer.Change, error) {
+		at, err := candidateArguments(id.Election, args)
+		if err != nil {
+			return officer.Change{}, err
+		}
+		return officer.Withdrawal(ctx, id, at)
+	})
+}
+
+func newCorrectCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "correct [CONTEST [NUMBER]] --title|--text|--name|--statement TEXT",
+		Short: "Correct a title, a name, a statement or the wording of a motion",
+		Long: "Correct one text, at any time before the close. Members' codes stay the same. The original stays on\n" +
+			"the record, and voters and the declaration are shown both. A correction cannot swap two candidates.",
+		Example: `  hustings officer correct board 3 --name "Siân Pryce"
+  hustings officer correct merger --text "That the society merge on 1 July."
+  hustings officer correct merger --language es --text "Que la sociedad se fusione el 1 de julio."`,
+		Args: cobra.MaximumNArgs(2),
+	}
+	flags := cmd.Flags()
+	flags.String("title", "", "the `text` of the contest's title, or with no CONTEST, the election's")
+	flags.String("text", "", "the `text` that explains the contest, or the wording of the motion")
+	flags.String("name", "", "the `text` of the candidate's name")
+	flags.String("statement", "", "the `text` of the candidate's statement")
+	language := flags.String("language", "", "correct only the translation with this `tag`")
+	cmd.MarkFlagsOneRequired("title", "text", "name", "statement")
+	cmd.MarkFlagsMutuallyExclusive("title", "text", "name", "statement")
+	return changeCommand(cmd, func(ctx context.Context, id *node.Identity, args []string) (_ officer.Change, err error) {
+		at, line, long := election.Place{Contest: election.WholeElection}, "title", ""
+		switch len(args) {
+		case 1:
+			at.Contest, err = officer.ContestIndex(id.Election, args[0])
+			long = "text"
+		case 2:
+			at, err = candidateArguments(id.Election, args)
+			line, long = "name", "statement"
+		}
+		if err != nil {
+			return officer.Change{}, err
+		}
+		chosen := flags.Lookup(line)
+		if at.Long = flags.Changed(long); at.Long {
+			chosen = flags.Lookup(long)
+		}
+		if !chosen.Changed {
+			return officer.Change{}, usagef("--name and --statement go with a CONTEST and a NUMBER, --text with a CONTEST alone, and --title with no NUMBER")
+		}
+		return officer.Correction(ctx, id, at, *language, chosen.Value.String())
+	})
+}
+
+func newAmendCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "amend",
+		Short: "Agree to the changes to the roll that every registrar has made since the approval",
+		Long: "After 'officer open', members are added or struck only when every registrar has done so and you have\n" +
+			"run this command. That is possible until the closing time. The declaration shows the changes.",
+		Example: "  hustings officer amend --add 12 --strike 1",
+		Args:    cobra.NoArgs,
+	}
+	add := cmd.Flags().Int("add", 0, "refuse unless this `number` of members would be added")
+	strike := cmd.Flags().Int("strike", 0, "refuse unless this `number` of members would be struck")
+	return changeCommand(cmd, func(ctx context.Context, id *node.Identity, _ []string) (officer.Change, error) {
+		change, err := officer.Amendment(ctx, id)
+		agreed, _ := change.Entry.(*election.Amend)
+		agreed = cmp.Or(agreed, new(election.Amend))
+		// Either flag says what is expected of both.
+		if err == nil && (cmd.Flags().Changed("add") || cmd.Flags().Changed("strike")) && (agreed.Added != *add || agreed.Struck != *strike) {
+			err = withHint(fmt.Errorf("the registrars agree on adding %d and striking %d, not %d and %d", agreed.Added, agreed.Struck, *add, *strike),
+				"ask them why; a member who has claimed a credential can no longer be struck")
+		}
+		return change, err
+	})
+}

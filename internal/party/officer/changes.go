@@ -1,0 +1,150 @@
+package officer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/text/unicode/norm"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/server/node"
+)
+
+// Change is an entry that is ready for the officer's signature.
+type Change struct {
+	// Entry is nil if there is nothing to do.
+	Entry election.Entry
+	// Effect says what it does.
+	Effect string
+}
+
+// Make signs the change and puts it on the board.
+func (c Change) Make(ctx context.Context, id *node.Identity) error {
+	if c.Entry == nil {
+		return nil
+	}
+	_, err := id.Board.Submit(ctx, id.Sign(c.Entry))
+	return err
+}
+
+var errVersion1 = errors.New("this election began under version 1 of the record, which allows no such change")
+
+// ContestIndex finds a contest by its id.
+func ContestIndex(e *election.Election, id string) (int, error) {
+	var ids []string
+	for _, c := range e.Contests {
+		ids = append(ids, c.ID)
+	}
+	if i := slices.Index(ids, id); i >= 0 {
+		return i, nil
+	}
+	return 0, fmt.Errorf("there is no contest %.40q: the election has %s", id, strings.Join(ids, ", "))
+}
+
+// FindCandidate finds a candidate, counted from 1, in the contest with an id.
+func FindCandidate(e *election.Election, contest string, candidate int) (election.Place, error) {
+	i, err := ContestIndex(e, contest)
+	switch {
+	case err != nil:
+	case len(e.Contests[i].Candidates) == 0:
+		err = fmt.Errorf("contest %s is a motion, and has no candidates", contest)
+	case candidate < 1 || candidate > len(e.Contests[i].Candidates):
+		err = fmt.Errorf("contest %s has no candidate %d: they run from 1 to %d, as 'hustings preview' lists them", contest, candidate, len(e.Contests[i].Candidates))
+	}
+	return election.Place{Contest: i, Candidate: candidate}, err
+}
+
+// Withdrawal prepares to withdraw the candidate at a place.
+func Withdrawal(ctx context.Context, id *node.Identity, at election.Place) (Change, error) {
+	if !id.Election.Has(election.KindWithdraw) {
+		return Change{}, errVersion1
+	}
+	w, err := id.Board.Wording(ctx, "")
+	if err != nil {
+		return Change{}, err
+	}
+	contest, earlier := w.Contests[at.Contest], w.Withdrawn[at.Contest]
+	c := Change{Effect: fmt.Sprintf("%s is withdrawn from: %s.", contest.Candidates[at.Candidate-1].Name, contest.Title)}
+	if !slices.Contains(earlier, at.Candidate) {
+		c.Entry = &election.Withdraw{Contest: at.Contest, Candidate: at.Candidate}
+		if left := len(contest.Candidates) - len(earlier) - 1; left < contest.Seats {
+			c.Effect += fmt.Sprintf(" That leaves %s for %s.", plural(left, "candidate"), plural(contest.Seats, "seat"))
+		}
+	}
+	return c, nil
+}
+
+// Correction prepares to replace the text at a place, in one translation or, with no
+// language, in all of them.
+func Correction(ctx context.Context, id *node.Identity, at election.Place, language, text string) (Change, error) {
+	e := id.Election
+	if !e.Has(election.KindCorrect) {
+		return Change{}, errVersion1
+	}
+	earlier, err := id.Board.AllEntries(ctx, election.KindCorrect)
+	if err != nil {
+		return Change{}, err
+	}
+	if language == e.Language {
+		language = ""
+	}
+	text = strings.TrimSpace(norm.NFC.String(strings.ReplaceAll(text, "\r\n", "\n")))
+	x := &election.Correct{Number: len(earlier) + 1, Place: at, Language: language, Text: text}
+	if refusal := e.CheckCorrection(x, earlier); refusal != nil {
+		return Change{}, refusal
+	}
+	corrections := e.Wording(append(earlier, x), language).Corrections
+	was := corrections[len(corrections)-1].Was
+	if was == text {
+		return Change{Effect: fmt.Sprintf("%s reads %q.", e.DescribePlace(at), text)}, nil
+	}
+	c := Change{x, fmt.Sprintf("%s is corrected from %q to %q.", e.DescribePlace(at), was, text)}
+	if language == "" && len(e.Translations) > 0 {
+		c.Effect += " This replaces its translations too, until you correct each with --language."
+	}
+	return c, nil
+}
+
+// Amendment prepares to make the changes to the roll that every registrar has asked for.
+func Amendment(ctx context.Context, id *node.Identity) (Change, error) {
+	if !id.Election.Has(election.KindAmend) {
+		return Change{}, errVersion1
+	}
+	p, err := id.Board.Proposal(ctx)
+	if err != nil {
+		return Change{}, err
+	}
+	if p.Added+p.Struck == 0 {
+		return Change{Effect: fmt.Sprintf("The roll has %s, and no change to it has the agreement of every registrar.", plural(p.Total(), "member"))}, nil
+	}
+	if refusal := id.Election.CheckElectorates(p.Members); refusal != nil {
+		return Change{}, refusal
+	}
+	return Change{p.Amend(), fmt.Sprintf("The roll gains %s and loses %d, so that it has %d.", plural(p.Added, "member"), p.Struck, p.Total())}, nil
+}
+
+// maxExtension, in seconds, is the most that one extension adds. It is less than any month.
+const maxExtension = 27 * 24 * 60 * 60
+
+// CheckExtension refuses a new closing time that is likely to be a slip, since no extension
+// can be taken back. Otherwise it says what the extension would do.
+func CheckExtension(ctx context.Context, id *node.Identity, closes, now time.Time) (effect string, err error) {
+	earlier, err := id.Board.AllEntries(ctx, election.KindExtend)
+	if err != nil {
+		return "", err
+	}
+	deadline := id.Election.Closes
+	if len(earlier) > 0 {
+		deadline = earlier[len(earlier)-1].(*election.Extend).Deadline
+	}
+	from, to := FormatTime(deadline, closes.Location()), FormatTime(closes.Unix(), closes.Location())
+	if closes.Unix()-max(deadline, now.Unix()) > maxExtension {
+		return "", fmt.Errorf("the poll closes on %s, and one extension adds at most %s: check the year and the month in %s, and if you mean it, extend in steps",
+			from, formatLength(maxExtension), to)
+	}
+	return fmt.Sprintf("The closing time moves from %s to %s.", from, to), nil
+}
