@@ -28,6 +28,7 @@ func newOfficerCommand() *cobra.Command {
 			"open. The poll closes and is counted by itself. 'hustings results' writes the report.",
 	}
 	cmd.AddCommand(newManifestCommand(), newStartCommand(), newOpenCommand(), newExtendCommand(), newStopCommand(), newEndCommand())
+	cmd.AddCommand(newWithdrawCommand(), newCorrectCommand(), newAmendCommand())
 	return cmd
 }
 
@@ -36,7 +37,8 @@ func newManifestCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "manifest [FILE]",
 		Short: "Make the manifest and the address book from the election file and the cards",
-		Long: "Fix the election: its ballot, times and parties. Only the closing time can change afterwards.\n" +
+		Long: "Fix the election: its ballot, times and parties. Afterwards you can only extend the poll, withdraw\n" +
+			"candidates, correct texts and amend the roll, all in public.\n" +
 			"Every run makes a new election with a new fingerprint, so it never replaces a manifest.",
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -139,8 +141,7 @@ func newOpenCommand() *cobra.Command {
 				}
 			}
 		}
-		// The answer may have taken longer than --wait allows.
-		ctx, cancel := context.WithTimeout(cmd.Context(), time.Minute)
+		ctx, cancel := waitAgain(cmd)
 		defer cancel()
 		n, err := officer.Open(ctx, id, *members)
 		if err != nil {

@@ -39,8 +39,7 @@ func newExtendCommand() *cobra.Command {
 				return err
 			}
 		}
-		// The answer may have taken longer than --wait allows.
-		ctx, cancel := context.WithTimeout(cmd.Context(), time.Minute)
+		ctx, cancel := waitAgain(cmd)
 		defer cancel()
 		if err := officer.Extend(ctx, id, closes); err != nil {
 			return err
@@ -86,7 +85,7 @@ func newEndCommand() *cobra.Command {
 		if err := confirm(fmt.Sprintf("Members who have not been served will lose their votes. Unused credentials: %d. End the poll?", unused)); err != nil {
 			return err
 		}
-		ctx, cancel := context.WithTimeout(cmd.Context(), time.Minute)
+		ctx, cancel := waitAgain(cmd)
 		defer cancel()
 		if err := officer.End(ctx, id, current.Deadline); err != nil {
 			return err

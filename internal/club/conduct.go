@@ -137,11 +137,11 @@ func (c *club) enrol(ctx context.Context, phase election.Phase) error {
 	}
 	// The approval named the roll as it was, so the officer must agree to the change.
 	self := c.ids[election.Officer]
-	roll, err := self.Board.Proposal(ctx)
-	if err == nil && roll.Added > 0 {
-		_, err = self.Board.Submit(ctx, self.Sign(roll.Amend()))
+	change, err := officer.Amendment(ctx, self)
+	if err != nil {
+		return err
 	}
-	return err
+	return change.Make(ctx, self)
 }
 
 // deliver gives a code to each member who has none yet. The poll goes on whatever

@@ -206,7 +206,12 @@ func (p *Plan) place(nextPort func() (int, error)) (err error) {
 			if node.HasData(who.Role) {
 				a.Peer = address(m.Host)
 			}
+			key, err := partykey.Load(p.keyDir(who))
+			if err != nil {
+				return err
+			}
 			p.network.Nodes[who] = a
+			p.network.Sign(p.election, who, key.Signing())
 		}
 	}
 	return errors.Join(err,

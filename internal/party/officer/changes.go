@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -125,26 +124,4 @@ func Amendment(ctx context.Context, id *node.Identity) (Change, error) {
 		return Change{}, refusal
 	}
 	return Change{p.Amend(), fmt.Sprintf("The roll gains %s and loses %d, so that it has %d.", plural(p.Added, "member"), p.Struck, p.Total())}, nil
-}
-
-// maxExtension, in seconds, is the most that one extension adds. It is less than any month.
-const maxExtension = 27 * 24 * 60 * 60
-
-// CheckExtension refuses a new closing time that is likely to be a slip, since no extension
-// can be taken back. Otherwise it says what the extension would do.
-func CheckExtension(ctx context.Context, id *node.Identity, closes, now time.Time) (effect string, err error) {
-	earlier, err := id.Board.AllEntries(ctx, election.KindExtend)
-	if err != nil {
-		return "", err
-	}
-	deadline := id.Election.Closes
-	if len(earlier) > 0 {
-		deadline = earlier[len(earlier)-1].(*election.Extend).Deadline
-	}
-	from, to := FormatTime(deadline, closes.Location()), FormatTime(closes.Unix(), closes.Location())
-	if closes.Unix()-max(deadline, now.Unix()) > maxExtension {
-		return "", fmt.Errorf("the poll closes on %s, and one extension adds at most %s: check the year and the month in %s, and if you mean it, extend in steps",
-			from, formatLength(maxExtension), to)
-	}
-	return fmt.Sprintf("The closing time moves from %s to %s.", from, to), nil
 }

@@ -86,6 +86,13 @@ func Open(ctx context.Context, id *node.Identity, members int) (int, error) {
 	if status.Phase > election.Setup {
 		return roll.Total(), nil
 	}
+	if members == 0 && status.Disputed > 0 {
+		return 0, fmt.Errorf("the registrars disagree on the class of %s, who are therefore not on the roll: have them added again, "+
+			"and then approve with --members and the number that you expect", plural(status.Disputed, "member"))
+	}
+	if refusal := id.Election.CheckElectorates(roll.Members); refusal != nil {
+		return 0, refusal
+	}
 	_, err = id.Board.Submit(ctx, id.Sign(roll.Approve()))
 	return roll.Total(), err
 }

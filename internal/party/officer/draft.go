@@ -51,16 +51,21 @@ type draftFile struct {
 	Cards           []string                     `toml:"cards"`
 	ReceiptQuorum   int                          `toml:"receipt_quorum"`
 	IssuerThreshold int                          `toml:"issuer_threshold"`
+	Classes         []draftClass                 `toml:"class"`
 	Contests        []draftContest               `toml:"contest"`
 	Translations    map[string]map[string]string `toml:"translations"`
 	Mail            map[string]map[string]string `toml:"mail"`
 }
 
 type draftContest struct {
-	ID         string           `toml:"id"`
-	Rule       count.Rule       `toml:"rule"`
-	Title      string           `toml:"title"`
-	Text       string           `toml:"text"`
+	ID      string     `toml:"id"`
+	Rule    count.Rule `toml:"rule"`
+	Title   string     `toml:"title"`
+	Text    string     `toml:"text"`
+	Classes *[]string  `toml:"classes"`
+	// A majority or a quorum is text, or a number.
+	Majority   any              `toml:"majority"`
+	Quorum     any              `toml:"quorum"`
 	Seats      int              `toml:"seats"`
 	Shuffle    bool             `toml:"shuffle"`
 	Candidates []draftCandidate `toml:"candidate"`
@@ -120,6 +125,7 @@ func parseDraft(name string, data []byte) (*Draft, error) {
 		GraceSeconds: d.seconds("grace", f.Grace), MixerDeadlineSeconds: d.seconds("mixer_deadline", f.MixerDeadline),
 		ReceiptQuorum: f.ReceiptQuorum, IssuerThreshold: f.IssuerThreshold,
 	}
+	d.addClasses(f.Classes)
 	d.addContests(f.Contests)
 	d.addTranslations(f.Translations)
 	d.addMail(f.Mail)
@@ -157,15 +163,14 @@ func (d *Draft) seconds(path, text string) int64 {
 	return int64(length / time.Second)
 }
 
-// contestID is what can stand in a file's name, and in `hustings vote --mark`.
-var contestID = regexp.MustCompile(`^[a-z0-9][a-z0-9_-]{0,39}$`)
+// idForm is what can stand in a file's name, and in `hustings vote --mark`.
+var idForm = regexp.MustCompile(`^[a-z0-9][a-z0-9_-]{0,39}$`)
 
 func (d *Draft) addContests(contests []draftContest) {
-	before, ids := len(d.doc.problems), map[string]bool{}
-	var counted []count.Contest
+	ids := map[string]bool{}
 	for i, c := range contests {
 		at := fmt.Sprintf("contest/%d/", i)
-		if !contestID.MatchString(c.ID) {
+		if !idForm.MatchString(c.ID) {
 			d.doc.failf(at+"id", `a contest needs an id of up to 40 small letters, digits and dashes, such as id = "board"`)
 		} else if ids[c.ID] {
 			d.doc.failf(at+"id", "another contest has the id %q: give this one its own", c.ID)
@@ -175,6 +180,8 @@ func (d *Draft) addContests(contests []draftContest) {
 			ID: c.ID, Rule: c.Rule, Seats: c.Seats, Shuffle: c.Shuffle, Candidates: d.candidates(at, c.Candidates),
 			Title: d.text(at+"title", c.Title, election.CheckLine), Text: d.text(at+"text", c.Text, election.CheckText),
 		}
+		contest.Classes = d.electorate(at+"classes", c.Classes)
+		contest.Majority, contest.Quorum = d.motionRule(at, c)
 		switch err := contest.Counting().Validate(); {
 		case c.Rule == count.Motion && (c.Seats != 0 || c.Shuffle || len(c.Candidates) > 0):
 			d.doc.failf(at+"rule", "a motion has no seats, shuffle or candidates: remove them, or choose another rule")
@@ -185,13 +192,12 @@ func (d *Draft) addContests(contests []draftContest) {
 		default:
 			d.doc.check(at+"seats", err)
 		}
-		d.Manifest.Contests, counted = append(d.Manifest.Contests, contest), append(counted, contest.Counting())
+		d.Manifest.Contests = append(d.Manifest.Contests, contest)
 	}
 	if len(contests) == 0 {
 		d.doc.failf("contest", "the ballot is empty: add a [[contest]]")
-	} else if len(d.doc.problems) == before {
-		_, err := count.NewLayout(counted)
-		d.doc.check("contest/0", err)
+	} else if d.checkClassesVote(); len(d.doc.problems) == 0 {
+		d.doc.check("contest/0", d.Manifest.CheckBallot())
 	}
 }
 

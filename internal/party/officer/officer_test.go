@@ -44,8 +44,8 @@ func TestErrorsNameTheLineAndTheFix(t *testing.T) {
 		{`name = "Third Candidate"`, `name = "first  candidate"`, "tells them apart"},
 		{`name = "Second Candidate"`, `name = " "`, "name is empty"},
 		{"# [translations.es]", "[translations.es]\n\"Yearly election\" = \"Elección\"", "copy the original exactly"},
-		{"version = 1", "version = 3", "reads version 2"},
-		{"version = 1", "novelty = true\nversion = 3", "has version 3"},
+		{"version = 2", "version = 3", "reads version 2"},
+		{"version = 2", "novelty = true\nversion = 3", "has version 3"},
 	} {
 		text, line := edited(t, c.from, c.to)
 		_, err := parseDraft("e.toml", []byte(text))

@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -67,6 +68,10 @@ func (c Config) Open(role election.Role) (*Node, error) {
 	id, err := c.Load(role)
 	if err != nil {
 		return nil, err
+	}
+	// Voters' devices get the address book from replicas, and refuse one that fails this check.
+	if err := id.Network.Verify(id.Election); err != nil && role == election.Board {
+		return nil, fmt.Errorf("%w\nchange a public URL only with 'hustings addresses', from that party's new card", err)
 	}
 	n := New(id, slog.New(slog.NewJSONHandler(os.Stderr, nil)))
 	n.KeyDir, n.DataDir = c.KeyDir, c.DataDir

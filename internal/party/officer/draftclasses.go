@@ -1,0 +1,93 @@
+package officer
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"hustings/internal/protocol/count"
+	"hustings/internal/protocol/election"
+)
+
+type draftClass struct {
+	ID    string `toml:"id"`
+	Title string `toml:"title"`
+	// Weight is nil if the file leaves it out, which is not the same as 0.
+	Weight    *int `toml:"weight"`
+	OpenVotes bool `toml:"open_votes"`
+}
+
+func (d *Draft) addClasses(classes []draftClass) {
+	for i, c := range classes {
+		at := fmt.Sprintf("class/%d/", i)
+		switch {
+		case i == election.MaxClasses:
+			d.doc.failf(at, "an election has at most %d classes", election.MaxClasses)
+			return
+		case !idForm.MatchString(c.ID):
+			d.doc.failf(at+"id", `a class needs an id of up to 40 small letters, digits and dashes, such as id = "north"`)
+			continue
+		case d.classIndex(c.ID) >= 0:
+			d.doc.failf(at+"id", "another class has the id %q: give this one its own", c.ID)
+		}
+		class := election.ClassSpec{ID: c.ID, Weight: *cmp.Or(c.Weight, new(1)), OpenVotes: c.OpenVotes}
+		class.Title = d.text(at+"title", cmp.Or(c.Title, c.ID), election.CheckLine)
+		d.doc.check(at+"weight", election.CheckWeight(class.Weight))
+		d.Manifest.ClassList = append(d.Manifest.ClassList, class)
+	}
+}
+
+func (d *Draft) classIndex(id string) int {
+	return slices.IndexFunc(d.Manifest.ClassList, func(c election.ClassSpec) bool { return c.ID == id })
+}
+
+// electorate returns a contest's classes in the manifest's order. ids is nil if the file lists none.
+func (d *Draft) electorate(path string, ids *[]string) (ordered []string) {
+	if ids == nil {
+		return nil
+	}
+	if len(*ids) == 0 {
+		d.doc.failf(path, "nobody could vote in this contest: list some classes, or remove the line to let everyone")
+	}
+	for _, id := range *ids {
+		if d.classIndex(id) < 0 {
+			d.doc.failf(path, "there is no class %.40q: check its spelling, or add a [[class]] with that id", id)
+		}
+	}
+	for _, class := range d.Manifest.ClassList {
+		if slices.Contains(*ids, class.ID) {
+			ordered = append(ordered, class.ID)
+		}
+	}
+	return ordered
+}
+
+// checkClassesVote refuses a class that no contest admits.
+func (d *Draft) checkClassesVote() {
+	for i, class := range d.Manifest.ClassList {
+		admits := func(c election.Contest) bool { return c.Classes == nil || slices.Contains(c.Classes, class.ID) }
+		if !slices.ContainsFunc(d.Manifest.Contests, admits) {
+			d.doc.failf(fmt.Sprintf("class/%d/id", i), "the class %q has a vote in no contest: add it to a contest's classes, or remove it", class.ID)
+		}
+	}
+}
+
+// motionRule reads a contest's majority and quorum, either of which may be missing.
+func (d *Draft) motionRule(at string, c draftContest) (majority count.Share, quorum count.Quorum) {
+	compact := func(value any) string { return strings.Join(strings.Fields(fmt.Sprint(value)), "") }
+	if c.Majority != nil {
+		majority = count.Share(compact(c.Majority))
+		d.doc.check(at+"majority", majority.CheckMajority())
+	}
+	if c.Quorum != nil {
+		quorum = count.Quorum(compact(c.Quorum))
+		d.doc.check(at+"quorum", quorum.Check())
+	}
+	for setting, value := range map[string]any{"majority": c.Majority, "quorum": c.Quorum} {
+		if value != nil && c.Rule != count.Motion {
+			d.doc.failf(at+setting, "only a motion has a %s: remove the line", setting)
+		}
+	}
+	return majority, quorum
+}
