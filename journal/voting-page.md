@@ -47,10 +47,15 @@ closes the tab, and finishes from the same link. After the hour, the member need
 ## Ranking
 
 Dragging fails with a keyboard, a screen reader and a long list on a phone. A number box for each candidate invites gaps and
-repeats. Choosing candidates in order, with up, down and remove buttons, can only make a valid ranking. Neither of the first
-two was built.
+repeats. Choosing candidates in order can only make a valid ranking. Neither of the first two was built.
+
+The first release moved a candidate with up and down buttons. The row moved from under the finger, so a second tap undid the first, and
+last to first took 23 taps. Each row now has a menu of places, which moves it any distance at once. On a phone the ranking opens over the
+list, from a bar that also keeps the count and Next in view.
 
 ## Size and time
+
+This section and the next give the first release's figures, when the claim ran on the review.
 
 The page is 87 KB compressed, of 237 KB, with three languages. Preact draws it, so election text is never parsed as markup,
 and the content policy forbids every HTML sink through Trusted Types.
@@ -102,11 +107,51 @@ Of what is left, Ed25519 checks take about 100 ms. Neither way to cut them was b
 equation without the cofactor. WebCrypto needs a secure context, so it would be a second path, whose verdicts on odd signatures
 would be each browser's own.
 
-## The gap before the cast
+## The claim comes with the cast
 
-The gap is uniform up to 5 seconds. In a simulation of 20,000 voters who each cast the moment that they claim, matching the
-*i*-th claim to the *i*-th ballot was right for 97% at one voter a minute, 26% at one a second, 2.0% at ten and 0.2% at a
-hundred. No gap that a voter would sit through helps a quiet poll, which is why the page offers the early claim.
+The first release claimed as the review opened, so that reading it stood between the claim and the cast. Tried on phones, that stranded
+anyone whose mail app's browser forgot its storage before they pressed Cast. Now the claim follows Cast, and a random gap is all that hides
+the link. We simulated 400,000 voters for each cell, and matched the *i*-th claim to the *i*-th ballot.
+
+| gap, uniform up to | 1 a minute | 1 a second | 15 a second | 100 a second |
+| --- | --- | --- | --- | --- |
+| first release, as the design's simulation gave it with the time on the review | | 9% | 0.6% | |
+| 5 s | 97% | 25.6% | 1.35% | 0.20% |
+| 10 s, as designed | 95% | 11.5% | 0.67% | 0.10% |
+| 12 s | 94% | 9.4% | 0.57% | 0.09% |
+| **15 s** | 92% | 7.3% | 0.43% | 0.07% |
+| 20 s | 90% | 5.4% | 0.34% | 0.05% |
+
+Ten seconds is worse than the first release at both rates, and 12 s at one a second, so the gap is 15 s. No gap that a voter would sit
+through helps a quiet poll, which is why the early claim stays.
+
+A page that is hidden during the gap sends its ballot to every intake node, and not to one, because it gets no second try and two of three
+may be down. A second tab that sees the stored ballot waits 30 s before it casts, or it would cut the first tab's gap short.
+
+## The order of candidates
+
+The order came from the wallet's key, so that it was the same on every device. That key comes from the voting codes, and whoever held them
+recognised 200 of 200 rankings that ran down the screen. The order now comes from a seed that is drawn at the first visit. We then traced
+every other use of the codes: the claim's proof, which names the member anyway, and the wallet's names and keys, which never leave the device.
+The Go client already drew its order afresh.
+
+## Four causes behind most accidents
+
+| cause | what we built | what we turned down |
+| --- | --- | --- |
+| A new screen took the second tap of a double tap. | Every screen's heading turns off pointer events for 500 ms, and each ignored tap restarts that. | Swallowing `click` events would also swallow a screen reader's and a test driver's, silently. Moving buttons apart fails at some text size. |
+| The place lived in memory. | It is the tab's history entry, which holds no code or mark. | Working it out from the marks, which skipped a half-made ranking. |
+| Each tab had its own idea of the vote. | One function works the standing out from the wallet, whenever another tab writes or the member returns. A lock is a stored value that changes. | A broadcast message, which a frozen tab misses. A stored session token, whose loss with the storage would look like a lock. |
+| The phase was read once. | One watcher, which asks often only when a change is due. | Asking every 5 s: 360,000 open pages would make 72,000 requests a second. |
+
+A device that claimed early cannot know that another has finished, unless it looks the credential up, which would show a replica whose
+ballot it is. So it says only that *this browser* has not cast, and looks only if the member asks.
+
+## What the board shows as signed
+
+Version 1's digest covers the winners and the totals, and not who was elected or moved at each stage. The page now works those out again
+from the signed numbers and ignores the replica's word. A property test of 500 counts shows that this gives the counter's own stages, with
+one exception: among several candidates with no votes, the totals cannot show who went first, so the page names nobody.
 
 ## Translations
 
