@@ -52,13 +52,13 @@ func (p *Params) Decrypt(ctx context.Context, secrets []group.Scalar, list List,
 		return j.step(key, fmt.Sprint("shares-", first), rows, func() ([]byte, error) {
 			shares, all := make([]byte, (end-first)*size), in.spanOf(ctx, first, rows)
 			return shares, parallel.Ranges(end-first, pointBlock, func(lo, hi int) error {
-				r, share := p.g.NewPoints(hi-lo), p.g.NewPoints(hi-lo)
+				r, share := p.g.NewPoints(hi-lo), make([]byte, (hi-lo)*group.ElementSize)
 				if err := all.part(lo, hi).component(p.g, r, 0); err != nil {
 					return err
 				}
 				for c := range secrets {
-					p.g.Mul(share, &secrets[c], r)
-					setComponent(p.g, shares[lo*size:], size, c, share)
+					p.g.EncodeMul(share, &secrets[c], r)
+					setComponent(shares[lo*size:], size, c, share)
 				}
 				return nil
 			})

@@ -102,11 +102,9 @@ func (r *reader) rows(ctx context.Context, lo, hi int) ([]byte, error) {
 	return rows, nil
 }
 
-// setComponent encodes points as element c of successive rows.
-func setComponent(g group.Group, rows []byte, rowSize, c int, points group.Points) {
-	encoded := make([]byte, points.Len()*group.ElementSize)
-	g.Encode(encoded, points)
-	for i := range points.Len() {
+// setComponent makes the encoded elements element c of successive rows.
+func setComponent(rows []byte, rowSize, c int, encoded []byte) {
+	for i := range len(encoded) / group.ElementSize {
 		copy(rows[i*rowSize+c*group.ElementSize:], encoded[i*group.ElementSize:][:group.ElementSize])
 	}
 }

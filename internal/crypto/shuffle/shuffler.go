@@ -266,13 +266,15 @@ func (s *Shuffler) reencrypt(first int, rows []byte, factors []group.Points, bef
 			}
 			return list.components[c].Slice(first+lo, first+hi)
 		}
+		encoded := make([]byte, (hi-lo)*group.ElementSize)
 		for c := range factors {
 			old, changed := room(before, c), room(after, c)
 			if err := in.part(lo, hi).component(s.g, old, c); err != nil {
 				return err
 			}
 			s.g.Add(changed, old, factors[c].Slice(lo, hi))
-			setComponent(s.g, fresh[lo*size:hi*size], size, c, changed)
+			s.g.Encode(encoded, changed)
+			setComponent(fresh[lo*size:hi*size], size, c, encoded)
 		}
 		return nil
 	})
