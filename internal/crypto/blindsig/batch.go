@@ -78,28 +78,35 @@ func (s scheme[P, T]) dropOutsiders(b *batch[P]) ([]weight, P) {
 }
 
 // markForged refuses each point of b that is not the signature on its hashed
-// message. sum is the weighted sum of b's points.
+// message under its key. sum is the weighted sum of b's points.
 //
 // The gap of a range is the product of its members' gaps. So when a range fails,
 // one pairing check gives the gap of its first half and a division that of the
 // second. One forgery among n costs log₂ n checks, and n forgeries cost n.
-func (v *verifier[P, T]) markForged(b *batch[P], hashed []P, weights []weight, sum *P) {
+func (s scheme[P, T]) markForged(b *batch[P], hashed []P, keys []preparedKey, weights []weight, sum *P) {
 	gapOf := func(lo, hi int, sum *P) *T {
-		base := []P{v.weigh(hashed[lo:hi], weights[lo:hi])}
-		v.clear(base)
-		return new(v.jointGap(sum, &base[0]))
+		var bases []P // one for each run of members with the same key
+		var baseKeys []preparedKey
+		for end := lo + 1; end <= hi; end++ {
+			if end == hi || keys[end] != keys[lo] {
+				bases, baseKeys = append(bases, s.weigh(hashed[lo:end], weights[lo:end])), append(baseKeys, keys[lo])
+				lo = end
+			}
+		}
+		s.clear(bases)
+		return new(s.gap(sum, bases, baseKeys))
 	}
 	var search func(lo, hi int, gap *T)
 	search = func(lo, hi int, gap *T) {
 		switch {
-		case v.isOne(gap):
+		case s.isOne(gap):
 		case hi-lo == 1:
 			b.errs[b.places[lo]] = ErrSignature
 		default:
 			mid := (lo + hi) / 2
-			first := gapOf(lo, mid, new(v.weigh(b.points[lo:mid], weights[lo:mid])))
+			first := gapOf(lo, mid, new(s.weigh(b.points[lo:mid], weights[lo:mid])))
 			search(lo, mid, first)
-			search(mid, hi, new(v.quotient(gap, first)))
+			search(mid, hi, new(s.quotient(gap, first)))
 		}
 	}
 	if n := len(b.points); n > 0 {

@@ -81,6 +81,9 @@ type Suite interface {
 
 	// NewVerifier checks the joint key, and prepares to verify under it.
 	NewVerifier(election [32]byte, joint Key) (Verifier, error)
+	// VerifyMixed checks that sigs[i] signs messages[i] for verifiers[i], which this suite
+	// made. It is fastest if the members that share a verifier are next to each other.
+	VerifyMixed(verifiers []Verifier, messages [][32]byte, sigs []Signature) []error
 }
 
 // Verifier checks signatures under one election's joint key.

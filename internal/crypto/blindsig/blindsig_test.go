@@ -352,6 +352,47 @@ func FuzzDecode(f *testing.F) {
 	})
 }
 
+// manyKeys returns n signatures, in runs of the given length under each of several keys.
+func manyKeys(t testing.TB, s Suite, n, run int) (verifiers []Verifier, messages [][32]byte, sigs []Signature) {
+	is := newIssuers(t, s)
+	for len(sigs) < n {
+		for i := range is.secrets {
+			is.secrets[i] = s.MulAdd(is.secrets[i], s.SmallScalar(2), dkg.Scalar{})
+		}
+		var err error
+		if is.Verifier, err = s.NewVerifier(is.election, s.Commit(is.secrets[0])); err != nil {
+			t.Fatal(err)
+		}
+		more, theirs := is.issue(t, run)
+		verifiers, messages, sigs = append(verifiers, slices.Repeat([]Verifier{is.Verifier}, run)...), append(messages, more...), append(sigs, theirs...)
+	}
+	return verifiers, messages, sigs
+}
+
+func TestASignatureInAMixedBatchCountsOnlyUnderItsOwnKey(t *testing.T) {
+	eachSuite(t, func(t *testing.T, is *issuers) {
+		verifiers, messages, sigs := manyKeys(t, is.Suite, 15, 3)
+		wantRefused(t, is.VerifyMixed(verifiers, messages, sigs))
+		// Swapping two signatures leaves their unweighted sum as it was.
+		sigs[1], sigs[7] = sigs[7], sigs[1]
+		verifiers[13] = verifiers[0]
+		sigs[3] = Signature{}
+		wantRefused(t, is.VerifyMixed(verifiers, messages, sigs), 1, 3, 7, 13)
+	})
+}
+
+func BenchmarkMixedKeys(b *testing.B) {
+	for _, keys := range []int{1, 4, 64} {
+		verifiers, messages, sigs := manyKeys(b, BLS12381(), BatchSize, BatchSize/keys)
+		b.Run(fmt.Sprint(keys), func(b *testing.B) {
+			for b.Loop() {
+				BLS12381().VerifyMixed(verifiers, messages, sigs)
+			}
+			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*BatchSize), "µs/member")
+		})
+	}
+}
+
 func BenchmarkCredential(b *testing.B) {
 	is := newIssuers(b, BLS12381())
 	for _, n := range []int{1, 32, 128, BatchSize} {

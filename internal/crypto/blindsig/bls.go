@@ -3,6 +3,7 @@ package blindsig
 import (
 	"math/big"
 	"slices"
+	"sync"
 
 	circl "github.com/cloudflare/circl/ecc/bls12381"
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
@@ -129,21 +130,30 @@ func (blsCurve) SumVarTime(k []dkg.Scalar, keys []Key) (Key, error) {
 // lines is the part of a Miller loop that depends on the point of G2 alone.
 type lines = [2][len(bls.LoopCounter) - 1]bls.LineEvaluationAff
 
-func (blsCurve) gap(key Key) (func(sig, base *bls.G1Affine) bls.GT, error) {
+var minusGeneratorLines = sync.OnceValue(func() *lines {
+	_, _, _, generator := bls.Generators()
+	return new(bls.PrecomputeLines(*generator.Neg(&generator)))
+})
+
+func (blsCurve) prepare(key Key) (preparedKey, error) {
 	q, err := decodeKey(&key)
 	if err != nil {
 		return nil, err
 	}
-	_, _, _, generator := bls.Generators()
-	prepared := [2]lines{bls.PrecomputeLines(*generator.Neg(&generator)), bls.PrecomputeLines(q)}
-	return func(sig, base *bls.G1Affine) bls.GT {
-		scratch := prepared // The library overwrites the lines.
-		gap, err := bls.PairFixedQ([]bls.G1Affine{*sig, *base}, scratch[:])
-		if err != nil {
-			panic("blindsig: " + err.Error()) // Only lists of unequal length fail.
-		}
-		return gap
-	}, nil
+	return new(bls.PrecomputeLines(q)), nil
+}
+
+func (blsCurve) gap(sig *bls.G1Affine, bases []bls.G1Affine, keys []preparedKey) bls.GT {
+	copies := make([]lines, 1+len(keys)) // The library overwrites the lines.
+	copies[0] = *minusGeneratorLines()
+	for i, key := range keys {
+		copies[1+i] = *key.(*lines)
+	}
+	gap, err := bls.PairFixedQ(append([]bls.G1Affine{*sig}, bases...), copies)
+	if err != nil {
+		panic("blindsig: " + err.Error()) // Only lists of unequal length fail.
+	}
+	return gap
 }
 
 func (blsCurve) isOne(t *bls.GT) bool { return t.IsOne() }

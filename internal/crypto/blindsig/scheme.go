@@ -35,12 +35,17 @@ type curve[P, T any] interface {
 	// every point lies in G1.
 	weighChecked(points []P, w []weight) (sum P, inGroup bool)
 
-	// gap returns the function e(base, key) / e(sig, G₂) on G1, which is one
-	// exactly when sig is base times the secret of key.
-	gap(key Key) (func(sig, base *P) T, error)
+	// prepare checks a key, and does the part of a pairing that depends on it alone.
+	prepare(key Key) (preparedKey, error)
+	// gap returns the product of each e(bases[i], keys[i]), over e(sig, G₂), for points of G1.
+	// It is one exactly when sig is the sum of each base times the secret of its key.
+	gap(sig *P, bases []P, keys []preparedKey) T
 	isOne(t *T) bool
 	quotient(a, b *T) T
 }
+
+// preparedKey is a key in the form of the curve that prepared it.
+type preparedKey any
 
 // scheme is the protocol, over any curve.
 type scheme[P, T any] struct{ curve[P, T] }
@@ -91,7 +96,7 @@ func (s scheme[P, T]) SignBatch(secret dkg.Scalar, blinded []Blinded) ([]Share, 
 }
 
 func (s scheme[P, T]) CheckShare(key Key, blinded Blinded, share Share) error {
-	gap, err := s.gap(key)
+	prepared, err := s.prepare(key)
 	if err != nil {
 		return err
 	}
@@ -100,24 +105,24 @@ func (s scheme[P, T]) CheckShare(key Key, blinded Blinded, share Share) error {
 	if err := errors.Join(b.errs...); err != nil {
 		return err
 	}
-	if !s.isOne(new(gap(&b.points[0], &b.points[1]))) {
+	if !s.isOne(new(s.gap(&b.points[0], b.points[1:], []preparedKey{prepared}))) {
 		return errors.New("not signed under the issuer's published key")
 	}
 	return nil
 }
 
 func (s scheme[P, T]) NewVerifier(election [32]byte, joint Key) (Verifier, error) {
-	gap, err := s.gap(joint)
+	prepared, err := s.prepare(joint)
 	if err != nil {
 		return nil, err
 	}
-	return &verifier[P, T]{s, election, gap}, nil
+	return &verifier[P, T]{s, election, prepared}, nil
 }
 
 type verifier[P, T any] struct {
 	scheme[P, T]
 	election [32]byte
-	jointGap func(sig, base *P) T
+	joint    preparedKey
 }
 
 func (v *verifier[P, T]) Verify(message [32]byte, sig Signature) error {
@@ -125,16 +130,24 @@ func (v *verifier[P, T]) Verify(message [32]byte, sig Signature) error {
 }
 
 func (v *verifier[P, T]) VerifyBatch(messages [][32]byte, sigs []Signature) []error {
-	if len(messages) != len(sigs) {
-		panic("blindsig: messages and signatures differ in number")
+	return v.VerifyMixed(slices.Repeat([]Verifier{v}, len(sigs)), messages, sigs)
+}
+
+func (s scheme[P, T]) VerifyMixed(verifiers []Verifier, messages [][32]byte, sigs []Signature) []error {
+	if len(messages) != len(sigs) || len(verifiers) != len(sigs) {
+		panic("blindsig: verifiers, messages and signatures differ in number")
 	}
-	b := decodeBatch(v.scheme, sigs)
-	weights, sum := v.dropOutsiders(b)
-	inputs := make([][]byte, len(b.places))
+	b := decodeBatch(s, sigs)
+	weights, sum := s.dropOutsiders(b)
+	inputs, keys := make([][]byte, len(b.places)), make([]preparedKey, len(b.places))
 	for i, place := range b.places {
-		inputs[i] = hashInput(&v.election, &messages[place])
+		v, ok := verifiers[place].(*verifier[P, T])
+		if !ok {
+			panic("blindsig: the verifier is from another suite")
+		}
+		inputs[i], keys[i] = hashInput(&v.election, &messages[place]), v.joint
 	}
-	v.markForged(b, v.hash(inputs), weights, &sum)
+	s.markForged(b, s.hash(inputs), keys, weights, &sum)
 	return b.errs
 }
 
@@ -156,7 +169,7 @@ func (v *verifier[P, T]) UnblindBatch(answers []Answer) ([]Signature, []error) {
 	v.mulSecret(b.points, factors)
 
 	weights := randomWeights(len(b.points))
-	v.markForged(b, hashed, weights, new(v.weigh(b.points, weights)))
+	v.markForged(b, hashed, slices.Repeat([]preparedKey{v.joint}, len(hashed)), weights, new(v.weigh(b.points, weights)))
 	sigs := make([]Signature, len(answers))
 	for i, place := range b.places {
 		if b.errs[place] == nil {

@@ -107,16 +107,19 @@ func (c smallCurve) weighChecked(points []scalar, w []weight) (scalar, bool) {
 	return c.weigh(points, w), true
 }
 
-func (smallCurve) gap(key Key) (func(sig, base *scalar) scalar, error) {
+func (smallCurve) prepare(key Key) (preparedKey, error) {
 	x, err := decodeSmall(key[:])
-	if err != nil {
-		return nil, err
+	return &x, err
+}
+
+func (smallCurve) gap(sig *scalar, bases []scalar, keys []preparedKey) (gap scalar) {
+	for i, key := range keys {
+		var term scalar
+		term.Mul(&bases[i], key.(*scalar))
+		gap.Add(&gap, &term)
 	}
-	return func(sig, base *scalar) (gap scalar) {
-		gap.Mul(base, &x)
-		gap.Sub(&gap, sig)
-		return gap
-	}, nil
+	gap.Sub(&gap, sig)
+	return gap
 }
 
 func (smallCurve) isOne(t *scalar) bool { return t.IsZero() == 1 }

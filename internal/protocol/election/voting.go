@@ -218,19 +218,19 @@ func (k *Keys) checkCiphertexts(ballots []*Ballot) []error {
 
 // checkCredentials verifies each ballot's credential under the key of its class.
 func (k *Keys) checkCredentials(ballots []*Ballot) []error {
-	byClass := map[int][]int{}
-	for i, b := range ballots {
-		byClass[b.Class] = append(byClass[b.Class], i)
+	order := make([]int, len(ballots))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortFunc(order, func(i, j int) int { return ballots[i].Class - ballots[j].Class })
+	verifiers := make([]blindsig.Verifier, len(order))
+	messages, signatures := make([][32]byte, len(order)), make([]blindsig.Signature, len(order))
+	for j, i := range order {
+		verifiers[j], messages[j], signatures[j] = k.classes[ballots[i].Class].Verifier, ballots[i].Credential, ballots[i].Signature
 	}
 	errs := make([]error, len(ballots))
-	for class, members := range byClass {
-		messages, signatures := make([][32]byte, len(members)), make([]blindsig.Signature, len(members))
-		for j, i := range members {
-			messages[j], signatures[j] = ballots[i].Credential, ballots[i].Signature
-		}
-		for j, err := range k.classes[class].Verifier.VerifyBatch(messages, signatures) {
-			errs[members[j]] = err
-		}
+	for j, err := range k.e.Blind.VerifyMixed(verifiers, messages, signatures) {
+		errs[order[j]] = err
 	}
 	return errs
 }
