@@ -11,6 +11,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 // script is a mail server that answers as a test tells it to.
@@ -181,5 +183,26 @@ func TestTheGreetingBeforeTLSNamesTheSender(t *testing.T) {
 	defer s.mu.Unlock()
 	if !errors.Is(err, errNoTLS) || !maps.Equal(s.seen, map[string]int{"EHLO example.org": 1}) {
 		t.Errorf("the server saw %v: %v", s.seen, err)
+	}
+}
+
+func TestAMailsLastReplyMayTakeTenMinutes(t *testing.T) {
+	for delay, arrives := range map[time.Duration]bool{599 * time.Second: true, 601 * time.Second: false} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &script{seen: map[string]int{}, copies: map[string]int{}, answer: func(_ *script, _ int, line string) string {
+				if line[0] == '.' {
+					time.Sleep(delay)
+				}
+				return ""
+			}}
+			near, far := net.Pipe()
+			go s.serve(textproto.NewConn(far), 0)
+			c := &connection{Server: must(New(Config{URL: "smtp://localhost", From: "vote@example.org"})), socket: &socket{Conn: near}}
+			if at, err := c.offer(t.Context(), "m@example.org", []byte("text")); (err == nil) != arrives || err != nil && judge(err, at) != unanswered {
+				t.Errorf("after %v: %v", delay, err)
+			}
+			c.hangUp()
+			time.Sleep(delay)
+		})
 	}
 }
