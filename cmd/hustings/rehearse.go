@@ -15,6 +15,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/rehearsal"
+	"hustings/internal/rehearsal/liar"
 	"hustings/internal/rehearsal/puppet"
 	"hustings/internal/rehearsal/report"
 	"hustings/internal/rehearsal/workload"
@@ -62,7 +63,7 @@ func newRehearseCommand() *cobra.Command {
 	} {
 		counts[role] = cmd.Flags().Int(name, workload.Standard[role], "the number of "+string(role)+" nodes")
 	}
-	cmd.AddCommand(newPrepareCommand(), newPlayCommand(), newRandomCommand(), newPuppetCommand(), newFloodCommand())
+	cmd.AddCommand(newPrepareCommand(), newPlayCommand(), newRandomCommand(), newPuppetCommand(), newLiarCommand(), newFloodCommand())
 	return cmd
 }
 
@@ -221,6 +222,14 @@ func newPuppetCommand() *cobra.Command {
 		return puppet.Run(ctx, n, os.Stdin, os.Stdout)
 	})
 	cmd.Use, cmd.Hidden = rehearsal.PuppetCommand, true
+	return cmd
+}
+
+func newLiarCommand() *cobra.Command {
+	var replica liar.Puppet
+	cmd := nodeCommand(election.Board, "Run a replica under a rehearsal's control", replica.Run)
+	cmd.PreRun = func(cmd *cobra.Command, _ []string) { go replica.Obey(cmd.Context(), os.Stdin, os.Stdout) }
+	cmd.Use, cmd.Hidden = rehearsal.LiarCommand, true
 	return cmd
 }
 

@@ -184,6 +184,9 @@ func (c *conductor) judgeFaults(r *report.Report, firings []fault.Firing) {
 				r.Violations = append(r.Violations, fmt.Sprintf("the fault %q at %s hit both %s and %s", f.Do, f.At, line.Hit, firing.Node))
 			}
 			line.Fired, line.Hit, line.FiredAt = true, firing.Node.String(), rounded(firing.After)
+			if f.Do == workload.Lie && c.check != nil {
+				c.check.ExpectLies(firing.Node)
+			}
 		}
 		if !line.Fired {
 			r.Violations = append(r.Violations, fmt.Sprintf("not tested: the fault %q on %s at %s never fired", f.Do, f.Node, f.At))

@@ -26,6 +26,9 @@ import (
 // whose progress a director watches, and which it can make cheat.
 const PuppetCommand = "puppet"
 
+// LiarCommand is the same for a replica that a director can make lie or censor.
+const LiarCommand = "liar"
+
 // startNode starts a node in a folder of its own, and gives it to the director.
 func (p *player) startNode(ctx context.Context, who election.Party, nextPort func() (int, error)) error {
 	dir := p.nodeDir(who)
@@ -57,6 +60,9 @@ func (p *player) startNode(ctx context.Context, who election.Party, nextPort fun
 	}
 	if hitBy(func(f workload.Fault) bool { return f.Anchor().IsStage() || f.Do == workload.Cheat }) {
 		spec.Command, spec.Converse = []string{p.Program, "rehearse", PuppetCommand}, p.director.Converse(ctx, who)
+	}
+	if hitBy(func(f workload.Fault) bool { return f.Do.Dishonest() }) {
+		spec.Command, spec.Converse = []string{p.Program, "rehearse", LiarCommand}, p.director.Command(who)
 	}
 	_, public, _ := strings.Cut(p.network.Nodes[who].Public, "://")
 	spec.Command = append(spec.Command,

@@ -37,6 +37,8 @@ const (
 	cueFailed   = "failed"
 	// cueLeader, with a fault's number, names the replica that the fault hits.
 	cueLeader = "leader/"
+	// cueOutcome, with a number, says whether a leader carried out an order to misbehave.
+	cueOutcome = "outcome/"
 )
 
 // leastPatience is how long a machine waits for a conductor that it cannot reach.
@@ -134,6 +136,18 @@ func (p *player) agreeOnLeader(ctx context.Context, fault int) (leader election.
 	return leader, err
 }
 
+func (p *player) shareOutcome(ctx context.Context, try int, outcome *bool) (done bool, err error) {
+	name := fmt.Sprint(cueOutcome, try)
+	if outcome != nil {
+		return *outcome, p.give(ctx, name, *outcome)
+	}
+	shared, err := p.cues.Await(ctx, name)
+	if err == nil {
+		err = json.Unmarshal(shared.Note, &done)
+	}
+	return done, err
+}
+
 func (p *player) conducts() bool { return p.Host == p.Machines.generators()[0] }
 
 // perform works until the end cue, then stops the machine's processes and hands in its part.
@@ -163,7 +177,7 @@ func (p *player) perform(ctx context.Context) error {
 
 func (p *player) work(ctx context.Context, nextPort func() (int, error)) error {
 	p.director = fault.NewDirector(p.workload, fault.Stage{
-		Start: p.start, Close: p.cues.Once(ctx, cueClose), Leader: p.agreeOnLeader, Published: p.board.published,
+		Start: p.start, Close: p.cues.Once(ctx, cueClose), Leader: p.agreeOnLeader, Share: p.shareOutcome, Published: p.board.published,
 		Floods: p.floods, Flood: p.startFlood,
 		Logf: p.Logf, Failed: func(err error) { p.fail(ctx, err) },
 	})

@@ -32,6 +32,7 @@ const (
 type reader struct {
 	chunk.Peer
 	*record.Verifier
+	e       *election.Election
 	results *sync.Map // from the hash of a result's text to a function that gives its digest
 	note    func(history.Sighting)
 	problem func(error)
@@ -50,7 +51,7 @@ func (p *player) read(ctx context.Context) error {
 	var readers sync.WaitGroup
 	verifier, results := record.NewVerifier(p.election), new(sync.Map)
 	newReader := func(who election.Party, peer chunk.Peer) reader {
-		return reader{peer, verifier, results, func(s history.Sighting) {
+		return reader{peer, verifier, p.election, results, func(s history.Sighting) {
 			s.Node, s.At = who, history.MillisOf(time.Since(start))
 			out.Add(s)
 		}, func(err error) { p.problem(fmt.Errorf("%s: %w", who, err)) }}
@@ -68,12 +69,18 @@ func (p *player) read(ctx context.Context) error {
 	return out.Close()
 }
 
+var errRefused = errors.New("the checkpoint does not stand")
+
 func (r reader) checkpoint(ctx context.Context, query string) (history.Checkpoint, error) {
 	note, err := record.Call(ctx, r.Client, r.URL+"/checkpoint"+query, nil, record.MaxCheckpointSize, readTimeout)
 	if err != nil {
 		return history.Checkpoint{}, err
 	}
 	c, err := r.Checkpoint(note)
+	if signed, parseErr := record.ParseNote(r.e, note); err != nil && parseErr == nil {
+		r.note(history.Sighting{Refused: history.CheckpointOf(signed.Tree)})
+		return history.Checkpoint{}, errRefused
+	}
 	return history.CheckpointOf(c.Tree), err
 }
 

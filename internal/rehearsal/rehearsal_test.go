@@ -125,6 +125,18 @@ func TestEveryBehaviourThroughEveryFault(t *testing.T) {
 		workload.Standard, testSuite, newOptions(t))
 }
 
+func TestVotingOutlastsALyingLeaderAndACensor(t *testing.T) {
+	t.Parallel()
+	o := newOptions(t)
+	rehearse(t, newWorkload(t, 300, 6, misbehaviour, `"faults": [
+		{"at": "voting+0.5s", "do": "lie", "node": "board:leader", "for_seconds": 1},
+		{"at": "voting+4s", "do": "censor", "node": "board:leader", "for_seconds": 600}]`),
+		workload.Standard, testSuite, o)
+	if evidence, err := filepath.Glob(filepath.Join(o.Dir, nodesFolder, "board*", dataFolder, "set-aside-*")); err != nil || len(evidence) == 0 {
+		t.Errorf("no replica set a log aside (%v)", err)
+	}
+}
+
 func TestAPollClosesByTheClockThroughLostAndFloodedNodes(t *testing.T) {
 	t.Parallel()
 	w := newWorkload(t, 200, 4, misbehaviour, `"grace_seconds": 10, "faults": [

@@ -38,6 +38,9 @@ type Stage struct {
 	// Leader gives the replica that led when a fault fell due. Every machine gets the
 	// same answer for one fault, even one that asks after the fault has deposed it.
 	Leader func(ctx context.Context, fault int) (election.Party, error)
+	// Share tells every machine how one try at a fault ended. The machine that made
+	// the try passes its outcome, and the others pass nil.
+	Share func(ctx context.Context, try int, outcome *bool) (bool, error)
 	// Floods reports whether this machine sends a fault's flood, and Flood starts it.
 	Floods func(fault int) bool
 	Flood  func(ctx context.Context, fault int, node election.Party) error
@@ -59,9 +62,10 @@ type Firing struct {
 
 // Director fires faults.
 type Director struct {
-	w     *workload.Workload
-	stage Stage
-	born  time.Time
+	w         *workload.Workload
+	stage     Stage
+	born      time.Time
+	dishonest map[election.Party]*dishonest
 
 	mu      sync.Mutex
 	targets map[election.Party]Target
@@ -73,7 +77,7 @@ type Director struct {
 // this call never fire, so a machine that lost power does not repeat them.
 func NewDirector(w *workload.Workload, stage Stage) *Director {
 	return &Director{
-		w: w, stage: stage, born: time.Now(),
+		w: w, stage: stage, born: time.Now(), dishonest: map[election.Party]*dishonest{},
 		targets: map[election.Party]Target{}, pasts: map[pastKey]*past{}, fired: map[int]Firing{},
 	}
 }
@@ -134,6 +138,9 @@ func (d *Director) runTimed(ctx context.Context, i int, f workload.Fault) error 
 	}
 	if !wait.Sleep(ctx, time.Until(due)) {
 		return context.Cause(ctx)
+	}
+	if f.Do.Dishonest() {
+		return d.misbehave(ctx, i)
 	}
 	node, err := election.ParseParty(f.Node)
 	if f.Node == workload.Leader {

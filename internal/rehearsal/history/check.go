@@ -26,7 +26,7 @@ const (
 	Eligibility Promise = "eligibility"
 	// Served: every eligible voter gets a credential and a receipt.
 	Served Promise = "served"
-	// OneLog: no two checkpoints conflict, and no reader goes back.
+	// OneLog: no two standing checkpoints conflict, and no reader goes back.
 	OneLog Promise = "one-log"
 	// ProvenResult: no result appears before its proofs.
 	ProvenResult Promise = "proven-result"
@@ -54,6 +54,9 @@ type Check struct {
 
 	// inTime is the last moment at which an arriving voter is owed a receipt, or nil if all are.
 	inTime *Millis
+
+	// liars may offer checkpoints that do not stand, but like everyone no standing one of another log.
+	liars []election.Party
 
 	verdict Verdict
 	broken  map[Promise]int
@@ -85,6 +88,9 @@ func NewCheck(e *election.Election, roll workload.Roll, size int64) *Check {
 // ExcuseLateVoters is for a poll that closes by the clock. It allows voters who arrive
 // after a moment to be refused as late.
 func (c *Check) ExcuseLateVoters(after Millis) { c.inTime = &after }
+
+// ExpectLies names a replica that was made to lie.
+func (c *Check) ExpectLies(replica election.Party) { c.liars = append(c.liars, replica) }
 
 func (c *Check) violate(p Promise, format string, args ...any) {
 	if c.broken[p]++; c.broken[p] <= maxExamples {

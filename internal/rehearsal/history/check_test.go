@@ -124,6 +124,9 @@ func TestEachPlantedBugIsCaught(t *testing.T) {
 		{name: "the board loses a ballot after its receipt", promise: SavedOnce, says: "not their ballot", after: func(w *world) {
 			w.Entries = slices.Delete(w.Entries, w.find(election.KindBallot), w.find(election.KindBallot)+1)
 		}},
+		{name: "an honest replica serves what does not stand", promise: OneLog, says: "does not stand", after: func(w *world) {
+			w.sightings = append(w.sightings, Sighting{Node: board1, Refused: w.checkpoint()})
+		}},
 		{name: "the mix input lacks a ballot", promise: SavedOnce, says: "mixes a list", during: func(w *world) {
 			w.voters[0].Ballots = append(w.voters[0].Ballots, secondBallot(w))
 		}},

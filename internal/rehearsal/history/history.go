@@ -80,7 +80,7 @@ type Receipt struct {
 	Checkpoint
 }
 
-// Checkpoint is a tree head that a quorum of replicas signed.
+// Checkpoint is a tree head that stands.
 type Checkpoint struct {
 	Size int64     `json:"size"`
 	Root tlog.Hash `json:"root"`
@@ -144,6 +144,8 @@ type Sighting struct {
 	At   Millis         `json:"at_ms"`
 	// Checkpoint is what a replica served. With Result, it was read just after it.
 	Checkpoint Checkpoint `json:"checkpoint,omitzero"`
+	// Refused is what a replica served in its place, though that did not stand.
+	Refused Checkpoint `json:"refused,omitzero"`
 	// Result is the digest of a count that a replica published.
 	Result election.Hash `json:"result,omitzero"`
 	// Released is a list, and later its proof, that has left a mixer.

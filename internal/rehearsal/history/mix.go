@@ -14,6 +14,12 @@ func (c *Check) AddSighting(s *Sighting) {
 		c.addRelease(s.Node.Index, s.Released)
 		return
 	}
+	if s.Refused != (Checkpoint{}) {
+		if !slices.Contains(c.liars, s.Node) {
+			c.violate(OneLog, "%s served a checkpoint of size %d that does not stand", s.Node, s.Refused.Size)
+		}
+		return
+	}
 	size := s.Checkpoint.Size
 	if !c.log.extends(s.Checkpoint) {
 		c.violate(OneLog, "%s served a checkpoint of size %d that the final log does not extend", s.Node, size)

@@ -25,12 +25,17 @@ const (
 	Cheat    Action = "cheat"    // a mixer publishes one wrong shuffle or decryption
 	Destroy  Action = "destroy"  // killed, and never seen again
 	Flood    Action = "flood"    // tied up by stalled requests and slow readers
+	Lie      Action = "lie"      // the leader gives followers different entries, and signs both logs
+	Censor   Action = "censor"   // the leader keeps its heartbeats, and orders nothing
 )
+
+// Dishonest reports whether the action needs a leader that misbehaves.
+func (a Action) Dishonest() bool { return a == Lie || a == Censor }
 
 // maxDestroyed is the most nodes of one role that a workload may destroy.
 const maxDestroyed = 2
 
-var actions = []Action{Kill, Pause, Isolate, Wipe, Rollback, Cheat, Destroy, Flood}
+var actions = []Action{Kill, Pause, Isolate, Wipe, Rollback, Cheat, Destroy, Flood, Lie, Censor}
 
 // Leader names whichever replica leads when the fault fires.
 const Leader = "board:leader"
@@ -158,6 +163,8 @@ func (f Fault) validate() error {
 		return fmt.Errorf("do: only a mixer can cheat, and %s is none", f.Node)
 	case (f.Do == Destroy || f.Do == Flood) && node.Role == election.Mixer:
 		return fmt.Errorf("do: %s is for replicas, issuers and intake nodes, and %s is none", f.Do, f.Node)
+	case f.Do.Dishonest() && f.Node != Leader:
+		return fmt.Errorf("node: only %s can %s", Leader, f.Do)
 	case anchor.IsStage() && node.Role != election.Mixer:
 		return fmt.Errorf("at: only a mixer reaches %s, and %s is none", f.At, f.Node)
 	case f.AgeSeconds != nil && f.Do != Rollback:

@@ -62,13 +62,32 @@ func Random(seed Seed) *Workload {
 			}
 		}
 	}
-	spareDisks(w.Faults)
+	if r.IntN(3) == 0 {
+		w.Faults = append(w.Faults, Fault{At: fmt.Sprintf("voting+%.1fs", 10*r.Float64()), Do: Censor, Node: Leader, ForSeconds: float64(1 + r.IntN(8))})
+	}
+	if r.IntN(3) == 0 {
+		addLie(r, w)
+	}
+	limitLostDisks(w.Faults)
 	return w
 }
 
-// spareDisks lets at most two replicas' disks be lost, and only kills the rest. No
+// addLie begins the poll with a lie, and moves the other faults to after it. A
+// liar and a replica that has lost its data are two bad replicas, which may fork the log.
+func addLie(r *rand.Rand, w *Workload) {
+	const calm = 4
+	w.Arrivals[0].Seconds += calm
+	for i, f := range w.Faults {
+		if f.Anchor() == AfterStart {
+			w.Faults[i].At = fmt.Sprintf("voting+%.1fs", w.Offset(f).Seconds()+calm)
+		}
+	}
+	w.Faults = append(w.Faults, Fault{At: fmt.Sprintf("voting+%.1fs", r.Float64()), Do: Lie, Node: Leader, ForSeconds: float64(r.IntN(3))})
+}
+
+// limitLostDisks lets at most two replicas' disks be lost, and only kills the rest. No
 // design keeps what all its holders lose at once, and three replicas hold a receipt.
-func spareDisks(faults []Fault) {
+func limitLostDisks(faults []Fault) {
 	lost := 0
 	for i, f := range faults {
 		if (f.Do == Wipe || f.Do == Rollback || f.Do == Destroy) && f.role() == election.Board {

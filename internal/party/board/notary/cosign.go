@@ -242,7 +242,7 @@ func (n *Notary) Heads(survey uint64) (extended, others int) {
 	for i := range n.witnesses {
 		if w := &n.witnesses[i]; survey != n.survey {
 			w.answered, w.extended, w.askAt = false, false, 0
-		} else if w.extended && n.longest == nil {
+		} else if w.extended {
 			extended++
 		} else if w.answered {
 			others++

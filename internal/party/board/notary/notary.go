@@ -233,9 +233,11 @@ func (n *Notary) checkFate(consensus core.Status) {
 		n.stop(fmt.Errorf("a checkpoint of %d entries was signed, and the log has %d: %w", n.longest.N, n.tip().N, core.ErrLost))
 	}
 	// Its Raft log is of no more use. It gives its entries up only once peers hold them under a checkpoint.
-	holders := n.peersWith(func(p *peer) bool { return n.hears(p) && p.standing >= n.tip().N })
-	if best := n.best(); consensus.Diverged && best != nil && best.N >= n.tip().N && holders >= min(2, q.Replicas-1) {
-		n.stop(&SetAside{best})
+	if best := n.best(); consensus.Diverged && best != nil && best.N >= n.tip().N {
+		holders := n.peersWith(func(p *peer) bool { return n.hears(p) && p.standing >= max(n.tip().N, size(n.longest)) })
+		if holders >= 2 || holders == 1 && (n.longest != nil || q.Replicas == 2) {
+			n.stop(&SetAside{best})
+		}
 	}
 }
 
@@ -300,10 +302,10 @@ func (n *Notary) confirmed() int64 { return max(size(n.standing), size(n.witness
 func (n *Notary) tip() tlog.Tree { return n.steps[len(n.steps)-1].Tree }
 
 // Tree implements core.SignedLog.
-func (n *Notary) Tree() tlog.Tree {
+func (n *Notary) Tree() (tree tlog.Tree, behind bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.tip()
+	return n.tip(), n.longest != nil
 }
 
 // Prefix implements core.SignedLog.

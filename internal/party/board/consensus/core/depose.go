@@ -16,6 +16,7 @@ const (
 
 	maxComplaintDoublings = 3
 	maxRefusalDoublings   = 10
+	maxBarred             = 2
 	rememberedTerms       = 64
 )
 
@@ -127,7 +128,7 @@ func (c *Core) accuse(id int) {
 			accused++
 		}
 	}
-	if !c.watch.accused[id] && accused < c.cfg.Replicas-c.cfg.majority() {
+	if !c.watch.accused[id] && accused < min(maxBarred, c.cfg.Replicas-c.cfg.majority()) {
 		c.watch.accused[id] = true
 		c.broadcastReport()
 	}

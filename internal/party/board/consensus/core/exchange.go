@@ -51,7 +51,8 @@ func (c *Core) updateReport() {
 // compareLogs fills in what the report says of the signed log, and reports whether that changed.
 func (c *Core) compareLogs() (changed bool) {
 	own, log := &c.own, c.cfg.Witnessed.Log
-	own.tree, own.extends[c.cfg.Self] = log.Tree(), true
+	own.tree, own.behind = log.Tree()
+	own.extends[c.cfg.Self] = true
 	for _, p := range c.peers {
 		if p.report == nil {
 			continue
@@ -136,8 +137,22 @@ func (c *Core) sameNonces(r *report, omitted int) bool {
 // conclude ends the wait with the best of the members' logs, if they may go on.
 func (c *Core) conclude(members []member, omitted int) bool {
 	all := len(members) == c.cfg.Replicas
-	if c.cfg.Witnessed != nil && !slices.ContainsFunc(members, func(m member) bool { return c.vouches(m, members, all) }) {
-		return c.cfg.Witnessed.Split && c.yield(members)
+	if w := c.cfg.Witnessed; w != nil {
+		i := slices.IndexFunc(members, func(m member) bool { return c.vouches(m, members, all) })
+		if i < 0 {
+			return w.Split && c.yield(members)
+		}
+		// A restart that dropped a standing checkpoint has the later terms, but must not win.
+		voucher := members[i]
+		dropped := func(m member) bool {
+			return m.behind && !voucher.behind && Epoch(m.last.Term) > Epoch(voucher.last.Term)
+		}
+		if dropped(members[0]) {
+			c.divergedAt = max(c.now, 1)
+		}
+		if slices.ContainsFunc(members, dropped) {
+			return false
+		}
 	}
 	best, term := members[0], c.term
 	for _, m := range members {
@@ -161,10 +176,10 @@ func (c *Core) conclude(members []member, omitted int) bool {
 }
 
 // vouches reports whether a member's signed log extends those of all members
-// and, unless they are all the replicas, enough witnesses' heads.
+// and, unless they are all the replicas, enough witnesses' heads and all that it knows to stand.
 func (c *Core) vouches(m member, members []member, all bool) bool {
 	return !slices.ContainsFunc(members, func(other member) bool { return !m.extends[other.id] }) &&
-		(all || m.heads >= uint64(c.cfg.Witnessed.Heads))
+		(all || !m.behind && m.heads >= uint64(c.cfg.Witnessed.Heads))
 }
 
 // misses reports whether a member knows of committed entries beyond the best log.

@@ -84,6 +84,7 @@ type report struct {
 	// The rest is sent only on a board with witnesses.
 	witnessed bool
 	tree      tlog.Tree // the sender's signed log
+	behind    bool      // it knows of a longer standing checkpoint
 	extends   []bool    // for each replica, whether tree extends the one in its report
 	heads     uint64    // how many witnesses' heads tree extends, asked since seen last changed
 	accused   []bool    // for each replica, whether the sender knows that it lied
@@ -121,7 +122,7 @@ func (m *report) fields(c *codec) {
 	c.tree(&m.tree)
 	c.tree(&m.question)
 	c.size(&m.backed)
-	c.flags(&m.searched, &m.outvoted)
+	c.flags(&m.behind, &m.searched, &m.outvoted)
 	for i := range m.answers {
 		c.size(&m.answers[i].size)
 		c.flags(&m.answers[i].extends)

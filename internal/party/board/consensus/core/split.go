@@ -68,7 +68,7 @@ func (c *Core) search() (changed bool) {
 // support ranks a member by its longest shared prefix. Most witnesses can be against
 // such a log only if replicas lost their data, and it was then signed as provisional.
 func (m member) support() int64 {
-	if m.outvoted {
+	if m.outvoted || m.behind {
 		return -1
 	}
 	return m.backed
@@ -85,7 +85,7 @@ func (c *Core) yield(members []member) bool {
 	})
 	loses := func(m member) bool { return !winner.extends[m.id] && !m.extends[winner.id] }
 	goesFirst := func(m member) bool { return loses(m) && m.support() < winner.support() }
-	if self := members[0]; winner.heads < uint64(c.cfg.Witnessed.Heads) || !loses(self) || !goesFirst(self) && slices.ContainsFunc(members, goesFirst) {
+	if self := members[0]; winner.behind || winner.heads < uint64(c.cfg.Witnessed.Heads) || !loses(self) || !goesFirst(self) && slices.ContainsFunc(members, goesFirst) {
 		return false
 	}
 	// The new epoch keeps it from signing again until witnesses have cosigned the winner's branch.

@@ -65,13 +65,13 @@ type Witnessed struct {
 
 // A SignedLog is the application's public log, of which replicas sign checkpoints.
 type SignedLog interface {
-	// Tree returns the whole log's size and root.
-	Tree() tlog.Tree
+	// Tree returns the whole log's size and root, and whether a longer standing checkpoint is known.
+	Tree() (tree tlog.Tree, behind bool)
 	// Prefix returns the tree of the log's first entries.
 	Prefix(size int64) tlog.Tree
 	// Heads returns how many witnesses have a head that the log extends, and how
 	// many have another. It counts only those asked after the first call with this
-	// survey number. A log that is short of a known standing checkpoint extends none.
+	// survey number.
 	Heads(survey uint64) (extended, others int)
 }
 

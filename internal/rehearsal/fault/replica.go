@@ -1,0 +1,87 @@
+package fault
+
+import (
+	"context"
+	"encoding/json"
+	"time"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/rehearsal/liar"
+	"hustings/internal/rehearsal/workload"
+	"hustings/internal/util/wait"
+)
+
+const (
+	// A leader has orderPatience to carry out an order. If it was deposed first, or had
+	// nothing to lie about, the order goes to whoever leads then, up to maxOrders times.
+	orderPatience = 3 * time.Second
+	maxOrders     = 20
+)
+
+// A dishonest replica runs as a puppet of package liar.
+type dishonest struct {
+	order wait.Value[liar.Order]
+	done  wait.Value[int]
+}
+
+// Command returns what answers the prompts of a replica that runs as a puppet.
+// It must not be called after Run.
+func (d *Director) Command(node election.Party) func(line string) string {
+	r := new(dishonest)
+	d.dishonest[node] = r
+	return func(line string) string {
+		var p liar.Prompt
+		if json.Unmarshal([]byte(line), &p) == nil && p.Done != r.done.Load() {
+			r.done.Set(p.Done)
+		}
+		order, _ := json.Marshal(r.order.Load()) // It has only numbers and flags.
+		return string(order)
+	}
+}
+
+// misbehave fires a lie or a censorship, which only a replica that still leads can carry out.
+func (d *Director) misbehave(ctx context.Context, i int) error {
+	for try := range maxOrders {
+		round := i + try*len(d.w.Faults)
+		node, err := d.stage.Leader(ctx, round)
+		if err != nil {
+			return err
+		}
+		var outcome *bool
+		if r := d.dishonest[node]; r != nil {
+			now := time.Now()
+			if outcome = new(r.carryOut(ctx, d.w.Faults[i], round+1)); *outcome {
+				if err := d.note(ctx, i, node, now); err != nil {
+					return err
+				}
+			}
+		}
+		if done, err := d.stage.Share(ctx, round, outcome); done || err != nil {
+			return err
+		}
+	}
+	return nil // The report says that it never fired.
+}
+
+// carryOut reports whether an order took effect. It then lasts for the fault's length.
+func (r *dishonest) carryOut(ctx context.Context, f workload.Fault, number int) bool {
+	order := liar.Order{Number: number, Lie: f.Do == workload.Lie, Censor: f.Do == workload.Censor}
+	end := func() {
+		r.order.Update(func(current liar.Order) liar.Order {
+			if current == order {
+				return liar.Order{}
+			}
+			return current
+		})
+	}
+	r.order.Set(order)
+	ctx, cancel := context.WithTimeout(ctx, orderPatience)
+	defer cancel()
+	_, done := r.done.Until(ctx, func(done int) bool { return done == number })
+	if done {
+		time.AfterFunc(f.Length(), end)
+	} else {
+		end()
+	}
+	return done
+}

@@ -1,0 +1,240 @@
+package liar
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"hustings/internal/party/board/notary"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
+	"hustings/internal/util/hedge"
+)
+
+const (
+	maxTail     = 1 << 10 // the most entries that a replica gives another at once
+	callTimeout = 5 * time.Second
+)
+
+// A branch is the second log of a lie: the first step in which the misled replicas part from the rest.
+type branch struct {
+	node   *node.Node
+	misled []int
+	told   func()
+
+	mu     sync.Mutex
+	first  map[tlog.Tree]tlog.Tree          // what the other followers made of each log
+	second map[tlog.Tree]*record.SignedTree // and what the misled did, with their signatures
+	parted bool
+
+	offer atomic.Pointer[offer]
+}
+
+// An offer is a checkpoint of the second log, and proofs for the entries of its last step.
+type offer struct {
+	note    []byte
+	answers map[string]record.Answer
+}
+
+func newBranch(n *node.Node, misled []int, told func()) *branch {
+	return &branch{node: n, misled: misled, told: told, first: map[tlog.Tree]tlog.Tree{}, second: map[tlog.Tree]*record.SignedTree{}}
+}
+
+// hear notes a follower's signatures, and signs the second log once all the misled have.
+func (b *branch) hear(follower int, signatures []notary.Signature) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	e := b.node.Election
+	for _, s := range signatures {
+		if b.parted || s.Term == 0 {
+			continue
+		}
+		if !slices.Contains(b.misled, follower) {
+			b.first[s.Before] = s.Tree
+		} else {
+			b.second[s.Before] = cmp.Or(b.second[s.Before], &record.SignedTree{
+				Head: s.Head, Signatures: make([][]byte, len(e.Replicas)), Cosignatures: make([][]byte, len(e.Mixers)),
+			})
+			b.second[s.Before].Signatures[follower] = s.Bytes
+		}
+		first, known := b.first[s.Before]
+		if c := b.second[s.Before]; known && c != nil && c.Tree != first && record.Count(c.Signatures) == len(b.misled) {
+			c.Signatures[b.node.Self.Index] = ed25519.Sign(b.node.Key.Signing(), c.Body(e))
+			b.parted = true
+			go b.prepare(s.Before, first, c)
+		}
+	}
+}
+
+// prepare makes the offer as convincing as it can. A step that fails only makes it less so.
+func (b *branch) prepare(before, first tlog.Tree, c *record.SignedTree) {
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	defer cancel()
+	e := b.node.Election
+	b.offer.Store(&offer{note: c.Note(e)})
+	b.told()
+	holder := b.node.Peer(replica(b.misled[0]))
+	bundle, err := record.Call(ctx, holder.Client, fmt.Sprintf("%s/log?from=%d&to=%d", holder.URL, before.N, c.N), nil, maxTail*(2+election.MaxEntrySize), callTimeout)
+	tail, _ := record.SplitBundle(bundle, maxTail)
+	log := &overlay{base: tlog.TileHashReader(before, ownTiles{ctx, b.node}), size: tlog.StoredHashCount(before.N)}
+	var answers map[string]record.Answer
+	if err == nil {
+		answers, err = log.extend(before.N, tail)
+	}
+	b.offer.Store(&offer{c.Note(e), answers})
+	cosigned := b.tryWitnesses(ctx, first, c)
+	b.offer.Store(&offer{c.Note(e), answers})
+	b.node.Log.Warn("the rehearsal has signed a second log", "parted_at", before.N, "receipts", len(answers), "cosignatures", cosigned, "error", err)
+}
+
+// tryWitnesses waits until the first log stands, and then asks every witness to cosign the second too.
+func (b *branch) tryWitnesses(ctx context.Context, first tlog.Tree, c *record.SignedTree) int {
+	own := b.node.Peer(b.node.Self)
+	if _, err := hedge.Retry(ctx, func() (*record.Status, error) {
+		status, err := record.AskStatus(ctx, own, statusTimeout)
+		if err == nil && status.Signed < first.N {
+			err = errors.New("the first log does not stand yet")
+		}
+		return status, err
+	}); err != nil {
+		return 0
+	}
+	for i, witness := range b.node.Peers(election.Mixer) {
+		addition := &record.Addition{SignedTree: c}
+		_, err := record.AddCheckpoint(ctx, b.node.Election, i, witness, addition)
+		if old, ok := errors.AsType[*record.OldSizeError](err); ok {
+			addition.Old = old.Size
+			c.Cosignatures[i], _ = record.AddCheckpoint(ctx, b.node.Election, i, witness, addition) // An honest witness refuses.
+		}
+	}
+	return record.Count(c.Cosignatures)
+}
+
+// An overlay is the hashes of the second log: those that both logs share, and then its own.
+type overlay struct {
+	base tlog.HashReader
+	size int64
+	own  []tlog.Hash
+}
+
+func (o *overlay) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
+	hashes := make([]tlog.Hash, len(indexes))
+	for i, index := range indexes {
+		if index >= o.size {
+			hashes[i] = o.own[index-o.size]
+			continue
+		}
+		shared, err := o.base.ReadHashes([]int64{index})
+		if err != nil {
+			return nil, err
+		}
+		hashes[i] = shared[0]
+	}
+	return hashes, nil
+}
+
+// extend appends entries from an index on, and returns a proof for each.
+func (o *overlay) extend(from int64, entries [][]byte) (map[string]record.Answer, error) {
+	for i, entry := range entries {
+		hashes, err := tlog.StoredHashes(from+int64(i), entry, o)
+		if err != nil {
+			return nil, err
+		}
+		o.own = append(o.own, hashes...)
+	}
+	answers := map[string]record.Answer{}
+	for i, entry := range entries {
+		proof, err := tlog.ProveRecord(from+int64(len(entries)), from+int64(i), o)
+		if err != nil {
+			return nil, err
+		}
+		answers[string(entry)] = record.Answer{Index: from + int64(i), Proof: proof}
+	}
+	return answers, nil
+}
+
+// ownTiles reads tiles from the real replica.
+type ownTiles struct {
+	ctx  context.Context
+	node *node.Node
+}
+
+func (ownTiles) Height() int                     { return record.TileHeight }
+func (ownTiles) SaveTiles([]tlog.Tile, [][]byte) {}
+
+func (o ownTiles) ReadTiles(tiles []tlog.Tile) (data [][]byte, err error) {
+	own := o.node.Peer(o.node.Self)
+	data = make([][]byte, len(tiles))
+	for i := 0; i < len(tiles) && err == nil; i++ {
+		data[i], err = record.Call(o.ctx, own.Client, own.URL+"/"+record.TilePath(tiles[i]), nil, int64(tiles[i].W*tlog.HashSize), callTimeout)
+	}
+	return data, err
+}
+
+// intercept puts the liar before the replica's checkpoints and receipts. A route
+// that names the node's host wins over the replica's, which name none.
+func (p *Puppet) intercept(n *node.Node) error {
+	address := n.Network.Nodes[n.Self]
+	for mux, link := range map[*http.ServeMux]string{n.Public: address.Public, n.Private: "https://" + address.Peer} {
+		parsed, err := url.Parse(link)
+		if err != nil {
+			return err
+		}
+		mux.HandleFunc("GET "+parsed.Hostname()+"/checkpoint", p.twoFaced(mux, func(o *offer, _ []byte) []byte { return o.note }))
+		if mux == n.Private {
+			mux.HandleFunc("POST "+parsed.Hostname()+"/submit", p.twoFaced(mux, (*offer).receipts))
+		}
+	}
+	return nil
+}
+
+// twoFaced lets the real replica answer, and while a lie lasts replaces every second answer.
+func (p *Puppet) twoFaced(mux *http.ServeMux, forge func(o *offer, request []byte) []byte) http.HandlerFunc {
+	var count atomic.Int64
+	return func(w http.ResponseWriter, req *http.Request) {
+		req.Host = "replica"
+		b := p.secondBranch()
+		if b == nil || count.Add(1)%2 == 0 {
+			mux.ServeHTTP(w, req)
+			return
+		}
+		var request bytes.Buffer
+		req.Body = io.NopCloser(io.TeeReader(req.Body, &request))
+		honest := httptest.NewRecorder()
+		mux.ServeHTTP(honest, req)
+		answer := honest.Body.Bytes()
+		if o := b.offer.Load(); o != nil {
+			answer = forge(o, request.Bytes())
+		} else {
+			w.WriteHeader(honest.Code)
+		}
+		_, _ = w.Write(answer) // A client that has gone needs no answer.
+	}
+}
+
+// receipts answers a submission from the second log.
+func (o *offer) receipts(submission []byte) []byte {
+	entries, _ := record.SplitBundle(submission, record.MaxSubmissionEntries)
+	answers := make([]record.Answer, len(entries))
+	for i, entry := range entries {
+		var held bool
+		if answers[i], held = o.answers[string(entry)]; !held {
+			answers[i].Refusal = &election.Refusal{Reason: record.Busy, Message: "the board has not decided on the entry yet"}
+		}
+	}
+	return record.EncodeAnswers(o.note, answers)
+}

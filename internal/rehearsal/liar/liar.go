@@ -1,0 +1,134 @@
+// Package liar runs a real replica whose supervisor can make it lie or censor.
+// The replica knows nothing of that: this package holds its key too, and changes
+// what passes between it and everyone else.
+package liar
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"hustings/internal/party/board"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
+	"hustings/internal/util/wait"
+)
+
+const (
+	promptGap     = 10 * time.Millisecond
+	statusTimeout = time.Second
+)
+
+// An Order is one line of JSON from the supervisor. The zero Order means honesty.
+type Order struct {
+	// Number tells one order from the next.
+	Number int
+	// Lie gives two followers other entries than the rest, signs both logs, and
+	// offers the second to half of all who ask. Censor sends followers no entries.
+	Lie, Censor bool
+}
+
+// A Prompt is one line of JSON to the supervisor, which answers with the current Order.
+type Prompt struct {
+	// Done is the number of the last order that has taken effect.
+	Done int
+}
+
+// A Puppet takes orders for one process, across the restarts of its replica.
+type Puppet struct {
+	mu    sync.Mutex
+	node  *node.Node
+	order Order
+	done  int
+	// sent is the highest index of an entry that has left, and from the first of the lie.
+	sent, from uint64
+	misled     []int
+	branch     *branch
+}
+
+// Obey asks the supervisor for orders until ctx ends or the supervisor is gone.
+func (p *Puppet) Obey(ctx context.Context, orders io.Reader, prompts io.Writer) {
+	lines, out := bufio.NewScanner(orders), json.NewEncoder(prompts)
+	for wait.Sleep(ctx, promptGap) {
+		p.mu.Lock()
+		prompt, current, n := Prompt{p.done}, p.order, p.node
+		p.mu.Unlock()
+		var order Order
+		if out.Encode(prompt) != nil || !lines.Scan() || json.Unmarshal(lines.Bytes(), &order) != nil {
+			p.take(Order{}, nil)
+			return
+		}
+		switch {
+		case order == current || n == nil:
+		case !order.Lie:
+			p.take(order, nil)
+		default:
+			if misled := chooseMisled(ctx, n); misled != nil {
+				p.take(order, misled)
+			}
+		}
+	}
+}
+
+// chooseMisled returns the followers who get the second log, or nil if too few are up.
+// The first log goes to just enough of them for witnesses to make it stand.
+func chooseMisled(ctx context.Context, n *node.Node) []int {
+	status, err := record.AskStatus(ctx, n.Peer(n.Self), statusTimeout)
+	if err != nil {
+		return nil
+	}
+	var up []int
+	for _, replica := range status.Replicas {
+		if replica.Up && replica.Party != n.Self {
+			up = append(up, replica.Party.Index)
+		}
+	}
+	if len(up) < n.Election.ReceiptQuorum {
+		return nil
+	}
+	return up[n.Election.ReceiptQuorum-1:]
+}
+
+func (p *Puppet) take(order Order, misled []int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.order, p.misled, p.from, p.branch = order, misled, p.sent+1, nil
+	if order.Lie {
+		p.branch = newBranch(p.node, misled, func() { p.report(order) })
+	}
+}
+
+func (p *Puppet) report(order Order) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.done = order.Number
+}
+
+// secondBranch returns the second log while a lie lasts, or nil.
+func (p *Puppet) secondBranch() *branch {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.branch
+}
+
+func (p *Puppet) misleads(replica int, index uint64) bool {
+	return p.order.Lie && index >= p.from && slices.Contains(p.misled, replica)
+}
+
+// Run serves as a replica until ctx ends.
+func (p *Puppet) Run(ctx context.Context, n *node.Node) error {
+	p.mu.Lock()
+	p.node = n
+	p.mu.Unlock()
+	if err := p.intercept(n); err != nil {
+		return err
+	}
+	return board.Run(ctx, n, board.Options{WrapStream: p.wrap})
+}
+
+func replica(index int) election.Party { return election.Party{Role: election.Board, Index: index} }
