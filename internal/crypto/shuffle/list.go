@@ -7,8 +7,8 @@ import (
 	"hustings/internal/crypto/group"
 )
 
-// chunkSize bounds a chunk, which holds as many whole rows as fit.
-const chunkSize = 1 << 20
+// ChunkSize bounds a chunk, which holds as many whole rows as fit.
+const ChunkSize = 1 << 20
 
 // List is a string of equal rows, cut into chunks of ⌊2²⁰/rowSize⌋ rows. A row is
 // a ciphertext, one ciphertext's shares, or one byte of a proof.
@@ -44,7 +44,7 @@ func (l memoryList) Chunk(_ context.Context, i int) ([]byte, error) {
 	return l.rows[i*l.stride : min((i+1)*l.stride, len(l.rows))], nil
 }
 
-func chunkRows(rowSize int) int { return chunkSize / rowSize }
+func chunkRows(rowSize int) int { return ChunkSize / rowSize }
 
 func ceilDiv(a, b int) int { return (a + b - 1) / b }
 

@@ -149,8 +149,8 @@ func (p *Params) readProof(j *job, s Statement, list List) (*proof, error) {
 	for i := range pr.elements {
 		pr.elements[i] = group.Element(encoded[i*group.ElementSize:])
 	}
-	return pr, j.each(0, ceilDiv(size, chunkSize), func(i int) error {
-		lo, hi := max(i*chunkSize, head), min((i+1)*chunkSize, size)
+	return pr, j.each(0, ceilDiv(size, ChunkSize), func(i int) error {
+		lo, hi := max(i*ChunkSize, head), min((i+1)*ChunkSize, size)
 		encoded, err := r.rows(j.ctx, lo, hi)
 		if err != nil {
 			return err

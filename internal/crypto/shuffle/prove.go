@@ -65,7 +65,7 @@ func (s *Shuffler) newProver(j *job, st Statement, output List) (*prover, error)
 	if err != nil {
 		return nil, err
 	}
-	if output.Size() < chunkSize {
+	if output.Size() < ChunkSize {
 		j.Store = nil // Storing the steps would take longer than repeating them.
 	}
 	p := &prover{

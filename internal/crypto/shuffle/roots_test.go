@@ -28,7 +28,7 @@ type copyingGroup struct{ group.Group }
 func (copyingGroup) Roots(src []byte) []byte { return src }
 
 func TestEveryRowOfASpanGetsItsOwnRoots(t *testing.T) {
-	const size, per = 96, chunkSize / 96
+	const size, per = 96, ChunkSize / 96
 	count := 2*per + 5
 	rows := appendScalars(nil, new(secret).scalars("rows", 0, 3*count))
 	r := must(newReader(rootedList{Bytes(rows, size), copyingGroup{}, rightRoots}, count, size, "S3", "list"))

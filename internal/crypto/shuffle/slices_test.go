@@ -86,8 +86,8 @@ func TestAMalformedSliceOrShareIsNamed(t *testing.T) {
 	wantNamed(err, "D7", 1)
 	_, err = p.slicesHold(p.plaintexts[:1099*p.ShareSize()], 3)
 	wantNamed(err, "D7", 2)
-	for _, bad := range [][]byte{invalid[512*p.ShareSize():][:chunkSize], invalid[:32]} {
-		_, err = p.Plaintexts(t.Context(), p.list(p.ballots), p.count, 0, [][]byte{p.plaintexts[:chunkSize], bad})
+	for _, bad := range [][]byte{invalid[512*p.ShareSize():][:ChunkSize], invalid[:32]} {
+		_, err = p.Plaintexts(t.Context(), p.list(p.ballots), p.count, 0, [][]byte{p.plaintexts[:ChunkSize], bad})
 		wantNamed(err, "D3", 1)
 	}
 }

@@ -2,7 +2,6 @@ package board
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -12,9 +11,8 @@ import (
 	"hustings/internal/party/board/consensus"
 	"hustings/internal/party/board/logstore"
 	"hustings/internal/party/board/notary"
-	"hustings/internal/protocol/chunk"
-	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/replay"
 	"hustings/internal/util/wait"
 )
 
@@ -45,8 +43,7 @@ func (a application) Apply(ctx context.Context, batches []consensus.Batch) error
 }
 
 // nextRun returns the tickets of the first batches, as many as are best
-// checked together. A run ends after a party's entry, since that may bring keys
-// which the checks on later entries need.
+// checked together. A run ends after a batch with an entry that brings keys.
 func (r *replica) nextRun(batches []consensus.Batch) [][]*ticket {
 	var run [][]*ticket
 	for size, last := 0, false; len(run) < len(batches) && size < maxRun && !last; {
@@ -55,7 +52,7 @@ func (r *replica) nextRun(batches []consensus.Batch) [][]*ticket {
 		for i, raw := range raws {
 			entry, _ := r.e.Parse(raw) // The check refuses what does not parse.
 			batch[i] = r.tickets.committed(raw, entry)
-			last = last || entry != nil && entry.Kind().Author() != ""
+			last = last || replay.BringsKeys(raw)
 		}
 		run, size = append(run, batch), size+len(batch)
 	}
@@ -83,12 +80,12 @@ func (r *replica) applyRun(ctx context.Context, run [][]*ticket, batches []conse
 	}
 	r.tickets.check(fresh, r.check)
 
-	tree := r.applied.Load().Tree
+	tree, applier := r.applied.Load().Tree, r.applier(r.state, trustNone)
 	var steps []notary.Step
 	for b, batch := range run {
 		var accepted [][]byte
 		for _, t := range batch {
-			outcome, err := r.applyEntry(ctx, r.state, t.checked, true)
+			outcome, err := applier.Apply(ctx, t.checked)
 			if err != nil {
 				return err
 			}
@@ -111,26 +108,6 @@ func (r *replica) reach(now applied, steps ...notary.Step) {
 	r.notary.Applied(r.fence(now), steps...)
 	r.applied.Set(now)
 	r.notarising.Raise()
-}
-
-// applyEntry applies one entry to a state. For a Roll it waits for the blob,
-// whose keys it checks if checkKeys is set.
-func (r *replica) applyEntry(ctx context.Context, state *election.State, c election.Checked, checkKeys bool) (election.Outcome, error) {
-	roll, ok := c.Entry.(*election.Roll)
-	if !ok || c.Refusal != nil || state.Peek(roll).Refusal != nil {
-		return state.Apply(c), nil
-	}
-	err := r.blobs.hold(ctx, roll, checkKeys)
-	if refusal, ok := errors.AsType[*election.Refusal](err); ok {
-		return election.Outcome{Refusal: refusal}, nil
-	} else if err != nil {
-		return election.Outcome{}, err
-	}
-	outcome := state.Apply(c)
-	if outcome.Refusal != nil {
-		return outcome, nil
-	}
-	return outcome, chunk.Stream(ctx, r.blobs.swarm, roll.Keys, state.LoadRoll)
 }
 
 // runSyncer makes what is applied durable, with one sync for all that came

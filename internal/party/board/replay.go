@@ -1,16 +1,14 @@
 package board
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"hustings/internal/protocol/election"
-	"hustings/internal/util/parallel"
+	"hustings/internal/protocol/replay"
 	"hustings/internal/util/wait"
 )
 
@@ -30,77 +28,38 @@ func trustAll(election.Kind) bool         { return true }
 func trustNone(election.Kind) bool        { return false }
 func trustVoters(kind election.Kind) bool { return kind.Author() == "" }
 
+// applier applies entries to a state of this replica. A Roll waits for its blob.
+func (r *replica) applier(state *election.State, trusted trust) *replay.Applier {
+	return &replay.Applier{
+		State: state, Chunks: r.blobs.swarm,
+		Trusts: func(_ int64, kind election.Kind) bool { return trusted(kind) },
+		Check:  func(raws [][]byte) []election.Checked { return r.checkIn(state, raws) },
+		HoldRoll: func(ctx context.Context, roll *election.Roll) error {
+			return r.blobs.hold(ctx, roll, !trusted(election.KindClaim)) // The roll's keys are as many as the claims.
+		},
+	}
+}
+
 // replay brings a state forward through the stored log, until it has size
-// entries. It must accept every one. Reading and parsing run ahead of it.
+// entries. It must accept every one.
 func (r *replica) replay(ctx context.Context, state *election.State, size int64, trusted trust) error {
-	g, ctx := errgroup.WithContext(ctx)
-	steps, from := make(chan []election.Checked), state.Summary().Size
-	g.Go(func() error {
-		defer close(steps)
+	from := state.Summary().Size
+	err := r.applier(state, trusted).Run(ctx, func(ctx context.Context, add func([][]byte) error) error {
 		for ; from < size; from += replayStep {
 			raws, err := r.store.Entries(from, min(from+replayStep, size))
-			if err != nil {
+			if err == nil {
+				err = add(raws)
+			}
+			if err = cmp.Or(err, ctx.Err()); err != nil {
 				return err
 			}
-			select {
-			case steps <- r.vouch(raws):
-			case <-ctx.Done():
-				return ctx.Err()
-			}
 		}
 		return nil
 	})
-	g.Go(func() error {
-		for step := range steps {
-			// Until the opening, an entry may bring keys that later checks need.
-			width := len(step)
-			if state.Summary().Phase < election.Voting {
-				width = gentleStep
-			}
-			for part := range slices.Chunk(step, width) {
-				if err := r.replayPart(ctx, state, part, trusted); err != nil {
-					return err
-				}
-			}
-		}
-		return nil
-	})
-	return g.Wait()
-}
-
-func (r *replica) vouch(raws [][]byte) []election.Checked {
-	vouched := make([]election.Checked, len(raws))
-	parallel.Do(len(raws), 2048, func(lo, hi int) {
-		for i := lo; i < hi; i++ {
-			vouched[i] = r.e.Vouch(raws[i])
-		}
-	})
-	return vouched
-}
-
-// replayPart checks the vouched entries that are not trusted, and applies them all.
-func (r *replica) replayPart(ctx context.Context, state *election.State, part []election.Checked, trusted trust) error {
-	var places []int
-	var raws [][]byte
-	for i, c := range part {
-		if c.Entry != nil && !trusted(c.Entry.Kind()) {
-			places, raws = append(places, i), append(raws, c.Raw)
-		}
+	if errors.As(err, new(*replay.InvalidError)) {
+		return fmt.Errorf("%w: %w", errInvalidLog, err)
 	}
-	for i, c := range r.checkIn(state, raws) {
-		part[places[i]] = c
-	}
-	checkKeys := !trusted(election.KindClaim) // The roll's keys are as many as the claims.
-	for _, c := range part {
-		outcome, err := r.applyEntry(ctx, state, c, checkKeys)
-		if err != nil {
-			return err
-		}
-		if outcome.Refusal != nil {
-			return fmt.Errorf("%w: entry %d: %w", errInvalidLog, state.Summary().Size, outcome.Refusal)
-		}
-	}
-	return ctx.Err()
+	return err
 }
 
 // runChecker checks the entries that Restore left unchecked.

@@ -7,13 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
 	"hustings/internal/crypto/schnorr"
-	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/replay"
 	"hustings/internal/util/hedge"
 	"hustings/internal/util/wait"
 )
@@ -172,37 +173,29 @@ func (f *follower) next(ctx context.Context, size int64) (record.Checkpoint, err
 
 // apply takes in the next entries of the log.
 func (f *follower) apply(ctx context.Context, entries [][]byte) error {
-	is := func(raw []byte, kind election.Kind) bool { return len(raw) > 0 && election.Kind(raw[0]) == kind }
-	var others [][]byte
-	for _, raw := range entries {
-		if !is(raw, election.KindClaim) && !is(raw, election.KindBallot) {
-			others = append(others, raw)
-		}
+	is := func(kind election.Kind) func([]byte) bool {
+		return func(raw []byte) bool { return len(raw) > 0 && election.Kind(raw[0]) == kind }
 	}
-	checked := f.state.Check(others)
-	for _, raw := range entries {
-		var c election.Checked
-		switch {
-		case is(raw, election.KindBallot):
-			continue
-		case is(raw, election.KindClose):
-			return errClosed // The state would drop the code keys, which a retry still needs.
-		case is(raw, election.KindClaim):
-			c = f.e.Vouch(raw)
-		default:
-			c, checked = checked[0], checked[1:]
-		}
-		if refusal := f.state.Apply(c).Refusal; refusal != nil {
-			return fmt.Errorf("%w: %w", errInvalidLog, refusal)
-		}
-		switch entry := c.Entry.(type) {
-		case *election.Claim:
-			f.noteFirst(claim{entry, raw})
-		case *election.Roll:
-			if err := chunk.Stream(ctx, f.board.Chunks(), entry.Keys, f.state.LoadRoll); err != nil {
-				return fmt.Errorf("%w: a registrar's roll: %w", errInvalidLog, err)
+	var after error
+	// At the close the state would drop the code keys, which a retry still needs.
+	if end := slices.IndexFunc(entries, is(election.KindClose)); end >= 0 {
+		entries, after = entries[:end], errClosed
+	}
+	applier := replay.Applier{
+		State: f.state, Chunks: f.board.Chunks(),
+		Trusts: func(_ int64, kind election.Kind) bool { return kind == election.KindClaim },
+		Applied: func(_ int64, c election.Checked) error {
+			if entry, ok := c.Entry.(*election.Claim); ok {
+				f.noteFirst(claim{entry, c.Raw})
 			}
-		}
+			return nil
+		},
 	}
-	return nil
+	err := applier.Run(ctx, func(_ context.Context, add func([][]byte) error) error {
+		return add(slices.DeleteFunc(slices.Clone(entries), is(election.KindBallot)))
+	})
+	if err != nil {
+		return fmt.Errorf("%w: %w", errInvalidLog, err)
+	}
+	return after
 }

@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+
+	"hustings/internal/crypto/shuffle"
 )
 
 // Hash is a SHA-256 digest. As text it is 64 lower-case hexadecimal digits.
@@ -33,7 +35,7 @@ func (h *Hash) UnmarshalText(text []byte) error {
 
 const (
 	// ChunkSize is the most bytes in a chunk of a blob's data.
-	ChunkSize = 1 << 20
+	ChunkSize = shuffle.ChunkSize
 	// MaxIndexSize is the most bytes in a blob's index chunk, and so in any chunk.
 	MaxIndexSize = 16 << 20
 )

@@ -72,8 +72,8 @@ func (b *Box) log(it item) {
 	}
 }
 
-func (b *Box) replay(items []item) *replay {
-	return newReplay(b.v.election, b.input, items, b.verdicts)
+func (b *Box) chain(items []item) *chain {
+	return newChain(b.v.election, b.input, items, b.verdicts)
 }
 
 // run does one job after another, and drops one that is no longer needed.

@@ -70,9 +70,9 @@ func (v verdicts) wrong(it item) bool { return v[it.key] != nil }
 // stands reports whether an entry is valid, and in the log.
 func (v verdicts) stands(it item) bool { return v.known(it) && !v.wrong(it) && it.Index != previewed }
 
-// replay is the valid chain that the items give if every proof holds that is not
+// chain is the valid chain that the items give if every proof holds that is not
 // known to fail. Up to its first link that does not stand, it is final.
-type replay struct {
+type chain struct {
 	election *election.Election
 	verdicts verdicts
 	// order has one party for each link of a complete chain: mixers, then any
@@ -85,8 +85,8 @@ type replay struct {
 	lost []int
 }
 
-func newReplay(e *election.Election, input election.Blob, items []item, v verdicts) *replay {
-	r := &replay{election: e, verdicts: v, last: input}
+func newChain(e *election.Election, input election.Blob, items []item, v verdicts) *chain {
+	r := &chain{election: e, verdicts: v, last: input}
 	for i := range e.Mixers {
 		r.order = append(r.order, mixer(i))
 	}
@@ -116,7 +116,7 @@ func newReplay(e *election.Election, input election.Blob, items []item, v verdic
 }
 
 // remove takes a party out of the order, if it is there and has no link.
-func (r *replay) remove(p election.Party) bool {
+func (r *chain) remove(p election.Party) bool {
 	at := slices.Index(r.order, p)
 	if at >= len(r.links) {
 		r.order = slices.Delete(r.order, at, at+1)
@@ -125,14 +125,14 @@ func (r *replay) remove(p election.Party) bool {
 }
 
 // mixers is the number of mixers in the order.
-func (r *replay) mixers() int {
+func (r *chain) mixers() int {
 	if at := slices.IndexFunc(r.order, func(p election.Party) bool { return p.Role == election.Custodian }); at >= 0 {
 		return at
 	}
 	return len(r.order)
 }
 
-func (r *replay) extend(shuffles []item) {
+func (r *chain) extend(shuffles []item) {
 	for at := len(r.links); at < len(r.order); at++ {
 		next := slices.IndexFunc(shuffles, func(it item) bool {
 			due := it.author == r.order[at] ||
@@ -151,7 +151,7 @@ func (r *replay) extend(shuffles []item) {
 }
 
 // standing is the number of links that are final.
-func (r *replay) standing() int {
+func (r *chain) standing() int {
 	if i := slices.IndexFunc(r.links, func(it item) bool { return !r.verdicts.stands(it) }); i >= 0 {
 		return i
 	}
@@ -159,12 +159,12 @@ func (r *replay) standing() int {
 }
 
 // complete reports whether last is the list to decrypt.
-func (r *replay) complete() bool { return r.standing() == len(r.order) }
+func (r *chain) complete() bool { return r.standing() == len(r.order) }
 
 // decryptions returns, for each mixer in turn, what opens its part of a complete
 // chain's last list, and who must still supply something. Only the decryptions
 // that usable accepts are looked at.
-func (r *replay) decryptions(items []item, usable func(item) bool) (chosen []item, missing []election.Party) {
+func (r *chain) decryptions(items []item, usable func(item) bool) (chosen []item, missing []election.Party) {
 	for i := range r.election.Mixers {
 		// Each party's earliest one counts.
 		var earliest []item
@@ -189,7 +189,7 @@ func (r *replay) decryptions(items []item, usable func(item) bool) (chosen []ite
 
 // holders picks the first decryptions by a lost mixer's holders of one role, and
 // weights them. If they are too few, it also says who could add one.
-func (r *replay) holders(earliest []item, role election.Role, lost int) (held []item, absent []election.Party) {
+func (r *chain) holders(earliest []item, role election.Role, lost int) (held []item, absent []election.Party) {
 	var numbers []int
 	for _, it := range earliest {
 		if it.author.Role == role && len(held) < r.election.HolderThreshold(role) {

@@ -21,7 +21,7 @@ type openedBox struct {
 }
 
 // planDecryptions checks the full decryptions of a complete chain's last list.
-func (b *Box) planDecryptions(r *replay, items []item) *job {
+func (b *Box) planDecryptions(r *chain, items []item) *job {
 	if scope := b.v.config.Scope; scope < ScopeCount || scope < ScopeAll && b.folded.hold(b.slicesOf(items)) {
 		return nil
 	}

@@ -42,7 +42,7 @@ func (b *Box) plan(items []item) *job {
 	if !b.closed {
 		return b.planAhead()
 	}
-	r := b.replay(items)
+	r := b.chain(items)
 	if j := b.planShuffles(r.links); j != nil {
 		return j
 	}
@@ -73,7 +73,7 @@ func (b *Box) planAhead() *job {
 
 // sideShuffles returns the completions outside the chain whose input is in the
 // record: those that could still join the chain, and under ScopeAll then the rest.
-func (b *Box) sideShuffles(r *replay) []item {
+func (b *Box) sideShuffles(r *chain) []item {
 	inRecord := map[election.Hash]bool{b.input.Index: true}
 	alive := map[election.Hash]bool{}
 	completions := slices.DeleteFunc(slices.Clone(b.logged), func(it item) bool { return it.shuffle == nil })

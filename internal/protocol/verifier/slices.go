@@ -75,7 +75,7 @@ func blobsOf(parts []item) (blobs []election.Blob) {
 	return blobs
 }
 
-func (b *Box) sliceStatus(r *replay) (s SliceStatus) {
+func (b *Box) sliceStatus(r *chain) (s SliceStatus) {
 	digests, missing := b.byMixer(b.logged, election.KindSharesDigest)
 	for _, it := range digests {
 		s.Digests = append(s.Digests, it.Entry.(*election.SharesDigest))
@@ -100,7 +100,7 @@ func (b *Box) sliceStatus(r *replay) (s SliceStatus) {
 
 // planSlices folds the slices of a complete chain's last list, and then checks
 // the mixers' proofs of them.
-func (b *Box) planSlices(r *replay, items []item) *job {
+func (b *Box) planSlices(r *chain, items []item) *job {
 	parts, scope := b.slicesOf(items), b.v.config.Scope
 	proofs, _ := b.byMixer(items, election.KindSliceProof)
 	malformed := func(it item) bool { return b.verdicts.wrong(it) && b.verdicts[it.key].Check != CheckSlice }
@@ -241,7 +241,7 @@ func (b *Box) checkSliceProofs(ctx context.Context, folded foldedSlices, proofs 
 
 // planBlame compares digests and slices with the full decryptions that opened the
 // list. A slice can be right only if every digest is, so only then is one blamed.
-func (b *Box) planBlame(r *replay, decryptions []item) *job {
+func (b *Box) planBlame(r *chain, decryptions []item) *job {
 	var judged []item
 	found, trueDigests := verdicts{}, 0
 	for _, it := range b.logged {

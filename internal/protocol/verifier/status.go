@@ -96,7 +96,7 @@ func (b *Box) snapshot() *BoxStatus {
 	if b.status != nil {
 		return b.status
 	}
-	r := b.replay(b.logged)
+	r := b.chain(b.logged)
 	s := &BoxStatus{
 		Mix: b.mix, Ballots: b.ballots, Begun: b.begun, Closed: b.closed, Input: b.input, Last: b.input,
 		Order: r.order, Complete: r.complete(), Settled: b.plan(b.logged) == nil,
