@@ -23,6 +23,8 @@ type (
 	Link = verifier.Link
 	// Election is a checked manifest.
 	Election = election.Election
+	// Contest is one question on the ballot.
+	Contest = election.Contest
 	// Result is the outcome of a whole election.
 	Result = count.Result
 	// ContestResult is the outcome of one contest.
@@ -69,16 +71,12 @@ type Report struct {
 	Checkpoint string         `json:"checkpoint,omitempty"`
 	Phase      election.Phase `json:"phase,omitzero"`
 
-	// Deadline is the closing time after any extension, and 0 if the officer stopped the poll.
-	Deadline int64 `json:"-"`
-
 	Members  int `json:"members"`
 	Struck   int `json:"struck"`
 	Reissues int `json:"reissues"`
 	Claims   int `json:"claims"`
 	Ballots  int `json:"ballots"`
-	// UnusedCredentials is also the most ballots that a threshold of dishonest
-	// issuers could still have added unseen.
+	// UnusedCredentials is Claims less Ballots. It is no bound on forged ballots, since each of those lowers it.
 	UnusedCredentials int `json:"unused_credentials"`
 	// RepeatedRandomness holds the log indexes of each set of ballots that were
 	// encrypted with the same randomness. They count, but a device is at fault.
@@ -92,6 +90,12 @@ type Report struct {
 	Result   *Result    `json:"result"`
 	// Margins holds the ContestResult.Margin of each contest that has a loser.
 	Margins map[string]Votes `json:"margins,omitempty"`
+	// RollChanges holds, for each contest that they touch, the changes to its electorate.
+	RollChanges map[string]RollChange `json:"roll_changes,omitempty"`
+	// Changes lists everything that the officer changed, in order.
+	Changes []Change `json:"changes,omitempty"`
+	// Contests holds the manifest's, with their texts as last corrected.
+	Contests []Contest `json:"-"`
 
 	// Manifest and Poll let a caller export the result.
 	Manifest *Election   `json:"-"`
@@ -105,7 +109,7 @@ func (r *Report) describe(e *election.Election) {
 
 func (r *Report) summarise(s election.Summary, c record.Checkpoint, status verifier.Status) {
 	r.Members, r.Struck, r.Reissues, r.Claims, r.Ballots = s.Members, s.Struck, s.Reissues, s.Claims, s.Ballots
-	r.UnusedCredentials, r.Deadline = s.Claims-s.Ballots, s.Deadline
+	r.UnusedCredentials = s.Claims - s.Ballots
 	r.Checkpoint, r.Phase, r.Rejected = string(c.Note), s.Phase, status.Rejected
 	for _, box := range status.Boxes {
 		r.Chain = append(r.Chain, box.Chain...)
@@ -175,14 +179,35 @@ var lastWords = map[Verdict]string{
 	Unfinished: "The check could not finish. It proves no result, and it does not show that the record is wrong.",
 }
 
+// ForgeryCaveat says what no record can show about forged ballots.
+const ForgeryCaveat = "The record shows that there are no more ballots than claims. It cannot show that every ballot is a member's: issuers who " +
+	"collude can cast one for each credential that a member claimed and did not use, and each such ballot makes the number of unused credentials smaller."
+
 func (r *Report) writeCount(out io.Writer, stages bool) {
-	fmt.Fprintf(out, "\nMembers      %d (%d struck out, %d codes reissued)\nCredentials  %d (%d unused)\nBallots      %d (%d blank, %d spoiled)\n",
-		r.Members, r.Struck, r.Reissues, r.Claims, r.UnusedCredentials, r.Ballots, r.Result.Blank, r.Result.Spoiled)
-	for i, contest := range r.Manifest.Contests {
+	fmt.Fprintf(out, "\nMembers      %d (%d struck out, %d codes reissued)\nCredentials  %d (%d unused)\n", r.Members, r.Struck, r.Reissues, r.Claims, r.UnusedCredentials)
+	if boxes := len(r.Manifest.Boxes); boxes > 1 {
+		fmt.Fprintf(out, "Ballots      %d (in their %d boxes, %d papers are blank and %d spoiled)\n", r.Ballots, boxes, r.Result.Blank, r.Result.Spoiled)
+	} else {
+		fmt.Fprintf(out, "Ballots      %d (%d blank, %d spoiled)\n", r.Ballots, r.Result.Blank, r.Result.Spoiled)
+	}
+	for i, class := range r.Manifest.ClassList {
+		fmt.Fprintf(out, "  %s: %d of %d members voted, at weight %d\n", class.Title, r.Result.Classes[i].Ballots, r.Result.Classes[i].Members, class.Weight)
+	}
+	if len(r.Changes) > 0 {
+		fmt.Fprintln(out, "\n== Changes by the officer")
+	}
+	for _, c := range r.Changes {
+		fmt.Fprintf(out, "After %d ballots: %s\n", c.Ballots, c.Text)
+	}
+	for i, contest := range r.Contests {
 		fmt.Fprintf(out, "\n== %s\n", contest.Title)
 		_ = r.Result.Contests[i].WriteReport(out, contest.OptionNames(), stages) // out keeps the error.
 		if margin, ok := r.Margins[contest.ID]; ok {
-			fmt.Fprintf(out, "Margin in votes: %s. Unused credentials: %d.\n", margin.Short(), r.UnusedCredentials)
+			fmt.Fprintf(out, "Margin in votes: %s.\n", margin.Short())
+		}
+		if change, ok := r.RollChanges[contest.ID]; ok {
+			fmt.Fprintf(out, "Changes to its electorate after the approval: %s.\n", change)
 		}
 	}
+	fmt.Fprintf(out, "\n%s\n", ForgeryCaveat)
 }

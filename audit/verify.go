@@ -190,6 +190,10 @@ func (c *checker) checkRecord(ctx context.Context, state *election.State) error 
 			for _, row := range state.Election().Rows(entry) {
 				repeats.add(index, row)
 			}
+			// A follower would otherwise wait for a result that can never come.
+			if excess := state.Excess(); online && c.Follow && len(excess) > 0 && excess[0] == index {
+				g.Go(func() error { return checkExcess(state) })
+			}
 		case *election.Close:
 			g.Go(func() error {
 				if online && c.Follow {
@@ -217,6 +221,9 @@ func (c *checker) checkRecord(ctx context.Context, state *election.State) error 
 	if err != nil {
 		return err
 	}
+	if err := checkExcess(state); err != nil {
+		return err
+	}
 	if err := checkOutcome(state, mix.Boxes, status); err != nil {
 		return err
 	}
@@ -226,6 +233,7 @@ func (c *checker) checkRecord(ctx context.Context, state *election.State) error 
 		}
 	}
 	c.report.accept(status.Count)
+	c.report.noteChanges(state)
 	return nil
 }
 
@@ -285,6 +293,14 @@ func readFurther(ctx context.Context, r *verifier.Reader) error {
 		return ctx.Err() // Nobody has more.
 	}
 	return r.Read(ctx, checkpoint)
+}
+
+// checkExcess fails a log that holds proof of forged credentials.
+func checkExcess(state *election.State) error {
+	if excess := state.Excess(); len(excess) > 0 {
+		return verifier.Failf(verifier.CheckExcess, verifier.TheIssuers, "the log has more valid ballots than claims, so credentials were forged").At(excess[0])
+	}
+	return nil
 }
 
 // checkOutcome compares the end of the log with what a settled verifier has found.

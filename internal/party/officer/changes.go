@@ -120,8 +120,9 @@ func Amendment(ctx context.Context, id *node.Identity) (Change, error) {
 	if p.Added+p.Struck == 0 {
 		return Change{Effect: fmt.Sprintf("The roll has %s, and no change to it has the agreement of every registrar.", plural(p.Total(), "member"))}, nil
 	}
-	if refusal := id.Election.CheckElectorates(p.Members); refusal != nil {
-		return Change{}, refusal
+	c := Change{p.Amend(), fmt.Sprintf("The roll gains %s and loses %d, so that it has %d.", plural(p.Added, "member"), p.Struck, p.Total())}
+	if small := id.Election.CheckBoxSizes(p.Members); small != nil {
+		c.Effect += fmt.Sprintf(" Beware: %v.", small)
 	}
-	return Change{p.Amend(), fmt.Sprintf("The roll gains %s and loses %d, so that it has %d.", plural(p.Added, "member"), p.Struck, p.Total())}, nil
+	return c, nil
 }

@@ -90,8 +90,8 @@ func Open(ctx context.Context, id *node.Identity, members int) (int, error) {
 		return 0, fmt.Errorf("the registrars disagree on the class of %s, who are therefore not on the roll: have them added again, "+
 			"and then approve with --members and the number that you expect", plural(status.Disputed, "member"))
 	}
-	if refusal := id.Election.CheckElectorates(roll.Members); refusal != nil {
-		return 0, refusal
+	if refusal := id.Election.CheckBoxSizes(roll.Members); refusal != nil {
+		return 0, fmt.Errorf("%w: add members, or make a new manifest that merges classes or gives them open_votes = true", refusal)
 	}
 	_, err = id.Board.Submit(ctx, id.Sign(roll.Approve()))
 	return roll.Total(), err

@@ -87,7 +87,7 @@ func (r *ContestResult) Reasons(i int, names []string) (reasons []string) {
 	for _, c := range stage.Elected {
 		if stage.Votes[c-1] >= Votes(r.Quota)*OneVote {
 			reached = append(reached, c)
-		} else {
+		} else if !slices.Contains(r.protected, c) {
 			below = append(below, c)
 		}
 	}

@@ -68,6 +68,9 @@ type ContestResult struct {
 	Stages []Stage       `json:"stages"`
 	// Seed is what this contest's lots are drawn from.
 	Seed Seed `json:"seed"`
+
+	// protected lists those who keep their seats in the recount for a vacancy.
+	protected []int
 }
 
 // MotionResult gives a motion's rule, and whether each part of it was met.

@@ -55,6 +55,7 @@ func countSTV(c Contest, papers *Papers, withdrawn, protected []int, seed Seed) 
 	for candidate := 1; candidate <= c.Candidates; candidate++ {
 		s.continuing[candidate], s.protected[candidate] = !slices.Contains(withdrawn, candidate), slices.Contains(protected, candidate)
 	}
+	s.result.protected = protected
 	s.result.Valid = papers.ranking(s.continuing)
 	s.firstPreferences(papers)
 	for _, v := range s.votes {

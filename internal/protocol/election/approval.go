@@ -1,6 +1,7 @@
 package election
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -84,9 +85,8 @@ func (s *State) agreedRemovals() (slots []int) {
 	return slots
 }
 
-// CheckElectorates refuses a roll, given as the members of each class, whose votes could
-// not be counted or could not be kept secret.
-func (e *Election) CheckElectorates(members []int) *Refusal {
+// checkTotalWeight refuses a roll, given as the members of each class, whose votes could not be counted.
+func (e *Election) checkTotalWeight(members []int) *Refusal {
 	votes := 0
 	for _, class := range e.Classes {
 		votes += members[class.Index] * class.Weight
@@ -94,21 +94,25 @@ func (e *Election) CheckElectorates(members []int) *Refusal {
 	if votes > count.MaxVotes {
 		return refuse(TooLarge, "the members hold %d votes between them, and the limit is %d", votes, count.MaxVotes)
 	}
+	return nil
+}
+
+// CheckBoxSizes refuses a roll, given as the members of each class, with a box that could keep no secret.
+func (e *Election) CheckBoxSizes(members []int) *Refusal {
 	for _, box := range e.Boxes {
 		size, open := 0, true
 		for _, class := range box.Classes {
 			size, open = size+members[class], open && e.Classes[class].OpenVotes
 		}
 		if len(e.Boxes) > 1 && size < MinBoxMembers && !open {
-			return refuse(OutOfOrder, "%s would have %d members, and fewer than %d cannot vote in secret: "+
-				"add members, or make a new manifest that merges classes or gives them open_votes = true", e.DescribeBox(box), size, MinBoxMembers)
+			return refuse(OutOfOrder, "%s would have %d members, and fewer than %d cannot vote in secret", e.describeBox(box), size, MinBoxMembers)
 		}
 	}
 	return nil
 }
 
-// DescribeBox names a box for people, by its first contest and its first few classes.
-func (e *Election) DescribeBox(box *Box) string {
+// describeBox names a box for people, by its first contest and its first few classes.
+func (e *Election) describeBox(box *Box) string {
 	const most = 3
 	var ids []string
 	for _, class := range box.Classes[:min(len(box.Classes), most)] {
@@ -149,7 +153,7 @@ func (x *Approve) check(s *State) *Refusal {
 	if s.e.Version >= 2 && *x != *p.Approve() {
 		return refuse(OutOfOrder, "the approval is for another roll than the board's, which has %d members", p.Total())
 	}
-	return s.e.CheckElectorates(p.Members)
+	return cmp.Or(s.e.checkTotalWeight(p.Members), s.e.CheckBoxSizes(p.Members))
 }
 
 func (*Approve) apply(s *State) bool { return s.enter(Approved) }
@@ -185,16 +189,31 @@ func (x *Amend) check(s *State) *Refusal {
 	case *x != *p.Amend():
 		return refuse(OutOfOrder, "the amendment is for other changes than the board's, which add %d members and strike %d", p.Added, p.Struck)
 	default:
-		return s.e.CheckElectorates(p.Members)
+		// Small boxes are no reason to refuse: one expulsion would then block every later change.
+		return s.e.checkTotalWeight(p.Members)
 	}
 }
 
 func (x *Amend) apply(s *State) bool {
 	for _, slot := range s.agreedRemovals() {
 		s.strike(slot)
+		s.roll.amended[s.roll.class(slot)].Struck++
 		delete(s.roll.removals, slot)
+	}
+	for class, n := range s.roll.waiting {
+		s.roll.amended[class].Added += n
 	}
 	s.admitListed()
 	s.summary.Added, s.summary.Removed = s.summary.Added+x.Added, s.summary.Removed+x.Struck
 	return false
+}
+
+// Amended counts the members of one class whom amendments have added and struck.
+type Amended struct{ Added, Struck int }
+
+// Amended returns those counts for each class.
+func (s *State) Amended() []Amended {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.Clone(s.roll.amended)
 }

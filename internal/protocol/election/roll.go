@@ -28,6 +28,7 @@ type roll struct {
 	removals map[int]int
 	// deliveries holds each registrar's latest report.
 	deliveries []Delivery
+	amended    []Amended // by class
 	// hash covers every Roll, Strike and Removal entry so far.
 	hash Hash
 	// claims holds the index of each slot's claim, or 0, which no claim has.
@@ -44,6 +45,7 @@ func newRoll(e *Election) roll {
 		keys:       make([][]*[pageSize]group.Element, len(e.Registrars)),
 		lengths:    make([]int, len(e.Registrars)),
 		waiting:    make([]int, len(e.Classes)),
+		amended:    make([]Amended, len(e.Classes)),
 		reissued:   map[part][]group.Element{},
 		struck:     map[int]bool{},
 		disputed:   map[int]bool{},

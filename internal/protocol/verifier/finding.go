@@ -33,6 +33,7 @@ const (
 	CheckSliceProof = "A30"
 	CheckDigest     = "A31"
 	CheckSlice      = "A32"
+	CheckExcess     = "C8"
 )
 
 // Finding is a check that failed, and who is at fault. As an error it ends an
@@ -52,6 +53,7 @@ type Finding struct {
 const (
 	TheBoard     = "board"
 	ThePublisher = "publisher"
+	TheIssuers   = "issuers"
 )
 
 func (f *Finding) Error() string {

@@ -27,22 +27,39 @@ func (s *summary) writeCounts(w io.Writer) error {
 	return out.Flush()
 }
 
-// writeTurnout writes the reconciliation, and each contest's own numbers.
+// writeTurnout writes the reconciliation, and each class's and each contest's own numbers.
 func (s *summary) writeTurnout(w io.Writer) error {
 	out := sheet.NewWriter(w, "contest", "measure", "value")
+	number := func(contest, measure string, n int) { out.Row(sheet.Text(contest), measure, strconv.Itoa(n)) }
 	for _, l := range s.Lines {
-		out.Row("", l.Key, strconv.Itoa(l.Count))
+		number("", l.Key, l.Count)
 	}
-	out.Row("", "reissued_codes", strconv.Itoa(s.Reissues))
+	number("", "reissued_codes", s.Reissues)
+	for _, c := range s.Classes {
+		number("", "class:"+c.ID+":weight", c.Weight)
+		number("", "class:"+c.ID+":members", c.Members)
+		number("", "class:"+c.ID+":credentials", c.Claims)
+		number("", "class:"+c.ID+":ballots", c.Ballots)
+	}
 	for _, c := range s.Contests {
-		id := sheet.Text(c.ID)
-		out.Row(id, "valid", strconv.Itoa(c.Result.Valid))
-		out.Row(id, "blank", strconv.Itoa(c.Result.Blank))
+		number(c.ID, "electorate", c.Result.Electorate)
+		number(c.ID, "valid", c.Result.Valid)
+		number(c.ID, "blank", c.Result.Blank)
+		number(c.ID, "spoiled", c.Result.Spoiled)
+		number(c.ID, "valid_votes", c.Result.ValidVotes)
 		if c.Rule == count.ScottishSTV {
-			out.Row(id, "quota", strconv.Itoa(c.Result.Quota))
+			number(c.ID, "quota", c.Result.Quota)
 		}
-		out.Row(id, "margin", c.Margin)
-		out.Row(id, "outcome", c.Outcome())
+		out.Row(sheet.Text(c.ID), "margin", c.Margin)
+		number(c.ID, "members_added", c.RollChange.Added)
+		number(c.ID, "members_struck", c.RollChange.Struck)
+		for _, note := range c.Notes() {
+			out.Row(sheet.Text(c.ID), "note", sheet.Text(note))
+		}
+		out.Row(sheet.Text(c.ID), "outcome", c.Outcome())
+	}
+	for _, change := range s.Changes {
+		out.Row(sheet.Text(change.Contest), "change", sheet.Text(change.Text))
 	}
 	return out.Flush()
 }

@@ -7,8 +7,8 @@ import (
 	"io"
 	"slices"
 	"strconv"
-	"time"
 
+	"hustings/audit"
 	"hustings/internal/party/officer"
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
@@ -21,11 +21,11 @@ const stagesPerTable = 5
 var reportSource string
 
 var report = template.Must(template.New("report").Funcs(template.FuncMap{
-	"votes": func(v count.Votes) string { return grouped(v.Short()) },
-	"n":     func(n int) string { return grouped(strconv.Itoa(n)) },
-	"group": grouped,
-	"date":  func(seconds int64) string { return time.Unix(seconds, 0).UTC().Format("2 January 2006, 15:04 UTC") },
-	"share": func(part, whole int) string { return fmt.Sprintf("%.1f%%", 100*float64(part)/float64(max(whole, 1))) },
+	"votes":   func(v count.Votes) string { return grouped(v.Short()) },
+	"n":       func(n int) string { return grouped(strconv.Itoa(n)) },
+	"group":   grouped,
+	"forgery": func() string { return audit.ForgeryCaveat },
+	"share":   func(part, whole int) string { return fmt.Sprintf("%.1f%%", 100*float64(part)/float64(max(whole, 1))) },
 	"pages": func(stages []count.Stage) [][]count.Stage {
 		return slices.Collect(slices.Chunk(stages, stagesPerTable))
 	},

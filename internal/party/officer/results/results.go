@@ -9,7 +9,6 @@ import (
 	"io"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"hustings/audit"
 	"hustings/internal/protocol/count"
@@ -25,7 +24,7 @@ const (
 	JSONFile    = "results.json"
 )
 
-const jsonVersion = 1
+const jsonVersion = 2
 
 // Write puts the files into the folder dir, and returns their paths.
 func Write(dir string, r *audit.Report) (paths []string, err error) {
@@ -46,8 +45,8 @@ func Write(dir string, r *audit.Report) (paths []string, err error) {
 	write(JSONFile, s.writeJSON)
 	for i, c := range s.Contests {
 		if c.Rule == count.ScottishSTV {
-			papers, _ := r.Poll.Papers(i)
-			blt := count.BLT{Title: c.Title, Seats: c.Seats, Names: c.Names, Blank: c.Result.Blank, Papers: papers}
+			blt := count.BLT{Title: c.Title, Seats: c.Seats, Names: c.Names, Withdrawn: c.Result.Withdrawn}
+			blt.Papers, blt.Blank = r.Poll.Papers(i)
 			write(c.BLT, blt.Write)
 		}
 	}
@@ -59,6 +58,8 @@ type summary struct {
 	*audit.Report
 	Lines    []line
 	Contests []contest
+	// Classes is empty if the manifest lists none.
+	Classes []class
 }
 
 // line is a number in the reconciliation. It is a part of the nearest line above
@@ -70,62 +71,97 @@ type line struct {
 	Count int
 }
 
+type class struct {
+	election.ClassSpec
+	count.Turnout
+}
+
 type contest struct {
 	election.Contest
 	Result *count.ContestResult
 	// Names holds the options: the candidates, or the answers to a motion.
 	Names []string
+	// Electorate names the classes that could vote, unless all could.
+	Electorate []string
 	// Margin is empty if nobody lost.
 	Margin string
-	// Close says that the unused credentials are not too few to matter.
-	Close bool
+	// RollChange counts the changes to its electorate.
+	RollChange audit.RollChange
+	// Corrections lists the officer's to its texts.
+	Corrections []audit.Change
 	// BLT is the name of the ballot file.
 	BLT string
 }
 
 func summarise(r *audit.Report) *summary {
-	s := &summary{Report: r, Lines: []line{
-		{0, "slots", "Places on the roll", r.Members + r.Struck},
-		{1, "struck", "Struck out before the opening", r.Struck},
-		{1, "members", "Members entitled to vote", r.Members},
-		{2, "unclaimed", "Claimed no credential", r.Members - r.Claims},
-		{2, "credentials", "Credentials issued", r.Claims},
-		{3, "unused_credentials", "Not used", r.UnusedCredentials},
-		{3, "ballots", "Ballots cast, mixed and counted", r.Result.Ballots},
-		{4, "spoiled", "Spoiled", r.Result.Spoiled},
-		{4, "blank", "Blank in every contest", r.Result.Blank},
-		{4, "marked", "Marked", r.Result.Ballots - r.Result.Blank - r.Result.Spoiled},
-	}}
-	for i, listed := range r.Manifest.Contests {
-		c := contest{Contest: listed, Result: &r.Result.Contests[i], Names: listed.OptionNames(), BLT: fmt.Sprintf("contest-%d.blt", i+1)}
+	s := &summary{Report: r, Lines: reconcile(r)}
+	for i, listed := range r.Manifest.ClassList {
+		s.Classes = append(s.Classes, class{listed, r.Result.Classes[i]})
+	}
+	for i, listed := range r.Contests {
+		c := contest{
+			Contest: listed, Result: &r.Result.Contests[i], Names: listed.OptionNames(),
+			RollChange: r.RollChanges[listed.ID], BLT: fmt.Sprintf("contest-%d.blt", i+1),
+		}
 		if margin, ok := r.Margins[c.ID]; ok {
 			c.Margin = margin.Short()
-			c.Close = r.UnusedCredentials > 0 && count.Votes(r.UnusedCredentials)*count.OneVote >= margin
+		}
+		for _, id := range c.Classes {
+			c.Electorate = append(c.Electorate, r.Manifest.ClassByID(id).Title)
+		}
+		for _, change := range r.Changes {
+			if change.Contest == c.ID && change.Kind == election.KindCorrect.String() {
+				c.Corrections = append(c.Corrections, change)
+			}
 		}
 		s.Contests = append(s.Contests, c)
 	}
 	return s
 }
 
-// Outcome says in a sentence who or what won.
-func (c contest) Outcome() string {
-	switch {
-	case c.Rule != count.Motion:
-		return "Elected: " + c.List(c.Result.Winners)
-	case c.Result.Winners[0] == count.For:
-		return "The motion is carried."
+func reconcile(r *audit.Report) []line {
+	lines := []line{
+		{0, "slots", "Places on the roll", r.Members + r.Struck},
+		{1, "struck", "Struck out", r.Struck},
+		{1, "members", "Members entitled to vote", r.Members},
+		{2, "unclaimed", "Claimed no credential", r.Members - r.Claims},
+		{2, "credentials", "Credentials issued", r.Claims},
+		{3, "unused_credentials", "Not used", r.UnusedCredentials},
+		{3, "ballots", "Ballots cast, mixed and counted", r.Result.Ballots},
 	}
-	return "The motion is not carried."
+	// With several boxes, nobody can tell which papers came from one ballot.
+	depth, papers := 4, 0
+	for _, box := range r.Result.Boxes {
+		papers += box.Papers
+	}
+	if len(r.Result.Boxes) > 1 {
+		depth, lines = 1, append(lines, line{0, "papers", fmt.Sprintf("Papers that those ballots put into %d boxes", len(r.Result.Boxes)), papers})
+	}
+	return append(lines,
+		line{depth, "spoiled", "Spoiled", r.Result.Spoiled},
+		line{depth, "blank", "Blank in every contest", r.Result.Blank},
+		line{depth, "marked", "Marked", papers - r.Result.Blank - r.Result.Spoiled},
+	)
 }
 
-// List names some options.
-func (c contest) List(options []int) string {
-	names := make([]string, len(options))
-	for i, option := range options {
-		names[i] = c.Names[option-1]
+// Shufflers lists, each once, the parties who shuffled any box.
+func (s *summary) Shufflers() (parties []election.Party) {
+	for _, link := range s.Chain {
+		if !slices.Contains(parties, link.Party) {
+			parties = append(parties, link.Party)
+		}
 	}
-	return strings.Join(names, "; ")
+	return parties
 }
+
+// Outcome says in a sentence who or what won.
+func (c contest) Outcome() string { return c.Result.Outcome(c.Names) }
+
+// Notes gives what else the declaration must say of the contest.
+func (c contest) Notes() []string { return c.Result.Notes(c.Names) }
+
+// Reasons explains a stage.
+func (c contest) Reasons(stage count.Stage) []string { return c.Result.Reasons(stage.Stage-1, c.Names) }
 
 // Action says what moved at a stage.
 func (c contest) Action(stage count.Stage) string {
@@ -144,6 +180,8 @@ func (c contest) Action(stage count.Stage) string {
 func (c contest) Event(stage count.Stage, index int) string {
 	switch {
 	case c.Rule == count.Motion:
+	case slices.Contains(c.Result.Withdrawn, index+1):
+		return "withdrawn"
 	case slices.Contains(stage.Elected, index+1):
 		return "elected"
 	case stage.Excluded == index+1:
@@ -152,13 +190,14 @@ func (c contest) Event(stage count.Stage, index int) string {
 	return ""
 }
 
-// writeJSON writes the checker's report, with the manifest's names for its numbers.
+// writeJSON writes the checker's report, with the corrected names for its numbers.
 func (s *summary) writeJSON(w io.Writer) error {
 	encoder := json.NewEncoder(w)
 	encoder.SetIndent("", " ")
 	return encoder.Encode(struct {
 		Version int `json:"version"`
 		*audit.Report
-		Contests []election.Contest `json:"contests"`
-	}{jsonVersion, s.Report, s.Manifest.Contests})
+		Classes  []election.ClassSpec `json:"classes,omitempty"`
+		Contests []election.Contest   `json:"contests"`
+	}{jsonVersion, s.Report, s.Manifest.ClassList, s.Report.Contests})
 }

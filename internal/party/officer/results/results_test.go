@@ -56,7 +56,8 @@ func TestFilesReconcile(t *testing.T) {
 	}
 
 	read(TurnoutFile, ",members,20\r\n,unclaimed,13\r\n,credentials,7\r\n,unused_credentials,2\r\n,ballots,5\r\n,spoiled,1\r\n,blank,1\r\n,marked,3\r\n")
-	html := read(ReportFile, "INSECURE", "&lt;script&gt;Ann", "Winning margin: <b>1</b>. Unused credentials: <b>2</b>", "enough unused credentials")
+	html := read(ReportFile, "INSECURE", "&lt;script&gt;Ann", "Margin in votes: <b>1</b>", "makes the number of unused credentials smaller",
+		`content: "Fingerprint `+p.Fingerprint(), "Elected on reaching the quota")
 	if strings.Contains(html, markup) {
 		t.Error("a name became markup")
 	}

@@ -1,0 +1,84 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"hustings/audit"
+	"hustings/internal/party/officer"
+	"hustings/internal/protocol/count"
+)
+
+func init() { register(newRecountCommand) }
+
+func newRecountCommand() *cobra.Command {
+	var (
+		options  audit.Options
+		departed []int
+		asJSON   bool
+	)
+	cmd := &cobra.Command{
+		Use:   "recount DIR|URL CONTEST --without NUMBER",
+		Short: "Verify a record, and recount a contest to fill a casual vacancy",
+		Long: "Make every check of 'hustings verify', then count a contest again without a member who has left.\n" +
+			"Those who still sit keep their seats. List every departure so far, in order, and anyone who runs\n" +
+			"the same command gets the same replacement.",
+		Example: "  hustings recount record board --without 3\n  hustings recount record board --without 3,7",
+		Args:    cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			report, err := runChecker(cmd, args[0], options)
+			if err != nil {
+				return err
+			}
+			index, err := officer.ContestIndex(report.Manifest, args[1])
+			if err != nil {
+				return err
+			}
+			vacancies, sitting, err := report.Poll.FillVacancies(index, report.Seed, departed)
+			if err != nil {
+				return err
+			}
+			if asJSON {
+				return printJSON(cmd, map[string]any{"election": report.Election, "contest": args[1], "vacancies": vacancies, "winners": sitting})
+			}
+			out, names := cmd.OutOrStdout(), report.Contests[index].OptionNames()
+			fmt.Fprintf(out, "%s\nFingerprint  %s\n\n== %s\n%s\n", report.Title, report.Fingerprint, report.Contests[index].Title, report.Result.Contests[index].Outcome(names))
+			for _, v := range vacancies {
+				if err := writeVacancy(out, v, names); err != nil {
+					return err
+				}
+			}
+			_, err = fmt.Fprintf(out, "\nNow sitting: %s\n", count.ListNames(sitting, names))
+			return err
+		},
+	}
+	flags := cmd.Flags()
+	flags.IntSliceVar(&departed, "without", nil, "the `numbers` of the candidates who have left, from 1, in the order of their leaving")
+	flags.StringVar(&options.Election, "election", "", "the `identity` or fingerprint that the election must have")
+	flags.BoolVar(&asJSON, "json", false, "print the recounts as one JSON object")
+	insecureFlag(cmd, &options.AllowInsecure)
+	require(cmd, "without")
+	return cmd
+}
+
+func writeVacancy(out io.Writer, v count.Vacancy, names []string) error {
+	fmt.Fprintf(out, "\n== Without %s\n", names[v.Departed-1])
+	if v.Recount == nil {
+		_, err := fmt.Fprintln(out, "They held no seat, so nothing changes. They take no part in any later recount.")
+		return err
+	}
+	if len(v.Protected) > 0 {
+		fmt.Fprintf(out, "Protected, and never excluded: %s\n", count.ListNames(v.Protected, names))
+	}
+	if err := v.Recount.WriteReport(out, names, true); err != nil {
+		return err
+	}
+	outcome := "No candidate is left, so the seat stays empty."
+	if v.Replacement != 0 {
+		outcome = fmt.Sprintf("%s takes the seat of %s.", names[v.Replacement-1], names[v.Departed-1])
+	}
+	_, err := fmt.Fprintln(out, outcome)
+	return err
+}
