@@ -38,7 +38,7 @@ func (a application) Apply(ctx context.Context, batches []consensus.Batch) error
 		}
 		batches = batches[len(run):]
 	}
-	wait.Sleep(ctx, batchPace()-time.Since(started)) // Meanwhile the next batches gather.
+	wait.Sleep(ctx, applyPace-time.Since(started)) // Meanwhile the next batches gather.
 	return nil
 }
 

@@ -16,6 +16,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
+	"hustings/internal/util/wait"
 )
 
 const (
@@ -23,6 +24,8 @@ const (
 	pollWait = 10 * time.Second
 	// lookupWait is how long a look-up waits for a checkpoint over what it found.
 	lookupWait = 2 * time.Second
+	// A reader who waits for more than the log's next entry looks again after these pauses.
+	firstPause, longestPause = 5 * time.Millisecond, time.Second
 
 	binaryType = "application/octet-stream"
 	textType   = "text/plain; charset=utf-8"
@@ -118,16 +121,20 @@ func number(name, text string, fallback int64) (int64, error) {
 	return int64(n), nil
 }
 
-// latest returns the checkpoint that the replica serves. It waits up to wait
+// latest returns the checkpoint that the replica serves. It waits up to patience
 // for one of at least size entries, and otherwise gives a smaller one.
-func (r *replica) latest(ctx context.Context, size int64, wait time.Duration) (*record.Checkpoint, error) {
+func (r *replica) latest(ctx context.Context, size int64, patience time.Duration) (*record.Checkpoint, error) {
 	if !r.joined.Load() {
 		return nil, errNotJoined
 	}
 	c := r.checkpoint.Load()
 	if c == nil || c.N < size {
-		ctx, cancel := context.WithTimeout(ctx, wait)
+		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
+		// Thousands may wait for a size that is far off, and must not all wake at each checkpoint.
+		for pause := firstPause; size > r.applied.Load().N+1 && wait.Sleep(ctx, pause); {
+			pause = min(2*pause, longestPause)
+		}
 		c, _ = r.covering(ctx, size)
 	}
 	if c == nil {
@@ -145,11 +152,11 @@ func (r *replica) serveCheckpoint(w http.ResponseWriter, req *http.Request) erro
 	if err != nil {
 		return err
 	}
-	wait := pollWait
+	patience := pollWait
 	if after < 0 {
-		wait = lookupWait
+		patience = lookupWait
 	}
-	c, err := r.latest(req.Context(), after+1, wait)
+	c, err := r.latest(req.Context(), after+1, patience)
 	if err != nil {
 		return err
 	}

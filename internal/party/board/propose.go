@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"runtime"
 	"time"
 
 	"hustings/internal/party/board/consensus"
@@ -48,11 +47,9 @@ func busy(message string) election.Outcome {
 	return election.Outcome{Refusal: &election.Refusal{Reason: record.Busy, Message: message}}
 }
 
-// batchPace is the least time between two batches of one stage. A batch costs
-// pairings, signatures and a sync whatever its size, so fewer cores mean a slower pace.
-func batchPace() time.Duration {
-	return max(10*time.Millisecond, 50*time.Millisecond/time.Duration(max(2, runtime.GOMAXPROCS(0))))
-}
+// The least time between two batches of one stage. Applying a batch costs pairings, signatures
+// and a sync whatever its size, and sets off a round of requests at every issuer.
+const proposePace, applyPace = 10 * time.Millisecond, 25 * time.Millisecond
 
 // decide returns what becomes of submitted entries, in this replica's log.
 func (r *replica) decide(ctx context.Context, raws [][]byte) []election.Outcome {
@@ -152,7 +149,7 @@ func (r *replica) runProposer(ctx context.Context) error {
 			}
 		}
 		r.propose(r.dropTaken(passed)) // Another replica's copy may have overtaken one.
-		wait.Sleep(ctx, batchPace()-time.Since(started))
+		wait.Sleep(ctx, proposePace-time.Since(started))
 	}
 	return nil
 }

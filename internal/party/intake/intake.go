@@ -1,9 +1,10 @@
 // Package intake is a node that takes voters' ballots to the board.
 //
-// It checks ballots in batches, so that forgeries and overload stop here, and
-// answers with the board's receipt. It stores nothing and decides nothing: every
-// replica checks a ballot again, and the board alone says which ballot of a
-// credential came first. So any number of intake nodes may run, fail or lie.
+// It answers with the board's receipt, and checks ballots in batches so that forgeries
+// and overload stop here. It stores nothing and decides nothing: every replica checks
+// every ballot, and the board alone says which ballot of a credential came first. So any
+// number of intake nodes may run, fail or lie, and one may leave its own check out
+// while forgeries are rare.
 package intake
 
 import (
@@ -20,16 +21,17 @@ import (
 
 // A batch costs a pairing check, and each forgery in it about three more. The
 // pace bounds the first cost, and the size the delay that forgeries can cause.
-var checkOptions = batch.Options{Size: 128, Pace: 10 * time.Millisecond}
+var checkOptions = batch.Options{Size: 128, Pace: 20 * time.Millisecond}
 
 type intake struct {
 	*node.Node
 	checking *admission.Awaited[*batch.Queue[*election.Ballot, *election.Refusal]]
+	screen   screen
 }
 
 // Run serves POST /ballot until ctx ends.
 func Run(ctx context.Context, n *node.Node) error {
-	in := &intake{n, admission.NewAwaited[*batch.Queue[*election.Ballot, *election.Refusal]]("the election's keys are not on the board yet")}
+	in := &intake{Node: n, checking: admission.NewAwaited[*batch.Queue[*election.Ballot, *election.Refusal]]("the election's keys are not on the board yet")}
 	gate := admission.New(n, election.KindBallot, n.Election.MaxVoterEntrySize(), "text/plain; charset=utf-8", in.answer)
 	n.Public.Handle("POST /ballot", gate)
 	n.Health = func() error { return cmp.Or(in.checking.Ready(), gate.Health()) }
@@ -51,15 +53,16 @@ func (in *intake) answer(ctx context.Context, ballot *election.Ballot, raw []byt
 	if err != nil {
 		return nil, err
 	}
-	refusal, err := checking.Do(ctx, ballot)
-	if err != nil {
+	if in.screen.waive() {
+		defer in.screen.answered()
+	} else if refusal, err := checking.Do(ctx, ballot); err != nil {
 		return nil, err
-	}
-	if refusal != nil {
+	} else if refusal != nil {
+		in.screen.note(refusal)
 		return nil, refusal
 	}
 	receipt, err := in.Board.Submit(ctx, raw)
-	if err != nil {
+	if in.screen.note(err); err != nil {
 		return nil, err
 	}
 	return receipt.Text(), nil

@@ -161,8 +161,9 @@ func (is *issuer) sharesFor(r *http.Request) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	var c record.Checkpoint
-	if size > is.log.size.Load() { // Otherwise its signatures need no check.
+	// A checkpoint that is known to be good will often do, and spares checking this one's signatures.
+	c := is.log.wanted.Load()
+	if size > max(c.N, is.log.size.Load()) {
 		if c, err = is.Board.Checkpoint(note); err != nil {
 			return nil, record.Problemf(election.Forged, "%v", err)
 		}

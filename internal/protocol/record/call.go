@@ -36,7 +36,10 @@ func Call(ctx context.Context, client *http.Client, url string, body []byte, lim
 	if response.StatusCode != http.StatusOK {
 		limit = 2 * MaxReceiptSize
 	}
-	data, err := io.ReadAll(io.LimitReader(response.Body, limit+1))
+	// The stated length spares the buffer its growing. It is only a hint, and so is capped.
+	buffer := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), limit, 2<<20)+bytes.MinRead))
+	_, err = buffer.ReadFrom(io.LimitReader(response.Body, limit+1))
+	data := buffer.Bytes()
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("%s: %w", url, err)

@@ -57,7 +57,8 @@ func NewClient(e *election.Election, replicas []chunk.Peer) *Client {
 	largest := 96 + e.MaxVoterEntrySize()
 	options := batch.Options{
 		Size:    min(MaxSubmissionEntries, MaxSubmissionSize/largest),
-		Pace:    10 * time.Millisecond,
+		Pace:    20 * time.Millisecond,
+		Linger:  500 * time.Microsecond,
 		Workers: 16, // Each holds a connection. Under a slow board, batches grow instead.
 		Limit:   8192,
 	}
