@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,7 +27,11 @@ import (
 	"hustings/internal/server/node"
 	"hustings/internal/util/durable"
 	"hustings/internal/util/hedge"
+	"hustings/internal/util/wait"
 )
+
+// mixerPause is the time between questions to a mixer that does not answer.
+const mixerPause = 2 * time.Second
 
 var errNoCustodian = errors.New("this key is not a custodian's")
 
@@ -85,6 +90,9 @@ func (s StandIn) Run(ctx context.Context) error {
 	defer lock.Close()
 	view, err := keyholder.Open(s.Identity, s.KeyDir, s.DataDir)
 	if err != nil {
+		return err
+	}
+	if _, err := view.CompareWithMixers(ctx); err != nil {
 		return err
 	}
 	if _, err := s.Board.Submit(ctx, s.Sign(&election.StandIn{Custodian: s.Self.Index, Target: s.Mixer})); err != nil {
@@ -176,8 +184,35 @@ func (s StandIn) shuffle(ctx context.Context, v *keyholder.View, box *verifier.B
 	return s.publish(ctx, v, v.Entry(task, output.Blob, proof.Blob))
 }
 
+// awaitMixers returns once every mixer that the count still needs has shown that it
+// follows the custodian's log. Without that, those who control the board and most
+// mixers could have it decrypt a fork that holds one member's ballot.
+func (s StandIn) awaitMixers(ctx context.Context, v *keyholder.View, box *verifier.Box) error {
+	for {
+		silent, err := v.CompareWithMixers(ctx)
+		status, _ := box.Status()
+		silent = slices.DeleteFunc(silent, func(mixer int) bool {
+			return v.State.Lost(mixer) || slices.ContainsFunc(status.Entries, func(n election.Notice) bool {
+				decryption, ok := n.Entry.(*election.Decryption)
+				return ok && decryption.Mixer == mixer
+			})
+		})
+		if err != nil || len(silent) == 0 || final(v) {
+			return err
+		}
+		s.Log.Warn("waiting for a mixer to show which log it follows; if it is lost too, stand in for it as well",
+			"party", election.Party{Role: election.Mixer, Index: silent[0]})
+		if !wait.Sleep(ctx, mixerPause) {
+			return ctx.Err()
+		}
+	}
+}
+
 func (s StandIn) decrypt(ctx context.Context, v *keyholder.View, box *verifier.Box) error {
 	for !final(v) {
+		if err := s.awaitMixers(ctx, v, box); err != nil {
+			return err
+		}
 		task, owed, err := v.Owes(ctx, box.Index, s.Mixer)
 		if err != nil || !owed {
 			return err

@@ -121,6 +121,7 @@ func RunWith(ctx context.Context, n *node.Node, options Options) error {
 	m.chunks.Public(n.Public)
 	m.chunks.Peer(n.Private)
 	n.HandleFunc("GET /status", m.report.serve)
+	n.HandleFunc(keyholder.CheckpointPattern, view.ServeCheckpoint)
 	n.Private.HandleFunc("GET /shares/{box}/{chunk}", m.serveShares)
 	return n.Serve(ctx, tasks...)
 }

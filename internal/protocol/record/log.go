@@ -198,6 +198,20 @@ func (l *Log) advance(ctx context.Context, path string, least int64, patient boo
 	return next.Checkpoint, nil
 }
 
+// Include fails unless a checkpoint from elsewhere is shown to be of the log that
+// has been seen. The error is a *Fork if it is shown not to be.
+func (l *Log) Include(ctx context.Context, c Checkpoint) error {
+	long, fork, err := l.compare(ctx, l.Seen(), c)
+	if err != nil {
+		return err
+	}
+	if fork != nil {
+		return fork
+	}
+	l.Recall(long)
+	return nil
+}
+
 // compare returns the longer of two checkpoints, and the proof if they conflict.
 func (l *Log) compare(ctx context.Context, short, long Checkpoint) (Checkpoint, *Fork, error) {
 	if long.N < short.N {

@@ -1,5 +1,6 @@
-// Package simulation holds only tests. They run replicas of package core on a
-// fake clock, network, disk and application, with every chance drawn from one
+// Package simulation holds only tests. They run replicas of packages core and
+// notary, and the witnesses' rule, on a fake clock, network, disk and application,
+// with every chance drawn from one
 // seed, and check the protocol's invariants after each event.
 //
 //	go test ./internal/party/board/consensus/simulation -run Random -seeds 100000

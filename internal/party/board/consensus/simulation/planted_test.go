@@ -11,25 +11,56 @@ import (
 	"testing"
 )
 
-var planted = flag.Bool("planted", false, "plant bugs in package core, and check that the simulation finds each")
+var planted = flag.Bool("planted", false, "plant bugs in the real rules, and check that the simulation finds each")
 
-// Each bug replaces one piece of core's source, in a build overlay.
+// Where the rules are, seen from package core.
+const (
+	inNotary  = "../../notary/"
+	inRecord  = "../../../../protocol/record/"
+	inWitness = "../../../../server/witness/"
+)
+
+// Each bug replaces one piece of source, in a build overlay.
 var bugs = []struct{ name, file, right, wrong string }{
 	{"trust the disk at a start", "core.go",
 		"	c.wait()\n", "	c.wait()\n	if c.term > 0 && c.goal == nil { c.pursue(&goal{Position: c.log.last()}, c.term) }\n"},
 	{"acknowledge before the sync", "disk.go", "if len(c.pending) == 0 {", "if true {"},
-	{"accept an earlier start's marker", "rejoin.go", " && a.nonce == c.own.seen[c.cfg.Self-1]", ""},
+	{"accept an earlier start's marker", "rejoin.go", " && a.nonce == c.own.seen[c.cfg.Self]", ""},
 	{"admit before the marker commits", "rejoin.go", " && p.marker.Index <= c.commit", ""},
 	{"join without fetching", "catchup.go", "		c.advance(c.commit)\n", "		g.Position = c.log.last()\n		g.committed = false\n		c.advance(g.Index)\n"},
-	{"accept reports with other nonces", "rejoin.go", "p.report == nil || !slices.Equal(p.report.seen, c.own.seen)", "p.report == nil"},
-	{"exchange without a silent replica", "rejoin.go", "p.report == nil && p.gone {", "p.report == nil && len(c.missing()) == 1 && c.now > 50 {"},
-	{"continue from the longest log", "rejoin.go", "p.report.last.after(best.Position)", "p.report.last.Index > best.Index"},
-	{"report only committed entries", "rejoin.go", "= c.log.last(), c.term, c.floor", "= c.log.at(c.commit), c.term, c.floor"},
-	{"continue in the replica's own term", "rejoin.go", "c.pursue(best, term+gap)", "c.pursue(best, best.Term+gap-1)"},
-	{"never leave Raft for an exchange", "rejoin.go", "return able < c.cfg.majority()", "return able < 0"},
+	{"accept reports with other nonces", "exchange.go", "p.report == nil || !c.sameNonces(p.report, omitted)", "p.report == nil"},
+	{"exchange without a silent replica", "exchange.go", "p.gone && p.report == nil:", "p.report == nil && len(c.missing()) == 1 && c.now > 50:"},
+	{"continue from the longest log", "exchange.go", "m.last.after(best.last)", "m.last.Index > best.last.Index"},
+	{"report only committed entries", "exchange.go", "= c.log.last(), c.term, c.floor", "= c.log.at(c.commit), c.term, c.floor"},
+	{"continue in the best log's own term", "exchange.go", "source: best.id}, term)", "source: best.id}, best.last.Term)"},
+	{"never leave Raft for an exchange", "rejoin.go", "(able < c.cfg.majority() || stuck)", "(able < 0 && stuck)"},
 	{"count an exchange's goal as committed", "catchup.go", "if c.goal.committed {", "if true {"},
 	{"serve a fetch from any log", "catchup.go", "case !c.log.contains(f.goal) && c.log.base.Index < f.goal.Index:", "case c.log.lastIndex() < f.goal.Index:"},
 	{"say Joined before applying", "application.go", "c.handed >= c.goal.Index ||", "true ||"},
+	{"sign before the log is stored", inNotary + "sign.go", "n.stepsUpTo(durable)", "len(n.steps)"},
+
+	// The numbers are those of the rules in docs/replication.md.
+	{"1: cosign without a proof", inWitness + "rule.go", "head.N, head.Hash) != nil:", "head.N, head.Hash) != nil && false:"},
+	{"1: cosign with too few signatures", inWitness + "rule.go", "record.Count(a.Signatures) < q.Signers ||", ""},
+	{"2: stand with three replicas", inRecord + "quorum.go", "replicas+2-signers", "replicas+1-signers"},
+	{"2: stand with four witnesses", inRecord + "quorum.go", "2*witnesses/3 + 1", "witnesses/2 + 1"},
+	{"2: take an offer that does not stand", inNotary + "news.go", " || !q.Stands(c)", " || q.Replicas < 0"},
+	{"3: move to whatever is longest", inWitness + "rule.go", "case q.Stands(a.SignedTree):", "case a.N > head.N:"},
+	{"3: move back to an old checkpoint", inWitness + "rule.go", "case a.Old > a.N:", "case q.Stands(a.SignedTree):\n		return nil\n	case a.Old > a.N:"},
+	{"3: stay on a branch that has lost", inWitness + "rule.go", "case q.Stands(a.SignedTree):", "case false:"},
+	{"4: restart without asking the witnesses", "exchange.go", "(all || !m.behind && m.heads >= uint64(c.cfg.Witnessed.Heads))", "true"},
+	{"4: restart in the same epoch", "exchange.go", "if term++; !all {", "if term++; !all && c.cfg.Witnessed == nil {"},
+	{"4: sign without a provisional head", inNotary + "sign.go", "provisional := n.confirmed() < n.fence", "provisional := false"},
+	{"4: never restart with four", inRecord + "quorum.go", "return q.Witnesses > 0 && q.Alone >", "return q.Witnesses < 0 && q.Alone >"},
+	{"5: keep a contradicted log", inNotary + "notary.go", "		n.stop(&SetAside{c})\n", ""},
+	{"5: set aside on a peer's word", inNotary + "news.go", "|| !q.Stands(c) || !n.wellSigned(c) {", "|| !q.Stands(c) {"},
+	{"5: forget the checkpoint that won", inNotary + "notary.go", "if cfg.Saved != nil {", "if false {"},
+	{"5: never bar a liar", inNotary + "sign.go", "n.out.LiarTerm = term", "_ = term"},
+	{"5: bar on one replica's word", "depose.go", "count >= min(2, len(c.peers))", "count >= 1"},
+	{"6: never depose a censor", "depose.go", "w.complaint = c.term\n", ""},
+	{"6: refuse a censor for a fixed time", "depose.go", "		w.refusals[leader]++\n", ""},
+	{"split: ignore what three replicas share", "split.go", "	return m.backed\n", "	return 0\n"},
+	{"split: ignore the witnesses", "split.go", "cmp.Compare(a.heads, b.heads), ", ""},
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
@@ -54,7 +85,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				}
 			}
 			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet", "off",
-				"-run", "RandomFaults", ".", "-seeds", "3000").CombinedOutput()
+				"-run", "RandomFaults|Witnessed", "-failfast", ".", "-seeds", "3000").CombinedOutput()
 			found := regexp.MustCompile(`seed \d+: .*`).Find(output)
 			if found == nil {
 				t.Fatalf("not caught:\n%s", output)

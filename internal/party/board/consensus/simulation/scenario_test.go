@@ -12,9 +12,14 @@ import (
 // scenario runs a script on several seeds, each from a healthy cluster with some history.
 func scenario(t *testing.T, replicas int, script func(w *world)) {
 	t.Helper()
+	scenarioWith(t, replicas, 0, script)
+}
+
+func scenarioWith(t *testing.T, replicas, witnesses int, script func(w *world)) {
+	t.Helper()
 	t.Parallel()
 	for seed := range uint64(5) {
-		w := newWorld(seed, replicas, 0)
+		w := newWorld(seed, replicas, witnesses)
 		if err := catch(func() {
 			w.startAll()
 			w.progress()

@@ -56,6 +56,9 @@ func (w *world) sign(h record.Head, by signers) {
 		w.heads = append(w.heads, h)
 	}
 	w.signed[h] = signers{s.replicas | by.replicas, s.witnesses | by.witnesses}
+	if by.witnesses != 0 && bits.OnesCount(w.signersOf(h).replicas) < w.quorum().Signers {
+		w.failf("a witness cosigned %v, which too few replicas signed", w.logs[h.Tree])
+	}
 	if log := w.logs[h.Tree]; log != w.standing && w.quorum().Stands(w.assemble(h)) {
 		if log.conflicts(w.standing) && !w.risky {
 			w.failf("fork: both %v and %v stand", log, w.standing)
@@ -79,6 +82,9 @@ type keys struct {
 func (k keys) Sign(h record.Head) []byte {
 	if !k.r.disk.stored.extends(h.Tree) {
 		k.failf("replica %d signed %v before storing it", k.r.id, k.logs[h.Tree])
+	}
+	if c := k.r.disk.checkpoint; c != nil && !k.risky && k.logs[h.Tree].conflicts(k.logs[c.Tree]) {
+		k.failf("replica %d signed %v against its own saved checkpoint", k.r.id, k.logs[h.Tree])
 	}
 	k.sign(h, signers{replicas: 1 << k.r.id})
 	return mark

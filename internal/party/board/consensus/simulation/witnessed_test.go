@@ -1,0 +1,202 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"hustings/internal/party/board/consensus/core"
+)
+
+// witnessed runs a script on five replicas and seven witnesses.
+func witnessed(t *testing.T, script func(w *world)) {
+	t.Helper()
+	scenarioWith(t, 5, 7, script)
+}
+
+// resumes demands progress within ten seconds.
+func (w *world) resumes() {
+	if !w.progressWithin(10 * time.Second) {
+		w.failf("voting did not resume")
+	}
+}
+
+// nothingStands demands that no new checkpoint stands for a while.
+func (w *world) nothingStands() {
+	w.run(time.Second)
+	before := w.standing
+	if w.runLoaded(5 * time.Second); w.standing != before {
+		w.failf("%v stands", w.standing)
+	}
+}
+
+func (w *world) keepWitnesses(up int) {
+	for _, m := range w.witnesses {
+		m.down = m.id >= up
+	}
+}
+
+// forgetOnTwo has replicas 0 to 2 commit by themselves. Then 0 and 1 are rolled
+// back, and all but 2, which stays cut off, restart.
+func (w *world) forgetOnTwo() {
+	w.run(time.Second)
+	old := []disk{w.replica(0).backUp(), w.replica(1).backUp()}
+	w.commitOn(0, 1, 2)
+	w.split(2)
+	w.replica(2).isolated = true
+	w.replica(0).replaceDisk(old[0])
+	w.replica(1).replaceDisk(old[1])
+	w.replica(3).crash()
+	w.replica(4).crash()
+	w.startAll()
+}
+
+func TestWitnessedVotingOutlastsTwoReplicasOrAllWitnessesButNotBoth(t *testing.T) {
+	witnessed(t, func(w *world) {
+		w.keepWitnesses(0)
+		w.leader().kill()
+		w.resumes()
+		w.keepWitnesses(4)
+		w.leader().kill()
+		w.nothingStands()
+		w.keepWitnesses(5)
+		w.resumes()
+	})
+}
+
+func TestWitnessedFiveRestartWithoutWitnesses(t *testing.T) {
+	witnessed(t, func(w *world) {
+		w.keepWitnesses(0)
+		for _, r := range w.replicas {
+			r.restart()
+		}
+		w.resumes()
+	})
+}
+
+func TestWitnessedFourRestartButThreeDoNot(t *testing.T) {
+	witnessed(t, func(w *world) {
+		for _, r := range w.replicas {
+			r.crash()
+		}
+		for _, r := range w.replicas[:3] {
+			r.start()
+		}
+		w.mustStall(0, 1, 2)
+		w.replica(3).start()
+		w.resumes()
+		w.replica(0).restart()
+		w.run(50 * ms)
+		w.replica(1).restart()
+		w.resumes()
+	})
+}
+
+func TestWitnessedFourWaitForTheOneThatHoldsAReceipt(t *testing.T) {
+	witnessed(t, func(w *world) {
+		w.forgetOnTwo()
+		w.mustStall(0, 1, 3, 4)
+		w.split()
+		w.resumes()
+	})
+}
+
+func TestWitnessedRestartShutsOutACheckpointOnItsWay(t *testing.T) {
+	witnessed(t, func(w *world) {
+		w.keepWitnesses(0)
+		w.forgetOnTwo()
+		dropped := w.latestHead(w.replica(2))
+		// The witnesses answer for their heads, and fail before the four can ask them to cosign.
+		w.keepWitnesses(7)
+		w.runUntil(time.Minute, func() bool { return w.replica(0).status.Phase != core.Waiting })
+		w.keepWitnesses(0)
+		w.nothingStands()
+		w.keepWitnesses(7)
+		if w.chance(0.5) {
+			w.runLoaded(2 * time.Second)
+		}
+		w.submit(dropped, w.witnesses...)
+		w.split()
+		w.resumes()
+	})
+}
+
+func TestWitnessedLiarIsBarredAndItsVictimsRejoin(t *testing.T) {
+	witnessed(t, func(w *world) {
+		liar := w.leader()
+		w.corrupt(liar)
+		*liar.lies = lies{misled: w.others(liar)[:2]}
+		w.runLoaded(time.Second)
+		*liar.lies = pick(w, lies{}, lies{shirks: true, withholds: true})
+		w.resumes()
+		*liar.lies = lies{}
+		for range 5 {
+			for _, r := range w.honest() {
+				if !slices.Equal(r.status.Barred, []int{liar.id}) {
+					w.failf("replica %d has barred %v", r.id, r.status.Barred)
+				}
+			}
+			w.leader().kill()
+			if w.run(2 * time.Second); w.leader() == liar {
+				w.failf("the liar leads again")
+			}
+			w.startAll()
+			w.resumes()
+		}
+	})
+}
+
+func TestWitnessedCensorIsDeposedForLongerEachTime(t *testing.T) {
+	witnessed(t, func(w *world) {
+		censor := w.leader()
+		w.corrupt(censor)
+		censor.lies.censors = true
+		var periods []time.Duration
+		for range 3 {
+			w.resumes()
+			began := w.now
+			// Each new leader is cut off, so that the censor is elected as soon as it may be.
+			for w.leader() != censor {
+				censor.lies.censors = false
+				w.seizeLead()
+			}
+			censor.lies.censors, periods = true, append(periods, w.now-began)
+		}
+		if periods[0] < 3*time.Second || periods[1] < 7*time.Second || periods[2] < 15*time.Second {
+			w.failf("the censor was refused for %v", periods)
+		}
+	})
+}
+
+func TestWitnessedSplitIsResolvedByOneCommand(t *testing.T) {
+	for name, script := range map[string]func(w *world, others []int){
+		"four witnesses against three": func(w *world, others []int) {
+			w.liar.lies.misled = others[:2]
+			w.runLoaded(time.Second)
+			w.keepWitnesses(7)
+			w.submit(w.latestHead(w.replica(others[0])), w.witnesses[:4]...)
+			w.submit(w.latestHead(w.replica(others[2])), w.witnesses[4:]...)
+		},
+		"four branches": func(w *world, others []int) {
+			w.liar.lies.misled, w.liar.lies.scatters = others, true
+			w.runLoaded(time.Second)
+		},
+		"receipts that only the liar has seen": func(w *world, others []int) {
+			w.liar.lies.misled = []int{slices.Min(others)}
+			w.runLoaded(time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			witnessed(t, func(w *world) {
+				w.keepWitnesses(0)
+				w.corrupt(w.leader())
+				w.liar.lies.withholds = true
+				script(w, w.others(w.liar))
+				w.liar.crash()
+				w.keepWitnesses(7)
+				w.resolveSplit()
+				w.resumes()
+			})
+		})
+	}
+}

@@ -1,0 +1,56 @@
+package keyholder
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+)
+
+// CheckpointPattern is the route on which a mixer shows the log that it follows.
+const CheckpointPattern = "GET /" + record.CheckpointFile
+
+const askTimeout = 5 * time.Second
+
+// ServeCheckpoint gives the longest standing checkpoint that the view has seen, or an empty body.
+func (v *View) ServeCheckpoint(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	w.Header().Set("Cache-Control", "no-store")
+	_, _ = w.Write(v.log.Seen().Note) // A client that has gone needs no answer.
+}
+
+// CompareWithMixers asks every mixer directly which log it follows, and fails
+// unless each is shown to be the log that the replicas give this party. Replicas
+// that have forked cannot pass by keeping a longer log's tiles to themselves.
+// It returns the mixers that gave no answer.
+func (v *View) CompareWithMixers(ctx context.Context) (silent []int, err error) {
+	mixers := v.Peers(election.Mixer)
+	notes, errs := make([][]byte, len(mixers)), make([]error, len(mixers))
+	var asking sync.WaitGroup
+	for i, mixer := range mixers {
+		asking.Go(func() {
+			notes[i], errs[i] = record.Call(ctx, mixer.Client, mixer.URL+"/"+record.CheckpointFile, nil, record.MaxCheckpointSize, askTimeout)
+		})
+	}
+	asking.Wait()
+
+	log := record.NewLog(v.Election, v.Peers(election.Board))
+	log.Recall(v.log.Seen())
+	if _, err := log.Latest(ctx); err != nil {
+		return nil, err
+	}
+	for i, note := range notes {
+		theirs, err := record.OpenCheckpoint(v.Election, note)
+		if errors.Join(errs[i], err) != nil {
+			silent = append(silent, i)
+		} else if err := log.Include(ctx, theirs); err != nil {
+			return nil, fmt.Errorf("%s follows a log that is not shown to be the one that the replicas serve here: %w", election.Party{Role: election.Mixer, Index: i}, err)
+		}
+	}
+	return silent, nil
+}
