@@ -8,6 +8,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/rehearsal/history"
 	"hustings/internal/util/wait"
 )
 
@@ -29,7 +30,7 @@ func (p *player) download(ctx context.Context) error {
 	verifier := record.NewVerifier(p.election)
 	for i := first; i < p.Plan.Downloads; i += len(hosts) {
 		replicas := p.publicPeers(election.Board)
-		r := reader{Peer: replicas[i%len(replicas)], Verifier: verifier}
+		r := reader{Peer: replicas[i%len(replicas)], Verifier: verifier, e: p.election, note: func(history.Sighting) {}}
 		downloads.Go(func() {
 			for ; ctx.Err() == nil; wait.Sleep(ctx, time.Second) {
 				p.downloaded.Add(r.downloadLog(ctx))

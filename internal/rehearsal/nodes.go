@@ -76,8 +76,10 @@ func (p *player) startNode(ctx context.Context, who election.Party, nextPort fun
 	} else {
 		spec.Command = append(spec.Command, "--plain-http")
 	}
-	if who.Role == election.Board && p.From != "" {
-		// The limit protects voters, and a saved poll has none. It ends at the close anyway.
+	// Until the close, a replica limits what the public may read, and so how fast the judge can
+	// read a poll that is left open. The limit stays wherever the run puts it to the test.
+	tested := p.Plan.Downloads > 0 || hitBy(func(f workload.Fault) bool { return f.Do == workload.Flood })
+	if who.Role == election.Board && (p.Save || p.From != "") && !tested {
 		spec.Command = append(spec.Command, "--read-rate", "1024")
 	}
 	spec.Command = append(spec.Command, p.suiteFlags()...)

@@ -179,6 +179,15 @@ func TestMachinesAgreeOnTheLeaderThatAFaultHits(t *testing.T) {
 	}
 }
 
+func TestClassesVoteInTheirOwnContestsAtTheirOwnWeights(t *testing.T) {
+	t.Parallel()
+	w := newWorkload(t, 300, 1, misbehaviour,
+		`"classes": [{"id": "north", "share": 0.6}, {"id": "empty", "share": 0}, {"id": "south", "share": 0.38}, {"id": "societies", "share": 0.02, "weight": 250}]`,
+		`"faults": [{"at": "shuffle:50%", "do": "cheat", "node": "mixer:1"}, {"at": "proof:50%", "do": "kill", "node": "mixer:2"}]`)
+	w.Contests[1].Classes = []string{"societies", "south"}
+	rehearse(t, w, small, testSuite, newOptions(t))
+}
+
 func TestEveryVoterIsServedWithTwoIssuersDown(t *testing.T) {
 	t.Parallel()
 	// The issuers that most voters ask first stay down until long after the run.

@@ -62,8 +62,11 @@ func (c *Crowd) loadPage(ctx context.Context, a workload.Arrival) error {
 			return nil
 		},
 		"/network": func(body []byte) error {
-			_, err := record.ParseNetwork(body)
-			return err
+			network, err := record.ParseNetwork(body)
+			if err != nil {
+				return err
+			}
+			return network.Verify(e)
 		},
 	})
 	if err != nil {

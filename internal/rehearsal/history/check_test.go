@@ -55,8 +55,8 @@ func (w *world) find(kind election.Kind) int {
 
 func marksOf(voter int) count.Marks { return count.Marks{{voter + 1}, {1}, {count.For}} }
 
-// newWorld holds an honest election of three voters. beforeClose may plant a bug in the poll.
-func newWorld(t *testing.T, beforeClose func(*world)) *world {
+// newWorld holds an honest election of three voters.
+func newWorld(t *testing.T) *world {
 	w := &world{Poll: electiontest.New(t, electiontest.Config{})}
 	w.Open()
 	w.members = w.NewVoters(3)
@@ -71,9 +71,6 @@ func newWorld(t *testing.T, beforeClose func(*world)) *world {
 			}, marksOf(i)}},
 		})
 		w.sightings = append(w.sightings, Sighting{Node: board1, Checkpoint: w.checkpoint()})
-	}
-	if beforeClose != nil {
-		beforeClose(w)
 	}
 	w.Close()
 	w.Finish()
@@ -102,7 +99,7 @@ func (w *world) judge() (*Check, Verdict) {
 }
 
 func TestAnHonestHistoryPasses(t *testing.T) {
-	c, verdict := newWorld(t, nil).judge()
+	c, verdict := newWorld(t).judge()
 	if !reflect.DeepEqual(verdict, Verdict{Voters: 3, Saved: 3}) {
 		t.Errorf("got %+v", verdict)
 	}
@@ -116,97 +113,97 @@ func TestEachPlantedBugIsCaught(t *testing.T) {
 		return Ballot{w.post(w.NewBallot(w.members[0], w.Pack(marksOf(1)), group.RandomScalar())), marksOf(1)}
 	}
 	for _, bug := range []struct {
-		name          string
-		during, after func(*world)
-		promise       Promise
-		says          string
+		name    string
+		plant   func(*world)
+		promise Promise
+		says    string
 	}{
-		{name: "the board loses a ballot after its receipt", promise: SavedOnce, says: "not their ballot", after: func(w *world) {
+		{name: "the board loses a ballot after its receipt", promise: SavedOnce, says: "not their ballot", plant: func(w *world) {
 			w.Entries = slices.Delete(w.Entries, w.find(election.KindBallot), w.find(election.KindBallot)+1)
 		}},
-		{name: "an honest replica serves what does not stand", promise: OneLog, says: "does not stand", after: func(w *world) {
+		{name: "an honest replica serves what does not stand", promise: OneLog, says: "does not stand", plant: func(w *world) {
 			w.sightings = append(w.sightings, Sighting{Node: board1, Refused: w.checkpoint()})
 		}},
-		{name: "the mix input lacks a ballot", promise: SavedOnce, says: "mixes a list", during: func(w *world) {
-			w.voters[0].Ballots = append(w.voters[0].Ballots, secondBallot(w))
+		{name: "the mix input lacks a ballot", promise: SavedOnce, says: "mixes a list", plant: func(w *world) {
+			secondBallot(w)
+			last := len(w.Entries) - 1
+			w.Entries = slices.Insert(w.Entries[:last:last], w.find(election.KindClose), w.Entries[last])
 		}},
-		{name: "a ballot gets a receipt after the close", promise: SavedOnce, says: "after the close", after: func(w *world) {
+		{name: "a ballot gets a receipt after the close", promise: SavedOnce, says: "after the close", plant: func(w *world) {
 			secondBallot(w)
 		}},
-		{name: "the board keeps a ballot that it refused", promise: SavedOnce, says: "no voter holds a receipt", after: func(w *world) {
+		{name: "the board keeps a ballot that it refused", promise: SavedOnce, says: "no voter holds a receipt", plant: func(w *world) {
 			w.voters[1].Ballots[0].Answer = Answer(election.Forged)
 		}},
-		{name: "a slot is claimed twice", promise: OneCredential, says: "both claim slot", after: func(w *world) {
+		{name: "a slot is claimed twice", promise: OneCredential, says: "both claim slot", plant: func(w *world) {
 			w.post(w.members[0].Claim)
 		}},
-		{name: "issuers sign a claim that is not on the board", promise: OneCredential, says: "not the claim of slot", after: func(w *world) {
+		{name: "issuers sign a claim that is not on the board", promise: OneCredential, says: "not the claim of slot", plant: func(w *world) {
 			w.voters[0].Claims[0].Sent[0]++
 		}},
-		{name: "issuers sign a second claim", promise: OneCredential, says: "two credentials", after: func(w *world) {
+		{name: "issuers sign a second claim", promise: OneCredential, says: "two credentials", plant: func(w *world) {
 			w.voters[0].Claims = append(w.voters[0].Claims, w.voters[1].Claims[0])
 		}},
-		{name: "a retry gets another signature", promise: OneCredential, says: "different signature", after: func(w *world) {
+		{name: "a retry gets another signature", promise: OneCredential, says: "different signature", plant: func(w *world) {
 			w.voters[0].AddClaim(Claim{w.voters[0].Claims[0].Exchange, []byte("other")})
 		}},
-		{name: "two intake nodes each accept a credential", promise: OneBallot, says: "under one credential", after: func(w *world) {
+		{name: "two intake nodes each accept a credential", promise: OneBallot, says: "under one credential", plant: func(w *world) {
 			w.voters[0].AddBallot(secondBallot(w))
 		}},
-		{name: "a second ballot is refused without proof", promise: OneBallot, says: "instead of taken", after: func(w *world) {
+		{name: "a second ballot is refused without proof", promise: OneBallot, says: "instead of taken", plant: func(w *world) {
 			w.voters[0].AddBallot(Ballot{Exchange: Exchange{Answer: Answer(election.Forged)}})
 		}},
-		{name: "a retry is saved again", promise: OneBallot, says: "was shown entry", after: func(w *world) {
+		{name: "a retry is saved again", promise: OneBallot, says: "was shown entry", plant: func(w *world) {
 			again := w.voters[0].Ballots[0]
 			again.Receipt.Index++
 			w.voters[0].AddBallot(again)
 		}},
-		{name: "a wrong code gets a credential", promise: Eligibility, says: "not refused", after: func(w *world) {
+		{name: "a wrong code gets a credential", promise: Eligibility, says: "not refused", plant: func(w *world) {
 			w.voters[2].Intent, w.voters[2].Ballots = workload.Ineligible, nil
 		}},
-		{name: "a forged credential is accepted", promise: Eligibility, says: "not refused", after: func(w *world) {
+		{name: "a forged credential is accepted", promise: Eligibility, says: "not refused", plant: func(w *world) {
 			w.voters[2].Intent = workload.ForgedCredential
 		}},
-		{name: "a voter is never answered", promise: Served, says: "no receipt", after: func(w *world) {
+		{name: "a voter is never answered", promise: Served, says: "no receipt", plant: func(w *world) {
 			w.voters[2].Ballots[0].Exchange = Exchange{Answer: Unanswered}
 		}},
-		{name: "a reader is shown a fork", promise: OneLog, says: "served a checkpoint", after: func(w *world) {
+		{name: "a reader is shown a fork", promise: OneLog, says: "served a checkpoint", plant: func(w *world) {
 			w.sightings[1].Checkpoint.Root[0]++
 		}},
-		{name: "a receipt is under a fork", promise: OneLog, says: "holds a checkpoint", after: func(w *world) {
+		{name: "a receipt is under a fork", promise: OneLog, says: "holds a checkpoint", plant: func(w *world) {
 			w.voters[1].Ballots[0].Receipt.Root[0]++
 		}},
-		{name: "a replica serves an older log after a rollback", promise: OneLog, says: "went back", after: func(w *world) {
+		{name: "a replica serves an older log after a rollback", promise: OneLog, says: "went back", plant: func(w *world) {
 			w.sightings = append(w.sightings, w.sightings[0])
 		}},
-		{name: "a replica publishes its count early", promise: ProvenResult, says: "did not hold", after: func(w *world) {
+		{name: "a replica publishes its count early", promise: ProvenResult, says: "did not hold", plant: func(w *world) {
 			w.sightings[len(w.sightings)-1].Checkpoint = w.sightings[0].Checkpoint
 		}},
-		{name: "the result skips a decryption", promise: ProvenResult, says: "comes before", after: func(w *world) {
-			w.Entries = slices.Delete(w.Entries, w.find(election.KindDecryption), w.find(election.KindDecryption)+1)
+		{name: "the result skips a decryption", promise: ProvenResult, says: "comes before", plant: func(w *world) {
+			w.Entries = slices.Delete(w.Entries, w.find(election.KindSliceProof), w.find(election.KindSliceProof)+1)
 		}},
-		{name: "the result skips a shuffle", promise: ProvenResult, says: "comes before", after: func(w *world) {
+		{name: "the result skips a shuffle", promise: ProvenResult, says: "comes before", plant: func(w *world) {
 			w.Entries = slices.Delete(w.Entries, w.find(election.KindCompletion), w.find(election.KindCompletion)+1)
 		}},
-		{name: "the result stands on a wrong proof", promise: ProvenResult, says: "did not accept", after: func(w *world) {
+		{name: "the result stands on a wrong proof", promise: ProvenResult, says: "did not accept", plant: func(w *world) {
 			w.outcome.Accepted = false
 		}},
-		{name: "a restarted mixer shuffles afresh", promise: OneVersion, says: "two versions", after: func(w *world) {
+		{name: "a restarted mixer shuffles afresh", promise: OneVersion, says: "two versions", plant: func(w *world) {
 			w.sightings[3].Released.Output[0]++
 		}},
-		{name: "a restarted mixer proves afresh", promise: OneVersion, says: "two versions", after: func(w *world) {
+		{name: "a restarted mixer proves afresh", promise: OneVersion, says: "two versions", plant: func(w *world) {
 			w.sightings[3].Released.Proof[0]++
 		}},
-		{name: "a mixer uses a seed twice", promise: OneVersion, says: "seed of an earlier", after: func(w *world) {
+		{name: "a mixer uses a seed twice", promise: OneVersion, says: "seed of an earlier", plant: func(w *world) {
 			w.Entries = append(w.Entries, w.Entries[w.find(election.KindAttempt)])
 		}},
-		{name: "the mix changes a vote", promise: TrueCount, says: "not the count", after: func(w *world) {
+		{name: "the mix changes a vote", promise: TrueCount, says: "not the count", plant: func(w *world) {
 			w.voters[0].Ballots[0].Marks = marksOf(3)
 		}},
 	} {
 		t.Run(bug.name, func(t *testing.T) {
-			w := newWorld(t, bug.during)
-			if bug.after != nil {
-				bug.after(w)
-			}
+			w := newWorld(t)
+			bug.plant(w)
 			_, verdict := w.judge()
 			if !slices.ContainsFunc(verdict.Violations, func(v string) bool {
 				return strings.HasPrefix(v, string(bug.promise)) && strings.Contains(v, bug.says)
@@ -218,7 +215,7 @@ func TestEachPlantedBugIsCaught(t *testing.T) {
 }
 
 func TestAHistoryComesBackFromItsFile(t *testing.T) {
-	want, path := newWorld(t, nil).voters, filepath.Join(t.TempDir(), "history")
+	want, path := newWorld(t).voters, filepath.Join(t.TempDir(), "history")
 	want[0].AddBallot(want[0].Ballots[0])
 	want[1].Ballots[0].Marks = make(count.Marks, 3) // A blank ballot must not come back as a spoiled one.
 	out, err := Append[Voter](path)
@@ -238,7 +235,7 @@ func TestAHistoryComesBackFromItsFile(t *testing.T) {
 }
 
 func TestOnlyAVoterWhoCameAtTheEndMayBeRefusedAsLate(t *testing.T) {
-	w := newWorld(t, nil)
+	w := newWorld(t)
 	for _, c := range []struct {
 		at      Millis
 		answer  election.Reason
@@ -250,5 +247,20 @@ func TestOnlyAVoterWhoCameAtTheEndMayBeRefusedAsLate(t *testing.T) {
 		if v := check.verdict; (v.TooLate == 1) != c.excused || (v.WithoutReceipt == 0) != c.excused || (v.Violations == nil) != c.excused {
 			t.Errorf("%+v: got %+v", c, v)
 		}
+	}
+}
+
+func TestAClaimInAnotherClassIsCaught(t *testing.T) {
+	p := electiontest.New(t, electiontest.Config{Members: 40, Classes: []election.ClassSpec{
+		{ID: "north", Title: "North", Weight: 1}, {ID: "south", Title: "South", Weight: 1},
+	}})
+	p.Open()
+	p.Vote(marksOf(0), marksOf(1)) // The board has the second slot in the south.
+	c := NewCheck(p.Election, workload.Roll{20, 40}, 0)
+	for _, entry := range p.Entries {
+		c.AddEntry(entry)
+	}
+	if got := c.verdict.Violations; len(got) != 1 || !strings.Contains(got[0], "claims slot 1 for a class that is not its own") {
+		t.Errorf("got %q", got)
 	}
 }

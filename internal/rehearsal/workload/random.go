@@ -68,6 +68,10 @@ func Random(seed Seed) *Workload {
 	if r.IntN(3) == 0 {
 		addLie(r, w)
 	}
+	if r.IntN(2) == 0 {
+		w.Classes = []Class{{ID: "north", Share: 0.6}, {ID: "south", Share: 0.395}, {ID: "societies", Share: 0.005, Weight: new(250)}}
+		w.Contests[1].Classes = []string{pick(r, "north", "south", "societies")}
+	}
 	limitLostDisks(w.Faults)
 	return w
 }
