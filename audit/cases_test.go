@@ -224,11 +224,11 @@ var brokenJoins = []recordCase{
 		return p.Files()
 	}},
 	{name: "a vote is added to the result", check: "A15", party: "board", build: editEntry(func(p *poll, r *election.Result) {
-		extra := count.NewTally(p.Layout)
+		extra := count.NewTally(p.Boxes[0].Layout)
 		for _, marks := range append(slices.Clone(markings), markings[0]) {
 			extra.Add(p.Pack(marks))
 		}
-		r.Count = extra.Count(p.Seed()).Digest()
+		r.Count = p.State.Count([]*count.Tally{extra}, p.Seed()).Digest()
 	})},
 	{name: "the result names another list", check: "A15", party: "board", build: editEntry(func(p *poll, r *election.Result) {
 		r.List = p.FirstList().Index

@@ -243,7 +243,7 @@ func TestRepeatedRandomnessIsReported(t *testing.T) {
 		if !reflect.DeepEqual(r.RepeatedRandomness, [][]int64{want}) || !strings.Contains(textOf(t, r), "share their randomness") {
 			t.Errorf("got repeats %v, want %v", r.RepeatedRandomness, want)
 		}
-		if r.UnusedCredentials != 1 || !strings.Contains(textOf(t, r), "Margin in votes: 2. Unused credentials: 1.") {
+		if r.UnusedCredentials != 1 || !strings.Contains(textOf(t, r), "Credentials  7 (1 unused)") {
 			t.Errorf("the report reads:\n%s", textOf(t, r))
 		}
 	}

@@ -103,16 +103,3 @@ func (t *Tally) merge(part *Tally) {
 		}
 	}
 }
-
-// Count counts the tally as a whole election of version 1, which has one box.
-func (t *Tally) Count(seed Seed) *Result {
-	p := Poll{Version: 1, Boxes: []Box{{Weight: 1, Tally: t}}, Classes: []Turnout{{Ballots: t.papers}}}
-	for i, c := range t.layout.contests {
-		p.Questions, p.Boxes[0].Questions = append(p.Questions, Question{Contest: c}), append(p.Boxes[0].Questions, i)
-	}
-	return p.Count(seed)
-}
-
-// Papers returns the rankings of the contest at index i, which are none unless
-// its rule is STV. Add must not be called while they are in use.
-func (t *Tally) Papers(i int) *Papers { return &t.contests[i].papers }

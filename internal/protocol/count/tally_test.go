@@ -47,7 +47,7 @@ func TestResultIgnoresOrderAndBatching(t *testing.T) {
 	}
 
 	board := want.Contests[0]
-	exported := written(t, &BLT{Title: "board", Seats: 9, Names: make([]string, 24), Blank: board.Blank, Papers: whole.Papers(0)})
+	exported := written(t, &BLT{Title: "board", Seats: 9, Names: make([]string, 24), Blank: board.Blank, Papers: &whole.contests[0].papers})
 	if got := mustReadBLT(t, exported).Count(board.Seed); !reflect.DeepEqual(got, board) {
 		t.Errorf("the exported ballots give %+v\nwant %+v", got, board)
 	}
@@ -199,4 +199,13 @@ func BenchmarkSixMillion(b *testing.B) {
 			}
 		})
 	}
+}
+
+// Count counts the tally as a whole election of version 1, which has one box.
+func (t *Tally) Count(seed Seed) *Result {
+	p := Poll{Version: 1, Boxes: []Box{{Weight: 1, Tally: t}}, Classes: []Turnout{{Ballots: t.papers}}}
+	for i, c := range t.layout.contests {
+		p.Questions, p.Boxes[0].Questions = append(p.Questions, Question{Contest: c}), append(p.Boxes[0].Questions, i)
+	}
+	return p.Count(seed)
 }

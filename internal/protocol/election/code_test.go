@@ -21,7 +21,7 @@ func drawCode(t *rapid.T) election.Code {
 }
 
 func TestCodeSurvivesTyping(t *testing.T) {
-	_, e := readVectors(t)
+	_, e := readVectors(t, "log.json")
 	sloppy := strings.NewReplacer("0", "o", "1", "l", "-", " \u2013\u00a0", "A", "\uff21", "K", "k\u200b")
 	rapid.Check(t, func(t *rapid.T) {
 		code := drawCode(t)
@@ -32,7 +32,7 @@ func TestCodeSurvivesTyping(t *testing.T) {
 }
 
 func TestEveryTypoAndSwapIsCaught(t *testing.T) {
-	_, e := readVectors(t)
+	_, e := readVectors(t, "log.json")
 	rapid.Check(t, func(t *rapid.T) {
 		text := strings.ReplaceAll(e.FormatCode(drawCode(t)), "-", "")
 		i := rapid.IntRange(0, len(text)-1).Draw(t, "position")
@@ -50,7 +50,7 @@ func TestEveryTypoAndSwapIsCaught(t *testing.T) {
 }
 
 func FuzzCode(f *testing.F) {
-	v, e := readVectors(f)
+	v, e := readVectors(f, "log.json")
 	for _, c := range v.Codes {
 		f.Add(c.Typed)
 	}

@@ -26,7 +26,6 @@ import (
 	"hustings/internal/crypto/blindsig"
 	"hustings/internal/crypto/group"
 	"hustings/internal/crypto/transcript"
-	"hustings/internal/protocol/count"
 )
 
 // ErrInsecure refuses the test-small suite where nobody asked for it.
@@ -47,8 +46,6 @@ type Election struct {
 	// Classes and Boxes each hold at least one.
 	Classes []*Class
 	Boxes   []*Box
-	// Layout is that of the first box.
-	Layout *count.Layout
 
 	width int
 }
@@ -68,7 +65,6 @@ func New(m Manifest) (*Election, error) {
 	if err := e.sortIntoBoxes(); err != nil {
 		return nil, fmt.Errorf("manifest: %w", err)
 	}
-	e.Layout = e.Boxes[0].Layout
 
 	var out bytes.Buffer
 	encoder := json.NewEncoder(&out)
@@ -113,9 +109,6 @@ func Load(data []byte, allowInsecure bool) (*Election, error) {
 
 // Insecure reports whether the election runs on groups that anyone can break.
 func (e *Election) Insecure() bool { return e.Suite == TestSmall }
-
-// CiphertextSize is that of the first box.
-func (e *Election) CiphertextSize() int { return e.Boxes[0].CiphertextSize() }
 
 // Fingerprint is the start of the identity, in groups that people can read
 // aloud. Its 160 bits resist even an officer who searches for a collision.

@@ -4,18 +4,18 @@ import (
 	"bytes"
 	"encoding/json"
 	"flag"
+	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
 
+	"hustings/internal/crypto/vectortest"
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 )
-
-var update = flag.Bool("update", false, "write the test vectors afresh")
-
-const vectorFile = "../../../docs/specification/vectors/log.json"
 
 type vectors struct {
 	About        string            `json:"about"`
@@ -23,6 +23,8 @@ type vectors struct {
 	Election     election.Hash     `json:"election"`
 	Fingerprint  string            `json:"fingerprint"`
 	BadManifests map[string]edit   `json:"bad_manifests"`
+	Network      string            `json:"network,omitempty"`
+	BadNetworks  map[string]edit   `json:"bad_networks,omitempty"`
 	Codes        []codeVector      `json:"codes"`
 	Rolls        map[string][]byte `json:"rolls"`
 	Steps        []step            `json:"steps"`
@@ -99,7 +101,11 @@ func TestOutcomesDoNotDependOnBatches(t *testing.T) {
 
 // Any change to an entry, even one that a replica signs into the log, is refused.
 func TestEveryByteOfEveryEntryCounts(t *testing.T) {
-	s := tell(t, election.TestSmall)
+	everyByteCounts(t, tell(t, election.TestSmall))
+	everyByteCounts(t, tellFederation(t, election.TestSmall))
+}
+
+func everyByteCounts(t *testing.T, s *story) {
 	state, rolls := election.NewState(s.Election), s.rolls()
 	for _, raw := range s.Entries {
 		changed := make([][]byte, len(raw))
@@ -123,45 +129,33 @@ func TestEveryByteOfEveryEntryCounts(t *testing.T) {
 	}
 }
 
+// writeVectors writes those of version 2. Those of version 1 never change.
 func writeVectors(t *testing.T) {
-	s := tell(t, election.Production)
-	code := s.Codes(3)[1]
-	typed, key := s.FormatCode(code), election.Hash(s.CodeKeys([]election.Code{code})[0])
-	card := func(c election.Card) string { return election.Hash(c.SigningKey).String() }
-	data, err := json.MarshalIndent(vectors{
+	s := tellFederation(t, election.Production)
+	code := s.Codes(5)[1]
+	key := election.Hash(s.CodeKeys([]election.Code{code})[0])
+	v := vectors{
 		About: "Offer each step's entry (base 64) to the log in turn: it is appended unless a refusal is given. " +
-			"Rolls holds each roll blob's rows by its index hash. Each bad manifest replaces the first old with new.",
-		Manifest: string(s.Bytes), Election: s.ID, Fingerprint: s.Fingerprint(),
-		BadManifests: map[string]edit{
-			"M1 later version":      {`"version": 1`, `"version": 2`},
-			"M1 minority quorum":    {`"receipt_quorum": 3`, `"receipt_quorum": 2`},
-			"M2 control character":  {`"title": "`, `"title": "\u0007`},
-			"M3 key of small order": {card(s.Officer), "01" + election.Hash{}.String()[2:]},
-			"M4 one key twice":      {card(s.Mixers[1]), card(s.Mixers[0])},
-			"M5 field twice":        {`"version": 1,`, "\"version\": 1,\n \"version\": 1,"},
-			"M5 unknown field":      {`"version": 1,`, "\"version\": 1,\n \"note\": 1,"},
-			"M5 needless escape":    {`"production"`, `"\u0070roduction"`},
-			"M5 carriage return":    {"\n", "\r\n"},
-		},
-		Codes: []codeVector{
-			{typed, &key},
-			{" " + string(bytes.ToLower(bytes.ReplaceAll([]byte(typed), []byte("0"), []byte("O ")))), &key},
-			{"2" + typed[1:], nil},
-			{typed[:len(typed)-1], nil},
-		},
+			"Rolls holds each roll blob's rows by its index hash. Each bad manifest replaces the first old with new, " +
+			"and each bad network does the same to the address book in network. The good code is of slot 5 and class 2.",
+		Manifest: string(s.Bytes), Election: s.ID, Fingerprint: s.Fingerprint(), BadManifests: badFederations,
+		Codes: []codeVector{{s.FormatCode(code), &key}, {s.FormatCode(election.Code{Slot: 5, Class: 3}), nil}},
 		Rolls: s.rolls(), Steps: s.steps,
-	}, "", " ")
-	if err != nil {
-		t.Fatal(err)
+		BadNetworks: map[string]edit{"N1 a node left out": {`"intake:1"`, `"mixer:9"`}, "N2 another URL": {"intake0.example", "board0.example"}},
 	}
-	if err := os.WriteFile(vectorFile, append(data, '\n'), 0o644); err != nil {
-		t.Fatal(err)
+	book := &record.Network{Version: record.NetworkVersion, Nodes: map[election.Party]record.Address{}}
+	for _, role := range []election.Role{election.Board, election.Issuer, election.Intake} {
+		for i := range s.Cards(role) {
+			book.Nodes[election.Party{Role: role, Index: i}] = record.Address{Public: fmt.Sprintf("https://%s%d.example", role, i)}.Signed(role, s.Key(role, i).Signing())
+		}
 	}
+	v.Network = string(book.Bytes())
+	vectortest.Pin(t, vectorsDir+"v2/log.json", v)
 }
 
-func readVectors(t testing.TB) (vectors, *election.Election) {
+func readVectors(t testing.TB, name string) (vectors, *election.Election) {
 	var v vectors
-	data, err := os.ReadFile(vectorFile)
+	data, err := os.ReadFile(vectorsDir + name)
 	if err == nil {
 		err = json.Unmarshal(data, &v)
 	}
@@ -175,17 +169,33 @@ func readVectors(t testing.TB) (vectors, *election.Election) {
 	return v, e
 }
 
+func (x edit) of(text string) []byte { return []byte(strings.Replace(text, x.Old, x.New, 1)) }
+
 func TestVectors(t *testing.T) {
-	if *update {
+	if flag.Lookup("update").Value.String() == "true" {
 		writeVectors(t)
 	}
-	v, e := readVectors(t)
+	for _, name := range []string{"log.json", "v2/log.json"} {
+		t.Run(name, func(t *testing.T) { checkVectors(t, name) })
+	}
+}
+
+func checkVectors(t *testing.T, name string) {
+	v, e := readVectors(t, name)
 	if e.ID != v.Election || e.Fingerprint() != v.Fingerprint {
 		t.Errorf("identity %s, fingerprint %s", e.ID, e.Fingerprint())
 	}
 	for name, change := range v.BadManifests {
-		if _, err := election.Load(bytes.Replace(e.Bytes, []byte(change.Old), []byte(change.New), 1), true); err == nil {
-			t.Errorf("%s: accepted", name)
+		_, err := election.Load(change.of(v.Manifest), true)
+		if err == nil || strings.Contains(err.Error(), "one valid encoding") != strings.HasPrefix(name, "M5") {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+	for name, change := range v.BadNetworks {
+		good, err := record.ParseNetwork([]byte(v.Network))
+		bad, errBad := record.ParseNetwork(change.of(v.Network))
+		if err != nil || errBad != nil || good.Verify(e) != nil || bad.Verify(e) == nil {
+			t.Errorf("%s: the books are not one good and one bad: %v, %v", name, err, errBad)
 		}
 	}
 	for _, c := range v.Codes {
@@ -199,8 +209,11 @@ func TestVectors(t *testing.T) {
 	}
 }
 
-func FuzzEntry(f *testing.F) {
-	v, e := readVectors(f)
+func FuzzEntry(f *testing.F)         { fuzzEntry(f, "v2/log.json") }
+func FuzzVersion1Entry(f *testing.F) { fuzzEntry(f, "log.json") }
+
+func fuzzEntry(f *testing.F, name string) {
+	v, e := readVectors(f, name)
 	for _, s := range v.Steps {
 		f.Add(s.Entry)
 	}
@@ -219,8 +232,10 @@ func FuzzEntry(f *testing.F) {
 }
 
 func FuzzManifest(f *testing.F) {
-	_, e := readVectors(f)
-	f.Add(e.Bytes)
+	for _, name := range []string{"log.json", "v2/log.json"} {
+		_, e := readVectors(f, name)
+		f.Add(e.Bytes)
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if e, err := election.Load(data, true); err == nil && !bytes.Equal(e.Bytes, data) {
 			t.Fatal("a manifest has two spellings")

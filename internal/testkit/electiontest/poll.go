@@ -134,6 +134,9 @@ func (p *Poll) check(errs ...error) {
 	}
 }
 
+// CiphertextSize is that of the first box, which is the only one unless there are classes.
+func (p *Poll) CiphertextSize() int { return p.Boxes[0].CiphertextSize() }
+
 // Key returns a party's key.
 func (p *Poll) Key(role election.Role, index int) *partykey.Key {
 	return p.keys[election.Party{Role: role, Index: index}]

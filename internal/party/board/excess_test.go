@@ -1,0 +1,26 @@
+package board
+
+import (
+	"testing"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/testkit/electiontest"
+)
+
+func TestABallotBeyondTheClaimsIsKeptAndItsSenderTold(t *testing.T) {
+	t.Parallel()
+	c := openPoll(t, electiontest.Config{Replicas: 3}, Options{})
+	v := c.newVoters(2)
+	for i, step := range []struct {
+		raw  []byte
+		want election.Reason
+	}{{v[0].claim, ""}, {v[0].ballot, ""}, {v[1].ballot, election.Excess}, {v[1].ballot, election.Excess}, {v[0].ballot, ""}} {
+		if got := reasonOf(c.decided(i%3, step.raw)[0]); got != step.want {
+			t.Errorf("step %d: got %q, want %q", i, got, step.want)
+		}
+	}
+	if status := must(record.BestStatus(c.context(), c.client.Peers(election.Board))); status.Ballots != 2 || status.Excess != 1 {
+		t.Errorf("got %+v", status.Summary)
+	}
+}
