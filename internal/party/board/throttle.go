@@ -124,3 +124,19 @@ func (rs readers) HandleFunc(pattern string, handler func(http.ResponseWriter, *
 		}
 	})
 }
+
+// partyReaders adds the routes by which other parties fetch chunks. If the poll opens just
+// after the roll is published, a dozen of them are still fetching it, and would fill the uplink.
+type partyReaders struct{ *throttle }
+
+// HandleFunc implements chunk.Routes.
+func (ps partyReaders) HandleFunc(pattern string, handler func(http.ResponseWriter, *http.Request)) {
+	limited := ps.limit(requestBytes, handler)
+	ps.replica.node.Private.HandleFunc(pattern, func(w http.ResponseWriter, req *http.Request) {
+		if phase := ps.replica.state.Summary().Phase; phase == election.Voting || phase == election.Closing {
+			limited(w, req)
+		} else {
+			handler(w, req)
+		}
+	})
+}

@@ -82,7 +82,9 @@ func Run(ctx context.Context, n *node.Node) error {
 	n.Public.Handle("POST /claim", gate)
 	n.Public.HandleFunc("POST /shares", is.serveShares)
 	n.Public.HandleFunc("GET /checkpoint", is.serveHead)
-	n.Health = func() error { return cmp.Or(context.Cause(is.signs), is.shares.Ready(), gate.Health()) }
+	n.Health = func() error {
+		return cmp.Or(context.Cause(is.signs), is.shares.Ready(), is.log.health(), gate.Health())
+	}
 	return n.Serve(ctx, is.follow, is.saveHeads, is.generateKeys)
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"hustings/internal/crypto/schnorr"
+	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/replay"
@@ -19,8 +20,12 @@ import (
 	"hustings/internal/util/wait"
 )
 
-// idlePoll is how long a follower waits for a voter's checkpoint before it asks for one itself.
-const idlePoll = 250 * time.Millisecond
+const (
+	// idlePoll is how long a follower waits for a voter's checkpoint before it asks for one itself.
+	idlePoll = 250 * time.Millisecond
+	// slowRead is the longest that one read takes for a follower that keeps up.
+	slowRead = 2 * time.Second
+)
 
 // A follower reads the one log that an issuer believes, and knows the first claim
 // of each slot in it.
@@ -30,9 +35,9 @@ const idlePoll = 250 * time.Millisecond
 // proof waits until somebody asks for its signature, so that a start has no
 // proofs to check for the members who have voted.
 type follower struct {
-	e     *election.Election
-	board *record.Client
-	tail  *record.Tail
+	e      *election.Election
+	chunks chunk.Source
+	tail   *record.Tail
 	// warn is told of each failure that the follower will try to get past.
 	warn func(error)
 	// state has applied every entry but the ballots, so its indexes are not the log's.
@@ -42,6 +47,9 @@ type follower struct {
 	head, wanted wait.Value[record.Checkpoint]
 	// size is the size of head, or the largest number once the poll has closed.
 	size wait.Value[int64]
+
+	// reading is when the read in progress began, and zero between reads.
+	reading wait.Value[time.Time]
 
 	// salt is secret, so that nobody can search for two claims of one digest.
 	salt    [16]byte
@@ -55,7 +63,7 @@ type digest [10]byte
 const digestPage = 1 << 15
 
 func newFollower(e *election.Election, board *record.Client, warn func(error)) *follower {
-	f := &follower{e: e, board: board, tail: board.NewTail(), warn: warn, state: election.NewState(e)}
+	f := &follower{e: e, chunks: board.Chunks(), tail: board.NewTail(), warn: warn, state: election.NewState(e)}
 	_, _ = rand.Read(f.salt[:]) // It never fails.
 	return f
 }
@@ -102,6 +110,14 @@ func (f *follower) reach(ctx context.Context, c record.Checkpoint) error {
 	return nil
 }
 
+// health fails while the follower is far behind, as when it loads the roll.
+func (f *follower) health() error {
+	if began := f.reading.Load(); !began.IsZero() && time.Since(began) > slowRead {
+		return errors.New("this issuer is catching up with the log")
+	}
+	return nil
+}
+
 // errClosed ends the reading at the close, after which no claim comes.
 var errClosed = errors.New("the poll has closed")
 
@@ -133,9 +149,11 @@ func (f *follower) run(ctx context.Context, known []record.Checkpoint, caughtUp 
 		return err
 	})
 	for caughtUp = sync.OnceFunc(caughtUp); err == nil; target, err = f.next(ctx, target.N) {
+		f.reading.Set(time.Now())
 		err := f.insist(ctx, func() error {
 			return f.tail.Advance(ctx, target, func(entries [][]byte) error { return f.apply(ctx, entries) })
 		})
+		f.reading.Set(time.Time{})
 		size, closed := target.N, errors.Is(err, errClosed)
 		if closed {
 			size = math.MaxInt64
@@ -182,7 +200,7 @@ func (f *follower) apply(ctx context.Context, entries [][]byte) error {
 		entries, after = entries[:end], errClosed
 	}
 	applier := replay.Applier{
-		State: f.state, Chunks: f.board.Chunks(),
+		State: f.state, Chunks: f.chunks,
 		Trusts: func(_ int64, kind election.Kind) bool { return kind == election.KindClaim },
 		Applied: func(_ int64, c election.Checked) error {
 			if entry, ok := c.Entry.(*election.Claim); ok {

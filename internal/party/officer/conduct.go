@@ -93,6 +93,7 @@ func Open(ctx context.Context, id *node.Identity, members int) (int, error) {
 	if refusal := id.Election.CheckBoxSizes(roll.Members); refusal != nil {
 		return 0, fmt.Errorf("%w: add members, or make a new manifest that merges classes or gives them open_votes = true", refusal)
 	}
+	awaitIssuers(ctx, id, status.Signed)
 	_, err = id.Board.Submit(ctx, id.Sign(roll.Approve()))
 	return roll.Total(), err
 }

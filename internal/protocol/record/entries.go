@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -15,8 +16,8 @@ import (
 const (
 	// spanSize is about the number of bytes that Read hands on at a time.
 	spanSize = 16 << 20
-	// fetchers is the number of bundles that are read and hashed at once.
-	fetchers = 8
+	// defaultFetchers is the number of bundles that are read and hashed at once.
+	defaultFetchers = 8
 )
 
 // Read hands on, in order, the entries of a checkpoint's log from index from,
@@ -77,7 +78,7 @@ func (l *Log) readSpan(ctx context.Context, tree tlog.Tree, lo, hi int64) ([][]b
 
 	bundles := make([][][]byte, hi-lo)
 	var group errgroup.Group
-	group.SetLimit(fetchers)
+	group.SetLimit(cmp.Or(l.fetchers, defaultFetchers))
 	for i := range bundles {
 		want := expected[i:]
 		if i < full {

@@ -53,6 +53,7 @@ type Log struct {
 	// polls is apart from pool because a poll's wait says nothing of a copy's speed.
 	pool, polls *hedge.Pool
 	first       int
+	fetchers    int
 	seen        atomic.Pointer[Checkpoint]
 	// tiles holds the full tiles above level 0 that were found good.
 	tiles sync.Map

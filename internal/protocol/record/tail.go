@@ -14,8 +14,12 @@ import (
 	"hustings/internal/util/hedge"
 )
 
-// shortStep is the most bundles that a Tail checks by their root alone.
-const shortStep = 16
+const (
+	// shortStep is the most bundles that a Tail checks by their root alone.
+	shortStep = 16
+	// catchUpFetchers is enough bundles at once to keep a link busy between distant sites.
+	catchUpFetchers = 64
+)
 
 // Tail reads a log in many short steps, for a reader who must keep up with its
 // end. It remembers the tree's right edge, from which new entries give the new
@@ -33,7 +37,7 @@ type Tail struct {
 // NewTail returns a reader of the replicas' log, which has handed on no entry yet.
 func (c *Client) NewTail() *Tail {
 	log := NewLog(c.e, c.replicas)
-	log.verifier, log.first = c.Verifier, c.Home%len(c.replicas)
+	log.verifier, log.first, log.fetchers = c.Verifier, c.Home%len(c.replicas), catchUpFetchers
 	return &Tail{log: log, steps: hedge.NewPool(len(c.replicas), 100*time.Millisecond, time.Second)}
 }
 
