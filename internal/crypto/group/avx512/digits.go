@@ -37,15 +37,14 @@ func (*field) Scan(v *element, entries *[lanes.ScanEntries]element, d *lanes.Dig
 }
 
 // LookUp picks from 16 entries at a time with a permutation of two registers.
-func (*field) LookUp(v *element, entries *[lanes.TableVectors]element, d *lanes.Digits, forZero *element) {
-	l0, l1, l2, l3, l4 := forZero[0], forZero[1], forZero[2], forZero[3], forZero[4]
-	left, step := archsimd.LoadInt64x8Array(&d.Magnitude), splat(2*lanes.Count)
-	index := left.Sub(splat(1)).ToBits()
-	for j := 0; j < len(entries); j += 2 {
-		a, b, reached := &entries[j], &entries[j+1], left.Greater(vec{})
-		l0, l1 = a[0].ConcatPermute(b[0], index).IfElse(reached, l0), a[1].ConcatPermute(b[1], index).IfElse(reached, l1)
-		l2, l3 = a[2].ConcatPermute(b[2], index).IfElse(reached, l2), a[3].ConcatPermute(b[3], index).IfElse(reached, l3)
-		l4, left = a[4].ConcatPermute(b[4], index).IfElse(reached, l4), left.Sub(step)
-	}
-	v[0], v[1], v[2], v[3], v[4] = l0, l1, l2, l3, l4
+func (*field) LookUp(v *element, entries *[lanes.TableVectors]element, digits *lanes.Digits, forZero *element) {
+	magnitude := archsimd.LoadInt64x8Array(&digits.Magnitude)
+	index := magnitude.Sub(splat(1)).ToBits()
+	high, zero := magnitude.Greater(splat(2*lanes.Count)), magnitude.Equal(vec{})
+	a, b, c, d := &entries[0], &entries[1], &entries[2], &entries[3]
+	v[0] = forZero[0].IfElse(zero, c[0].ConcatPermute(d[0], index).IfElse(high, a[0].ConcatPermute(b[0], index)))
+	v[1] = forZero[1].IfElse(zero, c[1].ConcatPermute(d[1], index).IfElse(high, a[1].ConcatPermute(b[1], index)))
+	v[2] = forZero[2].IfElse(zero, c[2].ConcatPermute(d[2], index).IfElse(high, a[2].ConcatPermute(b[2], index)))
+	v[3] = forZero[3].IfElse(zero, c[3].ConcatPermute(d[3], index).IfElse(high, a[3].ConcatPermute(b[3], index)))
+	v[4] = forZero[4].IfElse(zero, c[4].ConcatPermute(d[4], index).IfElse(high, a[4].ConcatPermute(b[4], index)))
 }

@@ -9,14 +9,14 @@ import (
 )
 
 const (
-	// tableWidth is the digit width for a fixed base. A table takes 280 to 340 kB.
-	tableWidth   = 7
+	// tableWidth is the digit width for a fixed base. A table takes 165 to 200 kB.
+	tableWidth   = 6
 	tableWindows = scalar.Bits/tableWidth + 1
 	// tableSharers is the number of vectors that go through a table together.
 	tableSharers = 8
 )
 
-// tableWindow holds the affine addends of 1 to 64 times one power of the base,
+// tableWindow holds the affine addends of 1 to 32 times one power of the base,
 // one multiple to a lane, so that a permutation of registers looks them up.
 type tableWindow[E any] struct{ sum, diff, t2d [TableVectors]E }
 
