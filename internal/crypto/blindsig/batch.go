@@ -56,25 +56,37 @@ func decodeBatch[P, T any, E ~[pointSize]byte](s scheme[P, T], encoded []E) *bat
 	return b
 }
 
-// dropOutsiders refuses the points outside G1. It returns random weights for
-// those that remain and their weighted sum, which the check yields for free.
-func (s scheme[P, T]) dropOutsiders(b *batch[P]) ([]weight, P) {
+// dropOutsiders refuses the points outside G1.
+func (s scheme[P, T]) dropOutsiders(b *batch[P]) {
+	if !s.allInGroup(b.points) {
+		s.findOutsiders(b)
+	}
+}
+
+// weighMembers is dropOutsiders for a caller that needs random weights for the points
+// that remain, and their weighted sum. The check of a large batch yields those for free.
+func (s scheme[P, T]) weighMembers(b *batch[P]) ([]weight, P) {
 	weights := randomWeights(len(b.points))
 	sum, ok := s.weighChecked(b.points, weights)
 	if ok {
 		return weights, sum
 	}
+	s.findOutsiders(b)
+	weights = weights[:len(b.points)]
+	return weights, s.weigh(b.points, weights)
+}
+
+// findOutsiders tests each point by itself.
+func (s scheme[P, T]) findOutsiders(b *batch[P]) {
 	points, places := b.points, b.places
 	b.points, b.places = points[:0], places[:0]
 	for i, place := range places {
-		if s.inGroup(&points[i]) {
+		if s.allInGroup(points[i : i+1]) {
 			b.add(place, points[i], nil)
 		} else {
 			b.errs[place] = ErrSubgroup
 		}
 	}
-	weights = weights[:len(b.points)]
-	return weights, s.weigh(b.points, weights)
 }
 
 // markForged refuses each point of b that is not the signature on its hashed

@@ -84,8 +84,6 @@ func (blsCurve) mulSecret(points []bls.G1Affine, k []scalar) {
 	g1.Mul(points, encoded)
 }
 
-func (blsCurve) inGroup(p *bls.G1Affine) bool { return p.IsInSubGroup() }
-
 func (blsCurve) combine(points []bls.G1Affine, k []*big.Int) (p bls.G1Affine) {
 	var sum, term bls.G1Jac
 	for i := range points {

@@ -155,11 +155,11 @@ func TestAddAllInEverySpecialCase(t *testing.T) {
 func TestTorsionNeverPassesABatch(t *testing.T) {
 	for _, order := range []int64{3, 11} {
 		small := torsion(t, order)
-		points := somePoints(60)
+		points := somePoints(90)
 		points[17].Add(&points[17], &small)
 		points[44].Sub(&points[44], &small)
 		for range 40 {
-			if _, ok := (blsCurve{}).weighChecked(points, randomWeights(len(points))); ok {
+			if _, ok := (blsCurve{}).weighChecked(points, randomWeights(len(points))); ok || (blsCurve{}).allInGroup(points) {
 				t.Fatalf("points with torsion of order %d passed", order)
 			}
 		}

@@ -24,6 +24,14 @@ func (blsCurve) weighChecked(points []bls.G1Affine, w []weight) (bls.G1Affine, b
 	return fromDigitSums(sums), g1.AllInGroup(points)
 }
 
+// allInGroup tests digit sums, as weighChecked does, if the points are so many that computing them pays.
+func (blsCurve) allInGroup(points []bls.G1Affine) bool {
+	if len(points) > 2*weightDigits {
+		points = digitSums(points, randomWeights(len(points)))
+	}
+	return g1.AllInGroup(points)
+}
+
 func fromDigitSums(sums []bls.G1Affine) (p bls.G1Affine) {
 	var total bls.G1Jac
 	for d := len(sums) - 1; d >= 0; d-- {

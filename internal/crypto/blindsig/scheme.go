@@ -23,7 +23,8 @@ type curve[P, T any] interface {
 	encode(p *P) [pointSize]byte
 	hash(messages [][]byte) []P
 	clear(points []P)
-	inGroup(p *P) bool
+	// allInGroup reports whether every point lies in G1.
+	allInGroup(points []P) bool
 
 	// mulSecret multiplies each point of G1 by its scalar, in constant time.
 	mulSecret(points []P, k []scalar)
@@ -138,7 +139,7 @@ func (s scheme[P, T]) VerifyMixed(verifiers []Verifier, messages [][32]byte, sig
 		panic("blindsig: verifiers, messages and signatures differ in number")
 	}
 	b := decodeBatch(s, sigs)
-	weights, sum := s.dropOutsiders(b)
+	weights, sum := s.weighMembers(b)
 	inputs, keys := make([][]byte, len(b.places)), make([]preparedKey, len(b.places))
 	for i, place := range b.places {
 		v, ok := verifiers[place].(*verifier[P, T])

@@ -76,7 +76,7 @@ func (smallCurve) hash(messages [][]byte) []scalar {
 
 func (smallCurve) clear([]scalar) {}
 
-func (smallCurve) inGroup(*scalar) bool { return true }
+func (smallCurve) allInGroup([]scalar) bool { return true }
 
 func (smallCurve) mulSecret(points, k []scalar) {
 	for i := range points {

@@ -55,33 +55,13 @@ func newField() lanes.Field[element] {
 func (*field) Finish() { archsimd.ClearAVXUpperBits() }
 
 func (f *field) Mul(v, a, b *element) {
-	f.mul(&a[0], &b[0])
-	f.carry(&v[0])
-	f.mul(&a[1], &b[1])
-	f.carry(&v[1])
+	f.mul(&v[0], &a[0], &b[0])
+	f.mul(&v[1], &a[1], &b[1])
 }
 
 func (f *field) Square(v, a *element) {
-	f.square(&a[0])
-	f.carry(&v[0])
-	f.square(&a[1])
-	f.carry(&v[1])
-}
-
-// carry sets v to f.t, with the excess of each limb moved to the next.
-func (f *field) carry(v *half) {
-	t, r := &f.t, &f.round
-	c5, c0 := t[5].Add(r[5]).Sub(r[5]), t[0].Add(r[0]).Sub(r[0])
-	v[0] = c5.MulAdd(f.wrap, t[0].Sub(c0))
-	c1 := t[1].Add(r[1]).Sub(r[1])
-	v[1] = t[1].Sub(c1).Add(c0)
-	c2 := t[2].Add(r[2]).Sub(r[2])
-	v[2] = t[2].Sub(c2).Add(c1)
-	c3 := t[3].Add(r[3]).Sub(r[3])
-	v[3] = t[3].Sub(c3).Add(c2)
-	c4 := t[4].Add(r[4]).Sub(r[4])
-	v[4] = t[4].Sub(c4).Add(c3)
-	v[5] = t[5].Sub(c5).Add(c4)
+	f.square(&v[0], &a[0])
+	f.square(&v[1], &a[1])
 }
 
 // Set avoids an assignment, which would copy 16 bytes at a time.

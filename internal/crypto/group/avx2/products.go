@@ -4,8 +4,8 @@
 
 package avx2
 
-// mul sets f.t by steps 1 to 4 of the package comment. Each wⱼ is bⱼ·19·2⁻²⁵⁵.
-func (f *field) mul(a, b *half) {
+// mul follows the steps in the package comment. Each wⱼ is bⱼ·19·2⁻²⁵⁵.
+func (f *field) mul(v, a, b *half) {
 	var h, next, low vec
 	b0, b1, b2, b3, b4, b5 := b[0], b[1], b[2], b[3], b[4], b[5]
 
@@ -113,13 +113,33 @@ func (f *field) mul(a, b *half) {
 	low, h = low.Add(a[4].MulAdd(w2, h.Sub(next))), next
 	next = a[5].MulAdd(w1, h)
 	low, h = low.Add(a[5].MulAdd(w1, h.Sub(next))), next
-	f.t[1] = low1.Add(h.Sub(f.split[0]))
+	t1 := low1.Add(h.Sub(f.split[0]))
 	low0 := low
-	f.t[0] = f.t[0].MulAdd(f.wrap, low0)
+
+	t0 := f.t[0].MulAdd(f.wrap, low0)
+	t2, t3, t4, t5 := f.t[2], f.t[3], f.t[4], f.t[5]
+	c5 := t5.Add(f.round[5]).Sub(f.round[5])
+	t5 = t5.Sub(c5)
+	c4 := t4.Add(f.round[4]).Sub(f.round[4])
+	t4 = t4.Sub(c4)
+	c3 := t3.Add(f.round[3]).Sub(f.round[3])
+	t3 = t3.Sub(c3)
+	c2 := t2.Add(f.round[2]).Sub(f.round[2])
+	t2 = t2.Sub(c2)
+	c1 := t1.Add(f.round[1]).Sub(f.round[1])
+	t1 = t1.Sub(c1)
+	c0 := t0.Add(f.round[0]).Sub(f.round[0])
+	t0 = t0.Sub(c0)
+	v[5] = t5.Add(c4)
+	v[4] = t4.Add(c3)
+	v[3] = t3.Add(c2)
+	v[2] = t2.Add(c1)
+	v[1] = t1.Add(c0)
+	v[0] = c5.MulAdd(f.wrap, t0)
 }
 
 // square is mul with equal terms merged, so the same proof holds.
-func (f *field) square(b *half) {
+func (f *field) square(v, b *half) {
 	var h, next, low vec
 	b0, b1, b2, b3, b4, b5 := b[0], b[1], b[2], b[3], b[4], b[5]
 
@@ -195,7 +215,51 @@ func (f *field) square(b *half) {
 	low, h = low.Add(b2.Add(b2).MulAdd(w4, h.Sub(next))), next
 	next = b3.MulAdd(w3, h)
 	low, h = low.Add(b3.MulAdd(w3, h.Sub(next))), next
-	f.t[1] = low1.Add(h.Sub(f.split[0]))
+	t1 := low1.Add(h.Sub(f.split[0]))
 	low0 := low
-	f.t[0] = f.t[0].MulAdd(f.wrap, low0)
+
+	t0 := f.t[0].MulAdd(f.wrap, low0)
+	t2, t3, t4, t5 := f.t[2], f.t[3], f.t[4], f.t[5]
+	c5 := t5.Add(f.round[5]).Sub(f.round[5])
+	t5 = t5.Sub(c5)
+	c4 := t4.Add(f.round[4]).Sub(f.round[4])
+	t4 = t4.Sub(c4)
+	c3 := t3.Add(f.round[3]).Sub(f.round[3])
+	t3 = t3.Sub(c3)
+	c2 := t2.Add(f.round[2]).Sub(f.round[2])
+	t2 = t2.Sub(c2)
+	c1 := t1.Add(f.round[1]).Sub(f.round[1])
+	t1 = t1.Sub(c1)
+	c0 := t0.Add(f.round[0]).Sub(f.round[0])
+	t0 = t0.Sub(c0)
+	v[5] = t5.Add(c4)
+	v[4] = t4.Add(c3)
+	v[3] = t3.Add(c2)
+	v[2] = t2.Add(c1)
+	v[1] = t1.Add(c0)
+	v[0] = c5.MulAdd(f.wrap, t0)
+}
+
+// carry sets v to f.t, with the excess of each limb moved to the next.
+func (f *field) carry(v *half) {
+	t0, t1 := f.t[0], f.t[1]
+	t2, t3, t4, t5 := f.t[2], f.t[3], f.t[4], f.t[5]
+	c5 := t5.Add(f.round[5]).Sub(f.round[5])
+	t5 = t5.Sub(c5)
+	c4 := t4.Add(f.round[4]).Sub(f.round[4])
+	t4 = t4.Sub(c4)
+	c3 := t3.Add(f.round[3]).Sub(f.round[3])
+	t3 = t3.Sub(c3)
+	c2 := t2.Add(f.round[2]).Sub(f.round[2])
+	t2 = t2.Sub(c2)
+	c1 := t1.Add(f.round[1]).Sub(f.round[1])
+	t1 = t1.Sub(c1)
+	c0 := t0.Add(f.round[0]).Sub(f.round[0])
+	t0 = t0.Sub(c0)
+	v[5] = t5.Add(c4)
+	v[4] = t4.Add(c3)
+	v[3] = t3.Add(c2)
+	v[2] = t2.Add(c1)
+	v[1] = t1.Add(c0)
+	v[0] = c5.MulAdd(f.wrap, t0)
 }
