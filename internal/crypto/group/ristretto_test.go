@@ -116,7 +116,7 @@ func BenchmarkRistretto(b *testing.B) {
 	Ristretto255().Base().MulVarTime(in, k)
 	encodings := encoded(Ristretto255(), in.Slice(0, 4096))
 	roots := Ristretto255().Roots(encodings)
-	short, long := []int{1, 2, 8, 4096}, []int{1, 2, 8, 32, 128, 200, 1 << 10, 1 << 14, 50_000, most}
+	short, long := []int{1, 2, 3, 8, 4096}, []int{1, 2, 4, 8, 32, 128, 200, 1 << 10, 1 << 14, 50_000, most}
 	for _, op := range []struct {
 		name  string
 		sizes []int

@@ -13,7 +13,7 @@ import (
 func Supported() bool { return archsimd.X86.AVX2() && archsimd.X86.FMA() }
 
 // New returns ristretto255 on this package's field.
-func New() *lanes.Arithmetic[element] { return lanes.New(newField) }
+func New() *lanes.Arithmetic[element] { return lanes.New(newField, 3) }
 
 const limbs = 6
 

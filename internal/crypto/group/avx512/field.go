@@ -12,7 +12,7 @@ import (
 func Supported() bool { return archsimd.X86.AVX512() }
 
 // New returns ristretto255 on this package's field.
-func New() *lanes.Arithmetic[element] { return lanes.New(newField) }
+func New() *lanes.Arithmetic[element] { return lanes.New(newField, 1) }
 
 // field is a lanes.Field, whose comments say what each method does.
 type field struct{}

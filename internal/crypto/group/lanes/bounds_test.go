@@ -65,7 +65,7 @@ func TestFormulasKeepToTheLimbBounds(t *testing.T) {
 	k := slices.Repeat([]scalar.Scalar{*new(scalar.Scalar).Negate(new(scalar.FromUint64(1)))}, n)
 	largest := 0
 	for _, answer := range []Set{0, All} {
-		m := New(func() Field[int] { return sizes{t, answer, &largest} })
+		m := New(func() Field[int] { return sizes{t, answer, &largest} }, 1)
 		m.Decode(p, b[:32*n], nil)
 		m.Decode(p, b[:32*n], b[:32*n])
 		m.Roots(b[:32*n], b[:32*n])

@@ -17,6 +17,10 @@ var oneHalf = *new(scalar.Scalar).Invert(new(scalar.FromUint64(2)))
 
 // EncodeMul writes 32 bytes for each k·src[i], in constant time.
 func (m *Arithmetic[E]) EncodeMul(dst []byte, k *scalar.Scalar, src []portable.Point) {
+	if len(src) < m.cost {
+		m.short.EncodeMul(dst, k, src)
+		return
+	}
 	w := m.acquire()
 	defer m.release(w)
 	halves := inEveryLane(new(scalar.Scalar).Multiply(k, &oneHalf))

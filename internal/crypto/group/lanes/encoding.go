@@ -16,7 +16,7 @@ const blockPoints = blockVectors * Count
 // first that is not a canonical encoding. roots is nil, or holds a guess at each
 // result of Roots.
 func (m *Arithmetic[E]) Decode(dst []portable.Point, src, roots []byte) int {
-	if len(dst) < 2 {
+	if len(dst) < max(2, m.cost) {
 		return m.short.Decode(dst, src, roots)
 	}
 	w := m.acquire()
@@ -129,7 +129,7 @@ func (w *workspace[E]) finishDecoding(j int, x, y *E) Set {
 
 // Encode writes 32 bytes for each of src.
 func (m *Arithmetic[E]) Encode(dst []byte, src []portable.Point) {
-	if len(src) < 2 {
+	if len(src) < max(2, m.cost) {
 		m.short.Encode(dst, src)
 		return
 	}
@@ -183,7 +183,7 @@ func (w *workspace[E]) finishEncoding(j int) *E {
 
 // FromUniform derives each of dst from 64 bytes, by RFC 9496, section 4.3.4.
 func (m *Arithmetic[E]) FromUniform(dst []portable.Point, src []byte) {
-	if len(dst) < 2 {
+	if len(dst) < max(2, m.cost) {
 		m.short.FromUniform(dst, src)
 		return
 	}

@@ -19,6 +19,10 @@ type multiples[E any] struct {
 
 // Mul sets dst[i] = k·src[i] in constant time.
 func (m *Arithmetic[E]) Mul(dst []portable.Point, k *scalar.Scalar, src []portable.Point) {
+	if len(dst) < m.cost {
+		m.short.Mul(dst, k, src)
+		return
+	}
 	w := m.acquire()
 	defer m.release(w)
 	everyLane := inEveryLane(k)

@@ -26,6 +26,11 @@ const stagedTerms = 256
 
 // MultiMulVarTime sets dst[0] to the sum of k[i]·p[i].
 func (m *Arithmetic[E]) MultiMulVarTime(dst []portable.Point, k []scalar.Scalar, p []portable.Point) {
+	// Package portable shares its doublings among the terms, so it wins for longer than in Mul.
+	if len(k) < m.cost*m.cost {
+		m.short.MultiMulVarTime(dst, k, p)
+		return
+	}
 	w := m.acquire()
 	defer m.release(w)
 	w.produce(dst, func(sum *Point[E], _ int) {

@@ -133,7 +133,7 @@ func (w *workspace[E]) invertEachZ(batch []Point[E]) {
 
 // Add sets dst[i] = a[i] + b[i], or a[i] − b[i] if subtract is set.
 func (m *Arithmetic[E]) Add(dst, a, b []portable.Point, subtract bool) {
-	if len(dst) < Count {
+	if len(dst) < Count*m.cost {
 		m.short.Add(dst, a, b, subtract)
 		return
 	}

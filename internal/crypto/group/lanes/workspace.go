@@ -13,12 +13,14 @@ import (
 // that are too short to gain from SIMD.
 type Arithmetic[E any] struct {
 	short      portable.Arithmetic
+	cost       int
 	workspaces sync.Pool
 }
 
-// New returns the arithmetic on the fields that newField makes.
-func New[E any](newField func() Field[E]) *Arithmetic[E] {
-	return &Arithmetic[E]{workspaces: sync.Pool{New: func() any { return newWorkspace(newField()) }}}
+// New returns the arithmetic on the fields that newField makes. Multiplying
+// a whole vector of points takes about as long there as cost points take in package portable.
+func New[E any](newField func() Field[E], cost int) *Arithmetic[E] {
+	return &Arithmetic[E]{cost: cost, workspaces: sync.Pool{New: func() any { return newWorkspace(newField()) }}}
 }
 
 // batchVectors is the number of vectors of points that share an inversion.
