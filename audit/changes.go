@@ -44,7 +44,7 @@ func (r *Report) FormatTime(seconds int64) string {
 
 // noteChanges fills in the final wording, and every change by the officer.
 func (r *Report) noteChanges(state *election.State) {
-	e, notices := r.Manifest, state.Notices(0)
+	e, notices := state.Election(), state.Notices(0)
 	entries := make([]election.Entry, len(notices))
 	for i, n := range notices {
 		entries[i] = n.Entry

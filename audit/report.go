@@ -15,21 +15,21 @@ import (
 	"hustings/internal/protocol/verifier"
 )
 
-// The types of a Report's parts.
+// The plain data in a Report. docs/specification/count.md gives the fields of a result.
 type (
-	// Finding is a check that failed, and who is at fault.
+	// Finding is a Check that failed, with the Party at fault, the log's Entry if there is one, and a Message.
 	Finding = verifier.Finding
-	// Link is one shuffle in the chain.
+	// Link is one shuffle in a Box's chain: its Entry in the log, and the Party that made it.
 	Link = verifier.Link
-	// Election is a checked manifest.
-	Election = election.Election
-	// Contest is one question on the ballot.
+	// Election is the manifest, with the fields of docs/specification/manifest.md, such as Title and Contests.
+	Election = election.Manifest
+	// Contest is one question on the ballot. Its OptionNames method lists what could be chosen, from option 1.
 	Contest = election.Contest
-	// Result is the outcome of a whole election.
+	// Result is the outcome of a whole election, with a ContestResult for each of its Contests.
 	Result = count.Result
-	// ContestResult is the outcome of one contest.
+	// ContestResult is the outcome of one contest: its Winners, numbered from 1, and its Stages.
 	ContestResult = count.ContestResult
-	// Stage is one stage of a contest's count.
+	// Stage is one stage of a contest's count, with each option's Votes.
 	Stage = count.Stage
 	// Votes is a number of votes, to five decimal places.
 	Votes = count.Votes
@@ -97,13 +97,14 @@ type Report struct {
 	// Contests holds the manifest's, with their texts as last corrected.
 	Contests []Contest `json:"-"`
 
-	// Manifest and Poll let a caller export the result.
-	Manifest *Election   `json:"-"`
-	Poll     *count.Poll `json:"-"`
+	// Manifest is nil if it could not be read.
+	Manifest *Election `json:"-"`
+
+	poll *count.Poll
 }
 
 func (r *Report) describe(e *election.Election) {
-	r.Manifest, r.Election, r.Fingerprint, r.Title = e, e.ID, e.Fingerprint(), e.Title
+	r.Manifest, r.Election, r.Fingerprint, r.Title = &e.Manifest, e.ID, e.Fingerprint(), e.Title
 	r.Suite, r.Groups, r.Insecure = e.Suite, []string{e.Group.Name(), e.Blind.Name()}, e.Insecure()
 }
 
@@ -117,7 +118,7 @@ func (r *Report) summarise(s election.Summary, c record.Checkpoint, status verif
 }
 
 func (r *Report) accept(c *verifier.Count) {
-	r.Seed, r.Result, r.Poll, r.Margins = c.Seed, c.Result, c.Poll, map[string]Votes{}
+	r.Seed, r.Result, r.poll, r.Margins = c.Seed, c.Result, c.Poll, map[string]Votes{}
 	for _, contest := range c.Result.Contests {
 		if margin, ok := contest.Margin(); ok {
 			r.Margins[contest.ID] = margin
@@ -185,7 +186,7 @@ const ForgeryCaveat = "The record shows that there are no more ballots than clai
 
 func (r *Report) writeCount(out io.Writer, stages bool) {
 	fmt.Fprintf(out, "\nMembers      %d (%d struck out, %d codes reissued)\nCredentials  %d (%d unused)\n", r.Members, r.Struck, r.Reissues, r.Claims, r.UnusedCredentials)
-	if boxes := len(r.Manifest.Boxes); boxes > 1 {
+	if boxes := len(r.Result.Boxes); boxes > 1 {
 		fmt.Fprintf(out, "Ballots      %d (in their %d boxes, %d papers are blank and %d spoiled)\n", r.Ballots, boxes, r.Result.Blank, r.Result.Spoiled)
 	} else {
 		fmt.Fprintf(out, "Ballots      %d (%d blank, %d spoiled)\n", r.Ballots, r.Result.Blank, r.Result.Spoiled)

@@ -243,9 +243,9 @@ func (c *checker) recall(e *election.Election, log *record.Log) error {
 		return nil
 	}
 	seen, err := record.OpenCheckpoint(e, c.Seen)
-	if bytes.HasPrefix(c.Seen, []byte("c2sp.org/tlog-proof")) {
+	if text := record.FindReceipt(c.Seen); bytes.HasPrefix(text, []byte("c2sp.org/tlog-proof")) {
 		var receipt *record.Receipt
-		if receipt, err = record.NewVerifier(e).Receipt(c.Seen); err == nil {
+		if receipt, err = record.NewVerifier(e).Receipt(text); err == nil {
 			seen = receipt.Checkpoint
 		}
 	}

@@ -29,7 +29,7 @@ var challengeForm = regexp.MustCompile(`^hustingstest(\d)((?:[0-9a-f]{2})+)$`)
 // ErrMiscopied marks a challenge whose checksum fails. It says nothing about the device.
 var ErrMiscopied = errors.New("it was miscopied, or is from another election")
 
-func challengeChecksum(e *Election, body []byte) []byte {
+func challengeChecksum(e *election.Election, body []byte) []byte {
 	sum := sha256.Sum256(slices.Concat([]byte("hustings/v2/test-encryption"), e.ID[:], body))
 	return sum[:checksumSize]
 }

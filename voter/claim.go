@@ -32,8 +32,8 @@ type Credential struct {
 
 // Credential returns the secret's key pair, with no signature yet.
 func (s Secret) Credential(e *Election) Credential {
-	key, _ := s.derive(e)
-	return Credential{Key: schnorr.Publics(e.Group, []group.Scalar{key})[0], secret: key}
+	key, _ := s.derive(e.checked)
+	return Credential{Key: schnorr.Publics(e.checked.Group, []group.Scalar{key})[0], secret: key}
 }
 
 // NewClaim makes the claim for secret's credential, under one code from each

@@ -20,7 +20,7 @@ func Example() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	network, err := voter.FetchNetwork(ctx, e, board)
+	network, err := voter.FetchNetwork(ctx, board)
 	if err != nil {
 		log.Fatal(err)
 	}

@@ -33,21 +33,14 @@ func FetchElection(ctx context.Context, url, identity string, allowInsecure bool
 	return e, nil
 }
 
-// FetchNetwork gets the address book from a replica's URL, and checks that each party
-// has signed its own address.
-func FetchNetwork(ctx context.Context, e *Election, url string) (*Network, error) {
+// FetchNetwork gets the address book from a replica's URL. If Election.CheckNetwork refuses
+// it, ask another replica.
+func FetchNetwork(ctx context.Context, url string) (*Network, error) {
 	data, err := fetch(ctx, url, "network", record.MaxNetworkSize)
 	if err != nil {
 		return nil, err
 	}
-	network, err := LoadNetwork(data)
-	if err == nil {
-		err = network.Verify(e)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return network, nil
+	return LoadNetwork(data)
 }
 
 // Wording returns what the ballot paper now says, after the officer's withdrawals and
@@ -73,7 +66,7 @@ func fetch(ctx context.Context, url, path string, limit int64) ([]byte, error) {
 // CheckReceipt verifies a ballot's receipt, which may have been printed or mailed
 // and may have other text around it. It needs no network.
 func CheckReceipt(e *Election, text []byte) (*Receipt, *Ballot, error) {
-	receipt, err := record.NewVerifier(e).Receipt(findReceipt(text))
+	receipt, err := record.NewVerifier(e.checked).Receipt(record.FindReceipt(text))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -83,7 +76,7 @@ func CheckReceipt(e *Election, text []byte) (*Receipt, *Ballot, error) {
 
 // BallotOf returns the ballot that a checked receipt is for.
 func BallotOf(e *Election, receipt *Receipt) (*Ballot, error) {
-	entry, err := e.Parse(receipt.Entry)
+	entry, err := e.checked.Parse(receipt.Entry)
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +91,7 @@ func BallotOf(e *Election, receipt *Receipt) (*Ballot, error) {
 // replica can prove that there is none, so an error does not show that.
 func (c *Client) FindReceipt(ctx context.Context, credential CredentialKey) (*Receipt, error) {
 	return record.Get(ctx, c.board, fmt.Sprintf("/ballot/%x", credential[:]), record.MaxReceiptSize, func(text []byte) (*Receipt, error) {
-		receipt, ballot, err := CheckReceipt(c.e, text)
+		receipt, ballot, err := CheckReceipt(c.public, text)
 		if err == nil && ballot.Credential != credential {
 			return nil, errors.New("the replica's receipt is for another credential")
 		}

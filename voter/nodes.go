@@ -45,7 +45,7 @@ type nodes struct {
 }
 
 func newNodes(config Config, role election.Role, need int, client *http.Client) (*nodes, error) {
-	urls := config.Network.URLs(config.Election, role)
+	urls := config.Network.URLs(config.Election.checked, role)
 	listed := len(slices.DeleteFunc(slices.Clone(urls), func(url string) bool { return url == "" }))
 	if listed < need {
 		return nil, fmt.Errorf("the address book has a public URL for %d %s nodes, and a voter needs %d", listed, role, need)

@@ -44,7 +44,7 @@ func ParseRecoveryCode(e *Election, typed string) (Secret, error) {
 }
 
 // derive returns the credential's secret key, and the seed of its blinding factor.
-func (s Secret) derive(e *Election) (key group.Scalar, blinding [32]byte) {
+func (s Secret) derive(e *election.Election) (key group.Scalar, blinding [32]byte) {
 	t := transcript.New("hustings/v1/voter", e.ID)
 	t.Append("secret", s[:])
 	key = t.Challenge("credential key")

@@ -7,39 +7,42 @@ import (
 	"hustings/internal/protocol/record"
 )
 
-// The types that a voter shares with the other parties.
+// The plain data that a voter shares with the other parties.
 type (
-	// Election is a checked manifest. Its ParseCode reads a voting code, and its
-	// CheckIdentity compares it with the fingerprint in a letter.
-	Election = election.Election
-	// Contest is one question on the ballot.
+	// Contest is one question on the ballot. It has an ID, a Rule, a Title, a Text, Seats and
+	// Candidates. OptionNames lists what can be chosen, and the first is option 1.
 	Contest = election.Contest
-	// Class is a set of members who have the same contests and weight.
-	Class = election.Class
-	// Wording is what the ballot paper says, after the officer's changes.
-	Wording = election.Wording
-	// Candidate is one option in a contest.
+	// Candidate is one option in a contest, with a Name and a Statement.
 	Candidate = election.Candidate
+	// Class is a set of members who vote alike. It has an Index, a Title, a Weight and the indexes
+	// of its Contests. If it has OpenVotes, its members must be told that their votes may not be secret.
+	Class = election.Class
+	// Wording is the Title and Contests after the officer's changes. Withdrawn lists candidates by
+	// their contest's index, and each of the Corrections has its Text and what that Was.
+	Wording = election.Wording
+	// Party is one of those who hold the election, with its Name.
+	Party = election.Card
 	// Network is the address book of an election's nodes.
 	Network = record.Network
-	// Code is the part of a member's voting code that one registrar gave.
+	// Code is the part of a member's voting code that one Registrar gave. It also gives the
+	// member's Slot on the roll, and their Class.
 	Code = election.Code
 	// Marks holds, for each contest, the chosen options in order, numbered from 1.
 	Marks = count.Marks
 	// Payload is the part of a ballot's marks that one group element carries.
 	Payload = count.Payload
-	// Ballot is an encrypted vote under a credential, ready to cast.
+	// Ballot is a Ciphertext under a Credential, ready to cast.
 	Ballot = election.Ballot
 	// CredentialKey names a credential, and its ballot on the board.
 	CredentialKey = group.Element
-	// Receipt proves that the board holds an entry.
+	// Receipt proves that the board holds an Entry at an Index. Its Text method gives the form to keep.
 	Receipt = record.Receipt
-	// Refusal is an error that the nodes agree on. Trying again will not help,
-	// unless its reason is TooEarly.
+	// Refusal is an error that the nodes agree on, with a Reason. Trying again will not help,
+	// unless that is TooEarly.
 	Refusal = election.Refusal
 	// Reason is the class of a Refusal.
 	Reason = election.Reason
-	// TakenError proves that a different claim or ballot came first.
+	// TakenError proves that a different claim or ballot came first. Earlier is that one's Receipt.
 	TakenError = record.TakenError
 )
 
@@ -71,12 +74,6 @@ const (
 	// Excess says that the ballot is on the record as proof that credentials were forged.
 	Excess = election.Excess
 )
-
-// LoadElection reads a manifest. Unless allowInsecure is set, it refuses an
-// election on the insecure suite for tests.
-func LoadElection(manifest []byte, allowInsecure bool) (*Election, error) {
-	return election.Load(manifest, allowInsecure)
-}
 
 // LoadNetwork reads an address book.
 func LoadNetwork(book []byte) (*Network, error) { return record.ParseNetwork(book) }

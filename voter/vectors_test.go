@@ -31,13 +31,13 @@ func TestSpecificationVectors(t *testing.T) {
 	if err := json.Unmarshal(data, &v); err != nil {
 		t.Fatal(err)
 	}
-	e := &Election{ID: v.Election, Group: group.Ristretto255(), Blind: blindsig.BLS12381()}
+	e := &Election{ID: v.Election, checked: &election.Election{ID: v.Election, Group: group.Ristretto255(), Blind: blindsig.BLS12381()}}
 	secret, err := ParseRecoveryCode(e, v.RecoveryCode)
 	if err != nil {
 		t.Fatal(err)
 	}
-	key, blinding := secret.derive(e)
-	claim := (&connection{e: e}).blindBatch([]Secret{secret})[0]
+	key, blinding := secret.derive(e.checked)
+	claim := (&connection{e: e.checked}).blindBatch([]Secret{secret})[0]
 	ciphertext, _ := hex.DecodeString(v.Ciphertext)
 	for _, c := range [][2]string{
 		{hex.EncodeToString(secret[:]), v.Secret},

@@ -53,7 +53,8 @@ type Client struct {
 
 // connection is what the clients of all classes share.
 type connection struct {
-	e                *Election
+	public           *Election
+	e                *election.Election
 	ballotKey        *elgamal.PublicKey
 	board            *record.Client
 	issuers, intakes *nodes
@@ -63,14 +64,17 @@ type connection struct {
 // Connect fetches the keys of one class from the board, and checks them against
 // the manifest. It asks each replica once, and fails while the keys are not ready.
 func Connect(ctx context.Context, config Config) (*Client, error) {
-	e := config.Election
+	e := config.Election.checked
+	if err := config.Network.Verify(e); err != nil {
+		return nil, err
+	}
 	httpClient := func() *http.Client {
 		if config.HTTP != nil {
 			return config.HTTP
 		}
 		return NewHTTPClient()
 	}
-	c := &Client{connection: &connection{e: e}}
+	c := &Client{connection: &connection{public: config.Election, e: e}}
 	var err error
 	if c.board, err = newBoardClient(e, config.Network, httpClient()); err != nil {
 		return nil, err
@@ -111,7 +115,7 @@ func (c *Client) ForClass(ctx context.Context, class int) (*Client, error) {
 func (c *Client) Class() *Class { return c.keys.Class }
 
 // Election returns the election that the client votes in.
-func (c *Client) Election() *Election { return c.e }
+func (c *Client) Election() *Election { return c.public }
 
 // NewHTTPClient returns a client that keeps no cookies and follows no redirect,
 // so that no node can send a voter's request elsewhere.
@@ -122,7 +126,7 @@ func NewHTTPClient() *http.Client {
 	}
 }
 
-func newBoardClient(e *Election, network *Network, client *http.Client) (*record.Client, error) {
+func newBoardClient(e *election.Election, network *Network, client *http.Client) (*record.Client, error) {
 	replicas := record.Servers(client, network.URLs(e, election.Board)...)
 	if len(replicas) == 0 {
 		return nil, errors.New("the address book has no public URL for any board replica")

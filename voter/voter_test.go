@@ -252,7 +252,7 @@ func TestForgeriesDoNotHurtTheirBatch(t *testing.T) {
 	ballots := make([]*voter.Ballot, 60)
 	together(len(ballots), func(i int) { ballots[i] = b.ballot() })
 	for i := 0; i < len(ballots); i += 5 {
-		forged := voter.NewSecret().Credential(b.Poll.Election)
+		forged := voter.NewSecret().Credential(b.Client.Election())
 		forged.Signature = []blindsig.Signature{ballots[i].Signature, {0xc0}}[i%2]
 		ballots[i] = b.Seal(forged, must(b.Encrypt(someMarks)))
 	}

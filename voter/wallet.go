@@ -100,7 +100,7 @@ func (w *Wallet) checkClaimed(ctx context.Context, secret Secret) error {
 
 // keepFirst stores secret unless the wallet has one, and returns the one it has.
 func (w *Wallet) keepFirst(secret Secret) (Secret, error) {
-	e, path := w.client.e, filepath.Join(w.dir, secretFile)
+	e, path := w.client.public, filepath.Join(w.dir, secretFile)
 	if err := durable.MkdirAll(w.dir, 0o700); err != nil {
 		return Secret{}, err
 	}
@@ -129,7 +129,7 @@ func (w *Wallet) Receipt() *Receipt {
 	if err != nil {
 		return nil
 	}
-	receipt, _ := w.client.board.Receipt(text) // A damaged receipt is no receipt.
+	receipt, _ := w.client.board.Receipt(record.FindReceipt(text)) // A damaged receipt is no receipt.
 	return receipt
 }
 
@@ -183,7 +183,7 @@ func (w *Wallet) stored(secret Secret) (Credential, bool) {
 	if err != nil || len(raw) != len(blindsig.Signature{}) {
 		return Credential{}, false
 	}
-	credential := secret.Credential(w.client.e)
+	credential := secret.Credential(w.client.public)
 	credential.Signature = blindsig.Signature(raw)
 	return credential, w.client.keys.Verifier.Verify(credential.Key, credential.Signature) == nil
 }
@@ -200,7 +200,7 @@ const DefaultGap = 15 * time.Second
 // only storing fails, Vote returns the receipt along with the error.
 func (w *Wallet) Vote(ctx context.Context, x *Encryption, gap time.Duration) (*Receipt, error) {
 	if receipt := w.Receipt(); receipt != nil {
-		if ballot, err := BallotOf(w.client.e, receipt); err == nil && bytes.Equal(ballot.Ciphertext, x.Ciphertext) {
+		if ballot, err := BallotOf(w.client.public, receipt); err == nil && bytes.Equal(ballot.Ciphertext, x.Ciphertext) {
 			return receipt, nil
 		}
 		return nil, &TakenError{Earlier: receipt}
@@ -231,7 +231,10 @@ func (w *Wallet) Vote(ctx context.Context, x *Encryption, gap time.Duration) (*R
 // finish stores the receipt, and then erases the marks and the secret, which would
 // prove whose ballot it is.
 func (w *Wallet) finish(receipt *Receipt) error {
-	if err := durable.WriteFile(w.ReceiptPath(), receipt.Text(), 0o600); err != nil {
+	e := w.client.e
+	heading := fmt.Appendf(nil, "%s\nElection fingerprint: %s\nYour ballot is saved, as entry %d of the public record. The text below proves it, and does not show your vote.\n\n",
+		e.Title, e.Fingerprint(), receipt.Index)
+	if err := durable.WriteFile(w.ReceiptPath(), append(heading, receipt.Text()...), 0o600); err != nil {
 		return err
 	}
 	for _, name := range []string{pendingFile, signatureFile, secretFile} {

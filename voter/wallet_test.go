@@ -52,7 +52,7 @@ func TestVoteResumesAfterALostReply(t *testing.T) {
 		t.Error("other marks would be replaced by the unfinished ones")
 	}
 	receipt := must(wallet.Vote(b.ctx, wallet.Unfinished(voter.Marks{{2, 1}, {3, 1}, someMarks[2]}), 0))
-	if !bytes.Equal(must(voter.BallotOf(b.Poll.Election, receipt)).Ciphertext, first.Ciphertext) {
+	if !bytes.Equal(must(voter.BallotOf(b.Client.Election(), receipt)).Ciphertext, first.Ciphertext) {
 		t.Error("the receipt is not for the first encryption")
 	}
 	if wallet.Receipt().Index != receipt.Index || wallet.Unfinished(someMarks) != nil {
@@ -69,7 +69,7 @@ func TestRecoveryCodeCarriesAVoteToAnotherDevice(t *testing.T) {
 	if _, err := stranger.Claim(b.ctx); !errors.As(err, new(*voter.TakenError)) {
 		t.Errorf("a claim with another secret gave %v", err)
 	}
-	secret := must(voter.ParseRecoveryCode(b.Poll.Election, strings.ToLower(must(home.Secret()).RecoveryCode(b.Poll.Election))))
+	secret := must(voter.ParseRecoveryCode(b.Client.Election(), strings.ToLower(must(home.Secret()).RecoveryCode(b.Client.Election()))))
 	if stranger.Restore(b.ctx, secret) == nil {
 		t.Error("an earlier secret was replaced")
 	}
@@ -203,9 +203,10 @@ func FuzzOpenChallenge(f *testing.F) {
 }
 
 func FuzzParseRecoveryCode(f *testing.F) {
-	e := electiontest.New(f, electiontest.Config{}).Election
+	p := electiontest.New(f, electiontest.Config{})
+	e := must(voter.LoadElection(p.Bytes, true))
 	f.Add(voter.Secret{1, 2, 3}.RecoveryCode(e))
-	f.Add(e.FormatCode(voter.Code{Slot: 5}))
+	f.Add(p.FormatCode(voter.Code{Slot: 5}))
 	f.Fuzz(func(t *testing.T, typed string) {
 		secret, err := voter.ParseRecoveryCode(e, typed)
 		if err == nil && secret.RecoveryCode(e) != election.Spell(must(election.ReadSpelling(typed, "code"))) {

@@ -98,7 +98,7 @@ func newCorrectCommand() *cobra.Command {
 		at, line, long := election.Place{Contest: election.WholeElection}, "title", ""
 		switch len(args) {
 		case 1:
-			at.Contest, err = officer.ContestIndex(id.Election, args[0])
+			at.Contest, err = officer.ContestIndex(id.Election.Contests, args[0])
 			long = "text"
 		case 2:
 			at, err = candidateArguments(id.Election, args)

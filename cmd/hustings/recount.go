@@ -32,11 +32,11 @@ func newRecountCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			index, err := officer.ContestIndex(report.Manifest, args[1])
+			index, err := officer.ContestIndex(report.Contests, args[1])
 			if err != nil {
 				return err
 			}
-			vacancies, sitting, err := report.Poll.FillVacancies(index, report.Seed, departed)
+			vacancies, sitting, err := report.Recount(index, departed...)
 			if err != nil {
 				return err
 			}

@@ -9,7 +9,6 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
-	"hustings/internal/server/node"
 	"hustings/voter"
 )
 
@@ -49,7 +48,11 @@ func (s *voterSource) election(cmd *cobra.Command) (e *voter.Election, err error
 }
 
 func (s *voterSource) readManifest() (*voter.Election, error) {
-	e, err := node.Files{Manifest: s.manifest, AllowInsecure: s.allowInsecure}.Election()
+	manifest, err := record.ReadFile(s.manifest, election.MaxManifestSize)
+	if err != nil {
+		return nil, err
+	}
+	e, err := voter.LoadElection(manifest, s.allowInsecure)
 	if err == nil && s.identity != "" {
 		err = e.CheckIdentity(s.identity)
 	}
@@ -62,7 +65,13 @@ func (s *voterSource) connect(ctx context.Context, e *voter.Election, class int)
 	case s.network != "":
 		config.Network, err = record.ReadNetwork(s.network)
 	case len(s.boards) > 0:
-		config.Network, err = fromAnyBoard(s.boards, func(url string) (*voter.Network, error) { return voter.FetchNetwork(ctx, e, url) })
+		config.Network, err = fromAnyBoard(s.boards, func(url string) (*voter.Network, error) {
+			network, err := voter.FetchNetwork(ctx, url)
+			if err == nil {
+				err = e.CheckNetwork(network)
+			}
+			return network, err
+		})
 	default:
 		err = usagef("say where the election is held: give --board or --network")
 	}

@@ -20,7 +20,7 @@ import (
 func (p *player) vote(ctx context.Context) (err error) {
 	generators := p.Machines.generators()
 	c := &crowd.Crowd{
-		Workload: p.workload, Shard: slices.Index(generators, p.Host), Shards: len(generators),
+		Election: p.election, Workload: p.workload, Shard: slices.Index(generators, p.Host), Shards: len(generators),
 		NewDevices: p.NewDevices, Replicas: p.network.URLs(p.election, election.Board), Verifier: record.NewVerifier(p.election),
 	}
 	if c.Registrars, err = p.registrarCodes(); err != nil {
@@ -51,7 +51,11 @@ func (p *player) connectVoters(ctx context.Context) (clients []*voter.Client, er
 			return nil, err
 		}
 	}
-	config := voter.Config{Election: p.election, Network: p.network, HTTP: crowd.NewHTTPClient(fresh), Voters: p.workload.Voters()}
+	e, err := voter.LoadElection(p.election.Bytes, true)
+	if err != nil {
+		return nil, err
+	}
+	config := voter.Config{Election: e, Network: p.network, HTTP: crowd.NewHTTPClient(fresh), Voters: p.workload.Voters()}
 	clients = make([]*voter.Client, len(p.election.Classes))
 	if clients[0], err = hedge.Retry(ctx, func() (*voter.Client, error) { return voter.Connect(ctx, config) }); err != nil {
 		return nil, err

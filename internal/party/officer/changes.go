@@ -33,9 +33,9 @@ func (c Change) Make(ctx context.Context, id *node.Identity) error {
 var errVersion1 = errors.New("this election began under version 1 of the record, which allows no such change")
 
 // ContestIndex finds a contest by its id.
-func ContestIndex(e *election.Election, id string) (int, error) {
+func ContestIndex(contests []election.Contest, id string) (int, error) {
 	var ids []string
-	for _, c := range e.Contests {
+	for _, c := range contests {
 		ids = append(ids, c.ID)
 	}
 	if i := slices.Index(ids, id); i >= 0 {
@@ -46,7 +46,7 @@ func ContestIndex(e *election.Election, id string) (int, error) {
 
 // FindCandidate finds a candidate, counted from 1, in the contest with an id.
 func FindCandidate(e *election.Election, contest string, candidate int) (election.Place, error) {
-	i, err := ContestIndex(e, contest)
+	i, err := ContestIndex(e.Contests, contest)
 	switch {
 	case err != nil:
 	case len(e.Contests[i].Candidates) == 0:

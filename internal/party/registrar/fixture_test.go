@@ -131,7 +131,7 @@ func (p *poll) add(rows string) {
 // claim obtains a credential as a member would.
 func (p *poll) claim(codes ...election.Code) error {
 	client := must(hedge.Retry(p.t.Context(), func() (*voter.Client, error) {
-		return voter.Connect(p.t.Context(), voter.Config{Election: p.Election, Network: p.Network})
+		return voter.Connect(p.t.Context(), voter.Config{Election: must(voter.LoadElection(p.Bytes, true)), Network: p.Network})
 	}))
 	claim, err := client.NewClaim(p.t.Context(), voter.NewSecret(), codes)
 	if err == nil {

@@ -33,6 +33,7 @@ const maxBallast = 256 << 20
 
 // Crowd is one machine's share of a workload's voters.
 type Crowd struct {
+	Election *election.Election
 	Workload *workload.Workload
 	// Shard, from 0, picks one of Shards equal shares.
 	Shard, Shards int

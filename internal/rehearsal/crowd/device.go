@@ -48,7 +48,7 @@ func (c *Crowd) loadPage(ctx context.Context, a workload.Arrival) error {
 	defer cancel() // Requests that lost a race end here.
 	d := &device{c, ctx, &http.Client{Transport: new(http.Transport)}, hedge.NewPool(len(c.Replicas), leastHedge, mostHedge), a.Number % len(c.Replicas)}
 	defer d.http.CloseIdleConnections()
-	e := c.Clients[0].Election()
+	e := c.Election
 	if e.Page != (election.Hash{}) {
 		if err := d.load(map[string]reader{"/": func([]byte) error { return nil }}); err != nil {
 			return err

@@ -40,7 +40,7 @@ type visit struct {
 }
 
 func (c *Crowd) visit(ctx context.Context, a workload.Arrival, moment time.Time) history.Voter {
-	e := c.Clients[0].Election()
+	e := c.Election
 	v := &visit{Crowd: c, Arrival: a, Client: c.Clients[a.Class], ctx: ctx, moment: moment, record: history.Voter{
 		Number: a.Number, Intent: a.Intent, Slot: a.Slot,
 		At: history.MillisOf(a.At), Late: history.MillisOf(time.Since(moment)),
@@ -161,7 +161,7 @@ func (v *visit) newClaim() *voter.Claim {
 }
 
 func (v *visit) obtain(claim *voter.Claim, first int) (voter.Credential, bool) {
-	credential, err := v.Client.Obtain(v.ctx, claim, first%len(v.Client.Election().Issuers))
+	credential, err := v.Client.Obtain(v.ctx, claim, first%len(v.Election.Issuers))
 	line := history.Claim{Exchange: exchange(claim.Entry, nil, err)}
 	if err == nil {
 		line.Signature = credential.Signature[:]
@@ -179,8 +179,8 @@ func (v *visit) noteClaim(line history.Claim) {
 // forge returns a credential whose signature is a good point that nobody signed,
 // so that only the pairing can tell.
 func (v *visit) forge() voter.Credential {
-	e := v.Client.Election()
-	credential := voter.NewSecret().Credential(e)
+	e := v.Election
+	credential := voter.NewSecret().Credential(v.Client.Election())
 	credential.Signature = blindsig.Signature(e.Blind.Blind(e.ID, credential.Key, credential.Key).Blinded())
 	return credential
 }
@@ -237,7 +237,7 @@ func (v *visit) newBallot(credential voter.Credential, marks voter.Marks) *marke
 }
 
 func (v *visit) cast(ballot *marked, first int) bool {
-	e := v.Client.Election()
+	e := v.Election
 	receipt, err := v.Client.Cast(v.ctx, ballot.Ballot, first%len(e.Intakes))
 	wait := history.MillisOf(time.Since(v.moment))
 	line := history.Ballot{Exchange: exchange(e.Encode(ballot.Ballot), receipt, err), Marks: ballot.marks}

@@ -132,7 +132,9 @@ func (p *Poll) Close() { p.cluster.StopPoll() }
 
 // Client returns a new client, which knows nothing yet of how the nodes behave.
 func (p *Poll) Client() *voter.Client {
-	c, err := voter.Connect(p.cluster.Ctx, voter.Config{Election: p.Election, Network: p.Network})
+	e, err := voter.LoadElection(p.Bytes, true)
+	p.cluster.Check(err)
+	c, err := voter.Connect(p.cluster.Ctx, voter.Config{Election: e, Network: p.Network})
 	p.cluster.Check(err)
 	return c
 }

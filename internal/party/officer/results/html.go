@@ -29,9 +29,9 @@ var report = template.Must(template.New("report").Funcs(template.FuncMap{
 	"pages": func(stages []count.Stage) [][]count.Stage {
 		return slices.Collect(slices.Chunk(stages, stagesPerTable))
 	},
-	"trust": func(e *election.Election) string { return officer.Trust(&e.Manifest) },
-	"name": func(e *election.Election, p election.Party) string {
-		card, _ := e.Card(p)
+	"trust": officer.Trust,
+	"name": func(m *election.Manifest, p election.Party) string {
+		card, _ := m.Card(p)
 		return card.Name
 	},
 }).Parse(reportSource))

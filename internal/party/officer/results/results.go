@@ -45,9 +45,7 @@ func Write(dir string, r *audit.Report) (paths []string, err error) {
 	write(JSONFile, s.writeJSON)
 	for i, c := range s.Contests {
 		if c.Rule == count.ScottishSTV {
-			blt := count.BLT{Title: c.Title, Seats: c.Seats, Names: c.Names, Withdrawn: c.Result.Withdrawn}
-			blt.Papers, blt.Blank = r.Poll.Papers(i)
-			write(c.BLT, blt.Write)
+			write(c.BLT, func(w io.Writer) error { return r.WriteBLT(w, i) })
 		}
 	}
 	return paths, err
@@ -106,8 +104,10 @@ func summarise(r *audit.Report) *summary {
 		if margin, ok := r.Margins[c.ID]; ok {
 			c.Margin = margin.Short()
 		}
-		for _, id := range c.Classes {
-			c.Electorate = append(c.Electorate, r.Manifest.ClassByID(id).Title)
+		for _, class := range s.Classes {
+			if slices.Contains(c.Classes, class.ID) {
+				c.Electorate = append(c.Electorate, class.Title)
+			}
 		}
 		for _, change := range r.Changes {
 			if change.Contest == c.ID && change.Kind == election.KindCorrect.String() {

@@ -1,4 +1,4 @@
-package voter
+package record
 
 import (
 	"bytes"
@@ -16,16 +16,18 @@ var (
 	squeezedSignature = regexp.MustCompile(`((?:replica|witness)-\d\d??)([\w+/]{102}==|[\w+/]{91}=)`)
 )
 
-// findReceipt finds the receipt in a text, and gives it back its own lines. A printout
+// FindReceipt finds the receipt in a text, and gives it back its own lines. A printout
 // or a mail breaks lines anywhere, and a saved file has words for the member above it.
 // A text with no receipt comes back as it is.
-func findReceipt(text []byte) []byte {
+func FindReceipt(text []byte) []byte {
 	squeezed := bytes.Map(func(r rune) rune {
 		if r == '>' || unicode.In(r, unicode.White_Space, unicode.Cf) {
 			return -1
 		}
 		return r
 	}, text)
+	// The words above it hold the election's title, which could be made to look like a receipt.
+	squeezed = squeezed[max(0, bytes.LastIndex(squeezed, []byte("c2sp.org/tlog-proof"))):]
 	found := squeezedReceipt.FindSubmatch(squeezed)
 	if found == nil {
 		return text
