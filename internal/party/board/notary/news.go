@@ -1,6 +1,7 @@
 package notary
 
 import (
+	"crypto/ed25519"
 	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -84,6 +85,9 @@ func (n *Notary) Hear(replica int, news News) {
 	p := &n.peers[replica]
 	p.heardUntil, p.tree, p.standing = n.now+silentTicks, news.Tree, news.Standing
 	for _, s := range news.Signatures {
+		if len(s.Bytes) > ed25519.SignatureSize {
+			continue
+		}
 		s.verified = false
 		p.add(s)
 		n.tally(s.Head)

@@ -113,8 +113,8 @@ func (n *Notary) gather() {
 	}
 }
 
-// collect empties a place that tally fills, and returns its head with so many good
-// signatures, or nil. It forgets the bad ones that it meets.
+// collect empties a place that tally fills, and returns the longest head with so many
+// good signatures, or nil. It forgets the bad ones that it meets.
 func (n *Notary) collect(place **record.Head, need int) *record.SignedTree {
 	if *place == nil {
 		return nil
@@ -138,10 +138,14 @@ func (n *Notary) collect(place **record.Head, need int) *record.SignedTree {
 	if q.Witnesses == 0 && bad > q.Replicas/2 {
 		n.stop(ErrDisagrees)
 	}
-	if good < need {
-		return nil
+	if good == need {
+		return c
 	}
-	return c
+	// A shorter head may have had enough good ones all along.
+	for at := n.stepsUpTo(head.N) - 1; at >= 0 && *place == nil && n.steps[at].N > size(n.standing); at-- {
+		n.tally(record.Head{Tree: n.steps[at].Tree, Provisional: head.Provisional})
+	}
+	return n.collect(place, need)
 }
 
 // compareStep compares a new step with what peers have signed after the same log.

@@ -52,11 +52,12 @@ func (c *Core) updateReport() {
 func (c *Core) compareLogs() (changed bool) {
 	own, log := &c.own, c.cfg.Witnessed.Log
 	own.tree, own.behind = log.Tree()
-	own.extends[c.cfg.Self] = true
+	own.applied, own.extends[c.cfg.Self] = c.log.at(c.handed), true
 	for _, p := range c.peers {
 		if p.report == nil {
 			continue
 		}
+		own.contains[p.id] = p.report.applied.Index < c.log.base.Index || c.log.contains(p.report.applied)
 		if trees := [2]tlog.Tree{own.tree, p.report.tree}; p.compared == nil || *p.compared != trees {
 			p.compared, own.extends[p.id], changed = &trees, c.extends(p.report.tree), true
 		}
@@ -145,7 +146,7 @@ func (c *Core) conclude(members []member, omitted int) bool {
 		// A restart that dropped a standing checkpoint has the later terms, but must not win.
 		voucher := members[i]
 		dropped := func(m member) bool {
-			return m.behind && !voucher.behind && Epoch(m.last.Term) > Epoch(voucher.last.Term)
+			return m.behind && !voucher.behind && Epoch(m.last.Term) > Epoch(voucher.last.Term) && !m.contains[voucher.id]
 		}
 		if dropped(members[0]) {
 			c.divergedAt = max(c.now, 1)

@@ -84,6 +84,8 @@ type report struct {
 	// The rest is sent only on a board with witnesses.
 	witnessed bool
 	tree      tlog.Tree // the sender's signed log
+	applied   Position  // where in the replicated log that tree is
+	contains  []bool    // for each replica, whether the replicated log passes through its applied
 	behind    bool      // it knows of a longer standing checkpoint
 	extends   []bool    // for each replica, whether tree extends the one in its report
 	heads     uint64    // how many witnesses' heads tree extends, asked since seen last changed
@@ -114,18 +116,19 @@ func (m *report) fields(c *codec) {
 	}
 	if c.reading && len(c.data) > 0 {
 		m.witnessed, m.extends, m.accused = true, make([]bool, len(m.seen)), make([]bool, len(m.seen))
-		m.answers = make([]answer, len(m.seen))
+		m.contains, m.answers = make([]bool, len(m.seen)), make([]answer, len(m.seen))
 	}
 	if !m.witnessed {
 		return
 	}
 	c.tree(&m.tree)
+	c.position(&m.applied)
 	c.tree(&m.question)
 	c.size(&m.backed)
 	c.flags(&m.behind, &m.searched, &m.outvoted)
 	for i := range m.answers {
 		c.size(&m.answers[i].size)
-		c.flags(&m.answers[i].extends)
+		c.flags(&m.answers[i].extends, &m.contains[i])
 	}
 	c.numbers(&m.heads, &m.complaint)
 	for i := range m.seen {

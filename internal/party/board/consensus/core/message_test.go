@@ -15,7 +15,7 @@ func samples() [][]byte {
 		&raftMessage{kind: pb.MsgApp, term: 2, at: Position{1, 2}, commit: 3, entries: entries},
 		&proposal{[]byte("batch")},
 		&report{waiting: true, last: Position{4, 2}, term: 2, seen: []nonce{{1}, {2}, {3}}},
-		&report{seen: []nonce{{1}, {2}, {3}}, witnessed: true, heads: 5, extends: []bool{true, false, true}, accused: make([]bool, 3), answers: make([]answer, 3)},
+		&report{seen: []nonce{{1}, {2}, {3}}, witnessed: true, heads: 5, extends: []bool{true, false, true}, accused: make([]bool, 3), contains: make([]bool, 3), answers: make([]answer, 3)},
 		&admission{nonce{1}, Position{4, 2}},
 		&fetch{goal: Position{1, 2}},
 		&chunk{goal: Position{2, 2}, entries: entries},

@@ -42,7 +42,11 @@ func (c *Core) wait() {
 	for i := range c.pending {
 		c.pending[i].held = nil
 	}
-	c.own = report{waiting: true, seen: make([]nonce, c.cfg.Replicas), witnessed: c.cfg.Witnessed != nil, extends: make([]bool, c.cfg.Replicas), answers: make([]answer, c.cfg.Replicas)}
+	n := c.cfg.Replicas
+	c.own = report{
+		waiting: true, seen: make([]nonce, n),
+		witnessed: c.cfg.Witnessed != nil, extends: make([]bool, n), contains: make([]bool, n), answers: make([]answer, n),
+	}
 	c.restartSearch()
 	for _, p := range c.peers {
 		p.compared = nil

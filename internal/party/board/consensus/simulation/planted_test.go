@@ -2,13 +2,13 @@ package simulation
 
 import (
 	"bytes"
-	"encoding/json"
 	"flag"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"testing"
+
+	"hustings/internal/testkit/planttest"
 )
 
 var planted = flag.Bool("planted", false, "plant bugs in the real rules, and check that the simulation finds each")
@@ -67,30 +67,14 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	if !*planted {
 		t.Skip("builds the package once for each bug; run with -planted")
 	}
+	args := []string{"-run", "RandomFaults|Witnessed", ".", "-seeds", "3000"}
+	if output, err := exec.CommandContext(t.Context(), "go", append([]string{"test"}, args...)...).CombinedOutput(); err != nil {
+		t.Fatalf("the tests fail with no bug planted:\n%s", output)
+	}
 	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
-			path, _ := filepath.Abs(filepath.Join("..", "core", bug.file))
-			source, err := os.ReadFile(path)
-			if err != nil || bytes.Count(source, []byte(bug.right)) != 1 {
-				t.Fatalf("%s does not hold %q exactly once: %v", bug.file, bug.right, err)
-			}
-			dir := t.TempDir()
-			buggy, overlay := filepath.Join(dir, bug.file), filepath.Join(dir, "overlay.json")
-			replace, _ := json.Marshal(map[string]any{"Replace": map[string]string{path: buggy}})
-			for name, data := range map[string][]byte{
-				buggy: bytes.Replace(source, []byte(bug.right), []byte(bug.wrong), 1), overlay: replace,
-			} {
-				if err := os.WriteFile(name, data, 0o600); err != nil {
-					t.Fatal(err)
-				}
-			}
-			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet", "off",
-				"-run", "RandomFaults|Witnessed", "-failfast", ".", "-seeds", "3000").CombinedOutput()
-			found := regexp.MustCompile(`seed \d+: .*`).Find(output)
-			if found == nil {
-				t.Fatalf("not caught:\n%s", output)
-			}
-			t.Logf("%s", found)
+			output := planttest.Bug{File: filepath.Join("..", "core", bug.file), Right: bug.right, Wrong: bug.wrong}.Fails(t, args...)
+			t.Logf("%s", bytes.Join(regexp.MustCompile(`--- FAIL: \S+|seed \d+: .*`).FindAll(output, 2), []byte(", ")))
 		})
 	}
 }

@@ -20,7 +20,7 @@ var (
 )
 
 func TestRandomFaults(t *testing.T) {
-	const maxFailures = 10
+	const maxFailures = 5
 	var next, failures atomic.Uint64
 	var mu sync.Mutex
 	var total tally

@@ -200,3 +200,16 @@ func TestWitnessedSplitIsResolvedByOneCommand(t *testing.T) {
 		})
 	}
 }
+
+func TestWitnessedThreeGoOnIfTheirOperatorsAcceptTheRisk(t *testing.T) {
+	witnessed(t, func(w *world) {
+		for _, r := range w.replicas {
+			r.crash()
+		}
+		for _, r := range w.replicas[:3] {
+			r.without = []int{3, 4}
+			r.start()
+		}
+		w.resumes()
+	})
+}
