@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 )
@@ -19,9 +20,9 @@ const (
 	// handshakeMemory is the same for connections to the peer listener that have yet to prove a key.
 	handshakeMemory = 64 << 20
 
-	// These shares of the process's files may go to the public's connections, to
-	// handshakes, and to lingering sockets. The rest is for the disk and other parties.
-	publicFiles, handshakeFiles, lingerFiles = 5.0 / 8, 1.0 / 16, 1.0 / 8
+	// These shares of the process's files may go to the public's connections, to handshakes,
+	// to lingering sockets and to chunks that are being read. The rest is for the disk and other parties.
+	publicFiles, handshakeFiles, lingerFiles, chunkFiles = 5.0 / 8, 1.0 / 16, 1.0 / 8, 1.0 / 16
 	// lingerTime is how long the socket of a stalled request stays open, unread, after
 	// its connection is dropped. A flood that saw it close would send the requests again at once.
 	lingerTime = 10 * time.Second
@@ -36,6 +37,9 @@ const (
 // whose request is over long before it gets to the front.
 type occupancy struct {
 	maxMemory, maxConnections int
+	// fileMemory is the charge for a request that keeps a chunk's file open. It is so
+	// high that those files stay within their share.
+	fileMemory int
 	// lingering has a place for each socket that lingers.
 	lingering chan struct{}
 
@@ -66,7 +70,7 @@ type occupant struct {
 func newOccupancy(memory int, files float64) *occupancy {
 	share := func(part float64) int { return max(1, int(part*min(float64(fileLimit()), 1<<20))) }
 	return &occupancy{
-		maxMemory: memory, maxConnections: share(files),
+		maxMemory: memory, maxConnections: share(files), fileMemory: max(connectionMemory, memory/share(chunkFiles)),
 		lingering: make(chan struct{}, share(lingerFiles)), connections: map[net.Conn]*connection{},
 	}
 }
@@ -88,6 +92,9 @@ func (o *occupancy) guard(server *http.Server) {
 	}
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		request := &occupant{of: o, conn: r.Context().Value(connectionKey{}).(*connection), memory: requestMemory}
+		if strings.HasPrefix(r.URL.Path, "/chunk/") {
+			request.memory += o.fileMemory
+		}
 		o.change(func() {
 			request.conn.self.enter()
 			request.enter()

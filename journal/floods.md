@@ -1,0 +1,27 @@
+# Stalled requests and slow readers
+
+## The problem
+
+Each bound on a public listener refused the newcomer. So 35,000 bodies that never came shut voters out of the intake nodes for 54 s of 70, and 1,200 slow
+readers took every place for look-ups while `/healthz` said ok. Limits by address would help little against a crowd of machines, and no address may be kept.
+
+## The choice
+
+One queue holds every connection and request, weighed by memory, and the oldest gives way. A voter's request lasts a tenth of a second, so an attacker must
+turn over the whole 256 MiB in that time, which is a matter of bandwidth and no longer of patience.
+
+| detail | what else was considered |
+| --- | --- |
+| The whole connection is dropped. | Resetting one HTTP/2 stream needs a write, which a client that has stopped reading blocks. |
+| Its socket lingers, unread, for 10 s. | A closed socket tells the flood to send again at once, and the node would spend its processors on that. |
+| An HTTP/2 answer is flushed inside the handler. | Otherwise its last bytes wait for the reader after the request has left the queue. It costs one more write. |
+| Receipts for `/entries` are shared, and streamed. | A cache of whole answers is emptied by anyone who varies `from`. |
+| An answer of a device's size never waits for the rate. | With 2,000 readers in line, one round of 128 KiB each takes 5 s. |
+| Readers stand in a line before the rate limiter. | A reservation that is cancelled is mostly not refunded, so asking and leaving built a debt for the others. |
+
+The first flood of a replica found a sibling. Ten thousand long polls for a far-off checkpoint all woke at every new one, and took 37% of the replica's processor time.
+They now sleep for doubling periods until the log comes near.
+
+## What it does not stop
+
+A flood of complete requests, handshakes or forged ballots costs processor time, and enough of it overloads a node. The node then says so, and the poll stays open.

@@ -1,0 +1,46 @@
+# An issuer that trusts no replica
+
+## The problem
+
+An issuer signed any claim that had a receipt, so three replicas could have credentials made for members who never asked. It
+must now follow the log, in under 1 GiB at 6 million members, sign within 30 s of losing its disk, and add little to a voter's cost.
+
+## What it checks, and when
+
+| option | a start at 12 million entries | built |
+| --- | --- | --- |
+| Check every entry, as a mixer does | about 10 CPU minutes, by the mixers' 100 µs a voter | no |
+| Check every claim's proof as it is read | about 100 CPU seconds, at 17 µs a claim, and five issuers would check what three sign | no |
+| Apply the rules to each claim, keep a 10-byte keyed digest of it, and check its proof only when asked to sign | 14 to 18 CPU seconds | yes |
+
+The last is as safe as the others. A signature needs a claim that holds under the slot's codes, and the digest only says that it is the slot's first.
+A forged claim in the log can block a member, but so can a replica that drops the real one, and the checker fails that log.
+
+On loopback, with 6 million synthetic claims and ballots, a start took 5.2 s on 8 cores and 7.6 s on 2, in 700 MiB. The roll's keys are
+384 MB of that with two registrars, and each further registrar adds 192 MB. Ballots cannot be skipped: only the whole leaf shows that an entry is no claim.
+So a start downloads 2.4 GB, which is 20 s at 1 Gbit/s.
+
+While it keeps up, an issuer holds the right edge of the tree, so a step is one request for a bundle. The general reader needs about seven, in three rounds.
+A new endpoint for ranges would be simpler still, but a new issuer must work with old replicas during an upgrade.
+
+## Following one log is not enough
+
+The plan was that each issuer signs the first claim of a slot in its own log. Three lying replicas can make three branches stand, though: one with each honest replica, and
+one with the witnesses. They show these to issuers {1, 2}, {3, 4} and {5}. A colluder with two slots claims the requests A and B on the first, B and C on the second,
+and C and A on the third. Every request then has three shares, and two slots have yielded three credentials.
+
+| fix | why not |
+| --- | --- |
+| Issuers accept only checkpoints with witnesses | Voting would stop with the mixers. |
+| Mask each share with a sharing of zero for its slot | A wrong share could no longer be traced to its issuer. |
+| Issuers gossip their heads, and stop at a conflict | The attack is over before the gossip. |
+
+What was built is that shares leave only in a threshold. The issuer whom the voter asks gathers the others', and each of them signs only what is first in its own
+log. Two thresholds share an issuer, so a slot has one request at most. It also saves the voter two connections: see [the cost of a voter](cost-per-voter.md).
+The messages are sealed under the box keys and sent to the public listener, so issuers need no new address.
+
+A restart could still move an issuer to another branch. It stores its head each second, and asks the others for theirs when it starts. Syncing the head before each
+signature would close the last second too, at the price of a disk in every voter's wait.
+
+A first version ended the process when it saw a fork. The test of a wiped issuer showed why that is wrong: the issuers on the first branch had
+gone, so nobody showed it that branch. Now they stay up, refuse to sign, and keep serving their heads.

@@ -1,0 +1,29 @@
+# What counts as an outage
+
+## The problem
+
+With all three intake nodes killed 10 s before the closing time, the poll closed on time and 2,000 voters were refused. Only the replicas' own outages counted.
+
+## Who tells the replicas
+
+| option | outcome |
+| --- | --- |
+| Issuers and intake nodes send heartbeats to the peer listener | They are authenticated, but say nothing of the public listener or its certificate, and nodes of the first release send none. |
+| Replicas ask `/healthz` at the public URL | This is the path that voters take, and old nodes answer it. Built. The price is that replicas need a route there. |
+
+The quorum is what a voter needs: a threshold of issuers, and one intake node. Asking for a majority of intake nodes would keep one liar from hiding
+the outage of the other two, but two that are destroyed would then hold the poll open for good, though everyone can vote.
+
+Overload has no signal outside the node, so health now fails while a request has waited 2 s, and for 2 s after any `busy`. The second period covers the voter's own pause.
+
+## The edges
+
+- **A break too short to count** can still send a voter's retry past the closing time. So the last call is due 2 s after it, and a break counts from 1 s, where it was 2.
+- **A backlog.** After a minute's outage at 3,000 a second, 180,000 voters are waiting, and a grace of 10 s does not serve them. A client that paces itself keeps every node
+  healthy meanwhile. Waiting until no claim comes would let a trickle of late voters hold the poll for ever. So that wait is bounded by the length of the outage.
+- **The officer's end** could be posted days ahead, which would switch the protection off. The state machine has no clock, so the replica that is offered one refuses it
+  before the deadline. An officer and one lying replica can still do it, on the record.
+- **An extension after the last call** takes the phase back to voting. Extending only the grace would keep phases rising, but would not help the members who could not claim.
+
+Ten local rehearsals each put a part out across the closing time, with a grace of 10 s: intake nodes killed, paused and cut off; issuers killed, cut off and all wiped;
+three replicas; two replicas and three witnesses; a break of 0.8 s; and two issuers and two intake nodes destroyed with a third issuer killed. Every voter got a receipt.
