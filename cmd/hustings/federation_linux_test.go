@@ -255,6 +255,8 @@ func TestAFederationsElection(t *testing.T) {
 	f.contains(f.vote("societies1", "board=1,3 merger=for"), "carries 10 votes", "MAY NOT BE SECRET")
 	f.vote("societies2", "board=1,2 merger=against")
 
+	f.refused("club", `hustings officer extend --until "2900-06-02 17:00 UTC" --keys keys/officer`, "may be a slip")
+	f.refused("club", "hustings officer end --keys keys/officer", "before its closing time")
 	f.officer(`extend --until "2090-06-02 17:00 Europe/London"`)
 	f.officer(`extend --until "2090-06-03 17:00 Europe/London"`)
 	f.officer("stop")
