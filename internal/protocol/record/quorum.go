@@ -21,7 +21,7 @@ type Quorum struct {
 func NewQuorum(replicas, signers, witnesses int) Quorum {
 	q := Quorum{Replicas: replicas, Signers: signers, Alone: signers, Witnesses: witnesses}
 	if witnesses > 0 {
-		q.Alone = replicas + 1 // No number of replicas is enough.
+		q.Alone = min(replicas, max(signers, replicas+2-signers))
 		q.Cosigners = 2*witnesses/3 + 1
 	}
 	return q

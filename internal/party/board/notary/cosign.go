@@ -9,7 +9,7 @@ import (
 
 const (
 	// lateTicks is how long the leader waits for enough replicas before it asks the witnesses.
-	lateTicks = 0
+	lateTicks = 3
 	// takeoverTicks is how much longer each further replica waits. Only one should
 	// ask at a time, since a witness cosigns nothing shorter than its head. So the
 	// wait doubles with each round that fails.
