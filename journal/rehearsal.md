@@ -81,3 +81,25 @@ their own pauses, which no rehearsal has tried on starved replicas.
 
 **A count of 1,000 candidates is large**, since each of its 1,000 stages has 1,000 totals. Passing the checker's whole
 report between machines, and decoding it for each replica's reader, added about 20 s to a run. Only its digest travels now.
+
+## One node for each fault
+
+Each machine used to ask who leads and kill its own replica if that was the one. A machine that asked 170 ms late saw the
+successor, and killed it too. Now the first answer goes to the conductor as a cue, which can be given only once, and nobody
+acts before reading it back. The judge also fails a run in which one fault fired twice.
+
+## Floods
+
+A flood is a process of its own that writes HTTP/2 frames directly. An ordinary client would hold several goroutines for each
+of 40,000 requests, and 13 floods need more open files than one process may have here. It comes from the downloaders' machine, so
+that it costs the node's processor only what a real flood would.
+
+## What the generator and the judge cost
+
+On a machine shared with other work, a voter cost the generator about 750 µs at 3,000 a second. The profile is flat: unblinding 20%,
+blinding 9%, encryption 9%, the two proofs 9%, and most of the rest HTTP/2 and the scheduler. Batching the encryption and the proofs
+might save a tenth, at the price of a second API in the client. Joining writes might save 7%, but would flatter the servers. Neither was built:
+more generators are cheaper. With 64 classes at 500 a second a voter cost 3 ms, since each class's batch pays for its own pairings.
+
+A `--from` run of a million voters (test-small, one node of each kind) took 29 s, 7 s of them after the result. It now checks the voters while
+the nodes catch up, and lifts the replicas' read limit. It then had its report under way after 12 s. Those are single runs, with other changes between them.

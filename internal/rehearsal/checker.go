@@ -56,7 +56,7 @@ func (p *player) startChecker() (*checker, error) {
 func (p *player) awaitChecker(ctx context.Context, c *checker) error {
 	defer context.AfterFunc(ctx, c.Stop)()
 	usage, failure := c.Wait()
-	p.book("checker", usage)
+	p.noteUsage("checker", usage)
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}

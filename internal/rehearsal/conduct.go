@@ -68,7 +68,7 @@ func (p *player) conduct(ctx context.Context) (*report.Report, error) {
 	performed := make(chan error, 1)
 	go func() { performed <- p.perform(ctx) }()
 	c := &conductor{player: p, began: time.Now()}
-	failure := c.lead(ctx)
+	failure := c.holdElection(ctx)
 	unread := c.readRecord(ctx, failure != nil)
 	if err := errors.Join(p.give(ctx, cueEnd, nil), <-performed); ctx.Err() != nil {
 		return nil, errors.New("the rehearsal was interrupted, and its nodes are stopped")
@@ -81,8 +81,8 @@ func (p *player) conduct(ctx context.Context) (*report.Report, error) {
 // errMachineFailed needs no line in the report, since the machine gives its own.
 var errMachineFailed = errors.New("a machine failed")
 
-// lead takes the election from its first entry to the checker's verdict.
-func (c *conductor) lead(ctx context.Context) (err error) {
+// holdElection takes the election from its first entry to the checker's verdict.
+func (c *conductor) holdElection(ctx context.Context) (err error) {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	defer func() {

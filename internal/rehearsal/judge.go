@@ -1,7 +1,6 @@
 package rehearsal
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -15,96 +14,12 @@ import (
 	"time"
 
 	"hustings/audit"
-	"hustings/internal/party/board"
-	"hustings/internal/protocol/election"
-	"hustings/internal/protocol/record"
 	"hustings/internal/rehearsal/fault"
 	"hustings/internal/rehearsal/history"
 	"hustings/internal/rehearsal/host"
 	"hustings/internal/rehearsal/report"
 	"hustings/internal/rehearsal/workload"
 )
-
-// lastLook is how long a run that has failed may spend on reading the record.
-const lastLook = 20 * time.Second
-
-// evidence is the part of the log and of the history that has been read.
-type evidence struct {
-	log *record.Log
-	// check is nil until it has the whole log so far.
-	check   *history.Check
-	entries int64
-	waits   report.Waits
-	// hasVoters says that the check and the waits have had the voters.
-	hasVoters bool
-}
-
-// readLog gives the check the entries that it has not had, up to the end of the log.
-func (c *conductor) readLog(ctx context.Context) error {
-	if c.log == nil {
-		c.log = record.NewLog(c.election, c.board.replicas)
-		c.log.Patient = true
-	}
-	check := c.check
-	c.check = nil
-	checkpoint, err := c.log.Latest(ctx)
-	for size := c.board.longest(ctx); err == nil && checkpoint.N < size; {
-		checkpoint, err = c.log.Next(ctx)
-	}
-	if err != nil {
-		return err
-	}
-	if check == nil {
-		check, c.entries, c.hasVoters = history.NewCheck(c.election, c.workload.Roll(), checkpoint.N), 0, false
-		if c.workload.ByClock() {
-			check.ExcuseLateVoters(history.MillisOf(c.workload.InTime()))
-		}
-	}
-	err = c.log.Read(ctx, checkpoint, c.entries, func(_ int64, entries [][]byte) error {
-		for _, entry := range entries {
-			check.AddEntry(entry)
-		}
-		return nil
-	})
-	if err == nil {
-		c.check, c.entries = check, checkpoint.N
-	}
-	return err
-}
-
-// readVoters makes one pass over the history, for the check and for the waits.
-func (c *conductor) readVoters() error {
-	if c.hasVoters {
-		return nil
-	}
-	c.waits, c.hasVoters = report.Waits{}, true
-	return history.Read(filepath.Join(cmp.Or(c.From, c.Dir), historyFile), func(v *history.Voter) {
-		if c.waits.Add(v); c.check != nil {
-			c.check.AddVoter(v)
-		}
-	})
-}
-
-// readRecord reads the rest of the log, and exports the record, while the replicas still run.
-func (c *conductor) readRecord(ctx context.Context, failed bool) error {
-	limit := c.Patience + c.workload.LongestLull()
-	if failed {
-		limit = lastLook + c.Patience/10
-	}
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
-	err := c.readLog(ctx)
-	if err == nil && c.Export && !c.Save {
-		from := board.Source{Servers: c.board.replicas}
-		for _, who := range c.Nodes {
-			if who.Role == election.Board {
-				from.Folders = append(from.Folders, filepath.Join(c.nodeDir(who), dataFolder))
-			}
-		}
-		_, err = board.Export(ctx, c.election, from, filepath.Join(c.Dir, RecordFolder))
-	}
-	return err
-}
 
 // judge gathers every machine's part, checks the history, and makes the report.
 func (c *conductor) judge(ctx context.Context, failure, unread error) *report.Report {

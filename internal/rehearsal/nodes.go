@@ -32,7 +32,7 @@ const LiarCommand = "liar"
 // startNode starts a node in a folder of its own, and gives it to the director.
 func (p *player) startNode(ctx context.Context, who election.Party, nextPort func() (int, error)) error {
 	dir := p.nodeDir(who)
-	if err := p.furnish(dir, who); err != nil {
+	if err := p.prepareFolder(dir, who); err != nil {
 		return err
 	}
 	hitBy := func(kind func(workload.Fault) bool) bool {
@@ -43,7 +43,7 @@ func (p *player) startNode(ctx context.Context, who election.Party, nextPort fun
 	if hitBy(func(f workload.Fault) bool { return f.Do == workload.Isolate }) {
 		target.Gate = new(host.Gate)
 		var err error
-		if book, peerListen, err = p.enclose(ctx, who, target.Gate, nextPort); err != nil {
+		if book, peerListen, err = p.routeThroughGate(ctx, who, target.Gate, nextPort); err != nil {
 			return err
 		}
 	}
@@ -107,8 +107,8 @@ func (p *Plan) suiteFlags() []string {
 // isChunk reports whether a file is one that its node never rewrites.
 func isChunk(path string) bool { return filepath.Base(filepath.Dir(path)) == "chunk" }
 
-// furnish fills a node's folder, unless it is there from before a power cut.
-func (p *player) furnish(dir string, who election.Party) error {
+// prepareFolder fills a node's folder, unless it is there from before a power cut.
+func (p *player) prepareFolder(dir string, who election.Party) error {
 	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
@@ -122,9 +122,9 @@ func (p *player) furnish(dir string, who election.Party) error {
 	return id.Key.Save(filepath.Join(dir, keysFolder))
 }
 
-// enclose sends all of a node's traffic with other servers through a gate. It
+// routeThroughGate sends all of a node's traffic with other servers through a gate. It
 // returns the address book that the node must use, and where it must listen.
-func (p *player) enclose(ctx context.Context, who election.Party, gate *host.Gate, nextPort func() (int, error)) (*record.Network, string, error) {
+func (p *player) routeThroughGate(ctx context.Context, who election.Party, gate *host.Gate, nextPort func() (int, error)) (*record.Network, string, error) {
 	port, err := nextPort()
 	if err != nil {
 		return nil, "", err
@@ -151,7 +151,7 @@ func (p *player) enclose(ctx context.Context, who election.Party, gate *host.Gat
 func (p *player) stopNodes() {
 	var stopping sync.WaitGroup
 	for name, n := range p.nodes {
-		stopping.Go(func() { p.book(name, n.Stop()) })
+		stopping.Go(func() { p.noteUsage(name, n.Stop()) })
 	}
 	stopping.Wait()
 }

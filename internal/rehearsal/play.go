@@ -2,7 +2,6 @@ package rehearsal
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -14,12 +13,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"hustings/internal/protocol/election"
 	"hustings/internal/rehearsal/cue"
 	"hustings/internal/rehearsal/fault"
 	"hustings/internal/rehearsal/host"
 	"hustings/internal/rehearsal/report"
-	"hustings/internal/rehearsal/workload"
 	"hustings/internal/util/wait"
 )
 
@@ -103,51 +100,6 @@ func Play(ctx context.Context, plan *Plan, hostName string, o Options) (*report.
 	return nil, p.perform(ctx)
 }
 
-// selectFaults leaves out the faults of the part of the election that the run skips.
-func (p *player) selectFaults() {
-	all := p.workload.Faults
-	p.workload = new(*p.workload)
-	p.workload.Faults = nil
-	for i, f := range all {
-		mixing := f.Anchor().IsStage() || f.Anchor() == workload.AfterClose || f.Do == workload.Cheat
-		if mixing && !p.Save || !mixing && (p.From == "" || f.Anchor() == workload.BeforeEnd) {
-			p.workload.Faults, p.faultNumbers = append(p.workload.Faults, f), append(p.faultNumbers, i)
-		}
-	}
-}
-
-// agreeOnLeader returns the replica that a fault hits: the leader that any machine
-// saw first. No machine acts before the conductor has that answer, so a machine that
-// looks late, and sees the successor, is told of the earlier one.
-func (p *player) agreeOnLeader(ctx context.Context, fault int) (leader election.Party, err error) {
-	name := fmt.Sprint(cueLeader, fault)
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		// Either step fails only if ctx ends or the conductor is lost, which Await reports.
-		if seen, err := p.board.leader(ctx); err == nil {
-			_ = p.give(ctx, name, seen)
-		}
-	}()
-	agreed, err := p.cues.Await(ctx, name)
-	if err == nil {
-		err = json.Unmarshal(agreed.Note, &leader)
-	}
-	return leader, err
-}
-
-func (p *player) shareOutcome(ctx context.Context, try int, outcome *bool) (done bool, err error) {
-	name := fmt.Sprint(cueOutcome, try)
-	if outcome != nil {
-		return *outcome, p.give(ctx, name, *outcome)
-	}
-	shared, err := p.cues.Await(ctx, name)
-	if err == nil {
-		err = json.Unmarshal(shared.Note, &done)
-	}
-	return done, err
-}
-
 func (p *player) conducts() bool { return p.Host == p.Machines.generators()[0] }
 
 // perform works until the end cue, then stops the machine's processes and hands in its part.
@@ -228,7 +180,7 @@ func (p *player) takePart(ctx context.Context) error {
 		var err error
 		switch {
 		case p.From != "":
-			err = p.rest(ctx, checker)
+			err = p.awaitIdle(ctx, checker)
 		case p.Voters:
 			err = p.vote(ctx)
 		default:
@@ -242,9 +194,9 @@ func (p *player) takePart(ctx context.Context) error {
 	return tasks.Wait()
 }
 
-// rest waits until the processes of a saved poll have caught up and precomputed,
+// awaitIdle waits until the processes of a saved poll have caught up and precomputed,
 // as they would have while it was open. They are then idle.
-func (p *player) rest(ctx context.Context, checker *checker) error {
+func (p *player) awaitIdle(ctx context.Context, checker *checker) error {
 	// A replica's heartbeats alone can take a tenth of a core.
 	const window, idle = 3 * time.Second, 0.3 // CPU seconds of each process for each second
 	spent := func() (cpu []float64) {
@@ -285,7 +237,7 @@ func (p *player) fail(ctx context.Context, err error) {
 	_ = p.give(ctx, cueFailed, nil) // It fails only if the run is over anyway.
 }
 
-func (p *player) book(name string, usage host.Usage) {
+func (p *player) noteUsage(name string, usage host.Usage) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.part.Nodes[name] = usage

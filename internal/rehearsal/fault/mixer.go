@@ -30,11 +30,11 @@ type lie struct {
 
 // Converse returns what answers the prompts of a mixer that runs as a puppet.
 func (d *Director) Converse(ctx context.Context, node election.Party) func(line string) string {
-	turn := make(chan struct{}, 1) // A killed run may still be asking when the next one starts.
+	answering := make(chan struct{}, 1) // A killed run may still be asking when the next one starts.
 	lies := map[int]lie{}
 	return func(line string) string {
-		turn <- struct{}{}
-		defer func() { <-turn }()
+		answering <- struct{}{}
+		defer func() { <-answering }()
 		var p puppet.Prompt
 		err := json.Unmarshal([]byte(line), &p)
 		answer := ""
