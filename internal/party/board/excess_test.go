@@ -1,6 +1,7 @@
 package board
 
 import (
+	"strings"
 	"testing"
 
 	"hustings/internal/protocol/election"
@@ -20,7 +21,7 @@ func TestABallotBeyondTheClaimsIsKeptAndItsSenderTold(t *testing.T) {
 			t.Errorf("step %d: got %q, want %q", i, got, step.want)
 		}
 	}
-	if status := must(record.BestStatus(c.context(), c.client.Peers(election.Board))); status.Ballots != 2 || status.Excess != 1 {
+	if status := must(record.BestStatus(c.context(), c.client.Peers(election.Board))); status.Ballots != 2 || status.Excess != 1 || !strings.Contains(status.Waiting, "no result") {
 		t.Errorf("got %+v", status.Summary)
 	}
 }

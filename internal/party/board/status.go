@@ -140,6 +140,13 @@ func (r *replica) electionWaits(s election.Summary, mix verifier.Status) (string
 		return []election.Owed{{Party: election.Party{Role: election.Officer}, What: what}}
 	}
 	now := r.now().Unix()
+	if s.Excess > 0 {
+		return "The log holds more ballots than claims, so credentials were forged. This election can have no result.", nil
+	}
+	var amendment []election.Owed
+	if roll := r.state.Proposal(); roll.Added+roll.Struck > 0 {
+		amendment = officer(fmt.Sprintf("amend the roll, to add %d and strike %d as every registrar asks", roll.Added, roll.Struck))
+	}
 	if lacking := r.lackingServices(); lacking != nil && !s.Ended && (s.Phase == election.Voting || s.Phase == election.Closing) {
 		return "No member can vote now. The poll will not close until they have had a grace period.", lacking
 	}
@@ -151,14 +158,14 @@ func (r *replica) electionWaits(s election.Summary, mix verifier.Status) (string
 		return "Keys, backups and roll are ready.", officer("approve the opening")
 	case election.Approved:
 		if now < r.e.Opens {
-			return "The poll opens at " + utc(r.e.Opens) + ".", nil
+			return "The poll opens at " + utc(r.e.Opens) + ".", amendment
 		}
 		return "The poll is due to open.", r.unendorsed("sign the opening")
 	case election.Voting:
 		if now < s.Deadline && r.e.ClosesByHand {
-			return "Members may vote until " + utc(s.Deadline) + ", or until the officer stops the poll.", nil
+			return "Members may vote until " + utc(s.Deadline) + ", or until the officer stops the poll.", amendment
 		} else if now < s.Deadline {
-			return "Members may vote until " + utc(s.Deadline) + ".", nil
+			return "Members may vote until " + utc(s.Deadline) + ".", amendment
 		}
 		return "The closing time has passed. The last call follows once members have had a grace period without an outage.", r.unendorsed("sign the last call")
 	case election.Closing:
