@@ -41,9 +41,17 @@ func tellFederation(t *testing.T, suite string) *story {
 	// The north has a claim to spare, and the societies have none.
 	s.Post(voters[3].Claim, s.ballot(voters[5]))
 	s.Post(&election.LastCall{Deadline: s.Closes})
+	s.refuse("L24 end at another deadline", election.OutOfOrder, &election.End{Deadline: s.Closes + 1})
+	later := s.Closes + 60
+	s.Post(&election.End{Deadline: s.Closes}, &election.Extend{Deadline: later}, voters[6].Claim)
+	s.refuse("L2 last call at the old deadline", election.Taken, &election.LastCall{Deadline: s.Closes})
+	s.refuse("L3 close after an extension", election.TooEarly, &election.Close{Deadline: s.Closes})
+	s.Post(&election.LastCall{Deadline: later})
+	s.refuse("L24 close at the old deadline", election.OutOfOrder, &election.Close{Deadline: s.Closes})
 	s.refuse("L3 removal after the last call", election.TooLate, &election.Removal{Slot: 13})
 	s.refuse("L3 amend after the last call", election.TooLate, s.State.Proposal().Amend())
-	s.Post(&election.Withdraw{Contest: 1, Candidate: 1}, &election.Close{Deadline: s.Closes})
+	s.Post(&election.Withdraw{Contest: 1, Candidate: 1}, &election.Close{Deadline: later})
+	s.refuse("L3 extension after the close", election.TooLate, &election.Extend{Deadline: later + 60})
 	s.refuse("L3 withdrawal after the close", election.TooLate, &election.Withdraw{Candidate: 1})
 	s.refuse("L3 correction after the close", election.TooLate, &election.Correct{Number: 4, Text: "Late"})
 	s.refuse("C8 result over an excess ballot", election.OutOfOrder, &election.Result{})
@@ -209,9 +217,9 @@ func TestAFederationsLogEndsInTheRightState(t *testing.T) {
 		state := replay(t, s.Election, s.rolls(), s.steps, func() int { return size })
 		want := election.Summary{
 			Phase: election.Mixing, Size: int64(len(s.Entries)), Members: 65, Struck: 4, Disputed: 2, Added: 2, Removed: 1,
-			Claims: 6, Ballots: 6, Excess: 1, Deadline: s.Closes,
+			Claims: 7, Ballots: 6, Excess: 1, Deadline: s.Closes + 60,
 		}
-		turnout := []count.Turnout{{Members: 21, Claims: 3, Ballots: 2}, {Members: 22, Claims: 2, Ballots: 2}, {Members: 22, Claims: 1, Ballots: 2}}
+		turnout := []count.Turnout{{Members: 21, Claims: 4, Ballots: 2}, {Members: 22, Claims: 2, Ballots: 2}, {Members: 22, Claims: 1, Ballots: 2}}
 		if got := state.Summary(); got != want || !slices.Equal(state.Facts().Turnout, turnout) {
 			t.Errorf("got %+v and %+v", got, state.Facts())
 		}
