@@ -283,6 +283,7 @@ func (f *federation) changeRoll() {
 	f.roll("import late.csv")
 	f.roll("publish")
 	f.roll("strike south21")
+	f.contains(f.run("club", "hustings status"), "officer:1 has yet to amend the roll, to add 1 and strike 1")
 	f.refused("club", "hustings officer amend --add 1 --keys keys/officer", "adding 1 and striking 1")
 	f.contains(f.officer("amend --add 1 --strike 1"), "so that it has 46")
 	f.exportCodes()
