@@ -76,20 +76,21 @@ func (s *story) generateClassKeys(t *testing.T) {
 	}
 }
 
-// listWith lists slots as every registrar, but the last of them gives the first slot a class of its own.
-func (s *story) listWith(first, n int, class byte) {
-	s.Post(s.NewRoll(0, first, n))
-	odd := s.NewRoll(1, first, n)
-	rows := s.Read(odd.Keys)
-	rows[group.ElementSize] = class
-	odd.Keys = s.Write(s.RollRowSize(), rows)
-	s.Post(odd)
+// listWith lists slots as every registrar, each of whom gives the first slot its own one of classes.
+func (s *story) listWith(first, n int, classes ...byte) {
+	for registrar, class := range classes {
+		roll := s.NewRoll(registrar, first, n)
+		rows := s.Read(roll.Keys)
+		rows[group.ElementSize] = class
+		roll.Keys = s.Write(s.RollRowSize(), rows)
+		s.Post(roll)
+	}
 }
 
 func (s *story) approveOneRoll() {
 	s.PostRoll()
 	s.refuse("C7 a box of 19 members", election.OutOfOrder, s.State.Proposal().Approve())
-	s.listWith(57, 8, 1)
+	s.listWith(57, 8, 0, 1)
 	earlier := s.State.Proposal().Approve()
 	s.Post(s.NewRoll(0, 65, 1), s.NewRoll(1, 65, 1), &election.Strike{Slot: 64})
 	s.refuse("O1 another roll of the same size", election.OutOfOrder, earlier)
@@ -157,13 +158,14 @@ func (s *story) amendRoll(voters []electiontest.Voter) {
 	s.refuse("O2 removal past the roll", election.NotOnRoll, &election.Removal{Slot: 66})
 	s.Post(&election.Removal{Slot: 9}, s.NewRoll(0, 66, 2))
 	s.refuse("L2 one registrar's removal twice", election.Taken, &election.Removal{Slot: 9})
-	s.refuse("O3 amend with one registrar", election.OutOfOrder, &election.Amend{Added: 2, Struck: 1, Roll: s.State.Proposal().Roll})
+	s.refuse("O3 adds for one registrar", election.OutOfOrder, &election.Amend{Added: 2, Roll: s.State.Proposal().Roll})
+	s.refuse("O3 strikes for one registrar", election.OutOfOrder, &election.Amend{Struck: 1, Roll: s.State.Proposal().Roll})
 	s.Post(&election.Removal{Registrar: 1, Slot: 9}, s.NewRoll(1, 66, 2), &election.Removal{Slot: 10}, &election.Removal{Registrar: 1, Slot: 10})
 	s.refuse("L14 added without the officer", election.NotOnRoll, voters[66].Claim)
 	stale := s.State.Proposal().Amend()
 	s.Post(voters[10].Claim, s.ballot(voters[10]))
 	s.refuse("O4 strikes a member who has since claimed", election.OutOfOrder, stale)
-	s.listWith(68, 1, 3)
+	s.listWith(68, 1, 3, 3)
 	s.refuse("O4 another roll's hash", election.OutOfOrder, &election.Amend{Added: 2, Struck: 1, Roll: stale.Roll})
 	s.Post(s.State.Proposal().Amend())
 	s.refuse("L14 struck by amendment", election.NotOnRoll, voters[9].Claim)
