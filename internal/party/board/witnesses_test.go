@@ -1,6 +1,7 @@
 package board
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"log/slog"
@@ -13,6 +14,10 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"golang.org/x/mod/sumdb/tlog"
+
+	"hustings/internal/party/board/logstore"
+	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
@@ -169,5 +174,86 @@ func TestReplicaOnADroppedBranchSetsItsLogAside(t *testing.T) {
 	c.audit(append(receipts, c.vote(v[:1], 0)()...)...)
 	if evidence := must(filepath.Glob(filepath.Join(c.replicas[2].dir, setAsidePrefix+"*", logFile))); len(evidence) != 1 || must(os.Stat(evidence[0])).Size() == 0 {
 		t.Errorf("the evidence is %v", evidence)
+	}
+}
+
+// A swapping stream sends one entry in place of another of the same length.
+type swapping struct {
+	net.Conn
+	swap *atomic.Pointer[[2][]byte]
+}
+
+func (s swapping) Write(data []byte) (int, error) {
+	if swap := s.swap.Load(); swap != nil {
+		data = bytes.ReplaceAll(data, swap[0], swap[1])
+	}
+	return s.Conn.Write(data)
+}
+
+func TestSplitIsResolvedForTheBranchThatMostWitnessesHold(t *testing.T) {
+	t.Parallel()
+	c := openPoll(t, sevenWitnesses, Options{})
+	v := c.newVoters(3)
+	var swap atomic.Pointer[[2][]byte]
+	c.stop(c.all()...)
+	for i, m := range c.replicas {
+		m.wrap = func(s Stream) net.Conn {
+			if s.Consensus && s.Dialled && slices.Contains(others(i)[2:], s.Replica) {
+				return swapping{s.Conn, &swap}
+			}
+			return s.Conn
+		}
+	}
+	c.start(c.all()...)
+	size := int64(len(c.audit()))
+	liar := c.leader()
+	honest := others(liar)
+
+	// Four witnesses get the first branch, and three the second.
+	c.keepWitnesses(4)
+	swap.Store(&[2][]byte{v[0].claim, v[1].claim})
+	c.wantNoAnswer(v[0].claim, liar)
+	c.eventually("both branches are stored, and four witnesses hold the first", func() bool {
+		first := c.at(honest[0]).durable.Load().Tree
+		return !slices.ContainsFunc(honest, func(i int) bool { return c.at(i).durable.Load().N != size+1 }) &&
+			!slices.ContainsFunc(c.client.Peers(election.Mixer)[:4], func(mixer chunk.Peer) bool {
+				head, err := record.AskHead(c.context(), c.Election, mixer)
+				return err != nil || head == nil || head.Tree != first
+			})
+	})
+	second := must(record.ParseNote(c.Election, c.Checkpoint(c.at(honest[3]).durable.Load().Tree).Note))
+	second.Signatures[0] = nil
+	c.stop(c.all()...)
+	swap.Store(nil)
+	c.keepWitnesses(7)
+	store := must(logstore.OpenReadOnly(filepath.Join(c.replicas[honest[3]].dir, logFile), c.ID))
+	for i := 4; i < 7; i++ {
+		mixer, addition := c.client.Peers(election.Mixer)[i], &record.Addition{SignedTree: second}
+		if head := must(record.AskHead(c.context(), c.Election, mixer)); head != nil && head.N > 0 {
+			addition.Old, addition.Proof = head.N, must(tlog.ProveTree(second.N, head.N, store))
+		}
+		must(record.AddCheckpoint(c.context(), c.Election, i, mixer, addition))
+	}
+	c.check(store.Close())
+
+	c.start(honest...)
+	c.eventually("the status says what to do", func() bool { return strings.Contains(c.at(honest[0]).status().Waiting, "--resolve-split") })
+	c.stop(honest...)
+	c.options.Without, c.options.Split = []int{liar}, true
+	c.start(honest...)
+	for range honest[2:] {
+		var loser int
+		c.eventually("a replica of the second branch yields", func() bool {
+			loser = slices.IndexFunc(honest, func(i int) bool { return c.at(i).life.Err() != nil })
+			return loser >= 0
+		})
+		if err := c.awaitFailure(honest[loser]); loser < 2 || !errors.Is(err, node.ErrRestart) {
+			t.Fatalf("replica %d stopped with %v", honest[loser]+1, err)
+		}
+		c.start(honest[loser])
+	}
+	c.audit(c.vote(v[2:], 0)()...)
+	if got := reasonOf(c.decided(honest[3], v[0].ballot)[0]); got != "" || c.at(honest[3]).state.Slot(0).Claim == 0 {
+		t.Errorf("the first branch's voter got %q", got)
 	}
 }

@@ -87,7 +87,7 @@ func randomWorld(seed uint64) *world {
 		w.corrupt(pick(w, w.replicas...))
 	}
 	// Any two quorums of witnesses have a good one in common.
-	w.maxBadWitnesses = max(0, 2*w.quorum().Cosigners-witnesses-pick(w, 1, 2))
+	w.maxBadWitnesses = max(0, 2*(2*witnesses/3+1)-witnesses-pick(w, 1, 2))
 	for _, m := range w.witnesses {
 		if m.syncTime = pick(w, ms, ms, 10*ms, 100*ms); w.chance(0.1) && w.badWitnesses() < w.maxBadWitnesses {
 			w.liars.witnesses |= 1 << m.id
