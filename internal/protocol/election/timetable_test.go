@@ -33,3 +33,14 @@ func TestAnExtensionAfterTheLastCallReopensThePoll(t *testing.T) {
 		}
 	}
 }
+
+func TestAProposalFromAHalfLoadedRollIsNotTheLatest(t *testing.T) {
+	p := electiontest.New(t, electiontest.Config{})
+	p.Post(&election.Start{}, p.NewRoll(0, 0, 20))
+	roll := p.NewRoll(1, 0, 20)
+	p.State.Apply(p.Vouch(p.Sign(roll)))
+	half := p.State.Proposal()
+	if p.State.LoadRoll(p.Read(roll.Keys)); half.Size >= p.State.Proposal().Size {
+		t.Errorf("a proposal of %d members passes for as recent as the whole", half.Total())
+	}
+}
