@@ -213,3 +213,24 @@ func TestWitnessedThreeGoOnIfTheirOperatorsAcceptTheRisk(t *testing.T) {
 		w.resumes()
 	})
 }
+
+func TestWitnessedWitnessesLeaveABranchThatHasLost(t *testing.T) {
+	witnessed(t, func(w *world) {
+		w.keepWitnesses(0)
+		w.corrupt(w.leader())
+		others := w.others(w.liar)
+		*w.liar.lies = lies{misled: others[:2], withholds: true}
+		w.runLoaded(time.Second)
+		w.keepWitnesses(7)
+		w.submit(w.latestHead(w.replica(others[0])), w.witnesses[:2]...)
+		w.submit(w.latestHead(w.replica(others[2])), w.witnesses[2:]...)
+		*w.liar.lies = lies{}
+		w.resumes()
+		w.runLoaded(3 * time.Second)
+		w.keepWitnesses(5)
+		w.liar.kill()
+		w.replica(others[0]).kill()
+		w.run(time.Second)
+		w.resumes()
+	})
+}
