@@ -115,7 +115,7 @@ func (w *world) misbehave() {
 	if len(w.heads) > 0 {
 		offer := notary.Offer{SignedTree: *w.assemble(pick(w, w.heads[max(0, len(w.heads)-20):]...))}
 		if w.chance(0.3) {
-			offer.SignedTree.Signatures = slices.Repeat([][]byte{mark}, len(w.replicas))
+			offer.Signatures = slices.Repeat([][]byte{mark}, len(w.replicas))
 		}
 		w.liar.tell(w.replica(w.others(w.liar)[0]), notary.News{Offers: []notary.Offer{offer}, Standing: 1 << 30})
 	}
@@ -143,7 +143,7 @@ func (w *world) resolveSplit() {
 		out = slices.MaxFunc(w.replicas, func(a, b *replica) int { return w.against(a) - w.against(b) })
 	}
 	w.logf("the operators resolve a split without replica %d", out.id)
-	w.tally.splits++
+	w.splits++
 	for _, r := range w.replicas {
 		if r.crash(); r != out {
 			r.without, r.split = []int{out.id}, true

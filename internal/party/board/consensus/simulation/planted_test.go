@@ -60,7 +60,7 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"6: never depose a censor", "depose.go", "w.complaint = c.term\n", ""},
 	{"6: refuse a censor for a fixed time", "depose.go", "		w.refusals[leader]++\n", ""},
 	{"split: ignore what three replicas share", "split.go", "	return m.backed\n", "	return 0\n"},
-	{"split: ignore the witnesses", "split.go", "cmp.Compare(a.heads, b.heads), ", ""},
+	{"split: go on with three witnesses", inNotary + "notary.go", "Witnesses/2 + 1", "Witnesses / 2"},
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {

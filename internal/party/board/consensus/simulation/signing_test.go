@@ -200,7 +200,7 @@ func (r *replica) stop(err error) {
 	} else {
 		r.disk.term = losing.Term
 	}
-	w.tally.setAsides++
+	w.setAsides++
 	w.after(w.upTo(300*time.Millisecond), r.start)
 }
 

@@ -234,3 +234,24 @@ func TestWitnessedWitnessesLeaveABranchThatHasLost(t *testing.T) {
 		w.resumes()
 	})
 }
+
+func TestWitnessedSplitWaitsForMostOfAllWitnesses(t *testing.T) {
+	witnessed(t, func(w *world) {
+		w.keepWitnesses(0)
+		w.corrupt(w.leader())
+		w.liars.witnesses = 1
+		others := w.others(w.liar)
+		*w.liar.lies = lies{misled: others[:2], withholds: true}
+		w.runLoaded(time.Second)
+		w.liar.crash()
+		// One branch stands, with the lying witness's help. Only two of its honest witnesses answer.
+		w.keepWitnesses(7)
+		w.submit(w.latestHead(w.replica(others[0])), w.witnesses[1:3]...)
+		w.submit(w.latestHead(w.replica(others[2])), w.witnesses[3:]...)
+		w.keepWitnesses(5)
+		w.resolveSplit()
+		w.nothingStands()
+		w.keepWitnesses(7)
+		w.resumes()
+	})
+}
