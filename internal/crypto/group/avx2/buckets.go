@@ -29,20 +29,13 @@ func (b *buckets) chosen(d *lanes.Digits, turn, i int) (b0, b1, b2, b3 *bucket) 
 func (b *buckets) Gather(p *lanes.Point[element], d *lanes.Digits, turn int) {
 	for i := range p.X {
 		b0, b1, b2, b3 := b.chosen(d, turn, i)
-		x, y, z, t, sign := &p.X[i], &p.Y[i], &p.Z[i], &p.T[i], maskOf(d.Negative, i).ShiftAllLeft(63)
-		for k := range limbs {
-			w0, w1, w2, w3 := transpose(b0[k], b1[k], b2[k], b3[k])
-			x[k], y[k], z[k], t[k] = w0.Xor(sign).BitsToFloat64(), w1.BitsToFloat64(), w2.BitsToFloat64(), w3.Xor(sign).BitsToFloat64()
-		}
+		gatherHalf(&p.X[i], &p.Y[i], &p.Z[i], &p.T[i], b0, b1, b2, b3, signBits(d.Negative, i))
 	}
 }
 
 func (b *buckets) Scatter(p *lanes.Point[element], d *lanes.Digits, turn int) {
 	for i := range p.X {
 		b0, b1, b2, b3 := b.chosen(d, turn, i)
-		x, y, z, t, sign := &p.X[i], &p.Y[i], &p.Z[i], &p.T[i], maskOf(d.Negative, i).ShiftAllLeft(63)
-		for k := range limbs {
-			b0[k], b1[k], b2[k], b3[k] = transpose(x[k].ToBits().Xor(sign), y[k].ToBits(), z[k].ToBits(), t[k].ToBits().Xor(sign))
-		}
+		scatterHalf(&p.X[i], &p.Y[i], &p.Z[i], &p.T[i], b0, b1, b2, b3, signBits(d.Negative, i))
 	}
 }

@@ -64,40 +64,6 @@ func (f *field) Square(v, a *element) {
 	f.square(&v[1], &a[1])
 }
 
-// Set avoids an assignment, which would copy 16 bytes at a time.
-func (*field) Set(v, a *element) {
-	for k := range limbs {
-		v[0][k], v[1][k] = a[0][k], a[1][k]
-	}
-}
-
-func (*field) Add(v, a, b *element) {
-	for k := range limbs {
-		v[0][k], v[1][k] = a[0][k].Add(b[0][k]), a[1][k].Add(b[1][k])
-	}
-}
-
-func (*field) Sub(v, a, b *element) {
-	for k := range limbs {
-		v[0][k], v[1][k] = a[0][k].Sub(b[0][k]), a[1][k].Sub(b[1][k])
-	}
-}
-
-func (*field) AddSub(sum, diff, a, b *element) {
-	for k := range limbs {
-		sum[0][k], diff[0][k] = a[0][k].Add(b[0][k]), a[0][k].Sub(b[0][k])
-		sum[1][k], diff[1][k] = a[1][k].Add(b[1][k]), a[1][k].Sub(b[1][k])
-	}
-}
-
-func (*field) TwiceAddSub(sum, diff, a, b *element) {
-	for k := range limbs {
-		a0, a1 := a[0][k].Add(a[0][k]), a[1][k].Add(a[1][k])
-		sum[0][k], diff[0][k] = a0.Add(b[0][k]), a0.Sub(b[0][k])
-		sum[1][k], diff[1][k] = a1.Add(b[1][k]), a1.Sub(b[1][k])
-	}
-}
-
 func splat(x uint64) words { return archsimd.BroadcastUint64x4(x) }
 
 // laneBits holds the bit of each lane in a lanes.Set, for each half.
@@ -108,6 +74,9 @@ func maskOf(in lanes.Set, i int) words {
 	bit := archsimd.LoadUint64x4Array(&laneBits[i])
 	return equalMask(splat(uint64(in)).And(bit), bit)
 }
+
+// signBits is maskOf with only the sign bit of each word.
+func signBits(in lanes.Set, i int) words { return maskOf(in, i).ShiftAllLeft(63) }
 
 // equalMask returns words of ones in the lanes where a = b.
 func equalMask(a, b words) words { return a.Equal(b).ToInt64x4().ToBits() }
@@ -121,23 +90,6 @@ func (*field) Choose(v *element, in lanes.Set, a, b *element) {
 		for k := range limbs {
 			v[i][k] = flip(b[i][k], a[i][k].ToBits().Xor(b[i][k].ToBits()).And(mask))
 		}
-	}
-}
-
-func (*field) Swap(in lanes.Set, a, b *element) {
-	for i := range a {
-		mask := maskOf(in, i)
-		for k := range limbs {
-			differing := a[i][k].ToBits().Xor(b[i][k].ToBits()).And(mask)
-			a[i][k], b[i][k] = flip(a[i][k], differing), flip(b[i][k], differing)
-		}
-	}
-}
-
-func (*field) Negate(v *element, in lanes.Set, a *element) {
-	sign0, sign1 := maskOf(in, 0).ShiftAllLeft(63), maskOf(in, 1).ShiftAllLeft(63)
-	for k := range limbs {
-		v[0][k], v[1][k] = flip(a[0][k], sign0), flip(a[1][k], sign1)
 	}
 }
 

@@ -2,6 +2,8 @@ package avx2
 
 import (
 	"fmt"
+	"strconv"
+	"strings"
 	"testing"
 
 	"hustings/internal/crypto/unrolltest"
@@ -22,6 +24,47 @@ func TestProductsAreAsGenerated(t *testing.T) {
 	f.Line("func (f *field) carry(v *half) {\nt0, t1 := f.t[0], f.t[1]")
 	writeCarry(&f)
 	f.Check(t, "avx2", "products.go")
+}
+
+// limbwise holds the functions that treat every limb alike. The step is repeated with each limb
+// for K and, if it has an I, each half for that. As loops, they made points a tenth slower.
+var limbwise = []struct{ start, step string }{
+	{"func (*field) Set(v, a *element) {", "v[I][K] = a[I][K]"},
+	{"func (*field) Add(v, a, b *element) {", "v[I][K] = a[I][K].Add(b[I][K])"},
+	{"func (*field) Sub(v, a, b *element) {", "v[I][K] = a[I][K].Sub(b[I][K])"},
+	{"func (*field) AddSub(sum, diff, a, b *element) {", "sum[I][K], diff[I][K] = a[I][K].Add(b[I][K]), a[I][K].Sub(b[I][K])"},
+	{
+		"func (*field) TwiceAddSub(sum, diff, a, b *element) {",
+		"sum[I][K], diff[I][K] = a[I][K].Add(a[I][K]).Add(b[I][K]), a[I][K].Add(a[I][K]).Sub(b[I][K])",
+	}, {
+		"func (*field) Swap(in lanes.Set, a, b *element) {\nvar differing words\nmask0, mask1 := maskOf(in, 0), maskOf(in, 1)",
+		"differing = a[I][K].ToBits().Xor(b[I][K].ToBits()).And(maskI)\na[I][K], b[I][K] = flip(a[I][K], differing), flip(b[I][K], differing)",
+	}, {
+		"func (*field) Negate(v *element, in lanes.Set, a *element) {\nsign0, sign1 := signBits(in, 0), signBits(in, 1)",
+		"v[I][K] = flip(a[I][K], signI)",
+	}, {
+		"func gatherHalf(x, y, z, t *half, b0, b1, b2, b3 *bucket, sign words) {\nvar w0, w1, w2, w3 words",
+		"w0, w1, w2, w3 = transpose(b0[K], b1[K], b2[K], b3[K])\n" +
+			"x[K], y[K], z[K], t[K] = w0.Xor(sign).BitsToFloat64(), w1.BitsToFloat64(), w2.BitsToFloat64(), w3.Xor(sign).BitsToFloat64()",
+	}, {
+		"func scatterHalf(x, y, z, t *half, b0, b1, b2, b3 *bucket, sign words) {",
+		"b0[K], b1[K], b2[K], b3[K] = transpose(x[K].ToBits().Xor(sign), y[K].ToBits(), z[K].ToBits(), t[K].ToBits().Xor(sign))",
+	},
+}
+
+func TestLimbwiseFunctionsAreAsGenerated(t *testing.T) {
+	var f unrolltest.File
+	f.Line(`import "hustings/internal/crypto/group/lanes"`)
+	for _, function := range limbwise {
+		f.Line("\n%s", function.start)
+		for i := range 1 + min(1, strings.Count(function.step, "I]")) {
+			for k := range n {
+				f.Line("%s", strings.NewReplacer("I", strconv.Itoa(i), "K", strconv.Itoa(k)).Replace(function.step))
+			}
+		}
+		f.Line("}")
+	}
+	f.Check(t, "avx2", "limbwise.go")
 }
 
 // writeProduct multiplies each limb j of b by factor(i, j), unless that is empty.
