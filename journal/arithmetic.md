@@ -25,9 +25,9 @@ Go's intrinsics have a 64-bit low product and floating-point FMA, but not the 52
 The chosen design computes each column of the product exactly modulo 2^64 in integers, and roughly in floating point.
 The rough value gives the carry, and the exact one corrects it. That takes 25 products of each kind instead of 81 of one, and
 an element is five vectors instead of nine, so additions, table look-ups and transposes shrink too. Limbs are signed, so
-a subtraction needs no bias. The proof is at `mul` in `avx512/field.go`, and `FuzzLimbBounds` tests it at its limits.
+a subtraction needs no bias. The proof is at `Mul` in `avx512/field.go`, and `FuzzLimbBounds` tests it at its limits.
 
-AVX2 was barely faster than the library, and would be a third copy of every formula. It was not built.
+AVX2 was barely faster than the library in that trial, and would have been a third copy of every formula. It came later: see [AVX2](avx2.md).
 
 What went wrong on the way:
 
@@ -96,6 +96,51 @@ ballots on four cores of the busy machine:
 | precompute, shuffle and prove | 1.5 to 2.3 | 0.29 to 0.38 |
 | verify | 0.57 to 0.95 | 0.10 to 0.17 |
 | decrypt | 1.3 to 1.7 | 0.15 to 0.21 |
+
+## A second attempt on AVX-512
+
+Variants were linked into one program and timed in turn, some milliseconds each, and the median ratio was taken. That repeats to about 1% on a busy
+machine, where separate runs differ by 15%. Go 1.27's intrinsics still lack the 52-bit multiply-add.
+
+The processor can issue four vector operations a cycle. A multiplication is 161 instructions and takes 46 cycles, and nothing below moved that much.
+
+| attempt | result |
+| --- | --- |
+| 144 other orders of the multiplication's statements | 3% at best; not kept |
+| FMA throughout | 12.6 ns against 10.9, since each needs a copy; 20 to 30 ns where the compiler spills to the unaligned stack |
+| the second factor prepared once, for a factor that is used twice | 9.9 ns, but preparing costs 4.7 |
+| gathering the next buckets during an addition | 1% slower; 2% faster when interleaved by hand, before handling collisions |
+| buckets moved as whole 64-byte vectors | no change |
+| 11-bit digits | 4 to 8% faster alone, and no faster in `bench mix` on eight cores |
+| huge pages for the buckets | 4%, for a system call on each platform; not kept |
+| fixed-base digits of 7 and 8 bits | 3% faster and 1% slower, and AVX2 pays for each entry; kept at 6 |
+| negating the bucket in place of the term, and doubling Z inside a sum | 2% on AVX-512 and 10% on AVX2; **kept** |
+| no T from an addition that a doubling follows | with the row above, 4% of a variable-base multiplication; **kept** |
+| multiplying by k/2 and encoding the double, which needs no square root | 0.3 µs of a share's 4.1, with the same bytes; **kept** as `EncodeMul` |
+
+By leaving parts out, a term of a multi-scalar multiplication is 64% additions, 26% moving buckets, 5% digits and 5% loading terms. Cache
+misses are 8% of it. I expected the moves to be waiting on latency, and was wrong: hiding it gained nothing.
+
+Dropped on paper:
+
+- Affine buckets with shared inversions would save about a fifth of the operations. They need another curve model, a queue for
+  collisions and special cases for equal points, which an attacker chooses, all inside the verifier.
+- If each mixer doubled its output, a shuffle's encodings would need no roots either, which saves 0.6 µs. Voters would have to divide their
+  plaintexts in advance, and a hop is bound by its link, not by the processor.
+- A variable-time table for re-encryption would halve its 1.3 µs, and would give up constant time on this path.
+
+## Our scalars or the library's
+
+| ns an element | ours | `edwards25519.Scalar` |
+| --- | --- | --- |
+| multiply and add | 22 | 26 |
+| inner product | 9.4 | 25 |
+| reduce 64 bytes | 28 | 142 |
+| decode | 13 | 27 |
+| read the words, to cut digits | 1.9 | 17 |
+
+The library keeps scalars in Montgomery form. Reading them would add 3 to 7% to every term of a multi-scalar multiplication, or four
+times that without a converted copy. With the inner products, that is where the mix spends its scalar work, so ours stay.
 
 ## Left alone
 
