@@ -93,7 +93,11 @@ func newCluster(t testing.TB, config electiontest.Config, options Options) *clus
 	}
 	c.client = must(node.NewIdentity(c.Election, c.linksFrom(outside), c.Key(election.Registrar, 0), election.Registrar))
 	t.Cleanup(func() { c.stop(c.all()...) })
+	// On a busy machine four could start without the fifth, and add an entry that no test expects.
+	c.keepWitnesses(0)
 	c.start(c.all()...)
+	c.awaitPhase(election.Unstarted, c.all()...)
+	c.keepWitnesses(len(c.witnesses))
 	return c
 }
 

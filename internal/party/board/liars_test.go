@@ -39,10 +39,10 @@ func TestInvalidEntryFromPeersStopsTheReplica(t *testing.T) {
 	for name, signed := range map[string]bool{"beyond the checkpoint": false, "under a checkpoint": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := openPoll(t, electiontest.Config{Replicas: 3}, Options{})
+			c := openPoll(t, electiontest.Config{}, Options{})
 			v := c.newVoters(1)
 			c.audit(c.post(v[0].claim))
-			c.partition([]int{0, 1})
+			c.partition([]int{0, 1}) // Too few to elect a leader, whose entry would take the snapshot's index.
 
 			liar, victim := c.at(0), c.at(1)
 			tree := liar.store.Append([][]byte{flipped(v[0].ballot)})
@@ -52,7 +52,7 @@ func TestInvalidEntryFromPeersStopsTheReplica(t *testing.T) {
 			}
 			snapshot := consensus.Snapshot{Position: victim.applied.Load().Position, Descriptor: describe(tree, within)}
 			snapshot.Index++
-			// A repeated proposal may still commit. The liar then forgets that it has
+			// A repeated proposal may still be applied. The liar then forgets that it has
 			// stored the bad entry, and the restore fails, so it is tried again.
 			c.eventually("the victim takes the liar's log", func() bool {
 				liar.durable.Update(func(a applied) applied { return applied{tree, a.Position} })
