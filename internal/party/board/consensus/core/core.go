@@ -152,7 +152,7 @@ type Core struct {
 
 	// The replica is waiting while goal is nil, and then catching up until raft is set.
 	own      report // frozen when the wait ends
-	began    int    // the tick at which the wait began
+	began    int    // the tick at which this replica or a peer last began to wait
 	survey   uint64 // rises whenever the witnesses must be asked afresh
 	omitted  int    // the replica that the last exchange left out, or Nobody
 	supplier int    // whose log the last exchange chose, until this replica has joined; or Nobody

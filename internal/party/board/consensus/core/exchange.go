@@ -7,7 +7,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 )
 
-// omitTicks is how long a replica waits for all the others before it may leave one out.
+// omitTicks is how long a replica waits, after the last one has begun to, before it may leave one out.
 const omitTicks = 150
 
 // A member is one replica's part in an exchange.
@@ -37,6 +37,9 @@ func (c *Core) updateReport() {
 			latest = p.report.seen[p.id]
 		}
 		changed = changed || latest != own.seen[p.id]
+		if latest != own.seen[p.id] && latest != (nonce{}) {
+			c.began = c.now
+		}
 		own.seen[p.id] = latest
 	}
 	if changed {
