@@ -96,7 +96,7 @@ func (r *replica) applyRun(ctx context.Context, run [][]*ticket, batches []conse
 		}
 		if len(accepted) > 0 {
 			tree = r.store.Append(accepted)
-			steps = append(steps, notary.Step{Tree: tree, Position: batches[b].Position})
+			steps = append(steps, notary.Step{Tree: tree, Position: batches[b].Position, Direct: batches[b].Direct})
 		}
 	}
 	r.reach(applied{tree, batches[len(run)-1].Position}, steps...)

@@ -89,7 +89,7 @@ func (a application) Restore(ctx context.Context, snapshot consensus.Snapshot, f
 		})
 	}
 	restored := applied{tree, snapshot.Position}
-	a.reach(restored, notary.Step{Tree: tree, Position: snapshot.Position, Restored: true})
+	a.reach(restored, notary.Step{Tree: tree, Position: snapshot.Position})
 	a.durable.Until(ctx, func(now applied) bool { return now == restored })
 	return ctx.Err()
 }

@@ -90,7 +90,8 @@ func (cfg Config) Heads() int {
 type Step struct {
 	tlog.Tree
 	Position core.Position
-	Restored bool
+	// Direct is that of the step's batch, and false for a restore.
+	Direct bool
 }
 
 // A step also has the log before it.
@@ -160,7 +161,7 @@ type Notary struct {
 // New returns the notary of a replica that has not joined. The caller must call
 // Applied, if only to give the fence, before it calls Advance.
 func New(cfg Config) *Notary {
-	n := &Notary{cfg: cfg, steps: []step{{Step: Step{Tree: cfg.Start, Restored: true}}}, peers: make([]peer, cfg.Quorum.Replicas)}
+	n := &Notary{cfg: cfg, steps: []step{{Step: Step{Tree: cfg.Start}}}, peers: make([]peer, cfg.Quorum.Replicas)}
 	n.signed.N, n.fence = -1, Unfenced
 	n.witnesses = make([]witness, cfg.Quorum.Witnesses)
 	if cfg.Saved != nil {

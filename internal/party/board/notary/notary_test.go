@@ -115,7 +115,7 @@ func FuzzNews(f *testing.F) {
 		}
 		n := newNotary(record.NewQuorum(5, 3, 7), new(int))
 		n.cfg.Keys = onlyOwnKey{}
-		n.Applied(0, Step{Tree: tlog.Tree{N: 9}, Position: core.Position{Index: 1, Term: 1}})
+		n.Applied(0, Step{Tree: tlog.Tree{N: 9}, Position: core.Position{Index: 1, Term: 1}, Direct: true})
 		n.Hear(1, news)
 		n.News(1, new(Cursor), true)
 		n.Rivals()

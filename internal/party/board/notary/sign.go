@@ -14,7 +14,7 @@ import (
 type Signature struct {
 	record.Head
 	Bytes []byte
-	// Before is the log before the step, and Term the term of its batch, or 0.
+	// Before is the log before the step, and Term the term whose leader gave the replica its batch, or 0.
 	Before tlog.Tree
 	Term   uint64
 
@@ -48,9 +48,9 @@ func (n *Notary) sign(durable int64) {
 	}
 }
 
-// term returns the term of the one batch that made a step, or 0.
+// term returns the term whose leader answers for a step, or 0.
 func (s step) term() uint64 {
-	if s.Restored {
+	if !s.Direct {
 		return 0
 	}
 	return s.Position.Term

@@ -81,7 +81,7 @@ func (c *Core) deliver() {
 		for _, e := range c.log.slice(c.handed, c.commit, maxTask) {
 			c.handed++
 			if len(e.Data) > 0 && e.Data[0] == entryBatch {
-				batches = append(batches, Batch{c.log.at(c.handed), e.Data[1:]})
+				batches = append(batches, Batch{c.log.at(c.handed), e.Data[1:], e.GetTerm() == c.term && c.handed > c.goal.Index})
 			} else if c.newEpoch(term, e.GetTerm()) {
 				batches = append(batches, Batch{Position: c.log.at(c.handed)})
 			}

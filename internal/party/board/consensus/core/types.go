@@ -94,6 +94,9 @@ func (p Position) after(q Position) bool {
 type Batch struct {
 	Position
 	Data []byte
+	// Direct says that this replica had the batch from the leader of its term, and not
+	// from a later leader or a peer, either of which could have changed it.
+	Direct bool
 }
 
 // A Snapshot describes the application's state after the batch at Position.

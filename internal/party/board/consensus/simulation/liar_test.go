@@ -127,6 +127,9 @@ func (w *world) splitHalts() bool {
 	for _, r := range w.honest() {
 		logs = append(logs, r.applied)
 	}
+	if w.liar != nil && !w.quorum().MayOmit() {
+		logs = append(logs, w.liar.applied) // The others cannot restart without it.
+	}
 	for _, m := range w.witnesses {
 		if m.head != nil {
 			logs = append(logs, w.logs[m.head.Tree])

@@ -57,6 +57,7 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"5: forget the checkpoint that won", inNotary + "notary.go", "if cfg.Saved != nil {", "if false {"},
 	{"5: never bar a liar", inNotary + "sign.go", "n.out.LiarTerm = term", "_ = term"},
 	{"5: bar on one replica's word", "depose.go", "count >= min(2, len(c.peers))", "count >= 1"},
+	{"5: blame a leader for what another passed on", "application.go", "e.GetTerm() == c.term && c.handed > c.goal.Index", "true"},
 	{"6: never depose a censor", "depose.go", "w.complaint = c.term\n", ""},
 	{"6: refuse a censor for a fixed time", "depose.go", "		w.refusals[leader]++\n", ""},
 	{"split: ignore what three replicas share", "split.go", "	return m.backed\n", "	return 0\n"},

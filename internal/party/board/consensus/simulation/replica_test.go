@@ -183,7 +183,7 @@ func (r *replica) apply(batches []core.Batch) {
 			w.failf("replica %d was handed index %d after %v", r.id, b.Index, r.applied)
 		}
 		r.applied = w.next(r.applied, b)
-		r.notary.Applied(r.applied.fence, notary.Step{Tree: r.applied.tree, Position: b.Position})
+		r.notary.Applied(r.applied.fence, notary.Step{Tree: r.applied.tree, Position: b.Position, Direct: b.Direct})
 		if w.orderly && r.applied.batches > len(w.truth) {
 			w.truth = append(w.truth, r.applied)
 		}
@@ -214,7 +214,7 @@ func (r *replica) restore(snapshot core.Snapshot, from *replica) {
 			return
 		}
 		r.applied, r.disk.stored = target, target
-		r.notary.Applied(target.fence, notary.Step{Tree: target.tree, Position: snapshot.Position, Restored: true})
+		r.notary.Applied(target.fence, notary.Step{Tree: target.tree, Position: snapshot.Position})
 		w.restores++
 		r.core.Done(true)
 	})
@@ -246,7 +246,7 @@ func (r *replica) observe(s core.Status) {
 		}
 		w.leaders[s.Term] = s.Leader
 	}
-	if r.lies == nil && len(s.Barred) > 0 && (len(s.Barred) > 2 || w.liar == nil) {
+	if r.lies == nil && slices.ContainsFunc(s.Barred, func(id int) bool { return w.replica(id) != w.liar }) {
 		w.failf("replica %d has barred %v", r.id, s.Barred)
 	}
 }
