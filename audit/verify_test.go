@@ -262,11 +262,11 @@ func TestTwoConflictingCheckpointsProveAFork(t *testing.T) {
 
 	wantResult(t, verifyAt(t, dir, audit.Options{Seen: earlier}), p)
 	found := verifyAt(t, dir, audit.Options{Seen: conflicting})
-	wantFailure(t, found, "A17", "board:1, board:2, board:3")
+	wantFailure(t, found, "A17", "board:1, board:2, board:3, board:4")
 
 	// The proof convinces someone who has only the manifest.
 	dir = save(t, files{record.ManifestFile: p.Bytes})
-	wantFailure(t, verifyAt(t, dir, audit.Options{Fork: must(json.Marshal(found.Fork))}), "A17", "board:1, board:2, board:3")
+	wantFailure(t, verifyAt(t, dir, audit.Options{Fork: must(json.Marshal(found.Fork))}), "A17", "board:1, board:2, board:3, board:4")
 	found.Fork.Short = string(earlier)
 	for _, bogus := range [][]byte{must(json.Marshal(found.Fork)), []byte("{}"), {}} {
 		if r := verifyAt(t, dir, audit.Options{Fork: bogus}); r.Failure != nil || !strings.Contains(r.Error, "no proof of a fork") {
