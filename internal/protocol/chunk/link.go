@@ -90,7 +90,7 @@ func (l *link) maySend(h election.Hash, urgent bool) bool {
 func (l *link) mayFetch(lacksUrgent bool) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return !(lacksUrgent && l.receiving.flowing()) && l.sending.allowsOpposite()
+	return (!lacksUrgent || !l.receiving.flowing()) && l.sending.allowsOpposite()
 }
 
 // fetching notes that the node has asked for a chunk.
