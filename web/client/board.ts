@@ -1,17 +1,20 @@
 /** Finds an election, and reads its board. Whatever a receipt can prove is checked. */
 import { sha256 } from "@noble/hashes/sha2.js";
+import { verifyAddresses, type AddressBook } from "../protocol/addresses.ts";
 import { equalBytes, fromUtf8, hex } from "../protocol/bytes.ts";
+import { Changes } from "../protocol/changes.ts";
 import { verifyReceipt, type Checkpoint, type Receipt } from "../protocol/checkpoint.ts";
 import type { Code } from "../protocol/code.ts";
-import { parseEntry, type Entry, type Kind } from "../protocol/entry.ts";
+import { parseEntry, verifySignatures, type Entry, type Kind } from "../protocol/entry.ts";
 import { jointKeys, type Keys } from "../protocol/keys.ts";
 import { majority } from "../protocol/lists.ts";
 import { loadElection, MAX_MANIFEST_SIZE, partyName, type Election, type Role } from "../protocol/manifest.ts";
 import { readUrl } from "./link.ts";
-import { call, first, MAX_RECEIPT_SIZE, NoAnswer, parseJson, persist, Refusal } from "./nodes.ts";
+import { call, first, gather, MAX_RECEIPT_SIZE, NoAnswer, parseJson, persist, Refusal } from "./nodes.ts";
 
 const MAX_NETWORK_SIZE = 2 ** 20;
 const MAX_LIST_SIZE = 16 * 2 ** 20;
+const ENTRIES_PER_PAGE = 1000;
 
 /** An entry that a checked receipt shows to be in the log. */
 export interface Proved<K extends Kind> {
@@ -45,10 +48,10 @@ export class WrongElection extends Error {
   }
 }
 
-type AddressBook = Partial<Record<string, { public?: string }>>;
-
 export class Board {
-  private knownKeys?: Keys;
+  private readonly knownKeys = new Map<number, Keys>();
+  /** The withdrawals and corrections that any replica has proved, by their number in the log. */
+  private readonly changeEntries = new Map<number, Entry<"withdraw" | "correct">>();
   private readonly pollEntries = new Map<string, Entry>();
 
   private constructor(
@@ -68,7 +71,9 @@ export class Board {
         throw (wrong = new WrongElection(false));
       const election = loadElection(manifest);
       if (election.suite.name !== "production") throw (wrong = new WrongElection(true));
-      const board = new Board(election, (parseJson(network) as { nodes: AddressBook }).nodes);
+      const { nodes } = parseJson(network) as { nodes: AddressBook };
+      verifyAddresses(election, nodes);
+      const board = new Board(election, nodes);
       if (board.urls("board").size === 0) throw new NoAnswer("the address book has no replica");
       return board;
     }
@@ -95,18 +100,46 @@ export class Board {
     return first({ urls: this.urls("board"), ask, belief: majority(this.election.cards.board.length) }, signal);
   }
 
-  /** Gives `read` the parties' entries of some kinds, each of which is proved. */
-  entries<T>(kinds: readonly Kind[], read: (entries: Uint8Array[]) => T, signal: AbortSignal): Promise<T> {
-    const checked = new Map<string, Checkpoint>();
-    const proved = (body: Uint8Array) =>
-      (parseJson(body) as string[]).map((text) => verifyReceipt(this.election, text, checked).entry);
-    return this.get(`/entries?kind=${kinds.join(",")}`, MAX_LIST_SIZE, (body) => read(proved(body)), signal);
+  /** Gives `read` the parties' entries of some kinds, each of which is proved. `filter` is added to the query. */
+  entries<T>(kinds: readonly Kind[], read: (entries: Uint8Array[]) => T, signal: AbortSignal, filter = ""): Promise<T> {
+    const proved = (body: Uint8Array) => read(this.receipts(body).map(({ entry }) => entry));
+    return this.get(`/entries?kind=${kinds.join(",")}${filter}`, MAX_LIST_SIZE, proved, signal);
   }
 
-  /** Returns the joint keys. It waits for them if they are not ready. */
-  async keys(signal: AbortSignal): Promise<Keys> {
-    const fetchKeys = () => this.entries(["confirm", "mixer-key"], (all) => jointKeys(this.election, all), signal);
-    return (this.knownKeys ??= await persist(fetchKeys, signal));
+  /** Returns the joint keys for the class with an index. It waits for them if they are not ready. */
+  async keys(classIndex: number, signal: AbortSignal): Promise<Keys> {
+    const read = (all: Uint8Array[]) => jointKeys(this.election, classIndex, all);
+    const fetchKeys = () => this.entries(["confirm", "mixer-key"], read, signal, `&class=${classIndex}`);
+    const keys = this.knownKeys.get(classIndex) ?? (await persist(fetchKeys, signal));
+    this.knownKeys.set(classIndex, keys);
+    return keys;
+  }
+
+  /**
+   * Returns the withdrawals and corrections. A replica can prove each one, but can also leave some out, so this joins
+   * the answers of two. If only one answers, that one's will do.
+   */
+  async changes(signal: AbortSignal): Promise<Changes> {
+    const { election, changeEntries } = this;
+    if (election.manifest.version === 1) return new Changes();
+    const ask = async (url: string, signal: AbortSignal) => {
+      for (let from = 0, full = true; full; ) {
+        const page = this.receipts(await call(`${url}/entries?kind=withdraw,correct&from=${from}`, MAX_LIST_SIZE, signal));
+        for (const { index, entry: bytes } of page) {
+          const entry = parseEntry(election, bytes);
+          if (index < from || (entry.kind !== "withdraw" && entry.kind !== "correct")) throw new RangeError("not asked for");
+          if (!changeEntries.has(index)) verifySignatures(election, entry);
+          changeEntries.set(index, entry);
+          from = index + 1;
+        }
+        full = page.length === ENTRIES_PER_PAGE;
+      }
+    };
+    const [urls, answers] = [this.urls("board"), new Map<number, void>()];
+    await gather({ urls, ask, belief: Infinity }, answers, Math.min(2, urls.size), signal).catch((error: unknown) => {
+      if (!(error instanceof NoAnswer) || answers.size === 0) throw error;
+    });
+    return new Changes([...changeEntries].sort(([a], [b]) => a - b).map(([, entry]) => entry));
   }
 
   /**
@@ -167,5 +200,10 @@ export class Board {
       if (error instanceof Refusal) return undefined;
       throw error;
     }
+  }
+
+  private receipts(body: Uint8Array): Receipt[] {
+    const checked = new Map<string, Checkpoint>();
+    return (parseJson(body) as string[]).map((text) => verifyReceipt(this.election, text, checked));
   }
 }

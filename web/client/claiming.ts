@@ -20,8 +20,8 @@ export class BadIssuers extends Error {}
 /** Sends a claim until it has a checked signature. It throws Used, BadIssuers or a Refusal if there will be none. */
 export async function obtainSignature(board: Board, codes: readonly Code[], blinding: Blinding, signal: AbortSignal) {
   const { election } = board;
-  const keys = await board.keys(signal);
-  const entry = makeClaim(election, codes, blinding.blinded);
+  const keys = await board.keys(at(codes, 0).class, signal);
+  const entry = makeClaim(election, keys, codes, blinding.blinded);
   const ask = (url: string, signal: AbortSignal) =>
     call(`${url}/claim`, MAX_RECEIPT_SIZE, signal, entry).catch((error: unknown) => {
       const earlier = prove(election, "claim", earlierReceipt(error));

@@ -10,11 +10,12 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { randomBytes } from "@noble/hashes/utils.js";
 import { makeBallot } from "../protocol/ballot.ts";
 import { equalBytes, fromUtf8, hex, join, uint, utf8 } from "../protocol/bytes.ts";
+import type { Class } from "../protocol/classes.ts";
 import type { Code } from "../protocol/code.ts";
 import type { Entry } from "../protocol/entry.ts";
 import { at, generate } from "../protocol/lists.ts";
 import type { Election } from "../protocol/manifest.ts";
-import type { Marks } from "../protocol/marks.ts";
+import { Layout, type Marks } from "../protocol/marks.ts";
 import { prove, type Board, type Proved } from "./board.ts";
 import { deliver, drawGap } from "./casting.ts";
 import { obtainSignature, Used } from "./claiming.ts";
@@ -38,6 +39,9 @@ interface Credential {
 
 export class Voter {
   readonly election: Election;
+  readonly class: Class;
+  /** How the marks so far are stored: those of every contest, as one number. */
+  private readonly draft: Layout;
   private readonly wallet: Wallet;
   private claiming?: Promise<Credential>;
   private claimSeen = false;
@@ -49,6 +53,8 @@ export class Voter {
     private readonly signal: AbortSignal,
   ) {
     this.election = board.election;
+    this.class = at(board.election.classes, at(codes, 0).class);
+    this.draft = new Layout(board.election.shapes);
     this.wallet = new Wallet(board.election, codes);
   }
 
@@ -118,23 +124,22 @@ export class Voter {
    * the screen, so the order must owe nothing to the codes: whoever holds them could otherwise recognise the ballot.
    */
   order(contest: number): number[] {
-    const options = generate(at(this.election.layout.contests, contest).options, (i) => i + 1);
+    const options = generate(at(this.election.shapes, contest).options, (i) => i + 1);
     if (!at(this.election.manifest.contests, contest).shuffle) return options;
     const seed = this.wallet.get("order") ?? randomBytes(32);
     const tickets = options.map((option) => hex(sha256(join([seed, uint(4, contest), uint(4, option)]))));
     return options.sort((a, b) => (at(tickets, a - 1) < at(tickets, b - 1) ? -1 : 1));
   }
 
-  /** Returns the marks so far. */
+  /** Returns the marks so far, for every contest of the manifest. */
   marks(): Marks {
-    const { layout } = this.election;
     const packed = this.wallet.get("draft");
-    return (packed && layout.unpack(packed)) ?? layout.contests.map(() => []);
+    return (packed && this.draft.unpack(packed)) ?? this.election.shapes.map(() => []);
   }
 
   /** Stores the marks so far. They are packed, so their size tells nothing. */
   keepMarks(marks: Marks): Promise<void> {
-    return this.store(this.wallet.put("draft", this.election.layout.pack(marks)));
+    return this.store(this.wallet.put("draft", this.draft.pack(marks)));
   }
 
   /** Claims the credential, once. It throws Used, BadIssuers or a Refusal if there will be none. */
@@ -151,12 +156,12 @@ export class Voter {
    */
   async cast(wanted: Encryption, onWait: (milliseconds: number) => void): Promise<Saved> {
     const { election, board, signal, wallet } = this;
-    const keys = await board.keys(signal);
+    const keys = await board.keys(this.class.index, signal);
     await this.store(wallet.keepFirst("confirmed", encodeEncryption(election, wanted)));
     const encryption = this.confirmed() ?? wanted;
     try {
       const { key, signature, castFrom } = await this.claim();
-      const entry = makeBallot(election, keys.ballot, { ...encryption, credentialSecret: key, signature });
+      const entry = makeBallot(election, keys, { ...encryption, credentialSecret: key, signature });
       const waitMs = Math.max(0, castFrom - performance.now());
       onWait(waitMs);
       const ballot = await deliver(board, entry, waitMs, signal);

@@ -3,59 +3,88 @@ import { join, uint } from "./bytes.ts";
 import type { Code } from "./code.ts";
 import { encrypt } from "./elgamal.ts";
 import { kindNumber } from "./entry.ts";
-import { encodeAll, type Point } from "./group.ts";
+import { encodeAll } from "./group.ts";
+import type { JointKeys } from "./keys.ts";
+import { at } from "./lists.ts";
 import type { Election } from "./manifest.ts";
 import type { Marks } from "./marks.ts";
 import { prove } from "./schnorr.ts";
 import { Transcript } from "./transcript.ts";
 
-export function claimContext(election: Election, slot: number, versions: Uint8Array, blinded: Uint8Array): Transcript {
-  return Transcript.start("hustings/v1/claim", election.id)
-    .append("slot", slot)
-    .append("versions", versions)
-    .append("blinded", blinded);
+/** Starts the transcript of a voter's proof. From version 2 on, it binds the class and the issuers' key for it. */
+function voterContext(kind: "claim" | "ballot", { id, manifest }: Election, keys: JointKeys): Transcript {
+  const context = Transcript.start(`hustings/v1/${kind}`, id);
+  if (manifest.version === 1) return context;
+  return context.append("class", keys.class).append("issuers", keys.credential.toBytes());
 }
 
-/** Returns the start of a ballot's transcript, to which the field `ciphertext` is added. */
-export function ballotContext(election: Election, key: readonly Point[]): Transcript {
-  const context = Transcript.start("hustings/v1/ballot", election.id);
-  for (const y of key) context.append("key", y.toBytes());
-  return context;
+/** Returns a function that gives the transcript of any claim of one class. */
+export function claimContexts(election: Election, keys: JointKeys) {
+  const context = voterContext("claim", election, keys);
+  return (slot: number, versions: Uint8Array, blinded: Uint8Array) =>
+    context.copy().append("slot", slot).append("versions", versions).append("blinded", blinded);
 }
 
-/** Makes a claim entry. It throws a RangeError unless it has one code from each registrar, all of one slot. */
-export function makeClaim(election: Election, codes: readonly Code[], blinded: Uint8Array): Uint8Array {
+/** Returns a function that gives the transcript of any ballot of one class. */
+export function ballotContexts(election: Election, keys: JointKeys) {
+  const context = voterContext("ballot", election, keys);
+  for (const y of keys.ballot) context.append("key", y.toBytes());
+  return (ciphertext: Uint8Array) => context.copy().append("ciphertext", ciphertext);
+}
+
+/** Returns an entry's kind and, from version 2 on, its class. */
+function head(kind: "claim" | "ballot", { manifest }: Election, keys: JointKeys): Uint8Array {
+  return Uint8Array.of(kindNumber(kind), ...(manifest.version === 1 ? [] : [keys.class]));
+}
+
+/** Makes a claim entry. It throws a RangeError unless it has one code from each registrar, all of one member. */
+export function makeClaim(election: Election, keys: JointKeys, codes: readonly Code[], blinded: Uint8Array): Uint8Array {
   const ordered = [...codes].sort((a, b) => a.registrar - b.registrar);
   const slot = ordered[0]?.slot ?? 0;
   const complete = ordered.length === election.cards.registrar.length;
-  if (!complete || ordered.some((code, i) => code.registrar !== i || code.slot !== slot)) {
+  if (!complete || ordered.some((code, i) => code.registrar !== i || code.slot !== slot || code.class !== keys.class)) {
     throw new RangeError("a claim needs one code from each registrar, all of one member");
   }
   const versions = Uint8Array.from(ordered, (code) => code.version);
   const secrets = ordered.map((code) => code.secret);
-  const proof = prove(election.suite.group, claimContext(election, slot, versions, blinded), secrets);
-  return join([uint(1, kindNumber("claim")), uint(4, slot), versions, blinded, proof]);
+  const proof = prove(election.suite.group, claimContexts(election, keys)(slot, versions, blinded), secrets);
+  return join([head("claim", election, keys), uint(4, slot), versions, blinded, proof]);
 }
 
-/** Returns the bytes of the ciphertext of some marks. Draw r with `suite.group.scalars.random()`, and use it once. */
-export function encryptMarks({ suite, layout }: Election, key: readonly Point[], marks: Marks, r: bigint): Uint8Array {
-  return encodeAll(encrypt(suite.group, key, layout.toPlaintext(suite.group, marks), r));
-}
-
-export interface BallotParts {
+/** A ballot's ciphertexts, and the randomness of each. */
+export interface Papers {
   readonly ciphertext: Uint8Array;
-  /** The ciphertext's randomness. */
-  readonly r: bigint;
+  readonly r: readonly bigint[];
+}
+
+/**
+ * Encrypts a paper for each box of a class, with fresh randomness. `marks` has an item for every contest of the
+ * manifest. It throws a RangeError for marks that the rules do not allow, or that are outside the class's contests.
+ */
+export function encryptMarks({ suite: { group }, classes }: Election, keys: JointKeys, marks: Marks): Papers {
+  const { boxes, contests } = at(classes, keys.class);
+  if (marks.some((marked, contest) => marked.length > 0 && !contests.includes(contest))) {
+    throw new RangeError("a ballot has marks in a contest of another class");
+  }
+  const r = boxes.map(() => group.scalars.random());
+  const rows = boxes.map(({ layout, contests }, i) => {
+    const own = contests.map((contest) => at(marks, contest));
+    return encrypt(group, keys.ballot.slice(0, layout.width), layout.toPlaintext(group, own), at(r, i));
+  });
+  return { ciphertext: encodeAll(rows.flat()), r };
+}
+
+export interface BallotParts extends Papers {
   readonly credentialSecret: bigint;
   /** The issuers' signature on the credential. */
   readonly signature: Uint8Array;
 }
 
 /** Makes a ballot entry. The same parts always give the same bytes. */
-export function makeBallot(election: Election, key: readonly Point[], parts: BallotParts): Uint8Array {
+export function makeBallot(election: Election, keys: JointKeys, parts: BallotParts): Uint8Array {
   const { group } = election.suite;
   const { ciphertext, r, credentialSecret, signature } = parts;
-  const proof = prove(group, ballotContext(election, key).append("ciphertext", ciphertext), [r, credentialSecret]);
+  const proof = prove(group, ballotContexts(election, keys)(ciphertext), [...r, credentialSecret]);
   const credential = group.base.multiply(credentialSecret).toBytes();
-  return join([uint(1, kindNumber("ballot")), credential, signature, ciphertext, proof]);
+  return join([head("ballot", election, keys), credential, signature, ciphertext, proof]);
 }

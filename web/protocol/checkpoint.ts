@@ -1,15 +1,20 @@
 /** Signed checkpoints and receipts (record.md). */
+import { bytesToNumberBE } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { equalBytes, fromBase64, fromHex, hex, join, utf8 } from "./bytes.ts";
 import { demand, required } from "./failure.ts";
-import { at } from "./lists.ts";
-import type { Election } from "./manifest.ts";
+import { at, distinct } from "./lists.ts";
+import type { Election, Role } from "./manifest.ts";
 import { inclusionRoot, leafHash, type Tree } from "./merkle.ts";
 import { isSignature } from "./signature.ts";
+
+const MAX_NOTE_SIZE = 16384;
 
 export interface Checkpoint extends Tree {
   /** The indexes, from 0, of the replicas that signed. */
   readonly signers: readonly number[];
+  /** Those of the mixers that cosigned. */
+  readonly witnesses: readonly number[];
 }
 
 export interface Receipt extends Checkpoint {
@@ -24,33 +29,59 @@ export function readHash(text: string, check: string): Uint8Array {
   return hash;
 }
 
-function readSignature(election: Election, line: string) {
-  const [, name = "", number, encoded = ""] = /^— (replica-([1-9]\d?)) (\S+)$/.exec(line) ?? [];
-  const replica = Number(number) - 1;
-  const key = required(election.cards.board[replica], "R1", "a signature line names no replica").signing_key;
-  const keyId = sha256(join([utf8(`${name}\n\x01`), fromHex(key)])).subarray(0, 4);
+/** What tells a replica's line from a witness's: the signer's role, the key's type, and the bytes of its time. */
+const SIGNERS = {
+  replica: { role: "board", type: "\x01", timeSize: 0 },
+  witness: { role: "mixer", type: "\x04", timeSize: 8 },
+} as const;
+
+/** Makes check R7 on a signature line. It returns undefined if the line is not of a party in the manifest. */
+function readLine({ cards }: Election, line: string) {
+  const [, name, encoded = ""] = /^— ([^\0- +]+) (.*)$/.exec(line) ?? [];
   const bytes = fromBase64(encoded);
-  demand(bytes?.length === 68 && equalBytes(bytes.subarray(0, 4), keyId), "R1", `the line of ${name} is malformed`);
-  return { replica, name, key, signature: bytes.subarray(4) };
+  demand(name && !name.includes("\ufffd") && bytes && bytes.length >= 5, "R7", "a signature line is malformed");
+  const [, kind, number] = /^(replica|witness)-([1-9]\d?)$/.exec(name) ?? [];
+  if (!kind) return undefined;
+  const { role, type, timeSize } = SIGNERS[kind as keyof typeof SIGNERS];
+  const index = Number(number) - 1;
+  const key = cards[role][index]?.signing_key;
+  const keyId = key && sha256(join([utf8(`${name}\n${type}`), fromHex(key)])).subarray(0, 4);
+  if (!keyId || !equalBytes(bytes.subarray(0, 4), keyId)) return undefined;
+  return { name, role, index, key, time: bytes.subarray(4, 4 + timeSize), signature: bytes.subarray(4 + timeSize) };
 }
 
-/** Makes checks R1 and R2. */
+function stands({ manifest, cards }: Election, replicas: number, witnesses: number): boolean {
+  const [n, q] = [cards.board.length, manifest.receipt_quorum];
+  const witnessed = manifest.version === 1 || witnesses > Math.floor((2 * cards.mixer.length) / 3);
+  return replicas >= q && (witnessed || replicas >= Math.min(n, n + 2 - q));
+}
+
+/** Makes checks R1, R2 and R7 to R9, which only a checkpoint that stands passes. */
 export function verifyCheckpoint(election: Election, note: string): Checkpoint {
-  const [origin, size = "", root = "", gap, ...lines] = note.split("\n");
+  demand(utf8(note).length <= MAX_NOTE_SIZE, "R1", "the checkpoint is too long");
+  const [origin, size = "", root = "", gap, ...rest] = note.split("\n");
   demand(origin === `hustings/${hex(election.id)}`, "R1", "the checkpoint is not of this election");
   demand(/^(0|[1-9]\d*)$/.test(size) && Number(size) < 2 ** 32, "R1", "the checkpoint's size is malformed");
-  demand(gap === "" && lines.pop() === "", "R1", "the checkpoint is not a signed note");
+  demand(gap === "" && rest.join("\n") !== "", "R1", "the checkpoint is not a signed note");
   const tree = { size: Number(size), root: readHash(root, "R1") };
-  const signatures = lines.map((line) => readSignature(election, line));
-  const signers = signatures.map(({ replica }) => replica);
-  const rising = signers.every((replica, i) => i === 0 || at(signers, i - 1) < replica);
-  demand(rising, "R1", "the checkpoint's signers are not in rising order");
-  demand(signers.length >= election.manifest.receipt_quorum, "R2", "too few replicas signed the checkpoint");
-  const body = utf8(`${origin}\n${size}\n${root}\n`);
-  for (const { name, key, signature } of signatures) {
-    demand(isSignature(key, body, signature), "R2", `the signature of ${name} on the checkpoint is wrong`);
+  demand(rest.pop() === "", "R7", "the last signature line does not end");
+  const lines = rest.map((line) => readLine(election, line));
+  const known = lines.filter((line) => line !== undefined);
+  demand(distinct(known.map(({ name }) => name)), "R8", "a party has two signature lines");
+  const indexes = (role: Role) => known.filter((line) => line.role === role).map(({ index }) => index);
+  const [signers, witnesses] = [indexes("board"), indexes("mixer")];
+  const plain = signers.length === lines.length && signers.every((index, i) => index > (signers[i - 1] ?? -1));
+  demand(election.manifest.version > 1 || plain, "R8", "the lines are not those of replicas in rising order");
+
+  const body = `${origin}\n${size}\n${root}\n`;
+  for (const { name, role, key, time, signature } of known) {
+    const seconds = bytesToNumberBE(time);
+    const message = role === "board" ? body : `cosignature/v1\ntime ${seconds}\n${body}`;
+    const good = seconds < 2n ** 63n && isSignature(key, utf8(message), signature);
+    demand(good, "R2", `the signature of ${name} on the checkpoint is wrong`);
   }
-  return { ...tree, signers };
+  demand(stands(election, signers.length, witnesses.length), "R9", "too few have signed for the checkpoint to stand");
+  return { ...tree, signers, witnesses };
 }
 
 /**

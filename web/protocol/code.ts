@@ -1,6 +1,6 @@
 /** Voting codes, and the spelling that they share with fingerprints and recovery codes (manifest.md). */
 import { bytesToNumberBE, numberToBytesBE } from "@noble/curves/utils.js";
-import { generate } from "./lists.ts";
+import { at, generate } from "./lists.ts";
 import type { Election } from "./manifest.ts";
 import { Transcript } from "./transcript.ts";
 
@@ -24,6 +24,8 @@ export interface Code {
   /** The registrar's index, from 0. */
   readonly registrar: number;
   readonly version: number;
+  /** The index of the member's class. */
+  readonly class: number;
   /** The code's secret key. */
   readonly secret: bigint;
 }
@@ -58,15 +60,16 @@ export function readSpelling(typed: string): Uint8Array {
   return numberToBytesBE(value, 20);
 }
 
-export function parseCode({ id, suite }: Election, typed: string): Code {
+export function parseCode({ id, suite, classes }: Election, typed: string): Code {
   const bytes = readSpelling(typed);
   const remainder = (bytesToNumberBE(bytes) - bytesToNumberBE(id.subarray(0, 2))) % CHECKSUM_MODULUS;
-  if (remainder !== 0n || bytesToNumberBE(bytes.subarray(18)) >= CHECKSUM_MODULUS) {
+  const own = classes.length > 1 ? at(bytes, 5) : 0;
+  if (remainder !== 0n || bytesToNumberBE(bytes.subarray(18)) >= CHECKSUM_MODULUS || own >= classes.length) {
     throw new SpellingError("checksum", "the code has a typing mistake, or is for another election");
   }
   const head = Number(bytesToNumberBE(bytes.subarray(0, 5)));
   const secret = Transcript.start("hustings/v1/code", id)
     .append("code", bytes.subarray(0, 18))
     .challenge("secret", suite.group.scalars);
-  return { slot: Math.floor(head / 1024), registrar: Math.floor(head / 128) % 8, version: head % 128, secret };
+  return { slot: Math.floor(head / 1024), registrar: Math.floor(head / 128) % 8, version: head % 128, class: own, secret };
 }

@@ -1,5 +1,6 @@
-/** The bytes and signatures of the log's entries (log.md and custodians.md). */
-import { Cursor, join, utf8 } from "./bytes.ts";
+/** The bytes and signatures of the log's entries (log.md, and the chapters that add kinds to it). */
+import { Cursor, fromUtf8, join, utf8 } from "./bytes.ts";
+import { NO_CONTEST } from "./changes.ts";
 import { demand, required } from "./failure.ts";
 import { at, generate, majority } from "./lists.ts";
 import type { Election, Role } from "./manifest.ts";
@@ -18,14 +19,33 @@ export function rowsPerChunk(rowSize: number): number {
 
 /** A cursor that knows the field types of an election's entries. */
 class Fields extends Cursor {
-  readonly width: number;
+  /** Whether the entry has the fields that version 2 adds. */
+  readonly extended: boolean;
 
   constructor(
     bytes: Uint8Array,
     readonly election: Election,
   ) {
     super(bytes, "L1");
-    this.width = election.layout.width;
+    this.extended = election.manifest.version > 1;
+  }
+
+  /** Reads the index of a class. Version 1 leaves it out. */
+  class(): number {
+    const index = this.extended ? this.uint(1) : 0;
+    demand(index < this.election.classes.length, "L1", `the manifest has no class with the index ${index}`);
+    return index;
+  }
+
+  /** Reads the index of a box. Version 1 leaves it out. */
+  box(): number {
+    const index = this.extended ? this.uint(2) : 0;
+    demand(index < this.election.boxes.length, "L1", `the election has no box with the index ${index}`);
+    return index;
+  }
+
+  width(box: number): number {
+    return at(this.election.boxes, box).layout.width;
   }
 
   index(role: Role): number {
@@ -43,20 +63,35 @@ class Fields extends Cursor {
 
 const nothing = () => ({});
 const deadline = (f: Fields) => ({ deadline: f.uint(6) });
-const statement = (f: Fields) => ({ number: f.uint(2), position: f.uint(1), input: f.take(32), m: f.uint(2) });
-const shuffle = (f: Fields) => ({ ...statement(f), output: f.blob(32 * (f.width + 1)), proof: f.blob(1) });
+const slot = (f: Fields) => ({ slot: f.uint(4) });
+const numbered = (f: Fields) => ({ number: f.uint(2), box: f.box() });
+const statement = (f: Fields) => ({ ...numbered(f), position: f.uint(1), input: f.take(32), m: f.uint(2) });
 const standInDecryption = (f: Fields) => ({ lost: f.index("mixer"), ...decryption(f) });
+const approve = (f: Fields) => ({ agreed: f.extended ? { members: f.uint(4), roll: f.take(32) } : undefined });
+const roll = (f: Fields) => ({ first: f.uint(4), keys: f.blob(f.election.classes.length > 1 ? 33 : 32) });
+
+function shuffle(f: Fields) {
+  const start = statement(f);
+  return { ...start, output: f.blob(32 * (f.width(start.box) + 1)), proof: f.blob(1) };
+}
 
 function decryption(f: Fields) {
-  return { number: f.uint(2), list: f.take(32), shares: f.blob(32 * f.width), proof: f.sized(), lot: f.sized() };
+  const { number, box } = numbered(f);
+  return { number, box, list: f.take(32), shares: f.blob(32 * f.width(box)), proof: f.sized(), lot: f.sized() };
+}
+
+function slice(f: Fields) {
+  const box = f.box();
+  return { box, plaintexts: f.blob(32 * f.width(box)) };
 }
 
 function confirm(f: Fields) {
-  return { jointKey: f.take(96), publicShares: f.election.cards.issuer.map(() => f.take(96)) };
+  return { class: f.class(), jointKey: f.take(96), publicShares: f.election.cards.issuer.map(() => f.take(96)) };
 }
 
 function claim(f: Fields) {
   return {
+    class: f.class(),
     slot: f.uint(4),
     versions: f.take(f.election.cards.registrar.length),
     blinded: f.take(48),
@@ -65,26 +100,42 @@ function claim(f: Fields) {
 }
 
 function ballot(f: Fields) {
-  return { credential: f.take(32), signature: f.take(48), ciphertext: f.take(32 * (f.width + 1)), proof: f.take(64) };
+  const { index, elements } = at(f.election.classes, f.class());
+  const [credential, signature] = [f.take(32), f.take(48)];
+  return { class: index, credential, signature, ciphertext: f.take(32 * elements), proof: f.take(64) };
 }
 
 function escrow(f: Fields) {
   const element = f.uint(1);
-  demand(element < f.width, "L1", `a ballot has no element ${element}`);
+  demand(element < f.election.width, "L1", `a ballot has no element ${element}`);
   return { element, deals: { mixer: f.sized(), custodian: f.sized() } };
+}
+
+function withdraw(f: Fields) {
+  const [contest, candidate] = [f.uint(1), f.uint(2)];
+  demand(f.election.manifest.contests[contest]?.candidates?.[candidate - 1], "O5", "there is no such candidate");
+  return { contest, candidate };
+}
+
+function correct(f: Fields) {
+  const [number, contest, candidate, long] = [f.uint(2), f.uint(1), f.uint(2), f.uint(1)];
+  const named = f.election.manifest.contests[contest];
+  const inContest = named && long <= 1 && candidate <= (named.candidates?.length ?? 0);
+  demand(contest === NO_CONTEST ? candidate === 0 && long === 0 : inContest, "O6", "there is no such text");
+  return { number, contest, candidate, long: long === 1, language: fromUtf8(f.sized()), text: fromUtf8(f.sized()) };
 }
 
 /** Each kind's number, its author, and the fields that follow the author's index. */
 const KINDS = {
   start: [1, "officer", nothing],
-  deal: [2, "issuer", (f) => ({ deal: f.sized() })],
+  deal: [2, "issuer", (f) => ({ class: f.class(), deal: f.sized() })],
   confirm: [3, "issuer", confirm],
-  "mixer-key": [4, "mixer", (f) => ({ keys: f.take(32 * f.width), proof: f.take(64) })],
+  "mixer-key": [4, "mixer", (f) => ({ keys: f.take(32 * f.election.width), proof: f.take(64) })],
   backup: [5, "mixer", (f) => ({ proof: f.take(64) })],
-  roll: [6, "registrar", (f) => ({ first: f.uint(4), keys: f.blob(32) })],
-  strike: [7, "registrar", (f) => ({ slot: f.uint(4) })],
+  roll: [6, "registrar", roll],
+  strike: [7, "registrar", slot],
   reissue: [8, "registrar", (f) => ({ slot: f.uint(4), version: f.uint(1), key: f.take(32) })],
-  approve: [9, "officer", nothing],
+  approve: [9, "officer", approve],
   open: [10, "board", nothing],
   claim: [11, "voter", claim],
   ballot: [12, "voter", ballot],
@@ -94,7 +145,7 @@ const KINDS = {
   close: [16, "board", deadline],
   attempt: [17, "mixer", (f) => ({ ...statement(f), sealedSeed: f.sized() })],
   completion: [18, "mixer", shuffle],
-  abandon: [19, "mixer", (f) => ({ number: f.uint(2) })],
+  abandon: [19, "mixer", numbered],
   move: [20, "mixer", (f) => ({ target: f.index("mixer"), round: f.uint(2) })],
   decryption: [21, "mixer", decryption],
   result: [22, "board", (f) => ({ list: f.take(32), count: f.take(32) })],
@@ -105,6 +156,17 @@ const KINDS = {
   "stand-in-shuffle": [27, "custodian", shuffle],
   "holder-decryption": [28, "mixer", standInDecryption],
   "custodian-decryption": [29, "custodian", standInDecryption],
+  removal: [30, "registrar", slot],
+  amend: [31, "officer", (f) => ({ added: f.uint(4), struck: f.uint(4), roll: f.take(32) })],
+  withdraw: [32, "officer", withdraw],
+  correct: [33, "officer", correct],
+  delivery: [44, "registrar", (f) => ({ number: f.uint(2), sent: f.uint(4), unsent: f.uint(4) })],
+  end: [45, "officer", deadline],
+  restart: [50, "board", (f) => ({ epoch: f.uint(6) })],
+  "shares-digest": [55, "mixer", (f) => ({ box: f.box(), list: f.take(32), digest: f.take(32) })],
+  slice: [56, "mixer", slice],
+  "slice-proof": [57, "mixer", (f) => ({ box: f.box(), sum: f.sized(), lot: f.sized() })],
+  image: [65, "officer", (f) => ({ image: f.blob(1) })],
 } as const satisfies Record<string, readonly [number, Role | "voter", (f: Fields) => object]>;
 
 export type Kind = keyof typeof KINDS;
@@ -139,7 +201,8 @@ export function parseEntry(election: Election, bytes: Uint8Array): Entry {
   demand(bytes.length <= 65535, "L1", "the entry is too long");
   const f = new Fields(bytes, election);
   const kind = required(KIND_NAMES.get(f.uint(1)), "L1", "the kind of entry is unknown");
-  const [, role, read] = KINDS[kind];
+  const [number, role, read] = KINDS[kind];
+  demand(f.extended || number < 30, "L1", "version 1 has no such kind of entry");
   const party = role === "officer" || role === "board" || role === "voter" ? 0 : f.index(role);
   const fields = read(f);
   const body = bytes.subarray(0, f.offset);

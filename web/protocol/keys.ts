@@ -8,12 +8,18 @@ import { partyName, type Election, type Role } from "./manifest.ts";
 import { readProof } from "./schnorr.ts";
 import { Transcript } from "./transcript.ts";
 
-/** The joint keys that a voter needs. */
-export interface Keys {
+/** The keys that the claims and ballots of one class are made under. */
+export interface JointKeys {
+  /** The class's index. */
+  readonly class: number;
   /** Y₁ … Y_w. */
   readonly ballot: readonly Point[];
-  /** The issuers' joint key X. */
+  /** The issuers' joint key X for the class. */
   readonly credential: Point;
+}
+
+/** The keys that a voter needs. */
+export interface Keys extends JointKeys {
   /** Each issuer's Xᵢ, left encoded, since only a wrong answer makes a voter use one. */
   readonly publicShares: readonly Uint8Array[];
 }
@@ -41,17 +47,17 @@ function fromEach<E extends Entry>(election: Election, role: Role, entries: read
 }
 
 /**
- * Finds the joint keys in every issuer's confirm entry and every mixer's mixer-key entry, in any order.
+ * Finds a class's keys in every issuer's confirm entry for it and every mixer's mixer-key entry, in any order.
  * It checks each author's own signature and proof, so whoever supplies the entries cannot choose a key.
  */
-export function jointKeys(election: Election, encoded: readonly Uint8Array[]): Keys {
-  const { suite, layout } = election;
+export function jointKeys(election: Election, classIndex: number, encoded: readonly Uint8Array[]): Keys {
+  const { suite } = election;
   const entries = encoded.map((bytes) => parseEntry(election, bytes));
 
   const confirms = fromEach(
     election,
     "issuer",
-    entries.filter((entry) => entry.kind === "confirm"),
+    entries.filter((entry) => entry.kind === "confirm").filter((entry) => entry.class === classIndex),
   );
   const posted = fromEach(
     election,
@@ -66,11 +72,6 @@ export function jointKeys(election: Election, encoded: readonly Uint8Array[]): K
   );
   demand(!firstFalseEquation(suite.group, proofs), "K3", "a mixer's proof of its key does not hold");
   const mixerKeys = proofs.map(({ points }) => points);
-  demand(
-    mixerKeys.every((key) => key.length === layout.width),
-    "L7",
-    "a mixer's key is not as wide as a ballot",
-  );
   const credential = required(decodeProper(suite.g2, jointKey), "L6", "the issuers' key does not decode");
-  return { ballot: ballotKey(mixerKeys), credential, publicShares };
+  return { class: classIndex, ballot: ballotKey(mixerKeys), credential, publicShares };
 }

@@ -13,3 +13,11 @@ export function generate<T>(count: number, make: (index: number) => T): T[] {
 export function majority(count: number): number {
   return Math.floor(count / 2) + 1;
 }
+
+export function distinct(values: readonly unknown[]): boolean {
+  return new Set(values).size === values.length;
+}
+
+export function sum(values: readonly number[]): number {
+  return values.reduce((total, value) => total + value, 0);
+}

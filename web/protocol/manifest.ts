@@ -1,9 +1,11 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { equalBytes, fromUtf8, utf8 } from "./bytes.ts";
+import { divide, type Division } from "./classes.ts";
 import { demand, Failure } from "./failure.ts";
-import { majority } from "./lists.ts";
-import { Layout, type Rule, type Shape } from "./marks.ts";
-import { boolean, dictionary, integer, list, object, string } from "./schema.ts";
+import { distinct, majority } from "./lists.ts";
+import type { Rule, Shape } from "./marks.ts";
+import { absent, boolean, dictionary, integer, list, object, string, type Schema } from "./schema.ts";
+import { readShare } from "./share.ts";
 import { isSigningKey } from "./signature.ts";
 import { suites, type Suite, type SuiteName } from "./suite.ts";
 
@@ -16,6 +18,8 @@ export interface Card {
 export interface Candidate {
   readonly name: string;
   readonly statement?: string;
+  /** The SHA-256 of an image. */
+  readonly photo?: string;
 }
 
 export interface Contest {
@@ -23,20 +27,40 @@ export interface Contest {
   readonly rule: Rule;
   readonly title: string;
   readonly text?: string;
+  /** The ids of the classes that may vote. Without them, all may. */
+  readonly classes?: readonly string[];
+  readonly majority?: string;
+  readonly quorum?: string;
   readonly seats?: number;
   readonly shuffle?: boolean;
   readonly candidates?: readonly Candidate[];
 }
 
+export interface ClassDescription {
+  readonly id: string;
+  readonly title: string;
+  readonly weight: number;
+  readonly open_votes?: boolean;
+}
+
+type ByLanguage = Readonly<Record<string, Readonly<Record<string, string>>>>;
+
 /** The manifest's fields, as manifest.md names them. */
 export interface Manifest {
-  readonly version: 1;
+  readonly version: 1 | 2;
   readonly suite: SuiteName;
   readonly salt: string;
   readonly title: string;
+  readonly introduction?: string;
+  /** The SHA-256 of an image. */
+  readonly logo?: string;
   readonly language: string;
+  readonly classes?: readonly ClassDescription[];
   readonly contests: readonly Contest[];
-  readonly translations?: Readonly<Record<string, Readonly<Record<string, string>>>>;
+  readonly translations?: ByLanguage;
+  /** Version 1 has none. */
+  readonly time_zone?: string;
+  readonly mail?: ByLanguage;
   readonly opens: number;
   readonly closes: number;
   readonly closes_by_hand: boolean;
@@ -57,12 +81,13 @@ export interface Manifest {
 export type Role = "officer" | "registrar" | "board" | "issuer" | "intake" | "mixer" | "custodian";
 
 /** A manifest that has been read and checked, and what follows from it. */
-export interface Election {
+export interface Election extends Division {
   /** The SHA-256 of the manifest. */
   readonly id: Uint8Array;
   readonly manifest: Manifest;
   readonly suite: Suite;
-  readonly layout: Layout;
+  /** One for each contest of the manifest. */
+  readonly shapes: readonly Shape[];
   readonly cards: Readonly<Record<Role, readonly Card[]>>;
 }
 
@@ -70,11 +95,11 @@ export const MAX_MANIFEST_SIZE = 16 * 2 ** 20;
 export const LAST_TIME = 253402300799;
 const YEAR = 31622400;
 
-function isText(text: string): boolean {
+export function isText(text: string): boolean {
   return utf8(text).length <= 20000 && !/(?!\n)[\p{Cc}\u2028\u2029\ufffd]/u.test(text);
 }
 
-function isLine(text: string): boolean {
+export function isLine(text: string): boolean {
   return isText(text) && utf8(text).length <= 500 && !text.includes("\n") && /\P{White_Space}/u.test(text);
 }
 
@@ -82,68 +107,91 @@ const matching = (description: string, pattern: RegExp) => string("M1", descript
 const text = string("M2", "a text of at most 20,000 bytes without control characters", isText);
 const line = string("M2", "a line of at most 500 bytes without control characters", isLine);
 const hash = matching("64 hexadecimal digits", /^[0-9a-f]{64}$/);
+const image = matching("the hash of an image", /^(?!0{64})[0-9a-f]{64}$/);
 const language = matching("a language tag", /^[a-z]{2,3}(-[A-Za-z0-9]{2,8}){0,3}$/);
+const zone = matching("a time zone", /^(UTC|[+-]([01]\d|2[0-3]):[0-5]\d|[A-Za-z]{1,30}(\/[\w+-]{1,30}){1,2})$/);
 const card = object({ name: line, signing_key: hash, box_key: hash });
-
-const contestSchema = object({
-  id: line,
-  rule: matching("a known rule", /^(scottish-stv|approval|motion)$/),
-  title: line,
-  "text?": text,
-  "seats?": integer(1, 1000),
-  "shuffle?": boolean,
-  "candidates?": list(object({ name: line, "statement?": text }), 1000),
+const classSchema = object({ id: line, title: line, weight: integer(1, 1e6, "C1"), "open_votes?": boolean });
+const classId = string("C2", "a class's id", isLine);
+const quorum = string("M7", "a share or a number", (value) => /^[1-9]\d{0,8}$/.test(value) || !!readShare(value));
+const specialMajority = string("M6", "a share of at least a half", (value) => {
+  const share = readShare(value);
+  return !!share && 2n * share.numerator >= share.denominator;
 });
 
-const manifestSchema = object({
-  version: integer(1, 1),
-  suite: matching("a known suite", /^(production|test-small)$/),
-  salt: hash,
-  title: line,
-  language,
-  contests: list(contestSchema, 100),
-  "translations?": dictionary(language, dictionary(text, text)),
-  opens: integer(0, LAST_TIME),
-  closes: integer(0, LAST_TIME),
-  closes_by_hand: boolean,
-  grace_seconds: integer(0, YEAR),
-  mixer_deadline_seconds: integer(1, YEAR),
-  receipt_quorum: integer(1, 64),
-  issuer_threshold: integer(1, 64),
-  page: hash,
-  officer: card,
-  registrars: list(card, 8),
-  replicas: list(card, 64),
-  issuers: list(card, 64),
-  intakes: list(card, 64),
-  mixers: list(card, 64),
-  "custodians?": list(card, 64),
-});
+function manifestSchema(version: unknown): Schema {
+  const added = (schema: Schema) => (version === 1 ? absent : schema);
+  const contest = object({
+    id: line,
+    rule: matching("a known rule", /^(scottish-stv|approval|motion)$/),
+    title: line,
+    "text?": text,
+    "classes?": added(list(classId, 256, "C2")),
+    "majority?": added(specialMajority),
+    "quorum?": added(quorum),
+    "seats?": integer(1, 1000),
+    "shuffle?": boolean,
+    "candidates?": list(object({ name: line, "statement?": text, "photo?": added(image) }), 1000),
+  });
+  return object({
+    version: integer(1, 2),
+    suite: matching("a known suite", /^(production|test-small)$/),
+    salt: hash,
+    title: line,
+    "introduction?": added(text),
+    "logo?": added(image),
+    language,
+    "classes?": added(list(classSchema, 256, "C1")),
+    contests: list(contest, 100),
+    "translations?": dictionary(language, dictionary(text, text)),
+    [version === 1 ? "time_zone?" : "time_zone"]: added(zone),
+    "mail?": added(dictionary(language, dictionary(matching("a name", /^[a-z_]{1,40}$/), text))),
+    opens: integer(0, LAST_TIME),
+    closes: integer(0, LAST_TIME),
+    closes_by_hand: boolean,
+    grace_seconds: integer(0, YEAR),
+    mixer_deadline_seconds: integer(1, YEAR),
+    receipt_quorum: integer(1, 64),
+    issuer_threshold: integer(1, 64),
+    page: hash,
+    officer: card,
+    registrars: list(card, 8),
+    replicas: list(card, 64),
+    issuers: list(card, 64),
+    intakes: list(card, 64),
+    mixers: list(card, 64),
+    "custodians?": list(card, 64),
+  });
+}
 
 function parse(bytes: Uint8Array): Manifest {
   demand(bytes.length <= MAX_MANIFEST_SIZE, "M1", "the manifest is larger than 16 MiB");
-  let value: unknown;
+  let value: Partial<Manifest> | null;
   try {
-    value = JSON.parse(fromUtf8(bytes));
+    value = JSON.parse(fromUtf8(bytes)) as typeof value;
   } catch {
     throw new Failure("M5", "the manifest is not JSON");
   }
-  const canonical = utf8(`${manifestSchema(value, "manifest")}\n`);
+  const canonical = utf8(`${manifestSchema(value?.version)(value, "manifest")}\n`);
   demand(equalBytes(canonical, bytes), "M5", "the manifest is not in its one encoding");
   return value as Manifest;
 }
 
-function shapeOf({ id, rule, seats, shuffle, candidates }: Contest): Shape {
+function shapeOf({ id, rule, seats, shuffle, candidates, majority, quorum }: Contest, version: number): Shape {
   if (rule === "motion") {
     demand(!seats && !shuffle && !candidates, "M1", `the motion ${id} has seats, shuffle or candidates`);
     return { id, rule, options: 3, seats: 1 };
   }
-  demand(seats && candidates && seats <= candidates.length, "M1", `contest ${id} needs a candidate for each seat`);
+  demand(!majority && !quorum, "M1", `contest ${id} is no motion, and has a majority or a quorum`);
+  demand(seats && candidates, "M1", `contest ${id} needs seats and candidates`);
+  demand(version > 1 || seats <= candidates.length, "M1", `contest ${id} needs a candidate for each seat`);
   return { id, rule, options: candidates.length, seats };
 }
 
-function distinct(values: readonly string[]): boolean {
-  return new Set(values).size === values.length;
+/** Returns the hashes of the images that a manifest names. */
+export function imagesOf({ logo, contests }: Manifest): Set<string> {
+  const photos = contests.flatMap(({ candidates = [] }) => candidates.map(({ photo }) => photo));
+  return new Set([logo, ...photos].filter((image) => image !== undefined));
 }
 
 /** Reads a manifest, with every check but M3. The caller must compare its identity with the one that it trusts. */
@@ -165,11 +213,11 @@ export function loadElection(bytes: Uint8Array): Election {
   demand(isQuorum(manifest.issuer_threshold, issuers), "M1", "issuer_threshold is not from a majority to all");
   demand(custodians.length === 0 || mixers.length >= 2, "M1", "custodians need at least 2 mixers");
   demand(distinct(manifest.contests.map(({ id }) => id)), "M1", "two contests have the same id");
-  const layout = new Layout(manifest.contests.map(shapeOf));
-  demand(layout.width <= 256, "M1", "a ballot would be wider than 256 elements");
+  demand(imagesOf(manifest).size <= 1000, "M1", "there are more than 1,000 images");
+  const shapes = manifest.contests.map((contest) => shapeOf(contest, manifest.version));
   const keys = Object.values(cards).flatMap((role) => role.flatMap((each) => [each.signing_key, each.box_key]));
   demand(distinct(keys), "M4", "a key stands twice");
-  return { id: sha256(bytes), manifest, suite: suites[manifest.suite], layout, cards };
+  return { id: sha256(bytes), manifest, suite: suites[manifest.suite], shapes, cards, ...divide(manifest, shapes) };
 }
 
 /** Makes check M3. It costs a multiplication a key, which a voter who trusts the election's identity can save. */

@@ -85,9 +85,9 @@ function sets(options: number, most: number): Numbering {
   };
 }
 
-/** How an election's marks become payloads. */
+/** How the marks in one box's contests become payloads. */
 export class Layout {
-  /** The number of elements that a ballot carries. */
+  /** The number of elements that a paper carries. */
   readonly width: number;
   private readonly numberings: Numbering[];
   private readonly size: bigint;

@@ -28,9 +28,12 @@ export interface MotionResult {
 export interface ContestResult {
   readonly id: string;
   readonly rule: Rule;
+  readonly electorate?: number;
   readonly valid: number;
   readonly blank: number;
+  readonly spoiled?: number;
   readonly valid_votes?: number;
+  readonly seats?: number;
   readonly unfilled?: number;
   readonly withdrawn?: readonly number[];
   readonly winners: readonly number[];
@@ -40,15 +43,28 @@ export interface ContestResult {
   readonly seed: string;
 }
 
+/** How many of one class were on the roll at the close, claimed and voted. */
+export interface Turnout {
+  readonly members: number;
+  readonly claims: number;
+  readonly ballots: number;
+}
+
+/** Version 1 has no `version`, `classes` or `boxes`. */
 export interface Result {
+  readonly version?: 2;
   readonly ballots: number;
   readonly blank: number;
   readonly spoiled: number;
+  readonly classes?: readonly Turnout[];
+  readonly boxes?: readonly { readonly papers: number; readonly blank: number; readonly spoiled: number }[];
   readonly contests: readonly ContestResult[];
 }
 
-/** Returns the digest that a result entry holds. */
-export function resultDigest({ ballots, blank, spoiled, contests }: Result): Uint8Array {
+/** Returns the digest that a result entry holds. In version 2 it covers every field, in the order of the object's keys. */
+export function resultDigest(result: Result): Uint8Array {
+  if (result.version === 2) return sha256(utf8(`hustings/v2/result${JSON.stringify(result)}`));
+  const { ballots, blank, spoiled, contests } = result;
   const units = (stage: Stage) => Object.values(stage.votes).map((total) => Number(total.replace(".", "")));
   const numbers = [ballots, blank, spoiled, contests.length].concat(
     ...contests.map((c) =>

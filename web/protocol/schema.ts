@@ -3,7 +3,7 @@
  * canonical exactly if its bytes equal what its rule returns.
  */
 import { hex, utf8 } from "./bytes.ts";
-import { demand } from "./failure.ts";
+import { demand, Failure } from "./failure.ts";
 
 export type Schema = (value: unknown, path: string) => string;
 
@@ -25,10 +25,10 @@ export const boolean: Schema = (value, path) => {
   return String(value);
 };
 
-export function integer(least: number, most: number): Schema {
+export function integer(least: number, most: number, check = "M1"): Schema {
   return (value, path) => {
     const valid = typeof value === "number" && Number.isInteger(value) && value >= least && value <= most;
-    demand(valid, "M1", `${path} is not a whole number from ${least} to ${most}`);
+    demand(valid, check, `${path} is not a whole number from ${least} to ${most}`);
     return String(value);
   };
 }
@@ -43,13 +43,18 @@ export function string(check: string, description: string, accepts: (text: strin
 }
 
 /** A list of 1 to `most` items. */
-export function list(item: Schema, most: number): Schema {
+export function list(item: Schema, most: number, check = "M1"): Schema {
   return (value, path) => {
-    demand(Array.isArray(value) && value.length > 0 && value.length <= most, "M1", `${path} needs 1 to ${most} items`);
+    demand(Array.isArray(value) && value.length > 0 && value.length <= most, check, `${path} needs 1 to ${most} items`);
     const items = value.map((each, i) => item(each, `${path}[${i}]`));
     return block("[", items, "]");
   };
 }
+
+/** A field that this version of the document does not have. */
+export const absent: Schema = (_, path) => {
+  throw new Failure("M1", `${path} is not a field of this version`);
+};
 
 /** An object with these fields in this order. A name that ends in `?` is left out when it is "", 0 or false. */
 export function object(schemas: Record<string, Schema>): Schema {

@@ -1,0 +1,26 @@
+/** The address book, which tells a device where the nodes are (voter.md). */
+import { fromHex, utf8 } from "./bytes.ts";
+import { demand } from "./failure.ts";
+import { partyName, type Election, type Role } from "./manifest.ts";
+import { isSignature } from "./signature.ts";
+
+/** Each node's address, by the name of its party. */
+export type AddressBook = Partial<Record<string, { readonly public?: string; readonly signature?: string }>>;
+
+const NEEDED: readonly Role[] = ["board", "issuer", "intake"];
+
+/** Makes checks N1 and N2, so that whoever supplied the book cannot have chosen an address. Version 1 has neither. */
+export function verifyAddresses({ manifest, cards }: Election, book: AddressBook): void {
+  if (manifest.version === 1) return;
+  for (const role of Object.keys(cards) as Role[]) {
+    for (const [index, { signing_key }] of cards[role].entries()) {
+      const party = partyName(role, index);
+      const { public: url, signature = "" } = book[party] ?? {};
+      demand(url || !NEEDED.includes(role), "N1", `the address book has no address for ${party}`);
+      if (!url) continue;
+      const message = utf8(`hustings/v2/address\0${role}\0${url}`);
+      const signed = /^[0-9a-f]{128}$/.test(signature) && isSignature(signing_key, message, fromHex(signature));
+      demand(signed, "N2", `${party} did not sign its address`);
+    }
+  }
+}

@@ -1,0 +1,35 @@
+/** The withdrawals and corrections that an election's log holds (changes.md). */
+import type { Entry } from "./entry.ts";
+
+/** A text that can be corrected. Without a contest it is the election's title, and without a candidate a contest's. */
+export interface Place {
+  /** Its index in the manifest. */
+  readonly contest?: number;
+  /** From 1. */
+  readonly candidate?: number;
+  /** Whether it is a contest's text or a candidate's statement, and not a title or a name. */
+  readonly long?: boolean;
+}
+
+/** What a correct entry has in place of a contest, for the election's title. */
+export const NO_CONTEST = 255;
+
+export class Changes {
+  /** `entries` come from the log, in its order. */
+  constructor(readonly entries: readonly Entry<"withdraw" | "correct">[] = []) {}
+
+  /** Returns the candidates who have withdrawn from a contest, in rising order. */
+  withdrawn(contest: number): number[] {
+    const withdrawals = this.entries.filter((entry) => entry.kind === "withdraw" && entry.contest === contest);
+    return withdrawals.map(({ candidate }) => candidate).sort((a, b) => a - b);
+  }
+
+  /** Returns the texts that have replaced the manifest's for a reader of one language. The last is the one to show. */
+  history({ contest = NO_CONTEST, candidate = 0, long = false }: Place, language: string): string[] {
+    return this.entries
+      .filter((entry) => entry.kind === "correct")
+      .filter((entry) => entry.contest === contest && entry.candidate === candidate && entry.long === long)
+      .filter((entry) => entry.language === "" || entry.language === language)
+      .map(({ text }) => text);
+  }
+}

@@ -1,0 +1,87 @@
+/** The classes of member, and the ballot boxes that follow from them (classes.md). */
+import { demand } from "./failure.ts";
+import { at, distinct, sum } from "./lists.ts";
+import type { ClassDescription, Contest, Manifest } from "./manifest.ts";
+import { Layout, type Shape } from "./marks.ts";
+
+/** The contests that share one electorate and one weight. Contests and classes are indexes in the manifest. */
+export interface Box {
+  readonly index: number;
+  readonly classes: readonly number[];
+  readonly weight: number;
+  readonly contests: readonly number[];
+  /** How the marks of those contests make one paper. */
+  readonly layout: Layout;
+}
+
+/** The members who have the same contests and the same weight. */
+export interface Class {
+  readonly index: number;
+  /** The id and title are empty if the manifest names no classes. */
+  readonly id: string;
+  readonly title: string;
+  readonly weight: number;
+  /** Whether its members must be told that their votes may not be secret. */
+  readonly openVotes: boolean;
+  /** The indexes of the contests in which it may vote. */
+  readonly contests: readonly number[];
+  readonly boxes: readonly Box[];
+  /** The number of elements in all the ciphertexts of a ballot. */
+  readonly elements: number;
+}
+
+export interface Division {
+  readonly classes: readonly Class[];
+  readonly boxes: readonly Box[];
+  /** That of the widest box. */
+  readonly width: number;
+}
+
+const EVERYBODY: ClassDescription = { id: "", title: "", weight: 1 };
+
+/** Makes check C2, and returns the indexes of the classes that may vote in a contest. */
+function electorate(ids: readonly string[], { id, classes = ids }: Contest): number[] {
+  const indexes = classes.map((each) => ids.indexOf(each));
+  const rising = indexes.every((index, i) => index > (indexes[i - 1] ?? -1));
+  demand(rising, "C2", `contest ${id} does not list known classes in the manifest's order`);
+  return indexes;
+}
+
+/** Works out the classes and boxes, and makes checks C1 to C4. */
+export function divide(manifest: Manifest, shapes: readonly Shape[]): Division {
+  const described = manifest.classes ?? [EVERYBODY];
+  const ids = described.map(({ id }) => id);
+  demand(distinct(ids), "C1", "two classes have the same id");
+  const weightOf = (index: number) => at(described, index).weight;
+
+  const groups = new Map<string, { classes: number[]; weight: number; contests: number[] }>();
+  for (const [index, contest] of manifest.contests.entries()) {
+    const voters = electorate(ids, contest);
+    for (const weight of new Set(voters.map(weightOf))) {
+      const classes = voters.filter((each) => weightOf(each) === weight);
+      const group = groups.get(classes.join()) ?? { classes, weight, contests: [] };
+      groups.set(classes.join(), group);
+      group.contests.push(index);
+    }
+  }
+  const boxes = Array.from(groups.values(), (group, index): Box => {
+    return { index, ...group, layout: new Layout(group.contests.map((contest) => at(shapes, contest))) };
+  });
+
+  const classes = described.map(({ id, title, weight, open_votes = false }, index): Class => {
+    const own = boxes.filter((box) => box.classes.includes(index));
+    demand(own.length > 0, "C3", `the class ${id} has no contest`);
+    const contests = own.flatMap((box) => box.contests).sort((a, b) => a - b);
+    const elements = sum(own.map(({ layout }) => layout.width + 1));
+    return { index, id, title, weight, openVotes: open_votes, contests, boxes: own, elements };
+  });
+  const width = boxes.reduce((widest, { layout }) => Math.max(widest, layout.width), 0);
+  demand(width <= 256 && classes.every(({ elements }) => elements <= 512), "C4", "a ballot would be too wide");
+  return { classes, boxes, width };
+}
+
+/** Cuts the ciphertext of a class's ballot into one for each of its boxes. */
+export function byBox({ boxes }: Class, ciphertext: Uint8Array): Uint8Array[] {
+  let offset = 0;
+  return boxes.map(({ layout }) => ciphertext.subarray(offset, (offset += 32 * (layout.width + 1))));
+}
