@@ -101,7 +101,9 @@ export async function readResult(board: Board, signal: AbortSignal): Promise<Res
   const resultEntry = (all: Uint8Array[]) => parseEntry(election, at(all, 0)) as Entry<"result">;
   const signed = await board.entries(["result"], resultEntry, signal);
   function read(body: Uint8Array) {
-    const result = fromSignedNumbers(election.layout.contests, parseJson(body) as Result);
+    const given = parseJson(body) as Result;
+    const result = election.manifest.version === 1 ? fromSignedNumbers(election.shapes, given) : given;
+    if ((result.version ?? 1) !== election.manifest.version) throw new RangeError("a result of another version");
     if (!equalBytes(resultDigest(result), signed.count)) throw new RangeError("not the result that was signed");
     return result;
   }

@@ -1,8 +1,9 @@
 /** Says how to run the checker, and runs the second one in the browser. */
 import { useLayoutEffect, useState } from "preact/hooks";
+import type { Report } from "../checker/report.ts";
 import type { Board } from "../client/board.ts";
-import { call, first, MAX_RECEIPT_SIZE } from "../client/nodes.ts";
 import { hex } from "../protocol/bytes.ts";
+import { generate } from "../protocol/lists.ts";
 import { Bar, Notice } from "../ui/parts.tsx";
 import { useText } from "../ui/text.tsx";
 import { useTask } from "../ui/watch.ts";
@@ -12,19 +13,30 @@ import type { News, Order } from "./worker.ts";
 /** The bundle of worker.ts, which the build puts here. */
 declare const WORKER_SOURCE: string;
 
-/** Starts a check against a replica that answers. It ends with `signal`. */
-async function check(board: Board, signal: AbortSignal, hear: (news: News) => void): Promise<void> {
-  const ask = (url: string, signal: AbortSignal) => call(`${url}/checkpoint`, MAX_RECEIPT_SIZE, signal).then(() => url);
-  const url = await first({ urls: board.urls("board"), ask, belief: Infinity }, signal);
+/** More workers than this would spend longer starting than working. */
+const MOST_THREADS = 16;
+
+/** Starts a check against the replicas, on every core. It ends with `signal`. */
+function check(board: Board, signal: AbortSignal, hear: (news: News) => void): void {
   const source = URL.createObjectURL(new Blob([WORKER_SOURCE], { type: "text/javascript" }));
-  const worker = new Worker(source);
-  signal.addEventListener("abort", () => {
-    worker.terminate();
-    URL.revokeObjectURL(source);
-  });
-  worker.onmessage = (event: MessageEvent<News>) => hear(event.data);
-  worker.onerror = (event) => hear({ error: event.message });
-  worker.postMessage({ url, election: hex(board.election.id) } satisfies Order);
+  const over = new AbortController();
+  signal.addEventListener("abort", () => over.abort());
+  over.signal.addEventListener("abort", () => URL.revokeObjectURL(source));
+  function tell(news: News) {
+    if (!("progress" in news)) over.abort();
+    hear(news);
+  }
+  function start(order: Order, ports: MessagePort[]) {
+    const worker = new Worker(source);
+    over.signal.addEventListener("abort", () => worker.terminate());
+    worker.onmessage = (event: MessageEvent<News>) => tell(event.data);
+    worker.onerror = (event) => tell({ error: event.message });
+    worker.postMessage(order, ports);
+  }
+  const channels = generate(Math.min(navigator.hardwareConcurrency, MOST_THREADS), () => new MessageChannel());
+  for (const { port2 } of channels) start({}, [port2]);
+  const ports = channels.map(({ port1 }) => port1);
+  start({ check: { urls: [...board.urls("board").values()], election: hex(board.election.id) } }, ports);
 }
 
 const STEPS = ["download", "log", "shuffles", "decryptions", "count"];
@@ -33,8 +45,8 @@ function Run({ board, onEnd }: { board: Board; onEnd: () => void }) {
   const { t } = useText();
   const [news, setNews] = useState<News>({ progress: { step: "download", done: 0, total: 1 } });
   useTask(
-    (signal) => check(board, signal, setNews),
-    () => setNews({ error: t("boardStale") }),
+    (signal) => Promise.resolve().then(() => check(board, signal, setNews)),
+    (error) => setNews({ error: String(error) }),
     [],
   );
   const running = "progress" in news;
@@ -51,13 +63,11 @@ function Run({ board, onEnd }: { board: Board; onEnd: () => void }) {
       </div>
     );
   }
-  if ("report" in news && news.report.verified && news.report.result) {
-    return <Notice tone="good">{t("verifyGood", { n: news.report.result.ballots })}</Notice>;
-  }
-  const failure = "report" in news ? news.report.failure : undefined;
+  const { verdict, result, failure, error }: Partial<Report> = "report" in news ? news.report : news;
+  if (result) return <Notice tone="good">{t("verifyGood", { n: result.ballots })}</Notice>;
   return (
-    <Notice tone="bad" title={t("verifyBad")}>
-      <bdi lang="en">{"error" in news ? news.error : `${failure?.check}, ${failure?.party}: ${failure?.message}`}</bdi>
+    <Notice tone={verdict === "wrong" ? "bad" : "warn"} title={t(verdict === "wrong" ? "verifyBad" : "verifyUnfinished")}>
+      <bdi lang="en">{failure ? `${failure.check}, ${failure.party}: ${failure.message}` : error}</bdi>
     </Notice>
   );
 }

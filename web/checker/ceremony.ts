@@ -1,53 +1,70 @@
-/** The making of the issuers' key and the ballot key (L5 to L9). */
-import { equalBytes, join } from "../protocol/bytes.ts";
+/** The making of the issuers' keys and the ballot key (L5 to L9). */
+import { sha256 } from "@noble/hashes/sha2.js";
+import { equalBytes, join, uint, utf8 } from "../protocol/bytes.ts";
 import type { Entry } from "../protocol/entry.ts";
 import { demand, required } from "../protocol/failure.ts";
 import { decodeAllProper, encodeAll, type Point } from "../protocol/group.ts";
-import { ballotKey, mixerKeyContext, type Keys } from "../protocol/keys.ts";
+import { ballotKey, mixerKeyContext, type JointKeys } from "../protocol/keys.ts";
 import { at } from "../protocol/lists.ts";
 import type { Election } from "../protocol/manifest.ts";
 import { verifyProof } from "../protocol/schnorr.ts";
 import { issuerKeys, verifyDeal } from "./deal.ts";
 import { within } from "./fault.ts";
 
-export type JointKeys = Pick<Keys, "ballot" | "credential">;
+/** The issuers' key generation for one class. */
+interface Generation {
+  /** Each deal's commitments. */
+  readonly deals: Point[][];
+  /** The joint key and each issuer's public share, from the first confirmation on. */
+  keys?: { readonly joint: Point; readonly encoded: Uint8Array };
+}
 
 export class Ceremony {
-  /** The joint keys, once they are ready. */
-  keys?: JointKeys;
+  /** Each class's keys, once all are ready. */
+  keys?: readonly JointKeys[];
   readonly mixerKeys = new Map<number, readonly Point[]>();
-  private readonly deals: Point[][] = [];
-  private issuerKeys?: Point[];
+  private readonly generations: Generation[];
   private confirms = 0;
   private backups = 0;
 
-  constructor(private readonly election: Election) {}
+  constructor(private readonly election: Election) {
+    this.generations = election.classes.map(() => ({ deals: [] }));
+  }
 
   /** Whether the keys are ready, and every mixer has a backup. */
   get complete(): boolean {
     return this.keys !== undefined && this.backups === this.election.cards.mixer.length;
   }
 
-  deal({ party, deal }: Entry<"deal">): void {
-    const { id, suite, manifest } = this.election;
-    const size = { threshold: manifest.issuer_threshold, holders: manifest.issuers.length };
-    const sharing = { election: id, group: suite.g2, purpose: "credential key", dealer: party + 1, ...size };
-    this.deals.push(within("L5", () => verifyDeal(sharing, deal)));
+  get ballotKey(): readonly Point[] | undefined {
+    return this.keys?.[0]?.ballot;
   }
 
-  confirm({ jointKey, publicShares }: Entry<"confirm">): void {
-    demand(this.deals.length === this.election.cards.issuer.length, "L6", "not every issuer has dealt");
-    this.issuerKeys ??= within("L6", () => issuerKeys(this.election.suite.g2, this.deals));
-    const agrees = equalBytes(encodeAll(this.issuerKeys), join([jointKey, ...publicShares]));
+  deal(entry: Entry<"deal">): void {
+    const { id, suite, manifest } = this.election;
+    const election = entry.class === 0 ? id : sha256(join([utf8("hustings/v2/class-key"), id, uint(1, entry.class)]));
+    const size = { threshold: manifest.issuer_threshold, holders: manifest.issuers.length };
+    const sharing = { election, group: suite.g2, purpose: "credential key", dealer: entry.party + 1, ...size };
+    at(this.generations, entry.class).deals.push(within("L5", () => verifyDeal(sharing, entry.deal)));
+  }
+
+  confirm(entry: Entry<"confirm">): void {
+    const generation = at(this.generations, entry.class);
+    demand(generation.deals.length === this.election.cards.issuer.length, "L6", "not every issuer has dealt");
+    if (!generation.keys) {
+      const keys = within("L6", () => issuerKeys(this.election.suite.g2, generation.deals));
+      generation.keys = { joint: at(keys, 0), encoded: encodeAll(keys) };
+    }
+    const agrees = equalBytes(generation.keys.encoded, join([entry.jointKey, ...entry.publicShares]));
     demand(agrees, "L6", "these are not the keys that the deals give");
     this.combine(this.confirms + 1, [...this.mixerKeys.values()]);
     this.confirms++;
   }
 
   mixerKey(entry: Entry<"mixer-key">): void {
-    const { suite, layout } = this.election;
+    const { suite, width } = this.election;
     within("L7", () => verifyProof(suite.group, mixerKeyContext(this.election, entry), entry.keys, entry.proof));
-    const keys = decodeAllProper(suite.group, entry.keys, layout.width, "L7");
+    const keys = decodeAllProper(suite.group, entry.keys, width, "L7");
     this.combine(this.confirms, [...this.mixerKeys.values(), keys]);
     this.mixerKeys.set(entry.party, keys);
   }
@@ -62,8 +79,10 @@ export class Ceremony {
 
   private combine(confirms: number, mixerKeys: readonly (readonly Point[])[]): void {
     const { issuer, mixer } = this.election.cards;
-    if (this.issuerKeys && confirms === issuer.length && mixerKeys.length === mixer.length) {
-      this.keys = { ballot: ballotKey(mixerKeys), credential: at(this.issuerKeys, 0) };
-    }
+    if (confirms < issuer.length * this.generations.length || mixerKeys.length < mixer.length) return;
+    const ballot = ballotKey(mixerKeys);
+    this.keys = this.generations.map(({ keys }, index) => {
+      return { class: index, ballot, credential: required(keys, "L6", "a class has no key").joint };
+    });
   }
 }

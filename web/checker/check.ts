@@ -4,19 +4,26 @@
  * It shares no code with the Go checker, and uses nothing of Node's or of the DOM. It keeps the record in memory and
  * computes for seconds at a time, so a page must run it in a worker.
  */
-import { equalBytes, fromUtf8, hex } from "../protocol/bytes.ts";
-import { verifyCheckpoint } from "../protocol/checkpoint.ts";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { equalBytes, hex, join, split } from "../protocol/bytes.ts";
 import { readSpelling, spell, SpellingError } from "../protocol/code.ts";
-import type { BlobName, Entry } from "../protocol/entry.ts";
+import { at, sum } from "../protocol/lists.ts";
 import { checkSigningKeys, loadElection, partyName, type Election } from "../protocol/manifest.ts";
-import { resultDigest } from "../protocol/result.ts";
-import { Audit } from "./audit.ts";
-import { count } from "./count.ts";
+import { resultDigest, type Result } from "../protocol/result.ts";
+import { MixedBox, type Opened } from "./audit.ts";
+import { Batch } from "./batch.ts";
+import { asVersion1, count } from "./count.ts";
 import { Fault, within } from "./fault.ts";
-import { checkSeen, reportFork } from "./fork.ts";
-import { Log } from "./log.ts";
-import { RecordCopy, type Source } from "./record.ts";
+import { checkSeen, readSeen, reportFork } from "./fork.ts";
+import { Judge } from "./judge.ts";
+import type { Log } from "./log.ts";
+import { lotSeed } from "./lot.ts";
+import { RecordCopy } from "./record.ts";
+import { replay } from "./replay.ts";
 import type { Progress, Report } from "./report.ts";
+import { Generators } from "./shuffle.ts";
+import { Unfinished, type Source } from "./sources.ts";
+import { Workers, type Thread } from "./workers.ts";
 
 export type { Progress, Report, Source };
 
@@ -29,12 +36,13 @@ export interface Options {
   readonly seen?: readonly string[];
   /** The JSON of a proof of a fork. */
   readonly fork?: string;
+  /** Other threads, to do the heavy arithmetic. */
+  readonly threads?: readonly Thread[];
   readonly onProgress?: (progress: Progress) => void;
 }
 
-/** The number of claims and ballots whose equations are added up. */
-const BATCH_SIZE = 1024;
-const ENTRIES_PER_PROGRESS = 32;
+/** The checks that fail for any election that is not over yet. */
+const EARLY = ["A12", "A13", "A14"];
 
 function isNamed({ id }: Election, name: string): boolean {
   try {
@@ -45,90 +53,88 @@ function isNamed({ id }: Election, name: string): boolean {
   }
 }
 
-/** Makes checks A1 to A3. */
-async function checkManifest(record: RecordCopy, options: Options, report: Report): Promise<Election> {
-  const bytes = await record.file("manifest", "A1");
+/** Makes checks A1 to A3 on a manifest. */
+function checkManifest(bytes: Uint8Array, options: Options, report: Report): Election {
   const election = within("A1", () => loadElection(bytes), "publisher");
   within("A1", () => checkSigningKeys(election), "publisher");
   const { id, manifest, suite } = election;
-  const insecure = suite.name !== "production";
-  const fingerprint = spell(id);
-  report.election = {
-    id: hex(id),
-    fingerprint,
-    title: manifest.title,
-    suite: suite.name,
-    groups: suite.description,
-    insecure,
-  };
+  const [insecure, fingerprint] = [suite.name !== "production", spell(id)];
+  const groups = suite.description;
+  report.election = { id: hex(id), fingerprint, title: manifest.title, suite: suite.name, groups, insecure };
   if (options.election !== undefined && !isNamed(election, options.election)) {
     throw new Fault("A2", "publisher", `this is the record of another election, ${fingerprint}`);
   }
-  if (insecure && !options.allowInsecure) throw new Fault("A3", "officer", `the groups are ${suite.description}`);
+  if (insecure && !options.allowInsecure) throw new Fault("A3", "officer", `the groups are ${groups}`);
   return election;
 }
 
-function mixBlobs(entry: Entry): BlobName[] {
-  return "output" in entry ? [entry.output, entry.proof] : "shares" in entry ? [entry.shares] : [];
+/** Makes checks A4, A5 and A17, and returns the log's entries. */
+async function readLog(record: RecordCopy, election: Election, options: Options): Promise<Uint8Array[]> {
+  const checkpoints = await record.checkpoints(election);
+  const own = at(checkpoints, 0);
+  const onProgress = (done: number) => options.onProgress?.({ step: "download", done, total: own.size });
+  const { entries, leaves } = await record.log(own, onProgress);
+  for (const seen of checkpoints.slice(1)) checkSeen(own, leaves, seen);
+  for (const text of options.seen ?? []) checkSeen(own, leaves, readSeen(election, text));
+  return entries;
 }
 
-/** Makes checks A4 to A8, and A17. */
-async function checkLog(record: RecordCopy, election: Election, options: Options): Promise<Log> {
-  const note = fromUtf8(await record.file("checkpoint", "A4"));
-  const checkpoint = within("A4", () => verifyCheckpoint(election, note), "publisher");
-  const total = checkpoint.size;
-  const { entries, leaves } = await record.log(checkpoint, (done) =>
-    options.onProgress?.({ step: "download", done, total }),
-  );
-  for (const text of options.seen ?? []) checkSeen(election, checkpoint, leaves, text);
-
-  const log = new Log(election, BATCH_SIZE);
-  for (const [done, bytes] of entries.entries()) {
-    if (done % ENTRIES_PER_PROGRESS === 0) options.onProgress?.({ step: "log", done, total });
-    const entry = within("A6", () => log.append(bytes), "board");
-    if (entry.kind === "roll") {
-      const chunks = await record.blob(entry.keys);
-      if (!chunks) throw new Fault("A8", partyName(entry.role, entry.party), `the blob of entry ${done} is malformed`);
-      log.roll.supply(entry, chunks);
-    }
-    if (record.exhaustive) for (const blob of mixBlobs(entry)) await record.blob(blob);
-  }
-  within("A6", () => log.poll.settle(), "board");
-  return log;
+function summarize({ size, phase, poll }: Log): Report["log"] {
+  const [claims, ballots] = [sum(poll.turnout.map((each) => each.claims)), sum(poll.turnout.map((each) => each.ballots))];
+  const { repeatedRandomness } = poll;
+  return { entries: size, phase, claims, ballots, unusedCredentials: claims - ballots, repeatedRandomness };
 }
 
-function summarize({ size, phase, roll, poll }: Log): Report["log"] {
-  const [claims, ballots] = [roll.claimed.size, poll.ciphertexts.length];
-  const distinct = new Set(poll.ciphertexts.map((ciphertext) => hex(ciphertext.subarray(0, 32)))).size;
-  return {
-    entries: size,
-    phase,
-    claims,
-    ballots,
-    unusedCredentials: claims - ballots,
-    repeatedRandomness: ballots - distinct,
-  };
+function countPapers({ election, roll, poll, wording }: Log, opened: readonly Opened[], seed: Uint8Array): Result {
+  const { shapes, manifest } = election;
+  const boxes = election.boxes.map((box) => {
+    const rows = split(at(opened, box.index).papers, 32 * box.layout.width);
+    return { ...box, papers: rows.map((row) => box.layout.fromPlaintext(row)) };
+  });
+  const turnout = poll.turnout.map((each, index) => ({ members: at(roll.members, index), ...each }));
+  const { changes } = wording;
+  const result = count({ shapes, boxes, turnout, withdrawn: shapes.map((_, index) => changes.withdrawn(index)), seed });
+  return manifest.version === 1 ? asVersion1(result) : result;
 }
 
 async function run(record: RecordCopy, options: Options, report: Report): Promise<void> {
   const { onProgress = () => undefined } = options;
-  const election = await checkManifest(record, options, report);
+  const [manifest, election] = await record.file("manifest", "A1", (bytes) => {
+    return [bytes, checkManifest(bytes, options, report)] as const;
+  });
   if (options.fork !== undefined) reportFork(election, options.fork);
-  const log = await checkLog(record, election, options);
+  await record.identify(election);
+  const entries = await readLog(record, election, options);
+  const workers = new Workers(options.threads);
+  const log = await replay({ record, election, manifest, workers, onProgress }, entries);
   report.log = summarize(log);
+  const { excess } = log.poll;
+  if (excess !== undefined) throw new Fault("C8", "issuers", `entry ${excess} is a ballot beyond its class's claims`);
   if (log.phase !== "mixing" && log.phase !== "final") throw new Fault("A14", "board", "the poll has not closed");
 
-  const audit = new Audit(log, record, report.rejected, onProgress);
-  const { links, last } = await audit.shuffles();
-  report.chain = links.map(({ role, party }) => partyName(role, party));
-  const { plaintexts, seed } = await audit.decryptions(last);
+  const judge = new Judge(new Batch(election.suite, workers), record, report.rejected);
+  const boxes = election.boxes.map((box) => new MixedBox(log, box, judge));
+  function forEachBox<T>(step: Progress["step"], work: (box: MixedBox) => Promise<T>): Promise<T[]> {
+    let done = 0;
+    onProgress({ step, done, total: boxes.length });
+    return Promise.all(boxes.map((box) => work(box).finally(() => onProgress({ step, done: ++done, total: boxes.length }))));
+  }
+  const generators = new Generators(election.suite, election.id);
+  await forEachBox("shuffles", (box) => box.checkShuffles(generators));
+  for (const { chain } of boxes) chain.demandComplete();
+  report.chains = boxes.map(({ chain }) => chain.links.map(({ role, party }) => partyName(role, party)));
+  const opened = (await forEachBox("decryptions", (box) => box.open())).map((each) => {
+    if (each instanceof Fault) throw each;
+    return each;
+  });
 
   if (!log.result) throw new Fault("A14", "board", "the log has no result");
-  if (!equalBytes(log.result.list, last.digest)) throw new Fault("A15", "board", "the result names another list");
+  const lastLists = boxes.map(({ last }) => last.digest).reduce((all, digest) => sha256(join([all, digest])));
+  if (!equalBytes(log.result.list, lastLists)) throw new Fault("A15", "board", "the result names another list");
   onProgress({ step: "count", done: 0, total: 1 });
-  const { layout } = election;
-  const marks = plaintexts.map((plaintext) => layout.fromPlaintext(plaintext));
-  const result = count(layout.contests, marks, seed);
+  const lots = opened.map(({ lot }) => lot);
+  const seed = lotSeed(election, lots);
+  const result = countPapers(log, opened, seed);
   if (!equalBytes(log.result.count, resultDigest(result))) {
     throw new Fault("A15", "board", "the signed result is not the count of the ballots");
   }
@@ -136,17 +142,22 @@ async function run(record: RecordCopy, options: Options, report: Report): Promis
   onProgress({ step: "count", done: 1, total: 1 });
   report.seed = hex(seed);
   report.result = result;
-  report.verified = true;
+  report.verdict = "verified";
 }
 
-/** Checks a whole record. A bad or unreadable record gives a report with a failure, and never an exception. */
-export async function checkRecord(source: Source, options: Options = {}): Promise<Report> {
-  const report: Report = { verified: false, rejected: [] };
+/**
+ * Checks a whole record, of which each source has a copy. A bad or unreadable record gives a report that says so, and
+ * never an exception.
+ */
+export async function checkRecord(sources: readonly Source[], options: Options = {}): Promise<Report> {
+  const report: Report = { verdict: "unfinished", rejected: [] };
   try {
-    await run(new RecordCopy(source), options, report);
+    await run(new RecordCopy(sources), options, report);
   } catch (error) {
+    if (error instanceof Unfinished) return { ...report, error: error.message };
     if (!(error instanceof Fault)) throw error;
     report.failure = { check: error.check, party: error.party, message: error.message };
+    if (report.log?.phase === "final" || !EARLY.includes(error.check)) report.verdict = "wrong";
   }
   return report;
 }

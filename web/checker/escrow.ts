@@ -40,7 +40,7 @@ export class Escrow {
   /** Returns the keys under which a holder decrypts for a mixer. */
   holderKeys(mixer: number, role: HolderRole, party: number): Point[] {
     const place = this.holders(mixer, role).indexOf(party);
-    return generate(this.election.layout.width, (element) =>
+    return generate(this.election.width, (element) =>
       at(required(this.shares.get(`${mixer}/${element}`), "E6", "an escrow is missing")[role], place),
     );
   }
@@ -54,8 +54,8 @@ export class Escrow {
   }
 
   hold(): void {
-    const { cards, layout } = this.election;
-    demand(this.shares.size === cards.mixer.length * layout.width, "E6", "an escrow is missing");
+    const { cards, width } = this.election;
+    demand(this.shares.size === cards.mixer.length * width, "E6", "an escrow is missing");
     this.holds++;
   }
 

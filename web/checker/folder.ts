@@ -1,6 +1,7 @@
 import { readdir, readFile, stat } from "node:fs/promises";
 import { join } from "node:path";
-import { MAX_FILE_SIZE, type Source } from "./record.ts";
+import { MAX_FILE_SIZE } from "./record.ts";
+import type { Source } from "./sources.ts";
 
 /** Reads a regular file no larger than a record's may be. */
 export async function readBounded(path: string): Promise<Uint8Array> {
@@ -19,5 +20,5 @@ async function listFiles(folder: string, prefix: string): Promise<string[]> {
 }
 
 export function folderSource(folder: string): Source {
-  return { read: (path) => readBounded(join(folder, path)), list: () => listFiles(folder, "") };
+  return { name: folder, read: (path) => readBounded(join(folder, path)), list: () => listFiles(folder, "") };
 }

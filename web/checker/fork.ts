@@ -2,13 +2,14 @@
 import { equalBytes } from "../protocol/bytes.ts";
 import { readHash, verifyCheckpoint, verifyReceipt, type Checkpoint } from "../protocol/checkpoint.ts";
 import { demand, Failure } from "../protocol/failure.ts";
-import { partyName, type Election } from "../protocol/manifest.ts";
+import { partyName, type Election, type Role } from "../protocol/manifest.ts";
 import { isConsistent, treeRoot } from "../protocol/merkle.ts";
 import { Fault, within } from "./fault.ts";
 
 function signedBoth(a: Checkpoint, b: Checkpoint): string {
-  const both = a.signers.filter((replica) => b.signers.includes(replica));
-  return both.map((replica) => partyName("board", replica)).join(", ");
+  const both = (role: Role, field: "signers" | "witnesses") =>
+    a[field].filter((index) => b[field].includes(index)).sort((x, y) => x - y).map((index) => partyName(role, index));
+  return [...both("board", "signers"), ...both("mixer", "witnesses")].join(", ");
 }
 
 function parseJson(text: string): Record<string, unknown> {
@@ -19,7 +20,7 @@ function parseJson(text: string): Record<string, unknown> {
   }
 }
 
-/** Makes check R6 on a proof's JSON, and returns the replicas at fault. */
+/** Makes check R6 on a proof's JSON, and returns the replicas and witnesses at fault. */
 export function verifyFork(election: Election, text: string): string {
   const { version, short, long, prefix, proof } = parseJson(text);
   demand(typeof version !== "number" || version <= 1, "R6", "the proof has a later version than this checker reads");
@@ -37,17 +38,21 @@ export function verifyFork(election: Election, text: string): string {
 /** Fails A17 for a proof of a fork: against the replicas if it holds, and otherwise against whoever gave it. */
 export function reportFork(election: Election, text: string): never {
   const replicas = within("A17", () => verifyFork(election, text), "user");
-  throw new Fault("A17", replicas, "R6: these replicas signed two logs that conflict");
+  throw new Fault("A17", replicas, "R6: these parties signed two logs that conflict");
 }
 
-/** Makes check A17 on a receipt or checkpoint from elsewhere, given the record's checkpoint and leaf hashes. */
-export function checkSeen(election: Election, own: Checkpoint, leaves: readonly Uint8Array[], text: string): void {
+/** Opens a receipt or checkpoint that the user gave. */
+export function readSeen(election: Election, text: string): Checkpoint {
   const verify = text.startsWith("c2sp.org/") ? verifyReceipt : verifyCheckpoint;
-  const seen = within("A17", () => verify(election, text), "user");
+  return within("A17", () => verify(election, text), "user");
+}
+
+/** Makes check A17 on a checkpoint from elsewhere, given the record's checkpoint and leaf hashes. */
+export function checkSeen(own: Checkpoint, leaves: readonly Uint8Array[], seen: Checkpoint): void {
   if (seen.size > own.size) {
     throw new Fault("A17", "publisher", `a signed log has ${seen.size} entries, and this copy only ${own.size}`);
   }
   if (!equalBytes(treeRoot(leaves.slice(0, seen.size)), seen.root)) {
-    throw new Fault("A17", signedBoth(own, seen), "R4: these replicas signed two logs that conflict");
+    throw new Fault("A17", signedBoth(own, seen), "R4: these parties signed two logs that conflict");
   }
 }

@@ -1,48 +1,52 @@
-import { join } from "../protocol/bytes.ts";
-import { MAX_FILE_SIZE, type Source } from "./record.ts";
+import { verifyAddresses, type AddressBook } from "../protocol/addresses.ts";
+import { fromUtf8, join } from "../protocol/bytes.ts";
+import { partyName } from "../protocol/manifest.ts";
+import { MAX_FILE_SIZE } from "./record.ts";
+import { Unavailable, type Source } from "./sources.ts";
 
-const TRIES = 6;
+/** A server that sends nothing for this long is passed over. */
+const SILENCE_MS = 15_000;
 const TIMEOUT_MS = 120_000;
 const LONGEST_PAUSE_S = 10;
 
-class Refusal extends Error {}
-
-async function readBody({ body }: Response): Promise<Uint8Array> {
-  const reader = body?.getReader();
-  const parts: Uint8Array[] = [];
-  let size = 0;
-  for (let part = await reader?.read(); part?.value; part = await reader?.read()) {
-    size += part.value.length;
-    if (size > MAX_FILE_SIZE) throw new Refusal("it is larger than any file of a record");
-    parts.push(part.value);
-  }
-  return join(parts);
-}
-
-/** Fetches a file. It asks again after `busy`, a server's error or a broken connection. */
+/** Fetches a file once, and never from the browser's cache, which may hold another election's under the same URL. */
 async function download(url: URL): Promise<Uint8Array> {
-  for (let tries = 1; ; tries++) {
-    const abort = new AbortController();
-    const timer = setTimeout(() => abort.abort(new Error("the server took too long")), TIMEOUT_MS);
-    let pause = 0.1 * 2 ** tries;
-    try {
-      const response = await fetch(url, { signal: abort.signal, credentials: "omit" });
-      if (response.ok) return await readBody(response);
-      pause = Math.min(Number(response.headers.get("Retry-After")) || pause, LONGEST_PAUSE_S);
-      const lasting = response.status < 500 && response.status !== 429;
-      throw new (lasting ? Refusal : Error)(`the server answered ${response.status}`);
-    } catch (error) {
-      if (error instanceof Refusal || tries === TRIES) throw error;
-    } finally {
-      clearTimeout(timer);
-      abort.abort();
+  const abort = new AbortController();
+  const giveUp = (after: number) => setTimeout(() => abort.abort(new Error("the server took too long")), after);
+  const deadline = giveUp(TIMEOUT_MS);
+  let silence = giveUp(SILENCE_MS);
+  try {
+    const { ok, status, headers, body } = await fetch(url, { signal: abort.signal, credentials: "omit", cache: "no-store" });
+    const pause = Math.min(Number(headers.get("Retry-After")) || 0, LONGEST_PAUSE_S);
+    if (!ok) throw new Unavailable(`the server answered ${status}`, status >= 500 || status === 429 ? pause : undefined);
+    const reader = body?.getReader();
+    const parts: Uint8Array[] = [];
+    for (let part, size = 0; (part = (await reader?.read())?.value); parts.push(part)) {
+      if ((size += part.length) > MAX_FILE_SIZE) throw new Unavailable("it is larger than any file of a record");
+      clearTimeout(silence);
+      silence = giveUp(SILENCE_MS);
     }
-    await new Promise((resolve) => setTimeout(resolve, 1000 * pause));
+    return join(parts);
+  } catch (error) {
+    throw error instanceof Unavailable ? error : new Unavailable(error instanceof Error ? error.message : String(error), 0);
+  } finally {
+    [deadline, silence].forEach(clearTimeout);
+    abort.abort();
   }
 }
 
 /** Reads the record that a replica or any web server has under an absolute URL. */
 export function httpSource(url: string): Source {
   const base = url.endsWith("/") ? url : `${url}/`;
-  return { read: (path) => download(new URL(path, base)) };
+  return {
+    name: base,
+    // A proxy may keep a tile for ever, so its URL names the election.
+    read: (path, election) => download(new URL(path.startsWith("tile/") ? `${path}?election=${election}` : path, base)),
+    async peers(election) {
+      const { nodes } = JSON.parse(fromUtf8(await download(new URL("network", base)))) as { nodes: AddressBook };
+      verifyAddresses(election, nodes);
+      const urls = election.cards.board.map((_, index) => nodes[partyName("board", index)]?.public ?? "");
+      return urls.filter((each) => /^https?:\/\//.test(each)).map(httpSource);
+    },
+  };
 }

@@ -1,22 +1,30 @@
-import { decodeAll, type Group, type Point } from "../protocol/group.ts";
+import { demand } from "../protocol/failure.ts";
+import type { Group, Point } from "../protocol/group.ts";
 
-/** A list of ciphertexts or shares, and the digest by which the record names it. It is decoded at most once. */
+/** A list of ciphertexts, shares or plaintexts, and the digest by which the record names it. */
 export class List {
-  private decoded?: readonly Point[];
+  /** Whether every element is known to decode. */
+  decodes = false;
 
   constructor(
     readonly digest: Uint8Array,
-    private readonly bytes: Uint8Array,
+    readonly bytes: Uint8Array,
   ) {}
 
-  /** Returns its elements, row after row. It fails `check` unless there are `count`, and all decode. */
-  elements(group: Group, count: number, check: string): readonly Point[] {
-    if (this.decoded?.length !== count) this.decoded = decodeAll(group, this.bytes, count, check);
-    return this.decoded;
+  /** Fails `check` unless the list has `count` elements. It returns the demand that they all decode. */
+  holding(count: number, check: string): Decodable {
+    demand(this.bytes.length === 32 * count, check, `${this.bytes.length} bytes are not ${count} elements`);
+    return { list: this, check };
   }
 }
 
-/** What every proof of one election's mix shares. */
+/** A list that fails `check` unless all its elements decode. */
+export interface Decodable {
+  readonly list: List;
+  readonly check: string;
+}
+
+/** What every proof about one box's lists shares. */
 export interface Setting {
   readonly election: Uint8Array;
   readonly group: Group;
@@ -24,9 +32,4 @@ export interface Setting {
   readonly key: readonly Point[];
   /** N, the number of rows in each list. */
   readonly count: number;
-}
-
-/** Returns component c of each row of `size` elements. */
-export function component(elements: readonly Point[], size: number, c: number): Point[] {
-  return elements.filter((_, i) => i % size === c);
 }

@@ -5,45 +5,55 @@ import { demand, Failure } from "../protocol/failure.ts";
 import { LAST_TIME, type Election } from "../protocol/manifest.ts";
 import { Ceremony } from "./ceremony.ts";
 import { Escrow } from "./escrow.ts";
-import { Mix } from "./mix.ts";
-import { EntryFailure, Poll } from "./poll.ts";
+import { Mix, type Logged } from "./mix.ts";
+import { Poll, type VoteChecker } from "./poll.ts";
 import { Roll } from "./roll.ts";
+import { Wording } from "./wording.ts";
 
 export type Phase = "unstarted" | "setup" | "approved" | "voting" | "closing" | "mixing" | "final";
 
-interface Rule<E> {
+interface Rule<E extends Entry> {
   /** The phases in which the kind may stand (L3). */
   readonly phases: readonly Phase[];
+  /** Those of version 1, where they differ. */
+  readonly oldPhases?: readonly Phase[];
   readonly begins?: Phase;
   /** What no two entries of the kind may share (L2). Without it, that is the author. */
   readonly turn?: (entry: E) => (number | string)[];
   /** Makes the kind's own checks, and only then changes the log's state. */
-  readonly apply?: (log: Log, entry: E) => void;
+  readonly apply?: (log: Log, entry: Logged<E>) => void;
 }
 
 const SETUP = ["setup"] as const;
 const UNTIL_OPEN = ["setup", "approved"] as const;
 const UNTIL_LAST_CALL = ["setup", "approved", "voting"] as const;
+const UNTIL_CLOSE = [...UNTIL_LAST_CALL, "closing"] as const;
+const AFTER_APPROVAL = ["approved", "voting"] as const;
 const MIXING = ["mixing"] as const;
 
-const numbered = (e: { party: number; number: number }) => [e.party, e.number];
+const inBox = (e: { party: number; box: number }) => [e.party, e.box];
+const numbered = (e: { party: number; box: number; number: number }) => [...inBox(e), e.number];
+const forClass = (e: { party: number; class: number }) => [e.party, e.class];
+const forDeadline = (e: { deadline: number }) => [e.deadline];
 
 const holderDecryption: Rule<Entry<"holder-decryption" | "custodian-decryption">> = {
   phases: MIXING,
-  turn: (e) => [e.party, e.lost, e.number],
-  apply: (log, e) => log.mix.decryption(e, log.size),
+  turn: (e) => [...numbered(e), e.lost],
+  apply: (log, e) => log.mix.decryption(e),
 };
 
-function approve({ ceremony, roll, escrow }: Log): void {
+function approve({ ceremony, roll, escrow }: Log, entry: Entry<"approve">): void {
   demand(ceremony.complete, "L10", "a key or a backup is missing");
   demand(roll.ready, "L10", "the registrars' lists are empty, or differ in length");
   demand(escrow.ready, "E7", "a mixer or custodian has no hold");
+  roll.approve(entry);
 }
 
 function extend(log: Log, { deadline }: Entry<"extend">): void {
   demand(log.deadline !== 0, "L22", "the poll has been stopped");
   demand(deadline > log.deadline && deadline <= LAST_TIME, "L22", "the deadline is not a later one");
   log.deadline = deadline;
+  if (log.phase === "closing") log.phase = "voting";
 }
 
 function stop(log: Log): void {
@@ -51,18 +61,23 @@ function stop(log: Log): void {
   log.deadline = 0;
 }
 
-function matchDeadline(log: Log, { deadline }: Entry<"last-call" | "close">): void {
+function matchDeadline(log: Log, { deadline }: Entry<"end" | "last-call" | "close">): void {
   demand(deadline === log.deadline, "L24", "the deadline is not the current one");
+}
+
+function result(log: Log, entry: Entry<"result">): void {
+  demand(log.poll.excess === undefined, "C8", "the log has more ballots than claims");
+  log.result = entry;
 }
 
 const RULES: { readonly [K in Kind]: Rule<Entry<K>> } = {
   start: { phases: ["unstarted"], begins: "setup" },
-  deal: { phases: SETUP, apply: (log, e) => log.ceremony.deal(e) },
-  confirm: { phases: SETUP, apply: (log, e) => log.ceremony.confirm(e) },
+  deal: { phases: SETUP, turn: forClass, apply: (log, e) => log.ceremony.deal(e) },
+  confirm: { phases: SETUP, turn: forClass, apply: (log, e) => log.ceremony.confirm(e) },
   "mixer-key": { phases: SETUP, apply: (log, e) => log.ceremony.mixerKey(e) },
   backup: { phases: SETUP, apply: (log, e) => log.ceremony.backup(e) },
-  roll: { phases: UNTIL_OPEN, turn: (e) => [e.party, e.first], apply: (log, e) => log.roll.extend(e) },
-  strike: { phases: UNTIL_OPEN, turn: (e) => [e.slot], apply: (log, e) => log.roll.strike(e) },
+  roll: { phases: UNTIL_LAST_CALL, oldPhases: UNTIL_OPEN, turn: (e) => [e.party, e.first], apply: (log, e) => log.roll.extend(e) },
+  strike: { phases: SETUP, oldPhases: UNTIL_OPEN, turn: (e) => [e.slot], apply: (log, e) => log.roll.strike(e) },
   reissue: {
     phases: UNTIL_LAST_CALL,
     turn: (e) => [e.party, e.slot, e.version],
@@ -70,22 +85,22 @@ const RULES: { readonly [K in Kind]: Rule<Entry<K>> } = {
   },
   approve: { phases: SETUP, begins: "approved", apply: approve },
   open: { phases: ["approved"], begins: "voting" },
-  claim: { phases: UNTIL_LAST_CALL, turn: (e) => [e.slot], apply: (log, e) => log.poll.claim(e, log.size) },
+  claim: { phases: UNTIL_LAST_CALL, turn: (e) => [e.slot], apply: (log, e) => log.poll.claim(e) },
   ballot: {
     phases: ["voting", "closing"],
     turn: (e) => [hex(e.credential)],
-    apply: (log, e) => log.poll.ballot(e, log.size),
+    apply: (log, e) => log.poll.ballot(e),
   },
-  extend: { phases: UNTIL_LAST_CALL, turn: (e) => [e.deadline], apply: extend },
+  extend: { phases: UNTIL_CLOSE, oldPhases: UNTIL_LAST_CALL, turn: forDeadline, apply: extend },
   stop: { phases: ["voting"], apply: stop },
-  "last-call": { phases: ["voting"], begins: "closing", apply: matchDeadline },
+  "last-call": { phases: ["voting"], begins: "closing", turn: forDeadline, apply: matchDeadline },
   close: { phases: ["closing"], begins: "mixing", apply: matchDeadline },
   attempt: { phases: MIXING, turn: numbered, apply: (log, e) => log.mix.attempt(e) },
-  completion: { phases: MIXING, turn: numbered, apply: (log, e) => log.mix.completion(e, log.size) },
+  completion: { phases: MIXING, turn: numbered, apply: (log, e) => log.mix.completion(e) },
   abandon: { phases: MIXING, turn: numbered, apply: (log, e) => log.mix.abandon(e) },
-  move: { phases: MIXING, turn: (e) => [e.party, e.target, e.round], apply: (log, e) => log.mix.move(e, log.size) },
-  decryption: { phases: MIXING, turn: numbered, apply: (log, e) => log.mix.decryption(e, log.size) },
-  result: { phases: MIXING, begins: "final", apply: (log, e) => (log.result = e) },
+  move: { phases: MIXING, turn: (e) => [e.party, e.target, e.round], apply: (log, e) => log.mix.move(e) },
+  decryption: { phases: MIXING, turn: numbered, apply: (log, e) => log.mix.decryption(e) },
+  result: { phases: MIXING, begins: "final", apply: result },
   escrow: {
     phases: SETUP,
     turn: (e) => [e.party, e.element],
@@ -93,10 +108,25 @@ const RULES: { readonly [K in Kind]: Rule<Entry<K>> } = {
   },
   "mixer-hold": { phases: SETUP, apply: (log) => log.escrow.hold() },
   "custodian-hold": { phases: SETUP, apply: (log) => log.escrow.hold() },
-  "stand-in": { phases: MIXING, turn: (e) => [e.party, e.target], apply: (log, e) => log.mix.standIn(e, log.size) },
-  "stand-in-shuffle": { phases: MIXING, turn: numbered, apply: (log, e) => log.mix.standInShuffle(e, log.size) },
+  "stand-in": { phases: MIXING, turn: (e) => [e.party, e.target], apply: (log, e) => log.mix.standIn(e) },
+  "stand-in-shuffle": { phases: MIXING, turn: numbered, apply: (log, e) => log.mix.standInShuffle(e) },
   "holder-decryption": holderDecryption,
   "custodian-decryption": holderDecryption,
+  removal: { phases: AFTER_APPROVAL, turn: (e) => [e.party, e.slot], apply: (log, e) => log.roll.removal(e) },
+  amend: { phases: AFTER_APPROVAL, turn: (e) => [hex(e.roll.subarray(0, 24))], apply: (log, e) => log.roll.amend(e) },
+  withdraw: { phases: UNTIL_CLOSE, turn: (e) => [e.contest, e.candidate], apply: (log, e) => log.wording.withdraw(e) },
+  correct: { phases: UNTIL_CLOSE, turn: (e) => [e.number], apply: (log, e) => log.wording.correct(e) },
+  delivery: { phases: UNTIL_LAST_CALL, turn: (e) => [e.party, e.number], apply: (log, e) => log.wording.delivery(e) },
+  end: { phases: ["voting", "closing"], turn: forDeadline, apply: matchDeadline },
+  restart: { phases: [...UNTIL_CLOSE, "mixing"], turn: (e) => [e.epoch] },
+  "shares-digest": { phases: MIXING, turn: inBox, apply: (log, e) => log.mix.sharesDigest(e) },
+  slice: { phases: MIXING, turn: inBox, apply: (log, e) => log.mix.slice(e) },
+  "slice-proof": { phases: MIXING, turn: inBox, apply: (log, e) => log.mix.sliceProof(e) },
+  image: {
+    phases: UNTIL_LAST_CALL,
+    turn: (e) => [hex(e.image.digest.subarray(0, 24))],
+    apply: (log, e) => log.wording.image(e),
+  },
 };
 
 export class Log {
@@ -108,23 +138,21 @@ export class Log {
   readonly roll: Roll;
   readonly poll: Poll;
   readonly mix: Mix;
+  readonly wording: Wording;
   /** It is 0 after a stop, and only then. */
   deadline: number;
   private readonly turns = new Set<string>();
 
-  /**
-   * The equations of up to `batchSize` − 1 claims and ballots may be unchecked until `poll.settle()`. With a size
-   * above 1, a failure can thus be of an earlier entry, and the log is of no more use.
-   */
   constructor(
     readonly election: Election,
-    batchSize: number,
+    checkVote: VoteChecker,
   ) {
     this.ceremony = new Ceremony(election);
     this.escrow = new Escrow(election);
     this.roll = new Roll(election);
-    this.poll = new Poll(election, this.ceremony, this.roll, batchSize);
+    this.poll = new Poll(election, this.ceremony, this.roll, checkVote);
     this.mix = new Mix(election, this.poll, this.escrow);
+    this.wording = new Wording(election.manifest);
     this.deadline = election.manifest.closes;
   }
 
@@ -134,18 +162,19 @@ export class Log {
       const rule = RULES[entry.kind] as Rule<Entry>;
       const taken = [entry.kind, ...(rule.turn?.(entry) ?? [entry.party])].join();
       demand(!this.turns.has(taken), "L2", `an earlier ${entry.kind} has taken its turn`);
-      demand(rule.phases.includes(this.phase), "L3", `no ${entry.kind} may stand in the phase ${this.phase}`);
+      const phases = this.election.manifest.version === 1 ? (rule.oldPhases ?? rule.phases) : rule.phases;
+      demand(phases.includes(this.phase), "L3", `no ${entry.kind} may stand in the phase ${this.phase}`);
       verifySignatures(this.election, entry);
-      const needsCustodians = kindNumber(entry.kind) >= kindNumber("escrow");
+      const number = kindNumber(entry.kind);
+      const needsCustodians = number >= kindNumber("escrow") && number <= kindNumber("custodian-decryption");
       demand(!needsCustodians || this.election.cards.custodian.length > 0, "E1", "the manifest names no custodians");
-      rule.apply?.(this, entry);
+      rule.apply?.(this, { ...entry, index: this.size });
       this.turns.add(taken);
       this.phase = rule.begins ?? this.phase;
       this.size++;
       return entry;
     } catch (error) {
-      const unplaced = error instanceof Failure && !(error instanceof EntryFailure);
-      throw unplaced ? new EntryFailure(error.check, this.size, error.message) : error;
+      throw error instanceof Failure ? new Failure(error.check, `entry ${this.size}: ${error.message}`) : error;
     }
   }
 }

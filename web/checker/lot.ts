@@ -1,27 +1,20 @@
 /** Where the lots come from (checker.md), and how they are drawn (count.md). */
 import { sha256 } from "@noble/hashes/sha2.js";
 import { hex, join, uint, utf8 } from "../protocol/bytes.ts";
-import { encodeAll, type Point } from "../protocol/group.ts";
+import type { Point } from "../protocol/group.ts";
 import type { Election } from "../protocol/manifest.ts";
 import { Transcript } from "../protocol/transcript.ts";
-import { List } from "./list.ts";
 
-/** Returns a list of one row, which is named by its plain hash. */
-export function singleRow(bytes: Uint8Array): List {
-  return new List(sha256(bytes), bytes);
+/** Returns the first element of the ciphertext that nobody made. */
+export function lotPoint({ id, suite }: Election): Point {
+  return suite.fromUniform(Transcript.start("hustings/v1/lot-point", id).digest("point"));
 }
 
-/** Returns the ciphertext that nobody made. */
-export function lotCiphertext({ id, suite, layout }: Election): List {
-  const point = suite.fromUniform(Transcript.start("hustings/v1/lot-point", id).digest("point"));
-  return singleRow(join([point.toBytes(), new Uint8Array(32 * layout.width)]));
-}
-
-export function lotSeed({ id }: Election, plaintext: readonly Point[]): Uint8Array {
-  return Transcript.start("hustings/v1/lot-seed", id)
-    .append("plaintext", encodeAll(plaintext))
-    .digest("seed")
-    .slice(0, 32);
+/** Returns the seed, from that ciphertext's plaintext in each box. */
+export function lotSeed({ id }: Election, plaintexts: readonly Uint8Array[]): Uint8Array {
+  const transcript = Transcript.start("hustings/v1/lot-seed", id);
+  for (const plaintext of plaintexts) transcript.append("plaintext", plaintext);
+  return transcript.digest("seed").slice(0, 32);
 }
 
 export function contestSeed(seed: Uint8Array, index: number): Uint8Array {

@@ -4,10 +4,11 @@ import { checkRecord, type Progress } from "./check.ts";
 import { folderSource, readBounded } from "./folder.ts";
 import { httpSource } from "./http.ts";
 import { describe } from "./text.ts";
+import { withThreads } from "./threads.ts";
 
 const USAGE = `usage: make second-check RECORD=DIR|URL [FLAGS='OPTION...']
 
-Checks a whole record, and exits 1 unless it is verified.
+Checks a whole record, and exits 1 unless it is verified. FLAGS may hold the URLs of more copies.
 
   --election ID     the identity or fingerprint that the election must have
   --allow-insecure  accept the INSECURE suite test-small
@@ -41,16 +42,19 @@ async function main(): Promise<boolean> {
     },
   });
   const [place] = positionals;
-  if (!place || positionals.length > 1) throw new Error(`name one record\n${USAGE}`);
-  const report = await checkRecord(/^https?:\/\//.test(place) ? httpSource(place) : folderSource(place), {
+  const remote = positionals.every((each) => /^https?:\/\//.test(each));
+  if (!place || (!remote && positionals.length > 1)) throw new Error(`name one folder, or any number of URLs\n${USAGE}`);
+  const options = {
     election: values.election,
     allowInsecure: values["allow-insecure"],
     seen: await Promise.all((values.seen ?? []).map(readText)),
     fork: values.fork === undefined ? undefined : await readText(values.fork),
     onProgress: progressPrinter(),
-  });
+  };
+  const sources = remote ? positionals.map(httpSource) : [folderSource(place)];
+  const report = await withThreads((threads) => checkRecord(sources, { ...options, threads }));
   console.log(values.json ? JSON.stringify(report, null, 1) : describe(report));
-  return report.verified;
+  return report.verdict === "verified";
 }
 
 // Only a verified record clears this, so no other way of ending can look like success.

@@ -1,8 +1,8 @@
-/** The log's rules for the mix, which need no blob (L25 to L29, E9 and E10). */
+/** The log's rules for the mix, which need no blob (L25 to L29, L61 to L63, E9 and E10). */
 import { equalBytes } from "../protocol/bytes.ts";
-import type { Entry } from "../protocol/entry.ts";
+import { rowsPerChunk, type Entry } from "../protocol/entry.ts";
 import { demand } from "../protocol/failure.ts";
-import { majority } from "../protocol/lists.ts";
+import { at, generate, majority, sum } from "../protocol/lists.ts";
 import type { Election } from "../protocol/manifest.ts";
 import type { Escrow } from "./escrow.ts";
 import type { Poll } from "./poll.ts";
@@ -14,86 +14,121 @@ export type Vote = Entry<"move" | "stand-in">;
 /** An entry, with its number in the log. */
 export type Logged<E extends Entry> = E & { readonly index: number };
 
+/** The entries about one box that the checker must judge, in log order. */
+export class BoxEntries {
+  readonly shuffles: Logged<Shuffle>[] = [];
+  readonly decryptions: Logged<Decryption>[] = [];
+  readonly digests: Logged<Entry<"shares-digest">>[] = [];
+  readonly slices: Logged<Entry<"slice">>[] = [];
+  readonly sliceProofs: Logged<Entry<"slice-proof">>[] = [];
+}
+
 const LAST_NUMBER = 1000;
 
 export class Mix {
-  /** Every shuffle, and every move and stand-in that carried, in log order. */
-  readonly events: Logged<Shuffle | Vote>[] = [];
-  readonly decryptions: Logged<Decryption>[] = [];
-  private readonly open = new Map<number, Entry<"attempt">>();
+  readonly boxes: readonly BoxEntries[];
+  /** Every move and stand-in that carried, in log order. They apply to every box. */
+  readonly votes: Logged<Vote>[] = [];
+  /** The open attempts, by mixer and box. */
+  private readonly open = new Map<string, Entry<"attempt">>();
   private readonly counters = new Map<string, number>();
+  private readonly mixers: number;
 
   constructor(
-    private readonly election: Election,
+    election: Election,
     private readonly poll: Poll,
     private readonly escrow: Escrow,
-  ) {}
-
-  attempt(entry: Entry<"attempt">): void {
-    demand(!this.open.has(entry.party), "L25", "the mixer has an open attempt");
-    demand(entry.position < this.election.cards.mixer.length, "L25", "the position is past the chain");
-    this.advance(`attempts of ${entry.party}`, entry.number, "L25");
-    this.open.set(entry.party, entry);
+  ) {
+    this.boxes = election.boxes.map(() => new BoxEntries());
+    this.mixers = election.cards.mixer.length;
   }
 
-  completion(entry: Entry<"completion">, index: number): void {
+  attempt(entry: Entry<"attempt">): void {
+    demand(!this.open.has(author(entry)), "L25", "the mixer has an open attempt");
+    demand(entry.position < this.mixers, "L25", "the position is past the chain");
+    this.advance(`attempts of ${author(entry)}`, entry.number, "L25");
+    this.open.set(author(entry), entry);
+  }
+
+  completion(entry: Logged<Entry<"completion">>): void {
     const { position, input, m } = this.openAttempt(entry, "L26");
     const same = entry.position === position && equalBytes(entry.input, input) && entry.m === m;
     demand(same, "L26", "the statement is not that of the attempt");
     this.checkSizes(entry, "L26");
-    this.open.delete(entry.party);
-    this.events.push({ ...entry, index });
+    this.open.delete(author(entry));
+    at(this.boxes, entry.box).shuffles.push(entry);
   }
 
   abandon(entry: Entry<"abandon">): void {
     this.openAttempt(entry, "L27");
-    this.open.delete(entry.party);
+    this.open.delete(author(entry));
   }
 
-  move(entry: Entry<"move">, index: number): void {
+  move(entry: Logged<Entry<"move">>): void {
     const [carried, votes] = [`moves of ${entry.target}`, `votes on ${entry.target} in ${entry.round}`];
-    demand(
-      entry.round === this.count(carried) && entry.round <= LAST_NUMBER,
-      "L28",
-      "the round is not the current one",
-    );
+    const current = entry.round === this.count(carried) && entry.round <= LAST_NUMBER;
+    demand(current, "L28", "the round is not the current one");
     this.counters.set(votes, this.count(votes) + 1);
-    if (this.count(votes) === majority(this.election.cards.mixer.length)) {
+    if (this.count(votes) === majority(this.mixers)) {
       this.counters.set(carried, entry.round + 1);
-      this.events.push({ ...entry, index });
+      this.votes.push(entry);
     }
   }
 
-  standIn(entry: Entry<"stand-in">, index: number): void {
-    if (this.escrow.standIn(entry)) this.events.push({ ...entry, index });
+  standIn(entry: Logged<Entry<"stand-in">>): void {
+    if (this.escrow.standIn(entry)) this.votes.push(entry);
   }
 
-  standInShuffle(entry: Entry<"stand-in-shuffle">, index: number): void {
+  standInShuffle(entry: Logged<Entry<"stand-in-shuffle">>): void {
     demand(this.escrow.lost.size > 0, "E9", "no mixer is lost");
     this.checkSizes(entry, "E9");
-    this.advance(`stand-in shuffles of ${entry.party}`, entry.number, "E9");
-    this.events.push({ ...entry, index });
+    this.advance(`stand-in shuffles of ${author(entry)}`, entry.number, "E9");
+    at(this.boxes, entry.box).shuffles.push(entry);
   }
 
-  decryption(entry: Decryption, index: number): void {
+  decryption(entry: Logged<Decryption>): void {
     const check = entry.kind === "decryption" ? "L29" : "E10";
     if (entry.kind !== "decryption") {
       demand(this.escrow.lost.has(entry.lost), check, "the mixer is not lost");
       demand(entry.role === "custodian" || entry.party !== entry.lost, check, "the author is the lost mixer");
     }
-    demand(entry.shares.rows === this.poll.ciphertexts.length, check, "the shares are not one row for each ballot");
-    this.advance(`${entry.kind}s of ${entry.party} for ${subject(entry)}`, entry.number, check);
-    this.decryptions.push({ ...entry, index });
+    demand(entry.shares.rows === this.papers(entry), check, "the shares are not one row for each ballot");
+    this.advance(`${entry.kind}s of ${author(entry)} for ${subject(entry)}`, entry.number, check);
+    at(this.boxes, entry.box).decryptions.push(entry);
   }
 
-  private openAttempt({ party, number }: Entry<"completion" | "abandon">, check: string): Entry<"attempt"> {
-    const attempt = this.open.get(party);
-    demand(attempt?.number === number, check, `the mixer has no open attempt ${number}`);
+  sharesDigest(entry: Logged<Entry<"shares-digest">>): void {
+    at(this.boxes, entry.box).digests.push(entry);
+  }
+
+  slice(entry: Logged<Entry<"slice">>): void {
+    const { digests, slices } = at(this.boxes, entry.box);
+    demand(digests.length === this.mixers, "L61", "a mixer has no digest of its shares");
+    const [count, perChunk] = [this.papers(entry), rowsPerChunk(entry.plaintexts.rowSize)];
+    const chunks = generate(Math.ceil(count / perChunk), (i) => Math.min(perChunk, count - i * perChunk));
+    const rows = sum(chunks.filter((_, i) => i % this.mixers === sliceNumber(entry, this.mixers)));
+    demand(entry.plaintexts.rows === rows, "L62", `the slice does not have ${rows} rows`);
+    slices.push(entry);
+  }
+
+  sliceProof(entry: Logged<Entry<"slice-proof">>): void {
+    const { slices, sliceProofs } = at(this.boxes, entry.box);
+    demand(slices.length === this.mixers, "L63", "a mixer has no slice");
+    sliceProofs.push(entry);
+  }
+
+  private papers({ box }: { box: number }): number {
+    return at(this.poll.papers, box).length;
+  }
+
+  private openAttempt(entry: Entry<"completion" | "abandon">, check: string): Entry<"attempt"> {
+    const attempt = this.open.get(author(entry));
+    demand(attempt?.number === entry.number, check, `the mixer has no open attempt ${entry.number}`);
     return attempt;
   }
 
-  private checkSizes({ output, proof }: Shuffle, check: string): void {
-    const ballots = this.poll.ciphertexts.length;
+  private checkSizes(entry: Shuffle, check: string): void {
+    const [{ output, proof }, ballots] = [entry, this.papers(entry)];
     demand(output.rows === ballots, check, `the output has ${output.rows} rows, for ${ballots} ballots`);
     demand(proof.rows <= 2 ** 24 + 256 * ballots, check, "the proof is too long");
   }
@@ -109,7 +144,16 @@ export class Mix {
   }
 }
 
+function author({ party, box }: { party: number; box: number }): string {
+  return `${party} in box ${box}`;
+}
+
 /** Returns the index of the mixer whose part of the key a decryption is for. */
 export function subject(entry: Decryption): number {
   return entry.kind === "decryption" ? entry.party : entry.lost;
+}
+
+/** Returns which of a box's slices an entry holds, from 0. */
+export function sliceNumber({ party, box }: Entry<"slice">, mixers: number): number {
+  return (party + box) % mixers;
 }

@@ -1,19 +1,14 @@
 /** Reads a copy of the record, and lets out only what its hashes vouch for (record.md). */
 import { sha256 } from "@noble/hashes/sha2.js";
-import { Cursor, equalBytes, hex, join, split } from "../protocol/bytes.ts";
+import { Cursor, equalBytes, fromUtf8, hex, join, split } from "../protocol/bytes.ts";
+import { verifyCheckpoint, type Checkpoint } from "../protocol/checkpoint.ts";
 import { rowsPerChunk, type BlobName } from "../protocol/entry.ts";
 import { generate } from "../protocol/lists.ts";
+import type { Election } from "../protocol/manifest.ts";
 import { leafHash, treeRoot, type Tree } from "../protocol/merkle.ts";
 import { Fault, within } from "./fault.ts";
 import { List } from "./list.ts";
-
-/** Where a copy of the record is. */
-export interface Source {
-  /** Returns a file of at most MAX_FILE_SIZE bytes, or rejects with the reason why not. */
-  read(path: string): Promise<Uint8Array>;
-  /** Returns every file's path. A source that can do so is checked for damage in every file, needed or not. */
-  list?(): Promise<string[]>;
-}
+import { fromAny, Unavailable, type Source } from "./sources.ts";
 
 export const TILE_WIDTH = 256;
 
@@ -37,38 +32,72 @@ function damaged(check: string, message: string): Fault {
   return new Fault(check, "publisher", message);
 }
 
+/** Once one source has given a checkpoint, the others have this long to give a later one. */
+const PATIENCE_MS = 2000;
+
+/** Returns the values of the promises that succeed within PATIENCE_MS. */
+async function prompt<T>(promises: readonly Promise<T>[]): Promise<T[]> {
+  const values: T[] = [];
+  let timer: ReturnType<typeof setTimeout> | undefined;
+  const late = new Promise((resolve) => (timer = setTimeout(resolve, PATIENCE_MS)));
+  await Promise.race([late, Promise.allSettled(promises.map(async (promise) => values.push(await promise)))]);
+  clearTimeout(timer);
+  return [...values];
+}
+
 export class RecordCopy {
+  /** Whether every file is to be checked, and not only those that the result needs. */
+  readonly exhaustive: boolean;
+  private readonly sources: Source[];
   private readonly paths = new Set<string>();
   private readonly chunks = new Map<string, Uint8Array>();
+  private election?: string;
 
-  constructor(private readonly source: Source) {}
-
-  /** Whether every file is to be checked, and not only those that the result needs. */
-  get exhaustive(): boolean {
-    return this.source.list !== undefined;
+  constructor(sources: readonly Source[]) {
+    this.sources = [...sources];
+    this.exhaustive = sources.some((source) => source.list !== undefined);
   }
 
-  /** Reads a file that `check` needs. */
-  async file(path: string, check: string): Promise<Uint8Array> {
-    this.paths.add(path);
-    try {
-      return await this.source.read(path);
-    } catch (error) {
-      throw damaged(check, `${path} cannot be read: ${error instanceof Error ? error.message : String(error)}`);
-    }
+  /** Reads a file that `check` needs, from the first source whose bytes `accept` does not fail. */
+  file<T>(path: string, check: string, accept: (bytes: Uint8Array) => T): Promise<T> {
+    return fromAny(this.sources, async (source) => accept(await this.read(source, path, check)));
+  }
+
+  /** Settles which election this is, and adds the replicas that the sources name. */
+  async identify(election: Election): Promise<void> {
+    this.election = hex(election.id);
+    // A mirror has no address book, and one that fails its checks is not used.
+    const peers = await prompt(this.sources.flatMap((source) => source.peers?.(election) ?? []));
+    for (const peer of peers.flat()) if (!this.sources.some(({ name }) => name === peer.name)) this.sources.push(peer);
+  }
+
+  /** Makes check A4. It returns the checkpoints that the sources have, the longest first. */
+  async checkpoints(election: Election): Promise<Checkpoint[]> {
+    const ask = async (source: Source) => {
+      const note = fromUtf8(await this.read(source, "checkpoint", "A4"));
+      return within("A4", () => verifyCheckpoint(election, note), "publisher");
+    };
+    const found = await prompt(this.sources.length > 1 ? this.sources.map(ask) : []);
+    return found.length > 0 ? found.sort((a, b) => b.size - a.size) : [await fromAny(this.sources, ask)];
   }
 
   /** Makes check A5, and returns the log's entries with their leaf hashes. */
   async log({ size, root }: Tree, onProgress: (done: number) => void) {
-    const entries: Uint8Array[] = [];
-    for (let index = 0; entries.length < size; index++) {
-      onProgress(entries.length);
-      entries.push(...(await this.bundle(index, Math.min(TILE_WIDTH, size - entries.length))));
-    }
-    const leaves = entries.map(leafHash);
-    if (!equalBytes(treeRoot(leaves), root)) throw damaged("A5", "R3: the entries do not hash into the signed root");
-    if (this.exhaustive) await this.checkTiles(0, leaves);
-    return { entries, leaves };
+    // Only the whole log can be compared with the root, so if it differs, the next source gets the first say.
+    const log = await fromAny([...this.sources], async (preferred) => {
+      const sources = [preferred, ...this.sources.filter((source) => source !== preferred)];
+      const entries: Uint8Array[] = [];
+      for (let index = 0; entries.length < size; index++) {
+        onProgress(entries.length);
+        const width = Math.min(TILE_WIDTH, size - entries.length);
+        entries.push(...(await fromAny(sources, (source) => this.bundle(source, index, width))));
+      }
+      const leaves = entries.map(leafHash);
+      if (!equalBytes(treeRoot(leaves), root)) throw damaged("A5", "R3: the entries do not hash into the signed root");
+      return { entries, leaves };
+    });
+    if (this.exhaustive) await this.checkTiles(0, log.leaves);
+    return log;
   }
 
   /** Makes check A7 on a blob, and returns its chunks, or undefined if it is malformed. */
@@ -84,12 +113,23 @@ export class RecordCopy {
 
   /** Makes check A16, once every file that belongs to the record has been read. */
   async checkNoOtherFile(): Promise<void> {
-    const stray = (await this.source.list?.())?.find((path) => !this.paths.has(path) && path !== "index.html");
+    const listed = await Promise.all(this.sources.flatMap((source) => source.list?.() ?? []));
+    const stray = listed.flat().find((path) => !this.paths.has(path) && path !== "index.html");
     if (stray !== undefined) throw damaged("A16", `${JSON.stringify(stray)} is no part of the record`);
   }
 
-  private async bundle(index: number, width: number): Promise<Uint8Array[]> {
-    const cursor = new Cursor(await this.file(tilePath("entries", index, width), "A5"), `R3: bundle ${index}`);
+  private async read(source: Source, path: string, check: string): Promise<Uint8Array> {
+    this.paths.add(path);
+    try {
+      return await source.read(path, this.election);
+    } catch (error) {
+      const message = `${path} cannot be read: ${error instanceof Error ? error.message : String(error)}`;
+      throw error instanceof Unavailable ? new Unavailable(message, error.pause) : damaged(check, message);
+    }
+  }
+
+  private async bundle(source: Source, index: number, width: number): Promise<Uint8Array[]> {
+    const cursor = new Cursor(await this.read(source, tilePath("entries", index, width), "A5"), `R3: bundle ${index}`);
     const read = () => {
       const entries = generate(width, () => cursor.sized());
       cursor.end();
@@ -103,8 +143,9 @@ export class RecordCopy {
     for (let index = 0; index * TILE_WIDTH < hashes.length; index++) {
       const tile = hashes.slice(index * TILE_WIDTH, (index + 1) * TILE_WIDTH);
       const path = tilePath(level, index, tile.length);
-      if (!equalBytes(await this.file(path, "A5"), join(tile)))
-        throw damaged("A5", `R3: ${path} does not match the log`);
+      await this.file(path, "A5", (bytes) => {
+        if (!equalBytes(bytes, join(tile))) throw damaged("A5", `R3: ${path} does not match the log`);
+      });
       if (tile.length === TILE_WIDTH) above.push(treeRoot(tile));
     }
     if (above.length > 0) await this.checkTiles(level + 1, above);
@@ -114,8 +155,10 @@ export class RecordCopy {
     const path = `chunk/${hex(hash)}`;
     let chunk = this.chunks.get(path);
     if (!chunk) {
-      chunk = await this.file(path, "A7");
-      if (!equalBytes(sha256(chunk), hash)) throw damaged("A7", `${path} does not match its hash`);
+      chunk = await this.file(path, "A7", (bytes) => {
+        if (!equalBytes(sha256(bytes), hash)) throw damaged("A7", `${path} does not match its hash`);
+        return bytes;
+      });
       this.chunks.set(path, chunk);
     }
     return chunk;

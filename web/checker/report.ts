@@ -18,8 +18,12 @@ export interface Progress {
 
 /** What a check found, as plain JSON. A failed check leaves out what it did not reach. */
 export interface Report {
-  verified: boolean;
+  /** `unfinished` shows nothing wrong: no source supplied some file, or the election has no result yet. */
+  verdict: "verified" | "wrong" | "unfinished";
+  /** The check that failed. */
   failure?: Finding;
+  /** Why the check could not go on, if no check failed. */
+  error?: string;
   /** Shuffles and decryptions that were set aside, in log order. They do not fail the record. */
   rejected: (Finding & { readonly entry: number })[];
   election?: {
@@ -36,11 +40,11 @@ export interface Report {
     readonly claims: number;
     readonly ballots: number;
     readonly unusedCredentials: number;
-    /** The number of ballots whose ciphertext starts with the same element as an earlier one. */
+    /** The number of ballots with a ciphertext that starts with the same element as an earlier one. */
     readonly repeatedRandomness: number;
   };
-  /** The authors of the valid chain, in order. */
-  chain?: readonly string[];
+  /** For each box, the authors of its valid chain, in order. */
+  chains?: readonly (readonly string[])[];
   /** The seed of the lots, and the count. Only a verified record has them. */
   seed?: string;
   result?: Result;

@@ -1,49 +1,72 @@
-/** The registrars' code keys, and which slots are struck or claimed (L11 to L15). */
+/** The registrars' code keys, and who is on the roll (L11 to L13, C6, C7 and O1 to O4). */
+import { sha256 } from "@noble/hashes/sha2.js";
+import { equalBytes, join, utf8 } from "../protocol/bytes.ts";
 import { rowsPerChunk, type Entry } from "../protocol/entry.ts";
 import { demand } from "../protocol/failure.ts";
 import { decodeProper } from "../protocol/group.ts";
-import { at } from "../protocol/lists.ts";
+import { at, sum } from "../protocol/lists.ts";
 import type { Election } from "../protocol/manifest.ts";
 
-const KEYS_PER_CHUNK = rowsPerChunk(32);
+const MOST_VOTES = 1e13;
+const SMALLEST_SECRET_BOX = 20;
 
 interface CodeKey {
   readonly version: number;
   readonly key: Uint8Array;
 }
 
+/** One registrar's list. */
 class KeyList {
   length = 0;
-  readonly blobs: { first: number; chunks: readonly Uint8Array[] }[] = [];
+  readonly blobs: { first: number; rowSize: number; chunks: readonly Uint8Array[] }[] = [];
   readonly reissued = new Map<number, CodeKey>();
+  readonly removals = new Set<number>();
 
-  current(slot: number): CodeKey {
-    const { first, chunks } = at(
+  row(slot: number): Uint8Array {
+    const { first, rowSize, chunks } = at(
       this.blobs,
       this.blobs.findLastIndex((blob) => blob.first <= slot),
     );
-    const chunk = at(chunks, Math.floor((slot - first) / KEYS_PER_CHUNK));
-    const offset = 32 * ((slot - first) % KEYS_PER_CHUNK);
-    return this.reissued.get(slot) ?? { version: 0, key: chunk.subarray(offset, offset + 32) };
+    const perChunk = rowsPerChunk(rowSize);
+    const offset = rowSize * ((slot - first) % perChunk);
+    return at(chunks, Math.floor((slot - first) / perChunk)).subarray(offset, offset + rowSize);
+  }
+
+  current(slot: number): CodeKey {
+    return this.reissued.get(slot) ?? { version: 0, key: this.row(slot).subarray(0, 32) };
   }
 }
 
 export class Roll {
   readonly claimed = new Set<number>();
+  /** The number of slots on the roll, by class. */
+  members: readonly number[];
+  /** The slots below this have joined the roll. */
+  private joined = 0;
+  /** Whether a change must wait for the officer's amend entry. */
+  private approved = false;
+  private hash: Uint8Array = new Uint8Array(32);
   private readonly struck = new Set<number>();
   private readonly lists: KeyList[];
 
   constructor(private readonly election: Election) {
     this.lists = election.cards.registrar.map(() => new KeyList());
+    this.members = election.classes.map(() => 0);
   }
 
   /** Whether every registrar has the same number of keys, which is not 0. */
   get ready(): boolean {
-    return this.lists.every(({ length }) => length > 0 && length === at(this.lists, 0).length);
+    return this.lists.every(({ length }) => length > 0 && length === this.listed);
   }
 
   has(slot: number): boolean {
-    return !this.struck.has(slot) && this.lists.every(({ length }) => slot < length);
+    return slot < this.joined && !this.struck.has(slot) && this.classOf(slot) !== undefined;
+  }
+
+  /** Returns the class of a slot that every registrar has listed, or undefined if it is disputed. */
+  classOf(slot: number): number | undefined {
+    const [first = 0, ...others] = this.lists.map((list) => list.row(slot)[32] ?? 0);
+    return first < this.election.classes.length && others.every((other) => other === first) ? first : undefined;
   }
 
   /** Returns each registrar's current key for a slot on the roll. */
@@ -52,20 +75,24 @@ export class Roll {
   }
 
   /** Checks a roll entry. Its rows must be supplied before the next entry. */
-  extend({ party, first, keys }: Entry<"roll">): void {
-    const list = at(this.lists, party);
+  extend(entry: Entry<"roll">): void {
+    const [{ first, keys }, list] = [entry, at(this.lists, entry.party)];
     demand(first === list.length, "L11", `the rows start at slot ${first}, and the list has ${list.length}`);
     demand(keys.rows > 0 && first + keys.rows <= 1e9, "L11", "the roll gets no rows, or more than it may hold");
     list.length += keys.rows;
+    this.note(entry);
   }
 
-  supply({ party, first }: Entry<"roll">, chunks: readonly Uint8Array[]): void {
-    at(this.lists, party).blobs.push({ first, chunks });
+  supply({ party, first, keys }: Entry<"roll">, chunks: readonly Uint8Array[]): void {
+    at(this.lists, party).blobs.push({ first, rowSize: keys.rowSize, chunks });
+    if (!this.approved) [this.members, this.joined] = [this.membersAfter(this.listed, []), this.listed];
   }
 
-  strike({ slot }: Entry<"strike">): void {
-    this.demandFree(slot, "L12");
-    this.struck.add(slot);
+  strike(entry: Entry<"strike">): void {
+    this.demandFree(entry.slot, "L12");
+    this.members = this.membersAfter(this.joined, [entry.slot]);
+    this.struck.add(entry.slot);
+    this.note(entry);
   }
 
   reissue({ party, slot, version, key }: Entry<"reissue">): void {
@@ -76,7 +103,71 @@ export class Roll {
     list.reissued.set(slot, { version, key });
   }
 
+  /** An approval of version 1 names no roll, and slots go on joining after it. */
+  approve({ agreed }: Entry<"approve">): void {
+    if (!agreed) return;
+    const same = equalBytes(agreed.roll, this.hash) && agreed.members === sum(this.members);
+    demand(same, "O1", "the officer approves another roll");
+    this.checkSizes(this.members);
+    this.approved = true;
+  }
+
+  removal(entry: Entry<"removal">): void {
+    this.demandFree(entry.slot, "O2");
+    at(this.lists, entry.party).removals.add(entry.slot);
+    this.note(entry);
+  }
+
+  amend({ added, struck, roll }: Entry<"amend">): void {
+    const agreed = (slot: number) => this.lists.every(({ removals }) => removals.has(slot));
+    const leaving = [...at(this.lists, 0).removals].filter((slot) => agreed(slot) && this.isFree(slot));
+    const members = this.membersAfter(this.listed, leaving);
+    const joining = sum(members) - sum(this.members) + leaving.length;
+    demand(joining + leaving.length > 0, "O3", "no change to the roll waits");
+    const same = equalBytes(roll, this.hash) && added === joining && struck === leaving.length;
+    demand(same, "O4", "the officer agrees to other changes than those that wait");
+    this.checkSizes(members);
+    [this.members, this.joined] = [members, this.listed];
+    for (const slot of leaving) this.struck.add(slot);
+  }
+
+  /** The number of slots that every registrar has listed. */
+  private get listed(): number {
+    return Math.min(...this.lists.map(({ length }) => length));
+  }
+
+  /** Returns each class's members as they would be if the slots below `joined` had joined, and some had been struck. */
+  private membersAfter(joined: number, struck: readonly number[]): number[] {
+    const members = [...this.members];
+    const count = (slot: number, change: number) => {
+      const index = this.classOf(slot);
+      if (index !== undefined) members[index] = at(members, index) + change;
+    };
+    for (let slot = this.joined; slot < joined; slot++) count(slot, 1);
+    for (const slot of struck) count(slot, -1);
+    return members;
+  }
+
+  private checkSizes(members: readonly number[]): void {
+    const { classes, boxes } = this.election;
+    const votes = sum(classes.map(({ index, weight }) => weight * at(members, index)));
+    demand(votes <= MOST_VOTES, "C6", "the members' weights add up to too many votes");
+    for (const box of boxes.length > 1 ? boxes : []) {
+      const secret = sum(box.classes.map((index) => at(members, index))) >= SMALLEST_SECRET_BOX;
+      const open = box.classes.every((index) => at(classes, index).openVotes);
+      demand(secret || open, "C7", `box ${box.index} has too few members to keep a vote secret`);
+    }
+  }
+
+  private note({ body }: Entry<"roll" | "strike" | "removal">): void {
+    this.hash = sha256(join([utf8("hustings/v2/roll"), this.hash, body]));
+  }
+
+  private isFree(slot: number): boolean {
+    return this.has(slot) && !this.claimed.has(slot);
+  }
+
   private demandFree(slot: number, check: string): void {
-    demand(this.has(slot) && !this.claimed.has(slot), check, `slot ${slot} is not free`);
+    demand(this.isFree(slot), check, `slot ${slot} is not free`);
   }
 }

@@ -1,14 +1,18 @@
-/** Checks a Bayer–Groth proof. The names are those of shuffle.md, but arrays count from 0. */
-import { equate, firstFalseEquation, zip } from "../protocol/batch.ts";
+/** Reads a Bayer–Groth proof. The names are those of shuffle.md and shuffle-bands.md, but arrays count from 0. */
+import { equate, zip } from "../protocol/batch.ts";
 import { Cursor, split } from "../protocol/bytes.ts";
-import { demand, Failure, required } from "../protocol/failure.ts";
+import { demand, required } from "../protocol/failure.ts";
 import { decodeAll, encodeAll, type Group, type Point, type Term } from "../protocol/group.ts";
 import { at, generate } from "../protocol/lists.ts";
+import type { Scalars } from "../protocol/scalars.ts";
 import type { Suite } from "../protocol/suite.ts";
 import { expand, Transcript, weights } from "../protocol/transcript.ts";
-import { component, type List, type Setting } from "./list.ts";
+import type { Proof } from "./batch.ts";
+import type { List, Setting } from "./list.ts";
 
 export interface ShuffleStatement extends Setting {
+  /** The box's index. Version 1 has none, and its proof is one band of all the rows. */
+  readonly box?: number;
   readonly prover: string;
   readonly position: number;
   readonly m: number;
@@ -36,8 +40,28 @@ export class Generators {
   }
 }
 
+interface Dimensions {
+  readonly m: number;
+  readonly n: number;
+  readonly w: number;
+  /** The rows in a band. */
+  readonly h: number;
+  /** Whether this is the proof of version 2. */
+  readonly banded: boolean;
+}
+
+/** Makes check S1. */
+function dimensionsOf({ box, key, count, m }: ShuffleStatement): Dimensions {
+  const [banded, w] = [box !== undefined, key.length];
+  const h = banded ? (w === 1 ? 4 : 2) : m;
+  const fewestRows = Math.min(15, Math.max(1, Math.ceil(count / 2 ** 20)));
+  const allowed = count <= 2 ** 30 && m >= fewestRows && m <= (banded ? 32 : 31) && m % h === 0;
+  demand(allowed, "S1", `${m} rows are not allowed for ${count} ballots`);
+  return { m, n: Math.max(2, Math.ceil(count / m)), w, h, banded };
+}
+
 /** Makes check S2. The commitments that a proof leaves out are put in their places as the identity. */
-function readProof(group: Group, bytes: Uint8Array, m: number, n: number, w: number) {
+function readParts(group: Group, bytes: Uint8Array, { m, n, w, h, banded }: Dimensions) {
   const cursor = new Cursor(bytes, "S2");
   const elements = (count: number) => decodeAll(group, cursor.take(32 * count), count, "S2");
   const element = () => at(elements(1), 0);
@@ -56,26 +80,28 @@ function readProof(group: Group, bytes: Uint8Array, m: number, n: number, w: num
   const third = round(() => ({
     F: elements(m - 1),
     V: elements(3),
-    B0: element(),
-    K: [...elements(m), group.zero, ...elements(m - 1)],
-    E: [...elements(m * (w + 1)), ...zeros(w + 1), ...elements((m - 1) * (w + 1))],
+    B0: elements(m / h),
+    K: [...elements(h), group.zero, ...elements(h - 1)],
+    E: generate(2 * h, (k) => (k === h && !banded ? zeros : elements)(w + 1)),
   }));
   const fourth = round(() => ({ L: element(), R: element(), Z: [...elements(m + 1), group.zero, ...elements(m - 1)] }));
   const responses = {
     ...{ left: scalars(n), right: scalars(n), r5: scalar(), r6: scalar(), r7: scalar() },
     ...{ value: scalars(n), prefix: scalars(n), r8: scalar(), r9: scalar() },
-    ...{ exponent: scalars(n), mask: scalars(w), r10: scalar(), r11: scalar(), r14: scalar() },
+    ...{ exponent: generate(m / h, () => scalars(n)), mask: scalars(w), r10: scalars(m / h), r11: scalar(), r14: scalar() },
   };
   cursor.end();
   const rounds = [first.bytes, second.bytes, third.bytes, fourth.bytes] as const;
   return { ...first, ...second, ...third, ...fourth, ...responses, rounds };
 }
 
-type Proof = ReturnType<typeof readProof>;
+type Parts = ReturnType<typeof readParts>;
 
-function challengesOf(statement: ShuffleStatement, n: number, { rounds }: Proof) {
-  const { election, group, prover, position, key, count, m, input, output } = statement;
-  const transcript = Transcript.start("hustings/shuffle/1", election)
+function challengesOf(statement: ShuffleStatement, n: number, { rounds }: Parts) {
+  const { election, group, box, prover, position, key, count, m, input, output } = statement;
+  const transcript = Transcript.start(`hustings/shuffle/${box === undefined ? 1 : 2}`, election);
+  if (box !== undefined) transcript.append("box", box);
+  transcript
     .append("prover", prover)
     .append("position", position)
     .append("key", encodeAll(key))
@@ -94,11 +120,27 @@ function challengesOf(statement: ShuffleStatement, n: number, { rounds }: Proof)
 
 type Challenges = ReturnType<typeof challengesOf>;
 
+/** Returns φ₁ … φ_h, ψ₀ … ψ_h and σ₀ … σ_2h−1. Version 1 has powers of e in their places. */
+function factorsOf(scalars: Scalars, { h, banded }: Dimensions, e: bigint) {
+  if (!banded) {
+    const sigma = scalars.powers(e, 2 * h);
+    return { phi: sigma.slice(0, h).reverse(), psi: scalars.powers(e, h + 1), sigma };
+  }
+  const basis = (first: number) => {
+    const points = generate(2 * h - first, (i) => first + i);
+    return points.map((point) => scalars.lagrange(point, points, e));
+  };
+  const all = basis(0);
+  return { phi: basis(h), psi: basis(h - 1), sigma: all.map((factor, k) => (k > h ? factor - at(all, h) : factor)) };
+}
+
+type Factors = ReturnType<typeof factorsOf>;
+
 /** Returns the equations S5 to S11. */
-function commitmentEquations(group: Group, generators: readonly Point[], proof: Proof, challenges: Challenges) {
+function commitmentEquations(group: Group, generators: readonly Point[], proof: Parts, challenges: Challenges & Factors) {
   const { A, B, F, V, B0, K, L, R, Z, left, right, value, prefix } = proof;
-  const { y, z, alpha, beta, e } = challenges;
-  const [m, n] = [A.length, left.length];
+  const { y, z, alpha, beta, e, psi, sigma } = challenges;
+  const [m, n, h] = [A.length, left.length, psi.length - 1];
   const [es, alphas] = [group.scalars.powers(e, 2 * m + 1), group.scalars.powers(alpha, m)];
   const betas = group.scalars.powers(beta, n + 1);
   const S = generators.slice(1, n + 1).reduce((sum, G) => sum.add(G));
@@ -122,49 +164,54 @@ function commitmentEquations(group: Group, generators: readonly Point[], proof: 
     opens("S7", zip(es, Z), [product], proof.r7),
     opens("S8", [[1n, at(V, 0)], ...timesF(e, m)], value, proof.r8),
     opens("S9", zip([1n, e], V.slice(1)), g, proof.r9),
-    opens("S10", zip(es.slice(0, m + 1), [B0, ...B]), proof.exponent, proof.r10),
-    opens("S11", zip(es.slice(0, 2 * m), K), proof.mask, proof.r11),
+    ...B0.map((mask, g) =>
+      opens("S10", zip(psi, [mask, ...B.slice(g * h, (g + 1) * h)]), at(proof.exponent, g), at(proof.r10, g)),
+    ),
+    opens("S11", zip(sigma, K), proof.mask, proof.r11),
   ];
 }
 
-/** Returns the equation S14 for each component. The padding is the identity, so it adds no terms. */
-function listEquations(
-  { group, key, count, m }: ShuffleStatement,
-  lists: Record<"input" | "output", readonly Point[]>,
-  { E, exponent, mask, r14 }: Proof,
-  { t, e }: Challenges,
-) {
-  const es = group.scalars.powers(e, 2 * m);
-  const ofInput = generate(count, (p) => at(es, m) * at(t, p));
-  const ofOutput = generate(count, (p) => at(es, m - 1 - (p % m)) * at(exponent, Math.floor(p / m)));
-  return generate(key.length + 1, (c) => {
-    const times = (scalars: readonly bigint[], rows: readonly Point[]) =>
-      zip(scalars, component(rows, key.length + 1, c));
-    const encryption = c === 0 ? zip([r14], [group.base]) : zip([at(mask, c - 1), r14], [group.base, at(key, c - 1)]);
-    const left = times(es, E).concat(times(ofInput, lists.input));
-    return { check: "S14", terms: equate(left, encryption.concat(times(ofOutput, lists.output))) };
+/** Returns the equations S14 and S15 for each component. The padding is the identity, so it adds no terms. */
+function listEquations(statement: ShuffleStatement, { h, banded }: Dimensions, parts: Parts, drawn: Challenges & Factors) {
+  const [{ group, key, count, m, input, output }, { E, exponent, mask, r14 }] = [statement, parts];
+  const { t, phi, sigma } = drawn;
+  const ofOutput = generate(count, (p) => {
+    const [row, column] = [p % m, Math.floor(p / m)];
+    return -at(phi, row % h) * at(at(exponent, Math.floor(row / h)), column);
   });
+  // Version 1 leaves E_h out of the proof, so there the weighted input takes its place in S14.
+  const ofInput = t.slice(0, count).map((weight) => (banded ? weight : at(sigma, h) * weight));
+  const components = generate(key.length + 1, (component) => ({
+    E: E.map((ciphertext) => at(ciphertext, component)),
+    input: { list: input, component, scalars: ofInput },
+    output: { list: output, component, scalars: ofOutput },
+  }));
+  const s14 = components.map(({ E, input, output }, c) => {
+    const encryption = c === 0 ? zip([r14], [group.base]) : zip([at(mask, c - 1), r14], [group.base, at(key, c - 1)]);
+    return { check: "S14", terms: equate(zip(sigma, E), encryption), columns: banded ? [output] : [input, output] };
+  });
+  const s15 = components.map(({ E, input }) => ({ check: "S15", terms: zip([-1n], [at(E, h)]), columns: [input] }));
+  return banded ? [...s14, ...s15] : s14;
 }
 
-/** Makes checks S1 to S14. */
-export function verifyShuffle(generators: Generators, statement: ShuffleStatement, bytes: Uint8Array): void {
-  const { group, key, count, m } = statement;
-  const fewestRows = Math.min(15, Math.max(1, Math.ceil(count / 2 ** 20)));
-  demand(count <= 2 ** 30 && m >= fewestRows && m <= 31, "S1", `${m} rows are not allowed for ${count} ballots`);
-  const [n, w] = [Math.max(2, Math.ceil(count / m)), key.length];
-  const proof = readProof(group, bytes, m, n, w);
-  const input = statement.input.elements(group, count * (w + 1), "S3");
-  const output = statement.output.elements(group, count * (w + 1), "S4");
+/** Makes checks S1 and S2, and returns the rest. */
+export function readShuffle(generators: Generators, statement: ShuffleStatement, bytes: Uint8Array): Proof {
+  const { group, count, input, output } = statement;
+  const dimensions = dimensionsOf(statement);
+  const { n, w } = dimensions;
+  const parts = readParts(group, bytes, dimensions);
+  const lists = [input.holding(count * (w + 1), "S3"), output.holding(count * (w + 1), "S4")];
 
-  const challenges = challengesOf(statement, n, proof);
+  const challenges = challengesOf(statement, n, parts);
   const { t, y, z, e } = challenges;
+  const drawn = { ...challenges, ...factorsOf(group.scalars, dimensions, e) };
   const product = t.reduce((all, tp, p) => group.scalars.reduce(all * (y * BigInt(p + 1) + tp - z)), e);
   const sameScalar = (a: bigint, b: bigint): Term[] => [[a - b, group.base]];
-  const wrong = firstFalseEquation(group, [
-    ...commitmentEquations(group, generators.upTo(Math.max(n, w)), proof, challenges),
-    { check: "S12", terms: sameScalar(at(proof.prefix, 0), at(proof.value, 0)) },
-    { check: "S13", terms: sameScalar(at(proof.prefix, n - 1), product) },
-    ...listEquations(statement, { input, output }, proof, challenges),
-  ]);
-  if (wrong) throw new Failure(wrong.check, "the proof of the shuffle does not hold");
+  const equations = [
+    ...commitmentEquations(group, generators.upTo(Math.max(n, w)), parts, drawn),
+    { check: "S12", terms: sameScalar(at(parts.prefix, 0), at(parts.value, 0)) },
+    { check: "S13", terms: sameScalar(at(parts.prefix, n - 1), product) },
+    ...listEquations(statement, dimensions, parts, drawn),
+  ];
+  return { lists, equations: equations.map((each) => ({ ...each, message: "the proof of the shuffle does not hold" })) };
 }

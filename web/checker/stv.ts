@@ -1,102 +1,102 @@
-/** Scottish STV (count.md). Totals are exact, since 2³² votes are fewer than 2⁵³ units. */
+/** Scottish STV (count.md). */
 import { at, generate } from "../protocol/lists.ts";
-import type { Shape } from "../protocol/marks.ts";
 import type { Stage } from "../protocol/result.ts";
 import { draw } from "./lot.ts";
-import { formatTotals, formatUnits, VOTE, type Outcome } from "./totals.ts";
+import { formatTotals, formatUnits, optional, VOTE, votesOf, type Contest, type Outcome, type Paper } from "./totals.ts";
 
-interface Paper {
-  readonly ranking: readonly number[];
-  readonly value: number;
+interface ValuedPaper extends Paper {
+  /** What each of its votes is still worth, in units. */
+  readonly value: bigint;
 }
 
 interface Pile {
   readonly candidate: number;
-  readonly papers: Paper[];
-  total: number;
+  readonly papers: ValuedPaper[];
+  total: bigint;
   /** The total after each stage so far. */
-  readonly history: number[];
+  readonly history: bigint[];
   state: "continuing" | "elected" | "excluded";
 }
 
-/** Picks the highest or lowest pile. A tie goes back through the stages, and then to the lot. */
-function pick(piles: readonly Pile[], extreme: typeof Math.max, seed: Uint8Array, stage: number) {
-  let tied = piles;
-  for (let earlier = stage - 2; earlier >= 0 && tied.length > 1; earlier--) {
-    const best = extreme(...tied.map(({ history }) => at(history, earlier)));
-    tied = tied.filter(({ history }) => history[earlier] === best);
+const highest = (a: bigint, b: bigint) => (a > b ? a : b);
+const lowest = (a: bigint, b: bigint) => (a < b ? a : b);
+const candidates = (piles: readonly Pile[]) => piles.map(({ candidate }) => candidate);
+
+/** Picks the highest or lowest pile for a stage. A tie goes back through the stages, and then to the lot. */
+function pick(piles: readonly Pile[], extreme: typeof highest, seed: Uint8Array, stage: number) {
+  function level(among: readonly Pile[], earlier: number): Pile[] {
+    const best = among.map(({ history }) => at(history, earlier - 1)).reduce(extreme);
+    return among.filter(({ history }) => history[earlier - 1] === best);
   }
-  const lot = tied.map(({ candidate }) => candidate);
-  return { candidate: at(draw(seed, stage, lot), 0), ...(lot.length > 1 && { lot }) };
+  let left = level(piles, stage - 1);
+  if (left.length === 1) return { candidate: at(left, 0).candidate };
+  const tied = candidates(left);
+  for (let earlier = stage - 2; earlier >= 1; earlier--) {
+    left = level(left, earlier);
+    if (left.length === 1) return { candidate: at(left, 0).candidate, tied, tie_broken_at: earlier };
+  }
+  return { candidate: at(draw(seed, stage, candidates(left)), 0), tied, lot: candidates(left) };
 }
 
-export function countStv(
-  { options, seats }: Shape,
-  ballots: readonly (readonly number[])[],
-  seed: Uint8Array,
-): Outcome {
-  const quota = Math.floor(ballots.length / (seats + 1)) + 1;
-  const piles = generate(options, (i): Pile => ({
-    candidate: i + 1,
-    papers: [],
-    total: 0,
-    history: [],
-    state: "continuing",
-  }));
+export function countStv({ options, seats, papers, withdrawn, seed }: Contest): Outcome {
+  const [unit, votes] = [BigInt(VOTE), votesOf(papers)];
+  const quota = unit * (votes / BigInt(seats + 1) + 1n);
+  const piles = generate(options, (i): Pile => {
+    const state = withdrawn.includes(i + 1) ? "excluded" : "continuing";
+    return { candidate: i + 1, papers: [], total: 0n, history: [], state };
+  });
   const inState = (state: Pile["state"]) => piles.filter((pile) => pile.state === state);
   const stages: Stage[] = [];
 
-  function transfer(paper: Paper): void {
-    const next = paper.ranking.find((candidate) => at(piles, candidate - 1).state === "continuing");
+  function transfer(paper: ValuedPaper): void {
+    const next = paper.marks.find((candidate) => at(piles, candidate - 1).state === "continuing");
     if (next === undefined) return;
     const pile = at(piles, next - 1);
     pile.papers.push(paper);
-    pile.total += paper.value;
+    pile.total += paper.value * paper.weight;
   }
 
-  function endStage(cause: Pick<Stage, "surplus" | "excluded" | "lot">): void {
+  function endStage(cause: Omit<Stage, "stage" | "votes">): void {
     for (const pile of piles) pile.history.push(pile.total);
     const continuing = inState("continuing");
-    const all = continuing.length + inState("elected").length === seats;
-    const elected = continuing.filter(({ total }) => all || total >= quota * VOTE);
+    const all = continuing.length + inState("elected").length <= seats;
+    const elected = continuing.filter(({ total }) => all || total >= quota);
     for (const pile of elected) pile.state = "elected";
     const totals = piles.map(({ total }) => total);
-    const gone = totals.reduce((left, total) => left - total, ballots.length * VOTE);
+    const gone = totals.reduce((left, total) => left - total, unit * votes);
     stages.push({
       stage: stages.length + 1,
       ...cause,
       votes: formatTotals(totals),
-      ...(elected.length > 0 && { elected: elected.map(({ candidate }) => candidate) }),
-      ...(gone > 0 && { non_transferable: formatUnits(gone) }),
+      ...optional({ non_transferable: gone > 0n ? formatUnits(gone) : "", elected: candidates(elected) }),
     });
   }
 
   function transferSurplus(above: readonly Pile[]): void {
-    const { candidate, ...lot } = pick(above, Math.max, seed, stages.length + 1);
+    const { candidate, ...tie } = pick(above, highest, seed, stages.length + 1);
     const pile = at(piles, candidate - 1);
-    const [surplus, total] = [BigInt(pile.total - quota * VOTE), BigInt(pile.total)];
-    for (const { ranking, value } of pile.papers.splice(0)) {
-      transfer({ ranking, value: Number((surplus * BigInt(value)) / total) });
+    for (const paper of pile.papers.splice(0)) {
+      transfer({ ...paper, value: ((pile.total - quota) * paper.value) / pile.total });
     }
-    pile.total = quota * VOTE;
-    endStage({ surplus: candidate, ...lot });
+    pile.total = quota;
+    endStage({ surplus: candidate, ...tie });
   }
 
   function excludeLowest(): void {
-    const { candidate, ...lot } = pick(inState("continuing"), Math.min, seed, stages.length + 1);
+    const { candidate, ...tie } = pick(inState("continuing"), lowest, seed, stages.length + 1);
     const pile = at(piles, candidate - 1);
     pile.state = "excluded";
     pile.papers.splice(0).forEach(transfer);
-    pile.total = 0;
-    endStage({ excluded: candidate, ...lot });
+    pile.total = 0n;
+    endStage({ excluded: candidate, ...tie });
   }
 
-  for (const ranking of ballots) transfer({ ranking, value: VOTE });
+  for (const paper of papers) transfer({ ...paper, value: unit });
   endStage({});
-  while (inState("elected").length < seats) {
-    const above = inState("elected").filter(({ total }) => total > quota * VOTE);
+  while (inState("elected").length < seats && inState("continuing").length > 0) {
+    const above = inState("elected").filter(({ total }) => total > quota);
     if (above.length > 0) transferSurplus(above);
     else excludeLowest();
   }
-  return { winners: inState("elected").map(({ candidate }) => candidate), quota, stages };
+  return { winners: candidates(inState("elected")), quota: Number(quota / unit), stages };
 }

@@ -1,18 +1,22 @@
 import type { ContestResult } from "../protocol/result.ts";
 import type { Report } from "./report.ts";
 
-function describeContest({ id, rule, valid, blank, quota, stages, winners }: ContestResult): string[] {
+function describeContest(contest: ContestResult): string[] {
+  const { id, rule, valid, blank, quota, stages, winners, withdrawn, unfilled, motion } = contest;
   const heading = `${id} (${rule}): ${valid} valid, ${blank} blank`;
   const lots = stages.filter(({ lot }) => lot).map(({ stage }) => stage);
   return [
     quota === undefined ? heading : `${heading}, quota ${quota}, ${stages.length} stages`,
     rule === "motion" ? `  ${winners[0] === 1 ? "carried" : "not carried"}` : `  elected: ${winners.join(", ")}`,
+    ...(motion ? [`  needed ${motion.votes_needed} votes for, and ${motion.members_needed} members to take part`] : []),
+    ...(withdrawn ? [`  withdrawn: ${withdrawn.join(", ")}`] : []),
+    ...(unfilled ? [`  seats unfilled: ${unfilled}`] : []),
     ...(lots.length > 0 ? [`  a lot was drawn at stage ${lots.join(", ")}`] : []),
   ];
 }
 
 /** Writes a report for people. Its last line is the verdict. */
-export function describe({ election, log, chain, rejected, seed, result, failure }: Report): string {
+export function describe({ election, log, chains = [], rejected, seed, result, failure, error, verdict }: Report): string {
   const lines: string[] = [];
   if (election) lines.push(election.title, `election: ${election.fingerprint}`, `groups: ${election.groups}`);
   if (log) {
@@ -22,7 +26,7 @@ export function describe({ election, log, chain, rejected, seed, result, failure
       `ballots that repeat randomness: ${log.repeatedRandomness}`,
     );
   }
-  if (chain) lines.push(`shuffled by: ${chain.join(", ")}`);
+  for (const chain of new Set(chains.map((authors) => authors.join(", ")))) lines.push(`shuffled by: ${chain}`);
   for (const { entry, party, check, message } of rejected) {
     lines.push(`rejected: entry ${entry} by ${party} fails ${check}: ${message}`);
   }
@@ -34,7 +38,9 @@ export function describe({ election, log, chain, rejected, seed, result, failure
     );
     lines.push(...result.contests.flatMap(describeContest), "");
   }
-  if (failure) lines.push(`FAILED check ${failure.check}, at fault ${failure.party}: ${failure.message}`);
+  const why = failure ? `check ${failure.check}, at fault ${failure.party}: ${failure.message}` : error;
+  if (verdict === "wrong") lines.push(`FAILED ${why}`);
+  else if (verdict === "unfinished") lines.push(`COULD NOT FINISH, which does not show that the record is wrong: ${why}`);
   else lines.push(election?.insecure ? "VERIFIED, but on INSECURE groups, whose proofs prove nothing" : "VERIFIED");
   return lines.join("\n");
 }

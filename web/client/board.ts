@@ -5,7 +5,7 @@ import { equalBytes, fromUtf8, hex } from "../protocol/bytes.ts";
 import { Changes } from "../protocol/changes.ts";
 import { verifyReceipt, type Checkpoint, type Receipt } from "../protocol/checkpoint.ts";
 import type { Code } from "../protocol/code.ts";
-import { parseEntry, verifySignatures, type Entry, type Kind } from "../protocol/entry.ts";
+import { parseEntry, type Entry, type Kind } from "../protocol/entry.ts";
 import { jointKeys, type Keys } from "../protocol/keys.ts";
 import { majority } from "../protocol/lists.ts";
 import { loadElection, MAX_MANIFEST_SIZE, partyName, type Election, type Role } from "../protocol/manifest.ts";
@@ -37,9 +37,11 @@ export interface Poll {
   readonly deadline: number;
   /** Whether the officer ended the poll by hand, so that the deadline no longer holds. */
   readonly stopped: boolean;
+  readonly changes: Changes;
 }
 
 const POLL_KINDS = ["open", "extend", "stop", "last-call", "close"] as const;
+const CHANGE_KINDS = ["withdraw", "correct", "amend"] as const;
 
 /** The servers hold an election, but not one to vote in. */
 export class WrongElection extends Error {
@@ -50,9 +52,9 @@ export class WrongElection extends Error {
 
 export class Board {
   private readonly knownKeys = new Map<number, Keys>();
-  /** The withdrawals and corrections that any replica has proved, by their number in the log. */
-  private readonly changeEntries = new Map<number, Entry<"withdraw" | "correct">>();
-  private readonly pollEntries = new Map<string, Entry>();
+  /** The entries about the poll that any replica has proved, by their number in the log. */
+  private readonly pollEntries = new Map<number, Entry>();
+  private polled = false;
 
   private constructor(
     readonly election: Election,
@@ -116,52 +118,43 @@ export class Board {
   }
 
   /**
-   * Returns the withdrawals and corrections. A replica can prove each one, but can also leave some out, so this joins
-   * the answers of two. If only one answers, that one's will do.
+   * Returns the poll's state. That it has opened or closed is proved; that it has not opened is a majority's word. Every
+   * proved entry is remembered, so a replica that lags cannot take the poll back. One could leave out a withdrawal, so
+   * the first call waits for two replicas, unless only one answers.
    */
-  async changes(signal: AbortSignal): Promise<Changes> {
-    const { election, changeEntries } = this;
-    if (election.manifest.version === 1) return new Changes();
+  async poll(signal: AbortSignal): Promise<Poll> {
+    const { election, pollEntries } = this;
+    const has = (kind: Kind) => [...pollEntries.values()].some((entry) => entry.kind === kind);
+    const kinds = election.manifest.version === 1 ? POLL_KINDS : [...POLL_KINDS, ...CHANGE_KINDS];
     const ask = async (url: string, signal: AbortSignal) => {
       for (let from = 0, full = true; full; ) {
-        const page = this.receipts(await call(`${url}/entries?kind=withdraw,correct&from=${from}`, MAX_LIST_SIZE, signal));
-        for (const { index, entry: bytes } of page) {
-          const entry = parseEntry(election, bytes);
-          if (index < from || (entry.kind !== "withdraw" && entry.kind !== "correct")) throw new RangeError("not asked for");
-          if (!changeEntries.has(index)) verifySignatures(election, entry);
-          changeEntries.set(index, entry);
+        const query = `/entries?kind=${kinds.join(",")}${from > 0 ? `&from=${from}` : ""}`;
+        const page = this.receipts(await call(url + query, MAX_LIST_SIZE, signal));
+        for (const { index, entry } of page) {
+          if (index < from) throw new RangeError("the entries are out of order");
+          pollEntries.set(index, parseEntry(election, entry));
           from = index + 1;
         }
         full = page.length === ENTRIES_PER_PAGE;
       }
-    };
-    const [urls, answers] = [this.urls("board"), new Map<number, void>()];
-    await gather({ urls, ask, belief: Infinity }, answers, Math.min(2, urls.size), signal).catch((error: unknown) => {
-      if (!(error instanceof NoAnswer) || answers.size === 0) throw error;
-    });
-    return new Changes([...changeEntries].sort(([a], [b]) => a - b).map(([, entry]) => entry));
-  }
-
-  /**
-   * Returns the poll's state. That it has opened or closed is proved; that it has not opened is a majority's word. Every
-   * proved entry is remembered, so a replica that lags cannot take the poll back.
-   */
-  async poll(signal: AbortSignal): Promise<Poll> {
-    const has = (kind: Kind) => [...this.pollEntries.values()].some((entry) => entry.kind === kind);
-    const read = (encoded: Uint8Array[]) => {
-      for (const bytes of encoded) this.pollEntries.set(hex(bytes), parseEntry(this.election, bytes));
       if (!has("open")) throw new Refusal("too-early");
     };
-    await this.entries(POLL_KINDS, read, signal).catch((error: unknown) => {
-      if (!(error instanceof Refusal)) throw error;
-    });
-    const entries = [...this.pollEntries.values()];
+    const [urls, answers] = [this.urls("board"), new Map<number, void>()];
+    const need = this.polled || election.manifest.version === 1 ? 1 : Math.min(2, urls.size);
+    await gather({ urls, ask, belief: majority(election.cards.board.length) }, answers, need, signal).catch(
+      (error: unknown) => {
+        if (!(error instanceof Refusal || (error instanceof NoAnswer && answers.size > 0))) throw error;
+      },
+    );
+    this.polled = true;
+    const entries = [...pollEntries].sort(([a], [b]) => a - b).map(([, entry]) => entry);
     const extensions = entries.filter((entry) => entry.kind === "extend");
-    const deadline = Math.max(this.election.manifest.closes, ...extensions.map((entry) => entry.deadline));
+    const deadline = Math.max(election.manifest.closes, ...extensions.map((entry) => entry.deadline));
     const stopped = has("stop");
     // An extension that follows a last call opens the poll again.
     const closing = entries.some((entry) => entry.kind === "last-call" && (stopped || entry.deadline === deadline));
-    return { phase: has("close") ? "closed" : closing ? "closing" : has("open") ? "open" : "early", deadline, stopped };
+    const phase = has("close") ? "closed" : closing ? "closing" : has("open") ? "open" : "early";
+    return { phase, deadline, stopped, changes: new Changes(entries) };
   }
 
   /**

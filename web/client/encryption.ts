@@ -6,7 +6,7 @@ import { byBox } from "../protocol/classes.ts";
 import { spell } from "../protocol/code.ts";
 import { reveal } from "../protocol/elgamal.ts";
 import { required } from "../protocol/failure.ts";
-import { decodeAllProper } from "../protocol/group.ts";
+import { decodeAllProper, encodeAll } from "../protocol/group.ts";
 import type { Keys } from "../protocol/keys.ts";
 import { at } from "../protocol/lists.ts";
 import type { Election } from "../protocol/manifest.ts";
@@ -51,7 +51,7 @@ export function openEncryption({ suite, classes, shapes }: Election, keys: Keys,
     const { layout, contests } = at(own.boxes, i);
     const points = decodeAllProper(suite.group, row, layout.width + 1, "L18");
     const plaintext = reveal(suite.group, keys.ballot.slice(0, layout.width), points, at(encryption.r, i));
-    const paper = plaintext && layout.fromPlaintext(plaintext);
+    const paper = plaintext && layout.fromPlaintext(encodeAll(plaintext));
     if (!paper) throw new RangeError("the encryption holds no valid marks");
     contests.forEach((contest, place) => (marks[contest] = at(paper, place)));
   }

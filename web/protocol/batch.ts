@@ -10,13 +10,13 @@ export interface Equation {
   readonly terms: readonly Term[];
 }
 
-/** Holds if e(signature, G₂) = e(message, key). Both points must already be known to lie in G1. */
+/** Holds if e(signature, G₂) = e(signed, key). Both points must already be known to lie in G1. */
 export interface Signed {
   readonly signature: Point;
-  readonly message: Point;
+  readonly signed: Point;
 }
 
-function randomWeight(): bigint {
+export function randomWeight(): bigint {
   return 1n + bytesToNumberLE(randomBytes(16));
 }
 
@@ -30,23 +30,24 @@ function firstFalse<T>(items: readonly T[], allHold: (items: readonly T[]) => bo
   return items[0];
 }
 
+/** Multiplies each equation's terms by its weight. An element that several share, such as a generator, gets one term. */
+export function weighedTerms(equations: readonly (readonly [weight: bigint, Equation])[]): Term[] {
+  const scalars = new Map<Point, bigint>();
+  for (const [weight, { terms }] of equations) {
+    for (const [scalar, point] of terms) scalars.set(point, (scalars.get(point) ?? 0n) + weight * scalar);
+  }
+  return Array.from(scalars, ([point, scalar]) => [scalar, point]);
+}
+
 export function firstFalseEquation<T extends Equation>(group: Group, equations: readonly T[]): T | undefined {
-  return firstFalse(equations, (some) => {
-    // An element that several equations share, such as a generator, is multiplied once.
-    const scalars = new Map<Point, bigint>();
-    for (const { terms } of some) {
-      const weight = randomWeight();
-      for (const [scalar, point] of terms) scalars.set(point, (scalars.get(point) ?? 0n) + weight * scalar);
-    }
-    return group.sum(Array.from(scalars, ([point, scalar]) => [scalar, point])).is0();
-  });
+  return firstFalse(equations, (some) => group.sum(weighedTerms(some.map((each) => [randomWeight(), each]))).is0());
 }
 
 export function firstFalseSignature<T extends Signed>(suite: Suite, key: Point, all: readonly T[]): T | undefined {
   return firstFalse(all, (some) => {
     const weighted = some.map((each) => [randomWeight(), each] as const);
     const sum = (side: keyof Signed) => suite.g1.sum(weighted.map(([weight, each]) => [weight, each[side]]));
-    return suite.pairs(sum("signature"), sum("message"), key);
+    return suite.pairs(sum("signature"), sum("signed"), key);
   });
 }
 

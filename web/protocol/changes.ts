@@ -1,4 +1,4 @@
-/** The withdrawals and corrections that an election's log holds (changes.md). */
+/** The changes to the roll, withdrawals and corrections that an election's log holds (changes.md). */
 import type { Entry } from "./entry.ts";
 
 /** A text that can be corrected. Without a contest it is the election's title, and without a candidate a contest's. */
@@ -15,19 +15,27 @@ export interface Place {
 export const NO_CONTEST = 255;
 
 export class Changes {
-  /** `entries` come from the log, in its order. */
-  constructor(readonly entries: readonly Entry<"withdraw" | "correct">[] = []) {}
+  /** Each time that the officer agreed to change the roll: how many members were `added` and `struck`. */
+  readonly amendments: readonly Entry<"amend">[];
+  readonly withdrawals: readonly Entry<"withdraw">[];
+  readonly corrections: readonly Entry<"correct">[];
+
+  /** `entries` come from the log, in its order. Those of other kinds are ignored. */
+  constructor(entries: readonly Entry[] = []) {
+    this.amendments = entries.filter((entry) => entry.kind === "amend");
+    this.withdrawals = entries.filter((entry) => entry.kind === "withdraw");
+    this.corrections = entries.filter((entry) => entry.kind === "correct");
+  }
 
   /** Returns the candidates who have withdrawn from a contest, in rising order. */
   withdrawn(contest: number): number[] {
-    const withdrawals = this.entries.filter((entry) => entry.kind === "withdraw" && entry.contest === contest);
+    const withdrawals = this.withdrawals.filter((entry) => entry.contest === contest);
     return withdrawals.map(({ candidate }) => candidate).sort((a, b) => a - b);
   }
 
   /** Returns the texts that have replaced the manifest's for a reader of one language. The last is the one to show. */
   history({ contest = NO_CONTEST, candidate = 0, long = false }: Place, language: string): string[] {
-    return this.entries
-      .filter((entry) => entry.kind === "correct")
+    return this.corrections
       .filter((entry) => entry.contest === contest && entry.candidate === candidate && entry.long === long)
       .filter((entry) => entry.language === "" || entry.language === language)
       .map(({ text }) => text);

@@ -13,9 +13,9 @@ export function embed(group: Group, payload: Uint8Array): Point {
   throw new RangeError(`no element carries this payload of ${payload.length} bytes`);
 }
 
-/** Returns an element's payload. The identity has none. */
-export function extract(point: Point): Uint8Array | undefined {
-  return point.is0() ? undefined : point.toBytes().subarray(1, 1 + PAYLOAD_SIZE);
+/** Returns the payload in an element's encoding. The identity has none. */
+export function extract(element: Uint8Array): Uint8Array | undefined {
+  return element.some(Boolean) ? element.subarray(1, 1 + PAYLOAD_SIZE) : undefined;
 }
 
 /** Returns Enc(message; r), for a secret r other than 0. */

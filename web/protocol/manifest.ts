@@ -180,7 +180,7 @@ function parse(bytes: Uint8Array): Manifest {
 function shapeOf({ id, rule, seats, shuffle, candidates, majority, quorum }: Contest, version: number): Shape {
   if (rule === "motion") {
     demand(!seats && !shuffle && !candidates, "M1", `the motion ${id} has seats, shuffle or candidates`);
-    return { id, rule, options: 3, seats: 1 };
+    return { id, rule, options: 3, seats: 1, majority, quorum };
   }
   demand(!majority && !quorum, "M1", `contest ${id} is no motion, and has a majority or a quorum`);
   demand(seats && candidates, "M1", `contest ${id} needs seats and candidates`);

@@ -13,6 +13,9 @@ export interface Shape {
   readonly rule: Rule;
   readonly options: number;
   readonly seats: number;
+  /** A motion's, as the manifest writes them. */
+  readonly majority?: string;
+  readonly quorum?: string;
 }
 
 /** For each contest, the marked options, from 1: a ranking in its order, a set in any. */
@@ -126,9 +129,9 @@ export class Layout {
     return split(this.pack(marks), PAYLOAD_SIZE).map((payload) => embed(group, payload));
   }
 
-  /** Reads a ballot's `width` elements. It returns undefined for a spoiled ballot. */
-  fromPlaintext(plaintext: readonly Point[]): Marks | undefined {
-    const payloads = plaintext.map(extract);
+  /** Reads a paper's `width` elements, which are valid encodings. It returns undefined for a spoiled paper. */
+  fromPlaintext(plaintext: Uint8Array): Marks | undefined {
+    const payloads = split(plaintext, 32).map(extract);
     return payloads.every((payload) => payload !== undefined) ? this.unpack(join(payloads)) : undefined;
   }
 }

@@ -44,11 +44,11 @@ export class Scalars {
     return powers;
   }
 
-  /** Returns the coefficient of the share at `point`, for interpolating at 0 from the shares at `points`. */
-  lagrange(point: number, points: readonly number[]): bigint {
-    return points
-      .filter((other) => other !== point)
-      .reduce((product, other) => this.reduce(product * BigInt(other) * this.invert(BigInt(other - point))), 1n);
+  /** Returns the coefficient of the value at `point`, for interpolating at `x` from the values at `points`. */
+  lagrange(point: number, points: readonly number[], x = 0n): bigint {
+    const others = points.filter((other) => other !== point).map(BigInt);
+    const product = (at: bigint) => others.reduce((all, other) => this.reduce(all * (at - other)), 1n);
+    return this.reduce(product(x) * this.invert(product(BigInt(point))));
   }
 
   private read(bytes: Uint8Array): bigint {
