@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { sha256 } from "@noble/hashes/sha2.js";
-import { count } from "../checker/count.ts";
+import { countVersion1 } from "../checker/testing.ts";
 import { uint } from "../protocol/bytes.ts";
 import { at, generate } from "../protocol/lists.ts";
 import type { Contest } from "../protocol/manifest.ts";
@@ -18,7 +18,7 @@ const text = new Text("en");
 function counted(rule: Shape["rule"], options: number, seats: number, ...piles: [number, number[]][]) {
   const shapes = [{ id: "c", rule, options, seats }];
   const ballots = piles.flatMap(([copies, marks]) => generate(copies, () => [marks]));
-  const full = count(shapes, ballots, SEED);
+  const full = countVersion1(shapes, ballots, SEED);
   const candidates = rule === "motion" ? undefined : generate(options, (i) => ({ name: "ABCDEFGH".charAt(i) }));
   const contest: Contest = { id: "c", rule, title: "", seats, candidates };
   return { shapes, full, contest, result: at(fromSignedNumbers(shapes, full).contests, 0) };

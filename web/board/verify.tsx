@@ -66,7 +66,10 @@ function Run({ board, onEnd }: { board: Board; onEnd: () => void }) {
   const { verdict, result, failure, error }: Partial<Report> = "report" in news ? news.report : news;
   if (result) return <Notice tone="good">{t("verifyGood", { n: result.ballots })}</Notice>;
   return (
-    <Notice tone={verdict === "wrong" ? "bad" : "warn"} title={t(verdict === "wrong" ? "verifyBad" : "verifyUnfinished")}>
+    <Notice
+      tone={verdict === "wrong" ? "bad" : "warn"}
+      title={t(verdict === "wrong" ? "verifyBad" : "verifyUnfinished")}
+    >
       <bdi lang="en">{failure ? `${failure.check}, ${failure.party}: ${failure.message}` : error}</bdi>
     </Notice>
   );

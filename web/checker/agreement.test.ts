@@ -11,28 +11,29 @@ import { folderSource } from "./folder.ts";
 import { countStv } from "./stv.ts";
 import { hustings, recordVectors, run, writeFolder } from "./testing.ts";
 
-type Verdict = Pick<Report, "failure" | "seed" | "result"> & Partial<Pick<Report, "rejected">>;
+type Verdict = Pick<Report, "verdict" | "failure" | "seed" | "result"> & Partial<Pick<Report, "rejected">>;
 
-function essence({ failure, rejected, seed, result }: Verdict) {
+function essence({ verdict, failure, rejected, seed, result }: Verdict) {
   const named = (rejected ?? []).map(({ party, check }) => `${party} ${check}`);
-  return { check: failure?.check, party: failure?.party, rejected: named, ...(!failure && { seed, result }) };
+  return { verdict, check: failure?.check, party: failure?.party, rejected: named, ...(!failure && { seed, result }) };
 }
 
 /** Asserts that `hustings verify` finds what the second checker does, and returns that. */
 async function agree(folder: string, second: () => Promise<Report>, ...flags: string[]) {
   const [first, report] = await Promise.all([hustings("verify", "--json", folder, ...flags), second()]);
-  assert.equal(first.status, report.verified ? 0 : 1, first.stderr);
+  assert.equal(first.status, report.verdict === "verified" ? 0 : 1, first.stderr);
   assert.deepEqual(essence(report), essence(JSON.parse(first.stdout) as Verdict));
   return essence(report);
 }
 
-const agreeOn = (folder: string) => agree(folder, () => checkRecord(folderSource(folder)));
+const agreeOn = (folder: string) => agree(folder, () => checkRecord([folderSource(folder)]));
 
-for (const file of ["checker", "custodians"]) {
+for (const file of ["checker", "custodians", "v2/checker", "v2/custodians", "v2/boxes"]) {
   const { cases, seed, result } = recordVectors(file);
   for (const { name, files, check, party, rejected = [] } of cases) {
     test(`${file}.json: ${name}`, async (t) => {
-      const found = await agreeOn(writeFolder(t, files));
+      const { verdict, ...found } = await agreeOn(writeFolder(t, files));
+      assert.equal(verdict === "verified", !check);
       assert.deepEqual(found, { check, party, rejected, ...(!check && { seed, result }) });
     });
   }
@@ -55,7 +56,7 @@ test("both checkers name the replicas that signed a conflicting checkpoint", asy
   const { files } = cases.find(({ name }) => name === "completions come out of order") ?? assert.fail();
   const [folder, other] = [writeFolder(t, good), writeFolder(t, files)];
   const second = () =>
-    checkRecord(folderSource(folder), { seen: [fromUtf8(files.get("checkpoint") ?? assert.fail())] });
+    checkRecord([folderSource(folder)], { seen: [fromUtf8(files.get("checkpoint") ?? assert.fail())] });
   assert.equal((await agree(folder, second, "--seen", join(other, "checkpoint"))).check, "A17");
 });
 
@@ -73,24 +74,37 @@ test("both count random STV contests, full of ties, alike", async (t) => {
     const file = join(writeFolder(t, new Map([["ballots.blt", utf8(blt)]])), "ballots.blt");
     const { stdout } = await hustings("count", "--json", "--seed", hex(seed), file);
     const { winners, quota, stages } = JSON.parse(stdout) as ContestResult;
-    assert.deepEqual(
-      countStv({ id: "", rule: "scottish-stv", options, seats }, ballots, seed),
-      { winners, quota, stages },
-      blt,
-    );
+    const papers = ballots.map((marks) => ({ marks, weight: 1n }));
+    const contest = {
+      id: "",
+      rule: "scottish-stv",
+      options,
+      seats,
+      papers,
+      withdrawn: [],
+      electorate: 0,
+      seed,
+    } as const;
+    assert.deepEqual(countStv(contest), { winners, quota, stages }, blt);
   }
 });
 
-/** Rehearses a small election, two elements wide, in which two mixers cheat. It returns the record's folder. */
+/** Rehearses a small election of four boxes, up to two elements wide, in which two mixers cheat. It returns the record's folder. */
 async function rehearse(t: TestContext, suite: string, voters: number): Promise<string> {
   const workload = {
     name: "second-checker",
     seed: 1,
     members: voters + 10,
+    classes: [
+      { id: "north", share: 0.5 },
+      { id: "south", share: 0.3 },
+      { id: "societies", share: 0.2, weight: 250 },
+    ],
     contests: [
       { id: "board", rule: "scottish-stv", seats: 3, candidates: 56, zipf: 1, mean_marks: 4 },
-      { id: "audit", rule: "approval", seats: 2, candidates: 5, mean_marks: 2 },
+      { id: "audit", rule: "approval", seats: 2, candidates: 5, mean_marks: 2, classes: ["north"] },
       { id: "merger", rule: "motion" },
+      { id: "levy", rule: "motion", classes: ["south"] },
     ],
     arrivals: [{ seconds: 1, per_second: voters }],
     behaviour: { abandon: 0.05, blank: 0.1, undecodable: 0.1 },
@@ -119,7 +133,7 @@ for (const [suite, voters] of [
   ["production", 30],
   ["test-small", 200],
 ] as const) {
-  test(`T5: the second checker passes a fresh rehearsal on ${suite}, and names its cheats`, async (t) => {
+  test(`the second checker passes a fresh rehearsal on ${suite}, and names its cheats`, async (t) => {
     const folder = await rehearse(t, suite, voters);
     const second = async () => {
       const { status, stdout, stderr } = await secondCheck(folder, "--json --allow-insecure");
@@ -128,10 +142,7 @@ for (const [suite, voters] of [
     };
     const { check, rejected } = await agree(folder, second, "--allow-insecure");
     assert.equal(check, undefined);
-    assert.deepEqual(
-      rejected.map((each) => each.split(" ")[0]),
-      ["mixer:2", "mixer:3"],
-    );
+    assert.deepEqual(new Set(rejected.map((each) => each.split(" ")[0])), new Set(["mixer:2", "mixer:3"]));
     if (suite === "production") return;
     assert.match((await secondCheck(folder, "--allow-insecure")).stdout, /VERIFIED, but on INSECURE groups/);
     const refused = await secondCheck(folder);
@@ -140,18 +151,18 @@ for (const [suite, voters] of [
   });
 }
 
-test("T6: a failed check exits 1 and shows no result, in every output mode", async (t) => {
+test("a failed check exits 1 and shows no result, in every output mode", async (t) => {
   const { files } = cases.find(({ name }) => name === "a ballot is swapped in a shuffle") ?? assert.fail();
   const folder = writeFolder(t, files);
   const [text, json] = await Promise.all([secondCheck(folder), secondCheck(folder, "--json")]);
   assert.deepEqual([text.status, json.status], [1, 1]);
   assert.match(text.stdout, /by mixer:2 fails S14.*\nFAILED check A12, at fault mixer:2/);
   assert.doesNotMatch(text.stdout, /elected|VERIFIED/);
-  const { verified, result } = JSON.parse(json.stdout) as Report;
-  assert.deepEqual([verified, result], [false, undefined]);
+  const { verdict, result } = JSON.parse(json.stdout) as Report;
+  assert.deepEqual([verdict, result], ["wrong", undefined]);
 });
 
-test("T6: a missing record, a wrong identity and a wrong option each exit 1", async (t) => {
+test("a missing record, a wrong identity and a wrong option each exit 1", async (t) => {
   const folder = writeFolder(t, good);
   const runs = [secondCheck(join(folder, "none")), secondCheck(folder, "--election 00"), secondCheck(folder, "--none")];
   for (const { status, stdout } of await Promise.all(runs)) assert.equal(status, 1, stdout);

@@ -92,7 +92,8 @@ export class MixedBox {
   /** Makes check A10, and returns the entries that pass. */
   ofLastList<E extends Logged<Decryption | Entry<"shares-digest">>>(entries: readonly E[]): E[] {
     const others = entries.filter(({ list }) => !equalBytes(list, this.last.digest));
-    for (const entry of others) this.judge.reject(entry, new Failure("A10", "it is of another list than the chain's last"));
+    for (const entry of others)
+      this.judge.reject(entry, new Failure("A10", "it is of another list than the chain's last"));
     return entries.filter((entry) => !others.includes(entry));
   }
 

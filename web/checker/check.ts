@@ -80,7 +80,10 @@ async function readLog(record: RecordCopy, election: Election, options: Options)
 }
 
 function summarize({ size, phase, poll }: Log): Report["log"] {
-  const [claims, ballots] = [sum(poll.turnout.map((each) => each.claims)), sum(poll.turnout.map((each) => each.ballots))];
+  const [claims, ballots] = [
+    sum(poll.turnout.map((each) => each.claims)),
+    sum(poll.turnout.map((each) => each.ballots)),
+  ];
   const { repeatedRandomness } = poll;
   return { entries: size, phase, claims, ballots, unusedCredentials: claims - ballots, repeatedRandomness };
 }
@@ -117,7 +120,9 @@ async function run(record: RecordCopy, options: Options, report: Report): Promis
   function forEachBox<T>(step: Progress["step"], work: (box: MixedBox) => Promise<T>): Promise<T[]> {
     let done = 0;
     onProgress({ step, done, total: boxes.length });
-    return Promise.all(boxes.map((box) => work(box).finally(() => onProgress({ step, done: ++done, total: boxes.length }))));
+    return Promise.all(
+      boxes.map((box) => work(box).finally(() => onProgress({ step, done: ++done, total: boxes.length }))),
+    );
   }
   const generators = new Generators(election.suite, election.id);
   await forEachBox("shuffles", (box) => box.checkShuffles(generators));

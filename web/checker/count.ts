@@ -54,7 +54,12 @@ function countApproval(contest: Contest): Outcome {
   const winners = order.slice(0, contest.seats).sort((a, b) => a - b);
   const atLastSeat = candidates.filter((candidate) => total(candidate) === total(order[contest.seats - 1]));
   const lot = atLastSeat.some((candidate) => !winners.includes(candidate)) ? atLastSeat : [];
-  const stage = { stage: 1, ...optional({ tied: lot, lot }), votes: formatVotes(totals), ...optional({ elected: winners }) };
+  const stage = {
+    stage: 1,
+    ...optional({ tied: lot, lot }),
+    votes: formatVotes(totals),
+    ...optional({ elected: winners }),
+  };
   return { winners, stages: [stage] };
 }
 

@@ -8,7 +8,10 @@ import { Fault, within } from "./fault.ts";
 
 function signedBoth(a: Checkpoint, b: Checkpoint): string {
   const both = (role: Role, field: "signers" | "witnesses") =>
-    a[field].filter((index) => b[field].includes(index)).sort((x, y) => x - y).map((index) => partyName(role, index));
+    a[field]
+      .filter((index) => b[field].includes(index))
+      .sort((x, y) => x - y)
+      .map((index) => partyName(role, index));
   return [...both("board", "signers"), ...both("mixer", "witnesses")].join(", ");
 }
 
@@ -27,7 +30,8 @@ export function verifyFork(election: Election, text: string): string {
   const isText = (value: unknown) => typeof value === "string";
   const typed = isText(short) && isText(long) && isText(prefix) && Array.isArray(proof) && proof.every(isText);
   demand(version === 1 && typed, "R6", "the JSON is not a proof of a fork");
-  const [shorter, longer] = [verifyCheckpoint(election, short), verifyCheckpoint(election, long)];
+  const open = (note: string) => within("R6", () => verifyCheckpoint(election, note));
+  const [shorter, longer] = [open(short), open(long)];
   const root = readHash(prefix, "R6");
   const hashes = proof.map((hash) => readHash(hash, "R6"));
   demand(isConsistent({ size: shorter.size, root }, longer, hashes), "R6", "the consistency proof does not hold");

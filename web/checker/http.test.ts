@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { createServer, type RequestListener } from "node:http";
+import { createServer, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
 import { test, type TestContext } from "node:test";
 import { fromHex } from "../protocol/bytes.ts";
@@ -8,26 +8,37 @@ import { spell } from "../protocol/code.ts";
 import { checkRecord } from "./check.ts";
 import { httpSource } from "./http.ts";
 import { MAX_FILE_SIZE } from "./record.ts";
-import { recordVectors } from "./testing.ts";
+import { recordVectors, type Files } from "./testing.ts";
 
-const { good, election, result } = recordVectors("checker");
+const { good, election, result, cases } = recordVectors("v2/checker");
 
-async function serve(t: TestContext, listener: RequestListener) {
-  const server = createServer(listener).listen(0, "127.0.0.1");
+/** Serves a record. `interfere` may answer a request itself, and then returns something. */
+async function serve(t: TestContext, files: Files, interfere?: (url: URL, response: ServerResponse) => unknown) {
+  const server = createServer((request, response) => {
+    const url = new URL(request.url ?? "", "http://record");
+    const file = files.get(url.pathname.replace("/record/", ""));
+    if (!interfere?.(url, response)) response.writeHead(file ? 200 : 404).end(file);
+  }).listen(0, "127.0.0.1");
   t.after(() => server.close().closeAllConnections());
   await once(server, "listening");
   return httpSource(`http://127.0.0.1:${(server.address() as AddressInfo).port}/record`);
 }
 
+const without = (prefix: string) => new Map([...good].filter(([path]) => !path.startsWith(prefix)));
+
+/** Returns the good record, with the last bit of some files flipped. */
+function flipped(prefix: string): Files {
+  const flip = (bytes: Uint8Array) => bytes.map((byte, i) => (i === bytes.length - 1 ? byte ^ 1 : byte));
+  return new Map([...good].map(([path, bytes]) => [path, path.startsWith(prefix) ? flip(bytes) : bytes]));
+}
+
 test("a record is checked from a URL, with progress, through a busy answer and a broken connection", async (t) => {
   let requests = 0;
-  const source = await serve(t, ({ url = "" }, response) => {
-    if (++requests === 2) response.writeHead(503).end();
-    else if (requests === 5) response.destroy();
-    else response.end(good.get(url.replace("/record/", "")));
-  });
+  const source = await serve(t, good, (_, response) =>
+    ++requests === 3 ? response.writeHead(503).end() : requests === 6 && response.destroy(),
+  );
   const steps = new Set<string>();
-  const report = await checkRecord(source, {
+  const report = await checkRecord([source], {
     election: spell(fromHex(election)),
     onProgress: ({ step }) => steps.add(step),
   });
@@ -35,17 +46,42 @@ test("a record is checked from a URL, with progress, through a busy answer and a
   assert.deepEqual([...steps], ["download", "log", "shuffles", "decryptions", "count"]);
 });
 
-test("a missing chunk is the publisher's fault, and no mixer's", async (t) => {
-  let chunks = 0;
-  const source = await serve(t, ({ url = "" }, response) => {
-    if (url.includes("chunk") && ++chunks > 8) response.writeHead(404).end();
-    else response.end(good.get(url.replace("/record/", "")));
+test("a file that no server supplies leaves the check unfinished, and blames nobody", async (t) => {
+  for (const prefix of ["manifest", "checkpoint", "tile/", "chunk/"]) {
+    const sources = [await serve(t, flipped(prefix)), await serve(t, without(prefix))];
+    const { verdict, failure, rejected, error } = await checkRecord(sources);
+    assert.deepEqual([verdict, failure, rejected], ["unfinished", undefined, []], prefix);
+    assert.match(error ?? "", /answered 404|lacks a bundle/);
+  }
+});
+
+test("what one server lacks or has wrong comes from another", async (t) => {
+  const bad = [recordVectors("checker").good, without("chunk/"), flipped("tile/"), flipped("chunk/"), without("tile/")];
+  const sources = await Promise.all([...bad, good].map((files) => serve(t, files)));
+  assert.deepEqual((await checkRecord(sources, { election })).result, result);
+  const halves = await Promise.all([without("tile/"), without("chunk/")].map((files) => serve(t, files)));
+  assert.deepEqual((await checkRecord(halves)).result, result);
+});
+
+test("a chunk that every server has wrong is the publisher's fault, and no mixer's", async (t) => {
+  const { verdict, failure, rejected } = await checkRecord([await serve(t, flipped("chunk/"))]);
+  assert.deepEqual([verdict, failure?.check, failure?.party, rejected], ["wrong", "A7", "publisher", []]);
+});
+
+test("servers whose standing checkpoints conflict prove a fork", async (t) => {
+  const { files } = cases.find(({ name }) => name === "completions come out of order") ?? assert.fail();
+  const { verdict, failure } = await checkRecord([await serve(t, good), await serve(t, files)]);
+  assert.deepEqual([verdict, failure?.check], ["wrong", "A17"]);
+});
+
+test("a cache that holds another election's tiles under their plain URLs is not used", async (t) => {
+  const source = await serve(t, good, ({ pathname, searchParams }, response) => {
+    return pathname.includes("/tile/") && searchParams.get("election") !== election && response.end("an old tile");
   });
-  const { failure, rejected, log } = await checkRecord(source);
-  assert.deepEqual([failure?.check, failure?.party, rejected, log?.phase], ["A7", "publisher", [], "final"]);
+  assert.equal((await checkRecord([source])).verdict, "verified");
 });
 
 test("an answer larger than any file of a record is refused", async (t) => {
-  const source = await serve(t, (_, response) => response.end(new Uint8Array(MAX_FILE_SIZE + 1)));
-  assert.match((await checkRecord(source)).failure?.message ?? "", /larger than any file/);
+  const source = await serve(t, good, (_, response) => response.end(new Uint8Array(MAX_FILE_SIZE + 1)));
+  assert.match((await checkRecord([source])).error ?? "", /larger than any file/);
 });

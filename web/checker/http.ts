@@ -16,9 +16,14 @@ async function download(url: URL): Promise<Uint8Array> {
   const deadline = giveUp(TIMEOUT_MS);
   let silence = giveUp(SILENCE_MS);
   try {
-    const { ok, status, headers, body } = await fetch(url, { signal: abort.signal, credentials: "omit", cache: "no-store" });
+    const { ok, status, headers, body } = await fetch(url, {
+      signal: abort.signal,
+      credentials: "omit",
+      cache: "no-store",
+    });
     const pause = Math.min(Number(headers.get("Retry-After")) || 0, LONGEST_PAUSE_S);
-    if (!ok) throw new Unavailable(`the server answered ${status}`, status >= 500 || status === 429 ? pause : undefined);
+    if (!ok)
+      throw new Unavailable(`the server answered ${status}`, status >= 500 || status === 429 ? pause : undefined);
     const reader = body?.getReader();
     const parts: Uint8Array[] = [];
     for (let part, size = 0; (part = (await reader?.read())?.value); parts.push(part)) {
@@ -28,7 +33,9 @@ async function download(url: URL): Promise<Uint8Array> {
     }
     return join(parts);
   } catch (error) {
-    throw error instanceof Unavailable ? error : new Unavailable(error instanceof Error ? error.message : String(error), 0);
+    throw error instanceof Unavailable
+      ? error
+      : new Unavailable(error instanceof Error ? error.message : String(error), 0);
   } finally {
     [deadline, silence].forEach(clearTimeout);
     abort.abort();

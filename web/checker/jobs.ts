@@ -33,7 +33,8 @@ function open({ suite, width, ciphertexts, parts }: Rows): Uint8Array {
   return encodeAll(
     generate(masked.length, (i) => {
       const masks = whole.map(({ shares }) => at(shares, i));
-      if (scaled.length > 0) masks.push(group.sum(scaled.map(({ coefficient, shares }) => [coefficient, at(shares, i)])));
+      if (scaled.length > 0)
+        masks.push(group.sum(scaled.map(({ coefficient, shares }) => [coefficient, at(shares, i)])));
       return masks.reduce((rest, mask) => rest.subtract(mask), at(decodeAll(group, at(masked, i), 1, "D2"), 0));
     }),
   );

@@ -12,7 +12,7 @@ import { Wording } from "./wording.ts";
 
 export type Phase = "unstarted" | "setup" | "approved" | "voting" | "closing" | "mixing" | "final";
 
-interface Rule<E extends Entry> {
+interface Rule<E> {
   /** The phases in which the kind may stand (L3). */
   readonly phases: readonly Phase[];
   /** Those of version 1, where they differ. */
@@ -76,7 +76,12 @@ const RULES: { readonly [K in Kind]: Rule<Entry<K>> } = {
   confirm: { phases: SETUP, turn: forClass, apply: (log, e) => log.ceremony.confirm(e) },
   "mixer-key": { phases: SETUP, apply: (log, e) => log.ceremony.mixerKey(e) },
   backup: { phases: SETUP, apply: (log, e) => log.ceremony.backup(e) },
-  roll: { phases: UNTIL_LAST_CALL, oldPhases: UNTIL_OPEN, turn: (e) => [e.party, e.first], apply: (log, e) => log.roll.extend(e) },
+  roll: {
+    phases: UNTIL_LAST_CALL,
+    oldPhases: UNTIL_OPEN,
+    turn: (e) => [e.party, e.first],
+    apply: (log, e) => log.roll.extend(e),
+  },
   strike: { phases: SETUP, oldPhases: UNTIL_OPEN, turn: (e) => [e.slot], apply: (log, e) => log.roll.strike(e) },
   reissue: {
     phases: UNTIL_LAST_CALL,

@@ -43,7 +43,8 @@ async function main(): Promise<boolean> {
   });
   const [place] = positionals;
   const remote = positionals.every((each) => /^https?:\/\//.test(each));
-  if (!place || (!remote && positionals.length > 1)) throw new Error(`name one folder, or any number of URLs\n${USAGE}`);
+  if (!place || (!remote && positionals.length > 1))
+    throw new Error(`name one folder, or any number of URLs\n${USAGE}`);
   const options = {
     election: values.election,
     allowInsecure: values["allow-insecure"],

@@ -12,7 +12,7 @@ export type Decryption = Entry<"decryption" | "holder-decryption" | "custodian-d
 export type Vote = Entry<"move" | "stand-in">;
 
 /** An entry, with its number in the log. */
-export type Logged<E extends Entry> = E & { readonly index: number };
+export type Logged<E> = E & { readonly index: number };
 
 /** The entries about one box that the checker must judge, in log order. */
 export class BoxEntries {

@@ -30,7 +30,9 @@ async function ownOpenings(box: MixedBox, entries: readonly Logged<Decryption>[]
   if (entries.length === 0) return [];
   const round = entries.filter((entry) => entry === entries.find(({ party }) => party === entry.party));
   const valid = await validOpenings(box, round);
-  const later = entries.filter((each) => !round.includes(each) && !valid.some(({ entry }) => entry.party === each.party));
+  const later = entries.filter(
+    (each) => !round.includes(each) && !valid.some(({ entry }) => entry.party === each.party),
+  );
   return [...valid, ...(await ownOpenings(box, later))];
 }
 
@@ -40,7 +42,8 @@ async function heldOpenings(box: MixedBox, mixer: number, role: HolderRole, entr
   const valid: Opening[] = [];
   const counts = (party: number) => valid.some(({ entry }) => entry.party === party);
   for (const entry of entries) {
-    if (valid.length < escrow.threshold[role] && !counts(entry.party)) valid.push(...(await validOpenings(box, [entry])));
+    if (valid.length < escrow.threshold[role] && !counts(entry.party))
+      valid.push(...(await validOpenings(box, [entry])));
   }
   const holders = escrow.holders(mixer, role);
   if (valid.length < escrow.threshold[role]) {
@@ -64,7 +67,9 @@ export async function findOpenings(box: MixedBox): Promise<{ openings: Opening[]
     if (own.some(({ entry }) => entry.party === mixer)) continue;
     if (!escrow.lost.has(mixer)) missing.add(partyName("mixer", mixer));
     for (const role of escrow.lost.has(mixer) ? HOLDER_ROLES : []) {
-      const held = entries.filter((entry) => entry.kind !== "decryption" && entry.lost === mixer && entry.role === role);
+      const held = entries.filter(
+        (entry) => entry.kind !== "decryption" && entry.lost === mixer && entry.role === role,
+      );
       const found = await heldOpenings(box, mixer, role, held);
       openings.push(...found.openings);
       for (const holder of found.missing) missing.add(holder);

@@ -93,8 +93,11 @@ export class RecordCopy {
         entries.push(...(await fromAny(sources, (source) => this.bundle(source, index, width))));
       }
       const leaves = entries.map(leafHash);
-      if (!equalBytes(treeRoot(leaves), root)) throw damaged("A5", "R3: the entries do not hash into the signed root");
-      return { entries, leaves };
+      if (equalBytes(treeRoot(leaves), root)) return { entries, leaves };
+      const message = "R3: the entries do not hash into the signed root";
+      throw sources[0] === preferred
+        ? damaged("A5", message)
+        : new Unavailable(`it lacks a bundle, and with the others' ${message}`);
     });
     if (this.exhaustive) await this.checkTiles(0, log.leaves);
     return log;

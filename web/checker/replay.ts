@@ -36,7 +36,14 @@ async function checkVotes({ manifest, workers, onProgress }: Replay, byClass: Ma
   const found: (FalseVote | undefined)[] = [];
   const tell = () => onProgress({ step: "log", done: found.length, total: jobs.length });
   tell();
-  await Promise.all(jobs.map((job) => workers.run("votes", job).then((vote) => found.push(vote)).then(tell)));
+  await Promise.all(
+    jobs.map((job) =>
+      workers
+        .run("votes", job)
+        .then((vote) => found.push(vote))
+        .then(tell),
+    ),
+  );
   const vote = earliest(found);
   if (vote) throw new Fault("A6", "board", `${vote.check}: entry ${vote.index}: ${vote.message}`);
 }
@@ -50,7 +57,8 @@ export async function replay(setting: Replay, entries: readonly Uint8Array[]): P
       const entry = within("A6", () => log.append(bytes), "board");
       if (entry.kind === "roll") {
         const chunks = await record.blob(entry.keys);
-        if (!chunks) throw new Fault("A8", partyName(entry.role, entry.party), `the blob of entry ${index} is malformed`);
+        if (!chunks)
+          throw new Fault("A8", partyName(entry.role, entry.party), `the blob of entry ${index} is malformed`);
         log.roll.supply(entry, chunks);
       }
       if (record.exhaustive) for (const blob of blobsOf(entry)) await record.blob(blob);

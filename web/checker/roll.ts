@@ -108,7 +108,8 @@ export class Roll {
     if (!agreed) return;
     const same = equalBytes(agreed.roll, this.hash) && agreed.members === sum(this.members);
     demand(same, "O1", "the officer approves another roll");
-    this.checkSizes(this.members);
+    this.checkVotes(this.members);
+    this.checkBoxes();
     this.approved = true;
   }
 
@@ -126,7 +127,7 @@ export class Roll {
     demand(joining + leaving.length > 0, "O3", "no change to the roll waits");
     const same = equalBytes(roll, this.hash) && added === joining && struck === leaving.length;
     demand(same, "O4", "the officer agrees to other changes than those that wait");
-    this.checkSizes(members);
+    this.checkVotes(members);
     [this.members, this.joined] = [members, this.listed];
     for (const slot of leaving) this.struck.add(slot);
   }
@@ -148,12 +149,15 @@ export class Roll {
     return members;
   }
 
-  private checkSizes(members: readonly number[]): void {
-    const { classes, boxes } = this.election;
-    const votes = sum(classes.map(({ index, weight }) => weight * at(members, index)));
+  private checkVotes(members: readonly number[]): void {
+    const votes = sum(this.election.classes.map(({ index, weight }) => weight * at(members, index)));
     demand(votes <= MOST_VOTES, "C6", "the members' weights add up to too many votes");
+  }
+
+  private checkBoxes(): void {
+    const { classes, boxes } = this.election;
     for (const box of boxes.length > 1 ? boxes : []) {
-      const secret = sum(box.classes.map((index) => at(members, index))) >= SMALLEST_SECRET_BOX;
+      const secret = sum(box.classes.map((index) => at(this.members, index))) >= SMALLEST_SECRET_BOX;
       const open = box.classes.every((index) => at(classes, index).openVotes);
       demand(secret || open, "C7", `box ${box.index} has too few members to keep a vote secret`);
     }

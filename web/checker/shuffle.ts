@@ -88,7 +88,13 @@ function readParts(group: Group, bytes: Uint8Array, { m, n, w, h, banded }: Dime
   const responses = {
     ...{ left: scalars(n), right: scalars(n), r5: scalar(), r6: scalar(), r7: scalar() },
     ...{ value: scalars(n), prefix: scalars(n), r8: scalar(), r9: scalar() },
-    ...{ exponent: generate(m / h, () => scalars(n)), mask: scalars(w), r10: scalars(m / h), r11: scalar(), r14: scalar() },
+    ...{
+      exponent: generate(m / h, () => scalars(n)),
+      mask: scalars(w),
+      r10: scalars(m / h),
+      r11: scalar(),
+      r14: scalar(),
+    },
   };
   cursor.end();
   const rounds = [first.bytes, second.bytes, third.bytes, fourth.bytes] as const;
@@ -137,7 +143,12 @@ function factorsOf(scalars: Scalars, { h, banded }: Dimensions, e: bigint) {
 type Factors = ReturnType<typeof factorsOf>;
 
 /** Returns the equations S5 to S11. */
-function commitmentEquations(group: Group, generators: readonly Point[], proof: Parts, challenges: Challenges & Factors) {
+function commitmentEquations(
+  group: Group,
+  generators: readonly Point[],
+  proof: Parts,
+  challenges: Challenges & Factors,
+) {
   const { A, B, F, V, B0, K, L, R, Z, left, right, value, prefix } = proof;
   const { y, z, alpha, beta, e, psi, sigma } = challenges;
   const [m, n, h] = [A.length, left.length, psi.length - 1];
@@ -172,7 +183,12 @@ function commitmentEquations(group: Group, generators: readonly Point[], proof: 
 }
 
 /** Returns the equations S14 and S15 for each component. The padding is the identity, so it adds no terms. */
-function listEquations(statement: ShuffleStatement, { h, banded }: Dimensions, parts: Parts, drawn: Challenges & Factors) {
+function listEquations(
+  statement: ShuffleStatement,
+  { h, banded }: Dimensions,
+  parts: Parts,
+  drawn: Challenges & Factors,
+) {
   const [{ group, key, count, m, input, output }, { E, exponent, mask, r14 }] = [statement, parts];
   const { t, phi, sigma } = drawn;
   const ofOutput = generate(count, (p) => {
@@ -213,5 +229,8 @@ export function readShuffle(generators: Generators, statement: ShuffleStatement,
     { check: "S13", terms: sameScalar(at(parts.prefix, n - 1), product) },
     ...listEquations(statement, dimensions, parts, drawn),
   ];
-  return { lists, equations: equations.map((each) => ({ ...each, message: "the proof of the shuffle does not hold" })) };
+  return {
+    lists,
+    equations: equations.map((each) => ({ ...each, message: "the proof of the shuffle does not hold" })),
+  };
 }

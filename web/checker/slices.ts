@@ -47,7 +47,13 @@ export async function openBySlices(box: MixedBox): Promise<Opened | undefined> {
     const decrypter = box.decrypter("mixer", party, party);
     const [ofSum, ofLot] = [readRowShares("A30", decrypter, row, sum), readRowShares("A11", decrypter, box.lot, lot)];
     const sums = decodeAll(group, ofSum.shares.bytes, width, "A30");
-    return { coefficient: 1n, keys: decrypter.keys, shares: ofLot.shares, sums, proof: allOf(ofSum.proof, ofLot.proof) };
+    return {
+      coefficient: 1n,
+      keys: decrypter.keys,
+      shares: ofLot.shares,
+      sums,
+      proof: allOf(ofSum.proof, ofLot.proof),
+    };
   });
   if (proofs.length < mixers) return undefined;
 
@@ -70,7 +76,12 @@ export async function openBySlices(box: MixedBox): Promise<Opened | undefined> {
 }
 
 /** Makes checks A31 and A32, given the digests that pass A10, decryptions that open the box, and its plaintexts. */
-export function blameSlices(box: MixedBox, digests: BoxEntries["digests"], openings: readonly Opening[], papers: Uint8Array) {
+export function blameSlices(
+  box: MixedBox,
+  digests: BoxEntries["digests"],
+  openings: readonly Opening[],
+  papers: Uint8Array,
+) {
   const [mixers, width] = [box.log.election.cards.mixer.length, box.setting.key.length];
   let honest = 0;
   for (const digest of digests) {

@@ -2,7 +2,16 @@
 import { at, generate } from "../protocol/lists.ts";
 import type { Stage } from "../protocol/result.ts";
 import { draw } from "./lot.ts";
-import { formatTotals, formatUnits, optional, VOTE, votesOf, type Contest, type Outcome, type Paper } from "./totals.ts";
+import {
+  formatTotals,
+  formatUnits,
+  optional,
+  VOTE,
+  votesOf,
+  type Contest,
+  type Outcome,
+  type Paper,
+} from "./totals.ts";
 
 interface ValuedPaper extends Paper {
   /** What each of its votes is still worth, in units. */

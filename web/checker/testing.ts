@@ -6,8 +6,10 @@ import { dirname, join as joinPath } from "node:path";
 import type { TestContext } from "node:test";
 import { fileURLToPath } from "node:url";
 import { join } from "../protocol/bytes.ts";
+import type { Marks, Shape } from "../protocol/marks.ts";
 import type { Result } from "../protocol/result.ts";
 import { bytes64, readVectors } from "../protocol/testing.ts";
+import { asVersion1, count } from "./count.ts";
 
 export type Files = Map<string, Uint8Array>;
 
@@ -20,7 +22,7 @@ interface Case {
   rejected?: string[];
 }
 
-/** Reads checker.json or custodians.json, and gives each case its files. */
+/** Reads vectors that hold a whole record, and gives each case its files. */
 export function recordVectors(name: string) {
   const vectors = readVectors(name) as Record<"election" | "seed", string> & {
     result: Result;
@@ -38,6 +40,17 @@ export function recordVectors(name: string) {
     return { ...each, files };
   });
   return { ...vectors, good, cases };
+}
+
+/** Counts the ballots of an election of version 1, of which a spoiled one is undefined. */
+export function countVersion1(
+  shapes: readonly Shape[],
+  papers: readonly (Marks | undefined)[],
+  seed: Uint8Array,
+): Result {
+  const boxes = [{ classes: [0], weight: 1, contests: [...shapes.keys()], papers }];
+  const turnout = [{ members: papers.length, claims: papers.length, ballots: papers.length }];
+  return asVersion1(count({ shapes, boxes, turnout, withdrawn: shapes.map(() => []), seed }));
 }
 
 /** Writes files to a new folder that lasts as long as the test. */

@@ -16,7 +16,17 @@ function describeContest(contest: ContestResult): string[] {
 }
 
 /** Writes a report for people. Its last line is the verdict. */
-export function describe({ election, log, chains = [], rejected, seed, result, failure, error, verdict }: Report): string {
+export function describe({
+  election,
+  log,
+  chains = [],
+  rejected,
+  seed,
+  result,
+  failure,
+  error,
+  verdict,
+}: Report): string {
   const lines: string[] = [];
   if (election) lines.push(election.title, `election: ${election.fingerprint}`, `groups: ${election.groups}`);
   if (log) {
@@ -40,7 +50,8 @@ export function describe({ election, log, chains = [], rejected, seed, result, f
   }
   const why = failure ? `check ${failure.check}, at fault ${failure.party}: ${failure.message}` : error;
   if (verdict === "wrong") lines.push(`FAILED ${why}`);
-  else if (verdict === "unfinished") lines.push(`COULD NOT FINISH, which does not show that the record is wrong: ${why}`);
+  else if (verdict === "unfinished")
+    lines.push(`COULD NOT FINISH, which does not show that the record is wrong: ${why}`);
   else lines.push(election?.insecure ? "VERIFIED, but on INSECURE groups, whose proofs prove nothing" : "VERIFIED");
   return lines.join("\n");
 }

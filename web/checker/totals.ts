@@ -27,7 +27,9 @@ export function votesOf(papers: readonly Paper[]): bigint {
 }
 
 export function formatUnits(units: number | bigint): string {
-  return String(units).padStart(6, "0").replace(/\d{5}$/, ".$&");
+  return String(units)
+    .padStart(6, "0")
+    .replace(/\d{5}$/, ".$&");
 }
 
 /** Writes out totals, of which the first is that of option 1. */

@@ -1,22 +1,37 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { firstFalseEquation } from "../protocol/batch.ts";
-import { fromHex, fromUtf8, hex, split, utf8 } from "../protocol/bytes.ts";
+import { fromHex, fromUtf8, hex, utf8 } from "../protocol/bytes.ts";
+import type { Box } from "../protocol/classes.ts";
+import { Failure } from "../protocol/failure.ts";
 import { encodeAll } from "../protocol/group.ts";
 import { at, generate } from "../protocol/lists.ts";
 import { loadElection } from "../protocol/manifest.ts";
 import { Layout, type Marks, type Rule } from "../protocol/marks.ts";
-import { resultDigest, type Result } from "../protocol/result.ts";
+import { resultDigest, type Result, type Turnout } from "../protocol/result.ts";
 import { suites, type SuiteName } from "../protocol/suite.ts";
-import { bytes64, mutate, points, readVectors, seeded, verdict, type LogVectors } from "../protocol/testing.ts";
+import {
+  bytes64,
+  mutate,
+  points,
+  readVectors,
+  seeded,
+  verdict,
+  VERSIONS,
+  type LogVectors,
+} from "../protocol/testing.ts";
+import { Batch, type Proof } from "./batch.ts";
 import { count } from "./count.ts";
 import { issuerKeys, verifyDeal } from "./deal.ts";
-import { plaintexts, verifyDecryption } from "./decryption.ts";
+import { plaintexts, readDecryption } from "./decryption.ts";
 import { verifyFork } from "./fork.ts";
 import { List } from "./list.ts";
 import { Log } from "./log.ts";
 import { tilePath } from "./record.ts";
-import { Generators, verifyShuffle } from "./shuffle.ts";
+import { Generators, readShuffle } from "./shuffle.ts";
+import { countVersion1 } from "./testing.ts";
+import { encodeKeys, firstFalseVote } from "./votes.ts";
+import { Workers } from "./workers.ts";
 
 const { group } = suites.production;
 const list = (digest: string, bytes: string) => new List(fromHex(digest), fromHex(bytes));
@@ -62,33 +77,56 @@ for (const v of readVectors("credentials") as DealVectors[]) {
   test(`fuzz: a changed deal on ${v.suite} is refused`, () => fuzz(fromHex(at(v.deals, 0)), 30, verify));
 }
 
-const shuffles = readVectors("shuffle") as Record<"election" | "generators", string> & {
-  cases: (Record<"name" | "verdict" | "prover" | "key" | "proof" | `${"in" | "out"}put${"" | "_list"}`, string> &
-    Record<"count" | "position" | "rows", number>)[];
-};
-const generators = new Generators(suites.production, fromHex(shuffles.election));
+const batch = new Batch(suites.production, new Workers());
 
-function shuffleStatement(v: (typeof shuffles.cases)[number]) {
-  const lists = { input: list(v.input, v.input_list), output: list(v.output, v.output_list) };
-  return { ...v, ...lists, election: fromHex(shuffles.election), group, key: points(group, v.key), m: v.rows };
+/** Reads a proof and checks it. It returns "ok", or the check that fails. */
+async function proofVerdict(read: () => Proof): Promise<string> {
+  const proofs: Proof[] = [];
+  const found = verdict(() => proofs.push(read()));
+  return (await batch.failures(proofs))[0]?.check ?? found;
 }
 
-test("shuffle.json", () => {
-  assert.equal(hex(encodeAll(generators.upTo(2))), shuffles.generators);
-  for (const v of shuffles.cases) {
-    assert.equal(
-      verdict(() => verifyShuffle(generators, shuffleStatement(v), fromHex(v.proof))),
-      v.verdict,
-      v.name,
-    );
+async function fuzzProof(valid: Uint8Array, rounds: number, read: (bytes: Uint8Array) => Proof): Promise<void> {
+  const below = seeded(hex(valid));
+  for (const bytes of generate(rounds, () => mutate(valid, below))) {
+    assert.notEqual(await proofVerdict(() => read(bytes)), "ok", hex(bytes));
   }
-});
+}
 
-test("fuzz: a changed proof of a shuffle is refused", () => {
-  const v = at(shuffles.cases, 0);
-  const statement = shuffleStatement(v);
-  fuzz(fromHex(v.proof), 40, (proof) => verifyShuffle(generators, statement, proof));
-});
+type ShuffleVectors = Record<"election" | "generators", string> & {
+  cases: (Record<"name" | "verdict" | "prover" | "key" | "proof" | `${"in" | "out"}put${"" | "_list"}`, string> &
+    Record<"count" | "position" | "rows", number> & { box?: number })[];
+};
+
+for (const version of VERSIONS) {
+  const shuffles = readVectors(`${version}shuffle`) as ShuffleVectors;
+  const election = fromHex(shuffles.election);
+  const generators = new Generators(suites.production, election);
+
+  function read(v: ShuffleVectors["cases"][number], proof: Uint8Array = fromHex(v.proof)) {
+    const lists = { input: list(v.input, v.input_list), output: list(v.output, v.output_list) };
+    return readShuffle(generators, { ...v, ...lists, election, group, key: points(group, v.key), m: v.rows }, proof);
+  }
+
+  test(`${version}shuffle.json`, async () => {
+    assert.equal(hex(encodeAll(generators.upTo(2))), shuffles.generators);
+    for (const v of shuffles.cases) assert.equal(await proofVerdict(() => read(v)), v.verdict, v.name);
+  });
+
+  test(`${version}shuffle.json: a sum of proofs names the wrong one, and no other`, async () => {
+    const named = (check: string) => shuffles.cases.find((v) => v.verdict === check) ?? assert.fail();
+    const failures = await batch.failures(["ok", "S14", "ok"].map((check) => read(named(check))));
+    assert.deepEqual(
+      failures.map((failure) => failure?.check),
+      [undefined, "S14", undefined],
+    );
+  });
+
+  test(`fuzz: a changed proof of ${version}shuffle.json is refused`, () => {
+    const v = at(shuffles.cases, 0);
+    return fuzzProof(fromHex(v.proof), 20, (proof) => read(v, proof));
+  });
+}
 
 const decryptions = readVectors("decryption") as Record<"election" | "key" | "plaintexts", string> & {
   cases: (Record<
@@ -105,30 +143,19 @@ function decryptionStatement(v: (typeof decryptions.cases)[number]) {
   return { ...v, ...lists, ...keys, election: fromHex(decryptions.election), group };
 }
 
-test("decryption.json", () => {
+test("decryption.json", async () => {
   for (const v of decryptions.cases) {
-    assert.equal(
-      verdict(() => verifyDecryption(decryptionStatement(v), fromHex(v.proof))),
-      v.verdict,
-      v.name,
-    );
+    assert.equal(await proofVerdict(() => readDecryption(decryptionStatement(v), fromHex(v.proof))), v.verdict, v.name);
   }
-  const parts = decryptions.cases.slice(0, 2).map((v) => {
-    const statement = decryptionStatement(v);
-    return { coefficient: 1n, keys: statement.keys, shares: verifyDecryption(statement, fromHex(v.proof)) };
-  });
-  const first = decryptionStatement(at(decryptions.cases, 0));
-  assert.equal(hex(encodeAll(plaintexts(first, first.list, parts).flat())), decryptions.plaintexts);
-  assert.equal(
-    verdict(() => plaintexts(first, first.list, parts.slice(0, 1))),
-    "D6",
-  );
+  const parts = decryptions.cases.slice(0, 2).map((v) => ({ coefficient: 1n, ...decryptionStatement(v) }));
+  const { key, list } = at(parts, 0);
+  assert.equal(hex(await plaintexts(batch, key, list, parts)), decryptions.plaintexts);
+  await assert.rejects(plaintexts(batch, key, list, parts.slice(0, 1)), { check: "D6" });
 });
 
 test("fuzz: a changed proof of a decryption is refused", () => {
   const v = at(decryptions.cases, 0);
-  const statement = decryptionStatement(v);
-  fuzz(fromHex(v.proof), 60, (proof) => verifyDecryption(statement, proof));
+  return fuzzProof(fromHex(v.proof), 40, (proof) => readDecryption(decryptionStatement(v), proof));
 });
 
 interface CountVectors extends Record<"name" | "seed" | "digest", string> {
@@ -149,49 +176,88 @@ for (const v of readVectors("count") as CountVectors[]) {
       if (marks) assert.equal(hex(layout.pack(marks)), payload);
     }
     const ballots = v.ballots.flatMap(({ copies, marks }) => generate(copies, () => marks ?? undefined));
-    const result = count(layout.contests, ballots, fromHex(v.seed));
+    const result = countVersion1(layout.contests, ballots, fromHex(v.seed));
     assert.deepEqual(result, v.result);
     assert.equal(hex(resultDigest(result)), v.digest);
   });
 }
 
-const logVectors = readVectors("log") as LogVectors;
-
-function append(log: Log, bytes: Uint8Array): void {
-  const entry = log.append(bytes);
-  if (entry.kind !== "roll") return;
-  log.roll.supply(entry, split(bytes64(logVectors.rolls[hex(entry.keys.digest)] ?? ""), 2 ** 20));
+interface BoxCountVectors extends Record<"name" | "manifest" | "seed" | "digest", string> {
+  turnout: Turnout[];
+  withdrawn?: Record<number, number[]>;
+  boxes: (Pick<Box, "classes" | "contests" | "weight"> & {
+    width: number;
+    papers: { copies: number; payload: string }[] | null;
+  })[];
+  result: Result;
 }
 
-test("log.json: each step is appended, or refused by the check that it names", () => {
-  const log = new Log(loadElection(utf8(logVectors.manifest)), 1);
-  for (const { name, entry, refusal } of logVectors.steps) {
-    assert.equal(
-      verdict(() => append(log, bytes64(entry))),
-      refusal ? name.split(" ")[0] : "ok",
-      name,
-    );
-  }
-  assert.equal(log.phase, "final");
-});
+for (const v of readVectors("v2/count") as BoxCountVectors[]) {
+  test(`v2/count.json: ${v.name}`, () => {
+    const election = loadElection(utf8(v.manifest));
+    assert.equal(election.boxes.length, v.boxes.length);
+    const boxes = election.boxes.map(({ index, classes, contests, weight, layout }) => {
+      const { papers, ...expected } = at(v.boxes, index);
+      assert.deepEqual({ classes, contests, weight, width: layout.width }, expected);
+      const read = (papers ?? []).flatMap(({ copies, payload }) =>
+        generate(copies, () => layout.unpack(fromHex(payload))),
+      );
+      return { classes, contests, weight, papers: read };
+    });
+    const withdrawn = election.shapes.map((_, index) => v.withdrawn?.[index] ?? []);
+    const result = count({ shapes: election.shapes, boxes, turnout: v.turnout, withdrawn, seed: fromHex(v.seed) });
+    assert.deepEqual(result, v.result);
+    assert.equal(hex(resultDigest(result)), v.digest);
+  });
+}
 
-test("fuzz: a changed claim or ballot is refused", () => {
-  const log = new Log(loadElection(utf8(logVectors.manifest)), 1);
-  for (const { name, entry } of logVectors.steps.filter(({ refusal }) => !refusal)) {
-    if (name === "claim" || name === "ballot") fuzz(bytes64(entry), 25, (bytes) => log.append(bytes));
-    append(log, bytes64(entry));
+for (const version of VERSIONS) {
+  const { manifest, rolls, steps } = readVectors(`${version}log`) as LogVectors;
+  const election = loadElection(utf8(manifest));
+
+  /** Returns a log that checks each vote as it comes. */
+  const newLog = () =>
+    new Log(election, (keys, vote) => {
+      const found = firstFalseVote(election, { keys: encodeKeys(keys), votes: [vote] });
+      if (found) throw new Failure(found.check, found.message);
+    });
+
+  function append(log: Log, bytes: Uint8Array): void {
+    const entry = log.append(bytes);
+    if (entry.kind === "roll") log.roll.supply(entry, [bytes64(rolls[hex(entry.keys.digest)] ?? "")]);
   }
-});
+
+  test(`${version}log.json: each step is appended, or refused by the check that it names`, () => {
+    const log = newLog();
+    for (const { name, entry, refusal } of steps) {
+      assert.equal(
+        verdict(() => append(log, bytes64(entry))),
+        refusal ? name.split(" ")[0] : "ok",
+        name,
+      );
+    }
+    assert.equal(log.size, steps.filter(({ refusal }) => !refusal).length);
+  });
+
+  test(`fuzz: a changed claim or ballot of ${version}log.json is refused`, () => {
+    const log = newLog();
+    for (const { name, entry } of steps.filter(({ refusal }) => !refusal)) {
+      if (name === "claim" || name === "ballot") fuzz(bytes64(entry), 15, (bytes) => log.append(bytes));
+      append(log, bytes64(entry));
+    }
+  });
+
+  test(`${version}record.json: proofs of a fork`, () => {
+    const { manifest, forks } = readVectors(`${version}record`) as typeof record;
+    for (const [name, fork] of Object.entries(forks)) {
+      const found = verdict(() => verifyFork(loadElection(utf8(manifest)), JSON.stringify(fork)));
+      assert.equal(found, name.startsWith("good") ? "ok" : "R6", name);
+    }
+  });
+}
 
 const record = readVectors("record") as { manifest: string; forks: Record<string, object> };
 const recordElection = loadElection(utf8(record.manifest));
-
-test("record.json: proofs of a fork", () => {
-  for (const [name, fork] of Object.entries(record.forks)) {
-    const found = verdict(() => verifyFork(recordElection, JSON.stringify(fork)));
-    assert.equal(found, name.startsWith("good") ? "ok" : "R6", name);
-  }
-});
 
 test("a later proof of a fork is refused for its version", () => {
   assert.throws(() => verifyFork(recordElection, '{"version": 2}'), /later version/);

@@ -85,7 +85,11 @@ export function firstFalseVote(election: Election, batch: Votes): FalseVote | un
   }
 
   const malformed = firstMalformed();
-  return earliest([firstFalseEquation(group, proofs), malformed, firstFalseSignature(suite, keys.credential, signatures)]);
+  return earliest([
+    firstFalseEquation(group, proofs),
+    malformed,
+    firstFalseSignature(suite, keys.credential, signatures),
+  ]);
 }
 
 export function earliest(found: readonly (FalseVote | undefined)[]): FalseVote | undefined {

@@ -127,7 +127,7 @@ export class Board {
     const has = (kind: Kind) => [...pollEntries.values()].some((entry) => entry.kind === kind);
     const kinds = election.manifest.version === 1 ? POLL_KINDS : [...POLL_KINDS, ...CHANGE_KINDS];
     const ask = async (url: string, signal: AbortSignal) => {
-      for (let from = 0, full = true; full; ) {
+      for (let from = 0, full = true; full;) {
         const query = `/entries?kind=${kinds.join(",")}${from > 0 ? `&from=${from}` : ""}`;
         const page = this.receipts(await call(url + query, MAX_LIST_SIZE, signal));
         for (const { index, entry } of page) {

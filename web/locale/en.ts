@@ -316,6 +316,7 @@ export const en = {
   verifyRunning: "Checking the record…",
   verifyStop: "Stop",
   verifyGood: "Verified in this browser: every proof holds, and the recount matches. Ballots: {n}.",
+  verifyUnfinished: "The check could not finish. That does not show that the record is wrong. Try again later.",
   verifyBad: "The record was NOT verified.",
   result: "Result",
   resultSigned: "A majority of the replicas each checked every proof, recounted, and signed these totals.",

@@ -321,6 +321,8 @@ export const es: Messages = {
   verifyRunning: "Comprobando el registro…",
   verifyStop: "Detener",
   verifyGood: "Verificado en este navegador: todas las pruebas son válidas y el recuento coincide. Papeletas: {n}.",
+  verifyUnfinished:
+    "La comprobación no pudo terminar. Eso no significa que el registro sea incorrecto. Inténtelo más tarde.",
   verifyBad: "El registro NO se ha verificado.",
   result: "Resultado",
   resultSigned: "Una mayoría de las réplicas comprobó todas las pruebas, repitió el recuento y firmó estos totales.",

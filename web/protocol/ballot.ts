@@ -38,7 +38,12 @@ function head(kind: "claim" | "ballot", { manifest }: Election, keys: JointKeys)
 }
 
 /** Makes a claim entry. It throws a RangeError unless it has one code from each registrar, all of one member. */
-export function makeClaim(election: Election, keys: JointKeys, codes: readonly Code[], blinded: Uint8Array): Uint8Array {
+export function makeClaim(
+  election: Election,
+  keys: JointKeys,
+  codes: readonly Code[],
+  blinded: Uint8Array,
+): Uint8Array {
   const ordered = [...codes].sort((a, b) => a.registrar - b.registrar);
   const slot = ordered[0]?.slot ?? 0;
   const complete = ordered.length === election.cards.registrar.length;

@@ -71,5 +71,11 @@ export function parseCode({ id, suite, classes }: Election, typed: string): Code
   const secret = Transcript.start("hustings/v1/code", id)
     .append("code", bytes.subarray(0, 18))
     .challenge("secret", suite.group.scalars);
-  return { slot: Math.floor(head / 1024), registrar: Math.floor(head / 128) % 8, version: head % 128, class: own, secret };
+  return {
+    slot: Math.floor(head / 1024),
+    registrar: Math.floor(head / 128) % 8,
+    version: head % 128,
+    class: own,
+    secret,
+  };
 }

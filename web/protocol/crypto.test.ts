@@ -44,9 +44,9 @@ for (const [name, vectors] of Object.entries(groups.groups)) {
     for (const v of vectors.embed) {
       const element = embed(group, fromHex(v.payload));
       assert.equal(hex(element.toBytes()), v.element);
-      assert.deepEqual(extract(element), fromHex(v.payload));
+      assert.deepEqual(extract(element.toBytes()), fromHex(v.payload));
     }
-    assert.equal(extract(group.zero), undefined);
+    assert.equal(extract(group.zero.toBytes()), undefined);
   });
 }
 

@@ -1,52 +1,104 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { verifyAddresses, type AddressBook } from "./addresses.ts";
 import { equalBytes, fromUtf8, hex, utf8 } from "./bytes.ts";
 import { verifyCheckpoint, verifyReceipt } from "./checkpoint.ts";
 import { parseCode, readSpelling, spell, SpellingError } from "./code.ts";
 import { parseEntry, verifySignatures } from "./entry.ts";
 import { jointKeys } from "./keys.ts";
-import { at, generate } from "./lists.ts";
+import { at, distinct, generate } from "./lists.ts";
 import { checkSigningKeys, loadElection } from "./manifest.ts";
 import { Layout } from "./marks.ts";
-import { bytes64, mutate, readVectors, seeded, verdict, type LogVectors } from "./testing.ts";
+import { bytes64, mutate, readVectors, seeded, verdict, VERSIONS, type LogVectors } from "./testing.ts";
 
 const log = readVectors("log") as LogVectors;
 const election = loadElection(utf8(log.manifest));
-const entries = log.steps.filter((step) => !step.refusal).map((step) => bytes64(step.entry));
-const record = readVectors("record") as { manifest: string } & Record<
-  "checkpoints" | "receipts",
-  Record<string, string>
->;
+const accepted = ({ steps }: LogVectors) => steps.filter((step) => !step.refusal).map((step) => bytes64(step.entry));
+const entries = accepted(log);
+
+type RecordVectors = { manifest: string } & Record<"checkpoints" | "receipts", Record<string, string>>;
+const record = readVectors("record") as RecordVectors;
 const recordElection = loadElection(utf8(record.manifest));
 
-test("log.json: manifests", () => {
-  assert.equal(hex(election.id), log.election);
-  assert.equal(spell(election.id), log.fingerprint);
-  for (const [name, edit] of Object.entries(log.bad_manifests)) {
-    const found = verdict(() => checkSigningKeys(loadElection(utf8(log.manifest.replace(edit.old, edit.new)))));
-    assert.equal(found, name.slice(0, 2), name);
-  }
-});
+for (const version of VERSIONS) {
+  const log = readVectors(`${version}log`) as LogVectors;
+  const election = loadElection(utf8(log.manifest));
 
-test("log.json: voting codes", () => {
-  for (const { typed, key } of log.codes) {
-    const read = () => hex(election.suite.group.base.multiply(parseCode(election, typed).secret).toBytes());
-    if (key) assert.equal(read(), key);
-    else assert.throws(read, SpellingError);
+  test(`${version}log.json: manifests`, () => {
+    assert.equal(hex(election.id), log.election);
+    assert.equal(spell(election.id), log.fingerprint);
+    for (const [name, edit] of Object.entries(log.bad_manifests)) {
+      const found = verdict(() => checkSigningKeys(loadElection(utf8(log.manifest.replace(edit.old, edit.new)))));
+      assert.equal(found, name.slice(0, 2), name);
+    }
+  });
+
+  test(`${version}log.json: voting codes`, () => {
+    for (const { typed, key } of log.codes) {
+      const read = () => hex(election.suite.group.base.multiply(parseCode(election, typed).secret).toBytes());
+      if (key) assert.equal(read(), key);
+      else assert.throws(read, SpellingError);
+    }
+  });
+
+  test(`${version}log.json: each class has its own key`, () => {
+    const keys = election.classes.map(({ index }) => jointKeys(election, index, accepted(log)).credential);
+    assert.ok(distinct(keys.map((key) => hex(key.toBytes()))));
+  });
+
+  test(`${version}record.json: checkpoints and receipts`, () => {
+    const { manifest, checkpoints, receipts } = readVectors(`${version}record`) as RecordVectors;
+    const election = loadElection(utf8(manifest));
+    // Version 1's vectors are older than the numbers R7 to R9.
+    const named: Partial<Record<string, string>> = version ? {} : { R7: "R1", R8: "R1", R9: "R2" };
+    for (const [name, note] of Object.entries(checkpoints)) {
+      const found = verdict(() => verifyCheckpoint(election, note));
+      assert.equal(named[found] ?? found, name.startsWith("good") ? "ok" : name.slice(0, 2), name);
+    }
+    for (const [name, text] of Object.entries(receipts)) {
+      assert.equal(verdict(() => verifyReceipt(election, text)) === "ok", name.startsWith("good"), name);
+    }
+  });
+
+  test(`fuzz: a changed manifest of ${version}log.json is refused, or is the one encoding of its value`, () => {
+    for (const bytes of mutations(utf8(log.manifest), 1000)) {
+      verdict(() => assert.equal(`${JSON.stringify(loadElection(bytes).manifest, null, 1)}\n`, fromUtf8(bytes)));
+    }
+  });
+
+  test(`fuzz: a changed entry of a party in ${version}log.json is refused`, () => {
+    for (const entry of accepted(log).filter((bytes) => parseEntry(election, bytes).role !== "voter")) {
+      for (const bytes of mutations(entry, 5)) {
+        assert.notEqual(
+          verdict(() => verifySignatures(election, parseEntry(election, bytes))),
+          "ok",
+        );
+      }
+    }
+  });
+}
+
+test("v2/log.json: address books", () => {
+  const { manifest, network = "", bad_networks = {} } = readVectors("v2/log") as LogVectors;
+  const check = (text: string) =>
+    verdict(() => verifyAddresses(loadElection(utf8(manifest)), (JSON.parse(text) as { nodes: AddressBook }).nodes));
+  assert.equal(check(network), "ok");
+  for (const [name, edit] of Object.entries(bad_networks)) {
+    assert.equal(check(network.replace(edit.old, edit.new)), name.slice(0, 2), name);
   }
 });
 
 test("the joint keys need every issuer and mixer", () => {
-  assert.equal(jointKeys(election, entries).ballot.length, election.layout.width);
+  assert.equal(jointKeys(election, 0, entries).ballot.length, election.width);
   for (const kind of ["confirm", "mixer-key"]) {
     const index = entries.findIndex((entry) => parseEntry(election, entry).kind === kind);
     const forged = at(entries, index).map((byte, i) => (i === 5 ? byte ^ 1 : byte));
     assert.equal(
-      verdict(() => jointKeys(election, entries.toSpliced(index, 1))),
+      verdict(() => jointKeys(election, 0, entries.toSpliced(index, 1))),
       "L14",
     );
     assert.equal(
-      verdict(() => jointKeys(election, entries.with(index, forged))),
+      verdict(() => jointKeys(election, 0, entries.with(index, forged))),
       "L4",
     );
   }
@@ -55,19 +107,9 @@ test("the joint keys need every issuer and mixer", () => {
 test("the joint keys need each mixer's own proof", () => {
   const copied = log.steps.find(({ name }) => name === "L7 another mixer's key and proof") ?? assert.fail();
   assert.equal(
-    verdict(() => jointKeys(election, [bytes64(copied.entry), ...entries])),
+    verdict(() => jointKeys(election, 0, [bytes64(copied.entry), ...entries])),
     "K3",
   );
-});
-
-test("record.json: checkpoints and receipts", () => {
-  for (const [name, note] of Object.entries(record.checkpoints)) {
-    const found = verdict(() => verifyCheckpoint(recordElection, note));
-    assert.equal(found, name.startsWith("good") ? "ok" : name.slice(0, 2), name);
-  }
-  for (const [name, text] of Object.entries(record.receipts)) {
-    assert.equal(verdict(() => verifyReceipt(recordElection, text)) === "ok", name.startsWith("good"), name);
-  }
 });
 
 test("every number below a ballot's bound is one marking, and packs back to itself", () => {
@@ -92,12 +134,6 @@ function mutations(original: Uint8Array, count: number): Uint8Array[] {
   return generate(count, () => mutate(original, below)).filter((bytes) => !equalBytes(bytes, original));
 }
 
-test("fuzz: a changed manifest is refused, or is the one encoding of its value", () => {
-  for (const bytes of mutations(utf8(log.manifest), 1500)) {
-    verdict(() => assert.equal(`${JSON.stringify(loadElection(bytes).manifest, null, 1)}\n`, fromUtf8(bytes)));
-  }
-});
-
 test("fuzz: a changed checkpoint or receipt is refused", () => {
   for (const bytes of mutations(utf8(record.checkpoints["good"] ?? ""), 200)) {
     assert.notEqual(
@@ -110,17 +146,6 @@ test("fuzz: a changed checkpoint or receipt is refused", () => {
       verdict(() => verifyReceipt(recordElection, fromUtf8(bytes))),
       "ok",
     );
-  }
-});
-
-test("fuzz: a changed entry of a party is refused", () => {
-  for (const entry of entries.filter((bytes) => parseEntry(election, bytes).role !== "voter")) {
-    for (const bytes of mutations(entry, 10)) {
-      assert.notEqual(
-        verdict(() => verifySignatures(election, parseEntry(election, bytes))),
-        "ok",
-      );
-    }
   }
 });
 
@@ -138,5 +163,5 @@ test("fuzz: a changed voting code is refused, or is read as the same code", () =
 
 test("a later receipt or manifest is refused for its version", () => {
   assert.throws(() => verifyReceipt(election, "c2sp.org/tlog-proof@v2\nanything"), /version/);
-  assert.throws(() => loadElection(utf8('{"version": 2}')), /version/);
+  assert.throws(() => loadElection(utf8('{"version": 3}')), /version/);
 });

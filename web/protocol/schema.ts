@@ -56,13 +56,15 @@ export const absent: Schema = (_, path) => {
   throw new Failure("M1", `${path} is not a field of this version`);
 };
 
-/** An object with these fields in this order. A name that ends in `?` is left out when it is "", 0 or false. */
+/** An object with these fields in this order. A name that ends in `?` is left out when it is empty, 0 or false. */
 export function object(schemas: Record<string, Schema>): Schema {
   return (value, path) => {
     const fields = fieldsOf(value, path);
     const items = Object.entries(schemas).flatMap(([label, schema]) => {
       const name = label.replace("?", "");
-      return name !== label && !fields[name] ? [] : [`"${name}": ${schema(fields[name], `${path}.${name}`)}`];
+      const field = fields[name];
+      const empty = Array.isArray(field) ? field.length === 0 : !field;
+      return name !== label && empty ? [] : [`"${name}": ${schema(field, `${path}.${name}`)}`];
     });
     return block("{", items, "}");
   };

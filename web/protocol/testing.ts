@@ -16,6 +16,9 @@ export interface LogVectors {
   election: string;
   fingerprint: string;
   bad_manifests: Record<string, { old: string; new: string }>;
+  /** Version 2 has an address book too. */
+  network?: string;
+  bad_networks?: Record<string, { old: string; new: string }>;
   codes: { typed: string; key?: string }[];
   rolls: Record<string, string>;
   steps: { name: string; entry: string; refusal?: string }[];
@@ -43,6 +46,9 @@ export function verdict(run: () => unknown): string {
     throw error;
   }
 }
+
+/** The folders of the two versions' vectors. */
+export const VERSIONS = ["", "v2/"];
 
 /** Returns a repeatable source of whole numbers below a bound. */
 export function seeded(seed: string): (bound: number) => number {

@@ -509,13 +509,14 @@ test("the page refuses shares under any key but the published one", async () => 
 });
 
 test("a credential that the issuers signed for another election is refused", async () => {
-  const keys = await board.keys(signal);
+  const keys = await board.keys(0, signal);
   const { group } = election.suite;
   const credentialSecret = group.scalars.random();
   const elsewhere = { ...election, id: new Uint8Array(32) };
   const blinding = blind(elsewhere, group.base.multiply(credentialSecret).toBytes(), new Uint8Array(32));
   const claim = makeClaim(
     election,
+    keys,
     cluster.member().codes.map((code) => parseCode(election, code)),
     blinding.blinded,
   );
@@ -526,7 +527,7 @@ test("a credential that the issuers signed for another election is refused", asy
       .map((url) => call(`${url}/claim`, 48, signal, claim)),
   );
   const signature = unblind(elsewhere, blinding, new Map(shares.entries()), keys.credential) ?? assert.fail();
-  const ballot = makeBallot(election, keys.ballot, {
+  const ballot = makeBallot(election, keys, {
     ...encrypt(election, keys, [[], [], []]),
     credentialSecret,
     signature,

@@ -79,7 +79,10 @@ function Opened({ board, body }: { board: Board; body: Uint8Array }) {
   useTask(
     async (signal) => {
       const encryption = decodeEncryption(election, body);
-      setOpened({ encryption, marks: openEncryption(election, await board.keys(signal), encryption) });
+      setOpened({
+        encryption,
+        marks: openEncryption(election, await board.keys(encryption.class, signal), encryption),
+      });
     },
     () => setOpened("dishonest"),
     [],

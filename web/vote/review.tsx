@@ -28,7 +28,7 @@ export function Review({ vote, poll, go, testing }: BallotProps & { testing: boo
       // Another tab may have changed the marks, and only the ones in view may be cast.
       setReady(undefined);
       setBlank("unasked");
-      const keys = await voter.board.keys(signal);
+      const keys = await voter.board.keys(voter.class.index, signal);
       signal.throwIfAborted();
       setReady({ keys, encryption: encrypt(election, keys, marks) });
       guardTaps();

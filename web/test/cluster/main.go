@@ -1,6 +1,6 @@
 // Command cluster holds an election of real nodes for the browser tests.
 //
-//	cluster [-grace SECONDS] [-https] PROGRAM DIR
+//	cluster [-grace SECONDS] [-https] [-version N] PROGRAM DIR
 //
 // At each moment of the rehearsal it prints one line of JSON, and waits for the
 // line "next". From the first moment on it obeys "kill PARTY" and "restart PARTY",
@@ -27,14 +27,15 @@ import (
 )
 
 var (
-	grace = flag.Int64("grace", 4, "the grace period, in seconds")
-	https = flag.Bool("https", false, "serve voters over HTTPS, with a certificate of the rehearsal's own")
+	grace   = flag.Int64("grace", 4, "the grace period, in seconds")
+	version = flag.Int("version", election.Version, "the version of the manifest and record")
+	https   = flag.Bool("https", false, "serve voters over HTTPS, with a certificate of the rehearsal's own")
 )
 
 func main() {
 	flag.Parse()
 	if flag.NArg() != 2 {
-		log.Fatal("usage: cluster [-grace SECONDS] [-https] PROGRAM DIR")
+		log.Fatal("usage: cluster [-grace SECONDS] [-https] [-version N] PROGRAM DIR")
 	}
 	w := &workload.Workload{Name: "browser", Members: 1, Contests: []workload.Contest{
 		{ID: "board", Rule: count.ScottishSTV, Seats: 3, Candidates: 24},
@@ -61,7 +62,7 @@ func main() {
 		}
 	}
 	settings := rehearsal.DefaultSettings
-	settings.RecordVersion, settings.Edit = 1, describe
+	settings.RecordVersion, settings.Edit = *version, describe
 	settings.FreshTLS, settings.ReplicaTLS = *https, *https
 	if err := os.Setenv("SSL_CERT_FILE", filepath.Join(flag.Arg(1), "plan", "tls.pem")); err != nil {
 		log.Fatal(err)
