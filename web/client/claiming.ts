@@ -1,11 +1,14 @@
 /** Gets the issuers' signature on a credential (voter.md, "Getting the credential"). */
 import { makeClaim } from "../protocol/ballot.ts";
-import { equalBytes } from "../protocol/bytes.ts";
+import { equalBytes, split } from "../protocol/bytes.ts";
 import type { Code } from "../protocol/code.ts";
 import { isShare, unblind, type Blinding } from "../protocol/credential.ts";
 import { at } from "../protocol/lists.ts";
+import type { Election } from "../protocol/manifest.ts";
 import { prove, type Board, type Proved } from "./board.ts";
 import { call, earlierReceipt, gather, MAX_RECEIPT_SIZE, persist, Proven } from "./nodes.ts";
+
+const SHARE_SIZE = 48;
 
 /** Proof that the slot was claimed with another secret. */
 export class Used extends Proven {
@@ -16,6 +19,13 @@ export class Used extends Proven {
 
 /** Too many issuers gave wrong shares for the rest to make a credential. */
 export class BadIssuers extends Error {}
+
+/** Returns the unchecked shares in one issuer's answer, each with its author. From version 2 on it gathers the others'. */
+export function readShares({ manifest, cards }: Election, issuer: number, answer: Uint8Array): [number, Uint8Array][] {
+  if (manifest.version === 1) return [[issuer, answer]];
+  const parts = split(answer, 1 + SHARE_SIZE).slice(0, manifest.issuer_threshold);
+  return parts.filter((part) => at(part, 0) < cards.issuer.length).map((part) => [at(part, 0), part.subarray(1)]);
+}
 
 /** Sends a claim until it has a checked signature. It throws Used, BadIssuers or a Refusal if there will be none. */
 export async function obtainSignature(board: Board, codes: readonly Code[], blinding: Blinding, signal: AbortSignal) {
@@ -29,22 +39,25 @@ export async function obtainSignature(board: Board, codes: readonly Code[], blin
       throw rival ? new Used(earlier) : new RangeError("the receipt shows no rival claim");
     });
 
-  const need = election.manifest.issuer_threshold;
-  const urls = board.urls("issuer");
-  const belief = urls.size - need + 1;
-  const shares = new Map<number, Uint8Array>();
-  while (urls.size >= need) {
-    await persist(() => gather({ urls, ask, belief }, shares, need, signal), signal);
-    const signature = unblind(election, blinding, shares, keys.credential);
+  const threshold = election.manifest.issuer_threshold;
+  const unasked = board.urls("issuer");
+  const belief = unasked.size - threshold + 1;
+  // These have each been checked, after some shares made no signature.
+  const right = new Map<number, Uint8Array>();
+  for (;;) {
+    const missing = Math.max(0, threshold - right.size);
+    const need = election.manifest.version === 1 ? missing : Math.min(1, missing);
+    if (unasked.size < need) throw new BadIssuers();
+    const answers = new Map<number, Uint8Array>();
+    await persist(() => gather({ urls: unasked, ask, belief }, answers, need, signal), signal);
+    const fresh = [...answers].flatMap(([issuer, answer]) => readShares(election, issuer, answer));
+    const shares = [...right, ...fresh.filter(([issuer]) => !right.has(issuer))];
+    const signature = unblind(election, blinding, new Map(shares.slice(0, threshold)), keys.credential);
     if (signature) return signature;
-    const liars = [...shares].filter(
-      ([node, share]) => !isShare(election, blinding, share, at(keys.publicShares, node)),
-    );
-    if (liars.length === 0) break;
-    for (const [node] of liars) {
-      shares.delete(node);
-      urls.delete(node);
+    if (need === 0) throw new BadIssuers();
+    for (const issuer of answers.keys()) unasked.delete(issuer);
+    for (const [issuer, share] of fresh) {
+      if (isShare(election, blinding, share, at(keys.publicShares, issuer))) right.set(issuer, share);
     }
   }
-  throw new BadIssuers();
 }

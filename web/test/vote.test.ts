@@ -9,6 +9,7 @@ import type { BrowserContext, Page, Request } from "playwright-core";
 import { decodeQR } from "qr/decode.js";
 import { Board } from "../client/board.ts";
 import { readChallenge, writeChallenge } from "../client/challenge.ts";
+import { readShares } from "../client/claiming.ts";
 import { encrypt } from "../client/encryption.ts";
 import { call } from "../client/nodes.ts";
 import { en } from "../locale/en.ts";
@@ -520,13 +521,8 @@ test("a credential that the issuers signed for another election is refused", asy
     cluster.member().codes.map((code) => parseCode(election, code)),
     blinding.blinded,
   );
-  const shares = await Promise.all(
-    cluster
-      .urls("issuer")
-      .slice(0, 3)
-      .map((url) => call(`${url}/claim`, 48, signal, claim)),
-  );
-  const signature = unblind(elsewhere, blinding, new Map(shares.entries()), keys.credential) ?? assert.fail();
+  const shares = readShares(election, 0, await call(`${cluster.url("issuer:1")}/claim`, 2 ** 16, signal, claim));
+  const signature = unblind(elsewhere, blinding, new Map(shares), keys.credential) ?? assert.fail();
   const ballot = makeBallot(election, keys, {
     ...encrypt(election, keys, [[], [], []]),
     credentialSecret,
