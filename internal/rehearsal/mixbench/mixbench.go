@@ -1,8 +1,9 @@
 // Package mixbench times the code that mixers and checkers run, on fresh random
 // ballots. Every step starts and ends with encoded bytes, and pays for hashing
 // its output and for any setup that grows with the list. Every proof is checked.
-// As in a mixer, the proof takes the output's points from the shuffle when the
-// output's hashes match. The checker decodes both lists.
+//
+// A mixer that has the memory keeps decoded points from one step to the next. The
+// benchmark drops them after each step, so it shows the most that a step can cost.
 package mixbench
 
 import (
@@ -73,6 +74,7 @@ func Run(ctx context.Context, ballots, width, rows int) (*Report, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", step.name, err)
 		}
+		b.mixer.Release()
 		*step.cpu, *step.wall = round(cpu.Seconds()*1e6/float64(ballots)), round(wall.Seconds())
 	}
 	r.ProofBytes = round(float64(len(b.proof)) / float64(ballots))
@@ -200,7 +202,6 @@ func (b *bench) prove() (err error) {
 	if err == nil {
 		_, err = digest(b.proof, 1)
 	}
-	b.mixer.Release() // Most mixers decrypt another's output, so no later step may use these points.
 	return err
 }
 
