@@ -10,24 +10,24 @@ import (
 // shows as an equal r·G. It keeps 16 bytes a ballot.
 type repeatFinder struct {
 	// buckets grow one at a time, so that growing never doubles the memory in use.
-	buckets [256][]sighting
+	buckets [256][]occurrence
 }
 
-type sighting struct {
+type occurrence struct {
 	prefix [12]byte
 	index  uint32
 }
 
 func (f *repeatFinder) add(index int64, ciphertext []byte) {
 	bucket := &f.buckets[ciphertext[1]]
-	*bucket = append(*bucket, sighting{[12]byte(ciphertext[2:]), uint32(index)})
+	*bucket = append(*bucket, occurrence{[12]byte(ciphertext[2:]), uint32(index)})
 }
 
 // groups returns the log indexes of each set of ballots that share their
 // randomness, in log order, and frees the finder's memory.
 func (f *repeatFinder) groups() (groups [][]int64) {
 	for i, bucket := range f.buckets {
-		slices.SortFunc(bucket, func(a, b sighting) int {
+		slices.SortFunc(bucket, func(a, b occurrence) int {
 			return cmp.Or(bytes.Compare(a.prefix[:], b.prefix[:]), cmp.Compare(a.index, b.index))
 		})
 		for len(bucket) > 0 {

@@ -54,7 +54,7 @@ func spoilShares(t *testing.T, p *votertest.Poll, wrong []byte, issuers ...byte)
 func TestVoterIsServedDespiteLiars(t *testing.T) {
 	t.Parallel()
 	p := votertest.Start(t, election.Production).Open()
-	setup := newBooth(t, p)
+	setup := newSession(t, p)
 	otherShare := must(setup.post(election.Issuer, 0, "/claim", setup.claim(p.NextMember()).Entry))
 	otherReceipt := must(setup.Cast(setup.ctx, setup.ballot(), 0))
 	for name, lie := range map[string]votertest.Lie{
@@ -84,7 +84,7 @@ func TestVoterIsServedDespiteLiars(t *testing.T) {
 				p.Replace(t, election.Issuer, i, lie)
 				p.Replace(t, election.Intake, i, lie)
 			}
-			b := newBooth(t, p)
+			b := newSession(t, p)
 			together(5, func(int) {
 				ballot := b.ballot()
 				if receipt := must(b.Cast(b.ctx, ballot, 0)); !bytes.Equal(receipt.Entry, b.Encode(ballot)) {
@@ -100,19 +100,19 @@ func TestVoterIsServedDespiteLiars(t *testing.T) {
 		p.Replace(t, election.Issuer, 1, closed)
 		p.Replace(t, election.Intake, 0, closed)
 		p.Replace(t, election.Intake, 1, dead)
-		b := newBooth(t, p)
+		b := newSession(t, p)
 		must(b.Cast(b.ctx, b.ballot(), 0))
 	})
 
 	t.Run("two wrong shares", func(t *testing.T) {
 		spoilShares(t, p, otherShare[1:49], 1, 2)
-		b := newBooth(t, p)
+		b := newSession(t, p)
 		together(10, func(i int) { must(b.Obtain(b.ctx, b.claim(p.NextMember()), i%5)) })
 	})
 
 	t.Run("three wrong shares", func(t *testing.T) {
 		spoilShares(t, p, otherShare[1:49], 0, 2, 4)
-		b := newBooth(t, p)
+		b := newSession(t, p)
 		_, err := b.Obtain(b.ctx, b.claim(p.NextMember()), 0)
 		if err == nil || !strings.Contains(err.Error(), "issuer:1, issuer:3, issuer:5") {
 			t.Errorf("got %v, want the liars' names", err)
@@ -122,7 +122,7 @@ func TestVoterIsServedDespiteLiars(t *testing.T) {
 
 func TestClientOutlastsAnOutage(t *testing.T) {
 	t.Parallel()
-	b := newBooth(t, votertest.Start(t, election.TestSmall).Open())
+	b := newSession(t, votertest.Start(t, election.TestSmall).Open())
 	ballot := b.ballot()
 	var failures atomic.Int32
 	b.Replace(t, election.Intake, 0, silent)
@@ -139,7 +139,7 @@ func TestClientOutlastsAnOutage(t *testing.T) {
 
 func TestOneRefusalIsNeverReportedAsFact(t *testing.T) {
 	t.Parallel()
-	b := newBooth(t, votertest.Start(t, election.TestSmall).Open())
+	b := newSession(t, votertest.Start(t, election.TestSmall).Open())
 	ballot := b.ballot()
 	ctx, cancel := context.WithCancel(b.ctx)
 	var asked atomic.Int32
@@ -162,7 +162,7 @@ func TestOneRefusalIsNeverReportedAsFact(t *testing.T) {
 
 func TestRequestsCarryNothingButTheEntry(t *testing.T) {
 	t.Parallel()
-	b := newBooth(t, votertest.Start(t, election.TestSmall).Open())
+	b := newSession(t, votertest.Start(t, election.TestSmall).Open())
 	var seen atomic.Int32
 	inspect := func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
 		seen.Add(1)

@@ -31,31 +31,31 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// booth is one client in a running poll.
-type booth struct {
+// session is one client in a running poll.
+type session struct {
 	*votertest.Poll
 	*voter.Client
 	ctx context.Context
 }
 
-func newBooth(t *testing.T, p *votertest.Poll) booth {
+func newSession(t *testing.T, p *votertest.Poll) session {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
-	return booth{p, p.Client(), ctx}
+	return session{p, p.Client(), ctx}
 }
 
-func (b booth) claim(codes []voter.Code) *voter.Claim {
+func (b session) claim(codes []voter.Code) *voter.Claim {
 	return must(b.NewClaim(b.ctx, voter.NewSecret(), codes))
 }
 
-func (b booth) credential() voter.Credential {
+func (b session) credential() voter.Credential {
 	return must(b.Obtain(b.ctx, b.claim(b.NextMember()), 0))
 }
 
-func (b booth) ballot() *voter.Ballot { return b.Seal(b.credential(), must(b.Encrypt(someMarks))) }
+func (b session) ballot() *voter.Ballot { return b.Seal(b.credential(), must(b.Encrypt(someMarks))) }
 
 // post sends one request to one node, as a client that checks nothing.
-func (b booth) post(role election.Role, index int, path string, body []byte) ([]byte, error) {
+func (b session) post(role election.Role, index int, path string, body []byte) ([]byte, error) {
 	return record.Call(b.ctx, http.DefaultClient, b.URL(role, index)+path, body, record.MaxReceiptSize, time.Minute)
 }
 
@@ -83,7 +83,7 @@ func together(n int, f func(i int)) {
 
 func TestEachPhaseGivesItsAnswer(t *testing.T) {
 	t.Parallel()
-	b := newBooth(t, votertest.Start(t, election.TestSmall))
+	b := newSession(t, votertest.Start(t, election.TestSmall))
 	early, late := b.ballot(), b.ballot()
 	_, err := b.Cast(b.ctx, early, voter.AnyNode)
 	wantRefusal(t, err, election.TooEarly)
@@ -111,7 +111,7 @@ func TestEachPhaseGivesItsAnswer(t *testing.T) {
 
 func TestRetriesAndRivals(t *testing.T) {
 	t.Parallel()
-	b := newBooth(t, votertest.Start(t, election.TestSmall).Open())
+	b := newSession(t, votertest.Start(t, election.TestSmall).Open())
 	together(20, func(int) {
 		claim, credentials := b.claim(b.NextMember()), make([]voter.Credential, 5)
 		together(5, func(i int) { credentials[i] = must(b.Obtain(b.ctx, claim, i)) })
@@ -138,7 +138,7 @@ func TestRetriesAndRivals(t *testing.T) {
 
 func TestIneligibleVotersAreRefused(t *testing.T) {
 	t.Parallel()
-	b := newBooth(t, votertest.Start(t, election.TestSmall).Open())
+	b := newSession(t, votertest.Start(t, election.TestSmall).Open())
 	for reason, spoil := range map[election.Reason]func([]voter.Code){
 		election.Forged:    func(c []voter.Code) { c[1].Secret[0]++ },
 		election.OldCode:   func(c []voter.Code) { c[0].Version++ },
@@ -155,7 +155,7 @@ func TestIneligibleVotersAreRefused(t *testing.T) {
 
 func TestIssuersSignOneRequestForEachVoter(t *testing.T) {
 	t.Parallel()
-	b := newBooth(t, votertest.Start(t, election.TestSmall).Open())
+	b := newSession(t, votertest.Start(t, election.TestSmall).Open())
 	secrets := []voter.Secret{voter.NewSecret(), voter.NewSecret(), voter.NewSecret(), voter.NewSecret(), voter.NewSecret()}
 	members := [][]voter.Code{b.NextMember(), b.NextMember(), b.NextMember()}
 	// Voter v shows issuer i token i+v, so that each token meets three issuers.
@@ -177,7 +177,7 @@ func TestIssuersSignOneRequestForEachVoter(t *testing.T) {
 
 func TestRestartedIssuersSignTheSameAndNothingElse(t *testing.T) {
 	t.Parallel()
-	b := newBooth(t, votertest.Start(t, election.Production).Open())
+	b := newSession(t, votertest.Start(t, election.Production).Open())
 	codes := b.NextMember()
 	claim := b.claim(codes)
 	// Issuer 1 signs, and dies before the voter hears of it.
@@ -198,7 +198,7 @@ func TestRestartedIssuersSignTheSameAndNothingElse(t *testing.T) {
 
 func TestCopiedBallotIsRefused(t *testing.T) {
 	t.Parallel()
-	b := newBooth(t, votertest.Start(t, election.Production).Open())
+	b := newSession(t, votertest.Start(t, election.Production).Open())
 	victim, thief := b.ballot(), b.credential()
 	stolen := *victim
 	stolen.Credential, stolen.Signature = thief.Key, thief.Signature
@@ -211,7 +211,7 @@ func TestCopiedBallotIsRefused(t *testing.T) {
 
 func TestRelatedCiphertextIsRefused(t *testing.T) {
 	t.Parallel()
-	b := newBooth(t, votertest.Start(t, election.Production).Open())
+	b := newSession(t, votertest.Start(t, election.Production).Open())
 	victim, thief := b.ballot(), b.credential()
 	own := must(b.Encrypt(otherMarks))
 	plus := func(x, y []byte) []byte {
@@ -248,7 +248,7 @@ func TestRelatedCiphertextIsRefused(t *testing.T) {
 
 func TestForgeriesDoNotHurtTheirBatch(t *testing.T) {
 	t.Parallel()
-	b := newBooth(t, votertest.Start(t, election.Production).Open())
+	b := newSession(t, votertest.Start(t, election.Production).Open())
 	ballots := make([]*voter.Ballot, 60)
 	together(len(ballots), func(i int) { ballots[i] = b.ballot() })
 	for i := 0; i < len(ballots); i += 5 {

@@ -22,7 +22,7 @@ import (
 
 // interrupt makes the nodes of a role act on a request, and ends the returned
 // context before the voter can hear of it.
-func interrupt(t *testing.T, b booth, role election.Role) context.Context {
+func interrupt(t *testing.T, b session, role election.Role) context.Context {
 	ctx, cancel := context.WithCancel(b.ctx)
 	t.Cleanup(cancel)
 	for i := range b.Cards(role) {
@@ -36,7 +36,7 @@ func interrupt(t *testing.T, b booth, role election.Role) context.Context {
 
 func TestVoteResumesAfterALostReply(t *testing.T) {
 	t.Parallel()
-	b := newBooth(t, votertest.Start(t, election.TestSmall).Open())
+	b := newSession(t, votertest.Start(t, election.TestSmall).Open())
 	dir, codes := t.TempDir(), b.NextMember()
 	first := must(b.Encrypt(someMarks))
 	for _, role := range []election.Role{election.Issuer, election.Intake} {
@@ -62,7 +62,7 @@ func TestVoteResumesAfterALostReply(t *testing.T) {
 
 func TestRecoveryCodeCarriesAVoteToAnotherDevice(t *testing.T) {
 	t.Parallel()
-	b := newBooth(t, votertest.Start(t, election.TestSmall).Open())
+	b := newSession(t, votertest.Start(t, election.TestSmall).Open())
 	codes := b.NextMember()
 	home, away, stranger := must(b.Wallet(t.TempDir(), codes)), must(b.Wallet(t.TempDir(), codes)), must(b.Wallet(t.TempDir(), codes))
 	must(home.Claim(b.ctx))
@@ -93,7 +93,7 @@ func TestRecoveryCodeCarriesAVoteToAnotherDevice(t *testing.T) {
 
 func TestAnEarlyClaimIsNotRepeatedAtTheCast(t *testing.T) {
 	t.Parallel()
-	b := newBooth(t, votertest.Start(t, election.TestSmall).Open())
+	b := newSession(t, votertest.Start(t, election.TestSmall).Open())
 	dir, codes := t.TempDir(), b.NextMember()
 	early := must(b.Wallet(dir, codes))
 	credential := must(early.Claim(b.ctx))
@@ -118,7 +118,7 @@ func TestAnEarlyClaimIsNotRepeatedAtTheCast(t *testing.T) {
 
 func TestNothingIsSentWithoutAStoredSecret(t *testing.T) {
 	t.Parallel()
-	b := newBooth(t, votertest.Start(t, election.TestSmall).Open())
+	b := newSession(t, votertest.Start(t, election.TestSmall).Open())
 	for i := range b.Issuers {
 		b.Replace(t, election.Issuer, i, func(http.ResponseWriter, *http.Request, http.Handler) { t.Error("a claim was sent") })
 	}
@@ -141,7 +141,7 @@ func TestNothingIsSentWithoutAStoredSecret(t *testing.T) {
 func TestTheBallotIsStoredBeforeTheClaimAndOnlyTheReceiptAfterIt(t *testing.T) {
 	t.Parallel()
 	poll := votertest.Start(t, election.Production)
-	b := newBooth(t, poll)
+	b := newSession(t, poll)
 	wallet := must(b.Wallet(t.TempDir(), poll.NextMember()))
 	x := must(b.Encrypt(someMarks))
 	if _, err := wallet.Vote(t.Context(), x, 0); err == nil || wallet.Unfinished(someMarks) == nil {
@@ -156,7 +156,7 @@ func TestTheBallotIsStoredBeforeTheClaimAndOnlyTheReceiptAfterIt(t *testing.T) {
 
 func TestChallenge(t *testing.T) {
 	t.Parallel()
-	b := newBooth(t, votertest.Start(t, election.Production))
+	b := newSession(t, votertest.Start(t, election.Production))
 	x, other := must(b.Encrypt(someMarks)), must(b.Encrypt(someMarks))
 	opened, marks, err := b.OpenChallenge(b.Challenge(x))
 	if err != nil || !reflect.DeepEqual(marks, someMarks) || voter.Fingerprint(opened.Ciphertext) != voter.Fingerprint(x.Ciphertext) {
@@ -217,7 +217,7 @@ func FuzzParseRecoveryCode(f *testing.F) {
 
 func TestLaterSecretIsNotCalledDamaged(t *testing.T) {
 	t.Parallel()
-	b := newBooth(t, votertest.Start(t, election.TestSmall).Open())
+	b := newSession(t, votertest.Start(t, election.TestSmall).Open())
 	wallet := must(b.Wallet(t.TempDir(), b.NextMember()))
 	must(wallet.Secret())
 	file := filepath.Join(filepath.Dir(wallet.ReceiptPath()), "secret")

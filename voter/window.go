@@ -51,9 +51,9 @@ func (w *window) enter(ctx context.Context) (leave func(settled bool), err error
 			w.size = min(w.size+1, mostWindow)
 		}
 		w.held++
-		if spare := w.held - (mostWindow - w.size); spare > 0 {
-			w.held -= spare
-			w.places.Release(int64(spare))
+		if free := w.held - (mostWindow - w.size); free > 0 {
+			w.held -= free
+			w.places.Release(int64(free))
 		}
 	}, nil
 }

@@ -185,7 +185,7 @@ func (c *conductor) postRollAndBackups(ctx context.Context) error {
 			case err != nil:
 				return err
 			case who.Role == election.Registrar:
-				return registrar.PublishClasses(ctx, id, 0, c.workload.Members+c.Guests.Members, c.workload.Roll().Class)
+				return registrar.Publish(ctx, id, 0, c.workload.Members+c.Guests.Members, c.workload.Roll().Class)
 			}
 			return mixer.ShowBackup(ctx, id)
 		})

@@ -27,7 +27,7 @@ type Statement struct {
 func (p *Params) DefaultRows(count int) int {
 	switch {
 	case p.version == 1:
-		return DefaultRows(count, p.width())
+		return rowsOfVersion1(count, p.width())
 	case count >= 1<<19:
 		return 32
 	case count >= 1<<14:
@@ -39,9 +39,9 @@ func (p *Params) DefaultRows(count int) int {
 	}
 }
 
-// DefaultRows is Params.DefaultRows for version 1. Its prover's cost grows as
+// rowsOfVersion1 is Params.DefaultRows for version 1. Its prover's cost grows as
 // (width+1)·√m or so, and is least just below a power of two.
-func DefaultRows(count, width int) int {
+func rowsOfVersion1(count, width int) int {
 	rows := 3
 	switch {
 	case count >= 1<<19 && width == 1:

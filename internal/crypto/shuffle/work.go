@@ -73,12 +73,12 @@ func (j *job) each(share float64, n int, task func(i int) error) error {
 func (j *job) stream(count, rowSize int, emit Sink, produce func(lo, hi int) ([]byte, error)) error {
 	per := chunkRows(rowSize)
 	chunks := ceilDiv(count, per)
-	// turns[i] says whether all chunks before i were emitted.
-	turns := make([]chan bool, chunks+1)
-	for i := range turns {
-		turns[i] = make(chan bool, 1)
+	// emitted[i] says whether all chunks before i were emitted.
+	emitted := make([]chan bool, chunks+1)
+	for i := range emitted {
+		emitted[i] = make(chan bool, 1)
 	}
-	turns[0] <- true
+	emitted[0] <- true
 	return parallel.Ranges(count, per, func(lo, hi int) error {
 		var chunk []byte
 		err := j.ctx.Err()
@@ -86,11 +86,11 @@ func (j *job) stream(count, rowSize int, emit Sink, produce func(lo, hi int) ([]
 			chunk, err = produce(lo, hi)
 		}
 		if emit != nil {
-			due := <-turns[lo/per]
+			due := <-emitted[lo/per]
 			if due && err == nil {
 				err = emit(chunk)
 			}
-			turns[lo/per+1] <- due && err == nil
+			emitted[lo/per+1] <- due && err == nil
 		}
 		if err == nil {
 			j.advance(1 / float64(chunks))

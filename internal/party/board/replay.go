@@ -34,7 +34,7 @@ func (r *replica) applier(state *election.State, trusted trust) *replay.Applier 
 		State: state, Chunks: r.blobs.swarm,
 		Trusts: func(_ int64, kind election.Kind) bool { return trusted(kind) },
 		Check:  func(raws [][]byte) []election.Checked { return r.checkIn(state, raws) },
-		HoldRoll: func(ctx context.Context, roll *election.Roll) error {
+		FetchRoll: func(ctx context.Context, roll *election.Roll) error {
 			return r.blobs.hold(ctx, roll, !trusted(election.KindClaim)) // The roll's keys are as many as the claims.
 		},
 	}

@@ -56,11 +56,11 @@ func Confirm(ctx context.Context, id *node.Identity) error {
 			notices, from = append(notices, election.Notice{Index: r.Index, Entry: entry}), r.Index+1
 		}
 	}
-	hold, err := e.NewHold(notices, id.Self, id.Key.Box())
+	confirm, err := e.NewEscrowConfirm(notices, id.Self, id.Key.Box())
 	if err != nil {
 		return err
 	}
-	_, err = id.Board.Post(ctx, id.Sign(hold))
+	_, err = id.Board.Post(ctx, id.Sign(confirm))
 	return err
 }
 

@@ -32,9 +32,9 @@ type intake struct {
 // Run serves POST /ballot until ctx ends.
 func Run(ctx context.Context, n *node.Node) error {
 	in := &intake{Node: n, checking: admission.NewAwaited[*batch.Queue[*election.Ballot, *election.Refusal]]("the election's keys are not on the board yet")}
-	gate := admission.New(n, election.KindBallot, n.Election.MaxVoterEntrySize(), "text/plain; charset=utf-8", in.answer)
-	n.Public.Handle("POST /ballot", gate)
-	n.Health = func() error { return cmp.Or(in.checking.Ready(), gate.Health()) }
+	handler := admission.New(n, election.KindBallot, n.Election.MaxVoterEntrySize(), "text/plain; charset=utf-8", in.answer)
+	n.Public.Handle("POST /ballot", handler)
+	n.Health = func() error { return cmp.Or(in.checking.Ready(), handler.Health()) }
 	return n.Serve(ctx, in.fetchKeys)
 }
 

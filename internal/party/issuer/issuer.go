@@ -78,12 +78,12 @@ func Run(ctx context.Context, n *node.Node) error {
 			return err
 		}
 	}
-	gate := admission.New(n, election.KindClaim, is.claimSize, "application/octet-stream", is.answer)
-	n.Public.Handle("POST /claim", gate)
+	handler := admission.New(n, election.KindClaim, is.claimSize, "application/octet-stream", is.answer)
+	n.Public.Handle("POST /claim", handler)
 	n.Public.HandleFunc("POST /shares", is.serveShares)
 	n.Public.HandleFunc("GET /checkpoint", is.serveHead)
 	n.Health = func() error {
-		return cmp.Or(context.Cause(is.signs), is.shares.Ready(), is.log.health(), gate.Health())
+		return cmp.Or(context.Cause(is.signs), is.shares.Ready(), is.log.health(), handler.Health())
 	}
 	return n.Serve(ctx, is.follow, is.saveHeads, is.generateKeys)
 }

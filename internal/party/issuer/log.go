@@ -124,8 +124,8 @@ var errClosed = errors.New("the poll has closed")
 // errInvalidLog marks a log with an entry that the rules refuse.
 var errInvalidLog = errors.New("the replicas signed a log that breaks the election's rules")
 
-// insist repeats a read until it succeeds, or shows that trying again cannot help.
-func (f *follower) insist(ctx context.Context, read func() error) error {
+// retry repeats a read until it succeeds, or shows that trying again cannot help.
+func (f *follower) retry(ctx context.Context, read func() error) error {
 	for try := 0; ; try++ {
 		err := read()
 		if err == nil || errors.Is(err, errClosed) || errors.Is(err, errInvalidLog) || errors.As(err, new(*record.Fork)) || hedge.Pause(ctx, try) != nil {
@@ -139,7 +139,7 @@ func (f *follower) insist(ctx context.Context, read func() error) error {
 // is at the end of them all and of the board's own, and then keeps up until the close.
 func (f *follower) run(ctx context.Context, known []record.Checkpoint, caughtUp func()) error {
 	var target record.Checkpoint
-	err := f.insist(ctx, func() error {
+	err := f.retry(ctx, func() error {
 		latest, err := f.tail.Latest(ctx)
 		for _, c := range append([]record.Checkpoint{latest}, known...) {
 			if err == nil {
@@ -150,7 +150,7 @@ func (f *follower) run(ctx context.Context, known []record.Checkpoint, caughtUp 
 	})
 	for caughtUp = sync.OnceFunc(caughtUp); err == nil; target, err = f.next(ctx, target.N) {
 		f.reading.Set(time.Now())
-		err := f.insist(ctx, func() error {
+		err := f.retry(ctx, func() error {
 			return f.tail.Advance(ctx, target, func(entries [][]byte) error { return f.apply(ctx, entries) })
 		})
 		f.reading.Set(time.Time{})

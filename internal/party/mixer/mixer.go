@@ -114,7 +114,7 @@ func RunWith(ctx context.Context, n *node.Node, options Options) error {
 	tasks := append(view.Tasks(), m.setUp, m.listen, m.finish)
 	for i, verifier := range view.Verifier.Boxes {
 		b := &box{mixer: m, index: i, verifier: verifier}
-		m.boxes, tasks = append(m.boxes, b), append(tasks, b.shuffles, b.moves, b.decryptions, b.narrate)
+		m.boxes, tasks = append(m.boxes, b), append(tasks, b.shuffles, b.moves, b.decryptions, b.logMilestones)
 	}
 	n.WatchSwarm(view.Swarm)
 	n.WatchState(view.State.Summary)
@@ -178,8 +178,8 @@ func (b *box) publish(ctx context.Context, entry election.Entry) error {
 	return b.Post(ctx, entry)
 }
 
-// narrate logs the box's milestones.
-func (b *box) narrate(ctx context.Context) error {
+// logMilestones logs the box's milestones.
+func (b *box) logMilestones(ctx context.Context) error {
 	var links, rejected int
 	_, err := b.await(ctx, func(s snapshot) bool {
 		if s.Closed && b.report.closed() {

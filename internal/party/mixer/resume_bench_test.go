@@ -45,13 +45,15 @@ func BenchmarkResume(b *testing.B) {
 	const ballots, stopAt = 1_000_000, 0.9
 	g := group.Ristretto255()
 	key := schnorr.Publics(g, []group.Scalar{group.RandomScalar()})
-	restart := func() *shuffle.Shuffler {
+	newParams := func() *shuffle.Params {
 		params, err := shuffle.NewParams(g, [32]byte{}, key)
 		if err != nil {
 			b.Fatal(err)
 		}
-		return shuffle.NewShuffler(params, [32]byte{1}, ballots)
+		return params
 	}
+	restart := func() *shuffle.Shuffler { return shuffle.NewShuffler(newParams(), [32]byte{1}, ballots) }
+	statement := shuffle.Statement{Count: ballots, Rows: newParams().DefaultRows(ballots)}
 	rows := make([]byte, ballots*64)
 	parallel.Do(2*ballots, 4096, func(lo, hi int) {
 		uniform, points := make([]byte, (hi-lo)*64), g.NewPoints(hi-lo)
@@ -69,7 +71,6 @@ func BenchmarkResume(b *testing.B) {
 			return err
 		},
 		Proof: func(ctx context.Context, work shuffle.Work) error {
-			statement := shuffle.Statement{Count: ballots, Rows: shuffle.DefaultRows(ballots, 1)}
 			_, err := restart().Prove(ctx, statement, shuffle.Bytes(output.Data, 64), work)
 			return err
 		},

@@ -28,18 +28,18 @@ func (m *mixer) setUp(ctx context.Context) error {
 		}
 	}
 	err = m.Await(ctx, func(election.Summary) bool {
-		refusal := m.State.Peek(&election.Hold{Holder: m.Self}).Refusal
+		refusal := m.State.Peek(&election.EscrowConfirm{Holder: m.Self}).Refusal
 		return refusal == nil || refusal.Reason != election.TooEarly
 	})
 	if err != nil {
 		return err
 	}
-	hold, err := e.NewHold(m.State.Notices(0), m.Self, m.Key.Box())
+	confirm, err := e.NewEscrowConfirm(m.State.Notices(0), m.Self, m.Key.Box())
 	if err != nil {
 		m.node.Log.Error("a share in escrow is bad, so the poll cannot open: start a new election without its dealer", "error", err)
 		return nil
 	}
-	return m.postOnce(ctx, hold)
+	return m.postOnce(ctx, confirm)
 }
 
 func (m *mixer) postOnce(ctx context.Context, entry election.Entry) error {

@@ -32,14 +32,9 @@ func (c Codes) Code(slot, version int) election.Code {
 	return election.Code{Slot: slot, Registrar: c.registrar, Version: version, Secret: [election.CodeSecretSize]byte(sum[:])}
 }
 
-// Publish adds the slots from first to first+n-1 to the roll of an election without
-// classes. It can safely be repeated.
-func Publish(ctx context.Context, id *node.Identity, first, n int) error {
-	return PublishClasses(ctx, id, first, n, func(int) int { return 0 })
-}
-
-// PublishClasses is Publish for any election. It puts each slot in the class that classOf gives.
-func PublishClasses(ctx context.Context, id *node.Identity, first, n int, classOf func(slot int) int) error {
+// Publish adds the slots from first to first+n-1 to the roll, each in the class that
+// classOf gives. It can safely be repeated.
+func Publish(ctx context.Context, id *node.Identity, first, n int, classOf func(slot int) int) error {
 	_, err := publish(ctx, id, first, n, classOf)
 	return err
 }

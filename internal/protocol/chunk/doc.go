@@ -4,7 +4,7 @@
 // A blob is cut into chunks, each named by its SHA-256 hash, so a chunk is
 // checked by itself and can come from anyone. A [Store] keeps chunks in a
 // folder, a [Server] serves them with a feed of what the store holds, and a
-// [Swarm] follows its peers' feeds and fetches each chunk from one holder.
+// [Swarm] follows its peers' feeds and fetches each chunk from one supplier.
 // Every fetched chunk joins the fetcher's own feed, so every uplink relays.
 //
 // The package keeps these invariants:

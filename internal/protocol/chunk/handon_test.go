@@ -45,7 +45,7 @@ func TestANodeRelaysLessThanItTakesInUrgently(t *testing.T) {
 		if _, err := reader.get(t.Context(), earlier, election.ChunkSize, false); !errors.Is(err, errBusy) {
 			t.Errorf("during the hand-over, got %v", err)
 		}
-		time.Sleep(urgentHold)
+		time.Sleep(maxReservation)
 		if _, err := reader.get(t.Context(), earlier, election.ChunkSize, false); err != nil {
 			t.Errorf("after the hand-over, got %v", err)
 		}

@@ -8,11 +8,11 @@ import (
 )
 
 const (
-	// Each urgent chunk keeps the link for urgentCredit more, up to urgentHold ahead.
+	// Each urgent chunk keeps the link for urgentCredit more, up to maxReservation ahead.
 	// So a steady stream rides out its gaps, and no peer can keep the link for longer
 	// than a slow one would need.
-	urgentCredit = 50 * time.Millisecond
-	urgentHold   = 500 * time.Millisecond
+	urgentCredit   = 50 * time.Millisecond
+	maxReservation = 500 * time.Millisecond
 	// urgentStart is the most time that the next mixer gets to ask for a list.
 	urgentStart = time.Second
 	// relayShare is how many other chunks may go one way for each urgent one that
@@ -43,8 +43,8 @@ type direction struct {
 
 func (d *direction) flowing() bool { return time.Now().Before(d.until) }
 
-func (d *direction) carried() {
-	d.until = time.Now().Add(min(max(time.Until(d.until), 0)+urgentCredit, urgentHold))
+func (d *direction) noteUrgentChunk() {
+	d.until = time.Now().Add(min(max(time.Until(d.until), 0)+urgentCredit, maxReservation))
 	d.opposite = min(d.opposite+relayShare, relayBurst)
 }
 
@@ -72,7 +72,7 @@ func (l *link) maySend(h election.Hash, urgent bool) bool {
 	defer l.mu.Unlock()
 	switch {
 	case urgent && l.unsent[h]:
-		l.sending.carried()
+		l.sending.noteUrgentChunk()
 		if delete(l.unsent, h); len(l.unsent) == 0 {
 			l.sending.until = time.Time{}
 		}
@@ -98,7 +98,7 @@ func (l *link) fetching(urgent bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if urgent {
-		l.receiving.carried()
+		l.receiving.noteUrgentChunk()
 	} else {
 		l.sending.opposite = max(l.sending.opposite-1, 0)
 	}

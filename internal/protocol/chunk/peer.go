@@ -15,7 +15,7 @@ import (
 	"hustings/internal/protocol/election"
 )
 
-// transferTimeout bounds one request. A Swarm turns to another holder long before.
+// transferTimeout bounds one request. A Swarm turns to another supplier long before.
 const transferTimeout = 2 * time.Minute
 
 var errBusy = errors.New("peer is busy")

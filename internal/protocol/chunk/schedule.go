@@ -15,11 +15,11 @@ const (
 	// window and urgentWindow bound the transfers from one peer.
 	window       = 3
 	urgentWindow = 12
-	// patience is the least time that a holder gets before another is asked too.
+	// patience is the least time that a supplier gets before another is asked too.
 	patience = 600 * time.Millisecond
-	// rareHolders is the most holders of a chunk that has yet to spread: its
+	// rareSuppliers is the most suppliers of a chunk that has yet to spread: its
 	// maker and the next mixer.
-	rareHolders = 2
+	rareSuppliers = 2
 	// tick is how often waiting chunks are looked at when nothing happens.
 	tick      = 25 * time.Millisecond
 	busyRest  = 50 * time.Millisecond
@@ -76,7 +76,7 @@ func (s *Swarm) assign(now time.Time, start func(*peer, *want)) bool {
 		if w.failed != 0 && now.After(w.forgive) {
 			w.failed = 0
 		}
-		from := w.holders
+		from := w.suppliers
 		if w.needed > 0 && from&^(w.fetching|w.failed) == 0 {
 			from |= unknown
 		}
@@ -124,7 +124,7 @@ func (w *want) rank() uint64 {
 	if w.needed > 0 {
 		rank = needed
 	}
-	if w.holders != 0 && bits.OnesCount64(uint64(w.holders)) <= rareHolders {
+	if w.suppliers != 0 && bits.OnesCount64(uint64(w.suppliers)) <= rareSuppliers {
 		return rank | uint64(rand.Uint32())
 	}
 	return rank | common | uint64(w.order)
@@ -175,14 +175,14 @@ func (s *Swarm) finish(p *peer, w *want, took time.Duration, err error) {
 		s.usual += (min(took, 2*s.usual+patience) - s.usual) / 16
 		return
 	case errors.Is(err, context.Canceled):
-		// Another holder overtook this one, which may be paused.
+		// Another supplier overtook this one, which may be paused.
 		p.restUntil = now.Add(took)
 		return
 	case errors.Is(err, errBusy):
 		p.restUntil = now.Add(busyRest)
 		return
 	case errors.Is(err, ErrMissing):
-		w.holders &^= p.bit
+		w.suppliers &^= p.bit
 	case errors.Is(err, ErrDamaged):
 		p.restUntil = now.Add(liarRest)
 	default:

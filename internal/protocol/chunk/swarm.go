@@ -32,11 +32,11 @@ type Swarm struct {
 	wake   wait.Signal
 	report func(Trouble, bool)
 
-	mu      sync.Mutex
-	holders map[election.Hash]peerSet
-	wants   map[election.Hash]*want
-	asked   int // counts wants, to order them
-	quota   int
+	mu        sync.Mutex
+	suppliers map[election.Hash]peerSet
+	wants     map[election.Hash]*want
+	asked     int // counts wants, to order them
+	quota     int
 	// usual is a moving average of the time that a transfer takes.
 	usual time.Duration
 }
@@ -57,13 +57,13 @@ type peer struct {
 
 // want is a chunk that the store lacks, and who is waiting for it.
 type want struct {
-	hash     election.Hash
-	order    int
-	holders  peerSet
-	hintedBy peerSet
-	needed   int // callers who wait for it
-	urgent   int // those of them who called WantUrgently
-	done     chan struct{}
+	hash      election.Hash
+	order     int
+	suppliers peerSet
+	hintedBy  peerSet
+	needed    int // callers who wait for it
+	urgent    int // those of them who called WantUrgently
+	done      chan struct{}
 
 	fetching peerSet
 	started  time.Time
@@ -75,10 +75,10 @@ type want struct {
 // NewSwarm returns the one swarm of a store.
 func NewSwarm(store *Store, peers []Peer) *Swarm {
 	s := &Swarm{
-		store:   store,
-		wake:    wait.NewSignal(),
-		holders: map[election.Hash]peerSet{},
-		wants:   map[election.Hash]*want{},
+		store:     store,
+		wake:      wait.NewSignal(),
+		suppliers: map[election.Hash]peerSet{},
+		wants:     map[election.Hash]*want{},
 
 		report: func(Trouble, bool) {},
 	}
@@ -142,7 +142,7 @@ func (s *Swarm) WantUrgently(ctx context.Context, from string, hashes ...electio
 		w.urgent++
 		for _, p := range s.peers {
 			if p.URL == from {
-				w.holders |= p.bit
+				w.suppliers |= p.bit
 			}
 		}
 	})
@@ -237,7 +237,7 @@ func (s *Swarm) wantOf(h election.Hash) *want {
 	w := s.wants[h]
 	if w == nil && !s.store.Has(h) {
 		s.asked++
-		w = &want{hash: h, order: s.asked, holders: s.holders[h], done: make(chan struct{})}
+		w = &want{hash: h, order: s.asked, suppliers: s.suppliers[h], done: make(chan struct{})}
 		s.wants[h] = w
 	}
 	return w
@@ -295,9 +295,9 @@ func (s *Swarm) follow(ctx context.Context, p *peer) {
 func (s *Swarm) learn(p *peer, items []item) {
 	for _, it := range items[:min(len(items), maxListed-p.listed)] {
 		p.listed++
-		s.holders[it.hash] |= p.bit
+		s.suppliers[it.hash] |= p.bit
 		if w := s.wants[it.hash]; w != nil {
-			w.holders |= p.bit
+			w.suppliers |= p.bit
 		}
 		if it.kind == itemOffered && p.Mixer {
 			p.hints = append(p.hints, it.hash)
@@ -320,16 +320,16 @@ func (s *Swarm) takeHints(p *peer) {
 // forget drops what a peer's feed said before it started again.
 func (s *Swarm) forget(p *peer) {
 	p.listed, p.hints = 0, nil
-	for h, set := range s.holders {
-		if s.holders[h] = set &^ p.bit; set == p.bit {
-			delete(s.holders, h)
+	for h, set := range s.suppliers {
+		if s.suppliers[h] = set &^ p.bit; set == p.bit {
+			delete(s.suppliers, h)
 		}
 	}
 	for _, w := range s.wants {
 		if w.hintedBy&p.bit != 0 && w.fetching == 0 {
 			p.spent--
 		}
-		w.holders &^= p.bit
+		w.suppliers &^= p.bit
 		w.hintedBy &^= p.bit
 		s.dropIfUnwanted(w)
 	}

@@ -65,7 +65,7 @@ func (s *State) Proposal() *Proposal {
 
 func (s *State) proposal() *Proposal {
 	p := &Proposal{Size: s.summary.Size, Roll: s.roll.hash, Members: slices.Clone(s.roll.waiting), Added: sum(s.roll.waiting)}
-	if s.roll.owed > 0 {
+	if s.roll.pendingRows > 0 {
 		p.Size-- // The last entry's rows are still being loaded, so a replica that has them all is further on.
 	}
 	for class, t := range s.turnout {

@@ -13,8 +13,8 @@ import (
 func init() {
 	define(map[Kind]kindInfo{
 		KindEscrow:        {"escrow", Mixer, Setup, Setup, func() Entry { return new(Escrow) }},
-		KindMixerHold:     {"mixer-hold", Mixer, Setup, Setup, func() Entry { return &Hold{Party{Role: Mixer}} }},
-		KindCustodianHold: {"custodian-hold", Custodian, Setup, Setup, func() Entry { return &Hold{Party{Role: Custodian}} }},
+		KindMixerHold:     {"mixer-hold", Mixer, Setup, Setup, func() Entry { return &EscrowConfirm{Party{Role: Mixer}} }},
+		KindCustodianHold: {"custodian-hold", Custodian, Setup, Setup, func() Entry { return &EscrowConfirm{Party{Role: Custodian}} }},
 	})
 }
 
@@ -29,8 +29,8 @@ type Escrow struct {
 	Deals [2][]byte
 }
 
-// Hold is a mixer's or a custodian's word that every share dealt to it is good.
-type Hold struct{ Holder Party }
+// EscrowConfirm is a mixer's or a custodian's word that every share dealt to it is good.
+type EscrowConfirm struct{ Holder Party }
 
 // HolderRoles lists the two groups that hold a mixer's key in escrow.
 var HolderRoles = [2]Role{Mixer, Custodian}
@@ -49,16 +49,16 @@ func (x *Escrow) fields(c *codec) {
 }
 
 // Kind implements Entry.
-func (x *Hold) Kind() Kind { return byRole(x.Holder, KindMixerHold, KindCustodianHold) }
+func (x *EscrowConfirm) Kind() Kind { return byRole(x.Holder, KindMixerHold, KindCustodianHold) }
 
-func (x *Hold) fields(c *codec) { c.party(x.Holder.Role, &x.Holder.Index) }
+func (x *EscrowConfirm) fields(c *codec) { c.party(x.Holder.Role, &x.Holder.Index) }
 
 func (x *Escrow) key() uniqueKey          { return keyFor(x.Kind(), x.Mixer, x.Element, 0) }
 func (x *Escrow) check(s *State) *Refusal { return s.checkCustody(x) }
 func (x *Escrow) apply(s *State) bool     { return s.applyCustody(x) }
 
-func (x *Hold) key() uniqueKey          { return keyFor(x.Kind(), x.Holder.Index, 0, 0) }
-func (x *Hold) check(s *State) *Refusal { return s.checkCustody(x) }
+func (x *EscrowConfirm) key() uniqueKey          { return keyFor(x.Kind(), x.Holder.Index, 0, 0) }
+func (x *EscrowConfirm) check(s *State) *Refusal { return s.checkCustody(x) }
 
 func byRole(holder Party, mixer, custodian Kind) Kind {
 	if holder.Role == Custodian {
@@ -77,9 +77,9 @@ func (m *Manifest) HolderThreshold(role Role) int {
 	return max(others-1, Majority(others))
 }
 
-// Holders returns the parties of a role that hold shares of a mixer's keys. A
+// EscrowHolders returns the parties of a role that hold shares of a mixer's keys. A
 // holder's number in the sharing is its place in this list, from 1.
-func (m *Manifest) Holders(role Role, mixer int) []Party {
+func (m *Manifest) EscrowHolders(role Role, mixer int) []Party {
 	var holders []Party
 	for i := range m.Cards(role) {
 		if p := (Party{role, i}); p != (Party{Mixer, mixer}) {
@@ -91,7 +91,7 @@ func (m *Manifest) Holders(role Role, mixer int) []Party {
 
 // HolderNumber returns a holder's number in the sharing of a mixer's keys, or 0.
 func (m *Manifest) HolderNumber(holder Party, mixer int) int {
-	return slices.Index(m.Holders(holder.Role, mixer), holder) + 1
+	return slices.Index(m.EscrowHolders(holder.Role, mixer), holder) + 1
 }
 
 func (e *Election) sharing(x *Escrow, role Role) (dkg.Sharing[group.Element], []byte) {
@@ -101,7 +101,7 @@ func (e *Election) sharing(x *Escrow, role Role) (dkg.Sharing[group.Element], []
 		Purpose:   fmt.Sprintf("escrow/%s/%d", role, x.Element),
 		Dealer:    x.Mixer + 1,
 		Threshold: e.HolderThreshold(role),
-		Holders:   len(e.Holders(role, x.Mixer)),
+		Holders:   len(e.EscrowHolders(role, x.Mixer)),
 	}, x.Deals[slices.Index(HolderRoles[:], role)]
 }
 
@@ -112,7 +112,7 @@ func (e *Election) NewEscrow(mixer, element int, secret, part group.Scalar) (*Es
 	parts := [2]group.Scalar{part, *new(group.Scalar).Subtract(&secret, &part)}
 	for i, role := range HolderRoles {
 		var boxes [][32]byte
-		for _, holder := range e.Holders(role, mixer) {
+		for _, holder := range e.EscrowHolders(role, mixer) {
 			card, _ := e.Card(holder)
 			boxes = append(boxes, card.BoxKey)
 		}
@@ -191,8 +191,8 @@ func Escrows(notices []Notice, mixer int) []*Escrow {
 	return escrows
 }
 
-// NewHold opens every share that the notices deal to a holder, and confirms them.
-func (e *Election) NewHold(notices []Notice, holder Party, box *ecdh.PrivateKey) (*Hold, error) {
+// NewEscrowConfirm opens every share that the notices deal to a holder, and confirms them.
+func (e *Election) NewEscrowConfirm(notices []Notice, holder Party, box *ecdh.PrivateKey) (*EscrowConfirm, error) {
 	for mixer := range e.Mixers {
 		if holder == (Party{Mixer, mixer}) {
 			continue
@@ -205,7 +205,7 @@ func (e *Election) NewHold(notices []Notice, holder Party, box *ecdh.PrivateKey)
 			return nil, err
 		}
 	}
-	return &Hold{holder}, nil
+	return &EscrowConfirm{holder}, nil
 }
 
 // unescrowed returns the first mixer that owes an Escrow entry, or -1.
@@ -229,7 +229,7 @@ func (s *State) missingEscrow() []Owed {
 	}
 	for _, role := range HolderRoles {
 		for i := range s.e.Cards(role) {
-			if _, ok := s.taken[keyOf(&Hold{Party{role, i}})]; !ok {
+			if _, ok := s.taken[keyOf(&EscrowConfirm{Party{role, i}})]; !ok {
 				owed = append(owed, Owed{Party{role, i}, "confirm its shares of the mixers' keys"})
 			}
 		}

@@ -295,7 +295,7 @@ func (m *Manifest) validateTimes() error {
 
 func (m *Manifest) validateParties() error {
 	var errs []error
-	holders := map[PublicKey]Party{}
+	owners := map[PublicKey]Party{}
 	for _, role := range Roles {
 		cards, least, most := m.Cards(role), 1, MaxParties
 		if role == Custodian {
@@ -314,10 +314,10 @@ func (m *Manifest) validateParties() error {
 				errs = append(errs, fmt.Errorf("%s: signing_key is not an Ed25519 key of prime order", p))
 			}
 			for _, key := range []PublicKey{card.SigningKey, card.BoxKey} {
-				if other, ok := holders[key]; ok {
+				if other, ok := owners[key]; ok {
 					errs = append(errs, fmt.Errorf("%s has a key of %s: each party needs keys of its own", p, other))
 				}
-				holders[key] = p
+				owners[key] = p
 			}
 		}
 	}

@@ -34,8 +34,8 @@ type roll struct {
 	// claims holds the index of each slot's claim, or 0, which no claim has.
 	claims []*[pageSize]uint32
 
-	// owed is the number of keys that LoadRoll has yet to bring from loading.
-	owed, loading int
+	// pendingRows is the number of keys that LoadRoll has yet to bring from loading.
+	pendingRows, loading int
 }
 
 type part struct{ slot, registrar int }
@@ -137,7 +137,7 @@ func (s *State) LoadRoll(rows []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r, size := &s.roll, s.e.RollRowSize()
-	if len(rows)%size != 0 || len(rows)/size > r.owed {
+	if len(rows)%size != 0 || len(rows)/size > r.pendingRows {
 		panic("election: LoadRoll was given rows that no Roll entry names")
 	}
 	for row := range slices.Chunk(rows, size) {
@@ -170,7 +170,7 @@ func (r *roll) load(key group.Element, class int) {
 	}
 	r.keys[r.loading][page][at] = key
 	r.lengths[r.loading]++
-	r.owed--
+	r.pendingRows--
 	if slices.Min(r.lengths) > slot && !r.disputed[slot] {
 		r.waiting[class]++
 	}

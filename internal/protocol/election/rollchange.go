@@ -67,7 +67,7 @@ func (x *Roll) check(s *State) *Refusal {
 }
 
 func (x *Roll) apply(s *State) bool {
-	s.roll.owed, s.roll.loading = x.Keys.Rows, x.Registrar
+	s.roll.pendingRows, s.roll.loading = x.Keys.Rows, x.Registrar
 	s.noteRollEntry(x)
 	return false
 }

@@ -139,7 +139,7 @@ func (s *State) checkCustody(entry Entry) *Refusal {
 		if s.setup.mixers[entry.Mixer] == nil {
 			return refuse(TooEarly, "too early for an escrow: %s has not posted its key", author)
 		}
-	case *Hold:
+	case *EscrowConfirm:
 		if i := s.unescrowed(); i >= 0 {
 			return refuse(TooEarly, "too early to confirm shares: %s has not put its key in escrow", Party{Mixer, i})
 		}

@@ -53,7 +53,7 @@ func TestStandInRules(t *testing.T) {
 func TestNoEscrowWithoutCustodians(t *testing.T) {
 	p := electiontest.New(t, electiontest.Config{})
 	p.Post(&election.Start{})
-	if p.State.Peek(&election.Hold{Holder: election.Party{Role: election.Mixer}}).Refusal == nil {
+	if p.State.Peek(&election.EscrowConfirm{Holder: election.Party{Role: election.Mixer}}).Refusal == nil {
 		t.Error("a hold was allowed")
 	}
 }
@@ -62,7 +62,7 @@ func TestHolderRefusesASharingForOtherKeys(t *testing.T) {
 	p := electiontest.New(t, electiontest.Config{Custodians: 3})
 	p.Open()
 	holder := election.Party{Role: election.Custodian}
-	if _, err := p.NewHold(p.State.Notices(0), holder, p.Key(election.Custodian, 1).Box()); err == nil {
+	if _, err := p.NewEscrowConfirm(p.State.Notices(0), holder, p.Key(election.Custodian, 1).Box()); err == nil {
 		t.Error("shares that do not open were confirmed")
 	}
 }

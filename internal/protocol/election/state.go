@@ -154,7 +154,7 @@ func (s *State) Apply(c Checked) Outcome {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.roll.owed > 0 {
+	if s.roll.pendingRows > 0 {
 		panic("election: applying an entry before LoadRoll has brought the whole roll")
 	}
 	outcome := s.peek(c.Entry)

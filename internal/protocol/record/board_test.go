@@ -56,9 +56,10 @@ func (b *board) signed(size int, replicas ...int) record.Checkpoint {
 	tree := tlog.Tree{N: int64(size), Hash: must(tlog.TreeHash(int64(size), b))}
 	signatures := make([][]byte, len(b.Replicas))
 	for _, i := range replicas {
-		signatures[i] = ed25519.Sign(b.Key(election.Board, i).Signing(), record.CheckpointBody(b.Election, tree))
+		signatures[i] = ed25519.Sign(b.Key(election.Board, i).Signing(), record.Head{Tree: tree}.Body(b.Election))
 	}
-	return record.NewCheckpoint(b.Election, tree, signatures)
+	signed := record.SignedTree{Head: record.Head{Tree: tree}, Signatures: signatures}
+	return record.Checkpoint{Tree: tree, Note: signed.Note(b.Election)}
 }
 
 func (b *board) checkpoint() record.Checkpoint { return b.standing(len(b.log)) }

@@ -32,16 +32,6 @@ type Checkpoint struct {
 	Note []byte
 }
 
-// CheckpointBody is the text that replicas sign for a tree, with Ed25519.
-func CheckpointBody(e *election.Election, tree tlog.Tree) []byte { return Head{Tree: tree}.Body(e) }
-
-// NewCheckpoint writes the note for a tree. signatures[i] is replica i's
-// signature on the body, or nil. They are not checked.
-func NewCheckpoint(e *election.Election, tree tlog.Tree, signatures [][]byte) Checkpoint {
-	s := SignedTree{Head: Head{Tree: tree}, Signatures: signatures}
-	return Checkpoint{tree, s.Note(e)}
-}
-
 // ErrCheckpoint marks a checkpoint that is malformed or not properly signed.
 var ErrCheckpoint = errors.New("bad checkpoint")
 

@@ -39,8 +39,8 @@ type Client struct {
 
 	replicas []chunk.Peer
 	pool     *hedge.Pool
-	// lanes[i] gathers the claims and ballots that go to replica i while it is well.
-	lanes []*batch.Queue[[]byte, reply]
+	// queues[i] gathers the claims and ballots that go to replica i while it is well.
+	queues []*batch.Queue[[]byte, reply]
 }
 
 // reply is one replica's checked answer for one entry.
@@ -63,7 +63,7 @@ func NewClient(e *election.Election, replicas []chunk.Peer) *Client {
 		Limit:   8192,
 	}
 	for i := range replicas {
-		c.lanes = append(c.lanes, batch.New(options, func(entries [][]byte) []reply {
+		c.queues = append(c.queues, batch.New(options, func(entries [][]byte) []reply {
 			return c.send(context.Background(), i, entries, voterTimeout)
 		}))
 	}
@@ -112,7 +112,7 @@ func (c *Client) submitOnce(ctx context.Context, first int, kind election.Kind, 
 	if kind.Author() != "" {
 		return c.send(ctx, first, [][]byte{raw}, partyTimeout)[0]
 	}
-	r, err := c.lanes[first].Do(ctx, raw)
+	r, err := c.queues[first].Do(ctx, raw)
 	if err != nil {
 		return reply{err: err}
 	}

@@ -34,9 +34,9 @@ type Applier struct {
 	Trusts func(index int64, kind election.Kind) bool
 	// Check, if set, takes the place of State.Check, as to time it.
 	Check func(entries [][]byte) []election.Checked
-	// HoldRoll, if set, is called before a Roll that the rules allow is applied. An
+	// FetchRoll, if set, is called before a Roll that the rules allow is applied. An
 	// *election.Refusal from it refuses the entry.
-	HoldRoll func(context.Context, *election.Roll) error
+	FetchRoll func(context.Context, *election.Roll) error
 	// Applied, if set, sees each entry that Run has applied.
 	Applied func(index int64, c election.Checked) error
 }
@@ -63,8 +63,8 @@ func BringsKeys(raw []byte) bool {
 // Apply applies one checked entry if the state accepts it, and loads the keys of a Roll.
 func (a *Applier) Apply(ctx context.Context, c election.Checked) (election.Outcome, error) {
 	roll, isRoll := c.Entry.(*election.Roll)
-	if isRoll && a.HoldRoll != nil && c.Refusal == nil && a.State.Peek(roll).Refusal == nil {
-		err := a.HoldRoll(ctx, roll)
+	if isRoll && a.FetchRoll != nil && c.Refusal == nil && a.State.Peek(roll).Refusal == nil {
+		err := a.FetchRoll(ctx, roll)
 		if refusal, refused := errors.AsType[*election.Refusal](err); refused {
 			return election.Outcome{Refusal: refusal}, nil
 		} else if err != nil {

@@ -67,8 +67,8 @@ func (v verdicts) known(it item) bool {
 
 func (v verdicts) wrong(it item) bool { return v[it.key] != nil }
 
-// stands reports whether an entry is valid, and in the log.
-func (v verdicts) stands(it item) bool { return v.known(it) && !v.wrong(it) && it.Index != previewed }
+// accepted reports whether an entry is valid, and in the log.
+func (v verdicts) accepted(it item) bool { return v.known(it) && !v.wrong(it) && it.Index != previewed }
 
 // chain is the valid chain that the items give if every proof holds that is not
 // known to fail. Up to its first link that does not stand, it is final.
@@ -150,16 +150,16 @@ func (r *chain) extend(shuffles []item) {
 	}
 }
 
-// standing is the number of links that are final.
-func (r *chain) standing() int {
-	if i := slices.IndexFunc(r.links, func(it item) bool { return !r.verdicts.stands(it) }); i >= 0 {
+// finalLinks is the number of links that are final.
+func (r *chain) finalLinks() int {
+	if i := slices.IndexFunc(r.links, func(it item) bool { return !r.verdicts.accepted(it) }); i >= 0 {
 		return i
 	}
 	return len(r.links)
 }
 
 // complete reports whether last is the list to decrypt.
-func (r *chain) complete() bool { return r.standing() == len(r.order) }
+func (r *chain) complete() bool { return r.finalLinks() == len(r.order) }
 
 // decryptions returns, for each mixer in turn, what opens its part of a complete
 // chain's last list, and who must still supply something. Only the decryptions
@@ -197,7 +197,7 @@ func (r *chain) holders(earliest []item, role election.Role, lost int) (held []i
 		}
 	}
 	if len(held) < r.election.HolderThreshold(role) {
-		return held, slices.DeleteFunc(r.election.Holders(role, lost), func(p election.Party) bool { return hasAuthor(held, p) })
+		return held, slices.DeleteFunc(r.election.EscrowHolders(role, lost), func(p election.Party) bool { return hasAuthor(held, p) })
 	}
 	weights, _ := shuffle.Lagrange(numbers) // The holders are distinct.
 	for i := range held {

@@ -22,7 +22,7 @@ type openedBox struct {
 
 // planDecryptions checks the full decryptions of a complete chain's last list.
 func (b *Box) planDecryptions(r *chain, items []item) *job {
-	if scope := b.v.config.Scope; scope < ScopeCount || scope < ScopeAll && b.folded.hold(b.slicesOf(items)) {
+	if scope := b.v.config.Scope; scope < ScopeCount || scope < ScopeAll && b.folded.proves(b.slicesOf(items)) {
 		return nil
 	}
 	chosen, missing := r.decryptions(items, func(it item) bool { return !b.verdicts.wrong(it) })

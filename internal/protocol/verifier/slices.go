@@ -23,9 +23,9 @@ type SliceStatus struct {
 	Slices []election.Blob
 	// Awaited lists the mixers who have yet to write the present kind of entry.
 	Awaited []election.Party
-	// Hold says that the slices are proved. Failed says that they never will be, or
+	// Proved says that the slices are proved. Failed says that they never will be, or
 	// that a mixer has given up on them, so that full decryptions are needed.
-	Hold, Failed bool
+	Proved, Failed bool
 }
 
 // foldedSlices is the outcome of the pass over some slices.
@@ -43,7 +43,7 @@ func (f *foldedSlices) isOf(parts []item) bool {
 	return f != nil && slices.EqualFunc(f.slices, parts, func(a, b item) bool { return a.key == b.key })
 }
 
-func (f *foldedSlices) hold(parts []item) bool { return f.isOf(parts) && f.opened != nil }
+func (f *foldedSlices) proves(parts []item) bool { return f.isOf(parts) && f.opened != nil }
 
 // byMixer returns each mixer's first item of a kind, or else who has none.
 func (b *Box) byMixer(items []item, kind election.Kind) (found []item, missing []election.Party) {
@@ -88,13 +88,13 @@ func (b *Box) sliceStatus(r *chain) (s SliceStatus) {
 		missing = unproved
 	}
 	parts := b.slicesOf(b.logged)
-	s.Slices, s.Awaited, s.Hold = blobsOf(parts), missing, b.folded.hold(parts)
+	s.Slices, s.Awaited, s.Proved = blobsOf(parts), missing, b.folded.proves(parts)
 	givenUp := func(it item) bool {
 		list, names := it.decrypts()
 		return it.decryption != nil || names && list != r.last.Index || it.shuffle == nil && b.verdicts.wrong(it)
 	}
 	judged := proofs != nil && !slices.ContainsFunc(proofs, func(it item) bool { return !b.verdicts.known(it) })
-	s.Failed = !s.Hold && (judged || len(r.lost) > 0 || slices.ContainsFunc(b.logged, givenUp))
+	s.Failed = !s.Proved && (judged || len(r.lost) > 0 || slices.ContainsFunc(b.logged, givenUp))
 	return s
 }
 

@@ -103,7 +103,7 @@ func (b *Box) snapshot() *BoxStatus {
 	}
 	for i, it := range r.links {
 		link := Link{it.Index, it.author, b.Index + 1, it.shuffle}
-		if i < r.standing() {
+		if i < r.finalLinks() {
 			s.Chain, s.Last = append(s.Chain, link), link.Completion.Output
 		} else {
 			s.Pending = append(s.Pending, link)
@@ -111,8 +111,8 @@ func (b *Box) snapshot() *BoxStatus {
 	}
 	if s.Complete {
 		s.Slices = b.sliceStatus(r)
-		_, missing := r.decryptions(b.logged, b.verdicts.stands)
-		if s.Opened = s.Slices.Hold || missing == nil && b.opened != nil; !s.Slices.Hold {
+		_, missing := r.decryptions(b.logged, b.verdicts.accepted)
+		if s.Opened = s.Slices.Proved || missing == nil && b.opened != nil; !s.Slices.Proved {
 			s.Undecrypted = missing
 		}
 	}

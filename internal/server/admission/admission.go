@@ -52,8 +52,8 @@ const (
 // ever. An error is answered as node.Node.Refuse does.
 type Work[E election.Entry] func(ctx context.Context, entry E, raw []byte) ([]byte, error)
 
-// Gate is the handler for entries of the type E.
-type Gate[E election.Entry] struct {
+// Handler is the handler for entries of the type E.
+type Handler[E election.Entry] struct {
 	node        *node.Node
 	kind        election.Kind
 	size        int
@@ -80,56 +80,56 @@ type job struct {
 	err    error
 }
 
-// New returns a gate for entries of a kind, of at most size bytes, whose successes
+// New returns a handler for entries of a kind, of at most size bytes, whose successes
 // have the given content type.
-func New[E election.Entry](n *node.Node, kind election.Kind, size int, contentType string, work Work[E]) *Gate[E] {
-	g := &Gate[E]{
+func New[E election.Entry](n *node.Node, kind election.Kind, size int, contentType string, work Work[E]) *Handler[E] {
+	h := &Handler[E]{
 		node: n, kind: kind, size: size, contentType: []string{contentType}, work: work,
 		running: map[election.Hash]*job{}, final: recent.Map[election.Hash, *job]{Size: remembered},
 	}
 	factory := promauto.With(n.Metrics)
-	g.answers = factory.NewCounterVec(prometheus.CounterOpts{
+	h.answers = factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "hustings_voter_requests_total", Help: "Claims or ballots answered, by outcome.",
 	}, []string{"outcome"})
-	g.seconds = factory.NewHistogram(prometheus.HistogramOpts{
+	h.seconds = factory.NewHistogram(prometheus.HistogramOpts{
 		Name: "hustings_voter_request_seconds", Help: "Time spent on a claim or ballot that was not a retry.",
 	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "hustings_voter_requests_running", Help: "Claims or ballots being worked on.",
 	}, func() float64 {
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		return float64(len(g.running))
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		return float64(len(h.running))
 	})
-	return g
+	return h
 }
 
 var noStore = []string{"no-store"}
 
 // ServeHTTP implements http.Handler.
-func (g *Gate[E]) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	answer, err := g.answer(r)
-	g.answers.WithLabelValues(outcome(err)).Inc()
+func (h *Handler[E]) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	answer, err := h.answer(r)
+	h.answers.WithLabelValues(outcome(err)).Inc()
 	if err != nil {
-		g.node.Refuse(w, r, err)
+		h.node.Refuse(w, r, err)
 		return
 	}
 	header := w.Header()
-	header["Content-Type"], header["Cache-Control"] = g.contentType, noStore
+	header["Content-Type"], header["Cache-Control"] = h.contentType, noStore
 	_, _ = w.Write(answer) // A voter who has gone will ask again.
 }
 
-func (g *Gate[E]) answer(r *http.Request) ([]byte, error) {
-	entry, raw, err := g.read(r)
+func (h *Handler[E]) answer(r *http.Request) ([]byte, error) {
+	entry, raw, err := h.read(r)
 	if err != nil {
 		return nil, err
 	}
-	j, mine := g.join(sha256.Sum256(raw))
+	j, mine := h.join(sha256.Sum256(raw))
 	if j == nil {
 		return nil, record.Problemf(record.Busy, "this node is at its limit: try another, or again in a moment")
 	}
 	if mine {
-		node.Exempt(r.Context(), func() { g.run(context.WithoutCancel(r.Context()), j, entry, raw) })
+		node.Exempt(r.Context(), func() { h.run(context.WithoutCancel(r.Context()), j, entry, raw) })
 	}
 	select {
 	case <-j.done:
@@ -139,73 +139,73 @@ func (g *Gate[E]) answer(r *http.Request) ([]byte, error) {
 	}
 }
 
-func (g *Gate[E]) read(r *http.Request) (entry E, raw []byte, err error) {
-	if r.ContentLength <= int64(g.size) {
-		node.Charge(r.Context(), g.size)
-		raw = make([]byte, g.size+1)
+func (h *Handler[E]) read(r *http.Request) (entry E, raw []byte, err error) {
+	if r.ContentLength <= int64(h.size) {
+		node.Charge(r.Context(), h.size)
+		raw = make([]byte, h.size+1)
 		n, _ := io.ReadFull(r.Body, raw) // A body that is cut short fails below.
 		raw = raw[:n]
 	}
-	if len(raw) > g.size || r.ContentLength > int64(g.size) {
-		return entry, nil, record.Problemf(election.TooLarge, "a %s has at most %d bytes, and this request is longer", g.kind, g.size)
+	if len(raw) > h.size || r.ContentLength > int64(h.size) {
+		return entry, nil, record.Problemf(election.TooLarge, "a %s has at most %d bytes, and this request is longer", h.kind, h.size)
 	}
-	if len(raw) == 0 || election.Kind(raw[0]) != g.kind {
-		return entry, nil, record.Problemf(election.Malformed, "the request is not a %s, which begins with the byte %d", g.kind, byte(g.kind))
+	if len(raw) == 0 || election.Kind(raw[0]) != h.kind {
+		return entry, nil, record.Problemf(election.Malformed, "the request is not a %s, which begins with the byte %d", h.kind, byte(h.kind))
 	}
-	parsed, err := g.node.Election.Parse(raw)
+	parsed, err := h.node.Election.Parse(raw)
 	entry, _ = parsed.(E)
 	return entry, raw, err
 }
 
 // join finds the job for an entry, or makes one that the caller must run. It
 // returns nil at the limit.
-func (g *Gate[E]) join(id election.Hash) (j *job, mine bool) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if j = cmp.Or(g.running[id], g.final.Get(id)); j != nil {
+func (h *Handler[E]) join(id election.Hash) (j *job, mine bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if j = cmp.Or(h.running[id], h.final.Get(id)); j != nil {
 		return j, false
 	}
-	if len(g.running) >= Limit {
-		g.failed = time.Now()
+	if len(h.running) >= Limit {
+		h.failed = time.Now()
 		return nil, false
 	}
 	j = &job{id: id, began: time.Now(), done: make(chan struct{}), err: errPanicked}
-	g.running[id], j.place = j, g.byAge.PushBack(j)
+	h.running[id], j.place = j, h.byAge.PushBack(j)
 	return j, true
 }
 
 // errPanicked is the outcome of work that never returned.
 var errPanicked = record.Problemf(record.Busy, "this node failed on the request: try another")
 
-func (g *Gate[E]) run(ctx context.Context, j *job, entry E, raw []byte) {
-	defer g.finish(j)
+func (h *Handler[E]) run(ctx context.Context, j *job, entry E, raw []byte) {
+	defer h.finish(j)
 	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
-	j.answer, j.err = g.work(ctx, entry, raw)
+	j.answer, j.err = h.work(ctx, entry, raw)
 }
 
-func (g *Gate[E]) finish(j *job) {
+func (h *Handler[E]) finish(j *job) {
 	took := time.Since(j.began)
-	g.seconds.Observe(took.Seconds())
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	delete(g.running, j.id)
-	g.byAge.Remove(j.place)
+	h.seconds.Observe(took.Seconds())
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	delete(h.running, j.id)
+	h.byAge.Remove(j.place)
 	if took > tooSlow || outcome(j.err) == "busy" {
-		g.failed = time.Now()
+		h.failed = time.Now()
 	}
 	// Any other refusal may lapse, as "too early" does.
 	if j.err == nil || errors.As(j.err, new(*record.TakenError)) {
-		g.final.Put(j.id, j)
+		h.final.Put(j.id, j)
 	}
 	close(j.done)
 }
 
 // Health says why a voter who came now could not count on an answer in good time.
-func (g *Gate[E]) Health() error {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if oldest := g.byAge.Front(); time.Since(g.failed) < recovery || oldest != nil && time.Since(oldest.Value.(*job).began) > tooSlow {
+func (h *Handler[E]) Health() error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if oldest := h.byAge.Front(); time.Since(h.failed) < recovery || oldest != nil && time.Since(oldest.Value.(*job).began) > tooSlow {
 		return errors.New("this node is turning voters away or keeping them waiting: it is overloaded, or a node that it needs is out")
 	}
 	return nil

@@ -22,17 +22,17 @@ import (
 	"hustings/internal/testkit/electiontest"
 )
 
-// countedGate is a gate for claims, whose work is counted.
-type countedGate struct {
-	*admission.Gate[*election.Claim]
+// countedHandler is a handler for claims, whose work is counted.
+type countedHandler struct {
+	*admission.Handler[*election.Claim]
 	e     *election.Election
 	calls atomic.Int64
 }
 
-func newGate(t testing.TB, work func(context.Context) error) *countedGate {
-	d := &countedGate{e: electiontest.New(t, electiontest.Config{}).Election}
+func newHandler(t testing.TB, work func(context.Context) error) *countedHandler {
+	d := &countedHandler{e: electiontest.New(t, electiontest.Config{}).Election}
 	n := node.New(&node.Identity{Election: d.e, Self: election.Party{Role: election.Issuer}}, slog.New(slog.DiscardHandler))
-	d.Gate = admission.New(n, election.KindClaim, len(d.claim(0)), "text/plain", func(ctx context.Context, _ *election.Claim, raw []byte) ([]byte, error) {
+	d.Handler = admission.New(n, election.KindClaim, len(d.claim(0)), "text/plain", func(ctx context.Context, _ *election.Claim, raw []byte) ([]byte, error) {
 		d.calls.Add(1)
 		return raw, work(ctx)
 	})
@@ -41,17 +41,17 @@ func newGate(t testing.TB, work func(context.Context) error) *countedGate {
 
 func succeed(context.Context) error { return nil }
 
-func (d *countedGate) claim(slot int) []byte {
+func (d *countedHandler) claim(slot int) []byte {
 	return d.e.Encode(&election.Claim{Slot: slot, Versions: make([]byte, 2)})
 }
 
-func (d *countedGate) send(ctx context.Context, body io.Reader) *httptest.ResponseRecorder {
+func (d *countedHandler) send(ctx context.Context, body io.Reader) *httptest.ResponseRecorder {
 	w := httptest.NewRecorder()
 	d.ServeHTTP(w, httptest.NewRequestWithContext(ctx, http.MethodPost, "/claim", body))
 	return w
 }
 
-func (d *countedGate) sendClaim(slot int) *httptest.ResponseRecorder {
+func (d *countedHandler) sendClaim(slot int) *httptest.ResponseRecorder {
 	return d.send(context.Background(), bytes.NewReader(d.claim(slot)))
 }
 
@@ -60,7 +60,7 @@ type endless struct{}
 func (endless) Read(p []byte) (int, error) { return len(p), nil }
 
 func TestBadBodiesNeverReachTheWork(t *testing.T) {
-	d := newGate(t, succeed)
+	d := newHandler(t, succeed)
 	good := d.claim(1)
 	for name, c := range map[string]struct {
 		body   io.Reader
@@ -84,7 +84,7 @@ func TestBadBodiesNeverReachTheWork(t *testing.T) {
 func TestCopiesShareOnePieceOfWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		release := make(chan struct{})
-		d := newGate(t, func(ctx context.Context) error {
+		d := newHandler(t, func(ctx context.Context) error {
 			<-release
 			return ctx.Err()
 		})
@@ -113,7 +113,7 @@ func TestCopiesShareOnePieceOfWork(t *testing.T) {
 func TestOnlyFinalAnswersAreRemembered(t *testing.T) {
 	taken := &record.TakenError{Earlier: &record.Receipt{Entry: []byte{byte(election.KindClaim)}}}
 	for err, want := range map[error]int64{taken: 1, &election.Refusal{Reason: election.TooEarly}: 2, errors.New("no board"): 2} {
-		d := newGate(t, func(context.Context) error { return err })
+		d := newHandler(t, func(context.Context) error { return err })
 		if first, second := d.sendClaim(1), d.sendClaim(1); first.Code != second.Code || d.calls.Load() != want {
 			t.Errorf("%T: the work ran %d times, want %d", err, d.calls.Load(), want)
 		}
@@ -121,7 +121,7 @@ func TestOnlyFinalAnswersAreRemembered(t *testing.T) {
 }
 
 func TestMemoryOfAnswersIsBounded(t *testing.T) {
-	d := newGate(t, succeed)
+	d := newHandler(t, succeed)
 	for slot := range 3 * admission.Limit {
 		d.sendClaim(slot)
 	}
@@ -134,7 +134,7 @@ func TestOverloadIsShedAndStuckWorkEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var stuck atomic.Bool
 		stuck.Store(true)
-		d := newGate(t, func(ctx context.Context) error {
+		d := newHandler(t, func(ctx context.Context) error {
 			if stuck.Load() {
 				<-ctx.Done()
 			}
@@ -162,7 +162,7 @@ func TestOverloadIsShedAndStuckWorkEnds(t *testing.T) {
 func TestHealthFailsWhileVotersWaitButNotForRefusals(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		outcomes := make(chan error)
-		d := newGate(t, func(context.Context) error { return <-outcomes })
+		d := newHandler(t, func(context.Context) error { return <-outcomes })
 		go d.sendClaim(1)
 		outcomes <- &election.Refusal{Reason: election.Forged}
 		go d.sendClaim(2)
@@ -185,7 +185,7 @@ func TestHealthFailsWhileVotersWaitButNotForRefusals(t *testing.T) {
 
 func TestAPanicFreesItsPlace(t *testing.T) {
 	var broken atomic.Bool
-	d := newGate(t, func(context.Context) error {
+	d := newHandler(t, func(context.Context) error {
 		if broken.CompareAndSwap(false, true) {
 			panic("a bug")
 		}
@@ -200,8 +200,8 @@ func TestAPanicFreesItsPlace(t *testing.T) {
 	}
 }
 
-func FuzzGate(f *testing.F) {
-	d := newGate(f, succeed)
+func FuzzVoterRequest(f *testing.F) {
+	d := newHandler(f, succeed)
 	f.Add(d.claim(7))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		entry, _ := d.e.Parse(body)

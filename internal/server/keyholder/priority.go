@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// priorityHold is how long one sign of progress keeps the checks paused.
-	priorityHold = 1500 * time.Millisecond
+	// priorityTime is how long one sign of progress keeps the checks paused.
+	priorityTime = 1500 * time.Millisecond
 	priorityPoll = 10 * time.Millisecond
 )
 
@@ -20,7 +20,7 @@ const (
 // pauses nothing: the checking may be what ends it.
 type priority struct{ until atomic.Pointer[time.Time] }
 
-func (p *priority) claim() { p.until.Store(new(time.Now().Add(priorityHold))) }
+func (p *priority) claim() { p.until.Store(new(time.Now().Add(priorityTime))) }
 
 func (p *priority) release() { p.until.Store(nil) }
 

@@ -14,9 +14,9 @@ func (p *Poll) PostEscrows() {
 	}
 	for _, role := range election.HolderRoles {
 		for i := range p.Cards(role) {
-			hold, err := p.NewHold(p.State.Notices(0), election.Party{Role: role, Index: i}, p.Key(role, i).Box())
+			confirm, err := p.NewEscrowConfirm(p.State.Notices(0), election.Party{Role: role, Index: i}, p.Key(role, i).Box())
 			p.check(err)
-			p.Post(hold)
+			p.Post(confirm)
 		}
 	}
 }

@@ -72,9 +72,10 @@ func (p *Poll) addChunks(files Files, blobs []election.Blob) {
 func (p *Poll) Checkpoint(tree tlog.Tree) record.Checkpoint {
 	signatures := make([][]byte, len(p.Replicas))
 	for i := range record.QuorumOf(p.Election).Alone {
-		signatures[i] = ed25519.Sign(p.Key(election.Board, i).Signing(), record.CheckpointBody(p.Election, tree))
+		signatures[i] = ed25519.Sign(p.Key(election.Board, i).Signing(), record.Head{Tree: tree}.Body(p.Election))
 	}
-	return record.NewCheckpoint(p.Election, tree, signatures)
+	signed := record.SignedTree{Head: record.Head{Tree: tree}, Signatures: signatures}
+	return record.Checkpoint{Tree: tree, Note: signed.Note(p.Election)}
 }
 
 // Save writes the files below dir.

@@ -77,7 +77,7 @@ func (c *Cluster) setUp() {
 		case *election.Backup:
 			c.Check(mixer.ShowBackup(c.Ctx, c.Identity(Mixer(entry.Mixer))))
 			continue
-		case *election.Hold:
+		case *election.EscrowConfirm:
 			if entry.Holder.Role == election.Custodian {
 				c.Await(len(c.Mixers)*c.Width(), election.KindEscrow)
 				c.Check(custodian.Confirm(c.Ctx, c.Identity(entry.Holder)))

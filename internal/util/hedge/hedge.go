@@ -20,7 +20,7 @@ const (
 	shunTime = 2 * time.Second
 	// maxDoublings bounds the growth of the delay between one hedge and the next.
 	maxDoublings = 4
-	// maxHedging is the most calls of a pool that ask spare nodes at once. When
+	// maxHedging is the most calls of a pool that ask extra nodes at once. When
 	// every node is slow, hedging all calls would multiply the load that slows them.
 	maxHedging = 256
 )
@@ -116,42 +116,42 @@ func Gather[T any](ctx context.Context, p *Pool, plan Plan, try func(node int) (
 	defer timer.Stop()
 	good, failed := map[int]T{}, map[int]error{}
 	var (
-		asked, spare int
+		asked, extra int
 		helped       bool
-		// turn is set while the call waits for its place among those that hedge.
-		turn chan<- struct{}
+		// permit is set while the call waits for its place among those that hedge.
+		permit chan<- struct{}
 	)
 	defer func() {
 		// A hedge that did not help keeps its place a while. Otherwise places would
 		// pass quickly among calls that were about to be answered anyway.
 		if helped {
 			<-p.hedging
-		} else if spare > 0 {
+		} else if extra > 0 {
 			time.AfterFunc(delay, func() { <-p.hedging })
 		}
 	}()
 	for len(good)+len(failed) < len(order) {
-		for ; asked < min(plan.Need+spare+len(failed), len(order)); asked++ {
+		for ; asked < min(plan.Need+extra+len(failed), len(order)); asked++ {
 			go func(node int) {
 				start := time.Now()
 				value, err := try(node)
 				answers <- answer{value, node, time.Since(start), err}
 			}(order[asked])
-			if timer.Reset(delay << min(spare, maxDoublings)); asked == len(order)-1 {
+			if timer.Reset(delay << min(extra, maxDoublings)); asked == len(order)-1 {
 				timer.Reset(p.most)
 			}
 		}
 		select {
 		case <-ctx.Done():
 			return good, failed
-		case turn <- struct{}{}:
-			turn, spare = nil, 1
+		case permit <- struct{}{}:
+			permit, extra = nil, 1
 		case <-timer.C:
 			switch {
-			case asked < len(order) && spare == 0:
-				turn = p.hedging
+			case asked < len(order) && extra == 0:
+				permit = p.hedging
 			case asked < len(order):
-				spare++
+				extra++
 			case plan.Impatient && len(failed) > 0:
 				return good, failed
 			default:
@@ -161,7 +161,7 @@ func Gather[T any](ctx context.Context, p *Pool, plan Plan, try func(node int) (
 			if a.err != nil {
 				failed[a.node] = a.err
 			} else if good[a.node] = a.value; len(good) == plan.Need {
-				helped = spare > 0 && slices.Index(order, a.node) >= plan.Need
+				helped = extra > 0 && slices.Index(order, a.node) >= plan.Need
 				p.settle(order[:asked], a.node, a.took, func(node int) bool { _, ok := good[node]; return ok })
 				return good, failed
 			}

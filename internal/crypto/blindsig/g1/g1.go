@@ -25,23 +25,23 @@ type worker interface {
 	storeSum(x, y, z []fp.Element)
 }
 
-// engine is a pool of workers of one kind.
-type engine struct{ sync.Pool }
+// workerPool is a pool of workers of one kind.
+type workerPool struct{ sync.Pool }
 
-func newEngine[V any](newField func() field[V]) *engine {
-	return &engine{sync.Pool{New: func() any { return newCalculator(newField()) }}}
+func newWorkerPool[V any](newField func() field[V]) *workerPool {
+	return &workerPool{sync.Pool{New: func() any { return newCalculator(newField()) }}}
 }
 
 var (
-	portable = newEngine(func() field[single] { return new(singleField) })
-	tuned    = tunedEngines() // those that this processor can run, the fastest first
+	portable = newWorkerPool(func() field[single] { return new(singleField) })
+	tuned    = tunedPools() // those that this processor can run, the fastest first
 )
 
 // useTuned reports whether n elements fill enough lanes to pay for a whole vector.
 func useTuned(n int) bool { return len(tuned) > 0 && n > 2 }
 
 // each calls step on every vector's worth of [0, n).
-func (e *engine) each(n int, step func(w worker, lo, hi int)) {
+func (e *workerPool) each(n int, step func(w worker, lo, hi int)) {
 	w, _ := e.Get().(worker)
 	defer e.Put(w)
 	for lo := 0; lo < n; lo += w.lanes() {
@@ -50,7 +50,7 @@ func (e *engine) each(n int, step func(w worker, lo, hi int)) {
 }
 
 // sums runs step on every vector's worth of n points, and collects what it leaves.
-func (e *engine) sums(n int, step func(w worker, lo, hi int)) (x, y, z []fp.Element) {
+func (e *workerPool) sums(n int, step func(w worker, lo, hi int)) (x, y, z []fp.Element) {
 	x, y, z = make([]fp.Element, n), make([]fp.Element, n), make([]fp.Element, n)
 	e.each(n, func(w worker, lo, hi int) {
 		step(w, lo, hi)

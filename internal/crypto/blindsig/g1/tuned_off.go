@@ -2,5 +2,5 @@
 
 package g1
 
-// tunedEngines returns nil: this build has no SIMD intrinsics.
-func tunedEngines() []*engine { return nil }
+// tunedPools returns nil: this build has no SIMD intrinsics.
+func tunedPools() []*workerPool { return nil }

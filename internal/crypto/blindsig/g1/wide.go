@@ -40,12 +40,12 @@ const (
 	toRadix = toWhole * radix
 )
 
-func tunedEngines() (supported []*engine) {
+func tunedPools() (supported []*workerPool) {
 	if archsimd.X86.AVX512() {
-		supported = append(supported, newEngine(newAVX512Field))
+		supported = append(supported, newWorkerPool(newAVX512Field))
 	}
 	if archsimd.X86.AVX2() && archsimd.X86.FMA() {
-		supported = append(supported, newEngine(newAVX2Field))
+		supported = append(supported, newWorkerPool(newAVX2Field))
 	}
 	return supported
 }

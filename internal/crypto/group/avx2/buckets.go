@@ -22,20 +22,20 @@ func (b *buckets) Reset(n int) {
 }
 
 // chosen returns the buckets of half i.
-func (b *buckets) chosen(d *lanes.Digits, turn, i int) (b0, b1, b2, b3 *bucket) {
-	return &b.all[d.Bucket(4*i, turn)], &b.all[d.Bucket(4*i+1, turn)], &b.all[d.Bucket(4*i+2, turn)], &b.all[d.Bucket(4*i+3, turn)]
+func (b *buckets) chosen(d *lanes.Digits, rotation, i int) (b0, b1, b2, b3 *bucket) {
+	return &b.all[d.Bucket(4*i, rotation)], &b.all[d.Bucket(4*i+1, rotation)], &b.all[d.Bucket(4*i+2, rotation)], &b.all[d.Bucket(4*i+3, rotation)]
 }
 
-func (b *buckets) Gather(p *lanes.Point[element], d *lanes.Digits, turn int) {
+func (b *buckets) Gather(p *lanes.Point[element], d *lanes.Digits, rotation int) {
 	for i := range p.X {
-		b0, b1, b2, b3 := b.chosen(d, turn, i)
+		b0, b1, b2, b3 := b.chosen(d, rotation, i)
 		gatherHalf(&p.X[i], &p.Y[i], &p.Z[i], &p.T[i], b0, b1, b2, b3, signBits(d.Negative, i))
 	}
 }
 
-func (b *buckets) Scatter(p *lanes.Point[element], d *lanes.Digits, turn int) {
+func (b *buckets) Scatter(p *lanes.Point[element], d *lanes.Digits, rotation int) {
 	for i := range p.X {
-		b0, b1, b2, b3 := b.chosen(d, turn, i)
+		b0, b1, b2, b3 := b.chosen(d, rotation, i)
 		scatterHalf(&p.X[i], &p.Y[i], &p.Z[i], &p.T[i], b0, b1, b2, b3, signBits(d.Negative, i))
 	}
 }

@@ -18,10 +18,10 @@ func (*field) NewBuckets() lanes.Buckets[element] { return new(buckets) }
 
 func (b *buckets) Reset(n int) { b.all = lanes.Refill(b.all, n*lanes.Count, bucket{{8: 1, 16: 1}}) }
 
-func (b *buckets) Gather(p *lanes.Point[element], d *lanes.Digits, turn int) {
+func (b *buckets) Gather(p *lanes.Point[element], d *lanes.Digits, rotation int) {
 	all := b.all
-	b0, b1, b2, b3 := &all[d.Bucket(0, turn)], &all[d.Bucket(1, turn)], &all[d.Bucket(2, turn)], &all[d.Bucket(3, turn)]
-	b4, b5, b6, b7 := &all[d.Bucket(4, turn)], &all[d.Bucket(5, turn)], &all[d.Bucket(6, turn)], &all[d.Bucket(7, turn)]
+	b0, b1, b2, b3 := &all[d.Bucket(0, rotation)], &all[d.Bucket(1, rotation)], &all[d.Bucket(2, rotation)], &all[d.Bucket(3, rotation)]
+	b4, b5, b6, b7 := &all[d.Bucket(4, rotation)], &all[d.Bucket(5, rotation)], &all[d.Bucket(6, rotation)], &all[d.Bucket(7, rotation)]
 	negative := archsimd.Mask64x8FromBits(d.Negative)
 	for k := range p.X {
 		x, y, z, t := transpose(loadPair(&b0[k], &b4[k]), loadPair(&b1[k], &b5[k]), loadPair(&b2[k], &b6[k]), loadPair(&b3[k], &b7[k]))
@@ -29,10 +29,10 @@ func (b *buckets) Gather(p *lanes.Point[element], d *lanes.Digits, turn int) {
 	}
 }
 
-func (b *buckets) Scatter(p *lanes.Point[element], d *lanes.Digits, turn int) {
+func (b *buckets) Scatter(p *lanes.Point[element], d *lanes.Digits, rotation int) {
 	all := b.all
-	b0, b1, b2, b3 := &all[d.Bucket(0, turn)], &all[d.Bucket(1, turn)], &all[d.Bucket(2, turn)], &all[d.Bucket(3, turn)]
-	b4, b5, b6, b7 := &all[d.Bucket(4, turn)], &all[d.Bucket(5, turn)], &all[d.Bucket(6, turn)], &all[d.Bucket(7, turn)]
+	b0, b1, b2, b3 := &all[d.Bucket(0, rotation)], &all[d.Bucket(1, rotation)], &all[d.Bucket(2, rotation)], &all[d.Bucket(3, rotation)]
+	b4, b5, b6, b7 := &all[d.Bucket(4, rotation)], &all[d.Bucket(5, rotation)], &all[d.Bucket(6, rotation)], &all[d.Bucket(7, rotation)]
 	negative := archsimd.Mask64x8FromBits(d.Negative)
 	for k := range p.X {
 		x, t := p.X[k], p.T[k]

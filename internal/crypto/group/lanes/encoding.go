@@ -160,7 +160,7 @@ func (w *workspace[E]) startEncoding(j int, src []portable.Point) {
 
 // finishEncoding returns s.
 func (w *workspace[E]) finishEncoding(j int) *E {
-	p, den1, den2, zInv, s, rotated := &w.batch[j], &w.e, &w.f, &w.g, &w.h, &w.spare[0]
+	p, den1, den2, zInv, s, rotated := &w.batch[j], &w.e, &w.f, &w.g, &w.h, &w.scratch[0]
 	w.Mul(den1, &w.root[j], &w.kept[0][j])
 	w.Mul(den2, &w.root[j], &p.T)
 	w.Mul(&rotated.X, &p.Y, &w.sqrtM1)
@@ -194,8 +194,8 @@ func (m *Arithmetic[E]) FromUniform(dst []portable.Point, src []byte) {
 		w.startElligator(1, src[64*i+32:])
 		wasSquare := w.sqrtRatio(2)
 		w.finishElligator(0, p, wasSquare[0])
-		w.finishElligator(1, &w.spare[0], wasSquare[1])
-		w.addPoint(p, &w.spare[0])
+		w.finishElligator(1, &w.scratch[0], wasSquare[1])
+		w.addPoint(p, &w.scratch[0])
 	})
 }
 

@@ -74,11 +74,11 @@ type Field[E any] interface {
 type Buckets[E any] interface {
 	// Reset gives each set n buckets that hold the identity.
 	Reset(n int)
-	// Gather reads into each lane of p a bucket of the set lane^turn. The lane's digit gives
+	// Gather reads into each lane of p a bucket of the set lane^rotation. The lane's digit gives
 	// the bucket's number by its magnitude. Where it is negative, the point is negated.
-	Gather(p *Point[E], d *Digits, turn int)
+	Gather(p *Point[E], d *Digits, rotation int)
 	// Scatter is the reverse of Gather.
-	Scatter(p *Point[E], d *Digits, turn int)
+	Scatter(p *Point[E], d *Digits, rotation int)
 }
 
 // Scalars is a scalar for each lane. Row i holds word i of each.
@@ -101,8 +101,10 @@ type Digits struct {
 	_              [62]byte // keeps the next Digits on its own cache line
 }
 
-// Bucket returns the index of a lane's bucket in a turn, where bucket n of set s has index n·Count + s.
-func (d *Digits) Bucket(lane, turn int) int { return int(d.Magnitude[lane])*Count + (lane ^ turn) }
+// Bucket returns the index of a lane's bucket in a rotation, where bucket n of set s has index n·Count + s.
+func (d *Digits) Bucket(lane, rotation int) int {
+	return int(d.Magnitude[lane])*Count + (lane ^ rotation)
+}
 
 // sameWindow is the offsets that give every lane the same window.
 var sameWindow [Count]int64

@@ -65,7 +65,7 @@ func (w *workspace[E]) straus(sum *Point[E], k []scalar.Scalar, p []portable.Poi
 }
 
 func (w *workspace[E]) fill(m *multiples[E], src []portable.Point) {
-	p, q := &w.spare[0], &w.addend
+	p, q := &w.scratch[0], &w.addend
 	w.load(p, src)
 	w.loadAddend(q, src)
 	for j := range m.sum {

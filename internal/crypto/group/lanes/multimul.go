@@ -79,42 +79,42 @@ func (w *workspace[E]) pippenger(sum *Point[E], k []scalar.Scalar, p []portable.
 		firstSets := All / Set(1<<served-1) // the sets of the pass's lowest window
 		for i := served - 1; i >= 0; i-- {
 			w.shift(sum, width)
-			w.keep(&w.spare[0], firstSets<<i, totals)
-			w.addPoint(sum, &w.spare[0])
+			w.keep(&w.scratch[0], firstSets<<i, totals)
+			w.addPoint(sum, &w.scratch[0])
 		}
 	}
 }
 
 // accumulate adds each term to one bucket for each of the served windows, from first up.
 func (w *workspace[E]) accumulate(k []scalar.Scalar, p []portable.Point, first, served, width int) {
-	sums, q := &w.spare[0], &w.addend
-	for turn := range served {
+	sums, q := &w.scratch[0], &w.addend
+	for rotation := range served {
 		for lane := range Count {
-			w.windows[turn][lane] = int64((lane ^ turn) & (served - 1))
+			w.windows[rotation][lane] = int64((lane ^ rotation) & (served - 1))
 		}
 	}
 	for i := 0; i < len(k); i += Count {
 		w.scalars[0].load(k[i:])
-		for turn := range served {
-			w.Cut(&w.digits[turn], &w.scalars[0], first, &w.windows[turn], width)
+		for rotation := range served {
+			w.Cut(&w.digits[rotation], &w.scalars[0], first, &w.windows[rotation], width)
 		}
 		w.loadAddend(q, p[i:])
-		for turn := range served {
-			d := &w.digits[turn]
+		for rotation := range served {
+			d := &w.digits[rotation]
 			if d.Zero == All {
 				continue
 			}
 			// For a negative digit, this makes the bucket −(−bucket + term).
-			w.buckets.Gather(sums, d, turn)
+			w.buckets.Gather(sums, d, rotation)
 			w.addAffine(sums, q)
-			w.buckets.Scatter(sums, d, turn)
+			w.buckets.Scatter(sums, d, rotation)
 		}
 	}
 }
 
 // reduce returns, for each set, the sum of its buckets, each times its number.
 func (w *workspace[E]) reduce(largest int) *Point[E] {
-	next, running, total, d := &w.spare[0], &w.spare[1], &w.spare[2], &w.digits[0]
+	next, running, total, d := &w.scratch[0], &w.scratch[1], &w.scratch[2], &w.digits[0]
 	w.setIdentity(running)
 	w.setIdentity(total)
 	for n := int64(largest); n > 0; n-- {
@@ -128,7 +128,7 @@ func (w *workspace[E]) reduce(largest int) *Point[E] {
 
 // sumLanes sets every lane of p to the sum of all its lanes. It moves points between lanes through the buckets.
 func (w *workspace[E]) sumLanes(p *Point[E]) {
-	q, first := &w.spare[0], new(Digits)
+	q, first := &w.scratch[0], new(Digits)
 	w.buckets.Reset(1)
 	for distance := 1; distance < Count; distance *= 2 {
 		w.buckets.Scatter(p, first, 0)

@@ -118,7 +118,7 @@ func (w *workspace[E]) produceBatches(dst []portable.Point, compute func(batch [
 
 // invertEachZ sets each T to 1/Z, with one inversion for them all. No Z may be zero.
 func (w *workspace[E]) invertEachZ(batch []Point[E]) {
-	product := &w.spare[0].Z
+	product := &w.scratch[0].Z
 	w.Set(product, &w.one)
 	for j := range batch {
 		w.Set(&batch[j].T, product) // the product of the earlier Z

@@ -43,10 +43,10 @@ type workspace[E any] struct {
 	u, v, root  [blockVectors]E    // the arguments and result of sqrtRatio
 	kept        [3][blockVectors]E // what an encoding needs again after sqrtRatio
 	addend      addend[E]
-	digits      [Count]Digits       // for each turn of the sets of buckets
-	windows     [Count][Count]int64 // the window that each lane serves in each turn
+	digits      [Count]Digits       // for each rotation of the sets of buckets
+	windows     [Count][Count]int64 // the window that each lane serves in each rotation
 	scalars     [strausVectors]Scalars
-	spare       [3]Point[E]
+	scratch     [3]Point[E]
 	batch       [batchVectors]Point[E]
 	doubles     [batchVectors]doubled[E]
 	multiples   [strausVectors]multiples[E]
