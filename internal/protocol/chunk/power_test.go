@@ -2,7 +2,10 @@ package chunk
 
 import (
 	"bytes"
+	"runtime"
+	"sync"
 	"testing"
+	"testing/synctest"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/testkit/disktest"
@@ -23,4 +26,30 @@ func TestASyncedBlobSurvivesAPowerCut(t *testing.T) {
 	if err := store.Sync(t.Context(), unsynced); err == nil {
 		t.Error("the store vouches for a blob that the cut emptied")
 	}
+}
+
+// A sync that waits for the disk holds a thread. An election with 100 boxes once took
+// 5,000 threads in one replica, and Go ends a program that reaches 10,000.
+func TestManyBlobsShareALimitedNumberOfSyncs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := disktest.New(t)
+		store := must(OpenStore(disk.Dir))
+		resume := disk.Stall("chunk")
+		var calls sync.WaitGroup
+		for i := range 3 * syncWidth {
+			blob := must(Write(store.Put, 64, bytes.Repeat([]byte{byte(i)}, 64)))
+			calls.Go(func() {
+				if err := store.Sync(t.Context(), blob); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		synctest.Wait()
+		stacks := make([]byte, 4<<20)
+		if n := bytes.Count(stacks[:runtime.Stack(stacks, true)], []byte("disktest.(*Disk).sync(")); n != syncWidth {
+			t.Errorf("%d syncs wait for the disk, want %d", n, syncWidth)
+		}
+		resume()
+		calls.Wait()
+	})
 }

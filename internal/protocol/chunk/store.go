@@ -18,8 +18,8 @@ import (
 
 const (
 	partPrefix = ".part-"
-	// syncWidth is how many files are synced at once, so that they share the
-	// file system's journal commits.
+	// syncWidth is how many files a store syncs at once. Several share the file
+	// system's journal commits, but each one that waits holds a thread.
 	syncWidth = 16
 )
 
@@ -31,6 +31,8 @@ const (
 type Store struct {
 	folder Folder
 	link   link // shared by the store's Server and Swarm
+	// syncing holds one value for each sync in progress, whichever call made it.
+	syncing chan struct{}
 
 	mu      sync.Mutex
 	held    map[election.Hash]*file
@@ -47,7 +49,7 @@ type file struct {
 
 // OpenStore opens the store in dir/chunk, and creates it if need be.
 func OpenStore(dir string) (*Store, error) {
-	s := &Store{folder: Folder(dir), held: map[election.Hash]*file{}, feed: newFeed()}
+	s := &Store{folder: Folder(dir), syncing: make(chan struct{}, syncWidth), held: map[election.Hash]*file{}, feed: newFeed()}
 	if err := durable.MkdirAll(s.folder.dir(), 0o755); err != nil {
 		return nil, err
 	}
@@ -235,6 +237,8 @@ func (s *Store) Sync(ctx context.Context, blobs ...election.Blob) error {
 	if err := s.syncFiles(hashes); err != nil {
 		return err
 	}
+	s.syncing <- struct{}{}
+	defer func() { <-s.syncing }()
 	return durable.SyncDir(s.folder.dir())
 }
 
@@ -272,9 +276,12 @@ func (s *Store) SyncBehind(ctx context.Context) error {
 
 func (s *Store) syncFiles(hashes []election.Hash) error {
 	var g errgroup.Group
-	g.SetLimit(syncWidth)
 	for _, h := range hashes {
-		g.Go(func() error { return s.syncFile(h) })
+		s.syncing <- struct{}{}
+		g.Go(func() error {
+			defer func() { <-s.syncing }()
+			return s.syncFile(h)
+		})
 	}
 	return g.Wait()
 }
