@@ -286,6 +286,7 @@ func TestBlobsAreDurableBeforeTheirEntry(t *testing.T) {
 	c.PostRoll()
 	raw := c.Entries[1]
 	blob := election.Blobs(must(c.Parse(raw)))[0]
+	c.eventually("replica 2 applies the start", func() bool { return c.at(1).applied.Load().N == 1 })
 	if answers, err := c.submitTo(1, time.Second, raw); err == nil || c.at(1).applied.Load().N != 1 {
 		t.Fatalf("a roll that nobody holds got the answer %+v", answers)
 	}
