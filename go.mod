@@ -16,6 +16,7 @@ require (
 	github.com/prometheus/client_golang v1.25.0 // metrics
 	github.com/rogpeppe/go-internal v1.16.0 // tests only: scripts of commands
 	github.com/spf13/cobra v1.10.2 // commands, flags and shell completion
+	github.com/spf13/pflag v1.0.9 // cobra's flags, to list those that a service needs
 	github.com/xuri/excelize/v2 v2.11.1 // member lists in .xlsx
 	go.etcd.io/raft/v3 v3.7.0 // the order of the board's entries
 	golang.org/x/crypto v0.62.0 // ACME, XChaCha20-Poly1305 and cryptobyte
@@ -43,7 +44,6 @@ require (
 	github.com/prometheus/procfs v0.22.0 // indirect
 	github.com/richardlehane/mscfb v1.0.9 // indirect
 	github.com/richardlehane/msoleps v1.0.6 // indirect
-	github.com/spf13/pflag v1.0.9 // indirect
 	github.com/tiendc/go-deepcopy v1.7.2 // indirect
 	github.com/xuri/efp v0.0.3-0.20260924042702-217b81952dec // indirect
 	github.com/xuri/nfp v0.0.2-0.20250530014748-2ddeb826f9a9 // indirect

@@ -2,9 +2,11 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"strings"
 
@@ -24,19 +26,30 @@ func yesFlag(cmd *cobra.Command) (confirm func(question string) error) {
 			return nil
 		}
 		fmt.Fprintf(cmd.ErrOrStderr(), "%s [y/N] ", question)
-		answers := make(chan string, 1)
-		go func() {
-			line, _ := bufio.NewReader(in).ReadString('\n') // No answer is no.
-			answers <- strings.ToLower(strings.TrimSpace(line))
-		}()
-		select {
-		case answer := <-answers:
-			if answer == "y" || answer == "yes" {
-				return nil
-			}
-			return errNotConfirmed
-		case <-cmd.Context().Done():
-			return context.Cause(cmd.Context())
+		answer, _ := newLineReader(in).read(cmd.Context()) // No answer is no.
+		if answer = strings.ToLower(answer); answer == "y" || answer == "yes" {
+			return nil
 		}
+		return cmp.Or(context.Cause(cmd.Context()), errNotConfirmed)
+	}
+}
+
+// lineReader reads what a person types, without keeping the program from an interrupt.
+type lineReader struct{ *bufio.Scanner }
+
+func newLineReader(in io.Reader) lineReader { return lineReader{bufio.NewScanner(in)} }
+
+// read must not be called again after an error.
+func (l lineReader) read(ctx context.Context) (string, error) {
+	scanned := make(chan bool, 1)
+	go func() { scanned <- l.Scan() }()
+	select {
+	case ok := <-scanned:
+		if !ok {
+			return "", cmp.Or(l.Err(), io.EOF)
+		}
+		return strings.TrimSpace(l.Text()), nil
+	case <-ctx.Done():
+		return "", context.Cause(ctx)
 	}
 }

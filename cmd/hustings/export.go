@@ -31,43 +31,47 @@ func newExportCommand() *cobra.Command {
 			"If the copy verifies, it also gets an index page with the result and how to check it.",
 		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			var (
-				from     board.Source
-				manifest []byte
-				err      error
-			)
-			if url := strings.TrimRight(args[0], "/"); strings.Contains(url, "://") {
-				from.Servers = []chunk.Peer{{URL: url, Client: http.DefaultClient}}
-				manifest, err = record.Call(cmd.Context(), http.DefaultClient, url+"/"+record.ManifestFile, nil, election.MaxManifestSize, time.Minute)
-			} else {
-				from.Folders = args[:1]
-				manifest, err = durable.ReadFile(filepath.Join(args[0], record.ManifestFile), election.MaxManifestSize)
-			}
-			if err != nil {
-				return withHint(err, "give the URL of a replica, or a replica's data folder")
-			}
-			e, err := election.Load(manifest, allowInsecure)
-			if err != nil {
-				return err
-			}
-			c, err := board.Export(cmd.Context(), e, from, args[1])
-			if err != nil {
-				return err
-			}
-			fmt.Fprintf(cmd.ErrOrStderr(), "saved %d entries of election %s in %s\n", c.N, e.Fingerprint(), args[1])
-			if noIndex {
-				return nil
-			}
-			report, err := runChecker(cmd, args[1], audit.Options{Election: e.ID.String(), AllowInsecure: allowInsecure})
-			if err != nil {
-				// The copy of an unfinished or faulty record is worth having too.
-				fmt.Fprintf(cmd.ErrOrStderr(), "the copy has no index page, since it has no verified result: %.500s\n", record.Printable(err.Error()))
-				return context.Cause(cmd.Context())
-			}
-			return results.WriteIndex(args[1], report)
+			return export(cmd, args[0], args[1], allowInsecure, noIndex)
 		},
 	}
 	cmd.Flags().BoolVar(&noIndex, "no-index", false, "only copy the record, and do not verify it for an index page")
 	insecureFlag(cmd, &allowInsecure)
 	return cmd
+}
+
+func export(cmd *cobra.Command, source, dir string, allowInsecure, noIndex bool) error {
+	var (
+		from     board.Source
+		manifest []byte
+		err      error
+	)
+	if url := strings.TrimRight(source, "/"); strings.Contains(url, "://") {
+		from.Servers = []chunk.Peer{{URL: url, Client: http.DefaultClient}}
+		manifest, err = record.Call(cmd.Context(), http.DefaultClient, url+"/"+record.ManifestFile, nil, election.MaxManifestSize, time.Minute)
+	} else {
+		from.Folders = []string{source}
+		manifest, err = durable.ReadFile(filepath.Join(source, record.ManifestFile), election.MaxManifestSize)
+	}
+	if err != nil {
+		return withHint(err, "give the URL of a replica, or a replica's data folder")
+	}
+	e, err := election.Load(manifest, allowInsecure)
+	if err != nil {
+		return err
+	}
+	c, err := board.Export(cmd.Context(), e, from, dir)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(cmd.ErrOrStderr(), "saved %d entries of election %s in %s\n", c.N, e.Fingerprint(), dir)
+	if noIndex {
+		return nil
+	}
+	report, err := runChecker(cmd, dir, audit.Options{Election: e.ID.String(), AllowInsecure: allowInsecure})
+	if err != nil {
+		// The copy of an unfinished or faulty record is worth having too.
+		fmt.Fprintf(cmd.ErrOrStderr(), "the copy has no index page, since it has no verified result: %.500s\n", record.Printable(err.Error()))
+		return context.Cause(cmd.Context())
+	}
+	return results.WriteIndex(dir, report)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
 )
 
@@ -48,6 +49,16 @@ func partyFlags(cmd *cobra.Command, f *node.Files) {
 	insecureFlag(cmd, &f.AllowInsecure)
 }
 
+// addressFlags adds the flags for the addresses on a party's card.
+func addressFlags(cmd *cobra.Command, a *record.Address) {
+	cmd.Flags().StringVar(&a.Public, "public", "", "the `URL` at which voters reach a board, issuer or intake node")
+	cmd.Flags().StringVar(&a.Peer, "peer", "", "the `host:port` at which other parties reach a board or mixer")
+}
+
+func peerListenFlag(cmd *cobra.Command, address *string) {
+	cmd.Flags().StringVar(address, "peer-listen", "", "the `address` for other parties (default: the port of this node's peer address)")
+}
+
 // nodeCommand returns the command, named after role, that opens a node and runs
 // it until an interrupt. The caller may add flags and subcommands.
 func nodeCommand(role election.Role, short string, run func(context.Context, *node.Node) error) *cobra.Command {
@@ -65,7 +76,7 @@ func nodeCommand(role election.Role, short string, run func(context.Context, *no
 	frontFlags(cmd, &config.Front)
 	if node.HasData(role) {
 		cmd.Flags().StringVar(&config.DataDir, "data", "data", "the data `folder`")
-		cmd.Flags().StringVar(&config.PeerListen, "peer-listen", "", "the `address` for other parties (default: the port of this node's peer address)")
+		peerListenFlag(cmd, &config.PeerListen)
 	}
 	return cmd
 }

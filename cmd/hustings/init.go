@@ -64,7 +64,7 @@ func newPreviewCommand() *cobra.Command {
 			if err := draft.CheckExamples(); err != nil {
 				fmt.Fprintf(cmd.ErrOrStderr(), "\nStill to edit:\n%v\n", err)
 			}
-			if incomplete != nil {
+			if incomplete != nil && len(draft.Groups) == 0 {
 				fmt.Fprintf(cmd.ErrOrStderr(), "\nStill to do before 'hustings officer manifest' (but not for 'hustings club'):\n%v\n", incomplete)
 			}
 			return nil

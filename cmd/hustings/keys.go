@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -34,8 +35,7 @@ func cardCommand(cmd *cobra.Command, get func() (*partykey.Key, error), keep fun
 	var card officer.Card
 	flags := cmd.Flags()
 	flags.StringVar((*string)(&card.Role), "role", "", fmt.Sprintf("the party's `role`: one of %v", election.Roles))
-	flags.StringVar(&card.Address.Public, "public", "", "the `URL` at which voters reach a board, issuer or intake node")
-	flags.StringVar(&card.Address.Peer, "peer", "", "the `host:port` at which other parties reach a board or mixer")
+	addressFlags(cmd, &card.Address)
 	out := flags.String("card", "", "the card's `file` (default ROLE-NAME.card)")
 	require(cmd, "role")
 	var roles []string
@@ -115,23 +115,73 @@ func newKeysBackupCommand(dir *string) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			chosen, err := secret.choose(cmd)
-			if err != nil {
-				return err
-			}
-			backup, err := key.Backup(chosen)
-			if err != nil {
-				return err
-			}
-			if err := createFile(args[0], backup, 0o600); err != nil {
-				return err
-			}
-			fmt.Fprintf(cmd.ErrOrStderr(), "Keep %s off this machine, and its passphrase somewhere else.\n", args[0])
-			return nil
+			_, err = writeBackup(cmd, key, args[0], &secret)
+			return err
 		},
 	}
 	secret.addFlag(cmd)
 	return cmd
+}
+
+// writeBackup writes a new backup, and returns its passphrase.
+func writeBackup(cmd *cobra.Command, key *partykey.Key, path string, secret *passphrase) (string, error) {
+	chosen, err := secret.choose(cmd)
+	if err != nil {
+		return "", err
+	}
+	backup, err := key.Backup(chosen)
+	if err != nil {
+		return "", err
+	}
+	if err := createFile(path, backup, 0o600); err != nil {
+		return "", err
+	}
+	fmt.Fprintf(cmd.ErrOrStderr(), "Keep %s off this machine, and its passphrase somewhere else.\n", path)
+	return chosen, nil
+}
+
+// backupFlags serves the commands that make a key and its backup on their way.
+type backupFlags struct {
+	path   string
+	secret passphrase
+}
+
+func (b *backupFlags) add(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&b.path, "backup", "", "the `file` for the key's backup, on storage that you will keep apart from this machine")
+	b.secret.addFlag(cmd)
+	require(cmd, "backup")
+}
+
+// keyWithBackup makes the key in dir and its backup, where they do not exist yet. It returns
+// the key as the backup restores it. A lost key folder is never restored unasked, since its node may be running.
+func (b *backupFlags) keyWithBackup(cmd *cobra.Command, dir, name string) (*partykey.Key, error) {
+	_, err := os.Stat(b.path)
+	isNew := errors.Is(err, fs.ErrNotExist)
+	foreign := withHint(fmt.Errorf("%s exists, and is not a backup of a key in %s", b.path, dir),
+		"name another file with --backup; or, if this party's key was lost, bring it back with 'hustings keys restore'")
+	key, err := partykey.Load(dir)
+	if errors.Is(err, fs.ErrNotExist) && !isNew {
+		return nil, foreign
+	} else if errors.Is(err, fs.ErrNotExist) {
+		key = partykey.Generate(name)
+		err = saveKey(key, dir)
+	}
+	if err != nil {
+		return nil, err
+	}
+	read := b.secret.reader(cmd)
+	if isNew {
+		chosen, err := writeBackup(cmd, key, b.path, &b.secret)
+		if err != nil {
+			return nil, err
+		}
+		read = func() (string, error) { return chosen, nil }
+	}
+	restored, err := partykey.ReadBackup(b.path, dir, read)
+	if err == nil && restored.Card() != key.Card() {
+		return nil, foreign
+	}
+	return restored, err
 }
 
 func newKeysRestoreCommand(dir *string) *cobra.Command {

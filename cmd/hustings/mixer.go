@@ -81,6 +81,7 @@ func newEraseCommand() *cobra.Command {
 		}
 		fmt.Fprintf(cmd.ErrOrStderr(), "The secrets of %s are erased from this machine.\n"+
 			"Now destroy every backup of %s: while one exists, the key does too.\n", id.Self, partykey.KeyFile)
+		reportErased(cmd, id)
 		return nil
 	})
 }

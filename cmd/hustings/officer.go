@@ -14,6 +14,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
+	"hustings/internal/setup"
 	"hustings/internal/util/durable"
 	"hustings/web"
 )
@@ -24,11 +25,11 @@ func newOfficerCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "officer",
 		Short: "Make the manifest, and start, open, extend, stop or end the poll",
-		Long: "The officer's steps, in order: 'hustings init', 'hustings preview', then manifest, start and\n" +
-			"open. The poll closes and is counted by itself. 'hustings results' writes the report.",
+		Long: "The officer's steps, in order: 'hustings init', then setup and open. By hand, manifest and start\n" +
+			"take the place of setup. The poll closes and is counted by itself. 'hustings results' writes the report.",
 	}
 	cmd.AddCommand(newManifestCommand(), newStartCommand(), newOpenCommand(), newExtendCommand(), newStopCommand(), newEndCommand())
-	cmd.AddCommand(newWithdrawCommand(), newCorrectCommand(), newAmendCommand())
+	cmd.AddCommand(newSetupCommand(), newReinviteCommand(), newWithdrawCommand(), newCorrectCommand(), newAmendCommand())
 	return cmd
 }
 
@@ -49,21 +50,8 @@ func newManifestCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			e, network, err := draft.Seal(cards, pageHash(cmd), time.Now())
+			e, err := makeManifest(cmd, files, draft, cards)
 			if err != nil {
-				return err
-			}
-			key, err := partykey.Load(files.KeyDir)
-			if err != nil {
-				return err
-			}
-			if _, err := key.As(e, election.Officer); err != nil {
-				return withHint(err, "put your own card among the others")
-			}
-			if err := errors.Join(draft.SaveImages(files.Manifest), durable.WriteFile(files.Network, network.Bytes(), 0o644)); err != nil {
-				return err
-			}
-			if err := createFile(files.Manifest, e.Bytes, 0o644); err != nil {
 				return err
 			}
 			fmt.Fprintf(cmd.ErrOrStderr(), "%s\nSend %s and %s to every party. Each must read this fingerprint back to you:\n",
@@ -74,6 +62,25 @@ func newManifestCommand() *cobra.Command {
 	}
 	partyFlags(cmd, &files)
 	return cmd
+}
+
+// makeManifest fixes a new election, and writes its manifest, address book and images.
+func makeManifest(cmd *cobra.Command, files node.Files, draft *officer.Draft, cards []officer.Card) (*election.Election, error) {
+	e, network, err := draft.Seal(cards, pageHash(cmd), time.Now())
+	if err != nil {
+		return nil, err
+	}
+	key, err := partykey.Load(files.KeyDir)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := key.As(e, election.Officer); err != nil {
+		return nil, withHint(err, "put your own card among the others")
+	}
+	if err := errors.Join(draft.SaveImages(files.Manifest), durable.WriteFile(files.Network, network.Bytes(), 0o644)); err != nil {
+		return nil, err
+	}
+	return e, createFile(files.Manifest, e.Bytes, 0o644)
 }
 
 // pageHash returns the manifest's name for this program's voting page.
@@ -129,6 +136,9 @@ func newOpenCommand() *cobra.Command {
 	confirm := yesFlag(cmd)
 	// What is missing is most often a person's step, so it is named without a long wait.
 	return asOfficer(cmd, 10*time.Second, func(ctx context.Context, id *node.Identity) error {
+		if err := setup.CheckReuse(setupFolder); err != nil {
+			return withHint(err, reuseHint)
+		}
 		status, err := officer.AwaitReady(ctx, id)
 		if err != nil {
 			return err

@@ -17,9 +17,9 @@ func init() { register(newResultsCommand) }
 
 func newResultsCommand() *cobra.Command {
 	var (
-		options audit.Options
-		files   node.Files
-		out     string
+		options     audit.Options
+		files       node.Files
+		out, copyTo string
 	)
 	cmd := &cobra.Command{
 		Use:   "results DIR|URL",
@@ -41,11 +41,15 @@ func newResultsCommand() *cobra.Command {
 			if err != nil {
 				return withHint(err, "nothing was written; to wait for a running election, give a replica's URL with --follow")
 			}
-			return writeResults(cmd, out, report)
+			if err := writeResults(cmd, out, report); err != nil || copyTo == "" {
+				return err
+			}
+			return export(cmd, args[0], copyTo, files.AllowInsecure, false)
 		},
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&out, "out", "results", "the `folder` to write to")
+	flags.StringVar(&copyTo, "export", "", "then save the record in this new `folder`, as 'hustings export' does")
 	flags.StringVar(&options.Election, "election", "", "the `identity` or fingerprint that the election must have")
 	flags.StringVar(&files.Manifest, "manifest", "manifest.json", "the election's manifest `file`, in place of --election")
 	flags.BoolVar(&options.Follow, "follow", false, "stay with a live election at a URL until it has a result")

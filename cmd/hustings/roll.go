@@ -57,14 +57,19 @@ func withBook(cmd *cobra.Command, open func(string, *node.Identity) (*registrar.
 		if err != nil {
 			return err
 		}
-		book.Warn = func(err error) { fmt.Fprintln(cmd.ErrOrStderr(), "warning:", record.Printable(err.Error())) }
+		book.Warn = warner(cmd)
 		return errors.Join(run(book, args), book.Close())
 	}
 	return cmd
 }
 
+// warner returns a function that prints a failure which stops nothing.
+func warner(cmd *cobra.Command) func(error) {
+	return func(err error) { fmt.Fprintln(cmd.ErrOrStderr(), "warning:", record.Printable(err.Error())) }
+}
+
 func newRollImportCommand() *cobra.Command {
-	var o registrar.ImportOptions
+	var im importer
 	cmd := &cobra.Command{
 		Use:   "import FILE.csv",
 		Short: "Give each new member of a list a slot",
@@ -72,43 +77,64 @@ func newRollImportCommand() *cobra.Command {
 			"of them, or the whole list again. Nothing reaches the board until 'hustings roll publish'.",
 		Args: cobra.ExactArgs(1),
 	}
-	cmd.Flags().StringVar(&o.Slots, "slots", "", "the first registrar's slot `file`, which every other registrar needs")
-	cmd.Flags().BoolVar(&o.SkipProblems, "skip-problems", false, "leave out the rows that have problems, and import the rest")
-	cmd.Flags().BoolVar(&o.Update, "update", false, "change the names and addresses of members who were imported before")
-	var reading members.Options
-	listFlags(cmd, &reading)
+	im.addFlags(cmd)
 	return withBook(cmd, registrar.Open, func(book *registrar.Book, args []string) error {
-		list, err := members.ReadFile(args[0], reading)
-		if err != nil {
+		if err := im.read(cmd, args[0]); err != nil {
 			return err
 		}
-		fmt.Fprint(cmd.ErrOrStderr(), list.Describe(someWarnings))
-		done, err := book.Import(list, o)
-		if err != nil {
-			return withHint(err, "nothing was imported")
-		}
-		out := cmd.ErrOrStderr()
-		for _, problem := range list.Problems {
-			fmt.Fprintln(out, "left out:", problem)
-		}
-		fmt.Fprintf(out, "Members added: %d. Updated: %d. Already there: %d.\n", done.Added, done.Updated, done.Unchanged)
-		if done.Absent > 0 {
-			fmt.Fprintf(out, "Earlier members who are not in this file: %d. They stay unless you strike them out.\n", done.Absent)
-		}
-		if done.OtherLanguage > 0 {
-			fmt.Fprintf(out, "Members whose language the election lacks, and who get its main one: %d.\n", done.OtherLanguage)
-		}
-		if done.Updated > 0 {
-			fmt.Fprintln(out, "If a code went to a wrong address, replace it with 'hustings roll reissue'.")
-		}
-		if done.Added > 0 {
-			fmt.Fprintln(out, "Next, once the officer has started the election, run 'hustings roll publish', and back up the data folder.")
-			if o.Slots == "" {
-				fmt.Fprintln(out, "Any other registrars need your slot file, from 'hustings roll slots'.")
+		added, err := im.into(cmd, book)
+		if added > 0 {
+			fmt.Fprintln(cmd.ErrOrStderr(), "Next, once the officer has started the election, run 'hustings roll publish', and back up the data folder.")
+			if im.Slots == "" {
+				fmt.Fprintln(cmd.ErrOrStderr(), "Any other registrars need your slot file, from 'hustings roll slots'.")
 			}
 		}
-		return nil
+		return err
 	})
+}
+
+// importer reads a member list, and imports it into a book.
+type importer struct {
+	registrar.ImportOptions
+	reading members.Options
+	list    *members.List
+}
+
+func (im *importer) addFlags(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&im.Slots, "slots", "", "the first registrar's slot `file`, if it was handed over")
+	cmd.Flags().BoolVar(&im.SkipProblems, "skip-problems", false, "leave out the rows that have problems, and import the rest")
+	cmd.Flags().BoolVar(&im.Update, "update", false, "change the names and addresses of members who were imported before")
+	listFlags(cmd, &im.reading)
+}
+
+func (im *importer) read(cmd *cobra.Command, path string) (err error) {
+	if im.list, err = members.ReadFile(path, im.reading); err == nil {
+		fmt.Fprint(cmd.ErrOrStderr(), im.list.Describe(someWarnings))
+	}
+	return err
+}
+
+// into imports the list, says what that did, and returns the number of members added.
+func (im *importer) into(cmd *cobra.Command, book *registrar.Book) (int, error) {
+	done, err := book.Import(im.list, im.ImportOptions)
+	if err != nil {
+		return 0, withHint(err, "nothing was imported")
+	}
+	out := cmd.ErrOrStderr()
+	for _, problem := range im.list.Problems {
+		fmt.Fprintln(out, "left out:", problem)
+	}
+	fmt.Fprintf(out, "Members added: %d. Updated: %d. Already there: %d.\n", done.Added, done.Updated, done.Unchanged)
+	if done.Absent > 0 {
+		fmt.Fprintf(out, "Earlier members who are not in this file: %d. They stay unless you strike them out.\n", done.Absent)
+	}
+	if done.OtherLanguage > 0 {
+		fmt.Fprintf(out, "Members whose language the election lacks, and who get its main one: %d.\n", done.OtherLanguage)
+	}
+	if done.Updated > 0 {
+		fmt.Fprintln(out, "If a code went to a wrong address, replace it with 'hustings roll reissue'.")
+	}
+	return done.Added, nil
 }
 
 func newRollSlotsCommand() *cobra.Command {

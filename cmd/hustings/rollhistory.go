@@ -105,6 +105,7 @@ func newRollEraseCommand() *cobra.Command {
 		if err == nil {
 			fmt.Fprintf(cmd.ErrOrStderr(), "The map from slots to members is erased from %s.\n"+
 				"Also destroy its backups, slot files, letters, mail-merge files and sent mail, and ask the other registrars to erase theirs.\n", *dir)
+			reportErased(cmd, id)
 		}
 		return err
 	}

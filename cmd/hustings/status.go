@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 )
@@ -13,8 +14,8 @@ func init() { register(newStatusCommand) }
 
 func newStatusCommand() *cobra.Command {
 	var (
-		networkFile string
-		asJSON      bool
+		replicas func([]string) ([]chunk.Peer, error)
+		asJSON   bool
 	)
 	cmd := &cobra.Command{
 		Use:   "status [URL...]",
@@ -22,20 +23,13 @@ func newStatusCommand() *cobra.Command {
 		Long: "Ask the replicas at the given URLs, or all those in the address book, how far the election has\n" +
 			"come and whom it is waiting for. This is a replica's word; only 'hustings verify' proves anything.",
 		RunE: func(cmd *cobra.Command, urls []string) error {
-			if len(urls) == 0 {
-				network, err := record.ReadNetwork(networkFile)
-				if err != nil {
-					return withHint(err, "give a replica's URL, or the address book with --network")
-				}
-				for p, address := range network.Nodes {
-					if p.Role == election.Board {
-						urls = append(urls, address.Public)
-					}
-				}
-			}
-			status, err := record.BestStatus(cmd.Context(), record.Servers(http.DefaultClient, urls...))
+			servers, err := replicas(urls)
 			if err != nil {
-				return withHint(err, "the election is waiting for its board: start the replicas, or check their addresses")
+				return err
+			}
+			status, err := record.BestStatus(cmd.Context(), servers)
+			if err != nil {
+				return withHint(err, noBoardHint)
 			}
 			if asJSON {
 				return printJSON(cmd, status)
@@ -43,7 +37,28 @@ func newStatusCommand() *cobra.Command {
 			return status.WriteText(cmd.OutOrStdout())
 		},
 	}
-	cmd.Flags().StringVar(&networkFile, "network", "network.json", "the address book `file`")
+	replicas = replicaFlags(cmd)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the status as one JSON object")
 	return cmd
+}
+
+const noBoardHint = "the election is waiting for its board: start the replicas, or check their addresses"
+
+// replicaFlags adds --network, and returns a function that gives the replicas at some URLs, or else all those in the address book.
+func replicaFlags(cmd *cobra.Command) func(urls []string) ([]chunk.Peer, error) {
+	path := cmd.Flags().String("network", "network.json", "the address book `file`")
+	return func(urls []string) ([]chunk.Peer, error) {
+		if len(urls) == 0 {
+			network, err := record.ReadNetwork(*path)
+			if err != nil {
+				return nil, withHint(err, "give a replica's URL, or the address book with --network")
+			}
+			for p, address := range network.Nodes {
+				if p.Role == election.Board {
+					urls = append(urls, address.Public)
+				}
+			}
+		}
+		return record.Servers(http.DefaultClient, urls...), nil
+	}
 }

@@ -15,6 +15,7 @@ import (
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/server/checklist"
 	"hustings/internal/server/node"
 	"hustings/internal/util/wait"
 )
@@ -59,6 +60,8 @@ func (r *replica) addRoutes(readRate int) {
 	}
 	r.node.HandleFunc("GET /checkpoint", r.handle(r.serveCheckpoint))
 	r.node.HandleFunc("GET /status", r.handle(func(w http.ResponseWriter, req *http.Request) error { return replyJSON(w, req, r.status()) }))
+	r.node.HandleFunc("GET "+checklist.Path, r.handle(r.serveChecklist))
+	peer.HandleFunc("POST "+checklist.ErasedPath, r.only(r.handle(r.serveErased), election.Mixer, election.Registrar))
 	network := r.node.Network.Public().Bytes()
 	r.node.HandleFunc("GET /network", r.handle(func(w http.ResponseWriter, _ *http.Request) error { return reply(w, jsonType, network) }))
 	public.HandleFunc("/", r.handle(func(http.ResponseWriter, *http.Request) error {

@@ -45,6 +45,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/verifier"
+	"hustings/internal/server/checklist"
 	"hustings/internal/server/node"
 	"hustings/internal/util/durable"
 	"hustings/internal/util/wait"
@@ -113,6 +114,7 @@ type replica struct {
 	metrics   *metrics
 
 	issuers, intakes *service
+	prober           checklist.Prober
 	askHealth        func(context.Context, election.Party) error
 
 	applied       wait.Value[applied]
@@ -263,6 +265,7 @@ func (r *replica) run(ctx context.Context) error {
 		}
 	}
 	start(r.healthWatches()...)
+	start(func(ctx context.Context) error { return r.prober.Run(ctx, r.node.Identity) })
 	start(r.blobs.swarm.Run, r.blobs.store.SyncBehind, func(ctx context.Context) error {
 		// The replay needs the swarm if a chunk of the roll is damaged.
 		began := time.Now()

@@ -18,7 +18,8 @@ import (
 
 const (
 	cardVersion = 2
-	maxCardSize = 16 << 10
+	// MaxCardSize is far above the size of any card.
+	MaxCardSize = 16 << 10
 )
 
 // Card is all that a party hands to the officer. It holds no secret.
@@ -94,14 +95,15 @@ func (c Card) Bytes() []byte {
 
 // ReadCard reads a card's file.
 func ReadCard(path string) (Card, error) {
-	data, err := record.ReadFile(path, maxCardSize)
+	data, err := record.ReadFile(path, MaxCardSize)
 	if err != nil {
 		return Card{}, err
 	}
-	return parseCard(path, data)
+	return ParseCard(path, data)
 }
 
-func parseCard(name string, data []byte) (c Card, err error) {
+// ParseCard reads a card. Its errors begin with name.
+func ParseCard(name string, data []byte) (c Card, err error) {
 	if strings.Contains(string(data), `"seed"`) {
 		return c, fmt.Errorf("%s is a party's secret key, not its card: that party must make a new key", name)
 	}

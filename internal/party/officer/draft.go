@@ -51,6 +51,7 @@ type draftFile struct {
 	Cards           []string                     `toml:"cards"`
 	ReceiptQuorum   int                          `toml:"receipt_quorum"`
 	IssuerThreshold int                          `toml:"issuer_threshold"`
+	Groups          []Group                      `toml:"group"`
 	Classes         []draftClass                 `toml:"class"`
 	Contests        []draftContest               `toml:"contest"`
 	Translations    map[string]map[string]string `toml:"translations"`
@@ -83,6 +84,8 @@ type Draft struct {
 	Manifest election.Manifest
 	// Zone is the officer's: that of the closing time, or this machine's if that is UTC.
 	Zone *time.Location
+	// Groups are those whom the set-up server invites.
+	Groups []Group
 
 	doc      *document
 	patterns []string
@@ -125,6 +128,7 @@ func parseDraft(name string, data []byte) (*Draft, error) {
 		GraceSeconds: d.seconds("grace", f.Grace), MixerDeadlineSeconds: d.seconds("mixer_deadline", f.MixerDeadline),
 		ReceiptQuorum: f.ReceiptQuorum, IssuerThreshold: f.IssuerThreshold,
 	}
+	d.addGroups(f.Groups)
 	d.addClasses(f.Classes)
 	d.addContests(f.Contests)
 	d.addTranslations(f.Translations)
@@ -303,7 +307,7 @@ func (d *Draft) WithParties(cards []Card) (election.Manifest, *record.Network, e
 		}
 	}
 	if missing != nil {
-		errs = append(errs, d.errorAt("cards", fmt.Errorf("there is no card for the roles %v: each party makes its own with 'hustings keys create'", missing)))
+		errs = append(errs, d.errorAt("cards", fmt.Errorf("there is no card for the roles %v: give them to a [[group]], or have each party make its own with 'hustings keys create'", missing)))
 	}
 	if officers := roles[election.Officer]; len(officers) > 1 {
 		errs = append(errs, d.errorAt("cards", fmt.Errorf("there are %d officers' cards: keep one", len(officers))))

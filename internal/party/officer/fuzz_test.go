@@ -14,11 +14,11 @@ import (
 func FuzzCard(f *testing.F) {
 	f.Add(NewCard(partykey.Generate("North"), election.Board, record.Address{Public: "https://a.example", Peer: "a.example:7443"}).Bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		card, err := parseCard("card", data)
+		card, err := ParseCard("card", data)
 		if err != nil {
 			return
 		}
-		if again, err := parseCard("card", card.Bytes()); err != nil || again.SigningKey != card.SigningKey || again.Role != card.Role {
+		if again, err := ParseCard("card", card.Bytes()); err != nil || again.SigningKey != card.SigningKey || again.Role != card.Role {
 			t.Fatalf("%+v comes back as %+v, %v", card, again, err)
 		}
 		if name := card.FileName(); strings.ContainsAny(name, `/\`) {

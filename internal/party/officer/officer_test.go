@@ -155,7 +155,7 @@ func TestSeal(t *testing.T) {
 
 func TestCards(t *testing.T) {
 	card := cardsFor(election.Board)[0]
-	if got, err := parseCard("c", card.Bytes()); err != nil || got != card {
+	if got, err := ParseCard("c", card.Bytes()); err != nil || got != card {
 		t.Errorf("got %v, %v", got, err)
 	}
 	for want, bad := range map[string]string{
@@ -165,7 +165,7 @@ func TestCards(t *testing.T) {
 		"has no peer address":            strings.Replace(string(card.Bytes()), "'board'", "'issuer'", 1),
 		"line 6: box_key is damag":       strings.Replace(string(card.Bytes()), "box_key = '", "box_key = '0", 1),
 	} {
-		if _, err := parseCard("c", []byte(bad)); !strings.Contains(fmt.Sprint(err), want) {
+		if _, err := ParseCard("c", []byte(bad)); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("got %v, want %s", err, want)
 		}
 	}

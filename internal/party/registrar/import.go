@@ -3,6 +3,7 @@ package registrar
 import (
 	"cmp"
 	crand "crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -14,6 +15,9 @@ import (
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/protocol/election"
 )
+
+// ErrNeedsSlots is the error of an import of new members without the slot file that it needs.
+var ErrNeedsSlots = errors.New("must give members the same slots as the first registrar")
 
 // ImportOptions changes how a list is imported.
 type ImportOptions struct {
@@ -65,8 +69,8 @@ func (b *Book) Import(list *members.List, o ImportOptions) (Imported, error) {
 			return Imported{}, err
 		}
 	case b.id.Self.Index > 0 && slices.Contains(m.placed, false):
-		return Imported{}, fmt.Errorf("%s must give members the same slots as the first registrar: ask %s to run 'hustings roll slots', and name that file with --slots",
-			b.id.Self, b.id.Election.Registrars[0].Name)
+		return Imported{}, fmt.Errorf("%s %w: ask %s to run 'hustings roll slots', and name that file with --slots",
+			b.id.Self, ErrNeedsSlots, b.id.Election.Registrars[0].Name)
 	default:
 		m.draw()
 	}

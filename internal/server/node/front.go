@@ -46,7 +46,7 @@ func (n *Node) OpenFront(f Front) (err error) {
 	case f.TLSCert != "" || f.TLSKey != "":
 		err = n.useCertificateFiles(f.TLSCert, f.TLSKey)
 	case f.Listen == "" && public.Scheme == "https":
-		err = errors.New(public.String() + " needs a certificate: give --tls-cert and --tls-key, or --acme, or --listen behind a proxy that adds TLS")
+		err = NeedsCertificate(public.String())
 	}
 	if err != nil {
 		return err
@@ -61,6 +61,11 @@ func (n *Node) OpenFront(f Front) (err error) {
 	}
 	n.PublicListener, err = net.Listen("tcp", address.String())
 	return err
+}
+
+// NeedsCertificate is the error of an https URL for which nothing provides TLS.
+func NeedsCertificate(url string) error {
+	return errors.New(url + " needs a certificate: give --tls-cert and --tls-key, or --acme, or --listen behind a proxy that adds TLS")
 }
 
 var defaultPorts = map[string]string{"http": "80", "https": "443"}

@@ -50,12 +50,10 @@ func NewIdentity(e *election.Election, network *record.Network, key *partykey.Ke
 			}
 		}
 	}
-	der, err := x509.CreateCertificate(rand.Reader, new(x509.Certificate), new(x509.Certificate), key.Signing().Public(), key.Signing())
-	if err != nil {
+	id := &Identity{Election: e, Network: network, Key: key, Self: self}
+	if id.certificate, err = KeyCertificate(key); err != nil {
 		return nil, err
 	}
-	id := &Identity{Election: e, Network: network, Key: key, Self: self}
-	id.certificate = tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key.Signing()}
 	id.Board = record.NewClient(e, id.Peers(election.Board))
 	if id.Board.Home = self.Index; role == election.Intake {
 		id.Board.Home += len(e.Issuers) + len(e.Replicas)/2 // The first of each role, often the busiest, get different replicas.
@@ -68,39 +66,53 @@ func (id *Identity) Sign(entry election.Entry) []byte {
 	return id.Election.Sign(entry, id.Key.Signing())
 }
 
-// tlsConfig accepts the parties for which allow is true, as client or server.
-func (id *Identity) tlsConfig(allow func(election.Party) bool) *tls.Config {
+// KeyCertificate returns the certificate with which a party proves its signing key.
+func KeyCertificate(key *partykey.Key) (tls.Certificate, error) {
+	der, err := x509.CreateCertificate(rand.Reader, new(x509.Certificate), new(x509.Certificate), key.Signing().Public(), key.Signing())
+	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key.Signing()}, err
+}
+
+// PinnedTLS makes each side prove a signing key, and lets check refuse the other's.
+func PinnedTLS(own tls.Certificate, check func(election.PublicKey) error) *tls.Config {
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{id.certificate},
+		Certificates: []tls.Certificate{own},
 		ClientAuth:   tls.RequireAnyClientCert,
 		// The pinned key below takes the place of a chain of certificates.
 		InsecureSkipVerify:          true,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
-		VerifyConnection: func(state tls.ConnectionState) error {
-			if p, ok := partyOf(id.Election, &state); !ok || !allow(p) {
-				return errors.New("the other side's key is not the one that the manifest pins")
-			}
-			return nil
-		},
+		VerifyConnection:            func(state tls.ConnectionState) error { return check(ProvedKey(&state)) },
 	}
 }
 
-func partyOf(e *election.Election, state *tls.ConnectionState) (election.Party, bool) {
-	if state == nil || len(state.PeerCertificates) == 0 {
-		return election.Party{}, false
+// ProvedKey returns the signing key that the other side has proved, or zeros.
+func ProvedKey(state *tls.ConnectionState) (proved election.PublicKey) {
+	if state != nil && len(state.PeerCertificates) > 0 {
+		key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+		copy(proved[:], key)
 	}
-	key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
-	if !ok {
-		return election.Party{}, false
-	}
-	return e.Find(election.PublicKey(key))
+	return proved
+}
+
+// tlsConfig accepts the parties for which allow is true, as client or server.
+func (id *Identity) tlsConfig(allow func(election.Party) bool) *tls.Config {
+	return PinnedTLS(id.certificate, func(key election.PublicKey) error {
+		if p, ok := id.partyOf(key); !ok || !allow(p) {
+			return errors.New("the other side's key is not the one that the manifest pins")
+		}
+		return nil
+	})
+}
+
+func (id *Identity) partyOf(key election.PublicKey) (election.Party, bool) {
+	p, ok := id.Election.Find(key)
+	return p, ok && key != election.PublicKey{}
 }
 
 // Caller returns the party that sent a request to the peer listener.
 func (id *Identity) Caller(r *http.Request) (election.Party, bool) {
-	return partyOf(id.Election, r.TLS)
+	return id.partyOf(ProvedKey(r.TLS))
 }
 
 // Dial opens an authenticated connection to a party's peer listener.

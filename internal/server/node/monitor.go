@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strconv"
 	"sync"
 	"time"
 
@@ -60,9 +61,24 @@ func (n *Node) WatchState(summary func() election.Summary) {
 	n.gauge("deadline_timestamp_seconds", "The closing time, or 0 after a stop.", func() float64 { return float64(summary().Deadline) })
 }
 
+// ClockHeader gives the sender's time, in milliseconds since 1970. A proxy would replace Date.
+const ClockHeader = "Hustings-Clock"
+
+// StampClock sets ClockHeader.
+func StampClock(header http.Header) {
+	header.Set(ClockHeader, strconv.FormatInt(time.Now().UnixMilli(), 10))
+}
+
+// ReadClock returns the time in ClockHeader.
+func ReadClock(header http.Header) (time.Time, bool) {
+	ms, err := strconv.ParseInt(header.Get(ClockHeader), 10, 64)
+	return time.UnixMilli(ms), err == nil
+}
+
 func (n *Node) serveHealth(w http.ResponseWriter, _ *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
-	if err := n.health(); err != nil {
+	err := n.health()
+	if StampClock(w.Header()); err != nil {
 		record.WriteProblem(w, record.Problemf(record.Busy, "%v", err))
 		return
 	}

@@ -153,15 +153,27 @@ func (n *Node) Serve(ctx context.Context, tasks ...func(context.Context) error) 
 }
 
 func (n *Node) newServer(ctx context.Context, handler http.Handler) *http.Server {
+	server := timedServer(ctx, n.recovering(handler))
+	server.ErrorLog = log.New(serverLog{n}, "", 0)
+	return server
+}
+
+// BoundedServer returns a server with the limits of a public listener, for a party that is no node.
+func BoundedServer(ctx context.Context, handler http.Handler) *http.Server {
+	server := timedServer(ctx, handler)
+	newOccupancy(handshakeMemory, publicFiles).guard(server)
+	return server
+}
+
+func timedServer(ctx context.Context, handler http.Handler) *http.Server {
 	return &http.Server{
-		Handler:           n.recovering(handler),
+		Handler:           handler,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       readTimeout,
 		WriteTimeout:      writeTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderSize,
-		ErrorLog:          log.New(serverLog{n}, "", 0),
 	}
 }
 

@@ -1,0 +1,84 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"hustings/internal/server/checklist"
+	"hustings/internal/server/node"
+	"hustings/internal/util/wait"
+)
+
+func init() { register(newChecklistCommand) }
+
+const checklistEvery = time.Second
+
+func newChecklistCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "checklist [URL...]",
+		Short: "Show each party's state, address, clock and next step",
+		Long: "Ask the replicas at the given URLs, or all those in the address book, where each party stands.\n" +
+			"Before any replica runs, 'hustings officer setup' shows the same list.",
+	}
+	replicas := replicaFlags(cmd)
+	watch := cmd.Flags().Bool("watch", false, "keep the list up to date until an interrupt")
+	asJSON := cmd.Flags().Bool("json", false, "print the list as one JSON object")
+	cmd.MarkFlagsMutuallyExclusive("watch", "json")
+	cmd.RunE = func(cmd *cobra.Command, urls []string) error {
+		servers, err := replicas(urls)
+		if err != nil {
+			return err
+		}
+		for view := (liveView{out: cmd.OutOrStdout()}); ; {
+			list, err := checklist.Fetch(cmd.Context(), servers)
+			switch {
+			case err != nil && *watch:
+				view.show("No replica answers.\n")
+			case err != nil:
+				return withHint(err, noBoardHint)
+			case *asJSON:
+				return printJSON(cmd, list)
+			case !*watch:
+				_, err := fmt.Fprint(cmd.OutOrStdout(), list)
+				return err
+			default:
+				view.show(list.String())
+			}
+			if !wait.Sleep(cmd.Context(), checklistEvery) {
+				return nil
+			}
+		}
+	}
+	return cmd
+}
+
+// liveView shows a text whenever it changes. At a terminal it replaces the last one.
+type liveView struct {
+	out   io.Writer
+	shown string
+}
+
+func (v *liveView) show(text string) {
+	if text == v.shown {
+		return
+	}
+	before := "\n"
+	if file, ok := v.out.(*os.File); ok && term.IsTerminal(int(file.Fd())) && runtime.GOOS != "windows" {
+		before = "\x1b[H\x1b[J"
+	}
+	v.shown = text
+	fmt.Fprint(v.out, before, text)
+}
+
+// reportErased puts an erasure on the checklist. The erasure stands whether or not the board hears of it.
+func reportErased(cmd *cobra.Command, id *node.Identity) {
+	if checklist.ReportErased(cmd.Context(), id) != nil {
+		fmt.Fprintln(cmd.ErrOrStderr(), "Not every replica could be told, so the checklist may not show this.")
+	}
+}

@@ -1,0 +1,149 @@
+// Package checklist says where each party stands, and what it must do next.
+//
+// The officer's set-up server keeps the list until the election starts, and each
+// replica from then on. It is their word, and nothing in it is proved.
+package checklist
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
+)
+
+// Path is where a replica serves its List. A mixer or registrar posts to ErasedPath once it has erased.
+const Path, ErasedPath = "/checklist", "/erased"
+
+const (
+	maxListSize = 1 << 20
+	patience    = 3 * time.Second
+)
+
+// List is the answer to GET /checklist.
+type List struct {
+	Phase election.Phase `json:"phase"`
+	Size  int64          `json:"size"`
+	Rows  []Row          `json:"parties"`
+}
+
+// Row is one party's line.
+type Row struct {
+	Party election.Party `json:"party"`
+	Name  string         `json:"name"`
+	State State          `json:"state"`
+	Next  Step           `json:"next,omitempty"`
+	// Address is how the party's public URL answers, and Problem says what is wrong with it.
+	Address Answer `json:"address,omitempty"`
+	Problem string `json:"problem,omitempty"`
+	// ClockMS is how far the party's clock is ahead of the median one, if that is known.
+	ClockMS *int64 `json:"clock_ms,omitempty"`
+	// Codes is a registrar's own count.
+	Codes *election.Delivery `json:"codes,omitempty"`
+}
+
+// State is how far a party has come.
+type State string
+
+// The states. Only the set-up server knows the first four.
+const (
+	Invited   State = "invited"
+	Reused    State = "reused"
+	Joined    State = "joined"
+	Confirmed State = "confirmed"
+	Down      State = "down"
+	Preparing State = "preparing"
+	Ready     State = "ready"
+	Counting  State = "counting"
+	Finished  State = "finished"
+	Erased    State = "erased"
+)
+
+// Step is what a party must do next.
+type Step string
+
+// The steps. Only the set-up server knows the first five.
+const (
+	Join           Step = "join"
+	Settle         Step = "settle"
+	AwaitManifest  Step = "awaitManifest"
+	MakeManifest   Step = "makeManifest"
+	Compare        Step = "compare"
+	StartNode      Step = "startNode"
+	FixCertificate Step = "fixCertificate"
+	StartElection  Step = "startElection"
+	PostKeys       Step = "postKeys"
+	ShowBackup     Step = "showBackup"
+	ConfirmShares  Step = "confirmShares"
+	PublishRoll    Step = "publishRoll"
+	SendCodes      Step = "sendCodes"
+	Approve        Step = "approve"
+	Amend          Step = "amend"
+	KeepRunning    Step = "keepRunning"
+	Declare        Step = "declare"
+	EraseKey       Step = "eraseKey"
+	EraseRoll      Step = "eraseRoll"
+	DestroyKey     Step = "destroyKey"
+	DestroyBackup  Step = "destroyBackup"
+	StopNode       Step = "stopNode"
+)
+
+// Answer is how a public URL answers.
+type Answer string
+
+// The answers.
+const (
+	GoodCertificate Answer = "good"
+	// Expiring is a good certificate that ends before the poll closes.
+	Expiring       Answer = "expiring"
+	BadCertificate Answer = "badCertificate"
+	// PlainText is an answer without TLS, which a card allows only on loopback.
+	PlainText Answer = "plain"
+	Silent    Answer = "silent"
+)
+
+// Fetch returns the list of the replica that has come furthest.
+func Fetch(ctx context.Context, replicas []chunk.Peer) (*List, error) {
+	lists := make([]List, len(replicas))
+	errs := askAll(replicas, func(i int, replica chunk.Peer) error {
+		data, err := record.Call(ctx, replica.Client, replica.URL+Path, nil, maxListSize, patience)
+		if err != nil {
+			return err
+		}
+		return json.Unmarshal(data, &lists[i])
+	})
+	var best *List
+	for i := range lists {
+		if errs[i] == nil && (best == nil || lists[i].Size > best.Size) {
+			best = &lists[i]
+		}
+	}
+	if best == nil {
+		return nil, fmt.Errorf("no replica answers: %w", errors.Join(errs...))
+	}
+	return best, nil
+}
+
+// ReportErased tells every replica that a party has erased its secrets.
+func ReportErased(ctx context.Context, id *node.Identity) error {
+	return errors.Join(askAll(id.Peers(election.Board), func(_ int, replica chunk.Peer) error {
+		_, err := record.Call(ctx, replica.Client, replica.URL+ErasedPath, []byte{}, 0, patience)
+		return err
+	})...)
+}
+
+func askAll(replicas []chunk.Peer, ask func(int, chunk.Peer) error) []error {
+	errs := make([]error, len(replicas))
+	var asking sync.WaitGroup
+	for i, replica := range replicas {
+		asking.Go(func() { errs[i] = ask(i, replica) })
+	}
+	asking.Wait()
+	return errs
+}

@@ -1,0 +1,122 @@
+package checklist
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
+)
+
+// Facts is what a replica knows of the parties.
+type Facts struct {
+	Election *election.Election
+	Status   record.Status
+	// Missing is what the set-up still lacks.
+	Missing []election.Owed
+	Probes  map[election.Party]Probe
+	Erased  []election.Party
+}
+
+// List works out each party's row.
+func (f *Facts) List() *List {
+	list := &List{Phase: f.Status.Phase, Size: f.Status.Size}
+	offsets := map[election.Party]time.Duration{}
+	for _, role := range election.Roles {
+		for i, card := range f.Election.Cards(role) {
+			p := election.Party{Role: role, Index: i}
+			probe := f.Probes[p]
+			row := Row{Party: p, Name: card.Name, Address: probe.Answer, Problem: probe.Problem}
+			row.State, row.Next = f.standing(p)
+			if row.Address == GoodCertificate && probe.Expires.Unix() < f.Status.Deadline {
+				row.Address = Expiring
+			}
+			if probe.HasClock {
+				offsets[p] = probe.Offset
+			}
+			if role == election.Registrar && i < len(f.Status.Codes) && f.Status.Codes[i].Number > 0 {
+				row.Codes = &f.Status.Codes[i]
+			}
+			list.Rows = append(list.Rows, row)
+		}
+	}
+	list.SetClocks(offsets)
+	return list
+}
+
+// SetClocks takes how far each clock is ahead of this machine's, which may be the wrong one.
+func (l *List) SetClocks(offsets map[election.Party]time.Duration) {
+	var sorted []int64
+	for _, offset := range offsets {
+		sorted = append(sorted, offset.Milliseconds())
+	}
+	slices.Sort(sorted)
+	for i, row := range l.Rows {
+		if offset, known := offsets[row.Party]; known {
+			l.Rows[i].ClockMS = new(offset.Milliseconds() - sorted[len(sorted)/2])
+		}
+	}
+}
+
+func (f *Facts) standing(p election.Party) (State, Step) {
+	s, isNode := &f.Status, node.HasData(p.Role) || record.ServesVoters(p.Role)
+	owes := func(o election.Owed) bool { return o.Party == p }
+	switch owed := slices.IndexFunc(f.Missing, owes); {
+	case slices.Contains(f.Erased, p):
+		return Erased, DestroyBackup
+	case s.Phase == election.Final:
+		return Finished, lastSteps[p.Role]
+	case s.Phase == election.Mixing && (p.Role == election.Issuer || p.Role == election.Intake):
+		return Finished, ""
+	case f.Probes[p].Answer == BadCertificate:
+		return Down, FixCertificate
+	case isNode && !f.up(p):
+		return Down, StartNode
+	case owed >= 0:
+		return Preparing, setupStep(f.Missing[owed])
+	case s.Phase == election.Unstarted && !isNode:
+		return Preparing, ""
+	case s.Phase == election.Unstarted:
+		return Preparing, KeepRunning
+	case s.Phase == election.Mixing && p.Role == election.Mixer && s.Mixers[p.Index].Stage != record.StageDecrypted:
+		return Counting, KeepRunning
+	case isNode:
+		return Ready, KeepRunning
+	case p.Role == election.Officer && s.Phase == election.Setup:
+		return Preparing, Approve
+	case p.Role == election.Officer && s.Phase <= election.Voting && slices.ContainsFunc(s.WaitingFor, owes):
+		return Ready, Amend
+	case p.Role == election.Registrar && s.Phase <= election.Voting && p.Index < len(s.Codes) && (s.Codes[p.Index].Unsent > 0 || s.Codes[p.Index].Number == 0):
+		return Preparing, SendCodes
+	}
+	return Ready, ""
+}
+
+var lastSteps = map[election.Role]Step{
+	election.Officer: Declare, election.Registrar: EraseRoll, election.Mixer: EraseKey, election.Custodian: DestroyKey,
+	election.Board: StopNode, election.Issuer: StopNode, election.Intake: StopNode,
+}
+
+func setupStep(owed election.Owed) Step {
+	switch role := owed.Party.Role; {
+	case role == election.Officer:
+		return StartElection
+	case role == election.Registrar:
+		return PublishRoll
+	case role == election.Custodian:
+		return ConfirmShares
+	case strings.Contains(owed.What, "backup"):
+		return ShowBackup
+	}
+	return PostKeys
+}
+
+// up reports whether a node is running. One that waits for the election to start is not healthy yet, but answers a probe.
+func (f *Facts) up(p election.Party) bool {
+	s := &f.Status
+	return f.Probes[p].Running ||
+		slices.ContainsFunc(s.Replicas, func(r record.ReplicaStatus) bool { return r.Party == p && r.Up }) ||
+		slices.ContainsFunc(slices.Concat(s.Issuers, s.Intakes), func(n record.NodeStatus) bool { return n.Party == p && n.Up })
+}

@@ -1,0 +1,68 @@
+package checklist
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"text/tabwriter"
+
+	"hustings/internal/protocol/record"
+)
+
+var stateTexts = map[State]string{Reused: "INVITATION USED TWICE", Joined: "card handed in", Confirmed: "fingerprint confirmed", Down: "DOWN"}
+
+var stepTexts = map[Step]string{
+	Join:           "run 'hustings join' with the invitation",
+	Settle:         "phone them, then 'hustings officer reinvite'",
+	AwaitManifest:  "wait for the manifest",
+	MakeManifest:   "make the manifest, once every card is in",
+	Compare:        "compare the fingerprint, and enter it",
+	StartNode:      "start the node",
+	FixCertificate: "give the node a good certificate",
+	StartElection:  "start the election, once every replica is running",
+	PostKeys:       "wait while the node posts its keys",
+	ShowBackup:     "show that the backup restores",
+	ConfirmShares:  "confirm the shares of the mixers' keys",
+	PublishRoll:    "publish the roll",
+	SendCodes:      "'hustings roll send', and 'roll letters'",
+	Approve:        "'hustings officer open', once the others are ready",
+	Amend:          "'hustings officer amend'",
+	KeepRunning:    "keep the node running",
+	Declare:        "'hustings results'",
+	EraseKey:       "stop the node, then 'hustings mixer erase'",
+	EraseRoll:      "'hustings roll erase', after the time for disputes",
+	DestroyKey:     "destroy the key and its backup",
+	DestroyBackup:  "destroy the backups",
+	StopNode:       "stop the node, once the mixers have erased",
+}
+
+var answerTexts = map[Answer]string{
+	GoodCertificate: "good certificate", Expiring: "certificate ENDS BEFORE THE CLOSE", BadCertificate: "BAD CERTIFICATE",
+	PlainText: "answers without TLS", Silent: "NO ANSWER",
+}
+
+// String returns the list as a table for people.
+func (l *List) String() string {
+	var text, problems strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "party\tname\tstate\taddress or codes\tclock\tnext step")
+	oneLine := func(s string) string { return strings.Join(strings.Fields(record.Printable(s)), " ") }
+	for _, row := range l.Rows {
+		note, clock := answerTexts[row.Address], ""
+		if row.Codes != nil {
+			note = fmt.Sprintf("%d sent, %d unsent", row.Codes.Sent, row.Codes.Unsent)
+		}
+		if row.ClockMS != nil {
+			// Whole seconds keep a live list from changing at every reading.
+			if clock = "right"; *row.ClockMS/1000 != 0 {
+				clock = fmt.Sprintf("%+d s", *row.ClockMS/1000)
+			}
+		}
+		fmt.Fprintf(table, "%s\t%.30s\t%.30s\t%s\t%s\t%s\n", row.Party, oneLine(row.Name), cmp.Or(stateTexts[row.State], oneLine(string(row.State))), note, clock, stepTexts[row.Next])
+		if row.Problem != "" && row.State != Finished {
+			fmt.Fprintf(&problems, "%s: %.300s\n", row.Party, oneLine(row.Problem))
+		}
+	}
+	_ = table.Flush() // A builder cannot fail.
+	return text.String() + problems.String()
+}

@@ -1,0 +1,62 @@
+package setup
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/server/checklist"
+)
+
+// Checklist returns the board's list, with what only this server knows. Until a replica answers, that is all of it.
+func (s *Server) Checklist(ctx context.Context) *checklist.List {
+	s.mu.Lock()
+	guests, fixed, clocks := s.guests, s.fixed, maps.Clone(s.clocks)
+	s.mu.Unlock()
+
+	self := checklist.Row{Party: election.Party{Role: election.Officer}, Name: s.key.Card().Name, State: checklist.Preparing, Next: checklist.MakeManifest}
+	if fixed != nil {
+		self.Next = checklist.StartElection
+	}
+	own := &checklist.List{Rows: []checklist.Row{self}}
+	for _, g := range guests {
+		row := checklist.Row{Party: g.Party, Name: g.Name}
+		switch {
+		case g.inDoubt():
+			row.State, row.Next = checklist.Reused, checklist.Settle
+		case g.Card == "":
+			row.State, row.Next = checklist.Invited, checklist.Join
+		case fixed == nil:
+			row.State, row.Next = checklist.Joined, checklist.AwaitManifest
+		case g.Confirmed != fixed.Election.ID:
+			row.State, row.Next = checklist.Joined, checklist.Compare
+		default:
+			row.State = checklist.Confirmed
+		}
+		own.Rows = append(own.Rows, row)
+	}
+	clocks[self.Party] = 0
+	own.SetClocks(clocks)
+	if fixed == nil {
+		return own
+	}
+	board, err := checklist.Fetch(ctx, fixed.Peers(election.Board))
+	if err != nil {
+		return own
+	}
+	for _, known := range own.Rows {
+		i := slices.IndexFunc(board.Rows, func(row checklist.Row) bool { return row.Party == known.Party })
+		if i < 0 {
+			continue
+		}
+		row := &board.Rows[i]
+		notBegun := board.Phase <= election.Setup && (row.State == checklist.Down || row.State == checklist.Preparing) && row.Next != checklist.SendCodes
+		if known.State == checklist.Reused || known.State == checklist.Joined && notBegun {
+			*row = known
+		} else if row.ClockMS == nil && row.State != checklist.Down {
+			row.ClockMS = known.ClockMS
+		}
+	}
+	return board
+}

@@ -1,0 +1,105 @@
+// Package setup carries between the parties what they would otherwise hand over as files.
+//
+// The officer runs a Server, and sends each party an Invitation. A party's Client hands in
+// its card, and fetches the manifest. Both sides prove a signing key in TLS 1.3:
+//  1. The invitation pins the officer's key, so no certificate authority plays a part.
+//  2. An invitation's secret belongs to the first key that hands in a card with it. Any other
+//     key is refused, and both its holder and the officer are told.
+//  3. The server is trusted no more than the post. A party accepts a manifest only if it holds
+//     that party's own card, and its operator has compared the fingerprint by another channel.
+//  4. A slot file passes through the server sealed, under two registrars' keys in that manifest.
+package setup
+
+import (
+	"crypto/sha256"
+	"encoding/base32"
+	"errors"
+	"fmt"
+	"net"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"hustings/internal/protocol/election"
+)
+
+const pinSize, secretSize, checkSize = 20, 16, 4
+
+// Invitation lets one party join.
+type Invitation struct {
+	Role election.Role
+	// Address is the server's host and port.
+	Address string
+	// Pin is the start of the hash of the officer's signing key.
+	Pin    [pinSize]byte
+	Secret Secret
+}
+
+// Secret is the part of an invitation that only its party and the officer know.
+type Secret [secretSize]byte
+
+// MarshalText implements encoding.TextMarshaler.
+func (s Secret) MarshalText() ([]byte, error) { return spelling.AppendEncode(nil, s[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *Secret) UnmarshalText(text []byte) error {
+	data, err := spelling.AppendDecode(nil, text)
+	if err != nil || len(data) != secretSize {
+		return errors.New("not an invitation's secret")
+	}
+	*s = Secret(data)
+	return nil
+}
+
+func pinOf(key election.PublicKey) [pinSize]byte {
+	hash := sha256.Sum256(append([]byte("hustings/v2/invitation\x00"), key[:]...))
+	return [pinSize]byte(hash[:])
+}
+
+var (
+	spelling       = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
+	invitationForm = regexp.MustCompile(`^hustings-([0-9]{1,4})/([a-z]+)/([^/]+)/([a-z2-7]{64})$`)
+	hostForm       = regexp.MustCompile(`^[a-z0-9._:-]{1,253}$`)
+)
+
+// CheckAddress refuses an address that an invitation cannot hold.
+func CheckAddress(address string) error {
+	host, port, _ := net.SplitHostPort(address) // An error leaves both empty.
+	if n, err := strconv.ParseUint(port, 10, 16); err != nil || n == 0 || !hostForm.MatchString(host) {
+		return fmt.Errorf("%.80q is not a host and port in small letters, such as setup.example.org:7440", address)
+	}
+	return nil
+}
+
+// String returns one word, which ends in a checksum of the rest.
+func (v Invitation) String() string {
+	head, body := fmt.Sprintf("hustings-1/%s/%s/", v.Role, v.Address), slices.Concat(v.Pin[:], v.Secret[:])
+	check := sha256.Sum256(append([]byte(head), body...))
+	return head + spelling.EncodeToString(append(body, check[:checkSize]...))
+}
+
+// ParseInvitation reads an invitation, as a mail program may have wrapped or quoted it. Its errors never quote it.
+func ParseInvitation(text string) (v Invitation, err error) {
+	text = strings.Map(func(r rune) rune {
+		if unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) || strings.ContainsRune(`<>"'“”‘’`, r) {
+			return -1
+		}
+		return unicode.ToLower(r)
+	}, text)
+	text = strings.TrimRight(text, ".,")
+	damaged := errors.New("the invitation is damaged or cut short: copy it again, from hustings-1/ to the end of its line")
+	parts := invitationForm.FindStringSubmatch(text)
+	if parts == nil {
+		return v, damaged
+	} else if parts[1] != "1" {
+		return v, fmt.Errorf("the invitation is of version %s, and this release reads version 1: install the officer's release", parts[1])
+	}
+	body, _ := spelling.DecodeString(parts[4]) // Its form has been checked.
+	v = Invitation{election.Role(parts[2]), parts[3], [pinSize]byte(body), Secret(body[pinSize:])}
+	if v.String() != text || CheckAddress(v.Address) != nil || !slices.Contains(election.Roles[1:], v.Role) {
+		return Invitation{}, damaged
+	}
+	return v, nil
+}

@@ -1,0 +1,286 @@
+package setup
+
+import (
+	"context"
+	"crypto/subtle"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"hustings/internal/party/officer"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
+	"hustings/internal/server/partykey"
+	"hustings/internal/util/durable"
+)
+
+// Server is the officer's side. It stores each change before it answers.
+type Server struct {
+	// Warn is told of failures on this machine.
+	Warn func(error)
+
+	dir  string
+	key  *partykey.Key
+	lock io.Closer
+	// uploading admits one slot file at a time.
+	uploading sync.Mutex
+
+	mu     sync.Mutex
+	guests []guest
+	// clocks says how far each party's clock was ahead at its last request.
+	clocks map[election.Party]time.Duration
+	// fixed is the officer in the election, once there is a manifest.
+	fixed *node.Identity
+}
+
+// OpenServer locks and reads a server's folder. If a manifest has been made, fixed is the officer in it.
+func OpenServer(dir string, key *partykey.Key, fixed *node.Identity) (*Server, error) {
+	lock, err := durable.Lock(dir)
+	if err != nil {
+		return nil, err
+	}
+	guests, err := readGuests(dir)
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return &Server{Warn: func(error) {}, dir: dir, key: key, lock: lock, guests: guests, fixed: fixed, clocks: map[election.Party]time.Duration{}}, nil
+}
+
+// Close frees the folder.
+func (s *Server) Close() error { return s.lock.Close() }
+
+// Invite makes the invited parties those of the groups, unless there is a manifest. It returns
+// the text of all the invitations, for a server at address.
+func (s *Server) Invite(groups []officer.Group, address string) (string, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.fixed == nil {
+		if err := s.store(invite(s.guests, groups)); err != nil {
+			return "", err
+		}
+	}
+	var text strings.Builder
+	byName := slices.SortedStableFunc(slices.Values(s.guests), func(a, b guest) int { return strings.Compare(a.Name, b.Name) })
+	for i, g := range byName {
+		if i == 0 || g.Name != byName[i-1].Name {
+			fmt.Fprintf(&text, "\n%s\n", g.Name)
+		}
+		fmt.Fprintf(&text, "  %s\n", Invitation{g.Party.Role, address, pinOf(s.key.Card().SigningKey), g.Secret})
+	}
+	return text.String(), nil
+}
+
+// store replaces the guests. The caller holds the lock.
+func (s *Server) store(guests []guest) error {
+	if slices.Equal(s.guests, guests) {
+		return nil
+	}
+	if err := writeGuests(s.dir, guests); err != nil {
+		return err
+	}
+	s.guests = guests
+	return nil
+}
+
+// ErrWaiting says that a card is missing, or has changed since it was read.
+var ErrWaiting = errors.New("not every card is in")
+
+// Cards returns the officer's card and the invited parties'. It fails while one is missing or in doubt.
+func (s *Server) Cards() ([]officer.Card, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.cards()
+}
+
+func (s *Server) cards() ([]officer.Card, error) {
+	if err := checkReuse(s.guests); err != nil {
+		return nil, err
+	}
+	cards := []officer.Card{officer.NewCard(s.key, election.Officer, record.Address{})}
+	for _, g := range s.guests {
+		if g.Card == "" {
+			return nil, ErrWaiting
+		}
+		card, err := officer.ParseCard(g.Party.String(), []byte(g.Card))
+		if err != nil {
+			return nil, err
+		}
+		cards = append(cards, card)
+	}
+	return cards, nil
+}
+
+// Fix has the manifest made, if the cards are still those given, and hands it out from then on.
+func (s *Server) Fix(cards []officer.Card, makeManifest func() (*node.Identity, error)) (*node.Identity, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now, err := s.cards()
+	if err != nil {
+		return nil, err
+	} else if !slices.Equal(now, cards) {
+		return nil, ErrWaiting
+	}
+	s.fixed, err = makeManifest()
+	return s.fixed, err
+}
+
+// Serve answers the parties until ctx ends.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	certificate, err := node.KeyCertificate(s.key)
+	if err != nil {
+		return err
+	}
+	routes := http.NewServeMux()
+	routes.Handle("GET /name", s.invited(func(w http.ResponseWriter, _ *http.Request, g guest) error { return reply(w, []byte(g.Name)) }))
+	routes.Handle("POST /card", s.invited(s.takeCard))
+	routes.Handle("GET /manifest", s.joined(func(w http.ResponseWriter, _ *http.Request, _ guest, id *node.Identity) error {
+		return reply(w, id.Election.Bytes)
+	}))
+	routes.Handle("GET /network", s.joined(func(w http.ResponseWriter, _ *http.Request, _ guest, id *node.Identity) error {
+		return reply(w, id.Network.Bytes())
+	}))
+	routes.Handle("POST /confirmed/{election}", s.joined(s.noteConfirmed))
+	routes.Handle("POST /slots/{to}", s.joined(s.takeSlots))
+	routes.Handle("GET /slots", s.joined(s.giveSlots))
+	routes.Handle("POST /slots-taken/{start}", s.joined(s.dropSlots))
+	server := node.BoundedServer(ctx, routes)
+	server.ErrorLog = log.New(io.Discard, "", 0)                  // Strangers' failed handshakes would bury the checklist.
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })() // Its clients try again.
+	anyKey := node.PinnedTLS(certificate, func(election.PublicKey) error { return nil })
+	if err := server.Serve(tls.NewListener(listener, anyKey)); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+func reply(w http.ResponseWriter, body []byte) error {
+	_, _ = w.Write(body) // A client that has gone needs no answer.
+	return nil
+}
+
+var errUnknown = record.Problemf(election.Forged, "the officer has withdrawn this invitation, or never made it: ask for a new one")
+
+// invited lets through a request that bears an invitation's secret.
+func (s *Server) invited(handle func(http.ResponseWriter, *http.Request, guest) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		var secret Secret
+		_ = secret.UnmarshalText([]byte(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))) // A damaged one matches nobody's.
+		var found guest
+		err := s.change(secret, func(g *guest) error {
+			found = *g
+			return nil
+		})
+		if err == nil {
+			err = handle(w, r, found)
+		}
+		if err == nil {
+			return
+		}
+		if !errors.As(err, new(*record.Problem)) && r.Context().Err() == nil {
+			s.Warn(err)
+		}
+		w.Header().Set("Connection", "close") // The rest of a refused body is not waited for.
+		record.WriteProblem(w, err)
+	}
+}
+
+// change edits the guest who has a secret, and stores the edit even if it returns an error.
+func (s *Server) change(secret Secret, edit func(*guest) error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	i := slices.IndexFunc(s.guests, func(g guest) bool { return subtle.ConstantTimeCompare(g.Secret[:], secret[:]) == 1 })
+	if i < 0 || secret == (Secret{}) {
+		return errUnknown
+	}
+	guests := slices.Clone(s.guests)
+	refusal := edit(&guests[i])
+	if err := s.store(guests); err != nil {
+		return err
+	}
+	return refusal
+}
+
+// admit refuses, and notes, a request from another key than the one that first used the invitation.
+func (s *Server) admit(g *guest, r *http.Request) error {
+	if node.ProvedKey(r.TLS) != g.Key {
+		g.Reused = true
+		return record.Problemf(election.Taken, "THIS INVITATION HAS BEEN USED, by a key that begins %.16s. If that key is not yours, "+
+			"someone has stolen the invitation: phone the officer", election.Hash(g.Key))
+	}
+	if clock, stamped := node.ReadClock(r.Header); stamped {
+		s.clocks[g.Party] = time.Until(clock)
+	}
+	return nil
+}
+
+// joined lets through a request from the key on a card, once there is a manifest.
+func (s *Server) joined(handle func(http.ResponseWriter, *http.Request, guest, *node.Identity) error) http.HandlerFunc {
+	return s.invited(func(w http.ResponseWriter, r *http.Request, found guest) error {
+		var fixed *node.Identity
+		err := s.change(found.Secret, func(g *guest) error {
+			if fixed = s.fixed; g.Card == "" {
+				return record.Problemf(election.OutOfOrder, "no card was handed in with this invitation: give the command again")
+			}
+			return s.admit(g, r)
+		})
+		if err != nil {
+			return err
+		} else if fixed == nil {
+			return record.Problemf(record.NotFound, "the officer has yet to make the manifest")
+		}
+		return handle(w, r, found, fixed)
+	})
+}
+
+func (s *Server) takeCard(w http.ResponseWriter, r *http.Request, found guest) error {
+	data, err := io.ReadAll(http.MaxBytesReader(w, r.Body, officer.MaxCardSize))
+	if errors.As(err, new(*http.MaxBytesError)) {
+		return record.Problemf(election.TooLarge, "a card has at most %d bytes", officer.MaxCardSize)
+	} else if err != nil {
+		return record.Problemf(record.Busy, "the card did not arrive whole")
+	}
+	card, err := officer.ParseCard("the card", data)
+	switch {
+	case err != nil:
+		return record.Problemf(election.Malformed, "%v", err)
+	case card.SigningKey != node.ProvedKey(r.TLS) || card.SigningKey == election.PublicKey{}:
+		return record.Problemf(election.Forged, "the card is not that of the key which sent it")
+	case card.Role != found.Party.Role || card.Name != found.Name:
+		return record.Problemf(election.Malformed, "the invitation is for the %s of %q, and the key in this folder is that of %q: use an empty folder", found.Party.Role, found.Name, card.Name)
+	}
+	text := string(card.Bytes())
+	return s.change(found.Secret, func(g *guest) error {
+		if g.Card != "" {
+			if err := s.admit(g, r); err != nil {
+				return err
+			}
+		}
+		if s.fixed != nil && g.Card != text {
+			return record.Problemf(election.TooLate, "the manifest has been made, with another card: give the same addresses as before, and change them later with 'hustings addresses'")
+		}
+		if i := slices.IndexFunc(s.guests, func(other guest) bool { return other.Key == card.SigningKey && other.Party != g.Party }); i >= 0 {
+			return record.Problemf(election.Taken, "the key in this folder has joined as %s: each role needs a folder of its own", s.guests[i].Party)
+		}
+		g.Card, g.Key = text, card.SigningKey
+		return nil
+	})
+}
+
+func (s *Server) noteConfirmed(_ http.ResponseWriter, r *http.Request, found guest, id *node.Identity) error {
+	if r.PathValue("election") != id.Election.ID.String() {
+		return record.Problemf(election.OutOfOrder, "the officer now has another manifest than the one that you confirmed: phone the officer and the other groups")
+	}
+	return s.change(found.Secret, func(g *guest) error {
+		g.Confirmed = id.Election.ID
+		return nil
+	})
+}

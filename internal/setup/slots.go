@@ -1,0 +1,134 @@
+package setup
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"time"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
+	"hustings/internal/util/durable"
+)
+
+const (
+	// MaxSlotsSize allows ten million members with ids of 100 bytes.
+	MaxSlotsSize = 1 << 30
+	maxSealed    = MaxSlotsSize + node.ChannelOverhead
+	slotsTimeout = time.Hour
+	// A sealed file begins with a nonce, so its first nameSize bytes tell it from any other.
+	nameSize = 16
+)
+
+var firstRegistrar = election.Party{Role: election.Registrar}
+
+// SendSlots leaves the first registrar's slot file at the server, sealed for each other registrar.
+func (c *Client) SendSlots(ctx context.Context, id *node.Identity, slots []byte) error {
+	for i := 1; i < len(id.Election.Registrars); i++ {
+		to := election.Party{Role: election.Registrar, Index: i}
+		channel, err := id.Channel(to)
+		if err != nil {
+			return err
+		}
+		if _, err := c.call(ctx, "/slots/"+to.String(), channel.Seal(nil, slots, nil), 0, slotsTimeout); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ReceiveSlots waits for the first registrar's slot file. Once use has accepted it, the server is asked to delete its copy.
+func (c *Client) ReceiveSlots(ctx context.Context, id *node.Identity, use func(slots []byte) error) error {
+	channel, err := id.Channel(firstRegistrar)
+	if err != nil {
+		return err
+	}
+	sealed, err := c.call(ctx, "/slots", nil, maxSealed, slotsTimeout)
+	if err != nil {
+		return err
+	}
+	slots, err := channel.Open(sealed, nil)
+	if err != nil {
+		return fmt.Errorf("the slot file from the set-up server is not one that %s sealed for this registrar: %w", firstRegistrar, err)
+	}
+	if err := use(slots); err != nil {
+		return err
+	}
+	_, err = c.call(ctx, "/slots-taken/"+hex.EncodeToString(sealed[:nameSize]), []byte{}, 0, askTimeout)
+	return err
+}
+
+func (s *Server) slotsPath(id *node.Identity, to election.Party) string {
+	return filepath.Join(s.dir, fmt.Sprintf("slots-%.16s-%s-%d", id.Election.ID, to.Role, to.Index+1))
+}
+
+func (s *Server) takeSlots(w http.ResponseWriter, r *http.Request, from guest, id *node.Identity) error {
+	to, err := election.ParseParty(r.PathValue("to"))
+	switch _, known := id.Election.Card(to); {
+	case from.Party != firstRegistrar || err != nil || !known || to.Role != election.Registrar:
+		return record.Problemf(election.Forged, "only the first registrar sends a slot file, and only to another registrar")
+	case r.ContentLength < 0 || r.ContentLength > maxSealed:
+		return record.Problemf(election.TooLarge, "a slot file must state its length, which is at most %d bytes", MaxSlotsSize)
+	case !s.uploading.TryLock():
+		return record.Problemf(record.Busy, "another slot file is arriving")
+	}
+	defer s.uploading.Unlock()
+	return durable.WriteStream(s.slotsPath(id, to), 0o600, func(file io.Writer) error { return copySteadily(w, file, r.Body) })
+}
+
+// copySteadily moves a large body at any pace above 16 KiB a second, and gives up on one that stalls.
+func copySteadily(w http.ResponseWriter, to io.Writer, from io.Reader) error {
+	const piece, patience = 512 << 10, 32 * time.Second
+	for control := http.NewResponseController(w); ; {
+		deadline := time.Now().Add(patience)
+		if err := errors.Join(control.SetReadDeadline(deadline), control.SetWriteDeadline(deadline.Add(patience))); err != nil {
+			return err
+		}
+		if _, err := io.CopyN(to, from, piece); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Server) giveSlots(w http.ResponseWriter, _ *http.Request, to guest, id *node.Identity) error {
+	file, err := durable.Open(s.slotsPath(id, to.Party), os.O_RDONLY)
+	if errors.Is(err, fs.ErrNotExist) {
+		return record.Problemf(record.NotFound, "%s has yet to send its slot file", firstRegistrar)
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	if copySteadily(w, w, file) != nil {
+		panic(http.ErrAbortHandler) // The client must not take a part for the whole.
+	}
+	return nil
+}
+
+// dropSlots deletes a slot file that has been imported, unless a later one has replaced it.
+func (s *Server) dropSlots(_ http.ResponseWriter, r *http.Request, to guest, id *node.Identity) error {
+	if !s.uploading.TryLock() {
+		return record.Problemf(record.Busy, "another slot file is arriving")
+	}
+	defer s.uploading.Unlock()
+	path := s.slotsPath(id, to.Party)
+	file, err := durable.Open(path, os.O_RDONLY)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	start, err := io.ReadAll(io.LimitReader(file, nameSize))
+	if err = errors.Join(err, file.Close()); err != nil || hex.EncodeToString(start) != r.PathValue("start") {
+		return err
+	}
+	return durable.Shred(path)
+}
