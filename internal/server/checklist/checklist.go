@@ -18,10 +18,12 @@ import (
 	"hustings/internal/server/node"
 )
 
-// Path is where a replica serves its List. A mixer or registrar posts to ErasedPath once it has erased.
-const Path, ErasedPath = "/checklist", "/erased"
-
 const (
+	// Path is where a replica serves its List.
+	Path = "/checklist"
+	// ErasedPath is where a mixer or registrar posts once it has erased its secrets.
+	ErasedPath = "/erased"
+
 	maxListSize = 1 << 20
 	patience    = 3 * time.Second
 )

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"net/http"
 	"sync"
 	"time"
@@ -60,14 +61,14 @@ func (p *Prober) Run(ctx context.Context, id *node.Identity) error {
 			}
 		})
 	}
-	public := publicClient(nil)
+	public := freshClient(nil)
 	for party, address := range id.Network.Nodes {
 		switch card, known := id.Election.Card(party); {
 		case !known:
 		case party.Role == election.Mixer:
+			pinned := freshClient(func(ctx context.Context, _, _ string) (net.Conn, error) { return id.Dial(ctx, party) })
 			repeat(party, func() Probe {
-				peer := id.Peer(party)
-				private := ask(ctx, &http.Client{Transport: peer.Client.Transport, CheckRedirect: stay}, peer.URL)
+				private := ask(ctx, pinned, "https://"+address.Peer)
 				return Probe{Running: private.Running, Offset: private.Offset, HasClock: private.HasClock} // Its address is not for the public.
 			})
 		case address.Public != "" && address.SignedBy(party.Role, card.SigningKey):
@@ -87,11 +88,12 @@ func (p *Prober) note(party election.Party, probe Probe) {
 	p.latest[party] = probe
 }
 
-func stay(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-
-// publicClient connects afresh each time, so that it sees the certificate that a new voter would.
-func publicClient(config *tls.Config) *http.Client {
-	return &http.Client{CheckRedirect: stay, Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true, MaxResponseHeaderBytes: maxHeaders}}
+// freshClient connects afresh each time, so that it sees the certificate that a new voter would. It follows no redirect.
+func freshClient(dialTLS func(ctx context.Context, network, address string) (net.Conn, error)) *http.Client {
+	return &http.Client{
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		Transport:     &http.Transport{DialTLSContext: dialTLS, DisableKeepAlives: true, MaxResponseHeaderBytes: maxHeaders},
+	}
 }
 
 func ask(ctx context.Context, client *http.Client, url string) Probe {
