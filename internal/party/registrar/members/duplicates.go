@@ -2,13 +2,15 @@ package members
 
 import (
 	"cmp"
-	"encoding/binary"
 	"strings"
 )
 
-// likenesses returns hashes that two rows share if they have the same name, and
-// the same email address or postal address.
-func (m Member) likenesses() (hashes []uint64) {
+// A likeness is a hash that two rows share if they have the same name, and the
+// same email address or postal address.
+type likeness [8]byte
+
+func (m Member) likenesses() []likeness {
+	hashes := make([]likeness, 0, 2)
 	contacts := []string{m.Email, m.Address}
 	if m.Email == "" && m.Address == "" {
 		contacts = []string{unpadded(m.ID)}
@@ -16,7 +18,7 @@ func (m Member) likenesses() (hashes []uint64) {
 	for _, contact := range contacts {
 		if contact != "" {
 			key := KeyOf(cmp.Or(m.Name, unpadded(m.ID)) + "\x00" + contact)
-			hashes = append(hashes, binary.BigEndian.Uint64(key[:]))
+			hashes = append(hashes, likeness(key[:]))
 		}
 	}
 	return hashes
@@ -29,8 +31,8 @@ func unpadded(id string) string { return strings.TrimLeft(id, "0") }
 // then have two votes. If the ids also differ only in leading zeros, the row is
 // refused. Otherwise it stays with a warning, since a parent and child may share
 // a name and an address.
-func (l *List) isDuplicate(line int, m Member) bool {
-	hashes, warned := m.likenesses(), false
+func (l *List) isDuplicate(r *parsedRow) bool {
+	line, m, hashes, warned := r.line, &r.member, r.likenesses, false
 	for _, hash := range hashes {
 		i, seen := l.alike[hash]
 		switch {

@@ -94,7 +94,7 @@ func (l *List) findHeader(lines []string, o *Options) *header {
 	case slices.ContainsFunc(lines, func(line string) bool { return strings.Contains(line, "\x00") }):
 		l.spoil(1, "the file is not UTF-8 text, UTF-16 with a byte-order mark, or an .xlsx workbook without a password: %s", saveAs)
 	case garbled >= 0 && (likeliest == nil || garbled <= likeliest.above):
-		l.refuseEncoding(garbled + 1)
+		l.spoil(garbled+1, "%v", errEncoding)
 	case likeliest != nil:
 		l.spoil(likeliest.above+1, "%v", firstError(likeliest.doubt, "%w", likeliest.lack()))
 	default:

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
@@ -89,18 +90,22 @@ func KeyOf(id string) Key {
 	if strings.ContainsFunc(id, func(r rune) bool { return r > unicode.MaxASCII }) {
 		id = norm.NFKC.String(fold.String(norm.NFKC.String(id)))
 	}
-	sum := sha256.Sum256([]byte(strings.Map(func(r rune) rune {
-		if isBlank(r) {
-			return -1
+	folded := make([]byte, 0, 128)
+	for _, r := range id {
+		if !isBlank(r) {
+			folded = utf8.AppendRune(folded, unicode.ToLower(r))
 		}
-		return unicode.ToLower(r)
-	}, id)))
+	}
+	sum := sha256.Sum256(folded)
 	return Key(sum[:])
 }
 
 // isBlank reports whether a character leaves no mark, like a zero-width space.
 func isBlank(r rune) bool {
-	return unicode.IsSpace(r) || r > unicode.MaxASCII && unicode.Is(unicode.Cf, r)
+	if r <= unicode.MaxASCII {
+		return r == ' ' || '\t' <= r && r <= '\r'
+	}
+	return unicode.IsSpace(r) || unicode.Is(unicode.Cf, r)
 }
 
 // Problem is a reason why a row, or the whole file, was refused.
@@ -146,7 +151,7 @@ type List struct {
 	lines  []int32
 	index  map[Key]int32
 	// alike holds the latest row with each likeness, while the file is read.
-	alike    map[uint64]int32
+	alike    map[likeness]int32
 	strays   strayEmails
 	statuses map[string]int
 }
@@ -208,19 +213,21 @@ func (l *List) Err() error {
 	return l.Problems
 }
 
-func (l *List) add(line int, m Member) {
-	key := KeyOf(m.ID)
-	i, taken := l.index[key]
-	switch {
-	case !taken && l.isDuplicate(line, m):
+// add loads a row's member and reports true, unless an earlier row has the same member.
+func (l *List) add(r *parsedRow) bool {
+	i, taken := l.index[r.key]
+	switch id := r.member.ID; {
+	case !taken && l.isDuplicate(r):
 	case !taken:
-		l.index[key] = int32(len(l.Rows))
-		l.Rows, l.lines = append(l.Rows, m.Row()), append(l.lines, int32(line))
-	case l.Rows[i].ID() == m.ID:
-		l.refuse(line, "the id %q is already on line %d", m.ID, l.lines[i])
+		l.index[r.key] = int32(len(l.Rows))
+		l.Rows, l.lines = append(l.Rows, r.packed), append(l.lines, int32(r.line))
+		return true
+	case l.Rows[i].ID() == id:
+		l.refuse(r.line, "the id %q is already on line %d", id, l.lines[i])
 	default:
-		l.refuse(line, "the id %q differs only in case or spaces from %q on line %d", m.ID, l.Rows[i].ID(), l.lines[i])
+		l.refuse(r.line, "the id %q differs only in case or spaces from %q on line %d", id, l.Rows[i].ID(), l.lines[i])
 	}
+	return false
 }
 
 // refuse notes a problem of one row.

@@ -11,11 +11,14 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"hustings/internal/util/parallel"
 )
 
 const (
@@ -23,11 +26,18 @@ const (
 	headSize = 64 << 10
 	// maxRowSize is about the most bytes in a row.
 	maxRowSize = 1 << 20
+	// batchSize is the most rows that are parsed together. A batch also ends after maxRowSize bytes.
+	batchSize = 4096
 
 	saveAs = `save it from the spreadsheet as "CSV UTF-8"`
 )
 
-var errLongRow = errors.New("row too long")
+var (
+	errLongRow  = fmt.Errorf("a row from here on is longer than %d MiB: look for a quotation mark that is never closed", maxRowSize>>20)
+	errQuote    = errors.New(`a quotation mark is out of place: put the whole cell in quotes and double each one inside, as in "Ann ""Nan"" Lee"`)
+	errEncoding = errors.New("the text is not UTF-8 or marked UTF-16, or has lost a character: give its encoding, " +
+		"as in --encoding windows-1252 for Excel's plain CSV in western Europe and the Americas, or " + saveAs)
+)
 
 // Options says what a file cannot say of itself. The zero value suits most files.
 type Options struct {
@@ -52,7 +62,7 @@ func ReadFile(path string, o Options) (*List, error) {
 // Read reads a member list in CSV or .xlsx. It fails only if r does: whatever is
 // wrong with the content is among the list's problems.
 func Read(r io.Reader, o Options) (*List, error) {
-	l := &List{index: map[Key]int32{}, alike: map[uint64]int32{}, statuses: map[string]int{}, Weights: map[Weight]int{}}
+	l := &List{index: map[Key]int32{}, alike: map[likeness]int32{}, statuses: map[string]int{}, Weights: map[Weight]int{}}
 	defer func() { l.alike = nil }()
 	file := bufio.NewReader(r)
 	if magic, err := file.Peek(len(zipMagic)); err != nil && !errors.Is(err, io.EOF) {
@@ -127,19 +137,59 @@ func (s *rowSource) Read(p []byte) (int, error) {
 
 func newCSV(r io.Reader, separator rune) *csv.Reader {
 	rows := csv.NewReader(r)
-	rows.Comma, rows.FieldsPerRecord, rows.ReuseRecord = separator, -1, true
+	rows.Comma, rows.FieldsPerRecord = separator, -1
 	// This lets a quote follow a space. With tabs it would swallow empty cells.
 	rows.TrimLeadingSpace = separator != '\t'
 	return rows
 }
 
-// readRows reads the header again, and then each row.
+// A parsedRow is all that one row of the file says by itself.
+type parsedRow struct {
+	line  int
+	cells []string
+	// problem says why the row is refused, and hidesRows that other rows may be lost in it.
+	problem   error
+	hidesRows bool
+
+	member     Member
+	packed     Row
+	key        Key
+	likenesses []likeness
+	// strayEmail is the unread column that holds the row's only email address, or -1.
+	strayEmail int
+}
+
+// readRows reads the header again, and then each row. It parses each batch of rows on
+// all cores, while the batch before it is added to the list in the file's order.
 func (l *List) readRows(source *rowSource, h *header) error {
 	rows := newCSV(source, h.separator)
 	if _, err := rows.Read(); err != nil {
 		return err
 	}
-	for line := h.above + 1; ; {
+	var adding sync.WaitGroup
+	defer adding.Wait()
+	var batch, previous []parsedRow
+	flush := func() {
+		parallel.Do(len(batch), batchSize/16, func(lo, hi int) {
+			for i := lo; i < hi; i++ {
+				h.parse(&batch[i])
+			}
+		})
+		adding.Wait()
+		parsed := batch
+		batch, previous = previous[:0], parsed
+		adding.Go(func() {
+			for i := range parsed {
+				l.addRow(&parsed[i])
+			}
+		})
+	}
+	defer flush()
+	for line, size := h.above+1, 0; ; size += source.used {
+		if len(batch) == batchSize || size > maxRowSize {
+			flush()
+			size = 0
+		}
 		source.used = 0
 		cells, err := rows.Read()
 		syntax, broken := errors.AsType[*csv.ParseError](err)
@@ -147,11 +197,11 @@ func (l *List) readRows(source *rowSource, h *header) error {
 		case errors.Is(err, io.EOF):
 			return nil
 		case errors.Is(err, errLongRow):
-			l.spoil(line+1, "a row from here on is longer than %d MiB: look for a quotation mark that is never closed", maxRowSize>>20)
+			batch = append(batch, parsedRow{line: line + 1, problem: errLongRow, hidesRows: true})
 			return nil
 		case broken:
 			line = h.above + syntax.Line
-			l.refuseQuote(h.above+syntax.StartLine, line)
+			batch = append(batch, strayQuote(h.above+syntax.StartLine, line))
 			continue
 		case err != nil:
 			return err
@@ -159,35 +209,45 @@ func (l *List) readRows(source *rowSource, h *header) error {
 		line, _ = rows.FieldPos(0)
 		line += h.above
 		if slices.ContainsFunc(cells, isGarbled) {
-			l.refuseEncoding(line)
+			batch = append(batch, parsedRow{line: line, problem: errEncoding, hidesRows: true})
 			return nil
 		}
 		if slices.ContainsFunc(cells, isFilled) {
-			l.readRow(line, cells)
+			batch = append(batch, parsedRow{line: line, cells: cells})
 		}
 	}
 }
 
-func (l *List) readRow(line int, cells []string) {
-	h := l.header
-	switch m, err := h.member(cells); {
-	case h.repeats(cells):
-		l.refuse(line, "the header is repeated here: delete this row")
-	case h.swallowsRows(cells):
-		l.spoil(line, "a cell runs over several lines that look like other rows: look for a stray quotation mark")
-	case err != nil:
-		l.refuse(line, "%v", err)
-	default:
-		loaded := l.Len()
-		if l.add(line, m); l.Len() > loaded {
-			l.noteRights(line, m, cells)
-		}
+// parse fills in the rest of a row that has cells.
+func (h *header) parse(r *parsedRow) {
+	if r.strayEmail = -1; r.cells == nil {
+		return
 	}
-	if h.cell(cells, Email) != "" {
+	switch r.member, r.problem = h.member(r.cells); {
+	case h.repeats(r.cells):
+		r.problem = errors.New("the header is repeated here: delete this row")
+	case h.swallowsRows(r.cells):
+		r.problem, r.hidesRows = errors.New("a cell runs over several lines that look like other rows: look for a stray quotation mark"), true
+	case r.problem == nil:
+		r.packed, r.key, r.likenesses = r.member.Row(), KeyOf(r.member.ID), r.member.likenesses()
+	}
+	if r.member.Email == "" {
+		r.strayEmail = h.strayEmail(r.cells)
+	}
+}
+
+func (l *List) addRow(r *parsedRow) {
+	if r.problem != nil {
+		l.refuse(r.line, "%v", r.problem)
+		l.Partial = l.Partial || r.hidesRows
+	} else if l.add(r) {
+		l.noteRights(r.line, r.member, r.cells)
+	}
+	if r.member.Email != "" {
 		l.strays.anyRead = true
-	} else if column := h.strayEmail(cells); column >= 0 {
+	} else if r.strayEmail >= 0 {
 		if l.strays.rows++; l.strays.rows == 1 {
-			l.strays.line, l.strays.column = line, column
+			l.strays.line, l.strays.column = r.line, r.strayEmail
 		}
 	}
 }
@@ -229,17 +289,13 @@ func (l *List) judgeStrayEmails() {
 	slices.SortStableFunc(l.Problems, func(a, b Problem) int { return cmp.Compare(a.Line, b.Line) })
 }
 
-func (l *List) refuseQuote(first, last int) {
+// strayQuote returns the refused row for a misplaced quotation mark, which runs from line first to last.
+func strayQuote(first, last int) parsedRow {
 	if first == last {
-		l.refuse(first, `a quotation mark is out of place: put the whole cell in quotes and double each one inside, as in "Ann ""Nan"" Lee"`)
-	} else {
-		l.spoil(first, "a quotation mark is not properly closed, so lines %d to %d were not read", first, last)
+		return parsedRow{line: first, problem: errQuote}
 	}
+	return parsedRow{line: first, problem: fmt.Errorf("a quotation mark is not properly closed, so lines %d to %d were not read", first, last), hidesRows: true}
 }
 
 // isGarbled also finds the replacement character, which a wrong conversion leaves.
 func isGarbled(cell string) bool { return strings.ContainsRune(cell, utf8.RuneError) }
-
-func (l *List) refuseEncoding(line int) {
-	l.spoil(line, "the text is not UTF-8 or marked UTF-16, or has lost a character: give its encoding, as in --encoding windows-1252 for Excel's plain CSV in western Europe and the Americas, or %s", saveAs)
-}

@@ -224,3 +224,30 @@ func TestACorrectionKeepsWhatItHasNoColumnFor(t *testing.T) {
 		}
 	}
 }
+
+func TestRowsAndProblemsKeepTheirOrderAcrossBatches(t *testing.T) {
+	var text strings.Builder
+	var wantIDs []string
+	var wantLines []int
+	text.WriteString("id,name\n")
+	for line := 2; line < 3*batchSize; line++ {
+		switch id := fmt.Sprint(line); line % 1000 {
+		case 0:
+			text.WriteString("2,Again\n")
+			wantLines = append(wantLines, line)
+		case 1:
+			text.WriteString(id + ",A \"quote\n")
+			wantLines = append(wantLines, line)
+		default:
+			text.WriteString(id + ",Name " + id + "\n")
+			wantIDs = append(wantIDs, id)
+		}
+	}
+	list, loaded := read(t, text.String())
+	if !slices.EqualFunc(loaded, wantIDs, func(m Member, id string) bool { return m.ID == id && m.Name == "Name "+id }) {
+		t.Errorf("%d members were loaded, want %d in the file's order", len(loaded), len(wantIDs))
+	}
+	if !slices.EqualFunc(list.Problems, wantLines, func(p Problem, line int) bool { return p.Line == line }) {
+		t.Errorf("got %v, want problems on lines %v", list.Problems, wantLines)
+	}
+}
