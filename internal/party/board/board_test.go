@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -132,6 +133,21 @@ func TestExportHasEveryTile(t *testing.T) {
 			t.Errorf("%s differs from the replica's", path)
 		}
 	}
+}
+
+func TestExportAsksAgainForAFileThatFailed(t *testing.T) {
+	t.Parallel()
+	c := openPoll(t, electiontest.Config{Replicas: 1}, Options{})
+	var asked sync.Map
+	flaky := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, again := asked.LoadOrStore(r.URL.Path, true); again {
+			http.Redirect(w, r, c.at(0).url+r.URL.Path, http.StatusFound)
+		} else {
+			http.Error(w, "try again", http.StatusBadGateway)
+		}
+	}))
+	defer flaky.Close()
+	must(Export(c.context(), c.Election, Source{Servers: []chunk.Peer{{Client: flaky.Client(), URL: flaky.URL}}}, t.TempDir()))
 }
 
 func TestBadEntriesDoNotHurtTheirBatch(t *testing.T) {

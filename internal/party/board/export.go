@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// exportWidth is how many chunks are fetched at once, and exportTries how often each.
+	// exportWidth is how many chunks are fetched at once, and exportTries how often any file is asked for.
 	exportWidth = 8
 	exportTries = 8
 )
@@ -79,6 +79,7 @@ type exporter struct {
 func (x *exporter) readServers(ctx context.Context) (record.Checkpoint, error) {
 	x.client = record.NewClient(x.e, x.from.Servers)
 	log := record.NewLog(x.e, x.from.Servers)
+	log.Retries = exportTries - 1
 	c, err := log.Latest(ctx)
 	if err != nil {
 		return c, err
