@@ -15,6 +15,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/rehearsal/host"
 	"hustings/internal/server/node/selfsigned"
 )
 
@@ -27,10 +28,12 @@ func init() {
 	http.DefaultTransport.(*http.Transport).TLSClientConfig = trusting(pebbleCertificate, "")
 }
 
-func freeAddress() string {
-	l := must(net.Listen("tcp", "127.0.0.1:0"))
-	defer l.Close()
-	return l.Addr().String()
+// freeAddress returns an address whose port no other test or connection can take.
+func (p *place) freeAddress() string {
+	port, reservation, err := host.Reserve()
+	must(0, err)
+	p.t.Cleanup(func() { reservation.Close() })
+	return fmt.Sprint("127.0.0.1:", port)
 }
 
 // startPebble runs Let's Encrypt's test authority on loopback, with a name server that
@@ -40,7 +43,7 @@ func (p *place) startPebble(target string) (directory string, root []byte) {
 	if _, err := os.Stat(filepath.Join(bin, "pebble")); err != nil {
 		p.t.Skip("run 'make bin/pebble' first")
 	}
-	acme, management, dns := freeAddress(), freeAddress(), freeAddress()
+	acme, management, dns := p.freeAddress(), p.freeAddress(), p.freeAddress()
 	_, port, _ := net.SplitHostPort(target)
 	must(0, os.WriteFile(filepath.Join(dir, "tls.pem"), pebbleCertificate, 0o600))
 	must(0, os.WriteFile(filepath.Join(dir, "config"), fmt.Appendf(nil, `{"pebble": {"listenAddress": %q, "managementListenAddress": %q,
@@ -53,6 +56,7 @@ func (p *place) startPebble(target string) (directory string, root []byte) {
 		words := strings.Fields(command)
 		cmd := exec.CommandContext(p.t.Context(), filepath.Join(bin, words[0]), words[1:]...)
 		cmd.Dir, cmd.Env, cmd.Stdout = dir, []string{"PEBBLE_VA_NOSLEEP=1"}, p.t.Output()
+		cmd.Stderr = cmd.Stdout
 		must(0, cmd.Start())
 		p.t.Cleanup(func() { _ = cmd.Wait() }) // The end of the test kills it.
 	}
@@ -71,7 +75,8 @@ func (p *place) startPebble(target string) (directory string, root []byte) {
 }
 
 func TestACMEGetsOneCertificateAndKeepsIt(t *testing.T) {
-	p, keys, listen := newPlace(t), t.TempDir(), freeAddress()
+	p := newPlace(t)
+	keys, listen := t.TempDir(), p.freeAddress()
 	directory, root := p.startPebble(listen)
 	var served []*x509.Certificate
 	for range 2 {
