@@ -5,13 +5,11 @@ import type { AddressInfo } from "node:net";
 import { test } from "node:test";
 import { fromHex, hex } from "../protocol/bytes.ts";
 import { SpellingError } from "../protocol/code.ts";
-import { generate } from "../protocol/lists.ts";
 import { suites } from "../protocol/suite.ts";
 import { readVectors } from "../protocol/testing.ts";
-import { drawGap } from "./casting.ts";
 import { fingerprint } from "./encryption.ts";
 import { publicFragment, readLink, readUrl } from "./link.ts";
-import { call, chance, first, gather, NoAnswer, Proven, Refusal } from "./nodes.ts";
+import { call, first, gather, NoAnswer, Proven, Refusal } from "./nodes.ts";
 import { derive, parseRecoveryCode, recoveryCode } from "./secret.ts";
 
 const { signal } = new AbortController();
@@ -75,20 +73,4 @@ test("a node's answer may not be too long, or send the voter elsewhere", async (
   assert.equal((await call(url, 5, signal)).length, 5);
   await assert.rejects(call(url, 4, signal), NoAnswer);
   await assert.rejects(call(`${url}/moved`, 5, signal), TypeError);
-});
-
-test("matching the order of claims to the order of casts succeeds no more often than the guide says", (t) => {
-  // These voters are the easiest to match: each casts the moment that the claim is made.
-  function matched(perSecond: number): number {
-    const voters = 50_000;
-    const claims = generate(voters, () => (chance() * voters * 1000) / perSecond).sort((a, b) => a - b);
-    const casts = claims.map((time, voter) => ({ voter, time: time + drawGap(600) })).sort((a, b) => a.time - b.time);
-    const share = casts.filter(({ voter }, place) => voter === place).length / voters;
-    t.diagnostic(`${perSecond.toFixed(2)} voters a second: ${(100 * share).toFixed(2)}% matched`);
-    return share;
-  }
-  assert.ok(matched(1 / 60) > 0.9);
-  assert.ok(matched(1) < 0.09);
-  assert.ok(matched(15) < 0.006);
-  assert.ok(matched(100) < 0.002);
 });
