@@ -471,7 +471,7 @@ test("another device checks a test encryption by QR code or mail, and tells a sl
   const body = readChallenge(election, text) ?? assert.fail();
   const otherRandomness = Uint8Array.from([...body.subarray(0, -32), 1, ...new Uint8Array(31)]);
   for (const [given, verdict] of [
-    [text.replace(/ (.)(.{7})$/, (_, digit, rest) => ` ${digit === "0" ? "1" : "0"}${rest}`), "openBad"],
+    [text.replace(/(?<=^.{40}\S* )./, (digit) => (digit === "0" ? "1" : "0")), "openBad"],
     [writeChallenge(election, otherRandomness), "openDishonest"],
     [writeChallenge({ id: new Uint8Array(32) }, body), "openBad"],
     [text.replace(/.{1,50}/g, "> $&\r\n"), "openGood"],
