@@ -7,4 +7,7 @@ import { Overview } from "./overview.tsx";
 // A member who came here from the voting page is not reloading it.
 acrossReload.write([]);
 
-render(<Site>{(board) => <Overview board={board} />}</Site>, document.body.appendChild(document.createElement("div")));
+render(
+  <Site>{(board, _, poll) => <Overview board={board} poll={poll} />}</Site>,
+  document.body.appendChild(document.createElement("div")),
+);

@@ -1,26 +1,26 @@
 /** The result: its totals, and each contest with the reasons for its outcome. Every figure here is signed. */
 import type { Board } from "../client/board.ts";
 import { at } from "../protocol/lists.ts";
-import { Busy, Fact, Icon, Notice } from "../ui/parts.tsx";
+import type { Election } from "../protocol/manifest.ts";
+import type { Result } from "../protocol/result.ts";
+import { Bar, Busy, Fact, Icon, Notice } from "../ui/parts.tsx";
 import { OptionName, Own, useText } from "../ui/text.tsx";
 import { useWatch } from "../ui/watch.ts";
+import { ContestText, Wording } from "../ui/wording.tsx";
 import { Panel } from "./panel.tsx";
 import { explainContest, type ContestProps } from "./reasons.ts";
 import { readResult } from "./signed.ts";
 import { Stages } from "./stages.tsx";
 import { Totals } from "./totals.tsx";
 
-function ContestPanel(props: ContestProps) {
+function ContestPanel({ election, ...props }: ContestProps & { election: Election }) {
   const { contest, result } = props;
   const text = useText();
   const { t } = text;
+  const voters = election.classes.filter(({ id }) => contest.classes?.includes(id) ?? true);
   return (
-    <Panel title={<Own text={contest.title} />}>
-      {contest.text && (
-        <p class="prose wording">
-          <Own text={contest.text} />
-        </p>
-      )}
+    <Panel title={<Wording contest={contest} />}>
+      <ContestText contest={contest} />
       <div class="outcome">
         {contest.rule === "motion" ? (
           <strong>{t(result.winners[0] === 1 ? "carried" : "lost")}</strong>
@@ -37,17 +37,58 @@ function ContestPanel(props: ContestProps) {
       </div>
       <p>{explainContest(text, props).join(" ")}</p>
       {contest.rule === "scottish-stv" ? <Stages {...props} /> : <Totals {...props} index={0} />}
-      <p class="muted">{t("contestTotals", { valid: result.valid, blank: result.blank })}</p>
+      <p class="muted">
+        {t("contestTotals", { valid: result.valid, blank: result.blank })}
+        {!!result.spoiled && ` ${t("contestSpoiled", { n: result.spoiled })}`}
+        {contest.classes &&
+          ` ${t("contestClasses", { names: text.list(voters.map(({ title }) => text.own(title).text)) })}`}
+        {voters.some(({ weight }) => weight > 1) && ` ${t("contestWeighted")}`}
+      </p>
     </Panel>
+  );
+}
+
+function ClassTurnout({ election, result }: { election: Election; result: Result }) {
+  const { t, percent } = useText();
+  if (!election.manifest.classes) return null;
+  return (
+    <section class="stack tight">
+      <h3>{t("turnoutByClass")}</h3>
+      <ul class="plain rows totals">
+        {result.classes?.map(({ members, ballots }, i) => {
+          const { title, weight } = at(election.classes, i);
+          return (
+            <li key={i}>
+              <span class="name">
+                <Own text={title} /> {weight > 1 && <span class="badge">{t("classWeight", { n: weight })}</span>}
+              </span>
+              <span class="figure">
+                <span class="muted">{t("classVoted", { n: ballots, total: members })}</span>
+                <strong>{percent(ballots / Math.max(1, members))}</strong>
+              </span>
+              <Bar share={ballots / Math.max(1, members)} />
+            </li>
+          );
+        })}
+      </ul>
+    </section>
   );
 }
 
 export function ResultPanels({ board }: { board: Board }) {
   const { t, number } = useText();
+  const { election } = board;
   const { value: result } = useWatch(
     (signal) => readResult(board, signal),
     () => undefined,
   );
+  if (result?.classes?.some(({ claims, ballots }) => ballots > claims)) {
+    return (
+      <Notice tone="bad" title={t("forgedTitle")}>
+        {t("forgedText")}
+      </Notice>
+    );
+  }
   return (
     <>
       <Panel title={t("result")}>
@@ -56,17 +97,23 @@ export function ResultPanels({ board }: { board: Board }) {
             <Notice tone="good">{t("resultSigned")}</Notice>
             <dl class="facts figures">
               <Fact label="ballots">{number(result.ballots)}</Fact>
-              <Fact label="blankBallots">{number(result.blank)}</Fact>
-              <Fact label="spoiledBallots">{number(result.spoiled)}</Fact>
+              {/* With several boxes these count papers and not members, so each contest gives its own. */}
+              {election.boxes.length === 1 && (
+                <>
+                  <Fact label="blankBallots">{number(result.blank)}</Fact>
+                  <Fact label="spoiledBallots">{number(result.spoiled)}</Fact>
+                </>
+              )}
             </dl>
+            <ClassTurnout election={election} result={result} />
           </>
         ) : (
           <Busy label="replicasAsking" />
         )}
       </Panel>
       {result &&
-        board.election.manifest.contests.map((contest, i) => (
-          <ContestPanel key={contest.id} contest={contest} result={at(result.contests, i)} />
+        election.manifest.contests.map((contest, i) => (
+          <ContestPanel key={contest.id} election={election} contest={contest} result={at(result.contests, i)} />
         ))}
     </>
   );

@@ -26,6 +26,8 @@ export interface Status {
   readonly members: number;
   readonly claims: number;
   readonly ballots: number;
+  /** The number of ballots beyond their class's claims, each of which proves that credentials were forged. */
+  readonly excess?: number;
   readonly deadline: number;
   readonly turnout: readonly Turnout[] | null;
   /** Whether an outage keeps the poll open past its deadline, and whether the officer has given up waiting for it. */

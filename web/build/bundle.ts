@@ -33,7 +33,7 @@ function page(title: string, script: string, style: string, extraPolicy: string[
     `script-src ${allow(script)}`,
     `style-src ${allow(style)}`,
     "connect-src https: http:",
-    "img-src data:",
+    "img-src data: blob:",
     "base-uri 'none'",
     "form-action 'none'",
     ...extraPolicy,

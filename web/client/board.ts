@@ -37,6 +37,8 @@ export interface Poll {
   readonly deadline: number;
   /** Whether the officer ended the poll by hand, so that the deadline no longer holds. */
   readonly stopped: boolean;
+  /** Each deadline to which the officer extended the poll, in order. */
+  readonly extensions: readonly number[];
   readonly changes: Changes;
 }
 
@@ -148,13 +150,13 @@ export class Board {
     );
     this.polled = true;
     const entries = [...pollEntries].sort(([a], [b]) => a - b).map(([, entry]) => entry);
-    const extensions = entries.filter((entry) => entry.kind === "extend");
-    const deadline = Math.max(election.manifest.closes, ...extensions.map((entry) => entry.deadline));
+    const extensions = entries.filter((entry) => entry.kind === "extend").map((entry) => entry.deadline);
+    const deadline = Math.max(election.manifest.closes, ...extensions);
     const stopped = has("stop");
     // An extension that follows a last call opens the poll again.
     const closing = entries.some((entry) => entry.kind === "last-call" && (stopped || entry.deadline === deadline));
     const phase = has("close") ? "closed" : closing ? "closing" : has("open") ? "open" : "early";
-    return { phase, deadline, stopped, changes: new Changes(entries) };
+    return { phase, deadline, stopped, extensions, changes: new Changes(entries) };
   }
 
   /**

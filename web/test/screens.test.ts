@@ -1,12 +1,5 @@
-/**
- * Visits every screen of both pages. In each language, axe-core must find nothing and nothing may overflow sideways.
- * With SCREENSHOTS=DIR, it also saves a picture of each.
- */
-import assert from "node:assert/strict";
-import { join } from "node:path";
+/** Visits and inspects every screen of both pages. */
 import { after, test } from "node:test";
-import axe from "axe-core";
-import type { Page } from "playwright-core";
 import { en } from "../locale/en.ts";
 import {
   answer,
@@ -17,7 +10,6 @@ import {
   heading,
   launch,
   mark,
-  PHONE,
   press,
   shows,
   start,
@@ -25,50 +17,11 @@ import {
   USUAL,
 } from "./browser.ts";
 import { startCluster } from "./cluster.ts";
+import { inspect } from "./inspect.ts";
 
 const [cluster, browser] = await Promise.all([startCluster(), launch()]);
 after(() => Promise.all([browser.close(), cluster.stop()]));
 const boardPage = `${cluster.url("board:1")}/board`;
-
-/** The last is the one that the tests go on in. */
-const SETTINGS = [
-  { language: "cy", viewport: { width: 1200, height: 800 }, colorScheme: "light", textSize: "100%" },
-  { language: "es", viewport: { width: 320, height: 640 }, colorScheme: "light", textSize: "200%" },
-  { language: "ar", viewport: PHONE, colorScheme: "dark", textSize: "100%" },
-  { language: "en", viewport: PHONE, colorScheme: "light", textSize: "100%" },
-] as const;
-
-async function inspect(page: Page, screen: string) {
-  await page.evaluate(`globalThis.axe ?? (() => { ${axe.source} })()`);
-  for (const { language, viewport, colorScheme, textSize } of SETTINGS) {
-    await page.setViewportSize(viewport);
-    await page.emulateMedia({ colorScheme });
-    await page.evaluate((size) => (document.documentElement.style.fontSize = size), textSize);
-    if (await page.locator(`header option[value=${language}]`).count()) {
-      await page.locator("header select").selectOption(language, { force: true }); // A dialog may cover it.
-      await page
-        .locator(`html[lang=${language === "cy" ? "en" : language}][dir=${language === "ar" ? "rtl" : "ltr"}]`)
-        .waitFor();
-    }
-    const { SCREENSHOTS } = process.env;
-    if (SCREENSHOTS) {
-      const fullPage = (await page.locator("dialog, .pager").count()) === 0;
-      await page.screenshot({ path: join(SCREENSHOTS, `${screen}-${language}.png`), fullPage });
-    }
-    // The bar at the bottom covers some row at any position, which the reader scrolls out from under it.
-    await page.evaluate(() => document.querySelector<HTMLElement>(".pager")?.style.setProperty("position", "static"));
-    const { violations } = await page.evaluate<axe.AxeResults>(
-      `axe.run({ rules: { "target-size": { enabled: true } }, resultTypes: ["violations"] })`,
-    );
-    await page.evaluate(() => document.querySelector<HTMLElement>(".pager")?.style.removeProperty("position"));
-    const found = violations.map(({ id, nodes }) => `${id}: ${nodes[0]?.html} ${nodes[0]?.failureSummary}`);
-    assert.deepEqual(found, [], `${screen} in ${language}`);
-    assert.ok(
-      (await page.evaluate(() => document.documentElement.scrollWidth)) <= viewport.width,
-      `${screen} overflows in ${language}`,
-    );
-  }
-}
 
 test("before the poll opens", async () => {
   const context = await device(browser);

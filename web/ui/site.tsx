@@ -1,15 +1,18 @@
 /** The frame of both pages: it reads the link, finds the election, and sets the language. */
 import type { ComponentChildren } from "preact";
 import { useLayoutEffect, useMemo, useState } from "preact/hooks";
-import type { Board } from "../client/board.ts";
+import type { Board, Poll } from "../client/board.ts";
 import { publicFragment, readLink, type Link } from "../client/link.ts";
 import { acrossReload, chosenLanguage } from "../client/memory.ts";
 import { hex } from "../protocol/bytes.ts";
 import { spell } from "../protocol/code.ts";
 import { explain, find, FindElection } from "./find.tsx";
+import { useImages } from "./images.tsx";
 import { Busy, Code, Disclosure, Fact, Icon } from "./parts.tsx";
-import { chooseLanguage, languageName, languages, Own, Text, TextContext, useText, type Key } from "./text.tsx";
+import { usePoll } from "./poll.ts";
+import { chooseLanguage, languageName, languages, Text, TextContext, useText, type Key } from "./text.tsx";
 import { useListeners, useTask } from "./watch.ts";
+import { Wording } from "./wording.tsx";
 
 /** Reads the address bar, and takes what is private out of it. After a reload, it returns the codes that the page held. */
 export function takeLink(): Link {
@@ -48,7 +51,7 @@ function About({ board: { election } }: { board: Board }) {
 
 interface SiteProps {
   /** `link` is a new object each time that a link is opened. */
-  children: (board: Board, link: Link) => ComponentChildren;
+  children: (board: Board, link: Link, poll?: Poll) => ComponentChildren;
 }
 
 export function Site({ children }: SiteProps) {
@@ -84,9 +87,11 @@ export function Site({ children }: SiteProps) {
   }
 
   const manifest = board?.election.manifest;
+  const poll = usePoll(board);
+  const logo = useImages(board, [manifest?.logo]).get(manifest?.logo ?? "");
   const offered = languages(manifest);
   const language = chooseLanguage([...chosen, link.language, ...navigator.languages], offered);
-  const text = useMemo(() => new Text(language, manifest), [language, manifest]);
+  const text = useMemo(() => new Text(language, manifest, poll?.changes), [language, manifest, poll]);
   useLayoutEffect(() => {
     Object.assign(document.documentElement, { lang: text.locale, dir: text.dir });
   }, [text]);
@@ -96,8 +101,8 @@ export function Site({ children }: SiteProps) {
       <header class="masthead">
         <div class="wrap">
           <p class="brand">
-            <Icon name="ballot" />
-            {manifest ? <Own text={manifest.title} /> : "Hustings"}
+            {manifest?.logo ? <span class="logo">{logo && <img src={logo} alt="" />}</span> : <Icon name="ballot" />}
+            {manifest ? <Wording /> : "Hustings"}
           </p>
           <select
             aria-label={text.t("language")}
@@ -114,7 +119,7 @@ export function Site({ children }: SiteProps) {
       </header>
       <main class="wrap">
         {board ? (
-          children(board, link)
+          children(board, link, poll)
         ) : found ? (
           <FindElection link={link} problem={found.problem} onFind={retry} />
         ) : (

@@ -4,10 +4,13 @@ import { useContext } from "preact/hooks";
 import { ar } from "../locale/ar.ts";
 import { en, type Messages } from "../locale/en.ts";
 import { es } from "../locale/es.ts";
+import { Changes } from "../protocol/changes.ts";
 import { at } from "../protocol/lists.ts";
 import type { Contest, Manifest } from "../protocol/manifest.ts";
 
 export type Key = keyof Messages;
+
+export const isKey = (name: string): name is Key => Object.hasOwn(en, name);
 
 export const LOCALES: Readonly<Record<string, { messages: Messages; dir: "ltr" | "rtl" } | undefined>> = {
   en: { messages: en, dir: "ltr" },
@@ -41,6 +44,20 @@ export function languageName(tag: string): string {
   }
 }
 
+/** A text that the officer can correct: the election's title, a contest's title or text, or a name or statement. */
+export interface Wordable {
+  readonly contest?: Contest;
+  /** From 1. */
+  readonly candidate?: number;
+  /** Whether it is a contest's text or a candidate's statement. */
+  readonly long?: boolean;
+}
+
+interface Words {
+  readonly text: string;
+  readonly lang?: string;
+}
+
 export class Text {
   /** The language of the pages' own text, which is English if they do not speak the reader's. */
   readonly locale: string;
@@ -51,6 +68,7 @@ export class Text {
   constructor(
     readonly language: string,
     private readonly manifest?: Manifest,
+    private readonly changes = new Changes(),
   ) {
     const spoken = LOCALES[primary(language)];
     this.locale = spoken ? primary(language) : "en";
@@ -88,15 +106,29 @@ export class Text {
     new Date(1000 * seconds).toLocaleString(this.locale === "en" ? "en-GB" : this.locale, options);
 
   /** Returns a text of the manifest, translated if the election did so, and its language. */
-  readonly own = (text: string): { text: string; lang?: string } => {
+  readonly own = (text: string): Words => {
     const table = this.manifest?.translations?.[this.language] ?? {};
     const translated = Object.hasOwn(table, text) ? table[text] : undefined;
     return translated ? { text: translated, lang: this.language } : { text, lang: this.manifest?.language };
   };
 
+  /** Returns a text as it now stands and, if the officer has corrected it, as the manifest has it. */
+  readonly wording = ({ contest, candidate = 0, long = false }: Wordable): Words & { original?: Words } => {
+    const person = contest?.candidates?.[candidate - 1];
+    const texts = person ? [person.name, person.statement] : [contest?.title ?? this.manifest?.title, contest?.text];
+    const original = this.own(texts[Number(long)] ?? "");
+    const place = { contest: contest && this.manifest?.contests.indexOf(contest), candidate, long };
+    const text = this.changes.history(place, this.language).at(-1);
+    if (text === undefined) return original;
+    const untranslated = text === this.changes.history(place, "").at(-1);
+    return { text, lang: untranslated ? this.manifest?.language : this.language, original };
+  };
+
   /** Returns the name of a contest's option, from 1. */
-  readonly option = ({ candidates }: Contest, option: number): { text: string; lang?: string } =>
-    candidates ? this.own(at(candidates, option - 1).name) : { text: this.t(at(MOTION_OPTIONS, option - 1)) };
+  readonly option = (contest: Contest, option: number): Words =>
+    contest.candidates
+      ? this.wording({ contest, candidate: option })
+      : { text: this.t(at(MOTION_OPTIONS, option - 1)) };
 }
 
 const FULL_TIME: Intl.DateTimeFormatOptions = {
@@ -112,7 +144,7 @@ export const TextContext = createContext(new Text("en"));
 
 export const useText = () => useContext(TextContext);
 
-/** Shows a text of the manifest. Like all text here, it is never read as markup. */
+/** Shows a text of the manifest that cannot be corrected. Like all text here, it is never read as markup. */
 export function Own({ text }: { text: string }) {
   const { text: shown, lang } = useText().own(text);
   return <bdi lang={lang}>{shown}</bdi>;

@@ -36,19 +36,23 @@ const LONGEST_RETRY_MS = 15_000;
 export function useWatch<T>(
   read: (signal: AbortSignal) => Promise<T>,
   pause: (value: T) => number | undefined,
+  inputs: readonly unknown[] = [],
 ): { value?: T; failed?: boolean } {
   const [seen, setSeen] = useState<{ value?: T; failed?: boolean }>({});
   const fail = () => setSeen(({ value }) => ({ value, failed: true }));
   async function watch(signal: AbortSignal) {
+    setSeen({});
     for (let failures = 0; ;) {
       let waitMs: number | undefined = RETRY_MS;
       try {
         if (!document.hidden) {
           const value = await read(signal);
+          signal.throwIfAborted();
           setSeen({ value });
           [failures, waitMs] = [0, pause(value)];
         }
       } catch {
+        signal.throwIfAborted();
         fail();
         waitMs = Math.min(RETRY_MS * ++failures, LONGEST_RETRY_MS);
       }
@@ -58,7 +62,7 @@ export function useWatch<T>(
       );
     }
   }
-  useTask(watch, fail, []);
+  useTask(watch, fail, inputs);
   return seen;
 }
 

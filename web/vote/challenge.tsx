@@ -10,6 +10,7 @@ import {
   type Encryption,
 } from "../client/encryption.ts";
 import { spell } from "../protocol/code.ts";
+import { at } from "../protocol/lists.ts";
 import type { Marks } from "../protocol/marks.ts";
 import { FileForm } from "../ui/forms.tsx";
 import { Action, Busy, Code, Disclosure, download, Fact, Heading, Notice } from "../ui/parts.tsx";
@@ -97,8 +98,8 @@ function Opened({ board, body }: { board: Board; body: Uint8Array }) {
           <Code>{fingerprint(opened.encryption.ciphertext)}</Code>
         </Fact>
       </dl>
-      {election.manifest.contests.map((contest, i) => (
-        <Marked key={contest.id} contest={contest} marked={opened.marks[i] ?? []} />
+      {at(election.classes, opened.encryption.class).contests.map((i) => (
+        <Marked key={i} contest={at(election.manifest.contests, i)} marked={at(opened.marks, i)} />
       ))}
     </div>
   );

@@ -1,18 +1,20 @@
 /** The screen on which a member marks one contest. */
 import { useLayoutEffect, useState } from "preact/hooks";
 import { at } from "../protocol/lists.ts";
+import { useImages } from "../ui/images.tsx";
 import { Action, Dialog, Heading, Icon } from "../ui/parts.tsx";
 import { guardTaps } from "../ui/taps.ts";
-import { OptionName, Own, useText } from "../ui/text.tsx";
+import { useText } from "../ui/text.tsx";
+import { ContestText, Wording } from "../ui/wording.tsx";
+import { ballotOf, Dropped, offered, type BallotProps } from "./ballot.tsx";
 import { Deadline, useTimeLeft } from "./deadline.tsx";
-import { Statement, type MarkingProps } from "./option.tsx";
+import { Label, Statement, type MarkingProps } from "./option.tsx";
 import type { Place } from "./place.ts";
 import { Candidates, Ranking } from "./ranking.tsx";
 import { Steps } from "./screen.tsx";
-import type { BallotProps } from "./start.tsx";
 
 /** Approval takes up to `seats` ticks, and a motion one answer. */
-function Ticks({ contest, order, marked, onChange }: MarkingProps) {
+function Ticks({ contest, order, marked, photos, onChange }: MarkingProps) {
   const { t } = useText();
   const [refused, setRefused] = useState<number>();
   const { seats } = contest;
@@ -30,7 +32,7 @@ function Ticks({ contest, order, marked, onChange }: MarkingProps) {
   return (
     <fieldset class="options">
       <legend class="unseen">
-        <Own text={contest.title} />
+        <Wording contest={contest} />
       </legend>
       {order.map((option) => (
         <div key={option} class={marked.includes(option) ? "option chosen" : "option"}>
@@ -42,7 +44,7 @@ function Ticks({ contest, order, marked, onChange }: MarkingProps) {
               checked={marked.includes(option)}
               onChange={(event: Event) => tick(option, event.currentTarget as HTMLInputElement)}
             />
-            <OptionName contest={contest} option={option} />
+            <Label contest={contest} option={option} photos={photos} />
           </label>
           <Statement contest={contest} option={option} />
           {refused === option && marked.length === seats && (
@@ -82,26 +84,33 @@ function Clear({ marked, onChange }: MarkingProps) {
   );
 }
 
-export function ContestScreen({ vote, poll, go, index, changing }: BallotProps & { index: number; changing: boolean }) {
-  const { t } = useText();
+/** `position` counts the member's own contests, from 0. */
+export function ContestScreen({
+  vote,
+  poll,
+  go,
+  position,
+  changing,
+}: BallotProps & { position: number; changing: boolean }) {
+  const { t, list, option: optionName } = useText();
   const { voter } = vote;
-  const { contests } = voter.election.manifest;
-  const contest = at(contests, index);
+  const { questions } = ballotOf(voter, poll);
+  const question = at(questions, position);
+  const { contest, marked, withdrawn } = question;
   const [said, setSaid] = useState("");
   const [reordering, setReordering] = useState(false);
   const { words: timeLeft } = useTimeLeft(poll);
-  const marks = voter.marks();
-  const marked = at(marks, index);
-  const order = voter.order(index);
+  const photos = useImages(voter.board, contest.candidates?.map(({ photo }) => photo) ?? []);
+  const order = offered(voter, question);
   function onChange(next: readonly number[], saying: string) {
-    vote.mark(marks.map((each, i) => (i === index ? next : each)));
+    vote.mark(voter.marks().map((each, i) => (i === question.index ? next : each)));
     setSaid(saying);
   }
-  const marking = { contest, order, marked, onChange };
+  const marking = { contest, order, marked, photos, onChange };
   const ranked = contest.rule === "scottish-stv";
-  const last = index + 1 === contests.length;
-  const before: Place = index > 0 ? { is: "contest", index: index - 1 } : { is: "start" };
-  const after: Place = changing || last ? { is: "review" } : { is: "contest", index: index + 1 };
+  const last = position + 1 === questions.length;
+  const before: Place = position > 0 ? { is: "contest", index: position - 1 } : { is: "start" };
+  const after: Place = changing || last ? { is: "review" } : { is: "contest", index: position + 1 };
   const announcement = (
     <p class="unseen" role="status">
       {said}
@@ -111,19 +120,23 @@ export function ContestScreen({ vote, poll, go, index, changing }: BallotProps &
     <div class={ranked ? "stack" : "stack narrow"}>
       <Steps current="stepMark" />
       <div class="stack tight">
-        {contests.length > 1 && <p class="eyebrow">{t("contestOf", { n: index + 1, total: contests.length })}</p>}
+        {questions.length > 1 && <p class="eyebrow">{t("contestOf", { n: position + 1, total: questions.length })}</p>}
         <Heading>
-          <Own text={contest.title} />
+          <Wording contest={contest} />
         </Heading>
-        {contest.text && (
-          <p class="prose">
-            <Own text={contest.text} />
-          </p>
-        )}
+        <ContestText contest={contest} />
         <p class="muted">
           {t(HELP[contest.rule], { n: contest.seats ?? 1 })} {contest.shuffle && t("shuffled")}
+          {contest.majority && ` ${t("motionMajority", { share: contest.majority })}`}
+          {contest.quorum && ` ${t("motionQuorum", { n: contest.quorum })}`}
         </p>
+        {withdrawn.length > 0 && (
+          <p class="correction">
+            {t("withdrawnList", { names: list(withdrawn.map((option) => optionName(contest, option).text)) })}
+          </p>
+        )}
       </div>
+      <Dropped questions={[question]} />
       <Deadline vote={vote} poll={poll} folded />
       <Clear {...marking} />
       {ranked ? (

@@ -11,7 +11,7 @@ import type { Vote } from "./standing.ts";
 
 /** Shows the recovery code, and offers it as a file. */
 export function RecoveryCode({ voter }: { voter: Voter }) {
-  const { t, own } = useText();
+  const { t, wording } = useText();
   const [code, setCode] = useState<string | Error>();
   useTask(
     async () => setCode(await voter.recoveryCode()),
@@ -20,7 +20,7 @@ export function RecoveryCode({ voter }: { voter: Voter }) {
   );
   if (code instanceof Error) return <Notice tone="bad">{t("storageTitle")}</Notice>;
   if (!code) return null;
-  const lines = [own(voter.election.manifest.title).text, `${t("recoveryCode")}: ${code}`, t("recoveryText"), ""];
+  const lines = [wording({}).text, `${t("recoveryCode")}: ${code}`, t("recoveryText"), ""];
   return (
     <div class="stack tight">
       <dl class="facts">

@@ -1,31 +1,15 @@
-/** The page's one live view of the poll, and its warnings as the close comes near. */
+/** The page's warnings as the close comes near. */
 import { useLayoutEffect, useState } from "preact/hooks";
-import type { Board, Poll } from "../client/board.ts";
-import { chance } from "../client/nodes.ts";
+import type { Poll } from "../client/board.ts";
 import { Action, Busy, Disclosure, Notice } from "../ui/parts.tsx";
+import { secondsUntil } from "../ui/poll.ts";
 import { guardTaps } from "../ui/taps.ts";
 import { useText } from "../ui/text.tsx";
-import { useTicks, useWatch } from "../ui/watch.ts";
+import { useTicks } from "../ui/watch.ts";
 import type { Vote } from "./standing.ts";
 
 const WARN_SECONDS = 30 * 60;
 const OFFER_SECONDS = 5 * 60;
-
-const secondsUntil = (time: number) => time - Date.now() / 1000;
-
-/**
- * Watches the poll. Hundreds of thousands of pages may be open at once, so each asks often only when a change is due,
- * and at moments of its own. It also asks about once a minute, in case the device's clock is wrong.
- */
-export function usePoll(board: Board): Poll | undefined {
-  const { opens, closes_by_hand } = board.election.manifest;
-  function pause({ phase, deadline }: Poll) {
-    if (phase === "closed") return undefined;
-    const due = phase === "closing" ? 0 : secondsUntil(phase === "early" ? opens : deadline);
-    return 1000 * (Math.max(0, Math.min(due, closes_by_hand ? 15 : 60)) + 3 + 4 * chance());
-  }
-  return useWatch((signal) => board.poll(signal), pause).value;
-}
 
 /** Returns a few words on the time that is left, once there is little. */
 export function useTimeLeft({ phase, deadline, stopped }: Poll): { words?: string; seconds: number } {

@@ -1,6 +1,6 @@
 /** Everything outside a member's visit: giving the codes, the two checks that need none, and leaving. */
 import { useLayoutEffect, useState } from "preact/hooks";
-import type { Board } from "../client/board.ts";
+import type { Board, Poll } from "../client/board.ts";
 import type { Link } from "../client/link.ts";
 import { acrossLetters, acrossReload, chosenLanguage } from "../client/memory.ts";
 import { lockOtherTabs, onLock } from "../client/tabs.ts";
@@ -12,7 +12,6 @@ import { takeLink, usePageLink } from "../ui/site.tsx";
 import { useText } from "../ui/text.tsx";
 import { useListeners } from "../ui/watch.ts";
 import { ChallengeCheck } from "./challenge.tsx";
-import { usePoll } from "./deadline.tsx";
 import { useNavigation } from "./place.ts";
 import { Message } from "./screen.tsx";
 import { Visit, type Farewell } from "./visit.tsx";
@@ -53,10 +52,9 @@ function codesIn(view?: View): readonly string[] {
   return view?.is === "visit" ? view.codes.map(({ text }) => text) : view?.is === "welcome" ? view.typed : [];
 }
 
-export function Lobby({ board, link }: { board: Board; link: Link }) {
+export function Lobby({ board, link, poll }: { board: Board; link: Link; poll?: Poll }) {
   const { t } = useText();
   const boardPage = usePageLink(board, "/board");
-  const poll = usePoll(board);
   const navigation = useNavigation();
   const { place, go, restart } = navigation;
   const [view, setView] = useState<View>();

@@ -22,5 +22,9 @@ function NoRandomness() {
   );
 }
 
-const page = hasRandomness() ? <Site>{(board, link) => <Lobby board={board} link={link} />}</Site> : <NoRandomness />;
+const page = hasRandomness() ? (
+  <Site>{(board, link, poll) => <Lobby board={board} link={link} poll={poll} />}</Site>
+) : (
+  <NoRandomness />
+);
 render(page, document.body.appendChild(document.createElement("div")));

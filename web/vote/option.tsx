@@ -1,29 +1,51 @@
 /** What a ranking and a list of ticks have in common. */
-import type { ComponentChildren } from "preact";
 import type { Contest } from "../protocol/manifest.ts";
-import { Own, useText } from "../ui/text.tsx";
+import { OptionName, useText } from "../ui/text.tsx";
+import { Correction, Wording } from "../ui/wording.tsx";
 
 export interface MarkingProps {
   contest: Contest;
   /** The options, from 1, in the order to show them. */
   order: readonly number[];
   marked: readonly number[];
+  /** The URLs of the photographs that have come, by their hashes. */
+  photos: ReadonlyMap<string, string>;
   /** `said` is what a screen reader says of the change. */
   onChange: (marked: readonly number[], said: string) => void;
 }
 
-export function Statement({ contest, option }: { contest: Contest; option: number }): ComponentChildren {
-  const text = useText();
-  const statement = contest.candidates?.[option - 1]?.statement;
-  if (!statement) return null;
+/** An option's name, and a candidate's photograph. Its room is kept from the start, so no row moves when it comes. */
+export function Label({ contest, option, photos }: Pick<MarkingProps, "contest" | "photos"> & { option: number }) {
+  const hash = contest.candidates?.[option - 1]?.photo;
+  const photo = hash && photos.get(hash);
   return (
-    <details>
-      <summary aria-label={text.t("statementOf", { name: text.option(contest, option).text })}>
-        {text.t("statement")}
-      </summary>
-      <p class="prose">
-        <Own text={statement} />
-      </p>
-    </details>
+    <>
+      <OptionName contest={contest} option={option} />
+      {hash && <span class="photo">{photo && <img src={photo} alt="" />}</span>}
+    </>
+  );
+}
+
+/** What stands under a candidate's name: any correction to it, and their statement. */
+export function Statement({ contest, option }: { contest: Contest; option: number }) {
+  const text = useText();
+  if (!contest.candidates) return null;
+  const statement = { contest, candidate: option, long: true };
+  const { text: words, original } = text.wording(statement);
+  return (
+    <>
+      <Correction contest={contest} candidate={option} />
+      {(words || original) && (
+        <details>
+          <summary aria-label={text.t("statementOf", { name: text.option(contest, option).text })}>
+            {text.t("statement")}
+          </summary>
+          <p class="prose">
+            <Wording {...statement} />
+          </p>
+          <Correction {...statement} />
+        </details>
+      )}
+    </>
   );
 }

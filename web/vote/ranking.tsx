@@ -3,7 +3,7 @@ import { useLayoutEffect, useRef } from "preact/hooks";
 import { Icon } from "../ui/parts.tsx";
 import { guardTaps } from "../ui/taps.ts";
 import { OptionName, useText } from "../ui/text.tsx";
-import { Statement, type MarkingProps } from "./option.tsx";
+import { Label, Statement, type MarkingProps } from "./option.tsx";
 
 /** Returns a function that puts an option at a place from 0, or nowhere. */
 function usePlacing({ contest, marked, onChange }: MarkingProps) {
@@ -34,7 +34,7 @@ export function Candidates(props: MarkingProps) {
               onClick={() => place(option, rank ? undefined : marked.length)}
             >
               <span class="rank" data-rank={rank ? number(rank) : undefined} />
-              <OptionName contest={contest} option={option} />
+              <Label contest={contest} option={option} photos={props.photos} />
             </button>
             <Statement contest={contest} option={option} />
           </li>

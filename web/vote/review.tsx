@@ -7,25 +7,25 @@ import { Action, Busy, Code, Disclosure, Fact, Heading, Icon, Notice } from "../
 import { guardTaps } from "../ui/taps.ts";
 import { useText } from "../ui/text.tsx";
 import { useTask } from "../ui/watch.ts";
+import { ballotOf, ClassNotices, Dropped, type BallotProps } from "./ballot.tsx";
 import { Challenged } from "./challenge.tsx";
 import { Claimed } from "./credential.tsx";
 import { ClosesByHand, Deadline } from "./deadline.tsx";
 import { Marked } from "./marks.tsx";
 import { Steps } from "./screen.tsx";
-import type { BallotProps } from "./start.tsx";
 
 export function Review({ vote, poll, go, testing }: BallotProps & { testing: boolean }) {
-  const { t, own } = useText();
+  const { t, wording } = useText();
   const { voter } = vote;
   const { election } = voter;
-  const marks = voter.marks();
+  const { questions, marks } = ballotOf(voter, poll);
   const shown = JSON.stringify(marks);
   const [ready, setReady] = useState<{ keys: Keys; encryption: Encryption }>();
   const [opened, setOpened] = useState<Encryption>();
   const [blank, setBlank] = useState<"unasked" | "unconfirmed" | "confirmed">("unasked");
   useTask(
     async (signal) => {
-      // Another tab may have changed the marks, and only the ones in view may be cast.
+      // Another tab or a withdrawal may have changed the marks, and only the ones in view may be cast.
       setReady(undefined);
       setBlank("unasked");
       const keys = await voter.board.keys(voter.class.index, signal);
@@ -45,7 +45,7 @@ export function Review({ vote, poll, go, testing }: BallotProps & { testing: boo
   }
   if (testing && opened) return <Challenged board={voter.board} opened={opened} onBack={() => go({ is: "review" })} />;
 
-  const hasBlank = marks.some((marked) => marked.length === 0);
+  const hasBlank = questions.some(({ marked }) => marked.length === 0);
   function submit() {
     if (hasBlank && blank !== "confirmed") setBlank("unconfirmed");
     else if (ready) vote.cast(ready.encryption);
@@ -58,12 +58,14 @@ export function Review({ vote, poll, go, testing }: BallotProps & { testing: boo
         {t(voter.claimed ? "notCastHereText" : "notCastText")}
       </Notice>
       <Deadline vote={vote} poll={poll} />
+      <Dropped questions={questions} />
+      <ClassNotices voter={voter} />
       <div class="card">
-        {election.manifest.contests.map((contest, i) => (
-          <Marked key={contest.id} contest={contest} marked={marks[i] ?? []}>
+        {questions.map(({ contest, marked }, i) => (
+          <Marked key={contest.id} contest={contest} marked={marked}>
             <button
               class="link"
-              aria-label={t("changeContest", { name: own(contest.title).text })}
+              aria-label={t("changeContest", { name: wording({ contest }).text })}
               onClick={() => go({ is: "contest", index: i, changing: true })}
             >
               {t("change")}

@@ -16,13 +16,13 @@ const WORDS = {
 } as const;
 
 export function SavedScreen({ board, saved, onForget }: { board: Board; saved: Saved; onForget: () => void }) {
-  const { t, own } = useText();
+  const { t, wording } = useText();
   const { ballot, which } = saved;
   const fingerprint = spell(board.election.id);
   const [downloaded, setDownloaded] = useState(false);
   const [asking, setAsking] = useState(false);
   function save() {
-    const title = own(board.election.manifest.title).text;
+    const title = wording({}).text;
     const words = [title, `${t("fingerprint")}: ${fingerprint}`, "", t("savedTitle"), t("receiptHelp"), "", ""];
     download(`receipt-${fingerprint.slice(0, 9)}.txt`, words.join("\n") + ballot.text);
     setDownloaded(true);

@@ -1,40 +1,30 @@
 /** The first screen of a visit: what the member can vote on, and when. Before the poll opens they can read the ballot. */
-import type { Poll } from "../client/board.ts";
 import type { Voter } from "../client/voter.ts";
 import { Action, Disclosure, Heading, Notice } from "../ui/parts.tsx";
 import { OptionName, Own, useText } from "../ui/text.tsx";
+import { ContestText, Correction, Wording } from "../ui/wording.tsx";
+import { ballotOf, ClassNotices, Dropped, offered, type BallotProps, type Question } from "./ballot.tsx";
 import { Claimed, EarlyClaim } from "./credential.tsx";
 import { Deadline } from "./deadline.tsx";
-import type { Place } from "./place.ts";
+import { Statement } from "./option.tsx";
 import { ElectionFacts, Steps } from "./screen.tsx";
-import type { Vote } from "./standing.ts";
 
-/** What each screen of the ballot is given. */
-export interface BallotProps {
-  vote: Vote;
-  poll: Poll;
-  go: (place: Place) => void;
-}
-
-function Preview({ voter }: { voter: Voter }) {
+function Preview({ voter, questions }: { voter: Voter; questions: readonly Question[] }) {
   return (
     <Disclosure title="earlyRead">
-      {voter.election.manifest.contests.map((contest, i) => (
-        <section key={contest.id} class="stack tight">
+      {questions.map((question) => (
+        <section key={question.index} class="stack tight">
           <h3>
-            <Own text={contest.title} />
+            <Wording contest={question.contest} />
           </h3>
-          <p class="prose">
-            <Own text={contest.text ?? ""} />
-          </p>
-          {voter.order(i).map((option) => (
-            <p key={option} class="prose">
+          <ContestText contest={question.contest} />
+          {offered(voter, question).map((option) => (
+            <div key={option}>
               <strong>
-                <OptionName contest={contest} option={option} />
+                <OptionName contest={question.contest} option={option} />
               </strong>
-              <br />
-              <Own text={contest.candidates?.[option - 1]?.statement ?? ""} />
-            </p>
+              <Statement contest={question.contest} option={option} />
+            </div>
           ))}
         </section>
       ))}
@@ -46,28 +36,45 @@ export function Start({ vote, poll, go }: BallotProps) {
   const { t } = useText();
   const { voter } = vote;
   const early = poll.phase === "early";
-  const lastMarked = voter.marks().findLastIndex((marked) => marked.length > 0);
+  const { introduction } = voter.election.manifest;
+  const { questions } = ballotOf(voter, poll);
+  const lastMarked = questions.findLastIndex(({ marked }) => marked.length > 0);
   const resumed = lastMarked >= 0;
   return (
     <div class="stack narrow">
       <Steps current="stepMark" />
       <div class="stack tight">
         <Heading key={early}>{t(early ? "earlyTitle" : "startTitle")}</Heading>
+        <Correction />
+        {introduction && (
+          <p class="prose">
+            <Own text={introduction} />
+          </p>
+        )}
         <p class="lead">{t(early ? "earlyText" : voter.claimed ? "startClaimed" : "startText")}</p>
       </div>
       <Deadline vote={vote} poll={poll} />
       {resumed && <Notice tone="info">{t("resumed")}</Notice>}
+      <Dropped questions={questions} />
+      <ClassNotices voter={voter} />
       <section class="card">
-        <h2>{t("onYourBallot")}</h2>
+        <div>
+          <h2>{t("onYourBallot")}</h2>
+          {voter.class.title && (
+            <p class="muted">
+              {t("yourClass")} <Own text={voter.class.title} />
+            </p>
+          )}
+        </div>
         <ol class="agenda">
-          {voter.election.manifest.contests.map((contest) => (
+          {questions.map(({ contest }) => (
             <li key={contest.id}>
-              <Own text={contest.title} />
+              <Wording contest={contest} />
             </li>
           ))}
         </ol>
         {early ? (
-          <Preview voter={voter} />
+          <Preview voter={voter} questions={questions} />
         ) : (
           <Action
             label={resumed ? "continue" : "start"}

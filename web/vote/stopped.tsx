@@ -84,6 +84,13 @@ function cause(error: unknown) {
 
 export function Stopped({ vote, poll, error }: { vote: Vote; poll?: Poll; error: unknown }) {
   if (error instanceof Used) return <UsedCode vote={vote} claim={error.claim} closed={poll?.phase === "closed"} />;
+  if (error instanceof Refusal && error.reason === "excess") {
+    return (
+      <Message tone="bad" title="forgedTitle" text="excessText">
+        <BoardLink vote={vote} />
+      </Message>
+    );
+  }
   const { voter } = vote;
   const why = cause(error);
   return (

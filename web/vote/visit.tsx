@@ -62,8 +62,8 @@ export function Visit({ board, codes, poll, navigation, onLeave }: VisitProps) {
     const shared = { vote, poll, go };
     if (poll.phase === "early") return <Start {...shared} />;
     if (place.is === "review" || place.is === "test") return <Review {...shared} testing={place.is === "test"} />;
-    if (place.is === "contest" && place.index < board.election.manifest.contests.length) {
-      return <ContestScreen key={place.index} {...shared} index={place.index} changing={!!place.changing} />;
+    if (place.is === "contest" && place.index < voter.class.contests.length) {
+      return <ContestScreen key={place.index} {...shared} position={place.index} changing={!!place.changing} />;
     }
     return <Start {...shared} />;
   }

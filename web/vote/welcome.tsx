@@ -6,7 +6,7 @@ import type { Election } from "../protocol/manifest.ts";
 import { readCode, splitCodes, type TypedCode } from "../ui/code.ts";
 import { Field, Form } from "../ui/forms.tsx";
 import { Heading, Icon, Notice } from "../ui/parts.tsx";
-import { useText, type Key } from "../ui/text.tsx";
+import { Own, useText, type Key } from "../ui/text.tsx";
 import { ElectionFacts, Steps } from "./screen.tsx";
 
 /** Returns, for each field, its code or what is wrong with it. */
@@ -16,7 +16,7 @@ function judge(election: Election, typed: readonly string[]): (TypedCode | Key)[
     if (!text.trim() && good.length > 0) return "codeMissing";
     const code = readCode(election, text);
     if (typeof code === "string") return code;
-    if (good.some(({ slot }) => slot !== code.slot)) return "codeMismatch";
+    if (good.some((other) => other.slot !== code.slot || other.class !== code.class)) return "codeMismatch";
     if (good.some(({ registrar }) => registrar === code.registrar)) return "codeRepeated";
     good.push(code);
     return code;
@@ -72,6 +72,11 @@ export function Welcome({ board, poll, given, onCodes, children }: WelcomeProps)
       <Steps current="stepCode" />
       <div class="stack tight">
         <Heading>{t("welcomeTitle")}</Heading>
+        {election.manifest.introduction && (
+          <p class="prose">
+            <Own text={election.manifest.introduction} />
+          </p>
+        )}
         <p class="lead">{t(several ? "welcomeMany" : "welcomeOne", { n: typed.length })}</p>
       </div>
       <div role="status">

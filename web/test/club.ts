@@ -1,0 +1,54 @@
+/** An election that is held as the officer's guide describes for a club, from an election file and a member list. */
+import assert from "node:assert/strict";
+import { execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { promisify } from "node:util";
+import { PROGRAM } from "./cluster.ts";
+import { freePort, until } from "./engines.ts";
+
+/** `files` holds election.toml, members.csv and whatever else the election needs, by name. */
+export async function startClub(files: Readonly<Record<string, string | Uint8Array>>) {
+  const dir = mkdtempSync(join(tmpdir(), "hustings-club-"));
+  for (const [name, content] of Object.entries(files)) writeFileSync(join(dir, name), content);
+  const url = `http://127.0.0.1:${await freePort()}`;
+  const args = ["club", "election.toml", "members.csv", "--public", url, "--backup", "backup"];
+  const child = spawn(PROGRAM, args, { cwd: dir });
+  process.once("exit", () => child.kill());
+  const exited = once(child, "exit");
+  let said = "";
+  for (const stream of [child.stdout, child.stderr]) stream.on("data", (text) => (said += String(text)));
+  const says = (words: string) =>
+    until(`the club to say "${words}"`, () => {
+      assert.equal(child.exitCode, null, said);
+      return Promise.resolve(said.includes(words));
+    });
+  await says("Leave this running");
+
+  const as =
+    (party: "officer" | "registrar", command: string) =>
+    (...args: string[]) =>
+      promisify(execFile)(PROGRAM, [command, ...args, "--keys", `keys/${party}`], { cwd: join(dir, "club") });
+  const roll = as("registrar", "roll");
+  return {
+    url,
+    says,
+    path: (name: string) => join(dir, "club", name),
+    officer: as("officer", "officer"),
+    roll,
+    /** Returns the link in a member's letter. */
+    async link(member: string): Promise<string> {
+      const folder = join(dir, `letter-${member}`);
+      await roll("export", "--member", member, "--out", folder);
+      const rows = readdirSync(folder).map((name) => readFileSync(join(folder, name), "utf8"));
+      return /http:[^,"\s]+/.exec(rows.join())?.[0] ?? assert.fail(`no link for ${member}`);
+    },
+    async stop() {
+      child.kill("SIGINT");
+      await exited;
+      rmSync(dir, { recursive: true });
+    },
+  };
+}
