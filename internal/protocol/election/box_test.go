@@ -116,3 +116,16 @@ func TestTheLargestBallotsAreRefusedOrFit(t *testing.T) {
 		t.Errorf("14 rankings of 1,000: %v", err)
 	}
 }
+
+func TestASmallBoxIsAllowedOnlyIfAllItsClassesHaveOpenVotes(t *testing.T) {
+	for _, open := range [][2]bool{{false, false}, {true, false}, {false, true}, {true, true}} {
+		e := electiontest.New(t, electiontest.Config{Classes: []election.ClassSpec{
+			{ID: "north", Title: "North", Weight: 1, OpenVotes: open[0]},
+			{ID: "south", Title: "South", Weight: 1, OpenVotes: open[1]},
+			{ID: "societies", Title: "Societies", Weight: 250},
+		}}).Election
+		if refusal := e.CheckBoxSizes([]int{5, 5, election.MinBoxMembers}); (refusal == nil) != (open[0] && open[1]) {
+			t.Errorf("with open votes %v, a box of ten members gives %v", open, refusal)
+		}
+	}
+}

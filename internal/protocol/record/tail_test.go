@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/record"
 	"hustings/internal/testkit/electiontest"
 )
@@ -62,5 +63,19 @@ func TestATailTakesStepsOfAnySizePastALiarAndStopsAtAFork(t *testing.T) {
 	log[len(log)-1] = []byte("a changed entry")
 	if err := advance(1); !errors.As(err, new(*record.Fork)) || len(got) != len(log)-1 {
 		t.Errorf("a changed log gave %v", err)
+	}
+}
+
+func TestATailTakesNoStepAwayFromACheckpointThatItMustAgreeWith(t *testing.T) {
+	p := electiontest.New(t, electiontest.Config{})
+	required, shown := newBoard(p, "one", 3), newBoard(p, "other", 5)
+	tail := record.NewClient(p.Election, []chunk.Peer{mirror(t, shown.files)}).NewTail()
+	must(tail.Require(t.Context(), required.checkpoint()))
+	err := tail.Advance(t.Context(), shown.checkpoint(), func(entries [][]byte) error {
+		t.Errorf("got %d entries of another log", len(entries))
+		return nil
+	})
+	if !errors.As(err, new(*record.Fork)) {
+		t.Errorf("got %v, want a fork", err)
 	}
 }

@@ -1,0 +1,64 @@
+package issuer_test
+
+import (
+	"bytes"
+	"net/http"
+	"testing"
+	"time"
+
+	"hustings/internal/crypto/blindsig"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/testkit/electiontest"
+	"hustings/internal/util/hedge"
+)
+
+// follow shows some issuers a log, and waits until each has read all of it.
+func (b *lyingBoard) follow(entries [][]byte, issuers ...int) {
+	b.show(entries, issuers...)
+	for _, i := range issuers {
+		url, want := b.Network.URLs(b.Election, election.Issuer)[i]+"/checkpoint", b.shown[i].Load().files[record.CheckpointFile]
+		for try := 0; ; try++ {
+			if head, _ := record.Call(b.Ctx, http.DefaultClient, url, nil, record.MaxCheckpointSize, time.Minute); bytes.Equal(head, want) {
+				break
+			}
+			b.Check(hedge.Pause(b.Ctx, try))
+		}
+	}
+}
+
+// The second branch is no longer than the first, so the issuers read nothing of it and
+// see no fork. Only their memory of the slot's first claim protects them.
+func TestAReceiptFromABranchOfTheSameLengthGetsNoSecondCredential(t *testing.T) {
+	b := newLyingBoard(t, electiontest.Config{})
+	first, second := b.request(), b.request()
+	b.follow(b.after(b.claim(1, first)), everyone...)
+	b.show(b.after(b.claim(1, second)), everyone...)
+	if _, shares := b.credential(second, b.claim(1, second)); shares > 0 {
+		t.Errorf("%d issuers signed a second request for the slot", shares)
+	}
+}
+
+func TestAnIssuerKeepsItsShareWhenTheOthersDeclineToSign(t *testing.T) {
+	b := newLyingBoard(t, electiontest.Config{})
+	requests := []*blindsig.Request{b.request(), b.request(), b.request()}
+	for i, issuers := range [][]int{{0, 1}, {2, 3}, {4}} {
+		b.follow(b.after(b.claim(1, requests[i])), issuers...)
+	}
+	if _, shares := b.credential(requests[0], b.claim(1, requests[0])); shares > 0 {
+		t.Errorf("%d shares left the issuers, though only two of them follow the claim's branch", shares)
+	}
+}
+
+func TestAnIssuerThatRestartsAloneRefusesAnotherBranch(t *testing.T) {
+	b := newLyingBoard(t, electiontest.Config{})
+	b.follow(b.after(b.claim(1, b.request())), 0)
+	for _, i := range everyone {
+		b.StopNode(party(i))
+	}
+	b.show(b.after(b.claim(1, b.request()), b.claim(2, b.request())), 0)
+	b.start(0)
+	if b.awaitIssuers(0); !b.halted(0) {
+		t.Error("the issuer follows a log that contradicts the checkpoint in its key folder")
+	}
+}
