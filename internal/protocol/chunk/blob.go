@@ -134,7 +134,7 @@ func Open(ctx context.Context, src Source, b election.Blob) (*Reader, error) {
 	return r, nil
 }
 
-// Wanter is a Source that gains from knowing what will be read.
+// Wanter is a Source that can fetch chunks ahead if it is told which will be read.
 type Wanter interface {
 	Want(ctx context.Context, hashes ...election.Hash)
 }
@@ -171,8 +171,8 @@ func Stream(ctx context.Context, src Source, b election.Blob, use func(rows []by
 	return nil
 }
 
-// Named returns, each once, the hashes of the chunks that some blobs make part of the record.
-// Of a malformed blob that is the index alone, which shows the fault.
+// Named returns the hashes of all the chunks of some blobs, without repeats. For a
+// malformed blob it returns only the index, which is enough to show the fault.
 func Named(ctx context.Context, src Source, blobs []election.Blob) (hashes []election.Hash, err error) {
 	for _, b := range blobs {
 		hashes = append(hashes, b.Index)

@@ -8,25 +8,27 @@ import (
 )
 
 const (
-	// Each urgent chunk keeps the link for urgentCredit more, up to maxReservation ahead.
-	// So a steady stream rides out its gaps, and no peer can keep the link for longer
-	// than a slow one would need.
+	// Each urgent chunk extends the reservation of the link by urgentCredit, to at most
+	// maxReservation from now. A steady stream of chunks therefore keeps the link
+	// through short gaps, but a peer that stalls soon loses it.
 	urgentCredit   = 50 * time.Millisecond
 	maxReservation = 500 * time.Millisecond
 	// urgentStart is the most time that the next mixer gets to ask for a list.
 	urgentStart = time.Second
-	// relayShare is how many other chunks may go one way for each urgent one that
-	// goes the other, and relayBurst how many may be saved up.
+	// For each urgent chunk that travels in one direction, relayShare other chunks may
+	// travel in the opposite direction. At most relayBurst such permissions are saved
+	// up.
 	relayShare = 0.7
 	relayBurst = 4
 )
 
-// link shares a node's network link between the list that one mixer hands on to
-// the next, which is urgent, and all other chunks.
+// link divides a node's bandwidth between urgent chunks and all others. The urgent ones
+// are the list that one mixer hands on to the next.
 //
-// The urgent list gets its own direction to itself. Its requests and acknowledgements
-// travel the other way, so a queue there would slow it as much as a rival would.
-// Other chunks may therefore use that direction only below the urgent list's rate.
+// While a mixer sends such a list, it uploads nothing else. It also slows its downloads
+// to below the rate of that upload. The requests and acknowledgements for the list
+// arrive on the downlink, so a queue there would slow the list too. The mixer that
+// receives the list does the same with the directions reversed.
 type link struct {
 	mu sync.Mutex
 	// unsent holds the chunks of lists handed on that the next mixer has yet to ask for.

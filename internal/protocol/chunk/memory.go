@@ -9,7 +9,8 @@ import (
 	"hustings/internal/util/parallel"
 )
 
-// Memory is a blob that has its name but is in no store yet, and so is private.
+// Memory is a blob whose chunks have been hashed but not stored. No peer can fetch it
+// yet.
 type Memory struct {
 	Blob election.Blob
 	// Data is the blob's rows. It must not be changed.
@@ -19,7 +20,8 @@ type Memory struct {
 	chunks map[election.Hash][]byte
 }
 
-// Cut names data, which must be whole rows, hashing on every core.
+// Cut works out the name of the blob that holds data, which must be whole rows. It
+// hashes on every core.
 func Cut(data []byte, rowSize int) (*Memory, error) {
 	pieces := slices.Collect(slices.Chunk(data, election.Blob{RowSize: rowSize}.ChunkRows()*rowSize))
 	hashes := make([]election.Hash, len(pieces))

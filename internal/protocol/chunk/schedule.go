@@ -12,22 +12,40 @@ import (
 )
 
 const (
-	// window and urgentWindow bound the transfers from one peer.
+	// window is the most transfers that run at once from one peer. Urgent chunks may
+	// take that number up to urgentWindow.
 	window       = 3
 	urgentWindow = 12
-	// patience is the least time that a supplier gets before another is asked too.
+	// patience is the least time that a transfer may take before the same chunk is
+	// requested from a second peer as well.
 	patience = 600 * time.Millisecond
-	// rareSuppliers is the most suppliers of a chunk that has yet to spread: its
-	// maker and the next mixer.
+	// A chunk is rare while at most rareSuppliers peers have it. Those are usually the
+	// mixer that made it and the next mixer in the chain.
 	rareSuppliers = 2
-	// tick is how often waiting chunks are looked at when nothing happens.
+	// tick is how often the scheduler runs when no event wakes it. The three rests are
+	// how long it leaves a peer alone after a busy answer, an error and wrong bytes.
 	tick      = 25 * time.Millisecond
 	busyRest  = 50 * time.Millisecond
 	errorRest = 250 * time.Millisecond
 	liarRest  = 5 * time.Second
 )
 
-// schedule starts transfers until ctx ends.
+// schedule decides which chunk to fetch from which peer, until ctx ends.
+//
+// A chunk can be wanted for three reasons, which are served in this order:
+//
+//  1. It is urgent: it is part of this mixer's input, so the whole mix waits for it.
+//  2. It is needed: some caller is reading the blob that it belongs to.
+//  3. It is hinted: a mixer has made it, and expects the log to name it soon.
+//
+// Among needed chunks, and among hinted ones, the rare chunks come first, in a random
+// order. The others follow in the order in which they will be read.
+//
+// For example, suppose that a mixer has made a list of 60 chunks, which ten nodes want.
+// If each node fetched them in order, all ten would ask the mixer for chunk 1, then for
+// chunk 2, and the mixer would send the list ten times. Instead each node picks
+// different chunks at random. Each of those soon appears in that node's own feed, and
+// the other nine can fetch it from there.
 func (s *Swarm) schedule(ctx context.Context, wg *sync.WaitGroup, fail func(error)) {
 	for {
 		s.mu.Lock()
@@ -47,7 +65,13 @@ func (s *Swarm) schedule(ctx context.Context, wg *sync.WaitGroup, fail func(erro
 	}
 }
 
-// assign gives each peer with room its best chunk, and reports whether any got one.
+// assign makes one pass over the wanted chunks. For each peer that can take another
+// transfer, it starts the best chunk that the peer can supply. It reports whether it
+// started any.
+//
+// A chunk that is already on its way is passed over, unless its transfer is overdue. If
+// no known supplier of a needed chunk is left, the peers whose feeds cannot be read are
+// asked, since they may have it.
 func (s *Swarm) assign(now time.Time, start func(*peer, *want)) bool {
 	var open, openToUrgent, unknown peerSet
 	lacksUrgent := s.lacksUrgent()
@@ -92,7 +116,8 @@ func (s *Swarm) assign(now time.Time, start func(*peer, *want)) bool {
 			}
 		}
 	}
-	// Peers may share a best chunk. A random one gets it, and the rest choose again.
+	// The same chunk may be the best for several peers. One of them, picked at random,
+	// gets it, and the others choose again in the next pass.
 	started := false
 	for _, i := range rand.Perm(len(s.peers)) {
 		if w := best[i]; w != nil && (w.fetching == 0 || !w.started.After(overdue)) && (w.urgent > 0 || s.store.link.mayFetch(lacksUrgent)) {
@@ -112,9 +137,7 @@ func (s *Swarm) lacksUrgent() bool {
 	return false
 }
 
-// rank orders chunks, lowest first: urgent, then needed, then hinted. Within the
-// last two, rare chunks come first and at random, so that nodes take different
-// ones from their maker and then trade. The rest come in the order of reading.
+// rank gives the order that schedule describes. The lowest rank is fetched first.
 func (w *want) rank() uint64 {
 	const common, needed, hinted = 1 << 60, 1 << 61, 1 << 62
 	if w.urgent > 0 {
@@ -159,7 +182,8 @@ func (s *Swarm) start(ctx context.Context, wg *sync.WaitGroup, fail func(error),
 	})
 }
 
-// finish learns from the end of a transfer.
+// finish records how a transfer ended. After a failure, it leaves the peer alone for a
+// while, and asks other peers for the chunk first.
 func (s *Swarm) finish(p *peer, w *want, took time.Duration, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -171,11 +195,13 @@ func (s *Swarm) finish(p *peer, w *want, took time.Duration, err error) {
 	now := time.Now()
 	switch {
 	case err == nil:
-		// The cap keeps a few very slow transfers from making the swarm patient.
+		// Each sample is capped, so that a few very slow transfers cannot raise the
+		// average until no transfer counts as overdue.
 		s.usual += (min(took, 2*s.usual+patience) - s.usual) / 16
 		return
 	case errors.Is(err, context.Canceled):
-		// Another supplier overtook this one, which may be paused.
+		// Another peer delivered the chunk first. This one may be paused, so it gets a
+		// rest.
 		p.restUntil = now.Add(took)
 		return
 	case errors.Is(err, errBusy):

@@ -136,9 +136,9 @@ func (s *Server) Offer(m *Memory) error {
 	return nil
 }
 
-// HandOn is Offer for a blob that one peer is about to want urgently. Meanwhile
-// the uplink takes no other request. HandOn calls ready as soon as the peer can be
-// served, which is from memory until the blob is stored.
+// HandOn is like Offer, for a blob that the next mixer is about to fetch urgently. The
+// uplink serves no other request until that is done. HandOn calls ready as soon as the
+// blob can be served, and serves it from memory until it is stored.
 func (s *Server) HandOn(m *Memory, ready func()) error {
 	s.store.link.handOn(m.hashes)
 	for h, data := range m.chunks {

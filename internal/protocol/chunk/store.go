@@ -126,7 +126,8 @@ func (s *Store) put(h election.Hash, data []byte) error {
 	return nil
 }
 
-// adopt names a written file, unless that would replace one that may be synced.
+// adopt renames a temporary file to the chunk's name. If the store already has that
+// chunk it keeps the old file, which may have been synced.
 func (s *Store) adopt(part string, h election.Hash, size int) error {
 	s.mu.Lock()
 	if f := s.held[h]; f != nil && f.checked {

@@ -15,10 +15,12 @@ const (
 	maxPeers = 64
 	// maxListed bounds what one peer's feed can make a Swarm remember.
 	maxListed = 1 << 18
-	// listsPerMixer is a mixer's quota of hints, in lists: enough for its output
-	// several times over, after a cheat upstream, and its shares.
+	// listsPerMixer limits how much one mixer's hints can make a node fetch, as a
+	// multiple of the size of the ballot lists. It leaves room for the mixer's shares,
+	// and for shuffling again several times after an earlier mixer has cheated.
 	listsPerMixer = 5
-	// feedPause gathers a busy feed's items into pages.
+	// feedPause is the wait between two reads of a feed, so that each read brings many
+	// items.
 	feedPause = 20 * time.Millisecond
 )
 
@@ -44,7 +46,8 @@ type Swarm struct {
 type peer struct {
 	Peer
 	bit peerSet
-	// following is true while the peer's feed answers. Any other peer may hold anything.
+	// following is true while the peer's feed answers. Without a feed, there is no
+	// telling which chunks the peer has.
 	following bool
 	listed    int
 	hints     []election.Hash // offered, and not yet within the quota
@@ -134,9 +137,9 @@ func (s *Swarm) Want(ctx context.Context, hashes ...election.Hash) {
 	}
 }
 
-// WantUrgently is Want for chunks that the whole election is waiting for, and that the
-// peer at the URL from has just made. While they flow, this node's downlink and
-// that peer's uplink start nothing else.
+// WantUrgently is like Want, for chunks that the whole mix is waiting for. The peer at
+// the URL from has just made them. While they are on their way, this node starts no
+// other download, and that peer starts no other upload.
 func (s *Swarm) WantUrgently(ctx context.Context, from string, hashes ...election.Hash) {
 	wants := s.need(hashes, func(w *want) {
 		w.urgent++
@@ -306,8 +309,9 @@ func (s *Swarm) learn(p *peer, items []item) {
 	s.takeHints(p)
 }
 
-// takeHints turns a peer's hints into wants, as far as its quota goes. Only a
-// chunk's maker hints at it, so nobody can spend another's quota.
+// takeHints starts to want the chunks that a peer has hinted at, until that peer's
+// quota is used up. Only the maker of a chunk hints at it, so no peer can use up
+// another's quota.
 func (s *Swarm) takeHints(p *peer) {
 	for ; len(p.hints) > 0 && p.spent < s.quota; p.hints = p.hints[1:] {
 		if w := s.wantOf(p.hints[0]); w != nil && w.hintedBy&p.bit == 0 {

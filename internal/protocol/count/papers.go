@@ -85,7 +85,8 @@ func (p *Papers) share(other *Papers, weight int) {
 	p.total += other.total
 }
 
-// ranking counts the papers that rank any of the candidates who are marked in standing.
+// ranking returns the number of papers that rank at least one of the candidates for
+// whom standing is true.
 func (p *Papers) ranking(standing []bool) (papers int) {
 	if !slices.Contains(standing[1:], false) {
 		return p.total

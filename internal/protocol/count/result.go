@@ -128,8 +128,8 @@ func (r *ContestResult) Margin() (Votes, bool) {
 	return slices.Min(winners) - slices.Max(losers), true
 }
 
-// motionMargin is the number of further votes for the side that is behind which would
-// bring a motion to the edge of its majority.
+// motionMargin is the number of extra votes that the losing side would have needed to
+// bring the motion to the boundary between being carried and being lost.
 func (r *ContestResult) motionMargin(votesFor, against int) Votes {
 	n, d := 1, 2
 	if r.Motion != nil && r.Motion.Majority != "" {

@@ -27,8 +27,8 @@ type stv struct {
 	result   ContestResult
 }
 
-// table is where one bundle is counted: each of its papers lies on the pile of
-// one candidate, or has left the count.
+// A table holds the state of one bundle during the count. Each paper of the bundle is
+// on one candidate's pile, or has no preference left.
 type table struct {
 	marks []uint16
 	piles [][]paper

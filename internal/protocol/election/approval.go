@@ -22,9 +22,11 @@ func init() {
 	})
 }
 
-// Proposal is the roll as the registrars' entries so far would have it.
+// A Proposal describes the roll as it would be if the officer now agreed to everything
+// that the registrars have posted.
 type Proposal struct {
-	// Size is the number of entries in the log, and Roll a hash of the registrars' among them.
+	// Size is the number of entries in the log. Roll is the hash of the registrars'
+	// entries that list, strike or remove members.
 	Size int64 `json:"size"`
 	Roll Hash  `json:"roll"`
 	// Members counts the members of each class.
@@ -88,7 +90,8 @@ func (s *State) agreedRemovals() (slots []int) {
 	return slots
 }
 
-// checkTotalWeight refuses a roll, given as the members of each class, whose votes could not be counted.
+// checkTotalWeight refuses a roll whose votes would add up to more than the count can
+// hold. members holds the number of members in each class.
 func (e *Election) checkTotalWeight(members []int) *Refusal {
 	votes := 0
 	for _, class := range e.Classes {
@@ -100,7 +103,8 @@ func (e *Election) checkTotalWeight(members []int) *Refusal {
 	return nil
 }
 
-// CheckBoxSizes refuses a roll, given as the members of each class, with a box that could keep no secret.
+// CheckBoxSizes refuses a roll under which some box would have too few members to keep
+// their votes secret. members holds the number of members in each class.
 func (e *Election) CheckBoxSizes(members []int) *Refusal {
 	for _, box := range e.Boxes {
 		size, open := 0, true
@@ -127,8 +131,8 @@ func (e *Election) describeBox(box *Box) string {
 	return fmt.Sprintf("the ballot box of contest %.40q for %s", e.Contests[box.Contests[0]].ID, strings.Join(ids, ", "))
 }
 
-// Approve is the officer's word that keys, backups and roll are ready. In version 1 it
-// has no fields, and so names no roll.
+// Approve is the officer's statement that the keys, the backups and the roll are ready.
+// In version 1 it has no fields, and so does not say which roll was approved.
 type Approve struct {
 	Members int
 	Roll    Hash
@@ -179,7 +183,8 @@ func (x *Amend) fields(c *codec) {
 
 func (x *Amend) key() uniqueKey { return keyForHash(KindAmend, x.Roll) }
 
-// keyForHash holds 24 bytes of a hash, which is enough to tell any two apart.
+// keyForHash makes a key from the first 24 bytes of a hash, which are enough to tell
+// any two hashes apart.
 func keyForHash(kind Kind, h Hash) uniqueKey {
 	word := func(i int) int64 { return int64(binary.BigEndian.Uint64(h[8*i:])) }
 	return uniqueKey{kind, word(0), word(1), word(2)}
@@ -192,7 +197,8 @@ func (x *Amend) check(s *State) *Refusal {
 	case *x != *p.Amend():
 		return refuse(OutOfOrder, "the amendment is for other changes than the board's, which add %d members and strike %d", p.Added, p.Struck)
 	default:
-		// Small boxes are no reason to refuse: one expulsion would then block every later change.
+		// An amendment may leave a box too small. Otherwise one expulsion could block
+		// every later change.
 		return s.e.checkTotalWeight(p.Members)
 	}
 }

@@ -38,14 +38,16 @@ type Class struct {
 	Index int
 	// Contests holds indexes into the manifest's contests, in rising order.
 	Contests []int
-	// Boxes are those to which each ballot of the class gives a ciphertext, in that order.
+	// Boxes lists the boxes into which each ballot of this class puts a ciphertext, in
+	// the ballot's order.
 	Boxes []*Box
 
 	e *Election
 }
 
-// Box holds the papers of the contests that share one electorate and one weight. Each
-// box is shuffled, decrypted and tallied by itself, under the first Width ballot keys.
+// A Box holds the votes in those contests that have the same electorate and the same
+// weight. The part of one ballot that goes into one box is called a paper. Each box is
+// shuffled, decrypted and tallied by itself, under the first Width ballot keys.
 type Box struct {
 	Index int
 	// Contests and Classes hold indexes, in rising order.

@@ -18,14 +18,15 @@ type Checked struct {
 	Entry Entry
 	// Refusal is set if the entry is malformed or forged.
 	Refusal *Refusal
-	// proved is false while a proof needs keys that the log did not hold at the
-	// time of the check. Apply then checks that proof by itself.
+	// proved is false if the entry has a proof that could not be checked, because the
+	// log did not yet hold the keys for it. Apply then checks that proof.
 	proved bool
 	signed bool
 }
 
-// Vouch stands in for Check where the caller has checked these very bytes
-// before, as a replica has those in its own log.
+// Vouch parses an entry and marks it as checked, without verifying anything. Use it
+// only for bytes that the caller has checked before, such as the entries in a replica's
+// own log.
 func (e *Election) Vouch(raw []byte) Checked {
 	entry, _, refusal := e.parse(raw)
 	return Checked{Raw: raw, Entry: entry, Refusal: refusal, proved: true, signed: true}
@@ -35,10 +36,10 @@ func (e *Election) Vouch(raw []byte) Checked {
 // a batch's pairings cost more than another core saves.
 const minBatch = 48
 
-// Check parses entries and verifies their signatures and proofs, in batches on
-// all cores. It may run ahead of Apply and beside it, since the keys that it
-// reads never change. A claim or ballot that is checked before its keys are
-// applied costs Apply a slow check of its own.
+// Check parses entries and verifies their signatures and proofs, in batches on all
+// cores. It may run ahead of Apply, and at the same time, since the keys that it reads
+// never change. If the keys for a claim or ballot have not been applied yet, Apply
+// checks that entry later by itself, which is slow.
 func (s *State) Check(entries [][]byte) []Checked {
 	checked := make([]Checked, len(entries))
 	// Only ballots need pairings, so they get batches of their own.

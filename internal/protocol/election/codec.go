@@ -8,8 +8,8 @@ import (
 // MaxEntrySize is the most that an entry bundle of the log can hold.
 const MaxEntrySize = 1<<16 - 1
 
-// codec walks an entry's fields in one direction, so that each layout is
-// written once. Numbers are big-endian.
+// A codec either encodes or decodes an entry. Each kind of entry lists its fields once,
+// in its fields method, and that one list serves for both. Numbers are big-endian.
 type codec struct {
 	e        *Election
 	decoding bool
@@ -96,7 +96,8 @@ func (c *codec) party(role Role, index *int) {
 	}
 }
 
-// class is left out of version 1, which has only one.
+// class encodes or decodes the index of a class. Version 1 has only one class, and
+// leaves the field out.
 func (c *codec) class(index *int) {
 	if c.e.Version >= 2 {
 		number(c, index, 1)
@@ -107,7 +108,8 @@ func (c *codec) class(index *int) {
 	}
 }
 
-// text is sized, and the entry's rules say what it may hold.
+// text encodes or decodes a string after its two-byte length. The entry's own rules
+// check its content.
 func (c *codec) text(s *string) {
 	b := []byte(*s)
 	if c.sized(&b); c.decoding {
@@ -115,7 +117,8 @@ func (c *codec) text(s *string) {
 	}
 }
 
-// blob leaves out the size of a row, which the kind of entry fixes.
+// blob encodes or decodes the name of a blob. The size of a row is not stored, since
+// the kind of entry fixes it.
 func (c *codec) blob(b *Blob, rowSize int) {
 	if c.decoding {
 		b.RowSize = rowSize

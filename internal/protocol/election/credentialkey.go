@@ -32,8 +32,9 @@ type Confirm struct {
 	Shares        []blindsig.Key
 }
 
-// keyGeneration names the generation of one class's key. Everything in a deal derives
-// from it or is bound to it, so the classes' keys are independent.
+// keyGeneration returns the identifier of the key generation for one class. Everything
+// in a deal derives from it or is bound to it, which makes the classes' keys
+// independent.
 func (e *Election) keyGeneration(class int) Hash {
 	if class == 0 {
 		return e.ID
@@ -76,8 +77,8 @@ func (s *State) Deals(class int) [][]byte {
 	return s.setup.deals[class]
 }
 
-// ForClass reports whether an entry concerns the members of a class, as every entry
-// does but the deals and confirmations of the other classes.
+// ForClass reports whether an entry concerns the members of a class. All entries do,
+// except the deals and confirmations of other classes.
 func ForClass(entry Entry, class int) bool {
 	switch entry := entry.(type) {
 	case *Deal:

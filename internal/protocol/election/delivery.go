@@ -9,8 +9,8 @@ func init() {
 	define(map[Kind]kindInfo{KindDelivery: {"delivery", Registrar, Setup, Voting, func() Entry { return new(Delivery) }}})
 }
 
-// Delivery is a registrar's word on how many members it has sent their codes. It
-// names no slot, nobody can check it, and it has no effect on the roll or the count.
+// Delivery is a registrar's report of how many members it has sent codes to. It names
+// no slot and nobody can check it. It has no effect on the roll or the count.
 type Delivery struct {
 	Registrar int `json:"-"`
 	// Number rises with each of the registrar's reports. It is 0 where there is none.

@@ -13,17 +13,18 @@ type Entry interface {
 // An entry's type gives its rules by implementing any of the interfaces below.
 // The State's lock is held while check, verify and apply run.
 type (
-	// A keyed entry says which others it excludes. The log holds at most one entry
-	// of any kind that is not keyed.
+	// A keyed entry has a unique key, and the log holds at most one entry with each
+	// key. For a kind that is not keyed, the log holds at most one entry in all.
 	keyed interface{ key() uniqueKey }
-	// A ruled entry has rules beyond its phases and its key. They do no cryptography.
+	// A ruled entry has further rules, beyond its phases and its key. They involve no
+	// cryptography.
 	ruled interface{ check(*State) *Refusal }
 	// A proved entry carries more to verify than its author's signature.
 	proved interface{ verify(*State) *Refusal }
 	// An effective entry changes the state. It reports whether it is the vote that
 	// completes a majority.
 	effective interface{ apply(*State) (decisive bool) }
-	// A bulky entry makes blobs part of the record.
+	// A bulky entry names blobs, which become part of the record.
 	bulky interface{ blobs() []Blob }
 )
 

@@ -29,7 +29,8 @@ type Escrow struct {
 	Deals [2][]byte
 }
 
-// EscrowConfirm is a mixer's or a custodian's word that every share dealt to it is good.
+// EscrowConfirm is a mixer's or a custodian's statement that every share dealt to it is
+// valid. In the record its kinds are called mixer-hold and custodian-hold.
 type EscrowConfirm struct{ Holder Party }
 
 // HolderRoles lists the two groups that hold a mixer's key in escrow.
@@ -125,8 +126,8 @@ func (e *Election) NewEscrow(mixer, element int, secret, part group.Scalar) (*Es
 	return x, nil
 }
 
-// checkEscrow checks all that the public can: both deals, that every holder has
-// a usable public key, and that the parts add up to the mixer's key.
+// checkEscrow makes the checks that need no secret key: both deals, that every holder
+// has a usable public key, and that the parts add up to the mixer's key.
 func (e *Election) checkEscrow(x *Escrow, key group.Element) error {
 	var parts []group.Element
 	for _, role := range HolderRoles {

@@ -30,7 +30,8 @@ type ClassKeys struct {
 	Verifier blindsig.Verifier
 	Ballot   []group.Element
 
-	// These are the starts that all the proofs of the class's claims and ballots share.
+	// All proofs in the class's claims start from the first of these transcripts, and
+	// all proofs in its ballots from the second.
 	claimTranscript, ballotTranscript *transcript.Transcript
 }
 
@@ -85,7 +86,8 @@ func (e *Election) KeysFrom(entries [][]byte, classes ...int) (*Keys, error) {
 	return keys, nil
 }
 
-// join refuses with TooEarly while a part is missing. No classes means all of them.
+// join works out the joint keys of the given classes, or of all classes if none is
+// given. It refuses with TooEarly while a part is missing.
 func (p *keyParts) join(e *Election, classes ...int) (*Keys, *Refusal) {
 	if i := slices.Index(p.mixers, nil); i >= 0 {
 		return nil, refuse(TooEarly, "%s has not posted its key yet", Party{Mixer, i})
@@ -127,7 +129,9 @@ func (k *Keys) joinClass(class *Class, confirms []*Confirm) (*ClassKeys, *Refusa
 	if c.Verifier, err = e.Blind.NewVerifier(e.ID, c.Credential); err != nil {
 		return nil, refuse(Forged, "the issuers' joint key: %v", err)
 	}
-	// A voter who was shown a key of their own, on a fork, makes proofs that the real log refuses.
+	// The proofs are bound to the issuers' key. Suppose that a forked board shows one
+	// voter a special key, in order to recognise that voter's ballot. The real log then
+	// refuses that voter's claim and ballot.
 	if e.Version >= 2 {
 		for _, t := range []*transcript.Transcript{c.claimTranscript, c.ballotTranscript} {
 			t.AppendUint64("class", uint64(class.Index))

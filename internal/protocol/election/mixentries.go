@@ -14,7 +14,7 @@ func init() {
 	})
 }
 
-// Shuffling is the statement that one attempt at a shuffle is about.
+// Shuffling says which list an attempt shuffles, and at which position in the chain.
 type Shuffling struct {
 	// Box is the index of the box whose list this is.
 	Box int
@@ -26,7 +26,9 @@ type Shuffling struct {
 	Rows int
 }
 
-// Attempt ties a sealed seed to one statement, before any output leaves.
+// Attempt records that a mixer has begun a shuffle. Sealed is the shuffle's secret
+// seed, encrypted so that only this mixer can read it, and only for this statement. The
+// mixer releases no output until this entry is in the log.
 type Attempt struct {
 	Mixer int
 	// Number counts the mixer's attempts in the box from 1.
@@ -43,7 +45,7 @@ type Completion struct {
 	Output, Proof Blob
 }
 
-// Abandon ends an attempt with nothing.
+// Abandon ends an attempt without an output.
 type Abandon struct {
 	Mixer  int
 	Number int

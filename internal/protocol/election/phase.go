@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// Phase is how far an election has come. It only ever rises, but that an
-// extension after the last call takes it back from Closing to Voting.
+// Phase is how far an election has come. It only moves forward, with one exception: an
+// extension after the last call takes it from Closing back to Voting.
 type Phase int
 
 // The phases, with the entry that begins each.

@@ -7,11 +7,12 @@ type Reason string
 
 // The reasons for refusing an entry.
 const (
-	// Malformed bytes are no entry of this election.
+	// Malformed means that the bytes are not a valid entry of this election.
 	Malformed Reason = "malformed"
-	// TooLarge input is past a stated limit.
+	// TooLarge means that the entry exceeds a stated limit.
 	TooLarge Reason = "too-large"
-	// Forged is a signature or proof that does not hold, as under a wrong code.
+	// Forged means that a signature or proof does not hold, for example because a
+	// voting code is wrong.
 	Forged Reason = "forged"
 	// NotOnRoll is a slot past the end of the roll, or one that was struck out.
 	NotOnRoll Reason = "not-on-roll"
@@ -23,7 +24,8 @@ const (
 	TooLate Reason = "too-late"
 	// OutOfOrder is a party's entry that does not follow from the earlier ones.
 	OutOfOrder Reason = "out-of-order"
-	// Taken is an entry whose slot, credential or key an earlier entry holds.
+	// Taken means that an earlier entry already has this entry's slot, credential or
+	// unique key.
 	Taken Reason = "taken"
 	// Excess is a valid ballot beyond the claims of its class. The log holds it as
 	// proof that credentials were forged, and the election can have no result.

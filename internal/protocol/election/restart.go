@@ -9,9 +9,10 @@ func init() {
 	})
 }
 
-// Restart says that the replicas started again without one of them. No log that
-// was signed before then holds this entry, so a witness that has cosigned it
-// refuses whatever the absent replica may still have had on its way.
+// Restart records that the replicas started again without one of them. The absent
+// replica may have signed a checkpoint that has not reached the witnesses yet. That
+// checkpoint cannot include this entry, so a witness that has cosigned a log with this
+// entry will refuse it.
 type Restart struct {
 	// Epoch names the restart. It is drawn at random.
 	Epoch int64

@@ -8,9 +8,9 @@ import (
 	"hustings/internal/protocol/count"
 )
 
-// ClosedPoll is all that a reader needs of the log up to the Close entry, if it
-// goes on to check only the mix. It proves nothing: whoever resumes from one
-// must know that they made it themselves.
+// ClosedPoll summarises the log up to the Close entry, with all that is needed to go on
+// and check the mix. It carries no proof, so a party must resume only from one that it
+// saved itself.
 type ClosedPoll struct {
 	Summary Summary         `json:"summary"`
 	Turnout []count.Turnout `json:"turnout,omitempty"`
@@ -41,8 +41,9 @@ func (s *State) ClosedPoll() (ClosedPoll, bool) {
 	return poll, true
 }
 
-// Resume returns the state that follows a closed poll. It knows no slot or
-// credential, and of the notices so far only the keys, the withdrawals and the close.
+// Resume returns the state just after the Close entry. That state knows no slots or
+// credentials. Of the earlier notices, it has only the keys, the withdrawals and the
+// close.
 func Resume(e *Election, poll ClosedPoll) (*State, error) {
 	s := NewState(e)
 	for _, kept := range poll.Keys {

@@ -18,11 +18,13 @@ type roll struct {
 	// reissued holds the keys from version 1 on.
 	reissued map[part][]group.Element
 	classes  []*[pageSize]uint8
-	// size is the number of slots that have joined the roll, struck or not. Beyond it,
-	// waiting counts by class those that every registrar has listed and none disputes.
+	// size is the number of slots that have joined the roll, including struck ones.
+	// waiting counts, for each class, the later slots that every registrar has listed
+	// and that are not disputed.
 	size    int
 	waiting []int
-	// A disputed slot counts as struck: the registrars do not give it one valid class.
+	// A slot is disputed if the registrars do not all give it the same valid class. It
+	// then counts as struck.
 	struck, disputed map[int]bool
 	// removals counts, for each slot, the registrars who have asked to strike it since the approval.
 	removals map[int]int
@@ -34,7 +36,8 @@ type roll struct {
 	// claims holds the index of each slot's claim, or 0, which no claim has.
 	claims []*[pageSize]uint32
 
-	// pendingRows is the number of keys that LoadRoll has yet to bring from loading.
+	// While a Roll entry's blob is being loaded, pendingRows is the number of rows
+	// still to come, and loading is the index of their registrar.
 	pendingRows, loading int
 }
 

@@ -71,7 +71,7 @@ func (u *setup) owedBy(issuer int) string {
 	return what
 }
 
-// Owed is something that the election waits for from one party.
+// Owed is one thing that a party still has to do before the election can go on.
 type Owed struct {
 	Party Party  `json:"party"`
 	What  string `json:"what"`

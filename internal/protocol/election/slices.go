@@ -27,8 +27,9 @@ func init() {
 // MixerBox says who writes an entry, and for which box.
 type MixerBox struct{ Mixer, Box int }
 
-// SharesDigest names the shares of a list that a mixer gives the other mixers.
-// They are not part of the record, but the digest lets a checker blame wrong ones.
+// SharesDigest holds the hash of the decryption shares that a mixer gave to the other
+// mixers. The shares themselves are not part of the record. If they were wrong, the
+// hash lets a checker prove who gave them.
 type SharesDigest struct {
 	MixerBox
 	List, Shares Hash
@@ -43,13 +44,14 @@ type Slice struct {
 // SliceProof is a mixer's part of the proof that all of a box's slices are right.
 type SliceProof struct {
 	MixerBox
-	// Sum is its proved shares of the list's weighted sum, and Lot its proved part
-	// of the seed for lots.
+	// Sum holds the mixer's decryption shares of the list's weighted sum, and Lot its
+	// part of the seed for lots. Each ends with its proof.
 	Sum, Lot []byte
 }
 
-// SliceOf returns the number of the slice, from 0, that a mixer publishes for a
-// box. A small box has rows only in slice 0, so the mixers take that in turns.
+// SliceOf returns the number of the slice, from 0, that a mixer publishes for a box. In
+// a small box only slice 0 has any rows, so that slice goes to a different mixer in
+// each box.
 func (e *Election) SliceOf(x MixerBox) int { return (x.Mixer + x.Box) % len(e.Mixers) }
 
 // ChainEnds returns the List of a Result, given the last list of each box's chain.

@@ -167,7 +167,8 @@ func (s *State) checkCustody(entry Entry) *Refusal {
 	return nil
 }
 
-// series names all the numbered entries of which this is one.
+// series returns the key that a party's numbered entries of one kind share, whatever
+// their numbers.
 func series(entry Entry) uniqueKey {
 	t := keyOf(entry)
 	t.round = 0

@@ -51,11 +51,13 @@ type Summary struct {
 	Excess int `json:"excess,omitempty"`
 	// Deadline is the time for the last call, and 0 after a Stop.
 	Deadline int64 `json:"deadline"`
-	// Ended says that the officer has told the replicas to wait for no outage at this deadline.
+	// Ended says that the officer has told the replicas to close at this deadline, even
+	// if issuers or intake nodes are down.
 	Ended bool `json:"ended,omitempty"`
 }
 
-// Notice is an entry of the log that is neither a claim nor a ballot.
+// A Notice is any entry of the log other than a claim or a ballot. There are few of
+// them, so the State keeps them all in memory.
 type Notice struct {
 	Index int64
 	Entry Entry
@@ -65,9 +67,9 @@ type Notice struct {
 	Decisive bool
 }
 
-// Outcome is what becomes of an entry. Without a refusal it stands at Index.
-// If the refusal's reason is Taken, Index is that of the earlier entry, which
-// may be this very one sent again.
+// Outcome says what happens to an entry. If Refusal is nil, the entry is in the log at
+// Index. If the refusal's reason is Taken, Index is that of the earlier entry, which
+// may be this same entry, sent before.
 type Outcome struct {
 	Index   int64
 	Refusal *Refusal
@@ -164,8 +166,9 @@ func (s *State) Apply(c Checked) Outcome {
 	if refusal := s.verdict(c); refusal != nil {
 		return Outcome{Refusal: refusal}
 	}
-	// Peek leaves this out: a replica that lags may not have seen the ballot's claim.
-	// Version 2 keeps such a ballot, as evidence.
+	// Peek does not make this check, since a replica that lags may not have seen the
+	// ballot's claim yet. Version 2 does not refuse such a ballot, but keeps it as
+	// evidence.
 	if ballot, ok := c.Entry.(*Ballot); ok && s.e.Version == 1 && s.exceedsClaims(ballot) {
 		return Outcome{Refusal: refuse(Forged, "the ballots would outnumber the claims: a credential is forged")}
 	}
@@ -209,7 +212,7 @@ func (s *State) earlier(entry Entry) (index int64, what string) {
 	return 0, ""
 }
 
-// checkRules holds every rule but for uniqueness, signatures and proofs.
+// checkRules applies every rule except those on uniqueness, signatures and proofs.
 func (s *State) checkRules(entry Entry) *Refusal {
 	if refusal := s.summary.Phase.admits(entry.Kind()); refusal != nil {
 		return refusal
@@ -268,8 +271,9 @@ func (s *State) Excess() []int64 {
 	return slices.Clip(s.excess)
 }
 
-// Evidence returns what to tell the sender of the entry at an index, in place of a
-// receipt, if it is such a ballot. Otherwise it returns nil.
+// Evidence returns a refusal if the entry at an index is a ballot beyond the claims of
+// its class, and nil otherwise. The ballot's sender gets that refusal in place of a
+// receipt.
 func (s *State) Evidence(index int64) *Refusal {
 	if _, found := slices.BinarySearch(s.Excess(), index); !found {
 		return nil

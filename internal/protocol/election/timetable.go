@@ -19,7 +19,8 @@ func init() {
 	})
 }
 
-// enter begins a phase. It returns what an entry's apply method does.
+// enter begins a phase. It always returns false, so that an apply method can end with
+// it.
 func (s *State) enter(phase Phase) (decisive bool) {
 	s.summary.Phase = phase
 	return false
@@ -68,8 +69,8 @@ func (x *Extend) apply(s *State) bool {
 	return s.enter(min(s.summary.Phase, Voting))
 }
 
-// End tells the replicas to stop holding the poll open past its deadline for issuers
-// and intake nodes that are out. It does not move the deadline.
+// End tells the replicas to stop holding the poll open past its deadline while issuers
+// or intake nodes are down. It does not move the deadline.
 type End struct{ Deadline int64 }
 
 // Kind implements Entry.
@@ -83,7 +84,8 @@ func (*End) apply(s *State) bool {
 	return false
 }
 
-// Stop makes the deadline 0, where the manifest closes by hand.
+// Stop ends voting now, by setting the deadline to 0. It is allowed only if the
+// manifest has ClosesByHand.
 type Stop struct{}
 
 // Kind implements Entry.

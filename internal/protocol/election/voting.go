@@ -31,7 +31,8 @@ type Ballot struct {
 	Class      int
 	Credential group.Element
 	Signature  blindsig.Signature
-	// Ciphertext joins one ciphertext for each box of the class. Election.Rows parts them.
+	// Ciphertext joins one ciphertext for each box of the class. Election.Rows
+	// separates them.
 	Ciphertext []byte
 	Proof      schnorr.Proof
 }
@@ -184,8 +185,8 @@ func (k *ClassKeys) ballotStatement(b *Ballot) schnorr.Statement {
 }
 
 // CheckBallots verifies parsed ballots of any classes as one batch, on the calling
-// goroutine, and returns nil for each good one. The cheap checks come first, so that
-// junk never costs a pairing.
+// goroutine, and returns nil for each good one. The cheap checks come first, so that a
+// malformed ballot never costs a pairing.
 func (k *Keys) CheckBallots(ballots []*Ballot) []*Refusal {
 	verdicts := make(verdicts, len(ballots))
 	verdicts.note(k.checkCiphertexts(ballots), "the ballot's ciphertext")

@@ -6,8 +6,8 @@ import (
 	"regexp"
 )
 
-// zoneForm is all that a manifest's zone must satisfy. Whether a manifest is
-// valid must not depend on the table of zones that a reader has.
+// A manifest's time zone is checked only against zoneForm. Readers have different
+// tables of zones, and they must all agree on whether a manifest is valid.
 var zoneForm = regexp.MustCompile(`^(UTC|[+-]([01]\d|2[0-3]):[0-5]\d|[A-Za-z]{1,30}(/[A-Za-z0-9_+-]{1,30}){1,2})$`)
 
 func (m *Manifest) validateZone() error {

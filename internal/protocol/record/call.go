@@ -36,7 +36,8 @@ func Call(ctx context.Context, client *http.Client, url string, body []byte, lim
 	if response.StatusCode != http.StatusOK {
 		limit = 2 * MaxReceiptSize
 	}
-	// The stated length spares the buffer its growing. It is only a hint, and so is capped.
+	// Allocating the stated length at once saves growing the buffer. The server may lie
+	// about that length, so it is capped.
 	buffer := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), limit, 2<<20)+bytes.MinRead))
 	_, err = buffer.ReadFrom(io.LimitReader(response.Body, limit+1))
 	data := buffer.Bytes()
@@ -72,8 +73,9 @@ func newRequest(ctx context.Context, url string, body []byte) (*http.Request, er
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	if err == nil {
-		// Every POST here can be repeated. This key says so, without being sent,
-		// and lets the transport retry when an idle connection turns out dead.
+		// Every POST here can safely be repeated. This empty header tells the transport
+		// so, and is not sent. The transport then retries if an idle connection turns
+		// out to be dead.
 		request.Header["Idempotency-Key"] = nil
 	}
 	return request, err

@@ -2,10 +2,12 @@
 //
 // The board is an append-only log in C2SP tiles (c2sp.org/tlog-tiles). Nothing
 // in this package trusts a server:
-//  1. A checkpoint counts only if it stands: see [Quorum].
-//  2. An entry is handed on only after it hashes into such a checkpoint.
-//  3. A Log never goes back, and two checkpoints that conflict stop it with a
-//     Fork, which proves the conflict to anyone.
+//  1. A checkpoint counts only if it stands, which means that enough replicas and
+//     witnesses have signed it. [Quorum] says how many.
+//  2. An entry is given to the caller only after its hash has been checked against such
+//     a checkpoint.
+//  3. A [Log] never moves to a shorter checkpoint. If it meets two checkpoints that
+//     conflict, it stops with a [Fork], which proves the conflict to anyone.
 //
 // docs/specification/record.md gives the formats.
 package record
@@ -25,7 +27,7 @@ import (
 // MaxCheckpointSize is above the size of a checkpoint that every replica and witness signed.
 const MaxCheckpointSize = 16 << 10
 
-// Checkpoint is a state of the log that stands.
+// A Checkpoint is the size and root hash of the log, with enough signatures to stand.
 type Checkpoint struct {
 	tlog.Tree
 	// Note is the signed text.

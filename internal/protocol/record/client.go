@@ -33,13 +33,14 @@ const (
 // Client talks to the board's replicas. It is safe for concurrent use.
 type Client struct {
 	*Verifier
-	// Home picks the replica that gets this client's claims and ballots while it is
-	// well. Nodes that differ in it share the work, and each sends few, large batches.
+	// Home is the index of the replica that gets this client's claims and ballots, as
+	// long as it answers well. Different nodes should have different homes. They then
+	// spread the work, and each sends a few large batches.
 	Home int
 
 	replicas []chunk.Peer
 	pool     *hedge.Pool
-	// queues[i] gathers the claims and ballots that go to replica i while it is well.
+	// queues[i] batches the claims and ballots for which replica i is asked first.
 	queues []*batch.Queue[[]byte, reply]
 }
 
@@ -70,10 +71,9 @@ func NewClient(e *election.Election, replicas []chunk.Peer) *Client {
 	return c
 }
 
-// Submit puts an entry on the board, and returns its checked receipt. It tries
-// until ctx ends, through any failure of replicas, and can safely be repeated.
-// Its own errors are a *TakenError; an *election.Refusal, which has no proof and
-// so must come from two replicas; and a Busy *Problem when too many calls wait.
+// Apart from the end of ctx, it fails in three ways. A *TakenError proves that a
+// different entry came first. An *election.Refusal has no proof, so it is returned only
+// if two replicas give one. A Busy *Problem means that too many calls are waiting.
 func (c *Client) Submit(ctx context.Context, raw []byte) (*Receipt, error) {
 	entry, err := c.e.Parse(raw)
 	if err != nil {
@@ -101,7 +101,8 @@ func (c *Client) Submit(ctx context.Context, raw []byte) (*Receipt, error) {
 			first = r.replica + len(c.replicas) - try%len(c.replicas)
 		default:
 			if err := hedge.Pause(ctx, try); err != nil {
-				// One replica's refusal is not to be believed, so it is not wrapped.
+				// A single replica's refusal may be a lie. It is quoted and not
+				// wrapped, so that no caller acts on it.
 				return nil, fmt.Errorf("no receipt from the board: %w (the last answer: %s)", err, r.err.Error())
 			}
 		}

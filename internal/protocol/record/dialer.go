@@ -5,9 +5,10 @@ import (
 	"time"
 )
 
-// NewDialer returns a dialer for those who wait on long polls. A server that
-// loses power closes no connection, so a poll would hang until it times out.
-// A probe of the quiet connection draws a reset as soon as that server is back.
+// NewDialer returns a dialer for requests that wait a long time for their answer. A
+// server that loses power does not close its connections, so such a request would hang
+// until it timed out. This dialer sends frequent keep-alive probes, and the server
+// answers one with a reset as soon as it is back.
 func NewDialer() *net.Dialer {
 	return &net.Dialer{
 		Timeout:         5 * time.Second,

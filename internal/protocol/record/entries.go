@@ -85,7 +85,8 @@ func (l *Log) readSpan(ctx context.Context, tree tlog.Tree, lo, hi int64) ([][]b
 			want = want[:1]
 		}
 		group.Go(func() (err error) {
-			// Each copy serves a share, so a long read fills nobody's uplink.
+			// The bundles are spread over all the servers, so that a long read does not
+			// fill one server's uplink.
 			bundles[i], err = ask(ctx, l, l.pool, (l.first+i)%len(l.copies), l.Patient, func(get getter) ([][]byte, error) {
 				return l.readBundle(ctx, get, bundleTile(lo+int64(i), tree.N), want)
 			})

@@ -9,9 +9,9 @@ import (
 	"hustings/internal/util/hedge"
 )
 
-// AllEntries returns every entry of the given kinds, in the log's order. No replica can
-// prove that it has left none out, so it takes the longest list that a majority of them
-// give, or that those give who answer at all.
+// AllEntries returns every entry of the given kinds, in the log's order. A replica
+// cannot prove that it has left none out. So AllEntries waits for the answers of a
+// majority, or of all that answer if those are fewer, and takes the longest.
 func (c *Client) AllEntries(ctx context.Context, kinds ...election.Kind) (longest []election.Entry, err error) {
 	type answer struct {
 		entries []election.Entry

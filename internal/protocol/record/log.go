@@ -41,16 +41,19 @@ type getter func(ctx context.Context, path string, limit int64) ([]byte, error)
 // Log reads the log from a folder, or from replicas and mirrors. When one of
 // those fails or lies, it asks another. One goroutine at a time may use it.
 type Log struct {
-	// Patient makes Latest and Read try again until their context ends, as Next does.
+	// If Patient is set, Latest and Read keep trying until their context ends, as Next
+	// always does.
 	Patient bool
-	// Retries is how often they otherwise ask every server again, after a download failed.
+	// If Patient is not set, Retries is how many more times every server is asked after
+	// a failed download.
 	Retries int
 
 	verifier *Verifier
 	copies   []getter
 	// folder says that the one copy is a folder, all of whose tiles are checked.
 	folder bool
-	// polls is apart from pool because a poll's wait says nothing of a copy's speed.
+	// Requests for a checkpoint have a pool of their own. They may wait for the log to
+	// grow, so their duration says nothing about a server's speed.
 	pool, polls *hedge.Pool
 	first       int
 	fetchers    int
@@ -199,8 +202,9 @@ func (l *Log) advance(ctx context.Context, path string, least int64, patient boo
 	return next.Checkpoint, nil
 }
 
-// Include fails unless a checkpoint from elsewhere is shown to be of the log that
-// has been seen. The error is a *Fork if it is shown not to be.
+// Include checks that a checkpoint from another source belongs to the same log as those
+// seen so far. The error is a *Fork if they conflict. It is another error if the
+// servers do not supply the hashes to compare them.
 func (l *Log) Include(ctx context.Context, c Checkpoint) error {
 	long, fork, err := l.compare(ctx, l.Seen(), c)
 	if err != nil {
@@ -218,7 +222,8 @@ func (l *Log) compare(ctx context.Context, short, long Checkpoint) (Checkpoint, 
 	if long.N < short.N {
 		short, long = long, short
 	}
-	// A copy that lags cannot serve the longer log's tiles, so any copy may.
+	// A server that lags does not have the longer log's tiles, so every server may be
+	// asked.
 	fork, _, err := hedge.Do(ctx, l.pool, l.first, func(i int) (*Fork, error) {
 		return findFork(short, long, l.hashes(ctx, l.copies[i], long.Tree))
 	})

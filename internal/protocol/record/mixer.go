@@ -12,8 +12,8 @@ import (
 
 const maxMixerReportSize = 4 << 20
 
-// MixerReport is a mixer's answer to GET /status. It is off the record: a hint
-// of what the log will hold, which only that mixer vouches for.
+// MixerReport is a mixer's answer to GET /status. It is not part of the record, and
+// nothing proves it. It lets others start on work that the log will soon hold.
 type MixerReport struct {
 	// Stage is "waiting", "shuffle", "proof", "decrypt" or "done", and Progress
 	// how far that is, from 0 to 1.
@@ -21,8 +21,8 @@ type MixerReport struct {
 	Progress float64 `json:"progress"`
 	// Precomputed is the number of ciphertexts whose re-encryption is prepared.
 	Precomputed int `json:"precomputed"`
-	// Released lists what has left the mixer since it started, oldest first. With
-	// ?after=SERIAL, it leaves out what had left by then.
+	// Released lists the outputs and proofs that the mixer has published since it
+	// started, oldest first. With ?after=SERIAL, it lists only the later ones.
 	Released []Release `json:"released"`
 	// Entry is the last signed entry with blobs that the mixer sent to the board.
 	Entry []byte `json:"entry,omitempty"`

@@ -30,7 +30,7 @@ const (
 	provisionalLine = "provisional\n"
 )
 
-// A Head is what replicas sign and witnesses cosign.
+// A Head is the size and root hash of a log, which replicas sign and witnesses cosign.
 type Head struct {
 	tlog.Tree
 	// Provisional marks a head that is for witnesses alone, and never stands.
@@ -113,7 +113,8 @@ func ParseNote(e *election.Election, note []byte) (*SignedTree, error) {
 	}
 	q := QuorumOf(e)
 	s := &SignedTree{Signatures: make([][]byte, q.Replicas), Cosignatures: make([][]byte, q.Witnesses)}
-	// What these lenient reads get wrong shows when the body is written again.
+	// Parse errors are ignored here. The body is encoded again below, and must equal
+	// the input.
 	size, _ := strconv.ParseUint(lines[1], 10, 32)
 	s.N, s.Provisional = int64(size), len(lines) > 3 && q.Witnesses > 0
 	s.Hash, _ = tlog.ParseHash(lines[2])

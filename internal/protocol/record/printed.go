@@ -16,9 +16,9 @@ var (
 	squeezedSignature = regexp.MustCompile(`((?:replica|witness)-\d\d??)([\w+/]{102}==|[\w+/]{91}=)`)
 )
 
-// FindReceipt finds the receipt in a text, and gives it back its own lines. A printout
-// or a mail breaks lines anywhere, and a saved file has words for the member above it.
-// A text with no receipt comes back as it is.
+// FindReceipt extracts a receipt from a longer text, and restores its line breaks. This
+// is needed because a printout or a mail can break lines anywhere, and a saved receipt
+// has an explanation above it. If the text holds no receipt, it is returned unchanged.
 func FindReceipt(text []byte) []byte {
 	squeezed := bytes.Map(func(r rune) rune {
 		if r == '>' || unicode.In(r, unicode.White_Space, unicode.Cf) {

@@ -32,16 +32,16 @@ func Problemf(code election.Reason, format string, args ...any) *Problem {
 	return &Problem{Code: code, Message: fmt.Sprintf(format, args...)}
 }
 
-// TakenError refuses an entry with proof that an earlier, different one holds
-// its slot, credential or turn.
+// TakenError refuses an entry with proof that an earlier, different one has its slot,
+// credential or unique key.
 type TakenError struct{ Earlier *Receipt }
 
 func (e *TakenError) Error() string {
 	return fmt.Sprintf("a different %s entry came first, as number %d of the log", election.Kind(e.Earlier.Entry[0]), e.Earlier.Index)
 }
 
-// WriteProblem answers a request with an error. One that is no *Problem,
-// *TakenError or *election.Refusal is Busy, and its text stays private.
+// WriteProblem answers a request with an error. Any error other than a *Problem, a
+// *TakenError or an *election.Refusal is reported as Busy, without its text.
 func WriteProblem(w http.ResponseWriter, err error) {
 	p := Problemf(Busy, "this server cannot answer now: try again, or try another")
 	if known, ok := errors.AsType[*Problem](err); ok {

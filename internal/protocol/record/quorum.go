@@ -44,8 +44,9 @@ func (q Quorum) Stands(s *SignedTree) bool {
 	return !s.Provisional && (signers >= q.Alone || signers >= q.Signers && Count(s.Cosignatures) >= q.Cosigners)
 }
 
-// MayOmit reports whether all replicas but one may restart the board. They may if
-// a checkpoint that stands without witnesses has a majority of signers among them.
+// MayOmit reports whether the board may restart while one replica is absent. That is
+// safe if every checkpoint that stands without witnesses was signed by a majority, even
+// when the absent replica is not counted.
 func (q Quorum) MayOmit() bool { return q.Witnesses > 0 && q.Alone > election.Majority(q.Replicas) }
 
 func (q Quorum) String() string {

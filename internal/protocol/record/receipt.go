@@ -65,7 +65,8 @@ func (v *Verifier) Receipt(text []byte) (*Receipt, error) {
 	if !ok || len(lines) < 2 {
 		return nil, fmt.Errorf("%w: it does not begin as a receipt does", ErrReceipt)
 	}
-	// What these lenient reads get wrong shows when the text is written again.
+	// Parse errors are ignored here. The receipt is encoded again below, and must equal
+	// the input.
 	r := &Receipt{Proof: make(tlog.RecordProof, len(lines)-2)}
 	r.Entry, _ = base64.StdEncoding.AppendDecode(nil, lines[0])
 	r.Index, _ = strconv.ParseInt(string(bytes.TrimPrefix(lines[1], []byte("index "))), 10, 64)

@@ -15,7 +15,7 @@ const (
 	MaxSubmissionSize    = 4 << 20
 )
 
-// Answer is a replica's word on one submitted entry.
+// Answer is a replica's answer for one submitted entry.
 type Answer struct {
 	// Refusal is set if the entry is refused without proof. Busy asks for a retry.
 	Refusal *election.Refusal

@@ -21,10 +21,10 @@ const (
 	catchUpFetchers = 64
 )
 
-// Tail reads a log in many short steps, for a reader who must keep up with its
-// end. It remembers the tree's right edge, from which new entries give the new
-// root. So a step costs one round of requests, for its bundles, and no tile.
-// One goroutine at a time may use it.
+// A Tail follows the end of a growing log in many short steps. It remembers the right
+// edge of the Merkle tree, and works out each new root from that edge and the new
+// entries. A step therefore downloads only the new entries, in one round of requests,
+// and needs no tiles of hashes. One goroutine at a time may use a Tail.
 type Tail struct {
 	log   *Log
 	steps *hedge.Pool
@@ -41,8 +41,8 @@ func (c *Client) NewTail() *Tail {
 	return &Tail{log: log, steps: hedge.NewPool(len(c.replicas), 100*time.Millisecond, time.Second)}
 }
 
-// Latest returns the checkpoint of one replica, and of the next one at the next
-// call. It is not yet compared with the log.
+// Latest returns one replica's checkpoint, and asks a different replica at each call.
+// It does not compare the checkpoint with the log so far.
 func (t *Tail) Latest(ctx context.Context) (Checkpoint, error) {
 	t.asked++
 	return ask(ctx, t.log, t.log.polls, t.asked%len(t.log.copies), false, func(get getter) (Checkpoint, error) {
@@ -54,8 +54,8 @@ func (t *Tail) Latest(ctx context.Context) (Checkpoint, error) {
 	})
 }
 
-// Require binds the tail to logs that agree with a checkpoint, and returns the
-// longest that it is bound to. The error is a *Fork if two of those conflict.
+// Require makes the tail accept only logs that agree with a checkpoint. It returns the
+// longest checkpoint required so far. The error is a *Fork if two of them conflict.
 func (t *Tail) Require(ctx context.Context, c Checkpoint) (Checkpoint, error) {
 	longest, fork, err := t.log.compare(ctx, t.log.Seen(), c)
 	if fork != nil {
@@ -75,7 +75,8 @@ func (t *Tail) Advance(ctx context.Context, c Checkpoint, use func(entries [][]b
 		return nil
 	}
 	if t.edge.whole() && t.edge.size == t.log.Seen().N && c.N/TileWidth-t.edge.size/TileWidth < shortStep {
-		// If no replica's entries give the root, the tiles below show who is at fault.
+		// If no replica's entries give the signed root, the slower read below uses the
+		// tiles, and finds out whether the log has forked.
 		if s, err := ask(ctx, t.log, t.steps, t.log.first, false, t.edge.step(ctx, c.Tree)); err == nil {
 			t.log.Recall(c)
 			t.edge = s.edge
@@ -101,7 +102,8 @@ func (t *Tail) Advance(ctx context.Context, c Checkpoint, use func(entries [][]b
 }
 
 // An edge is the roots of the full subtrees that make up a tree, the largest first.
-// There is one for each set bit of the size.
+// There is one for each set bit of the size: a tree of 13 entries has subtrees of 8, 4
+// and 1.
 type edge struct {
 	size  int64
 	roots []tlog.Hash

@@ -53,7 +53,8 @@ func (a *Addition) preamble() []byte {
 func ParseAddition(e *election.Election, text []byte) (*Addition, error) {
 	preamble, note, _ := bytes.Cut(text, []byte("\n\n"))
 	lines := strings.SplitN(string(preamble), "\n", 1+maxProofLines)
-	// What these lenient reads get wrong shows when the lines are written again.
+	// Parse errors are ignored here. The lines are encoded again below, and must equal
+	// the input.
 	old, _ := strconv.ParseUint(strings.TrimPrefix(lines[0], "old "), 10, 63)
 	a := &Addition{Old: int64(old), Proof: make(tlog.TreeProof, len(lines)-1)}
 	for i, line := range lines[1:] {

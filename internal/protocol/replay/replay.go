@@ -1,9 +1,10 @@
 // Package replay takes entries through the state machine, for everyone who follows
 // a log: the checker, mixers, issuers, and replicas reading their own.
 //
-// Signatures and proofs are checked in batches, on all cores, while earlier entries
-// are still being applied. An entry that brings keys ends its batch, and the next
-// batch waits for it, since the checks on later entries need those keys.
+// Signatures and proofs are checked in batches, on all cores, while earlier entries are
+// still being applied. Some entries add keys that later entries are checked under: a
+// roll, an issuer's confirmation and a mixer's key. Such an entry ends its batch, and
+// the next batch is not checked until it has been applied.
 package replay
 
 import (
@@ -32,7 +33,7 @@ type Applier struct {
 	// Trusts, if set, picks the entries whose signatures and proofs are not checked,
 	// as when the caller has checked them before.
 	Trusts func(index int64, kind election.Kind) bool
-	// Check, if set, takes the place of State.Check, as to time it.
+	// Check, if set, takes the place of State.Check, for example in order to time it.
 	Check func(entries [][]byte) []election.Checked
 	// FetchRoll, if set, is called before a Roll that the rules allow is applied. An
 	// *election.Refusal from it refuses the entry.
@@ -82,15 +83,15 @@ func (a *Applier) Apply(ctx context.Context, c election.Checked) (election.Outco
 	return outcome, err
 }
 
-// batch is some entries on their way through the checks.
+// A batch is a run of entries that are checked together.
 type batch struct {
 	checked chan []election.Checked
 	applied chan struct{}
 }
 
-// Run applies all the entries that read gives to add, which are the next of a log.
-// One that the state refuses gives an *InvalidError. Reading, checking and applying
-// run side by side.
+// Run calls read, which passes the log's next entries to add, and applies those
+// entries. It returns an *InvalidError if the state refuses one. Reading, checking and
+// applying all run at the same time.
 func (a *Applier) Run(ctx context.Context, read func(ctx context.Context, add func(entries [][]byte) error) error) error {
 	queue, next := make(chan batch, batchesAhead), a.State.Summary().Size
 	g, ctx := errgroup.WithContext(ctx)

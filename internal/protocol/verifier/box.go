@@ -117,8 +117,9 @@ func (b *Box) run(ctx context.Context, src chunk.Source) error {
 	}
 }
 
-// start waits until the job may run. If it had to wait, it plans again, since a
-// job that takes in what has come meanwhile is cheaper than two.
+// start waits until the job may run, and runs it. If more entries have come meanwhile,
+// it returns without running it, so that the box plans again: one job for all of them
+// is cheaper than two.
 func (b *Box) start(ctx context.Context, j *job, src chunk.Source) error {
 	// A preview's chunks may never come, so its job must not keep another box waiting.
 	if !j.previews() {
@@ -143,7 +144,7 @@ func (b *Box) start(ctx context.Context, j *job, src chunk.Source) error {
 	return j.run(ctx, src)
 }
 
-// fetch asks for the blobs of new entries ahead of their turn.
+// fetch starts to download the blobs of new entries, before any job needs them.
 func (b *Box) fetch(ctx context.Context, wg *sync.WaitGroup, items []item) {
 	for _, it := range items {
 		if it.shuffle == nil && b.v.config.Scope < ScopeCount {

@@ -12,7 +12,7 @@ import (
 // previewed is the index of an entry that is not in the log yet.
 const previewed = -1
 
-// item is an entry that concerns a box.
+// An item is an entry, from the log or a preview, that concerns one box.
 type item struct {
 	election.Notice
 	author election.Party
@@ -55,9 +55,9 @@ func (it item) decrypts() (election.Hash, bool) {
 	return election.Hash{}, false
 }
 
-// verdicts holds nil for each entry whose proofs are known to hold, and the
-// reason for each whose proofs do not. An entry's verdict is about its own
-// statement, wherever that stands in the chain.
+// verdicts holds the outcome for each entry that has been checked: nil if its proofs
+// hold, and otherwise the reason. A verdict is only about what the entry itself states.
+// A shuffle can be valid and still have no place in the chain.
 type verdicts map[string]*shuffle.CheckError
 
 func (v verdicts) known(it item) bool {
@@ -70,8 +70,9 @@ func (v verdicts) wrong(it item) bool { return v[it.key] != nil }
 // accepted reports whether an entry is valid, and in the log.
 func (v verdicts) accepted(it item) bool { return v.known(it) && !v.wrong(it) && it.Index != previewed }
 
-// chain is the valid chain that the items give if every proof holds that is not
-// known to fail. Up to its first link that does not stand, it is final.
+// A chain is the sequence of shuffles that the items give, on the assumption that every
+// unchecked proof will hold. Its links are final up to the first one that is unchecked,
+// or is not in the log yet.
 type chain struct {
 	election *election.Election
 	verdicts verdicts
@@ -161,9 +162,10 @@ func (r *chain) finalLinks() int {
 // complete reports whether last is the list to decrypt.
 func (r *chain) complete() bool { return r.finalLinks() == len(r.order) }
 
-// decryptions returns, for each mixer in turn, what opens its part of a complete
-// chain's last list, and who must still supply something. Only the decryptions
-// that usable accepts are looked at.
+// decryptions chooses the decryptions that open the last list of a complete chain. For
+// each mixer that is its own decryption or, if the mixer is lost, those of enough
+// holders of its key. It also returns the parties whose decryptions are still missing.
+// It considers only the items that usable accepts.
 func (r *chain) decryptions(items []item, usable func(item) bool) (chosen []item, missing []election.Party) {
 	for i := range r.election.Mixers {
 		// Each party's earliest one counts.

@@ -34,8 +34,9 @@ func (b *Box) planDecryptions(r *chain, items []item) *job {
 			return b.checkDecryptions(ctx, src, chosen, true)
 		}}
 	}
-	// Until all have come, the pass that opens the list cannot start. This
-	// shortens it, and a wrong decryption must not wait to be named.
+	// The list cannot be opened until every decryption has come. Those that are here
+	// are checked meanwhile. That shortens the final pass, and names a wrong one
+	// without delay.
 	batch := slices.DeleteFunc(slices.Clone(chosen), func(it item) bool { return b.verdicts.known(it) || it.Index == previewed })
 	if len(batch) > 0 {
 		return &job{items: batch, run: func(ctx context.Context, src chunk.Source) error { return b.checkDecryptions(ctx, src, batch, false) }}

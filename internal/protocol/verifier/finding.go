@@ -36,8 +36,9 @@ const (
 	CheckExcess     = "C8"
 )
 
-// Finding is a check that failed, and who is at fault. As an error it ends an
-// audit. In Status.Rejected it only sets one entry aside.
+// Finding is a check that failed, and who is at fault. When it is returned as an error,
+// the record is wrong. When it is listed in Status.Rejected, only that entry is left
+// out, and the result can still be right.
 type Finding struct {
 	// Check is the check's number in the specification, such as "S14".
 	Check string `json:"check"`
@@ -49,7 +50,7 @@ type Finding struct {
 	Message string `json:"message"`
 }
 
-// Those at fault who are no one party. See Finding.Party.
+// The values of Finding.Party for a fault that is not one party's.
 const (
 	TheBoard     = "board"
 	ThePublisher = "publisher"

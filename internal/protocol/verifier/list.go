@@ -43,7 +43,8 @@ func (l blobList) Chunk(ctx context.Context, i int) ([]byte, error) {
 	return data, err
 }
 
-// pausedSource waits for leave before each read.
+// pausedSource calls pause before each read, so that its owner can hold the reading
+// back.
 type pausedSource struct {
 	chunk.Source
 	pause func(context.Context) error

@@ -11,8 +11,8 @@ import (
 	"hustings/internal/protocol/election"
 )
 
-// Mix says what mixers' entries for one box claim, for those who prove it and
-// those who check it. It is safe for concurrent use.
+// Mix turns the entries about one box into the statements that package shuffle proves
+// and checks. Provers and checkers both use it. It is safe for concurrent use.
 type Mix struct {
 	Election *election.Election
 	Box      *election.Box
@@ -20,8 +20,10 @@ type Mix struct {
 	// Params caches the commitment generators, so share it.
 	Params *shuffle.Params
 
-	// lotBase starts a ciphertext whose randomness nobody knows. Its plaintext is
-	// fixed by the mixers' keys, yet unknown until the last of them decrypts.
+	// lotBase is the first element of a special ciphertext, whose randomness nobody
+	// knows. Its plaintext seeds the lots that break ties. The mixers' keys fix that
+	// plaintext, so nobody can choose it, and nobody learns it until the last mixer
+	// decrypts.
 	lotBase group.Element
 	state   *election.State
 	roots   *rootCache
@@ -65,8 +67,9 @@ func ShuffleStatement(author election.Party, s election.Shuffling, output electi
 	}
 }
 
-// prover starts the statement of a decryption by author with the keys of a mixer:
-// its own, or a holder's shares of a lost one's.
+// prover returns the part of a decryption's statement that names its author and keys.
+// The keys are the author's own if it is the mixer owner. Otherwise they are the
+// author's shares of that mixer's keys.
 func (m *Mix) prover(author election.Party, owner int) (s shuffle.DecryptionStatement, err error) {
 	keys := m.Keys.Mixers[owner]
 	if author != mixer(owner) {
@@ -122,7 +125,8 @@ func (m *Mix) proveRow(ctx context.Context, prover shuffle.DecryptionStatement, 
 	return slices.Concat(shares, proof[:]), err
 }
 
-// verifyRow checks what proveRow made. A verdict cites check, and calls the proof what.
+// verifyRow checks what proveRow made. If the proof is wrong, the verdict has the
+// number check, and uses what to describe the proof.
 func (m *Mix) verifyRow(ctx context.Context, prover shuffle.DecryptionStatement, base group.Element, proved []byte, check, what string) (shuffle.Decryption, error) {
 	size := m.Params.ShareSize()
 	if len(proved) != size+shuffle.DecryptionProofSize {

@@ -8,13 +8,16 @@ import (
 	"hustings/internal/protocol/election"
 )
 
-// job is one pass over some lists, on all cores.
+// A job is the unit of a box's work. It reads one or more lists once, on all cores.
+// Each box runs one job at a time.
 type job struct {
 	// items are the entries that it judges.
 	items []item
-	// whole says that the job is of no use once any of its items is replaced.
+	// whole says that the job's result is about all its items together, so that it is
+	// useless if any of them is replaced.
 	whole bool
-	// run does the work and keeps its verdicts. An error means that it reached none.
+	// run does the work, and stores a verdict for each item. It returns an error only
+	// if it could not reach a verdict.
 	run func(context.Context, chunk.Source) error
 }
 
@@ -22,8 +25,9 @@ func (j *job) previews() bool {
 	return slices.ContainsFunc(j.items, func(it item) bool { return it.Index == previewed })
 }
 
-// supersedes reports whether a running job should give way to j. Items that could
-// only have joined it are no reason to start again.
+// supersedes reports whether a running job should be cancelled, now that j is the most
+// urgent work. It should if its result is no longer needed. It should not if j merely
+// has more items, since the work done so far would be lost.
 func (j *job) supersedes(running *job) bool {
 	sameEntry := func(a, b item) bool { return a.key == b.key }
 	switch {
@@ -37,7 +41,22 @@ func (j *job) supersedes(running *job) bool {
 	return !slices.ContainsFunc(j.items, func(it item) bool { return sameEntry(it, running.items[0]) })
 }
 
-// plan returns the most urgent work on items, or nil if there is none.
+// plan returns the box's most urgent job, given the entries and previews so far. It
+// returns nil if there is nothing to do. The box calls it again after every change.
+//
+// After the close, the order is:
+//
+//  1. The shuffles of the chain, from first to last. For this the chain is worked out
+//     as if every proof that has not been checked yet will hold.
+//  2. Once the chain is complete, the slices of the plaintexts and their proofs.
+//  3. The full decryptions, which mixers publish if the slices fail.
+//  4. Shuffles outside the chain.
+//
+// For example, suppose that the log holds the shuffles of mixers 1, 2 and 3, and that
+// only the first has been checked. All three are taken to be links, and the next job
+// checks the second. If that proves wrong, the chain ends at mixer 1 again. Mixer 3's
+// shuffle drops out as well, since its input was the wrong list. It is then checked
+// last, and only under ScopeAll, to see whether mixer 3 cheated too.
 func (b *Box) plan(items []item) *job {
 	if !b.closed {
 		return b.planAhead()
@@ -57,7 +76,8 @@ func (b *Box) plan(items []item) *job {
 	return b.planShuffles(b.sideShuffles(r))
 }
 
-// planAhead does during the poll what would otherwise follow the close.
+// planAhead uses the time before the close. As the box fills, it derives the generators
+// that the proofs will need, and takes the square roots that decode the ballots.
 func (b *Box) planAhead() *job {
 	if b.ballots-b.prepared < ballotsPerSignal {
 		return nil
@@ -71,8 +91,9 @@ func (b *Box) planAhead() *job {
 	}}
 }
 
-// sideShuffles returns the completions outside the chain whose input is in the
-// record: those that could still join the chain, and under ScopeAll then the rest.
+// sideShuffles returns the shuffles outside the chain that can be checked, because
+// their input is in the record. Those that could still become links come first. Under
+// ScopeAll the others follow.
 func (b *Box) sideShuffles(r *chain) []item {
 	inRecord := map[election.Hash]bool{b.input.Index: true}
 	alive := map[election.Hash]bool{}

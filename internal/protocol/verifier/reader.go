@@ -40,7 +40,8 @@ type Reader struct {
 func (r *Reader) Follow(ctx context.Context) error {
 	r.Log.Patient = true
 	for state := r.Verifier.config.State; state.Summary().Phase != election.Final; {
-		// A checkpoint that the log was told to recall may have entries left to read.
+		// After a restart, the log's saved checkpoint may cover entries that have not
+		// been read yet.
 		checkpoint, err := r.Log.Seen(), error(nil)
 		if checkpoint.N <= state.Summary().Size {
 			checkpoint, err = r.Log.Next(ctx)

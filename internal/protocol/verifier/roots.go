@@ -18,10 +18,11 @@ import (
 	"hustings/internal/util/wait"
 )
 
-// rootCache keeps, in a file for each chunk, the square roots that decoding it
-// takes. They are half the cost of checking a list, and need no proof, so they are
-// taken while proofs are awaited. A decoder checks each root before it uses it. So
-// nothing here is trusted, and a file that is lost or damaged costs only time.
+// rootCache keeps the square roots that are needed to decode a chunk of a list, in one
+// file for each chunk. Taking them is half the cost of checking a list, and does not
+// need the list's proof. So the verifier takes them while it waits for that proof. The
+// decoder checks each root before using it, so a file that is lost or damaged costs
+// only time.
 type rootCache struct {
 	group group.Group
 	dir   string
@@ -73,7 +74,8 @@ func (c *rootCache) needs(h election.Hash) bool {
 	return !held && !c.spent[h]
 }
 
-// take works out and stores the roots of a chunk. One that is no list has none.
+// take works out and stores the roots of a chunk. A chunk that is not part of a list
+// has none.
 func (c *rootCache) take(h election.Hash, data []byte) {
 	roots := c.group.Roots(data[:min(len(data), election.ChunkSize)])
 	if len(roots) > 0 && errors.Join(os.MkdirAll(c.dir, 0o700), os.WriteFile(c.path(h), roots, 0o600)) != nil {

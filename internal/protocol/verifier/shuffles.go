@@ -9,15 +9,22 @@ import (
 	"hustings/internal/protocol/election"
 )
 
-// partialCheck is how far the check of a shuffle has come. It has three parts: its
-// proof alone, which leaves a claim, and then each of its two lists.
+// partialCheck says how far the check of one shuffle has come. The check has three
+// steps. The first reads the proof alone, and yields a claim: the weighted sums that
+// the two lists must have. The second compares the input with that claim, and the third
+// compares the output.
 type partialCheck struct {
 	claim *shuffle.Claim
 	// input says that the input has passed. The output is checked last.
 	input bool
 }
 
-// planShuffles takes the first of the shuffles without a verdict one list further.
+// planShuffles returns the next step for the first shuffle that has no verdict, which
+// is to check its input or else its output.
+//
+// One shuffle's output is the next one's input, and checking a list in both roles costs
+// no more than checking it as an output alone. So if the next shuffle is already in the
+// log, the job for an output also checks that list as the next one's input.
 //
 // A list in a chain is one shuffle's output and the next one's input. Weighing it
 // for both costs no more than weighing it as an output alone, so the job takes in
@@ -48,8 +55,8 @@ func (b *Box) planShuffles(shuffles []item) *job {
 	return j
 }
 
-// weigh checks one list as the output of made and the input of used, either of
-// which may be nil.
+// weigh checks one list as the output of the shuffle made, and as the input of the
+// shuffle used. Either of those may be nil.
 func (b *Box) weigh(ctx context.Context, src chunk.Source, blob election.Blob, made, used *item) error {
 	var claims [2]*shuffle.Claim
 	var items []item
@@ -95,7 +102,8 @@ func (b *Box) weigh(ctx context.Context, src chunk.Source, blob election.Blob, m
 	return nil
 }
 
-// claim returns what is left of a shuffle's proof after the checks that need no list.
+// claim makes the checks on a shuffle's proof that need no list, and returns what its
+// lists must still satisfy.
 func (b *Box) claim(ctx context.Context, src chunk.Source, it item) (*shuffle.Claim, error) {
 	b.v.mu.Lock()
 	claim := b.partial[it.key].claim
@@ -122,7 +130,8 @@ func (b *Box) claim(ctx context.Context, src chunk.Source, it item) (*shuffle.Cl
 	return claim, nil
 }
 
-// reject keeps err as the verdict on an entry, or returns it if it is no verdict.
+// reject stores err as the verdict on an entry, if err shows that the entry is wrong.
+// It returns any other error, such as a failed download.
 func (b *Box) reject(it item, err error) error {
 	verdict := verdictOf(err)
 	if verdict == nil {

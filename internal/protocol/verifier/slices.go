@@ -23,12 +23,14 @@ type SliceStatus struct {
 	Slices []election.Blob
 	// Awaited lists the mixers who have yet to write the present kind of entry.
 	Awaited []election.Party
-	// Proved says that the slices are proved. Failed says that they never will be, or
-	// that a mixer has given up on them, so that full decryptions are needed.
+	// Proved says that the slices are the right plaintexts. Failed says that they can
+	// never be proved, or that a mixer has given up on them, so that full decryptions
+	// are needed.
 	Proved, Failed bool
 }
 
-// foldedSlices is the outcome of the pass over some slices.
+// foldedSlices is the result of folding, which reduces a list and its slices to one
+// weighted sum each. The mixers' proofs are about those sums.
 type foldedSlices struct {
 	slices []item
 	// base and plaintext are as shuffle.Params.FoldSlices returns them.
@@ -239,8 +241,10 @@ func (b *Box) checkSliceProofs(ctx context.Context, folded foldedSlices, proofs 
 	return nil
 }
 
-// planBlame compares digests and slices with the full decryptions that opened the
-// list. A slice can be right only if every digest is, so only then is one blamed.
+// planBlame finds out who spoiled the slices, once full decryptions have given the true
+// shares and plaintexts. It blames a mixer whose digest names other shares than the
+// true ones. It blames a wrong slice only if every digest is right, since an honest
+// mixer that was given wrong shares also makes a wrong slice.
 func (b *Box) planBlame(r *chain, decryptions []item) *job {
 	var judged []item
 	found, trueDigests := verdicts{}, 0

@@ -14,7 +14,7 @@ type Status struct {
 	// Size is one more than the index of the last entry added, claims and ballots aside.
 	Size  int64
 	Boxes []*BoxStatus
-	// Closed, Complete and Settled say that every box is so.
+	// Each of Closed, Complete and Settled is true if it is true of every box.
 	Closed, Complete, Settled bool
 	// Rejected holds, in log order, the entries that were found wrong.
 	Rejected []*Finding
@@ -36,7 +36,8 @@ type BoxStatus struct {
 	// Mix is nil until the keys are complete.
 	Mix     *Mix
 	Ballots int
-	// Begun names chunks that are stored, and that Input will start with.
+	// Begun lists the first chunks of Input, which are stored while the poll is still
+	// open.
 	Begun []election.Hash
 	// Closed says that Input, the list of the box's ciphertexts, is stored.
 	Closed bool
@@ -52,13 +53,13 @@ type BoxStatus struct {
 	Complete bool
 	// Slices is how far the decryption by slices has come.
 	Slices SliceStatus
-	// Undecrypted lists whose decryption a complete chain still needs: a mixer's,
-	// or a lost one's holders'.
+	// Undecrypted lists the parties whose decryptions a complete chain still needs.
+	// They are mixers, or the holders of a lost mixer's key.
 	Undecrypted []election.Party
 	// Opened says that the log holds a verified decryption of Last.
 	Opened   bool
 	Rejected []*Finding
-	// Settled says that nothing in the entries so far is left to check.
+	// Settled says that every entry so far has been checked.
 	Settled bool
 }
 
@@ -128,7 +129,7 @@ func (b *Box) snapshot() *BoxStatus {
 	return s
 }
 
-// Awaited lists whose entries the decryption of a complete chain waits for now.
+// Awaited lists the parties that the decryption of a complete chain is now waiting for.
 func (s *BoxStatus) Awaited() []election.Party {
 	if s.Opened || s.Slices.Failed || s.Mix.Election.Version == 1 {
 		return s.Undecrypted

@@ -52,7 +52,8 @@ type Config struct {
 	Progress func(step string, fraction float64)
 }
 
-// Memory holds the encodings of valid shuffles where nobody else can add one.
+// Memory remembers, by their encodings, the shuffles that were found valid. Nobody else
+// must be able to add to it.
 type Memory interface {
 	Knows(entry string) bool
 	Remember(entry string)

@@ -1,6 +1,7 @@
-// Package wording holds the phrases of the mail and letters that members get.
-// An election's manifest may replace any of them, in each of its languages. The
-// code, the link and the fingerprint are no phrases, so no wording can hide them.
+// Package wording holds the phrases of the mail and letters that members get. An
+// election's manifest may replace any of them, in each of its languages. The voting
+// code, the link and the fingerprint are printed outside the phrases, so no wording can
+// hide them.
 package wording
 
 import (
@@ -14,7 +15,7 @@ import (
 // Phrases maps the name of a phrase to its text in one language.
 type Phrases = map[string]string
 
-// Blanks are what a phrase may hold for a letter to fill in.
+// Blanks are the placeholders that a phrase may contain, and that each letter fills in.
 var Blanks = []string{"{name}", "{member}", "{title}", "{opens}", "{closes}", "{registrar}", "{others}", "{addresses}", "{contact}"}
 
 var blank = regexp.MustCompile(`\{[^{}]*\}`)
@@ -35,9 +36,10 @@ func Check(name, text string) error {
 	return nil
 }
 
-// In returns every phrase in a language such as pt-BR. Each is the first that
-// exists of the officer's and the built-in one in that language, the same two in
-// the election's main language, and the English one.
+// In returns every phrase in a language such as pt-BR. For each phrase it takes the
+// first of these that exists: the officer's text in that language, the built-in text in
+// that language, the same two in the election's main language, and the built-in
+// English.
 func In(language, main string, officer map[string]Phrases) Phrases {
 	phrases := maps.Clone(builtIn["en"])
 	for _, tag := range []string{main, language} {
