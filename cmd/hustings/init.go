@@ -57,15 +57,15 @@ func newPreviewCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			m, network, incomplete := draft.WithParties(cards)
+			m, network, incomplete := draft.WithParties(draft.WithInvited(cards))
 			if err := (officer.Preview{Manifest: m, Network: network, Zone: draft.Zone, Language: language}).Write(cmd.OutOrStdout()); err != nil {
 				return err
 			}
 			if err := draft.CheckExamples(); err != nil {
 				fmt.Fprintf(cmd.ErrOrStderr(), "\nStill to edit:\n%v\n", err)
 			}
-			if incomplete != nil && len(draft.Groups) == 0 {
-				fmt.Fprintf(cmd.ErrOrStderr(), "\nStill to do before 'hustings officer manifest' (but not for 'hustings club'):\n%v\n", incomplete)
+			if incomplete != nil {
+				fmt.Fprintf(cmd.ErrOrStderr(), "\nStill to do before the manifest can be made (but not for 'hustings club'):\n%v\n", incomplete)
 			}
 			return nil
 		},

@@ -136,8 +136,8 @@ func newOpenCommand() *cobra.Command {
 	confirm := yesFlag(cmd)
 	// What is missing is most often a person's step, so it is named without a long wait.
 	return asOfficer(cmd, 10*time.Second, func(ctx context.Context, id *node.Identity) error {
-		if err := setup.CheckReuse(setupFolder); err != nil {
-			return withHint(err, reuseHint)
+		if err := setup.CheckReuse(setup.Folder); err != nil {
+			return err
 		}
 		status, err := officer.AwaitReady(ctx, id)
 		if err != nil {
@@ -163,5 +163,4 @@ func newOpenCommand() *cobra.Command {
 		}
 		return nil
 	})
-
 }

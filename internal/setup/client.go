@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	askEvery    = 500 * time.Millisecond
+	askEvery    = time.Second
 	askTimeout  = 2 * time.Minute
 	maxNameSize = 4 << 10
 )

@@ -40,11 +40,11 @@ func (g guest) inDoubt() bool { return g.Reused && !g.Kept }
 
 // readGuests returns nothing for a folder in which no set-up has begun.
 func readGuests(dir string) ([]guest, error) {
-	return readStored[[]guest](filepath.Join(dir, guestsFile), "delete it, and send the new invitations; the parties keep their keys")
+	return ReadStored[[]guest](filepath.Join(dir, guestsFile), "delete it, and send the new invitations; the parties keep their keys")
 }
 
 func writeGuests(dir string, guests []guest) error {
-	return writeStored(filepath.Join(dir, guestsFile), guests)
+	return WriteStored(filepath.Join(dir, guestsFile), guests, 0o600)
 }
 
 // invite returns a guest for each role of each group. Those who were invited before keep what they had.
@@ -73,7 +73,10 @@ func checkReuse(guests []guest) error {
 			errs = append(errs, fmt.Errorf("the invitation of %s (%s) was used by two keys; the one that got in begins %.16s", g.Party, g.Name, election.Hash(g.Key)))
 		}
 	}
-	return errors.Join(errs...)
+	if errs == nil {
+		return nil
+	}
+	return fmt.Errorf("%w\nAsk that party by phone how its key begins. Then stop the set-up server, and run 'hustings officer reinvite PARTY', with --keep if the key is theirs", errors.Join(errs...))
 }
 
 // CheckReuse names each invitation in a server's folder that two keys have used, until Reinvite settles it.

@@ -80,6 +80,9 @@ func (v Invitation) String() string {
 	return head + spelling.EncodeToString(append(body, check[:checkSize]...))
 }
 
+// Hash tells an invitation from others, whatever the server's address. It does not give the secret away.
+func (v Invitation) Hash() election.Hash { return sha256.Sum256(v.Secret[:]) }
+
 // ParseInvitation reads an invitation, as a mail program may have wrapped or quoted it. Its errors never quote it.
 func ParseInvitation(text string) (v Invitation, err error) {
 	text = strings.Map(func(r rune) rune {

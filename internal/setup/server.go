@@ -15,6 +15,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"hustings/internal/party/officer"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -38,9 +40,20 @@ type Server struct {
 	guests []guest
 	// clocks says how far each party's clock was ahead at its last request.
 	clocks map[election.Party]time.Duration
+	// limits has two for an invitation, so that a thief cannot use up its party's.
+	limits map[sender]*rate.Limiter
 	// fixed is the officer in the election, once there is a manifest.
 	fixed *node.Identity
 }
+
+// A sender is whoever holds an invitation with the key on its card, or else all its other holders.
+type sender struct {
+	secret Secret
+	owner  bool
+}
+
+// A sender may make this many requests a second, and this many at once. An honest one makes one a second.
+const requestRate, requestBurst = 5, 50
 
 // OpenServer locks and reads a server's folder. If a manifest has been made, fixed is the officer in it.
 func OpenServer(dir string, key *partykey.Key, fixed *node.Identity) (*Server, error) {
@@ -52,7 +65,10 @@ func OpenServer(dir string, key *partykey.Key, fixed *node.Identity) (*Server, e
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	return &Server{Warn: func(error) {}, dir: dir, key: key, lock: lock, guests: guests, fixed: fixed, clocks: map[election.Party]time.Duration{}}, nil
+	return &Server{
+		Warn: func(error) {}, dir: dir, key: key, lock: lock, guests: guests, fixed: fixed,
+		clocks: map[election.Party]time.Duration{}, limits: map[sender]*rate.Limiter{},
+	}, nil
 }
 
 // Close frees the folder.
@@ -177,7 +193,7 @@ func (s *Server) invited(handle func(http.ResponseWriter, *http.Request, guest) 
 		var found guest
 		err := s.change(secret, func(g *guest) error {
 			found = *g
-			return nil
+			return s.limit(sender{secret, g.Card != "" && g.Key == node.ProvedKey(r.TLS)})
 		})
 		if err == nil {
 			err = handle(w, r, found)
@@ -191,6 +207,17 @@ func (s *Server) invited(handle func(http.ResponseWriter, *http.Request, guest) 
 		w.Header().Set("Connection", "close") // The rest of a refused body is not waited for.
 		record.WriteProblem(w, err)
 	}
+}
+
+// limit refuses a sender who asks too often. The caller holds the lock.
+func (s *Server) limit(from sender) error {
+	if s.limits[from] == nil {
+		s.limits[from] = rate.NewLimiter(requestRate, requestBurst)
+	}
+	if !s.limits[from].Allow() {
+		return record.Problemf(record.Busy, "an invitation is good for %d requests a second", requestRate)
+	}
+	return nil
 }
 
 // change edits the guest who has a secret, and stores the edit even if it returns an error.

@@ -7,8 +7,12 @@ import (
 	"io/fs"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/node"
 	"hustings/internal/util/durable"
 )
+
+// Files are a party's files, in the folder where the other commands look for them.
+var Files = node.Files{Manifest: "manifest.json", Network: "network.json", KeyDir: "keys"}
 
 const storedVersion, maxStoredSize = 1, 16 << 20
 
@@ -18,8 +22,8 @@ type stored[T any] struct {
 	Content T   `json:"content"`
 }
 
-// readStored returns the zero value if there is no file. Its error for a damaged one ends in advice.
-func readStored[T any](path, advice string) (none T, _ error) {
+// ReadStored reads a file from WriteStored. It returns the zero value if there is none, and ends its error for a damaged one in advice.
+func ReadStored[T any](path, advice string) (none T, _ error) {
 	data, err := durable.ReadFile(path, maxStoredSize)
 	if errors.Is(err, fs.ErrNotExist) {
 		return none, nil
@@ -36,10 +40,11 @@ func readStored[T any](path, advice string) (none T, _ error) {
 	return file.Content, nil
 }
 
-func writeStored[T any](path string, content T) error {
+// WriteStored writes a file of JSON that states its version.
+func WriteStored[T any](path string, content T, perm fs.FileMode) error {
 	data, err := json.MarshalIndent(stored[T]{storedVersion, content}, "", " ")
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(path, data, 0o600)
+	return durable.WriteFile(path, data, perm)
 }

@@ -294,7 +294,7 @@ func (d *Draft) WithParties(cards []Card) (election.Manifest, *record.Network, e
 		}
 		// Nodes of different roles may share a URL, since their paths differ.
 		for _, held := range [][2]string{{"key", string(c.SigningKey[:])}, {"peer address", c.Address.Peer}, {string(c.Role) + " URL", c.Address.Public}} {
-			if other, taken := holders[held[0]+held[1]]; taken && held[1] != "" {
+			if other, taken := holders[held[0]+held[1]]; taken && held[1] != "" && c.SigningKey != (election.PublicKey{}) {
 				errs = append(errs, d.errorAt("cards", fmt.Errorf("%s (%s) has the same %s as %s: remove a card, or ask for a new one", p, c.Name, held[0], other)))
 			}
 			holders[held[0]+held[1]] = p

@@ -17,6 +17,20 @@ type Group struct {
 	Roles []election.Role `toml:"roles"`
 }
 
+// WithInvited returns the cards, after one without keys for each party that the groups will bring. It adds the officer's likewise.
+func (d *Draft) WithInvited(cards []Card) []Card {
+	var invited []Card
+	for _, g := range d.Groups {
+		for _, role := range g.Roles {
+			invited = append(invited, Card{Card: election.Card{Name: g.Name}, Role: role})
+		}
+	}
+	if invited != nil && !slices.ContainsFunc(cards, func(c Card) bool { return c.Role == election.Officer }) {
+		invited = append(invited, Card{Role: election.Officer})
+	}
+	return append(invited, cards...)
+}
+
 func (d *Draft) addGroups(groups []Group) {
 	invited := map[[2]string]bool{}
 	for i, g := range groups {

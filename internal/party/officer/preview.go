@@ -122,8 +122,12 @@ func (p Preview) writeParties(out io.Writer) {
 			if p.Network != nil {
 				address = p.Network.Nodes[who]
 			}
+			key := election.Hash(card.SigningKey).String()
+			if card.SigningKey == (election.PublicKey{}) {
+				key = "(to be invited)"
+			}
 			if card.Name != "" {
-				line := fmt.Sprintf("%-13s%.16s  %s  %s", who, election.Hash(card.SigningKey), card.Name, strings.TrimSpace(address.Public+"  "+address.Peer))
+				line := fmt.Sprintf("%-13s%-16.16s  %s  %s", who, key, card.Name, strings.TrimSpace(address.Public+"  "+address.Peer))
 				lines = append(lines, strings.TrimSpace(line))
 			}
 		}

@@ -80,7 +80,7 @@ func (f *Facts) standing(p election.Party) (State, Step) {
 		return Preparing, ""
 	case s.Phase == election.Unstarted:
 		return Preparing, KeepRunning
-	case s.Phase == election.Mixing && p.Role == election.Mixer && s.Mixers[p.Index].Stage != record.StageDecrypted:
+	case s.Phase == election.Mixing && p.Role == election.Mixer && p.Index < len(s.Mixers) && s.Mixers[p.Index].Stage != record.StageDecrypted:
 		return Counting, KeepRunning
 	case isNode:
 		return Ready, KeepRunning

@@ -37,15 +37,7 @@ const (
 // useCertificateFiles serves the public listener under a certificate that
 // another program renews.
 func (n *Node) useCertificateFiles(certFile, keyFile string) error {
-	load := func() (*tls.Certificate, error) {
-		chain, chainErr := durable.ReadFile(certFile, MaxPEMSize)
-		key, keyErr := durable.ReadFile(keyFile, MaxPEMSize)
-		if err := errors.Join(chainErr, keyErr); err != nil {
-			return nil, err
-		}
-		certificate, err := tls.X509KeyPair(chain, key)
-		return &certificate, err
-	}
+	load := func() (*tls.Certificate, error) { return readCertificate(certFile, keyFile) }
 	first, err := load()
 	if err != nil {
 		return fmt.Errorf("the TLS certificate: %w", err)
@@ -55,6 +47,16 @@ func (n *Node) useCertificateFiles(certFile, keyFile string) error {
 	current.Store(first)
 	n.PublicTLS = publicTLS(&tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return current.Load(), nil }})
 	return nil
+}
+
+func readCertificate(certFile, keyFile string) (*tls.Certificate, error) {
+	chain, chainErr := durable.ReadFile(certFile, MaxPEMSize)
+	key, keyErr := durable.ReadFile(keyFile, MaxPEMSize)
+	if err := errors.Join(chainErr, keyErr); err != nil {
+		return nil, err
+	}
+	certificate, err := tls.X509KeyPair(chain, key)
+	return &certificate, err
 }
 
 // useACME serves the public listener under a certificate for host that the node

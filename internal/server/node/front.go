@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"strings"
 
 	"hustings/internal/protocol/election"
 )
@@ -46,7 +47,7 @@ func (n *Node) OpenFront(f Front) (err error) {
 	case f.TLSCert != "" || f.TLSKey != "":
 		err = n.useCertificateFiles(f.TLSCert, f.TLSKey)
 	case f.Listen == "" && public.Scheme == "https":
-		err = NeedsCertificate(public.String())
+		err = needsCertificate(public.String())
 	}
 	if err != nil {
 		return err
@@ -63,8 +64,21 @@ func (n *Node) OpenFront(f Front) (err error) {
 	return err
 }
 
-// NeedsCertificate is the error of an https URL for which nothing provides TLS.
-func NeedsCertificate(url string) error {
+// CheckCertificate finds, before there is a node, that the front has no certificate for a public URL.
+func (f Front) CheckCertificate(public string) error {
+	switch {
+	case f.ACME:
+	case f.TLSCert != "" || f.TLSKey != "":
+		if _, err := readCertificate(f.TLSCert, f.TLSKey); err != nil {
+			return fmt.Errorf("the TLS certificate: %w", err)
+		}
+	case f.Listen == "" && strings.HasPrefix(public, "https:"):
+		return needsCertificate(public)
+	}
+	return nil
+}
+
+func needsCertificate(url string) error {
 	return errors.New(url + " needs a certificate: give --tls-cert and --tls-key, or --acme, or --listen behind a proxy that adds TLS")
 }
 

@@ -1,16 +1,23 @@
-package setup
+package join
 
 import (
-	"crypto/sha256"
 	"errors"
 	"io"
 	"path/filepath"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/setup"
 	"hustings/internal/util/durable"
 )
 
-const progressFile = "progress.json"
+// The folders that a party makes beside setup.Files.
+const (
+	Folder     = "join"
+	DataFolder = "data"
+	rollFolder = "roll"
+)
+
+var progressFile = filepath.Join(Folder, "progress.json")
 
 // Steps is how far a party has come in joining.
 type Steps struct {
@@ -24,30 +31,28 @@ type Steps struct {
 	Slots int `json:"slots,omitempty"`
 	// Done says that a node or custodian has no step left.
 	Done bool `json:"done,omitempty"`
+	// Service is the folder to which the node has been moved, or is being moved.
+	Service string `json:"service,omitempty"`
 }
 
-// Hash tells an invitation from others, whatever the server's address.
-func (v Invitation) Hash() election.Hash { return sha256.Sum256(v.Secret[:]) }
-
-// Progress is a party's Steps in a folder, which one process holds at a time.
+// Progress is a party's Steps in its Folder, which one process holds at a time.
 type Progress struct {
 	Steps
 	io.Closer
-	path string
 }
 
-// OpenProgress locks and reads the folder, which it makes if need be.
-func OpenProgress(dir string) (*Progress, error) {
-	lock, err := durable.Lock(dir)
+// OpenProgress locks and reads Folder, which it makes if need be.
+func OpenProgress() (*Progress, error) {
+	lock, err := durable.Lock(Folder)
 	if err != nil {
 		return nil, err
 	}
-	p := &Progress{Closer: lock, path: filepath.Join(dir, progressFile)}
-	if p.Steps, err = readStored[Steps](p.path, "delete it, and compare the fingerprint again"); err != nil {
+	p := &Progress{Closer: lock}
+	if p.Steps, err = setup.ReadStored[Steps](progressFile, "delete it, and compare the fingerprint again"); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	return p, nil
 }
 
-// Save stores the steps.
-func (p *Progress) Save() error { return writeStored(p.path, p.Steps) }
+// Save stores the steps. They hold no secret, and the party must be able to read what root has written.
+func (p *Progress) Save() error { return setup.WriteStored(progressFile, p.Steps, 0o644) }

@@ -1,14 +1,15 @@
-package main
+package join
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
+	"io/fs"
+	"log/slog"
+	"net"
+	"os"
 	"sync"
 	"time"
-
-	"github.com/spf13/pflag"
 
 	"hustings/internal/party/board"
 	"hustings/internal/party/custodian"
@@ -16,17 +17,16 @@ import (
 	"hustings/internal/party/issuer"
 	"hustings/internal/party/mixer"
 	"hustings/internal/party/officer"
-	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
 	"hustings/internal/setup"
-	"hustings/internal/util/durable"
 	"hustings/internal/util/wait"
 )
 
 const (
-	joinFolder = "join"
+	logFile  = "node.log"
+	askEvery = time.Second
 	// confirmPatience is how long a party tries to tell a set-up server that may be gone for good.
 	confirmPatience = 10 * time.Minute
 )
@@ -50,7 +50,7 @@ func (j *joining) takePart(ctx context.Context, id *node.Identity) error {
 		ctx, cancel := context.WithTimeout(ctx, confirmPatience)
 		defer cancel()
 		if err := quiet.Confirmed(ctx, id.Election.ID); err != nil && ctx.Err() == nil {
-			warner(j.cmd)(err)
+			j.Warn(err)
 		}
 	})
 
@@ -63,32 +63,48 @@ func (j *joining) takePart(ctx context.Context, id *node.Identity) error {
 			j.say("This custodian holds a good share of every mixer's key. Keep this folder offline.")
 		}
 		return err
-	case election.Mixer:
-		if !j.progress.Done && j.restored == nil {
-			var err error
-			if j.restored, err = j.backup.keyWithBackup(j.cmd, usualFiles.KeyDir, ""); err != nil {
-				return err
-			}
-		}
-	default:
-		j.progress.Done = true
 	}
-	j.progress.Options = j.nodeOptions()
+	return j.runNode(ctx, id, func() { beside.Go(func() { j.finishNode(ctx, id) }) })
+}
+
+// runNode runs the party's node until ctx ends, and calls started once its listeners are open.
+func (j *joining) runNode(ctx context.Context, id *node.Identity, started func()) (err error) {
+	if id.Self.Role != election.Mixer {
+		j.progress.Done = true
+	} else if !j.progress.Done && j.restored == nil {
+		if j.restored, err = j.Key(id.Key.Card().Name); err != nil {
+			return err
+		}
+	}
+	j.progress.Options = j.Options
 	if err := j.progress.Save(); err != nil {
 		return err
 	}
+	// The log would bury what the operator has to read.
+	log, err := os.OpenFile(logFile, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
 	go node.TuneCollector(ctx)
-	var first sync.Once
-	return j.node.Run(ctx, id.Self.Role, func(ctx context.Context, n *node.Node) error {
-		first.Do(func() { beside.Go(func() { j.finishNode(ctx, id) }) })
+	started = sync.OnceFunc(started)
+	config := node.Config{Files: setup.Files, Front: j.Front, DataDir: DataFolder, PeerListen: j.PeerListen}
+	err = config.Run(ctx, id.Self.Role, func(ctx context.Context, n *node.Node) error {
+		n.Log = slog.New(slog.NewJSONHandler(log, nil)).With("node", id.Self.String())
+		started()
 		return nodeRuns[id.Self.Role](ctx, n)
 	})
+	if refused, ok := errors.AsType[*net.OpError](err); ok && errors.Is(refused, fs.ErrPermission) && j.progress.Done {
+		return fmt.Errorf("%w\nOnly root may listen on that port. This node has no other step left, so run 'sudo hustings service' here", err)
+	}
+	return err
 }
 
 // finishNode shows a mixer's backup. If that fails the node goes on, since it also witnesses the log.
 func (j *joining) finishNode(ctx context.Context, id *node.Identity) {
+	j.say("The node is running, and its log is %s.", logFile)
 	err := j.once(ctx, id, func(ctx context.Context, _ *node.Identity) error {
-		restored, err := usualFiles.LoadWith(j.restored, election.Mixer)
+		restored, err := setup.Files.LoadWith(j.restored, election.Mixer)
 		if err != nil {
 			return err
 		}
@@ -97,7 +113,7 @@ func (j *joining) finishNode(ctx context.Context, id *node.Identity) {
 	if err == nil {
 		j.say("This node is set up. Leave it running, or stop it and run 'sudo hustings service' here.")
 	} else if ctx.Err() == nil {
-		warner(j.cmd)(fmt.Errorf("the backup was not shown, so give this command again: %w", err))
+		j.Warn(fmt.Errorf("the backup was not shown, so give this command again: %w", err))
 	}
 }
 
@@ -126,79 +142,8 @@ func (j *joining) awaitStart(ctx context.Context, id *node.Identity) (election.P
 		if !told {
 			j.say("Waiting for the replicas to run, and for the officer to start the election.")
 		}
-		if !wait.Sleep(ctx, checklistEvery) {
+		if !wait.Sleep(ctx, askEvery) {
 			return 0, context.Cause(ctx)
 		}
 	}
-}
-
-// nodeOptions returns the flags of this run that the node's own command takes too.
-func (j *joining) nodeOptions() map[string]string {
-	options := map[string]string{}
-	nodeCommand(j.invitation.Role, "", nil).Flags().VisitAll(func(f *pflag.Flag) {
-		if j.cmd.Flags().Changed(f.Name) {
-			options[f.Name] = j.cmd.Flag(f.Name).Value.String()
-		}
-	})
-	return options
-}
-
-func (j *joining) publishRoll(ctx context.Context, id *node.Identity) (err error) {
-	book, err := registrar.Open("roll", id)
-	if err != nil {
-		return err
-	}
-	// The slot file is in the clear only here, and only while it is sealed or imported.
-	slots := filepath.Join(joinFolder, "slots")
-	defer func() { err = errors.Join(err, durable.Shred(slots), book.Close()) }()
-	book.Warn = warner(j.cmd)
-	if err := durable.Shred(slots); err != nil {
-		return err
-	}
-	if _, err = j.importer.into(j.cmd, book); errors.Is(err, registrar.ErrNeedsSlots) {
-		err = j.client.ReceiveSlots(ctx, id, func(data []byte) error {
-			j.importer.Slots = slots
-			if err := durable.WriteFile(slots, data, 0o600); err != nil {
-				return err
-			}
-			_, err := j.importer.into(j.cmd, book)
-			return errors.Join(err, durable.Shred(slots))
-		})
-	}
-	if err != nil {
-		return err
-	}
-	if book.Len() > j.progress.Slots {
-		if err := j.confirm(fmt.Sprintf("Publish a roll of %d members?", book.Len())); err != nil {
-			return withHint(err, "to begin again with another list before anything is published, delete the folder roll")
-		}
-		if id.Self.Index == 0 && len(id.Election.Registrars) > 1 {
-			if err := j.sendSlots(ctx, id, book, slots); err != nil {
-				return err
-			}
-		}
-		j.progress.Slots = book.Len()
-		if err := j.progress.Save(); err != nil {
-			return err
-		}
-	}
-	if _, err := j.awaitStart(ctx, id); err != nil {
-		return err
-	}
-	if err := book.Publish(ctx); err != nil {
-		return err
-	}
-	j.say("The board has this registrar's keys for all %d slots. Back up the folder roll. Once every registrar has published, run 'hustings roll send'.", book.Len())
-	return nil
-}
-
-func (j *joining) sendSlots(ctx context.Context, id *node.Identity, book *registrar.Book, path string) error {
-	if err := book.WriteSlots(path); err != nil {
-		return err
-	}
-	data, err := durable.ReadFile(path, setup.MaxSlotsSize)
-	if err = errors.Join(err, durable.Shred(path)); err != nil {
-		return err
-	}
-	return j.client.SendSlots(ctx, id, data)
 }

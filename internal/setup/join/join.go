@@ -1,0 +1,178 @@
+// Package join takes one party, in the working folder, from its invitation to its last step before the poll.
+//
+//  1. The key and its backup exist before the card leaves.
+//  2. No manifest is stored, and nothing is signed under one, until a person has given its fingerprint.
+//  3. Every step can be repeated, so a party that is stopped anywhere goes on when it is run again.
+package join
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"time"
+
+	"hustings/internal/party/officer"
+	"hustings/internal/party/registrar"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
+	"hustings/internal/server/partykey"
+	"hustings/internal/setup"
+	"hustings/internal/util/durable"
+)
+
+// Config is what a party's operator gives.
+type Config struct {
+	Invitation setup.Invitation
+	// Address goes on the card.
+	Address    record.Address
+	Front      node.Front
+	PeerListen string
+	// Options are the node's flags, which are kept for a service.
+	Options map[string]string
+	// Fingerprint, if set, takes the place of asking for it with ReadLine.
+	Fingerprint string
+
+	// Key makes the key and its backup if need be, and returns the key as the backup restores it.
+	Key func(name string) (*partykey.Key, error)
+	// Import imports a registrar's member list, with a slot file if one is named.
+	Import   func(book *registrar.Book, slots string) error
+	Confirm  func(question string) error
+	ReadLine func(context.Context) (string, error)
+	Warn     func(error)
+	// Out takes the preview and the fingerprint.
+	Out, Messages io.Writer
+}
+
+// Check finds a mistake now, and not after days of waiting for the manifest.
+func (c *Config) Check() error {
+	role := c.Invitation.Role
+	if !node.HasData(role) && c.PeerListen != "" {
+		return fmt.Errorf("the role %s has no peer listener: leave out --peer-listen", role)
+	}
+	if err := (officer.Card{Card: election.Card{Name: string(role)}, Role: role, Address: c.Address}).Check(); err != nil {
+		return err
+	}
+	return c.Front.CheckCertificate(c.Address.Public)
+}
+
+// joining is one run.
+type joining struct {
+	*Config
+	progress *Progress
+	client   *setup.Client
+	// restored is the key as its backup gave it, if this run has read the backup.
+	restored *partykey.Key
+}
+
+// Run takes the steps that are left. A node then runs until ctx ends.
+func (c *Config) Run(ctx context.Context) (err error) {
+	j := &joining{Config: c}
+	if j.progress, err = OpenProgress(); err != nil {
+		return err
+	}
+	defer j.progress.Close()
+	e, err := setup.Files.Election()
+	switch confirmed := err == nil && e.ID == j.progress.Election; {
+	case j.progress.Service != "":
+		return fmt.Errorf("this node is now a service, in %s: if it is not running, run 'sudo hustings service' here again", j.progress.Service)
+	case confirmed && j.progress.Invitation != c.Invitation.Hash():
+		return fmt.Errorf("this folder has joined %q with another invitation: each party, in each election, needs a folder of its own", e.Title)
+	case confirmed && c.Fingerprint != "" && e.CheckIdentity(c.Fingerprint) != nil:
+		return fmt.Errorf("this folder has joined the election %s, which is not the one named", e.Fingerprint())
+	case !confirmed:
+		if err := j.enter(ctx); err != nil {
+			return err
+		}
+	}
+	id, err := setup.Files.Load(c.Invitation.Role)
+	if err != nil {
+		return err
+	}
+	j.say("You are %s in the election %s.", id.Self, id.Election.Fingerprint())
+	if err := j.connect(id.Key); err != nil {
+		return err
+	}
+	return j.takePart(ctx, id)
+}
+
+func (j *joining) say(format string, args ...any) {
+	fmt.Fprintln(j.Messages, record.Printable(fmt.Sprintf(format, args...)))
+}
+
+func (j *joining) connect(key *partykey.Key) (err error) {
+	if j.client, err = setup.NewClient(j.Invitation, key); err == nil {
+		j.client.Waiting = func(why error) { j.say("Waiting, since %v.", why) }
+	}
+	return err
+}
+
+// enter takes the party from its invitation to a manifest whose fingerprint its operator has confirmed.
+func (j *joining) enter(ctx context.Context) error {
+	if err := j.connect(partykey.Generate("")); err != nil {
+		return err
+	}
+	name, err := j.client.Name(ctx)
+	if err != nil {
+		return err
+	}
+	if j.restored, err = j.Key(name); err != nil {
+		return err
+	}
+	card := officer.NewCard(j.restored, j.Invitation.Role, j.Address)
+	j.say("This is the %s of %s. Its key begins %.16s.", card.Role, card.Name, election.Hash(card.SigningKey))
+	if err := j.connect(j.restored); err != nil {
+		return err
+	}
+	if err := j.client.HandIn(ctx, card); err != nil {
+		return err
+	}
+	j.say("The officer has your card.")
+	e, network, err := j.client.Election(ctx, card)
+	if err != nil {
+		return err
+	}
+	if old, err := os.ReadFile(setup.Files.Manifest); !errors.Is(err, fs.ErrNotExist) && !bytes.Equal(old, e.Bytes) {
+		return fmt.Errorf("the %s in this folder is not the officer's present one: if the officer has replaced it, delete it and the data or roll folder", setup.Files.Manifest)
+	}
+	if err := (officer.Preview{Manifest: e.Manifest, Network: network, Zone: time.Local}).Write(j.Out); err != nil {
+		return err
+	}
+	if err := j.compare(ctx, e); err != nil {
+		return err
+	}
+	if err := errors.Join(durable.WriteFile(setup.Files.Network, network.Bytes(), 0o644), durable.WriteFile(setup.Files.Manifest, e.Bytes, 0o644)); err != nil {
+		return err
+	}
+	j.progress.Steps = Steps{Role: card.Role, Invitation: j.Invitation.Hash(), Election: e.ID}
+	return j.progress.Save()
+}
+
+// compare returns nil once the operator has given the election's fingerprint.
+func (j *joining) compare(ctx context.Context, e *election.Election) error {
+	const differs = "do not take part until every group reads out the same fingerprint"
+	fmt.Fprintf(j.Out, "\nFingerprint %s\n", e.Fingerprint())
+	if j.Fingerprint != "" {
+		if err := e.CheckIdentity(j.Fingerprint); err != nil {
+			return fmt.Errorf("%w: %s", err, differs)
+		}
+		return nil
+	}
+	j.say("Check the election above. Then compare the fingerprint with the officer AND the other groups, in person or by phone.")
+	for {
+		fmt.Fprint(j.Messages, "The fingerprint that they read out: ")
+		typed, err := j.ReadLine(ctx)
+		if err != nil {
+			j.say("")
+			return errors.New("no fingerprint was confirmed: once you have compared it, give the same command with --fingerprint")
+		}
+		if err = e.CheckIdentity(typed); err == nil {
+			return nil
+		}
+		j.say("That does not match (%v). If it was typed right, %s.", err, differs)
+	}
+}
