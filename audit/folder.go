@@ -130,7 +130,8 @@ func (e *chunkError) Error() string { return e.err.Error() }
 
 func (e *chunkError) Unwrap() error { return e.err }
 
-// finding says whose data the chunk is, going by the indexes that src has at hand.
+// finding reports the missing chunk. It names the entry that the chunk belongs to, if
+// the indexes in src show that.
 func (e *chunkError) finding(ctx context.Context, state *election.State, src chunk.Source) *Finding {
 	for _, n := range state.Notices(0) {
 		for _, b := range election.Blobs(n.Entry) {

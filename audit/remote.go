@@ -100,8 +100,9 @@ func (r *remote) open(ctx context.Context, e *election.Election) (*record.Log, c
 	return log, r
 }
 
-// anticipate takes lists and entries straight from the mixers of a closed poll,
-// ahead of the log, until ctx ends. Nothing that it gets counts until it is logged.
+// anticipate fetches lists and entries directly from the mixers after the close, before
+// they are in the log, until ctx ends. This only lets the checks start early. Nothing
+// counts until the log holds it.
 func (r *remote) anticipate(ctx context.Context, e *verifier.Verifier) {
 	status, _ := e.Status()
 	r.Prefetch(status.Inputs()...)

@@ -76,7 +76,8 @@ type Report struct {
 	Reissues int `json:"reissues"`
 	Claims   int `json:"claims"`
 	Ballots  int `json:"ballots"`
-	// UnusedCredentials is Claims less Ballots. It is no bound on forged ballots, since each of those lowers it.
+	// UnusedCredentials is Claims less Ballots. It does not limit the number of forged
+	// ballots, since each forged ballot lowers it.
 	UnusedCredentials int `json:"unused_credentials"`
 	// RepeatedRandomness holds the log indexes of each set of ballots that were
 	// encrypted with the same randomness. They count, but a device is at fault.
@@ -94,7 +95,7 @@ type Report struct {
 	RollChanges map[string]RollChange `json:"roll_changes,omitempty"`
 	// Changes lists everything that the officer changed, in order.
 	Changes []Change `json:"changes,omitempty"`
-	// Contests holds the manifest's, with their texts as last corrected.
+	// Contests holds the manifest's contests, with their texts as last corrected.
 	Contests []Contest `json:"-"`
 
 	// Manifest is nil if it could not be read.

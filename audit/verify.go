@@ -77,7 +77,8 @@ func Verify(ctx context.Context, location string, o Options) (*Report, error) {
 	if err != nil && ctx.Err() != nil {
 		err = fmt.Errorf("stopped before the checks were finished: %w", context.Cause(ctx))
 	} else if errors.Is(err, ErrUnavailable) {
-		// What some servers supplied may have been wrong, but the others' copies were never seen.
+		// Some servers may have supplied wrong data. But others did not answer, and
+		// they may have a good copy, so this is not a verdict on the record.
 		err = unavailable("the checks could not be finished: " + err.Error())
 	}
 	c.report.conclude(err)
@@ -237,7 +238,8 @@ func (c *checker) checkRecord(ctx context.Context, state *election.State) error 
 	return nil
 }
 
-// recall makes the log agree with the checkpoint or receipt that the user holds.
+// recall makes the log's reader refuse any log that conflicts with the checkpoint or
+// receipt that the user holds.
 func (c *checker) recall(e *election.Election, log *record.Log) error {
 	if c.Seen == nil {
 		return nil

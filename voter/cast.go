@@ -33,8 +33,8 @@ func (c *Client) Encrypt(marks Marks) (*Encryption, error) {
 	return c.EncryptPayloads(payloads)
 }
 
-// EncryptPayloads encrypts any bytes. Those that are no valid marking are
-// counted as a spoiled ballot.
+// EncryptPayloads encrypts any bytes. Bytes that are not a valid marking are counted as
+// a spoiled ballot.
 func (c *Client) EncryptPayloads(payloads []Payload) (*Encryption, error) {
 	if width := c.Class().Width(); len(payloads) != width {
 		return nil, fmt.Errorf("the ballot carries %d payloads, not %d", width, len(payloads))

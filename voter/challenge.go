@@ -161,7 +161,7 @@ func (c *Client) newEncryption(class int, ciphertext, randomness []byte) (*Encry
 		if err != nil {
 			return nil, fmt.Errorf("randomness: %w", err)
 		}
-		// Under zero, the ciphertext would show its marks to everyone.
+		// With a randomness of zero, anyone could read the marks in the ciphertext.
 		if r == (group.Scalar{}) {
 			return nil, errors.New("its randomness is zero")
 		}

@@ -117,7 +117,8 @@ func (c *Client) Obtain(ctx context.Context, claim *Claim, first int) (Credentia
 			return Credential{}, errors.New("the issuers' shares are right but make no credential: the keys that they confirmed do not fit together")
 		}
 		for node, answer := range x.good {
-			// An issuer answers for its own share alone: it passes the others on unchecked.
+			// An issuer is blamed only for its own share, since it passes the others'
+			// shares on without checking them.
 			if c.keepRight(checked, answer, claim.request.Blinded()); checked[node+1] != answer[node+1] || answer[node+1] == (blindsig.Share{}) {
 				liars = append(liars, x.party(node).String())
 				x.pool.Shun(node, liarPenalty)
@@ -150,7 +151,8 @@ func (c *Client) readShares(node int, body []byte) (shares, error) {
 	return got, nil
 }
 
-// toppedUp returns threshold shares: those of s, and then those in some answers.
+// toppedUp returns a threshold of shares. It takes those in s first, and fills up from
+// the answers.
 func (s shares) toppedUp(answers map[int]shares, threshold int) shares {
 	picked := shares{}
 	for _, from := range slices.AppendSeq([]shares{s}, maps.Values(answers)) {

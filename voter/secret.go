@@ -11,9 +11,9 @@ import (
 	"hustings/internal/protocol/election"
 )
 
-// Secret gives a voter's credential key and blinding factor. It is fresh and
-// owes nothing to the voting codes, or a registrar could undo the blinding. A
-// voter who loses it between the claim and the cast cannot vote.
+// A Secret is the random value from which a voter's credential key and blinding factor
+// are derived. It must not depend on the voting codes, or a registrar could undo the
+// blinding. A voter who loses it between the claim and the cast cannot vote.
 type Secret [18]byte
 
 // NewSecret draws a secret.

@@ -8,8 +8,9 @@
 // The client trusts the manifest and nothing else:
 //  1. A credential is returned only if it verifies under the issuers' joint key.
 //  2. A receipt is returned only if it proves that the log holds this very ballot.
-//  3. A refusal is believed with proof, or when too many nodes repeat it for the
-//     rest to help. Any other answer sends the client to another node.
+//  3. A refusal is believed if it comes with proof, or if so many nodes give it that
+//     the others could not serve the voter. After any other answer, the client tries
+//     another node.
 //  4. Every request can be repeated, to any node, and has effect at most once.
 //
 // docs/specification/voter.md gives the formats and the exchange.

@@ -133,8 +133,8 @@ func (w *Wallet) Receipt() *Receipt {
 	return receipt
 }
 
-// Unfinished returns the encryption of these marks that an earlier Vote may have
-// sent, or nil. Given to Vote, it gets the receipt that the earlier one missed.
+// Unfinished returns the encryption of these marks that an earlier Vote may have sent,
+// or nil. Pass it to Vote, to get the receipt that the earlier call missed.
 func (w *Wallet) Unfinished(marks Marks) *Encryption {
 	data, err := durable.ReadFile(filepath.Join(w.dir, pendingFile), MaxChallengeSize)
 	if err != nil {
@@ -152,9 +152,10 @@ func (w *Wallet) Unfinished(marks Marks) *Encryption {
 	return x
 }
 
-// Claim obtains the member's credential. It stores the secret before it sends
-// anything, and sends nothing once it has the signature: a claim names the slot,
-// so repeating it just before the cast would undo an early one.
+// Claim obtains the member's credential. It stores the secret before it sends anything,
+// and sends nothing once it has the signature. A claim names the member's slot, so
+// repeating it just before the cast would let the two be matched by their times, which
+// claiming early is meant to prevent.
 func (w *Wallet) Claim(ctx context.Context) (Credential, error) {
 	secret, err := w.Secret()
 	if err != nil {

@@ -16,9 +16,10 @@ const (
 	quickRound, slowRound = time.Second, 2 * time.Second
 )
 
-// window limits the rounds that one client has under way, so that a client which
-// many voters share holds them back when the nodes fall behind. Sent regardless,
-// their requests would time out and come again, until the nodes did nothing else.
+// A window limits how many rounds of requests one client has under way, much as TCP's
+// congestion window limits packets. When many voters share a client and the nodes fall
+// behind, the voters wait here. Otherwise their requests would time out and be sent
+// again, until the nodes did nothing else.
 type window struct {
 	// places has mostWindow tokens. Those beyond size are held back as they return.
 	places *semaphore.Weighted
@@ -58,7 +59,9 @@ func (w *window) enter(ctx context.Context) (leave func(settled bool), err error
 	}, nil
 }
 
-// halve ignores a round that began before the last cut, which has answered for it.
+// halve halves the window because of a round that began at the given time. It ignores a
+// round that began before the last halving, since that halving was for the same
+// overload.
 func (w *window) halve(began time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -26,7 +26,8 @@ func randomWeights(n int) []weight {
 	return weights
 }
 
-// batch holds a verdict for each member, and the points of those still in play.
+// A batch holds a verdict for each of its members, and the points of those that have
+// not been refused.
 type batch[P any] struct {
 	errs   []error
 	points []P
@@ -63,8 +64,9 @@ func (s scheme[P, T]) dropOutsiders(b *batch[P]) {
 	}
 }
 
-// weighMembers is dropOutsiders for a caller that needs random weights for the points
-// that remain, and their weighted sum. The check of a large batch yields those for free.
+// weighMembers is like dropOutsiders. It also returns random weights for the points
+// that remain, and their weighted sum. For a large batch, the check of membership
+// yields those at no extra cost.
 func (s scheme[P, T]) weighMembers(b *batch[P]) ([]weight, P) {
 	weights := randomWeights(len(b.points))
 	sum, ok := s.weighChecked(b.points, weights)
@@ -92,9 +94,11 @@ func (s scheme[P, T]) findOutsiders(b *batch[P]) {
 // markForged refuses each point of b that is not the signature on its hashed
 // message under its key. sum is the weighted sum of b's points.
 //
-// The gap of a range is the product of its members' gaps. So when a range fails,
-// one pairing check gives the gap of its first half and a division that of the
-// second. One forgery among n costs log₂ n checks, and n forgeries cost n.
+// The gap of a range of members is the ratio of the two sides of their combined pairing
+// equation, and is 1 if all are valid. It is the product of the members' own gaps. So
+// when a range fails, one pairing check gives the gap of its first half, and a division
+// gives that of the second. Finding one forgery among n members costs log₂ n checks,
+// and finding n costs n.
 func (s scheme[P, T]) markForged(b *batch[P], hashed []P, keys []preparedKey, weights []weight, sum *P) {
 	gapOf := func(lo, hi int, sum *P) *T {
 		var bases []P // one for each run of members with the same key

@@ -154,8 +154,8 @@ func (s scheme[P, T]) VerifyMixed(verifiers []Verifier, messages [][32]byte, sig
 
 func (v *verifier[P, T]) UnblindBatch(answers []Answer) ([]Signature, []error) {
 	b, divisors := v.interpolate(answers)
-	// A point of small order must not meet the blinding factor: whether it
-	// cancelled would tell an issuer something of that factor.
+	// A point of small order must never be multiplied by the blinding factor. Whether
+	// the result came out valid would tell an issuer something about that factor.
 	v.dropOutsiders(b)
 
 	factors, hashed := make([]scalar, len(b.places)), make([]P, len(b.places))

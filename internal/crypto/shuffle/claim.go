@@ -17,12 +17,14 @@ const (
 	outputSide
 )
 
-// Claim is what is left of a proof once every check that needs no list has
-// passed: the weighted sums that its two lists must have. It is safe for concurrent use.
+// A Claim is what remains to be checked of a proof, once every check that needs no list
+// has passed. It says which weighted sum the input must have, and which the output. It
+// is safe for concurrent use.
 //
-// A side's residue is its list's weighted sum plus its rest, and has a secret
-// random factor. In version 2 each residue must be the identity. In version 1 they
-// share their factor, and must add up to the identity.
+// Each of the two lists is a side. A side's residue is the weighted sum of its list
+// plus the terms that the proof supplies, all times a secret random factor. In version
+// 2, each residue must be the identity. In version 1 the two sides have the same
+// factor, and their residues must add up to the identity.
 type Claim struct {
 	made     bool // by ReadClaim, so that the zero value proves nothing
 	byValues bool
@@ -121,10 +123,11 @@ func (c *Claim) settle(g group.Group, s side, residue group.Element) error {
 	}
 }
 
-// Weigh checks a list as the output of made and as the input of used. Either may
-// be nil, and a side that has passed is not checked again. Lists may come in any
-// order. Both sides together cost as much as an output alone, and an input alone
-// costs half the multiplication.
+// Weigh checks that a list has the weighted sums that two claims require: as the output
+// of the shuffle made, and as the input of the shuffle used. Either claim may be nil,
+// and a side that has passed is not checked again. Lists may be checked in any order.
+// Checking both sides together costs the same as checking an output alone. Checking an
+// input alone takes half as much multiplication.
 //
 // The Index of a *CheckError is 0 if made is wrong, and 1 if only used is.
 func (p *Params) Weigh(ctx context.Context, list List, made, used *Claim, work Work) error {

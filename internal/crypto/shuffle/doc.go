@@ -15,10 +15,10 @@
 //  1. Output and proof are functions of the seed and the statement, whatever
 //     the core count, the arithmetic, and what was precomputed or stored.
 //  2. The nonces of each round derive from the seed and the transcript so far.
-//  3. Stored steps are sealed under a key derived in the same way. A step that is
-//     stale, damaged or missing is computed again.
-//  4. A *CheckError is a verdict on the bytes given. Any other error, such as a
-//     failed read or a cancelled context, is no verdict.
+//  3. Stored steps are encrypted and authenticated under a key derived in the same way.
+//     A step that is stale, damaged or missing is computed again.
+//  4. A *CheckError means that the given bytes are wrong. Any other error, such as a
+//     failed read or a cancelled context, says nothing about them.
 //
 // The package does no I/O. The caller vouches that each List
 // holds the bytes that its digest in the statement names.

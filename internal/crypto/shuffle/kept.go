@@ -12,8 +12,9 @@ import (
 // maxKept bounds the decoded points that all of an election's boxes keep: 2 GiB.
 const maxKept = 1 << 25
 
-// keptList is a list of ciphertexts in decoded form. It stands in for any chunk
-// that has the same place and the same hash, so it can never be taken for another list.
+// A keptList is a list of ciphertexts that is kept in memory in decoded form. A reader
+// uses it in place of a chunk only if the chunk has the same position and hash, so it
+// can never be mistaken for another list.
 type keptList struct {
 	chunks     []fingerprint
 	components []group.Points
@@ -21,7 +22,8 @@ type keptList struct {
 	source []uint32
 }
 
-// fingerprint names a chunk. Its first element spares hashing the chunks of other lists.
+// fingerprint names a chunk. Comparing its first element is enough to rule out most
+// chunks of other lists without hashing them.
 type fingerprint struct {
 	first, hash [32]byte
 }

@@ -22,7 +22,8 @@ type List interface {
 
 // Rooted is a List that remembers the costly part of decoding its chunks.
 type Rooted interface {
-	// Roots returns group.Roots of chunk i. Anything else costs only time.
+	// Roots returns group.Roots of chunk i. A wrong answer is harmless, and only makes
+	// decoding slower.
 	Roots(ctx context.Context, i int) []byte
 }
 

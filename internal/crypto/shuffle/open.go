@@ -66,9 +66,9 @@ func (p *Params) checkDecryptions(j *job, list List, decryptions []Decryption, e
 	})
 }
 
-// shareClaim is what is left of a decryption proof once check D4 has passed:
-// check D5 times a random weight, which says that
-// baseScale·(batched base) + shareScale·(batched share) + rest is the identity.
+// A shareClaim is what remains to be checked of a decryption proof once check D4 has
+// passed. It is check D5 times a random weight, and says that baseScale·(batched base)
+// + shareScale·(batched share) + rest is the identity.
 type shareClaim struct {
 	*batching
 	shares                *reader
@@ -212,7 +212,8 @@ func (p *Params) splitRows(ctx context.Context, in *reader, lo, hi int, wanted b
 	}
 	masked = p.g.NewPoints((hi - lo) * p.width())
 	if err := rows.decode(p.g, masked, 1, 1, p.width()); err != nil {
-		// The list comes from a verified shuffle, so this is no verdict on any party.
+		// The list is the output of a verified shuffle, so no party can be blamed for
+		// this failure.
 		return nil, nil, errors.New(err.Error())
 	}
 	return bases, masked, nil

@@ -2,10 +2,18 @@ package shuffle
 
 import "slices"
 
-// plan is a way to multiply two polynomials of vectors with few inner products. Each
-// side is a program over slots, the first of which hold that side's inputs. For a
-// band, the left inputs are its rows of ciphertexts, and the right ones are its
-// mask and then its rows of weights.
+// A plan is a recipe for multiplying two polynomials whose coefficients are vectors,
+// with as few inner products as possible. Inner products of ciphertexts are the
+// prover's main cost, while additions are cheap.
+//
+// Each polynomial has a program of additions and subtractions over numbered slots, the
+// first of which hold its inputs. The plan then lists which pairs of slots to multiply,
+// and how to combine the products. For example, (a₀ + a₁X)(b₀ + b₁X) needs only a₀b₀,
+// a₁b₁ and (a₀+a₁)(b₀+b₁): one new slot on each side, and three products in place of
+// four.
+//
+// For a band, the left inputs are its rows of ciphertexts. The right inputs are its
+// mask, and then its rows of weights.
 type plan struct {
 	left, right program
 	products    []product

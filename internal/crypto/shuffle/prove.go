@@ -76,7 +76,8 @@ func (s *Shuffler) newProver(j *job, st Statement, output List) (*prover, error)
 	return p, nil
 }
 
-// play makes the commitments of a round, and draws the challenges that follow.
+// play runs one round of the proof: it makes the round's commitments, and derives the
+// challenges that follow.
 func (p *prover) play(round int) error {
 	p.nonces = newSecret(p.transcript, p.seed[:])
 	moves := [][]func() error{
@@ -100,8 +101,8 @@ func (p *prover) respond() {
 	p.respondSums()
 }
 
-// What a vector of positions, one of weights and a row of the zero argument cost,
-// beside a commitment to full scalars.
+// These are the costs of committing to a vector of positions, a vector of weights and a
+// row of the zero argument, relative to a vector of full scalars.
 const positionCost, weightCost, diagonalCost = 0.12, 0.53, 0.4
 
 // share is the part of the whole proof that work of the given cost makes up. The

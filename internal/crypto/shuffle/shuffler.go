@@ -249,9 +249,9 @@ func (s *Shuffler) take(chunk int) ([]group.Points, anticipated) {
 	return factors, early
 }
 
-// reencrypt adds their factors to the rows of the input from row first on. It
-// leaves their points from before and after, by input position, in any lists given.
-// The whole cascade waits for this, so it leaves keeping the roots to others.
+// reencrypt adds their factors to the rows of the input from row first on. It leaves
+// their points from before and after, by input position, in any lists given. Every
+// later mixer is waiting for this step, so it does not stop to store square roots.
 func (s *Shuffler) reencrypt(first int, rows []byte, factors []group.Points, before, after *keptList) ([]byte, error) {
 	size := s.RowSize()
 	if !covers(factors, len(rows)/size) {

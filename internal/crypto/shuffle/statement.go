@@ -79,7 +79,8 @@ func (p *Params) shapeOf(s Statement) (shape, error) {
 	}
 	layout := shape{m: s.Rows, n: columns(s.Count, s.Rows), h: s.Rows}
 	if p.version > 1 {
-		// Low bands are cheaper to prove, which matters more than size once ballots are wide.
+		// Bands of few rows are cheaper to prove. For wide ballots, that matters more
+		// than the size of the proof.
 		if layout.byValues, layout.h = true, 2; p.width() == 1 {
 			layout.h = 4
 		}
@@ -115,7 +116,7 @@ func (p *Params) transcript(s Statement) *transcript.Transcript {
 	return t
 }
 
-// challenges are the verifier's moves.
+// challenges holds the proof's Fiat–Shamir challenges.
 type challenges struct {
 	t                    [64]byte // stands for the weight of each position
 	y, z, alpha, beta, e group.Scalar

@@ -21,8 +21,8 @@ func failf(check, format string, args ...any) error {
 	return &CheckError{Check: check, Reason: fmt.Sprintf(format, args...)}
 }
 
-// firstWrong turns the failure of a combined check of n items into the verdict
-// on the first wrong one.
+// firstWrong finds which of n items is the first wrong one, after their combined check
+// has failed, and returns the verdict on it.
 func firstWrong(combined error, n int, checkOne func(i int) error) error {
 	if _, verdict := errors.AsType[*CheckError](combined); !verdict || n == 1 {
 		return combined

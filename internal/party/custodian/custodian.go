@@ -1,11 +1,12 @@
 // Package custodian is the offline party that can stand in for a lost mixer.
 //
-// Before the poll, a custodian confirms its shares of the mixers' keys. If a
-// mixer never returns, a majority of custodians vote to go on without it. Unless
-// its shuffle is already in the chain, as many custodians then shuffle in its
-// place, so one honest shuffle remains while only a minority is corrupt. Each
-// verifies the whole chain and decrypts its last list under its shares. No key
-// is ever rebuilt. Package keyholder guards that decryption.
+// Before the poll, a custodian confirms its shares of the mixers' keys. If a mixer
+// never returns, a majority of custodians vote to go on without it. If its shuffle is
+// not in the chain yet, a majority of custodians each add a shuffle in its place. So
+// the chain still has an honest shuffle, as long as most custodians are honest.
+//
+// Each custodian then verifies the whole chain, and decrypts the last list under its
+// shares, by the rules of package keyholder. The lost key is never rebuilt.
 package custodian
 
 import (
@@ -152,8 +153,8 @@ func (s StandIn) mayShuffle(status verifier.BoxStatus) bool {
 	return len(status.Pending) == 0 && status.Order[next].Role == election.Custodian && !slices.Contains(status.Order[:next], s.Self)
 }
 
-// shuffle offers the chain's next link. If another custodian's comes first, this
-// one is passed by. The seed lives only in memory, and serves only this call.
+// shuffle offers the chain's next link. If another custodian's comes first, this one is
+// left out. The seed lives only in memory, and serves only this call.
 func (s StandIn) shuffle(ctx context.Context, v *keyholder.View, box *verifier.Box, status verifier.BoxStatus) error {
 	s.Log.Info("shuffling", "box", box.Index+1, "position", len(status.Chain), "ballots", status.Ballots)
 	var seed [32]byte

@@ -11,9 +11,9 @@ import (
 	"hustings/internal/util/hedge"
 )
 
-// decryptions opens the box by slices. If those fail, it publishes its shares in
-// full: under its own keys, and under its shares of any mixer's that the custodians
-// stand in for.
+// decryptions does the mixer's part in decrypting the box. It tries slices first. If
+// those fail, it publishes its shares in full. It does that under its own keys, and
+// also under its shares of the keys of any mixer for which the custodians stand in.
 func (b *box) decryptions(ctx context.Context) error {
 	s, err := b.await(ctx, func(s snapshot) bool { return s.final() || s.Complete })
 	if err != nil || s.final() {
@@ -50,8 +50,9 @@ func (b *box) decryptions(ctx context.Context) error {
 	}
 }
 
-// sharesSteps names the stored steps of a decryption. The first full one takes over
-// those made for the slices. Each later one has its own, in case a step was what went wrong.
+// sharesSteps returns the name under which a decryption's steps are stored. The first
+// full decryption reuses the steps that were made for the slices. Each later one starts
+// afresh, in case a stored step caused the fault.
 func sharesSteps(t keyholder.DecryptionTask) string {
 	return fmt.Sprintf("decryption-%d-%d", t.Mixer, max(t.Number, 1))
 }

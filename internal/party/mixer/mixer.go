@@ -1,22 +1,27 @@
 // Package mixer runs one server of the mix.
 //
-// A mixer posts its key, follows the poll with its own checker, and prepares its
-// re-encryptions while the poll is open. After the close it shuffles its
-// predecessor's list as soon as that exists, without waiting for the proof, hands
-// its own list on, and then proves it. If anything upstream turns out wrong, it
-// abandons the attempt and starts another. Package keyholder guards its decryption.
-// It does all this for each ballot box, and for all boxes at once.
+// A mixer posts its key, checks the poll for itself as it goes, and prepares its
+// re-encryptions while the poll is open. After the close, the mixers shuffle in a fixed
+// order. Each starts as soon as the previous mixer's output exists, without waiting for
+// its proof. It hands its own output to the next mixer, and only then proves it. So the
+// shuffles follow one another, but the slow proofs overlap. If an earlier shuffle turns
+// out wrong, the mixer abandons its attempt and starts another.
+//
+// When the chain is complete the mixer decrypts, under the rules of package keyholder.
+// It does all this for every ballot box at once. It also serves as a witness of the
+// board's log: see package witness.
 //
 // Whatever happens to its data folder, and whatever the board tells it:
-//  1. A seed is drawn in memory, and is stored only sealed to one statement, in
-//     an Attempt entry.
-//  2. No output leaves before the board has given a receipt for that entry.
-//  3. A seed serves one statement. Output and proof are functions of the two, so
-//     an attempt that is resumed gives the same bytes.
+//  1. The secret seed of a shuffle is stored only in an Attempt entry. It is sealed
+//     there: encrypted, and bound to the statement of which list is shuffled.
+//  2. No output is released before the board has given a receipt for that entry.
+//  3. A seed is used for one statement only. The output and the proof depend on nothing
+//     but those two, so an attempt that is resumed gives the same bytes.
 //  4. It ends an attempt on the record before it starts another.
 //
-// The mixer keeps no state of its own but the sealing key: what to do next is a
-// function of the log and of what the other mixers have announced.
+// The only state that the mix adds to the party's key is the key that seals the seeds,
+// and the pins of package keyholder. The mixer works out what to do next from the log,
+// and from what the other mixers have announced.
 package mixer
 
 import (

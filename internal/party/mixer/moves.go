@@ -10,14 +10,16 @@ import (
 )
 
 const (
-	// maxFailures is how many failed attempts in its own turn get a mixer moved.
+	// The others vote to move a mixer to the end of the order once this many of its
+	// attempts at the chain's next position have failed.
 	maxFailures = 3
 	// maxDoublings bounds how often a moved mixer's deadline doubles. The doubling
 	// keeps two lost mixers from being moved past each other without end.
 	maxDoublings = 6
 )
 
-// blocker is the mixer whose shuffle a chain needs next, while it has no completion to show.
+// A blocker is a mixer whose turn it is: the chain needs its shuffle next, and it has
+// not posted one that could be valid.
 type blocker struct {
 	mixer election.Party
 	at    place
@@ -45,7 +47,8 @@ func (b *box) moves(ctx context.Context) error {
 			return err
 		}
 		vote := &election.Move{Mixer: b.Self.Index, Target: current.mixer.Index, Round: b.State.Mixer(current.mixer.Index).Moves}
-		// The turn lasts through completions that prove wrong.
+		// The mixer's turn does not end, and its deadline does not start again, when it
+		// posts a shuffle that proves wrong.
 		over := func(s snapshot) bool {
 			return len(s.Chain) != current.at.position || slices.Index(s.Order, current.mixer) != current.at.position ||
 				b.State.Mixer(vote.Target).Moves != vote.Round
@@ -57,7 +60,8 @@ func (b *box) moves(ctx context.Context) error {
 		if err != nil && !errors.Is(err, context.DeadlineExceeded) {
 			return err
 		}
-		// A completion that has come in time gets its verdict first.
+		// If the mixer posted a shuffle in time, wait for the verdict on it before
+		// voting.
 		if s, err = b.await(ctx, func(s snapshot) bool { return over(s) || len(s.Pending) == 0 }); err != nil {
 			return err
 		}

@@ -7,11 +7,13 @@ import (
 	"hustings/internal/util/parallel"
 )
 
-// precomputeAhead is how many ballots the precomputation keeps ahead of the poll. It
-// is twice the step at which the verifier signals, so the close finds it finished.
+// The mixer precomputes for up to precomputeAhead more ballots than the box holds. That
+// is twice the interval at which the verifier reports new ballots, so the
+// precomputation is complete when the poll closes.
 const precomputeAhead = 1 << 15
 
-// preparedSeed is a fresh seed that no statement has taken yet.
+// A preparedSeed is a fresh seed, with its precomputation, that no attempt has used
+// yet.
 type preparedSeed struct {
 	seed     [32]byte
 	shuffler *shuffle.Shuffler
@@ -36,7 +38,8 @@ func (b *box) newShuffler(s snapshot, seed [32]byte) *shuffle.Shuffler {
 	return shuffle.NewShuffler(s.Mix.Params, seed, b.State.BoxMembers(b.index))
 }
 
-// precompute prepares a seed, and gives way as soon as the mixer's input exists.
+// precompute does the work on a seed that needs no input. It stops as soon as the
+// mixer's input exists.
 func (b *box) precompute(ctx context.Context, s snapshot, next *preparedSeed) {
 	ctx, cancel := b.until(ctx, func(s snapshot) bool {
 		_, ready := s.nextPlace(b.Self)

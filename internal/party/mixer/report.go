@@ -32,7 +32,8 @@ type report struct {
 	status record.MixerReport
 	// serials holds the serial number that each of status.Released came with.
 	serials []uint32
-	// largest is the size of the box whose progress stands for all.
+	// The status shows the progress of the largest box, and largest is its number of
+	// ballots.
 	largest  int
 	changed  wait.Broadcast
 	closedAt time.Time
@@ -44,7 +45,8 @@ func newReport(n *node.Node, swarm *chunk.Swarm) *report {
 		fraction: promauto.With(n.Metrics).NewGaugeVec(prometheus.GaugeOpts{
 			Name: "hustings_mixer_progress", Help: "How far each stage of the mixer's work is, from 0 to 1.",
 		}, []string{"stage"}),
-		// A random start keeps a reader from taking a restart for no news.
+		// Serial starts at a random number, so that a reader notices when the mixer has
+		// restarted.
 		status: record.MixerReport{Stage: string(waiting), Released: []record.Release{}, Serial: rand.Uint32()>>1 + 1},
 	}
 }

@@ -80,7 +80,10 @@ func (s sealer) open(sealed, context []byte) ([]byte, bool) {
 	return value, err == nil
 }
 
-// seedContext is an attempt's whole statement, so a seed opens for no other.
+// seedContext returns the data to which a sealed seed is bound: the attempt's whole
+// statement, and the joint key. The key is needed because the election's identity does
+// not fix it: on a forked log, a dishonest mixer could have posted another key. The
+// outputs of one seed under two keys would show that mixer the permutation.
 //
 // The election's identity does not fix the joint key: a forked log can hold a
 // second key from a dishonest mixer. One seed's outputs under two keys would

@@ -8,8 +8,9 @@ import (
 	"hustings/internal/server/node"
 )
 
-// setUp posts the mixer's key and, where there are custodians, its escrow and
-// its word on the shares that it holds. All of it can be repeated.
+// setUp posts the mixer's key. If there are custodians, it also puts that key in
+// escrow, and confirms the shares that the other mixers have dealt to it. Every step
+// can safely be repeated.
 func (m *mixer) setUp(ctx context.Context) error {
 	e, self := m.Election, m.Self.Index
 	if err := m.Await(ctx, func(s election.Summary) bool { return s.Phase >= election.Setup }); err != nil {

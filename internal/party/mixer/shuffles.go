@@ -65,7 +65,7 @@ func (b *box) hasWork(s snapshot, next *preparedSeed) bool {
 		_, made := s.output(b.Self, at)
 		return !made
 	}
-	// An attempt that may yet join the chain needs no new seed beside it.
+	// Prepare a new seed only if the last attempt is unlikely to join the chain.
 	return b.outdated(s) && (next == nil || next.ready < b.expected(s))
 }
 
@@ -82,12 +82,13 @@ func (b *box) begin(ctx context.Context, s snapshot, at place, fresh *preparedSe
 	b.report.precomputed(-fresh.ready)
 	b.note("attempt begun", time.Time{}, "attempt", a.Number, "position", a.Position)
 
-	// The shuffle need not wait for the receipt. Only its release does.
+	// The shuffle starts at once. Only the release of its output waits for the receipt.
 	var posting errgroup.Group
 	posting.Go(func() error { return b.Submit(ctx, a) })
 	err := b.attempt(ctx, s, a, fresh.shuffler, posting.Wait)
 	if refused := posting.Wait(); errors.Is(refused, keyholder.ErrOvertaken) {
-		// An earlier run's attempt came first. Nothing of this one has left.
+		// An attempt from an earlier run of this mixer reached the log first. This
+		// attempt has released nothing, so it can be dropped.
 		return nil
 	} else if refused != nil {
 		return refused
@@ -137,8 +138,9 @@ func stepsName(a *election.Attempt) string { return fmt.Sprint("attempt-", a.Num
 
 // attempt runs an attempt until its completion is in the log, or it is outdated.
 func (b *box) attempt(ctx context.Context, s snapshot, a *election.Attempt, shuffler *shuffle.Shuffler, onBoard func() error) error {
-	// After a restart the lists upstream may be unknown for a while. Once they
-	// have been known, only evidence against them makes them unknown again.
+	// Just after a restart, the mixer may not have heard of the earlier mixers' outputs
+	// yet, and that is no reason to abandon the attempt. Once it has heard of them,
+	// they can vanish again only by being found wrong.
 	_, known := s.nextPlace(b.Self)
 	outdated := func(s snapshot) bool {
 		at, ready := s.nextPlace(b.Self)
@@ -171,7 +173,8 @@ func (b *box) attempt(ctx context.Context, s snapshot, a *election.Attempt, shuf
 	return nil
 }
 
-// fetchInput fetches the input at the full speed of both links.
+// fetchInput fetches the input urgently, so that both mixers give it their whole
+// bandwidth.
 func (b *box) fetchInput(ctx context.Context, from election.Party, input election.Blob) {
 	url := b.Peer(from).URL
 	b.Swarm.WantUrgently(ctx, url, input.Index)

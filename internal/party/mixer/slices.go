@@ -123,8 +123,9 @@ func (b *box) publishSlice(ctx context.Context, s snapshot) error {
 	return err
 }
 
-// confirmShares waits for every digest, and compares each with the shares that were
-// given. A mixer could otherwise hand over wrong shares and have the slice blamed.
+// confirmShares waits for every mixer's digest, and compares it with the shares that
+// this mixer was given. Otherwise a mixer could hand over wrong shares, log the digest
+// of the right ones, and get this mixer blamed for a wrong slice.
 func (b *box) confirmShares(ctx context.Context, chunks, first int, given [][]election.Hash) error {
 	var indexes [][]byte
 	var hashes []election.Hash

@@ -10,8 +10,9 @@ import (
 	"hustings/internal/protocol/verifier"
 )
 
-// maxGuesses is how many of its attempts a mixer will stake on unverified lists.
-// After that it waits for verified ones, so nobody upstream can use them all up.
+// maxGuesses is the most attempts that a mixer makes on lists that are not verified
+// yet. After that it waits for a verified input, so that a cheat earlier in the chain
+// cannot use up all the attempts that the log allows.
 const maxGuesses = 32
 
 func (b *box) hear(from election.Party, release record.Release) {
@@ -117,8 +118,8 @@ func (s snapshot) due(mixer election.Party) bool {
 	return !s.final() && slices.Index(s.Order, mixer) >= len(s.Chain)
 }
 
-// nextPlace returns the place that a mixer's shuffle will have if every list upstream
-// proves good. It reports false until those lists exist.
+// nextPlace returns the position and input that a mixer's shuffle will have if every
+// earlier list turns out valid. It reports false until all those lists exist.
 func (s snapshot) nextPlace(mixer election.Party) (place, bool) {
 	at := place{len(s.Chain), s.Last.Index}
 	if !s.Closed || !s.due(mixer) {

@@ -7,9 +7,9 @@ import (
 	"hustings/internal/util/durable"
 )
 
-// steps is a folder of finished steps: a shuffle.Store. The prover seals and
-// checks what it puts there, and does again whatever is lost, so nothing is
-// synced and failures are ignored.
+// steps is a shuffle.Store in a folder, where finished steps are kept for a restart.
+// The prover encrypts and authenticates each step, and repeats any that is lost. So
+// nothing is synced, and failures are ignored.
 type steps string
 
 const maxStepSize = 1 << 30

@@ -59,8 +59,9 @@ func Stop(ctx context.Context, id *node.Identity) error {
 	return err
 }
 
-// CheckEnd says why the officer cannot end the poll at the time now. An End that
-// was signed too soon could be kept by a replica and posted later, so none leaves before.
+// CheckEnd returns an error if the officer may not end the poll at the time now. A
+// replica could keep an End entry that was signed too early and post it later, so none
+// is signed before this check passes.
 func CheckEnd(e *election.Election, current election.Summary, now time.Time) error {
 	switch {
 	case !e.Has(election.KindEnd):

@@ -68,8 +68,8 @@ func Unsent(e *election.Election, s *record.Status) (sentences []string) {
 // Open approves the opening, for the time in the manifest, after AwaitReady. If
 // members is not 0, the roll must be of that size. It returns the size of the roll.
 func Open(ctx context.Context, id *node.Identity, members int) (int, error) {
-	// An approval that is signed too soon could be kept and posted by a replica at
-	// any later time, so none leaves until the board says that all is ready.
+	// A replica could keep an approval that was signed too early, and post it at any
+	// later time. So none is sent until the board says that everything is ready.
 	status, err := AwaitReady(ctx, id)
 	if err != nil {
 		return 0, err

@@ -45,7 +45,8 @@ func decodeDocument(name string, data []byte, version int, v any) (*document, er
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
 	err = toml.NewDecoder(bytes.NewReader(d.text)).DisallowUnknownFields().Decode(v)
-	// A later format may have settings that this one lacks, which are then no mistakes.
+	// Check the version first, so that the settings of a later format are not reported
+	// as mistakes.
 	var head struct {
 		Version int `toml:"version"`
 	}

@@ -7,7 +7,8 @@ import (
 )
 
 // CheckExamples names each of the template's example candidates, statements and
-// wordings that the draft still has. A real election might share the template's titles.
+// wordings that the draft still has. It does not look at titles, since a real election
+// may well have the same ones.
 func (d *Draft) CheckExamples() error {
 	template, err := parseDraft("the template", Template(time.Now()))
 	if err != nil {

@@ -23,7 +23,7 @@ import (
 // rules is left to the replicas who signed it, and to the checker.
 type boardView struct {
 	Checkpoint []byte `json:"checkpoint"`
-	// Read is the number of entries that the rest reflects.
+	// Read is the number of entries that the other fields account for.
 	Read     int64 `json:"read"`
 	Deadline int64 `json:"deadline"`
 	// Fixed says that registrars can no longer change the roll by themselves.

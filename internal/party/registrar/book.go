@@ -10,7 +10,8 @@
 //
 // Whenever a command stops:
 //  1. A slot's member never changes, and a member has one slot.
-//  2. The book holds no code. Each derives from the key, the slot and a version.
+//  2. The book holds no code. Each code is derived from the registrar's key, the slot
+//     and a version.
 //  3. A code goes out only if the verified log has its slot on the roll, and only
 //     from the book that published the slot or took it from a slot file.
 //  4. A code is noted as sent only after it has gone, so a crash can send the
@@ -100,7 +101,8 @@ func OpenShared(dir string, id *node.Identity) (_ *Book, err error) {
 	if _, err := os.Stat(b.path(erasedFile)); err == nil {
 		return nil, fmt.Errorf("%s: %w: use another folder for another election", dir, ErrErased)
 	}
-	// The journal comes first, since it never speaks of a slot before the members do.
+	// Another process may be adding members. It stores them before the journal mentions
+	// them, so reading the journal first never meets an unknown slot.
 	if b.journal, err = readJournal(b.path(journalFile), b.heading(journalFile)); err != nil {
 		return nil, err
 	}

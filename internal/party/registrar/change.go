@@ -47,9 +47,9 @@ func (b *Book) Publish(ctx context.Context) error {
 	return b.sync(ctx)
 }
 
-// Strike takes members off the roll for good, by a public entry for each. It
-// returns how many entries it posted. Once the officer has approved the roll, an
-// entry only asks: every registrar and the officer must agree.
+// Strike takes members off the roll for good, by a public entry for each. It returns
+// how many entries it posted. Once the officer has approved the roll, such an entry is
+// only a request: every registrar and the officer must agree.
 func (b *Book) Strike(ctx context.Context, ids []string) (int, error) {
 	return b.change(ctx, ids, func(slot int, state State) (election.Entry, error) {
 		switch state {
@@ -129,7 +129,7 @@ func (b *Book) post(ctx context.Context, slot int, entry election.Entry) (*recor
 	return receipt, nil
 }
 
-// unfit says why nothing can be done for a member.
+// unfit returns an error that explains why a member's state rules out the change.
 func (b *Book) unfit(slot int, state State) error {
 	return fmt.Errorf("member %q %s", b.rows[slot].ID(), map[State]string{
 		Unpublished: "is not on the roll yet: every registrar must first run 'hustings roll publish', and after the approval the officer 'hustings officer amend'",

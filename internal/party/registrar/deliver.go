@@ -73,7 +73,8 @@ func (s State) canVote() bool {
 	return s != Unpublished && s != Claimed && s != Striking && s != Struck
 }
 
-// selected returns the slots of a selection. suits narrows it, unless it names members.
+// selected returns the slots of a selection. Unless the selection names its members,
+// only those that suits accepts are included.
 func (b *Book) selected(s Selection, suits func(slot int, state State) bool) ([]int, error) {
 	if len(s.Members) == 0 {
 		slots := b.deferredLast(b.slotsWhere(func(slot int, state State) bool {

@@ -90,13 +90,14 @@ func (b *Book) Import(list *members.List, o ImportOptions) (Imported, error) {
 		}
 	}
 	if o.Slots != "" {
-		// These slots are the agreed ones, even if a lost folder published them.
+		// The registrars have agreed on these slots, so this book may send their codes
+		// even if a data folder that is now lost published them.
 		return m.Imported, b.own(m.followed)
 	}
 	return m.Imported, nil
 }
 
-// own notes that the first n slots are this book's to send codes for.
+// own records that this book is responsible for sending the codes of the first n slots.
 func (b *Book) own(n int) error {
 	if n <= b.journal.owned {
 		return nil
@@ -179,9 +180,9 @@ func (m *merger) draw() {
 	rand.New(rand.NewChaCha8(seed)).Shuffle(len(added), func(i, j int) { added[i], added[j] = added[j], added[i] })
 }
 
-// follow gives the new members the slots that a slot file gives them. It trusts
-// the file with their order alone: the file must keep every earlier slot, and
-// add exactly the list's new members, once each and in the list's classes.
+// follow gives the new members the slots that a slot file gives them. Only the order is
+// taken on trust: the file must keep every earlier slot, and add exactly the list's new
+// members, once each and in the list's classes.
 func (m *merger) follow(path, heading string) error {
 	earlier := len(m.rows)
 	err := readLines(path, heading, func(_ string, line []byte) error {

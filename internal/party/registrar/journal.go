@@ -52,7 +52,8 @@ func (s State) Undelivered() bool { return s == Unpublished || s == Waiting || s
 
 // The other events in the journal.
 const (
-	// owned says that the slots below the event's are this book's to send codes for.
+	// owned says that this book is responsible for sending the codes of all slots below
+	// the event's.
 	owned State = "owned"
 	// tested says that the sender has had a test mail.
 	tested State = "tested"
@@ -65,8 +66,8 @@ const (
 	readdressed State = "readdressed"
 )
 
-// event is one line of the journal: a CRC-32, then these fields, apart by spaces,
-// and the time joined to the kind by @.
+// event is one line of the journal: a CRC-32, then these fields, separated by spaces.
+// The time is joined to the kind by @.
 type event struct {
 	kind State
 	slot int
@@ -83,7 +84,7 @@ type sending struct {
 	// state is an index into States, and 0 before any event.
 	state, version, round uint8
 	mailbox               mailbox
-	// deferred says that the last mail was.
+	// deferred says that the mail server deferred the last mail.
 	deferred bool
 }
 
@@ -131,7 +132,7 @@ func (j *journal) openForWriting() (err error) {
 	return err
 }
 
-// appendTo starts with a line feed, which parts the event from any torn line.
+// appendTo starts with a line feed, which separates the event from any torn line.
 func (e event) appendTo(out []byte) []byte {
 	body := fmt.Appendf(nil, "%s@%d %d %d %s", e.kind, e.time, e.slot, e.number, e.reason)
 	return fmt.Appendf(out, "\n%08x %s", crc32.ChecksumIEEE(body), body)

@@ -130,7 +130,8 @@ func (b *Book) mail(ctx context.Context, server *mailer.Server, slots []int, com
 	mails := func(yield func(event, mailer.Mail) bool) {
 		synced, reported, saved := time.Now(), time.Now(), b.boardSaved()
 		for _, slot := range slots {
-			// A strike or a reissue beside this mailing saves the view of the board.
+			// Read the board again after a while, or when another process has struck
+			// out or reissued a code, which updates the saved view.
 			if time.Since(synced) > syncEvery || !b.boardSaved().Equal(saved) {
 				// Members need their codes even while the board is out of reach.
 				brief, cancel := context.WithTimeout(ctx, syncEvery/4)

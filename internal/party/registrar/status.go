@@ -79,8 +79,8 @@ func (b *Book) List(ctx context.Context, keep func(State) bool) (iter.Seq[Standi
 	}, nil
 }
 
-// slotsWhere returns the slots that pass keep, in the order of their members'
-// ids. In any list or mailing, the order of slots would give the slots away.
+// slotsWhere returns the slots that pass keep, in the order of their members' ids. A
+// list or a mailing in the order of slots would reveal which member has which slot.
 func (b *Book) slotsWhere(keep func(slot int, state State) bool) (slots []int) {
 	for slot := range b.rows {
 		if keep(slot, b.state(slot)) {

@@ -24,10 +24,10 @@ func (v *View) ServeCheckpoint(w http.ResponseWriter, _ *http.Request) {
 	_, _ = w.Write(v.log.Seen().Note) // A client that has gone needs no answer.
 }
 
-// CompareWithMixers asks every mixer directly which log it follows, and fails
-// unless each is shown to be the log that the replicas give this party. Replicas
-// that have forked cannot pass by keeping a longer log's tiles to themselves.
-// It returns the mixers that gave no answer.
+// CompareWithMixers asks every mixer directly which log it follows, and fails unless
+// each is shown to be the log that the replicas give this party. It also fails if the
+// replicas withhold the hashes that the comparison needs. It returns the mixers that
+// gave no answer.
 func (v *View) CompareWithMixers(ctx context.Context) (silent []int, err error) {
 	mixers := v.Peers(election.Mixer)
 	notes, errs := make([][]byte, len(mixers)), make([]error, len(mixers))

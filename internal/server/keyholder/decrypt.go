@@ -56,7 +56,8 @@ func (v *View) isMixer(index int) bool {
 	return v.Self == election.Party{Role: election.Mixer, Index: index}
 }
 
-// MayDecrypt says why the party must not now decrypt a box with a mixer's keys.
+// MayDecrypt returns nil if the party may now decrypt a box with a mixer's keys, and
+// otherwise the reason why not.
 func (v *View) MayDecrypt(status verifier.BoxStatus, mixer int) error {
 	own := func(link verifier.Link) bool { return link.Party == v.Self }
 	switch {
@@ -72,8 +73,9 @@ func (v *View) MayDecrypt(status verifier.BoxStatus, mixer int) error {
 	return nil
 }
 
-// secrets is the only way to the keys for a box: a mixer's own, or the party's shares
-// of a lost one's. It pins the one list that they may be used on.
+// secrets returns the keys with which the party decrypts a box: its own, or its shares
+// of a lost mixer's. Every decryption gets its keys here, so this is where MayDecrypt
+// is enforced and the list is pinned.
 func (v *View) secrets(status verifier.BoxStatus, mixer int) (secrets []group.Scalar, err error) {
 	if err := v.MayDecrypt(status, mixer); err != nil {
 		return nil, err
@@ -93,8 +95,9 @@ func (v *View) secrets(status verifier.BoxStatus, mixer int) (secrets []group.Sc
 // provingShare is the part of a full decryption's time that its proof takes.
 const provingShare = 0.12
 
-// Decrypt gives sink the shares of a chain's last list as they are made, and then
-// their index, and returns their entry. The caller cannot name the list.
+// Decrypt decrypts the last list of a box's chain. It gives sink each chunk of shares
+// as it is made, and then their index. It returns the entry to post. The caller has no
+// way to choose another list.
 func (v *View) Decrypt(ctx context.Context, t DecryptionTask, sink chunk.Sink, work shuffle.Work) (election.Entry, error) {
 	status := v.boxStatus(t.Box)
 	secrets, err := v.secrets(status, t.Mixer)

@@ -27,14 +27,16 @@ func (v *View) pinList(box int, list election.Hash) error {
 }
 
 // pinProof makes proof the only one from a sealed seed that the party will ever
-// release. All proofs from one seed have the same masks, so one that a fault has
-// spoiled would reveal the permutation beside the right one.
+// release. All proofs from one seed use the same random masks. If a hardware fault
+// spoiled one of them, anyone who had both that proof and the right one could work out
+// the permutation.
 func (v *View) pinProof(sealed []byte, proof election.Hash) error {
 	name := sha256.Sum256(sealed)
 	return v.pin(fmt.Sprintf(".proof-%x.pin", name[:16]), "proof", proof, ErrOtherProof)
 }
 
-// pin writes a hash to a file of the key folder, and gives other if that holds another.
+// pin writes a hash to a file in the key folder. If the file already holds a different
+// hash, it returns the error other.
 func (v *View) pin(suffix, what string, h election.Hash, other error) error {
 	path, want := v.file(suffix), fmt.Sprintf("{\"version\": %d, %q: %q}\n", pinVersion, what, h)
 	pinned, err := durable.WriteOnce(path, []byte(want), 0o600)

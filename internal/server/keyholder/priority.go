@@ -15,9 +15,10 @@ const (
 	priorityPoll = 10 * time.Millisecond
 )
 
-// priority pauses the checking of others' proofs while the party's own work, which
-// others wait for, is moving. Work that is stuck, as on a list that never comes,
-// pauses nothing: the checking may be what ends it.
+// priority pauses the checking of other parties' proofs while this party's own work is
+// making progress, since others are waiting for that work. If the work is stuck, for
+// example on a list that never comes, the checking goes on: it may show that the list
+// is wrong, which ends the wait.
 type priority struct{ until atomic.Pointer[time.Time] }
 
 func (p *priority) claim() { p.until.Store(new(time.Now().Add(priorityTime))) }

@@ -1,12 +1,16 @@
 // Package keyholder is what mixers and custodians share: their own verified view
 // of the record, the proving of a shuffle, and the one way to decrypt.
 //
-// For every holder of a share of the ballot key:
+// These rules hold for every party that has a share of the ballot key. To pin a value
+// means to write its hash to a file in the party's key folder, which is never changed
+// afterwards.
 //  1. It decrypts only the last list of a complete chain that it has verified
 //     itself, from the first entry of the log on.
 //  2. A mixer decrypts only if that chain holds its own shuffle.
-//  3. It pins a box's list in its key folder first, and never decrypts another.
-//  4. It pins a shuffle's proof there too, and never releases another from that seed.
+//  3. It pins a box's list before decrypting it, and never decrypts another list of
+//     that box.
+//  4. It pins a shuffle's proof before releasing it, and never releases another proof
+//     from that seed.
 package keyholder
 
 import (
@@ -87,8 +91,9 @@ func (v *View) Tasks() []func(context.Context) error {
 	return []func(context.Context) error{v.Swarm.Run, v.Verifier.Run, reader.Follow, v.savePoll, v.prefetch}
 }
 
-// prefetch follows hints while lists are still to come. The hints after that
-// are of shares or plaintexts, which only those who count need.
+// prefetch fetches the chunks that other mixers hint at, as long as shuffles are still
+// to come. Later hints are for shares or plaintexts, which only the parties that count
+// need.
 func (v *View) prefetch(ctx context.Context) error {
 	_, err := v.Verifier.Wait(ctx, func(s verifier.Status) bool {
 		if s.Closed && slices.ContainsFunc(s.Boxes, func(b *verifier.BoxStatus) bool { return len(b.Chain)+len(b.Pending) < len(b.Order) }) {
@@ -110,8 +115,9 @@ func (v *View) Await(ctx context.Context, done func(election.Summary) bool) erro
 // ErrOvertaken says that other entries came first, so that one no longer fits the log.
 var ErrOvertaken = errors.New("the log has moved on")
 
-// Submit returns nil as soon as the board gives a receipt for an entry. It gives
-// ErrOvertaken only once the view shows the reason, since a refusal may be a lie.
+// Submit posts an entry, and returns nil as soon as the board gives a receipt. The
+// board's refusal may be a lie, so Submit returns ErrOvertaken only once the party's
+// own view of the log refuses the entry too.
 func (v *View) Submit(ctx context.Context, entry election.Entry) error {
 	const catchUp = 5 * time.Second
 	for {
@@ -141,7 +147,8 @@ func (v *View) Post(ctx context.Context, entry election.Entry) error {
 	return v.AwaitRefusal(ctx, entry)
 }
 
-// AwaitRefusal waits until the view's log would refuse an entry, as it does one that it holds.
+// AwaitRefusal waits until the party's view of the log would refuse an entry, either
+// because it holds that entry or because the entry no longer fits.
 func (v *View) AwaitRefusal(ctx context.Context, entry election.Entry) error {
 	if err := v.Await(ctx, func(election.Summary) bool { return v.State.Peek(entry).Refusal != nil }); err != nil {
 		return err

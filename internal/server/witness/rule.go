@@ -1,10 +1,12 @@
 // Package witness makes a mixer a witness of the board's log, in the formats of
 // c2sp.org/tlog-witness and c2sp.org/tlog-cosignature.
 //
-// A witness remembers one tree, its head.
+// A witness keeps the replicas from signing two different logs unnoticed. It remembers
+// the size and root hash of the last log that it cosigned, which is called its head.
 //  1. It cosigns only a tree that the manifest's quorum of replicas signed.
-//  2. It moves its head only to an extension of it, or to a standing checkpoint
-//     that is at least as long. The second frees it from a branch that has lost.
+//  2. It moves its head only to an extension of it, or to a standing checkpoint that is
+//     at least as long. The second case lets it leave a branch that the board has
+//     dropped.
 //  3. The new head is on disk before the cosignature leaves.
 //
 // It shares no lock, queue or connection with the mix, and needs nothing from the
@@ -38,7 +40,8 @@ func Check(q record.Quorum, keys record.SignatureChecker, head tlog.Tree, a *rec
 	case a.Old != head.N:
 		return &record.OldSizeError{Size: head.N}
 	case q.Stands(a.SignedTree):
-		// Either it extends the head, or the head's branch can never stand.
+		// The checkpoint already stands. If it does not extend the head, then the head
+		// is on a branch that can never stand, and is safe to leave.
 		return nil
 	case head.N == 0 && len(a.Proof) == 0:
 		return nil

@@ -1,11 +1,11 @@
 // Package batch gathers the requests of many goroutines into batches, for work
 // that costs less in bulk.
 //
-// A request that finds the queue idle starts at once. Under load, batches start
-// a pace apart, or sooner when one is full, so the fixed cost of a batch is paid
-// a bounded number of times a second. When every worker is busy the batches
-// grow, and when the queue is full a request is refused without waiting. An idle
-// queue holds no goroutine, so it needs no closing.
+// A request that finds the queue idle starts at once. Under load, batches start at
+// least Options.Pace apart, unless one is full. So the fixed cost of a batch is paid
+// only a limited number of times a second. When every worker is busy the batches grow,
+// and when the queue is full a request is refused without waiting. An idle queue has no
+// goroutine, so it does not need to be closed.
 package batch
 
 import (

@@ -10,8 +10,9 @@ import (
 // ErrDiffers says that a file which is written only once holds something else.
 var ErrDiffers = errors.New("the file holds something else")
 
-// WriteOnce makes data the one content that a file will ever have. It can be
-// repeated. If the file holds something else, it returns that, with ErrDiffers.
+// WriteOnce creates a file that is never changed afterwards. Calling it again with the
+// same data succeeds. If the file holds other data, it returns that data and
+// ErrDiffers.
 func WriteOnce(path string, data []byte, perm fs.FileMode) (held []byte, err error) {
 	if err := CreateFile(path, data, perm); !errors.Is(err, fs.ErrExist) {
 		return data, err

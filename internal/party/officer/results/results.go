@@ -85,7 +85,7 @@ type contest struct {
 	Margin string
 	// RollChange counts the changes to its electorate.
 	RollChange audit.RollChange
-	// Corrections lists the officer's to its texts.
+	// Corrections lists the officer's corrections to the contest's texts.
 	Corrections []audit.Change
 	// BLT is the name of the ballot file.
 	BLT string

@@ -1,6 +1,6 @@
-// Package letter words what a registrar tells a member: as a mail, a printed
-// page, or a row for a mail merge. In each, a name or title stays text and never
-// becomes markup or a formula.
+// Package letter writes a registrar's message to a member as a mail, a printed page, or
+// a row for a mail merge. In each, a name or title stays text and never becomes markup
+// or a formula.
 package letter
 
 import (

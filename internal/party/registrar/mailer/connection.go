@@ -29,14 +29,14 @@ const (
 	maxReplySize = 256 << 10
 )
 
-// connection is one line to the server. It dials when it has none.
+// A connection is one SMTP session. It dials the server when it is not connected.
 type connection struct {
 	*Server
 	socket *socket
 	client *smtp.Client
 }
 
-// tlsError is a certificate that another try would not make good.
+// A tlsError means that the server's certificate is bad, so trying again will not help.
 type tlsError = tls.CertificateVerificationError
 
 // offer hands the server a mail. Servers hang up on idle or long connections,

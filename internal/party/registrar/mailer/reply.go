@@ -23,7 +23,7 @@ const (
 type verdict int
 
 const (
-	// refused is a lasting no to this mail.
+	// refused means that the server has rejected this mail for good.
 	refused verdict = iota
 	// deferred asks for this mail again later.
 	deferred

@@ -22,7 +22,8 @@ const (
 	connectionTries = 8
 	// maxHeld is the most mails that wait for another try. No new one is begun beyond it.
 	maxHeld = 200
-	// maxFailedInARow ends a mailing before a fault of the sender's is held against every member.
+	// maxFailedInARow ends a mailing after so many failures in a row. The fault is then
+	// likely to be the sender's, and should not be recorded against every member.
 	maxFailedInARow = 20
 )
 
@@ -46,7 +47,8 @@ type job[T any] struct {
 type mailing[T any] struct {
 	*Server
 	done func(T, *Failure) error
-	// Each job goes to a connection by offers. It comes back by returns if it needs another try, and else nil does.
+	// dispatch sends each job to a connection on offers. The connection answers on
+	// returns, with the job if it needs another try, and otherwise with nil.
 	offers, returns chan *job[T]
 
 	failedInARow, connected atomic.Int64
@@ -57,9 +59,9 @@ type mailing[T any] struct {
 // or failed. A mail that the server defers is tried again while others go on. A
 // mail whose last reply never comes is not, since it may have arrived.
 //
-// A connection that the server pushes back waits ever longer, and then ends. Send
-// stops when the last has ended, at a failure that is not particular to one
-// mail, such as ErrQuota, or when done fails.
+// If the server keeps answering that it is busy, the connection waits longer each time,
+// and in the end gives up. Send stops when the last has ended, at a failure that is not
+// particular to one mail, such as ErrQuota, or when done fails.
 func Send[T any](ctx context.Context, s *Server, mails iter.Seq2[T, Mail], done func(T, *Failure) error) error {
 	m := &mailing[T]{Server: s, done: done, offers: make(chan *job[T]), returns: make(chan *job[T])}
 	m.connected.Store(int64(s.connections))

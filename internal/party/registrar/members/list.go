@@ -40,10 +40,10 @@ func (m Member) Mailbox() string {
 	return m.Email
 }
 
-// Row is a Member packed into one line of text, to save memory: the id, the
-// name, the email address and the lines of the postal address, apart by tabs.
-// If any is set, the class, the language and a mark for no email follow, each
-// after a unit separator. Rows sort by id.
+// Row is a Member packed into one line of text, to save memory: the id, the name, the
+// email address and the lines of the postal address, separated by tabs. If any is set,
+// the class, the language and a mark for no email follow, each after a unit separator.
+// Rows sort by id.
 type Row string
 
 const unitSeparator = "\x1f"
@@ -177,8 +177,8 @@ func (l *List) Find(id string) (int, bool) {
 	return int(i), ok
 }
 
-// Over returns the member at an index, with an earlier row's value for each
-// column that the file lacks.
+// Over returns the member at an index. For each column that the file lacks, it keeps
+// the value from the member's earlier row.
 func (l *List) Over(i int, earlier Row) Row {
 	if l.Rows[i] == earlier {
 		return earlier

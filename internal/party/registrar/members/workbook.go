@@ -115,7 +115,8 @@ func checkXML(part *zip.File) error {
 	return errors.New("it is nested too deeply")
 }
 
-// sameLine keeps a row on one line. A vertical tab still parts the lines of an address.
+// sameLine keeps a row on one line. A vertical tab still separates the lines of an
+// address.
 var sameLine = strings.NewReplacer("\n", "\v", "\r", "\v")
 
 func sheetText(book *excelize.File, sheet string, limit int64) (_ []byte, err error) {
