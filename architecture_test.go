@@ -17,17 +17,30 @@ import (
 
 const module = "hustings/"
 
-// importsOf returns, for each folder, what its Go files import under any build
-// tags. It reads the files whose names pass keep.
-func importsOf(t *testing.T, keep func(name string) bool) map[string][]string {
-	imports := map[string][]string{}
+// walkSource calls visit for each file of the repository, apart from downloaded and hidden ones.
+func walkSource(t *testing.T, visit func(name string, d fs.DirEntry) error) {
 	err := filepath.WalkDir(".", func(name string, d fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
 			return err
-		case d.IsDir() && name != "." && (d.Name() == "node_modules" || strings.HasPrefix(d.Name(), ".")):
+		case !d.IsDir():
+			return visit(name, d)
+		case name != "." && (d.Name() == "node_modules" || strings.HasPrefix(d.Name(), ".")):
 			return filepath.SkipDir
-		case filepath.Ext(name) != ".go" || !keep(d.Name()):
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// importsOf returns, for each folder, what its Go files import under any build
+// tags. It reads the files whose names pass keep.
+func importsOf(t *testing.T, keep func(name string) bool) map[string][]string {
+	imports := map[string][]string{}
+	walkSource(t, func(name string, d fs.DirEntry) error {
+		if filepath.Ext(name) != ".go" || !keep(d.Name()) {
 			return nil
 		}
 		file, err := parser.ParseFile(token.NewFileSet(), name, nil, parser.ImportsOnly)
@@ -44,8 +57,8 @@ func importsOf(t *testing.T, keep func(name string) bool) map[string][]string {
 		imports[dir] = slices.Compact(list)
 		return nil
 	})
-	if err != nil || len(imports) == 0 {
-		t.Fatalf("no Go files were read: %v", err)
+	if len(imports) == 0 {
+		t.Fatal("no Go files were read")
 	}
 	return imports
 }
