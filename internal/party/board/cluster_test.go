@@ -168,11 +168,13 @@ func (c *cluster) relay(conn net.Conn, from, to int) {
 		return
 	}
 	defer onward.Close()
+	// Between two bare sockets, io.Copy would hold a pipe open, and the tests would run out of files.
+	forward := func(to io.Writer, from io.Reader) { _, _ = io.Copy(struct{ io.Writer }{to}, struct{ io.Reader }{from}) }
 	go func() {
-		_, _ = io.Copy(conn, onward)
+		forward(conn, onward)
 		_ = conn.Close()
 	}()
-	_, _ = io.Copy(onward, conn)
+	forward(onward, conn)
 }
 
 func (c *cluster) cut(from, to int) bool { return from != outside && c.side[from] != c.side[to] }
