@@ -1,0 +1,32 @@
+package core
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"golang.org/x/mod/sumdb/tlog"
+)
+
+type emptyLog struct{}
+
+func (emptyLog) Tree() (tlog.Tree, bool)  { return tlog.Tree{}, false }
+func (emptyLog) Prefix(int64) tlog.Tree   { return tlog.Tree{} }
+func (emptyLog) Heads(uint64) (int, bool) { return 0, false }
+
+func TestAtMostTwoReplicasAreBarredAndAMajorityMayStillLead(t *testing.T) {
+	for replicas, want := range map[int][]int{2: nil, 3: {1}, 5: {1, 2}, 7: {1, 2}} {
+		c, err := New(Config{Replicas: replicas, Witnessed: &Witnessed{Log: emptyLog{}}, Rand: rand.New(rand.NewPCG(1, 0))}, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for leader := 1; leader < replicas; leader++ {
+			term := uint64(leader)
+			c.watch.leaders[term] = leader
+			c.Accuse(term)
+		}
+		if got := c.Status().Barred; !slices.Equal(got, want) {
+			t.Errorf("of %d replicas, %v are barred, want %v", replicas, got, want)
+		}
+	}
+}
