@@ -91,8 +91,9 @@ type Options struct {
 const WithoutRisk = consensus.WithoutRisk
 
 // SplitRisk is what to tell an operator who sets Options.Split.
-const SplitRisk = "resolving a split takes the branch that more than half of all the mixers have cosigned or could cosign: " +
-	"with seven mixers no receipt is lost if one of them has lied or lost its data, but with two such mixers receipts may be lost"
+const SplitRisk = "resolving a split takes the branch that at least half of all the mixers have cosigned or could cosign: " +
+	"with seven mixers no receipt is lost if one of them has lied or lost its data, but with two such mixers receipts may be lost " +
+	"(with one, two or four mixers in all, a single one is enough for that)"
 
 // replica is one running replica.
 type replica struct {

@@ -236,9 +236,10 @@ func (n *Notary) takeHead(w *witness, r Request, a Answer) {
 }
 
 // Heads implements core.SignedLog.
-func (n *Notary) Heads(survey uint64) (extended, others int) {
+func (n *Notary) Heads(survey uint64) (extended int, outvoted bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	others := 0
 	for i := range n.witnesses {
 		if w := &n.witnesses[i]; survey != n.survey {
 			w.answered, w.extended, w.askAt = false, false, 0
@@ -249,7 +250,7 @@ func (n *Notary) Heads(survey uint64) (extended, others int) {
 		}
 	}
 	n.survey, n.surveyAt = survey, n.now
-	return extended, others
+	return extended, len(n.witnesses)-others < n.cfg.Heads()
 }
 
 // Stalled reports whether the replica has been waiting to join, or for a checkpoint, for a while.

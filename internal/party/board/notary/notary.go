@@ -77,11 +77,12 @@ type Config struct {
 	Split bool
 }
 
-// Heads is how many witnesses must back a restart. To resolve a split, a bare
-// majority will do, which is safe only if at most one of them is bad.
+// Heads is how many witnesses must back a restart. To resolve a split, half of
+// them are enough, since no branch may have more. With four of seven, that is safe
+// only if at most one witness is bad.
 func (cfg Config) Heads() int {
 	if cfg.Split {
-		return cfg.Quorum.Witnesses/2 + 1
+		return (cfg.Quorum.Witnesses + 1) / 2
 	}
 	return cfg.Quorum.Cosigners
 }

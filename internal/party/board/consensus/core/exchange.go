@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -55,21 +56,22 @@ func (c *Core) updateReport() {
 func (c *Core) compareLogs() (changed bool) {
 	own, log := &c.own, c.cfg.Witnessed.Log
 	own.tree, own.behind = log.Tree()
-	own.applied, own.extends[c.cfg.Self] = c.log.at(c.handed), true
+	own.applied, own.extends[c.cfg.Self], own.contains[c.cfg.Self] = c.log.at(c.handed), true, true
 	for _, p := range c.peers {
 		if p.report == nil {
 			continue
 		}
-		own.contains[p.id] = p.report.applied.Index < c.log.base.Index || c.log.contains(p.report.applied)
 		if trees := [2]tlog.Tree{own.tree, p.report.tree}; p.compared == nil || *p.compared != trees {
 			p.compared, own.extends[p.id], changed = &trees, c.extends(p.report.tree), true
 		}
+		// For a position before the entries that are kept, only the signed logs can be compared.
+		own.contains[p.id] = c.log.contains(p.report.applied) || p.report.applied.Index < c.log.base.Index && own.extends[p.id]
 	}
-	extended, others := log.Heads(c.survey)
+	extended, outvoted := log.Heads(c.survey)
 	if uint64(extended) > own.heads {
 		own.heads, changed = uint64(extended), true
 	}
-	own.outvoted = others >= c.cfg.Witnessed.Heads
+	own.outvoted = outvoted
 	return c.cfg.Witnessed.Split && c.search() || changed
 }
 
@@ -140,38 +142,22 @@ func (c *Core) sameNonces(r *report, omitted int) bool {
 
 // conclude ends the wait with the best of the members' logs, if they may go on.
 func (c *Core) conclude(members []member, omitted int) bool {
-	all := len(members) == c.cfg.Replicas
+	all, best := len(members) == c.cfg.Replicas, mostRecent(members)
 	if w := c.cfg.Witnessed; w != nil {
-		i := slices.IndexFunc(members, func(m member) bool { return c.vouches(m, members, all) })
-		if i < 0 {
-			return w.Split && c.yield(members)
-		}
-		// A restart that dropped a standing checkpoint has the later terms, but must not win.
-		voucher := members[i]
-		dropped := func(m member) bool {
-			return m.behind && !voucher.behind && Epoch(m.last.Term) > Epoch(voucher.last.Term) && !m.contains[voucher.id]
-		}
-		if dropped(members[0]) {
-			c.divergedAt = max(c.now, 1)
-		}
-		if slices.ContainsFunc(members, dropped) {
-			return false
+		i := slices.IndexFunc(members, func(m member) bool { return extendsAll(m, members) && (all || c.witnessesAccept(m)) })
+		switch {
+		case i < 0:
+			return w.Split && c.leaveLosingBranch(members)
+		case w.Split && c.awaitConflictingRaftLogs(members), c.awaitDroppedEpochs(members, members[i]):
+			return c.out.Err != nil
 		}
 	}
-	best, term := members[0], c.term
-	for _, m := range members {
-		if term = max(term, m.term); m.last.after(best.last) {
-			best = m
-		}
-	}
-	if i := slices.IndexFunc(members, func(m member) bool { return c.misses(m, best.last) }); i >= 0 {
-		// A peer that may be lying cannot stop this replica, and an absent one may yet have the entries.
-		if c.cfg.Witnessed == nil || i == 0 && omitted == Nobody {
-			c.out.Err = ErrLost
-		}
+	if c.lacksCommitted(members, best, omitted) {
 		return c.out.Err != nil
 	}
-	if term++; !all {
+	term := slices.MaxFunc(members, func(a, b member) int { return cmp.Compare(a.term, b.term) }).term + 1
+	// If the best log has no part in the latest epoch, other logs may have used that epoch's terms.
+	if !all || c.newEpoch(best.last.Term, term) {
 		term = c.jump(term, members)
 	}
 	c.omitted, c.supplier = omitted, best.id
@@ -179,17 +165,58 @@ func (c *Core) conclude(members []member, omitted int) bool {
 	return true
 }
 
-// vouches reports whether a member's signed log extends those of all members
-// and, unless they are all the replicas, enough witnesses' heads and all that it knows to stand.
-func (c *Core) vouches(m member, members []member, all bool) bool {
-	return !slices.ContainsFunc(members, func(other member) bool { return !m.extends[other.id] }) &&
-		(all || !m.behind && m.heads >= uint64(c.cfg.Witnessed.Heads))
+// mostRecent returns the first member whose Raft log ends with the highest term and index.
+func mostRecent(members []member) member {
+	return slices.MaxFunc(members, func(a, b member) int { return a.last.compare(b.last) })
 }
 
-// misses reports whether a member knows of committed entries beyond the best log.
-// Those of an earlier epoch may have been dropped on purpose.
-func (c *Core) misses(m member, best Position) bool {
-	return m.floor > best.Index && (c.cfg.Witnessed == nil || m.floor > m.last.Index && Epoch(m.term) >= Epoch(best.Term))
+// extendsAll reports whether a member's signed log extends those of all the members.
+func extendsAll(m member, members []member) bool {
+	return !slices.ContainsFunc(members, func(other member) bool { return !m.extends[other.id] })
+}
+
+// witnessesAccept reports whether a member's signed log extends the heads of enough
+// witnesses, and every standing checkpoint that the member knows of.
+func (c *Core) witnessesAccept(m member) bool {
+	return !m.behind && m.heads >= uint64(c.cfg.Witnessed.Heads)
+}
+
+// awaitDroppedEpochs reports whether any member took part in a restart that dropped
+// a standing checkpoint, which the member longest still holds. Such a Raft log has
+// the later terms, but must not be chosen. The exchange waits until it is set aside.
+func (c *Core) awaitDroppedEpochs(members []member, longest member) bool {
+	dropped := func(m member) bool {
+		return m.behind && !longest.behind && Epoch(m.last.Term) > Epoch(longest.last.Term) && !m.contains[longest.id]
+	}
+	if dropped(members[0]) {
+		c.divergedAt = max(c.now, 1)
+	}
+	return slices.ContainsFunc(members, dropped)
+}
+
+// lacksCommitted reports whether a member knows of committed entries that the best
+// log lacks. If that member is this replica, and nobody can have them, it stops.
+//
+// With witnesses, entries of another epoch may have been dropped on purpose. An
+// earlier epoch's never matter. A later epoch has had no standing checkpoint if the
+// witnesses accept the members' log, since they would have cosigned its restart entry.
+func (c *Core) lacksCommitted(members []member, best member, omitted int) bool {
+	if c.cfg.Witnessed == nil {
+		if slices.ContainsFunc(members, func(m member) bool { return m.floor > best.last.Index }) {
+			c.out.Err = ErrLost
+		}
+		return c.out.Err != nil
+	}
+	accepted, epoch := slices.ContainsFunc(members, c.witnessesAccept), Epoch(best.last.Term)
+	lost := func(m member) bool {
+		return m.floor > max(best.last.Index, m.last.Index) && (Epoch(m.term) == epoch || Epoch(m.term) > epoch && !accepted)
+	}
+	// A peer's word is not enough to stop for, and a replica that was left out may still have the entries.
+	undecided := Epoch(c.term) > epoch && slices.ContainsFunc(members, func(m member) bool { return !m.outvoted })
+	if lost(members[0]) && omitted == Nobody && !undecided {
+		c.out.Err = ErrLost
+	}
+	return slices.ContainsFunc(members, lost)
 }
 
 // jump returns a term that no absent replica can have used, so that their logs

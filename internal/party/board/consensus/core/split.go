@@ -74,9 +74,9 @@ func (m member) support() int64 {
 	return m.backed
 }
 
-// yield stops this replica if the winner's branch conflicts with its own. Those
+// leaveLosingBranch stops this replica if the winner's branch conflicts with its own. Those
 // who lack the longest shared log go first, so that it stays the longest.
-func (c *Core) yield(members []member) bool {
+func (c *Core) leaveLosingBranch(members []member) bool {
 	if slices.ContainsFunc(members, func(m member) bool { return !m.searched }) {
 		return false
 	}
@@ -88,7 +88,31 @@ func (c *Core) yield(members []member) bool {
 	if self := members[0]; winner.behind || winner.heads < uint64(c.cfg.Witnessed.Heads) || !loses(self) || !goesFirst(self) && slices.ContainsFunc(members, goesFirst) {
 		return false
 	}
-	// The new epoch keeps it from signing again until witnesses have cosigned the winner's branch.
-	c.out.Err = &LosingBranchError{c.jump(c.term, members)}
+	c.stopAsLoser(members)
 	return true
+}
+
+// awaitConflictingRaftLogs is for members whose signed logs agree. It reports whether
+// any has a Raft log that cannot lead to the longest signed log, and stops this
+// replica if it is one. For example, a replica may have applied the empty first batch
+// of a new epoch at an index where the winner has a ballot. Its signed log is then a
+// prefix of the winner's, but its later term would make the exchange drop that ballot.
+func (c *Core) awaitConflictingRaftLogs(members []member) bool {
+	// Every member must pick the same ones, so ties go to the lowest index.
+	sorted := slices.SortedFunc(slices.Values(members), func(a, b member) int { return cmp.Compare(a.id, b.id) })
+	longest := mostRecent(slices.DeleteFunc(slices.Clone(sorted), func(m member) bool { return !extendsAll(m, members) }))
+	best := mostRecent(slices.DeleteFunc(sorted, func(m member) bool { return m.id != longest.id && !m.contains[longest.id] }))
+	conflicts := func(m member) bool {
+		return m.last.compare(best.last) > 0 || m.id != longest.id && !best.contains[m.id]
+	}
+	if conflicts(members[0]) {
+		c.stopAsLoser(members)
+	}
+	return slices.ContainsFunc(members, conflicts)
+}
+
+// stopAsLoser has this replica set its log aside. It starts again in a new epoch,
+// so it signs nothing that could stand until witnesses have cosigned the winner's branch.
+func (c *Core) stopAsLoser(members []member) {
+	c.out.Err = &LosingBranchError{c.jump(c.term, members)}
 }

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"errors"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -69,10 +70,10 @@ type SignedLog interface {
 	Tree() (tree tlog.Tree, behind bool)
 	// Prefix returns the tree of the log's first entries.
 	Prefix(size int64) tlog.Tree
-	// Heads returns how many witnesses have a head that the log extends, and how
-	// many have another. It counts only those asked after the first call with this
-	// survey number.
-	Heads(survey uint64) (extended, others int)
+	// Heads returns how many witnesses have a head that the log extends, and whether
+	// so many have another that the log cannot reach [Witnessed.Heads]. It counts only
+	// the witnesses that were asked after the first call with this survey number.
+	Heads(survey uint64) (extended int, outvoted bool)
 }
 
 // A Position names one entry of the replicated log, and with it all the
@@ -82,9 +83,9 @@ type Position struct {
 	Term  uint64
 }
 
-// after reports whether a log that ends at p is more recent than one that ends at q.
-func (p Position) after(q Position) bool {
-	return p.Term > q.Term || p.Term == q.Term && p.Index > q.Index
+// compare is positive if a log that ends at p is more recent than one that ends at q.
+func (p Position) compare(q Position) int {
+	return cmp.Or(cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index))
 }
 
 // A Batch is a committed proposal. Indexes rise, with gaps where the log holds

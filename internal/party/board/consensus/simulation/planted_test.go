@@ -30,7 +30,7 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"join without fetching", "catchup.go", "		c.advance(c.commit)\n", "		g.Position = c.log.last()\n		g.committed = false\n		c.advance(g.Index)\n"},
 	{"accept reports with other nonces", "exchange.go", "p.report == nil || !c.sameNonces(p.report, omitted)", "p.report == nil"},
 	{"exchange without a silent replica", "exchange.go", "p.gone && p.report == nil:", "p.report == nil && len(c.missing()) == 1 && c.now > 50:"},
-	{"continue from the longest log", "exchange.go", "m.last.after(best.last)", "m.last.Index > best.last.Index"},
+	{"continue from the longest log", "exchange.go", "return a.last.compare(b.last)", "return cmp.Compare(a.last.Index, b.last.Index)"},
 	{"report only committed entries", "exchange.go", "= c.log.last(), c.term, c.floor", "= c.log.at(c.commit), c.term, c.floor"},
 	{"continue in the best log's own term", "exchange.go", "source: best.id}, term)", "source: best.id}, best.last.Term)"},
 	{"never leave Raft for an exchange", "rejoin.go", "(able < c.cfg.majority() || stuck)", "(able < 0 && stuck)"},
@@ -48,8 +48,9 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"3: move to whatever is longest", inWitness + "rule.go", "case q.Stands(a.SignedTree):", "case a.N > head.N:"},
 	{"3: move back to an old checkpoint", inWitness + "rule.go", "case a.Old > a.N:", "case q.Stands(a.SignedTree):\n		return nil\n	case a.Old > a.N:"},
 	{"3: stay on a branch that has lost", inWitness + "rule.go", "case q.Stands(a.SignedTree):", "case false:"},
-	{"4: restart without asking the witnesses", "exchange.go", "(all || !m.behind && m.heads >= uint64(c.cfg.Witnessed.Heads))", "true"},
-	{"4: restart in the same epoch", "exchange.go", "if term++; !all {", "if term++; !all && c.cfg.Witnessed == nil {"},
+	{"4: restart without asking the witnesses", "exchange.go", "(all || c.witnessesAccept(m))", "true"},
+	{"4: restart in the same epoch", "exchange.go", "if !all || c.newEpoch(best.last.Term, term) {", "if !all && c.cfg.Witnessed == nil {"},
+	{"4: go on in the terms of a dropped epoch", "exchange.go", " || c.newEpoch(best.last.Term, term) {", " {"},
 	{"4: sign without a provisional head", inNotary + "sign.go", "provisional := n.confirmed() < n.fence", "provisional := false"},
 	{"4: never restart with four", inRecord + "quorum.go", "return q.Witnesses > 0 && q.Alone >", "return q.Witnesses < 0 && q.Alone >"},
 	{"5: keep a contradicted log", inNotary + "notary.go", "		n.stop(&SetAside{c})\n", ""},
@@ -61,7 +62,9 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"6: never depose a censor", "depose.go", "w.complaint = c.term\n", ""},
 	{"6: refuse a censor for a fixed time", "depose.go", "		w.refusals[leader]++\n", ""},
 	{"split: ignore what three replicas share", "split.go", "	return m.backed\n", "	return 0\n"},
-	{"split: go on with three witnesses", inNotary + "notary.go", "Witnesses/2 + 1", "Witnesses / 2"},
+	{"split: go on with three witnesses", inNotary + "notary.go", "(cfg.Quorum.Witnesses + 1) / 2", "cfg.Quorum.Witnesses / 2"},
+	{"split: wait for more than half of the witnesses", inNotary + "notary.go", "(cfg.Quorum.Witnesses + 1) / 2", "cfg.Quorum.Witnesses/2 + 1"},
+	{"split: choose the latest Raft log, whatever it drops", "exchange.go", "w.Split && c.awaitConflictingRaftLogs(members), ", ""},
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {

@@ -20,7 +20,7 @@ var (
 )
 
 func TestRandomFaults(t *testing.T) {
-	const maxFailures = 5
+	const maxFailures = 30
 	var next, failures atomic.Uint64
 	var mu sync.Mutex
 	var total tally
@@ -170,8 +170,8 @@ func (w *world) recover() {
 	if !w.splitHalts() {
 		w.failf("no progress")
 	}
-	// A majority of witnesses and a quorum of them must have a good one in common.
-	if q := w.quorum(); w.badWitnesses() >= q.Witnesses/2+1+q.Cosigners-q.Witnesses {
+	// Half of the witnesses and a quorum of them must have a good one in common.
+	if q := w.quorum(); w.badWitnesses() >= (q.Witnesses+1)/2+q.Cosigners-q.Witnesses {
 		w.halts++
 		return
 	}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"hustings/internal/party/board/consensus/core"
+	"hustings/internal/party/board/notary"
+	"hustings/internal/protocol/record"
 )
 
 // witnessed runs a script on five replicas and seven witnesses.
@@ -103,13 +105,7 @@ func TestWitnessedFourWaitForTheOneThatHoldsAReceipt(t *testing.T) {
 
 func TestWitnessedRestartShutsOutACheckpointOnItsWay(t *testing.T) {
 	witnessed(t, func(w *world) {
-		w.keepWitnesses(0)
-		w.forgetOnTwo()
-		dropped := w.latestHead(w.replica(2))
-		// The witnesses answer for their heads, and fail before the four can ask them to cosign.
-		w.keepWitnesses(7)
-		w.runUntil(time.Minute, func() bool { return w.replica(0).status.Phase != core.Waiting })
-		w.keepWitnesses(0)
+		dropped := w.restartWithoutACheckpoint()
 		w.nothingStands()
 		w.keepWitnesses(7)
 		if w.chance(0.5) {
@@ -252,6 +248,69 @@ func TestWitnessedSplitWaitsForMostOfAllWitnesses(t *testing.T) {
 		w.resolveSplit()
 		w.nothingStands()
 		w.keepWitnesses(7)
+		w.resumes()
+	})
+}
+
+func TestWitnessedSplitIsResolvedWhenEachBranchHasHalfOfTheWitnesses(t *testing.T) {
+	scenarioWith(t, 5, 6, func(w *world) {
+		w.keepWitnesses(0)
+		w.corrupt(w.leader())
+		others := w.others(w.liar)
+		*w.liar.lies = lies{misled: others[:2], withholds: true}
+		w.runLoaded(time.Second)
+		w.liar.crash()
+		w.keepWitnesses(6)
+		w.submit(w.latestHead(w.replica(others[0])), w.witnesses[:3]...)
+		w.submit(w.latestHead(w.replica(others[2])), w.witnesses[3:]...)
+		w.resolveSplit()
+		w.resumes()
+	})
+}
+
+// restartWithoutACheckpoint has four replicas begin an epoch without a log that three
+// had signed, and returns that log's head. The witnesses answer only until the four have begun.
+func (w *world) restartWithoutACheckpoint() record.Head {
+	w.keepWitnesses(0)
+	w.forgetOnTwo()
+	dropped := w.latestHead(w.replica(2))
+	w.keepWitnesses(7)
+	w.runUntil(time.Minute, func() bool { return w.replica(0).status.Phase != core.Waiting })
+	w.keepWitnesses(0)
+	return dropped
+}
+
+func TestWitnessedSplitIsResolvedPastAnEpochThatAddedNoEntry(t *testing.T) {
+	witnessed(t, func(w *world) {
+		dropped, early := w.restartWithoutACheckpoint(), w.replica(4)
+		// One replica stops with the new epoch's empty first batch, and without its restart entry.
+		w.runUntil(time.Minute, func() bool { return early.applied.fence == notary.Unfenced })
+		early.crash()
+		early.disk.stored = early.applied
+		w.runLoaded(2 * time.Second)
+		w.keepWitnesses(7)
+		w.submit(dropped, w.witnesses[:4]...)
+		w.split()
+		w.resolveSplit()
+		w.resumes()
+	})
+}
+
+func TestWitnessedWriteAheadLogOfADroppedEpochIsNoSignOfLostEntries(t *testing.T) {
+	witnessed(t, func(w *world) {
+		dropped := w.restartWithoutACheckpoint()
+		w.runLoaded(10 * time.Second)
+		old := w.replica(4).backUp()
+		w.keepWitnesses(7)
+		w.submit(dropped, w.witnesses...)
+		w.split()
+		w.resumes()
+		w.run(time.Second)
+		for _, r := range w.replicas {
+			r.crash()
+		}
+		w.replica(4).replaceDisk(disk{records: old.records, stored: w.states[0]})
+		w.startAll()
 		w.resumes()
 	})
 }
