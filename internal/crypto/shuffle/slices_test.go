@@ -110,3 +110,23 @@ func TestSliceWeightsBindEverything(t *testing.T) {
 		}
 	}
 }
+
+// FuzzSlices gives a mixer any shares from another, and a checker any slice.
+func FuzzSlices(f *testing.F) {
+	p := newPoll(f, group.TestSmall(), 3, 2)
+	own := must(p.decrypt(p.secrets[0], p.ballots, nil).Shares.Chunk(f.Context(), 0))
+	f.Add(must(p.decrypt(p.secrets[1], p.ballots, nil).Shares.Chunk(f.Context(), 0)))
+	f.Add(p.plaintexts)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_, err := p.Plaintexts(t.Context(), p.list(p.ballots), p.count, 0, [][]byte{own, data})
+		if wrong, ok := errors.AsType[*CheckError](err); err != nil && (!ok || wrong.Index != 1) {
+			t.Fatalf("bad shares are not blamed on their sender: %v", err)
+		}
+		checker := *p
+		checker.t = t
+		hold, err := checker.slicesHold(data, 2)
+		if hold != bytes.Equal(data, p.plaintexts) || err != nil && !errors.As(err, new(*CheckError)) {
+			t.Fatalf("the slices hold: %v, %v", hold, err)
+		}
+	})
+}

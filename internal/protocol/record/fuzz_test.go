@@ -10,8 +10,12 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/mod/sumdb/tlog"
+
 	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/testkit/electiontest"
 )
 
 func FuzzCheckpoint(f *testing.F) {
@@ -74,6 +78,37 @@ func FuzzServerAnswers(f *testing.F) {
 			if err := status.WriteText(&text); err != nil || strings.ContainsAny(text.String(), "\x1b\r") {
 				t.Fatalf("the status reads %q, %v", &text, err)
 			}
+		}
+	})
+}
+
+// FuzzVersion2Answers gives any answer to the requests that only version 2 has.
+func FuzzVersion2Answers(f *testing.F) {
+	p := electiontest.New(f, electiontest.Config{Mixers: 2})
+	e, signed := p.Election, must(record.ParseNote(p.Election, newBoard(p, "entry", 3).checkpoint().Note))
+	f.Add(signed.Note(e))
+	f.Add(record.CosignatureLine(e, 1, record.Cosign(e, p.Key(election.Mixer, 1).Signing(), signed.Head, 1)))
+	f.Add([]byte(`{"size":9,"members":[20],"added":1,"struck":2}`))
+	f.Add([]byte(`{"version":1,"nodes":{"board:1":{"public":"https://a.example","signature":"00"}}}`))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		server := chunk.Peer{URL: "http://node", Client: &http.Client{Transport: parrot{http.StatusOK, body}}}
+		keys, other := record.ManifestKeys{Election: e}, record.Head{Tree: tlog.Tree{N: 4}}
+		if cosignature, err := record.AddCheckpoint(t.Context(), e, 1, server, &record.Addition{SignedTree: signed}); err == nil && keys.Cosigned(1, other, cosignature) {
+			t.Fatal("a cosignature holds for a tree that the witness never saw")
+		}
+		if head, _ := record.AskHead(t.Context(), e, server); head != nil && head.Head != signed.Head && record.Count(head.Signatures) > 0 && head.Verify(keys) == nil {
+			t.Fatal("a witness made up a signed head")
+		}
+		client := record.NewClient(e, []chunk.Peer{server})
+		if proposal, err := client.Proposal(t.Context()); err == nil {
+			e.Encode(proposal.Approve()) // These panic on a number that does not fit its field.
+			e.Encode(proposal.Amend())
+		}
+		if changes, _ := client.AllEntries(t.Context(), election.KindWithdraw, election.KindCorrect); len(changes) > 0 {
+			t.Fatal("a replica made up a change to the ballot")
+		}
+		if book, err := record.ParseNetwork(body); err == nil && book.Verify(e) == nil {
+			t.Fatal("a replica made up the address book")
 		}
 	})
 }

@@ -1,0 +1,33 @@
+package voter
+
+import (
+	"slices"
+	"testing"
+
+	"hustings/internal/crypto/blindsig"
+	"hustings/internal/protocol/election"
+)
+
+// FuzzIssuerAnswer gives any answer to a claim. The client goes on to index the issuers' keys by what it accepts.
+func FuzzIssuerAnswer(f *testing.F) {
+	share := make([]byte, len(blindsig.Share{}))
+	f.Add(share, false)
+	f.Add(slices.Concat([]byte{1}, share, []byte{0}, share, []byte{4}, share), true)
+	f.Fuzz(func(t *testing.T, body []byte, gathered bool) {
+		const asked, issuers = 1, 5
+		manifest, want := election.Manifest{Version: 1, Issuers: make([]election.Card, issuers), IssuerThreshold: 3}, 1
+		if gathered {
+			manifest.Version, want = 2, 3
+		}
+		c := &Client{connection: &connection{e: &election.Election{Manifest: manifest}}}
+		got, err := c.readShares(asked, body)
+		if _, own := got[asked+1]; err == nil && (!own || len(got) != want) {
+			t.Fatalf("accepted %d shares, with the issuer's own: %v", len(got), own)
+		}
+		for number := range got {
+			if number < 1 || number > issuers {
+				t.Fatalf("accepted a share of issuer %d", number)
+			}
+		}
+	})
+}
