@@ -4,9 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 
+	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
+	"hustings/internal/util/parallel"
 )
 
 // Keys returns the joint keys of every class, checked against the parties' own
@@ -50,12 +51,10 @@ func (c *Client) keyEntries(ctx context.Context, query string, classes int) (ent
 // approve or amend. Nothing proves it, but the board refuses an entry that names a false one.
 func (c *Client) Proposal(ctx context.Context) (best *election.Proposal, err error) {
 	const maxSize = 16 << 10
-	proposals, errs := make([]election.Proposal, len(c.replicas)), make([]error, len(c.replicas))
-	var asking sync.WaitGroup
-	for i, replica := range c.replicas {
-		asking.Go(func() { errs[i] = callJSON(ctx, replica, "/proposal", maxSize, statusTimeout, &proposals[i]) })
-	}
-	asking.Wait()
+	proposals, errs := parallel.Map(c.replicas, func(replica chunk.Peer) (p election.Proposal, err error) {
+		err = callJSON(ctx, replica, "/proposal", maxSize, statusTimeout, &p)
+		return p, err
+	})
 	for i := range proposals {
 		if p := &proposals[i]; errs[i] == nil && p.Fits(c.e) && (best == nil || p.Size > best.Size) {
 			best = p

@@ -8,12 +8,12 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"sync"
 	"text/tabwriter"
 	"time"
 
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
+	"hustings/internal/util/parallel"
 )
 
 const (
@@ -143,12 +143,7 @@ func AskStatus(ctx context.Context, replica chunk.Peer, timeout time.Duration) (
 // BestStatus asks replicas all at once, and returns the answer of the one that
 // has come furthest.
 func BestStatus(ctx context.Context, replicas []chunk.Peer) (*Status, error) {
-	statuses, errs := make([]*Status, len(replicas)), make([]error, len(replicas))
-	var wg sync.WaitGroup
-	for i, replica := range replicas {
-		wg.Go(func() { statuses[i], errs[i] = AskStatus(ctx, replica, statusTimeout) })
-	}
-	wg.Wait()
+	statuses, errs := parallel.Map(replicas, func(replica chunk.Peer) (*Status, error) { return AskStatus(ctx, replica, statusTimeout) })
 	var best *Status
 	for _, s := range statuses {
 		if s != nil && (best == nil || s.Joined && !best.Joined || s.Joined == best.Joined && s.Size > best.Size) {

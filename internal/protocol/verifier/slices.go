@@ -3,6 +3,7 @@ package verifier
 import (
 	"bytes"
 	"context"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -233,9 +234,7 @@ func (b *Box) checkSliceProofs(ctx context.Context, folded foldedSlices, proofs 
 		}
 	}
 	b.update(func() {
-		for key, verdict := range found {
-			b.verdicts[key] = verdict
-		}
+		maps.Copy(b.verdicts, found)
 		b.folded = &folded
 	})
 	return nil
@@ -279,11 +278,7 @@ func (b *Box) planBlame(r *chain, decryptions []item) *job {
 		return nil
 	}
 	return &job{items: judged, whole: true, run: func(context.Context, chunk.Source) error {
-		b.update(func() {
-			for key, verdict := range found {
-				b.verdicts[key] = verdict
-			}
-		})
+		b.update(func() { maps.Copy(b.verdicts, found) })
 		return nil
 	}}
 }

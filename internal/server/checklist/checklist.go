@@ -9,13 +9,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
+	"hustings/internal/util/parallel"
 )
 
 const (
@@ -112,13 +112,12 @@ const (
 
 // Fetch returns the list of the replica that has come furthest.
 func Fetch(ctx context.Context, replicas []chunk.Peer) (*List, error) {
-	lists := make([]List, len(replicas))
-	errs := askAll(replicas, func(i int, replica chunk.Peer) error {
+	lists, errs := parallel.Map(replicas, func(replica chunk.Peer) (list List, err error) {
 		data, err := record.Call(ctx, replica.Client, replica.URL+Path, nil, maxListSize, patience)
-		if err != nil {
-			return err
+		if err == nil {
+			err = json.Unmarshal(data, &list)
 		}
-		return json.Unmarshal(data, &lists[i])
+		return list, err
 	})
 	var best *List
 	for i := range lists {
@@ -134,18 +133,8 @@ func Fetch(ctx context.Context, replicas []chunk.Peer) (*List, error) {
 
 // ReportErased tells every replica that a party has erased its secrets.
 func ReportErased(ctx context.Context, id *node.Identity) error {
-	return errors.Join(askAll(id.Peers(election.Board), func(_ int, replica chunk.Peer) error {
-		_, err := record.Call(ctx, replica.Client, replica.URL+ErasedPath, []byte{}, 0, patience)
-		return err
-	})...)
-}
-
-func askAll(replicas []chunk.Peer, ask func(int, chunk.Peer) error) []error {
-	errs := make([]error, len(replicas))
-	var asking sync.WaitGroup
-	for i, replica := range replicas {
-		asking.Go(func() { errs[i] = ask(i, replica) })
-	}
-	asking.Wait()
-	return errs
+	_, errs := parallel.Map(id.Peers(election.Board), func(replica chunk.Peer) ([]byte, error) {
+		return record.Call(ctx, replica.Client, replica.URL+ErasedPath, []byte{}, 0, patience)
+	})
+	return errors.Join(errs...)
 }

@@ -5,11 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"sync"
 	"time"
 
+	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/util/parallel"
 )
 
 // CheckpointPattern is the route on which a mixer shows the log that it follows.
@@ -29,15 +30,9 @@ func (v *View) ServeCheckpoint(w http.ResponseWriter, _ *http.Request) {
 // replicas withhold the hashes that the comparison needs. It returns the mixers that
 // gave no answer.
 func (v *View) CompareWithMixers(ctx context.Context) (silent []int, err error) {
-	mixers := v.Peers(election.Mixer)
-	notes, errs := make([][]byte, len(mixers)), make([]error, len(mixers))
-	var asking sync.WaitGroup
-	for i, mixer := range mixers {
-		asking.Go(func() {
-			notes[i], errs[i] = record.Call(ctx, mixer.Client, mixer.URL+"/"+record.CheckpointFile, nil, record.MaxCheckpointSize, askTimeout)
-		})
-	}
-	asking.Wait()
+	notes, errs := parallel.Map(v.Peers(election.Mixer), func(mixer chunk.Peer) ([]byte, error) {
+		return record.Call(ctx, mixer.Client, mixer.URL+"/"+record.CheckpointFile, nil, record.MaxCheckpointSize, askTimeout)
+	})
 
 	log := record.NewLog(v.Election, v.Peers(election.Board))
 	log.Recall(v.log.Seen())

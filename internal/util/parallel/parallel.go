@@ -1,4 +1,4 @@
-// Package parallel spreads a loop over every core.
+// Package parallel runs the steps of a loop at the same time.
 package parallel
 
 import (
@@ -37,6 +37,18 @@ func Ranges(n, size int, f func(lo, hi int) error) error {
 	work()
 	wg.Wait()
 	return failure
+}
+
+// Map calls f on every item at once, each in a goroutine of its own, as suits requests
+// to a few servers. It waits for them all, and returns their outcomes in the items' order.
+func Map[In, Out any](items []In, f func(In) (Out, error)) ([]Out, []error) {
+	values, errs := make([]Out, len(items)), make([]error, len(items))
+	var wg sync.WaitGroup
+	for i, item := range items {
+		wg.Go(func() { values[i], errs[i] = f(item) })
+	}
+	wg.Wait()
+	return values, errs
 }
 
 // Do is Ranges for work that cannot fail.

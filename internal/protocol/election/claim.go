@@ -1,0 +1,140 @@
+package election
+
+import (
+	"errors"
+	"fmt"
+
+	"hustings/internal/crypto/blindsig"
+	"hustings/internal/crypto/group"
+	"hustings/internal/crypto/schnorr"
+)
+
+func init() {
+	define(map[Kind]kindInfo{
+		KindClaim: {"claim", "", Setup, Voting, func() Entry { return new(Claim) }},
+	})
+}
+
+// Claim asks for a slot's one credential. ClassKeys.NewClaim makes it.
+type Claim struct {
+	Class, Slot int
+	// Versions holds the version of each registrar's code.
+	Versions []byte
+	Blinded  blindsig.Blinded
+	Proof    schnorr.Proof
+}
+
+// Kind implements Entry.
+func (*Claim) Kind() Kind { return KindClaim }
+
+func (x *Claim) fields(c *codec) {
+	c.class(&x.Class)
+	number(c, &x.Slot, 4)
+	c.bytes(&x.Versions, len(c.e.Registrars))
+	c.fixed(x.Blinded[:])
+	c.fixed(x.Proof[:])
+}
+
+func (x *Claim) check(s *State) *Refusal {
+	if s.setup.keys == nil {
+		return refuse(TooEarly, "too early for a claim: the election's keys are not ready")
+	}
+	if refusal := s.roll.checkFree(x.Slot); refusal != nil {
+		return refusal
+	}
+	for registrar, version := range x.Versions {
+		if current := s.roll.version(x.Slot, registrar); int(version) != current {
+			return refuse(OldCode, "the code from %s has version %d, and the current one has %d", Party{Registrar, registrar}, version, current)
+		}
+	}
+	if x.Class != s.roll.class(x.Slot) {
+		return refuse(Forged, "the claim is for another class than the roll gives slot %d", x.Slot)
+	}
+	return nil
+}
+
+func (x *Claim) verify(s *State) *Refusal {
+	return s.setup.keys.checkClaims([]*Claim{x}, [][]group.Element{s.roll.codeKeys(x)})[0]
+}
+
+// OrderCodes checks that codes are one member's, one from each registrar, and returns
+// them in the registrars' order.
+func (e *Election) OrderCodes(codes []Code) ([]Code, error) {
+	if len(codes) != len(e.Registrars) {
+		return nil, fmt.Errorf("this election needs %d voting codes, one from each registrar, not %d", len(e.Registrars), len(codes))
+	}
+	ordered, given := make([]Code, len(codes)), make([]bool, len(codes))
+	for _, c := range codes {
+		switch {
+		case c.Registrar < 0 || c.Registrar >= len(codes) || given[c.Registrar]:
+			return nil, errors.New("two of the voting codes are from the same registrar")
+		case c.Slot != codes[0].Slot:
+			return nil, errors.New("the voting codes belong to different members")
+		case c.Class != codes[0].Class || c.Class < 0 || c.Class >= len(e.Classes):
+			return nil, errors.New("the voting codes are for different classes of member: ask the registrars")
+		}
+		ordered[c.Registrar], given[c.Registrar] = c, true
+	}
+	return ordered, nil
+}
+
+// NewClaim signs a blinded credential under a member's codes, one from each
+// registrar, in any order. Equal arguments give equal bytes.
+func (k *ClassKeys) NewClaim(codes []Code, blinded blindsig.Blinded) (*Claim, error) {
+	e := k.Class.e
+	codes, err := e.OrderCodes(codes)
+	if err != nil {
+		return nil, err
+	}
+	claim := &Claim{Class: k.Class.Index, Slot: codes[0].Slot, Blinded: blinded}
+	for _, c := range codes {
+		claim.Versions = append(claim.Versions, byte(c.Version))
+	}
+	secrets := e.codeSecrets(codes)
+	s := k.claimStatement(claim, schnorr.Publics(e.Group, secrets))
+	claim.Proof = schnorr.Prove(e.Group, s.Transcript, secrets, s.Publics)
+	return claim, nil
+}
+
+func (k *ClassKeys) claimStatement(c *Claim, codeKeys []group.Element) schnorr.Statement {
+	t := k.claimTranscript.Clone()
+	t.AppendUint64("slot", uint64(c.Slot))
+	t.Append("versions", c.Versions)
+	t.Append("blinded", c.Blinded[:])
+	return schnorr.Statement{Transcript: t, Publics: codeKeys, Proof: c.Proof}
+}
+
+// checkClaims verifies claims[i] under the code keys in codeKeys[i].
+func (k *Keys) checkClaims(claims []*Claim, codeKeys [][]group.Element) []*Refusal {
+	verdicts := k.checkClaimProofs(claims, codeKeys)
+	blinded := survivors(verdicts, claims, func(c *Claim) blindsig.Blinded { return c.Blinded })
+	verdicts.note(k.e.Blind.CheckBlindedBatch(blinded), "the claim's blinded credential")
+	return verdicts
+}
+
+// CheckClaimProofs verifies, on the calling goroutine, that claims are signed under
+// the voting codes that they name. The state must have applied each claim, or one that
+// differs only in its proof, and must not have applied the close.
+func (s *State) CheckClaimProofs(claims []*Claim) []*Refusal {
+	codeKeys := make([][]group.Element, len(claims))
+	s.mu.RLock()
+	keys := s.setup.keys
+	for i, c := range claims {
+		codeKeys[i] = s.roll.codeKeys(c)
+	}
+	s.mu.RUnlock()
+	if len(claims) == 0 {
+		return nil // There may be no keys yet.
+	}
+	return keys.checkClaimProofs(claims, codeKeys)
+}
+
+func (k *Keys) checkClaimProofs(claims []*Claim, codeKeys [][]group.Element) verdicts {
+	statements := make([]schnorr.Statement, len(claims))
+	for i, c := range claims {
+		statements[i] = k.classes[c.Class].claimStatement(c, codeKeys[i])
+	}
+	verdicts := make(verdicts, len(claims))
+	verdicts.note(schnorr.VerifyBatch(k.e.Group, statements), "the claim is not signed under the slot's voting codes")
+	return verdicts
+}
