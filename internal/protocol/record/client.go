@@ -71,6 +71,9 @@ func NewClient(e *election.Election, replicas []chunk.Peer) *Client {
 	return c
 }
 
+// Submit puts an entry on the board, and returns its checked receipt. It tries until
+// ctx ends, through any failure of replicas, and can safely be repeated.
+//
 // Apart from the end of ctx, it fails in three ways. A *TakenError proves that a
 // different entry came first. An *election.Refusal has no proof, so it is returned only
 // if two replicas give one. A Busy *Problem means that too many calls are waiting.
