@@ -1,7 +1,7 @@
 // Package checklist says where each party stands, and what it must do next.
 //
 // The officer's set-up server keeps the list until the election starts, and each
-// replica from then on. It is their word, and nothing in it is proved.
+// replica from then on. Nothing in it comes with proof.
 package checklist
 
 import (

@@ -46,7 +46,8 @@ func (f *Facts) List() *List {
 	return list
 }
 
-// SetClocks takes how far each clock is ahead of this machine's, which may be the wrong one.
+// SetClocks takes how far each party's clock is ahead of this machine's. This machine's
+// clock may itself be wrong, so each row shows the offset from the median.
 func (l *List) SetClocks(offsets map[election.Party]time.Duration) {
 	var sorted []int64
 	for _, offset := range offsets {

@@ -72,7 +72,8 @@ func (n *Node) useACME(f Front, host string) error {
 		Client:     &acme.Client{DirectoryURL: f.ACMEDirectory},
 		Email:      f.ACMEEmail,
 	}
-	// Asking at once spares the first voter the wait, and puts any failure in the log.
+	// Get the certificate now, so that the first voter does not wait for it, and any
+	// failure shows in the log.
 	n.watchCertificate(acmeEvery, func() (*tls.Certificate, error) {
 		c, err := manager.GetCertificate(&tls.ClientHelloInfo{ServerName: host, CipherSuites: []uint16{tls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256}})
 		if err != nil {
@@ -86,7 +87,8 @@ func (n *Node) useACME(f Front, host string) error {
 
 func publicTLS(config *tls.Config) *tls.Config {
 	config.MinVersion = tls.VersionTLS12
-	// A ticket would let the server tell that two connections are one voter's.
+	// With session tickets, the server could tell that two connections come from the
+	// same voter.
 	config.SessionTicketsDisabled = true
 	return config
 }

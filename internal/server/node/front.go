@@ -11,7 +11,7 @@ import (
 	"hustings/internal/protocol/election"
 )
 
-// Front says how a node faces the public and its own operator.
+// Front configures a node's public listener and its metrics listener.
 type Front struct {
 	// Listen is the public listener's address. By default it has the port of the
 	// node's public URL in the address book, and a mixer without one has none.
@@ -64,7 +64,8 @@ func (n *Node) OpenFront(f Front) (err error) {
 	return err
 }
 
-// CheckCertificate finds, before there is a node, that the front has no certificate for a public URL.
+// CheckCertificate returns an error if these settings give no certificate for a public
+// URL that needs one. It can be called before the node is opened.
 func (f Front) CheckCertificate(public string) error {
 	switch {
 	case f.ACME:

@@ -1,5 +1,6 @@
-// Package node is what the parties share: a place in the manifest, connections
-// to one another, and for the online ones their listeners.
+// Package node holds what all parties have in common. An [Identity] is a party's place
+// in the manifest, with its connections to the others. A [Node] adds the listeners of a
+// party that stays online.
 //
 // Parties reach one another over TLS 1.3, and each side proves a signing key
 // that the manifest pins. No certificate authority, name or date plays a part.

@@ -85,7 +85,8 @@ func (n *Node) serveHealth(w http.ResponseWriter, _ *http.Request) {
 	fmt.Fprintln(w, "ok")
 }
 
-// health adds to the role's own word that no other role works without the board.
+// health returns the role's own Health. Every role but the board is also unhealthy
+// while it cannot reach the board.
 func (n *Node) health() error {
 	if n.Self.Role != election.Board && !n.boardHealth.up(n.Board) {
 		return errors.New("no healthy replica answers this node")

@@ -158,7 +158,8 @@ func (n *Node) newServer(ctx context.Context, handler http.Handler) *http.Server
 	return server
 }
 
-// BoundedServer returns a server with the limits of a public listener, for a party that is no node.
+// BoundedServer returns a server with the limits of a public listener, for a party that
+// does not run a Node.
 func BoundedServer(ctx context.Context, handler http.Handler) *http.Server {
 	server := timedServer(ctx, handler)
 	newOccupancy(handshakeMemory, publicFiles).guard(server)

@@ -39,7 +39,8 @@ type keyFile struct {
 	Version int           `json:"version"`
 	Name    string        `json:"name"`
 	Seed    election.Hash `json:"seed"`
-	// SigningKey shows damage to the seed.
+	// SigningKey is derived from the seed, and is stored so that damage to the seed is
+	// noticed.
 	SigningKey election.PublicKey `json:"signing_key"`
 }
 
