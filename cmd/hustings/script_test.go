@@ -2,10 +2,14 @@ package main
 
 import (
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
+	"regexp"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
 
@@ -22,10 +26,17 @@ func TestMain(m *testing.M) {
 //
 //	exits STATUS PROGRAM ARG...    runs a program that must exit with STATUS
 //	record NAME DIR                saves one of the records in scriptRecords
+//	await FILE PATTERN [NAME]      waits until a file matches, and sets $NAME to the pattern's group
+//
+// On Linux, $HOST is a loopback address of the script's own.
 func TestScripts(t *testing.T) {
 	records := scriptRecords(t)
 	testscript.Run(t, testscript.Params{
 		Dir: "testdata",
+		Setup: func(env *testscript.Env) error {
+			env.Setenv("HOST", fmt.Sprintf("127.%d.%d.%d", 200+rand.IntN(50), rand.IntN(256), 1+rand.IntN(250)))
+			return nil
+		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"exits": func(ts *testscript.TestScript, _ bool, args []string) {
 				status, err := 0, ts.Exec(args[1], args[2:]...)
@@ -36,11 +47,26 @@ func TestScripts(t *testing.T) {
 					ts.Fatalf("exit status %d, want %s", status, args[0])
 				}
 			},
+			"await": awaitFile,
 			"record": func(ts *testscript.TestScript, _ bool, args []string) {
 				ts.Check(records[args[0]].Save(ts.MkAbs(args[1])))
 			},
 		},
 	})
+}
+
+func awaitFile(ts *testscript.TestScript, _ bool, args []string) {
+	for began := time.Now(); ; time.Sleep(50 * time.Millisecond) {
+		data, _ := os.ReadFile(ts.MkAbs(args[0])) // It may not exist yet.
+		if match := regexp.MustCompile(args[1]).FindSubmatch(data); match != nil {
+			if len(args) > 2 {
+				ts.Setenv(args[2], string(match[1]))
+			}
+			return
+		} else if time.Since(began) > 5*time.Minute {
+			ts.Fatalf("gave up waiting for %q in:\n%s", args[1], data)
+		}
+	}
 }
 
 // scriptRecords returns records of one election, and a test-small one.

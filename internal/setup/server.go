@@ -155,6 +155,17 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	if err != nil {
 		return err
 	}
+	server := node.BoundedServer(ctx, s.routes())
+	server.ErrorLog = log.New(io.Discard, "", 0)                  // Strangers' failed handshakes would bury the checklist.
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })() // Its clients try again.
+	anyKey := node.PinnedTLS(certificate, func(election.PublicKey) error { return nil })
+	if err := server.Serve(tls.NewListener(listener, anyKey)); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+func (s *Server) routes() http.Handler {
 	routes := http.NewServeMux()
 	routes.Handle("GET /name", s.invited(func(w http.ResponseWriter, _ *http.Request, g guest) error { return reply(w, []byte(g.Name)) }))
 	routes.Handle("POST /card", s.invited(s.takeCard))
@@ -168,14 +179,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	routes.Handle("POST /slots/{to}", s.joined(s.takeSlots))
 	routes.Handle("GET /slots", s.joined(s.giveSlots))
 	routes.Handle("POST /slots-taken/{start}", s.joined(s.dropSlots))
-	server := node.BoundedServer(ctx, routes)
-	server.ErrorLog = log.New(io.Discard, "", 0)                  // Strangers' failed handshakes would bury the checklist.
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })() // Its clients try again.
-	anyKey := node.PinnedTLS(certificate, func(election.PublicKey) error { return nil })
-	if err := server.Serve(tls.NewListener(listener, anyKey)); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
+	return routes
 }
 
 func reply(w http.ResponseWriter, body []byte) error {

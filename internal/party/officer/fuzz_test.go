@@ -33,6 +33,7 @@ func FuzzElectionFile(f *testing.F) {
 title = "T"
 opens = 2030-05-01T09:00:00Z
 closes = "2030-05-02 09:00 Europe/London"
+group = [{name = "G", roles = ["board", "mixer"]}]
 contest = [{id = "a", rule = "approval", title = "A", seats = 1, candidate = [{name = "N"}]}]
 [translations.fr]
 T = "U"
