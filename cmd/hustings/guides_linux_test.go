@@ -38,7 +38,7 @@ type guided struct {
 	ballots     int
 }
 
-// TestGuides goes from a CSV file, through mailed codes, to a verified result.
+// TestGuides goes from a CSV file, through a set-up by hand and mailed codes, to a verified result.
 // Only cards, the manifest, the address book and a receipt pass between folders.
 func TestGuides(t *testing.T) {
 	t.Parallel()
@@ -60,9 +60,9 @@ func TestGuides(t *testing.T) {
 	g.audit()
 	g.finish()
 	g.checkLogs()
-	for _, guide := range []string{"officer", "operator", "auditor", "runbook"} {
+	for _, guide := range []string{"officer", "operator", "registrar", "by-hand", "auditor", "runbook"} {
 		for heading := range g.sections(guide) {
-			if section := guide + ": " + heading; !g.followed[section] && heading != clubHeading {
+			if section := guide + ": " + heading; !g.followed[section] && !slices.Contains([]string{clubHeading, inviteHeading, joinHeading}, heading) {
 				t.Errorf("no test runs the commands in %s", section)
 			}
 		}
@@ -79,21 +79,25 @@ func (g *guided) operator(group, role, heading string) string {
 	return g.run(filepath.Join(group, role), g.guide("operator", heading, group))
 }
 
+func (g *guided) byHand(group, role, heading string) string {
+	g.Helper()
+	return g.run(filepath.Join(group, role), g.guideAs(role, "by-hand", heading, group))
+}
+
 func (g *guided) makeManifest() {
-	g.officer("Make your key")
+	g.run("officer", g.guideAs("officer", "by-hand", "Make a key", "Returning Officer"))
 	g.officer("Describe the election")
 	g.editElection("officer/election.toml")
-	g.run("registrar", "hustings keys create --role registrar --name Office")
-	g.send("officer/cards", "registrar/registrar-office.card")
+	g.run("registrar", g.guideAs("registrar", "by-hand", "Make a key", "Office"))
+	g.run("officer", "mkdir cards; mv *.card ../registrar/registrar-office.card cards")
 	for _, group := range groups {
-		g.contains(g.operator(group, "", "Install"), "arithmetic")
-		g.operator(group, "", "Make your keys")
-		g.operator(group, "mixer", "Back up")
+		g.contains(g.run(group, "hustings version"), "arithmetic")
 		for _, role := range nodeRoles {
+			g.byHand(group, role, "Make a key")
 			g.send("officer/cards", fmt.Sprintf("%s/%s/%[2]s-%[1]s.card", group, role))
 		}
 	}
-	out := g.officer("Make the manifest")
+	out := g.run("officer", "hustings preview") + g.byHand("", "officer", "Make the manifest")
 	g.contains(out, "Opens   Wed 1 Jan 2020 08:00 UTC", "2 of 3 replicas", "There are no custodians")
 	g.fingerprint = fingerprint.FindStringSubmatch(out)[2]
 	g.env = append(g.env, "FINGERPRINT="+g.fingerprint)
@@ -101,18 +105,14 @@ func (g *guided) makeManifest() {
 	for i, group := range groups {
 		for _, role := range nodeRoles {
 			g.send(filepath.Join(group, role), "officer/manifest.json", "officer/network.json", "cert.pem", "key.pem")
-			g.contains(g.operator(group, role, "Check the manifest"), g.fingerprint, fmt.Sprintf("Your key is %s:%d", role, i+1))
+			g.contains(g.byHand(group, role, "Check the manifest"), g.fingerprint, fmt.Sprintf("Your key is %s:%d", role, i+1))
 		}
 	}
 }
 
 func (g *guided) startNode(group, role string) {
-	host, command := role+"."+group, "exec hustings "+role
-	for line := range strings.Lines(g.guide("operator", "Start the nodes", group)) {
-		if strings.Contains(line, command) {
-			g.nodes[host] = g.start(group, strings.Replace(line, command, command+" --metrics-listen "+g.hosts[host]+metricsPort, 1))
-		}
-	}
+	host, command := role+"."+group, strings.TrimSpace(g.guideAs(role, "by-hand", "Start the nodes", group))
+	g.nodes[host] = g.start(filepath.Join(group, role), fmt.Sprintf("%s --metrics-listen %s 2>>../%s.log &", command, g.hosts[host]+metricsPort, role))
 }
 
 func (g *guided) awaitHealth(group, role string) {
@@ -126,9 +126,9 @@ func (g *guided) open() {
 			g.startNode(group, role)
 		}
 	}
-	g.officer("Start the election")
+	g.byHand("", "officer", "Start the election")
 	for _, group := range groups[1:] {
-		g.operator(group, "mixer", "Show the mixer's backup")
+		g.byHand(group, "mixer", "Show the mixer's backup")
 	}
 	for _, group := range groups {
 		g.awaitHealth(group, "issuer")
@@ -137,12 +137,13 @@ func (g *guided) open() {
 	if g.contains(out, "mixer:1 (east) has yet to", "registrar:1 (Office) has yet to publish the roll"); err == nil {
 		g.Fatal("the poll opened before it was ready")
 	}
-	g.operator("east", "mixer", "Show the mixer's backup")
+	g.byHand("east", "mixer", "Show the mixer's backup")
 
 	members := 10 + len(g.nodes)*votersPerRestart
 	mail := smtptest.Start(g, smtptest.Options{})
 	g.write("registrar/members.csv", memberList(members))
-	g.run("registrar", strings.Replace(g.guide("registrar", "# The registrar's guide", ""), "smtp://desk@mail.example.org", mail.URL+" --rate 1000", 1))
+	g.byHand("", "registrar", "Publish the roll")
+	g.sendCodes("registrar", mail)
 	for _, message := range mail.Messages() {
 		g.codes = append(g.codes, message.Code())
 	}
@@ -150,7 +151,12 @@ func (g *guided) open() {
 	g.contains(out, "not the 7 that you expect")
 	g.contains(g.officer("Open the poll"), fmt.Sprintf("with %d members", members))
 	g.await("the opening", func() bool { return strings.Contains(g.operator("south", "intake", "Watch"), "Members may vote") })
-	g.contains(g.officer("Extend the poll"), "4 May 2040 17:00 UTC")
+	g.contains(g.run("officer", `hustings officer extend --until "2040-05-04 18:00 Europe/London" --yes`), "4 May 2040 17:00 UTC")
+}
+
+func (g *guided) sendCodes(folder string, mail *smtptest.Server) {
+	g.Helper()
+	g.run(folder, strings.Replace(g.guide("registrar", "Send the codes", ""), "smtp://desk@mail.example.org", mail.URL+" --rate 1000", 1))
 }
 
 func (g *guided) boardURL() string { return "https://" + g.hosts["board.north"] + publicPort }
@@ -245,7 +251,7 @@ func castBallot(ctx context.Context, client *voter.Client, typed string, first i
 }
 
 func (g *guided) declare() {
-	g.officer("End the poll early")
+	g.run("officer", "hustings officer stop")
 	g.contains(g.officer("Declare the result"), "Elected: First Nominee; Third Nominee", "The motion is carried", "Verified")
 	g.contains(g.read("officer/results/turnout.csv"),
 		fmt.Sprintf(",members,%d\r", len(g.codes)), fmt.Sprintf(",ballots,%d\r", g.ballots), ",unused_credentials,1\r")

@@ -19,6 +19,9 @@ import (
 	"testing"
 	"time"
 
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
 	"hustings/internal/server/node/selfsigned"
 	"hustings/internal/util/hedge"
 )
@@ -43,9 +46,11 @@ type world struct {
 }
 
 var (
-	exampleHost = regexp.MustCompile(`(https://)?(\w+)\.(north|club)\.example(:7443)?`)
+	exampleHost = regexp.MustCompile(`(https://)?(\w+)\.(north|club)\.example(:744[03])?`)
 	shellBlock  = regexp.MustCompile("(?s)\n```sh\n(.*?)```")
-	passphrased = regexp.MustCompile(`keys backup|keys restore|show-backup`)
+	publicFlags = regexp.MustCompile(` --(public|tls-cert|tls-key) \S+| --acme`)
+	peerFlag    = regexp.MustCompile(` --peer \S+`)
+	passphrased = regexp.MustCompile(`keys backup|keys restore|show-backup|officer setup|hustings join`)
 )
 
 func newWorld(t *testing.T, hosts ...string) *world {
@@ -125,11 +130,26 @@ func (w *world) sections(guide string) map[string]string {
 // name and hosts, and with a file in place of the passphrase's prompt.
 func (w *world) guide(guide, heading, group string) string {
 	w.Helper()
+	return w.guideAs("", guide, heading, group)
+}
+
+// guideAs also puts a role, if one is given, in place of the example's replica, with only the flags that it needs.
+func (w *world) guideAs(role, guide, heading, group string) string {
+	w.Helper()
 	script, ok := w.sections(guide)[heading]
 	if !ok {
 		w.Fatalf("docs/%s.md has no commands under %q", guide, heading)
 	}
 	w.followed[guide+": "+heading] = true
+	if role := election.Role(role); role != "" {
+		script = strings.ReplaceAll(script, "board", string(role))
+		if !record.ServesVoters(role) {
+			script = publicFlags.ReplaceAllString(script, "")
+		}
+		if !node.HasData(role) {
+			script = peerFlag.ReplaceAllString(script, "")
+		}
+	}
 	script = exampleHost.ReplaceAllStringFunc(script, func(match string) string {
 		m := exampleHost.FindStringSubmatch(match)
 		switch address, ok := w.hosts[m[2]+"."+group]; {

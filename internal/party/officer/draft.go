@@ -22,6 +22,7 @@ import (
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/wording"
 )
 
 // draftVersion is the election file's. Files of version 1 make the same manifests.
@@ -33,7 +34,13 @@ var template string
 // Template returns a commented election file, for a poll a fortnight after now.
 func Template(now time.Time) []byte {
 	day := func(ahead int) string { return now.UTC().AddDate(0, 0, ahead).Format(time.DateOnly) + " 12:00 UTC" }
-	return []byte(strings.NewReplacer("{{opens}}", day(14), "{{closes}}", day(17)).Replace(template))
+	var phrases []string
+	for name, text := range wording.In("en", "en", nil) {
+		phrases = append(phrases, fmt.Sprintf("# %s = %q", name, text))
+	}
+	slices.Sort(phrases)
+	return []byte(strings.NewReplacer("{{opens}}", day(14), "{{closes}}", day(17),
+		"{{blanks}}", strings.Join(wording.Blanks, " "), "{{phrases}}", strings.Join(phrases, "\n")).Replace(template))
 }
 
 type draftFile struct {

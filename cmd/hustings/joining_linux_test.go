@@ -1,0 +1,228 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"hustings/internal/party/registrar/smtptest"
+	"hustings/internal/server/checklist"
+)
+
+const inviteHeading, joinHeading = "Invite the groups", "Join"
+
+// invitedRoles are those of each group.
+var invitedRoles = map[string][]string{
+	"east":  {"board", "mixer", "registrar", "custodian"},
+	"north": {"board", "issuer", "intake", "mixer", "registrar", "custodian"},
+	"south": {"board", "custodian"},
+}
+
+// invited is an election whose parties join by invitation. A party is known by its folder, such as east/mixer.
+type invited struct {
+	*guided
+	parties []string
+	running map[string]*process
+}
+
+// TestGuidesJoining follows the guides from the invitations to the erasure. No file passes between folders.
+// A mixer, both registrars and the officer are killed at each step at which they wait.
+func TestGuidesJoining(t *testing.T) {
+	t.Parallel()
+	v, hosts, file := &invited{running: map[string]*process{}}, []string{"officer.north"}, ""
+	for _, group := range groups {
+		roles, _ := json.Marshal(invitedRoles[group])
+		file += fmt.Sprintf("\n[[group]]\nname = %q\nroles = %s\n", group, roles)
+		for _, role := range invitedRoles[group] {
+			v.parties, hosts = append(v.parties, group+"/"+role), append(hosts, role+"."+group)
+		}
+	}
+	v.guided = &guided{world: newWorld(t, hosts...)}
+	v.officer("Describe the election")
+	v.editElection("officer/election.toml")
+	v.write("officer/election.toml", v.read("officer/election.toml")+file)
+	v.contains(v.run("officer", "hustings preview"), "(to be invited)   south", "2 of 3 replicas", "There are custodians")
+	v.write("east/registrar/members.csv", memberList(3))
+	v.write("north/registrar/members.csv", memberList(3))
+
+	v.gatherCards()
+	v.compareFingerprints()
+	mail := v.openPoll()
+	v.voteAndFinish(mail)
+}
+
+// again kills a party's command if it is running, gives it as the guide does, and waits until it has said some words.
+func (v *invited) again(party string, words ...string) {
+	v.Helper()
+	v.kill(party)
+	command := strings.TrimSpace(v.guide("officer", inviteHeading, "north"))
+	if group, role, found := strings.Cut(party, "/"); found {
+		guide := map[bool]string{true: "registrar", false: "operator"}[role == "registrar"]
+		invitation := regexp.MustCompile(`\n` + group + `\n(?:  .*\n)*?  (hustings-1/` + role + `/.*)`).FindStringSubmatch(v.read("officer/setup/invitations.txt"))[1]
+		command = strings.NewReplacer("INVITATION", invitation, "--acme", "--tls-cert ../../cert.pem --tls-key ../../key.pem").
+			Replace(strings.TrimSpace(v.guideAs(role, guide, joinHeading, group)))
+		// The operator types what they hear, once they hear it.
+		command += " < <(until cat heard 2>/dev/null; do sleep 0.2; done)"
+	}
+	v.write(party+"/said", "")
+	v.running[party] = v.start(party, strings.ReplaceAll(command, "/media/stick/", "")+" >said 2>&1 &")
+	v.says(party, words...)
+}
+
+func (v *invited) kill(party string) {
+	if p := v.running[party]; p != nil {
+		_ = p.cmd.Cancel() // It may have ended.
+		_ = p.wait()
+		v.await("the end of "+party, func() bool {
+			_, err := v.try(party, "for lock in join/lock setup/lock data/lock roll/lock; do ! test -e $lock || flock -n $lock true || exit 1; done")
+			return err == nil
+		})
+		delete(v.running, party)
+	}
+}
+
+// says waits until a party's output matches each pattern.
+func (v *invited) says(party string, patterns ...string) {
+	v.Helper()
+	for _, pattern := range patterns {
+		v.await(party+" to say "+pattern, func() bool {
+			said := v.read(party + "/said")
+			if strings.Contains(said, "error:") {
+				v.Fatalf("%s said:\n%s", party, said)
+			}
+			return regexp.MustCompile(pattern).MatchString(said)
+		})
+	}
+}
+
+func (v *invited) gatherCards() {
+	v.again("officer", `mixer:1 +east +invited +run 'hustings join'`)
+	invitations := v.read("officer/setup/invitations.txt")
+	v.kill("officer")
+	v.again("east/mixer", "set-up server does not answer")
+	v.again("officer", `mixer:1 +east +invited`)
+	v.says("east/mixer", "The officer has your card")
+	key := v.read("east/mixer/keys/party.key")
+	v.again("officer", `mixer:1 +east +card handed in`)
+	v.again("east/mixer", "has yet to make the manifest")
+	if v.read("east/mixer/keys/party.key") != key || v.read("officer/setup/invitations.txt") != invitations {
+		v.Fatal("a restart changed the key or the invitations")
+	}
+	for _, party := range v.parties {
+		if party != "east/mixer" {
+			v.again(party)
+		}
+	}
+	v.says("officer", "Fingerprint")
+	v.fingerprint = fingerprint.FindStringSubmatch(v.read("officer/said"))[2]
+	v.again("officer", "Fingerprint "+v.fingerprint, `board:3 +south +card handed in .*compare the fingerprint`)
+}
+
+func (v *invited) compareFingerprints() {
+	const asks = "The fingerprint that they read out"
+	hear := func(party string) {
+		v.write(party+"/hearing", "\ny\n"+strings.Repeat("0", 32)+"\n"+strings.ToLower(v.fingerprint)+"\n")
+		v.check(os.Rename(v.path(party+"/hearing"), v.path(party+"/heard")))
+		v.says(party, `(?s)(does not match.*){3}You are`)
+		v.check(os.Remove(v.path(party + "/heard"))) // Nobody is asked twice.
+	}
+	for _, party := range v.parties {
+		v.says(party, "First Nominee", "Fingerprint "+v.fingerprint, asks)
+	}
+	v.again("east/mixer", asks)
+	hear("east/mixer")
+	v.again("east/mixer", "You are mixer:1", "Waiting for the replicas")
+	hear("north/registrar")
+	v.again("north/registrar", "registrar:1 has yet to send its slot file")
+	v.kill("north/registrar")
+	hear("east/registrar")
+	v.says("east/registrar", "Waiting for the replicas")
+	v.again("officer", `mixer:1 +east +fingerprint confirmed`)
+	v.again("east/registrar", "Waiting for the replicas")
+	for _, party := range v.parties {
+		if !slices.Contains([]string{"east/mixer", "east/registrar", "north/registrar"}, party) {
+			hear(party)
+		}
+	}
+	v.says("officer", `registrar:2 +north +preparing .*publish the roll`)
+	v.again("officer", `registrar:2 +north +preparing .*publish the roll`)
+	v.again("north/registrar")
+	for _, party := range v.parties {
+		if _, role, _ := strings.Cut(party, "/"); slices.Contains(nodeRoles, role) {
+			v.says(party, "This node is set up")
+		} else {
+			v.check(v.running[party].wait())
+		}
+	}
+	// A mixer that has shown its backup needs it no more.
+	v.check(os.Remove(v.path("east/mixer/mixer.backup")))
+	v.again("east/mixer", "This node is set up")
+	if left := v.run("", "find officer/setup east/registrar/join north/registrar/join -name 'slots*'; find east/mixer -name '*.backup'"); left != "" {
+		v.Errorf("these files are left: %s", left)
+	}
+}
+
+// awaitRow waits until the list on the board says something of a party.
+func (v *invited) awaitRow(party string, state checklist.State, next checklist.Step) (found checklist.Row) {
+	v.Helper()
+	v.await(fmt.Sprintf("%s to be %s, before %q", party, state, next), func() bool {
+		var list checklist.List
+		_ = json.Unmarshal([]byte(v.get(v.boardURL()+checklist.Path)), &list) // No answer has no rows.
+		return slices.ContainsFunc(list.Rows, func(row checklist.Row) bool {
+			found = row
+			return row.Party.String() == party && row.State == state && row.Next == next
+		})
+	})
+	return found
+}
+
+func (v *invited) openPoll() *smtptest.Server {
+	mail := smtptest.Start(v, smtptest.Options{})
+	v.sendCodes("east/registrar", mail)
+	v.says("officer", `registrar:1 +east +ready +3 sent, 0 unsent`, `intake:1 +north +ready +(good certificate|certificate ENDS BEFORE THE CLOSE) +right`)
+	v.kill("north/intake")
+	if row := v.awaitRow("intake:1", checklist.Down, checklist.StartNode); row.Address != checklist.Silent {
+		v.Errorf("a node that is down has the row %+v", row)
+	}
+	v.again("north/intake", "This node is set up")
+	v.awaitRow("registrar:2", checklist.Preparing, checklist.SendCodes)
+	v.contains(v.officer("Open the poll"), "registrar:2 (north) has sent 0 codes, and 3 are unsent", "with 3 members")
+
+	for _, party := range []string{"east/registrar", "north/registrar"} {
+		v.write(party+"/members.csv", memberList(4))
+		v.again(party, "keys for all 4 slots")
+		v.check(v.running[party].wait())
+	}
+	v.await("the opening", func() bool { return strings.Contains(v.operator("south", "board", "Watch"), "Members may vote") })
+	v.run("officer", "hustings officer amend --add 1")
+	v.check(v.running["officer"].stop())
+	v.sendCodes("east/registrar", mail)
+	v.sendCodes("north/registrar", mail)
+	return mail
+}
+
+func (v *invited) voteAndFinish(mail *smtptest.Server) {
+	vote := fmt.Sprintf("hustings vote --board %s --election %s --dir . --yes --gap 0 --mark board=3,1 --mark rules=for", v.boardURL(), v.fingerprint)
+	for _, message := range mail.Messages() {
+		if message.To == "member3@members.example" {
+			vote += " --code " + message.Code()
+		}
+	}
+	v.run("voter", vote)
+	v.run("officer", "hustings officer stop")
+	v.contains(v.officer("Declare the result"), "Members      4", "The motion is carried", "Verified")
+	v.contains(v.read("officer/record/index.html"), "The motion is carried", "hustings verify")
+
+	v.awaitRow("mixer:1", checklist.Finished, checklist.EraseKey)
+	v.check(v.running["east/mixer"].stop())
+	v.operator("east", "mixer", "After the result")
+	v.awaitRow("mixer:1", checklist.Erased, checklist.DestroyBackup)
+	v.awaitRow("registrar:2", checklist.Finished, checklist.EraseRoll)
+	v.run("north/registrar", "hustings roll erase")
+	v.awaitRow("registrar:2", checklist.Erased, checklist.DestroyBackup)
+	v.awaitRow("mixer:2", checklist.Finished, checklist.EraseKey)
+}
