@@ -116,17 +116,16 @@ export interface Question<T> {
   readonly belief: number;
 }
 
-/** Asks each node at most once, from a random one, until `answers` holds `need` answers. */
+/** Asks each node at most once, in a random order, until `answers` holds `need` answers. */
 export function gather<T>(question: Question<T>, answers: Map<number, T>, need: number, signal: AbortSignal) {
   const waiting = [...question.urls].filter(([node]) => !answers.has(node));
-  waiting.push(...waiting.splice(0, Math.floor(chance() * waiting.length)));
   const refusals: string[] = [];
   const asking = new Set<Promise<void>>();
 
   return scoped(signal, async (scope) => {
     let believed: Error | undefined;
     function askNext() {
-      const [node, url] = waiting.shift() ?? [];
+      const [node, url] = waiting.splice(Math.floor(chance() * waiting.length), 1)[0] ?? [];
       if (node === undefined || url === undefined) return;
       const request = question
         .ask(url, scope.signal)

@@ -35,6 +35,7 @@ func TestGather(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				pool := NewPool(len(c.takes), least, most)
+				pool.shuffle = func(int, func(i, j int)) {}
 				for _, want := range []time.Duration{c.first, c.second} {
 					start := time.Now()
 					good, _ := Gather(t.Context(), pool, c.plan, func(node int) (int, error) {
@@ -95,4 +96,25 @@ func TestSilentNodeIsOnlyProbed(t *testing.T) {
 			t.Errorf("requests by node: %v", counts)
 		}
 	})
+}
+
+func TestTheLoadOfADeadNodeIsSharedByAllTheOthers(t *testing.T) {
+	const calls, nodes, dead = 4000, 5, 1
+	pool, served := NewPool(nodes, time.Minute, time.Minute), make([]int, nodes)
+	for range calls {
+		good, _ := Gather(t.Context(), pool, Plan{First: dead, Need: 1}, func(node int) (int, error) {
+			if node == dead {
+				return 0, errors.New("dead")
+			}
+			return node, nil
+		})
+		for node := range good {
+			served[node]++
+		}
+	}
+	for node, n := range served {
+		if node != dead && n < calls/(nodes-1)*3/4 {
+			t.Errorf("the nodes served %v calls", served)
+		}
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -30,6 +31,8 @@ const (
 type Pool struct {
 	least, most time.Duration
 	hedging     chan struct{}
+	// shuffle is rand.Shuffle, except in tests.
+	shuffle func(n int, swap func(i, j int))
 
 	mu      sync.Mutex
 	shunned []time.Time
@@ -40,7 +43,7 @@ type Pool struct {
 // NewPool returns a pool of n nodes. It waits for three times the usual answer
 // before it asks another node, but no less than least and no more than most.
 func NewPool(n int, least, most time.Duration) *Pool {
-	return &Pool{least: least, most: most, hedging: make(chan struct{}, maxHedging), shunned: make([]time.Time, n)}
+	return &Pool{least: least, most: most, hedging: make(chan struct{}, maxHedging), shuffle: rand.Shuffle, shunned: make([]time.Time, n)}
 }
 
 // Shun makes a node be asked last for a while, as after a wrong answer.
@@ -62,14 +65,21 @@ type Plan struct {
 	Impatient bool
 }
 
-// order returns the plan's nodes from its first on, the shunned ones last.
+// order returns the plan's first node and then the others, with the shunned ones last.
+// The others come in a random order, so that they share the load of a dead node evenly.
 func (p *Pool) order(plan Plan) (order []int, delay time.Duration) {
+	nodes := make([]int, len(p.shunned))
+	for i := range nodes {
+		nodes[i] = (plan.First + i) % len(nodes)
+	}
+	rest := nodes[min(1, len(nodes)):]
+	p.shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	var last []int
 	now := time.Now()
-	for i := range p.shunned {
-		switch node := (plan.First + i) % len(p.shunned); {
+	for _, node := range nodes {
+		switch {
 		case plan.Skip != nil && plan.Skip(node):
 		case p.shunned[node].IsZero():
 			order = append(order, node)

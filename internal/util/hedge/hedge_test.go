@@ -18,8 +18,8 @@ func TestSlowNodeCostsOneDelayAndIsThenPassedOver(t *testing.T) {
 		}
 		for _, want := range []time.Duration{100 * time.Millisecond, 0} {
 			start := time.Now()
-			if _, node, err := Do(t.Context(), pool, 0, try); node != 1 || err != nil || time.Since(start) != want {
-				t.Errorf("node %d, %v, after %v; want node 1 after %v", node, err, time.Since(start), want)
+			if _, node, err := Do(t.Context(), pool, 0, try); node == 0 || err != nil || time.Since(start) != want {
+				t.Errorf("node %d, %v, after %v; want another node after %v", node, err, time.Since(start), want)
 			}
 		}
 		time.Sleep(time.Minute)
