@@ -3,6 +3,7 @@ package shuffle
 import (
 	"bytes"
 	"crypto/sha256"
+	"runtime"
 	"slices"
 
 	"hustings/internal/crypto/group"
@@ -86,9 +87,14 @@ func (p *Params) keep(list *keptList) {
 // later proofs, checks and decryptions.
 func (p *Params) Release() {
 	p.shared.keptMu.Lock()
-	defer p.shared.keptMu.Unlock()
-	p.shared.keptPoints -= p.keptPoints
+	freed := p.keptPoints
+	p.shared.keptPoints -= freed
 	p.kept, p.keptPoints = nil, 0
+	p.shared.keptMu.Unlock()
+	// A second shuffle would otherwise allocate its lists beside these, and double the peak.
+	if freed > maxKept/8 {
+		runtime.GC()
+	}
 }
 
 // Kept reports whether the chunk with this SHA-256 is held in decoded form.

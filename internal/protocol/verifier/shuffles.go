@@ -25,10 +25,6 @@ type partialCheck struct {
 // One shuffle's output is the next one's input, and checking a list in both roles costs
 // no more than checking it as an output alone. So if the next shuffle is already in the
 // log, the job for an output also checks that list as the next one's input.
-//
-// A list in a chain is one shuffle's output and the next one's input. Weighing it
-// for both costs no more than weighing it as an output alone, so the job takes in
-// the next shuffle if that is in the log.
 func (b *Box) planShuffles(shuffles []item) *job {
 	first := slices.IndexFunc(shuffles, func(it item) bool { return !b.verdicts.known(it) })
 	if first < 0 {
