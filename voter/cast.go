@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"hustings/internal/crypto/group"
 	"hustings/internal/protocol/election"
@@ -72,7 +73,7 @@ func (c *Client) Seal(credential Credential, x *Encryption) *Ballot {
 //
 // It tries until ctx ends, and the ballot may then be saved or not: cast it again.
 // A *TakenError proves that the credential has a different ballot, and a *Refusal
-// is what most intake nodes say.
+// is what most intake nodes say, or what the client finds when it checks a refused ballot.
 func (c *Client) Cast(ctx context.Context, ballot *Ballot, first int) (*Receipt, error) {
 	if size := c.Class().CiphertextSize(); len(ballot.Ciphertext) != size || ballot.Class != c.Class().Index {
 		return nil, fmt.Errorf("the ballot is not one of this client's class, whose ciphertexts have %d bytes", size)
@@ -88,6 +89,7 @@ func (c *Client) Cast(ctx context.Context, ballot *Ballot, first int) (*Receipt,
 			}
 			return receipt, err
 		},
+		recheck: sync.OnceValue(func() *Refusal { return c.checkBallots([]*Ballot{ballot})[0] }),
 	}
 	if err := x.collect(ctx, 1); err != nil {
 		return nil, err

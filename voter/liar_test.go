@@ -160,6 +160,19 @@ func TestOneRefusalIsNeverReportedAsFact(t *testing.T) {
 	}
 }
 
+func TestAForgedBallotIsRefusedWithOneIntakeNodeLeft(t *testing.T) {
+	t.Parallel()
+	b := newSession(t, votertest.Start(t, election.TestSmall).Open())
+	forged := *b.ballot()
+	forged.Signature = b.ballot().Signature
+	b.Replace(t, election.Intake, 0, dead)
+	b.Replace(t, election.Intake, 1, dead)
+	_, err := b.Cast(b.ctx, &forged, 0)
+	if refusal, ok := errors.AsType[*voter.Refusal](err); !ok || refusal.Reason != election.Forged {
+		t.Errorf("got %v, want a refusal of the forgery", err)
+	}
+}
+
 func TestRequestsCarryNothingButTheEntry(t *testing.T) {
 	t.Parallel()
 	b := newSession(t, votertest.Start(t, election.TestSmall).Open())

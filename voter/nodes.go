@@ -68,6 +68,8 @@ type exchange[T any] struct {
 	first    int
 	// read checks the body of a success.
 	read func(node int, body []byte) (T, error)
+	// recheck, if set, checks the entry here, and returns nil if it finds nothing wrong.
+	recheck func() *Refusal
 
 	// good holds the answers so far, and done the nodes whose answers have been used up.
 	good map[int]T
@@ -136,6 +138,12 @@ func (x *exchange[T]) round(ctx context.Context, need int) (settled bool, err er
 			return true, refusal
 		}
 		if len(replies) < plan.Need {
+			// Too few nodes may be left to agree, so the client looks for the fault itself.
+			if len(refusals) > 0 && x.recheck != nil {
+				if refusal := x.recheck(); refusal != nil {
+					return true, refusal
+				}
+			}
 			return false, x.explain(refusals, failed)
 		}
 	}

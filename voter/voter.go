@@ -8,9 +8,9 @@
 // The client trusts the manifest and nothing else:
 //  1. A credential is returned only if it verifies under the issuers' joint key.
 //  2. A receipt is returned only if it proves that the log holds this very ballot.
-//  3. A refusal is believed if it comes with proof, or if so many nodes give it that
-//     the others could not serve the voter. After any other answer, the client tries
-//     another node.
+//  3. A refusal is believed if it comes with proof, if the client finds the fault
+//     itself, or if so many nodes give it that the others could not serve the voter.
+//     After any other answer, the client tries another node.
 //  4. Every request can be repeated, to any node, and has effect at most once.
 //
 // docs/specification/voter.md gives the formats and the exchange.
@@ -48,8 +48,10 @@ type Config struct {
 // concurrent use, and voters who share one have their signatures made and checked in batches.
 type Client struct {
 	*connection
-	keys       *election.ClassKeys
-	unblinding *batch.Queue[blindsig.Answer, unblinded]
+	keys *election.ClassKeys
+	// checkBallots verifies ballots of the class, as an intake node does.
+	checkBallots func([]*Ballot) []*Refusal
+	unblinding   *batch.Queue[blindsig.Answer, unblinded]
 }
 
 // connection is what the clients of all classes share.
@@ -106,7 +108,7 @@ func (c *Client) ForClass(ctx context.Context, class int) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("fetch the election's keys: %w", err)
 	}
-	other := &Client{connection: c.connection, keys: keys}
+	other := &Client{connection: c.connection, keys: keys.Class(class), checkBallots: keys.CheckBallots}
 	// Unblinding has the fixed cost of a pairing check, so its batches wait longer than blinding's.
 	other.unblinding = batch.New(batch.Options{Size: 128, Pace: 10 * time.Millisecond}, other.unblindBatch)
 	return other, nil

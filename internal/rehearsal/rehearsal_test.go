@@ -154,6 +154,16 @@ func TestAPollClosesByTheClockThroughLostAndFloodedNodes(t *testing.T) {
 	}
 }
 
+func TestEveryVoterIsAnsweredWithTwoNodesOfEachRoleDestroyed(t *testing.T) {
+	t.Parallel()
+	var faults []string
+	for _, node := range []string{"board:1", "board:2", "issuer:1", "issuer:2", "intake:1", "intake:2"} {
+		faults = append(faults, `{"at": "voting+0.5s", "do": "destroy", "node": "`+node+`"}`)
+	}
+	w := newWorkload(t, 200, 3, misbehaviour, `"faults": [`+strings.Join(faults, ",")+`]`)
+	rehearse(t, w, workload.Counts{election.Board: 5, election.Issuer: 5, election.Intake: 3, election.Mixer: 2}, testSuite, newOptions(t))
+}
+
 // A machine that looks for the leader after another has killed it must not hit its successor too.
 func TestMachinesAgreeOnTheLeaderThatAFaultHits(t *testing.T) {
 	var leader atomic.Int64

@@ -21,16 +21,12 @@ func (c *Client) Keys(ctx context.Context) (*election.Keys, error) {
 }
 
 // ClassKeys is Keys for one class, and downloads nothing of the others.
-func (c *Client) ClassKeys(ctx context.Context, class int) (*election.ClassKeys, error) {
+func (c *Client) ClassKeys(ctx context.Context, class int) (*election.Keys, error) {
 	entries, err := c.keyEntries(ctx, fmt.Sprint("&class=", class), 1)
 	if err != nil {
 		return nil, err
 	}
-	keys, err := c.e.KeysFrom(entries, class)
-	if err != nil {
-		return nil, err
-	}
-	return keys.Class(class), nil
+	return c.e.KeysFrom(entries, class)
 }
 
 func (c *Client) keyEntries(ctx context.Context, query string, classes int) (entries [][]byte, err error) {
