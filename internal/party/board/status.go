@@ -111,7 +111,7 @@ func (r *replica) boardWaits(cluster consensus.Status) (string, []election.Owed)
 	case !r.replayed.Load():
 		return "This replica is reading its log.", owedByReplicas("read its log", []int{r.self})
 	case rivals != nil && r.notary.Stalled():
-		return splitAdvice(cluster.Barred), owedByReplicas("hold the same log as this replica", rivals)
+		return splitAdvice(cluster.Barred), append(owedByReplicas("hold the same log as this replica", rivals), witnesses...)
 	case witnesses != nil && r.notary.Stalled() && (r.serving() || cluster.Phase == consensus.Waiting && len(absent) == 1 && r.quorum.MayOmit()):
 		return fmt.Sprintf("The board is waiting for mixers or replicas. A receipt needs %s, and a restart needs every replica or the mixers.", r.quorum),
 			append(owedByReplicas(comeBack, absent), witnesses...)

@@ -146,7 +146,7 @@ func (c *Core) conclude(members []member, omitted int) bool {
 	if w := c.cfg.Witnessed; w != nil {
 		i := slices.IndexFunc(members, func(m member) bool { return extendsAll(m, members) && (all || c.witnessesAccept(m)) })
 		switch {
-		case i < 0:
+		case i < 0 || !onOneBranch(members):
 			return w.Split && c.leaveLosingBranch(members)
 		case w.Split && c.awaitConflictingRaftLogs(members), c.awaitDroppedEpochs(members, members[i]):
 			return c.out.Err != nil
@@ -173,6 +173,14 @@ func mostRecent(members []member) member {
 // extendsAll reports whether a member's signed log extends those of all the members.
 func extendsAll(m member, members []member) bool {
 	return !slices.ContainsFunc(members, func(other member) bool { return !m.extends[other.id] })
+}
+
+// onOneBranch reports whether, of any two members, one says that its signed log extends
+// the other's. A liar can claim to extend two logs that conflict, but their holders know better.
+func onOneBranch(members []member) bool {
+	return !slices.ContainsFunc(members, func(a member) bool {
+		return slices.ContainsFunc(members, func(b member) bool { return !a.extends[b.id] && !b.extends[a.id] })
+	})
 }
 
 // witnessesAccept reports whether a member's signed log extends the heads of enough

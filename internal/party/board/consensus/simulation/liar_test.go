@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -155,6 +156,29 @@ func (w *world) resolveSplit() {
 	}
 }
 
+// freeWitnesses follows the runbook for witnesses that are split three ways or more.
+// Until some replica's log has half of them, one that holds another log deletes its head.
+func (w *world) freeWitnesses() {
+	best := slices.MinFunc(w.replicas, func(a, b *replica) int {
+		return cmp.Compare(w.againstUnlessLiar(a), w.againstUnlessLiar(b))
+	})
+	for _, m := range w.witnesses {
+		if w.against(best) > len(w.witnesses)/2 && m.head != nil && !best.applied.extends(m.head.Tree) {
+			w.logf("witness %d deletes its head", m.id)
+			m.head, m.stale = nil, true
+		}
+	}
+}
+
+// againstUnlessLiar ranks the liar's log last, since the operators go on without it.
+func (w *world) againstUnlessLiar(r *replica) int {
+	if r == w.liar {
+		return len(w.witnesses) + 1
+	}
+	return w.against(r)
+}
+
+// against counts the witnesses whose heads a replica's log does not extend.
 func (w *world) against(r *replica) (count int) {
 	for _, m := range w.witnesses {
 		if m.head != nil && !r.applied.extends(m.head.Tree) {

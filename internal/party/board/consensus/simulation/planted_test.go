@@ -49,6 +49,7 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"3: move back to an old checkpoint", inWitness + "rule.go", "case a.Old > a.N:", "case q.Stands(a.SignedTree):\n		return nil\n	case a.Old > a.N:"},
 	{"3: stay on a branch that has lost", inWitness + "rule.go", "case q.Stands(a.SignedTree):", "case false:"},
 	{"4: restart without asking the witnesses", "exchange.go", "(all || c.witnessesAccept(m))", "true"},
+	{"4: believe one replica that the logs agree", "exchange.go", " || !onOneBranch(members)", ""},
 	{"4: restart in the same epoch", "exchange.go", "if !all || c.newEpoch(best.last.Term, term) {", "if !all && c.cfg.Witnessed == nil {"},
 	{"4: go on in the terms of a dropped epoch", "exchange.go", " || c.newEpoch(best.last.Term, term) {", " {"},
 	{"4: sign without a provisional head", inNotary + "sign.go", "provisional := n.confirmed() < n.fence", "provisional := false"},

@@ -159,7 +159,7 @@ func (w *world) recover() {
 	} else if w.liar != nil {
 		*w.liar.lies = lies{}
 	}
-	if w.progressWithin(25 * time.Second) {
+	if w.progressOnceUnsplit(25 * time.Second) {
 		return
 	}
 	for _, r := range w.honest() {
@@ -175,11 +175,29 @@ func (w *world) recover() {
 		w.halts++
 		return
 	}
-	if w.resolveSplit(); len(w.replicas) > w.quorum().Alone {
+	w.resolveSplit()
+	if w.freeWitnesses(); len(w.replicas) > w.quorum().Alone {
 		w.progress()
 	} else if !w.progressWithin(10 * time.Second) {
 		w.halts++ // The rest are too few to sign without the witnesses, who may be split.
 	}
+}
+
+// progressOnceUnsplit is progressWithin, except that if a split ends by itself within
+// the limit, the limit counts from then.
+func (w *world) progressOnceUnsplit(limit time.Duration) bool {
+	splitAt, end := w.now, w.now+limit
+	var watch func()
+	watch = func() {
+		if w.splitHalts() {
+			splitAt = w.now
+		}
+		if w.now+time.Second < end {
+			w.after(time.Second, watch)
+		}
+	}
+	w.after(time.Second, watch)
+	return w.progressWithin(limit) || !w.splitHalts() && splitAt+limit > w.now && w.progressWithin(splitAt+limit-w.now)
 }
 
 // restartWithoutOne cuts all power, and keeps one replica away for a while.

@@ -314,3 +314,18 @@ func TestWitnessedWriteAheadLogOfADroppedEpochIsNoSignOfLostEntries(t *testing.T
 		w.resumes()
 	})
 }
+
+func TestWitnessedLiarCannotPassOffTwoBranchesAsOneAtARestart(t *testing.T) {
+	witnessed(t, func(w *world) {
+		w.keepWitnesses(0)
+		w.corrupt(w.leader())
+		others := w.others(w.liar)
+		*w.liar.lies = lies{misled: others[:2], withholds: true}
+		w.runLoaded(time.Second)
+		*w.liar.lies = lies{withholds: true, boasts: true}
+		for _, r := range w.replicas {
+			r.restart()
+		}
+		w.mustStall(others...)
+	})
+}
