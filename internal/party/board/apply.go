@@ -103,15 +103,15 @@ func (r *replica) applyRun(ctx context.Context, run [][]*ticket, batches []conse
 	return nil
 }
 
-// reach announces how far the state machine has come.
+// reach tells the notary and the other tasks how far the state machine has come.
 func (r *replica) reach(now applied, steps ...notary.Step) {
 	r.notary.Applied(r.fence(now), steps...)
 	r.applied.Set(now)
-	r.notarising.Raise()
+	r.wakeNotary.Raise()
 }
 
-// runSyncer makes what is applied durable, with one sync for all that came
-// during the last one.
+// runSyncer makes the applied entries durable. All that are applied during one
+// sync share the next.
 func (r *replica) runSyncer(ctx context.Context) error {
 	within := r.saved
 	for {
@@ -127,7 +127,7 @@ func (r *replica) runSyncer(ctx context.Context) error {
 			if err := r.store.Commit(commit); err != nil {
 				return fmt.Errorf("store the log: %w", err)
 			}
-			r.consensus.Stored(consensus.Snapshot{Position: now.Position, Descriptor: describe(now.Tree, within)})
+			r.consensus.Stored(consensus.Snapshot{Position: now.Position, Descriptor: encodeDescriptor(now.Tree, within)})
 			r.durable.Set(now)
 		}
 		if !wait.For(ctx, changed) {

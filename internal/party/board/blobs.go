@@ -23,7 +23,7 @@ const (
 	scrubGap = 30 * time.Second
 )
 
-// blobs is a replica's bulk data.
+// blobs fetches and stores a replica's bulk data: the roll, lists, proofs and shares.
 type blobs struct {
 	e     *election.Election
 	store *chunk.Store
@@ -32,9 +32,9 @@ type blobs struct {
 	goodKeys sync.Map
 }
 
-// hold returns once an entry's blobs are whole and durable here. It returns an
+// fetchAndSync returns once an entry's blobs are whole and durable here. It returns an
 // *election.Refusal if no replica could ever accept them.
-func (b *blobs) hold(ctx context.Context, entry election.Entry, checkKeys bool) error {
+func (b *blobs) fetchAndSync(ctx context.Context, entry election.Entry, checkKeys bool) error {
 	named := election.Blobs(entry)
 	for {
 		err := b.swarm.Fetch(ctx, named...)
@@ -80,7 +80,7 @@ func (r *replica) proposeOnceHeld(ctx context.Context, t *ticket) {
 	defer asking.Wait()
 	defer cancel()
 
-	r.engine.Preview(t.raw)
+	r.verifier.Preview(t.raw)
 	held := make(chan struct{}, len(r.e.Replicas))
 	for replica := range r.e.Replicas {
 		asking.Go(func() {
@@ -101,11 +101,11 @@ func (r *replica) proposeOnceHeld(ctx context.Context, t *ticket) {
 	r.propose([]*ticket{t})
 }
 
-// askToHold reports true once a replica holds a ticket's blobs. Only this
-// replica's own refusal is believed.
+// askToHold reports true once a replica holds a ticket's blobs. Another replica
+// may refuse falsely, so only this replica's own refusal settles the ticket.
 func (r *replica) askToHold(ctx context.Context, replica int, t *ticket) bool {
 	if replica == r.self {
-		err := r.blobs.hold(ctx, t.entry, true)
+		err := r.blobs.fetchAndSync(ctx, t.entry, true)
 		if refusal, ok := errors.AsType[*election.Refusal](err); ok {
 			r.tickets.settle(t, election.Outcome{Refusal: refusal})
 		} else if err != nil && ctx.Err() == nil {
@@ -123,9 +123,9 @@ func (r *replica) askToHold(ctx context.Context, replica int, t *ticket) bool {
 	}
 }
 
-// runKeeper makes this replica hold every blob of the record, and fetch again
+// runBlobKeeper makes this replica hold every blob of the record, and fetch again
 // any chunk that is found damaged.
-func (r *replica) runKeeper(ctx context.Context) error {
+func (r *replica) runBlobKeeper(ctx context.Context) error {
 	for next := int64(0); ; {
 		_, changed := r.applied.Watch()
 		for _, notice := range r.state.Notices(next) {
@@ -142,7 +142,7 @@ func (r *replica) runKeeper(ctx context.Context) error {
 
 func (r *replica) keep(ctx context.Context, entry election.Entry) {
 	for {
-		err := r.blobs.hold(ctx, entry, false)
+		err := r.blobs.fetchAndSync(ctx, entry, false)
 		if _, refused := errors.AsType[*election.Refusal](err); refused || ctx.Err() != nil {
 			return
 		}

@@ -34,7 +34,7 @@ func (r *replica) openNotary(split bool) (*consensus.Witnessed, error) {
 	}
 	if err == nil {
 		config.Saved, err = record.ParseNote(r.e, note)
-		r.saved, _ = openCheckpoint(r.e, r.store, note) // It only spares a restoring peer some checks.
+		r.saved, _ = openCheckpoint(r.e, r.store, note) // Without it, a peer that restores from here merely has more to check.
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		r.log.Warn("the saved checkpoint is damaged, and will be written again", "error", err)
@@ -44,7 +44,7 @@ func (r *replica) openNotary(split bool) (*consensus.Witnessed, error) {
 		return nil, err
 	}
 	return &consensus.Witnessed{
-		Log: r.notary, Heads: config.Heads(), MayOmit: r.quorum.MayOmit(), Alone: r.quorum.Alone,
+		Log: r.notary, HeadsNeeded: config.HeadsNeeded(), MayOmit: r.quorum.MayOmit(), Alone: r.quorum.Alone,
 		Split: split, Barred: r.liars.Barred, Term: r.liars.Term,
 	}, nil
 }
@@ -64,7 +64,7 @@ func (r *replica) runNotary(ctx context.Context) error {
 			r.notary.Tick()
 		case <-synced:
 		case <-changed:
-		case <-r.notarising:
+		case <-r.wakeNotary:
 		case <-ctx.Done():
 			return nil
 		}
@@ -105,9 +105,9 @@ func (r *replica) covering(ctx context.Context, size int64) (*record.Checkpoint,
 	return r.checkpoint.Until(ctx, func(c *record.Checkpoint) bool { return c != nil && c.N >= size })
 }
 
-// runSaver keeps in the data folder a recent checkpoint that the log file covers,
+// runCheckpointSaver keeps in the data folder a recent checkpoint that the log file covers,
 // so that the folder can be exported.
-func (r *replica) runSaver(ctx context.Context) error {
+func (r *replica) runCheckpointSaver(ctx context.Context) error {
 	for size := int64(0); ; {
 		latest, _ := r.covering(ctx, size)
 		if latest != nil && latest.N >= size {

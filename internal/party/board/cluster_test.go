@@ -29,7 +29,7 @@ type cluster struct {
 	*electiontest.Poll
 	t         testing.TB
 	options   Options
-	replicas  []*member
+	replicas  []*replicaHome
 	witnesses []*witnessNode
 	// client is an outside party that no partition affects.
 	client *node.Identity
@@ -39,8 +39,8 @@ type cluster struct {
 	conns map[net.Conn][2]int
 }
 
-// A member is a replica's place in a cluster, across its restarts.
-type member struct {
+// A replicaHome is a replica's place in a cluster, across its restarts.
+type replicaHome struct {
 	dir     string
 	network *record.Network
 	skew    atomic.Int64 // of its clock, as a time.Duration
@@ -83,7 +83,7 @@ func newCluster(t testing.TB, config electiontest.Config, options Options) *clus
 	c := &cluster{Poll: electiontest.New(t, config), t: t, options: options, conns: map[net.Conn][2]int{}}
 	c.side = make([]int, len(c.Replicas))
 	for range c.Replicas {
-		c.replicas = append(c.replicas, &member{dir: filepath.Join(t.TempDir(), "data")})
+		c.replicas = append(c.replicas, &replicaHome{dir: filepath.Join(t.TempDir(), "data")})
 	}
 	for i := range c.Mixers {
 		c.witnesses = append(c.witnesses, c.newWitness(i))

@@ -35,7 +35,7 @@ func (r *replica) askWitness(ctx context.Context, request notary.Request) {
 	}
 	r.witnessErrors[request.Witness].Set(answer.Err)
 	r.notary.Answer(request, answer)
-	r.notarising.Raise()
+	r.wakeNotary.Raise()
 }
 
 // restartEntry returns the entry that a log needs in the epoch of a term, or nil in the first epoch.
@@ -46,7 +46,7 @@ func (r *replica) restartEntry(term uint64) election.Entry {
 	return nil
 }
 
-// fence returns what notary.Applied needs, for the state machine as it is after now.
+// fence returns the fence of the current epoch, as package notary defines it. The state machine must be at now.
 func (r *replica) fence(now applied) int64 {
 	entry := r.restartEntry(now.Term)
 	if entry == nil {
@@ -71,7 +71,7 @@ func (r *replica) dueRestart() election.Entry {
 
 // owedByWitnesses lists the mixers for whom the board is waiting as witnesses.
 func (r *replica) owedByWitnesses() (owed []election.Owed) {
-	for _, i := range r.notary.Unhelpful() {
+	for _, i := range r.notary.BlockingWitnesses() {
 		what := "cosign, but it holds a log that this replica lacks"
 		if err := r.witnessErrors[i].Load(); err != nil {
 			what = "cosign: " + err.Error()

@@ -20,13 +20,13 @@ import (
 // feedGap is how often the verifier is given new ballots while the poll is open.
 const feedGap = 100 * time.Millisecond
 
-// counted is this replica's own count.
+// counted is the count that this replica made itself.
 type counted struct {
 	entry  *election.Result
 	report []byte // the count as JSON
 }
 
-// runCounter checks the mix and counts, beside apply. Once the result is final
+// runCounter checks the mix and counts, apart from the applying of entries. Once the result is final
 // it drops the chunks that are no part of the record.
 func (r *replica) runCounter(ctx context.Context) error {
 	if r.loadResult() {
@@ -42,7 +42,7 @@ func (r *replica) runCounter(ctx context.Context) error {
 	}
 	own := &election.Result{List: status.ChainEnds(), Count: status.Count.Result.Digest()}
 	r.counted.Set(&counted{own, report})
-	r.endorsing.Raise()
+	r.wakeEndorser.Raise()
 	r.log.Info("checked the mix and counted", "ballots", status.Count.Result.Ballots)
 
 	if _, ok := r.applied.Until(ctx, func(applied) bool { return r.finalResult() != nil }); !ok {
@@ -61,15 +61,16 @@ func (r *replica) runCounter(ctx context.Context) error {
 func (r *replica) runVerifier(ctx context.Context) (verifier.Status, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	g, running := errgroup.WithContext(ctx)
-	g.Go(func() error { return r.engine.Run(running) })
+	g.Go(func() error { return r.verifier.Run(running) })
 	g.Go(func() error { return r.feedVerifier(running) })
-	status, err := r.engine.Wait(running, func(s verifier.Status) bool { return s.Count != nil })
+	status, err := r.verifier.Wait(running, func(s verifier.Status) bool { return s.Count != nil })
 	cancel()
 	_ = g.Wait() // A failure before the count is the cause that Wait returned.
 	return status, err
 }
 
-// feedVerifier reads the log back for the verifier, so that its writes never delay apply.
+// feedVerifier gives the verifier the entries from the stored log. Handing them over as they
+// are applied would let the verifier's writes to disk delay voters.
 func (r *replica) feedVerifier(ctx context.Context) error {
 	for next := int64(0); ; {
 		now, ok := r.applied.Until(ctx, func(a applied) bool { return a.N > next })
@@ -100,10 +101,10 @@ func (r *replica) feed(index int64, raw []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := r.engine.Add(index, entry); err != nil || entry.Kind() != election.KindClose {
+	if err := r.verifier.Add(index, entry); err != nil || entry.Kind() != election.KindClose {
 		return err
 	}
-	status, _ := r.engine.Status()
+	status, _ := r.verifier.Status()
 	r.blobs.swarm.Prefetch(status.Inputs()...)
 	return nil
 }

@@ -12,8 +12,8 @@ import (
 const (
 	// clockTick is how often a replica looks at the time.
 	clockTick = 50 * time.Millisecond
-	// signingPatience is how long an entry may wait for a checkpoint on a board that is working.
-	signingPatience = 2 * time.Second
+	// signingTimeout is how long an entry may wait for a checkpoint on a board that is working.
+	signingTimeout = 2 * time.Second
 )
 
 // runEndorser signs the entry that this replica thinks is due, and submits it
@@ -22,12 +22,13 @@ func (r *replica) runEndorser(ctx context.Context) error {
 	ticker := time.NewTicker(clockTick)
 	defer ticker.Stop()
 	timetable := newTimetable(r.e, r.lastTurnoutTime())
-	// The log had awaited entries at the time awaitedSince, and no checkpoint covered them then.
+	// To notice a board that gives no receipts, note the size of the log and the time, and
+	// see how long it takes until a checkpoint covers that size.
 	awaited, awaitedSince := int64(0), time.Now()
 	for {
 		select {
 		case <-ticker.C:
-		case <-r.endorsing:
+		case <-r.wakeEndorser:
 		case <-ctx.Done():
 			return nil
 		}
@@ -38,7 +39,7 @@ func (r *replica) runEndorser(ctx context.Context) error {
 			continue
 		}
 		summary := r.state.Summary()
-		served := r.lackingServices() == nil && time.Since(awaitedSince) < signingPatience
+		served := r.lackingServices() == nil && time.Since(awaitedSince) < signingTimeout
 		entry := timetable.due(moment{time.Now(), r.now(), summary, served})
 		if counted := r.counted.Load(); counted != nil && summary.Phase == election.Mixing && r.unchecked.Load().size() == 0 {
 			entry = counted.entry
@@ -82,6 +83,6 @@ func (r *replica) endorse(entry election.Entry) {
 		}
 	}
 	if raw, ok := r.e.Assemble(entry, endorsements); ok {
-		r.enter(raw) // Whatever becomes of it, the next tick looks again.
+		r.enter(raw) // If the entry is lost or refused, the next tick submits whatever is due then.
 	}
 }

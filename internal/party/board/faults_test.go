@@ -138,7 +138,7 @@ func (c *cluster) wantMixInput(entries [][]byte, ballots int) {
 	}
 	for i := range c.replicas {
 		c.eventually("the first list is the ballots", func() bool {
-			status, _ := c.at(i).engine.Status()
+			status, _ := c.at(i).verifier.Status()
 			return status.Boxes[0].Input == want
 		})
 	}

@@ -28,7 +28,7 @@ const (
 	redial  = 100 * time.Millisecond
 )
 
-// A frame is a type, a size and a signature. Fields that a type does not use are zero.
+// A frame is a kind, a size and a signature. Fields that a kind does not use are zero.
 const (
 	frameIdle        = iota // the writer endorses nothing
 	frameTree               // in version 1, its signature on the checkpoint of a size
@@ -66,7 +66,7 @@ func readFrame(r io.Reader) (frame, error) {
 // A peerView is what was last heard from a replica.
 type peerView struct {
 	heard time.Time
-	// endorsement is its last frame of type frameIdle or frameEndorsement.
+	// endorsement is its last frame of the kind frameIdle or frameEndorsement.
 	endorsement frame
 }
 
@@ -78,8 +78,8 @@ func (r *replica) hears(replica int) bool {
 	return time.Since(r.peers[replica].Load().heard) < silence
 }
 
-// gossips reports whether the replica has anything to say. With witnesses it always
-// has, since a checkpoint that it knows may decide how the others restart.
+// gossips reports whether the replica sends news. With witnesses it does so even before
+// it has joined, since a checkpoint that it knows may decide how the others restart.
 func (r *replica) gossips(joined bool) bool { return joined || r.quorum.Witnesses > 0 }
 
 // appendNews encodes the notary's news as the election's version does.
@@ -173,12 +173,12 @@ func (r *replica) readGossip(ctx context.Context, replica int, conn net.Conn) {
 				return
 			}
 			r.notary.Hear(replica, news)
-			r.notarising.Raise()
+			r.wakeNotary.Raise()
 			continue
 		}
 		r.peers[replica].Set(peerView{time.Now(), f})
 		if f.kind == frameEndorsement {
-			r.endorsing.Raise()
+			r.wakeEndorser.Raise()
 		}
 	}
 }

@@ -56,7 +56,7 @@ func (l *listing) serve(w http.ResponseWriter, req *http.Request) error {
 	for i, index := range indexes {
 		text, err := cache.text(l.store, index)
 		if err != nil {
-			return err // If part of the answer has gone, the whole is then no valid JSON.
+			return err // If part of the answer has been sent, the client sees invalid JSON and tries again.
 		}
 		if i > 0 {
 			_ = out.WriteByte(',')

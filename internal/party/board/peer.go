@@ -39,7 +39,7 @@ func (r *replica) serveConsensus(w http.ResponseWriter, req *http.Request) {
 	}
 }
 
-// serveGossip holds the stream back for a while, until this replica has something to say.
+// serveGossip opens a stream of news. If this replica sends none yet, it waits a moment for that to change.
 func (r *replica) serveGossip(w http.ResponseWriter, req *http.Request) {
 	ctx, cancel := context.WithTimeout(req.Context(), upgradeTimeout/2)
 	defer cancel()
@@ -82,8 +82,8 @@ func (r *replica) serveHold(w http.ResponseWriter, req *http.Request) error {
 	if refusal := r.state.Peek(entry).Refusal; refusal != nil {
 		return refusal
 	}
-	r.engine.Preview(raw)
+	r.verifier.Preview(raw)
 	ctx, cancel := context.WithTimeout(req.Context(), holdWait)
 	defer cancel()
-	return r.blobs.hold(ctx, entry, true)
+	return r.blobs.fetchAndSync(ctx, entry, true)
 }

@@ -47,7 +47,8 @@ func busy(message string) election.Outcome {
 	return election.Outcome{Refusal: &election.Refusal{Reason: record.Busy, Message: message}}
 }
 
-// The least time between two batches of one stage. Applying a batch costs pairings, signatures
+// These are the least times between two batches that are proposed, and two that are applied.
+// Applying a batch costs pairings, signatures
 // and a sync whatever its size, and sets off a round of requests at every issuer.
 const proposePace, applyPace = 10 * time.Millisecond, 25 * time.Millisecond
 
@@ -77,7 +78,8 @@ func (r *replica) decide(ctx context.Context, raws [][]byte) []election.Outcome 
 	return outcomes
 }
 
-// mayBeStale reports whether a replica that lags could give a refusal wrongly.
+// mayBeStale reports whether a replica that lags could give a refusal wrongly. For
+// example, it would refuse a claim as too early if it had not yet applied the opening.
 func mayBeStale(refusal *election.Refusal) bool {
 	if refusal == nil {
 		return false
@@ -115,8 +117,9 @@ func (r *replica) enter(raw []byte) (election.Outcome, *ticket) {
 	return overloaded, nil
 }
 
-// barrier reports true once this replica has applied all that was committed
-// before the call. It passes through consensus some fresh bytes that are no entry.
+// barrier reports true once this replica has applied all that was committed before
+// the call. It proposes random bytes that do not parse as an entry, and waits until
+// they come back from consensus.
 func (r *replica) barrier(ctx context.Context) bool {
 	t := r.tickets.submit([]byte("\x00"+rand.Text()), nil, time.Now().Add(submitWait), maxWaiting+partyMargin)
 	return t != nil && t.wait(ctx) != undecided
@@ -124,8 +127,8 @@ func (r *replica) barrier(ctx context.Context) bool {
 
 // runProposer checks submitted entries in batches, and proposes those that pass.
 //
-// Ballots are left to the check before apply. Intake nodes have kept the forged
-// ones out, and a batch of their own here would cost a pairing more.
+// Ballots are not checked here, but only just before they are applied. Intake nodes
+// keep most forged ones out, and checking them in a separate batch would cost a pairing more.
 func (r *replica) runProposer(ctx context.Context) error {
 	for wait.For(ctx, r.tickets.news) && r.awaitLeader(ctx) {
 		started := time.Now()
@@ -154,7 +157,8 @@ func (r *replica) runProposer(ctx context.Context) error {
 	return nil
 }
 
-// awaitLeader keeps the cores free for an election. It reports false if ctx ends first.
+// awaitLeader waits until there is a leader, so that checking entries does not slow the
+// election of one. It reports false if ctx ends first.
 func (r *replica) awaitLeader(ctx context.Context) bool {
 	for {
 		status, changed := r.consensus.Status()
@@ -180,8 +184,8 @@ func (r *replica) dropTaken(batch []*ticket) []*ticket {
 	return rest
 }
 
-// taken reports whether an earlier entry holds this one's place. That never
-// changes, so such an entry needs no check.
+// taken reports whether the log already has this entry or a rival to it, such as another
+// ballot under the same credential. That never changes, so the entry needs no check.
 func (r *replica) taken(entry election.Entry) (election.Outcome, bool) {
 	if entry == nil {
 		return election.Outcome{}, false

@@ -15,7 +15,7 @@ import (
 const (
 	// replayStep is how many entries are read at once where the log is replayed.
 	replayStep = 1 << 15
-	// gentleStep is so few entries that checking them takes two cores at most.
+	// gentleStep is how many entries are checked at once during the poll. So few use two cores at most.
 	gentleStep = 128
 )
 
@@ -35,7 +35,7 @@ func (r *replica) applier(state *election.State, trusted trust) *replay.Applier 
 		Trusts: func(_ int64, kind election.Kind) bool { return trusted(kind) },
 		Check:  func(raws [][]byte) []election.Checked { return r.checkIn(state, raws) },
 		FetchRoll: func(ctx context.Context, roll *election.Roll) error {
-			return r.blobs.hold(ctx, roll, !trusted(election.KindClaim)) // The roll's keys are as many as the claims.
+			return r.blobs.fetchAndSync(ctx, roll, !trusted(election.KindClaim)) // Checking the roll's keys costs as much as checking the claims, so both are skipped together.
 		},
 	}
 }
@@ -82,7 +82,7 @@ func (r *replica) checkRestored(ctx context.Context) error {
 		if err := r.replay(ctx, state, unchecked.from, trustAll); err != nil {
 			return err
 		}
-		// Until the close voters come first, and this works half of the time.
+		// Until the close, voters come first. So take small steps, and rest as long as each one took.
 		began, gentle, step := time.Now(), r.state.Summary().Phase < election.Mixing, int64(maxRun)
 		if gentle {
 			step = gentleStep

@@ -111,7 +111,7 @@ type replica struct {
 	tickets   *tickets
 	notary    *notary.Notary
 	blobs     *blobs
-	engine    *verifier.Verifier
+	verifier  *verifier.Verifier
 	metrics   *metrics
 
 	issuers, intakes *service
@@ -126,19 +126,19 @@ type replica struct {
 	counted       wait.Value[*counted]
 	turnout       wait.Value[[]record.Turnout]
 	mixers        wait.Value[[]record.MixerReport]
-	peers         []wait.Value[peerView] // by replica; of this one, only the endorsement
-	endorsing     wait.Signal
-	notarising    wait.Signal          // the notary has had news
+	peers         []wait.Value[peerView] // indexed by replica; this replica's own element holds only its endorsement
+	wakeEndorser  wait.Signal
+	wakeNotary    wait.Signal          // the notary has had news
 	announced     wait.Value[struct{}] // the notary has news for peers
-	witnessErrors []wait.Value[error]  // by mixer, of the last request
+	witnessErrors []wait.Value[error]  // indexed by mixer; the error of the last request to it
 	wrapStream    func(Stream) net.Conn
 
-	saved           *record.Checkpoint // from the last run, if any
-	liars           liars              // only runNotary changes it
-	floor           uint64             // see consensus.Config
-	replayed        atomic.Bool
-	submitting      atomic.Int64 // bytes of the submissions in progress
-	followersMisled bool         // only Restore uses it
+	saved             *record.Checkpoint // from the last run, if any
+	liars             liars              // only runNotary changes it
+	knownCommit       uint64             // see consensus.Config
+	replayed          atomic.Bool
+	submitting        atomic.Int64 // bytes of the submissions in progress
+	distrustFollowers bool         // only Restore uses it
 
 	tasks   sync.WaitGroup
 	failure wait.Value[error]
@@ -164,7 +164,7 @@ func open(n *node.Node, options Options) (*replica, error) {
 	r := &replica{
 		node: n, e: e, self: n.Self.Index, key: n.Key.Signing(), log: n.Log, now: options.Clock,
 		state: election.NewState(e), tickets: newTickets(),
-		peers: make([]wait.Value[peerView], len(e.Replicas)), endorsing: wait.NewSignal(), notarising: wait.NewSignal(),
+		peers: make([]wait.Value[peerView], len(e.Replicas)), wakeEndorser: wait.NewSignal(), wakeNotary: wait.NewSignal(),
 		quorum: record.QuorumOf(e), witnessErrors: make([]wait.Value[error], len(e.Mixers)), wrapStream: options.WrapStream,
 	}
 	if options.Split && r.quorum.Witnesses == 0 {
@@ -191,7 +191,7 @@ func (r *replica) path(name string) string { return filepath.Join(r.node.DataDir
 // openLog opens the log. One that is damaged is set aside until the replica has
 // fetched it again from the others.
 func (r *replica) openLog() (err error) {
-	r.floor = max(logstore.HighestIndex(r.path(logFile), r.e.ID), logstore.HighestIndex(r.path(damagedLogFile), r.e.ID))
+	r.knownCommit = max(logstore.HighestIndex(r.path(logFile), r.e.ID), logstore.HighestIndex(r.path(damagedLogFile), r.e.ID))
 	r.store, err = logstore.Open(r.path(logFile), r.e.ID)
 	if errors.Is(err, logstore.ErrDamaged) {
 		r.log.Warn("setting the log aside, to fetch it again from other replicas", "error", err)
@@ -233,15 +233,15 @@ func (r *replica) openRest(options Options) error {
 	}
 	r.blobs = &blobs{e: r.e, store: chunks, swarm: chunk.NewSwarm(chunks, r.node.Holders())}
 	r.node.WatchSwarm(r.blobs.swarm)
-	r.engine = verifier.New(verifier.Config{State: r.state, Put: chunks.Put, Chunks: r.blobs.swarm, Store: chunks, Scope: verifier.ScopeCount})
+	r.verifier = verifier.New(verifier.Config{State: r.state, Put: chunks.Put, Chunks: r.blobs.swarm, Store: chunks, Scope: verifier.ScopeCount})
 
 	config := consensus.Config{
 		Self: r.self, Replicas: len(r.e.Replicas), Dir: r.path(consensusDir), Dial: r.dialConsensus,
 		App: application{r}, Without: options.Without, Retain: options.Retain, Logger: r.log,
-		Floor: r.floor, Witnessed: witnessed,
+		KnownCommit: r.knownCommit, Witnessed: witnessed,
 	}
 	if start := r.applied.Load(); start.Index > 0 {
-		config.Stored = consensus.Snapshot{Position: start.Position, Descriptor: describe(start.Tree, r.saved)}
+		config.Stored = consensus.Snapshot{Position: start.Position, Descriptor: encodeDescriptor(start.Tree, r.saved)}
 	}
 	if r.consensus, err = consensus.Open(config); err != nil {
 		return err
@@ -280,7 +280,7 @@ func (r *replica) run(ctx context.Context) error {
 		r.notary.Applied(r.fence(r.applied.Load()))
 		r.replayed.Store(true)
 		start(r.consensus.Run, r.runProposer, r.runRetries, r.runSyncer, r.runNotary,
-			r.runSaver, r.runEndorser, r.runKeeper, r.runChecker, r.runCounter, r.runTurnout, r.runMixerWatch)
+			r.runCheckpointSaver, r.runEndorser, r.runBlobKeeper, r.runChecker, r.runCounter, r.runTurnout, r.runMixerWatch)
 		for replica := range r.peers {
 			if replica != r.self {
 				start(func(ctx context.Context) error { return r.runGossip(ctx, replica) })

@@ -28,9 +28,9 @@ const (
 	descriptorHead    = 1 + 8 + tlog.HashSize
 )
 
-// describe returns a snapshot's descriptor: its tree, then the latest
+// encodeDescriptor returns a snapshot's descriptor: its tree, then the latest
 // checkpoint within it, if there is one.
-func describe(tree tlog.Tree, within *record.Checkpoint) []byte {
+func encodeDescriptor(tree tlog.Tree, within *record.Checkpoint) []byte {
 	data := append(binary.BigEndian.AppendUint64([]byte{descriptorVersion}, uint64(tree.N)), tree.Hash[:]...)
 	if within != nil {
 		data = append(data, within.Note...)
@@ -112,7 +112,7 @@ func (r *replica) download(ctx context.Context, have int64, tree tlog.Tree, hold
 			if len(raw) > 0 && election.Kind(raw[0]) == election.KindRoll {
 				entry, err := r.e.Authenticate(raw)
 				if err != nil {
-					r.followersMisled = true
+					r.distrustFollowers = true
 					return err
 				}
 				rolls = append(rolls, entry)
@@ -121,13 +121,13 @@ func (r *replica) download(ctx context.Context, have int64, tree tlog.Tree, hold
 		next += int64(len(raws))
 	}
 	if r.store.Append(nil) != tree {
-		r.followersMisled = true
+		r.distrustFollowers = true
 		return errors.New("the entries from other replicas do not match the snapshot")
 	}
 	ctx, cancel := context.WithTimeout(ctx, holdWait)
 	defer cancel()
 	for _, roll := range rolls {
-		if err := r.blobs.hold(ctx, roll, false); err != nil {
+		if err := r.blobs.fetchAndSync(ctx, roll, false); err != nil {
 			return fmt.Errorf("fetch the roll: %w", err)
 		}
 	}
@@ -136,12 +136,13 @@ func (r *replica) download(ctx context.Context, have int64, tree tlog.Tree, hold
 
 // fetchWindow fetches the first entries of a range, and notes the replicas that fail.
 //
-// The holder is the leader, whose uplink voters need, so the others are asked
-// first. Only the root shows a wrong answer, and from then on they are left out.
+// The holder is usually the leader, whose uplink voters need, so the followers are asked
+// first. A wrong answer shows only in the final root, which does not say who gave it.
+// After one, only the holder is asked.
 func (r *replica) fetchWindow(ctx context.Context, rest entryRange, holder int, failed []bool) ([][]byte, error) {
 	var followers []int
 	for replica := range r.peers {
-		if replica != r.self && replica != holder && !r.followersMisled && !failed[replica] && r.hears(replica) {
+		if replica != r.self && replica != holder && !r.distrustFollowers && !failed[replica] && r.hears(replica) {
 			followers = append(followers, replica)
 		}
 	}

@@ -38,8 +38,9 @@ type healthAnswer struct {
 	err   error
 }
 
-// newService never needs more nodes than the address book lists. That is how the
-// operators stop waiting for nodes that are gone, where no officer's entry can.
+// newService returns the service of a role, which never needs more nodes than the address
+// book lists. In version 1 the officer cannot end a poll, so the operators stop it waiting
+// for nodes that are gone by removing their URLs.
 func (r *replica) newService(role election.Role, need int) *service {
 	s, listed := new(service), 0
 	for i, url := range r.node.Network.URLs(r.e, role) {
@@ -96,7 +97,7 @@ func (s *service) lacking() (owed []election.Owed) {
 	return owed
 }
 
-// lackingServices returns the issuers and intake nodes for want of which no voter can finish.
+// lackingServices returns the issuers and intake nodes that are down, if no voter can finish without them.
 func (r *replica) lackingServices() []election.Owed {
 	return append(r.issuers.lacking(), r.intakes.lacking()...)
 }

@@ -27,7 +27,7 @@ type liars struct {
 	Version int `json:"version"`
 	// Barred holds the indexes of the replicas that may never lead.
 	Barred []int `json:"barred"`
-	// Term is the least in which the replica may go on, after a split that it lost.
+	// Term is the lowest term in which the replica may go on, after its branch has lost a split.
 	Term uint64 `json:"term"`
 }
 
@@ -72,7 +72,8 @@ func (r *replica) noteBarred(barred []int) error {
 // setAsideFor looks at why the replica stopped. If its log is on a branch that has
 // lost, it moves the log away as evidence, and returns node.ErrRestart.
 //
-// What makes the next start safe is written first. The new log begins as the part
+// It first writes the winning checkpoint or term, so that a crash at any later step is safe.
+// The new log begins as the part
 // of the old one that is known to stand, so that little must be fetched again.
 func (r *replica) setAsideFor(cause error) error {
 	var err error
@@ -99,7 +100,7 @@ func (r *replica) setAsideFor(cause error) error {
 	if err := errors.Join(durable.SyncDir(dir), durable.SyncDir(r.node.DataDir)); err != nil {
 		return err
 	}
-	kept, unchecked := r.notary.Agreed(), r.unchecked.Load()
+	kept, unchecked := r.notary.LastStanding(), r.unchecked.Load()
 	if kept.N > 0 {
 		if err := r.store.WritePrefix(r.path(logFile), r.e.ID, logstore.Commit{Tree: kept.Tree, Mark: logstore.Mark{
 			Index: kept.Position.Index, Term: kept.Position.Term, UncheckedFrom: unchecked.from, UncheckedTo: unchecked.to,

@@ -26,7 +26,7 @@ func (r *replica) signedSize() int64 {
 
 func (r *replica) status() record.Status {
 	cluster, _ := r.consensus.Status()
-	mix, _ := r.engine.Status()
+	mix, _ := r.verifier.Status()
 	s := record.Status{
 		Election: r.e.ID, Title: r.e.Title, Suite: r.e.Suite, Opens: r.e.Opens,
 		Replica: r.node.Self, Joined: r.joined.Load(), Leader: cluster.Leader + 1, Term: cluster.Term,
@@ -103,15 +103,15 @@ func owedByReplicas(what string, indexes []int) (owed []election.Owed) {
 // boardWaits says what keeps the board itself from working, if anything does.
 func (r *replica) boardWaits(cluster consensus.Status) (string, []election.Owed) {
 	const comeBack = "start, or be reachable"
-	absent, rivals, witnesses := cluster.WaitingFor, r.notary.Rivals(), r.owedByWitnesses()
+	absent, otherBranches, witnesses := cluster.WaitingFor, r.notary.OnOtherBranches(), r.owedByWitnesses()
 	if r.serving() {
 		absent = r.unheard()
 	}
 	switch {
 	case !r.replayed.Load():
 		return "This replica is reading its log.", owedByReplicas("read its log", []int{r.self})
-	case rivals != nil && r.notary.Stalled():
-		return splitAdvice(cluster.Barred), append(owedByReplicas("hold the same log as this replica", rivals), witnesses...)
+	case otherBranches != nil && r.notary.Stalled():
+		return splitAdvice(cluster.Barred), append(owedByReplicas("hold the same log as this replica", otherBranches), witnesses...)
 	case witnesses != nil && r.notary.Stalled() && (r.serving() || cluster.Phase == consensus.Waiting && len(absent) == 1 && r.quorum.MayOmit()):
 		return fmt.Sprintf("The board is waiting for mixers or replicas. A receipt needs %s, and a restart needs every replica or the mixers.", r.quorum),
 			append(owedByReplicas(comeBack, absent), witnesses...)

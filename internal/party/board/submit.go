@@ -63,7 +63,7 @@ func (r *replica) answer(ctx context.Context, raws [][]byte, outcomes []election
 	}
 	var prover *logstore.Prover
 	if size > 0 {
-		if c, _ := r.covering(ctx, size); c != nil { // A smaller one may still cover some.
+		if c, _ := r.covering(ctx, size); c != nil { // On a timeout, a smaller checkpoint may still cover some outcomes.
 			if prover, err = r.store.Prover(c.N); err != nil {
 				return nil, nil, err
 			}

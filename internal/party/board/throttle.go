@@ -29,8 +29,8 @@ const (
 type throttle struct {
 	replica *replica
 	rate    *rate.Limiter
-	// line admits one reader at a time to the rate, in order of arrival. A reader
-	// who leaves the line has therefore spent nothing that the others must wait for.
+	// line lets one reader at a time wait for the rate, in order of arrival. A reader who
+	// gives up while in line has therefore reserved no bytes that the others must wait for.
 	line *semaphore.Weighted
 }
 
@@ -47,7 +47,7 @@ func (t *throttle) limit(first int, next http.HandlerFunc) http.HandlerFunc {
 	}
 }
 
-// limitBeyond puts a handler's answers under the throttle, but for their first bytes.
+// limitBeyond puts a handler's answers under the throttle, except for the first bytes of each.
 func (t *throttle) limitBeyond(first int, next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, req *http.Request) {
 		next(&throttledWriter{w, req.Context(), t, first}, req)

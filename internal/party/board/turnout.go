@@ -13,7 +13,7 @@ import (
 	"hustings/internal/util/wait"
 )
 
-// The log holds no times, so the turnout chart is each replica's own diary.
+// The log holds no times, so each replica records the turnout chart by its own clock.
 const (
 	turnoutVersion = 1
 	// turnoutPoints is about how many points span the poll so far.
@@ -23,7 +23,7 @@ const (
 	maxTurnoutSize = 1 << 20
 )
 
-type turnoutDiary struct {
+type turnoutChart struct {
 	Version int             `json:"version"`
 	Points  json.RawMessage `json:"points"`
 	CRC     uint32          `json:"crc"`
@@ -31,11 +31,11 @@ type turnoutDiary struct {
 
 // loadTurnout reads the chart of earlier runs. One that is missing or damaged starts afresh.
 func (r *replica) loadTurnout() {
-	var diary turnoutDiary
+	var chart turnoutChart
 	var points []record.Turnout
 	data, _ := durable.ReadFile(r.path(turnoutFile), maxTurnoutSize)
-	if json.Unmarshal(data, &diary) == nil && diary.Version == turnoutVersion &&
-		diary.CRC == crc32.ChecksumIEEE(diary.Points) && json.Unmarshal(diary.Points, &points) == nil {
+	if json.Unmarshal(data, &chart) == nil && chart.Version == turnoutVersion &&
+		chart.CRC == crc32.ChecksumIEEE(chart.Points) && json.Unmarshal(chart.Points, &points) == nil {
 		r.turnout.Set(points)
 	}
 }
@@ -53,7 +53,7 @@ func (r *replica) saveTurnout() error {
 	if err != nil {
 		return err
 	}
-	data, err := json.Marshal(turnoutDiary{turnoutVersion, points, crc32.ChecksumIEEE(points)})
+	data, err := json.Marshal(turnoutChart{turnoutVersion, points, crc32.ChecksumIEEE(points)})
 	if err != nil {
 		return err
 	}

@@ -97,10 +97,10 @@ func FuzzSplitBatch(f *testing.F) {
 }
 
 func FuzzParseDescriptor(f *testing.F) {
-	f.Add(describe(tlog.Tree{N: 9}, &record.Checkpoint{Note: []byte("note")}))
+	f.Add(encodeDescriptor(tlog.Tree{N: 9}, &record.Checkpoint{Note: []byte("note")}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		tree, note, err := parseDescriptor(data)
-		if err == nil && (tree.N < 0 || !bytes.Equal(describe(tree, &record.Checkpoint{Note: note}), data)) {
+		if err == nil && (tree.N < 0 || !bytes.Equal(encodeDescriptor(tree, &record.Checkpoint{Note: note}), data)) {
 			t.Fatal("a descriptor has two encodings")
 		}
 	})
@@ -115,14 +115,14 @@ func FuzzReadFrame(f *testing.F) {
 	})
 }
 
-// FuzzTurnout gives a replica any diary with a good checksum.
+// FuzzTurnout gives a replica any chart with a good checksum.
 func FuzzTurnout(f *testing.F) {
 	f.Add([]byte(`[{"time":5,"claims":1,"ballots":0},{"time":-9000000000000000000}]`))
 	f.Add([]byte(`[{"time":-9000000000000000000}]`))
 	r := &replica{node: &node.Node{DataDir: f.TempDir()}}
 	f.Fuzz(func(t *testing.T, points []byte) {
-		diary := fmt.Appendf(nil, `{"version":%d,"crc":%d,"points":%s}`, turnoutVersion, crc32.ChecksumIEEE(points), points)
-		if err := os.WriteFile(r.path(turnoutFile), diary, 0o600); err != nil {
+		chart := fmt.Appendf(nil, `{"version":%d,"crc":%d,"points":%s}`, turnoutVersion, crc32.ChecksumIEEE(points), points)
+		if err := os.WriteFile(r.path(turnoutFile), chart, 0o600); err != nil {
 			t.Fatal(err)
 		}
 		r.turnout.Set(nil)

@@ -55,7 +55,7 @@ var ErrLost = core.ErrLost
 // MaxBatch is the size in bytes of the largest proposal.
 const MaxBatch = core.MaxBatch
 
-// Errors of [Node.Propose] that pass: propose again later.
+// Temporary errors of [Node.Propose]. After either, propose again later.
 var (
 	ErrNoLeader = core.ErrNoLeader
 	ErrBusy     = core.ErrBusy
@@ -97,9 +97,9 @@ type Config struct {
 	// An application that finds its files damaged starts from an earlier
 	// snapshot, or the zero one, and is repaired from the log or from its peers.
 	Stored Snapshot
-	// Floor is the highest index that App has any sign of having applied. The
+	// KnownCommit is the highest index that App has any sign of having applied. The
 	// replica stops with ErrLost rather than go on from a shorter log.
-	Floor uint64
+	KnownCommit uint64
 
 	// Witnessed is nil on a board that has no witnesses.
 	Witnessed *Witnessed

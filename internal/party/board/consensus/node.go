@@ -32,7 +32,7 @@ var errInvariant = errors.New("an invariant of replication is broken; keep the l
 
 // A Node is one running replica. Its methods may be called from any goroutine.
 //
-// Whoever has an event runs the core under a lock. Nothing blocks there: the
+// The goroutine that has an event runs the core itself, under a lock. Nothing blocks there, since the
 // disk, the application and each stream have a goroutine and a queue of their own.
 type Node struct {
 	app       Application
@@ -59,7 +59,7 @@ func Open(cfg Config) (*Node, error) {
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	coreCfg := core.Config{
 		Self: cfg.Self, Replicas: cfg.Replicas, Stored: cfg.Stored, Without: cfg.Without, Retain: cfg.Retain,
-		Floor: cfg.Floor, Witnessed: cfg.Witnessed, Rand: rand.New(rand.NewChaCha8(seed)),
+		KnownCommit: cfg.KnownCommit, Witnessed: cfg.Witnessed, Rand: rand.New(rand.NewChaCha8(seed)),
 	}
 	if err := coreCfg.Check(); err != nil {
 		return nil, err
@@ -125,7 +125,7 @@ func (n *Node) Run(ctx context.Context) error {
 }
 
 // Propose sends a copy of a batch of 1 to MaxBatch bytes towards the leader,
-// without blocking. Success promises nothing: propose again if the batch has not
+// without blocking. The batch may still be lost, so propose it again if it has not
 // been applied when the status shows a new leader or term, or after a timeout.
 func (n *Node) Propose(batch []byte) error {
 	err := ErrNoLeader

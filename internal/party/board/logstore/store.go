@@ -64,7 +64,7 @@ type Commit struct {
 	Mark Mark
 }
 
-// A Mark says where the replica stood when it made a commit.
+// A Mark says how far the replica had come when it made a commit.
 type Mark struct {
 	// Index and Term name the last consensus batch that the log reflects.
 	Index, Term uint64

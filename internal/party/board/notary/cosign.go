@@ -15,11 +15,11 @@ const (
 	// wait doubles with each round that fails.
 	takeoverTicks = 30
 	maxDoublings  = 3
-	retryTicks    = 10  // after a round has failed
-	refreshTicks  = 100 // between checkpoints sent only to keep the heads recent
+	retryTicks    = 10  // the pause after a round has failed
+	refreshTicks  = 100 // between the checkpoints that are sent only to keep the witnesses' heads recent
 	stalledTicks  = 100 // without a checkpoint before the witnesses are asked for their heads
 	askTicks      = 25  // between such questions
-	maxTries      = 3   // to get one witness's size right in one round
+	maxTries      = 3   // how often one round tries a witness whose head has another size than expected
 )
 
 // A Request is an Addition for a witness, or if that is nil a question for its head.
@@ -37,18 +37,19 @@ type Answer struct {
 	Err  error
 }
 
-// cosigning is a notary's dealings with the witnesses.
+// cosigning is the state of a notary's requests to the witnesses. In a round, it asks
+// every witness to cosign one tree. In a survey, it asks every witness for its head.
 type cosigning struct {
 	witnesses []witness
 
-	round     *record.SignedTree // the tree that is being cosigned, or was last
-	relay     *record.SignedTree // a witness's head in this log that does not stand yet
-	announce  bool               // this replica's own round made Notary.witnessed
-	pending   bool               // there is a tree for the witnesses
-	waited    int                // ticks for which no other replica has made such a tree stand
-	stalled   int                // ticks for which it has not joined, or has signed in vain
-	failures  int                // rounds since then
-	refreshAt int
+	round      *record.SignedTree // the tree that is being cosigned, or was last
+	unfinished *record.SignedTree // a witness's head in this log that does not stand yet
+	announce   bool               // this replica's own round made Notary.witnessed, so it must tell its peers
+	pending    bool               // a tree is waiting to be cosigned
+	waited     int                // ticks for which no other replica has made such a tree stand
+	stalled    int                // ticks for which the replica has not joined, or nothing that it signed has come to stand
+	failures   int                // rounds that have failed since another replica last made a tree stand
+	refreshAt  int
 
 	survey   uint64 // see core.SignedLog
 	surveyAt int    // the tick of the last call of Heads
@@ -88,10 +89,10 @@ func (n *Notary) cosign(leader int) {
 	if *candidate != nil && n.settled(**candidate) {
 		*candidate = nil
 	}
-	if n.relay != nil && n.settled(n.relay.Head) {
-		n.relay = nil
+	if n.unfinished != nil && n.settled(n.unfinished.Head) {
+		n.unfinished = nil
 	}
-	n.pending = *candidate != nil || n.relay != nil
+	n.pending = *candidate != nil || n.unfinished != nil
 	// Replicas take over in order of index, starting at the leader.
 	rank := (n.cfg.Self - max(leader, 0) + len(n.peers)) % len(n.peers)
 	switch {
@@ -100,17 +101,17 @@ func (n *Notary) cosign(leader int) {
 		n.refreshAt = n.now + refreshTicks
 		n.begin(n.standing)
 	case n.waited < lateTicks+rank*takeoverTicks<<min(n.failures, maxDoublings):
-	case *candidate != nil && (*candidate).N >= size(n.relay):
+	case *candidate != nil && (*candidate).N >= size(n.unfinished):
 		n.begin(n.collect(candidate, n.cfg.Quorum.Signers))
-	case n.relay != nil:
-		n.begin(n.relay)
+	case n.unfinished != nil:
+		n.begin(n.unfinished)
 	}
 	for i := range n.witnesses {
 		n.request(i)
 	}
 }
 
-// progressed notes that a checkpoint stands through no round of this replica's.
+// progressed notes that a checkpoint came to stand without a round by this replica.
 func (n *Notary) progressed() { n.waited, n.failures = 0, 0 }
 
 // settled reports whether a tree has no more need of cosignatures.
@@ -157,7 +158,7 @@ func (n *Notary) request(i int) {
 
 func (n *Notary) needed() int {
 	if n.round.Provisional {
-		return n.cfg.Heads()
+		return n.cfg.HeadsNeeded()
 	}
 	return n.cfg.Quorum.Cosigners
 }
@@ -172,7 +173,7 @@ func (n *Notary) fail(w *witness) {
 		}
 	}
 	if left < n.needed() && !n.settled(n.round.Head) {
-		n.round, n.relay, n.waited, n.failures = nil, nil, -retryTicks, n.failures+1
+		n.round, n.unfinished, n.waited, n.failures = nil, nil, -retryTicks, n.failures+1
 	}
 }
 
@@ -229,9 +230,10 @@ func (n *Notary) takeHead(w *witness, r Request, a Answer) {
 	case head == nil:
 	case n.cfg.Quorum.Stands(head):
 		n.learn(head)
-	case extended && !n.settled(head.Head) && head.N > size(n.relay):
-		// Whoever sent it may be gone, and some of its signers with it.
-		n.relay = head
+	case extended && !n.settled(head.Head) && head.N > size(n.unfinished):
+		// The replica that began to have this head cosigned may be gone, and so may some
+		// of its signers. This replica finishes the round with the signatures in the head.
+		n.unfinished = head
 	}
 }
 
@@ -250,7 +252,7 @@ func (n *Notary) Heads(survey uint64) (extended int, outvoted bool) {
 		}
 	}
 	n.survey, n.surveyAt = survey, n.now
-	return extended, len(n.witnesses)-others < n.cfg.Heads()
+	return extended, len(n.witnesses)-others < n.cfg.HeadsNeeded()
 }
 
 // Stalled reports whether the replica has been waiting to join, or for a checkpoint, for a while.
@@ -260,9 +262,9 @@ func (n *Notary) Stalled() bool {
 	return n.stalled >= stalledTicks
 }
 
-// Unhelpful lists the witnesses that keep the board waiting, if they do: those
-// that failed in the last round, or whose head a waiting replica cannot extend.
-func (n *Notary) Unhelpful() (witnesses []int) {
+// BlockingWitnesses lists the witnesses that failed in the last round, or whose head a waiting
+// replica does not extend. It returns nil if the other witnesses are enough.
+func (n *Notary) BlockingWitnesses() (witnesses []int) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for i, w := range n.witnesses {
@@ -270,7 +272,7 @@ func (n *Notary) Unhelpful() (witnesses []int) {
 			witnesses = append(witnesses, i)
 		}
 	}
-	if len(n.witnesses)-len(witnesses) >= n.cfg.Heads() {
+	if len(n.witnesses)-len(witnesses) >= n.cfg.HeadsNeeded() {
 		return nil
 	}
 	return witnesses

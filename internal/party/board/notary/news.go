@@ -36,10 +36,10 @@ type Cursor struct {
 // A peer is what a notary has heard from another replica.
 type peer struct {
 	signatures []Signature // in rising order
-	heardUntil int         // the tick until which the next two are current
+	heardUntil int         // the tick until which tree and standing count as current
 	tree       tlog.Tree
 	standing   int64
-	partedIn   uint64 // the last term in which its log and this one parted
+	divergedIn uint64 // the last term in which its log and this one diverged
 }
 
 func (n *Notary) hears(p *peer) bool { return n.now < p.heardUntil }
@@ -100,11 +100,11 @@ func (n *Notary) Hear(replica int, news News) {
 	}
 }
 
-// consider takes in an offer, unless it is old news or not properly signed.
+// consider takes in an offer, unless it is already known or is not properly signed.
 func (n *Notary) consider(offer Offer) {
 	c, q := &offer.SignedTree, n.cfg.Quorum
 	if c.Provisional {
-		if c.N > n.confirmed() && record.Count(c.Cosignatures) >= n.cfg.Heads() && n.extends(c.Tree) && n.wellSigned(c) {
+		if c.N > n.confirmed() && record.Count(c.Cosignatures) >= n.cfg.HeadsNeeded() && n.extends(c.Tree) && n.wellSigned(c) {
 			n.confirm(c, false)
 		}
 		return
@@ -130,13 +130,13 @@ func (n *Notary) wellSigned(c *record.SignedTree) bool {
 		record.Count(c.Signatures) >= q.Signers && c.Verify(n.cfg.Keys) == nil
 }
 
-// Rivals lists the replicas whose logs are known to be on another branch than this one.
-func (n *Notary) Rivals() (replicas []int) {
+// OnOtherBranches lists the replicas whose logs are known to be on another branch than this one.
+func (n *Notary) OnOtherBranches() (replicas []int) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for replica := range n.peers {
-		// Of a longer log, only the step at which it parted can be compared.
-		if p := &n.peers[replica]; n.hears(p) && (p.tree.N <= n.tip().N && !n.extends(p.tree) || p.tree.N > n.tip().N && p.partedIn != 0) {
+		// A longer log cannot be compared with this one, unless compare saw the step at which they diverged.
+		if p := &n.peers[replica]; n.hears(p) && (p.tree.N <= n.tip().N && !n.extends(p.tree) || p.tree.N > n.tip().N && p.divergedIn != 0) {
 			replicas = append(replicas, replica)
 		}
 	}

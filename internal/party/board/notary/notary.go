@@ -14,6 +14,10 @@
 //     any older checkpoint that the restart dropped and that is still on its way.
 //
 // Without witnesses, as in version 1, only the first two apply.
+//
+// The fence of an epoch is the size of the log just after that epoch's restart entry.
+// For example, if the restart entry has index 99, the fence is 100, and the replica
+// signs only provisional heads until witnesses have cosigned 100 entries or more.
 package notary
 
 import (
@@ -77,10 +81,10 @@ type Config struct {
 	Split bool
 }
 
-// Heads is how many witnesses must back a restart. To resolve a split, half of
+// HeadsNeeded is how many witnesses must back a restart. To resolve a split, half of
 // them are enough, since no branch may have more. With four of seven, that is safe
 // only if at most one witness is bad.
-func (cfg Config) Heads() int {
+func (cfg Config) HeadsNeeded() int {
 	if cfg.Split {
 		return (cfg.Quorum.Witnesses + 1) / 2
 	}
@@ -95,7 +99,7 @@ type Step struct {
 	Direct bool
 }
 
-// A step also has the log before it.
+// A step is a Step together with the tree of the log before it.
 type step struct {
 	Step
 	before tlog.Tree
@@ -110,8 +114,8 @@ type View struct {
 
 // Output is what the driver must do next.
 type Output struct {
-	// Ready says that the replica may answer: it has joined, and has reached every
-	// standing checkpoint that it knew of by then.
+	// Ready says that the replica may answer. It has joined, and its log has reached
+	// every standing checkpoint that it knew of when it joined.
 	Ready bool
 	// Checkpoint, if not nil, is a new one to serve.
 	Checkpoint *record.SignedTree
@@ -136,25 +140,27 @@ type Notary struct {
 	steps  []step // in rising order, and never empty
 	fence  int64  // the size that witnesses must have cosigned in this epoch
 	signed record.Head
-	own    []Signature // the latest that this replica has made, oldest first
+	own    []Signature // the latest signatures that this replica has made, oldest first
 	made   int         // how many it has made in all
-	peers  []peer      // by replica; of this one, only the signatures
-	// The longest heads, or nil, with signatures enough to stand alone, to be
-	// cosigned, and to be cosigned as provisional.
-	complete, partial, provisional *record.Head
+	peers  []peer      // indexed by replica; this replica's own element holds only signatures
+	// These are the longest heads that have enough signatures for a purpose, or nil.
+	complete    *record.Head // to stand without witnesses
+	partial     *record.Head // to be cosigned
+	provisional *record.Head // to be cosigned as provisional
 
-	// Of this log, standing is the longest standing checkpoint, and witnessed the
-	// latest tree for which witnesses' cosignatures came, provisional or not.
-	standing, witnessed *record.SignedTree
-	served              *record.SignedTree
-	agreed              Step // the last that a standing checkpoint covered
-	// Of the standing checkpoints beyond the log, these are the first heard of and the longest.
-	next, longest *record.SignedTree
+	// These are all within this replica's log.
+	standing     *record.SignedTree // the longest standing checkpoint
+	witnessed    *record.SignedTree // the latest tree that enough witnesses cosigned, provisional or not
+	served       *record.SignedTree // the last checkpoint that Advance gave out
+	lastStanding Step               // the last step that a standing checkpoint covered
+	// These standing checkpoints are longer than the log, or nil.
+	next    *record.SignedTree // the first that was heard of
+	longest *record.SignedTree
 
-	joined bool
-	floor  int64 // the log's size on joining: no shorter checkpoint is served
-	owed   int64 // the size of the longest standing checkpoint known then
-	lost   int   // ticks for which no peer has had that many entries
+	joined     bool
+	joinedSize int64 // the log's size on joining: no shorter checkpoint is served
+	mustReach  int64 // the size of the longest standing checkpoint known then
+	lost       int   // ticks for which no peer has had that many entries
 
 	cosigning
 }
@@ -200,7 +206,7 @@ func (n *Notary) Tick() {
 	defer n.mu.Unlock()
 	n.now++
 	n.tickCosigning()
-	if n.lost++; !n.joined || n.tip().N >= n.owed || n.peersWith(func(p *peer) bool { return !n.hears(p) || p.tree.N >= n.owed }) > 0 {
+	if n.lost++; !n.joined || n.tip().N >= n.mustReach || n.peersWith(func(p *peer) bool { return !n.hears(p) || p.tree.N >= n.mustReach }) > 0 {
 		n.lost = 0
 	}
 }
@@ -210,9 +216,9 @@ func (n *Notary) Advance(v View) Output {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if joined := v.Consensus.Phase == core.Joined; joined != n.joined {
-		n.joined, n.floor, n.owed = joined, n.tip().N, size(n.longest)
+		n.joined, n.joinedSize, n.mustReach = joined, n.tip().N, size(n.longest)
 	}
-	n.checkFate(v.Consensus)
+	n.stopIfStranded(v.Consensus)
 	if n.out.Err == nil {
 		n.sign(v.Durable)
 		n.gather()
@@ -220,21 +226,23 @@ func (n *Notary) Advance(v View) Output {
 	}
 	out := n.out
 	n.out = Output{Err: out.Err}
-	// A new epoch may have dropped that checkpoint. Only its restart entry will show that.
-	out.Ready = n.joined && (n.tip().N >= n.owed || n.fence == Unfenced) && out.Err == nil
-	if out.Ready && n.standing != n.served && n.standing.N >= n.floor {
+	// A replica in a new epoch is ready even if it lacks a known checkpoint. The epoch may have
+	// dropped that checkpoint, which shows only once the replica has helped to add the restart entry.
+	out.Ready = n.joined && (n.tip().N >= n.mustReach || n.fence == Unfenced) && out.Err == nil
+	if out.Ready && n.standing != n.served && n.standing.N >= n.joinedSize {
 		n.served, out.Checkpoint = n.standing, n.standing
 	}
 	return out
 }
 
-// checkFate stops a replica that can never reach the board's log from its own.
-func (n *Notary) checkFate(consensus core.Status) {
+// stopIfStranded stops a replica that can never reach the board's log from its own.
+func (n *Notary) stopIfStranded(consensus core.Status) {
 	q := n.cfg.Quorum
 	if n.joined && n.longest != nil && (q.Witnesses == 0 || q.Replicas == 1 || n.lost >= lostTicks) {
 		n.stop(fmt.Errorf("a checkpoint of %d entries was signed, and the log has %d: %w", n.longest.N, n.tip().N, core.ErrLost))
 	}
-	// Its Raft log is of no more use. It gives its entries up only once peers hold them under a checkpoint.
+	// A replica whose Raft log has diverged must start again. It sets its log aside only
+	// once peers hold all of its entries under a standing checkpoint.
 	if best := n.best(); consensus.Diverged && best != nil && best.N >= n.tip().N {
 		holders := n.peersWith(func(p *peer) bool { return n.hears(p) && p.standing >= max(n.tip().N, size(n.longest)) })
 		if holders >= 2 || holders == 1 && (n.longest != nil || q.Replicas == 2) {
@@ -249,7 +257,7 @@ func (n *Notary) stop(err error) {
 	}
 }
 
-// learn takes in a standing checkpoint whose signatures are good.
+// learn takes in a standing checkpoint whose signatures have been verified.
 func (n *Notary) learn(c *record.SignedTree) {
 	switch {
 	case c.N > n.tip().N:
@@ -264,11 +272,12 @@ func (n *Notary) learn(c *record.SignedTree) {
 	case n.standing == nil || c.N > n.standing.N:
 		n.standing, n.stalled = c, 0
 		if at := n.stepsUpTo(c.N); at > 0 && n.steps[at-1].Position.Index > 0 {
-			n.agreed = n.steps[at-1].Step
+			n.lastStanding = n.steps[at-1].Step
 		}
 	}
 }
 
+// contradicted stops the replica, because a standing checkpoint is on another branch than its log.
 func (n *Notary) contradicted(c *record.SignedTree) {
 	switch q := n.cfg.Quorum; {
 	case c.N <= size(n.standing):
@@ -282,12 +291,12 @@ func (n *Notary) contradicted(c *record.SignedTree) {
 	}
 }
 
-// Agreed returns the last step of this start that a standing checkpoint covers,
+// LastStanding returns the last step of this start that a standing checkpoint covers,
 // or the zero Step. A replica that sets its log aside may keep that much of it.
-func (n *Notary) Agreed() Step {
+func (n *Notary) LastStanding() Step {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.agreed
+	return n.lastStanding
 }
 
 // best returns the longest standing checkpoint that is known, in this log or beyond it.

@@ -118,7 +118,7 @@ func FuzzNews(f *testing.F) {
 		n.Applied(0, Step{Tree: tlog.Tree{N: 9}, Position: core.Position{Index: 1, Term: 1}, Direct: true})
 		n.Hear(1, news)
 		n.News(1, new(Cursor), true)
-		n.Rivals()
+		n.OnOtherBranches()
 		if out := n.Advance(joined(9)); out.Err != nil || out.Checkpoint != nil || out.LiarTerm != 0 {
 			t.Fatalf("one peer's word gave %+v", out)
 		}

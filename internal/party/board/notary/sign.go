@@ -33,7 +33,7 @@ func (n *Notary) sign(durable int64) {
 		return
 	}
 	provisional := n.confirmed() < n.fence
-	from := n.stepsUpTo(max(n.signed.N, n.fence-1, n.floor-1, size(n.standing)))
+	from := n.stepsUpTo(max(n.signed.N, n.fence-1, n.joinedSize-1, size(n.standing)))
 	// The last step is always signed, and signed again when it stops being provisional.
 	for _, s := range n.steps[min(from, end-1):end] {
 		head := record.Head{Tree: s.Tree, Provisional: provisional}
@@ -48,7 +48,7 @@ func (n *Notary) sign(durable int64) {
 	}
 }
 
-// term returns the term whose leader answers for a step, or 0.
+// term returns the term whose leader gave this replica a step's batch, or 0 if another replica did.
 func (s step) term() uint64 {
 	if !s.Direct {
 		return 0
@@ -67,8 +67,8 @@ func (p *peer) find(size int64) (int, bool) {
 	return at, at < len(p.signatures) && p.signatures[at].N == size
 }
 
-// on returns a replica's signature on a head, which may not have been verified, or nil.
-func (n *Notary) on(replica int, head record.Head) *Signature {
+// signatureOn returns a replica's signature on a head, which may not have been verified, or nil.
+func (n *Notary) signatureOn(replica int, head record.Head) *Signature {
 	p := &n.peers[replica]
 	if at, ok := p.find(head.N); ok {
 		if s := &p.signatures[at]; s.Bytes != nil && (s.Head == head || n.cfg.Quorum.Witnesses == 0) {
@@ -78,7 +78,8 @@ func (n *Notary) on(replica int, head record.Head) *Signature {
 	return nil
 }
 
-// tally counts the signatures on a head, if it is of a step that does not stand yet.
+// tally counts the signatures on a head, and remembers the head if they are enough for some
+// purpose. It ignores a head that is not one of the steps, or that already stands.
 func (n *Notary) tally(head record.Head) {
 	q, at := n.cfg.Quorum, n.stepsUpTo(head.N)
 	if at == 0 || n.steps[at-1].N != head.N || n.standing != nil && head.N <= n.standing.N {
@@ -87,7 +88,7 @@ func (n *Notary) tally(head record.Head) {
 	head.Tree = n.steps[at-1].Tree
 	count := 0
 	for replica := range n.peers {
-		if n.on(replica, head) != nil {
+		if n.signatureOn(replica, head) != nil {
 			count++
 		}
 	}
@@ -113,8 +114,9 @@ func (n *Notary) gather() {
 	}
 }
 
-// collect empties a place that tally fills, and returns the longest head with so many
-// good signatures, or nil. It forgets the bad ones that it meets.
+// collect takes the head that tally left in place, and returns it with need verified
+// signatures. If some are invalid it forgets them and tries shorter heads. It returns
+// nil if no head has enough.
 func (n *Notary) collect(place **record.Head, need int) *record.SignedTree {
 	if *place == nil {
 		return nil
@@ -125,7 +127,7 @@ func (n *Notary) collect(place **record.Head, need int) *record.SignedTree {
 	good, bad := 0, 0
 	for i := 0; i < q.Replicas && good < need; i++ {
 		replica := (n.cfg.Self + i) % q.Replicas // Its own comes first, since that needs no check.
-		switch s := n.on(replica, head); {
+		switch s := n.signatureOn(replica, head); {
 		case s == nil:
 		case s.verified || n.cfg.Keys.Signed(replica, head, s.Bytes):
 			s.verified, c.Signatures[replica] = true, s.Bytes
@@ -166,8 +168,8 @@ func (n *Notary) compare(own step, p *peer, theirs Signature) {
 	if term == 0 || theirs.Term != term || theirs.Before != own.before || theirs.Tree == own.Tree {
 		return
 	}
-	p.partedIn = term
-	if n.peersWith(func(p *peer) bool { return p.partedIn == term }) >= 2 {
+	p.divergedIn = term
+	if n.peersWith(func(p *peer) bool { return p.divergedIn == term }) >= 2 {
 		n.out.LiarTerm = term
 	}
 }

@@ -25,7 +25,7 @@ func (c *Core) Done(ok bool) {
 	}
 	c.adopt(task.Snapshot)
 	if c.raft != nil {
-		// The library cannot have its log changed under it.
+		// The Raft library does not allow its log to be changed from outside, so it is started again.
 		c.write(c.log.last(), nil)
 		c.startRaft()
 	} else if c.goal != nil {
@@ -39,7 +39,7 @@ func (c *Core) Stored(snapshot Snapshot) {
 	case len(snapshot.Descriptor) > MaxDescriptor:
 		c.out.Err = fmt.Errorf("a snapshot's descriptor has at most %d bytes, not %d", MaxDescriptor, len(snapshot.Descriptor))
 	case snapshot.Index <= c.log.snapshot.Index || snapshot.Index > c.handed:
-		// Old news, or a restored state, which Done is about to adopt.
+		// The snapshot is either older than the last one, or a restored state that Done is about to adopt.
 	case !c.log.contains(snapshot.Position):
 		c.out.Err = fmt.Errorf("the application stored position %v, which it was not given", snapshot.Position)
 	default:
@@ -47,8 +47,8 @@ func (c *Core) Stored(snapshot Snapshot) {
 	}
 }
 
-// adopt continues from a state that the application did not build from this
-// log. If the log does not pass through it, the log is of no more use.
+// adopt continues from a state that the application loaded or restored. If the
+// Raft log does not contain that state's position, the Raft log is discarded.
 func (c *Core) adopt(snapshot Snapshot) {
 	if !c.log.contains(snapshot.Position) {
 		c.log.replace(snapshot.Position, nil)
@@ -61,18 +61,18 @@ func (c *Core) adopt(snapshot Snapshot) {
 
 func (c *Core) setSnapshot(snapshot Snapshot) {
 	c.log.snapshot = Snapshot{snapshot.Position, bytes.Clone(snapshot.Descriptor)}
-	c.floor = max(c.floor, snapshot.Index)
+	c.knownCommit = max(c.knownCommit, snapshot.Index)
 	c.log.compact(c.cfg.Retain)
 }
 
-// deliver hands the next committed batches to an idle application. It does not
-// wait for this replica's disk: a majority has synced them.
+// deliver hands the next committed batches to an idle application. It need not
+// wait for this replica's disk, because a majority has already synced them.
 func (c *Core) deliver() {
 	for c.raft != nil && c.task == nil {
 		// An exchange's goal may be uncommitted, and be overwritten in a later term.
 		term := c.log.at(c.handed).Term
 		if (c.handed >= c.goal.Index || term > c.goal.Term) && !c.newEpoch(term, c.term) {
-			c.arrived, c.supplier = true, Nobody
+			c.joined, c.chosenSource = true, Nobody
 		}
 		if c.handed == c.commit {
 			return
@@ -81,7 +81,8 @@ func (c *Core) deliver() {
 		for _, e := range c.log.slice(c.handed, c.commit, maxTask) {
 			c.handed++
 			if len(e.Data) > 0 && e.Data[0] == entryBatch {
-				batches = append(batches, Batch{c.log.at(c.handed), e.Data[1:], e.GetTerm() == c.term && c.handed > c.goal.Index})
+				direct := e.GetTerm() == c.term && c.handed > c.goal.Index
+				batches = append(batches, Batch{Position: c.log.at(c.handed), Data: e.Data[1:], Direct: direct})
 			} else if c.newEpoch(term, e.GetTerm()) {
 				batches = append(batches, Batch{Position: c.log.at(c.handed)})
 			}
@@ -93,7 +94,7 @@ func (c *Core) deliver() {
 	}
 }
 
-// newEpoch reports whether the application must learn of a step from one term to a later one.
+// newEpoch reports whether two terms lie in different epochs, on a board with witnesses.
 func (c *Core) newEpoch(from, to uint64) bool {
 	return c.cfg.Witnessed != nil && Epoch(from) != Epoch(to)
 }

@@ -7,21 +7,21 @@ import (
 )
 
 const (
-	fetchTicks = 50  // without an answer before another peer is asked
-	stallTicks = 400 // without progress before a new goal is sought
+	fetchTicks = 50  // how long a peer may leave a fetch unanswered before another is asked
+	stallTicks = 400 // how long a replica may make no progress before it seeks a new goal
 )
 
 // A goal is a position that a replica's log must reach before it enters Raft.
 type goal struct {
 	Position
-	committed bool   // it is a marker
-	source    int    // whom to ask
+	committed bool   // true for a marker, and false for the result of an exchange
+	source    int    // the peer that is asked for entries
 	reached   uint64 // the log is known to agree with the goal's up to here
 	idle      int    // ticks without progress
 }
 
-// pursue ends the wait, and starts to fetch the log up to g.
-func (c *Core) pursue(g *goal, term uint64) {
+// catchUpTo ends the wait, and starts to fetch the log up to g.
+func (c *Core) catchUpTo(g *goal, term uint64) {
 	c.own.waiting, c.goal, c.divergedAt = false, g, 0
 	c.raiseTerm(term)
 	c.vote = raftID(c.cfg.Self)
@@ -36,7 +36,7 @@ func (c *Core) pursue(g *goal, term uint64) {
 	}
 }
 
-// raiseTerm moves up to term, in which the replica may once have voted.
+// raiseTerm moves up to term. The replica may have voted in it and forgotten, so it counts its vote as used.
 func (c *Core) raiseTerm(term uint64) {
 	if term > c.term {
 		c.term, c.vote = term, raftID(c.cfg.Self)
@@ -51,7 +51,7 @@ func (c *Core) advance(index uint64) {
 		c.send(g.source, &fetch{goal: g.Position, after: g.reached})
 		return
 	}
-	c.floor = min(c.floor, c.log.lastIndex())
+	c.knownCommit = min(c.knownCommit, c.log.lastIndex())
 	c.write(c.log.last(), nil)
 }
 
@@ -72,7 +72,7 @@ func (c *Core) tickCatchUp() {
 		return
 	}
 	g.idle++
-	// A goal is given up only when another can be had: it may be the last one going.
+	// Give the goal up only if a leader or an exchange could supply a new one.
 	hasLeader := slices.ContainsFunc(c.peers, func(p *peer) bool { return p.report != nil && p.report.leading })
 	if g.idle >= stallTicks && (hasLeader || c.exchangePossible()) {
 		c.wait()
@@ -83,17 +83,17 @@ func (c *Core) tickCatchUp() {
 	}
 }
 
-// onFetch serves a peer's catching up, in any phase: two logs that contain the
-// same position agree up to it, and a snapshot holds committed batches only.
+// onFetch helps a peer to catch up. That is safe in any phase, because two logs that
+// contain the same position agree up to it, and a snapshot holds only committed batches.
 func (c *Core) onFetch(from int, f *fetch) {
 	switch {
 	case f.after >= f.goal.Index:
 	case !c.log.contains(f.goal) && c.log.base.Index < f.goal.Index:
 	case f.after < c.log.base.Index:
-		c.send(from, &offer{goal: f.goal, base: c.log.base.Index, snapshot: c.log.snapshot})
+		c.send(from, &snapshotOffer{goal: f.goal, base: c.log.base.Index, snapshot: c.log.snapshot})
 	default:
 		entries := c.log.slice(f.after, f.goal.Index, maxAppendBytes)
-		c.send(from, &chunk{goal: f.goal, prev: c.log.at(f.after), entries: entries})
+		c.send(from, &fetchReply{goal: f.goal, prev: c.log.at(f.after), entries: entries})
 	}
 }
 
@@ -102,7 +102,7 @@ func (c *Core) fetching(goal Position) bool {
 	return c.raft == nil && c.goal != nil && c.goal.Position == goal && c.goal.reached < goal.Index
 }
 
-func (c *Core) onChunk(ch *chunk) {
+func (c *Core) onFetchReply(ch *fetchReply) {
 	if !c.fetching(ch.goal) || c.restoring() || ch.prev.Index != c.goal.reached || len(ch.entries) == 0 {
 		return
 	}
@@ -110,7 +110,7 @@ func (c *Core) onChunk(ch *chunk) {
 		c.diverge()
 		return
 	}
-	// Entries that match stay, with those after them, which may be committed.
+	// Overwrite only from the first entry that differs. If none does, later entries stay, since they may be committed.
 	differs := func(e *pb.Entry) bool { return !c.log.contains(Position{e.GetIndex(), e.GetTerm()}) }
 	if i := slices.IndexFunc(ch.entries, differs); i >= 0 {
 		c.write(c.log.at(ch.prev.Index+uint64(i)), ch.entries[i:])
@@ -118,10 +118,10 @@ func (c *Core) onChunk(ch *chunk) {
 	c.advance(ch.prev.Index + uint64(len(ch.entries)))
 }
 
-// onOffer restores a peer's snapshot, unless the entries that the peer still
-// has are enough. Each restore leaves only what arrived during it, so under
-// load they shrink until one ends within the retained entries.
-func (c *Core) onOffer(from int, o *offer) {
+// onSnapshotOffer restores a peer's snapshot, unless the entries that the peer still has
+// are enough. Under load, more entries arrive during a restore, so several may be
+// needed. Each is shorter than the last, until one ends within the retained entries.
+func (c *Core) onSnapshotOffer(from int, o *snapshotOffer) {
 	at, restore := o.snapshot.Position, &Task{Snapshot: o.snapshot, From: from}
 	switch {
 	case c.fetching(o.goal) && !c.restoring() && c.goal.reached < o.base:

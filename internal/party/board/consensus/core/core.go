@@ -74,9 +74,9 @@ type Config struct {
 	Replicas int
 	// Stored is the state that the application starts with.
 	Stored Snapshot
-	// Floor is an index that the application knows to have been committed, though
-	// it may have lost the state that went with it.
-	Floor uint64
+	// KnownCommit is an index that the application knows to have been committed,
+	// though it may have lost the state that went with it.
+	KnownCommit uint64
 	// Witnessed is nil on a board that has no witnesses.
 	Witnessed *Witnessed
 	// Without names the replicas that an exchange need not wait for.
@@ -87,7 +87,7 @@ type Config struct {
 	// Backlog is how many bytes the disk and the application may fall behind
 	// before the replica takes no more entries. Zero means 256 MiB.
 	Backlog uint64
-	// Rand is the only source of chance. It must never repeat across starts.
+	// Rand is the only source of randomness. It must never repeat across starts.
 	Rand *rand.Rand
 }
 
@@ -143,33 +143,33 @@ type Core struct {
 	now   int     // ticks since the start
 	peers []*peer // the other replicas, in order
 
-	log      *entryLog
-	term     uint64
-	floor    uint64 // the highest index that this disk has known to be committed
-	commit   uint64
-	pending  []pendingWrite
-	unsynced uint64 // bytes in pending
+	log         *entryLog
+	term        uint64
+	knownCommit uint64 // the highest index that this disk has known to be committed
+	commit      uint64
+	pending     []pendingWrite
+	unsynced    uint64 // bytes in pending
 
 	// The replica is waiting while goal is nil, and then catching up until raft is set.
-	own      report // frozen when the wait ends
-	began    int    // the tick at which this replica or a peer last began to wait
-	survey   uint64 // rises whenever the witnesses must be asked afresh
-	omitted  int    // the replica that the last exchange left out, or Nobody
-	supplier int    // whose log the last exchange chose, until this replica has joined; or Nobody
-	refuted  int64  // see search
-	blocked  int    // ticks for which too few have been left to commit
-	goal     *goal
-	raft     *raft.RawNode
-	vote     uint64
-	leader   int
-	timer    electionTimer
+	own          report // this replica's report, most of which is frozen when the wait ends
+	began        int    // the tick at which this replica or a peer last began to wait
+	survey       uint64 // numbers the rounds of asking the witnesses for their heads
+	omitted      int    // the replica that the last exchange left out, or Nobody
+	chosenSource int    // the replica whose log the last exchange chose, or Nobody once this one has joined
+	unsharedSize int64  // the shortest prefix that search has found not to be shared
+	blocked      int    // ticks for which too few replicas have been left to commit anything
+	goal         *goal
+	raft         *raft.RawNode
+	vote         uint64
+	leader       int
+	timer        electionTimer
 
 	divergedAt int // the tick at which the others' log was found to contradict this one, or 0
 	watch      leaderWatch
 
-	task    *Task  // what the application is working on
-	handed  uint64 // the index that it reaches once it has applied all it was given
-	arrived bool   // whether it has applied everything up to the goal
+	task   *Task  // what the application is working on
+	handed uint64 // the index that it reaches once it has applied all it was given
+	joined bool   // whether it has applied everything up to the goal
 }
 
 // New starts a replica from the records that its disk holds, oldest first.
@@ -179,7 +179,7 @@ func New(cfg Config, records []Record) (*Core, error) {
 		return nil, err
 	}
 	cfg.Retain, cfg.Backlog = cmp.Or(cfg.Retain, defaultRetain), cmp.Or(cfg.Backlog, defaultBacklog)
-	c := &Core{cfg: cfg, log: &entryLog{}, supplier: Nobody, watch: newLeaderWatch(cfg)}
+	c := &Core{cfg: cfg, log: &entryLog{}, chosenSource: Nobody, watch: newLeaderWatch(cfg)}
 	for id := range cfg.Replicas {
 		if id != cfg.Self {
 			c.peers = append(c.peers, &peer{id: id, gone: slices.Contains(cfg.Without, id)})
@@ -189,12 +189,12 @@ func New(cfg Config, records []Record) (*Core, error) {
 		return nil, err
 	}
 	c.adopt(cfg.Stored)
-	c.floor = max(c.floor, cfg.Floor)
+	c.knownCommit = max(c.knownCommit, cfg.KnownCommit)
 	if w := cfg.Witnessed; w != nil {
 		c.raiseTerm(w.Term)
 		if w.Split {
-			// Entries that were never applied, and so never signed, may be of either branch.
-			c.floor = c.handed
+			// Drop the entries that were never applied. They were never signed, and may be of either branch.
+			c.knownCommit = c.handed
 			c.write(c.log.at(c.handed), nil)
 		}
 	}
@@ -238,10 +238,10 @@ func (c *Core) Receive(from int, data []byte) error {
 		c.onAdmission(from, m)
 	case *fetch:
 		c.onFetch(from, m)
-	case *chunk:
-		c.onChunk(m)
-	case *offer:
-		c.onOffer(from, m)
+	case *fetchReply:
+		c.onFetchReply(m)
+	case *snapshotOffer:
+		c.onSnapshotOffer(from, m)
 	case *proposal:
 		_ = c.appendEntry(entryBatch, m.batch) // Proposals are made again if they are lost.
 	case *raftMessage:
@@ -250,7 +250,7 @@ func (c *Core) Receive(from int, data []byte) error {
 	return nil
 }
 
-// Propose sends a copy of batch towards the leader. Success promises nothing.
+// Propose sends a copy of batch towards the leader. The batch may still be lost after a nil error.
 func (c *Core) Propose(batch []byte) error {
 	switch {
 	case len(batch) == 0 || len(batch) > MaxBatch:
@@ -261,11 +261,11 @@ func (c *Core) Propose(batch []byte) error {
 		return c.appendEntry(entryBatch, batch)
 	}
 	c.send(c.leader, &proposal{batch})
-	c.follow(batch)
+	c.watchProposal(batch)
 	return nil
 }
 
-// Output returns what the calls since the last Output have left to do.
+// Output returns the work that has arisen since it was last called.
 func (c *Core) Output() Output {
 	c.deliver()
 	out := c.out
@@ -277,7 +277,7 @@ func (c *Core) Output() Output {
 // Status returns the replica's view of the cluster.
 func (c *Core) Status() Status {
 	s := Status{Leader: c.leader, Term: c.term, Restoring: c.restoring(), Diverged: c.divergedAt > 0}
-	if c.arrived {
+	if c.joined {
 		s.Phase = Joined
 	} else if c.goal != nil {
 		s.Phase = CatchingUp

@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	resendTicks    = 50  // between tries of the proposal that a follower is watching
-	complaintTicks = 200 // until it complains; this doubles while leaders keep being deposed
+	resendTicks    = 50  // between repeats of the proposal that a follower is watching
+	complaintTicks = 200 // until the follower complains, which doubles while leaders keep being deposed
 	refusalTicks   = 400 // for which a deposed leader gets no votes; this doubles each time
-	pardonTicks    = 300 // without any leader before the deposed ones get votes again
+	forgiveTicks   = 300 // without any leader before the deposed ones get votes again
 
 	maxComplaintDoublings = 3
 	maxRefusalDoublings   = 10
@@ -20,7 +20,7 @@ const (
 	rememberedTerms       = 64
 )
 
-// A leaderWatch is what a replica holds against leaders, on a board with witnesses.
+// A leaderWatch is what a replica knows of leaders' misbehaviour, on a board with witnesses.
 //
 // A follower watches one of its proposals at a time, and complains if that is
 // not committed. Two complaints depose the leader. One is not enough, since the
@@ -28,15 +28,15 @@ const (
 // replicas accuse it.
 type leaderWatch struct {
 	proposal   []byte // the batch being watched
-	proposedIn uint64 // its term
-	age        int    // its ticks
+	proposedIn uint64 // the term in which it was proposed
+	age        int    // the ticks since then
 	complaint  uint64 // the term whose leader this replica complains of, or 0
-	deposals   int    // since a proposal was last committed promptly
+	deposals   int    // how many leaders were deposed since a proposal was last committed promptly
 	deposedIn  uint64 // the last term whose leader was deposed
-	leaderless int    // ticks
+	leaderless int    // the ticks for which there has been no leader
 
-	leaders map[uint64]int // of recent terms
-	// By replica:
+	leaders map[uint64]int // the leader of each recent term
+	// These are indexed by replica.
 	accused      []bool
 	refusals     []int
 	refusedUntil []int
@@ -53,8 +53,8 @@ func newLeaderWatch(cfg Config) leaderWatch {
 	return w
 }
 
-// follow starts to watch a batch that was sent to the leader, unless another is being watched.
-func (c *Core) follow(batch []byte) {
+// watchProposal starts to watch a batch that was sent to the leader, unless another is being watched.
+func (c *Core) watchProposal(batch []byte) {
 	if w := &c.watch; c.cfg.Witnessed != nil && w.proposal == nil {
 		w.proposal, w.proposedIn, w.age = bytes.Clone(batch), c.term, 0
 	}
@@ -91,13 +91,13 @@ func (c *Core) tickWatch() {
 		w.proposal = nil
 	}
 	if c.leader == Nobody {
-		if w.leaderless++; w.leaderless == pardonTicks {
+		if w.leaderless++; w.leaderless == forgiveTicks {
 			clear(w.refusedUntil)
 		}
 		return
 	}
-	if !c.arrived && !c.leading() && c.handed == c.commit {
-		c.follow([]byte{0}) // Its application proposes nothing until it has joined.
+	if !c.joined && !c.leading() && c.handed == c.commit {
+		c.watchProposal([]byte{0}) // The application proposes nothing until it has joined, so test the leader with a dummy batch.
 	}
 	if w.leaderless = 0; w.proposal == nil || c.restoring() || c.overloaded() {
 		return
@@ -120,7 +120,7 @@ func (c *Core) Accuse(term uint64) {
 	}
 }
 
-// accuse always leaves a majority who may lead.
+// accuse marks a replica as a liar. It marks at most maxBarred, and always leaves a majority who may lead.
 func (c *Core) accuse(id int) {
 	accused := 0
 	for _, is := range c.watch.accused {
@@ -134,8 +134,9 @@ func (c *Core) accuse(id int) {
 	}
 }
 
-// seconded reports whether two replicas say something, or as many as a small board has.
-func (c *Core) seconded(own bool, says func(*report) bool) bool {
+// twoReplicasSay reports whether at least two replicas say something. The argument own tells whether
+// this replica does. On a board of two replicas, one is enough.
+func (c *Core) twoReplicasSay(own bool, says func(*report) bool) bool {
 	count := 0
 	if own {
 		count++
@@ -160,7 +161,7 @@ func (c *Core) judgeLeaders() {
 		}
 	}
 	leader, known := w.leaders[c.term]
-	if known && w.deposedIn != c.term && c.seconded(w.complaint == c.term, func(r *report) bool { return r.complaint == c.term }) {
+	if known && w.deposedIn != c.term && c.twoReplicasSay(w.complaint == c.term, func(r *report) bool { return r.complaint == c.term }) {
 		w.refusedUntil[leader] = c.now + refusalTicks<<min(w.refusals[leader], maxRefusalDoublings)
 		w.refusals[leader]++
 		w.deposedIn, w.deposals = c.term, w.deposals+1
@@ -171,7 +172,7 @@ func (c *Core) judgeLeaders() {
 }
 
 func (c *Core) barred(id int) bool {
-	return c.seconded(c.watch.accused[id], func(r *report) bool { return r.accused[id] })
+	return c.twoReplicasSay(c.watch.accused[id], func(r *report) bool { return r.accused[id] })
 }
 
 // refuses reports whether this replica will not follow another at the moment.
@@ -179,8 +180,8 @@ func (c *Core) refuses(id int) bool {
 	return c.now < c.watch.refusedUntil[id] || c.watch.accused[id] && c.barred(id)
 }
 
-// ignores reports whether a message is to be dropped: one by which a refused
-// replica would lead, or any from the liar whom a split is resolved without.
+// ignores reports whether to drop a message. A refused replica's attempts to lead are
+// dropped. While a split is being resolved, so is everything from the replica that is left out.
 func (c *Core) ignores(p *peer, m message) bool {
 	if w := c.cfg.Witnessed; w == nil || w.Split && p.gone {
 		return w != nil
@@ -188,7 +189,7 @@ func (c *Core) ignores(p *peer, m message) bool {
 	switch m := m.(type) {
 	case *admission:
 		return c.refuses(p.id)
-	case *offer:
+	case *snapshotOffer:
 		return m.term > 0 && c.refuses(p.id)
 	case *raftMessage:
 		switch m.kind {

@@ -15,16 +15,17 @@ type Record struct {
 	Data  []byte
 }
 
-// A change is what a Record holds. It has no vote, since every start spends it.
+// A change is what a Record holds. It holds no vote, because a replica that starts never
+// votes in the term that it finds on its disk.
 type change struct {
-	term    uint64
-	floor   uint64
-	prev    Position
-	entries []*pb.Entry
+	term        uint64
+	knownCommit uint64
+	prev        Position
+	entries     []*pb.Entry
 }
 
 func (ch *change) fields(c *codec) {
-	c.numbers(&ch.term, &ch.floor)
+	c.numbers(&ch.term, &ch.knownCommit)
 	c.position(&ch.prev)
 	c.entries(ch.prev.Index, &ch.entries)
 }
@@ -41,7 +42,7 @@ func (c *Core) replay(records []Record) error {
 		if !decode(r.Data, &ch) {
 			return errors.New("the write-ahead log holds a record that this version cannot read")
 		}
-		c.term, c.floor = ch.term, ch.floor
+		c.term, c.knownCommit = ch.term, ch.knownCommit
 		c.log.replace(ch.prev, ch.entries)
 	}
 	return nil
@@ -51,7 +52,7 @@ func (c *Core) replay(records []Record) error {
 // soon on disk, where it also stores the term.
 func (c *Core) write(prev Position, entries []*pb.Entry) {
 	c.log.replace(prev, entries)
-	data := encode(nil, &change{term: c.term, floor: c.floor, prev: prev, entries: entries})
+	data := encode(nil, &change{term: c.term, knownCommit: c.knownCommit, prev: prev, entries: entries})
 	c.out.Write = append(c.out.Write, Record{Index: c.log.lastIndex(), Data: data})
 	c.pending = append(c.pending, pendingWrite{size: uint64(len(data))})
 	c.unsynced += uint64(len(data))

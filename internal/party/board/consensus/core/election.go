@@ -5,14 +5,14 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 )
 
-// Only a leader is ticked inside the library. A follower's timer is kept here,
-// so that its chance comes from Config.Rand, and so that followers can stand
-// one after another instead of splitting the vote.
+// Only a leader is ticked inside the Raft library. A follower's timer is kept here,
+// so that its randomness comes from Config.Rand, and so that followers can become
+// candidates one after another instead of splitting the vote.
 const (
 	heartbeatTicks = 5
 	quorumTicks    = 50 // a leader that hears no majority for this long steps down
 	leaseTicks     = 30 // a follower backs no candidate for this long after hearing its leader
-	graceTicks     = 3  // for the others' leases to end too
+	graceTicks     = 3  // a little extra, so that the others' leases have ended too
 	staggerTicks   = 7  // between one follower's timeout and the next's: enough to win at 40 ms round trips
 	retryTicks     = 20 // the least wait after a failed election; it doubles with each term
 	maxDoublings   = 4
@@ -22,7 +22,7 @@ const (
 type electionTimer struct {
 	elapsed    int
 	timeout    int
-	terms      int // begun since there was last a leader
+	terms      int // how many terms have begun since there was last a leader
 	handOverAt int // the tick before which an overloaded leader stays
 }
 
@@ -38,7 +38,7 @@ func (c *Core) tickRaft() {
 		c.raft.Tick()
 		c.drain()
 	case c.leader == Nobody && len(c.pending) > 0:
-		// Its own disk is what the election is waiting for.
+		// The election is waiting for this replica's own disk, so the timer stands still.
 	default:
 		t.elapsed++
 		if t.elapsed >= t.timeout {
@@ -60,15 +60,15 @@ func (c *Core) forgetLeader() {
 	c.drain()
 }
 
-// heardLeader restarts the timer. Followers stand in order of index, starting after the leader.
+// heardLeader restarts the timer. Followers become candidates in order of index, starting after the leader.
 func (c *Core) heardLeader() {
 	place := (c.cfg.Self - c.leader - 1 + c.cfg.Replicas) % c.cfg.Replicas
 	c.timer.elapsed, c.timer.terms = 0, 0
 	c.timer.timeout = leaseTicks + graceTicks + place*staggerTicks
 }
 
-// termBegan gives an election time to finish: more each time one has failed,
-// so that slow disks and links get there in the end.
+// termBegan gives an election time to finish. It gives more after each failed one,
+// so that an election succeeds in the end even with slow disks and links.
 func (c *Core) termBegan() {
 	c.retryLater()
 	c.timer.terms++
@@ -93,16 +93,16 @@ func (c *Core) HandOver() bool {
 	if !c.leading() {
 		return false
 	}
-	var heir, match uint64
+	var successor, match uint64
 	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if p := c.peer(replicaOf(id)); p != nil && p.report != nil && !p.report.waiting && !c.refuses(p.id) && progress.Match > match {
-			heir, match = id, progress.Match
+			successor, match = id, progress.Match
 		}
 	})
-	if heir == 0 {
+	if successor == 0 {
 		return false
 	}
-	c.raft.TransferLeader(heir)
+	c.raft.TransferLeader(successor)
 	c.drain()
 	return true
 }

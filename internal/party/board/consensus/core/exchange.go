@@ -8,11 +8,12 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 )
 
-// omitTicks is how long a replica waits, after the last one has begun to, before it may leave one out.
+// omitTicks is how long the waiting replicas wait for an absent one before they may leave it out.
+// It counts from when the last of them began to wait.
 const omitTicks = 150
 
-// A member is one replica's part in an exchange.
-type member struct {
+// A participant is a replica that takes part in an exchange, with its report.
+type participant struct {
 	id int
 	*report
 }
@@ -22,16 +23,16 @@ type member struct {
 func (c *Core) exchange() {
 	c.updateReport()
 	for _, omitted := range c.omissions() {
-		if members := c.members(omitted); members != nil && c.conclude(members, omitted) {
+		if participants := c.participants(omitted); participants != nil && c.conclude(participants, omitted) {
 			return
 		}
 	}
 }
 
-// updateReport sends the report at once if it has news that peers are waiting for.
+// updateReport refreshes this replica's report, and sends it at once if peers may be waiting for the change.
 func (c *Core) updateReport() {
 	own, changed := &c.own, false
-	own.last, own.term, own.floor = c.log.last(), c.term, c.floor
+	own.last, own.term, own.knownCommit = c.log.last(), c.term, c.knownCommit
 	for _, p := range c.peers {
 		var latest nonce
 		if p.report != nil {
@@ -79,24 +80,24 @@ func (c *Core) extends(tree tlog.Tree) bool {
 	return tree.N <= c.own.tree.N && c.cfg.Witnessed.Log.Prefix(tree.N) == tree
 }
 
-// omissions lists whom an exchange may now leave out, the best choice first.
-// A known liar is left out at once, as is one whose log led the last exchange
-// nowhere. Anyone else is left out only after a while.
+// omissions lists the replicas that an exchange may now leave out, the best choice first.
+// A barred replica may be left out at once. So may the one whose log the last exchange
+// chose, if that exchange came to nothing. Any other is left out only after omitTicks.
 func (c *Core) omissions() (choices []int) {
 	if w := c.cfg.Witnessed; w == nil || !w.MayOmit {
 		return []int{Nobody}
 	}
 	for _, p := range c.peers {
-		if c.barred(p.id) || p.id == c.supplier {
+		if c.barred(p.id) || p.id == c.chosenSource {
 			choices = append(choices, p.id)
 		}
 	}
-	patient := c.now-c.began < omitTicks
-	if choices == nil || !patient {
+	tooSoon := c.now-c.began < omitTicks
+	if choices == nil || !tooSoon {
 		choices = append(choices, Nobody)
 	}
 	for _, p := range c.peers {
-		if !patient && !slices.Contains(choices, p.id) {
+		if !tooSoon && !slices.Contains(choices, p.id) {
 			choices = append(choices, p.id)
 		}
 	}
@@ -115,20 +116,20 @@ func (c *Core) exchangePossible() bool {
 	return len(c.missing()) == 0 || w != nil && w.MayOmit && silent == 1
 }
 
-// members returns this replica and its peers, less the omitted one or those that
+// participants returns this replica and its peers, less the omitted one or those that
 // are gone. It returns nil unless all of them have reported the same nonces.
-func (c *Core) members(omitted int) []member {
-	members := []member{{c.cfg.Self, &c.own}}
+func (c *Core) participants(omitted int) []participant {
+	participants := []participant{{c.cfg.Self, &c.own}}
 	for _, p := range c.peers {
 		switch {
 		case p.id == omitted || omitted == Nobody && p.gone && p.report == nil:
 		case p.report == nil || !c.sameNonces(p.report, omitted):
 			return nil
 		default:
-			members = append(members, member{p.id, p.report})
+			participants = append(participants, participant{p.id, p.report})
 		}
 	}
-	return members
+	return participants
 }
 
 func (c *Core) sameNonces(r *report, omitted int) bool {
@@ -140,102 +141,103 @@ func (c *Core) sameNonces(r *report, omitted int) bool {
 	return true
 }
 
-// conclude ends the wait with the best of the members' logs, if they may go on.
-func (c *Core) conclude(members []member, omitted int) bool {
-	all, best := len(members) == c.cfg.Replicas, mostRecent(members)
+// conclude ends the wait with the best of the participants' logs, if they may go on.
+func (c *Core) conclude(participants []participant, omitted int) bool {
+	all, best := len(participants) == c.cfg.Replicas, mostRecent(participants)
 	if w := c.cfg.Witnessed; w != nil {
-		i := slices.IndexFunc(members, func(m member) bool { return extendsAll(m, members) && (all || c.witnessesAccept(m)) })
+		i := slices.IndexFunc(participants, func(m participant) bool { return extendsAll(m, participants) && (all || c.witnessesAccept(m)) })
 		switch {
-		case i < 0 || !onOneBranch(members):
-			return w.Split && c.leaveLosingBranch(members)
-		case w.Split && c.awaitConflictingRaftLogs(members), c.awaitDroppedEpochs(members, members[i]):
+		case i < 0 || !onOneBranch(participants):
+			return w.Split && c.leaveLosingBranch(participants)
+		case w.Split && c.awaitConflictingRaftLogs(participants), c.awaitDroppedEpochs(participants, participants[i]):
 			return c.out.Err != nil
 		}
 	}
-	if c.lacksCommitted(members, best, omitted) {
+	if c.lacksCommitted(participants, best, omitted) {
 		return c.out.Err != nil
 	}
-	term := slices.MaxFunc(members, func(a, b member) int { return cmp.Compare(a.term, b.term) }).term + 1
+	term := slices.MaxFunc(participants, func(a, b participant) int { return cmp.Compare(a.term, b.term) }).term + 1
 	// If the best log has no part in the latest epoch, other logs may have used that epoch's terms.
 	if !all || c.newEpoch(best.last.Term, term) {
-		term = c.jump(term, members)
+		term = c.jump(term, participants)
 	}
-	c.omitted, c.supplier = omitted, best.id
-	c.pursue(&goal{Position: best.last, source: best.id}, term)
+	c.omitted, c.chosenSource = omitted, best.id
+	c.catchUpTo(&goal{Position: best.last, source: best.id}, term)
 	return true
 }
 
-// mostRecent returns the first member whose Raft log ends with the highest term and index.
-func mostRecent(members []member) member {
-	return slices.MaxFunc(members, func(a, b member) int { return a.last.compare(b.last) })
+// mostRecent returns the first participant whose Raft log ends with the highest term and index.
+func mostRecent(participants []participant) participant {
+	return slices.MaxFunc(participants, func(a, b participant) int { return a.last.compare(b.last) })
 }
 
-// extendsAll reports whether a member's signed log extends those of all the members.
-func extendsAll(m member, members []member) bool {
-	return !slices.ContainsFunc(members, func(other member) bool { return !m.extends[other.id] })
+// extendsAll reports whether a participant's signed log extends those of all the participants.
+func extendsAll(m participant, participants []participant) bool {
+	return !slices.ContainsFunc(participants, func(other participant) bool { return !m.extends[other.id] })
 }
 
-// onOneBranch reports whether, of any two members, one says that its signed log extends
+// onOneBranch reports whether, of any two participants, one says that its signed log extends
 // the other's. A liar can claim to extend two logs that conflict, but their holders know better.
-func onOneBranch(members []member) bool {
-	return !slices.ContainsFunc(members, func(a member) bool {
-		return slices.ContainsFunc(members, func(b member) bool { return !a.extends[b.id] && !b.extends[a.id] })
+func onOneBranch(participants []participant) bool {
+	return !slices.ContainsFunc(participants, func(a participant) bool {
+		return slices.ContainsFunc(participants, func(b participant) bool { return !a.extends[b.id] && !b.extends[a.id] })
 	})
 }
 
-// witnessesAccept reports whether a member's signed log extends the heads of enough
-// witnesses, and every standing checkpoint that the member knows of.
-func (c *Core) witnessesAccept(m member) bool {
-	return !m.behind && m.heads >= uint64(c.cfg.Witnessed.Heads)
+// witnessesAccept reports whether a participant's signed log extends the heads of enough
+// witnesses, and every standing checkpoint that the participant knows of.
+func (c *Core) witnessesAccept(m participant) bool {
+	return !m.behind && m.heads >= uint64(c.cfg.Witnessed.HeadsNeeded)
 }
 
-// awaitDroppedEpochs reports whether any member took part in a restart that dropped
-// a standing checkpoint, which the member longest still holds. Such a Raft log has
+// awaitDroppedEpochs reports whether any participant took part in a restart that dropped
+// a standing checkpoint, which the participant longest still holds. Such a Raft log has
 // the later terms, but must not be chosen. The exchange waits until it is set aside.
-func (c *Core) awaitDroppedEpochs(members []member, longest member) bool {
-	dropped := func(m member) bool {
+func (c *Core) awaitDroppedEpochs(participants []participant, longest participant) bool {
+	dropped := func(m participant) bool {
 		return m.behind && !longest.behind && Epoch(m.last.Term) > Epoch(longest.last.Term) && !m.contains[longest.id]
 	}
-	if dropped(members[0]) {
+	if dropped(participants[0]) {
 		c.divergedAt = max(c.now, 1)
 	}
-	return slices.ContainsFunc(members, dropped)
+	return slices.ContainsFunc(participants, dropped)
 }
 
-// lacksCommitted reports whether a member knows of committed entries that the best
-// log lacks. If that member is this replica, and nobody can have them, it stops.
+// lacksCommitted reports whether a participant knows of committed entries that the best
+// log lacks. If that participant is this replica, and nobody can have them, it stops.
 //
 // With witnesses, entries of another epoch may have been dropped on purpose. An
 // earlier epoch's never matter. A later epoch has had no standing checkpoint if the
-// witnesses accept the members' log, since they would have cosigned its restart entry.
-func (c *Core) lacksCommitted(members []member, best member, omitted int) bool {
+// witnesses accept the participants' log, since they would have cosigned its restart entry.
+func (c *Core) lacksCommitted(participants []participant, best participant, omitted int) bool {
 	if c.cfg.Witnessed == nil {
-		if slices.ContainsFunc(members, func(m member) bool { return m.floor > best.last.Index }) {
+		if slices.ContainsFunc(participants, func(m participant) bool { return m.knownCommit > best.last.Index }) {
 			c.out.Err = ErrLost
 		}
 		return c.out.Err != nil
 	}
-	accepted, epoch := slices.ContainsFunc(members, c.witnessesAccept), Epoch(best.last.Term)
-	lost := func(m member) bool {
-		return m.floor > max(best.last.Index, m.last.Index) && (Epoch(m.term) == epoch || Epoch(m.term) > epoch && !accepted)
+	accepted, epoch := slices.ContainsFunc(participants, c.witnessesAccept), Epoch(best.last.Term)
+	lost := func(m participant) bool {
+		return m.knownCommit > max(best.last.Index, m.last.Index) && (Epoch(m.term) == epoch || Epoch(m.term) > epoch && !accepted)
 	}
 	// A peer's word is not enough to stop for, and a replica that was left out may still have the entries.
-	undecided := Epoch(c.term) > epoch && slices.ContainsFunc(members, func(m member) bool { return !m.outvoted })
-	if lost(members[0]) && omitted == Nobody && !undecided {
+	undecided := Epoch(c.term) > epoch && slices.ContainsFunc(participants, func(m participant) bool { return !m.outvoted })
+	if lost(participants[0]) && omitted == Nobody && !undecided {
 		c.out.Err = ErrLost
 	}
-	return slices.ContainsFunc(members, lost)
+	return slices.ContainsFunc(participants, lost)
 }
 
-// jump returns a term that no absent replica can have used, so that their logs
-// are never confused. With witnesses the epoch is random, since two groups that
-// have forgotten one another must not arrive at the same one.
-func (c *Core) jump(term uint64, members []member) uint64 {
+// jump returns a term in a new epoch, which no absent replica can have used. Otherwise
+// two different entries could have the same term and index, and Raft would take them
+// to be equal. With witnesses the epoch is random, because two groups of replicas that
+// restart without knowing of each other must not choose the same one.
+func (c *Core) jump(term uint64, participants []participant) uint64 {
 	if c.cfg.Witnessed == nil {
 		return term - 1 + 1<<epochBits
 	}
 	var random uint64
-	for _, m := range members {
+	for _, m := range participants {
 		random ^= binary.BigEndian.Uint64(c.own.seen[m.id][8:])
 	}
 	return (Epoch(term) + 1 + random%(1<<epochBits)) << epochBits

@@ -24,8 +24,8 @@ const (
 	tagReport
 	tagAdmission
 	tagFetch
-	tagChunk
-	tagOffer
+	tagFetchReply
+	tagSnapshotOffer
 )
 
 // A raftMessage has the fields of the library's messages that replicas use.
@@ -71,21 +71,22 @@ func (m *proposal) fields(c *codec) {
 }
 
 // A report goes to every peer several times a second. While its sender waits,
-// it asks for a marker and takes part in any exchange. Afterwards all but its
-// flags, accusations and complaint stay as they were, for peers who have yet to finish that exchange.
+// it asks for a marker and takes part in any exchange. Afterwards only its flags,
+// accusations and complaint change. The rest stays as it was, because peers may not have
+// finished that exchange yet.
 type report struct {
-	waiting bool
-	leading bool
-	last    Position
-	term    uint64
-	floor   uint64
-	seen    []nonce // each replica's latest nonce, the sender's own included
+	waiting     bool
+	leading     bool
+	last        Position
+	term        uint64
+	knownCommit uint64  // the highest index that the sender has known to be committed
+	seen        []nonce // each replica's latest nonce, the sender's own included
 
 	// The rest is sent only on a board with witnesses.
 	witnessed bool
 	tree      tlog.Tree // the sender's signed log
 	applied   Position  // where in the replicated log that tree is
-	contains  []bool    // for each replica, whether the replicated log passes through its applied
+	contains  []bool    // for each replica, whether the sender's Raft log contains that one's applied position
 	behind    bool      // it knows of a longer standing checkpoint
 	extends   []bool    // for each replica, whether tree extends the one in its report
 	heads     uint64    // how many witnesses' heads tree extends, asked since seen last changed
@@ -93,11 +94,11 @@ type report struct {
 	complaint uint64    // a term whose leader does not order the sender's proposals, or 0
 
 	// These serve the search of split.go.
-	backed   int64
-	searched bool
-	outvoted bool // so many witnesses hold another log that this one cannot win
-	question tlog.Tree
-	answers  []answer // to each replica's question
+	sharedSize int64     // the longest prefix that enough replicas are known to share
+	searched   bool      // the search has ended
+	outvoted   bool      // so many witnesses hold another log that this one cannot win
+	question   tlog.Tree // the prefix that the sender asks the others about
+	answers    []answer  // to each replica's question
 }
 
 func (*report) tag() byte { return tagReport }
@@ -105,7 +106,7 @@ func (*report) tag() byte { return tagReport }
 func (m *report) fields(c *codec) {
 	c.flags(&m.waiting, &m.leading)
 	c.position(&m.last)
-	c.numbers(&m.term, &m.floor)
+	c.numbers(&m.term, &m.knownCommit)
 	count := []byte{byte(len(m.seen))}
 	c.fixed(count)
 	if c.reading {
@@ -124,7 +125,7 @@ func (m *report) fields(c *codec) {
 	c.tree(&m.tree)
 	c.position(&m.applied)
 	c.tree(&m.question)
-	c.size(&m.backed)
+	c.size(&m.sharedSize)
 	c.flags(&m.behind, &m.searched, &m.outvoted)
 	for i := range m.answers {
 		c.size(&m.answers[i].size)
@@ -162,33 +163,33 @@ func (m *fetch) fields(c *codec) {
 	c.numbers(&m.after)
 }
 
-// A chunk answers a fetch with entries.
-type chunk struct {
+// A fetchReply answers a fetch with entries.
+type fetchReply struct {
 	goal    Position
 	prev    Position
 	entries []*pb.Entry
 }
 
-func (*chunk) tag() byte { return tagChunk }
+func (*fetchReply) tag() byte { return tagFetchReply }
 
-func (m *chunk) fields(c *codec) {
+func (m *fetchReply) fields(c *codec) {
 	c.position(&m.goal)
 	c.position(&m.prev)
 	c.entries(m.prev.Index, &m.entries)
 }
 
-// An offer says that the sender has no entries up to base, and names its
+// A snapshotOffer says that the sender has no entries up to base, and names its
 // snapshot. It answers a fetch for goal, or comes from the leader of term.
-type offer struct {
+type snapshotOffer struct {
 	goal     Position
 	term     uint64
 	base     uint64
 	snapshot Snapshot
 }
 
-func (*offer) tag() byte { return tagOffer }
+func (*snapshotOffer) tag() byte { return tagSnapshotOffer }
 
-func (m *offer) fields(c *codec) {
+func (m *snapshotOffer) fields(c *codec) {
 	c.position(&m.goal)
 	c.numbers(&m.term, &m.base)
 	c.position(&m.snapshot.Position)
@@ -196,12 +197,13 @@ func (m *offer) fields(c *codec) {
 	c.require(m.base <= m.snapshot.Index)
 }
 
-// isBulk keeps empty appends with full ones, since Raft is slow when they cross.
+// isBulk reports whether a message goes on the stream for large messages. Empty appends
+// go there too, because Raft slows down when they overtake full ones.
 func isBulk(m message) bool {
 	if r, ok := m.(*raftMessage); ok {
 		return r.kind == pb.MsgApp
 	}
-	return m.tag() == tagProposal || m.tag() == tagChunk
+	return m.tag() == tagProposal || m.tag() == tagFetchReply
 }
 
 func encodeMessage(m message) []byte { return encode([]byte{m.tag()}, m) }
@@ -222,10 +224,10 @@ func parseMessage(data []byte) (message, error) {
 		m = &admission{}
 	case tagFetch:
 		m = &fetch{}
-	case tagChunk:
-		m = &chunk{}
-	case tagOffer:
-		m = &offer{}
+	case tagFetchReply:
+		m = &fetchReply{}
+	case tagSnapshotOffer:
+		m = &snapshotOffer{}
 	}
 	if m == nil || !decode(data[1:], m) {
 		return nil, fmt.Errorf("malformed message of kind %d", data[0])

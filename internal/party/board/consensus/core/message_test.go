@@ -18,8 +18,8 @@ func samples() [][]byte {
 		&report{seen: []nonce{{1}, {2}, {3}}, witnessed: true, heads: 5, extends: []bool{true, false, true}, accused: make([]bool, 3), contains: make([]bool, 3), answers: make([]answer, 3)},
 		&admission{nonce{1}, Position{4, 2}},
 		&fetch{goal: Position{1, 2}},
-		&chunk{goal: Position{2, 2}, entries: entries},
-		&offer{term: 2, base: 7, snapshot: Snapshot{Position{9, 2}, []byte("state")}},
+		&fetchReply{goal: Position{2, 2}, entries: entries},
+		&snapshotOffer{term: 2, base: 7, snapshot: Snapshot{Position{9, 2}, []byte("state")}},
 	}
 	for _, kind := range raftKinds {
 		messages = append(messages, &raftMessage{kind: kind, term: 2, at: Position{9, 2}, commit: 9})

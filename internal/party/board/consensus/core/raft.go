@@ -23,7 +23,7 @@ type quietLogger struct{ *raft.DefaultLogger }
 
 func (quietLogger) Infof(string, ...any) {}
 
-// The library keeps 0 for no replica, so its numbers are one above ours.
+// The Raft library uses 0 for no replica, so its ids are one above our indexes.
 func raftID(replica int) uint64 { return uint64(replica + 1) }
 func replicaOf(id uint64) int   { return int(id) - 1 }
 
@@ -164,11 +164,11 @@ func (c *Core) drain() {
 func (c *Core) dispatch(m *pb.Message) {
 	switch to := replicaOf(m.GetTo()); {
 	case to == c.cfg.Self:
-		_ = c.raft.Step(m) // Its own responses are always welcome.
+		_ = c.raft.Step(m) // The library never refuses its own responses.
 	case m.GetType() == pb.MsgSnap:
-		// Restoring takes too long to track. Failure makes the library offer
-		// again at each heartbeat, until the follower says that it has enough.
-		c.send(to, &offer{term: m.GetTerm(), base: c.log.base.Index, snapshot: c.log.snapshot})
+		// A restore takes too long for the library to wait for. Reporting a failure makes
+		// it repeat the offer at each heartbeat, until the follower says that it has enough.
+		c.send(to, &snapshotOffer{term: m.GetTerm(), base: c.log.base.Index, snapshot: c.log.snapshot})
 		c.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
 	default:
 		c.send(to, &raftMessage{

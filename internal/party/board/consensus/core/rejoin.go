@@ -15,28 +15,28 @@ const (
 	divergedTicks   = 200 // for which a replica whose log has diverged takes no marker
 )
 
-// A nonce names one period of waiting by one replica. Zero means none.
+// A nonce identifies one period of waiting by one replica. The zero nonce means that none is known.
 type nonce [16]byte
 
 // A peer is what a replica knows of another.
 type peer struct {
 	id      int
-	gone    bool    // declared gone for good
-	report  *report // its latest, or nil if it has been silent
+	gone    bool    // the operators have declared it gone for good
+	report  *report // its latest report, or nil if it has been silent
 	heardAt int
 	// compared holds this replica's tree and the peer's, as they were last compared.
 	compared *[2]tlog.Tree
 
-	// The marker last appended for it, by this replica as leader.
+	// These describe the last marker that this replica, as leader, appended for the peer.
 	marked   nonce
 	marker   Position
 	admitted bool
 }
 
 // wait leaves Raft, if the replica was in it, and starts a period of waiting.
-// From here on it sends no vote or acknowledgement, not even one already held.
+// From here on it sends no vote or acknowledgement, not even one that was waiting for a sync.
 func (c *Core) wait() {
-	c.raft, c.goal, c.leader, c.arrived, c.blocked = nil, nil, Nobody, false, 0
+	c.raft, c.goal, c.leader, c.joined, c.blocked = nil, nil, Nobody, false, 0
 	c.began, c.omitted = c.now, Nobody
 	c.survey++
 	for i := range c.pending {
@@ -96,9 +96,9 @@ func (c *Core) onReport(p *peer, r *report) {
 	}
 }
 
-// mark appends a marker for a waiting peer, unless it has one that stands.
+// mark appends a marker for a waiting peer, unless this term already has one for the same nonce.
 func (c *Core) mark(p *peer, n nonce) {
-	c.raft.ReportUnreachable(raftID(p.id)) // It ignores entries for now.
+	c.raft.ReportUnreachable(raftID(p.id)) // A waiting peer ignores entries.
 	p.admitted = false                     // An admission already sent may have been lost.
 	if p.marked != n || p.marker.Term != c.term {
 		if c.appendEntry(entryMarker, n[:]) != nil {
@@ -120,9 +120,9 @@ func (c *Core) admit() {
 }
 
 func (c *Core) onAdmission(from int, a *admission) {
-	resting := c.divergedAt > 0 && c.now-c.divergedAt < divergedTicks
-	if c.own.waiting && a.nonce == c.own.seen[c.cfg.Self] && !resting {
-		c.pursue(&goal{Position: a.marker, committed: true, source: from}, a.marker.Term)
+	recentlyDiverged := c.divergedAt > 0 && c.now-c.divergedAt < divergedTicks
+	if c.own.waiting && a.nonce == c.own.seen[c.cfg.Self] && !recentlyDiverged {
+		c.catchUpTo(&goal{Position: a.marker, committed: true, source: from}, a.marker.Term)
 	}
 }
 
@@ -136,13 +136,13 @@ func (c *Core) quorumLost() bool {
 			able--
 		case p.report.waiting:
 			waiting = true
-			// With the same nonces, it is about to finish the exchange that this replica has.
+			// A peer with the same nonces is about to finish the exchange that this replica has finished.
 			if !c.sameNonces(p.report, c.omitted) {
 				able--
 			}
 		}
 	}
-	// A liar may seem able, and yet help nobody to commit.
+	// A liar may send normal reports and still not help to commit, so a long time without a leader counts too.
 	stuck := waiting && c.raft != nil && c.watch.leaderless >= leaderlessTicks
 	return (able < c.cfg.majority() || stuck) && c.exchangePossible()
 }

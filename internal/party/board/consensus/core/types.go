@@ -25,7 +25,7 @@ var (
 	ErrDiverged = errors.New("this replica has applied entries that the others went on without; " +
 		"set its data folder aside and start it with an empty one")
 	ErrLost = errors.New("the log was once longer than it is now, and no other replica has the missing entries, " +
-		"so going on could lose saved ballots and let members vote twice; " +
+		"so going on could lose saved ballots and let participants vote twice; " +
 		"restore a copy of a data folder that holds them, or else hold the election again")
 )
 
@@ -35,10 +35,10 @@ type LosingBranchError struct{ Term uint64 }
 
 func (*LosingBranchError) Error() string { return "the witnesses favour another branch of the log" }
 
-// Nobody stands where no replica is meant.
+// Nobody takes the place of a replica's index where there is no such replica.
 const Nobody = -1
 
-// epochBits sets the number of terms in an epoch, which elections alone do not use up.
+// An epoch has 2^epochBits terms, far more than ordinary elections of a leader use up.
 const epochBits = 20
 
 // Epoch returns the epoch of a term. A board starts in epoch 0, and moves to
@@ -48,13 +48,13 @@ func Epoch(term uint64) uint64 { return term >> epochBits }
 // Witnessed is the part of a Config for a board that has witnesses.
 type Witnessed struct {
 	Log SignedLog
-	// Heads is how many witnesses' heads a log must extend for an exchange to
+	// HeadsNeeded is how many witnesses' heads a log must extend for an exchange to
 	// leave any replica out.
-	Heads int
+	HeadsNeeded int
 	// MayOmit lets an exchange leave out one replica that Without does not name.
 	MayOmit bool
-	// Split says that the operators have asked to resolve a split. The replicas in
-	// Without are then never heard, and those on the losing branch stop.
+	// Split says that the operators have asked to resolve a split. Messages from the
+	// replicas in Without are then ignored, and replicas on the losing branch stop.
 	Split bool
 	// Alone is how many replicas' signatures make a checkpoint stand without witnesses.
 	Alone int
@@ -71,7 +71,7 @@ type SignedLog interface {
 	// Prefix returns the tree of the log's first entries.
 	Prefix(size int64) tlog.Tree
 	// Heads returns how many witnesses have a head that the log extends, and whether
-	// so many have another that the log cannot reach [Witnessed.Heads]. It counts only
+	// so many have another that the log cannot reach [Witnessed.HeadsNeeded]. It counts only
 	// the witnesses that were asked after the first call with this survey number.
 	Heads(survey uint64) (extended int, outvoted bool)
 }

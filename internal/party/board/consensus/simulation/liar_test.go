@@ -15,13 +15,13 @@ import (
 // lies says how a lying replica behaves at the moment. It runs the real code, and
 // changes what that sends. Its key signs anything.
 type lies struct {
-	misled    []int // these replicas get other entries than the rest
-	scatters  bool  // each of them gets different ones
-	censors   bool  // it sends no entries
-	shirks    bool  // it sends only reports, so it seems to be there
-	withholds bool  // it sends no signatures or checkpoints
-	boasts    bool  // its reports vouch for everything, and blame the honest
-	echoes    bool  // it signs whatever a peer has signed
+	misled           []int // these replicas get other entries than the rest
+	scatters         bool  // each of them gets different ones
+	censors          bool  // it sends no entries
+	onlyReports      bool  // it sends only reports, so it seems to be there
+	withholds        bool  // it sends no signatures or checkpoints
+	falsifiesReports bool  // its reports vouch for everything, and blame the honest
+	echoes           bool  // it signs whatever a peer has signed
 }
 
 const tagReport = 3
@@ -36,12 +36,12 @@ func (w *world) corrupt(r *replica) {
 func (r *replica) tamper(e core.Envelope) []byte {
 	switch l := r.lies; {
 	case l == nil:
-	case l.shirks && e.Data[0] != tagReport, l.censors && e.Bulk:
+	case l.onlyReports && e.Data[0] != tagReport, l.censors && e.Bulk:
 		return nil
-	case l.boasts && e.Data[0] == tagReport:
-		return r.boast(slices.Clone(e.Data))
+	case l.falsifiesReports && e.Data[0] == tagReport:
+		return r.falsifyReport(slices.Clone(e.Data))
 	case slices.Contains(l.misled, e.To) && e.Bulk && r.status.Leader == r.id:
-		r.w.orderly = false
+		r.w.oneOrder = false
 		other := []byte("botch")
 		if l.scatters {
 			other[4] = byte('0' + e.To)
@@ -51,8 +51,8 @@ func (r *replica) tamper(e core.Envelope) []byte {
 	return e.Data
 }
 
-// boast rewrites a report, which ends with heads, a complaint and two flags for each replica.
-func (r *replica) boast(report []byte) []byte {
+// falsifyReport rewrites a report, which ends with heads, a complaint and two flags for each replica.
+func (r *replica) falsifyReport(report []byte) []byte {
 	flags := len(report) - 2*len(r.w.replicas)
 	binary.BigEndian.PutUint64(report[flags-16:], uint64(len(r.w.witnesses)))
 	binary.BigEndian.PutUint64(report[flags-8:], r.status.Term)
@@ -74,13 +74,13 @@ func (w *world) others(r *replica) []int {
 	return slices.DeleteFunc(w.rand.Perm(len(w.replicas)), func(id int) bool { return id == r.id })
 }
 
-// seizeLead has leaders hand over, or cuts them off, until the liar leads.
-func (w *world) seizeLead() {
+// makeLiarLead has leaders hand over, or cuts them off, until the liar leads.
+func (w *world) makeLiarLead() {
 	for try := 0; try < 6 && w.leader() != w.liar; try++ {
 		if leader := w.leader(); leader != nil {
-			w.split(leader.id)
+			w.partition(leader.id)
 			w.run(450 * ms)
-			w.split()
+			w.partition()
 		}
 		w.run(150 * ms)
 	}
@@ -91,7 +91,7 @@ func (w *world) lie() {
 	if w.liar == nil {
 		return
 	}
-	w.seizeLead()
+	w.makeLiarLead()
 	others := w.others(w.liar)
 	*w.liar.lies = lies{misled: others[:pick(w, 1, len(others)/2, len(others)/2, len(others)-1)], scatters: w.chance(0.2), echoes: w.chance(0.6), withholds: w.chance(0.5)}
 	w.logf("the liar's plan is %+v", *w.liar.lies)
@@ -106,7 +106,7 @@ func (w *world) misbehave() {
 	if w.liar == nil {
 		return
 	}
-	*w.liar.lies = lies{censors: w.chance(0.3), shirks: w.chance(0.2), withholds: w.chance(0.3), boasts: w.chance(0.3), echoes: w.chance(0.5)}
+	*w.liar.lies = lies{censors: w.chance(0.3), onlyReports: w.chance(0.2), withholds: w.chance(0.3), falsifiesReports: w.chance(0.3), echoes: w.chance(0.5)}
 	w.logf("the liar's plan is %+v", *w.liar.lies)
 	if w.chance(0.3) {
 		w.liar.replaceDisk(pick(w, append(w.liar.backups, w.emptyDisk())...))
@@ -122,8 +122,8 @@ func (w *world) misbehave() {
 	}
 }
 
-// splitHalts reports whether honest replicas or witnesses are on different branches.
-func (w *world) splitHalts() bool {
+// isSplit reports whether honest replicas or witnesses are on different branches.
+func (w *world) isSplit() bool {
 	var logs []*state
 	for _, r := range w.honest() {
 		logs = append(logs, r.applied)

@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"flag"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -23,7 +24,7 @@ const (
 // Each bug replaces one piece of source, in a build overlay.
 var bugs = []struct{ name, file, right, wrong string }{
 	{"trust the disk at a start", "core.go",
-		"	c.wait()\n", "	c.wait()\n	if c.term > 0 && c.goal == nil { c.pursue(&goal{Position: c.log.last()}, c.term) }\n"},
+		"	c.wait()\n", "	c.wait()\n	if c.term > 0 && c.goal == nil { c.catchUpTo(&goal{Position: c.log.last()}, c.term) }\n"},
 	{"acknowledge before the sync", "disk.go", "if len(c.pending) == 0 {", "if true {"},
 	{"accept an earlier start's marker", "rejoin.go", " && a.nonce == c.own.seen[c.cfg.Self]", ""},
 	{"admit before the marker commits", "rejoin.go", " && p.marker.Index <= c.commit", ""},
@@ -31,7 +32,7 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"accept reports with other nonces", "exchange.go", "p.report == nil || !c.sameNonces(p.report, omitted)", "p.report == nil"},
 	{"exchange without a silent replica", "exchange.go", "p.gone && p.report == nil:", "p.report == nil && len(c.missing()) == 1 && c.now > 50:"},
 	{"continue from the longest log", "exchange.go", "return a.last.compare(b.last)", "return cmp.Compare(a.last.Index, b.last.Index)"},
-	{"report only committed entries", "exchange.go", "= c.log.last(), c.term, c.floor", "= c.log.at(c.commit), c.term, c.floor"},
+	{"report only committed entries", "exchange.go", "= c.log.last(), c.term, c.knownCommit", "= c.log.at(c.commit), c.term, c.knownCommit"},
 	{"continue in the best log's own term", "exchange.go", "source: best.id}, term)", "source: best.id}, best.last.Term)"},
 	{"never leave Raft for an exchange", "rejoin.go", "(able < c.cfg.majority() || stuck)", "(able < 0 && stuck)"},
 	{"count an exchange's goal as committed", "catchup.go", "if c.goal.committed {", "if true {"},
@@ -49,7 +50,7 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"3: move back to an old checkpoint", inWitness + "rule.go", "case a.Old > a.N:", "case q.Stands(a.SignedTree):\n		return nil\n	case a.Old > a.N:"},
 	{"3: stay on a branch that has lost", inWitness + "rule.go", "case q.Stands(a.SignedTree):", "case false:"},
 	{"4: restart without asking the witnesses", "exchange.go", "(all || c.witnessesAccept(m))", "true"},
-	{"4: believe one replica that the logs agree", "exchange.go", " || !onOneBranch(members)", ""},
+	{"4: believe one replica that the logs agree", "exchange.go", " || !onOneBranch(participants)", ""},
 	{"4: restart in the same epoch", "exchange.go", "if !all || c.newEpoch(best.last.Term, term) {", "if !all && c.cfg.Witnessed == nil {"},
 	{"4: go on in the terms of a dropped epoch", "exchange.go", " || c.newEpoch(best.last.Term, term) {", " {"},
 	{"4: sign without a provisional head", inNotary + "sign.go", "provisional := n.confirmed() < n.fence", "provisional := false"},
@@ -62,17 +63,27 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"5: blame a leader for what another passed on", "application.go", "e.GetTerm() == c.term && c.handed > c.goal.Index", "true"},
 	{"6: never depose a censor", "depose.go", "w.complaint = c.term\n", ""},
 	{"6: refuse a censor for a fixed time", "depose.go", "		w.refusals[leader]++\n", ""},
-	{"split: ignore what three replicas share", "split.go", "	return m.backed\n", "	return 0\n"},
+	{"split: ignore what three replicas share", "split.go", "	return m.sharedSize\n", "	return 0\n"},
 	{"split: go on with three witnesses", inNotary + "notary.go", "(cfg.Quorum.Witnesses + 1) / 2", "cfg.Quorum.Witnesses / 2"},
 	{"split: wait for more than half of the witnesses", inNotary + "notary.go", "(cfg.Quorum.Witnesses + 1) / 2", "cfg.Quorum.Witnesses/2 + 1"},
-	{"split: choose the latest Raft log, whatever it drops", "exchange.go", "w.Split && c.awaitConflictingRaftLogs(members), ", ""},
+	{"split: choose the latest Raft log, whatever it drops", "exchange.go", "w.Split && c.awaitConflictingRaftLogs(participants), ", ""},
+}
+
+// The bugs are planted only on request, so this keeps their list from going out of date unnoticed.
+func TestEachPlantedBugFitsTheSource(t *testing.T) {
+	for _, bug := range bugs {
+		source, err := os.ReadFile(filepath.Join("..", "core", bug.file))
+		if err != nil || bytes.Count(source, []byte(bug.right)) != 1 {
+			t.Errorf("%s: %s does not hold %q exactly once (%v)", bug.name, bug.file, bug.right, err)
+		}
+	}
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
 	if !*planted {
 		t.Skip("builds the package once for each bug; run with -planted")
 	}
-	args := []string{"-run", "RandomFaults|Witnessed", ".", "-seeds", "3000"}
+	args := []string{"-run", "RandomFaults|Witnessed", "-failfast", ".", "-seeds", "3000"}
 	if output, err := exec.CommandContext(t.Context(), "go", append([]string{"test"}, args...)...).CombinedOutput(); err != nil {
 		t.Fatalf("the tests fail with no bug planted:\n%s", output)
 	}

@@ -14,33 +14,33 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("first", 1, "the first seed to simulate")
-	seeds     = flag.Uint64("seeds", 300, "how many seeds to simulate")
-	trace     = flag.Bool("trace", false, "print each fault and change of status")
+	firstSeed   = flag.Uint64("first", 1, "the first seed to simulate")
+	seeds       = flag.Uint64("seeds", 300, "how many seeds to simulate")
+	maxFailures = flag.Uint64("failures", 1, "stop once this many seeds have failed")
+	trace       = flag.Bool("trace", false, "print each fault and change of status")
 )
 
 func TestRandomFaults(t *testing.T) {
-	const maxFailures = 30
 	var next, failures atomic.Uint64
 	var mu sync.Mutex
-	var total tally
+	var total totals
 	var entries, terms, epochs int
 	var wg sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		wg.Go(func() {
-			for i := next.Add(1) - 1; i < *seeds && failures.Load() < maxFailures; i = next.Add(1) - 1 {
+			for i := next.Add(1) - 1; i < *seeds && failures.Load() < *maxFailures; i = next.Add(1) - 1 {
 				seed := *firstSeed + i
 				w := randomWorld(seed)
 				if *trace {
 					w.trace = func(line string) { fmt.Println(line) }
 				}
-				if err := catch(w.suffer); err != nil {
+				if err := catch(w.runRandomFaults); err != nil {
 					failures.Add(1)
 					t.Errorf("seed %d: %v\nreplay with -run Random -first %d -seeds 1 -trace", seed, err, seed)
 				}
 				mu.Lock()
 				entries, terms, epochs = entries+int(w.standing.tree.N), terms+len(w.leaders), epochs+w.epochs()
-				total = tally{total.restores + w.restores, total.setAsides + w.setAsides, total.splits + w.splits, total.halts + w.halts}
+				total = totals{total.restores + w.restores, total.setAsides + w.setAsides, total.splits + w.splits, total.halts + w.halts}
 				mu.Unlock()
 			}
 		})
@@ -63,7 +63,7 @@ func TestSeedReplaysExactly(t *testing.T) {
 		for i := range traces {
 			w := randomWorld(seed)
 			w.trace = func(line string) { traces[i] = append(traces[i], line) }
-			w.suffer()
+			w.runRandomFaults()
 		}
 		if len(traces[0]) == 0 || !slices.Equal(traces[0], traces[1]) {
 			t.Errorf("seed %d ran in two ways", seed)
@@ -97,7 +97,7 @@ func randomWorld(seed uint64) *world {
 	w.backlog = pick[uint64](w, 0, 0, 8000)
 	w.latency = pick(w, ms/4, 2*ms, 20*ms)
 	w.jitter = pick(w, 0, 2*ms, 40*ms)
-	w.mishaps = pick(w, 0, 0.01, 0.1)
+	w.messageFaults = pick(w, 0, 0.01, 0.1)
 	for _, r := range w.replicas {
 		r.tick = core.TickInterval*8/10 + w.upTo(core.TickInterval/2)
 		r.syncTime = pick(w, ms, ms, 10*ms, 100*ms)
@@ -106,11 +106,11 @@ func randomWorld(seed uint64) *world {
 	return w
 }
 
-// suffer runs a random mix of faults under load, heals everything, and demands progress.
-func (w *world) suffer() {
+// runRandomFaults runs a random mix of faults under load, heals everything, and demands progress.
+func (w *world) runRandomFaults() {
 	// Each seed has its own few kinds of fault, so that rare combinations come up often.
 	faults := []func(){
-		w.splitRandomly, w.splitRandomly, w.cutOneWay, w.crashOne, w.crashSeveral,
+		w.partitionRandomly, w.partitionRandomly, w.cutOneWay, w.crashOne, w.crashSeveral,
 		w.pauseOne, w.loseData, w.loseData, w.crashAtNextStep, w.handOver, w.strandLeader,
 	}
 	var mix []func()
@@ -138,12 +138,12 @@ func (w *world) suffer() {
 			m.backups = append(m.backups, m.head)
 		}
 		if w.chance(0.15) {
-			w.split()
+			w.partition()
 		}
 	}
 	stop()
-	w.split()
-	w.mishaps, w.afterEvent = 0, nil
+	w.partition()
+	w.messageFaults, w.afterEvent = 0, nil
 	w.startAll()
 	w.recover()
 }
@@ -152,7 +152,7 @@ func (w *world) suffer() {
 // The operators may step in only if neither of two branches stands.
 func (w *world) recover() {
 	if w.liar != nil && len(w.replicas) >= 5 {
-		*w.liar.lies = pick(w, lies{}, lies{censors: true}, lies{shirks: true, withholds: true}, lies{withholds: true, boasts: true})
+		*w.liar.lies = pick(w, lies{}, lies{censors: true}, lies{onlyReports: true, withholds: true}, lies{withholds: true, falsifiesReports: true})
 		if w.logf("the liar's plan is %+v", *w.liar.lies); w.chance(0.2) {
 			w.liar.pausedUntil = time.Hour
 		}
@@ -167,7 +167,7 @@ func (w *world) recover() {
 			w.failf("a replica stays on a branch that the checkpoint of replica %d contradicts", r.id)
 		}
 	}
-	if !w.splitHalts() {
+	if !w.isSplit() {
 		w.failf("no progress")
 	}
 	// Half of the witnesses and a quorum of them must have a good one in common.
@@ -189,7 +189,7 @@ func (w *world) progressOnceUnsplit(limit time.Duration) bool {
 	splitAt, end := w.now, w.now+limit
 	var watch func()
 	watch = func() {
-		if w.splitHalts() {
+		if w.isSplit() {
 			splitAt = w.now
 		}
 		if w.now+time.Second < end {
@@ -197,7 +197,7 @@ func (w *world) progressOnceUnsplit(limit time.Duration) bool {
 		}
 	}
 	w.after(time.Second, watch)
-	return w.progressWithin(limit) || !w.splitHalts() && splitAt+limit > w.now && w.progressWithin(splitAt+limit-w.now)
+	return w.progressWithin(limit) || !w.isSplit() && splitAt+limit > w.now && w.progressWithin(splitAt+limit-w.now)
 }
 
 // restartWithoutOne cuts all power, and keeps one replica away for a while.
@@ -222,14 +222,14 @@ func (w *world) strandCheckpoint() {
 	}
 	side := append(w.others(leader)[:len(w.replicas)/2], leader.id)
 	w.rand.Shuffle(len(side), func(i, j int) { side[i], side[j] = side[j], side[i] })
-	w.split(side...)
+	w.partition(side...)
 	backups, seen := map[int]disk{}, w.chance(0.3)
 	for _, id := range side {
 		backups[id], w.replica(id).isolated = w.replica(id).backUp(), !seen
 	}
 	w.run(w.upTo(time.Second))
 	head := w.latestHead(w.replica(side[0]))
-	w.split(side[0])
+	w.partition(side[0])
 	w.replica(side[0]).isolated = true
 	for _, r := range w.replicas {
 		if slices.Contains(side[1:], r.id) && w.mayLoseData(r) {
@@ -256,12 +256,12 @@ func (w *world) restartSoon(r *replica) {
 	w.after(w.upTo(pick(w, 5*ms, 300*ms, 2*time.Second)), r.start)
 }
 
-func (w *world) splitRandomly() {
+func (w *world) partitionRandomly() {
 	side := []int{w.victim().id}
 	for range w.rand.IntN(len(w.replicas)/2 + 1) {
 		side = append(side, pick(w, w.replicas...).id)
 	}
-	w.split(side...)
+	w.partition(side...)
 }
 
 // strandLeader leaves the leader with a tail that can never commit. Then it
@@ -271,7 +271,7 @@ func (w *world) strandLeader() {
 	if leader == nil {
 		return
 	}
-	w.split(leader.id)
+	w.partition(leader.id)
 	for range w.rand.IntN(100) {
 		w.propose(leader)
 	}
@@ -280,7 +280,7 @@ func (w *world) strandLeader() {
 	w.afterEvent = func(r *replica) {
 		if r.status.Phase == core.CatchingUp {
 			w.afterEvent = nil
-			w.split(leader.id, r.id)
+			w.partition(leader.id, r.id)
 		}
 	}
 }

@@ -184,10 +184,10 @@ func (r *replica) apply(batches []core.Batch) {
 		}
 		r.applied = w.next(r.applied, b)
 		r.notary.Applied(r.applied.fence, notary.Step{Tree: r.applied.tree, Position: b.Position, Direct: b.Direct})
-		if w.orderly && r.applied.batches > len(w.truth) {
+		if w.oneOrder && r.applied.batches > len(w.truth) {
 			w.truth = append(w.truth, r.applied)
 		}
-		if w.orderly && w.truth[r.applied.batches-1] != r.applied {
+		if w.oneOrder && w.truth[r.applied.batches-1] != r.applied {
 			w.failf("fork: replica %d was handed %v in place of %v", r.id, r.applied, w.truth[r.applied.batches-1])
 		}
 	}
@@ -228,12 +228,12 @@ func (r *replica) observe(s core.Status) {
 		w.logf("replica %d: %+v", r.id, s)
 	}
 	if w.witnesses != nil && w.lostData && core.Epoch(s.Term) > 0 {
-		w.orderly = false // The restart may have dropped batches that only lost disks and the absent replica held.
+		w.oneOrder = false // The restart may have dropped batches that only lost disks and the absent replica held.
 	}
 	if s.Phase == core.Waiting && old.Phase != core.Waiting {
 		r.owed = len(w.truth)
 	}
-	if w.orderly && s.Phase == core.Joined && r.applied.batches < r.owed {
+	if w.oneOrder && s.Phase == core.Joined && r.applied.batches < r.owed {
 		w.failf("replica %d joined with %d batches of %d", r.id, r.applied.batches, r.owed)
 	}
 	// In a new epoch it stays stale until a checkpoint shuts out what it has forgotten.
@@ -241,7 +241,7 @@ func (r *replica) observe(s core.Status) {
 		r.stale = false
 	}
 	if s.Leader != core.Nobody {
-		if other, led := w.leaders[s.Term]; led && other != s.Leader && w.orderly {
+		if other, led := w.leaders[s.Term]; led && other != s.Leader && w.oneOrder {
 			w.failf("replicas %d and %d both led term %d", other, s.Leader, s.Term)
 		}
 		w.leaders[s.Term] = s.Leader

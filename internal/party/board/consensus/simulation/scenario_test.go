@@ -53,7 +53,7 @@ func (w *world) mustStall(waiting ...int) {
 
 // commitOn commits new batches on the replicas named, and on no others.
 func (w *world) commitOn(ids ...int) {
-	w.split(ids...)
+	w.partition(ids...)
 	before := len(w.truth)
 	if w.runLoaded(3 * time.Second); len(w.truth) == before {
 		w.failf("replicas %v committed nothing", ids)
@@ -107,10 +107,10 @@ func TestWipedReplicaUndoesNoCommit(t *testing.T) {
 		w.commitOn(0, 1, 2)
 		w.replica(2).replaceDisk(w.emptyDisk())
 		w.replica(0).pausedUntil = w.now + 11*time.Second
-		w.split(0, 1)
+		w.partition(0, 1)
 		w.replica(2).start()
 		w.mustStall(2)
-		w.split()
+		w.partition()
 		w.progress()
 	})
 }
@@ -119,14 +119,14 @@ func TestDeposedLeaderCommitsNothing(t *testing.T) {
 	scenario(t, 5, func(w *world) {
 		old, other := w.leader(), w.follower()
 		w.run(time.Second)
-		w.split(old.id)
+		w.partition(old.id)
 		lost := w.propose(old)
 		applied := old.applied
 		w.timeToCommit(other)
 		if w.run(time.Second); old.applied != applied || old.status.Leader != core.Nobody {
 			w.failf("the cut-off leader went on: %+v", old.status)
 		}
-		w.split()
+		w.partition()
 		w.progress()
 		if slices.ContainsFunc(w.truth, func(s *state) bool { return string(s.batch.Data) == lost }) {
 			w.failf("a batch that only the cut-off leader had was committed")
@@ -158,13 +158,13 @@ func TestPowerCutKeepsWhatOnlyOneDiskHolds(t *testing.T) {
 		for _, r := range w.replicas {
 			r.crash()
 		}
-		w.split(2)
+		w.partition(2)
 		w.startAll()
 		w.mustStall(0, 1, 2, 3, 4)
 		if got := w.replica(0).status.WaitingFor; !slices.Equal(got, []int{2}) {
 			w.failf("replica 0 waits for %v", got)
 		}
-		w.split()
+		w.partition()
 		w.progress()
 	})
 }
@@ -183,7 +183,7 @@ func TestAdmissionOfAnEarlierStartIsIgnored(t *testing.T) {
 		w.tap = nil
 		w.runLoaded(time.Second)
 		r.replaceDisk(w.emptyDisk())
-		w.split(r.id)
+		w.partition(r.id)
 		r.start()
 		for _, deliver := range old {
 			deliver()
@@ -227,7 +227,7 @@ func TestReplicaThatWasWronglyGivenUpStops(t *testing.T) {
 		w.replica(3).replaceDisk(w.emptyDisk())
 		// The risk comes true: the others write another history.
 		w.truth, w.risky = w.truth[:known], true
-		w.split()
+		w.partition()
 		for _, r := range w.replicas[:4] {
 			r.without = []int{4}
 			r.start()
@@ -324,7 +324,7 @@ func TestOneElectionReplacesALeaderAt40msRoundTrips(t *testing.T) {
 		w.runLoaded(10 * time.Second)
 		w.run(time.Second)
 		old, other := w.leader(), w.follower()
-		w.split(old.id)
+		w.partition(old.id)
 		took := w.timeToCommit(other)
 		if took > 600*ms || other.status.Term != term+1 {
 			w.failf("%v of simulated time, and term %d after %d", took, other.status.Term, term)

@@ -104,7 +104,7 @@ func (r *replica) startNotary() *core.Witnessed {
 		return nil
 	}
 	return &core.Witnessed{
-		Log: r.notary, Heads: cfg.Heads(), MayOmit: cfg.Quorum.MayOmit(), Split: r.split, Alone: cfg.Quorum.Alone, Barred: r.disk.barred, Term: r.disk.term,
+		Log: r.notary, HeadsNeeded: cfg.HeadsNeeded(), MayOmit: cfg.Quorum.MayOmit(), Split: r.split, Alone: cfg.Quorum.Alone, Barred: r.disk.barred, Term: r.disk.term,
 	}
 }
 
@@ -175,7 +175,7 @@ func (r *replica) tell(to *replica, news notary.News) {
 
 // stop handles an error that has stopped the replica.
 func (r *replica) stop(err error) {
-	w, agreed := r.w, r.notary.Agreed()
+	w, agreed := r.w, r.notary.LastStanding()
 	aside, contradicted := errors.AsType[*notary.SetAside](err)
 	losing, lost := errors.AsType[*core.LosingBranchError](err)
 	kept := r.applied
@@ -187,7 +187,7 @@ func (r *replica) stop(err error) {
 		}
 		return
 	}
-	if w.orderly {
+	if w.oneOrder {
 		w.failf("replica %d set its log aside though nothing forked: %v", r.id, err)
 	}
 	for kept.batch.Index > agreed.Position.Index {

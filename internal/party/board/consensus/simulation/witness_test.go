@@ -71,7 +71,7 @@ func (r *replica) ask(request notary.Request) {
 		})
 	}
 	there, back := w.delay(), w.delay()+m.syncTime
-	if r.isolated || w.chance(w.mishaps) {
+	if r.isolated || w.chance(w.messageFaults) {
 		w.after(requestTimeout, func() { answer(notary.Answer{Err: errNoAnswer}) })
 		return
 	}

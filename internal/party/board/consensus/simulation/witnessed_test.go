@@ -44,7 +44,7 @@ func (w *world) forgetOnTwo() {
 	w.run(time.Second)
 	old := []disk{w.replica(0).backUp(), w.replica(1).backUp()}
 	w.commitOn(0, 1, 2)
-	w.split(2)
+	w.partition(2)
 	w.replica(2).isolated = true
 	w.replica(0).replaceDisk(old[0])
 	w.replica(1).replaceDisk(old[1])
@@ -98,7 +98,7 @@ func TestWitnessedFourWaitForTheOneThatHoldsAReceipt(t *testing.T) {
 	witnessed(t, func(w *world) {
 		w.forgetOnTwo()
 		w.mustStall(0, 1, 3, 4)
-		w.split()
+		w.partition()
 		w.resumes()
 	})
 }
@@ -112,7 +112,7 @@ func TestWitnessedRestartShutsOutACheckpointOnItsWay(t *testing.T) {
 			w.runLoaded(2 * time.Second)
 		}
 		w.submit(dropped, w.witnesses...)
-		w.split()
+		w.partition()
 		w.resumes()
 	})
 }
@@ -123,7 +123,7 @@ func TestWitnessedLiarIsBarredAndItsVictimsRejoin(t *testing.T) {
 		w.corrupt(liar)
 		*liar.lies = lies{misled: w.others(liar)[:2]}
 		w.runLoaded(time.Second)
-		*liar.lies = pick(w, lies{}, lies{shirks: true, withholds: true})
+		*liar.lies = pick(w, lies{}, lies{onlyReports: true, withholds: true})
 		w.resumes()
 		*liar.lies = lies{}
 		for range 5 {
@@ -154,7 +154,7 @@ func TestWitnessedCensorIsDeposedForLongerEachTime(t *testing.T) {
 			// Each new leader is cut off, so that the censor is elected as soon as it may be.
 			for w.leader() != censor {
 				censor.lies.censors = false
-				w.seizeLead()
+				w.makeLiarLead()
 			}
 			censor.lies.censors, periods = true, append(periods, w.now-began)
 		}
@@ -290,7 +290,7 @@ func TestWitnessedSplitIsResolvedPastAnEpochThatAddedNoEntry(t *testing.T) {
 		w.runLoaded(2 * time.Second)
 		w.keepWitnesses(7)
 		w.submit(dropped, w.witnesses[:4]...)
-		w.split()
+		w.partition()
 		w.resolveSplit()
 		w.resumes()
 	})
@@ -303,7 +303,7 @@ func TestWitnessedWriteAheadLogOfADroppedEpochIsNoSignOfLostEntries(t *testing.T
 		old := w.replica(4).backUp()
 		w.keepWitnesses(7)
 		w.submit(dropped, w.witnesses...)
-		w.split()
+		w.partition()
 		w.resumes()
 		w.run(time.Second)
 		for _, r := range w.replicas {
@@ -322,7 +322,7 @@ func TestWitnessedLiarCannotPassOffTwoBranchesAsOneAtARestart(t *testing.T) {
 		others := w.others(w.liar)
 		*w.liar.lies = lies{misled: others[:2], withholds: true}
 		w.runLoaded(time.Second)
-		*w.liar.lies = lies{withholds: true, boasts: true}
+		*w.liar.lies = lies{withholds: true, falsifiesReports: true}
 		for _, r := range w.replicas {
 			r.restart()
 		}

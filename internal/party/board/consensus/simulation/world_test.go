@@ -32,17 +32,17 @@ type world struct {
 	backlog  uint64
 	trace    func(string)
 
-	cut     map[[2]int]bool // from, to
-	latency time.Duration
-	jitter  time.Duration
-	mishaps float64 // the chance each that a message is lost, doubled or seconds late
+	cut           map[[2]int]bool // from, to
+	latency       time.Duration
+	jitter        time.Duration
+	messageFaults float64 // the chance each that a message is lost, doubled or seconds late
 
 	afterEvent func(*replica)               // a chance to strike at an exact step
 	tap        func(to int, deliver func()) // a chance to repeat a message later
 	proposed   int
 	truth      []*state       // after each batch that any application was handed, while it is orderly
 	leaders    map[uint64]int // by term
-	orderly    bool           // nothing has yet happened that lets replicas' orders differ
+	oneOrder   bool           // nothing has yet happened that lets replicas' orders differ
 	lostData   bool
 	finishing  bool // every proposal is of the last entry
 
@@ -58,11 +58,11 @@ type world struct {
 	liar            *replica
 	liars           signers
 
-	tally
+	totals
 }
 
-// A tally counts what a run went through.
-type tally struct{ restores, setAsides, splits, halts int }
+// totals counts what a run went through.
+type totals struct{ restores, setAsides, splits, halts int }
 
 type event struct {
 	at    time.Duration
@@ -89,7 +89,7 @@ func newWorld(seed uint64, replicas, witnesses int) *world {
 	empty := &state{tree: tlog.Tree{Hash: must(tlog.TreeHash(0, nil))}}
 	w := &world{
 		rand: rand.New(rand.NewPCG(seed, 0)), retain: 2000, latency: ms / 4,
-		cut: map[[2]int]bool{}, leaders: map[uint64]int{}, orderly: true,
+		cut: map[[2]int]bool{}, leaders: map[uint64]int{}, oneOrder: true,
 		states: []*state{empty}, logs: map[tlog.Tree]*state{empty.tree: empty}, signed: map[record.Head]signers{}, standing: empty,
 	}
 	for id := range replicas {
@@ -149,7 +149,7 @@ func (w *world) run(d time.Duration) { w.runUntil(d, func() bool { return false 
 
 func (w *world) delay() time.Duration {
 	delay := w.latency + w.upTo(w.jitter)
-	if w.chance(w.mishaps) {
+	if w.chance(w.messageFaults) {
 		delay += w.upTo(3 * time.Second)
 	}
 	return delay
@@ -157,10 +157,10 @@ func (w *world) delay() time.Duration {
 
 // carry delivers a message, which may well reach a later start of its addressee.
 func (w *world) carry(from, to int, deliver func()) {
-	if w.cut[[2]int{from, to}] || w.chance(w.mishaps) {
+	if w.cut[[2]int{from, to}] || w.chance(w.messageFaults) {
 		return
 	}
-	if w.chance(w.mishaps) {
+	if w.chance(w.messageFaults) {
 		w.carry(from, to, deliver)
 	}
 	w.after(w.delay(), deliver)
@@ -183,9 +183,9 @@ func (w *world) send(from *replica, e core.Envelope) {
 	})
 }
 
-// split cuts the given replicas off from the others, both ways.
-func (w *world) split(side ...int) {
-	w.logf("split %v off", side)
+// partition cuts the given replicas off from the others, both ways.
+func (w *world) partition(side ...int) {
+	w.logf("partition %v off", side)
 	inside := map[int]bool{}
 	for _, id := range side {
 		inside[id] = true
@@ -256,7 +256,7 @@ func (w *world) progressWithin(limit time.Duration) bool {
 	defer w.load(100 * ms)()
 	batches, stood := len(w.truth), w.standing
 	behind := func(r *replica) bool {
-		return r.core != nil && r.lies == nil && (!r.ready || r.serves == nil || w.orderly && r.applied.batches <= batches ||
+		return r.core != nil && r.lies == nil && (!r.ready || r.serves == nil || w.oneOrder && r.applied.batches <= batches ||
 			!r.serves.final && r.serves.tree.N <= stood.tree.N || !w.risky && !r.serves.extends(stood.tree))
 	}
 	if w.runUntil(limit, func() bool { return !slices.ContainsFunc(w.replicas, behind) }) {

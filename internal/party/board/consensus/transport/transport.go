@@ -8,7 +8,7 @@
 // that it is reading; without those the dialler starts again, which is much
 // quicker than TCP's own recovery from a long cut.
 //
-// Sending never blocks and promises nothing: a message is dropped when its
+// Sending never blocks, and does not guarantee delivery. A message is dropped when its
 // stream is down or its queue is full.
 package transport
 
@@ -47,7 +47,7 @@ var queueLimits = [laneCount]int{controlLane: 1 << 20, bulkLane: 32 << 20}
 
 // Config connects a Transport to its replica.
 type Config struct {
-	// Peers are the other replicas' numbers.
+	// Peers are the other replicas' indexes.
 	Peers []int
 	// MaxMessage is the size of the largest message to accept.
 	MaxMessage int
