@@ -20,6 +20,9 @@ export const LOCALES: Readonly<Record<string, { messages: Messages; dir: "ltr" |
 
 const MOTION_OPTIONS = ["for", "against", "abstain"] as const;
 
+/** The blocks of Hebrew, Arabic and their neighbours. */
+const RIGHT_TO_LEFT = /[\u0590-\u08ff\ufb1d-\ufdff\ufe70-\ufefc]/;
+
 const primary = (tag: string) => tag.replace(/-.*/, "").toLowerCase();
 
 /** Returns the languages on offer: the election's own, and then the others that the pages speak. */
@@ -78,10 +81,15 @@ export class Text {
     this.numbers = new Intl.NumberFormat(this.locale, { maximumFractionDigits: 5 });
   }
 
+  /** Stops a name in a script of the other direction from reordering the sentence around it. */
+  private isolate(text: string): string {
+    return this.dir === "rtl" || RIGHT_TO_LEFT.test(text) ? `\u2068${text}\u2069` : text;
+  }
+
   readonly t = (key: Key, values: Readonly<Record<string, string | number>> = {}): string =>
     this.messages[key].replace(/\{(\w+)\}/g, (_, name: string) => {
       const value = values[name] ?? "";
-      return typeof value === "number" ? this.number(value) : value;
+      return typeof value === "number" ? this.number(value) : this.isolate(value);
     });
 
   readonly number = (value: number): string => this.numbers.format(value);
@@ -93,7 +101,7 @@ export class Text {
     );
 
   readonly list = (items: readonly string[]): string =>
-    new Intl.ListFormat(this.locale === "en" ? "en-GB" : this.locale).format(items);
+    new Intl.ListFormat(this.locale === "en" ? "en-GB" : this.locale).format(items.map((item) => this.isolate(item)));
 
   /** Gives a length of time in whole minutes, or in seconds if it is under two minutes. */
   readonly duration = (seconds: number): string => {
