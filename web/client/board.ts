@@ -47,8 +47,11 @@ const CHANGE_KINDS = ["withdraw", "correct", "amend"] as const;
 
 /** The servers hold an election, but not one to vote in. */
 export class WrongElection extends Error {
-  constructor(readonly insecure: boolean) {
-    super(insecure ? "the election is on an insecure suite" : "the manifest is not that of the election named");
+  constructor(
+    readonly reason: "another election" | "insecure suite" | "unsigned address",
+    options?: ErrorOptions,
+  ) {
+    super(reason, options);
   }
 }
 
@@ -72,11 +75,15 @@ export class Board {
         call(`${url}/network`, MAX_NETWORK_SIZE, signal),
       ]);
       if (!equalBytes(sha256(manifest).subarray(0, identity.length), identity))
-        throw (wrong = new WrongElection(false));
+        throw (wrong = new WrongElection("another election"));
       const election = loadElection(manifest);
-      if (election.suite.name !== "production") throw (wrong = new WrongElection(true));
+      if (election.suite.name !== "production") throw (wrong = new WrongElection("insecure suite"));
       const { nodes } = parseJson(network) as { nodes: AddressBook };
-      verifyAddresses(election, nodes);
+      try {
+        verifyAddresses(election, nodes);
+      } catch (cause) {
+        throw (wrong = new WrongElection("unsigned address", { cause }));
+      }
       const board = new Board(election, nodes);
       if (board.urls("board").size === 0) throw new NoAnswer("the address book has no replica");
       return board;

@@ -28,6 +28,8 @@ export const en = {
     "The election’s servers have not answered yet. The page keeps trying by itself. Check that you are online.",
   findElsewhere: "Use another address from your letter",
   findWrong: "That server does not hold the election that your letter names. Your code was not sent to it.",
+  findUnsigned:
+    "That server names addresses that the election’s parties have not signed, so your code was not sent. Use another address from your letter, and tell the election officer.",
   findInsecure: "INSECURE: this is a test election whose cryptography anyone can break. This page refuses it.",
   codeLength: "A code has 32 letters and digits. Check that none is missing or doubled.",
   codeChecksum: "This code has a typing mistake, or is for another election. Compare it with your letter.",
@@ -50,6 +52,7 @@ export const en = {
     "It names this encrypted ballot, and will be on your receipt. It is not the fingerprint in your letter.",
   signedBy: "Signed by",
   signedByValue: "{n} of {total} replicas of the board",
+  signedByWitnesses: "{n} of {total} replicas of the board. Witnesses who also signed: {witnesses}.",
   corrected: "The election officer corrected this. It was:",
   correctedAdded: "The election officer added this in a correction.",
   forgedTitle: "This election can have no result",
@@ -82,7 +85,7 @@ export const en = {
   leftText: "Only your code opens your details in this browser. To see how your vote stands, use your letter again.",
   leftUncastTitle: "You left without casting a ballot",
   leftUncastText:
-    "Nothing was sent. Your marks are locked in this browser, and only your code opens them. To vote, use your letter again before the poll closes.",
+    "No ballot was sent. Your marks are locked in this browser, and only your code opens them. To vote, use your letter again before the poll closes.",
   leftUnconfirmedTitle: "Your ballot may not be saved yet",
   leftUnconfirmedText:
     "You left before the receipt came. Use your letter again in this browser before the poll closes, and the page will finish. Your ballot cannot count twice.",
@@ -90,7 +93,7 @@ export const en = {
     "This page has erased your details. On a shared computer, also clear the browser’s history and downloads.",
   startAgain: "Go to the start",
   startTitle: "You can vote now",
-  startText: "Nothing is sent until you press Cast. Until then you can stop, and start again on any device.",
+  startText: "Your choices are not sent until you press Cast. Until then you can stop, and start again on any device.",
   startClaimed:
     "This browser has not cast your ballot. If you finished on another device, that ballot is the one that counts.",
   onYourBallot: "On your ballot",
@@ -201,6 +204,7 @@ export const en = {
   castingStalled:
     "Your ballot is not confirmed as saved. The page keeps trying, so check that you are online. Keep this code in case you have to close it.",
   castingSafe: "If this page closes, use your letter again in this browser. Your ballot cannot count twice.",
+  castingClosed: "The poll has closed, and this page has no receipt. Your ballot may still have arrived in time.",
   savedTitle: "Your ballot is saved",
   savedText: "Thank you for voting. This device has checked the board’s receipt, and your ballot will be counted.",
   earlierTitle: "You have already voted",

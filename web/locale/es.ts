@@ -29,6 +29,8 @@ export const es: Messages = {
     "Los servidores de la elección aún no responden. La página sigue intentándolo. Compruebe su conexión.",
   findElsewhere: "Usar otra dirección de su carta",
   findWrong: "Ese servidor no tiene la elección que indica su carta. No se le ha enviado su código.",
+  findUnsigned:
+    "Ese servidor da direcciones que las partes de la elección no han firmado, así que no se ha enviado su código. Use otra dirección de su carta y avise a la junta electoral.",
   findInsecure:
     "INSEGURA: es una elección de prueba cuya criptografía puede romper cualquiera. Esta página la rechaza.",
   codeLength: "Un código tiene 32 letras y cifras. Compruebe que no falta ni sobra ninguna.",
@@ -52,6 +54,7 @@ export const es: Messages = {
   ballotFingerprintHelp: "Identifica esta papeleta cifrada y figurará en su recibo. No es la huella de su carta.",
   signedBy: "Firmado por",
   signedByValue: "{n} de {total} réplicas del tablón",
+  signedByWitnesses: "{n} de {total} réplicas del tablón. Testigos que también firmaron: {witnesses}.",
   corrected: "La junta electoral lo corrigió. Antes decía:",
   correctedAdded: "La junta electoral lo añadió en una corrección.",
   forgedTitle: "Esta elección no puede tener resultado",
@@ -83,7 +86,7 @@ export const es: Messages = {
   leftText: "Solo su código abre sus datos en este navegador. Para ver cómo está su voto, use de nuevo su carta.",
   leftUncastTitle: "Ha salido sin depositar su papeleta",
   leftUncastText:
-    "No se ha enviado nada. Sus marcas quedan bloqueadas en este navegador y solo su código las abre. Para votar, use de nuevo su carta antes del cierre.",
+    "No se ha enviado ninguna papeleta. Sus marcas quedan bloqueadas en este navegador y solo su código las abre. Para votar, use de nuevo su carta antes del cierre.",
   leftUnconfirmedTitle: "Puede que su papeleta aún no esté guardada",
   leftUnconfirmedText:
     "Ha salido antes de recibir el recibo. Use de nuevo su carta en este navegador antes del cierre y la página terminará. Su papeleta no puede contar dos veces.",
@@ -91,7 +94,7 @@ export const es: Messages = {
   startAgain: "Ir al inicio",
   startTitle: "Ya puede votar",
   startText:
-    "No se envía nada hasta que pulse Depositar. Hasta entonces puede parar y empezar de nuevo en cualquier dispositivo.",
+    "Sus opciones no se envían hasta que pulse Depositar. Hasta entonces puede parar y empezar de nuevo en cualquier dispositivo.",
   startClaimed:
     "Este navegador no ha depositado su papeleta. Si terminó en otro dispositivo, aquella es la que cuenta.",
   onYourBallot: "En su papeleta",
@@ -202,6 +205,8 @@ export const es: Messages = {
     "No se ha confirmado que su papeleta esté guardada. La página sigue intentándolo: compruebe su conexión. Conserve este código por si tiene que cerrarla.",
   castingSafe:
     "Si esta página se cierra, use de nuevo su carta en este navegador. Su papeleta no puede contar dos veces.",
+  castingClosed:
+    "La votación se ha cerrado y esta página no tiene recibo. Aun así, su papeleta puede haber llegado a tiempo.",
   savedTitle: "Su papeleta está guardada",
   savedText: "Gracias por votar. Este dispositivo ha comprobado el recibo del tablón y su papeleta se contará.",
   earlierTitle: "Ya ha votado",

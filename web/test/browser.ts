@@ -64,6 +64,18 @@ export function answer(route: Route, body: Uint8Array | string | object, status 
   return route.fulfill({ status, body: Buffer.from(bytes), headers: { "Access-Control-Allow-Origin": "*" } });
 }
 
+/** Lets the requests to a path reach their nodes, and resolves once the first reply is lost. */
+export function loseReplies(page: Page, path: string): Promise<void> {
+  return new Promise((resolve) => {
+    void page.route(`**${path}`, (route) =>
+      route
+        .fetch()
+        .then(() => route.abort())
+        .then(resolve, () => undefined),
+    );
+  });
+}
+
 /** A vote in the test cluster's election, by name. */
 export interface Vote {
   readonly board: readonly string[];

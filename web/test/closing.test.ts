@@ -8,6 +8,7 @@ import {
   device,
   heading,
   launch,
+  loseReplies,
   mark,
   markFromFirst,
   press,
@@ -16,6 +17,7 @@ import {
   unfold,
 } from "./browser.ts";
 import { startCluster } from "./cluster.ts";
+import { inspect } from "./inspect.ts";
 
 const [cluster, browser] = await Promise.all([startCluster("-grace", "30"), launch()]);
 after(() => Promise.all([browser.close(), cluster.stop()]));
@@ -37,6 +39,16 @@ test("a member is warned of the close, can claim to finish in the grace period, 
   await shows(slow, "reserved");
   await markFromFirst(slow);
 
+  // This member's ballot is saved, but the receipt is lost and they close the page.
+  const hasty = await device(browser);
+  const hastyLink = cluster.member().link;
+  const unconfirmed = await hasty.open(hastyLink);
+  await mark(unconfirmed);
+  const lost = loseReplies(unconfirmed, "/ballot");
+  await press(unconfirmed, "cast");
+  await lost;
+  await unconfirmed.close();
+
   const unclaimed = await elsewhere.open(cluster.member().link);
   await mark(unclaimed);
   const board = await elsewhere.open(`${cluster.url("board:2")}/board`);
@@ -52,5 +64,12 @@ test("a member is warned of the close, can claim to finish in the grace period, 
   await heading(returning, en.usedTitle);
   await shows(returning, "usedClosedText");
   assert.equal(await returning.getByText(en.usedUnfinishedTitle).count(), 0);
-  await Promise.all([context.close(), elsewhere.close()]);
+
+  await hasty.route("**/ballot", (route) => route.abort()); // The intake nodes have been shut down.
+  const anxious = await hasty.open(hastyLink);
+  await shows(anxious, "castingClosed");
+  await inspect(anxious, "casting-closed");
+  await press(anxious, "elsewhereDo");
+  await heading(anxious, en.earlierTitle);
+  await Promise.all([context.close(), elsewhere.close(), hasty.close()]);
 });

@@ -17,7 +17,7 @@ export async function hustings(...args: string[]): Promise<string> {
 
 interface Venue {
   election: string;
-  nodes: Record<string, { public: string }>;
+  nodes: Record<string, { public?: string; peer?: string }>;
   codes: string[][];
 }
 
@@ -59,6 +59,8 @@ export async function startCluster(...flags: string[]) {
       Object.keys(nodes)
         .filter((party) => party.startsWith(role))
         .map(url),
+    /** The ports on which the nodes listen, for voters or for each other. */
+    ports: Object.values(nodes).flatMap((node) => [node.public, node.peer].flatMap((at) => at?.match(/\d+$/) ?? [])),
     /** The flags with which a voter's command finds the election. */
     flags: ["--board", url("board:2"), "--election", election],
     /** Returns a member who has not been here before. */

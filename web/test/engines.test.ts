@@ -71,13 +71,15 @@ for (const [name, startEngine] of Object.entries(ENGINES)) {
     before(async () => (engine = await startEngine()));
     after(() => engine.quit());
 
-    test("a member who leaves at the review and loses all storage starts again on another device", async () => {
+    test("a member who leaves at any screen before Cast, and loses all storage, starts again here or on another device", async () => {
       const { press, shows, setWait, loseStorage } = actions(engine);
       const { link } = cluster.member();
-      await engine.reopen(link);
-      for (const step of STEPS) await press(step);
-      await shows("cast");
-      await loseStorage();
+      for (const lastStep of ["Saltmarsh Pilots", "Ice Plant", "For", en.toReview]) {
+        await engine.reopen(link);
+        for (const step of STEPS.slice(0, STEPS.indexOf(lastStep) + 1)) await press(step);
+        if (lastStep === en.toReview) await shows("cast");
+        await loseStorage();
+      }
       await engine.reopen(onDevice(link, 2));
       await setWait("none");
       for (const step of [...STEPS, en.cast]) await press(step);

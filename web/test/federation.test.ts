@@ -204,7 +204,9 @@ test("a member who joins during the poll can vote, and one who is struck out can
   await club.roll("strike", "south-2");
   await club.officer("amend");
   await heading(await (await device(browser)).open(struck), en.notOnRollTitle);
-  const page = await arrive("late-1");
+  const slow = await device(browser);
+  await slow.route("**/chunk/*", () => undefined); // No image ever comes, and the vote does not wait for one.
+  const page = await slow.open(await club.link("late-1"));
   await press(page, "start");
   await choose(page, "Ben");
   await markRest(page, "Fay", "Abstain");

@@ -39,7 +39,13 @@ test("before the poll opens", async () => {
 
   const board = await context.open(boardPage);
   await shows(board, "replicaAgrees");
+  const issuer = board.locator(".checklist li", { hasText: "issuer:2" });
+  await issuer.getByText(en["address.plain"]).waitFor();
+  await cluster.kill("issuer:2");
+  await issuer.getByText(`Next: ${en["next.startNode"]}.`).waitFor();
   await inspect(board, "board-setup");
+  await cluster.restart("issuer:2");
+  await issuer.getByText(en["state.ready"]).waitFor();
   await cluster.next();
   await heading(page, en.startTitle);
   await context.close();
@@ -196,6 +202,13 @@ test("the close and the result", async () => {
   await board.keyboard.press("Enter");
   await shows(board, "slotFree");
   await inspect(board, "board-open");
+  const status = (await (await fetch(`${cluster.url("board:1")}/status`)).json()) as object;
+  await board.route("**/status", (route) => answer(route, { ...status, held_open: true, intakes: [{ up: false }] }));
+  await shows(board, "heldOpenText");
+  await shows(board, "servicesDown");
+  await board.route("**/status", (route) => answer(route, { ...status, ended: true }));
+  await shows(board, "endedText");
+  await board.unrouteAll();
   await cluster.restart("board:5");
   await cluster.restart("issuer:2");
 

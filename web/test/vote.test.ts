@@ -29,6 +29,7 @@ import {
   FIRST_CONTEST,
   heading,
   launch,
+  loseReplies,
   mark,
   markFromFirst,
   press,
@@ -39,6 +40,7 @@ import {
   type Vote,
 } from "./browser.ts";
 import { hustings, startCluster, type Member } from "./cluster.ts";
+import { until } from "./engines.ts";
 
 const [cluster, browser] = await Promise.all([startCluster(), launch()]);
 after(() => Promise.all([browser.close(), cluster.stop()]));
@@ -238,12 +240,14 @@ test("a vote calls the election's nodes alone, its cast names no member, and mar
   const markup = `<img src="/injected"><b>Bold</b>`;
   const vote = { ...USUAL, audit: [markup] };
   const page = await context.open(member.link);
+  await page.evaluate(`void (navigator.storage.persist = async () => (globalThis.askedToKeep = true))`);
   await mark(page, vote);
   await page.getByText(markup).waitFor();
   assert.equal(await page.locator("main img, main b").count(), 0);
   await shows(page, "cast");
   assert.equal(posts(requests, "/claim").length, 0, "nothing is claimed before Cast");
   await finish(page, vote);
+  assert.ok(await page.evaluate("globalThis.askedToKeep"), "the page asks the browser to keep its storage");
 
   const [document, ...calls] = requests;
   const served = (await document?.response()) ?? assert.fail();
@@ -275,8 +279,12 @@ test("a vote calls the election's nodes alone, its cast names no member, and mar
   }
   assert.equal((await context.cookies()).length, 1);
   for (const node of readdirSync(join(cluster.dir, "nodes"))) {
-    // A line about one of the node's peers may give that peer's address.
-    const lines = readFileSync(join(cluster.dir, "nodes", node, "log"), "utf8").replace(/.*"peer":".*/g, "");
+    // A node may log about its peers, and give either end of a connection that it made to a listener of theirs.
+    const lines = readFileSync(join(cluster.dir, "nodes", node, "log"), "utf8")
+      .replace(/.*"peer":".*/g, "")
+      .replace(/(?:127\.0\.0\.1:\d+->)?127\.0\.0\.1:(\d+)/g, (text, port: string) =>
+        cluster.ports.includes(port) ? "" : text,
+      );
     assert.doesNotMatch(lines, /127\.0\.0\.1|Chrome/, node);
   }
   await context.close();
@@ -290,16 +298,6 @@ test("a closed tab or a lost reply at any step loses nothing, and only a checked
     await page.close();
     return context.open(link);
   };
-  /** Lets the requests to a path reach their nodes, and resolves once the first reply is lost. */
-  const loseReplies = (page: Page, path: string) =>
-    new Promise<void>((resolve) => {
-      void page.route(`**${path}`, (route) =>
-        route
-          .fetch()
-          .then(() => route.abort())
-          .then(resolve, () => undefined),
-      );
-    });
 
   let page = await context.open(link);
   await start(page);
@@ -539,6 +537,38 @@ test("the page refuses an election on the insecure suite", async () => {
   await context.close();
 });
 
+test("the page uses no address that its party has not signed", async () => {
+  const context = await device(browser);
+  const requests = requestsOf(context);
+  const network = await (await fetch(`${cluster.url("board:1")}/network`)).text();
+  await context.route("**/network", (route) =>
+    answer(route, network.replace(cluster.url("intake:1"), cluster.url("issuer:1"))),
+  );
+  await shows(await context.open(cluster.member().link), "findUnsigned");
+  assert.deepEqual(requests.map((each) => new URL(each.url()).pathname).sort(), ["/", "/manifest", "/network"]);
+  await context.close();
+});
+
+test("a receipt that only three replicas have signed is no proof that a ballot is saved", async () => {
+  const context = await device(browser);
+  let cut = 0;
+  await context.route("**/ballot", async (route) => {
+    const [note = "", signatures = ""] = (await (await route.fetch()).text()).split(/(?<=\n\n)(?=—)/);
+    const three = signatures.match(/^— replica-.*\n/gm)?.slice(0, 3) ?? [];
+    if (three.length === 3) cut++;
+    await answer(route, note + three.join(""));
+  });
+  const page = await context.open(cluster.member().link);
+  await mark(page);
+  await press(page, "cast");
+  await until("more tries than there are intake nodes", () => Promise.resolve(cut > 3));
+  await heading(page, en.castingTitle);
+  await context.unrouteAll({ behavior: "ignoreErrors" });
+  await heading(page, en.savedTitle);
+  votes.push(USUAL);
+  await context.close();
+});
+
 test("on a shared computer the next person learns nothing, and can vote", async () => {
   const context = await device(browser);
   const stored = async () => JSON.stringify(await context.storageState({ indexedDB: true }));
@@ -608,7 +638,7 @@ test("the page works from disk, with the board in the link or typed in", async (
   await Promise.all([changed.close(), context.close()]);
 });
 
-test("a member goes on while the replica that served the page, two issuers and two intake nodes are dead", async () => {
+test("a member goes on while the replica that served the page, another, two issuers and two intake nodes are dead", async () => {
   const context = await device(browser);
   const { link } = cluster.member();
   const page = await context.open(link);
@@ -618,7 +648,7 @@ test("a member goes on while the replica that served the page, two issuers and t
   await page.getByRole("checkbox", { name: "Ice Plant" }).check();
   await press(page, "next");
 
-  const dead = ["board:1", "issuer:1", "issuer:4", "intake:1", "intake:3"];
+  const dead = ["board:1", "board:4", "issuer:1", "issuer:4", "intake:1", "intake:3"];
   for (const party of dead) await cluster.kill(party);
   await page.close();
   const again = await context.open(link);
@@ -628,6 +658,7 @@ test("a member goes on while the replica that served the page, two issuers and t
   await again.getByRole("radio", { name: "Against" }).check();
   await press(again, "toReview");
   await finish(again, { board: ["Saltmarsh Pilots"], audit: ["Ice Plant"], ferry: "Against" });
+  assert.match(await fact(again, "signedBy"), /^3 of 5 replicas .* also signed: 2\.$/);
   for (const party of dead) await cluster.restart(party);
   await context.close();
 });
@@ -653,6 +684,12 @@ test("the verified count holds exactly those votes, and the board page shows it"
   await page.getByRole("heading", { name: "Stage 1 of" }).waitFor();
   const winners = await page.locator(".outcome").first().locator("bdi").allInnerTexts();
   assert.deepEqual(marksOf({ ...USUAL, board: winners }).board, at(result.contests, 0).winners);
+
+  assert.deepEqual(await page.locator(".legend .winner").allInnerTexts(), winners);
+  await press(page, "next");
+  const exact = Object.values(at(at(result.contests, 0).stages, 1).votes).map(Number);
+  const shown = await page.locator(".totals").first().locator("li:not(.sum) .figure strong").allInnerTexts();
+  assert.deepEqual(shown.map(Number).sort(), exact.sort(), "no total is rounded");
 
   await context.route("**/chunk/*", (route) => answer(route, "changed"));
   await press(page, "verifyHere");

@@ -31,8 +31,14 @@ export async function find({ election, boards }: Link, onSilence: () => void, si
   return board;
 }
 
+const WRONG = {
+  "another election": "findWrong",
+  "insecure suite": "findInsecure",
+  "unsigned address": "findUnsigned",
+} as const;
+
 export function explain(error: unknown): Key {
-  if (error instanceof WrongElection) return error.insecure ? "findInsecure" : "findWrong";
+  if (error instanceof WrongElection) return WRONG[error.reason];
   return error instanceof SpellingError ? "findBadFingerprint" : "brokenTitle";
 }
 

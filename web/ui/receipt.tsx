@@ -12,6 +12,7 @@ import { useTask } from "./watch.ts";
 
 export function ReceiptFacts({ board, ballot: { entry, receipt } }: { board: Board; ballot: Proved<"ballot"> }) {
   const { t, number } = useText();
+  const witnesses = receipt.witnesses.length;
   return (
     <dl class="facts">
       <Fact label="ballotFingerprint" wide>
@@ -19,7 +20,11 @@ export function ReceiptFacts({ board, ballot: { entry, receipt } }: { board: Boa
       </Fact>
       <Fact label="entry">{number(receipt.index)}</Fact>
       <Fact label="signedBy">
-        {t("signedByValue", { n: receipt.signers.length, total: board.election.cards.board.length })}
+        {t(witnesses > 0 ? "signedByWitnesses" : "signedByValue", {
+          n: receipt.signers.length,
+          total: board.election.cards.board.length,
+          witnesses,
+        })}
       </Fact>
     </dl>
   );

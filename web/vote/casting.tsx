@@ -1,19 +1,27 @@
 /** The screen between pressing Cast and the receipt. */
 import { useMemo, useRef } from "preact/hooks";
-import type { Voter } from "../client/voter.ts";
 import { Action, Bar, Heading, Icon, Notice } from "../ui/parts.tsx";
 import { useText } from "../ui/text.tsx";
 import { useElapsed, useTicks } from "../ui/watch.ts";
-import { RecoveryCode } from "./credential.tsx";
+import { AskTheBoard, RecoveryCode } from "./credential.tsx";
 import { Steps } from "./screen.tsx";
+import type { Vote } from "./standing.ts";
 
 /** A claim or a cast that takes this long has stalled. */
 const STALL_MS = 5000;
 
 const TASKS = ["castingClaim", "castingWait", "castingSend"] as const;
 
-/** `waitMs` is absent until the credential has come. */
-export function Casting({ voter, waitMs, onLeave }: { voter: Voter; waitMs?: number; onLeave: () => void }) {
+interface CastingProps {
+  vote: Vote;
+  /** It is absent until the credential has come. */
+  waitMs?: number;
+  /** After the close, the issuers and intake nodes may have gone for good, and only the board can say what was saved. */
+  closed: boolean;
+  onLeave: () => void;
+}
+
+export function Casting({ vote, waitMs, closed, onLeave }: CastingProps) {
   const { t } = useText();
   useTicks(100);
   const began = useMemo(() => performance.now(), [waitMs]);
@@ -44,8 +52,8 @@ export function Casting({ voter, waitMs, onLeave }: { voter: Voter; waitMs?: num
       <div role="status">
         {stalled.current && (
           <Notice tone="warn" title={t("castingSlow")}>
-            <p>{t("castingStalled")}</p>
-            <RecoveryCode voter={voter} />
+            <p>{t(closed ? "castingClosed" : "castingStalled")}</p>
+            {closed ? <AskTheBoard vote={vote} /> : <RecoveryCode voter={vote.voter} />}
           </Notice>
         )}
       </div>

@@ -36,24 +36,33 @@ export function RecoveryCode({ voter }: { voter: Voter }) {
   );
 }
 
-/** This browser cannot tell by itself whether another device has cast with the recovery code, so the member may ask. */
-export function FinishedElsewhere({ vote }: { vote: Vote }) {
+/** Offers to look the member's ballot up, and says what that gives away. */
+export function AskTheBoard({ vote }: { vote: Vote }) {
   const { t } = useText();
   const [answer, setAnswer] = useState<"receiptAsking" | "elsewhereNone" | "slotUnknown">();
   function ask() {
     setAnswer("receiptAsking");
-    vote.voter.findBallot().then(
-      (saved) => (saved ? vote.refresh() : setAnswer("elsewhereNone")),
+    vote.lookUp().then(
+      (found) => found || setAnswer("elsewhereNone"),
       () => setAnswer("slotUnknown"),
     );
   }
   return (
-    <Disclosure title="elsewhereTitle">
+    <>
       <p>{t("elsewhereText")}</p>
       <div class="actions">
         <Action label="elsewhereDo" onClick={ask} />
       </div>
       <p role="status">{answer && <strong>{t(answer)}</strong>}</p>
+    </>
+  );
+}
+
+/** This browser cannot tell by itself whether another device has cast with the recovery code, so the member may ask. */
+export function FinishedElsewhere({ vote }: { vote: Vote }) {
+  return (
+    <Disclosure title="elsewhereTitle">
+      <AskTheBoard vote={vote} />
     </Disclosure>
   );
 }

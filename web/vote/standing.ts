@@ -27,6 +27,8 @@ export interface Vote {
   readonly mark: (marks: Marks) => void;
   readonly claim: () => Promise<void>;
   readonly cast: (encryption: Encryption) => void;
+  /** Asks the board for the member's ballot, and tells whether it has one. */
+  readonly lookUp: () => Promise<boolean>;
   readonly stop: (error: unknown) => void;
   /** Works the standing out again. */
   readonly refresh: () => void;
@@ -95,6 +97,11 @@ export function useVote(voter: Voter, phase: Poll["phase"] | undefined, reviewin
     },
     claim: () => voter.claim().then(redraw, stop),
     cast,
+    async lookUp() {
+      const saved = await voter.findBallot();
+      if (saved) show({ is: "saved", saved });
+      return !!saved;
+    },
     stop,
     refresh() {
       setStanding({ is: "arriving" });

@@ -7,16 +7,16 @@ import { StorageError } from "../client/wallet.ts";
 import { Field, Form } from "../ui/forms.tsx";
 import { Action, Disclosure } from "../ui/parts.tsx";
 import { usePageLink } from "../ui/site.tsx";
-import { useText } from "../ui/text.tsx";
+import { useText, type Key } from "../ui/text.tsx";
 import { FinishedElsewhere, RecoveryCode } from "./credential.tsx";
 import { Message } from "./screen.tsx";
 import type { Vote } from "./standing.ts";
 
-function BoardLink({ vote }: { vote: Vote }) {
+function BoardLink({ vote, label = "seeResult" }: { vote: Vote; label?: Key }) {
   return (
     <div class="actions">
       <a class="button" href={usePageLink(vote.voter.board, "/board")}>
-        {useText().t("seeResult")}
+        {useText().t(label)}
       </a>
     </div>
   );
@@ -87,7 +87,7 @@ export function Stopped({ vote, poll, error }: { vote: Vote; poll?: Poll; error:
   if (error instanceof Refusal && error.reason === "excess") {
     return (
       <Message tone="bad" title="forgedTitle" text="excessText">
-        <BoardLink vote={vote} />
+        <BoardLink vote={vote} label="publicBoard" />
       </Message>
     );
   }

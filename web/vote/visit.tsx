@@ -45,7 +45,9 @@ export function Visit({ board, codes, poll, navigation, onLeave }: VisitProps) {
       const forget = () => void voter.forget().then(() => onLeave("erased"), leave);
       return <SavedScreen board={board} saved={standing.saved} onForget={forget} />;
     }
-    if (standing.is === "casting") return <Casting voter={voter} waitMs={standing.waitMs} onLeave={leave} />;
+    if (standing.is === "casting") {
+      return <Casting vote={vote} waitMs={standing.waitMs} closed={poll?.phase === "closed"} onLeave={leave} />;
+    }
     if (isLate(standing)) return <Closed vote={vote} text="lateText" />;
     if (standing.is === "stopped") return <Stopped vote={vote} poll={poll} error={standing.error} />;
     if (standing.is === "arriving" || !poll) {
