@@ -23,6 +23,7 @@ import (
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/testkit/mixtest"
 	"hustings/internal/util/durable"
+	"hustings/internal/util/wait"
 )
 
 func wantOrder(t *testing.T, report *audit.Report, want ...string) {
@@ -145,6 +146,31 @@ func TestWrongSharesUnderARightDigestGetNoHonestMixerBlamed(t *testing.T) {
 	if report := c.Verify(); len(report.Rejected) > 0 || len(c.Await(0, election.KindDecryption)) != 3 {
 		t.Errorf("rejected: %v", report.Rejected)
 	}
+}
+
+// delayed starts to decrypt only once its channel is closed.
+type delayed struct {
+	mixer.Prover
+	start chan struct{}
+}
+
+func (p delayed) Decrypt(ctx context.Context, t keyholder.DecryptionTask, sink chunk.Sink, work shuffle.Work) (election.Entry, error) {
+	wait.For(ctx, p.start)
+	return p.Prover.Decrypt(ctx, t, sink, work)
+}
+
+func TestAMixerRestartsBetweenTheLastDigestAndItsSlice(t *testing.T) {
+	t.Parallel()
+	start := make(chan struct{})
+	wrap := mixer.Options{Wrap: func(honest mixer.Prover) mixer.Prover { return delayed{honest, start} }}
+	c := mixtest.New(t, mixtest.Config{Ballots: 5, Options: map[int]mixer.Options{2: wrap}})
+	c.StopPoll()
+	c.Await(2, election.KindSharesDigest)
+	c.Stop(1)
+	close(start)
+	c.Await(3, election.KindSharesDigest)
+	c.Start(1, mixer.Options{})
+	c.Verify()
 }
 
 func TestEachBoxHasItsOwnChainThroughACheatAndARestart(t *testing.T) {

@@ -108,7 +108,7 @@ func (x *Slice) check(s *State) *Refusal {
 	if refusal := s.checkAllWrote(KindSharesDigest, x.Box); refusal != nil {
 		return refusal
 	}
-	rows := shuffle.SliceRows(s.boxBallots(x.Box), x.Plaintexts.RowSize, s.e.SliceOf(x.MixerBox), len(s.mixers))
+	rows := shuffle.SliceRows(s.boxBallots(x.Box), s.e.Boxes[x.Box].Width()*group.ElementSize, s.e.SliceOf(x.MixerBox), len(s.mixers))
 	return checkRows(Party{Mixer, x.Mixer}, x.Plaintexts, rows)
 }
 
