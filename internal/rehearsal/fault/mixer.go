@@ -67,7 +67,9 @@ func reached(f workload.Fault, p puppet.Prompt) bool {
 func (d *Director) cheat(ctx context.Context, i int, node election.Party, p puppet.Prompt, lies map[int]lie) (bool, error) {
 	work := Work{node, p.Box, p.Stage == mixer.Decrypt, p.Number}
 	if l, given := lies[i]; given {
-		if l.work == work || l.work.Box != work.Box { // Only later work in its own box shows that it has ended.
+		// Only later work in the same box shows that the lie's work has ended, and no
+		// shuffle is later than a decryption.
+		if l.work == work || l.work.Box != work.Box || l.work.Decryption && !work.Decryption {
 			return l.work == work && l.stage == p.Stage, nil
 		}
 		delete(lies, i)

@@ -37,7 +37,14 @@ type puppet struct {
 	prompts *json.Encoder
 
 	mu     sync.Mutex
-	inHand map[int]*work // by box
+	inHand map[workKey]*work
+}
+
+// A workKey keeps a box's shuffle apart from its decryption. After a restart, a mixer
+// can begin to decrypt while an attempt that it no longer needs is still ending.
+type workKey struct {
+	box        int
+	decryption bool
 }
 
 // work is one attempt or decryption. Each has a prover of its own, so that a lie ends with it.
@@ -49,7 +56,7 @@ type work struct {
 
 // Run serves as a mixer until ctx ends.
 func Run(ctx context.Context, n *node.Node, answers io.Reader, prompts io.Writer) error {
-	p := &puppet{answers: bufio.NewScanner(answers), prompts: json.NewEncoder(prompts), inHand: map[int]*work{}}
+	p := &puppet{answers: bufio.NewScanner(answers), prompts: json.NewEncoder(prompts), inHand: map[workKey]*work{}}
 	return mixer.RunWith(ctx, n, mixer.Options{Progress: p.progress, Wrap: func(honest mixer.Prover) mixer.Prover {
 		p.honest = honest
 		return p
@@ -59,7 +66,7 @@ func Run(ctx context.Context, n *node.Node, answers io.Reader, prompts io.Writer
 func (p *puppet) progress(box int, stage mixer.Stage, fraction float64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	w := p.inHand[box]
+	w := p.inHand[workKey{box, stage == mixer.Decrypt}]
 	if p.prompts.Encode(Prompt{stage, box, w.number, 100 * fraction}) != nil || !p.answers.Scan() {
 		return // With no supervisor, it is an honest mixer.
 	}
@@ -69,24 +76,24 @@ func (p *puppet) progress(box int, stage mixer.Stage, fraction float64) {
 	}
 }
 
-func (p *puppet) begin(box, number int) mixer.Prover {
+func (p *puppet) begin(key workKey, number int) mixer.Prover {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.inHand[box] = &work{number: number, prover: new(cheat.Cheat)}
-	return p.inHand[box].prover.Wrap(p.honest)
+	p.inHand[key] = &work{number: number, prover: new(cheat.Cheat)}
+	return p.inHand[key].prover.Wrap(p.honest)
 }
 
 func (p *puppet) Shuffle(ctx context.Context, t keyholder.ShuffleTask, work shuffle.Work) (*chunk.Memory, error) {
-	return p.begin(t.Box, t.Number).Shuffle(ctx, t, work)
+	return p.begin(workKey{t.Box, false}, t.Number).Shuffle(ctx, t, work)
 }
 
 func (p *puppet) Prove(ctx context.Context, t keyholder.ShuffleTask, output *chunk.Memory, work shuffle.Work) (*chunk.Memory, error) {
 	p.mu.Lock()
-	prover := p.inHand[t.Box].prover
+	prover := p.inHand[workKey{t.Box, false}].prover
 	p.mu.Unlock()
 	return prover.Prove(ctx, t, output, work)
 }
 
 func (p *puppet) Decrypt(ctx context.Context, t keyholder.DecryptionTask, sink chunk.Sink, work shuffle.Work) (election.Entry, error) {
-	return p.begin(t.Box, t.Number).Decrypt(ctx, t, sink, work)
+	return p.begin(workKey{t.Box, true}, t.Number).Decrypt(ctx, t, sink, work)
 }
