@@ -25,7 +25,7 @@ var (
 	ErrDiverged = errors.New("this replica has applied entries that the others went on without; " +
 		"set its data folder aside and start it with an empty one")
 	ErrLost = errors.New("the log was once longer than it is now, and no other replica has the missing entries, " +
-		"so going on could lose saved ballots and let participants vote twice; " +
+		"so going on could lose saved ballots and let members vote twice; " +
 		"restore a copy of a data folder that holds them, or else hold the election again")
 )
 
