@@ -3,7 +3,7 @@
 // It answers with the board's receipt, and checks ballots in batches so that forgeries
 // and overload stop here. It stores nothing and decides nothing: every replica checks
 // every ballot, and the board alone says which ballot of a credential came first. So any
-// number of intake nodes may run, fail or lie, and one may leave its own check out
+// number of intake nodes may run, fail or lie, and a node may skip its own check
 // while forgeries are rare.
 package intake
 
@@ -19,14 +19,14 @@ import (
 	"hustings/internal/util/hedge"
 )
 
-// A batch costs a pairing check, and each forgery in it about three more. The
-// pace bounds the first cost, and the size the delay that forgeries can cause.
+// A batch costs one pairing check, and each forgery in it costs about three more. The
+// pace bounds the number of batches, and the size bounds the delay that forgeries can cause.
 var checkOptions = batch.Options{Size: 128, Pace: 20 * time.Millisecond}
 
 type intake struct {
 	*node.Node
 	checking *admission.Awaited[*batch.Queue[*election.Ballot, *election.Refusal]]
-	screen   screen
+	precheck precheck
 }
 
 // Run serves POST /ballot until ctx ends.
@@ -53,16 +53,16 @@ func (in *intake) answer(ctx context.Context, ballot *election.Ballot, raw []byt
 	if err != nil {
 		return nil, err
 	}
-	if in.screen.waive() {
-		defer in.screen.answered()
+	if in.precheck.trySkip() {
+		defer in.precheck.endSkip()
 	} else if refusal, err := checking.Do(ctx, ballot); err != nil {
 		return nil, err
 	} else if refusal != nil {
-		in.screen.note(refusal)
+		in.precheck.record(refusal)
 		return nil, refusal
 	}
 	receipt, err := in.Board.Submit(ctx, raw)
-	if in.screen.note(err); err != nil {
+	if in.precheck.record(err); err != nil {
 		return nil, err
 	}
 	return receipt.Text(), nil

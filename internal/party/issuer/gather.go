@@ -20,13 +20,13 @@ import (
 	"hustings/internal/util/hedge"
 )
 
-// This file is how the issuer whom a voter asks gets the other issuers' shares.
-// docs/specification/http.md gives the messages.
+// A voter asks one issuer, which gathers the other issuers' shares. This file has both
+// sides of that exchange, and docs/specification/http.md describes its messages.
 
 const (
-	// maxGathered is the most claims in one request to another issuer.
+	// maxGathered is the largest number of claims in one request to another issuer.
 	maxGathered = 256
-	// gatherTimeout bounds the work on one batch, here and at the others.
+	// gatherTimeout bounds the work on one batch, both here and at the other issuers.
 	gatherTimeout = 4 * time.Second
 
 	shareSize = len(blindsig.Share{})
@@ -38,7 +38,7 @@ type request struct {
 	checkpoint record.Checkpoint
 }
 
-// answer is what a voter gets.
+// An answer is the body of the reply to a voter, or the reason for a refusal.
 type answer struct {
 	body []byte
 	err  error
@@ -54,7 +54,7 @@ func (is *issuer) answerBatch(requests []request) []answer {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), gatherTimeout)
 	defer cancel()
-	own := sync.OnceValues(func() ([]signed, error) { return is.sign(ctx, latest, claims) })
+	own := sync.OnceValues(func() ([]signResult, error) { return is.sign(ctx, latest, claims) })
 	go own() //nolint:errcheck // The call below gets its outcome.
 	others, othersErr := is.gather(ctx, latest, claims, own)
 	mine, err := own()
@@ -80,9 +80,9 @@ func (is *issuer) answerBatch(requests []request) []answer {
 	return answers
 }
 
-// gather returns, by issuer, the shares that make a threshold with this issuer's own.
-// Another issuer counts only if it signs every claim that this one does.
-func (is *issuer) gather(ctx context.Context, c record.Checkpoint, claims []claim, own func() ([]signed, error)) (map[int][]byte, error) {
+// gather returns enough other issuers' shares, by issuer, to make a threshold with this
+// issuer's own. Another issuer counts only if it signs every claim that this one signs.
+func (is *issuer) gather(ctx context.Context, c record.Checkpoint, claims []claim, own func() ([]signResult, error)) (map[int][]byte, error) {
 	need := is.Election.IssuerThreshold - 1
 	if !is.Election.IssuersGather() || need == 0 {
 		return nil, nil
@@ -97,7 +97,7 @@ func (is *issuer) gather(ctx context.Context, c record.Checkpoint, claims []clai
 		if err != nil {
 			return nil, err
 		}
-		mine, _ := own() // If that failed, so does the whole batch.
+		mine, _ := own() // If this issuer could not sign, the caller fails the whole batch.
 		for i, s := range mine {
 			if s.err == nil && blindsig.Share(shares[i*shareSize:]) == (blindsig.Share{}) {
 				return nil, errors.New("it will not sign a claim that comes first in this issuer's log")
@@ -110,14 +110,14 @@ func (is *issuer) gather(ctx context.Context, c record.Checkpoint, claims []clai
 	}
 	err := fmt.Errorf("%d other issuers gave their shares, and %d must", len(shares), need)
 	for other, failure := range failures {
-		// Another issuer's words are no answer to the voter, so they are not wrapped.
+		// The error is not wrapped, because another issuer's refusal must not become this one's answer.
 		err = fmt.Errorf("%w; %s: %s", err, issuerParty(other), failure.Error())
 	}
 	return nil, err
 }
 
 // ask sends a message to another issuer, and returns its answer of size bytes. A call
-// that has lost its race runs on, since ending it would cost its connection.
+// is not cancelled when a faster issuer has answered, since that would close its connection.
 func (is *issuer) ask(other int, message []byte, size int) ([]byte, error) {
 	peer, channel := is.PublicPeer(issuerParty(other)), is.channels[other]
 	sealed := channel.Seal([]byte{byte(is.Self.Index)}, message, nil)
@@ -140,7 +140,7 @@ func (is *issuer) serveShares(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
-	_, _ = w.Write(body) // An issuer who has gone asks another.
+	_, _ = w.Write(body) // If the write fails, the caller asks another issuer.
 }
 
 var errNoIssuer = record.Problemf(election.Forged, "only another issuer of this election may ask for shares")
@@ -161,9 +161,9 @@ func (is *issuer) sharesFor(r *http.Request) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	// A checkpoint that is known to be good will often do, and spares checking this one's signatures.
-	c := is.log.wanted.Load()
-	if size > max(c.N, is.log.size.Load()) {
+	// Checking the note's signatures is needed only if no checkpoint of that size has been checked yet.
+	c := is.follower.wanted.Load()
+	if size > max(c.N, is.follower.size.Load()) {
 		if c, err = is.Board.Checkpoint(note); err != nil {
 			return nil, record.Problemf(election.Forged, "%v", err)
 		}

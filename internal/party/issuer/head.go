@@ -17,13 +17,14 @@ import (
 	"hustings/internal/util/wait"
 )
 
-// This file keeps an issuer on one log through its restarts.
+// An issuer's head is the latest checkpoint that it has read. This file stores the head
+// and shares it with the other issuers, so that a restart cannot move an issuer to a fork.
 
 const (
 	// The files that an issuer adds to its key folder are named after the election, with these endings.
 	headFile, pinFile, forkFile = ".checkpoint", ".confirmed", ".fork.json"
-	// saveGap is how often the head is written to the key folder.
-	saveGap = time.Second
+	// saveInterval is how often the head is written to the key folder.
+	saveInterval = time.Second
 	// headTimeout is how long a starting issuer waits for the others' heads.
 	headTimeout = time.Second
 )
@@ -35,12 +36,12 @@ func (is *issuer) file(ending string) string {
 // follow reads the log until the close. It must extend the head that this issuer
 // stored, and that of every other issuer who answers.
 //
-// If the board breaks its promises, the issuer stops signing but keeps running. Its
-// head must stay on show, or an issuer that lost its own could take up the other branch.
+// If the board forks or breaks the rules, the issuer stops signing but keeps running. It must
+// go on serving its head, or an issuer that has lost its own could follow the other branch.
 func (is *issuer) follow(ctx context.Context) error {
 	began := time.Now()
-	err := is.log.run(ctx, append(is.otherHeads(ctx), is.stored), func() {
-		is.Log.Info("has caught up with the log", "entries", is.log.head.Load().N, "seconds", time.Since(began).Seconds())
+	err := is.follower.run(ctx, append(is.otherHeads(ctx), is.storedHead), func() {
+		is.Log.Info("has caught up with the log", "entries", is.follower.head.Load().N, "seconds", time.Since(began).Seconds())
 		close(is.caughtUp)
 	})
 	if fork, ok := errors.AsType[*record.Fork](err); ok {
@@ -54,7 +55,7 @@ func (is *issuer) follow(ctx context.Context) error {
 	return nil
 }
 
-// loadHead reads the head of an earlier run. One that is damaged is as good as lost.
+// loadHead reads the head of an earlier run. A damaged file is treated like a missing one.
 func (is *issuer) loadHead() (head record.Checkpoint) {
 	note, err := durable.ReadFile(is.file(headFile), record.MaxCheckpointSize)
 	if err == nil {
@@ -66,12 +67,12 @@ func (is *issuer) loadHead() (head record.Checkpoint) {
 	return head
 }
 
-// saveHeads keeps a recent head in the key folder. Voters do not wait for it, nor suffer if it fails.
+// saveHeads keeps a recent head in the key folder. Signing does not wait for this, and goes on if it fails.
 func (is *issuer) saveHeads(ctx context.Context) error {
-	warn := is.warner("cannot store its checkpoint")
-	for saved, running := is.stored.N, true; running; {
-		running = wait.Sleep(ctx, saveGap)
-		if head := is.log.head.Load(); head.N > saved {
+	warn := is.throttledWarning("cannot store its checkpoint")
+	for saved, running := is.storedHead.N, true; running; {
+		running = wait.Sleep(ctx, saveInterval)
+		if head := is.follower.head.Load(); head.N > saved {
 			if err := durable.WriteFile(is.file(headFile), head.Note, 0o600); err != nil {
 				warn(err)
 			} else {
@@ -84,9 +85,9 @@ func (is *issuer) saveHeads(ctx context.Context) error {
 
 // serveHead answers with the end of the log that this issuer follows, or followed before it stopped.
 func (is *issuer) serveHead(w http.ResponseWriter, r *http.Request) {
-	head := is.log.head.Load()
+	head := is.follower.head.Load()
 	if head.Note == nil {
-		head = is.stored
+		head = is.storedHead
 	}
 	if head.Note == nil {
 		is.Refuse(w, r, record.Problemf(record.NotFound, "this issuer has not read the log yet"))
@@ -97,8 +98,8 @@ func (is *issuer) serveHead(w http.ResponseWriter, r *http.Request) {
 	_, _ = w.Write(head.Note) // A client that has gone needs no answer.
 }
 
-// otherHeads returns the other issuers' heads. That of an issuer who is down or
-// lies is empty, which agrees with any log: voting must go on without it.
+// otherHeads returns the other issuers' heads. If an issuer is down or gives an invalid
+// answer, its head is left empty. That agrees with any log, so voting goes on without it.
 func (is *issuer) otherHeads(ctx context.Context) []record.Checkpoint {
 	heads := make([]record.Checkpoint, len(is.Election.Issuers))
 	var asking sync.WaitGroup

@@ -1,18 +1,18 @@
 // Package issuer is a node that signs voters' credentials, blind.
 //
-// An issuer passes a voter's claim to the board, but takes no replica's word for
-// anything. It follows the log itself, and:
-//  1. It signs only the first claim of a slot in the one log that it has followed,
-//     and only if that claim holds under the slot's codes in the registrars' roll.
-//  2. After a start it signs nothing until it has caught up with a log that extends
-//     its own last head and the other issuers'.
+// An issuer passes a voter's claim to the board, but it trusts no replica. It follows
+// the log itself, and keeps these rules:
+//  1. It signs only the first claim of a slot in the log that it has followed, and
+//     only if the claim's proof is valid for that slot's codes in the registrars' roll.
+//  2. After it starts, it signs nothing until it has caught up with a log that extends
+//     both its own last checkpoint and those of the other issuers.
 //  3. It confirms one key for each class, and never signs under another.
-//  4. A share is a function of the claim, so a retry gets the same one.
-//  5. From version 2 on, a share leaves the issuers only in a threshold of them.
-//     Issuers whom a forked board has split therefore cannot each sign for their own
-//     branch, which would let the shares of a few slots add up to one credential more.
+//  4. A signature share depends only on the claim, so a retry gets the same share.
+//  5. From version 2 on, a voter gets either a threshold of shares or none. Otherwise
+//     a forked board could show the issuers different first claims, and a member with
+//     two slots could combine the separate shares into three credentials.
 //
-// Its key folder and the board restore an issuer.
+// An issuer that loses its disk needs only its key folder and the board to recover.
 package issuer
 
 import (
@@ -32,8 +32,8 @@ import (
 	"hustings/internal/util/hedge"
 )
 
-// The board answers in bursts, and at every issuer at about the same moment. So a
-// short wait fills a batch.
+// The board answers many claims at once, and answers every issuer at about the same
+// moment. A short wait is therefore enough to fill a batch.
 var (
 	answerOptions = batch.Options{Size: maxGathered, Linger: time.Millisecond, Workers: 32}
 	signOptions   = batch.Options{Size: 4, Linger: time.Millisecond}
@@ -43,21 +43,21 @@ type issuer struct {
 	*node.Node
 	claimSize int
 
-	log *follower
-	// stored is the head that the key folder held at the start.
-	stored   record.Checkpoint
-	caughtUp chan struct{}
+	follower *follower
+	// storedHead is the checkpoint that the key folder held when the issuer started.
+	storedHead record.Checkpoint
+	caughtUp   chan struct{}
 	// shares holds this issuer's share of each class's key. It is set after caughtUp.
 	shares *admission.Awaited[[]dkg.Scalar]
 
-	// signs ends, with the reason, when halt is called.
-	signs context.Context
-	halt  context.CancelCauseFunc
+	// halted is done once halt has been called, and its cause says why.
+	halted context.Context
+	halt   context.CancelCauseFunc
 
-	answering *batch.Queue[request, answer]
-	signing   *batch.Queue[[]claim, []signed]
-	channels  []node.Channel // by issuer
-	others    *hedge.Pool
+	answerQueue *batch.Queue[request, answer]
+	signQueue   *batch.Queue[[]claim, []signResult]
+	channels    []node.Channel // by issuer
+	others      *hedge.Pool
 }
 
 // Run takes part in generating the credential keys, and serves POST /claim until ctx ends.
@@ -69,9 +69,9 @@ func Run(ctx context.Context, n *node.Node) error {
 		shares:    admission.NewAwaited[[]dkg.Scalar]("this issuer is reading the log, or the issuers have not finished generating their key"),
 		others:    hedge.NewPool(len(e.Issuers), 100*time.Millisecond, time.Second),
 	}
-	is.log, is.stored = newFollower(e, n.Board, is.warner("cannot read the board's log")), is.loadHead()
-	is.signs, is.halt = context.WithCancelCause(context.Background())
-	is.answering, is.signing = batch.New(answerOptions, is.answerBatch), batch.New(signOptions, is.signGroups)
+	is.follower, is.storedHead = newFollower(e, n.Board, is.throttledWarning("cannot read the board's log")), is.loadHead()
+	is.halted, is.halt = context.WithCancelCause(context.Background())
+	is.answerQueue, is.signQueue = batch.New(answerOptions, is.answerBatch), batch.New(signOptions, is.signGroups)
 	for i := range is.channels {
 		var err error
 		if is.channels[i], err = n.Channel(issuerParty(i)); err != nil {
@@ -83,15 +83,15 @@ func Run(ctx context.Context, n *node.Node) error {
 	n.Public.HandleFunc("POST /shares", is.serveShares)
 	n.Public.HandleFunc("GET /checkpoint", is.serveHead)
 	n.Health = func() error {
-		return cmp.Or(context.Cause(is.signs), is.shares.Ready(), is.log.health(), handler.Health())
+		return cmp.Or(context.Cause(is.halted), is.shares.Ready(), is.follower.health(), handler.Health())
 	}
 	return n.Serve(ctx, is.follow, is.saveHeads, is.generateKeys)
 }
 
-// warner returns a function that logs a failure which may repeat many times a second.
-func (is *issuer) warner(message string) func(error) {
-	seldom := &rate.Sometimes{Interval: 10 * time.Second}
-	return func(err error) { seldom.Do(func() { is.Log.Warn(message, "error", err) }) }
+// throttledWarning returns a function that logs a failure which may repeat many times a second.
+func (is *issuer) throttledWarning(message string) func(error) {
+	sometimes := &rate.Sometimes{Interval: 10 * time.Second}
+	return func(err error) { sometimes.Do(func() { is.Log.Warn(message, "error", err) }) }
 }
 
 func (is *issuer) answer(ctx context.Context, entry *election.Claim, raw []byte) ([]byte, error) {
@@ -103,15 +103,15 @@ func (is *issuer) answer(ctx context.Context, entry *election.Claim, raw []byte)
 	if r.checkpoint, err = is.submit(ctx, r.claim); err != nil {
 		return nil, err
 	}
-	a, err := is.answering.Do(ctx, r)
+	a, err := is.answerQueue.Do(ctx, r)
 	return a.body, cmp.Or(err, a.err)
 }
 
-// submit puts a claim on the board, and returns a checkpoint that covers it. An
-// earlier claim that differs only in its proof will do as well.
+// submit puts a claim on the board, and returns a checkpoint that covers it. If the
+// log already has the same claim with a different proof, that counts as success.
 func (is *issuer) submit(ctx context.Context, c claim) (record.Checkpoint, error) {
 	receipt, err := is.Board.Submit(ctx, c.raw)
-	if taken, ok := errors.AsType[*record.TakenError](err); ok && is.log.digestOf(claim{raw: taken.Earlier.Entry}) == is.log.digestOf(c) {
+	if taken, ok := errors.AsType[*record.TakenError](err); ok && is.follower.digestOf(claim{raw: taken.Earlier.Entry}) == is.follower.digestOf(c) {
 		receipt, err = taken.Earlier, nil
 	}
 	if err != nil {

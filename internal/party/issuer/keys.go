@@ -22,13 +22,13 @@ const (
 	maxPosting = 32
 )
 
-// generateKeys deals for each class, opens this issuer's shares and confirms them.
-// Every start runs all of it, and posts only what the log lacks.
+// generateKeys takes part in generating each class's credential key: it posts a deal, opens
+// this issuer's share and confirms it. It runs at every start, and posts only what the log lacks.
 func (is *issuer) generateKeys(ctx context.Context) error {
 	if !wait.For(ctx, is.caughtUp) {
 		return nil
 	}
-	e, self, state := is.Election, is.Self.Index, is.log.state
+	e, self, state := is.Election, is.Self.Index, is.follower.state
 	err := is.forEachClass(ctx, maxPosting, func(ctx context.Context, class int) error {
 		if state.Deals(class) != nil {
 			return nil
@@ -45,7 +45,7 @@ func (is *issuer) generateKeys(ctx context.Context) error {
 
 	shares, confirms := make([]dkg.Scalar, len(e.Classes)), make([]*election.Confirm, len(e.Classes))
 	err = is.forEachClass(ctx, runtime.GOMAXPROCS(0), func(ctx context.Context, class int) (err error) {
-		if _, ok := is.log.size.Until(ctx, func(int64) bool { return state.Deals(class) != nil }); !ok {
+		if _, ok := is.follower.size.Until(ctx, func(int64) bool { return state.Deals(class) != nil }); !ok {
 			return ctx.Err()
 		}
 		if shares[class], confirms[class], err = e.OpenDeals(self, class, state.Deals(class), is.Key.Box()); err != nil {
@@ -73,9 +73,9 @@ func (is *issuer) forEachClass(ctx context.Context, limit int, do func(ctx conte
 	return group.Wait()
 }
 
-// post returns once the board holds this entry, or an earlier start's.
+// post returns once the board holds this entry, or the one that this issuer posted before a restart.
 func (is *issuer) post(ctx context.Context, entry election.Entry) error {
-	if refusal := is.log.state.Peek(entry).Refusal; refusal != nil && refusal.Reason == election.Taken {
+	if refusal := is.follower.state.Peek(entry).Refusal; refusal != nil && refusal.Reason == election.Taken {
 		return nil
 	}
 	if _, err := is.Board.Post(ctx, is.Sign(entry)); err != nil && !errors.As(err, new(*record.TakenError)) {
@@ -85,7 +85,7 @@ func (is *issuer) post(ctx context.Context, entry election.Entry) error {
 }
 
 // pin makes these the only keys that the issuer will ever confirm or sign under.
-// With two, a forked board could give one voter a key of their own, which would tag them.
+// Otherwise a forked board could give one voter a key of their own, and so recognise their ballot.
 func (is *issuer) pin(confirms []*election.Confirm) error {
 	hash := sha256.New()
 	for _, confirm := range confirms {

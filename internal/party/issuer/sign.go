@@ -15,32 +15,32 @@ type claim struct {
 	raw []byte
 }
 
-// signed is this issuer's share for one claim, or the reason why it gives none.
-type signed struct {
+// A signResult is this issuer's share for one claim, or the reason why it gives none.
+type signResult struct {
 	share blindsig.Share
 	err   error
 }
 
 var errNotFirst = record.Problemf(record.Busy, "the log that this issuer follows does not show this claim as its slot's first")
 
-// sign is the one way to a share. It reads the log as far as a checkpoint, and
-// signs those claims that come first for their slots and hold under the slots' codes.
-func (is *issuer) sign(ctx context.Context, upTo record.Checkpoint, claims []claim) ([]signed, error) {
+// sign is the only function that makes signature shares. It waits until the log has been
+// read up to a checkpoint. It then signs each claim that is the first for its slot and has a valid proof.
+func (is *issuer) sign(ctx context.Context, upTo record.Checkpoint, claims []claim) ([]signResult, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(is.signs, cancel)()
+	defer context.AfterFunc(is.halted, cancel)()
 	if err := is.awaitReady(ctx); err != nil {
 		return nil, err
 	}
-	if err := is.log.reach(ctx, upTo); err != nil {
+	if err := is.follower.waitFor(ctx, upTo); err != nil {
 		return nil, err
 	}
-	return is.signing.Do(ctx, claims)
+	return is.signQueue.Do(ctx, claims)
 }
 
 // awaitReady waits until the issuer has caught up and holds its shares, unless it has halted.
 func (is *issuer) awaitReady(ctx context.Context) error {
-	if err := context.Cause(is.signs); err != nil {
+	if err := context.Cause(is.halted); err != nil {
 		return err
 	}
 	_, err := is.shares.Wait(ctx)
@@ -48,36 +48,36 @@ func (is *issuer) awaitReady(ctx context.Context) error {
 }
 
 // signGroups signs several requests' claims as one batch.
-func (is *issuer) signGroups(groups [][]claim) [][]signed {
-	all, results := is.signBatch(slices.Concat(groups...)), make([][]signed, len(groups))
+func (is *issuer) signGroups(groups [][]claim) [][]signResult {
+	all, results := is.signBatch(slices.Concat(groups...)), make([][]signResult, len(groups))
 	for i, group := range groups {
 		results[i], all = all[:len(group)], all[len(group):]
 	}
 	return results
 }
 
-func (is *issuer) signBatch(claims []claim) []signed {
-	results := make([]signed, len(claims))
+func (is *issuer) signBatch(claims []claim) []signResult {
+	results := make([]signResult, len(claims))
 	var (
 		first  []*election.Claim
 		places []int
 	)
 	for i, c := range claims {
-		if is.log.isFirst(c) {
+		if is.follower.isFirst(c) {
 			first, places = append(first, c.Claim), append(places, i)
 		} else {
 			results[i].err = errNotFirst
 		}
 	}
 	byClass := map[int][]int{}
-	for j, refusal := range is.log.state.CheckClaimProofs(first) {
+	for j, refusal := range is.follower.state.CheckClaimProofs(first) {
 		if refusal != nil {
 			results[places[j]].err = refusal
 		} else {
 			byClass[first[j].Class] = append(byClass[first[j].Class], places[j])
 		}
 	}
-	secrets, _ := is.shares.Wait(context.Background()) // No claim gets here before they are set.
+	secrets, _ := is.shares.Wait(context.Background()) // sign has already waited for them.
 	for class, places := range byClass {
 		blinded := make([]blindsig.Blinded, len(places))
 		for j, i := range places {

@@ -1,11 +1,12 @@
 // Package admission takes voters' requests at issuers and intake nodes.
 //
-// It reads one kind of entry, and hands it to the role's work. However voters behave:
+// It reads one kind of entry, and hands it to the role's work. These rules hold
+// however voters behave:
 //  1. No more of a body is read than an entry of that kind can hold.
 //  2. At most Limit entries are worked on at once, each for at most Timeout. The
 //     rest are told at once to retry, so memory and waits stay bounded.
 //  3. Copies of one entry share one piece of work, and a recent final answer is
-//     repeated from memory, so retries cost a hash.
+//     repeated from memory, so a retry costs only a hash.
 //  4. Work that has begun goes on if its voter leaves, since a page that is being
 //     closed sends its ballot and does not wait.
 //  5. Health fails while voters are turned away or kept waiting.
@@ -39,17 +40,17 @@ const (
 	Limit = 8192
 	// Timeout is the longest that a node works on one entry.
 	Timeout = 8 * time.Second
-	// tooSlow is the longest that a healthy node keeps a voter waiting.
-	tooSlow = 2 * time.Second
-	// recovery is how long a node counts as overloaded after it has failed a voter.
+	// maxHealthyWait is the longest that a healthy node keeps a voter waiting.
+	maxHealthyWait = 2 * time.Second
+	// recoveryTime is how long a node counts as overloaded after it has turned a voter away.
 	// It covers the pause that the voter makes before trying again.
-	recovery = 2 * time.Second
-	// remembered is the least number of final answers that are kept.
-	remembered = 8192
+	recoveryTime = 2 * time.Second
+	// cachedAnswers is the number of recent final answers that are always kept.
+	cachedAnswers = 8192
 )
 
-// Work answers a parsed entry, whose bytes are raw. A success must stay true for
-// ever. An error is answered as node.Node.Refuse does.
+// Work answers a parsed entry, whose bytes are raw. A successful answer is cached, so it
+// must stay valid for ever. An error is sent to the voter through node.Node.Refuse.
 type Work[E election.Entry] func(ctx context.Context, entry E, raw []byte) ([]byte, error)
 
 // Handler is the handler for entries of the type E.
@@ -85,7 +86,7 @@ type job struct {
 func New[E election.Entry](n *node.Node, kind election.Kind, size int, contentType string, work Work[E]) *Handler[E] {
 	h := &Handler[E]{
 		node: n, kind: kind, size: size, contentType: []string{contentType}, work: work,
-		running: map[election.Hash]*job{}, final: recent.Map[election.Hash, *job]{Size: remembered},
+		running: map[election.Hash]*job{}, final: recent.Map[election.Hash, *job]{Size: cachedAnswers},
 	}
 	factory := promauto.With(n.Metrics)
 	h.answers = factory.NewCounterVec(prometheus.CounterOpts{
@@ -191,10 +192,10 @@ func (h *Handler[E]) finish(j *job) {
 	defer h.mu.Unlock()
 	delete(h.running, j.id)
 	h.byAge.Remove(j.place)
-	if took > tooSlow || outcome(j.err) == "busy" {
+	if took > maxHealthyWait || outcome(j.err) == "busy" {
 		h.failed = time.Now()
 	}
-	// Any other refusal may lapse, as "too early" does.
+	// Other refusals are not cached, because some, such as "too early", stop being true.
 	if j.err == nil || errors.As(j.err, new(*record.TakenError)) {
 		h.final.Put(j.id, j)
 	}
@@ -205,7 +206,7 @@ func (h *Handler[E]) finish(j *job) {
 func (h *Handler[E]) Health() error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if oldest := h.byAge.Front(); time.Since(h.failed) < recovery || oldest != nil && time.Since(oldest.Value.(*job).began) > tooSlow {
+	if oldest := h.byAge.Front(); time.Since(h.failed) < recoveryTime || oldest != nil && time.Since(oldest.Value.(*job).began) > maxHealthyWait {
 		return errors.New("this node is turning voters away or keeping them waiting: it is overloaded, or a node that it needs is out")
 	}
 	return nil

@@ -12,30 +12,31 @@ import (
 )
 
 const (
-	// publicMemory is what the public's connections and requests may hold together.
-	// Each counts as about the memory that it takes in package http.
+	// publicMemory is the memory that all public connections and requests may hold together.
+	// Each connection and request is counted at about what package http allocates for it.
 	publicMemory     = 256 << 20
 	connectionMemory = 32 << 10
 	requestMemory    = 12 << 10
-	// handshakeMemory is the same for connections to the peer listener that have yet to prove a key.
+	// handshakeMemory is the same bound for connections to the peer listener that have not yet proved a key.
 	handshakeMemory = 64 << 20
 
-	// These shares of the process's files may go to the public's connections, to handshakes,
-	// to lingering sockets and to chunks that are being read. The rest is for the disk and other parties.
+	// These fractions of the limit on open files may be used for public connections, handshakes,
+	// lingering sockets and chunks that are being read. The rest is kept for the disk and for other parties.
 	publicFiles, handshakeFiles, lingerFiles, chunkFiles = 5.0 / 8, 1.0 / 16, 1.0 / 8, 1.0 / 16
 	// lingerTime is how long the socket of a stalled request stays open, unread, after
 	// its connection is dropped. A flood that saw it close would send the requests again at once.
 	lingerTime = 10 * time.Second
 )
 
-// occupancy bounds what strangers hold on a listener, and never refuses a newcomer.
+// A limiter bounds the memory and the open files that unauthenticated clients hold on
+// a listener. It never refuses a new client, and drops the oldest instead.
 //
-// Connections and requests stand in one queue. A request joins it when it begins,
-// and a connection moves to the back whenever one of its requests does. While the
-// queue holds too much, the connection of its oldest member is dropped. So stalled
-// bodies, slow readers, long polls and idle connections make room for a voter,
-// whose request is over long before it gets to the front.
-type occupancy struct {
+// Connections and requests are kept in one queue. A request joins the back when it
+// begins, and moves its connection to the back too. While the queue is over its bound,
+// the limiter drops the connection at the front, or that of the request at the front.
+// Stalled bodies, slow readers, long polls and idle connections are therefore dropped
+// first. A voter's request ends long before it reaches the front.
+type limiter struct {
 	maxMemory, maxConnections int
 	// fileMemory is the charge for a request that keeps a chunk's file open. It is so
 	// high that those files stay within their share.
@@ -44,7 +45,7 @@ type occupancy struct {
 	lingering chan struct{}
 
 	mu          sync.Mutex
-	queue       list.List // of *occupant, the oldest first
+	queue       list.List // of *queueItem, the oldest first
 	memory      int
 	connections map[net.Conn]*connection
 }
@@ -52,54 +53,54 @@ type occupancy struct {
 // connection is one that the listener has accepted.
 type connection struct {
 	net.Conn
-	self occupant
+	self queueItem
 	// memory is that of the connection and its requests.
 	memory int
-	// Once it is dropped, it no longer counts. stalled says that it had a request in the queue then.
+	// A dropped connection no longer counts. stalled means that it had a request in the queue when it was dropped.
 	dropped, stalled bool
 }
 
-// An occupant is a connection or a request.
-type occupant struct {
-	of     *occupancy
-	conn   *connection
-	memory int
-	place  *list.Element // nil while it is not in the queue
+// A queueItem is a connection or a request.
+type queueItem struct {
+	limiter *limiter
+	conn    *connection
+	memory  int
+	place   *list.Element // nil while it is not in the queue
 }
 
-func newOccupancy(memory int, files float64) *occupancy {
+func newLimiter(memory int, files float64) *limiter {
 	share := func(part float64) int { return max(1, int(part*min(float64(fileLimit()), 1<<20))) }
-	return &occupancy{
+	return &limiter{
 		maxMemory: memory, maxConnections: share(files), fileMemory: max(connectionMemory, memory/share(chunkFiles)),
 		lingering: make(chan struct{}, share(lingerFiles)), connections: map[net.Conn]*connection{},
 	}
 }
 
-// The keys of a request's *connection and *occupant in its context.
+// The keys of a request's *connection and *queueItem in its context.
 type (
 	connectionKey struct{}
 	requestKey    struct{}
 )
 
-// guard puts a server's connections and requests under the bound.
-func (o *occupancy) guard(server *http.Server) {
+// limit puts a server's connections and requests under the bound.
+func (l *limiter) limit(server *http.Server) {
 	next := server.Handler
-	server.ConnContext = o.accept
+	server.ConnContext = l.accept
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
 		if state == http.StateClosed || state == http.StateHijacked {
-			o.forget(conn)
+			l.forget(conn)
 		}
 	}
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		request := &occupant{of: o, conn: r.Context().Value(connectionKey{}).(*connection), memory: requestMemory}
+		request := &queueItem{limiter: l, conn: r.Context().Value(connectionKey{}).(*connection), memory: requestMemory}
 		if strings.HasPrefix(r.URL.Path, "/chunk/") {
-			request.memory += o.fileMemory
+			request.memory += l.fileMemory
 		}
-		o.change(func() {
+		l.change(func() {
 			request.conn.self.enter()
 			request.enter()
 		})
-		defer o.change(request.leave)
+		defer l.change(request.leave)
 		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), requestKey{}, request)))
 		if r.ProtoMajor == 2 {
 			// Otherwise the end of the answer would wait for its reader outside the bound.
@@ -108,124 +109,124 @@ func (o *occupancy) guard(server *http.Server) {
 	})
 }
 
-// guardHandshakes is guard for a peer listener, where only a party gets as far as a request.
-func (o *occupancy) guardHandshakes(server *http.Server) {
-	server.ConnContext = o.accept
+// limitHandshakes bounds a peer listener's connections until their first request, which only a party can make.
+func (l *limiter) limitHandshakes(server *http.Server) {
+	server.ConnContext = l.accept
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
 		if state != http.StateNew {
-			o.forget(conn)
+			l.forget(conn)
 		}
 	}
 }
 
-func (o *occupancy) accept(ctx context.Context, conn net.Conn) context.Context {
+func (l *limiter) accept(ctx context.Context, conn net.Conn) context.Context {
 	c := &connection{Conn: conn}
-	c.self = occupant{of: o, conn: c, memory: connectionMemory}
-	o.change(func() {
-		o.connections[conn] = c
+	c.self = queueItem{limiter: l, conn: c, memory: connectionMemory}
+	l.change(func() {
+		l.connections[conn] = c
 		c.self.enter()
 	})
 	return context.WithValue(ctx, connectionKey{}, c)
 }
 
-func (o *occupancy) forget(conn net.Conn) {
-	o.change(func() {
-		if c := o.connections[conn]; c != nil {
-			o.release(c)
+func (l *limiter) forget(conn net.Conn) {
+	l.change(func() {
+		if c := l.connections[conn]; c != nil {
+			l.release(c)
 		}
 	})
 }
 
 // change runs edit under the lock, and then drops connections until the rest fit.
-func (o *occupancy) change(edit func()) {
+func (l *limiter) change(edit func()) {
 	var victims []*connection
-	o.mu.Lock()
-	for edit(); o.memory > o.maxMemory || len(o.connections) > o.maxConnections; {
-		oldest := o.queue.Front().Value.(*occupant)
+	l.mu.Lock()
+	for edit(); l.memory > l.maxMemory || len(l.connections) > l.maxConnections; {
+		oldest := l.queue.Front().Value.(*queueItem)
 		if c := oldest.conn; !c.dropped {
 			c.stalled = c.memory > connectionMemory
-			o.release(c)
+			l.release(c)
 			victims = append(victims, c)
 		}
 		oldest.leave()
 	}
-	o.mu.Unlock()
+	l.mu.Unlock()
 	for _, victim := range victims {
-		o.close(victim)
+		l.close(victim)
 	}
 }
 
 // release stops counting a connection and its requests.
-func (o *occupancy) release(c *connection) {
+func (l *limiter) release(c *connection) {
 	c.self.leave()
-	o.memory -= c.memory
+	l.memory -= c.memory
 	c.dropped = true
-	delete(o.connections, c.Conn)
+	delete(l.connections, c.Conn)
 }
 
 // close ends a dropped connection.
-func (o *occupancy) close(c *connection) {
+func (l *limiter) close(c *connection) {
 	conn := c.Conn
 	if secure, ok := conn.(*tls.Conn); ok {
-		conn = secure.NetConn() // A TLS farewell could wait for the client.
+		conn = secure.NetConn() // Sending TLS's closing alert could block on a client that does not read.
 	}
 	if socket, ok := conn.(*net.TCPConn); ok && c.stalled {
-		o.linger(socket)
+		l.linger(socket)
 	}
 	_ = conn.Close() // The client may have closed it first.
 }
 
 // linger keeps a copy of a socket open for a while, if there is a place for it.
-func (o *occupancy) linger(socket *net.TCPConn) {
+func (l *limiter) linger(socket *net.TCPConn) {
 	select {
-	case o.lingering <- struct{}{}:
+	case l.lingering <- struct{}{}:
 	default:
 		return
 	}
 	file, err := socket.File()
 	if err != nil { // It is closed already, or the process is short of files.
-		<-o.lingering
+		<-l.lingering
 		return
 	}
 	time.AfterFunc(lingerTime, func() {
 		_ = file.Close() // Nothing was written through it.
-		<-o.lingering
+		<-l.lingering
 	})
 }
 
-// enter puts the occupant at the back of the queue. The caller holds the lock.
-func (x *occupant) enter() {
+// enter puts the queueItem at the back of the queue. The caller holds the lock.
+func (item *queueItem) enter() {
 	switch {
-	case x.conn.dropped:
-	case x.place != nil:
-		x.of.queue.MoveToBack(x.place)
+	case item.conn.dropped:
+	case item.place != nil:
+		item.limiter.queue.MoveToBack(item.place)
 	default:
-		x.place = x.of.queue.PushBack(x)
-		x.count(x.memory)
+		item.place = item.limiter.queue.PushBack(item)
+		item.count(item.memory)
 	}
 }
 
-// leave takes the occupant out of the queue. The caller holds the lock.
-func (x *occupant) leave() {
-	if x.place != nil {
-		x.of.queue.Remove(x.place)
-		x.place = nil
-		x.count(-x.memory)
+// leave takes the queueItem out of the queue. The caller holds the lock.
+func (item *queueItem) leave() {
+	if item.place != nil {
+		item.limiter.queue.Remove(item.place)
+		item.place = nil
+		item.count(-item.memory)
 	}
 }
 
-func (x *occupant) count(memory int) {
-	if !x.conn.dropped {
-		x.conn.memory += memory
-		x.of.memory += memory
+func (item *queueItem) count(memory int) {
+	if !item.conn.dropped {
+		item.conn.memory += memory
+		item.limiter.memory += memory
 	}
 }
 
 // Charge adds memory that a public request holds for its answer, until it ends.
 // Bytes that all requests share need no charge.
 func Charge(ctx context.Context, memory int) {
-	if request, ok := ctx.Value(requestKey{}).(*occupant); ok {
-		request.of.change(func() {
+	if request, ok := ctx.Value(requestKey{}).(*queueItem); ok {
+		request.limiter.change(func() {
 			if request.memory += memory; request.place != nil {
 				request.count(memory)
 			}
@@ -233,12 +234,12 @@ func Charge(ctx context.Context, memory int) {
 	}
 }
 
-// Exempt runs work for a public request that waits for the node, not for its
-// client. Meanwhile the request does not count, so the caller must bound such work.
+// Exempt runs work during which a public request waits for the node, not for its client.
+// The request leaves the queue meanwhile, so the caller must bound such work itself.
 func Exempt(ctx context.Context, work func()) {
-	if request, ok := ctx.Value(requestKey{}).(*occupant); ok {
-		request.of.change(request.leave)
-		defer request.of.change(request.enter)
+	if request, ok := ctx.Value(requestKey{}).(*queueItem); ok {
+		request.limiter.change(request.leave)
+		defer request.limiter.change(request.enter)
 	}
 	work()
 }

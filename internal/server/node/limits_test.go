@@ -44,9 +44,9 @@ func (v visitor) isServed() bool {
 }
 
 func TestAFullListenerDropsItsStalestConnection(t *testing.T) {
-	o := newOccupancy(publicMemory, 1)
-	o.maxConnections = 3
-	visit := crowdedServer(t, o.guard)
+	l := newLimiter(publicMemory, 1)
+	l.maxConnections = 3
+	visit := crowdedServer(t, l.limit)
 	regular, silent, other := visit(), visit(), visit()
 	if !other.isServed() || !regular.isServed() {
 		t.Fatal("a connection within the limit was dropped")
@@ -60,7 +60,7 @@ func TestAFullListenerDropsItsStalestConnection(t *testing.T) {
 }
 
 func TestStrangersCannotDisplaceAParty(t *testing.T) {
-	visit := crowdedServer(t, newOccupancy(2*connectionMemory, 1).guardHandshakes)
+	visit := crowdedServer(t, newLimiter(2*connectionMemory, 1).limitHandshakes)
 	party := visit()
 	if !party.isServed() {
 		t.Fatal("the party was not served")
@@ -84,8 +84,8 @@ func TestStalledRequestsMakeRoomForAVoter(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			o, began, ended, working := newOccupancy(room, 1), make(chan bool), make(chan bool, floods*each), make(chan bool)
-			server := guardedServer(t, o.guard, func(w http.ResponseWriter, r *http.Request) {
+			l, began, ended, working := newLimiter(room, 1), make(chan bool), make(chan bool, floods*each), make(chan bool)
+			server := guardedServer(t, l.limit, func(w http.ResponseWriter, r *http.Request) {
 				switch r.URL.Path {
 				case "/stall":
 					began <- true

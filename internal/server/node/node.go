@@ -99,8 +99,8 @@ func (n *Node) Serve(ctx context.Context, tasks ...func(context.Context) error) 
 	public.TLSConfig = n.PublicTLS
 	public.HTTP2 = &http.HTTP2Config{MaxReadFrameSize: maxFrameSize, MaxReceiveBufferPerConnection: maxUnread, MaxReceiveBufferPerStream: maxUnread}
 	peers, metrics := n.newServer(running, n.Private), n.newServer(running, n.operatorRoutes())
-	newOccupancy(publicMemory, publicFiles).guard(public)
-	newOccupancy(handshakeMemory, handshakeFiles).guardHandshakes(peers)
+	newLimiter(publicMemory, publicFiles).limit(public)
+	newLimiter(handshakeMemory, handshakeFiles).limitHandshakes(peers)
 
 	serve := func(run func() error) {
 		group.Go(func() error {
@@ -162,7 +162,7 @@ func (n *Node) newServer(ctx context.Context, handler http.Handler) *http.Server
 // does not run a Node.
 func BoundedServer(ctx context.Context, handler http.Handler) *http.Server {
 	server := timedServer(ctx, handler)
-	newOccupancy(handshakeMemory, publicFiles).guard(server)
+	newLimiter(handshakeMemory, publicFiles).limit(server)
 	return server
 }
 

@@ -21,19 +21,18 @@ import (
 )
 
 const (
-	// idlePoll is how long a follower waits for a voter's checkpoint before it asks for one itself.
+	// idlePoll is how long a follower waits to be given a newer checkpoint before it asks a replica for one.
 	idlePoll = 250 * time.Millisecond
 	// slowRead is the longest that one read takes for a follower that keeps up.
 	slowRead = 2 * time.Second
 )
 
-// A follower reads the one log that an issuer believes, and knows the first claim
-// of each slot in it.
+// A follower reads the log for an issuer, and remembers the first claim of each slot.
 //
-// It checks only what a signature rests on. Parties' entries are checked in full,
-// and so is each claim's place in the roll. Ballots are merely hashed. A claim's
-// proof waits until somebody asks for its signature, so that a start has no
-// proofs to check for the members who have voted.
+// It checks only what a signature depends on. It checks parties' entries in full, and
+// that each claim fits the roll. It only hashes ballots. A claim's proof is checked
+// when somebody asks for its signature, so a restarting issuer need not check the
+// proofs of millions of members who have already voted.
 type follower struct {
 	e      *election.Election
 	chunks chunk.Source
@@ -43,21 +42,22 @@ type follower struct {
 	// state has applied every entry but the ballots, so its indexes are not the log's.
 	state *election.State
 
-	// head is the checkpoint that has been read to its end, and wanted the longest that anyone waits for.
+	// head is the latest checkpoint whose entries have all been read.
+	// wanted is the largest checkpoint that any request is waiting for.
 	head, wanted wait.Value[record.Checkpoint]
-	// size is the size of head, or the largest number once the poll has closed.
+	// size is the size of head, or math.MaxInt64 once the poll has closed.
 	size wait.Value[int64]
 
-	// reading is when the read in progress began, and zero between reads.
-	reading wait.Value[time.Time]
+	// readStarted is when the current read began. It is zero between reads.
+	readStarted wait.Value[time.Time]
 
-	// salt is secret, so that nobody can search for two claims of one digest.
+	// salt is secret, so that nobody can search for two claims with the same digest.
 	salt    [16]byte
 	mu      sync.RWMutex
 	digests []*[digestPage]digest // by slot
 }
 
-// A digest stands for what a claim asks for. It is zero for a slot without a claim.
+// A digest is a short keyed hash of a claim. It is zero for a slot without a claim.
 type digest [10]byte
 
 const digestPage = 1 << 15
@@ -68,14 +68,14 @@ func newFollower(e *election.Election, board *record.Client, warn func(error)) *
 	return f
 }
 
-// digestOf covers all of a claim but the proof at its end, which has more than one valid form.
+// digestOf hashes a claim without the proof at its end, since one claim can have many valid proofs.
 func (f *follower) digestOf(c claim) digest {
 	var buffer [128]byte
 	sum := sha256.Sum256(append(append(buffer[:0], f.salt[:]...), c.raw[:len(c.raw)-schnorr.ProofSize]...))
 	return digest(sum[:])
 }
 
-// isFirst reports whether the slot's first claim in the log asks for what this one does.
+// isFirst reports whether the slot's first claim in the log equals this one, apart from its proof.
 func (f *follower) isFirst(c claim) bool {
 	page, d := c.Slot/digestPage, f.digestOf(c)
 	f.mu.RLock()
@@ -83,7 +83,7 @@ func (f *follower) isFirst(c claim) bool {
 	return page < len(f.digests) && f.digests[page][c.Slot%digestPage] == d
 }
 
-func (f *follower) noteFirst(c claim) {
+func (f *follower) recordFirst(c claim) {
 	page, d := c.Slot/digestPage, f.digestOf(c)
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -93,8 +93,8 @@ func (f *follower) noteFirst(c claim) {
 	f.digests[page][c.Slot%digestPage] = d
 }
 
-// reach waits until the follower has read as many entries as a checkpoint has.
-func (f *follower) reach(ctx context.Context, c record.Checkpoint) error {
+// waitFor waits until the follower has read as many entries as a checkpoint has.
+func (f *follower) waitFor(ctx context.Context, c record.Checkpoint) error {
 	if f.size.Load() >= c.N {
 		return nil
 	}
@@ -112,7 +112,7 @@ func (f *follower) reach(ctx context.Context, c record.Checkpoint) error {
 
 // health fails while the follower is far behind, as when it loads the roll.
 func (f *follower) health() error {
-	if began := f.reading.Load(); !began.IsZero() && time.Since(began) > slowRead {
+	if began := f.readStarted.Load(); !began.IsZero() && time.Since(began) > slowRead {
 		return errors.New("this issuer is catching up with the log")
 	}
 	return nil
@@ -135,8 +135,8 @@ func (f *follower) retry(ctx context.Context, read func() error) error {
 	}
 }
 
-// run reads a log that agrees with the known checkpoints. It calls caughtUp once it
-// is at the end of them all and of the board's own, and then keeps up until the close.
+// run reads a log that agrees with the known checkpoints. It calls caughtUp once it has
+// read as far as all of them and as far as the board's latest. It then keeps up until the close.
 func (f *follower) run(ctx context.Context, known []record.Checkpoint, caughtUp func()) error {
 	var target record.Checkpoint
 	err := f.retry(ctx, func() error {
@@ -148,12 +148,12 @@ func (f *follower) run(ctx context.Context, known []record.Checkpoint, caughtUp 
 		}
 		return err
 	})
-	for caughtUp = sync.OnceFunc(caughtUp); err == nil; target, err = f.next(ctx, target.N) {
-		f.reading.Set(time.Now())
+	for caughtUp = sync.OnceFunc(caughtUp); err == nil; target, err = f.nextCheckpoint(ctx, target.N) {
+		f.readStarted.Set(time.Now())
 		err := f.retry(ctx, func() error {
 			return f.tail.Advance(ctx, target, func(entries [][]byte) error { return f.apply(ctx, entries) })
 		})
-		f.reading.Set(time.Time{})
+		f.readStarted.Set(time.Time{})
 		size, closed := target.N, errors.Is(err, errClosed)
 		if closed {
 			size = math.MaxInt64
@@ -169,15 +169,15 @@ func (f *follower) run(ctx context.Context, known []record.Checkpoint, caughtUp 
 	return err
 }
 
-// next waits for a checkpoint of more than size entries.
-func (f *follower) next(ctx context.Context, size int64) (record.Checkpoint, error) {
+// nextCheckpoint waits for a checkpoint of more than size entries.
+func (f *follower) nextCheckpoint(ctx context.Context, size int64) (record.Checkpoint, error) {
 	for ctx.Err() == nil {
 		idle, cancel := context.WithTimeout(ctx, idlePoll)
 		c, ok := f.wanted.Until(idle, func(c record.Checkpoint) bool { return c.N > size })
 		if cancel(); ok {
 			return c, nil
 		}
-		// A voter's checkpoint may come meanwhile, and must not wait long for this.
+		// The timeout is short because a voter's request that arrives now must wait for this call.
 		asking, cancel := context.WithTimeout(ctx, 2*idlePoll)
 		c, err := f.tail.Latest(asking)
 		if cancel(); err == nil && c.N > size {
@@ -195,7 +195,7 @@ func (f *follower) apply(ctx context.Context, entries [][]byte) error {
 		return func(raw []byte) bool { return len(raw) > 0 && election.Kind(raw[0]) == kind }
 	}
 	var after error
-	// At the close the state would drop the code keys, which a retry still needs.
+	// The close is not applied, because the state would drop the code keys that a voter's retry still needs.
 	if end := slices.IndexFunc(entries, is(election.KindClose)); end >= 0 {
 		entries, after = entries[:end], errClosed
 	}
@@ -204,7 +204,7 @@ func (f *follower) apply(ctx context.Context, entries [][]byte) error {
 		Trusts: func(_ int64, kind election.Kind) bool { return kind == election.KindClaim },
 		Applied: func(_ int64, c election.Checked) error {
 			if entry, ok := c.Entry.(*election.Claim); ok {
-				f.noteFirst(claim{entry, c.Raw})
+				f.recordFirst(claim{entry, c.Raw})
 			}
 			return nil
 		},
