@@ -56,7 +56,7 @@ func (r *replica) addRoutes(readRate int) {
 		"GET /result":              r.serveResult,
 	} {
 		readers.HandleFunc(pattern, r.handle(h))
-		peer.HandleFunc(pattern, r.handle(h))
+		peer.HandleFunc(pattern, r.handle(r.shedBundles(h)))
 	}
 	r.node.HandleFunc("GET /checkpoint", r.handle(r.serveCheckpoint))
 	r.node.HandleFunc("GET /status", r.handle(func(w http.ResponseWriter, req *http.Request) error { return replyJSON(w, req, r.status()) }))
