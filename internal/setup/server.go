@@ -268,6 +268,7 @@ func (s *Server) joined(handle func(http.ResponseWriter, *http.Request, guest, *
 		} else if fixed == nil {
 			return record.Problemf(record.NotFound, "the officer has yet to make the manifest")
 		}
+		node.Release(r.Context())
 		return handle(w, r, found, fixed)
 	})
 }

@@ -243,3 +243,11 @@ func Exempt(ctx context.Context, work func()) {
 	}
 	work()
 }
+
+// Release takes a request's connection out of the bound for good. It is for a client
+// that has proved who it is, whose long transfer a flood must not be able to cut off.
+func Release(ctx context.Context) {
+	if request, ok := ctx.Value(requestKey{}).(*queueItem); ok {
+		request.limiter.forget(request.conn.Conn)
+	}
+}

@@ -71,6 +71,34 @@ func TestStrangersCannotDisplaceAParty(t *testing.T) {
 	}
 }
 
+func TestAReleasedConnectionOutlastsAnyFlood(t *testing.T) {
+	l, uploading := newLimiter(4*connectionMemory, 1), make(chan bool)
+	server := guardedServer(t, l.limit, func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			Release(r.Context())
+			uploading <- true
+			_, _ = io.Copy(io.Discard, r.Body)
+		}
+	})
+	connect := func() visitor {
+		conn := must(net.Dial("tcp", server.Listener.Addr().String()))
+		t.Cleanup(func() { _ = conn.Close() })
+		return visitor{conn}
+	}
+	party := connect()
+	fmt.Fprint(party, "POST / HTTP/1.1\r\nHost: node\r\nContent-Length: 1\r\n\r\n")
+	<-uploading
+	for range 10 {
+		if !connect().isServed() {
+			t.Fatal("a newcomer was kept out")
+		}
+	}
+	fmt.Fprint(party, "x")
+	if response, err := http.ReadResponse(bufio.NewReader(party), nil); err != nil || response.Body.Close() != nil {
+		t.Error("the party's upload was cut off:", err)
+	}
+}
+
 func TestStalledRequestsMakeRoomForAVoter(t *testing.T) {
 	const room, floods, each = 1 << 20, 12, 20
 	for name, stall := range map[string]http.HandlerFunc{
