@@ -125,6 +125,20 @@ the link. We simulated 400,000 voters for each cell, and matched the *i*-th clai
 Ten seconds is worse than the first release at both rates, and 12 s at one a second, so the gap is 15 s. No gap that a voter would sit
 through helps a quiet poll, which is why the early claim stays.
 
+That table assumes someone who has only the two orders. Servers see the times too, so we then tried a better guess: weigh the claims that each
+cast could belong to until every claim is expected to be used once, and pick the heaviest. These runs had 200,000 voters a cell, and by order they
+agreed with the table above.
+
+| gap, uniform up to | 1 a minute | 1 a second | 15 a second | 100 a second |
+| --- | --- | --- | --- | --- |
+| 5 s | 97% | 29.6% | 1.58% | 0.23% |
+| 10 s | 95% | 14.6% | 0.76% | 0.12% |
+| **15 s** | 92% | 9.3% | 0.51% | 0.07% |
+| 20 s | 90% | 6.7% | 0.36% | 0.06% |
+
+So the guide's "under 1 in 11" at one a second held only for the weaker guess, and it now gives both. At 15 a second, 15 s is still below the
+first release's 0.6%, and 10 s is still above it. Neither guess is proved to be the best one.
+
 A page that is hidden during the gap sends its ballot to every intake node, and not to one, because it gets no second try and two of three
 may be down. A second tab that sees the stored ballot waits 30 s before it casts, or it would cut the first tab's gap short.
 
@@ -152,6 +166,30 @@ ballot it is. So it says only that *this browser* has not cast, and looks only i
 Version 1's digest covers the winners and the totals, and not who was elected or moved at each stage. The page now works those out again
 from the signed numbers and ignores the replica's word. A property test of 500 counts shows that this gives the counter's own stages, with
 one exception: among several candidates with no votes, the totals cannot show who went first, so the page names nobody.
+
+In version 2 the digest covers every field, so the page shows the stages as they come.
+
+A replica's status can also say that credentials were forged. The first draft then hid the result. But the page cannot check that count
+without reading the whole log, so one lying replica could have hidden any election's result. It is now a warning, beside the signed result.
+
+## Photographs
+
+Lazy loading by the browser would be the usual way, and would leak: a replica that saw the requests would learn the order on one member's
+screen, and rankings often follow that order. So the page fetches a contest's photographs one at a time, in the manifest's order, once that
+contest is opened. Each has its room from the start, because a row that moves takes the wrong tap. A test votes while no image ever comes.
+
+## What a second look found
+
+We went through every screen at a phone's size, in English and Arabic, after all the tests passed.
+
+- A member who closed the page during the wait, and came back after the intake nodes were shut down, was told for ever to check their
+  connection, though the ballot was saved. After the close the page now offers to ask the board. It does not ask by itself, for the reason above.
+- An address book with a bad signature looked like a network that was down.
+- In Arabic, a sentence with two Latin names in it put their punctuation in the wrong places. axe-core cannot see that. Names are now isolated.
+- A correction that came after a member had marked a motion did not show on the review.
+
+axe-core checks every screen in four settings of language, size and colour, and one test votes by keyboard at 320 px with text at 200%.
+Nobody has tried the page with a real screen reader or on a real phone, and the WebKit under test is WebKitGTK, not Safari.
 
 ## Translations
 
