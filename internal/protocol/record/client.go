@@ -76,7 +76,7 @@ func NewClient(e *election.Election, replicas []chunk.Peer) *Client {
 //
 // Apart from the end of ctx, it fails in three ways. A *TakenError proves that a
 // different entry came first. An *election.Refusal has no proof, so it is returned only
-// if two replicas give one. A Busy *Problem means that too many calls are waiting.
+// if two replicas give the same reason. A Busy *Problem means that too many calls are waiting.
 func (c *Client) Submit(ctx context.Context, raw []byte) (*Receipt, error) {
 	entry, err := c.e.Parse(raw)
 	if err != nil {
@@ -87,7 +87,7 @@ func (c *Client) Submit(ctx context.Context, raw []byte) (*Receipt, error) {
 		// Where several issuers send one claim, the copies meet at one replica, which proposes it once.
 		first = int(crc32.ChecksumIEEE(raw) % uint32(len(c.replicas)))
 	}
-	var refusers uint64
+	refusers := map[election.Reason]uint64{} // a bit for each replica
 	for try := 0; ; try++ {
 		r := c.submitOnce(ctx, (first+try)%len(c.replicas), entry.Kind(), raw)
 		refusal, refused := errors.AsType[*election.Refusal](r.err)
@@ -96,9 +96,9 @@ func (c *Client) Submit(ctx context.Context, raw []byte) (*Receipt, error) {
 			return r.receipt, r.err
 		case errors.Is(r.err, batch.ErrFull):
 			return nil, Problemf(Busy, "too many entries are waiting for the board")
-		case refused && refusal.Reason != Busy && refusers&(1<<r.replica) == 0:
-			refusers |= 1 << r.replica
-			if bits.OnesCount64(refusers) == min(2, len(c.replicas)) {
+		case refused && refusal.Reason != Busy && refusers[refusal.Reason]&(1<<r.replica) == 0:
+			refusers[refusal.Reason] |= 1 << r.replica
+			if bits.OnesCount64(refusers[refusal.Reason]) == min(2, len(c.replicas)) {
 				return nil, refusal
 			}
 			first = r.replica + len(c.replicas) - try%len(c.replicas)

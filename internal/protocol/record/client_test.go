@@ -53,6 +53,13 @@ func TestSubmitBelievesOnlyProofOrTwoReplicas(t *testing.T) {
 	if _, err := submit(claim(1, 1), refusing, refusing); !errors.As(err, new(*election.Refusal)) {
 		t.Errorf("two refusals: got %v", err)
 	}
+	early := replica(nil, record.Answer{Refusal: &election.Refusal{Reason: election.TooEarly}})
+	for _, replicas := range [][]chunk.Peer{{refusing, early, early}, {early, refusing, early}, {early, early, refusing}} {
+		_, err := submit(claim(1, 1), replicas...)
+		if refusal, ok := errors.AsType[*election.Refusal](err); !ok || refusal.Reason != election.TooEarly {
+			t.Errorf("one replica gives a false reason: got %v", err)
+		}
+	}
 	_, err := submit(claim(1, 2), replica(note, record.Answer{Index: 5, Proof: proof, Earlier: claim(1, 1)}))
 	if taken, ok := errors.AsType[*record.TakenError](err); !ok || string(taken.Earlier.Text()) != string(b.receipt(5).Text()) {
 		t.Errorf("a second claim: got %v", err)
