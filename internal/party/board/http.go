@@ -71,7 +71,7 @@ func (r *replica) addRoutes(readRate int) {
 	chunks := chunk.NewServer(r.blobs.store)
 	chunks.Public(readers)
 	chunks.Peer(partyReaders{newThrottle(r, readRate)})
-	peer.HandleFunc(chunk.PutPattern, r.only(chunks.ServePut, election.Officer, election.Registrar, election.Custodian))
+	peer.HandleFunc(chunk.PutPattern, r.only(r.limitUploads(chunks.ServePut), election.Officer, election.Registrar, election.Custodian))
 	peer.HandleFunc("GET /proposal", r.handle(func(w http.ResponseWriter, req *http.Request) error { return replyJSON(w, req, r.state.Proposal()) }))
 	peer.HandleFunc("POST /submit", r.handle(r.serveSubmit))
 	peer.HandleFunc("POST /hold", r.only(r.handle(r.serveHold), election.Board))

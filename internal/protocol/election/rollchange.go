@@ -62,9 +62,16 @@ func (x *Roll) check(s *State) *Refusal {
 		return refuse(Malformed, "the roll entry adds no slot")
 	case x.Keys.Rows > MaxMembers-length:
 		return refuse(TooLarge, "a roll has at most %d slots", MaxMembers)
+	case s.rollIsFixed() && length+x.Keys.Rows > 2*s.roll.size+rollRoom:
+		return refuse(TooLarge, "an approved roll of %d slots can grow to at most %d before the officer's next amendment", s.roll.size, 2*s.roll.size+rollRoom)
 	}
 	return nil
 }
+
+// Every node keeps all code keys in memory, and a blob that repeats one chunk costs its
+// author nothing. So one registrar could end a poll by listing a billion slots. After the
+// approval, its list may have only twice the slots that have joined the roll, and rollRoom more.
+const rollRoom = 100_000
 
 func (x *Roll) apply(s *State) bool {
 	s.roll.pendingRows, s.roll.loading = x.Keys.Rows, x.Registrar

@@ -1,0 +1,72 @@
+package board
+
+import (
+	"net/http"
+	"sync"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+)
+
+const (
+	// A party's allowance holds all of a manifest's images, or several tries at doubling the roll.
+	baseAllowance, allowancePerSlot = 2 * election.MaxImages * election.MaxImageSize, 128
+	// leastUpload is what a small chunk costs, since each takes a file and some memory.
+	leastUpload = 16 << 10
+)
+
+// uploads keeps an offline party from filling the replica's disk. Such a party uploads
+// chunks before any entry names them, so the log's rules cannot bound them. Once the
+// officer has approved the roll, each party has an allowance for each run of the replica.
+type uploads struct {
+	*replica
+	mu    sync.Mutex
+	spent map[election.Party]int64
+}
+
+// limitUploads puts the allowance before the handler that stores a chunk.
+func (r *replica) limitUploads(store http.HandlerFunc) http.HandlerFunc {
+	u := &uploads{replica: r, spent: map[election.Party]int64{}}
+	return r.handle(func(w http.ResponseWriter, req *http.Request) error {
+		size := req.ContentLength
+		if size < 0 {
+			size = election.MaxIndexSize
+		}
+		// A chunk that is sent again takes no more room.
+		if h, err := election.ParseHash(req.PathValue("hash")); err == nil && !r.blobs.store.Has(h) {
+			caller, _ := r.node.Caller(req)
+			if err := u.spend(caller, size); err != nil {
+				return err
+			}
+		}
+		store(w, req)
+		return nil
+	})
+}
+
+func (u *uploads) spend(who election.Party, size int64) error {
+	s := u.state.Summary()
+	if s.Phase < election.Approved || who.Role == election.Custodian && u.standingIn() {
+		return nil
+	}
+	allowance := baseAllowance + allowancePerSlot*int64(s.Members+s.Struck)
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	size = max(size, leastUpload)
+	if size > allowance-u.spent[who] {
+		return record.Problemf(election.TooLarge, "%s has used up its %d MiB of uploads to this replica, which a restart of the replica renews", who, allowance>>20)
+	}
+	u.spent[who] += size
+	return nil
+}
+
+// standingIn reports whether a majority of custodians have voted to stand in for a mixer.
+// They then upload whole lists.
+func (u *uploads) standingIn() bool {
+	for mixer := range u.e.Mixers {
+		if u.state.Lost(mixer) {
+			return true
+		}
+	}
+	return false
+}
