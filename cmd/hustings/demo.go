@@ -75,9 +75,9 @@ func newDemoCommand() *cobra.Command {
 const demoGuests = 3
 
 // hostGuests holds the poll open, and later the result up, until Enter or the end of the input.
-func hostGuests(cmd *cobra.Command) func(context.Context, rehearsal.Moment, rehearsal.Venue) error {
+func hostGuests(cmd *cobra.Command) func(context.Context, rehearsal.Moment, rehearsal.Cluster) error {
 	in, out := bufio.NewReader(cmd.InOrStdin()), cmd.OutOrStdout()
-	return func(ctx context.Context, moment rehearsal.Moment, v rehearsal.Venue) error {
+	return func(ctx context.Context, moment rehearsal.Moment, v rehearsal.Cluster) error {
 		switch moment {
 		case rehearsal.BeforeOpen:
 			return nil

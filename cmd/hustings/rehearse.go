@@ -15,8 +15,8 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/rehearsal"
+	"hustings/internal/rehearsal/faultymixer"
 	"hustings/internal/rehearsal/liar"
-	"hustings/internal/rehearsal/puppet"
 	"hustings/internal/rehearsal/report"
 	"hustings/internal/rehearsal/workload"
 	"hustings/internal/server/node"
@@ -63,7 +63,7 @@ func newRehearseCommand() *cobra.Command {
 	} {
 		counts[role] = cmd.Flags().Int(name, workload.Standard[role], "the number of "+string(role)+" nodes")
 	}
-	cmd.AddCommand(newPrepareCommand(), newPlayCommand(), newRandomCommand(), newPuppetCommand(), newLiarCommand(), newFloodCommand())
+	cmd.AddCommand(newPrepareCommand(), newPlayCommand(), newRandomCommand(), newFaultyMixerCommand(), newLiarCommand(), newFloodCommand())
 	return cmd
 }
 
@@ -217,16 +217,16 @@ func newRandomCommand() *cobra.Command {
 	}
 }
 
-func newPuppetCommand() *cobra.Command {
+func newFaultyMixerCommand() *cobra.Command {
 	cmd := nodeCommand(election.Mixer, "Run a mixer under a rehearsal's control", func(ctx context.Context, n *node.Node) error {
-		return puppet.Run(ctx, n, os.Stdin, os.Stdout)
+		return faultymixer.Run(ctx, n, os.Stdin, os.Stdout)
 	})
-	cmd.Use, cmd.Hidden = rehearsal.PuppetCommand, true
+	cmd.Use, cmd.Hidden = rehearsal.FaultyMixerCommand, true
 	return cmd
 }
 
 func newLiarCommand() *cobra.Command {
-	var replica liar.Puppet
+	var replica liar.Replica
 	cmd := nodeCommand(election.Board, "Run a replica under a rehearsal's control", replica.Run)
 	cmd.PreRun = func(cmd *cobra.Command, _ []string) { go replica.Obey(cmd.Context(), os.Stdin, os.Stdout) }
 	cmd.Use, cmd.Hidden = rehearsal.LiarCommand, true

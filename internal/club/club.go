@@ -124,7 +124,7 @@ func Run(ctx context.Context, config Config) error {
 		group.Go(func() error { return servers[role](running, n) })
 	}
 	group.Go(func() error {
-		if err := c.conduct(running); running.Err() == nil {
+		if err := c.takeSteps(running); running.Err() == nil {
 			return err
 		}
 		return nil

@@ -11,7 +11,7 @@ import (
 )
 
 // An officer who edits the election file or the member list of a running election
-// expects that to count. It does not, so the club says so.
+// may expect the edit to take effect. It does not, so the club prints a warning.
 
 const watchInterval = time.Second
 

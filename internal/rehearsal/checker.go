@@ -16,7 +16,7 @@ import (
 	"hustings/internal/rehearsal/host"
 )
 
-// verdict is what the conductor needs of the checker's report.
+// verdict is what the coordinator needs of the checker's report.
 type verdict struct {
 	history.Outcome
 	Rejected []*audit.Finding
@@ -37,7 +37,7 @@ func (c *checker) Write(p []byte) (int, error) {
 	return c.output.Write(p)
 }
 
-func (p *player) startChecker() (*checker, error) {
+func (p *runner) startChecker() (*checker, error) {
 	log, err := os.Create(filepath.Join(p.Dir, checkerLog))
 	if err != nil {
 		return nil, err
@@ -52,8 +52,8 @@ func (p *player) startChecker() (*checker, error) {
 	return c, err
 }
 
-// awaitChecker passes the checker's verdict to the conductor.
-func (p *player) awaitChecker(ctx context.Context, c *checker) error {
+// awaitChecker passes the checker's verdict to the coordinator.
+func (p *runner) awaitChecker(ctx context.Context, c *checker) error {
 	defer context.AfterFunc(ctx, c.Stop)()
 	usage, failure := c.Wait()
 	p.noteUsage("checker", usage)
@@ -65,5 +65,5 @@ func (p *player) awaitChecker(ctx context.Context, c *checker) error {
 		return fmt.Errorf("the checker did not accept the record: %s", host.LastWords(filepath.Join(p.Dir, checkerLog)))
 	}
 	outcome := history.Outcome{Accepted: true, Ballots: r.Result.Ballots, Count: r.Result.Digest(), Seed: r.Seed}
-	return p.cues.Give(ctx, cueVerified, c.spoke, verdict{outcome, r.Rejected})
+	return p.events.Announce(ctx, eventVerified, c.spoke, verdict{outcome, r.Rejected})
 }

@@ -16,7 +16,7 @@ const readySlack = 2 * time.Second
 // closeAfter makes the poll close when the last segment ends, if the first starts no
 // sooner than earliest. It returns the start that fits, since a closing time is a whole
 // second, and never moves back.
-func (c *conductor) closeAfter(ctx context.Context, earliest time.Time) (start time.Time, err error) {
+func (c *coordinator) closeAfter(ctx context.Context, earliest time.Time) (start time.Time, err error) {
 	if !c.workload.ByClock() {
 		return earliest, nil
 	}

@@ -14,7 +14,7 @@ import (
 
 // download runs the machine's share of the readers who fetch the whole log over
 // and over, while the poll is open. They only make load, so they check nothing.
-func (p *player) download(ctx context.Context) error {
+func (p *runner) download(ctx context.Context) error {
 	hosts := p.Machines.downloaders()
 	first := slices.Index(hosts, p.Host)
 	if first < 0 || p.Plan.Downloads == 0 {
@@ -30,7 +30,7 @@ func (p *player) download(ctx context.Context) error {
 	verifier := record.NewVerifier(p.election)
 	for i := first; i < p.Plan.Downloads; i += len(hosts) {
 		replicas := p.publicPeers(election.Board)
-		r := reader{Peer: replicas[i%len(replicas)], Verifier: verifier, e: p.election, note: func(history.Sighting) {}}
+		r := reader{Peer: replicas[i%len(replicas)], Verifier: verifier, e: p.election, note: func(history.Observation) {}}
 		downloads.Go(func() {
 			for ; ctx.Err() == nil; wait.Sleep(ctx, time.Second) {
 				p.downloaded.Add(r.downloadLog(ctx))

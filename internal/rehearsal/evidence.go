@@ -28,7 +28,7 @@ type evidence struct {
 }
 
 // readLog gives the check the entries that it has not had, up to the end of the log.
-func (c *conductor) readLog(ctx context.Context) error {
+func (c *coordinator) readLog(ctx context.Context) error {
 	if c.log == nil {
 		c.log = record.NewLog(c.election, c.board.replicas)
 		c.log.Patient = true
@@ -61,7 +61,7 @@ func (c *conductor) readLog(ctx context.Context) error {
 }
 
 // readVoters makes one pass over the history, for the check and for the waits.
-func (c *conductor) readVoters() error {
+func (c *coordinator) readVoters() error {
 	if c.hasVoters {
 		return nil
 	}
@@ -74,7 +74,7 @@ func (c *conductor) readVoters() error {
 }
 
 // readRecord reads the rest of the log, and exports the record, while the replicas still run.
-func (c *conductor) readRecord(ctx context.Context, failed bool) error {
+func (c *coordinator) readRecord(ctx context.Context, failed bool) error {
 	limit := c.Patience + c.workload.LongestLull()
 	if failed {
 		limit = readAfterFailure + c.Patience/10

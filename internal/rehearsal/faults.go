@@ -10,7 +10,7 @@ import (
 )
 
 // selectFaults leaves out the faults of the part of the election that the run skips.
-func (p *player) selectFaults() {
+func (p *runner) selectFaults() {
 	all := p.workload.Faults
 	p.workload = new(*p.workload)
 	p.workload.Faults = nil
@@ -23,31 +23,31 @@ func (p *player) selectFaults() {
 }
 
 // agreeOnLeader returns the replica that a fault hits: the leader that any machine
-// saw first. No machine acts before the conductor has that answer, so a machine that
+// saw first. No machine acts before the coordinator has that answer, so a machine that
 // looks late, and sees the successor, is told of the earlier one.
-func (p *player) agreeOnLeader(ctx context.Context, fault int) (leader election.Party, err error) {
-	name := fmt.Sprint(cueLeader, fault)
+func (p *runner) agreeOnLeader(ctx context.Context, fault int) (leader election.Party, err error) {
+	name := fmt.Sprint(eventLeader, fault)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
-		// Either step fails only if ctx ends or the conductor is lost, which Await reports.
+		// Either step fails only if ctx ends or the coordinator is lost, which Await reports.
 		if seen, err := p.board.leader(ctx); err == nil {
-			_ = p.give(ctx, name, seen)
+			_ = p.announce(ctx, name, seen)
 		}
 	}()
-	agreed, err := p.cues.Await(ctx, name)
+	agreed, err := p.events.Await(ctx, name)
 	if err == nil {
 		err = json.Unmarshal(agreed.Note, &leader)
 	}
 	return leader, err
 }
 
-func (p *player) shareOutcome(ctx context.Context, try int, outcome *bool) (done bool, err error) {
-	name := fmt.Sprint(cueOutcome, try)
+func (p *runner) shareOutcome(ctx context.Context, try int, outcome *bool) (done bool, err error) {
+	name := fmt.Sprint(eventOutcome, try)
 	if outcome != nil {
-		return *outcome, p.give(ctx, name, *outcome)
+		return *outcome, p.announce(ctx, name, *outcome)
 	}
-	shared, err := p.cues.Await(ctx, name)
+	shared, err := p.events.Await(ctx, name)
 	if err == nil {
 		err = json.Unmarshal(shared.Note, &done)
 	}

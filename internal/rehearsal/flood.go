@@ -21,13 +21,13 @@ const FloodCommand = "flood"
 
 // floods reports whether this machine sends the flood of fault i. A flood comes from
 // where the downloads do, so that it takes none of the node's own processor.
-func (p *player) floods(i int) bool {
+func (p *runner) floods(i int) bool {
 	hosts := p.Machines.downloaders()
 	return hosts[i%len(hosts)] == p.Host
 }
 
 // startFlood starts the flood of fault i, which ends by itself or with ctx.
-func (p *player) startFlood(ctx context.Context, i int, who election.Party) error {
+func (p *runner) startFlood(ctx context.Context, i int, who election.Party) error {
 	path := filepath.Join(p.Dir, floodLog)
 	log, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {

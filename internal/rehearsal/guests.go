@@ -30,30 +30,30 @@ type Guests struct {
 	// Members is the number of slots that are added to the roll for them.
 	Members int
 	// Pause is called at each moment, and the rehearsal goes on when it returns.
-	Pause func(context.Context, Moment, Venue) error
+	Pause func(context.Context, Moment, Cluster) error
 }
 
-// Venue is a running rehearsal, as its guests see it.
-type Venue struct {
+// Cluster is a running rehearsal, as guests may use it.
+type Cluster struct {
 	Election *election.Election
 	Network  *record.Network
 	// Codes holds each guest's voting codes, one from each registrar.
 	Codes [][]string
 
-	player *player
+	runner *runner
 }
 
 // Page returns the URL of the first replica, which serves the web pages.
-func (v Venue) Page() string { return v.Network.Nodes[replica(0)].Public }
+func (v Cluster) Page() string { return v.Network.Nodes[replica(0)].Public }
 
 // Link returns the link with which a guest votes.
-func (v Venue) Link(guest int) string {
+func (v Cluster) Link(guest int) string {
 	return web.Link(v.Page(), v.Election.ID, "", v.Codes[guest]...)
 }
 
 // Kill kills a node, and keeps it down until restart is called.
-func (v Venue) Kill(who election.Party) (restart func(), err error) {
-	n, ok := v.player.nodes[who.String()]
+func (v Cluster) Kill(who election.Party) (restart func(), err error) {
+	n, ok := v.runner.nodes[who.String()]
 	if !ok {
 		return nil, fmt.Errorf("the rehearsal has no node %s", who)
 	}
@@ -61,7 +61,7 @@ func (v Venue) Kill(who election.Party) (restart func(), err error) {
 }
 
 // pause hands the rehearsal to its guests, if it has any.
-func (c *conductor) pause(ctx context.Context, moment Moment) error {
+func (c *coordinator) pause(ctx context.Context, moment Moment) error {
 	if c.Guests.Pause == nil {
 		return nil
 	}
@@ -69,7 +69,7 @@ func (c *conductor) pause(ctx context.Context, moment Moment) error {
 	if err != nil {
 		return err
 	}
-	v := Venue{Election: c.election, Network: c.network.Public(), Codes: make([][]string, c.Guests.Members), player: c.player}
+	v := Cluster{Election: c.election, Network: c.network.Public(), Codes: make([][]string, c.Guests.Members), runner: c.runner}
 	for guest := range v.Codes {
 		for _, codes := range registrars {
 			v.Codes[guest] = append(v.Codes[guest], c.election.FormatCode(codes.Code(c.workload.Members+guest, 0)))

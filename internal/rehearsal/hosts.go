@@ -16,7 +16,7 @@ const loopback = "127.0.0.1"
 type Machine struct {
 	Host  string           `json:"host"`
 	Nodes []election.Party `json:"nodes,omitempty"`
-	// Voters gives it a share of the voters. The first such machine also conducts.
+	// Voters gives it a share of the voters. The first such machine also coordinates.
 	Voters bool `json:"voters,omitempty"`
 	// Checker gives it the checker, and the readers of the history.
 	Checker bool `json:"checker,omitempty"`

@@ -22,7 +22,7 @@ import (
 )
 
 // judge gathers every machine's part, checks the history, and makes the report.
-func (c *conductor) judge(ctx context.Context, failure, unread error) *report.Report {
+func (c *coordinator) judge(ctx context.Context, failure, unread error) *report.Report {
 	r := &report.Report{
 		Name: c.workload.Name, Suite: c.Suite, Election: c.election.ID.String(),
 		Counted: c.checker.Ballots, Setup: rounded(c.setUp),
@@ -56,13 +56,13 @@ func (c *conductor) judge(ctx context.Context, failure, unread error) *report.Re
 	return r
 }
 
-// gather awaits a machine's part, and appends its history to the conductor's own.
-func (c *conductor) gather(ctx context.Context, hostName string) (p part, err error) {
-	handedIn, err := c.cues.Await(ctx, cuePart+hostName)
+// gather awaits a machine's part, and appends its history to the coordinator's own.
+func (c *coordinator) gather(ctx context.Context, hostName string) (p part, err error) {
+	handedIn, err := c.events.Await(ctx, eventPart+hostName)
 	if err != nil {
 		return p, err
 	}
-	for _, name := range []string{historyFile, sightingsFile} {
+	for _, name := range []string{historyFile, observationsFile} {
 		if err := moveLines(filepath.Join(c.Dir, name), filepath.Join(c.Dir, inboxFolder, hostName+"."+name)); err != nil {
 			return p, err
 		}
@@ -87,7 +87,7 @@ func moveLines(to, from string) error {
 	return errors.Join(err, out.Close())
 }
 
-func (c *conductor) judgeFaults(r *report.Report, firings []fault.Firing) {
+func (c *coordinator) judgeFaults(r *report.Report, firings []fault.Firing) {
 	cheats := map[string]bool{}
 	for i, f := range c.workload.Faults {
 		line := report.Fault{Fault: f}
@@ -123,14 +123,14 @@ func (c *conductor) judgeFaults(r *report.Report, firings []fault.Firing) {
 }
 
 // judgeHistory reads what is left of the history, and adds the check's verdict and the waits to the report.
-func (c *conductor) judgeHistory(r *report.Report) error {
+func (c *coordinator) judgeHistory(r *report.Report) error {
 	defer c.waits.Fill(r, c.workload.Arrivals)
 	check := c.check
 	if check == nil || c.Guests.Pause != nil {
 		return c.readVoters()
 	}
 	c.Logf("checking the history against the record")
-	err := errors.Join(c.readVoters(), history.Read(filepath.Join(c.Dir, sightingsFile), check.AddSighting))
+	err := errors.Join(c.readVoters(), history.Read(filepath.Join(c.Dir, observationsFile), check.AddObservation))
 
 	var outcome *history.Outcome
 	if !c.Save {
@@ -146,8 +146,8 @@ func (c *conductor) judgeHistory(r *report.Report) error {
 	return err
 }
 
-// timeMix counts from the earliest sign of the close, so that no figure flatters.
-func (c *conductor) timeMix(r *report.Report, entries []history.Appearance) {
+// timeMix measures from the earliest sign of the close, so that no time comes out too short.
+func (c *coordinator) timeMix(r *report.Report, entries []history.Appearance) {
 	if c.closed.IsZero() {
 		return
 	}

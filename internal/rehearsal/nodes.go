@@ -22,15 +22,15 @@ import (
 	"hustings/internal/util/durable"
 )
 
-// PuppetCommand is the subcommand of "hustings rehearse" that runs a mixer
-// whose progress a director watches, and which it can make cheat.
-const PuppetCommand = "puppet"
+// FaultyMixerCommand is the subcommand of "hustings rehearse" that runs a mixer
+// whose progress an injector watches, and which it can make cheat.
+const FaultyMixerCommand = "faulty-mixer"
 
-// LiarCommand is the same for a replica that a director can make lie or censor.
+// LiarCommand is the same for a replica that an injector can make lie or censor.
 const LiarCommand = "liar"
 
-// startNode starts a node in a folder of its own, and gives it to the director.
-func (p *player) startNode(ctx context.Context, who election.Party, nextPort func() (int, error)) error {
+// startNode starts a node in a folder of its own, and gives it to the injector.
+func (p *runner) startNode(ctx context.Context, who election.Party, nextPort func() (int, error)) error {
 	dir := p.nodeDir(who)
 	if err := p.prepareFolder(dir, who); err != nil {
 		return err
@@ -41,9 +41,9 @@ func (p *player) startNode(ctx context.Context, who election.Party, nextPort fun
 	target := fault.Target{Scratch: filepath.Join(dir, "past")}
 	book, peerListen := p.network, node.ListenAddress(p.network.Nodes[who].Peer)
 	if hitBy(func(f workload.Fault) bool { return f.Do == workload.Isolate }) {
-		target.Gate = new(host.Gate)
+		target.Proxy = new(host.Proxy)
 		var err error
-		if book, peerListen, err = p.routeThroughGate(ctx, who, target.Gate, nextPort); err != nil {
+		if book, peerListen, err = p.routeThroughProxy(ctx, who, target.Proxy, nextPort); err != nil {
 			return err
 		}
 	}
@@ -59,10 +59,10 @@ func (p *player) startNode(ctx context.Context, who election.Party, nextPort fun
 		Failed:  func(err error) { p.fail(ctx, fmt.Errorf("%s %w", who, err)) },
 	}
 	if hitBy(func(f workload.Fault) bool { return f.Anchor().IsStage() || f.Do == workload.Cheat }) {
-		spec.Command, spec.Converse = []string{p.Program, "rehearse", PuppetCommand}, p.director.Converse(ctx, who)
+		spec.Command, spec.Converse = []string{p.Program, "rehearse", FaultyMixerCommand}, p.injector.AnswerMixer(ctx, who)
 	}
 	if hitBy(func(f workload.Fault) bool { return f.Do.Dishonest() }) {
-		spec.Command, spec.Converse = []string{p.Program, "rehearse", LiarCommand}, p.director.Command(who)
+		spec.Command, spec.Converse = []string{p.Program, "rehearse", LiarCommand}, p.injector.AnswerReplica(who)
 	}
 	_, public, _ := strings.Cut(p.network.Nodes[who].Public, "://")
 	spec.Command = append(spec.Command,
@@ -89,11 +89,11 @@ func (p *player) startNode(ctx context.Context, who election.Party, nextPort fun
 		return err
 	}
 	p.nodes[who.String()] = target.Node
-	p.director.Add(who, target)
+	p.injector.Add(who, target)
 	return nil
 }
 
-func (p *player) nodeDir(who election.Party) string {
+func (p *runner) nodeDir(who election.Party) string {
 	return filepath.Join(p.Dir, nodesFolder, folderName(who))
 }
 
@@ -108,7 +108,7 @@ func (p *Plan) suiteFlags() []string {
 func isChunk(path string) bool { return filepath.Base(filepath.Dir(path)) == "chunk" }
 
 // prepareFolder fills a node's folder, unless it is there from before a power cut.
-func (p *player) prepareFolder(dir string, who election.Party) error {
+func (p *runner) prepareFolder(dir string, who election.Party) error {
 	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
@@ -122,9 +122,9 @@ func (p *player) prepareFolder(dir string, who election.Party) error {
 	return id.Key.Save(filepath.Join(dir, keysFolder))
 }
 
-// routeThroughGate sends all of a node's traffic with other servers through a gate. It
+// routeThroughProxy sends all of a node's traffic with other servers through a proxy. It
 // returns the address book that the node must use, and where it must listen.
-func (p *player) routeThroughGate(ctx context.Context, who election.Party, gate *host.Gate, nextPort func() (int, error)) (*record.Network, string, error) {
+func (p *runner) routeThroughProxy(ctx context.Context, who election.Party, proxy *host.Proxy, nextPort func() (int, error)) (*record.Network, string, error) {
 	port, err := nextPort()
 	if err != nil {
 		return nil, "", err
@@ -135,10 +135,10 @@ func (p *player) routeThroughGate(ctx context.Context, who election.Party, gate 
 		switch {
 		case address.Peer == "":
 		case other == who:
-			_, err = gate.Forward(ctx, node.ListenAddress(address.Peer), inner)
+			_, err = proxy.Forward(ctx, node.ListenAddress(address.Peer), inner)
 			address.Peer = inner
 		default:
-			address.Peer, err = gate.Forward(ctx, net.JoinHostPort(loopback, "0"), address.Peer)
+			address.Peer, err = proxy.Forward(ctx, net.JoinHostPort(loopback, "0"), address.Peer)
 		}
 		if err != nil {
 			return nil, "", err
@@ -148,7 +148,7 @@ func (p *player) routeThroughGate(ctx context.Context, who election.Party, gate 
 	return book, inner, nil
 }
 
-func (p *player) stopNodes() {
+func (p *runner) stopNodes() {
 	var stopping sync.WaitGroup
 	for name, n := range p.nodes {
 		stopping.Go(func() { p.noteUsage(name, n.Stop()) })

@@ -70,9 +70,9 @@ type Plan struct {
 	Version int `json:"version"`
 	Settings
 	Machines Machines `json:"machines"`
-	// Conductor is the address of the sheet of cues, and Token admits to it.
-	Conductor string `json:"conductor"`
-	Token     string `json:"token"`
+	// Coordinator is the address of the server of events, and Token is its password.
+	Coordinator string `json:"conductor"`
+	Token       string `json:"token"`
 
 	dir      string
 	workload *workload.Workload
@@ -159,7 +159,7 @@ func (p *Plan) manifest(keys map[election.Party]*partykey.Key) election.Manifest
 	}
 	m.SetVersion(cmp.Or(p.RecordVersion, election.Version))
 	if p.workload.ByClock() {
-		m.Closes, m.ClosesByHand = now.Unix(), false // The conductor extends it.
+		m.Closes, m.ClosesByHand = now.Unix(), false // The coordinator extends it.
 	}
 	_, _ = rand.Read(m.Salt[:]) // It never fails.
 	roll := p.workload.Roll()
@@ -195,7 +195,7 @@ func (p *Plan) place(nextPort func() (int, error)) (err error) {
 		err = cmp.Or(err, failure)
 		return net.JoinHostPort(host, strconv.Itoa(port))
 	}
-	p.Conductor = address(p.Machines.generators()[0])
+	p.Coordinator = address(p.Machines.generators()[0])
 	p.network = &record.Network{Version: record.NetworkVersion, Nodes: map[election.Party]record.Address{}}
 	for _, m := range p.Machines {
 		for _, who := range m.Nodes {
@@ -251,7 +251,7 @@ func (p *Plan) keyDir(who election.Party) string {
 // folderName has no colon, which Windows forbids.
 func folderName(who election.Party) string { return strings.Replace(who.String(), ":", "-", 1) }
 
-// identity lets the conductor act as a party.
+// identity lets the coordinator act as a party.
 func (p *Plan) identity(who election.Party) (*node.Identity, error) {
 	return node.Files{
 		Manifest: p.path(record.ManifestFile), Network: p.path(networkFile), KeyDir: p.keyDir(who), AllowInsecure: true,

@@ -34,24 +34,24 @@ type reader struct {
 	*record.Verifier
 	e       *election.Election
 	results *sync.Map // from the hash of a result's text to a function that gives its digest
-	note    func(history.Sighting)
+	note    func(history.Observation)
 	problem func(error)
 }
 
 // read runs a reader for each replica and mixer, from the start until ctx ends.
-func (p *player) read(ctx context.Context) error {
+func (p *runner) read(ctx context.Context) error {
 	start, err := p.start(ctx)
 	if err != nil {
 		return err
 	}
-	out, err := history.Append[history.Sighting](filepath.Join(p.Dir, sightingsFile))
+	out, err := history.Append[history.Observation](filepath.Join(p.Dir, observationsFile))
 	if err != nil {
 		return err
 	}
 	var readers sync.WaitGroup
 	verifier, results := record.NewVerifier(p.election), new(sync.Map)
 	newReader := func(who election.Party, peer chunk.Peer) reader {
-		return reader{peer, verifier, p.election, results, func(s history.Sighting) {
+		return reader{peer, verifier, p.election, results, func(s history.Observation) {
 			s.Node, s.At = who, history.MillisOf(time.Since(start))
 			out.Add(s)
 		}, func(err error) { p.problem(fmt.Errorf("%s: %w", who, err)) }}
@@ -78,7 +78,7 @@ func (r reader) checkpoint(ctx context.Context, query string) (history.Checkpoin
 	}
 	c, err := r.Checkpoint(note)
 	if signed, parseErr := record.ParseNote(r.e, note); err != nil && parseErr == nil {
-		r.note(history.Sighting{Refused: history.CheckpointOf(signed.Tree)})
+		r.note(history.Observation{Refused: history.CheckpointOf(signed.Tree)})
 		return history.Checkpoint{}, errRefused
 	}
 	return history.CheckpointOf(c.Tree), err
@@ -95,7 +95,7 @@ func (r reader) readCheckpoints(ctx context.Context) {
 		case err != nil:
 			query = "" // Whatever it serves first after a failure must be seen.
 		case c != last:
-			r.note(history.Sighting{Checkpoint: c})
+			r.note(history.Observation{Checkpoint: c})
 			fallthrough
 		default:
 			last, query = c, fmt.Sprintf("?after=%d", c.Size)
@@ -117,7 +117,7 @@ func (r reader) readResult(ctx context.Context) {
 		if digest, err := r.digest(data); err != nil {
 			r.problem(fmt.Errorf("its result cannot be read: %w", err))
 		} else {
-			r.note(history.Sighting{Checkpoint: c, Result: digest})
+			r.note(history.Observation{Checkpoint: c, Result: digest})
 		}
 		return
 	}
@@ -139,7 +139,7 @@ func (r reader) readReleases(ctx context.Context) {
 		for _, release := range status.Released {
 			if !seen[release] {
 				seen[release] = true
-				r.note(history.Sighting{Released: release})
+				r.note(history.Observation{Released: release})
 			}
 		}
 	})

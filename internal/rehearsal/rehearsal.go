@@ -1,17 +1,18 @@
 // Package rehearsal holds a whole election with generated voters and real
 // faults, and judges it.
 //
-// A Plan says what each machine does, and each machine plays its own parts: it
-// runs nodes as processes, generates a share of the voters, or runs the checker.
-// One of them also conducts: it acts as officer and registrars, gives the cues,
-// gathers the history and writes the report. A rehearsal on one machine is a
-// plan with one host, and runs the same code.
+// A Plan gives each machine its parts: it runs nodes as processes, generates a share of
+// the voters, or runs the checker. One machine is also the coordinator. It acts as the
+// officer and the registrars, gathers the history and writes the report. A rehearsal on
+// one machine is a plan with one host, and runs the same code.
 //
-// The cues, in order. Those with a host come from each machine.
+// The machines keep in step through these events, which happen in this order. Each
+// machine announces its own copy of an event that ends in /HOST.
 //
 //	open → ready/HOST → start → voted/HOST → close → verified → settled/HOST → end → part/HOST
 //
-// A machine that cannot go on gives the cue "failed", and the conductor skips to "end".
+// A machine has settled when its last timed fault has fired, and its part is its share of
+// the report. A machine that cannot go on announces "failed", and the coordinator skips to "end".
 package rehearsal
 
 import (
@@ -30,15 +31,15 @@ import (
 
 // The files and folders that a machine leaves.
 const (
-	planFolder    = "plan"
-	nodesFolder   = "nodes"
-	dataFolder    = "data"
-	inboxFolder   = "inbox"
-	RecordFolder  = "record"
-	historyFile   = "history.jsonl"
-	sightingsFile = "readers.jsonl"
-	checkerLog    = "checker.log"
-	floodLog      = "flood.log"
+	planFolder       = "plan"
+	nodesFolder      = "nodes"
+	dataFolder       = "data"
+	inboxFolder      = "inbox"
+	RecordFolder     = "record"
+	historyFile      = "history.jsonl"
+	observationsFile = "readers.jsonl"
+	checkerLog       = "checker.log"
+	floodLog         = "flood.log"
 )
 
 // Options is how one machine plays its parts.
@@ -110,7 +111,7 @@ func (o Options) checkFrom() error {
 // A folder that no rehearsal wrote must hold none of those names.
 func clearEarlierRun(o Options) error {
 	_, foreign := os.Stat(filepath.Join(o.Dir, planFolder, planFile))
-	for _, name := range []string{nodesFolder, inboxFolder, RecordFolder, historyFile, sightingsFile, checkerLog, floodLog, planFolder} {
+	for _, name := range []string{nodesFolder, inboxFolder, RecordFolder, historyFile, observationsFile, checkerLog, floodLog, planFolder} {
 		path := filepath.Join(o.Dir, name)
 		if _, err := os.Lstat(path); err == nil && foreign != nil {
 			return fmt.Errorf("%s is in the way, and no rehearsal made it: name another folder", path)

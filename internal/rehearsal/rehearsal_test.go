@@ -21,7 +21,7 @@ import (
 	"hustings/audit"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
-	"hustings/internal/rehearsal/cue"
+	"hustings/internal/rehearsal/event"
 	"hustings/internal/rehearsal/report"
 	"hustings/internal/rehearsal/workload"
 )
@@ -175,13 +175,13 @@ func TestMachinesAgreeOnTheLeaderThatAFaultHits(t *testing.T) {
 		defer replica.Close()
 		urls = append(urls, replica.URL)
 	}
-	sheet := httptest.NewServer(cue.NewSheet("token", t.TempDir()))
-	defer sheet.Close()
+	server := httptest.NewServer(event.NewServer("token", t.TempDir()))
+	defer server.Close()
 	for _, c := range []struct{ leader, fault, want int }{{1, 0, 1}, {2, 0, 1}, {2, 1, 2}} {
 		leader.Store(int64(c.leader))
-		machine := &player{
-			cues:  cue.NewClient(sheet.Listener.Addr().String(), "token", time.Minute),
-			board: &observer{replicas: record.Servers(sheet.Client(), urls...)},
+		machine := &runner{
+			events: event.NewClient(server.Listener.Addr().String(), "token", time.Minute),
+			board:  &observer{replicas: record.Servers(server.Client(), urls...)},
 		}
 		if hit, err := machine.agreeOnLeader(t.Context(), c.fault); err != nil || hit != replica(c.want-1) {
 			t.Errorf("%+v: the fault hits %s (%v)", c, hit, err)
@@ -238,7 +238,7 @@ func TestSeveralMachinesMakeOneReport(t *testing.T) {
 	// One address spelled four ways stands for four machines.
 	machines, err := ParseHosts(`
 		127.0.0.1           board board issuer mixer
-		::ffff:127.0.0.1    board intake mixer voters # This one conducts.
+		::ffff:127.0.0.1    board intake mixer voters # This one coordinates.
 		::ffff:7f00:1       voters
 		0::ffff:7f00:1      checker`)
 	if err != nil {
@@ -363,7 +363,7 @@ func TestBadHostsFilesAreRefused(t *testing.T) {
 }
 
 func FuzzParseHosts(f *testing.F) {
-	f.Add("a board voters # conducts\nb checker mixer mixer")
+	f.Add("a board voters # coordinates\nb checker mixer mixer")
 	f.Fuzz(func(t *testing.T, text string) {
 		machines, err := ParseHosts(text)
 		for _, who := range machines.counts().Nodes() {

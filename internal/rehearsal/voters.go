@@ -9,17 +9,17 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
-	"hustings/internal/rehearsal/crowd"
 	"hustings/internal/rehearsal/history"
+	"hustings/internal/rehearsal/loadgen"
 	"hustings/internal/util/hedge"
 	"hustings/internal/util/parallel"
 	"hustings/voter"
 )
 
 // vote runs the machine's share of the voters.
-func (p *player) vote(ctx context.Context) (err error) {
+func (p *runner) vote(ctx context.Context) (err error) {
 	generators := p.Machines.generators()
-	c := &crowd.Crowd{
+	c := &loadgen.Generator{
 		Election: p.election, Workload: p.workload, Shard: slices.Index(generators, p.Host), Shards: len(generators),
 		NewDevices: p.NewDevices, Replicas: p.network.URLs(p.election, election.Board), Verifier: record.NewVerifier(p.election),
 	}
@@ -33,7 +33,7 @@ func (p *player) vote(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, c.History.Close()) }()
-	if err := p.give(ctx, cueReady+p.Host, nil); err != nil {
+	if err := p.announce(ctx, eventReady+p.Host, nil); err != nil {
 		return err
 	}
 	start, err := p.start(ctx)
@@ -44,7 +44,7 @@ func (p *player) vote(ctx context.Context) (err error) {
 }
 
 // connectVoters returns a client for each class.
-func (p *player) connectVoters(ctx context.Context) (clients []*voter.Client, err error) {
+func (p *runner) connectVoters(ctx context.Context) (clients []*voter.Client, err error) {
 	var fresh *tls.Config
 	if p.FreshTLS {
 		if fresh, err = trustCertificate(p.path(certificateFile)); err != nil {
@@ -55,7 +55,7 @@ func (p *player) connectVoters(ctx context.Context) (clients []*voter.Client, er
 	if err != nil {
 		return nil, err
 	}
-	config := voter.Config{Election: e, Network: p.network, HTTP: crowd.NewHTTPClient(fresh), Voters: p.workload.Voters()}
+	config := voter.Config{Election: e, Network: p.network, HTTP: loadgen.NewHTTPClient(fresh), Voters: p.workload.Voters()}
 	clients = make([]*voter.Client, len(p.election.Classes))
 	if clients[0], err = hedge.Retry(ctx, func() (*voter.Client, error) { return voter.Connect(ctx, config) }); err != nil {
 		return nil, err

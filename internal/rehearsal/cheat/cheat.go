@@ -31,7 +31,7 @@ func (c *Cheat) Wrap(honest mixer.Prover) mixer.Prover {
 	return c
 }
 
-// Arm spoils the stage's work in hand, or else its next.
+// Arm spoils the stage's current work, or else its next.
 func (c *Cheat) Arm(stage mixer.Stage) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -70,9 +70,9 @@ func (c *Cheat) Shuffle(ctx context.Context, t keyholder.ShuffleTask, work shuff
 	return chunk.Cut(forged, output.Blob.RowSize)
 }
 
-// Prove passes off the true output's proof as that of a forged one. With no
-// vote to change, it spoils the proof. The lie is spent only here, so an attempt
-// that is abandoned first does not use it up.
+// Prove returns the true output's proof, which is wrong for a forged output. If the list
+// had no vote to change, it damages the proof. The cheat is used up only here, so it
+// carries over if the attempt is abandoned before its proof.
 func (c *Cheat) Prove(ctx context.Context, t keyholder.ShuffleTask, output *chunk.Memory, work shuffle.Work) (*chunk.Memory, error) {
 	kept, _ := c.honest.LoadAndDelete(t.Box)
 	honest := kept.(*chunk.Memory)

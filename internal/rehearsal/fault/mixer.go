@@ -7,7 +7,7 @@ import (
 
 	"hustings/internal/party/mixer"
 	"hustings/internal/protocol/election"
-	"hustings/internal/rehearsal/puppet"
+	"hustings/internal/rehearsal/faultymixer"
 	"hustings/internal/rehearsal/workload"
 	"hustings/internal/util/wait"
 )
@@ -28,14 +28,14 @@ type lie struct {
 	at    time.Time
 }
 
-// Converse returns what answers the prompts of a mixer that runs as a puppet.
-func (d *Director) Converse(ctx context.Context, node election.Party) func(line string) string {
+// AnswerMixer returns the function that answers the prompts of a mixer run by package faultymixer.
+func (d *Injector) AnswerMixer(ctx context.Context, node election.Party) func(line string) string {
 	answering := make(chan struct{}, 1) // A killed run may still be asking when the next one starts.
 	lies := map[int]lie{}
 	return func(line string) string {
 		answering <- struct{}{}
 		defer func() { <-answering }()
-		var p puppet.Prompt
+		var p faultymixer.Prompt
 		err := json.Unmarshal([]byte(line), &p)
 		answer := ""
 		for i, f := range d.w.Faults {
@@ -45,26 +45,26 @@ func (d *Director) Converse(ctx context.Context, node election.Party) func(line 
 			if f.Do == workload.Cheat {
 				var now bool
 				if now, err = d.cheat(ctx, i, node, p, lies); now {
-					answer = puppet.Lie
+					answer = faultymixer.Lie
 				}
 			} else if reached(f, p) {
 				err = d.fire(ctx, i, node)
-				d.forgetPasts(i)
+				d.dropSnapshots(i)
 			}
 		}
 		if err != nil && ctx.Err() == nil {
-			d.stage.Failed(err)
+			d.env.Failed(err)
 		}
 		return answer
 	}
 }
 
-func reached(f workload.Fault, p puppet.Prompt) bool {
+func reached(f workload.Fault, p faultymixer.Prompt) bool {
 	return f.Anchor() == workload.Anchor(p.Stage+":") && p.Percent >= f.Percent()
 }
 
-// cheat reports whether fault i makes the work in hand wrong.
-func (d *Director) cheat(ctx context.Context, i int, node election.Party, p puppet.Prompt, lies map[int]lie) (bool, error) {
+// cheat reports whether fault i makes the current work wrong.
+func (d *Injector) cheat(ctx context.Context, i int, node election.Party, p faultymixer.Prompt, lies map[int]lie) (bool, error) {
 	work := Work{node, p.Box, p.Stage == mixer.Decrypt, p.Number}
 	if l, given := lies[i]; given {
 		// Only later work in the same box shows that the lie's work has ended, and no
@@ -73,7 +73,7 @@ func (d *Director) cheat(ctx context.Context, i int, node election.Party, p pupp
 			return l.work == work && l.stage == p.Stage, nil
 		}
 		delete(lies, i)
-		if published, err := d.stage.Published(ctx, l.work); err != nil {
+		if published, err := d.env.Published(ctx, l.work); err != nil {
 			return false, err
 		} else if published {
 			return false, d.note(ctx, i, node, l.at)
@@ -91,7 +91,7 @@ func (d *Director) cheat(ctx context.Context, i int, node election.Party, p pupp
 	return due, err
 }
 
-func (d *Director) cheatIsDue(ctx context.Context, f workload.Fault, p puppet.Prompt) (bool, error) {
+func (d *Injector) cheatIsDue(ctx context.Context, f workload.Fault, p faultymixer.Prompt) (bool, error) {
 	if f.Anchor().IsStage() {
 		return reached(f, p), nil
 	}
@@ -103,7 +103,7 @@ func (d *Director) cheatIsDue(ctx context.Context, f workload.Fault, p puppet.Pr
 	return err == nil && !time.Now().Before(due), err
 }
 
-func (d *Director) hasFired(i int) bool {
+func (d *Injector) hasFired(i int) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	_, fired := d.fired[i]

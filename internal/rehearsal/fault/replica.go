@@ -18,15 +18,15 @@ const (
 	maxOrders     = 20
 )
 
-// A dishonest replica runs as a puppet of package liar.
+// dishonest holds the current order of a replica run by package liar, and the last that it carried out.
 type dishonest struct {
 	order wait.Value[liar.Order]
 	done  wait.Value[int]
 }
 
-// Command returns what answers the prompts of a replica that runs as a puppet.
+// AnswerReplica returns the function that answers the prompts of a replica run by package liar.
 // It must not be called after Run.
-func (d *Director) Command(node election.Party) func(line string) string {
+func (d *Injector) AnswerReplica(node election.Party) func(line string) string {
 	r := new(dishonest)
 	d.dishonest[node] = r
 	return func(line string) string {
@@ -40,10 +40,10 @@ func (d *Director) Command(node election.Party) func(line string) string {
 }
 
 // misbehave fires a lie or a censorship, which only a replica that still leads can carry out.
-func (d *Director) misbehave(ctx context.Context, i int) error {
+func (d *Injector) misbehave(ctx context.Context, i int) error {
 	for try := range maxOrders {
 		round := i + try*len(d.w.Faults)
-		node, err := d.stage.Leader(ctx, round)
+		node, err := d.env.Leader(ctx, round)
 		if err != nil {
 			return err
 		}
@@ -56,7 +56,7 @@ func (d *Director) misbehave(ctx context.Context, i int) error {
 				}
 			}
 		}
-		if done, err := d.stage.Share(ctx, round, outcome); done || err != nil {
+		if done, err := d.env.Share(ctx, round, outcome); done || err != nil {
 			return err
 		}
 	}

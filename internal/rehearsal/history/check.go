@@ -36,11 +36,11 @@ const (
 	TrueCount Promise = "true-count"
 )
 
-// maxExamples is how many violations of one promise are spelled out.
+// maxExamples is how many violations of one promise the report lists.
 const maxExamples = 10
 
 // Check judges one history. Give it the log up to the last ballot before any voter, and
-// the whole log before any sighting. Each reader's sightings must keep their order. Then
+// the whole log before any observation. Each reader's observations must keep their order. Then
 // ask for the Verdict.
 type Check struct {
 	e   *election.Election
@@ -55,7 +55,8 @@ type Check struct {
 	// inTime is the last moment at which an arriving voter is owed a receipt, or nil if all are.
 	inTime *Millis
 
-	// liars may offer checkpoints that do not stand, but like everyone no standing one of another log.
+	// liars are the replicas that were made to lie. They may serve a checkpoint that does not
+	// stand, but a standing checkpoint of another log is still a violation.
 	liars []election.Party
 
 	verdict Verdict

@@ -25,10 +25,10 @@ var (
 // world is a whole election, and a history of it.
 type world struct {
 	*electiontest.Poll
-	members   []electiontest.Voter
-	voters    []Voter
-	sightings []Sighting
-	outcome   Outcome
+	members      []electiontest.Voter
+	voters       []Voter
+	observations []Observation
+	outcome      Outcome
 }
 
 // checkpoint is that of the log so far.
@@ -70,17 +70,17 @@ func newWorld(t *testing.T) *world {
 				Sent: tlog.RecordHash(w.Entries[size-1]), Answer: Accepted, Receipt: Receipt{int64(size - 1), w.checkpoint()},
 			}, marksOf(i)}},
 		})
-		w.sightings = append(w.sightings, Sighting{Node: board1, Checkpoint: w.checkpoint()})
+		w.observations = append(w.observations, Observation{Node: board1, Checkpoint: w.checkpoint()})
 	}
 	w.Close()
 	w.Finish()
 	w.outcome = Outcome{true, 3, w.Expected().Digest(), w.Seed()}
 	first, _ := w.Parse(w.Entries[w.find(election.KindCompletion)])
 	output := first.(*election.Completion).Output.Index
-	w.sightings = append(w.sightings,
-		Sighting{Node: mixer1, Released: record.Release{Attempt: 1, Output: output}},
-		Sighting{Node: board1, At: 7, Checkpoint: w.checkpoint()},
-		Sighting{Node: board1, Checkpoint: w.checkpoint(), Result: w.Expected().Digest()})
+	w.observations = append(w.observations,
+		Observation{Node: mixer1, Released: record.Release{Attempt: 1, Output: output}},
+		Observation{Node: board1, At: 7, Checkpoint: w.checkpoint()},
+		Observation{Node: board1, Checkpoint: w.checkpoint(), Result: w.Expected().Digest()})
 	return w
 }
 
@@ -92,8 +92,8 @@ func (w *world) judge() (*Check, Verdict) {
 	for i := range w.voters {
 		c.AddVoter(&w.voters[i])
 	}
-	for i := range w.sightings {
-		c.AddSighting(&w.sightings[i])
+	for i := range w.observations {
+		c.AddObservation(&w.observations[i])
 	}
 	return c, c.Verdict(&w.outcome)
 }
@@ -122,7 +122,7 @@ func TestEachPlantedBugIsCaught(t *testing.T) {
 			w.Entries = slices.Delete(w.Entries, w.find(election.KindBallot), w.find(election.KindBallot)+1)
 		}},
 		{name: "an honest replica serves what does not stand", promise: OneLog, says: "does not stand", plant: func(w *world) {
-			w.sightings = append(w.sightings, Sighting{Node: board1, Refused: w.checkpoint()})
+			w.observations = append(w.observations, Observation{Node: board1, Refused: w.checkpoint()})
 		}},
 		{name: "the mix input lacks a ballot", promise: SavedOnce, says: "mixes a list", plant: func(w *world) {
 			secondBallot(w)
@@ -168,16 +168,16 @@ func TestEachPlantedBugIsCaught(t *testing.T) {
 			w.voters[2].Ballots[0].Exchange = Exchange{Answer: Unanswered}
 		}},
 		{name: "a reader is shown a fork", promise: OneLog, says: "served a checkpoint", plant: func(w *world) {
-			w.sightings[1].Checkpoint.Root[0]++
+			w.observations[1].Checkpoint.Root[0]++
 		}},
 		{name: "a receipt is under a fork", promise: OneLog, says: "holds a checkpoint", plant: func(w *world) {
 			w.voters[1].Ballots[0].Receipt.Root[0]++
 		}},
 		{name: "a replica serves an older log after a rollback", promise: OneLog, says: "went back", plant: func(w *world) {
-			w.sightings = append(w.sightings, w.sightings[0])
+			w.observations = append(w.observations, w.observations[0])
 		}},
 		{name: "a replica publishes its count early", promise: ProvenResult, says: "did not hold", plant: func(w *world) {
-			w.sightings[len(w.sightings)-1].Checkpoint = w.sightings[0].Checkpoint
+			w.observations[len(w.observations)-1].Checkpoint = w.observations[0].Checkpoint
 		}},
 		{name: "the result skips a decryption", promise: ProvenResult, says: "comes before", plant: func(w *world) {
 			w.Entries = slices.Delete(w.Entries, w.find(election.KindSliceProof), w.find(election.KindSliceProof)+1)
@@ -189,10 +189,10 @@ func TestEachPlantedBugIsCaught(t *testing.T) {
 			w.outcome.Accepted = false
 		}},
 		{name: "a restarted mixer shuffles afresh", promise: OneVersion, says: "two versions", plant: func(w *world) {
-			w.sightings[3].Released.Output[0]++
+			w.observations[3].Released.Output[0]++
 		}},
 		{name: "a restarted mixer proves afresh", promise: OneVersion, says: "two versions", plant: func(w *world) {
-			w.sightings[3].Released.Proof[0]++
+			w.observations[3].Released.Proof[0]++
 		}},
 		{name: "a mixer uses a seed twice", promise: OneVersion, says: "seed of an earlier", plant: func(w *world) {
 			w.Entries = append(w.Entries, w.Entries[w.find(election.KindAttempt)])

@@ -2,7 +2,7 @@
 // and what its readers saw, and judges that against the public record. It
 // takes no node's word for anything, and shares no logic with the board.
 //
-// A history is two files of JSON lines: one Voter a line, and one Sighting a
+// A history is two files of JSON lines: one Voter a line, and one Observation a
 // line. The check streams both, and keeps about 200 bytes for each voter.
 package history
 
@@ -138,8 +138,8 @@ func (v *Voter) Saved() *Ballot {
 	return nil
 }
 
-// Sighting is one thing that a reader saw at one node. Each node has one reader.
-type Sighting struct {
+// Observation is one thing that a reader saw at one node. Each node has one reader.
+type Observation struct {
 	Node election.Party `json:"node"`
 	At   Millis         `json:"at_ms"`
 	// Checkpoint is what a replica served. With Result, it was read just after it.
@@ -153,7 +153,7 @@ type Sighting struct {
 }
 
 // Writer appends lines to a file. It is safe for concurrent use.
-type Writer[T Voter | Sighting] struct {
+type Writer[T Voter | Observation] struct {
 	mu   sync.Mutex
 	file *os.File
 	out  *bufio.Writer
@@ -161,7 +161,7 @@ type Writer[T Voter | Sighting] struct {
 }
 
 // Append opens the file at path, and creates it if need be.
-func Append[T Voter | Sighting](path string) (*Writer[T], error) {
+func Append[T Voter | Observation](path string) (*Writer[T], error) {
 	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
@@ -192,7 +192,7 @@ func (w *Writer[T]) Close() error {
 const batchBytes = 8 << 20
 
 // Read decodes the file at path on all cores, and calls each on its lines in order.
-func Read[T Voter | Sighting](path string, each func(*T)) error {
+func Read[T Voter | Observation](path string, each func(*T)) error {
 	f, err := os.Open(path)
 	if err != nil {
 		return err

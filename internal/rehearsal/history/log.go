@@ -17,7 +17,7 @@ type log struct {
 	size   int64
 	hashes []tlog.Hash // the whole Merkle tree, in tlog's order
 	roots  map[int64]tlog.Hash
-	// unclaimed holds the kind of each claim and ballot until a voter owns up to it.
+	// unclaimed holds the kind of each claim and ballot that no voter's history has accounted for yet.
 	unclaimed   []election.Kind
 	claims      []int64 // by slot; 0 for none
 	credentials []spent

@@ -8,8 +8,8 @@ import (
 	"hustings/internal/protocol/record"
 )
 
-// AddSighting judges what a reader saw.
-func (c *Check) AddSighting(s *Sighting) {
+// AddObservation judges what a reader saw.
+func (c *Check) AddObservation(s *Observation) {
 	if s.Node.Role == election.Mixer {
 		c.addRelease(s.Node.Index, s.Released)
 		return

@@ -98,8 +98,8 @@ func (c *Check) checkBallots(v *Voter) {
 	}
 }
 
-// checkRival judges a request beside the one that won, which stands at index:
-// a repeat must get the same answer, and any other a refusal that proves the winner.
+// checkRival compares a request with the voter's winning request, which is in the log at index.
+// A repeat must get the same answer. Any other must be refused, with a receipt for the winner.
 func (c *Check) checkRival(p Promise, v *Voter, x, winner Exchange, index int64) {
 	want := Accepted
 	if x.Sent != winner.Sent {

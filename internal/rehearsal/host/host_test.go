@@ -113,7 +113,7 @@ func TestAnUnaskedExitIsReported(t *testing.T) {
 	}
 }
 
-func TestGateHoldsTrafficOnAReservedPort(t *testing.T) {
+func TestProxyHoldsTrafficOnAReservedPort(t *testing.T) {
 	port, reservation, err := Reserve()
 	if err != nil {
 		t.Fatal(err)
@@ -130,8 +130,8 @@ func TestGateHoldsTrafficOnAReservedPort(t *testing.T) {
 		_, _ = io.Copy(conn, conn)
 	}()
 
-	var gate Gate
-	conn := must(net.Dial("tcp", must(gate.Forward(t.Context(), "127.0.0.1:0", address))))
+	var proxy Proxy
+	conn := must(net.Dial("tcp", must(proxy.Forward(t.Context(), "127.0.0.1:0", address))))
 	defer conn.Close()
 	read := func(patience time.Duration) error {
 		_ = conn.SetReadDeadline(time.Now().Add(patience))
@@ -142,11 +142,11 @@ func TestGateHoldsTrafficOnAReservedPort(t *testing.T) {
 	if err := read(time.Minute); err != nil {
 		t.Fatal(err)
 	}
-	first, second := gate.Cut(), gate.Cut()
+	first, second := proxy.Cut(), proxy.Cut()
 	must(conn.Write([]byte{2}))
 	first()
 	if err := read(100 * time.Millisecond); !errors.Is(err, os.ErrDeadlineExceeded) {
-		t.Fatalf("a shut gate gave %v, want silence", err)
+		t.Fatalf("a shut proxy gave %v, want silence", err)
 	}
 	second()
 	if err := read(time.Minute); err != nil {

@@ -30,7 +30,8 @@ const (
 	callTimeout = 5 * time.Second
 )
 
-// A branch is the second log of a lie: the first step in which the misled replicas part from the rest.
+// A branch is the second log of a lie, up to the first batch in which the misled replicas
+// differ from the rest.
 type branch struct {
 	node   *node.Node
 	misled []int
@@ -80,7 +81,7 @@ func (b *branch) hear(follower int, signatures []notary.Signature) {
 	}
 }
 
-// prepare makes the offer as convincing as it can. A step that fails only makes it less so.
+// prepare collects the signatures and proofs of an offer. If a step fails, the offer goes without them.
 func (b *branch) prepare(before, first tlog.Tree, c *record.SignedTree) {
 	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 	defer cancel()
@@ -187,7 +188,7 @@ func (o ownTiles) ReadTiles(tiles []tlog.Tile) (data [][]byte, err error) {
 
 // intercept puts the liar before the replica's checkpoints and receipts. A route
 // that names the node's host wins over the replica's, which name none.
-func (p *Puppet) intercept(n *node.Node) error {
+func (p *Replica) intercept(n *node.Node) error {
 	address := n.Network.Nodes[n.Self]
 	for mux, link := range map[*http.ServeMux]string{n.Public: address.Public, n.Private: "https://" + address.Peer} {
 		parsed, err := url.Parse(link)
@@ -203,7 +204,7 @@ func (p *Puppet) intercept(n *node.Node) error {
 }
 
 // twoFaced lets the real replica answer, and while a lie lasts replaces every second answer.
-func (p *Puppet) twoFaced(mux *http.ServeMux, forge func(o *offer, request []byte) []byte) http.HandlerFunc {
+func (p *Replica) twoFaced(mux *http.ServeMux, forge func(o *offer, request []byte) []byte) http.HandlerFunc {
 	var count atomic.Int64
 	return func(w http.ResponseWriter, req *http.Request) {
 		req.Host = "replica"

@@ -39,20 +39,20 @@ type Prompt struct {
 	Done int
 }
 
-// A Puppet takes orders for one process, across the restarts of its replica.
-type Puppet struct {
+// A Replica takes orders for one process, across the restarts of its replica.
+type Replica struct {
 	mu    sync.Mutex
 	node  *node.Node
 	order Order
 	done  int
-	// sent is the highest index of an entry that has left, and from the first of the lie.
+	// sent is the highest index of any entry sent so far, and from is the index at which the lie begins.
 	sent, from uint64
 	misled     []int
 	branch     *branch
 }
 
 // Obey asks the supervisor for orders until ctx ends or the supervisor is gone.
-func (p *Puppet) Obey(ctx context.Context, orders io.Reader, prompts io.Writer) {
+func (p *Replica) Obey(ctx context.Context, orders io.Reader, prompts io.Writer) {
 	lines, out := bufio.NewScanner(orders), json.NewEncoder(prompts)
 	for wait.Sleep(ctx, promptGap) {
 		p.mu.Lock()
@@ -94,7 +94,7 @@ func chooseMisled(ctx context.Context, n *node.Node) []int {
 	return up[n.Election.ReceiptQuorum-1:]
 }
 
-func (p *Puppet) take(order Order, misled []int) {
+func (p *Replica) take(order Order, misled []int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.order, p.misled, p.from, p.branch = order, misled, p.sent+1, nil
@@ -103,25 +103,25 @@ func (p *Puppet) take(order Order, misled []int) {
 	}
 }
 
-func (p *Puppet) report(order Order) {
+func (p *Replica) report(order Order) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.done = order.Number
 }
 
 // secondBranch returns the second log while a lie lasts, or nil.
-func (p *Puppet) secondBranch() *branch {
+func (p *Replica) secondBranch() *branch {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.branch
 }
 
-func (p *Puppet) misleads(replica int, index uint64) bool {
+func (p *Replica) misleads(replica int, index uint64) bool {
 	return p.order.Lie && index >= p.from && slices.Contains(p.misled, replica)
 }
 
 // Run serves as a replica until ctx ends.
-func (p *Puppet) Run(ctx context.Context, n *node.Node) error {
+func (p *Replica) Run(ctx context.Context, n *node.Node) error {
 	p.mu.Lock()
 	p.node = n
 	p.mu.Unlock()

@@ -17,7 +17,8 @@ import (
 	"hustings/internal/protocol/record"
 )
 
-// What the liar must know of the replicas' streams. A lie that no longer fits them never fires.
+// These describe the format of the replicas' streams. If that format changes, a lie
+// no longer takes effect, and the rehearsal reports that the fault never fired.
 const (
 	tagRaft      = 1
 	raftIndexAt  = 2 + 3*8               // after the tag, the kind and three numbers
@@ -41,7 +42,7 @@ func (t tapped) Write(b []byte) (int, error) { return t.out.Write(b) }
 func (t tapped) Close() error                { return errors.Join(t.pipe.Close(), t.Conn.Close()) }
 
 // wrap rewrites the consensus messages that leave, and overhears the signatures that come.
-func (p *Puppet) wrap(s board.Stream) net.Conn {
+func (p *Replica) wrap(s board.Stream) net.Conn {
 	if !s.Dialled {
 		return s.Conn
 	}
@@ -55,7 +56,7 @@ func (p *Puppet) wrap(s board.Stream) net.Conn {
 }
 
 // relay copies a greeting, a lane's byte, and then messages behind their lengths.
-func (p *Puppet) relay(s board.Stream, in *bufio.Reader) error {
+func (p *Replica) relay(s board.Stream, in *bufio.Reader) error {
 	data, err := in.ReadBytes('\n')
 	if err != nil {
 		return err
@@ -79,7 +80,7 @@ func (p *Puppet) relay(s board.Stream, in *bufio.Reader) error {
 }
 
 // tamper returns what a replica gets in place of a message. An empty one only keeps the stream alive.
-func (p *Puppet) tamper(to int, message []byte) []byte {
+func (p *Replica) tamper(to int, message []byte) []byte {
 	if len(message) < raftHeadSize || message[0] != tagRaft {
 		return message
 	}
@@ -117,7 +118,7 @@ func otherBatch(data []byte, index uint64) []byte {
 }
 
 // overhear reads a replica's stream of signatures.
-func (p *Puppet) overhear(replica int, in io.Reader) error {
+func (p *Replica) overhear(replica int, in io.Reader) error {
 	for frame := make([]byte, gossipFrameSize); ; {
 		if _, err := io.ReadFull(in, frame); err != nil {
 			return err

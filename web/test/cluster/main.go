@@ -46,7 +46,7 @@ func main() {
 	ctx, stop := context.WithCancel(context.Background())
 	next := make(chan struct{})
 	var listening sync.Once
-	pause := func(ctx context.Context, _ rehearsal.Moment, v rehearsal.Venue) error {
+	pause := func(ctx context.Context, _ rehearsal.Moment, v rehearsal.Cluster) error {
 		listening.Do(func() {
 			go func() {
 				defer stop()
@@ -107,7 +107,7 @@ func describe(m *election.Manifest) {
 }
 
 // obey returns at the end of the input, or at an order that makes no sense.
-func obey(v rehearsal.Venue, next chan<- struct{}) {
+func obey(v rehearsal.Cluster, next chan<- struct{}) {
 	restarts := map[election.Party]func(){}
 	for input := bufio.NewScanner(os.Stdin); input.Scan(); {
 		verb, name, _ := strings.Cut(input.Text(), " ")

@@ -1,4 +1,4 @@
-package cue
+package event
 
 import (
 	"net/http/httptest"
@@ -8,17 +8,17 @@ import (
 	"time"
 )
 
-func TestTheFirstCueCountsAndFilesArrive(t *testing.T) {
+func TestTheFirstEventCountsAndFilesArrive(t *testing.T) {
 	inbox := t.TempDir()
-	server := httptest.NewServer(NewSheet("token", inbox))
+	server := httptest.NewServer(NewServer("token", inbox))
 	defer server.Close()
 	ctx, address := t.Context(), server.Listener.Addr().String()
 	client := NewClient(address, "token", time.Minute)
 
 	start := time.Now().Add(time.Hour)
 	go func() {
-		_ = client.Give(ctx, "start/a:1", start, 1)
-		_ = client.Give(ctx, "start/a:1", time.Now(), 2)
+		_ = client.Announce(ctx, "start/a:1", start, 1)
+		_ = client.Announce(ctx, "start/a:1", time.Now(), 2)
 	}()
 	got, err := client.Await(ctx, "start/a:1")
 	if err != nil || got.At.Sub(start).Abs() > time.Minute || string(got.Note) != "1" {
@@ -36,6 +36,6 @@ func TestTheFirstCueCountsAndFilesArrive(t *testing.T) {
 	}
 	server.Close()
 	if _, err := NewClient(address, "token", 0).Await(ctx, "end"); err == nil {
-		t.Error("a client waited for a sheet that has gone")
+		t.Error("a client waited for a server that has gone")
 	}
 }

@@ -1,6 +1,6 @@
 // Package fault fires a workload's faults at the nodes of one machine.
 //
-// Each machine has a Director, which reads the whole list and acts on the faults
+// Each machine has an Injector, which reads the whole list and acts on the faults
 // that fall to its own nodes. A fault with a time fires at that time, and one
 // with a stage fires when the mixer says that it has come that far.
 package fault
@@ -24,15 +24,15 @@ import (
 // Target is a node that faults can hit.
 type Target struct {
 	Node *host.Node
-	// Gate carries all the node's traffic with other servers, if a fault may cut it.
-	Gate *host.Gate
+	// Proxy carries all the node's traffic with other servers, if a fault may cut it.
+	Proxy *host.Proxy
 	// Scratch is a folder for old copies of the node's data.
 	Scratch string
 }
 
-// Stage is what a Director needs to know of the rehearsal. Each function waits
+// Environment is what an Injector needs to know of the rehearsal. Each function waits
 // until it has an answer.
-type Stage struct {
+type Environment struct {
 	// Start gives the start of the first segment, and Close the time of the close entry.
 	Start, Close func(context.Context) (time.Time, error)
 	// Leader gives the replica that led when a fault fell due. Every machine gets the
@@ -60,44 +60,44 @@ type Firing struct {
 	After time.Duration
 }
 
-// Director fires faults.
-type Director struct {
+// Injector fires faults.
+type Injector struct {
 	w         *workload.Workload
-	stage     Stage
-	born      time.Time
+	env       Environment
+	created   time.Time
 	dishonest map[election.Party]*dishonest
 
-	mu      sync.Mutex
-	targets map[election.Party]Target
-	pasts   map[pastKey]*past
-	fired   map[int]Firing
+	mu        sync.Mutex
+	targets   map[election.Party]Target
+	rollbacks map[rollbackKey]*rollback
+	fired     map[int]Firing
 }
 
-// NewDirector returns a director without nodes. Faults that fell due before
+// NewInjector returns an injector without nodes. Faults that fell due before
 // this call never fire, so a machine that lost power does not repeat them.
-func NewDirector(w *workload.Workload, stage Stage) *Director {
-	return &Director{
-		w: w, stage: stage, born: time.Now(), dishonest: map[election.Party]*dishonest{},
-		targets: map[election.Party]Target{}, pasts: map[pastKey]*past{}, fired: map[int]Firing{},
+func NewInjector(w *workload.Workload, env Environment) *Injector {
+	return &Injector{
+		w: w, env: env, created: time.Now(), dishonest: map[election.Party]*dishonest{},
+		targets: map[election.Party]Target{}, rollbacks: map[rollbackKey]*rollback{}, fired: map[int]Firing{},
 	}
 }
 
-// Add gives the director a node. It must not be called after Run.
-func (d *Director) Add(node election.Party, target Target) {
+// Add gives the injector a node. It must not be called after Run.
+func (d *Injector) Add(node election.Party, target Target) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.targets[node] = target
 	for i, f := range d.w.Faults {
 		if f.Do == workload.Rollback && f.MayHit(node) {
-			d.pasts[pastKey{i, node}] = newPast(target, i, f.Age())
+			d.rollbacks[rollbackKey{i, node}] = newRollback(target, i, f.Age())
 		}
 	}
 }
 
 // Run fires the faults that have a time, and returns when the last has fired.
 // Faults go on ending, and those with a stage firing, after that.
-func (d *Director) Run(ctx context.Context) error {
-	for key, p := range d.pasts {
+func (d *Injector) Run(ctx context.Context) error {
+	for key, p := range d.rollbacks {
 		go p.keep(ctx, d, d.w.Faults[key.fault])
 	}
 	var timed errgroup.Group
@@ -105,13 +105,13 @@ func (d *Director) Run(ctx context.Context) error {
 	for i, f := range d.w.Faults {
 		here := slices.ContainsFunc(nodes, f.MayHit)
 		if f.Do == workload.Flood {
-			here = d.stage.Floods(i)
+			here = d.env.Floods(i)
 		}
 		if here && !f.Anchor().IsStage() && f.Do != workload.Cheat {
 			timed.Go(func() error {
 				err := d.runTimed(ctx, i, f)
 				if err != nil && ctx.Err() == nil {
-					d.stage.Failed(err) // The other faults may be far off.
+					d.env.Failed(err) // The other faults may be far off.
 				}
 				return err
 			})
@@ -121,19 +121,19 @@ func (d *Director) Run(ctx context.Context) error {
 }
 
 // due returns the moment of a fault that has a time, once that is known.
-func (d *Director) due(ctx context.Context, f workload.Fault) (time.Time, error) {
-	anchor := d.stage.Start
+func (d *Injector) due(ctx context.Context, f workload.Fault) (time.Time, error) {
+	anchor := d.env.Start
 	if f.Anchor() == workload.AfterClose {
-		anchor = d.stage.Close
+		anchor = d.env.Close
 	}
 	at, err := anchor(ctx)
 	return at.Add(d.w.Offset(f)), err
 }
 
-func (d *Director) runTimed(ctx context.Context, i int, f workload.Fault) error {
-	defer d.forgetPasts(i)
+func (d *Injector) runTimed(ctx context.Context, i int, f workload.Fault) error {
+	defer d.dropSnapshots(i)
 	due, err := d.due(ctx, f)
-	if err != nil || due.Before(d.born) {
+	if err != nil || due.Before(d.created) {
 		return err
 	}
 	if !wait.Sleep(ctx, time.Until(due)) {
@@ -144,7 +144,7 @@ func (d *Director) runTimed(ctx context.Context, i int, f workload.Fault) error 
 	}
 	node, err := election.ParseParty(f.Node)
 	if f.Node == workload.Leader {
-		node, err = d.stage.Leader(ctx, i)
+		node, err = d.env.Leader(ctx, i)
 	}
 	if _, here := d.targets[node]; err != nil || !here && f.Do != workload.Flood {
 		return err
@@ -153,11 +153,11 @@ func (d *Director) runTimed(ctx context.Context, i int, f workload.Fault) error 
 }
 
 // fire does fault i to node, and undoes it when its time is up.
-func (d *Director) fire(ctx context.Context, i int, node election.Party) (err error) {
+func (d *Injector) fire(ctx context.Context, i int, node election.Party) (err error) {
 	undo := func() {}
 	f, now := d.w.Faults[i], time.Now()
 	d.mu.Lock()
-	target, past := d.targets[node], d.pasts[pastKey{i, node}]
+	target, snapshots := d.targets[node], d.rollbacks[rollbackKey{i, node}]
 	d.mu.Unlock()
 	switch f.Do {
 	case workload.Kill:
@@ -165,15 +165,15 @@ func (d *Director) fire(ctx context.Context, i int, node election.Party) (err er
 	case workload.Pause:
 		undo, err = target.Node.Pause()
 	case workload.Isolate:
-		undo = target.Gate.Cut()
+		undo = target.Proxy.Cut()
 	case workload.Wipe:
 		undo, err = target.Node.Replace("")
 	case workload.Rollback:
-		undo, err = past.rollBack(now)
+		undo, err = snapshots.rollBack(now)
 	case workload.Destroy:
 		_, err = target.Node.Replace("")
 	case workload.Flood:
-		err = d.stage.Flood(ctx, i, node)
+		err = d.env.Flood(ctx, i, node)
 	}
 	if err != nil {
 		return fmt.Errorf("%s %s at %s: %w", f.Do, node, f.At, err)
@@ -182,12 +182,12 @@ func (d *Director) fire(ctx context.Context, i int, node election.Party) (err er
 	return d.note(ctx, i, node, now)
 }
 
-func (d *Director) note(ctx context.Context, i int, node election.Party, at time.Time) error {
-	start, err := d.stage.Start(ctx)
+func (d *Injector) note(ctx context.Context, i int, node election.Party, at time.Time) error {
+	start, err := d.env.Start(ctx)
 	if err != nil {
 		return err
 	}
-	d.stage.Logf("fault at %s: %s %s", d.w.Faults[i].At, d.w.Faults[i].Do, node)
+	d.env.Logf("fault at %s: %s %s", d.w.Faults[i].At, d.w.Faults[i].Do, node)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.fired[i] = Firing{i, node, at.Sub(start)}
@@ -195,7 +195,7 @@ func (d *Director) note(ctx context.Context, i int, node election.Party, at time
 }
 
 // Firings returns the faults that have fired.
-func (d *Director) Firings() []Firing {
+func (d *Injector) Firings() []Firing {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return slices.Collect(maps.Values(d.fired))

@@ -1,4 +1,4 @@
-package crowd
+package loadgen
 
 import (
 	"context"
@@ -26,7 +26,7 @@ const (
 
 // visit is one voter's dealings with the election.
 type visit struct {
-	*Crowd
+	*Generator
 	workload.Arrival
 	workload.Choices
 	Client *voter.Client
@@ -39,9 +39,9 @@ type visit struct {
 	record history.Voter
 }
 
-func (c *Crowd) visit(ctx context.Context, a workload.Arrival, moment time.Time) history.Voter {
+func (c *Generator) visit(ctx context.Context, a workload.Arrival, moment time.Time) history.Voter {
 	e := c.Election
-	v := &visit{Crowd: c, Arrival: a, Client: c.Clients[a.Class], ctx: ctx, moment: moment, record: history.Voter{
+	v := &visit{Generator: c, Arrival: a, Client: c.Clients[a.Class], ctx: ctx, moment: moment, record: history.Voter{
 		Number: a.Number, Intent: a.Intent, Slot: a.Slot,
 		At: history.MillisOf(a.At), Late: history.MillisOf(time.Since(moment)),
 	}}
@@ -212,7 +212,7 @@ func (v *visit) newBallot(credential voter.Credential, marks voter.Marks) *marke
 		encryption, err = v.Client.Encrypt(marks)
 	}
 	if err != nil {
-		panic("crowd: the workload drew marks that do not fit its own ballot: " + err.Error())
+		panic("loadgen: the workload drew marks that do not fit its own ballot: " + err.Error())
 	}
 	if v.Intent == workload.CopiedCiphertext {
 		victim := v.recent[v.Class].Load()

@@ -13,44 +13,44 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"hustings/internal/rehearsal/cue"
+	"hustings/internal/rehearsal/event"
 	"hustings/internal/rehearsal/fault"
 	"hustings/internal/rehearsal/host"
 	"hustings/internal/rehearsal/report"
 	"hustings/internal/util/wait"
 )
 
-// The cues. The package comment gives their order.
+// The events. The package comment gives their order.
 const (
-	cueOpen     = "open"
-	cueReady    = "ready/"
-	cueStart    = "start"
-	cueVoted    = "voted/"
-	cueClose    = "close"
-	cueVerified = "verified"
-	cueSettled  = "settled/"
-	cueEnd      = "end"
-	cuePart     = "part/"
-	cueFailed   = "failed"
-	// cueLeader, with a fault's number, names the replica that the fault hits.
-	cueLeader = "leader/"
-	// cueOutcome, with a number, says whether a leader carried out an order to misbehave.
-	cueOutcome = "outcome/"
+	eventOpen     = "open"
+	eventReady    = "ready/"
+	eventStart    = "start"
+	eventVoted    = "voted/"
+	eventClose    = "close"
+	eventVerified = "verified"
+	eventSettled  = "settled/"
+	eventEnd      = "end"
+	eventPart     = "part/"
+	eventFailed   = "failed"
+	// eventLeader, with a fault's number, names the replica that the fault hits.
+	eventLeader = "leader/"
+	// eventOutcome, with a number, says whether a leader carried out an order to misbehave.
+	eventOutcome = "outcome/"
 )
 
-// leastPatience is how long a machine waits for a conductor that it cannot reach.
+// leastPatience is how long a machine waits for a coordinator that it cannot reach.
 const leastPatience = 15 * time.Minute
 
-// player plays the parts of one machine.
-type player struct {
+// runner runs the parts of one machine.
+type runner struct {
 	*Plan
 	Options
 	Machine
-	cues     *cue.Client
+	events   *event.Client
 	board    *observer
-	director *fault.Director
+	injector *fault.Injector
 	nodes    map[string]*host.Node
-	// start waits for the start cue. It asks once, so that all here use one moment.
+	// start waits for the start event. It asks once, so that all here use one moment.
 	start func(context.Context) (time.Time, error)
 
 	// faultNumbers gives the place in the plan of each fault that this run fires.
@@ -62,7 +62,7 @@ type player struct {
 	part part
 }
 
-// part is what a machine tells the conductor at the end.
+// part is what a machine tells the coordinator at the end.
 type part struct {
 	Nodes      map[string]host.Usage
 	Generator  host.Usage
@@ -72,7 +72,7 @@ type part struct {
 }
 
 // Play plays the parts that a plan gives to one host, and returns when the
-// rehearsal is over. Only the conductor has a report to return. It returns one
+// rehearsal is over. Only the coordinator has a report to return. It returns one
 // whenever the rehearsal got under way, however it went.
 func Play(ctx context.Context, plan *Plan, hostName string, o Options) (*report.Report, error) {
 	machine, ok := plan.Machines.find(hostName)
@@ -85,36 +85,36 @@ func Play(ctx context.Context, plan *Plan, hostName string, o Options) (*report.
 	if o.Save && plan.workload.ByClock() {
 		return nil, errors.New("a poll with grace_seconds closes by itself, so it cannot be saved")
 	}
-	p := &player{
+	p := &runner{
 		Plan: plan, Options: o, Machine: machine,
-		cues: cue.NewClient(plan.Conductor, plan.Token, max(plan.Patience, leastPatience)), board: newObserver(plan),
+		events: event.NewClient(plan.Coordinator, plan.Token, max(plan.Patience, leastPatience)), board: newObserver(plan),
 		nodes: map[string]*host.Node{}, part: part{Nodes: map[string]host.Usage{}},
 	}
 	p.selectFaults()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	p.start = p.cues.Once(ctx, cueStart)
-	if p.conducts() {
-		return p.conduct(ctx)
+	p.start = p.events.Once(ctx, eventStart)
+	if p.coordinates() {
+		return p.coordinate(ctx)
 	}
-	return nil, p.perform(ctx)
+	return nil, p.runParts(ctx)
 }
 
-func (p *player) conducts() bool { return p.Host == p.Machines.generators()[0] }
+func (p *runner) coordinates() bool { return p.Host == p.Machines.generators()[0] }
 
-// perform works until the end cue, then stops the machine's processes and hands in its part.
-func (p *player) perform(ctx context.Context) error {
+// runParts works until the end event, then stops the machine's processes and hands in its part.
+func (p *runner) runParts(ctx context.Context) error {
 	working, stop := context.WithCancel(ctx)
 	defer stop()
 	ended := make(chan error, 1)
 	go func() {
-		_, err := p.cues.Await(ctx, cueEnd)
+		_, err := p.events.Await(ctx, eventEnd)
 		stop()
 		ended <- err
 	}()
 	var ports reservations
 	defer ports.release()
-	// A cue that the end cuts short is no failure.
+	// An error that comes only from the end of the rehearsal is not a failure.
 	if err := p.work(working, ports.next); err != nil && working.Err() == nil {
 		p.fail(working, err)
 	}
@@ -124,12 +124,12 @@ func (p *player) perform(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return p.handIn(ctx)
+	return p.sendPart(ctx)
 }
 
-func (p *player) work(ctx context.Context, nextPort func() (int, error)) error {
-	p.director = fault.NewDirector(p.workload, fault.Stage{
-		Start: p.start, Close: p.cues.Once(ctx, cueClose), Leader: p.agreeOnLeader, Share: p.shareOutcome, Published: p.board.published,
+func (p *runner) work(ctx context.Context, nextPort func() (int, error)) error {
+	p.injector = fault.NewInjector(p.workload, fault.Environment{
+		Start: p.start, Close: p.events.Once(ctx, eventClose), Leader: p.agreeOnLeader, Share: p.shareOutcome, Published: p.board.published,
 		Floods: p.floods, Flood: p.startFlood,
 		Logf: p.Logf, Failed: func(err error) { p.fail(ctx, err) },
 	})
@@ -149,10 +149,10 @@ func (p *player) work(ctx context.Context, nextPort func() (int, error)) error {
 		})
 	}
 	background(func(ctx context.Context) error {
-		if p.director.Run(ctx) != nil {
-			return nil // The director has told of it.
+		if p.injector.Run(ctx) != nil {
+			return nil // The injector has already reported the error.
 		}
-		return p.give(ctx, cueSettled+p.Host, nil)
+		return p.announce(ctx, eventSettled+p.Host, nil)
 	})
 	if p.Checker {
 		background(p.read)
@@ -163,8 +163,8 @@ func (p *player) work(ctx context.Context, nextPort func() (int, error)) error {
 }
 
 // takePart runs the checker and the voters.
-func (p *player) takePart(ctx context.Context) error {
-	if _, err := p.cues.Await(ctx, cueOpen); err != nil {
+func (p *runner) takePart(ctx context.Context) error {
+	if _, err := p.events.Await(ctx, eventOpen); err != nil {
 		return err
 	}
 	tasks, ctx := errgroup.WithContext(ctx)
@@ -184,19 +184,19 @@ func (p *player) takePart(ctx context.Context) error {
 		case p.Voters:
 			err = p.vote(ctx)
 		default:
-			err = p.give(ctx, cueReady+p.Host, nil)
+			err = p.announce(ctx, eventReady+p.Host, nil)
 		}
 		if err != nil {
 			return err
 		}
-		return p.give(ctx, cueVoted+p.Host, nil)
+		return p.announce(ctx, eventVoted+p.Host, nil)
 	})
 	return tasks.Wait()
 }
 
 // awaitIdle waits until the processes of a saved poll have caught up and precomputed,
 // as they would have while it was open. They are then idle.
-func (p *player) awaitIdle(ctx context.Context, checker *checker) error {
+func (p *runner) awaitIdle(ctx context.Context, checker *checker) error {
 	// A replica's heartbeats alone can take a tenth of a core.
 	const window, idle = 3 * time.Second, 0.3 // CPU seconds of each process for each second
 	spent := func() (cpu []float64) {
@@ -214,17 +214,17 @@ func (p *player) awaitIdle(ctx context.Context, checker *checker) error {
 			return context.Cause(ctx)
 		}
 		if slices.EqualFunc(before, spent(), func(then, now float64) bool { return now-then < idle*window.Seconds() }) {
-			return p.give(ctx, cueReady+p.Host, nil)
+			return p.announce(ctx, eventReady+p.Host, nil)
 		}
 	}
 }
 
-func (p *player) give(ctx context.Context, name string, note any) error {
-	return p.cues.Give(ctx, name, time.Now(), note)
+func (p *runner) announce(ctx context.Context, name string, note any) error {
+	return p.events.Announce(ctx, name, time.Now(), note)
 }
 
 // problem notes something that fails the run, though the run can go on.
-func (p *player) problem(err error) {
+func (p *runner) problem(err error) {
 	p.Logf("problem: %v", err)
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -232,30 +232,30 @@ func (p *player) problem(err error) {
 }
 
 // fail ends the run.
-func (p *player) fail(ctx context.Context, err error) {
+func (p *runner) fail(ctx context.Context, err error) {
 	p.problem(err)
-	_ = p.give(ctx, cueFailed, nil) // It fails only if the run is over anyway.
+	_ = p.announce(ctx, eventFailed, nil) // It fails only if the run is over anyway.
 }
 
-func (p *player) noteUsage(name string, usage host.Usage) {
+func (p *runner) noteUsage(name string, usage host.Usage) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.part.Nodes[name] = usage
 }
 
-// handIn gives the conductor the machine's history and its part of the report.
-func (p *player) handIn(ctx context.Context) error {
-	for _, name := range []string{historyFile, sightingsFile} {
+// sendPart gives the coordinator the machine's history and its part of the report.
+func (p *runner) sendPart(ctx context.Context) error {
+	for _, name := range []string{historyFile, observationsFile} {
 		path := filepath.Join(p.Dir, name)
-		if _, err := os.Stat(path); p.conducts() || errors.Is(err, os.ErrNotExist) {
+		if _, err := os.Stat(path); p.coordinates() || errors.Is(err, os.ErrNotExist) {
 			continue
 		}
-		if err := p.cues.Send(ctx, p.Host+"."+name, path); err != nil {
+		if err := p.events.Send(ctx, p.Host+"."+name, path); err != nil {
 			return err
 		}
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.part.Generator, p.part.Firings, p.part.Downloaded = host.OwnUsage(), p.director.Firings(), p.downloaded.Load()
-	return p.give(ctx, cuePart+p.Host, p.part)
+	p.part.Generator, p.part.Firings, p.part.Downloaded = host.OwnUsage(), p.injector.Firings(), p.downloaded.Load()
+	return p.announce(ctx, eventPart+p.Host, p.part)
 }

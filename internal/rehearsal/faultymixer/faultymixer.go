@@ -1,7 +1,7 @@
-// Package puppet runs a real mixer that tells its supervisor how far it has come,
-// and waits for the answer. The supervisor can so hit it at an exact point of its
-// work, however short the list, or have it cheat. The puppet decides nothing.
-package puppet
+// Package faultymixer runs a real mixer that reports each step of its progress to the
+// rehearsal, and waits for an answer before it goes on. The rehearsal can therefore kill
+// it at an exact point of its work, however short the list is, or tell it to cheat.
+package faultymixer
 
 import (
 	"bufio"
@@ -19,7 +19,7 @@ import (
 	"hustings/internal/server/node"
 )
 
-// Prompt is one line of JSON from a puppet.
+// Prompt is one line of JSON that the mixer writes.
 type Prompt struct {
 	Stage mixer.Stage
 	Box   int
@@ -28,16 +28,16 @@ type Prompt struct {
 	Percent float64
 }
 
-// Lie is the answer that makes the work in hand wrong. Any other line means "go on".
+// Lie is the answer that makes the current work wrong. Any other line means "go on".
 const Lie = "lie"
 
-type puppet struct {
+type prover struct {
 	honest  mixer.Prover
 	answers *bufio.Scanner
 	prompts *json.Encoder
 
-	mu     sync.Mutex
-	inHand map[workKey]*work
+	mu      sync.Mutex
+	current map[workKey]*work
 }
 
 // A workKey keeps a box's shuffle apart from its decryption. After a restart, a mixer
@@ -56,17 +56,17 @@ type work struct {
 
 // Run serves as a mixer until ctx ends.
 func Run(ctx context.Context, n *node.Node, answers io.Reader, prompts io.Writer) error {
-	p := &puppet{answers: bufio.NewScanner(answers), prompts: json.NewEncoder(prompts), inHand: map[workKey]*work{}}
+	p := &prover{answers: bufio.NewScanner(answers), prompts: json.NewEncoder(prompts), current: map[workKey]*work{}}
 	return mixer.RunWith(ctx, n, mixer.Options{Progress: p.progress, Wrap: func(honest mixer.Prover) mixer.Prover {
 		p.honest = honest
 		return p
 	}})
 }
 
-func (p *puppet) progress(box int, stage mixer.Stage, fraction float64) {
+func (p *prover) progress(box int, stage mixer.Stage, fraction float64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	w := p.inHand[workKey{box, stage == mixer.Decrypt}]
+	w := p.current[workKey{box, stage == mixer.Decrypt}]
 	if p.prompts.Encode(Prompt{stage, box, w.number, 100 * fraction}) != nil || !p.answers.Scan() {
 		return // With no supervisor, it is an honest mixer.
 	}
@@ -76,24 +76,24 @@ func (p *puppet) progress(box int, stage mixer.Stage, fraction float64) {
 	}
 }
 
-func (p *puppet) begin(key workKey, number int) mixer.Prover {
+func (p *prover) begin(key workKey, number int) mixer.Prover {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.inHand[key] = &work{number: number, prover: new(cheat.Cheat)}
-	return p.inHand[key].prover.Wrap(p.honest)
+	p.current[key] = &work{number: number, prover: new(cheat.Cheat)}
+	return p.current[key].prover.Wrap(p.honest)
 }
 
-func (p *puppet) Shuffle(ctx context.Context, t keyholder.ShuffleTask, work shuffle.Work) (*chunk.Memory, error) {
+func (p *prover) Shuffle(ctx context.Context, t keyholder.ShuffleTask, work shuffle.Work) (*chunk.Memory, error) {
 	return p.begin(workKey{t.Box, false}, t.Number).Shuffle(ctx, t, work)
 }
 
-func (p *puppet) Prove(ctx context.Context, t keyholder.ShuffleTask, output *chunk.Memory, work shuffle.Work) (*chunk.Memory, error) {
+func (p *prover) Prove(ctx context.Context, t keyholder.ShuffleTask, output *chunk.Memory, work shuffle.Work) (*chunk.Memory, error) {
 	p.mu.Lock()
-	prover := p.inHand[workKey{t.Box, false}].prover
+	prover := p.current[workKey{t.Box, false}].prover
 	p.mu.Unlock()
 	return prover.Prove(ctx, t, output, work)
 }
 
-func (p *puppet) Decrypt(ctx context.Context, t keyholder.DecryptionTask, sink chunk.Sink, work shuffle.Work) (election.Entry, error) {
+func (p *prover) Decrypt(ctx context.Context, t keyholder.DecryptionTask, sink chunk.Sink, work shuffle.Work) (election.Entry, error) {
 	return p.begin(workKey{t.Box, true}, t.Number).Decrypt(ctx, t, sink, work)
 }

@@ -18,7 +18,7 @@ import (
 	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
-	"hustings/internal/rehearsal/cue"
+	"hustings/internal/rehearsal/event"
 	"hustings/internal/rehearsal/report"
 	"hustings/internal/rehearsal/workload"
 	"hustings/internal/server/node"
@@ -26,14 +26,14 @@ import (
 )
 
 const (
-	// startDelay lets the start cue reach every machine before its moment.
+	// startDelay lets the start event reach every machine before its moment.
 	startDelay       = 300 * time.Millisecond
 	progressInterval = 10 * time.Second
 )
 
-// conductor leads a rehearsal from the set-up to the report.
-type conductor struct {
-	*player
+// coordinator leads a rehearsal from the set-up to the report.
+type coordinator struct {
+	*runner
 	evidence
 	began, started, closed, verified time.Time
 	setUp                            time.Duration
@@ -42,8 +42,8 @@ type conductor struct {
 	closes int64
 }
 
-// conduct plays the machine's own parts as any other does, and conducts beside them.
-func (p *player) conduct(ctx context.Context) (*report.Report, error) {
+// coordinate runs the machine's own parts, as every machine does, and meanwhile leads the rehearsal.
+func (p *runner) coordinate(ctx context.Context) (*report.Report, error) {
 	inbox := filepath.Join(p.Dir, inboxFolder)
 	if _, err := os.Stat(filepath.Join(p.Dir, historyFile)); err == nil {
 		return nil, fmt.Errorf("%s holds the history of an earlier run: name a new folder", p.Dir)
@@ -52,25 +52,25 @@ func (p *player) conduct(ctx context.Context) (*report.Report, error) {
 		return nil, err
 	}
 	defer os.RemoveAll(inbox)
-	listener, err := net.Listen("tcp", node.ListenAddress(p.Conductor))
+	listener, err := net.Listen("tcp", node.ListenAddress(p.Coordinator))
 	if err != nil {
 		return nil, err
 	}
-	sheet := &http.Server{Handler: cue.NewSheet(p.Token, inbox), ReadHeaderTimeout: time.Minute}
-	go func() { _ = sheet.Serve(listener) }() // It ends with the Close below.
+	server := &http.Server{Handler: event.NewServer(p.Token, inbox), ReadHeaderTimeout: time.Minute}
+	go func() { _ = server.Serve(listener) }() // It ends with the Close below.
 	defer func() {
-		// The last machine to hand in its part must hear that it arrived.
+		// The last machine to hand in its part must get its answer before the server closes.
 		answered, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
-		_ = errors.Join(sheet.Shutdown(answered), sheet.Close()) // Nobody needs the sheet any more.
+		_ = errors.Join(server.Shutdown(answered), server.Close()) // Nobody needs the server any more.
 	}()
 
-	performed := make(chan error, 1)
-	go func() { performed <- p.perform(ctx) }()
-	c := &conductor{player: p, began: time.Now()}
+	finished := make(chan error, 1)
+	go func() { finished <- p.runParts(ctx) }()
+	c := &coordinator{runner: p, began: time.Now()}
 	failure := c.holdElection(ctx)
 	unread := c.readRecord(ctx, failure != nil)
-	if err := errors.Join(p.give(ctx, cueEnd, nil), <-performed); ctx.Err() != nil {
+	if err := errors.Join(p.announce(ctx, eventEnd, nil), <-finished); ctx.Err() != nil {
 		return nil, errors.New("the rehearsal was interrupted, and its nodes are stopped")
 	} else if err != nil {
 		return nil, err
@@ -78,11 +78,11 @@ func (p *player) conduct(ctx context.Context) (*report.Report, error) {
 	return c.judge(ctx, failure, unread), nil
 }
 
-// errMachineFailed needs no line in the report, since the machine gives its own.
+// errMachineFailed is left out of the report, because the machine that failed reports the cause.
 var errMachineFailed = errors.New("a machine failed")
 
 // holdElection takes the election from its first entry to the checker's verdict.
-func (c *conductor) holdElection(ctx context.Context) (err error) {
+func (c *coordinator) holdElection(ctx context.Context) (err error) {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	defer func() {
@@ -91,7 +91,7 @@ func (c *conductor) holdElection(ctx context.Context) (err error) {
 		}
 	}()
 	go func() {
-		if _, err := c.cues.Await(ctx, cueFailed); err == nil {
+		if _, err := c.events.Await(ctx, eventFailed); err == nil {
 			abort(errMachineFailed)
 		}
 	}()
@@ -110,12 +110,12 @@ func (c *conductor) holdElection(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	return c.awaitAll(ctx, cueSettled)
+	return c.awaitAll(ctx, eventSettled)
 }
 
-func (c *conductor) awaitAll(ctx context.Context, name string) error {
+func (c *coordinator) awaitAll(ctx context.Context, name string) error {
 	for _, m := range c.Machines {
-		if _, err := c.cues.Await(ctx, name+m.Host); err != nil {
+		if _, err := c.events.Await(ctx, name+m.Host); err != nil {
 			return err
 		}
 	}
@@ -123,7 +123,7 @@ func (c *conductor) awaitAll(ctx context.Context, name string) error {
 }
 
 // open does what the officer, the registrars and the mixers' owners do before a poll.
-func (c *conductor) open(ctx context.Context) error {
+func (c *coordinator) open(ctx context.Context) error {
 	e := c.election
 	c.Logf("starting %d replicas, %d issuers, %d intake nodes and %d mixers", len(e.Replicas), len(e.Issuers), len(e.Intakes), len(e.Mixers))
 	if c.From == "" {
@@ -156,11 +156,11 @@ func (c *conductor) open(ctx context.Context) error {
 		return err
 	}
 	c.setUp = time.Since(c.began)
-	return c.give(ctx, cueOpen, nil)
+	return c.announce(ctx, eventOpen, nil)
 }
 
 // approve waits for the keys and the roll, and approves them.
-func (c *conductor) approve(ctx context.Context) error {
+func (c *coordinator) approve(ctx context.Context) error {
 	id, err := c.identity(election.Party{Role: election.Officer})
 	if err == nil {
 		_, err = officer.Open(ctx, id, 0)
@@ -168,7 +168,7 @@ func (c *conductor) approve(ctx context.Context) error {
 	return err
 }
 
-func (c *conductor) postAsOfficer(ctx context.Context, entry election.Entry) error {
+func (c *coordinator) postAsOfficer(ctx context.Context, entry election.Entry) error {
 	officer, err := c.identity(election.Party{Role: election.Officer})
 	if err == nil {
 		_, err = officer.Board.Post(ctx, officer.Sign(entry))
@@ -176,7 +176,7 @@ func (c *conductor) postAsOfficer(ctx context.Context, entry election.Entry) err
 	return err
 }
 
-func (c *conductor) postRollAndBackups(ctx context.Context) error {
+func (c *coordinator) postRollAndBackups(ctx context.Context) error {
 	parties, ctx := errgroup.WithContext(ctx)
 	for _, who := range (workload.Counts{election.Registrar: c.Registrars, election.Mixer: len(c.election.Mixers)}).Nodes() {
 		parties.Go(func() error {
@@ -194,7 +194,7 @@ func (c *conductor) postRollAndBackups(ctx context.Context) error {
 }
 
 // poll starts the voters, and returns when all have finished.
-func (c *conductor) poll(ctx context.Context) error {
+func (c *coordinator) poll(ctx context.Context) error {
 	if c.From != "" {
 		// The voters are known already, so they are checked while the nodes catch up.
 		if err := errors.Join(c.readLog(ctx), c.readVoters()); err != nil {
@@ -202,7 +202,7 @@ func (c *conductor) poll(ctx context.Context) error {
 		}
 		c.Logf("the saved voters are checked; waiting until the nodes have caught up")
 	}
-	if err := c.awaitAll(ctx, cueReady); err != nil {
+	if err := c.awaitAll(ctx, eventReady); err != nil {
 		return err
 	}
 	start, err := c.closeAfter(ctx, time.Now().Add(startDelay+c.workload.LeadIn()))
@@ -214,18 +214,18 @@ func (c *conductor) poll(ctx context.Context) error {
 	} else {
 		c.Logf("the poll is open after %.1f s: %d voters arrive over %v", c.setUp.Seconds(), c.workload.Voters(), c.workload.Duration())
 	}
-	if err = c.cues.Give(ctx, cueStart, start, nil); err == nil {
+	if err = c.events.Announce(ctx, eventStart, start, nil); err == nil {
 		c.started, err = c.start(ctx)
 	}
 	if err != nil {
 		return err
 	}
 	wait.Sleep(ctx, time.Until(c.started.Add(c.workload.Duration())))
-	return c.awaitAll(ctx, cueVoted)
+	return c.awaitAll(ctx, eventVoted)
 }
 
 // mix closes the poll, and returns when the checker has accepted the result.
-func (c *conductor) mix(ctx context.Context) error {
+func (c *coordinator) mix(ctx context.Context) error {
 	if err := c.pause(ctx, BeforeClose); err != nil {
 		return err
 	}
@@ -239,11 +239,11 @@ func (c *conductor) mix(ctx context.Context) error {
 		return err
 	}
 	c.closed = time.Now()
-	if err := c.cues.Give(ctx, cueClose, c.closed, nil); err != nil {
+	if err := c.events.Announce(ctx, eventClose, c.closed, nil); err != nil {
 		return err
 	}
 	c.Logf("the poll is closed: mixing and decrypting, while the checker follows")
-	verified, err := c.cues.Await(ctx, cueVerified)
+	verified, err := c.events.Await(ctx, eventVerified)
 	if err != nil {
 		return err
 	}
@@ -257,7 +257,7 @@ func (c *conductor) mix(ctx context.Context) error {
 
 // watchProgress says now and then how things stand. It returns when the log has
 // stood still for longer than the workload can explain.
-func (c *conductor) watchProgress(ctx context.Context) error {
+func (c *coordinator) watchProgress(ctx context.Context) error {
 	patience := c.Patience + c.workload.LongestLull()
 	stalled, cancel := context.WithCancel(ctx)
 	defer cancel()

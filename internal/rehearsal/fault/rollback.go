@@ -14,20 +14,20 @@ import (
 	"hustings/internal/util/wait"
 )
 
-// While the moment of a rollback is not known, its node is copied this many
-// times in each stretch of its age, but no more often than minCopyInterval.
+// Until the time of a rollback is known, its node's data is copied at intervals of the
+// rollback's age divided by copiesPerAge, and no more often than minCopyInterval.
 const (
 	copiesPerAge    = 8
 	minCopyInterval = 200 * time.Millisecond
 )
 
-type pastKey struct {
+type rollbackKey struct {
 	fault int
 	node  election.Party
 }
 
-// past keeps the copies of a node's data that one rollback may need.
-type past struct {
+// A rollback keeps the copies of a node's data that one fault may need.
+type rollback struct {
 	target Target
 	dir    string
 	age    time.Duration
@@ -45,20 +45,20 @@ type dated struct {
 	at time.Time
 }
 
-func newPast(target Target, fault int, age time.Duration) *past {
-	p := &past{target: target, dir: filepath.Join(target.Scratch, fmt.Sprint(fault)), age: age, kept: make(chan struct{})}
+func newRollback(target Target, fault int, age time.Duration) *rollback {
+	p := &rollback{target: target, dir: filepath.Join(target.Scratch, fmt.Sprint(fault)), age: age, kept: make(chan struct{})}
 	p.wanted, p.release = context.WithCancel(context.Background())
 	return p
 }
 
 // keep copies the node's data until the rollback fires. Each copy pauses the
-// node for a moment, so it makes a single one where it can know when.
-func (p *past) keep(ctx context.Context, d *Director, f workload.Fault) {
+// node for a moment, so once the fault's time is known it makes only the one that is needed.
+func (p *rollback) keep(ctx context.Context, d *Injector, f workload.Fault) {
 	defer close(p.kept)
 	defer context.AfterFunc(ctx, p.release)()
 	ctx = p.wanted
 
-	start, err := p.copyUntil(ctx, d.stage.Start)
+	start, err := p.copyUntil(ctx, d.env.Start)
 	if err != nil {
 		return
 	}
@@ -82,7 +82,7 @@ func (p *past) keep(ctx context.Context, d *Director, f workload.Fault) {
 }
 
 // copyUntil makes copies at intervals until await returns.
-func (p *past) copyUntil(ctx context.Context, await func(context.Context) (time.Time, error)) (at time.Time, err error) {
+func (p *rollback) copyUntil(ctx context.Context, await func(context.Context) (time.Time, error)) (at time.Time, err error) {
 	known := make(chan struct{})
 	go func() {
 		at, err = await(ctx)
@@ -98,7 +98,7 @@ func (p *past) copyUntil(ctx context.Context, await func(context.Context) (time.
 	}
 }
 
-func (p *past) copy(at time.Time) {
+func (p *rollback) copy(at time.Time) {
 	var earlier *host.Snapshot
 	if n := len(p.copies); n > 0 {
 		earlier = p.copies[n-1].Snapshot
@@ -117,7 +117,7 @@ func (p *past) copy(at time.Time) {
 
 // rollBack kills the node and gives it the latest copy that is old enough. If
 // none is, the node did not exist that long ago, and its folder is left empty.
-func (p *past) rollBack(now time.Time) (restart func(), err error) {
+func (p *rollback) rollBack(now time.Time) (restart func(), err error) {
 	defer p.target.Node.Kill()() // It must not run on while a copy is being finished.
 	p.release()
 	<-p.kept
@@ -136,9 +136,9 @@ func (p *past) rollBack(now time.Time) (restart func(), err error) {
 	return p.target.Node.Replace(from)
 }
 
-// forgetPasts deletes the copies that were kept for fault i.
-func (d *Director) forgetPasts(i int) {
-	for key, p := range d.pasts {
+// dropSnapshots deletes the copies that were kept for fault i.
+func (d *Injector) dropSnapshots(i int) {
+	for key, p := range d.rollbacks {
 		if key.fault == i {
 			p.release()
 			<-p.kept

@@ -9,17 +9,17 @@ import (
 	"hustings/internal/util/wait"
 )
 
-// Gate carries TCP connections, and can be shut. While it is shut nothing
+// Proxy carries TCP connections, and can be shut. While it is shut nothing
 // passes, not even the end of a connection, and neither side is told: a cut
-// cable looks the same. What was sent arrives once it opens. The zero Gate is open.
-type Gate struct {
+// cable looks the same. What was sent arrives once it opens. The zero Proxy is open.
+type Proxy struct {
 	mu     sync.Mutex
 	cuts   int
 	opened chan struct{} // closed when the last cut heals
 }
 
-// Cut shuts the gate until heal is called.
-func (g *Gate) Cut() (heal func()) {
+// Cut shuts the proxy until heal is called.
+func (g *Proxy) Cut() (heal func()) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.cuts++; g.cuts == 1 {
@@ -34,7 +34,7 @@ func (g *Gate) Cut() (heal func()) {
 	}
 }
 
-func (g *Gate) await(ctx context.Context) {
+func (g *Proxy) await(ctx context.Context) {
 	g.mu.Lock()
 	shut, opened := g.cuts > 0, g.opened
 	g.mu.Unlock()
@@ -45,7 +45,7 @@ func (g *Gate) await(ctx context.Context) {
 
 // Forward passes connections from one address on to another until ctx ends.
 // It returns the address that it listens on, for which port 0 picks a port.
-func (g *Gate) Forward(ctx context.Context, from, to string) (string, error) {
+func (g *Proxy) Forward(ctx context.Context, from, to string) (string, error) {
 	l, err := new(net.ListenConfig).Listen(ctx, "tcp", from)
 	if err != nil {
 		return "", err
@@ -61,7 +61,7 @@ func (g *Gate) Forward(ctx context.Context, from, to string) (string, error) {
 	return l.Addr().String(), nil
 }
 
-func (g *Gate) carry(ctx context.Context, near net.Conn, to string) {
+func (g *Proxy) carry(ctx context.Context, near net.Conn, to string) {
 	defer near.Close()
 	g.await(ctx)
 	far, err := new(net.Dialer).DialContext(ctx, "tcp", to)
@@ -71,7 +71,7 @@ func (g *Gate) carry(ctx context.Context, near net.Conn, to string) {
 	defer far.Close()
 	ended := make(chan struct{}, 2)
 	pump := func(dst, src net.Conn) {
-		_, _ = io.Copy(dst, gatedReader{ctx, g, src}) // However it ends, both sides are closed.
+		_, _ = io.Copy(dst, heldReader{ctx, g, src}) // However it ends, both sides are closed.
 		ended <- struct{}{}
 	}
 	go pump(near, far)
@@ -82,14 +82,14 @@ func (g *Gate) carry(ctx context.Context, near net.Conn, to string) {
 	}
 }
 
-type gatedReader struct {
-	ctx  context.Context
-	gate *Gate
-	from io.Reader
+type heldReader struct {
+	ctx   context.Context
+	proxy *Proxy
+	from  io.Reader
 }
 
-func (r gatedReader) Read(p []byte) (int, error) {
+func (r heldReader) Read(p []byte) (int, error) {
 	n, err := r.from.Read(p)
-	r.gate.await(r.ctx)
+	r.proxy.await(r.ctx)
 	return n, err
 }

@@ -1,10 +1,10 @@
-// Package crowd generates voters, who use the real client.
+// Package loadgen generates voters, who use the real client.
 //
 // The load is open-loop: each voter starts at their moment whether or not
 // earlier ones are done, and a wait is measured from that moment, so a slow
 // generator makes the figures worse and never better. The package only records
 // what was sent and answered. Package history judges it.
-package crowd
+package loadgen
 
 import (
 	"context"
@@ -31,8 +31,8 @@ const maxAtOnce = 100_000
 
 const maxBallast = 256 << 20
 
-// Crowd is one machine's share of a workload's voters.
-type Crowd struct {
+// Generator is one machine's share of a workload's voters.
+type Generator struct {
 	Election *election.Election
 	Workload *workload.Workload
 	// Shard, from 0, picks one of Shards equal shares.
@@ -54,9 +54,9 @@ type Crowd struct {
 
 // Run starts each voter at their moment after start, and returns when all are
 // done. If ctx ends, those under way are recorded as unanswered.
-func (c *Crowd) Run(ctx context.Context, start time.Time) error {
-	// Voters make much garbage and keep little. Memory that is never touched makes
-	// the collector, which must scan every voter's stack, run that much less often.
+func (c *Generator) Run(ctx context.Context, start time.Time) error {
+	// Voters allocate much and keep little, and each collection scans every voter's stack.
+	// This unused block enlarges the heap, so that collections come less often.
 	defer runtime.KeepAlive(make([]byte, min(c.Workload.Voters()<<12, maxBallast)))
 	var visits sync.WaitGroup
 	defer visits.Wait()

@@ -1,4 +1,4 @@
-package crowd
+package loadgen
 
 import (
 	"bytes"
@@ -26,7 +26,7 @@ const (
 )
 
 // isNewDevice spreads the new devices evenly over the voters, and over the shards.
-func (c *Crowd) isNewDevice(voter int) bool {
+func (c *Generator) isNewDevice(voter int) bool {
 	_, fraction := math.Modf(float64(voter+1) * math.Phi)
 	return fraction < c.NewDevices
 }
@@ -34,7 +34,7 @@ func (c *Crowd) isNewDevice(voter int) bool {
 // device is a browser that has never seen the election. It has its own connections,
 // and does not know which replicas are well.
 type device struct {
-	*Crowd
+	*Generator
 	ctx   context.Context
 	http  *http.Client
 	pool  *hedge.Pool
@@ -43,7 +43,7 @@ type device struct {
 
 // loadPage fetches what the voting page needs before it can claim, in the page's order.
 // It tries until ctx ends.
-func (c *Crowd) loadPage(ctx context.Context, a workload.Arrival) error {
+func (c *Generator) loadPage(ctx context.Context, a workload.Arrival) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel() // Requests that lost a race end here.
 	d := &device{c, ctx, &http.Client{Transport: new(http.Transport)}, hedge.NewPool(len(c.Replicas), leastHedge, mostHedge), a.Number % len(c.Replicas)}

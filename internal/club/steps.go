@@ -28,8 +28,8 @@ import (
 // The wait before a mailing that failed is tried again doubles from the first to the last.
 const firstMailRetry, lastMailRetry = time.Minute, 32 * time.Minute
 
-// conduct takes the steps of the officer, the registrar and the mixer's operator.
-func (c *club) conduct(ctx context.Context) error {
+// takeSteps takes the steps of the officer, the registrar and the mixer's operator.
+func (c *club) takeSteps(ctx context.Context) error {
 	self := c.ids[election.Officer]
 	if err := officer.Start(ctx, self); err != nil {
 		return err

@@ -1,10 +1,13 @@
-// Package cue keeps the machines of a rehearsal in step.
+// Package event keeps the machines of a rehearsal in step.
 //
-// A cue is a name that is given once, with a moment and perhaps a note. One
-// machine keeps the Sheet, and all give and await cues through a Client. Moments
-// travel as ages, so the machines' clocks need not agree. Nothing here runs a
-// command: each machine decides from its own files what a cue means.
-package cue
+// An event has a name, a time and perhaps a note, and is announced once. The coordinator
+// runs the Server, and every machine announces and awaits events through a Client. A time
+// is sent as its distance from now, so the machines' clocks need not agree. Nothing here
+// runs a command: each machine decides from its own files what an event means.
+//
+// The paths keep the first release's name for an event, "cue", so that a rehearsal of an
+// upgrade can run both releases together.
+package event
 
 import (
 	"bytes"
@@ -31,8 +34,8 @@ const (
 	retryDelay = 100 * time.Millisecond
 )
 
-// Cue is something that has happened, or is set to.
-type Cue struct {
+// Event is something that has happened, or is set to.
+type Event struct {
 	At   time.Time
 	Note json.RawMessage
 }
@@ -43,52 +46,52 @@ type message struct {
 }
 
 type slot struct {
-	given chan struct{}
-	once  sync.Once
-	cue   Cue
+	announced chan struct{}
+	once      sync.Once
+	event     Event
 }
 
-// Sheet serves the cues, and takes in files, for clients that hold its token.
-type Sheet struct {
+// Server serves the events, and takes in files, for clients that hold its token.
+type Server struct {
 	token, inbox string
 	slots        sync.Map
 	mux          *http.ServeMux
 }
 
-// NewSheet returns an empty sheet that stores files in the folder inbox.
-func NewSheet(token, inbox string) *Sheet {
-	s := &Sheet{token: token, inbox: inbox, mux: http.NewServeMux()}
+// NewServer returns an empty server that stores files in the folder inbox.
+func NewServer(token, inbox string) *Server {
+	s := &Server{token: token, inbox: inbox, mux: http.NewServeMux()}
 	s.mux.HandleFunc("GET /cue/{name}", s.await)
-	s.mux.HandleFunc("PUT /cue/{name}", s.give)
+	s.mux.HandleFunc("PUT /cue/{name}", s.announce)
 	s.mux.HandleFunc("PUT /file/{name}", s.store)
 	return s
 }
 
-func (s *Sheet) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+s.token)) != 1 {
-		http.Error(w, "this is the conductor of another rehearsal", http.StatusForbidden)
+		http.Error(w, "this is the coordinator of another rehearsal", http.StatusForbidden)
 		return
 	}
 	s.mux.ServeHTTP(w, r)
 }
 
-func (s *Sheet) slot(r *http.Request) *slot {
-	value, _ := s.slots.LoadOrStore(r.PathValue("name"), &slot{given: make(chan struct{})})
+func (s *Server) slot(r *http.Request) *slot {
+	value, _ := s.slots.LoadOrStore(r.PathValue("name"), &slot{announced: make(chan struct{})})
 	return value.(*slot)
 }
 
-func (s *Sheet) await(w http.ResponseWriter, r *http.Request) {
+func (s *Server) await(w http.ResponseWriter, r *http.Request) {
 	slot := s.slot(r)
 	select {
-	case <-slot.given:
-		_ = json.NewEncoder(w).Encode(message{time.Since(slot.cue.At), slot.cue.Note}) // The client asks again.
+	case <-slot.announced:
+		_ = json.NewEncoder(w).Encode(message{time.Since(slot.event.At), slot.event.Note}) // The client asks again.
 	case <-time.After(pollTime):
 		w.WriteHeader(http.StatusServiceUnavailable)
 	case <-r.Context().Done():
 	}
 }
 
-func (s *Sheet) give(w http.ResponseWriter, r *http.Request) {
+func (s *Server) announce(w http.ResponseWriter, r *http.Request) {
 	var m message
 	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxNoteSize)).Decode(&m); err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
@@ -96,12 +99,12 @@ func (s *Sheet) give(w http.ResponseWriter, r *http.Request) {
 	}
 	slot := s.slot(r)
 	slot.once.Do(func() {
-		slot.cue = Cue{time.Now().Add(-m.Age), m.Note}
-		close(slot.given)
+		slot.event = Event{time.Now().Add(-m.Age), m.Note}
+		close(slot.announced)
 	})
 }
 
-func (s *Sheet) store(w http.ResponseWriter, r *http.Request) {
+func (s *Server) store(w http.ResponseWriter, r *http.Request) {
 	f, err := os.OpenFile(filepath.Join(s.inbox, filepath.Base(r.PathValue("name"))), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err == nil {
 		defer f.Close()
@@ -112,21 +115,21 @@ func (s *Sheet) store(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// Client reaches a sheet.
+// Client reaches a server.
 type Client struct {
 	url, token string
 	patience   time.Duration
 	http       *http.Client
 }
 
-// NewClient returns a client of the sheet at address, a host and port. Its calls
-// try again until the sheet has been out of reach for as long as patience.
+// NewClient returns a client of the server at address, a host and port. Its calls
+// try again until the server has been out of reach for as long as patience.
 func NewClient(address, token string, patience time.Duration) *Client {
 	return &Client{"http://" + address, token, patience, &http.Client{Transport: new(http.Transport)}}
 }
 
-// Give gives a cue, with a note that is encoded as JSON. Only the first call for a name counts.
-func (c *Client) Give(ctx context.Context, name string, at time.Time, note any) error {
+// Announce announces an event, with a note that is encoded as JSON. Only the first call for a name counts.
+func (c *Client) Announce(ctx context.Context, name string, at time.Time, note any) error {
 	encoded, err := json.Marshal(note)
 	if err != nil {
 		return err
@@ -138,39 +141,39 @@ func (c *Client) Give(ctx context.Context, name string, at time.Time, note any) 
 	return err
 }
 
-// Await returns a cue once it has been given.
-func (c *Client) Await(ctx context.Context, name string) (Cue, error) {
+// Await returns an event once it has been announced.
+func (c *Client) Await(ctx context.Context, name string) (Event, error) {
 	answer, err := c.call(ctx, http.MethodGet, "/cue/"+url.PathEscape(name), 2*pollTime, func() (io.Reader, error) {
 		return http.NoBody, nil
 	})
 	if err != nil {
-		return Cue{}, err
+		return Event{}, err
 	}
 	now := time.Now()
 	var m message
 	err = json.Unmarshal(answer, &m)
-	return Cue{now.Add(-m.Age), m.Note}, err
+	return Event{now.Add(-m.Age), m.Note}, err
 }
 
-// Once awaits a cue until ctx ends, and returns a function that waits for its
+// Once awaits an event until ctx ends, and returns a function that waits for its
 // moment. Every call of that function gives the very same moment.
 func (c *Client) Once(ctx context.Context, name string) func(context.Context) (time.Time, error) {
-	var cue Cue
+	var event Event
 	var err error
 	known := make(chan struct{})
 	go func() {
-		cue, err = c.Await(ctx, name)
+		event, err = c.Await(ctx, name)
 		close(known)
 	}()
 	return func(ctx context.Context) (time.Time, error) {
 		if !wait.For(ctx, known) {
 			return time.Time{}, context.Cause(ctx)
 		}
-		return cue.At, err
+		return event.At, err
 	}
 }
 
-// Send copies the file at path to the sheet's inbox, under name.
+// Send copies the file at path to the server's inbox, under name.
 func (c *Client) Send(ctx context.Context, name, path string) error {
 	_, err := c.call(ctx, http.MethodPut, "/file/"+url.PathEscape(name), time.Hour, func() (io.Reader, error) {
 		return os.Open(path) // The transport closes it.
@@ -193,7 +196,7 @@ func (c *Client) call(ctx context.Context, method, path string, timeout time.Dur
 		case err == nil:
 			heard = time.Now()
 		case time.Since(heard) > c.patience:
-			return nil, fmt.Errorf("the conductor cannot be reached: %w", err)
+			return nil, fmt.Errorf("the coordinator cannot be reached: %w", err)
 		default:
 			if !wait.Sleep(ctx, retryDelay) {
 				return nil, context.Cause(ctx)
