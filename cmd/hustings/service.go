@@ -25,7 +25,7 @@ func newServiceCommand() *cobra.Command {
 			unit, home, err := systemd.Install(cmd.Context())
 			if err == nil {
 				fmt.Fprintf(cmd.ErrOrStderr(), "%s is running, and starts with the machine. Its log: journalctl -u %[1]s\n"+
-					"The node's folder is now %s. Run later commands there, with 'sudo -u hustings'.\n", unit, home)
+					"The node's folder is now %s. For later commands, open a shell with 'sudo -u hustings sh', and go there.\n", unit, home)
 			}
 			return err
 		},
