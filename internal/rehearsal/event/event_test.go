@@ -25,7 +25,7 @@ func TestTheFirstEventCountsAndFilesArrive(t *testing.T) {
 		t.Errorf("got %v with note %s (%v), want %v with note 1", got.At, got.Note, err, start)
 	}
 
-	if err := client.Send(ctx, "../copy", "cue_test.go"); err != nil {
+	if err := client.Send(ctx, "../copy", "event_test.go"); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := os.Stat(filepath.Join(inbox, "copy")); err != nil {
