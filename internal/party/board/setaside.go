@@ -12,6 +12,7 @@ import (
 	"hustings/internal/party/board/consensus"
 	"hustings/internal/party/board/logstore"
 	"hustings/internal/party/board/notary"
+	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
 	"hustings/internal/util/durable"
@@ -31,19 +32,20 @@ type liars struct {
 	Term uint64 `json:"term"`
 }
 
+// loadLiars takes a damaged file for a lost one. The other replicas say again who is barred.
 func (r *replica) loadLiars() error {
 	data, err := durable.ReadFile(r.path(liarsFile), maxLiarsSize)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
+	} else if err != nil {
+		return err
 	}
-	if err == nil {
-		err = json.Unmarshal(data, &r.liars)
+	if err := election.RefuseLater(data, liarsVersion); err != nil {
+		return fmt.Errorf("%s: %w", r.path(liarsFile), err)
 	}
-	if err == nil && r.liars.Version != liarsVersion {
-		err = fmt.Errorf("it has version %d, and this release reads version %d", r.liars.Version, liarsVersion)
-	}
-	if err != nil {
-		return fmt.Errorf("%s: %w; if the file is damaged, delete it, and the replica learns from the others who is barred", r.path(liarsFile), err)
+	if err := json.Unmarshal(data, &r.liars); err != nil || r.liars.Version != liarsVersion {
+		r.liars = liars{}
+		r.log.Warn("the list of barred replicas is damaged, so the replica starts without it", "file", r.path(liarsFile), "error", err)
 	}
 	return nil
 }

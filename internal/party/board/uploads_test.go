@@ -20,7 +20,8 @@ func TestARegistrarCannotFillAReplicasDisk(t *testing.T) {
 	put := func(n int) int {
 		data := fmt.Append(nil, n)
 		url := fmt.Sprintf("%s/chunk/%x", peer.URL, sha256.Sum256(data))
-		resp := must(peer.Client.Do(must(http.NewRequestWithContext(c.context(), http.MethodPut, url, io.MultiReader(bytes.NewReader(data))))))
+		resp, err := peer.Client.Do(must(http.NewRequestWithContext(c.context(), http.MethodPut, url, io.MultiReader(bytes.NewReader(data)))))
+		c.check(err)
 		defer resp.Body.Close()
 		return resp.StatusCode
 	}
