@@ -28,6 +28,14 @@ type lie struct {
 	at    time.Time
 }
 
+func workOf(node election.Party, p faultymixer.Prompt) Work {
+	return Work{node, p.Box, p.Stage == mixer.Decrypt, p.Number}
+}
+
+func (l lie) covers(node election.Party, p faultymixer.Prompt) bool {
+	return l.work == workOf(node, p) && l.stage == p.Stage
+}
+
 // AnswerMixer returns the function that answers the prompts of a mixer run by package faultymixer.
 func (d *Injector) AnswerMixer(ctx context.Context, node election.Party) func(line string) string {
 	answering := make(chan struct{}, 1) // A killed run may still be asking when the next one starts.
@@ -39,6 +47,11 @@ func (d *Injector) AnswerMixer(ctx context.Context, node election.Party) func(li
 		err := json.Unmarshal([]byte(line), &p)
 		answer := ""
 		for i, f := range d.w.Faults {
+			// A restarted mixer may repeat work that is already on the record. A lie that has
+			// fired is then told again, or the mixer would release two versions of that work.
+			if l, given := lies[i]; given && l.covers(node, p) {
+				answer = faultymixer.Lie
+			}
 			if err != nil || !f.MayHit(node) || d.hasFired(i) {
 				continue
 			}
@@ -65,19 +78,19 @@ func reached(f workload.Fault, p faultymixer.Prompt) bool {
 
 // cheat reports whether fault i makes the current work wrong.
 func (d *Injector) cheat(ctx context.Context, i int, node election.Party, p faultymixer.Prompt, lies map[int]lie) (bool, error) {
-	work := Work{node, p.Box, p.Stage == mixer.Decrypt, p.Number}
+	work := workOf(node, p)
 	if l, given := lies[i]; given {
 		// Only later work in the same box shows that the lie's work has ended, and no
 		// shuffle is later than a decryption.
 		if l.work == work || l.work.Box != work.Box || l.work.Decryption && !work.Decryption {
-			return l.work == work && l.stage == p.Stage, nil
+			return l.covers(node, p), nil
 		}
-		delete(lies, i)
 		if published, err := d.env.Published(ctx, l.work); err != nil {
 			return false, err
 		} else if published {
 			return false, d.note(ctx, i, node, l.at)
 		}
+		delete(lies, i)
 	}
 	for _, other := range lies {
 		if other.work == work {
