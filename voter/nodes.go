@@ -39,7 +39,8 @@ type nodes struct {
 	urls []string
 	http *http.Client
 	pool *hedge.Pool
-	// belief is the number of nodes that must repeat a refusal.
+	// belief is the number of nodes that must give the same refusal before the client
+	// believes it.
 	belief int
 	window *window
 }
@@ -76,7 +77,8 @@ type exchange[T any] struct {
 	done map[int]bool
 }
 
-// reply is a node's well-formed answer: a value, a proved refusal or a bare one.
+// A reply is a node's well-formed answer. It holds a value, or a refusal with or
+// without proof.
 type reply[T any] struct {
 	value   T
 	taken   *TakenError
@@ -107,7 +109,8 @@ func (x *exchange[T]) collect(ctx context.Context, need int) error {
 			_ = hedge.Pause(ctx, round) // The loop notices the end of ctx.
 		}
 	}
-	// What the nodes said is not to be believed, so it is not wrapped.
+	// Too few nodes agree for their refusals to be believed. They are quoted and not
+	// wrapped, so that no caller acts on them.
 	return fmt.Errorf("too few %s nodes answered: %w (the last answers: %s)", x.role, context.Cause(ctx), fmt.Sprint(last))
 }
 

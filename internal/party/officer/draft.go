@@ -1,6 +1,6 @@
-// Package officer is the returning officer's side of an election: the election
-// file and the parties' cards, the manifest and address book that follow from
-// them, and the officer's four entries on the board.
+// Package officer is the returning officer's side of an election: the election file and
+// the parties' cards, the manifest and address book that follow from them, and the
+// entries with which the officer starts, approves, changes and ends the election.
 //
 // The officer gathers public cards only, and so holds no other party's secret.
 package officer

@@ -92,8 +92,8 @@ func (p *Pool) order(plan Plan) (order []int, delay time.Duration) {
 	return append(order, last...), min(max(3*p.usual, p.least), p.most)
 }
 
-// settle notes that winner gave the last answer that was needed, in took. Those
-// asked before it that gave none are shunned.
+// settle records that the node winner gave the last answer that was needed, after the
+// time took. Nodes that were asked before it and have not answered are shunned.
 func (p *Pool) settle(asked []int, winner int, took time.Duration, answered func(node int) bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -128,12 +128,14 @@ func Gather[T any](ctx context.Context, p *Pool, plan Plan, try func(node int) (
 	var (
 		asked, extra int
 		helped       bool
-		// permit is set while the call waits for its place among those that hedge.
+		// permit is set while the call waits to become one of the maxHedging calls that
+		// may ask extra nodes.
 		permit chan<- struct{}
 	)
 	defer func() {
-		// A hedge that did not help keeps its place a while. Otherwise places would
-		// pass quickly among calls that were about to be answered anyway.
+		// If asking an extra node did not help, the call keeps its permit for a while.
+		// Otherwise the permits would pass quickly from one such call to the next, and
+		// would limit nothing.
 		if helped {
 			<-p.hedging
 		} else if extra > 0 {
