@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"hustings/internal/crypto/group"
+	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/testkit/electiontest"
 )
@@ -54,8 +55,8 @@ var slicedRecords = []recordCase{
 const everyMixer = "mixer:1, mixer:2, mixer:3"
 
 var brokenSlices = []recordCase{
-	{name: "a result rests on wrong shares", check: "A13", party: everyMixer, build: sliced(wrongShare)},
-	{name: "a result rests on a wrong slice", check: "A13", party: everyMixer, build: sliced(wrongSlice)},
+	{name: "D8: a result rests on wrong shares", check: "A13", party: everyMixer, build: sliced(wrongShare)},
+	{name: "D8: a result rests on a wrong slice", check: "A13", party: everyMixer, build: sliced(wrongSlice)},
 	{name: "a result rests on an invalid slice", check: "A13", party: everyMixer, rejected: []string{"mixer:1 D7"}, build: sliced(invalidSlice)},
 	{name: "a result rests on a wrong slice proof", check: "A13", party: everyMixer, rejected: []string{"mixer:3 A30"}, build: sliced(wrongSum)},
 	{name: "a result rests on a wrong lot", check: "A13", party: everyMixer, rejected: []string{"mixer:1 A11"}, build: sliced(wrongLot)},
@@ -91,6 +92,38 @@ func editSliced(edit func(p *poll, log [][]byte) [][]byte) func(*poll) files {
 		sliced(sliceFaults{})(p)
 		return p.FilesOf(edit(p, append([][]byte(nil), p.Entries...)))
 	}
+}
+
+// wideRecords need a ballot of two elements. They spoil only the second, which no check of the first can notice.
+var wideRecords = []recordCase{
+	{name: "the slices hold", build: sliced(sliceFaults{})},
+	{name: "D8: a second element is wrong in a slice", check: "A13", party: everyMixer, build: sliced(sliceFaults{Slice: spoils{0: copyLastElement(1)}})},
+	{name: "a second element is wrong in a shuffle", check: "A12", party: "mixer:1", rejected: []string{"mixer:1 S15"}, build: func(p *poll) files {
+		p.PostShuffle(p.NewShuffle(0, 0, p.FirstList(), copyLastElement(2)))
+		return p.Files()
+	}},
+	{name: "a second share is wrong in a decryption", rejected: []string{"mixer:2 D5"}, build: func(p *poll) files {
+		last := mixAll(p)
+		p.Post(p.NewDecryption(1, last, copyLastElement(1)))
+		return conclude(p, last)
+	}},
+}
+
+// copyLastElement puts a list's last element in the given place too.
+func copyLastElement(place int) electiontest.Spoil {
+	return func(rows []byte) { copy(rows[place*group.ElementSize:], rows[len(rows)-group.ElementSize:]) }
+}
+
+func TestWideVectors(t *testing.T) {
+	checkVectors(t, "v2/wide.json", func() vectors {
+		base := openPoll(t, electiontest.Config{Suite: election.Production, Contests: []count.Contest{
+			{ID: "board", Rule: count.ScottishSTV, Seats: 2, Candidates: 60},
+			{ID: "audit", Rule: count.Approval, Seats: 2, Candidates: 3},
+			{ID: "merger", Rule: count.Motion},
+		}}, len(markings))
+		base.Close()
+		return makeVectors(t, base, sliced(sliceFaults{}), wideRecords)
+	})
 }
 
 func TestSlicesHoldOrTheCheatIsNamed(t *testing.T) { runCases(t, slicedRecords) }

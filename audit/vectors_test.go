@@ -11,8 +11,11 @@ import (
 	"strings"
 	"testing"
 
+	"hustings/audit"
+	"hustings/internal/crypto/group"
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 	"hustings/internal/testkit/electiontest"
 )
 
@@ -100,11 +103,23 @@ func TestVectors(t *testing.T) {
 	})
 }
 
+var unsafeRecords = []recordCase{
+	{name: "the suite is insecure", check: "A3", party: "officer:1", build: func(p *poll) files {
+		f := p.Files()
+		f[record.ManifestFile] = bytes.Replace(f[record.ManifestFile], []byte(election.Production), []byte(election.TestSmall), 1)
+		return f
+	}},
+	{name: "a ballot has no claim", check: "C8", party: "issuers", build: func(p *poll) files {
+		forged := p.Sign(p.NewBallot(p.NewVoters(1)[0], p.Pack(markings[0]), group.RandomScalar()))
+		return p.FilesOf(slices.Insert(slices.Clone(p.Entries), lastOf(p.Entries, election.KindLastCall), forged))
+	}},
+}
+
 func TestVersion2Vectors(t *testing.T) {
 	checkVectors(t, "v2/checker.json", func() vectors {
 		base := openPoll(t, electiontest.Config{Suite: election.Production}, len(markings))
 		base.Close()
-		return makeVectors(t, base, sliced(sliceFaults{}), slices.Concat(slicedRecords, brokenSlices, goodRecords, brokenJoins))
+		return makeVectors(t, base, sliced(sliceFaults{}), slices.Concat(slicedRecords, brokenSlices, goodRecords, brokenJoins, unsafeRecords))
 	})
 }
 
@@ -121,7 +136,7 @@ func checkVectors(t *testing.T, name string, afresh func() vectors) {
 	}
 	for _, c := range v.Cases {
 		t.Run(c.Name, func(t *testing.T) {
-			r := verify(t, c.apply(v.Files))
+			r, _ := audit.Verify(t.Context(), save(t, c.apply(v.Files)), audit.Options{}) // The report holds the error.
 			if c.Check != "" {
 				wantFailure(t, r, c.Check, c.Party)
 			} else if r.Election != v.Election || r.Seed != v.Seed || string(must(json.Marshal(r.Result))) != string(must(json.Marshal(v.Result))) {

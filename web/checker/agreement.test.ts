@@ -28,7 +28,7 @@ async function agree(folder: string, second: () => Promise<Report>, ...flags: st
 
 const agreeOn = (folder: string) => agree(folder, () => checkRecord([folderSource(folder)]));
 
-for (const file of ["checker", "custodians", "v2/checker", "v2/custodians", "v2/boxes"]) {
+for (const file of ["checker", "custodians", "v2/checker", "v2/custodians", "v2/boxes", "v2/wide"]) {
   const { cases, seed, result } = recordVectors(file);
   for (const { name, files, check, party, rejected = [] } of cases) {
     test(`${file}.json: ${name}`, async (t) => {
@@ -89,9 +89,9 @@ test("both count random STV contests, full of ties, alike", async (t) => {
   }
 });
 
-/** Rehearses a small election of four boxes, up to two elements wide, in which two mixers cheat. It returns the record's folder. */
-async function rehearse(t: TestContext, suite: string, voters: number): Promise<string> {
-  const workload = {
+/** Returns a small election of four boxes, up to two elements wide, in which two mixers cheat. */
+function federation(voters: number) {
+  return {
     name: "second-checker",
     seed: 1,
     members: voters + 10,
@@ -113,6 +113,10 @@ async function rehearse(t: TestContext, suite: string, voters: number): Promise<
       { at: "decrypt:50%", do: "cheat", node: "mixer:3" },
     ],
   };
+}
+
+/** Rehearses a workload with three mixers, and returns the record's folder. */
+async function rehearse(t: TestContext, suite: string, workload: object): Promise<string> {
   const folder = writeFolder(t, new Map([["workload.json", utf8(JSON.stringify(workload))]]));
   const cluster = ["--replicas=3", "--issuers=3", "--intakes=1", "--mixers=3", `--suite=${suite}`];
   const { status, stderr } = await hustings(
@@ -134,7 +138,7 @@ for (const [suite, voters] of [
   ["test-small", 200],
 ] as const) {
   test(`the second checker passes a fresh rehearsal on ${suite}, and names its cheats`, async (t) => {
-    const folder = await rehearse(t, suite, voters);
+    const folder = await rehearse(t, suite, federation(voters));
     const second = async () => {
       const { status, stdout, stderr } = await secondCheck(folder, "--json --allow-insecure");
       assert.equal(status, 0, stdout + stderr);
@@ -150,6 +154,22 @@ for (const [suite, voters] of [
     assert.match(refused.stdout, /FAILED check A3/);
   });
 }
+
+// A paper of 108 elements makes chunks of 303 plaintexts, so the first mixer's slice has chunks 0 and 3.
+test("both checkers put slices of several chunks back in order", async (t) => {
+  const contests = generate(3, (i) => ({
+    id: `c${i}`,
+    rule: "scottish-stv",
+    seats: 1,
+    candidates: 1000,
+    zipf: 3,
+    mean_marks: 1,
+  }));
+  const workload = { name: "wide", seed: 1, members: 950, contests, arrivals: [{ seconds: 5, per_second: 190 }] };
+  const folder = await rehearse(t, "test-small", workload);
+  const second = () => checkRecord([folderSource(folder)], { allowInsecure: true });
+  assert.equal((await agree(folder, second, "--allow-insecure")).verdict, "verified");
+});
 
 test("a failed check exits 1 and shows no result, in every output mode", async (t) => {
   const { files } = cases.find(({ name }) => name === "a ballot is swapped in a shuffle") ?? assert.fail();

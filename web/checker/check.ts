@@ -64,7 +64,7 @@ function checkManifest(bytes: Uint8Array, options: Options, report: Report): Ele
   if (options.election !== undefined && !isNamed(election, options.election)) {
     throw new Fault("A2", "publisher", `this is the record of another election, ${fingerprint}`);
   }
-  if (insecure && !options.allowInsecure) throw new Fault("A3", "officer", `the groups are ${groups}`);
+  if (insecure && !options.allowInsecure) throw new Fault("A3", partyName("officer", 0), `the groups are ${groups}`);
   return election;
 }
 

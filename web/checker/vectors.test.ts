@@ -1,8 +1,10 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { firstFalseEquation } from "../protocol/batch.ts";
-import { fromHex, fromUtf8, hex, utf8 } from "../protocol/bytes.ts";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { firstFalseEquation, firstFalseSignature } from "../protocol/batch.ts";
+import { fromHex, fromUtf8, hex, join, utf8 } from "../protocol/bytes.ts";
 import type { Box } from "../protocol/classes.ts";
+import type { Entry } from "../protocol/entry.ts";
 import { Failure } from "../protocol/failure.ts";
 import { encodeAll } from "../protocol/group.ts";
 import { at, generate } from "../protocol/lists.ts";
@@ -12,6 +14,7 @@ import { resultDigest, type Result, type Turnout } from "../protocol/result.ts";
 import { suites, type SuiteName } from "../protocol/suite.ts";
 import {
   bytes64,
+  LOGS,
   mutate,
   points,
   readVectors,
@@ -28,6 +31,7 @@ import { verifyFork } from "./fork.ts";
 import { List } from "./list.ts";
 import { Log } from "./log.ts";
 import { tilePath } from "./record.ts";
+import { Roll } from "./roll.ts";
 import { Generators, readShuffle } from "./shuffle.ts";
 import { countVersion1 } from "./testing.ts";
 import { encodeKeys, firstFalseVote } from "./votes.ts";
@@ -52,8 +56,7 @@ type DealVectors = Record<"election" | "joint_key", string> &
   Record<"deals" | "public_shares", string[]> & {
     suite: SuiteName;
     threshold: number;
-    bad_first_deals: { why: string; value: string }[];
-  };
+  } & Record<"bad_first_deals" | "bad_last_deals", { why: string; value: string }[]>;
 
 for (const v of readVectors("credentials") as DealVectors[]) {
   const { g2 } = suites[v.suite];
@@ -61,11 +64,18 @@ for (const v of readVectors("credentials") as DealVectors[]) {
   const verify = (deal: Uint8Array, dealer = 1) => verifyDeal({ ...sharing, holders: v.deals.length, dealer }, deal);
 
   test(`credentials.json: deals on ${v.suite}`, () => {
-    const keys = issuerKeys(
-      g2,
-      v.deals.map((deal, i) => verify(fromHex(deal), i + 1)),
-    );
-    assert.equal(hex(encodeAll(keys)), v.joint_key + v.public_shares.join(""));
+    const keys = (deals: string[]) =>
+      issuerKeys(
+        g2,
+        deals.map((deal, i) => verify(fromHex(deal), i + 1)),
+      );
+    assert.equal(hex(encodeAll(keys(v.deals))), v.joint_key + v.public_shares.join(""));
+    for (const { why, value } of v.bad_last_deals)
+      assert.equal(
+        verdict(() => keys(v.deals.with(-1, value))),
+        why.slice(0, 2),
+        why,
+      );
     for (const { why, value } of v.bad_first_deals)
       assert.equal(
         verdict(() => verify(fromHex(value))),
@@ -211,8 +221,8 @@ for (const v of readVectors("v2/count") as BoxCountVectors[]) {
   });
 }
 
-for (const version of VERSIONS) {
-  const { manifest, rolls, steps } = readVectors(`${version}log`) as LogVectors;
+for (const file of LOGS) {
+  const { manifest, rolls, steps } = readVectors(file) as LogVectors;
   const election = loadElection(utf8(manifest));
 
   /** Returns a log that checks each vote as it comes. */
@@ -227,7 +237,7 @@ for (const version of VERSIONS) {
     if (entry.kind === "roll") log.roll.supply(entry, [bytes64(rolls[hex(entry.keys.digest)] ?? "")]);
   }
 
-  test(`${version}log.json: each step is appended, or refused by the check that it names`, () => {
+  test(`${file}.json: each step is appended, or refused by the check that it names`, () => {
     const log = newLog();
     for (const { name, entry, refusal } of steps) {
       assert.equal(
@@ -239,14 +249,44 @@ for (const version of VERSIONS) {
     assert.equal(log.size, steps.filter(({ refusal }) => !refusal).length);
   });
 
-  test(`fuzz: a changed claim or ballot of ${version}log.json is refused`, () => {
+  if (!steps.some(({ name }) => name === "ballot")) continue;
+  test(`fuzz: a changed claim or ballot of ${file}.json is refused`, () => {
     const log = newLog();
     for (const { name, entry } of steps.filter(({ refusal }) => !refusal)) {
       if (name === "claim" || name === "ballot") fuzz(bytes64(entry), 15, (bytes) => log.append(bytes));
       append(log, bytes64(entry));
     }
   });
+}
 
+test("C6: neither an approval nor an amendment may make the roll heavier than 10¹³ votes", () => {
+  const real = loadElection(utf8((readVectors("log") as LogVectors).manifest));
+  // The heaviest weight that a manifest allows would need ten million members.
+  const election = { ...real, classes: real.classes.map((each) => ({ ...each, weight: 5e12 })) };
+  let [roll, hash]: [Roll, Uint8Array] = [new Roll(election), new Uint8Array(32)];
+  function list(first: number, rows: number) {
+    for (const party of election.cards.registrar.keys()) {
+      const entry = { party, first, keys: { rows, rowSize: 32 }, body: new Uint8Array() } as Entry<"roll">;
+      roll.extend(entry);
+      roll.supply(entry, [new Uint8Array(32 * rows)]);
+      hash = sha256(join([utf8("hustings/v2/roll"), hash]));
+    }
+  }
+  const approve = (members: number) =>
+    verdict(() => roll.approve({ agreed: { members, roll: hash } } as Entry<"approve">));
+  list(0, 3);
+  assert.equal(approve(3), "C6");
+  [roll, hash] = [new Roll(election), new Uint8Array(32)];
+  list(0, 2);
+  assert.equal(approve(2), "ok");
+  list(2, 1);
+  assert.equal(
+    verdict(() => roll.amend({ added: 1, struck: 0, roll: hash } as Entry<"amend">)),
+    "C6",
+  );
+});
+
+for (const version of VERSIONS) {
   test(`${version}record.json: proofs of a fork`, () => {
     const { manifest, forks } = readVectors(`${version}record`) as typeof record;
     for (const [name, fork] of Object.entries(forks)) {
@@ -274,6 +314,24 @@ test("fuzz: a changed proof of a fork is refused, unless its value is the same",
 test("a tile's number is written in groups of three digits", () => {
   assert.equal(tilePath(0, 1234067, 256), "tile/0/x001/x234/067");
   assert.equal(tilePath("entries", 0, 8), "tile/entries/000.p/8");
+});
+
+test("two false signatures that cancel do not pass in a batch", () => {
+  const suite = suites["test-small"];
+  const signed = suite.g1.base;
+  const all = [1n, 2n, 0n].map((factor) => ({ signed, signature: signed.multiply(factor) }));
+  assert.equal(firstFalseSignature(suite, suite.g2.base, all), all[1]);
+});
+
+test("errors in two proofs about lists do not cancel in their sum", async () => {
+  const proofs = [5n, -5n].map((error) => ({
+    lists: [],
+    equations: [{ check: "S14", message: "", terms: [[error, group.base] as const] }],
+  }));
+  assert.deepEqual(
+    (await batch.failures(proofs)).map((failure) => failure?.check),
+    ["S14", "S14"],
+  );
 });
 
 test("two false equations that cancel do not pass in a batch", () => {

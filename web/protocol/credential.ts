@@ -27,7 +27,7 @@ export function blind(election: Context, credential: Uint8Array, secret: Uint8Ar
   return { message, factor, blinded: message.multiply(factor).toBytes() };
 }
 
-/** Tells whether one issuer's answer is right (S1 and S3), given its encoded public share. */
+/** Tells whether one issuer's answer is right (B1 and B3), given its encoded public share. */
 export function isShare({ suite }: Context, blinding: Blinding, share: Uint8Array, publicShare: Uint8Array): boolean {
   const [point, blinded] = [decodeProper(suite.g1, share), decodeProper(suite.g1, blinding.blinded)];
   const key = decodeProper(suite.g2, publicShare);
@@ -36,7 +36,7 @@ export function isShare({ suite }: Context, blinding: Blinding, share: Uint8Arra
 
 /**
  * Combines a threshold of answers, keyed by each issuer's index from 0, into the signature.
- * It returns undefined if that fails S1 or S2; isShare then finds the wrong answers.
+ * It returns undefined if that fails B1 or B2; isShare then finds the wrong answers.
  */
 export function unblind(
   { suite }: Context,

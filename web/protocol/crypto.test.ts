@@ -81,7 +81,7 @@ test("proofs.json", () => {
 
 type CredentialVectors = { suite: SuiteName } & Record<"public_shares" | "shares", string[]> &
   Record<"election" | "joint_key" | "message" | "blinding_secret" | "factor" | "blinded" | "signature", string> &
-  Record<"bad_points" | "bad_signatures", { why: string; value: string }[]>;
+  Record<"bad_points" | "bad_signatures" | "bad_first_shares", { why: string; value: string }[]>;
 
 for (const v of readVectors("credentials") as CredentialVectors[]) {
   test(`credentials.json: signing on ${v.suite}`, () => {
@@ -99,7 +99,9 @@ for (const v of readVectors("credentials") as CredentialVectors[]) {
     assert.deepEqual(combine(4, 1, 3), fromHex(v.signature));
     assert.equal(combine(0, 1), undefined);
     assert.ok(isShare(election, blinding, share(1), fromHex(at(v.public_shares, 1))));
-    assert.ok(!isShare(election, blinding, share(1), fromHex(at(v.public_shares, 2))));
+    for (const { why, value } of v.bad_first_shares) {
+      assert.ok(!isShare(election, blinding, fromHex(value), fromHex(at(v.public_shares, 0))), why);
+    }
 
     for (const { why, value } of v.bad_points) assert.equal(decodeProper(suite.g1, fromHex(value)), undefined, why);
     const message = credentialMessage(election, fromHex(v.message));

@@ -9,7 +9,7 @@ import { jointKeys } from "./keys.ts";
 import { at, distinct, generate } from "./lists.ts";
 import { checkSigningKeys, loadElection } from "./manifest.ts";
 import { Layout } from "./marks.ts";
-import { bytes64, mutate, readVectors, seeded, verdict, VERSIONS, type LogVectors } from "./testing.ts";
+import { bytes64, LOGS, mutate, readVectors, seeded, verdict, VERSIONS, type LogVectors } from "./testing.ts";
 
 const log = readVectors("log") as LogVectors;
 const election = loadElection(utf8(log.manifest));
@@ -20,18 +20,25 @@ type RecordVectors = { manifest: string } & Record<"checkpoints" | "receipts", R
 const record = readVectors("record") as RecordVectors;
 const recordElection = loadElection(utf8(record.manifest));
 
+for (const file of LOGS) {
+  test(`${file}.json: manifests`, () => {
+    const log = readVectors(file) as LogVectors;
+    const { id } = loadElection(utf8(log.manifest));
+    assert.deepEqual([hex(id), spell(id)], [log.election, log.fingerprint]);
+    for (const [name, { fill = "", times = 0, ...edit }] of Object.entries(log.bad_manifests)) {
+      const text = log.manifest.replace(edit.old, edit.new.replaceAll("*", fill.repeat(times)));
+      assert.equal(
+        verdict(() => checkSigningKeys(loadElection(utf8(text)))),
+        name.slice(0, 2),
+        name,
+      );
+    }
+  });
+}
+
 for (const version of VERSIONS) {
   const log = readVectors(`${version}log`) as LogVectors;
   const election = loadElection(utf8(log.manifest));
-
-  test(`${version}log.json: manifests`, () => {
-    assert.equal(hex(election.id), log.election);
-    assert.equal(spell(election.id), log.fingerprint);
-    for (const [name, edit] of Object.entries(log.bad_manifests)) {
-      const found = verdict(() => checkSigningKeys(loadElection(utf8(log.manifest.replace(edit.old, edit.new)))));
-      assert.equal(found, name.slice(0, 2), name);
-    }
-  });
 
   test(`${version}log.json: voting codes`, () => {
     for (const { typed, key } of log.codes) {

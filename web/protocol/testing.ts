@@ -15,7 +15,7 @@ export interface LogVectors {
   manifest: string;
   election: string;
   fingerprint: string;
-  bad_manifests: Record<string, { old: string; new: string }>;
+  bad_manifests: Record<string, { old: string; new: string; fill?: string; times?: number }>;
   /** Version 2 has an address book too. */
   network?: string;
   bad_networks?: Record<string, { old: string; new: string }>;
@@ -49,6 +49,9 @@ export function verdict(run: () => unknown): string {
 
 /** The folders of the two versions' vectors. */
 export const VERSIONS = ["", "v2/"];
+
+/** The vectors that offer entries to a log. */
+export const LOGS = ["log", "v2/log", "v2/rules"];
 
 /** Returns a repeatable source of whole numbers below a bound. */
 export function seeded(seed: string): (bound: number) => number {

@@ -212,14 +212,14 @@ func badSpellings(t *testing.T, good [pointSize]byte) map[string][pointSize]byte
 	}
 	s := BLS12381()
 	return map[string][pointSize]byte{
-		"zeros":               {},
-		"identity":            {0xc0},
-		"identity flag":       edit(func(b *[pointSize]byte) { b[0] |= flagIdentity }),
-		"no compression flag": edit(func(b *[pointSize]byte) { b[0] &^= flagCompressed }),
-		"off the curve":       {0: 0x80, 47: 1},
-		"order 3":             new(torsion(t, 3)).Bytes(),
-		"plus order 3":        shift(t, s, good, 1, new(torsion(t, 3)).Bytes()),
-		"plus order 11":       shift(t, s, good, 1, new(torsion(t, 11)).Bytes()),
+		"P1: zeros":               {},
+		"P1: identity":            {0xc0},
+		"P1: identity flag":       edit(func(b *[pointSize]byte) { b[0] |= flagIdentity }),
+		"P1: no compression flag": edit(func(b *[pointSize]byte) { b[0] &^= flagCompressed }),
+		"P3: off the curve":       {0: 0x80, 47: 1},
+		"P4: order 3":             new(torsion(t, 3)).Bytes(),
+		"P4: plus order 3":        shift(t, s, good, 1, new(torsion(t, 3)).Bytes()),
+		"P4: plus order 11":       shift(t, s, good, 1, new(torsion(t, 11)).Bytes()),
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"flag"
 	"maps"
+	"math/big"
 	"os"
 	"slices"
 	"testing"
@@ -48,6 +49,8 @@ type vectors struct {
 	Shares         []hexBytes  `json:"shares"`
 	Signature      hexBytes    `json:"signature"`
 	BadFirstDeals  []badVector `json:"bad_first_deals"`
+	BadLastDeals   []badVector `json:"bad_last_deals"`
+	BadFirstShares []badVector `json:"bad_first_shares"`
 	BadPoints      []badVector `json:"bad_points"`
 	BadSignatures  []badVector `json:"bad_signatures"`
 }
@@ -105,26 +108,48 @@ func freshVectors(t *testing.T, name string, s Suite) vectors {
 
 	first := v.Deals[0]
 	splice := func(at int, part []byte) hexBytes { return slices.Concat(first[:at], part, first[at+len(part):]) }
-	identity, bad := Key{}, map[string][pointSize]byte{"identity": {}, "padding": {0: 1, 47: 1}}
+	identity, bad := Key{}, map[string][pointSize]byte{"B1: identity": {}, "B1: padding": {0: 1, 47: 1}}
 	if s == BLS12381() {
 		identity[0], bad = flagCompressed|flagIdentity, badSpellings(t, Signature(v.Signature))
-		bad["x is not below p"] = [pointSize]byte(slices.Concat([]byte{0x9f}, slices.Repeat([]byte{0xff}, pointSize-1)))
+		bad["P2: x is not below p"] = [pointSize]byte(slices.Concat([]byte{0x9f}, slices.Repeat([]byte{0xff}, pointSize-1)))
 	}
 	v.BadFirstDeals = []badVector{
-		{"D1: one byte short", first[:len(first)-1]},
-		{"D2: a commitment is the identity", splice(len(Key{}), identity[:])},
-		{"D3: the response is not reduced", splice(len(first)-32, slices.Repeat([]byte{0xff}, 32))},
-		{"D4: the deal of issuer 2", v.Deals[1]},
-		{"D4: a sealed share was changed", splice(3*len(Key{}), []byte{^first[3*len(Key{})]})},
+		{"J1: one byte short", first[:len(first)-1]},
+		{"J2: a commitment is the identity", splice(len(Key{}), identity[:])},
+		{"J3: the response is not reduced", splice(len(first)-32, slices.Repeat([]byte{0xff}, 32))},
+		{"J4: the deal of issuer 2", v.Deals[1]},
+		{"J4: a sealed share was changed", splice(3*len(Key{}), []byte{^first[3*len(Key{})]})},
 	}
+	v.BadLastDeals = []badVector{{"J5: the secrets add up to zero", v.cancellingDeal(s, recipients)}}
+	v.BadFirstShares = []badVector{{"B3: the share of issuer 2", v.Shares[1]}}
 	for _, why := range slices.Sorted(maps.Keys(bad)) {
 		v.BadPoints = append(v.BadPoints, badVector{why, new(bad[why])[:]})
 	}
 	v.BadSignatures = []badVector{
-		{"one issuer's share", v.Shares[0]},
-		{"twice the signature", new(shift(t, s, Signature(v.Signature), 1, Signature(v.Signature)))[:]},
+		{"B2: one issuer's share", v.Shares[0]},
+		{"B2: twice the signature", new(shift(t, s, Signature(v.Signature), 1, Signature(v.Signature)))[:]},
 	}
 	return v
+}
+
+// cancellingDeal returns a valid deal for the last issuer, who has learnt the other issuers' secrets.
+func (v *vectors) cancellingDeal(s Suite, recipients [][32]byte) []byte {
+	sharing := dkg.Sharing[Key]{Group: s, Election: [32]byte(v.Election), Purpose: "credential key", Threshold: v.Threshold, Holders: len(recipients)}
+	numerators, denominator := dkg.Lagrange([]int{1, 2, 3})
+	var sum scalar
+	for dealer, deal := range v.Deals[:len(recipients)-1] {
+		sharing.Dealer = dealer + 1
+		for i, numerator := range numerators {
+			share := decodeScalar(must(sharing.Open(deal, i+1, must(ecdh.X25519().NewPrivateKey(v.DecryptionKeys[i])))))
+			share.Mul(&share, new(intScalar(new(big.Int).Neg(numerator))))
+			sum.Add(&sum, &share)
+		}
+	}
+	divisor := []scalar{intScalar(denominator)}
+	invertAll(divisor)
+	sum.Mul(&sum, &divisor[0])
+	sharing.Dealer = len(recipients)
+	return must(sharing.Deal(encodeScalar(sum), recipients))
 }
 
 func TestSpecificationVectors(t *testing.T) {
@@ -152,6 +177,17 @@ func TestSpecificationVectors(t *testing.T) {
 			for _, bad := range v.BadFirstDeals {
 				if dkg.CheckDeal(s, election, 1, v.Threshold, len(v.Deals), bad.Value) == nil {
 					t.Errorf("accepted a deal: %s", bad.Why)
+				}
+			}
+			for _, bad := range v.BadLastDeals {
+				deals := [][]byte{v.Deals[0], v.Deals[1], v.Deals[2], v.Deals[3], bad.Value}
+				if _, _, err := dkg.Combine(s, v.Threshold, 5, deals); err == nil || dkg.CheckDeal(s, election, 5, v.Threshold, 5, bad.Value) != nil {
+					t.Errorf("a deal must pass alone, and fail with the others: %s", bad.Why)
+				}
+			}
+			for _, bad := range v.BadFirstShares {
+				if s.CheckShare(Key(v.PublicShares[0]), Blinded(v.Blinded), Share(bad.Value)) == nil {
+					t.Errorf("accepted a share: %s", bad.Why)
 				}
 			}
 			for _, bad := range v.BadPoints {

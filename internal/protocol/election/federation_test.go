@@ -70,6 +70,7 @@ func (s *story) generateClassKeys(t *testing.T) {
 	}
 	s.refuse("L1 no such class", election.Malformed, &election.Deal{Class: 3, Deal: deal.Deal})
 	s.refuse("L5 one class's deal for another", election.Forged, &election.Deal{Class: 2, Deal: deal.Deal})
+	s.refuse("E1 hold without custodians", election.OutOfOrder, &election.EscrowConfirm{Holder: election.Party{Role: election.Mixer}})
 	s.PostIssuerKeys()
 	for _, mixer := range s.AllMixers() {
 		s.Post(s.NewMixerKey(mixer, s.MixerSecrets(mixer)), s.NewBackup(mixer, s.MixerSecrets(mixer)))
@@ -197,20 +198,20 @@ func (s *story) changePaper() {
 
 // badFederations are edits that break one of version 2's rules and keep the manifest's encoding.
 var badFederations = map[string]edit{
-	"M1 later version":         {`"version": 2`, `"version": 3`},
-	"M1 classes in version 1":  {`"version": 2`, `"version": 1`},
-	"M1 no time zone":          {" \"time_zone\": \"Europe/London\",\n", ""},
-	"M1 abbreviated zone":      {"Europe/London", "BST"},
-	"M1 majority for seats":    {`   "seats": 2,`, "   \"majority\": \"2/3\",\n   \"seats\": 2,"},
-	"M6 majority under half":   {`"2/3"`, `"49.99%"`},
-	"M6 majority above all":    {`"2/3"`, `"3/2"`},
-	"M7 quorum of none":        {`"10%"`, `"0"`},
-	"C1 one id twice":          {`"id": "south"`, `"id": "north"`},
-	"C1 weight of zero":        {`"weight": 250`, `"weight": 0`},
-	"C1 weight too large":      {`"weight": 250`, `"weight": 1000001`},
-	"C2 unknown class":         {"    \"north\"\n", "    \"west\"\n"},
-	"C2 classes out of order":  {"    \"north\"\n", "    \"south\",\n    \"north\"\n"},
-	"M5 empty list of classes": {"[\n    \"north\"\n   ]", "[]"},
+	"M1 later version":         {Old: `"version": 2`, New: `"version": 3`},
+	"M1 classes in version 1":  {Old: `"version": 2`, New: `"version": 1`},
+	"M1 no time zone":          {Old: " \"time_zone\": \"Europe/London\",\n", New: ""},
+	"M1 abbreviated zone":      {Old: "Europe/London", New: "BST"},
+	"M1 majority for seats":    {Old: `   "seats": 2,`, New: "   \"majority\": \"2/3\",\n   \"seats\": 2,"},
+	"M6 majority under half":   {Old: `"2/3"`, New: `"49.99%"`},
+	"M6 majority above all":    {Old: `"2/3"`, New: `"3/2"`},
+	"M7 quorum of none":        {Old: `"10%"`, New: `"0"`},
+	"C1 one id twice":          {Old: `"id": "south"`, New: `"id": "north"`},
+	"C1 weight of zero":        {Old: `"weight": 250`, New: `"weight": 0`},
+	"C1 weight too large":      {Old: `"weight": 250`, New: `"weight": 1000001`},
+	"C2 unknown class":         {Old: "    \"north\"\n", New: "    \"west\"\n"},
+	"C2 classes out of order":  {Old: "    \"north\"\n", New: "    \"south\",\n    \"north\"\n"},
+	"M5 empty list of classes": {Old: "[\n    \"north\"\n   ]", New: "[]"},
 }
 
 func TestAFederationsLogEndsInTheRightState(t *testing.T) {
@@ -257,9 +258,5 @@ func TestCorrectionsShowInTheirLanguages(t *testing.T) {
 	}
 	if s.Contests[0].Candidates[0].Name != "Candidate 1" {
 		t.Error("a correction changed the manifest")
-	}
-	last := &election.Correct{Number: election.MaxCorrections + 1, Text: "Board"}
-	if refusal := s.CheckCorrection(last, make([]election.Entry, election.MaxCorrections)); refusal == nil || refusal.Reason != election.TooLarge {
-		t.Errorf("one correction too many: %v", refusal)
 	}
 }

@@ -18,46 +18,6 @@ func TestHolderThresholds(t *testing.T) {
 	}
 }
 
-func TestStandInRules(t *testing.T) {
-	p := electiontest.New(t, electiontest.Config{Mixers: 3, Custodians: 3})
-	p.Open()
-	list := p.Close()
-	want := func(reason election.Reason, entry election.Entry) {
-		t.Helper()
-		if refusal := p.State.Peek(entry).Refusal; refusal == nil || refusal.Reason != reason {
-			t.Errorf("a %s entry gave %v, want %s", entry.Kind(), refusal, reason)
-		}
-	}
-	decryption := func(holder, lost, number int) election.Entry {
-		return &election.HolderDecryption{
-			Holder:     election.Party{Role: election.Mixer, Index: holder},
-			Decryption: election.Decryption{Mixer: lost, Number: number, Shares: election.Blob{RowSize: 32}},
-		}
-	}
-	shuffle := &election.StandInShuffle{Number: 1, Output: list, Proof: election.Blob{RowSize: 1}}
-
-	p.StandIn(1, 0)
-	want(election.Taken, &election.StandIn{Custodian: 0, Target: 1})
-	want(election.TooEarly, shuffle)
-	want(election.OutOfOrder, decryption(0, 1, 1))
-
-	p.StandIn(1, 1, 2)
-	want(election.OutOfOrder, &election.StandIn{Custodian: 0, Target: 2})
-	want(election.OutOfOrder, decryption(1, 1, 1))
-	want(election.OutOfOrder, decryption(0, 1, 2))
-	p.Post(shuffle, decryption(0, 1, 1), decryption(0, 1, 2), decryption(2, 1, 1))
-	shuffle.Number, shuffle.Output.Rows = 2, 1
-	want(election.Malformed, shuffle)
-}
-
-func TestNoEscrowWithoutCustodians(t *testing.T) {
-	p := electiontest.New(t, electiontest.Config{})
-	p.Post(&election.Start{})
-	if p.State.Peek(&election.EscrowConfirm{Holder: election.Party{Role: election.Mixer}}).Refusal == nil {
-		t.Error("a hold was allowed")
-	}
-}
-
 func TestHolderRefusesASharingForOtherKeys(t *testing.T) {
 	p := electiontest.New(t, electiontest.Config{Custodians: 3})
 	p.Open()

@@ -30,10 +30,12 @@ type vectors struct {
 	Steps        []step            `json:"steps"`
 }
 
-// edit replaces the first Old in a text with New.
+// edit replaces the first Old in a text with New, in which each * stands for Times copies of Fill.
 type edit struct {
-	Old string `json:"old"`
-	New string `json:"new"`
+	Old   string `json:"old"`
+	New   string `json:"new"`
+	Fill  string `json:"fill,omitempty"`
+	Times int    `json:"times,omitempty"`
 }
 
 type codeVector struct {
@@ -141,7 +143,7 @@ func writeVectors(t *testing.T) {
 		Manifest: string(s.Bytes), Election: s.ID, Fingerprint: s.Fingerprint(), BadManifests: badFederations,
 		Codes: []codeVector{{s.FormatCode(code), &key}, {s.FormatCode(election.Code{Slot: 5, Class: 3}), nil}},
 		Rolls: s.rolls(), Steps: s.steps,
-		BadNetworks: map[string]edit{"N1 a node left out": {`"intake:1"`, `"mixer:9"`}, "N2 another URL": {"intake0.example", "board0.example"}},
+		BadNetworks: map[string]edit{"N1 a node left out": {Old: `"intake:1"`, New: `"mixer:9"`}, "N2 another URL": {Old: "intake0.example", New: "board0.example"}},
 	}
 	book := &record.Network{Version: record.NetworkVersion, Nodes: map[election.Party]record.Address{}}
 	for _, role := range []election.Role{election.Board, election.Issuer, election.Intake} {
@@ -151,6 +153,13 @@ func writeVectors(t *testing.T) {
 	}
 	v.Network = string(book.Bytes())
 	vectortest.Pin(t, vectorsDir+"v2/log.json", v)
+
+	s = tellRules(t)
+	vectortest.Pin(t, vectorsDir+"v2/rules.json", vectors{
+		About:    "As log.json. In a bad manifest, each * in new stands for fill, repeated as often as times says.",
+		Manifest: string(s.Bytes), Election: s.ID, Fingerprint: s.Fingerprint(), BadManifests: badRules,
+		Codes: []codeVector{}, Rolls: s.rolls(), Steps: s.steps,
+	})
 }
 
 func readVectors(t testing.TB, name string) (vectors, *election.Election) {
@@ -169,13 +178,15 @@ func readVectors(t testing.TB, name string) (vectors, *election.Election) {
 	return v, e
 }
 
-func (x edit) of(text string) []byte { return []byte(strings.Replace(text, x.Old, x.New, 1)) }
+func (x edit) of(text string) []byte {
+	return []byte(strings.Replace(text, x.Old, strings.ReplaceAll(x.New, "*", strings.Repeat(x.Fill, x.Times)), 1))
+}
 
 func TestVectors(t *testing.T) {
 	if flag.Lookup("update").Value.String() == "true" {
 		writeVectors(t)
 	}
-	for _, name := range []string{"log.json", "v2/log.json"} {
+	for _, name := range []string{"log.json", "v2/log.json", "v2/rules.json"} {
 		t.Run(name, func(t *testing.T) { checkVectors(t, name) })
 	}
 }
