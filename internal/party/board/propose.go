@@ -100,7 +100,9 @@ func (r *replica) enter(raw []byte) (election.Outcome, *ticket) {
 	if outcome := r.state.Peek(entry); outcome.Refusal != nil {
 		return outcome, nil
 	}
-	// The state machine has no clock, and an early End would give up the grace for outages yet to come.
+	// The state machine has no clock, so the replica must refuse an End that comes
+	// before the deadline. It would take away the grace period for outages that have
+	// not happened yet.
 	if end, ok := entry.(*election.End); ok && r.now().Unix() < end.Deadline {
 		return election.Outcome{Refusal: &election.Refusal{Reason: election.TooEarly, Message: "the poll cannot be ended before its closing time"}}, nil
 	}
@@ -184,8 +186,9 @@ func (r *replica) dropTaken(batch []*ticket) []*ticket {
 	return rest
 }
 
-// taken reports whether the log already has this entry or a rival to it, such as another
-// ballot under the same credential. That never changes, so the entry needs no check.
+// taken reports whether the log already has this entry, or one that excludes it, such
+// as another ballot under the same credential. That never changes, so the entry needs
+// no check.
 func (r *replica) taken(entry election.Entry) (election.Outcome, bool) {
 	if entry == nil {
 		return election.Outcome{}, false

@@ -15,7 +15,8 @@ import (
 const (
 	// replayStep is how many entries are read at once where the log is replayed.
 	replayStep = 1 << 15
-	// gentleStep is how many entries are checked at once during the poll. So few use two cores at most.
+	// gentleStep is how many entries are checked at once during the poll. That is few
+	// enough to use at most two cores.
 	gentleStep = 128
 )
 

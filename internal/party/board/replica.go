@@ -1,11 +1,12 @@
 // Package board is a replica of the public bulletin board.
 //
-// A submitted entry is parsed and peeked at, checked in a batch unless it is a
-// ballot, and proposed to consensus. Every replica checks each committed entry
-// that it has not checked already, applies it to the election's state machine,
-// and appends it to the public log if the state machine accepts it. It syncs the
-// log, signs the new checkpoint, and gathers the other replicas' signatures. The
-// answer leaves once a standing checkpoint covers the outcome.
+// A replica parses each submitted entry, and first looks whether the log already
+// decides it. If not, it checks the entry in a batch, unless it is a ballot, and
+// proposes it to consensus. Every replica checks each committed entry that it has not
+// checked already, applies it to the election's state machine, and appends it to the
+// public log if the state machine accepts it. It syncs the log, signs the new
+// checkpoint, and gathers the other replicas' signatures. The answer leaves once a
+// standing checkpoint covers the outcome.
 //
 // On every replica:
 //  1. The log is a function of the committed batches alone. A leader can delay
@@ -231,7 +232,7 @@ func (r *replica) openRest(options Options) error {
 	if err != nil {
 		return err
 	}
-	r.blobs = &blobs{e: r.e, store: chunks, swarm: chunk.NewSwarm(chunks, r.node.Holders())}
+	r.blobs = &blobs{e: r.e, store: chunks, swarm: chunk.NewSwarm(chunks, r.node.ChunkPeers())}
 	r.node.WatchSwarm(r.blobs.swarm)
 	r.verifier = verifier.New(verifier.Config{State: r.state, Put: chunks.Put, Chunks: r.blobs.swarm, Store: chunks, Scope: verifier.ScopeCount})
 

@@ -96,11 +96,11 @@ func (a application) Restore(ctx context.Context, snapshot consensus.Snapshot, f
 
 // download extends the store from have entries to the given tree, and fetches
 // the roll that the new entries name. The state is not touched.
-func (r *replica) download(ctx context.Context, have int64, tree tlog.Tree, holder int) error {
+func (r *replica) download(ctx context.Context, have int64, tree tlog.Tree, source int) error {
 	failed := make([]bool, len(r.peers))
 	var rolls []election.Entry
 	for next := have; next < tree.N; {
-		raws, err := r.fetchWindow(ctx, entryRange{next, tree.N}, holder, failed)
+		raws, err := r.fetchWindow(ctx, entryRange{next, tree.N}, source, failed)
 		if err != nil {
 			return err
 		}
@@ -136,13 +136,13 @@ func (r *replica) download(ctx context.Context, have int64, tree tlog.Tree, hold
 
 // fetchWindow fetches the first entries of a range, and notes the replicas that fail.
 //
-// The holder is usually the leader, whose uplink voters need, so the followers are asked
+// The source is usually the leader, whose uplink voters need, so the followers are asked
 // first. A wrong answer shows only in the final root, which does not say who gave it.
-// After one, only the holder is asked.
-func (r *replica) fetchWindow(ctx context.Context, rest entryRange, holder int, failed []bool) ([][]byte, error) {
+// After one, only the source is asked.
+func (r *replica) fetchWindow(ctx context.Context, rest entryRange, source int, failed []bool) ([][]byte, error) {
 	var followers []int
 	for replica := range r.peers {
-		if replica != r.self && replica != holder && !r.distrustFollowers && !failed[replica] && r.hears(replica) {
+		if replica != r.self && replica != source && !r.distrustFollowers && !failed[replica] && r.hears(replica) {
 			followers = append(followers, replica)
 		}
 	}
@@ -158,7 +158,7 @@ func (r *replica) fetchWindow(ctx context.Context, rest entryRange, holder int, 
 					return nil
 				}
 			}
-			parts[i], err = r.fetchRange(ctx, holder, want)
+			parts[i], err = r.fetchRange(ctx, source, want)
 			return err
 		})
 	}

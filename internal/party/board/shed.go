@@ -18,10 +18,10 @@ var errLeading = record.Problemf(record.Busy, "this replica leads and is sending
 
 // shedBundles keeps the leader's uplink free for replication.
 //
-// The leader sends every entry to each other replica, and every issuer and mixer
-// reads every entry too. In a rush the leader cannot do both. So beyond
-// leaderBundleRate it refuses to serve bundles, and the reader asks another replica
-// at once. A party that can reach only the leader still gets that rate.
+// The leader sends every entry to each other replica, and every issuer and mixer reads
+// every entry too. Under heavy load the leader cannot do both. So beyond
+// leaderBundleRate it refuses to serve bundles, and the reader asks another replica at
+// once. A party that can reach only the leader still gets that rate.
 func (r *replica) shedBundles(next handler) handler {
 	allowance := rate.NewLimiter(leaderBundleRate, leaderBundleRate)
 	return func(w http.ResponseWriter, req *http.Request) error {

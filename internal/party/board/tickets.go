@@ -10,9 +10,9 @@ import (
 	"hustings/internal/util/wait"
 )
 
-// A ticket is an entry on its way to an outcome. All copies of the same bytes
-// share one, whether they were submitted here or came through consensus, and
-// so share one check.
+// A ticket tracks an entry that is waiting for its outcome. All copies of the same
+// bytes share one, whether they were submitted here or came through consensus, and so
+// share one check.
 type ticket struct {
 	raw   []byte
 	entry election.Entry // nil for a barrier, or for bytes that do not parse

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// shortestOutage is the longest break in service that earns voters nothing.
+	// shortestOutage is the shortest break in service that puts off the close.
 	shortestOutage = time.Second
 	// lastCallDelay lets a claim that was sent by the closing time arrive, even
 	// through a break that is too short to be an outage.

@@ -12,12 +12,11 @@ import (
 	"hustings/internal/crypto/dkg"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
-	"hustings/internal/util/durable"
+	"hustings/internal/server/partykey"
 	"hustings/internal/util/wait"
 )
 
 const (
-	pinVersion = 1
 	// maxPosting is how many entries an issuer has on their way to the board at once.
 	maxPosting = 32
 )
@@ -84,6 +83,8 @@ func (is *issuer) post(ctx context.Context, entry election.Entry) error {
 	return nil
 }
 
+var errOtherKeys = errors.New("the board's log gives other credential keys than this issuer has confirmed: the board may have shown it two logs")
+
 // pin makes these the only keys that the issuer will ever confirm or sign under.
 // Otherwise a forked board could give one voter a key of their own, and so recognise their ballot.
 func (is *issuer) pin(confirms []*election.Confirm) error {
@@ -91,13 +92,5 @@ func (is *issuer) pin(confirms []*election.Confirm) error {
 	for _, confirm := range confirms {
 		hash.Write(is.Election.Encode(confirm))
 	}
-	path := is.file(pinFile)
-	pinned, err := durable.WriteOnce(path, fmt.Appendf(nil, "{\"version\": %d, \"keys\": \"%x\"}\n", pinVersion, hash.Sum(nil)), 0o600)
-	if errors.Is(err, durable.ErrDiffers) {
-		if err := election.RefuseLater(pinned, pinVersion); err != nil {
-			return fmt.Errorf("%s: %w", path, err)
-		}
-		return fmt.Errorf("the board's log gives other credential keys than this issuer has confirmed (see %s): the board may have shown it two logs", path)
-	}
-	return err
+	return partykey.Pin(is.file(pinFile), "keys", election.Hash(hash.Sum(nil)), errOtherKeys)
 }

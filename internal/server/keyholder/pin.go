@@ -6,10 +6,8 @@ import (
 	"fmt"
 
 	"hustings/internal/protocol/election"
-	"hustings/internal/util/durable"
+	"hustings/internal/server/partykey"
 )
-
-const pinVersion = 1
 
 // ErrOtherList refuses to decrypt a second list.
 var ErrOtherList = errors.New("this party has pinned another list, and decrypts only one: the board may have shown it two logs")
@@ -23,7 +21,7 @@ func (v *View) pinList(box int, list election.Hash) error {
 	if box > 0 {
 		suffix = fmt.Sprintf(".box-%d.pin", box+1)
 	}
-	return v.pin(suffix, "list", list, ErrOtherList)
+	return partykey.Pin(v.file(suffix), "list", list, ErrOtherList)
 }
 
 // pinProof makes proof the only one from a sealed seed that the party will ever
@@ -32,19 +30,5 @@ func (v *View) pinList(box int, list election.Hash) error {
 // the permutation.
 func (v *View) pinProof(sealed []byte, proof election.Hash) error {
 	name := sha256.Sum256(sealed)
-	return v.pin(fmt.Sprintf(".proof-%x.pin", name[:16]), "proof", proof, ErrOtherProof)
-}
-
-// pin writes a hash to a file in the key folder. If the file already holds a different
-// hash, it returns the error other.
-func (v *View) pin(suffix, what string, h election.Hash, other error) error {
-	path, want := v.file(suffix), fmt.Sprintf("{\"version\": %d, %q: %q}\n", pinVersion, what, h)
-	pinned, err := durable.WriteOnce(path, []byte(want), 0o600)
-	if !errors.Is(err, durable.ErrDiffers) {
-		return err
-	}
-	if err := election.RefuseLater(pinned, pinVersion); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	return fmt.Errorf("refusing the %s %s: %w (see %s)", what, h, other, path)
+	return partykey.Pin(v.file(fmt.Sprintf(".proof-%x.pin", name[:16])), "proof", proof, ErrOtherProof)
 }

@@ -59,7 +59,7 @@ func Open(id *node.Identity, keyDir, dataDir string) (*View, error) {
 	}
 	v := &View{
 		Identity: id, State: election.NewState(id.Election), keyDir: keyDir,
-		Store: store, Swarm: chunk.NewSwarm(store, id.Holders()),
+		Store: store, Swarm: chunk.NewSwarm(store, id.ChunkPeers()),
 		log: record.NewLog(id.Election, id.Peers(election.Board)), working: make(chan struct{}, maxWorking),
 	}
 	saved, found := v.loadPoll()

@@ -155,15 +155,15 @@ func (id *Identity) Peers(role election.Role) []chunk.Peer {
 	return peers
 }
 
-// Holders returns the other parties that hold chunks: replicas and mixers.
-func (id *Identity) Holders() []chunk.Peer {
-	var holders []chunk.Peer
+// ChunkPeers returns the other parties that serve chunks: replicas and mixers.
+func (id *Identity) ChunkPeers() []chunk.Peer {
+	var peers []chunk.Peer
 	for _, role := range []election.Role{election.Board, election.Mixer} {
 		for i, peer := range id.Peers(role) {
 			if (election.Party{Role: role, Index: i}) != id.Self {
-				holders = append(holders, peer)
+				peers = append(peers, peer)
 			}
 		}
 	}
-	return holders
+	return peers
 }

@@ -55,7 +55,7 @@ type cosigning struct {
 	surveyAt int    // the tick of the last call of Heads
 }
 
-// A witness is what a notary knows of one.
+// A witness holds what the notary knows of one witness.
 type witness struct {
 	size  int64 // of its head
 	known bool  // its head has been seen, and has not moved beyond this log since

@@ -95,7 +95,7 @@ func (cfg Config) HeadsNeeded() int {
 type Step struct {
 	tlog.Tree
 	Position core.Position
-	// Direct is that of the step's batch, and false for a restore.
+	// Direct is copied from the step's [core.Batch], and is false after a restore.
 	Direct bool
 }
 

@@ -18,8 +18,8 @@
 //     Raft at one moment. The most recent position among them is the goal, and
 //     the term goes above all of theirs.
 //
-// The replica fetches the log up to its goal from any peer, syncs it, and
-// enters Raft with its vote in that term spent.
+// The replica fetches the log up to its goal from any peer, syncs it, and enters Raft.
+// It does not vote in that term, since it may have voted there before.
 //
 // # With witnesses
 //
