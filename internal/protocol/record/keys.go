@@ -1,13 +1,14 @@
 package record
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
-	"hustings/internal/util/parallel"
 )
 
 // Keys returns the joint keys of every class, checked against the parties' own
@@ -43,19 +44,23 @@ func (c *Client) keyEntries(ctx context.Context, query string, classes int) (ent
 	return entries, nil
 }
 
-// Proposal returns the roll that the most advanced replica has for the officer to
-// approve or amend. Nothing proves it, but the board refuses an entry that names a false one.
-func (c *Client) Proposal(ctx context.Context) (best *election.Proposal, err error) {
+// Proposal returns the roll that the officer can now approve or amend. Nothing proves it,
+// but two replicas must agree on it, and the board refuses an entry that names a false one.
+func (c *Client) Proposal(ctx context.Context) (*election.Proposal, error) {
 	const maxSize = 16 << 10
-	proposals, errs := parallel.Map(c.replicas, func(replica chunk.Peer) (p election.Proposal, err error) {
-		err = callJSON(ctx, replica, "/proposal", maxSize, statusTimeout, &p)
-		return p, err
-	})
-	for i := range proposals {
-		if p := &proposals[i]; errs[i] == nil && p.Fits(c.e) && (best == nil || p.Size > best.Size) {
-			best = p
-		}
-	}
+	best, errs := survey[election.Proposal]{
+		ask: func(ctx context.Context, replica chunk.Peer) (*election.Proposal, error) {
+			p := new(election.Proposal)
+			if err := callJSON(ctx, replica, "/proposal", maxSize, statusTimeout, p); err != nil || !p.Fits(c.e) {
+				return nil, err
+			}
+			return p, nil
+		},
+		compare: func(a, b *election.Proposal) int { return cmp.Compare(a.Size, b.Size) },
+		same: func(a, b *election.Proposal) bool {
+			return a.Roll == b.Roll && a.Added == b.Added && a.Struck == b.Struck && slices.Equal(a.Members, b.Members)
+		},
+	}.best(ctx, c.replicas)
 	if best == nil {
 		return nil, errors.Join(errors.New("no replica says what the roll is"), errors.Join(errs...))
 	}

@@ -2,10 +2,12 @@ package record
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -13,7 +15,6 @@ import (
 
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
-	"hustings/internal/util/parallel"
 )
 
 const (
@@ -141,19 +142,35 @@ func AskStatus(ctx context.Context, replica chunk.Peer, timeout time.Duration) (
 }
 
 // BestStatus asks replicas all at once, and returns the answer of the one that
-// has come furthest.
+// has come furthest, as long as a second replica agrees with it.
 func BestStatus(ctx context.Context, replicas []chunk.Peer) (*Status, error) {
-	statuses, errs := parallel.Map(replicas, func(replica chunk.Peer) (*Status, error) { return AskStatus(ctx, replica, statusTimeout) })
-	var best *Status
-	for _, s := range statuses {
-		if s != nil && (best == nil || s.Joined && !best.Joined || s.Joined == best.Joined && s.Size > best.Size) {
-			best = s
-		}
-	}
+	best, errs := survey[Status]{
+		ask: func(ctx context.Context, replica chunk.Peer) (*Status, error) {
+			return AskStatus(ctx, replica, statusTimeout)
+		},
+		compare: func(a, b *Status) int { return cmp.Compare(a.progress(), b.progress()) },
+		same:    (*Status).agrees,
+	}.best(ctx, replicas)
 	if best == nil {
 		return nil, errors.Join(append([]error{errors.New("no replica answers")}, errs...)...)
 	}
 	return best, nil
+}
+
+// progress puts every replica that has joined ahead of every one that has not.
+func (s *Status) progress() int64 {
+	size := min(max(s.Size, 0), math.MaxUint32)
+	if s.Joined {
+		size += math.MaxUint32 + 1
+	}
+	return size
+}
+
+// agrees reports whether two statuses say the same of what the parties' commands act on.
+func (s *Status) agrees(other *Status) bool {
+	return s.Phase == other.Phase && s.Deadline == other.Deadline && s.Ended == other.Ended &&
+		s.Members == other.Members && s.Disputed == other.Disputed && s.Excess == other.Excess &&
+		(s.Phase != election.Setup || !s.Joined || !other.Joined || slices.Equal(s.WaitingFor, other.WaitingFor))
 }
 
 // WriteText writes the status for people.

@@ -1,0 +1,45 @@
+package record_test
+
+import (
+	"encoding/json"
+	"net/http"
+	"testing"
+
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/testkit/electiontest"
+)
+
+func TestOneReplicaThatClaimsTheLongestLogIsNotBelieved(t *testing.T) {
+	e := electiontest.New(t, electiontest.Config{}).Election
+	replica := func(size int64, members int) chunk.Peer {
+		return serve(t, func(w http.ResponseWriter, r *http.Request) {
+			var answer any = election.Proposal{Size: size, Members: []int{members}}
+			if r.URL.Path == "/status" {
+				answer = record.Status{Replica: election.Party{Role: election.Board}, Joined: true, Summary: election.Summary{Size: size, Members: members}}
+			}
+			_ = json.NewEncoder(w).Encode(answer)
+		})
+	}
+	current, lagging := replica(50, 30), replica(40, 20)
+	for name, replicas := range map[string][]chunk.Peer{
+		"no liar":                     {lagging, lagging, current, current, current},
+		"a liar":                      {replica(99, 31), current, current, current, lagging},
+		"a liar who copies a laggard": {replica(99, 20), lagging, current, current, current},
+		"one replica":                 {current},
+	} {
+		t.Run(name+", for the roll", func(t *testing.T) {
+			t.Parallel()
+			if got := must(record.NewClient(e, replicas).Proposal(t.Context())).Total(); got != 30 {
+				t.Errorf("the roll has %d members", got)
+			}
+		})
+		t.Run(name+", for the status", func(t *testing.T) {
+			t.Parallel()
+			if got := must(record.BestStatus(t.Context(), replicas)).Members; got != 30 {
+				t.Errorf("the status gives %d members", got)
+			}
+		})
+	}
+}
