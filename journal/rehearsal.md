@@ -106,12 +106,12 @@ the nodes catch up, and lifts the replicas' read limit. It then had its report u
 
 ## Workloads at the ends of their ranges
 
-Eighty workloads took each field to its limits: no voters, one member, 256 classes, 100 contests, over 1,000 boxes, every behaviour at 1, outages of
+Eighty workloads took each field to its limits: no voters, one member, 256 classes, 100 contests, several hundred boxes, every behaviour at 1, outages of
 each role across the closing time, two nodes of each role destroyed, and random faults in the mix. They and `faults.json` found four faults that every test had passed.
 
 | workload | what happened | cause |
 | --- | --- | --- |
-| `faults.json`, killing a mixer at `decrypt:50%` | The mixer crashed at every restart, so there was no result. | It asked the state machine about an empty slice, whose row size of 0 was a divisor. That rule is reached only once every digest is in the log, which short test lists never allowed before the restart. |
+| `faults.json`, killing a mixer at `decrypt:50%` | The mixer crashed at every restart, so there was no result. | It asked the state machine about an empty slice, whose row size of 0 was a divisor. That rule is reached only once every digest is in the log, and no test had restarted a mixer at that moment. |
 | two intake nodes destroyed, with forged ballots | The run never ended. | The client believed a refusal only from most intake nodes, and one was left. |
 | 100 boxes | A replica could get no thread after 5,159, on a machine that allows 32,768 in all. | The limit of 16 syncs was for each call, and there were 1,300 calls. |
 | a cheat, and then a restart of the same mixer | The wrapper panicked, or the history check reported two versions of one attempt. | A restarted mixer may repeat finished work, even while it decrypts. The wrapper assumed that it never would. |
