@@ -332,3 +332,13 @@ func TestTheServerCanNeitherReadNorForgeASlotFile(t *testing.T) {
 		t.Errorf("the files were %.20q, and looking for the last gives %v", got, err)
 	}
 }
+
+func TestACardCannotChangeOnceThereIsAManifest(t *testing.T) {
+	d := newDesk(t)
+	d.fix()
+	p, before := d.parties[mixer], must(d.Cards())
+	wantError(t, p.HandIn(t.Context(), officer.NewCard(p.key, election.Mixer, record.Address{Peer: "moved.invalid:7443"})), "the manifest has been made")
+	if !slices.Equal(must(d.Cards()), before) {
+		t.Error("the server kept the refused card")
+	}
+}
