@@ -102,9 +102,9 @@ func untilInterrupt() context.Context {
 	return ctx
 }
 
-// noteStart makes every command set started as its own code begins, since an
-// error before that point is a wrong call. A command that only groups others
-// is a wrong call by itself.
+// noteStart makes every command set started when its own code begins. An error before
+// that point is a mistake in the command line. So is naming a command that only groups
+// others.
 func noteStart(cmd *cobra.Command, started *bool) {
 	for _, sub := range cmd.Commands() {
 		noteStart(sub, started)

@@ -9,7 +9,8 @@ import (
 	"hustings/internal/server/checklist"
 )
 
-// Checklist returns the board's list, with what only this server knows. Until a replica answers, that is all of it.
+// Checklist returns the replicas' checklist, with the facts added that only this server
+// knows. Until a replica answers, it holds those facts alone.
 func (s *Server) Checklist(ctx context.Context) *checklist.List {
 	s.mu.Lock()
 	guests, fixed, clocks := s.guests, s.fixed, maps.Clone(s.clocks)

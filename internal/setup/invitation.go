@@ -1,13 +1,16 @@
-// Package setup carries between the parties what they would otherwise hand over as files.
+// Package setup passes cards, the manifest and slot files between the parties over the
+// network, so that they need not exchange files by hand.
 //
 // The officer runs a Server, and sends each party an Invitation. A party's Client hands in
 // its card, and fetches the manifest. Both sides prove a signing key in TLS 1.3:
 //  1. The invitation pins the officer's key, so no certificate authority plays a part.
 //  2. An invitation's secret belongs to the first key that hands in a card with it. Any other
 //     key is refused, and both its holder and the officer are told.
-//  3. The server is trusted no more than the post. A party accepts a manifest only if it holds
-//     that party's own card, and its operator has compared the fingerprint by another channel.
-//  4. A slot file passes through the server sealed, under two registrars' keys in that manifest.
+//  3. Nobody has to trust the server. A party accepts a manifest only if it holds that
+//     party's own card, and its operator has compared the fingerprint by another
+//     channel.
+//  4. The server cannot read or forge a slot file. It is encrypted from one registrar
+//     to another, under their keys in that manifest.
 package setup
 
 import (

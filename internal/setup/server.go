@@ -40,13 +40,15 @@ type Server struct {
 	guests []guest
 	// clocks says how far each party's clock was ahead at its last request.
 	clocks map[election.Party]time.Duration
-	// limits has two for an invitation, so that a thief cannot use up its party's.
+	// limits has a rate limit for each sender, so that a thief with an invitation
+	// cannot use up the allowance of its real party.
 	limits map[sender]*rate.Limiter
 	// fixed is the officer in the election, once there is a manifest.
 	fixed *node.Identity
 }
 
-// A sender is whoever holds an invitation with the key on its card, or else all its other holders.
+// A sender is what a rate limit applies to. Each invitation has two: the key on its
+// card, and all other keys together.
 type sender struct {
 	secret Secret
 	owner  bool
@@ -74,8 +76,9 @@ func OpenServer(dir string, key *partykey.Key, fixed *node.Identity) (*Server, e
 // Close frees the folder.
 func (s *Server) Close() error { return s.lock.Close() }
 
-// Invite makes the invited parties those of the groups, unless there is a manifest. It returns
-// the text of all the invitations, for a server at address.
+// Invite updates the list of invited parties to match the groups, unless there is a
+// manifest already. It returns the text of all the invitations, for a server at
+// address.
 func (s *Server) Invite(groups []officer.Group, address string) (string, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -22,7 +22,8 @@ type stored[T any] struct {
 	Content T   `json:"content"`
 }
 
-// ReadStored reads a file from WriteStored. It returns the zero value if there is none, and ends its error for a damaged one in advice.
+// ReadStored reads a file from WriteStored. It returns the zero value if there is none,
+// and appends advice to its error if the file is damaged.
 func ReadStored[T any](path, advice string) (none T, _ error) {
 	data, err := durable.ReadFile(path, maxStoredSize)
 	if errors.Is(err, fs.ErrNotExist) {

@@ -19,7 +19,7 @@ interface Rule<E> {
   readonly oldPhases?: readonly Phase[];
   readonly begins?: Phase;
   /** What no two entries of the kind may share (L2). Without it, that is the author. */
-  readonly turn?: (entry: E) => (number | string)[];
+  readonly uniqueKey?: (entry: E) => (number | string)[];
   /** Makes the kind's own checks, and only then changes the log's state. */
   readonly apply?: (log: Log, entry: Logged<E>) => void;
 }
@@ -38,7 +38,7 @@ const forDeadline = (e: { deadline: number }) => [e.deadline];
 
 const holderDecryption: Rule<Entry<"holder-decryption" | "custodian-decryption">> = {
   phases: MIXING,
-  turn: (e) => [...numbered(e), e.lost],
+  uniqueKey: (e) => [...numbered(e), e.lost],
   apply: (log, e) => log.mix.decryption(e),
 };
 
@@ -72,64 +72,76 @@ function result(log: Log, entry: Entry<"result">): void {
 
 const RULES: { readonly [K in Kind]: Rule<Entry<K>> } = {
   start: { phases: ["unstarted"], begins: "setup" },
-  deal: { phases: SETUP, turn: forClass, apply: (log, e) => log.ceremony.deal(e) },
-  confirm: { phases: SETUP, turn: forClass, apply: (log, e) => log.ceremony.confirm(e) },
+  deal: { phases: SETUP, uniqueKey: forClass, apply: (log, e) => log.ceremony.deal(e) },
+  confirm: { phases: SETUP, uniqueKey: forClass, apply: (log, e) => log.ceremony.confirm(e) },
   "mixer-key": { phases: SETUP, apply: (log, e) => log.ceremony.mixerKey(e) },
   backup: { phases: SETUP, apply: (log, e) => log.ceremony.backup(e) },
   roll: {
     phases: UNTIL_LAST_CALL,
     oldPhases: UNTIL_OPEN,
-    turn: (e) => [e.party, e.first],
+    uniqueKey: (e) => [e.party, e.first],
     apply: (log, e) => log.roll.extend(e),
   },
-  strike: { phases: SETUP, oldPhases: UNTIL_OPEN, turn: (e) => [e.slot], apply: (log, e) => log.roll.strike(e) },
+  strike: { phases: SETUP, oldPhases: UNTIL_OPEN, uniqueKey: (e) => [e.slot], apply: (log, e) => log.roll.strike(e) },
   reissue: {
     phases: UNTIL_LAST_CALL,
-    turn: (e) => [e.party, e.slot, e.version],
+    uniqueKey: (e) => [e.party, e.slot, e.version],
     apply: (log, e) => log.roll.reissue(e),
   },
   approve: { phases: SETUP, begins: "approved", apply: approve },
   open: { phases: ["approved"], begins: "voting" },
-  claim: { phases: UNTIL_LAST_CALL, turn: (e) => [e.slot], apply: (log, e) => log.poll.claim(e) },
+  claim: { phases: UNTIL_LAST_CALL, uniqueKey: (e) => [e.slot], apply: (log, e) => log.poll.claim(e) },
   ballot: {
     phases: ["voting", "closing"],
-    turn: (e) => [hex(e.credential)],
+    uniqueKey: (e) => [hex(e.credential)],
     apply: (log, e) => log.poll.ballot(e),
   },
-  extend: { phases: UNTIL_CLOSE, oldPhases: UNTIL_LAST_CALL, turn: forDeadline, apply: extend },
+  extend: { phases: UNTIL_CLOSE, oldPhases: UNTIL_LAST_CALL, uniqueKey: forDeadline, apply: extend },
   stop: { phases: ["voting"], apply: stop },
-  "last-call": { phases: ["voting"], begins: "closing", turn: forDeadline, apply: matchDeadline },
+  "last-call": { phases: ["voting"], begins: "closing", uniqueKey: forDeadline, apply: matchDeadline },
   close: { phases: ["closing"], begins: "mixing", apply: matchDeadline },
-  attempt: { phases: MIXING, turn: numbered, apply: (log, e) => log.mix.attempt(e) },
-  completion: { phases: MIXING, turn: numbered, apply: (log, e) => log.mix.completion(e) },
-  abandon: { phases: MIXING, turn: numbered, apply: (log, e) => log.mix.abandon(e) },
-  move: { phases: MIXING, turn: (e) => [e.party, e.target, e.round], apply: (log, e) => log.mix.move(e) },
-  decryption: { phases: MIXING, turn: numbered, apply: (log, e) => log.mix.decryption(e) },
+  attempt: { phases: MIXING, uniqueKey: numbered, apply: (log, e) => log.mix.attempt(e) },
+  completion: { phases: MIXING, uniqueKey: numbered, apply: (log, e) => log.mix.completion(e) },
+  abandon: { phases: MIXING, uniqueKey: numbered, apply: (log, e) => log.mix.abandon(e) },
+  move: { phases: MIXING, uniqueKey: (e) => [e.party, e.target, e.round], apply: (log, e) => log.mix.move(e) },
+  decryption: { phases: MIXING, uniqueKey: numbered, apply: (log, e) => log.mix.decryption(e) },
   result: { phases: MIXING, begins: "final", apply: result },
   escrow: {
     phases: SETUP,
-    turn: (e) => [e.party, e.element],
+    uniqueKey: (e) => [e.party, e.element],
     apply: (log, e) => log.escrow.deposit(e, log.ceremony.mixerKeys.get(e.party)),
   },
   "mixer-hold": { phases: SETUP, apply: (log) => log.escrow.hold() },
   "custodian-hold": { phases: SETUP, apply: (log) => log.escrow.hold() },
-  "stand-in": { phases: MIXING, turn: (e) => [e.party, e.target], apply: (log, e) => log.mix.standIn(e) },
-  "stand-in-shuffle": { phases: MIXING, turn: numbered, apply: (log, e) => log.mix.standInShuffle(e) },
+  "stand-in": { phases: MIXING, uniqueKey: (e) => [e.party, e.target], apply: (log, e) => log.mix.standIn(e) },
+  "stand-in-shuffle": { phases: MIXING, uniqueKey: numbered, apply: (log, e) => log.mix.standInShuffle(e) },
   "holder-decryption": holderDecryption,
   "custodian-decryption": holderDecryption,
-  removal: { phases: AFTER_APPROVAL, turn: (e) => [e.party, e.slot], apply: (log, e) => log.roll.removal(e) },
-  amend: { phases: AFTER_APPROVAL, turn: (e) => [hex(e.roll.subarray(0, 24))], apply: (log, e) => log.roll.amend(e) },
-  withdraw: { phases: UNTIL_CLOSE, turn: (e) => [e.contest, e.candidate], apply: (log, e) => log.wording.withdraw(e) },
-  correct: { phases: UNTIL_CLOSE, turn: (e) => [e.number], apply: (log, e) => log.wording.correct(e) },
-  delivery: { phases: UNTIL_LAST_CALL, turn: (e) => [e.party, e.number], apply: (log, e) => log.wording.delivery(e) },
-  end: { phases: ["voting", "closing"], turn: forDeadline, apply: matchDeadline },
-  restart: { phases: [...UNTIL_CLOSE, "mixing"], turn: (e) => [e.epoch] },
-  "shares-digest": { phases: MIXING, turn: inBox, apply: (log, e) => log.mix.sharesDigest(e) },
-  slice: { phases: MIXING, turn: inBox, apply: (log, e) => log.mix.slice(e) },
-  "slice-proof": { phases: MIXING, turn: inBox, apply: (log, e) => log.mix.sliceProof(e) },
+  removal: { phases: AFTER_APPROVAL, uniqueKey: (e) => [e.party, e.slot], apply: (log, e) => log.roll.removal(e) },
+  amend: {
+    phases: AFTER_APPROVAL,
+    uniqueKey: (e) => [hex(e.roll.subarray(0, 24))],
+    apply: (log, e) => log.roll.amend(e),
+  },
+  withdraw: {
+    phases: UNTIL_CLOSE,
+    uniqueKey: (e) => [e.contest, e.candidate],
+    apply: (log, e) => log.wording.withdraw(e),
+  },
+  correct: { phases: UNTIL_CLOSE, uniqueKey: (e) => [e.number], apply: (log, e) => log.wording.correct(e) },
+  delivery: {
+    phases: UNTIL_LAST_CALL,
+    uniqueKey: (e) => [e.party, e.number],
+    apply: (log, e) => log.wording.delivery(e),
+  },
+  end: { phases: ["voting", "closing"], uniqueKey: forDeadline, apply: matchDeadline },
+  restart: { phases: [...UNTIL_CLOSE, "mixing"], uniqueKey: (e) => [e.epoch] },
+  "shares-digest": { phases: MIXING, uniqueKey: inBox, apply: (log, e) => log.mix.sharesDigest(e) },
+  slice: { phases: MIXING, uniqueKey: inBox, apply: (log, e) => log.mix.slice(e) },
+  "slice-proof": { phases: MIXING, uniqueKey: inBox, apply: (log, e) => log.mix.sliceProof(e) },
   image: {
     phases: UNTIL_LAST_CALL,
-    turn: (e) => [hex(e.image.digest.subarray(0, 24))],
+    uniqueKey: (e) => [hex(e.image.digest.subarray(0, 24))],
     apply: (log, e) => log.wording.image(e),
   },
 };
@@ -146,7 +158,7 @@ export class Log {
   readonly wording: Wording;
   /** It is 0 after a stop, and only then. */
   deadline: number;
-  private readonly turns = new Set<string>();
+  private readonly takenKeys = new Set<string>();
 
   constructor(
     readonly election: Election,
@@ -165,8 +177,8 @@ export class Log {
     try {
       const entry = parseEntry(this.election, bytes);
       const rule = RULES[entry.kind] as Rule<Entry>;
-      const taken = [entry.kind, ...(rule.turn?.(entry) ?? [entry.party])].join();
-      demand(!this.turns.has(taken), "L2", `an earlier ${entry.kind} has taken its turn`);
+      const taken = [entry.kind, ...(rule.uniqueKey?.(entry) ?? [entry.party])].join();
+      demand(!this.takenKeys.has(taken), "L2", `an earlier ${entry.kind} excludes it`);
       const phases = this.election.manifest.version === 1 ? (rule.oldPhases ?? rule.phases) : rule.phases;
       demand(phases.includes(this.phase), "L3", `no ${entry.kind} may stand in the phase ${this.phase}`);
       verifySignatures(this.election, entry);
@@ -174,7 +186,7 @@ export class Log {
       const needsCustodians = number >= kindNumber("escrow") && number <= kindNumber("custodian-decryption");
       demand(!needsCustodians || this.election.cards.custodian.length > 0, "E1", "the manifest names no custodians");
       rule.apply?.(this, { ...entry, index: this.size });
-      this.turns.add(taken);
+      this.takenKeys.add(taken);
       this.phase = rule.begins ?? this.phase;
       this.size++;
       return entry;

@@ -10,9 +10,9 @@ import (
 	"hustings/internal/protocol/election"
 )
 
-// parseMarks reads a voter's choices in one contest, in order of preference:
-// numbers apart by commas or spaces, or whole names apart by commas. An empty
-// text leaves the contest blank.
+// parseMarks reads a voter's choices in one contest, in order of preference: numbers
+// separated by commas or spaces, or whole names separated by commas. An empty text
+// leaves the contest blank.
 func parseMarks(contest election.Contest, text string) ([]int, error) {
 	names := contest.OptionNames()
 	var marks []int

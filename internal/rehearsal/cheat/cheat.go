@@ -83,8 +83,8 @@ func (c *Cheat) Prove(ctx context.Context, t keyholder.ShuffleTask, output *chun
 	return chunk.Cut(spoil(proof.Data), 1)
 }
 
-// Decrypt replaces one share by the identity. If none is left to make, it spoils
-// the proof, or names another list in the digest.
+// Decrypt replaces one share by the identity. If there is no share left to change, it
+// spoils the proof, or names another list in the digest.
 func (c *Cheat) Decrypt(ctx context.Context, t keyholder.DecryptionTask, sink chunk.Sink, work shuffle.Work) (election.Entry, error) {
 	forged := false
 	entry, err := c.Prover.Decrypt(ctx, t, func(data []byte) (election.Hash, error) {

@@ -176,8 +176,8 @@ func (v *visit) noteClaim(line history.Claim) {
 	v.record.AddClaim(line)
 }
 
-// forge returns a credential whose signature is a good point that nobody signed,
-// so that only the pairing can tell.
+// forge returns a credential whose signature is a valid point but not a real signature,
+// so that only the costly pairing check can refuse it.
 func (v *visit) forge() voter.Credential {
 	e := v.Election
 	credential := voter.NewSecret().Credential(v.Client.Election())

@@ -89,8 +89,9 @@ func addLie(r *rand.Rand, w *Workload) {
 	w.Faults = append(w.Faults, Fault{At: fmt.Sprintf("voting+%.1fs", r.Float64()), Do: Lie, Node: Leader, ForSeconds: float64(r.IntN(3))})
 }
 
-// limitLostDisks lets at most two replicas' disks be lost, and only kills the rest. No
-// design keeps what all its holders lose at once, and three replicas hold a receipt.
+// limitLostDisks lets at most two replicas' disks be lost, and only kills the rest. An
+// entry with a receipt may be on only three replicas, and no design could keep it if
+// all three lost their disks.
 func limitLostDisks(faults []Fault) {
 	lost := 0
 	for i, f := range faults {

@@ -22,7 +22,8 @@ var progressFile = filepath.Join(Folder, "progress.json")
 // Steps is how far a party has come in joining.
 type Steps struct {
 	Role election.Role `json:"role"`
-	// Invitation is the Hash of the one that it came with, and Election the one whose fingerprint it has confirmed.
+	// Invitation is the hash of the invitation that the party joined with. Election
+	// identifies the election whose fingerprint it has confirmed.
 	Invitation election.Hash `json:"invitation"`
 	Election   election.Hash `json:"election"`
 	// Options are the flags with which its node last ran.
