@@ -84,10 +84,6 @@ func (s sealer) open(sealed, context []byte) ([]byte, bool) {
 // statement, and the joint key. The key is needed because the election's identity does
 // not fix it: on a forked log, a dishonest mixer could have posted another key. The
 // outputs of one seed under two keys would show that mixer the permutation.
-//
-// The election's identity does not fix the joint key: a forked log can hold a
-// second key from a dishonest mixer. One seed's outputs under two keys would
-// give that mixer the permutation.
 func seedContext(e *election.Election, jointKey []group.Element, a election.Attempt) []byte {
 	a.Sealed = nil
 	return slices.Concat(e.ID[:], group.Join(jointKey), e.Encode(&a))
