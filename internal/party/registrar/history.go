@@ -74,7 +74,8 @@ func (e event) describe() string {
 func (b *Book) advise(slot int) (tell, do string) {
 	e, v, id := b.id.Election, b.board, fmt.Sprintf("%q", b.rows[slot].ID())
 	resend := "'hustings roll letters --member " + id + "'"
-	if b.hasEmail(slot) {
+	// The advice after a failure is to correct the address first.
+	if b.hasEmail(slot) && (b.journal.slot(slot).mailbox != mailboxRefused || b.state(slot) == Failed) {
 		resend = "'hustings roll send --member " + id + "'"
 	}
 	switch state := b.state(slot); {

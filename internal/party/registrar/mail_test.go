@@ -71,6 +71,9 @@ func TestRemindersSkipRefusedAddressesAndThoseWhoWantNoEmail(t *testing.T) {
 	if _, n, err := o.Letters(t.Context(), t.TempDir(), everyone, letter.Options{}); n != 2 {
 		t.Fatalf("%d letters: %v", n, err)
 	}
+	if h := must(o.History(t.Context(), "m2")); !strings.Contains(h.Do, "roll letters") {
+		t.Errorf("for a refused address, the help desk is told: %s", h.Do)
+	}
 	o.smtp.Reject("m1@example.org")
 	wantTally(t, must(o.Remind(t.Context(), o.server(), 1, letter.Options{})), 1, 1)
 	o.smtp.Reject()
