@@ -36,6 +36,11 @@ for (const file of LOGS) {
   });
 }
 
+test("a manifest that uses every optional field is accepted", () => {
+  const { manifest, election } = readVectors("v2/every-field") as LogVectors;
+  assert.equal(hex(loadElection(utf8(manifest)).id), election);
+});
+
 for (const version of VERSIONS) {
   const log = readVectors(`${version}log`) as LogVectors;
   const election = loadElection(utf8(log.manifest));

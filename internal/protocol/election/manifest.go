@@ -50,13 +50,13 @@ type Manifest struct {
 	Contests  []Contest   `json:"contests"`
 	// Translations maps a language to the translation of each text above.
 	Translations map[string]map[string]string `json:"translations,omitempty"`
-	// Mail maps a language to the officer's text for phrases of package wording.
-	Mail map[string]map[string]string `json:"mail,omitempty"`
-
 	// TimeZone is where the election is held: a name such as Europe/London, an
 	// offset such as +05:30, or UTC. Version 1 has none.
 	TimeZone string `json:"time_zone,omitempty"`
-	Opens    int64  `json:"opens"`
+	// Mail maps a language to the officer's text for phrases of package wording.
+	Mail map[string]map[string]string `json:"mail,omitempty"`
+
+	Opens int64 `json:"opens"`
 	// Closes is the first deadline: the last call follows it.
 	Closes int64 `json:"closes"`
 	// ClosesByHand lets the officer bring the last call forward.
