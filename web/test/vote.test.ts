@@ -5,7 +5,7 @@ import { readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { pathToFileURL } from "node:url";
-import type { BrowserContext, Page, Request } from "playwright-core";
+import type { BrowserContext, Page, Request, Route } from "playwright-core";
 import { decodeQR } from "qr/decode.js";
 import { Board } from "../client/board.ts";
 import { readChallenge, writeChallenge } from "../client/challenge.ts";
@@ -20,6 +20,7 @@ import { blind, unblind } from "../protocol/credential.ts";
 import { parseEntry, type Entry } from "../protocol/entry.ts";
 import { at } from "../protocol/lists.ts";
 import type { Result } from "../protocol/result.ts";
+import type { Key } from "../ui/text.tsx";
 import {
   answer,
   cast,
@@ -691,8 +692,20 @@ test("the verified count holds exactly those votes, and the board page shows it"
   const shown = await page.locator(".totals").first().locator("li:not(.sum) .figure strong").allInnerTexts();
   assert.deepEqual(shown.map(Number).sort(), exact.sort(), "no total is rounded");
 
-  await context.route("**/chunk/*", (route) => answer(route, "changed"));
-  await press(page, "verifyHere");
-  await shows(page, "verifyBad");
+  const recordFiles = /\/(tile|chunk)\//;
+  async function checkHere(verdict: Key, handler: (route: Route, url: string) => Promise<void>) {
+    await page.reload();
+    await context.route(recordFiles, (route) => handler(route, route.request().url()));
+    await press(page, "verifyHere");
+    await shows(page, verdict);
+    await context.unroute(recordFiles);
+  }
+  // A cache holds an earlier election's tiles under their plain URLs, and only the last replica can be reached.
+  await checkHere("verifyGood", (route, url) => {
+    if (url.includes("/tile/") && !url.includes(cluster.election)) return answer(route, "an old tile");
+    return url.startsWith(cluster.url("board:5")) ? route.continue() : route.abort();
+  });
+  await checkHere("verifyUnfinished", (route) => answer(route, "", 404));
+  await checkHere("verifyBad", (route, url) => (url.includes("/chunk/") ? answer(route, "changed") : route.continue()));
   await context.close();
 });
