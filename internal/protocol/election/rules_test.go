@@ -28,6 +28,7 @@ func tellRules(t *testing.T) *story {
 	s.breakKeyRules()
 	s.breakEscrowRules(t)
 	s.Post(s.State.Proposal().Approve(), &election.Open{})
+	s.refuse("L11 list of 100,007 for a roll of 3", election.TooLarge, &election.Roll{First: 3, Keys: election.Blob{Rows: 100_004, RowSize: s.RollRowSize()}})
 	s.refuse("L23 stop that the manifest does not allow", election.OutOfOrder, &election.Stop{})
 	s.breakPresentationRules()
 	list := s.Close()
