@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -154,7 +155,7 @@ func (s *SignedTree) readLines(e *election.Election, lines string) error {
 func parseLine(line string) (name string, raw []byte, ok bool) {
 	name, encoded, _ := strings.Cut(strings.TrimPrefix(line, "— "), " ")
 	raw, _ = base64.StdEncoding.DecodeString(encoded) // A fault shows when the line is written again.
-	badName := name == "" || name != strings.ToValidUTF8(name, "") || strings.ContainsFunc(name, func(r rune) bool { return r <= ' ' || r == '+' })
+	badName := name == "" || strings.ContainsFunc(name, func(r rune) bool { return r <= ' ' || r == '+' || r == utf8.RuneError })
 	return name, raw, !badName && len(raw) > keyIDSize && line == "— "+name+" "+base64.StdEncoding.EncodeToString(raw)+"\n"
 }
 

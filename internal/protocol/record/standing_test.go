@@ -84,6 +84,7 @@ func writeStandingVectors(t *testing.T) {
 			"R1 too long":                          four + strings.Repeat(stranger, 400),
 			"R7 no dash":                           four + strings.TrimPrefix(stranger, "— "),
 			"R7 a plus in the name":                four + strings.Replace(stranger, "/w1", "+w1", 1),
+			"R7 U+FFFD in the name":                four + strings.Replace(stranger, "/w1", "/\ufffd", 1),
 			"R7 base 64 without padding":           four + strings.Replace(stranger, "=", "", 1),
 			"R7 four bytes":                        four + "— witness.example/w1 AAAAAA==\n",
 			"R7 no last line feed":                 strings.TrimSuffix(four, "\n"),
