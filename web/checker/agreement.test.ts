@@ -39,6 +39,16 @@ for (const file of ["checker", "custodians", "v2/checker", "v2/custodians", "v2/
   }
 }
 
+test("both checkers verify the records that the first release left", async (t) => {
+  const folder = writeFolder(t, new Map());
+  await run("tar", "-xzf", "cmd/hustings/testdata/version1/polls.tar.gz", "-C", folder);
+  for (const name of ["plain", "cheat", "custodians"]) {
+    const record = join(folder, "records", name);
+    const second = () => checkRecord([folderSource(record)], { allowInsecure: true });
+    assert.equal((await agree(record, second, "--allow-insecure")).verdict, "verified", name);
+  }
+});
+
 const { good, cases } = recordVectors("checker");
 
 test("fuzz: both checkers blame the publisher, by the same check, for a changed file", async (t) => {

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { firstFalseEquation, firstFalseSignature } from "../protocol/batch.ts";
-import { fromHex, fromUtf8, hex, join, utf8 } from "../protocol/bytes.ts";
+import { fromHex, fromUtf8, hex, join, split, utf8 } from "../protocol/bytes.ts";
 import type { Box } from "../protocol/classes.ts";
 import type { Entry } from "../protocol/entry.ts";
 import { Failure } from "../protocol/failure.ts";
@@ -132,11 +132,47 @@ for (const version of VERSIONS) {
     );
   });
 
+  // The digests stay as they are, so the challenges do too, and only an equation about that very word can fail.
+  test(`${version}shuffle.json: each element of a list's first row counts, and so does each band's blinding`, async () => {
+    const v =
+      shuffles.cases.find((each) => each.verdict === "ok" && each.key.length > 64 && each.count > 0) ?? assert.fail();
+    const width = v.key.length / 64;
+    const replaced = (text: string, word: number, by: Uint8Array) => hex(join(split(fromHex(text), 32).with(word, by)));
+    for (const [side, check] of [
+      ["input_list", version ? "S15" : "S14"],
+      ["output_list", "S14"],
+    ] as const) {
+      for (let word = 0; word <= width; word++) {
+        const changed = { ...v, [side]: replaced(v[side], word, group.base.toBytes()) };
+        assert.equal(await proofVerdict(() => read(changed)), check, `${side}, element ${word}`);
+      }
+    }
+    const bandsOf = ({ rows, key }: typeof v) => (version ? rows / (key.length > 64 ? 2 : 4) : 1);
+    for (const each of shuffles.cases.filter((each) => each.verdict === "ok")) {
+      for (let band = 1; band <= bandsOf(each); band++) {
+        const proof = fromHex(replaced(each.proof, -2 - band, group.scalars.encode(1n)));
+        assert.equal(await proofVerdict(() => read(each, proof)), "S10", `${each.name}, band ${band} from the end`);
+      }
+    }
+  });
+
   test(`fuzz: a changed proof of ${version}shuffle.json is refused`, () => {
     const v = at(shuffles.cases, 0);
     return fuzzProof(fromHex(v.proof), 20, (proof) => read(v, proof));
   });
 }
+
+test("a shuffle's rows must make whole bands", () => {
+  const [election, empty] = [new Uint8Array(32), list("", "")];
+  const statement = { election, group, count: 0, box: 0, prover: "", position: 0, input: empty, output: empty };
+  const read = (width: number, m: number) => () =>
+    readShuffle(
+      new Generators(suites.production, election),
+      { ...statement, key: generate(width, () => group.base), m },
+      new Uint8Array(),
+    );
+  assert.deepEqual([read(1, 6), read(2, 3), read(2, 6)].map(verdict), ["S1", "S1", "S2"]);
+});
 
 const decryptions = readVectors("decryption") as Record<"election" | "key" | "plaintexts", string> & {
   cases: (Record<

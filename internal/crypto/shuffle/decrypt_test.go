@@ -64,6 +64,23 @@ func TestWrongSharesDoNotCancel(t *testing.T) {
 	}
 }
 
+func TestErrorsOfTwoDecryptionsDoNotCancel(t *testing.T) {
+	p := newPoll(t, group.TestSmall(), 6, 1)
+	var both []Decryption
+	for party, offset := range []int{1, -1} {
+		d := p.decrypt(p.secrets[party], p.ballots, nil)
+		b, x := p.newBatching(d.Statement), p.secrets[party][0]
+		nonce := sub(must(group.DecodeScalar(d.Proof[64:])), mul(b.challenge(&d.Proof), x))
+		// The response answers the new challenge, so D4 holds and D5 misses by the offset.
+		p.shift(d.Proof[32:], offset)
+		copy(d.Proof[64:], new(add(nonce, mul(b.challenge(&d.Proof), x))).Bytes())
+		both = append(both, d)
+	}
+	if got := verdict(p.verifyDecryptions(both...)); got != "D5" {
+		t.Errorf("got %s", got)
+	}
+}
+
 func TestDecryptionChallengesBindEverything(t *testing.T) {
 	p := newPoll(t, group.TestSmall(), 3, 2)
 	d := p.decrypt(p.secrets[0], p.ballots, nil)
