@@ -21,17 +21,21 @@ var errNotConfirmed = errors.New("stopped, since the answer was not yes")
 func yesFlag(cmd *cobra.Command) (confirm func(question string) error) {
 	yes := cmd.Flags().Bool("yes", false, "go on without asking; without a terminal nothing is asked")
 	return func(question string) error {
-		in, isFile := cmd.InOrStdin().(*os.File)
-		if *yes || !isFile || !term.IsTerminal(int(in.Fd())) {
+		if *yes || !atTerminal(cmd) {
 			return nil
 		}
 		fmt.Fprintf(cmd.ErrOrStderr(), "%s [y/N] ", question)
-		answer, _ := newLineReader(in).read(cmd.Context()) // No answer is no.
+		answer, _ := newLineReader(cmd.InOrStdin()).read(cmd.Context()) // No answer is no.
 		if answer = strings.ToLower(answer); answer == "y" || answer == "yes" {
 			return nil
 		}
 		return cmp.Or(context.Cause(cmd.Context()), errNotConfirmed)
 	}
+}
+
+func atTerminal(cmd *cobra.Command) bool {
+	in, isFile := cmd.InOrStdin().(*os.File)
+	return isFile && term.IsTerminal(int(in.Fd()))
 }
 
 // lineReader reads what a person types, without keeping the program from an interrupt.

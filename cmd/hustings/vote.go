@@ -65,6 +65,7 @@ func (o *voteOptions) run(cmd *cobra.Command) error {
 		return err
 	}
 	b := prompt.New(cmd.Context(), e, cmd.InOrStdin(), cmd.ErrOrStderr())
+	b.Scripted = !atTerminal(cmd) && (len(o.marks) > 0 || o.claimOnly)
 	codes, err := b.Codes(o.codes)
 	if err != nil {
 		return err

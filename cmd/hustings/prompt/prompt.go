@@ -3,6 +3,7 @@ package prompt
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,8 +19,15 @@ import (
 // ErrLeft means that the voter quit, or that the input ended, before an answer.
 var ErrLeft = errors.New("stopped before anything was sent")
 
+// errNoInput is the ErrLeft of an input that ended cleanly.
+var errNoInput = fmt.Errorf("%w", ErrLeft)
+
 // Dialogue asks one voter questions.
 type Dialogue struct {
+	// Scripted takes the end of the input as a yes to a request for confirmation. It is
+	// for a voter who gave their choices as flags, and has no terminal to answer at.
+	Scripted bool
+
 	e   *voter.Election
 	in  *bufio.Scanner
 	out io.Writer
@@ -30,7 +38,7 @@ type Dialogue struct {
 // New returns a dialogue that reads answers from in until ctx ends.
 func New(ctx context.Context, e *voter.Election, in io.Reader, out io.Writer) *Dialogue {
 	fmt.Fprintf(out, "%s\nElection fingerprint: %s\n", e.Title, e.Fingerprint())
-	return &Dialogue{e, bufio.NewScanner(in), out, ctx.Done()}
+	return &Dialogue{e: e, in: bufio.NewScanner(in), out: out, interrupted: ctx.Done()}
 }
 
 // ask repeats a question until accept takes the answer.
@@ -45,7 +53,7 @@ func (d *Dialogue) ask(question string, accept func(answer string) error) error 
 		case ok := <-scanned:
 			if !ok {
 				fmt.Fprintln(d.out)
-				return ErrLeft
+				return cmp.Or(d.in.Err(), errNoInput)
 			}
 		}
 		err := accept(strings.TrimSpace(d.in.Text()))
@@ -54,6 +62,19 @@ func (d *Dialogue) ask(question string, accept func(answer string) error) error 
 		}
 		fmt.Fprintf(d.out, "  %v\n", err)
 	}
+}
+
+// confirm is ask, except that a script may leave the question unanswered. Once a script
+// has answered any request for confirmation, it must answer them all.
+func (d *Dialogue) confirm(question string, accept func(answer string) error) error {
+	err := d.ask(question, func(answer string) error {
+		d.Scripted = false
+		return accept(answer)
+	})
+	if d.Scripted && errors.Is(err, errNoInput) {
+		return nil
+	}
+	return err
 }
 
 // Codes reads the given voting codes, and asks for any that are missing.
@@ -166,8 +187,8 @@ func (d *Dialogue) Review(client *voter.Client, p Paper, marks voter.Marks) (*vo
 			return nil, err
 		}
 		fmt.Fprintf(d.out, "\nIt is encrypted, with the fingerprint %s.\n", voter.Fingerprint(x.Ciphertext))
-		var choice string
-		err = d.ask(`Type "cast" to cast it, "challenge" to check this device first, or "quit"`, func(answer string) error {
+		choice := "cast"
+		err = d.confirm(`Type "cast" to cast it, "challenge" to check this device first, or "quit"`, func(answer string) error {
 			switch choice = strings.ToLower(answer); choice {
 			case "cast", "challenge":
 				return nil
@@ -190,7 +211,7 @@ func (d *Dialogue) Review(client *voter.Client, p Paper, marks voter.Marks) (*vo
 // ConfirmRecoveryCode shows the recovery code, and has the voter type it back.
 func (d *Dialogue) ConfirmRecoveryCode(secret voter.Secret) error {
 	fmt.Fprintf(d.out, "\nYour recovery code is %s.\nWrite it down. Once you claim, you cannot vote without it or this device.\n", secret.RecoveryCode(d.e))
-	return d.ask("Type it back", func(answer string) error {
+	return d.confirm("Type it back", func(answer string) error {
 		typed, err := voter.ParseRecoveryCode(d.e, answer)
 		if err == nil && typed != secret {
 			return errors.New("that is another recovery code")
