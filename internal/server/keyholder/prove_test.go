@@ -126,6 +126,16 @@ func TestDecryptsOneListOnly(t *testing.T) {
 	}
 }
 
+func TestEachBoxPinsItsOwnList(t *testing.T) {
+	v := settledView(t, openPoll(t), t.TempDir())
+	for box := range 3 {
+		own, other := election.Hash{byte(box)}, election.Hash{byte(box + 1)}
+		if first, second := v.pinList(box, own), v.pinList(box, other); first != nil || !errors.Is(second, ErrOtherList) {
+			t.Errorf("box %d: its first list gave %v, and a second %v", box, first, second)
+		}
+	}
+}
+
 func TestASecondProofOfOneListIsNotReturned(t *testing.T) {
 	p, keyDir := openPoll(t), t.TempDir()
 	list := p.Close()
