@@ -189,6 +189,9 @@ func (v *invited) openPoll() *smtptest.Server {
 		v.Errorf("a node that is down has the row %+v", row)
 	}
 	v.again("north/intake", "This node is set up")
+	v.kill("north/mixer")
+	v.says("officer", "mixer:2: its peer address does not answer")
+	v.again("north/mixer", "This node is set up")
 	v.awaitRow("registrar:2", checklist.Preparing, checklist.SendCodes)
 	v.contains(v.officer("Open the poll"), "registrar:2 (north) has sent 0 codes, and 3 are unsent", "with 3 members")
 

@@ -41,7 +41,7 @@ type Row struct {
 	Name  string         `json:"name"`
 	State State          `json:"state"`
 	Next  Step           `json:"next,omitempty"`
-	// Address is how the party's public URL answers, and Problem says what is wrong with it.
+	// Address is how the party's public URL answers, and Problem says what is wrong with that or its peer address.
 	Address Answer `json:"address,omitempty"`
 	Problem string `json:"problem,omitempty"`
 	// ClockMS is how far the party's clock is ahead of the median one, if that is known.

@@ -106,6 +106,15 @@ func TestProbes(t *testing.T) {
 	}
 }
 
+func TestAReplicaBehindAFirewallIsDownWithTheReason(t *testing.T) {
+	public := func() Probe { return Probe{Running: true, Answer: GoodCertificate} }
+	peer := func() Probe { return Probe{Answer: Silent, Problem: "dial tcp private.example:7443"} }
+	f := Facts{Election: electiontest.New(t, electiontest.Config{}).Election, Probes: map[election.Party]Probe{first(election.Board): askBoth(public, peer)}}
+	if row := rowOf(f.List(), first(election.Board)); row.State != Down || !strings.Contains(row.Problem, "port is closed") || strings.Contains(row.Problem, "private") {
+		t.Errorf("the row is %+v", row)
+	}
+}
+
 // FuzzList shows that a replica's list cannot steer a terminal, or forge a line.
 func FuzzList(f *testing.F) {
 	f.Add([]byte(`{"phase":"setup","parties":[{"party":"board:1","name":"A\nmixer:1\t\u001b[2J","state":"x\ny","problem":"\r\n","clock_ms":-5000,"codes":{"sent":1}}]}`))
@@ -116,7 +125,7 @@ func FuzzList(f *testing.F) {
 		}
 		lines := 1 + len(list.Rows)
 		for _, row := range list.Rows {
-			if row.Problem != "" && row.State != Finished {
+			if row.Problem != "" {
 				lines++
 			}
 		}

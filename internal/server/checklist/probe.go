@@ -1,6 +1,7 @@
 package checklist
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -28,7 +29,9 @@ const (
 type Probe struct {
 	// Running says that a node answered, whether or not it is healthy.
 	Running bool
-	// Answer, Problem and Expires are about a public URL only.
+	// Cut says that its peer address did not, as behind a firewall.
+	Cut bool
+	// Answer and Expires are about a public URL only.
 	Answer  Answer
 	Problem string
 	Expires time.Time
@@ -50,33 +53,50 @@ func (p *Prober) Latest() map[election.Party]Probe {
 	return maps.Clone(p.latest)
 }
 
-// Run probes each public URL that its party has signed, and each mixer under its pinned key,
+// Run probes each public URL that its party has signed, and each peer address under its pinned key,
 // until ctx ends. It does so at its own pace, so that no reader of the list can cause a request.
 func (p *Prober) Run(ctx context.Context, id *node.Identity) error {
 	var probing sync.WaitGroup
-	repeat := func(party election.Party, probe func() Probe) {
+	for party, address := range id.Network.Nodes {
+		card, known := id.Election.Card(party)
+		if !known {
+			continue
+		}
+		var public, peer func() Probe
+		if party.Role != election.Mixer && address.Public != "" && address.SignedBy(party.Role, card.SigningKey) {
+			public = func() Probe { return ask(ctx, freshClient(nil), address.Public) }
+		}
+		if node.HasData(party.Role) && party != id.Self {
+			pinned := freshClient(func(ctx context.Context, _, _ string) (net.Conn, error) { return id.Dial(ctx, party) })
+			peer = func() Probe { return ask(ctx, pinned, "https://"+address.Peer) }
+		}
 		probing.Go(func() {
 			for again := true; again; again = wait.Sleep(ctx, probeEvery) {
-				p.note(party, probe())
+				p.note(party, askBoth(public, peer))
 			}
 		})
 	}
-	public := freshClient(nil)
-	for party, address := range id.Network.Nodes {
-		switch card, known := id.Election.Card(party); {
-		case !known:
-		case party.Role == election.Mixer:
-			pinned := freshClient(func(ctx context.Context, _, _ string) (net.Conn, error) { return id.Dial(ctx, party) })
-			repeat(party, func() Probe {
-				private := ask(ctx, pinned, "https://"+address.Peer)
-				return Probe{Running: private.Running, Offset: private.Offset, HasClock: private.HasClock} // Its address is not for the public.
-			})
-		case address.Public != "" && address.SignedBy(party.Role, card.SigningKey):
-			repeat(party, func() Probe { return ask(ctx, public, address.Public) })
-		}
-	}
 	probing.Wait()
 	return nil
+}
+
+// askBoth joins the probes of a node's two addresses, either of which may be nil.
+func askBoth(public, peer func() Probe) (probe Probe) {
+	if public != nil {
+		probe = public()
+	}
+	if peer == nil {
+		return probe
+	}
+	private := peer()
+	if probe.Cut = !private.Running; probe.Cut {
+		// The error would name the address, which is not for the public.
+		probe.Problem = cmp.Or(probe.Problem, "its peer address does not answer: the node is stopped, or that port is closed")
+	} else if !probe.HasClock {
+		probe.Offset, probe.HasClock = private.Offset, private.HasClock
+	}
+	probe.Running = private.Running
+	return probe
 }
 
 func (p *Prober) note(party election.Party, probe Probe) {

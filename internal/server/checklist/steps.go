@@ -29,7 +29,9 @@ func (f *Facts) List() *List {
 			p := election.Party{Role: role, Index: i}
 			probe := f.Probes[p]
 			row := Row{Party: p, Name: card.Name, Address: probe.Answer, Problem: probe.Problem}
-			row.State, row.Next = f.standing(p)
+			if row.State, row.Next = f.standing(p); row.State == Finished || row.State == Erased {
+				row.Problem = "" // Its node may stop.
+			}
 			if row.Address == GoodCertificate && probe.Expires.Unix() < f.Status.Deadline {
 				row.Address = Expiring
 			}
@@ -73,7 +75,7 @@ func (f *Facts) standing(p election.Party) (State, Step) {
 		return Finished, ""
 	case f.Probes[p].Answer == BadCertificate:
 		return Down, FixCertificate
-	case isNode && !f.up(p):
+	case isNode && (f.Probes[p].Cut || !f.up(p)):
 		return Down, StartNode
 	case owed >= 0:
 		return Preparing, setupStep(f.Missing[owed])
