@@ -3,6 +3,7 @@ package shuffle
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"hustings/internal/crypto/group"
@@ -191,6 +192,7 @@ func (p *Params) residue(j *job, share float64, list List, made, used *listClaim
 	if err != nil {
 		return group.Element{}, err
 	}
+	r.kept = slices.DeleteFunc(slices.Clone(r.kept), (*keptList).computed)
 	parts := make([]group.Element, blocks(r.count, r.blockRows(), len(p.components)))
 	err = j.each(share, len(parts), func(i int) (err error) {
 		lo, hi := split(r.count, len(parts), i)

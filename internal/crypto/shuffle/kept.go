@@ -23,6 +23,10 @@ type keptList struct {
 	source []uint32
 }
 
+// computed reports whether the chunks were made from the points, and not the other way
+// round. A check must decode such a list, since a fault may have come between the two.
+func (k *keptList) computed() bool { return k.source != nil }
+
 // fingerprint names a chunk. Comparing its first element is enough to rule out most
 // chunks of other lists without hashing them.
 type fingerprint struct {

@@ -26,8 +26,8 @@ func TestAMixerDecodesEachOfItsListsOnce(t *testing.T) {
 	p := newBandedPoll(t, g, 25_000, 2)
 	once := int64(3 * p.count)
 	m := p.mix(0, 8, p.ballots, nil)
-	if err := p.verify(m); err != nil || g.decoded.Swap(0) != once {
-		t.Errorf("the shuffle, its proof and its check decode more than the input: %v", err)
+	if err := p.verify(m); err != nil || g.decoded.Swap(0) != 2*once {
+		t.Errorf("the shuffle, its proof and its check do not decode each list once: %v", err)
 	}
 	last := sha256.Sum256(must(p.list(m.output).Chunk(t.Context(), 2)))
 	if !p.Kept(last) {
@@ -67,5 +67,19 @@ func TestKeptPointsStandInForNoOtherBytes(t *testing.T) {
 		if in, out := verdict(p.verify(input)), verdict(p.verify(output)); in != "S15" || out != "S14" {
 			t.Errorf("changing row %d gives %s in the input and %s in the output", row, in, out)
 		}
+	}
+}
+
+// Everyone else would reject such an output. Its maker must too, or it would never shuffle again.
+func TestAMixerNoticesAFaultBetweenItsPointsAndItsOutput(t *testing.T) {
+	p := newBandedPoll(t, group.TestSmall(), 10, 1)
+	m := p.mix(0, 4, p.ballots, func(output []byte) {
+		p.shift(output[32:], 1)
+		p.kept[0].chunks[0] = fingerprintOf(output)
+	})
+	own := verdict(p.verify(m))
+	p.Release()
+	if others := verdict(p.verify(m)); own != "S14" || others != "S14" {
+		t.Errorf("its maker finds %s, and others find %s", own, others)
 	}
 }
