@@ -55,6 +55,8 @@ Keeping the points costs the shuffle up to 0.2 µs, in page faults and hashing, 
 chunk's SHA-256, so no caller can pair them with other bytes. The output's points stay in the input's order, and are gathered when used,
 which keeps that work out of the hop. One profile showed the shuffle clearing their 1.5 GB on one core before it read its first chunk.
 
+Half of the gain on one's own link was later given back: [the check now decodes the output](cryptography-review.md#version-2), since it must judge the bytes.
+
 Against `4b5525e`, precomputing, shuffling and proving went from 0.335–0.348 X to 0.240–0.262 X in three alternating runs. The proof alone, in one run each:
 
 | ballots × elements | 20 × 1 | 1,000 × 1 | 20,000 × 1 | 200,000 × 1 | 100,000 × 3 | 100,000 × 10 | 30,000 × 50 |

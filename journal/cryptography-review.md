@@ -76,8 +76,63 @@ These follow from the design.
 - **A pin is lost with the key folder.** A mixer restored from its backup would decrypt a second list for a forked board.
 - **The log's order is public.** A registrar knows whose slot is whose. In a quiet poll, a ballot that follows a claim within
   seconds is that member's, and nobody needs an address to see it. Only an early claim helps. The mix still hides the vote.
-- **The address book is not pinned.** The replica that supplies a voter's can have both claim and cast sent to itself.
+- **The address book of version 1 is not signed.** The replica that supplies a voter's can have both claim and cast sent to itself.
 - **A challenge shows what a ballot holds, not that it is private.** A dishonest device can signal through `r`, or through
   the counter that embeds a payload.
 - **Decryption shares leave before their proof is checked**, to save a pass. A mixer whose hardware miscalculates could leak
   something of its key. Secrets are not wiped from memory, and the page's big integers take variable time.
+
+## Version 2
+
+**A language model made this second review too.** It wrote none of the Go that it read, and had no paper at hand. It covers the
+cryptography that is new since `4b5525e`. It does not cover the rules by which witnesses decide to cosign, the curve formulas in `lanes`, or timing.
+
+It found no way to make a checker accept a wrong result, and none to link a ballot to its voter.
+
+### Found and fixed
+
+| finding | what it took | fix | test |
+| --- | --- | --- | --- |
+| **A mixer did not check the bytes of its own output.** It weighed the points from which it had made them. After a fault between the two, it took for valid a link that everyone else rejected, and never shuffled again. As the last mixer it would also have pinned that list, and refused to decrypt any other. | One flipped bit in the output, during the shuffle. | The check decodes the output. That costs about 0.5 µs a ballot: 2.6 µs for one's own link against 2.1, in the best of three noisy runs. | `TestAMixerNoticesAFaultBetweenItsPointsAndItsOutput` |
+| **A replica could serve a checkpoint that only one checker opened,** with U+FFFD in the name on an unknown line. | One replica. | Both refuse it. | R7 in `v2/record.json` |
+
+### Checked, with nothing found
+
+- **The proof in bands.** The argument in the specification was derived again. The product of a band's two polynomials has degree 2h − 1, so 2h
+  challenges fix it. The factors σ are Lagrange's with the value at h replaced by the sum of those at h to 2h − 1, and no mask appears at those points. `K_h`
+  is absent, so `E_h` hides no message. The simulator fails only where ψ₀ or σ₀ is zero. Prover and verifier follow the specification, round for round.
+- **Weighing each list once.** S14 of one link and S15 of the next each get a fresh secret scalar after both proofs are fixed. A link counts only when both
+  of its sides have passed, and a remembered verdict is bound to the joint key. Cached square roots are squared before use.
+- **Derived masks.** Each round's masks hash the seed, the box, the whole statement and every earlier commitment. The proof's digest is written
+  before the proof leaves, under a name that comes from the sealed seed. The seal is authenticated, so a board cannot offer one seed under a second name.
+- **Slices.** The weights hash the list and every slice, and D8 is checked for each element of a row. A mixer works out `R*` itself, from the list that it
+  verified and pinned, so its share reveals nothing that a full decryption would not. Its nonce covers `R*`.
+- **Boxes share the mixers' keys.** That is safe because a ballot proves the randomness of each of its ciphertexts, under a transcript that holds all of them and the class.
+  So nobody can move another's paper into a smaller box.
+- **A key for each class.** Each class's polynomial is hashed from the seed under its own name, so the keys are independent. A deal's proof binds that name. Claims
+  and ballots bind the class and its joint key.
+- **Mixed batches of signatures.** One secret weight for each signature serves both sides, and the messages are summed key by key. A forgery passes with a chance of
+  3⁻⁴⁰ for each batch, and nobody can try offline.
+- **Cosignatures.** The signed text holds the election and the whole body, and starts as no other message of a mixer's key does. A provisional body never stands.
+- **Limb bounds.** The five steps in `avx2/doc.go` were worked again: the worst column has 96 terms' worth of 2⁴⁵·W, against a limit of 2⁵²·W. For G1, the test that
+  computes the worst case was read against the generator, and its numbers were not worked again.
+
+### Removing each check
+
+Each verification equation, weight and binding was removed or weakened in turn, in 49 ways in Go and 38 in TypeScript. Vectors for a paper of two elements had
+just been added, and they caught a D8 that looks only at the first. Six changes passed every test, and each now fails one:
+
+| language | what could be removed unnoticed |
+| --- | --- |
+| Go | the weights between two parties' D5 |
+| Go | the pin on the list of any box but the first |
+| TypeScript | S10 for the first band; S14 for the last component; S15 for the first |
+| TypeScript | the part of S1 that demands whole bands |
+
+Giving every band the same mask, which would reveal the permutation, was caught first by a change in the vectors' bytes. `TestNoMaskIsUsedTwice` now states the rule.
+
+### Left as it is
+
+- **The weights of a ciphertext's components last as long as the process,** and enter sums whose time varies. A mixer that learnt them could make errors in two
+  components cancel for that one checker. No way to learn 252 bits from such timings is known, and every other checker has its own.
+- **A proof leaves before its maker has checked it.** [The proof's masks](proof-masks.md) says what a hardware fault can then leak.
