@@ -37,7 +37,7 @@ had by then read the Go.
 | a change to the Go | The limit on a roll's growth after the approval was in no chapter. | It is part of L11. |
 
 Over twenty checks had no bad vector under their number, and no record in the vectors had a paper of two elements. A test now compares
-the specification's numbers with the vectors. Only C6 has none, since it takes ten million members.
+the specification's numbers with the vectors. C6 has none, since it takes ten million members, and A2, A17 and R4 need something from the user too.
 
 Both checkers verify the records of the demo, of rehearsals with classes in which one mixer cheats in its shuffle and another in its
 decryption, and of a rehearsal whose slices have several chunks. They verify three stored records of the first release too. The second
