@@ -142,6 +142,7 @@ func (v *invited) compareFingerprints() {
 	hear("east/registrar")
 	v.says("east/registrar", "Waiting for the replicas")
 	v.again("officer", `mixer:1 +east +fingerprint confirmed`)
+	v.refusesToDrawSlotsAgain("east/registrar")
 	v.again("east/registrar", "Waiting for the replicas")
 	for _, party := range v.parties {
 		if !slices.Contains([]string{"east/mixer", "east/registrar", "north/registrar"}, party) {
@@ -164,6 +165,17 @@ func (v *invited) compareFingerprints() {
 	if left := v.run("", "find officer/setup east/registrar/join north/registrar/join -name 'slots*'; find east/mixer -name '*.backup'"); left != "" {
 		v.Errorf("these files are left: %s", left)
 	}
+}
+
+func (v *invited) refusesToDrawSlotsAgain(party string) {
+	v.kill(party)
+	v.run(party, "mv roll lost")
+	v.again(party)
+	if v.running[party].wait() == nil {
+		v.Fatal("a registrar went on without its roll")
+	}
+	v.contains(v.read(party+"/said"), "lacks members of the roll of 3")
+	v.run(party, "rm -r roll; mv lost roll")
 }
 
 // awaitRow waits until the list on the board says something of a party.

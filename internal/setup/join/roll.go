@@ -25,6 +25,11 @@ func (j *joining) publishRoll(ctx context.Context, id *node.Identity) (err error
 	if err := durable.Shred(slots); err != nil {
 		return err
 	}
+	// Slots that were drawn afresh would differ from those that the other registrars have.
+	if book.Len() < j.progress.Slots {
+		return fmt.Errorf("the folder %s lacks members of the roll of %d that this registrar agreed to: restore it, "+
+			"or make it again with 'hustings roll import --slots' and another registrar's slot file", rollFolder, j.progress.Slots)
+	}
 	if err = j.Import(book, ""); errors.Is(err, registrar.ErrNeedsSlots) {
 		err = j.client.ReceiveSlots(ctx, id, func(data []byte) error {
 			if err := durable.WriteFile(slots, data, 0o600); err != nil {
