@@ -15,6 +15,7 @@ const (
 type goal struct {
 	Position
 	committed bool   // true for a marker, and false for the result of an exchange
+	holder    int    // the replica that reported this position, if it is no marker
 	source    int    // the peer that is asked for entries
 	reached   uint64 // the log is known to agree with the goal's up to here
 	idle      int    // ticks without progress
@@ -75,6 +76,9 @@ func (c *Core) tickCatchUp() {
 	// Give the goal up only if a leader or an exchange could supply a new one.
 	hasLeader := slices.ContainsFunc(c.peers, func(p *peer) bool { return p.report != nil && p.report.leading })
 	if g.idle >= stallTicks && (hasLeader || c.exchangePossible()) {
+		if !g.committed {
+			c.suspect = g.holder
+		}
 		c.wait()
 	} else if g.idle%fetchTicks == 0 {
 		next := slices.IndexFunc(c.peers, func(p *peer) bool { return p.id > g.source })

@@ -155,7 +155,7 @@ type Core struct {
 	began        int    // the tick at which this replica or a peer last began to wait
 	survey       uint64 // numbers the rounds of asking the witnesses for their heads
 	omitted      int    // the replica that the last exchange left out, or Nobody
-	chosenSource int    // the replica whose log the last exchange chose, or Nobody once this one has joined
+	suspect      int    // the replica to leave out of the next exchange, or Nobody once this one has joined
 	unsharedSize int64  // the shortest prefix that search has found not to be shared
 	blocked      int    // ticks for which too few replicas have been left to commit anything
 	goal         *goal
@@ -179,7 +179,7 @@ func New(cfg Config, records []Record) (*Core, error) {
 		return nil, err
 	}
 	cfg.Retain, cfg.Backlog = cmp.Or(cfg.Retain, defaultRetain), cmp.Or(cfg.Backlog, defaultBacklog)
-	c := &Core{cfg: cfg, log: &entryLog{}, chosenSource: Nobody, watch: newLeaderWatch(cfg)}
+	c := &Core{cfg: cfg, log: &entryLog{}, suspect: Nobody, watch: newLeaderWatch(cfg)}
 	for id := range cfg.Replicas {
 		if id != cfg.Self {
 			c.peers = append(c.peers, &peer{id: id, gone: slices.Contains(cfg.Without, id)})

@@ -81,14 +81,14 @@ func (c *Core) extends(tree tlog.Tree) bool {
 }
 
 // omissions lists the replicas that an exchange may now leave out, the best choice first.
-// A barred replica may be left out at once. So may the one whose log the last exchange
-// chose, if that exchange came to nothing. Any other is left out only after omitTicks.
+// A barred replica may be left out at once. So may the suspect, whose log an exchange
+// chose without the replica coming to join. Any other is left out only after omitTicks.
 func (c *Core) omissions() (choices []int) {
 	if w := c.cfg.Witnessed; w == nil || !w.MayOmit {
 		return []int{Nobody}
 	}
 	for _, p := range c.peers {
-		if c.barred(p.id) || p.id == c.chosenSource {
+		if c.barred(p.id) || p.id == c.suspect {
 			choices = append(choices, p.id)
 		}
 	}
@@ -144,6 +144,7 @@ func (c *Core) sameNonces(r *report, omitted int) bool {
 // conclude ends the wait with the best of the participants' logs, if they may go on.
 func (c *Core) conclude(participants []participant, omitted int) bool {
 	all, best := len(participants) == c.cfg.Replicas, mostRecent(participants)
+	dropsEntries := !all
 	if w := c.cfg.Witnessed; w != nil {
 		i := slices.IndexFunc(participants, func(m participant) bool { return extendsAll(m, participants) && (all || c.witnessesAccept(m)) })
 		switch {
@@ -151,6 +152,12 @@ func (c *Core) conclude(participants []participant, omitted int) bool {
 			return w.Split && c.leaveLosingBranch(participants)
 		case w.Split && c.awaitConflictingRaftLogs(participants), c.awaitDroppedEpochs(participants, participants[i]):
 			return c.out.Err != nil
+		case c.tooFewCanFollow(best, participants):
+			if !c.witnessesAccept(participants[i]) {
+				return false
+			}
+			unusable := func(m participant) bool { return c.tooFewCanFollow(m, participants) }
+			best, dropsEntries = mostRecent(slices.DeleteFunc(slices.Clone(participants), unusable)), true
 		}
 	}
 	if c.lacksCommitted(participants, best, omitted) {
@@ -158,17 +165,34 @@ func (c *Core) conclude(participants []participant, omitted int) bool {
 	}
 	term := slices.MaxFunc(participants, func(a, b participant) int { return cmp.Compare(a.term, b.term) }).term + 1
 	// If the best log has no part in the latest epoch, other logs may have used that epoch's terms.
-	if !all || c.newEpoch(best.last.Term, term) {
+	if dropsEntries || c.newEpoch(best.last.Term, term) {
 		term = c.jump(term, participants)
 	}
-	c.omitted, c.chosenSource = omitted, best.id
-	c.catchUpTo(&goal{Position: best.last, source: best.id}, term)
+	// A suspect that was left out stays the suspect. If it did not, two groups of replicas
+	// could take turns to leave it out, and neither would ever have a majority.
+	if c.omitted = omitted; omitted == Nobody || omitted != c.suspect {
+		c.suspect = best.id
+	}
+	c.catchUpTo(&goal{Position: best.last, holder: best.id, source: best.id}, term)
 	return true
 }
 
 // mostRecent returns the first participant whose Raft log ends with the highest term and index.
 func mostRecent(participants []participant) participant {
 	return slices.MaxFunc(participants, func(a, b participant) int { return a.last.compare(b.last) })
+}
+
+// tooFewCanFollow reports whether so many participants have applied entries that a
+// Raft log lacks that the rest are no majority. Such a log comes from a restart that
+// dropped those entries, and ended before it had added any of its own.
+func (c *Core) tooFewCanFollow(source participant, participants []participant) bool {
+	able := 0
+	for _, m := range participants {
+		if source.contains[m.id] || m.tree.N <= source.tree.N {
+			able++
+		}
+	}
+	return able < c.cfg.majority()
 }
 
 // extendsAll reports whether a participant's signed log extends those of all the participants.

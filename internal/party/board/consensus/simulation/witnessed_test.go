@@ -329,3 +329,37 @@ func TestWitnessedLiarCannotPassOffTwoBranchesAsOneAtARestart(t *testing.T) {
 		w.mustStall(others...)
 	})
 }
+
+func TestWitnessedRestartPassesOverALogThatMostCannotFollow(t *testing.T) {
+	witnessed(t, func(w *world) {
+		// Replicas 0 to 2 commit entries that no witness sees. Then 0 and 1 are rolled back.
+		w.run(time.Second)
+		w.keepWitnesses(0)
+		old := []disk{w.replica(0).backUp(), w.replica(1).backUp()}
+		w.commitOn(0, 1, 2)
+		w.partition(2)
+		latest := []disk{w.replica(0).backUp(), w.replica(1).backUp()}
+		for _, r := range w.replicas {
+			r.crash()
+		}
+		w.replica(0).replaceDisk(old[0])
+		w.replica(1).replaceDisk(old[1])
+		w.keepWitnesses(7)
+		w.replica(2).isolated = true
+		w.startAll()
+
+		// The restart without replica 2 ends before it adds an entry, and the two get their data back.
+		w.runUntil(time.Minute, func() bool {
+			return w.replica(3).status.Leader != core.Nobody && w.replica(4).status.Leader != core.Nobody
+		})
+		w.runUntil(time.Minute, func() bool { return w.replica(3).applied.fence != 0 || w.replica(4).applied.fence != 0 })
+		for _, r := range w.replicas {
+			r.crash()
+		}
+		w.replica(0).replaceDisk(latest[0])
+		w.replica(1).replaceDisk(latest[1])
+		w.partition()
+		w.startAll()
+		w.resumes()
+	})
+}
