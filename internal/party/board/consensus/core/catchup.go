@@ -77,7 +77,7 @@ func (c *Core) tickCatchUp() {
 	hasLeader := slices.ContainsFunc(c.peers, func(p *peer) bool { return p.report != nil && p.report.leading })
 	if g.idle >= stallTicks && (hasLeader || c.exchangePossible()) {
 		if !g.committed {
-			c.suspect = g.holder
+			c.suspect, c.fetchFailed = g.holder, true
 		}
 		c.wait()
 	} else if g.idle%fetchTicks == 0 {

@@ -156,6 +156,7 @@ type Core struct {
 	survey       uint64 // numbers the rounds of asking the witnesses for their heads
 	omitted      int    // the replica that the last exchange left out, or Nobody
 	suspect      int    // the replica to leave out of the next exchange, or Nobody once this one has joined
+	fetchFailed  bool   // the suspect's log was chosen by the last exchange, and could not be fetched
 	unsharedSize int64  // the shortest prefix that search has found not to be shared
 	blocked      int    // ticks for which too few replicas have been left to commit anything
 	goal         *goal

@@ -168,11 +168,13 @@ func (c *Core) conclude(participants []participant, omitted int) bool {
 	if dropsEntries || c.newEpoch(best.last.Term, term) {
 		term = c.jump(term, participants)
 	}
-	// A suspect that was left out stays the suspect. If it did not, two groups of replicas
-	// could take turns to leave it out, and neither would ever have a majority.
-	if c.omitted = omitted; omitted == Nobody || omitted != c.suspect {
+	// A replica that failed to supply its log is left out of two exchanges. With only one, two
+	// groups of replicas could take turns to leave it out, and neither would have a majority.
+	// With no limit, each replica could go on leaving out a different one.
+	if !c.fetchFailed || omitted == Nobody || omitted != c.suspect {
 		c.suspect = best.id
 	}
+	c.omitted, c.fetchFailed = omitted, false
 	c.catchUpTo(&goal{Position: best.last, holder: best.id, source: best.id}, term)
 	return true
 }
