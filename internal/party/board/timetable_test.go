@@ -60,3 +60,22 @@ func TestTimetable(t *testing.T) {
 		}
 	}
 }
+
+// A change of leader stops the board for a moment, which must not put off the close.
+func TestOnlyABreakOfMoreThanASecondIsAnOutage(t *testing.T) {
+	const tick, deadline = 100 * time.Millisecond, 200
+	for length, want := range map[time.Duration]int64{900 * time.Millisecond: 202, 1100 * time.Millisecond: 229} {
+		table := newTimetable(&election.Election{Manifest: election.Manifest{GraceSeconds: 30}}, time.Time{})
+		broken, now := time.Unix(198, 0), time.Unix(100, 0)
+		for table.due(moment{now, now, election.Summary{Phase: election.Voting, Deadline: deadline}, true}) == nil {
+			if now.Equal(broken) {
+				now = now.Add(length)
+			} else {
+				now = now.Add(tick)
+			}
+		}
+		if now.Unix() != want {
+			t.Errorf("after a break of %v, the last call is due at %d, not %d", length, now.Unix(), want)
+		}
+	}
+}
