@@ -1,88 +1,130 @@
 # An independent check of the promises
 
-**A language model made this check, not a person.** It wrote none of the system, and did not read the rehearsal's history
+**A language model made this check, not a person.** It wrote none of the system before the check, and did not read the rehearsal's history
 check. That check shares the system's parsers, Merkle tree and counter, so one mistake there could hide itself. This one
-asks whether the [promises](../docs/promises.md) hold when judged by other code. No run broke one.
+asks whether the [promises](../docs/promises.md) hold when judged by other code. No run lost a ballot or gave a wrong answer. The check found
+five faults, all of which could stop or mislead a party, and it fixed them.
+
+## The promises, and how each was checked
+
+| promise | how |
+| --- | --- |
+| A saved ballot is in the mix input exactly once. A ballot counts exactly when it is ordered before the close. A device says "saved" only with a good receipt. | judged |
+| A credential has one ballot, a member has one credential, a retry gets the same answer, and a rival is refused with proof. | judged |
+| Nobody can copy a ballot. Only members on the roll vote, in their own contests and at their own weight. No class has more ballots than claims. | judged |
+| After the approval, adding or striking a member takes every registrar and the officer. | judged |
+| The poll does not close early, and stays open after an outage. Two wrong clocks change nothing. | judged |
+| All readers see one log, and no replica steps back. A lying leader's second log never stands, and a witness cosigns one branch. | judged |
+| No invalid entry is signed. A result comes only after a whole chain, and is the count of the saved votes, lots included. | judged, but for the proofs of shuffle and decryption |
+| A mixer releases one version of each shuffle and proof, and one list is decrypted. The plaintexts are not in the log's order. | judged |
+| Voting goes on with two replicas, two issuers or all but one intake node down, without the mixers, under floods, and after a lie or censorship. Nodes with old or empty disks catch up. | judged |
+| A cheating mixer is named. | `hustings verify` named each one, and no other |
+| A fork can be proved, a split can be resolved, custodians can stand in, and `receipt_quorum` 4 tolerates two liars. | not run here; the code was read in part |
+| No server can tell whose credential a ballot has. Lying issuers and intake nodes cannot stop a voter. The set-up server learns no key or slot. | code read |
 
 ## Method
 
 The recorder and the judge were written for the occasion, and are not in the repository.
 
-**Machines.** 19 virtual machines of 8 cores: one for each replica, eight for the issuers and intake nodes, with a mixer on
-seven of those, five for voters, and one for readers. Every node was the real command, on production groups.
+**Machines.** 24 virtual machines of 2 to 8 cores: one for each of the 5 replicas, 5 issuers, 3 intake nodes and 7 mixers, two for voters, one for floods,
+and one for readers and the checker. `hustings rehearse` ran the nodes on production groups, with its lies, floods and 40 voters a second of its own.
+Partitions and power cuts came from outside it.
 
-**Voters** arrived at random, at 3,300 a second in waves of ±25%, for 150 s and then 8 s past the deadline. They used the voter
-library, with every request and answer kept as raw bytes. They were spread over 1,000 clients, so that no client's window held them
-back from a struggling board. Some requests also went past the library, to every node at once, and were never cancelled.
+**Voters** arrived at random, at 3,300 a second in waves of ±25%, until 6 s past a deadline that the clock kept. Every request and answer was kept as raw bytes.
+Of them, 79% used the voter library. The rest used a client written from the specification, with other libraries' arithmetic.
 
-| share | the voter |
+| share | that client |
 | --- | --- |
-| 4% | sends the same claim to all five issuers, and the same ballot to all three intake nodes |
+| 4% | votes normally |
+| 3% | sends the same claim to all five issuers, and the same ballot to all three intake nodes |
 | 3% | spreads three rival claims over the issuers at once, and casts with any credential that results |
-| 4% | sends three rival ballots to three intake nodes at once |
-| 2% | returns up to 40 s later, perhaps after the close, to look up, repeat and contradict both requests |
-| 5% | holds the ballot until between 1 s before the deadline and 13 s after it; a fifth of them with rivals |
-| 2.8% | abandons, has a wrong code, is off the roll, borrows a signature, copies a ciphertext, or casts junk or a blank |
+| 3% | sends three rival ballots at once |
+| 2% | returns up to a minute later, to look up, repeat and contradict both requests |
+| 2.3% | holds its claim or ballot until around the deadline or the close |
+| 1.4% | claims in another class, casts in another class with its own credential, adds a paper, or packs a contest too many |
+| 2% | abandons, has a wrong code, is off the roll, borrows a signature, copies a ciphertext, or sends a point outside G1 |
 
-**Readers** asked each replica for its result and checkpoint about 50 times a second, and for its newest tiles and bundles less often.
-They also asked each mixer what it had released.
+During each poll, the registrars and the officer added 40 members, struck 20, reissued 20 codes and withdrew two candidates. Another 60 changes lacked one
+party's agreement. All the members concerned then tried to vote.
 
-**The judge** imports nothing of Hustings. It has its own checkpoints, receipts, Merkle tree, entries, packing and three counting
-rules, from the specification alone, and they agreed with the system at the first try. It holds that:
+**Readers** asked each replica for its checkpoint up to 50 times a second, and less often for its result and newest tiles. They asked each mixer for its
+witnessed head, its checkpoint and what it had released, and each issuer for its checkpoint.
 
-- Every checkpoint, tile and receipt that anyone saw belongs to the one final log, and no replica stepped back.
-- Each share and receipt went to the one logged claim or ballot. Each `taken` proves a different one. An issuer's shares never vary.
-- Each logged claim and ballot is an eligible voter's valid request. No logged entry was refused, and no valid one, except as late.
-- Each voter was told the truth: saved exactly if the log holds the ballot. The last call and the close were not early.
-- Seven links by seven mixers lead from its own digest of the ballots to the one list that was decrypted. No attempt has two versions.
-- The plaintexts, which it gets by subtracting the shares itself, are exactly the saved votes, in another order.
-- Its own count of those votes has the result entry's digest, so every stage matches. No replica served a result early.
-- No node ended by itself, and no log holds a voter's address.
+**The judge** imports nothing of Hustings. It has its own checkpoints, cosignatures, receipts, Merkle tree, roll, boxes, packing and counting rules, from the
+specification alone. It checks every claim's and ballot's proof, and every credential's signature. It follows seven links by seven mixers from its own digest of each
+box to the list that was decrypted, and compares the plaintexts with the votes that were cast. It counts those votes, and must get the digest in the result entry.
+That digest agreed at the first try.
 
-To show that it can fail, a good recording was spoiled in 21 ways, such as a dropped ballot, a receipt for a rival, a fork, a
-second shuffle and one changed vote. Each was reported under the right promise.
+To show that the judge can fail, a good recording was spoiled in 30 ways, such as a dropped ballot, a ballot at another class's weight, a receipt with two signatures,
+an early close and one changed vote. Each was reported under the right promise. The judge was itself wrong once: it wanted a receipt for clients that spent their
+last 70 ms on bad claims. Such a client now arrives with its first good claim.
+
+## Workloads
+
+**The first** has a million members in four classes, of weights 1, 1, 7 and 310, and five boxes, one of them two elements wide. Its poll lasts 240 s.
+
+- The leader was killed, paused, and made to censor twice. It lied while a replica, an issuer and an intake node were flooded.
+- Two issuers and an intake node were down at once. Two replicas and two mixers were wiped or rolled back together. A replica and an intake node were destroyed.
+- A 2–3 partition also divided the issuers, intake nodes and mixers, and a second one cut only one way.
+- Power was cut on all five replicas, of which one came back 14 s late; on all seven mixers; and on all five issuers, from 5 s before the deadline for 16 s.
+- In the mix, one mixer cheated in its shuffle and one in its decryption. Others were killed, wiped or lost power.
+
+**The second** has 900,000 members in ten classes, with weights up to 1,000,000 for a class of 90, and eight boxes. Its poll lasts 200 s.
+
+- The leader lied while two mixers were wiped and down, and was then killed. Later a leader censored.
+- Two replicas and two mixers were down during three floods. Four issuers were killed within 3 s. An issuer and an intake node were destroyed.
+- Power was cut on all replicas 3 s after two had lost their data. Two replicas' clocks were then put an hour ahead.
+- All mixers and a replica were cut off from the rest. The replicas lost 2% of their packets for 15 s. A 2–2–1 partition spanned the deadline, and then all intake nodes lost power.
+- In the mix, power was cut on all replicas and then on all mixers. One mixer cheated in two proofs, and others were killed, wiped or rolled back.
 
 ## Runs
 
-All three runs on the cluster had these faults:
+| commit | workload | voters | ballots counted | receipts that needed witnesses | last call after the deadline | broken promises |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1c99214 | first | | | | | stopped after 159 s by the fifth fault below, and not judged |
+| "Start a replica whose list of barred replicas is damaged", before its test was added | first | 819,689 | 807,898 | 45,931 | 31 s | none |
+| 2a426a0 | second | 690,191 | 679,266 | 65,223 | 51 s | none |
 
-- The leader killed, paused, wiped, rolled back, and killed again between the last call and the close.
-- Two issuers and an intake node down at once. A 2–3 split that also divided the issuers and intake nodes. One-way cuts.
-- Two replicas cut off while a third was wiped. Power lost on all five replicas.
-- Fourteen faults in the mix, fired by the mixers' own progress: kills, wipes, rollbacks, a pause, an absence longer than the mixers'
-  deadline, and a machine restored from its backup without its sealing key. Then power lost on all seven, and a replica wiped.
+The other voters had no valid ballot, or came too late on purpose. The usual median wait was about 130 ms. Outside the outages across the deadline, the worst 5 s had a p99
+of 4.9 s. Everyone who came during those outages got a receipt, after at most about 23 s at the p99.
 
-The first also cut the power of every issuer and intake node during the poll. The second had ballots of two elements and 45 more kills
-and pauses at random. It cut all the replicas' power four times: twice in 4 s just after two had lost their data, between the last
-call and the close, and during the mix. The third came after the last change to the code, with the first's faults and as many
-random ones as the second.
+## What it found
 
-| commit | voters | claim and cast requests | ballots saved | after the last call | broken promises |
-| --- | --- | --- | --- | --- | --- |
-| "Split the shared style sheet, and drop an unused encoder" | 524,130 | 3.3 million | 468,464 | 5,606 | none |
-| "Keep the time package out of the election's rules" | 524,729 | 3.1 million | 476,821 | 13,740 | none |
-| "Note the two fuzz targets that ran for less than ten minutes" | 522,749 | 3.1 million | 467,243 | 5,530 | none |
+The first four came from reading the code and asking what one dishonest party could do. Each now has a test.
 
-The other voters had no valid ballot, or came too late on purpose. Four runs on one machine, at 100 voters a second and without
-partitions or power cuts, also passed. One of them had receipts that need four replicas.
+1. **One registrar could end a running poll for good.** Version 2 takes roll entries during the poll, and a blob may repeat one chunk. An entry of 98 million rows
+   took 1 MiB to upload, and 3.4 GiB of a replica's memory within 6 s. The limit was ten times that, in every node and at every restart. After the approval, a list may now
+   reach only twice the roll and 100,000 more. A rule against repeated chunks was the other option, but distinct rows only cost their author an upload.
+2. **A registrar or a custodian could fill every replica's disk,** with chunks that no entry names. Each party now has an allowance.
+3. **One replica could mislead the officer.** The officer's commands believed the replica that claimed the longest log. A liar could block every approval and amendment, or have
+   `officer open` report a poll that it had not approved. Two replicas must now agree.
+4. **One replica could change the reason for a refusal,** since any two refusals were believed and the second was passed on. The reasons must now be the same.
+5. **An empty `liars.json` kept a replica from starting.** The first run rolled a replica back and cut its power before the copy was on disk. The replica now starts without the file.
 
-## What it showed besides
+These remain, and the promises now name them:
 
-- **The board recovers without help.** After power was lost on all five, the log stood still for 2.7 to 3.6 s, of which 1 or 2 s were
-  the cut itself. With two replicas cut off and a third wiped, it rightly stood still until the network healed, and then under 2 s more.
-- **A backlog does not become a collapse.** The longest outage, 6.7 s, made the worst p99 wait about 9 s. Voters who arrived from
-  about 2 s after it had a median of at most 0.4 s, against the usual 0.1 s.
-- **After a power cut on every replica, mixers may read nothing for 15 s.** In the second run the first mixer saw the close 9 s late, and
-  15 s after the cut. That is the timeout on a read: its waiting requests to all five had died without a word. After the cut in the
-  mix, the mixers voted to move an honest one, since this election gave each only 15 s. It cost time and no promise.
-  Parties and the checker now probe a quiet connection after 2 s, which a restarted machine answers with a reset. The third run had
-  no power cut at that moment, so it does not show the cure.
+- A registrar can keep a member from voting, by withholding or reissuing a code. That follows from needing every registrar's code.
+- A registrar or a mixer can wear the nodes out with many valid, signed entries. A lower limit would also stop an honest mixer that crashes often, or a registrar who must replace every code.
+- A flood or a slow leader can hold the poll open until the officer ends it, since replicas cannot tell either from an outage.
+- The officer can put off the result by extending the poll.
+
+## Changed fault tests
+
+Every fault test that changed since the first release was compared with its earlier form. None lost an assertion on what is saved, signed or counted. These are not as strict as before:
+
+- **A spoiled proof may now leave a mixer.** Its test became one that a second proof never does, in either order and across a restart, which is [what secrecy needs](proof-masks.md).
+  The promise now says that it assumes the key folder is kept.
+- **The simulation demands less progress after a lie.** Its limit restarts when a split heals, and its operators may delete a witness's head when the witnesses are split three ways. The
+  promises and the runbook say so. Its check for conflicting checkpoints is the same.
+- **The case of a short break had dropped out of `TestTimetable`.** It is back as `TestOnlyABreakOfMoreThanASecondIsAnOutage`.
+
+The custodians' test with a withholding mixer now waits for digests in place of full decryptions. A second test covers those, so the two are as strict as the old one.
 
 ## What it does not show
 
-- The proofs of shuffle and decryption were checked by `hustings verify`, not again here. The plaintexts show that the mix changed
-  nothing. The judge paired one credential in 499 itself, and it draws no lots, which no large run needed.
-- Nobody lied: no cheating mixer, issuer or replica was run. The clocks agreed, and the roll did not change.
+- The proofs of shuffle and decryption were checked by `hustings verify`, not again here. The plaintexts show that the mix changed nothing.
+- No issuer, intake node or witness lied, and a leader lied only in the rehearsal's one way. No split needed the operators, and no custodian took part.
+- The motions had no quorum or special majority, and no large count needed a lot.
 - Readers sample, so they can miss what is wrong for under about 20 ms.
 - Voters used plain HTTP and shared connections, and none used the web page.
 - The power cuts were the virtual machines': unsynced writes were dropped, but no block was torn.
