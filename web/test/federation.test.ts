@@ -41,7 +41,8 @@ async function picture(letter: string, hue: number): Promise<Buffer> {
 
 const NAMES = ["Ann", "Ben", "Cai", "Dee"];
 const photos = await Promise.all(NAMES.map((name, i) => picture(name.charAt(0), 80 * i)));
-const day = (offset: number) => `${new Date(Date.now() + offset * 86_400_000).toISOString().slice(0, 10)} 00:00 UTC`;
+const NOW = Date.now();
+const day = (offset: number) => `${new Date(NOW + offset * 86_400_000).toISOString().slice(0, 10)} 00:00 UTC`;
 const HEADINGS = "id,name,address,class\n";
 const members = (prefix: string, count: number, kind = prefix) =>
   generate(count, (i) => `${prefix}-${i + 1},Member ${prefix} ${i + 1},${i + 1} ${prefix} Street,${kind}\n`).join("");
@@ -96,6 +97,9 @@ title = "The merger"
 text = "That the federation merge on 1 June."
 majority = "2/3"
 quorum = 4
+
+[mail.en]
+subject = "Have your say: {title} (member {member})"
 `,
 });
 after(() => Promise.all([browser.close(), club.stop()]));
