@@ -1,6 +1,8 @@
 package blindsig
 
 import (
+	"slices"
+
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 )
@@ -11,11 +13,21 @@ type addition struct {
 	term bls.G1Affine
 }
 
-// addAll makes the additions on a curve y² = x³ + ax + b of odd order. They share one
-// inversion, so each costs about half of one in the library. Its time depends on the points.
+// additionsPerInversion is large enough to make the inversion's cost negligible, and
+// small enough for the additions to stay in the processor's cache.
+const additionsPerInversion = 512
+
+// addAll makes the additions on a curve y² = x³ + ax + b of odd order. They share their
+// inversions, so each costs about half of one in the library. Its time depends on the points.
 func addAll(additions []addition, a *fp.Element) {
+	for some := range slices.Chunk(additions, additionsPerInversion) {
+		addSome(some, a)
+	}
+}
+
+func addSome(additions []addition, a *fp.Element) {
 	// Each slope is rise/run. A run is left at zero where there is no slope to find.
-	rises, runs := make([]fp.Element, len(additions)), make([]fp.Element, len(additions))
+	var rises, runs [additionsPerInversion]fp.Element
 	for i := range additions {
 		p, q, rise := additions[i].sum, &additions[i].term, &rises[i]
 		switch {
@@ -33,7 +45,7 @@ func addAll(additions []addition, a *fp.Element) {
 			p.SetInfinity()
 		}
 	}
-	for i, inverse := range fp.BatchInvert(runs) {
+	for i, inverse := range fp.BatchInvert(runs[:len(additions)]) {
 		if inverse.IsZero() {
 			continue
 		}

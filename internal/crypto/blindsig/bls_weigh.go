@@ -1,6 +1,9 @@
 package blindsig
 
 import (
+	"slices"
+	"sync"
+
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 
@@ -47,6 +50,9 @@ type term struct {
 	place, value int64
 }
 
+// termRoom holds used slices of terms, which would be most of a checker's garbage.
+var termRoom = sync.Pool{New: func() any { return new([]term) }}
+
 // appendTerm appends value·3^place·p, for a value of either sign.
 func appendTerm(terms []term, p bls.G1Affine, place, value int64) []term {
 	if value == 0 {
@@ -69,7 +75,10 @@ func digitSums(points []bls.G1Affine, w []weight) []bls.G1Affine {
 			width, span = wider.width, wider.span
 		}
 	}
-	terms := make([]term, 0, len(points)*int(weightDigits/width))
+	room := termRoom.Get().(*[]term)
+	defer termRoom.Put(room)
+	*room = slices.Grow((*room)[:0], len(points)*int(weightDigits/width+1))
+	terms := *room
 	for i, rest := range w[:len(points)] {
 		for place := int64(0); place < weightDigits; place += width {
 			value := (rest%span+span+span/2)%span - span/2
@@ -95,10 +104,10 @@ func digitSums(points []bls.G1Affine, w []weight) []bls.G1Affine {
 }
 
 // mergeTerms adds up the terms that have the same place and value. Values are below span.
-// Each round adds such terms in pairs, with one inversion for all the pairs.
+// Each round adds such terms in pairs.
 func mergeTerms(terms []term, span int64) []term {
 	unpaired := make([]*bls.G1Affine, weightDigits*span)
-	pairs := make([]addition, 0, len(terms)/2)
+	pairs := make([]addition, 0, min(len(terms)/2, additionsPerInversion))
 	for {
 		kept := terms[:0]
 		for i := range terms {
@@ -109,12 +118,15 @@ func mergeTerms(terms []term, span int64) []term {
 				kept = append(kept, *t)
 				*partner = &kept[len(kept)-1].point
 			}
+			if len(pairs) == additionsPerInversion || i == len(terms)-1 {
+				addAll(pairs, new(fp.Element))
+				pairs = pairs[:0]
+			}
 		}
-		if len(pairs) == 0 {
+		if len(kept) == len(terms) {
 			return kept
 		}
-		addAll(pairs, new(fp.Element))
-		terms, pairs = kept, pairs[:0]
+		terms = kept
 		clear(unpaired)
 	}
 }
