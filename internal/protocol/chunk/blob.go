@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/util/parallel"
 )
 
 // ErrMalformed marks a blob whose chunks do not have the sizes that its name promises.
@@ -161,12 +162,19 @@ func Stream(ctx context.Context, src Source, b election.Blob, use func(rows []by
 	if err != nil {
 		return err
 	}
-	for i := range r.Hashes {
-		rows, err := r.Chunk(ctx, i)
+	const atOnce = 16
+	for first := 0; first < len(r.Hashes); first += atOnce {
+		chunks := make([][]byte, min(atOnce, len(r.Hashes)-first))
+		err := parallel.Ranges(len(chunks), 1, func(i, _ int) (err error) {
+			chunks[i], err = r.Chunk(ctx, first+i)
+			return err
+		})
 		if err != nil {
 			return err
 		}
-		use(rows)
+		for _, rows := range chunks {
+			use(rows)
+		}
 	}
 	return nil
 }

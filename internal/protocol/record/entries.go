@@ -18,6 +18,9 @@ const (
 	spanSize = 16 << 20
 	// defaultFetchers is the number of bundles that are read and hashed at once.
 	defaultFetchers = 8
+	// folderFetchers is that number for a folder. After each file, a reader waits for a
+	// core behind the checks of earlier entries, so a few readers would fall behind them.
+	folderFetchers = 256
 )
 
 // Read hands on, in order, the entries of a checkpoint's log from index from,

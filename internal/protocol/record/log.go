@@ -77,7 +77,7 @@ func OpenFolder(e *election.Election, dir string) *Log {
 	l := newLog(e, []getter{func(_ context.Context, path string, limit int64) ([]byte, error) {
 		return durable.ReadFile(filepath.Join(dir, filepath.FromSlash(path)), limit)
 	}})
-	l.folder = true
+	l.folder, l.fetchers = true, folderFetchers
 	return l
 }
 
