@@ -34,6 +34,7 @@ The price is that the officer's key is in a process that listens on the network,
 
 - The first draft read the groups from the election file every second. A half-edited file would have withdrawn invitations that were already sent. The groups are now read once at each start.
 - It let a first registrar whose `roll/` was deleted draw new slots, and then not send them, since the number of members had not grown. The registrars would have given members different slots. It now refuses.
+- A custodian gave up if it came before the last mixer's keys. The test showed it only on two cores, and only now and then. It now waits, and the test always holds one mixer back.
 - It probed a replica only at its public address, so one behind a closed peer port looked ready while the election could not start.
 - Its probes of the mixers shared a pool of idle connections, and one run of the board's tests, 32 at a time, ran out of open files. With a fresh connection for each probe the same run passed. We did not prove that the probes were the cause.
 - The guide said to run later commands in the service's folder with `sudo -u hustings`. Under a real systemd the operator cannot enter that folder, so it now says to open a shell first.

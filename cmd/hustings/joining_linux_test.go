@@ -99,6 +99,13 @@ func (v *invited) says(party string, patterns ...string) {
 	}
 }
 
+func (v *invited) ends(party string) {
+	v.Helper()
+	if err := v.running[party].wait(); err != nil {
+		v.Fatalf("%s: %v:\n%s", party, err, v.read(party+"/said"))
+	}
+}
+
 func (v *invited) gatherCards() {
 	v.again("officer", `mixer:1 +east +invited +run 'hustings join'`)
 	invitations := v.read("officer/setup/invitations.txt")
@@ -145,10 +152,13 @@ func (v *invited) compareFingerprints() {
 	v.refusesToDrawSlotsAgain("east/registrar")
 	v.again("east/registrar", "Waiting for the replicas")
 	for _, party := range v.parties {
-		if !slices.Contains([]string{"east/mixer", "east/registrar", "north/registrar"}, party) {
+		if !slices.Contains([]string{"east/mixer", "east/registrar", "north/registrar", "north/mixer"}, party) {
 			hear(party)
 		}
 	}
+	// One mixer comes late, and the custodians wait for it.
+	v.says("south/custodian", "Waiting, since not every mixer")
+	hear("north/mixer")
 	v.says("officer", `registrar:2 +north +preparing .*publish the roll`)
 	v.again("officer", `registrar:2 +north +preparing .*publish the roll`)
 	v.again("north/registrar")
@@ -156,7 +166,7 @@ func (v *invited) compareFingerprints() {
 		if _, role, _ := strings.Cut(party, "/"); slices.Contains(nodeRoles, role) {
 			v.says(party, "This node is set up")
 		} else {
-			v.check(v.running[party].wait())
+			v.ends(party)
 		}
 	}
 	// A mixer that has shown its backup needs it no more.
@@ -210,7 +220,7 @@ func (v *invited) openPoll() *smtptest.Server {
 	for _, party := range []string{"east/registrar", "north/registrar"} {
 		v.write(party+"/members.csv", memberList(4))
 		v.again(party, "keys for all 4 slots")
-		v.check(v.running[party].wait())
+		v.ends(party)
 	}
 	v.await("the opening", func() bool { return strings.Contains(v.operator("south", "board", "Watch"), "Members may vote") })
 	v.run("officer", "hustings officer amend --add 1")

@@ -122,13 +122,23 @@ func (j *joining) once(ctx context.Context, id *node.Identity, step func(context
 	if j.progress.Done {
 		return nil
 	}
-	phase, err := j.awaitStart(ctx, id)
-	if err == nil && phase == election.Setup { // No later phase is reached without the step.
-		err = step(ctx, id)
-	}
-	// A run that was killed may have posted its own entry.
-	if err != nil && !errors.As(err, new(*record.TakenError)) {
-		return err
+	for told := false; ; told = true {
+		phase, err := j.awaitStart(ctx, id)
+		if err == nil && phase == election.Setup { // No later phase is reached without the step.
+			err = step(ctx, id)
+		}
+		// A run that was killed may have posted its own entry.
+		if err == nil || errors.As(err, new(*record.TakenError)) {
+			break
+		}
+		// Another party may be days behind.
+		if problem, ok := errors.AsType[*record.Problem](err); !ok || problem.Code != election.TooEarly {
+			return err
+		}
+		if !told {
+			j.say("Waiting, since %v.", err)
+		}
+		wait.Sleep(ctx, askEvery)
 	}
 	j.progress.Done = true
 	return j.progress.Save()
