@@ -90,6 +90,8 @@ func publicTLS(config *tls.Config) *tls.Config {
 	// With session tickets, the server could tell that two connections come from the
 	// same voter.
 	config.SessionTicketsDisabled = true
+	// A client needs all of an answer before it can use any, so small first records would only add packets.
+	config.DynamicRecordSizingDisabled = true
 	return config
 }
 

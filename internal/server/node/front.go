@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -60,8 +61,21 @@ func (n *Node) OpenFront(f Front) (err error) {
 	if n.PublicTLS == nil && !f.PlainHTTP && !address.IP.IsLoopback() {
 		return fmt.Errorf("%s would serve voters in plain text: give --tls-cert and --tls-key, or --acme, or --plain-http behind a proxy that adds TLS", listen)
 	}
-	n.PublicListener, err = net.Listen("tcp", address.String())
-	return err
+	return n.listenPublic(address.String())
+}
+
+// listenPublic opens a listener that is tuned for many short connections.
+func (n *Node) listenPublic(address string) (err error) {
+	// The server's own timeouts end a dead connection, so it needs no keep-alive probes.
+	config := net.ListenConfig{KeepAlive: -1}
+	config.SetMultipathTCP(false) // A multipath socket cannot delay its acknowledgements.
+	if n.PublicListener, err = config.Listen(context.Background(), "tcp", address); err != nil {
+		return err
+	}
+	if err := delayAcks(n.PublicListener.(*net.TCPListener)); err != nil {
+		n.Log.Warn("cannot delay acknowledgements, so each connection takes a few more packets", "error", err)
+	}
+	return nil
 }
 
 // CheckCertificate returns an error if these settings give no certificate for a public
