@@ -21,7 +21,7 @@ test: build browser postfix bin/pebble
 	go test -C internal/protocol/record/tessera ./...
 
 # The packages whose goroutines share state. The race detector needs cgo and a C compiler.
-CONCURRENT := ./internal/party/... ./internal/server/... ./internal/util/... ./internal/protocol/chunk/... \
+CONCURRENT := ./internal/party/... ./internal/server/... ./internal/setup/... ./internal/util/... ./internal/protocol/chunk/... \
 	./internal/protocol/record/... ./internal/protocol/verifier/... ./audit/... ./voter/...
 race:
 	$(TUNED) CGO_ENABLED=1 go test -race -short -timeout 30m $(CONCURRENT)
