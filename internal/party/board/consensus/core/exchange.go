@@ -232,9 +232,10 @@ func (c *Core) awaitDroppedEpochs(participants []participant, longest participan
 // lacksCommitted reports whether a participant knows of committed entries that the best
 // log lacks. If that participant is this replica, and nobody can have them, it stops.
 //
-// With witnesses, entries of another epoch may have been dropped on purpose. An
-// earlier epoch's never matter. A later epoch has had no standing checkpoint if the
-// witnesses accept the participants' log, since they would have cosigned its restart entry.
+// With witnesses, entries may have been dropped on purpose, so they count as lost only if
+// no participant's log is that long. An earlier epoch's entries never count. Nor do a
+// later epoch's, if the witnesses accept the participants' log: had anything stood in that
+// epoch, they would have cosigned its restart entry.
 func (c *Core) lacksCommitted(participants []participant, best participant, omitted int) bool {
 	if c.cfg.Witnessed == nil {
 		if slices.ContainsFunc(participants, func(m participant) bool { return m.knownCommit > best.last.Index }) {
@@ -243,8 +244,9 @@ func (c *Core) lacksCommitted(participants []participant, best participant, omit
 		return c.out.Err != nil
 	}
 	accepted, epoch := slices.ContainsFunc(participants, c.witnessesAccept), Epoch(best.last.Term)
+	longest := slices.MaxFunc(participants, func(a, b participant) int { return cmp.Compare(a.last.Index, b.last.Index) }).last.Index
 	lost := func(m participant) bool {
-		return m.knownCommit > max(best.last.Index, m.last.Index) && (Epoch(m.term) == epoch || Epoch(m.term) > epoch && !accepted)
+		return m.knownCommit > longest && (Epoch(m.term) == epoch || Epoch(m.term) > epoch && !accepted)
 	}
 	// A peer's word is not enough to stop for, and a replica that was left out may still have the entries.
 	undecided := Epoch(c.term) > epoch && slices.ContainsFunc(participants, func(m participant) bool { return !m.outvoted })
