@@ -5,13 +5,14 @@ import (
 	"encoding/pem"
 	"fmt"
 	"maps"
-	"net"
 	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"hustings/internal/rehearsal/host"
 )
 
 // postfixSettings keep every mail in the hold queue. No delivery agent is
@@ -67,22 +68,26 @@ func startPostfix(t *testing.T) (c Config, dir string) {
 	// The postfix user must be able to enter the folder, so it cannot be t.TempDir.
 	dir = must(os.MkdirTemp("", "hustings-postfix-"))
 	t.Cleanup(func() { _ = os.RemoveAll(dir) })
-	listener := must(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
+	port, reservation, err := host.Reserve()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = reservation.Close() })
+	address := fmt.Sprint("127.0.0.1:", port)
 	donor := httptest.NewTLSServer(nil) // It has a certificate for 127.0.0.1.
 	donor.Close()
-	c = Config{URL: "smtp://" + listener.Addr().String(), Roots: x509.NewCertPool()}
+	c = Config{URL: "smtp://" + address, Roots: x509.NewCertPool()}
 	c.Roots.AddCert(donor.Certificate())
 	chain := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must(x509.MarshalPKCS8PrivateKey(donor.TLS.Certificates[0].PrivateKey))})
 	chain = append(chain, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: donor.Certificate().Raw})...)
 
-	fill := strings.NewReplacer("DIR", dir, "ADDRESS", listener.Addr().String())
+	fill := strings.NewReplacer("DIR", dir, "ADDRESS", address)
 	for _, err := range []error{
 		os.Chmod(dir, 0o755),
 		os.Mkdir(filepath.Join(dir, "queue"), 0o755),
 		os.WriteFile(filepath.Join(dir, "tls.pem"), chain, 0o600),
 		os.WriteFile(filepath.Join(dir, "main.cf"), []byte(fill.Replace(postfixSettings)), 0o644),
 		os.WriteFile(filepath.Join(dir, "master.cf"), []byte(fill.Replace(postfixServices)), 0o644),
-		listener.Close(),
 	} {
 		if err != nil {
 			t.Fatal(err)
