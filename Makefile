@@ -23,8 +23,11 @@ test: build browser postfix bin/pebble
 # The packages whose goroutines share state. The race detector needs cgo and a C compiler.
 CONCURRENT := ./internal/party/... ./internal/server/... ./internal/setup/... ./internal/util/... ./internal/protocol/chunk/... \
 	./internal/protocol/record/... ./internal/protocol/verifier/... ./audit/... ./voter/...
+# Most of their tests run a whole cluster, which under the detector needs several cores. Go would
+# start one test for each core in each package, and the clusters would starve one another.
+RACE_TESTS_AT_ONCE = $(shell n=$$(nproc 2>/dev/null || echo 4); echo $$((n < 4 ? n : 4)))
 race:
-	$(TUNED) CGO_ENABLED=1 go test -race -short -timeout 30m $(CONCURRENT)
+	$(TUNED) CGO_ENABLED=1 go test -race -short -parallel $(RACE_TESTS_AT_ONCE) -timeout 60m $(CONCURRENT)
 
 # Tests the arithmetic, and fails if this processor made it skip a path. So a release needs AVX-512.
 ARITHMETIC := ./internal/crypto/group/... ./internal/crypto/blindsig/...
