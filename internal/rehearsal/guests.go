@@ -69,7 +69,7 @@ func (c *coordinator) pause(ctx context.Context, moment Moment) error {
 	if err != nil {
 		return err
 	}
-	v := Cluster{Election: c.election, Network: c.network.Public(), Codes: make([][]string, c.Guests.Members), runner: c.runner}
+	v := Cluster{Election: c.election, Network: c.network, Codes: make([][]string, c.Guests.Members), runner: c.runner}
 	for guest := range v.Codes {
 		for _, codes := range registrars {
 			v.Codes[guest] = append(v.Codes[guest], c.election.FormatCode(codes.Code(c.workload.Members+guest, 0)))
