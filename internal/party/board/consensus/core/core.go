@@ -152,7 +152,7 @@ type Core struct {
 
 	// The replica is waiting while goal is nil, and then catching up until raft is set.
 	own          report // this replica's report, most of which is frozen when the wait ends
-	began        int    // the tick at which the wait began, or a silent peer last appeared
+	began        int    // the tick at which this replica or a peer last began to wait
 	survey       uint64 // numbers the rounds of asking the witnesses for their heads
 	omitted      int    // the replica that the last exchange left out, or Nobody
 	suspect      int    // the replica to leave out of the next exchange, or Nobody once this one has joined

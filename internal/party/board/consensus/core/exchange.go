@@ -9,7 +9,7 @@ import (
 )
 
 // omitTicks is how long the waiting replicas wait for an absent one before they may leave it out.
-// It counts from when the last of them appeared.
+// It counts from when the last of them began to wait.
 const omitTicks = 150
 
 // A participant is a replica that takes part in an exchange, with its report.
@@ -39,9 +39,7 @@ func (c *Core) updateReport() {
 			latest = p.report.seen[p.id]
 		}
 		changed = changed || latest != own.seen[p.id]
-		// Only a peer that was silent restarts the clock. Peers that keep ending exchanges
-		// by themselves, and then draw new nonces, would otherwise stop it from ever running out.
-		if own.seen[p.id] == (nonce{}) && latest != (nonce{}) {
+		if latest != own.seen[p.id] && latest != (nonce{}) {
 			c.began = c.now
 		}
 		own.seen[p.id] = latest
