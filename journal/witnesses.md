@@ -47,14 +47,20 @@ The three-way split could be prevented if a witness moved to a shorter standing 
 make that proof, and the C2SP request has no place for it. It came up twice in about 85,000 seeds, and needs two lies or two double rollbacks within seconds.
 
 The 300 seeds of an ordinary test run found none of the numbered faults, which came between once in 5,000 seeds and once in 100,000.
-The weak point is that each replica decides alone whom to leave out of an exchange. They converge in practice, but nothing proves that they must.
+The weak point is that each replica decides alone whom to leave out of an exchange. That is [not yet fixed](#what-is-still-open).
 
 ## The runs
 
-**Simulation.** After each fix the set began again on fresh seeds, and a set was stopped once a fix had made it out of date. Eight sets were begun in all.
+**Simulation.** After each fix the set began again on fresh seeds, and a set was stopped once a fix had made it out of date. Two sets ran to their end.
 
+| code | seeds | forks or lost receipts | no progress in time |
+| --- | --- | --- | --- |
+| e7e0ea4, whose rules are the present ones | 800,001 to 900,000 | 0 | 2: seeds 811772 and 886932 |
+| 6988846, since reverted | 900,001 to 1,000,000 | 0 | 6: seeds 910214, 930830, 955125, 955186, 960891 and 986218 |
 
-**Random schedules.** `hustings rehearse random N` for N from 201 to 250 ran once each on the small groups, at 93db0f6, which lacks only the fix for seed 754855. All 50 passed the history check.
+So the set is not clean. [What is still open](#what-is-still-open) describes these failures.
+
+**Random schedules.** `hustings rehearse random N` for N from 201 to 250 ran once each on the small groups, at 93db0f6, whose board lacks only the fix for seed 754855. All 50 passed the history check.
 Of them 13 had a lie, 18 a censor, 32 a destroyed node and 16 a flood. Some 120 schedules on earlier commits passed too, so the rehearsals found none of the simulation's faults.
 
 **Time until voting resumes.** Each situation ran three times at 93db0f6, with `hustings rehearse` on production groups, at 300 voters a second for 24 s. All 20 nodes shared one machine of 32 cores with
@@ -89,7 +95,15 @@ The bug against rule 4 made no fork, because the provisional checkpoints are a s
 
 ## What is still open
 
-Raft trusts its peers' terms and indexes. A replica that sends absurd ones cannot fork the log, but can halt the board for good. Closing that means believing a large step only when two replicas
+**Restarts can repeat.** In seed 811772 nobody lies. Two replicas with fast clocks take turns to end an exchange that leaves the other out. Each new nonce restarts the 1.5 s for
+which the other three wait, so those never join them. Seed 886932 also has no liar and repeats its exchanges, but was not studied further. Commit 6988846 restarted the wait only when a silent replica appeared.
+That cured seed 811772, but five of the next 100,000 seeds then repeated their exchanges around a misbehaving replica, so it was reverted. The cause of the whole family is that each replica chooses alone
+whom to leave out, and when. The replicas should put that choice in their reports, and end an exchange only when the choices match.
+
+**One split survives the command.** Seed 930830 has four replicas and one witness, and fails on both commits. After `--resolve-split`, one replica went on from a shorter log than the others
+and ended on a branch of its own. Probably the liar had given it another batch at the same term and index, which added no entry, so no comparison showed the difference.
+
+**False terms.** Raft trusts its peers' terms and indexes. A replica that sends absurd ones cannot fork the log, but can halt the board for good. Closing that means believing a large step only when two replicas
 report it, in every message that carries a term or an index. That was not built.
 
 ## The two quorum rules
