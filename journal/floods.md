@@ -22,6 +22,17 @@ turn over the whole 256 MiB in that time, which is a matter of bandwidth and no 
 The first flood of a replica found a sibling. Ten thousand long polls for a far-off checkpoint all woke at every new one, and took 37% of the replica's processor time.
 They now sleep for doubling periods until the log comes near.
 
+## On separate machines
+
+With 8 cores, the flood shows only in its first second, where the p99 wait is 430 to 530 ms. With 2 cores it missed the target in all four runs, at 2.2 to 3.3 s.
+A replica needs about 4 s to take in the first 42,000 requests, and each renewal slows it again. Go's scheduler has no priorities, so consensus waits behind those handlers.
+
+Three remedies were considered and not built. With fewer streams on a connection, the flood opens more connections, which cost more. Dropping or pacing a connection that has
+many open requests would also hit a reverse proxy, which carries all its voters on a few. Serving the public from a second process would let the kernel put consensus first,
+but every look-up would then cross between processes.
+
+The set-up server has the same bound, and there the oldest request is a registrar's long upload. A party that has proved its key now leaves the bound.
+
 ## What it does not stop
 
 A flood of complete requests, handshakes or forged ballots costs processor time, and enough of it overloads a node. The node then says so, and the poll stays open.

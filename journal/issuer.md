@@ -36,7 +36,7 @@ and C and A on the third. Every request then has three shares, and two slots hav
 | Issuers gossip their heads, and stop at a conflict | The attack is over before the gossip. |
 
 What was built is that shares leave only in a threshold. The issuer whom the voter asks gathers the others', and each of them signs only what is first in its own
-log. Two thresholds share an issuer, so a slot has one request at most. It also saves the voter two connections.
+log. Two thresholds share an issuer, so a slot has one request at most. It also saves the voter two connections: see [the cost of a voter](cost-per-voter.md).
 The messages are sealed under the box keys and sent to the public listener, so issuers need no new address.
 
 A restart could still move an issuer to another branch. It stores its head each second, and asks the others for theirs when it starts. Syncing the head before each

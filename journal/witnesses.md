@@ -117,6 +117,22 @@ The other rule is "always three replicas and five witnesses". It is commit 0f745
 | Voting stops with | three replicas down, or two replicas and three mixers | three replicas down, or three mixers |
 | A receipt waits for | the fourth fastest replica | the third fastest replica, then a round trip and a sync at the fifth fastest mixer |
 
+Both were built from the same code and run in turn on separate machines, three times each. Figures are the p99 wait in ms. The load is 3,000 voters a second on
+nodes of 2 cores, unless the row says otherwise.
+
+| | four replicas, or three and five witnesses | always three and five witnesses |
+| --- | --- | --- |
+| no fault | 191, 164, 178 | 173, 188, 184 |
+| the median in those runs | 130, 125, 127 | 132, 140, 140 |
+| 10,000 a second, on 8 cores | 183, 185, 182 | 195, 193, 194 |
+| three sites, 40 ms apart (target 600) | 505, 489, 493 | 673, 846, 840 |
+| the 10 s after the leader is killed | 198, 180, 206 | 179, 242, 199 |
+| the same for an issuer | 173, 179, 205 | 216, 186, 275 |
+| the same for an intake node | 181, 171, 229 | 193, 178, 420 |
+| the 10 s after the leader is paused | 499, 459, 596 | 464, 462, 530 |
+
+In one site the second rule adds about 10 ms to a wait. Across sites it adds 180 ms to the median, and misses the target.
+
 The first rule was kept. Mixers are run by rival groups, and under the second rule any three of them could stop a poll by switching off. It also puts a mixer's disk in
 every voter's wait, twice: once for the claim and once for the ballot.
 
