@@ -97,3 +97,9 @@ times as much as the proof: about half is its 15 terms, and most of the rest is 
 With about a third of the 32 cores taken by other work, 3 million ballots were mixed 13 to 15 times as fast as on one core, and checked 15 to 18
 times as fast. That does not show the aim of 20. In a profile at 6 million, the work outside parallel loops was 0.04 s of the proof's 34 CPU
 seconds, and 0.01 s of the check's 26.
+
+The figures for kept points above are a mixer's. `hustings bench mix` now drops the points after each step, since its description says that each step starts from
+encoded bytes. That makes its proof about 0.6 µs dearer than a mixer's.
+
+Bands of 8 in 64 rows halve the proof, to 6 bytes a ballot, and took 6.8 µs to prove against 5.7 on a busy machine. At 6 million that saves 2 s of every link and
+costs the last mixer about 1 s. Two runs across machines showed no gain beyond their noise, so the format was left as it is.

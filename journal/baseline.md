@@ -1,7 +1,7 @@
 # The baseline
 
 The first commit that held a whole election on real processes, from the roll to a verified result, is
-`fea27891371c19a92711f7b3e7e4802afdc98224`, "Rehearse a whole election on real processes". It is tagged `baseline`. It already had
+`fea27891371c19a92711f7b3e7e4802afdc98224`, "Rehearse a whole election on real processes". It already had
 the SIMD arithmetic, the pipelined cascade and batched checks, so later gains over it are modest.
 
 "Later" below is `bcb2f09`, the last commit that changed code before the first release.
@@ -45,3 +45,15 @@ to between 72 and 79 ([the steps](close-to-verified.md)). Those runs were not al
 The first comparison used the whole million on the machine without AVX-512, with a limit of 10 minutes a run. The mix alone took about
 160 s there, since 13 parties check everything on the same cores. Three runs timed out and one was cut off, which left one of each: 156 s
 for the baseline and 169 s for a commit from before the tuning. That shows nothing, so the poll was made smaller.
+
+## The second release, measured alternately
+
+100,000 voters at 2,500 a second, with every party on one otherwise idle machine of 32 vCPUs that has AVX2 but no AVX-512. Each pair ran three times in turn.
+The new code was `3d02494` against the first release, and `0a1ffa9` against the baseline.
+
+| | baseline | new | ratio | first release | new | ratio |
+| --- | --- | --- | --- | --- | --- | --- |
+| close to verified, s | 19.1, 18.4, 18.7 | 5.8, 5.3, 5.7 | 0.30 | 16.0, 16.3, 16.1 | 6.1, 5.6, 6.0 | 0.37 |
+| p99 wait, ms | 821, 590, 577 | 245, 250, 262 | 0.42 | 573, 480, 515 | 242, 243, 249 | 0.47 |
+| `bench mix`: mix, in X | | | | 1.80, 1.86, 1.83 | 0.77, 0.81, 0.86 | 0.44 |
+| `bench mix`: verify, in X | | | | 0.74, 0.77, 0.75 | 0.33, 0.31, 0.37 | 0.44 |

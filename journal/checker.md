@@ -58,3 +58,31 @@ load average of 30 to 110. `go test ./audit -run '^$' -bench Verify -ballots 600
 The folder run kept 7.5 of its 8 cores busy. One core was not timed at this size. At 100,000 ballots, one core took 11.4 to 12.2 s
 and eight took 2.6 to 2.7 s over three alternating runs, which is only 4.4 times as fast. Eight kept about 6 cores busy there, and
 used a third more CPU time.
+
+## Version 2: a cold check
+
+A record of 6 million ballots (5.8 GiB), from a folder, with a cold page cache, on 8 vCPUs of a Zen 5.
+
+| code | wall | CPU |
+| --- | --- | --- |
+| the new arithmetic, banded proofs and slices | 76.6, 77.6, 78.4 s | 538 to 555 s |
+| with less garbage, and 256 readers of the folder | 64.4 s | 456 s |
+| the same, collecting at 70% growth in place of 40% | 72.7 s, in 1.8 GiB | 450 s |
+
+Sampling the processors showed up to 18% of their time in the kernel and 5 to 10% idle. The check allocated 20 KB a ballot, and 40% of that was scratch for
+the sums over credentials, which is now reused. I put the idle time down to the readers: each of the eight waited for a core after every file, behind three batches of checks.
+The two changes were measured only together. The last row shows how much the disk varies between runs.
+
+### On 32 cores
+
+The aim was 20 times the speed of one core. The benchmark machine has 32 vCPUs with AVX2 only, but 32 separate copies of a one-core job finish only 21.4 times as
+much work as one does, so its vCPUs share cores. At 1.5 million ballots, before the two changes above:
+
+| | 1 vCPU | 16 | 32 (three runs) | times as fast |
+| --- | --- | --- | --- | --- |
+| a mixer's six steps in `bench mix` | 105.6 s | 7.9 s | 5.3, 5.6, 5.6 s | 18.9 to 19.9 |
+| `hustings verify` | 263 s | 22.8 s | 16.0, 16.2, 16.2 s | 16.3 |
+
+The check kept 25 of the 32 busy. At 2 million ballots, where it took 19.9 and 21.6 s unchanged, these did not help beyond that spread: four or six batches ahead (19.9, 22.3 s),
+spans of 32 to 64 MiB (19.5 to 20.3 s), and cutting each list into whole waves of tasks (20.5 s). Collecting at 200% growth gave 16.8 s in one run and 19.8 in another, for two
+to three times the memory.

@@ -20,7 +20,7 @@ busy AMD Zen 5, over three alternating runs:
 
 At 6 million ballots the joint proof would save a checker 6 s of 8 cores, and 9 s of download at 1 Gbit/s. Those two overlap.
 
-## The choice
+## The choice for version 1
 
 Every share is published. The joint proof is the faster, and was turned down for these reasons:
 
@@ -40,3 +40,28 @@ Every share is published. The joint proof is the faster, and was turned down for
 - The seven proofs are summed, so the ciphertexts are decoded and multiplied once, not seven times.
 - The same pass subtracts the shares, so no share is decoded twice. At 6 million, from files, it took 13–17 s on a heavily
   loaded machine.
+
+## Version 2: slices
+
+The objections above are all to a proof that the mixers make *together*. In [decryption by slices](../docs/specification/slices.md) each mixer
+makes its own proof, about one weighted sum, so no nonce is shared and nobody needs to be up at the same moment. The last objection but one still
+holds: a failed sum names nobody, so the full shares remain as a second path. Custodians use that path too, and a rehearsal's `cheat` in
+decryption takes it, so it is not rarely run in tests.
+
+| at 6 million ballots, on the same machines | every share (`4b5525e`) | slices |
+| --- | --- | --- |
+| from the last mixer's decryption to the result | 3.6 s | 1.3 to 1.7 s |
+| a replica's disk at the end | 6,559 MiB | 5,543 MiB |
+| a cheat in decryption adds | not run | 15 s |
+
+The first row understates the gain, since a mixer's full decryption also held a proof over the whole list, and had to reach three replicas before
+it was logged.
+
+Three things were not in the ordered design:
+
+- **Slices are interleaved by chunk.** A slice of consecutive rows could not start until the shares reached it, and the last slice would begin only when
+  decryption ended. With every seventh chunk, all slices keep pace with the shares, and are logged about 0.3 s after the last digest.
+- **A mixer compares the shares that it was given with their maker's digest** before it logs its slice. Otherwise a mixer could hand out wrong shares, log the
+  digest of the right ones, and get an honest mixer named.
+- **A cheat costs a second decryption's worth of traffic,** 15 s, because every share must then reach the replicas. Bisecting for the cheat
+  would be quicker, but needs a third path in both checkers, for an event that ends with the cheat named in public.

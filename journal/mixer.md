@@ -14,7 +14,7 @@ short list: a mixer killed before the entry landed may draw a new seed, find tha
 new shuffle away. Nothing of it has left by then.
 
 The check of its own proof reads from memory. The first plan was to store the proof and check it from there, but the chunk
-store is public, and a spoiled proof beside the right one reveals the permutation.
+store is public, and a spoiled proof beside the right one reveals the permutation. Version 2 [replaced that check with a pin](proof-masks.md).
 
 ## What a restart repeats
 
@@ -33,8 +33,14 @@ second path.
 
 The larger cost was not in the mix at all. A mixer decrypts only after checking the whole poll, and at about 200 µs a voter
 that is 150 s on 8 cores for 6 million, after every restart. So at the close it writes a note under a MAC: the keys, the
-counts, the first list's name and a checkpoint. The note is in the key folder, so it survives a wipe. A mixer that restarts
-*before* the close still checks the poll from the start, and one that does so just before the close delays the mix by that much.
+counts, the first list's name and a checkpoint. The note is in the key folder, so it survives a wipe. In the first release, a mixer that restarted
+*before* the close still checked the poll from the start, and one that did so just before the close delayed the mix by that much.
+
+The note now also names, every 2 s of the poll, the checkpoint up to which the mixer has verified it. A restart reads those entries again and checks their
+hashes against that checkpoint, but not their proofs. A snapshot of the whole state was the other choice. It would have been a new stored format of
+hundreds of MiB, where reading again takes well under the minute that the target allows. With the first mixer killed 60 s before the close, the result
+came at 39.4 s, against 40.0 with no fault. A restart during the mix also skips the shuffles that it had verified, which it notes as empty files under
+names that only it can compute.
 
 ## Guessing on unverified lists
 

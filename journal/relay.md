@@ -58,3 +58,27 @@ acknowledgements, so they could not show that. See [Close to verified](close-to-
 
 Mixers stop following hints once every shuffle is on the board. They have no use for one another's shares, and fetching
 them would double that traffic.
+
+## Version 2: relaying during a hop
+
+Once the mixers' processors were no longer the limit, the links were. Twelve nodes upload, and thirteen must each take in six or seven lists
+and proofs, which is 25.5 s of every uplink. Two mixers that do nothing else during each hop waste a sixth of that. So the sender may now
+download, and the receiver upload, 0.7 chunks for each chunk of the hop (`link.go`). Below the hop's own rate, no queue builds in front of its
+requests and acknowledgements, which was the fault of the first design.
+
+Single runs at 6 million, where runs with the same settings differ by up to 2 s:
+
+| setting | a hop | mixer 5's list on the record | verified |
+| --- | --- | --- | --- |
+| 0.7, three chunks in flight from each peer (two runs) | 3.3 to 4.6 s | 24.3, 23.8 s | 40.0, 40.3 s |
+| 0.7, one chunk from each peer once four are in flight | 3.4 to 3.7 s | 31.5 s | 43.2 s |
+| the same with 6 urgent chunks in flight, not 12, and proofs of half the size | 4.0 to 4.5 s | 24.9 s | 43.3 s |
+| 0.3, with 6 urgent chunks | 3.8 to 4.1 s | 33.2 s | 45.7 s |
+
+Quicker hops only moved the wait to the relay, and less relaying lost 5 s. Two more runs, with 24 urgent chunks and with checks going on during the
+shuffle, showed no gain in the hops. One machine ran at under half speed in both, so their totals say nothing.
+
+**A wrong guess.** I took `TestCascade` to be unaffected by the relay, since it passed. But it had gone from 5.7 s to between 6.1 and 6.8 s, against a
+limit of 6.6, and it later failed. A mixer that downloads has three chunks in flight from each of twelve peers, and those 36 MiB delay the next hop by 0.3 s.
+A node now asks each peer for one chunk at a time while nine are in flight, which brings the test back to 5.7 to 6.0 s. A plain limit of one for each peer
+did as well there, but would leave a reader with one distant source at a sixth of its link.
