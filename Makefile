@@ -56,7 +56,7 @@ upgrade: build
 
 # Fuzzes each target in turn, for FUZZTIME.
 fuzz:
-	grep -rE --include='*_test.go' '^func Fuzz' audit internal voter | sed -E 's|/[^/]*:func ([A-Za-z0-9]*).*| \1|' | while read -r dir name; do \
+	grep -rE --include='*_test.go' '^func Fuzz' audit cmd internal voter | sed -E 's|/[^/]*:func ([A-Za-z0-9]*).*| \1|' | while read -r dir name; do \
 		$(TUNED) go test ./$$dir -run '^$$' -fuzz "^$$name\$$" -fuzztime $(or $(FUZZTIME),1m) || exit; \
 	done
 

@@ -120,3 +120,78 @@ a mixer's steps, a registrar's view of the board); JSON that only the standard l
 a slot's status); what a rehearsal's processes write for one another; and TLS, HTTP and SMTP, which libraries parse.
 
 Two later targets, `FuzzRoots` in `crypto/group` and `FuzzInverseRoot` in `crypto/group/portable`, ran as long afterwards, and found nothing.
+
+## Version 2
+
+Version 2 added or changed the parsers below. Each target ran for 10 minutes 5 seconds on one worker at the lowest priority, under Go 1.27.3
+with the tuned arithmetic: 56 targets and 231 million inputs in all. **None failed.** The machine was heavily shared, with a load that passed 280 on 32 cores,
+so a target often had only part of a core. The number of inputs says more than the time, and the targets with few inputs were explored little.
+Six targets ran a second time because their parsers had changed meanwhile, and the table gives the later run.
+
+The first six runs often stood at no inputs a second, probably while the fuzzer shortened an input that had reached new code. Later runs
+limited that with `-fuzzminimizetime 20x`.
+
+Four targets were written for parsers that had none: `FuzzIssuerAnswer`, `FuzzVersion2Answers`, `FuzzSlices` and `FuzzLanguages`.
+
+| package | target | reads | commit | thousands of inputs |
+| --- | --- | --- | --- | --- |
+| `audit` | `FuzzRecord` | a record with any file changed or cut | `23f64f9` | 85 |
+| `cmd/hustings/prompt` | `FuzzParseMarks` | typed marks | `23f64f9` | 9,637 |
+| `crypto/blindsig` | `FuzzDecode` | blinded values, shares, signatures | `f06459c` | 3,487 |
+| `crypto/group` | `FuzzDecode` | group elements | `cb59107` | 1,275 |
+| `crypto/shuffle` | `FuzzDecryptionProof` | a decryption's proof | `f06459c` | 5,125 |
+| `crypto/shuffle` | `FuzzShuffleProof` | a shuffle's proof, in both versions | `f06459c` | 6,172 |
+| `crypto/shuffle` | `FuzzSlices` | a mixer's shares, and a slice | `370a8f9` | 7,004 |
+| `party/board` | `FuzzParseDescriptor` | a snapshot's descriptor | `cb59107` | 3,772 |
+| `party/board` | `FuzzReadFrame` | the stream of signatures | `cb59107` | 3,058 |
+| `party/board` | `FuzzRequests` | any request to a replica | `cb59107` | 1,534 |
+| `party/board` | `FuzzSplitBatch` | a consensus batch | `cb59107` | 3,659 |
+| `party/board` | `FuzzTurnout` | the turnout file | `cb59107` | 1,081 |
+| `party/board/consensus/core` | `FuzzMessageHasOneEncoding` | a peer's message | `cb59107` | 8,120 |
+| `party/board/consensus/core` | `FuzzReceive` | the same, acted on | `cb59107` | 750 |
+| `party/board/consensus/core` | `FuzzRecordsReplay` | write-ahead records | `cb59107` | 8,123 |
+| `party/board/logstore` | `FuzzOpen` | the log file | `cb59107` | 366 |
+| `party/board/notary` | `FuzzNews` | another replica's signatures and checkpoints | `cb59107` | 4,382 |
+| `party/issuer` | `FuzzParseRequest` | an issuer's request for shares | `cb59107` | 4,082 |
+| `party/officer` | `FuzzCard` | a card | `cb59107` | 4,925 |
+| `party/officer` | `FuzzElectionFile` | an election file | `cb59107` | 4,359 |
+| `party/registrar` | `FuzzBook` | the members file and journal | `f06459c` | 540 |
+| `party/registrar` | `FuzzParseEvent` | a journal line | `f06459c` | 2,402 |
+| `party/registrar` | `FuzzSlotFile` | a slot file | `f06459c` | 126 |
+| `party/registrar/letter` | `FuzzLanguages` | a language's tag or name, and a mail's subject | `370a8f9` | 4,889 |
+| `party/registrar/members` | `FuzzRead` | a member list | `cb59107` | 3,682 |
+| `party/registrar/members` | `FuzzSheet` | a workbook's sheet | `cb59107` | 136 |
+| `protocol/chunk` | `FuzzParsePage` | a page of a feed | `cb59107` | 3,572 |
+| `protocol/count` | `FuzzReadBLT` | a BLT file | `23f64f9` | 6,637 |
+| `protocol/count` | `FuzzResult` | a result's JSON | `23f64f9` | 7,488 |
+| `protocol/count` | `FuzzShare` | a majority or a quorum | `23f64f9` | 8,426 |
+| `protocol/count` | `FuzzUnpack` | a plaintext | `23f64f9` | 6,608 |
+| `protocol/election` | `FuzzCode` | a voting code | `23f64f9` | 4,527 |
+| `protocol/election` | `FuzzEntry` | an entry of version 2 | `23f64f9` | 7,096 |
+| `protocol/election` | `FuzzManifest` | a manifest with classes, images and wording | `cb59107` | 3,541 |
+| `protocol/election` | `FuzzNames` | hashes, parties, kinds, phases | `23f64f9` | 5,157 |
+| `protocol/election` | `FuzzSignedEntry` | any entry that a party signs, changes and slices included | `23f64f9` | 6,219 |
+| `protocol/election` | `FuzzVersion1Entry` | an entry of version 1 | `23f64f9` | 5,756 |
+| `protocol/record` | `FuzzCheckpoint` | a checkpoint of version 1 | `23f64f9` | 5,026 |
+| `protocol/record` | `FuzzFindReceipt` | a printed or mailed receipt | `23f64f9` | 2,334 |
+| `protocol/record` | `FuzzFork` | a proof of a fork | `23f64f9` | 4,502 |
+| `protocol/record` | `FuzzNetwork` | an address book | `23f64f9` | 4,381 |
+| `protocol/record` | `FuzzReceipt` | a receipt | `23f64f9` | 4,958 |
+| `protocol/record` | `FuzzServerAnswers` | problems, statuses, lists of entries | `23f64f9` | 3,242 |
+| `protocol/record` | `FuzzStandingCheckpoint` | a checkpoint with cosignatures | `cb59107` | 4,467 |
+| `protocol/record` | `FuzzVersion2Answers` | witnesses' answers, a proposal, the list of changes, signed addresses | `370a8f9` | 3,414 |
+| `rehearsal` | `FuzzParseHosts` | a hosts file | `cb59107` | 3,504 |
+| `rehearsal/workload` | `FuzzParse` | a workload | `cb59107` | 8,698 |
+| `server/admission` | `FuzzVoterRequest` | a voter's request | `cb59107` | 3,859 |
+| `server/checklist` | `FuzzList` | a checklist | `f06459c` | 4,698 |
+| `server/witness` | `FuzzAddition` | a request to a witness | `23f64f9` | 5,268 |
+| `setup` | `FuzzInvitation` | an invitation | `c9fc321` | 4,158 |
+| `setup` | `FuzzRequests` | any request to the set-up server | `f06459c` | 3,783 |
+| `setup` | `FuzzStoredGuests` | the file of invited parties | `c9fc321` | 1,089 |
+| `voter` | `FuzzIssuerAnswer` | an issuer's answer to a claim | `370a8f9` | 2,861 |
+| `voter` | `FuzzOpenChallenge` | a test encryption | `cb59107` | 1,082 |
+| `voter` | `FuzzParseRecoveryCode` | a recovery code | `cb59107` | 1,921 |
+
+These new inputs have no target: `liars.json` and the other small state files that only the standard library decodes; images, of which
+the standard library reads only the header; a mail server's replies; and what a rehearsal's own tools read from its nodes. The TypeScript
+parsers were not part of this run.
