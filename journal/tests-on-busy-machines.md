@@ -1,0 +1,16 @@
+# Tests on busy and small machines
+
+**The problem.** The whole of `.ci/run` had never run on the merged code. It was run on 32 cores with load averages from 30 to over 1,000, and on 2 cores.
+No failing test was retried. Each had one of these causes.
+
+| failure | cause | change |
+| --- | --- | --- |
+| About 60 tests timed out under the race detector. | Go ran 32 tests of each package at once, each with a whole cluster. | `make race` runs at most four. The board's package went from failing after 487 s to passing in 233 s, at a similar load. Longer timeouts were not tried. |
+| Postfix could not bind its port, and Pebble once never answered. | Each test freed a port before its program bound it. For Pebble that is a guess, since its errors were not shown. | The port stays reserved. The browsers get ports that the system never hands out. |
+| The poll was past its last call "during an outage". | The officer's stop came before the replicas' last good health answer had expired. | The test waits for that first. |
+| A roll that nobody held seemed to be answered. | The test read a follower's size before it had applied the first entry. | The test waits for that entry. |
+| An export ended on one slow answer. | The program asked again for chunks, but not for the checkpoint or tiles. | It asks again for every file. |
+| A node's log seemed to hold a voter's address. | It was a replica's peer port, which the test had never been told. | The test gets the whole address book. |
+
+From a fresh clone with warm caches, `.ci/run` took 8 minutes on 32 cores that other work shared. On 2 shared cores, with empty caches and without root, it took 59 minutes:
+7 for the linters, 4 to build, 13 for Go's tests, 21 for the browsers' and 13 under the race detector. That run showed the last failure above.
