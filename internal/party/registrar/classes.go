@@ -12,18 +12,22 @@ import (
 
 // FitClasses checks a list against an election's classes, and spells each member's
 // class as its id. A list may give a class by its id or its title, in any case.
-// Its error names by line each unknown class, and each number of votes that is not
-// the class's weight.
+// Its error names by line each unknown class, each title that several classes have,
+// and each number of votes that is not the class's weight.
 //
 // A list of corrections needs no class column, so the caller says whether one is needed.
 func FitClasses(list *members.List, m *election.Manifest, needed bool) error {
 	classes := map[members.Key]election.ClassSpec{}
+	shared := map[members.Key]bool{}
 	var ids []string
 	for _, class := range m.ClassList {
-		classes[members.KeyOf(class.Title)], ids = class, append(ids, class.ID)
+		title := members.KeyOf(class.Title)
+		_, shared[title] = classes[title]
+		classes[title], ids = class, append(ids, class.ID)
 	}
 	for _, class := range m.ClassList {
-		classes[members.KeyOf(class.ID)] = class
+		id := members.KeyOf(class.ID)
+		classes[id], shared[id] = class, false
 	}
 	var problems members.Problems
 	refuse := func(line int, format string, args ...any) {
@@ -35,9 +39,13 @@ func FitClasses(list *members.List, m *election.Manifest, needed bool) error {
 	case list.Has(members.Class):
 		for i, row := range list.Rows {
 			member := row.Member()
-			if class, ok := classes[members.KeyOf(member.Class)]; !ok || member.Class == "" {
+			key := members.KeyOf(member.Class)
+			switch class, ok := classes[key]; {
+			case !ok || member.Class == "":
 				refuse(list.Line(i), "the class %.40q is not one of the election's: %s", member.Class, known)
-			} else if member.Class != class.ID {
+			case shared[key]:
+				refuse(list.Line(i), "several classes have the title %.40q, so give the id of one: %s", member.Class, known)
+			case member.Class != class.ID:
 				member.Class = class.ID
 				list.Rows[i] = member.Row()
 			}

@@ -45,6 +45,18 @@ func TestRegistrarsMustAgreeOnEachMembersClass(t *testing.T) {
 	wantError(t, load(second, "id,name,class\n2,Quay,north\n", registrar.ImportOptions{Update: true}), "cannot change")
 }
 
+func TestATitleThatTwoClassesShareNamesNeither(t *testing.T) {
+	m := &election.Manifest{ClassList: []election.ClassSpec{
+		{ID: "small", Title: "Societies", Weight: 10}, {ID: "large", Title: "societies", Weight: 250},
+		{ID: "staff", Title: "Staff", Weight: 1}, {ID: "retired", Title: "Staff", Weight: 1},
+	}}
+	wantError(t, registrar.FitClasses(listOf("id,name,class\n1,Pier,small\n2,Quay,Societies\n"), m, true), `line 3: several classes have the title "Societies"`)
+	list := listOf("id,name,class\n1,Ann,Staff\n")
+	if check(registrar.FitClasses(list, m, true)); list.Rows[0].Member().Class != "staff" {
+		t.Errorf("a class's id was read as %q", list.Rows[0].Member().Class)
+	}
+}
+
 func TestAClassColumnGivesNoWeightWithoutClasses(t *testing.T) {
 	o, _ := offline(t)
 	_, err := o.Import(listOf("id,name,class,votes\n1,Quay,society,250\n"), registrar.ImportOptions{})
