@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 
@@ -50,7 +51,7 @@ func newRecountCommand() *cobra.Command {
 					return err
 				}
 			}
-			_, err = fmt.Fprintf(out, "\nNow sitting: %s\n", count.ListNames(sitting, names))
+			_, err = fmt.Fprintf(out, "\nNow sitting: %s\n", cmp.Or(count.ListNames(sitting, names), "nobody"))
 			return err
 		},
 	}

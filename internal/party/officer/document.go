@@ -127,7 +127,7 @@ func (d *document) explain(line int, message string) error {
 	fix := `write name = value, with text in "straight quotes" and times as in "2030-05-01 09:00 Europe/London"`
 	switch {
 	case strings.Contains(message, "cannot decode") || strings.Contains(message, "cannot store"):
-		message, fix = "the value is of the wrong kind", `text goes in "quotes", a list in [brackets], and numbers, true and false in neither`
+		message, fix = "the value is of the wrong kind", `text goes in "quotes", a list in [brackets], and whole numbers, true and false in neither`
 	case strings.Contains(message, "already"):
 		fix = "remove one of the two"
 	case bytes.ContainsAny(text, "“”‘’"):

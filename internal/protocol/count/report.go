@@ -43,15 +43,16 @@ func (r *ContestResult) Outcome(names []string) string {
 }
 
 // Notes gives, a sentence each, what else a declaration must say: a motion's rule and
-// whether each part was met, who withdrew, and how many seats stay unfilled.
+// whether each part was met, who withdrew, how many seats stay unfilled, and that a
+// lot alone chose the winners.
 func (r *ContestResult) Notes(names []string) (notes []string) {
 	if m := r.Motion; m != nil {
 		met := map[bool]string{true: "met", false: "NOT met"}
 		votes := r.Stages[0].Votes
-		notes = append(notes, MotionRule(m.Majority, m.Quorum), fmt.Sprintf("Majority %s: %s of %s votes were for, and %d were needed.",
-			met[m.MajorityMet], votes[For-1].Short(), (votes[For-1]+votes[Against-1]).Short(), m.VotesNeeded))
+		notes = append(notes, MotionRule(m.Majority, m.Quorum), fmt.Sprintf("Majority %s: %s of %s votes were for, and %s.",
+			met[m.MajorityMet], votes[For-1].Short(), (votes[For-1]+votes[Against-1]).Short(), needed(m.VotesNeeded)))
 		if m.Quorum != "" {
-			notes = append(notes, fmt.Sprintf("Quorum %s: %d of %d members took part, and %d were needed.", met[m.QuorumMet], r.Valid, r.Electorate, m.MembersNeeded))
+			notes = append(notes, fmt.Sprintf("Quorum %s: %d of %d members took part, and %s.", met[m.QuorumMet], r.Valid, r.Electorate, needed(m.MembersNeeded)))
 		}
 	}
 	for _, c := range r.Withdrawn {
@@ -60,7 +61,17 @@ func (r *ContestResult) Notes(names []string) (notes []string) {
 	if r.Unfilled > 0 {
 		notes = append(notes, fmt.Sprintf("Seats left unfilled, for want of candidates: %d of %d.", r.Unfilled, r.Seats))
 	}
+	if r.Valid == 0 && slices.ContainsFunc(r.Stages, func(s Stage) bool { return len(s.Lot) > 0 }) {
+		notes = append(notes, "No candidate had any vote, so the lot alone decided this count.")
+	}
 	return notes
+}
+
+func needed(n int) string {
+	if n == 1 {
+		return "1 was needed"
+	}
+	return fmt.Sprintf("%d were needed", n)
 }
 
 // Reasons explains, a sentence each, why the stage at an index came out as it did.

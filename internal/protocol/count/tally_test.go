@@ -88,6 +88,16 @@ func TestApprovalAndMotionReports(t *testing.T) {
 	}
 }
 
+func TestAReportSaysWhenNobodyVoted(t *testing.T) {
+	const byLot = "No candidate had any vote, so the lot alone decided this count."
+	l := must(NewLayout([]Contest{{"stv", ScottishSTV, 1, 2}, {"approval", Approval, 1, 2}, {"unopposed", Approval, 2, 2}, {ID: "m", Rule: Motion}}))
+	for i, want := range []string{byLot, byLot, "", "To be carried, it needs more votes for it than against. Majority NOT met: 0 of 0 votes were for, and 1 was needed."} {
+		if got := strings.Join(NewTally(l).Count(Seed{}).Contests[i].Notes([]string{"Ann", "Bo"}), " "); got != want {
+			t.Errorf("contest %d has the notes %q, want %q", i+1, got, want)
+		}
+	}
+}
+
 func TestMargin(t *testing.T) {
 	for ballots, want := range map[string]string{
 		"3 1\n9 1 0\n4 2 0\n1 3 0\n":   "5.00000", // elected at once
