@@ -3,7 +3,10 @@ package main
 import (
 	"encoding/csv"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -266,6 +269,24 @@ func TestAFederationsElection(t *testing.T) {
 	f.checkDeclaration()
 }
 
+// A manifest cannot be edited, so a club that made one first could not follow the error's advice.
+func TestAClubRefusesARollThatCannotVoteBeforeItMakesTheManifest(t *testing.T) {
+	t.Parallel()
+	f := &federation{world: newWorld(t, "vote.club")}
+	f.write("election.toml", federationFile)
+	for _, c := range []struct{ from, to, want string }{
+		{",south\n", ",north\n", `election.toml, line 49: nobody could vote in the contest "levy"`},
+		{"1,south\n", "1,north\n", `contest "levy" for "south" would have 18 members`},
+	} {
+		f.write("members.csv", strings.ReplaceAll(federationMembers(), c.from, c.to))
+		f.refused("", "hustings club election.toml members.csv --tls-cert cert.pem --tls-key key.pem --backup stick --public https://"+
+			f.hosts["vote.club"]+publicPort, c.want)
+		if _, err := os.Stat(f.path("club/manifest.json")); !errors.Is(err, fs.ErrNotExist) {
+			t.Fatalf("the club made a manifest: %v", err)
+		}
+	}
+}
+
 func (f *federation) changePaper() {
 	f.refused("club", "hustings officer withdraw board 5 --keys keys/officer", "run from 1 to 4")
 	f.contains(f.officer("withdraw board 4"), "Di is withdrawn")
@@ -309,4 +330,5 @@ func (f *federation) checkDeclaration() {
 	// Without Ann, Bo has 2 + 10 votes, and Cy keeps the other seat. Then nobody is left to replace Cy.
 	f.contains(f.run("", "hustings recount club/record board --without 1,3 --election "+f.fingerprint),
 		"12.00000  Bo Lind (elected)", "Bo Lind takes the seat of Ann.", "the seat stays empty", "Now sitting: Bo Lind\n")
+	f.contains(f.run("", "hustings recount club/record council --without 1,2"), "Now sitting: nobody\n")
 }

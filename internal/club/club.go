@@ -182,6 +182,13 @@ func (c *club) create(manifest string) error {
 	if c.e, _, err = draft.Seal(cards, c.Page, time.Now()); err != nil {
 		return err
 	}
+	sizes := map[string]int{}
+	for _, row := range list.Rows {
+		sizes[row.Member().Class]++
+	}
+	if err := draft.CheckRoll(c.e, sizes); err != nil {
+		return err
+	}
 	for role, key := range c.keys {
 		if err := key.Save(c.keyDir(role)); err != nil && !errors.Is(err, fs.ErrExist) {
 			return err

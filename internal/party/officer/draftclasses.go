@@ -73,6 +73,24 @@ func (d *Draft) checkClassesVote() {
 	}
 }
 
+// CheckRoll refuses a roll that leaves a contest with no electorate, or a box with too few
+// members. e is the sealed draft, and members holds the number in each class, by its id.
+func (d *Draft) CheckRoll(e *election.Election, members map[string]int) error {
+	sizes := make([]int, len(e.Classes))
+	for i, class := range e.ClassList {
+		sizes[i] = members[class.ID]
+	}
+	for i, c := range e.Contests {
+		if c.Classes != nil && !slices.ContainsFunc(c.Classes, func(id string) bool { return members[id] > 0 }) {
+			return d.errorAt(fmt.Sprintf("contest/%d/classes", i), fmt.Errorf("nobody could vote in the contest %q: the member list has no one in its classes", c.ID))
+		}
+	}
+	if refusal := e.CheckBoxSizes(sizes); refusal != nil {
+		return fmt.Errorf("%s: %w: add members, merge classes, or give them open_votes = true", d.doc.name, refusal)
+	}
+	return nil
+}
+
 // motionRule reads a contest's majority and quorum, either of which may be missing.
 func (d *Draft) motionRule(at string, c draftContest) (majority count.Share, quorum count.Quorum) {
 	compact := func(value any) string { return strings.Join(strings.Fields(fmt.Sprint(value)), "") }
