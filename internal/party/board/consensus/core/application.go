@@ -72,7 +72,7 @@ func (c *Core) deliver() {
 		// An exchange's goal may be uncommitted, and be overwritten in a later term.
 		term := c.log.at(c.handed).Term
 		if (c.handed >= c.goal.Index || term > c.goal.Term) && !c.newEpoch(term, c.term) {
-			c.joined, c.suspect = true, Nobody
+			c.joined, c.suspect, c.attempts = true, Nobody, 0
 		}
 		if c.handed == c.commit {
 			return

@@ -23,13 +23,14 @@
 //
 // # With witnesses
 //
-// A board that has witnesses follows three more rules. See [Witnessed].
+// A board that has witnesses follows four more rules. See [Witnessed].
 //
 //   - An exchange needs the replicas' signed logs to agree. It may leave one
 //     replica out if the others' log extends the witnesses' heads, and then goes
 //     on in a new [Epoch].
 //   - Followers depose a leader that does not order what they propose.
 //   - A leader that gave followers different entries is barred from leading.
+//   - A message is dropped if its term is far ahead, unless two peers have reached that term.
 //
 // # Invariants
 //
@@ -145,6 +146,7 @@ type Core struct {
 
 	log         *entryLog
 	term        uint64
+	firstTerm   uint64 // the term at the start
 	knownCommit uint64 // the highest index that this disk has known to be committed
 	commit      uint64
 	pending     []pendingWrite
@@ -157,6 +159,7 @@ type Core struct {
 	omitted      int    // the replica that the last exchange left out, or Nobody
 	suspect      int    // the replica to leave out of the next exchange, or Nobody once this one has joined
 	fetchFailed  bool   // the suspect's log was chosen by the last exchange, and could not be fetched
+	attempts     int    // how many exchanges this replica has ended since it last joined
 	unsharedSize int64  // the shortest prefix that search has found not to be shared
 	blocked      int    // ticks for which too few replicas have been left to commit anything
 	goal         *goal
@@ -199,6 +202,7 @@ func New(cfg Config, records []Record) (*Core, error) {
 			c.write(c.log.at(c.handed), nil)
 		}
 	}
+	c.firstTerm = c.term
 	c.wait()
 	return c, nil
 }
@@ -227,6 +231,12 @@ func (c *Core) Receive(from int, data []byte) error {
 		return err
 	}
 	if c.ignores(p, m) {
+		return nil
+	}
+	if r, ok := m.(*report); ok {
+		p.term = r.currentTerm
+	}
+	if !c.believes(highestTerm(m)) {
 		return nil
 	}
 	switch m := m.(type) {

@@ -3,6 +3,7 @@ package core
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -11,6 +12,11 @@ import (
 // omitTicks is how long the waiting replicas wait for an absent one before they may leave it out.
 // It counts from when the last of them began to wait.
 const omitTicks = 150
+
+const (
+	backOffTicks = 50 // the most that each fruitless exchange after the first adds to omitTicks
+	maxBackOffs  = 3
+)
 
 // A participant is a replica that takes part in an exchange, with its report.
 type participant struct {
@@ -92,7 +98,7 @@ func (c *Core) omissions() (choices []int) {
 			choices = append(choices, p.id)
 		}
 	}
-	tooSoon := c.now-c.began < omitTicks
+	tooSoon := c.now-c.began < omitTicks+c.backOff()
 	if choices == nil || !tooSoon {
 		choices = append(choices, Nobody)
 	}
@@ -102,6 +108,14 @@ func (c *Core) omissions() (choices []int) {
 		}
 	}
 	return choices
+}
+
+// backOff returns the extra ticks that a replica waits after exchanges that led nowhere.
+// Without it, two replicas with fast clocks can take turns to leave each other out, and each
+// new nonce restarts the others' wait just before it ends. The nonce supplies the randomness.
+func (c *Core) backOff() int {
+	most := backOffTicks * min(max(c.attempts-1, 0), maxBackOffs)
+	return most * int(c.own.seen[c.cfg.Self][0]) / math.MaxUint8
 }
 
 // exchangePossible reports whether enough replicas can be heard for an exchange.
@@ -175,6 +189,7 @@ func (c *Core) conclude(participants []participant, omitted int) bool {
 		c.suspect = best.id
 	}
 	c.omitted, c.fetchFailed = omitted, false
+	c.attempts++
 	c.catchUpTo(&goal{Position: best.last, holder: best.id, source: best.id}, term)
 	return true
 }

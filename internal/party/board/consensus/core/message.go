@@ -72,8 +72,8 @@ func (m *proposal) fields(c *codec) {
 
 // A report goes to every peer several times a second. While its sender waits,
 // it asks for a marker and takes part in any exchange. Afterwards only its flags,
-// accusations and complaint change. The rest stays as it was, because peers may not have
-// finished that exchange yet.
+// current term, accusations and complaint change. The rest stays as it was, because peers
+// may not have finished that exchange yet.
 type report struct {
 	waiting     bool
 	leading     bool
@@ -92,6 +92,8 @@ type report struct {
 	heads     uint64    // how many witnesses' heads tree extends, asked since seen last changed
 	accused   []bool    // for each replica, whether the sender knows that it lied
 	complaint uint64    // a term whose leader does not order the sender's proposals, or 0
+
+	currentTerm uint64 // the sender's term now, where term is the one in which it waited
 
 	// These serve the search of split.go.
 	sharedSize int64     // the longest prefix that enough replicas are known to share
@@ -122,6 +124,7 @@ func (m *report) fields(c *codec) {
 	if !m.witnessed {
 		return
 	}
+	c.numbers(&m.currentTerm)
 	c.tree(&m.tree)
 	c.position(&m.applied)
 	c.tree(&m.question)

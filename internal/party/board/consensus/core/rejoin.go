@@ -24,6 +24,7 @@ type peer struct {
 	gone    bool    // the operators have declared it gone for good
 	report  *report // its latest report, or nil if it has been silent
 	heardAt int
+	term    uint64 // the term that it last said it was in, believed or not
 	// compared holds this replica's tree and the peer's, as they were last compared.
 	compared *[2]tlog.Tree
 
@@ -81,6 +82,7 @@ func (c *Core) tickRejoin() {
 
 func (c *Core) broadcastReport() {
 	c.own.leading, c.own.accused, c.own.complaint = c.leading(), c.watch.accused, c.watch.complaint
+	c.own.currentTerm = c.term
 	for _, p := range c.peers {
 		c.send(p.id, &c.own)
 	}

@@ -22,6 +22,8 @@ type lies struct {
 	withholds        bool  // it sends no signatures or checkpoints
 	falsifiesReports bool  // its reports vouch for everything, and blame the honest
 	echoes           bool  // it signs whatever a peer has signed
+
+	term func(to *replica) uint64 // if set, gives the term that each message claims
 }
 
 const tagReport = 3
@@ -36,6 +38,8 @@ func (w *world) corrupt(r *replica) {
 func (r *replica) tamper(e core.Envelope) []byte {
 	switch l := r.lies; {
 	case l == nil:
+	case l.term != nil:
+		return r.falseTerm(e.Data, l.term(r.w.replica(e.To)))
 	case l.onlyReports && e.Data[0] != tagReport, l.censors && e.Bulk:
 		return nil
 	case l.falsifiesReports && e.Data[0] == tagReport:

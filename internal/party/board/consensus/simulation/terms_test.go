@@ -1,0 +1,115 @@
+package simulation
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+	"time"
+)
+
+const (
+	topTerm = 1 << 62 // the highest that a message can hold
+	tagRaft = 1
+)
+
+// falseTerm rewrites the term of a Raft message or a report, or the term of the last entry that a report names.
+func (r *replica) falseTerm(data []byte, term uint64) []byte {
+	data = slices.Clone(data)
+	switch data[0] {
+	case tagRaft:
+		binary.BigEndian.PutUint64(data[2:], term)
+	case tagReport:
+		binary.BigEndian.PutUint64(data[19:], term)
+		if r.w.chance(0.5) {
+			binary.BigEndian.PutUint64(data[11:], term)
+		}
+		binary.BigEndian.PutUint64(data[36+16*len(r.w.replicas):], term)
+	}
+	return data
+}
+
+func (w *world) restartAll() {
+	for _, r := range w.replicas {
+		r.restart()
+	}
+}
+
+func TestWitnessedAbsurdTermsDoNotHaltTheBoard(t *testing.T) {
+	for name, liar := range map[string]func(*world) *replica{
+		"leader":   (*world).leader,
+		"follower": func(w *world) *replica { return w.replica(w.others(w.leader())[0]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			witnessed(t, func(w *world) {
+				w.corrupt(liar(w))
+				w.liar.lies.term = func(*replica) uint64 { return topTerm }
+				w.runLoaded(2 * time.Second)
+				w.resumes()
+				w.restartAll()
+				w.resumes()
+				w.leader().restart()
+				w.resumes()
+			})
+		})
+	}
+}
+
+// The liar tries steps of every size, again and again, so it takes all that the others will believe.
+func TestWitnessedALiarCannotClimbToTheLastTerm(t *testing.T) {
+	witnessed(t, func(w *world) {
+		w.corrupt(w.leader())
+		w.liar.lies.term = func(to *replica) uint64 { return min(topTerm, to.status.Term+1<<w.rand.IntN(63)) }
+		for range 4 {
+			w.runLoaded(10 * time.Second)
+			w.restartAll()
+		}
+		w.runLoaded(10 * time.Second)
+		w.liar.crash()
+		w.progress()
+		if term := w.leader().status.Term; term < 1<<45 || term > topTerm>>12 {
+			w.failf("the liar raised the term to %d", term)
+		}
+	})
+}
+
+func TestWitnessedReplicasCatchUpOverManyEpochs(t *testing.T) {
+	witnessed(t, func(w *world) {
+		away := w.replica(4)
+		away.crash()
+		for w.leader() == nil || w.leader().status.Term < 1<<47 { // twice what a replica believes of one peer
+			for _, r := range w.replicas[:4] {
+				r.restart()
+			}
+			w.run(2 * time.Second)
+			w.resumes()
+		}
+		away.start()
+		w.resumes()
+		away.replaceDisk(w.emptyDisk())
+		away.start()
+		w.resumes()
+		away.replaceDisk(w.emptyDisk())
+		w.restartAll()
+		w.resumes()
+	})
+}
+
+func TestWitnessedFastClocksDoNotRepeatARestartForEver(t *testing.T) {
+	for _, seed := range []uint64{811772, 886932} {
+		if err := catch(randomWorld(seed).runRandomFaults); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// The liar gave one replica a batch that added no entry, so its log looks like a prefix of
+// the winner's. The conflict shows only once the first command has let the replicas go on.
+func TestWitnessedAHiddenSplitEndsWithASecondCommand(t *testing.T) {
+	w := randomWorld(930830)
+	if catch(w.runRandomFaults) == nil || w.splits != 1 || !w.isSplit() {
+		t.Fatal("this seed no longer leaves a split after the first command")
+	}
+	if err := catch(func() { w.resolveSplit(); w.progress() }); err != nil {
+		t.Error(err)
+	}
+}
