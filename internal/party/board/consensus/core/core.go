@@ -200,6 +200,9 @@ func New(cfg Config, records []Record) (*Core, error) {
 			// Drop the entries that were never applied. They were never signed, and may be of either branch.
 			c.knownCommit = c.handed
 			c.write(c.log.at(c.handed), nil)
+			// Drop the applied ones too, so that a replica with a shorter log restores the winner's. If a liar
+			// gave it a batch that added no entry, the winner's later batches would lead it to another log.
+			c.log.compact(0)
 		}
 	}
 	c.firstTerm = c.term

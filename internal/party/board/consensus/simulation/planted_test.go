@@ -68,6 +68,12 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"split: go on with three witnesses", inNotary + "notary.go", "(cfg.Quorum.Witnesses + 1) / 2", "cfg.Quorum.Witnesses / 2"},
 	{"split: wait for more than half of the witnesses", inNotary + "notary.go", "(cfg.Quorum.Witnesses + 1) / 2", "cfg.Quorum.Witnesses/2 + 1"},
 	{"split: choose the latest Raft log, whatever it drops", "exchange.go", "w.Split && c.awaitConflictingRaftLogs(participants), ", ""},
+	{"split: replay the winner's batches on a shorter log", "core.go", "			c.log.compact(0)\n", ""},
+	{"restart: never back off", "exchange.go", "omitTicks+c.backOff()", "omitTicks"},
+	{"terms: believe any", "core.go", "!c.believes(highestTerm(m))", "false"},
+	{"terms: believe one peer", "terms.go", "reached >= 2", "reached >= 1"},
+	{"terms: believe no two peers", "terms.go", "reached >= 2", "reached < 0"},
+	{"terms: renew the allowance at each step", "terms.go", "c.firstTerm+", "c.term+"},
 }
 
 // The bugs are planted only on request, so this keeps their list from going out of date unnoticed.

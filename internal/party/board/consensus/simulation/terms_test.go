@@ -93,23 +93,3 @@ func TestWitnessedReplicasCatchUpOverManyEpochs(t *testing.T) {
 		w.resumes()
 	})
 }
-
-func TestWitnessedFastClocksDoNotRepeatARestartForEver(t *testing.T) {
-	for _, seed := range []uint64{811772, 886932} {
-		if err := catch(randomWorld(seed).runRandomFaults); err != nil {
-			t.Errorf("seed %d: %v", seed, err)
-		}
-	}
-}
-
-// The liar gave one replica a batch that added no entry, so its log looks like a prefix of
-// the winner's. The conflict shows only once the first command has let the replicas go on.
-func TestWitnessedAHiddenSplitEndsWithASecondCommand(t *testing.T) {
-	w := randomWorld(930830)
-	if catch(w.runRandomFaults) == nil || w.splits != 1 || !w.isSplit() {
-		t.Fatal("this seed no longer leaves a split after the first command")
-	}
-	if err := catch(func() { w.resolveSplit(); w.progress() }); err != nil {
-		t.Error(err)
-	}
-}

@@ -197,6 +197,53 @@ func TestWitnessedSplitIsResolvedByOneCommand(t *testing.T) {
 	}
 }
 
+// hideSplit stops four replicas. The liar had given one of them a batch that added no entry, and that
+// one stopped the given number of batches before the others. Its log is therefore a prefix of theirs.
+func (w *world) hideSplit(lag int) {
+	w.corrupt(w.leader())
+	w.keepWitnesses(0)
+	w.runLoaded(time.Second)
+	w.run(time.Second)
+	for _, r := range w.replicas {
+		r.crash()
+	}
+	misled := w.replica(w.others(w.liar)[0])
+	s := misled.disk.stored
+	for range lag {
+		s = s.parent
+	}
+	misled.disk.stored, misled.disk.checkpoint = w.next(s.parent, core.Batch{Position: s.batch.Position, Data: []byte{0}}), nil
+	w.oneOrder = false
+	w.keepWitnesses(1)
+}
+
+func TestWitnessedSplitIsResolvedThoughOneBranchLooksLikeAPrefix(t *testing.T) {
+	scenarioWith(t, 4, 1, func(w *world) {
+		w.hideSplit(2)
+		w.resolveSplit()
+		w.resumes()
+	})
+}
+
+func TestWitnessedSplitInTheLastBatchEndsByTheSecondCommand(t *testing.T) {
+	scenarioWith(t, 4, 1, func(w *world) {
+		w.hideSplit(0)
+		w.resolveSplit()
+		w.runLoaded(5 * time.Second)
+		w.resolveSplit()
+		w.resumes()
+	})
+}
+
+// These seeds once ended in a halt. The planted bugs show whether they still reach its cause.
+func TestWitnessedSeedsThatOnceHalted(t *testing.T) {
+	for _, seed := range []uint64{811772, 886932, 930830} {
+		if err := catch(randomWorld(seed).runRandomFaults); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
 func TestWitnessedThreeGoOnIfTheirOperatorsAcceptTheRisk(t *testing.T) {
 	witnessed(t, func(w *world) {
 		for _, r := range w.replicas {
