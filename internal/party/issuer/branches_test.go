@@ -3,6 +3,9 @@ package issuer_test
 import (
 	"bytes"
 	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
 	"testing"
 	"time"
 
@@ -60,5 +63,77 @@ func TestAnIssuerThatRestartsAloneRefusesAnotherBranch(t *testing.T) {
 	b.start(0)
 	if b.awaitIssuers(0); !b.halted(0) {
 		t.Error("the issuer follows a log that contradicts the checkpoint in its key folder")
+	}
+}
+
+func (b *lyingBoard) headFile(issuer int) string {
+	keys, _ := b.Folders(party(issuer))
+	return filepath.Join(keys, b.ID.String()+".checkpoint")
+}
+
+// The files are copied as the credential arrives, so they hold what a crash at that moment would leave.
+func TestIssuersThatCrashAsTheySignRefuseAnotherBranch(t *testing.T) {
+	b := newLyingBoard(t, electiontest.Config{})
+	first, second := b.request(), b.request()
+	b.show(b.after(b.claim(1, first)), everyone...)
+	if made, _ := b.credential(first, b.claim(1, first)); !made {
+		t.Fatal("the member got no credential")
+	}
+	var left [][]byte
+	for _, i := range everyone {
+		left = append(left, must(os.ReadFile(b.headFile(i))))
+	}
+	b.restart(false, func() {
+		for _, i := range everyone {
+			b.Check(os.WriteFile(b.headFile(i), left[i], 0o600))
+		}
+		b.show(b.after(b.claim(1, second), b.claim(2, b.request())), everyone...)
+	}, everyone...)
+	if _, shares := b.credential(second, b.claim(1, second)); shares > 0 {
+		t.Errorf("%d issuers signed a second request for the slot", shares)
+	}
+}
+
+func TestATornCheckpointSparesThePreviousOne(t *testing.T) {
+	for half := range 2 {
+		t.Run(strconv.Itoa(half), func(t *testing.T) {
+			b := newLyingBoard(t, electiontest.Config{})
+			first, second := b.claim(1, b.request()), b.claim(2, b.request())
+			b.follow(b.after(first), 0)
+			b.follow(b.after(first, second), 0)
+			for _, i := range everyone {
+				b.StopNode(party(i))
+			}
+			file := must(os.ReadFile(b.headFile(0)))
+			copy(file[half*record.MaxCheckpointSize:], "torn")
+			b.Check(os.WriteFile(b.headFile(0), file, 0o600))
+			b.show(b.after(b.claim(1, b.request()), second, b.claim(3, b.request())), 0)
+			b.start(0)
+			if b.awaitIssuers(0); !b.halted(0) {
+				t.Error("the issuer follows another branch")
+			}
+		})
+	}
+}
+
+func TestIssuersSignNothingThatTheyCannotStore(t *testing.T) {
+	b := newLyingBoard(t, electiontest.Config{})
+	r := b.request()
+	earlier, claim := b.claim(2, r), b.claim(1, r)
+	b.follow(b.after(earlier), everyone...)
+	for _, i := range everyone {
+		b.Check(os.Remove(b.headFile(i)))
+		b.Check(os.MkdirAll(filepath.Join(b.headFile(i), "in the way"), 0o700))
+	}
+	b.show(b.after(earlier, claim), everyone...)
+	if _, shares := b.credential(r, claim); shares > 0 {
+		t.Errorf("%d issuers signed", shares)
+	}
+	for _, i := range everyone {
+		b.Check(os.RemoveAll(b.headFile(i)))
+	}
+	b.follow(b.after(earlier, claim), everyone...)
+	if made, _ := b.credential(r, claim); !made {
+		t.Error("the issuers did not go on once they could write again")
 	}
 }

@@ -37,12 +37,14 @@ type follower struct {
 	e      *election.Election
 	chunks chunk.Source
 	tail   *record.Tail
+	// store makes a checkpoint durable.
+	store func(record.Checkpoint) error
 	// warn is told of each failure that the follower will try to get past.
 	warn func(error)
 	// state has applied every entry but the ballots, so its indexes are not the log's.
 	state *election.State
 
-	// head is the latest checkpoint whose entries have all been read.
+	// head is the latest checkpoint whose entries have all been read, and which is stored.
 	// wanted is the largest checkpoint that any request is waiting for.
 	head, wanted wait.Value[record.Checkpoint]
 	// size is the size of head, or math.MaxInt64 once the poll has closed.
@@ -55,6 +57,8 @@ type follower struct {
 	salt    [16]byte
 	mu      sync.RWMutex
 	digests []*[digestPage]digest // by slot
+	// unstored holds the slots that were claimed after head. It is nil until there is a head, since nothing is signed before then.
+	unstored map[int]bool
 }
 
 // A digest is a short keyed hash of a claim. It is zero for a slot without a claim.
@@ -62,8 +66,8 @@ type digest [10]byte
 
 const digestPage = 1 << 15
 
-func newFollower(e *election.Election, board *record.Client, warn func(error)) *follower {
-	f := &follower{e: e, chunks: board.Chunks(), tail: board.NewTail(), warn: warn, state: election.NewState(e)}
+func newFollower(e *election.Election, board *record.Client, store func(record.Checkpoint) error, warn func(error)) *follower {
+	f := &follower{e: e, chunks: board.Chunks(), tail: board.NewTail(), store: store, warn: warn, state: election.NewState(e)}
 	_, _ = rand.Read(f.salt[:]) // It never fails.
 	return f
 }
@@ -75,12 +79,13 @@ func (f *follower) digestOf(c claim) digest {
 	return digest(sum[:])
 }
 
-// isFirst reports whether the slot's first claim in the log equals this one, apart from its proof.
+// isFirst reports whether the slot's first claim in the log equals this one, apart from
+// its proof, and lies within the stored head.
 func (f *follower) isFirst(c claim) bool {
 	page, d := c.Slot/digestPage, f.digestOf(c)
 	f.mu.RLock()
 	defer f.mu.RUnlock()
-	return page < len(f.digests) && f.digests[page][c.Slot%digestPage] == d
+	return page < len(f.digests) && f.digests[page][c.Slot%digestPage] == d && !f.unstored[c.Slot]
 }
 
 func (f *follower) recordFirst(c claim) {
@@ -91,6 +96,9 @@ func (f *follower) recordFirst(c claim) {
 		f.digests = append(f.digests, new([digestPage]digest))
 	}
 	f.digests[page][c.Slot%digestPage] = d
+	if f.unstored != nil {
+		f.unstored[c.Slot] = true
+	}
 }
 
 // waitFor waits until the follower has read as many entries as a checkpoint has.
@@ -153,13 +161,20 @@ func (f *follower) run(ctx context.Context, known []record.Checkpoint, caughtUp 
 		err := f.retry(ctx, func() error {
 			return f.tail.Advance(ctx, target, func(entries [][]byte) error { return f.apply(ctx, entries) })
 		})
-		f.readStarted.Set(time.Time{})
 		size, closed := target.N, errors.Is(err, errClosed)
 		if closed {
 			size = math.MaxInt64
 		} else if err != nil {
+			f.readStarted.Set(time.Time{})
 			return err
 		}
+		if err := f.retry(ctx, func() error { return f.store(target) }); err != nil {
+			return err
+		}
+		f.mu.Lock()
+		f.unstored = map[int]bool{}
+		f.mu.Unlock()
+		f.readStarted.Set(time.Time{})
 		f.head.Set(target)
 		f.size.Set(size)
 		if caughtUp(); closed {

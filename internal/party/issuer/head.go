@@ -1,20 +1,22 @@
 package issuer
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"net/http"
+	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/util/durable"
-	"hustings/internal/util/wait"
 )
 
 // An issuer's head is the latest checkpoint that it has read. This file stores the head
@@ -23,8 +25,6 @@ import (
 const (
 	// The files that an issuer adds to its key folder are named after the election, with these endings.
 	headFile, pinFile, forkFile = ".checkpoint", ".confirmed", ".fork.json"
-	// saveInterval is how often the head is written to the key folder.
-	saveInterval = time.Second
 	// headTimeout is how long a starting issuer waits for the others' heads.
 	headTimeout = time.Second
 )
@@ -55,32 +55,51 @@ func (is *issuer) follow(ctx context.Context) error {
 	return nil
 }
 
+// The head's file has two halves, which are written in turn, so a torn write spares the
+// previous head. A note that does not fill its half ends with a zero byte. Replacing the
+// whole file for each checkpoint would cost a quarter more processor time.
+const headHalf = record.MaxCheckpointSize
+
 // loadHead reads the head of an earlier run. A damaged file is treated like a missing one.
 func (is *issuer) loadHead() (head record.Checkpoint) {
-	note, err := durable.ReadFile(is.file(headFile), record.MaxCheckpointSize)
-	if err == nil {
-		head, err = is.Board.Checkpoint(note)
+	data, err := durable.ReadFile(is.file(headFile), 2*headHalf)
+	for half := range slices.Chunk(data, headHalf) {
+		note, _, _ := bytes.Cut(half, []byte{0})
+		c, invalid := is.Board.Checkpoint(note)
+		if err = errors.Join(err, invalid); invalid == nil && c.N >= head.N {
+			head = c
+		}
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		is.Log.Warn("passing over its stored checkpoint", "error", err)
+		is.Log.Warn("passing over a stored checkpoint", "error", err)
 	}
 	return head
 }
 
-// saveHeads keeps a recent head in the key folder. Signing does not wait for this, and goes on if it fails.
-func (is *issuer) saveHeads(ctx context.Context) error {
-	warn := is.throttledWarning("cannot store its checkpoint")
-	for saved, running := is.storedHead.N, true; running; {
-		running = wait.Sleep(ctx, saveInterval)
-		if head := is.follower.head.Load(); head.N > saved {
-			if err := durable.WriteFile(is.file(headFile), head.Note, 0o600); err != nil {
-				warn(err)
-			} else {
-				saved = head.N
-			}
-		}
+// storeHead makes a head durable. Only the follower calls it.
+func (is *issuer) storeHead(head record.Checkpoint) (err error) {
+	if is.headsStored == 0 {
+		err = durable.WriteFile(is.file(headFile), head.Note, 0o600)
+	} else {
+		data := append(slices.Clip(head.Note), 0)
+		err = overwrite(is.file(headFile), data[:min(len(data), headHalf)], is.headsStored%2*headHalf)
+	}
+	if is.headsStored++; err != nil {
+		is.headsStored = 0 // The file may be gone, so the next attempt makes a new one.
+		return fmt.Errorf("store its checkpoint: %w", err)
 	}
 	return nil
+}
+
+func overwrite(path string, data []byte, offset int64) error {
+	f, err := durable.Open(path, os.O_WRONLY)
+	if err != nil {
+		return err
+	}
+	if _, err = f.WriteAt(data, offset); err == nil {
+		err = durable.Sync(f)
+	}
+	return errors.Join(err, f.Close())
 }
 
 // serveHead answers with the end of the log that this issuer follows, or followed before it stopped.

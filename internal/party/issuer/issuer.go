@@ -5,7 +5,8 @@
 //  1. It signs only the first claim of a slot in the log that it has followed, and
 //     only if the claim's proof is valid for that slot's codes in the registrars' roll.
 //  2. After it starts, it signs nothing until it has caught up with a log that extends
-//     both its own last checkpoint and those of the other issuers.
+//     both its own last checkpoint and those of the other issuers. It signs a claim only
+//     after it has stored a checkpoint that covers it.
 //  3. It confirms one key for each class, and never signs under another.
 //  4. A signature share depends only on the claim, so a retry gets the same share.
 //  5. From version 2 on, a voter gets either a threshold of shares or none. Otherwise
@@ -46,7 +47,9 @@ type issuer struct {
 	follower *follower
 	// storedHead is the checkpoint that the key folder held when the issuer started.
 	storedHead record.Checkpoint
-	caughtUp   chan struct{}
+	// headsStored counts the heads in the current head file.
+	headsStored int64
+	caughtUp    chan struct{}
 	// shares holds this issuer's share of each class's key. It is set after caughtUp.
 	shares *admission.Awaited[[]dkg.Scalar]
 
@@ -69,7 +72,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		shares:    admission.NewAwaited[[]dkg.Scalar]("this issuer is reading the log, or the issuers have not finished generating their key"),
 		others:    hedge.NewPool(len(e.Issuers), 100*time.Millisecond, time.Second),
 	}
-	is.follower, is.storedHead = newFollower(e, n.Board, is.throttledWarning("cannot read the board's log")), is.loadHead()
+	is.follower, is.storedHead = newFollower(e, n.Board, is.storeHead, is.throttledWarning("cannot follow the board's log")), is.loadHead()
 	is.halted, is.halt = context.WithCancelCause(context.Background())
 	is.answerQueue, is.signQueue = batch.New(answerOptions, is.answerBatch), batch.New(signOptions, is.signGroups)
 	for i := range is.channels {
@@ -85,7 +88,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	n.Health = func() error {
 		return cmp.Or(context.Cause(is.halted), is.shares.Ready(), is.follower.health(), handler.Health())
 	}
-	return n.Serve(ctx, is.follow, is.saveHeads, is.generateKeys)
+	return n.Serve(ctx, is.follow, is.generateKeys)
 }
 
 // throttledWarning returns a function that logs a failure which may repeat many times a second.
