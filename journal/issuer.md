@@ -39,8 +39,19 @@ What was built is that shares leave only in a threshold. The issuer whom the vot
 log. Two thresholds share an issuer, so a slot has one request at most. It also saves the voter two connections: see [the cost of a voter](cost-per-voter.md).
 The messages are sealed under the box keys and sent to the public listener, so issuers need no new address.
 
-A restart could still move an issuer to another branch. It stores its head each second, and asks the others for theirs when it starts. Syncing the head before each
-signature would close the last second too, at the price of a disk in every voter's wait.
+A restart could still move an issuer to another branch. So it stores its head, and asks the others for theirs when it starts. At first it stored the head once a second, which left
+the last second open. Now the follower syncs each checkpoint that it has read, and a claim counts as first only once a stored checkpoint covers it. One sync serves all the claims of a checkpoint.
+
+Each way was rehearsed three times, in turn with the old code, on one shared machine of 32 cores. Each cell gives the old code, then the new. Processor time is that of all five issuers.
+
+| how the head is written | voters a second | processor time, s | p99 wait, ms |
+| --- | --- | --- | --- |
+| a new file and a rename, on a busy machine; rejected | 300 | 17.3, 18.1, 19.1; 21.7, 24.9, 23.6 | 236, 168, 168; 205, 171, 160 |
+| in place, in two halves of one file; kept | 300 | 19.8, 20.4, 19.3; 21.4, 21.4, 21.3 | 113, 117, 116; 119, 118, 119 |
+| the same | 1,500 | 23.2, 24.9, 22.1; 23.7, 23.7, 24.0 | 143, 141, 141; 142, 144, 145 |
+
+That is 8% more processor time in a quiet poll, 2% in a busy one, and about 2 ms. A sync took 0.14 ms on that disk. A slower disk adds one or two syncs to the wait of that issuer's voters, and an issuer
+that cannot write signs nothing. The figures in [performance](../docs/performance.md) were measured before this change.
 
 A first version ended the process when it saw a fork. The test of a wiped issuer showed why that is wrong: the issuers on the first branch had
 gone, so nobody showed it that branch. Now they stay up, refuse to sign, and keep serving their heads.

@@ -47,21 +47,24 @@ The three-way split could be prevented if a witness moved to a shorter standing 
 make that proof, and the C2SP request has no place for it. It came up twice in about 85,000 seeds, and needs two lies or two double rollbacks within seconds.
 
 The 300 seeds of an ordinary test run found none of the numbered faults, which came between once in 5,000 seeds and once in 100,000.
-The weak point is that each replica decides alone whom to leave out of an exchange. That is [not yet fixed](#what-is-still-open).
+The weak point is that each replica decides alone whom to leave out of an exchange. A [back-off](#three-later-fixes) works round that.
 
 ## The runs
 
-**Simulation.** After each fix the set began again on fresh seeds, and a set was stopped once a fix had made it out of date. Two sets ran to their end.
+**Simulation.** After each fix the set began again on fresh seeds, and a set was stopped once a fix had made it out of date. Three sets ran to their end.
 
 | code | seeds | forks or lost receipts | no progress in time |
 | --- | --- | --- | --- |
-| e7e0ea4, whose rules are the present ones | 800,001 to 900,000 | 0 | 2: seeds 811772 and 886932 |
+| e7e0ea4 | 800,001 to 900,000 | 0 | 2: seeds 811772 and 886932 |
 | 6988846, since reverted | 900,001 to 1,000,000 | 0 | 6: seeds 910214, 930830, 955125, 955186, 960891 and 986218 |
+| 6010b51, whose rules are the present ones | 1,100,001 to 1,200,000 | 0 | 1: seed 1164220, which fails on the earlier rules too |
 
-So the set is not clean. [What is still open](#what-is-still-open) describes these failures.
+So the set is not clean. [What is still open](#what-is-still-open) describes the last failure. The simulation also excuses a split that has too many bad witnesses, or too few replicas left, to be resolved.
+It counted 383 of those in the first set and 350 in the last.
 
 **Random schedules.** `hustings rehearse random N` for N from 201 to 250 ran once each on the small groups, at 93db0f6, whose board lacks only the fix for seed 754855. All 50 passed the history check.
 Of them 13 had a lie, 18 a censor, 32 a destroyed node and 16 a flood. Some 120 schedules on earlier commits passed too, so the rehearsals found none of the simulation's faults.
+Schedules 301 to 350 ran once each at 67337b3, with the present rules, and all passed. Of them 6 had a lie, 19 a censor, 31 a destroyed node and 13 a flood.
 
 **Time until voting resumes.** Each situation ran three times at 93db0f6, with `hustings rehearse` on production groups, at 300 voters a second for 24 s. All 20 nodes shared one machine of 32 cores with
 other work, at load averages of 140 to 280, so the figures are on the slow side. The pause is the longest time in which no voter got a receipt, taken from `history.jsonl`. Every voter got one, and every run verified.
@@ -79,8 +82,8 @@ The first two pauses include the 2 s in which the replicas were down, and the 1.
 
 ## Planted bugs
 
-`planted_test.go` holds 42 changes to the real source: 15 against replication, 23 against the six rules, and 4 against the resolving of a split. Each was caught by a named scenario or within
-3,000 seeds, at cb59107 or 93db0f6. This table gives one for each rule.
+`planted_test.go` holds 48 changes to the real source: 15 against replication, 23 against the six rules, 5 against the resolving of a split, 4 against the check of terms, and 1 against the back-off. Each was caught by a named scenario or within
+3,000 seeds, at cb59107 or 93db0f6, or for the last ten at 6010b51. This table gives one for each rule.
 
 | rule | bug | caught as |
 | --- | --- | --- |
@@ -93,18 +96,35 @@ The first two pauses include the 2 s in which the replicas were down, and the 1.
 
 The bug against rule 4 made no fork, because the provisional checkpoints are a second guard. Removing those instead is caught by a scenario of its own.
 
+## Three later fixes
+
+**Restarts could repeat.** In seeds 811772 and 886932 nobody lies. Two replicas with fast clocks took turns to end an exchange that left the other out. Each new nonce restarted the 1.5 s for
+which the other three waited, so those never joined them. Commit 6988846 restarted the wait only when a silent replica appeared. Five of the next 100,000 seeds then repeated their exchanges around a
+misbehaving replica, so it was reverted. Now a replica that has ended two exchanges in vain waits a random time longer, which lets the slow ones finish. The randomness comes from the nonce, so both seeds
+run as before until the back-off acts. Having the replicas agree on whom to leave out would remove the cause, but is a larger change, and was not tried.
+
+**One split survived the command.** In seed 930830, with four replicas, one replica's log was a prefix of the winner's although it had applied another batch. Replaying the winner's later batches split the log again.
+Under `--resolve-split` a replica now drops its applied Raft entries, so one with a shorter log has to download the winner's.
+
+**Absurd terms halted the board for good.** [Replication](../docs/replication.md#false-terms) has the rule. These simpler ones were rejected.
+
+| rule | what is wrong with it |
+| --- | --- |
+| Allow each message one epoch's jump. | A liar repeats the step, and reaches the top in four million messages. A planted bug shows the climb. |
+| Believe only what two peers report. | An honest replica can end an exchange alone, and the others would then never hear it again. |
+| Use only an allowance that grows with time. | A wiped replica would wait for it to grow, on a board that has had many restarts. |
+
+Reports gained the sender's current term, because the term that they already held is frozen when the wait ends. The random runs have no liar that falsifies terms. Only named scenarios do.
+
 ## What is still open
 
-**Restarts can repeat.** In seed 811772 nobody lies. Two replicas with fast clocks take turns to end an exchange that leaves the other out. Each new nonce restarts the 1.5 s for
-which the other three wait, so those never join them. Seed 886932 also has no liar and repeats its exchanges, but was not studied further. Commit 6988846 restarted the wait only when a silent replica appeared.
-That cured seed 811772, but five of the next 100,000 seeds then repeated their exchanges around a misbehaving replica, so it was reverted. The cause of the whole family is that each replica chooses alone
-whom to leave out, and when. The replicas should put that choice in their reports, and end an exchange only when the choices match.
+**A lying leader of three.** In seed 1164220 the liar leads on a branch of its own. One honest replica tries without end to download that log, and makes no complaint while it does. Voting resumes once the liar is stopped.
 
-**One split survives the command.** Seed 930830 has four replicas and one witness, and fails on both commits. After `--resolve-split`, one replica went on from a shorter log than the others
-and ended on a branch of its own. Probably the liar had given it another batch at the same term and index, which added no entry, so no comparison showed the difference.
+**A split in the very last batch.** If the batch that added no entry is the last of both logs, they end at the same position and nothing is downloaded. A second `--resolve-split` then ends the split, as a scenario shows.
 
-**False terms.** Raft trusts its peers' terms and indexes. A replica that sends absurd ones cannot fork the log, but can halt the board for good. Closing that means believing a large step only when two replicas
-report it, in every message that carries a term or an index. That was not built.
+**False terms that are believed.** A liar can unseat leaders with small steps until it is stopped. By the rule, it can also lift one honest replica beyond the others' allowance, and that one must then be wiped. No test does that.
+
+**False indexes.** A snapshot that is offered with an absurd index is not checked, and might use up the indexes as absurd terms did the terms. This comes from reading the code, and was not run.
 
 ## The two quorum rules
 
