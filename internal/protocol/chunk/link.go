@@ -76,7 +76,8 @@ func (l *link) maySend(h election.Hash, urgent bool) bool {
 	case urgent && l.unsent[h]:
 		l.sending.noteUrgentChunk()
 		if delete(l.unsent, h); len(l.unsent) == 0 {
-			l.sending.until = time.Time{}
+			// The last chunks are still on their way.
+			l.sending.until = time.Now().Add(urgentCredit)
 		}
 	case urgent:
 	case l.sending.flowing() || !l.receiving.allowsOpposite():

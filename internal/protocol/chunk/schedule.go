@@ -16,9 +16,6 @@ const (
 	// take that number up to urgentWindow.
 	window       = 3
 	urgentWindow = 12
-	// enoughTransfers fill a link. While that many run, a node asks each peer for only
-	// one chunk at a time, since a longer queue would delay the next urgent list.
-	enoughTransfers = 9
 	// patience is the least time that a transfer may take before the same chunk is
 	// requested from a second peer as well.
 	patience = 600 * time.Millisecond
@@ -78,13 +75,7 @@ func (s *Swarm) schedule(ctx context.Context, wg *sync.WaitGroup, fail func(erro
 func (s *Swarm) assign(now time.Time, start func(*peer, *want)) bool {
 	var open, openToUrgent, unknown peerSet
 	lacksUrgent := s.lacksUrgent()
-	running := 0
-	for _, p := range s.peers {
-		running += p.active
-	}
-	hasRoom := func(p *peer) bool {
-		return (p.active == 0 || p.active < window && running < enoughTransfers) && s.store.link.mayFetch(lacksUrgent)
-	}
+	reserved := !s.store.link.mayFetch(lacksUrgent)
 	for _, p := range s.peers {
 		if now.Before(p.restUntil) {
 			continue
@@ -92,7 +83,7 @@ func (s *Swarm) assign(now time.Time, start func(*peer, *want)) bool {
 		if p.active < urgentWindow {
 			openToUrgent |= p.bit
 		}
-		if hasRoom(p) {
+		if p.active < window && !reserved {
 			open |= p.bit
 		}
 		if !p.following {
@@ -129,9 +120,9 @@ func (s *Swarm) assign(now time.Time, start func(*peer, *want)) bool {
 	// gets it, and the others choose again in the next pass.
 	started := false
 	for _, i := range rand.Perm(len(s.peers)) {
-		if w := best[i]; w != nil && (w.fetching == 0 || !w.started.After(overdue)) && (w.urgent > 0 || hasRoom(s.peers[i])) {
+		if w := best[i]; w != nil && (w.fetching == 0 || !w.started.After(overdue)) && (w.urgent > 0 || s.store.link.mayFetch(lacksUrgent)) {
 			start(s.peers[i], w)
-			started, running = true, running+1
+			started = true
 		}
 	}
 	return started
