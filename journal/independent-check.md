@@ -19,7 +19,7 @@ five faults, all of which could stop or mislead a party, and it fixed them.
 | A mixer releases one version of each shuffle and proof, and one list is decrypted. The plaintexts are not in the log's order. | judged |
 | Voting goes on with two replicas, two issuers or all but one intake node down, without the mixers, under floods, and after a lie or censorship. Nodes with old or empty disks catch up. | judged |
 | A cheating mixer is named. | `hustings verify` named each one, and no other |
-| A fork can be proved, a split can be resolved, custodians can stand in, and `receipt_quorum` 4 tolerates two liars. | not run here; the code was read in part |
+| A fork can be proved, a split can be resolved, absurd terms are dropped, custodians can stand in, and `receipt_quorum` 4 tolerates two liars. | not run here; the code was read in part |
 | No server can tell whose credential a ballot has. Lying issuers and intake nodes cannot stop a voter. The set-up server learns no key or slot. | code read |
 
 ## Method
@@ -84,9 +84,12 @@ last 70 ms on bad claims. Such a client now arrives with its first good claim.
 | 1c99214 | first | | | | | stopped after 159 s by the fifth fault below, and not judged |
 | "Start a replica whose list of barred replicas is damaged", before its test was added | first | 819,689 | 807,898 | 45,931 | 31 s | none |
 | 2a426a0 | second | 690,191 | 679,266 | 65,223 | 51 s | none |
+| **915dd2e, the final run** | first, with new voters, and power cut on all replicas in the mix too | 820,635 | 807,814 | 54,320 | 31 s | none |
 
 The other voters had no valid ballot, or came too late on purpose. The usual median wait was about 130 ms. Outside the outages across the deadline, the worst 5 s had a p99
 of 4.9 s. Everyone who came during those outages got a receipt, after at most about 23 s at the p99.
+
+Two small runs on one machine also passed. The smaller had `receipt_quorum` 4, and its count needed lots.
 
 ## What it found
 
@@ -110,21 +113,23 @@ These remain, and the promises now name them:
 
 ## Changed fault tests
 
-Every fault test that changed since the first release was compared with its earlier form. None lost an assertion on what is saved, signed or counted. These are not as strict as before:
+A script listed the Go tests of the parties and protocols that had gone since the first release, or had lost a number or an assertion, and the fault tests among those were read.
+None had lost an assertion on what is saved, signed or counted. These were not as strict as before:
 
 - **A spoiled proof may now leave a mixer.** Its test became one that a second proof never does, in either order and across a restart, which is [what secrecy needs](proof-masks.md).
   The promise now says that it assumes the key folder is kept.
-- **The simulation demands less progress after a lie.** Its limit restarts when a split heals, and its operators may delete a witness's head when the witnesses are split three ways. The
-  promises and the runbook say so. Its check for conflicting checkpoints is the same.
+- **The simulation demands less progress after a lie.** Its limit restarts when a split heals, and its operators may delete a witness's head when the witnesses are split three ways. With two or four
+  mixers, resolving a split tolerates no bad one. These changes left its check for conflicting checkpoints alone.
 - **The case of a short break had dropped out of `TestTimetable`.** It is back as `TestOnlyABreakOfMoreThanASecondIsAnOutage`.
 
 The custodians' test with a withholding mixer now waits for digests in place of full decryptions. A second test covers those, so the two are as strict as the old one.
+Three tests that now wait for a state before they act, and the limit on parallel tests under the race detector, changed no assertion.
 
 ## What it does not show
 
 - The proofs of shuffle and decryption were checked by `hustings verify`, not again here. The plaintexts show that the mix changed nothing.
 - No issuer, intake node or witness lied, and a leader lied only in the rehearsal's one way. No split needed the operators, and no custodian took part.
-- The motions had no quorum or special majority, and no large count needed a lot.
+- The motions had no quorum or special majority. The second workload was not run again on the final commit.
 - Readers sample, so they can miss what is wrong for under about 20 ms.
 - Voters used plain HTTP and shared connections, and none used the web page.
 - The power cuts were the virtual machines': unsynced writes were dropped, but no block was torn.
