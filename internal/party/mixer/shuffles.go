@@ -165,6 +165,11 @@ func (b *box) attempt(ctx context.Context, s snapshot, a *election.Attempt, shuf
 	} else if err != nil {
 		return err
 	}
+	// Until this mixer's view holds the attempt, it would refuse the completion too. The
+	// mixer would take that to mean that the completion is logged, and work it out again.
+	if err := b.AwaitRefusal(ctx, a); err != nil {
+		return err
+	}
 	began := time.Now()
 	if err := b.publish(ctx, completion); err != nil {
 		return err
