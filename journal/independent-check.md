@@ -84,10 +84,18 @@ last 70 ms on bad claims. Such a client now arrives with its first good claim.
 | 1c99214 | first | | | | | stopped after 159 s by the fifth fault below, and not judged |
 | "Start a replica whose list of barred replicas is damaged", before its test was added | first | 819,689 | 807,898 | 45,931 | 31 s | none |
 | 2a426a0 | second | 690,191 | 679,266 | 65,223 | 51 s | none |
-| **915dd2e, the final run** | first, with new voters, and power cut on all replicas in the mix too | 820,635 | 807,814 | 54,320 | 31 s | none |
+| 915dd2e | first, with new voters, and power cut on all replicas in the mix too | 820,635 | 807,814 | 54,320 | 31 s | none |
+| **3f11b9d, the final run** | the same workload and faults as on 915dd2e | 819,134 | 806,678 | 62,650 | 31 s | none |
 
 The other voters had no valid ballot, or came too late on purpose. The usual median wait was about 130 ms. Outside the outages across the deadline, the worst 5 s had a p99
 of 4.9 s. Everyone who came during those outages got a receipt, after at most about 23 s at the p99.
+
+The run was repeated because 3f11b9d changed the mixer, which now waits to see its attempt in the log before it posts the completion. Reading that change found
+no fault. The wait begins only after the board's receipt for the attempt, so it ends once the mixer's view catches up, and it changes nothing that a mixer releases.
+In the final run all 22 of the rehearsal's faults fired, and `hustings verify` named the two cheating mixers and no other.
+
+The rehearsal's own history check reports a failure in this set-up, and did so in the final run. It does not know the recorder's voters or roll changes. It also missed 13 faults,
+the lie among them, on nodes that later lost power. The verdicts above are the judge's, which reads the faults from each machine's log.
 
 Two small runs on one machine also passed. The smaller had `receipt_quorum` 4, and its count needed lots.
 
