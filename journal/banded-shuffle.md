@@ -99,7 +99,7 @@ times as fast. That does not show the aim of 20. In a profile at 6 million, the 
 seconds, and 0.01 s of the check's 26.
 
 The figures for kept points above are a mixer's. `hustings bench mix` now drops the points after each step, since its description says that each step starts from
-encoded bytes. That makes its proof about 0.6 µs dearer than a mixer's.
+encoded bytes. That makes its proof 0.6 to 0.9 µs dearer than a mixer's.
 
 Bands of 8 in 64 rows halve the proof, to 6 bytes a ballot, and took 6.8 µs to prove against 5.7 on a busy machine. At 6 million that saves 2 s of every link and
 costs the last mixer about 1 s. Two runs across machines showed no gain beyond their noise, so the format was left as it is.

@@ -71,7 +71,7 @@ A record of 6 million ballots (5.8 GiB), from a folder, with a cold page cache, 
 
 Sampling the processors showed up to 18% of their time in the kernel and 5 to 10% idle. The check allocated 20 KB a ballot, and 40% of that was scratch for
 the sums over credentials, which is now reused. I put the idle time down to the readers: each of the eight waited for a core after every file, behind three batches of checks.
-The two changes were measured only together. The last row shows how much the disk varies between runs.
+The two changes were measured only together. The last row shows how much the disk varies between runs. With the roll also read ahead, three runs took 59.7 to 61.6 s.
 
 ### On 32 cores
 

@@ -1,5 +1,7 @@
 # Close to verified at 6 million ballots
 
+The first part is about the first release. [The second release](#the-second-release) follows it.
+
 ## Method
 
 One poll of 6 million voters, 5,949,785 of whose ballots count, was saved before its close. Each run closes and mixes a copy
@@ -118,3 +120,57 @@ The SIMD verifier took 0.11 to 0.16 X on the same machines.
 
 By count of instructions, moving the buckets to four-word arithmetic would gain another 6%, and affine buckets with shared
 inversions 7%. Either would leave little of the portable path on the library, so neither was built.
+
+## The second release
+
+The machines were like those above, but quieter: `4b5525e` took 52.5 to 52.8 s on them, where it had taken 72 to 79.
+
+### Each step's gain
+
+Steps A to E landed together, so their gains are from benchmarks and timelines, not from separate runs at 6 million.
+
+| step | gain | where |
+| --- | --- | --- |
+| A. keep the decoded points | 0.6 µs a ballot in the proof, and about as much in the mixer's check of its own link | [banded shuffle](banded-shuffle.md) |
+| B. banded proof | 2.0 to 2.5 µs in the proof | the same |
+| C. weigh each list once, as its proof arrives | no less work, but it starts at the first proof, and each list gets its own verdict | the same |
+| D. no check before release | 3.4 µs off the path from each shuffle to its proof | [proof masks](proof-masks.md) |
+| A, B and D together | a mixer's completion came 10 to 14 s after its input, and now 7 to 8 s | the runs below |
+| E. slices | from the last completion to the result took 19 s with C missing too, and now 8 to 9 s | [decryption](decryption-proof.md) |
+| F. relay during a hop | about 3 to 5 s, from one run with less relaying | [relay](relay.md) |
+| AVX2 | mixing takes 0.58 X, not 1.6 X | [AVX2](avx2.md) |
+
+### The runs
+
+Seconds from the close to the verdict, in the order in which they ran. Each version had its own saved poll of the same workload, with seed 77.
+
+| new code | seconds | `4b5525e` | ratio |
+| --- | --- | --- | --- |
+| `23f64f9` | 40.0 | | |
+| `838629b` | 40.3 | 52.5 | 0.77 |
+| `2c30a78`, without AVX-512 | 78.0 | 290.8 | 0.27 |
+| `2c30a78` | 44.1 | 52.8 | 0.83 |
+| `2c30a78` | 45.7 | 52.8 | 0.87 |
+| `915dd2e`, a new poll with seed 101 | 40.2, 39.7 | | |
+
+`2c30a78` had a cap on transfers that cost about 4 s, and was [taken out again](relay.md#version-2-relaying-during-a-hop). By then the old saved poll was lost, so the final code did not
+alternate with the old. In the run without AVX-512, the old code had one mixer at half speed. Its other six had decrypted by 192 s, which would make the ratio about 0.39.
+
+The faults in [Performance](../docs/performance.md) ran on `23f64f9`, except the second cheat (`2c30a78`). The smaller polls ran on `838629b`. The cold checks and `bench mix` ran on `2c30a78`, and 15 million on
+`6010b51` with a trial change to the relay.
+
+The first cheat took a mixer to 6,143 MiB, one under its limit, because the second shuffle's points were allocated beside the first's garbage. Collecting in between brought that to 5,132.
+
+### The ratio of 0.70 is missed
+
+On these machines it would need 37 s. The old code was bound by processors, so quiet machines helped it most. The new code is bound by links: twelve uplinks must carry 25.5 s of lists and proofs each,
+and reach about 85% of that rate. The last list is therefore everywhere at about 30 s. Checking it takes 2 s, decrypting 3 to 4, the slowest mixer 2 more, and the slices' proof and the count 2.
+Where processors are the limit, as on one machine, the ratio is [0.37](baseline.md#the-second-release-measured-alternately).
+
+Tried at 6 million, with no gain: proofs of half the size, fewer and more chunks in flight, less relaying, and checking during one's own shuffle. Thought through and not built:
+
+- **Slow machines first.** A mixer at half speed needs about 55 s for its own work, wherever it stands, since every mixer checks and decrypts everything. That was seen twice, at position 2, in trials of other settings (57.3 and 54.9 s).
+- **Idle issuers and intake nodes as relays** (step H). Each replica must still download 27 s of data, so it could gain 2 to 3 s at most, for a new duty on public machines.
+- **Shared weights** (step G) save processor time, which is not the limit here, and nobody has reviewed them.
+- **Sending a list one column at a time** would overlap the hops and end the cascade near 12 s. It moves no fewer bytes, and changes every list's format.
+- **Decrypting while the last link is being checked** would gain 2 s, and breaks the rule that a mixer checks the whole chain first.

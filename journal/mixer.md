@@ -61,3 +61,9 @@ decrypts it. That is one custodian fewer than the stated limit.
 Letting each custodian decrypt only a chain with its own shuffle fixes secrecy, but then one who shuffles and walks away blocks the
 count. So a threshold of custodians shuffle, and any threshold may decrypt. One of the shuffles is honest unless that many are
 corrupt, which is the stated limit. It costs one more link, in an election that is already waiting for people.
+
+## A completion that seemed to be logged
+
+A mixer waits for an entry by asking its own view of the log whether it would refuse that entry. A view that had not yet seen the *attempt* refused the
+completion too. The mixer then found the attempt open, and repeated the shuffle and the proof. The pin kept that safe, but at scale it would have cost 8 s of a mixer's
+cores. It showed once, under the race detector on two cores. The mixer now waits to see its attempt first, and 96 repeats of that test on two cores passed.

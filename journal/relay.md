@@ -78,7 +78,9 @@ Single runs at 6 million, where runs with the same settings differ by up to 2 s:
 Quicker hops only moved the wait to the relay, and less relaying lost 5 s. Two more runs, with 24 urgent chunks and with checks going on during the
 shuffle, showed no gain in the hops. One machine ran at under half speed in both, so their totals say nothing.
 
-**A wrong guess.** I took `TestCascade` to be unaffected by the relay, since it passed. But it had gone from 5.7 s to between 6.1 and 6.8 s, against a
-limit of 6.6, and it later failed. A mixer that downloads has three chunks in flight from each of twelve peers, and those 36 MiB delay the next hop by 0.3 s.
-A node now asks each peer for one chunk at a time while nine are in flight, which brings the test back to 5.7 to 6.0 s. A plain limit of one for each peer
-did as well there, but would leave a reader with one distant source at a sixth of its link.
+**Two wrong guesses.** I took `TestCascade` to be unaffected by version 2, since it passed. But it had gone from 5.7 s to between 6.1 and 6.8 s, against a
+limit of 6.6, and it later failed. I blamed the queue of three chunks from each of twelve peers, and capped it at nine in all (`2c30a78`). That cured the test, and
+cost 4 s at 6 million in both runs. Real requests take about 70 ms on a busy machine, which the simulation leaves out, so a short queue starves the relay.
+
+The real cause was a line lost in the rewrite. The sender used to keep its uplink for 50 ms after the request for the last chunk, and now freed it at once. With that
+restored and the cap gone, the test takes 5.5 to 5.7 s.
