@@ -195,3 +195,9 @@ Nobody has tried the page with a real screen reader or on a real phone, and the 
 
 The Spanish and Arabic texts were written by a model, and no native speaker has read them. Each is worded so that a number
 needs no plural form.
+
+## A mark that a slow read undid
+
+The keyboard test failed once, with a box still ticked after it was unticked. Leaving the review makes the page read its storage again, in case another tab has written.
+A mark made while that read was on its way was then overwritten with the older draft. The review showed the wrong marks truly, but a member could have missed that.
+The wallet now reads again if its own tab changed anything meanwhile, and a test holds a read back to show it.

@@ -66,6 +66,8 @@ async function transact<T>(mode: IDBTransactionMode, work: (store: IDBObjectStor
 export class Wallet {
   private readonly root: Transcript;
   private readonly held = new Map<Item, Uint8Array>();
+  /** How often this tab has replaced or erased an item. */
+  private changes = 0;
 
   /** `codes` is in the registrars' order. */
   constructor({ id, suite }: Election, codes: readonly Code[]) {
@@ -75,9 +77,12 @@ export class Wallet {
 
   /** Reads what other tabs and earlier visits have stored. */
   async load(): Promise<void> {
+    const before = this.changes;
     const reads = await transact("readonly", (store) =>
       ITEMS.map((item) => [item, store.get(this.name(item))] as const),
     );
+    // A read that began before this tab's latest change would undo it.
+    if (this.changes !== before) return this.load();
     for (const [item, read] of reads) this.hold(item, read);
     if (this.held.has("receipt")) for (const item of ITEMS) if (item !== "receipt") this.held.delete(item);
   }
@@ -88,6 +93,7 @@ export class Wallet {
 
   /** Holds a value at once, and then stores it. */
   async put(item: Item, value: Uint8Array): Promise<void> {
+    this.changes++;
     this.held.set(item, value);
     await transact("readwrite", (store) => store.put(this.cipher(item).encrypt(value), this.name(item)));
   }
@@ -105,12 +111,14 @@ export class Wallet {
   }
 
   async erase(item: Item): Promise<void> {
+    this.changes++;
     this.held.delete(item);
     await transact("readwrite", (store) => store.delete(this.name(item)));
   }
 
   /** Erases every item, and in the same step stores a receipt if there is one. */
   async clear(receipt?: Uint8Array): Promise<void> {
+    this.changes++;
     this.held.clear();
     if (receipt) this.held.set("receipt", receipt);
     await transact("readwrite", (store) => {

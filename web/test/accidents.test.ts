@@ -233,3 +233,26 @@ test("codes are read with a full stop, with Arabic digits, and pasted two to a f
   }
   await context.close();
 });
+
+test("a slow read of the storage does not undo a mark that was made meanwhile", async () => {
+  const context = await device(browser);
+  const page = await context.open(cluster.member().link);
+  await mark(page);
+  await shows(page, "cast");
+  // From here, the page hears that a read has finished only once the event "answer" has come.
+  await page.evaluate(`{
+    const answered = new Promise((resolve) => addEventListener("answer", resolve));
+    Object.defineProperty(IDBTransaction.prototype, "oncomplete", {
+      set(done) { this.addEventListener("complete", () => this.mode === "readonly" ? answered.then(done) : done()); },
+    });
+  }`);
+  await page.getByRole("button", { name: "Change: Audit committee" }).click();
+  await page.getByRole("checkbox", { name: "Ice Plant" }).uncheck();
+  await page.evaluate(() => dispatchEvent(new Event("answer")));
+  await page.getByRole("checkbox", { name: "Fish Market" }).check();
+  await press(page, "backToReview");
+  await shows(page, "cast");
+  const names = await page.locator(".marked .name").allInnerTexts();
+  assert.deepEqual(names, ["Saltmarsh Pilots", "North Quay Chandlers", "Fish Market", "For"]);
+  await context.close();
+});
