@@ -66,7 +66,7 @@ func (v *invited) again(party string, words ...string) {
 		command = strings.NewReplacer("INVITATION", invitation, "--acme", "--tls-cert ../../cert.pem --tls-key ../../key.pem").
 			Replace(strings.TrimSpace(v.guideAs(role, guide, joinHeading, group)))
 		// The operator types what they hear, once they hear it.
-		command += " < <(until cat heard 2>/dev/null; do sleep 0.2; done)"
+		command += " < <(until cat heard 2>/dev/null || [ ! -d $PWD ]; do sleep 0.2; done)"
 	}
 	v.write(party+"/said", "")
 	v.running[party] = v.start(party, strings.ReplaceAll(command, "/media/stick/", "")+" >said 2>&1 &")
