@@ -82,7 +82,7 @@ func TestEveryBoxHasItsOwnChainAndDecryption(t *testing.T) { runCasesOn(t, three
 func TestBoxVectors(t *testing.T) {
 	checkVectors(t, "v2/boxes.json", func() vectors {
 		config := threeBoxes
-		config.Suite = election.Production
+		config.Version, config.Suite = 2, election.Production
 		base := openPoll(t, config, len(markings))
 		base.Close()
 		return makeVectors(t, base, eachBox(mixAndSlice), boxRecords)

@@ -116,7 +116,7 @@ func copyLastElement(place int) electiontest.Spoil {
 
 func TestWideVectors(t *testing.T) {
 	checkVectors(t, "v2/wide.json", func() vectors {
-		base := openPoll(t, electiontest.Config{Suite: election.Production, Contests: []count.Contest{
+		base := openPoll(t, electiontest.Config{Version: 2, Suite: election.Production, Contests: []count.Contest{
 			{ID: "board", Rule: count.ScottishSTV, Seats: 2, Candidates: 60},
 			{ID: "audit", Rule: count.Approval, Seats: 2, Candidates: 3},
 			{ID: "merger", Rule: count.Motion},

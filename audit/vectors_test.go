@@ -117,7 +117,7 @@ var unsafeRecords = []recordCase{
 
 func TestVersion2Vectors(t *testing.T) {
 	checkVectors(t, "v2/checker.json", func() vectors {
-		base := openPoll(t, electiontest.Config{Suite: election.Production}, len(markings))
+		base := openPoll(t, electiontest.Config{Version: 2, Suite: election.Production}, len(markings))
 		base.Close()
 		return makeVectors(t, base, sliced(sliceFaults{}), slices.Concat(slicedRecords, brokenSlices, goodRecords, brokenJoins, unsafeRecords))
 	})

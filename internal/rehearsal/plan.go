@@ -40,8 +40,6 @@ const (
 type Settings struct {
 	Suite      string `json:"suite"`
 	Registrars int    `json:"registrars"`
-	// RecordVersion is the manifest's version, and election.Version by default.
-	RecordVersion int `json:"record_version,omitempty"`
 	// Quorum is the number of replicas that must sign a receipt.
 	Quorum int `json:"quorum"`
 	// MixerDeadline is how long a silent mixer keeps its turn.
@@ -157,7 +155,7 @@ func (p *Plan) manifest(keys map[election.Party]*partykey.Key) election.Manifest
 		Intakes:    cards(election.Intake, counts[election.Intake]),
 		Mixers:     cards(election.Mixer, counts[election.Mixer]),
 	}
-	m.SetVersion(cmp.Or(p.RecordVersion, election.Version))
+	m.Version, m.TimeZone = election.Version, "UTC"
 	if p.workload.ByClock() {
 		m.Closes, m.ClosesByHand = now.Unix(), false // The coordinator extends it.
 	}

@@ -201,7 +201,7 @@ func TestClassesVoteInTheirOwnContestsAtTheirOwnWeights(t *testing.T) {
 func TestAVersion1ElectionIsHeldThroughFaults(t *testing.T) {
 	t.Parallel()
 	s := testSuite
-	s.RecordVersion = 1
+	s.Edit = func(m *election.Manifest) { m.Version, m.TimeZone = 1, "" }
 	rehearse(t, newWorkload(t, 100, 1, misbehaviour, `"faults": [{"at": "voting+0.3s", "do": "kill", "node": "board:leader"},
 		{"at": "shuffle:50%", "do": "cheat", "node": "mixer:1"}, {"at": "decrypt:50%", "do": "kill", "node": "mixer:2"}]`), small, s, newOptions(t))
 }

@@ -47,7 +47,7 @@ type ByLanguage = Readonly<Record<string, Readonly<Record<string, string>>>>;
 
 /** The manifest's fields, as manifest.md names them. */
 export interface Manifest {
-  readonly version: 1 | 2;
+  readonly version: 1 | 2 | 3;
   readonly suite: SuiteName;
   readonly salt: string;
   readonly title: string;
@@ -134,7 +134,7 @@ function manifestSchema(version: unknown): Schema {
     "candidates?": list(object({ name: line, "statement?": text, "photo?": added(image) }), 1000),
   });
   return object({
-    version: integer(1, 2),
+    version: integer(1, 3),
     suite: matching("a known suite", /^(production|test-small)$/),
     salt: hash,
     title: line,

@@ -227,10 +227,8 @@ func (m *merger) follow(path, heading string) error {
 	return nil
 }
 
-// slotsHeading has the election's version, so that a registrar who still runs
-// the release that began a version 1 election can read the file.
 func (b *Book) slotsHeading() string {
-	return fmt.Sprintf("hustings-slots %d %s\n", b.id.Election.Version, b.id.Election.ID)
+	return fmt.Sprintf("hustings-slots %d %s\n", formatVersion, b.id.Election.ID)
 }
 
 // WriteSlots writes the slot file for the other registrars: a heading, then each

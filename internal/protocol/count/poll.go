@@ -38,7 +38,7 @@ type Box struct {
 
 // Count counts every contest, drawing any lots from seed. No tally may be added to meanwhile.
 func (p *Poll) Count(seed Seed) *Result {
-	r := &Result{Version: p.Version, Classes: p.Classes, Contests: make([]ContestResult, len(p.Questions))}
+	r := &Result{Version: min(p.Version, resultVersion), Classes: p.Classes, Contests: make([]ContestResult, len(p.Questions))}
 	for _, c := range p.Classes {
 		r.Ballots += c.Ballots
 	}

@@ -12,16 +12,6 @@ import (
 
 // This file holds the entries by which the officer agrees to one exact roll.
 
-// KindAmend is new in version 2.
-const KindAmend Kind = 31
-
-func init() {
-	define(map[Kind]kindInfo{
-		KindApprove: {"approve", Officer, Setup, Setup, func() Entry { return new(Approve) }},
-		KindAmend:   {"amend", Officer, Approved, Voting, func() Entry { return new(Amend) }},
-	})
-}
-
 // A Proposal describes the roll as it would be if the officer now agreed to everything
 // that the registrars have posted.
 type Proposal struct {

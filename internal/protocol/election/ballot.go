@@ -8,12 +8,6 @@ import (
 	"hustings/internal/crypto/schnorr"
 )
 
-func init() {
-	define(map[Kind]kindInfo{
-		KindBallot: {"ballot", "", Voting, Closing, func() Entry { return new(Ballot) }},
-	})
-}
-
 // Ballot is an encrypted vote under a credential. ClassKeys.NewBallot makes it.
 type Ballot struct {
 	Class      int

@@ -9,21 +9,8 @@ import (
 
 // This file holds the entries by which the officer changes what a ballot paper shows.
 
-// These kinds are new in version 2.
-const (
-	KindWithdraw Kind = 32
-	KindCorrect  Kind = 33
-)
-
 // MaxCorrections bounds the Correct entries of one election, all of which a device reads.
 const MaxCorrections = 1000
-
-func init() {
-	define(map[Kind]kindInfo{
-		KindWithdraw: {"withdraw", Officer, Setup, Closing, func() Entry { return new(Withdraw) }},
-		KindCorrect:  {"correct", Officer, Setup, Closing, func() Entry { return new(Correct) }},
-	})
-}
 
 // changes holds those entries in the log's order.
 type changes struct {

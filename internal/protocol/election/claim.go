@@ -9,12 +9,6 @@ import (
 	"hustings/internal/crypto/schnorr"
 )
 
-func init() {
-	define(map[Kind]kindInfo{
-		KindClaim: {"claim", "", Setup, Voting, func() Entry { return new(Claim) }},
-	})
-}
-
 // Claim asks for a slot's one credential. ClassKeys.NewClaim makes it.
 type Claim struct {
 	Class, Slot int

@@ -11,13 +11,6 @@ import (
 
 // This file holds the entries by which the issuers generate a joint key for each class.
 
-func init() {
-	define(map[Kind]kindInfo{
-		KindDeal:    {"deal", Issuer, Setup, Setup, func() Entry { return new(Deal) }},
-		KindConfirm: {"confirm", Issuer, Setup, Setup, func() Entry { return new(Confirm) }},
-	})
-}
-
 // Deal is an issuer's part in generating one class's credential key. Election.NewDeal makes it.
 type Deal struct {
 	Issuer, Class int

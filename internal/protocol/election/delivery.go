@@ -2,13 +2,6 @@ package election
 
 import "slices"
 
-// KindDelivery is new in version 2.
-const KindDelivery Kind = 44
-
-func init() {
-	define(map[Kind]kindInfo{KindDelivery: {"delivery", Registrar, Setup, Voting, func() Entry { return new(Delivery) }}})
-}
-
 // Delivery is a registrar's report of how many members it has sent codes to. It names
 // no slot and nobody can check it. It has no effect on the roll or the count.
 type Delivery struct {

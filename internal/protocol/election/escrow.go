@@ -10,14 +10,6 @@ import (
 	"hustings/internal/crypto/group"
 )
 
-func init() {
-	define(map[Kind]kindInfo{
-		KindEscrow:        {"escrow", Mixer, Setup, Setup, func() Entry { return new(Escrow) }},
-		KindMixerHold:     {"mixer-hold", Mixer, Setup, Setup, func() Entry { return &EscrowConfirm{Party{Role: Mixer}} }},
-		KindCustodianHold: {"custodian-hold", Custodian, Setup, Setup, func() Entry { return &EscrowConfirm{Party{Role: Custodian}} }},
-	})
-}
-
 // Escrow shares one of a mixer's keys, where the manifest names custodians. The
 // key is the sum of two parts, so neither group of holders can use it alone.
 // Election.NewEscrow makes it.

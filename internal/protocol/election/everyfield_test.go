@@ -17,7 +17,8 @@ import (
 func TestAVectorHasEveryFieldOfAManifest(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 1)
 	e := electiontest.New(t, electiontest.Config{
-		Suite: election.Production, Custodians: 3,
+		Version: 2,
+		Suite:   election.Production, Custodians: 3,
 		Classes: []election.ClassSpec{{ID: "a", Title: "A", Weight: 2, OpenVotes: true}, {ID: "b", Title: "B", Weight: 1}},
 		Edit: func(m *election.Manifest) {
 			m.Introduction, m.Logo, m.TimeZone = "Have <your> say & \"more\".\n", election.Hash{1}, "Europe/London"

@@ -14,7 +14,7 @@ import (
 // federation has three boxes. Slot i is in class i mod 3.
 func federation(suite string) electiontest.Config {
 	return electiontest.Config{
-		Suite: suite, Members: 57, Mixers: 2,
+		Version: 2, Suite: suite, Members: 57, Mixers: 2,
 		Classes: []election.ClassSpec{
 			{ID: "north", Title: "North", Weight: 1}, {ID: "south", Title: "South", Weight: 1},
 			{ID: "societies", Title: "Societies", Weight: 250, OpenVotes: true},
@@ -198,7 +198,7 @@ func (s *story) changePaper() {
 
 // badFederations are edits that break one of version 2's rules and keep the manifest's encoding.
 var badFederations = map[string]edit{
-	"M1 later version":         {Old: `"version": 2`, New: `"version": 3`},
+	"M1 later version":         {Old: `"version": 2`, New: `"version": 999`},
 	"M1 classes in version 1":  {Old: `"version": 2`, New: `"version": 1`},
 	"M1 no time zone":          {Old: " \"time_zone\": \"Europe/London\",\n", New: ""},
 	"M1 abbreviated zone":      {Old: "Europe/London", New: "BST"},

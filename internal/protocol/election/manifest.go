@@ -6,7 +6,7 @@ import (
 
 // Version is the version of the manifest and record that new elections get.
 // Those of every earlier version, from 1, still load.
-const Version = 2
+const Version = 3
 
 // Limits on a manifest.
 const (

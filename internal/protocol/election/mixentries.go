@@ -4,16 +4,6 @@ import "hustings/internal/crypto/group"
 
 // This file holds the mixers' entries after the close. Their rules are in mix.go.
 
-func init() {
-	define(map[Kind]kindInfo{
-		KindAttempt:    {"attempt", Mixer, Mixing, Mixing, func() Entry { return new(Attempt) }},
-		KindCompletion: {"completion", Mixer, Mixing, Mixing, func() Entry { return new(Completion) }},
-		KindAbandon:    {"abandon", Mixer, Mixing, Mixing, func() Entry { return new(Abandon) }},
-		KindMove:       {"move", Mixer, Mixing, Mixing, func() Entry { return new(Move) }},
-		KindDecryption: {"decryption", Mixer, Mixing, Mixing, func() Entry { return new(Decryption) }},
-	})
-}
-
 // Shuffling says which list an attempt shuffles, and at which position in the chain.
 type Shuffling struct {
 	// Box is the index of the box whose list this is.

@@ -8,13 +8,6 @@ import (
 	"hustings/internal/crypto/transcript"
 )
 
-func init() {
-	define(map[Kind]kindInfo{
-		KindMixerKey: {"mixer-key", Mixer, Setup, Setup, func() Entry { return new(MixerKey) }},
-		KindBackup:   {"backup", Mixer, Setup, Setup, func() Entry { return new(Backup) }},
-	})
-}
-
 // MixerKey is a mixer's part of each ballot key. Election.NewMixerKey makes it.
 type MixerKey struct {
 	Mixer int

@@ -18,13 +18,6 @@ const (
 	MaxImages    = 1000
 )
 
-// KindImage is new in version 2.
-const KindImage Kind = 65
-
-func init() {
-	define(map[Kind]kindInfo{KindImage: {"image", Officer, Setup, Voting, func() Entry { return new(Image) }}})
-}
-
 // Images returns the SHA-256 of the logo and of each photograph, each once.
 func (m *Manifest) Images() []Hash {
 	images := []Hash{m.Logo}

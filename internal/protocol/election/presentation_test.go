@@ -34,7 +34,7 @@ func TestOnlyTheManifestsImagesGoOnTheRecord(t *testing.T) {
 		t.Error(got)
 	}
 	old := p.Manifest
-	old.SetVersion(1)
+	old.Version, old.TimeZone = 1, ""
 	if _, err := election.New(old); err == nil || !strings.Contains(err.Error(), "version 1 has no introduction") {
 		t.Errorf("a logo in version 1: %v", err)
 	}

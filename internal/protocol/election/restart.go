@@ -1,14 +1,5 @@
 package election
 
-// KindRestart is the kind of a [Restart].
-const KindRestart Kind = 50
-
-func init() {
-	define(map[Kind]kindInfo{
-		KindRestart: {"restart", Board, Setup, Mixing, func() Entry { return new(Restart) }},
-	})
-}
-
 // Restart records that the replicas started again without one of them. The absent
 // replica may have signed a checkpoint that has not reached the witnesses yet. That
 // checkpoint cannot include this entry, so a witness that has cosigned a log with this

@@ -9,18 +9,6 @@ import (
 
 // This file holds the registrars' entries.
 
-// KindRemoval is new in version 2.
-const KindRemoval Kind = 30
-
-func init() {
-	define(map[Kind]kindInfo{
-		KindRoll:    {"roll", Registrar, Setup, Voting, func() Entry { return new(Roll) }},
-		KindStrike:  {"strike", Registrar, Setup, Approved, func() Entry { return new(Strike) }},
-		KindRemoval: {"removal", Registrar, Approved, Voting, func() Entry { return new(Removal) }},
-		KindReissue: {"reissue", Registrar, Setup, Voting, func() Entry { return new(Reissue) }},
-	})
-}
-
 // rollIsFixed reports whether registrars can no longer change the roll by themselves.
 // In version 1 they can until the poll opens.
 func (s *State) rollIsFixed() bool {

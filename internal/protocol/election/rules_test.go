@@ -20,7 +20,8 @@ var logo = []byte("a logo")
 // tellRules is an election with custodians and no ballots. It breaks the rules that the other stories cannot reach.
 func tellRules(t *testing.T) *story {
 	s := &story{Poll: electiontest.New(t, electiontest.Config{
-		Suite: election.Production, Members: 3, Custodians: 3, Contests: []count.Contest{{ID: "merger", Rule: count.Motion}},
+		Version: 2,
+		Suite:   election.Production, Members: 3, Custodians: 3, Contests: []count.Contest{{ID: "merger", Rule: count.Motion}},
 		Classes: []election.ClassSpec{{ID: "a", Title: "A", Weight: 1}, {ID: "b", Title: "B", Weight: 1}, {ID: "c", Title: "C", Weight: 1}},
 		Edit:    func(m *election.Manifest) { m.Logo = sha256.Sum256(logo) },
 	})}

@@ -8,22 +8,6 @@ import (
 	"hustings/internal/crypto/shuffle"
 )
 
-// The kinds of entry by which mixers decrypt a box without publishing their shares.
-// Each mixer writes one of each, and all write one kind before any writes the next.
-const (
-	KindSharesDigest Kind = iota + 55
-	KindSlice
-	KindSliceProof
-)
-
-func init() {
-	define(map[Kind]kindInfo{
-		KindSharesDigest: {"shares-digest", Mixer, Mixing, Mixing, func() Entry { return new(SharesDigest) }},
-		KindSlice:        {"slice", Mixer, Mixing, Mixing, func() Entry { return new(Slice) }},
-		KindSliceProof:   {"slice-proof", Mixer, Mixing, Mixing, func() Entry { return new(SliceProof) }},
-	})
-}
-
 // MixerBox says who writes an entry, and for which box.
 type MixerBox struct{ Mixer, Box int }
 

@@ -1,14 +1,5 @@
 package election
 
-func init() {
-	define(map[Kind]kindInfo{
-		KindStandIn:               {"stand-in", Custodian, Mixing, Mixing, func() Entry { return new(StandIn) }},
-		KindStandInShuffle:        {"stand-in-shuffle", Custodian, Mixing, Mixing, func() Entry { return new(StandInShuffle) }},
-		KindMixerHolderDecryption: {"holder-decryption", Mixer, Mixing, Mixing, func() Entry { return &HolderDecryption{Holder: Party{Role: Mixer}} }},
-		KindCustodianDecryption:   {"custodian-decryption", Custodian, Mixing, Mixing, func() Entry { return &HolderDecryption{Holder: Party{Role: Custodian}} }},
-	})
-}
-
 // StandIn is a custodian's vote to go on without the mixer Target.
 type StandIn struct {
 	Custodian int

@@ -3,22 +3,6 @@ package election
 // This file holds the entries that take an election from one phase to the next, and
 // those that move its deadline.
 
-// KindEnd is new in version 2.
-const KindEnd Kind = 45
-
-func init() {
-	define(map[Kind]kindInfo{
-		KindStart:    {"start", Officer, Unstarted, Unstarted, func() Entry { return new(Start) }},
-		KindOpen:     {"open", Board, Approved, Approved, func() Entry { return new(Open) }},
-		KindExtend:   {"extend", Officer, Setup, Closing, func() Entry { return new(Extend) }},
-		KindStop:     {"stop", Officer, Voting, Voting, func() Entry { return new(Stop) }},
-		KindEnd:      {"end", Officer, Voting, Closing, func() Entry { return new(End) }},
-		KindLastCall: {"last-call", Board, Voting, Voting, func() Entry { return new(LastCall) }},
-		KindClose:    {"close", Board, Closing, Closing, func() Entry { return new(Close) }},
-		KindResult:   {"result", Board, Mixing, Mixing, func() Entry { return new(Result) }},
-	})
-}
-
 // enter begins a phase. It always returns false, so that an apply method can end with
 // it.
 func (s *State) enter(phase Phase) (decisive bool) {

@@ -19,11 +19,3 @@ func (m *Manifest) validateZone() error {
 	}
 	return nil
 }
-
-// SetVersion makes a manifest one of the given version, with that version's defaults.
-func (m *Manifest) SetVersion(version int) {
-	m.Version, m.TimeZone = version, "UTC"
-	if version == 1 {
-		m.TimeZone = ""
-	}
-}

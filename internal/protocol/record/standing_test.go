@@ -50,7 +50,7 @@ func (b *board) cosigned(provisional bool, replicas, mixers int, timestamp uint6
 
 func writeStandingVectors(t *testing.T) {
 	const now = 1_800_000_000
-	p := electiontest.New(t, electiontest.Config{Suite: election.Production, Mixers: 7})
+	p := electiontest.New(t, electiontest.Config{Version: 2, Suite: election.Production, Mixers: 7})
 	b := newBoard(p, "entry", 13)
 	four, three, witnessed := b.cosigned(false, 4, 0, now), b.cosigned(false, 3, 0, now), b.cosigned(false, 3, 5, now)
 	lines := strings.SplitAfter(witnessed, "\n")

@@ -62,7 +62,12 @@ func main() {
 		}
 	}
 	settings := rehearsal.DefaultSettings
-	settings.RecordVersion, settings.Edit = *version, describe
+	settings.Edit = func(m *election.Manifest) {
+		describe(m)
+		if m.Version = *version; m.Version == 1 {
+			m.TimeZone = ""
+		}
+	}
 	settings.FreshTLS, settings.ReplicaTLS = *https, *https
 	if err := os.Setenv("SSL_CERT_FILE", filepath.Join(flag.Arg(1), "plan", "tls.pem")); err != nil {
 		log.Fatal(err)

@@ -1,0 +1,135 @@
+package election
+
+import "fmt"
+
+// Kind is the first byte of an entry.
+type Kind byte
+
+// The kinds of entry. Their numbers are part of the record's format.
+const (
+	KindStart                 Kind = 1
+	KindDeal                  Kind = 2
+	KindConfirm               Kind = 3
+	KindMixerKey              Kind = 4
+	KindBackup                Kind = 5
+	KindRoll                  Kind = 6
+	KindStrike                Kind = 7
+	KindReissue               Kind = 8
+	KindApprove               Kind = 9
+	KindOpen                  Kind = 10
+	KindClaim                 Kind = 11
+	KindBallot                Kind = 12
+	KindExtend                Kind = 13
+	KindStop                  Kind = 14
+	KindLastCall              Kind = 15
+	KindClose                 Kind = 16
+	KindAttempt               Kind = 17
+	KindCompletion            Kind = 18
+	KindAbandon               Kind = 19
+	KindMove                  Kind = 20
+	KindDecryption            Kind = 21
+	KindResult                Kind = 22
+	KindEscrow                Kind = 23
+	KindMixerHold             Kind = 24
+	KindCustodianHold         Kind = 25
+	KindStandIn               Kind = 26
+	KindStandInShuffle        Kind = 27
+	KindMixerHolderDecryption Kind = 28
+	KindCustodianDecryption   Kind = 29
+	KindRemoval               Kind = 30
+	KindAmend                 Kind = 31
+	KindWithdraw              Kind = 32
+	KindCorrect               Kind = 33
+	KindDelivery              Kind = 44
+	KindEnd                   Kind = 45
+	KindRestart               Kind = 50
+	KindSharesDigest          Kind = 55
+	KindSlice                 Kind = 56
+	KindSliceProof            Kind = 57
+	KindImage                 Kind = 65
+)
+
+// kinds says what each kind is called, which version of the record first has it, who
+// writes it, and in which phases.
+var kinds = [256]struct {
+	name  string
+	since int
+	// author is empty for voters, and Board for a majority of replicas.
+	author      Role
+	first, last Phase
+	create      func() Entry
+}{
+	KindStart:                 {"start", 1, Officer, Unstarted, Unstarted, blank[Start]},
+	KindDeal:                  {"deal", 1, Issuer, Setup, Setup, blank[Deal]},
+	KindConfirm:               {"confirm", 1, Issuer, Setup, Setup, blank[Confirm]},
+	KindMixerKey:              {"mixer-key", 1, Mixer, Setup, Setup, blank[MixerKey]},
+	KindBackup:                {"backup", 1, Mixer, Setup, Setup, blank[Backup]},
+	KindRoll:                  {"roll", 1, Registrar, Setup, Voting, blank[Roll]},
+	KindStrike:                {"strike", 1, Registrar, Setup, Approved, blank[Strike]},
+	KindReissue:               {"reissue", 1, Registrar, Setup, Voting, blank[Reissue]},
+	KindApprove:               {"approve", 1, Officer, Setup, Setup, blank[Approve]},
+	KindOpen:                  {"open", 1, Board, Approved, Approved, blank[Open]},
+	KindClaim:                 {"claim", 1, "", Setup, Voting, blank[Claim]},
+	KindBallot:                {"ballot", 1, "", Voting, Closing, blank[Ballot]},
+	KindExtend:                {"extend", 1, Officer, Setup, Closing, blank[Extend]},
+	KindStop:                  {"stop", 1, Officer, Voting, Voting, blank[Stop]},
+	KindLastCall:              {"last-call", 1, Board, Voting, Voting, blank[LastCall]},
+	KindClose:                 {"close", 1, Board, Closing, Closing, blank[Close]},
+	KindAttempt:               {"attempt", 1, Mixer, Mixing, Mixing, blank[Attempt]},
+	KindCompletion:            {"completion", 1, Mixer, Mixing, Mixing, blank[Completion]},
+	KindAbandon:               {"abandon", 1, Mixer, Mixing, Mixing, blank[Abandon]},
+	KindMove:                  {"move", 1, Mixer, Mixing, Mixing, blank[Move]},
+	KindDecryption:            {"decryption", 1, Mixer, Mixing, Mixing, blank[Decryption]},
+	KindResult:                {"result", 1, Board, Mixing, Mixing, blank[Result]},
+	KindEscrow:                {"escrow", 1, Mixer, Setup, Setup, blank[Escrow]},
+	KindMixerHold:             {"mixer-hold", 1, Mixer, Setup, Setup, func() Entry { return &EscrowConfirm{Party{Role: Mixer}} }},
+	KindCustodianHold:         {"custodian-hold", 1, Custodian, Setup, Setup, func() Entry { return &EscrowConfirm{Party{Role: Custodian}} }},
+	KindStandIn:               {"stand-in", 1, Custodian, Mixing, Mixing, blank[StandIn]},
+	KindStandInShuffle:        {"stand-in-shuffle", 1, Custodian, Mixing, Mixing, blank[StandInShuffle]},
+	KindMixerHolderDecryption: {"holder-decryption", 1, Mixer, Mixing, Mixing, func() Entry { return &HolderDecryption{Holder: Party{Role: Mixer}} }},
+	KindCustodianDecryption:   {"custodian-decryption", 1, Custodian, Mixing, Mixing, func() Entry { return &HolderDecryption{Holder: Party{Role: Custodian}} }},
+	KindRemoval:               {"removal", 2, Registrar, Approved, Voting, blank[Removal]},
+	KindAmend:                 {"amend", 2, Officer, Approved, Voting, blank[Amend]},
+	KindWithdraw:              {"withdraw", 2, Officer, Setup, Closing, blank[Withdraw]},
+	KindCorrect:               {"correct", 2, Officer, Setup, Closing, blank[Correct]},
+	KindDelivery:              {"delivery", 2, Registrar, Setup, Voting, blank[Delivery]},
+	KindEnd:                   {"end", 2, Officer, Voting, Closing, blank[End]},
+	KindRestart:               {"restart", 2, Board, Setup, Mixing, blank[Restart]},
+	KindSharesDigest:          {"shares-digest", 2, Mixer, Mixing, Mixing, blank[SharesDigest]},
+	KindSlice:                 {"slice", 2, Mixer, Mixing, Mixing, blank[Slice]},
+	KindSliceProof:            {"slice-proof", 2, Mixer, Mixing, Mixing, blank[SliceProof]},
+	KindImage:                 {"image", 2, Officer, Setup, Voting, blank[Image]},
+}
+
+func blank[T any, P interface {
+	*T
+	Entry
+}]() Entry {
+	return P(new(T))
+}
+
+// Has reports whether the election's version has a kind of entry.
+func (e *Election) Has(kind Kind) bool {
+	return kinds[kind].create != nil && kinds[kind].since <= e.Version
+}
+
+func (k Kind) String() string {
+	if kinds[k].name == "" {
+		return fmt.Sprintf("kind %d", byte(k))
+	}
+	return kinds[k].name
+}
+
+// Author is the role that writes entries of this kind: Board for a majority of
+// replicas, and empty for voters.
+func (k Kind) Author() Role { return kinds[k].author }
+
+// ParseKind returns the kind that String calls name.
+func ParseKind(name string) (Kind, error) {
+	for k := range kinds {
+		if name != "" && kinds[k].name == name {
+			return Kind(k), nil
+		}
+	}
+	return 0, fmt.Errorf("%.40q is no kind of entry", name)
+}
