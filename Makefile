@@ -2,6 +2,7 @@
 # that toolchain by itself. A plain `go build` gives the portable arithmetic.
 TUNED := GOTOOLCHAIN=go1.27.3 GOEXPERIMENT=simd CGO_ENABLED=0
 STAMP = -X hustings/internal/server/node.version=$(shell git describe --tags --always --dirty --abbrev=12 2>/dev/null)
+PROGRAMS := ./cmd/hustings ./cmd/hustings-lab
 GOLANGCI := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 PEBBLE := github.com/letsencrypt/pebble/v2/cmd/...@v2.10.3
 WEB_PACKAGES := web/node_modules/.package-lock.json
@@ -9,7 +10,7 @@ WEB_PACKAGES := web/node_modules/.package-lock.json
 .PHONY: upgrade postfix every-path emulated race fuzz second-check pages browser build demo test lint install release clean
 
 build: pages
-	$(TUNED) go build -trimpath -ldflags='$(STAMP)' -o bin/hustings ./cmd/hustings
+	$(TUNED) go build -trimpath -ldflags='$(STAMP)' -o bin/ $(PROGRAMS)
 
 demo: build
 	bin/hustings demo $(if $(OPEN),--open)
@@ -107,7 +108,7 @@ release: pages every-path
 	set -e; for platform in $(PLATFORMS); do \
 		os=$${platform%-*}; type=tar.gz; extras="packaging/install.sh packaging/hustings@.service packaging/hustings.sysusers"; \
 		if [ $$os = windows ]; then type=zip; extras=; fi; \
-		GOOS=$$os GOARCH=$${platform#*-} GOAMD64=v1 GOARM64=v8.0 $(TUNED) go build -trimpath -buildvcs=false -ldflags='-s -w $(STAMP)' -o dist/build/ ./cmd/hustings; \
+		GOOS=$$os GOARCH=$${platform#*-} GOAMD64=v1 GOARM64=v8.0 $(TUNED) go build -trimpath -buildvcs=false -ldflags='-s -w $(STAMP)' -o dist/build/ $(PROGRAMS); \
 		$(TUNED) go run ./packaging/archive dist/hustings-$$platform.$$type dist/build/* $$extras $(DOCUMENTS) >>dist/SHA256SUMS; \
 		rm -r dist/build; \
 	done

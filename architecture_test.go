@@ -184,3 +184,15 @@ func TestExamplesImportNothingInternal(t *testing.T) {
 		}
 	}
 }
+
+func TestOperatorsProgramHoldsNoTestApparatus(t *testing.T) {
+	apparatus := func(path string) bool { return strings.HasPrefix(path, module+"internal/rehearsal") }
+	imports := product(t)
+	if !slices.ContainsFunc(reach(imports, "cmd/hustings-lab"), apparatus) {
+		t.Error("the imports of cmd/hustings-lab were not followed")
+	}
+	all := reach(imports, "cmd/hustings")
+	if i := slices.IndexFunc(all, apparatus); i >= 0 {
+		t.Errorf("cmd/hustings depends on %s", all[i])
+	}
+}

@@ -1,5 +1,5 @@
 #!/bin/sh
-# Installs the program, its shell completions and its systemd unit under PREFIX.
+# Installs both programs, the shell completions and the systemd unit under PREFIX.
 # In a release archive it needs no argument. Usage: install.sh [PROGRAM]
 set -eu
 here=$(dirname "$0")
@@ -17,6 +17,7 @@ put() {
 
 "$program" version
 put 755 bin/hustings <"$program"
+put 755 bin/hustings-lab <"$program-lab"
 "$program" completion bash | put 644 share/bash-completion/completions/hustings
 "$program" completion zsh | put 644 share/zsh/site-functions/_hustings
 "$program" completion fish | put 644 share/fish/vendor_completions.d/hustings.fish

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"hustings/cmd/cli"
 	"hustings/internal/party/officer"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
@@ -46,13 +47,13 @@ func newAddressesCommand() *cobra.Command {
 				fmt.Fprintf(cmd.ErrOrStderr(), "%s (%s) is at %s %s\n", party, card.Name, card.Address.Public, card.Address.Peer)
 			}
 			if err := network.Verify(e); err != nil {
-				return withHint(err, "nothing was changed; ask that party for a card from 'hustings keys card'")
+				return cli.WithHint(err, "nothing was changed; ask that party for a card from 'hustings keys card'")
 			}
 			return durable.WriteFile(files.Network, network.Bytes(), 0o644)
 		},
 	}
 	cmd.Flags().StringVar(&files.Manifest, "manifest", "manifest.json", "the election's manifest `file`")
 	cmd.Flags().StringVar(&files.Network, "network", "network.json", "the address book `file`")
-	insecureFlag(cmd, &files.AllowInsecure)
+	cli.InsecureFlag(cmd, &files.AllowInsecure)
 	return cmd
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"hustings/cmd/cli"
 	"hustings/internal/party/board"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -23,7 +24,7 @@ func newBoardCommand() *cobra.Command {
 		without    []int
 		liar       int
 	)
-	cmd := nodeCommand(election.Board, "Run a replica of the public board", func(ctx context.Context, n *node.Node) error {
+	cmd := cli.NodeCommand(election.Board, "Run a replica of the public board", func(ctx context.Context, n *node.Node) error {
 		options.ReadRate = readMiB << 20
 		if pageFile != "" {
 			var err error
@@ -41,14 +42,14 @@ func newBoardCommand() *cobra.Command {
 		"split, start each of the others with --resolve-split and the number of the one that lied."
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		if readMiB < 1 || readMiB > 1<<10 {
-			return usagef("--read-rate must be from 1 to 1024")
+			return cli.Usagef("--read-rate must be from 1 to 1024")
 		}
 		risk := board.WithoutRisk
 		if options.Split = cmd.Flags().Changed("resolve-split"); options.Split {
 			without, risk = append(without, liar), board.SplitRisk
 		}
 		if len(without) > 0 && !acceptRisk {
-			return usagef("%s. To go on all the same, add --accept-risk", risk)
+			return cli.Usagef("%s. To go on all the same, add --accept-risk", risk)
 		}
 		for _, number := range without {
 			options.Without = append(options.Without, number-1)

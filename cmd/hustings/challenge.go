@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"hustings/cmd/cli"
 	"hustings/cmd/hustings/prompt"
 	"hustings/internal/protocol/record"
 	"hustings/voter"
@@ -42,9 +43,9 @@ on that device.`,
 			}
 			x, marks, err := client.OpenChallenge(data)
 			if errors.Is(err, voter.ErrDishonest) {
-				return withHint(err, "vote on another device, and tell the election officer")
+				return cli.WithHint(err, "vote on another device, and tell the election officer")
 			} else if errors.Is(err, voter.ErrMiscopied) {
-				return withHint(err, "this says nothing about the device: bring the text over again, and if even its own file fails, vote on another")
+				return cli.WithHint(err, "this says nothing about the device: bring the text over again, and if even its own file fails, vote on another")
 			} else if err != nil {
 				return err
 			}
@@ -54,7 +55,7 @@ on that device.`,
 				for _, i := range e.Classes[x.Class].Contests {
 					byContest[e.Contests[i].ID] = append([]int{}, marks[i]...)
 				}
-				return printJSON(cmd, map[string]any{"fingerprint": fingerprint, "marks": byContest})
+				return cli.PrintJSON(cmd, map[string]any{"fingerprint": fingerprint, "marks": byContest})
 			}
 			wording, err := client.Wording(cmd.Context(), "")
 			if err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"hustings/cmd/cli"
 	"hustings/internal/party/officer"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
@@ -52,7 +53,7 @@ func waitAgain(cmd *cobra.Command) (context.Context, context.CancelFunc) {
 func candidateArguments(e *election.Election, args []string) (election.Place, error) {
 	number, err := strconv.Atoi(args[1])
 	if err != nil {
-		return election.Place{}, usagef("%.40q is not a candidate's number: 'hustings preview' lists them, from 1", args[1])
+		return election.Place{}, cli.Usagef("%.40q is not a candidate's number: 'hustings preview' lists them, from 1", args[1])
 	}
 	return officer.FindCandidate(e, args[0], number)
 }
@@ -112,7 +113,7 @@ func newCorrectCommand() *cobra.Command {
 			chosen = flags.Lookup(long)
 		}
 		if !chosen.Changed {
-			return officer.Change{}, usagef("--name and --statement go with a CONTEST and a NUMBER, --text with a CONTEST alone, and --title with no NUMBER")
+			return officer.Change{}, cli.Usagef("--name and --statement go with a CONTEST and a NUMBER, --text with a CONTEST alone, and --title with no NUMBER")
 		}
 		return officer.Correction(ctx, id, at, *language, chosen.Value.String())
 	})
@@ -135,7 +136,7 @@ func newAmendCommand() *cobra.Command {
 		agreed = cmp.Or(agreed, new(election.Amend))
 		// Either flag says what is expected of both.
 		if err == nil && (cmd.Flags().Changed("add") || cmd.Flags().Changed("strike")) && (agreed.Added != *add || agreed.Struck != *strike) {
-			err = withHint(fmt.Errorf("the registrars agree on adding %d and striking %d, not %d and %d", agreed.Added, agreed.Struck, *add, *strike),
+			err = cli.WithHint(fmt.Errorf("the registrars agree on adding %d and striking %d, not %d and %d", agreed.Added, agreed.Struck, *add, *strike),
 				"ask them why; a member who has claimed a credential can no longer be struck")
 		}
 		return change, err

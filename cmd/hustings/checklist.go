@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"hustings/cmd/cli"
 	"hustings/internal/server/checklist"
 	"hustings/internal/server/node"
 	"hustings/internal/util/wait"
@@ -41,9 +42,9 @@ func newChecklistCommand() *cobra.Command {
 			case err != nil && *watch:
 				view.show("No replica answers.\n")
 			case err != nil:
-				return withHint(err, noBoardHint)
+				return cli.WithHint(err, noBoardHint)
 			case *asJSON:
-				return printJSON(cmd, list)
+				return cli.PrintJSON(cmd, list)
 			case !*watch:
 				_, err := fmt.Fprint(cmd.OutOrStdout(), list)
 				return err

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"hustings/audit"
+	"hustings/cmd/cli"
 	"hustings/internal/club"
 	"hustings/internal/party/officer"
 )
@@ -30,7 +31,7 @@ func newClubCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			config.ElectionFile, config.MembersFile, config.Public = args[0], args[1], strings.TrimRight(config.Public, "/")
 			if err := officer.CheckPublic(config.Public); err != nil {
-				return usageError{err}
+				return cli.WrongCall(err)
 			}
 			if mail.URL != "" {
 				if config.Mail, err = mail.open(); err != nil {
@@ -47,10 +48,10 @@ func newClubCommand() *cobra.Command {
 	flags.StringVar(&config.Public, "public", "", "the `URL` at which members reach this machine")
 	flags.StringVar(&config.Backup, "backup", "", "a `folder` on other storage for a copy of the keys")
 	flags.StringVar(&config.Dir, "dir", "club", "the election's `folder`")
-	frontFlags(cmd, &config.Front)
+	cli.FrontFlags(cmd, &config.Front)
 	listFlags(cmd, &config.Reading)
 	mail.add(cmd)
 	letterFlags(cmd, &config.Letter)
-	require(cmd, "public", "backup")
+	cli.Require(cmd, "public", "backup")
 	return cmd
 }

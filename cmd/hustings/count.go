@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"hustings/cmd/cli"
 	"hustings/internal/protocol/count"
 )
 
@@ -27,7 +28,7 @@ func newCountCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if count.Rule(rule) != count.ScottishSTV {
-				return usagef("--rule is %q, but a BLT file holds rankings, whose rule is %s", rule, count.ScottishSTV)
+				return cli.Usagef("--rule is %q, but a BLT file holds rankings, whose rule is %s", rule, count.ScottishSTV)
 			}
 			file, err := readBLT(cmd.InOrStdin(), args[0])
 			if err != nil {
@@ -42,7 +43,7 @@ func newCountCommand() *cobra.Command {
 				cmd.PrintErrf("note: the file has no title; if %.80q is meant as one, a name is missing and the names below may be wrong\n", last)
 			}
 			if asJSON {
-				return printJSON(cmd, result)
+				return cli.PrintJSON(cmd, result)
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), file.Title)
 			return result.WriteReport(cmd.OutOrStdout(), file.Names, true)

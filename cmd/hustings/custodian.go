@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"hustings/cmd/cli"
 	"hustings/internal/party/custodian"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
@@ -24,14 +25,14 @@ func newCustodianCommand() *cobra.Command {
 func newCustodianConfirmCommand() *cobra.Command {
 	var files node.Files
 	cmd := &cobra.Command{Use: "confirm", Short: "Check this custodian's shares, so that the poll can open"}
-	partyFlags(cmd, &files)
+	cli.PartyFlags(cmd, &files)
 	return withBoard(cmd, time.Minute, func(ctx context.Context) error {
 		id, err := files.Load(election.Custodian)
 		if err != nil {
 			return err
 		}
 		if err := custodian.Confirm(ctx, id); err != nil {
-			return withHint(err, "'hustings status' says whom the election is waiting for; this command can be repeated")
+			return cli.WithHint(err, "'hustings status' says whom the election is waiting for; this command can be repeated")
 		}
 		fmt.Fprintf(cmd.ErrOrStderr(), "%s holds a good share of every mixer's key. Keep its key folder offline.\n", id.Self)
 		return nil
@@ -56,15 +57,15 @@ func newStandInCommand() *cobra.Command {
 			standIn.KeyDir, standIn.Mixer = files.KeyDir, number-1
 			standIn.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 			if err := standIn.Run(cmd.Context()); err != nil {
-				return withHint(err, "this command can be repeated")
+				return cli.WithHint(err, "this command can be repeated")
 			}
 			fmt.Fprintf(cmd.ErrOrStderr(), "%s has done its part for mixer:%d.\n", standIn.Self, number)
 			return nil
 		},
 	}
-	partyFlags(cmd, &files)
+	cli.PartyFlags(cmd, &files)
 	cmd.Flags().IntVar(&number, "mixer", 0, "the `number` of the lost mixer, from 1")
 	cmd.Flags().StringVar(&standIn.DataDir, "data", "data", "a `folder` for the lists, which can be deleted afterwards")
-	require(cmd, "mixer")
+	cli.Require(cmd, "mixer")
 	return cmd
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"hustings/audit"
+	"hustings/cmd/cli"
 	"hustings/internal/party/board"
 	"hustings/internal/party/officer/results"
 	"hustings/internal/protocol/chunk"
@@ -35,7 +36,7 @@ func newExportCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().BoolVar(&noIndex, "no-index", false, "only copy the record, and do not verify it for an index page")
-	insecureFlag(cmd, &allowInsecure)
+	cli.InsecureFlag(cmd, &allowInsecure)
 	return cmd
 }
 
@@ -53,7 +54,7 @@ func export(cmd *cobra.Command, source, dir string, allowInsecure, noIndex bool)
 		manifest, err = durable.ReadFile(filepath.Join(source, record.ManifestFile), election.MaxManifestSize)
 	}
 	if err != nil {
-		return withHint(err, "give the URL of a replica, or a replica's data folder")
+		return cli.WithHint(err, "give the URL of a replica, or a replica's data folder")
 	}
 	e, err := election.Load(manifest, allowInsecure)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"hustings/cmd/cli"
 	"hustings/internal/party/officer"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
@@ -71,14 +72,14 @@ func newPreviewCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&language, "language", "", "show the ballot in the translation with this `tag`")
-	insecureFlag(cmd, &files.AllowInsecure)
+	cli.InsecureFlag(cmd, &files.AllowInsecure)
 	return cmd
 }
 
 func readDraft(path string) (*officer.Draft, []officer.Card, error) {
 	draft, err := officer.ReadDraft(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		err = withHint(err, "'hustings init' writes an election file")
+		err = cli.WithHint(err, "'hustings init' writes an election file")
 	}
 	if err != nil {
 		return nil, nil, err
@@ -108,13 +109,13 @@ func newFingerprintCommand() *cobra.Command {
 			case errors.Is(noFolder, fs.ErrNotExist) && !cmd.Flags().Changed("keys"):
 				fmt.Fprintf(cmd.ErrOrStderr(), "%s. There is no key folder here, so no party's key was looked for.\n", e.Title)
 			case errors.Is(err, fs.ErrNotExist):
-				return withHint(err, "if the key was erased or lost, 'hustings keys restore' brings it back from a backup")
+				return cli.WithHint(err, "if the key was erased or lost, 'hustings keys restore' brings it back from a backup")
 			case err != nil:
 				return err
 			default:
 				self, _ := e.Find(key.Card().SigningKey)
 				if _, err := key.As(e, self.Role); err != nil {
-					return withHint(err, "do not take part under this manifest: tell the officer and the other parties")
+					return cli.WithHint(err, "do not take part under this manifest: tell the officer and the other parties")
 				}
 				card, _ := e.Card(self)
 				fmt.Fprintf(cmd.ErrOrStderr(), "%s. Your key is %s, %s.\n", e.Title, self, card.Name)
@@ -123,7 +124,7 @@ func newFingerprintCommand() *cobra.Command {
 			return nil
 		},
 	}
-	partyFlags(cmd, &files)
+	cli.PartyFlags(cmd, &files)
 	cobra.CheckErr(cmd.Flags().MarkHidden("network"))
 	return cmd
 }

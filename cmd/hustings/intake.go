@@ -3,6 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"hustings/cmd/cli"
 	"hustings/internal/party/intake"
 	"hustings/internal/protocol/election"
 )
@@ -10,5 +11,5 @@ import (
 func init() { register(newIntakeCommand) }
 
 func newIntakeCommand() *cobra.Command {
-	return nodeCommand(election.Intake, "Run a node that checks ballots and takes them to the board", intake.Run)
+	return cli.NodeCommand(election.Intake, "Run a node that checks ballots and takes them to the board", intake.Run)
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"hustings/cmd/cli"
 	"hustings/internal/party/issuer"
 	"hustings/internal/protocol/election"
 )
@@ -10,5 +11,5 @@ import (
 func init() { register(newIssuerCommand) }
 
 func newIssuerCommand() *cobra.Command {
-	return nodeCommand(election.Issuer, "Run a node that signs voters' credentials, blind", issuer.Run)
+	return cli.NodeCommand(election.Issuer, "Run a node that signs voters' credentials, blind", issuer.Run)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"hustings/cmd/cli"
 	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/partykey"
@@ -36,8 +37,8 @@ func newJoinCommand() *cobra.Command {
 		list   importer
 	)
 	addressFlags(cmd, &c.Address)
-	frontFlags(cmd, &c.Front)
-	peerListenFlag(cmd, &c.PeerListen)
+	cli.FrontFlags(cmd, &c.Front)
+	cli.PeerListenFlag(cmd, &c.PeerListen)
 	backup.add(cmd)
 	list.addFlags(cmd)
 	members := cmd.Flags().String("members", "", "a registrar's member list, a CSV or .xlsx `file`")
@@ -54,22 +55,22 @@ func newJoinCommand() *cobra.Command {
 			return err
 		}
 		if (c.Invitation.Role == election.Registrar) != (*members != "") {
-			return usagef("a registrar, and no other party, gives its member list with --members")
+			return cli.Usagef("a registrar, and no other party, gives its member list with --members")
 		}
 		if err := c.Check(); err != nil {
-			return usageError{err}
+			return cli.WrongCall(err)
 		}
 		if *members != "" {
 			if err := list.read(cmd, *members); err != nil {
 				return err
 			} else if err := list.list.Err(); err != nil && !list.SkipProblems {
-				return withHint(err, "correct the list, or give --skip-problems")
+				return cli.WithHint(err, "correct the list, or give --skip-problems")
 			}
 		}
 		c.Options = nodeOptions(cmd, c.Invitation.Role)
 		c.Out, c.Messages, c.ReadLine = cmd.OutOrStdout(), cmd.ErrOrStderr(), newLineReader(cmd.InOrStdin()).read
 		if err = c.Run(cmd.Context()); err != nil && cmd.Context().Err() != nil {
-			return withHint(errors.New("interrupted"), "give the same command again, and it goes on where it stopped")
+			return cli.WithHint(errors.New("interrupted"), "give the same command again, and it goes on where it stopped")
 		}
 		return err
 	}
@@ -79,7 +80,7 @@ func newJoinCommand() *cobra.Command {
 // nodeOptions returns the flags that cmd was given, and that a role's own command takes too.
 func nodeOptions(cmd *cobra.Command, role election.Role) map[string]string {
 	options := map[string]string{}
-	nodeCommand(role, "", nil).Flags().VisitAll(func(f *pflag.Flag) {
+	cli.NodeCommand(role, "", nil).Flags().VisitAll(func(f *pflag.Flag) {
 		if cmd.Flags().Changed(f.Name) {
 			options[f.Name] = cmd.Flag(f.Name).Value.String()
 		}

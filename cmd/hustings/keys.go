@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"hustings/cmd/cli"
 	"hustings/internal/party/officer"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/partykey"
@@ -37,7 +38,7 @@ func cardCommand(cmd *cobra.Command, get func() (*partykey.Key, error), keep fun
 	flags.StringVar((*string)(&card.Role), "role", "", fmt.Sprintf("the party's `role`: one of %v", election.Roles))
 	addressFlags(cmd, &card.Address)
 	out := flags.String("card", "", "the card's `file` (default ROLE-NAME.card)")
-	require(cmd, "role")
+	cli.Require(cmd, "role")
 	var roles []string
 	for _, role := range election.Roles {
 		roles = append(roles, string(role))
@@ -51,17 +52,17 @@ func cardCommand(cmd *cobra.Command, get func() (*partykey.Key, error), keep fun
 		}
 		card = officer.NewCard(key, card.Role, card.Address)
 		if err := card.Check(); err != nil {
-			return usageError{err}
+			return cli.WrongCall(err)
 		}
 		path := cmp.Or(*out, card.FileName())
 		if old, err := officer.ReadCard(path); !errors.Is(err, fs.ErrNotExist) && old.Card != card.Card {
-			return withHint(fmt.Errorf("%s exists, and is not this key's card", path), "name another file with --card")
+			return cli.WithHint(fmt.Errorf("%s exists, and is not this key's card", path), "name another file with --card")
 		}
 		if err := keep(key); err != nil {
 			return err
 		}
 		if err := durable.WriteFile(path, card.Bytes(), 0o644); err != nil {
-			return withHint(err, "the key is safe; write its card with 'hustings keys card'")
+			return cli.WithHint(err, "the key is safe; write its card with 'hustings keys card'")
 		}
 		fmt.Fprintf(cmd.ErrOrStderr(), "Send the officer %s, which holds no secret:\n", path)
 		_, err = cmd.OutOrStdout().Write(card.Bytes())
@@ -79,7 +80,7 @@ func newKeysCreateCommand(dir *string) *cobra.Command {
     --public https://board.north.example --peer board.north.example:7443`,
 	}
 	name := cmd.Flags().String("name", "", "the `name` by which members know this party")
-	require(cmd, "name")
+	cli.Require(cmd, "name")
 	return cardCommand(cmd, func() (*partykey.Key, error) { return partykey.Generate(*name), nil }, func(key *partykey.Key) error {
 		if err := saveKey(key, *dir); err != nil {
 			return err
@@ -92,7 +93,7 @@ func newKeysCreateCommand(dir *string) *cobra.Command {
 func saveKey(key *partykey.Key, dir string) error {
 	err := key.Save(dir)
 	if errors.Is(err, fs.ErrExist) {
-		return withHint(fmt.Errorf("%s holds a key already, and none is ever replaced", dir), "each role needs a folder of its own: name one with --keys")
+		return cli.WithHint(fmt.Errorf("%s holds a key already, and none is ever replaced", dir), "each role needs a folder of its own: name one with --keys")
 	}
 	return err
 }
@@ -149,7 +150,7 @@ type backupFlags struct {
 func (b *backupFlags) add(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&b.path, "backup", "", "the `file` for the key's backup, on storage that you will keep apart from this machine")
 	b.secret.addFlag(cmd)
-	require(cmd, "backup")
+	cli.Require(cmd, "backup")
 }
 
 // keyWithBackup makes the key in dir and its backup, where they do not exist yet. It returns
@@ -157,7 +158,7 @@ func (b *backupFlags) add(cmd *cobra.Command) {
 func (b *backupFlags) keyWithBackup(cmd *cobra.Command, dir, name string) (*partykey.Key, error) {
 	_, err := os.Stat(b.path)
 	isNew := errors.Is(err, fs.ErrNotExist)
-	foreign := withHint(fmt.Errorf("%s exists, and is not a backup of a key in %s", b.path, dir),
+	foreign := cli.WithHint(fmt.Errorf("%s exists, and is not a backup of a key in %s", b.path, dir),
 		"name another file with --backup; or, if this party's key was lost, bring it back with 'hustings keys restore'")
 	key, err := partykey.Load(dir)
 	if errors.Is(err, fs.ErrNotExist) && !isNew {
@@ -210,7 +211,7 @@ func newKeysRestoreCommand(dir *string) *cobra.Command {
 func createFile(path string, data []byte, perm fs.FileMode) error {
 	err := durable.CreateFile(path, data, perm)
 	if errors.Is(err, fs.ErrExist) {
-		return withHint(fmt.Errorf("%s exists", path), "name another file, or delete this one first")
+		return cli.WithHint(fmt.Errorf("%s exists", path), "name another file, or delete this one first")
 	}
 	return err
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"hustings/cmd/cli"
 	"hustings/internal/party/mixer"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
@@ -16,7 +17,7 @@ import (
 func init() { register(newMixerCommand) }
 
 func newMixerCommand() *cobra.Command {
-	cmd := nodeCommand(election.Mixer, "Run a mixer: hold a part of the ballot key, shuffle and decrypt", mixer.Run)
+	cmd := cli.NodeCommand(election.Mixer, "Run a mixer: hold a part of the ballot key, shuffle and decrypt", mixer.Run)
 	cmd.AddCommand(newShowBackupCommand(), newEraseCommand())
 	return cmd
 }
@@ -34,10 +35,10 @@ func newShowBackupCommand() *cobra.Command {
 			"The poll cannot open until every mixer has done this.",
 		Args: cobra.NoArgs,
 	}
-	partyFlags(cmd, &files)
+	cli.PartyFlags(cmd, &files)
 	secret.addFlag(cmd)
 	cmd.Flags().StringVar(&backup, "backup", "", "the `file` from 'hustings keys backup', or a folder with a copy of "+partykey.KeyFile)
-	require(cmd, "backup")
+	cli.Require(cmd, "backup")
 	wait := waitFlag(cmd, time.Minute)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		key, err := partykey.ReadBackup(backup, files.KeyDir, secret.reader(cmd))
@@ -51,7 +52,7 @@ func newShowBackupCommand() *cobra.Command {
 		ctx, cancel := wait() // Typing the passphrase takes none of this time.
 		defer cancel()
 		if err := mixer.ShowBackup(ctx, id); err != nil {
-			return withHint(err, "the mixer must be running, so that its key is on the board; this command can be repeated")
+			return cli.WithHint(err, "the mixer must be running, so that its key is on the board; this command can be repeated")
 		}
 		fmt.Fprintf(cmd.ErrOrStderr(), "The board shows that this backup restores %s. Keep it offline until the result is final.\n", id.Self)
 		return nil
@@ -69,7 +70,7 @@ func newEraseCommand() *cobra.Command {
 			"key and sealing key. Stop the mixer first. A key that has served another election\n" +
 			"stays until that one is erased too.",
 	}
-	partyFlags(cmd, &files)
+	cli.PartyFlags(cmd, &files)
 	cmd.Flags().StringVar(&data, "data", "data", "the data `folder`")
 	return withBoard(cmd, time.Minute, func(ctx context.Context) error {
 		id, err := files.Load(election.Mixer)

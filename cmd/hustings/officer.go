@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"hustings/cmd/cli"
 	"hustings/internal/party/officer"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
@@ -44,7 +45,7 @@ func newManifestCommand() *cobra.Command {
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if _, err := os.Stat(files.Manifest); err == nil {
-				return withHint(fmt.Errorf("%s exists", files.Manifest), "to begin a new election in its place, delete it; every party must then get the new one")
+				return cli.WithHint(fmt.Errorf("%s exists", files.Manifest), "to begin a new election in its place, delete it; every party must then get the new one")
 			}
 			draft, cards, err := readDraft(fileArgument(args))
 			if err != nil {
@@ -60,7 +61,7 @@ func newManifestCommand() *cobra.Command {
 			return nil
 		},
 	}
-	partyFlags(cmd, &files)
+	cli.PartyFlags(cmd, &files)
 	return cmd
 }
 
@@ -75,7 +76,7 @@ func makeManifest(cmd *cobra.Command, files node.Files, draft *officer.Draft, ca
 		return nil, err
 	}
 	if _, err := key.As(e, election.Officer); err != nil {
-		return nil, withHint(err, "put your own card among the others")
+		return nil, cli.WithHint(err, "put your own card among the others")
 	}
 	if err := errors.Join(draft.SaveImages(files.Manifest), durable.WriteFile(files.Network, network.Bytes(), 0o644)); err != nil {
 		return nil, err
@@ -94,14 +95,14 @@ func pageHash(cmd *cobra.Command) election.Hash {
 // asOfficer completes a command that acts on the board under the officer's key.
 func asOfficer(cmd *cobra.Command, wait time.Duration, run func(context.Context, *node.Identity) error) *cobra.Command {
 	var files node.Files
-	partyFlags(cmd, &files)
+	cli.PartyFlags(cmd, &files)
 	return withBoard(cmd, wait, func(ctx context.Context) error {
 		id, err := files.Load(election.Officer)
 		if err != nil {
 			return err
 		}
 		if err = run(ctx, id); errors.Is(err, context.DeadlineExceeded) || errors.As(err, new(*officer.NotReady)) {
-			return withHint(err, "'hustings status' says whom the election is waiting for; this command can be repeated")
+			return cli.WithHint(err, "'hustings status' says whom the election is waiting for; this command can be repeated")
 		}
 		return err
 	})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"hustings/cmd/cli"
 	"hustings/internal/party/officer"
 	"hustings/internal/server/node"
 )
@@ -25,7 +26,7 @@ func newExtendCommand() *cobra.Command {
 		closes, err = officer.ParseTime(text)
 		return err
 	})
-	require(cmd, "until")
+	cli.Require(cmd, "until")
 	confirm := yesFlag(cmd)
 	return asOfficer(cmd, time.Minute, func(ctx context.Context, id *node.Identity) error {
 		current, err := officer.Timetable(ctx, id)
@@ -33,7 +34,7 @@ func newExtendCommand() *cobra.Command {
 			return err
 		}
 		if text, long := officer.DescribeExtension(current, closes); long && !cmd.Flags().Changed("yes") {
-			return withHint(errors.New("that is more than a month, so the date may be a slip. "+text), "if you mean it, add --yes")
+			return cli.WithHint(errors.New("that is more than a month, so the date may be a slip. "+text), "if you mean it, add --yes")
 		} else if text != "" {
 			if err := confirm(text + " It cannot be moved back. Go on?"); err != nil {
 				return err

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"hustings/cmd/cli"
 	"hustings/internal/party/officer"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/partykey"
@@ -27,7 +28,7 @@ func newSetupCommand() *cobra.Command {
 	name := cmd.Flags().String("name", "Returning Officer", "the `name` by which members know the officer")
 	cmd.Flags().StringVar(&o.Address, "address", "", "the `host:port` at which the parties reach this machine")
 	cmd.Flags().StringVar(&o.Listen, "listen", "", "the `address` to listen on (default: the port of --address)")
-	require(cmd, "address")
+	cli.Require(cmd, "address")
 	var backup backupFlags
 	backup.add(cmd)
 	o.Key = func() (*partykey.Key, error) { return backup.keyWithBackup(cmd, setup.Files.KeyDir, *name) }
@@ -37,7 +38,7 @@ func newSetupCommand() *cobra.Command {
 	}
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		if err := errors.Join(setup.CheckAddress(o.Address), election.CheckLine("name", *name)); err != nil {
-			return usageError{err}
+			return cli.WrongCall(err)
 		}
 		o.File, o.Out = fileArgument(args), cmd.ErrOrStderr()
 		o.Show = (&liveView{out: o.Out}).show
@@ -58,10 +59,10 @@ func newReinviteCommand() *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		party, err := election.ParseParty(args[0])
 		if err != nil {
-			return usageError{err}
+			return cli.WrongCall(err)
 		}
 		if _, err := os.Stat(setup.Files.Manifest); err == nil && !*keep {
-			return withHint(errors.New("the manifest has been made with that party's card"),
+			return cli.WithHint(errors.New("the manifest has been made with that party's card"),
 				"delete "+setup.Files.Manifest+" first; every party must then do so too, empty its data or roll folder, and join again")
 		}
 		if err := setup.Reinvite(setup.Folder, party, *keep); err != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"hustings/cmd/cli"
 	"hustings/internal/protocol/record"
 )
 
@@ -48,7 +49,7 @@ func (p *passphrase) read(cmd *cobra.Command, prompt string) (string, error) {
 	terminal := int(os.Stdin.Fd())
 	state, err := term.GetState(terminal)
 	if err != nil {
-		return "", usagef("there is no terminal to type the passphrase at: give --passphrase-file")
+		return "", cli.Usagef("there is no terminal to type the passphrase at: give --passphrase-file")
 	}
 	fmt.Fprint(cmd.ErrOrStderr(), prompt)
 	defer fmt.Fprintln(cmd.ErrOrStderr())

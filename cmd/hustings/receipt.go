@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"hustings/cmd/cli"
 	"hustings/internal/protocol/record"
 	"hustings/internal/util/durable"
 	"hustings/voter"
@@ -64,7 +65,7 @@ func recoverReceipt(cmd *cobra.Command, client *voter.Client, recovery, path str
 	}
 	receipt, err := client.FindReceipt(cmd.Context(), secret.Credential(client.Election()).Key)
 	if err != nil {
-		return withHint(fmt.Errorf("no replica gave a receipt: %w", err), "vote with this recovery code; a ballot cannot count twice")
+		return cli.WithHint(fmt.Errorf("no replica gave a receipt: %w", err), "vote with this recovery code; a ballot cannot count twice")
 	}
 	return durable.CreateFile(path, receipt.Text(), 0o600)
 }
@@ -84,7 +85,7 @@ func checkReceiptFile(cmd *cobra.Command, e *voter.Election, client *voter.Clien
 		err = errors.New("it has signed a different history")
 	}
 	if err != nil {
-		return nil, withHint(fmt.Errorf("the receipt is good, but the board does not show its ballot: %w", err),
+		return nil, cli.WithHint(fmt.Errorf("the receipt is good, but the board does not show its ballot: %w", err),
 			"keep the receipt, which proves that the ballot was saved; if this lasts, show it to the election officer")
 	}
 	return receipt, nil
@@ -97,7 +98,7 @@ func printReceipt(cmd *cobra.Command, e *voter.Election, receipt *voter.Receipt,
 	}
 	fingerprint := voter.Fingerprint(ballot.Ciphertext)
 	if asJSON {
-		return printJSON(cmd, map[string]any{
+		return cli.PrintJSON(cmd, map[string]any{
 			"saved": true, "election": e.ID, "index": receipt.Index, "fingerprint": fingerprint,
 			"credential": fmt.Sprintf("%x", ballot.Credential[:]), "receipt": path,
 		})

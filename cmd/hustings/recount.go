@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"hustings/audit"
+	"hustings/cmd/cli"
 	"hustings/internal/party/officer"
 	"hustings/internal/protocol/count"
 )
@@ -42,7 +43,7 @@ func newRecountCommand() *cobra.Command {
 				return err
 			}
 			if asJSON {
-				return printJSON(cmd, map[string]any{"election": report.Election, "contest": args[1], "vacancies": vacancies, "winners": sitting})
+				return cli.PrintJSON(cmd, map[string]any{"election": report.Election, "contest": args[1], "vacancies": vacancies, "winners": sitting})
 			}
 			out, names := cmd.OutOrStdout(), report.Contests[index].OptionNames()
 			fmt.Fprintf(out, "%s\nFingerprint  %s\n\n== %s\n%s\n", report.Title, report.Fingerprint, report.Contests[index].Title, report.Result.Contests[index].Outcome(names))
@@ -59,8 +60,8 @@ func newRecountCommand() *cobra.Command {
 	flags.IntSliceVar(&departed, "without", nil, "the `numbers` of the candidates who have left, from 1, in the order of their leaving")
 	flags.StringVar(&options.Election, "election", "", "the `identity` or fingerprint that the election must have")
 	flags.BoolVar(&asJSON, "json", false, "print the recounts as one JSON object")
-	insecureFlag(cmd, &options.AllowInsecure)
-	require(cmd, "without")
+	cli.InsecureFlag(cmd, &options.AllowInsecure)
+	cli.Require(cmd, "without")
 	return cmd
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"hustings/audit"
+	"hustings/cmd/cli"
 	"hustings/internal/party/officer/results"
 	"hustings/internal/server/node"
 )
@@ -31,7 +32,7 @@ func newResultsCommand() *cobra.Command {
 			if options.AllowInsecure = files.AllowInsecure; options.Election == "" {
 				e, err := files.Election()
 				if errors.Is(err, fs.ErrNotExist) {
-					return usagef("there is no %s to say which election this must be: give --election with its fingerprint", files.Manifest)
+					return cli.Usagef("there is no %s to say which election this must be: give --election with its fingerprint", files.Manifest)
 				} else if err != nil {
 					return err
 				}
@@ -39,7 +40,7 @@ func newResultsCommand() *cobra.Command {
 			}
 			report, err := runChecker(cmd, args[0], options)
 			if err != nil {
-				return withHint(err, "nothing was written; to wait for a running election, give a replica's URL with --follow")
+				return cli.WithHint(err, "nothing was written; to wait for a running election, give a replica's URL with --follow")
 			}
 			if err := writeResults(cmd, out, report); err != nil || copyTo == "" {
 				return err
@@ -53,7 +54,7 @@ func newResultsCommand() *cobra.Command {
 	flags.StringVar(&options.Election, "election", "", "the `identity` or fingerprint that the election must have")
 	flags.StringVar(&files.Manifest, "manifest", "manifest.json", "the election's manifest `file`, in place of --election")
 	flags.BoolVar(&options.Follow, "follow", false, "stay with a live election at a URL until it has a result")
-	insecureFlag(cmd, &files.AllowInsecure)
+	cli.InsecureFlag(cmd, &files.AllowInsecure)
 	return cmd
 }
 

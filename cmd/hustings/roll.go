@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"hustings/cmd/cli"
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/protocol/election"
@@ -43,7 +44,7 @@ func newRollCommand() *cobra.Command {
 // withBook makes cmd open the registrar's book with open, and run with it.
 func withBook(cmd *cobra.Command, open func(string, *node.Identity) (*registrar.Book, error), run func(*registrar.Book, []string) error) *cobra.Command {
 	var files node.Files
-	partyFlags(cmd, &files)
+	cli.PartyFlags(cmd, &files)
 	dir := cmd.Flags().String("data", "roll", "the registrar's private data `folder`")
 	if cmd.Args == nil {
 		cmd.Args = cobra.NoArgs
@@ -118,7 +119,7 @@ func (im *importer) read(cmd *cobra.Command, path string) (err error) {
 func (im *importer) into(cmd *cobra.Command, book *registrar.Book) (int, error) {
 	done, err := book.Import(im.list, im.ImportOptions)
 	if err != nil {
-		return 0, withHint(err, "nothing was imported")
+		return 0, cli.WithHint(err, "nothing was imported")
 	}
 	out := cmd.ErrOrStderr()
 	for _, problem := range im.list.Problems {
@@ -140,7 +141,7 @@ func (im *importer) into(cmd *cobra.Command, book *registrar.Book) (int, error) 
 func newRollSlotsCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "slots --out FILE", Short: "Write the slot file that the other registrars import with"}
 	path := cmd.Flags().String("out", "", "the `file` to write")
-	require(cmd, "out")
+	cli.Require(cmd, "out")
 	return withBook(cmd, registrar.OpenShared, func(book *registrar.Book, _ []string) error {
 		if err := book.WriteSlots(*path); err != nil {
 			return err
@@ -199,7 +200,7 @@ func newRollStatusCommand() *cobra.Command {
 			return err
 		}
 		if *asJSON {
-			return printJSON(cmd, status)
+			return cli.PrintJSON(cmd, status)
 		}
 		for _, state := range registrar.States {
 			fmt.Fprintf(cmd.OutOrStdout(), "%-12s %9d\n", state, status.Members[state])

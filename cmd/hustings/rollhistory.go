@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"hustings/cmd/cli"
 	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
@@ -26,9 +27,9 @@ func newRollListCommand() *cobra.Command {
 		case cmd.Flags().Changed("member"):
 			return printHistory(cmd, book, *member, *asJSON)
 		case *asJSON:
-			return usagef("--json needs --member")
+			return cli.Usagef("--json needs --member")
 		case *only != "" && !slices.Contains(registrar.States, registrar.State(*only)):
-			return usagef("--state must be one of %v", registrar.States)
+			return cli.Usagef("--state must be one of %v", registrar.States)
 		}
 		list, err := book.List(cmd.Context(), func(s registrar.State) bool {
 			return (!*undelivered || s.Undelivered()) && (*only == "" || *only == string(s))
@@ -50,7 +51,7 @@ func printHistory(cmd *cobra.Command, book *registrar.Book, id string, asJSON bo
 		return err
 	}
 	if asJSON {
-		return printJSON(cmd, h)
+		return cli.PrintJSON(cmd, h)
 	}
 	line := func(label, text string) {
 		if text != "" {
@@ -89,7 +90,7 @@ func newRollEraseCommand() *cobra.Command {
 			"answers, a closing time that has passed.",
 		Args: cobra.NoArgs,
 	}
-	partyFlags(cmd, &files)
+	cli.PartyFlags(cmd, &files)
 	dir := cmd.Flags().String("data", "roll", "the registrar's private data `folder`")
 	confirm, wait := yesFlag(cmd), waitFlag(cmd, 2*time.Minute)
 	cmd.RunE = func(*cobra.Command, []string) error {

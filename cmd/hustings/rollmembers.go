@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/text/encoding/htmlindex"
 
+	"hustings/cmd/cli"
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/protocol/record"
@@ -60,7 +61,7 @@ func newRollCheckCommand() *cobra.Command {
 	listFlags(cmd, &reading)
 	var files node.Files
 	cmd.Flags().StringVar(&files.Manifest, "manifest", "manifest.json", "check the classes against this manifest `file`, if it exists")
-	insecureFlag(cmd, &files.AllowInsecure)
+	cli.InsecureFlag(cmd, &files.AllowInsecure)
 	asJSON := cmd.Flags().Bool("json", false, "print the members and problems as JSON")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		list, err := members.ReadFile(args[0], reading)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"hustings/cmd/cli"
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/mailer"
@@ -57,11 +58,11 @@ func (m *mailFlags) open() (*mailer.Server, error) {
 		}
 	}
 	if m.Rate == 0 || m.Connections == 0 {
-		return nil, usagef("--rate and --connections must be above 0")
+		return nil, cli.Usagef("--rate and --connections must be above 0")
 	}
 	server, err := mailer.New(m.Config)
 	if err != nil {
-		return nil, usageError{err}
+		return nil, cli.WrongCall(err)
 	}
 	return server, nil
 }
@@ -119,7 +120,7 @@ func withMailing(cmd *cobra.Command, hint string, send func(*registrar.Book, *ma
 	var o letter.Options
 	m.add(cmd)
 	letterFlags(cmd, &o)
-	require(cmd, "smtp", "from")
+	cli.Require(cmd, "smtp", "from")
 	return withBook(cmd, registrar.Open, func(book *registrar.Book, _ []string) error {
 		server, err := m.open()
 		if err != nil {
@@ -138,18 +139,18 @@ func withMailing(cmd *cobra.Command, hint string, send func(*registrar.Book, *ma
 		}
 		switch {
 		case errors.Is(err, mailer.ErrQuota):
-			return withHint(err, "run the command again when the quota allows, which is usually tomorrow, or with another --smtp; it goes on where it stopped")
+			return cli.WithHint(err, "run the command again when the quota allows, which is usually tomorrow, or with another --smtp; it goes on where it stopped")
 		case err != nil && tally.Total > 0:
-			return withHint(err, "run the command again, and it goes on where it stopped")
+			return cli.WithHint(err, "run the command again, and it goes on where it stopped")
 		case err != nil:
 			return err
 		}
 		adviseOnBook(cmd, book)
 		switch {
 		case tally.Deferred > 0:
-			return withHint(fmt.Errorf("the mail server wants %d of the mails later", tally.Deferred), "run the same command again in half an hour")
+			return cli.WithHint(fmt.Errorf("the mail server wants %d of the mails later", tally.Deferred), "run the same command again in half an hour")
 		case tally.Failed > 0:
-			return withHint(fmt.Errorf("the mail server refused, or never answered, %d of the mails", tally.Failed), hint)
+			return cli.WithHint(fmt.Errorf("the mail server refused, or never answered, %d of the mails", tally.Failed), hint)
 		}
 		return nil
 	})
@@ -179,7 +180,7 @@ type codeWriter func(*registrar.Book, context.Context, string, registrar.Selecti
 func withCodeFiles(cmd *cobra.Command, s *registrar.Selection, write codeWriter) *cobra.Command {
 	var o letter.Options
 	dir := cmd.Flags().String("out", "", "the `folder` for the files; none in it is replaced")
-	require(cmd, "out")
+	cli.Require(cmd, "out")
 	selectionFlags(cmd, s)
 	letterFlags(cmd, &o)
 	return withBook(cmd, registrar.Open, func(book *registrar.Book, _ []string) error {

@@ -13,13 +13,14 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
+	"hustings/cmd/cli"
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/testkit/electiontest"
 )
 
 func TestMain(m *testing.M) {
-	testscript.Main(m, map[string]func(){"hustings": func() { os.Exit(run(os.Args[1:])) }})
+	testscript.Main(m, map[string]func(){"hustings": func() { os.Exit(cli.Run(commands, os.Args[1:])) }})
 }
 
 // TestScripts runs each file in testdata. Beside testscript's own commands:

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"hustings/cmd/cli"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -29,10 +30,10 @@ func newStatusCommand() *cobra.Command {
 			}
 			status, err := record.BestStatus(cmd.Context(), servers)
 			if err != nil {
-				return withHint(err, noBoardHint)
+				return cli.WithHint(err, noBoardHint)
 			}
 			if asJSON {
-				return printJSON(cmd, status)
+				return cli.PrintJSON(cmd, status)
 			}
 			return status.WriteText(cmd.OutOrStdout())
 		},
@@ -51,7 +52,7 @@ func replicaFlags(cmd *cobra.Command) func(urls []string) ([]chunk.Peer, error) 
 		if len(urls) == 0 {
 			network, err := record.ReadNetwork(*path)
 			if err != nil {
-				return nil, withHint(err, "give a replica's URL, or the address book with --network")
+				return nil, cli.WithHint(err, "give a replica's URL, or the address book with --network")
 			}
 			for p, address := range network.Nodes {
 				if p.Role == election.Board {

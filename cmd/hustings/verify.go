@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"hustings/audit"
+	"hustings/cmd/cli"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 )
@@ -46,12 +47,12 @@ func newVerifyCommand() *cobra.Command {
 			options.Mirrors = args[1:]
 			report, err := runChecker(cmd, args[0], options)
 			if errors.Is(err, audit.ErrUnavailable) {
-				err = withHint(err, "try again, or add the URLs of other replicas or mirrors")
+				err = cli.WithHint(err, "try again, or add the URLs of other replicas or mirrors")
 			} else if report.Phase != election.Final && report.Checkpoint != "" && !options.Follow {
-				err = withHint(err, "if the election is still running, give a replica's URL with --follow to wait for the result")
+				err = cli.WithHint(err, "if the election is still running, give a replica's URL with --follow to wait for the result")
 			}
 			if asJSON {
-				return errors.Join(err, printJSON(cmd, report))
+				return errors.Join(err, cli.PrintJSON(cmd, report))
 			}
 			return errors.Join(err, report.WriteText(cmd.OutOrStdout(), stages))
 		},
@@ -63,7 +64,7 @@ func newVerifyCommand() *cobra.Command {
 	flags.Func("fork", "check this `file`'s proof that the board signed two conflicting logs", readInto(&options.Fork))
 	flags.BoolVar(&stages, "stages", false, "show every stage of each STV count")
 	flags.BoolVar(&asJSON, "json", false, "print the report as one JSON object")
-	insecureFlag(cmd, &options.AllowInsecure)
+	cli.InsecureFlag(cmd, &options.AllowInsecure)
 	return cmd
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"hustings/cmd/cli"
 	"hustings/cmd/hustings/prompt"
 	"hustings/internal/protocol/election"
 	"hustings/voter"
@@ -58,7 +59,7 @@ reason, run it again: it goes on where it was, and a ballot cannot count twice.`
 
 func (o *voteOptions) run(cmd *cobra.Command) error {
 	if o.gap < 0 || o.timeout <= 0 {
-		return usagef("--timeout must be positive, and --gap not negative")
+		return cli.Usagef("--timeout must be positive, and --gap not negative")
 	}
 	e, err := o.source.election(cmd)
 	if err != nil {
@@ -94,7 +95,7 @@ func (o *voteOptions) cast(cmd *cobra.Command, b *prompt.Dialogue, client *voter
 	e := client.Election()
 	wording, err := client.Wording(cmd.Context(), "")
 	if err != nil {
-		return withHint(err, "nothing was sent; try again")
+		return cli.WithHint(err, "nothing was sent; try again")
 	}
 	paper := prompt.Paper{Class: client.Class(), Wording: wording}
 	marks, err := b.Marks(paper, o.marks)
@@ -133,7 +134,7 @@ func (o *voteOptions) openWallet(ctx context.Context, client *voter.Client, code
 	if o.dir == "" {
 		base, err := os.UserConfigDir()
 		if err != nil {
-			return nil, withHint(err, "give --dir, a folder that will outlast this vote")
+			return nil, cli.WithHint(err, "give --dir, a folder that will outlast this vote")
 		}
 		o.dir = filepath.Join(base, "hustings")
 	}
@@ -164,7 +165,7 @@ func (o *voteOptions) claim(cmd *cobra.Command, b *prompt.Dialogue, e *voter.Ele
 		return explainVoteError(err, wallet)
 	}
 	if o.asJSON {
-		return printJSON(cmd, map[string]any{"claimed": true, "election": e.ID, "recovery_code": secret.RecoveryCode(e)})
+		return cli.PrintJSON(cmd, map[string]any{"claimed": true, "election": e.ID, "recovery_code": secret.RecoveryCode(e)})
 	}
 	_, err = fmt.Fprintf(cmd.OutOrStdout(), "Your credential is claimed. You have NOT voted yet.\nRecovery code: %s\n"+
 		"Vote on this device, or on another with --recovery-code.\n", secret.RecoveryCode(e))
@@ -177,7 +178,7 @@ func (o *voteOptions) checkSlot(cmd *cobra.Command, client *voter.Client, slot i
 	case err != nil:
 		return err
 	case o.asJSON:
-		return printJSON(cmd, map[string]any{"claimed": claim != nil})
+		return cli.PrintJSON(cmd, map[string]any{"claimed": claim != nil})
 	case claim == nil:
 		fmt.Fprintln(cmd.OutOrStdout(), "Nobody has used your codes.")
 	default:
@@ -187,7 +188,7 @@ func (o *voteOptions) checkSlot(cmd *cobra.Command, client *voter.Client, slot i
 }
 
 func alreadyVoted(wallet *voter.Wallet) error {
-	return withHint(errors.New("you have already voted: your earlier ballot is saved, and cannot be changed"), "its receipt is "+wallet.ReceiptPath())
+	return cli.WithHint(errors.New("you have already voted: your earlier ballot is saved, and cannot be changed"), "its receipt is "+wallet.ReceiptPath())
 }
 
 // explainVoteError says whether the ballot is safe, and what to do next.
@@ -196,15 +197,15 @@ func explainVoteError(err error, wallet *voter.Wallet) error {
 		if election.Kind(taken.Earlier.Entry[0]) == election.KindBallot {
 			return alreadyVoted(wallet)
 		}
-		return withHint(fmt.Errorf("your voting code was already used with another secret, in entry %d of the public record", taken.Earlier.Index),
+		return cli.WithHint(fmt.Errorf("your voting code was already used with another secret, in entry %d of the public record", taken.Earlier.Index),
 			"go on where you used it, or give its --recovery-code with a fresh --dir; if it was not you, tell the election officer")
 	}
 	refusal, ok := errors.AsType[*voter.Refusal](err)
 	if !ok {
-		return withHint(fmt.Errorf("no receipt yet; your ballot may already be saved: %w", err), "run the same command again; it cannot count twice")
+		return cli.WithHint(fmt.Errorf("no receipt yet; your ballot may already be saved: %w", err), "run the same command again; it cannot count twice")
 	}
 	if refusal.Reason == voter.Excess {
-		return withHint(err, "your own ballot may well be honest; tell the election officer at once")
+		return cli.WithHint(err, "your own ballot may well be honest; tell the election officer at once")
 	}
 	hint := "tell the election officer"
 	switch refusal.Reason {
@@ -217,5 +218,5 @@ func explainVoteError(err error, wallet *voter.Wallet) error {
 	case voter.Forged, voter.NotOnRoll:
 		hint = "check that the codes are from your own letters for this election, or ask your registrar"
 	}
-	return withHint(fmt.Errorf("your ballot was not saved: %w", err), hint)
+	return cli.WithHint(fmt.Errorf("your ballot was not saved: %w", err), hint)
 }

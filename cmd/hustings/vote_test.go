@@ -2,7 +2,6 @@ package main
 
 import (
 	"encoding/json"
-	"errors"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"hustings/cmd/cli"
 	"hustings/internal/protocol/election"
 	"hustings/internal/testkit/votertest"
 )
@@ -44,8 +44,8 @@ func (term terminal) run(cmd *cobra.Command, typed string, args ...string) trans
 	cmd.SetArgs(args)
 	err := cmd.ExecuteContext(term.t.Context())
 	out := transcript{stdout: stdout.String(), stderr: stderr.String()}
-	if h, ok := errors.AsType[hinted](err); ok {
-		out.failure = err.Error() + "; " + h.hint
+	if hint := cli.Hint(err); hint != "" {
+		out.failure = err.Error() + "; " + hint
 	} else if err != nil {
 		out.failure = err.Error()
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"hustings/cmd/cli"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/voter"
@@ -25,7 +26,7 @@ func (s *voterSource) addFlags(cmd *cobra.Command) {
 	flags.StringVar(&s.identity, "election", "", "the election's `fingerprint` or hash, from your letter")
 	flags.StringVar(&s.manifest, "manifest", "", "the election's manifest `file`, in place of --election")
 	flags.StringVar(&s.network, "network", "", "the address book `file`, in place of --board")
-	insecureFlag(cmd, &s.allowInsecure)
+	cli.InsecureFlag(cmd, &s.allowInsecure)
 }
 
 func (s *voterSource) online() bool { return s.network != "" || len(s.boards) > 0 }
@@ -39,7 +40,7 @@ func (s *voterSource) election(cmd *cobra.Command) (e *voter.Election, err error
 			return voter.FetchElection(cmd.Context(), url, s.identity, s.allowInsecure)
 		})
 	default:
-		return nil, usagef("name the election: give --board and --election from your letter, or --manifest")
+		return nil, cli.Usagef("name the election: give --board and --election from your letter, or --manifest")
 	}
 	if err == nil && e.Insecure() {
 		fmt.Fprintln(cmd.ErrOrStderr(), "warning:", election.ErrInsecure)
@@ -73,13 +74,13 @@ func (s *voterSource) connect(ctx context.Context, e *voter.Election, class int)
 			return network, err
 		})
 	default:
-		err = usagef("say where the election is held: give --board or --network")
+		err = cli.Usagef("say where the election is held: give --board or --network")
 	}
 	if err != nil {
 		return nil, err
 	}
 	if c, err = voter.Connect(ctx, config); err != nil {
-		return nil, withHint(err, "nothing was sent; the election may not be set up yet, so try again later")
+		return nil, cli.WithHint(err, "nothing was sent; the election may not be set up yet, so try again later")
 	}
 	return c, nil
 }
@@ -92,5 +93,5 @@ func fromAnyBoard[T any](urls []string, fetch func(url string) (T, error)) (valu
 		}
 		errs = append(errs, fmt.Errorf("%s: %w", url, err))
 	}
-	return value, withHint(errors.Join(errs...), "nothing was sent; check the address and the fingerprint against your letter, or give another of its addresses")
+	return value, cli.WithHint(errors.Join(errs...), "nothing was sent; check the address and the fingerprint against your letter, or give another of its addresses")
 }

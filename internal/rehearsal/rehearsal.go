@@ -44,7 +44,7 @@ const (
 
 // Options is how one machine plays its parts.
 type Options struct {
-	// Program is the hustings binary.
+	// Program is the hustings binary, which must have hustings-lab beside it.
 	Program string
 	// Dir takes all that the machine writes.
 	Dir string

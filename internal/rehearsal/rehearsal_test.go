@@ -36,7 +36,7 @@ func TestMain(m *testing.M) {
 	}
 	defer os.RemoveAll(dir)
 	program = filepath.Join(dir, "hustings")
-	if output, err := exec.Command("go", "build", "-o", program, "hustings/cmd/hustings").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-o", dir, "hustings/cmd/hustings", "hustings/cmd/hustings-lab").CombinedOutput(); err != nil {
 		panic(string(output))
 	}
 	m.Run()

@@ -15,8 +15,6 @@ import (
 	"hustings/web"
 )
 
-func init() { register(newDemoCommand) }
-
 func newDemoCommand() *cobra.Command {
 	var (
 		options rehearsal.Options

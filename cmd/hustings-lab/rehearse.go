@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"hustings/cmd/cli"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/rehearsal"
@@ -21,8 +22,6 @@ import (
 	"hustings/internal/rehearsal/workload"
 	"hustings/internal/server/node"
 )
-
-func init() { register(newRehearseCommand) }
 
 func newRehearseCommand() *cobra.Command {
 	var (
@@ -47,7 +46,7 @@ func newRehearseCommand() *cobra.Command {
 			cluster := workload.Counts{}
 			for role, n := range counts {
 				if cluster[role] = *n; *n < 1 || *n > election.MaxParties {
-					return usagef("a cluster has 1 to %d nodes in the role %s, not %d", election.MaxParties, role, *n)
+					return cli.Usagef("a cluster has 1 to %d nodes in the role %s, not %d", election.MaxParties, role, *n)
 				}
 			}
 			options.Export = true
@@ -91,17 +90,17 @@ func optionsFlags(cmd *cobra.Command, o *rehearsal.Options, reportFile *string) 
 	flags.StringVar(reportFile, "report", "", "the `file` for the report (default: report.json in the folder)")
 	flags.BoolVar(&o.Save, "save", false, "stop before the close, so that --from can mix this poll again and again")
 	flags.StringVar(&o.From, "from", "", "copy the poll saved in this `folder`, and only close and mix it")
-	require(cmd, "dir")
+	cli.Require(cmd, "dir")
 	cmd.MarkFlagsMutuallyExclusive("save", "from")
 }
 
-// withProgram gives options this binary, and progress messages on standard error.
+// withProgram gives options the program that runs the nodes, and progress messages on standard error.
 func withProgram(cmd *cobra.Command, o rehearsal.Options) (_ rehearsal.Options, err error) {
 	began := time.Now()
 	o.Logf = func(format string, args ...any) {
 		fmt.Fprintf(cmd.ErrOrStderr(), "%6.1fs  %s\n", time.Since(began).Seconds(), fmt.Sprintf(format, args...))
 	}
-	o.Program, err = os.Executable()
+	o.Program, err = cli.Sibling("hustings")
 	return o, err
 }
 
@@ -132,7 +131,7 @@ func perform(cmd *cobra.Command, o rehearsal.Options, reportFile string, run fun
 		return err
 	}
 	if !r.OK {
-		return withHint(errors.New("the rehearsal failed"), "the report is "+reportFile+", and the nodes' logs are under "+o.Dir)
+		return cli.WithHint(errors.New("the rehearsal failed"), "the report is "+reportFile+", and the nodes' logs are under "+o.Dir)
 	}
 	return nil
 }
@@ -171,7 +170,7 @@ func newPrepareCommand() *cobra.Command {
 	cmd.Flags().StringVar(&hostsFile, "hosts", "", "the `file` that lists the machines")
 	cmd.Flags().StringVar(&dir, "plan", "", "the new `folder` to write")
 	cmd.Flags().IntVar(&port, "first-port", 7000, "the first of the ports that the listeners take")
-	require(cmd, "hosts", "plan")
+	cli.Require(cmd, "hosts", "plan")
 	return cmd
 }
 
@@ -210,15 +209,15 @@ func newRandomCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) error {
 			var seed workload.Seed
 			if err := json.Unmarshal([]byte(args[0]), &seed); err != nil {
-				return usagef("the seed must be a whole number")
+				return cli.Usagef("the seed must be a whole number")
 			}
-			return printJSON(cmd, workload.Random(seed))
+			return cli.PrintJSON(cmd, workload.Random(seed))
 		},
 	}
 }
 
 func newFaultyMixerCommand() *cobra.Command {
-	cmd := nodeCommand(election.Mixer, "Run a mixer under a rehearsal's control", func(ctx context.Context, n *node.Node) error {
+	cmd := cli.NodeCommand(election.Mixer, "Run a mixer under a rehearsal's control", func(ctx context.Context, n *node.Node) error {
 		return faultymixer.Run(ctx, n, os.Stdin, os.Stdout)
 	})
 	cmd.Use, cmd.Hidden = rehearsal.FaultyMixerCommand, true
@@ -227,7 +226,7 @@ func newFaultyMixerCommand() *cobra.Command {
 
 func newLiarCommand() *cobra.Command {
 	var replica liar.Replica
-	cmd := nodeCommand(election.Board, "Run a replica under a rehearsal's control", replica.Run)
+	cmd := cli.NodeCommand(election.Board, "Run a replica under a rehearsal's control", replica.Run)
 	cmd.PreRun = func(cmd *cobra.Command, _ []string) { go replica.Obey(cmd.Context(), os.Stdin, os.Stdout) }
 	cmd.Use, cmd.Hidden = rehearsal.LiarCommand, true
 	return cmd

@@ -7,11 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"hustings/cmd/cli"
 	"hustings/internal/crypto/elgamal"
 	"hustings/internal/rehearsal/mixbench"
 )
-
-func init() { register(newBenchCommand) }
 
 // maxBenchElements keeps a benchmark, which holds its lists in memory, to about 16 GiB.
 const maxBenchElements = 1 << 26
@@ -31,17 +30,17 @@ func newBenchMixCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if width < 1 || width > elgamal.MaxWidth {
-				return usagef("--width must be from 1 to %d", elgamal.MaxWidth)
+				return cli.Usagef("--width must be from 1 to %d", elgamal.MaxWidth)
 			}
 			if most := maxBenchElements / (width + 1); ballots < 1 || ballots > most {
-				return usagef("--ballots must be from 1 to %d", most)
+				return cli.Usagef("--ballots must be from 1 to %d", most)
 			}
 			report, err := mixbench.Run(cmd.Context(), ballots, width, rows)
 			if err != nil {
 				return err
 			}
 			if asJSON {
-				return printJSON(cmd, report)
+				return cli.PrintJSON(cmd, report)
 			}
 			return printMixBench(cmd.OutOrStdout(), report)
 		},

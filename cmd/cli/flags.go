@@ -1,0 +1,72 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/server/node"
+)
+
+// Require makes it a wrong call to leave out any of the named flags.
+func Require(cmd *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(cmd.MarkFlagRequired(name))
+	}
+}
+
+// InsecureFlag adds the flag without which test-small is refused.
+func InsecureFlag(cmd *cobra.Command, allow *bool) {
+	cmd.Flags().BoolVar(allow, "allow-insecure", false, "accept the INSECURE suite test-small")
+}
+
+// PartyFlags adds the flags that name a party's files.
+func PartyFlags(cmd *cobra.Command, f *node.Files) {
+	cmd.Flags().StringVar(&f.Manifest, "manifest", "manifest.json", "the election's manifest `file`")
+	cmd.Flags().StringVar(&f.Network, "network", "network.json", "the address book `file`")
+	cmd.Flags().StringVar(&f.KeyDir, "keys", "keys", "this party's key `folder`")
+	InsecureFlag(cmd, &f.AllowInsecure)
+}
+
+// PeerListenFlag adds the flag of the listener for other parties.
+func PeerListenFlag(cmd *cobra.Command, address *string) {
+	cmd.Flags().StringVar(address, "peer-listen", "", "the `address` for other parties (default: the port of this node's peer address)")
+}
+
+// NodeCommand returns the command, named after role, that opens a node and runs
+// it until an interrupt. The caller may add flags and subcommands.
+func NodeCommand(role election.Role, short string, run func(context.Context, *node.Node) error) *cobra.Command {
+	var config node.Config
+	cmd := &cobra.Command{
+		Use:   string(role),
+		Short: short,
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			go node.TuneCollector(cmd.Context())
+			return config.Run(cmd.Context(), role, run)
+		},
+	}
+	PartyFlags(cmd, &config.Files)
+	FrontFlags(cmd, &config.Front)
+	if node.HasData(role) {
+		cmd.Flags().StringVar(&config.DataDir, "data", "data", "the data `folder`")
+		PeerListenFlag(cmd, &config.PeerListen)
+	}
+	return cmd
+}
+
+// FrontFlags adds the flags of the listeners for the public and for the operator.
+func FrontFlags(cmd *cobra.Command, f *node.Front) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.Listen, "listen", "", "the `address` for voters and checkers (default: the port of this node's public URL)")
+	flags.StringVar(&f.TLSCert, "tls-cert", "", "the public listener's certificate chain, a PEM `file`, read again when it is renewed")
+	flags.StringVar(&f.TLSKey, "tls-key", "", "the certificate's private key, a PEM `file`")
+	flags.BoolVar(&f.ACME, "acme", false, "get and renew a certificate by ACME on port 443, accepting the authority's terms of service")
+	flags.StringVar(&f.ACMEDirectory, "acme-directory", node.LetsEncrypt, "the `URL` of the ACME authority")
+	flags.StringVar(&f.ACMEEmail, "acme-email", "", "an `address` at which the ACME authority can reach you")
+	flags.BoolVar(&f.PlainHTTP, "plain-http", false, "serve without TLS off loopback, behind a proxy that adds it")
+	flags.StringVar(&f.MetricsListen, "metrics-listen", "", "a private `address` for Prometheus metrics and health, such as 127.0.0.1:9100")
+	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
+	cmd.MarkFlagsMutuallyExclusive("tls-cert", "acme")
+}
