@@ -1,7 +1,7 @@
 /** Proves, from their signed checkpoints, that the replicas show one log. */
 import { TILE_WIDTH, tilePath } from "../checker/record.ts";
 import type { Board } from "../client/board.ts";
-import { call, MAX_RECEIPT_SIZE } from "../client/nodes.ts";
+import { MAX_RECEIPT_SIZE } from "../client/nodes.ts";
 import { equalBytes, fromUtf8, split } from "../protocol/bytes.ts";
 import { verifyCheckpoint } from "../protocol/checkpoint.ts";
 import { isConsistent, leftSize, treeRoot, type Tree } from "../protocol/merkle.ts";
@@ -41,7 +41,7 @@ export async function readAgreement(board: Board, signal: AbortSignal): Promise<
   const shown: (Tree & { replica: number; url: string })[] = [];
   await Promise.allSettled(
     [...board.urls("board")].map(async ([replica, url]) => {
-      const note = fromUtf8(await call(`${url}/checkpoint`, MAX_RECEIPT_SIZE, signal));
+      const note = fromUtf8(await board.read(url, "/checkpoint", MAX_RECEIPT_SIZE, signal));
       shown.push({ ...verifyCheckpoint(board.election, note), replica, url });
     }),
   );
@@ -51,7 +51,7 @@ export async function readAgreement(board: Board, signal: AbortSignal): Promise<
 
   const tiles = new Map<string, Promise<Uint8Array>>();
   const read = (path: string) => {
-    const tile = tiles.get(path) ?? call(`${longest.url}/${path}`, 32 * TILE_WIDTH, signal);
+    const tile = tiles.get(path) ?? board.read(longest.url, `/${path}`, 32 * TILE_WIDTH, signal);
     tiles.set(path, tile);
     return tile;
   };

@@ -1,5 +1,5 @@
 /** Lists what the officer has changed since the manifest was fixed. Each item is a proved entry of the log. */
-import type { Poll } from "../client/board.ts";
+import type { Poll } from "../client/poll.ts";
 import { sum } from "../protocol/lists.ts";
 import type { Manifest } from "../protocol/manifest.ts";
 import { useText, type Wordable } from "../ui/text.tsx";

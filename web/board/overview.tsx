@@ -1,5 +1,6 @@
 import { useRef } from "preact/hooks";
-import type { Board, Poll } from "../client/board.ts";
+import type { Board } from "../client/board.ts";
+import type { Poll } from "../client/poll.ts";
 import { Busy, Heading, Notice } from "../ui/parts.tsx";
 import { ReceiptCheck } from "../ui/receipt.tsx";
 import { usePageLink } from "../ui/site.tsx";

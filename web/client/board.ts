@@ -2,7 +2,6 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { verifyAddresses, type AddressBook } from "../protocol/addresses.ts";
 import { equalBytes, fromUtf8, hex } from "../protocol/bytes.ts";
-import { Changes } from "../protocol/changes.ts";
 import { verifyReceipt, type Checkpoint, type Receipt } from "../protocol/checkpoint.ts";
 import type { Code } from "../protocol/code.ts";
 import { parseEntry, type Entry, type Kind } from "../protocol/entry.ts";
@@ -10,11 +9,10 @@ import { jointKeys, type Keys } from "../protocol/keys.ts";
 import { majority } from "../protocol/lists.ts";
 import { loadElection, MAX_MANIFEST_SIZE, partyName, type Election, type Role } from "../protocol/manifest.ts";
 import { readUrl } from "./link.ts";
-import { call, first, gather, MAX_RECEIPT_SIZE, NoAnswer, parseJson, persist, Refusal } from "./nodes.ts";
+import { call, first, MAX_RECEIPT_SIZE, NoAnswer, parseJson, persist, Refusal } from "./nodes.ts";
 
 const MAX_NETWORK_SIZE = 2 ** 20;
-const MAX_LIST_SIZE = 16 * 2 ** 20;
-const ENTRIES_PER_PAGE = 1000;
+export const MAX_LIST_SIZE = 16 * 2 ** 20;
 
 /** An entry that a checked receipt shows to be in the log. */
 export interface Proved<K extends Kind> {
@@ -31,20 +29,6 @@ export function prove<K extends Kind>(election: Election, kind: K, text: string)
   return { text, receipt, entry: entry as Entry<K> };
 }
 
-/** How far the poll has come. From the last call, which begins `closing`, only those who have claimed can cast. */
-export interface Poll {
-  readonly phase: "early" | "open" | "closing" | "closed";
-  readonly deadline: number;
-  /** Whether the officer ended the poll by hand, so that the deadline no longer holds. */
-  readonly stopped: boolean;
-  /** Each deadline to which the officer extended the poll, in order. */
-  readonly extensions: readonly number[];
-  readonly changes: Changes;
-}
-
-const POLL_KINDS = ["open", "extend", "stop", "last-call", "close"] as const;
-const CHANGE_KINDS = ["withdraw", "correct", "amend"] as const;
-
 /** The servers hold an election, but not one to vote in. */
 export class WrongElection extends Error {
   constructor(
@@ -57,9 +41,6 @@ export class WrongElection extends Error {
 
 export class Board {
   private readonly knownKeys = new Map<number, Keys>();
-  /** The entries about the poll that any replica has proved, by their number in the log. */
-  private readonly pollEntries = new Map<number, Entry>();
-  private polled = false;
 
   private constructor(
     readonly election: Election,
@@ -105,9 +86,14 @@ export class Board {
     );
   }
 
+  /** Reads a path from one replica, which answers only if it still holds this election. */
+  read(url: string, path: string, limit: number, signal: AbortSignal): Promise<Uint8Array> {
+    return call(`${url}${path}${path.includes("?") ? "&" : "?"}election=${hex(this.election.id)}`, limit, signal);
+  }
+
   /** Asks the replicas, each at most once, until `read` accepts an answer or a majority give one refusal. */
   get<T>(path: string, limit: number, read: (body: Uint8Array) => T, signal: AbortSignal): Promise<T> {
-    const ask = async (url: string, signal: AbortSignal) => read(await call(url + path, limit, signal));
+    const ask = async (url: string, signal: AbortSignal) => read(await this.read(url, path, limit, signal));
     return first({ urls: this.urls("board"), ask, belief: majority(this.election.cards.board.length) }, signal);
   }
 
@@ -124,46 +110,6 @@ export class Board {
     const keys = this.knownKeys.get(classIndex) ?? (await persist(fetchKeys, signal));
     this.knownKeys.set(classIndex, keys);
     return keys;
-  }
-
-  /**
-   * Returns the poll's state. That it has opened or closed is proved; that it has not opened is a majority's word. Every
-   * proved entry is remembered, so a replica that lags cannot take the poll back. One could leave out a withdrawal, so
-   * the first call waits for two replicas, unless only one answers.
-   */
-  async poll(signal: AbortSignal): Promise<Poll> {
-    const { election, pollEntries } = this;
-    const has = (kind: Kind) => [...pollEntries.values()].some((entry) => entry.kind === kind);
-    const kinds = election.manifest.version === 1 ? POLL_KINDS : [...POLL_KINDS, ...CHANGE_KINDS];
-    const ask = async (url: string, signal: AbortSignal) => {
-      for (let from = 0, full = true; full;) {
-        const query = `/entries?kind=${kinds.join(",")}${from > 0 ? `&from=${from}` : ""}`;
-        const page = this.receipts(await call(url + query, MAX_LIST_SIZE, signal));
-        for (const { index, entry } of page) {
-          if (index < from) throw new RangeError("the entries are out of order");
-          pollEntries.set(index, parseEntry(election, entry));
-          from = index + 1;
-        }
-        full = page.length === ENTRIES_PER_PAGE;
-      }
-      if (!has("open")) throw new Refusal("too-early");
-    };
-    const [urls, answers] = [this.urls("board"), new Map<number, void>()];
-    const need = this.polled || election.manifest.version === 1 ? 1 : Math.min(2, urls.size);
-    await gather({ urls, ask, belief: majority(election.cards.board.length) }, answers, need, signal).catch(
-      (error: unknown) => {
-        if (!(error instanceof Refusal || (error instanceof NoAnswer && answers.size > 0))) throw error;
-      },
-    );
-    this.polled = true;
-    const entries = [...pollEntries].sort(([a], [b]) => a - b).map(([, entry]) => entry);
-    const extensions = entries.filter((entry) => entry.kind === "extend").map((entry) => entry.deadline);
-    const deadline = Math.max(election.manifest.closes, ...extensions);
-    const stopped = has("stop");
-    // An extension that follows a last call opens the poll again.
-    const closing = entries.some((entry) => entry.kind === "last-call" && (stopped || entry.deadline === deadline));
-    const phase = has("close") ? "closed" : closing ? "closing" : has("open") ? "open" : "early";
-    return { phase, deadline, stopped, extensions, changes: new Changes(entries) };
   }
 
   /**
@@ -199,12 +145,13 @@ export class Board {
     try {
       return await this.get(`/ballot/${hex(credential)}`, MAX_RECEIPT_SIZE, read, signal);
     } catch (error) {
-      if (error instanceof Refusal) return undefined;
+      if (error instanceof Refusal && error.reason === "not-found") return undefined;
       throw error;
     }
   }
 
-  private receipts(body: Uint8Array): Receipt[] {
+  /** Checks each receipt in an answer to `GET /entries`. */
+  receipts(body: Uint8Array): Receipt[] {
     const checked = new Map<string, Checkpoint>();
     return (parseJson(body) as string[]).map((text) => verifyReceipt(this.election, text, checked));
   }

@@ -1,5 +1,5 @@
 /** The changes to the roll, withdrawals and corrections that an election's log holds (changes.md). */
-import type { Entry } from "./entry.ts";
+import { NO_CONTEST, type Entry } from "./entry.ts";
 
 /** A text that can be corrected. Without a contest it is the election's title, and without a candidate a contest's. */
 export interface Place {
@@ -10,9 +10,6 @@ export interface Place {
   /** Whether it is a contest's text or a candidate's statement, and not a title or a name. */
   readonly long?: boolean;
 }
-
-/** What a correct entry has in place of a contest, for the election's title. */
-export const NO_CONTEST = 255;
 
 export class Changes {
   /** Each time that the officer agreed to change the roll: how many members were `added` and `struck`. */

@@ -1,10 +1,12 @@
 /** The bytes and signatures of the log's entries (log.md, and the chapters that add kinds to it). */
 import { Cursor, fromUtf8, join, utf8 } from "./bytes.ts";
-import { NO_CONTEST } from "./changes.ts";
 import { demand, required } from "./failure.ts";
 import { at, generate, majority } from "./lists.ts";
 import type { Election, Role } from "./manifest.ts";
 import { isSignature } from "./signature.ts";
+
+/** What a correct entry has in place of a contest, for the election's title. */
+export const NO_CONTEST = 255;
 
 /** Names bulk data: `rows` rows of `rowSize` bytes, and the SHA-256 of their index. */
 export interface BlobName {

@@ -139,8 +139,8 @@ test("a member sees their own class's contests, with the logo, the introduction 
 
   const hashes = photos.map((photo) => createHash("sha256").update(photo).digest("hex"));
   const asked: string[] = [];
-  page.on("request", (request) => asked.push(...hashes.filter((hash) => request.url().endsWith(hash))));
-  await page.route(`**/chunk/${hashes[1]}`, (route) => answer(route, photos[0] ?? ""));
+  page.on("request", (request) => asked.push(...hashes.filter((hash) => request.url().includes(hash))));
+  await page.route(`**/chunk/${hashes[1]}*`, (route) => answer(route, photos[0] ?? ""));
   await press(page, "start");
   await page.waitForFunction(() => [...document.images].filter((image) => image.naturalWidth === 96).length === 4);
   assert.equal(await page.getByRole("button", { name: "Ben" }).locator("img").count(), 0, "a wrong image is not shown");
@@ -296,16 +296,16 @@ test("the board explains the result, and shows only what was signed", async () =
 
   // One replica's word on forgery is a warning, and hides nothing that was signed.
   const status = (await (await fetch(`${club.url}/status`)).json()) as object;
-  await page.route("**/status", (route) => answer(route, { ...status, excess: 1 }));
+  await page.route("**/status?*", (route) => answer(route, { ...status, excess: 1 }));
   await shows(page, "forgedReportTitle");
   await shows(page, "resultSigned");
 
   const signed = await (await fetch(`${club.url}/result`)).text();
   const changed = signed.replace(`"elected":[3]`, `"elected":[1]`);
   assert.notEqual(changed, signed);
-  await context.route("**/result", (route) => answer(route, changed));
+  await context.route("**/result?*", (route) => answer(route, changed));
   const deceived = await context.open(`${club.url}/board`);
-  for (let tries = 0; tries < 2; tries++) await deceived.waitForRequest("**/result");
+  for (let tries = 0; tries < 2; tries++) await deceived.waitForRequest("**/result?*");
   assert.equal(await deceived.getByText(en.resultSigned).count(), 0);
   await context.close();
 });

@@ -679,7 +679,7 @@ test("the verified count holds exactly those votes, and the board page shows it"
   const context = await device(browser);
   // A result that is not the one signed is passed over.
   const lies = [{ ...result, blank: result.blank + 1 }];
-  await context.route("**/result", (route) => (lies.length > 0 ? answer(route, lies.pop() ?? "") : route.continue()));
+  await context.route("**/result?*", (route) => (lies.length > 0 ? answer(route, lies.pop() ?? "") : route.continue()));
   const page = await context.open(`${cluster.url("board:2")}/board`);
   assert.equal(await fact(page, "blankBallots"), String(result.blank));
   await page.getByRole("heading", { name: "Stage 1 of" }).waitFor();

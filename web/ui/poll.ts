@@ -1,6 +1,8 @@
 /** A page's one live view of the poll: its phase, its deadline and what the officer has changed. */
-import type { Board, Poll } from "../client/board.ts";
+import { useMemo } from "preact/hooks";
+import type { Board } from "../client/board.ts";
 import { chance } from "../client/nodes.ts";
+import { PollReader, type Poll } from "../client/poll.ts";
 import type { Manifest } from "../protocol/manifest.ts";
 import { useWatch } from "./watch.ts";
 
@@ -17,8 +19,9 @@ function pause({ opens, closes_by_hand }: Manifest, { phase, deadline }: Poll): 
 }
 
 export function usePoll(board?: Board): Poll | undefined {
+  const reader = useMemo(() => board && new PollReader(board), [board]);
   return useWatch(
-    async (signal) => board?.poll(signal),
+    async (signal) => reader?.read(signal),
     (poll) => board && poll && pause(board.election.manifest, poll),
     [board],
   ).value;

@@ -1,7 +1,8 @@
 /** The frame of both pages: it reads the link, finds the election, and sets the language. */
 import type { ComponentChildren } from "preact";
 import { useLayoutEffect, useMemo, useState } from "preact/hooks";
-import type { Board, Poll } from "../client/board.ts";
+import type { Board } from "../client/board.ts";
+import type { Poll } from "../client/poll.ts";
 import { publicFragment, readLink, type Link } from "../client/link.ts";
 import { acrossReload, chosenLanguage } from "../client/memory.ts";
 import { hex } from "../protocol/bytes.ts";

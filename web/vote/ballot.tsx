@@ -1,6 +1,6 @@
 /** A member's ballot as it now stands: their own class's contests, without the candidates who have withdrawn. */
 import { useLayoutEffect } from "preact/hooks";
-import type { Poll } from "../client/board.ts";
+import type { Poll } from "../client/poll.ts";
 import type { Voter } from "../client/voter.ts";
 import { at } from "../protocol/lists.ts";
 import type { Contest } from "../protocol/manifest.ts";

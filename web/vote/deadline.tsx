@@ -1,6 +1,6 @@
 /** The page's warnings as the close comes near. */
 import { useLayoutEffect, useState } from "preact/hooks";
-import type { Poll } from "../client/board.ts";
+import type { Poll } from "../client/poll.ts";
 import { Action, Busy, Disclosure, Notice } from "../ui/parts.tsx";
 import { secondsUntil } from "../ui/poll.ts";
 import { guardTaps } from "../ui/taps.ts";

@@ -1,6 +1,7 @@
 /** Everything outside a member's visit: giving the codes, the two checks that need none, and leaving. */
 import { useLayoutEffect, useState } from "preact/hooks";
-import type { Board, Poll } from "../client/board.ts";
+import type { Board } from "../client/board.ts";
+import type { Poll } from "../client/poll.ts";
 import type { Link } from "../client/link.ts";
 import { acrossLetters, acrossReload, chosenLanguage } from "../client/memory.ts";
 import { lockOtherTabs, onLock } from "../client/tabs.ts";

@@ -1,6 +1,6 @@
 /** The shapes that the voting page's screens share. */
 import type { ComponentChildren } from "preact";
-import type { Poll } from "../client/board.ts";
+import type { Poll } from "../client/poll.ts";
 import { spell } from "../protocol/code.ts";
 import type { Election } from "../protocol/manifest.ts";
 import { Code, Fact, Heading, Icon, Progress, type IconName, type Tone } from "../ui/parts.tsx";

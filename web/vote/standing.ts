@@ -1,6 +1,6 @@
 /** Works out how a member's vote stands, from what the browser has stored and what the board says. */
 import { useRef, useState } from "preact/hooks";
-import type { Poll } from "../client/board.ts";
+import type { Poll } from "../client/poll.ts";
 import { LONGEST_GAP_MS } from "../client/casting.ts";
 import { Used } from "../client/claiming.ts";
 import type { Encryption } from "../client/encryption.ts";

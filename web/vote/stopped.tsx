@@ -1,6 +1,7 @@
 /** Why a member cannot go on. Each screen says whether a ballot is saved, and what to do next. */
 import { useState } from "preact/hooks";
-import type { Poll, Proved } from "../client/board.ts";
+import type { Proved } from "../client/board.ts";
+import type { Poll } from "../client/poll.ts";
 import { BadIssuers, Used } from "../client/claiming.ts";
 import { Refusal } from "../client/nodes.ts";
 import { StorageError } from "../client/wallet.ts";

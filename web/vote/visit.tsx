@@ -1,6 +1,7 @@
 /** A member's visit. It chooses the screen from how their vote stands, the poll's phase and their place. */
 import { useLayoutEffect, useMemo } from "preact/hooks";
-import type { Board, Poll } from "../client/board.ts";
+import type { Board } from "../client/board.ts";
+import type { Poll } from "../client/poll.ts";
 import { Voter } from "../client/voter.ts";
 import type { Code } from "../protocol/code.ts";
 import { Busy, Icon } from "../ui/parts.tsx";

@@ -1,7 +1,8 @@
 /** The first screen, which takes one voting code for each registrar. It sends nothing about them. */
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
-import type { Board, Poll } from "../client/board.ts";
+import type { Board } from "../client/board.ts";
+import type { Poll } from "../client/poll.ts";
 import type { Election } from "../protocol/manifest.ts";
 import { readCode, splitCodes, type TypedCode } from "../ui/code.ts";
 import { Field, Form } from "../ui/forms.tsx";

@@ -250,6 +250,18 @@ func TestEndpoints(t *testing.T) {
 	if !bytes.Equal(must(c.get(0, "/manifest")), c.Bytes) || strings.Contains(string(must(c.get(0, "/network"))), "peer") {
 		t.Error("wrong manifest, or a peer address in public")
 	}
+	for known, want := range map[int]int{0: 2, 1: 2, 2: 0, 3: 0} {
+		var listed []string
+		c.check(json.Unmarshal(must(c.get(0, fmt.Sprintf("/entries?kind=approve,open&known=%d&election=%s", known, c.ID))), &listed))
+		if len(listed) != want {
+			t.Errorf("a reader who knows %d of two entries gets %d, not %d", known, len(listed), want)
+		}
+	}
+	for _, path := range []string{"/status", "/checklist", "/checkpoint", "/entries", "/slot/0", "/ballot/" + credential.String(), "/result", "/tile/entries/000.p/1"} {
+		if _, err := c.get(0, path+"?election="+election.Hash{}.String()); codeOf(err) != record.OtherElection {
+			t.Errorf("%s for another election: got %v", path, err)
+		}
+	}
 	for path, want := range map[string]election.Reason{
 		"/healthz":                                    "",
 		"/slot/4000000000":                            "",

@@ -38,7 +38,10 @@ type handler func(http.ResponseWriter, *http.Request) error
 
 func (r *replica) handle(h handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, req *http.Request) {
-		if err := h(w, req); err != nil {
+		// A page that was left open must not take a later election's answers for its own.
+		if wanted := req.URL.Query().Get(record.ElectionQuery); wanted != "" && wanted != r.e.ID.String() {
+			r.node.Refuse(w, req, record.Problemf(record.OtherElection, "this replica holds another election, %s", r.e.ID))
+		} else if err := h(w, req); err != nil {
 			r.node.Refuse(w, req, r.failIfDamaged(err))
 		}
 	}
@@ -171,10 +174,6 @@ func (r *replica) serveTile(w http.ResponseWriter, req *http.Request) error {
 	if err != nil {
 		return record.Problemf(record.NotFound, "%v", err)
 	}
-	wanted := req.URL.Query().Get(record.ElectionQuery)
-	if wanted != "" && wanted != r.e.ID.String() {
-		return record.Problemf(record.NotFound, "this replica holds another election, %s", r.e.ID)
-	}
 	c, err := r.latest(req.Context(), 0, lookupWait)
 	if err != nil {
 		return err
@@ -192,7 +191,7 @@ func (r *replica) serveTile(w http.ResponseWriter, req *http.Request) error {
 		return err
 	}
 	node.Charge(req.Context(), len(data))
-	if wanted != "" {
+	if req.URL.Query().Get(record.ElectionQuery) != "" {
 		w.Header().Set("Cache-Control", "public, max-age=31536000, immutable")
 	}
 	return reply(w, binaryType, data)

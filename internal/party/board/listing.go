@@ -80,6 +80,10 @@ func (l *listing) selected(req *http.Request) (indexes []int64, err error) {
 	if err != nil {
 		return nil, err
 	}
+	known, err := number("known", req.FormValue("known"), 0)
+	if err != nil {
+		return nil, err
+	}
 	var kinds []election.Kind
 	for name := range strings.FieldsFuncSeq(req.FormValue("kind"), func(c rune) bool { return c == ',' }) {
 		kind, err := election.ParseKind(name)
@@ -92,12 +96,16 @@ func (l *listing) selected(req *http.Request) (indexes []int64, err error) {
 	}
 	for _, notice := range l.state.Notices(from) {
 		if (kinds == nil || slices.Contains(kinds, notice.Entry.Kind())) && (class < 0 || election.ForClass(notice.Entry, int(class))) {
-			if indexes = append(indexes, notice.Index); len(indexes) == record.MaxListed {
+			if indexes = append(indexes, notice.Index); int64(len(indexes)) > max(known, record.MaxListed) {
 				break
 			}
 		}
 	}
-	return indexes, nil
+	// Every voter asks twice whether the ballot has changed, so "no" must cost almost nothing.
+	if int64(len(indexes)) <= known {
+		return nil, nil
+	}
+	return indexes[:min(len(indexes), record.MaxListed)], nil
 }
 
 // cacheOver returns a cache whose checkpoint covers indexes, which are in rising order.

@@ -15,6 +15,8 @@ const (
 	Busy election.Reason = "busy"
 	// NotFound is a path that the server does not have, or not yet.
 	NotFound election.Reason = "not-found"
+	// OtherElection refuses a reader who names an election that the replica does not hold.
+	OtherElection election.Reason = "other-election"
 )
 
 // Problem is the body of every HTTP answer that is not a success.
@@ -61,7 +63,7 @@ func WriteProblem(w http.ResponseWriter, err error) {
 		status = http.StatusRequestEntityTooLarge
 	case election.Taken:
 		status = http.StatusConflict
-	case NotFound:
+	case NotFound, OtherElection:
 		status = http.StatusNotFound
 	case Busy:
 		status = http.StatusServiceUnavailable
