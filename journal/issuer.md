@@ -55,3 +55,19 @@ that cannot write signs nothing. The figures in [performance](../docs/performanc
 
 A first version ended the process when it saw a fork. The test of a wiped issuer showed why that is wrong: the issuers on the first branch had
 gone, so nobody showed it that branch. Now they stay up, refuse to sign, and keep serving their heads.
+
+## A restart that does not read the log again
+
+When all five issuers restarted at 6 million members, nobody could vote for over 50 s at 1 Gbit/s, and for 237 s at 200 Mbit/s. Each downloaded the roll and the whole log, though it had read both before.
+
+| option | on disk at 6 million | why not |
+| --- | --- | --- |
+| Keep the log's tiles, and check them against the head as a download is checked | 2.6 GB | It hashes 12 million entries at each start, most of them ballots that an issuer has no use for. |
+| Write the state machine's memory out now and then | 0.5 GB, written whole each time | Every field of the state would need a stored form, and a new field that was forgotten would change a rule without notice. |
+| Append the parties' entries and a digest of each claim, and keep the roll's chunks (built) | 0.5 GB, written once | |
+
+The saved items go through the same state machine as the log did. The log's own hashes cannot vouch for them, since the ballots are left out. So an HMAC under a secret of the issuer's seals them, together with the
+checkpoint that they reach. The digests' salt now comes from the key too, where it was drawn at each start.
+
+No rule rests on the copy. The checkpoint in the key folder and the other issuers' heads must still extend it, so an old copy only costs time. The file is therefore never synced while the issuer runs.
+The runbook frees an issuer from a lost branch by deleting its head, and a saved log would have kept it there. So an issuer uses no more of the file than its stored head covers.

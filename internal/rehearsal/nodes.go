@@ -71,6 +71,9 @@ func (p *runner) startNode(ctx context.Context, who election.Party, nextPort fun
 	if node.HasData(who.Role) {
 		spec.Command = append(spec.Command, "--data", spec.Data, "--peer-listen", peerListen)
 	}
+	if who.Role == election.Issuer {
+		spec.Command = append(spec.Command, "--data", spec.Data)
+	}
 	if p.servesTLS(who) {
 		spec.Command = append(spec.Command, "--tls-cert", p.path(certificateFile), "--tls-key", p.path(certificateFile))
 	} else {

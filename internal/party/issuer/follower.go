@@ -2,7 +2,6 @@ package issuer
 
 import (
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -11,8 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"hustings/internal/crypto/blindsig"
 	"hustings/internal/crypto/schnorr"
-	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/replay"
@@ -34,13 +33,15 @@ const (
 // when somebody asks for its signature, so a restarting issuer need not check the
 // proofs of millions of members who have already voted.
 type follower struct {
-	e      *election.Election
-	chunks chunk.Source
-	tail   *record.Tail
+	e     *election.Election
+	tail  *record.Tail
+	saved *savedLog
 	// store makes a checkpoint durable.
 	store func(record.Checkpoint) error
 	// warn is told of each failure that the follower will try to get past.
 	warn func(error)
+	// padded is applySaved's buffer.
+	padded []byte
 	// state has applied every entry but the ballots, so its indexes are not the log's.
 	state *election.State
 
@@ -66,11 +67,8 @@ type digest [10]byte
 
 const digestPage = 1 << 15
 
-func newFollower(e *election.Election, board *record.Client, store func(record.Checkpoint) error, warn func(error)) *follower {
-	f := &follower{e: e, chunks: board.Chunks(), tail: board.NewTail(), store: store, warn: warn, state: election.NewState(e)}
-	_, _ = rand.Read(f.salt[:]) // It never fails.
-	return f
-}
+// claimEnd is the size of a claim's last fields, for which the saved log has its digest.
+const claimEnd = len(blindsig.Blinded{}) + schnorr.ProofSize
 
 // digestOf hashes a claim without the proof at its end, since one claim can have many valid proofs.
 func (f *follower) digestOf(c claim) digest {
@@ -88,16 +86,16 @@ func (f *follower) isFirst(c claim) bool {
 	return page < len(f.digests) && f.digests[page][c.Slot%digestPage] == d && !f.unstored[c.Slot]
 }
 
-func (f *follower) recordFirst(c claim) {
-	page, d := c.Slot/digestPage, f.digestOf(c)
+func (f *follower) recordFirst(slot int, d digest) {
+	page := slot / digestPage
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for page >= len(f.digests) {
 		f.digests = append(f.digests, new([digestPage]digest))
 	}
-	f.digests[page][c.Slot%digestPage] = d
+	f.digests[page][slot%digestPage] = d
 	if f.unstored != nil {
-		f.unstored[c.Slot] = true
+		f.unstored[slot] = true
 	}
 }
 
@@ -180,6 +178,7 @@ func (f *follower) run(ctx context.Context, known []record.Checkpoint, caughtUp 
 		if caughtUp(); closed {
 			return nil
 		}
+		f.saved.seal(target)
 	}
 	return err
 }
@@ -215,12 +214,16 @@ func (f *follower) apply(ctx context.Context, entries [][]byte) error {
 		entries, after = entries[:end], errClosed
 	}
 	applier := replay.Applier{
-		State: f.state, Chunks: f.chunks,
+		State: f.state, Chunks: f.saved,
 		Trusts: func(_ int64, kind election.Kind) bool { return kind == election.KindClaim },
 		Applied: func(_ int64, c election.Checked) error {
+			item := c.Raw
 			if entry, ok := c.Entry.(*election.Claim); ok {
-				f.recordFirst(claim{entry, c.Raw})
+				d := f.digestOf(claim{entry, c.Raw})
+				f.recordFirst(entry.Slot, d)
+				item = slices.Concat(item[:len(item)-claimEnd], d[:])
 			}
+			f.saved.add(item)
 			return nil
 		},
 	}
@@ -231,4 +234,22 @@ func (f *follower) apply(ctx context.Context, entries [][]byte) error {
 		return fmt.Errorf("%w: %w", errInvalidLog, err)
 	}
 	return after
+}
+
+// applySaved takes in an item of the saved log, which was checked when it was first read.
+func (f *follower) applySaved(ctx context.Context, item []byte) error {
+	if election.Kind(item[0]) == election.KindClaim {
+		// The digest stands where the blinded credential begins, and zeros fill the rest.
+		f.padded = append(append(f.padded[:0], item...), make([]byte, claimEnd-len(digest{}))...)
+		item = f.padded
+	}
+	c := f.e.Vouch(item)
+	if entry, ok := c.Entry.(*election.Claim); ok {
+		f.recordFirst(entry.Slot, digest(entry.Blinded[:]))
+	}
+	outcome, err := (&replay.Applier{State: f.state, Chunks: f.saved}).Apply(ctx, c)
+	if outcome.Refusal != nil {
+		return outcome.Refusal
+	}
+	return err
 }

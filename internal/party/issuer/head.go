@@ -2,6 +2,7 @@ package issuer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -40,6 +41,9 @@ func (is *issuer) file(ending string) string {
 // go on serving its head, or an issuer that has lost its own could follow the other branch.
 func (is *issuer) follow(ctx context.Context) error {
 	began := time.Now()
+	if err := is.resume(ctx, filepath.Join(cmp.Or(is.DataDir, is.KeyDir), is.Election.ID.String()+savedFolder)); err != nil {
+		return err
+	}
 	err := is.follower.run(ctx, append(is.otherHeads(ctx), is.storedHead), func() {
 		is.Log.Info("has caught up with the log", "entries", is.follower.head.Load().N, "seconds", time.Since(began).Seconds())
 		close(is.caughtUp)

@@ -13,7 +13,8 @@
 //     a forked board could show the issuers different first claims, and a member with
 //     two slots could combine the separate shares into three credentials.
 //
-// An issuer that loses its disk needs only its key folder and the board to recover.
+// An issuer saves what it has read, so a restart takes seconds. No rule rests on that copy: an issuer
+// that loses it needs only its key folder and the board to recover.
 package issuer
 
 import (
@@ -64,6 +65,7 @@ type issuer struct {
 }
 
 // Run takes part in generating the credential keys, and serves POST /claim until ctx ends.
+// It saves what it reads under the node's data folder, or under its key folder if it has none.
 func Run(ctx context.Context, n *node.Node) error {
 	e := n.Election
 	is := &issuer{
@@ -72,7 +74,12 @@ func Run(ctx context.Context, n *node.Node) error {
 		shares:    admission.NewAwaited[[]dkg.Scalar]("this issuer is reading the log, or the issuers have not finished generating their key"),
 		others:    hedge.NewPool(len(e.Issuers), 100*time.Millisecond, time.Second),
 	}
-	is.follower, is.storedHead = newFollower(e, n.Board, is.storeHead, is.throttledWarning("cannot follow the board's log")), is.loadHead()
+	salt := n.Key.Secret(e.ID, "claim digests")
+	is.storedHead, is.follower = is.loadHead(), &follower{
+		e: e, tail: n.Board.NewTail(), state: election.NewState(e), salt: [16]byte(salt[:]),
+		store: is.storeHead, warn: is.throttledWarning("cannot follow the board's log"),
+		saved: &savedLog{board: n.Board.Chunks(), warn: is.throttledWarning("cannot save what it reads, so its next start will be slow")},
+	}
 	is.halted, is.halt = context.WithCancelCause(context.Background())
 	is.answerQueue, is.signQueue = batch.New(answerOptions, is.answerBatch), batch.New(signOptions, is.signGroups)
 	for i := range is.channels {
@@ -88,7 +95,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	n.Health = func() error {
 		return cmp.Or(context.Cause(is.halted), is.shares.Ready(), is.follower.health(), handler.Health())
 	}
-	return n.Serve(ctx, is.follow, is.generateKeys)
+	return errors.Join(n.Serve(ctx, is.follow, is.generateKeys), is.follower.saved.close())
 }
 
 // throttledWarning returns a function that logs a failure which may repeat many times a second.

@@ -41,6 +41,12 @@ func (c *Client) NewTail() *Tail {
 	return &Tail{log: log, steps: hedge.NewPool(len(c.replicas), 100*time.Millisecond, time.Second)}
 }
 
+// Resume makes a new Tail go on after a checkpoint, whose entries the caller has from an earlier run.
+func (t *Tail) Resume(c Checkpoint) {
+	t.log.Recall(c)
+	t.edge = edge{size: c.N}
+}
+
 // Latest returns one replica's checkpoint, and asks a different replica at each call.
 // It does not compare the checkpoint with the log so far.
 func (t *Tail) Latest(ctx context.Context) (Checkpoint, error) {
