@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"hustings/internal/protocol/chunk"
@@ -30,6 +31,8 @@ type blobs struct {
 	swarm *chunk.Swarm
 	// goodKeys holds the hash of each chunk of the roll whose keys are checked.
 	goodKeys sync.Map
+	// runBlobKeeper has looked at the entries before seen, and lacks a blob of unheld of them.
+	seen, unheld atomic.Int64
 }
 
 // fetchAndSync returns once an entry's blobs are whole and durable here. It returns an
@@ -131,8 +134,10 @@ func (r *replica) runBlobKeeper(ctx context.Context) error {
 		for _, notice := range r.state.Notices(next) {
 			next = notice.Index + 1
 			if election.Blobs(notice.Entry) != nil {
+				r.blobs.unheld.Add(1)
 				r.tasks.Go(func() { r.keep(ctx, notice.Entry) })
 			}
+			r.blobs.seen.Store(next)
 		}
 		if !wait.For(ctx, changed) {
 			return nil
@@ -143,14 +148,18 @@ func (r *replica) runBlobKeeper(ctx context.Context) error {
 func (r *replica) keep(ctx context.Context, entry election.Entry) {
 	for {
 		err := r.blobs.fetchAndSync(ctx, entry, false)
+		r.blobs.unheld.Add(-1)
 		if _, refused := errors.AsType[*election.Refusal](err); refused || ctx.Err() != nil {
 			return
 		}
 		if err != nil {
 			_ = r.fail(fmt.Errorf("store a blob: %w", err))
 		}
-		if !wait.Sleep(ctx, scrubGap) {
-			return
+		for whole := true; whole; whole = r.blobs.store.Sync(ctx, election.Blobs(entry)...) == nil {
+			if !wait.Sleep(ctx, scrubGap) {
+				return
+			}
 		}
+		r.blobs.unheld.Add(1)
 	}
 }

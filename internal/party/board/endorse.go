@@ -3,6 +3,7 @@ package board
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"hustings/internal/party/board/consensus"
@@ -35,17 +36,42 @@ func (r *replica) runEndorser(ctx context.Context) error {
 		if r.signedSize() >= awaited {
 			awaited, awaitedSince = r.applied.Load().N, time.Now()
 		}
-		if !r.serving() {
-			continue
+		r.stalled.Store(time.Since(awaitedSince) >= signingTimeout)
+		var entry election.Entry
+		if r.serving() {
+			entry = r.due(timetable)
 		}
-		summary := r.state.Summary()
-		served := r.lackingServices() == nil && time.Since(awaitedSince) < signingTimeout
-		entry := timetable.due(moment{time.Now(), r.now(), summary, served})
-		if counted := r.counted.Load(); counted != nil && summary.Phase == election.Mixing && r.unchecked.Load().size() == 0 {
-			entry = counted.entry
-		}
-		r.endorse(cmp.Or(r.dueRestart(), entry))
+		r.endorse(entry, timetable.backlogAt(time.Now()))
 	}
+}
+
+// due returns the entry that this replica thinks is due, or nil.
+func (r *replica) due(timetable *timetable) election.Entry {
+	summary := r.state.Summary()
+	outage, _ := r.outage()
+	entry := timetable.due(moment{time.Now(), r.now(), summary, outage == nil})
+	timetable.backlog = min(timetable.backlog, r.majorityBacklog())
+	r.held.Set(timetable.held)
+	if counted := r.counted.Load(); counted != nil && summary.Phase == election.Mixing && r.unchecked.Load().size() == 0 {
+		entry = counted.entry
+	}
+	return cmp.Or(r.dueRestart(), entry)
+}
+
+// majorityBacklog returns the shortest backlog that a majority of the others do not exceed. That
+// majority would close the poll without this replica anyway. So adopting it takes no time from voters,
+// and keeps replicas that were away in turn, or whose clocks were wrong, from adding up to an outage.
+func (r *replica) majorityBacklog() time.Duration {
+	var backlogs []int64
+	for replica := range r.peers {
+		if told := r.peers[replica].Load().endorsement.size; replica != r.self && r.hears(replica) && told > 0 {
+			backlogs = append(backlogs, min(told-1, int64(maxBacklog/time.Second)))
+		}
+	}
+	if slices.Sort(backlogs); len(backlogs) < election.Majority(len(r.peers)) {
+		return maxBacklog
+	}
+	return time.Duration(backlogs[election.Majority(len(r.peers))-1]) * time.Second
 }
 
 // serving reports whether the board can give receipts, as far as this replica can tell.
@@ -64,10 +90,12 @@ func (r *replica) unheard() (replicas []int) {
 	return replicas
 }
 
-func (r *replica) endorse(entry election.Entry) {
-	own := frame{kind: frameIdle}
+// endorse tells the other replicas what is due, if anything is. The frame's size is one more
+// than the backlog in seconds, rounded up, so that a frame of zeros says nothing.
+func (r *replica) endorse(entry election.Entry, backlog time.Duration) {
+	own := frame{kind: frameIdle, size: 1 + int64((backlog+time.Second-1)/time.Second)}
 	if entry != nil {
-		own = frame{kind: frameEndorsement, signature: r.e.Endorse(entry, r.self, r.key).Signature}
+		own.kind, own.signature = frameEndorsement, r.e.Endorse(entry, r.self, r.key).Signature
 	}
 	if own != r.peers[r.self].Load().endorsement {
 		r.peers[r.self].Set(peerView{endorsement: own})
@@ -77,8 +105,9 @@ func (r *replica) endorse(entry election.Entry) {
 	}
 	var endorsements []election.Endorsement
 	for replica := range r.peers {
+		// A replica that has fallen silent cannot take back what it signed by a wrong clock.
 		f := r.peers[replica].Load().endorsement
-		if by := (election.Endorsement{Replica: replica, Signature: f.signature}); f.kind == frameEndorsement && r.e.Endorses(entry, by) {
+		if by := (election.Endorsement{Replica: replica, Signature: f.signature}); f.kind == frameEndorsement && r.hears(replica) && r.e.Endorses(entry, by) {
 			endorsements = append(endorsements, by)
 		}
 	}

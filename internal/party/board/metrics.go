@@ -30,6 +30,12 @@ func newMetrics(r *replica) *metrics {
 	gauge("unchecked_entries", "Entries from other replicas that await a check.", func() int64 { return r.unchecked.Load().size() })
 	gauge("waiting_entries", "Submitted entries that have no outcome yet.", func() int64 { return int64(r.tickets.waiting()) })
 	gauge("replicas_up", "Replicas that have joined and can be heard.", func() int64 { return int64(len(r.peers) - len(r.unheard())) })
+	gauge("can_vote", "1 if a member could finish voting now, and otherwise 0.", func() int64 {
+		if r.cannotVote() != nil {
+			return 0
+		}
+		return 1
+	})
 	gauge("leader", "The leader's number, or 0.", func() int64 {
 		status, _ := r.consensus.Status()
 		return int64(status.Leader + 1)

@@ -116,6 +116,7 @@ type replica struct {
 	metrics   *metrics
 
 	issuers, intakes *service
+	witnesses        *service
 	prober           checklist.Prober
 	askHealth        func(context.Context, election.Party) error
 
@@ -126,6 +127,8 @@ type replica struct {
 	checkpoint    wait.Value[*record.Checkpoint] // nil until one stands after the replica joins
 	counted       wait.Value[*counted]
 	turnout       wait.Value[[]record.Turnout]
+	closing       wait.Value[record.Closing]
+	held          wait.Value[record.Hold]
 	mixers        wait.Value[[]record.MixerReport]
 	peers         []wait.Value[peerView] // indexed by replica; this replica's own element holds only its endorsement
 	wakeEndorser  wait.Signal
@@ -138,6 +141,7 @@ type replica struct {
 	liars             liars              // only runNotary changes it
 	knownCommit       uint64             // see consensus.Config
 	replayed          atomic.Bool
+	stalled           atomic.Bool  // an entry has waited too long for a checkpoint
 	submitting        atomic.Int64 // bytes of the submissions in progress
 	distrustFollowers bool         // only Restore uses it
 
@@ -178,6 +182,7 @@ func open(n *node.Node, options Options) (*replica, error) {
 		r.askHealth = n.AskHealth
 	}
 	r.issuers, r.intakes = r.newService(election.Issuer, e.IssuerThreshold), r.newService(election.Intake, 1)
+	r.witnesses = r.newService(election.Mixer, r.quorum.Cosigners)
 	if err := r.openLog(); err != nil {
 		return nil, err
 	}
@@ -248,7 +253,8 @@ func (r *replica) openRest(options Options) error {
 		return err
 	}
 	r.metrics = newMetrics(r)
-	r.node.Health = r.health
+	r.node.Health, r.node.Lacks = r.health, r.lacks
+	r.node.HandleFunc("GET /can-vote", r.handle(r.serveCanVote))
 	r.addRoutes(cmp.Or(options.ReadRate, DefaultReadRate))
 	return nil
 }

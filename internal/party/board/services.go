@@ -2,6 +2,7 @@ package board
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -12,7 +13,7 @@ import (
 )
 
 const (
-	// healthPoll is how often a replica asks each issuer and intake node for its
+	// healthPoll is how often a replica asks each issuer, intake node and mixer for its
 	// health. A good answer counts for healthLife from when it was asked for.
 	healthPoll    = 400 * time.Millisecond
 	healthLife    = 1200 * time.Millisecond
@@ -44,8 +45,8 @@ type healthAnswer struct {
 func (r *replica) newService(role election.Role, need int) *service {
 	s, listed := new(service), 0
 	for i, url := range r.node.Network.URLs(r.e, role) {
-		s.nodes = append(s.nodes, &serviceNode{party: election.Party{Role: role, Index: i}, listed: url != ""})
-		if url != "" {
+		n := &serviceNode{party: election.Party{Role: role, Index: i}, listed: url != "" || role == election.Mixer}
+		if s.nodes = append(s.nodes, n); n.listed {
 			listed++
 		}
 	}
@@ -53,14 +54,14 @@ func (r *replica) newService(role election.Role, need int) *service {
 	return s
 }
 
-// healthWatches returns the tasks that ask each issuer and intake node for its health, until the close.
+// healthWatches returns the tasks that ask each issuer, intake node and mixer for its health, until the close.
 func (r *replica) healthWatches() []func(context.Context) error {
 	var tasks []func(context.Context) error
-	for _, n := range slices.Concat(r.issuers.nodes, r.intakes.nodes) {
+	for _, n := range slices.Concat(r.issuers.nodes, r.intakes.nodes, r.witnesses.nodes) {
 		tasks = append(tasks, func(ctx context.Context) error {
 			for asked := time.Now(); n.listed && r.state.Summary().Phase < election.Mixing; asked = time.Now() {
 				asking, cancel := context.WithTimeout(ctx, healthTimeout)
-				n.health.Set(healthAnswer{asked, r.askHealth(asking, n.party)})
+				n.health.Set(healthAnswer{asked, r.probe(asking, n.party)})
 				if cancel(); !wait.Sleep(ctx, healthPoll-time.Since(asked)) {
 					break
 				}
@@ -70,6 +71,24 @@ func (r *replica) healthWatches() []func(context.Context) error {
 	}
 	return tasks
 }
+
+// probe says why a node cannot do its part for voters. A mixer's part is to answer as a witness.
+func (r *replica) probe(ctx context.Context, p election.Party) (err error) {
+	switch {
+	case p.Role != election.Mixer:
+		return r.askHealth(ctx, p)
+	case r.quorum.Witnesses > 0:
+		_, err = record.AskHead(ctx, r.e, r.node.Peer(p))
+	default:
+		_, err = record.AskMixer(ctx, r.node.Peer(p), healthTimeout)
+	}
+	if err != nil {
+		return errMixerSilent // The error would name the peer address, which is not for the public.
+	}
+	return nil
+}
+
+var errMixerSilent = errors.New("its peer address does not answer")
 
 // problem says why voters cannot count on the node, or is empty.
 func (n *serviceNode) problem() string {
@@ -95,11 +114,6 @@ func (s *service) lacking() (owed []election.Owed) {
 		return nil
 	}
 	return owed
-}
-
-// lackingServices returns the issuers and intake nodes that are down, if no voter can finish without them.
-func (r *replica) lackingServices() []election.Owed {
-	return append(r.issuers.lacking(), r.intakes.lacking()...)
 }
 
 func (s *service) status(e *election.Election) []record.NodeStatus {

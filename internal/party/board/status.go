@@ -48,16 +48,26 @@ func (r *replica) status() record.Status {
 		s.Waiting, owed = r.electionWaits(s.Summary, mix)
 	}
 	s.WaitingFor = append(s.WaitingFor, owed...)
-	s.HeldOpen = r.heldOpen(s.Summary)
+	if polling(s.Summary) {
+		s.Outage, _ = r.outage()
+		s.CanVote, s.HeldFor = s.Outage == nil, r.heldFor(s.Summary, s.Outage)
+	}
+	s.HeldOpen, s.Closing = s.HeldFor != "", r.closing.Load()
 	return s
 }
 
 func (r *replica) mixerStatus(index int, phase election.Phase, mix verifier.Status) record.MixerStatus {
 	party := election.Party{Role: election.Mixer, Index: index}
-	m := record.MixerStatus{Party: party, Name: r.e.Mixers[index].Name, Stage: r.mixerStage(party, phase, mix), Attempts: r.state.Mixer(index).Attempts}
+	m := record.MixerStatus{NodeStatus: record.NodeStatus{Party: party, Name: r.e.Mixers[index].Name}, Stage: r.mixerStage(party, phase, mix), Attempts: r.state.Mixer(index).Attempts}
 	if reports := r.mixers.Load(); reports != nil {
 		m.Activity, m.Progress, m.Troubles = reports[index].Stage, reports[index].Progress, reports[index].Troubles
 	}
+	if phase < election.Mixing {
+		m.Problem = r.witnesses.nodes[index].problem()
+	} else if m.Activity == record.Unreachable {
+		m.Problem = errMixerSilent.Error()
+	}
+	m.Up = m.Problem == "" && phase < election.Final
 	for _, finding := range mix.Rejected {
 		if finding.Party == party.String() {
 			m.Rejected = append(m.Rejected, finding.Error())
@@ -147,7 +157,7 @@ func (r *replica) electionWaits(s election.Summary, mix verifier.Status) (string
 	if roll := r.state.Proposal(); roll.Added+roll.Struck > 0 {
 		amendment = officer(fmt.Sprintf("amend the roll, to add %d and strike %d as every registrar asks", roll.Added, roll.Struck))
 	}
-	if lacking := r.lackingServices(); lacking != nil && !s.Ended && (s.Phase == election.Voting || s.Phase == election.Closing) {
+	if outage, lacking := r.outage(); outage != nil && !s.Ended && polling(s) {
 		return "No member can vote now. The poll will not close until they have had a grace period.", lacking
 	}
 	switch s.Phase {
@@ -174,12 +184,6 @@ func (r *replica) electionWaits(s election.Summary, mix verifier.Status) (string
 		return r.mixWaits(mix)
 	}
 	return "The result is final.", nil
-}
-
-// heldOpen reports whether an outage is keeping the poll open past its closing time.
-func (r *replica) heldOpen(s election.Summary) bool {
-	overdue := (s.Phase == election.Voting || s.Phase == election.Closing) && r.now().Unix() >= s.Deadline
-	return overdue && (r.lackingServices() != nil && !s.Ended || !r.serving())
 }
 
 // unendorsed lists the replicas that endorse nothing.

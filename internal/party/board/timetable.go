@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 )
 
 const (
@@ -45,6 +46,10 @@ type timetable struct {
 	// voted is when the number of claims and ballots last changed, to entries.
 	voted   time.Time
 	entries int
+	// interrupted says that the current stretch follows an outage.
+	interrupted bool
+	// held says why the last call of due found nothing due although the closing time had passed.
+	held record.Hold
 }
 
 // newTimetable returns the timetable of a replica that last saw voters served at
@@ -64,6 +69,7 @@ type moment struct {
 
 // due returns the entry that is due at a moment, or nil.
 func (t *timetable) due(m moment) election.Entry {
+	t.held = ""
 	if m.Phase == election.Approved && m.clock.Unix() >= t.opens {
 		return &election.Open{}
 	}
@@ -73,26 +79,41 @@ func (t *timetable) due(m moment) election.Entry {
 	t.noteService(m)
 	draining := t.backlog > 0 && m.at.Sub(t.voted) < quietTime && m.Deadline != 0 && !m.Ended
 	inGrace := m.at.Sub(t.since) < t.grace && (m.Phase == election.Closing || !m.Ended)
-	if m.clock.Before(time.Unix(m.Deadline, 0).Add(lastCallDelay)) || inGrace || draining {
-		return nil
-	}
-	if m.Phase == election.Voting {
+	switch {
+	case m.clock.Before(time.Unix(m.Deadline, 0).Add(lastCallDelay)):
+	case inGrace && t.interrupted:
+		t.held = record.HeldForGrace
+	case inGrace:
+	case draining:
+		t.held = record.HeldForBacklog
+	case m.Phase == election.Voting:
 		return &election.LastCall{Deadline: m.Deadline}
+	default:
+		return &election.Close{Deadline: m.Deadline}
 	}
-	return &election.Close{Deadline: m.Deadline}
+	return nil
+}
+
+// backlogAt returns the backlog that there would be if voters were served again at a time.
+func (t *timetable) backlogAt(at time.Time) time.Duration {
+	switch gap := max(at.Sub(t.last), 0); {
+	case t.last.IsZero():
+		return 0
+	case gap > shortestOutage:
+		return min(t.backlog+min(gap, maxBacklog), maxBacklog)
+	default:
+		return max(t.backlog-gap, 0)
+	}
 }
 
 func (t *timetable) noteService(m moment) {
-	switch gap := m.at.Sub(t.last); {
-	case t.last.IsZero():
-	case gap > shortestOutage:
-		t.since, t.backlog = m.at, min(t.backlog+gap, maxBacklog)
-	default:
-		t.backlog = max(t.backlog-gap, 0)
-	}
 	if m.Phase != t.phase {
-		t.phase, t.since = m.Phase, m.at
+		t.phase, t.since, t.interrupted = m.Phase, m.at, false
 	}
+	if !t.last.IsZero() && m.at.Sub(t.last) > shortestOutage {
+		t.since, t.interrupted = m.at, true
+	}
+	t.backlog = t.backlogAt(m.at)
 	if entries := m.Claims + m.Ballots; entries != t.entries {
 		t.entries, t.voted = entries, m.at
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 )
 
 func TestTimetable(t *testing.T) {
@@ -76,6 +77,25 @@ func TestOnlyABreakOfMoreThanASecondIsAnOutage(t *testing.T) {
 		}
 		if now.Unix() != want {
 			t.Errorf("after a break of %v, the last call is due at %d, not %d", length, now.Unix(), want)
+		}
+	}
+}
+
+func TestWhyAPollIsHeldOpen(t *testing.T) {
+	// The replica's last run ended by a clock that was an hour ahead.
+	table := newTimetable(&election.Election{Manifest: election.Manifest{GraceSeconds: 30}}, time.Unix(3700, 0))
+	s := election.Summary{Phase: election.Voting, Deadline: 200}
+	for now := int64(100); now < 400; now++ {
+		s.Ballots++
+		due := table.due(moment{time.Unix(now, 0), time.Unix(now, 0), s, now < 150 || now >= 250})
+		var want record.Hold
+		if now >= 250 && now < 280 {
+			want = record.HeldForGrace
+		} else if now >= 280 && now < 351 {
+			want = record.HeldForBacklog
+		}
+		if table.held != want || (due != nil) != (now >= 351) {
+			t.Fatalf("at %d the poll is held for %q, and %v is due", now, table.held, due)
 		}
 	}
 }

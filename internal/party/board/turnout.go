@@ -13,7 +13,7 @@ import (
 	"hustings/internal/util/wait"
 )
 
-// The log holds no times, so each replica records the turnout chart by its own clock.
+// The log holds no times, so each replica records the turnout chart, and when the poll closed, by its own clock.
 const (
 	turnoutVersion = 1
 	// turnoutPoints is about how many points span the poll so far.
@@ -27,6 +27,7 @@ type turnoutChart struct {
 	Version int             `json:"version"`
 	Points  json.RawMessage `json:"points"`
 	CRC     uint32          `json:"crc"`
+	record.Closing
 }
 
 // loadTurnout reads the chart of earlier runs. One that is missing or damaged starts afresh.
@@ -37,6 +38,7 @@ func (r *replica) loadTurnout() {
 	if json.Unmarshal(data, &chart) == nil && chart.Version == turnoutVersion &&
 		chart.CRC == crc32.ChecksumIEEE(chart.Points) && json.Unmarshal(chart.Points, &points) == nil {
 		r.turnout.Set(points)
+		r.closing.Set(chart.Closing)
 	}
 }
 
@@ -53,7 +55,7 @@ func (r *replica) saveTurnout() error {
 	if err != nil {
 		return err
 	}
-	data, err := json.Marshal(turnoutChart{turnoutVersion, points, crc32.ChecksumIEEE(points)})
+	data, err := json.Marshal(turnoutChart{turnoutVersion, points, crc32.ChecksumIEEE(points), r.closing.Load()})
 	if err != nil {
 		return err
 	}
@@ -62,11 +64,18 @@ func (r *replica) saveTurnout() error {
 
 // runTurnout notes the turnout from the opening to the close.
 func (r *replica) runTurnout(ctx context.Context) error {
-	for saved := time.Now(); r.state.Summary().Phase < election.Mixing; {
+	// watched is the phase at the last look, if the replica was up to date then.
+	watched := election.Unstarted
+	for saved, s := time.Now(), r.state.Summary(); s.Phase < election.Mixing; {
 		running := wait.Sleep(ctx, turnoutGap)
-		s := r.state.Summary()
+		s = r.state.Summary()
+		now := r.now().Unix()
 		if r.joined.Load() && s.Phase >= election.Voting {
-			r.turnout.Set(withPoint(r.turnout.Load(), record.Turnout{Time: r.now().Unix(), Claims: s.Claims, Ballots: s.Ballots}))
+			r.turnout.Set(withPoint(r.turnout.Load(), record.Turnout{Time: now, Claims: s.Claims, Ballots: s.Ballots}))
+		}
+		r.closing.Set(withClosing(r.closing.Load(), watched, s.Phase, now))
+		if watched = s.Phase; r.health() != nil {
+			watched = election.Unstarted
 		}
 		if !running {
 			break
@@ -81,8 +90,10 @@ func (r *replica) runTurnout(ctx context.Context) error {
 	return r.saveTurnout()
 }
 
-// withPoint returns a chart that ends at latest, thinned to even steps.
+// withPoint returns a chart that ends at latest, thinned to even steps. It drops the points
+// that a clock which has since been put back has left in the future.
 func withPoint(points []record.Turnout, latest record.Turnout) []record.Turnout {
+	points = slices.DeleteFunc(slices.Clone(points), func(p record.Turnout) bool { return p.Time > latest.Time })
 	if len(points) == 0 {
 		return []record.Turnout{latest}
 	}
@@ -90,7 +101,21 @@ func withPoint(points []record.Turnout, latest record.Turnout) []record.Turnout 
 	for step <= (latest.Time-start-1)/turnoutPoints {
 		step *= 2
 	}
-	return append(slices.CompactFunc(slices.Clone(points), func(a, b record.Turnout) bool {
+	return append(slices.CompactFunc(points, func(a, b record.Turnout) bool {
 		return (a.Time-start)/step == (b.Time-start)/step
 	}), latest)
+}
+
+// withClosing notes the time of a last call or a close that came between two looks.
+func withClosing(c record.Closing, before, after election.Phase, now int64) record.Closing {
+	if after <= election.Voting {
+		return record.Closing{} // An extension undoes a last call.
+	}
+	if before == election.Voting {
+		c.LastCallAt = now
+	}
+	if before >= election.Voting && after >= election.Mixing {
+		c.ClosedAt = now
+	}
+	return c
 }

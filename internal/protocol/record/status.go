@@ -15,6 +15,7 @@ import (
 
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
+	"hustings/internal/util/parallel"
 )
 
 const (
@@ -48,8 +49,14 @@ type Status struct {
 	Mixers  []MixerStatus `json:"mixers"`
 	// Codes holds each registrar's word on how many codes it has sent. Version 1 has none.
 	Codes []election.Delivery `json:"codes,omitempty"`
-	// HeldOpen says that the closing time has passed, and an outage keeps the poll open.
+	// CanVote says that the poll is open, and that a member could finish voting now. If the poll is open
+	// and none could, Outage lists what too few work of: "board", "mixers", "issuers" or "intakes".
+	CanVote bool     `json:"can_vote"`
+	Outage  []string `json:"outage,omitempty"`
+	// HeldOpen says that the closing time has passed, and that an outage keeps the poll open. HeldFor says how.
 	HeldOpen bool `json:"held_open"`
+	HeldFor  Hold `json:"held_for,omitempty"`
+	Closing
 	// Troubles names the peers that fail to supply this replica with bulk data.
 	Troubles []chunk.Trouble `json:"troubles,omitempty"`
 	// Turnout is what this replica saw at some moments of the poll, oldest first.
@@ -59,6 +66,44 @@ type Status struct {
 	// parties, if any, who must act for that.
 	Waiting    string          `json:"waiting"`
 	WaitingFor []election.Owed `json:"waiting_for"`
+}
+
+// Hold is a reason why a poll is still open after its closing time.
+type Hold string
+
+// The reasons, in the order in which they follow one another.
+const (
+	HeldForOutage  Hold = "outage"  // no member can vote now
+	HeldForGrace   Hold = "grace"   // members can vote again, and have not had a grace period yet
+	HeldForBacklog Hold = "backlog" // members who waited through the outage are still coming
+)
+
+// Closing says when the poll really stopped taking claims, and then ballots, in seconds since 1970. The
+// log holds no times, so this is the word of replicas. A time is 0 if they have not seen it pass.
+type Closing struct {
+	LastCallAt int64 `json:"last_call_at,omitempty"`
+	ClosedAt   int64 `json:"closed_at,omitempty"`
+}
+
+// AskClosing returns the median of the times that the replicas give. It fails only if none answers.
+func AskClosing(ctx context.Context, replicas []chunk.Peer) (Closing, error) {
+	statuses, errs := parallel.Map(replicas, func(replica chunk.Peer) (*Status, error) { return AskStatus(ctx, replica, statusTimeout) })
+	if !slices.Contains(errs, nil) {
+		return Closing{}, errors.Join(append([]error{errors.New("no replica answers")}, errs...)...)
+	}
+	median := func(of func(*Status) int64) int64 {
+		var times []int64
+		for _, s := range statuses {
+			if s != nil && of(s) > 0 {
+				times = append(times, of(s))
+			}
+		}
+		if slices.Sort(times); times == nil {
+			return 0
+		}
+		return times[len(times)/2]
+	}
+	return Closing{median(func(s *Status) int64 { return s.LastCallAt }), median(func(s *Status) int64 { return s.ClosedAt })}, nil
 }
 
 // ReplicaStatus is what the answering replica knows of another, or of itself.
@@ -71,7 +116,7 @@ type ReplicaStatus struct {
 	Signed int64 `json:"signed"`
 }
 
-// NodeStatus is what the answering replica hears from an issuer or intake node.
+// NodeStatus is what the answering replica hears from an issuer, intake node or mixer.
 type NodeStatus struct {
 	Party election.Party `json:"party"`
 	Name  string         `json:"name"`
@@ -82,10 +127,9 @@ type NodeStatus struct {
 
 // MixerStatus is how far a mixer has come, as the record shows it.
 type MixerStatus struct {
-	Party    election.Party `json:"party"`
-	Name     string         `json:"name"`
-	Stage    MixerStage     `json:"stage"`
-	Attempts int            `json:"attempts"`
+	NodeStatus
+	Stage    MixerStage `json:"stage"`
+	Attempts int        `json:"attempts"`
 	// Activity and Progress are the mixer's own word during the mix: the Stage and
 	// Progress of its MixerReport, or Unreachable.
 	Activity string  `json:"activity,omitempty"`
@@ -182,6 +226,11 @@ func (s *Status) WriteText(w io.Writer) error {
 		fmt.Fprintf(table, "INSECURE: the suite is %s\n", s.Suite)
 	}
 	fmt.Fprintf(table, "election\t%s\nphase\t%s, according to %s\n", s.Election, s.Phase, s.Replica)
+	if s.CanVote {
+		fmt.Fprintf(table, "voting\tmembers can vote now\n")
+	} else if s.Outage != nil {
+		fmt.Fprintf(table, "voting\tNO MEMBER CAN VOTE NOW\n")
+	}
 	fmt.Fprintf(table, "turnout\t%d members, %d claims, %d ballots\n\n", s.Members, s.Claims, s.Ballots)
 	for i, d := range s.Codes {
 		if s.Phase < election.Mixing {
@@ -198,11 +247,7 @@ func (s *Status) WriteText(w io.Writer) error {
 		fmt.Fprintf(table, "%s\t%s\t%s, signed %d entries\n", r.Party, r.Name, state, r.Signed)
 	}
 	for _, n := range slices.Concat(s.Issuers, s.Intakes) {
-		state := "up"
-		if !n.Up {
-			state = "DOWN: " + strings.Join(strings.Fields(n.Problem), " ")
-		}
-		fmt.Fprintf(table, "%s\t%s\t%s\n", n.Party, n.Name, state)
+		n.writeLine(table)
 	}
 	for _, m := range s.Mixers {
 		state := string(m.Stage)
@@ -213,6 +258,8 @@ func (s *Status) WriteText(w io.Writer) error {
 		}
 		if s.Phase >= election.Mixing {
 			fmt.Fprintf(table, "%s\t%s\t%s\n", m.Party, m.Name, strings.Join(append([]string{state}, m.Rejected...), "; "))
+		} else {
+			m.writeLine(table)
 		}
 	}
 	writeTroubles(table, s.Replica, s.Troubles)
@@ -228,6 +275,14 @@ func (s *Status) WriteText(w io.Writer) error {
 	}
 	_, err := io.WriteString(w, Printable(text.String()))
 	return err
+}
+
+func (n NodeStatus) writeLine(w io.Writer) {
+	state := "up"
+	if !n.Up {
+		state = "DOWN: " + strings.Join(strings.Fields(n.Problem), " ")
+	}
+	fmt.Fprintf(w, "%s\t%s\t%s\n", n.Party, n.Name, state)
 }
 
 func writeTroubles(w io.Writer, reader election.Party, troubles []chunk.Trouble) {

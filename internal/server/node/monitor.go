@@ -31,7 +31,7 @@ func Version() string { return cmp.Or(version, "unknown") }
 func (n *Node) operatorRoutes() http.Handler {
 	routes := http.NewServeMux()
 	routes.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 2}))
-	routes.HandleFunc("GET /healthz", n.serveHealth)
+	routes.HandleFunc("GET /healthz", serveHealth(n.health))
 	return routes
 }
 
@@ -75,19 +75,26 @@ func ReadClock(header http.Header) (time.Time, bool) {
 	return time.UnixMilli(ms), err == nil
 }
 
-func (n *Node) serveHealth(w http.ResponseWriter, _ *http.Request) {
-	w.Header().Set("Cache-Control", "no-store")
-	err := n.health()
-	if StampClock(w.Header()); err != nil {
-		record.WriteProblem(w, record.Problemf(record.Busy, "%v", err))
-		return
+// workingPath is like /healthz, but does not wait for what the node Lacks.
+const workingPath = "/working"
+
+func serveHealth(health func() error) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Cache-Control", "no-store")
+		err := health()
+		if StampClock(w.Header()); err != nil {
+			record.WriteProblem(w, record.Problemf(record.Busy, "%v", err))
+			return
+		}
+		fmt.Fprintln(w, "ok")
 	}
-	fmt.Fprintln(w, "ok")
 }
 
-// health returns the role's own Health. Every role but the board is also unhealthy
+func (n *Node) health() error { return cmp.Or(n.working(), n.Lacks()) }
+
+// working returns the role's own Health. Every role but the board also cannot work
 // while it cannot reach the board.
-func (n *Node) health() error {
+func (n *Node) working() error {
 	if n.Self.Role != election.Board && !n.boardHealth.up(n.Board) {
 		return errors.New("no healthy replica answers this node")
 	}
@@ -107,7 +114,7 @@ func (p *boardProbe) up(board *record.Client) bool {
 	if time.Since(p.checked) > time.Second {
 		ctx, cancel := context.WithTimeout(context.Background(), 3*time.Second)
 		defer cancel()
-		_, err := record.Get(ctx, board, "/healthz", maxHealthSize, func(answer []byte) ([]byte, error) { return answer, nil })
+		_, err := record.Get(ctx, board, workingPath, maxHealthSize, func(answer []byte) ([]byte, error) { return answer, nil })
 		p.checked, p.ok = time.Now(), err == nil
 	}
 	return p.ok

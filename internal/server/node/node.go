@@ -51,6 +51,9 @@ type Node struct {
 	Metrics         *prometheus.Registry
 	// Health says why the role cannot do its work now. Anyone may read the reason.
 	Health func() error
+	// Lacks says what the node has yet to fetch although it can work. Until it has
+	// everything, it is not safe to take another node of its role away.
+	Lacks func() error
 
 	publicCertificate *certificate
 	boardHealth       boardProbe
@@ -70,10 +73,12 @@ func New(id *Identity, log *slog.Logger) *Node {
 		Log:      log.With("node", id.Self.String()),
 		Metrics:  prometheus.NewRegistry(),
 		Health:   func() error { return nil },
+		Lacks:    func() error { return nil },
 	}
 	n.failures = newFailures(n.Metrics)
 	n.addMetrics()
-	n.HandleFunc("GET /healthz", n.serveHealth)
+	n.HandleFunc("GET /healthz", serveHealth(n.health))
+	n.Private.HandleFunc("GET "+workingPath, serveHealth(n.working))
 	return n
 }
 

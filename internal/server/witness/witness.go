@@ -49,6 +49,12 @@ func Mount(n *node.Node) error {
 		return fmt.Errorf("the witness's head in %s: %w; delete the file if it is damaged, and the mixer takes a new head from the board", w.path, err)
 	}
 	w.head.Store(stored)
+	n.Lacks = func() error {
+		if w.head.Load().note == nil {
+			return errors.New("this mixer has not witnessed the log yet")
+		}
+		return nil
+	}
 	n.Private.HandleFunc("POST "+record.AddCheckpointPath, w.serveAddition)
 	n.HandleFunc("GET "+record.WitnessHeadPath, w.serveHead)
 	return nil

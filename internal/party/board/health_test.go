@@ -1,0 +1,89 @@
+package board
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/count"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/testkit/electiontest"
+)
+
+func TestAReplicaIsHealthyOnlyOnceItHoldsEveryBlob(t *testing.T) {
+	t.Parallel()
+	c := openPoll(t, electiontest.Config{}, Options{})
+	from := len(c.Entries)
+	c.Vote(count.Marks{{1}, {2}, {count.For}}, count.Marks{{2}, {1}, {count.Against}})
+	c.publish(from)
+	input := c.closePoll()
+	from = len(c.Entries)
+	list := c.Shuffle(input, 0, 0)
+	c.publish(from)
+	c.audit()
+	saved := must(c.Chunks.Get(t.Context(), list.Index))
+
+	// No replica can supply the list for now.
+	c.stop(c.all()...)
+	for _, m := range c.replicas {
+		c.check(os.RemoveAll(chunk.Folder(m.dir).Path(list.Index)))
+	}
+	c.replace(4, "")
+	c.start(c.all()...)
+	c.audit()
+	if answer, err := c.get(4, "/healthz"); err == nil {
+		t.Fatalf("a replica that lacks a list answers %q", answer)
+	}
+	must(c.at(0).blobs.store.Put(saved))
+	c.eventually("it is healthy", func() bool { _, err := c.get(4, "/healthz"); return err == nil })
+	must(chunk.ReadAll(t.Context(), chunk.Folder(c.replicas[4].dir), list))
+}
+
+// No voter comes in this test, so nothing but the replica's own probes can show the outage.
+func TestOneSignalSaysWhetherAMemberCanVote(t *testing.T) {
+	t.Parallel()
+	c := openPoll(t, electiontest.Config{Mixers: 3}, Options{})
+	await := func(want bool) {
+		t.Helper()
+		c.eventually("the signal is right", func() bool {
+			_, err := c.get(0, "/can-vote")
+			return (err == nil) == want && c.at(0).status().CanVote == want
+		})
+	}
+	c.keepWitnesses(2)
+	c.eventually("the mixer is missed", func() bool { m := c.at(0).status().Mixers; return m[1].Up && !m[2].Up })
+	await(true)
+	c.stop(3, 4)
+	c.eventually("the status names the mixers", func() bool { return slices.Contains(c.at(0).status().Outage, "mixers") })
+	await(false)
+	c.awaitWaitingFor(0, "board:4", "board:5", "mixer:3")
+
+	c.setClocks(2*time.Hour, c.all()...)
+	time.Sleep(brief)
+	var text strings.Builder
+	s := c.at(0).status()
+	if c.check(s.WriteText(&text)); s.HeldFor != record.HeldForOutage || !s.HeldOpen || !strings.Contains(text.String(), "NO MEMBER CAN VOTE") {
+		t.Errorf("after the closing time the poll is held for %q:\n%s", s.HeldFor, &text)
+	}
+	reopened := time.Now().Add(2 * time.Hour).Unix()
+	c.keepWitnesses(3)
+	c.awaitPhase(election.Mixing, 0, 1, 2)
+	await(false)
+
+	// The times of the close outlast a restart, and a replica that missed the close gives none.
+	c.eventually("the close is noted", func() bool { return c.at(0).status().ClosedAt != 0 })
+	closing := c.at(0).status().Closing
+	c.stop(0)
+	c.start(0, 3, 4)
+	c.audit()
+	if got, absent := c.at(0).status().Closing, c.at(4).status().Closing; got != closing || absent != (record.Closing{}) {
+		t.Errorf("the poll closed at %v, and two replicas say %v and %v", closing, got, absent)
+	}
+	if got := must(record.AskClosing(t.Context(), c.client.Peers(election.Board))); got.LastCallAt < reopened || got.ClosedAt < got.LastCallAt {
+		t.Errorf("the poll could not close before %d, and the replicas say %v", reopened, got)
+	}
+}
