@@ -10,10 +10,7 @@ package web
 import (
 	"crypto/sha256"
 	"embed"
-	"encoding/hex"
 	"errors"
-	"net/url"
-	"strings"
 )
 
 //go:embed all:dist
@@ -41,23 +38,4 @@ func Hash() [sha256.Size]byte {
 		return [sha256.Size]byte{}
 	}
 	return sha256.Sum256(page)
-}
-
-// Link returns the link in a member's letter. page is the voting page's URL.
-// board is a replica's public URL, or empty if a replica serves the page itself.
-// All but page rides in the fragment, which a browser sends to no server.
-func Link(page string, election [sha256.Size]byte, board string, codes ...string) string {
-	page, _, _ = strings.Cut(page, "#")
-	if u, err := url.Parse(page); err == nil && u.Host != "" && u.Path == "" {
-		u.Path = "/"
-		page = u.String()
-	}
-	link := page + "#e=" + hex.EncodeToString(election[:])
-	for _, code := range codes {
-		link += "&c=" + url.QueryEscape(code)
-	}
-	if board != "" {
-		link += "&b=" + url.QueryEscape(board)
-	}
-	return link
 }

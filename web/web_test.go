@@ -54,15 +54,3 @@ func TestPageHasItsPolicyAndIsCompressed(t *testing.T) {
 		t.Errorf("a browser that has the page gets %d", again.Code)
 	}
 }
-
-func TestLink(t *testing.T) {
-	id := "#e=01" + strings.Repeat("0", 62)
-	for want, got := range map[string]string{
-		"https://vote.example.org/" + id + "&c=AB-CD&c=EF":           Link("https://vote.example.org", [32]byte{1}, "", "AB-CD", "EF"),
-		"https://example.org/v.html" + id + "&b=https%3A%2F%2Fb.org": Link("https://example.org/v.html#old", [32]byte{1}, "https://b.org"),
-	} {
-		if got != want {
-			t.Errorf("got %s, want %s", got, want)
-		}
-	}
-}

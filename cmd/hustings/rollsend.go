@@ -68,7 +68,7 @@ func (m *mailFlags) open() (*mailer.Server, error) {
 }
 
 func letterFlags(cmd *cobra.Command, o *letter.Options) {
-	cmd.Flags().StringVar(&o.Page, "page", "", "the voting page's `URL` (default: the first replica's)")
+	cmd.Flags().StringVar(&o.Page, "page", "", "in an election of version 1 or 2, the voting page's `URL` in place of the first replica's")
 	cmd.Flags().StringVar(&o.Contact, "contact", "", "a `line` that tells members where to turn for help")
 }
 

@@ -8,7 +8,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/partykey"
-	"hustings/web"
+	"hustings/internal/server/site"
 )
 
 // Moment is a point at which a rehearsal waits for its guests.
@@ -48,7 +48,7 @@ func (v Cluster) Page() string { return v.Network.Nodes[replica(0)].Public }
 
 // Link returns the link with which a guest votes.
 func (v Cluster) Link(guest int) string {
-	return web.Link(v.Page(), v.Election.ID, "", v.Codes[guest]...)
+	return site.NewHosts(v.Election, v.Network).Links(0, "", v.Codes[guest]...).Own.URL
 }
 
 // Kill kills a node, and keeps it down until restart is called.

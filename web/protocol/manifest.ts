@@ -69,6 +69,8 @@ export interface Manifest {
   readonly receipt_quorum: number;
   readonly issuer_threshold: number;
   readonly page: string;
+  /** Where members get the page. Without them, they get it from the replicas. */
+  readonly page_addresses?: readonly string[];
   readonly officer: Card;
   readonly registrars: readonly Card[];
   readonly replicas: readonly Card[];
@@ -110,6 +112,10 @@ const hash = matching("64 hexadecimal digits", /^[0-9a-f]{64}$/);
 const image = matching("the hash of an image", /^(?!0{64})[0-9a-f]{64}$/);
 const language = matching("a language tag", /^[a-z]{2,3}(-[A-Za-z0-9]{2,8}){0,3}$/);
 const zone = matching("a time zone", /^(UTC|[+-]([01]\d|2[0-3]):[0-5]\d|[A-Za-z]{1,30}(\/[\w+-]{1,30}){1,2})$/);
+const pageAddress = matching(
+  "the address of a folder",
+  /^(?=.{0,200}$)https?:\/\/[a-z\d][a-z\d.-]*(:[1-9]\d{0,4})?\/([\w~-][\w.~-]*\/)*$/,
+);
 const card = object({ name: line, signing_key: hash, box_key: hash });
 const classSchema = object({ id: line, title: line, weight: integer(1, 1e6, "C1"), "open_votes?": boolean });
 const classId = string("C2", "a class's id", isLine);
@@ -154,6 +160,7 @@ function manifestSchema(version: unknown): Schema {
     receipt_quorum: integer(1, 64),
     issuer_threshold: integer(1, 64),
     page: hash,
+    "page_addresses?": version === 1 || version === 2 ? absent : list(pageAddress, 16),
     officer: card,
     registrars: list(card, 8),
     replicas: list(card, 64),
@@ -213,6 +220,7 @@ export function loadElection(bytes: Uint8Array): Election {
   demand(isQuorum(manifest.issuer_threshold, issuers), "M1", "issuer_threshold is not from a majority to all");
   demand(custodians.length === 0 || mixers.length >= 2, "M1", "custodians need at least 2 mixers");
   demand(distinct(manifest.contests.map(({ id }) => id)), "M1", "two contests have the same id");
+  demand(distinct(manifest.page_addresses ?? []), "M1", "an address of the page stands twice");
   demand(imagesOf(manifest).size <= 1000, "M1", "there are more than 1,000 images");
   const shapes = manifest.contests.map((contest) => shapeOf(contest, manifest.version));
   const keys = Object.values(cards).flatMap((role) => role.flatMap((each) => [each.signing_key, each.box_key]));

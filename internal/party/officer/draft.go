@@ -44,11 +44,12 @@ func Template(now time.Time) []byte {
 }
 
 type draftFile struct {
-	Version      int    `toml:"version"`
-	Title        string `toml:"title"`
-	Language     string `toml:"language"`
-	Introduction string `toml:"introduction"`
-	Logo         string `toml:"logo"`
+	Version       int      `toml:"version"`
+	Title         string   `toml:"title"`
+	Language      string   `toml:"language"`
+	Introduction  string   `toml:"introduction"`
+	Logo          string   `toml:"logo"`
+	PageAddresses []string `toml:"page_addresses"`
 	// A time is text, or one of TOML's own.
 	Opens           any                          `toml:"opens"`
 	Closes          any                          `toml:"closes"`
@@ -133,7 +134,7 @@ func parseDraft(name string, data []byte) (*Draft, error) {
 		Introduction: d.text("introduction", f.Introduction, election.CheckText), Logo: d.image("logo", f.Logo, maxLogoSize),
 		Opens: opens.Unix(), Closes: closes.Unix(), ClosesByHand: f.ClosesByHand,
 		GraceSeconds: d.seconds("grace", f.Grace), MixerDeadlineSeconds: d.seconds("mixer_deadline", f.MixerDeadline),
-		ReceiptQuorum: f.ReceiptQuorum, IssuerThreshold: f.IssuerThreshold,
+		ReceiptQuorum: f.ReceiptQuorum, IssuerThreshold: f.IssuerThreshold, PageAddresses: d.pageAddresses(f.PageAddresses),
 	}
 	d.addGroups(f.Groups)
 	d.addClasses(f.Classes)

@@ -10,6 +10,7 @@ import (
 	_ "image/png"
 	"io"
 	"maps"
+	"net/url"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -58,6 +59,30 @@ func (d *Draft) image(setting, name string, limit int64) election.Hash {
 		d.images[hash] = data
 	}
 	return hash
+}
+
+// pageAddresses returns addresses as the manifest spells them.
+func (d *Draft) pageAddresses(written []string) (addresses []string) {
+	const setting = "page_addresses"
+	for _, address := range written {
+		if address = strings.TrimSpace(address); !strings.Contains(address, "://") {
+			address = "https://" + address
+		}
+		if u, err := url.Parse(address); err == nil {
+			if u.Scheme == "http" && !node.IsLoopback(u.Hostname()) {
+				d.doc.failf(setting, "anyone on a member's network could change a page from %.80q: use https", address)
+			}
+			folder := strings.TrimRight(strings.TrimSuffix(u.Path, "/index.html"), "/")
+			if strings.HasSuffix(folder, ".html") || strings.HasSuffix(folder, ".htm") {
+				d.doc.failf(setting, "%.80q is a file: give the folder that will hold the page's files", address)
+			}
+			u.Host, u.Path = strings.ToLower(u.Host), folder+"/"
+			address = u.String()
+		}
+		addresses = append(addresses, address)
+	}
+	d.doc.check(setting, election.CheckPageAddresses(addresses))
+	return addresses
 }
 
 func (d *Draft) addMail(languages map[string]wording.Phrases) {

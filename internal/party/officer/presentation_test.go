@@ -10,7 +10,41 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
+
+	"hustings/internal/protocol/election"
 )
+
+func TestThePagesHostsAreReadAsTypedAndListedUnderTrust(t *testing.T) {
+	parse := func(list string) (*Draft, error) {
+		return parseDraft("e.toml", append([]byte("page_addresses = ["+list+"]\n"), Template(time.Now())...))
+	}
+	for list, want := range map[string]string{
+		`"http://vote.example.org"`: "use https", `"a.org", "https://A.org/"`: "twice", `"a.org/vote.html"`: "is a file",
+		`"https://good.org@evil.org/"`: "not the address", `"a.org/?x"`: "not the address", `"a.org/../"`: "not the address", `""`: "not the address",
+	} {
+		if _, err := parse(list); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v, want %q", list, err, want)
+		}
+	}
+	for list, want := range map[string]string{
+		`" Vote.Example.org", "HTTPS://b.org:8443/Vote/index.html"`: "from:\n  https://vote.example.org/\n  https://b.org:8443/Vote/\n",
+		`"http://localhost:80"`: "  http://localhost:80/\nWith one host",
+		``:                      "from:\n  board:1  North\n  board:2  South\n",
+	} {
+		d, err := parse(list)
+		if err != nil {
+			t.Fatal(err)
+		}
+		m, cards := d.Manifest, []election.Card{{Name: "North"}, {Name: "South"}}
+		m.Registrars, m.Replicas, m.Issuers, m.Mixers = cards, cards, cards, cards
+		var out strings.Builder
+		err = Preview{Manifest: m, Zone: time.UTC}.Write(&out)
+		if _, trust, _ := strings.Cut(out.String(), "== Trust"); err != nil || !strings.Contains(trust, want) || !strings.Contains(trust, "read and change") {
+			t.Errorf("%s: got %v and\n%s", list, err, trust)
+		}
+	}
+}
 
 func TestImagesAndWordingAreCheckedByLine(t *testing.T) {
 	dir := t.TempDir()

@@ -118,11 +118,8 @@ func (p Preview) writeParties(out io.Writer) {
 	var lines []string
 	for _, role := range election.Roles {
 		for i, card := range m.Cards(role) {
-			who, address := election.Party{Role: role, Index: i}, record.Address{}
-			if p.Network != nil {
-				address = p.Network.Nodes[who]
-			}
-			key := election.Hash(card.SigningKey).String()
+			who := election.Party{Role: role, Index: i}
+			address, key := p.address(who), election.Hash(card.SigningKey).String()
 			if card.SigningKey == (election.PublicKey{}) {
 				key = "(to be invited)"
 			}
@@ -138,7 +135,31 @@ func (p Preview) writeParties(out io.Writer) {
 	fmt.Fprintf(out, "\n== Parties, with the start of each key\n%s\n", strings.Join(lines, "\n"))
 	if len(m.Registrars) > 0 && len(m.Replicas) > 0 && len(m.Issuers) > 0 && len(m.Mixers) > 0 {
 		fmt.Fprintf(out, "\n== Trust\n%s", Trust(m))
+		p.writeHosts(out)
 	}
+}
+
+// writeHosts lists those from whom members get the voting page.
+func (p Preview) writeHosts(out io.Writer) {
+	m := &p.Manifest
+	hosts := m.PageAddresses
+	if len(hosts) == 0 {
+		for i, card := range m.Replicas {
+			who := election.Party{Role: election.Board, Index: i}
+			hosts = append(hosts, strings.TrimSpace(fmt.Sprintf("%s  %s  %s", who, card.Name, p.address(who).Public)))
+		}
+	}
+	fmt.Fprintf(out, "Members get the page from:\n  %s\n", strings.Join(hosts, "\n  "))
+	if len(hosts) == 1 {
+		fmt.Fprintln(out, "With one host, letters have no spare link, and none of their links to vote works while it is down.")
+	}
+}
+
+func (p Preview) address(of election.Party) record.Address {
+	if p.Network == nil {
+		return record.Address{}
+	}
+	return p.Network.Nodes[of]
 }
 
 // Trust says in plain words whom an election relies on, and for what.
@@ -167,5 +188,6 @@ func Trust(m *election.Manifest) string {
 		fmt.Fprintf(&b, "There are custodians, so the count can go on without a mixer. In return, %d of the %d, together with\n"+
 			"most of the mixers, could also open ballots that have not been shuffled.\n", election.Majority(len(m.Custodians)), len(m.Custodians))
 	}
+	b.WriteString("Whoever serves a member the voting page can read and change that member's vote.\n")
 	return b.String()
 }

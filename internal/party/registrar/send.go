@@ -117,7 +117,7 @@ func (b *Book) Remind(ctx context.Context, server *mailer.Server, round int, o l
 		return state.canVote() && !state.Undelivered() && int(sent.round) < round && sent.mailbox != mailboxRefused && b.hasEmail(slot)
 	})
 	return b.mail(ctx, server, b.deferredLast(slots), func(slot int) (event, mailer.Mail) {
-		l := form.Plain(b.rows[slot].Member())
+		l := form.Plain(b.rows[slot].Member(), slot)
 		if b.state(slot) == Mailed && b.journal.slot(slot).mailbox == mailboxHasCode {
 			l = form.Letter(l.Member, b.code(slot))
 		}

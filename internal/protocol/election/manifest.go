@@ -73,6 +73,8 @@ type Manifest struct {
 	IssuerThreshold int `json:"issuer_threshold"`
 	// Page is the SHA-256 of the voting page, or zero if there is none.
 	Page Hash `json:"page"`
+	// PageAddresses are where members get that page. Without them, they get it from the replicas.
+	PageAddresses []string `json:"page_addresses,omitempty"`
 
 	Officer    Card   `json:"officer"`
 	Registrars []Card `json:"registrars"`

@@ -9,14 +9,36 @@ import (
 	"slices"
 )
 
-// This file holds what members see beside the ballot: an introduction, images, and
-// the wording of their mail. None of it has any effect on the count.
+// This file holds what members see beside the ballot: an introduction, images, the page's
+// addresses, and the wording of their mail. None of it has any effect on the count.
 
 // Limits on an election's logo and photographs.
 const (
 	MaxImageSize = 256 << 10
 	MaxImages    = 1000
 )
+
+// MaxPageAddresses is the most that a manifest may name.
+const MaxPageAddresses = 16
+
+// pageAddress is so narrow that every program reads an address alike, and none hides its host.
+var pageAddress = regexp.MustCompile(`^https?://[a-z0-9][a-z0-9.-]*(:[1-9][0-9]{0,4})?/([A-Za-z0-9_~-][A-Za-z0-9._~-]*/)*$`)
+
+// CheckPageAddresses checks the list of the voting page's addresses.
+func CheckPageAddresses(addresses []string) error {
+	if len(addresses) > MaxPageAddresses {
+		return fmt.Errorf("the page has at most %d addresses", MaxPageAddresses)
+	}
+	for i, address := range addresses {
+		if len(address) > 200 || !pageAddress.MatchString(address) {
+			return fmt.Errorf("%.80q is not the address of a folder, such as https://vote.example.org/2030/, in up to 200 ASCII characters", address)
+		}
+		if slices.Contains(addresses[:i], address) {
+			return fmt.Errorf("the page's address %s stands twice", address)
+		}
+	}
+	return nil
+}
 
 // Images returns the SHA-256 of the logo and of each photograph, each once.
 func (m *Manifest) Images() []Hash {
@@ -43,10 +65,12 @@ func (m *Manifest) validatePresentation() error {
 	switch images := len(m.Images()); {
 	case m.Version == 1 && (m.Introduction != "" || m.Mail != nil || images > 0):
 		return errors.New("version 1 has no introduction, logo, photo or mail")
+	case m.Version < 3 && len(m.PageAddresses) > 0:
+		return errors.New("page_addresses is new in version 3")
 	case images > MaxImages:
 		return fmt.Errorf("an election has at most %d images", MaxImages)
 	}
-	errs := []error{CheckText("introduction", m.Introduction)}
+	errs := []error{CheckText("introduction", m.Introduction), CheckPageAddresses(m.PageAddresses)}
 	for language, phrases := range m.Mail {
 		where := fmt.Sprintf("mail in %.40s", language)
 		if errs = append(errs, CheckLanguage(language)); len(phrases) == 0 {

@@ -15,13 +15,13 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/wording"
+	"hustings/internal/server/site"
 	"hustings/internal/util/zone"
-	"hustings/web"
 )
 
 // Options is what a registrar may add to its letters.
 type Options struct {
-	// Page is the voting page's URL. The default is the first replica's.
+	// Page is where the letters of an election of version 1 or 2 lead, in place of the first replica.
 	Page string
 	// Contact says where a member turns for help.
 	Contact string
@@ -33,14 +33,13 @@ type Form struct {
 	Registrar, Contact string
 	// Others names the other registrars, whose codes a member also needs.
 	Others []string
-	// Page is the voting page's URL, or empty if the election has none.
-	Page string
 	// Boards holds the replicas' public URLs.
 	Boards []string
 	// Logo is the election's, as a PNG or JPEG file, or nil.
 	Logo []byte
 
-	e *election.Election
+	e     *election.Election
+	hosts site.Hosts
 	// texts has one item for each of the election's languages, the main one first.
 	texts     []*Text
 	languages *Languages
@@ -58,9 +57,9 @@ type Text struct {
 // the poll's current one.
 func NewForm(e *election.Election, network *record.Network, registrar int, deadline int64, o Options) (*Form, error) {
 	f := &Form{
-		Fingerprint: e.Fingerprint(), Registrar: e.Registrars[registrar].Name, Contact: o.Contact, Page: o.Page,
+		Fingerprint: e.Fingerprint(), Registrar: e.Registrars[registrar].Name, Contact: o.Contact,
 		Boards: slices.DeleteFunc(network.URLs(e, election.Board), func(u string) bool { return u == "" }),
-		e:      e, languages: NewLanguages(e),
+		e:      e, hosts: site.NewHosts(e, network), languages: NewLanguages(e),
 	}
 	if len(f.Boards) == 0 {
 		return nil, errors.New("the address book has no public URL for any replica, so a letter cannot say where to vote")
@@ -68,8 +67,10 @@ func NewForm(e *election.Election, network *record.Network, registrar int, deadl
 	if u, err := url.Parse(o.Page); o.Page != "" && (err != nil || u.Host == "" || u.Scheme != "https" && u.Scheme != "http") {
 		return nil, fmt.Errorf("the voting page %.80q is not a URL such as https://vote.example.org", o.Page)
 	}
-	if e.Page != (election.Hash{}) {
-		f.Page = cmp.Or(o.Page, f.Boards[0])
+	if o.Page != "" && e.Version >= 3 {
+		return nil, errors.New("this election's manifest says where the voting page is, so that all registrars' letters agree: leave out --page")
+	} else if o.Page != "" {
+		f.hosts = f.hosts.WithFirst(o.Page)
 	}
 	for i, card := range e.Registrars {
 		if i != registrar {
@@ -102,17 +103,6 @@ func FormatTime(e *election.Election, seconds int64, tag string) string {
 		return fmt.Sprintf("%s (%s, %s)", t.Format(layout), strings.ReplaceAll(place, "_", " "), t.Format("UTC-07:00"))
 	}
 	return t.Format(layout + " (UTC-07:00)")
-}
-
-func (f *Form) link(codes ...string) string {
-	if f.Page == "" {
-		return ""
-	}
-	board := f.Boards[0]
-	if slices.Contains(f.Boards, strings.TrimRight(f.Page, "/")) {
-		board = ""
-	}
-	return web.Link(f.Page, f.e.ID, board, codes...)
 }
 
 // Languages finds a member's language among an election's.

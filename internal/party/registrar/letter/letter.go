@@ -11,6 +11,7 @@ import (
 	"io"
 	"iter"
 	"net/http"
+	"slices"
 	"strings"
 
 	"rsc.io/qr"
@@ -18,6 +19,7 @@ import (
 	"hustings/internal/party/registrar/mailer"
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/site"
 	"hustings/internal/util/sheet"
 )
 
@@ -27,30 +29,51 @@ type Letter struct {
 	*Text
 	members.Member
 	Code string
-	// Link opens the voting page, with the code filled in if there is one. It is empty without a page.
-	Link string
+	// Links open the voting page, with the code filled in if there is one. They are empty without a page.
+	site.Links
 	// Reissued says that the code replaces an earlier one.
 	Reissued bool
 }
 
-// Plain returns a letter that holds no code.
-func (f *Form) Plain(m members.Member) Letter {
-	i, _ := f.languages.Find(m.Language)
-	return Letter{Form: f, Text: f.texts[i], Member: m, Link: f.link()}
-}
+// Plain returns a letter that holds no code, to the member in a slot.
+func (f *Form) Plain(m members.Member, slot int) Letter { return f.letter(m, slot) }
 
 // Letter returns the letter that gives a member a code.
 func (f *Form) Letter(m members.Member, code election.Code) Letter {
-	l := f.Plain(m)
-	l.Code, l.Reissued = f.e.FormatCode(code), code.Version > 0
-	l.Link = f.link(l.Code)
+	text := f.e.FormatCode(code)
+	l := f.letter(m, code.Slot, text)
+	l.Code, l.Reissued = text, code.Version > 0
 	return l
+}
+
+func (f *Form) letter(m members.Member, slot int, codes ...string) Letter {
+	i, found := f.languages.Find(m.Language)
+	l := Letter{Form: f, Text: f.texts[i], Member: m}
+	language := l.Tag
+	if m.Language == "" || !found {
+		language = "" // The member's browser knows better.
+	}
+	if f.e.Page != (election.Hash{}) {
+		l.Links = f.hosts.Links(slot, language, codes...)
+	}
+	return l
+}
+
+// Fallbacks are the addresses to use if the member's own does not answer.
+func (l Letter) Fallbacks() (addresses []string) {
+	if l.Own.URL == "" {
+		return l.Boards[1:]
+	}
+	for _, link := range l.Spare {
+		addresses = append(addresses, link.Address)
+	}
+	return addresses
 }
 
 // Samples returns a mail in each language as members will get it, but with no code.
 func (f *Form) Samples(to string) (mails []mailer.Mail) {
 	for _, text := range f.texts {
-		l := f.Plain(members.Member{ID: "0000", Name: "A. Member", Email: to, Language: text.Tag})
+		l := f.Plain(members.Member{ID: "0000", Name: "A. Member", Email: to, Language: text.Tag}, 0)
 		l.Code = "XXXX-XXXX-…"
 		mail := l.Mail()
 		mail.Subject = "[Test] " + mail.Subject
@@ -69,7 +92,7 @@ func (l Letter) Say(phrase string) string {
 	}
 	return strings.NewReplacer(
 		"{name}", l.Name, "{member}", l.ID, "{title}", l.Title, "{opens}", l.Opens, "{closes}", l.Closes, "{registrar}", l.Registrar,
-		"{others}", strings.Join(l.Others, "; "), "{addresses}", strings.Join(l.Boards, ", "), "{contact}", l.Contact,
+		"{others}", strings.Join(l.Others, "; "), "{addresses}", strings.Join(l.Fallbacks(), ", "), "{contact}", l.Contact,
 	).Replace(l.phrases[phrase])
 }
 
@@ -98,7 +121,7 @@ func (l Letter) Mail() mailer.Mail {
 // Reminder returns the mail to a member who has not used their code. Its link
 // holds the code, if the letter has one.
 func (l Letter) Reminder() mailer.Mail {
-	return l.mail("reminder_subject", paragraph{Text: l.Say("reminder") + "\n" + l.Say("closing")}, l.sayIf(l.Code == "" || l.Link == "", "earlier_code"))
+	return l.mail("reminder_subject", paragraph{Text: l.Say("reminder") + "\n" + l.Say("closing")}, l.sayIf(l.Code == "" || l.Own.URL == "", "earlier_code"))
 }
 
 func (l Letter) sayIf(condition bool, phrase string) paragraph {
@@ -108,14 +131,24 @@ func (l Letter) sayIf(condition bool, phrase string) paragraph {
 	return paragraph{Text: l.Say(phrase)}
 }
 
-func (l Letter) mail(subject string, opening ...paragraph) mailer.Mail {
-	how := paragraph{l.Say("link"), l.Link, true}
-	if l.Link == "" {
-		how = paragraph{Text: l.Say("command"), Value: l.Command()}
+// howToVote gives the member's links, or the command and the other replicas if there is no page.
+func (l Letter) howToVote() []paragraph {
+	if l.Own.URL == "" {
+		return []paragraph{{Text: l.Say("command"), Value: l.Command()}, l.sayIf(len(l.Boards) > 1, "fallback")}
 	}
-	paragraphs := append([]paragraph{{Text: l.Say("greeting")}}, opening...)
+	how := []paragraph{{l.Say("link"), l.Own.URL, true}, l.sayIf(len(l.Spare) > 0, "spare")}
+	for _, link := range l.Spare {
+		how = append(how, paragraph{"", link.URL, true})
+	}
+	if l.Check.URL != "" {
+		how = append(how, paragraph{l.Say("check"), l.Check.URL, true})
+	}
+	return how
+}
+
+func (l Letter) mail(subject string, opening ...paragraph) mailer.Mail {
+	paragraphs := slices.Concat([]paragraph{{Text: l.Say("greeting")}}, opening, []paragraph{l.sayIf(len(l.Others) > 0, "others")}, l.howToVote())
 	paragraphs = append(paragraphs,
-		l.sayIf(len(l.Others) > 0, "others"), how, l.sayIf(len(l.Boards) > 1, "fallback"),
 		paragraph{Text: l.Say("fingerprint"), Value: l.Fingerprint}, paragraph{Text: l.Say("care")},
 		l.sayIf(l.Contact != "", "contact"), paragraph{Text: l.Say("signature")})
 
@@ -152,7 +185,7 @@ func dataURL(image []byte) template.URL {
 
 // QR returns the link as a QR code, in a data URL.
 func (l Letter) QR() (template.URL, error) {
-	code, err := qr.Encode(l.Link, qr.M)
+	code, err := qr.Encode(l.Own.URL, qr.M)
 	if err != nil {
 		return "", err
 	}
@@ -171,9 +204,13 @@ func (f *Form) WritePages(w io.Writer, letters iter.Seq[Letter]) error {
 
 // WriteMerge writes a CSV file with a row for each letter.
 func (*Form) WriteMerge(w io.Writer, letters iter.Seq[Letter]) error {
-	rows := sheet.NewWriter(w, "id", "name", "email", "address", "code", "link", "fingerprint", "election", "closes", "also_needs_code_from", "language", "class")
+	rows := sheet.NewWriter(w, "id", "name", "email", "address", "code", "link", "fingerprint", "election", "closes", "also_needs_code_from", "language", "class",
+		"spare_link", "second_spare_link", "check_link")
 	for l := range letters {
-		rows.InertRow(l.ID, l.Name, l.Mailbox(), l.Address, l.Code, l.Link, l.Fingerprint, l.Title, l.Closes, strings.Join(l.Others, "; "), l.Tag, l.Class)
+		var spare [2]site.Link
+		copy(spare[:], l.Spare)
+		rows.InertRow(l.ID, l.Name, l.Mailbox(), l.Address, l.Code, l.Own.URL, l.Fingerprint, l.Title, l.Closes, strings.Join(l.Others, "; "), l.Tag, l.Class,
+			spare[0].URL, spare[1].URL, l.Check.URL)
 	}
 	return rows.Flush()
 }

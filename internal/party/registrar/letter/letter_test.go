@@ -26,8 +26,8 @@ var (
 	code = election.Code{Slot: 5, Secret: [13]byte{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13}}
 )
 
-func newForm(t *testing.T, registrars int, page election.Hash, o Options) *Form {
-	e := electiontest.New(t, electiontest.Config{Registrars: registrars, Edit: func(m *election.Manifest) { m.Page = page }}).Election
+func newForm(t *testing.T, registrars int, page election.Hash, o Options, addresses ...string) *Form {
+	e := electiontest.New(t, electiontest.Config{Registrars: registrars, Edit: func(m *election.Manifest) { m.Page, m.PageAddresses = page, addresses }}).Election
 	network := &record.Network{Nodes: map[election.Party]record.Address{
 		{Role: election.Board, Index: 1}: {Public: "https://one.example.org"},
 		{Role: election.Board, Index: 2}: {Public: "https://two.example.org"},
@@ -48,11 +48,11 @@ func page(t *testing.T, letters ...Letter) string {
 }
 
 func TestQRCodeHoldsTheLink(t *testing.T) {
-	for url, want := range map[string]string{
-		"":                                  "https://one.example.org/#e=ID&c=CODE",
-		"https://club.example.org/vote.htm": "https://club.example.org/vote.htm#e=ID&c=CODE&b=https%3A%2F%2Fone.example.org",
+	for want, addresses := range map[string][]string{
+		"https://two.example.org/#e=ID&c=CODE":                                       nil,
+		"https://club.example.org/vote/#e=ID&c=CODE&b=https%3A%2F%2Ftwo.example.org": {"https://club.example.org/vote/"},
 	} {
-		f := newForm(t, 1, election.Hash{1}, Options{Page: url})
+		f := newForm(t, 1, election.Hash{1}, Options{}, addresses...)
 		source := regexp.MustCompile(`src="data:image/png;base64,([^"]*)"`).FindStringSubmatch(page(t, f.Letter(ann, code)))
 		data, _ := base64.StdEncoding.DecodeString(html.UnescapeString(source[1]))
 		image, err := png.Decode(bytes.NewReader(data))
@@ -64,6 +64,32 @@ func TestQRCodeHoldsTheLink(t *testing.T) {
 		if want = strings.NewReplacer("ID", f.e.ID.String(), "CODE", f.e.FormatCode(code)).Replace(want); err != nil || got.GetText() != want {
 			t.Errorf("got %v, %v; want %s", got, err, want)
 		}
+	}
+}
+
+func TestEveryLinkWorksByAClickAndCarriesTheLanguage(t *testing.T) {
+	f := newForm(t, 2, election.Hash{1}, Options{})
+	f.Logo = []byte("\x89PNG\r\n\x1a\n")
+	for written, language := range map[string]string{"": "", "Klingon": "", "English": "&l=en"} {
+		l := f.Letter(members.Member{ID: "1", Language: written}, code)
+		start := "https://one.example.org/#e=" + f.e.ID.String()
+		for _, link := range []string{start + "&c=" + l.Code + language, start + language} {
+			mail, anchor := l.Mail(), `href="`+html.EscapeString(link)+`"`
+			if !strings.Contains(mail.Body, "    "+link+"\n") || !strings.Contains(mail.HTML, anchor) || !strings.Contains(page(t, l), anchor) {
+				t.Errorf("%q: no link %s in one of:\n%s\n%s\n%s", written, link, mail.Body, mail.HTML, page(t, l))
+			}
+		}
+	}
+	if reminder := f.Plain(ann, code.Slot); reminder.Own.Address != f.Letter(ann, code).Own.Address {
+		t.Errorf("a reminder leads to %s", reminder.Own.Address)
+	}
+}
+
+func TestARegistrarCannotChooseThePage(t *testing.T) {
+	e := electiontest.New(t, electiontest.Config{}).Election
+	network := &record.Network{Nodes: map[election.Party]record.Address{{Role: election.Board}: {Public: "https://one.example.org"}}}
+	if _, err := NewForm(e, network, 0, e.Closes, Options{Page: "https://mine.example.org"}); err == nil || !strings.Contains(err.Error(), "leave out --page") {
+		t.Errorf("got %v", err)
 	}
 }
 
@@ -94,7 +120,7 @@ func TestTextStaysText(t *testing.T) {
 	f := newForm(t, 2, election.Hash{1}, Options{Contact: "<script>"})
 	f.texts[0].Title, f.Others = "@SUM(1)<script>", []string{"-1<script>"}
 	l := f.Letter(members.Member{ID: "+1<script>", Name: `=HYPERLINK("x"),<script>{{.Code}}{member}`, Address: "a\n<script>"}, code)
-	if text := page(t, l); strings.Contains(text, "<script") || strings.Count(text, l.Code) != 1 {
+	if text := page(t, l); strings.Contains(text, "<script") || strings.Count(text, l.Code) != 1+len(l.Spare) {
 		t.Errorf("text became markup:\n%s", text)
 	}
 	var out strings.Builder
@@ -102,7 +128,7 @@ func TestTextStaysText(t *testing.T) {
 		t.Fatal(err)
 	}
 	rows, err := csv.NewReader(strings.NewReader(out.String())).ReadAll()
-	want := []string{"'" + l.ID, "'" + l.Name, "", l.Address, l.Code, l.Link, l.Fingerprint, "'" + l.Title, l.Closes, "'-1<script>", "en", ""}
+	want := []string{"'" + l.ID, "'" + l.Name, "", l.Address, l.Code, l.Own.URL, l.Fingerprint, "'" + l.Title, l.Closes, "'-1<script>", "en", "", l.Spare[0].URL, "", l.Check.URL}
 	if err != nil || len(rows) != 2 || !slices.Equal(rows[1], want) {
 		t.Errorf("got %q, %v", rows, err)
 	}

@@ -1,0 +1,118 @@
+package site
+
+import (
+	"net/url"
+	"slices"
+	"strings"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+)
+
+// spareLinks is the number of further hosts that a letter offers. Voting goes on with two replicas down.
+const spareLinks = 2
+
+// Hosts says where an election's members get the voting page.
+type Hosts struct {
+	// Addresses are those that the manifest names, or else the replicas'.
+	Addresses []string
+
+	id election.Hash
+	// replicas holds the address of each replica's copy of the page.
+	replicas []string
+	// pinned means that every member's own host is the first.
+	pinned bool
+}
+
+// NewHosts returns the hosts of an election.
+func NewHosts(e *election.Election, network *record.Network) Hosts {
+	h := Hosts{Addresses: e.PageAddresses, id: e.ID}
+	for _, public := range network.URLs(e, election.Board) {
+		if public != "" {
+			h.replicas = append(h.replicas, pageURL(public+"/"))
+		}
+	}
+	if len(h.Addresses) == 0 {
+		h.Addresses = h.replicas
+	}
+	// A browser keeps a member's secret under the page's origin, so a reminder must lead where the first letter did.
+	h.pinned = e.Version < 3
+	return h
+}
+
+// WithFirst puts another address before the hosts of an election of version 1 or 2,
+// whose registrars each chose where their letters lead.
+func (h Hosts) WithFirst(address string) Hosts {
+	address = pageURL(address)
+	h.Addresses = append([]string{address}, without(h.Addresses, address)...)
+	return h
+}
+
+// A Link opens the voting page at one host.
+type Link struct {
+	// Address is the page's, as a member would type it.
+	Address string
+	// URL adds the election, the codes and the language in a fragment, which a browser sends to no server.
+	URL string
+}
+
+// Links are those of one member's letter.
+type Links struct {
+	Own Link
+	// Spare holds the links to try, in order, if Own does not answer.
+	Spare []Link
+	// Check has no code, and leads to another host than Own. It is zero if there is only one.
+	Check Link
+}
+
+// Links returns a member's links. The hosts depend on the slot alone, so the letters of all
+// registrars agree on them. The members of each host are spread evenly over the others as
+// spares. language may be empty. There must be at least one address.
+func (h Hosts) Links(slot int, language string, codes ...string) Links {
+	own, turn := h.Addresses[slot%len(h.Addresses)], slot/len(h.Addresses)
+	if h.pinned {
+		own, turn = h.Addresses[0], slot
+	}
+	links := Links{Own: h.link(own, slot, language, codes)}
+	spares := rotated(without(h.Addresses, own), turn)
+	for _, address := range spares[:min(spareLinks, len(spares))] {
+		links.Spare = append(links.Spare, h.link(address, slot, language, codes))
+	}
+	if others := slices.Concat(spares, rotated(without(h.replicas, h.Addresses...), slot)); len(others) > 0 {
+		links.Check = h.link(others[len(others)-1], slot, language, nil)
+	}
+	return links
+}
+
+func (h Hosts) link(address string, slot int, language string, codes []string) Link {
+	link := address + "#e=" + h.id.String()
+	for _, code := range codes {
+		link += "&c=" + url.QueryEscape(code)
+	}
+	if language != "" {
+		link += "&l=" + language
+	}
+	// The page turns to this replica if its own host lacks the election's files.
+	if len(h.replicas) > 0 && !slices.Contains(h.replicas, address) {
+		link += "&b=" + url.QueryEscape(strings.TrimSuffix(h.replicas[slot%len(h.replicas)], "/"))
+	}
+	return Link{address, link}
+}
+
+// pageURL drops an address's fragment, and gives a bare host its slash.
+func pageURL(address string) string {
+	address, _, _ = strings.Cut(address, "#")
+	if strings.Count(address, "/") == 2 && !strings.Contains(address, "?") {
+		address += "/"
+	}
+	return address
+}
+
+func without(all []string, unwanted ...string) []string {
+	return slices.DeleteFunc(slices.Clone(all), func(each string) bool { return slices.Contains(unwanted, each) })
+}
+
+func rotated(all []string, by int) []string {
+	by %= max(1, len(all))
+	return slices.Concat(all[by:], all[:by])
+}

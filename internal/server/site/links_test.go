@@ -1,0 +1,59 @@
+package site_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/site"
+)
+
+func hosts(version, replicas int, named ...string) site.Hosts {
+	e := &election.Election{ID: election.Hash{1}, Manifest: election.Manifest{Version: version, Replicas: make([]election.Card, replicas), PageAddresses: named}}
+	network := &record.Network{Nodes: map[election.Party]record.Address{}}
+	for i := range replicas {
+		network.Nodes[election.Party{Role: election.Board, Index: i}] = record.Address{Public: fmt.Sprintf("https://r%d.org", i)}
+	}
+	return site.NewHosts(e, network)
+}
+
+func TestMembersAndTheirSparesAreSpreadEvenly(t *testing.T) {
+	h, pairs := hosts(3, 5), map[[2]string]int{}
+	for slot := range 200 {
+		l := h.Links(slot, "", "A")
+		all := []string{l.Own.Address, l.Spare[0].Address, l.Spare[1].Address, l.Check.Address}
+		pairs[[2]string(all[:2])]++
+		if slices.Sort(all); len(slices.Compact(all)) != 4 {
+			t.Fatalf("slot %d has a host twice: %+v", slot, l)
+		}
+		if other := h.Links(slot, "es", "B"); other.Own.Address != l.Own.Address || other.Spare[0].Address != l.Spare[0].Address {
+			t.Fatalf("the two letters of slot %d lead to different hosts", slot)
+		}
+	}
+	for pair, members := range pairs {
+		if members != 10 {
+			t.Errorf("%d members go from %s to %s, want 10", members, pair[0], pair[1])
+		}
+	}
+}
+
+func TestLinks(t *testing.T) {
+	for want, got := range map[string]site.Links{
+		"https://r0.org/#ID&c=A-B&c=C&l=es | | ":                                               hosts(3, 1).Links(7, "es", "A-B", "C"),
+		"https://r1.org/#ID&c=A | https://r0.org/#ID&c=A | https://r0.org/#ID":                 hosts(3, 2).Links(7, "", "A"),
+		"https://r0.org/#ID&c=A | https://r1.org/#ID&c=A | https://r1.org/#ID":                 hosts(2, 2).Links(7, "", "A"),
+		"https://cdn.org/v/#ID&c=A&b=https%3A%2F%2Fr1.org | | https://r0.org/#ID":              hosts(3, 2, "https://cdn.org/v/").Links(7, "", "A"),
+		"https://own.org/#ID&b=https%3A%2F%2Fr0.org | https://r0.org/#ID | https://r0.org/#ID": hosts(1, 1).WithFirst("https://own.org#old").Links(7, ""),
+	} {
+		text := got.Own.URL + " |"
+		for _, spare := range got.Spare {
+			text += " " + spare.URL
+		}
+		if text = strings.ReplaceAll(text+" | "+got.Check.URL, "e="+election.Hash{1}.String(), "ID"); text != want {
+			t.Errorf("got  %s\nwant %s", text, want)
+		}
+	}
+}
