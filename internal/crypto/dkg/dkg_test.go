@@ -16,7 +16,7 @@ import (
 	"hustings/internal/crypto/blindsig"
 	"hustings/internal/crypto/dkg"
 	"hustings/internal/crypto/group"
-	"hustings/internal/crypto/shuffle"
+	"hustings/internal/crypto/shuffle/decryption"
 )
 
 var election = label("election")
@@ -93,7 +93,7 @@ func TestBallotKeyEscrow(t *testing.T) {
 		}
 		chosen := rapid.SliceOfNDistinct(rapid.IntRange(1, n), s.Threshold, s.Threshold, rapid.ID).Draw(t, "chosen")
 		var sum group.Scalar
-		for i, weight := range must(shuffle.Lagrange(chosen)) {
+		for i, weight := range must(decryption.Lagrange(chosen)) {
 			share := must(s.Open(deal, chosen[i], private[chosen[i]-1]))
 			sum.MultiplyAdd(&weight, new(must(group.DecodeScalar(share[:]))), &sum)
 		}

@@ -3,10 +3,11 @@ package shuffle
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 
 	"hustings/internal/crypto/group"
+	"hustings/internal/crypto/shuffle/lists"
+	"hustings/internal/crypto/shuffle/vec"
 	"hustings/internal/util/parallel"
 )
 
@@ -37,7 +38,7 @@ type Claim struct {
 
 // listClaim is one side of a claim.
 type listClaim struct {
-	shape
+	Shape
 	count int
 	rest  group.Element
 	// An input's weights are those that t stands for, times scale.
@@ -48,17 +49,8 @@ type listClaim struct {
 }
 
 // ReadClaim checks a proof as far as that is possible without the lists.
-func (p *Params) ReadClaim(ctx context.Context, s Statement, proof List, work Work) (*Claim, error) {
-	j := work.start(ctx)
-	claim, err := p.readClaim(j, s, proof)
-	if err == nil {
-		j.finish()
-	}
-	return claim, err
-}
-
-func (p *Params) readClaim(j *job, s Statement, proof List) (*Claim, error) {
-	pr, err := p.readProof(j, s, proof)
+func (p *Params) ReadClaim(ctx context.Context, s Statement, proof lists.List) (*Claim, error) {
+	pr, err := p.ReadProof(ctx, s, proof)
 	if err != nil {
 		return nil, err
 	}
@@ -72,20 +64,20 @@ func (p *Params) readClaim(j *job, s Statement, proof List) (*Claim, error) {
 // claim returns checks S14 and S15, summed over the components under their secret weights.
 func (v *verifier) claim(count int) *Claim {
 	weight := group.RandomScalar()
-	sums := scaled(weight, v.basis.sums)
-	input := &listClaim{count: count, t: v.t, scale: sums[v.h]}
-	output := &listClaim{shape: v.shape, count: count, exponents: v.exponents, rows: scaled(neg(weight), v.basis.rows)}
-	var rest terms
-	rest.plus(outer(stated(v.shape, sums), v.components), v.E...)
+	sums := vec.Scaled(weight, v.basis.Sums)
+	input := &listClaim{count: count, t: v.T, scale: sums[v.H]}
+	output := &listClaim{Shape: v.Shape, count: count, exponents: v.Exponents, rows: vec.Scaled(vec.Neg(weight), v.basis.Rows)}
+	var rest vec.Terms
+	rest.Plus(vec.Outer(Stated(v.Shape, sums), v.components), v.E...)
 	for i, component := range v.components {
-		v.addEncryption(&rest, neg(mul(weight, component)), i, v.masks, v.sumBlinds[1])
+		v.AddEncryption(&rest, vec.Neg(vec.Mul(weight, component)), i, v.Masks, v.SumBlinds[1])
 	}
-	output.rest = rest.sum(v.g)
-	if v.byValues {
+	output.rest = rest.Sum(v.Group)
+	if v.ByValues {
 		input.scale = group.RandomScalar()
-		input.rest = weighted(v.g, scaled(neg(input.scale), v.components), v.E[v.h*len(v.components):][:len(v.components)]...)
+		input.rest = vec.Weighted(v.Group, vec.Scaled(vec.Neg(input.scale), v.components), v.E[v.H*len(v.components):][:len(v.components)]...)
 	}
-	return &Claim{made: true, byValues: v.byValues, open: [2]*listClaim{input, output}}
+	return &Claim{made: true, byValues: v.ByValues, open: [2]*listClaim{input, output}}
 }
 
 // Proven reports whether both lists have passed Weigh, so that the shuffle is right.
@@ -111,16 +103,16 @@ func (c *Claim) settle(g group.Group, s side, residue group.Element) error {
 	if c.byValues {
 		left = residue
 	} else if c.open[1-s] == nil {
-		left = sum(g, residue, c.residues[1-s])
+		left = vec.Sum(g, residue, c.residues[1-s])
 	}
 	switch {
 	case left == group.Element{}:
 		c.open[s], c.residues[s] = nil, residue
 		return nil
 	case c.byValues && s == inputSide:
-		return failf("S15", "the proof misstates the weighted sum of the input")
+		return lists.Failf("S15", "the proof misstates the weighted sum of the input")
 	default:
-		return failf("S14", "the output is not a re-encryption of the permuted input")
+		return lists.Failf("S14", "the output is not a re-encryption of the permuted input")
 	}
 }
 
@@ -131,23 +123,23 @@ func (c *Claim) settle(g group.Group, s side, residue group.Element) error {
 // input alone takes half as much multiplication.
 //
 // The Index of a *CheckError is 0 if made is wrong, and 1 if only used is.
-func (p *Params) Weigh(ctx context.Context, list List, made, used *Claim, work Work) error {
-	j := work.start(ctx)
+func (p *Params) Weigh(ctx context.Context, list lists.List, made, used *Claim, work lists.Work) error {
+	j := work.Start(ctx)
 	err := p.weigh(j, 1, list, made, used)
 	if err == nil {
-		j.finish()
+		j.Finish()
 	}
 	return err
 }
 
-func (p *Params) weigh(j *job, share float64, list List, made, used *Claim) error {
+func (p *Params) weigh(j *lists.Job, share float64, list lists.List, made, used *Claim) error {
 	output, input := made.pending(outputSide), used.pending(inputSide)
 	together := output != nil && input != nil && made.byValues
 	if together {
 		residue, err := p.residue(j, share, list, output, input)
 		if err == nil && residue == (group.Element{}) {
-			return errors.Join(made.settle(p.g, outputSide, residue), used.settle(p.g, inputSide, residue))
-		} else if err != nil && !isVerdict(err) {
+			return errors.Join(made.settle(p.Group, outputSide, residue), used.settle(p.Group, inputSide, residue))
+		} else if err != nil && !lists.IsVerdict(err) {
 			return err
 		}
 		share = 0
@@ -155,7 +147,7 @@ func (p *Params) weigh(j *job, share float64, list List, made, used *Claim) erro
 	if output != nil {
 		residue, err := p.residue(j, share, list, output, nil)
 		if err == nil {
-			err = made.settle(p.g, outputSide, residue)
+			err = made.settle(p.Group, outputSide, residue)
 		}
 		if share = 0; err != nil {
 			return err
@@ -164,88 +156,75 @@ func (p *Params) weigh(j *job, share float64, list List, made, used *Claim) erro
 	if input != nil {
 		residue, err := p.residue(j, share, list, nil, input)
 		if err == nil {
-			err = used.settle(p.g, inputSide, residue)
+			err = used.settle(p.Group, inputSide, residue)
 		}
 		if err != nil {
-			return moved(err, 1)
+			return lists.Moved(err, 1)
 		}
 	}
 	if together {
-		return errUnrepeatable
+		return lists.ErrUnrepeatable
 	}
 	return nil
 }
 
 // residue returns the sum of the residues of list as the output of made and as the
 // input of used. One of them may be nil.
-func (p *Params) residue(j *job, share float64, list List, made, used *listClaim) (_ group.Element, err error) {
-	var r *reader
+func (p *Params) residue(j *lists.Job, share float64, list lists.List, made, used *listClaim) (_ group.Element, err error) {
+	var r *lists.Reader
 	var rests []group.Element
 	if used != nil {
-		r, err = p.ciphertexts(list, used.count, "S3", "input list")
+		r, err = p.Ciphertexts(list, used.count, "S3", "input list")
 		rests = append(rests, used.rest)
 	}
 	if made != nil && err == nil {
-		r, err = p.ciphertexts(list, made.count, "S4", "output list")
+		r, err = p.Ciphertexts(list, made.count, "S4", "output list")
 		rests = append(rests, made.rest)
 	}
 	if err != nil {
 		return group.Element{}, err
 	}
-	r.kept = slices.DeleteFunc(slices.Clone(r.kept), (*keptList).computed)
-	parts := make([]group.Element, blocks(r.count, r.blockRows(), len(p.components)))
-	err = j.each(share, len(parts), func(i int) (err error) {
-		lo, hi := split(r.count, len(parts), i)
-		parts[i], err = p.weighRows(j.ctx, r, lo, listWeights(made, used, lo, hi), p.components)
+	r.DistrustComputed()
+	parts := make([]group.Element, vec.Blocks(r.Count, r.BlockRows(), len(p.components)))
+	err = j.Each(share, len(parts), func(i int) (err error) {
+		lo, hi := vec.Split(r.Count, len(parts), i)
+		parts[i], err = p.WeighRows(j.Ctx, r, lo, listWeights(made, used, lo, hi), p.components)
 		return err
 	})
 	if err != nil {
 		return group.Element{}, err
 	}
-	total := sum(p.g, parts...)
+	total := vec.Sum(p.Group, parts...)
 	if made == nil {
-		total = weighted(p.g, vector{used.scale}, total)
+		total = vec.Weighted(p.Group, vector{used.scale}, total)
 	}
-	return sum(p.g, append(rests, total)...), nil
+	return vec.Sum(p.Group, append(rests, total)...), nil
 }
 
 // listWeights returns the weights of rows lo to hi-1. Those of an input alone lack
 // their common factor, which leaves them short.
 func listWeights(made, used *listClaim, lo, hi int) (k vector) {
 	if used != nil {
-		k = shortWeights(&used.t, lo, hi)
+		k = vec.ShortWeights(&used.t, lo, hi)
 	} else {
 		k = make(vector, hi-lo)
 	}
 	if made == nil {
 		return k
 	}
-	parallel.Do(len(k), scalarBlock, func(from, to int) {
-		column, g, row := (lo+from)/made.m, (lo+from)%made.m/made.h, (lo+from)%made.h
+	parallel.Do(len(k), vec.ScalarBlock, func(from, to int) {
+		column, g, row := (lo+from)/made.M, (lo+from)%made.M/made.H, (lo+from)%made.H
 		for i := from; i < to; i++ {
 			if used != nil {
 				k[i].Multiply(&k[i], &used.scale)
 			}
-			k[i].MultiplyAdd(&made.rows[row], &made.exponents[g*made.n+column], &k[i])
-			if row++; row == made.h {
-				if row, g = 0, g+1; g*made.h == made.m {
+			k[i].MultiplyAdd(&made.rows[row], &made.exponents[g*made.N+column], &k[i])
+			if row++; row == made.H {
+				if row, g = 0, g+1; g*made.H == made.M {
 					g, column = 0, column+1
 				}
 			}
 		}
 	})
 	return k
-}
-
-func isVerdict(err error) bool {
-	_, verdict := errors.AsType[*CheckError](err)
-	return verdict
-}
-
-// moved adds offset to the index of a verdict.
-func moved(err error, offset int) error {
-	if wrong, verdict := errors.AsType[*CheckError](err); verdict {
-		wrong.Index += offset
-	}
-	return err
 }

@@ -2,6 +2,8 @@ package shuffle
 
 import (
 	"hustings/internal/crypto/group"
+	"hustings/internal/crypto/shuffle/lists"
+	"hustings/internal/crypto/shuffle/vec"
 	"hustings/internal/crypto/transcript"
 )
 
@@ -26,8 +28,8 @@ type Statement struct {
 // rows make a shorter proof, but each brings some commitments of its own.
 func (p *Params) DefaultRows(count int) int {
 	switch {
-	case p.version == 1:
-		return rowsOfVersion1(count, p.width())
+	case p.Version == 1:
+		return rowsOfVersion1(count, p.Width())
 	case count >= 1<<19:
 		return 32
 	case count >= 1<<14:
@@ -56,59 +58,50 @@ func rowsOfVersion1(count, width int) int {
 }
 
 // minRows keeps a prover from choosing a proof that exhausts a checker's memory.
-func minRows(count int) int { return min(15, max(1, ceilDiv(count, 1<<20))) }
+func minRows(count int) int { return min(15, max(1, vec.CeilDiv(count, 1<<20))) }
 
-func checkCount(count int) error {
+// CheckCount refuses a list that is too long.
+func CheckCount(count int) error {
 	if count < 0 || count > MaxCount {
-		return failf("S1", "a list has 0 to %d ciphertexts, not %d", MaxCount, count)
+		return lists.Failf("S1", "a list has 0 to %d ciphertexts, not %d", MaxCount, count)
 	}
 	return nil
 }
 
-// shapeOf returns the layout of the proof of s, or an error if s is out of range.
-func (p *Params) shapeOf(s Statement) (shape, error) {
-	if err := checkCount(s.Count); err != nil {
-		return shape{}, err
+// ShapeOf returns the layout of the proof of s, or an error if s is out of range.
+func (p *Params) ShapeOf(s Statement) (Shape, error) {
+	if err := CheckCount(s.Count); err != nil {
+		return Shape{}, err
 	}
 	least, most := minRows(s.Count), 32
-	if p.version == 1 {
+	if p.Version == 1 {
 		most = 31
 	}
 	if s.Rows < least || s.Rows > most {
-		return shape{}, failf("S1", "a proof for %d ciphertexts has %d to %d rows, not %d", s.Count, least, most, s.Rows)
+		return Shape{}, lists.Failf("S1", "a proof for %d ciphertexts has %d to %d rows, not %d", s.Count, least, most, s.Rows)
 	}
-	layout := shape{m: s.Rows, n: columns(s.Count, s.Rows), h: s.Rows}
-	if p.version > 1 {
+	layout := Shape{M: s.Rows, N: columns(s.Count, s.Rows), H: s.Rows}
+	if p.Version > 1 {
 		// Bands of few rows are cheaper to prove. For wide ballots, that matters more
 		// than the size of the proof.
-		if layout.byValues, layout.h = true, 2; p.width() == 1 {
-			layout.h = 4
+		if layout.ByValues, layout.H = true, 2; p.Width() == 1 {
+			layout.H = 4
 		}
 	}
-	if s.Rows%layout.h != 0 {
-		return shape{}, failf("S1", "%d rows do not make bands of %d", s.Rows, layout.h)
+	if s.Rows%layout.H != 0 {
+		return Shape{}, lists.Failf("S1", "%d rows do not make bands of %d", s.Rows, layout.H)
 	}
 	return layout, nil
 }
 
-func columns(count, rows int) int { return max(2, ceilDiv(count, rows)) }
+func columns(count, rows int) int { return max(2, vec.CeilDiv(count, rows)) }
 
-// newTranscript starts a transcript that is bound to the version, the election and the box.
-func (p *Params) newTranscript(name string) *transcript.Transcript {
-	if p.version == 1 {
-		return transcript.New("hustings/"+name+"/1", p.election)
-	}
-	t := transcript.New("hustings/"+name+"/2", p.election)
-	t.AppendUint64("box", uint64(p.box))
-	return t
-}
-
-// transcript holds the whole statement.
-func (p *Params) transcript(s Statement) *transcript.Transcript {
-	t := p.newTranscript("shuffle")
+// Transcript holds the whole statement.
+func (p *Params) Transcript(s Statement) *transcript.Transcript {
+	t := p.NewTranscript("shuffle")
 	t.Append("prover", []byte(s.Prover))
 	t.AppendUint64("position", uint64(s.Position))
-	t.Append("key", group.Join(p.key))
+	t.Append("key", group.Join(p.Key))
 	t.AppendUint64("count", uint64(s.Count))
 	t.AppendUint64("rows", uint64(s.Rows))
 	t.Append("input", s.Input[:])
@@ -116,23 +109,33 @@ func (p *Params) transcript(s Statement) *transcript.Transcript {
 	return t
 }
 
-// challenges holds the proof's Fiat–Shamir challenges.
-type challenges struct {
-	t                    [64]byte // stands for the weight of each position
-	y, z, alpha, beta, e group.Scalar
+// Challenges holds the proof's Fiat–Shamir challenges.
+type Challenges struct {
+	// Shift and Point are the specification's z and e.
+	T                            [64]byte // stands for the weight of each position
+	Y, Shift, Alpha, Beta, Point group.Scalar
 }
 
-// answer adds the commitments of a round, from 0, to t and draws its challenges.
-func (c *challenges) answer(t *transcript.Transcript, pr *proof, round int) {
-	t.Append("commitments", group.Join(pr.rounds[round]))
+// Answer adds the commitments of a round, from 0, to t and draws its challenges.
+func (c *Challenges) Answer(t *transcript.Transcript, pr *Proof, round int) {
+	t.Append("commitments", group.Join(pr.Rounds[round]))
 	switch round {
 	case 0:
-		c.t = t.Digest("t")
+		c.T = t.Digest("t")
 	case 1:
-		c.y, c.z = t.Challenge("y"), t.Challenge("z")
+		c.Y, c.Shift = t.Challenge("y"), t.Challenge("z")
 	case 2:
-		c.alpha, c.beta = t.Challenge("alpha"), t.Challenge("beta")
+		c.Alpha, c.Beta = t.Challenge("alpha"), t.Challenge("beta")
 	case 3:
-		c.e = t.Challenge("e")
+		c.Point = t.Challenge("e")
 	}
+}
+
+// ChallengesOf returns the challenges that a finished proof of s answers.
+func (p *Params) ChallengesOf(s Statement, pr *Proof) (c Challenges) {
+	t := p.Transcript(s)
+	for round := range pr.Rounds {
+		c.Answer(t, pr, round)
+	}
+	return c
 }

@@ -20,7 +20,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"hustings/internal/crypto/shuffle"
+	"hustings/internal/crypto/shuffle/lists"
+	"hustings/internal/crypto/shuffle/shuffler"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/verifier"
@@ -160,7 +161,7 @@ func (s StandIn) shuffle(ctx context.Context, v *keyholder.View, box *verifier.B
 	var seed [32]byte
 	rand.Read(seed[:])
 	task := keyholder.ShuffleTask{
-		Shuffler: shuffle.NewShuffler(status.Mix.Params, seed, status.Ballots),
+		Shuffler: shuffler.New(status.Mix.Params, seed, status.Ballots),
 		Number:   1, Shuffling: v.Statement(box.Index, len(status.Chain), status.Last.Index),
 	}
 	for _, n := range status.Entries {
@@ -168,11 +169,11 @@ func (s StandIn) shuffle(ctx context.Context, v *keyholder.View, box *verifier.B
 			task.Number = own.Number + 1
 		}
 	}
-	output, err := v.Shuffle(ctx, task, shuffle.Work{})
+	output, err := v.Shuffle(ctx, task, lists.Work{})
 	if err != nil {
 		return err
 	}
-	proof, err := v.Prove(ctx, task, output, shuffle.Work{})
+	proof, err := v.Prove(ctx, task, output, lists.Work{})
 	if err != nil {
 		return err
 	}
@@ -219,7 +220,7 @@ func (s StandIn) decrypt(ctx context.Context, v *keyholder.View, box *verifier.B
 			return err
 		}
 		s.Log.Info("the chain is verified; decrypting its last list", "box", box.Index+1)
-		entry, err := v.Decrypt(ctx, task, v.Store.Put, shuffle.Work{})
+		entry, err := v.Decrypt(ctx, task, v.Store.Put, lists.Work{})
 		if err != nil {
 			return err
 		}

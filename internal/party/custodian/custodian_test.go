@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"hustings/internal/crypto/shuffle"
+	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/party/custodian"
 	"hustings/internal/party/mixer"
 	"hustings/internal/protocol/chunk"
@@ -56,7 +56,7 @@ func TestCountSurvivesAsManyLostKeysAsPromised(t *testing.T) {
 // withholder shuffles, and never decrypts.
 type withholder struct{ mixer.Prover }
 
-func (withholder) Decrypt(ctx context.Context, _ keyholder.DecryptionTask, _ chunk.Sink, _ shuffle.Work) (election.Entry, error) {
+func (withholder) Decrypt(ctx context.Context, _ keyholder.DecryptionTask, _ chunk.Sink, _ lists.Work) (election.Entry, error) {
 	<-ctx.Done()
 	return nil, ctx.Err()
 }

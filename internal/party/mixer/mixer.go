@@ -32,7 +32,7 @@ import (
 	"sync"
 	"time"
 
-	"hustings/internal/crypto/shuffle"
+	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -57,9 +57,9 @@ const (
 
 // Prover makes what a mixer publishes. A *keyholder.View is the honest one.
 type Prover interface {
-	Shuffle(context.Context, keyholder.ShuffleTask, shuffle.Work) (output *chunk.Memory, err error)
-	Prove(_ context.Context, _ keyholder.ShuffleTask, output *chunk.Memory, _ shuffle.Work) (proof *chunk.Memory, err error)
-	Decrypt(context.Context, keyholder.DecryptionTask, chunk.Sink, shuffle.Work) (election.Entry, error)
+	Shuffle(context.Context, keyholder.ShuffleTask, lists.Work) (output *chunk.Memory, err error)
+	Prove(_ context.Context, _ keyholder.ShuffleTask, output *chunk.Memory, _ lists.Work) (proof *chunk.Memory, err error)
+	Decrypt(context.Context, keyholder.DecryptionTask, chunk.Sink, lists.Work) (election.Entry, error)
 }
 
 // Options let another program watch a mixer, or stand between it and its prover.
@@ -85,8 +85,8 @@ type mixer struct {
 // box is the mixer's work on one ballot box.
 type box struct {
 	*mixer
-	index    int
-	verifier *verifier.Box
+	index  int
+	checks *verifier.Box
 	// announced holds the last output that each other mixer has announced.
 	announced wait.Value[map[election.Party]record.Release]
 	// shares holds the chunks of the mixer's shares so far, and last their index.
@@ -117,8 +117,8 @@ func RunWith(ctx context.Context, n *node.Node, options Options) error {
 		m.prover = options.Wrap(view)
 	}
 	tasks := append(view.Tasks(), m.setUp, m.listen, m.finish)
-	for i, verifier := range view.Verifier.Boxes {
-		b := &box{mixer: m, index: i, verifier: verifier}
+	for i, checks := range view.Verifier.Boxes {
+		b := &box{mixer: m, index: i, checks: checks}
 		m.boxes, tasks = append(m.boxes, b), append(tasks, b.shuffles, b.moves, b.decryptions, b.logMilestones)
 	}
 	n.WatchSwarm(view.Swarm)
@@ -153,8 +153,8 @@ func (m *mixer) listen(ctx context.Context) error {
 }
 
 // work returns the hooks of one stage, whose steps are kept under name.
-func (b *box) work(stage Stage, name string) shuffle.Work {
-	return shuffle.Work{Store: b.steps(name), Progress: func(fraction float64) {
+func (b *box) work(stage Stage, name string) lists.Work {
+	return lists.Work{Store: b.steps(name), Progress: func(fraction float64) {
 		b.progress(stage, fraction)
 		if b.options.Progress != nil {
 			b.options.Progress(b.index, stage, fraction)

@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"hustings/audit"
-	"hustings/internal/crypto/shuffle"
+	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/party/mixer"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/count"
@@ -126,8 +126,8 @@ var wideContests = []count.Contest{
 // twoFaced gives the other mixers other shares than its digest names.
 type twoFaced struct{ mixer.Prover }
 
-func (p twoFaced) Decrypt(ctx context.Context, t keyholder.DecryptionTask, sink chunk.Sink, work shuffle.Work) (election.Entry, error) {
-	lied := t.Number > 0
+func (p twoFaced) Decrypt(ctx context.Context, t keyholder.DecryptionTask, sink chunk.Sink, work lists.Work) (election.Entry, error) {
+	lied := !t.ForSlices
 	return p.Prover.Decrypt(ctx, t, func(data []byte) (election.Hash, error) {
 		if lied {
 			return sink(data)
@@ -154,7 +154,7 @@ type delayed struct {
 	start chan struct{}
 }
 
-func (p delayed) Decrypt(ctx context.Context, t keyholder.DecryptionTask, sink chunk.Sink, work shuffle.Work) (election.Entry, error) {
+func (p delayed) Decrypt(ctx context.Context, t keyholder.DecryptionTask, sink chunk.Sink, work lists.Work) (election.Entry, error) {
 	wait.For(ctx, p.start)
 	return p.Prover.Decrypt(ctx, t, sink, work)
 }

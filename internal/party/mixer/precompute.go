@@ -3,7 +3,7 @@ package mixer
 import (
 	"context"
 
-	"hustings/internal/crypto/shuffle"
+	"hustings/internal/crypto/shuffle/shuffler"
 	"hustings/internal/util/parallel"
 )
 
@@ -16,7 +16,7 @@ const precomputeAhead = 1 << 15
 // yet.
 type preparedSeed struct {
 	seed     [32]byte
-	shuffler *shuffle.Shuffler
+	shuffler *shuffler.Shuffler
 	// ready is the number of ballots that are precomputed.
 	ready int
 	// reencrypted is the number of chunks of ballots that are re-encrypted already.
@@ -31,11 +31,11 @@ func (b *box) expected(s snapshot) int {
 	return min(b.State.BoxMembers(b.index), s.Ballots/(precomputeAhead/2)*(precomputeAhead/2)+precomputeAhead)
 }
 
-func (b *box) newShuffler(s snapshot, seed [32]byte) *shuffle.Shuffler {
+func (b *box) newShuffler(s snapshot, seed [32]byte) *shuffler.Shuffler {
 	if s.Closed {
-		return shuffle.NewShuffler(s.Mix.Params, seed, s.Ballots)
+		return shuffler.New(s.Mix.Params, seed, s.Ballots)
 	}
-	return shuffle.NewShuffler(s.Mix.Params, seed, b.State.BoxMembers(b.index))
+	return shuffler.New(s.Mix.Params, seed, b.State.BoxMembers(b.index))
 }
 
 // precompute does the work on a seed that needs no input. It stops as soon as the

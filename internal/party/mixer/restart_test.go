@@ -9,7 +9,7 @@ import (
 	"sync"
 	"testing"
 
-	"hustings/internal/crypto/shuffle"
+	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/party/mixer"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
@@ -49,7 +49,7 @@ func (w *watcher) pass(ctx context.Context, moment string) error {
 }
 
 // midway makes work pass a moment once it is half done.
-func (w *watcher) midway(ctx context.Context, moment string, work shuffle.Work) shuffle.Work {
+func (w *watcher) midway(ctx context.Context, moment string, work lists.Work) lists.Work {
 	work.Progress = func(fraction float64) {
 		if fraction >= 0.5 && ctx.Err() == nil {
 			_ = w.pass(ctx, moment) // The work finds that ctx has ended.
@@ -67,13 +67,13 @@ func (w *watcher) note(seen map[int]map[election.Hash]bool, attempt int, b elect
 	seen[attempt][b.Index] = true
 }
 
-func (w *watcher) Shuffle(ctx context.Context, t keyholder.ShuffleTask, work shuffle.Work) (*chunk.Memory, error) {
+func (w *watcher) Shuffle(ctx context.Context, t keyholder.ShuffleTask, work lists.Work) (*chunk.Memory, error) {
 	output, err := w.Prover.Shuffle(ctx, t, w.midway(ctx, "shuffling", work))
 	return output, errors.Join(err, ctx.Err())
 }
 
 // Prove is called just after the output is released, and its proof is released next.
-func (w *watcher) Prove(ctx context.Context, t keyholder.ShuffleTask, output *chunk.Memory, work shuffle.Work) (*chunk.Memory, error) {
+func (w *watcher) Prove(ctx context.Context, t keyholder.ShuffleTask, output *chunk.Memory, work lists.Work) (*chunk.Memory, error) {
 	w.note(w.outputs, t.Number, output.Blob)
 	if !onBoard(w.cluster(), t) {
 		w.t.Errorf("the output of attempt %d left before the attempt was on the board", t.Number)
@@ -89,7 +89,7 @@ func (w *watcher) Prove(ctx context.Context, t keyholder.ShuffleTask, output *ch
 	return proof, w.pass(ctx, "proved")
 }
 
-func (w *watcher) Decrypt(ctx context.Context, t keyholder.DecryptionTask, sink chunk.Sink, work shuffle.Work) (election.Entry, error) {
+func (w *watcher) Decrypt(ctx context.Context, t keyholder.DecryptionTask, sink chunk.Sink, work lists.Work) (election.Entry, error) {
 	entry, err := w.Prover.Decrypt(ctx, t, sink, w.midway(ctx, "decrypting", work))
 	return entry, errors.Join(err, ctx.Err())
 }

@@ -15,6 +15,8 @@ import (
 	"hustings/internal/crypto/group"
 	"hustings/internal/crypto/schnorr"
 	"hustings/internal/crypto/shuffle"
+	"hustings/internal/crypto/shuffle/lists"
+	"hustings/internal/crypto/shuffle/shuffler"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/util/parallel"
 )
@@ -46,13 +48,13 @@ func BenchmarkResume(b *testing.B) {
 	g := group.Ristretto255()
 	key := schnorr.Publics(g, []group.Scalar{group.RandomScalar()})
 	newParams := func() *shuffle.Params {
-		params, err := shuffle.NewParams(g, [32]byte{}, key)
+		params, err := shuffle.NewBoxes(g, [32]byte{}, 2, [][]group.Element{key})
 		if err != nil {
 			b.Fatal(err)
 		}
-		return params
+		return params[0]
 	}
-	restart := func() *shuffle.Shuffler { return shuffle.NewShuffler(newParams(), [32]byte{1}, ballots) }
+	restart := func() *shuffler.Shuffler { return shuffler.New(newParams(), [32]byte{1}, ballots) }
 	statement := shuffle.Statement{Count: ballots, Rows: newParams().DefaultRows(ballots)}
 	rows := make([]byte, ballots*64)
 	parallel.Do(2*ballots, 4096, func(lo, hi int) {
@@ -62,16 +64,16 @@ func BenchmarkResume(b *testing.B) {
 		g.Encode(rows[lo*32:hi*32], points)
 	})
 	var output *chunk.Memory
-	stages := map[Stage]func(context.Context, shuffle.Work) error{
-		Shuffle: func(ctx context.Context, work shuffle.Work) error {
-			out, err := restart().Shuffle(ctx, shuffle.Bytes(rows, 64), ballots, work)
+	stages := map[Stage]func(context.Context, lists.Work) error{
+		Shuffle: func(ctx context.Context, work lists.Work) error {
+			out, err := restart().Shuffle(ctx, lists.Bytes(rows, 64), ballots, work)
 			if err == nil {
 				output, err = chunk.Cut(out, 64)
 			}
 			return err
 		},
-		Proof: func(ctx context.Context, work shuffle.Work) error {
-			_, err := restart().Prove(ctx, statement, shuffle.Bytes(output.Data, 64), work)
+		Proof: func(ctx context.Context, work lists.Work) error {
+			_, err := restart().Prove(ctx, statement, lists.Bytes(output.Data, 64), work)
 			return err
 		},
 	}
@@ -83,7 +85,7 @@ func BenchmarkResume(b *testing.B) {
 				runtime.GC()
 				began := cpuSeconds()
 				used := sync.OnceValue(func() float64 { return cpuSeconds() - began })
-				err := stages[stage](ctx, shuffle.Work{Store: mortal{store, ctx}, Progress: func(fraction float64) {
+				err := stages[stage](ctx, lists.Work{Store: mortal{store, ctx}, Progress: func(fraction float64) {
 					if fraction > end {
 						cancel()
 						used()

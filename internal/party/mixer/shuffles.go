@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"hustings/internal/crypto/shuffle"
+	"hustings/internal/crypto/shuffle/shuffler"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -137,7 +137,7 @@ func (b *box) end(ctx context.Context, a *election.Attempt, failure error) error
 func stepsName(a *election.Attempt) string { return fmt.Sprint("attempt-", a.Number) }
 
 // attempt runs an attempt until its completion is in the log, or it is outdated.
-func (b *box) attempt(ctx context.Context, s snapshot, a *election.Attempt, shuffler *shuffle.Shuffler, onBoard func() error) error {
+func (b *box) attempt(ctx context.Context, s snapshot, a *election.Attempt, shuffler *shuffler.Shuffler, onBoard func() error) error {
 	// Just after a restart, the mixer may not have heard of the earlier mixers' outputs
 	// yet, and that is no reason to abandon the attempt. Once it has heard of them,
 	// they can vanish again only by being found wrong.
@@ -155,7 +155,12 @@ func (b *box) attempt(ctx context.Context, s snapshot, a *election.Attempt, shuf
 	if a.Position > 0 {
 		go b.fetchInput(live, s.Order[a.Position-1], b.Input(a.Shuffling))
 	}
-	completion, err := b.complete(live, keyholder.ShuffleTask{Shuffler: shuffler, Number: a.Number, Shuffling: a.Shuffling, Sealed: a.Sealed}, stepsName(a), onBoard)
+	task := keyholder.ShuffleTask{Shuffler: shuffler, Number: a.Number, Shuffling: a.Shuffling, Sealed: a.Sealed}
+	var completion election.Entry
+	output, err := b.handOn(live, task, stepsName(a), onBoard)
+	if err == nil {
+		completion, err = b.prove(live, task, output, stepsName(a))
+	}
 	if keyholder.Wrong(err) {
 		b.node.Log.Warn("the input is no valid list, so its maker must shuffle again or be moved", "error", err)
 		<-live.Done()
@@ -165,17 +170,7 @@ func (b *box) attempt(ctx context.Context, s snapshot, a *election.Attempt, shuf
 	} else if err != nil {
 		return err
 	}
-	// Until this mixer's view holds the attempt, it would refuse the completion too. The
-	// mixer would take that to mean that the completion is logged, and work it out again.
-	if err := b.AwaitRefusal(ctx, a); err != nil {
-		return err
-	}
-	began := time.Now()
-	if err := b.publish(ctx, completion); err != nil {
-		return err
-	}
-	b.note("completion on the record", began, "attempt", a.Number)
-	return nil
+	return b.complete(ctx, a, completion)
 }
 
 // fetchInput fetches the input urgently, so that both mixers give it their whole
@@ -189,8 +184,8 @@ func (b *box) fetchInput(ctx context.Context, from election.Party, input electio
 	}
 }
 
-// complete shuffles, releases the output, proves it, and releases the proof.
-func (b *box) complete(ctx context.Context, t keyholder.ShuffleTask, steps string, onBoard func() error) (election.Entry, error) {
+// handOn shuffles, and releases the output.
+func (b *box) handOn(ctx context.Context, t keyholder.ShuffleTask, steps string, onBoard func() error) (*chunk.Memory, error) {
 	began := time.Now()
 	output, err := b.prover.Shuffle(ctx, t, b.work(Shuffle, steps))
 	if err != nil {
@@ -213,17 +208,5 @@ func (b *box) complete(ctx context.Context, t keyholder.ShuffleTask, steps strin
 		return nil, err
 	}
 	b.note("output released", began, "attempt", t.Number)
-
-	began = time.Now()
-	proof, err := b.prover.Prove(ctx, t, output, b.work(Proof, steps))
-	if err != nil {
-		return nil, err
-	}
-	if err := b.chunks.Offer(proof); err != nil {
-		return nil, err
-	}
-	release.Proof = proof.Blob.Index
-	announce()
-	b.note("proof made and released", began, "attempt", t.Number)
-	return b.Entry(t, output.Blob, proof.Blob), nil
+	return output, nil
 }

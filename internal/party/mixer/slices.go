@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"hustings/internal/crypto/shuffle"
+	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/keyholder"
@@ -57,7 +57,7 @@ func (b *box) decryptBySlices(ctx context.Context, s snapshot) (opened bool, err
 // giveShares makes the mixer's shares and logs their digest. From then on, the
 // others have the manifest's deadline to finish.
 func (b *box) giveShares(ctx context.Context, giveUp func(error)) error {
-	began, task := time.Now(), keyholder.DecryptionTask{Box: b.index, Mixer: b.Self.Index}
+	began, task := time.Now(), keyholder.DecryptionTask{Box: b.index, Mixer: b.Self.Index, ForSlices: true}
 	digest, err := b.prover.Decrypt(ctx, task, b.addShares, b.work(Decrypt, sharesSteps(task)))
 	if err != nil {
 		return err
@@ -96,8 +96,8 @@ func (b *box) publishSlice(ctx context.Context, s snapshot) error {
 			if shares, given[i], err = b.gatherShares(running, first+i*mixers); err != nil {
 				return err
 			}
-			plaintexts, err := params.Plaintexts(running, list, s.Ballots, first+i*mixers, shares)
-			if wrong, ok := errors.AsType[*shuffle.CheckError](err); ok {
+			plaintexts, err := s.Mix.Decryption.Plaintexts(running, list, s.Ballots, first+i*mixers, shares)
+			if wrong, ok := errors.AsType[*lists.CheckError](err); ok {
 				return fmt.Errorf("%w: mixer:%d: %w", errOtherShares, wrong.Index+1, err)
 			} else if err != nil {
 				return err
@@ -112,7 +112,7 @@ func (b *box) publishSlice(ctx context.Context, s snapshot) error {
 	if err := b.confirmShares(ctx, chunks, first, given); err != nil {
 		return err
 	}
-	began, rows := time.Now(), shuffle.SliceRows(s.Ballots, params.ShareSize(), first, mixers)
+	began, rows := time.Now(), lists.SliceRows(s.Ballots, params.ShareSize(), first, mixers)
 	blob, err := chunk.WriteIndex(b.Store.Offer, rows, params.ShareSize(), hashes)
 	if err == nil {
 		err = b.publish(ctx, &election.Slice{MixerBox: self, Plaintexts: blob})

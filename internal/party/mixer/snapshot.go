@@ -72,7 +72,7 @@ func newSnapshot(status verifier.BoxStatus, heard map[election.Party]record.Rele
 // await returns the first snapshot of which done holds.
 func (b *box) await(ctx context.Context, done func(snapshot) bool) (snapshot, error) {
 	for {
-		status, logged := b.verifier.Status()
+		status, logged := b.checks.Status()
 		heard, announced := b.announced.Watch()
 		s := newSnapshot(status, heard)
 		if s.phase = b.State.Summary().Phase; done(s) {

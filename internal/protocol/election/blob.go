@@ -5,7 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 
-	"hustings/internal/crypto/shuffle"
+	"hustings/internal/crypto/shuffle/lists"
 )
 
 // Hash is a SHA-256 digest. As text it is 64 lower-case hexadecimal digits.
@@ -35,7 +35,7 @@ func (h *Hash) UnmarshalText(text []byte) error {
 
 const (
 	// ChunkSize is the most bytes in a chunk of a blob's data.
-	ChunkSize = shuffle.ChunkSize
+	ChunkSize = lists.ChunkSize
 	// MaxIndexSize is the most bytes in a blob's index chunk, and so in any chunk.
 	MaxIndexSize = 16 << 20
 )

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"hustings/internal/crypto/group"
-	"hustings/internal/crypto/shuffle"
+	"hustings/internal/crypto/shuffle/lists"
 )
 
 // MixerBox says who writes an entry, and for which box.
@@ -92,7 +92,7 @@ func (x *Slice) check(s *State) *Refusal {
 	if refusal := s.checkAllWrote(KindSharesDigest, x.Box); refusal != nil {
 		return refusal
 	}
-	rows := shuffle.SliceRows(s.boxBallots(x.Box), s.e.Boxes[x.Box].Width()*group.ElementSize, s.e.SliceOf(x.MixerBox), len(s.mixers))
+	rows := lists.SliceRows(s.boxBallots(x.Box), s.e.Boxes[x.Box].Width()*group.ElementSize, s.e.SliceOf(x.MixerBox), len(s.mixers))
 	return checkRows(Party{Mixer, x.Mixer}, x.Plaintexts, rows)
 }
 

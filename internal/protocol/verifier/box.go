@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sync"
 
-	"hustings/internal/crypto/shuffle"
+	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/util/wait"
@@ -16,7 +16,9 @@ import (
 // ballotsPerSignal is how many ballots in a box make a change that its status signals.
 const ballotsPerSignal = 1 << 14
 
-// Box follows one ballot box: its list of ballots, its chain and its decryption.
+// Box follows one ballot box: its list of ballots, its chain and its decryption. It is all
+// that stands between the log and that box's mix. It takes entries and chunks, and its Status
+// gives the findings, whom it awaits, and in the end the LastList.
 type Box struct {
 	*election.Box
 	v     *Verifier
@@ -158,17 +160,17 @@ func (b *Box) fetch(ctx context.Context, wg *sync.WaitGroup, items []item) {
 }
 
 // progress returns the hooks of the work on some items.
-func (b *Box) progress(items ...item) shuffle.Work {
+func (b *Box) progress(items ...item) lists.Work {
 	report := b.v.config.Progress
 	if report == nil {
-		return shuffle.Work{}
+		return lists.Work{}
 	}
 	authors := make([]election.Party, len(items))
 	for i, it := range items {
 		authors[i] = it.author
 	}
 	step := "the " + items[0].noun() + b.Suffix() + " of " + JoinParties(authors)
-	return shuffle.Work{Progress: func(fraction float64) { report(step, fraction) }}
+	return lists.Work{Progress: func(fraction float64) { report(step, fraction) }}
 }
 
 // Suffix names the box for a message, as in " in box 3", unless it is the only one.

@@ -5,7 +5,8 @@ import (
 	"strings"
 
 	"hustings/internal/crypto/group"
-	"hustings/internal/crypto/shuffle"
+	"hustings/internal/crypto/shuffle/decryption"
+	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/protocol/election"
 )
 
@@ -58,7 +59,7 @@ func (it item) decrypts() (election.Hash, bool) {
 // verdicts holds the outcome for each entry that has been checked: nil if its proofs
 // hold, and otherwise the reason. A verdict is only about what the entry itself states.
 // A shuffle can be valid and still have no place in the chain.
-type verdicts map[string]*shuffle.CheckError
+type verdicts map[string]*lists.CheckError
 
 func (v verdicts) known(it item) bool {
 	_, ok := v[it.key]
@@ -201,7 +202,7 @@ func (r *chain) holders(earliest []item, role election.Role, lost int) (held []i
 	if len(held) < r.election.HolderThreshold(role) {
 		return held, slices.DeleteFunc(r.election.EscrowHolders(role, lost), func(p election.Party) bool { return hasAuthor(held, p) })
 	}
-	weights, _ := shuffle.Lagrange(numbers) // The holders are distinct.
+	weights, _ := decryption.Lagrange(numbers) // The holders are distinct.
 	for i := range held {
 		held[i].weight = &weights[i]
 	}

@@ -5,7 +5,8 @@ import (
 	"crypto/sha256"
 	"slices"
 
-	"hustings/internal/crypto/shuffle"
+	"hustings/internal/crypto/shuffle/decryption"
+	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
@@ -64,7 +65,7 @@ func (b *Box) CheckDecryption(ctx context.Context, entry election.Entry) error {
 	b.v.mu.Lock()
 	defer b.v.mu.Unlock()
 	if verdict := b.verdicts[it.key]; verdict != nil {
-		return &shuffle.CheckError{Check: verdict.Check, Reason: verdict.Reason}
+		return &lists.CheckError{Check: verdict.Check, Reason: verdict.Reason}
 	}
 	return nil
 }
@@ -77,7 +78,7 @@ func (b *Box) checkDecryptions(ctx context.Context, src chunk.Source, decryption
 	if err != nil {
 		return b.reject(decryptions[0], err)
 	}
-	shares, lots := make([]shuffle.Decryption, len(decryptions)), make([]shuffle.Decryption, len(decryptions))
+	shares, lots := make([]decryption.Part, len(decryptions)), make([]decryption.Part, len(decryptions))
 	for i, it := range decryptions {
 		if shares[i], lots[i], err = m.readDecryption(ctx, src, it); err != nil {
 			return b.reject(it, err)
@@ -86,16 +87,16 @@ func (b *Box) checkDecryptions(ctx context.Context, src chunk.Source, decryption
 	var opened *openedBox
 	if open {
 		opened = &openedBox{tally: count.NewTally(b.Layout)}
-		if opened.lot, err = m.openRow(ctx, m.lotBase, lots); err != nil {
+		if opened.lot, err = m.Decryption.OpenRow(ctx, m.LotBase, lots); err != nil {
 			return err
 		}
-		err = m.Params.Open(ctx, list, shares, func(plaintexts []byte) error {
+		err = m.Decryption.Open(ctx, list, shares, func(plaintexts []byte) error {
 			opened.chunks = append(opened.chunks, sha256.Sum256(plaintexts))
 			m.addPlaintexts(opened.tally, plaintexts)
 			return nil
 		}, b.progress(decryptions...))
 	} else {
-		err = m.Params.VerifyDecryptions(ctx, list, shares, b.progress(decryptions...))
+		err = m.Decryption.Verify(ctx, list, shares, b.progress(decryptions...))
 	}
 	verdict, valid := verdictOf(err), decryptions
 	if verdict != nil {
@@ -119,18 +120,18 @@ func (b *Box) checkDecryptions(ctx context.Context, src chunk.Source, decryption
 
 // readDecryption returns a decryption's shares in the form that package shuffle
 // checks, and its part of the lot, which it checks itself.
-func (m *Mix) readDecryption(ctx context.Context, src chunk.Source, it item) (shares, lot shuffle.Decryption, err error) {
+func (m *Mix) readDecryption(ctx context.Context, src chunk.Source, it item) (shares, lot decryption.Part, err error) {
 	d := it.decryption
-	if shares.Statement, err = m.sharesStatement(it); err != nil {
+	if shares.Statement, err = m.SharesStatement(it.Entry); err != nil {
 		return shares, lot, err
 	}
 	if lot, err = m.verifyLot(ctx, shares.Statement, d.Lot); err != nil {
 		return shares, lot, err
 	}
-	if len(d.Proof) != shuffle.DecryptionProofSize {
-		return shares, lot, &shuffle.CheckError{Check: "D1", Reason: "the proof has the wrong length"}
+	if len(d.Proof) != decryption.ProofSize {
+		return shares, lot, &lists.CheckError{Check: "D1", Reason: "the proof has the wrong length"}
 	}
-	shares.Proof, shares.Verified = shuffle.DecryptionProof(d.Proof), it.verified
+	shares.Proof, shares.Verified = decryption.Proof(d.Proof), it.verified
 	shares.Coefficient, lot.Coefficient = it.weight, it.weight
 	shares.Shares, err = m.OpenList(ctx, src, d.Shares)
 	return shares, lot, err

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"strings"
 
-	"hustings/internal/crypto/shuffle"
+	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 )
@@ -78,11 +78,11 @@ func (f *Finding) At(index int64) *Finding {
 
 // verdictOf returns err if it says that a mixer's work is wrong, and nil if it
 // only says that the work could not be checked.
-func verdictOf(err error) *shuffle.CheckError {
+func verdictOf(err error) *lists.CheckError {
 	if errors.Is(err, chunk.ErrMalformed) {
-		return &shuffle.CheckError{Check: CheckBlob, Reason: err.Error()}
+		return &lists.CheckError{Check: CheckBlob, Reason: err.Error()}
 	}
-	verdict, _ := errors.AsType[*shuffle.CheckError](err)
+	verdict, _ := errors.AsType[*lists.CheckError](err)
 	return verdict
 }
 

@@ -3,14 +3,14 @@ package verifier
 import (
 	"context"
 
-	"hustings/internal/crypto/shuffle"
+	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 )
 
 // OpenList presents a blob as the list that package shuffle reads. A source that
 // fetches starts on the whole blob, and goes on until ctx ends.
-func (m *Mix) OpenList(ctx context.Context, src chunk.Source, b election.Blob) (shuffle.List, error) {
+func (m *Mix) OpenList(ctx context.Context, src chunk.Source, b election.Blob) (lists.List, error) {
 	r, err := chunk.Open(ctx, src, b)
 	if err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"hustings/internal/crypto/shuffle"
+	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 )
@@ -110,14 +111,14 @@ func (b *Box) claim(ctx context.Context, src chunk.Source, it item) (*shuffle.Cl
 	// The lists are opened too, so that a malformed one is named as that.
 	input := it.shuffle.Output
 	input.Index = it.shuffle.Input
-	var proof shuffle.List
+	var proof lists.List
 	var err error
 	for _, blob := range []election.Blob{input, it.shuffle.Output, it.shuffle.Proof} {
 		if proof, err = b.mix.OpenList(ctx, src, blob); err != nil {
 			return nil, err
 		}
 	}
-	if claim, err = b.mix.Params.ReadClaim(ctx, ShuffleStatement(it.author, it.shuffle.Shuffling, it.shuffle.Output), proof, shuffle.Work{}); err != nil {
+	if claim, err = b.mix.Params.ReadClaim(ctx, ShuffleStatement(it.author, it.shuffle.Shuffling, it.shuffle.Output), proof); err != nil {
 		return nil, err
 	}
 	b.v.mu.Lock()

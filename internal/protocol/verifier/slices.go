@@ -9,7 +9,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"hustings/internal/crypto/group"
-	"hustings/internal/crypto/shuffle"
+	"hustings/internal/crypto/shuffle/decryption"
+	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
@@ -126,34 +127,13 @@ func (b *Box) planSlices(r *chain, items []item) *job {
 	return nil
 }
 
-func sliceStatement(list election.Blob, parts []election.Blob) shuffle.SliceStatement {
-	s := shuffle.SliceStatement{Count: list.Rows, List: list.Index}
+// SliceStatement says that the parts hold the plaintexts of a list.
+func SliceStatement(list election.Blob, parts []election.Blob) decryption.SliceStatement {
+	s := decryption.SliceStatement{Count: list.Rows, List: list.Index}
 	for _, part := range parts {
 		s.Slices = append(s.Slices, part.Index)
 	}
 	return s
-}
-
-// ProveSlices returns a mixer's proof for the slices of a list.
-func (m *Mix) ProveSlices(ctx context.Context, src chunk.Source, author int, secrets []group.Scalar, last election.Blob, parts []election.Blob, work shuffle.Work) (*election.SliceProof, error) {
-	list, err := m.OpenList(ctx, src, last)
-	if err != nil {
-		return nil, err
-	}
-	base, err := m.Params.FoldBases(ctx, sliceStatement(last, parts), list, work)
-	if err != nil {
-		return nil, err
-	}
-	prover, err := m.prover(mixer(author), author)
-	if err != nil {
-		return nil, err
-	}
-	proof := &election.SliceProof{MixerBox: election.MixerBox{Mixer: author, Box: m.Box.Index}}
-	if proof.Sum, err = m.proveRow(ctx, prover, secrets, base); err != nil {
-		return nil, err
-	}
-	proof.Lot, err = m.proveRow(ctx, prover, secrets, m.lotBase)
-	return proof, err
 }
 
 // fold weighs the slices against the list and, beside that, tallies them.
@@ -163,18 +143,18 @@ func (b *Box) fold(ctx context.Context, src chunk.Source, last election.Blob, pa
 	if err != nil {
 		return err
 	}
-	lists := make([]shuffle.List, len(parts))
+	opened := make([]lists.List, len(parts))
 	for i, it := range parts {
-		if lists[i], err = m.OpenList(ctx, src, blobs[i]); err != nil {
+		if opened[i], err = m.OpenList(ctx, src, blobs[i]); err != nil {
 			return b.reject(it, err)
 		}
 	}
 	folded := &foldedSlices{slices: parts, tally: count.NewTally(b.Layout)}
 	var tallying errgroup.Group
 	if b.v.config.Scope >= ScopeCount {
-		tallying.Go(func() error { return m.tallySlices(ctx, folded.tally, lists) })
+		tallying.Go(func() error { return m.tallySlices(ctx, folded.tally, opened) })
 	}
-	folded.base, folded.plaintext, err = m.Params.FoldSlices(ctx, sliceStatement(last, blobs), list, lists, b.progress(parts...))
+	folded.base, folded.plaintext, err = m.Decryption.FoldSlices(ctx, SliceStatement(last, blobs), list, opened, b.progress(parts...))
 	tallyErr := tallying.Wait()
 	if verdict := verdictOf(err); verdict != nil {
 		return b.reject(parts[verdict.Index], err)
@@ -187,7 +167,7 @@ func (b *Box) fold(ctx context.Context, src chunk.Source, last election.Blob, pa
 	return nil
 }
 
-func (m *Mix) tallySlices(ctx context.Context, tally *count.Tally, parts []shuffle.List) error {
+func (m *Mix) tallySlices(ctx context.Context, tally *count.Tally, parts []lists.List) error {
 	return parallel.Ranges(len(parts), 1, func(i, _ int) error {
 		for chunk := range parts[i].(blobList).Hashes {
 			plaintexts, err := parts[i].Chunk(ctx, chunk)
@@ -203,11 +183,11 @@ func (m *Mix) tallySlices(ctx context.Context, tally *count.Tally, parts []shuff
 // checkSliceProofs judges every mixer's proof, and then the slices themselves.
 func (b *Box) checkSliceProofs(ctx context.Context, folded foldedSlices, proofs []item) error {
 	m, found := b.mix, verdicts{}
-	var sums, lots []shuffle.Decryption
+	var sums, lots []decryption.Part
 	for _, it := range proofs {
 		proof := it.Entry.(*election.SliceProof)
-		prover, err := m.prover(it.author, proof.Mixer)
-		var sum, lot shuffle.Decryption
+		prover, err := m.Prover(it.author, proof.Mixer)
+		var sum, lot decryption.Part
 		if err == nil {
 			sum, err = m.verifyRow(ctx, prover, folded.base, proof.Sum, CheckSliceProof, "its shares of the weighted sum")
 		}
@@ -221,11 +201,11 @@ func (b *Box) checkSliceProofs(ctx context.Context, folded foldedSlices, proofs 
 		}
 	}
 	if len(sums) == len(proofs) {
-		plaintext, err := m.openRow(ctx, folded.base, sums)
+		plaintext, err := m.Decryption.OpenRow(ctx, folded.base, sums)
 		if err != nil {
 			return err
 		}
-		lot, err := m.openRow(ctx, m.lotBase, lots)
+		lot, err := m.Decryption.OpenRow(ctx, m.LotBase, lots)
 		if err != nil {
 			return err
 		}
@@ -256,7 +236,7 @@ func (b *Box) planBlame(r *chain, decryptions []item) *job {
 			trueDigests++
 		case !b.verdicts.known(it):
 			judged = append(judged, it)
-			found[it.key] = &shuffle.CheckError{Check: CheckDigest, Reason: "it gave the other mixers shares that are not those which it later proved"}
+			found[it.key] = &lists.CheckError{Check: CheckDigest, Reason: "it gave the other mixers shares that are not those which it later proved"}
 		}
 	}
 	mixers := len(b.v.election.Mixers)
@@ -271,7 +251,7 @@ func (b *Box) planBlame(r *chain, decryptions []item) *job {
 		}
 		if want, _ := chunk.WriteIndex(chunk.Discard, 0, 1, hashes); want.Index != slice.Plaintexts.Index { // Discard cannot fail.
 			judged = append(judged, it)
-			found[it.key] = &shuffle.CheckError{Check: CheckSlice, Reason: "it does not hold the plaintexts that the shares give"}
+			found[it.key] = &lists.CheckError{Check: CheckSlice, Reason: "it does not hold the plaintexts that the shares give"}
 		}
 	}
 	if judged == nil {

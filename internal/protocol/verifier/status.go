@@ -61,6 +61,8 @@ type BoxStatus struct {
 	Rejected []*Finding
 	// Settled says that every entry so far has been checked.
 	Settled bool
+
+	last *LastList
 }
 
 // Status returns a snapshot, and a channel that is closed when it is out of
@@ -111,7 +113,7 @@ func (b *Box) snapshot() *BoxStatus {
 		}
 	}
 	if s.Complete {
-		s.Slices = b.sliceStatus(r)
+		s.last, s.Slices = &LastList{b.mix, r.last, r.order}, b.sliceStatus(r)
 		_, missing := r.decryptions(b.logged, b.verdicts.accepted)
 		if s.Opened = s.Slices.Proved || missing == nil && b.opened != nil; !s.Slices.Proved {
 			s.Undecrypted = missing

@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"hustings/internal/crypto/group"
-	"hustings/internal/crypto/shuffle"
+	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/party/mixer"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
@@ -59,7 +59,7 @@ func (c *Cheat) fire(stage mixer.Stage) bool {
 
 // Shuffle changes a vote by swapping two elements of the first ciphertext. The
 // list stays well formed, so the mixers downstream work on it.
-func (c *Cheat) Shuffle(ctx context.Context, t keyholder.ShuffleTask, work shuffle.Work) (*chunk.Memory, error) {
+func (c *Cheat) Shuffle(ctx context.Context, t keyholder.ShuffleTask, work lists.Work) (*chunk.Memory, error) {
 	output, err := c.Prover.Shuffle(ctx, t, work)
 	if c.honest.Store(t.Box, output); err != nil || len(output.Data) == 0 || !c.isArmed(mixer.Shuffle) {
 		return output, err
@@ -73,7 +73,7 @@ func (c *Cheat) Shuffle(ctx context.Context, t keyholder.ShuffleTask, work shuff
 // Prove returns the true output's proof, which is wrong for a forged output. If the list
 // had no vote to change, it damages the proof. The cheat is used up only here, so it
 // carries over if the attempt is abandoned before its proof.
-func (c *Cheat) Prove(ctx context.Context, t keyholder.ShuffleTask, output *chunk.Memory, work shuffle.Work) (*chunk.Memory, error) {
+func (c *Cheat) Prove(ctx context.Context, t keyholder.ShuffleTask, output *chunk.Memory, work lists.Work) (*chunk.Memory, error) {
 	kept, _ := c.honest.LoadAndDelete(t.Box)
 	honest := kept.(*chunk.Memory)
 	proof, err := c.Prover.Prove(ctx, t, honest, work)
@@ -85,7 +85,7 @@ func (c *Cheat) Prove(ctx context.Context, t keyholder.ShuffleTask, output *chun
 
 // Decrypt replaces one share by the identity. If there is no share left to change, it
 // spoils the proof, or names another list in the digest.
-func (c *Cheat) Decrypt(ctx context.Context, t keyholder.DecryptionTask, sink chunk.Sink, work shuffle.Work) (election.Entry, error) {
+func (c *Cheat) Decrypt(ctx context.Context, t keyholder.DecryptionTask, sink chunk.Sink, work lists.Work) (election.Entry, error) {
 	forged := false
 	entry, err := c.Prover.Decrypt(ctx, t, func(data []byte) (election.Hash, error) {
 		if !forged && len(data) > 0 && c.isArmed(mixer.Decrypt) {

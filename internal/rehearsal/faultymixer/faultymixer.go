@@ -10,7 +10,7 @@ import (
 	"io"
 	"sync"
 
-	"hustings/internal/crypto/shuffle"
+	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/party/mixer"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
@@ -83,17 +83,17 @@ func (p *prover) begin(key workKey, number int) mixer.Prover {
 	return p.current[key].prover.Wrap(p.honest)
 }
 
-func (p *prover) Shuffle(ctx context.Context, t keyholder.ShuffleTask, work shuffle.Work) (*chunk.Memory, error) {
+func (p *prover) Shuffle(ctx context.Context, t keyholder.ShuffleTask, work lists.Work) (*chunk.Memory, error) {
 	return p.begin(workKey{t.Box, false}, t.Number).Shuffle(ctx, t, work)
 }
 
-func (p *prover) Prove(ctx context.Context, t keyholder.ShuffleTask, output *chunk.Memory, work shuffle.Work) (*chunk.Memory, error) {
+func (p *prover) Prove(ctx context.Context, t keyholder.ShuffleTask, output *chunk.Memory, work lists.Work) (*chunk.Memory, error) {
 	p.mu.Lock()
 	prover := p.current[workKey{t.Box, false}].prover
 	p.mu.Unlock()
 	return prover.Prove(ctx, t, output, work)
 }
 
-func (p *prover) Decrypt(ctx context.Context, t keyholder.DecryptionTask, sink chunk.Sink, work shuffle.Work) (election.Entry, error) {
+func (p *prover) Decrypt(ctx context.Context, t keyholder.DecryptionTask, sink chunk.Sink, work lists.Work) (election.Entry, error) {
 	return p.begin(workKey{t.Box, true}, t.Number).Decrypt(ctx, t, sink, work)
 }

@@ -18,6 +18,9 @@ import (
 	"hustings/internal/crypto/group"
 	"hustings/internal/crypto/schnorr"
 	"hustings/internal/crypto/shuffle"
+	"hustings/internal/crypto/shuffle/decryption"
+	"hustings/internal/crypto/shuffle/lists"
+	"hustings/internal/crypto/shuffle/shuffler"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/util/cputime"
 	"hustings/internal/util/parallel"
@@ -124,10 +127,10 @@ type bench struct {
 	ctx            context.Context
 	mixer, checker *shuffle.Params
 	secrets        []group.Scalar
-	shuffler       *shuffle.Shuffler
+	shuffler       *shuffler.Shuffler
 
 	statement            shuffle.Statement
-	decryption           shuffle.Decryption
+	decryption           decryption.Part
 	input, output, proof []byte
 }
 
@@ -138,9 +141,9 @@ func newBench(ctx context.Context, ballots, width, rows int) (b *bench, err erro
 		b.secrets = append(b.secrets, group.RandomScalar())
 	}
 	election, keys := randomSeed(), schnorr.Publics(g, b.secrets)
-	b.decryption.Statement = shuffle.DecryptionStatement{Prover: "mixer:1", Keys: keys, Count: ballots}
+	b.decryption.Statement = decryption.Statement{Prover: "mixer:1", Keys: keys, Count: ballots}
 	for _, party := range []**shuffle.Params{&b.mixer, &b.checker} {
-		boxes, err := shuffle.NewBoxes(g, election, [][]group.Element{keys})
+		boxes, err := shuffle.NewBoxes(g, election, 2, [][]group.Element{keys})
 		if err != nil {
 			return nil, err
 		}
@@ -182,15 +185,15 @@ func randomSeed() (seed [32]byte) {
 	return seed
 }
 
-func (b *bench) list(rows []byte) shuffle.List { return shuffle.Bytes(rows, b.mixer.RowSize()) }
+func (b *bench) list(rows []byte) lists.List { return lists.Bytes(rows, b.mixer.RowSize()) }
 
 func (b *bench) precompute() error {
-	b.shuffler = shuffle.NewShuffler(b.mixer, randomSeed(), b.statement.Count)
+	b.shuffler = shuffler.New(b.mixer, randomSeed(), b.statement.Count)
 	return b.shuffler.Precompute(b.ctx, b.statement.Count)
 }
 
 func (b *bench) shuffle() (err error) {
-	b.output, err = b.shuffler.Shuffle(b.ctx, b.list(b.input), b.statement.Count, shuffle.Work{})
+	b.output, err = b.shuffler.Shuffle(b.ctx, b.list(b.input), b.statement.Count, lists.Work{})
 	if err == nil {
 		b.statement.Output, err = digest(b.output, b.mixer.RowSize())
 	}
@@ -198,7 +201,7 @@ func (b *bench) shuffle() (err error) {
 }
 
 func (b *bench) prove() (err error) {
-	b.proof, err = b.shuffler.Prove(b.ctx, b.statement, b.list(b.output), shuffle.Work{})
+	b.proof, err = b.shuffler.Prove(b.ctx, b.statement, b.list(b.output), lists.Work{})
 	if err == nil {
 		_, err = digest(b.proof, 1)
 	}
@@ -206,29 +209,35 @@ func (b *bench) prove() (err error) {
 }
 
 func (b *bench) verify() error {
-	link := shuffle.Link{Statement: b.statement, Output: b.list(b.output), Proof: shuffle.Bytes(b.proof, 1)}
-	return b.checker.Verify(b.ctx, b.list(b.input), link, shuffle.Work{})
+	claim, err := b.checker.ReadClaim(b.ctx, b.statement, lists.Bytes(b.proof, 1))
+	if err != nil {
+		return err
+	}
+	if err := b.checker.Weigh(b.ctx, b.list(b.input), nil, claim, lists.Work{}); err != nil {
+		return err
+	}
+	return b.checker.Weigh(b.ctx, b.list(b.output), claim, nil, lists.Work{})
 }
 
 func (b *bench) decrypt() error {
 	d, list := &b.decryption, b.list(b.output)
 	shares := make([]byte, 0, d.Statement.Count*b.mixer.ShareSize())
-	err := b.mixer.Decrypt(b.ctx, b.secrets, list, d.Statement.Count, func(chunk []byte) error {
+	err := decryption.Params{Box: b.mixer.Box}.Shares(b.ctx, b.secrets, list, d.Statement.Count, func(chunk []byte) error {
 		shares = append(shares, chunk...)
 		return nil
-	}, shuffle.Work{})
+	}, lists.Work{})
 	if err != nil {
 		return err
 	}
-	d.Shares = shuffle.Bytes(shares, b.mixer.ShareSize())
+	d.Shares = lists.Bytes(shares, b.mixer.ShareSize())
 	d.Statement.List = b.statement.Output
 	if d.Statement.Shares, err = digest(shares, b.mixer.ShareSize()); err != nil {
 		return err
 	}
-	d.Proof, err = b.mixer.ProveDecryption(b.ctx, d.Statement, b.secrets, list, shuffle.Work{})
+	d.Proof, err = decryption.Params{Box: b.mixer.Box}.Prove(b.ctx, d.Statement, b.secrets, list, lists.Work{})
 	return err
 }
 
 func (b *bench) verifyDecrypt() error {
-	return b.checker.VerifyDecryptions(b.ctx, b.list(b.output), []shuffle.Decryption{b.decryption}, shuffle.Work{})
+	return decryption.Params{Box: b.checker.Box}.Verify(b.ctx, b.list(b.output), []decryption.Part{b.decryption}, lists.Work{})
 }

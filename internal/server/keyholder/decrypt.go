@@ -3,13 +3,13 @@ package keyholder
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"hustings/internal/crypto/group"
-	"hustings/internal/crypto/shuffle"
+	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/verifier"
+	"hustings/internal/server/keyholder/decrypter"
 )
 
 // DecryptionTask is one decryption of a box's last list.
@@ -17,9 +17,10 @@ type DecryptionTask struct {
 	Box int
 	// Mixer is whose keys are used: the party's own, or a lost mixer's in escrow.
 	Mixer int
-	// Number is that of the entry which will carry the shares. It is 0 for shares that
-	// go only to the other mixers, whose entry is a digest.
+	// Number is that of the entry which will carry the shares in full.
 	Number int
+	// ForSlices says that the shares go only to the other mixers, and that the entry is their digest.
+	ForSlices bool
 }
 
 // Owes returns the party's next full decryption of a box for a mixer, unless the
@@ -59,13 +60,12 @@ func (v *View) isMixer(index int) bool {
 // MayDecrypt returns nil if the party may now decrypt a box with a mixer's keys, and
 // otherwise the reason why not.
 func (v *View) MayDecrypt(status verifier.BoxStatus, mixer int) error {
-	own := func(link verifier.Link) bool { return link.Party == v.Self }
-	switch {
+	switch last := status.LastList(); {
 	case !status.Closed:
 		return ErrPollOpen
-	case !status.Complete:
+	case last == nil:
 		return ErrIncomplete
-	case v.Self.Role == election.Mixer && !slices.ContainsFunc(status.Chain, own):
+	case v.Self.Role == election.Mixer && !last.ShuffledBy(v.Self):
 		return ErrNotInChain
 	case !v.isMixer(mixer) && !v.State.Lost(mixer):
 		return ErrNotLost
@@ -80,8 +80,8 @@ func (v *View) secrets(status verifier.BoxStatus, mixer int) (secrets []group.Sc
 	if err := v.MayDecrypt(status, mixer); err != nil {
 		return nil, err
 	}
-	box := status.Mix.Box
-	if err := v.pinList(box.Index, status.Last.Index); err != nil {
+	box := status.LastList().Mix().Box
+	if err := v.pinList(box.Index, status.LastList().Blob().Index); err != nil {
 		return nil, err
 	}
 	if v.isMixer(mixer) {
@@ -98,7 +98,7 @@ const provingShare = 0.12
 // Decrypt decrypts the last list of a box's chain. It gives sink each chunk of shares
 // as it is made, and then their index. It returns the entry to post. The caller has no
 // way to choose another list.
-func (v *View) Decrypt(ctx context.Context, t DecryptionTask, sink chunk.Sink, work shuffle.Work) (election.Entry, error) {
+func (v *View) Decrypt(ctx context.Context, t DecryptionTask, sink chunk.Sink, work lists.Work) (election.Entry, error) {
 	status := v.boxStatus(t.Box)
 	secrets, err := v.secrets(status, t.Mixer)
 	if err != nil {
@@ -115,28 +115,28 @@ func (v *View) Decrypt(ctx context.Context, t DecryptionTask, sink chunk.Sink, w
 	}
 	work, params := v.priority.during(work), status.Mix.Params
 	shares, sharesEnd := chunk.NewWriter(sink, params.ShareSize()), 1.0
-	if t.Number > 0 {
+	if !t.ForSlices {
 		sharesEnd -= provingShare
 	}
 	emit := func(rows []byte) error {
 		_, err := shares.Write(rows)
 		return err
 	}
-	if err := params.Decrypt(ctx, secrets, list, status.Last.Rows, emit, part(work, 0, sharesEnd)); err != nil {
+	if err := status.Mix.Decryption.Shares(ctx, secrets, list, status.Last.Rows, emit, part(work, 0, sharesEnd)); err != nil {
 		return nil, err
 	}
 	d := election.Decryption{Mixer: t.Mixer, Number: t.Number, Box: t.Box, List: status.Last.Index}
 	if d.Shares, err = shares.Finish(); err != nil {
 		return nil, err
 	}
-	if t.Number == 0 {
+	if t.ForSlices {
 		return &election.SharesDigest{MixerBox: election.MixerBox{Mixer: t.Mixer, Box: t.Box}, List: d.List, Shares: d.Shares.Index}, nil
 	}
 	var entry election.Entry = &d
 	if !v.isMixer(t.Mixer) {
 		entry = &election.HolderDecryption{Holder: v.Self, Decryption: d}
 	}
-	return entry, status.Mix.ProveDecryption(ctx, entry, secrets, list, part(work, sharesEnd, 1))
+	return entry, decrypter.Prove(ctx, status.Mix, entry, secrets, list, part(work, sharesEnd, 1))
 }
 
 // ProveSlices returns a mixer's proof for a box's slices, which must all be in the log.
@@ -146,11 +146,11 @@ func (v *View) ProveSlices(ctx context.Context, box int) (*election.SliceProof, 
 	if err != nil {
 		return nil, err
 	}
-	return status.Mix.ProveSlices(ctx, v.Swarm, v.Self.Index, secrets, status.Last, status.Slices.Slices, shuffle.Work{})
+	return decrypter.ProveSlices(ctx, status.Mix, v.Swarm, v.Self.Index, secrets, status.Last, status.Slices.Slices)
 }
 
 // part makes one operation's progress run between two fractions of the whole.
-func part(work shuffle.Work, from, to float64) shuffle.Work {
+func part(work lists.Work, from, to float64) lists.Work {
 	report := work.Progress
 	work.Progress = func(fraction float64) { report(from*(1-fraction) + to*fraction) }
 	return work

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"hustings/internal/crypto/shuffle"
+	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/util/wait"
 )
 
@@ -36,7 +36,7 @@ func (p *priority) pause(ctx context.Context) error {
 }
 
 // during makes each sign of work's progress claim the priority.
-func (p *priority) during(work shuffle.Work) shuffle.Work {
+func (p *priority) during(work lists.Work) lists.Work {
 	report := work.Progress
 	work.Progress = func(fraction float64) {
 		p.claim()

@@ -4,7 +4,8 @@ import (
 	"context"
 	"errors"
 
-	"hustings/internal/crypto/shuffle"
+	"hustings/internal/crypto/shuffle/lists"
+	"hustings/internal/crypto/shuffle/shuffler"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/verifier"
@@ -12,7 +13,7 @@ import (
 
 // ShuffleTask is one seed's shuffle of one statement.
 type ShuffleTask struct {
-	Shuffler *shuffle.Shuffler
+	Shuffler *shuffler.Shuffler
 	// Number is that of the entry which will carry the shuffle.
 	Number int
 	election.Shuffling
@@ -47,7 +48,7 @@ func (v *View) Entry(t ShuffleTask, output, proof election.Blob) election.Entry 
 }
 
 // Shuffle re-encrypts the task's input as it arrives, and returns the output.
-func (v *View) Shuffle(ctx context.Context, t ShuffleTask, work shuffle.Work) (*chunk.Memory, error) {
+func (v *View) Shuffle(ctx context.Context, t ShuffleTask, work lists.Work) (*chunk.Memory, error) {
 	blob := v.Input(t.Shuffling)
 	input, err := v.boxStatus(t.Box).Mix.OpenList(ctx, v.Swarm, blob)
 	if err != nil {
@@ -63,7 +64,7 @@ func (v *View) Shuffle(ctx context.Context, t ShuffleTask, work shuffle.Work) (*
 
 // Prove returns the proof of the task's output, once it is pinned. The party checks
 // it afterwards, with the rest of the chain.
-func (v *View) Prove(ctx context.Context, t ShuffleTask, output *chunk.Memory, work shuffle.Work) (*chunk.Memory, error) {
+func (v *View) Prove(ctx context.Context, t ShuffleTask, output *chunk.Memory, work lists.Work) (*chunk.Memory, error) {
 	done, err := v.work(ctx)
 	if err != nil {
 		return nil, err
@@ -89,5 +90,5 @@ func (v *View) Prove(ctx context.Context, t ShuffleTask, output *chunk.Memory, w
 
 // Wrong reports whether err is a verdict on a list or proof, and so will not pass with time.
 func Wrong(err error) bool {
-	return errors.As(err, new(*shuffle.CheckError)) || errors.Is(err, chunk.ErrMalformed)
+	return errors.As(err, new(*lists.CheckError)) || errors.Is(err, chunk.ErrMalformed)
 }

@@ -7,7 +7,8 @@ import (
 	"sync"
 	"testing"
 
-	"hustings/internal/crypto/shuffle"
+	"hustings/internal/crypto/shuffle/lists"
+	"hustings/internal/crypto/shuffle/shuffler"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
@@ -61,10 +62,10 @@ func settledView(t *testing.T, p *poll, keyDir string) *View {
 // decrypt fails the test if a refusal lets any share out.
 func decrypt(t *testing.T, v *View, mixer int) error {
 	chunks := 0
-	_, err := v.Decrypt(t.Context(), DecryptionTask{Mixer: mixer}, func(data []byte) (election.Hash, error) {
+	_, err := v.Decrypt(t.Context(), DecryptionTask{Mixer: mixer, ForSlices: true}, func(data []byte) (election.Hash, error) {
 		chunks++
 		return chunk.Discard(data)
-	}, shuffle.Work{})
+	}, lists.Work{})
 	if _, proving := v.ProveSlices(t.Context(), 0); mixer == 0 && (proving == nil) != (err == nil) {
 		t.Errorf("decrypting gave %v, and proving slices %v", err, proving)
 	}
@@ -141,12 +142,12 @@ func TestASecondProofOfOneListIsNotReturned(t *testing.T) {
 	list := p.Close()
 	prove := func(spoil bool) (*chunk.Memory, error) {
 		v := settledView(t, p, keyDir)
-		task := ShuffleTask{Shuffler: shuffle.NewShuffler(v.boxStatus(0).Mix.Params, [32]byte{1}, list.Rows), Number: 1, Sealed: []byte{1}, Shuffling: v.Statement(0, 0, list.Index)}
-		output := must(v.Shuffle(t.Context(), task, shuffle.Work{}))
+		task := ShuffleTask{Shuffler: shuffler.New(v.boxStatus(0).Mix.Params, [32]byte{1}, list.Rows), Number: 1, Sealed: []byte{1}, Shuffling: v.Statement(0, 0, list.Index)}
+		output := must(v.Shuffle(t.Context(), task, lists.Work{}))
 		if spoil { // The list has left, and then a fault changes the copy in memory.
 			copy(output.Data, output.Data[list.RowSize:])
 		}
-		return v.Prove(t.Context(), task, output, shuffle.Work{})
+		return v.Prove(t.Context(), task, output, lists.Work{})
 	}
 	for _, first := range []bool{true, false} {
 		keyDir = t.TempDir()

@@ -4,11 +4,13 @@ import (
 	"fmt"
 
 	"hustings/internal/crypto/group"
-	"hustings/internal/crypto/shuffle"
+	"hustings/internal/crypto/shuffle/lists"
+	"hustings/internal/crypto/shuffle/shuffler"
 	"hustings/internal/crypto/transcript"
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/verifier"
+	"hustings/internal/server/keyholder/decrypter"
 )
 
 // Spoil changes a mixer's rows before it proves them. Nil leaves them alone.
@@ -23,7 +25,7 @@ func (p *Poll) mix() *verifier.Mix {
 	return p.mixes[p.Box]
 }
 
-func (p *Poll) list(b election.Blob) shuffle.List {
+func (p *Poll) list(b election.Blob) lists.List {
 	list, err := p.mix().OpenList(p.t.Context(), p.Chunks, b)
 	p.check(err)
 	return list
@@ -41,8 +43,8 @@ func (p *Poll) NewShuffle(mixer, position int, input election.Blob, spoil Spoil)
 func (p *Poll) shuffleBy(author election.Party, number, position int, input election.Blob, spoil Spoil) *election.Completion {
 	p.t.Helper()
 	seed := p.keys[author].Secret(p.ID, fmt.Sprint("test seed ", number, input.Index))
-	shuffler := shuffle.NewShuffler(p.mix().Params, seed, input.Rows)
-	rows, err := shuffler.Shuffle(p.t.Context(), p.list(input), input.Rows, shuffle.Work{})
+	own := shuffler.New(p.mix().Params, seed, input.Rows)
+	rows, err := own.Shuffle(p.t.Context(), p.list(input), input.Rows, lists.Work{})
 	p.check(err)
 	if spoil != nil {
 		spoil(rows)
@@ -51,7 +53,7 @@ func (p *Poll) shuffleBy(author election.Party, number, position int, input elec
 		Number: number, Output: p.Write(input.RowSize, rows),
 		Shuffling: election.Shuffling{Box: p.Box, Position: position, Input: input.Index, Rows: p.mix().Params.DefaultRows(input.Rows)},
 	}
-	proof, err := shuffler.Prove(p.t.Context(), verifier.ShuffleStatement(author, c.Shuffling, c.Output), p.list(c.Output), shuffle.Work{})
+	proof, err := own.Prove(p.t.Context(), verifier.ShuffleStatement(author, c.Shuffling, c.Output), p.list(c.Output), lists.Work{})
 	p.check(err)
 	c.Proof = p.Write(1, proof)
 	return c
@@ -84,10 +86,10 @@ func (p *Poll) NewDecryption(mixer int, list election.Blob, spoil Spoil) *electi
 
 func (p *Poll) sharesOf(secrets []group.Scalar, list election.Blob, spoil Spoil) (shares []byte) {
 	p.t.Helper()
-	p.check(p.mix().Params.Decrypt(p.t.Context(), secrets[:p.mix().Box.Width()], p.list(list), list.Rows, func(rows []byte) error {
+	p.check(p.mix().Decryption.Shares(p.t.Context(), secrets[:p.mix().Box.Width()], p.list(list), list.Rows, func(rows []byte) error {
 		shares = append(shares, rows...)
 		return nil
-	}, shuffle.Work{}))
+	}, lists.Work{}))
 	if spoil != nil {
 		spoil(shares)
 	}
@@ -98,7 +100,7 @@ func (p *Poll) decryptInto(entry election.Entry, secrets []group.Scalar, list el
 	p.t.Helper()
 	d, m := election.DecryptionOf(entry), p.mix()
 	d.Box, d.List, d.Shares = p.Box, list.Index, p.Write(m.Params.ShareSize(), p.sharesOf(secrets, list, spoil))
-	p.check(m.ProveDecryption(p.t.Context(), entry, secrets[:m.Box.Width()], p.list(list), shuffle.Work{}))
+	p.check(decrypter.Prove(p.t.Context(), m, entry, secrets[:m.Box.Width()], p.list(list), lists.Work{}))
 }
 
 // Decrypt posts an honest decryption of a list by each of the mixers.

@@ -3,9 +3,9 @@ package electiontest
 import (
 	"slices"
 
-	"hustings/internal/crypto/shuffle"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/keyholder/decrypter"
 )
 
 // SliceFaults says, by mixer, what goes wrong in a decryption by slices.
@@ -35,7 +35,7 @@ func (p *Poll) DecryptBySlices(list election.Blob, faults SliceFaults) {
 	for mixer := range mixers {
 		who, rows := election.MixerBox{Mixer: mixer, Box: p.Box}, []byte(nil)
 		for i := p.SliceOf(who); i < len(shares); i += mixers {
-			plaintexts, err := m.Params.Plaintexts(p.t.Context(), p.list(list), list.Rows, i, shares[i])
+			plaintexts, err := m.Decryption.Plaintexts(p.t.Context(), p.list(list), list.Rows, i, shares[i])
 			p.check(err)
 			rows = append(rows, plaintexts...)
 		}
@@ -46,7 +46,7 @@ func (p *Poll) DecryptBySlices(list election.Blob, faults SliceFaults) {
 		p.Post(&election.Slice{MixerBox: who, Plaintexts: parts[p.SliceOf(who)]})
 	}
 	for mixer := range mixers {
-		proof, err := m.ProveSlices(p.t.Context(), p.Chunks, mixer, p.MixerSecrets(mixer)[:m.Box.Width()], list, parts, shuffle.Work{})
+		proof, err := decrypter.ProveSlices(p.t.Context(), m, p.Chunks, mixer, p.MixerSecrets(mixer)[:m.Box.Width()], list, parts)
 		p.check(err)
 		if spoil := faults.Proof[mixer]; spoil != nil {
 			spoil(proof)

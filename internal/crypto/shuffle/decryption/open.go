@@ -1,0 +1,222 @@
+package decryption
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"hustings/internal/crypto/group"
+	"hustings/internal/crypto/shuffle/lists"
+	"hustings/internal/crypto/shuffle/vec"
+)
+
+// Part is one party's shares of a list, as published.
+type Part struct {
+	Statement Statement
+	Shares    lists.List
+	Proof     Proof
+	// Coefficient is the Lagrange coefficient of a holder who stands in for a
+	// lost mixer, and nil for a mixer. Only Open uses it.
+	Coefficient *group.Scalar
+	// Verified says that VerifyDecryptions has accepted these very shares and proof,
+	// so that check D5 need not be made again.
+	Verified bool
+}
+
+// Lagrange returns the coefficients that take a polynomial's values at distinct
+// points to its value at zero.
+func Lagrange(points []int) ([]group.Scalar, error) {
+	coefficients := make(vector, len(points))
+	for i, point := range points {
+		above, below := vec.One, vec.One
+		for _, other := range vec.Without(points, i) {
+			if other == point {
+				return nil, errors.New("two holders have the same number")
+			}
+			above, below = vec.Mul(above, vec.Signed(other)), vec.Mul(below, vec.Signed(other-point))
+		}
+		coefficients[i] = vec.Mul(above, *below.Invert(&below))
+	}
+	return coefficients, nil
+}
+
+// Verify checks any parties' shares of one list, in one pass. A
+// *CheckError names the first wrong decryption.
+func (p Params) Verify(ctx context.Context, list lists.List, decryptions []Part, work lists.Work) error {
+	return p.checkDecryptions(work.Start(ctx), list, decryptions, nil)
+}
+
+// Open is VerifyDecryptions for parties whose keys, times their coefficients,
+// add up to the joint key. In the same pass it gives emit the plaintexts, in rows
+// of ShareSize. They are unproven, and must be dropped, unless Open returns nil.
+func (p Params) Open(ctx context.Context, list lists.List, decryptions []Part, emit lists.Sink, work lists.Work) error {
+	return p.checkDecryptions(work.Start(ctx), list, decryptions, emit)
+}
+
+func (p Params) checkDecryptions(j *lists.Job, list lists.List, decryptions []Part, emit lists.Sink) error {
+	if len(decryptions) == 0 {
+		return errors.New("there is no decryption to check")
+	}
+	for _, d := range decryptions {
+		if d.Statement.List != decryptions[0].Statement.List {
+			return errors.New("the decryptions are of different lists")
+		}
+	}
+	return lists.FirstWrong(p.openTogether(j, list, decryptions, emit), len(decryptions), func(i int) error {
+		return p.openTogether(lists.Work{}.Start(j.Ctx), list, decryptions[i:i+1], nil)
+	})
+}
+
+// A shareClaim is what remains to be checked of a decryption proof once check D4 has
+// passed. It is check D5 times a random weight, and says that baseScale·(batched base)
+// + shareScale·(batched share) + rest is the identity.
+type shareClaim struct {
+	*batching
+	shares                *lists.Reader
+	coefficient           *group.Scalar
+	verified              bool
+	baseScale, shareScale group.Scalar
+	rest                  group.Element
+}
+
+func (p Params) newShareClaim(d Part) (*shareClaim, error) {
+	s := d.Statement
+	if len(s.Keys) != p.Width() || p.Group.Decode(p.Group.NewPoints(p.Width()), group.Join(s.Keys)) != nil {
+		return nil, lists.Failf("D1", "the keys are not %d valid elements", p.Width())
+	}
+	response, err := group.DecodeScalar(d.Proof[2*group.ElementSize:])
+	if err != nil || p.Group.Decode(p.Group.NewPoints(2), d.Proof[:2*group.ElementSize]) != nil {
+		return nil, lists.Failf("D1", "the proof holds an invalid element or scalar")
+	}
+	claim := &shareClaim{batching: p.newBatching(s), coefficient: d.Coefficient, verified: d.Verified}
+	if claim.shares, err = lists.NewReader(d.Shares, s.Count, p.ShareSize(), "D3", "list of shares"); err != nil {
+		return nil, err
+	}
+	c := claim.challenge(&d.Proof)
+	key := vec.Weighted(p.Group, claim.keyWeights, s.Keys...)
+	if vec.Weighted(p.Group, vector{response, vec.Neg(c)}, p.Group.Generator(), key) != group.Element(d.Proof[:]) {
+		return nil, lists.Failf("D4", "the proof does not match the party's keys")
+	}
+	if d.Verified {
+		return claim, nil
+	}
+	weight := group.RandomScalar()
+	claim.baseScale, claim.shareScale = vec.Neg(vec.Mul(weight, response)), vec.Mul(weight, c)
+	claim.rest = vec.Weighted(p.Group, vector{weight}, group.Element(d.Proof[group.ElementSize:]))
+	return claim, nil
+}
+
+// openTogether checks the decryptions, and emits the plaintexts unless emit is nil.
+func (p Params) openTogether(j *lists.Job, list lists.List, decryptions []Part, emit lists.Sink) (err error) {
+	var in *lists.Reader
+	var residue vec.Terms
+	claims := make([]*shareClaim, len(decryptions))
+	for i, d := range decryptions {
+		if in, err = p.Ciphertexts(list, d.Statement.Count, "D2", "list of ciphertexts"); err != nil {
+			return err
+		}
+		if claims[i], err = p.newShareClaim(d); err != nil {
+			return err
+		}
+		residue.Plus(vector{vec.One}, claims[i].rest)
+	}
+	if emit != nil && !p.makeUpKey(decryptions) {
+		return errors.New("check D6: the decrypting parties' keys do not add up to the joint key")
+	}
+	var mu sync.Mutex
+	err = j.Stream(in.Count, p.ShareSize(), emit, func(lo, hi int) ([]byte, error) {
+		part, plaintexts, err := p.openRows(j.Ctx, in, claims, lo, hi, emit != nil)
+		mu.Lock()
+		defer mu.Unlock()
+		residue.Plus(vector{vec.One}, part)
+		return plaintexts, err
+	})
+	if err != nil {
+		return err
+	}
+	if residue.Sum(p.Group) != (group.Element{}) {
+		return lists.Failf("D5", "the shares do not match the party's keys")
+	}
+	j.Finish()
+	return nil
+}
+
+// makeUpKey reports whether the parties' valid keys add up to the joint key.
+func (p Params) makeUpKey(decryptions []Part) bool {
+	joint := make([]group.Element, p.Width())
+	for c := range joint {
+		var t vec.Terms
+		for _, d := range decryptions {
+			coefficient := vec.One
+			if d.Coefficient != nil {
+				coefficient = *d.Coefficient
+			}
+			t.Plus(vector{coefficient}, d.Statement.Keys[c])
+		}
+		joint[c] = t.Sum(p.Group)
+	}
+	return slices.Equal(joint, p.Key)
+}
+
+// openRows returns what rows lo to hi-1 add to the claims and, if wanted, their plaintexts.
+func (p Params) openRows(ctx context.Context, in *lists.Reader, claims []*shareClaim, lo, hi int, wanted bool) (group.Element, []byte, error) {
+	bases, messages, err := p.splitRows(ctx, in, lo, hi, wanted)
+	if err != nil {
+		return group.Element{}, nil, err
+	}
+	var part vec.Terms
+	var baseScales vector
+	var baseWeights []vector
+	shares := p.Group.NewPoints((hi - lo) * p.Width())
+	for _, claim := range claims {
+		rows, err := claim.shares.Span(ctx, lo, hi)
+		if err == nil {
+			err = rows.Decode(p.Group, shares, 1, 0, p.Width())
+		}
+		if err != nil {
+			return group.Element{}, nil, err
+		}
+		if !claim.verified {
+			weights := vec.ShortWeights(&claim.seed, lo, hi)
+			baseScales, baseWeights = append(baseScales, claim.baseScale), append(baseWeights, weights)
+			part.Plus(vector{claim.shareScale}, vec.MultiMul(p.Group, vec.Outer(weights, claim.keyWeights), shares))
+		}
+		if wanted {
+			if claim.coefficient != nil {
+				p.Group.Mul(shares, claim.coefficient, shares)
+			}
+			p.Group.Sub(messages, messages, shares)
+		}
+	}
+	if len(baseWeights) > 1 { // One claim's weights are better left short.
+		joint := make(vector, hi-lo)
+		vec.Combine(joint, baseScales, baseWeights...)
+		baseScales, baseWeights = vector{vec.One}, []vector{joint}
+	}
+	if len(baseWeights) == 1 {
+		part.Plus(baseScales, vec.MultiMul(p.Group, baseWeights[0], bases))
+	}
+	plaintexts := make([]byte, messages.Len()*group.ElementSize)
+	p.Group.Encode(plaintexts, messages)
+	return part.Sum(p.Group), plaintexts, nil
+}
+
+// splitRows decodes the first element of rows lo to hi-1 and, if wanted, the others.
+func (p Params) splitRows(ctx context.Context, in *lists.Reader, lo, hi int, wanted bool) (bases, masked group.Points, err error) {
+	rows, err := in.Span(ctx, lo, hi)
+	if err != nil {
+		return nil, nil, err
+	}
+	bases = p.Group.NewPoints(hi - lo)
+	if err := rows.Component(p.Group, bases, 0); err != nil || !wanted {
+		return bases, p.Group.NewPoints(0), err
+	}
+	masked = p.Group.NewPoints((hi - lo) * p.Width())
+	if err := rows.Decode(p.Group, masked, 1, 1, p.Width()); err != nil {
+		// The list is the output of a verified shuffle, so no party can be blamed for
+		// this failure.
+		return nil, nil, errors.New(err.Error())
+	}
+	return bases, masked, nil
+}

@@ -1,0 +1,70 @@
+// Package lists reads the long lists of a mix, a chunk at a time, and decodes them. It also
+// holds what every long operation on them shares: progress, stored steps and verdicts.
+//
+// It does no I/O itself. The caller vouches that each List holds the bytes that its digest names.
+// A *CheckError means that those bytes are wrong. Any other error, such as a failed read or a
+// cancelled context, says nothing about them.
+package lists
+
+import (
+	"slices"
+	"sync"
+
+	"hustings/internal/crypto/elgamal"
+	"hustings/internal/crypto/group"
+	"hustings/internal/crypto/transcript"
+)
+
+// Box is the group and key of one box of an election, with the lists of it that are
+// kept decoded. It is safe for concurrent use.
+type Box struct {
+	Group    group.Group
+	Election [32]byte
+	// Version is that of the proofs, which is 2 for every election after version 1.
+	Version, Index int
+	Key            []group.Element
+
+	memory     *memory
+	kept       []*KeptList // under memory.keptMu, like keptPoints
+	keptPoints int
+}
+
+// memory is what the boxes of an election have in common.
+type memory struct {
+	keptMu     sync.Mutex
+	keptPoints int
+
+	scratch sync.Pool // of group.Points
+}
+
+// NewBoxes returns the boxes of an election of the given version, which share one bound on
+// memory. It checks each box's joint key, whose length is the width of its ballots.
+func NewBoxes(g group.Group, election [32]byte, version int, keys [][]group.Element) ([]*Box, error) {
+	boxes, common := make([]*Box, len(keys)), new(memory)
+	for i, key := range keys {
+		if _, err := elgamal.NewPublicKey(g, key, 0); err != nil {
+			return nil, err
+		}
+		boxes[i] = &Box{Group: g, Election: election, Version: min(version, 2), Index: i, Key: slices.Clone(key), memory: common}
+	}
+	return boxes, nil
+}
+
+// Width is the number of elements in a plaintext.
+func (p *Box) Width() int { return len(p.Key) }
+
+// RowSize is the length of a ciphertext.
+func (p *Box) RowSize() int { return elgamal.CiphertextSize(p.Width()) }
+
+// ShareSize is the length of one party's shares of a ciphertext, and of its plaintext.
+func (p *Box) ShareSize() int { return p.Width() * group.ElementSize }
+
+// NewTranscript starts a transcript that is bound to the version, the election and the box.
+func (p *Box) NewTranscript(name string) *transcript.Transcript {
+	if p.Version == 1 {
+		return transcript.New("hustings/"+name+"/1", p.Election)
+	}
+	t := transcript.New("hustings/"+name+"/2", p.Election)
+	t.AppendUint64("box", uint64(p.Index))
+	return t
+}

@@ -1,0 +1,58 @@
+package lists
+
+import (
+	"errors"
+	"fmt"
+)
+
+// CheckError is the verdict that a shuffle or a decryption is wrong.
+type CheckError struct {
+	// Index is the position of the wrong one among those given. All before it are right.
+	Index int
+	// Check is the check's number in the specification, such as "S14".
+	Check string
+	// Reason says what is wrong.
+	Reason string
+}
+
+func (e *CheckError) Error() string { return "check " + e.Check + ": " + e.Reason }
+
+// Failf returns the verdict that a check has failed.
+func Failf(check, format string, args ...any) error {
+	return &CheckError{Check: check, Reason: fmt.Sprintf(format, args...)}
+}
+
+// FirstWrong finds which of n items is the first wrong one, after their combined check
+// has failed, and returns the verdict on it.
+func FirstWrong(combined error, n int, checkOne func(i int) error) error {
+	if _, verdict := errors.AsType[*CheckError](combined); !verdict || n == 1 {
+		return combined
+	}
+	for i := range n {
+		err := checkOne(i)
+		if wrong, verdict := errors.AsType[*CheckError](err); verdict {
+			wrong.Index = i
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return ErrUnrepeatable
+}
+
+// ErrUnrepeatable is no verdict.
+var ErrUnrepeatable = errors.New("a combined check failed but each part of it passed: a list changed, or the machine is faulty")
+
+// IsVerdict reports whether err is a *CheckError.
+func IsVerdict(err error) bool {
+	_, verdict := errors.AsType[*CheckError](err)
+	return verdict
+}
+
+// Moved adds offset to the index of a verdict.
+func Moved(err error, offset int) error {
+	if wrong, verdict := errors.AsType[*CheckError](err); verdict {
+		wrong.Index += offset
+	}
+	return err
+}

@@ -1,0 +1,191 @@
+package shuffler
+
+import (
+	"context"
+	"fmt"
+
+	"hustings/internal/crypto/group"
+	"hustings/internal/crypto/shuffle"
+	"hustings/internal/crypto/shuffle/lists"
+	"hustings/internal/crypto/shuffle/secret"
+	"hustings/internal/crypto/shuffle/vec"
+	"hustings/internal/crypto/transcript"
+	"hustings/internal/util/parallel"
+)
+
+// Prove returns the proof that output, which Shuffle made from this seed, is a
+// shuffle of the statement's input. It needs nothing else from Shuffle, so it
+// may run after a restart. Never release two different results for one
+// statement: a proof spoiled by a fault, together with the right one, would reveal
+// the permutation.
+func (s *Shuffler) Prove(ctx context.Context, st shuffle.Statement, output lists.List, work lists.Work) ([]byte, error) {
+	p, err := s.newProver(work.Start(ctx), st, output)
+	if err != nil {
+		return nil, err
+	}
+	for round := range p.proof.Rounds {
+		if err := p.play(round); err != nil {
+			return nil, err
+		}
+	}
+	p.respond()
+	p.job.Finish()
+	return p.proof.Encode(), nil
+}
+
+// prover is one run of the proof. Its matrices have m rows and n columns.
+type prover struct {
+	*Shuffler
+	shuffle.Shape
+	shuffle.Challenges
+	job        *lists.Job
+	count      int
+	plan       plan
+	output     *lists.Reader
+	transcript *transcript.Transcript
+	nonces     *secret.Source // of the round in play
+	proof      *shuffle.Proof
+
+	source []uint32          // the input position, from 0, of each output, padding included
+	a, b   []shuffle.Opening // the source positions from 1, and their weights
+	// weightedRandomness is Σ t_p·r_p over the input positions.
+	weightedRandomness group.Scalar
+	productState
+	sumState
+}
+
+func (s *Shuffler) newProver(j *lists.Job, st shuffle.Statement, output lists.List) (*prover, error) {
+	layout, err := s.ShapeOf(st)
+	if err != nil {
+		return nil, err
+	}
+	out, err := s.Ciphertexts(output, st.Count, "S4", "output list")
+	if err != nil {
+		return nil, err
+	}
+	if output.Size() < lists.ChunkSize {
+		j.Store = nil // Storing the steps would take longer than repeating them.
+	}
+	p := &prover{
+		Shuffler: s, Shape: layout, job: j, count: st.Count, plan: planOf(layout),
+		output: out, transcript: s.Transcript(st), proof: s.NewProof(layout),
+	}
+	p.source = sources(s.places(st.Count), p.M*p.N)
+	return p, nil
+}
+
+// play runs one round of the proof: it makes the round's commitments, and derives the
+// challenges that follow.
+func (p *prover) play(round int) error {
+	p.nonces = secret.New(p.transcript, p.seed[:])
+	moves := [][]func() error{
+		{p.commitPermutation},
+		{p.commitWeights},
+		{p.commitProducts, p.commitSteps, p.commitSums},
+		{p.commitZero},
+	}
+	for _, move := range moves[round] {
+		if err := move(); err != nil {
+			return err
+		}
+	}
+	p.Answer(p.transcript, p.proof, round)
+	return nil
+}
+
+func (p *prover) respond() {
+	p.respondZero()
+	p.respondSteps()
+	p.respondSums()
+}
+
+// These are the costs of committing to a vector of positions, a vector of weights and a
+// row of the zero argument, relative to a vector of full scalars.
+const positionCost, weightCost, diagonalCost = 0.12, 0.53, 0.4
+
+// share is the part of the whole proof that work of the given cost makes up. The
+// unit is a commitment to n full scalars.
+func (p *prover) share(cost float64) float64 {
+	total := float64(p.M)*(positionCost+weightCost+1) + float64(p.M-1)*diagonalCost + float64(p.Bands()) + 4
+	return cost / (total + p.productCost()*float64(p.Width()+1))
+}
+
+func (p *prover) commitPermutation() error {
+	p.a = p.layOut("a", func(position uint32) group.Scalar { return group.ScalarFromUint64(uint64(position)) })
+	return p.commitAll("a", positionCost, p.proof.A, p.a)
+}
+
+func (p *prover) commitWeights() error {
+	weights := vec.ShortWeights(&p.T, 0, len(p.source))
+	p.weightedRandomness = vec.SumBlocks(p.count, func(lo, hi int) group.Scalar {
+		return group.InnerProduct(weights[lo:hi], p.randomness(lo, hi))
+	})
+	p.b = p.layOut("b", func(position uint32) group.Scalar { return weights[position-1] })
+	return p.commitAll("b", weightCost, p.proof.B, p.b)
+}
+
+// layOut returns the matrix of a function of each output's source position, from 1.
+func (p *prover) layOut(label string, value func(position uint32) group.Scalar) []shuffle.Opening {
+	rows := p.blinded(label, vec.NewMatrix(p.M, p.N)...)
+	parallel.Do(p.N, vec.CacheBlock, func(lo, hi int) {
+		for j := lo; j < hi; j++ {
+			for i := range rows {
+				rows[i].V[j] = value(p.source[j*p.M+i] + 1)
+			}
+		}
+	})
+	return rows
+}
+
+// random returns the n nonces that label names in this round.
+func (p *prover) random(label string, n int) vector { return p.nonces.Scalars(label, 0, n) }
+
+// blinded gives each vector a fresh blinding scalar.
+func (p *prover) blinded(label string, vectors ...vector) []shuffle.Opening {
+	openings := make([]shuffle.Opening, len(vectors))
+	for i, blind := range p.random("blinds of "+label, len(vectors)) {
+		openings[i] = shuffle.Opening{V: vectors[i], Blind: blind}
+	}
+	return openings
+}
+
+// commitAll commits to long vectors, of the given relative cost each, in stored steps.
+func (p *prover) commitAll(label string, cost float64, dst []group.Element, openings []shuffle.Opening) error {
+	generators, blocks := p.Generators(p.N), vec.Blocks(p.N, vec.TermBlock, len(openings))
+	parts := make([]group.Element, len(openings)*blocks)
+	err := p.job.Each(p.share(cost*float64(len(openings))), len(parts), func(task int) (err error) {
+		v := openings[task/blocks].V
+		lo, hi := vec.Split(len(v), blocks, task%blocks)
+		parts[task], err = p.elementStep(fmt.Sprintf("%s-%d-%d-%d", label, task/blocks, lo, hi), func() (group.Element, error) {
+			return vec.MultiMul(p.Group, v[lo:hi], generators.Slice(lo+1, hi+1)), nil
+		})
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	parallel.Do(len(openings), 1, func(i, _ int) {
+		dst[i] = vec.Sum(p.Group, p.Commit(nil, openings[i].Blind), vec.Sum(p.Group, parts[i*blocks:][:blocks]...))
+	})
+	return nil
+}
+
+// elementStep is a stored step of this round whose result is one element.
+func (p *prover) elementStep(name string, compute func() (group.Element, error)) (group.Element, error) {
+	result, err := p.job.Step(p.nonces, "proof-"+name, nil, func() ([]byte, error) {
+		element, err := compute()
+		return element[:], err
+	})
+	if err != nil {
+		return group.Element{}, err
+	}
+	return group.Element(result), nil
+}
+
+// commitShort commits to short vectors, and leaves out the one at index skip.
+func (p *prover) commitShort(dst []group.Element, openings []shuffle.Opening, skip int) {
+	openings = vec.Without(openings, skip)
+	parallel.Do(len(dst), 1, func(i, _ int) { dst[i] = p.Commit(openings[i].V, openings[i].Blind) })
+}
+
+type vector = []group.Scalar

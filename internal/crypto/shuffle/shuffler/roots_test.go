@@ -1,0 +1,49 @@
+package shuffler
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"testing"
+
+	"hustings/internal/crypto/group"
+	"hustings/internal/crypto/shuffle/lists"
+)
+
+// rootedList gives each chunk's roots, after change has had its way with them.
+type rootedList struct {
+	lists.List
+	g      group.Group
+	change func(i int, roots []byte) []byte
+}
+
+func (l rootedList) Roots(ctx context.Context, i int) []byte {
+	return l.change(i, l.g.Roots(must(l.Chunk(ctx, i))))
+}
+
+func rightRoots(_ int, roots []byte) []byte { return roots }
+
+func TestNoRootsChangeAProofOrAVerdict(t *testing.T) {
+	p := newPoll(t, group.Ristretto255(), 70, 2)
+	good := p.mix(0, 3, p.ballots, nil)
+	bad := p.mix(0, 3, p.ballots, func(output []byte) { p.shift(output, 1) })
+	for name, change := range map[string]func(int, []byte) []byte{
+		"right":    rightRoots,
+		"none":     func(int, []byte) []byte { return nil },
+		"short":    func(_ int, roots []byte) []byte { return roots[:40] },
+		"shifted":  func(_ int, roots []byte) []byte { return slices.Concat(roots[32:], roots) },
+		"the good": func(int, []byte) []byte { return p.Group.Roots(good.output) },
+	} {
+		list := func(rows []byte) lists.List { return rootedList{p.list(rows), p.Group, change} }
+		output := must(p.shuffler(0).Shuffle(t.Context(), list(p.ballots), p.count, lists.Work{}))
+		proof := must(p.shuffler(0).Prove(t.Context(), good.Statement, list(output), lists.Work{}))
+		if !bytes.Equal(output, good.output) || !bytes.Equal(proof, good.proof) {
+			t.Errorf("%s roots change the shuffle", name)
+		}
+		for want, m := range map[string]mixed{"ok": good, "S14": bad} {
+			if got := verdict(verifyChain(t.Context(), p.Params, list, m)); got != want {
+				t.Errorf("%s roots give the verdict %s, not %s", name, got, want)
+			}
+		}
+	}
+}

@@ -1,0 +1,61 @@
+package shuffler
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"hustings/internal/crypto/group"
+	"hustings/internal/crypto/shuffle"
+	"hustings/internal/crypto/shuffle/lists"
+	"hustings/internal/crypto/shuffle/vec"
+)
+
+// Lists are weighed in any order, for one side or both, and at most one link is wrong.
+func TestWeighingInAnyOrderProvesOnlyRightLinks(t *testing.T) {
+	inBothVersions(t, func(t *testing.T, newPoll pollMaker) {
+		const links = 3
+		p := newPoll(t, group.TestSmall(), 10, 2)
+		rapid.Check(t, func(r *rapid.T) {
+			cheat, inProof := rapid.IntRange(-1, links-1).Draw(r, "cheat"), rapid.Bool().Draw(r, "in the proof")
+			// List i is the output of claims[i] and the input of claims[i+1].
+			all, claims := [][]byte{p.ballots}, make([]*shuffle.Claim, links+2)
+			for i := range links {
+				m := p.mix(i, 4, all[i], func(output []byte) {
+					if i == cheat && !inProof {
+						p.shift(output[32:], 1)
+					}
+				})
+				if i == cheat && inProof {
+					m.proof[len(m.proof)-32] ^= 1
+				}
+				all, claims[i+1] = append(all, m.output), must(p.ReadClaim(t.Context(), m.Statement, lists.Bytes(m.proof, 1)))
+			}
+			blamed := false
+			weigh := func(i int, made, used *shuffle.Claim) {
+				err := p.Weigh(t.Context(), p.list(all[i]), made, used, lists.Work{})
+				if wrong, ok := errors.AsType[*lists.CheckError](err); err != nil && (!ok || i-1+wrong.Index != cheat) {
+					r.Fatalf("list %d: %#v", i, err)
+				}
+				blamed = blamed || err != nil
+			}
+			if slices.ContainsFunc(claims, (*shuffle.Claim).Proven) {
+				r.Fatal("a claim was proven without its lists")
+			}
+			for _, i := range rapid.Permutation(vec.Sequence(0, links+1)).Draw(r, "order") {
+				if rapid.Bool().Draw(r, "the output first") {
+					weigh(i, claims[i], nil)
+				}
+				weigh(i, claims[i], claims[i+1])
+				weigh(i, nil, claims[i+1]) // A wrong output leaves this side open.
+			}
+			for i, claim := range claims[1 : links+1] {
+				if claim.Proven() == (i == cheat) || blamed != (cheat >= 0) {
+					r.Fatalf("link %d is proven: %v; a link was blamed: %v", i, claim.Proven(), blamed)
+				}
+			}
+		})
+	})
+}

@@ -1,0 +1,32 @@
+package verifier
+
+import (
+	"slices"
+
+	"hustings/internal/protocol/election"
+)
+
+// LastList is the output of a whole chain of shuffles that this process has verified, from the
+// ballots on. Only a Box makes one, and whatever releases shares demands one.
+type LastList struct {
+	mix     *Mix
+	blob    election.Blob
+	authors []election.Party
+}
+
+// LastList returns the list to decrypt, or nil while the chain is not complete.
+func (s BoxStatus) LastList() *LastList { return s.last }
+
+// Mix returns the mix of the list's box. It panics unless a Box made l.
+func (l *LastList) Mix() *Mix {
+	if l.mix == nil {
+		panic("verifier: a last list was not checked")
+	}
+	return l.mix
+}
+
+// Blob names the list.
+func (l *LastList) Blob() election.Blob { return l.blob }
+
+// ShuffledBy reports whether the chain holds a party's shuffle.
+func (l *LastList) ShuffledBy(p election.Party) bool { return slices.Contains(l.authors, p) }
