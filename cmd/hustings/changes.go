@@ -3,22 +3,29 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"hustings/cmd/cli"
+	"hustings/internal/club"
 	"hustings/internal/party/officer"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 )
 
-// changeCommand completes an officer's command that prepares a change, shows it, and makes it.
-func changeCommand(cmd *cobra.Command, prepare func(context.Context, *node.Identity, []string) (officer.Change, error)) *cobra.Command {
+// A preparer works out the change that a command's arguments describe.
+type preparer func(context.Context, *node.Identity, []string) (officer.Change, error)
+
+// changeCommand completes a command that prepares a change and shows it. Then the officer
+// makes it, or a registrar agrees to it.
+func changeCommand(cmd *cobra.Command, role election.Role, prepare preparer) *cobra.Command {
 	confirm, args := yesFlag(cmd), cmd.Args
-	asOfficer(cmd, time.Minute, func(ctx context.Context, id *node.Identity) error {
+	asParty(cmd, role, time.Minute, func(ctx context.Context, id *node.Identity) error {
 		change, err := prepare(ctx, id, cmd.Flags().Args())
 		if err != nil {
 			return err
@@ -32,13 +39,53 @@ func changeCommand(cmd *cobra.Command, prepare func(context.Context, *node.Ident
 		}
 		ctx, cancel := waitAgain(cmd)
 		defer cancel()
-		if err := change.Make(ctx, id); err != nil {
-			return err
+		if role == election.Registrar {
+			change.Effect = "You have agreed to this, and the officer can now make it: " + change.Effect
+			err = change.Agree(ctx, id)
+		} else {
+			err = makeChange(ctx, id, cmd.Flag("keys").Value.String(), change)
 		}
-		fmt.Fprintln(cmd.ErrOrStderr(), change.Effect)
-		return nil
+		if err == nil {
+			fmt.Fprintln(cmd.ErrOrStderr(), change.Effect)
+		}
+		return err
 	})
 	cmd.Args = args
+	if role == election.Registrar {
+		cmd.Short, cmd.Long = "Agree that the officer may "+strings.ToLower(cmd.Short[:1])+cmd.Short[1:], ""
+		cmd.Example = strings.ReplaceAll(cmd.Example, "hustings officer", "hustings roll agree")
+	}
+	return cmd
+}
+
+// makeChange signs a change as the officer. A club, which keeps the registrar's key
+// beside the officer's, gives the registrar's consent too.
+func makeChange(ctx context.Context, id *node.Identity, keys string, change officer.Change) error {
+	if change.Hash == (election.Hash{}) || !id.Election.Has(election.KindConsent) {
+		return change.Make(ctx, id)
+	}
+	registrar, err := club.Registrar(id, keys)
+	if err == nil && registrar != nil {
+		err = change.Agree(ctx, registrar)
+	}
+	if err != nil {
+		return err
+	}
+	err = change.Make(ctx, id)
+	if refusal, ok := errors.AsType[*election.Refusal](err); ok && refusal.Reason == election.OutOfOrder {
+		return cli.WithHint(err, "each registrar agrees by running this same command with 'roll agree' in place of 'officer'; then run it again")
+	}
+	return err
+}
+
+func newAgreeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "agree",
+		Short: "Agree to a withdrawal or correction",
+		Long: "Once a ballot is cast, a withdrawal or correction changes what it means. So the officer can then make\n" +
+			"one only after every registrar has run the same command here. Agree only to what you know to be true.",
+	}
+	cmd.AddCommand(newWithdrawCommand(election.Registrar), newCorrectCommand(election.Registrar))
 	return cmd
 }
 
@@ -58,16 +105,18 @@ func candidateArguments(e *election.Election, args []string) (election.Place, er
 	return officer.FindCandidate(e, args[0], number)
 }
 
-func newWithdrawCommand() *cobra.Command {
+const consentHelp = "Once a ballot is cast, every registrar must first agree, with 'hustings roll agree'."
+
+func newWithdrawCommand(role election.Role) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "withdraw CONTEST NUMBER",
 		Short: "Withdraw a candidate, at any time before the close",
 		Long: "Withdraw a candidate, counted from 1 as in 'hustings preview'. This cannot be undone. Voters are no\n" +
-			"longer offered the candidate, and the count passes over them on ballots that are already cast.",
+			"longer offered the candidate, and the count passes over them on ballots that are already cast.\n" + consentHelp,
 		Example: "  hustings officer withdraw board 3",
 		Args:    cobra.ExactArgs(2),
 	}
-	return changeCommand(cmd, func(ctx context.Context, id *node.Identity, args []string) (officer.Change, error) {
+	return changeCommand(cmd, role, func(ctx context.Context, id *node.Identity, args []string) (officer.Change, error) {
 		at, err := candidateArguments(id.Election, args)
 		if err != nil {
 			return officer.Change{}, err
@@ -76,12 +125,12 @@ func newWithdrawCommand() *cobra.Command {
 	})
 }
 
-func newCorrectCommand() *cobra.Command {
+func newCorrectCommand(role election.Role) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "correct [CONTEST [NUMBER]] --title|--text|--name|--statement TEXT",
 		Short: "Correct a title, a name, a statement or the wording of a motion",
 		Long: "Correct one text, at any time before the close. Members' codes stay the same. The original stays on\n" +
-			"the record, and voters and the declaration are shown both. A correction cannot swap two candidates.",
+			"the record, and voters and the declaration are shown both. A correction cannot swap two candidates.\n" + consentHelp,
 		Example: `  hustings officer correct board 3 --name "Siân Pryce"
   hustings officer correct merger --text "That the society merge on 1 July."
   hustings officer correct merger --language es --text "Que la sociedad se fusione el 1 de julio."`,
@@ -95,7 +144,7 @@ func newCorrectCommand() *cobra.Command {
 	language := flags.String("language", "", "correct only the translation with this `tag`")
 	cmd.MarkFlagsOneRequired("title", "text", "name", "statement")
 	cmd.MarkFlagsMutuallyExclusive("title", "text", "name", "statement")
-	return changeCommand(cmd, func(ctx context.Context, id *node.Identity, args []string) (_ officer.Change, err error) {
+	return changeCommand(cmd, role, func(ctx context.Context, id *node.Identity, args []string) (_ officer.Change, err error) {
 		at, line, long := election.Place{Contest: election.WholeElection}, "title", ""
 		switch len(args) {
 		case 1:
@@ -130,7 +179,7 @@ func newAmendCommand() *cobra.Command {
 	}
 	add := cmd.Flags().Int("add", 0, "refuse unless this `number` of members would be added")
 	strike := cmd.Flags().Int("strike", 0, "refuse unless this `number` of members would be struck")
-	return changeCommand(cmd, func(ctx context.Context, id *node.Identity, _ []string) (officer.Change, error) {
+	return changeCommand(cmd, election.Officer, func(ctx context.Context, id *node.Identity, _ []string) (officer.Change, error) {
 		change, err := officer.Amendment(ctx, id)
 		agreed, _ := change.Entry.(*election.Amend)
 		agreed = cmp.Or(agreed, new(election.Amend))

@@ -188,14 +188,6 @@ func (f *federation) roll(command string) string {
 	return f.run("club", "hustings roll "+command+" --keys keys/registrar")
 }
 
-func (f *federation) refused(folder, command, why string) {
-	f.Helper()
-	out, err := f.try(folder, command)
-	if f.contains(out, why); err == nil {
-		f.Fatalf("%s succeeded:\n%s", command, out)
-	}
-}
-
 // exportCodes reads every member's code from a mail-merge file.
 func (f *federation) exportCodes() {
 	f.exports++

@@ -260,3 +260,11 @@ func memberList(n int) string {
 	}
 	return list
 }
+
+func (w *world) refused(folder, command, why string) {
+	w.Helper()
+	out, err := w.try(folder, command)
+	if w.contains(out, why); err == nil {
+		w.Fatalf("%s succeeded:\n%s", command, out)
+	}
+}

@@ -238,6 +238,12 @@ func (v *invited) voteAndFinish(mail *smtptest.Server) {
 		}
 	}
 	v.run("voter", vote)
+	const correction = " correct --title 'The board election'"
+	v.refused("officer", "hustings officer"+correction, "the consent of registrar:1 and registrar:2")
+	v.run("east/registrar", "hustings roll agree"+correction)
+	v.refused("officer", "hustings officer"+correction, "'roll agree' in place of 'officer'")
+	v.run("north/registrar", "hustings roll agree"+correction)
+	v.run("officer", "hustings officer"+correction)
 	v.run("officer", "hustings officer stop")
 	v.contains(v.officer("Declare the result"), "Members      4", "The motion is carried", "Verified")
 	v.contains(v.read("officer/record/index.html"), "The motion is carried", "hustings verify")

@@ -30,7 +30,7 @@ func newOfficerCommand() *cobra.Command {
 			"take the place of setup. The poll closes and is counted by itself. 'hustings results' writes the report.",
 	}
 	cmd.AddCommand(newManifestCommand(), newStartCommand(), newOpenCommand(), newExtendCommand(), newStopCommand(), newEndCommand())
-	cmd.AddCommand(newSetupCommand(), newReinviteCommand(), newWithdrawCommand(), newCorrectCommand(), newAmendCommand())
+	cmd.AddCommand(newSetupCommand(), newReinviteCommand(), newWithdrawCommand(election.Officer), newCorrectCommand(election.Officer), newAmendCommand())
 	return cmd
 }
 
@@ -94,10 +94,14 @@ func pageHash(cmd *cobra.Command) election.Hash {
 
 // asOfficer completes a command that acts on the board under the officer's key.
 func asOfficer(cmd *cobra.Command, wait time.Duration, run func(context.Context, *node.Identity) error) *cobra.Command {
+	return asParty(cmd, election.Officer, wait, run)
+}
+
+func asParty(cmd *cobra.Command, role election.Role, wait time.Duration, run func(context.Context, *node.Identity) error) *cobra.Command {
 	var files node.Files
 	cli.PartyFlags(cmd, &files)
 	return withBoard(cmd, wait, func(ctx context.Context) error {
-		id, err := files.Load(election.Officer)
+		id, err := files.Load(role)
 		if err != nil {
 			return err
 		}

@@ -35,7 +35,7 @@ func newRollCommand() *cobra.Command {
 	}
 	cmd.AddCommand(
 		newRollCheckCommand(), newRollImportCommand(), newRollSlotsCommand(), newRollPublishCommand(),
-		newRollStrikeCommand(), newRollReissueCommand(), newRollStatusCommand(), newRollListCommand(),
+		newRollStrikeCommand(), newAgreeCommand(), newRollReissueCommand(), newRollStatusCommand(), newRollListCommand(),
 		newRollSendCommand(), newRollRemindCommand(), newRollLettersCommand(), newRollExportCommand(), newRollEraseCommand(),
 	)
 	return cmd

@@ -126,9 +126,18 @@ const RULES: { readonly [K in Kind]: Rule<Entry<K>> } = {
   withdraw: {
     phases: UNTIL_CLOSE,
     uniqueKey: (e) => [e.contest, e.candidate],
-    apply: (log, e) => log.wording.withdraw(e),
+    apply: (log, e) => log.wording.withdraw(e, log.poll.hasBallots),
   },
-  correct: { phases: UNTIL_CLOSE, uniqueKey: (e) => [e.number], apply: (log, e) => log.wording.correct(e) },
+  correct: {
+    phases: UNTIL_CLOSE,
+    uniqueKey: (e) => [e.number],
+    apply: (log, e) => log.wording.correct(e, log.poll.hasBallots),
+  },
+  consent: {
+    phases: UNTIL_CLOSE,
+    uniqueKey: (e) => [e.party, hex(e.change.subarray(0, 16))],
+    apply: (log, e) => log.wording.consent(e),
+  },
   delivery: {
     phases: UNTIL_LAST_CALL,
     uniqueKey: (e) => [e.party, e.number],

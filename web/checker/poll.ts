@@ -35,6 +35,10 @@ export class Poll {
     this.turnout = election.classes.map(() => ({ claims: 0, ballots: 0 }));
   }
 
+  get hasBallots(): boolean {
+    return this.turnout.some(({ ballots }) => ballots > 0);
+  }
+
   claim(entry: Logged<Entry<"claim">>): void {
     const { slot, versions, index, body } = entry;
     const keys = this.keysOf(entry);

@@ -1,6 +1,6 @@
-/** The rules on what members are shown and sent: withdrawals, corrections, images and deliveries (O7 to O10, G1 to G3). */
+/** The rules on what members are shown and sent: withdrawals, corrections, images and deliveries (O7 to O12, G1 to G3). */
 import { sha256 } from "@noble/hashes/sha2.js";
-import { fromHex, hex } from "../protocol/bytes.ts";
+import { fromHex, hex, join, uint, utf8 } from "../protocol/bytes.ts";
 import { Changes } from "../protocol/changes.ts";
 import type { Entry } from "../protocol/entry.ts";
 import { demand } from "../protocol/failure.ts";
@@ -14,6 +14,7 @@ function fold(name: string): string {
 export class Wording {
   private readonly withdrawals: Entry<"withdraw">[] = [];
   private readonly corrections: Entry<"correct">[] = [];
+  private readonly consents = new Map<number, Set<string>>();
   private readonly deliveries = new Map<number, number>();
   /** The digest of each image's blob. */
   private readonly images: Set<string>;
@@ -26,11 +27,18 @@ export class Wording {
     return new Changes([...this.withdrawals, ...this.corrections]);
   }
 
-  withdraw(entry: Entry<"withdraw">): void {
+  consent({ party, change }: Entry<"consent">): void {
+    const given = this.consents.get(party) ?? new Set();
+    demand(given.size < 10_000, "O12", "the registrar has agreed to too many changes");
+    this.consents.set(party, given.add(hex(change)));
+  }
+
+  withdraw(entry: Entry<"withdraw">, hasBallots: boolean): void {
+    this.demandConsent(entry.body, hasBallots);
     this.withdrawals.push(entry);
   }
 
-  correct(entry: Entry<"correct">): void {
+  correct(entry: Entry<"correct">, hasBallots: boolean): void {
     const { number, contest, candidate, long, language, text } = entry;
     demand(number === this.corrections.length + 1, "O7", `the number ${number} is not the next`);
     demand(number <= 1000, "O8", "there are too many corrections");
@@ -38,6 +46,13 @@ export class Wording {
     demand(known && (long ? isText : isLine)(text), "O9", "the language or the text is not allowed");
     const taken = candidate > 0 && !long && this.otherNames(contest, candidate).map(fold).includes(fold(text));
     demand(!taken, "O10", "another candidate has had that name");
+    const earlier = this.corrections.filter(
+      (c) => c.contest === contest && c.candidate === candidate && c.long === long && c.language === language,
+    );
+    this.demandConsent(
+      join([entry.body.subarray(0, 1), uint(2, earlier.length + 1), entry.body.subarray(3)]),
+      hasBallots,
+    );
     this.corrections.push(entry);
   }
 
@@ -49,6 +64,13 @@ export class Wording {
   delivery({ party, number }: Entry<"delivery">): void {
     demand(number > (this.deliveries.get(party) ?? 0) && number <= 10_000, "G3", "the number is not a later one");
     this.deliveries.set(party, number);
+  }
+
+  private demandConsent(change: Uint8Array, hasBallots: boolean): void {
+    if (this.manifest.version < 3 || !hasBallots) return;
+    const hash = hex(sha256(join([utf8("hustings/v3/change"), change])));
+    const agreed = this.manifest.registrars.every((_, party) => this.consents.get(party)?.has(hash));
+    demand(agreed, "O11", "a registrar has not agreed to the change");
   }
 
   /** Returns every name that the other candidates of a contest have had. */

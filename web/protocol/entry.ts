@@ -162,6 +162,7 @@ const KINDS = {
   amend: [31, "officer", (f) => ({ added: f.uint(4), struck: f.uint(4), roll: f.take(32) })],
   withdraw: [32, "officer", withdraw],
   correct: [33, "officer", correct],
+  consent: [34, "registrar", (f) => ({ change: f.take(32) })],
   delivery: [44, "registrar", (f) => ({ number: f.uint(2), sent: f.uint(4), unsent: f.uint(4) })],
   end: [45, "officer", deadline],
   restart: [50, "board", (f) => ({ epoch: f.uint(6) })],
@@ -172,6 +173,8 @@ const KINDS = {
 } as const satisfies Record<string, readonly [number, Role | "voter", (f: Fields) => object]>;
 
 export type Kind = keyof typeof KINDS;
+
+const SINCE_VERSION_3: readonly Kind[] = ["consent"];
 
 interface Envelope {
   /** The author's index in its role. It is 0 for the officer, the replicas and a voter. */
@@ -204,7 +207,8 @@ export function parseEntry(election: Election, bytes: Uint8Array): Entry {
   const f = new Fields(bytes, election);
   const kind = required(KIND_NAMES.get(f.uint(1)), "L1", "the kind of entry is unknown");
   const [number, role, read] = KINDS[kind];
-  demand(f.extended || number < 30, "L1", "version 1 has no such kind of entry");
+  const since = SINCE_VERSION_3.includes(kind) ? 3 : number < 30 ? 1 : 2;
+  demand(election.manifest.version >= since, "L1", "this version has no such kind of entry");
   const party = role === "officer" || role === "board" || role === "voter" ? 0 : f.index(role);
   const fields = read(f);
   const body = bytes.subarray(0, f.offset);

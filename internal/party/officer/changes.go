@@ -19,6 +19,8 @@ type Change struct {
 	Entry election.Entry
 	// Effect says what it does.
 	Effect string
+	// Hash names a withdrawal or correction in a registrar's consent.
+	Hash election.Hash
 }
 
 // Make signs the change and puts it on the board.
@@ -27,6 +29,15 @@ func (c Change) Make(ctx context.Context, id *node.Identity) error {
 		return nil
 	}
 	_, err := id.Board.Submit(ctx, id.Sign(c.Entry))
+	return err
+}
+
+// Agree puts a registrar's consent to a withdrawal or correction on the board.
+func (c Change) Agree(ctx context.Context, registrar *node.Identity) error {
+	if !registrar.Election.Has(election.KindConsent) {
+		return errors.New("this election began under an earlier version of the record, in which the officer makes such a change alone")
+	}
+	_, err := registrar.Board.Submit(ctx, registrar.Sign(&election.Consent{Registrar: registrar.Self.Index, Change: c.Hash}))
 	return err
 }
 
@@ -70,6 +81,7 @@ func Withdrawal(ctx context.Context, id *node.Identity, at election.Place) (Chan
 	c := Change{Effect: fmt.Sprintf("%s is withdrawn from: %s.", contest.Candidates[at.Candidate-1].Name, contest.Title)}
 	if !slices.Contains(earlier, at.Candidate) {
 		c.Entry = &election.Withdraw{Contest: at.Contest, Candidate: at.Candidate}
+		c.Hash = id.Election.ChangeHash(c.Entry, nil)
 		if left := len(contest.Candidates) - len(earlier) - 1; left < contest.Seats {
 			c.Effect += fmt.Sprintf(" That leaves %s for %s.", plural(left, "candidate"), plural(contest.Seats, "seat"))
 		}
@@ -101,7 +113,7 @@ func Correction(ctx context.Context, id *node.Identity, at election.Place, langu
 	if was == text {
 		return Change{Effect: fmt.Sprintf("%s reads %q.", e.DescribePlace(at), text)}, nil
 	}
-	c := Change{x, fmt.Sprintf("%s is corrected from %q to %q.", e.DescribePlace(at), was, text)}
+	c := Change{x, fmt.Sprintf("%s is corrected from %q to %q.", e.DescribePlace(at), was, text), e.ChangeHash(x, earlier)}
 	if language == "" && len(e.Translations) > 0 {
 		c.Effect += " This replaces its translations too, until you correct each with --language."
 	}
@@ -120,7 +132,7 @@ func Amendment(ctx context.Context, id *node.Identity) (Change, error) {
 	if p.Added+p.Struck == 0 {
 		return Change{Effect: fmt.Sprintf("The roll has %s, and no change to it has the agreement of every registrar.", plural(p.Total(), "member"))}, nil
 	}
-	c := Change{p.Amend(), fmt.Sprintf("The roll gains %s and loses %d, so that it has %d.", plural(p.Added, "member"), p.Struck, p.Total())}
+	c := Change{Entry: p.Amend(), Effect: fmt.Sprintf("The roll gains %s and loses %d, so that it has %d.", plural(p.Added, "member"), p.Struck, p.Total())}
 	if small := id.Election.CheckBoxSizes(p.Members); small != nil {
 		c.Effect += fmt.Sprintf(" Beware: %v.", small)
 	}

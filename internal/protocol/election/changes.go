@@ -16,6 +16,7 @@ const MaxCorrections = 1000
 type changes struct {
 	withdrawals []*Withdraw
 	corrections []Entry
+	consents    [MaxRegistrars][]Hash
 }
 
 // Withdraw takes a candidate, numbered from 1, out of the contest at an index. It cannot
@@ -34,6 +35,8 @@ func (x *Withdraw) fields(c *codec) {
 }
 
 func (x *Withdraw) key() uniqueKey { return keyFor(KindWithdraw, 0, x.Contest, x.Candidate) }
+
+func (x *Withdraw) check(s *State) *Refusal { return s.checkConsent(x) }
 
 func (x *Withdraw) apply(s *State) bool {
 	s.changes.withdrawals = append(s.changes.withdrawals, x)
@@ -132,7 +135,9 @@ func (x *Correct) fields(c *codec) {
 
 func (x *Correct) key() uniqueKey { return keyFor(KindCorrect, 0, 0, x.Number) }
 
-func (x *Correct) check(s *State) *Refusal { return s.e.CheckCorrection(x, s.changes.corrections) }
+func (x *Correct) check(s *State) *Refusal {
+	return cmp.Or(s.e.CheckCorrection(x, s.changes.corrections), s.checkConsent(x))
+}
 
 // CheckCorrection refuses a correction, of a place that exists, that may not follow the earlier Correct entries.
 func (e *Election) CheckCorrection(x *Correct, earlier []Entry) *Refusal {

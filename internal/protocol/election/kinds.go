@@ -40,6 +40,7 @@ const (
 	KindAmend                 Kind = 31
 	KindWithdraw              Kind = 32
 	KindCorrect               Kind = 33
+	KindConsent               Kind = 34
 	KindDelivery              Kind = 44
 	KindEnd                   Kind = 45
 	KindRestart               Kind = 50
@@ -92,6 +93,7 @@ var kinds = [256]struct {
 	KindAmend:                 {"amend", 2, Officer, Approved, Voting, blank[Amend]},
 	KindWithdraw:              {"withdraw", 2, Officer, Setup, Closing, blank[Withdraw]},
 	KindCorrect:               {"correct", 2, Officer, Setup, Closing, blank[Correct]},
+	KindConsent:               {"consent", 3, Registrar, Setup, Closing, blank[Consent]},
 	KindDelivery:              {"delivery", 2, Registrar, Setup, Voting, blank[Delivery]},
 	KindEnd:                   {"end", 2, Officer, Voting, Closing, blank[End]},
 	KindRestart:               {"restart", 2, Board, Setup, Mixing, blank[Restart]},

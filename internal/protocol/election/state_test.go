@@ -131,8 +131,17 @@ func everyByteCounts(t *testing.T, s *story) {
 	}
 }
 
-// writeVectors writes those of version 2. Those of version 1 never change.
+// writeVectors writes those of version 3.
 func writeVectors(t *testing.T) {
+	s := tellConsent(t, election.Production)
+	vectortest.Pin(t, vectorsDir+"v3/consent.json", vectors{
+		About:    "As v2/log.json.",
+		Manifest: string(s.Bytes), Election: s.ID, Fingerprint: s.Fingerprint(), BadManifests: map[string]edit{},
+		Codes: []codeVector{}, Rolls: s.rolls(), Steps: s.steps,
+	})
+}
+
+func writeVectorsOfVersion2(t *testing.T) {
 	s := tellFederation(t, election.Production)
 	code := s.Codes(5)[1]
 	key := election.Hash(s.CodeKeys([]election.Code{code})[0])
@@ -184,9 +193,10 @@ func (x edit) of(text string) []byte {
 
 func TestVectors(t *testing.T) {
 	if flag.Lookup("update").Value.String() == "true" {
-		writeVectors(t)
+		t.Run("write v3", writeVectors)
+		t.Run("write v2", writeVectorsOfVersion2)
 	}
-	for _, name := range []string{"log.json", "v2/log.json", "v2/rules.json"} {
+	for _, name := range []string{"log.json", "v2/log.json", "v2/rules.json", "v3/consent.json"} {
 		t.Run(name, func(t *testing.T) { checkVectors(t, name) })
 	}
 }
