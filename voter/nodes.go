@@ -27,8 +27,11 @@ const (
 	// The wait before another node is asked as well lies between these. It follows
 	// the usual answer, so that a slow board does not multiply the load on it.
 	leastHedge, mostHedge = 250 * time.Millisecond, 3 * time.Second
-	// busyPause is the Retry-After of a node that sheds load.
-	busyPause = time.Second
+	// firstHedge is that wait until the client knows the usual answer.
+	firstHedge = time.Second
+	// The pause after a round that settled nothing doubles from the first to the last of these, and is
+	// stretched at random by up to as much again. It stays well under the shortest grace period.
+	firstPause, longestPause = 500 * time.Millisecond, 2 * time.Second
 	// liarPenalty is how long an issuer is asked last after a wrong share.
 	liarPenalty = time.Minute
 )
@@ -55,7 +58,14 @@ func newNodes(config Config, role election.Role, need int, client *http.Client) 
 	if role == election.Issuer {
 		belief = listed - need + 1 // The rest could not make a credential.
 	}
-	return &nodes{role, urls, client, hedge.NewPool(len(urls), leastHedge, mostHedge), belief, newWindow()}, nil
+	return nodes{role: role, urls: urls, belief: belief}.through(client), nil
+}
+
+// through returns the same nodes as a newcomer sees them, who reaches them through client.
+func (n nodes) through(client *http.Client) *nodes {
+	n.http, n.pool, n.window = client, hedge.NewPool(len(n.urls), leastHedge, mostHedge), newWindow()
+	n.pool.Expect(firstHedge)
+	return &n
 }
 
 func (n *nodes) party(node int) election.Party { return election.Party{Role: n.role, Index: node} }
@@ -103,11 +113,8 @@ func (x *exchange[T]) collect(ctx context.Context, need int) error {
 		if last == nil || ctx.Err() == nil {
 			last = err
 		}
-		if p, ok := errors.AsType[*record.Problem](err); ok && p.Code == record.Busy {
-			wait.Sleep(ctx, busyPause+rand.N(busyPause))
-		} else {
-			_ = hedge.Pause(ctx, round) // The loop notices the end of ctx.
-		}
+		pause := min(firstPause<<min(round, 8), longestPause)
+		wait.Sleep(ctx, pause+rand.N(pause))
 	}
 	// Too few nodes agree for their refusals to be believed. They are quoted and not
 	// wrapped, so that no caller acts on them.
@@ -189,24 +196,20 @@ func (n *nodes) believed(refusals map[int]*Refusal) *Refusal {
 	return nil
 }
 
-// explain lists what each node said. The error is Busy if any node was.
+// explain lists what each node said.
 func (n *nodes) explain(refusals map[int]*Refusal, failed map[int]error) error {
 	var said []string
-	var code election.Reason
 	for node := range n.urls {
 		if refusals[node] != nil {
 			said = append(said, fmt.Sprintf("%s: %v", n.party(node), refusals[node]))
 		} else if failed[node] != nil {
 			said = append(said, fmt.Sprintf("%s: %s", n.party(node), printable(failed[node].Error())))
 		}
-		if p, ok := errors.AsType[*record.Problem](failed[node]); ok && p.Code == record.Busy {
-			code = record.Busy
-		}
 	}
 	if said == nil {
 		said = []string{"none"}
 	}
-	return record.Problemf(code, "%s", strings.Join(said, "; "))
+	return errors.New(strings.Join(said, "; "))
 }
 
 // printable keeps a node's words from steering a terminal, or filling one.

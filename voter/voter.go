@@ -114,6 +114,15 @@ func (c *Client) ForClass(ctx context.Context, class int) (*Client, error) {
 	return other, nil
 }
 
+// Device returns a client that shares this one's keys and tables, and otherwise acts as another
+// member's device would. It sends claims and ballots through client, and finds out for itself which nodes are well.
+func (c *Client) Device(client *http.Client) *Client {
+	device, own := *c, *c.connection
+	own.issuers, own.intakes = c.issuers.through(client), c.intakes.through(client)
+	device.connection = &own
+	return &device
+}
+
 // Class returns the class whose members the client votes for.
 func (c *Client) Class() *Class { return c.keys.Class }
 

@@ -17,6 +17,8 @@ const (
 	publicMemory     = 256 << 20
 	connectionMemory = 32 << 10
 	requestMemory    = 12 << 10
+	// crowdedMemory is more than a browser's requests hold at once. Beyond it, a connection's requests wait at the gate.
+	crowdedMemory = connectionMemory + 16*requestMemory
 	// handshakeMemory is the same bound for connections to the peer listener that have not yet proved a key.
 	handshakeMemory = 64 << 20
 
@@ -43,6 +45,7 @@ type limiter struct {
 	fileMemory int
 	// lingering has a place for each socket that lingers.
 	lingering chan struct{}
+	gate      gate
 
 	mu          sync.Mutex
 	queue       list.List // of *queueItem, the oldest first
@@ -72,7 +75,7 @@ func newLimiter(memory int, files float64) *limiter {
 	share := func(part float64) int { return max(1, int(part*min(float64(fileLimit()), 1<<20))) }
 	return &limiter{
 		maxMemory: memory, maxConnections: share(files), fileMemory: max(connectionMemory, memory/share(chunkFiles)),
-		lingering: make(chan struct{}, share(lingerFiles)), connections: map[net.Conn]*connection{},
+		lingering: make(chan struct{}, share(lingerFiles)), connections: map[net.Conn]*connection{}, gate: gate{room: processorRoom},
 	}
 }
 
@@ -82,10 +85,10 @@ type (
 	requestKey    struct{}
 )
 
-// limit puts a server's connections and requests under the bound.
+// limit puts a server's connections and requests under the bound, and behind the gate.
 func (l *limiter) limit(server *http.Server) {
 	next := server.Handler
-	server.ConnContext = l.accept
+	server.ConnContext, server.TLSConfig = l.accept, l.gate.guard(server.TLSConfig)
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
 		if state == http.StateClosed || state == http.StateHijacked {
 			l.forget(conn)
@@ -96,11 +99,16 @@ func (l *limiter) limit(server *http.Server) {
 		if strings.HasPrefix(r.URL.Path, "/chunk/") {
 			request.memory += l.fileMemory
 		}
+		var crowded bool
 		l.change(func() {
+			crowded = request.conn.memory > crowdedMemory
 			request.conn.self.enter()
 			request.enter()
 		})
 		defer l.change(request.leave)
+		if crowded && !l.gate.pass(r.Context(), crowdLine) {
+			panic(http.ErrAbortHandler) // The client has gone, or the node is stopping.
+		}
 		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), requestKey{}, request)))
 		if r.ProtoMajor == 2 {
 			// Otherwise the end of the answer would wait for its reader outside the bound.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -104,7 +105,9 @@ func (n *Node) Serve(ctx context.Context, tasks ...func(context.Context) error) 
 	public.TLSConfig = n.PublicTLS
 	public.HTTP2 = &http.HTTP2Config{MaxReadFrameSize: maxFrameSize, MaxReceiveBufferPerConnection: maxUnread, MaxReceiveBufferPerStream: maxUnread}
 	peers, metrics := n.newServer(running, n.Private), n.newServer(running, n.operatorRoutes())
-	newLimiter(publicMemory, publicFiles).limit(public)
+	limiter, roleHealth := newLimiter(publicMemory, publicFiles), n.Health
+	limiter.limit(public)
+	n.Health = func() error { return cmp.Or(roleHealth(), limiter.gate.health()) }
 	newLimiter(handshakeMemory, handshakeFiles).limitHandshakes(peers)
 
 	serve := func(run func() error) {

@@ -46,6 +46,9 @@ func NewPool(n int, least, most time.Duration) *Pool {
 	return &Pool{least: least, most: most, hedging: make(chan struct{}, maxHedging), shuffle: rand.Shuffle, shunned: make([]time.Time, n)}
 }
 
+// Expect makes a new pool wait for delay before it asks another node, until answers teach it better.
+func (p *Pool) Expect(delay time.Duration) { p.usual = delay / 3 }
+
 // Shun makes a node be asked last for a while, as after a wrong answer.
 func (p *Pool) Shun(node int, d time.Duration) {
 	p.mu.Lock()
