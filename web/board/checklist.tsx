@@ -2,12 +2,15 @@
 import { useState } from "preact/hooks";
 import type { Board } from "../client/board.ts";
 import { parseJson } from "../client/nodes.ts";
+import { en } from "../locale/board/en.ts";
 import { Busy, Code, type Tone } from "../ui/parts.tsx";
-import { isKey, Own, useText } from "../ui/text.tsx";
+import { Own, useText, type Key } from "../ui/text.tsx";
 import { useWatch } from "../ui/watch.ts";
 import { MAX_REPORT_SIZE } from "./status.ts";
 
 const PAUSE_MS = 5000;
+
+const isKey = (name: string): name is Key => Object.hasOwn(en, name);
 
 /** A party's line in `GET /checklist`. */
 interface Row {

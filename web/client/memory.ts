@@ -49,7 +49,7 @@ export const acrossLetters = new Note(() => localStorage, "hustings/v1/letters",
 export const knownReplicas = (identity: Uint8Array) =>
   new Note(() => localStorage, `hustings/v1/replicas/${hex(identity.subarray(0, 20))}`, MONTH_MS);
 
-/** The language that the reader chose, which outlasts the link that they chose it on. */
+/** The language that the reader chose, and the one that their link named. It outlasts that link. */
 export const chosenLanguage = new Note(() => localStorage, "hustings/v1/language", MONTH_MS);
 
 /** Random values that change when a tab writes to a wallet, and when one locks. */

@@ -1,14 +1,26 @@
 import assert from "node:assert/strict";
+import { readdirSync, readFileSync } from "node:fs";
 import { test } from "node:test";
 import { chooseLanguage, LOCALES, Text, type Key } from "../ui/text.tsx";
-import { en } from "./en.ts";
+import { en as boardOnly } from "./board/en.ts";
+import { ar, en, es } from "./board/texts.ts";
 
 test("every language has its own words, and the same {names}, for each text", () => {
   const names = (text: string) => text.match(/\{\w+\}/g)?.sort();
-  for (const [language, locale] of Object.entries(LOCALES)) {
-    for (const [key, text] of Object.entries(locale?.messages ?? {})) {
+  assert.deepEqual(Object.keys(LOCALES), Object.keys({ en, es, ar }));
+  for (const [language, texts] of Object.entries({ en, es, ar })) {
+    for (const [key, text] of Object.entries(texts)) {
       assert.deepEqual(names(text), names(en[key as Key]), `${language}: ${key}`);
       assert.equal(text === en[key as Key], language === "en", `${language}: ${key}`);
+    }
+  }
+});
+
+test("the voting page names no text that only the board page has", () => {
+  for (const folder of ["../vote/", "../ui/"].map((path) => new URL(path, import.meta.url))) {
+    for (const file of readdirSync(folder)) {
+      const source = readFileSync(new URL(file, folder), "utf8");
+      for (const key of Object.keys(boardOnly)) assert.ok(!source.includes(`"${key}"`), `${file} names ${key}`);
     }
   }
 });
@@ -16,13 +28,21 @@ test("every language has its own words, and the same {names}, for each text", ()
 test("the reader gets the first of their languages that is on offer, or else the election's", () => {
   assert.equal(chooseLanguage(["", "fr-CA", "es-MX", "en"], ["cy", "en", "es"]), "es");
   assert.equal(chooseLanguage(["pt-BR"], ["en", "pt-PT", "pt-BR"]), "pt-BR");
+  for (const [wanted, offered, chosen] of [
+    ["zh-TW", "en zh-Hans zh-Hant", "zh-Hant"],
+    ["zh-hk", "zh zh-TW", "zh-TW"],
+    ["zh-Hant", "zh-CN zh-HK", "zh-HK"],
+    ["zh", "zh-Hant zh-Hans", "zh-Hans"],
+    ["zh-TW", "en zh-Hans", "zh-Hans"],
+    ["sr-Latn-RS", "sr sr-Latn", "sr-Latn"],
+    ["pt-br", "pt-PT pt-BR", "pt-BR"],
+  ] as const) {
+    assert.equal(chooseLanguage([wanted], offered.split(" ")), chosen, wanted);
+  }
   assert.equal(chooseLanguage(["fr"], ["cy", "en"]), "cy");
 });
 
 test("a name in a script of the other direction is set apart from its sentence", () => {
-  assert.match(
-    new Text("ar").t("changeWithdrawn", { contest: "Board", names: "Dee" }),
-    /«\u2068Board\u2069»: \u2068Dee\u2069/,
-  );
+  assert.match(new Text("ar").t("changeContest", { name: "Board" }), /: \u2068Board\u2069/);
   assert.equal(new Text("en").list(["هدى", "سمير", "Dee"]), "\u2068هدى\u2069, \u2068سمير\u2069 and Dee");
 });

@@ -4,7 +4,7 @@
  */
 import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
-import { en } from "../locale/en.ts";
+import { en } from "../locale/board/texts.ts";
 import type { Key } from "../ui/text.tsx";
 import { startCluster } from "./cluster.ts";
 import { ENGINES, until, type Engine } from "./engines.ts";

@@ -22,7 +22,7 @@ import { createHash } from "node:crypto";
 import { after, test } from "node:test";
 import { pathToFileURL } from "node:url";
 import type { Locator, Page } from "playwright-core";
-import { en } from "../locale/en.ts";
+import { en } from "../locale/board/texts.ts";
 import { generate } from "../protocol/lists.ts";
 import { answer, cast, comeBack, device, heading, launch, PHONE, press, program, shows, unfold } from "./browser.ts";
 import { startClub } from "./club.ts";

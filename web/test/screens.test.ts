@@ -1,6 +1,6 @@
 /** Visits and inspects every screen of both pages. */
 import { after, test } from "node:test";
-import { en } from "../locale/en.ts";
+import { en } from "../locale/board/texts.ts";
 import {
   answer,
   cast,

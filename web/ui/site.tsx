@@ -83,15 +83,20 @@ export function Site({ children }: SiteProps) {
     setTries(tries + 1);
   }
   function choose(language: string) {
-    chosenLanguage.write([language]);
-    setChosen([language]);
+    chosenLanguage.write([language, link.language]);
+    setChosen([language, link.language]);
   }
 
   const manifest = board?.election.manifest;
   const poll = usePoll(board);
   const logo = useImages(board, [manifest?.logo]).get(manifest?.logo ?? "");
   const offered = languages(manifest);
-  const language = chooseLanguage([...chosen, link.language, ...navigator.languages], offered);
+  // A link in a language that the reader has not turned down may be the next member's, and comes first.
+  const [choice = "", declined] = chosen;
+  const language = chooseLanguage(
+    [link.language === declined ? "" : link.language, choice, link.language, ...navigator.languages],
+    offered,
+  );
   const text = useMemo(() => new Text(language, manifest, poll?.changes), [language, manifest, poll]);
   useLayoutEffect(() => {
     Object.assign(document.documentElement, { lang: text.locale, dir: text.dir });

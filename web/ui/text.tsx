@@ -2,21 +2,22 @@
 import { createContext } from "preact";
 import { useContext } from "preact/hooks";
 import { ar } from "../locale/ar.ts";
+import type { BoardMessages } from "../locale/board/en.ts";
 import { en, type Messages } from "../locale/en.ts";
 import { es } from "../locale/es.ts";
 import { Changes } from "../protocol/changes.ts";
 import { at } from "../protocol/lists.ts";
 import type { Contest, Manifest } from "../protocol/manifest.ts";
 
-export type Key = keyof Messages;
+export type Key = keyof Messages | keyof BoardMessages;
 
-export const isKey = (name: string): name is Key => Object.hasOwn(en, name);
+type Texts = Partial<Record<Key, string>>;
 
-export const LOCALES: Readonly<Record<string, { messages: Messages; dir: "ltr" | "rtl" } | undefined>> = {
-  en: { messages: en, dir: "ltr" },
-  es: { messages: es, dir: "ltr" },
-  ar: { messages: ar, dir: "rtl" },
-};
+/** The languages that the pages speak, and the direction of each. */
+export const LOCALES: Readonly<Record<string, "ltr" | "rtl" | undefined>> = { en: "ltr", es: "ltr", ar: "rtl" };
+
+/** The page's own text, by language. The board page puts in its larger one. */
+export const TEXTS: Record<string, Texts | undefined> = { en, es, ar };
 
 const MOTION_OPTIONS = ["for", "against", "abstain"] as const;
 
@@ -31,9 +32,22 @@ export function languages(manifest?: Manifest): string[] {
   return [...new Set([...own, ...Object.keys(LOCALES).filter((tag) => !own.map(primary).includes(tag))])];
 }
 
-/** Returns the first wanted language that is on offer, or else the first on offer. */
+/** Returns a tag's likely language, script and region, such as zh, Hant and TW for zh-TW. */
+function likely(tag: string): (string | undefined)[] {
+  try {
+    const { language, script, region } = new Intl.Locale(tag).maximize();
+    return [language, script, region];
+  } catch {
+    return [primary(tag)]; // A manifest or a link may hold a tag that Intl does not allow.
+  }
+}
+
+/** Returns the closest on offer to the first wanted language that has one, or else the first on offer. */
 export function chooseLanguage(wanted: readonly string[], offered: readonly string[]): string {
-  const match = (tag: string) => (offered.includes(tag) ? tag : offered.find((each) => primary(each) === primary(tag)));
+  const sharing = (tag: string, parts: number) =>
+    offered.find((each) => String(likely(each).slice(0, parts)) === String(likely(tag).slice(0, parts)));
+  const match = (tag: string) =>
+    offered.includes(tag) ? tag : (sharing(tag, 3) ?? sharing(tag, 2) ?? sharing(tag, 1));
   return wanted.map(match).find(Boolean) ?? at(offered, 0);
 }
 
@@ -65,7 +79,6 @@ export class Text {
   /** The language of the pages' own text, which is English if they do not speak the reader's. */
   readonly locale: string;
   readonly dir: "ltr" | "rtl";
-  private readonly messages: Messages;
   private readonly numbers: Intl.NumberFormat;
 
   constructor(
@@ -75,8 +88,7 @@ export class Text {
   ) {
     const spoken = LOCALES[primary(language)];
     this.locale = spoken ? primary(language) : "en";
-    this.messages = spoken?.messages ?? en;
-    this.dir = spoken?.dir ?? "ltr";
+    this.dir = spoken ?? "ltr";
     // STV counts to five places, and fewer would show two different totals as a tie.
     this.numbers = new Intl.NumberFormat(this.locale, { maximumFractionDigits: 5 });
   }
@@ -87,7 +99,7 @@ export class Text {
   }
 
   readonly t = (key: Key, values: Readonly<Record<string, string | number>> = {}): string =>
-    this.messages[key].replace(/\{(\w+)\}/g, (_, name: string) => {
+    (TEXTS[this.locale]?.[key] ?? key).replace(/\{(\w+)\}/g, (_, name: string) => {
       const value = values[name] ?? "";
       return typeof value === "number" ? this.number(value) : this.isolate(value);
     });
