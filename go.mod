@@ -5,6 +5,7 @@ go 1.26.8
 require (
 	filippo.io/age v1.4.0 // backups of keys, in a format that other tools open
 	filippo.io/edwards25519 v1.2.0 // the field and curve under the portable ristretto255
+	github.com/andybalholm/brotli v1.3.0 // compresses the voting page and its files
 	github.com/cloudflare/circl v1.6.5 // BLS12-381 in constant time, for secret scalars
 	github.com/consensys/gnark-crypto v0.22.0 // BLS12-381 pairings and hashing to the curve
 	github.com/emersion/go-sasl v0.0.0-20241020182733-b788ff22d5a6 // logging in to a mail server

@@ -8,9 +8,7 @@ import (
 	"hustings/cmd/cli"
 	"hustings/internal/party/board"
 	"hustings/internal/protocol/election"
-	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
-	"hustings/web"
 )
 
 func init() { register(newBoardCommand) }
@@ -20,18 +18,11 @@ func newBoardCommand() *cobra.Command {
 		options    board.Options
 		readMiB    int
 		acceptRisk bool
-		pageFile   string
 		without    []int
 		liar       int
 	)
 	cmd := cli.NodeCommand(election.Board, "Run a replica of the public board", func(ctx context.Context, n *node.Node) error {
 		options.ReadRate = readMiB << 20
-		if pageFile != "" {
-			var err error
-			if options.Page, err = record.ReadFile(pageFile, web.MaxPageSize); err != nil {
-				return err
-			}
-		}
 		return board.Run(ctx, n, options)
 	})
 	cmd.Long = "Run a replica of the public board. A replica with an empty, old or damaged data folder\n" +
@@ -58,7 +49,7 @@ func newBoardCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.IntVar(&readMiB, "read-rate", board.DefaultReadRate>>20, "the `MiB` a second of the record that the public may download until the poll closes")
-	flags.StringVar(&pageFile, "page", "", "the election's voting page, a `file` from hustings page, if this release has another")
+	flags.StringVar(&options.Page, "page", "", "the election's voting page, a `file` from hustings page, if this release has another")
 	flags.IntSliceVar(&without, "without", nil, "go on without the replicas with these `numbers`, which are gone for good")
 	flags.IntVar(&liar, "resolve-split", 0, "choose one branch of a split log, without the replica with this `number`")
 	flags.BoolVar(&acceptRisk, "accept-risk", false, "accept the risk that --without or --resolve-split states")

@@ -12,7 +12,7 @@ import (
 
 	"hustings/audit"
 	"hustings/cmd/cli"
-	"hustings/internal/party/board"
+	"hustings/internal/party/board/export"
 	"hustings/internal/party/officer/results"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
@@ -32,7 +32,7 @@ func newExportCommand() *cobra.Command {
 			"If the copy verifies, it also gets an index page with the result and how to check it.",
 		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return export(cmd, args[0], args[1], allowInsecure, noIndex)
+			return exportRecord(cmd, args[0], args[1], allowInsecure, noIndex)
 		},
 	}
 	cmd.Flags().BoolVar(&noIndex, "no-index", false, "only copy the record, and do not verify it for an index page")
@@ -40,9 +40,9 @@ func newExportCommand() *cobra.Command {
 	return cmd
 }
 
-func export(cmd *cobra.Command, source, dir string, allowInsecure, noIndex bool) error {
+func exportRecord(cmd *cobra.Command, source, dir string, allowInsecure, noIndex bool) error {
 	var (
-		from     board.Source
+		from     export.Source
 		manifest []byte
 		err      error
 	)
@@ -60,7 +60,7 @@ func export(cmd *cobra.Command, source, dir string, allowInsecure, noIndex bool)
 	if err != nil {
 		return err
 	}
-	c, err := board.Export(cmd.Context(), e, from, dir)
+	c, err := export.Write(cmd.Context(), e, from, dir)
 	if err != nil {
 		return err
 	}

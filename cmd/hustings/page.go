@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"hustings/internal/util/durable"
+	"hustings/internal/server/site"
 	"hustings/web"
 )
 
@@ -19,13 +19,17 @@ func newPageCommand() *cobra.Command {
 		Long: `Print the SHA-256 of this program's voting page, which a manifest names.
 
 With --out, also write the page: one file that works from any web server or from
-disk. Keep it with the manifest. A replica that runs another release takes it as
+disk, and beside it a folder, file, with its languages other than English.
+Keep both with the manifest. A replica that runs another release takes them as
 hustings board --page FILE.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			page, err := web.VotingPage()
+			if _, err := web.VotingPage(); err != nil {
+				return err
+			}
+			page, err := site.FindPage(web.Hash())
 			if err == nil && out != "" {
-				err = durable.WriteFile(out, page, 0o644)
+				err = page.Save(out)
 			}
 			if err == nil {
 				_, err = fmt.Fprintf(cmd.OutOrStdout(), "%x\n", web.Hash())

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"hustings/audit"
-	"hustings/internal/party/board"
+	"hustings/internal/party/board/export"
 	"hustings/internal/party/mixer"
 	"hustings/internal/party/officer"
 	"hustings/internal/party/officer/results"
@@ -201,7 +201,7 @@ func (c *club) declare(ctx context.Context) error {
 		if err := os.RemoveAll(folder); err != nil {
 			return err
 		}
-		if _, err := board.Export(ctx, c.e, board.Source{Servers: self.Peers(election.Board)}, folder); err != nil {
+		if _, err := export.Write(ctx, c.e, export.Source{Servers: self.Peers(election.Board)}, folder); err != nil {
 			return err
 		}
 	}

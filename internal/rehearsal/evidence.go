@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"hustings/internal/party/board"
+	"hustings/internal/party/board/export"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/rehearsal/history"
@@ -83,13 +83,13 @@ func (c *coordinator) readRecord(ctx context.Context, failed bool) error {
 	defer cancel()
 	err := c.readLog(ctx)
 	if err == nil && c.Export && !c.Save {
-		from := board.Source{Servers: c.board.replicas}
+		from := export.Source{Servers: c.board.replicas}
 		for _, who := range c.Nodes {
 			if who.Role == election.Board {
 				from.Folders = append(from.Folders, filepath.Join(c.nodeDir(who), dataFolder))
 			}
 		}
-		_, err = board.Export(ctx, c.election, from, filepath.Join(c.Dir, RecordFolder))
+		_, err = export.Write(ctx, c.election, from, filepath.Join(c.Dir, RecordFolder))
 	}
 	return err
 }

@@ -19,6 +19,7 @@ import (
 
 	"hustings/audit"
 	"hustings/internal/crypto/group"
+	"hustings/internal/party/board/export"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
@@ -99,19 +100,19 @@ func TestWholeElection(t *testing.T) {
 	wantResult(0)
 	wantResult(1)
 
-	verify := func(from Source) {
+	verify := func(from export.Source) {
 		dir := filepath.Join(t.TempDir(), "record")
-		must(Export(c.context(), c.Election, from, dir))
+		must(export.Write(c.context(), c.Election, from, dir))
 		if _, err := audit.Verify(c.context(), dir, audit.Options{AllowInsecure: true, Scratch: t.TempDir()}); err != nil {
 			t.Error(err)
 		}
-		if _, err := Export(c.context(), c.Election, from, dir); err == nil {
+		if _, err := export.Write(c.context(), c.Election, from, dir); err == nil {
 			t.Error("an export overwrote another")
 		}
 	}
-	verify(Source{Servers: []chunk.Peer{{URL: c.at(1).url, Client: http.DefaultClient}}})
+	verify(export.Source{Servers: []chunk.Peer{{URL: c.at(1).url, Client: http.DefaultClient}}})
 	c.stop(c.all()...)
-	verify(Source{Folders: []string{c.replicas[1].dir}})
+	verify(export.Source{Folders: []string{c.replicas[1].dir}})
 }
 
 func codeOf(err error) election.Reason {
@@ -126,7 +127,7 @@ func TestExportHasEveryTile(t *testing.T) {
 	c := openPoll(t, electiontest.Config{Members: 300, Replicas: 1}, Options{})
 	c.audit(c.vote(c.newVoters(300), 0)()...)
 	dir := t.TempDir()
-	checkpoint := must(Export(c.context(), c.Election, Source{Servers: c.client.Peers(election.Board)}, dir))
+	checkpoint := must(export.Write(c.context(), c.Election, export.Source{Servers: c.client.Peers(election.Board)}, dir))
 	for _, tile := range record.Tiles(checkpoint.N) {
 		path := record.TilePath(tile)
 		if !bytes.Equal(must(record.ReadFile(filepath.Join(dir, path), 1<<20)), must(c.get(0, "/"+path))) {
@@ -147,7 +148,7 @@ func TestExportAsksAgainForAFileThatFailed(t *testing.T) {
 		}
 	}))
 	defer flaky.Close()
-	must(Export(c.context(), c.Election, Source{Servers: []chunk.Peer{{Client: flaky.Client(), URL: flaky.URL}}}, t.TempDir()))
+	must(export.Write(c.context(), c.Election, export.Source{Servers: []chunk.Peer{{Client: flaky.Client(), URL: flaky.URL}}}, t.TempDir()))
 }
 
 func TestBadEntriesDoNotHurtTheirBatch(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/checklist"
+	"hustings/internal/server/node"
 	"hustings/internal/util/durable"
 )
 
@@ -21,7 +22,7 @@ func (r *replica) serveChecklist(w http.ResponseWriter, req *http.Request) error
 			}
 		}
 	}
-	return replyJSON(w, req, facts.List())
+	return node.ReplyJSON(w, req, facts.List())
 }
 
 // serveErased notes a party's word that it has erased its secrets. The log has ended by then.

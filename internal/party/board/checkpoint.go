@@ -9,9 +9,7 @@ import (
 	"time"
 
 	"hustings/internal/party/board/consensus"
-	"hustings/internal/party/board/logstore"
 	"hustings/internal/party/board/notary"
-	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/util/durable"
 	"hustings/internal/util/wait"
@@ -34,7 +32,7 @@ func (r *replica) openNotary(split bool) (*consensus.Witnessed, error) {
 	}
 	if err == nil {
 		config.Saved, err = record.ParseNote(r.e, note)
-		r.saved, _ = openCheckpoint(r.e, r.store, note) // Without it, a peer that restores from here merely has more to check.
+		r.saved, _ = r.store.OpenCheckpoint(r.e, note) // Without it, a peer that restores from here merely has more to check.
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		r.log.Warn("the saved checkpoint is damaged, and will be written again", "error", err)
@@ -123,20 +121,4 @@ func (r *replica) runCheckpointSaver(ctx context.Context) error {
 		}
 		wait.Sleep(ctx, saveGap) // A stop cuts this short, and the loop saves once more.
 	}
-}
-
-// openCheckpoint accepts a checkpoint of a prefix of the log in store.
-func openCheckpoint(e *election.Election, store *logstore.Store, note []byte) (*record.Checkpoint, error) {
-	c, err := record.OpenCheckpoint(e, note)
-	if err != nil {
-		return nil, err
-	}
-	prover, err := store.Prover(c.N)
-	if err != nil {
-		return nil, err
-	}
-	if prover.Tree() != c.Tree {
-		return nil, errors.New("the checkpoint is of another log")
-	}
-	return &c, nil
 }

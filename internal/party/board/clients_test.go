@@ -142,7 +142,7 @@ func (c *cluster) audit(receipts ...*record.Receipt) [][]byte {
 		return nil
 	}))
 	for _, receipt := range receipts {
-		if _, err := openCheckpoint(c.Election, running[0].store, receipt.Checkpoint.Note); err != nil {
+		if _, err := running[0].store.OpenCheckpoint(c.Election, receipt.Checkpoint.Note); err != nil {
 			c.t.Fatalf("the checkpoint of the receipt for entry %d: %v", receipt.Index, err)
 		}
 		if !slices.Equal(entries[receipt.Index], receipt.Entry) {

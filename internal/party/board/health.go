@@ -8,6 +8,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
 )
 
 // lacks says why the other replicas could not yet lose their data without harm.
@@ -59,7 +60,7 @@ func (r *replica) serveCanVote(w http.ResponseWriter, _ *http.Request) error {
 	if err := r.cannotVote(); err != nil {
 		return record.Problemf(record.Busy, "%v", err)
 	}
-	return reply(w, textType, []byte("ok\n"))
+	return node.Reply(w, node.TextType, []byte("ok\n"))
 }
 
 // heldFor says what is keeping the poll open past its closing time, if anything is.

@@ -1,35 +1,66 @@
 package board
 
 import (
-	"bytes"
+	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 
+	"hustings/internal/party/board/reading"
+	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
-	"hustings/internal/util/durable"
-	"hustings/web"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/site"
 )
 
 // pageFile is the data folder's copy of the election's voting page. With it, the
 // replica still serves that page after an upgrade of the program.
 const pageFile = "page.html"
 
-// addPages serves the board page, and the one voting page that the manifest names.
-func (r *replica) addPages(given []byte) error {
-	if sum := sha256.Sum256(given); given != nil && sum != r.e.Page {
-		return fmt.Errorf("the voting page has the hash %x, but the manifest names %s", sum, r.e.Page)
-	}
-	kept, _ := durable.ReadFile(r.path(pageFile), web.MaxPageSize) // Match passes over a missing or damaged copy.
-	page, missing := web.Match(r.e.Page, given, kept)
-	if missing == nil && !bytes.Equal(page, kept) {
-		if err := durable.WriteFile(r.path(pageFile), page, 0o600); err != nil {
+// addSite serves the board page, the one voting page that the manifest names, and the
+// files that it loads. given is Options.Page.
+func (r *replica) addSite(source site.Source, given string, readRate int) error {
+	copies := []string{r.path(pageFile)}
+	if given != "" {
+		html, err := record.ReadFile(given, site.MaxPageSize)
+		if err != nil {
 			return err
 		}
+		if sum := sha256.Sum256(html); sum != r.e.Page {
+			return fmt.Errorf("the voting page has the hash %x, but the manifest names %s", sum, r.e.Page)
+		}
+		copies = append(copies, given)
 	}
-	if missing != nil && r.e.Page != (election.Hash{}) {
-		r.log.Warn("serving no voting page", "reason", missing)
+	page, missing := site.FindPage(r.e.Page, copies...)
+	files := r.handle(site.New(r.e, r.node.Network, page, source).Handler(readRate))
+	for _, pattern := range []string{"GET /" + record.ManifestFile, "GET /" + site.NetworkPath, "GET /file/", "GET /keys/"} {
+		r.node.HandleFunc(pattern, files)
 	}
-	r.node.Public.Handle("GET /{$}", web.Handler(page, missing))
-	r.node.Public.Handle("GET /board", web.Handler(web.BoardPage()))
-	return nil
+	r.node.Public.HandleFunc("GET /board", r.handle(site.ServeBoardPage))
+	if missing != nil {
+		if r.e.Page != (election.Hash{}) {
+			r.log.Warn("serving no voting page", "reason", missing)
+		}
+		r.node.Public.HandleFunc("GET /{$}", r.handle(site.NoPage(missing)))
+		return nil
+	}
+	if !page.Whole() {
+		r.log.Warn("some of the voting page's languages are missing: give --page a file that has its folder 'file' beside it")
+	}
+	r.node.Public.HandleFunc("GET /{$}", files)
+	return page.Save(r.path(pageFile))
+}
+
+// siteSource implements site.Source.
+type siteSource struct {
+	*reading.Server
+	chunks *chunk.Store
+}
+
+func (s siteSource) Picture(ctx context.Context, hash election.Hash) ([]byte, error) {
+	data, err := s.chunks.Get(ctx, hash)
+	if errors.Is(err, chunk.ErrMissing) {
+		return nil, record.Problemf(record.NotFound, "this replica does not have the picture yet")
+	}
+	return data, err
 }

@@ -10,15 +10,24 @@ import (
 	"testing"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
 )
 
 func TestReplicaKeepsTheElectionsPageThroughAnUpgrade(t *testing.T) {
 	page, dir := []byte("the page of an earlier release"), t.TempDir()
-	start := func(given []byte) (status int, err error) {
-		r := &replica{node: &node.Node{DataDir: dir, Public: http.NewServeMux()}, e: new(election.Election), log: slog.New(slog.DiscardHandler)}
+	start := func(html []byte) (status int, err error) {
+		given := ""
+		if html != nil {
+			given = filepath.Join(t.TempDir(), "given.html")
+			if err := os.WriteFile(given, html, 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}
+		id := &node.Identity{Network: new(record.Network)}
+		r := &replica{node: &node.Node{Identity: id, DataDir: dir, Public: http.NewServeMux(), Private: http.NewServeMux()}, e: new(election.Election), log: slog.New(slog.DiscardHandler)}
 		r.e.Page = sha256.Sum256(page)
-		err = r.addPages(given)
+		err = r.addSite(nil, given, 1)
 		response := httptest.NewRecorder()
 		r.node.Public.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/", nil))
 		if response.Code == http.StatusOK && response.Body.String() != string(page) {

@@ -9,6 +9,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
 )
 
 // call makes a request of another replica.
@@ -66,7 +67,7 @@ func (r *replica) serveRange(w http.ResponseWriter, req *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return reply(w, binaryType, record.AppendBundle(nil, entries...))
+	return node.Reply(w, node.BinaryType, record.AppendBundle(nil, entries...))
 }
 
 // serveHold answers once this replica durably holds the blobs of the entry in the request.

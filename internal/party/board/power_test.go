@@ -71,7 +71,7 @@ func TestEveryReceiptSurvivesPowerCuts(t *testing.T) {
 		n := holders(disks, func(dir string) bool {
 			store := must(logstore.OpenReadOnly(filepath.Join(dir, logFile), c.ID))
 			defer store.Close()
-			_, err := openCheckpoint(c.Election, store, last.Checkpoint.Note)
+			_, err := store.OpenCheckpoint(c.Election, last.Checkpoint.Note)
 			return err == nil
 		})
 		if n < c.ReceiptQuorum {

@@ -42,6 +42,7 @@ import (
 	"hustings/internal/party/board/consensus"
 	"hustings/internal/party/board/logstore"
 	"hustings/internal/party/board/notary"
+	"hustings/internal/party/board/reading"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -54,7 +55,7 @@ import (
 
 // What a data folder holds, beside its chunks, the manifest and a recent checkpoint.
 const (
-	logFile        = "log"
+	logFile        = logstore.FileName
 	damagedLogFile = "log.damaged"
 	consensusDir   = "raft"
 	turnoutFile    = "turnout.json"
@@ -82,8 +83,8 @@ type Options struct {
 	// AskHealth says why voters cannot use an issuer or intake node. By default the
 	// replica asks at the node's public URL.
 	AskHealth func(context.Context, election.Party) error
-	// Page is the election's voting page, for a program whose own is another.
-	Page []byte
+	// Page is the file with the election's voting page, for a program whose own is another.
+	Page string
 	// WrapStream lets another program stand between this replica and its streams to the others.
 	WrapStream func(Stream) net.Conn
 }
@@ -229,9 +230,6 @@ func (r *replica) openRest(options Options) error {
 		return err
 	}
 	r.loadTurnout()
-	if err := r.addPages(options.Page); err != nil {
-		return err
-	}
 
 	chunks, err := chunk.OpenStore(r.node.DataDir)
 	if err != nil {
@@ -240,6 +238,10 @@ func (r *replica) openRest(options Options) error {
 	r.blobs = &blobs{e: r.e, store: chunks, swarm: chunk.NewSwarm(chunks, r.node.ChunkPeers())}
 	r.node.WatchSwarm(r.blobs.swarm)
 	r.verifier = verifier.New(verifier.Config{State: r.state, Put: chunks.Put, Chunks: r.blobs.swarm, Store: chunks, Scope: verifier.ScopeCount})
+
+	if err := r.addRoutes(options); err != nil {
+		return err
+	}
 
 	config := consensus.Config{
 		Self: r.self, Replicas: len(r.e.Replicas), Dir: r.path(consensusDir), Dial: r.dialConsensus,
@@ -255,7 +257,6 @@ func (r *replica) openRest(options Options) error {
 	r.metrics = newMetrics(r)
 	r.node.Health, r.node.Lacks = r.health, r.lacks
 	r.node.HandleFunc("GET /can-vote", r.handle(r.serveCanVote))
-	r.addRoutes(cmp.Or(options.ReadRate, DefaultReadRate))
 	return nil
 }
 
@@ -319,7 +320,7 @@ func (r *replica) failIfDamaged(err error) error {
 	return err
 }
 
-var errNotJoined = record.Problemf(record.Busy, "this replica has not joined the others yet")
+var errNotJoined = reading.ErrNotJoined
 
 // health says why the replica cannot take submissions. A change of leader is
 // too short to count: the submissions wait for it.

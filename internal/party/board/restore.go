@@ -69,7 +69,7 @@ func (a application) Restore(ctx context.Context, snapshot consensus.Snapshot, f
 		return err
 	}
 	signed := have
-	if c, err := openCheckpoint(a.e, a.store, note); err == nil {
+	if c, err := a.store.OpenCheckpoint(a.e, note); err == nil {
 		signed = max(have, c.N)
 	}
 

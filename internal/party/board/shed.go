@@ -8,6 +8,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
 )
 
 // leaderBundleRate is the number of entry bundles a second that the leader serves to
@@ -22,7 +23,7 @@ var errLeading = record.Problemf(record.Busy, "this replica leads and is sending
 // every entry too. Under heavy load the leader cannot do both. So beyond
 // leaderBundleRate it refuses to serve bundles, and the reader asks another replica at
 // once. A party that can reach only the leader still gets that rate.
-func (r *replica) shedBundles(next handler) handler {
+func (r *replica) shedBundles(next node.Handler) node.Handler {
 	allowance := rate.NewLimiter(leaderBundleRate, leaderBundleRate)
 	return func(w http.ResponseWriter, req *http.Request) error {
 		if strings.HasPrefix(req.URL.Path, "/tile/entries/") && r.leadsOpenPoll() && !allowance.Allow() {

@@ -9,6 +9,7 @@ import (
 	"hustings/internal/party/board/logstore"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
 )
 
 // maxSubmitting bounds the bytes of the submissions in progress.
@@ -47,7 +48,7 @@ func (r *replica) serveSubmit(w http.ResponseWriter, req *http.Request) error {
 		return err
 	}
 	r.metrics.answered(answers, time.Since(began))
-	return reply(w, binaryType, record.EncodeAnswers(note, answers))
+	return node.Reply(w, node.BinaryType, record.EncodeAnswers(note, answers))
 }
 
 // inLog reports whether an outcome names an entry of the log: its own, or an earlier one.

@@ -3,13 +3,23 @@
 //
 // Every file has one path, relative to the page, on a replica and on any web server.
 // The page checks each against the election's identity, so a host is trusted for the
-// page alone. docs/specification/site.md gives the paths.
+// page alone. No host hands out any other page than the one that the manifest names.
+// docs/specification/site.md gives the paths.
 package site
 
 import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"path/filepath"
+	"slices"
 	"strconv"
+	"sync/atomic"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
 )
 
 // NetworkPath is the address book's. It is the one file that may change during a poll.
@@ -21,4 +31,89 @@ func FilePath(hash election.Hash) string { return "file/" + hash.String() }
 // KeysPath is that of the receipts for the keys of the class with an index.
 func KeysPath(e *election.Election, class int) string {
 	return "keys/" + e.ID.String() + "/" + strconv.Itoa(class)
+}
+
+// A Source gives the files that come from the board. For one that the board does not
+// have yet, the error is a problem with the code record.NotFound.
+type Source interface {
+	// Keys returns the receipts for all of a class's keys, as a JSON array.
+	Keys(ctx context.Context, class int) ([]byte, error)
+	// Picture returns one of the manifest's images.
+	Picture(ctx context.Context, hash election.Hash) ([]byte, error)
+}
+
+// Site holds the static files of one election.
+type Site struct {
+	// files gives each file by its path. The page's is empty.
+	files map[string]loader
+}
+
+type loader func(context.Context) (*file, error)
+
+// New returns an election's site. It has no page if page is zero.
+func New(e *election.Election, network *record.Network, page Page, source Source) *Site {
+	s := &Site{map[string]loader{}}
+	add := func(path string, f *file) { s.files[path] = func(context.Context) (*file, error) { return f, nil } }
+	if page.HTML != nil {
+		html := newFile(page.HTML, htmlType, cachePage)
+		go html.compressed() // The first voters should not wait for this.
+		add("", html)
+	}
+	for hash, data := range page.languages {
+		add(FilePath(hash), newFile(data, node.JSONType, node.CacheForEver))
+	}
+	// A later election at the same address has another manifest at the same path.
+	manifest := newFile(e.Bytes, node.JSONType, node.CacheForEver)
+	unnamed := *manifest
+	unnamed.cacheControl = "no-store"
+	add(FilePath(e.ID), manifest)
+	add(record.ManifestFile, &unnamed)
+	add(NetworkPath, newFile(network.Public().Bytes(), node.JSONType, "no-store"))
+	for class := range e.Classes {
+		s.files[KeysPath(e, class)] = kept(func(ctx context.Context) (*file, error) {
+			data, err := source.Keys(ctx, class)
+			return newFile(data, node.JSONType, node.CacheForEver), err
+		})
+	}
+	for _, hash := range e.Images() {
+		s.files[FilePath(hash)] = kept(func(ctx context.Context) (*file, error) {
+			data, err := source.Picture(ctx, hash)
+			return newPicture(data), err
+		})
+	}
+	return s
+}
+
+// kept remembers a loader's first success.
+func kept(load loader) loader {
+	var held atomic.Pointer[file]
+	return func(ctx context.Context) (*file, error) {
+		if held.Load() == nil {
+			f, err := load(ctx)
+			if err != nil {
+				return nil, err
+			}
+			held.CompareAndSwap(nil, f)
+		}
+		return held.Load(), nil
+	}
+}
+
+// Write puts the site into a folder, which a web server may be serving meanwhile.
+// It returns the paths of the files that the board does not have yet.
+func (s *Site) Write(ctx context.Context, dir string) (missing []string, err error) {
+	// The page's path sorts first, and the page is written last.
+	for _, path := range slices.Backward(slices.Sorted(maps.Keys(s.files))) {
+		f, err := s.files[path](ctx)
+		if problem, ok := errors.AsType[*record.Problem](err); ok && problem.Code == record.NotFound {
+			missing = append(missing, path)
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		if err := f.write(filepath.Join(dir, cmp.Or(path, "index.html"))); err != nil {
+			return nil, err
+		}
+	}
+	return missing, nil
 }

@@ -1,4 +1,5 @@
-package board
+// Package export writes a board's record as static files, from replicas or from their data folders.
+package export
 
 import (
 	"context"
@@ -25,9 +26,11 @@ const (
 	// exportWidth is how many chunks are fetched at once, and exportTries how often any file is asked for.
 	exportWidth = 8
 	exportTries = 8
+	// readStep is how many entries are read from a data folder at once.
+	readStep = 1 << 15
 )
 
-// Source says where Export finds the record.
+// Source says where Write finds the record.
 type Source struct {
 	// Servers are replicas or mirrors. Without any, the log is read from the
 	// first of Folders, as far as the checkpoint that it holds.
@@ -37,10 +40,10 @@ type Source struct {
 	Folders []string
 }
 
-// Export writes the record, as far as its latest checkpoint, into the new or
+// Write puts the record, as far as its latest checkpoint, into the new or
 // empty folder dir, as static files. It checks every byte against that
 // checkpoint, which it writes last and returns.
-func Export(ctx context.Context, e *election.Election, from Source, dir string) (record.Checkpoint, error) {
+func Write(ctx context.Context, e *election.Election, from Source, dir string) (record.Checkpoint, error) {
 	if held, _ := os.ReadDir(dir); len(held) > 0 {
 		return record.Checkpoint{}, fmt.Errorf("%s is not empty", dir)
 	}
@@ -94,18 +97,18 @@ func (x *exporter) readFolder(ctx context.Context) (record.Checkpoint, error) {
 	if err != nil {
 		return record.Checkpoint{}, err
 	}
-	store, err := logstore.OpenReadOnly(filepath.Join(folder, logFile), x.e.ID)
+	store, err := logstore.OpenReadOnly(filepath.Join(folder, logstore.FileName), x.e.ID)
 	if err != nil {
 		return record.Checkpoint{}, err
 	}
 	defer store.Close()
-	c, err := openCheckpoint(x.e, store, note)
+	c, err := store.OpenCheckpoint(x.e, note)
 	if err != nil {
 		return record.Checkpoint{}, err
 	}
-	for lo := int64(0); lo < c.N && err == nil; lo += replayStep {
+	for lo := int64(0); lo < c.N && err == nil; lo += readStep {
 		var entries [][]byte
-		if entries, err = store.Entries(lo, min(lo+replayStep, c.N)); err == nil {
+		if entries, err = store.Entries(lo, min(lo+readStep, c.N)); err == nil {
 			err = errors.Join(x.add(entries), ctx.Err())
 		}
 	}

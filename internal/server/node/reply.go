@@ -1,0 +1,42 @@
+package node
+
+import (
+	"encoding/json"
+	"net/http"
+	"strconv"
+)
+
+// The types of an answer.
+const (
+	BinaryType = "application/octet-stream"
+	TextType   = "text/plain; charset=utf-8"
+	JSONType   = "application/json"
+)
+
+// CacheForEver is the Cache-Control of an answer whose URL can never give another.
+const CacheForEver = "public, max-age=31536000, immutable"
+
+// A Handler answers a request, or returns the problem to answer it with.
+type Handler func(http.ResponseWriter, *http.Request) error
+
+// Reply ends a Handler with an answer, which is not cached unless the handler has said otherwise.
+func Reply(w http.ResponseWriter, contentType string, body []byte) error {
+	header := w.Header()
+	header.Set("Content-Type", contentType)
+	header.Set("Content-Length", strconv.Itoa(len(body)))
+	if header.Get("Cache-Control") == "" {
+		header.Set("Cache-Control", "no-store")
+	}
+	_, _ = w.Write(body) // A client that has gone needs no answer.
+	return nil
+}
+
+// ReplyJSON ends a Handler with a value.
+func ReplyJSON(w http.ResponseWriter, req *http.Request, v any) error {
+	body, err := json.Marshal(v)
+	if err != nil {
+		return err
+	}
+	Charge(req.Context(), len(body))
+	return Reply(w, JSONType, append(body, '\n'))
+}

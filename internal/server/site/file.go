@@ -1,0 +1,106 @@
+package site
+
+import (
+	"bytes"
+	"compress/gzip"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/andybalholm/brotli"
+
+	"hustings/internal/server/node"
+)
+
+const (
+	htmlType = "text/html; charset=utf-8"
+	// A voter's secret is stored under the page's origin. With the page in the
+	// browser's cache, they can go on through the replicas while its host is down.
+	cachePage = "public, max-age=3600, no-transform"
+	// hardestSize is the most that is compressed as hard as possible, which takes 2 s a MiB.
+	hardestSize = 1 << 20
+)
+
+// A file is one static answer.
+type file struct {
+	contentType, cacheControl, tag string
+	plain                          []byte
+	// compressed gives the smaller forms, the best first.
+	compressed func() []form
+	picture    bool
+}
+
+// A form is a file in one content encoding.
+type form struct {
+	encoding, suffix string
+	data             []byte
+}
+
+func newFile(data []byte, contentType, cacheControl string) *file {
+	sum := sha256.Sum256(data)
+	return &file{
+		contentType: contentType, cacheControl: cacheControl, tag: fmt.Sprintf(`W/"%x"`, sum[:12]), plain: data,
+		compressed: sync.OnceValue(func() []form { return compress(data) }),
+	}
+}
+
+func newPicture(data []byte) *file {
+	f := newFile(data, node.BinaryType, node.CacheForEver)
+	f.picture, f.compressed = true, func() []form { return nil }
+	return f
+}
+
+func compress(data []byte) []form {
+	level := brotli.BestCompression
+	if len(data) > hardestSize {
+		level = brotli.DefaultCompression
+	}
+	var br, gz bytes.Buffer
+	gzipper, _ := gzip.NewWriterLevel(&gz, gzip.BestCompression) // The level is valid.
+	for _, compressor := range []io.WriteCloser{brotli.NewWriterLevel(&br, level), gzipper} {
+		_, _ = compressor.Write(data) // A buffer cannot fail.
+		_ = compressor.Close()
+	}
+	return []form{{"br", ".br", br.Bytes()}, {"gzip", ".gz", gz.Bytes()}}
+}
+
+// serve answers with the file, and returns the size of the answer's body.
+func (f *file) serve(w http.ResponseWriter, req *http.Request) (int, error) {
+	header := w.Header()
+	header.Set("Cache-Control", f.cacheControl)
+	header.Set("Vary", "Accept-Encoding")
+	if f.contentType == htmlType {
+		// The page's own policy holds from any host, but only a header can forbid framing.
+		header.Set("Content-Security-Policy", "frame-ancestors 'none'")
+		header.Set("Cross-Origin-Opener-Policy", "same-origin")
+		header.Set("ETag", f.tag)
+		if req.Header.Get("If-None-Match") == f.tag {
+			w.WriteHeader(http.StatusNotModified)
+			return 0, nil
+		}
+	}
+	body := f.plain
+	// Only an encoding with no weight counts, which is how every browser names them.
+	if accepted := strings.Split(strings.ReplaceAll(req.Header.Get("Accept-Encoding"), " ", ""), ","); accepted[0] != "" {
+		forms := f.compressed()
+		if i := slices.IndexFunc(forms, func(each form) bool { return slices.Contains(accepted, each.encoding) }); i >= 0 {
+			header.Set("Content-Encoding", forms[i].encoding)
+			body = forms[i].data
+		}
+	}
+	return len(body), node.Reply(w, f.contentType, body)
+}
+
+// write stores the file at a path, with each compressed form beside it.
+func (f *file) write(path string) error {
+	for _, each := range f.compressed() {
+		if err := update(path+each.suffix, each.data); err != nil {
+			return err
+		}
+	}
+	return update(path, f.plain)
+}

@@ -1,0 +1,69 @@
+package site
+
+import (
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
+	"hustings/web"
+)
+
+var errShed = record.Problemf(record.Busy, "pictures must wait while this replica serves many voters")
+
+// Handler serves the site from the root of a listener.
+//
+// Pictures get only what the other files leave of a rate in bytes a second, and are
+// refused beyond it. The other files are never refused or delayed.
+func (s *Site) Handler(bytesPerSecond int) node.Handler {
+	burst := max(bytesPerSecond/16, election.MaxImageSize)
+	budget := rate.NewLimiter(rate.Limit(bytesPerSecond), burst)
+	return func(w http.ResponseWriter, req *http.Request) error {
+		load, ok := s.files[strings.TrimPrefix(req.URL.Path, "/")]
+		if !ok {
+			return record.Problemf(record.NotFound, "this election has no such file")
+		}
+		f, err := load(req.Context())
+		if err != nil {
+			return err
+		}
+		if f.picture && !budget.AllowN(time.Now(), len(f.plain)) {
+			return errShed
+		}
+		size, err := f.serve(w, req)
+		// The debt is bounded, so that pictures come back as soon as the rush is over.
+		if !f.picture && budget.Tokens() > -float64(burst) {
+			budget.ReserveN(time.Now(), min(size, burst))
+		}
+		return err
+	}
+}
+
+var boardPage = sync.OnceValues(func() (*file, error) {
+	html, err := web.BoardPage()
+	return newFile(html, htmlType, cachePage), err
+})
+
+// ServeBoardPage answers with this program's public board page.
+func ServeBoardPage(w http.ResponseWriter, req *http.Request) error {
+	f, err := boardPage()
+	if err != nil {
+		return NoPage(err)(w, req)
+	}
+	_, err = f.serve(w, req)
+	return err
+}
+
+// NoPage returns a handler that tells a person why there is no page.
+func NoPage(reason error) node.Handler {
+	return func(w http.ResponseWriter, _ *http.Request) error {
+		w.Header().Set("Cache-Control", "no-store")
+		http.Error(w, "There is no page here: "+reason.Error()+".", http.StatusNotFound)
+		return nil
+	}
+}
