@@ -90,7 +90,7 @@ func (s StandIn) Run(ctx context.Context) error {
 		return err
 	}
 	defer lock.Close()
-	view, err := keyholder.Open(s.Identity, s.KeyDir, s.DataDir)
+	view, err := keyholder.Open(s.Identity, s.KeyDir, s.DataDir, s.Log)
 	if err != nil {
 		return err
 	}

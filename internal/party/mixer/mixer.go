@@ -105,7 +105,7 @@ func RunWith(ctx context.Context, n *node.Node, options Options) error {
 	if err != nil {
 		return err
 	}
-	view, err := keyholder.Open(n.Identity, n.KeyDir, n.DataDir)
+	view, err := keyholder.Open(n.Identity, n.KeyDir, n.DataDir, n.Log)
 	if err != nil {
 		return err
 	}

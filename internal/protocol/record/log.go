@@ -47,6 +47,9 @@ type Log struct {
 	// If Patient is not set, Retries is how many more times every server is asked after
 	// a failed download.
 	Retries int
+	// OnBehind, if set, hears each time that a patient Log tries again because the servers
+	// have only a shorter log than it has seen. They have then lost entries, or forked.
+	OnBehind func(error)
 
 	verifier *Verifier
 	copies   []getter
@@ -133,6 +136,9 @@ func RetryDownload[T any](ctx context.Context, retries int, try func() (T, error
 func ask[T any](ctx context.Context, l *Log, pool *hedge.Pool, first int, patient bool, try func(getter) (T, error)) (T, error) {
 	once := func() (T, error) {
 		value, _, err := hedge.Do(ctx, pool, first, func(i int) (T, error) { return try(l.copies[i]) })
+		if patient && l.OnBehind != nil && errors.Is(err, ErrBehind) {
+			l.OnBehind(err)
+		}
 		return value, err
 	}
 	if patient && !l.folder {

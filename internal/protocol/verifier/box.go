@@ -92,7 +92,7 @@ func (b *Box) run(ctx context.Context, src chunk.Source) error {
 	)
 	for {
 		b.v.mu.Lock()
-		next, changed, fresh := b.plan(slices.Concat(b.logged, b.previews)), b.changed.Next(), b.logged[fetched:]
+		next, changed, fresh := b.plan(b.previews), b.changed.Next(), b.logged[fetched:]
 		b.v.mu.Unlock()
 		fetched += len(fresh)
 		b.fetch(ctx, &wg, fresh)
@@ -138,7 +138,7 @@ func (b *Box) start(ctx context.Context, j *job, src chunk.Source) error {
 		}
 	}
 	b.v.mu.Lock()
-	now := b.plan(slices.Concat(b.logged, b.previews))
+	now := b.plan(b.previews)
 	b.v.mu.Unlock()
 	if now == nil || len(now.items) != len(j.items) {
 		return nil

@@ -41,7 +41,7 @@ func (j *job) supersedes(running *job) bool {
 	return !slices.ContainsFunc(j.items, func(it item) bool { return sameEntry(it, running.items[0]) })
 }
 
-// plan returns the box's most urgent job, given the entries and previews so far. It
+// plan returns the box's most urgent job, given the previews so far. It
 // returns nil if there is nothing to do. The box calls it again after every change.
 //
 // After the close, the order is:
@@ -57,23 +57,33 @@ func (j *job) supersedes(running *job) bool {
 // checks the second. If that proves wrong, the chain ends at mixer 1 again. Mixer 3's
 // shuffle drops out as well, since its input was the wrong list. It is then checked
 // last, and only under ScopeAll, to see whether mixer 3 cheated too.
-func (b *Box) plan(items []item) *job {
+//
+// A preview may never reach the log, and its chunks may never come. So steps 1 to 3 use
+// the previews only while the log alone gives them nothing to do.
+func (b *Box) plan(previews []item) *job {
 	if !b.closed {
 		return b.planAhead()
 	}
+	j, r := b.planResult(b.logged)
+	if j == nil && len(previews) > 0 {
+		j, r = b.planResult(slices.Concat(b.logged, previews))
+	}
+	if j == nil {
+		j = b.planShuffles(b.sideShuffles(r))
+	}
+	return j
+}
+
+// planResult returns the next job on which the result depends, and the items' chain.
+func (b *Box) planResult(items []item) (*job, *chain) {
 	r := b.chain(items)
-	if j := b.planShuffles(r.links); j != nil {
-		return j
-	}
-	if r.complete() {
-		if j := b.planSlices(r, items); j != nil {
-			return j
-		}
-		if j := b.planDecryptions(r, items); j != nil {
-			return j
+	j := b.planShuffles(r.links)
+	if j == nil && r.complete() {
+		if j = b.planSlices(r, items); j == nil {
+			j = b.planDecryptions(r, items)
 		}
 	}
-	return b.planShuffles(b.sideShuffles(r))
+	return j, r
 }
 
 // planAhead uses the time before the close. As the box fills, it derives the generators

@@ -39,13 +39,14 @@ type Reader struct {
 // entry. A *Finding or a *record.Fork says that the board has broken its rules.
 func (r *Reader) Follow(ctx context.Context) error {
 	r.Log.Patient = true
-	for state := r.Verifier.config.State; state.Summary().Phase != election.Final; {
-		// After a restart, the log's saved checkpoint may cover entries that have not
-		// been read yet.
-		checkpoint, err := r.Log.Seen(), error(nil)
-		if checkpoint.N <= state.Summary().Size {
-			checkpoint, err = r.Log.Next(ctx)
-		}
+	// After a restart, the log's saved checkpoint may cover entries that have not been read
+	// yet. They are read only once the board's own checkpoint has been compared with it.
+	next := r.Log.Next
+	if r.Log.Seen().N > 0 {
+		next = r.Log.Latest
+	}
+	for state := r.Verifier.config.State; state.Summary().Phase != election.Final; next = r.Log.Next {
+		checkpoint, err := next(ctx)
 		if err != nil {
 			return err
 		}

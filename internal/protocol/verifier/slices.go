@@ -114,12 +114,7 @@ func (b *Box) planSlices(r *chain, items []item) *job {
 	case scope == ScopeChain && proofs == nil: // A mixer's own proof comes first.
 		return nil
 	case !b.folded.isOf(parts):
-		j := &job{items: parts, whole: true, run: func(ctx context.Context, src chunk.Source) error { return b.fold(ctx, src, r.last, parts) }}
-		// A preview's chunks may never come, so it must not delay full decryptions.
-		if j.previews() && slices.ContainsFunc(items, func(it item) bool { return it.decryption != nil }) {
-			return nil
-		}
-		return j
+		return &job{items: parts, whole: true, run: func(ctx context.Context, src chunk.Source) error { return b.fold(ctx, src, r.last, parts) }}
 	case proofs != nil && !b.verdicts.known(proofs[0]):
 		folded := *b.folded
 		return &job{items: proofs, whole: true, run: func(ctx context.Context, _ chunk.Source) error { return b.checkSliceProofs(ctx, folded, proofs) }}

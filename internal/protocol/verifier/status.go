@@ -102,7 +102,7 @@ func (b *Box) snapshot() *BoxStatus {
 	r := b.chain(b.logged)
 	s := &BoxStatus{
 		Mix: b.mix, Ballots: b.ballots, Begun: b.begun, Closed: b.closed, Input: b.input, Last: b.input,
-		Order: r.order, Complete: r.complete(), Settled: b.plan(b.logged) == nil,
+		Order: r.order, Complete: r.complete(), Settled: b.plan(nil) == nil,
 	}
 	for i, it := range r.links {
 		link := Link{it.Index, it.author, b.Index + 1, it.shuffle}

@@ -74,8 +74,8 @@ func (v *View) MayDecrypt(status verifier.BoxStatus, mixer int) error {
 }
 
 // secrets returns the keys with which the party decrypts a box: its own, or its shares
-// of a lost mixer's. Every decryption gets its keys here, so this is where MayDecrypt
-// is enforced and the list is pinned.
+// of a lost mixer's. Whatever releases a share gets its keys here, so this is where
+// MayDecrypt is enforced and the list is pinned.
 func (v *View) secrets(status verifier.BoxStatus, mixer int) (secrets []group.Scalar, err error) {
 	if err := v.MayDecrypt(status, mixer); err != nil {
 		return nil, err
@@ -114,6 +114,9 @@ func (v *View) Decrypt(ctx context.Context, t DecryptionTask, sink chunk.Sink, w
 		return nil, err
 	}
 	work, params := v.priority.during(work), status.Mix.Params
+	if work.Store != nil && v.isMixer(t.Mixer) {
+		work.Store = stepsAfterAhead{work.Store, &v.ahead, t.Box}
+	}
 	shares, sharesEnd := chunk.NewWriter(sink, params.ShareSize()), 1.0
 	if !t.ForSlices {
 		sharesEnd -= provingShare

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"testing"
 
+	"hustings/internal/crypto/group"
 	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/crypto/shuffle/shuffler"
 	"hustings/internal/protocol/chunk"
@@ -206,5 +207,23 @@ func TestLaterPinIsNotTakenForAFork(t *testing.T) {
 	}
 	if err := v.pinList(0, election.Hash{}); err == nil || !strings.Contains(err.Error(), "has version 2") {
 		t.Errorf("got %v", err)
+	}
+}
+
+// Two branches of a fork may have different joint keys, and a proof holds under one only.
+func TestAShuffleIsNotedAsVerifiedUnderOneJointKey(t *testing.T) {
+	p, dir := electiontest.New(t, electiontest.Config{Mixers: 2}), t.TempDir()
+	p.Post(&election.Start{})
+	p.PostIssuerKeys()
+	notes := func(second []group.Scalar) validShuffles {
+		fork := p.Branch(t)
+		fork.Post(fork.NewMixerKey(0, fork.MixerSecrets(0)), fork.NewMixerKey(1, second))
+		return validShuffles{settledView(t, fork, t.TempDir()), dir}
+	}
+	doubled := p.MixerSecrets(1)
+	doubled[0].Add(&doubled[0], &doubled[0])
+	notes(p.MixerSecrets(1)).Remember("a shuffle")
+	if !notes(p.MixerSecrets(1)).Knows("a shuffle") || notes(doubled).Knows("a shuffle") {
+		t.Error("the note does not depend on the joint key alone")
 	}
 }

@@ -4,7 +4,7 @@
 // These rules hold for every party that has a share of the ballot key. To pin a value
 // means to write its hash to a file in the party's key folder, which is never changed
 // afterwards.
-//  1. It decrypts only the last list of a complete chain that it has verified
+//  1. It releases shares only of the last list of a complete chain that it has verified
 //     itself, from the first entry of the log on.
 //  2. A mixer decrypts only if that chain holds its own shuffle.
 //  3. It pins a box's list before decrypting it, and never decrypts another list of
@@ -16,8 +16,11 @@ package keyholder
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"slices"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
@@ -42,6 +45,7 @@ type View struct {
 	// read is the latest checkpoint that this run has verified.
 	read     wait.Value[record.Checkpoint]
 	priority priority
+	ahead    ahead
 	// working has a place for each proof or decryption that may run at once.
 	working chan struct{}
 }
@@ -52,7 +56,7 @@ const maxWorking = 2
 
 // Open starts a view with the party's key folder, and a data folder that may be
 // empty or old. It does not check again what the party has verified before.
-func Open(id *node.Identity, keyDir, dataDir string) (*View, error) {
+func Open(id *node.Identity, keyDir, dataDir string, logger *slog.Logger) (*View, error) {
 	store, err := chunk.OpenStore(dataDir)
 	if err != nil {
 		return nil, err
@@ -61,6 +65,12 @@ func Open(id *node.Identity, keyDir, dataDir string) (*View, error) {
 		Identity: id, State: election.NewState(id.Election), keyDir: keyDir,
 		Store: store, Swarm: chunk.NewSwarm(store, id.ChunkPeers()),
 		log: record.NewLog(id.Election, id.Peers(election.Board)), working: make(chan struct{}, maxWorking),
+	}
+	seldom := rate.Sometimes{Interval: time.Minute}
+	v.log.OnBehind = func(err error) {
+		seldom.Do(func() {
+			logger.Error("no replica serves the log that this party has verified: the board has lost entries, or has forked", "error", err)
+		})
 	}
 	saved, found := v.loadPoll()
 	if found {
