@@ -19,3 +19,7 @@ same address, which tells the mailbox nothing new. A member who got a letter, or
 
 **The test mail** goes out even with no terminal, where nobody is asked about it, so that the sender always has a copy of what members got.
 If the sender's own mailbox refuses it, the mailing goes on, since addresses such as `noreply@` often take no mail.
+
+**A refusal of the sender.** An hourly limit that answered with a bare 550 turned 51 of 60 members into letters. Counting refusals in a row is not enough alone: a limit met at the last member
+makes no run, and twenty dead addresses in a row would stop every pass. So after a refusal the server is asked about the last address that it took, and no mail is sent. If it refuses that too,
+the pass stops. Where that cannot tell, as for a refusal after the text, the refusal is held until a later mail is taken, and five in a row stop the pass.

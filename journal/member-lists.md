@@ -28,3 +28,12 @@ refused, since a filtered sheet may mean either thing. 300,000 members took 10 s
 
 **Changes in a club during the poll.** A restart could have added the file's new members by itself, as it does before the opening. It does not:
 a restart after a crash must not change who can vote. The officer gives the commands.
+
+**Statuses, a second time.** Giving a vote to every status that was not plainly a departure gave one to Pending, and to the empty cells of a column headed Eligible.
+Now only the plain cases are decided, and `--eligible` says the rest. It also replaces `--skip-problems` as the filter, which dropped members for a bad email address.
+
+**What a cell holds.** The library gives a cell as shown, or raw, and cannot tell a formula with no saved value from an empty cell without loading the whole sheet.
+So the sheet's XML is read once more for its numbers and such formulas. An id stays as shown when the format only adds zeros or letters, since members know it so.
+
+**Comparing lists before publishing.** Registrars exchange sealed digests of their slots through the set-up server. Waiting for the slot file to be fetched would have been
+less code, but a registrar that crashed after its import never fetches it again. Late additions do not wait, so that registrars can add them one after another.

@@ -149,7 +149,6 @@ func (v *invited) compareFingerprints() {
 	hear("east/registrar")
 	v.says("east/registrar", "Waiting for the replicas")
 	v.again("officer", `mixer:1 +east +fingerprint confirmed`)
-	v.refusesToDrawSlotsAgain("east/registrar")
 	v.again("east/registrar", "Waiting for the replicas")
 	for _, party := range v.parties {
 		if !slices.Contains([]string{"east/mixer", "east/registrar", "north/registrar", "north/mixer"}, party) {
@@ -161,7 +160,7 @@ func (v *invited) compareFingerprints() {
 	hear("north/mixer")
 	v.says("officer", `registrar:2 +north +preparing .*publish the roll`)
 	v.again("officer", `registrar:2 +north +preparing .*publish the roll`)
-	v.again("north/registrar")
+	v.comparesListsBeforePublishing()
 	for _, party := range v.parties {
 		if _, role, _ := strings.Cut(party, "/"); slices.Contains(nodeRoles, role) {
 			v.says(party, "This node is set up")
@@ -169,12 +168,30 @@ func (v *invited) compareFingerprints() {
 			v.ends(party)
 		}
 	}
+	v.refusesToDrawSlotsAgain("east/registrar")
 	// A mixer that has shown its backup needs it no more.
 	v.check(os.Remove(v.path("east/mixer/mixer.backup")))
 	v.again("east/mixer", "This node is set up")
 	if left := v.run("", "find officer/setup east/registrar/join north/registrar/join -name 'slots*'; find east/mixer -name '*.backup'"); left != "" {
 		v.Errorf("these files are left: %s", left)
 	}
+}
+
+// comparesListsBeforePublishing gives the first registrar two members too many, which it can then still put right.
+func (v *invited) comparesListsBeforePublishing() {
+	beginAgain := func(members int) {
+		v.kill("east/registrar")
+		v.run("east/registrar", "rm -r roll")
+		v.write("east/registrar/members.csv", memberList(members))
+		v.again("east/registrar", "registrar:2 has yet to find the same members")
+	}
+	beginAgain(5)
+	if v.again("north/registrar"); v.running["north/registrar"].wait() == nil {
+		v.Fatal("a registrar took slots for members that its list lacks")
+	}
+	v.contains(v.read("north/registrar/said"), "these differences were found (2)")
+	beginAgain(3)
+	v.again("north/registrar")
 }
 
 func (v *invited) refusesToDrawSlotsAgain(party string) {

@@ -72,7 +72,7 @@ func TestMembersFromTheListToTheErasure(t *testing.T) {
 	}
 
 	roll("reissue 3")
-	w.contains(roll("strike 3"), "hustings officer amend")
+	w.contains(roll("strike 3"), "Member 3: Cy, cy@example.org", "hustings officer amend")
 	roll("import ../late.csv")
 	w.contains(roll("publish"), "Waiting for 'hustings officer amend': 1.")
 	w.contains(w.run("club", "hustings status"), "2 codes sent, 1 unsent")

@@ -87,7 +87,7 @@ func newRollImportCommand() *cobra.Command {
 		if added > 0 {
 			fmt.Fprintln(cmd.ErrOrStderr(), "Next, once the officer has started the election, run 'hustings roll publish', and back up the data folder.")
 			if im.Slots == "" {
-				fmt.Fprintln(cmd.ErrOrStderr(), "Any other registrars need your slot file, from 'hustings roll slots'.")
+				fmt.Fprintln(cmd.ErrOrStderr(), "Any other registrars need your slot file, from 'hustings roll slots'. Publish only when each has imported it, which compares the lists.")
 			}
 		}
 		return err
@@ -103,12 +103,13 @@ type importer struct {
 
 func (im *importer) addFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&im.Slots, "slots", "", "the first registrar's slot `file`, if it was handed over")
-	cmd.Flags().BoolVar(&im.SkipProblems, "skip-problems", false, "leave out the rows that have problems, and import the rest")
+	cmd.Flags().BoolVar(&im.SkipProblems, "skip-problems", false, "leave out the rows that have problems, but give a letter to a member whose email address is bad")
 	cmd.Flags().BoolVar(&im.Update, "update", false, "change the names and addresses of members who were imported before")
 	listFlags(cmd, &im.reading)
 }
 
 func (im *importer) read(cmd *cobra.Command, path string) (err error) {
+	im.reading.Lenient = im.SkipProblems
 	if im.list, err = members.ReadFile(path, im.reading); err == nil {
 		fmt.Fprint(cmd.ErrOrStderr(), im.list.Describe(someWarnings))
 	}
@@ -168,18 +169,29 @@ func newRollPublishCommand() *cobra.Command {
 
 func newRollStrikeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "strike ID...", Short: "Take members off the roll for good, unless they have claimed"}
-	return withChange(cmd, (*registrar.Book).Strike, "Members whom this registrar has newly struck off the roll: %d.\n")
+	return withChange(cmd, (*registrar.Book).Strike, "Strike these members off the roll? It cannot be undone.", "Members whom this registrar has newly struck off the roll: %d.\n")
 }
 
 func newRollReissueCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "reissue ID...", Short: "Replace the code of members who have not used theirs"}
-	return withChange(cmd, (*registrar.Book).Reissue, "Codes replaced: %d. Send the new ones with 'hustings roll send' or 'hustings roll letters'.\n")
+	return withChange(cmd, (*registrar.Book).Reissue, "Replace the codes of these members? Their present ones stop working.", "Codes replaced: %d. Send the new ones with 'hustings roll send' or 'hustings roll letters'.\n")
 }
 
-func withChange(cmd *cobra.Command, change func(*registrar.Book, context.Context, []string) (int, error), report string) *cobra.Command {
+// withChange makes cmd name the members whose ids it is given, ask the question, and change them.
+func withChange(cmd *cobra.Command, change func(*registrar.Book, context.Context, []string) (int, error), question, report string) *cobra.Command {
 	cmd.Args = cobra.MinimumNArgs(1)
-	wait := waitFlag(cmd, rollWait)
+	confirm, wait := yesFlag(cmd), waitFlag(cmd, rollWait)
 	return withBook(cmd, registrar.OpenShared, func(book *registrar.Book, ids []string) error {
+		found, err := book.Members(ids)
+		if err != nil {
+			return err
+		}
+		for _, m := range found {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Member %s: %s\n", m.ID, m.Describe())
+		}
+		if err := confirm(question); err != nil {
+			return err
+		}
 		ctx, cancel := wait()
 		defer cancel()
 		n, err := change(book, ctx, ids)

@@ -48,6 +48,7 @@ func listFlags(cmd *cobra.Command, o *members.Options) {
 		}
 		return nil
 	})
+	flags.StringArrayVar(&o.Eligible, "eligible", nil, "a `status` that may vote; can be repeated, and members with any other are left out")
 	flags.StringVar(&o.Sheet, "sheet", "", "the `name` of the sheet to read, in a workbook with several")
 }
 

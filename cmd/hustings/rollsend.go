@@ -139,7 +139,7 @@ func withMailing(cmd *cobra.Command, hint string, send func(*registrar.Book, *ma
 		}
 		switch {
 		case errors.Is(err, mailer.ErrQuota):
-			return cli.WithHint(err, "run the command again when the quota allows, which is usually tomorrow, or with another --smtp; it goes on where it stopped")
+			return cli.WithHint(err, "run the command again when the server allows, which is usually in an hour or tomorrow, or with another --smtp; it goes on where it stopped")
 		case err != nil && tally.Total > 0:
 			return cli.WithHint(err, "run the command again, and it goes on where it stopped")
 		case err != nil:

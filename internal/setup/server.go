@@ -182,6 +182,8 @@ func (s *Server) routes() http.Handler {
 	routes.Handle("POST /slots/{to}", s.joined(s.takeSlots))
 	routes.Handle("GET /slots", s.joined(s.giveSlots))
 	routes.Handle("POST /slots-taken/{start}", s.joined(s.dropSlots))
+	routes.Handle("GET /roll/{other}", s.joined(s.relayDigest))
+	routes.Handle("POST /roll/{other}", s.joined(s.relayDigest))
 	return routes
 }
 

@@ -251,3 +251,14 @@ func (b *Book) find(ids []string) ([]int, error) {
 	}
 	return slots, nil
 }
+
+// Members returns the members with the given ids, each once.
+func (b *Book) Members(ids []string) ([]members.Member, error) {
+	slots, err := b.find(ids)
+	found := make([]members.Member, len(slots))
+	for i, slot := range slots {
+		found[i] = b.rows[slot].Member()
+	}
+	slices.SortFunc(found, func(x, y members.Member) int { return strings.Compare(x.ID, y.ID) })
+	return found, err
+}

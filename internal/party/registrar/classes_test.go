@@ -40,7 +40,7 @@ func TestRegistrarsMustAgreeOnEachMembersClass(t *testing.T) {
 	first.reopen()
 
 	slots := registrar.ImportOptions{Slots: first.slotFile()}
-	wantError(t, load(second, "id,name,class\n1,Ann,north\n2,Quay,north\n", slots), `"2" is in the class "societies", but in "north" on your list`)
+	wantError(t, load(second, "id,name,class\n1,Ann,north\n2,Quay,north\n", slots), `"2" is in the class "societies" on the first registrar's list, but in "north" on yours`)
 	check(load(second, "id,name,class\n1,Ann,north\n2,Quay,societies\n", slots))
 	wantError(t, load(second, "id,name,class\n2,Quay,north\n", registrar.ImportOptions{Update: true}), "cannot change")
 }

@@ -3,12 +3,12 @@ package registrar
 import (
 	"cmp"
 	crand "crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"strings"
 
 	"hustings/internal/party/registrar/letter"
@@ -184,47 +184,53 @@ func (m *merger) draw() {
 // taken on trust: the file must keep every earlier slot, and add exactly the list's new
 // members, once each and in the list's classes.
 func (m *merger) follow(path, heading string) error {
+	var differences Differences
+	differ := func(format string, args ...any) { differences = append(differences, fmt.Sprintf(format, args...)) }
 	earlier := len(m.rows)
 	err := readLines(path, heading, func(_ string, line []byte) error {
 		id, class, _ := strings.Cut(string(line), "\t")
 		slot := m.followed
 		m.followed++
-		where := func() string { return path + ", line " + strconv.Itoa(slot+2) }
-		checkClass := func() error {
-			if own := m.book.slotClass(m.rows[slot]); own != class {
-				return fmt.Errorf("%s: %q is in the class %.40q, but in %q on your list: the registrars' lists must agree", where(), id, class, own)
+		var row members.Row
+		switch i, listed := m.list.Find(id); {
+		case slot < earlier:
+			if row = m.rows[slot]; members.KeyOf(id) != members.KeyOf(row.ID()) {
+				return fmt.Errorf("%s, line %d: %.80q has the slot that already belongs to %q", path, slot+2, id, row.ID())
 			}
+		case !listed:
+			differ("%.80q is on the first registrar's list, and not on yours", id)
 			return nil
+		case m.placed[i]:
+			return fmt.Errorf("%s, line %d: %q is given a second slot", path, slot+2, id)
+		default:
+			row = m.list.Rows[i]
+			m.rows, m.placed[i] = append(m.rows, row), true
 		}
-		if slot < earlier {
-			if was := m.rows[slot].ID(); members.KeyOf(id) != members.KeyOf(was) {
-				return fmt.Errorf("%s: %.80q has the slot that already belongs to %q", where(), id, was)
-			}
-			return checkClass()
+		if own := m.book.slotClass(row); own != class {
+			differ("%q is in the class %.40q on the first registrar's list, but in %q on yours", id, class, own)
 		}
-		i, ok := m.list.Find(id)
-		if !ok {
-			return fmt.Errorf("%s: %.80q is not on your member list: the registrars' lists must agree", where(), id)
-		}
-		if m.placed[i] {
-			return fmt.Errorf("%s: %q is given a second slot", where(), id)
-		}
-		m.rows, m.placed[i] = append(m.rows, m.list.Rows[i]), true
-		return checkClass()
+		return nil
 	})
 	if err != nil {
 		return err
 	}
-	var problems members.Problems
 	for i, placed := range m.placed {
 		if !placed {
-			problems = m.note(problems, i, "member %q has no slot in %s: the registrars' lists must agree", m.list.Rows[i].ID(), path)
+			differ("%q is on line %d of your list, and not on the first registrar's", m.list.Rows[i].ID(), m.list.Line(i))
 		}
 	}
-	if problems != nil {
-		return problems
+	if differences == nil {
+		return nil
 	}
-	return nil
+	slices.Sort(differences) // The order of the slots is secret.
+	return differences
+}
+
+// Differences is an error that lists every way in which two registrars' lists differ.
+type Differences []string
+
+func (d Differences) Error() string {
+	return fmt.Sprintf("the registrars' lists must agree, and these differences were found (%d):\n  %s", len(d), strings.Join(d, "\n  "))
 }
 
 func (b *Book) slotsHeading() string {
@@ -246,4 +252,14 @@ func (b *Book) WriteSlots(path string) error {
 		}
 		return err
 	})
+}
+
+// SlotsDigest is the same at two registrars who give every member the same slot and class.
+func (b *Book) SlotsDigest() election.Hash {
+	sum := sha256.New()
+	for _, row := range b.rows {
+		key := members.KeyOf(row.ID())
+		sum.Write(append(key[:], b.slotClass(row)+"\n"...))
+	}
+	return election.Hash(sum.Sum(nil))
 }

@@ -74,9 +74,14 @@ func TestASlotFileIsTrustedForOrderAlone(t *testing.T) {
 	}
 	_, err := second.Import(list(numbered(0, 3)), registrar.ImportOptions{})
 	wantError(t, err, "--slots")
-	wantError(t, follow(heading+"\nm0\nm1\nm2\nghost\n"), `line 5: "ghost" is not on your member list`)
+	wantError(t, follow(heading+"\nm0\nm1\nm2\nghost\n"), `"ghost" is on the first registrar's list, and not on yours`)
+	wantError(t, follow(heading+"\nghost\nm0\nm2\tnorth\nspirit\n"), `(4):
+  "ghost" is on the first registrar's list, and not on yours
+  "m1" is on line 3 of your list, and not on the first registrar's
+  "m2" is in the class "north" on the first registrar's list, but in "" on yours
+  "spirit" is on`)
 	wantError(t, follow(heading+"\nm0\nm1\nm2\nM1\n"), "second slot")
-	wantError(t, follow(heading+"\nm0\nm2\n"), `line 3: member "m1" has no slot`)
+	wantError(t, follow(heading+"\nm0\nm2\n"), `"m1" is on line 3 of your list`)
 	wantError(t, follow(heading+"0\nm0\nm1\nm2\n"), "another election")
 	wantError(t, follow(strings.Replace(heading, " 2 ", " 3 ", 1)), "has version 3")
 	wantError(t, follow(""), "not a hustings-slots file")

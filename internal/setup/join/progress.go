@@ -28,7 +28,9 @@ type Steps struct {
 	Election   election.Hash `json:"election"`
 	// Options are the flags with which its node last ran.
 	Options map[string]string `json:"options,omitempty"`
-	// Slots is the size of the roll that a registrar has agreed to, and passed on if it is the first.
+	// Offered is the digest of the roll that a registrar has said yes to, and passed on if it is the first.
+	Offered election.Hash `json:"offered,omitzero"`
+	// Slots is the size of the roll that a registrar may have published.
 	Slots int `json:"slots,omitempty"`
 	// Done says that a node or custodian has no step left.
 	Done bool `json:"done,omitempty"`

@@ -41,7 +41,8 @@ func (j *joining) publishRoll(ctx context.Context, id *node.Identity) (err error
 	if err != nil {
 		return err
 	}
-	if book.Len() > j.progress.Slots {
+	digest := book.SlotsDigest()
+	if book.Len() > j.progress.Slots && digest != j.progress.Offered {
 		if err := j.Confirm(fmt.Sprintf("Publish a roll of %d members?", book.Len())); err != nil {
 			return fmt.Errorf("%w: to begin again with another list before anything is published, delete the folder %s", err, rollFolder)
 		}
@@ -50,12 +51,22 @@ func (j *joining) publishRoll(ctx context.Context, id *node.Identity) (err error
 				return err
 			}
 		}
-		j.progress.Slots = book.Len()
+		j.progress.Offered = digest
 		if err := j.progress.Save(); err != nil {
 			return err
 		}
 	}
 	if _, err := j.awaitStart(ctx, id); err != nil {
+		return err
+	}
+	// Until the first roll is published, a registrar whose list was wrong can begin again.
+	if j.progress.Slots == 0 {
+		if err := j.client.AgreeOnRoll(ctx, id, digest[:]); err != nil {
+			return err
+		}
+	}
+	j.progress.Slots = book.Len()
+	if err := j.progress.Save(); err != nil {
 		return err
 	}
 	if err := book.Publish(ctx); err != nil {

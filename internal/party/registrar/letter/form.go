@@ -9,9 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/text/language"
-	"golang.org/x/text/language/display"
-
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/wording"
@@ -103,39 +100,4 @@ func FormatTime(e *election.Election, seconds int64, tag string) string {
 		return fmt.Sprintf("%s (%s, %s)", t.Format(layout), strings.ReplaceAll(place, "_", " "), t.Format("UTC-07:00"))
 	}
 	return t.Format(layout + " (UTC-07:00)")
-}
-
-// Languages finds a member's language among an election's.
-type Languages struct {
-	// indexes maps each way to write a language, in lower case, to its place in Election.Languages.
-	indexes map[string]int
-}
-
-// NewLanguages knows each of an election's languages by its tag, its English name and its own name.
-func NewLanguages(e *election.Election) *Languages {
-	l := &Languages{map[string]int{}}
-	tags := e.Languages()
-	for i, tag := range slices.Backward(tags) {
-		base, _ := language.Make(tag).Base()
-		for _, name := range []string{base.String(), base.ISO3(), display.English.Languages().Name(base), display.Self.Name(base)} {
-			l.indexes[strings.ToLower(name)] = i
-		}
-	}
-	for i, tag := range tags {
-		l.indexes[strings.ToLower(tag)] = i
-	}
-	l.indexes[""] = 0
-	return l
-}
-
-// Find returns the index of a language that a member list writes as "pt_BR",
-// "Portuguese (Brazil)" or the like. If the election lacks it, that is the main one.
-func (l *Languages) Find(written string) (index int, found bool) {
-	written = strings.ReplaceAll(strings.ToLower(written), "_", "-")
-	if index, found = l.indexes[written]; !found {
-		if end := strings.IndexAny(written, "- ("); end > 0 {
-			index, found = l.indexes[written[:end]]
-		}
-	}
-	return index, found
 }

@@ -41,6 +41,7 @@ type tlsError = tls.CertificateVerificationError
 
 // offer hands the server a mail. Servers hang up on idle or long connections,
 // so if a used one ends before the mail is sent, it tries a new one.
+// With no text, it only asks whether the server would take a mail for the address.
 func (c *connection) offer(ctx context.Context, to string, text []byte) (stage, error) {
 	used := c.client != nil
 	at, err := c.offerOnce(ctx, to, text)
@@ -96,6 +97,9 @@ func (c *connection) offerOnce(ctx context.Context, to string, text []byte) (sta
 func (c *connection) transfer(to string, text []byte) (stage, error) {
 	if err := errors.Join(c.allow(commandTimeout), c.client.Rcpt(to), c.allow(commandTimeout)); err != nil {
 		return sending, err
+	}
+	if text == nil {
+		return sending, c.client.Reset()
 	}
 	data, err := c.client.Data()
 	if err != nil {

@@ -12,6 +12,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/net/idna"
 )
 
 // Mail is a message. Subject and Body may hold any text.
@@ -30,6 +32,16 @@ const ImageURL = "cid:" + imageID
 const imageID = "logo@hustings.invalid"
 
 func domain(a *mail.Address) string { return a.Address[strings.LastIndexByte(a.Address, '@')+1:] }
+
+// withASCIIDomain spells an accented domain in its xn-- form, which every mail server takes.
+// A domain that has no such form stays as it is, for the server to refuse.
+func withASCIIDomain(address string) string {
+	at := strings.LastIndexByte(address, '@') + 1
+	if ascii, err := idna.Lookup.ToASCII(address[at:]); err == nil && !strings.EqualFold(ascii, address[at:]) {
+		return address[:at] + ascii
+	}
+	return address
+}
 
 func (m Mail) encode(from *mail.Address, now time.Time) []byte {
 	// Text that looks like an encoded word would be decoded by the reader.

@@ -102,6 +102,7 @@ func New(c Config) (*Server, error) {
 	if s.from, err = mail.ParseAddress(c.From); err != nil {
 		return nil, fmt.Errorf("the sender %.80q is not an address such as vote@example.org: %w", c.From, err)
 	}
+	s.from.Address = withASCIIDomain(s.from.Address)
 	return s, nil
 }
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/textproto"
 	"regexp"
-	"strings"
 )
 
 // stage is how far the offer of a mail had come when it failed.
@@ -36,8 +35,8 @@ const (
 	fatal
 )
 
-// ErrQuota says that the sender's account may send no more mail today.
-var ErrQuota = errors.New("the day's quota of mail is used up")
+// ErrQuota says that the sender's account may send no more mail for now.
+var ErrQuota = errors.New("the mail server takes no more mail from this sender for now")
 
 var (
 	errNoTLS  = errors.New("it does not offer STARTTLS: TLS is required, unless you give --smtp-no-tls")
@@ -82,11 +81,10 @@ func judge(err error, at stage) verdict {
 	return deferred
 }
 
-// isAboutSender reports whether a failure may well befall every mail, as a
-// refusal to relay does. A bare 550 is how many servers say "no such user".
-func isAboutSender(err error) bool {
+// aboutMailbox reports whether a failure has the status code of one address or mailbox.
+func aboutMailbox(err error) bool {
 	reply, replied := errors.AsType[*textproto.Error](err)
-	return !replied || !aboutRecipient.MatchString(reply.Msg) && (reply.Code != 550 || strings.HasPrefix(reply.Msg, "5."))
+	return replied && aboutRecipient.MatchString(reply.Msg)
 }
 
 // describe gives a reply as the server wrote it.

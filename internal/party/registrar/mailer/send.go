@@ -7,6 +7,7 @@ import (
 	"iter"
 	"net/textproto"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,7 +23,7 @@ const (
 	connectionTries = 8
 	// maxHeld is the most mails that wait for another try. No new one is begun beyond it.
 	maxHeld = 200
-	// maxFailedInARow ends a mailing after so many failures in a row. The fault is then
+	// maxFailedInARow ends a mailing after so many deferred or unanswered mails in a row. The fault is then
 	// likely to be the sender's, and should not be recorded against every member.
 	maxFailedInARow = 20
 )
@@ -41,6 +42,8 @@ type job[T any] struct {
 	text  []byte
 	tries int
 	due   time.Time
+	// offer numbers the latest try among all of the mailing's.
+	offer int64
 }
 
 // mailing is one call of Send.
@@ -51,8 +54,13 @@ type mailing[T any] struct {
 	// returns, with the job if it needs another try, and otherwise with nil.
 	offers, returns chan *job[T]
 
-	failedInARow, connected atomic.Int64
-	answered                atomic.Bool
+	failedInARow, connected, begun atomic.Int64
+	answered                       atomic.Bool
+
+	mu sync.Mutex
+	// lastTaken is the last address for which the server took a mail.
+	lastTaken string
+	doubted   []doubted[T]
 }
 
 // Send sends each mail, and calls done, from several goroutines, once it has gone
@@ -75,7 +83,10 @@ func Send[T any](ctx context.Context, s *Server, mails iter.Seq2[T, Mail], done 
 		defer finish()
 		return m.dispatch(running, mails)
 	})
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return m.settleDoubted()
 }
 
 // dispatch hands out mails that are due again, and otherwise new ones, until each has an outcome.
@@ -89,6 +100,7 @@ func (m *mailing[T]) dispatch(ctx context.Context, mails iter.Seq2[T, Mail]) err
 			ready, held = held[0], held[1:]
 		} else if ready == nil && len(held) < maxHeld {
 			if tag, mail, ok := next(); ok {
+				mail.To = withASCIIDomain(mail.To)
 				ready = &job[T]{tag: tag, to: mail.To, text: mail.encode(m.from, time.Now())}
 			}
 		}
@@ -131,11 +143,12 @@ func (m *mailing[T]) work(ctx context.Context) error {
 		if !wait.Sleep(ctx, m.limiter.Reserve().Delay()) {
 			return nil
 		}
+		j.offer = m.begun.Add(1)
 		at, failure := c.offer(ctx, j.to, j.text)
 		if failure != nil && ctx.Err() != nil {
 			return nil
 		}
-		again, err := m.settle(j, at, failure)
+		again, err := m.settle(ctx, c, j, at, failure)
 		if err != nil {
 			return err
 		}
@@ -160,13 +173,13 @@ func (m *mailing[T]) work(ctx context.Context) error {
 }
 
 // settle reports an offer's outcome, or returns the job if it needs another try.
-func (m *mailing[T]) settle(j *job[T], at stage, failure error) (*job[T], error) {
+func (m *mailing[T]) settle(ctx context.Context, c *connection, j *job[T], at stage, failure error) (*job[T], error) {
 	if at > opening || errors.As(failure, new(*textproto.Error)) {
 		m.answered.Store(true)
 	}
 	if failure == nil {
 		m.failedInARow.Store(0)
-		return nil, m.done(j.tag, nil)
+		return nil, errors.Join(m.done(j.tag, nil), m.noteTaken(j.to, j.offer))
 	}
 	outcome := &Failure{Reason: describe(failure)}
 	switch judge(failure, at) {
@@ -188,11 +201,12 @@ func (m *mailing[T]) settle(j *job[T], at stage, failure error) (*job[T], error)
 		}
 		outcome.Later = true
 	case refused:
+		return nil, m.weighRefusal(ctx, c, j, at, failure)
 	}
 	if err := m.done(j.tag, outcome); err != nil {
 		return nil, err
 	}
-	if isAboutSender(failure) && m.failedInARow.Add(1) == maxFailedInARow {
+	if !aboutMailbox(failure) && m.failedInARow.Add(1) == maxFailedInARow {
 		return nil, fmt.Errorf("the mail server %s took none of the last %d mails: %s", m.address, maxFailedInARow, outcome.Reason)
 	}
 	return nil, nil

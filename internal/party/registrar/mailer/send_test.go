@@ -206,3 +206,47 @@ func TestAMailsLastReplyMayTakeTenMinutes(t *testing.T) {
 		})
 	}
 }
+
+func TestALimitOnTheSenderCountsAgainstNoMember(t *testing.T) {
+	for _, command := range []string{"RCPT", ". "} {
+		for _, reply := range []string{"550 Nicht so viele", "550 5.7.1 no", "554 no"} {
+			// The limit is met in the middle of a pass, near its end, or before it.
+			for _, limit := range []int{9, 58, 0} {
+				s := &script{answer: func(s *script, _ int, line string) string {
+					return when(len(s.copies) >= limit && strings.HasPrefix(line, command), reply)
+				}}
+				server := must(New(Config{URL: s.start(t), From: "vote@example.org", Rate: 1e4, Connections: 1}))
+				err := Send(t.Context(), server, slices.All(some(60)), func(i int, f *Failure) error {
+					if f != nil && !f.Later {
+						t.Errorf("%q to %s after %d mails: member %d was given up", reply, command, limit, i)
+					}
+					return nil
+				})
+				if members, _ := s.received(); !errors.Is(err, ErrQuota) || members != limit {
+					t.Errorf("%q to %s after %d mails: %d got mail: %v", reply, command, limit, members, err)
+				}
+			}
+		}
+	}
+}
+
+func TestARunOfUnknownMailboxesDoesNotStopAMailing(t *testing.T) {
+	s := &script{answer: func(_ *script, _ int, line string) string {
+		return when(strings.HasPrefix(line, "RCPT TO:<m1") || strings.HasPrefix(line, "RCPT TO:<m2"), "550 no such user")
+	}}
+	failed, err := send(t, Config{URL: s.start(t), Connections: 1}, some(40)...)
+	if members, mails := s.received(); err != nil || len(failed) != 22 || members != 18 || mails != 18 {
+		t.Errorf("%d members got %d mails, and %d failed: %v", members, mails, len(failed), err)
+	}
+}
+
+func TestAnAccentedDomainNeedsNoExtension(t *testing.T) {
+	s := &script{answer: func(*script, int, string) string { return "" }}
+	server := must(New(Config{URL: s.start(t), From: "vote@café.example"}))
+	err := Send(t.Context(), server, slices.All([]Mail{{To: "ash@Bücher.example"}}), func(int, *Failure) error { return nil })
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err != nil || s.copies["<ash@xn--bcher-kva.example>"] != 1 || s.seen["MAIL FROM:<vote@xn--caf-dma.example>"] != 1 {
+		t.Errorf("the server saw %v: %v", s.seen, err)
+	}
+}

@@ -2,7 +2,6 @@ package members
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"unicode"
@@ -171,12 +170,11 @@ func (l *List) Describe(warnings int) string {
 	if len(ignored) > 0 {
 		fmt.Fprintf(&text, "Columns ignored: %s.\n", strings.Join(ignored, ", "))
 	}
-	if len(l.statuses) > 0 {
-		var counts []string
-		for _, status := range slices.Sorted(maps.Keys(l.statuses)) {
-			counts = append(counts, fmt.Sprintf("%.40q (%d)", status, l.statuses[status]))
-		}
-		fmt.Fprintf(&text, "Members with these statuses get a vote: %s.\n", strings.Join(counts, ", "))
+	if len(l.voting) > 0 {
+		fmt.Fprintf(&text, "Members with these statuses get a vote: %s.\n", l.voting)
+	}
+	if len(l.notVoting) > 0 {
+		fmt.Fprintf(&text, "Members with these statuses get no vote: %s.\n", l.notVoting)
 	}
 	for _, w := range l.Warnings[:min(warnings, len(l.Warnings))] {
 		fmt.Fprintf(&text, "warning: %s\n", w)
@@ -185,13 +183,4 @@ func (l *List) Describe(warnings int) string {
 		fmt.Fprintf(&text, "warning: and %d more, which 'hustings roll check' lists\n", more)
 	}
 	return text.String()
-}
-
-// countStatus counts a loaded member's status. Beyond the first few kinds, all count as one.
-func (l *List) countStatus(status string) {
-	const most = 30
-	if l.statuses[status] == 0 && len(l.statuses) >= most {
-		status = "…"
-	}
-	l.statuses[status]++
 }

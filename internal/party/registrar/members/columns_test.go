@@ -81,3 +81,16 @@ warning: line 5: column 8, "Other Email", holds email addresses that are not use
 		t.Errorf("got %+v", m)
 	}
 }
+
+func TestSkippingProblemsNeverGuessesWhoMayVote(t *testing.T) {
+	const text = "id,name,email,status,no email\n1,Ann,ann@example,Active,\n2,Bo,bo@example.org,Lapsed,\n3,Cy,cy@example.org,Active,perhaps\n"
+	l := readWith(t, text, Options{Lenient: true})
+	if l.Partial || len(l.Problems) != 1 || len(l.Warnings) != 2 || l.Len() != 2 || l.Rows[0].Member().Mailbox()+l.Rows[1].Member().Mailbox() != "" {
+		t.Errorf("got %q, %v, %v", l.Rows, l.Problems, l.Warnings)
+	}
+	for _, status := range []string{"Pending", "", "#N/A"} {
+		if l := readWith(t, text+"4,Di,di@example.org,"+status+",\n", Options{Lenient: true}); !l.Partial {
+			t.Errorf("the status %q can be skipped", status)
+		}
+	}
+}

@@ -19,6 +19,10 @@ type header struct {
 	fields map[Field][]int
 	// doubt says why the columns cannot be used as they are.
 	doubt error
+
+	options *Options
+	// stored holds a workbook's numbers and unsaved formulas, by line.
+	stored map[int][]storedCell
 }
 
 func (h *header) has(fields ...Field) bool {
@@ -43,7 +47,7 @@ func parseHeader(text string, separator rune, o *Options) *header {
 	if err != nil || len(cells) < 2 || len(cells) > maxColumns || strings.Contains(strings.Join(cells, ""), "\x00") {
 		return nil
 	}
-	h := &header{separator: separator, fields: map[Field][]int{}}
+	h := &header{separator: separator, fields: map[Field][]int{}, options: o}
 	for _, cell := range cells {
 		h.columns = append(h.columns, Column{Heading: oneLine(cell)})
 	}

@@ -1,7 +1,7 @@
 // Package members reads a member list as spreadsheets save it.
 //
-// Each row below the header that is not empty is either loaded once or named by
-// a Problem. Ids are text: 007 and 7 are two members. Two ids that differ only
+// Each row below the header that is not empty is either loaded once, named by a Problem,
+// or left out for a status that the options do not name. Ids are text: 007 and 7 are two members. Two ids that differ only
 // in case or spaces are one id, so the later row is refused.
 package members
 
@@ -38,6 +38,11 @@ func (m Member) Mailbox() string {
 		return ""
 	}
 	return m.Email
+}
+
+// Describe gives a member's name and addresses on one line, for a person to recognise them by.
+func (m Member) Describe() string {
+	return strings.Join(splitLines(m.Name+"\n"+m.Email+"\n"+m.Address), ", ")
 }
 
 // Row is a Member packed into one line of text, to save memory: the id, the name, the
@@ -138,7 +143,7 @@ type List struct {
 	Rows     []Row
 	Problems Problems
 	// Partial says that a problem concerns more than one row, so that nobody
-	// can tell how many members are missing.
+	// can tell which members are missing.
 	Partial bool
 	// Warnings tell of rows that were loaded, but that a person should look at.
 	Warnings []Problem
@@ -151,9 +156,12 @@ type List struct {
 	lines  []int32
 	index  map[Key]int32
 	// alike holds the latest row with each likeness, while the file is read.
-	alike    map[likeness]int32
-	strays   strayEmails
-	statuses map[string]int
+	alike  map[likeness]int32
+	strays strayEmails
+
+	voting, notVoting statuses
+	// noStatus is the first line whose status is empty.
+	noStatus int
 }
 
 // Weight is the number of votes that a list gives to a member of a class.

@@ -47,6 +47,11 @@ type Options struct {
 	Encoding encoding.Encoding
 	// Sheet is the sheet to read from a workbook that has several.
 	Sheet string
+	// Eligible, if not nil, names the statuses that may vote. Rows with any other are left out.
+	Eligible []string
+	// Lenient loads a member whose only fault is in how to reach them, with a warning
+	// and without the faulty cell. They then get a letter.
+	Lenient bool
 }
 
 // ReadFile is Read for the file at path.
@@ -62,28 +67,28 @@ func ReadFile(path string, o Options) (*List, error) {
 // Read reads a member list in CSV or .xlsx. It fails only if r does: whatever is
 // wrong with the content is among the list's problems.
 func Read(r io.Reader, o Options) (*List, error) {
-	l := &List{index: map[Key]int32{}, alike: map[likeness]int32{}, statuses: map[string]int{}, Weights: map[Weight]int{}}
+	l := &List{index: map[Key]int32{}, alike: map[likeness]int32{}, voting: statuses{}, notVoting: statuses{}, Weights: map[Weight]int{}}
 	defer func() { l.alike = nil }()
 	file := bufio.NewReader(r)
 	if magic, err := file.Peek(len(zipMagic)); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	} else if string(magic) != zipMagic {
-		return l.readCSV(file, &o)
+		return l.readCSV(file, nil, &o)
 	}
 	workbook, err := io.ReadAll(io.LimitReader(file, maxWorkbookSize+1))
 	if err != nil {
 		return nil, err
 	}
-	text, err := workbookText(workbook, o.Sheet)
+	sheet, err := readWorkbook(workbook, o.Sheet)
 	if err != nil {
 		l.spoil(1, "the workbook cannot be read: %v; or %s", err, saveAs)
 		return l, nil
 	}
 	o.Encoding = nil
-	return l.readCSV(bytes.NewReader(text), &o)
+	return l.readCSV(bytes.NewReader(sheet.text), sheet.stored, &o)
 }
 
-func (l *List) readCSV(r io.Reader, o *Options) (*List, error) {
+func (l *List) readCSV(r io.Reader, stored map[int][]storedCell, o *Options) (*List, error) {
 	decoder := unicode.BOMOverride(cmp.Or(o.Encoding, encoding.Nop).NewDecoder())
 	text := bufio.NewReaderSize(transform.NewReader(r, decoder), headSize)
 	head, err := text.Peek(headSize)
@@ -100,7 +105,7 @@ func (l *List) readCSV(r io.Reader, o *Options) (*List, error) {
 	if h == nil {
 		return l, nil
 	}
-	l.header, l.Columns = h, h.columns
+	l.header, l.Columns, h.stored = h, h.columns, stored
 	if _, err := text.Discard(len(strings.Join(lines[:h.above], ""))); err != nil {
 		return nil, err
 	}
@@ -108,9 +113,11 @@ func (l *List) readCSV(r io.Reader, o *Options) (*List, error) {
 		return nil, err
 	}
 	l.judgeStrayEmails()
+	l.judgeStatuses()
 	if l.Len() == 0 && len(l.Problems) == 0 {
-		l.spoil(h.above+1, "there are no members below the header")
+		l.spoil(h.above+1, "there are no members below the header who may vote")
 	}
+	slices.SortStableFunc(l.Problems, func(a, b Problem) int { return cmp.Compare(a.Line, b.Line) })
 	return l, nil
 }
 
@@ -150,6 +157,8 @@ type parsedRow struct {
 	// problem says why the row is refused, and hidesRows that other rows may be lost in it.
 	problem   error
 	hidesRows bool
+	// flaw says which cell a loaded row has lost.
+	flaw error
 
 	member     Member
 	packed     Row
@@ -223,25 +232,42 @@ func (h *header) parse(r *parsedRow) {
 	if r.strayEmail = -1; r.cells == nil {
 		return
 	}
-	switch r.member, r.problem = h.member(r.cells); {
+	if err := h.undress(r.cells, h.stored[r.line]); err != nil {
+		r.problem, r.hidesRows = err, true
+		return
+	}
+	r.member, r.flaw, r.problem = h.member(r.cells)
+	if r.problem == nil && r.flaw != nil && !h.options.Lenient {
+		r.problem = fmt.Errorf("%w: correct it, or give --skip-problems to keep the member without that cell", r.flaw)
+	}
+	_, r.hidesRows = errors.AsType[unclear](r.problem)
+	switch {
 	case h.repeats(r.cells):
-		r.problem = errors.New("the header is repeated here: delete this row")
+		r.problem, r.hidesRows = errors.New("the header is repeated here: delete this row"), false
 	case h.swallowsRows(r.cells):
 		r.problem, r.hidesRows = errors.New("a cell runs over several lines that look like other rows: look for a stray quotation mark"), true
 	case r.problem == nil:
 		r.packed, r.key, r.likenesses = r.member.Row(), KeyOf(r.member.ID), r.member.likenesses()
 	}
-	if r.member.Email == "" {
+	if r.member.Email == "" && r.flaw == nil {
 		r.strayEmail = h.strayEmail(r.cells)
 	}
 }
 
 func (l *List) addRow(r *parsedRow) {
-	if r.problem != nil {
+	switch {
+	case errors.Is(r.problem, errLeftOut):
+		l.notVoting.add(l.header.cell(r.cells, Status))
+	case r.problem != nil:
 		l.refuse(r.line, "%v", r.problem)
 		l.Partial = l.Partial || r.hidesRows
-	} else if l.add(r) {
-		l.noteRights(r.line, r.member, r.cells)
+		if status := l.header.cell(r.cells, Status); slices.Contains(departures, simplify(status)) {
+			l.notVoting.add(status)
+		}
+	case l.add(r):
+		if l.noteRights(r.line, r.member, r.cells); r.flaw != nil {
+			l.warn(r.line, "%v: member %q stays without that cell, and gets a letter if they have no email address left", r.flaw, r.member.ID)
+		}
 	}
 	if r.member.Email != "" {
 		l.strays.anyRead = true
@@ -249,16 +275,6 @@ func (l *List) addRow(r *parsedRow) {
 		if l.strays.rows++; l.strays.rows == 1 {
 			l.strays.line, l.strays.column = r.line, r.strayEmail
 		}
-	}
-}
-
-// noteRights keeps what a loaded row says of its member's right to vote.
-func (l *List) noteRights(line int, m Member, cells []string) {
-	if l.Has(Status) {
-		l.countStatus(l.header.cell(cells, Status))
-	}
-	if votes, ok := parseVotes(l.header.cell(cells, Votes)); ok && l.Weights[Weight{m.Class, votes}] == 0 {
-		l.Weights[Weight{m.Class, votes}] = line
 	}
 }
 
@@ -286,7 +302,6 @@ func (l *List) judgeStrayEmails() {
 	default:
 		l.spoil(s.line, `%s, but no column is headed "email": %s`, where, fix)
 	}
-	slices.SortStableFunc(l.Problems, func(a, b Problem) int { return cmp.Compare(a.Line, b.Line) })
 }
 
 // strayQuote returns the refused row for a misplaced quotation mark, which runs from line first to last.

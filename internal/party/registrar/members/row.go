@@ -1,12 +1,12 @@
 package members
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/mail"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"unicode"
 )
@@ -22,14 +22,11 @@ var (
 	// rounded is how a spreadsheet saves a long number whose digits it has lost.
 	rounded = regexp.MustCompile(`^\d([.,]\d+)?[eE]\+\d+$`)
 	// formulaErrors are what a spreadsheet saves for a formula that failed.
-	formulaErrors = []string{"#N/A", "#REF!", "#VALUE!", "#NAME?", "#DIV/0!", "#NUM!", "#NULL!"}
+	formulaErrors = []string{"#N/A", "#REF!", "#VALUE!", "#NAME?", "#DIV/0!", "#NUM!", "#NULL!", "#SPILL!", "#CALC!"}
 	totals        = []string{"total", "totals", "subtotal", "grandtotal", "sum", "count"}
 
 	yeses = []string{"yes", "y", "true", "t", "1", "x"}
 	noes  = []string{"no", "n", "false", "f", "0"}
-	// departures are the statuses that membership systems give to those who have no vote.
-	departures = strings.Fields("lapsed expired inactive resigned left former exmember expelled suspended terminated cancelled canceled " +
-		"deceased dead archived deleted removed ineligible noteligible nonmember nonvoting")
 )
 
 func cell(cells []string, i int) string {
@@ -64,9 +61,15 @@ func (h *header) swallowsRows(cells []string) bool {
 	})
 }
 
-// member reads a row that is not empty.
-func (h *header) member(cells []string) (Member, error) {
-	m := Member{
+// member reads a row that is not empty. flaw tells of a cell that it had to do without,
+// which bears on how to reach the member and not on their right to vote.
+func (h *header) member(cells []string) (m Member, flaw, err error) {
+	for i, text := range cells[:min(len(cells), len(h.columns))] {
+		if strings.HasPrefix(text, "#") && slices.Contains(formulaErrors, text) && slices.Contains([]Field{Name, FirstName, LastName, Address, Language}, h.columns[i].Field) {
+			cells[i], flaw = "", fmt.Errorf("%.40q is %s, which is a spreadsheet's error", h.columns[i].Heading, text)
+		}
+	}
+	m = Member{
 		ID: h.cell(cells, ID), Name: h.cell(cells, Name), Email: h.cell(cells, Email),
 		Class: oneLine(h.cell(cells, Class)), Language: oneLine(h.cell(cells, Language)),
 	}
@@ -82,7 +85,7 @@ func (h *header) member(cells []string) (Member, error) {
 		m.Name += "\n" + last // Beside a surname, "name" is the given name.
 	}
 	if i := strings.IndexFunc(m.Name, func(r rune) bool { return unicode.IsControl(r) && !unicode.IsSpace(r) }); i >= 0 {
-		return m, fmt.Errorf("the name holds the control character %U", []rune(m.Name[i:])[0])
+		flaw = fmt.Errorf("the name holds the control character %U", []rune(m.Name[i:])[0])
 	}
 	m.Name = oneLine(m.Name)
 	var address []string
@@ -92,41 +95,27 @@ func (h *header) member(cells []string) (Member, error) {
 	m.Address = strings.Join(address, "\n")
 
 	noEmail := simplify(h.cell(cells, NoEmail))
-	m.NoEmail = slices.Contains(yeses, noEmail)
-
+	if m.NoEmail = h.cell(cells, NoEmail) != "" && !slices.Contains(noes, noEmail); m.NoEmail && !slices.Contains(yeses, noEmail) {
+		flaw = h.refuseCell(cells, NoEmail, "write yes or no")
+	}
+	shifted := m.Email == "" && IsEmail(m.Name)
+	if m.Email != "" && !IsEmail(m.Email) {
+		m.Email, flaw = "", fmt.Errorf("%.80q is not one email address such as ann@example.org", m.Email)
+	}
 	switch width := len(h.columns); {
 	case len(cells) > width && slices.ContainsFunc(cells[width:], isFilled):
-		return m, fmt.Errorf("the row has %d cells and the header has %d: put quotes around a cell that holds %q", len(cells), width, h.separator)
-	case m.Email == "" && IsEmail(m.Name):
-		return m, errors.New("the name is an email address and the email cell is empty: the cells may have shifted")
-	case !m.NoEmail && h.cell(cells, NoEmail) != "" && !slices.Contains(noes, noEmail):
-		return m, h.refuseCell(cells, NoEmail, "write yes or no")
+		return m, flaw, fmt.Errorf("the row has %d cells and the header has %d: put quotes around a cell that holds %q", len(cells), width, h.separator)
+	case shifted:
+		return m, flaw, errors.New("the name is an email address and the email cell is empty: the cells may have shifted")
 	}
-	if err := m.check(); err != nil {
-		return m, err
+	if err = m.check(); m.ID != "" && m.Name+m.Email+m.Address == "" {
+		err = cmp.Or(flaw, err)
 	}
-	return m, h.checkRights(cells)
-}
-
-// checkRights refuses a row which says that its member has no vote, or more than
-// one. On the roll they would have exactly one.
-func (h *header) checkRights(cells []string) error {
-	if status := simplify(h.cell(cells, Status)); slices.Contains(noes, status) || slices.Contains(departures, status) {
-		return h.refuseCell(cells, Status, "if this member may not vote, delete the row or import with --skip-problems")
+	// A member who has no vote is left out whatever their other cells hold, but a row of totals has no status.
+	if status := h.checkStatus(cells); status != nil && (err == nil || !errors.As(status, new(unclear))) {
+		return m, flaw, status
 	}
-	votes := h.cell(cells, Votes)
-	if n, ok := parseVotes(votes); votes == "" || ok && (n == 1 || n > 1 && h.has(Class)) {
-		return nil
-	}
-	return h.refuseCell(cells, Votes, "a member has one vote, unless the election gives their class a weight")
-}
-
-func parseVotes(text string) (float64, bool) {
-	if text == "" {
-		return 0, false
-	}
-	votes, err := strconv.ParseFloat(text, 64)
-	return votes, err == nil
+	return m, flaw, cmp.Or(err, h.checkVotes(cells))
 }
 
 func (h *header) refuseCell(cells []string, f Field, advice string) error {
@@ -152,8 +141,6 @@ func (m Member) check() error {
 		return fmt.Errorf("the name or postal address is longer than %d bytes", maxText)
 	case len(m.Class) > maxID || len(m.Language) > maxID:
 		return fmt.Errorf("the class or language is longer than %d bytes", maxID)
-	case m.Email != "" && !IsEmail(m.Email):
-		return fmt.Errorf("%.80q is not one email address such as ann@example.org: correct it, or empty the cell to send a letter", m.Email)
 	}
 	return nil
 }

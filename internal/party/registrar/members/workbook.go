@@ -27,14 +27,24 @@ const (
 	zipMagic = "PK\x03\x04"
 )
 
-// workbookText returns a sheet as CSV with a line for each row, and with each
-// cell as the spreadsheet shows it.
-func workbookText(file []byte, sheet string) (text []byte, err error) {
+// sheet is one sheet of a workbook.
+type sheet struct {
+	// text is CSV with a line for each row, and with each cell as the spreadsheet shows it.
+	text   []byte
+	stored map[int][]storedCell
+}
+
+// readWorkbook reads the sheet with a name, or with no name, the only one that has rows.
+func readWorkbook(file []byte, name string) (chosen *sheet, err error) {
 	if len(file) > maxWorkbookSize {
 		return nil, fmt.Errorf("it is larger than %d MiB", maxWorkbookSize>>20)
 	}
 	limit := min(max(smallWorkbook, maxUnpacking*int64(len(file))), maxUnpackedSize)
-	if err := checkParts(file, limit); err != nil {
+	archive, err := zip.NewReader(bytes.NewReader(file), int64(len(file)))
+	if err != nil {
+		return nil, err
+	}
+	if err := checkParts(archive, limit); err != nil {
 		return nil, err
 	}
 	// With both limits the same, the library keeps members out of temporary files.
@@ -43,34 +53,31 @@ func workbookText(file []byte, sheet string) (text []byte, err error) {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, book.Close()) }()
-	if sheet != "" {
-		return sheetText(book, sheet, limit)
+	if name != "" {
+		return readSheet(archive, book, name, limit)
 	}
-	for _, name := range book.GetSheetList() {
-		if visible, err := book.GetSheetVisible(name); err != nil {
+	chosen = new(sheet)
+	for _, next := range book.GetSheetList() {
+		if visible, err := book.GetSheetVisible(next); err != nil {
 			return nil, err
 		} else if !visible {
 			continue
 		}
-		found, err := sheetText(book, name, limit)
-		if filled := len(bytes.TrimSpace(found)) > 0; text != nil && (filled || err != nil) {
-			return nil, fmt.Errorf("the sheets %.40q and %.40q both have rows: name one with --sheet", sheet, name)
+		found, err := readSheet(archive, book, next, limit)
+		if filled := err == nil && len(bytes.TrimSpace(found.text)) > 0; name != "" && (filled || err != nil) {
+			return nil, fmt.Errorf("the sheets %.40q and %.40q both have rows: name one with --sheet", name, next)
 		} else if err != nil {
 			return nil, err
 		} else if filled {
-			text, sheet = found, name
+			chosen, name = found, next
 		}
 	}
-	return text, nil
+	return chosen, nil
 }
 
 // checkParts reads each part of a workbook to its end. The library takes broken
 // XML for the end of a sheet, which would lose the members after it in silence.
-func checkParts(file []byte, limit int64) error {
-	archive, err := zip.NewReader(bytes.NewReader(file), int64(len(file)))
-	if err != nil {
-		return err
-	}
+func checkParts(archive *zip.Reader, limit int64) error {
 	if !slices.ContainsFunc(archive.File, func(part *zip.File) bool { return strings.HasSuffix(part.Name, "workbook.xml") }) {
 		return errors.New("it is not in the .xlsx format")
 	}
@@ -90,14 +97,19 @@ func checkParts(file []byte, limit int64) error {
 	return nil
 }
 
+func newXMLDecoder(r io.Reader) *xml.Decoder {
+	tokens := xml.NewDecoder(r)
+	tokens.CharsetReader = func(_ string, r io.Reader) (io.Reader, error) { return r, nil }
+	return tokens
+}
+
 func checkXML(part *zip.File) error {
 	r, err := part.Open()
 	if err != nil {
 		return err
 	}
 	defer r.Close()
-	tokens := xml.NewDecoder(r)
-	tokens.CharsetReader = func(_ string, r io.Reader) (io.Reader, error) { return r, nil }
+	tokens := newXMLDecoder(r)
 	for depth := 0; depth <= maxNesting; {
 		token, err := tokens.Token()
 		if errors.Is(err, io.EOF) {
@@ -119,8 +131,12 @@ func checkXML(part *zip.File) error {
 // address.
 var sameLine = strings.NewReplacer("\n", "\v", "\r", "\v")
 
-func sheetText(book *excelize.File, sheet string, limit int64) (_ []byte, err error) {
-	rows, err := book.Rows(sheet)
+func readSheet(archive *zip.Reader, book *excelize.File, name string, limit int64) (_ *sheet, err error) {
+	stored, err := storedCells(archive, book, name)
+	if err != nil {
+		return nil, err
+	}
+	rows, err := book.Rows(name)
 	if err != nil {
 		return nil, err
 	}
@@ -138,6 +154,11 @@ func sheetText(book *excelize.File, sheet string, limit int64) (_ []byte, err er
 		case hidden && len(cells) > 0:
 			return nil, fmt.Errorf("row %d is hidden or filtered out, so it is not clear whether that member may vote: show it or delete it", number)
 		}
+		for _, c := range stored[number] {
+			if c.value == unsaved && c.column < len(cells) {
+				cells[c.column] = unsaved // A row of such cells must not pass for an empty one.
+			}
+		}
 		for i, cell := range cells {
 			// Many cells can share one long text.
 			if limit -= int64(len(cell)) + 1; limit < 0 {
@@ -150,5 +171,5 @@ func sheetText(book *excelize.File, sheet string, limit int64) (_ []byte, err er
 		}
 	}
 	out.Flush()
-	return text.Bytes(), out.Error()
+	return &sheet{text.Bytes(), stored}, out.Error()
 }

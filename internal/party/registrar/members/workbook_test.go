@@ -106,3 +106,37 @@ func FuzzSheet(f *testing.F) {
 		}
 	})
 }
+
+func TestAWorkbooksCellsAreReadAsTheyAreStored(t *testing.T) {
+	formatted := func(cell, format string, value any) func(*excelize.File) error {
+		return func(b *excelize.File) error {
+			style, err := b.NewStyle(&excelize.Style{CustomNumFmt: &format})
+			return errors.Join(err, b.SetCellValue("Sheet1", cell, value), b.SetCellStyle("Sheet1", cell, cell, style),
+				b.SetSheetRow("Sheet1", "E3", &[]string{"Class", "Votes", "Notes"}))
+		}
+	}
+	cell := func(xml string) string {
+		return withSheetXML(t, func(sheet string) string {
+			return strings.Replace(sheet, `</row></sheetData>`, xml+`</row></sheetData>`, 1)
+		})
+	}
+	for name, c := range map[string]struct{ file, id, problem string }{
+		"a grouped id":        {file: workbook(t, formatted("A5", "#,##0", 12345)), id: "12345"},
+		"an id with decimals": {file: workbook(t, formatted("A5", "0.00", 12345)), id: "12345"},
+		"an id's exponent":    {file: workbook(t, formatted("A5", "0.00E+00", 417000000001)), id: "417000000001"},
+		"an id with letters":  {file: workbook(t, formatted("A5", `"M-"0000`, 17)), id: "M-0017"},
+		"a 16-digit id":       {file: workbook(t, formatted("A5", "0", 1234567890123456)), problem: "has rounded"},
+		"an id as a date":     {file: workbook(t, formatted("A5", "d-mmm", 45000)), problem: "stored as 45000"},
+		"half a vote":         {file: workbook(t, formatted("F5", "0", 0.5)), problem: `"Votes" is "0.5"`},
+		"grouped votes":       {file: workbook(t, formatted("F5", "#,##0", 2500)), id: "417000000001234"},
+		"an unsaved formula":  {file: cell(`<c r="C5"><f>B5</f><v/></c>`), problem: `"Email" is a formula with no saved value`},
+		"an empty result":     {file: cell(`<c r="C5" t="str"><f>""</f><v></v></c>`), id: "417000000001234"},
+		"a failed formula":    {file: cell(`<c r="D5" t="e"><f>X(1)</f><v>#NAME?</v></c>`), problem: "spreadsheet's error"},
+	} {
+		l := readWith(t, c.file, Options{})
+		if c.problem == "" && (l.Err() != nil || l.Rows[1].ID() != c.id) ||
+			c.problem != "" && (l.Len() != 1 || l.Problems[0].Line != 5 || !strings.Contains(l.Problems[0].Message, c.problem)) {
+			t.Errorf("%s: got %q, %v", name, l.Rows, l.Err())
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package mailer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+)
+
+// A server words a refusal of the sender, such as an hourly limit, as it likes, and often
+// as it words an unknown mailbox. So a refusal counts against a member only once something
+// shows that the server still takes this sender's mail.
+
+// maxDoubted is the run of such refusals that ends a mailing.
+const maxDoubted = 5
+
+// doubted is a refusal that may be about the sender.
+type doubted[T any] struct {
+	tag T
+	*Failure
+	// begun is the number of offers that had been begun when it came.
+	begun int64
+}
+
+// weighRefusal reports a refusal, or keeps it until the next mails show whom it is about.
+func (m *mailing[T]) weighRefusal(ctx context.Context, c *connection, j *job[T], at stage, failure error) error {
+	outcome := &Failure{Reason: describe(failure)}
+	m.mu.Lock()
+	good := m.lastTaken
+	m.mu.Unlock()
+	// A status code for a mailbox is believed, unless a good address gets the same treatment.
+	personal := aboutMailbox(failure)
+	if at == sending && !errors.Is(failure, errNoUTF8) && good != j.to && (good != "" || !personal) {
+		switch controlAt, control := c.offer(ctx, cmp.Or(good, m.from.Address), nil); {
+		case control == nil:
+			// A server that will not relay still takes mail for the sender's own domain.
+			personal = personal || good != ""
+		case good != "" && judge(control, controlAt) == refused:
+			return m.stopForSender(doubted[T]{tag: j.tag, Failure: outcome})
+		default:
+			outcome.Later = !personal
+		}
+	}
+	if personal {
+		return m.done(j.tag, outcome)
+	}
+	m.mu.Lock()
+	m.doubted = append(m.doubted, doubted[T]{j.tag, outcome, m.begun.Load()})
+	run := len(m.doubted)
+	m.mu.Unlock()
+	if run >= maxDoubted {
+		return m.stopForSender()
+	}
+	return nil
+}
+
+// noteTaken counts against their members the refusals that came before the offer of a mail which was taken.
+func (m *mailing[T]) noteTaken(to string, offer int64) (err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for m.lastTaken = to; len(m.doubted) > 0 && m.doubted[0].begun < offer; m.doubted = m.doubted[1:] {
+		err = errors.Join(err, m.done(m.doubted[0].tag, m.doubted[0].Failure))
+	}
+	return err
+}
+
+// stopForSender leaves the doubted mails for later, and returns the error that ends the mailing.
+func (m *mailing[T]) stopForSender(more ...doubted[T]) (err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	run := append(m.doubted, more...)
+	for i, d := range run {
+		if i == 0 {
+			err = fmt.Errorf("%w: %s refuses one address after another, and says %s", ErrQuota, m.address, run[len(run)-1].Reason)
+		}
+		d.Later = true
+		err = errors.Join(err, m.done(d.tag, d.Failure))
+	}
+	m.doubted = nil
+	return err
+}
+
+// settleDoubted ends a mailing. One last refusal is likely to be the member's, and several are not.
+func (m *mailing[T]) settleDoubted() error {
+	if len(m.doubted) == 1 {
+		return m.done(m.doubted[0].tag, m.doubted[0].Failure)
+	}
+	return m.stopForSender()
+}

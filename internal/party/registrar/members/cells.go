@@ -1,0 +1,152 @@
+package members
+
+import (
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/xuri/excelize/v2"
+)
+
+// A workbook shows a number rounded and dressed by its format, and shows nothing for a formula
+// whose value was never saved. This file reads what such cells really hold.
+
+// unsaved stands for a formula that has no saved value.
+const unsaved = "=(no saved value)"
+
+// exactDigits is the number of digits that a spreadsheet keeps.
+const exactDigits = 15
+
+// storedCell is what a cell holds: a number, or unsaved.
+type storedCell struct {
+	column int
+	value  string
+}
+
+// storedCells returns the numbers and unsaved formulas of a sheet, by row.
+func storedCells(archive fs.FS, book *excelize.File, sheet string) (map[int][]storedCell, error) {
+	part, err := openSheet(archive, book, sheet)
+	if err != nil {
+		return nil, err
+	}
+	defer part.Close()
+	// Programs that cannot calculate save 0 for each formula, and ask for a calculation on loading.
+	calculation := book.WorkBook.CalcPr
+	uncalculated := calculation != nil && calculation.FullCalcOnLoad != nil && *calculation.FullCalcOnLoad
+	cells, tokens := map[int][]storedCell{}, newXMLDecoder(part)
+	for number := 0; ; {
+		token, err := tokens.Token()
+		if errors.Is(err, io.EOF) {
+			return cells, nil
+		} else if err != nil {
+			return nil, err
+		}
+		start, ok := token.(xml.StartElement)
+		if !ok || start.Name.Local != "row" {
+			continue
+		}
+		var row struct {
+			Number int `xml:"r,attr"`
+			Cells  []struct {
+				Name    string    `xml:"r,attr"`
+				Type    string    `xml:"t,attr"`
+				Formula *struct{} `xml:"f"`
+				Value   string    `xml:"v"`
+			} `xml:"c"`
+		}
+		row.Number = number + 1
+		if err := tokens.DecodeElement(&row, &start); err != nil {
+			return nil, err
+		}
+		number = row.Number
+		column := 0
+		for _, c := range row.Cells {
+			if column++; c.Name != "" {
+				if column, _, err = excelize.CellNameToCoordinates(c.Name); err != nil {
+					return nil, err
+				}
+			}
+			isNumber := c.Type == "" || c.Type == "n"
+			switch {
+			case c.Formula != nil && (c.Value == "" && c.Type != "str" || c.Value == "0" && isNumber && uncalculated):
+				cells[number] = append(cells[number], storedCell{column - 1, unsaved})
+			case isNumber && c.Value != "":
+				cells[number] = append(cells[number], storedCell{column - 1, c.Value})
+			}
+		}
+	}
+}
+
+// openSheet opens the part of a workbook that holds a sheet.
+func openSheet(archive fs.FS, book *excelize.File, sheet string) (fs.File, error) {
+	data, err := fs.ReadFile(archive, "xl/_rels/workbook.xml.rels")
+	if err != nil {
+		return nil, err
+	}
+	var parts struct {
+		Relationship []struct {
+			ID     string `xml:"Id,attr"`
+			Target string `xml:"Target,attr"`
+		}
+	}
+	if err := xml.Unmarshal(data, &parts); err != nil {
+		return nil, err
+	}
+	for _, listed := range book.WorkBook.Sheets.Sheet {
+		for _, part := range parts.Relationship {
+			if strings.EqualFold(listed.Name, sheet) && part.ID == listed.ID {
+				if !path.IsAbs(part.Target) {
+					part.Target = path.Join("/xl", part.Target)
+				}
+				return archive.Open(part.Target[1:])
+			}
+		}
+	}
+	return nil, fmt.Errorf("it has no sheet %.40q", sheet)
+}
+
+var (
+	// dressedNumber is a number with separators, decimals or an exponent.
+	dressedNumber = regexp.MustCompile(`^-?[\d,.]+([eE]\+\d+)?$`)
+	notDigit      = regexp.MustCompile(`\D`)
+)
+
+// undress gives the id and the votes of a workbook's row their stored values, where the shown ones differ.
+func (h *header) undress(cells []string, stored []storedCell) error {
+	for _, c := range stored {
+		if c.column >= min(len(h.columns), len(cells)) || h.columns[c.column].Field == "" {
+			continue
+		}
+		column, shown := h.columns[c.column], trim(cells[c.column])
+		if c.value == unsaved {
+			return fmt.Errorf("%.40q is a formula with no saved value: open the workbook in a spreadsheet program, let it calculate, and save it", column.Heading)
+		}
+		if column.Field != ID && column.Field != Votes {
+			continue
+		}
+		number, err := strconv.ParseFloat(c.value, 64)
+		if err != nil {
+			return fmt.Errorf("%.40q is damaged: %w", column.Heading, err)
+		}
+		exact, digits := strconv.FormatFloat(number, 'f', -1, 64), notDigit.ReplaceAllString(shown, "")
+		switch {
+		case column.Field == Votes:
+			cells[c.column] = exact
+		case len(notDigit.ReplaceAllString(exact, "")) > exactDigits:
+			return fmt.Errorf("the id %.40s is a number of more than %d digits, which a spreadsheet has rounded: format the column as text and export it again", exact, exactDigits)
+		case strings.HasSuffix(digits, exact) && !strings.ContainsAny(shown, ",.%"):
+			// The format adds zeros or letters, which are part of the id as members know it.
+		case dressedNumber.MatchString(shown):
+			cells[c.column] = exact
+		default:
+			return fmt.Errorf("the id is shown as %.40q and stored as %.40s: format the column as text and export it again", shown, exact)
+		}
+	}
+	return nil
+}

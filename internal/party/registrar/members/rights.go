@@ -1,0 +1,119 @@
+package members
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// The statuses that plainly mean a vote, and those that plainly mean none, as simplify spells them.
+var (
+	goodStatuses = slices.Concat(yeses, strings.Fields("active activemember current currentmember member full fullmember life lifemember lifetime "+
+		"paid paidup renewed financial goodstanding ingoodstanding eligible voting votingmember"))
+	departures = slices.Concat(noes, strings.Fields("lapsed expired inactive resigned left former exmember expelled suspended terminated cancelled canceled "+
+		"deceased dead archived deleted removed ineligible noteligible nonmember nonvoting"))
+)
+
+const nameStatuses = `name every status that may vote, as in --eligible Active --eligible Life`
+
+// errLeftOut marks a row whose status is not among Options.Eligible. That is no problem.
+var errLeftOut = errors.New("left out")
+
+// unclear is a problem after which nobody can tell who may vote, so it cannot be skipped.
+type unclear struct{ error }
+
+// checkStatus refuses a row unless its status is known to mean a vote. judgeStatuses deals with empty ones.
+func (h *header) checkStatus(cells []string) error {
+	written := h.cell(cells, Status)
+	switch status := simplify(written); {
+	case slices.Contains(formulaErrors, written):
+		return unclear{h.refuseCell(cells, Status, "mend the formula")}
+	case h.options.Eligible != nil && h.has(Status):
+		if !slices.ContainsFunc(h.options.Eligible, func(named string) bool { return strings.EqualFold(trim(named), written) }) {
+			return errLeftOut
+		}
+	case slices.Contains(departures, status):
+		return h.refuseCell(cells, Status, "to leave such members out, "+nameStatuses)
+	case written != "" && !slices.Contains(goodStatuses, status):
+		return unclear{h.refuseCell(cells, Status, "it is not clear whether this member may vote, so "+nameStatuses)}
+	}
+	return nil
+}
+
+// checkVotes refuses a row which gives its member other than one vote, unless their class may explain that.
+func (h *header) checkVotes(cells []string) error {
+	written := h.cell(cells, Votes)
+	switch n, ok := parseVotes(written); {
+	case written == "" || ok && (n == 1 || n > 1 && h.has(Class)):
+		return nil
+	case !ok:
+		return unclear{h.refuseCell(cells, Votes, "write a plain number, such as 2500")}
+	}
+	return h.refuseCell(cells, Votes, "a member has one vote, unless the election gives their class a weight")
+}
+
+func parseVotes(text string) (float64, bool) {
+	if text == "" {
+		return 0, false
+	}
+	votes, err := strconv.ParseFloat(text, 64)
+	return votes, err == nil
+}
+
+// noteRights keeps what a loaded row says of its member's right to vote.
+func (l *List) noteRights(line int, m Member, cells []string) {
+	if l.Has(Status) {
+		status := l.header.cell(cells, Status)
+		if l.voting.add(status); status == "" && l.noStatus == 0 {
+			l.noStatus = line
+		}
+	}
+	if votes, ok := parseVotes(l.header.cell(cells, Votes)); ok && l.Weights[Weight{m.Class, votes}] == 0 {
+		l.Weights[Weight{m.Class, votes}] = line
+	}
+}
+
+// judgeStatuses looks at the status column as a whole.
+func (l *List) judgeStatuses() {
+	h := l.header
+	if h.options.Eligible == nil {
+		// A column that is empty throughout says nothing. Otherwise an empty cell may well mean no.
+		if l.noStatus != 0 && (len(l.voting) > 1 || len(l.notVoting) > 0) {
+			l.spoil(l.noStatus, `%.40q is empty here, so it is not clear whether this member may vote: %s, and --eligible "" for an empty one`,
+				h.columns[h.column(Status)].Heading, nameStatuses)
+		}
+		return
+	}
+	if !h.has(Status) {
+		l.spoil(h.above+1, "--eligible needs a status column, and none was found among the headings %s: %s", h.listHeadings(), nameIt(Status))
+		return
+	}
+	for _, named := range h.options.Eligible {
+		if !slices.ContainsFunc(slices.Collect(maps.Keys(l.voting)), func(status string) bool { return strings.EqualFold(trim(named), status) }) {
+			l.warn(h.above+1, "no member has the status %.40q, which --eligible names", named)
+		}
+	}
+}
+
+// statuses counts members by their status.
+type statuses map[string]int
+
+// add counts a member. Beyond the first few kinds, all count as one.
+func (s statuses) add(status string) {
+	const most = 30
+	if s[status] == 0 && len(s) >= most {
+		status = "…"
+	}
+	s[status]++
+}
+
+func (s statuses) String() string {
+	var counts []string
+	for _, status := range slices.Sorted(maps.Keys(s)) {
+		counts = append(counts, fmt.Sprintf("%.40q (%d)", status, s[status]))
+	}
+	return strings.Join(counts, ", ")
+}
