@@ -7,7 +7,7 @@ GOLANGCI := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 PEBBLE := github.com/letsencrypt/pebble/v2/cmd/...@v2.10.3
 WEB_PACKAGES := web/node_modules/.package-lock.json
 
-.PHONY: upgrade postfix every-path emulated race fuzz second-check pages browser build demo test lint install release clean
+.PHONY: postfix every-path emulated race fuzz second-check pages browser build demo test lint install release clean
 
 build: pages
 	$(TUNED) go build -trimpath -ldflags='$(STAMP)' -o bin/ $(PROGRAMS)
@@ -47,13 +47,6 @@ emulated: build
 	$(ARM64) go test -exec qemu-aarch64 -run 'OnProductionGroups|WideBallots' ./audit ./internal/party/mixer
 	$(ARM64) go build -o bin/hustings-arm64 ./cmd/hustings
 	rm -rf bin/emulated && bin/hustings demo --dir bin/emulated && qemu-aarch64 bin/hustings-arm64 verify bin/emulated/record
-
-# Upgrades a running poll from the first release, one node at a time. It takes about five minutes.
-upgrade: build
-	rm -rf bin/upgrade && mkdir -p bin/upgrade/first
-	git archive 4b5525e | tar -xC bin/upgrade/first && $(MAKE) -C bin/upgrade/first build
-	packaging/rehearse-upgrade.sh bin/upgrade/first/bin/hustings bin/hustings bin/upgrade/run
-	rm -rf bin/upgrade
 
 # Fuzzes each target in turn, for FUZZTIME.
 fuzz:

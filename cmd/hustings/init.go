@@ -12,6 +12,7 @@ import (
 
 	"hustings/cmd/cli"
 	"hustings/internal/party/officer"
+	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
 )
@@ -47,7 +48,7 @@ func newPreviewCommand() *cobra.Command {
 		Short: "Show the ballot, the times and the parties of an election file or a manifest",
 		Args:  cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if files.Manifest = fileArgument(args); filepath.Ext(files.Manifest) == ".json" {
+			if files.Manifest = fileArgument(args); filepath.Ext(files.Manifest) == ".json" || filepath.Base(files.Manifest) == record.ManifestFile {
 				e, err := files.Election()
 				if err != nil {
 					return err

@@ -39,15 +39,17 @@ for (const file of ["checker", "custodians", "v2/checker", "v2/custodians", "v2/
   }
 }
 
-test("both checkers verify the records that the first release left", async (t) => {
-  const folder = writeFolder(t, new Map());
-  await run("tar", "-xzf", "cmd/hustings/testdata/version1/polls.tar.gz", "-C", folder);
-  for (const name of ["plain", "cheat", "custodians"]) {
-    const record = join(folder, "records", name);
-    const second = () => checkRecord([folderSource(record)], { allowInsecure: true });
-    assert.equal((await agree(record, second, "--allow-insecure")).verdict, "verified", name);
-  }
-});
+for (const version of [1, 2]) {
+  test(`both checkers verify the records that the release of version ${version} left`, async (t) => {
+    const folder = writeFolder(t, new Map());
+    await run("tar", "-xzf", `cmd/hustings/testdata/released/version${version}.tar.gz`, "-C", folder);
+    for (const name of ["plain", "cheat", "custodians", "classes"].slice(0, 2 + version)) {
+      const record = join(folder, "records", name);
+      const second = () => checkRecord([folderSource(record)], { allowInsecure: true });
+      assert.equal((await agree(record, second, "--allow-insecure")).verdict, "verified", name);
+    }
+  });
+}
 
 const { good, cases } = recordVectors("checker");
 

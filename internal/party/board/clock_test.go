@@ -65,12 +65,14 @@ func TestClocksThatWerePutRightDoNotHoldThePollOpen(t *testing.T) {
 				c.start(i)
 				c.audit()
 			}
-			c.setClocks(time.Hour, c.all()...)
 			var coming sync.WaitGroup
 			defer coming.Wait()
 			for _, v := range voters {
 				if c.at(3).state.Summary().Phase > election.Voting {
 					return
+				}
+				if c.at(3).state.Summary().Claims > 1 {
+					c.setClocks(time.Hour, c.all()...)
 				}
 				coming.Go(func() { _, _ = c.submitTo(3, patience, v.claim) }) // Only its effect on the timetable matters.
 				time.Sleep(quietTime / 5)

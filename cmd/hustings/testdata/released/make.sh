@@ -1,15 +1,18 @@
 #!/bin/bash
-# Makes polls.tar.gz with a build of commit 4b5525e, the last that made elections of version 1:
+# Makes versionN.tar.gz with the last release that made elections of version N:
 #
-#	./make.sh /path/to/that/hustings
+#	./make.sh 1 /path/to/a/build/of/4b5525e
+#	./make.sh 2 /path/to/a/build/of/5cb1a39
 #
 # The archive holds:
-#	voting/    a poll that was killed with two ballots saved and a third credential claimed
-#	mixing/    the same poll, killed after the close with only the first mixer's shuffle done
-#	records/   finished records: plain, custodians (who stood in for a mixer) and cheat
+#	voting/      a poll that was killed with two ballots saved and a third credential claimed
+#	mixing/      the same poll, killed after the close with only the first mixer's shuffle done
+#	decrypting/  from version 2, the same with every shuffle done, and only the last mixer's decryption
+#	records/     finished records: plain, custodians (who stood in for a mixer) and cheat, and from version 2, classes
+# From version 2, the poll also has a correction, a reissued code and a member who was added after the opening.
 # The keys in it protect nothing. The poll closes by hand, so it never goes out of date.
 set -euo pipefail
-program=$(realpath "$1") archive=$(realpath "$(dirname "$0")")/polls.tar.gz work=$(mktemp -d)
+version=$1 program=$(realpath "$2") archive=$(realpath "$(dirname "$0")")/version$1.tar.gz work=$(mktemp -d)
 hustings() { "$program" "$@"; }
 pids=()
 crash() { { kill -9 "${pids[@]}" && wait "${pids[@]}"; } 2>/dev/null || true; pids=(); }
@@ -57,6 +60,14 @@ vote 1 --mark board=1,2 --mark rules=for
 vote 2 --mark board=3,1 --mark rules=against
 vote 3 --claim-only
 cp voter-1/*/*/receipt receipt.txt
+if ((version >= 2)); then
+	hustings officer correct board 3 --statement 'Keeps bees.' --keys officer-1/keys
+	hustings roll reissue 6 "${registrar[@]}"
+	echo '7,Member 7,member7@members.example' >>members.csv
+	hustings roll import members.csv --update "${registrar[@]}"
+	hustings roll publish "${registrar[@]}"
+	hustings officer amend --add 1 --keys officer-1/keys
+fi
 crash
 
 cp -r "$work/voting" "$work/mixing" && cd "$work/mixing"
@@ -65,6 +76,16 @@ hustings officer stop --keys officer-1/keys
 until [[ -n $(find mixer-1/data -newer receipt.txt -type f) ]] && hustings status 2>&1 | grep -q 'mixer:2'; do sleep 0.2; done
 sleep 1.5
 crash
+
+if ((version >= 2)); then
+	cp -r "$work/mixing" "$work/decrypting" && cd "$work/decrypting"
+	start "${servers[@]}" mixer-{1,2}
+	await 'mixer:2 .* shuffled'
+	kill -9 "${pids[@]: -2}"
+	start mixer-3
+	await 'mixer:3 .* decrypted'
+	crash
+fi
 
 cp -r "$work/mixing" "$work/plain" && cd "$work/plain"
 start "${servers[@]}" mixer-{1,2,3}
@@ -93,7 +114,16 @@ cat >cheat.json <<END
 END
 hustings rehearse cheat.json --dir cheat --replicas 3 --issuers 3 --intakes 1 --mixers 3
 cp -r cheat/record records/cheat
+if ((version >= 2)); then
+	cat >classes.json <<END
+{"name": "classes", "seed": 1, "members": 20, "arrivals": [{"seconds": 1, "per_second": 16}],
+ "classes": [{"id": "north", "share": 0.5, "weight": 3}, {"id": "south", "share": 0.5}],
+ "contests": [{"id": "board", "rule": "scottish-stv", "seats": 2, "candidates": 4, "mean_marks": 2, "classes": ["north"]}, {"id": "rules", "rule": "motion"}]}
+END
+	hustings rehearse classes.json --dir classes --replicas 3 --issuers 3 --intakes 1 --mixers 3
+	cp -r classes/record records/classes
+fi
 for record in records/*; do hustings verify "$record" --json >"$record.json"; done
 cp voting/board-1/data/page.html page.html
-for copy in {voting,mixing}/board-*/data/page.html; do ln -f page.html "$copy"; done # The archive then holds it once.
-tar --owner 0 --group 0 --numeric-owner --sort name -czf "$archive" voting mixing records
+for copy in */board-*/data/page.html; do ln -f page.html "$copy"; done # The archive then holds it once.
+tar --owner 0 --group 0 --numeric-owner --sort name -czf "$archive" voting mixing $(ls -d decrypting 2>/dev/null) records
