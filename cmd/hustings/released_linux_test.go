@@ -182,7 +182,7 @@ func (w release) finishVoting() {
 			p.Errorf("member 6 voted with a code that was replaced:\n%s", out)
 		}
 		p.run("poll", "hustings roll export --member 6 --member 7 --out codes"+registrar)
-		for i, code := range strings.Fields(p.run("poll", "grep -ohE '([0-9A-Z]{4}-){7}[0-9A-Z]{4}' codes/*.csv | sort -u")) {
+		for i, code := range strings.Fields(p.run("poll", "grep -ohE '0000(-[0-9A-Z]{4}){7}' codes/*.csv | sort -u")) {
 			p.run("poll", fmt.Sprintf("hustings vote --manifest manifest.json --network network.json --dir new-%d --yes --claim-only --code %s", i, code))
 		}
 		p.contains(p.run("poll", "hustings status"), "7 members, 6 claims, 4 ballots")
