@@ -38,3 +38,18 @@ A ballot costs about 72 µs with AVX-512. The log is 64% of that, and applying i
 On a Zen 3, which has only AVX2, 800,000 ballots took 143 s on one vCPU, 20.3 s on 8 and 10.4 s on 32. Those 32 seem to share cores: the same work took 1.57 times
 the processor time, so 20 times was the most that they could show. They were busy for two thirds of the run. Most of the idle time lies between the
 shuffles' checks, each of which at this size is a single wave of 32 tasks.
+
+## Version 3: roots in the entries
+
+A profile of a cold check of 500,000 ballots, on 8 busy cores, gave 98 µs a ballot. BLS12-381's four square roots took 26, its digit sums 11, the isogeny 3,
+the voters' proofs 13, and the mix 25. Pairs save only about 4 of those, and the aim was a quarter.
+
+| option | gain | cost | taken |
+| --- | --- | --- | --- |
+| Apply the isogeny to a batch's 40 digit sums, not to each hash | 3 µs | none | yes |
+| Put *y* beside the point in each claim and ballot | 13 µs, and more without AVX-512 | 96 bytes a voter in the log | yes |
+| Hash with one map, not two | 7 µs | The hash is no longer the standard's random oracle, and needs an argument of our own. | no |
+| Log only a hash of the blinded message | 11 µs, and 16 bytes less | The board could no longer refuse a bad point, so a faulty device would waste its slot. | no |
+| Leave the blinded message's check to the issuers | 11 µs | It skips a check. | no |
+
+The first two are measured, together with pairs, in [the cold check's figures](../docs/performance.md). The others are counted from the profile.

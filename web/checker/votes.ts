@@ -1,7 +1,7 @@
 /** The cryptography of claims and ballots (L16 to L20), which is checked for many of one class at a time. */
 import { ballotContexts, claimContexts } from "../protocol/ballot.ts";
 import { firstFalseEquation, firstFalseSignature, type Equation, type Signed } from "../protocol/batch.ts";
-import { join } from "../protocol/bytes.ts";
+import { hex, join } from "../protocol/bytes.ts";
 import { byBox } from "../protocol/classes.ts";
 import { credentialMessage } from "../protocol/credential.ts";
 import { parseEntry, type Entry } from "../protocol/entry.ts";
@@ -52,10 +52,16 @@ export function firstFalseVote(election: Election, batch: Votes): FalseVote | un
   const signatures: (Signed & FalseVote)[] = [];
   const unproved = "K3: the proof of knowledge does not hold";
 
-  function readClaim({ slot, versions, blinded, proof }: Entry<"claim">, { index, codeKeys }: Vote): void {
+  function readPoint(encoded: Uint8Array, root: Uint8Array | undefined, check: string) {
+    const point = required(decodeProper(g1, encoded), check, "it holds something that is not a point of G1");
+    demand(!root || hex(root) === hex(suite.rootOf(point)), check, "the root is not its point's");
+    return point;
+  }
+
+  function readClaim({ slot, versions, blinded, root, proof }: Entry<"claim">, { index, codeKeys }: Vote): void {
     const { terms } = within("L16", () => readProof(group, claimContext(slot, versions, blinded), codeKeys, proof));
     proofs.push({ index, check: "L16", message: unproved, terms });
-    demand(decodeProper(g1, blinded), "L17", "the blinded credential is not a point of G1");
+    readPoint(blinded, root, "L17");
   }
 
   function readBallot(entry: Entry<"ballot">, { index }: Vote): void {
@@ -65,7 +71,7 @@ export function firstFalseVote(election: Election, batch: Votes): FalseVote | un
     const publics = join([...rows.map((row) => row.subarray(0, 32)), credential]);
     const { terms } = within("L19", () => readProof(group, ballotContext(ciphertext), publics, proof));
     proofs.push({ index, check: "L19", message: unproved, terms });
-    const signature = required(decodeProper(g1, entry.signature), "L20", "the signature is not a point of G1");
+    const signature = readPoint(entry.signature, entry.root, "L20");
     const signed = { signature, signed: credentialMessage(election, credential) };
     signatures.push({ index, check: "L20", message: "the issuers did not sign this credential", ...signed });
   }

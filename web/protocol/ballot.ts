@@ -3,7 +3,7 @@ import { join, uint } from "./bytes.ts";
 import type { Code } from "./code.ts";
 import { encrypt } from "./elgamal.ts";
 import { kindNumber } from "./entry.ts";
-import { encodeAll } from "./group.ts";
+import { decodeAllProper, encodeAll } from "./group.ts";
 import type { JointKeys } from "./keys.ts";
 import { at } from "./lists.ts";
 import type { Election } from "./manifest.ts";
@@ -37,6 +37,12 @@ function head(kind: "claim" | "ballot", { manifest }: Election, keys: JointKeys)
   return Uint8Array.of(kindNumber(kind), ...(manifest.version === 1 ? [] : [keys.class]));
 }
 
+/** Returns a point of G1 as an entry holds it: from version 3 on, with its root. */
+function withRoot({ manifest, suite }: Election, encoded: Uint8Array): Uint8Array {
+  if (manifest.version < 3) return encoded;
+  return join([encoded, suite.rootOf(at(decodeAllProper(suite.g1, encoded, 1, "B1"), 0))]);
+}
+
 /** Makes a claim entry. It throws a RangeError unless it has one code from each registrar, all of one member. */
 export function makeClaim(
   election: Election,
@@ -53,7 +59,7 @@ export function makeClaim(
   const versions = Uint8Array.from(ordered, (code) => code.version);
   const secrets = ordered.map((code) => code.secret);
   const proof = prove(election.suite.group, claimContexts(election, keys)(slot, versions, blinded), secrets);
-  return join([head("claim", election, keys), uint(4, slot), versions, blinded, proof]);
+  return join([head("claim", election, keys), uint(4, slot), versions, withRoot(election, blinded), proof]);
 }
 
 /** A ballot's ciphertexts, and the randomness of each. */
@@ -91,5 +97,5 @@ export function makeBallot(election: Election, keys: JointKeys, parts: BallotPar
   const { ciphertext, r, credentialSecret, signature } = parts;
   const proof = prove(group, ballotContexts(election, keys)(ciphertext), [...r, credentialSecret]);
   const credential = group.base.multiply(credentialSecret).toBytes();
-  return join([head("ballot", election, keys), credential, signature, ciphertext, proof]);
+  return join([head("ballot", election, keys), credential, withRoot(election, signature), ciphertext, proof]);
 }

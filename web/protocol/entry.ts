@@ -39,6 +39,11 @@ class Fields extends Cursor {
     return index;
   }
 
+  /** Reads the root of a point of G1. Versions 1 and 2 leave it out. */
+  root(): Uint8Array | undefined {
+    return this.election.manifest.version < 3 ? undefined : this.take(48);
+  }
+
   /** Reads the index of a box. Version 1 leaves it out. */
   box(): number {
     const index = this.extended ? this.uint(2) : 0;
@@ -97,14 +102,15 @@ function claim(f: Fields) {
     slot: f.uint(4),
     versions: f.take(f.election.cards.registrar.length),
     blinded: f.take(48),
+    root: f.root(),
     proof: f.take(64),
   };
 }
 
 function ballot(f: Fields) {
   const { index, elements } = at(f.election.classes, f.class());
-  const [credential, signature] = [f.take(32), f.take(48)];
-  return { class: index, credential, signature, ciphertext: f.take(32 * elements), proof: f.take(64) };
+  const [credential, signature, root] = [f.take(32), f.take(48), f.root()];
+  return { class: index, credential, signature, root, ciphertext: f.take(32 * elements), proof: f.take(64) };
 }
 
 function escrow(f: Fields) {

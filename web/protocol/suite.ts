@@ -19,6 +19,8 @@ export interface Suite {
   readonly g1: Group;
   readonly g2: Group;
   hashToG1(message: Uint8Array): Point;
+  /** Returns the root of a point of G1, which a claim or ballot holds beside the point. */
+  rootOf(point: Point): Uint8Array;
   /** Tells whether e(signature, G₂) = e(message, key), for a key other than the identity. */
   pairs(signature: Point, message: Point, key: Point): boolean;
 }
@@ -35,6 +37,7 @@ const production: Suite = {
   g2: curveGroup(bls12_381.G2.Point, 96, credentialScalars),
   hashToG1: (message) =>
     bls12_381.G1.hashToCurve(message, { DST: "HUSTINGS-V01-CS01-with-BLS12381G1_XMD:SHA-256_SSWU_RO_" }),
+  rootOf: (point) => (point as G1).toBytes(false).subarray(48),
   pairs: (signature, message, key) => pairs(signature as G1, message as G1, key as G2),
 };
 
@@ -99,6 +102,7 @@ const testSmall: Suite = {
   g1: smallG1,
   g2: new Residues(96, credentialScalars),
   hashToG1: (message) => new Residue(smallG1, credentialScalars.fromWide(sha512(message))),
+  rootOf: () => new Uint8Array(48),
   pairs: (signature, message, key) => signature.equals(message.multiply(log(key))),
 };
 

@@ -44,12 +44,12 @@ func (b *batch[P]) add(place int, p P, err error) {
 	}
 }
 
-func decodeBatch[P, T any, E ~[pointSize]byte](s scheme[P, T], encoded []E) *batch[P] {
+func decodeBatch[P, T any, E ~[pointSize]byte](s scheme[P, T], encoded []E, roots ...Root) *batch[P] {
 	plain := make([][pointSize]byte, len(encoded))
 	for i := range encoded {
 		plain[i] = encoded[i]
 	}
-	points, errs := s.decode(plain)
+	points, errs := s.decode(plain, roots...)
 	b := newBatch[P](len(encoded))
 	for i := range points {
 		b.add(i, points[i], errs[i])
@@ -105,7 +105,7 @@ func (s scheme[P, T]) markForged(b *batch[P], hashed []P, keys []preparedKey, we
 		var baseKeys []preparedKey
 		for end := lo + 1; end <= hi; end++ {
 			if end == hi || keys[end] != keys[lo] {
-				bases, baseKeys = append(bases, s.weigh(hashed[lo:end], weights[lo:end])), append(baseKeys, keys[lo])
+				bases, baseKeys = append(bases, s.weighHashed(hashed[lo:end], weights[lo:end])), append(baseKeys, keys[lo])
 				lo = end
 			}
 		}

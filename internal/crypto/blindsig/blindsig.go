@@ -43,6 +43,9 @@ type (
 	Share [pointSize]byte
 	// Signature is the issuers' joint signature on a message.
 	Signature [pointSize]byte
+	// Root is the y coordinate of a Blinded or a Signature. Finding it is a square root, and
+	// much of the cost of a check, so a voter's entry carries it. Each point has one.
+	Root [pointSize]byte
 	// Key is the joint public key, or the public key of an issuer's share.
 	Key [2 * pointSize]byte
 )
@@ -71,8 +74,10 @@ type Suite interface {
 	BlindBatch(election [32]byte, messages, secrets [][32]byte) []*Request
 	// CheckBlinded refuses a blinded message that issuers must not sign.
 	CheckBlinded(blinded Blinded) error
-	// CheckBlindedBatch is CheckBlinded for many.
-	CheckBlindedBatch(blinded []Blinded) []error
+	// CheckBlindedBatch is CheckBlinded for many. If roots are given, each must be its member's.
+	CheckBlindedBatch(blinded []Blinded, roots ...Root) []error
+	// RootOf returns a point's root, or zeros if the bytes encode no point.
+	RootOf(point [pointSize]byte) Root
 	// SignBatch checks each blinded message, and signs it with an issuer's secret share.
 	SignBatch(secret dkg.Scalar, blinded []Blinded) ([]Share, []error)
 	// CheckShare verifies one share under the public key of an issuer's share.
@@ -82,8 +87,9 @@ type Suite interface {
 	// NewVerifier checks the joint key, and prepares to verify under it.
 	NewVerifier(election [32]byte, joint Key) (Verifier, error)
 	// VerifyMixed checks that sigs[i] signs messages[i] for verifiers[i], which this suite
-	// made. It is fastest if the members that share a verifier are next to each other.
-	VerifyMixed(verifiers []Verifier, messages [][32]byte, sigs []Signature) []error
+	// made. It is fastest if the members that share a verifier are next to each other. If roots
+	// are given, each must be its signature's.
+	VerifyMixed(verifiers []Verifier, messages [][32]byte, sigs []Signature, roots ...Root) []error
 }
 
 // Verifier checks signatures under one election's joint key.

@@ -29,7 +29,7 @@ const (
 	flagLargerY    = 0x20
 )
 
-var curveB = fp.NewElement(4)
+var curveA, curveB = fp.NewElement(0), fp.NewElement(4)
 
 func (blsCurve) Name() string { return "BLS12-381" }
 
@@ -43,7 +43,7 @@ func checkFlags(first byte) error {
 	return nil
 }
 
-func (blsCurve) decode(encoded [][pointSize]byte) ([]bls.G1Affine, []error) {
+func (blsCurve) decode(encoded [][pointSize]byte, roots ...Root) ([]bls.G1Affine, []error) {
 	points, errs := make([]bls.G1Affine, len(encoded)), make([]error, len(encoded))
 	squares := make([]fp.Element, len(encoded))
 	for i, x := range encoded {
@@ -55,20 +55,27 @@ func (blsCurve) decode(encoded [][pointSize]byte) ([]bls.G1Affine, []error) {
 		errs[i] = err
 		squares[i].Cube(&p.X).Add(&squares[i], &curveB)
 	}
-	powers := slices.Clone(squares)
-	g1.RootPower(powers)
+	var powers []fp.Element
+	if roots == nil {
+		powers = slices.Clone(squares)
+		g1.RootPower(powers)
+	}
 	for i := range points {
-		y := points[i].Y.Mul(&powers[i], &squares[i])
-		if errs[i] == nil && !new(fp.Element).Square(y).Equal(&squares[i]) {
-			errs[i] = ErrEncoding
-		}
 		// The curve has odd order, so y is not zero and the flag picks one of two.
-		if y.LexicographicallyLargest() != (encoded[i][0]&flagLargerY != 0) {
+		y, larger, good := &points[i].Y, encoded[i][0]&flagLargerY != 0, true
+		if roots != nil {
+			good = y.SetBytesCanonical(roots[i][:]) == nil && y.LexicographicallyLargest() == larger
+		} else if y.Mul(&powers[i], &squares[i]).LexicographicallyLargest() != larger {
 			y.Neg(y)
+		}
+		if errs[i] == nil && (!good || !new(fp.Element).Square(y).Equal(&squares[i])) {
+			errs[i] = ErrEncoding
 		}
 	}
 	return points, errs
 }
+
+func (blsCurve) root(p *bls.G1Affine) Root { return p.Y.Bytes() }
 
 func (blsCurve) encode(p *bls.G1Affine) [pointSize]byte { return p.Bytes() }
 

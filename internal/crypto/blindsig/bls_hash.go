@@ -19,8 +19,8 @@ var (
 	isogenyMap   = h2c.G1IsogenyMap()
 )
 
-// hashToCurve is hash_to_curve of RFC 9380 without its last step, clearing the
-// cofactor. Unlike the library's, it shares its inversions among the messages.
+// hashToCurve is hash_to_curve of RFC 9380 without its last two steps, the isogeny and
+// clearing the cofactor. Unlike the library's, it shares its inversions among the messages.
 func hashToCurve(tag string, messages [][]byte) []bls.G1Affine {
 	inputs := make([]fp.Element, 0, 2*len(messages))
 	for _, m := range messages {
@@ -36,11 +36,26 @@ func hashToCurve(tag string, messages [][]byte) []bls.G1Affine {
 		pairs[i] = addition{&points[2*i], points[2*i+1]}
 	}
 	addAll(pairs, &sswuA)
-	sums := make([]bls.G1Jac, len(messages))
 	for i := range pairs {
-		sums[i] = isogeny(pairs[i].sum)
+		points[i] = *pairs[i].sum
 	}
-	return toAffine(sums)
+	return points[:len(pairs)]
+}
+
+func (blsCurve) land(hashed []bls.G1Affine) []bls.G1Affine {
+	points := make([]bls.G1Jac, len(hashed))
+	for i := range hashed {
+		points[i] = isogeny(&hashed[i])
+	}
+	return toAffine(points)
+}
+
+// weighHashed takes the digit sums on the isogenous curve, unless the points are fewer.
+func (c blsCurve) weighHashed(hashed []bls.G1Affine, w []weight) bls.G1Affine {
+	if len(hashed) <= weightDigits {
+		return c.weigh(c.land(hashed), w)
+	}
+	return fromDigitSums(c.land(digitSums(hashed, w, &sswuA)))
 }
 
 // simplifiedSWU maps each u to the isogenous curve y² = g(x) = x³ + Ax + B, as

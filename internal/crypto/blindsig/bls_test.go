@@ -46,7 +46,7 @@ func TestHashMatchesRFC9380(t *testing.T) {
 	for _, v := range vectors {
 		messages = append(messages, []byte(v.message))
 	}
-	points := hashToCurve(tag, messages)
+	points := blsCurve{}.land(hashToCurve(tag, messages))
 	blsCurve{}.clear(points)
 	for i, p := range points {
 		if x, y := fmt.Sprintf("%x", p.X.Bytes()), fmt.Sprintf("%x", p.Y.Bytes()); x != vectors[i].x || y != vectors[i].y {
@@ -91,7 +91,7 @@ func torsion(t testing.TB, order int64) bls.G1Affine {
 	}
 	exponent, _ := new(big.Int).SetString("d201000000010001", 16) // of the curve's quotient by G1
 	k := new(big.Int).Mul(fr.Modulus(), exponent.Div(exponent, big.NewInt(order)))
-	p := plainMul(hashToCurve(hashTag, [][]byte{[]byte("torsion")})[0], k)
+	p := plainMul(blsCurve{}.land(hashToCurve(hashTag, [][]byte{[]byte("torsion")}))[0], k)
 	if check := plainMul(p, big.NewInt(order)); p.IsInfinity() || !check.IsInfinity() {
 		t.Fatalf("found no point of order %d", order)
 	}

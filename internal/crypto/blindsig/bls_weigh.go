@@ -11,7 +11,7 @@ import (
 )
 
 func (blsCurve) weigh(points []bls.G1Affine, w []weight) bls.G1Affine {
-	return fromDigitSums(digitSums(points, w))
+	return fromDigitSums(digitSums(points, w, &curveA))
 }
 
 // weighChecked tests the digit sums for membership of G1, unless the points
@@ -20,7 +20,7 @@ func (blsCurve) weigh(points []bls.G1Affine, w []weight) bls.G1Affine {
 // distinct there. At most one of them puts that digit's sum in G1, and all the
 // sums lie in G1 with a chance of at most 3^−weightDigits.
 func (blsCurve) weighChecked(points []bls.G1Affine, w []weight) (bls.G1Affine, bool) {
-	sums := digitSums(points, w)
+	sums := digitSums(points, w, &curveA)
 	if len(points) > len(sums) {
 		points = sums
 	}
@@ -30,7 +30,7 @@ func (blsCurve) weighChecked(points []bls.G1Affine, w []weight) (bls.G1Affine, b
 // allInGroup tests digit sums, as weighChecked does, if the points are so many that computing them pays.
 func (blsCurve) allInGroup(points []bls.G1Affine) bool {
 	if len(points) > 2*weightDigits {
-		points = digitSums(points, randomWeights(len(points)))
+		points = digitSums(points, randomWeights(len(points)), &curveA)
 	}
 	return g1.AllInGroup(points)
 }
@@ -65,10 +65,10 @@ func appendTerm(terms []term, p bls.G1Affine, place, value int64) []term {
 }
 
 // digitSums returns, for each digit of the weights, the sum of every point times
-// its weight's digit there. It is a bucket method. It cuts each weight into values
+// its weight's digit there, on the curve whose coefficient of x is a. It is a bucket method. It cuts each weight into values
 // of several digits, and adds the points that have the same value in the same place.
 // Then it takes the digits off those values one by one, until every value is 1.
-func digitSums(points []bls.G1Affine, w []weight) []bls.G1Affine {
+func digitSums(points []bls.G1Affine, w []weight, a *fp.Element) []bls.G1Affine {
 	width, span := int64(1), int64(3) // span = 3^width
 	for _, wider := range []struct{ from, width, span int64 }{{8, 2, 9}, {80, 4, 81}, {900, 5, 243}} {
 		if int64(len(points)) >= wider.from {
@@ -85,7 +85,7 @@ func digitSums(points []bls.G1Affine, w []weight) []bls.G1Affine {
 			terms, rest = appendTerm(terms, points[i], place, value), (rest-value)/span
 		}
 	}
-	terms = mergeTerms(terms, span)
+	terms = mergeTerms(terms, span, a)
 	for digit, unit := width-1, span/3; digit > 0; digit, unit = digit-1, unit/3 {
 		for i := range len(terms) {
 			// The values within unit/2 of unit have 1 for this digit.
@@ -94,7 +94,7 @@ func digitSums(points []bls.G1Affine, w []weight) []bls.G1Affine {
 				terms = appendTerm(terms, t.point, t.place, t.value-unit)
 			}
 		}
-		terms = mergeTerms(terms, span)
+		terms = mergeTerms(terms, span, a)
 	}
 	sums := make([]bls.G1Affine, weightDigits)
 	for _, t := range terms {
@@ -105,7 +105,7 @@ func digitSums(points []bls.G1Affine, w []weight) []bls.G1Affine {
 
 // mergeTerms adds up the terms that have the same place and value. Values are below span.
 // Each round adds such terms in pairs.
-func mergeTerms(terms []term, span int64) []term {
+func mergeTerms(terms []term, span int64, a *fp.Element) []term {
 	unpaired := make([]*bls.G1Affine, weightDigits*span)
 	pairs := make([]addition, 0, min(len(terms)/2, additionsPerInversion))
 	for {
@@ -119,7 +119,7 @@ func mergeTerms(terms []term, span int64) []term {
 				*partner = &kept[len(kept)-1].point
 			}
 			if len(pairs) == additionsPerInversion || i == len(terms)-1 {
-				addAll(pairs, new(fp.Element))
+				addAll(pairs, a)
 				pairs = pairs[:0]
 			}
 		}

@@ -18,10 +18,15 @@ type curve[P, T any] interface {
 	Name() string
 
 	// decode accepts the one encoding of a point other than the identity. The
-	// point may lie outside G1.
-	decode(encoded [][pointSize]byte) ([]P, []error)
+	// point may lie outside G1. If roots are given, it accepts only each point's own.
+	decode(encoded [][pointSize]byte, roots ...Root) ([]P, []error)
+	root(p *P) Root
 	encode(p *P) [pointSize]byte
+	// Hashing to G1 is hash, then land, then clear. The last two respect addition, so a
+	// batch applies them to its sum alone. weighHashed lands the weighted sum of hashes.
 	hash(messages [][]byte) []P
+	land(hashed []P) []P
+	weighHashed(hashed []P, w []weight) P
 	clear(points []P)
 	// allInGroup reports whether every point lies in G1.
 	allInGroup(points []P) bool
@@ -65,7 +70,7 @@ func (s scheme[P, T]) BlindBatch(election [32]byte, messages, secrets [][32]byte
 		inputs[i], factors[i] = hashInput(&election, &messages[i]), wideScalar(new(t.Digest("factor")))
 	}
 	hashed := s.hash(inputs)
-	points := slices.Clone(hashed)
+	points := s.land(hashed)
 	s.clear(points)
 	s.mulSecret(points, factors)
 	requests := make([]*Request, len(messages))
@@ -79,10 +84,18 @@ func (s scheme[P, T]) CheckBlinded(blinded Blinded) error {
 	return s.CheckBlindedBatch([]Blinded{blinded})[0]
 }
 
-func (s scheme[P, T]) CheckBlindedBatch(blinded []Blinded) []error {
-	b := decodeBatch(s, blinded)
+func (s scheme[P, T]) CheckBlindedBatch(blinded []Blinded, roots ...Root) []error {
+	b := decodeBatch(s, blinded, roots...)
 	s.dropOutsiders(b)
 	return b.errs
+}
+
+func (s scheme[P, T]) RootOf(point [pointSize]byte) Root {
+	points, errs := s.decode([][pointSize]byte{point})
+	if errs[0] != nil {
+		return Root{}
+	}
+	return s.root(&points[0])
 }
 
 func (s scheme[P, T]) SignBatch(secret dkg.Scalar, blinded []Blinded) ([]Share, []error) {
@@ -134,11 +147,11 @@ func (v *verifier[P, T]) VerifyBatch(messages [][32]byte, sigs []Signature) []er
 	return v.VerifyMixed(slices.Repeat([]Verifier{v}, len(sigs)), messages, sigs)
 }
 
-func (s scheme[P, T]) VerifyMixed(verifiers []Verifier, messages [][32]byte, sigs []Signature) []error {
+func (s scheme[P, T]) VerifyMixed(verifiers []Verifier, messages [][32]byte, sigs []Signature, roots ...Root) []error {
 	if len(messages) != len(sigs) || len(verifiers) != len(sigs) {
 		panic("blindsig: verifiers, messages and signatures differ in number")
 	}
-	b := decodeBatch(s, sigs)
+	b := decodeBatch(s, sigs, roots...)
 	weights, sum := s.weighMembers(b)
 	inputs, keys := make([][]byte, len(b.places)), make([]preparedKey, len(b.places))
 	for i, place := range b.places {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha512"
 	"math/big"
+	"slices"
 
 	"hustings/internal/crypto/dkg"
 )
@@ -52,10 +53,12 @@ func (c smallCurve) SumVarTime(k []dkg.Scalar, keys []Key) (Key, error) {
 	return c.Commit(encodeScalar(sum)), nil
 }
 
-func (smallCurve) decode(encoded [][pointSize]byte) ([]scalar, []error) {
+func (smallCurve) decode(encoded [][pointSize]byte, roots ...Root) ([]scalar, []error) {
 	points, errs := make([]scalar, len(encoded)), make([]error, len(encoded))
 	for i := range encoded {
-		points[i], errs[i] = decodeSmall(encoded[i][:])
+		if points[i], errs[i] = decodeSmall(encoded[i][:]); roots != nil && roots[i] != (Root{}) {
+			errs[i] = ErrEncoding
+		}
 	}
 	return points, errs
 }
@@ -73,6 +76,12 @@ func (smallCurve) hash(messages [][]byte) []scalar {
 	}
 	return points
 }
+
+func (smallCurve) root(*scalar) Root { return Root{} }
+
+func (smallCurve) land(hashed []scalar) []scalar { return slices.Clone(hashed) }
+
+func (c smallCurve) weighHashed(hashed []scalar, w []weight) scalar { return c.weigh(hashed, w) }
 
 func (smallCurve) clear([]scalar) {}
 

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"hustings/internal/crypto/blindsig"
 	"hustings/internal/crypto/schnorr"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -67,12 +66,9 @@ type digest [10]byte
 
 const digestPage = 1 << 15
 
-// claimEnd is the size of a claim's last fields, for which the saved log has its digest.
-const claimEnd = len(blindsig.Blinded{}) + schnorr.ProofSize
-
 // digestOf hashes a claim without the proof at its end, since one claim can have many valid proofs.
 func (f *follower) digestOf(c claim) digest {
-	var buffer [128]byte
+	var buffer [192]byte
 	sum := sha256.Sum256(append(append(buffer[:0], f.salt[:]...), c.raw[:len(c.raw)-schnorr.ProofSize]...))
 	return digest(sum[:])
 }
@@ -221,7 +217,7 @@ func (f *follower) apply(ctx context.Context, entries [][]byte) error {
 			if entry, ok := c.Entry.(*election.Claim); ok {
 				d := f.digestOf(claim{entry, c.Raw})
 				f.recordFirst(entry.Slot, d)
-				item = slices.Concat(item[:len(item)-claimEnd], d[:])
+				item = slices.Concat(item[:len(item)-f.e.ClaimTailSize()], d[:])
 			}
 			f.saved.add(item)
 			return nil
@@ -240,7 +236,7 @@ func (f *follower) apply(ctx context.Context, entries [][]byte) error {
 func (f *follower) applySaved(ctx context.Context, item []byte) error {
 	if election.Kind(item[0]) == election.KindClaim {
 		// The digest stands where the blinded credential begins, and zeros fill the rest.
-		f.padded = append(append(f.padded[:0], item...), make([]byte, claimEnd-len(digest{}))...)
+		f.padded = append(append(f.padded[:0], item...), make([]byte, f.e.ClaimTailSize()-len(digest{}))...)
 		item = f.padded
 	}
 	c := f.e.Vouch(item)

@@ -13,6 +13,7 @@ type Ballot struct {
 	Class      int
 	Credential group.Element
 	Signature  blindsig.Signature
+	Root       blindsig.Root
 	// Ciphertext joins one ciphertext for each box of the class. Election.Rows
 	// separates them.
 	Ciphertext []byte
@@ -26,6 +27,7 @@ func (x *Ballot) fields(c *codec) {
 	c.class(&x.Class)
 	c.fixed(x.Credential[:])
 	c.fixed(x.Signature[:])
+	c.root(&x.Root)
 	c.bytes(&x.Ciphertext, c.e.Classes[x.Class].CiphertextSize())
 	c.fixed(x.Proof[:])
 }
@@ -35,7 +37,7 @@ func (x *Ballot) verify(s *State) *Refusal { return s.setup.keys.CheckBallots([]
 // NewBallot binds ciphertexts to the credential whose secret key is secret. The
 // ciphertext for the class's box i was made with randomness[i].
 func (k *ClassKeys) NewBallot(credential group.Element, secret *group.Scalar, signature blindsig.Signature, ciphertext []byte, randomness ...group.Scalar) *Ballot {
-	b := &Ballot{Class: k.Class.Index, Credential: credential, Signature: signature, Ciphertext: ciphertext}
+	b := &Ballot{Class: k.Class.Index, Credential: credential, Signature: signature, Root: k.Class.e.rootOf(signature), Ciphertext: ciphertext}
 	s := k.ballotStatement(b)
 	b.Proof = schnorr.Prove(k.Class.e.Group, s.Transcript, append(slices.Clip(randomness), *secret), s.Publics)
 	return b
@@ -93,11 +95,13 @@ func (k *Keys) checkCredentials(ballots []*Ballot) []error {
 	slices.SortFunc(order, func(i, j int) int { return ballots[i].Class - ballots[j].Class })
 	verifiers := make([]blindsig.Verifier, len(order))
 	messages, signatures := make([][32]byte, len(order)), make([]blindsig.Signature, len(order))
+	roots := make([]blindsig.Root, len(order))
 	for j, i := range order {
+		roots[j] = ballots[i].Root
 		verifiers[j], messages[j], signatures[j] = k.classes[ballots[i].Class].Verifier, ballots[i].Credential, ballots[i].Signature
 	}
 	errs := make([]error, len(ballots))
-	for j, err := range k.e.Blind.VerifyMixed(verifiers, messages, signatures) {
+	for j, err := range k.e.Blind.VerifyMixed(verifiers, messages, signatures, k.e.given(roots)...) {
 		errs[order[j]] = err
 	}
 	return errs

@@ -163,7 +163,7 @@ func (e *Election) MaxCiphertextSize() (size int) {
 }
 
 // MaxVoterEntrySize is at least the length of any claim or ballot.
-func (e *Election) MaxVoterEntrySize() int { return 160 + e.MaxCiphertextSize() }
+func (e *Election) MaxVoterEntrySize() int { return 208 + e.MaxCiphertextSize() }
 
 // CheckWeight checks the weight of a class.
 func CheckWeight(weight int) error {

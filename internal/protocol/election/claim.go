@@ -15,6 +15,7 @@ type Claim struct {
 	// Versions holds the version of each registrar's code.
 	Versions []byte
 	Blinded  blindsig.Blinded
+	Root     blindsig.Root
 	Proof    schnorr.Proof
 }
 
@@ -26,7 +27,17 @@ func (x *Claim) fields(c *codec) {
 	number(c, &x.Slot, 4)
 	c.bytes(&x.Versions, len(c.e.Registrars))
 	c.fixed(x.Blinded[:])
+	c.root(&x.Root)
 	c.fixed(x.Proof[:])
+}
+
+// ClaimTailSize is the length of a claim from its blinded credential on.
+func (e *Election) ClaimTailSize() int {
+	size := len(blindsig.Blinded{}) + schnorr.ProofSize
+	if e.hasRoots() {
+		size += len(blindsig.Root{})
+	}
+	return size
 }
 
 func (x *Claim) check(s *State) *Refusal {
@@ -80,7 +91,7 @@ func (k *ClassKeys) NewClaim(codes []Code, blinded blindsig.Blinded) (*Claim, er
 	if err != nil {
 		return nil, err
 	}
-	claim := &Claim{Class: k.Class.Index, Slot: codes[0].Slot, Blinded: blinded}
+	claim := &Claim{Class: k.Class.Index, Slot: codes[0].Slot, Blinded: blinded, Root: e.rootOf(blinded)}
 	for _, c := range codes {
 		claim.Versions = append(claim.Versions, byte(c.Version))
 	}
@@ -102,7 +113,8 @@ func (k *ClassKeys) claimStatement(c *Claim, codeKeys []group.Element) schnorr.S
 func (k *Keys) checkClaims(claims []*Claim, codeKeys [][]group.Element) []*Refusal {
 	verdicts := k.checkClaimProofs(claims, codeKeys)
 	blinded := survivors(verdicts, claims, func(c *Claim) blindsig.Blinded { return c.Blinded })
-	verdicts.note(k.e.Blind.CheckBlindedBatch(blinded), "the claim's blinded credential")
+	roots := survivors(verdicts, claims, func(c *Claim) blindsig.Root { return c.Root })
+	verdicts.note(k.e.Blind.CheckBlindedBatch(blinded, k.e.given(roots)...), "the claim's blinded credential")
 	return verdicts
 }
 

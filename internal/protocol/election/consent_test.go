@@ -4,13 +4,13 @@ import (
 	"encoding/binary"
 	"testing"
 
-	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/testkit/electiontest"
 )
 
-// tellConsent is a poll in which the officer tries to change the paper without the registrars.
-func tellConsent(t *testing.T, suite string) *story {
+// tellVersion3 is a poll in which the officer tries to change the paper without the registrars,
+// and a voter gives wrong roots.
+func tellVersion3(t *testing.T, suite string) *story {
 	s := &story{Poll: electiontest.New(t, electiontest.Config{Suite: suite, Members: 3, Mixers: 1})}
 	var corrections []election.Entry
 	rename := func(candidate int, name string) *election.Correct {
@@ -28,7 +28,7 @@ func tellConsent(t *testing.T, suite string) *story {
 	s.Open()
 	correct(rename(1, "Ann"))
 	s.Post(&election.Withdraw{Contest: 1, Candidate: 3})
-	s.Vote(count.Marks{{1}, {1}, {count.For}})
+	s.breakRoots()
 
 	withdraw := &election.Withdraw{Candidate: 4}
 	s.refuse("O11 withdrawal by the officer alone", election.OutOfOrder, withdraw)
@@ -56,7 +56,7 @@ func tellConsent(t *testing.T, suite string) *story {
 }
 
 func TestChangeAfterABallotNeedsEveryRegistrar(t *testing.T) {
-	s := tellConsent(t, election.TestSmall)
+	s := tellVersion3(t, election.Production)
 	state, rolls := election.NewState(s.Election), s.rolls()
 	for _, step := range s.steps {
 		checked := state.Check([][]byte{step.Entry})[0]

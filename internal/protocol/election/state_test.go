@@ -105,6 +105,7 @@ func TestOutcomesDoNotDependOnBatches(t *testing.T) {
 func TestEveryByteOfEveryEntryCounts(t *testing.T) {
 	everyByteCounts(t, tell(t, election.TestSmall))
 	everyByteCounts(t, tellFederation(t, election.TestSmall))
+	everyByteCounts(t, tellVersion3(t, election.TestSmall))
 }
 
 func everyByteCounts(t *testing.T, s *story) {
@@ -133,8 +134,8 @@ func everyByteCounts(t *testing.T, s *story) {
 
 // writeVectors writes those of version 3.
 func writeVectors(t *testing.T) {
-	s := tellConsent(t, election.Production)
-	vectortest.Pin(t, vectorsDir+"v3/consent.json", vectors{
+	s := tellVersion3(t, election.Production)
+	vectortest.Pin(t, vectorsDir+"v3/log.json", vectors{
 		About:    "As v2/log.json.",
 		Manifest: string(s.Bytes), Election: s.ID, Fingerprint: s.Fingerprint(), BadManifests: map[string]edit{},
 		Codes: []codeVector{}, Rolls: s.rolls(), Steps: s.steps,
@@ -196,7 +197,7 @@ func TestVectors(t *testing.T) {
 		t.Run("write v3", writeVectors)
 		t.Run("write v2", writeVectorsOfVersion2)
 	}
-	for _, name := range []string{"log.json", "v2/log.json", "v2/rules.json", "v3/consent.json"} {
+	for _, name := range []string{"log.json", "v2/log.json", "v2/rules.json", "v3/log.json"} {
 		t.Run(name, func(t *testing.T) { checkVectors(t, name) })
 	}
 }
