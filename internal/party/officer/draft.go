@@ -19,6 +19,7 @@ import (
 	"strings"
 	"time"
 
+	"hustings/internal/party/officer/picture"
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -131,7 +132,7 @@ func parseDraft(name string, data []byte) (*Draft, error) {
 	d.Manifest = election.Manifest{
 		Version: election.Version, Suite: election.Production, TimeZone: zoneName(closes),
 		Title: d.text("title", f.Title, election.CheckLine), Language: f.Language,
-		Introduction: d.text("introduction", f.Introduction, election.CheckText), Logo: d.image("logo", f.Logo, maxLogoSize),
+		Introduction: d.text("introduction", f.Introduction, election.CheckText), Logo: d.image("logo", f.Logo, picture.Logo),
 		Opens: opens.Unix(), Closes: closes.Unix(), ClosesByHand: f.ClosesByHand,
 		GraceSeconds: d.seconds("grace", f.Grace), MixerDeadlineSeconds: d.seconds("mixer_deadline", f.MixerDeadline),
 		ReceiptQuorum: f.ReceiptQuorum, IssuerThreshold: f.IssuerThreshold, PageAddresses: d.pageAddresses(f.PageAddresses),
@@ -223,7 +224,7 @@ func (d *Draft) candidates(contest string, listed []draftCandidate) (candidates 
 			d.doc.failf(at+"name", "two candidates are called %q: add something that tells them apart", c.Name)
 		}
 		names[name] = true
-		candidates = append(candidates, election.Candidate{Name: c.Name, Statement: c.Statement, Photo: d.image(at+"photo", c.Photo, election.MaxImageSize)})
+		candidates = append(candidates, election.Candidate{Name: c.Name, Statement: c.Statement, Photo: d.image(at+"photo", c.Photo, picture.Photo)})
 	}
 	return candidates
 }

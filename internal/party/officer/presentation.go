@@ -1,13 +1,9 @@
 package officer
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"image"
-	_ "image/jpeg" // for DecodeConfig
-	_ "image/png"
 	"io"
 	"maps"
 	"net/url"
@@ -15,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"hustings/internal/party/officer/picture"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -23,17 +20,11 @@ import (
 	"hustings/internal/util/durable"
 )
 
-const (
-	// ImagesFolder stands beside the officer's manifest, and holds each image under its hash.
-	ImagesFolder = "manifest-images"
+// ImagesFolder stands beside the officer's manifest, and holds each image under its hash.
+const ImagesFolder = "manifest-images"
 
-	// maxLogoSize is low because every member's mail carries the logo.
-	maxLogoSize = 64 << 10
-	maxPixels   = 2000
-)
-
-// image reads the file that a setting names, if any, and returns its hash.
-func (d *Draft) image(setting, name string, limit int64) election.Hash {
+// image reads the file that a setting names, if any, and returns the hash of what shrink makes of it.
+func (d *Draft) image(setting, name string, shrink func([]byte) ([]byte, error)) election.Hash {
 	if name == "" {
 		return election.Hash{}
 	}
@@ -41,16 +32,14 @@ func (d *Draft) image(setting, name string, limit int64) election.Hash {
 	if !filepath.IsAbs(path) {
 		path = filepath.Join(filepath.Dir(d.doc.name), path)
 	}
-	const advice = "save it as a JPEG or PNG file about 400 pixels wide"
-	data, err := durable.ReadFile(path, limit)
+	data, err := durable.ReadFile(path, picture.MaxFileSize)
 	if err != nil {
-		d.doc.failf(setting, "%v: check the name, or, if it is over %d KiB, %s", err, limit>>10, advice)
+		d.doc.failf(setting, "%v: check the name, or save it in less than %d MiB", err, picture.MaxFileSize>>20)
 		return election.Hash{}
 	}
-	if size, format, err := image.DecodeConfig(bytes.NewReader(data)); err != nil || format != "jpeg" && format != "png" {
-		d.doc.failf(setting, "%.80q is not a JPEG or PNG image: %s", name, advice)
-	} else if max(size.Width, size.Height) > maxPixels {
-		d.doc.failf(setting, "%.80q is more than %d pixels across: %s", name, maxPixels, advice)
+	if data, err = shrink(data); err != nil {
+		d.doc.failf(setting, "%.80q: %v", name, err)
+		return election.Hash{}
 	}
 	hash := sha256.Sum256(data)
 	if len(d.images) == election.MaxImages && d.images[hash] == nil {

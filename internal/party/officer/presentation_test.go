@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"hustings/internal/party/officer/picture"
 	"hustings/internal/protocol/election"
 )
 
@@ -48,9 +49,9 @@ func TestThePagesHostsAreReadAsTypedAndListedUnderTrust(t *testing.T) {
 
 func TestImagesAndWordingAreCheckedByLine(t *testing.T) {
 	dir := t.TempDir()
-	var small, wide bytes.Buffer
-	err := errors.Join(png.Encode(&small, image.NewGray(image.Rect(0, 0, 8, 8))), png.Encode(&wide, image.NewGray(image.Rect(0, 0, 3000, 1))))
-	for name, data := range map[string][]byte{"a.png": small.Bytes(), "wide.png": wide.Bytes(), "a.svg": []byte("<svg/>"), "big.png": make([]byte, 65<<10)} {
+	var small bytes.Buffer
+	err := png.Encode(&small, image.NewGray(image.Rect(0, 0, 2100, 8)))
+	for name, data := range map[string][]byte{"a.png": small.Bytes(), "a.svg": []byte("<svg/>"), "big.png": make([]byte, 33<<20)} {
 		err = errors.Join(err, os.WriteFile(filepath.Join(dir, name), data, 0o600))
 	}
 	if err != nil {
@@ -73,7 +74,7 @@ candidate = [{name = "Ann", photo = "a.png"}, {name = "Bo"}]
 	}
 	const good = `greeting = "Ahoy {name}"`
 	for want, c := range map[string][2]string{
-		"not a JPEG or PNG": {"a.svg", good}, "pixels across": {"wide.png", good}, "over 64 KiB": {"big.png", good}, "gone.png": {"gone.png", good},
+		"not a JPEG or PNG": {"a.svg", good}, "less than 32 MiB": {"big.png", good}, "gone.png": {"gone.png", good},
 		"no phrase": {"a.png", `greting = "Ahoy"`}, "{code} cannot be filled in": {"a.png", `subject = "{code}"`},
 	} {
 		if _, err := parse(c[0], c[1]); err == nil || !strings.Contains(err.Error(), want) {
@@ -84,7 +85,9 @@ candidate = [{name = "Ann", photo = "a.png"}, {name = "Bo"}]
 	if err != nil {
 		t.Fatal(err)
 	}
-	if m, hash := d.Manifest, sha256.Sum256(small.Bytes()); m.Logo != hash || m.Contests[0].Candidates[0].Photo != hash || len(m.Images()) != 1 || m.Mail["en"]["greeting"] != "Ahoy {name}" {
+	logo, errLogo := picture.Logo(small.Bytes())
+	photo, errPhoto := picture.Photo(small.Bytes())
+	if m := d.Manifest; errLogo != nil || errPhoto != nil || m.Logo != sha256.Sum256(logo) || m.Contests[0].Candidates[0].Photo != sha256.Sum256(photo) || len(d.images) != 2 || m.Mail["en"]["greeting"] != "Ahoy {name}" {
 		t.Errorf("got %+v", m)
 	}
 }
