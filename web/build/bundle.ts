@@ -1,8 +1,11 @@
-// Turns a page's sources into one HTML file. The bytes depend on the sources and the lock file alone.
+// Turns a page's sources into one HTML file, and each further language into one more.
+// The bytes depend on the sources and the lock file alone.
 
 import { createHash } from "node:crypto";
 import { fileURLToPath } from "node:url";
 import { build, type BuildOptions } from "esbuild";
+import { ar } from "../locale/ar.ts";
+import { es } from "../locale/es.ts";
 
 const root = fileURLToPath(new URL("..", import.meta.url));
 
@@ -23,14 +26,24 @@ async function compile(entry: string, options: BuildOptions = {}): Promise<strin
 
 const allow = (inline: string) => `'sha256-${createHash("sha256").update(inline).digest("base64")}'`;
 
-function page(title: string, script: string, style: string, extraPolicy: string[]): string {
-  if (/<\/script|<!--/i.test(script) || /<\/style/i.test(style)) {
+const hexHash = (text: string) => createHash("sha256").update(text).digest("hex");
+
+const LANGUAGES = Object.entries({ es, ar }).map(([tag, texts]) => [tag, JSON.stringify(texts)] as const);
+
+/** The files that the voting page names by hash, by their paths. */
+export const pageFiles = new Map(LANGUAGES.map(([, text]) => [`file/${hexHash(text)}`, text]));
+
+async function page(title: string, script: string, style: string, extraPolicy: string[], head = ""): Promise<string> {
+  // The frame has the page's policy too.
+  const frame = await compile("client/frame.ts");
+  const frameSource = `<script>${frame}</script>`.replaceAll("&", "&amp;").replaceAll("'", "&#39;");
+  if (/<\/script|<!--/i.test(script + frame) || /<\/style/i.test(style)) {
     throw new Error("the code holds text that would end its element");
   }
   // A page serves any election, so it cannot list the nodes that it may call.
   const policy = [
     "default-src 'none'",
-    `script-src ${allow(script)}`,
+    `script-src ${allow(script)} ${allow(frame)}`,
     `style-src ${allow(style)}`,
     "connect-src https: http:",
     "img-src data: blob:",
@@ -47,12 +60,13 @@ function page(title: string, script: string, style: string, extraPolicy: string[
 <meta name="viewport" content="width=device-width, initial-scale=1">
 <meta name="color-scheme" content="light dark">
 <link rel="icon" href="data:,">
-<title>${title}</title>
+${head}<title>${title}</title>
 <style>${style}</style>
 </head>
 <body>
 <noscript>This page needs JavaScript, because it does all its cryptography on your own device.</noscript>
 <script>${script}</script>
+<iframe hidden sandbox="allow-scripts" srcdoc='${frameSource}'></iframe>
 </body>
 </html>
 `;
@@ -60,10 +74,9 @@ function page(title: string, script: string, style: string, extraPolicy: string[
 
 /** Builds the voting page. */
 export async function votingPage(): Promise<string> {
-  return page("Vote", await compile("vote/main.tsx"), await compile("vote/style.css"), [
-    "require-trusted-types-for 'script'",
-    "trusted-types 'none'",
-  ]);
+  const policy = ["require-trusted-types-for 'script'", "trusted-types 'none'"];
+  const head = LANGUAGES.map(([tag, text]) => `<meta name="language-${tag}" content="${hexHash(text)}">\n`).join("");
+  return page("Vote", await compile("vote/main.tsx"), await compile("vote/style.css"), policy, head);
 }
 
 /** Builds the public board page. */

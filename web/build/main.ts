@@ -1,7 +1,12 @@
 // Writes the pages to dist/, from where the Go package embeds them.
 
-import { writeFile } from "node:fs/promises";
-import { boardPage, votingPage } from "./bundle.ts";
+import { mkdir, rm, writeFile } from "node:fs/promises";
+import { boardPage, pageFiles, votingPage } from "./bundle.ts";
 
-await writeFile(new URL("../dist/vote.html", import.meta.url), await votingPage());
-await writeFile(new URL("../dist/board.html", import.meta.url), await boardPage());
+const dist = (path: string) => new URL(`../dist/${path}`, import.meta.url);
+
+await rm(dist("file"), { recursive: true, force: true });
+await mkdir(dist("file"));
+for (const [path, text] of pageFiles) await writeFile(dist(path), text);
+await writeFile(dist("vote.html"), await votingPage());
+await writeFile(dist("board.html"), await boardPage());

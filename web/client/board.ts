@@ -8,8 +8,10 @@ import { parseEntry, type Entry, type Kind } from "../protocol/entry.ts";
 import { jointKeys, type Keys } from "../protocol/keys.ts";
 import { majority } from "../protocol/lists.ts";
 import { loadElection, MAX_MANIFEST_SIZE, partyName, type Election, type Role } from "../protocol/manifest.ts";
+import { folders, readFile } from "./files.ts";
 import { readUrl } from "./link.ts";
 import { call, first, MAX_RECEIPT_SIZE, NoAnswer, parseJson, persist, Refusal } from "./nodes.ts";
+import { leaveHome } from "./route.ts";
 
 const MAX_NETWORK_SIZE = 2 ** 20;
 export const MAX_LIST_SIZE = 16 * 2 ** 20;
@@ -47,13 +49,17 @@ export class Board {
     private readonly book: AddressBook,
   ) {}
 
-  /** Asks each of some replicas once for the election whose identity starts with the given bytes. */
+  /** Asks the page's host and each of some replicas once for the election whose identity starts with the given bytes. */
   static async find(urls: readonly string[], identity: Uint8Array, signal: AbortSignal): Promise<Board> {
     let wrong: WrongElection | undefined;
-    async function ask(url: string, signal: AbortSignal) {
+    const path = identity.length === 32 ? `file/${hex(identity)}` : "manifest";
+    async function ask(folder: string, signal: AbortSignal) {
       const [manifest, network] = await Promise.all([
-        call(`${url}/manifest`, MAX_MANIFEST_SIZE, signal),
-        call(`${url}/network`, MAX_NETWORK_SIZE, signal),
+        readFile(folder + path, MAX_MANIFEST_SIZE, signal).catch((error: unknown) => {
+          const missing = error instanceof Refusal && error.reason === "not-found";
+          throw missing ? (wrong = new WrongElection("another election")) : error;
+        }),
+        readFile(`${folder}network`, MAX_NETWORK_SIZE, signal),
       ]);
       if (!equalBytes(sha256(manifest).subarray(0, identity.length), identity))
         throw (wrong = new WrongElection("another election"));
@@ -70,7 +76,7 @@ export class Board {
       return board;
     }
     try {
-      return await first({ urls: new Map(urls.entries()), ask, belief: Infinity }, signal);
+      return await first({ urls: folders(urls), ask, belief: Infinity }, signal);
     } catch (error) {
       throw wrong ?? error;
     }
@@ -97,17 +103,25 @@ export class Board {
     return first({ urls: this.urls("board"), ask, belief: majority(this.election.cards.board.length) }, signal);
   }
 
-  /** Gives `read` the parties' entries of some kinds, each of which is proved. `filter` is added to the query. */
-  entries<T>(kinds: readonly Kind[], read: (entries: Uint8Array[]) => T, signal: AbortSignal, filter = ""): Promise<T> {
+  /** Gives `read` the parties' entries of some kinds, each of which is proved. */
+  entries<T>(kinds: readonly Kind[], read: (entries: Uint8Array[]) => T, signal: AbortSignal): Promise<T> {
     const proved = (body: Uint8Array) => read(this.receipts(body).map(({ entry }) => entry));
-    return this.get(`/entries?kind=${kinds.join(",")}${filter}`, MAX_LIST_SIZE, proved, signal);
+    return this.get(`/entries?kind=${kinds.join(",")}`, MAX_LIST_SIZE, proved, signal);
   }
 
   /** Returns the joint keys for the class with an index. It waits for them if they are not ready. */
   async keys(classIndex: number, signal: AbortSignal): Promise<Keys> {
-    const read = (all: Uint8Array[]) => jointKeys(this.election, classIndex, all);
-    const fetchKeys = () => this.entries(["confirm", "mixer-key"], read, signal, `&class=${classIndex}`);
-    const keys = this.knownKeys.get(classIndex) ?? (await persist(fetchKeys, signal));
+    const path = `keys/${hex(this.election.id)}/${classIndex}`;
+    const ask = async (folder: string, signal: AbortSignal) => {
+      const receipts = this.receipts(await readFile(folder + path, MAX_LIST_SIZE, signal));
+      return jointKeys(
+        this.election,
+        classIndex,
+        receipts.map(({ entry }) => entry),
+      );
+    };
+    const question = { urls: folders(this.urls("board").values()), ask, belief: Infinity };
+    const keys = this.knownKeys.get(classIndex) ?? (await persist(() => first(question, signal), signal));
     this.knownKeys.set(classIndex, keys);
     return keys;
   }
@@ -137,6 +151,7 @@ export class Board {
 
   /** Returns the ballot under a credential, or undefined if most replicas say that they have none. */
   async ballot(credential: Uint8Array, signal: AbortSignal): Promise<Proved<"ballot"> | undefined> {
+    leaveHome();
     const read = (body: Uint8Array) => {
       const ballot = prove(this.election, "ballot", fromUtf8(body));
       if (!equalBytes(ballot.entry.credential, credential)) throw new RangeError("the receipt is for someone else");

@@ -3,17 +3,8 @@ import { equalBytes, fromUtf8 } from "../protocol/bytes.ts";
 import { parseEntry, type Entry } from "../protocol/entry.ts";
 import { majority } from "../protocol/lists.ts";
 import { prove, type Board, type Proved } from "./board.ts";
-import {
-  call,
-  chance,
-  earlierReceipt,
-  first,
-  MAX_RECEIPT_SIZE,
-  persist,
-  postAndLeave,
-  scoped,
-  sleep,
-} from "./nodes.ts";
+import { call, chance, earlierReceipt, first, MAX_RECEIPT_SIZE, persist, scoped, sleep } from "./nodes.ts";
+import { leaveHome, sendOnLeaving } from "./route.ts";
 
 /** A shorter gap lets more ballots be matched to their claims by time (journal/voting-page.md). */
 export const LONGEST_GAP_MS = 15_000;
@@ -30,6 +21,7 @@ export function drawGap(graceSeconds: number): number {
  * every intake node, since there will be no chance to try a second.
  */
 export function deliver(board: Board, ballot: Uint8Array, waitMs: number, signal: AbortSignal) {
+  leaveHome();
   const { election } = board;
   const { credential } = parseEntry(election, ballot) as Entry<"ballot">;
   const urls = board.urls("intake");
@@ -40,21 +32,13 @@ export function deliver(board: Board, ballot: Uint8Array, waitMs: number, signal
     return saved;
   }
 
-  const over = new AbortController();
-  const leaving = new Promise<void>((resolve) => {
-    function sendNow() {
-      // The answers are not read: the member gets the receipt by sending the same bytes again.
-      void Promise.allSettled([...urls.values()].map((url) => postAndLeave(`${url}/ballot`, ballot)));
-      resolve();
-    }
-    const options = { signal: over.signal };
-    document.addEventListener("visibilitychange", () => document.hidden && sendNow(), options);
-    addEventListener("pagehide", sendNow, options);
-    signal.addEventListener("abort", sendNow, options);
-    if (document.hidden || signal.aborted) sendNow();
-  });
+  const stop = sendOnLeaving({ urls: [...urls.values()].map((url) => `${url}/ballot`), body: ballot });
   return scoped(signal, async ({ signal }) => {
-    await Promise.race([sleep(waitMs, signal), leaving]);
+    const hidden = new Promise<void>((resolve) => {
+      document.addEventListener("visibilitychange", () => document.hidden && resolve(), { signal });
+      if (document.hidden) resolve();
+    });
+    await Promise.race([sleep(waitMs, signal), hidden]);
     return persist(() => first({ urls, ask, belief: majority(urls.size) }, signal), signal);
-  }).finally(() => over.abort());
+  }).finally(() => stop(signal.aborted));
 }

@@ -6,7 +6,8 @@ import { isShare, unblind, type Blinding } from "../protocol/credential.ts";
 import { at } from "../protocol/lists.ts";
 import type { Election } from "../protocol/manifest.ts";
 import { prove, type Board, type Proved } from "./board.ts";
-import { call, earlierReceipt, gather, MAX_RECEIPT_SIZE, persist, Proven } from "./nodes.ts";
+import { Busy, call, earlierReceipt, first, gather, MAX_RECEIPT_SIZE, persist, Proven } from "./nodes.ts";
+import { leaveHome } from "./route.ts";
 
 const SHARE_SIZE = 48;
 
@@ -25,6 +26,15 @@ export function readShares({ manifest, cards }: Election, issuer: number, answer
   if (manifest.version === 1) return [[issuer, answer]];
   const parts = split(answer, 1 + SHARE_SIZE).slice(0, manifest.issuer_threshold);
   return parts.filter((part) => at(part, 0) < cards.issuer.length).map((part) => [at(part, 0), part.subarray(1)]);
+}
+
+/** Opens the connection that a claim will use. An issuer that is down then costs the claim no time. */
+export async function meetIssuer(board: Board, signal: AbortSignal): Promise<void> {
+  const ask = (url: string, signal: AbortSignal) =>
+    call(`${url}/healthz`, MAX_RECEIPT_SIZE, signal).catch((error: unknown) => {
+      if (!(error instanceof Busy)) throw error;
+    });
+  await first({ urls: board.urls("issuer"), ask, belief: Infinity }, signal);
 }
 
 /** Sends a claim until it has a checked signature. It throws Used, BadIssuers or a Refusal if there will be none. */
@@ -53,7 +63,10 @@ export async function obtainSignature(board: Board, codes: readonly Code[], blin
     const fresh = [...answers].flatMap(([issuer, answer]) => readShares(election, issuer, answer));
     const shares = [...right, ...fresh.filter(([issuer]) => !right.has(issuer))];
     const signature = unblind(election, blinding, new Map(shares.slice(0, threshold)), keys.credential);
-    if (signature) return signature;
+    if (signature) {
+      leaveHome();
+      return signature;
+    }
     if (need === 0) throw new BadIssuers();
     for (const issuer of answers.keys()) unasked.delete(issuer);
     for (const [issuer, share] of fresh) {

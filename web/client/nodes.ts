@@ -1,17 +1,17 @@
-/**
- * Asks nodes that may be slow, dead or lying (voter.md, "What the device believes"). No request carries a cookie or a
- * referrer, or follows a redirect.
- */
-import { randomBytes } from "@noble/hashes/utils.js";
+/** Asks nodes that may be slow, dead or lying (voter.md, "What the device believes"). */
 import { fromUtf8, join } from "../protocol/bytes.ts";
+import { chance, demote, rank, send } from "./route.ts";
 
-/** Above the time for which a node holds a request. */
-const SILENCE_MS = 12_000;
-/** The wait before one more node is asked as well. It allows for a phone's first handshake. */
+export { MAX_RECEIPT_SIZE } from "./exchange.ts";
+export { chance };
+
+/** The wait before one more node is asked as well, which doubles each time. It allows for a phone's first handshake. */
 const HEDGE_MS = 1000;
-const LONGEST_PAUSE_MS = 5000;
-/** Above the size of any receipt or problem. */
-export const MAX_RECEIPT_SIZE = 128 * 1024;
+/** The longest wait that a timer allows. */
+const NEVER_MS = 2 ** 31 - 1;
+/** The pause after a round doubles too. At twice the longest, it is still well inside the shortest grace period. */
+const FIRST_PAUSE_MS = 500;
+const LONGEST_PAUSE_MS = 2000;
 
 /** A node's reason for saying no. From `gather`, it is what enough nodes say. */
 export class Refusal extends Error {
@@ -29,10 +29,8 @@ export class Proven extends Error {}
 /** Too few nodes gave an answer to use or believe. */
 export class NoAnswer extends Error {}
 
-/** Returns a uniform number from 0 up to 1. */
-export function chance(): number {
-  return new DataView(randomBytes(4).buffer).getUint32(0) / 2 ** 32;
-}
+/** A node has too much to do. */
+export class Busy extends NoAnswer {}
 
 export function sleep(milliseconds: number, signal: AbortSignal): Promise<void> {
   return new Promise((resolve, reject) => {
@@ -72,39 +70,13 @@ function refusalIn(body: Uint8Array): Error {
   return new Refusal(code, typeof receipt === "string" ? receipt : "");
 }
 
-const ANONYMOUS = { credentials: "omit", referrerPolicy: "no-referrer", redirect: "error", cache: "no-store" } as const;
-
-/** Posts bytes in a request that outlives the page. It has no header of its own, so it needs no preflight. */
-export function postAndLeave(url: string, body: Uint8Array): Promise<Response> {
-  return fetch(url, { ...ANONYMOUS, method: "POST", body: body.slice(), keepalive: true });
-}
-
 /** Makes one request, a POST if it has a body, and returns an answer of at most `limit` bytes. */
-export function call(url: string, limit: number, signal: AbortSignal, body?: Uint8Array): Promise<Uint8Array> {
-  return scoped(signal, async (scope) => {
-    // A slow answer may take as long as it needs, so long as it keeps coming.
-    const watch = () => setTimeout(() => scope.abort(), SILENCE_MS);
-    let timer = watch();
-    try {
-      const response = await fetch(url, {
-        ...(body && { method: "POST", body: body.slice() }),
-        ...ANONYMOUS,
-        signal: scope.signal,
-      });
-      const reader = response.body?.getReader();
-      const parts: Uint8Array[] = [];
-      let room = response.ok ? limit : MAX_RECEIPT_SIZE;
-      for (let part; (part = (await reader?.read())?.value); parts.push(part)) {
-        if ((room -= part.length) < 0) throw new NoAnswer("the answer is too long");
-        clearTimeout(timer);
-        timer = watch();
-      }
-      if (!response.ok) throw refusalIn(join(parts));
-      return join(parts);
-    } finally {
-      clearTimeout(timer);
-    }
-  });
+export async function call(url: string, limit: number, signal: AbortSignal, body?: Uint8Array, way = send) {
+  const { status, parts } = await scoped(signal, (life) => way({ url, limit, body }, life));
+  if (!parts) throw new NoAnswer("the answer is too long");
+  if (status === 429 || status === 503) throw new Busy();
+  if (status > 299) throw refusalIn(join(parts));
+  return join(parts);
 }
 
 export interface Question<T> {
@@ -114,18 +86,21 @@ export interface Question<T> {
   readonly ask: (url: string, signal: AbortSignal) => Promise<T>;
   /** The number of nodes that must repeat a refusal. */
   readonly belief: number;
+  /** Whether a further node is asked only when one has failed. */
+  readonly patient?: boolean;
 }
 
-/** Asks each node at most once, in a random order, until `answers` holds `need` answers. */
+/** Asks each node at most once, in the page's order, until `answers` holds `need` answers. */
 export function gather<T>(question: Question<T>, answers: Map<number, T>, need: number, signal: AbortSignal) {
   const waiting = [...question.urls].filter(([node]) => !answers.has(node));
+  waiting.sort(([, a], [, b]) => rank(a) - rank(b));
   const refusals: string[] = [];
   const asking = new Set<Promise<void>>();
 
   return scoped(signal, async (scope) => {
     let believed: Error | undefined;
     function askNext() {
-      const [node, url] = waiting.splice(Math.floor(chance() * waiting.length), 1)[0] ?? [];
+      const [node, url] = waiting.shift() ?? [];
       if (node === undefined || url === undefined) return;
       const request = question
         .ask(url, scope.signal)
@@ -134,6 +109,7 @@ export function gather<T>(question: Question<T>, answers: Map<number, T>, need: 
         })
         .catch((error: unknown) => {
           if (error instanceof Proven) believed = error;
+          else if (!(error instanceof Refusal || signal.aborted)) demote(url);
           if (!(error instanceof Refusal)) return;
           refusals.push(error.reason);
           if (refusals.filter((reason) => reason === error.reason).length >= question.belief) believed ??= error;
@@ -142,13 +118,16 @@ export function gather<T>(question: Question<T>, answers: Map<number, T>, need: 
       asking.add(request);
     }
 
-    while (answers.size < need) {
+    for (let patience = HEDGE_MS; answers.size < need;) {
       signal.throwIfAborted();
       if (believed) throw believed;
       while (waiting.length > 0 && answers.size + asking.size < need) askNext();
       if (asking.size === 0) throw new NoAnswer();
-      const hedge = sleep(HEDGE_MS, scope.signal).then(() => "silence");
-      if ((await Promise.race([...asking, hedge])) === "silence") askNext();
+      const hedge = waiting.length > 0 && !question.patient ? patience : NEVER_MS;
+      if (await Promise.race([...asking, sleep(hedge, scope.signal).then(() => true)])) {
+        askNext();
+        patience *= 2;
+      }
     }
   });
 }
@@ -162,7 +141,7 @@ export async function first<T>(question: Question<T>, signal: AbortSignal): Prom
 
 /** Repeats an attempt, with growing pauses, for as long as it throws NoAnswer. */
 export async function persist<T>(attempt: () => Promise<T>, signal: AbortSignal): Promise<T> {
-  for (let pause = 1000; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MS)) {
+  for (let pause = FIRST_PAUSE_MS; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MS)) {
     try {
       return await attempt();
     } catch (error) {

@@ -21,6 +21,7 @@ import { deliver, drawGap } from "./casting.ts";
 import { obtainSignature, Used } from "./claiming.ts";
 import { decodeEncryption, encodeEncryption, type Encryption } from "./encryption.ts";
 import { persist, Refusal } from "./nodes.ts";
+import { leaveHome } from "./route.ts";
 import { derive, newSecret, parseRecoveryCode, recoveryCode } from "./secret.ts";
 import { Wallet } from "./wallet.ts";
 
@@ -62,6 +63,7 @@ export class Voter {
   async load(): Promise<void> {
     const { wallet } = this;
     await this.store(wallet.load());
+    if (wallet.get("signature")) leaveHome();
     if (!wallet.get("receipt") && !wallet.get("order")) await this.store(wallet.keepFirst("order", randomBytes(32)));
   }
 

@@ -1,9 +1,11 @@
 import assert from "node:assert/strict";
 import { readdirSync, readFileSync } from "node:fs";
 import { test } from "node:test";
-import { chooseLanguage, LOCALES, Text, type Key } from "../ui/text.tsx";
+import { chooseLanguage, LOCALES, Text, TEXTS, type Key } from "../ui/text.tsx";
 import { en as boardOnly } from "./board/en.ts";
 import { ar, en, es } from "./board/texts.ts";
+
+Object.assign(TEXTS, { en, es, ar });
 
 test("every language has its own words, and the same {names}, for each text", () => {
   const names = (text: string) => text.match(/\{\w+\}/g)?.sort();

@@ -18,12 +18,13 @@
  */
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { createHash } from "node:crypto";
 import { after, test } from "node:test";
 import { pathToFileURL } from "node:url";
 import type { Locator, Page } from "playwright-core";
 import { en } from "../locale/board/texts.ts";
 import { generate } from "../protocol/lists.ts";
+import { at } from "../protocol/lists.ts";
+import type { Manifest } from "../protocol/manifest.ts";
 import { answer, cast, comeBack, device, heading, launch, PHONE, press, program, shows, unfold } from "./browser.ts";
 import { startClub } from "./club.ts";
 import { hustings } from "./cluster.ts";
@@ -126,7 +127,16 @@ async function markRest(page: Page, auditor: string, option: string) {
 }
 
 test("a member sees their own class's contests, with the logo, the introduction and the photographs", async () => {
-  const page = await arrive("north-1");
+  const [context, link] = [await device(browser), await club.link("north-1")];
+  const { logo = "", contests } = (await (await fetch(new URL("manifest", link))).json()) as Manifest;
+  const hashes = [logo, ...(at(contests, 0).candidates ?? []).flatMap(({ photo }) => photo ?? [])];
+  const asked: string[] = [];
+  context.on("request", (request) => asked.push(...hashes.filter((hash) => request.url().includes(hash))));
+  await context.route(`**/file/${hashes[2]}`, (route) => answer(route, at(photos, 0)));
+  await context.route(`**/file/${hashes[3]}`, (route) => route.abort(), { times: 1 });
+  await context.route(`**/file/${hashes[4]}`, (route) => answer(route, { code: "busy" }, 503), { times: 1 });
+  const page = await context.open(link);
+  await heading(page, en.startTitle);
   assert.deepEqual(await page.locator(".agenda li").allInnerTexts(), [
     "Board of directors",
     "Northern council",
@@ -137,14 +147,11 @@ test("a member sees their own class's contests, with the logo, the introduction 
   await says(page, "Northern region");
   assert.equal(await page.getByText(en.openVotesTitle).count(), 0);
 
-  const hashes = photos.map((photo) => createHash("sha256").update(photo).digest("hex"));
-  const asked: string[] = [];
-  page.on("request", (request) => asked.push(...hashes.filter((hash) => request.url().includes(hash))));
-  await page.route(`**/chunk/${hashes[1]}*`, (route) => answer(route, photos[0] ?? ""));
   await press(page, "start");
   await page.waitForFunction(() => [...document.images].filter((image) => image.naturalWidth === 96).length === 4);
   assert.equal(await page.getByRole("button", { name: "Ben" }).locator("img").count(), 0, "a wrong image is not shown");
-  assert.deepEqual(asked, hashes, "the requests do not give away the order on the screen");
+  const twiceEach = [0, 1, 2, 3, 3, 4, 4].map((i) => hashes[i]);
+  assert.deepEqual(asked, twiceEach, "a drop or a busy host is tried again, and the order is not the screen's");
 
   for (const name of ["Dee", "Ann"]) await choose(page, name);
   await press(page, "next");

@@ -258,9 +258,10 @@ test("a vote calls the election's nodes alone, its cast names no member, and mar
       .digest("hex"),
     election.manifest.page,
   );
+  assert.equal(served.headers()["content-security-policy"], "frame-ancestors 'none'");
   assert.match(
-    served.headers()["content-security-policy"] ?? "",
-    /^default-src 'none'; script-src 'sha256-.*frame-ancestors 'none'$/,
+    await served.text(),
+    /^[^<]*(<[^s][^<]*)*"Content-Security-Policy" content="default-src 'none'; script-src 'sha256-/,
   );
   for (const request of calls) {
     assert.ok(cluster.urls().includes(new URL(request.url()).origin), request.url());
@@ -546,7 +547,11 @@ test("the page uses no address that its party has not signed", async () => {
     answer(route, network.replace(cluster.url("intake:1"), cluster.url("issuer:1"))),
   );
   await shows(await context.open(cluster.member().link), "findUnsigned");
-  assert.deepEqual(requests.map((each) => new URL(each.url()).pathname).sort(), ["/", "/manifest", "/network"]);
+  assert.deepEqual(requests.map((each) => new URL(each.url()).pathname).sort(), [
+    "/",
+    `/file/${cluster.election}`,
+    "/network",
+  ]);
   await context.close();
 });
 

@@ -13,7 +13,7 @@ import { useText, type Key } from "./text.tsx";
 export async function find({ election, boards }: Link, onSilence: () => void, signal: AbortSignal): Promise<Board> {
   // Only the server that sent the page may name the election by itself, since the reader trusts it already.
   const identity = election || boards.length > 0 ? readIdentity(election) : new Uint8Array();
-  const given = (boards.length > 0 ? boards : [new URL(".", location.href).href]).flatMap((url) => readUrl(url) ?? []);
+  const given = boards.flatMap((url) => readUrl(url) ?? []);
   async function attempt() {
     try {
       return await Board.find(given, identity, signal).catch((error: unknown) => {

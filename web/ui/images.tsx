@@ -1,47 +1,73 @@
-/** The logo and the candidates' photographs, which the manifest names by hash. A page works without them. */
-import { sha256 } from "@noble/hashes/sha2.js";
+/**
+ * The logo and the candidates' photographs, which the manifest names by hash. A page works without them.
+ *
+ * They are fetched one at a time, in the manifest's order. Requests in the order of the screen, or as the member moves
+ * on, would tell a host where that member lingered and in which order they see the candidates.
+ */
 import { useState } from "preact/hooks";
 import type { Board } from "../client/board.ts";
-import { NoAnswer, Refusal } from "../client/nodes.ts";
-import { hex } from "../protocol/bytes.ts";
-import { useTask } from "./watch.ts";
+import { folders, readByHash } from "../client/files.ts";
+import { Busy, chance, first, NoAnswer, Proven, Refusal, scoped, sleep } from "../client/nodes.ts";
+import { majority } from "../protocol/lists.ts";
+import { useListeners } from "./watch.ts";
 
 const MAX_IMAGE_SIZE = 256 * 1024;
+const FIRST_PAUSE_MS = 2000;
+const LONGEST_PAUSE_MS = 60_000;
 
-/** The URL of each image that has been fetched and checked, by its hash. */
-const fetched = new Map<string, string>();
+type Hashes = readonly (string | undefined)[];
 
-async function fetchImage(board: Board, hash: string, signal: AbortSignal): Promise<void> {
-  function read(bytes: Uint8Array) {
-    if (hex(sha256(bytes)) !== hash) throw new RangeError("not the image that the manifest names");
-    fetched.set(hash, URL.createObjectURL(new Blob([bytes.slice()], { type: "application/octet-stream" })));
+/** The URL of each image that has been checked, by its hash. It is empty for one that most replicas lack. */
+const settled = new Map<string, string>();
+/** The images to fetch, in order. The first is on its way. */
+const queue = new Map<string, Board>();
+const arrivals = new EventTarget();
+/** An image is of use to the next member too, so only the end of the page ends a fetch. */
+const { signal: forEver } = new AbortController();
+
+async function fetchImage(board: Board, hash: string): Promise<string> {
+  const replicas = board.urls("board");
+  const ask = (folder: string, signal: AbortSignal) =>
+    readByHash(folder, hash, MAX_IMAGE_SIZE, signal).catch((error: unknown) => {
+      // A busy host sheds pictures first, and asking the others would only move the load.
+      throw error instanceof Busy ? new Proven() : error;
+    });
+  const question = { urls: folders(replicas.values()), ask, belief: majority(replicas.size), patient: true };
+  for (let pause = FIRST_PAUSE_MS; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MS)) {
+    try {
+      const bytes = await first(question, forEver);
+      return URL.createObjectURL(new Blob([bytes.slice()], { type: "application/octet-stream" }));
+    } catch (error) {
+      if (error instanceof Refusal) return "";
+      if (!(error instanceof NoAnswer || error instanceof Proven)) throw error;
+    }
+    await scoped(forEver, ({ signal }) =>
+      Promise.race([
+        sleep(pause * (1 + chance()), signal),
+        new Promise((resolve) => addEventListener("online", resolve, { signal })),
+      ]),
+    );
   }
-  await board.get(`/chunk/${hash}`, MAX_IMAGE_SIZE, read, signal).catch((error: unknown) => {
-    if (!(error instanceof NoAnswer || error instanceof Refusal)) throw error;
-  });
 }
 
-/**
- * Fetches images one at a time, and returns the URLs of those that have come.
- *
- * `hashes` must be in the manifest's order. Requests in the order of the screen, or as the member scrolls, would tell a
- * replica the order in which that member sees the candidates, and with it a way to recognise their ranking.
- */
-export function useImages(
-  board: Board | undefined,
-  hashes: readonly (string | undefined)[],
-): ReadonlyMap<string, string> {
+async function emptyQueue(): Promise<void> {
+  for (const [hash, board] of queue) {
+    settled.set(hash, await fetchImage(board, hash));
+    queue.delete(hash);
+    arrivals.dispatchEvent(new Event("image"));
+  }
+}
+
+/** Adds images to the queue. `hashes` must be in the manifest's order. */
+export function fetchImages(board: Board, hashes: Hashes): void {
+  const idle = queue.size === 0;
+  for (const hash of hashes) if (hash && !settled.has(hash)) queue.set(hash, board);
+  if (idle) void emptyQueue();
+}
+
+/** Returns the URLs of some images once all have been fetched, so that a slow line favours no candidate. */
+export function useImages(hashes: Hashes): ReadonlyMap<string, string> {
   const [, setCount] = useState(0);
-  useTask(
-    async (signal) => {
-      for (const hash of hashes) {
-        if (!board || !hash || fetched.has(hash)) continue;
-        await fetchImage(board, hash, signal);
-        setCount(fetched.size);
-      }
-    },
-    console.warn,
-    [board, hashes.join()],
-  );
-  return fetched;
+  useListeners((signal) => arrivals.addEventListener("image", () => setCount(settled.size), { signal }), []);
+  return hashes.every((hash) => !hash || settled.has(hash)) ? settled : new Map();
 }

@@ -8,7 +8,8 @@ import { acrossReload, chosenLanguage } from "../client/memory.ts";
 import { hex } from "../protocol/bytes.ts";
 import { spell } from "../protocol/code.ts";
 import { explain, find, FindElection } from "./find.tsx";
-import { useImages } from "./images.tsx";
+import { fetchImages, useImages } from "./images.tsx";
+import { useLanguage } from "./languages.ts";
 import { Busy, Code, Disclosure, Fact, Icon } from "./parts.tsx";
 import { usePoll } from "./poll.ts";
 import { chooseLanguage, languageName, languages, Text, TextContext, useText, type Key } from "./text.tsx";
@@ -89,7 +90,8 @@ export function Site({ children }: SiteProps) {
 
   const manifest = board?.election.manifest;
   const poll = usePoll(board);
-  const logo = useImages(board, [manifest?.logo]).get(manifest?.logo ?? "");
+  useListeners(() => board && poll && fetchImages(board, [manifest?.logo]), [board, !poll]);
+  const logo = useImages([manifest?.logo]).get(manifest?.logo ?? "");
   const offered = languages(manifest);
   // A link in a language that the reader has not turned down may be the next member's, and comes first.
   const [choice = "", declined] = chosen;
@@ -97,7 +99,8 @@ export function Site({ children }: SiteProps) {
     [link.language === declined ? "" : link.language, choice, link.language, ...navigator.languages],
     offered,
   );
-  const text = useMemo(() => new Text(language, manifest, poll?.changes), [language, manifest, poll]);
+  const spoken = useLanguage(language, board ? [...board.urls("board").values()] : []);
+  const text = useMemo(() => new Text(language, manifest, poll?.changes), [language, spoken, manifest, poll]);
   useLayoutEffect(() => {
     Object.assign(document.documentElement, { lang: text.locale, dir: text.dir });
   }, [text]);

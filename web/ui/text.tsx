@@ -1,10 +1,8 @@
 /** The reader's language: the pages' own text, the election's translations, numbers and times. */
 import { createContext } from "preact";
 import { useContext } from "preact/hooks";
-import { ar } from "../locale/ar.ts";
 import type { BoardMessages } from "../locale/board/en.ts";
 import { en, type Messages } from "../locale/en.ts";
-import { es } from "../locale/es.ts";
 import { Changes } from "../protocol/changes.ts";
 import { at } from "../protocol/lists.ts";
 import type { Contest, Manifest } from "../protocol/manifest.ts";
@@ -16,15 +14,15 @@ type Texts = Partial<Record<Key, string>>;
 /** The languages that the pages speak, and the direction of each. */
 export const LOCALES: Readonly<Record<string, "ltr" | "rtl" | undefined>> = { en: "ltr", es: "ltr", ar: "rtl" };
 
-/** The page's own text, by language. The board page puts in its larger one. */
-export const TEXTS: Record<string, Texts | undefined> = { en, es, ar };
+/** The page's own text, in the languages that are loaded. The board page puts in its larger one. */
+export const TEXTS: Record<string, Texts | undefined> = { en };
 
 const MOTION_OPTIONS = ["for", "against", "abstain"] as const;
 
 /** The blocks of Hebrew, Arabic and their neighbours. */
 const RIGHT_TO_LEFT = /[\u0590-\u08ff\ufb1d-\ufdff\ufe70-\ufefc]/;
 
-const primary = (tag: string) => tag.replace(/-.*/, "").toLowerCase();
+export const primary = (tag: string) => tag.replace(/-.*/, "").toLowerCase();
 
 /** Returns the languages on offer: the election's own, and then the others that the pages speak. */
 export function languages(manifest?: Manifest): string[] {
@@ -86,7 +84,7 @@ export class Text {
     private readonly manifest?: Manifest,
     private readonly changes = new Changes(),
   ) {
-    const spoken = LOCALES[primary(language)];
+    const spoken = TEXTS[primary(language)] && LOCALES[primary(language)];
     this.locale = spoken ? primary(language) : "en";
     this.dir = spoken ?? "ltr";
     // STV counts to five places, and fewer would show two different totals as a tie.

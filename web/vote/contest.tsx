@@ -100,7 +100,7 @@ export function ContestScreen({
   const [said, setSaid] = useState("");
   const [reordering, setReordering] = useState(false);
   const { words: timeLeft } = useTimeLeft(poll);
-  const photos = useImages(voter.board, contest.candidates?.map(({ photo }) => photo) ?? []);
+  const photos = useImages(contest.candidates?.map(({ photo }) => photo) ?? []);
   const order = offered(voter, question);
   function onChange(next: readonly number[], saying: string) {
     vote.mark(voter.marks().map((each, i) => (i === question.index ? next : each)));

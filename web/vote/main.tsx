@@ -2,6 +2,7 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { render } from "preact";
 import { hasRandomness } from "../client/secret.ts";
+import { useLanguage } from "../ui/languages.ts";
 import { Site } from "../ui/site.tsx";
 import { chooseLanguage, languages, Text, TextContext } from "../ui/text.tsx";
 import { Lobby } from "./lobby.tsx";
@@ -11,7 +12,9 @@ import { Message } from "./screen.tsx";
 ed25519.Point.BASE.precompute(3);
 
 function NoRandomness() {
-  const text = new Text(chooseLanguage(navigator.languages, languages()));
+  const language = chooseLanguage(navigator.languages, languages());
+  useLanguage(language, []);
+  const text = new Text(language);
   Object.assign(document.documentElement, { lang: text.locale, dir: text.dir });
   return (
     <TextContext.Provider value={text}>

@@ -9,6 +9,7 @@ import { useText } from "../ui/text.tsx";
 import { Casting } from "./casting.tsx";
 import { ContestScreen } from "./contest.tsx";
 import type { Navigation } from "./place.ts";
+import { usePreload } from "./preload.ts";
 import { Review } from "./review.tsx";
 import { SavedScreen } from "./saved.tsx";
 import { isLate, useVote } from "./standing.ts";
@@ -33,6 +34,7 @@ export function Visit({ board, codes, poll, navigation, onLeave }: VisitProps) {
   useLayoutEffect(() => () => life.abort(), []);
   const voter = useMemo(() => new Voter(board, codes, life.signal), []);
   const vote = useVote(voter, poll?.phase, place.is === "review");
+  usePreload(voter, poll?.phase, place.is === "review");
   const { standing } = vote;
   const saved = standing.is === "saved";
   useLayoutEffect(() => {
