@@ -22,7 +22,7 @@ test: build browser postfix bin/pebble
 	go test -C internal/protocol/record/tessera ./...
 
 # The packages whose goroutines share state. The race detector needs cgo and a C compiler.
-CONCURRENT := ./internal/party/... ./internal/server/... ./internal/setup/... ./internal/util/... ./internal/protocol/chunk/... \
+CONCURRENT := ./internal/party/... ./internal/server/... ./internal/setup/... ./internal/util/... ./internal/protocol/chunk/... ./internal/protocol/relay/... \
 	./internal/protocol/record/... ./internal/protocol/verifier/... ./audit/... ./voter/...
 # Most of their tests run a whole cluster, which under the detector needs several cores. Go would
 # start one test for each core in each package, and the clusters would starve one another.

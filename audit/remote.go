@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/relay"
 	"hustings/internal/protocol/verifier"
 	"hustings/internal/util/hedge"
 )
@@ -24,8 +26,8 @@ const (
 	bookRetries = 4
 	// hedgeDelay is how long a server may be silent before the next is asked too.
 	hedgeDelay = time.Second
-	// chunkTimeout bounds the wait for one chunk, unless the election is followed live.
-	chunkTimeout = 2 * time.Minute
+	// standstill is how long no chunk may move, unless the election is followed live.
+	standstill = 2 * time.Minute
 )
 
 // remote is a record on replicas or mirrors. If one of those servers has the address
@@ -38,7 +40,7 @@ type remote struct {
 	// peers is every server that may have chunks, of which logCopies have the log.
 	peers     []chunk.Peer
 	logCopies int
-	*chunk.Swarm
+	*relay.Swarm
 }
 
 func isURL(location string) bool {
@@ -96,7 +98,7 @@ func (r *remote) open(ctx context.Context, e *election.Election) (*record.Log, c
 	log := record.NewLog(e, slices.Clone(peers))
 	log.Retries, r.logCopies = retries, len(peers)
 	add(election.Mixer)
-	r.peers, r.Swarm = peers, chunk.NewSwarm(r.scratch, peers)
+	r.peers, r.Swarm = peers, relay.NewSwarm(r.scratch, peers)
 	return log, r
 }
 
@@ -120,11 +122,9 @@ func (r *remote) Get(ctx context.Context, h election.Hash) ([]byte, error) {
 	if r.follow {
 		return r.Swarm.Get(ctx, h)
 	}
-	waiting, cancel := context.WithTimeout(ctx, chunkTimeout)
-	defer cancel()
-	data, err := r.Swarm.Get(waiting, h)
-	if err != nil && waiting.Err() != nil && ctx.Err() == nil {
-		return nil, fmt.Errorf("%w: no server has supplied chunk %s in %v; the servers that failed: %v", ErrUnavailable, h, chunkTimeout, r.Troubles())
+	data, err := r.Limit(standstill).Get(ctx, h)
+	if errors.Is(err, relay.ErrUnsupplied) {
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	return data, err
 }

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"path/filepath"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -14,7 +13,6 @@ import (
 	"hustings/cmd/cli"
 	"hustings/internal/party/board/export"
 	"hustings/internal/party/officer/results"
-	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/util/durable"
@@ -23,32 +21,32 @@ import (
 func init() { register(newExportCommand) }
 
 func newExportCommand() *cobra.Command {
-	var allowInsecure, noIndex bool
+	var allowInsecure bool
 	cmd := &cobra.Command{
 		Use:   "export URL|DATA DIR",
 		Short: "Save the public record as static files",
 		Long: "Copy the record from a replica's URL, or from its data folder, into the new folder DIR.\n" +
+			"If it is interrupted, run it again: it goes on from what DIR holds.\n" +
 			"Any web server can host DIR, and 'hustings verify' checks it with no election running.\n" +
 			"If the copy verifies, it also gets an index page with the result and how to check it.",
 		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return exportRecord(cmd, args[0], args[1], allowInsecure, noIndex)
+			return exportRecord(cmd, args[0], args[1], allowInsecure)
 		},
 	}
-	cmd.Flags().BoolVar(&noIndex, "no-index", false, "only copy the record, and do not verify it for an index page")
 	cli.InsecureFlag(cmd, &allowInsecure)
 	return cmd
 }
 
-func exportRecord(cmd *cobra.Command, source, dir string, allowInsecure, noIndex bool) error {
+func exportRecord(cmd *cobra.Command, source, dir string, allowInsecure bool) error {
 	var (
 		from     export.Source
 		manifest []byte
 		err      error
 	)
 	if url := strings.TrimRight(source, "/"); strings.Contains(url, "://") {
-		from.Servers = []chunk.Peer{{URL: url, Client: http.DefaultClient}}
-		manifest, err = record.Call(cmd.Context(), http.DefaultClient, url+"/"+record.ManifestFile, nil, election.MaxManifestSize, time.Minute)
+		from.Servers = record.Servers(http.DefaultClient, url)
+		manifest, err = record.Download(cmd.Context(), from.Servers[0], record.ManifestFile, election.MaxManifestSize)
 	} else {
 		from.Folders = []string{source}
 		manifest, err = durable.ReadFile(filepath.Join(source, record.ManifestFile), election.MaxManifestSize)
@@ -65,9 +63,6 @@ func exportRecord(cmd *cobra.Command, source, dir string, allowInsecure, noIndex
 		return err
 	}
 	fmt.Fprintf(cmd.ErrOrStderr(), "saved %d entries of election %s in %s\n", c.N, e.Fingerprint(), dir)
-	if noIndex {
-		return nil
-	}
 	report, err := runChecker(cmd, dir, audit.Options{Election: e.ID.String(), AllowInsecure: allowInsecure})
 	if err != nil {
 		// The copy of an unfinished or faulty record is worth having too.

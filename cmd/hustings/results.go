@@ -45,7 +45,7 @@ func newResultsCommand() *cobra.Command {
 			if err := writeResults(cmd, out, report); err != nil || copyTo == "" {
 				return err
 			}
-			return exportRecord(cmd, args[0], copyTo, files.AllowInsecure, false)
+			return exportRecord(cmd, args[0], copyTo, files.AllowInsecure)
 		},
 	}
 	flags := cmd.Flags()

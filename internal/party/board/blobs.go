@@ -10,6 +10,7 @@ import (
 
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/relay"
 	"hustings/internal/util/parallel"
 	"hustings/internal/util/wait"
 )
@@ -28,7 +29,7 @@ const (
 type blobs struct {
 	e     *election.Election
 	store *chunk.Store
-	swarm *chunk.Swarm
+	swarm *relay.Swarm
 	// goodKeys holds the hash of each chunk of the roll whose keys are checked.
 	goodKeys sync.Map
 	// runBlobKeeper has looked at the entries before seen, and lacks a blob of unheld of them.

@@ -24,6 +24,7 @@ import (
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/relay"
 	"hustings/internal/testkit/electiontest"
 )
 
@@ -319,7 +320,7 @@ func TestBlobsAreDurableBeforeTheirEntry(t *testing.T) {
 	if answers, err := c.submitTo(1, time.Second, raw); err == nil || c.at(1).applied.Load().N != 1 {
 		t.Fatalf("a roll that nobody holds got the answer %+v", answers)
 	}
-	c.check(chunk.Upload(c.context(), c.client.Peer(replicaParty(4)), c.Chunks, blob))
+	c.check(relay.Upload(c.context(), c.client.Peer(replicaParty(4)), c.Chunks, blob))
 	c.decided(1, raw)
 	holders := 0
 	for _, m := range c.replicas {
@@ -335,7 +336,7 @@ func TestBlobsAreDurableBeforeTheirEntry(t *testing.T) {
 	short := blob
 	short.Rows--
 	for want, keys := range map[election.Reason]election.Blob{election.Forged: noKey, election.Malformed: short} {
-		c.check(chunk.Upload(c.context(), c.client.Peer(replicaParty(0)), c.Chunks, noKey))
+		c.check(relay.Upload(c.context(), c.client.Peer(replicaParty(0)), c.Chunks, noKey))
 		if got := reasonOf(c.decided(2, c.Sign(&election.Roll{Registrar: 1, Keys: keys}))[0]); got != want {
 			t.Errorf("a bad roll: got %q, want %q", got, want)
 		}

@@ -13,6 +13,7 @@ import (
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/relay"
 )
 
 func (c *cluster) context() context.Context {
@@ -29,7 +30,7 @@ func (c *cluster) publish(from int) {
 	for _, raw := range c.Entries[from:] {
 		entry := must(c.Parse(raw))
 		for _, blob := range election.Blobs(entry) {
-			c.check(chunk.Upload(c.context(), c.client.Peer(replicaParty(0)), c.Chunks, blob))
+			c.check(relay.Upload(c.context(), c.client.Peer(replicaParty(0)), c.Chunks, blob))
 		}
 		if entry.Kind().Author() != election.Board {
 			c.post(raw)

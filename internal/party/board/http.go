@@ -7,9 +7,9 @@ import (
 	"net/http"
 
 	"hustings/internal/party/board/reading"
-	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/relay"
 	"hustings/internal/server/checklist"
 	"hustings/internal/server/node"
 )
@@ -45,10 +45,10 @@ func (r *replica) addRoutes(options Options) error {
 		return record.Problemf(record.NotFound, "a replica has no such path")
 	}))
 
-	chunks := chunk.NewServer(r.blobs.store)
+	chunks := relay.NewServer(r.blobs.swarm)
 	chunks.Public(readers)
 	chunks.Peer(partyReaders{newThrottle(r, readRate)})
-	peer.HandleFunc(chunk.PutPattern, r.only(r.limitUploads(chunks.ServePut), election.Officer, election.Registrar, election.Custodian))
+	peer.HandleFunc(relay.PutPattern, r.only(r.limitUploads(chunks.ServePut), election.Officer, election.Registrar, election.Custodian))
 	peer.HandleFunc("GET /proposal", r.handle(func(w http.ResponseWriter, req *http.Request) error {
 		return node.ReplyJSON(w, req, r.state.Proposal())
 	}))

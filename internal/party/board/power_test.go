@@ -11,6 +11,7 @@ import (
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/relay"
 	"hustings/internal/testkit/disktest"
 	"hustings/internal/testkit/electiontest"
 )
@@ -100,7 +101,7 @@ func TestTheBlobOfASavedEntrySurvivesAPowerCut(t *testing.T) {
 		resumes = append(resumes, disk.Stall("chunk"))
 		t.Cleanup(resumes[len(resumes)-1])
 	}
-	c.check(chunk.Upload(c.context(), c.client.Peer(replicaParty(0)), c.Chunks, blob))
+	c.check(relay.Upload(c.context(), c.client.Peer(replicaParty(0)), c.Chunks, blob))
 	c.wantNoAnswer(raw, 0)
 	if c.at(0).state.Summary().Size != 1 {
 		t.Fatal("the roll is in the log, though too few replicas hold it")

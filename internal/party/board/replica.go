@@ -46,6 +46,7 @@ import (
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/relay"
 	"hustings/internal/protocol/verifier"
 	"hustings/internal/server/checklist"
 	"hustings/internal/server/node"
@@ -235,7 +236,7 @@ func (r *replica) openRest(options Options) error {
 	if err != nil {
 		return err
 	}
-	r.blobs = &blobs{e: r.e, store: chunks, swarm: chunk.NewSwarm(chunks, r.node.ChunkPeers())}
+	r.blobs = &blobs{e: r.e, store: chunks, swarm: relay.NewSwarm(chunks, r.node.ChunkPeers())}
 	r.node.WatchSwarm(r.blobs.swarm)
 	r.verifier = verifier.New(verifier.Config{State: r.state, Put: chunks.Put, Chunks: r.blobs.swarm, Store: chunks, Scope: verifier.ScopeCount})
 

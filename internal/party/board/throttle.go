@@ -105,7 +105,7 @@ func deviceBytes(e *election.Election) int {
 	return max(len(e.Bytes), (len(e.Issuers)+len(e.Mixers))*(receiptBytes+keyBytes*e.Width()))
 }
 
-// HandleFunc implements chunk.Routes.
+// HandleFunc implements relay.Routes.
 func (rs readers) HandleFunc(pattern string, handler func(http.ResponseWriter, *http.Request)) {
 	recent, archive := rs.recent.limit(requestBytes, handler), rs.archive.limit(requestBytes, handler)
 	chunks, lookups := rs.archive.limit(chunkRequestBytes, handler), rs.lookups.limitBeyond(deviceBytes(rs.e), handler)
@@ -129,7 +129,7 @@ func (rs readers) HandleFunc(pattern string, handler func(http.ResponseWriter, *
 // after the roll is published, a dozen of them are still fetching it, and would fill the uplink.
 type partyReaders struct{ *throttle }
 
-// HandleFunc implements chunk.Routes.
+// HandleFunc implements relay.Routes.
 func (ps partyReaders) HandleFunc(pattern string, handler func(http.ResponseWriter, *http.Request)) {
 	limited := ps.limit(requestBytes, handler)
 	ps.replica.node.Private.HandleFunc(pattern, func(w http.ResponseWriter, req *http.Request) {

@@ -22,8 +22,8 @@ import (
 
 	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/crypto/shuffle/shuffler"
-	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/relay"
 	"hustings/internal/protocol/verifier"
 	"hustings/internal/server/keyholder"
 	"hustings/internal/server/node"
@@ -243,7 +243,7 @@ func (s StandIn) publish(ctx context.Context, v *keyholder.View, entry election.
 		var err error
 		for _, b := range election.Blobs(entry) {
 			if err == nil {
-				err = chunk.Upload(ctx, replicas[0], v.Store, b)
+				err = relay.Upload(ctx, replicas[0], v.Store, b)
 			}
 		}
 		if err == nil {

@@ -18,7 +18,7 @@ func (b *box) prove(ctx context.Context, t keyholder.ShuffleTask, output *chunk.
 	if err != nil {
 		return nil, err
 	}
-	if err := b.chunks.Offer(proof); err != nil {
+	if err := b.Store.Publish(proof); err != nil {
 		return nil, err
 	}
 	b.report.released(record.Release{Box: b.index, Attempt: t.Number, Output: output.Blob.Index, Proof: proof.Blob.Index})

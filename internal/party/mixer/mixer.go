@@ -36,6 +36,7 @@ import (
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/relay"
 	"hustings/internal/protocol/verifier"
 	"hustings/internal/server/keyholder"
 	"hustings/internal/server/node"
@@ -77,7 +78,7 @@ type mixer struct {
 	options Options
 	prover  Prover
 	sealer  sealer
-	chunks  *chunk.Server
+	chunks  *relay.Server
 	report  *report
 	boxes   []*box
 }
@@ -111,7 +112,7 @@ func RunWith(ctx context.Context, n *node.Node, options Options) error {
 	}
 	m := &mixer{
 		View: view, node: n, options: options, prover: view, sealer: sealer,
-		chunks: chunk.NewServer(view.Store), report: newReport(n, view.Swarm),
+		chunks: relay.NewServer(view.Swarm), report: newReport(n, view.Swarm),
 	}
 	if options.Wrap != nil {
 		m.prover = options.Wrap(view)

@@ -13,8 +13,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/relay"
 	"hustings/internal/server/node"
 	"hustings/internal/util/wait"
 )
@@ -25,7 +25,7 @@ const statusWait = 10 * time.Second
 // report is what a mixer tells others of its work: its status, log and metrics.
 type report struct {
 	log      *slog.Logger
-	swarm    *chunk.Swarm
+	swarm    *relay.Swarm
 	fraction *prometheus.GaugeVec
 
 	mu     sync.Mutex
@@ -39,7 +39,7 @@ type report struct {
 	closedAt time.Time
 }
 
-func newReport(n *node.Node, swarm *chunk.Swarm) *report {
+func newReport(n *node.Node, swarm *relay.Swarm) *report {
 	return &report{
 		log: n.Log, swarm: swarm,
 		fraction: promauto.With(n.Metrics).NewGaugeVec(prometheus.GaugeOpts{

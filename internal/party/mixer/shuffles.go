@@ -15,6 +15,7 @@ import (
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/relay"
 	"hustings/internal/server/keyholder"
 	"hustings/internal/util/hedge"
 )
@@ -176,12 +177,7 @@ func (b *box) attempt(ctx context.Context, s snapshot, a *election.Attempt, shuf
 // fetchInput fetches the input urgently, so that both mixers give it their whole
 // bandwidth.
 func (b *box) fetchInput(ctx context.Context, from election.Party, input election.Blob) {
-	url := b.Peer(from).URL
-	b.Swarm.WantUrgently(ctx, url, input.Index)
-	// The shuffle reads the same blob, and reports any failure.
-	if r, err := chunk.Open(ctx, b.Swarm, input); err == nil {
-		b.Swarm.WantUrgently(ctx, url, r.Hashes...)
-	}
+	_, _ = chunk.Open(ctx, b.Swarm.From(b.Peer(from)).At(relay.First), input) // The shuffle reads the same blob, and reports any failure.
 }
 
 // handOn shuffles, and releases the output.
@@ -197,13 +193,11 @@ func (b *box) handOn(ctx context.Context, t keyholder.ShuffleTask, steps string,
 	if err := onBoard(); err != nil {
 		return nil, err
 	}
-	release := record.Release{Box: b.index, Attempt: t.Number, Output: output.Blob.Index}
-	announce := func() { b.report.released(release) }
 	if t.Position+1 < len(b.Election.Mixers) {
-		err = b.chunks.HandOn(output, announce)
-	} else if err = b.chunks.Offer(output); err == nil {
-		announce()
+		b.chunks.Lend(ctx, output, relay.First)
 	}
+	b.report.released(record.Release{Box: b.index, Attempt: t.Number, Output: output.Blob.Index})
+	err = b.Store.Publish(output)
 	if err != nil {
 		return nil, err
 	}

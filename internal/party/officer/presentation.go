@@ -15,6 +15,7 @@ import (
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/relay"
 	"hustings/internal/protocol/wording"
 	"hustings/internal/server/node"
 	"hustings/internal/util/durable"
@@ -128,7 +129,7 @@ func PostImages(ctx context.Context, id *node.Identity, manifest string) error {
 		if err != nil {
 			return err
 		}
-		if err := chunk.UploadToAny(ctx, id.Peers(election.Board), 0, file.Over(nil), file.Blob); err != nil {
+		if err := relay.UploadToAny(ctx, id.Peers(election.Board), 0, file.Over(nil), file.Blob); err != nil {
 			return err
 		}
 		if _, err := id.Board.Post(ctx, id.Sign(&election.Image{File: file.Blob})); err != nil {

@@ -9,6 +9,7 @@ import (
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/relay"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
 	"hustings/internal/util/parallel"
@@ -57,7 +58,7 @@ func publish(ctx context.Context, id *node.Identity, first, n int, classOf func(
 	if err != nil {
 		return nil, err
 	}
-	if err := chunk.UploadToAny(ctx, id.Peers(election.Board), id.Self.Index, store, blob); err != nil {
+	if err := relay.UploadToAny(ctx, id.Peers(election.Board), id.Self.Index, store, blob); err != nil {
 		return nil, err
 	}
 	return id.Board.Post(ctx, id.Sign(&election.Roll{Registrar: id.Self.Index, First: first, Keys: blob}))

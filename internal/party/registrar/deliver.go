@@ -14,8 +14,8 @@ import (
 	"strings"
 
 	"hustings/internal/party/registrar/letter"
-	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/relay"
 	"hustings/internal/util/durable"
 )
 
@@ -60,7 +60,7 @@ func (b *Book) prepare(ctx context.Context, o letter.Options) (*letter.Form, err
 		return form, err
 	}
 	if b.logo == nil {
-		if b.logo, err = chunk.GetFromAny(ctx, b.id.Peers(election.Board), e.Logo, election.MaxImageSize); err != nil {
+		if b.logo, err = relay.GetFromAny(ctx, b.id.Peers(election.Board), e.Logo, election.MaxImageSize); err != nil {
 			return nil, fmt.Errorf("no replica has the election's logo: ask the officer to run 'hustings officer start' again: %w", err)
 		}
 	}

@@ -15,7 +15,7 @@ import (
 // ErrMalformed marks a blob whose chunks do not have the sizes that its name promises.
 var ErrMalformed = errors.New("malformed blob")
 
-// Source is where a Reader finds chunks: a Folder, a Store or a Swarm.
+// Source is where a Reader finds chunks: a Folder, a Store or a relay.Swarm.
 type Source interface {
 	// Get returns the chunk with the given hash, checked against it.
 	Get(ctx context.Context, h election.Hash) ([]byte, error)
@@ -110,7 +110,7 @@ type Reader struct {
 	src    Source
 }
 
-// Open reads a blob's index. A Swarm then starts to fetch the whole blob, and
+// Open reads a blob's index. A Wanter then starts to fetch the whole blob, and
 // goes on until it has it or ctx ends.
 func Open(ctx context.Context, src Source, b election.Blob) (*Reader, error) {
 	const mostChunks = election.MaxIndexSize / sha256.Size

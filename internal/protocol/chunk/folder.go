@@ -46,16 +46,34 @@ func (f Folder) Get(ctx context.Context, h election.Hash) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return readChecked(file, info.Size(), election.MaxIndexSize, h)
+	c, err := Read(file, info.Size(), election.MaxIndexSize, h)
+	return c.data, err
 }
 
-// readChecked reads the chunk h of at most limit bytes. A negative size is unknown.
-func readChecked(r io.Reader, size, limit int64, h election.Hash) ([]byte, error) {
+// Checked is a chunk whose bytes are known to hash to its name.
+type Checked struct {
+	hash election.Hash
+	data []byte
+}
+
+// Bytes returns the chunk's bytes, which must not be changed.
+func (c Checked) Bytes() []byte { return c.data }
+
+// Check fails with ErrDamaged unless data is the chunk h.
+func Check(h election.Hash, data []byte) (Checked, error) {
+	if sha256.Sum256(data) != h {
+		return Checked{}, fmt.Errorf("chunk %s %w", h, ErrDamaged)
+	}
+	return Checked{h, data}, nil
+}
+
+// Read reads the chunk h of at most limit bytes. A negative size is unknown.
+func Read(r io.Reader, size, limit int64, h election.Hash) (Checked, error) {
 	var data []byte
 	var err error
 	switch {
 	case size > limit:
-		return nil, fmt.Errorf("chunk %s %w: it has over %d bytes", h, ErrDamaged, limit)
+		return Checked{}, fmt.Errorf("chunk %s %w: it has over %d bytes", h, ErrDamaged, limit)
 	case size < 0:
 		data, err = io.ReadAll(io.LimitReader(r, limit))
 	default:
@@ -63,10 +81,7 @@ func readChecked(r io.Reader, size, limit int64, h election.Hash) ([]byte, error
 		_, err = io.ReadFull(r, data)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read chunk %s: %w", h, err)
+		return Checked{}, fmt.Errorf("read chunk %s: %w", h, err)
 	}
-	if sha256.Sum256(data) != h {
-		return nil, fmt.Errorf("chunk %s %w", h, ErrDamaged)
-	}
-	return data, nil
+	return Check(h, data)
 }

@@ -39,6 +39,9 @@ func Cut(data []byte, rowSize int) (*Memory, error) {
 	return m, err
 }
 
+// Chunks returns the blob's chunks, its index among them. They must not be changed.
+func (m *Memory) Chunks() map[election.Hash][]byte { return m.chunks }
+
 // Over returns the Source that reads the blob from memory, and all else from rest.
 func (m *Memory) Over(rest Source) Source { return overlay{m, rest} }
 
@@ -57,4 +60,16 @@ func (o overlay) Get(ctx context.Context, h election.Hash) ([]byte, error) {
 // Keep stores a blob from memory, on every core.
 func (s *Store) Keep(m *Memory) error {
 	return parallel.Ranges(len(m.hashes), 1, func(i, _ int) error { return s.put(m.hashes[i], m.chunks[m.hashes[i]]) })
+}
+
+// Publish is Keep for a blob that this node made and that its peers will need, so it
+// also hints at the blob's chunks.
+func (s *Store) Publish(m *Memory) error {
+	if err := s.Keep(m); err != nil {
+		return err
+	}
+	for _, h := range m.hashes {
+		s.hint(h)
+	}
+	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,6 +22,8 @@ const (
 	// syncWidth is how many files a store syncs at once. Several share the file
 	// system's journal commits, but each one that waits holds a thread.
 	syncWidth = 16
+	// recheckAfter is how long OpenFile relies on a check of a file that has not changed.
+	recheckAfter = time.Minute
 )
 
 // Store keeps chunks in the chunk/HEX files of a folder that one process owns.
@@ -30,19 +33,18 @@ const (
 // Sync makes a blob durable.
 type Store struct {
 	folder Folder
-	link   link // shared by the store's Server and Swarm
 	// syncing holds one value for each sync in progress, whichever call made it.
 	syncing chan struct{}
 
 	mu      sync.Mutex
 	held    map[election.Hash]*file
 	feed    feed
-	arrived func(election.Hash) // set by the store's Swarm
+	arrived func(election.Hash) // see OnArrival
 }
 
 type file struct {
 	size    int
-	checked bool // this process has seen its bytes match its name
+	checked time.Time // when this process last saw its bytes match its name
 	synced  bool
 	offered bool
 }
@@ -60,7 +62,7 @@ func OpenStore(dir string) (*Store, error) {
 	for _, e := range entries {
 		if h, err := election.ParseHash(e.Name()); err == nil {
 			s.held[h] = &file{}
-			s.feed.add(h, itemHeld)
+			s.feed.add(h, false)
 		} else if left, _ := filepath.Match(partPrefix+"*", e.Name()); left {
 			if err := os.Remove(filepath.Join(s.folder.dir(), e.Name())); err != nil {
 				return nil, err
@@ -91,7 +93,7 @@ func (s *Store) hint(h election.Hash) {
 	defer s.mu.Unlock()
 	if f := s.held[h]; f != nil && !f.offered {
 		f.offered = true
-		s.feed.add(h, itemOffered)
+		s.feed.add(h, true)
 	}
 }
 
@@ -102,13 +104,23 @@ func (s *Store) Withdraw() {
 	s.feed.restart()
 	for h, f := range s.held {
 		f.offered = false
-		s.feed.add(h, itemHeld)
+		s.feed.add(h, false)
 	}
+}
+
+// Add stores a chunk that came from elsewhere.
+func (s *Store) Add(c Checked) error { return s.put(c.hash, c.data) }
+
+// OnArrival makes the store call arrived with each chunk that enters it.
+func (s *Store) OnArrival(arrived func(election.Hash)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.arrived = arrived
 }
 
 // put stores data, which the caller has checked against h.
 func (s *Store) put(h election.Hash, data []byte) error {
-	if _, err := s.size(h); err == nil {
+	if _, err := s.Size(h); err == nil {
 		return nil
 	}
 	part, err := os.CreateTemp(s.folder.dir(), partPrefix+"*")
@@ -130,14 +142,14 @@ func (s *Store) put(h election.Hash, data []byte) error {
 // chunk it keeps the old file, which may have been synced.
 func (s *Store) adopt(part string, h election.Hash, size int) error {
 	s.mu.Lock()
-	if f := s.held[h]; f != nil && f.checked {
+	if f := s.held[h]; f != nil && !f.checked.IsZero() {
 		s.mu.Unlock()
 		return os.Remove(part)
 	}
 	err := os.Rename(part, s.folder.Path(h))
 	if err == nil {
-		s.held[h] = &file{size: size, checked: true}
-		s.feed.add(h, itemHeld)
+		s.held[h] = &file{size: size, checked: time.Now()}
+		s.feed.add(h, false)
 	}
 	arrived := s.arrived
 	s.mu.Unlock()
@@ -178,7 +190,7 @@ func (s *Store) Get(ctx context.Context, h election.Hash) ([]byte, error) {
 	defer s.mu.Unlock()
 	switch {
 	case err == nil:
-		f.size, f.checked = len(data), true
+		f.size, f.checked = len(data), time.Now()
 	case errors.Is(err, ErrDamaged) || errors.Is(err, ErrMissing):
 		if s.held[h] == f {
 			if err := s.remove(h); err != nil {
@@ -190,9 +202,22 @@ func (s *Store) Get(ctx context.Context, h election.Hash) ([]byte, error) {
 	return data, err
 }
 
-// size returns a chunk's length, and reads it only if it has never been checked.
-func (s *Store) size(h election.Hash) (int, error) {
-	if _, f := s.file(h); f.checked {
+// OpenFile returns a chunk's file for serving, or fails as Get does. A chunk is mostly
+// passed on within seconds of its arrival, so a recent check is not repeated.
+func (s *Store) OpenFile(ctx context.Context, h election.Hash) (*os.File, error) {
+	_, f := s.file(h)
+	info, err := os.Stat(s.folder.Path(h))
+	if err != nil || info.Size() != int64(f.size) || info.ModTime().After(f.checked) || time.Since(f.checked) > recheckAfter {
+		if _, err := s.Get(ctx, h); err != nil {
+			return nil, err
+		}
+	}
+	return os.Open(s.folder.Path(h))
+}
+
+// Size returns a chunk's length, and reads it only if it has never been checked.
+func (s *Store) Size(h election.Hash) (int, error) {
+	if _, f := s.file(h); !f.checked.IsZero() {
 		return f.size, nil
 	}
 	data, err := s.Get(context.Background(), h)
@@ -222,7 +247,7 @@ func (s *Store) Prune(keep func(election.Hash) bool) error {
 }
 
 // Sync returns nil once the blobs are whole, well formed and on stable storage.
-// It fails with ErrMissing if a chunk is not there; Swarm.Fetch gets them all.
+// It fails with ErrMissing if a chunk is not there; relay.Swarm.Fetch gets them all.
 func (s *Store) Sync(ctx context.Context, blobs ...election.Blob) error {
 	var hashes []election.Hash
 	for _, b := range blobs {
@@ -230,7 +255,7 @@ func (s *Store) Sync(ctx context.Context, blobs ...election.Blob) error {
 		if err != nil {
 			return err
 		}
-		if err := r.checkSizes(s.size); err != nil {
+		if err := r.CheckSizes(s.Size); err != nil {
 			return err
 		}
 		hashes = append(append(hashes, b.Index), r.Hashes...)
@@ -243,8 +268,8 @@ func (s *Store) Sync(ctx context.Context, blobs ...election.Blob) error {
 	return durable.SyncDir(s.folder.dir())
 }
 
-// checkSizes checks the length of every chunk, as size reports it.
-func (r *Reader) checkSizes(size func(election.Hash) (int, error)) error {
+// CheckSizes checks the length of every chunk, as size reports it.
+func (r *Reader) CheckSizes(size func(election.Hash) (int, error)) error {
 	for i, h := range r.Hashes {
 		n, err := size(h)
 		if err != nil {
@@ -260,13 +285,13 @@ func (r *Reader) checkSizes(size func(election.Hash) (int, error)) error {
 // SyncBehind syncs chunks as they arrive, until ctx ends or the disk fails, so
 // that a later Sync has little left to do.
 func (s *Store) SyncBehind(ctx context.Context) error {
-	var at cursor
+	var at Cursor
 	for ctx.Err() == nil {
-		p := s.awaitFeed(ctx, at)
-		at = p.next()
-		hashes := make([]election.Hash, len(p.items))
-		for i, it := range p.items {
-			hashes[i] = it.hash
+		p := s.AwaitFeed(ctx, at)
+		at = p.Next()
+		hashes := make([]election.Hash, len(p.Items))
+		for i, it := range p.Items {
+			hashes[i] = it.Hash
 		}
 		if err := s.syncFiles(hashes); err != nil && !errors.Is(err, ErrMissing) {
 			return err

@@ -115,11 +115,17 @@ func TestConcurrentPutsLeaveOneFile(t *testing.T) {
 	}
 }
 
-func FuzzParsePage(f *testing.F) {
-	f.Add(page{cursor{1, 2}, []item{{itemHeld, election.Hash{1}}, {itemOffered, election.Hash{2}}}}.encode())
-	f.Fuzz(func(t *testing.T, data []byte) {
-		if p, err := parsePage(data); err == nil && !bytes.Equal(p.encode(), data) {
-			t.Fatal("a page has two encodings")
+func TestArrivalsNamesEachNewChunkOnce(t *testing.T) {
+	store := must(OpenStore(t.TempDir()))
+	must(store.Put([]byte("old")))
+	arrivals := store.Arrivals(t.Context())
+	want := []election.Hash{must(store.Offer([]byte("offered"))), must(store.Put([]byte("last")))}
+	for h := range arrivals {
+		if h != want[0] {
+			t.Fatalf("got %s, want %s", h, want[0])
 		}
-	})
+		if want = want[1:]; len(want) == 0 {
+			return
+		}
+	}
 }

@@ -14,6 +14,7 @@ import (
 	"unicode"
 
 	"hustings/internal/protocol/chunk"
+	"hustings/internal/util/wait"
 )
 
 // Call makes one request, a POST if body is not nil, and returns an answer of
@@ -22,6 +23,30 @@ import (
 func Call(ctx context.Context, client *http.Client, url string, body []byte, limit int64, timeout time.Duration) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	return call(ctx, client, url, body, limit, func(answer io.Reader) io.Reader { return answer })
+}
+
+// Download returns a file from a server, however long that takes while bytes keep
+// coming. Any failure matches ErrUnavailable.
+func Download(ctx context.Context, server chunk.Peer, path string, limit int64) ([]byte, error) {
+	// The time for the most bytes allowed, at a crawl, bounds a server that only drips.
+	const slowest = 1 << 10
+	ctx, cancel := context.WithTimeout(ctx, 8*readTimeout+time.Duration(limit/slowest)*time.Second)
+	defer cancel()
+	ctx, watch := wait.WhileMoving(ctx, readTimeout)
+	defer watch.Stop()
+	url := server.URL + "/" + path
+	data, err := call(ctx, server.Client, url, nil, limit, func(answer io.Reader) io.Reader { return watch.Reader(answer, nil) })
+	if errors.Is(watch.Explain(err), wait.ErrStalled) {
+		err = fmt.Errorf("%s did not answer in time: %w", url, context.DeadlineExceeded)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return data, nil
+}
+
+func call(ctx context.Context, client *http.Client, url string, body []byte, limit int64, through func(io.Reader) io.Reader) ([]byte, error) {
 	request, err := newRequest(ctx, url, body)
 	if err != nil {
 		return nil, err
@@ -39,7 +64,7 @@ func Call(ctx context.Context, client *http.Client, url string, body []byte, lim
 	// Allocating the stated length at once saves growing the buffer. The server may lie
 	// about that length, so it is capped.
 	buffer := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), limit, 2<<20)+bytes.MinRead))
-	_, err = buffer.ReadFrom(io.LimitReader(response.Body, limit+1))
+	_, err = buffer.ReadFrom(io.LimitReader(through(response.Body), limit+1))
 	data := buffer.Bytes()
 	switch {
 	case err != nil:

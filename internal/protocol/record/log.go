@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -113,13 +114,19 @@ func NewLog(e *election.Election, servers []chunk.Peer) *Log {
 	return newLog(e, copies)
 }
 
-// Download returns a file from a server. Any failure matches ErrUnavailable.
-func Download(ctx context.Context, server chunk.Peer, path string, limit int64) ([]byte, error) {
-	data, err := Call(ctx, server.Client, server.URL+"/"+path, nil, limit, readTimeout)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+// Reuse makes a new Log take each tile that a folder holds from there, and check it as
+// if it had come from a server.
+func (l *Log) Reuse(dir string) {
+	for i, get := range l.copies {
+		l.copies[i] = func(ctx context.Context, path string, limit int64) ([]byte, error) {
+			if strings.HasPrefix(path, "tile/") {
+				if data, err := durable.ReadFile(filepath.Join(dir, filepath.FromSlash(path)), limit); !errors.Is(err, fs.ErrNotExist) {
+					return data, err
+				}
+			}
+			return get(ctx, path, limit)
+		}
 	}
-	return data, nil
 }
 
 // RetryDownload calls try again, at most retries times, while it fails with ErrUnavailable.

@@ -7,6 +7,7 @@ import (
 
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/relay"
 	"hustings/internal/util/hedge"
 )
 
@@ -27,7 +28,7 @@ type MixerReport struct {
 	// Entry is the last signed entry with blobs that the mixer sent to the board.
 	Entry []byte `json:"entry,omitempty"`
 	// Troubles names the peers that fail to supply the mixer with bulk data.
-	Troubles []chunk.Trouble `json:"troubles,omitempty"`
+	Troubles []relay.Trouble `json:"troubles,omitempty"`
 	// Serial changes with Released and Entry. GET /status?after=SERIAL waits up
 	// to 10 s for that.
 	Serial uint32 `json:"serial"`

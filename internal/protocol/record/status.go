@@ -15,6 +15,7 @@ import (
 
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/relay"
 	"hustings/internal/util/parallel"
 )
 
@@ -58,7 +59,7 @@ type Status struct {
 	HeldFor  Hold `json:"held_for,omitempty"`
 	Closing
 	// Troubles names the peers that fail to supply this replica with bulk data.
-	Troubles []chunk.Trouble `json:"troubles,omitempty"`
+	Troubles []relay.Trouble `json:"troubles,omitempty"`
 	// Turnout is what this replica saw at some moments of the poll, oldest first.
 	Turnout []Turnout `json:"turnout"`
 
@@ -137,7 +138,7 @@ type MixerStatus struct {
 	// Rejected says what was wrong with each of its entries that was set aside.
 	Rejected []string `json:"rejected,omitempty"`
 	// Troubles is the mixer's own word on the peers that fail to supply it.
-	Troubles []chunk.Trouble `json:"troubles,omitempty"`
+	Troubles []relay.Trouble `json:"troubles,omitempty"`
 }
 
 // Unreachable is the activity of a mixer that does not answer.
@@ -285,7 +286,7 @@ func (n NodeStatus) writeLine(w io.Writer) {
 	fmt.Fprintf(w, "%s\t%s\t%s\n", n.Party, n.Name, state)
 }
 
-func writeTroubles(w io.Writer, reader election.Party, troubles []chunk.Trouble) {
+func writeTroubles(w io.Writer, reader election.Party, troubles []relay.Trouble) {
 	for _, t := range troubles {
 		fmt.Fprintf(w, "%s cannot fetch from %s\n", reader, strings.Join(strings.Fields(t.String()), " "))
 	}

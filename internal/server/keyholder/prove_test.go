@@ -14,6 +14,7 @@ import (
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/relay"
 	"hustings/internal/protocol/verifier"
 	"hustings/internal/server/node"
 	"hustings/internal/testkit/electiontest"
@@ -41,7 +42,7 @@ func settledView(t *testing.T, p *poll, keyDir string) *View {
 	store := must(chunk.OpenStore(t.TempDir()))
 	v := &View{
 		Identity: &node.Identity{Election: p.Election, Key: p.Key(election.Mixer, 0), Self: election.Party{Role: election.Mixer}},
-		State:    p.State, Store: store, Swarm: chunk.NewSwarm(store, nil), keyDir: keyDir, working: make(chan struct{}, maxWorking),
+		State:    p.State, Store: store, Swarm: relay.NewSwarm(store, nil), keyDir: keyDir, working: make(chan struct{}, maxWorking),
 	}
 	v.Verifier = verifier.New(verifier.Config{State: p.State, Put: store.Put, Chunks: v.Swarm, Pause: v.priority.pause})
 	for i, raw := range p.Entries {

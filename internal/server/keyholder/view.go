@@ -25,6 +25,7 @@ import (
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/relay"
 	"hustings/internal/protocol/verifier"
 	"hustings/internal/server/node"
 	"hustings/internal/util/wait"
@@ -36,7 +37,7 @@ type View struct {
 	State    *election.State
 	Verifier *verifier.Verifier
 	Store    *chunk.Store
-	Swarm    *chunk.Swarm
+	Swarm    *relay.Swarm
 
 	keyDir string
 	log    *record.Log
@@ -63,7 +64,7 @@ func Open(id *node.Identity, keyDir, dataDir string, logger *slog.Logger) (*View
 	}
 	v := &View{
 		Identity: id, State: election.NewState(id.Election), keyDir: keyDir,
-		Store: store, Swarm: chunk.NewSwarm(store, id.ChunkPeers()),
+		Store: store, Swarm: relay.NewSwarm(store, id.ChunkPeers()),
 		log: record.NewLog(id.Election, id.Peers(election.Board)), working: make(chan struct{}, maxWorking),
 	}
 	seldom := rate.Sometimes{Interval: time.Minute}

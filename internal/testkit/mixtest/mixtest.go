@@ -12,9 +12,9 @@ import (
 	"hustings/audit"
 	"hustings/internal/party/custodian"
 	"hustings/internal/party/mixer"
-	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/relay"
 	"hustings/internal/server/node"
 	"hustings/internal/testkit/clustertest"
 	"hustings/internal/testkit/electiontest"
@@ -85,7 +85,7 @@ func (c *Cluster) setUp() {
 			continue
 		case *election.Roll:
 			registrar := c.Identity(election.Party{Role: election.Registrar})
-			c.Check(chunk.Upload(c.Ctx, registrar.Peer(replica), c.Chunks, entry.Keys))
+			c.Check(relay.Upload(c.Ctx, registrar.Peer(replica), c.Chunks, entry.Keys))
 		}
 		c.Submit(c.Entries[n.Index])
 	}

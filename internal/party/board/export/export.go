@@ -2,30 +2,32 @@
 package export
 
 import (
+	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
-	"golang.org/x/sync/errgroup"
 
 	"hustings/internal/party/board/logstore"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/util/durable"
-	"hustings/internal/util/hedge"
 	"hustings/internal/util/parallel"
 )
 
 const (
-	// exportWidth is how many chunks are fetched at once, and exportTries how often any file is asked for.
-	exportWidth = 8
-	exportTries = 8
+	// logTries is how often a file of the log is asked for.
+	logTries = 8
+	// standstill is how long no chunk may move before the export fails.
+	standstill = 30 * time.Second
 	// readStep is how many entries are read from a data folder at once.
 	readStep = 1 << 15
 )
@@ -40,24 +42,28 @@ type Source struct {
 	Folders []string
 }
 
-// Write puts the record, as far as its latest checkpoint, into the new or
-// empty folder dir, as static files. It checks every byte against that
-// checkpoint, which it writes last and returns.
+// Write puts the record, as far as its latest checkpoint, into the folder dir, as static
+// files. It checks every byte against that checkpoint, which it writes last and returns.
+// The folder is new, or empty, or holds an unfinished export of the same election, whose
+// files are then not downloaded again.
 func Write(ctx context.Context, e *election.Election, from Source, dir string) (record.Checkpoint, error) {
-	if held, _ := os.ReadDir(dir); len(held) > 0 {
-		return record.Checkpoint{}, fmt.Errorf("%s is not empty", dir)
+	held, _ := os.ReadDir(dir) // A folder that is missing is made.
+	resumed := len(held) > 0
+	if resumed && !unfinished(e, dir, held) {
+		return record.Checkpoint{}, fmt.Errorf("%s is not empty, and holds no unfinished export of this election", dir)
 	}
-	x := &exporter{e: e, from: from, dir: dir}
-	if err := x.write(record.ManifestFile, e.Bytes); err != nil {
+	if err := errors.Join(os.MkdirAll(dir, 0o755), os.WriteFile(filepath.Join(dir, record.ManifestFile), e.Bytes, 0o644)); err != nil {
 		return record.Checkpoint{}, err
 	}
-	readLog := x.readServers
-	if len(from.Servers) == 0 {
-		readLog = x.readFolder
+	x := &exporter{e: e, from: from, dir: dir}
+	c, err := x.copyLog(ctx, resumed)
+	if resumed && err != nil && !errors.Is(err, record.ErrUnavailable) && ctx.Err() == nil {
+		// The earlier run may have left a file short.
+		x = &exporter{e: e, from: from, dir: dir}
+		c, err = x.copyLog(ctx, false)
 	}
-	c, err := readLog(ctx)
-	if err == nil {
-		err = x.finishTiles()
+	if resumed && err == nil {
+		err = x.dropOtherTiles(c.N)
 	}
 	if err == nil {
 		err = x.copyChunks(ctx)
@@ -69,20 +75,55 @@ func Write(ctx context.Context, e *election.Election, from Source, dir string) (
 }
 
 type exporter struct {
-	e      *election.Election
-	from   Source
-	dir    string
-	client *record.Client
+	e    *election.Election
+	from Source
+	dir  string
 
 	pending [][]byte    // entries that do not fill a bundle yet
 	roots   []tlog.Hash // of each full bundle so far
 	named   []election.Blob
 }
 
-func (x *exporter) readServers(ctx context.Context) (record.Checkpoint, error) {
-	x.client = record.NewClient(x.e, x.from.Servers)
+// unfinished reports whether a folder holds only what an interrupted export of e leaves.
+// A replica's data folder has other files too.
+func unfinished(e *election.Election, dir string, held []os.DirEntry) bool {
+	manifest, err := durable.ReadFile(filepath.Join(dir, record.ManifestFile), election.MaxManifestSize)
+	return err == nil && bytes.Equal(manifest, e.Bytes) && !slices.ContainsFunc(held, func(file os.DirEntry) bool {
+		return !slices.Contains([]string{record.ManifestFile, "tile", "chunk"}, file.Name())
+	})
+}
+
+// dropOtherTiles deletes the tiles that an earlier run wrote for a log of another size.
+func (x *exporter) dropOtherTiles(size int64) error {
+	wanted := map[string]bool{}
+	for _, tile := range record.Tiles(size) {
+		wanted[record.TilePath(tile)] = true
+	}
+	return fs.WalkDir(os.DirFS(x.dir), ".", func(name string, file fs.DirEntry, err error) error {
+		if err != nil || file.IsDir() || wanted[name] || !strings.HasPrefix(name, "tile/") {
+			return err
+		}
+		return os.Remove(filepath.Join(x.dir, filepath.FromSlash(name)))
+	})
+}
+
+func (x *exporter) copyLog(ctx context.Context, reuse bool) (c record.Checkpoint, err error) {
+	if len(x.from.Servers) == 0 {
+		c, err = x.readFolder(ctx)
+	} else {
+		c, err = x.readServers(ctx, reuse)
+	}
+	if err != nil {
+		return c, err
+	}
+	return c, x.finishTiles()
+}
+
+func (x *exporter) readServers(ctx context.Context, reuse bool) (record.Checkpoint, error) {
 	log := record.NewLog(x.e, x.from.Servers)
-	log.Retries = exportTries - 1
+	if log.Retries = logTries - 1; reuse {
+		log.Reuse(x.dir)
+	}
 	c, err := log.Latest(ctx)
 	if err != nil {
 		return c, err
@@ -170,57 +211,6 @@ func (x *exporter) finishTiles() error {
 		hashes = above
 	}
 	return nil
-}
-
-func (x *exporter) copyChunks(ctx context.Context) error {
-	hashes, err := chunk.Named(ctx, x, x.named)
-	if err != nil {
-		return err
-	}
-	g, ctx := errgroup.WithContext(ctx)
-	g.SetLimit(exportWidth)
-	for _, h := range hashes {
-		g.Go(func() error {
-			_, err := x.Get(ctx, h)
-			return err
-		})
-	}
-	return g.Wait()
-}
-
-// Get implements chunk.Source. It puts each chunk that it returns into the export.
-func (x *exporter) Get(ctx context.Context, h election.Hash) ([]byte, error) {
-	out, path := chunk.Folder(x.dir), "chunk/"+h.String()
-	if data, err := out.Get(ctx, h); err == nil {
-		return data, nil
-	}
-	err := fmt.Errorf("chunk %s is %w", h, chunk.ErrMissing)
-	for _, folder := range x.from.Folders {
-		var data []byte
-		if data, err = chunk.Folder(folder).Get(ctx, h); err != nil {
-			continue
-		}
-		if os.MkdirAll(filepath.Dir(out.Path(h)), 0o755) == nil && os.Link(chunk.Folder(folder).Path(h), out.Path(h)) == nil {
-			return data, nil
-		}
-		return data, x.write(path, data)
-	}
-	for try := 0; x.client != nil && try < exportTries; try++ {
-		var data []byte
-		data, err = record.Get(ctx, x.client, "/"+path, election.MaxIndexSize, func(data []byte) ([]byte, error) {
-			if sha256.Sum256(data) != h {
-				return nil, fmt.Errorf("chunk %s %w", h, chunk.ErrDamaged)
-			}
-			return data, nil
-		})
-		if err == nil {
-			return data, x.write(path, data)
-		}
-		if err := hedge.Pause(ctx, try); err != nil {
-			return nil, err
-		}
-	}
-	return nil, err
 }
 
 // write does not sync: a record has a hundred thousand files, and a checker finds any damage.

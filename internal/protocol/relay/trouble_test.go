@@ -1,4 +1,4 @@
-package chunk
+package relay
 
 import (
 	"context"
@@ -37,7 +37,7 @@ func TestAFailingPeerIsNamedWithItsCauseUntilItRecovers(t *testing.T) {
 			troubles := reader.Troubles()
 			if cause == "" && len(troubles) > 0 {
 				t.Errorf("a busy peer is in trouble: %v", troubles)
-			} else if cause != "" && (len(troubles) != 1 || troubles[0].Peer != holder.url || troubles[0].Cause != cause || failures < 2 || logged != 1) {
+			} else if cause != "" && (len(troubles) != 1 || troubles[0].Peer != holder.URL || troubles[0].Cause != cause || failures < 2 || logged != 1) {
 				t.Errorf("%s gave %v, after %d failures of which %d were new", cause, troubles, failures, logged)
 			}
 			holder.serve(holder.mux.ServeHTTP)

@@ -1,10 +1,12 @@
-package chunk
+package relay
 
 import (
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+
+	"hustings/internal/protocol/chunk"
 )
 
 // Cause is the kind of a peer's failure, as a short word for metrics.
@@ -55,14 +57,14 @@ func (s *Swarm) note(p *peer, last **Trouble, err error) {
 	switch {
 	case errors.Is(err, context.Canceled):
 		return
-	case err == nil || errors.Is(err, errBusy) || errors.Is(err, ErrMissing):
+	case err == nil || errors.Is(err, errBusy) || errors.Is(err, errRepeated) || errors.Is(err, chunk.ErrMissing):
 		if *last != nil && (err == nil || (*last).Cause == NoAnswer) {
 			*last = nil
 		}
 		return
 	case errors.Is(err, errRefused):
 		cause = Refused
-	case errors.Is(err, ErrDamaged) || errors.Is(err, errBadFeed):
+	case errors.Is(err, chunk.ErrDamaged) || errors.Is(err, errBadFeed):
 		cause = WrongBytes
 	}
 	fresh := *last == nil || (*last).Cause != cause

@@ -1,0 +1,80 @@
+package relay
+
+import (
+	"flag"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+)
+
+var (
+	listChunks = flag.Int("list-chunks", 24, "the MiB in a list of TestCascade; 6 million ballots make 367")
+	mixerCount = flag.Int("mixers", 3, "the mixers of TestCascade")
+	linkMbit   = flag.Float64("link-mbit", 100, "the speed of every link in TestCascade")
+)
+
+// TestCascade plays the traffic of a mix among mixers, two fewer replicas and a checker,
+// on simulated links and a simulated clock.
+func TestCascade(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mixers, servers := *mixerCount, 2**mixerCount-2
+		nodes := (&network{delay: time.Millisecond}).start(t, servers+1, servers)
+		for _, nd := range nodes {
+			nd.narrow(*linkMbit)
+			nd.swarm.Prefetch(election.Blob{Rows: *listChunks, RowSize: election.ChunkSize})
+		}
+		oneList, seed := nodes[0].up.timeFor(*listChunks<<20), byte(0)
+		publish := func(nd *node, chunks int, priority Priority) []election.Hash {
+			seed++
+			m := must(chunk.Cut(noise(seed, chunks<<20), 1))
+			if nd.server.Lend(t.Context(), m, priority); nd.store.Publish(m) != nil {
+				t.Fatal("the list was not stored")
+			}
+			return must(chunk.Open(t.Context(), nd.store, m.Blob)).Hashes
+		}
+		// within waits for nodes to hold chunks, and compares the time with a link's best.
+		within := func(what string, began time.Time, floor time.Duration, hashes []election.Hash, nodes ...*node) {
+			await(hashes, nodes...)
+			took := time.Since(began)
+			t.Logf("%s: %v, and the floor is %v", what, took, floor)
+			if took > floor*3/2+200*time.Millisecond { // Transfers that began earlier must drain.
+				t.Errorf("%s took half as long again as the links need", what)
+			}
+		}
+
+		began, lists := time.Now(), []election.Hash(nil)
+		for i := range mixers - 1 {
+			handed, list := time.Now(), publish(nodes[i], *listChunks, First)
+			nodes[i+1].swarm.From(nodes[i].Peer).At(First).Want(t.Context(), list...)
+			within("one hop", handed, oneList, list, nodes[i+1])
+			lists = append(lists, list...)
+		}
+		lists = append(lists, publish(nodes[mixers-1], *listChunks, Normal)...)
+		within("every list on every node", began, time.Duration(mixers+1)*oneList, lists, nodes...)
+
+		began = time.Now()
+		var shares []election.Hash
+		for _, nd := range nodes[:mixers] {
+			nd.swarm.PausePrefetch()
+		}
+		for _, nd := range nodes[:mixers] {
+			shares = slices.Concat(shares, publish(nd, *listChunks/2, Normal))
+		}
+		within("every share on the replicas and the checker", began, time.Duration(mixers)*oneList/2, shares, nodes[mixers:]...)
+
+		received := 0
+		for _, nd := range nodes {
+			bytes, _ := nd.down.figures()
+			received += bytes >> 20
+		}
+		needed := len(lists)*(len(nodes)-1) + len(shares)*len(nodes[mixers:])
+		t.Logf("%d MiB were received, and %d needed", received, needed)
+		if received > needed*102/100 {
+			t.Error("chunks were fetched twice")
+		}
+	})
+}

@@ -1,0 +1,83 @@
+package relay
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"net/http"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+)
+
+func TestALentBlobIsForPartiesAndIsStoredByNobody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := newNetwork(t, 2)
+		lender, borrower, blob := nodes[0], nodes[1], must(chunk.Cut(noise(1, 3<<20), 32))
+		loan, end := context.WithCancel(t.Context())
+		lender.server.Lend(loan, blob, First)
+		if !bytes.Equal(must(chunk.ReadAll(t.Context(), borrower.swarm.Borrow(lender.Peer).At(First), blob.Blob)), blob.Data) {
+			t.Error("wrong bytes")
+		}
+		if hashes := slices.Collect(maps.Keys(blob.Chunks())); holds(lender, hashes)+holds(borrower, hashes) > 0 {
+			t.Error("a lent chunk was stored")
+		}
+		ask := func() error {
+			_, err := GetFromAny(t.Context(), []chunk.Peer{borrower.reach(lender)}, blob.Blob.Index, election.ChunkSize)
+			return err
+		}
+		public := http.NewServeMux()
+		lender.server.Public(public)
+		if lender.serve(public.ServeHTTP); !errors.Is(ask(), chunk.ErrMissing) {
+			t.Error("the public got a lent chunk")
+		}
+		lender.serve(lender.mux.ServeHTTP)
+		end()
+		if synctest.Wait(); !errors.Is(ask(), chunk.ErrMissing) {
+			t.Error("the loan outlived its context")
+		}
+	})
+}
+
+func TestANodeRelaysLessThanItTakesInUrgently(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := newNetwork(t, 3)
+		maker, next, reader := nodes[0], nodes[1], nodes[2]
+		for _, nd := range nodes {
+			nd.narrow(100)
+		}
+		earlier, blob := must(chunk.Write(next.store.Put, 1, noise(1, 60<<20))), must(chunk.Cut(noise(2, 40<<20), 1))
+		maker.server.Lend(t.Context(), blob, First)
+		urgent := must(chunk.Open(t.Context(), next.swarm.From(maker.Peer).At(First), blob.Blob))
+		others := must(chunk.Open(t.Context(), reader.swarm, earlier))
+		await(urgent.Hashes, next)
+		if relayed := holds(reader, others.Hashes); relayed == 0 || relayed > 30 {
+			t.Errorf("%d chunks were relayed beside 40 urgent ones", relayed)
+		}
+		await(others.Hashes, reader)
+	})
+}
+
+func TestPriorityLastWaitsForIdleLinks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := (&network{}).start(t, 3, 1)
+		holder, copier, reader := nodes[0], nodes[1], nodes[2]
+		holder.narrow(50)
+		blob := func(seed byte) election.Blob { return must(chunk.Write(holder.store.Put, 1, noise(seed, 8<<20))) }
+		for _, other := range []*node{copier, reader} {
+			first, last := must(chunk.Open(t.Context(), other.swarm, blob(other.URL[7]+100))), blob(other.URL[7])
+			must(copier.store.Put(must(holder.store.Get(t.Context(), last.Index))))
+			time.Sleep(queueTarget)
+			copied := must(chunk.Open(t.Context(), copier.swarm.At(Last), last))
+			if await(first.Hashes, other); holds(copier, copied.Hashes) > 0 {
+				t.Error("a chunk of priority Last came first")
+			}
+			await(copied.Hashes, copier)
+		}
+	})
+}

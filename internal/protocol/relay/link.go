@@ -1,0 +1,109 @@
+package relay
+
+import "time"
+
+// Priority says how urgent a chunk is. Its value is the urgency of RFC 9218.
+type Priority int
+
+// The priorities.
+const (
+	// First is for data that everything else waits for. While it flows, the receiver
+	// starts no other download, and a lender no other upload.
+	First Priority = 0
+	// Normal is the priority of a Swarm's own methods.
+	Normal Priority = 3
+	// Last is for data that nothing waits for. It moves only between idle links.
+	Last Priority = 7
+)
+
+const (
+	// Each urgent piece reserves the link for urgentCredit times as long as it takes, to at
+	// most maxReservation from now. A steady stream therefore keeps the link through short
+	// gaps, but a peer that stalls, or is far slower than this node, soon loses it.
+	urgentCredit   = 8
+	maxReservation = 2 * queueTarget
+	// urgentStart is the most time that an urgent transfer gets to reach its pace.
+	urgentStart = time.Second
+	// For each urgent byte that travels in one direction, relayShare other bytes may travel
+	// in the opposite direction.
+	relayShare = 0.7
+	// idleAfter is how long after its last other upload a node serves priority Last.
+	idleAfter = time.Second
+)
+
+// link divides a node's bandwidth between the priorities.
+//
+// While a node sends urgent data, it uploads nothing else. It also slows its downloads to
+// below the rate of that upload. The requests and acknowledgements for the data arrive on
+// the downlink, so a queue there would slow it too. The node that receives the data does
+// the same with the directions reversed.
+type link struct {
+	// window is that of the node's downloads. It is also the only measure of the link's speed.
+	window
+	sending, receiving direction
+	// owed is the number of bytes that were lent as urgent and not yet asked for. It
+	// bounds how long a peer can keep the uplink.
+	owed int
+	// served is the time of the last upload that was not of priority Last.
+	served time.Time
+}
+
+// direction is one way in which urgent data may be flowing.
+type direction struct {
+	until time.Time
+	// opposite is how many other bytes may now go the other way.
+	opposite int
+}
+
+func (d *direction) flowing() bool { return time.Now().Before(d.until) }
+
+func (d *direction) reserve(length time.Duration) {
+	if until := time.Now().Add(length); until.After(d.until) {
+		d.until = until
+	}
+}
+
+func (d *direction) allowsOpposite() bool { return !d.flowing() || d.opposite > 0 }
+
+func (d *direction) noteOpposite(bytes int) {
+	if d.flowing() {
+		d.opposite -= bytes
+	}
+}
+
+func (l *link) noteUrgent(d *direction, bytes int) {
+	d.reserve(min(max(time.Until(d.until), 0)+l.timeFor(urgentCredit*bytes), maxReservation))
+	d.opposite = min(d.opposite+int(relayShare*float64(bytes)), l.size/4)
+}
+
+// lend keeps the uplink for urgent bytes that a peer is about to ask for.
+func (l *link) lend(bytes int) {
+	l.owed += bytes
+	l.sending.reserve(min(l.timeFor(urgentCredit*bytes), urgentStart))
+}
+
+// maySend reports whether the node should serve a request for so many bytes now.
+func (l *link) maySend(priority Priority, lent bool, bytes int) bool {
+	switch {
+	case priority == First && lent && l.owed > 0:
+		l.noteUrgent(&l.sending, bytes)
+		if l.owed = max(l.owed-bytes, 0); l.owed == 0 {
+			l.sending.until = time.Now().Add(min(l.timeFor(bytes), queueTarget)) // The last pieces are still on their way.
+		}
+	case priority == First:
+	case l.sending.flowing() || !l.receiving.allowsOpposite():
+		return false
+	case priority == Last:
+		return time.Since(l.served) >= idleAfter
+	default:
+		l.receiving.noteOpposite(bytes)
+	}
+	l.served = time.Now()
+	return true
+}
+
+// mayFetch reports whether the node should ask for a piece that is not urgent,
+// given whether it still lacks urgent ones.
+func (l *link) mayFetch(lacksUrgent bool) bool {
+	return (!lacksUrgent || !l.receiving.flowing()) && l.sending.allowsOpposite()
+}

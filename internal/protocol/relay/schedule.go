@@ -1,0 +1,213 @@
+package relay
+
+import (
+	"cmp"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	// patience is the least time by which a piece must be late before another peer is
+	// asked for it as well.
+	patience = 400 * time.Millisecond
+	// A chunk is rare while at most rareSuppliers peers have it. Those are usually the
+	// mixer that made it and the next mixer in the chain.
+	rareSuppliers = 2
+	// tick is how often the scheduler runs when no event wakes it.
+	tick = 25 * time.Millisecond
+	// slowRest is how long a peer counts as slow after its window was below firstWindow.
+	slowRest = 5 * time.Second
+)
+
+// wake makes the scheduler look again, and starts it if need be. The caller holds s.mu.
+func (s *Swarm) wake() {
+	if s.nudged.Raise(); !s.scheduling && len(s.wants) > 0 && s.life.Err() == nil {
+		s.scheduling = true
+		s.tasks.Go(s.schedule)
+	}
+}
+
+// schedule decides which chunk to fetch from which peer, as long as any is wanted.
+//
+// Chunks are served in this order:
+//
+//  1. Those that a caller wants at priority First.
+//  2. Those that a caller wants at priority Normal.
+//  3. Those that are hinted: a mixer has made them, and expects the log to name them soon.
+//  4. Those that a caller wants at priority Last, once nothing else is in flight.
+//
+// Within each class a chunk that is begun comes first. Except at priority First, the rare
+// chunks come next, in a random order. The others follow in the order of the asking.
+//
+// For example, suppose that a mixer has made a list of 60 chunks, which ten nodes want.
+// If each node fetched them in order, all ten would ask the mixer for chunk 1, then for
+// chunk 2, and the mixer would send the list ten times. Instead each node picks
+// different chunks at random. Each of those soon appears in that node's own feed, and
+// the other nine can fetch it from there.
+func (s *Swarm) schedule() {
+	for {
+		s.mu.Lock()
+		if s.scheduling = len(s.wants) > 0 && s.life.Err() == nil; !s.scheduling {
+			s.mu.Unlock()
+			return
+		}
+		for s.assign(time.Now()) {
+		}
+		s.mu.Unlock()
+		select {
+		case <-s.nudged:
+		case <-time.After(tick):
+		}
+	}
+}
+
+// traffic is what a Swarm has in flight.
+type traffic struct {
+	// load is the part of the node's window that is taken.
+	load int
+	// busy says that some flight is not of priority Last.
+	busy bool
+	// stalled is who has a piece in flight that is past patience.
+	stalled peerSet
+}
+
+// survey sums up the flights, and shrinks the windows of those that are late. One late
+// peer says nothing about the node's own link.
+func (s *Swarm) survey(now time.Time) (t traffic) {
+	var lateBytes [maxPeers]int
+	for f := range s.flights {
+		t.load, t.busy = t.load+f.load(now), t.busy || f.priority != Last
+		if now.Sub(f.began) > f.allowed() {
+			lateBytes[bits.TrailingZeros64(uint64(f.peer.bit))] += f.size
+		}
+		if f.overdue(now) {
+			t.stalled |= f.peer.bit
+		}
+	}
+	sum := 0
+	for i, p := range s.peers {
+		if p.overran(now, lateBytes[i]); lateBytes[i] > 0 && p.size < firstWindow {
+			p.slowUntil = now.Add(slowRest)
+		}
+		sum += lateBytes[i]
+	}
+	s.overran(now, sum-slices.Max(lateBytes[:]))
+	return t
+}
+
+// candidate is the best chunk to ask of one peer.
+type candidate struct {
+	peer *peer
+	want *want
+	rank uint64
+}
+
+// assign makes one pass over the wanted chunks, and asks each peer that has room for a
+// piece of the best chunk that it can supply, while the node's link has room. It reports
+// whether it asked any.
+func (s *Swarm) assign(now time.Time) (started bool) {
+	t := s.survey(now)
+	hasRoom := func() bool { return t.load < s.size && s.mayFetch(s.urgent > 0) }
+	if s.urgent == 0 && !hasRoom() {
+		return false
+	}
+	candidates := s.candidates(now, t.stalled)
+	// The peer with the least in flight is asked first, which spreads the load over the uplinks.
+	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	slices.SortStableFunc(candidates, func(a, b candidate) int {
+		return cmp.Or(cmp.Compare(a.want.priority(), b.want.priority()), cmp.Compare(a.peer.inFlight, b.peer.inFlight))
+	})
+	for _, c := range candidates {
+		switch priority := c.want.priority(); {
+		case !c.want.open(now):
+			// The same chunk was the best for another peer. This one chooses again.
+			return true
+		case len(c.want.flights) > 0 && t.load >= s.size:
+		case priority == First || hasRoom() && (priority != Last || !t.busy):
+			t.load += s.start(c.peer, c.want, t.load)
+			started, t.busy = true, t.busy || priority != Last
+		}
+	}
+	return started
+}
+
+// candidates returns the best chunk for each peer that has room. If no known supplier of
+// a needed chunk is left, the peers whose feeds cannot be read are asked, since they may
+// have it.
+func (s *Swarm) candidates(now time.Time, stalled peerSet) []candidate {
+	var open, quick, unknown peerSet
+	for _, p := range s.peers {
+		if now.Before(p.restUntil) {
+			continue
+		}
+		if p.weigh(p.inFlight)+minPiece <= p.size {
+			open |= p.bit
+		}
+		if !now.Before(p.slowUntil) && stalled&p.bit == 0 {
+			quick |= p.bit
+		}
+		if !p.following {
+			unknown |= p.bit
+		}
+	}
+	best := make([]candidate, len(s.peers))
+	for _, w := range s.wants {
+		if !w.open(now) {
+			continue
+		}
+		if w.failed != 0 && now.After(w.forgive) {
+			w.failed = 0
+		}
+		tried := w.failed
+		for _, f := range w.flights {
+			tried |= f.peer.bit
+		}
+		from := (w.suppliers | w.named) &^ tried
+		if w.needed > 0 && from == 0 && w.named == 0 {
+			from = unknown &^ tried
+		}
+		if w.alone && from&w.from != 0 && (quick&w.from != 0 || quick&from == 0) {
+			from = w.from
+		}
+		from = cmp.Or(from&quick, from) & open
+		for rank := w.rank(); from != 0; from &= from - 1 {
+			if i := bits.TrailingZeros64(uint64(from)); best[i].want == nil || rank < best[i].rank {
+				best[i] = candidate{s.peers[i], w, rank}
+			}
+		}
+	}
+	return slices.DeleteFunc(best, func(c candidate) bool { return c.want == nil })
+}
+
+// open reports whether a peer may be asked for the chunk: none has been, or all are overdue.
+func (w *want) open(now time.Time) bool {
+	return len(w.flights) == 0 || w.flights[len(w.flights)-1].overdue(now)
+}
+
+func (w *want) priority() Priority {
+	switch {
+	case w.callers[First] > 0:
+		return First
+	case w.callers[Normal] > 0 || w.hintedBy != 0:
+		return Normal
+	}
+	return Last
+}
+
+// rank gives the order that schedule describes. The lowest rank is fetched first.
+func (w *want) rank() uint64 {
+	const rare, common, hinted, class = 1 << 40, 1 << 41, 1 << 42, 1 << 43
+	rank := class * uint64(w.priority())
+	if w.callers[First] == 0 && w.callers[Normal] == 0 {
+		rank |= hinted
+	}
+	switch {
+	case w.from != 0:
+		return rank | uint64(w.order)
+	case w.callers[First] == 0 && w.suppliers != 0 && bits.OnesCount64(uint64(w.suppliers)) <= rareSuppliers:
+		return rank | rare | uint64(rand.Uint32())
+	}
+	return rank | common | uint64(w.order)
+}

@@ -1,0 +1,214 @@
+package relay
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+	"hustings/internal/util/wait"
+)
+
+// maxPeers is the width of a peerSet. A Swarm ignores peers past it.
+const maxPeers = 64
+
+// peerSet has one bit for each of a Swarm's peers.
+type peerSet uint64
+
+// Swarm fetches chunks from peers. As a chunk.Source it works at priority Normal.
+type Swarm struct {
+	Source
+	store  *chunk.Store
+	peers  []*peer
+	report func(Trouble, bool)
+
+	// life ends with Run, or when the store fails.
+	life   context.Context
+	end    context.CancelCauseFunc
+	tasks  sync.WaitGroup
+	nudged wait.Signal
+	// moved counts the bytes that were received from peers in good standing, or served.
+	moved atomic.Int64
+
+	mu sync.Mutex
+	link
+	scheduling bool
+	suppliers  map[election.Hash]peerSet
+	wants      map[election.Hash]*want
+	flights    map[*flight]struct{}
+	asked      int // counts wants, to order them
+	urgent     int // counts callers' interests of priority First
+	quota      int
+}
+
+type peer struct {
+	chunk.Peer
+	window
+	path
+	bit peerSet
+	// following is true while the peer's feed answers. Without a feed, there is no
+	// telling which chunks the peer has.
+	following bool
+	listed    int
+	hints     []election.Hash // offered, and not yet within the quota
+	spent     int
+	inFlight  int // in bytes
+	// Until slowUntil, the peer is asked only for what no quicker peer has.
+	restUntil, slowUntil time.Time
+	// Each trouble is nil unless the last such request failed.
+	chunkTrouble, feedTrouble *Trouble
+}
+
+// want is a chunk that the store lacks, and who is waiting for it.
+type want struct {
+	hash      election.Hash
+	order     int
+	suppliers peerSet
+	hintedBy  peerSet
+	// named is who the callers say has the chunk, whatever the feeds say.
+	named peerSet
+	// callers counts those who wait for it, by priority, and borrowers those of them who
+	// do not want it stored.
+	callers   [Last + 1]int
+	needed    int
+	borrowers int
+	// done is closed once the chunk is in the store, or in borrowed.
+	done     chan struct{}
+	borrowed []byte
+
+	partial
+	// alone says that pieces from several peers did not make the chunk. So that the
+	// liar can be found, one peer must now supply it all.
+	alone   bool
+	flights []*flight
+	failed  peerSet // who did not deliver it; forgiven at forgive
+	forgive time.Time
+}
+
+// NewSwarm returns the one swarm of a store. With a nil store, it keeps nothing.
+func NewSwarm(store *chunk.Store, peers []chunk.Peer) *Swarm {
+	s := &Swarm{
+		store: store, report: func(Trouble, bool) {}, nudged: wait.NewSignal(), link: link{window: newWindow(maxWindow)},
+		suppliers: map[election.Hash]peerSet{}, wants: map[election.Hash]*want{}, flights: map[*flight]struct{}{},
+	}
+	s.Source = Source{swarm: s, priority: Normal, borrows: store == nil}
+	s.life, s.end = context.WithCancelCause(context.Background())
+	for i, p := range peers[:min(len(peers), maxPeers)] {
+		s.peers = append(s.peers, &peer{Peer: p, bit: 1 << i, window: newWindow(maxPeerWindow)})
+	}
+	if store != nil {
+		store.OnArrival(func(h election.Hash) {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.settle(s.wants[h], nil)
+		})
+	}
+	return s
+}
+
+// Run follows the peers' feeds. A Swarm that does not run asks any peer for any chunk.
+// Run returns nil when ctx ends, or an error when the store cannot take a chunk, and
+// the Swarm then fetches no more.
+func (s *Swarm) Run(ctx context.Context) error {
+	for _, p := range s.peers {
+		s.tasks.Go(func() { s.follow(s.life, p) })
+	}
+	wait.For(ctx, s.life.Done())
+	s.mu.Lock()
+	s.end(nil)
+	s.mu.Unlock()
+	s.tasks.Wait()
+	return s.failure()
+}
+
+// failure returns the error with which the store failed, if it has.
+func (s *Swarm) failure() error {
+	if err := context.Cause(s.life); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+// Moved is the number of bytes that the node has fetched and served.
+func (s *Swarm) Moved() int64 { return s.moved.Load() }
+
+// need registers a caller's interest in the chunks that the store lacks.
+func (s *Swarm) need(by Source, hashes ...election.Hash) []*want {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var wants []*want
+	for _, h := range hashes {
+		if w := s.wantOf(h); w != nil {
+			w.named |= by.from
+			wants = append(wants, w)
+		}
+	}
+	if by.priority == First && s.urgent == 0 && len(wants) > 0 {
+		s.receiving.reserve(min(s.timeFor(urgentCredit*len(wants)*election.ChunkSize), urgentStart))
+	}
+	s.count(by, wants, 1)
+	s.wake()
+	return wants
+}
+
+func (s *Swarm) release(by Source, wants []*want) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.count(by, wants, -1)
+}
+
+// count adds or takes away one caller's interest in those wants that are still open.
+func (s *Swarm) count(by Source, wants []*want, change int) {
+	for _, w := range wants {
+		if s.wants[w.hash] != w {
+			continue
+		}
+		w.needed += change
+		w.callers[by.priority] += change
+		if by.priority == First {
+			s.urgent += change
+		}
+		if by.borrows {
+			w.borrowers += change
+		}
+		s.dropIfUnwanted(w)
+	}
+}
+
+// wantOf returns the want for a chunk, or nil if the store has it.
+func (s *Swarm) wantOf(h election.Hash) *want {
+	w := s.wants[h]
+	if w == nil && (s.store == nil || !s.store.Has(h)) {
+		s.asked++
+		w = &want{hash: h, order: s.asked, suppliers: s.suppliers[h], done: make(chan struct{})}
+		s.wants[h] = w
+	}
+	return w
+}
+
+func (s *Swarm) dropIfUnwanted(w *want) {
+	if w.needed == 0 && w.hintedBy == 0 {
+		s.settle(w, nil)
+	}
+}
+
+// settle ends a want, if it is open. Data is the chunk, if that is not to be stored.
+func (s *Swarm) settle(w *want, data []byte) {
+	if w == nil || s.wants[w.hash] != w {
+		return
+	}
+	delete(s.wants, w.hash)
+	s.urgent -= w.callers[First]
+	w.borrowed, w.partial = data, partial{}
+	close(w.done)
+	for _, f := range w.flights {
+		f.cancel()
+	}
+}
+
+// emptyChunk is the index of an empty blob. No range of it can be asked for.
+var emptyChunk = election.Hash(sha256.Sum256(nil))

@@ -1,0 +1,173 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"math/bits"
+	"net/http"
+	"slices"
+	"time"
+
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+)
+
+// How long a Swarm leaves a peer alone after a busy answer, an error and wrong bytes.
+const (
+	busyRest  = 50 * time.Millisecond
+	errorRest = 250 * time.Millisecond
+	liarRest  = 5 * time.Second
+)
+
+// start asks a peer for the next piece of a chunk, and returns the piece's load. A quick
+// peer sends the whole chunk as one piece. The caller holds s.mu.
+func (s *Swarm) start(p *peer, w *want, load int) int {
+	have, priority := w.partial, w.priority()
+	if w.alone && have.from != p.bit {
+		have = partial{}
+	} else if len(w.flights) > 0 {
+		have.data = slices.Clone(have.data) // The earlier flight may still write behind it.
+	}
+	size := max(minPiece, min(p.size, max(s.size, p.size*min(w.callers[First], 1)))/2)
+	left := election.ChunkSize
+	if have.from != 0 {
+		left = have.total - len(have.data)
+	}
+	if 2*left <= 3*size {
+		size = left
+	}
+	limit := election.ChunkSize // what a hint pays for
+	if w.needed > 0 {
+		limit = election.MaxIndexSize
+	}
+	ctx, cancel := context.WithCancel(s.life)
+	p.inFlight += size
+	f := &flight{peer: p, priority: priority, size: size, began: time.Now(), patience: patience, peerUsed: p.weigh(p.inFlight), used: load + p.weigh(size), cancel: cancel}
+	s.flights[f], w.flights = struct{}{}, append(w.flights, f)
+	if priority != First {
+		s.sending.noteOpposite(size)
+	}
+	trusted := p.chunkTrouble == nil || p.chunkTrouble.Cause != WrongBytes
+	s.tasks.Go(func() {
+		defer cancel()
+		err := s.fetch(ctx, f, w.hash, &have, limit, trusted)
+		var whole chunk.Checked
+		if err == nil && have.whole() {
+			if whole, err = chunk.Check(w.hash, have.data); err == nil {
+				s.deliver(w, whole)
+			}
+		}
+		s.finish(f, w, have, err)
+	})
+	return p.weigh(size)
+}
+
+// fetch makes a flight's request, and adds the piece to have.
+func (s *Swarm) fetch(ctx context.Context, f *flight, h election.Hash, have *partial, limit int, trusted bool) error {
+	if h == emptyChunk {
+		*have = partial{data: []byte{}, from: f.peer.bit}
+		return nil
+	}
+	r := request{to: f.peer.Peer, path: "/chunk/" + h.String(), header: have.ask(f.size, f.priority), moved: func(bytes int) {
+		if f.got.Add(int64(bytes)); trusted {
+			s.moved.Add(int64(bytes))
+		}
+	}}
+	return r.do(ctx, func(resp *http.Response) error {
+		answered := time.Now()
+		s.mu.Lock()
+		f.lost, f.answered = f.peer.answered(f.began, receivedAt(resp), answered), true
+		if size := int(min(resp.ContentLength, int64(limit))); size >= 0 {
+			f.peer.inFlight, f.size = f.peer.inFlight+size-f.size, size
+		}
+		f.patience = max(patience, s.timeFor(2*f.size))
+		if f.priority == First {
+			s.noteUrgent(&s.receiving, f.size)
+		}
+		s.mu.Unlock()
+		err := have.read(resp, f.peer.bit, limit)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if took, allowed := time.Since(f.began)-f.lost, f.allowed()-f.lost; err == nil {
+			f.peer.arrived(f.size, f.peerUsed, took, allowed)
+			s.arrived(f.size, f.used, took, allowed)
+		}
+		s.land(f) // The link is free while the chunk is checked and stored.
+		return err
+	})
+}
+
+// land frees what a flight took of the windows. The caller holds s.mu.
+func (s *Swarm) land(f *flight) {
+	if _, flying := s.flights[f]; flying {
+		delete(s.flights, f)
+		f.peer.inFlight -= f.size
+		s.wake()
+	}
+}
+
+// deliver stores a chunk, or hands it to its borrowers if nobody else wants it.
+func (s *Swarm) deliver(w *want, whole chunk.Checked) {
+	s.mu.Lock()
+	borrowed := w.hintedBy == 0 && w.borrowers == w.needed
+	if borrowed {
+		s.settle(w, whole.Bytes())
+	}
+	s.mu.Unlock()
+	if !borrowed {
+		if err := s.store.Add(whole); err != nil {
+			s.end(err)
+		}
+	}
+}
+
+// finish records how a flight ended. After a failure, it leaves the peer alone for a
+// while, and asks other peers for the chunk first.
+func (s *Swarm) finish(f *flight, w *want, have partial, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	defer s.wake()
+	p, now := f.peer, time.Now()
+	s.land(f)
+	w.flights = slices.DeleteFunc(w.flights, func(other *flight) bool { return other == f })
+	open := s.wants[w.hash] == w
+	switch wrong := errors.Is(err, chunk.ErrDamaged) || errors.Is(err, errRefused); {
+	case wrong && bits.OnesCount64(uint64(have.from|p.bit)) > 1:
+		// An earlier supplier may have given wrong bytes, or a wrong length.
+		w.partial, w.alone = partial{}, true
+		return
+	case wrong:
+		w.partial = partial{}
+	case open && !have.whole() && (err == nil || len(w.flights) == 0) && (w.alone || len(have.data) > len(w.data)):
+		w.partial = have
+		for _, other := range w.flights {
+			other.cancel()
+		}
+	}
+	if err != nil || have.whole() {
+		s.note(p, &p.chunkTrouble, err)
+	}
+	switch {
+	case err == nil:
+		return
+	case errors.Is(err, context.Canceled):
+		if f.overdue(now) { // Another peer delivered first. This one may be paused.
+			p.restUntil = now.Add(now.Sub(f.began))
+		}
+		return
+	case errors.Is(err, errBusy):
+		p.restUntil = now.Add(max(busyRest, s.timeFor(50*readCost)))
+		return
+	case errors.Is(err, errRepeated):
+		p.restUntil = now.Add(errorRest)
+		w.failed, w.forgive = w.failed|p.bit, now.Add(repeatAfter)
+		return
+	case errors.Is(err, chunk.ErrMissing):
+		w.suppliers &^= p.bit
+	case errors.Is(err, chunk.ErrDamaged):
+		p.restUntil = now.Add(liarRest)
+	default:
+		p.restUntil = now.Add(errorRest)
+	}
+	w.failed, w.forgive = w.failed|p.bit, now.Add(2*errorRest)
+}
