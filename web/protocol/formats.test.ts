@@ -37,8 +37,20 @@ for (const file of LOGS) {
 }
 
 test("a manifest that uses every optional field is accepted", () => {
-  const { manifest, election } = readVectors("v2/every-field") as LogVectors;
-  assert.equal(hex(loadElection(utf8(manifest)).id), election);
+  for (const version of ["v2", "v3"]) {
+    const { manifest, election } = readVectors(`${version}/every-field`) as LogVectors;
+    assert.equal(hex(loadElection(utf8(manifest)).id), election);
+  }
+});
+
+test("an address of the page has one narrow form, from version 3 on", () => {
+  const vector = readVectors("v3/every-field") as { manifest: string; bad_first_addresses: string[] };
+  const bad = vector.bad_first_addresses.map((address) =>
+    vector.manifest.replace("https://vote.example.org/", address),
+  );
+  for (const manifest of [...bad, vector.manifest.replace('"version": 3', '"version": 2')]) {
+    assert.throws(() => loadElection(utf8(manifest)), { check: "M1" }, manifest);
+  }
 });
 
 for (const version of VERSIONS) {

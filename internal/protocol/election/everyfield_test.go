@@ -15,15 +15,30 @@ import (
 
 // TestAVectorHasEveryFieldOfAManifest lets other readers, the voting page first, test that they order the fields as this package does.
 func TestAVectorHasEveryFieldOfAManifest(t *testing.T) {
+	pinEveryField(t, 2)
+	manifest := pinEveryField(t, 3)
+	for _, part := range []any{election.Manifest{}, election.ClassSpec{}, election.Contest{}, election.Candidate{}} {
+		for field := range reflect.TypeOf(part).Fields() {
+			if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); !strings.Contains(manifest, fmt.Sprintf("%q:", name)) {
+				t.Errorf("the vector lacks the field %s", name)
+			}
+		}
+	}
+}
+
+func pinEveryField(t *testing.T, version int) string {
 	cryptotest.SetGlobalRandom(t, 1)
 	e := electiontest.New(t, electiontest.Config{
-		Version: 2,
+		Version: version,
 		Suite:   election.Production, Custodians: 3,
 		Classes: []election.ClassSpec{{ID: "a", Title: "A", Weight: 2, OpenVotes: true}, {ID: "b", Title: "B", Weight: 1}},
 		Edit: func(m *election.Manifest) {
 			m.Introduction, m.Logo, m.TimeZone = "Have <your> say & \"more\".\n", election.Hash{1}, "Europe/London"
 			m.Translations = map[string]map[string]string{"es": {m.Title: "Elección"}}
 			m.Mail = map[string]map[string]string{"cy": {"greeting": "Annwyl {name},"}}
+			if version >= 3 {
+				m.PageAddresses = []string{"https://vote.example.org/", "https://example.net:8443/~Harbour/2030.1/"}
+			}
 			m.Contests = []election.Contest{
 				{ID: "chair", Rule: count.Approval, Title: "Chair", Text: "Choose one.", Classes: []string{"a"}, Seats: 1, Shuffle: true,
 					Candidates: []election.Candidate{{Name: "Alder", Statement: "Tall.", Photo: election.Hash{2}}, {Name: "Birch"}}},
@@ -31,14 +46,24 @@ func TestAVectorHasEveryFieldOfAManifest(t *testing.T) {
 			}
 		},
 	}).Election
-	for _, part := range []any{election.Manifest{}, election.ClassSpec{}, election.Contest{}, election.Candidate{}} {
-		for field := range reflect.TypeOf(part).Fields() {
-			if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); !strings.Contains(string(e.Bytes), fmt.Sprintf("%q:", name)) {
-				t.Errorf("the vector lacks the field %s", name)
+	vector := map[string]any{"about": "A good manifest that uses every optional field, and its identity.", "manifest": string(e.Bytes), "election": e.ID.String()}
+	if version >= 3 {
+		first := e.PageAddresses[0]
+		bad := []string{
+			"", "https://vote.example.org", "https://Vote.example.org/", "ftp://vote.example.org/", "https://a.org@b.org/", "https://a.org:0/", "https://a.org/../",
+			"https://a.org//", "https://a.org/?x/", "https://a.org/#x/", "https://é.org/", `https://a.org/\n`, "https://a.org/" + strings.Repeat("a", 186) + "/", e.PageAddresses[1],
+		}
+		for _, address := range bad {
+			if _, err := election.Load([]byte(strings.Replace(string(e.Bytes), first, address, 1)), false); err == nil {
+				t.Errorf("the page's address %q is accepted", address)
 			}
 		}
+		if _, err := election.Load([]byte(strings.Replace(string(e.Bytes), `"version": 3`, `"version": 2`, 1)), false); err == nil {
+			t.Error("version 2 may name the page's addresses")
+		}
+		vector["bad_first_addresses"] = bad
+		vector["about"] = vector["about"].(string) + " It fails M1 with any bad address in place of the text of its first page address, or as version 2."
 	}
-	vectortest.Pin(t, vectorsDir+"v2/every-field.json", map[string]string{
-		"about": "A good manifest that uses every optional field, and its identity.", "manifest": string(e.Bytes), "election": e.ID.String(),
-	})
+	vectortest.Pin(t, fmt.Sprintf("%sv%d/every-field.json", vectorsDir, version), vector)
+	return string(e.Bytes)
 }

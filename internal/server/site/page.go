@@ -17,8 +17,10 @@ import (
 // MaxPageSize is far above the size of any voting page, or of one of its languages.
 const MaxPageSize = 8 << 20
 
-// ErrNoPage means that the election's voting page is not at hand.
-var ErrNoPage = errors.New("this program has a different voting page from the one that the manifest names")
+var (
+	errNoneNamed = errors.New("this election's manifest names no voting page: vote with `hustings vote`")
+	errOtherPage = errors.New("this program has a different voting page from the one that the manifest names")
+)
 
 // Page is a voting page, with those of its languages that were found.
 type Page struct {
@@ -42,12 +44,12 @@ func Languages(html []byte) map[string]election.Hash {
 // wrote. It passes over a copy that is missing or damaged.
 func FindPage(hash election.Hash, files ...string) (Page, error) {
 	if hash == (election.Hash{}) {
-		return Page{}, errors.New("this election's manifest names no voting page: vote with `hustings vote`")
+		return Page{}, errNoneNamed
 	}
 	own, err := web.VotingPage()
 	page := Page{firstWith(hash, own, files), map[election.Hash][]byte{}}
 	if page.HTML == nil {
-		return Page{}, fmt.Errorf("%w; its operator can give it the election's page with --page", cmp.Or(err, ErrNoPage))
+		return Page{}, fmt.Errorf("%w; its operator can give it the election's page with --page", cmp.Or(err, errOtherPage))
 	}
 	for _, hash := range Languages(page.HTML) {
 		var beside []string

@@ -10,7 +10,9 @@ package site
 import (
 	"cmp"
 	"context"
+	_ "embed" // for nginx.conf
 	"errors"
+	"fmt"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -99,7 +101,10 @@ func kept(load loader) loader {
 	}
 }
 
-// Write puts the site into a folder, which a web server may be serving meanwhile.
+//go:embed nginx.conf
+var nginx []byte
+
+// Write puts the site into a folder, which a web server may be serving meanwhile, with a sample nginx.conf.
 // It returns the paths of the files that the board does not have yet.
 func (s *Site) Write(ctx context.Context, dir string) (missing []string, err error) {
 	// The page's path sorts first, and the page is written last.
@@ -109,11 +114,11 @@ func (s *Site) Write(ctx context.Context, dir string) (missing []string, err err
 			missing = append(missing, path)
 			continue
 		} else if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 		if err := f.write(filepath.Join(dir, cmp.Or(path, "index.html"))); err != nil {
 			return nil, err
 		}
 	}
-	return missing, nil
+	return missing, update(filepath.Join(dir, "nginx.conf"), nginx)
 }

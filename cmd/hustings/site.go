@@ -1,0 +1,66 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"hustings/cmd/cli"
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/site"
+)
+
+func init() { register(newSiteCommand) }
+
+func newSiteCommand() *cobra.Command {
+	var (
+		identity      string
+		allowInsecure bool
+	)
+	cmd := &cobra.Command{
+		Use:   "site URL DIR",
+		Short: "Write the voting page and its files for a web server",
+		Long: "Copy what every voter loads from the replica at URL into the folder DIR, with compressed copies\n" +
+			"beside each file. Everything is checked against the election's fingerprint. Run it again once the\n" +
+			"officer has approved the poll, and whenever a node moves. A web server may be serving DIR meanwhile.\n" +
+			"DIR/nginx.conf is a sample configuration.",
+		Args: cobra.ExactArgs(2),
+	}
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		const hint = "give the URL of a replica of this election, or of another one if this one fails"
+		replica, dir := chunk.Peer{URL: strings.TrimRight(args[0], "/"), Client: http.DefaultClient}, args[1]
+		manifest, err := record.Call(cmd.Context(), replica.Client, replica.URL+"/"+record.ManifestFile, nil, election.MaxManifestSize, time.Minute)
+		if err != nil {
+			return cli.WithHint(err, hint)
+		}
+		e, err := election.Load(manifest, allowInsecure)
+		if err != nil {
+			return err
+		}
+		if err := e.CheckIdentity(identity); err != nil {
+			return err
+		}
+		files, err := site.Mirror(cmd.Context(), e, replica)
+		if err != nil {
+			return cli.WithHint(err, hint)
+		}
+		missing, err := files.Write(cmd.Context(), dir)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.ErrOrStderr(), "wrote the site of election %s to %s\n", e.Fingerprint(), dir)
+		if len(missing) > 0 {
+			fmt.Fprintf(cmd.ErrOrStderr(), "The board does not have %d of the files with keys and pictures yet: run this again once the poll is approved.\n", len(missing))
+		}
+		return nil
+	}
+	cmd.Flags().StringVar(&identity, "election", "", "the election's `fingerprint`, from the officer")
+	cli.InsecureFlag(cmd, &allowInsecure)
+	cli.Require(cmd, "election")
+	return cmd
+}

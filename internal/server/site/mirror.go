@@ -1,0 +1,96 @@
+package site
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+)
+
+const fetchTimeout = time.Minute
+
+// Mirror returns the site that a replica serves. It trusts the replica for nothing: every
+// file is checked against the election.
+func Mirror(ctx context.Context, e *election.Election, replica chunk.Peer) (*Site, error) {
+	if e.Page == (election.Hash{}) {
+		return nil, errNoneNamed
+	}
+	m := mirror{e, replica}
+	network, err := m.network(ctx)
+	if err != nil {
+		return nil, err
+	}
+	page := Page{languages: map[election.Hash][]byte{}}
+	if page.HTML, err = m.byHash(ctx, "", e.Page); err != nil {
+		return nil, fmt.Errorf("the voting page: %w", err)
+	}
+	for tag, hash := range Languages(page.HTML) {
+		if page.languages[hash], err = m.byHash(ctx, FilePath(hash), hash); err != nil {
+			return nil, fmt.Errorf("the voting page's language %s: %w", tag, err)
+		}
+	}
+	return New(e, network, page, m), nil
+}
+
+// A mirror reads and checks the files of one host. It implements Source.
+type mirror struct {
+	e    *election.Election
+	host chunk.Peer
+}
+
+var errChanged = errors.New("it is not the file that the manifest names")
+
+func (m mirror) get(ctx context.Context, path string) ([]byte, error) {
+	return record.Call(ctx, m.host.Client, m.host.URL+"/"+path, nil, election.MaxManifestSize, fetchTimeout)
+}
+
+func (m mirror) byHash(ctx context.Context, path string, hash election.Hash) ([]byte, error) {
+	data, err := m.get(ctx, path)
+	if err == nil && sha256.Sum256(data) != hash {
+		return nil, fmt.Errorf("%w: its SHA-256 is %x", errChanged, sha256.Sum256(data))
+	}
+	return data, err
+}
+
+func (m mirror) network(ctx context.Context) (*record.Network, error) {
+	data, err := m.get(ctx, NetworkPath)
+	if err != nil {
+		return nil, fmt.Errorf("the address book: %w", err)
+	}
+	network, err := record.ParseNetwork(data)
+	if err != nil {
+		return nil, err
+	}
+	return network, network.Verify(m.e)
+}
+
+func (m mirror) Picture(ctx context.Context, hash election.Hash) ([]byte, error) {
+	return m.byHash(ctx, FilePath(hash), hash)
+}
+
+func (m mirror) Keys(ctx context.Context, class int) ([]byte, error) {
+	data, err := m.get(ctx, KeysPath(m.e, class))
+	if err != nil {
+		return nil, err
+	}
+	var texts []string
+	if err := json.Unmarshal(data, &texts); err != nil {
+		return nil, err
+	}
+	verifier, entries := record.NewVerifier(m.e), make([][]byte, len(texts))
+	for i, text := range texts {
+		receipt, err := verifier.Receipt([]byte(text))
+		if err != nil {
+			return nil, err
+		}
+		entries[i] = receipt.Entry
+	}
+	_, err = m.e.KeysFrom(entries, class)
+	return data, err
+}
