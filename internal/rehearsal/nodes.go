@@ -16,6 +16,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/rehearsal/fault"
+	"hustings/internal/rehearsal/faultymixer"
 	"hustings/internal/rehearsal/host"
 	"hustings/internal/rehearsal/workload"
 	"hustings/internal/server/node"
@@ -38,9 +39,9 @@ func (p *runner) startNode(ctx context.Context, who election.Party, nextPort fun
 	hitBy := func(kind func(workload.Fault) bool) bool {
 		return slices.ContainsFunc(p.workload.Faults, func(f workload.Fault) bool { return f.MayHit(who) && kind(f) })
 	}
-	target := fault.Target{Scratch: filepath.Join(dir, "past")}
+	target := fault.Target{Scratch: filepath.Join(dir, "past"), Withhold: faultymixer.WithholdFolder(filepath.Join(dir, dataFolder))}
 	book, peerListen := p.network, node.ListenAddress(p.network.Nodes[who].Peer)
-	if hitBy(func(f workload.Fault) bool { return f.Do == workload.Isolate }) {
+	if hitBy(func(f workload.Fault) bool { return f.Do == workload.Isolate || f.Do == workload.Narrow }) {
 		target.Proxy = new(host.Proxy)
 		var err error
 		if book, peerListen, err = p.routeThroughProxy(ctx, who, target.Proxy, nextPort); err != nil {
@@ -58,7 +59,7 @@ func (p *runner) startNode(ctx context.Context, who election.Party, nextPort fun
 		Crashed: func(err error) { p.problem(fmt.Errorf("%s %w", who, err)) },
 		Failed:  func(err error) { p.fail(ctx, fmt.Errorf("%s %w", who, err)) },
 	}
-	if hitBy(func(f workload.Fault) bool { return f.Anchor().IsStage() || f.Do == workload.Cheat }) {
+	if hitBy(func(f workload.Fault) bool { return f.Anchor().IsStage() || f.Do.ForMixers() }) {
 		spec.Command, spec.Converse = []string{p.Program, "rehearse", FaultyMixerCommand}, p.injector.AnswerMixer(ctx, who)
 	}
 	if hitBy(func(f workload.Fault) bool { return f.Do.Dishonest() }) {
@@ -138,10 +139,10 @@ func (p *runner) routeThroughProxy(ctx context.Context, who election.Party, prox
 		switch {
 		case address.Peer == "":
 		case other == who:
-			_, err = proxy.Forward(ctx, node.ListenAddress(address.Peer), inner)
+			_, err = proxy.Forward(ctx, host.Inward, node.ListenAddress(address.Peer), inner)
 			address.Peer = inner
 		default:
-			address.Peer, err = proxy.Forward(ctx, net.JoinHostPort(loopback, "0"), address.Peer)
+			address.Peer, err = proxy.Forward(ctx, host.Outward, net.JoinHostPort(loopback, "0"), address.Peer)
 		}
 		if err != nil {
 			return nil, "", err

@@ -177,6 +177,10 @@ func (p *runner) takePart(ctx context.Context) error {
 		tasks.Go(func() error { return p.awaitChecker(ctx, checker) })
 	}
 	tasks.Go(func() error {
+		p.meterAfterClose(ctx, checker)
+		return nil
+	})
+	tasks.Go(func() error {
 		var err error
 		switch {
 		case p.From != "":
@@ -240,6 +244,7 @@ func (p *runner) fail(ctx context.Context, err error) {
 func (p *runner) noteUsage(name string, usage host.Usage) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	usage.AfterClose = p.part.Nodes[name].AfterClose
 	p.part.Nodes[name] = usage
 }
 

@@ -70,6 +70,8 @@ type Options struct {
 	Progress func(box int, stage Stage, fraction float64)
 	// Wrap returns the Prover to use in place of the given one.
 	Wrap func(Prover) Prover
+	// Routes returns where to add the routes that serve chunks, in place of a listener's.
+	Routes func(relay.Routes) relay.Routes
 }
 
 type mixer struct {
@@ -124,8 +126,12 @@ func RunWith(ctx context.Context, n *node.Node, options Options) error {
 	}
 	n.WatchSwarm(view.Swarm)
 	n.WatchState(view.State.Summary)
-	m.chunks.Public(n.Public)
-	m.chunks.Peer(n.Private)
+	var public, private relay.Routes = n.Public, n.Private
+	if options.Routes != nil {
+		public, private = options.Routes(public), options.Routes(private)
+	}
+	m.chunks.Public(public)
+	m.chunks.Peer(private)
 	n.HandleFunc("GET /status", m.report.serve)
 	n.HandleFunc(keyholder.CheckpointPattern, view.ServeCheckpoint)
 	n.Private.HandleFunc("GET /shares/{box}/{chunk}", m.serveShares)

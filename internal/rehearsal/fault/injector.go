@@ -7,9 +7,13 @@ package fault
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -24,10 +28,12 @@ import (
 // Target is a node that faults can hit.
 type Target struct {
 	Node *host.Node
-	// Proxy carries all the node's traffic with other servers, if a fault may cut it.
+	// Proxy carries all the node's traffic with other servers, if a fault may cut or narrow it.
 	Proxy *host.Proxy
 	// Scratch is a folder for old copies of the node's data.
 	Scratch string
+	// Withhold is the folder in which a file makes a mixer serve no chunk.
+	Withhold string
 }
 
 // Environment is what an Injector needs to know of the rehearsal. Each function waits
@@ -166,6 +172,12 @@ func (d *Injector) fire(ctx context.Context, i int, node election.Party) (err er
 		undo, err = target.Node.Pause()
 	case workload.Isolate:
 		undo = target.Proxy.Cut()
+	case workload.Narrow:
+		undo = target.Proxy.Narrow(*f.MbitPerSecond)
+	case workload.Slow:
+		undo = d.slow(ctx, target.Node, *f.Share)
+	case workload.Withhold:
+		undo, err = d.withhold(ctx, filepath.Join(target.Withhold, strconv.Itoa(i)))
 	case workload.Wipe:
 		undo, err = target.Node.Replace("")
 	case workload.Rollback:
@@ -180,6 +192,28 @@ func (d *Injector) fire(ctx context.Context, i int, node election.Party) (err er
 	}
 	time.AfterFunc(f.Length(), undo)
 	return d.note(ctx, i, node, now)
+}
+
+// slow slows a node until undo is called or ctx ends.
+func (d *Injector) slow(ctx context.Context, node *host.Node, share float64) (undo func()) {
+	ctx, undo = context.WithCancel(ctx)
+	go func() {
+		if err := node.Slow(ctx, share); err != nil {
+			d.env.Failed(err)
+		}
+	}()
+	return undo
+}
+
+// withhold leaves a file at path, until undo is called or ctx ends.
+func (d *Injector) withhold(ctx context.Context, path string) (undo func(), err error) {
+	ctx, undo = context.WithCancel(ctx)
+	context.AfterFunc(ctx, func() {
+		if err := os.RemoveAll(path); err != nil {
+			d.env.Failed(err)
+		}
+	})
+	return undo, errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, nil, 0o600))
 }
 
 func (d *Injector) note(ctx context.Context, i int, node election.Party, at time.Time) error {

@@ -14,6 +14,7 @@ import (
 	"hustings/internal/party/mixer"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/relay"
 	"hustings/internal/rehearsal/cheat"
 	"hustings/internal/server/keyholder"
 	"hustings/internal/server/node"
@@ -57,7 +58,8 @@ type work struct {
 // Run serves as a mixer until ctx ends.
 func Run(ctx context.Context, n *node.Node, answers io.Reader, prompts io.Writer) error {
 	p := &prover{answers: bufio.NewScanner(answers), prompts: json.NewEncoder(prompts), current: map[workKey]*work{}}
-	return mixer.RunWith(ctx, n, mixer.Options{Progress: p.progress, Wrap: func(honest mixer.Prover) mixer.Prover {
+	withhold := func(routes relay.Routes) relay.Routes { return withholding{routes, WithholdFolder(n.DataDir)} }
+	return mixer.RunWith(ctx, n, mixer.Options{Progress: p.progress, Routes: withhold, Wrap: func(honest mixer.Prover) mixer.Prover {
 		p.honest = honest
 		return p
 	}})

@@ -10,7 +10,9 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -131,7 +133,7 @@ func TestProxyHoldsTrafficOnAReservedPort(t *testing.T) {
 	}()
 
 	var proxy Proxy
-	conn := must(net.Dial("tcp", must(proxy.Forward(t.Context(), "127.0.0.1:0", address))))
+	conn := must(net.Dial("tcp", must(proxy.Forward(t.Context(), Outward, "127.0.0.1:0", address))))
 	defer conn.Close()
 	read := func(patience time.Duration) error {
 		_ = conn.SetReadDeadline(time.Now().Add(patience))
@@ -152,4 +154,26 @@ func TestProxyHoldsTrafficOnAReservedPort(t *testing.T) {
 	if err := read(time.Minute); err != nil {
 		t.Fatal(err)
 	}
+}
+
+func TestANarrowProxyHoldsEachDirectionToItsRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var proxy Proxy
+		widen := proxy.Narrow(8)
+		send := func(directions ...Direction) time.Duration {
+			began := time.Now()
+			var sending sync.WaitGroup
+			for _, d := range directions {
+				sending.Go(func() { must(heldWriter{t.Context(), &proxy, d, io.Discard}.Write(make([]byte, 1e6))) })
+			}
+			sending.Wait()
+			return time.Since(began).Round(100 * time.Millisecond)
+		}
+		if took := send(Inward, Inward, Outward); took != 2*time.Second {
+			t.Errorf("2 MB one way and 1 MB the other took %v at 8 Mbit/s", took)
+		}
+		if widen(); send(Inward) != 0 {
+			t.Error("the proxy stayed narrow")
+		}
+	})
 }

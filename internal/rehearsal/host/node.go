@@ -3,6 +3,7 @@ package host
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,8 @@ import (
 	"os/exec"
 	"sync"
 	"time"
+
+	"hustings/internal/util/wait"
 )
 
 // Spec says how to run a node.
@@ -178,6 +181,22 @@ func (n *Node) Pause() (goOn func(), err error) {
 			_ = resume(n.process.cmd.Process) // If it has ended, watch reports that.
 		}
 	}, ignoreEnded(err)
+}
+
+// slowPeriod is the time in which a slowed node runs once and rests once.
+const slowPeriod = 40 * time.Millisecond
+
+// Slow lets the node run for only a share of the time, until ctx ends.
+func (n *Node) Slow(ctx context.Context, share float64) error {
+	running := time.Duration(share * float64(slowPeriod))
+	for share < 1 && wait.Sleep(ctx, running) {
+		goOn, err := n.Pause()
+		wait.Sleep(ctx, slowPeriod-running)
+		if goOn(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func ignoreEnded(err error) error {

@@ -23,6 +23,8 @@ type Usage struct {
 	PeakRSSMiB  float64 `json:"peak_rss_mib"`
 	DiskMiB     float64 `json:"disk_mib"`
 	PeakDiskMiB float64 `json:"peak_disk_mib"`
+	// AfterClose covers the time from the close to the verdict.
+	AfterClose *Span `json:"after_close,omitempty"`
 }
 
 func (u *Usage) add(other Usage) {
@@ -86,8 +88,16 @@ func (p *Process) sampleMemory() {
 	}
 }
 
-// CPUSeconds is what the live process has used so far.
-func (p *Process) CPUSeconds() float64 { return liveCPU(p.cmd.Process.Pid).Seconds() }
+// CPUSeconds is what the process has used so far.
+func (p *Process) CPUSeconds() float64 {
+	select {
+	case <-p.exited:
+		usage, _ := p.Wait() // How it ended does not matter here.
+		return usage.CPUSeconds
+	default:
+		return liveCPU(p.cmd.Process.Pid).Seconds()
+	}
+}
 
 // Wait returns, once the process has ended, what it cost and how it failed.
 func (p *Process) Wait() (Usage, error) {

@@ -31,3 +31,8 @@ func Reserve() (int, io.Closer, error) {
 }
 
 func deletedFiles(int) int64 { return 0 }
+
+// Traffic is measured on Linux only.
+func socketsOf(int) []uint32 { return nil }
+
+func receivedBySocket() (map[uint32]uint64, error) { return nil, nil }

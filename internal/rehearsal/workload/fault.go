@@ -27,26 +27,34 @@ const (
 	Flood    Action = "flood"    // tied up by stalled requests and slow readers
 	Lie      Action = "lie"      // the leader gives followers different entries, and signs both logs
 	Censor   Action = "censor"   // the leader keeps its heartbeats, and orders nothing
+	Withhold Action = "withhold" // a mixer announces and logs its work, but serves no chunk
+	Slow     Action = "slow"     // runs for only a share of the time
+	Narrow   Action = "narrow"   // has a narrow link to the other servers
 )
 
 // Dishonest reports whether the action needs a leader that misbehaves.
 func (a Action) Dishonest() bool { return a == Lie || a == Censor }
 
+// ForMixers reports whether the action needs a mixer that misbehaves.
+func (a Action) ForMixers() bool { return a == Cheat || a == Withhold }
+
 // maxDestroyed is the most nodes of one role that a workload may destroy.
 const maxDestroyed = 2
 
-var actions = []Action{Kill, Pause, Isolate, Wipe, Rollback, Cheat, Destroy, Flood, Lie, Censor}
+var actions = []Action{Kill, Pause, Isolate, Wipe, Rollback, Cheat, Destroy, Flood, Withhold, Slow, Narrow, Lie, Censor}
 
 // Leader names whichever replica leads when the fault fires.
 const Leader = "board:leader"
 
 // Fault is one thing that breaks. Its methods assume a valid workload.
 type Fault struct {
-	At         string   `json:"at"`
-	Do         Action   `json:"do"`
-	Node       string   `json:"node"`
-	ForSeconds float64  `json:"for_seconds,omitempty"`
-	AgeSeconds *float64 `json:"age_seconds,omitempty"`
+	At            string   `json:"at"`
+	Do            Action   `json:"do"`
+	Node          string   `json:"node"`
+	ForSeconds    float64  `json:"for_seconds,omitempty"`
+	AgeSeconds    *float64 `json:"age_seconds,omitempty"`
+	Share         *float64 `json:"share,omitempty"`
+	MbitPerSecond *float64 `json:"mbit_s,omitempty"`
 }
 
 // Anchor is what a fault's moment is measured from.
@@ -159,8 +167,8 @@ func (f Fault) validate() error {
 	switch {
 	case f.Node != Leader && (err != nil || Standard[node.Role] == 0):
 		return fmt.Errorf("node: %.40q is not board:leader, board:N, issuer:N, intake:N or mixer:N", f.Node)
-	case f.Do == Cheat && node.Role != election.Mixer:
-		return fmt.Errorf("do: only a mixer can cheat, and %s is none", f.Node)
+	case f.Do.ForMixers() && node.Role != election.Mixer:
+		return fmt.Errorf("do: only a mixer can %s, and %s is none", f.Do, f.Node)
 	case (f.Do == Destroy || f.Do == Flood) && node.Role == election.Mixer:
 		return fmt.Errorf("do: %s is for replicas, issuers and intake nodes, and %s is none", f.Do, f.Node)
 	case f.Do.Dishonest() && f.Node != Leader:
@@ -169,10 +177,19 @@ func (f Fault) validate() error {
 		return fmt.Errorf("at: only a mixer reaches %s, and %s is none", f.At, f.Node)
 	case f.AgeSeconds != nil && f.Do != Rollback:
 		return errors.New("age_seconds: only a rollback has an age")
+	case (f.Share != nil) != (f.Do == Slow):
+		return errors.New("share: slow needs one, and no other fault has one")
+	case (f.MbitPerSecond != nil) != (f.Do == Narrow):
+		return errors.New("mbit_s: narrow needs one, and no other fault has one")
 	case f.AgeSeconds != nil:
-		if err := inRange("age_seconds", *f.AgeSeconds, 0, maxSeconds); err != nil {
-			return err
-		}
+		err = inRange("age_seconds", *f.AgeSeconds, 0, maxSeconds)
+	case f.Share != nil:
+		err = inRange("share", *f.Share, 0.05, 1)
+	case f.MbitPerSecond != nil:
+		err = inRange("mbit_s", *f.MbitPerSecond, 1, 10_000)
+	}
+	if err != nil {
+		return err
 	}
 	return inRange("for_seconds", f.ForSeconds, 0, maxSeconds)
 }

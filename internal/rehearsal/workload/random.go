@@ -72,8 +72,25 @@ func Random(seed Seed) *Workload {
 		w.Classes = []Class{{ID: "north", Share: 0.6}, {ID: "south", Share: 0.395}, {ID: "societies", Share: 0.005, Weight: new(250)}}
 		w.Contests[1].Classes = []string{pick(r, "north", "south", "societies")}
 	}
+	addSlowness(seed.stream(streamFaults, 1), w)
 	limitLostDisks(w.Faults)
 	return w
+}
+
+// addSlowness adds faults under which a node stays up, and does less than it should.
+func addSlowness(r *rand.Rand, w *Workload) {
+	for range r.IntN(3) {
+		f := Fault{At: pick(r, "close-1s", "close+0s", "close+0.5s"), Node: anyNode(r), ForSeconds: float64(1 + r.IntN(20))}
+		switch f.Do = pick(r, Slow, Narrow, Withhold); f.Do {
+		case Slow:
+			f.Share = new(pick(r, 0.05, 0.2, 0.5))
+		case Narrow:
+			f.MbitPerSecond = new(pick(r, 1.0, 2, 20))
+		default:
+			f.At, f.Node = pick(r, f.At, "shuffle:100%", "decrypt:0%"), nodeOf(r, election.Mixer)
+		}
+		w.Faults = append(w.Faults, f)
+	}
 }
 
 // addLie begins the poll with a lie, and moves the other faults to after it. A
