@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -181,17 +182,15 @@ func (f Fault) validate() error {
 		return errors.New("share: slow needs one, and no other fault has one")
 	case (f.MbitPerSecond != nil) != (f.Do == Narrow):
 		return errors.New("mbit_s: narrow needs one, and no other fault has one")
-	case f.AgeSeconds != nil:
-		err = inRange("age_seconds", *f.AgeSeconds, 0, maxSeconds)
-	case f.Share != nil:
-		err = inRange("share", *f.Share, 0.05, 1)
-	case f.MbitPerSecond != nil:
-		err = inRange("mbit_s", *f.MbitPerSecond, 1, 10_000)
 	}
-	if err != nil {
-		return err
+	optional := func(field string, value *float64, least, most float64) error {
+		if value == nil {
+			return nil
+		}
+		return inRange(field, *value, least, most)
 	}
-	return inRange("for_seconds", f.ForSeconds, 0, maxSeconds)
+	return cmp.Or(optional("age_seconds", f.AgeSeconds, 0, maxSeconds), optional("share", f.Share, 0.05, 1),
+		optional("mbit_s", f.MbitPerSecond, 1, 10_000), inRange("for_seconds", f.ForSeconds, 0, maxSeconds))
 }
 
 // Counts gives the number of nodes in each online role.
