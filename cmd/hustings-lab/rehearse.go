@@ -79,8 +79,8 @@ func settingsFlags(cmd *cobra.Command, s *rehearsal.Settings) {
 	flags.IntVar(&s.Quorum, "quorum", 0, "the replicas that must sign a receipt (default: a majority)")
 	flags.DurationVar(&s.MixerDeadline, "mixer-deadline", 0, "how long a silent mixer keeps its turn (default: a minute, and more for long lists)")
 	flags.DurationVar(&s.Patience, "patience", 0, "how long the log may stand still before the run fails (default: 5 minutes, and more for long lists)")
-	flags.BoolVar(&s.FreshTLS, "fresh-tls", false, "make a new TLS connection for each request of each voter")
-	flags.Float64Var(&s.NewDevices, "new-devices", s.NewDevices, "the `share` of voters who first load the voting page and its data")
+	flags.BoolVar(&s.FreshTLS, "fresh-tls", false, "use TLS with every server, on connections that no two voters share")
+	flags.Float64Var(&s.NewDevices, "new-devices", s.NewDevices, "the `share` of voters who start at the link in their letter, with an empty cache")
 	flags.IntVar(&s.Downloads, "downloads", 0, "the number of readers who download the log while the poll is open")
 }
 

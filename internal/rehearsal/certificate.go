@@ -23,13 +23,13 @@ func writeCertificate(path string, machines Machines) error {
 	return durable.WriteFile(path, text, 0o600)
 }
 
-// trustCertificate returns the settings of a client that trusts that certificate alone.
-func trustCertificate(path string) (*tls.Config, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
+// loadCertificate makes the plan's clients trust that certificate alone.
+func (p *Plan) loadCertificate() error {
+	if !p.FreshTLS {
+		return nil
 	}
-	roots := x509.NewCertPool()
-	roots.AppendCertsFromPEM(text)
-	return &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13}, nil
+	text, err := os.ReadFile(p.path(certificateFile))
+	p.tls = &tls.Config{RootCAs: x509.NewCertPool(), MinVersion: tls.VersionTLS13}
+	p.tls.RootCAs.AppendCertsFromPEM(text)
+	return err
 }

@@ -46,6 +46,9 @@ func (p *runner) startChecker() (*checker, error) {
 	args := []string{"verify", "--follow", "--json", "--election", p.election.ID.String()}
 	args = append(args, p.network.URLs(p.election, election.Board)...)
 	cmd := exec.Command(p.Program, append(args, p.suiteFlags()...)...)
+	if p.FreshTLS {
+		cmd.Env = append(os.Environ(), "SSL_CERT_FILE="+p.path(certificateFile))
+	}
 	c := new(checker)
 	cmd.Stdout, cmd.Stderr = c, log
 	c.Process, err = host.Start(cmd, "")

@@ -29,12 +29,15 @@ const (
 	// startDelay lets the start event reach every machine before its moment.
 	startDelay       = 300 * time.Millisecond
 	progressInterval = 10 * time.Second
+	// lostAfter is how long a machine with voters or the checker may be silent.
+	lostAfter = 40 * time.Second
 )
 
 // coordinator leads a rehearsal from the set-up to the report.
 type coordinator struct {
 	*runner
 	evidence
+	server                           *event.Server
 	began, started, closed, verified time.Time
 	setUp                            time.Duration
 	checker                          verdict
@@ -56,7 +59,8 @@ func (p *runner) coordinate(ctx context.Context) (*report.Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	server := &http.Server{Handler: event.NewServer(p.Token, inbox), ReadHeaderTimeout: time.Minute}
+	c := &coordinator{runner: p, server: event.NewServer(p.Token, inbox), began: time.Now()}
+	server := &http.Server{Handler: c.server, ReadHeaderTimeout: time.Minute}
 	go func() { _ = server.Serve(listener) }() // It ends with the Close below.
 	defer func() {
 		// The last machine to hand in its part must get its answer before the server closes.
@@ -67,7 +71,6 @@ func (p *runner) coordinate(ctx context.Context) (*report.Report, error) {
 
 	finished := make(chan error, 1)
 	go func() { finished <- p.runParts(ctx) }()
-	c := &coordinator{runner: p, began: time.Now()}
 	failure := c.holdElection(ctx)
 	unread := c.readRecord(ctx, failure != nil)
 	if err := errors.Join(p.announce(ctx, eventEnd, nil), <-finished); ctx.Err() != nil {
@@ -95,6 +98,9 @@ func (c *coordinator) holdElection(ctx context.Context) (err error) {
 			abort(errMachineFailed)
 		}
 	}()
+	for _, host := range c.Machines.with(func(m Machine) bool { return m.Voters || m.Checker }) {
+		go func() { abort(c.awaitLoss(ctx, host)) }()
+	}
 	if c.Guests.Pause == nil { // Guests may take as long as they like.
 		go func() { abort(c.watchProgress(ctx)) }()
 	}
@@ -113,6 +119,16 @@ func (c *coordinator) holdElection(ctx context.Context) (err error) {
 	return c.awaitAll(ctx, eventSettled)
 }
 
+// awaitLoss returns when a machine has fallen silent, or ctx ends.
+func (c *coordinator) awaitLoss(ctx context.Context, host string) error {
+	for host == c.Host || c.server.Silence(host) < lostAfter {
+		if !wait.Sleep(ctx, time.Second) {
+			return context.Cause(ctx)
+		}
+	}
+	return fmt.Errorf("the machine %s is lost: it has been silent for %v", host, lostAfter)
+}
+
 func (c *coordinator) awaitAll(ctx context.Context, name string) error {
 	for _, m := range c.Machines {
 		if _, err := c.events.Await(ctx, name+m.Host); err != nil {
@@ -128,6 +144,9 @@ func (c *coordinator) open(ctx context.Context) error {
 	c.Logf("starting %d replicas, %d issuers, %d intake nodes and %d mixers", len(e.Replicas), len(e.Issuers), len(e.Intakes), len(e.Mixers))
 	if c.From == "" {
 		if err := c.postAsOfficer(ctx, new(election.Start)); err != nil {
+			return err
+		}
+		if err := c.postPictures(ctx); err != nil {
 			return err
 		}
 		c.Logf("making the joint keys, and a roll of %d members", c.workload.Members)
@@ -174,6 +193,14 @@ func (c *coordinator) postAsOfficer(ctx context.Context, entry election.Entry) e
 		_, err = officer.Board.Post(ctx, officer.Sign(entry))
 	}
 	return err
+}
+
+func (c *coordinator) postPictures(ctx context.Context) error {
+	id, err := c.identity(election.Party{Role: election.Officer})
+	if err != nil {
+		return err
+	}
+	return officer.PostImages(ctx, id, c.path(record.ManifestFile))
 }
 
 func (c *coordinator) postRollAndBackups(ctx context.Context) error {

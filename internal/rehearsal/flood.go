@@ -57,11 +57,6 @@ func (p *Plan) Flood(ctx context.Context, fault int, who election.Party) (sent f
 		!slices.Contains(p.Machines.counts().Nodes(), who) {
 		return sent, fmt.Errorf("fault %d of the plan is no flood of %s", fault, who)
 	}
-	target := flood.Target{URL: p.network.Nodes[who].Public, Role: who.Role}
-	if p.servesTLS(who) {
-		if target.TLS, err = trustCertificate(p.path(certificateFile)); err != nil {
-			return sent, err
-		}
-	}
+	target := flood.Target{URL: p.network.Nodes[who].Public, Role: who.Role, TLS: p.tls}
 	return flood.Run(ctx, target, flood.Full, faults[fault].Length())
 }

@@ -7,6 +7,7 @@ import (
 	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/rehearsal/loadgen"
 	"hustings/internal/server/partykey"
 	"hustings/internal/server/site"
 )
@@ -49,6 +50,15 @@ func (v Cluster) Page() string { return v.Network.Nodes[replica(0)].Public }
 // Link returns the link with which a guest votes.
 func (v Cluster) Link(guest int) string {
 	return site.NewHosts(v.Election, v.Network).Links(0, "", v.Codes[guest]...).Own.URL
+}
+
+// Trace has a generated device vote in a guest's place, and returns its requests.
+func (v Cluster) Trace(ctx context.Context, guest int) ([]loadgen.Request, error) {
+	c, err := v.runner.generator(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return c.Trace(ctx, v.runner.workload.Members+guest)
 }
 
 // Kill kills a node, and keeps it down until restart is called.

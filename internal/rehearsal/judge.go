@@ -58,6 +58,11 @@ func (c *coordinator) judge(ctx context.Context, failure, unread error) *report.
 
 // gather awaits a machine's part, and appends its history to the coordinator's own.
 func (c *coordinator) gather(ctx context.Context, hostName string) (p part, err error) {
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	if m, _ := c.Machines.find(hostName); m.Voters || m.Checker { // A machine that has only nodes may come back.
+		go func() { abort(c.awaitLoss(ctx, hostName)) }()
+	}
 	handedIn, err := c.events.Await(ctx, eventPart+hostName)
 	if err != nil {
 		return p, err

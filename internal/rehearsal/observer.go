@@ -31,7 +31,7 @@ func newObserver(p *Plan) *observer { return &observer{p.election, p.publicPeers
 
 // publicPeers returns clients, with connections of their own, of the nodes of a role.
 func (p *Plan) publicPeers(role election.Role) []chunk.Peer {
-	client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 32, DisableCompression: true}}
+	client := &http.Client{Transport: &http.Transport{TLSClientConfig: p.tls, MaxIdleConnsPerHost: 32, DisableCompression: true}}
 	return record.Servers(client, p.network.URLs(p.election, role)...)
 }
 

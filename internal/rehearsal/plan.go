@@ -3,6 +3,7 @@ package rehearsal
 import (
 	"cmp"
 	"crypto/rand"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -46,14 +47,11 @@ type Settings struct {
 	MixerDeadline time.Duration `json:"mixer_deadline_ns"`
 	// Patience is how long the log may stand still, with no fault to blame, before the run fails.
 	Patience time.Duration `json:"patience_ns"`
-	// FreshTLS gives each voter TLS connections of their own.
+	// FreshTLS has every server that voters use serve HTTPS, and gives each voter connections of their own.
 	FreshTLS bool `json:"fresh_tls"`
-	// ReplicaTLS, with FreshTLS, has the replicas serve HTTPS too. Their readers do not know the
-	// rehearsal's certificate, so SSL_CERT_FILE must name plan/tls.pem in the rehearsal's folder.
-	ReplicaTLS bool `json:"replica_tls,omitempty"`
 	// Downloads is the number of readers who download the log over and over.
 	Downloads int `json:"downloads"`
-	// NewDevices is the share of voters who first load the voting page and its data.
+	// NewDevices is the share of voters who start at the link in their letter.
 	NewDevices float64 `json:"new_devices"`
 	// Edit, if set, may change the manifest before it is fixed.
 	Edit func(*election.Manifest) `json:"-"`
@@ -76,6 +74,8 @@ type Plan struct {
 	workload *workload.Workload
 	election *election.Election
 	network  *record.Network
+	// tls trusts the rehearsal's certificate. It is nil without FreshTLS.
+	tls *tls.Config
 }
 
 // Prepare makes a new election's keys, manifest and address book in the folder
@@ -102,10 +102,17 @@ func Prepare(dir string, w *workload.Workload, machines Machines, s Settings, ne
 
 	p := &Plan{Version: planVersion, Settings: s, Machines: machines, Token: rand.Text(), dir: dir, workload: w}
 	keys := map[election.Party]*partykey.Key{}
-	if p.election, err = election.New(p.manifest(keys)); err != nil {
+	m := p.manifest(keys)
+	if _, err := election.New(m); err != nil { // A refusal leaves no folder behind.
 		return nil, err
 	}
 	if err := makeEmptyFolder(dir); err != nil {
+		return nil, err
+	}
+	if err := p.addPictures(&m); err != nil {
+		return nil, err
+	}
+	if p.election, err = election.New(m); err != nil {
 		return nil, err
 	}
 	for who, key := range keys {
@@ -118,7 +125,7 @@ func Prepare(dir string, w *workload.Workload, machines Machines, s Settings, ne
 			return nil, err
 		}
 	}
-	return p, p.place(nextPort)
+	return p, errors.Join(p.loadCertificate(), p.place(nextPort))
 }
 
 // PortsFrom gives Prepare one port after another.
@@ -237,7 +244,7 @@ func LoadPlan(dir string) (*Plan, error) {
 		return nil, err
 	}
 	p.election, p.network = officer.Election, officer.Network
-	return p, p.workload.Fits(p.Machines.counts())
+	return p, errors.Join(p.loadCertificate(), p.workload.Fits(p.Machines.counts()))
 }
 
 func (p *Plan) path(name string) string { return filepath.Join(p.dir, name) }
@@ -257,7 +264,7 @@ func (p *Plan) identity(who election.Party) (*node.Identity, error) {
 }
 
 func (p *Plan) servesTLS(who election.Party) bool {
-	return p.FreshTLS && (who.Role == election.Issuer || who.Role == election.Intake || p.ReplicaTLS && who.Role == election.Board)
+	return p.FreshTLS && who.Role != election.Mixer
 }
 
 func writeJSON(path string, v any) error {

@@ -180,7 +180,7 @@ func TestMachinesAgreeOnTheLeaderThatAFaultHits(t *testing.T) {
 	for _, c := range []struct{ leader, fault, want int }{{1, 0, 1}, {2, 0, 1}, {2, 1, 2}} {
 		leader.Store(int64(c.leader))
 		machine := &runner{
-			events: event.NewClient(server.Listener.Addr().String(), "token", time.Minute),
+			events: event.NewClient(server.Listener.Addr().String(), "token", "a", time.Minute),
 			board:  &observer{replicas: record.Servers(server.Client(), urls...)},
 		}
 		if hit, err := machine.agreeOnLeader(t.Context(), c.fault); err != nil || hit != replica(c.want-1) {
@@ -248,7 +248,7 @@ func TestSeveralMachinesMakeOneReport(t *testing.T) {
 	defer ports.release()
 	w := newWorkload(t, 100, 1, misbehaviour, `"faults": [{"at": "voting+0.3s", "do": "isolate", "node": "board:leader", "for_seconds": 0.5}]`)
 	s, dir := testSuite, t.TempDir()
-	s.FreshTLS, s.Downloads = true, 2
+	s.FreshTLS, s.NewDevices, s.Downloads = true, 0.5, 2
 	if _, err := Prepare(dir, w, machines, s, ports.next); err != nil {
 		t.Fatal(err)
 	}
@@ -271,6 +271,35 @@ func TestSeveralMachinesMakeOneReport(t *testing.T) {
 	}
 	if requirePass(t, reports[1], options[1]); reports[1].Voters != 100 || len(reports[1].Nodes) != 8 {
 		t.Errorf("the report has %d voters, and the nodes %v", reports[1].Voters, reports[1].Nodes)
+	}
+}
+
+func TestARehearsalThatLosesAGeneratorEnds(t *testing.T) {
+	t.Parallel()
+	machines, err := ParseHosts("127.0.0.1 board issuer intake mixer voters checker\n::ffff:127.0.0.1 voters")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var ports reservations
+	defer ports.release()
+	plan, err := Prepare(t.TempDir(), newWorkload(t, 400, 3600), machines, testSuite, ports.next)
+	if err != nil {
+		t.Fatal(err)
+	}
+	second, lose := context.WithCancel(t.Context())
+	var playing sync.WaitGroup
+	defer playing.Wait()
+	defer lose()
+	o, lost := newOptions(t), newOptions(t)
+	playing.Go(func() { _, _ = Play(second, plan, machines[1].Host, lost) })
+	o.Logf = func(format string, _ ...any) {
+		if strings.HasPrefix(format, "the poll is open") {
+			lose()
+		}
+	}
+	r, err := Play(t.Context(), plan, machines[0].Host, o)
+	if err != nil || r.OK || !strings.Contains(r.Violations[0], machines[1].Host+" is lost") {
+		t.Errorf("the rehearsal ended with %v, and the report %+v", err, r)
 	}
 }
 

@@ -32,6 +32,8 @@ const (
 	eventEnd      = "end"
 	eventPart     = "part/"
 	eventFailed   = "failed"
+	// eventNever does not happen. Every machine awaits it, which shows the coordinator that it is alive.
+	eventNever = "never"
 	// eventLeader, with a fault's number, names the replica that the fault hits.
 	eventLeader = "leader/"
 	// eventOutcome, with a number, says whether a leader carried out an order to misbehave.
@@ -87,13 +89,14 @@ func Play(ctx context.Context, plan *Plan, hostName string, o Options) (*report.
 	}
 	p := &runner{
 		Plan: plan, Options: o, Machine: machine,
-		events: event.NewClient(plan.Coordinator, plan.Token, max(plan.Patience, leastPatience)), board: newObserver(plan),
+		events: event.NewClient(plan.Coordinator, plan.Token, hostName, max(plan.Patience, leastPatience)), board: newObserver(plan),
 		nodes: map[string]*host.Node{}, part: part{Nodes: map[string]host.Usage{}},
 	}
 	p.selectFaults()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	p.start = p.events.Once(ctx, eventStart)
+	p.events.Once(ctx, eventNever)
 	if p.coordinates() {
 		return p.coordinate(ctx)
 	}

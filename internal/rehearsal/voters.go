@@ -2,7 +2,6 @@ package rehearsal
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"path/filepath"
 	"slices"
@@ -11,22 +10,30 @@ import (
 	"hustings/internal/protocol/record"
 	"hustings/internal/rehearsal/history"
 	"hustings/internal/rehearsal/loadgen"
+	"hustings/internal/server/site"
 	"hustings/internal/util/hedge"
 	"hustings/internal/util/parallel"
 	"hustings/voter"
 )
 
+// generator returns that of the machine's share of the voters.
+func (p *runner) generator(ctx context.Context) (c *loadgen.Generator, err error) {
+	generators := p.Machines.generators()
+	c = &loadgen.Generator{
+		Election: p.election, Workload: p.workload, Shard: slices.Index(generators, p.Host), Shards: len(generators),
+		NewDevices: p.NewDevices, Hosts: site.NewHosts(p.election, p.network), Verifier: record.NewVerifier(p.election), TLS: p.tls,
+		Replicas: p.network.URLs(p.election, election.Board), Issuers: p.network.URLs(p.election, election.Issuer),
+	}
+	if c.Registrars, err = p.registrarCodes(); err == nil {
+		c.Clients, err = p.connectVoters(ctx)
+	}
+	return c, err
+}
+
 // vote runs the machine's share of the voters.
 func (p *runner) vote(ctx context.Context) (err error) {
-	generators := p.Machines.generators()
-	c := &loadgen.Generator{
-		Election: p.election, Workload: p.workload, Shard: slices.Index(generators, p.Host), Shards: len(generators),
-		NewDevices: p.NewDevices, Replicas: p.network.URLs(p.election, election.Board), Verifier: record.NewVerifier(p.election),
-	}
-	if c.Registrars, err = p.registrarCodes(); err != nil {
-		return err
-	}
-	if c.Clients, err = p.connectVoters(ctx); err != nil {
+	c, err := p.generator(ctx)
+	if err != nil {
 		return err
 	}
 	if c.History, err = history.Append[history.Voter](filepath.Join(p.Dir, historyFile)); err != nil {
@@ -45,17 +52,11 @@ func (p *runner) vote(ctx context.Context) (err error) {
 
 // connectVoters returns a client for each class.
 func (p *runner) connectVoters(ctx context.Context) (clients []*voter.Client, err error) {
-	var fresh *tls.Config
-	if p.FreshTLS {
-		if fresh, err = trustCertificate(p.path(certificateFile)); err != nil {
-			return nil, err
-		}
-	}
 	e, err := voter.LoadElection(p.election.Bytes, true)
 	if err != nil {
 		return nil, err
 	}
-	config := voter.Config{Election: e, Network: p.network, HTTP: loadgen.NewHTTPClient(fresh), Voters: p.workload.Voters()}
+	config := voter.Config{Election: e, Network: p.network, HTTP: loadgen.NewHTTPClient(p.tls), Voters: p.workload.Voters()}
 	clients = make([]*voter.Client, len(p.election.Classes))
 	if clients[0], err = hedge.Retry(ctx, func() (*voter.Client, error) { return voter.Connect(ctx, config) }); err != nil {
 		return nil, err

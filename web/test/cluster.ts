@@ -26,6 +26,12 @@ export interface Member {
   readonly link: string;
 }
 
+export interface Traced {
+  readonly step: number;
+  readonly method: string;
+  readonly url: string;
+}
+
 export type Cluster = Awaited<ReturnType<typeof startCluster>>;
 
 /** Starts an election whose keys and roll are on their way, and whose poll opens at the first `next`. */
@@ -37,17 +43,18 @@ export async function startCluster(...flags: string[]) {
   });
   const exited = once(child, "exit");
   const lines = createInterface(child.stdout)[Symbol.asyncIterator]();
-  async function answer() {
+  async function answer<T = Venue>() {
     const line = await lines.next();
     assert.ok(!line.done, "the cluster stopped");
-    return JSON.parse(line.value) as Venue;
+    return JSON.parse(line.value) as T;
   }
-  async function order(line: string) {
+  function order<T = unknown>(line: string) {
     child.stdin.write(`${line}\n`);
-    await answer();
+    return answer<T>();
   }
 
   const { election, nodes, codes } = await answer();
+  let untraced = codes.length;
   const url = (party: string) => nodes[party]?.public ?? assert.fail(`no node ${party}`);
   const page = `${url("board:1")}/#e=${election}`;
   return {
@@ -76,6 +83,11 @@ export async function startCluster(...flags: string[]) {
     },
     kill: (party: string) => order(`kill ${party}`),
     restart: (party: string) => order(`restart ${party}`),
+    /** Has a rehearsal's generated device vote for the last unused member, and returns its requests. */
+    trace() {
+      codes.pop();
+      return order<Traced[]>(`trace ${--untraced}`);
+    },
     async stop() {
       child.stdin.end();
       const [status] = (await exited) as [number];

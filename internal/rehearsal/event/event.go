@@ -4,9 +4,6 @@
 // runs the Server, and every machine announces and awaits events through a Client. A time
 // is sent as its distance from now, so the machines' clocks need not agree. Nothing here
 // runs a command: each machine decides from its own files what an event means.
-//
-// The paths keep the first release's name for an event, "cue", so that a rehearsal of an
-// upgrade can run both releases together.
 package event
 
 import (
@@ -14,6 +11,7 @@ import (
 	"context"
 	"crypto/subtle"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -22,6 +20,8 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"hustings/internal/util/wait"
@@ -32,6 +32,8 @@ const (
 	// pollTime ends each wait now and then, so that a dead connection is noticed.
 	pollTime   = 10 * time.Second
 	retryDelay = 100 * time.Millisecond
+	// hostHeader names the machine that makes a request.
+	hostHeader = "Hustings-Host"
 )
 
 // Event is something that has happened, or is set to.
@@ -55,14 +57,16 @@ type slot struct {
 type Server struct {
 	token, inbox string
 	slots        sync.Map
-	mux          *http.ServeMux
+	// heard holds the time of each machine's last request.
+	heard sync.Map
+	mux   *http.ServeMux
 }
 
 // NewServer returns an empty server that stores files in the folder inbox.
 func NewServer(token, inbox string) *Server {
 	s := &Server{token: token, inbox: inbox, mux: http.NewServeMux()}
-	s.mux.HandleFunc("GET /cue/{name}", s.await)
-	s.mux.HandleFunc("PUT /cue/{name}", s.announce)
+	s.mux.HandleFunc("GET /event/{name}", s.await)
+	s.mux.HandleFunc("PUT /event/{name}", s.announce)
 	s.mux.HandleFunc("PUT /file/{name}", s.store)
 	return s
 }
@@ -72,7 +76,17 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "this is the coordinator of another rehearsal", http.StatusForbidden)
 		return
 	}
+	s.heard.Store(r.Header.Get(hostHeader), time.Now())
 	s.mux.ServeHTTP(w, r)
+}
+
+// Silence returns the time since a machine's last request, or 0 if it has made none.
+// A machine that awaits an event asks at least every 10 s.
+func (s *Server) Silence(host string) time.Duration {
+	if last, ok := s.heard.Load(host); ok {
+		return time.Since(last.(time.Time))
+	}
+	return 0
 }
 
 func (s *Server) slot(r *http.Request) *slot {
@@ -117,15 +131,17 @@ func (s *Server) store(w http.ResponseWriter, r *http.Request) {
 
 // Client reaches a server.
 type Client struct {
-	url, token string
-	patience   time.Duration
-	http       *http.Client
+	url, token, host string
+	patience         time.Duration
+	http             *http.Client
+	// reached says that the server has answered before.
+	reached atomic.Bool
 }
 
-// NewClient returns a client of the server at address, a host and port. Its calls
-// try again until the server has been out of reach for as long as patience.
-func NewClient(address, token string, patience time.Duration) *Client {
-	return &Client{"http://" + address, token, patience, &http.Client{Transport: new(http.Transport)}}
+// NewClient returns a client, for the machine host, of the server at address. Its calls try again until
+// the server has been out of reach for as long as patience, or until it is known to have ended.
+func NewClient(address, token, host string, patience time.Duration) *Client {
+	return &Client{url: "http://" + address, token: token, host: host, patience: patience, http: &http.Client{Transport: new(http.Transport)}}
 }
 
 // Announce announces an event, with a note that is encoded as JSON. Only the first call for a name counts.
@@ -134,7 +150,7 @@ func (c *Client) Announce(ctx context.Context, name string, at time.Time, note a
 	if err != nil {
 		return err
 	}
-	_, err = c.call(ctx, http.MethodPut, "/cue/"+url.PathEscape(name), 2*pollTime, func() (io.Reader, error) {
+	_, err = c.call(ctx, http.MethodPut, "/event/"+url.PathEscape(name), 2*pollTime, func() (io.Reader, error) {
 		body, err := json.Marshal(message{time.Since(at), encoded})
 		return bytes.NewReader(body), err
 	})
@@ -143,7 +159,7 @@ func (c *Client) Announce(ctx context.Context, name string, at time.Time, note a
 
 // Await returns an event once it has been announced.
 func (c *Client) Await(ctx context.Context, name string) (Event, error) {
-	answer, err := c.call(ctx, http.MethodGet, "/cue/"+url.PathEscape(name), 2*pollTime, func() (io.Reader, error) {
+	answer, err := c.call(ctx, http.MethodGet, "/event/"+url.PathEscape(name), 2*pollTime, func() (io.Reader, error) {
 		return http.NoBody, nil
 	})
 	if err != nil {
@@ -188,6 +204,9 @@ func (c *Client) call(ctx context.Context, method, path string, timeout time.Dur
 			return nil, err
 		}
 		status, answer, err := c.try(ctx, method, path, timeout, body)
+		if err == nil {
+			c.reached.Store(true)
+		}
 		switch {
 		case err == nil && status == http.StatusOK:
 			return answer, nil
@@ -195,7 +214,7 @@ func (c *Client) call(ctx context.Context, method, path string, timeout time.Dur
 			return nil, fmt.Errorf("%s: %s", c.url, strings.TrimSpace(string(answer)))
 		case err == nil:
 			heard = time.Now()
-		case time.Since(heard) > c.patience:
+		case time.Since(heard) > c.patience, c.reached.Load() && errors.Is(err, syscall.ECONNREFUSED):
 			return nil, fmt.Errorf("the coordinator cannot be reached: %w", err)
 		default:
 			if !wait.Sleep(ctx, retryDelay) {
@@ -213,6 +232,7 @@ func (c *Client) try(ctx context.Context, method, path string, timeout time.Dura
 		return 0, nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+c.token)
+	request.Header.Set(hostHeader, c.host)
 	response, err := c.http.Do(request)
 	if err != nil {
 		return 0, nil, err

@@ -13,7 +13,7 @@ func TestTheFirstEventCountsAndFilesArrive(t *testing.T) {
 	server := httptest.NewServer(NewServer("token", inbox))
 	defer server.Close()
 	ctx, address := t.Context(), server.Listener.Addr().String()
-	client := NewClient(address, "token", time.Minute)
+	client := NewClient(address, "token", "a", time.Minute)
 
 	start := time.Now().Add(time.Hour)
 	go func() {
@@ -31,11 +31,15 @@ func TestTheFirstEventCountsAndFilesArrive(t *testing.T) {
 	if _, err := os.Stat(filepath.Join(inbox, "copy")); err != nil {
 		t.Error(err)
 	}
-	if _, err := NewClient(address, "other", time.Minute).Await(ctx, "start/a:1"); err == nil {
+	if _, err := NewClient(address, "other", "b", time.Minute).Await(ctx, "start/a:1"); err == nil {
 		t.Error("a client of another rehearsal was served")
 	}
 	server.Close()
-	if _, err := NewClient(address, "token", 0).Await(ctx, "end"); err == nil {
+	if _, err := NewClient(address, "token", "a", 0).Await(ctx, "end"); err == nil {
 		t.Error("a client waited for a server that has gone")
+	}
+	client.patience = time.Hour
+	if _, err := client.Await(ctx, "end"); err == nil {
+		t.Error("a client waited for a server that it knew, and that has ended")
 	}
 }

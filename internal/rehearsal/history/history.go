@@ -49,6 +49,9 @@ type Voter struct {
 	Wait Millis `json:"wait_ms,omitempty"`
 	// Loaded runs from At until a new device had the page's data. It is 0 for other voters.
 	Loaded Millis `json:"loaded_ms,omitempty"`
+	// Received counts the bytes that a new device got over TCP, and Pictures the pictures that it loaded.
+	Received int64 `json:"received_bytes,omitempty"`
+	Pictures int64 `json:"pictures,omitempty"`
 	// Claims and Ballots list each request with its answer, as the answers came.
 	Claims  []Claim  `json:"claims,omitempty"`
 	Ballots []Ballot `json:"ballots,omitempty"`

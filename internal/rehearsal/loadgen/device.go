@@ -2,27 +2,52 @@ package loadgen
 
 import (
 	"bytes"
+	"compress/gzip"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/maphash"
+	"io"
 	"math"
+	"math/rand/v2"
+	"net"
 	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
+	"github.com/andybalholm/brotli"
 	"golang.org/x/sync/errgroup"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/rehearsal/workload"
-	"hustings/internal/util/hedge"
+	"hustings/internal/server/site"
+	"hustings/internal/util/wait"
 )
+
+// This file acts the part of a browser that opens the voting page. web/test/generator.test.ts
+// fails if the real page asks for anything else, or in another order.
 
 const (
 	maxAnswerSize = 16 << 20
-	// A device asks a further replica after leastHedge, and gives up on one after loadTimeout.
-	leastHedge, mostHedge = 250 * time.Millisecond, 3 * time.Second
-	loadTimeout           = 12 * time.Second
+	// A member tries the next link in their letter after linkWait, and the page asks one more node after
+	// nodeWait. Each later wait is twice as long, up to four times the first.
+	linkWait, nodeWait = 3 * time.Second, time.Second
+	// quickWait stands for both in a rehearsal without TLS, whose few new devices only sample the page's cost.
+	quickWait = 250 * time.Millisecond
+	// silence is how long a request may take.
+	silence = 12 * time.Second
+	// pictureStay is how long a device that has voted stays for its pictures. They stand for
+	// those that a member would have loaded while marking the ballot.
+	pictureStay = 5 * time.Second
+
+	pollKinds = "open,extend,stop,last-call,close,withdraw,correct,amend"
 )
 
 // isNewDevice spreads the new devices evenly over the voters, and over the shards.
@@ -32,78 +57,361 @@ func (c *Generator) isNewDevice(voter int) bool {
 }
 
 // device is a browser that has never seen the election. It has its own connections,
-// and does not know which replicas are well.
+// and does not know which nodes are well.
 type device struct {
 	*Generator
-	ctx   context.Context
-	http  *http.Client
-	pool  *hedge.Pool
-	first int
+	workload.Arrival
+	ctx context.Context
+	// leave ends its requests and closes its connections.
+	leave              context.CancelFunc
+	http               *http.Client
+	received, pictures atomic.Int64
+	// step counts the groups of requests that it has begun, each of which waits for the one before.
+	step atomic.Int64
+	// background holds the requests that the vote does not wait for.
+	background sync.WaitGroup
+	// home is the address of the host that served the page, without its last slash.
+	home string
+
+	mu sync.Mutex
+	// replicas is the order in which it asks them, and known the number of entries about the poll that it has.
+	replicas []string
+	known    int
 }
 
-// loadPage fetches what the voting page needs before it can claim, in the page's order.
-// It tries until ctx ends.
-func (c *Generator) loadPage(ctx context.Context, a workload.Arrival) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel() // Requests that lost a race end here.
-	d := &device{c, ctx, &http.Client{Transport: new(http.Transport)}, hedge.NewPool(len(c.Replicas), leastHedge, mostHedge), a.Number % len(c.Replicas)}
-	defer d.http.CloseIdleConnections()
-	e := c.Election
-	if e.Page != (election.Hash{}) {
-		if err := d.load(map[string]reader{"/": func([]byte) error { return nil }}); err != nil {
-			return err
-		}
+func (c *Generator) newDevice(ctx context.Context, a workload.Arrival) *device {
+	d := &device{Generator: c, Arrival: a}
+	d.ctx, d.leave = context.WithCancel(ctx)
+	// Over TLS, a browser has one HTTP/2 connection to each host, however many requests begin at once.
+	transport := &http.Transport{DialContext: d.dial, TLSClientConfig: c.TLS.Clone(), ForceAttemptHTTP2: true, DisableCompression: true, MaxConnsPerHost: 6}
+	if c.TLS != nil {
+		transport.MaxConnsPerHost, transport.TLSHandshakeTimeout = 1, silence
 	}
-	err := d.load(map[string]reader{
-		"/manifest": func(body []byte) error {
-			if !bytes.Equal(body, e.Bytes) {
-				return errors.New("it is not the election's manifest")
-			}
-			return nil
-		},
-		"/network": func(body []byte) error {
-			network, err := record.ParseNetwork(body)
+	d.http = &http.Client{Transport: transport}
+	if c.trace != nil {
+		d.http.Transport = tracer{transport, d}
+	}
+	return d
+}
+
+func (d *device) dial(_ context.Context, network, address string) (net.Conn, error) {
+	conn, err := (&net.Dialer{Timeout: silence, KeepAlive: -1}).DialContext(d.ctx, network, address)
+	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.EADDRNOTAVAIL) {
+		d.stop(fmt.Errorf("%w: %w", ErrBehind, err))
+	}
+	if err != nil {
+		return nil, err
+	}
+	if d.connections.Add(1) > maxConnections {
+		d.stop(fmt.Errorf("%w: its devices have over %d connections open", ErrBehind, maxConnections))
+	}
+	counted := &countedConn{conn, &d.received, sync.OnceValue(func() error {
+		d.connections.Add(-1)
+		// A reset frees the local port at once. One machine would run out of them otherwise.
+		return errors.Join(conn.(*net.TCPConn).SetLinger(0), conn.Close())
+	})}
+	context.AfterFunc(d.ctx, func() { _ = counted.Close() }) // The device has no more use for it.
+	return counted, nil
+}
+
+type countedConn struct {
+	net.Conn
+	received *atomic.Int64
+	close    func() error
+}
+
+func (c *countedConn) Close() error { return c.close() }
+
+func (c *countedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.received.Add(int64(n))
+	return n, err
+}
+
+// open does all that the page does from the click on the link until it sends the claim to an issuer.
+// It tries until the device's context ends.
+func (d *device) open(issuer string) error {
+	if err := d.followLink(); err != nil {
+		return err
+	}
+	e := d.Election
+	d.replicas = slices.Clone(d.Replicas)
+	rand.Shuffle(len(d.replicas), func(i, j int) { d.replicas[i], d.replicas[j] = d.replicas[j], d.replicas[i] })
+	if own := slices.Index(d.replicas, d.home); own > 0 {
+		d.replicas[0], d.replicas[own] = d.home, d.replicas[0]
+	}
+	slot := func() error {
+		return d.ask(d.order, 1, func(ctx context.Context, replica string) error {
+			body, err := d.get(ctx, fmt.Sprintf("%s/slot/%d?election=%s", replica, d.Slot, e.ID), nil)
 			if err != nil {
 				return err
 			}
-			return network.Verify(e)
-		},
-	})
-	if err != nil {
-		return err
+			return json.Unmarshal(body, new(record.SlotStatus))
+		})
 	}
-	return d.load(map[string]reader{
-		fmt.Sprint("/entries?kind=confirm,mixer-key&class=", a.Class): d.readReceipts,
-		"/entries?kind=open,extend,last-call,close":                   d.readReceipts,
-		fmt.Sprint("/slot/", a.Slot):                                  func(body []byte) error { return json.Unmarshal(body, new(record.SlotStatus)) },
-	})
+	// The review opens a connection to the issuer. If that fails, the claim finds out.
+	connect := func() error {
+		go d.get(d.ctx, issuer+"/healthz", nil) //nolint:errcheck
+		return nil
+	}
+	pictures := func() error {
+		d.background.Go(d.loadPictures)
+		return nil
+	}
+	for _, step := range [][]func() error{
+		{d.static(site.FilePath(e.ID), hasHash(e.ID)), d.static(site.NetworkPath, d.checkNetwork)},
+		{d.static(site.KeysPath(e, d.Class), d.checkReceipts), d.poll(2), slot},
+		{pictures, d.poll(1), slot, connect}, // the review
+		{d.poll(2)},                          // the press on Cast
+	} {
+		d.step.Add(1)
+		var together errgroup.Group
+		for _, request := range step {
+			together.Go(request)
+		}
+		if err := together.Wait(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// A reader checks the body of an answer.
-type reader func(body []byte) error
+// followLink opens the member's own link, and the next in their letter whenever they tire of waiting.
+// An error in the browser makes them no quicker than silence does.
+func (d *device) followLink() error {
+	links := d.Hosts.Links(d.Slot, "")
+	all := append([]site.Link{links.Own}, links.Spare...)
+	if d.Election.Page == (election.Hash{}) { // The program was built without the page.
+		d.home = strings.TrimSuffix(links.Own.Address, "/")
+		return nil
+	}
+	ctx, cancel := context.WithCancel(d.ctx)
+	defer cancel()
+	loaded := make(chan string, 1)
+	for try := 0; ; try++ {
+		go func() {
+			address := all[try%len(all)].Address
+			if _, err := d.get(ctx, address, hasHash(d.Election.Page)); err == nil {
+				select {
+				case loaded <- strings.TrimSuffix(address, "/"):
+				default:
+				}
+			}
+		}()
+		select {
+		case d.home = <-loaded:
+			return nil
+		case <-time.After(d.patience(linkWait, try)):
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
 
-// load fetches some paths at once, each from the first replica whose answer passes.
-func (d *device) load(paths map[string]reader) error {
-	var loading errgroup.Group
-	for path, read := range paths {
-		loading.Go(func() error {
-			_, err := hedge.Retry(d.ctx, func() (struct{}, error) {
-				none, _, err := hedge.Do(d.ctx, d.pool, d.first, func(replica int) (struct{}, error) {
-					body, err := record.Call(d.ctx, d.http, d.Replicas[replica]+path, nil, maxAnswerSize, loadTimeout)
-					if err == nil {
-						err = read(body)
-					}
-					return struct{}{}, err
-				})
-				return none, err
-			})
+func (d *device) patience(first time.Duration, try int) time.Duration {
+	if d.TLS == nil {
+		first = quickWait
+	}
+	return first << min(try, 2)
+}
+
+func (d *device) order() []string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Clone(d.replicas)
+}
+
+// demote sends the replicas among some hosts to the back of the order.
+func (d *device) demote(hosts ...string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, host := range hosts {
+		if i := slices.Index(d.replicas, host); i >= 0 {
+			d.replicas = append(slices.Delete(d.replicas, i, i+1), host)
+		}
+	}
+}
+
+// static returns the step that loads a file from the page's own host, or else from a replica.
+func (d *device) static(path string, check func([]byte) error) func() error {
+	hosts := func() []string {
+		return append([]string{d.home}, slices.DeleteFunc(d.order(), func(replica string) bool { return replica == d.home })...)
+	}
+	return func() error {
+		return d.ask(hosts, 1, func(ctx context.Context, host string) error {
+			_, err := d.get(ctx, host+"/"+path, check)
 			return err
 		})
 	}
-	return loading.Wait()
 }
 
-func (d *device) readReceipts(body []byte) error {
+// poll returns the step that asks some replicas for news of the poll.
+func (d *device) poll(need int) func() error {
+	return func() error {
+		d.mu.Lock()
+		query := fmt.Sprintf("/entries?kind=%s&known=%d&election=%s", pollKinds, d.known, d.Election.ID)
+		d.mu.Unlock()
+		return d.ask(d.order, need, func(ctx context.Context, replica string) error {
+			body, err := d.get(ctx, replica+query, d.checkReceipts)
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			d.known = max(d.known, bytes.Count(body, []byte{'"'})/2)
+			return err
+		})
+	}
+}
+
+// ask repeats rounds of a request, with growing pauses, until one gets an answer.
+func (d *device) ask(hosts func() []string, need int, try func(ctx context.Context, host string) error) error {
+	for round := 0; !d.round(hosts(), need, try); round++ {
+		pause := 500 * time.Millisecond << min(round, 2)
+		if !wait.Sleep(d.ctx, pause+rand.N(pause)) {
+			return context.Cause(d.ctx)
+		}
+	}
+	return nil
+}
+
+// round asks the first hosts, and one more at each failure or silence, until need of them have
+// answered or none is left. It reports whether any has answered.
+func (d *device) round(hosts []string, need int, try func(ctx context.Context, host string) error) bool {
+	ctx, cancel := context.WithCancel(d.ctx)
+	defer cancel()
+	type outcome struct {
+		host string
+		err  error
+	}
+	outcomes := make(chan outcome, len(hosts))
+	var waiting []string
+	defer func() { d.demote(waiting...) }()
+	for good, extra := 0, 0; good < need; {
+		for ; len(hosts) > 0 && good+len(waiting) < need+extra; hosts = hosts[1:] {
+			host := hosts[0]
+			waiting = append(waiting, host)
+			go func() { outcomes <- outcome{host, try(ctx, host)} }()
+		}
+		if len(waiting) == 0 {
+			return good > 0
+		}
+		select {
+		case <-time.After(d.patience(nodeWait, extra)):
+			extra++
+		case o := <-outcomes:
+			if waiting = slices.DeleteFunc(waiting, func(host string) bool { return host == o.host }); o.err == nil {
+				good++
+			} else {
+				d.demote(o.host)
+			}
+		}
+	}
+	return true
+}
+
+// loadPictures fetches the logo and the photographs of the member's contests, one at a time.
+func (d *device) loadPictures() {
+	wanted := []election.Hash{d.Election.Logo}
+	for _, contest := range d.Election.Classes[d.Class].Contests {
+		for _, candidate := range d.Election.Contests[contest].Candidates {
+			wanted = append(wanted, candidate.Photo)
+		}
+	}
+	for _, hash := range slices.DeleteFunc(wanted, func(h election.Hash) bool { return h == election.Hash{} }) {
+		for pause := 2 * time.Second; ; pause = min(2*pause, time.Minute) {
+			if _, err := d.get(d.ctx, d.home+"/"+site.FilePath(hash), hasHash(hash)); err == nil {
+				break
+			}
+			if !wait.Sleep(d.ctx, pause+rand.N(pause)) {
+				return
+			}
+		}
+		d.pictures.Add(1)
+	}
+}
+
+// close waits a while for the pictures, and then ends the device.
+func (d *device) close() {
+	defer time.AfterFunc(pictureStay, d.leave).Stop()
+	d.background.Wait()
+	d.leave()
+}
+
+var (
+	buffers  = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+	hashSeed = maphash.MakeSeed()
+)
+
+// get makes one request as a browser would. If check is set, the answer must pass it. All
+// devices get much the same bytes, so the generator unpacks and checks each answer only once.
+func (d *device) get(ctx context.Context, url string, check func([]byte) error) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, silence)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Accept-Encoding", "gzip, deflate, br")
+	response, err := d.http.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	buffer := buffers.Get().(*bytes.Buffer)
+	defer buffers.Put(buffer)
+	buffer.Reset()
+	if _, err := buffer.ReadFrom(io.LimitReader(response.Body, maxAnswerSize)); err != nil {
+		return nil, err
+	}
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s: %s", url, response.Status)
+	}
+	seen := answer{url, maphash.Bytes(hashSeed, buffer.Bytes())}
+	if body, ok := d.checked.Load(seen); ok {
+		return body.([]byte), nil
+	}
+	var from io.Reader = buffer
+	switch response.Header.Get("Content-Encoding") {
+	case "br":
+		from = brotli.NewReader(from)
+	case "gzip":
+		if from, err = gzip.NewReader(from); err != nil {
+			return nil, err
+		}
+	}
+	body, err := io.ReadAll(io.LimitReader(from, maxAnswerSize))
+	if err != nil || check == nil {
+		return body, err
+	}
+	if err := check(body); err != nil {
+		return nil, err
+	}
+	d.checked.Store(seen, body)
+	return body, nil
+}
+
+// An answer names the bytes that came from a URL.
+type answer struct {
+	url  string
+	hash uint64
+}
+
+func hasHash(want election.Hash) func([]byte) error {
+	return func(body []byte) error {
+		if sha256.Sum256(body) != want {
+			return errors.New("the file does not have its hash")
+		}
+		return nil
+	}
+}
+
+func (d *device) checkNetwork(body []byte) error {
+	network, err := record.ParseNetwork(body)
+	if err != nil {
+		return err
+	}
+	return network.Verify(d.Election)
+}
+
+func (d *device) checkReceipts(body []byte) error {
 	var texts []string
 	if err := json.Unmarshal(body, &texts); err != nil {
 		return err
@@ -112,9 +420,6 @@ func (d *device) readReceipts(body []byte) error {
 		if _, err := d.Verifier.Receipt([]byte(text)); err != nil {
 			return err
 		}
-	}
-	if len(texts) == 0 {
-		return errors.New("the replica lists no entry")
 	}
 	return nil
 }

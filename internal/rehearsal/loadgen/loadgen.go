@@ -9,6 +9,8 @@ package loadgen
 import (
 	"context"
 	"crypto/tls"
+	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"runtime"
@@ -16,20 +18,31 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/rehearsal/history"
 	"hustings/internal/rehearsal/workload"
+	"hustings/internal/server/site"
 	"hustings/internal/util/wait"
 	"hustings/voter"
 )
 
-// maxAtOnce bounds the generator's memory. Past it voters start late, and the
-// lateness counts in their waits.
-const maxAtOnce = 100_000
+const (
+	// maxAtOnce bounds the voters under way, as in an outage. Past it voters start late, and the
+	// lateness counts in their waits.
+	maxAtOnce = 100_000
+	// A generator stops if a voter is later than maxLate for any other reason, or if its new
+	// devices have more than maxConnections open, which take about 100 KB each.
+	maxLate, maxConnections = 10 * time.Second, 50_000
 
-const maxBallast = 256 << 20
+	maxBallast = 256 << 20
+)
+
+// ErrBehind ends a generator whose own limits would pass for the cluster's.
+var ErrBehind = errors.New("this generator cannot keep up, so add machines with the part voters, or lower the rate")
 
 // Generator is one machine's share of a workload's voters.
 type Generator struct {
@@ -42,51 +55,65 @@ type Generator struct {
 	// Registrars gives each member their codes.
 	Registrars []registrar.Codes
 	History    *history.Writer[history.Voter]
-	// NewDevices is the share of voters who first load the page from Replicas, which are
-	// URLs, and check its data with Verifier.
-	NewDevices float64
-	Replicas   []string
-	Verifier   *record.Verifier
+	// NewDevices is the share of voters who start at the link in their letter, which leads to one of Hosts.
+	// Replicas and Issuers are URLs, and Verifier checks what the replicas say.
+	NewDevices        float64
+	Hosts             site.Hosts
+	Replicas, Issuers []string
+	Verifier          *record.Verifier
+	// TLS is nil if the servers speak plain text.
+	TLS *tls.Config
 
 	// recent is an honest ballot of each class, for a cheat to copy.
 	recent [election.MaxClasses]atomic.Pointer[voter.Ballot]
+	// checked holds the unpacked body of each answer that has passed a device's check.
+	checked     sync.Map
+	connections atomic.Int64
+	stop        context.CancelCauseFunc
+	trace       *trace
 }
 
 // Run starts each voter at their moment after start, and returns when all are
-// done. If ctx ends, those under way are recorded as unanswered.
+// done. If ctx ends, or the generator stops with ErrBehind, those under way are recorded as unanswered.
 func (c *Generator) Run(ctx context.Context, start time.Time) error {
 	// Voters allocate much and keep little, and each collection scans every voter's stack.
 	// This unused block enlarges the heap, so that collections come less often.
 	defer runtime.KeepAlive(make([]byte, min(c.Workload.Voters()<<12, maxBallast)))
+	ctx, c.stop = context.WithCancelCause(ctx)
+	defer c.stop(nil)
 	var visits sync.WaitGroup
-	defer visits.Wait()
-	places := make(chan struct{}, maxAtOnce)
+	places := semaphore.NewWeighted(maxAtOnce)
+	var held time.Time // when a voter last had to wait for a place
 	for a := range c.Workload.Schedule() {
 		if a.Number%c.Shards != c.Shard {
 			continue
 		}
 		moment := start.Add(a.At)
-		if early := time.Until(moment); early > 0 {
-			if !wait.Sleep(ctx, early) {
-				return context.Cause(ctx)
+		if !wait.Sleep(ctx, time.Until(moment)) {
+			break
+		}
+		if !places.TryAcquire(1) {
+			if places.Acquire(ctx, 1) != nil {
+				break
 			}
+			held = time.Now()
 		}
-		select {
-		case places <- struct{}{}:
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
+		excused := time.Since(held) < maxLate
 		visits.Go(func() {
+			defer places.Release(1)
+			if late := time.Since(moment); late > maxLate && !excused {
+				c.stop(fmt.Errorf("%w: voter %d started %.0f s late", ErrBehind, a.Number, late.Seconds()))
+			}
 			c.History.Add(c.visit(ctx, a, moment))
-			<-places
 		})
 	}
 	wait.Sleep(ctx, time.Until(start.Add(c.Workload.Duration())))
+	visits.Wait()
 	return context.Cause(ctx)
 }
 
-// NewHTTPClient returns what carries the voters' requests. With fresh set, each
-// request makes a TLS connection of its own, as a real voter's does. Otherwise
+// NewHTTPClient returns what carries the requests of the voters who have no device of their own.
+// With fresh set, each request makes a TLS connection of its own. Otherwise
 // all share a few HTTP/2 connections, which costs the least.
 func NewHTTPClient(fresh *tls.Config) *http.Client {
 	transport := &http.Transport{

@@ -46,19 +46,30 @@ func (c *Generator) visit(ctx context.Context, a workload.Arrival, moment time.T
 		At: history.MillisOf(a.At), Late: history.MillisOf(time.Since(moment)),
 	}}
 	v.Choices = c.Workload.Choose(a, len(e.Issuers), len(e.Intakes))
-	v.run()
-	v.sending.Wait()
+	if c.isNewDevice(a.Number) {
+		v.runOnDevice()
+	} else {
+		v.run()
+	}
 	return v.record
 }
 
-func (v *visit) run() {
-	if v.isNewDevice(v.Number) {
-		if err := v.loadPage(v.ctx, v.Arrival); err != nil {
-			v.noteClaim(history.Claim{Exchange: history.Exchange{Answer: history.Unanswered}})
-			return
+func (v *visit) runOnDevice() {
+	d := v.newDevice(v.ctx, v.Arrival)
+	if err := d.open(v.Issuers[v.Issuer]); err != nil {
+		v.noteClaim(history.Claim{Exchange: history.Exchange{Answer: history.Unanswered}})
+	} else {
+		if v.record.Loaded = history.MillisOf(time.Since(v.moment)); v.TLS != nil {
+			v.Client = v.Client.Device(d.http)
 		}
-		v.record.Loaded = history.MillisOf(time.Since(v.moment))
+		v.run()
 	}
+	d.close()
+	v.record.Received, v.record.Pictures = d.received.Load(), d.pictures.Load()
+}
+
+func (v *visit) run() {
+	defer v.sending.Wait()
 	var claim *voter.Claim
 	var credential voter.Credential
 	var ballot *marked
@@ -221,6 +232,7 @@ func (v *visit) newBallot(credential voter.Credential, marks voter.Marks) *marke
 		}
 		copied := *victim
 		copied.Credential, copied.Signature = credential.Key, credential.Signature
+		copied.Root = v.Election.Blind.RootOf(credential.Signature)
 		return &marked{Ballot: &copied}
 	}
 	ballot := v.Client.Seal(credential, encryption)

@@ -26,11 +26,14 @@ type Report struct {
 
 	Wait Percentiles `json:"wait_ms"`
 	// NewDeviceWait is the wait of those voters alone who first loaded the page.
-	NewDeviceWait   Percentiles `json:"new_device_wait_ms"`
-	Segments        []Segment   `json:"segments"`
-	CloseToVerified float64     `json:"close_to_verified_s"`
-	Faults          []Fault     `json:"faults"`
-	Violations      []string    `json:"violations"`
+	NewDeviceWait Percentiles `json:"new_device_wait_ms"`
+	// BytesPerNewDevice is the mean that each received over TCP, with TLS and pictures.
+	BytesPerNewDevice    int64     `json:"bytes_per_new_device"`
+	PicturesPerNewDevice float64   `json:"pictures_per_new_device,omitempty"`
+	Segments             []Segment `json:"segments"`
+	CloseToVerified      float64   `json:"close_to_verified_s"`
+	Faults               []Fault   `json:"faults"`
+	Violations           []string  `json:"violations"`
 
 	Nodes map[string]host.Usage `json:"nodes"`
 	// Generators has the cost of each machine's own rehearsal process, by host.
@@ -69,10 +72,11 @@ type Event struct {
 	Party      string  `json:"party,omitempty"`
 }
 
-// Second has the voters who arrived in one second.
+// Second has the voters who arrived in one second. Served counts those who got their receipt in it, whenever they arrived.
 type Second struct {
 	Second   int         `json:"second"`
 	Arrivals int         `json:"arrivals"`
+	Served   int         `json:"served"`
 	Wait     Percentiles `json:"wait_ms"`
 	LateMax  float64     `json:"late_max_ms"`
 }
@@ -91,7 +95,10 @@ func (r *Report) Summarise(w io.Writer) {
 	fmt.Fprintf(w, "%d voters: %d saved, %d counted, %d without a receipt\n", r.Voters, r.Saved, r.Counted, r.WithoutReceipt)
 	fmt.Fprintf(w, "wait: p50 %.0f ms, p99 %.0f ms, max %.0f ms\n", r.Wait.P50, r.Wait.P99, r.Wait.Max)
 	if wait := r.NewDeviceWait; wait.Max > 0 {
-		fmt.Fprintf(w, "wait of new devices: p50 %.0f ms, p99 %.0f ms, max %.0f ms\n", wait.P50, wait.P99, wait.Max)
+		fmt.Fprintf(w, "wait of new devices: p50 %.0f ms, p99 %.0f ms, max %.0f ms; each received %.1f KB\n", wait.P50, wait.P99, wait.Max, float64(r.BytesPerNewDevice)/1000)
+	}
+	if r.Late.P99 > r.Wait.P99/4 && r.Late.P99 > 100 {
+		fmt.Fprintf(w, "the generators started voters late, by %.0f ms at the p99, and the waits include that\n", r.Late.P99)
 	}
 	if r.CloseToVerified > 0 {
 		fmt.Fprintf(w, "close to verified: %.2f s\n", r.CloseToVerified)

@@ -21,7 +21,11 @@ type Percentiles struct {
 }
 
 // Waits gathers the timing of every voter, in 16 bytes each.
-type Waits struct{ voters, newDevices timings }
+type Waits struct {
+	voters, newDevices timings
+	// received and pictures are the new devices' sums.
+	received, pictures int64
+}
 
 type timing struct {
 	at         history.Millis
@@ -35,6 +39,7 @@ func (w *Waits) Add(v *history.Voter) {
 	w.voters = append(w.voters, timing{v.At, float32(v.Late), float32(v.Wait)})
 	if v.Loaded > 0 {
 		w.newDevices = append(w.newDevices, w.voters[len(w.voters)-1])
+		w.received, w.pictures = w.received+v.Received, w.pictures+v.Pictures
 	}
 }
 
@@ -43,6 +48,9 @@ func (w *Waits) Fill(r *Report, segments []workload.Segment) {
 	all := w.voters
 	slices.SortFunc(all, func(a, b timing) int { return cmp.Compare(a.at, b.at) })
 	r.Wait, r.Late, r.NewDeviceWait = all.waits(), all.lateness(), w.newDevices.waits()
+	if n := int64(len(w.newDevices)); n > 0 {
+		r.BytesPerNewDevice, r.PicturesPerNewDevice = w.received/n, float64(100*w.pictures/n)/100
+	}
 
 	var end time.Duration
 	r.Segments, r.Timeline = []Segment{}, []Second{}
@@ -50,9 +58,16 @@ func (w *Waits) Fill(r *Report, segments []workload.Segment) {
 		r.Segments = append(r.Segments, Segment{s.PerSecond, all.within(end, s.Duration()).waits()})
 		end += s.Duration()
 	}
+	served := map[int]int{}
+	for _, v := range all {
+		if done := (v.at + history.Millis(v.wait)).Duration(); v.wait > 0 {
+			served[int(done/time.Second)]++
+			end = max(end, done+1)
+		}
+	}
 	for from := time.Duration(0); from < end; from += time.Second {
-		part := all.within(from, time.Second)
-		r.Timeline = append(r.Timeline, Second{len(r.Timeline), len(part), part.waits(), part.lateness().Max})
+		part, second := all.within(from, time.Second), len(r.Timeline)
+		r.Timeline = append(r.Timeline, Second{second, len(part), served[second], part.waits(), part.lateness().Max})
 	}
 	for i, f := range r.Faults {
 		if f.Fired {

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"hustings/internal/protocol/count"
+	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 )
 
@@ -89,6 +90,8 @@ type Contest struct {
 	Candidates int        `json:"candidates,omitempty"`
 	// Classes names those who may vote in it. Without it, all may.
 	Classes []string `json:"classes,omitempty"`
+	// Photos gives each candidate a photograph.
+	Photos bool `json:"photos,omitempty"`
 	// Zipf gives option k the weight 1/k^Zipf.
 	Zipf float64 `json:"zipf"`
 	// MeanMarks is 1 if it is absent.
@@ -217,7 +220,7 @@ func (w *Workload) validateContests() error {
 	if _, err := w.Layout(); err != nil {
 		return fmt.Errorf("contests: %w", err)
 	}
-	var problems []error
+	problems := []error{inRange("contests: the candidates with photos", w.Photos(), 0, election.MaxImages)}
 	for i, c := range w.Contests {
 		problems = append(problems, notNegative(fmt.Sprintf("contests[%d].zipf", i), c.Zipf))
 		if c.Rule != count.Motion {

@@ -1,9 +1,9 @@
 // Command cluster holds an election of real nodes for the browser tests.
 //
-//	cluster [-grace SECONDS] [-https] [-version N] PROGRAM DIR
+//	cluster [-grace SECONDS] [-https] [-photos] [-version N] PROGRAM DIR
 //
 // At each moment of the rehearsal it prints one line of JSON, and waits for the
-// line "next". From the first moment on it obeys "kill PARTY" and "restart PARTY",
+// line "next". From the first moment on it obeys "kill PARTY", "restart PARTY" and "trace GUEST",
 // and answers each with a line. The end of the input stops the nodes.
 package main
 
@@ -15,7 +15,7 @@ import (
 	"fmt"
 	"log"
 	"os"
-	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -30,16 +30,17 @@ var (
 	grace   = flag.Int64("grace", 4, "the grace period, in seconds")
 	version = flag.Int("version", election.Version, "the version of the manifest and record")
 	https   = flag.Bool("https", false, "serve voters over HTTPS, with a certificate of the rehearsal's own")
+	photos  = flag.Bool("photos", false, "give the election a logo, and the audit committee's candidates photographs")
 )
 
 func main() {
 	flag.Parse()
 	if flag.NArg() != 2 {
-		log.Fatal("usage: cluster [-grace SECONDS] [-https] [-version N] PROGRAM DIR")
+		log.Fatal("usage: cluster [-grace SECONDS] [-https] [-photos] [-version N] PROGRAM DIR")
 	}
 	w := &workload.Workload{Name: "browser", Members: 1, Contests: []workload.Contest{
 		{ID: "board", Rule: count.ScottishSTV, Seats: 3, Candidates: 24},
-		{ID: "audit", Rule: count.Approval, Seats: 2, Candidates: 4},
+		{ID: "audit", Rule: count.Approval, Seats: 2, Candidates: 4, Photos: *photos},
 		{ID: "ferry", Rule: count.Motion},
 	}}
 	counts := workload.Counts{election.Board: 5, election.Issuer: 5, election.Intake: 3, election.Mixer: 2}
@@ -50,7 +51,7 @@ func main() {
 		listening.Do(func() {
 			go func() {
 				defer stop()
-				obey(v, next)
+				obey(ctx, v, next)
 			}()
 		})
 		err := json.NewEncoder(os.Stdout).Encode(map[string]any{"election": v.Election.ID, "nodes": v.Network.Nodes, "codes": v.Codes})
@@ -68,10 +69,7 @@ func main() {
 			m.TimeZone = ""
 		}
 	}
-	settings.FreshTLS, settings.ReplicaTLS = *https, *https
-	if err := os.Setenv("SSL_CERT_FILE", filepath.Join(flag.Arg(1), "plan", "tls.pem")); err != nil {
-		log.Fatal(err)
-	}
+	settings.FreshTLS = *https
 	options := rehearsal.Options{
 		Program: flag.Arg(0), Dir: flag.Arg(1), Logf: func(string, ...any) {},
 		Guests: rehearsal.Guests{Members: 60, Pause: pause},
@@ -112,7 +110,7 @@ func describe(m *election.Manifest) {
 }
 
 // obey returns at the end of the input, or at an order that makes no sense.
-func obey(v rehearsal.Cluster, next chan<- struct{}) {
+func obey(ctx context.Context, v rehearsal.Cluster, next chan<- struct{}) {
 	restarts := map[election.Party]func(){}
 	for input := bufio.NewScanner(os.Stdin); input.Scan(); {
 		verb, name, _ := strings.Cut(input.Text(), " ")
@@ -120,6 +118,12 @@ func obey(v rehearsal.Cluster, next chan<- struct{}) {
 		switch err := who.UnmarshalText([]byte(name)); {
 		case verb == "next":
 			next <- struct{}{}
+			continue
+		case verb == "trace":
+			if err := trace(ctx, v, name); err != nil {
+				log.Print(err)
+				return
+			}
 			continue
 		case verb == "kill" && err == nil:
 			if restarts[who], err = v.Kill(who); err != nil {
@@ -135,4 +139,17 @@ func obey(v rehearsal.Cluster, next chan<- struct{}) {
 		}
 		fmt.Println("{}")
 	}
+}
+
+// trace prints the requests of a generated voter who takes a guest's place.
+func trace(ctx context.Context, v rehearsal.Cluster, guest string) error {
+	number, err := strconv.Atoi(guest)
+	if err != nil {
+		return err
+	}
+	requests, err := v.Trace(ctx, number)
+	if err != nil {
+		return err
+	}
+	return json.NewEncoder(os.Stdout).Encode(requests)
 }
