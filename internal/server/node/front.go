@@ -72,7 +72,7 @@ func (n *Node) listenPublic(address string) (err error) {
 	if n.PublicListener, err = config.Listen(context.Background(), "tcp", address); err != nil {
 		return err
 	}
-	if err := delayAcks(n.PublicListener.(*net.TCPListener)); err != nil {
+	if n.PublicListener, err = savePackets(n.PublicListener.(*net.TCPListener)); err != nil {
 		n.Log.Warn("cannot delay acknowledgements, so each connection takes a few more packets", "error", err)
 	}
 	return nil

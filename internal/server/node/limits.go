@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"os"
 	"strings"
 	"sync"
 	"time"
@@ -172,20 +173,28 @@ func (l *limiter) release(c *connection) {
 	delete(l.connections, c.Conn)
 }
 
+// A socket is a *net.TCPConn that can be written to only through Write.
+type socket interface {
+	net.Conn
+	CloseWrite() error
+	SetNoDelay(bool) error
+	File() (*os.File, error)
+}
+
 // close ends a dropped connection.
 func (l *limiter) close(c *connection) {
 	conn := c.Conn
 	if secure, ok := conn.(*tls.Conn); ok {
 		conn = secure.NetConn() // Sending TLS's closing alert could block on a client that does not read.
 	}
-	if socket, ok := conn.(*net.TCPConn); ok && c.stalled {
+	if socket, ok := conn.(socket); ok && c.stalled {
 		l.linger(socket)
 	}
 	_ = conn.Close() // The client may have closed it first.
 }
 
 // linger keeps a copy of a socket open for a while, if there is a place for it.
-func (l *limiter) linger(socket *net.TCPConn) {
+func (l *limiter) linger(socket socket) {
 	select {
 	case l.lingering <- struct{}{}:
 	default:

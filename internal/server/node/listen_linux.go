@@ -3,19 +3,74 @@ package node
 import (
 	"errors"
 	"net"
+	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 )
 
-// delayAcks makes a listener's connections put their first acknowledgements into their
-// answers. Linux would otherwise send each in a packet of its own. A voter's connection
-// carries one small request, so its cost depends largely on its number of packets.
-func delayAcks(listener *net.TCPListener) error {
-	socket, err := listener.SyscallConn()
+// pushDelay is how long written bytes may wait for more to share their packet.
+const pushDelay = time.Millisecond
+
+// savePackets makes a listener's connections use few packets, on which the cost of a voter largely depends.
+//
+// Linux would send each first acknowledgement in a packet of its own, and here it goes with the answer.
+// Package http writes every HTTP/2 frame apart, and a large one in two pieces, so one voter's
+// answers would take dozens of packets. Here the sockets are corked, and are pushed after pushDelay.
+func savePackets(listener *net.TCPListener) (net.Listener, error) {
+	return &corkingListener{TCPListener: listener}, setOption(listener, syscall.TCP_QUICKACK, 0)
+}
+
+func setOption(conn syscall.Conn, option, value int) error {
+	socket, err := conn.SyscallConn()
 	if err != nil {
 		return err
 	}
-	controlErr := socket.Control(func(fd uintptr) {
-		err = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_QUICKACK, 0)
-	})
+	controlErr := socket.Control(func(fd uintptr) { err = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, option, value) })
 	return errors.Join(controlErr, err)
+}
+
+type corkingListener struct {
+	*net.TCPListener
+	mu sync.Mutex
+	// written holds the connections that the next push is for.
+	written []*corkedConn
+}
+
+func (l *corkingListener) Accept() (net.Conn, error) {
+	conn, err := l.AcceptTCP()
+	if err != nil {
+		return nil, err
+	}
+	_ = setOption(conn, syscall.TCP_CORK, 1) // Without it, the connection only takes more packets.
+	return &corkedConn{socket: conn, listener: l}, nil
+}
+
+func (l *corkingListener) push() {
+	l.mu.Lock()
+	written := l.written
+	l.written = nil
+	l.mu.Unlock()
+	for _, c := range written {
+		c.waiting.Store(false)
+		_ = c.SetNoDelay(true) // By tcp(7), this sends what a cork holds. A closed socket has sent it already.
+	}
+}
+
+type corkedConn struct {
+	socket
+	listener *corkingListener
+	waiting  atomic.Bool
+}
+
+func (c *corkedConn) Write(data []byte) (int, error) {
+	n, err := c.socket.Write(data)
+	if l := c.listener; !c.waiting.Swap(true) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if l.written = append(l.written, c); len(l.written) == 1 {
+			time.AfterFunc(pushDelay, l.push)
+		}
+	}
+	return n, err
 }

@@ -4,4 +4,4 @@ package node
 
 import "net"
 
-func delayAcks(*net.TCPListener) error { return nil }
+func savePackets(listener *net.TCPListener) (net.Listener, error) { return listener, nil }
