@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"os"
@@ -37,11 +38,12 @@ func newChecklistCommand() *cobra.Command {
 			return err
 		}
 		for view := (liveView{out: cmd.OutOrStdout()}); ; {
-			list, err := checklist.Fetch(cmd.Context(), servers)
+			list, err := checklist.Fetch(cmd.Context(), servers.replicas, servers.election)
 			switch {
 			case err != nil && *watch:
-				view.show("No replica answers.\n")
+				view.show("No replica of this election answers.\n" + servers.strays(cmd.Context()))
 			case err != nil:
+				fmt.Fprint(cmd.ErrOrStderr(), servers.strays(cmd.Context()))
 				return cli.WithHint(err, noBoardHint)
 			case *asJSON:
 				return cli.PrintJSON(cmd, list)
@@ -57,6 +59,20 @@ func newChecklistCommand() *cobra.Command {
 		}
 	}
 	return cmd
+}
+
+// strays lists the nodes that run another election. Only a party can ask them, so elsewhere it lists none.
+func (v boardView) strays(ctx context.Context) string {
+	id, err := v.files.Load("")
+	if err != nil {
+		return ""
+	}
+	var prober checklist.Prober
+	prober.Once(ctx, id)
+	if rows := prober.Strays(id.Election); len(rows) > 0 {
+		return (&checklist.List{Rows: rows}).String()
+	}
+	return ""
 }
 
 // liveView shows a text whenever it changes. At a terminal it replaces the last one.

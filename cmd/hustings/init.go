@@ -15,6 +15,7 @@ import (
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
+	"hustings/internal/setup"
 )
 
 func init() { register(newInitCommand, newPreviewCommand, newFingerprintCommand) }
@@ -65,6 +66,11 @@ func newPreviewCommand() *cobra.Command {
 			}
 			if err := draft.CheckExamples(); err != nil {
 				fmt.Fprintf(cmd.ErrOrStderr(), "\nStill to edit:\n%v\n", err)
+			}
+			if e, err := (node.Files{Manifest: filepath.Join(filepath.Dir(files.Manifest), setup.Files.Manifest)}).Election(); err == nil {
+				if err := officer.CheckUnedited(files.Manifest, e); err != nil {
+					fmt.Fprintln(cmd.ErrOrStderr(), "\nwarning:", err)
+				}
 			}
 			if incomplete != nil {
 				fmt.Fprintf(cmd.ErrOrStderr(), "\nStill to do before the manifest can be made (but not for 'hustings club'):\n%v\n", incomplete)
@@ -120,6 +126,9 @@ func newFingerprintCommand() *cobra.Command {
 				}
 				card, _ := e.Card(self)
 				fmt.Fprintf(cmd.ErrOrStderr(), "%s. Your key is %s, %s.\n", e.Title, self, card.Name)
+				for _, other := range officer.Namesakes(&e.Manifest, self) {
+					fmt.Fprintf(cmd.ErrOrStderr(), "This card also bears your name: %s. If your group has no such key, do not take part.\n", other)
+				}
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), e.Fingerprint())
 			return nil

@@ -78,7 +78,7 @@ func makeManifest(cmd *cobra.Command, files node.Files, draft *officer.Draft, ca
 	if _, err := key.As(e, election.Officer); err != nil {
 		return nil, cli.WithHint(err, "put your own card among the others")
 	}
-	if err := errors.Join(draft.SaveImages(files.Manifest), durable.WriteFile(files.Network, network.Bytes(), 0o644)); err != nil {
+	if err := errors.Join(setup.NoteElectionFile(files.Manifest, draft.Path()), draft.SaveImages(files.Manifest), durable.WriteFile(files.Network, network.Bytes(), 0o644)); err != nil {
 		return nil, err
 	}
 	return e, createFile(files.Manifest, e.Bytes, 0o644)
@@ -118,6 +118,9 @@ func newStartCommand() *cobra.Command {
 		Short: "Sign the manifest on the board, once every replica is running",
 	}
 	return asOfficer(cmd, time.Minute, func(ctx context.Context, id *node.Identity) error {
+		if err := setup.CheckElectionFile(cmd.Flag("manifest").Value.String(), id.Election); err != nil {
+			return err
+		}
 		if err := officer.Start(ctx, id); err != nil {
 			return err
 		}
@@ -141,7 +144,7 @@ func newOpenCommand() *cobra.Command {
 	confirm := yesFlag(cmd)
 	// What is missing is most often a person's step, so it is named without a long wait.
 	return asOfficer(cmd, 10*time.Second, func(ctx context.Context, id *node.Identity) error {
-		if err := setup.CheckReuse(setup.Folder); err != nil {
+		if err := errors.Join(setup.CheckReuse(setup.Folder), setup.CheckElectionFile(cmd.Flag("manifest").Value.String(), id.Election)); err != nil {
 			return err
 		}
 		status, err := officer.AwaitReady(ctx, id)

@@ -1,7 +1,12 @@
 package main
 
 import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
 	"net/http"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -9,13 +14,15 @@ import (
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
+	"hustings/internal/setup"
 )
 
 func init() { register(newStatusCommand) }
 
 func newStatusCommand() *cobra.Command {
 	var (
-		replicas func([]string) ([]chunk.Peer, error)
+		replicas func([]string) (boardView, error)
 		asJSON   bool
 	)
 	cmd := &cobra.Command{
@@ -28,9 +35,9 @@ func newStatusCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			status, err := record.BestStatus(cmd.Context(), servers)
+			status, err := servers.status(cmd.Context())
 			if err != nil {
-				return cli.WithHint(err, noBoardHint)
+				return err
 			}
 			if asJSON {
 				return cli.PrintJSON(cmd, status)
@@ -45,21 +52,47 @@ func newStatusCommand() *cobra.Command {
 
 const noBoardHint = "the election is waiting for its board: start the replicas, or check their addresses"
 
+// A boardView is the replicas that a command asks, and the folder's own election, if it has one.
+type boardView struct {
+	replicas []chunk.Peer
+	files    node.Files
+	election election.Hash
+}
+
 // replicaFlags adds --network, and returns a function that gives the replicas at some URLs, or else all those in the address book.
-func replicaFlags(cmd *cobra.Command) func(urls []string) ([]chunk.Peer, error) {
+func replicaFlags(cmd *cobra.Command) func(urls []string) (boardView, error) {
 	path := cmd.Flags().String("network", "network.json", "the address book `file`")
-	return func(urls []string) ([]chunk.Peer, error) {
+	return func(urls []string) (v boardView, err error) {
 		if len(urls) == 0 {
 			network, err := record.ReadNetwork(*path)
 			if err != nil {
-				return nil, cli.WithHint(err, "give a replica's URL, or the address book with --network")
+				return v, cli.WithHint(err, "give a replica's URL, or the address book with --network")
 			}
 			for p, address := range network.Nodes {
 				if p.Role == election.Board {
 					urls = append(urls, address.Public)
 				}
 			}
+			dir := filepath.Dir(*path)
+			v.files = node.Files{Manifest: filepath.Join(dir, setup.Files.Manifest), Network: *path, KeyDir: filepath.Join(dir, setup.Files.KeyDir), AllowInsecure: true}
+			if e, err := v.files.Election(); err == nil {
+				v.election = e.ID
+			} else if !errors.Is(err, fs.ErrNotExist) {
+				return v, err
+			}
 		}
-		return record.Servers(http.DefaultClient, urls...), nil
+		v.replicas = record.Servers(http.DefaultClient, urls...)
+		return v, nil
 	}
+}
+
+func (v boardView) status(ctx context.Context) (*record.Status, error) {
+	status, err := record.BestStatus(ctx, v.replicas)
+	if err != nil {
+		return nil, cli.WithHint(err, noBoardHint)
+	}
+	if v.election != (election.Hash{}) && status.Election != v.election {
+		return nil, cli.WithHint(fmt.Errorf("%s: %w than that of %s", status.Replica, node.ErrOtherElection, v.files.Manifest), "'hustings checklist' names each such node")
+	}
+	return status, nil
 }

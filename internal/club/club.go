@@ -7,6 +7,7 @@
 //	keys/ROLE                     each party's key folder
 //	data/ROLE, roll               the replica's and mixer's data, and the registrar's book
 //	letters                       codes for the members whom mail does not reach
+//	visited                       the public URL, if it was shown to work from outside
 //	log.jsonl                     the nodes' log
 //	record                        the public record, once the result is final
 package club
@@ -21,6 +22,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -73,16 +75,17 @@ type Config struct {
 	Declare func(*audit.Report) error
 }
 
-var (
-	roles   = []election.Role{election.Officer, election.Registrar, election.Board, election.Issuer, election.Intake, election.Mixer}
-	servers = map[election.Role]func(context.Context, *node.Node) error{
+var roles = []election.Role{election.Officer, election.Registrar, election.Board, election.Issuer, election.Intake, election.Mixer}
+
+func (c *club) servers() map[election.Role]func(context.Context, *node.Node) error {
+	return map[election.Role]func(context.Context, *node.Node) error{
 		election.Board: func(ctx context.Context, n *node.Node) error {
-			// Every node runs in this process, and the machine may be unable to reach its own public URL.
-			return board.Run(ctx, n, board.Options{AskHealth: func(context.Context, election.Party) error { return nil }})
+			// Every node runs in this process, behind one public URL.
+			return board.Run(ctx, n, board.Options{AskHealth: func(ctx context.Context, _ election.Party) error { return c.reach(ctx) }})
 		},
 		election.Issuer: issuer.Run, election.Intake: intake.Run, election.Mixer: mixer.Run,
 	}
-)
+}
 
 type club struct {
 	Config
@@ -90,8 +93,9 @@ type club struct {
 	keys map[election.Role]*partykey.Key
 	ids  map[election.Role]*node.Identity
 	// front is the node whose public listener members reach.
-	front     *node.Node
-	usingBook sync.Mutex
+	front        *node.Node
+	usingBook    sync.Mutex
+	expectsVisit atomic.Bool
 }
 
 // Run holds the election, and then serves its result until ctx ends.
@@ -121,7 +125,7 @@ func Run(ctx context.Context, config Config) error {
 	c.Say("%s\nFingerprint %s\n\n%s\n", c.e.Title, c.e.Fingerprint(), Trust)
 	group, running := errgroup.WithContext(ctx)
 	for role, n := range nodes {
-		group.Go(func() error { return servers[role](running, n) })
+		group.Go(func() error { return c.servers()[role](running, n) })
 	}
 	group.Go(func() error {
 		if err := c.takeSteps(running); running.Err() == nil {
@@ -151,7 +155,10 @@ func (c *club) load() (err error) {
 			return err
 		}
 	}
-	c.Say("Going on with the election in %s. Changes to %s have no effect on it.\n", c.Dir, c.ElectionFile)
+	c.Say("Going on with the election in %s.\n", c.Dir)
+	if old, err := record.ReadNetwork(c.path("network.json")); err == nil && old.URLs(c.e, election.Board)[0] != c.Public {
+		c.Say("warning: any code that has gone out sends its member to %s, which is not the --public given now.", old.URLs(c.e, election.Board)[0])
+	}
 	return nil
 }
 
@@ -173,7 +180,7 @@ func (c *club) create(manifest string) error {
 	for _, role := range roles {
 		// A start that stopped halfway may have left some keys.
 		if c.keys[role], err = partykey.Load(c.keyDir(role)); errors.Is(err, fs.ErrNotExist) {
-			c.keys[role] = partykey.Generate("The club's " + string(role))
+			c.keys[role] = partykey.Generate(officer.ClubParty(role))
 		} else if err != nil {
 			return err
 		}
@@ -216,7 +223,7 @@ func (c *club) readMembers() (*members.List, error) {
 func (c *club) openNodes(log *slog.Logger) (nodes map[election.Role]*node.Node, err error) {
 	network := &record.Network{Version: record.NetworkVersion, Nodes: map[election.Party]record.Address{}}
 	peers := map[election.Role]net.Listener{}
-	for role := range servers {
+	for role := range c.servers() {
 		var address record.Address
 		if role != election.Mixer {
 			address.Public = c.Public
@@ -235,7 +242,7 @@ func (c *club) openNodes(log *slog.Logger) (nodes map[election.Role]*node.Node, 
 		if c.ids[role], err = node.NewIdentity(c.e, network, c.keys[role], role); err != nil {
 			return nodes, err
 		}
-		if servers[role] == nil {
+		if c.servers()[role] == nil {
 			continue
 		}
 		n := node.New(c.ids[role], log)
@@ -249,6 +256,7 @@ func (c *club) openNodes(log *slog.Logger) (nodes map[election.Role]*node.Node, 
 	front := nodes[election.Board]
 	front.Public.Handle("POST /claim", nodes[election.Issuer].Public)
 	front.Public.Handle("POST /ballot", nodes[election.Intake].Public)
+	front.Public.HandleFunc("GET "+visitPath, c.serveVisit)
 	if err := front.OpenFront(c.Front); err != nil {
 		return nodes, err
 	}

@@ -2,10 +2,12 @@ package club
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"time"
 
+	"hustings/internal/party/officer"
 	"hustings/internal/party/registrar"
 	"hustings/internal/util/wait"
 )
@@ -33,12 +35,19 @@ func (c *club) watchFiles(ctx context.Context, last stamps) {
 	for wait.Sleep(ctx, watchInterval) {
 		now := c.stampFiles()
 		if now.election != last.election {
-			c.Say("warning: %s has changed, which has no effect on this election. See 'hustings officer --help' for what can still change.", c.ElectionFile)
+			c.compareElection()
 		}
 		if now.members != last.members {
 			c.compareMembers()
 		}
 		last = now
+	}
+}
+
+// compareElection warns if the election file differs from the manifest.
+func (c *club) compareElection() {
+	if err := officer.CheckUnedited(c.ElectionFile, c.e); err != nil {
+		c.Say("warning: %s has changed, which has no effect on this election: %v. See 'hustings officer --help' for what can still change.", c.ElectionFile, errors.Unwrap(err))
 	}
 }
 

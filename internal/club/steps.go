@@ -39,7 +39,10 @@ func (c *club) takeSteps(ctx context.Context) error {
 		return err
 	}
 	if status.Phase == election.Setup {
-		if err := c.front.CheckCertificate(ctx); err != nil {
+		if err := officer.CheckUnedited(c.ElectionFile, c.e); err != nil {
+			return fmt.Errorf("%w. In a club, do that by deleting the folder %s; no code has been sent", err, c.Dir)
+		}
+		if err := c.awaitReach(ctx); err != nil {
 			return fmt.Errorf("members could not reach %s, so no code was sent: %w", c.Public, err)
 		}
 		if err := officer.PostImages(ctx, self, c.path("manifest.json")); err != nil {
@@ -63,7 +66,9 @@ func (c *club) takeSteps(ctx context.Context) error {
 	}
 	if status.Phase <= election.Voting && status.Deadline != 0 {
 		files := c.stampFiles()
+		c.compareElection()
 		c.compareMembers()
+		go c.watchReach(ctx)
 		go c.watchFiles(ctx, files)
 		c.Say("Members  %d\nOpens    %s\nCloses   %s\nVote at  %s\n", n,
 			officer.FormatTime(c.e.Opens, time.Local), officer.FormatTime(status.Deadline, time.Local), c.Public)
@@ -163,7 +168,7 @@ func (c *club) deliver(ctx context.Context) {
 }
 
 func (c *club) sendCodes(ctx context.Context, book *registrar.Book) (mailErr error) {
-	if err := c.front.CheckCertificate(ctx); err != nil {
+	if err := c.awaitReach(ctx); err != nil {
 		return err
 	}
 	if c.Mail != nil {

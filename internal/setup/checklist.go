@@ -42,8 +42,13 @@ func (s *Server) Checklist(ctx context.Context) *checklist.List {
 	if fixed == nil {
 		return own
 	}
-	board, err := checklist.Fetch(ctx, fixed.Peers(election.Board))
+	board, err := checklist.Fetch(ctx, fixed.Peers(election.Board), fixed.Election.ID)
 	if err != nil {
+		for _, stray := range s.survey.Strays(fixed.Election) {
+			if i := slices.IndexFunc(own.Rows, func(row checklist.Row) bool { return row.Party == stray.Party }); i >= 0 && own.Rows[i].State != checklist.Reused {
+				own.Rows[i] = stray
+			}
+		}
 		return own
 	}
 	for _, known := range own.Rows {

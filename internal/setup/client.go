@@ -2,6 +2,7 @@ package setup
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/http"
@@ -35,9 +36,9 @@ type Client struct {
 
 // NewClient returns a client that proves key.
 func NewClient(v Invitation, key *partykey.Key) (*Client, error) {
-	certificate, err := node.KeyCertificate(key)
-	config := node.PinnedTLS(certificate, func(server election.PublicKey) error {
-		if pinOf(server) != v.Pin {
+	certificate, err := node.KeyCertificate(key, "")
+	config := node.PinnedTLS(certificate, func(server *tls.ConnectionState) error {
+		if pinOf(node.ProvedKey(server)) != v.Pin {
 			return ErrImpostor
 		}
 		return nil

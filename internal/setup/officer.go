@@ -91,7 +91,7 @@ func (o *Officer) Run(ctx context.Context) error {
 	}
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return o.server.Serve(ctx, listener) })
-	tasks.Go(func() error { return o.conduct(ctx) })
+	tasks.Go(func() error { return o.conduct(ctx, tasks) })
 	return tasks.Wait()
 }
 
@@ -121,12 +121,17 @@ func (o *Officer) invite() error {
 }
 
 // conduct takes each of the officer's steps when it is due, and shows the checklist.
-func (o *Officer) conduct(ctx context.Context) error {
-	for {
+func (o *Officer) conduct(ctx context.Context, tasks *errgroup.Group) error {
+	for surveying := false; ; {
+		if o.id != nil && !surveying {
+			surveying = true
+			tasks.Go(func() error { return o.server.survey.Run(ctx, o.id) })
+		}
 		list := o.server.Checklist(ctx)
 		note, trouble := "Send each group its invitations, which are in "+InvitationsFile+".", CheckReuse(Folder)
 		if o.id != nil {
 			note = "Fingerprint " + o.id.Election.Fingerprint() + "\nRead it out to every group, in person or by phone, and publish it."
+			trouble = errors.Join(trouble, officer.CheckUnedited(o.File, o.id.Election))
 		}
 		switch {
 		case trouble != nil:

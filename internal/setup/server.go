@@ -20,6 +20,7 @@ import (
 	"hustings/internal/party/officer"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/server/checklist"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
 	"hustings/internal/util/durable"
@@ -45,6 +46,8 @@ type Server struct {
 	limits map[sender]*rate.Limiter
 	// fixed is the officer in the election, once there is a manifest.
 	fixed *node.Identity
+	// survey is the latest word from the nodes themselves, for while no replica keeps a checklist.
+	survey checklist.Prober
 }
 
 // A sender is what a rate limit applies to. Each invitation has two: the key on its
@@ -154,14 +157,14 @@ func (s *Server) Fix(cards []officer.Card, makeManifest func() (*node.Identity, 
 
 // Serve answers the parties until ctx ends.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	certificate, err := node.KeyCertificate(s.key)
+	certificate, err := node.KeyCertificate(s.key, "")
 	if err != nil {
 		return err
 	}
 	server := node.BoundedServer(ctx, s.routes())
 	server.ErrorLog = log.New(io.Discard, "", 0)                  // Strangers' failed handshakes would bury the checklist.
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })() // Its clients try again.
-	anyKey := node.PinnedTLS(certificate, func(election.PublicKey) error { return nil })
+	anyKey := node.PinnedTLS(certificate, func(*tls.ConnectionState) error { return nil })
 	if err := server.Serve(tls.NewListener(listener, anyKey)); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}

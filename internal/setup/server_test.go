@@ -244,7 +244,7 @@ func pretend(t *testing.T, p party, key *partykey.Key, answers map[string][]byte
 		asked <- r.URL.Path
 		_, _ = w.Write(answers[r.URL.Path])
 	}))
-	server.TLS = &tls.Config{Certificates: []tls.Certificate{must(node.KeyCertificate(key))}}
+	server.TLS = &tls.Config{Certificates: []tls.Certificate{must(node.KeyCertificate(key, ""))}}
 	server.StartTLS()
 	t.Cleanup(server.Close)
 	v := p.invitation

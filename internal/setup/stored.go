@@ -1,11 +1,14 @@
 package setup
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 
+	"hustings/internal/party/officer"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 	"hustings/internal/util/durable"
@@ -48,4 +51,32 @@ func WriteStored[T any](path string, content T, perm fs.FileMode) error {
 		return err
 	}
 	return durable.WriteFile(path, data, perm)
+}
+
+// sourceFile stands beside the officer's manifest, and holds the path from there to the election file.
+const sourceFile = "manifest-source.json"
+
+// NoteElectionFile remembers the election file from which a manifest is made.
+func NoteElectionFile(manifest, file string) error {
+	dir, errDir := filepath.Abs(filepath.Dir(manifest))
+	file, errFile := filepath.Abs(file)
+	if err := errors.Join(errDir, errFile); err != nil {
+		return err
+	}
+	if relative, err := filepath.Rel(dir, file); err == nil { // There is none between two drives.
+		file = relative
+	}
+	return WriteStored(filepath.Join(dir, sourceFile), file, 0o644)
+}
+
+// CheckElectionFile returns an error if the election file has been edited since the manifest was made from it.
+func CheckElectionFile(manifest string, e *election.Election) error {
+	file, err := ReadStored[string](filepath.Join(filepath.Dir(manifest), sourceFile), "delete it")
+	if err != nil {
+		return err
+	}
+	if file = cmp.Or(file, "election.toml"); !filepath.IsAbs(file) {
+		file = filepath.Join(filepath.Dir(manifest), file)
+	}
+	return officer.CheckUnedited(file, e)
 }

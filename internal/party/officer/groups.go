@@ -2,8 +2,13 @@ package officer
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
+	"unicode"
+
+	"golang.org/x/text/cases"
+	"golang.org/x/text/unicode/norm"
 
 	"hustings/internal/protocol/election"
 )
@@ -54,4 +59,55 @@ func (d *Draft) addGroups(groups []Group) {
 		}
 		d.Groups = append(d.Groups, g)
 	}
+}
+
+// plainName drops all that a reader might overlook in a name: case, accents, spaces, punctuation and invisible characters.
+func plainName(name string) string {
+	return strings.Map(func(r rune) rune {
+		if !unicode.In(r, unicode.Letter, unicode.Digit) || unicode.Is(unicode.Other_Default_Ignorable_Code_Point, r) {
+			return -1
+		}
+		return r
+	}, cases.Fold().String(norm.NFKD.String(name)))
+}
+
+// Namesakes describes each other party whose name is, or holds, that of self. Equal fingerprints show only that all groups
+// have one manifest. A card that the officer made under a group's name can be noticed by that group alone.
+func Namesakes(m *election.Manifest, self election.Party) (described []string) {
+	own, _ := m.Card(self)
+	for _, role := range election.Roles {
+		for i, card := range m.Cards(role) {
+			if p := (election.Party{Role: role, Index: i}); p != self && holdsName(card.Name, own.Name) {
+				described = append(described, fmt.Sprintf("%s, %q, whose key begins %.16s", p, card.Name, election.Hash(card.SigningKey)))
+			}
+		}
+	}
+	return described
+}
+
+// holdsName reports whether some of the words of a name, taken in a row, look like another name.
+func holdsName(name, other string) bool {
+	words, want := strings.FieldsFunc(name, func(r rune) bool { return unicode.IsSpace(r) || unicode.IsPunct(r) }), plainName(other)
+	for from := range words {
+		for to, run := from, ""; to < len(words) && len(run) < len(want); to++ {
+			if run += plainName(words[to]); run == want {
+				return true
+			}
+		}
+	}
+	return plainName(name) == want
+}
+
+// GroupsOf lists each distinct name in a manifest with its parties. Names that only look alike stand on separate lines.
+func GroupsOf(m *election.Manifest) (lines []string) {
+	parties := map[string][]string{}
+	for _, role := range election.Roles {
+		for i, card := range m.Cards(role) {
+			parties[card.Name] = append(parties[card.Name], election.Party{Role: role, Index: i}.String())
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(parties)) {
+		lines = append(lines, fmt.Sprintf("%q: %s", name, strings.Join(parties[name], ", ")))
+	}
+	return lines
 }

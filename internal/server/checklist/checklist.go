@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"hustings/internal/protocol/chunk"
@@ -30,9 +31,10 @@ const (
 
 // List is the answer to GET /checklist.
 type List struct {
-	Phase election.Phase `json:"phase"`
-	Size  int64          `json:"size"`
-	Rows  []Row          `json:"parties"`
+	Election election.Hash  `json:"election"`
+	Phase    election.Phase `json:"phase"`
+	Size     int64          `json:"size"`
+	Rows     []Row          `json:"parties"`
 }
 
 // Row is one party's line.
@@ -60,6 +62,7 @@ const (
 	Joined    State = "joined"
 	Confirmed State = "confirmed"
 	Down      State = "down"
+	Astray    State = "otherElection"
 	Preparing State = "preparing"
 	Ready     State = "ready"
 	Counting  State = "counting"
@@ -78,6 +81,7 @@ const (
 	MakeManifest   Step = "makeManifest"
 	Compare        Step = "compare"
 	StartNode      Step = "startNode"
+	Rejoin         Step = "rejoin"
 	FixCertificate Step = "fixCertificate"
 	StartElection  Step = "startElection"
 	PostKeys       Step = "postKeys"
@@ -110,12 +114,15 @@ const (
 	Silent    Answer = "silent"
 )
 
-// Fetch returns the list of the replica that has come furthest.
-func Fetch(ctx context.Context, replicas []chunk.Peer) (*List, error) {
+// Fetch returns the list of the replica that has come furthest. Unless want is zero, it must be of that election.
+func Fetch(ctx context.Context, replicas []chunk.Peer, want election.Hash) (*List, error) {
 	lists, errs := parallel.Map(replicas, func(replica chunk.Peer) (list List, err error) {
 		data, err := record.Call(ctx, replica.Client, replica.URL+Path, nil, maxListSize, patience)
 		if err == nil {
 			err = json.Unmarshal(data, &list)
+		}
+		if err == nil && want != (election.Hash{}) && list.Election != want {
+			err = fmt.Errorf("%s: %w", replica.URL, node.ErrOtherElection)
 		}
 		return list, err
 	})
@@ -137,4 +144,10 @@ func ReportErased(ctx context.Context, id *node.Identity) error {
 		return record.Call(ctx, replica.Client, replica.URL+ErasedPath, []byte{}, 0, patience)
 	})
 	return errors.Join(errs...)
+}
+
+// Strays returns a row for each node that runs another election.
+func (p *Prober) Strays(e *election.Election) []Row {
+	rows := (&Facts{Election: e, Probes: p.Latest()}).List().Rows
+	return slices.DeleteFunc(rows, func(row Row) bool { return row.State != Astray })
 }

@@ -84,23 +84,26 @@ func TestTheWrongClockAndTheEndingCertificateAreNamed(t *testing.T) {
 
 func TestProbes(t *testing.T) {
 	const ahead = time.Hour
+	id := &node.Identity{Election: electiontest.New(t, electiontest.Config{}).Election}
 	mux := http.NewServeMux()
 	mux.HandleFunc("/node/healthz", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set(node.ClockHeader, strconv.FormatInt(time.Now().Add(ahead).UnixMilli(), 10))
+		w.Header().Set(node.ElectionHeader, id.Election.Fingerprint())
 		w.WriteHeader(http.StatusServiceUnavailable)
 	})
+	mux.HandleFunc("/parked/healthz", func(http.ResponseWriter, *http.Request) {})
 	mux.Handle("/moved/healthz", http.RedirectHandler("/node/healthz", http.StatusFound))
 	secure, plain := httptest.NewTLSServer(mux), httptest.NewServer(mux)
 	defer secure.Close()
 	defer plain.Close()
 	trusting := freshClient((&tls.Dialer{Config: secure.Client().Transport.(*http.Transport).TLSClientConfig}).DialContext)
 
-	good := ask(t.Context(), trusting, secure.URL+"/node")
+	good := ask(t.Context(), id, trusting, secure.URL+"/node")
 	if !good.Running || good.Answer != GoodCertificate || !good.Expires.Equal(secure.Certificate().NotAfter) || (good.Offset-ahead).Abs() > probeEvery {
 		t.Errorf("a good node gives %+v", good)
 	}
-	for url, want := range map[string]Answer{secure.URL + "/node": BadCertificate, plain.URL + "/node": PlainText, plain.URL + "/moved": Silent, plain.URL: Silent} {
-		if got := ask(t.Context(), freshClient(nil), url); got.Answer != want || got.Running != (want == PlainText) || got.Running != (got.Problem == "") {
+	for url, want := range map[string]Answer{secure.URL + "/node": BadCertificate, plain.URL + "/node": PlainText, plain.URL + "/moved": Silent, plain.URL + "/parked": Silent, plain.URL: Silent} {
+		if got := ask(t.Context(), id, freshClient(nil), url); got.Answer != want || got.Running != (want == PlainText) || got.Running != (got.Problem == "") {
 			t.Errorf("%s gives %+v, want %s", url, got, want)
 		}
 	}

@@ -31,6 +31,8 @@ type Probe struct {
 	Running bool
 	// Cut says that its peer address did not, as behind a firewall.
 	Cut bool
+	// Astray says that the node which answered runs another election.
+	Astray bool
 	// Answer and Expires are about a public URL only.
 	Answer  Answer
 	Problem string
@@ -53,9 +55,16 @@ func (p *Prober) Latest() map[election.Party]Probe {
 	return maps.Clone(p.latest)
 }
 
-// Run probes each public URL that its party has signed, and each peer address under its pinned key,
-// until ctx ends. It does so at its own pace, so that no reader of the list can cause a request.
+// Run probes every node until ctx ends. It does so at its own pace, so that no reader of the list can cause a request.
 func (p *Prober) Run(ctx context.Context, id *node.Identity) error {
+	for again := true; again; again = wait.Sleep(ctx, probeEvery) {
+		p.Once(ctx, id)
+	}
+	return nil
+}
+
+// Once probes each public URL that its party has signed, and each peer address under its pinned key.
+func (p *Prober) Once(ctx context.Context, id *node.Identity) {
 	var probing sync.WaitGroup
 	for party, address := range id.Network.Nodes {
 		card, known := id.Election.Card(party)
@@ -64,20 +73,15 @@ func (p *Prober) Run(ctx context.Context, id *node.Identity) error {
 		}
 		var public, peer func() Probe
 		if party.Role != election.Mixer && address.Public != "" && address.SignedBy(party.Role, card.SigningKey) {
-			public = func() Probe { return ask(ctx, freshClient(nil), address.Public) }
+			public = func() Probe { return ask(ctx, id, freshClient(nil), address.Public) }
 		}
 		if node.HasData(party.Role) && party != id.Self {
 			pinned := freshClient(func(ctx context.Context, _, _ string) (net.Conn, error) { return id.Dial(ctx, party) })
-			peer = func() Probe { return ask(ctx, pinned, "https://"+address.Peer) }
+			peer = func() Probe { return ask(ctx, id, pinned, "https://"+address.Peer) }
 		}
-		probing.Go(func() {
-			for again := true; again; again = wait.Sleep(ctx, probeEvery) {
-				p.note(party, askBoth(public, peer))
-			}
-		})
+		probing.Go(func() { p.note(party, askBoth(public, peer)) })
 	}
 	probing.Wait()
-	return nil
 }
 
 // askBoth joins the probes of a node's two addresses, either of which may be nil.
@@ -89,7 +93,9 @@ func askBoth(public, peer func() Probe) (probe Probe) {
 		return probe
 	}
 	private := peer()
-	if probe.Cut = !private.Running; probe.Cut {
+	if private.Astray {
+		probe.Astray, probe.Problem = true, private.Problem
+	} else if probe.Cut = !private.Running; probe.Cut {
 		// The error would name the address, which is not for the public.
 		probe.Problem = cmp.Or(probe.Problem, "its peer address does not answer: the node is stopped, or that port is closed")
 	} else if !probe.HasClock {
@@ -116,11 +122,11 @@ func freshClient(dialTLS func(ctx context.Context, network, address string) (net
 	}
 }
 
-func ask(ctx context.Context, client *http.Client, url string) Probe {
+func ask(ctx context.Context, id *node.Identity, client *http.Client, url string) Probe {
 	ctx, cancel := context.WithTimeout(ctx, probeEvery)
 	defer cancel()
 	failed := func(answer Answer, err error) Probe {
-		return Probe{Answer: answer, Problem: fmt.Sprintf("%.200s", record.Printable(err.Error()))}
+		return Probe{Answer: answer, Astray: errors.Is(err, node.ErrOtherElection), Problem: fmt.Sprintf("%.200s", record.Printable(err.Error()))}
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/healthz", nil)
 	if err != nil {
@@ -135,10 +141,10 @@ func ask(ctx context.Context, client *http.Client, url string) Probe {
 	}
 	defer response.Body.Close()
 	took := time.Since(asked)
-	clock, stamped := node.ReadClock(response.Header)
-	if !stamped && response.StatusCode != http.StatusOK && response.StatusCode != http.StatusServiceUnavailable {
-		return failed(Silent, fmt.Errorf("something other than the node answers, with status %d", response.StatusCode))
+	if err := id.CheckAnswer(response); err != nil {
+		return failed(Silent, err)
 	}
+	clock, stamped := node.ReadClock(response.Header)
 	probe := Probe{Running: true, Answer: PlainText, Offset: clock.Sub(asked.Add(took / 2)), HasClock: stamped && took < slowestClock}
 	if response.TLS != nil {
 		probe.Answer, probe.Expires = GoodCertificate, response.TLS.PeerCertificates[0].NotAfter

@@ -22,7 +22,7 @@ type Facts struct {
 
 // List works out each party's row.
 func (f *Facts) List() *List {
-	list := &List{Phase: f.Status.Phase, Size: f.Status.Size}
+	list := &List{Election: f.Election.ID, Phase: f.Status.Phase, Size: f.Status.Size}
 	offsets := map[election.Party]time.Duration{}
 	for _, role := range election.Roles {
 		for i, card := range f.Election.Cards(role) {
@@ -34,6 +34,9 @@ func (f *Facts) List() *List {
 			}
 			if row.Address == GoodCertificate && probe.Expires.Unix() < f.Status.Deadline {
 				row.Address = Expiring
+			}
+			if probe.Astray {
+				row.Address = ""
 			}
 			if probe.HasClock {
 				offsets[p] = probe.Offset
@@ -73,6 +76,8 @@ func (f *Facts) standing(p election.Party) (State, Step) {
 		return Finished, lastSteps[p.Role]
 	case s.Phase == election.Mixing && (p.Role == election.Issuer || p.Role == election.Intake):
 		return Finished, ""
+	case f.Probes[p].Astray:
+		return Astray, Rejoin
 	case f.Probes[p].Answer == BadCertificate:
 		return Down, FixCertificate
 	case isNode && (f.Probes[p].Cut || !f.up(p)):

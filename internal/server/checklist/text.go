@@ -9,7 +9,7 @@ import (
 	"hustings/internal/protocol/record"
 )
 
-var stateTexts = map[State]string{Reused: "INVITATION USED TWICE", Joined: "card handed in", Confirmed: "fingerprint confirmed", Down: "DOWN"}
+var stateTexts = map[State]string{Reused: "INVITATION USED TWICE", Joined: "card handed in", Confirmed: "fingerprint confirmed", Down: "DOWN", Astray: "IN ANOTHER ELECTION"}
 
 var stepTexts = map[Step]string{
 	Join:           "run 'hustings join' with the invitation",
@@ -18,6 +18,7 @@ var stepTexts = map[Step]string{
 	MakeManifest:   "make the manifest, once every card is in",
 	Compare:        "compare the fingerprint, and enter it",
 	StartNode:      "start the node",
+	Rejoin:         "delete manifest.json and the data folder, and join again",
 	FixCertificate: "give the node a good certificate",
 	StartElection:  "start the election, once every replica is running",
 	PostKeys:       "wait while the node posts its keys",

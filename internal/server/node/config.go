@@ -21,7 +21,7 @@ type Files struct {
 	AllowInsecure bool
 }
 
-// Load reads the files of a party, which must have role.
+// Load reads the files of a party, which must have role unless that is empty.
 func (f Files) Load(role election.Role) (*Identity, error) {
 	key, err := partykey.Load(f.KeyDir)
 	if err != nil {
@@ -49,7 +49,8 @@ func (f Files) LoadWith(key *partykey.Key, role election.Role) (*Identity, error
 	if err != nil {
 		return nil, err
 	}
-	return NewIdentity(e, network, key, role)
+	self, _ := e.Find(key.Card().SigningKey)
+	return NewIdentity(e, network, key, cmp.Or(role, self.Role))
 }
 
 // Config is how an operator starts a node.

@@ -12,6 +12,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"errors"
 	"fmt"
 	"net"
@@ -52,7 +53,7 @@ func NewIdentity(e *election.Election, network *record.Network, key *partykey.Ke
 		}
 	}
 	id := &Identity{Election: e, Network: network, Key: key, Self: self}
-	if id.certificate, err = KeyCertificate(key); err != nil {
+	if id.certificate, err = KeyCertificate(key, e.Fingerprint()); err != nil {
 		return nil, err
 	}
 	id.Board = record.NewClient(e, id.Peers(election.Board))
@@ -67,14 +68,16 @@ func (id *Identity) Sign(entry election.Entry) []byte {
 	return id.Election.Sign(entry, id.Key.Signing())
 }
 
-// KeyCertificate returns the certificate with which a party proves its signing key.
-func KeyCertificate(key *partykey.Key) (tls.Certificate, error) {
-	der, err := x509.CreateCertificate(rand.Reader, new(x509.Certificate), new(x509.Certificate), key.Signing().Public(), key.Signing())
+// KeyCertificate returns the certificate with which a party proves its signing key. One key may
+// serve several manifests, so the certificate gives the fingerprint of the election, once there is one.
+func KeyCertificate(key *partykey.Key, fingerprint string) (tls.Certificate, error) {
+	template := &x509.Certificate{Subject: pkix.Name{CommonName: fingerprint}}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Signing().Public(), key.Signing())
 	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key.Signing()}, err
 }
 
 // PinnedTLS makes each side prove a signing key, and lets check refuse the other's.
-func PinnedTLS(own tls.Certificate, check func(election.PublicKey) error) *tls.Config {
+func PinnedTLS(own tls.Certificate, check func(*tls.ConnectionState) error) *tls.Config {
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
 		Certificates: []tls.Certificate{own},
@@ -83,7 +86,7 @@ func PinnedTLS(own tls.Certificate, check func(election.PublicKey) error) *tls.C
 		InsecureSkipVerify:          true,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
-		VerifyConnection:            func(state tls.ConnectionState) error { return check(ProvedKey(&state)) },
+		VerifyConnection:            func(state tls.ConnectionState) error { return check(&state) },
 	}
 }
 
@@ -98,12 +101,23 @@ func ProvedKey(state *tls.ConnectionState) (proved election.PublicKey) {
 
 // tlsConfig accepts the parties for which allow is true, as client or server.
 func (id *Identity) tlsConfig(allow func(election.Party) bool) *tls.Config {
-	return PinnedTLS(id.certificate, func(key election.PublicKey) error {
-		if p, ok := id.partyOf(key); !ok || !allow(p) {
+	return PinnedTLS(id.certificate, func(state *tls.ConnectionState) error {
+		if p, ok := id.partyOf(ProvedKey(state)); !ok || !allow(p) {
 			return errors.New("the other side's key is not the one that the manifest pins")
 		}
-		return nil
+		return id.CheckElection(state.PeerCertificates[0].Subject.CommonName)
 	})
+}
+
+// ErrOtherElection says that a node works under another manifest, as after the officer has made a new one.
+var ErrOtherElection = errors.New("it runs another election")
+
+// CheckElection refuses a fingerprint that another node has given, unless it is this election's.
+func (id *Identity) CheckElection(fingerprint string) error {
+	if fingerprint != id.Election.Fingerprint() {
+		return fmt.Errorf("%w, %.39q", ErrOtherElection, fingerprint)
+	}
+	return nil
 }
 
 func (id *Identity) partyOf(key election.PublicKey) (election.Party, bool) {

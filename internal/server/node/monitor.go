@@ -31,7 +31,7 @@ func Version() string { return cmp.Or(version, "unknown") }
 func (n *Node) operatorRoutes() http.Handler {
 	routes := http.NewServeMux()
 	routes.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 2}))
-	routes.HandleFunc("GET /healthz", serveHealth(n.health))
+	routes.HandleFunc("GET /healthz", n.serveHealth(n.health))
 	return routes
 }
 
@@ -78,9 +78,14 @@ func ReadClock(header http.Header) (time.Time, bool) {
 // workingPath is like /healthz, but does not wait for what the node Lacks.
 const workingPath = "/working"
 
-func serveHealth(health func() error) http.HandlerFunc {
+// ElectionHeader gives the fingerprint of a node's election, in its answers about its health.
+const ElectionHeader = "Hustings-Election"
+
+func (n *Node) serveHealth(health func() error) http.HandlerFunc {
+	fingerprint := n.Election.Fingerprint()
 	return func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Cache-Control", "no-store")
+		w.Header().Set(ElectionHeader, fingerprint)
 		err := health()
 		if StampClock(w.Header()); err != nil {
 			record.WriteProblem(w, record.Problemf(record.Busy, "%v", err))

@@ -78,8 +78,8 @@ func New(id *Identity, log *slog.Logger) *Node {
 	}
 	n.failures = newFailures(n.Metrics)
 	n.addMetrics()
-	n.HandleFunc("GET /healthz", serveHealth(n.health))
-	n.Private.HandleFunc("GET "+workingPath, serveHealth(n.working))
+	n.HandleFunc("GET /healthz", n.serveHealth(n.health))
+	n.Private.HandleFunc("GET "+workingPath, n.serveHealth(n.working))
 	return n
 }
 

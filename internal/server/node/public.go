@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"time"
@@ -47,9 +48,36 @@ func (id *Identity) PublicPeer(to election.Party) chunk.Peer {
 	return peer.(chunk.Peer)
 }
 
-// AskHealth returns what a voter would hear from a node's GET /healthz.
+// AskHealth returns what a voter would hear from a node's GET /healthz. It is not
+// deceived by a node of another election, or by a web server that says yes to everything.
 func (id *Identity) AskHealth(ctx context.Context, of election.Party) error {
 	peer := id.PublicPeer(of)
-	_, err := record.Call(ctx, peer.Client, peer.URL+"/healthz", nil, maxHealthSize, headerTimeout)
+	client := *peer.Client
+	client.Transport = sameElection{id, client.Transport}
+	_, err := record.Call(ctx, &client, peer.URL+"/healthz", nil, maxHealthSize, headerTimeout)
 	return err
+}
+
+type sameElection struct {
+	id   *Identity
+	next http.RoundTripper
+}
+
+func (s sameElection) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := s.next.RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.id.CheckAnswer(response); err != nil {
+		return nil, errors.Join(err, response.Body.Close())
+	}
+	return response, nil
+}
+
+// CheckAnswer refuses an answer to GET /healthz unless it says that it is from a node of this election.
+func (id *Identity) CheckAnswer(response *http.Response) error {
+	if fingerprint := response.Header.Get(ElectionHeader); fingerprint != "" {
+		return id.CheckElection(fingerprint)
+	}
+	return fmt.Errorf("something other than the node answers, with status %d", response.StatusCode)
 }

@@ -13,6 +13,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"strings"
 	"time"
 
 	"hustings/internal/party/officer"
@@ -142,6 +143,9 @@ func (j *joining) enter(ctx context.Context) error {
 	if err := (officer.Preview{Manifest: e.Manifest, Network: network, Zone: time.Local}).Write(j.Out); err != nil {
 		return err
 	}
+	if err := j.checkCards(e, card); err != nil {
+		return err
+	}
 	if err := j.compare(ctx, e); err != nil {
 		return err
 	}
@@ -150,6 +154,19 @@ func (j *joining) enter(ctx context.Context) error {
 	}
 	j.progress.Steps = Steps{Role: card.Role, Invitation: j.Invitation.Hash(), Election: e.ID}
 	return j.progress.Save()
+}
+
+// checkCards asks the operator about each other card that bears their group's name.
+func (j *joining) checkCards(e *election.Election, own officer.Card) error {
+	fmt.Fprintf(j.Out, "\n== Names\nSomeone whom you know must answer for each of these lines when the fingerprint is read out.\n%s\n", strings.Join(officer.GroupsOf(&e.Manifest), "\n"))
+	self, _ := e.Find(own.SigningKey)
+	for _, other := range officer.Namesakes(&e.Manifest, self) {
+		j.say("This card also bears your group's name: %s. If your group has no such key, do not take part.", other)
+		if err := j.Confirm("Did 'hustings join' show that key on one of your group's own machines?"); err != nil {
+			return fmt.Errorf("%w: someone else may hold a key under your name, so tell the other groups and do not take part", err)
+		}
+	}
+	return nil
 }
 
 // compare returns nil once the operator has given the election's fingerprint.

@@ -1,0 +1,71 @@
+package club
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"time"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/util/durable"
+	"hustings/internal/util/wait"
+)
+
+// Some networks do not let a machine reach its own public URL. The officer can then show that
+// members reach it, by opening visitPath from outside. visitedFile holds the URL that was shown to work.
+const (
+	visitPath   = "/reach"
+	visitedFile = "visited"
+	visitWait   = 45 * time.Second
+)
+
+// reach says why members cannot reach the club, as far as this machine can tell.
+func (c *club) reach(ctx context.Context) error {
+	if visited, err := os.ReadFile(c.path(visitedFile)); err == nil && string(visited) == c.Public {
+		return nil
+	}
+	return c.ids[election.Officer].AskHealth(ctx, election.Party{Role: election.Board})
+}
+
+// awaitReach returns nil once the public URL is known to lead here.
+func (c *club) awaitReach(ctx context.Context) error {
+	if err := c.front.CheckCertificate(ctx); err != nil {
+		return err
+	}
+	c.expectsVisit.Store(true)
+	defer c.expectsVisit.Store(false)
+	for tries, began := 0, time.Now(); ; tries++ {
+		err := c.reach(ctx)
+		if err == nil || time.Since(began) > visitWait || !wait.Sleep(ctx, time.Second) {
+			return err
+		}
+		if tries == 1 {
+			c.Say("%s does not answer from this machine: %v\nIf only this machine cannot reach it, open %s now on a phone that is off this network.", c.Public, err, c.Public+visitPath)
+		}
+	}
+}
+
+func (c *club) serveVisit(w http.ResponseWriter, r *http.Request) {
+	if !c.expectsVisit.Load() {
+		http.NotFound(w, r)
+	} else if err := durable.WriteFile(c.path(visitedFile), []byte(c.Public), 0o600); err != nil {
+		c.front.Refuse(w, r, err)
+	} else {
+		fmt.Fprintln(w, "Members can reach the club at this address.")
+	}
+}
+
+// watchReach tells the officer whenever the public URL stops or starts answering. The replica holds the poll open meanwhile.
+func (c *club) watchReach(ctx context.Context) {
+	const every = 5 * time.Second
+	for lost := false; wait.Sleep(ctx, every); {
+		if err := c.reach(ctx); err != nil && !lost && ctx.Err() == nil {
+			lost = true
+			c.Say("warning: members cannot reach %s, and the poll will not close until they have had time to vote: %v", c.Public, err)
+		} else if err == nil && lost {
+			lost = false
+			c.Say("Members can reach %s again.", c.Public)
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package officer
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"strings"
+
+	"hustings/internal/protocol/election"
+)
+
+// CheckUnedited returns an error if an election file no longer describes the election that was
+// made from it, since whoever edited the file may believe that the edit counts. The file need not exist.
+func CheckUnedited(path string, e *election.Election) error {
+	draft, err := ReadDraft(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err == nil {
+		err = draft.compare(e)
+	}
+	if err != nil {
+		return fmt.Errorf("%s differs from the manifest, and ONLY THE MANIFEST COUNTS: %w\n"+
+			"To go on with the manifest, undo the edit. To hold the edited election instead, delete manifest.json and make another", path, err)
+	}
+	return nil
+}
+
+func (d *Draft) compare(e *election.Election) error {
+	var cards []Card
+	for _, role := range election.Roles {
+		for _, card := range e.Cards(role) {
+			cards = append(cards, Card{Card: card, Role: role})
+		}
+	}
+	m, _, err := d.WithParties(cards)
+	if err != nil {
+		return err
+	}
+	if m.Version, m.Suite, m.Salt, m.Page = e.Version, e.Suite, e.Salt, e.Page; e.Version == 1 {
+		m.TimeZone = ""
+	}
+	edited, errEdited := fields(&m)
+	fixed, errFixed := fields(&e.Manifest)
+	if err := errors.Join(errEdited, errFixed); err != nil {
+		return err
+	}
+	all := maps.Clone(edited)
+	maps.Copy(all, fixed)
+	changed := slices.DeleteFunc(slices.Sorted(maps.Keys(all)), func(name string) bool { return string(edited[name]) == string(fixed[name]) })
+	// A club's election file names no parties, or none that count.
+	if byHand, err := d.Cards(); len(d.Groups) > 0 && e.Officer.Name != ClubParty(election.Officer) &&
+		(err != nil || !slices.Equal(namedRoles(d.WithInvited(byHand)), namedRoles(cards))) {
+		changed = append(changed, "groups")
+	}
+	if len(changed) > 0 {
+		return fmt.Errorf("the difference is in: %s", strings.Join(changed, ", "))
+	}
+	return nil
+}
+
+// Path is that of the election file.
+func (d *Draft) Path() string { return d.doc.name }
+
+// ClubParty is the name on a club's card for a role.
+func ClubParty(role election.Role) string { return "The club's " + string(role) }
+
+func fields(m *election.Manifest) (named map[string]json.RawMessage, err error) {
+	data, err := json.Marshal(m)
+	if err != nil {
+		return nil, err
+	}
+	err = json.Unmarshal(data, &named)
+	return named, err
+}
+
+// namedRoles lists who holds each role but the officer's.
+func namedRoles(cards []Card) (named []string) {
+	for _, c := range cards {
+		if c.Role != election.Officer {
+			named = append(named, string(c.Role)+" "+c.Name)
+		}
+	}
+	slices.Sort(named)
+	return slices.Compact(named)
+}
