@@ -7,7 +7,7 @@ GOLANGCI := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 PEBBLE := github.com/letsencrypt/pebble/v2/cmd/...@v2.10.3
 WEB_PACKAGES := web/node_modules/.package-lock.json
 
-.PHONY: postfix every-path emulated race fuzz second-check pages browser build demo test lint install release clean
+.PHONY: tools postfix every-path emulated race fuzz second-check pages browser build demo test lint install release clean
 
 build: pages
 	$(TUNED) go build -trimpath -ldflags='$(STAMP)' -o bin/ $(PROGRAMS)
@@ -15,7 +15,7 @@ build: pages
 demo: build
 	bin/hustings demo $(if $(OPEN),--open)
 
-test: build browser postfix bin/pebble
+test: build browser postfix tools bin/pebble
 	$(TUNED) go test -timeout 60m ./...
 	CGO_ENABLED=0 go test ./internal/crypto/...
 	cd web && npm test
@@ -89,6 +89,14 @@ postfix:
 		echo 'postfix postfix/main_mailer_type select No configuration' | debconf-set-selections && \
 		apt-get update -q && DEBIAN_FRONTEND=noninteractive apt-get install -qy --no-install-recommends --no-remove postfix; }
 
+# The tests of the shipped proxy configurations and alert rules use these programs. Those that are
+# not installed are only unpacked, since installing them would start their servers.
+TOOLS = $(foreach t,nginx:nginx caddy:caddy promtool:prometheus,$(if $(shell PATH=$$PATH:/usr/sbin:bin/tools/usr/bin:bin/tools/usr/sbin \
+	command -v $(firstword $(subst :, ,$t))),,$(lastword $(subst :, ,$t))))
+tools:
+	@test -z "$(strip $(TOOLS))" || { $$(test "$$(id -u)" = 0 || echo sudo) apt-get update -q && mkdir -p bin/tools && cd bin/tools && \
+		apt-get download -q $(TOOLS) $$(apt-cache -q search --names-only '^promtool$$' | cut -d' ' -f1) && for deb in *.deb; do dpkg-deb -x $$deb . && rm $$deb; done; }
+
 # PREFIX is /usr/local unless you give another. Under sudo it installs what `make build` made.
 install: $(if $(SUDO_USER),,build)
 	packaging/install.sh bin/hustings
@@ -99,7 +107,7 @@ DOCUMENTS := LICENSE README.md CHANGELOG.md docs journal
 release: pages every-path
 	rm -rf dist && mkdir dist
 	set -e; for platform in $(PLATFORMS); do \
-		os=$${platform%-*}; type=tar.gz; extras="packaging/install.sh packaging/hustings@.service packaging/hustings.sysusers"; \
+		os=$${platform%-*}; type=tar.gz; extras="packaging/install.sh packaging/hustings@.service packaging/hustings.sysusers packaging/proxy"; \
 		if [ $$os = windows ]; then type=zip; extras=; fi; \
 		GOOS=$$os GOARCH=$${platform#*-} GOAMD64=v1 GOARM64=v8.0 $(TUNED) go build -trimpath -buildvcs=false -ldflags='-s -w $(STAMP)' -o dist/build/ $(PROGRAMS); \
 		$(TUNED) go run ./packaging/archive dist/hustings-$$platform.$$type dist/build/* $$extras $(DOCUMENTS) >>dist/SHA256SUMS; \

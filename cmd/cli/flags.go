@@ -49,8 +49,10 @@ func NodeCommand(role election.Role, short string, run func(context.Context, *no
 	}
 	PartyFlags(cmd, &config.Files)
 	FrontFlags(cmd, &config.Front)
+	cmd.Flags().StringVar(&config.Address.Public, "public", "", "move to this public `URL`, and tell the other parties")
 	if node.HasData(role) {
 		cmd.Flags().StringVar(&config.DataDir, "data", "data", "the data `folder`")
+		cmd.Flags().StringVar(&config.Address.Peer, "peer", "", "move to this `host:port` for other parties, and tell them")
 		PeerListenFlag(cmd, &config.PeerListen)
 	}
 	return cmd

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
-	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -41,19 +40,9 @@ type guided struct {
 // TestGuides goes from a CSV file, through a set-up by hand and mailed codes, to a verified result.
 // Only cards, the manifest, the address book and a receipt pass between folders.
 func TestGuides(t *testing.T) {
-	t.Parallel()
-	var hosts []string
-	for _, group := range groups {
-		for _, role := range nodeRoles {
-			hosts = append(hosts, role+"."+group)
-		}
-	}
-	g := &guided{world: newWorld(t, hosts...), nodes: map[string]*process{}}
-	g.makeManifest()
-	g.open()
+	g := openByHand(t)
 	following := g.start("auditor", strings.TrimSpace(g.guide("auditor", "Follow the poll", "east"))+" >followed.txt 2>&1 &")
 	g.voteFromCommandLine()
-	g.replaceMachine()
 	g.restartEachNodeUnderLoad()
 	g.declare()
 	g.check(following.wait())
@@ -62,11 +51,26 @@ func TestGuides(t *testing.T) {
 	g.checkLogs()
 	for _, guide := range []string{"officer", "operator", "registrar", "by-hand", "auditor", "runbook"} {
 		for heading := range g.sections(guide) {
-			if section := guide + ": " + heading; !g.followed[section] && !slices.Contains([]string{clubHeading, inviteHeading, joinHeading}, heading) {
+			if section := guide + ": " + heading; !g.followed[section] && !slices.Contains([]string{clubHeading, inviteHeading, joinHeading, restoreHeading}, heading) {
 				t.Errorf("no test runs the commands in %s", section)
 			}
 		}
 	}
+}
+
+// openByHand returns an open poll. Each role also has a spare machine.
+func openByHand(t *testing.T) *guided {
+	t.Parallel()
+	var hosts []string
+	for _, group := range append([]string{"spare"}, groups...) {
+		for _, role := range nodeRoles {
+			hosts = append(hosts, role+"."+group)
+		}
+	}
+	g := &guided{world: newWorld(t, hosts...), nodes: map[string]*process{}}
+	g.makeManifest()
+	g.open()
+	return g
 }
 
 func (g *guided) officer(heading string) string {
@@ -167,15 +171,6 @@ func (g *guided) voteFromCommandLine() {
 	g.run("voter", vote+g.codes[0]+" --mark board=3,2 --mark rules=against; cp */*/receipt ../auditor/receipt.txt")
 	g.run("waverer", vote+g.codes[1]+" --claim-only")
 	g.ballots++
-}
-
-// replaceMachine gives a mixer a new folder, with nothing but its backup.
-func (g *guided) replaceMachine() {
-	g.check(g.nodes["mixer.south"].stop())
-	g.check(os.Rename(g.path("south/mixer"), g.path("south/lost")))
-	g.send("south/mixer", "south/lost/key.backup", "officer/manifest.json", "officer/network.json")
-	g.contains(g.run("south/mixer", g.guide("runbook", "A machine is lost", "south")), "Your key is mixer:3")
-	g.startNode("south", "mixer")
 }
 
 // restartEachNodeUnderLoad fails if any voter sees an error.

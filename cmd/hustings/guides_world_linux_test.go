@@ -50,7 +50,7 @@ var (
 	shellBlock  = regexp.MustCompile("(?s)\n```sh\n(.*?)```")
 	publicFlags = regexp.MustCompile(` --(public|tls-cert|tls-key) \S+| --acme`)
 	peerFlag    = regexp.MustCompile(` --peer \S+`)
-	passphrased = regexp.MustCompile(`keys backup|keys restore|show-backup|officer setup|hustings join`)
+	passphrased = regexp.MustCompile(`keys backup|keys restore|show-backup|officer setup|hustings join|hustings restore`)
 )
 
 func newWorld(t *testing.T, hosts ...string) *world {

@@ -31,50 +31,64 @@ func newJoinCommand() *cobra.Command {
   hustings join hustings-1/registrar/… --backup /media/stick/registrar.backup --members members.csv`,
 		Args: cobra.MinimumNArgs(1),
 	}
-	var (
-		c      join.Config
-		backup backupFlags
-		list   importer
-	)
-	addressFlags(cmd, &c.Address)
-	cli.FrontFlags(cmd, &c.Front)
-	cli.PeerListenFlag(cmd, &c.PeerListen)
-	backup.add(cmd)
-	list.addFlags(cmd)
-	members := cmd.Flags().String("members", "", "a registrar's member list, a CSV or .xlsx `file`")
-	cmd.Flags().StringVar(&c.Fingerprint, "fingerprint", "", "the `fingerprint` that you have heard from the others, in place of typing it; --yes does not give it")
-	c.Confirm, c.Warn = yesFlag(cmd), warner(cmd)
-	c.Key = func(name string) (*partykey.Key, error) { return backup.keyWithBackup(cmd, setup.Files.KeyDir, name) }
-	c.Import = func(book *registrar.Book, slots string) error {
-		list.Slots = cmp.Or(slots, list.Slots)
-		_, err := list.into(cmd, book)
-		return err
-	}
+	var j joinFlags
+	j.add(cmd)
+	j.Key = func(name string) (*partykey.Key, error) { return j.backup.keyWithBackup(cmd, setup.Files.KeyDir, name) }
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		if c.Invitation, err = setup.ParseInvitation(strings.Join(args, "")); err != nil {
+		if j.Invitation, err = setup.ParseInvitation(strings.Join(args, "")); err != nil {
 			return err
 		}
-		if (c.Invitation.Role == election.Registrar) != (*members != "") {
+		if (j.Invitation.Role == election.Registrar) != (j.members != "") {
 			return cli.Usagef("a registrar, and no other party, gives its member list with --members")
 		}
-		if err := c.Check(); err != nil {
+		if err := j.Check(); err != nil {
 			return cli.WrongCall(err)
 		}
-		if *members != "" {
-			if err := list.read(cmd, *members); err != nil {
-				return err
-			} else if err := list.list.Err(); err != nil && !list.SkipProblems {
-				return cli.WithHint(err, "correct the list, or give --skip-problems")
-			}
-		}
-		c.Options = nodeOptions(cmd, c.Invitation.Role)
-		c.Out, c.Messages, c.ReadLine = cmd.OutOrStdout(), cmd.ErrOrStderr(), newLineReader(cmd.InOrStdin()).read
-		if err = c.Run(cmd.Context()); err != nil && cmd.Context().Err() != nil {
-			return cli.WithHint(errors.New("interrupted"), "give the same command again, and it goes on where it stopped")
-		}
-		return err
+		return j.run(cmd, func() error { return j.Run(cmd.Context()) })
 	}
 	return cmd
+}
+
+// joinFlags serves the commands that set up a party's folder: join and restore.
+type joinFlags struct {
+	join.Config
+	backup  backupFlags
+	list    importer
+	members string
+}
+
+func (j *joinFlags) add(cmd *cobra.Command) {
+	addressFlags(cmd, &j.Address)
+	cli.FrontFlags(cmd, &j.Front)
+	cli.PeerListenFlag(cmd, &j.PeerListen)
+	j.backup.add(cmd)
+	j.list.addFlags(cmd)
+	cmd.Flags().StringVar(&j.members, "members", "", "a registrar's member list, a CSV or .xlsx `file`")
+	cmd.Flags().StringVar(&j.Fingerprint, "fingerprint", "", "the `fingerprint` that you have heard from the others, in place of being asked for it")
+	j.Confirm, j.Warn = yesFlag(cmd), warner(cmd)
+}
+
+func (j *joinFlags) run(cmd *cobra.Command, steps func() error) error {
+	if j.members != "" {
+		if err := j.list.read(cmd, j.members); err != nil {
+			return err
+		} else if err := j.list.list.Err(); err != nil && !j.list.SkipProblems {
+			return cli.WithHint(err, "correct the list, or give --skip-problems")
+		}
+		j.HasSlots = j.list.Slots != ""
+		j.Import = func(book *registrar.Book, slots string) error {
+			j.list.Slots = cmp.Or(slots, j.list.Slots)
+			_, err := j.list.into(cmd, book)
+			return err
+		}
+	}
+	j.Backup, j.Options = j.backup.path, func(role election.Role) map[string]string { return nodeOptions(cmd, role) }
+	j.Out, j.Messages, j.ReadLine = cmd.OutOrStdout(), cmd.ErrOrStderr(), newLineReader(cmd.InOrStdin()).read
+	err := steps()
+	if err != nil && cmd.Context().Err() != nil {
+		return cli.WithHint(errors.New("interrupted"), "give the same command again, and it goes on where it stopped")
+	}
+	return err
 }
 
 // nodeOptions returns the flags that cmd was given, and that a role's own command takes too.

@@ -52,7 +52,29 @@ func TestGuidesJoining(t *testing.T) {
 	v.gatherCards()
 	v.compareFingerprints()
 	mail := v.openPoll()
+	v.restoreOfficerAndRegistrar(mail)
 	v.voteAndFinish(mail)
+}
+
+// restoreOfficerAndRegistrar leaves the officer and the second registrar nothing but what is on their sticks, and the member list.
+func (v *invited) restoreOfficerAndRegistrar(mail *smtptest.Server) {
+	restore := fmt.Sprintf("find . -mindepth 1 -maxdepth 1 ! -name '*.backup*' ! -name members.csv -exec rm -r {} +; "+
+		"hustings restore %s --passphrase-file %s --backup *.backup", v.boardURL(), v.path("passphrase"))
+	v.contains(v.run("north/registrar", restore+" --members members.csv"), "You are registrar:2", "The roll of 4 members is restored")
+	v.run("north/registrar", "hustings roll export --out codes")
+	exported, found := v.run("north/registrar", "cat codes/*.csv"), 0
+	for _, message := range mail.Messages() {
+		found += min(1, strings.Count(exported, message.Code()))
+	}
+	if found != 4 {
+		v.Errorf("the restored registrar has %d of the codes that it sent", found)
+	}
+
+	v.contains(v.run("officer", restore), "You are officer:1")
+	v.again("officer", "Fingerprint "+v.fingerprint, `board:3 +south +ready`)
+	v.again("north/intake", "This node is set up") // with its old invitation
+	v.await("the officer to know a party by its key", func() bool { return strings.Contains(v.read("officer/setup/invited.json"), `"confirmed"`) })
+	v.check(v.running["officer"].stop())
 }
 
 // again kills a party's command if it is running, gives it as the guide does, and waits until it has said some words.

@@ -99,7 +99,7 @@ func saveKey(key *partykey.Key, dir string) error {
 }
 
 func newKeysCardCommand(dir *string) *cobra.Command {
-	cmd := &cobra.Command{Use: "card --role ROLE", Short: "Write the public card again, as with new addresses"}
+	cmd := &cobra.Command{Use: "card --role ROLE", Short: "Write the public card again"}
 	return cardCommand(cmd, func() (*partykey.Key, error) { return partykey.Load(*dir) }, func(*partykey.Key) error { return nil })
 }
 

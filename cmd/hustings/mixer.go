@@ -2,7 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net/http"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -10,6 +13,7 @@ import (
 	"hustings/cmd/cli"
 	"hustings/internal/party/mixer"
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
 )
@@ -66,23 +70,34 @@ func newEraseCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "erase",
 		Short: "Destroy this mixer's secrets, once the result is final",
-		Long: "Checks that the board holds the final result, then overwrites and deletes the mixer's\n" +
-			"key and sealing key. Stop the mixer first. A key that has served another election\n" +
+		Long: "Checks that the board, or the record given, holds the final result, then overwrites and deletes\n" +
+			"the mixer's key and sealing key. Stop the mixer first. A key that has served another election\n" +
 			"stays until that one is erased too.",
 	}
 	cli.PartyFlags(cmd, &files)
 	cmd.Flags().StringVar(&data, "data", "data", "the data `folder`")
+	published := cmd.Flags().String("record", "", "the published record, a `folder or URL`, in place of the replicas")
 	return withBoard(cmd, time.Minute, func(ctx context.Context) error {
 		id, err := files.Load(election.Mixer)
 		if err != nil {
 			return err
 		}
-		if err := mixer.Erase(ctx, id, files.KeyDir, data); err != nil {
+		var log *record.Log
+		if strings.Contains(*published, "://") {
+			log = record.NewLog(id.Election, record.Servers(http.DefaultClient, *published))
+		} else if *published != "" {
+			log = record.OpenFolder(id.Election, *published)
+		}
+		if err := mixer.Erase(ctx, id, log, files.KeyDir, data); errors.Is(err, mixer.ErrNotFinal) && *published == "" {
+			return cli.WithHint(err, "if the replicas have stopped, give the published record with --record")
+		} else if err != nil {
 			return err
 		}
 		fmt.Fprintf(cmd.ErrOrStderr(), "The secrets of %s are erased from this machine.\n"+
 			"Now destroy every backup of %s: while one exists, the key does too.\n", id.Self, partykey.KeyFile)
-		reportErased(cmd, id)
+		if *published == "" {
+			reportErased(cmd, id)
+		}
 		return nil
 	})
 }

@@ -95,10 +95,15 @@ func (c *Client) HandIn(ctx context.Context, card officer.Card) error {
 	return err
 }
 
+// Manifest waits for the manifest's bytes.
+func (c *Client) Manifest(ctx context.Context) ([]byte, error) {
+	return c.call(ctx, "/manifest", nil, election.MaxManifestSize, askTimeout)
+}
+
 // Election waits for the manifest and the address book, and checks that they hold the party's card.
 // Nothing may be done under them before people have compared the fingerprint.
 func (c *Client) Election(ctx context.Context, card officer.Card) (*election.Election, *record.Network, error) {
-	manifest, err := c.call(ctx, "/manifest", nil, election.MaxManifestSize, askTimeout)
+	manifest, err := c.Manifest(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -122,7 +127,7 @@ func (c *Client) Election(ctx context.Context, card officer.Card) (*election.Ele
 		err = errors.New("the manifest names another officer than the invitation does")
 	case !found || self.Role != card.Role || named != card.Card:
 		err = errors.New("the manifest does not hold this party's card")
-	case network.Nodes[self] != card.Address:
+	case network.Nodes[self] != card.Address && network.Nodes[self].Moved == 0:
 		err = errors.New("the address book does not hold this party's addresses")
 	default:
 		err = network.Verify(e)

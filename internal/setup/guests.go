@@ -9,6 +9,7 @@ import (
 
 	"hustings/internal/party/officer"
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/node"
 	"hustings/internal/util/durable"
 )
 
@@ -28,6 +29,8 @@ type guest struct {
 	Kept   bool `json:"kept,omitempty"`
 	// Confirmed is the election whose fingerprint it says it has compared.
 	Confirmed election.Hash `json:"confirmed,omitzero"`
+	// Restored says that it was read from the manifest, so the party holds an invitation with another secret.
+	Restored bool `json:"restored,omitempty"`
 }
 
 func newGuest(party election.Party, name string) guest {
@@ -108,4 +111,23 @@ func Reinvite(dir string, party election.Party, keep bool) error {
 		guests[i] = newGuest(party, guests[i].Name)
 	}
 	return writeGuests(dir, guests)
+}
+
+// RestoreOfficer makes, from the manifest, the files with which the officer's server goes on, unless they are there.
+func RestoreOfficer(id *node.Identity) error {
+	guests, err := readGuests(Folder)
+	if err != nil || guests != nil {
+		return err
+	}
+	for _, role := range election.Roles[1:] {
+		for i, card := range id.Election.Cards(role) {
+			g := newGuest(election.Party{Role: role, Index: i}, card.Name)
+			g.Card, g.Key, g.Restored = string(officer.Card{Card: card, Role: role, Address: id.Network.Nodes[g.Party]}.Bytes()), card.SigningKey, true
+			guests = append(guests, g)
+		}
+	}
+	if err := errors.Join(durable.MkdirAll(Folder, 0o700), durable.WriteFile(InvitationsFile, nil, 0o600)); err != nil {
+		return err
+	}
+	return writeGuests(Folder, guests)
 }

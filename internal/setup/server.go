@@ -202,6 +202,7 @@ func (s *Server) invited(handle func(http.ResponseWriter, *http.Request, guest) 
 	return func(w http.ResponseWriter, r *http.Request) {
 		var secret Secret
 		_ = secret.UnmarshalText([]byte(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))) // A damaged one matches nobody's.
+		secret = s.secretOf(node.ProvedKey(r.TLS), secret)
 		var found guest
 		err := s.change(secret, func(g *guest) error {
 			found = *g
@@ -219,6 +220,16 @@ func (s *Server) invited(handle func(http.ResponseWriter, *http.Request, guest) 
 		w.Header().Set("Connection", "close") // The rest of a refused body is not waited for.
 		record.WriteProblem(w, err)
 	}
+}
+
+// secretOf knows a party by its key once the manifest names that, since a restored officer has lost the invitations.
+func (s *Server) secretOf(key election.PublicKey, given Secret) Secret {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if i := slices.IndexFunc(s.guests, func(g guest) bool { return g.Restored && g.Key == key }); i >= 0 {
+		return s.guests[i].Secret
+	}
+	return given
 }
 
 // limit refuses a sender who asks too often. The caller holds the lock.
@@ -305,7 +316,7 @@ func (s *Server) takeCard(w http.ResponseWriter, r *http.Request, found guest) e
 			}
 		}
 		if s.fixed != nil && g.Card != text {
-			return record.Problemf(election.TooLate, "the manifest has been made, with another card: give the same addresses as before, and change them later with 'hustings addresses'")
+			return record.Problemf(election.TooLate, "the manifest has been made, with another card: give the same addresses as before, and once you have joined, give the command again with the new ones")
 		}
 		if i := slices.IndexFunc(s.guests, func(other guest) bool { return other.Key == card.SigningKey && other.Party != g.Party }); i >= 0 {
 			return record.Problemf(election.Taken, "the key in this folder has joined as %s: each role needs a folder of its own", s.guests[i].Party)

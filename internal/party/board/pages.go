@@ -13,14 +13,14 @@ import (
 	"hustings/internal/server/site"
 )
 
-// pageFile is the data folder's copy of the election's voting page. With it, the
+// PageFile is the data folder's copy of the election's voting page. With it, the
 // replica still serves that page after an upgrade of the program.
-const pageFile = "page.html"
+const PageFile = "page.html"
 
 // addSite serves the board page, the one voting page that the manifest names, and the
 // files that it loads. given is Options.Page.
 func (r *replica) addSite(source site.Source, given string, readRate int) error {
-	copies := []string{r.path(pageFile)}
+	copies := []string{r.path(PageFile)}
 	if given != "" {
 		html, err := record.ReadFile(given, site.MaxPageSize)
 		if err != nil {
@@ -32,7 +32,7 @@ func (r *replica) addSite(source site.Source, given string, readRate int) error 
 		copies = append(copies, given)
 	}
 	page, missing := site.FindPage(r.e.Page, copies...)
-	files := r.handle(site.New(r.e, r.node.Network, page, source).Handler(readRate))
+	files := r.handle(site.New(r.e, r.node.Addresses, page, source).Handler(readRate))
 	for _, pattern := range []string{"GET /" + record.ManifestFile, "GET /" + site.NetworkPath, "GET /file/", "GET /keys/"} {
 		r.node.HandleFunc(pattern, files)
 	}
@@ -48,7 +48,7 @@ func (r *replica) addSite(source site.Source, given string, readRate int) error 
 		r.log.Warn("some of the voting page's languages are missing: give --page a file that has its folder 'file' beside it")
 	}
 	r.node.Public.HandleFunc("GET /{$}", files)
-	return page.Save(r.path(pageFile))
+	return page.Save(r.path(PageFile))
 }
 
 // siteSource implements site.Source.

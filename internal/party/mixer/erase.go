@@ -1,6 +1,7 @@
 package mixer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,25 +10,23 @@ import (
 	"strings"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
 	"hustings/internal/util/durable"
 )
 
 // ErrNotFinal refuses to erase secrets that the count may still need.
-var ErrNotFinal = errors.New("the board shows no final result, and the count may still need this mixer's secrets")
+var ErrNotFinal = errors.New("the log shows no final result, and the count may still need this mixer's secrets")
 
 // ErrKeyInUse refuses to erase a key from which another election's secrets derive.
 var ErrKeyInUse = errors.New("the mixer's key is not erased, since another election may need it to count")
 
 // Erase destroys the secrets in a mixer's key folder, and the steps in its data
-// folder, if the board proves that the result is final and the mixer has stopped.
-func Erase(ctx context.Context, id *node.Identity, keys, data string) error {
-	receipts, err := id.Board.Entries(ctx, 0, 1, election.KindResult)
-	if err == nil {
-		_, err = id.Election.Authenticate(receipts[0].Entry)
-	}
-	if err != nil {
+// folder, if the mixer has stopped, and the log proves that the result is final. It asks
+// the replicas for the log, unless published is that of an exported record.
+func Erase(ctx context.Context, id *node.Identity, published *record.Log, keys, data string) error {
+	if err := checkFinal(ctx, id.Election, cmp.Or(published, record.NewLog(id.Election, id.Peers(election.Board)))); err != nil {
 		return fmt.Errorf("%w: %w", ErrNotFinal, err)
 	}
 	// A mixer that is running would keep its secrets in memory.
@@ -47,6 +46,24 @@ func Erase(ctx context.Context, id *node.Identity, keys, data string) error {
 		return err
 	}
 	return durable.SyncDir(keys)
+}
+
+// checkFinal returns nil if the log ends with a result that a majority of replicas signed.
+func checkFinal(ctx context.Context, e *election.Election, log *record.Log) error {
+	latest, err := log.Latest(ctx)
+	if err != nil {
+		return err
+	}
+	final := false
+	err = log.Read(ctx, latest, max(latest.N-1, 0), func(_ int64, entries [][]byte) error {
+		entry, err := e.Authenticate(entries[len(entries)-1])
+		final = err == nil && entry.Kind() == election.KindResult
+		return nil
+	})
+	if err == nil && !final {
+		return errors.New("the log does not end with a result")
+	}
+	return err
 }
 
 // checkUnused refuses a key folder that still holds a sealing key.

@@ -236,7 +236,7 @@ func TestEraseWaitsForTheResult(t *testing.T) {
 	c := mixtest.New(t, mixtest.Config{Ballots: 2})
 	id := c.Identity(mixtest.Mixer(0))
 	keys, data := c.Folders(id.Self)
-	if err := mixer.Erase(c.Ctx, id, keys, data); !errors.Is(err, mixer.ErrNotFinal) {
+	if err := mixer.Erase(c.Ctx, id, nil, keys, data); !errors.Is(err, mixer.ErrNotFinal) {
 		t.Fatalf("erasing during the poll gave %v", err)
 	}
 	if _, err := partykey.Load(keys); err != nil {
@@ -247,17 +247,17 @@ func TestEraseWaitsForTheResult(t *testing.T) {
 	c.Stop(0)
 	running, err := durable.Lock(data)
 	c.Check(err)
-	if err := mixer.Erase(c.Ctx, id, keys, data); !errors.Is(err, durable.ErrLocked) {
+	if err := mixer.Erase(c.Ctx, id, nil, keys, data); !errors.Is(err, durable.ErrLocked) {
 		t.Fatalf("erasing under a running mixer gave %v", err)
 	}
 	c.Check(running.Close())
 	other := filepath.Join(keys, election.Hash{1}.String()+".sealing")
 	c.Check(os.WriteFile(other, nil, 0o600))
-	if err := mixer.Erase(c.Ctx, id, keys, data); !errors.Is(err, mixer.ErrKeyInUse) {
+	if err := mixer.Erase(c.Ctx, id, nil, keys, data); !errors.Is(err, mixer.ErrKeyInUse) {
 		t.Fatalf("erasing a key that serves another election gave %v", err)
 	}
 	_, err = partykey.Load(keys)
-	c.Check(errors.Join(err, os.Remove(other), mixer.Erase(c.Ctx, id, keys, data)))
+	c.Check(errors.Join(err, os.Remove(other), mixer.Erase(c.Ctx, id, nil, keys, data)))
 	left, err := filepath.Glob(filepath.Join(keys, "*"))
 	c.Check(err)
 	for _, path := range left {

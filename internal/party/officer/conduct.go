@@ -120,7 +120,7 @@ func Unhealthy(ctx context.Context, id *node.Identity) []error {
 		asking sync.WaitGroup
 	)
 	for _, role := range []election.Role{election.Board, election.Issuer, election.Intake} {
-		for i, url := range id.Network.URLs(id.Election, role) {
+		for i, url := range id.Addresses().URLs(id.Election, role) {
 			asking.Go(func() {
 				if _, err := record.Call(ctx, http.DefaultClient, url+"/healthz", nil, maxAnswer, patience); err != nil {
 					mu.Lock()

@@ -98,16 +98,21 @@ func (d *Draft) addMail(languages map[string]wording.Phrases) {
 
 // SaveImages keeps the election's images beside the manifest at a path, for PostImages.
 func (d *Draft) SaveImages(manifest string) error {
-	for hash, data := range d.images {
-		path := imagePath(manifest, hash)
-		if err := durable.MkdirAll(filepath.Dir(path), 0o755); err != nil {
-			return err
-		}
-		if err := durable.WriteFile(path, data, 0o644); err != nil {
+	for _, data := range d.images {
+		if err := SaveImage(manifest, data); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// SaveImage is SaveImages for one image.
+func SaveImage(manifest string, data []byte) error {
+	path := imagePath(manifest, sha256.Sum256(data))
+	if err := durable.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	return durable.WriteFile(path, data, 0o644)
 }
 
 func imagePath(manifest string, hash election.Hash) string {

@@ -172,11 +172,11 @@ func FuzzNetwork(f *testing.F) {
 
 func TestLaterFormatsAreRefusedForTheirVersion(t *testing.T) {
 	_, e := readVectors(t)
-	_, receipt := record.NewVerifier(e).Receipt([]byte("c2sp.org/tlog-proof@v2\nanything"))
-	_, network := record.ParseNetwork([]byte(`{"mirrors": [], "version": 2}`))
-	_, fork := (&record.Fork{Version: 2}).Check(e)
+	_, receipt := record.NewVerifier(e).Receipt([]byte("c2sp.org/tlog-proof@v3\nanything"))
+	_, network := record.ParseNetwork([]byte(`{"mirrors": [], "version": 3}`))
+	_, fork := (&record.Fork{Version: 3}).Check(e)
 	for _, err := range []error{receipt, network, fork} {
-		if err == nil || !strings.Contains(err.Error(), "has version 2") {
+		if err == nil || !strings.Contains(err.Error(), "has version 3") {
 			t.Errorf("got %v", err)
 		}
 	}

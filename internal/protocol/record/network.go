@@ -14,8 +14,8 @@ import (
 	"hustings/internal/protocol/election"
 )
 
-// NetworkVersion is the version of the address book's format.
-const NetworkVersion = 1
+// NetworkVersion is the version of the address book's format. A book that holds a move is stored as movedVersion.
+const NetworkVersion, movedVersion = 1, 2
 
 // MaxNetworkSize is far above the size of any address book.
 const MaxNetworkSize = 1 << 20
@@ -36,6 +36,9 @@ type Address struct {
 	Peer string `json:"peer,omitempty"`
 	// Signature is the party's on Public, in hexadecimal.
 	Signature string `json:"signature,omitempty"`
+	// Moved numbers the party's last move, if it has moved, and MoveSignature is the party's on that move.
+	Moved         int64  `json:"moved,omitempty"`
+	MoveSignature string `json:"move_signature,omitempty"`
 }
 
 // Check checks the form of each address that is set.
@@ -70,26 +73,32 @@ func ParseNetwork(data []byte) (*Network, error) {
 	if err := decoder.Decode(n); errors.Is(err, io.EOF) {
 		return nil, errors.New("address book: it is empty")
 	} else if err != nil {
-		return nil, fmt.Errorf("address book: %w", cmp.Or(election.RefuseLater(data, NetworkVersion), err))
+		return nil, fmt.Errorf("address book: %w", cmp.Or(election.RefuseLater(data, movedVersion), err))
 	}
 	if _, err := decoder.Token(); err != io.EOF {
 		return nil, errors.New("address book: there is more text after it")
 	}
-	if n.Version != NetworkVersion {
-		return nil, fmt.Errorf("address book: version %d is not known: this release reads version %d", n.Version, NetworkVersion)
+	if n.Version < NetworkVersion || n.Version > movedVersion {
+		return nil, fmt.Errorf("address book: version %d is not known: this release reads up to version %d", n.Version, movedVersion)
 	}
+	n.Version = NetworkVersion
 	for p, a := range n.Nodes {
 		if err := a.Check(); err != nil {
 			return nil, fmt.Errorf("address book: %s: %w", p, err)
 		}
-		n.Nodes[p] = Address{strings.TrimRight(a.Public, "/"), a.Peer, a.Signature}
+		a.Public = strings.TrimRight(a.Public, "/")
+		n.Nodes[p] = a
 	}
 	return n, nil
 }
 
 // Bytes returns the address book as it is stored.
 func (n *Network) Bytes() []byte {
-	data, _ := json.MarshalIndent(n, "", " ") // Every field can be marshalled.
+	stored := *n
+	if len(n.Moves().Nodes) > 0 {
+		stored.Version = movedVersion
+	}
+	data, _ := json.MarshalIndent(stored, "", " ") // Every field can be marshalled.
 	return append(data, '\n')
 }
 

@@ -66,7 +66,7 @@ func (p *Prober) Run(ctx context.Context, id *node.Identity) error {
 // Once probes each public URL that its party has signed, and each peer address under its pinned key.
 func (p *Prober) Once(ctx context.Context, id *node.Identity) {
 	var probing sync.WaitGroup
-	for party, address := range id.Network.Nodes {
+	for party, address := range id.Addresses().Nodes {
 		card, known := id.Election.Card(party)
 		if !known {
 			continue

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"time"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -50,7 +51,11 @@ func (f Files) LoadWith(key *partykey.Key, role election.Role) (*Identity, error
 		return nil, err
 	}
 	self, _ := e.Find(key.Card().SigningKey)
-	return NewIdentity(e, network, key, cmp.Or(role, self.Role))
+	id, err := NewIdentity(e, network, key, cmp.Or(role, self.Role))
+	if err == nil {
+		id.book.file, id.book.suspected.Interval = f.Network, 2*swapTimeout
+	}
+	return id, err
 }
 
 // Config is how an operator starts a node.
@@ -58,6 +63,8 @@ type Config struct {
 	Files
 	Front
 	DataDir string
+	// Address, where it differs from the address book, is where the node has moved to.
+	Address record.Address
 	// PeerListen is the peer listener's address. By default it has the port of the
 	// node's peer address in the address book.
 	PeerListen string
@@ -72,10 +79,13 @@ func (c Config) Open(role election.Role) (*Node, error) {
 	}
 	// Voters' devices get the address book from replicas, and refuse one that fails this check.
 	if err := id.Network.Verify(id.Election); err != nil && role == election.Board {
-		return nil, fmt.Errorf("%w\nchange a public URL only with 'hustings addresses', from that party's new card", err)
+		return nil, fmt.Errorf("%w\ndo not edit the address book: a party moves by starting its node with --public", err)
+	}
+	if id.Network, err = id.Network.Move(id.Election, id.Self, id.Key.Signing(), c.Address, time.Now()); err != nil {
+		return nil, err
 	}
 	n := New(id, slog.New(slog.NewJSONHandler(os.Stderr, nil)))
-	n.KeyDir, n.DataDir = c.KeyDir, c.DataDir
+	n.KeyDir, n.DataDir, n.tasks = c.KeyDir, c.DataDir, append(n.tasks, n.followMoves)
 	if HasData(role) {
 		if n.lock, err = durable.Lock(c.DataDir); err != nil {
 			return nil, err

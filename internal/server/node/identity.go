@@ -29,14 +29,16 @@ import (
 // concurrent use.
 type Identity struct {
 	Election *election.Election
-	Network  *record.Network
-	Key      *partykey.Key
-	Self     election.Party
+	// Network is the address book as it was at the start. Addresses follows the parties that move.
+	Network *record.Network
+	Key     *partykey.Key
+	Self    election.Party
 	// Board is the party's client of the replicas.
 	Board *record.Client
 
 	certificate        tls.Certificate
 	peers, publicPeers sync.Map
+	book               addressBook
 }
 
 // NewIdentity finds the party that key is in an election, which must have role.
@@ -136,8 +138,9 @@ func (id *Identity) Dial(ctx context.Context, to election.Party) (net.Conn, erro
 		NetDialer: record.NewDialer(),
 		Config:    id.tlsConfig(func(p election.Party) bool { return p == to }),
 	}
-	conn, err := dialer.DialContext(ctx, "tcp", id.Network.Nodes[to].Peer)
+	conn, err := dialer.DialContext(ctx, "tcp", id.Addresses().Nodes[to].Peer)
 	if err != nil {
+		id.suspectMove()
 		return nil, fmt.Errorf("%s: %w", to, err)
 	}
 	return conn, nil
@@ -148,7 +151,7 @@ func (id *Identity) Dial(ctx context.Context, to election.Party) (net.Conn, erro
 func (id *Identity) Peer(to election.Party) chunk.Peer {
 	peer, _ := id.peers.LoadOrStore(to, chunk.Peer{
 		Name:  to.String(),
-		URL:   "https://" + id.Network.Nodes[to].Peer,
+		URL:   "https://" + id.Network.Nodes[to].Peer, // This is only a name: Dial knows where the party is now.
 		Mixer: to.Role == election.Mixer,
 		Client: &http.Client{Transport: &http.Transport{
 			DialTLSContext:      func(ctx context.Context, _, _ string) (net.Conn, error) { return id.Dial(ctx, to) },

@@ -80,6 +80,10 @@ func New(id *Identity, log *slog.Logger) *Node {
 	n.addMetrics()
 	n.HandleFunc("GET /healthz", n.serveHealth(n.health))
 	n.Private.HandleFunc("GET "+workingPath, n.serveHealth(n.working))
+	if id.Self.Role == election.Board {
+		n.Private.HandleFunc("POST "+movesPath, n.serveMoves)
+		n.Public.HandleFunc("POST "+bookPath, n.serveBook)
+	}
 	return n
 }
 

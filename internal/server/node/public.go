@@ -24,10 +24,10 @@ const maxHealthSize = 4 << 10
 // names. It does not ask who issued it, since members' devices may trust an
 // authority that this machine does not.
 func (id *Identity) PublicPeer(to election.Party) chunk.Peer {
-	if peer, ok := id.publicPeers.Load(to); ok {
+	address := id.Addresses().Nodes[to].Public
+	if peer, ok := id.publicPeers.Load(to); ok && peer.(chunk.Peer).URL == address {
 		return peer.(chunk.Peer)
 	}
-	address := id.Network.Nodes[to].Public
 	config := &tls.Config{InsecureSkipVerify: true, VerifyConnection: func(state tls.ConnectionState) error {
 		parsed, err := url.Parse(address)
 		if err != nil {
@@ -38,14 +38,15 @@ func (id *Identity) PublicPeer(to election.Party) chunk.Peer {
 		}
 		return state.PeerCertificates[0].VerifyHostname(parsed.Hostname())
 	}}
-	peer, _ := id.publicPeers.LoadOrStore(to, chunk.Peer{URL: address, Client: &http.Client{
+	peer := chunk.Peer{URL: address, Client: &http.Client{
 		Transport: &http.Transport{
 			DialContext: record.NewDialer().DialContext, TLSClientConfig: config, TLSHandshakeTimeout: headerTimeout,
 			MaxIdleConnsPerHost: 32, IdleConnTimeout: idleTimeout / 2, DisableCompression: true,
 		},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}})
-	return peer.(chunk.Peer)
+	}}
+	id.publicPeers.Store(to, peer)
+	return peer
 }
 
 // AskHealth returns what a voter would hear from a node's GET /healthz. It is not

@@ -26,16 +26,28 @@ func Mirror(ctx context.Context, e *election.Election, replica chunk.Peer) (*Sit
 	if err != nil {
 		return nil, err
 	}
-	page := Page{languages: map[election.Hash][]byte{}}
+	page, err := FetchPage(ctx, e, replica)
+	return New(e, func() *record.Network { return network }, page, m), err
+}
+
+// FetchPage returns the election's voting page, with its languages, from a host.
+func FetchPage(ctx context.Context, e *election.Election, host chunk.Peer) (page Page, err error) {
+	m := mirror{e, host}
+	page.languages = map[election.Hash][]byte{}
 	if page.HTML, err = m.byHash(ctx, "", e.Page); err != nil {
-		return nil, fmt.Errorf("the voting page: %w", err)
+		return Page{}, fmt.Errorf("the voting page: %w", err)
 	}
 	for tag, hash := range Languages(page.HTML) {
 		if page.languages[hash], err = m.byHash(ctx, FilePath(hash), hash); err != nil {
-			return nil, fmt.Errorf("the voting page's language %s: %w", tag, err)
+			return Page{}, fmt.Errorf("the voting page's language %s: %w", tag, err)
 		}
 	}
-	return New(e, network, page, m), nil
+	return page, nil
+}
+
+// FetchPicture returns one of the manifest's images from a host.
+func FetchPicture(ctx context.Context, e *election.Election, host chunk.Peer, hash election.Hash) ([]byte, error) {
+	return mirror{e, host}.Picture(ctx, hash)
 }
 
 // A mirror reads and checks the files of one host. It implements Source.

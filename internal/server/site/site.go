@@ -53,7 +53,7 @@ type Site struct {
 type loader func(context.Context) (*file, error)
 
 // New returns an election's site. It has no page if page is zero.
-func New(e *election.Election, network *record.Network, page Page, source Source) *Site {
+func New(e *election.Election, network func() *record.Network, page Page, source Source) *Site {
 	s := &Site{map[string]loader{}}
 	add := func(path string, f *file) { s.files[path] = func(context.Context) (*file, error) { return f, nil } }
 	if page.HTML != nil {
@@ -70,7 +70,7 @@ func New(e *election.Election, network *record.Network, page Page, source Source
 	unnamed.cacheControl = "no-store"
 	add(FilePath(e.ID), manifest)
 	add(record.ManifestFile, &unnamed)
-	add(NetworkPath, newFile(network.Public().Bytes(), node.JSONType, "no-store"))
+	s.files[NetworkPath] = addressBook(network)
 	for class := range e.Classes {
 		s.files[KeysPath(e, class)] = kept(func(ctx context.Context) (*file, error) {
 			data, err := source.Keys(ctx, class)
@@ -84,6 +84,23 @@ func New(e *election.Election, network *record.Network, page Page, source Source
 		})
 	}
 	return s
+}
+
+// addressBook makes the file again whenever a party has moved.
+func addressBook(network func() *record.Network) loader {
+	type made struct {
+		from *record.Network
+		*file
+	}
+	var last atomic.Pointer[made]
+	return func(context.Context) (*file, error) {
+		held, now := last.Load(), network()
+		if held == nil || held.from != now {
+			held = &made{now, newFile(now.Public().Bytes(), node.JSONType, "no-store")}
+			last.Store(held)
+		}
+		return held.file, nil
+	}
 }
 
 // kept remembers a loader's first success.

@@ -64,7 +64,7 @@ func newSite(t *testing.T) (*election.Election, *record.Network, *site.Site) {
 	dir, network := t.TempDir(), &record.Network{Nodes: map[election.Party]record.Address{{Role: election.Board}: {Public: "https://r.example.org"}}}
 	put(t, filepath.Join(dir, site.FilePath(sha256.Sum256(spanish))), spanish)
 	page := must(site.FindPage(e.Page, put(t, filepath.Join(dir, "damaged"), []byte("x")), filepath.Join(dir, "gone"), put(t, filepath.Join(dir, "page"), html)))
-	return e, network, site.New(e, network, page, board{})
+	return e, network, site.New(e, func() *record.Network { return network }, page, board{})
 }
 
 func serving(h node.Handler) http.HandlerFunc {

@@ -29,18 +29,22 @@ import (
 // Config is what a party's operator gives.
 type Config struct {
 	Invitation setup.Invitation
-	// Address goes on the card.
+	// Address goes on the card. Once there is a manifest, another makes the node move.
 	Address    record.Address
 	Front      node.Front
 	PeerListen string
-	// Options are the node's flags, which are kept for a service.
-	Options map[string]string
+	// Options returns the flags of a role's node, which are kept for a service.
+	Options func(election.Role) map[string]string
+	// Backup is the path of the key's backup.
+	Backup string
 	// Fingerprint, if set, takes the place of asking for it with ReadLine.
 	Fingerprint string
 
 	// Key makes the key and its backup if need be, and returns the key as the backup restores it.
 	Key func(name string) (*partykey.Key, error)
-	// Import imports a registrar's member list, with a slot file if one is named.
+	// Import imports a registrar's member list, if one was given, with the slot file that is named.
+	// HasSlots says that the operator has named one too.
+	HasSlots bool
 	Import   func(book *registrar.Book, slots string) error
 	Confirm  func(question string) error
 	ReadLine func(context.Context) (string, error)
@@ -80,8 +84,8 @@ func (c *Config) Run(ctx context.Context) (err error) {
 	e, err := setup.Files.Election()
 	switch confirmed := err == nil && e.ID == j.progress.Election; {
 	case j.progress.Service != "":
-		return fmt.Errorf("this node is now a service, in %s: if it is not running, run 'sudo hustings service' here again", j.progress.Service)
-	case confirmed && j.progress.Invitation != c.Invitation.Hash():
+		return j.progress.errService()
+	case confirmed && j.progress.Invitation != c.Invitation.Hash() && !j.invitedTo(ctx, e):
 		return fmt.Errorf("this folder has joined %q with another invitation: each party, in each election, needs a folder of its own", e.Title)
 	case confirmed && c.Fingerprint != "" && e.CheckIdentity(c.Fingerprint) != nil:
 		return fmt.Errorf("this folder has joined the election %s, which is not the one named", e.Fingerprint())
@@ -110,6 +114,18 @@ func (j *joining) connect(key *partykey.Key) (err error) {
 		j.client.Waiting = func(why error) { j.say("Waiting, since %v.", why) }
 	}
 	return err
+}
+
+// invitedTo reports whether a further invitation is this party's in an election, as after it or the officer was restored.
+func (j *joining) invitedTo(ctx context.Context, e *election.Election) bool {
+	key, err := partykey.Load(setup.Files.KeyDir)
+	if err != nil || j.progress.Role != j.Invitation.Role || j.connect(key) != nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	manifest, err := j.client.Manifest(ctx)
+	return err == nil && bytes.Equal(manifest, e.Bytes)
 }
 
 // enter takes the party from its invitation to a manifest whose fingerprint its operator has confirmed.
@@ -149,10 +165,16 @@ func (j *joining) enter(ctx context.Context) error {
 	if err := j.compare(ctx, e); err != nil {
 		return err
 	}
+	j.progress.Steps = Steps{Invitation: j.Invitation.Hash()}
+	return j.store(e, network, card.Role)
+}
+
+// store keeps an election whose fingerprint is confirmed.
+func (j *joining) store(e *election.Election, network *record.Network, role election.Role) error {
 	if err := errors.Join(durable.WriteFile(setup.Files.Network, network.Bytes(), 0o644), durable.WriteFile(setup.Files.Manifest, e.Bytes, 0o644)); err != nil {
 		return err
 	}
-	j.progress.Steps = Steps{Role: card.Role, Invitation: j.Invitation.Hash(), Election: e.ID}
+	j.progress.Role, j.progress.Election = role, e.ID
 	return j.progress.Save()
 }
 

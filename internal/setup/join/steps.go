@@ -64,11 +64,15 @@ func (j *joining) takePart(ctx context.Context, id *node.Identity) error {
 		}
 		return err
 	}
-	return j.runNode(ctx, id, func() { beside.Go(func() { j.finishNode(ctx, id) }) })
+	return j.runNode(ctx, id)
 }
 
-// runNode runs the party's node until ctx ends, and calls started once its listeners are open.
-func (j *joining) runNode(ctx context.Context, id *node.Identity, started func()) (err error) {
+// runNode runs the party's node until ctx ends, and takes its last step once its listeners are open.
+func (j *joining) runNode(ctx context.Context, id *node.Identity) (err error) {
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	if id.Self.Role != election.Mixer {
 		j.progress.Done = true
 	} else if !j.progress.Done && j.restored == nil {
@@ -76,7 +80,7 @@ func (j *joining) runNode(ctx context.Context, id *node.Identity, started func()
 			return err
 		}
 	}
-	j.progress.Options = j.Options
+	j.progress.Options = j.Options(id.Self.Role)
 	if err := j.progress.Save(); err != nil {
 		return err
 	}
@@ -87,8 +91,8 @@ func (j *joining) runNode(ctx context.Context, id *node.Identity, started func()
 	}
 	defer log.Close()
 	go node.TuneCollector(ctx)
-	started = sync.OnceFunc(started)
-	config := node.Config{Files: setup.Files, Front: j.Front, DataDir: DataFolder, PeerListen: j.PeerListen}
+	started := sync.OnceFunc(func() { beside.Go(func() { j.finishNode(ctx, id) }) })
+	config := node.Config{Files: setup.Files, Front: j.Front, Address: j.Address, DataDir: DataFolder, PeerListen: j.PeerListen}
 	err = config.Run(ctx, id.Self.Role, func(ctx context.Context, n *node.Node) error {
 		n.Log = slog.New(slog.NewJSONHandler(log, nil)).With("node", id.Self.String())
 		started()

@@ -1,0 +1,81 @@
+package main
+
+import (
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"hustings/internal/party/registrar/smtptest"
+)
+
+// A club stands behind a proxy, which can show a parked page in its place.
+type parkedClub struct {
+	*world
+	parked atomic.Bool
+	direct string
+	mail   *smtptest.Server
+}
+
+func startParkedClub(t *testing.T) *parkedClub {
+	t.Parallel()
+	c := &parkedClub{world: newWorld(t, "club"), mail: smtptest.Start(t, smtptest.Options{})}
+	c.parked.Store(true)
+	c.direct = net.JoinHostPort(c.hosts["club"], "18080")
+	onward := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: c.direct})
+	onward.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if c.parked.Load() {
+			_, _ = io.WriteString(w, "ok\n") // The client may have gone.
+		} else {
+			onward.ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(front.Close)
+	c.run("", "hustings init")
+	c.editElection("election.toml")
+	c.write("members.csv", memberList(3))
+	c.write("said", "")
+	c.start("", "hustings club election.toml members.csv --backup stick --from vote@club.test --smtp "+c.mail.URL+" --public "+front.URL+" --listen "+c.direct+" >said 2>&1 &")
+	c.await("a warning, or the mail", func() bool {
+		return strings.Contains(c.read("said"), "does not answer from this machine") || len(c.mail.Messages()) > 0
+	})
+	if len(c.mail.Messages()) > 0 {
+		t.Fatalf("codes went out for an address that does not answer:\n%s", c.read("said"))
+	}
+	return c
+}
+
+func (c *parkedClub) says(words string) {
+	c.Helper()
+	c.await(words, func() bool { return strings.Contains(c.read("said"), words) })
+}
+
+func TestAClubNeitherMailsNorClosesWhileItsAddressDoesNotAnswer(t *testing.T) {
+	c := startParkedClub(t)
+	c.parked.Store(false)
+	c.says("Codes mailed: 3")
+	c.await("the opening", func() bool { return c.get("http://"+c.direct+"/can-vote") != "" })
+
+	c.parked.Store(true)
+	c.says("warning: members cannot reach")
+	c.run("club", "hustings officer stop --keys keys/officer")
+	time.Sleep(4 * time.Second) // longer than both grace periods
+	c.contains(c.get("http://"+c.direct+"/status"), `"phase":"voting"`, `"held_for":"outage"`)
+	c.parked.Store(false)
+	c.says("Ctrl-C")
+}
+
+func TestAClubThatCannotReachItselfGoesOnAfterAVisitFromOutside(t *testing.T) {
+	c := startParkedClub(t)
+	c.contains(c.get("http://"+c.direct+"/reach"), "Members can reach")
+	c.says("Codes mailed: 3")
+	c.run("club", "hustings officer stop --keys keys/officer")
+	c.says("Ctrl-C")
+}

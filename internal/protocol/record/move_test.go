@@ -1,0 +1,83 @@
+package record_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/testkit/electiontest"
+)
+
+// moving is an election's first address book, and one in which an issuer has moved.
+func moving(t testing.TB) (p *electiontest.Poll, issuer election.Party, first, moved *record.Network) {
+	p, issuer = electiontest.New(t, electiontest.Config{}), election.Party{Role: election.Issuer, Index: 1}
+	first = &record.Network{Version: record.NetworkVersion, Nodes: map[election.Party]record.Address{}}
+	for _, role := range []election.Role{election.Board, election.Issuer, election.Intake} {
+		for i := range p.Cards(role) {
+			first.Nodes[election.Party{Role: role, Index: i}] = record.Address{Public: "https://old.example"}.Signed(role, p.Key(role, i).Signing())
+		}
+	}
+	moved, err := first.Move(p.Election, issuer, p.Key(election.Issuer, 1).Signing(), record.Address{Public: "https://new.example/"}, time.Unix(2000, 0))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return p, issuer, first, moved
+}
+
+func TestOnlyAPartysOwnLatestMoveIsFollowed(t *testing.T) {
+	p, issuer, first, moved := moving(t)
+	key := p.Key(election.Issuer, 1).Signing()
+	sent, err := record.ParseNetwork(moved.Moves().Bytes())
+	if now := first.Follow(p.Election, sent); err != nil || now.Nodes[issuer].Public != "https://new.example" || now.Verify(p.Election) != nil || first.Nodes[issuer].Moved != 0 {
+		t.Fatalf("after a move the book is %s (%v)", now.Bytes(), err)
+	}
+	if public := string(moved.Public().Bytes()); strings.Contains(public, "move") || !strings.Contains(public, `"version": 1`) {
+		t.Errorf("voters' pages of earlier releases get %s", public)
+	}
+	// The party's clock has been put back since.
+	back, err := moved.Move(p.Election, issuer, key, record.Address{Public: "https://old.example"}, time.Unix(1000, 0))
+	if err != nil || moved.Follow(p.Election, back).Nodes[issuer].Public != "https://old.example" || back.Follow(p.Election, moved) != back {
+		t.Errorf("a second move does not replace the first: %v", err)
+	}
+
+	other := electiontest.New(t, electiontest.Config{}).Election
+	other.Issuers = p.Issuers
+	if first.Follow(other, moved) != first {
+		t.Error("a move in one election counts in another")
+	}
+	for name, spoil := range map[string]func(*record.Address){
+		"another URL":             func(a *record.Address) { a.Public, a.Signature = "https://old.example", first.Nodes[issuer].Signature },
+		"a later number":          func(a *record.Address) { a.Moved++ },
+		"no signature on its URL": func(a *record.Address) { a.Signature = "" },
+		"capitals":                func(a *record.Address) { a.Signature = strings.ToUpper(a.Signature) },
+	} {
+		forged := moved.Moves()
+		a := forged.Nodes[issuer]
+		spoil(&a)
+		if forged.Nodes[issuer] = a; first.Follow(p.Election, forged) != first {
+			t.Errorf("a move with %s was followed", name)
+		}
+	}
+	for _, to := range []record.Address{
+		{Public: "http://new.example"}, {Public: "https://new.example/x?"}, {Public: "https://" + strings.Repeat("a", 400)}, {Public: "https://bücher.example"}, {Peer: "new.example:1"},
+	} {
+		if signed, err := first.Move(p.Election, issuer, key, to, time.Now()); err == nil || first.Follow(p.Election, signed) != first {
+			t.Errorf("a move to %.60v was accepted", to)
+		}
+	}
+}
+
+// FuzzMoves shows that no message makes a book that voters' devices would refuse.
+func FuzzMoves(f *testing.F) {
+	p, _, first, moved := moving(f)
+	f.Add(moved.Moves().Bytes())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if sent, err := record.ParseNetwork(data); err == nil {
+			if served, err := record.ParseNetwork(first.Follow(p.Election, sent).Public().Bytes()); err != nil || served.Verify(p.Election) != nil {
+				t.Fatalf("voters get a bad book after %s", data)
+			}
+		}
+	})
+}

@@ -1,0 +1,214 @@
+package node
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/partykey"
+	"hustings/internal/util/durable"
+	"hustings/internal/util/parallel"
+	"hustings/internal/util/wait"
+)
+
+// Every node swaps the moves that it knows with every replica, so a move spreads from
+// any one replica that the party which moved can reach.
+const (
+	movesPath, bookPath = "/moves", "/network"
+	swapEvery           = 2 * time.Second
+	swapTimeout         = 3 * time.Second
+)
+
+// addressBook is an Identity's address book as it changes.
+type addressBook struct {
+	// file, if set, is kept up to date.
+	file             string
+	changes, storing sync.Mutex
+	latest           atomic.Pointer[record.Network]
+	// superseded says that this party has since moved to another machine.
+	superseded         atomic.Bool
+	swapping, followed atomic.Bool
+	suspected          rate.Sometimes
+}
+
+// Addresses returns the address book, with every move that this party has heard of.
+func (id *Identity) Addresses() *record.Network {
+	if latest := id.book.latest.Load(); latest != nil {
+		return latest
+	}
+	return id.Network
+}
+
+func (id *Identity) storeBook() error {
+	id.book.storing.Lock()
+	defer id.book.storing.Unlock()
+	if id.book.file == "" {
+		return nil
+	}
+	return durable.WriteFile(id.book.file, id.Addresses().Bytes(), 0o644)
+}
+
+// hear takes in the good moves in a message. It fails only if it cannot store them.
+func (id *Identity) hear(moves *record.Network) error {
+	id.book.changes.Lock()
+	defer id.book.changes.Unlock()
+	before := id.Addresses()
+	after := before.Follow(id.Election, moves)
+	if after == before {
+		return nil
+	}
+	// If this machine stored its successor's addresses, it would take them for its own at its next start.
+	if own := before.Nodes[id.Self]; after.Nodes[id.Self] != own {
+		after.Nodes[id.Self] = own
+		id.book.superseded.Store(true)
+	}
+	id.book.latest.Store(after)
+	return id.storeBook()
+}
+
+// SwapMoves tells the replicas of the moves that this party knows, and learns of theirs.
+// It passes over a replica that does not answer.
+func (id *Identity) SwapMoves(ctx context.Context) error {
+	if id.book.swapping.Swap(true) {
+		return nil
+	}
+	defer id.book.swapping.Store(false)
+	known := id.Addresses().Moves().Bytes()
+	_, errs := parallel.Map(id.Peers(election.Board), func(replica chunk.Peer) (none struct{}, _ error) {
+		if theirs, err := askBook(ctx, replica, movesPath, known); err == nil {
+			return none, id.hear(theirs)
+		}
+		return none, nil
+	})
+	return errors.Join(errs...)
+}
+
+// suspectMove lets a command, which does not follow moves as a node does, find a party that did not answer.
+func (id *Identity) suspectMove() {
+	if id.book.file != "" && !id.book.followed.Load() {
+		id.book.suspected.Do(func() {
+			go id.SwapMoves(context.Background()) //nolint:errcheck // A book that cannot be stored is learnt again by the next command.
+		})
+	}
+}
+
+func askBook(ctx context.Context, replica chunk.Peer, path string, body []byte) (*record.Network, error) {
+	data, err := record.Call(ctx, replica.Client, replica.URL+path, body, record.MaxNetworkSize, swapTimeout)
+	if err != nil {
+		return nil, err
+	}
+	return record.ParseNetwork(data)
+}
+
+// followMoves keeps a node's address book up to date. It stops a node whose party has moved elsewhere.
+func (n *Node) followMoves(ctx context.Context) error {
+	n.book.followed.Store(true)
+	// A move of its own is stored only now, when the node's listeners have opened at the new addresses.
+	if n.Network.Nodes[n.Self].Moved > 0 {
+		if err := n.storeBook(); err != nil {
+			return err
+		}
+	}
+	for last := n.Addresses(); ; {
+		if err := n.SwapMoves(ctx); err != nil {
+			n.Log.Warn("cannot store the address book, and will learn of the moves again after a restart", "error", err)
+		}
+		if n.book.superseded.Load() {
+			return fmt.Errorf("%s has moved to another machine, and two nodes must never run with one key: stop this one for good", n.Self)
+		}
+		now := n.Addresses()
+		for p, address := range now.Nodes {
+			if address != last.Nodes[p] {
+				n.Log.Info("a party has moved", "party", p.String(), "public", address.Public, "peer", address.Peer)
+			}
+		}
+		if last = now; !wait.Sleep(ctx, swapEvery) {
+			return nil
+		}
+	}
+}
+
+func (n *Node) serveMoves(w http.ResponseWriter, r *http.Request) {
+	data, err := io.ReadAll(http.MaxBytesReader(w, r.Body, record.MaxNetworkSize))
+	var moves *record.Network
+	if err == nil {
+		moves, err = record.ParseNetwork(data)
+	}
+	if err != nil {
+		err = record.Problemf(election.Malformed, "%v", err)
+	} else if err = n.hear(moves); err == nil {
+		err = Reply(w, JSONType, n.Addresses().Moves().Bytes())
+	}
+	if err != nil {
+		n.Refuse(w, r, err)
+	}
+}
+
+func bookRequest(e *election.Election) []byte {
+	return []byte("hustings/v3/address-book\x00" + e.ID.String())
+}
+
+// serveBook gives the whole address book to a party that has only its key and a replica's public URL.
+func (n *Node) serveBook(w http.ResponseWriter, r *http.Request) {
+	var key election.PublicKey
+	proof := make([]byte, len(key)+ed25519.SignatureSize)
+	_, err := io.ReadFull(r.Body, proof)
+	copy(key[:], proof)
+	if _, known := n.partyOf(key); err != nil || !known || !ed25519.Verify(key[:], bookRequest(n.Election), proof[len(key):]) {
+		err = record.Problemf(election.Forged, "only a party of this election may have the peer addresses")
+	} else {
+		err = Reply(w, JSONType, n.Addresses().Bytes())
+	}
+	if err != nil {
+		n.Refuse(w, r, err)
+	}
+}
+
+// FetchAddresses returns the address book, for a party that has only its key and one replica's public URL.
+// Only a move signs a peer address, so that replica's word is checked against the others'.
+func FetchAddresses(ctx context.Context, e *election.Election, key *partykey.Key, url string) (*record.Network, error) {
+	signing := key.Card().SigningKey
+	proof := append(signing[:], ed25519.Sign(key.Signing(), bookRequest(e))...)
+	ask := func(replica chunk.Peer) (*record.Network, error) {
+		network, err := askBook(ctx, replica, bookPath, proof)
+		if err != nil {
+			return nil, err
+		}
+		return network, network.Verify(e)
+	}
+	book, err := ask(record.Servers(http.DefaultClient, url)[0])
+	if err != nil {
+		return nil, err
+	}
+	others, errs := parallel.Map(record.Servers(http.DefaultClient, book.URLs(e, election.Board)...), ask)
+	votes := map[election.Party]map[record.Address]int{}
+	for i, other := range others {
+		for p := range book.Nodes {
+			if votes[p] == nil {
+				votes[p] = map[record.Address]int{}
+			}
+			if errs[i] == nil {
+				if votes[p][other.Nodes[p]]++; votes[p][other.Nodes[p]] > votes[p][book.Nodes[p]] {
+					book.Nodes[p] = other.Nodes[p]
+				}
+			}
+		}
+	}
+	for i, other := range others {
+		if errs[i] == nil {
+			book = book.Follow(e, other)
+		}
+	}
+	return book, nil
+}
