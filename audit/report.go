@@ -89,12 +89,15 @@ type Report struct {
 	Rejected []*Finding `json:"rejected,omitempty"`
 	Seed     count.Seed `json:"seed,omitzero"`
 	Result   *Result    `json:"result"`
-	// Margins holds the ContestResult.Margin of each contest that has a loser.
-	Margins map[string]Votes `json:"margins,omitempty"`
+	// Margins holds the margin of each contest whose outcome ballots could have changed.
+	Margins map[string]*Margin `json:"margins,omitempty"`
 	// RollChanges holds, for each contest that they touch, the changes to its electorate.
 	RollChanges map[string]RollChange `json:"roll_changes,omitempty"`
 	// Changes lists everything that the officer changed, in order.
 	Changes []Change `json:"changes,omitempty"`
+	// Closing is when the poll really closed. The record holds no times, so Verify leaves it
+	// for the caller to fill in from the replicas' word.
+	Closing record.Closing `json:"closing,omitzero"`
 	// Contests holds the manifest's contests, with their texts as last corrected.
 	Contests []Contest `json:"-"`
 
@@ -119,12 +122,8 @@ func (r *Report) summarise(s election.Summary, c record.Checkpoint, status verif
 }
 
 func (r *Report) accept(c *verifier.Count) {
-	r.Seed, r.Result, r.poll, r.Margins = c.Seed, c.Result, c.Poll, map[string]Votes{}
-	for _, contest := range c.Result.Contests {
-		if margin, ok := contest.Margin(); ok {
-			r.Margins[contest.ID] = margin
-		}
-	}
+	r.Seed, r.Result, r.poll = c.Seed, c.Result, c.Poll
+	r.noteMargins()
 }
 
 func (r *Report) conclude(err error) {
@@ -204,8 +203,8 @@ func (r *Report) writeCount(out io.Writer, stages bool) {
 	for i, contest := range r.Contests {
 		fmt.Fprintf(out, "\n== %s\n", contest.Title)
 		_ = r.Result.Contests[i].WriteReport(out, contest.OptionNames(), stages) // out keeps the error.
-		if margin, ok := r.Margins[contest.ID]; ok {
-			fmt.Fprintf(out, "Margin in votes: %s.\n", margin.Short())
+		for _, sentence := range r.DescribeMargin(contest) {
+			fmt.Fprintln(out, sentence)
 		}
 		if change, ok := r.RollChanges[contest.ID]; ok {
 			fmt.Fprintf(out, "Changes to its electorate after the approval: %s.\n", change)

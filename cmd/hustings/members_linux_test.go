@@ -89,7 +89,7 @@ func TestMembersFromTheListToTheErasure(t *testing.T) {
 	awaitClub("Ctrl-C")
 
 	w.run("", "hustings export "+board+" record")
-	w.contains(w.read("record/index.html"), "Elected: Birch")
+	w.contains(w.read("record/index.html"), "Elected: Birch", "According to the replicas", "Margin: 1 ballot (1 from Societies, at 250 votes each)")
 	w.contains(w.run("", "hustings verify record"), "250  Birch")
 	w.contains(roll("erase"), "is erased")
 	if kept := w.run("club", "cat roll/*"); strings.Contains(kept, "example.org") {

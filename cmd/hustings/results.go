@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -11,6 +12,8 @@ import (
 	"hustings/audit"
 	"hustings/cmd/cli"
 	"hustings/internal/party/officer/results"
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
 )
 
@@ -42,6 +45,7 @@ func newResultsCommand() *cobra.Command {
 			if err != nil {
 				return cli.WithHint(err, "nothing was written; to wait for a running election, give a replica's URL with --follow")
 			}
+			report.Closing = askClosing(cmd, args[0])
 			if err := writeResults(cmd, out, report); err != nil || copyTo == "" {
 				return err
 			}
@@ -56,6 +60,18 @@ func newResultsCommand() *cobra.Command {
 	flags.BoolVar(&options.Follow, "follow", false, "stay with a live election at a URL until it has a result")
 	cli.InsecureFlag(cmd, &files.AllowInsecure)
 	return cmd
+}
+
+// askClosing returns when the poll really closed, if source is the URL of a replica that knows.
+func askClosing(cmd *cobra.Command, source string) record.Closing {
+	if !strings.Contains(source, "://") {
+		return record.Closing{}
+	}
+	closing, err := results.AskClosing(cmd.Context(), []chunk.Peer{{URL: strings.TrimRight(source, "/"), Client: http.DefaultClient}})
+	if err != nil {
+		warner(cmd)(fmt.Errorf("the time at which the poll closed is left out, since only a replica can give it: %w", err))
+	}
+	return closing
 }
 
 // writeResults prints a verified result, and writes its files into the folder dir.

@@ -214,6 +214,9 @@ func (c *club) declare(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if report.Closing, err = results.AskClosing(ctx, self.Peers(election.Board)); err != nil {
+		return err
+	}
 	if err := errors.Join(results.WriteIndex(folder, report), c.Declare(report)); err != nil {
 		return err
 	}

@@ -23,6 +23,7 @@ async function agree(folder: string, second: () => Promise<Report>, ...flags: st
   const [first, report] = await Promise.all([hustings("verify", "--json", folder, ...flags), second()]);
   assert.equal(first.status, report.verdict === "verified" ? 0 : 1, first.stderr);
   assert.deepEqual(essence(report), essence(JSON.parse(first.stdout) as Verdict));
+  assert.deepEqual(report.margins ?? {}, (JSON.parse(first.stdout) as Report).margins ?? {});
   return essence(report);
 }
 

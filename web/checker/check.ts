@@ -9,6 +9,7 @@ import { equalBytes, hex, join, split } from "../protocol/bytes.ts";
 import { readSpelling, spell, SpellingError } from "../protocol/code.ts";
 import { at, sum } from "../protocol/lists.ts";
 import { checkSigningKeys, loadElection, partyName, type Election } from "../protocol/manifest.ts";
+import { margins } from "../protocol/margin.ts";
 import { resultDigest, type Result } from "../protocol/result.ts";
 import { MixedBox, type Opened } from "./audit.ts";
 import { Batch } from "./batch.ts";
@@ -89,15 +90,14 @@ function summarize({ size, phase, poll }: Log): Report["log"] {
 }
 
 function countPapers({ election, roll, poll, wording }: Log, opened: readonly Opened[], seed: Uint8Array): Result {
-  const { shapes, manifest } = election;
+  const { shapes } = election;
   const boxes = election.boxes.map((box) => {
     const rows = split(at(opened, box.index).papers, 32 * box.layout.width);
     return { ...box, papers: rows.map((row) => box.layout.fromPlaintext(row)) };
   });
   const turnout = poll.turnout.map((each, index) => ({ members: at(roll.members, index), ...each }));
   const { changes } = wording;
-  const result = count({ shapes, boxes, turnout, withdrawn: shapes.map((_, index) => changes.withdrawn(index)), seed });
-  return manifest.version === 1 ? asVersion1(result) : result;
+  return count({ shapes, boxes, turnout, withdrawn: shapes.map((_, index) => changes.withdrawn(index)), seed });
 }
 
 async function run(record: RecordCopy, options: Options, report: Report): Promise<void> {
@@ -139,7 +139,8 @@ async function run(record: RecordCopy, options: Options, report: Report): Promis
   onProgress({ step: "count", done: 0, total: 1 });
   const lots = opened.map(({ lot }) => lot);
   const seed = lotSeed(election, lots);
-  const result = countPapers(log, opened, seed);
+  const counted = countPapers(log, opened, seed);
+  const result = election.manifest.version === 1 ? asVersion1(counted) : counted;
   if (!equalBytes(log.result.count, resultDigest(result))) {
     throw new Fault("A15", "board", "the signed result is not the count of the ballots");
   }
@@ -147,6 +148,7 @@ async function run(record: RecordCopy, options: Options, report: Report): Promis
   onProgress({ step: "count", done: 1, total: 1 });
   report.seed = hex(seed);
   report.result = result;
+  report.margins = margins(election, counted);
   report.verdict = "verified";
 }
 

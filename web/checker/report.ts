@@ -1,4 +1,5 @@
 import type { SuiteName } from "../protocol/suite.ts";
+import type { Margin } from "../protocol/margin.ts";
 import type { Result } from "../protocol/result.ts";
 import type { Phase } from "./log.ts";
 
@@ -48,4 +49,5 @@ export interface Report {
   /** The seed of the lots, and the count. Only a verified record has them. */
   seed?: string;
   result?: Result;
+  margins?: Readonly<Record<string, Margin>>;
 }

@@ -1,7 +1,16 @@
+import type { Margin } from "../protocol/margin.ts";
 import type { ContestResult } from "../protocol/result.ts";
 import type { Report } from "./report.ts";
 
-function describeContest(contest: ContestResult): string[] {
+function describeMargin({ ballots, classes, stage, by_unused_credentials: byUnused }: Margin): string[] {
+  const whose = Object.entries(classes ?? {}).map(([id, n]) => `${n} of ${id}`);
+  return [
+    `  margin in ballots: ${ballots}${classes ? ` (${whose.join(", ")})` : ""}${stage ? `, at stage ${stage}` : ""}`,
+    ...(byUnused ? ["  the unused credentials were enough to have changed that"] : []),
+  ];
+}
+
+function describeContest(contest: ContestResult, margin?: Margin): string[] {
   const { id, rule, valid, blank, quota, stages, winners, withdrawn, unfilled, motion } = contest;
   const heading = `${id} (${rule}): ${valid} valid, ${blank} blank`;
   const lots = stages.filter(({ lot }) => lot).map(({ stage }) => stage);
@@ -10,8 +19,10 @@ function describeContest(contest: ContestResult): string[] {
     rule === "motion" ? `  ${winners[0] === 1 ? "carried" : "not carried"}` : `  elected: ${winners.join(", ")}`,
     ...(motion ? [`  needed ${motion.votes_needed} votes for, and ${motion.members_needed} members to take part`] : []),
     ...(withdrawn ? [`  withdrawn: ${withdrawn.join(", ")}`] : []),
+    ...(withdrawn && rule === "scottish-stv" ? ["  papers that ranked only those are among the blank ones"] : []),
     ...(unfilled ? [`  seats unfilled: ${unfilled}`] : []),
     ...(lots.length > 0 ? [`  a lot was drawn at stage ${lots.join(", ")}`] : []),
+    ...(margin ? describeMargin(margin) : []),
   ];
 }
 
@@ -23,6 +34,7 @@ export function describe({
   rejected,
   seed,
   result,
+  margins = {},
   failure,
   error,
   verdict,
@@ -46,7 +58,10 @@ export function describe({
       "",
       `${result.ballots} ballots: ${result.blank} blank, ${result.spoiled} spoiled`,
     );
-    lines.push(...result.contests.flatMap(describeContest), "");
+    lines.push(
+      ...result.contests.flatMap((each) => describeContest(each, new Map(Object.entries(margins)).get(each.id))),
+      "",
+    );
   }
   const why = failure ? `check ${failure.check}, at fault ${failure.party}: ${failure.message}` : error;
   if (verdict === "wrong") lines.push(`FAILED ${why}`);

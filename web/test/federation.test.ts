@@ -327,7 +327,7 @@ test("the declaration gives the same count, fits a phone, and names the election
     /Dee withdrew.* Quota: 3\..* with 6 votes after weighting.* 1 added and 1 struck/,
     /Ann 1 0 excluded Ben 2 2 elected Cai Pryce 3 elected 3 .*Non-transferable 0 1/,
     /for want of candidates: 1 of 2/,
-    new RegExp(`Auditor Elected: ${auditor} .* lot`),
+    new RegExp(`Auditor Elected: ${auditor} \\(by lot\\)`),
     /Majority NOT met: 3 of 5 votes were for, and 4 were needed\. Quorum met: 4 of 26 members took part, and 4 were needed/,
     /from “Cai” to “Cai Pryce”.* from “That the federation merge on 1 June\.” to/,
     new RegExp(`Extended to ${longDay(4)}.* Extended to ${longDay(5)}.* Ended by hand`),

@@ -37,7 +37,7 @@ type BLT struct {
 func (b *BLT) Count(seed Seed) ContestResult {
 	contest := Contest{ID: b.Title, Rule: ScottishSTV, Seats: b.Seats, Candidates: len(b.Names)}
 	result := countSTV(contest, b.Papers, b.Withdrawn, nil, seed)
-	result.Blank = b.Blank
+	result.Blank = b.Blank + result.passedOver
 	return result
 }
 
@@ -206,19 +206,12 @@ func (p *bltParser) readRanking(fields []string) error {
 		case err != nil:
 			return fmt.Errorf("%.40q is not a candidate's number", field)
 		case candidate == 0:
-			return errors.New("the ballot goes on after a 0: put each ballot on a line of its own")
+			return errors.New(`the ballot goes on after a 0, which ends a ballot: write "-" for a skipped rank, and put each ballot on a line of its own`)
 		default:
 			p.ranking = append(p.ranking, candidate)
 		}
 	}
-	if err := p.contest.CheckMarks(p.ranking); err != nil {
-		return err
-	}
-	p.ranking = slices.DeleteFunc(p.ranking, func(candidate int) bool {
-		_, withdrawn := slices.BinarySearch(p.file.Withdrawn, candidate)
-		return withdrawn
-	})
-	return nil
+	return p.contest.CheckMarks(p.ranking)
 }
 
 func (p *bltParser) finish() (*BLT, error) {

@@ -48,30 +48,28 @@ func TestAMotionNeedsItsMajorityAndItsQuorum(t *testing.T) {
 		quorum                   Quorum
 		votesFor, against, aside int
 		majorityMet, quorumMet   bool
-		margin                   Votes
 	}{
-		{"", "", 5, 5, 0, false, true, 0},
-		{"", "", 6, 5, 80, true, true, 1},
-		{"1/2", "", 5, 5, 0, true, true, 0},
-		{"1/2", "", 0, 0, 3, false, true, 0},
-		{"2/3", "", 40, 20, 30, true, true, 0},
-		{"2/3", "", 39, 20, 0, false, true, 1},
-		{"2/3", "", 598, 402, 0, false, true, 206},
-		{"66.67%", "", 40, 20, 0, false, true, 1},
-		{"66.6%", "", 40, 20, 0, true, true, 0},
-		{"100%", "", 90, 1, 0, false, true, 1},
-		{"", "100", 60, 9, 30, true, false, 51},
-		{"", "100", 60, 9, 31, true, true, 51},
-		{"", "10%", 100, 0, 0, true, false, 100}, // A tenth of 1,001 is more than 100.
-		{"", "10%", 100, 0, 1, true, true, 100},
-		{"3/4", "1/7", 108, 36, 0, true, true, 0},
+		{"", "", 5, 5, 0, false, true},
+		{"", "", 6, 5, 80, true, true},
+		{"1/2", "", 5, 5, 0, true, true},
+		{"1/2", "", 0, 0, 3, false, true},
+		{"2/3", "", 40, 20, 30, true, true},
+		{"2/3", "", 39, 20, 0, false, true},
+		{"2/3", "", 598, 402, 0, false, true},
+		{"66.67%", "", 40, 20, 0, false, true},
+		{"66.6%", "", 40, 20, 0, true, true},
+		{"100%", "", 90, 1, 0, false, true},
+		{"", "100", 60, 9, 30, true, false},
+		{"", "100", 60, 9, 31, true, true},
+		{"", "10%", 100, 0, 0, true, false}, // A tenth of 1,001 is more than 100.
+		{"", "10%", 100, 0, 1, true, true},
+		{"3/4", "1/7", 108, 36, 0, true, true},
 	} {
 		q := Question{Contest: Contest{ID: "m", Rule: Motion}, Majority: c.majority, Quorum: c.quorum, Electorate: 1001}
 		r := countOf(q, pile{c.votesFor, 1, []int{For}}, pile{c.against, 1, []int{Against}}, pile{c.aside, 1, []int{Abstain}}, pile{500, 1, nil})
-		margin, _ := r.Margin()
 		carried := slices.Equal(r.Winners, []int{For})
-		if r.Motion.MajorityMet != c.majorityMet || r.Motion.QuorumMet != c.quorumMet || carried != (c.majorityMet && c.quorumMet) || margin != c.margin*OneVote {
-			t.Errorf("%+v: got %+v, winners %v, margin %v", c, r.Motion, r.Winners, margin)
+		if r.Motion.MajorityMet != c.majorityMet || r.Motion.QuorumMet != c.quorumMet || carried != (c.majorityMet && c.quorumMet) {
+			t.Errorf("%+v: got %+v, winners %v", c, r.Motion, r.Winners)
 		}
 	}
 }
@@ -151,8 +149,8 @@ func TestAWeightedPaperCountsAsThatManyPapers(t *testing.T) {
 			slices.ContainsFunc(plain.Winners, func(c int) bool { return slices.Contains(q.Withdrawn, c) }) {
 			t.Fatalf("got %+v", plain)
 		}
-		if margin, lost := plain.Margin(); lost != (standing > q.Seats) || margin < 0 {
-			t.Fatalf("margin %v, %v", margin, lost)
+		if margin := plain.Margin([]Voters{{Weight: 1, Turnout: Turnout{Members: MaxVotes}}}); (margin != nil) != (standing > q.Seats) || margin != nil && margin.Ballots < 1 {
+			t.Fatalf("margin %v", margin)
 		}
 	})
 }

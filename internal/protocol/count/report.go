@@ -34,17 +34,26 @@ func (r *ContestResult) Outcome(names []string) string {
 		return "The motion is carried."
 	case r.Rule == Motion && r.Motion != nil && !r.Motion.QuorumMet:
 		return "The motion is not carried: it lacks its quorum."
+	case r.Rule == Motion && r.Motion != nil && r.Motion.Majority != "":
+		return fmt.Sprintf("The motion is not carried: it lacks its majority of %s.", r.Motion.Majority)
 	case r.Rule == Motion:
 		return "The motion is not carried."
 	case len(r.Winners) == 0:
 		return "Nobody is elected."
 	}
-	return "Elected: " + ListNames(r.Winners, names)
+	marked := slices.Clone(names)
+	for _, c := range r.Winners {
+		// A lot for the order of two surpluses takes nobody's seat.
+		if slices.ContainsFunc(r.Stages, func(s Stage) bool { return s.Surplus == 0 && slices.Contains(s.Lot, c) }) {
+			marked[c-1] += " (by lot)"
+		}
+	}
+	return "Elected: " + ListNames(r.Winners, marked)
 }
 
 // Notes gives, a sentence each, what else a declaration must say: a motion's rule and
-// whether each part was met, who withdrew, how many seats stay unfilled, and that a
-// lot alone chose the winners.
+// whether each part was met, who withdrew, how many seats stay unfilled, and where a
+// lot was drawn.
 func (r *ContestResult) Notes(names []string) (notes []string) {
 	if m := r.Motion; m != nil {
 		met := map[bool]string{true: "met", false: "NOT met"}
@@ -58,11 +67,21 @@ func (r *ContestResult) Notes(names []string) (notes []string) {
 	for _, c := range r.Withdrawn {
 		notes = append(notes, oneLine(names[c-1])+" withdrew.")
 	}
+	if r.passedOver > 0 {
+		notes = append(notes, fmt.Sprintf("Papers that ranked only withdrawn candidates, and are counted as blank: %d.", r.passedOver))
+	}
+	if r.Rule == Approval && len(r.Withdrawn) > 0 {
+		notes = append(notes, "A mark for a withdrawn candidate counts for nobody, but its paper is counted as valid.")
+	}
 	if r.Unfilled > 0 {
 		notes = append(notes, fmt.Sprintf("Seats left unfilled, for want of candidates: %d of %d.", r.Unfilled, r.Seats))
 	}
-	if r.Valid == 0 && slices.ContainsFunc(r.Stages, func(s Stage) bool { return len(s.Lot) > 0 }) {
-		notes = append(notes, "No candidate had any vote, so the lot alone decided this count.")
+	for _, s := range r.Stages {
+		if len(s.Lot) > 0 && r.Valid == 0 {
+			return append(notes, "No candidate had any vote, so the lot alone decided this count.")
+		} else if len(s.Lot) > 0 && r.Rule == ScottishSTV {
+			notes = append(notes, fmt.Sprintf("At stage %d, a lot broke the tie between %s.", s.Stage, ListNames(s.Lot, names)))
+		}
 	}
 	return notes
 }

@@ -74,6 +74,8 @@ type ContestResult struct {
 
 	// protected lists those who keep their seats in the recount for a vacancy.
 	protected []int
+	// passedOver counts the blank papers that rank only withdrawn candidates.
+	passedOver int
 }
 
 // MotionResult gives a motion's rule, and whether each part of it was met.
@@ -97,54 +99,6 @@ func newContestResult(c Contest, withdrawn []int, seed Seed) ContestResult {
 func (r *ContestResult) elect(candidates []int) {
 	r.Winners, r.Unfilled = append(r.Winners, candidates...), r.Unfilled-len(candidates)
 	slices.Sort(r.Winners)
-}
-
-// Margin is the lowest winner's lead over the highest loser, at the last stage
-// at which a loser was still in the count. It reports false if nobody lost. In
-// STV it shows how close the last seat was: fewer ballots might change the
-// result through an earlier stage. A motion's margin leaves its quorum aside.
-func (r *ContestResult) Margin() (Votes, bool) {
-	totals := r.Stages[len(r.Stages)-1].Votes
-	if r.Rule == Motion {
-		return r.motionMargin(int(totals[For-1]/OneVote), int(totals[Against-1]/OneVote)), true
-	}
-	continuing := len(totals) - len(r.Winners) - len(r.Withdrawn)
-	if continuing == 0 {
-		return 0, false
-	}
-	for _, stage := range r.Stages {
-		if stage.Excluded != 0 {
-			continuing--
-		}
-	}
-	if continuing == 0 {
-		totals = r.Stages[len(r.Stages)-2].Votes
-	}
-	var winners, losers Totals
-	for i, v := range totals {
-		if slices.Contains(r.Winners, i+1) {
-			winners = append(winners, v)
-		} else {
-			losers = append(losers, v)
-		}
-	}
-	return slices.Min(winners) - slices.Max(losers), true
-}
-
-// motionMargin is the number of extra votes that the losing side would have needed to
-// bring the motion to the boundary between being carried and being lost.
-func (r *ContestResult) motionMargin(votesFor, against int) Votes {
-	n, d := 1, 2
-	if r.Motion != nil && r.Motion.Majority != "" {
-		n, d = r.Motion.Majority.fraction()
-	}
-	margin := against // No number of votes for it makes a motion unanimous.
-	if ahead := votesFor*(d-n) - against*n; ahead >= 0 {
-		margin = ahead / n
-	} else if n < d {
-		margin = (-ahead + d - n - 1) / (d - n)
-	}
-	return Votes(min(margin, MaxVotes)) * OneVote
 }
 
 // Stage is the first preferences, one surplus or one exclusion.

@@ -57,6 +57,7 @@ func countSTV(c Contest, papers *Papers, withdrawn, protected []int, seed Seed) 
 	}
 	s.result.protected = protected
 	s.result.Valid = papers.ranking(s.continuing)
+	s.result.passedOver = papers.Len() - s.result.Valid
 	s.firstPreferences(papers)
 	for _, v := range s.votes {
 		s.result.ValidVotes += int(v / OneVote)

@@ -98,20 +98,19 @@ func TestAReportSaysWhenNobodyVoted(t *testing.T) {
 	}
 }
 
-func TestMargin(t *testing.T) {
-	for ballots, want := range map[string]string{
-		"3 1\n9 1 0\n4 2 0\n1 3 0\n":   "5.00000", // elected at once
-		"3 1\n5 1 0\n4 2 0\n3 3 2 0\n": "2.00000", // elected on a transfer
-		"3 1\n5 1 0\n4 2 0\n3 3 0\n":   "1.00000", // elected by the last exclusion
-		"3 3\n5 1 0\n":                 "none",
-	} {
-		result, got := mustReadBLT(t, ballots+"0\nA\nB\nC\n").Count(Seed{}), "none"
-		if margin, ok := result.Margin(); ok {
-			got = margin.String()
+func TestAReportOwnsUpToLotsAndToPapersForTheWithdrawn(t *testing.T) {
+	var report strings.Builder
+	file := mustReadBLT(t, "3 1\n-3\n2 1 0\n2 2 0\n5 3 0\n1 0\n0\nA\nB\nC\n")
+	if result := file.Count(Seed{}); result.WriteReport(&report, file.Names, false) != nil {
+		t.Fatal("no report")
+	}
+	for _, want := range []string{"4 valid, 6 blank", "ranked only withdrawn candidates, and are counted as blank: 5.", "At stage 2, a lot broke the tie between A; B.", " (by lot)\n"} {
+		if !strings.Contains(report.String(), want) {
+			t.Errorf("%q is not in\n%s", want, &report)
 		}
-		if got != want {
-			t.Errorf("%q: margin %s, want %s", ballots, got, want)
-		}
+	}
+	if _, err := ReadBLT(strings.NewReader("2 1\n1 0 2 0\n0\nA\nB\n")); err == nil || !strings.Contains(err.Error(), `write "-" for a skipped rank`) {
+		t.Errorf("for a rank of 0: %v", err)
 	}
 }
 

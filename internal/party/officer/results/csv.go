@@ -50,10 +50,12 @@ func (s *summary) writeTurnout(w io.Writer) error {
 		if c.Rule == count.ScottishSTV {
 			number(c.ID, "quota", c.Result.Quota)
 		}
-		out.Row(sheet.Text(c.ID), "margin", c.Margin)
+		if margin := s.Margins[c.ID]; margin != nil {
+			number(c.ID, "margin_in_ballots", margin.Ballots)
+		}
 		number(c.ID, "members_added", c.RollChange.Added)
 		number(c.ID, "members_struck", c.RollChange.Struck)
-		for _, note := range c.Notes() {
+		for _, note := range append(c.Notes(), c.Margin...) {
 			out.Row(sheet.Text(c.ID), "note", sheet.Text(note))
 		}
 		out.Row(sheet.Text(c.ID), "outcome", c.Outcome())

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"strconv"
+	"strings"
 
 	"hustings/audit"
 	"hustings/internal/party/officer"
@@ -23,7 +24,7 @@ var reportSource string
 var report = template.Must(template.New("report").Funcs(template.FuncMap{
 	"votes":   func(v count.Votes) string { return grouped(v.Short()) },
 	"n":       func(n int) string { return grouped(strconv.Itoa(n)) },
-	"group":   grouped,
+	"css":     cssString,
 	"forgery": func() string { return audit.ForgeryCaveat },
 	"share":   func(part, whole int) string { return fmt.Sprintf("%.1f%%", 100*float64(part)/float64(max(whole, 1))) },
 	"pages": func(stages []count.Stage) [][]count.Stage {
@@ -37,6 +38,19 @@ var report = template.Must(template.New("report").Funcs(template.FuncMap{
 }).Parse(reportSource))
 
 func (s *summary) writeHTML(w io.Writer) error { return report.Execute(w, s) }
+
+// cssString quotes the start of a text for a page's margin. Package template would take a quoted text for a URL.
+func cssString(text string) template.CSS {
+	const most = 110
+	if letters := []rune(text); len(letters) > most {
+		text = string(letters[:most]) + "…"
+	}
+	var escaped strings.Builder
+	for _, r := range text {
+		fmt.Fprintf(&escaped, `\%06x`, r)
+	}
+	return template.CSS(`"` + escaped.String() + `"`)
+}
 
 // grouped puts commas between the thousands of a decimal number.
 func grouped(number string) string {

@@ -43,3 +43,36 @@ func TestTheIndexGivesTheResultAndLeavesTheRecordValid(t *testing.T) {
 		}
 	}
 }
+
+// verified holds an election, and returns the checker's report.
+func verified(t *testing.T, edit func(*election.Manifest), ballots ...count.Marks) *audit.Report {
+	p := electiontest.New(t, electiontest.Config{Mixers: 2, Edit: edit})
+	p.Open()
+	p.Vote(ballots...)
+	p.Close()
+	p.Finish()
+	record := t.TempDir()
+	if err := p.Files().Save(record); err != nil {
+		t.Fatal(err)
+	}
+	report, err := audit.Verify(t.Context(), record, audit.Options{AllowInsecure: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return report
+}
+
+func TestTheIndexExplainsAMotionThatLedAndLost(t *testing.T) {
+	votesFor := count.Marks{{1}, {1}, {count.For}}
+	report := verified(t, func(m *election.Manifest) { m.Contests[2].Majority = "3/4" }, votesFor, votesFor, count.Marks{{2}, {2}, {count.Against}})
+	dir := t.TempDir()
+	if err := WriteIndex(dir, report); err != nil {
+		t.Fatal(err)
+	}
+	page, err := os.ReadFile(filepath.Join(dir, "index.html"))
+	for _, want := range []string{"it lacks its majority of 3/4", "2 of 3 votes were for, and 3 were needed", "Margin: 1 ballot", "Reconciliation", "First preferences"} {
+		if !strings.Contains(string(page), want) {
+			t.Errorf("the index lacks %q: %v", want, err)
+		}
+	}
+}

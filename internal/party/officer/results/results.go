@@ -13,6 +13,7 @@ import (
 	"hustings/audit"
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 	"hustings/internal/util/durable"
 )
 
@@ -24,12 +25,24 @@ const (
 	JSONFile    = "results.json"
 )
 
-const jsonVersion = 2
+const jsonVersion = 3
+
+var errUnverified = errors.New("the record is not verified, so it has no result")
+
+// WriteIndex puts into a record's folder a page that says all that the declaration does, and how to check it.
+func WriteIndex(dir string, r *audit.Report) error {
+	if !r.OK {
+		return errUnverified
+	}
+	s := summarise(r)
+	s.Index = true
+	return durable.WriteStream(filepath.Join(dir, record.IndexFile), 0o644, s.writeHTML)
+}
 
 // Write puts the files into the folder dir, and returns their paths.
 func Write(dir string, r *audit.Report) (paths []string, err error) {
 	if !r.OK {
-		return nil, errors.New("the record is not verified, so it has no result")
+		return nil, errUnverified
 	}
 	if err := durable.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
@@ -58,6 +71,8 @@ type summary struct {
 	Contests []contest
 	// Classes is empty if the manifest lists none.
 	Classes []class
+	// Index makes the page that of an exported record, and not the declaration.
+	Index bool
 }
 
 // line is a number in the reconciliation. It is a part of the nearest line above
@@ -81,8 +96,8 @@ type contest struct {
 	Names []string
 	// Electorate names the classes that could vote, unless all could.
 	Electorate []string
-	// Margin is empty if nobody lost.
-	Margin string
+	// Margin says how close it was.
+	Margin []string
 	// RollChange counts the changes to its electorate.
 	RollChange audit.RollChange
 	// Corrections lists the officer's corrections to the contest's texts.
@@ -99,10 +114,7 @@ func summarise(r *audit.Report) *summary {
 	for i, listed := range r.Contests {
 		c := contest{
 			Contest: listed, Result: &r.Result.Contests[i], Names: listed.OptionNames(),
-			RollChange: r.RollChanges[listed.ID], BLT: fmt.Sprintf("contest-%d.blt", i+1),
-		}
-		if margin, ok := r.Margins[c.ID]; ok {
-			c.Margin = margin.Short()
+			RollChange: r.RollChanges[listed.ID], BLT: fmt.Sprintf("contest-%d.blt", i+1), Margin: r.DescribeMargin(listed),
 		}
 		for _, class := range s.Classes {
 			if slices.Contains(c.Classes, class.ID) {

@@ -1,0 +1,182 @@
+package count
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Voters is one class of a contest's electorate.
+type Voters struct {
+	// Class is the class's id.
+	Class  string
+	Weight int
+	Turnout
+}
+
+// Margin says how close a contest was. It is worked out from the result alone, so it
+// takes each ballot to be the heaviest, and on the side, that would do the most.
+type Margin struct {
+	// Ballots is the fewest that could have changed the outcome, had they been marked
+	// differently, added or left out.
+	Ballots int `json:"ballots"`
+	// Classes says how many of those are of each class. It is empty if any would do.
+	Classes map[string]int `json:"classes,omitempty"`
+	// Stage is the closest stage of an STV count. That many ballots could have changed
+	// that stage, which need not change who wins.
+	Stage int `json:"stage,omitempty"`
+	// ByUnused says that ballots cast with the unused credentials would have been enough.
+	ByUnused bool `json:"by_unused_credentials"`
+}
+
+// A gap is what the losing side lacks. Each vote that changes sides takes changed from
+// it, and each new vote takes added.
+type gap struct{ size, changed, added int }
+
+// Margin returns nil if no ballots could have changed the outcome, as when nobody lost.
+func (r *ContestResult) Margin(electorate []Voters) *Margin {
+	g, stage, contested := r.closest()
+	if !contested {
+		return nil
+	}
+	var all, unused []supply
+	idle := 0
+	for _, v := range electorate {
+		all = append(all, supply{v.Class, v.Ballots, v.Weight * g.changed}, supply{v.Class, v.Members - v.Ballots, v.Weight * g.added})
+		unused, idle = append(unused, supply{v.Class, v.Claims - v.Ballots, v.Weight * g.added}), idle+v.Claims-v.Ballots
+	}
+	m := &Margin{Stage: stage}
+	_, _, m.ByUnused = fill(g.size, unused)
+	var possible bool
+	m.Ballots, m.Classes, possible = fill(g.size, all)
+	if q := r.Motion; q != nil && q.MembersNeeded > 0 {
+		// A quorum counts members, whatever their weight.
+		short := q.MembersNeeded - r.Valid
+		if r.Winners[0] == For && 1-short <= m.Ballots {
+			m.Ballots, m.Classes = 1-short, nil
+		} else if short >= m.Ballots {
+			m.Ballots, m.Classes = short, nil
+		}
+		m.ByUnused, possible = m.ByUnused && short <= idle, possible && q.MembersNeeded <= r.Electorate
+	}
+	if !possible {
+		return nil
+	}
+	if !slices.ContainsFunc(electorate, func(v Voters) bool { return v.Weight != electorate[0].Weight }) {
+		m.Classes = nil
+	}
+	return m
+}
+
+// supply is some members of a class, each of whom could take the same from a gap.
+type supply struct {
+	class         string
+	members, each int
+}
+
+// fill takes the members who do the most first, until they have made up size.
+func fill(size int, from []supply) (ballots int, classes map[string]int, filled bool) {
+	slices.SortStableFunc(from, func(a, b supply) int { return cmp.Compare(b.each, a.each) })
+	classes = map[string]int{}
+	for _, s := range from {
+		if size > 0 && s.members > 0 && s.each > 0 {
+			n := min(s.members, (size+s.each-1)/s.each)
+			ballots, classes[s.class], size = ballots+n, classes[s.class]+n, size-n*s.each
+		}
+	}
+	return ballots, classes, size <= 0
+}
+
+// closest returns the smallest gap in the count, and for STV its stage.
+func (r *ContestResult) closest() (g gap, stage int, contested bool) {
+	if r.Rule == Motion {
+		return r.motionGap(), 0, true
+	}
+	var least Votes
+	note := func(lead Votes, at int) {
+		if !contested || lead <= least {
+			least, stage, contested = lead, at, true
+		}
+	}
+	continuing := map[int]bool{}
+	for option := range r.Stages[0].Votes {
+		continuing[option+1] = !slices.Contains(r.Withdrawn, option+1)
+	}
+	vacancies := r.Seats
+	for i, s := range r.Stages {
+		if s.Excluded != 0 {
+			note(exclusionLead(r.Stages[i-1].Votes.of(continuing), vacancies), s.Stage)
+			continuing[s.Excluded] = false
+		}
+		for _, c := range s.Elected {
+			continuing[c], vacancies = false, vacancies-1
+		}
+	}
+	last := r.Stages[len(r.Stages)-1]
+	if losers := last.Votes.of(continuing); len(losers) > 0 {
+		note(r.lastLead(last, losers), last.Stage)
+	}
+	if r.Rule != ScottishSTV {
+		stage = 0
+	}
+	// To draw level is enough, since the tie might then go the other way.
+	return gap{max(1, int((least+OneVote-1)/OneVote)), 2, 1}, stage, contested
+}
+
+// of returns some candidates' totals, in rising order.
+func (t Totals) of(candidates map[int]bool) (totals []Votes) {
+	for i, v := range t {
+		if candidates[i+1] {
+			totals = append(totals, v)
+		}
+	}
+	slices.Sort(totals)
+	return totals
+}
+
+// exclusionLead is how far the lowest of some rising totals was from staying in the count.
+// It makes no odds which goes first of several who together trail the next candidate.
+func exclusionLead(totals []Votes, vacancies int) (lead Votes) {
+	var behind Votes
+	for k := range len(totals) - vacancies {
+		behind += totals[k]
+		lead = max(lead, totals[k+1]-behind)
+	}
+	return lead
+}
+
+// lastLead is how far the last winner was ahead of the losers who were still in the count.
+// In STV, one of them might yet have had all their votes, and every other surplus.
+func (r *ContestResult) lastLead(last Stage, losers []Votes) Votes {
+	lowest := slices.MinFunc(last.Elected, func(a, b int) int { return cmp.Compare(last.Votes[a-1], last.Votes[b-1]) })
+	if r.Rule != ScottishSTV {
+		return last.Votes[lowest-1] - slices.Max(losers)
+	}
+	lead := last.Votes[lowest-1]
+	for _, v := range losers {
+		lead -= v
+	}
+	for _, c := range r.Winners {
+		if c != lowest {
+			lead -= max(0, last.Votes[c-1]-Votes(r.Quota)*OneVote)
+		}
+	}
+	return lead
+}
+
+// motionGap is in units of one vote over the majority's denominator.
+func (r *ContestResult) motionGap() gap {
+	votesFor, against := int(r.Stages[0].Votes[For-1]/OneVote), int(r.Stages[0].Votes[Against-1]/OneVote)
+	n, d, tie := 1, 2, 1
+	if r.Motion.Majority != "" {
+		n, d = r.Motion.Majority.fraction()
+		tie = 0
+	}
+	switch spare := votesFor*(d-n) - against*n - tie; {
+	case r.Winners[0] == For:
+		return gap{spare + 1, d, n}
+	case votesFor+against == 0:
+		return gap{1, 1, 1}
+	default:
+		return gap{-spare, d, d - n}
+	}
+}
