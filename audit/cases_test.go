@@ -27,6 +27,11 @@ type recordCase struct {
 	// check and party say how the record fails, and are empty if it is good.
 	check, party string
 	rejected     []string
+	// exact says that rejected is for the newest version as it stands.
+	exact bool
+	// If links is set, checking every link passes so many, and rejects these entries as well.
+	links               int
+	rejectedByEveryLink []string
 }
 
 type (
@@ -38,7 +43,7 @@ type (
 // version 1, and in version 2 already S15, which comes first.
 func (c recordCase) rejectedIn(version int) (rejected []string) {
 	for _, finding := range c.rejected {
-		if version > 1 {
+		if version > 1 && !c.exact {
 			finding = strings.Replace(finding, "S14", "S15", 1)
 		}
 		rejected = append(rejected, finding)

@@ -93,6 +93,11 @@ func (f *folder) checkFiles(ctx context.Context, size int64, notices []election.
 	if err != nil {
 		return err
 	}
+	middle, err := f.middleChunks(ctx, notices)
+	if err != nil {
+		return err
+	}
+	hashes = append(hashes, middle...)
 	err = parallel.Ranges(len(hashes), 1, func(i, _ int) (err error) {
 		if _, done := f.read.Load(hashes[i]); !done {
 			_, err = f.readChunk(ctx, hashes[i])
@@ -134,7 +139,7 @@ func (e *chunkError) Unwrap() error { return e.err }
 // the indexes in src show that.
 func (e *chunkError) finding(ctx context.Context, state *election.State, src chunk.Source) *Finding {
 	for _, n := range state.Notices(0) {
-		for _, b := range election.Blobs(n.Entry) {
+		for _, b := range append(election.Blobs(n.Entry), election.MiddleLists([]election.Notice{n})...) {
 			if r, err := chunk.Open(ctx, src, b); b.Index == e.hash || err == nil && slices.Contains(r.Hashes, e.hash) {
 				author, _ := state.Election().Author(n.Entry)
 				return verifier.Failf(verifier.CheckChunk, verifier.ThePublisher, "in the %s data of %s, %v", n.Entry.Kind(), author, e.err).At(n.Index)

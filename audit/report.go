@@ -85,7 +85,9 @@ type Report struct {
 
 	// Chain holds the verified shuffles of each box in turn.
 	Chain []Link `json:"chain,omitempty"`
-	// Rejected names each wrong shuffle or decryption. None is part of the result.
+	// LinksChecked is set under Options.EveryLink, to the number of those that have passed alone.
+	LinksChecked *int `json:"links_checked,omitempty"`
+	// Rejected names each wrong shuffle or decryption. The result does not rest on what is wrong.
 	Rejected []*Finding `json:"rejected,omitempty"`
 	Seed     count.Seed `json:"seed,omitzero"`
 	Result   *Result    `json:"result"`
@@ -162,6 +164,7 @@ func (r *Report) WriteText(w io.Writer, stages bool) error {
 	if r.OK {
 		r.writeCount(out, stages)
 	}
+	r.writeLinks(out)
 	for _, f := range r.Rejected {
 		fmt.Fprintf(out, "\nSet aside: %v\n", f)
 	}

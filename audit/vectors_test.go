@@ -32,12 +32,15 @@ type vectors struct {
 }
 
 type vectorCase struct {
-	Name     string           `json:"name"`
-	Check    string           `json:"check,omitempty"`
-	Party    string           `json:"party,omitempty"`
-	Rejected []string         `json:"rejected,omitempty"`
-	Remove   []string         `json:"remove,omitempty"`
-	Write    map[string]patch `json:"write,omitempty"`
+	Name     string   `json:"name"`
+	Check    string   `json:"check,omitempty"`
+	Party    string   `json:"party,omitempty"`
+	Rejected []string `json:"rejected,omitempty"`
+	// The outcome of checking every link, if the case gives one.
+	LinksChecked        *int             `json:"links_checked,omitempty"`
+	RejectedByEveryLink []string         `json:"rejected_by_every_link,omitempty"`
+	Remove              []string         `json:"remove,omitempty"`
+	Write               map[string]patch `json:"write,omitempty"`
 }
 
 type patch struct {
@@ -83,6 +86,9 @@ func makeVectors(t *testing.T, base *poll, good func(*poll) files, cases []recor
 	v := vectors{Election: base.ID, Seed: base.Seed(), Result: base.Expected(), Files: good(base.Branch(t))}
 	for _, c := range cases {
 		made := vectorCase{Name: c.name, Check: c.check, Party: c.party, Rejected: c.rejectedIn(base.Version), Write: map[string]patch{}}
+		if c.links > 0 {
+			made.LinksChecked, made.RejectedByEveryLink = &c.links, append(slices.Clone(c.rejected), c.rejectedByEveryLink...)
+		}
 		f := c.build(base.Branch(t))
 		for name, data := range f {
 			if good, ok := v.Files[name]; !ok || !bytes.Equal(good, data) {
@@ -144,6 +150,9 @@ func checkVectors(t *testing.T, name string, afresh func() vectors) {
 			}
 			if got := rejections(r.Rejected); !slices.Equal(got, c.Rejected) {
 				t.Errorf("rejected %q, want %q", got, c.Rejected)
+			}
+			if c.LinksChecked != nil {
+				wantLinks(t, verifyAt(t, save(t, c.apply(v.Files)), audit.Options{EveryLink: true}), *c.LinksChecked, c.RejectedByEveryLink)
 			}
 		})
 	}

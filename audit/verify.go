@@ -25,6 +25,8 @@ type Options struct {
 	Election string
 	// Follow stays with the election at a URL until it has a result.
 	Follow bool
+	// EveryLink also checks each partner's proof alone, against the list between the two partners.
+	EveryLink bool
 	// Mirrors are further URLs of the same record, for whatever the first does not supply.
 	Mirrors []string
 	// AllowInsecure accepts the test-small suite.
@@ -57,6 +59,8 @@ type recordCopy interface {
 	// manifest returns a manifest that passes check.
 	manifest(ctx context.Context, check func([]byte) error) ([]byte, error)
 	open(context.Context, *election.Election) (*record.Log, chunk.Source)
+	// obtain returns nil if the whole of a list can be read.
+	obtain(context.Context, election.Blob) error
 }
 
 // checker is one run of Verify.
@@ -212,7 +216,10 @@ func (c *checker) checkRecord(ctx context.Context, state *election.State) error 
 		if err := c.readLog(working, r, state, online && c.Follow); err != nil {
 			return err
 		}
-		_, err := mix.Wait(working, func(s verifier.Status) bool { return s.Settled })
+		status, err := mix.Wait(working, func(s verifier.Status) bool { return s.Settled })
+		if err == nil && c.EveryLink {
+			err = c.checkEveryLink(working, mix, status)
+		}
 		return err
 	})
 	err := g.Wait()
@@ -220,6 +227,9 @@ func (c *checker) checkRecord(ctx context.Context, state *election.State) error 
 	c.report.summarise(state.Summary(), r.Checkpoint, status)
 	if err != nil {
 		return err
+	}
+	if c.EveryLink {
+		c.report.countLinks()
 	}
 	if err := checkExcess(state); err != nil {
 		return err

@@ -35,7 +35,7 @@ func newVerifyCommand() *cobra.Command {
 			"the count with the signed result. Give --election, or the record may be of another election.\n" +
 			"What one URL does not supply is asked of the others, and of the replicas that they name.\n\n" +
 			"Lists are kept in the temporary folder (TMPDIR): 64 bytes a ballot for a folder, and about\n" +
-			"800 for a URL with seven mixers, or more for wide ballots.",
+			"550 for a URL with seven mixers, or more for wide ballots.",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			// Removing gigabytes of lists takes a while, so it waits until the result is out.
@@ -59,6 +59,7 @@ func newVerifyCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.BoolVar(&options.Follow, "follow", false, "stay with a live election at a URL until it has a result")
+	flags.BoolVar(&options.EveryLink, "every-link", false, "also check each mixer's proof alone, against its own two lists")
 	flags.StringVar(&options.Election, "election", "", "the `identity` or fingerprint that the election must have")
 	flags.Func("seen", "a receipt or checkpoint `file` that the record must agree with", readInto(&options.Seen))
 	flags.Func("fork", "check this `file`'s proof that the board signed two conflicting logs", readInto(&options.Fork))

@@ -29,13 +29,30 @@ async function agree(folder: string, second: () => Promise<Report>, ...flags: st
 
 const agreeOn = (folder: string) => agree(folder, () => checkRecord([folderSource(folder)]));
 
-for (const file of ["checker", "custodians", "v2/checker", "v2/custodians", "v2/boxes", "v2/wide"]) {
+for (const file of [
+  "checker",
+  "custodians",
+  "v2/checker",
+  "v2/custodians",
+  "v2/boxes",
+  "v2/wide",
+  "v3/checker",
+  "v3/custodians",
+]) {
   const { cases, seed, result } = recordVectors(file);
-  for (const { name, files, check, party, rejected = [] } of cases) {
+  for (const { name, files, check, party, rejected = [], links_checked, rejected_by_every_link = [] } of cases) {
     test(`${file}.json: ${name}`, async (t) => {
       const { verdict, ...found } = await agreeOn(writeFolder(t, files));
       assert.equal(verdict === "verified", !check);
       assert.deepEqual(found, { check, party, rejected, ...(!check && { seed, result }) });
+      if (links_checked === undefined) return;
+      const folder = writeFolder(t, files);
+      const report = await checkRecord([folderSource(folder)], { everyLink: true });
+      const second = await agree(folder, () => Promise.resolve(report), "--every-link");
+      assert.deepEqual(
+        [second.verdict, report.links_checked, second.rejected],
+        ["verified", links_checked, rejected_by_every_link],
+      );
     });
   }
 }

@@ -1,109 +1,94 @@
-/** Checks the mix of a closed log, box by box, from the ballots to their plaintexts (A9 to A13). */
-import { equalBytes } from "../protocol/bytes.ts";
-import type { Box } from "../protocol/classes.ts";
-import type { Entry } from "../protocol/entry.ts";
-import { Failure, required } from "../protocol/failure.ts";
-import { at } from "../protocol/lists.ts";
+/** Checks the mix of one box, from the ballots to their plaintexts (A9 to A13). */
+import { hex } from "../protocol/bytes.ts";
+import type { BlobName, Logged } from "../protocol/entry.ts";
 import { partyName } from "../protocol/manifest.ts";
-import { Chain } from "./chain.ts";
-import { plaintexts, rowOf, type Decrypter } from "./decryption.ts";
-import type { HolderRole } from "./escrow.ts";
+import type { MixedBox, Opened } from "./box.ts";
+import type { Candidate } from "./chain.ts";
+import { plaintexts } from "./decryption.ts";
 import { Fault } from "./fault.ts";
-import type { Judge } from "./judge.ts";
-import type { List, Setting } from "./list.ts";
-import type { Log } from "./log.ts";
-import { lotPoint } from "./lot.ts";
-import type { BoxEntries, Decryption, Logged, Shuffle } from "./mix.ts";
+import { List } from "./list.ts";
+import { partnerOf, type Shuffle } from "./mix.ts";
 import { findOpenings } from "./openings.ts";
-import { listOf } from "./record.ts";
 import { readShuffle, type Generators } from "./shuffle.ts";
 import { blameSlices, openBySlices } from "./slices.ts";
 
-/** The plaintexts of a box's last list, row after row, and that of the lot's ciphertext. */
-export interface Opened {
-  readonly papers: Uint8Array;
-  readonly lot: Uint8Array;
+function inputOf({ input, output }: Shuffle): BlobName {
+  return { ...output, digest: input };
 }
 
-/** One box of a closed log. */
-export class MixedBox {
-  readonly setting: Setting;
-  readonly entries: BoxEntries;
-  readonly chain: Chain;
-  /** The ciphertext that nobody made. */
-  readonly lot: List;
-  private readonly first: List;
+function middleOf({ log }: MixedBox, entry: Shuffle): BlobName {
+  return partnerOf(log.election, entry) === "first" ? entry.output : inputOf(entry);
+}
 
-  constructor(
-    readonly log: Log,
-    private readonly box: Box,
-    readonly judge: Judge,
-  ) {
-    const [{ id, suite }, { width }] = [log.election, box.layout];
-    const key = required(log.ceremony.ballotKey, "L10", "the keys are not ready").slice(0, width);
-    const papers = at(log.poll.papers, box.index);
-    this.setting = { election: id, group: suite.group, key, count: papers.length };
-    this.entries = at(log.mix.boxes, box.index);
-    this.first = listOf(papers, 32 * (width + 1));
-    this.chain = new Chain(log, this.first);
-    this.lot = rowOf(lotPoint(log.election), width);
-  }
+function listNamed({ first, judge }: MixedBox, blob: BlobName): Promise<List> {
+  return hex(blob.digest) === hex(first.digest) ? Promise.resolve(first) : judge.list(blob);
+}
 
-  get last(): List {
-    return this.chain.last;
-  }
+async function readCandidate(box: MixedBox, generators: Generators, entry: Logged<Shuffle>): Promise<Candidate> {
+  const { election } = box.log;
+  const role = partnerOf(election, entry);
+  const partner = role && "salt" in entry ? { role, salt: entry.salt } : undefined;
+  const input = role ? new List(middleOf(box, entry).digest, new Uint8Array()) : await listNamed(box, inputOf(entry));
+  const output = await listNamed(box, role === "first" ? inputOf(entry) : entry.output);
+  const statement = {
+    ...{ ...box.setting, box: election.manifest.version > 1 ? box.box.index : undefined },
+    ...{ prover: partyName(entry.role, entry.party), position: entry.position, m: entry.m, input, output, partner },
+  };
+  const proof = readShuffle(generators, statement, (await box.judge.list(entry.proof)).bytes);
+  return { entry, proof, output: role === "first" ? undefined : output, alone: role ? undefined : { output } };
+}
 
-  /** Checks every shuffle whose input is in the record, and builds the chain from the valid ones. */
-  async checkShuffles(generators: Generators): Promise<void> {
-    const { judge, first, log } = this;
-    const { shuffles } = this.entries;
-    const source = ({ input }: Shuffle) => shuffles.find(({ output }) => equalBytes(output.digest, input))?.output;
-    const known = shuffles.filter((entry) => source(entry) ?? equalBytes(entry.input, first.digest));
-    const valid = await judge.valid(known, async (entry) => {
-      const { role, party, position, m } = entry;
-      const blob = equalBytes(entry.input, first.digest) ? undefined : source(entry);
-      const [input, output] = [blob ? await judge.list(blob) : first, await judge.list(entry.output)];
-      const box = log.election.manifest.version > 1 ? this.box.index : undefined;
-      const statement = { ...this.setting, box, prover: partyName(role, party), position, m, input, output };
-      return { output, proof: readShuffle(generators, statement, (await judge.list(entry.proof)).bytes) };
-    });
-    const events = [...valid, ...log.mix.votes.map((entry) => ({ entry }))];
-    for (const event of events.sort((a, b) => a.entry.index - b.entry.index)) {
-      if ("output" in event) this.chain.addShuffle(event.entry, event.output);
-      else this.chain.addVote(event.entry);
-    }
-  }
+/** Makes some partners' middle checks, and marks those that pass. */
+async function checkMiddles(box: MixedBox, partners: readonly Candidate[]): Promise<void> {
+  const entries = partners.map((candidate) => ({ ...candidate.entry, candidate }));
+  const passed = await box.judge.valid(entries, async (entry) => {
+    const middle = await listNamed(box, middleOf(box, entry));
+    return { middle, proof: entry.candidate.proof.ofInput(middle) };
+  });
+  for (const { entry, middle } of passed) entry.candidate.alone = { output: entry.candidate.output ?? middle };
+}
 
-  /** Checks the slices and the full decryptions of the last list. It returns a fault of A13 if neither opens it. */
-  async open(): Promise<Opened | Fault> {
-    const digests = this.ofLastList(this.entries.digests);
-    const [sliced, { openings, missing }] = await Promise.all([openBySlices(this), findOpenings(this)]);
-    if (missing.length > 0) return sliced ?? new Fault("A13", missing.join(", "), "a valid decryption is missing");
-    const { batch } = this.judge;
-    const lots = openings.map((opening) => ({ ...opening, shares: opening.lot }));
-    const opened = sliced ?? {
-      papers: await plaintexts(batch, this.setting.key, this.last, openings),
-      lot: await plaintexts(batch, this.setting.key, this.lot, lots),
-    };
-    blameSlices(this, digests, openings, opened.papers);
-    return opened;
-  }
+/** Checks every shuffle whose lists are in the record, and builds the chain from the valid ones. */
+export async function checkShuffles(box: MixedBox, generators: Generators): Promise<void> {
+  const { judge, first, log, chain } = box;
+  const { shuffles, middleLists } = box.entries;
+  const outputs = shuffles.filter((entry) => partnerOf(log.election, entry) !== "first").map(({ output }) => output);
+  const held = new Set(
+    [first, ...outputs, ...middleLists.map(({ middle }) => middle)].map(({ digest }) => hex(digest)),
+  );
+  const known = shuffles.filter((entry) => held.has(hex(entry.input)) || partnerOf(log.election, entry) === "second");
+  const valid: Candidate[] = await judge.valid(known, (entry) => readCandidate(box, generators, entry));
+  const withMiddles = valid.filter(({ entry, alone }) => !alone && held.has(hex(middleOf(box, entry).digest)));
+  await checkMiddles(box, withMiddles);
+  const events = [
+    ...valid.map((candidate) => ({ entry: candidate.entry, apply: () => chain.addShuffle(candidate) })),
+    ...middleLists.map((entry) => ({ entry, apply: () => chain.publish(entry.middle.digest) })),
+    ...log.mix.votes.map((entry) => ({ entry, apply: () => chain.addVote(entry) })),
+  ];
+  for (const { apply } of events.sort((a, b) => a.entry.index - b.entry.index)) apply();
+}
 
-  /** Makes check A10, and returns the entries that pass. */
-  ofLastList<E extends Logged<Decryption | Entry<"shares-digest">>>(entries: readonly E[]): E[] {
-    const others = entries.filter(({ list }) => !equalBytes(list, this.last.digest));
-    for (const entry of others)
-      this.judge.reject(entry, new Failure("A10", "it is of another list than the chain's last"));
-    return entries.filter((entry) => !others.includes(entry));
-  }
+/** Checks each paired link alone, if its middle list is there. It returns how many links have passed alone. */
+export async function checkEveryLink(box: MixedBox): Promise<number> {
+  const { links } = box.chain;
+  const partners: Candidate[] = [];
+  for (const link of links)
+    if (!link.alone && (await box.judge.record.has(middleOf(box, link.entry)))) partners.push(link);
+  await checkMiddles(box, partners);
+  return links.filter(({ alone }) => alone).length;
+}
 
-  /** Returns the statement of a party that decrypts with a mixer's keys: its own, or its shares of a lost one's. */
-  decrypter(role: HolderRole, party: number, mixer: number): Decrypter {
-    const { ceremony, escrow } = this.log;
-    const keys =
-      role === "mixer" && party === mixer
-        ? required(ceremony.mixerKeys.get(party), "L10", "the mixer has no key")
-        : escrow.holderKeys(mixer, role, party);
-    return { ...this.setting, prover: partyName(role, party), keys: keys.slice(0, this.setting.key.length) };
-  }
+/** Checks the slices and the full decryptions of the last list. It returns a fault of A13 if neither opens it. */
+export async function open(box: MixedBox): Promise<Opened | Fault> {
+  const digests = box.ofLastList(box.entries.digests);
+  const [sliced, { openings, missing }] = await Promise.all([openBySlices(box), findOpenings(box)]);
+  if (missing.length > 0) return sliced ?? new Fault("A13", missing.join(", "), "a valid decryption is missing");
+  const { batch } = box.judge;
+  const lots = openings.map((opening) => ({ ...opening, shares: opening.lot }));
+  const opened = sliced ?? {
+    papers: await plaintexts(batch, box.setting.key, box.last, openings),
+    lot: await plaintexts(batch, box.setting.key, box.lot, lots),
+  };
+  blameSlices(box, digests, openings, opened.papers);
+  return opened;
 }

@@ -1,15 +1,28 @@
-/** Finds the valid chain among the shuffles whose proofs hold (checker.md and custodians.md). */
+/** Finds the valid chain among the shuffles whose proofs hold (checker.md, pairs.md and custodians.md). */
 import { equalBytes } from "../protocol/bytes.ts";
+import type { Logged } from "../protocol/entry.ts";
 import { at } from "../protocol/lists.ts";
 import { partyName } from "../protocol/manifest.ts";
 import { Fault } from "./fault.ts";
 import type { List } from "./list.ts";
 import type { Log } from "./log.ts";
-import type { Shuffle, Vote } from "./mix.ts";
+import { partnerOf, type Shuffle, type Vote } from "./mix.ts";
+import { disagreement, type ShuffleProof } from "./shuffle.ts";
+
+/** A shuffle that has passed every check, or for a partner all but the middle checks. */
+export interface Candidate {
+  readonly entry: Logged<Shuffle>;
+  readonly proof: ShuffleProof;
+  /** Set once it has passed against both its lists. */
+  alone?: { readonly output: List };
+  /** The output of any but a first partner. */
+  readonly output?: List;
+}
 
 export class Chain {
-  readonly links: Shuffle[] = [];
-  private readonly candidates: { shuffle: Shuffle; output: List }[] = [];
+  readonly links: Candidate[] = [];
+  private readonly candidates: Candidate[] = [];
+  private readonly published: Uint8Array[] = [];
   private order: number[];
   /** The custodians who voted for the open places. There are as many places as these. */
   private sponsors: readonly number[] = [];
@@ -23,8 +36,14 @@ export class Chain {
   }
 
   /** Takes the next entry, if it is a valid shuffle. */
-  addShuffle(shuffle: Shuffle, output: List): void {
-    this.candidates.push({ shuffle, output });
+  addShuffle(candidate: Candidate): void {
+    this.candidates.push(candidate);
+    this.grow();
+  }
+
+  /** Takes the next entry, if it publishes a middle list. */
+  publish(digest: Uint8Array): void {
+    this.published.push(digest);
     this.grow();
   }
 
@@ -51,11 +70,11 @@ export class Chain {
   }
 
   private hasLink(role: Shuffle["role"], party: number): boolean {
-    return this.links.some((link) => link.role === role && link.party === party);
+    return this.links.some(({ entry }) => entry.role === role && entry.party === party);
   }
 
-  private fits({ role, party, position, input }: Shuffle): boolean {
-    if (position !== this.links.length || !equalBytes(input, this.last.digest)) return false;
+  private fits({ role, party, position, input }: Shuffle, place: number, list: Uint8Array): boolean {
+    if (position !== place || !equalBytes(input, list)) return false;
     const mixer = this.order[position];
     return mixer === undefined
       ? role === "custodian" && !this.hasLink(role, party)
@@ -64,10 +83,27 @@ export class Chain {
 
   private grow(): void {
     while (!this.complete) {
-      const next = this.candidates.find(({ shuffle }) => this.fits(shuffle));
+      const due = this.candidates.filter(({ entry }) => this.fits(entry, this.links.length, this.last.digest));
+      const [next] = due.flatMap((candidate) => this.joining(candidate) ?? []);
       if (!next) return;
-      this.links.push(next.shuffle);
+      this.links.push(...next.links);
       this.last = next.output;
     }
+  }
+
+  /** Returns the links with which a candidate for the next place can join, and their output. */
+  private joining(candidate: Candidate): { links: Candidate[]; output: List } | undefined {
+    const [{ election }, { entry, proof, alone }] = [this.log, candidate];
+    const middle = entry.output.digest;
+    if (partnerOf(election, entry) !== "first" || this.published.some((list) => equalBytes(list, middle))) {
+      return alone && { links: [candidate], output: alone.output };
+    }
+    const second = this.candidates.find(
+      (other) =>
+        partnerOf(election, other.entry) === "second" &&
+        this.fits(other.entry, entry.position + 1, middle) &&
+        !disagreement(proof, other.proof),
+    );
+    return second?.output && { links: [candidate, second], output: second.output };
   }
 }

@@ -11,8 +11,9 @@ import { at, sum } from "../protocol/lists.ts";
 import { checkSigningKeys, loadElection, partyName, type Election } from "../protocol/manifest.ts";
 import { margins } from "../protocol/margin.ts";
 import { resultDigest, type Result } from "../protocol/result.ts";
-import { MixedBox, type Opened } from "./audit.ts";
+import { checkEveryLink, checkShuffles, open } from "./audit.ts";
 import { Batch } from "./batch.ts";
+import { MixedBox, type Opened } from "./box.ts";
 import { asVersion1, count } from "./count.ts";
 import { Fault, within } from "./fault.ts";
 import { checkSeen, readSeen, reportFork } from "./fork.ts";
@@ -33,6 +34,8 @@ export interface Options {
   readonly election?: string;
   /** Accept the suite test-small. The report then marks the election as insecure. */
   readonly allowInsecure?: boolean;
+  /** Also check each partner's proof alone, against the list between the two partners. */
+  readonly everyLink?: boolean;
   /** Texts of receipts or checkpoints that the record must agree with. */
   readonly seen?: readonly string[];
   /** The JSON of a proof of a fork. */
@@ -125,10 +128,11 @@ async function run(record: RecordCopy, options: Options, report: Report): Promis
     );
   }
   const generators = new Generators(election.suite, election.id);
-  await forEachBox("shuffles", (box) => box.checkShuffles(generators));
+  await forEachBox("shuffles", (box) => checkShuffles(box, generators));
   for (const { chain } of boxes) chain.demandComplete();
-  report.chains = boxes.map(({ chain }) => chain.links.map(({ role, party }) => partyName(role, party)));
-  const opened = (await forEachBox("decryptions", (box) => box.open())).map((each) => {
+  report.chains = boxes.map(({ chain }) => chain.links.map(({ entry }) => partyName(entry.role, entry.party)));
+  if (options.everyLink) report.links_checked = sum(await forEachBox("shuffles", checkEveryLink));
+  const opened = (await forEachBox("decryptions", (box) => open(box))).map((each) => {
     if (each instanceof Fault) throw each;
     return each;
   });

@@ -1,13 +1,12 @@
 /** Judges the entries of the mix, and keeps the list of those that it rejects. */
 import { hex, join } from "../protocol/bytes.ts";
-import type { BlobName, Entry } from "../protocol/entry.ts";
+import type { BlobName, Entry, Logged } from "../protocol/entry.ts";
 import { Failure, required } from "../protocol/failure.ts";
 import { at } from "../protocol/lists.ts";
 import { partyName } from "../protocol/manifest.ts";
 import type { Batch, Proof } from "./batch.ts";
 import { Fault } from "./fault.ts";
 import { List } from "./list.ts";
-import type { Logged } from "./mix.ts";
 import type { RecordCopy } from "./record.ts";
 import type { Report } from "./report.ts";
 
@@ -18,7 +17,7 @@ export class Judge {
 
   constructor(
     readonly batch: Batch,
-    private readonly record: RecordCopy,
+    readonly record: RecordCopy,
     private readonly rejected: Report["rejected"],
   ) {}
 

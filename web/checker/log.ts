@@ -1,11 +1,11 @@
 /** Which entry may follow which (log.md). An entry that is refused changes nothing. */
 import { hex } from "../protocol/bytes.ts";
-import { kindNumber, parseEntry, verifySignatures, type Entry, type Kind } from "../protocol/entry.ts";
+import { kindNumber, parseEntry, verifySignatures, type Entry, type Kind, type Logged } from "../protocol/entry.ts";
 import { demand, Failure } from "../protocol/failure.ts";
 import { LAST_TIME, type Election } from "../protocol/manifest.ts";
 import { Ceremony } from "./ceremony.ts";
 import { Escrow } from "./escrow.ts";
-import { Mix, type Logged } from "./mix.ts";
+import { Mix } from "./mix.ts";
 import { Poll, type VoteChecker } from "./poll.ts";
 import { Roll } from "./roll.ts";
 import { Wording } from "./wording.ts";
@@ -148,6 +148,7 @@ const RULES: { readonly [K in Kind]: Rule<Entry<K>> } = {
   "shares-digest": { phases: MIXING, uniqueKey: inBox, apply: (log, e) => log.mix.sharesDigest(e) },
   slice: { phases: MIXING, uniqueKey: inBox, apply: (log, e) => log.mix.slice(e) },
   "slice-proof": { phases: MIXING, uniqueKey: inBox, apply: (log, e) => log.mix.sliceProof(e) },
+  "middle-list": { phases: MIXING, uniqueKey: inBox, apply: (log, e) => log.mix.middleList(e) },
   image: {
     phases: UNTIL_LAST_CALL,
     uniqueKey: (e) => [hex(e.image.digest.subarray(0, 24))],

@@ -1,6 +1,6 @@
-/** The log's rules for the mix, which need no blob (L25 to L29, L61 to L63, E9 and E10). */
+/** The log's rules for the mix, which need no blob (L25 to L29, L61 to L63, Q1, Q2, E9 and E10). */
 import { equalBytes } from "../protocol/bytes.ts";
-import { rowsPerChunk, type Entry } from "../protocol/entry.ts";
+import { rowsPerChunk, type Entry, type Logged } from "../protocol/entry.ts";
 import { demand } from "../protocol/failure.ts";
 import { at, generate, majority, sum } from "../protocol/lists.ts";
 import type { Election } from "../protocol/manifest.ts";
@@ -11,12 +11,16 @@ export type Shuffle = Entry<"completion" | "stand-in-shuffle">;
 export type Decryption = Entry<"decryption" | "holder-decryption" | "custodian-decryption">;
 export type Vote = Entry<"move" | "stand-in">;
 
-/** An entry, with its number in the log. */
-export type Logged<E> = E & { readonly index: number };
+/** Returns which partner made a shuffle, or undefined for a mixer alone (pairs.md). */
+export function partnerOf(election: Election, entry: Shuffle): "first" | "second" | undefined {
+  if (entry.kind !== "completion" || entry.salt.length === 0) return undefined;
+  return (election.cards.mixer.length - entry.position) % 2 === 0 ? "first" : "second";
+}
 
 /** The entries about one box that the checker must judge, in log order. */
 export class BoxEntries {
   readonly shuffles: Logged<Shuffle>[] = [];
+  readonly middleLists: Logged<Entry<"middle-list">>[] = [];
   readonly decryptions: Logged<Decryption>[] = [];
   readonly digests: Logged<Entry<"shares-digest">>[] = [];
   readonly slices: Logged<Entry<"slice">>[] = [];
@@ -35,7 +39,7 @@ export class Mix {
   private readonly mixers: number;
 
   constructor(
-    election: Election,
+    private readonly election: Election,
     private readonly poll: Poll,
     private readonly escrow: Escrow,
   ) {
@@ -54,9 +58,17 @@ export class Mix {
     const { position, input, m } = this.openAttempt(entry, "L26");
     const same = entry.position === position && equalBytes(entry.input, input) && entry.m === m;
     demand(same, "L26", "the statement is not that of the attempt");
+    const partner = partnerOf(this.election, entry);
+    const mayPair = entry.salt.length === 64 && entry.number === 1 && (partner === "first" || position > 0);
+    demand(!partner || mayPair, "Q1", "the completion may not have this salt");
     this.checkSizes(entry, "L26");
     this.open.delete(author(entry));
     at(this.boxes, entry.box).shuffles.push(entry);
+  }
+
+  middleList(entry: Logged<Entry<"middle-list">>): void {
+    demand(entry.middle.rows === this.papers(entry), "Q2", "the list is not one row for each ballot");
+    at(this.boxes, entry.box).middleLists.push(entry);
   }
 
   abandon(entry: Entry<"abandon">): void {

@@ -1,12 +1,13 @@
 /** Finds the full decryptions that count for one box (checker.md and custodians.md). */
+import type { Logged } from "../protocol/entry.ts";
 import { at } from "../protocol/lists.ts";
 import { partyName } from "../protocol/manifest.ts";
-import type { MixedBox } from "./audit.ts";
+import type { MixedBox } from "./box.ts";
 import { allOf } from "./batch.ts";
 import { readDecryption, readRowShares, type Part } from "./decryption.ts";
 import { HOLDER_ROLES, type HolderRole } from "./escrow.ts";
 import type { List } from "./list.ts";
-import { subject, type Decryption, type Logged } from "./mix.ts";
+import { subject, type Decryption } from "./mix.ts";
 
 /** A valid decryption: its shares of the last list, and of the lot's ciphertext. */
 export interface Opening extends Part {

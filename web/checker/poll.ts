@@ -1,13 +1,12 @@
 /** The rules on claims and ballots that depend on the log (L14, L15, L21, C5 and C8). votes.ts has the rest. */
 import { hex, join } from "../protocol/bytes.ts";
 import { byBox } from "../protocol/classes.ts";
-import type { Entry } from "../protocol/entry.ts";
+import type { Entry, Logged } from "../protocol/entry.ts";
 import { demand, required } from "../protocol/failure.ts";
 import type { JointKeys } from "../protocol/keys.ts";
 import { at } from "../protocol/lists.ts";
 import type { Election } from "../protocol/manifest.ts";
 import type { Ceremony } from "./ceremony.ts";
-import type { Logged } from "./mix.ts";
 import type { Roll } from "./roll.ts";
 import type { Vote } from "./votes.ts";
 

@@ -8,7 +8,7 @@ import type { Election } from "../protocol/manifest.ts";
 import { leafHash, treeRoot, type Tree } from "../protocol/merkle.ts";
 import { Fault, within } from "./fault.ts";
 import { List } from "./list.ts";
-import { fromAny, Unavailable, type Source } from "./sources.ts";
+import { fromAny, Unavailable, Unfinished, type Source } from "./sources.ts";
 
 export const TILE_WIDTH = 256;
 
@@ -52,6 +52,7 @@ export class RecordCopy {
   private readonly paths = new Set<string>();
   private readonly chunks = new Map<string, Uint8Array>();
   private election?: string;
+  private listed?: Promise<Set<string>>;
 
   constructor(sources: readonly Source[]) {
     this.sources = [...sources];
@@ -114,11 +115,34 @@ export class RecordCopy {
     return sized ? chunks : undefined;
   }
 
+  /** Says whether the whole of a middle list is there. Whatever a folder has of it must pass A7. */
+  async has({ rows, rowSize, digest }: BlobName): Promise<boolean> {
+    const index = await this.optionalChunk(digest);
+    if (index?.length !== 32 * Math.ceil(rows / rowsPerChunk(rowSize))) return index !== undefined;
+    let whole = true;
+    for (const hash of split(index, 32)) if (!(await this.optionalChunk(hash))) whole = false;
+    return whole;
+  }
+
   /** Makes check A16, once every file that belongs to the record has been read. */
   async checkNoOtherFile(): Promise<void> {
-    const listed = await Promise.all(this.sources.flatMap((source) => source.list?.() ?? []));
-    const stray = listed.flat().find((path) => !this.paths.has(path) && path !== "index.html");
+    const stray = [...(await this.list())].find((path) => !this.paths.has(path) && path !== "index.html");
     if (stray !== undefined) throw damaged("A16", `${JSON.stringify(stray)} is no part of the record`);
+  }
+
+  private list(): Promise<Set<string>> {
+    const lists = () => Promise.all(this.sources.flatMap((source) => source.list?.() ?? []));
+    return (this.listed ??= lists().then((each) => new Set(each.flat())));
+  }
+
+  private async optionalChunk(hash: Uint8Array): Promise<Uint8Array | undefined> {
+    if (this.exhaustive) return (await this.list()).has(`chunk/${hex(hash)}`) ? this.chunk(hash) : undefined;
+    try {
+      return await this.chunk(hash);
+    } catch (error) {
+      if (error instanceof Unfinished || error instanceof Fault) return undefined;
+      throw error;
+    }
   }
 
   private async read(source: Source, path: string, check: string): Promise<Uint8Array> {

@@ -4,6 +4,7 @@ import type { JointKeys } from "../protocol/keys.ts";
 import { partyName, type Election } from "../protocol/manifest.ts";
 import { Fault, within } from "./fault.ts";
 import { Log } from "./log.ts";
+import { partnerOf } from "./mix.ts";
 import type { RecordCopy } from "./record.ts";
 import type { Progress } from "./report.ts";
 import { earliest, encodeKeys, type FalseVote, type Vote } from "./votes.ts";
@@ -21,9 +22,17 @@ interface Replay {
   readonly onProgress: (progress: Progress) => void;
 }
 
-/** Returns the blobs that an entry names, apart from a roll's. */
-function blobsOf(entry: Entry): BlobName[] {
-  if ("output" in entry) return [entry.output, entry.proof];
+/** Checks the files of the blobs that an entry names, apart from a roll's. */
+async function readBlobs({ record, election }: Replay, entry: Entry): Promise<void> {
+  if ("output" in entry) {
+    await (partnerOf(election, entry) === "first" ? record.has(entry.output) : record.blob(entry.output));
+  }
+  for (const blob of otherBlobsOf(entry)) await record.blob(blob);
+}
+
+function otherBlobsOf(entry: Entry): BlobName[] {
+  if ("output" in entry) return [entry.proof];
+  if ("middle" in entry) return [entry.middle];
   if ("shares" in entry) return [entry.shares];
   return "plaintexts" in entry ? [entry.plaintexts] : "image" in entry ? [entry.image] : [];
 }
@@ -61,7 +70,7 @@ export async function replay(setting: Replay, entries: readonly Uint8Array[]): P
           throw new Fault("A8", partyName(entry.role, entry.party), `the blob of entry ${index} is malformed`);
         log.roll.supply(entry, chunks);
       }
-      if (record.exhaustive) for (const blob of blobsOf(entry)) await record.blob(blob);
+      if (record.exhaustive) await readBlobs(setting, entry);
     }
   } finally {
     // A false vote comes before whatever stopped the loop, so its fault is the one to report.

@@ -46,6 +46,8 @@ export interface Report {
   };
   /** For each box, the authors of its valid chain, in order. */
   chains?: readonly (readonly string[])[];
+  /** If every link was to be checked, the number that have passed alone. */
+  links_checked?: number;
   /** The seed of the lots, and the count. Only a verified record has them. */
   seed?: string;
   result?: Result;

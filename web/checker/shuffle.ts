@@ -1,13 +1,13 @@
-/** Reads a Bayer–Groth proof. The names are those of shuffle.md and shuffle-bands.md, but arrays count from 0. */
+/** Reads a Bayer–Groth proof. The names are those of shuffle.md and pairs.md, but arrays count from 0. */
 import { equate, zip } from "../protocol/batch.ts";
-import { Cursor, split } from "../protocol/bytes.ts";
+import { Cursor, equalBytes, split } from "../protocol/bytes.ts";
 import { demand, required } from "../protocol/failure.ts";
 import { decodeAll, encodeAll, type Group, type Point, type Term } from "../protocol/group.ts";
 import { at, generate } from "../protocol/lists.ts";
 import type { Scalars } from "../protocol/scalars.ts";
 import type { Suite } from "../protocol/suite.ts";
 import { expand, Transcript, weights } from "../protocol/transcript.ts";
-import type { Proof } from "./batch.ts";
+import { allOf, type Proof } from "./batch.ts";
 import type { List, Setting } from "./list.ts";
 
 export interface ShuffleStatement extends Setting {
@@ -16,8 +16,20 @@ export interface ShuffleStatement extends Setting {
   readonly prover: string;
   readonly position: number;
   readonly m: number;
+  /** A partner's is the middle list, of which only the digest is read. */
   readonly input: List;
   readonly output: List;
+  readonly partner?: { readonly role: "first" | "second"; readonly salt: Uint8Array };
+}
+
+/** A proof's checks. For a partner they lack the middle checks. */
+export interface ShuffleProof extends Proof {
+  readonly digest: Uint8Array;
+  readonly salt?: Uint8Array;
+  /** E_h. */
+  readonly inputSum: readonly Point[];
+  /** Returns S3 and S15. */
+  ofInput(list: List): Proof;
 }
 
 /** An election's commitment generators, derived as they are needed. */
@@ -104,7 +116,7 @@ function readParts(group: Group, bytes: Uint8Array, { m, n, w, h, banded }: Dime
 type Parts = ReturnType<typeof readParts>;
 
 function challengesOf(statement: ShuffleStatement, n: number, { rounds }: Parts) {
-  const { election, group, box, prover, position, key, count, m, input, output } = statement;
+  const { election, group, box, prover, position, key, count, m, input, output, partner } = statement;
   const transcript = Transcript.start(`hustings/shuffle/${box === undefined ? 1 : 2}`, election);
   if (box !== undefined) transcript.append("box", box);
   transcript
@@ -115,13 +127,21 @@ function challengesOf(statement: ShuffleStatement, n: number, { rounds }: Parts)
     .append("rows", m)
     .append("input", input.digest)
     .append("output", output.digest);
-  const t = weights(transcript.append("commitments", rounds[0]).digest("t"), m * n);
+  if (partner) transcript.append("partner", partner.role);
+  const digest = transcript.append("commitments", rounds[0]).digest("t");
+  let shared = digest;
+  if (partner) {
+    const [first, second] = partner.role === "first" ? [digest, partner.salt] : [partner.salt, digest];
+    shared = Transcript.start("hustings/pair/3", election).append("first", first).append("second", second).digest("t");
+    transcript.append("pair", shared);
+  }
+  const t = weights(shared, m * n);
   const y = transcript.append("commitments", rounds[1]).challenge("y", group.scalars);
   const z = transcript.challenge("z", group.scalars);
   const alpha = transcript.append("commitments", rounds[2]).challenge("alpha", group.scalars);
   const beta = transcript.challenge("beta", group.scalars);
   const e = transcript.append("commitments", rounds[3]).challenge("e", group.scalars);
-  return { t, y, z, alpha, beta, e };
+  return { digest, t, y, z, alpha, beta, e };
 }
 
 type Challenges = ReturnType<typeof challengesOf>;
@@ -182,7 +202,7 @@ function commitmentEquations(
   ];
 }
 
-/** Returns the equations S14 and S15 for each component. The padding is the identity, so it adds no terms. */
+/** Returns the equations S14 for each component. The padding is the identity, so it adds no terms. */
 function listEquations(
   statement: ShuffleStatement,
   { h, banded }: Dimensions,
@@ -196,27 +216,24 @@ function listEquations(
     return -at(phi, row % h) * at(at(exponent, Math.floor(row / h)), column);
   });
   // Version 1 leaves E_h out of the proof, so there the weighted input takes its place in S14.
-  const ofInput = t.slice(0, count).map((weight) => (banded ? weight : at(sigma, h) * weight));
+  const ofInput = banded ? [] : t.slice(0, count).map((weight) => at(sigma, h) * weight);
   const components = generate(key.length + 1, (component) => ({
     E: E.map((ciphertext) => at(ciphertext, component)),
     input: { list: input, component, scalars: ofInput },
     output: { list: output, component, scalars: ofOutput },
   }));
-  const s14 = components.map(({ E, input, output }, c) => {
+  return components.map(({ E, input, output }, c) => {
     const encryption = c === 0 ? zip([r14], [group.base]) : zip([at(mask, c - 1), r14], [group.base, at(key, c - 1)]);
     return { check: "S14", terms: equate(zip(sigma, E), encryption), columns: banded ? [output] : [input, output] };
   });
-  const s15 = components.map(({ E, input }) => ({ check: "S15", terms: zip([-1n], [at(E, h)]), columns: [input] }));
-  return banded ? [...s14, ...s15] : s14;
 }
 
 /** Makes checks S1 and S2, and returns the rest. */
-export function readShuffle(generators: Generators, statement: ShuffleStatement, bytes: Uint8Array): Proof {
-  const { group, count, input, output } = statement;
+export function readShuffle(generators: Generators, statement: ShuffleStatement, bytes: Uint8Array): ShuffleProof {
+  const { group, count, input, output, partner } = statement;
   const dimensions = dimensionsOf(statement);
-  const { n, w } = dimensions;
+  const { n, w, h, banded } = dimensions;
   const parts = readParts(group, bytes, dimensions);
-  const lists = [input.holding(count * (w + 1), "S3"), output.holding(count * (w + 1), "S4")];
 
   const challenges = challengesOf(statement, n, parts);
   const { t, y, z, e } = challenges;
@@ -229,8 +246,25 @@ export function readShuffle(generators: Generators, statement: ShuffleStatement,
     { check: "S13", terms: sameScalar(at(parts.prefix, n - 1), product) },
     ...listEquations(statement, dimensions, parts, drawn),
   ];
+  const [message, inputSum] = ["the proof of the shuffle does not hold", at(parts.E, h)];
+  const ofInput = (list: List): Proof => ({
+    lists: [list.holding(count * (w + 1), "S3")],
+    equations: (banded ? inputSum : []).map((stated, component) => {
+      const columns = [{ list, component, scalars: t.slice(0, count) }];
+      return { check: "S15", message, terms: zip([-1n], [stated]), columns };
+    }),
+  });
+  const rest = partner ? allOf() : ofInput(input);
   return {
-    lists,
-    equations: equations.map((each) => ({ ...each, message: "the proof of the shuffle does not hold" })),
+    lists: [...rest.lists, output.holding(count * (w + 1), "S4")],
+    equations: [...equations.map((each) => ({ ...each, message })), ...rest.equations],
+    ...{ digest: challenges.digest, salt: partner?.salt, inputSum, ofInput },
   };
+}
+
+/** Returns the check that two partners' proofs fail together, if any. */
+export function disagreement(first: ShuffleProof, second: ShuffleProof): "Q3" | "Q4" | undefined {
+  const uses = ({ salt }: ShuffleProof, { digest }: ShuffleProof) => salt && equalBytes(salt, digest);
+  if (!uses(first, second) || !uses(second, first)) return "Q3";
+  return equalBytes(encodeAll(first.inputSum), encodeAll(second.inputSum)) ? undefined : "Q4";
 }

@@ -5,7 +5,7 @@ import { Failure, required } from "../protocol/failure.ts";
 import { decodeAll } from "../protocol/group.ts";
 import { at, generate } from "../protocol/lists.ts";
 import { Transcript, weights } from "../protocol/transcript.ts";
-import type { MixedBox, Opened } from "./audit.ts";
+import type { MixedBox, Opened } from "./box.ts";
 import { allOf } from "./batch.ts";
 import { plaintexts, readRowShares, rowOf } from "./decryption.ts";
 import { List } from "./list.ts";

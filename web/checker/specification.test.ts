@@ -14,8 +14,8 @@ function found(name: RegExp, pattern: RegExp): string[] {
 const DEFINITION = /^(?:\| |- \*\*)((?:GRP-|[A-Z])\d+)(?: \||\.\*\*)/gm;
 
 test("no two checks have the same number", () => {
-  // The proof in bands gives its own form of the shuffle's checks.
-  const numbers = found(/(?<!bands)\.md$/, DEFINITION);
+  // Version 1 has its own form of the shuffle's checks.
+  const numbers = found(/(?<!older)\.md$/, DEFINITION);
   assert.ok(numbers.length > 100);
   assert.deepEqual(
     numbers.filter((number, i) => numbers.indexOf(number) < i),

@@ -20,6 +20,8 @@ interface Case {
   check?: string;
   party?: string;
   rejected?: string[];
+  links_checked?: number;
+  rejected_by_every_link?: string[];
 }
 
 /** Reads vectors that hold a whole record, and gives each case its files. */

@@ -31,6 +31,7 @@ export function describe({
   election,
   log,
   chains = [],
+  links_checked,
   rejected,
   seed,
   result,
@@ -49,6 +50,8 @@ export function describe({
     );
   }
   for (const chain of new Set(chains.map((authors) => authors.join(", ")))) lines.push(`shuffled by: ${chain}`);
+  if (links_checked !== undefined)
+    lines.push(`shuffles that passed alone: ${links_checked} of ${chains.flat().length}`);
   for (const { entry, party, check, message } of rejected) {
     lines.push(`rejected: entry ${entry} by ${party} fails ${check}: ${message}`);
   }

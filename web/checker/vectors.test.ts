@@ -32,7 +32,7 @@ import { List } from "./list.ts";
 import { Log } from "./log.ts";
 import { tilePath } from "./record.ts";
 import { Roll } from "./roll.ts";
-import { Generators, readShuffle } from "./shuffle.ts";
+import { disagreement, Generators, readShuffle } from "./shuffle.ts";
 import { countVersion1 } from "./testing.ts";
 import { encodeKeys, firstFalseVote } from "./votes.ts";
 import { Workers } from "./workers.ts";
@@ -161,6 +161,28 @@ for (const version of VERSIONS) {
     return fuzzProof(fromHex(v.proof), 20, (proof) => read(v, proof));
   });
 }
+
+test("v3/pairs.json", async () => {
+  type Half = ShuffleVectors["cases"][number] & Record<"salt" | "digest", string>;
+  const pairs = readVectors("v3/pairs") as {
+    election: string;
+    cases: (Record<"name" | "verdict", string> & Record<"first" | "second", Half>)[];
+  };
+  const election = fromHex(pairs.election);
+  const generators = new Generators(suites.production, election);
+  async function read(role: "first" | "second", v: Half) {
+    const lists = { input: list(v.input, ""), output: list(v.output, v.output_list) };
+    const statement = { ...v, ...lists, election, group, key: points(group, v.key), m: v.rows };
+    const proof = readShuffle(generators, { ...statement, partner: { role, salt: fromHex(v.salt) } }, fromHex(v.proof));
+    assert.equal(hex(proof.digest), v.digest);
+    assert.equal(await proofVerdict(() => proof), "ok");
+    assert.equal(await proofVerdict(() => proof.ofInput(list(v.input, v.input_list))), v.verdict);
+    return proof;
+  }
+  for (const { name, verdict, first, second } of pairs.cases) {
+    assert.equal(disagreement(await read("first", first), await read("second", second)) ?? "ok", verdict, name);
+  }
+});
 
 test("a shuffle's rows must make whole bands", () => {
   const [election, empty] = [new Uint8Array(32), list("", "")];

@@ -82,6 +82,16 @@ function shuffle(f: Fields) {
   return { ...start, output: f.blob(32 * (f.width(start.box) + 1)), proof: f.blob(1) };
 }
 
+function completion(f: Fields) {
+  const start = shuffle(f);
+  return { ...start, salt: f.election.manifest.version > 2 ? f.sized() : new Uint8Array() };
+}
+
+function middleList(f: Fields) {
+  const box = f.box();
+  return { box, middle: f.blob(32 * (f.width(box) + 1)) };
+}
+
 function decryption(f: Fields) {
   const { number, box } = numbered(f);
   return { number, box, list: f.take(32), shares: f.blob(32 * f.width(box)), proof: f.sized(), lot: f.sized() };
@@ -152,7 +162,7 @@ const KINDS = {
   "last-call": [15, "board", deadline],
   close: [16, "board", deadline],
   attempt: [17, "mixer", (f) => ({ ...statement(f), sealedSeed: f.sized() })],
-  completion: [18, "mixer", shuffle],
+  completion: [18, "mixer", completion],
   abandon: [19, "mixer", numbered],
   move: [20, "mixer", (f) => ({ target: f.index("mixer"), round: f.uint(2) })],
   decryption: [21, "mixer", decryption],
@@ -175,12 +185,13 @@ const KINDS = {
   "shares-digest": [55, "mixer", (f) => ({ box: f.box(), list: f.take(32), digest: f.take(32) })],
   slice: [56, "mixer", slice],
   "slice-proof": [57, "mixer", (f) => ({ box: f.box(), sum: f.sized(), lot: f.sized() })],
+  "middle-list": [58, "mixer", middleList],
   image: [65, "officer", (f) => ({ image: f.blob(1) })],
 } as const satisfies Record<string, readonly [number, Role | "voter", (f: Fields) => object]>;
 
 export type Kind = keyof typeof KINDS;
 
-const SINCE_VERSION_3: readonly Kind[] = ["consent"];
+const SINCE_VERSION_3: readonly Kind[] = ["middle-list", "consent"];
 
 interface Envelope {
   /** The author's index in its role. It is 0 for the officer, the replicas and a voter. */
@@ -194,6 +205,9 @@ interface Envelope {
 export type Entry<K extends Kind = Kind> = {
   [P in K]: { readonly kind: P; readonly role: (typeof KINDS)[P][1] } & Envelope & ReturnType<(typeof KINDS)[P][2]>;
 }[K];
+
+/** An entry, with its number in the log. */
+export type Logged<E> = E & { readonly index: number };
 
 const KIND_NAMES = new Map<number, Kind>(Object.entries(KINDS).map(([kind, [number]]) => [number, kind as Kind]));
 

@@ -3,6 +3,7 @@ package shuffle
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"hustings/internal/crypto/group"
@@ -24,12 +25,15 @@ const (
 // is safe for concurrent use.
 //
 // Each of the two lists is a side. A side's residue is the weighted sum of its list
-// plus the terms that the proof supplies, all times a secret random factor. In version
-// 2, each residue must be the identity. In version 1 the two sides have the same
+// plus the terms that the proof supplies, all times a secret random factor. After version
+// 1, each residue must be the identity. In version 1 the two sides have the same
 // factor, and their residues must add up to the identity.
 type Claim struct {
 	made     bool // by ReadClaim, so that the zero value proves nothing
 	byValues bool
+	// What Agree compares.
+	digest, salt [64]byte
+	inputSum     []group.Element
 
 	mu       sync.Mutex
 	open     [2]*listClaim    // nil once the side has passed, which frees its weights
@@ -73,23 +77,34 @@ func (v *verifier) claim(count int) *Claim {
 		v.AddEncryption(&rest, vec.Neg(vec.Mul(weight, component)), i, v.Masks, v.SumBlinds[1])
 	}
 	output.rest = rest.Sum(v.Group)
+	claim := &Claim{made: true, byValues: v.ByValues, digest: v.Digest, salt: v.statement.Salt, open: [2]*listClaim{input, output}}
 	if v.ByValues {
+		claim.inputSum = slices.Clone(v.E[v.H*len(v.components):][:len(v.components)])
 		input.scale = group.RandomScalar()
-		input.rest = vec.Weighted(v.Group, vec.Scaled(vec.Neg(input.scale), v.components), v.E[v.H*len(v.components):][:len(v.components)]...)
+		input.rest = vec.Weighted(v.Group, vec.Scaled(vec.Neg(input.scale), v.components), claim.inputSum...)
 	}
-	return &Claim{made: true, byValues: v.ByValues, open: [2]*listClaim{input, output}}
+	return claim
 }
+
+// A Side is what a claim requires of one of its two lists.
+type Side struct {
+	claim *Claim
+	side  side
+}
+
+// Input returns the side of the statement's input, which is check S15.
+func (c *Claim) Input() Side { return Side{c, inputSide} }
+
+// Output returns the side of the statement's output, which is check S14.
+func (c *Claim) Output() Side { return Side{c, outputSide} }
 
 // Proven reports whether both lists have passed Weigh, so that the shuffle is right.
 func (c *Claim) Proven() bool {
 	return c != nil && c.made && c.pending(inputSide) == nil && c.pending(outputSide) == nil
 }
 
-// pending returns a side, or nil if it has passed or c is nil.
+// pending returns a side, or nil if it has passed.
 func (c *Claim) pending(s side) *listClaim {
-	if c == nil {
-		return nil
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.open[s]
@@ -116,115 +131,113 @@ func (c *Claim) settle(g group.Group, s side, residue group.Element) error {
 	}
 }
 
-// Weigh checks that a list has the weighted sums that two claims require: as the output
-// of the shuffle made, and as the input of the shuffle used. Either claim may be nil,
-// and a side that has passed is not checked again. Lists may be checked in any order.
-// Checking both sides together costs the same as checking an output alone. Checking an
-// input alone takes half as much multiplication.
+// Weigh checks that a list has the weighted sum that each side requires. A side that has passed
+// is not checked again, and lists may be checked in any order. Several sides together cost the
+// same as one output. An input alone takes half as much multiplication.
 //
-// The Index of a *CheckError is 0 if made is wrong, and 1 if only used is.
-func (p *Params) Weigh(ctx context.Context, list lists.List, made, used *Claim, work lists.Work) error {
-	j := work.Start(ctx)
-	err := p.weigh(j, 1, list, made, used)
-	if err == nil {
-		j.Finish()
-	}
-	return err
-}
-
-func (p *Params) weigh(j *lists.Job, share float64, list lists.List, made, used *Claim) error {
-	output, input := made.pending(outputSide), used.pending(inputSide)
-	together := output != nil && input != nil && made.byValues
+// The Index of a *lists.CheckError is that of the first side that is wrong.
+func (p *Params) Weigh(ctx context.Context, list lists.List, work lists.Work, sides ...Side) error {
+	j, share := work.Start(ctx), 1.0
+	// The sides of version 1 have no verdict of their own, so they cannot be added up.
+	together := len(sides) > 1 && p.Version > 1
 	if together {
-		residue, err := p.residue(j, share, list, output, input)
-		if err == nil && residue == (group.Element{}) {
-			return errors.Join(made.settle(p.Group, outputSide, residue), used.settle(p.Group, inputSide, residue))
-		} else if err != nil && !lists.IsVerdict(err) {
+		residue, err := p.residue(j, share, list, sides...)
+		if err != nil && !lists.IsVerdict(err) {
+			return err
+		} else if err == nil && residue == (group.Element{}) {
+			for _, s := range sides {
+				err = errors.Join(err, s.claim.settle(p.Group, s.side, residue))
+			}
+			j.Finish()
 			return err
 		}
 		share = 0
 	}
-	if output != nil {
-		residue, err := p.residue(j, share, list, output, nil)
-		if err == nil {
-			err = made.settle(p.Group, outputSide, residue)
+	for i, s := range sides {
+		if s.claim.pending(s.side) == nil {
+			continue
 		}
-		if share = 0; err != nil {
-			return err
-		}
-	}
-	if input != nil {
-		residue, err := p.residue(j, share, list, nil, input)
+		residue, err := p.residue(j, share/float64(len(sides)), list, s)
 		if err == nil {
-			err = used.settle(p.Group, inputSide, residue)
+			err = s.claim.settle(p.Group, s.side, residue)
 		}
 		if err != nil {
-			return lists.Moved(err, 1)
+			return lists.Moved(err, i)
 		}
 	}
 	if together {
 		return lists.ErrUnrepeatable
 	}
+	j.Finish()
 	return nil
 }
 
-// residue returns the sum of the residues of list as the output of made and as the
-// input of used. One of them may be nil.
-func (p *Params) residue(j *lists.Job, share float64, list lists.List, made, used *listClaim) (_ group.Element, err error) {
+// residue returns the sum of the residues of those sides that have not passed.
+func (p *Params) residue(j *lists.Job, share float64, list lists.List, sides ...Side) (_ group.Element, err error) {
 	var r *lists.Reader
+	var claims []*listClaim
 	var rests []group.Element
-	if used != nil {
-		r, err = p.Ciphertexts(list, used.count, "S3", "input list")
-		rests = append(rests, used.rest)
+	for _, s := range sides {
+		c := s.claim.pending(s.side)
+		if c == nil {
+			continue
+		}
+		if s.side == inputSide {
+			r, err = p.Ciphertexts(list, c.count, "S3", "input list")
+		} else {
+			r, err = p.Ciphertexts(list, c.count, "S4", "output list")
+		}
+		if err != nil {
+			return group.Element{}, err
+		}
+		claims, rests = append(claims, c), append(rests, c.rest)
 	}
-	if made != nil && err == nil {
-		r, err = p.Ciphertexts(list, made.count, "S4", "output list")
-		rests = append(rests, made.rest)
+	if claims == nil {
+		return group.Element{}, nil
 	}
-	if err != nil {
-		return group.Element{}, err
-	}
+	// The weights of an input alone stay short if their common factor comes last.
+	short := len(claims) == 1 && claims[0].exponents == nil
 	r.DistrustComputed()
 	parts := make([]group.Element, vec.Blocks(r.Count, r.BlockRows(), len(p.components)))
 	err = j.Each(share, len(parts), func(i int) (err error) {
 		lo, hi := vec.Split(r.Count, len(parts), i)
-		parts[i], err = p.WeighRows(j.Ctx, r, lo, listWeights(made, used, lo, hi), p.components)
+		var k vector
+		if short {
+			k = vec.ShortWeights(&claims[0].t, lo, hi)
+		} else {
+			k = make(vector, hi-lo)
+			for _, c := range claims {
+				c.addWeights(k, lo)
+			}
+		}
+		parts[i], err = p.WeighRows(j.Ctx, r, lo, k, p.components)
 		return err
 	})
 	if err != nil {
 		return group.Element{}, err
 	}
 	total := vec.Sum(p.Group, parts...)
-	if made == nil {
-		total = vec.Weighted(p.Group, vector{used.scale}, total)
+	if short {
+		total = vec.Weighted(p.Group, vector{claims[0].scale}, total)
 	}
 	return vec.Sum(p.Group, append(rests, total)...), nil
 }
 
-// listWeights returns the weights of rows lo to hi-1. Those of an input alone lack
-// their common factor, which leaves them short.
-func listWeights(made, used *listClaim, lo, hi int) (k vector) {
-	if used != nil {
-		k = vec.ShortWeights(&used.t, lo, hi)
-	} else {
-		k = make(vector, hi-lo)
-	}
-	if made == nil {
-		return k
+// addWeights adds to k the weights of the rows from lo on.
+func (c *listClaim) addWeights(k vector, lo int) {
+	if c.exponents == nil {
+		vec.Combine(k, vector{c.scale}, vec.ShortWeights(&c.t, lo, lo+len(k)))
+		return
 	}
 	parallel.Do(len(k), vec.ScalarBlock, func(from, to int) {
-		column, g, row := (lo+from)/made.M, (lo+from)%made.M/made.H, (lo+from)%made.H
+		column, g, row := (lo+from)/c.M, (lo+from)%c.M/c.H, (lo+from)%c.H
 		for i := from; i < to; i++ {
-			if used != nil {
-				k[i].Multiply(&k[i], &used.scale)
-			}
-			k[i].MultiplyAdd(&made.rows[row], &made.exponents[g*made.N+column], &k[i])
-			if row++; row == made.H {
-				if row, g = 0, g+1; g*made.H == made.M {
+			k[i].MultiplyAdd(&c.rows[row], &c.exponents[g*c.N+column], &k[i])
+			if row++; row == c.H {
+				if row, g = 0, g+1; g*c.H == c.M {
 					g, column = 0, column+1
 				}
 			}
 		}
 	})
-	return k
 }

@@ -22,7 +22,7 @@ type equation struct {
 type verifier struct {
 	*Params
 	*Proof
-	Challenges
+	*Challenges
 	basis Basis
 }
 

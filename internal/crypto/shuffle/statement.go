@@ -22,6 +22,10 @@ type Statement struct {
 	Rows int
 	// Input and Output are the digests of the lists.
 	Input, Output [32]byte
+	// Role says whether the prover is a partner. If so, Input is the middle list, and Salt is the
+	// other partner's digest. A first partner's Output is the list that it was given.
+	Role Role
+	Salt [64]byte
 }
 
 // DefaultRows returns the best number of rows for a list of count ciphertexts. More
@@ -96,8 +100,8 @@ func (p *Params) ShapeOf(s Statement) (Shape, error) {
 
 func columns(count, rows int) int { return max(2, vec.CeilDiv(count, rows)) }
 
-// Transcript holds the whole statement.
-func (p *Params) Transcript(s Statement) *transcript.Transcript {
+// NewChallenges starts the transcript of a proof of s.
+func (p *Params) NewChallenges(s Statement) *Challenges {
 	t := p.NewTranscript("shuffle")
 	t.Append("prover", []byte(s.Prover))
 	t.AppendUint64("position", uint64(s.Position))
@@ -106,22 +110,36 @@ func (p *Params) Transcript(s Statement) *transcript.Transcript {
 	t.AppendUint64("rows", uint64(s.Rows))
 	t.Append("input", s.Input[:])
 	t.Append("output", s.Output[:])
-	return t
+	if s.Role != Alone {
+		t.Append("partner", []byte(s.Role))
+	}
+	return &Challenges{Transcript: t, statement: s, election: p.Election}
 }
 
-// Challenges holds the proof's Fiat–Shamir challenges.
+// Challenges holds a proof's transcript, and the Fiat–Shamir challenges drawn so far.
 type Challenges struct {
+	Transcript *transcript.Transcript
+	// Digest hashes the statement and round 1. T stands for the weight of each position, and
+	// is that digest unless the prover is a partner.
+	Digest, T [64]byte
 	// Shift and Point are the specification's z and e.
-	T                            [64]byte // stands for the weight of each position
 	Y, Shift, Alpha, Beta, Point group.Scalar
+
+	statement Statement
+	election  [32]byte
 }
 
-// Answer adds the commitments of a round, from 0, to t and draws its challenges.
-func (c *Challenges) Answer(t *transcript.Transcript, pr *Proof, round int) {
+// Answer adds the commitments of a round, from 0, to the transcript and draws its challenges.
+func (c *Challenges) Answer(pr *Proof, round int) {
+	t := c.Transcript
 	t.Append("commitments", group.Join(pr.Rounds[round]))
 	switch round {
 	case 0:
-		c.T = t.Digest("t")
+		c.Digest = t.Digest("t")
+		if c.T = c.Digest; c.statement.Role != Alone {
+			c.T = c.sharedWeights()
+			t.Append("pair", c.T[:]) // So later challenges, and the prover's nonces, depend on the salt.
+		}
 	case 1:
 		c.Y, c.Shift = t.Challenge("y"), t.Challenge("z")
 	case 2:
@@ -132,10 +150,10 @@ func (c *Challenges) Answer(t *transcript.Transcript, pr *Proof, round int) {
 }
 
 // ChallengesOf returns the challenges that a finished proof of s answers.
-func (p *Params) ChallengesOf(s Statement, pr *Proof) (c Challenges) {
-	t := p.Transcript(s)
+func (p *Params) ChallengesOf(s Statement, pr *Proof) *Challenges {
+	c := p.NewChallenges(s)
 	for round := range pr.Rounds {
-		c.Answer(t, pr, round)
+		c.Answer(pr, round)
 	}
 	return c
 }

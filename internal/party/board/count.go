@@ -27,10 +27,10 @@ type counted struct {
 }
 
 // runCounter checks the mix and counts, apart from the applying of entries. Once the result is final
-// it drops the chunks that are no part of the record.
+// it drops the chunks that are no part of the record, and copies the middle lists.
 func (r *replica) runCounter(ctx context.Context) error {
 	if r.loadResult() {
-		return nil
+		return r.copyMiddleLists(ctx)
 	}
 	status, err := r.runVerifier(ctx)
 	if err != nil {
@@ -54,7 +54,10 @@ func (r *replica) runCounter(ctx context.Context) error {
 	if err := r.prune(ctx); err != nil {
 		return err
 	}
-	return durable.WriteFile(r.path(resultFile), report, 0o600)
+	if err := durable.WriteFile(r.path(resultFile), report, 0o600); err != nil {
+		return err
+	}
+	return r.copyMiddleLists(ctx)
 }
 
 // runVerifier runs the verifier on the log until it has a count.

@@ -2,8 +2,10 @@ package mixer
 
 import (
 	"context"
+	"encoding/hex"
 	"time"
 
+	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -13,6 +15,23 @@ import (
 // prove makes the proof of an output that has been handed on, releases it, and returns the
 // attempt's completion.
 func (b *box) prove(ctx context.Context, t keyholder.ShuffleTask, output *chunk.Memory, steps string) (election.Entry, error) {
+	release := record.Release{Box: b.index, Attempt: t.Number, Output: output.Blob.Index}
+	if partner, ok := b.partner(t); ok {
+		digest, err := b.Digest(ctx, t, output.Blob, lists.Work{Store: b.steps(steps)})
+		if err != nil {
+			return nil, err
+		}
+		release.Digest = hex.EncodeToString(digest)
+		b.report.released(release)
+		if t.Salt, err = b.PinSalt(t.Sealed, func() ([]byte, error) { return b.awaitSalt(ctx, partner) }); err != nil {
+			return nil, err
+		}
+	}
+	if t.Salt == nil && b.keepsQuiet(t) { // Everyone needs the output after all.
+		if err := b.offer(ctx, output.Blob); err != nil {
+			return nil, err
+		}
+	}
 	began := time.Now()
 	proof, err := b.prover.Prove(ctx, t, output, b.work(Proof, steps))
 	if err != nil {
@@ -21,8 +40,9 @@ func (b *box) prove(ctx context.Context, t keyholder.ShuffleTask, output *chunk.
 	if err := b.Store.Publish(proof); err != nil {
 		return nil, err
 	}
-	b.report.released(record.Release{Box: b.index, Attempt: t.Number, Output: output.Blob.Index, Proof: proof.Blob.Index})
-	b.note("proof made and released", began, "attempt", t.Number)
+	release.Proof = proof.Blob.Index
+	b.report.released(release)
+	b.note("proof made and released", began, "attempt", t.Number, "paired", t.Salt != nil)
 	return b.Entry(t, output.Blob, proof.Blob), nil
 }
 

@@ -5,19 +5,26 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
+	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
 	"hustings/internal/util/durable"
+	"hustings/internal/util/wait"
 )
 
 // ErrNotFinal refuses to erase secrets that the count may still need.
 var ErrNotFinal = errors.New("the log shows no final result, and the count may still need this mixer's secrets")
+
+// ErrNotCopied refuses to erase a mixer that the record still needs a list from.
+var ErrNotCopied = errors.New("too few replicas hold the list between this mixer and its partner: let the mixer run until they have copied it, then erase again")
 
 // ErrKeyInUse refuses to erase a key from which another election's secrets derive.
 var ErrKeyInUse = errors.New("the mixer's key is not erased, since another election may need it to count")
@@ -28,6 +35,11 @@ var ErrKeyInUse = errors.New("the mixer's key is not erased, since another elect
 func Erase(ctx context.Context, id *node.Identity, published *record.Log, keys, data string) error {
 	if err := checkFinal(ctx, id.Election, cmp.Or(published, record.NewLog(id.Election, id.Peers(election.Board)))); err != nil {
 		return fmt.Errorf("%w: %w", ErrNotFinal, err)
+	}
+	if published == nil { // Otherwise the replicas have stopped, and will copy nothing more.
+		if err := awaitCopies(ctx, id, chunk.Folder(data)); err != nil {
+			return err
+		}
 	}
 	// A mixer that is running would keep its secrets in memory.
 	lock, err := durable.Lock(data)
@@ -76,4 +88,69 @@ func checkUnused(keys string) error {
 		}
 	}
 	return err
+}
+
+// awaitCopies waits until a majority of replicas hold each middle list that the mixer's own
+// folder holds whole. No wait could mend a list that it lacks.
+func awaitCopies(ctx context.Context, id *node.Identity, own chunk.Folder) error {
+	var notices []election.Notice
+	for from := int64(0); ; {
+		receipts, err := id.Board.Entries(ctx, from, 0, election.KindCompletion)
+		if err != nil {
+			return err
+		} else if len(receipts) == 0 {
+			break
+		}
+		for _, r := range receipts {
+			entry, err := id.Election.Authenticate(r.Entry)
+			if err != nil {
+				return err
+			}
+			notices, from = append(notices, election.Notice{Entry: entry}), r.Index+1
+		}
+	}
+	var hashes []election.Hash
+	for _, list := range election.MiddleLists(notices) {
+		if chunk.Stream(ctx, own, list, func([]byte) {}) == nil {
+			named, err := chunk.Named(ctx, own, []election.Blob{list})
+			if err != nil {
+				return err
+			}
+			hashes = append(hashes, named...)
+		}
+	}
+	replicas := id.Peers(election.Board)
+	asking, stop := context.WithCancel(ctx)
+	defer stop()
+	whole := make(chan struct{}, len(replicas))
+	for _, replica := range replicas {
+		go func() {
+			for rest := hashes; len(rest) > 0; {
+				if holds(asking, replica, rest[0]) {
+					rest = rest[1:]
+				} else if !wait.Sleep(asking, copyPause) {
+					return
+				}
+			}
+			whole <- struct{}{}
+		}()
+	}
+	for range election.Majority(len(replicas)) {
+		if !wait.For(ctx, whole) {
+			return ErrNotCopied
+		}
+	}
+	return ctx.Err()
+}
+
+// copyPause is the time between questions to a replica that lacks a chunk.
+const copyPause = 500 * time.Millisecond
+
+func holds(ctx context.Context, replica chunk.Peer, h election.Hash) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, replica.URL+"/chunk/"+h.String(), nil)
+	if err != nil {
+		return false
+	}
+	response, err := replica.Client.Do(request)
+	return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
 }

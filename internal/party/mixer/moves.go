@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"hustings/internal/protocol/election"
 )
@@ -53,7 +52,7 @@ func (b *box) moves(ctx context.Context) error {
 			return len(s.Chain) != current.at.position || slices.Index(s.Order, current.mixer) != current.at.position ||
 				b.State.Mixer(vote.Target).Moves != vote.Round
 		}
-		deadline := time.Duration(b.Election.MixerDeadlineSeconds) * time.Second << min(vote.Round, maxDoublings)
+		deadline := b.deadline() << min(vote.Round, maxDoublings)
 		timed, cancel := context.WithTimeout(ctx, deadline)
 		_, err = b.await(timed, func(s snapshot) bool { return over(s) || s.failures(current.mixer, current.at) >= maxFailures })
 		cancel()

@@ -149,9 +149,9 @@ func TestOneAttemptGivesOneShuffleAndProof(t *testing.T) {
 				}
 				c.Start(watched, w.options(next))
 			}
-			report := c.Verify()
+			report := c.VerifyEveryLink()
 			link := report.Chain[watched].Completion
-			if len(report.Rejected) > 0 || link.Number != 1 {
+			if len(report.Rejected) > 0 || link.Number != 1 || !report.Chain[watched].Paired {
 				t.Errorf("attempt %d is in the chain, and these were rejected: %v", link.Number, report.Rejected)
 			}
 			c.Stop(watched)

@@ -197,8 +197,11 @@ func (b *box) handOn(ctx context.Context, t keyholder.ShuffleTask, steps string,
 		b.chunks.Lend(ctx, output, relay.First)
 	}
 	b.report.released(record.Release{Box: b.index, Attempt: t.Number, Output: output.Blob.Index})
-	err = b.Store.Publish(output)
-	if err != nil {
+	store := b.Store.Publish
+	if b.keepsQuiet(t) {
+		store = b.Store.Keep
+	}
+	if err := store(output); err != nil {
 		return nil, err
 	}
 	b.note("output released", began, "attempt", t.Number)

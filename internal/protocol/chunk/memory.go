@@ -68,8 +68,13 @@ func (s *Store) Publish(m *Memory) error {
 	if err := s.Keep(m); err != nil {
 		return err
 	}
-	for _, h := range m.hashes {
+	s.Hint(m.hashes...)
+	return nil
+}
+
+// Hint tells the store's peers that they will need chunks that it already holds.
+func (s *Store) Hint(hashes ...election.Hash) {
+	for _, h := range hashes {
 		s.hint(h)
 	}
-	return nil
 }

@@ -47,6 +47,7 @@ const (
 	KindSharesDigest          Kind = 55
 	KindSlice                 Kind = 56
 	KindSliceProof            Kind = 57
+	KindMiddleList            Kind = 58
 	KindImage                 Kind = 65
 )
 
@@ -100,6 +101,7 @@ var kinds = [256]struct {
 	KindSharesDigest:          {"shares-digest", 2, Mixer, Mixing, Mixing, blank[SharesDigest]},
 	KindSlice:                 {"slice", 2, Mixer, Mixing, Mixing, blank[Slice]},
 	KindSliceProof:            {"slice-proof", 2, Mixer, Mixing, Mixing, blank[SliceProof]},
+	KindMiddleList:            {"middle-list", 3, Mixer, Mixing, Mixing, blank[MiddleList]},
 	KindImage:                 {"image", 2, Officer, Setup, Voting, blank[Image]},
 }
 

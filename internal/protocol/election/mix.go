@@ -67,6 +67,9 @@ func (s *State) checkMix(entry Entry) *Refusal {
 		if entry.Shuffling != s.mixers[entry.Mixer].boxes[entry.Box].Open.Shuffling {
 			return refuse(OutOfOrder, "%s completes another statement than it attempted", Party{Mixer, entry.Mixer})
 		}
+		if refusal := s.e.checkSalt(entry); refusal != nil {
+			return refusal
+		}
 		return checkShuffleSize(Party{Mixer, entry.Mixer}, entry.Output, entry.Proof, s.boxBallots(entry.Box))
 	case *Abandon:
 		return s.checkOpen(entry.Mixer, entry.Box, entry.Number)

@@ -1,6 +1,9 @@
 package election
 
-import "hustings/internal/crypto/group"
+import (
+	"hustings/internal/crypto/group"
+	"hustings/internal/crypto/shuffle"
+)
 
 // This file holds the mixers' entries after the close. Their rules are in mix.go.
 
@@ -33,6 +36,10 @@ type Completion struct {
 	Number int
 	Shuffling
 	Output, Proof Blob
+	// Salt is empty, or else the digest of the partner with whom the mixer proves.
+	Salt []byte
+	// Role is not encoded, since it follows from the salt and the position.
+	Role shuffle.Role
 }
 
 // Abandon ends an attempt without an output.
@@ -114,6 +121,12 @@ func (x *Completion) fields(c *codec) {
 	number(c, &x.Number, 2)
 	c.blob(&x.Output, c.shuffling(&x.Shuffling))
 	c.blob(&x.Proof, 1)
+	if c.e.Version >= 3 {
+		c.sized(&x.Salt)
+	}
+	if c.decoding && len(x.Salt) > 0 {
+		x.Role = c.e.PartnerAt(x.Position)
+	}
 }
 
 // Kind implements Entry.
@@ -154,7 +167,13 @@ func (x *Attempt) apply(s *State) bool     { return s.applyMix(x) }
 func (x *Completion) key() uniqueKey          { return keyFor(x.Kind(), x.Mixer, x.Box, x.Number) }
 func (x *Completion) check(s *State) *Refusal { return s.checkMix(x) }
 func (x *Completion) apply(s *State) bool     { return s.applyMix(x) }
-func (x *Completion) blobs() []Blob           { return []Blob{x.Output, x.Proof} }
+
+func (x *Completion) blobs() []Blob {
+	if x.Role == shuffle.First {
+		return []Blob{x.Proof}
+	}
+	return []Blob{x.Output, x.Proof}
+}
 
 func (x *Abandon) key() uniqueKey          { return keyFor(x.Kind(), x.Mixer, x.Box, x.Number) }
 func (x *Abandon) check(s *State) *Refusal { return s.checkMix(x) }

@@ -41,6 +41,8 @@ type Release struct {
 	Attempt int           `json:"attempt"`
 	Output  election.Hash `json:"output"`
 	Proof   election.Hash `json:"proof,omitzero"`
+	// Digest is for the mixer's partner, if it has one, to use as its salt. It is in hexadecimal.
+	Digest string `json:"digest,omitempty"`
 }
 
 // AskMixer returns a mixer's status.

@@ -175,6 +175,8 @@ func (s *Server) serveChunk(w http.ResponseWriter, r *http.Request, party bool) 
 	} else if !s.swarm.store.Has(h) {
 		refuse(w, http.StatusNotFound, "not-found", "this node does not hold the chunk")
 		return
+	} else if party && r.Method == http.MethodHead {
+		return // The party asks only whether the chunk is held.
 	}
 	s.swarm.mu.Lock()
 	free := s.swarm.maySend(priority, lent, size)

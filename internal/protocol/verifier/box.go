@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"hustings/internal/crypto/shuffle"
 	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
@@ -23,6 +24,8 @@ type Box struct {
 	*election.Box
 	v     *Verifier
 	first *chunk.Writer
+	// claims holds what each proof that was read requires of its lists. Only the running job uses it.
+	claims map[string]*shuffle.Claim
 
 	// The Verifier's lock guards the fields below.
 	changed  wait.Broadcast
@@ -36,15 +39,17 @@ type Box struct {
 	logged   []item
 	previews []item // at most one of each kind for each party
 	verdicts verdicts
-	partial  map[string]partialCheck // of the shuffles that have no verdict yet
-	folded   *foldedSlices
-	opened   *openedBox // from full decryptions, which may be previews
+	weighed  map[string]int // how many sides of a check have passed
+	// atHand holds the middle lists that can be read, though the record need not hold them.
+	atHand []election.Hash
+	folded *foldedSlices
+	opened *openedBox // from full decryptions, which may be previews
 }
 
 func newBox(v *Verifier, box *election.Box) *Box {
 	return &Box{
 		Box: box, v: v, first: chunk.NewWriter(v.config.Put, box.CiphertextSize()),
-		verdicts: verdicts{}, partial: map[string]partialCheck{},
+		verdicts: verdicts{}, weighed: map[string]int{}, claims: map[string]*shuffle.Claim{},
 	}
 }
 
@@ -69,9 +74,12 @@ func (b *Box) addBallot(row []byte) error {
 func (b *Box) log(it item) {
 	b.logged = append(b.logged, it)
 	b.previews = slices.DeleteFunc(b.previews, func(old item) bool { return old.key == it.key })
-	if memory := b.v.config.Memory; it.shuffle != nil && memory != nil && memory.Knows(it.key) {
-		b.verdicts[it.key] = nil
-	}
+}
+
+// CheckAlone says that a middle list can now be read. Under ScopeAll, its partners' links are
+// then checked alone too.
+func (b *Box) CheckAlone(middle election.Blob) {
+	b.update(func() { b.atHand = append(b.atHand, middle.Index) })
 }
 
 func (b *Box) chain(items []item) *chain {

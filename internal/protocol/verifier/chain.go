@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"hustings/internal/crypto/group"
+	"hustings/internal/crypto/shuffle"
 	"hustings/internal/crypto/shuffle/decryption"
 	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/protocol/election"
@@ -80,11 +81,20 @@ type chain struct {
 	// order has one party for each link of a complete chain: mixers, then any
 	// custodians. A custodian's place is open to any other custodian too.
 	order []election.Party
-	links []item
+	links []link
 	// last is the output of the last link, or the ballots.
 	last election.Blob
 	// lost holds the mixers that the custodians stand in for.
 	lost []int
+	// published holds the middle lists that entries have published so far.
+	published []election.Hash
+}
+
+// A link is a shuffle in a chain, with the checks that its place there rests on.
+type link struct {
+	item
+	needs  []check
+	paired bool
 }
 
 func newChain(e *election.Election, input election.Blob, items []item, v verdicts) *chain {
@@ -98,6 +108,8 @@ func newChain(e *election.Election, input election.Blob, items []item, v verdict
 		switch entry := it.Entry.(type) {
 		case *election.Completion, *election.StandInShuffle:
 			shuffles = append(shuffles, it)
+		case *election.MiddleList:
+			r.published = append(r.published, entry.List.Index)
 		case *election.Move:
 			if it.Decisive && r.remove(mixer(entry.Target)) {
 				r.order = slices.Insert(r.order, r.mixers(), mixer(entry.Target))
@@ -135,27 +147,73 @@ func (r *chain) mixers() int {
 }
 
 func (r *chain) extend(shuffles []item) {
-	for at := len(r.links); at < len(r.order); at++ {
-		next := slices.IndexFunc(shuffles, func(it item) bool {
-			due := it.author == r.order[at] ||
-				at >= r.mixers() && it.author.Role == election.Custodian && !slices.Contains(r.order[:at], it.author)
-			return due && it.shuffle.Position == at && it.shuffle.Input == r.last.Index && !r.verdicts.wrong(it)
-		})
-		if next < 0 {
+	for len(r.links) < len(r.order) {
+		next := r.next(shuffles)
+		if next == nil {
 			return
 		}
-		link := shuffles[next]
-		if was := slices.Index(r.order, link.author); was >= 0 {
-			r.order[was] = r.order[at]
+		for _, l := range next {
+			at := len(r.links)
+			if was := slices.Index(r.order, l.author); was >= 0 {
+				r.order[was] = r.order[at]
+			}
+			r.order[at], r.links, r.last = l.author, append(r.links, l), l.shuffle.Output
 		}
-		r.order[at], r.links, r.last = link.author, append(r.links, link), link.shuffle.Output
 	}
+}
+
+// next returns the link or the pair of links that joins the chain next, if any.
+func (r *chain) next(shuffles []item) []link {
+	at := len(r.links)
+	for _, it := range shuffles {
+		if !r.fits(it, at, r.last.Index) {
+			continue
+		}
+		if it.shuffle.Role != shuffle.First || slices.Contains(r.published, it.shuffle.Output.Index) {
+			if needs := checksAlone(it); !r.refuted(needs) {
+				return []link{{item: it, needs: needs}}
+			}
+			continue
+		}
+		for _, second := range shuffles {
+			if second.shuffle.Role == shuffle.Second && r.fits(second, at+1, it.shuffle.Output.Index) {
+				if needs := checksOfPair(it, second); !r.refuted(needs) {
+					return []link{{it, needs, true}, {second, needs, true}}
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// fits reports whether a shuffle has the author, position and input that a place calls for.
+func (r *chain) fits(it item, at int, input election.Hash) bool {
+	if at >= len(r.order) {
+		return false
+	}
+	due := it.author == r.order[at] ||
+		at >= r.mixers() && it.author.Role == election.Custodian && !slices.Contains(r.order[:at], it.author)
+	return due && it.shuffle.Position == at && it.shuffle.Input == input
+}
+
+func (r *chain) refuted(needs []check) bool {
+	return slices.ContainsFunc(needs, func(c check) bool { return r.verdicts.wrong(c.item) })
+}
+
+// needs returns the checks of every link, in order.
+func (r *chain) needs() (all []check) {
+	for _, l := range r.links {
+		all = append(all, l.needs...)
+	}
+	return all
 }
 
 // finalLinks is the number of links that are final.
 func (r *chain) finalLinks() int {
-	if i := slices.IndexFunc(r.links, func(it item) bool { return !r.verdicts.accepted(it) }); i >= 0 {
-		return i
+	for i, l := range r.links {
+		if slices.ContainsFunc(l.needs, func(c check) bool { return !r.verdicts.accepted(c.item) }) {
+			return i
+		}
 	}
 	return len(r.links)
 }

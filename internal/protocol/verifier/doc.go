@@ -4,7 +4,8 @@
 //
 // Each ballot box is mixed by itself, and a [Box] follows it. The box's first list
 // holds its ciphertexts in the log's order. Its chain is the sequence of valid shuffles
-// that starts from that list, and each of those shuffles is a link. The mixers decrypt
+// that starts from that list, and each of those shuffles is a link. Two partners
+// join it together, without the list between them, or else singly. The mixers decrypt
 // the output of the last link. When every box has been decrypted, the Verifier counts.
 //
 // To save time, a Verifier may start on a preview: an entry that a mixer has signed,

@@ -56,14 +56,6 @@ func newParams(e *election.Election, keys *election.Keys) ([]*shuffle.Params, er
 
 func mixer(index int) election.Party { return election.Party{Role: election.Mixer, Index: index} }
 
-// ShuffleStatement is what the proof in a completion by author proves.
-func ShuffleStatement(author election.Party, s election.Shuffling, output election.Blob) shuffle.Statement {
-	return shuffle.Statement{
-		Prover: author.String(), Position: s.Position, Count: output.Rows, Rows: s.Rows,
-		Input: s.Input, Output: output.Index,
-	}
-}
-
 // Prover returns the part of a decryption's statement that names its author and keys.
 // The keys are the author's own if it is the mixer owner. Otherwise they are the
 // author's shares of that mixer's keys.
@@ -102,4 +94,16 @@ func (m *Mix) SharesStatement(entry election.Entry) (decryption.Statement, error
 	s, err := m.Prover(author, d.Mixer)
 	s.Count, s.List, s.Shares = d.Shares.Rows, d.List, d.Shares.Index
 	return s, err
+}
+
+// ShuffleStatement is what the proof in a completion by author proves.
+func ShuffleStatement(author election.Party, c *election.Completion) shuffle.Statement {
+	s := shuffle.Statement{
+		Prover: author.String(), Position: c.Position, Count: c.Output.Rows, Rows: c.Rows,
+		Input: c.Input, Output: c.Output.Index, Role: c.Role,
+	}
+	if copy(s.Salt[:], c.Salt); c.Role == shuffle.First {
+		s.Input, s.Output = s.Output, s.Input
+	}
+	return s
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"hustings/internal/crypto/shuffle"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 )
@@ -77,7 +78,7 @@ func (b *Box) plan(previews []item) *job {
 // planResult returns the next job on which the result depends, and the items' chain.
 func (b *Box) planResult(items []item) (*job, *chain) {
 	r := b.chain(items)
-	j := b.planShuffles(r.links)
+	j := b.planShuffles(r.needs())
 	if j == nil && r.complete() {
 		if j = b.planSlices(r, items); j == nil {
 			j = b.planDecryptions(r, items)
@@ -101,28 +102,40 @@ func (b *Box) planAhead() *job {
 	}}
 }
 
-// sideShuffles returns the shuffles outside the chain that can be checked, because
-// their input is in the record. Those that could still become links come first. Under
-// ScopeAll the others follow.
-func (b *Box) sideShuffles(r *chain) []item {
-	inRecord := map[election.Hash]bool{b.input.Index: true}
-	alive := map[election.Hash]bool{}
+// sideShuffles returns the checks that the chain does not rest on, and whose lists are in the
+// record. Those of shuffles that could still become links come first. Under ScopeAll the others follow.
+func (b *Box) sideShuffles(r *chain) []check {
+	held := map[election.Hash]bool{b.input.Index: true}
+	for _, list := range r.published {
+		held[list] = true
+	}
 	completions := slices.DeleteFunc(slices.Clone(b.logged), func(it item) bool { return it.shuffle == nil })
 	slices.SortStableFunc(completions, func(a, b item) int { return a.shuffle.Position - b.shuffle.Position })
 	for _, it := range completions {
-		inRecord[it.shuffle.Output.Index] = true
+		if it.shuffle.Role != shuffle.First {
+			held[it.shuffle.Output.Index] = true
+		}
 	}
-	var joining, rest []item
+	// alive says, of each output so far, whether it could still be a link's.
+	alive := map[election.Hash]bool{b.input.Index: false}
+	var joining, rest []check
 	for _, it := range completions {
 		c := it.shuffle
-		mayJoin := c.Position > len(r.links) && (alive[c.Input] || !inRecord[c.Input]) && !b.verdicts.wrong(it)
+		inputAlive, inputMade := alive[c.Input]
+		waiting := c.Role == shuffle.First && r.fits(it, len(r.links), r.last.Index)
+		mayJoin := (waiting || c.Position > len(r.links) && (inputAlive || !inputMade)) && b.verdicts.failure(it) == nil
 		alive[c.Output.Index] = alive[c.Output.Index] || mayJoin
-		switch {
-		case !inRecord[c.Input]:
-		case mayJoin:
-			joining = append(joining, it)
-		case b.v.config.Scope == ScopeAll:
-			rest = append(rest, it)
+		if c.Role != shuffle.Second && !held[c.Input] {
+			continue
+		}
+		checks := []check{ownCheck(it)}
+		if middle := middleCheck(it); c.Role != shuffle.Alone && (held[middle.sides[0].list] || slices.Contains(b.atHand, middle.sides[0].list)) {
+			checks = append(checks, middle)
+		}
+		if mayJoin {
+			joining = append(joining, checks...)
+		} else if b.v.config.Scope == ScopeAll {
+			rest = append(rest, checks...)
 		}
 	}
 	return append(joining, rest...)

@@ -10,136 +10,147 @@ import (
 	"hustings/internal/protocol/election"
 )
 
-// partialCheck says how far the check of one shuffle has come. The check has three
-// steps. The first reads the proof alone, and yields a claim: the weighted sums that
-// the two lists must have. The second compares the input with that claim, and the third
-// compares the output.
-type partialCheck struct {
-	claim *shuffle.Claim
-	// input says that the input has passed. The output is checked last.
-	input bool
-}
-
-// planShuffles returns the next step for the first shuffle that has no verdict, which
-// is to check its input or else its output.
+// planShuffles returns the next step of the first check that has no verdict.
 //
-// One shuffle's output is the next one's input, and checking a list in both roles costs
-// no more than checking it as an output alone. So if the next shuffle is already in the
-// log, the job for an output also checks that list as the next one's input.
-func (b *Box) planShuffles(shuffles []item) *job {
-	first := slices.IndexFunc(shuffles, func(it item) bool { return !b.verdicts.known(it) })
-	if first < 0 {
+// Two neighbouring proofs both make a claim about the list between them, and weighing it for both
+// costs no more than for one. So if the other proof is already in the log, one job serves both.
+func (b *Box) planShuffles(checks []check) *job {
+	checks = slices.DeleteFunc(checks, func(c check) bool { return b.verdicts.known(c.item) || b.verdicts.wrong(c.of[0]) })
+	if len(checks) == 0 {
 		return nil
 	}
-	it := shuffles[first]
-	list := it.shuffle.Output
-	var made, used *item
-	if !b.partial[it.key].input {
-		used, list.Index = &it, it.shuffle.Input
-	} else {
-		made = &it
-		if next := slices.IndexFunc(shuffles, func(next item) bool {
-			return next.shuffle.Input == list.Index && next.key != it.key && next.Index != previewed && !b.verdicts.known(next) && !b.partial[next.key].input
-		}); next >= 0 {
-			used = &shuffles[next]
-		}
+	first := checks[0]
+	if first.sides == nil {
+		// Naming the partners lets a job on one of their lists run to its end.
+		return &job{items: append([]item{first.item}, first.of...), run: func(ctx context.Context, src chunk.Source) error { return b.agree(ctx, src, first) }}
 	}
-	j := &job{items: []item{it}}
-	if made != nil && used != nil {
-		j.items = append(j.items, *used)
+	// Each check is cut down to the sides that are left.
+	for i := range checks {
+		checks[i].sides = checks[i].sides[b.weighed[checks[i].key]:]
 	}
-	j.run = func(ctx context.Context, src chunk.Source) error { return b.weigh(ctx, src, list, made, used) }
+	batch, j := checks[:1:1], &job{items: []item{first.item}}
+	if next := slices.IndexFunc(checks, func(c check) bool {
+		return c.key != first.key && c.Index != previewed && c.sides != nil && c.sides[0].list == batch[0].sides[0].list
+	}); next >= 0 {
+		batch, j.items = append(batch, checks[next]), append(j.items, checks[next].item)
+	}
+	j.run = func(ctx context.Context, src chunk.Source) error { return b.weigh(ctx, src, batch) }
 	return j
 }
 
-// weigh checks one list as the output of the shuffle made, and as the input of the
-// shuffle used. Either of those may be nil.
-func (b *Box) weigh(ctx context.Context, src chunk.Source, blob election.Blob, made, used *item) error {
+// agree checks that two partners state the same sum under the same weights.
+func (b *Box) agree(ctx context.Context, src chunk.Source, c check) error {
+	if b.recall(c) {
+		return nil
+	}
 	var claims [2]*shuffle.Claim
-	var items []item
-	sides := [2]*item{made, used}
-	for side, it := range sides {
-		if it == nil {
-			continue
-		}
+	for i, it := range c.of {
 		var err error
-		if claims[side], err = b.claim(ctx, src, *it); err != nil {
-			return b.reject(*it, err)
+		if claims[i], err = b.claim(ctx, src, it); err != nil {
+			return b.reject(it, err)
 		}
-		items = append(items, *it)
 	}
-	list, err := b.mix.OpenList(ctx, src, blob)
-	if err != nil {
-		return b.reject(items[0], err)
+	if err := shuffle.Agree(claims[0], claims[1]); err != nil {
+		b.update(func() { b.verdicts[c.key] = verdictOf(err) })
+	} else {
+		b.pass(c)
 	}
-	if err := b.mix.Params.Weigh(ctx, list, claims[0], claims[1], b.progress(items[0])); err != nil {
-		if verdict := verdictOf(err); verdict != nil && sides[verdict.Index] != nil {
-			return b.reject(*sides[verdict.Index], err)
-		}
-		return b.reject(items[0], err)
-	}
-	if made != nil && !claims[0].Proven() {
-		panic("verifier: a shuffle's output was checked before its input")
-	}
-	if used != nil && b.v.roots != nil {
-		b.v.roots.forget(list.(blobList).Hashes)
-	}
-	if memory := b.v.config.Memory; made != nil && memory != nil {
-		memory.Remember(made.key)
-	}
-	b.update(func() {
-		if used != nil {
-			b.partial[used.key] = partialCheck{claim: claims[1], input: true}
-		}
-		if made != nil { // Its input came first, so the check is complete.
-			delete(b.partial, made.key)
-			b.verdicts[made.key] = nil
-		}
-	})
 	return nil
+}
+
+// weigh compares one list with the next side of each check.
+func (b *Box) weigh(ctx context.Context, src chunk.Source, checks []check) error {
+	if b.recall(checks[0]) {
+		return nil
+	}
+	sides := make([]shuffle.Side, len(checks))
+	for i, c := range checks {
+		claim, err := b.claim(ctx, src, c.of[0])
+		if err != nil {
+			return b.reject(c.of[0], err)
+		}
+		sides[i] = c.sides[0].of(claim)
+	}
+	name := checks[0].sides[0].list
+	list, err := b.openList(ctx, src, name)
+	if err != nil {
+		return b.reject(checks[0].item, err)
+	}
+	if err := b.mix.Params.Weigh(ctx, list, b.progress(checks[0].item), sides...); err != nil {
+		if verdict := verdictOf(err); verdict != nil {
+			return b.reject(checks[verdict.Index].item, err)
+		}
+		return err
+	}
+	for _, c := range checks {
+		if b.v.roots != nil && c.shuffle.Input == name { // No later link reads this list.
+			b.v.roots.forget(list.(blobList).Hashes)
+		}
+		if len(c.sides) == 1 {
+			b.pass(c)
+		} else {
+			b.update(func() { b.weighed[c.key]++ })
+		}
+	}
+	return nil
+}
+
+func (b *Box) openList(ctx context.Context, src chunk.Source, name election.Hash) (lists.List, error) {
+	return b.mix.OpenList(ctx, src, election.Blob{Rows: b.input.Rows, RowSize: b.input.RowSize, Index: name})
 }
 
 // claim makes the checks on a shuffle's proof that need no list, and returns what its
 // lists must still satisfy.
 func (b *Box) claim(ctx context.Context, src chunk.Source, it item) (*shuffle.Claim, error) {
-	b.v.mu.Lock()
-	claim := b.partial[it.key].claim
-	b.v.mu.Unlock()
-	if claim != nil {
+	if claim := b.claims[it.key]; claim != nil {
 		return claim, nil
 	}
 	// The lists are opened too, so that a malformed one is named as that.
-	input := it.shuffle.Output
-	input.Index = it.shuffle.Input
-	var proof lists.List
-	var err error
-	for _, blob := range []election.Blob{input, it.shuffle.Output, it.shuffle.Proof} {
-		if proof, err = b.mix.OpenList(ctx, src, blob); err != nil {
+	for _, s := range ownCheck(it).sides {
+		if _, err := b.openList(ctx, src, s.list); err != nil {
 			return nil, err
 		}
 	}
-	if claim, err = b.mix.Params.ReadClaim(ctx, ShuffleStatement(it.author, it.shuffle.Shuffling, it.shuffle.Output), proof); err != nil {
+	proof, err := b.mix.OpenList(ctx, src, it.shuffle.Proof)
+	if err != nil {
 		return nil, err
 	}
-	b.v.mu.Lock()
-	defer b.v.mu.Unlock()
-	b.partial[it.key] = partialCheck{claim: claim}
-	return claim, nil
+	claim, err := b.mix.Params.ReadClaim(ctx, ShuffleStatement(it.author, it.shuffle), proof)
+	if err == nil {
+		b.claims[it.key] = claim
+	}
+	return claim, err
 }
 
-// reject stores err as the verdict on an entry, if err shows that the entry is wrong.
+// recall passes a check that passed before a restart, and reports whether it did.
+func (b *Box) recall(c check) bool {
+	known := b.v.config.Memory != nil && b.v.config.Memory.Knows(c.key)
+	if known {
+		b.pass(c)
+	}
+	return known
+}
+
+func (b *Box) pass(c check) {
+	if memory := b.v.config.Memory; memory != nil {
+		memory.Remember(c.key)
+	}
+	b.update(func() { b.verdicts[c.key] = nil })
+}
+
+// reject stores err as the verdict under an item's key, if err shows that the item is wrong.
 // It returns any other error, such as a failed download.
 func (b *Box) reject(it item, err error) error {
 	verdict := verdictOf(err)
 	if verdict == nil {
 		return err
 	}
-	if it.shuffle != nil && b.v.roots != nil {
-		b.v.roots.clear() // The lists that follow it will not be needed.
+	if it.shuffle != nil {
+		delete(b.claims, it.key)
+		if b.v.roots != nil {
+			b.v.roots.clear() // The lists that follow it will not be needed.
+		}
 	}
-	b.update(func() {
-		delete(b.partial, it.key)
-		b.verdicts[it.key] = verdict
-	})
+	b.update(func() { b.verdicts[it.key] = verdict })
 	return nil
 }

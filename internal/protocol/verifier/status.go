@@ -27,7 +27,11 @@ type Link struct {
 	Entry int64          `json:"entry"`
 	Party election.Party `json:"party"`
 	// Box counts from 1.
-	Box        int                  `json:"box"`
+	Box int `json:"box"`
+	// Paired says that it joined as half of a pair. Alone says that its proof has passed against
+	// both its own lists, which a paired link does not need.
+	Paired     bool                 `json:"paired,omitempty"`
+	Alone      bool                 `json:"checked_alone"`
 	Completion *election.Completion `json:"-"`
 }
 
@@ -48,6 +52,8 @@ type BoxStatus struct {
 	// their proofs hold. Order is the order of mixers on the same assumption.
 	Chain, Pending []Link
 	Order          []election.Party
+	// Published holds the middle lists that entries have published.
+	Published []election.Hash
 	// Last is the output of Chain, or Input. Once Complete, it is the list to decrypt.
 	Last     election.Blob
 	Complete bool
@@ -102,10 +108,10 @@ func (b *Box) snapshot() *BoxStatus {
 	r := b.chain(b.logged)
 	s := &BoxStatus{
 		Mix: b.mix, Ballots: b.ballots, Begun: b.begun, Closed: b.closed, Input: b.input, Last: b.input,
-		Order: r.order, Complete: r.complete(), Settled: b.plan(nil) == nil,
+		Order: r.order, Published: r.published, Complete: r.complete(), Settled: b.plan(nil) == nil,
 	}
 	for i, it := range r.links {
-		link := Link{it.Index, it.author, b.Index + 1, it.shuffle}
+		link := Link{it.Index, it.author, b.Index + 1, it.paired, !it.paired || b.verdicts.accepted(middleCheck(it.item).item), it.shuffle}
 		if i < r.finalLinks() {
 			s.Chain, s.Last = append(s.Chain, link), link.Completion.Output
 		} else {
@@ -121,7 +127,7 @@ func (b *Box) snapshot() *BoxStatus {
 	}
 	for _, it := range b.logged {
 		s.Entries = append(s.Entries, it.Notice)
-		if verdict := b.verdicts[it.key]; verdict != nil {
+		if verdict := b.verdicts.failure(it); verdict != nil {
 			s.Rejected = append(s.Rejected, Failf(verdict.Check, it.author.String(), "its %s%s is wrong: %s", it.noun(), b.Suffix(), verdict.Reason).At(it.Index))
 		} else if list, names := it.decrypts(); names && s.Complete && list != s.Last.Index {
 			s.Rejected = append(s.Rejected, Failf(CheckLastList, it.author.String(), "it decrypted a list%s that is not the chain's last", b.Suffix()).At(it.Index))

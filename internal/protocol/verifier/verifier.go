@@ -52,11 +52,11 @@ type Config struct {
 	Progress func(step string, fraction float64)
 }
 
-// Memory remembers, by their encodings, the shuffles that were found valid. Nobody else
+// Memory remembers, by name, the checks of shuffles that have passed. Nobody else
 // must be able to add to it.
 type Memory interface {
-	Knows(entry string) bool
-	Remember(entry string)
+	Knows(check string) bool
+	Remember(check string)
 }
 
 // Verifier works out the valid chains and the count of a growing log. Each piece

@@ -21,8 +21,8 @@ type Cheat struct {
 
 	mu    sync.Mutex
 	armed map[mixer.Stage]int
-	// honest holds, by box, the true output while a forged one may stand in its place.
-	honest sync.Map
+	// forged says, by box, whether the output that awaits its proof has a changed vote.
+	forged sync.Map
 }
 
 // Wrap is a mixer.Options.Wrap.
@@ -61,7 +61,8 @@ func (c *Cheat) fire(stage mixer.Stage) bool {
 // list stays well formed, so the mixers downstream work on it.
 func (c *Cheat) Shuffle(ctx context.Context, t keyholder.ShuffleTask, work lists.Work) (*chunk.Memory, error) {
 	output, err := c.Prover.Shuffle(ctx, t, work)
-	if c.honest.Store(t.Box, output); err != nil || len(output.Data) == 0 || !c.isArmed(mixer.Shuffle) {
+	forge := err == nil && len(output.Data) > 0 && c.isArmed(mixer.Shuffle)
+	if c.forged.Store(t.Box, forge); !forge {
 		return output, err
 	}
 	forged := bytes.Clone(output.Data)
@@ -70,14 +71,13 @@ func (c *Cheat) Shuffle(ctx context.Context, t keyholder.ShuffleTask, work lists
 	return chunk.Cut(forged, output.Blob.RowSize)
 }
 
-// Prove returns the true output's proof, which is wrong for a forged output. If the list
-// had no vote to change, it damages the proof. The cheat is used up only here, so it
+// Prove proves a forged output as if it were true, which passes every check but that of the input's
+// sum. So a pair fails without showing who cheated. If the list had no vote to change, it damages the proof. The cheat is used up only here, so it
 // carries over if the attempt is abandoned before its proof.
 func (c *Cheat) Prove(ctx context.Context, t keyholder.ShuffleTask, output *chunk.Memory, work lists.Work) (*chunk.Memory, error) {
-	kept, _ := c.honest.LoadAndDelete(t.Box)
-	honest := kept.(*chunk.Memory)
-	proof, err := c.Prover.Prove(ctx, t, honest, work)
-	if err != nil || !c.fire(mixer.Shuffle) && !c.fire(mixer.Proof) || output != honest {
+	forged, _ := c.forged.LoadAndDelete(t.Box)
+	proof, err := c.Prover.Prove(ctx, t, output, work)
+	if err != nil || !c.fire(mixer.Shuffle) && !c.fire(mixer.Proof) || forged == true {
 		return proof, err
 	}
 	return chunk.Cut(spoil(proof.Data), 1)

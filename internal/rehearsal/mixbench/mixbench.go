@@ -213,10 +213,10 @@ func (b *bench) verify() error {
 	if err != nil {
 		return err
 	}
-	if err := b.checker.Weigh(b.ctx, b.list(b.input), nil, claim, lists.Work{}); err != nil {
+	if err := b.checker.Weigh(b.ctx, b.list(b.input), lists.Work{}, claim.Input()); err != nil {
 		return err
 	}
-	return b.checker.Weigh(b.ctx, b.list(b.output), claim, nil, lists.Work{})
+	return b.checker.Weigh(b.ctx, b.list(b.output), lists.Work{}, claim.Output())
 }
 
 func (b *bench) decrypt() error {

@@ -2,11 +2,14 @@ package keyholder
 
 import (
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/partykey"
+	"hustings/internal/util/durable"
 )
 
 // ErrOtherList refuses to decrypt a second list.
@@ -29,6 +32,41 @@ func (v *View) pinList(box int, list election.Hash) error {
 // spoiled one of them, anyone who had both that proof and the right one could work out
 // the permutation.
 func (v *View) pinProof(sealed []byte, proof election.Hash) error {
+	return partykey.Pin(v.seedFile("proof", sealed), "proof", proof, ErrOtherProof)
+}
+
+const saltVersion = 1
+
+// saltPin says under which salt a sealed seed is proved. An empty salt means alone.
+type saltPin struct {
+	Version int    `json:"version"`
+	Salt    []byte `json:"salt"`
+}
+
+// PinSalt returns the one salt under which a sealed seed is ever proved. Unless an earlier run
+// has stored it, it asks choose, and stores the answer first.
+func (v *View) PinSalt(sealed []byte, choose func() ([]byte, error)) ([]byte, error) {
+	path, pin := v.seedFile("salt", sealed), saltPin{Version: saltVersion}
+	data, err := durable.ReadFile(path, 1<<10)
+	if errors.Is(err, fs.ErrNotExist) {
+		if pin.Salt, err = choose(); err != nil {
+			return nil, err
+		}
+		data, _ = json.Marshal(pin) // Every field can be marshalled.
+		return pin.Salt, durable.CreateFile(path, data, 0o600)
+	} else if err != nil {
+		return nil, err
+	}
+	if err := election.RefuseLater(data, saltVersion); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if json.Unmarshal(data, &pin) != nil || len(pin.Salt) != 0 && len(pin.Salt) != election.SaltSize {
+		return nil, fmt.Errorf("%s is damaged: %w", path, ErrOtherProof)
+	}
+	return pin.Salt, nil
+}
+
+func (v *View) seedFile(what string, sealed []byte) string {
 	name := sha256.Sum256(sealed)
-	return partykey.Pin(v.file(fmt.Sprintf(".proof-%x.pin", name[:16])), "proof", proof, ErrOtherProof)
+	return v.file(fmt.Sprintf(".%s-%x.pin", what, name[:16]))
 }

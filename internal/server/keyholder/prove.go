@@ -19,6 +19,8 @@ type ShuffleTask struct {
 	election.Shuffling
 	// Sealed is the seed as its attempt holds it, or nil for a seed that serves only once.
 	Sealed []byte
+	// Salt is the partner's digest, or nil to prove alone.
+	Salt []byte
 }
 
 func (v *View) boxStatus(box int) verifier.BoxStatus {
@@ -44,7 +46,22 @@ func (v *View) Entry(t ShuffleTask, output, proof election.Blob) election.Entry 
 	if v.Self.Role == election.Custodian {
 		return &election.StandInShuffle{Custodian: v.Self.Index, Number: t.Number, Shuffling: t.Shuffling, Output: output, Proof: proof}
 	}
-	return &election.Completion{Mixer: v.Self.Index, Number: t.Number, Shuffling: t.Shuffling, Output: output, Proof: proof}
+	return v.completion(t, output, proof)
+}
+
+func (v *View) completion(t ShuffleTask, output, proof election.Blob) *election.Completion {
+	c := &election.Completion{Mixer: v.Self.Index, Number: t.Number, Shuffling: t.Shuffling, Output: output, Proof: proof, Salt: t.Salt}
+	if len(t.Salt) > 0 {
+		c.Role = v.Election.PartnerAt(t.Position)
+	}
+	return c
+}
+
+// Digest returns the party's digest as a partner, for the other partner to use as its salt.
+func (v *View) Digest(ctx context.Context, t ShuffleTask, output election.Blob, work lists.Work) ([]byte, error) {
+	t.Salt = make([]byte, election.SaltSize)
+	digest, err := t.Shuffler.Digest(ctx, verifier.ShuffleStatement(v.Self, v.completion(t, output, election.Blob{})), v.priority.during(work))
+	return digest[:], err
 }
 
 // Shuffle re-encrypts the task's input as it arrives, and returns the output.
@@ -70,11 +87,14 @@ func (v *View) Prove(ctx context.Context, t ShuffleTask, output *chunk.Memory, w
 		return nil, err
 	}
 	defer done()
-	list, err := v.boxStatus(t.Box).Mix.OpenList(ctx, output.Over(v.Swarm), output.Blob)
+	// A first partner reads its input again, by the digest under which it shuffled it.
+	statement, read := verifier.ShuffleStatement(v.Self, v.completion(t, output.Blob, election.Blob{})), output.Blob
+	read.Index = statement.Output
+	list, err := v.boxStatus(t.Box).Mix.OpenList(ctx, output.Over(v.Swarm), read)
 	if err != nil {
 		return nil, err
 	}
-	encoded, err := t.Shuffler.Prove(ctx, verifier.ShuffleStatement(v.Self, t.Shuffling, output.Blob), list, v.priority.during(work))
+	encoded, err := t.Shuffler.Prove(ctx, statement, list, v.priority.during(work))
 	if err != nil {
 		return nil, err
 	}

@@ -37,7 +37,7 @@ func (p *Poll) FilesOf(entries [][]byte) Files {
 		p.check(err)
 		stored = append(stored, more...)
 		if entry, err := p.Parse(raw); err == nil {
-			p.addChunks(files, election.Blobs(entry))
+			p.addChunks(files, append(election.Blobs(entry), election.MiddleLists([]election.Notice{{Entry: entry}})...))
 		}
 	}
 	root, err := tlog.TreeHash(size, hashes)

@@ -114,10 +114,21 @@ func (c *Cluster) cast(ballots int) {
 }
 
 // Verify waits for the result, checks the record, and compares it with the votes cast.
-func (c *Cluster) Verify() *audit.Report {
+func (c *Cluster) Verify() *audit.Report { return c.verify(false) }
+
+// VerifyEveryLink is Verify, and also demands that each link pass alone.
+func (c *Cluster) VerifyEveryLink() *audit.Report {
+	report := c.verify(true)
+	if *report.LinksChecked != len(report.Chain) {
+		c.t.Errorf("%d links of %d pass alone", *report.LinksChecked, len(report.Chain))
+	}
+	return report
+}
+
+func (c *Cluster) verify(everyLink bool) *audit.Report {
 	c.t.Helper()
 	c.Await(1, election.KindResult)
-	report, err := audit.Verify(c.Ctx, c.Network.Nodes[replica].Public, audit.Options{AllowInsecure: true})
+	report, err := audit.Verify(c.Ctx, c.Network.Nodes[replica].Public, audit.Options{AllowInsecure: true, EveryLink: everyLink})
 	c.Check(err)
 	if report.Result.Digest() != c.Expected().Digest() {
 		c.t.Fatal("the verified result is not the count of the votes")

@@ -162,17 +162,18 @@ func (p *poll) verify(chain ...mixed) error {
 
 // verifyChain checks successive shuffles, and weighs each list once.
 func verifyChain(ctx context.Context, p *shuffle.Params, list func([]byte) lists.List, chain ...mixed) error {
-	var made *shuffle.Claim
+	var sides []shuffle.Side
 	for _, m := range chain {
-		used, err := p.ReadClaim(ctx, m.Statement, lists.Bytes(m.proof, 1))
+		claim, err := p.ReadClaim(ctx, m.Statement, lists.Bytes(m.proof, 1))
 		if err == nil {
-			err = p.Weigh(ctx, list(m.input), made, used, lists.Work{})
+			err = p.Weigh(ctx, list(m.input), lists.Work{}, append(sides, claim.Input())...)
 		}
-		if made = used; err != nil {
+		if err != nil {
 			return err
 		}
+		sides = []shuffle.Side{claim.Output()}
 	}
-	return p.Weigh(ctx, list(chain[len(chain)-1].output), made, nil, lists.Work{})
+	return p.Weigh(ctx, list(chain[len(chain)-1].output), lists.Work{}, sides...)
 }
 
 func whole(list lists.List) (rows []byte) {

@@ -69,6 +69,10 @@ func (p *prover) productCost() float64 {
 // multiplyOutput returns each product of the plan, by component. It goes through
 // the output once, in blocks of columns. A task is one component of one block.
 func (p *prover) multiplyOutput() ([][]group.Element, error) {
+	output, err := p.Ciphertexts(p.output, p.count, "S4", "output list")
+	if err != nil {
+		return nil, err
+	}
 	components := p.Width() + 1
 	most := min(maxTaskPoints/p.plan.left.slots, maxTaskBytes/(p.H*p.RowSize()))
 	count := vec.Blocks(p.N*p.Bands(), most, components)
@@ -78,7 +82,7 @@ func (p *prover) multiplyOutput() ([][]group.Element, error) {
 	}
 	// A run that goes on from stored steps needs only part of the output.
 	if p.job.Store == nil || p.job.Store.Get(name(0)) == nil {
-		if err := p.DecodeAndKeep(p.job, p.output); err != nil {
+		if err := p.DecodeAndKeep(p.job, output); err != nil {
 			return nil, err
 		}
 	}
@@ -89,10 +93,13 @@ func (p *prover) multiplyOutput() ([][]group.Element, error) {
 	}
 	sources := make([]source, count)
 	for i := range sources {
-		sources[i].read = sync.OnceValues(func() (columnBlock, error) { return p.readColumns(vec.Split(p.N, count, i)) })
+		sources[i].read = sync.OnceValues(func() (columnBlock, error) {
+			lo, hi := vec.Split(p.N, count, i)
+			return p.readColumns(output, lo, hi)
+		})
 	}
 	parts := make([][]byte, count*components)
-	err := p.job.Each(p.share(p.productCost()*float64(components)), len(parts), func(task int) (err error) {
+	err = p.job.Each(p.share(p.productCost()*float64(components)), len(parts), func(task int) (err error) {
 		from, c := &sources[task/components], task%components
 		parts[task], err = p.job.Step(p.nonces, name(task), nil, func() ([]byte, error) {
 			block, err := from.read()
@@ -129,8 +136,8 @@ type columnBlock struct {
 	scalars []vector
 }
 
-func (p *prover) readColumns(lo, hi int) (columnBlock, error) {
-	rows, err := p.output.Span(p.job.Ctx, min(lo*p.M, p.count), min(hi*p.M, p.count))
+func (p *prover) readColumns(output *lists.Reader, lo, hi int) (columnBlock, error) {
+	rows, err := output.Span(p.job.Ctx, min(lo*p.M, p.count), min(hi*p.M, p.count))
 	if err != nil {
 		return columnBlock{}, err
 	}

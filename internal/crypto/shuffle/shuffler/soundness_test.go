@@ -96,7 +96,7 @@ func (p *poll) startElsewhere(m mixed, falsify func(int, *prover)) mixed {
 	vec.Combine(scaled, vector{vec.Mul(target, *new(group.Scalar).Invert(&pr.prefixes[pr.N-1]))}, pr.prefixes)
 	pr.prefixes = scaled
 	err = errors.Join(err, pr.commitSteps(), pr.commitSums())
-	pr.Answer(pr.transcript, pr.proof, 2)
+	pr.Answer(pr.proof, 2)
 	if err = errors.Join(err, pr.play(3)); err != nil {
 		p.t.Fatal(err)
 	}
@@ -138,7 +138,7 @@ func TestTheInputsSumCannotBeMended(t *testing.T) {
 		if hideInMask {
 			pr.masks[pr.H].V[0] = vec.Neg(excess)
 		}
-		pr.Answer(pr.transcript, pr.proof, 2)
+		pr.Answer(pr.proof, 2)
 		if err = errors.Join(err, pr.play(3)); err != nil {
 			t.Fatal(err)
 		}

@@ -30,15 +30,8 @@ func pinShuffles(t *testing.T, file string, newPoll pollMaker, shapes [][3]int, 
 		if got := verdict(p.verify(m)); got != want {
 			t.Errorf("%s: %s", name, got)
 		}
-		c := object{
-			"name": name, "verdict": want, "key": hex(group.Join(p.Key)),
-			"prover": m.Prover, "position": m.Position, "count": m.Count, "rows": m.Rows,
-			"input": hex(m.Input[:]), "output": hex(m.Output[:]),
-			"input_list": hex(m.input), "output_list": hex(m.output), "proof": hex(m.proof),
-		}
-		if p.Version > 1 {
-			c["box"] = p.Index
-		}
+		c := p.vectorOf(m)
+		c["name"], c["verdict"] = name, want
 		if want == "ok" {
 			pr := p.decode(m)
 			v := p.ChallengesOf(m.Statement, pr)
@@ -68,4 +61,48 @@ func pinShuffles(t *testing.T, file string, newPoll pollMaker, shapes [][3]int, 
 	vectortest.Pin(t, vectorFolder+file, object{
 		"election": hex(p.Election[:]), "generators": hex(group.Join(group.Elements(p.Group, p.Generators(2)))), "cases": cases,
 	})
+}
+
+func (p *poll) vectorOf(m mixed) object {
+	c := object{
+		"key": hex(group.Join(p.Key)), "prover": m.Prover, "position": m.Position, "count": m.Count, "rows": m.Rows,
+		"input": hex(m.Input[:]), "output": hex(m.Output[:]),
+		"input_list": hex(m.input), "output_list": hex(m.output), "proof": hex(m.proof),
+	}
+	if p.Version > 1 {
+		c["box"] = p.Index
+	}
+	return c
+}
+
+func TestPairVectors(t *testing.T) {
+	var cases []object
+	record := func(p *poll, name, want string, first, second mixed) {
+		if got := verdict(p.verifyPair(first, second)); got != want {
+			t.Errorf("%s: %s", name, got)
+		}
+		c := object{"name": name, "verdict": want}
+		for _, m := range []mixed{first, second} {
+			half, digest := p.vectorOf(m), p.digest(m)
+			half["verdict"], half["salt"], half["digest"] = verdict(p.verify(m)), hex(m.Salt[:]), hex(digest[:])
+			c[string(m.Role)] = half
+		}
+		cases = append(cases, c)
+	}
+	p, empty := newBandedPoll(t, group.Ristretto255(), 5, 2), newBandedPoll(t, group.Ristretto255(), 0, 1)
+	first, second := p.provePair(p.partners(p.ballots, nil, nil))
+	record(p, "a valid pair", "ok", first, second)
+	for c := range 3 {
+		change := func(output []byte) { p.shift(output[32*c:], 1) }
+		first, second = p.provePair(p.partners(p.ballots, change, nil))
+		record(p, fmt.Sprint("the first partner changes component ", c), "Q4", first, second)
+		first, second = p.provePair(p.partners(p.ballots, nil, change))
+		record(p, fmt.Sprint("the second partner changes component ", c), "Q4", first, second)
+	}
+	// Every sum of an empty list is the identity, so only Q3 stops these.
+	first, second = empty.provePair(empty.partners(nil, nil, nil))
+	record(empty, "no ballots", "ok", first, second)
+	record(empty, "the first partner has another salt", "Q3", empty.prove(first, [64]byte{1}), second)
+	record(empty, "the second partner has another salt", "Q3", first, empty.prove(second, [64]byte{1}))
+	vectortest.Pin(t, vectorFolder+"v3/pairs.json", object{"election": hex(p.Election[:]), "cases": cases})
 }

@@ -35,8 +35,15 @@ func TestWeighingInAnyOrderProvesOnlyRightLinks(t *testing.T) {
 			}
 			blamed := false
 			weigh := func(i int, made, used *shuffle.Claim) {
-				err := p.Weigh(t.Context(), p.list(all[i]), made, used, lists.Work{})
-				if wrong, ok := errors.AsType[*lists.CheckError](err); err != nil && (!ok || i-1+wrong.Index != cheat) {
+				sides, first := []shuffle.Side{}, i
+				if made != nil {
+					sides, first = append(sides, made.Output()), i-1
+				}
+				if used != nil {
+					sides = append(sides, used.Input())
+				}
+				err := p.Weigh(t.Context(), p.list(all[i]), lists.Work{}, sides...)
+				if wrong, ok := errors.AsType[*lists.CheckError](err); err != nil && (!ok || first+wrong.Index != cheat) {
 					r.Fatalf("list %d: %#v", i, err)
 				}
 				blamed = blamed || err != nil

@@ -2,7 +2,9 @@ package export
 
 import (
 	"context"
+	"errors"
 	"os"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -12,51 +14,78 @@ import (
 	"hustings/internal/util/parallel"
 )
 
+// middleStandstill is how long the export waits for replicas that are not copying a middle list.
+const middleStandstill = 15 * time.Second
+
 // copyChunks leaves in the export exactly the chunks that the log names.
 func (x *exporter) copyChunks(ctx context.Context) error {
 	store, err := chunk.OpenStore(x.dir)
 	if err != nil {
 		return err
 	}
-	c := copier{from: x.from, dir: chunk.Folder(x.dir), store: store, swarm: relay.NewSwarm(store, x.from.Servers)}
+	c := copier{from: x.from, dir: chunk.Folder(x.dir), store: store, swarm: relay.NewSwarm(store, x.from.Servers), standstill: standstill}
 	g, running := errgroup.WithContext(ctx)
 	running, stop := context.WithCancel(running)
 	g.Go(func() error { return c.swarm.Run(running) })
 	g.Go(func() error {
 		defer stop()
-		return c.copy(running, x.named)
+		named, err := c.copy(running, x.named...)
+		if err != nil {
+			return err
+		}
+		if x.final {
+			if named, err = c.copyMiddleLists(running, named, x.middle); err != nil {
+				return err
+			}
+		}
+		keep := map[election.Hash]bool{}
+		for _, h := range named {
+			keep[h] = true
+		}
+		return store.Prune(func(h election.Hash) bool { return keep[h] })
 	})
 	return g.Wait()
 }
 
 // A copier is the chunk.Source that puts each chunk that it returns into the export.
 type copier struct {
-	from  Source
-	dir   chunk.Folder
-	store *chunk.Store
-	swarm *relay.Swarm
+	from       Source
+	dir        chunk.Folder
+	store      *chunk.Store
+	swarm      *relay.Swarm
+	standstill time.Duration
 }
 
-func (c copier) copy(ctx context.Context, blobs []election.Blob) error {
+// copy returns the hashes of the blobs' chunks, once the export has them all.
+func (c copier) copy(ctx context.Context, blobs ...election.Blob) ([]election.Hash, error) {
 	hashes, err := chunk.Named(ctx, c, blobs)
 	if err != nil {
-		return err
-	}
-	named := map[election.Hash]bool{}
-	for _, h := range hashes {
-		named[h] = true
+		return nil, err
 	}
 	if len(c.from.Folders) == 0 {
 		c.swarm.Want(ctx, hashes...)
 	}
-	err = parallel.Ranges(len(hashes), 1, func(i, _ int) error {
+	return hashes, parallel.Ranges(len(hashes), 1, func(i, _ int) error {
 		_, err := c.Get(ctx, hashes[i])
 		return err
 	})
-	if err != nil {
-		return err
+}
+
+// copyMiddleLists adds to named the chunks of each list that can be had whole.
+func (c copier) copyMiddleLists(ctx context.Context, named []election.Hash, middle []election.Blob) ([]election.Hash, error) {
+	c.standstill = middleStandstill
+	copied, errs := parallel.Map(middle, func(list election.Blob) ([]election.Hash, error) { return c.copy(ctx, list) })
+	for i, err := range errs {
+		switch {
+		case err == nil:
+			named = append(named, copied[i]...)
+		case !errors.Is(err, chunk.ErrMissing) && !errors.Is(err, relay.ErrUnsupplied):
+			return nil, err
+		case c.from.Lacking != nil:
+			c.from.Lacking(middle[i])
+		}
 	}
-	return c.store.Prune(func(h election.Hash) bool { return named[h] })
+	return named, nil
 }
 
 func (c copier) Get(ctx context.Context, h election.Hash) ([]byte, error) {
@@ -70,7 +99,7 @@ func (c copier) Get(ctx context.Context, h election.Hash) ([]byte, error) {
 		}
 	}
 	if err != nil && len(c.from.Servers) > 0 {
-		return c.swarm.Limit(standstill).Get(ctx, h)
+		return c.swarm.Limit(c.standstill).Get(ctx, h)
 	}
 	return data, err
 }

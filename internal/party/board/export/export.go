@@ -40,6 +40,8 @@ type Source struct {
 	// Folders are replicas' data folders. Their chunks are linked, not copied,
 	// where the file system allows.
 	Folders []string
+	// Lacking, if set, hears of each middle list that is left out because no source has it.
+	Lacking func(election.Blob)
 }
 
 // Write puts the record, as far as its latest checkpoint, into the folder dir, as static
@@ -82,6 +84,9 @@ type exporter struct {
 	pending [][]byte    // entries that do not fill a bundle yet
 	roots   []tlog.Hash // of each full bundle so far
 	named   []election.Blob
+	// middle holds the lists between partners, which the replicas copy once the result is final.
+	middle []election.Blob
+	final  bool
 }
 
 // unfinished reports whether a folder holds only what an interrupted export of e leaves.
@@ -164,6 +169,8 @@ func (x *exporter) add(entries [][]byte) error {
 		}
 		entry, _ := x.e.Parse(raw) // What does not parse is for a checker to find.
 		x.named = append(x.named, election.Blobs(entry)...)
+		x.middle = append(x.middle, election.MiddleLists([]election.Notice{{Entry: entry}})...)
+		x.final = election.Kind(raw[0]) == election.KindResult
 	}
 	x.pending = append(x.pending, entries...)
 	first, full := len(x.roots), len(x.pending)/record.TileWidth

@@ -1,0 +1,178 @@
+package shuffler
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"hustings/internal/crypto/group"
+	"hustings/internal/crypto/shuffle"
+	"hustings/internal/crypto/shuffle/lists"
+	"hustings/internal/crypto/shuffle/vec"
+)
+
+// partners shuffles a list twice, and returns the two statements. As in the statements, both
+// inputs are the middle list.
+func (p *poll) partners(list []byte, spoilFirst, spoilSecond func([]byte)) (first, second mixed) {
+	run := func(position int, input []byte, spoil func([]byte)) []byte {
+		output := must(p.shuffler(position).Shuffle(p.t.Context(), p.list(input), p.count, lists.Work{}))
+		if spoil != nil {
+			spoil(output)
+		}
+		return output
+	}
+	middle := run(1, list, spoilFirst)
+	first, second = p.statement(1, 4, middle, list), p.statement(2, 4, middle, run(2, middle, spoilSecond))
+	first.Role, second.Role = shuffle.First, shuffle.Second
+	return first, second
+}
+
+func (p *poll) digest(m mixed) [64]byte {
+	return must(p.shuffler(m.Position).Digest(p.t.Context(), m.Statement, lists.Work{}))
+}
+
+func (p *poll) prove(m mixed, salt [64]byte) mixed {
+	m.Salt = salt
+	m.proof = must(p.shuffler(m.Position).Prove(p.t.Context(), m.Statement, p.list(m.output), lists.Work{}))
+	return m
+}
+
+func (p *poll) provePair(first, second mixed) (mixed, mixed) {
+	return p.prove(first, p.digest(second)), p.prove(second, p.digest(first))
+}
+
+// verifyPair checks a pair without its middle list.
+func (p *poll) verifyPair(first, second mixed) error {
+	var claims []*shuffle.Claim
+	for _, m := range []mixed{first, second} {
+		claim, err := p.ReadClaim(p.t.Context(), m.Statement, lists.Bytes(m.proof, 1))
+		if err == nil {
+			err = p.Weigh(p.t.Context(), p.list(m.output), lists.Work{}, claim.Output())
+		}
+		if claims = append(claims, claim); err != nil {
+			return err
+		}
+	}
+	return shuffle.Agree(claims[0], claims[1])
+}
+
+func TestHonestPartnersPassTogetherAndAloneUnderAnySalt(t *testing.T) {
+	rapid.Check(t, func(r *rapid.T) {
+		p := newBandedPoll(t, group.TestSmall(), rapid.IntRange(0, 70).Draw(r, "count"), rapid.IntRange(1, 3).Draw(r, "width"))
+		if rapid.Bool().Draw(r, "identities") {
+			clear(p.ballots)
+		}
+		first, second := p.partners(p.ballots, nil, nil)
+		first.Rows, second.Rows = 4*rapid.IntRange(1, 8).Draw(r, "first rows"), 4*rapid.IntRange(1, 8).Draw(r, "second rows")
+		first, second = p.provePair(first, second)
+		salt := [64]byte{rapid.Byte().Draw(r, "salt")}
+		if err := errors.Join(p.verifyPair(first, second), p.verify(first), p.verify(second), p.verify(p.prove(first, salt)), p.verify(p.prove(second, salt))); err != nil {
+			r.Fatal(err)
+		}
+	})
+}
+
+func TestAFirstPartnerProvesAcrossChunksAndRestarts(t *testing.T) {
+	p := newBandedPoll(t, group.TestSmall(), 70_000, 1)
+	first, second := p.provePair(p.partners(p.ballots, nil, nil))
+	p.Release()
+	store := &memoryStore{values: map[string][]byte{}}
+	must(p.shuffler(1).Digest(t.Context(), shuffle.Statement{Prover: first.Prover, Position: 1, Count: p.count, Rows: 4, Input: first.Input, Output: first.Output, Role: shuffle.First}, lists.Work{Store: store}))
+	again := must(p.shuffler(1).Prove(t.Context(), first.Statement, p.list(first.output), lists.Work{Store: store}))
+	if err := p.verifyPair(first, second); err != nil || !bytes.Equal(again, first.proof) || store.puts != len(store.values) {
+		t.Errorf("%v; the same bytes: %v; %d puts for %d steps", err, bytes.Equal(again, first.proof), store.puts, len(store.values))
+	}
+}
+
+// Whoever knew the weights before fixing one of these could change two votes so that they cancel.
+func TestSharedWeightsBindBothPartners(t *testing.T) {
+	p := newBandedPoll(t, group.TestSmall(), 5, 1)
+	first, second := p.provePair(p.partners(p.ballots, nil, nil))
+	weights := func(m mixed) [64]byte { return p.ChallengesOf(m.Statement, p.decode(m)).T }
+	original := weights(first)
+	if weights(second) != original {
+		t.Fatal("the partners have different weights")
+	}
+	for name, change := range map[string]func(*mixed){
+		"middle list": func(m *mixed) { m.Input[31]++ },
+		"other list":  func(m *mixed) { m.Output[31]++ },
+		"prover":      func(m *mixed) { m.Prover = "mixer:9" },
+		"position":    func(m *mixed) { m.Position += 2 },
+		"first round": func(m *mixed) { m.proof = slices.Concat(m.proof[32:64], m.proof[32:]) },
+		"role": func(m *mixed) {
+			m.Role = map[bool]shuffle.Role{true: shuffle.Second, false: shuffle.First}[m.Role == shuffle.First]
+		},
+	} {
+		for _, pair := range [][2]mixed{{first, second}, {second, first}} {
+			changed, other := pair[0], pair[1]
+			change(&changed)
+			other.Salt = p.ChallengesOf(changed.Statement, p.decode(changed)).Digest
+			if weights(changed) == original || weights(other) == original {
+				t.Errorf("the weights do not depend on the %s partner's %s", pair[0].Role, name)
+			}
+		}
+	}
+}
+
+// If the partners shared more than the weights, the second could reuse the first's proof, and
+// give out the first's own input.
+func TestAPartnerCannotCopyTheHonestProof(t *testing.T) {
+	p := newBandedPoll(t, group.Ristretto255(), 19, 1)
+	first, copied := p.partners(p.ballots, nil, nil)
+	copied.output, copied.Output, copied.proof = first.output, first.Output, p.prove(first, [64]byte{}).proof
+	first = p.prove(first, p.ChallengesOf(copied.Statement, p.decode(copied)).Digest)
+	copied.Salt, copied.proof = p.digest(first), first.proof
+	own, theirs := p.ChallengesOf(first.Statement, p.decode(first)), p.ChallengesOf(copied.Statement, p.decode(copied))
+	if own.T != theirs.T || own.Y == theirs.Y || own.Shift == theirs.Shift || own.Alpha == theirs.Alpha || own.Beta == theirs.Beta || own.Point == theirs.Point {
+		t.Error("the partners do not share exactly the weights")
+	}
+	if got := verdict(p.verifyPair(first, copied)); got != "S5" {
+		t.Errorf("the copy gave %s", got)
+	}
+}
+
+// The differences of two commitments under one blind would trace the permutation.
+func TestProofsUnderTwoSaltsShareOnlyTheirFirstRound(t *testing.T) {
+	p := newBandedPoll(t, group.TestSmall(), 19, 1)
+	m, _ := p.partners(p.ballots, nil, nil)
+	var firstRounds [2][]group.Element
+	seen := map[group.Scalar]bool{}
+	for i := range firstRounds {
+		m.Salt[0]++
+		firstRounds[i] = p.decode(p.cheat(m, func(round int, pr *prover) {
+			if round < len(pr.proof.Rounds) {
+				return
+			}
+			for _, o := range slices.Concat(pr.b, pr.b0, pr.steps) {
+				if seen[o.Blind] {
+					t.Error("a blind is used under both salts")
+				}
+				seen[o.Blind] = true
+			}
+		})).A
+	}
+	if !slices.Equal(firstRounds[0], firstRounds[1]) {
+		t.Error("the salt changes the first round, which the digest has fixed")
+	}
+}
+
+// One pair's output is the next one's input, and both proofs weigh it as their output.
+func TestErrorsOfTwoOutputsDoNotCancel(t *testing.T) {
+	p := newBandedPoll(t, group.TestSmall(), 10, 1)
+	made := p.mix(0, 4, p.ballots, nil)
+	used, _ := p.provePair(p.partners(made.output, nil, nil))
+	for want, offset := range map[string]int{"ok": 0, "S14": 1} {
+		var sides []shuffle.Side
+		for i, m := range []mixed{made, used} {
+			pr := p.decode(m)
+			pr.SumBlinds[1] = vec.Add(pr.SumBlinds[1], vec.Signed(offset*(1-2*i)))
+			sides = append(sides, must(p.ReadClaim(t.Context(), m.Statement, lists.Bytes(pr.Encode(), 1))).Output())
+		}
+		if got := verdict(p.Weigh(t.Context(), p.list(made.output), lists.Work{}, sides...)); got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+}

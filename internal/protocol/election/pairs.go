@@ -1,0 +1,57 @@
+package election
+
+import "hustings/internal/crypto/shuffle"
+
+// This file holds the log's rules for paired proofs. See docs/specification/pairs.md.
+
+// SaltSize is the length of a partner's digest.
+const SaltSize = len(shuffle.Statement{}.Salt)
+
+// PartnerAt returns the role of a mixer that pairs at a position of the chain. Pairs are counted
+// from the end, so with an odd number of mixers the first has no partner.
+func (e *Election) PartnerAt(position int) shuffle.Role {
+	switch {
+	case e.Version < 3:
+		return shuffle.Alone
+	case (len(e.Mixers)-position)%2 == 0:
+		return shuffle.First
+	case position > 0:
+		return shuffle.Second
+	}
+	return shuffle.Alone
+}
+
+func (e *Election) checkSalt(x *Completion) *Refusal {
+	if len(x.Salt) > 0 && (len(x.Salt) != SaltSize || x.Number != 1 || e.PartnerAt(x.Position) == shuffle.Alone) {
+		return refuse(Malformed, "a salt has %d bytes, and only a first attempt that has a partner takes one", SaltSize)
+	}
+	return nil
+}
+
+// MiddleLists returns the output of each first partner's completion. Those lists belong in the
+// record, but Blobs leaves them out, since no entry and no result waits for them.
+func MiddleLists(notices []Notice) (middles []Blob) {
+	for _, n := range notices {
+		if c, ok := n.Entry.(*Completion); ok && c.Role == shuffle.First {
+			middles = append(middles, c.Output)
+		}
+	}
+	return middles
+}
+
+// MiddleList publishes the list between two partners, so that their links can join singly.
+type MiddleList struct {
+	MixerBox
+	List Blob
+}
+
+// Kind implements Entry.
+func (*MiddleList) Kind() Kind { return KindMiddleList }
+
+func (x *MiddleList) fields(c *codec) { c.blob(&x.List, x.visit(c).CiphertextSize()) }
+func (x *MiddleList) key() uniqueKey  { return keyFor(x.Kind(), x.Mixer, x.Box, 0) }
+func (x *MiddleList) blobs() []Blob   { return []Blob{x.List} }
+
+func (x *MiddleList) check(s *State) *Refusal {
+	return checkRows(Party{Mixer, x.Mixer}, x.List, s.boxBallots(x.Box))
+}
