@@ -11,7 +11,7 @@
 The manifest holds only hashes. An `image` entry makes each file a one-chunk blob, so the code that already stores, relays, serves, exports and checks
 chunks does so for images, and a page fetches one lazily by the manifest's hash.
 
-The officer's program refuses large images and does not scale them. Scaling needs the camera's orientation tag, for which Go has no library in its standard set,
+The officer's program at first refused large images, and [now shrinks them](hosting.md#pictures). Scaling needs the camera's orientation tag, for which Go has no library in its standard set,
 and a candidate shown sideways is worse than an error.
 
 **The index page of a record** is the one file in its folder that no checker reads. Checking it byte for byte would tie both checkers to one template for

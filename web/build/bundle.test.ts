@@ -5,17 +5,18 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
-import { gzipSync } from "node:zlib";
+import { brotliCompressSync } from "node:zlib";
 import { build } from "esbuild";
 import { votingPage } from "./bundle.ts";
 
 const web = fileURLToPath(new URL("..", import.meta.url));
 const page = await votingPage();
 
-test("the voting page has at most 200 KB compressed", (t) => {
-  const { length } = gzipSync(page);
+// A new device may receive 115 KB in all. Its handshakes, the election's data and its answers take up to 28 of those.
+test("the voting page has at most 87 KB compressed", (t) => {
+  const { length } = brotliCompressSync(page);
   t.diagnostic(`${length} bytes compressed, of ${Buffer.byteLength(page)}`);
-  assert.ok(length <= 200_000);
+  assert.ok(length <= 87_000);
 });
 
 test("the voting page has no use for weak randomness, cookies or another file", () => {

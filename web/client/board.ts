@@ -92,6 +92,21 @@ export class Board {
     );
   }
 
+  /**
+   * Repeats an attempt with the nodes of a role. If none answers, they may have moved since the host's address book was
+   * written, so their addresses are read again from a replica.
+   */
+  persist<T>(role: Role, attempt: (urls: Map<number, string>) => Promise<T>, signal: AbortSignal): Promise<T> {
+    const read = (body: Uint8Array) => {
+      const { nodes } = parseJson(body) as { nodes: AddressBook };
+      verifyAddresses(this.election, nodes);
+      for (const index of this.election.cards[role].keys())
+        this.book[partyName(role, index)] = nodes[partyName(role, index)];
+    };
+    const lookAgain = () => void this.get("/network", MAX_NETWORK_SIZE, read, signal).catch(console.warn);
+    return persist(() => attempt(this.urls(role)), signal, lookAgain);
+  }
+
   /** Reads a path from one replica, which answers only if it still holds this election. */
   read(url: string, path: string, limit: number, signal: AbortSignal): Promise<Uint8Array> {
     return call(`${url}${path}${path.includes("?") ? "&" : "?"}election=${hex(this.election.id)}`, limit, signal);

@@ -3,7 +3,7 @@ import { equalBytes, fromUtf8 } from "../protocol/bytes.ts";
 import { parseEntry, type Entry } from "../protocol/entry.ts";
 import { majority } from "../protocol/lists.ts";
 import { prove, type Board, type Proved } from "./board.ts";
-import { call, chance, earlierReceipt, first, MAX_RECEIPT_SIZE, persist, scoped, sleep } from "./nodes.ts";
+import { call, chance, earlierReceipt, first, MAX_RECEIPT_SIZE, scoped, sleep } from "./nodes.ts";
 import { leaveHome, sendOnLeaving } from "./route.ts";
 
 /** A shorter gap lets more ballots be matched to their claims by time (journal/voting-page.md). */
@@ -24,7 +24,6 @@ export function deliver(board: Board, ballot: Uint8Array, waitMs: number, signal
   leaveHome();
   const { election } = board;
   const { credential } = parseEntry(election, ballot) as Entry<"ballot">;
-  const urls = board.urls("intake");
   async function ask(url: string, signal: AbortSignal): Promise<Proved<"ballot">> {
     const text = await call(`${url}/ballot`, MAX_RECEIPT_SIZE, signal, ballot).then(fromUtf8, earlierReceipt);
     const saved = prove(election, "ballot", text);
@@ -32,13 +31,13 @@ export function deliver(board: Board, ballot: Uint8Array, waitMs: number, signal
     return saved;
   }
 
-  const stop = sendOnLeaving({ urls: [...urls.values()].map((url) => `${url}/ballot`), body: ballot });
+  const stop = sendOnLeaving({ urls: [...board.urls("intake").values()].map((url) => `${url}/ballot`), body: ballot });
   return scoped(signal, async ({ signal }) => {
     const hidden = new Promise<void>((resolve) => {
       document.addEventListener("visibilitychange", () => document.hidden && resolve(), { signal });
       if (document.hidden) resolve();
     });
     await Promise.race([sleep(waitMs, signal), hidden]);
-    return persist(() => first({ urls, ask, belief: majority(urls.size) }, signal), signal);
+    return board.persist("intake", (urls) => first({ urls, ask, belief: majority(urls.size) }, signal), signal);
   }).finally(() => stop(signal.aborted));
 }

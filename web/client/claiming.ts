@@ -6,7 +6,7 @@ import { isShare, unblind, type Blinding } from "../protocol/credential.ts";
 import { at } from "../protocol/lists.ts";
 import type { Election } from "../protocol/manifest.ts";
 import { prove, type Board, type Proved } from "./board.ts";
-import { Busy, call, earlierReceipt, first, gather, MAX_RECEIPT_SIZE, persist, Proven } from "./nodes.ts";
+import { Busy, call, earlierReceipt, first, gather, MAX_RECEIPT_SIZE, Proven } from "./nodes.ts";
 import { leaveHome } from "./route.ts";
 
 const SHARE_SIZE = 48;
@@ -50,7 +50,7 @@ export async function obtainSignature(board: Board, codes: readonly Code[], blin
     });
 
   const threshold = election.manifest.issuer_threshold;
-  const unasked = board.urls("issuer");
+  const unasked = new Set(board.urls("issuer").keys());
   const belief = unasked.size - threshold + 1;
   // These have each been checked, after some shares made no signature.
   const right = new Map<number, Uint8Array>();
@@ -59,7 +59,8 @@ export async function obtainSignature(board: Board, codes: readonly Code[], blin
     const need = election.manifest.version === 1 ? missing : Math.min(1, missing);
     if (unasked.size < need) throw new BadIssuers();
     const answers = new Map<number, Uint8Array>();
-    await persist(() => gather({ urls: unasked, ask, belief }, answers, need, signal), signal);
+    const left = (urls: Map<number, string>) => new Map([...urls].filter(([issuer]) => unasked.has(issuer)));
+    await board.persist("issuer", (urls) => gather({ urls: left(urls), ask, belief }, answers, need, signal), signal);
     const fresh = [...answers].flatMap(([issuer, answer]) => readShares(election, issuer, answer));
     const shares = [...right, ...fresh.filter(([issuer]) => !right.has(issuer))];
     const signature = unblind(election, blinding, new Map(shares.slice(0, threshold)), keys.credential);

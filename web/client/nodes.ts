@@ -139,15 +139,16 @@ export async function first<T>(question: Question<T>, signal: AbortSignal): Prom
   return [...answers.values()][0] as T;
 }
 
-/** Repeats an attempt, with growing pauses, for as long as it throws NoAnswer. */
-export async function persist<T>(attempt: () => Promise<T>, signal: AbortSignal): Promise<T> {
-  for (let pause = FIRST_PAUSE_MS; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MS)) {
+/** Repeats an attempt, with growing pauses, for as long as it throws NoAnswer. `stuck` is called now and then. */
+export async function persist<T>(attempt: () => Promise<T>, signal: AbortSignal, stuck?: () => void): Promise<T> {
+  for (let round = 0; ; round++) {
     try {
       return await attempt();
     } catch (error) {
       if (!(error instanceof NoAnswer)) throw error;
     }
-    await sleep(pause * (1 + chance()), signal);
+    if (round % 4 === 1) stuck?.();
+    await sleep(Math.min(FIRST_PAUSE_MS * 2 ** round, LONGEST_PAUSE_MS) * (1 + chance()), signal);
   }
 }
 
