@@ -78,7 +78,7 @@ $(WEB_PACKAGES): web/package-lock.json
 needs = $(if $(or $($1),$(shell command -v $2)),,$3)
 BROWSERS = $(strip $(call needs,CHROMIUM,chromium,chromium) $(call needs,FIREFOX,firefox-esr,firefox-esr) \
 	$(call needs,WEBKIT_WEBDRIVER,WebKitWebDriver,webkit2gtk-driver) $(call needs,XVFB,Xvfb,xvfb) $(call needs,PDFTOTEXT,pdftotext,poppler-utils))
-browser:
+browser: tools
 	@test -z "$(BROWSERS)" || \
 		$$(test "$$(id -u)" = 0 || echo sudo) sh -c 'apt-get update -q && DEBIAN_FRONTEND=noninteractive apt-get install -qy $(BROWSERS)'
 
@@ -91,8 +91,10 @@ postfix:
 
 # The tests of the shipped proxy configurations and alert rules use these programs. Those that are
 # not installed are only unpacked, since installing them would start their servers.
-TOOLS = $(foreach t,nginx:nginx caddy:caddy promtool:prometheus,$(if $(shell PATH=$$PATH:/usr/sbin:bin/tools/usr/bin:bin/tools/usr/sbin \
-	command -v $(firstword $(subst :, ,$t))),,$(lastword $(subst :, ,$t))))
+TOOL_PATH := $(PATH):/usr/sbin:$(CURDIR)/bin/tools/usr/bin:$(CURDIR)/bin/tools/usr/sbin
+lacks = $(if $(shell PATH='$(TOOL_PATH)'; command -v $1),,$2)
+TOOLS = $(call lacks,nginx,nginx) $(call lacks,caddy,caddy) $(call lacks,promtool,prometheus)
+test: export PATH := $(TOOL_PATH)
 tools:
 	@test -z "$(strip $(TOOLS))" || { $$(test "$$(id -u)" = 0 || echo sudo) apt-get update -q && mkdir -p bin/tools && cd bin/tools && \
 		apt-get download -q $(TOOLS) $$(apt-cache -q search --names-only '^promtool$$' | cut -d' ' -f1) && for deb in *.deb; do dpkg-deb -x $$deb . && rm $$deb; done; }
@@ -107,7 +109,7 @@ DOCUMENTS := LICENSE README.md CHANGELOG.md docs journal
 release: pages every-path
 	rm -rf dist && mkdir dist
 	set -e; for platform in $(PLATFORMS); do \
-		os=$${platform%-*}; type=tar.gz; extras="packaging/install.sh packaging/hustings@.service packaging/hustings.sysusers packaging/proxy"; \
+		os=$${platform%-*}; type=tar.gz; extras="packaging/install.sh packaging/hustings@.service packaging/hustings.sysusers packaging/proxy packaging/prometheus"; \
 		if [ $$os = windows ]; then type=zip; extras=; fi; \
 		GOOS=$$os GOARCH=$${platform#*-} GOAMD64=v1 GOARM64=v8.0 $(TUNED) go build -trimpath -buildvcs=false -ldflags='-s -w $(STAMP)' -o dist/build/ $(PROGRAMS); \
 		$(TUNED) go run ./packaging/archive dist/hustings-$$platform.$$type dist/build/* $$extras $(DOCUMENTS) >>dist/SHA256SUMS; \
@@ -123,4 +125,4 @@ bin/pebble:
 	GOTOOLCHAIN=go1.27.3 GOBIN=$(CURDIR)/bin go install $(PEBBLE)
 
 clean:
-	rm -rf bin dist web/node_modules web/dist/*.html
+	rm -rf bin dist web/node_modules web/dist/*

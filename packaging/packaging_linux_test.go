@@ -49,6 +49,14 @@ func TestTheUnitRestartsANodeWhateverItsExitStatus(t *testing.T) {
 	}
 }
 
+func TestAlertRules(t *testing.T) {
+	for _, args := range [][]string{{"check", "rules", "prometheus/alerts.yml"}, {"test", "rules", "prometheus/alerts_test.yml"}} {
+		if out, err := exec.Command(tool(t, "promtool"), args...).CombinedOutput(); err != nil {
+			t.Errorf("promtool %s: %v\n%s", args[0], err, out)
+		}
+	}
+}
+
 // memberAddress is where the test's requests come from.
 const memberAddress = "127.99.98.96"
 

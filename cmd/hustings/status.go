@@ -22,15 +22,23 @@ func init() { register(newStatusCommand) }
 
 func newStatusCommand() *cobra.Command {
 	var (
-		replicas func([]string) (boardView, error)
-		asJSON   bool
+		replicas         func([]string) (boardView, error)
+		asJSON, watching bool
+		watch            nightWatch
 	)
 	cmd := &cobra.Command{
 		Use:   "status [URL...]",
 		Short: "Say how far the election has come, and whom it is waiting for",
 		Long: "Ask the replicas at the given URLs, or all those in the address book, how far the election has\n" +
-			"come and whom it is waiting for. This is a replica's word; only 'hustings verify' proves anything.",
+			"come and whom it is waiting for. This is a replica's word; only 'hustings verify' proves anything.\n" +
+			"With --watch, tell when members cannot vote, a party is down, this machine's disk will fill, a certificate is\n" +
+			"bad or about to expire, or the count has stopped, and again when that ends.",
 		RunE: func(cmd *cobra.Command, urls []string) error {
+			if watching {
+				return watch.run(cmd, func() (boardView, error) { return replicas(urls) })
+			} else if watch.command != "" || watch.to != "" {
+				return cli.Usagef("--run and --mail-to need --watch")
+			}
 			servers, err := replicas(urls)
 			if err != nil {
 				return err
@@ -47,6 +55,9 @@ func newStatusCommand() *cobra.Command {
 	}
 	replicas = replicaFlags(cmd)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the status as one JSON object")
+	cmd.Flags().BoolVar(&watching, "watch", false, "tell of each trouble as it begins and ends, until the result is final")
+	cmd.MarkFlagsMutuallyExclusive("watch", "json")
+	watch.addFlags(cmd)
 	return cmd
 }
 

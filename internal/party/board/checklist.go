@@ -13,6 +13,10 @@ import (
 )
 
 func (r *replica) serveChecklist(w http.ResponseWriter, req *http.Request) error {
+	return node.ReplyJSON(w, req, r.checklist())
+}
+
+func (r *replica) checklist() *checklist.List {
 	facts := checklist.Facts{Election: r.e, Status: r.status(), Missing: r.state.Missing(), Probes: r.prober.Latest()}
 	for _, role := range []election.Role{election.Mixer, election.Registrar} {
 		for i := 0; i < len(r.e.Cards(role)) && facts.Status.Phase == election.Final; i++ {
@@ -22,7 +26,7 @@ func (r *replica) serveChecklist(w http.ResponseWriter, req *http.Request) error
 			}
 		}
 	}
-	return node.ReplyJSON(w, req, facts.List())
+	return facts.List()
 }
 
 // serveErased notes a party's word that it has erased its secrets. The log has ended by then.

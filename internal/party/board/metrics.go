@@ -8,6 +8,8 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/server/checklist"
+	"hustings/internal/server/node"
 )
 
 const metricPrefix = "hustings_board_"
@@ -44,6 +46,7 @@ func newMetrics(r *replica) *metrics {
 		status, _ := r.consensus.Status()
 		return int64(len(status.Barred))
 	})
+	r.node.Metrics.MustRegister(partyMetrics{r})
 	return &metrics{
 		checked: add.NewCounter(prometheus.CounterOpts{Name: metricPrefix + "checks_total", Help: "Entries whose signatures and proofs were checked."}),
 		answers: add.NewCounterVec(prometheus.CounterOpts{Name: metricPrefix + "answers_total", Help: "Submitted entries, by their answer."}, []string{"answer"}),
@@ -68,5 +71,35 @@ func (m *metrics) answered(answers []record.Answer, wait time.Duration) {
 	}
 	for answer, n := range counts {
 		m.answers.WithLabelValues(answer).Add(n)
+	}
+}
+
+// partyMetrics exports the checklist, so that one replica's operator can watch over every party.
+type partyMetrics struct{ *replica }
+
+var (
+	partyUp = prometheus.NewDesc(metricPrefix+"party_up", "0 if a party's node is needed and is down, and otherwise 1.", []string{"party"}, nil)
+
+	partyCertificate = prometheus.NewDesc(metricPrefix+"party_certificate_expiry_timestamp_seconds",
+		"When a party's certificate expires, if that is before the close, or 0 if it is bad.", []string{"party"}, nil)
+)
+
+func (partyMetrics) Describe(out chan<- *prometheus.Desc) {
+	out <- partyUp
+	out <- partyCertificate
+}
+
+func (p partyMetrics) Collect(out chan<- prometheus.Metric) {
+	for _, row := range p.checklist().Rows {
+		up := 1.0
+		if row.IsDown() {
+			up = 0
+		}
+		if node.IsOnline(row.Party.Role) {
+			out <- prometheus.MustNewConstMetric(partyUp, prometheus.GaugeValue, up, row.Party.String())
+		}
+		if row.Address == checklist.Expiring || row.Address == checklist.BadCertificate {
+			out <- prometheus.MustNewConstMetric(partyCertificate, prometheus.GaugeValue, float64(row.Expires), row.Party.String())
+		}
 	}
 }

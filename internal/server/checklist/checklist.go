@@ -46,10 +46,17 @@ type Row struct {
 	// Address is how the party's public URL answers, and Problem says what is wrong with that or its peer address.
 	Address Answer `json:"address,omitempty"`
 	Problem string `json:"problem,omitempty"`
+	// Expires is the end of a certificate that is Expiring, in seconds since 1970.
+	Expires int64 `json:"expires,omitempty"`
 	// ClockMS is how far the party's clock is ahead of the median one, if that is known.
 	ClockMS *int64 `json:"clock_ms,omitempty"`
 	// Codes is a registrar's own count.
 	Codes *election.Delivery `json:"codes,omitempty"`
+}
+
+// IsDown reports whether the party's node is needed, and does not work or cannot be reached at one of its addresses.
+func (r Row) IsDown() bool {
+	return r.State == Down || r.State == Astray || r.Address == Silent && r.Problem != ""
 }
 
 // State is how far a party has come.

@@ -33,7 +33,7 @@ func (f *Facts) List() *List {
 				row.Problem = "" // Its node may stop.
 			}
 			if row.Address == GoodCertificate && probe.Expires.Unix() < f.Status.Deadline {
-				row.Address = Expiring
+				row.Address, row.Expires = Expiring, probe.Expires.Unix()
 			}
 			if probe.Astray {
 				row.Address = ""
@@ -67,7 +67,7 @@ func (l *List) SetClocks(offsets map[election.Party]time.Duration) {
 }
 
 func (f *Facts) standing(p election.Party) (State, Step) {
-	s, isNode := &f.Status, node.HasData(p.Role) || record.ServesVoters(p.Role)
+	s, isNode := &f.Status, node.IsOnline(p.Role)
 	owes := func(o election.Owed) bool { return o.Party == p }
 	switch owed := slices.IndexFunc(f.Missing, owes); {
 	case slices.Contains(f.Erased, p):

@@ -113,3 +113,6 @@ func (n *Node) Close() {
 
 // HasData reports whether a role keeps a data folder and serves other parties.
 func HasData(role election.Role) bool { return role == election.Board || role == election.Mixer }
+
+// IsOnline reports whether a role runs a node.
+func IsOnline(role election.Role) bool { return HasData(role) || record.ServesVoters(role) }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"strconv"
 	"sync"
@@ -17,6 +18,7 @@ import (
 	"hustings/internal/crypto/group"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/util/durable"
 )
 
 // version is set by the Makefile.
@@ -45,6 +47,15 @@ func (n *Node) addMetrics() {
 	}})
 	info.Set(1)
 	n.Metrics.MustRegister(info, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	space := func() (free, size float64) {
+		free, size, err := durable.Space(cmp.Or(n.DataDir, n.KeyDir, "."))
+		if err != nil {
+			return math.NaN(), math.NaN()
+		}
+		return free, size
+	}
+	n.gauge("disk_free_bytes", "The space left on the disk of the node's data.", func() float64 { free, _ := space(); return free })
+	n.gauge("disk_size_bytes", "The size of that disk.", func() float64 { _, size := space(); return size })
 	n.gauge("healthy", "1 if GET /healthz answers ok, and otherwise 0.", func() float64 {
 		if n.health() != nil {
 			return 0

@@ -47,7 +47,7 @@ func (c *Config) Restore(ctx context.Context, url string) (err error) {
 	}
 	j.say("You are %s in the election %s.", id.Self, id.Election.Fingerprint())
 	switch role := id.Self.Role; {
-	case node.HasData(role) || record.ServesVoters(role):
+	case node.IsOnline(role):
 		return j.runNode(ctx, id)
 	case c.Address != (record.Address{}):
 		return fmt.Errorf("the role %s runs no node: leave out --public and --peer", role)

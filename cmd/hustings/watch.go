@@ -1,0 +1,135 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/mail"
+	"os"
+	"os/exec"
+	"runtime"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"hustings/cmd/cli"
+	"hustings/internal/party/registrar/mailer"
+	"hustings/internal/protocol/election"
+	"hustings/internal/server/checklist"
+	"hustings/internal/util/durable"
+	"hustings/internal/util/wait"
+)
+
+const lookEvery, alertTimeout = 2 * time.Second, time.Minute
+
+// nightWatch is 'hustings status --watch'.
+type nightWatch struct {
+	checklist.Watch
+	command, to string
+	mail        mailFlags
+	server      *mailer.Server
+}
+
+func (w *nightWatch) addFlags(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.DurationVar(&w.After, "after", 30*time.Second, "how long a trouble must have lasted, or have been over, before --watch tells of it")
+	flags.StringVar(&w.command, "run", "", "a shell `command` to run for each alert, with $HUSTINGS_ALERT, $HUSTINGS_STATE and $HUSTINGS_MESSAGE")
+	flags.StringVar(&w.to, "mail-to", "", "an `address` to mail each alert to, with --smtp and --from")
+	w.mail.add(cmd)
+	cmd.MarkFlagsRequiredTogether("mail-to", "smtp", "from")
+	for _, name := range []string{"rate", "connections"} {
+		cobra.CheckErr(flags.MarkHidden(name))
+	}
+}
+
+// run watches until the result is final. replicas is asked afresh for each look, since one may have moved.
+func (w *nightWatch) run(cmd *cobra.Command, replicas func() (boardView, error)) (err error) {
+	ctx := cmd.Context()
+	if w.to != "" {
+		to, err := mail.ParseAddress(w.to)
+		if err != nil {
+			return cli.Usagef("--mail-to: %v", err)
+		}
+		w.to, w.mail.Connections = to.Address, 1
+		if w.server, err = w.mail.open(); err != nil {
+			return err
+		}
+	}
+	if _, err := replicas(); err != nil {
+		return err
+	}
+	// A mistake in the command or the mail server must show now, and not in the night.
+	if err := w.tell(cmd, checklist.Alert{Name: "watch", Began: true, Message: "The watch has begun, and its alerts will come like this one."}); err != nil {
+		return err
+	}
+	for again := true; again; again = wait.Sleep(ctx, lookEvery) {
+		look, undelivered := lookAtElection(ctx, replicas), false
+		if look.Free, look.Size, err = durable.Space("."); err != nil {
+			return err
+		}
+		for _, alert := range w.Alerts(look) {
+			if ctx.Err() != nil {
+				return nil
+			} else if err := w.tell(cmd, alert); err != nil {
+				warner(cmd)(fmt.Errorf("that alert will be tried again: %w", err))
+				undelivered = true
+			} else {
+				w.Told(alert)
+			}
+		}
+		if undelivered {
+			wait.Sleep(ctx, w.After)
+		} else if look.Status != nil && look.Status.Phase == election.Final {
+			return w.tell(cmd, checklist.Alert{Name: "watch", Message: "The result is final."})
+		}
+	}
+	return nil
+}
+
+func lookAtElection(ctx context.Context, replicas func() (boardView, error)) (look checklist.Look) {
+	view, err := replicas()
+	if err == nil {
+		look.Status, err = view.status(ctx)
+	}
+	if err == nil {
+		look.List, err = checklist.Fetch(ctx, view.replicas, view.election)
+	}
+	look.At, look.Err = time.Now(), err
+	return look
+}
+
+func (w *nightWatch) tell(cmd *cobra.Command, alert checklist.Alert) error {
+	state := "ended"
+	if alert.Began {
+		state = "began"
+	}
+	line := fmt.Sprintf("%s %s %s: %s", time.Now().Format(time.RFC3339), alert.Name, state, alert.Message)
+	fmt.Fprintln(cmd.OutOrStdout(), line)
+	ctx, cancel := context.WithTimeout(cmd.Context(), alertTimeout)
+	defer cancel()
+	var errs []error
+	if w.command != "" {
+		// The message may quote a server, so it reaches the command only through the environment.
+		run := exec.CommandContext(ctx, "sh", "-c", w.command)
+		if runtime.GOOS == "windows" {
+			run = exec.CommandContext(ctx, "powershell", "-Command", w.command)
+		}
+		run.Env = append(os.Environ(), "HUSTINGS_ALERT="+alert.Name, "HUSTINGS_STATE="+state, "HUSTINGS_MESSAGE="+alert.Message)
+		run.Stdout, run.Stderr, run.WaitDelay = cmd.ErrOrStderr(), cmd.ErrOrStderr(), time.Second
+		if err := run.Run(); err != nil {
+			errs = append(errs, fmt.Errorf("--run: %w", err))
+		}
+	}
+	if w.server != nil {
+		one := func(yield func(int, mailer.Mail) bool) {
+			yield(0, mailer.Mail{To: w.to, Subject: fmt.Sprintf("Hustings: %s %s", alert.Name, state), Body: line + "\n"})
+		}
+		errs = append(errs, mailer.Send(ctx, w.server, one, func(_ int, failure *mailer.Failure) error {
+			if failure != nil {
+				return fmt.Errorf("the mail to %s: %s", w.to, failure.Reason)
+			}
+			return nil
+		}))
+	}
+	return errors.Join(errs...)
+}

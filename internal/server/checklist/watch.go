@@ -1,0 +1,147 @@
+package checklist
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+)
+
+// These limits are those of packaging/prometheus/alerts.yml.
+const (
+	countPatience      = 15 * time.Minute
+	certificateWarning = 7 * 24 * time.Hour
+	// A disk will fill if it has less than minFree left, or would be full within diskHorizon at its pace over diskWindow.
+	minFree                 = 0.05
+	diskWindow, diskHorizon = time.Hour, 6 * time.Hour
+)
+
+// A Look is what a Watch is shown at one time.
+type Look struct {
+	At time.Time
+	// Status and List are nil if no replica gave one, and Err then says why.
+	Status *record.Status
+	List   *List
+	Err    error
+	// Free and Size are those of this machine's disk, in bytes.
+	Free, Size float64
+}
+
+// An Alert is the beginning or the end of a trouble.
+type Alert struct {
+	// Name is cannot-vote, count-stopped or disk, or else down or certificate with a party, as in "down mixer:3".
+	Name    string
+	Began   bool
+	Message string
+}
+
+// A Watch notices the troubles for which someone should be woken.
+type Watch struct {
+	// After is how long a trouble must have lasted, or have been over, before it is told.
+	After time.Duration
+
+	phase election.Phase
+	// told holds the message of each trouble that has been told to have begun.
+	told map[string]string
+	// differs says since when a trouble has been otherwise than was told.
+	differs map[string]time.Time
+	// count sums up how far the count had come at the time counted.
+	count   string
+	counted time.Time
+	disk    []Look
+}
+
+// Alerts returns what is due to be told. Each is returned again until it is passed to Told.
+func (w *Watch) Alerts(look Look) (due []Alert) {
+	if w.told == nil {
+		w.told, w.differs = map[string]string{}, map[string]time.Time{}
+	}
+	now := w.troubles(look)
+	all := maps.Clone(w.told)
+	maps.Copy(all, now)
+	maps.DeleteFunc(w.differs, func(name string, _ time.Time) bool { return (now[name] == "") == (w.told[name] == "") })
+	for _, name := range slices.Sorted(maps.Keys(all)) {
+		if (now[name] == "") == (w.told[name] == "") {
+			continue
+		}
+		if w.differs[name].IsZero() {
+			w.differs[name] = look.At
+		}
+		if look.At.Sub(w.differs[name]) >= w.After || w.phase == election.Final {
+			due = append(due, Alert{name, now[name] != "", fmt.Sprintf("%.1000s", strings.Join(strings.Fields(record.Printable(all[name])), " "))})
+		}
+	}
+	return due
+}
+
+// Told notes that an alert has been delivered.
+func (w *Watch) Told(a Alert) {
+	delete(w.differs, a.Name)
+	if w.told[a.Name] = a.Message; !a.Began {
+		delete(w.told, a.Name)
+	}
+}
+
+// troubles returns a message for each trouble that there is, by its name.
+func (w *Watch) troubles(look Look) map[string]string {
+	found := map[string]string{}
+	if look.Status == nil || look.List == nil {
+		// Nothing new is known of the other troubles.
+		maps.Copy(found, w.told)
+		delete(found, "disk")
+		found[w.heldUp()] = fmt.Sprintf("The board does not answer: %v", look.Err)
+	} else if w.phase = look.Status.Phase; w.phase < election.Final {
+		w.noteElection(found, look)
+	}
+	if w.willFill(look) && w.phase < election.Final {
+		found["disk"] = fmt.Sprintf("This machine's disk will fill: %.1f GB of %.1f are left.", look.Free/1e9, look.Size/1e9)
+	}
+	return found
+}
+
+// heldUp names the trouble of an election that cannot go on.
+func (w *Watch) heldUp() string {
+	if w.phase >= election.Mixing {
+		return "count-stopped"
+	}
+	return "cannot-vote"
+}
+
+func (w *Watch) noteElection(found map[string]string, look Look) {
+	s := look.Status
+	waiting := s.Waiting
+	for _, owed := range s.WaitingFor {
+		waiting += fmt.Sprintf(" %s.", owed)
+	}
+	if s.Outage != nil || !s.Joined || s.Phase == election.Approved && look.At.Unix() > s.Opens {
+		found[w.heldUp()] = "The election is held up. " + waiting
+	}
+	count := fmt.Sprint(s.Phase, s.Size)
+	for _, m := range s.Mixers {
+		count += fmt.Sprint(m.Stage, m.Progress)
+	}
+	if count != w.count {
+		w.count, w.counted = count, look.At
+	} else if s.Phase == election.Mixing && look.At.Sub(w.counted) >= countPatience {
+		found["count-stopped"] = "The count has stopped. " + waiting
+	}
+	for _, row := range look.List.Rows {
+		who := fmt.Sprintf("%s (%s)", row.Party, row.Name)
+		if row.Address == BadCertificate || row.Address == Expiring && time.Unix(row.Expires, 0).Sub(look.At) < certificateWarning {
+			found["certificate "+row.Party.String()] = fmt.Sprintf("%s: %s. %s", who, answerTexts[row.Address], row.Problem)
+		} else if row.IsDown() {
+			found["down "+row.Party.String()] = fmt.Sprintf("%s is down: %s", who, cmp.Or(row.Problem, "it does not answer"))
+		}
+	}
+}
+
+func (w *Watch) willFill(look Look) bool {
+	w.disk = append(slices.DeleteFunc(w.disk, func(old Look) bool { return look.At.Sub(old.At) > diskWindow }), Look{At: look.At, Free: look.Free})
+	span, used := look.At.Sub(w.disk[0].At), w.disk[0].Free-look.Free
+	return look.Free < minFree*look.Size || span >= diskWindow/6 && used*diskHorizon.Seconds() > look.Free*span.Seconds()
+}

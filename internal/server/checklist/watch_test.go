@@ -1,0 +1,71 @@
+package checklist
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+)
+
+func TestTheWatchTellsOfEachTroubleOnceAsItBeginsAndEnds(t *testing.T) {
+	const week = 7 * 24 * 60
+	w, start := Watch{After: 2 * time.Minute}, time.Unix(1e9, 0)
+	var told []string
+	for minute := range 200 {
+		within := func(from, to int) bool { return from <= minute && minute < to }
+		s := &record.Status{Joined: true, Summary: election.Summary{Phase: election.Voting, Size: int64(min(minute, 140))}}
+		mixer, issuer := Row{Party: first(election.Mixer), State: Ready}, Row{Party: first(election.Issuer), State: Ready}
+		look := Look{At: start.Add(time.Duration(minute) * time.Minute), Status: s, Free: 500, Size: 1000}
+		if within(5, 7) || within(10, 20) { // The first is too short to count.
+			s.Outage = []string{"issuers"}
+		}
+		if within(30, 60) {
+			mixer.State = Down
+		}
+		if within(0, 80) {
+			issuer.Address, issuer.Expires = Expiring, start.Add((week+70)*time.Minute).Unix()
+		}
+		if within(90, 100) {
+			look.Free = 40
+		}
+		if minute >= 130 {
+			s.Phase = election.Mixing
+		}
+		if minute >= 170 {
+			s.Phase = election.Final
+		}
+		if look.List = (&List{Rows: []Row{mixer, issuer}}); within(40, 50) {
+			look.Status, look.List, look.Err = nil, nil, errors.New("no replica answers")
+		}
+		for _, alert := range w.Alerts(look) {
+			if minute != 12 { // The first delivery fails.
+				w.Told(alert)
+				told = append(told, fmt.Sprint(minute, " ", alert.Name, " ", alert.Began))
+			}
+		}
+	}
+	want := []string{
+		"13 cannot-vote true", "22 cannot-vote false", "32 down mixer:1 true", "42 cannot-vote true", "52 cannot-vote false", "62 down mixer:1 false",
+		"73 certificate issuer:1 true", "82 certificate issuer:1 false", "92 disk true", "102 disk false", "157 count-stopped true", "170 count-stopped false",
+	}
+	if !slices.Equal(told, want) {
+		t.Errorf("the watch told\n%q, and not\n%q", told, want)
+	}
+}
+
+func TestADiskWillFillByItsPace(t *testing.T) {
+	for perMinute, want := range map[float64]bool{1: false, 3: true} {
+		var w Watch
+		var fills bool
+		for minute := range 90 {
+			fills = w.willFill(Look{At: time.Unix(int64(60*minute), 0), Free: 1000 - perMinute*float64(minute), Size: 1000})
+		}
+		if fills != want {
+			t.Errorf("a disk that loses %v thousandths a minute will fill: %v", perMinute, fills)
+		}
+	}
+}

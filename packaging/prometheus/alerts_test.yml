@@ -1,0 +1,61 @@
+# For 'promtool test rules'. Each alert has a case in which it fires, and one in which it must not.
+rule_files: [alerts.yml]
+evaluation_interval: 30s
+tests:
+  - name: an outage counts only during the poll, and only if no replica can serve
+    interval: 1m
+    input_series:
+      - {series: 'hustings_phase{job="hustings", instance="a"}', values: 2 2 3 3 3 3 3 3 5 5}
+      - {series: 'hustings_board_can_vote{job="hustings", instance="a"}', values: 0 0 0 0 0 0 1 1 0 0}
+      - {series: 'hustings_board_can_vote{job="hustings", instance="b"}', values: 0 0 1 1 0 0 1 1 0 0}
+    promql_expr_test:
+      - {expr: &firing 'count by (alertname, instance, party) (ALERTS{alertstate="firing"})', eval_time: 1m}
+      - {expr: *firing, eval_time: 3m}
+      - {expr: *firing, eval_time: 5m, exp_samples: [{labels: '{alertname="MembersCannotVote"}', value: 1}]}
+      - {expr: *firing, eval_time: 7m}
+      - {expr: *firing, eval_time: 9m}
+
+  - name: a restart is no alarm, but a node that stays down is
+    interval: 1m
+    input_series:
+      - {series: 'up{job="hustings", instance="a"}', values: 1 0 1 1 0 0 0 0}
+      - {series: 'hustings_healthy{job="hustings", instance="b"}', values: 1 0 1 1 0 0 0 0}
+      - {series: 'hustings_board_party_up{job="hustings", instance="c", party="mixer:3"}', values: 1 0 1 1 0 0 0 0}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 3m}
+      - expr: *firing
+        eval_time: 7m
+        exp_samples:
+          - {labels: '{alertname="OwnNodeDown", instance="a"}', value: 1}
+          - {labels: '{alertname="OwnNodeDown", instance="b"}', value: 1}
+          - {labels: '{alertname="PartyDown", party="mixer:3"}', value: 1}
+
+  - name: disks and certificates
+    interval: 1m
+    input_series:
+      - {series: 'hustings_disk_free_bytes{instance="filling"}', values: 1000-5x30}
+      - {series: 'hustings_disk_free_bytes{instance="slow"}', values: 1000-1x30}
+      - {series: 'hustings_disk_free_bytes{instance="full"}', values: 40+0x30}
+      - {series: 'hustings_disk_size_bytes{instance="full"}', values: 1000+0x30}
+      - {series: 'hustings_certificate_expiry_timestamp_seconds{instance="old"}', values: 500000+0x30}
+      - {series: 'hustings_certificate_expiry_timestamp_seconds{instance="new"}', values: 5000000+0x30}
+      - {series: 'hustings_board_party_certificate_expiry_timestamp_seconds{party="issuer:2"}', values: 0+0x30}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="DiskWillFill", instance="filling"}', value: 1}
+          - {labels: '{alertname="DiskWillFill", instance="full"}', value: 1}
+          - {labels: '{alertname="OwnCertificateExpires", instance="old"}', value: 1}
+          - {labels: '{alertname="PartyCertificateExpires", party="issuer:2"}', value: 1}
+
+  - name: a count that moves, stops, and ends
+    interval: 1m
+    input_series:
+      - {series: 'hustings_phase{job="hustings"}', values: 5+0x60 6+0x30}
+      - {series: 'hustings_board_applied_entries{job="hustings"}', values: 0+1x10 10+0x80}
+      - {series: 'hustings_mixer_progress{job="hustings"}', values: 0+0.01x30 0.3+0x60}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 40m}
+      - {expr: *firing, eval_time: 50m, exp_samples: [{labels: '{alertname="CountStopped"}', value: 1}]}
+      - {expr: *firing, eval_time: 85m}
