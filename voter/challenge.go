@@ -23,8 +23,8 @@ const (
 	checksumSize    = 4
 )
 
-// challengeForm matches a challenge that has lost its spaces and punctuation.
-var challengeForm = regexp.MustCompile(`^hustingstest(\d)((?:[0-9a-f]{2})+)$`)
+// challengeForm finds a challenge, in a link or a mail, once that has lost its spaces and punctuation.
+var challengeForm = regexp.MustCompile(`hustingstest(\d)((?:[0-9a-f]{2})+)`)
 
 // ErrMiscopied marks a challenge whose checksum fails. It says nothing about the device.
 var ErrMiscopied = errors.New("it was miscopied, or is from another election")
@@ -90,23 +90,35 @@ func (c *Client) parseChallenge(data []byte) (*Encryption, error) {
 		return c.parseChallengeOfVersion1(data)
 	}
 	// Mail breaks lines anywhere, and puts signs before those that it quotes.
-	form := challengeForm.FindSubmatch(bytes.Map(func(r rune) rune {
+	forms := challengeForm.FindAllSubmatch(bytes.Map(func(r rune) rune {
 		if r == '<' || r == '>' || unicode.In(r, unicode.White_Space, unicode.Cf, unicode.Punct, unicode.Dash) {
 			return -1
 		}
 		return unicode.ToLower(r)
-	}, data))
-	if form == nil {
-		return nil, ErrMiscopied
+	}, data), -1)
+	err := ErrMiscopied
+	for _, form := range forms {
+		if string(form[1]) != "2" {
+			err = fmt.Errorf("version %s is not known: this release reads versions 1 and 2", form[1])
+			continue
+		}
+		raw, _ := hex.DecodeString(string(form[2])) // The pattern has checked the digits.
+		ends := []int{len(raw) - checksumSize}
+		// The words that follow may begin with letters that are digits too, so the class says where the text ends.
+		if class := int(raw[0]); class < len(c.e.Classes) {
+			ends = append(ends, 1+c.e.Classes[class].CiphertextSize()+len(c.e.Classes[class].Boxes)*group.ScalarSize)
+		}
+		for _, end := range ends {
+			if end > 0 && end < len(raw) && bytes.HasPrefix(raw[end:], challengeChecksum(c.e, raw[:end])) {
+				return c.decodeChallenge(raw[:end])
+			}
+		}
 	}
-	if string(form[1]) != "2" {
-		return nil, fmt.Errorf("version %s is not known: this release reads versions 1 and 2", form[1])
-	}
-	raw, _ := hex.DecodeString(string(form[2])) // The pattern has checked the digits.
-	body := raw[:max(0, len(raw)-checksumSize)]
-	if len(body) == 0 || !bytes.Equal(raw[len(body):], challengeChecksum(c.e, body)) {
-		return nil, ErrMiscopied
-	}
+	return nil, err
+}
+
+// decodeChallenge reads a body whose checksum holds.
+func (c *Client) decodeChallenge(body []byte) (*Encryption, error) {
 	class, rest := int(body[0]), body[1:]
 	size := 0
 	if class < len(c.e.Classes) {

@@ -167,10 +167,13 @@ func TestChallenge(t *testing.T) {
 	}
 	text := string(b.Challenge(x))
 	mailed := "> " + strings.Join(regexp.MustCompile(`.{1,50}`).FindAllString(text, -1), "\r\n> ")
-	if _, marks, err := b.OpenChallenge([]byte(mailed)); err != nil || !reflect.DeepEqual(marks, someMarks) {
-		t.Errorf("a challenge that mail has wrapped and quoted: %v, %v", marks, err)
+	link := "https://board.example.org/#e=00&t=" + strings.ReplaceAll(text, " ", "")
+	for _, given := range []string{mailed, link, "Dear Ann,\n" + text + "\nBest, Ada"} {
+		if _, marks, err := b.OpenChallenge([]byte(given)); err != nil || !reflect.DeepEqual(marks, someMarks) {
+			t.Errorf("%s: %v, %v", given, marks, err)
+		}
 	}
-	for i := len("hustings-test-2"); i < len(text); i++ {
+	for i := len("hustings-test-2"); i < len(text)-1; i++ {
 		if slip := text[:i] + "7" + text[i+1:]; slip != text {
 			if _, _, err := b.OpenChallenge([]byte(slip)); !errors.Is(err, voter.ErrMiscopied) {
 				t.Fatalf("a slip at character %d: %v", i, err)

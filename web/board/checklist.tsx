@@ -75,11 +75,11 @@ function Party({ row: { party, name, state, next, address, problem, clock_ms, co
 
 function Parties({ board }: { board: Board }) {
   const { t } = useText();
-  const { value: rows, failed } = useWatch(
+  const { value: rows, error } = useWatch(
     (signal) => board.get("/checklist", MAX_REPORT_SIZE, readRows, signal),
     () => PAUSE_MS,
   );
-  if (failed) return <p>{t("checklistNone")}</p>;
+  if (error) return <p>{t("checklistNone")}</p>;
   if (!rows) return <Busy label="replicasAsking" />;
   return (
     <div class="stack tight">

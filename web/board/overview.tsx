@@ -23,10 +23,11 @@ export function Overview({ board, poll }: { board: Board; poll?: Poll }) {
   const { t } = useText();
   const { election } = board;
   const votingPage = usePageLink(board, "/");
-  const { value: status, failed } = useWatch(
+  const { value: status, error } = useWatch(
     (signal) => readStatus(board, signal),
     () => STATUS_PAUSE_MS,
   );
+  const failed = !!error;
   const final = status?.phase === "final";
   // Replicas that wait for one another to start have no status yet, but do have a checklist.
   const settingUp = status ? PHASES.indexOf(status.phase) < PHASES.indexOf("voting") : failed;
@@ -68,7 +69,7 @@ export function Overview({ board, poll }: { board: Board; poll?: Poll }) {
       )}
       <div class="columns">
         <Panel title={t("receiptTitle")}>
-          <ReceiptCheck board={board} />
+          <ReceiptCheck board={board} poll={poll} />
           <a class="link" href={`${votingPage}&t=`}>
             {t("openTitle")}
           </a>

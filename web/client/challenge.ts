@@ -19,12 +19,18 @@ export function writeChallenge(election: Pick<Election, "id">, body: Uint8Array)
   return HEADER + hex(join([body, checksum(election, body)])).replace(/.{1,8}/g, " $&");
 }
 
-/** Returns the encoded encryption in a text, or undefined if it was miscopied or is from another election. */
-export function readChallenge(election: Pick<Election, "id">, text: string): Uint8Array | undefined {
+/** Finds the encoded encryption in a text, link or mail. There is none if it was miscopied or is from another election. */
+export function readChallenge(election: Pick<Election, "id" | "classes">, text: string): Uint8Array | undefined {
   // Mail breaks lines anywhere, and puts signs before those that it quotes.
-  const digits = /^hustingstest2((?:[0-9a-f]{2})+)$/i.exec(plainCharacters(text).replace(/[<>]/g, ""))?.[1];
-  if (!digits) return undefined;
-  const bytes = fromHex(digits);
-  const body = bytes.subarray(0, -CHECKSUM_SIZE);
-  return equalBytes(checksum(election, body), bytes.subarray(-CHECKSUM_SIZE)) ? body : undefined;
+  const plain = plainCharacters(text).replace(/[<>]/g, "");
+  for (const [, digits = ""] of plain.matchAll(/hustingstest2((?:[0-9a-f]{2})+)/gi)) {
+    const bytes = fromHex(digits);
+    // The words that follow may begin with letters that are digits too, so the class says where the text ends.
+    const { elements = 0, boxes = [] } = election.classes[bytes[0] ?? 0] ?? {};
+    for (const end of [1 + 32 * (elements + boxes.length), bytes.length - CHECKSUM_SIZE]) {
+      const body = bytes.subarray(0, end);
+      if (equalBytes(checksum(election, body), bytes.subarray(end, end + CHECKSUM_SIZE))) return body;
+    }
+  }
+  return undefined;
 }

@@ -42,6 +42,9 @@ class Note {
 /** Carries a member's codes across a reload of one tab. It is written only as the page is left. */
 export const acrossReload = new Note(() => sessionStorage, "hustings/v1/reload", RELOAD_MS);
 
+/** The tag of a visit that this tab has begun and not ended, and how far it has scrolled each screen. */
+export const openVisit = new Note(() => sessionStorage, "hustings/v1/visit", MONTH_MS);
+
 /** Carries some of a member's codes, never all, to the tab that the next letter's link opens. */
 export const acrossLetters = new Note(() => localStorage, "hustings/v1/letters", NEXT_LETTER_MS);
 

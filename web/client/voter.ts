@@ -34,29 +34,35 @@ export interface Saved {
 interface Credential {
   readonly key: bigint;
   readonly signature: Uint8Array;
-  /** The time from which the ballot may be sent, by `performance.now`. */
-  readonly castFrom: number;
+  /** When the signature came, by `performance.now`. */
+  readonly since: number;
 }
 
 export class Voter {
   readonly election: Election;
   readonly class: Class;
+  /** Tells this member's visit from the next one's, and shows nothing to anyone who lacks the codes. */
+  readonly tag: string;
   /** How the marks so far are stored: those of every contest, as one number. */
   private readonly draft: Layout;
   private readonly wallet: Wallet;
   private claiming?: Promise<Credential>;
   private claimSeen = false;
+  private pressedCast = false;
+  /** The secret to store if the browser has none. There is only one, so that no race can show another's recovery code. */
+  private readonly fresh = newSecret();
 
   /** `codes` has one code from each registrar, in their order. All that the voter does ends with `signal`. */
   constructor(
     readonly board: Board,
     private readonly codes: readonly Code[],
-    private readonly signal: AbortSignal,
+    readonly signal: AbortSignal,
   ) {
     this.election = board.election;
     this.class = at(board.election.classes, at(codes, 0).class);
     this.draft = new Layout(board.election.shapes);
     this.wallet = new Wallet(board.election, codes);
+    this.tag = this.wallet.tag();
   }
 
   /** Reads what this browser holds for the member, including what other tabs have stored. */
@@ -84,6 +90,11 @@ export class Voter {
     return this.claimSeen || !!this.wallet.get("signature");
   }
 
+  /** Whether the member has made choices in this browser that have no receipt. */
+  get hasChosen(): boolean {
+    return this.pressedCast || this.marks().some((marked) => marked.length > 0);
+  }
+
   /** Asks the board who has claimed the slot. It throws Used if another secret has, and a Refusal for bad codes. */
   async checkSlot(signal: AbortSignal): Promise<void> {
     if (this.claimed) return;
@@ -102,8 +113,11 @@ export class Voter {
   async findBallot(): Promise<Saved | undefined> {
     const { key } = derive(this.election, await this.secret());
     const ballot = await this.board.ballot(this.election.suite.group.base.multiply(key).toBytes(), this.signal);
-    if (ballot) await this.wallet.clear(utf8(ballot.text));
-    return this.saved();
+    if (!ballot) return undefined;
+    const confirmed = this.confirmed();
+    const other = confirmed ? !equalBytes(ballot.entry.ciphertext, confirmed.ciphertext) : this.hasChosen;
+    await this.wallet.clear(utf8(ballot.text));
+    return { ballot, which: other ? "other" : "earlier" };
   }
 
   async recoveryCode(): Promise<string> {
@@ -144,6 +158,13 @@ export class Voter {
     return this.store(this.wallet.put("draft", this.draft.pack(marks)));
   }
 
+  /** Returns the names of the changes that the ballot had when the member first saw it in this browser: `now`, at first. */
+  changesAtFirstSight(now: readonly string[]): readonly string[] {
+    const kept = this.wallet.get("seen");
+    if (!kept) void this.wallet.put("seen", utf8(now.join())).catch(carryOn);
+    return kept ? fromUtf8(kept).split(",") : now;
+  }
+
   /** Claims the credential, once. It throws Used, BadIssuers or a Refusal if there will be none. */
   claim(): Promise<Credential> {
     return (this.claiming ??= this.obtain().catch((error: unknown) => {
@@ -154,16 +175,19 @@ export class Voter {
 
   /**
    * Stores an encryption, claims, waits and casts. If another tab has confirmed an encryption first, that one is cast.
-   * `onWait` hears how long the wait will be. The errors are those of `claim`, and a Refusal of the ballot.
+   * The wait runs from the claim, or from `asked` if that is later: the time at which a replica saw Cast being pressed.
+   * `onWait` hears how long it will be. The errors are those of `claim`, and a Refusal of the ballot.
    */
-  async cast(wanted: Encryption, onWait: (milliseconds: number) => void): Promise<Saved> {
+  async cast(wanted: Encryption, asked: number, onWait: (milliseconds: number) => void): Promise<Saved> {
     const { election, board, signal, wallet } = this;
+    this.pressedCast = true;
     const keys = await board.keys(this.class.index, signal);
     await this.store(wallet.keepFirst("confirmed", encodeEncryption(election, wanted)));
     const encryption = this.confirmed() ?? wanted;
     try {
-      const { key, signature, castFrom } = await this.claim();
+      const { key, signature, since } = await this.claim();
       const entry = makeBallot(election, keys, { ...encryption, credentialSecret: key, signature });
+      const castFrom = Math.max(since, asked) + drawGap(election.manifest.grace_seconds);
       const waitMs = Math.max(0, castFrom - performance.now());
       onWait(waitMs);
       const ballot = await deliver(board, entry, waitMs, signal);
@@ -190,7 +214,7 @@ export class Voter {
   private secret(): Promise<Uint8Array> {
     // The browser may otherwise clear its storage when space is short. It may refuse, and is not waited for.
     void (navigator.storage as StorageManager | undefined)?.persist().catch(carryOn);
-    return this.wallet.keepFirst(this.wallet.get("restored") ? "restored" : "secret", newSecret());
+    return this.wallet.keepFirst(this.wallet.get("restored") ? "restored" : "secret", this.fresh);
   }
 
   private made(claim: Entry<"claim">, secret: Uint8Array): boolean {
@@ -203,11 +227,11 @@ export class Voter {
     const { key, blinding } = derive(election, held || (await this.secret()));
     // The wallet authenticates its items, and a signature goes in only once it is checked.
     const kept = wallet.get("signature");
-    if (kept) return { key, signature: kept, castFrom: 0 };
+    if (kept) return { key, signature: kept, since: -Infinity };
     const signature = await obtainSignature(this.board, this.codes, blinding, this.signal);
     // The cast does not wait for the disk: until it has the ballot ready, a page that closes cannot send it.
     void wallet.put("signature", signature).catch(carryOn);
-    return { key, signature, castFrom: performance.now() + drawGap(election.manifest.grace_seconds) };
+    return { key, signature, since: performance.now() };
   }
 }
 

@@ -16,9 +16,9 @@ const STORE = "wallets";
 
 /**
  * `secret` is this device's own, and `restored` one from another device. `order` is the seed for the order of candidates.
- * `confirmed` is the encryption for which the member pressed Cast, until it has a receipt.
+ * `seen` names the changes that the ballot had at first sight. `confirmed` is the encryption for which the member pressed Cast, until it has a receipt.
  */
-const ITEMS = ["secret", "restored", "signature", "order", "draft", "confirmed", "receipt"] as const;
+const ITEMS = ["secret", "restored", "signature", "order", "seen", "draft", "confirmed", "receipt"] as const;
 export type Item = (typeof ITEMS)[number];
 
 /** The browser would not store or return something. */
@@ -73,6 +73,11 @@ export class Wallet {
   constructor({ id, suite }: Election, codes: readonly Code[]) {
     this.root = Transcript.start("hustings/v1/wallet", id);
     for (const { secret } of codes) this.root.append("code", suite.group.scalars.encode(secret));
+  }
+
+  /** Names the wallet in the tab's history. */
+  tag(): string {
+    return hex(this.root.copy().digest("tag").subarray(0, 8));
   }
 
   /** Reads what other tabs and earlier visits have stored. */

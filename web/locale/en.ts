@@ -44,6 +44,10 @@ export const en = {
   receiptBad:
     "This is not a valid receipt for a ballot in this election. Check that all of its text is here, or use the saved file.",
   receiptGood: "The receipt is genuine",
+  receiptAltered: "This text does not match its signatures",
+  receiptAlteredText:
+    "Its title or a fingerprint has been changed, or is missing. The signatures prove only the details below.",
+  receiptElection: "Election",
   receiptAsking: "Asking the board for this ballot…",
   receiptOnBoard: "The board holds this ballot now.",
   receiptNotOnBoard: "The board did not show this ballot. Keep the receipt. If this lasts, tell the election officer.",
@@ -60,6 +64,9 @@ export const en = {
   correctedAdded: "The election officer added this in a correction.",
   changeWithdrawn: "Withdrawn from “{contest}”: {names}.",
   forgedTitle: "This election can have no result",
+  replacedTitle: "This address now holds another election",
+  replacedText:
+    "This page is about an earlier one, and can learn nothing more of it. For the new election, open the link in your latest letter.",
 
   // The voting page: signing in
   stepsLabel: "Your progress",
@@ -70,6 +77,12 @@ export const en = {
   welcomeTitle: "Cast your vote",
   welcomeOne: "Type the voting code from your letter.",
   welcomeMany: "You have {n} letters, each with its own voting code. Type every code, or open each letter’s link.",
+  welcomeMoreTitle: "Give your other code",
+  welcomeMoreText: "Only with the code from each of your letters can this page show how your vote stands.",
+  welcomeAway:
+    "It locked itself while you were away, so that nobody else can see your ballot. Nothing is lost. Use your letter again to go on where you were.",
+  welcomeClosed: "No more ballots can be cast. You can follow the count on the public board.",
+  welcomeLookUp: "See how my vote stands",
   code: "Voting code",
   codeNumbered: "Voting code {n}",
   codeFormat: "Capitals, spaces and dashes do not matter.",
@@ -85,14 +98,20 @@ export const en = {
   promiseOpenText: "Anyone can recheck the whole count.",
   checking: "Checking your code…",
   leave: "Lock and leave",
+  leaveAskTitle: "Write down your recovery code first",
+  leaveAnyway: "Lock now",
   leftTitle: "This page is locked",
-  leftText: "Only your code opens your details in this browser. To see how your vote stands, use your letter again.",
+  leftText: "Only your code opens your details. To see how your vote stands, use your letter again in this browser.",
   leftUncastTitle: "You left without casting a ballot",
   leftUncastText:
     "No ballot was sent. Your marks are locked in this browser, and only your code opens them. To vote, use your letter again before the poll closes.",
+  leftClaimedText:
+    "To vote, use your letter again in this browser before the poll closes. Anywhere else, you also need your recovery code.",
+  leftClosedText:
+    "The poll has closed, and this browser did not cast a ballot for you. Only your code opens your details.",
   leftUnconfirmedTitle: "Your ballot may not be saved yet",
   leftUnconfirmedText:
-    "You left before the receipt came. Use your letter again in this browser before the poll closes, and the page will finish. Your ballot cannot count twice.",
+    "You left before the receipt came. Use your letter again in this browser, and the page will finish if there is still time. Anywhere else, you also need your recovery code.",
   forgottenText:
     "This page has erased your details. On a shared computer, also clear the browser’s history and downloads.",
   startAgain: "Go to the start",
@@ -117,7 +136,10 @@ export const en = {
   motionMajority: "The motion needs at least {share} of the votes for and against. Abstentions count for neither side.",
   motionQuorum: "It also needs this many members to take part: {n}.",
   withdrawnList: "No longer standing: {names}.",
-  dropped: "No longer standing, and so taken out of your choices: {names}.",
+  changedTitle: "Your ballot has changed",
+  changedText: "This page has not cast it. Check your choices again.",
+  changedWithdrawal: "Anyone who has withdrawn is taken out of your choices.",
+  changedRead: "I have read this",
   shuffled: "Each voter sees the candidates in a different order.",
   candidates: "Candidates",
   statement: "Statement",
@@ -135,8 +157,8 @@ export const en = {
   tooMany: "You can choose no more. Clear one choice first.",
   clear: "Clear my choices",
   cleared: "Your choices are cleared.",
-  undo: "Undo: put my choices back",
-  undone: "Your choices are back.",
+  undo: "Undo",
+  undone: "Your last change is undone.",
   next: "Next",
   toReview: "Review my ballot",
   closesIn: "The poll closes in {time}",
@@ -168,7 +190,8 @@ export const en = {
   claiming: "Getting your anonymous credential…",
   claimed: "Your anonymous credential is ready. Finish in this browser, or take your recovery code with you.",
   recoveryTitle: "Finish on another device",
-  recoveryText: "With this code and your letter you can finish on any device. Keep it secret.",
+  recoveryText:
+    "If this page closes before you have a receipt, use your letter again in this browser. Anywhere else, you can finish only with this code as well. Keep it secret.",
   recoveryCode: "Recovery code",
   recoveryDownload: "Save it as a file",
   elsewhereTitle: "Did I finish on another device?",
@@ -202,20 +225,20 @@ export const en = {
   openDishonest: "That device did not encrypt a valid ballot. Vote on another, and tell the election officer.",
   openGood: "Compare these with what you noted and chose. If either differs, do not vote on that device.",
   castingTitle: "Casting your ballot…",
-  castingText: "Keep this page open until you have your receipt. It takes a few seconds.",
+  castingText: "Keep this page open for a few seconds. Until you have a receipt, your ballot may not be saved.",
   castingClaim: "Getting your anonymous credential",
   castingWait: "Pausing, so that the timing does not give you away",
   castingSend: "Sending your ballot, and waiting for its receipt",
   castingSlow: "This is taking longer than usual",
   castingStalled:
-    "Your ballot is not confirmed as saved. The page keeps trying, so check that you are online. Keep this code in case you have to close it.",
-  castingSafe: "If this page closes, use your letter again in this browser. Your ballot cannot count twice.",
+    "Your ballot is not confirmed as saved. The page keeps trying, so check that you are online. It cannot count twice.",
   castingClosed: "The poll has closed, and this page has no receipt. Your ballot may still have arrived in time.",
   savedTitle: "Your ballot is saved",
   savedText: "Thank you for voting. This device has checked the board’s receipt, and your ballot will be counted.",
   earlierTitle: "You have already voted",
   earlierText: "Your ballot is saved, and cannot be changed. Here is its receipt.",
-  otherText: "A ballot that you cast earlier is saved, and is the one that counts. The choices you just made do not.",
+  otherText:
+    "A ballot that you cast earlier is saved, and is the one that counts. The choices made in this browser do not.",
   yourReceipt: "Your receipt",
   receiptText: "Full text of the receipt",
   downloadReceipt: "Download receipt",
@@ -243,13 +266,15 @@ export const en = {
   closedText: "No more ballots can be cast, and this browser did not cast one for you.",
   lateText: "The poll closed before this ballot reached the board. It was not saved, and will not be counted.",
   seeResult: "Follow the count on the public board",
-  usedTitle: "If you have voted, your vote is saved",
+  usedTitle: "Your code has already been used",
   usedText:
-    "Your code has already been used. If you saw a receipt, there is nothing more to do. To keep your vote secret, this page cannot look your ballot up from your code.",
-  usedClosedText: "The poll has closed, and your code was used. If you saw a receipt, your ballot is in the count.",
+    "If you saw a receipt, your ballot is saved and there is nothing more to do. Without a receipt, it may not be saved. To keep your vote secret, this page cannot look it up from your code.",
+  usedClosedText:
+    "The poll has closed. If you saw a receipt, your ballot is in the count. Without a receipt, it may not be.",
+  usedChoices: "The choices made in this browser were not cast, and do not count.",
   usedUnfinishedTitle: "I started, but saw no receipt",
   usedUnfinished:
-    "Open your letter’s link again in the browser that you used, or type your recovery code here. If you have neither but did press Cast, the page has probably sent your ballot.",
+    "Open your letter’s link again in the browser that you used, and it will finish. Or type your recovery code here. With neither, nobody can finish or reset your vote.",
   usedNotYouTitle: "It was not me",
   usedNotYou:
     "Tell the election officer at once. Say that your code was used in entry {n} of the public record. A receipt has a different number.",

@@ -43,6 +43,9 @@ export const es: Messages = {
   receiptBad:
     "No es un recibo válido de una papeleta de esta elección. Compruebe que está todo su texto o use el archivo guardado.",
   receiptGood: "El recibo es auténtico",
+  receiptAltered: "Este texto no coincide con sus firmas",
+  receiptAlteredText: "Su título o una huella se ha cambiado o falta. Las firmas solo prueban los datos siguientes.",
+  receiptElection: "Elección",
   receiptAsking: "Consultando esta papeleta en el tablón…",
   receiptOnBoard: "El tablón contiene esta papeleta.",
   receiptNotOnBoard:
@@ -59,6 +62,9 @@ export const es: Messages = {
   correctedAdded: "La junta electoral lo añadió en una corrección.",
   changeWithdrawn: "Candidaturas retiradas de «{contest}»: {names}.",
   forgedTitle: "Esta elección no puede tener resultado",
+  replacedTitle: "Esta dirección tiene ahora otra elección",
+  replacedText:
+    "Esta página trata de una anterior y ya no puede saber nada más de ella. Para la nueva elección, abra el enlace de su carta más reciente.",
 
   stepsLabel: "Su progreso",
   stepCode: "Código",
@@ -68,6 +74,12 @@ export const es: Messages = {
   welcomeTitle: "Emita su voto",
   welcomeOne: "Escriba el código de votación de su carta.",
   welcomeMany: "Tiene {n} cartas, cada una con su código de votación. Escríbalos todos o abra el enlace de cada carta.",
+  welcomeMoreTitle: "Dé su otro código",
+  welcomeMoreText: "Solo con el código de cada una de sus cartas puede esta página mostrar cómo está su voto.",
+  welcomeAway:
+    "Se bloqueó durante su ausencia para que nadie más vea su papeleta. No se ha perdido nada. Use de nuevo su carta para seguir donde estaba.",
+  welcomeClosed: "Ya no se pueden depositar papeletas. Puede seguir el recuento en el tablón público.",
+  welcomeLookUp: "Ver cómo está mi voto",
   code: "Código de votación",
   codeNumbered: "Código de votación {n}",
   codeFormat: "No importan las mayúsculas, los espacios ni los guiones.",
@@ -83,14 +95,20 @@ export const es: Messages = {
   promiseOpenText: "Cualquiera puede volver a comprobar todo el recuento.",
   checking: "Comprobando su código…",
   leave: "Bloquear y salir",
+  leaveAskTitle: "Anote antes su código de recuperación",
+  leaveAnyway: "Bloquear ahora",
   leftTitle: "Esta página está bloqueada",
-  leftText: "Solo su código abre sus datos en este navegador. Para ver cómo está su voto, use de nuevo su carta.",
+  leftText: "Solo su código abre sus datos. Para ver cómo está su voto, use de nuevo su carta en este navegador.",
   leftUncastTitle: "Ha salido sin depositar su papeleta",
   leftUncastText:
     "No se ha enviado ninguna papeleta. Sus marcas quedan bloqueadas en este navegador y solo su código las abre. Para votar, use de nuevo su carta antes del cierre.",
+  leftClaimedText:
+    "Para votar, use de nuevo su carta en este navegador antes del cierre. En cualquier otro necesita además su código de recuperación.",
+  leftClosedText:
+    "La votación se ha cerrado y este navegador no depositó ninguna papeleta suya. Solo su código abre sus datos.",
   leftUnconfirmedTitle: "Puede que su papeleta aún no esté guardada",
   leftUnconfirmedText:
-    "Ha salido antes de recibir el recibo. Use de nuevo su carta en este navegador antes del cierre y la página terminará. Su papeleta no puede contar dos veces.",
+    "Ha salido antes de recibir el recibo. Use de nuevo su carta en este navegador y la página terminará si aún hay tiempo. En cualquier otro necesita además su código de recuperación.",
   forgottenText: "La página ha borrado sus datos. En un equipo compartido, borre también el historial y las descargas.",
   startAgain: "Ir al inicio",
   startTitle: "Ya puede votar",
@@ -115,7 +133,10 @@ export const es: Messages = {
     "La moción necesita al menos {share} de los votos a favor y en contra. Las abstenciones no cuentan para ningún lado.",
   motionQuorum: "Además necesita esta participación mínima: {n}.",
   withdrawnList: "Candidaturas retiradas: {names}.",
-  dropped: "Candidaturas retiradas, que ya no están entre sus opciones: {names}.",
+  changedTitle: "Su papeleta ha cambiado",
+  changedText: "Esta página no la ha depositado. Revise de nuevo sus opciones.",
+  changedWithdrawal: "Las candidaturas retiradas se quitan de sus opciones.",
+  changedRead: "Lo he leído",
   shuffled: "Cada votante ve las candidaturas en un orden distinto.",
   candidates: "Candidaturas",
   statement: "Presentación",
@@ -133,8 +154,8 @@ export const es: Messages = {
   tooMany: "No puede elegir más. Quite antes una opción.",
   clear: "Borrar mis opciones",
   cleared: "Se han borrado sus opciones.",
-  undo: "Deshacer: recuperar mis opciones",
-  undone: "Se han recuperado sus opciones.",
+  undo: "Deshacer",
+  undone: "Se ha deshecho su último cambio.",
   next: "Siguiente",
   toReview: "Revisar mi papeleta",
   closesIn: "La votación se cierra en {time}",
@@ -165,7 +186,8 @@ export const es: Messages = {
   claiming: "Obteniendo su credencial anónima…",
   claimed: "Su credencial anónima está lista. Termine en este navegador o llévese su código de recuperación.",
   recoveryTitle: "Terminar en otro dispositivo",
-  recoveryText: "Con este código y su carta puede terminar en cualquier dispositivo. Guárdelo en secreto.",
+  recoveryText:
+    "Si esta página se cierra antes de que tenga un recibo, use de nuevo su carta en este navegador. En cualquier otro solo podrá terminar si tiene además este código. Guárdelo en secreto.",
   recoveryCode: "Código de recuperación",
   recoveryDownload: "Guardarlo en un archivo",
   elsewhereTitle: "¿Terminé en otro dispositivo?",
@@ -200,15 +222,14 @@ export const es: Messages = {
   openDishonest: "Ese dispositivo no cifró una papeleta válida. Vote en otro y avise a la junta electoral.",
   openGood: "Compare esto con lo que anotó y eligió. Si algo difiere, no vote en ese dispositivo.",
   castingTitle: "Depositando su papeleta…",
-  castingText: "Mantenga esta página abierta hasta tener su recibo. Tarda unos segundos.",
+  castingText:
+    "Mantenga esta página abierta unos segundos. Mientras no tenga un recibo, puede que su papeleta no esté guardada.",
   castingClaim: "Obteniendo su credencial anónima",
   castingWait: "Haciendo una pausa para que el momento no le delate",
   castingSend: "Enviando su papeleta y esperando el recibo",
   castingSlow: "Está tardando más de lo normal",
   castingStalled:
-    "No se ha confirmado que su papeleta esté guardada. La página sigue intentándolo: compruebe su conexión. Conserve este código por si tiene que cerrarla.",
-  castingSafe:
-    "Si esta página se cierra, use de nuevo su carta en este navegador. Su papeleta no puede contar dos veces.",
+    "No se ha confirmado que su papeleta esté guardada. La página sigue intentándolo: compruebe su conexión. No puede contar dos veces.",
   castingClosed:
     "La votación se ha cerrado y esta página no tiene recibo. Aun así, su papeleta puede haber llegado a tiempo.",
   savedTitle: "Su papeleta está guardada",
@@ -216,7 +237,7 @@ export const es: Messages = {
   earlierTitle: "Ya ha votado",
   earlierText: "Su papeleta está guardada y no puede cambiarse. Este es su recibo.",
   otherText:
-    "Una papeleta que depositó antes está guardada y es la que cuenta. Las opciones que acaba de marcar no cuentan.",
+    "Una papeleta que depositó antes está guardada y es la que cuenta. Las opciones marcadas en este navegador no cuentan.",
   yourReceipt: "Su recibo",
   receiptText: "Texto completo del recibo",
   downloadReceipt: "Descargar el recibo",
@@ -243,13 +264,15 @@ export const es: Messages = {
   closedText: "Ya no se pueden depositar papeletas, y este navegador no depositó ninguna suya.",
   lateText: "La votación se cerró antes de que esta papeleta llegara al tablón. No se guardó y no se contará.",
   seeResult: "Siga el recuento en el tablón público",
-  usedTitle: "Si ya ha votado, su voto está guardado",
+  usedTitle: "Su código ya se ha usado",
   usedText:
-    "Su código ya se ha usado. Si vio un recibo, no tiene que hacer nada más. Para mantener el secreto, esta página no puede buscar su papeleta a partir de su código.",
-  usedClosedText: "La votación se ha cerrado y su código se usó. Si vio un recibo, su papeleta entra en el recuento.",
+    "Si vio un recibo, su papeleta está guardada y no tiene que hacer nada más. Sin recibo, puede que no lo esté. Para mantener el secreto, esta página no puede buscarla a partir de su código.",
+  usedClosedText:
+    "La votación se ha cerrado. Si vio un recibo, su papeleta entra en el recuento. Sin recibo, puede que no.",
+  usedChoices: "Las opciones marcadas en este navegador no se han depositado y no cuentan.",
   usedUnfinishedTitle: "Empecé, pero no vi ningún recibo",
   usedUnfinished:
-    "Abra de nuevo el enlace de su carta en el navegador que usó o escriba aquí su código de recuperación. Si no tiene ninguno pero pulsó Depositar, es probable que la página enviara su papeleta.",
+    "Abra de nuevo el enlace de su carta en el navegador que usó, y terminará. O escriba aquí su código de recuperación. Sin ninguno de los dos, nadie puede terminar ni reiniciar su voto.",
   usedNotYouTitle: "No fui yo",
   usedNotYou:
     "Avise de inmediato a la junta electoral. Diga que su código se usó en la entrada {n} del registro público. Un recibo lleva otro número.",

@@ -140,6 +140,7 @@ test("a member who finished on another device is not told that their ballot is s
   await cast(second);
   await comeBack(first);
   await heading(first, en.usedTitle);
+  await shows(first, "usedChoices");
 
   // One who claimed here and finished elsewhere with the recovery code can fetch the receipt.
   const early = cluster.member();

@@ -56,6 +56,12 @@ export async function startCluster(...flags: string[]) {
   const { election, nodes, codes } = await answer();
   let untraced = codes.length;
   const url = (party: string) => nodes[party]?.public ?? assert.fail(`no node ${party}`);
+  /** Runs a party's command with the keys that the rehearsal made for it. */
+  const as = (party: string, ...args: string[]) => {
+    const plan = (...path: string[]) => join(dir, "plan", ...path);
+    const files = ["--manifest", plan("manifest"), "--network", plan("network.json")];
+    return hustings(...args, ...files, "--keys", plan("keys", party), "--yes");
+  };
   const page = `${url("board:1")}/#e=${election}`;
   return {
     dir,
@@ -80,6 +86,12 @@ export async function startCluster(...flags: string[]) {
       child.stdin.write("next\n");
       await meanwhile?.();
       await answer();
+    },
+    officer: (...args: string[]) => as("officer-1", "officer", ...args),
+    /** Makes a withdrawal or a correction, to which both registrars agree. */
+    async change(...args: string[]) {
+      for (const registrar of ["registrar-1", "registrar-2"]) await as(registrar, "roll", "agree", ...args);
+      await as("officer-1", "officer", ...args);
     },
     kill: (party: string) => order(`kill ${party}`),
     restart: (party: string) => order(`restart ${party}`),

@@ -5,9 +5,9 @@
 import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
 import { en } from "../locale/board/texts.ts";
-import type { Key } from "../ui/text.tsx";
 import { startCluster } from "./cluster.ts";
 import { ENGINES, until, type Engine } from "./engines.ts";
+import { readerOf, STEPS } from "./reader.ts";
 
 // This grace period allows the longest wait before a cast.
 const cluster = await startCluster("-https", "-grace", "60");
@@ -18,44 +18,17 @@ assert.ok(["board", "issuer", "intake"].flatMap(cluster.urls).every((url) => url
 const onDevice = (link: string, replica: number) =>
   link.replace(cluster.url("board:1"), cluster.url(`board:${replica}`));
 
-/** The steps from the first screen to the review. */
-const STEPS = [en.start, "Saltmarsh Pilots", en.next, "Ice Plant", en.next, "For", en.toReview];
-
 function actions(engine: Engine) {
-  const shows = (key: Key) =>
-    until(key, () => engine.evaluate(`document.body?.innerText.includes(${JSON.stringify(en[key])})`));
+  const reader = readerOf(engine);
   return {
-    shows,
-    press: async (name: string) => {
-      const [x, y] = (await until(name, () =>
-        engine.evaluate(`(() => {
-          const controls = [...document.querySelectorAll("button, label, summary")];
-          const control = controls.find((each) => each.textContent.trim() === ${JSON.stringify(name)});
-          if (!control) return null;
-          control.scrollIntoView({ block: "center" });
-          const box = control.getBoundingClientRect();
-          const place = [Math.round(box.x + box.width / 2), Math.round(box.y + box.height / 2)];
-          return control.contains(document.elementFromPoint(...place)) && place;
-        })()`),
-      )) as [number, number];
-      await engine.click(x, y);
-    },
-    /** Makes the wait before the cast as long or as short as it can be. Nothing secret is drawn four bytes at a time. */
-    setWait: (wait: "longest" | "none") =>
-      engine.evaluate(`(() => {
-        const draw = crypto.getRandomValues.bind(crypto);
-        crypto.getRandomValues = (bytes) => (bytes.length === 4 ? bytes.fill(${wait === "none" ? 0 : 255}) : draw(bytes));
-      })()`),
+    ...reader,
     loseStorage: () =>
       engine.evaluate(`new Promise((resolve, reject) => {
         localStorage.clear();
         sessionStorage.clear();
         Object.assign(indexedDB.deleteDatabase("hustings/v1"), { onsuccess: () => resolve(true), onerror: reject });
       })`),
-    waiting: () =>
-      until("the wait", () =>
-        engine.evaluate(`document.querySelector(".tasks .busy")?.textContent === ${JSON.stringify(en.castingWait)}`),
-      ),
+    waiting: () => reader.shows("castingWait"),
     /** Returns the number of ballots on the board. The page asks, since it accepts the certificate. */
     ballots: async () => {
       const urls = JSON.stringify(cluster.urls("board"));

@@ -8,16 +8,16 @@ import { connect, createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
-import { launch, PATIENCE_MS, program } from "./browser.ts";
+import { launch, PATIENCE_MS, PHONE, program } from "./browser.ts";
 
-/** A browser with one tab. It accepts the test cluster's certificate. */
+/** A browser with one tab, as narrow as a phone's if the browser allows. It accepts the test cluster's certificate. */
 export interface Engine {
   /** Closes the tab, and opens a URL in a new one. */
-  reopen(url: string): Promise<void>;
-  evaluate(expression: string): Promise<unknown>;
+  reopen: (url: string) => Promise<void>;
+  evaluate: (expression: string) => Promise<unknown>;
   /** Clicks with the pointer, at a place in the window. */
-  click(x: number, y: number): Promise<void>;
-  quit(): Promise<void>;
+  click: (x: number, y: number) => Promise<void>;
+  quit: () => Promise<void>;
 }
 
 /** Repeats a check until it gives something. */
@@ -32,7 +32,7 @@ export async function until<T>(what: string, check: () => Promise<T>): Promise<N
 
 async function startChromium(): Promise<Engine> {
   const browser = await launch();
-  const context = await browser.newContext({ ignoreHTTPSErrors: true });
+  const context = await browser.newContext({ ignoreHTTPSErrors: true, viewport: PHONE, locale: "en-GB" });
   let page = await context.newPage();
   return {
     async reopen(url) {
@@ -51,6 +51,7 @@ const COMMANDS = {
   GetWindowHandle: ["GET", "/window"],
   SwitchToWindow: ["POST", "/window"],
   NewWindow: ["POST", "/window/new"],
+  SetWindowRect: ["POST", "/window/rect"],
   CloseWindow: ["DELETE", "/window"],
   Navigate: ["POST", "/url"],
   ExecuteScript: ["POST", "/execute/sync"],
@@ -65,6 +66,7 @@ async function byWebDriver(send: Send, quit: () => Promise<void>): Promise<Engin
     await send("SwitchToWindow", { handle: blank });
     const { handle } = (await send("NewWindow", { type: "window" })) as { handle: string };
     await send("SwitchToWindow", { handle });
+    await send("SetWindowRect", PHONE);
   }
   await newWindow();
   return {
@@ -189,4 +191,21 @@ async function startWebKit(): Promise<Engine> {
   );
 }
 
-export const ENGINES = { Chromium: startChromium, Firefox: startFirefox, WebKit: startWebKit };
+/** A browser that does not answer a command fails the test, where it would otherwise hang the run. */
+const bounded = (start: () => Promise<Engine>) => async (): Promise<Engine> => {
+  const { reopen, evaluate, click, quit } = await start();
+  const within =
+    <A extends unknown[], R>(command: (...args: A) => Promise<R>) =>
+    (...args: A) =>
+      Promise.race([
+        command(...args),
+        sleep(PATIENCE_MS, undefined, { ref: false }).then(() => assert.fail(`no answer to ${String(args)}`)),
+      ]);
+  return { reopen: within(reopen), evaluate: within(evaluate), click: within(click), quit };
+};
+
+export const ENGINES = {
+  Chromium: bounded(startChromium),
+  Firefox: bounded(startFirefox),
+  WebKit: bounded(startWebKit),
+};

@@ -169,7 +169,9 @@ test("a withdrawal and a correction reach a member who is marking", async () => 
   await club.officer("correct", "board", "3", "--name", "Cai Pryce");
   await club.officer("correct", "merger", "--text", "That the federation merge on 1 July.");
   await comeBack(page);
-  await says(page, "taken out of your choices: Dee.");
+  await page.getByRole("alertdialog").getByText("Withdrawn from “Board of directors”: Dee.").waitFor();
+  await inspect(page, "changed");
+  await press(page, "changedRead");
   await says(page, `${en.corrected} Cai`);
   assert.deepEqual((await page.locator(".pick").allInnerTexts()).sort(), ["Ann", "Ben", "Cai Pryce"]);
   await page.getByRole("button", { name: "Ben, choice 1" }).waitFor();

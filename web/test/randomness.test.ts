@@ -40,7 +40,7 @@ test("10,000 ballots from the shipped page share no randomness", async () => {
   }
   const files = (await Promise.all(generate(DEVICES, () => challenges(10_000 / DEVICES)))).flat();
   const opened = files.map((file) => {
-    const body = readChallenge({ id: fromHex(cluster.election) }, file) ?? assert.fail(file);
+    const body = readChallenge({ id: fromHex(cluster.election), classes: [] }, file) ?? assert.fail(file);
     return { ciphertext: hex(body.subarray(1, -32)), randomness: hex(body.subarray(-32)) };
   });
   assert.equal(new Set(opened.map(({ randomness }) => randomness)).size, 10_000);

@@ -71,7 +71,7 @@ test("a whole vote", async () => {
   for (const name of USUAL.board) await page.getByRole("button", { name, exact: true }).click();
   await page.locator(".option summary").first().click();
   await inspect(page, "ranking");
-  await page.locator(".pager .tally").click();
+  await page.locator(".pager .tally button:first-child").click();
   await inspect(page, "reordering");
   await press(page, "done");
   await press(page, "next");
@@ -186,7 +186,7 @@ test("the close and the result", async () => {
   const late = await context.open(cluster.member().link);
   await mark(late);
   await shows(late, "cast");
-  await late.route("**/entries?kind=open*", (route) => route.abort()); // It does not hear of the close.
+  await late.route("**/entries?kind=open*", (route) => answer(route, [])); // It does not hear of the close.
   const hurried = await context.newPage();
   await hurried.clock.setFixedTime(Date.now() + 3 * 24 * 3600_000 - 4 * 60_000);
   await hurried.goto(cluster.member().link);

@@ -474,6 +474,8 @@ test("another device checks a test encryption by QR code or mail, and tells a sl
     [text.replace(/(?<=^.{40}\S* )./, (digit) => (digit === "0" ? "1" : "0")), "openBad"],
     [writeChallenge(election, otherRandomness), "openDishonest"],
     [writeChallenge({ id: new Uint8Array(32) }, body), "openBad"],
+    [`Dear Ann,\n${text}\n\nBest, Ada`, "openGood"],
+    [text.slice(0, -2), "openBad"],
     [text.replace(/.{1,50}/g, "> $&\r\n"), "openGood"],
   ] as const) {
     await other.getByLabel(en.orPaste).fill(given);
@@ -586,7 +588,8 @@ test("on a shared computer the next person learns nothing, and can vote", async 
   await unfold(page, "recoveryTitle");
   const recoveryCode = await fact(page, "recoveryCode");
   await press(page, "leave");
-  await heading(page, en.leftUncastTitle);
+  await press(page, "leaveAnyway");
+  await shows(page, "leftClaimedText");
   await page.waitForFunction(() => history.state === null);
   await page.reload();
   await heading(page, en.welcomeTitle);

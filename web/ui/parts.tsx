@@ -122,8 +122,17 @@ export function Disclosure({ title, children }: { title: Key; children: Componen
   );
 }
 
+interface DialogProps {
+  title: Key;
+  /** Marks one that the reader did not open, so that a screen reader reads all of it out. */
+  alert?: boolean;
+  actions: ComponentChildren;
+  onClose: () => void;
+  children: ComponentChildren;
+}
+
 /** Asks a question over the page. The phone's Back and the Escape key close it. */
-export function Dialog({ title, onClose, children }: { title: Key; onClose: () => void; children: ComponentChildren }) {
+export function Dialog({ title, alert, actions, onClose, children }: DialogProps) {
   const dialog = useRef<HTMLDialogElement>(null);
   const id = useId();
   useLayoutEffect(() => {
@@ -138,11 +147,19 @@ export function Dialog({ title, onClose, children }: { title: Key; onClose: () =
     };
   }, []);
   return (
-    <dialog ref={dialog} aria-labelledby={id} onClose={onClose}>
+    <dialog
+      ref={dialog}
+      aria-labelledby={id}
+      onClose={onClose}
+      {...(alert && { role: "alertdialog", "aria-describedby": `${id}-text` })}
+    >
       <h2 id={id} tabIndex={-1} autofocus>
         {useText().t(title)}
       </h2>
-      {children}
+      <div id={`${id}-text`} class="stack tight" tabIndex={0}>
+        {children}
+      </div>
+      <div class="actions">{actions}</div>
     </dialog>
   );
 }

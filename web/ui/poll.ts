@@ -1,8 +1,8 @@
 /** A page's one live view of the poll: its phase, its deadline and what the officer has changed. */
-import { useMemo } from "preact/hooks";
+import { useMemo, useState } from "preact/hooks";
 import type { Board } from "../client/board.ts";
 import { chance } from "../client/nodes.ts";
-import { PollReader, type Poll } from "../client/poll.ts";
+import { isReplaced, PollReader, type Poll } from "../client/poll.ts";
 import type { Manifest } from "../protocol/manifest.ts";
 import { useWatch } from "./watch.ts";
 
@@ -18,11 +18,28 @@ function pause({ opens, closes_by_hand }: Manifest, { phase, deadline }: Poll): 
   return 1000 * (Math.max(0, Math.min(due, closes_by_hand ? 15 : 60)) + 3 + 4 * chance());
 }
 
-export function usePoll(board?: Board): Poll | undefined {
+export interface LivePoll {
+  /** It is absent until the replicas have first answered. */
+  readonly poll?: Poll;
+  /** Whether the replicas now hold another election. */
+  readonly replaced: boolean;
+  /** Asks at once, and shows the answer on the page. See `PollReader.read`. */
+  readonly ask: (signal: AbortSignal, sure?: boolean) => Promise<Poll>;
+}
+
+export function usePoll(board?: Board): LivePoll {
   const reader = useMemo(() => board && new PollReader(board), [board]);
-  return useWatch(
-    async (signal) => reader?.read(signal),
+  const [heard, setHeard] = useState<{ reader: PollReader; poll: Poll }>();
+  async function ask(signal: AbortSignal, sure?: boolean) {
+    if (!reader) throw new RangeError("there is no board to ask");
+    const poll = await reader.read(signal, sure);
+    setHeard({ reader, poll });
+    return poll;
+  }
+  const { error } = useWatch(
+    async (signal) => board && ask(signal),
     (poll) => board && poll && pause(board.election.manifest, poll),
     [board],
-  ).value;
+  );
+  return { poll: heard?.reader === reader ? heard?.poll : undefined, replaced: isReplaced(error), ask };
 }

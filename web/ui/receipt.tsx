@@ -3,12 +3,16 @@ import { useState } from "preact/hooks";
 import { prove, type Board, type Proved } from "../client/board.ts";
 import { fingerprint } from "../client/encryption.ts";
 import { MAX_RECEIPT_SIZE } from "../client/nodes.ts";
-import { findReceipt } from "../client/receipt.ts";
+import type { Poll } from "../client/poll.ts";
+import { findReceipt, wordsAgree } from "../client/receipt.ts";
 import { equalBytes } from "../protocol/bytes.ts";
+import { spell } from "../protocol/code.ts";
+import { NO_CONTEST } from "../protocol/entry.ts";
 import { FileForm } from "./forms.tsx";
 import { Busy, Code, Fact, Notice } from "./parts.tsx";
 import { useText } from "./text.tsx";
 import { useTask } from "./watch.ts";
+import { Wording } from "./wording.tsx";
 
 export function ReceiptFacts({ board, ballot: { entry, receipt } }: { board: Board; ballot: Proved<"ballot"> }) {
   const { t, number } = useText();
@@ -30,8 +34,16 @@ export function ReceiptFacts({ board, ballot: { entry, receipt } }: { board: Boa
   );
 }
 
-function Genuine({ board, ballot }: { board: Board; ballot: Proved<"ballot"> }) {
+/** `text` is all that the reader gave, of which the signatures cover only `ballot`. */
+function Signed({ board, poll, ballot, text }: { board: Board; poll?: Poll; ballot: Proved<"ballot">; text: string }) {
   const { t } = useText();
+  const { id, manifest } = board.election;
+  const titles = [
+    manifest.title,
+    ...Object.values(manifest.translations ?? {}).flatMap((table) => table[manifest.title] ?? []),
+    ...(poll?.changes.corrections ?? []).filter(({ contest }) => contest === NO_CONTEST).map(({ text }) => text),
+  ];
+  const genuine = wordsAgree(text, titles, [spell(id), fingerprint(ballot.entry.ciphertext)]);
   const [answer, setAnswer] = useState<"receiptOnBoard" | "receiptNotOnBoard" | "receiptOffline">();
   useTask(
     async (signal) => {
@@ -45,22 +57,34 @@ function Genuine({ board, ballot }: { board: Board; ballot: Proved<"ballot"> }) 
   );
   return (
     <div class="stack">
-      <Notice tone={answer === "receiptNotOnBoard" ? "warn" : "good"} title={t("receiptGood")}>
+      <Notice
+        tone={genuine && answer !== "receiptNotOnBoard" ? "good" : "warn"}
+        title={t(genuine ? "receiptGood" : "receiptAltered")}
+      >
+        {!genuine && <p>{t("receiptAlteredText")}</p>}
         {answer ? t(answer) : <Busy label="receiptAsking" />}
       </Notice>
+      <dl class="facts">
+        <Fact label="receiptElection" wide>
+          <Wording />
+        </Fact>
+        <Fact label="fingerprint" wide>
+          <Code>{spell(id)}</Code>
+        </Fact>
+      </dl>
       <ReceiptFacts board={board} ballot={ballot} />
     </div>
   );
 }
 
-export function ReceiptCheck({ board }: { board: Board }) {
+export function ReceiptCheck({ board, poll }: { board: Board; poll?: Poll }) {
   const { t } = useText();
-  const [ballot, setBallot] = useState<Proved<"ballot"> | "bad">();
+  const [given, setGiven] = useState<{ ballot: Proved<"ballot">; text: string } | "bad">();
   function check(text?: string) {
     try {
-      setBallot(text === undefined ? undefined : prove(board.election, "ballot", findReceipt(text)));
+      setGiven(text === undefined ? undefined : { ballot: prove(board.election, "ballot", findReceipt(text)), text });
     } catch {
-      setBallot("bad");
+      setGiven("bad");
     }
   }
   return (
@@ -68,10 +92,10 @@ export function ReceiptCheck({ board }: { board: Board }) {
       <p class="muted">{t("receiptHelp")}</p>
       <FileForm limit={MAX_RECEIPT_SIZE} onText={check} />
       <div role="status">
-        {ballot === "bad" ? (
+        {given === "bad" ? (
           <Notice tone="bad">{t("receiptBad")}</Notice>
         ) : (
-          ballot && <Genuine board={board} ballot={ballot} />
+          given && <Signed board={board} poll={poll} {...given} />
         )}
       </div>
     </>

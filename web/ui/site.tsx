@@ -2,7 +2,6 @@
 import type { ComponentChildren } from "preact";
 import { useLayoutEffect, useMemo, useState } from "preact/hooks";
 import type { Board } from "../client/board.ts";
-import type { Poll } from "../client/poll.ts";
 import { publicFragment, readLink, type Link } from "../client/link.ts";
 import { acrossReload, chosenLanguage } from "../client/memory.ts";
 import { hex } from "../protocol/bytes.ts";
@@ -10,8 +9,9 @@ import { spell } from "../protocol/code.ts";
 import { explain, find, FindElection } from "./find.tsx";
 import { fetchImages, useImages } from "./images.tsx";
 import { useLanguage } from "./languages.ts";
-import { Busy, Code, Disclosure, Fact, Icon } from "./parts.tsx";
-import { usePoll } from "./poll.ts";
+import { Busy, Code, Disclosure, Fact, Icon, Notice } from "./parts.tsx";
+import { usePoll, type LivePoll } from "./poll.ts";
+import { guardTaps, watchTaps } from "./taps.ts";
 import { chooseLanguage, languageName, languages, Text, TextContext, useText, type Key } from "./text.tsx";
 import { useListeners, useTask } from "./watch.ts";
 import { Wording } from "./wording.tsx";
@@ -51,9 +51,23 @@ function About({ board: { election } }: { board: Board }) {
   );
 }
 
+export function Replaced() {
+  const { t } = useText();
+  return (
+    <Notice tone="bad" title={t("replacedTitle")}>
+      {t("replacedText")}
+    </Notice>
+  );
+}
+
+/** A logo that needs more room than was kept for it may push the page down. */
+function guardIfWide({ currentTarget: logo }: { currentTarget: HTMLImageElement }) {
+  if (logo.naturalWidth > logo.naturalHeight) guardTaps();
+}
+
 interface SiteProps {
   /** `link` is a new object each time that a link is opened. */
-  children: (board: Board, link: Link, poll?: Poll) => ComponentChildren;
+  children: (board: Board, link: Link, live: LivePoll) => ComponentChildren;
 }
 
 export function Site({ children }: SiteProps) {
@@ -89,7 +103,9 @@ export function Site({ children }: SiteProps) {
   }
 
   const manifest = board?.election.manifest;
-  const poll = usePoll(board);
+  const live = usePoll(board);
+  const { poll } = live;
+  useListeners(watchTaps, []);
   useListeners(() => board && poll && fetchImages(board, [manifest?.logo]), [board, !poll]);
   const logo = useImages([manifest?.logo]).get(manifest?.logo ?? "");
   const offered = languages(manifest);
@@ -110,7 +126,11 @@ export function Site({ children }: SiteProps) {
       <header class="masthead">
         <div class="wrap">
           <p class="brand">
-            {manifest?.logo ? <span class="logo">{logo && <img src={logo} alt="" />}</span> : <Icon name="ballot" />}
+            {manifest?.logo ? (
+              <span class="logo">{logo && <img src={logo} alt="" onLoad={guardIfWide} />}</span>
+            ) : (
+              <Icon name="ballot" />
+            )}
             {manifest ? <Wording /> : "Hustings"}
           </p>
           <select
@@ -127,8 +147,9 @@ export function Site({ children }: SiteProps) {
         </div>
       </header>
       <main class="wrap">
+        {live.replaced && <Replaced />}
         {board ? (
-          children(board, link, poll)
+          children(board, link, live)
         ) : found ? (
           <FindElection link={link} problem={found.problem} onFind={retry} />
         ) : (

@@ -30,16 +30,16 @@ const LONGEST_RETRY_MS = 15_000;
 
 /**
  * Reads something over and over while the page is in view, and at once when the reader returns to it. `pause` gives the
- * milliseconds until the next read, or nothing if the value is final. It returns the latest value, and whether the
- * latest try failed.
+ * milliseconds until the next read, or nothing if the value is final. It returns the latest value, and the
+ * error of the latest try if that failed.
  */
 export function useWatch<T>(
   read: (signal: AbortSignal) => Promise<T>,
   pause: (value: T) => number | undefined,
   inputs: readonly unknown[] = [],
-): { value?: T; failed?: boolean } {
-  const [seen, setSeen] = useState<{ value?: T; failed?: boolean }>({});
-  const fail = () => setSeen(({ value }) => ({ value, failed: true }));
+): { value?: T; error?: unknown } {
+  const [seen, setSeen] = useState<{ value?: T; error?: unknown }>({});
+  const fail = (error: unknown) => setSeen(({ value }) => ({ value, error }));
   async function watch(signal: AbortSignal) {
     setSeen({});
     for (let failures = 0; ;) {
@@ -51,9 +51,9 @@ export function useWatch<T>(
           setSeen({ value });
           [failures, waitMs] = [0, pause(value)];
         }
-      } catch {
+      } catch (error) {
         signal.throwIfAborted();
-        fail();
+        fail(error);
         waitMs = Math.min(RETRY_MS * ++failures, LONGEST_RETRY_MS);
       }
       if (waitMs === undefined) return;

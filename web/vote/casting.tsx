@@ -1,6 +1,6 @@
 /** The screen between pressing Cast and the receipt. */
 import { useMemo, useRef } from "preact/hooks";
-import { Action, Bar, Heading, Icon, Notice } from "../ui/parts.tsx";
+import { Action, Bar, Heading, Notice } from "../ui/parts.tsx";
 import { useText } from "../ui/text.tsx";
 import { useElapsed, useTicks } from "../ui/watch.ts";
 import { AskTheBoard, RecoveryCode } from "./credential.tsx";
@@ -27,7 +27,6 @@ export function Casting({ vote, waitMs, closed, onLeave }: CastingProps) {
   const began = useMemo(() => performance.now(), [waitMs]);
   const waited = waitMs === undefined ? 0 : Math.min(1, (performance.now() - began + 1) / (waitMs + 1));
   const task = waitMs === undefined ? 0 : waited < 1 ? 1 : 2;
-  // The recovery code stays once it is shown, since the member may be writing it down.
   const stalled = useRef(false);
   const slow = useElapsed(STALL_MS, [task]);
   stalled.current ||= slow && task !== 1;
@@ -40,24 +39,21 @@ export function Casting({ vote, waitMs, closed, onLeave }: CastingProps) {
       </div>
       <div class="card">
         <Bar share={[0.05, 0.1 + 0.8 * waited, 0.95][task] ?? 0} />
-        <ol class="plain tasks">
-          {TASKS.map((key, i) => (
-            <li key={key} class={i === task ? "busy" : i < task ? "done" : "later"} aria-current={i === task && "step"}>
-              {i < task && <Icon name="good" />}
-              {t(key)}
-            </li>
-          ))}
-        </ol>
+        <p class="busy">{t(TASKS[task])}</p>
       </div>
+      {!closed && (
+        <div class="card">
+          <RecoveryCode voter={vote.voter} />
+        </div>
+      )}
       <div role="status">
         {stalled.current && (
           <Notice tone="warn" title={t("castingSlow")}>
             <p>{t(closed ? "castingClosed" : "castingStalled")}</p>
-            {closed ? <AskTheBoard vote={vote} /> : <RecoveryCode voter={vote.voter} />}
+            {closed && <AskTheBoard vote={vote} />}
           </Notice>
         )}
       </div>
-      <p class="muted">{t("castingSafe")}</p>
       {stalled.current && (
         <div class="actions">
           <Action label="leave" onClick={onLeave} />

@@ -23,6 +23,14 @@ import { Steps } from "./screen.tsx";
 
 const FILE_NAME = "test-encryption.txt";
 
+/** Whether this tab has put a test encryption, which shows a whole ballot, on the clipboard. */
+let copied = false;
+
+export function forgetCopy(): void {
+  if (copied) navigator.clipboard.writeText("").catch(console.warn);
+  copied = false;
+}
+
 export function Challenged({ board, opened, onBack }: { board: Board; opened: Encryption; onBack: () => void }) {
   const { t } = useText();
   const { election } = board;
@@ -34,6 +42,7 @@ export function Challenged({ board, opened, onBack }: { board: Board; opened: En
   async function copy() {
     if (shown.current) getSelection()?.selectAllChildren(shown.current);
     await navigator.clipboard.writeText(text); // A page without HTTPS has no clipboard.
+    copied = true;
     setCopying("copied");
   }
   return (

@@ -1,12 +1,12 @@
 /** The screen on which a member marks one contest. */
-import { useLayoutEffect, useState } from "preact/hooks";
+import { useState } from "preact/hooks";
 import { at } from "../protocol/lists.ts";
 import { useImages } from "../ui/images.tsx";
 import { Action, Dialog, Heading, Icon } from "../ui/parts.tsx";
 import { guardTaps } from "../ui/taps.ts";
 import { useText } from "../ui/text.tsx";
 import { ContestText, Wording } from "../ui/wording.tsx";
-import { ballotOf, Dropped, offered, type BallotProps } from "./ballot.tsx";
+import { ballotOf, offered, type BallotProps } from "./ballot.tsx";
 import { Deadline, useTimeLeft } from "./deadline.tsx";
 import { Label, Statement, type MarkingProps } from "./option.tsx";
 import type { Place } from "./place.ts";
@@ -60,30 +60,6 @@ function Ticks({ contest, order, marked, photos, onChange }: MarkingProps) {
 
 const HELP = { "scottish-stv": "rankHelp", approval: "approveHelp", motion: "motionHelp" } as const;
 
-/** One button that clears the marks, and then offers to put them back. */
-function Clear({ marked, onChange }: MarkingProps) {
-  const { t } = useText();
-  const [cleared, setCleared] = useState<readonly number[]>([]);
-  const empty = marked.length === 0;
-  useLayoutEffect(() => {
-    if (!empty) setCleared([]);
-  }, [empty]);
-  function press() {
-    guardTaps();
-    setCleared(marked);
-    onChange(cleared, t(empty ? "undone" : "cleared"));
-  }
-  return (
-    <div class="clear">
-      {(!empty || cleared.length > 0) && (
-        <button class="link" onClick={press}>
-          {t(empty ? "undo" : "clear")}
-        </button>
-      )}
-    </div>
-  );
-}
-
 /** `position` counts the member's own contests, from 0. */
 export function ContestScreen({
   vote,
@@ -102,10 +78,24 @@ export function ContestScreen({
   const { words: timeLeft } = useTimeLeft(poll);
   const photos = useImages(contest.candidates?.map(({ photo }) => photo) ?? []);
   const order = offered(voter, question);
-  function onChange(next: readonly number[], saying: string) {
+  // The marks as they were before each change on this screen, the latest first.
+  const [earlier, setEarlier] = useState<readonly (readonly number[])[]>([]);
+  function onChange(next: readonly number[], saying: string, undoable = [marked, ...earlier]) {
     vote.mark(voter.marks().map((each, i) => (i === question.index ? next : each)));
     setSaid(saying);
+    setEarlier(undoable);
   }
+  function undo({ currentTarget }: Event) {
+    const [last, ...rest] = earlier;
+    guardTaps(currentTarget as Element);
+    if (last) onChange(last, t("undone"), rest);
+  }
+  // Both buttons stay when they have nothing to do, so that no row moves and the focus is not lost.
+  const undoButton = (
+    <button class="link undo" aria-disabled={earlier.length === 0} onClick={undo}>
+      {t("undo")}
+    </button>
+  );
   const marking = { contest, order, marked, photos, onChange };
   const ranked = contest.rule === "scottish-stv";
   const last = position + 1 === questions.length;
@@ -136,9 +126,16 @@ export function ContestScreen({
           </p>
         )}
       </div>
-      <Dropped questions={[question]} />
       <Deadline vote={vote} poll={poll} folded />
-      <Clear {...marking} />
+      <div class="clear">
+        <button
+          class="link"
+          aria-disabled={marked.length === 0}
+          onClick={() => marked.length > 0 && onChange([], t("cleared"))}
+        >
+          {t("clear")}
+        </button>
+      </div>
       {ranked ? (
         <div class="ranking">
           <Candidates {...marking} />
@@ -153,21 +150,34 @@ export function ContestScreen({
       {announcement}
       <div class="pager">
         {timeLeft && <p class="urgent">{timeLeft}</p>}
-        {ranked ? (
-          <button class="link tally" onClick={() => setReordering(true)}>
-            <Icon name="list" /> {t("rankedCount", { n: marked.length, total: order.length })}
-          </button>
-        ) : (
-          contest.seats && <p class="tally">{t("chosenCount", { n: marked.length, total: contest.seats })}</p>
+        {contest.seats && (
+          <div class="tally spread">
+            {ranked ? (
+              <button class="link" onClick={() => setReordering(true)}>
+                <Icon name="list" /> {t("rankedCount", { n: marked.length, total: order.length })}
+              </button>
+            ) : (
+              <p>{t("chosenCount", { n: marked.length, total: contest.seats })}</p>
+            )}
+            {undoButton}
+          </div>
         )}
-        {!changing && <Action label="back" onClick={() => go(before)} />}
+        {!changing && <Action label="back" onClick={() => go(before, "back")} />}
         <Action label={changing ? "backToReview" : last ? "toReview" : "next"} primary onClick={() => go(after)} />
       </div>
       {reordering && (
-        <Dialog title="yourRanking" onClose={() => setReordering(false)}>
+        <Dialog
+          title="yourRanking"
+          onClose={() => setReordering(false)}
+          actions={
+            <>
+              {undoButton}
+              <Action label="done" primary onClick={() => setReordering(false)} />
+            </>
+          }
+        >
           <Ranking {...marking} />
           {announcement}
-          <Action label="done" primary onClick={() => setReordering(false)} />
         </Dialog>
       )}
     </div>

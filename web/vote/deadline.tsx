@@ -47,7 +47,7 @@ export function Deadline({ vote, poll, folded }: { vote: Vote; poll: Poll; folde
   const { words, seconds } = useTimeLeft(poll);
   const offer = mayClaim(vote) && seconds <= OFFER_SECONDS;
   // The warning pushes the ballot down the screen.
-  useLayoutEffect(guardTaps, [!words, offer]);
+  useLayoutEffect(() => guardTaps(), [!words, offer]);
   if (!words) return null;
   return (
     <Notice tone="warn" title={words}>

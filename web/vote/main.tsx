@@ -26,7 +26,7 @@ function NoRandomness() {
 }
 
 const page = hasRandomness() ? (
-  <Site>{(board, link, poll) => <Lobby board={board} link={link} poll={poll} />}</Site>
+  <Site>{(board, link, live) => <Lobby board={board} link={link} live={live} />}</Site>
 ) : (
   <NoRandomness />
 );

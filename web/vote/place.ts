@@ -1,5 +1,6 @@
-/** Where the member is on the page. It is kept in the tab's history, so the phone's Back and a reload both honour it. */
+/** Where the member is on the page. It is kept with the tab, so the phone's Back and a reload both honour it. */
 import { useState } from "preact/hooks";
+import { openVisit } from "../client/memory.ts";
 import { useListeners } from "../ui/watch.ts";
 
 /** `changing` marks a contest that was opened from the review, and leads straight back to it. */
@@ -9,7 +10,8 @@ export type Place =
 
 export interface Navigation {
   readonly place: Place;
-  readonly go: (place: Place) => void;
+  /** Opens a place at its top, or goes `back` to where the member left it. */
+  readonly go: (place: Place, back?: "back") => void;
   /** Returns to the start and undoes every step, so that Back cannot lead into a ballot that is over. */
   readonly restart: () => void;
 }
@@ -18,22 +20,37 @@ export interface Navigation {
 interface Step {
   readonly place: Place;
   readonly depth: number;
+  readonly tag?: string;
 }
 
 const START: Step = { place: { is: "start" }, depth: 0 };
 
 const current = () => (history.state as Step | null) ?? START;
 
-export function useNavigation(): Navigation {
-  const [place, setPlace] = useState(current().place);
+const screenOf = (place: Place) => (place.is === "contest" ? `${place.index}` : place.is);
+
+function scrollsOf(tag: string): Record<string, number | undefined> {
+  const [owner, scrolls = "{}"] = openVisit.read();
+  return owner === tag ? (JSON.parse(scrolls) as Record<string, number>) : {};
+}
+
+function keepScroll(tag: string, place: Place, y: number): void {
+  openVisit.write([tag, JSON.stringify({ ...scrollsOf(tag), [screenOf(place)]: y })]);
+}
+
+/** Every step carries the `tag` of the visit that made it, and to any other visit it is the start. */
+export function useNavigation(tag?: string): Navigation {
+  const own = () => (current().tag === tag ? current() : START).place;
+  const [place, setPlace] = useState(own);
   useListeners((signal) => {
     history.scrollRestoration = "manual";
-    addEventListener("popstate", () => setPlace(current().place), { signal });
+    addEventListener("popstate", () => setPlace(own()), { signal });
   }, []);
   return {
     place,
-    go(place) {
-      history.pushState({ place, depth: current().depth + 1 } satisfies Step, "");
+    go(place, back) {
+      if (tag && !back) keepScroll(tag, place, 0);
+      history.pushState({ place, depth: current().depth + 1, tag } satisfies Step, "");
       setPlace(place);
     },
     restart() {
@@ -43,4 +60,18 @@ export function useNavigation(): Navigation {
       if (depth > 0) history.go(-depth);
     },
   };
+}
+
+/** Puts a screen back where the member had scrolled it to, once it is `shown`. */
+export function useScroll(tag: string, place: Place, shown: boolean): void {
+  useListeners(
+    (signal) => {
+      const y = scrollsOf(tag)[screenOf(place)] ?? 0;
+      keepScroll(tag, place, y);
+      if (!shown) return;
+      scrollTo(0, y);
+      addEventListener("scroll", () => keepScroll(tag, place, scrollY), { signal });
+    },
+    [screenOf(place), shown],
+  );
 }

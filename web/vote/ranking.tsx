@@ -63,7 +63,7 @@ export function Ranking(props: MarkingProps) {
   function remove(option: number, from: number) {
     const neighbour = marked[from + 1] ?? marked[from - 1];
     focusNext.current = neighbour ? `[data-option="${neighbour}"] button` : "p";
-    guardTaps();
+    guardTaps(list.current ?? undefined); // The next row moves up under the finger.
     place(option);
   }
   return (

@@ -7,15 +7,16 @@ import { Action, Busy, Code, Disclosure, Fact, Heading, Icon, Notice } from "../
 import { guardTaps } from "../ui/taps.ts";
 import { useText } from "../ui/text.tsx";
 import { useTask } from "../ui/watch.ts";
-import { ballotOf, ClassNotices, Dropped, type BallotProps } from "./ballot.tsx";
+import { ballotOf, ClassNotices, type BallotProps } from "./ballot.tsx";
 import { Challenged } from "./challenge.tsx";
 import { Claimed } from "./credential.tsx";
 import { ClosesByHand, Deadline } from "./deadline.tsx";
 import { Marked } from "./marks.tsx";
+import { newsFor, NewsNotice } from "./news.tsx";
 import { Steps } from "./screen.tsx";
 
 export function Review({ vote, poll, go, testing }: BallotProps & { testing: boolean }) {
-  const { t, wording } = useText();
+  const { t, wording, language } = useText();
   const { voter } = vote;
   const { election } = voter;
   const { questions, marks } = ballotOf(voter, poll);
@@ -47,8 +48,9 @@ export function Review({ vote, poll, go, testing }: BallotProps & { testing: boo
 
   const hasBlank = questions.some(({ marked }) => marked.length === 0);
   function submit() {
+    const shownNews = newsFor(voter, poll, language).length;
     if (hasBlank && blank !== "confirmed") setBlank("unconfirmed");
-    else if (ready) vote.cast(ready.encryption);
+    else if (ready) vote.cast(ready.encryption, (now) => newsFor(voter, now, language).length === shownNews);
   }
   return (
     <div class="stack narrow">
@@ -58,7 +60,6 @@ export function Review({ vote, poll, go, testing }: BallotProps & { testing: boo
         {t(voter.claimed ? "notCastHereText" : "notCastText")}
       </Notice>
       <Deadline vote={vote} poll={poll} />
-      <Dropped questions={questions} />
       <ClassNotices voter={voter} />
       <div class="card">
         {questions.map(({ contest, marked }, i) => (
@@ -73,6 +74,7 @@ export function Review({ vote, poll, go, testing }: BallotProps & { testing: boo
           </Marked>
         ))}
       </div>
+      <NewsNotice vote={vote} poll={poll} />
       <Form onSubmit={submit}>
         {hasBlank && (
           <Notice tone="warn" title={t("blankWarning")}>

@@ -57,11 +57,18 @@ export function SavedScreen({ board, saved, onForget }: { board: Board; saved: S
         </div>
       </section>
       {asking && (
-        <Dialog title="forgetAskTitle" onClose={() => setAsking(false)}>
+        <Dialog
+          title="forgetAskTitle"
+          onClose={() => setAsking(false)}
+          actions={
+            <>
+              <Action label="downloadReceipt" primary onClick={save} />
+              <Action label="forgetAnyway" onClick={onForget} />
+              <Action label="back" onClick={() => setAsking(false)} />
+            </>
+          }
+        >
           <p>{t("forgetAskText")}</p>
-          <Action label="downloadReceipt" primary onClick={save} />
-          <Action label="forgetAnyway" onClick={onForget} />
-          <Action label="back" onClick={() => setAsking(false)} />
         </Dialog>
       )}
       <a class="link screen-only" href={usePageLink(board, "/board")}>

@@ -4,10 +4,11 @@ import type { Poll } from "../client/poll.ts";
 import { LONGEST_GAP_MS } from "../client/casting.ts";
 import { Used } from "../client/claiming.ts";
 import type { Encryption } from "../client/encryption.ts";
-import { Refusal, sleep } from "../client/nodes.ts";
+import { persist, Refusal, sleep } from "../client/nodes.ts";
 import { onChange } from "../client/tabs.ts";
 import type { Saved, Voter } from "../client/voter.ts";
 import type { Marks } from "../protocol/marks.ts";
+import type { LivePoll } from "../ui/poll.ts";
 import { useListeners, useTask } from "../ui/watch.ts";
 
 /** While `casting`, `waitMs` is absent until the credential has come. */
@@ -16,6 +17,10 @@ export type Standing =
   | { readonly is: "casting"; readonly waitMs?: number }
   | { readonly is: "saved"; readonly saved: Saved }
   | { readonly is: "stopped"; readonly error: unknown };
+
+/** Tells whether it is too late for a member to cast. */
+export const isOver = (voter: Voter, poll?: Poll) =>
+  poll?.phase === "closed" || (poll?.phase === "closing" && !voter.claimed);
 
 export const isLate = (standing: Standing) =>
   standing.is === "stopped" && standing.error instanceof Refusal && standing.error.reason === "too-late";
@@ -26,7 +31,8 @@ export interface Vote {
   readonly standing: Standing;
   readonly mark: (marks: Marks) => void;
   readonly claim: () => Promise<void>;
-  readonly cast: (encryption: Encryption) => void;
+  /** Asks how the poll stands, and casts if the ballot is `unchanged` by that. Otherwise it goes back to marking. */
+  readonly cast: (encryption: Encryption, unchanged: (now: Poll) => boolean) => void;
   /** Asks the board for the member's ballot, and tells whether it has one. */
   readonly lookUp: () => Promise<boolean>;
   readonly stop: (error: unknown) => void;
@@ -35,7 +41,8 @@ export interface Vote {
 }
 
 /** The standing is worked out again when another tab writes, the member returns, the phase changes or the review opens. */
-export function useVote(voter: Voter, phase: Poll["phase"] | undefined, reviewing: boolean): Vote {
+export function useVote(voter: Voter, { poll, ask }: LivePoll, reviewing: boolean): Vote {
+  const phase = poll?.phase ?? "open";
   const [standing, setStanding] = useState<Standing>({ is: "arriving" });
   const [refreshes, setRefreshes] = useState(0);
   const casting = useRef(false);
@@ -48,20 +55,29 @@ export function useVote(voter: Voter, phase: Poll["phase"] | undefined, reviewin
     if (!casting.current) show({ is: "stopped", error });
   }
 
-  function cast(encryption: Encryption) {
+  /** An encryption that an earlier visit confirmed may have been sent, so it goes again whatever has changed. */
+  async function send(encryption: Encryption, unchanged?: (now: Poll) => boolean): Promise<Standing> {
+    let asked = -Infinity;
+    if (unchanged) {
+      const now = await persist(() => ask(voter.signal, true), voter.signal);
+      if (isOver(voter, now)) throw new Refusal("too-late");
+      if (!unchanged(now)) return { is: "marking" };
+      // In the grace period a wait could miss the close, and every page asks so often that asking shows nothing.
+      if (now.phase !== "closing") asked = performance.now();
+    }
+    return { is: "saved", saved: await voter.cast(encryption, asked, (waitMs) => show({ is: "casting", waitMs })) };
+  }
+
+  function cast(encryption: Encryption, unchanged?: (now: Poll) => boolean) {
     if (casting.current) return;
     casting.current = true;
     show({ is: "casting" });
-    voter
-      .cast(encryption, (waitMs) => show({ is: "casting", waitMs }))
+    send(encryption, unchanged)
       .finally(() => (casting.current = false))
-      .then(
-        (saved) => show({ is: "saved", saved }),
-        (error: unknown) => {
-          show({ is: "stopped", error });
-          if (error instanceof Used) refresh(); // Another tab may hold the receipt by now.
-        },
-      );
+      .then(show, (error: unknown) => {
+        show({ is: "stopped", error });
+        if (error instanceof Used) refresh(); // Another tab may hold the receipt by now.
+      });
   }
 
   async function workOut(signal: AbortSignal) {
@@ -86,6 +102,14 @@ export function useVote(voter: Voter, phase: Poll["phase"] | undefined, reviewin
     }
   }
   useTask(workOut, stop, [refreshes, phase, reviewing]);
+  // Cast asks again, and waits for the answer, so a failure here holds nobody up.
+  useTask(
+    async (signal) => {
+      if (reviewing) await ask(signal);
+    },
+    console.warn,
+    [reviewing],
+  );
   useListeners((signal) => onChange(refresh, signal), []);
 
   return {

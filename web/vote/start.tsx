@@ -3,7 +3,7 @@ import type { Voter } from "../client/voter.ts";
 import { Action, Disclosure, Heading, Notice } from "../ui/parts.tsx";
 import { OptionName, Own, useText } from "../ui/text.tsx";
 import { ContestText, Correction, Wording } from "../ui/wording.tsx";
-import { ballotOf, ClassNotices, Dropped, offered, type BallotProps, type Question } from "./ballot.tsx";
+import { ballotOf, ClassNotices, offered, type BallotProps, type Question } from "./ballot.tsx";
 import { Claimed, EarlyClaim } from "./credential.tsx";
 import { Deadline } from "./deadline.tsx";
 import { Statement } from "./option.tsx";
@@ -55,7 +55,6 @@ export function Start({ vote, poll, go }: BallotProps) {
       </div>
       <Deadline vote={vote} poll={poll} />
       {resumed && <Notice tone="info">{t("resumed")}</Notice>}
-      <Dropped questions={questions} />
       <ClassNotices voter={voter} />
       <section class="card">
         <div>

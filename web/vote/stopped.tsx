@@ -1,12 +1,12 @@
 /** Why a member cannot go on. Each screen says whether a ballot is saved, and what to do next. */
 import { useState } from "preact/hooks";
 import type { Proved } from "../client/board.ts";
-import type { Poll } from "../client/poll.ts";
+import { isReplaced, type Poll } from "../client/poll.ts";
 import { BadIssuers, Used } from "../client/claiming.ts";
 import { Refusal } from "../client/nodes.ts";
 import { StorageError } from "../client/wallet.ts";
 import { Field, Form } from "../ui/forms.tsx";
-import { Action, Disclosure } from "../ui/parts.tsx";
+import { Action, Disclosure, Notice } from "../ui/parts.tsx";
 import { usePageLink } from "../ui/site.tsx";
 import { useText, type Key } from "../ui/text.tsx";
 import { FinishedElsewhere, RecoveryCode } from "./credential.tsx";
@@ -64,6 +64,7 @@ function UsedCode({ vote, claim, closed }: { vote: Vote; claim: Proved<"claim">;
   const { t } = useText();
   return (
     <Message tone="info" icon="ballot" title="usedTitle" text={closed ? "usedClosedText" : "usedText"}>
+      {vote.voter.hasChosen && <Notice tone="warn" title={t("usedChoices")} />}
       <div class="card extras">
         {!closed && <Restore vote={vote} claim={claim} />}
         <Disclosure title="usedNotYouTitle">
@@ -79,6 +80,7 @@ function cause(error: unknown) {
   if (error instanceof StorageError) return "storage";
   if (error instanceof BadIssuers) return "fault";
   if (!(error instanceof Refusal)) return "broken";
+  if (isReplaced(error)) return "replaced";
   if (error.reason === "old-code") return "oldCode";
   return error.reason === "not-on-roll" || error.reason === "forged" ? "notOnRoll" : "fault";
 }

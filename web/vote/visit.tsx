@@ -1,47 +1,59 @@
 /** A member's visit. It chooses the screen from how their vote stands, the poll's phase and their place. */
-import { useLayoutEffect, useMemo } from "preact/hooks";
+import { useLayoutEffect, useMemo, useState } from "preact/hooks";
 import type { Board } from "../client/board.ts";
-import type { Poll } from "../client/poll.ts";
 import { Voter } from "../client/voter.ts";
 import type { Code } from "../protocol/code.ts";
-import { Busy, Icon } from "../ui/parts.tsx";
+import { Action, Busy, Dialog, Icon } from "../ui/parts.tsx";
+import type { LivePoll } from "../ui/poll.ts";
 import { useText } from "../ui/text.tsx";
 import { Casting } from "./casting.tsx";
 import { ContestScreen } from "./contest.tsx";
-import type { Navigation } from "./place.ts";
+import { RecoveryCode } from "./credential.tsx";
+import { News } from "./news.tsx";
+import { useNavigation, useScroll } from "./place.ts";
 import { usePreload } from "./preload.ts";
 import { Review } from "./review.tsx";
 import { SavedScreen } from "./saved.tsx";
-import { isLate, useVote } from "./standing.ts";
+import { isLate, isOver, useVote } from "./standing.ts";
 import { Start } from "./start.tsx";
 import { Closed, Stopped } from "./stopped.tsx";
 
 /** What is true of the ballot as the member leaves. */
-export type Farewell = "uncast" | "unconfirmed" | "locked" | "erased";
+export type Farewell = "uncast" | "claimed" | "unconfirmed" | "locked" | "erased";
 
 interface VisitProps {
   board: Board;
   codes: readonly Code[];
-  poll?: Poll;
-  navigation: Navigation;
+  live: LivePoll;
   onLeave: (farewell: Farewell) => void;
 }
 
-export function Visit({ board, codes, poll, navigation, onLeave }: VisitProps) {
+export function Visit({ board, codes, live, onLeave }: VisitProps) {
   const { t } = useText();
-  const { place, go } = navigation;
+  const { poll } = live;
   const life = useMemo(() => new AbortController(), []);
   useLayoutEffect(() => () => life.abort(), []);
   const voter = useMemo(() => new Voter(board, codes, life.signal), []);
-  const vote = useVote(voter, poll?.phase, place.is === "review");
+  const { place, go, restart } = useNavigation(voter.tag);
+  const vote = useVote(voter, live, place.is === "review");
   usePreload(voter, poll?.phase, place.is === "review");
   const { standing } = vote;
   const saved = standing.is === "saved";
   useLayoutEffect(() => {
-    if (saved) navigation.restart();
+    if (saved) restart();
   }, [saved]);
 
-  const leave = () => onLeave(voter.confirmed() ? "unconfirmed" : standing.is === "marking" ? "uncast" : "locked");
+  const over = isOver(voter, poll);
+  const marking = standing.is === "marking" && !!poll && !over;
+  useScroll(voter.tag, place, marking);
+
+  // A member who holds a credential can go on elsewhere only with its recovery code, which is gone once the page is locked.
+  const [leaving, setLeaving] = useState(false);
+  const holding = voter.claimed && !saved && !over;
+  function leave() {
+    const uncast = standing.is === "marking" || standing.is === "casting";
+    onLeave(voter.confirmed() ? "unconfirmed" : holding ? "claimed" : uncast ? "uncast" : "locked");
+  }
 
   function screen() {
     if (standing.is === "saved") {
@@ -61,9 +73,7 @@ export function Visit({ board, codes, poll, navigation, onLeave }: VisitProps) {
         </div>
       );
     }
-    if (poll.phase === "closed" || (poll.phase === "closing" && !voter.claimed)) {
-      return <Closed vote={vote} text="closedText" />;
-    }
+    if (over) return <Closed vote={vote} text="closedText" />;
     const shared = { vote, poll, go };
     if (poll.phase === "early") return <Start {...shared} />;
     if (place.is === "review" || place.is === "test") return <Review {...shared} testing={place.is === "test"} />;
@@ -77,12 +87,27 @@ export function Visit({ board, codes, poll, navigation, onLeave }: VisitProps) {
     <div class="visit">
       <div class="leave">
         {standing.is !== "casting" && (
-          <button class="link" onClick={leave}>
+          <button class="link" onClick={holding ? () => setLeaving(true) : leave}>
             <Icon name="lock" /> {t("leave")}
           </button>
         )}
       </div>
+      {marking && <News vote={vote} poll={poll} />}
       {screen()}
+      {leaving && holding && (
+        <Dialog
+          title="leaveAskTitle"
+          onClose={() => setLeaving(false)}
+          actions={
+            <>
+              <Action label="back" onClick={() => setLeaving(false)} />
+              <Action label="leaveAnyway" primary onClick={leave} />
+            </>
+          }
+        >
+          <RecoveryCode voter={voter} />
+        </Dialog>
+      )}
     </div>
   );
 }

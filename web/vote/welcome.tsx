@@ -6,7 +6,7 @@ import type { Poll } from "../client/poll.ts";
 import type { Election } from "../protocol/manifest.ts";
 import { readCode, splitCodes, type TypedCode } from "../ui/code.ts";
 import { Field, Form } from "../ui/forms.tsx";
-import { Heading, Icon, Notice } from "../ui/parts.tsx";
+import { Disclosure, Heading, Icon, Notice } from "../ui/parts.tsx";
 import { Own, useText, type Key } from "../ui/text.tsx";
 import { ElectionFacts, Steps } from "./screen.tsx";
 
@@ -37,82 +37,105 @@ const PROMISES = [
   ["eye", "promiseOpen", "promiseOpenText"],
 ] as const;
 
-const PHASE_TITLES = { early: "earlyTitle", closing: "closingTitle", closed: "closedTitle" } as const;
+/** The reader is `new`, has given one code and needs `more`, or has been `away` for long enough to lock the page. */
+export type Greeting = "new" | "more" | "away";
+
+const GREETINGS = {
+  more: ["welcomeMoreTitle", "welcomeMoreText"],
+  away: ["leftTitle", "welcomeAway"],
+  closed: ["closedTitle", "welcomeClosed"],
+} as const;
 
 interface WelcomeProps {
   board: Board;
   poll?: Poll;
-  /** What the member's links have given so far. */
+  greeting: Greeting;
+  /** What the member has typed, or their links have given, so far. */
   given: readonly string[];
+  onEdit: (typed: string[]) => void;
   onCodes: (codes: TypedCode[]) => void;
   children: ComponentChildren;
 }
 
-export function Welcome({ board, poll, given, onCodes, children }: WelcomeProps) {
+export function Welcome({ board, poll, greeting, given, onEdit, onCodes, children }: WelcomeProps) {
   const { t } = useText();
   const { election } = board;
-  const [typed, setTyped] = useState(election.cards.registrar.map((_, i) => given[i] ?? ""));
-  const [tried, setTried] = useState(typed.map((text) => text !== ""));
+  const typed = election.cards.registrar.map((_, i) => given[i] ?? "");
+  // What a link gave is judged at once, and what is being typed only when the member goes on.
+  const [editing, setEditing] = useState<readonly number[]>([]);
+  const [tried, setTried] = useState(false);
 
   function submit() {
     const codes = completeSet(election, typed);
     if (codes) onCodes(codes);
-    else setTried(typed.map(() => true));
+    setTried(true);
+    setEditing([]);
   }
   function edit(field: number, value: string) {
     // Several codes that are pasted into one field go on into the next ones.
     const codes = splitCodes(value);
     const values = codes.length > 1 && codes.length <= typed.length ? codes : [value];
-    setTyped(typed.map((text, i) => values[(i - field + typed.length) % typed.length] ?? text));
-    setTried(tried.map((was, i) => was && i !== field));
+    onEdit(typed.map((text, i) => values[(i - field + typed.length) % typed.length] ?? text));
+    setEditing([...editing, field]);
   }
 
   const several = typed.length > 1;
+  const closed = poll?.phase === "closed";
+  const occasion = closed ? "closed" : greeting;
+  const [title, lead] =
+    occasion === "new" ? (["welcomeTitle", several ? "welcomeMany" : "welcomeOne"] as const) : GREETINGS[occasion];
+  const form = (
+    <Form onSubmit={submit}>
+      {judge(election, typed).map((verdict, i) => (
+        <Field
+          key={i}
+          label={several ? t("codeNumbered", { n: i + 1 }) : t("code")}
+          value={typed[i] ?? ""}
+          onInput={(value) => edit(i, value)}
+          hint={verdict === "codeMissing" ? verdict : "codeFormat"}
+          error={typeof verdict === "string" && (tried || typed[i]) && !editing.includes(i) ? verdict : undefined}
+          success={typeof verdict === "string" ? undefined : "codeAccepted"}
+        />
+      ))}
+      <div class="actions">
+        <button class="button primary">{t("continue")}</button>
+      </div>
+    </Form>
+  );
   return (
     <div class="stack narrow">
-      <Steps current="stepCode" />
+      {!closed && <Steps current="stepCode" />}
       <div class="stack tight">
-        <Heading>{t("welcomeTitle")}</Heading>
-        {election.manifest.introduction && (
+        <Heading key={title}>{t(title)}</Heading>
+        {occasion === "new" && election.manifest.introduction && (
           <p class="prose">
             <Own text={election.manifest.introduction} />
           </p>
         )}
-        <p class="lead">{t(several ? "welcomeMany" : "welcomeOne", { n: typed.length })}</p>
+        <p class="lead">{t(lead, { n: typed.length })}</p>
       </div>
       <div role="status">
-        {poll && poll.phase !== "open" && <Notice tone="warn" title={t(PHASE_TITLES[poll.phase])} />}
+        {(poll?.phase === "early" || poll?.phase === "closing") && (
+          <Notice tone="warn" title={t(`${poll.phase}Title`)} />
+        )}
       </div>
       <div class="card">
-        <Form onSubmit={submit}>
-          {judge(election, typed).map((verdict, i) => (
-            <Field
-              key={i}
-              label={several ? t("codeNumbered", { n: i + 1 }) : t("code")}
-              value={typed[i] ?? ""}
-              onInput={(value) => edit(i, value)}
-              hint={verdict === "codeMissing" ? verdict : "codeFormat"}
-              error={typeof verdict === "string" && tried[i] ? verdict : undefined}
-              success={typeof verdict === "string" ? undefined : "codeAccepted"}
-            />
-          ))}
-          <div class="actions">
-            <button class="button primary">{t("continue")}</button>
-          </div>
-        </Form>
+        {closed && greeting === "new" ? <Disclosure title="welcomeLookUp">{form}</Disclosure> : form}
         <hr />
         <ElectionFacts election={election} poll={poll} />
       </div>
-      <ul class="plain promises">
-        {PROMISES.map(([icon, title, text]) => (
-          <li key={icon}>
-            <strong>
-              <Icon name={icon} /> {t(title)}
-            </strong>
-            <p class="muted">{t(text)}</p>
-          </li>
-        ))}
-      </ul>
+      {!closed && (
+        <ul class="plain promises">
+          {PROMISES.map(([icon, title, text]) => (
+            <li key={icon}>
+              <strong>
+                <Icon name={icon} /> {t(title)}
+              </strong>
+              <p class="muted">{t(text)}</p>
+            </li>
+          ))}
+        </ul>
+      )}
       {children}
     </div>
   );

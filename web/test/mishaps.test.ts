@@ -1,0 +1,333 @@
+/** What could cost a member their vote or their secrecy, or lose them their way, in all three engines on real nodes. */
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { en } from "../locale/en.ts";
+import { at } from "../protocol/lists.ts";
+import { FIRST_CONTEST } from "./browser.ts";
+import { hustings, startCluster } from "./cluster.ts";
+import { startReaders, STEPS, type Reader } from "./reader.ts";
+
+const [cluster, { each, quit }] = await Promise.all([startCluster(), startReaders()]);
+after(() => Promise.all([quit(), cluster.stop()]));
+await cluster.next();
+
+const NEWS = "[role=alertdialog]";
+const INTAKES = ["intake:1", "intake:2", "intake:3"];
+
+/** Each replica serves the page with storage of its own, so another replica's page stands for another device. */
+const elsewhere = (link: string) => link.replace(cluster.url("board:1"), cluster.url("board:2"));
+
+/** Returns the names that are ranked, in their order. */
+const ranked = ({ run }: Reader) =>
+  run(() => Array.from(document.querySelectorAll(".ranking .card .name"), (name) => name.textContent));
+
+const firstRows = async (reader: Reader, count: number) => {
+  await reader.says(FIRST_CONTEST, "h1");
+  return (await reader.texts(".pick")).slice(0, count);
+};
+
+async function claims(): Promise<number> {
+  return ((await (await fetch(`${cluster.url("board:1")}/status`)).json()) as { claims: number }).claims;
+}
+
+test("a change stops the member at the review and at Cast, takes no tap, and stays in view until they cast", async () => {
+  await each(async ({ reopen, press, setHidden }) => {
+    await reopen(cluster.member().link);
+    await press(en.start, "Old Harbour Pilots", ...STEPS.slice(1, -1));
+    await setHidden(true);
+  });
+  await cluster.change("withdraw", "board", "2");
+  await each(async ({ press, says, texts, find }) => {
+    await press(en.toReview);
+    await says(`“${FIRST_CONTEST}”: Old Harbour Pilots.`, NEWS);
+    await press(en.changedRead);
+    await find(en.cast);
+    assert.deepEqual(await texts(".marked .name"), ["Saltmarsh Pilots", "Ice Plant", "For"]);
+  });
+
+  await cluster.change("correct", "ferry", "--text", "That the Federation buy a hundred ferries.");
+  await each(async ({ press, says, shows, run }) => {
+    await press(en.cast);
+    await says("a hundred ferries", NEWS);
+    await shows("changedText", NEWS);
+    assert.ok(await run((news) => !!document.activeElement?.closest(news), NEWS), "a screen reader is taken to it");
+    await press(en.changedRead, "Change: Buy a second ferry", "Abstain");
+  });
+  assert.equal(await claims(), 0);
+
+  await cluster.change(
+    "correct",
+    "ferry",
+    "--text",
+    `That the Federation buy ten ferries.${" They will be blue.".repeat(6)}`,
+  );
+  await each(async (reader) => {
+    const { press, says, shows, find, click, texts, run, inView } = reader;
+    const against = await find("Against");
+    await reader.quickly(async () => {
+      await reader.setHidden(false);
+      await says("ten ferries", NEWS);
+      await click(...against);
+    });
+    await press(en.changedRead);
+    assert.deepEqual(await texts(".chosen"), ["Abstain"]);
+
+    await press(en.backToReview, `Change: ${FIRST_CONTEST}`, "West Island Pilots");
+    await run(() => scrollTo(0, 900));
+    assert.ok(await inView(".news"));
+    await press(en.backToReview);
+    await reader.reload();
+    await press(en.changedRead);
+    await says("Old Harbour Pilots", ".notice");
+    await says("ten ferries", ".notice");
+    await press(en.cast);
+    await shows("savedTitle");
+
+    // Nothing has changed for a member who comes afterwards.
+    await reader.reopen(cluster.member().link);
+    await press(en.start);
+    await shows("withdrawnList");
+    await reader.lacks(en.changedTitle);
+  });
+});
+
+test("a double tap counts once, a tap on another row counts, and a slip can be undone", () =>
+  each(async (reader) => {
+    const { press, find, click, run } = reader;
+    await reader.reopen(cluster.member().link);
+    await press(en.start);
+    const [first = "", second = ""] = await firstRows(reader, 2);
+    await run(() => document.querySelector(".pick")?.scrollIntoView());
+    const [one, two] = [await find(first), await find(second)];
+    await reader.quickly(async () => {
+      for (const point of [one, one, one, two, two]) await click(...point);
+    });
+    assert.deepEqual(await ranked(reader), [first, second]);
+    await reader.quickly(async () => {
+      for (const point of [one, one]) await click(...point);
+    });
+    assert.deepEqual(await ranked(reader), [second]);
+    await press(en.undo);
+    assert.deepEqual(await ranked(reader), [first, second]);
+
+    // This lands just above and before the word "Statement".
+    const miss = await run(() => {
+      const word = document.createRange();
+      word.selectNodeContents(document.querySelector(".option summary") ?? document);
+      const { left, top } = word.getBoundingClientRect();
+      return [Math.round(left - 24), Math.round(top - 8)] as const;
+    });
+    await reader.quickly(() => click(...miss));
+    await reader.says("We ask for your vote.");
+    assert.deepEqual(await ranked(reader), [first, second]);
+
+    await press(en.next);
+    const box = await find("Ice Plant");
+    await reader.quickly(async () => {
+      for (const point of [box, box]) await click(...point);
+    });
+    assert.deepEqual(await reader.texts(".chosen"), ["Ice Plant"]);
+  }));
+
+test("Cast shows the recovery code at once, and another device does not call a bare claim a saved vote", async () => {
+  for (const party of INTAKES) await cluster.kill(party);
+  await each(async ({ reopen, press, shows, fact, lacks, fill }) => {
+    const { link } = cluster.member();
+    await reopen(link);
+    await press(...STEPS, en.cast);
+    await shows("castingText");
+    const code = await fact("recoveryCode");
+    await lacks(en.castingSlow);
+    await shows("castingSend");
+
+    await reopen(elsewhere(link));
+    await shows("usedTitle", "h1");
+    await shows("usedText");
+    await lacks(en.usedChoices);
+    await press(en.usedUnfinishedTitle);
+    await fill(en.recoveryCode, code);
+    await press(en.continue, ...STEPS, en.leave);
+    assert.equal(await fact("recoveryCode"), code);
+    await press(en.leaveAnyway);
+    await shows("leftClaimedText");
+    await lacks(code);
+    await reopen(elsewhere(link));
+    await press(en.continue, en.toReview);
+  });
+  for (const party of INTAKES) await cluster.restart(party);
+  await each(async ({ press, shows }) => {
+    await press(en.cast);
+    await shows("savedTitle");
+  });
+});
+
+test("Cast on a second device says that its choices do not count", () =>
+  each(async ({ reopen, press, shows, find, setHidden }) => {
+    const { link, codes } = cluster.member();
+    await reopen(link);
+    await press(...STEPS);
+    await find(en.cast);
+    await setHidden(true);
+    const flags = [
+      ...codes.flatMap((code) => ["--code", code]),
+      "--dir",
+      join(cluster.dir, at(codes, 0)),
+      "--gap",
+      "0",
+    ];
+    await hustings("vote", ...cluster.flags, ...flags, "--yes", "--mark", "ferry=against");
+    await press(en.cast);
+    await shows("usedChoices");
+  }));
+
+test("nothing of a test encryption outlives its member's turn, whether it came as a link or in a mail", () =>
+  each(async (reader) => {
+    const { reopen, follow, press, shows, says, lacks, texts, fill } = reader;
+    await reopen(cluster.member().link);
+    await press(...STEPS, en.challengeTitle, en.challengeDo);
+    await shows("challengedTitle");
+    const text = at(await texts("pre"), 0);
+    const link = `${cluster.page}&t=${text.replaceAll(" ", "")}`;
+    await follow(link);
+    await says("Saltmarsh Pilots");
+    await reader.back();
+    await press(en.leave, en.startAgain, en.openTitle);
+    await shows("openHelp");
+    await lacks("Saltmarsh Pilots");
+
+    for (const given of [link, `Dear Ann,\n\n${text}\n\nBest, Ada`]) {
+      await fill(en.orPaste, given);
+      await press(en.check);
+      await says("Saltmarsh Pilots");
+      await press(en.forget, en.openTitle);
+      await shows("openHelp");
+      await lacks("Saltmarsh Pilots");
+    }
+
+    await reopen(link);
+    await says("Saltmarsh Pilots");
+    await follow(`${cluster.url("board:1")}/board`);
+    await shows("publicBoard", "h1");
+    await reader.back();
+    await shows("openHelp");
+    await lacks("Saltmarsh Pilots");
+  }));
+
+test("a member who comes back is told why the page is locked, and only they return to their step", () =>
+  each(async (reader) => {
+    const { reopen, follow, press, shows, fill } = reader;
+    const [first, second] = [cluster.member(), cluster.member()];
+    async function lookAtTheBoardAndReturnAs({ codes }: typeof first) {
+      // The page keeps the codes for 10 s, in case it is being reloaded. To its clock, this look takes a minute.
+      await reader.run(() => {
+        const { Date } = window;
+        const now = Date.now.bind(Date);
+        Date.now = () => now() - 60_000;
+        addEventListener("pageshow", () => (Date.now = now), { capture: true });
+      });
+      await follow(`${cluster.url("board:1")}/board`);
+      await shows("publicBoard", "h1");
+      await reader.back();
+      await shows("welcomeAway");
+      for (const [i, code] of codes.entries()) await fill(`Voting code ${i + 1}`, code);
+      await press(en.continue);
+    }
+    await reopen(first.link);
+    await press(...STEPS);
+    await shows("reviewTitle", "h1");
+    await lookAtTheBoardAndReturnAs(first);
+    await shows("reviewTitle", "h1");
+    await lookAtTheBoardAndReturnAs(second);
+    await shows("startTitle", "h1");
+    await reader.lacks(en.resumed);
+  }));
+
+test("a typed code waits for the other letter's link, and one link alone invites no vote", () =>
+  each(async ({ reopen, press, shows, fill, lacks }) => {
+    const [one = "", other = ""] = cluster.member().codes;
+    await reopen(cluster.page);
+    await fill("Voting code 1", one);
+    await shows("codeAccepted");
+    await reopen(`${cluster.page}&c=${other}`);
+    await press(...STEPS, en.cast);
+    await shows("savedTitle");
+    await reopen(`${cluster.page}&c=${one}`);
+    await shows("welcomeMoreTitle", "h1");
+    await lacks(en.welcomeTitle);
+    await reopen(`${cluster.page}&c=${other}`);
+    await shows("earlierTitle", "h1");
+  }));
+
+test("a reload and both kinds of Back keep the place in a long list, and Done stays in view under a long ranking", () =>
+  each(async (reader) => {
+    const { press, run, waitFor } = reader;
+    await reader.reopen(cluster.member().link);
+    await press(en.start);
+    const names = await firstRows(reader, 12);
+    await press(...names);
+    const y = await run(() => scrollY);
+    assert.ok(y > 500);
+    await waitFor(
+      "the page to note the place",
+      (y) => sessionStorage.getItem("hustings/v1/visit")?.includes(`:${y}`),
+      y,
+    );
+    const returned = () =>
+      waitFor("the place", (y) => !!document.querySelector(".ranking") && Math.abs(scrollY - y) < 2, y);
+    await reader.reload();
+    await returned();
+    for (const goBack of [reader.back, () => press(en.back)]) {
+      await press(en.next);
+      await reader.says("Audit committee", "h1");
+      await goBack();
+      await returned();
+    }
+
+    await press(at(await reader.texts(".tally button"), 0));
+    await waitFor("the sheet", () => document.querySelector("body:not([data-guarded]) dialog"));
+    assert.ok(await reader.inView("dialog .primary"));
+  }));
+
+test("a receipt whose title or fingerprint was changed is not called genuine", () =>
+  each(async ({ reopen, press, shows, fill, run, lacks, fact }) => {
+    await reopen(cluster.member().link);
+    await press(...STEPS, en.cast);
+    await shows("savedTitle");
+    const proof = await run(() => document.querySelector("pre")?.textContent);
+    const [election, ballot] = [await fact("fingerprint"), await fact("ballotFingerprint")];
+    const receipt = `Harbourline Cooperative Federation\nElection fingerprint: ${election}\n\n${ballot}\n${proof}`;
+    const other = (fingerprint: string) => (fingerprint.startsWith("7") ? "8" : "7") + fingerprint.slice(1);
+    await reopen(`${cluster.url("board:3")}/board`);
+    for (const [text, genuine] of [
+      [receipt.replace("Federation", "Federation of 2031"), false],
+      [receipt.replace(election, other(election)), false],
+      [receipt.replace(ballot, other(ballot)), false],
+      [`Here it is.\n${receipt}`.replace(/.{1,25}/g, "> $&\n"), true],
+    ] as const) {
+      await fill(en.orPaste, text);
+      await press(en.check);
+      await shows("receiptOnBoard");
+      await shows(genuine ? "receiptGood" : "receiptAltered");
+      await lacks(genuine ? en.receiptAltered : en.receiptGood);
+    }
+  }));
+
+test("after the close, no screen invites a member to vote", async () => {
+  await each(async ({ reopen, press }) => {
+    await reopen(cluster.member().link);
+    await press(...STEPS);
+  });
+  await cluster.next();
+  await each(async ({ press, shows, lacks, setHidden }) => {
+    await setHidden(false);
+    await shows("closedText");
+    await press(en.leave);
+    await shows("leftClosedText");
+    await press(en.startAgain);
+    await shows("welcomeClosed");
+    for (const words of [en.welcomeTitle, "Voting code"]) await lacks(words);
+    await press(en.welcomeLookUp);
+    await shows("codeFormat");
+  });
+});

@@ -1,0 +1,156 @@
+/** What a member or an observer does and sees, in any of the three engines. */
+import assert from "node:assert/strict";
+import { en } from "../locale/board/texts.ts";
+import type { Key } from "../ui/text.tsx";
+import { ENGINES, until, type Engine } from "./engines.ts";
+
+/** The steps from the first screen of the test cluster's ballot to the review. */
+export const STEPS = [en.start, "Saltmarsh Pilots", en.next, "Ice Plant", en.next, "For", en.toReview];
+
+type Point = [x: number, y: number];
+
+export function readerOf(engine: Engine) {
+  /** Runs a function in the page. tsx wraps named functions in a helper, which the page lacks. */
+  const run = <A extends unknown[], R>(work: (...args: A) => R, ...args: A) =>
+    engine.evaluate(`((__name) => (${String(work)})(...${JSON.stringify(args)}))((value) => value)`) as Promise<
+      Awaited<R>
+    >;
+  /** Waits for something in the page, which may be loading meanwhile. */
+  const waitFor = <A extends unknown[], R>(what: string, work: (...args: A) => R, ...args: A) =>
+    until(what, () => run(work, ...args).catch(() => undefined)).catch(async (error: unknown) =>
+      assert.fail(`${String(error)}, in:\n${await run(() => document.body.innerText)}`),
+    );
+  const texts = (selector: string) =>
+    run(
+      (selector) => Array.from(document.querySelectorAll<HTMLElement>(selector), (each) => each.innerText.trim()),
+      selector,
+    );
+  const says = (words: string, selector = "body") =>
+    waitFor(
+      `"${words}" in ${selector}`,
+      (words, selector) =>
+        [...document.querySelectorAll<HTMLElement>(selector)].some((each) => each.innerText.includes(words)),
+      words,
+      selector,
+    );
+  /** Brings the control with some text or label into view, and returns its middle once it would take a tap. */
+  const find = (name: string) =>
+    waitFor(
+      `the control "${name}"`,
+      (name) => {
+        for (const control of document.querySelectorAll("a, button, label, summary")) {
+          if (control.textContent.trim() !== name && control.ariaLabel !== name) continue;
+          for (const scroll of [false, true]) {
+            if (scroll && !control.closest("[data-guarded]")) control.scrollIntoView({ block: "center" });
+            const box = control.getBoundingClientRect();
+            const point: Point = [Math.round(box.x + box.width / 2), Math.round(box.y + box.height / 2)];
+            if (control.contains(document.elementFromPoint(...point))) return point;
+          }
+        }
+        return undefined;
+      },
+      name,
+    );
+
+  return {
+    ...engine,
+    run,
+    waitFor,
+    texts,
+    says,
+    find,
+    shows: (key: Key, selector?: string) => says(en[key].replace(/\{.*/, ""), selector),
+    lacks: async (words: string) => {
+      assert.ok(!(await texts("body")).join().includes(words), `the page says "${words}"`);
+    },
+    press: async (...names: string[]) => {
+      for (const name of names) await engine.click(...(await find(name)));
+    },
+    /** Opens a link in the same tab. */
+    follow: (url: string) => run((url) => location.assign(url), url),
+    back: () => run(() => history.back()),
+    reload: async () => {
+      await run(() => {
+        document.body.id = "old";
+        location.reload();
+      });
+      await waitFor("the reload", () => document.body.id !== "old");
+    },
+    fill: (label: string, value: string) =>
+      waitFor(
+        `the field "${label}"`,
+        (label, value) => {
+          const field = [...document.querySelectorAll("label")].find((each) => each.textContent === label)?.control;
+          return field && Object.assign(field, { value }).dispatchEvent(new Event("input"));
+        },
+        label,
+        value,
+      ),
+    fact: (key: Key) =>
+      waitFor(
+        key,
+        (label) =>
+          [...document.querySelectorAll("main dt")].find((each) => each.textContent === label)?.nextSibling?.firstChild
+            ?.textContent,
+        en[key],
+      ),
+    /** Tells whether the whole of an element is in the window, with nothing over its middle. */
+    inView: (selector: string) =>
+      run((selector) => {
+        const element = document.querySelector(selector);
+        const { top = -1, bottom = 0, left = 0, right = 0 } = element?.getBoundingClientRect() ?? {};
+        const over = document.elementFromPoint((left + right) / 2, (top + bottom) / 2);
+        return top >= 0 && bottom <= innerHeight && !!element?.contains(over);
+      }, selector),
+    /** A page that takes itself for hidden asks the board nothing by itself. When it is seen again, it asks at once. */
+    setHidden: (value: boolean) =>
+      run((value) => {
+        Object.defineProperty(document, "hidden", { value, configurable: true });
+        if (!value) dispatchEvent(new Event("focus"));
+      }, value),
+    /** Runs some taps while no guard against double taps ends, so that a busy machine does not make them slow ones. */
+    quickly: async (taps: () => Promise<void>) => {
+      await waitFor("the guards to end", () => !document.querySelector("[data-guarded]"));
+      await run(() => {
+        const [wait, held] = [window.setTimeout.bind(window), [] as (() => void)[]];
+        Object.assign(window, {
+          setTimeout: (then: () => void, ms: number) => (ms === 500 ? -held.push(then) : wait(then, ms)),
+        });
+        const release = () =>
+          Object.assign(window, { setTimeout: wait }).setTimeout(() => held.forEach((then) => then()));
+        addEventListener("release", release, { once: true });
+      });
+      await taps();
+      await run(() => dispatchEvent(new Event("release")));
+    },
+    /** Makes the wait before the cast as long or as short as it can be. Nothing secret is drawn four bytes at a time. */
+    setWait: (wait: "longest" | "none") =>
+      run(
+        (byte) => {
+          const draw = crypto.getRandomValues.bind(crypto);
+          Object.assign(crypto, {
+            getRandomValues: (bytes: Uint8Array<ArrayBuffer>) => (bytes.length === 4 ? bytes.fill(byte) : draw(bytes)),
+          });
+        },
+        wait === "none" ? 0 : 255,
+      ),
+  };
+}
+
+export type Reader = ReturnType<typeof readerOf>;
+
+/** Starts all three engines. `each` takes the same steps in them at once, and names the engine in which one fails. */
+export async function startReaders() {
+  const readers = await Promise.all(
+    Object.entries(ENGINES).map(async ([name, start]) => ({ name, ...readerOf(await start()) })),
+  );
+  return {
+    each: async (steps: (reader: Reader) => Promise<unknown>) => {
+      const results = await Promise.allSettled(readers.map(steps));
+      for (const [i, result] of results.entries()) {
+        if (result.status === "rejected") throw new Error(`in ${readers[i]?.name}`, { cause: result.reason });
+      }
+    },
+    quit: () => Promise.all(readers.map((reader) => reader.quit())),
+  };
+}

@@ -1,0 +1,75 @@
+/** Tells a member what has changed on their ballot since they first saw it, and keeps that in view until they cast. */
+import { useState } from "preact/hooks";
+import type { Poll } from "../client/poll.ts";
+import type { Voter } from "../client/voter.ts";
+import { Changes } from "../protocol/changes.ts";
+import { useChangeItems } from "../ui/changes.tsx";
+import { Action, Dialog, Icon, Notice } from "../ui/parts.tsx";
+import { useText } from "../ui/text.tsx";
+import type { BallotProps } from "./ballot.tsx";
+
+/** Returns the changes to a member's own contests, in their language, that came after they first saw the ballot. */
+export function newsFor(voter: Voter, { changes }: Poll, language: string) {
+  const all = [...changes.withdrawals, ...changes.corrections];
+  const name = (change: (typeof all)[number]) =>
+    change.kind === "correct" ? `${change.number}` : `${change.contest}.${change.candidate}`;
+  const known = voter.changesAtFirstSight(all.map(name));
+  return all.filter(
+    (change) =>
+      !known.includes(name(change)) &&
+      voter.class.contests.includes(change.contest) &&
+      (change.kind === "withdraw" || change.language === "" || change.language === language),
+  );
+}
+
+type NewsProps = Pick<BallotProps, "vote" | "poll">;
+
+function NewsList({ vote: { voter }, poll }: NewsProps) {
+  const { t, language } = useText();
+  const changes = new Changes(newsFor(voter, poll, language));
+  return (
+    <>
+      <ul class="plain stack tight changes">{useChangeItems(voter.election.manifest, changes)}</ul>
+      {changes.withdrawals.length > 0 && <p>{t("changedWithdrawal")}</p>}
+    </>
+  );
+}
+
+/** The news in full, which stands just above Cast. */
+export function NewsNotice(props: NewsProps) {
+  const { t, language } = useText();
+  if (newsFor(props.vote.voter, props.poll, language).length === 0) return null;
+  return (
+    <Notice tone="warn" title={t("changedTitle")}>
+      <NewsList {...props} />
+    </Notice>
+  );
+}
+
+/** A change moves the rows under the member's finger, so it covers the ballot until they have read it. A bar then stays. */
+export function News(props: NewsProps) {
+  const { t, language } = useText();
+  const { length } = newsFor(props.vote.voter, props.poll, language);
+  const [read, setRead] = useState(0);
+  if (length === 0) return null;
+  const close = () => setRead(length);
+  return (
+    <>
+      <button class="link news warn" onClick={() => setRead(0)}>
+        <Icon name="warn" /> {t("changedTitle")}
+      </button>
+      {length > read && (
+        <Dialog
+          key={length}
+          title="changedTitle"
+          alert
+          onClose={close}
+          actions={<Action label="changedRead" primary onClick={close} />}
+        >
+          <strong>{t("changedText")}</strong>
+          <NewsList {...props} />
+        </Dialog>
+      )}
+    </>
+  );
+}
