@@ -58,6 +58,9 @@ func exportRecord(cmd *cobra.Command, source, dir string, allowInsecure bool) er
 	if err != nil {
 		return err
 	}
+	from.Lacking = func(list election.Blob) {
+		fmt.Fprintf(cmd.ErrOrStderr(), "warning: the copy lacks the list %.16s between two mixers. The count can be verified without it, but not those two links alone. Try another replica, or again later.\n", list.Index)
+	}
 	c, err := export.Write(cmd.Context(), e, from, dir)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -149,10 +150,12 @@ type attempt struct{ mixer, box, number int }
 func (c *Check) addRelease(mixer int, r record.Release) {
 	id := attempt{mixer, r.Box, r.Attempt}
 	known, seen := c.released[id]
-	if seen && (r.Output != known.Output || r.Proof != known.Proof && r.Proof != election.Hash{} && known.Proof != election.Hash{}) {
+	if seen && (r.Output != known.Output || conflict(r.Proof, known.Proof) || conflict(r.Digest, known.Digest)) {
 		c.violate(OneVersion, "%s released two versions of attempt %d", election.Party{Role: election.Mixer, Index: mixer}, r.Attempt)
 	}
-	if known.Proof == (election.Hash{}) {
-		c.released[id] = r
-	}
+	r.Proof, r.Digest = cmp.Or(known.Proof, r.Proof), cmp.Or(known.Digest, r.Digest)
+	c.released[id] = r
 }
+
+// conflict reports whether two values are both set, and differ.
+func conflict[T comparable](a, b T) bool { return cmp.Or(a, b) != cmp.Or(b, a) }
