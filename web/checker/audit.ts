@@ -31,7 +31,7 @@ async function readCandidate(box: MixedBox, generators: Generators, entry: Logge
   const input = role ? new List(middleOf(box, entry).digest, new Uint8Array()) : await listNamed(box, inputOf(entry));
   const output = await listNamed(box, role === "first" ? inputOf(entry) : entry.output);
   const statement = {
-    ...{ ...box.setting, box: election.manifest.version > 1 ? box.box.index : undefined },
+    ...{ ...box.setting, version: election.manifest.version, box: box.box.index },
     ...{ prover: partyName(entry.role, entry.party), position: entry.position, m: entry.m, input, output, partner },
   };
   const proof = readShuffle(generators, statement, (await box.judge.list(entry.proof)).bytes);

@@ -11,7 +11,8 @@ import { allOf, type Proof } from "./batch.ts";
 import type { List, Setting } from "./list.ts";
 
 export interface ShuffleStatement extends Setting {
-  /** The box's index. Version 1 has none, and its proof is one band of all the rows. */
+  /** The record's version. The proof of version 1 is one band of all the rows, and names no box. */
+  readonly version: number;
   readonly box?: number;
   readonly prover: string;
   readonly position: number;
@@ -58,16 +59,17 @@ interface Dimensions {
   readonly w: number;
   /** The rows in a band. */
   readonly h: number;
-  /** Whether this is the proof of version 2. */
+  /** False only in version 1. */
   readonly banded: boolean;
 }
 
 /** Makes check S1. */
-function dimensionsOf({ box, key, count, m }: ShuffleStatement): Dimensions {
-  const [banded, w] = [box !== undefined, key.length];
-  const h = banded ? (w === 1 ? 4 : 2) : m;
+function dimensionsOf({ version, key, count, m }: ShuffleStatement): Dimensions {
+  const [banded, w] = [version > 1, key.length];
+  const h = banded ? (w === 1 ? Math.max(4, Math.ceil(m / 8)) : 2) : m;
   const fewestRows = Math.min(15, Math.max(1, Math.ceil(count / 2 ** 20)));
-  const allowed = count <= 2 ** 30 && m >= fewestRows && m <= (banded ? 32 : 31) && m % h === 0;
+  const mostRows = version > 2 && w === 1 ? 64 : banded ? 32 : 31;
+  const allowed = count <= 2 ** 30 && m >= fewestRows && m <= mostRows && m % h === 0;
   demand(allowed, "S1", `${m} rows are not allowed for ${count} ballots`);
   return { m, n: Math.max(2, Math.ceil(count / m)), w, h, banded };
 }
@@ -116,9 +118,9 @@ function readParts(group: Group, bytes: Uint8Array, { m, n, w, h, banded }: Dime
 type Parts = ReturnType<typeof readParts>;
 
 function challengesOf(statement: ShuffleStatement, n: number, { rounds }: Parts) {
-  const { election, group, box, prover, position, key, count, m, input, output, partner } = statement;
-  const transcript = Transcript.start(`hustings/shuffle/${box === undefined ? 1 : 2}`, election);
-  if (box !== undefined) transcript.append("box", box);
+  const { election, group, version, box = 0, prover, position, key, count, m, input, output, partner } = statement;
+  const transcript = Transcript.start(`hustings/shuffle/${Math.min(version, 2)}`, election);
+  if (version > 1) transcript.append("box", box);
   transcript
     .append("prover", prover)
     .append("position", position)

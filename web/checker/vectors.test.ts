@@ -115,7 +115,11 @@ for (const version of VERSIONS) {
 
   function read(v: ShuffleVectors["cases"][number], proof: Uint8Array = fromHex(v.proof)) {
     const lists = { input: list(v.input, v.input_list), output: list(v.output, v.output_list) };
-    return readShuffle(generators, { ...v, ...lists, election, group, key: points(group, v.key), m: v.rows }, proof);
+    return readShuffle(
+      generators,
+      { ...v, ...lists, election, group, version: version ? 2 : 1, key: points(group, v.key), m: v.rows },
+      proof,
+    );
   }
 
   test(`${version}shuffle.json`, async () => {
@@ -172,7 +176,7 @@ test("v3/pairs.json", async () => {
   const generators = new Generators(suites.production, election);
   async function read(role: "first" | "second", v: Half) {
     const lists = { input: list(v.input, ""), output: list(v.output, v.output_list) };
-    const statement = { ...v, ...lists, election, group, key: points(group, v.key), m: v.rows };
+    const statement = { ...v, ...lists, election, group, version: 3, key: points(group, v.key), m: v.rows };
     const proof = readShuffle(generators, { ...statement, partner: { role, salt: fromHex(v.salt) } }, fromHex(v.proof));
     assert.equal(hex(proof.digest), v.digest);
     assert.equal(await proofVerdict(() => proof), "ok");
@@ -187,13 +191,17 @@ test("v3/pairs.json", async () => {
 test("a shuffle's rows must make whole bands", () => {
   const [election, empty] = [new Uint8Array(32), list("", "")];
   const statement = { election, group, count: 0, box: 0, prover: "", position: 0, input: empty, output: empty };
-  const read = (width: number, m: number) => () =>
-    readShuffle(
-      new Generators(suites.production, election),
-      { ...statement, key: generate(width, () => group.base), m },
-      new Uint8Array(),
-    );
+  const read =
+    (width: number, m: number, version = 2) =>
+    () =>
+      readShuffle(
+        new Generators(suites.production, election),
+        { ...statement, version, key: generate(width, () => group.base), m },
+        new Uint8Array(),
+      );
   assert.deepEqual([read(1, 6), read(2, 3), read(2, 6)].map(verdict), ["S1", "S1", "S2"]);
+  const tall = [read(1, 64), read(1, 36, 3), read(1, 72, 3), read(2, 34, 3), read(1, 64, 3)];
+  assert.deepEqual(tall.map(verdict), ["S1", "S1", "S1", "S1", "S2"]);
 });
 
 const decryptions = readVectors("decryption") as Record<"election" | "key" | "plaintexts", string> & {

@@ -34,6 +34,8 @@ func (p *Params) DefaultRows(count int) int {
 	switch {
 	case p.Version == 1:
 		return rowsOfVersion1(count, p.Width())
+	case count >= 1<<16 && p.mostRows() == 64:
+		return 64
 	case count >= 1<<19:
 		return 32
 	case count >= 1<<14:
@@ -64,6 +66,16 @@ func rowsOfVersion1(count, width int) int {
 // minRows keeps a prover from choosing a proof that exhausts a checker's memory.
 func minRows(count int) int { return min(15, max(1, vec.CeilDiv(count, 1<<20))) }
 
+func (p *Params) mostRows() int {
+	switch {
+	case p.Version == 1:
+		return 31
+	case p.Version == 2 || p.Width() > 1:
+		return 32
+	}
+	return 64
+}
+
 // CheckCount refuses a list that is too long.
 func CheckCount(count int) error {
 	if count < 0 || count > MaxCount {
@@ -77,19 +89,16 @@ func (p *Params) ShapeOf(s Statement) (Shape, error) {
 	if err := CheckCount(s.Count); err != nil {
 		return Shape{}, err
 	}
-	least, most := minRows(s.Count), 32
-	if p.Version == 1 {
-		most = 31
-	}
+	least, most := minRows(s.Count), p.mostRows()
 	if s.Rows < least || s.Rows > most {
 		return Shape{}, lists.Failf("S1", "a proof for %d ciphertexts has %d to %d rows, not %d", s.Count, least, most, s.Rows)
 	}
 	layout := Shape{M: s.Rows, N: columns(s.Count, s.Rows), H: s.Rows}
 	if p.Version > 1 {
 		// Bands of few rows are cheaper to prove. For wide ballots, that matters more
-		// than the size of the proof.
+		// than the size of the proof. But each band adds a vector, so narrow ones have at most eight.
 		if layout.ByValues, layout.H = true, 2; p.Width() == 1 {
-			layout.H = 4
+			layout.H = max(4, vec.CeilDiv(s.Rows, 8))
 		}
 	}
 	if s.Rows%layout.H != 0 {

@@ -143,7 +143,7 @@ func newBench(ctx context.Context, ballots, width, rows int) (b *bench, err erro
 	election, keys := randomSeed(), schnorr.Publics(g, b.secrets)
 	b.decryption.Statement = decryption.Statement{Prover: "mixer:1", Keys: keys, Count: ballots}
 	for _, party := range []**shuffle.Params{&b.mixer, &b.checker} {
-		boxes, err := shuffle.NewBoxes(g, election, 2, [][]group.Element{keys})
+		boxes, err := shuffle.NewBoxes(g, election, 3, [][]group.Element{keys})
 		if err != nil {
 			return nil, err
 		}

@@ -20,7 +20,7 @@ import (
 type Box struct {
 	Group    group.Group
 	Election [32]byte
-	// Version is that of the proofs, which is 2 for every election after version 1.
+	// Version is the election's.
 	Version, Index int
 	Key            []group.Element
 
@@ -45,7 +45,7 @@ func NewBoxes(g group.Group, election [32]byte, version int, keys [][]group.Elem
 		if _, err := elgamal.NewPublicKey(g, key, 0); err != nil {
 			return nil, err
 		}
-		boxes[i] = &Box{Group: g, Election: election, Version: min(version, 2), Index: i, Key: slices.Clone(key), memory: common}
+		boxes[i] = &Box{Group: g, Election: election, Version: version, Index: i, Key: slices.Clone(key), memory: common}
 	}
 	return boxes, nil
 }

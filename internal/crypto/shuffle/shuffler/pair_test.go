@@ -66,7 +66,11 @@ func TestHonestPartnersPassTogetherAndAloneUnderAnySalt(t *testing.T) {
 			clear(p.ballots)
 		}
 		first, second := p.partners(p.ballots, nil, nil)
-		first.Rows, second.Rows = 4*rapid.IntRange(1, 8).Draw(r, "first rows"), 4*rapid.IntRange(1, 8).Draw(r, "second rows")
+		rows := []int{4, 8, 12, 28, 32}
+		if p.Version = 3; p.Width() == 1 {
+			rows = append(rows, 35, 40, 42, 48, 49, 56, 64)
+		}
+		first.Rows, second.Rows = rapid.SampledFrom(rows).Draw(r, "first rows"), rapid.SampledFrom(rows).Draw(r, "second rows")
 		first, second = p.provePair(first, second)
 		salt := [64]byte{rapid.Byte().Draw(r, "salt")}
 		if err := errors.Join(p.verifyPair(first, second), p.verify(first), p.verify(second), p.verify(p.prove(first, salt)), p.verify(p.prove(second, salt))); err != nil {

@@ -99,6 +99,12 @@ func TestPairVectors(t *testing.T) {
 		first, second = p.provePair(p.partners(p.ballots, nil, change))
 		record(p, fmt.Sprint("the second partner changes component ", c), "Q4", first, second)
 	}
+	tall := newBandedPoll(t, group.Ristretto255(), 3, 1)
+	tall.Version = 3
+	first, second = tall.partners(tall.ballots, nil, nil)
+	first.Rows, second.Rows = 64, 35
+	first, second = tall.provePair(first, second)
+	record(tall, "bands of 8 and of 5", "ok", first, second)
 	// Every sum of an empty list is the identity, so only Q3 stops these.
 	first, second = empty.provePair(empty.partners(nil, nil, nil))
 	record(empty, "no ballots", "ok", first, second)
