@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"image"
 	"image/png"
@@ -10,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"hustings/internal/party/officer/picture"
 	"hustings/internal/party/registrar/smtptest"
 )
 
@@ -67,7 +69,10 @@ func TestMembersFromTheListToTheErasure(t *testing.T) {
 	}
 	w.contains(mailTo("ann").Body, "Ahoy Ann!", "Have your say.", "Friday 4 May 2040 at 20:00 (America/Los Angeles")
 	w.contains(mailTo("bo").HTML, "Hola, Bo:", "Opine.")
-	if photo := w.read("photo.png"); mailTo("bo").Image != w.read("logo.png") || w.get(fmt.Sprintf("%s/chunk/%x", board, sha256.Sum256([]byte(photo)))) != photo {
+	logo, errLogo := picture.Logo([]byte(w.read("logo.png")))
+	photo, errPhoto := picture.Photo([]byte(w.read("photo.png")))
+	w.check(errors.Join(errLogo, errPhoto))
+	if mailTo("bo").Image != string(logo) || w.get(fmt.Sprintf("%s/chunk/%x", board, sha256.Sum256(photo))) != string(photo) {
 		t.Error("the logo is not in the mail, or the photograph not on the board")
 	}
 

@@ -162,6 +162,12 @@ describe("a request about a ballot is the same from any host", () => {
   }
 });
 
+test("the replica finds the right page at nginx", async () => {
+  await until("the checklist", async () =>
+    (await hustings("checklist", nodes)).includes(`${host} serves the right page`),
+  );
+});
+
 test("a host whose files are false cannot mislead the page, which turns to the replica", async (t) => {
   for (const path of [`file/${election}`, `keys/${election}/0`]) {
     const changed = readFileSync(join(site, path), "utf8")

@@ -5,6 +5,7 @@ import { chmodSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "nod
 import { connect } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
+import { fileURLToPath } from "node:url";
 import { program } from "./browser.ts";
 import { until } from "./engines.ts";
 
@@ -27,7 +28,7 @@ export async function startNginx(sample: string, root: string, port: number) {
   // Debian's own configuration turns gzip on.
   const whole = `daemon off; pid ${dir}/pid; error_log stderr; events {} http { gzip on; ${scratch.join(" ")}\n${server} }`;
   writeFileSync(join(dir, "nginx.conf"), whole);
-  process.env.PATH = `${process.env.PATH}:/usr/sbin`;
+  process.env.PATH = `${process.env.PATH}:/usr/sbin:${fileURLToPath(new URL("../../bin/tools/usr/sbin", import.meta.url))}`;
   const [path, args] = [program("nginx", "NGINX"), ["-e", "stderr", "-c", join(dir, "nginx.conf")]];
   execFileSync(path, ["-t", "-q", ...args]);
   const child = spawn(path, args, { stdio: "inherit" });

@@ -1,6 +1,7 @@
 package board
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"os"
@@ -26,7 +27,13 @@ func (r *replica) checklist() *checklist.List {
 			}
 		}
 	}
-	return facts.List()
+	list := facts.List()
+	list.Hosts = r.prober.Hosts()
+	return list
+}
+
+func (r *replica) watchHosts(ctx context.Context) error {
+	return r.prober.WatchHosts(ctx, r.node.Identity, func() election.Phase { return r.state.Summary().Phase }, r.log)
 }
 
 // serveErased notes a party's word that it has erased its secrets. The log has ended by then.

@@ -275,7 +275,7 @@ func (r *replica) run(ctx context.Context) error {
 		}
 	}
 	start(r.healthWatches()...)
-	start(func(ctx context.Context) error { return r.prober.Run(ctx, r.node.Identity) })
+	start(func(ctx context.Context) error { return r.prober.Run(ctx, r.node.Identity) }, r.watchHosts)
 	start(r.blobs.swarm.Run, r.blobs.store.SyncBehind, func(ctx context.Context) error {
 		// The replay needs the swarm if a chunk of the roll is damaged.
 		began := time.Now()

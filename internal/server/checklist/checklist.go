@@ -35,6 +35,7 @@ type List struct {
 	Phase    election.Phase `json:"phase"`
 	Size     int64          `json:"size"`
 	Rows     []Row          `json:"parties"`
+	Hosts    []Host         `json:"hosts,omitempty"`
 }
 
 // Row is one party's line.
@@ -134,7 +135,11 @@ func Fetch(ctx context.Context, replicas []chunk.Peer, want election.Hash) (*Lis
 		return list, err
 	})
 	var best *List
+	var hosts []Host
 	for i := range lists {
+		if errs[i] == nil {
+			hosts = addHosts(hosts, replicas[i].URL, lists[i].Hosts)
+		}
 		if errs[i] == nil && (best == nil || lists[i].Size > best.Size) {
 			best = &lists[i]
 		}
@@ -142,6 +147,7 @@ func Fetch(ctx context.Context, replicas []chunk.Peer, want election.Hash) (*Lis
 	if best == nil {
 		return nil, fmt.Errorf("no replica answers: %w", errors.Join(errs...))
 	}
+	best.Hosts = hosts
 	return best, nil
 }
 

@@ -46,6 +46,7 @@ type Probe struct {
 type Prober struct {
 	mu     sync.Mutex
 	latest map[election.Party]Probe
+	hosts  []Host
 }
 
 // Latest returns the probes so far.

@@ -65,5 +65,5 @@ func (l *List) String() string {
 		}
 	}
 	_ = table.Flush() // A builder cannot fail.
-	return text.String() + problems.String()
+	return text.String() + problems.String() + hostLines(l.Hosts)
 }

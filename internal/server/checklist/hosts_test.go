@@ -1,0 +1,69 @@
+package checklist
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
+	"hustings/internal/server/site"
+	"hustings/internal/testkit/electiontest"
+)
+
+func TestAPageThatWasChangedDuringThePollStaysOnTheList(t *testing.T) {
+	var page atomic.Value
+	host := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, page.Load().(string)) }))
+	defer host.Close()
+	e := electiontest.New(t, electiontest.Config{Edit: func(m *election.Manifest) {
+		m.Page, m.PageAddresses = sha256.Sum256([]byte("right")), []string{host.URL + "/"}
+	}}).Election
+	// A replica's address that it has not signed is not fetched.
+	id := &node.Identity{Election: e, Network: &record.Network{Nodes: map[election.Party]record.Address{first(election.Board): {Public: host.URL + "/unsigned"}}}}
+	var prober Prober
+	var logged bytes.Buffer
+	for i, c := range []struct {
+		page  string
+		phase election.Phase
+		want  site.State
+	}{
+		{"Welcome to nginx", election.Setup, site.Changed}, {"right", election.Voting, site.Incomplete},
+		{"wrong", election.Voting, site.Changed}, {"right", election.Voting, site.Changed},
+	} {
+		page.Store(c.page)
+		prober.lookAtHosts(t.Context(), id, c.phase, slog.New(slog.NewTextHandler(&logged, nil)))
+		if got := prober.Hosts(); len(got) != 1 || got[0].State != c.want {
+			t.Errorf("look %d: got %+v, want %s", i, got, c.want)
+		}
+	}
+	if strings.Count(logged.String(), "another voting page") != 1 {
+		t.Errorf("the log has %q", &logged)
+	}
+}
+
+func TestOneReplicaCannotHideAChangedPage(t *testing.T) {
+	var urls []string
+	for size, state := range []site.State{site.Changed, site.Silent, site.Changed, site.Good} {
+		replica := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			_ = json.NewEncoder(w).Encode(List{Size: int64(size), Hosts: []Host{{site.Finding{Address: "https://h/", State: state, Problem: "a\x1b\nb"}, 0, []string{"forged"}}}})
+		}))
+		defer replica.Close()
+		urls = append(urls, replica.URL)
+	}
+	list, err := Fetch(t.Context(), record.Servers(http.DefaultClient, urls...), election.Hash{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	want := "https://h/ " + hostTexts[site.Changed] + " (seen by " + urls[0] + ", " + urls[2] + ": a"
+	if text := list.String(); !strings.Contains(text, want) || strings.Contains(text, "\x1b") || strings.Contains(text, "\nb") {
+		t.Errorf("got %q", text)
+	}
+}
