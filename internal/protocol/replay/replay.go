@@ -161,7 +161,11 @@ func (a *Applier) check(first int64, entries [][]byte) []election.Checked {
 }
 
 func (a *Applier) applyAll(ctx context.Context, checked []election.Checked) error {
-	for _, c := range checked {
+	const prefetched = 128
+	for i, c := range checked {
+		if i%prefetched == 0 {
+			a.State.Prefetch(checked[i:min(i+prefetched, len(checked))])
+		}
 		outcome, err := a.Apply(ctx, c)
 		if outcome.Refusal != nil {
 			return &InvalidError{Index: a.State.Summary().Size, Refusal: outcome.Refusal, cause: outcome.Refusal}
