@@ -112,6 +112,8 @@ func (f *follower) waitFor(ctx context.Context, c record.Checkpoint) error {
 	return nil
 }
 
+func (f *follower) closed() bool { return f.size.Load() == math.MaxInt64 }
+
 // health fails while the follower is far behind, as when it loads the roll.
 func (f *follower) health() error {
 	if began := f.readStarted.Load(); !began.IsZero() && time.Since(began) > slowRead {

@@ -21,6 +21,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net/http"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -62,6 +63,7 @@ type issuer struct {
 	signQueue   *batch.Queue[[]claim, []signResult]
 	channels    []node.Channel // by issuer
 	others      *hedge.Pool
+	news        news
 }
 
 // Run takes part in generating the credential keys, and serves POST /claim until ctx ends.
@@ -92,6 +94,11 @@ func Run(ctx context.Context, n *node.Node) error {
 	n.Public.Handle("POST /claim", handler)
 	n.Public.HandleFunc("POST /shares", is.serveShares)
 	n.Public.HandleFunc("GET /checkpoint", is.serveHead)
+	n.Public.HandleFunc("GET /entries", func(w http.ResponseWriter, r *http.Request) {
+		if err := is.serveNews(w, r); err != nil {
+			n.Refuse(w, r, err)
+		}
+	})
 	n.Health = func() error {
 		return cmp.Or(context.Cause(is.halted), is.shares.Ready(), is.follower.health(), handler.Health())
 	}

@@ -204,13 +204,25 @@ func (c *Client) Entries(ctx context.Context, from int64, need int, kinds ...ele
 	return c.list(ctx, "", from, need, kinds)
 }
 
-// list is Entries, with more of a query.
-func (c *Client) list(ctx context.Context, query string, from int64, need int, kinds []election.Kind) ([]*Receipt, error) {
+// PollKinds are the kinds of entry that say how far the poll has come and what the officer has changed,
+// in the order in which the voting page names them.
+var PollKinds = []election.Kind{
+	election.KindOpen, election.KindExtend, election.KindStop, election.KindLastCall, election.KindClose,
+	election.KindWithdraw, election.KindCorrect, election.KindAmend,
+}
+
+// KindList spells kinds as a query for /entries does.
+func KindList(kinds []election.Kind) string {
 	names := make([]string, len(kinds))
 	for i, kind := range kinds {
 		names[i] = kind.String()
 	}
-	list := strings.Join(names, ",")
+	return strings.Join(names, ",")
+}
+
+// list is Entries, with more of a query.
+func (c *Client) list(ctx context.Context, query string, from int64, need int, kinds []election.Kind) ([]*Receipt, error) {
+	list := KindList(kinds)
 	return Get(ctx, c, fmt.Sprintf("/entries?kind=%s&from=%d%s", list, from, query), MaxListed*MaxReceiptSize, func(data []byte) ([]*Receipt, error) {
 		var texts []string
 		if err := json.Unmarshal(data, &texts); err != nil {

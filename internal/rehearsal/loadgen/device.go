@@ -46,8 +46,6 @@ const (
 	// pictureStay is how long a device that has voted stays for its pictures. They stand for
 	// those that a member would have loaded while marking the ballot.
 	pictureStay = 5 * time.Second
-
-	pollKinds = "open,extend,stop,last-call,close,withdraw,correct,amend"
 )
 
 // isNewDevice spreads the new devices evenly over the voters, and over the shards.
@@ -74,9 +72,11 @@ type device struct {
 	home string
 
 	mu sync.Mutex
-	// replicas is the order in which it asks them, and known the number of entries about the poll that it has.
-	replicas []string
-	known    int
+	// replicas and issuers are in the order in which it asks them. known is the number of entries about the poll that it has.
+	replicas, issuers []string
+	known             int
+	// knownBefore is what known was when the current step began.
+	knownBefore int
 }
 
 func (c *Generator) newDevice(ctx context.Context, a workload.Arrival) *device {
@@ -130,18 +130,14 @@ func (c *countedConn) Read(p []byte) (int, error) {
 
 // open does all that the page does from the click on the link until it sends the claim to an issuer.
 // It tries until the device's context ends.
-func (d *device) open(issuer string) error {
+func (d *device) open(issuer int) error {
 	if err := d.followLink(); err != nil {
 		return err
 	}
 	e := d.Election
-	d.replicas = slices.Clone(d.Replicas)
-	rand.Shuffle(len(d.replicas), func(i, j int) { d.replicas[i], d.replicas[j] = d.replicas[j], d.replicas[i] })
-	if own := slices.Index(d.replicas, d.home); own > 0 {
-		d.replicas[0], d.replicas[own] = d.home, d.replicas[0]
-	}
+	d.replicas, d.issuers = shuffled(d.Replicas, d.home), shuffled(d.Issuers, d.Issuers[issuer])
 	slot := func() error {
-		return d.ask(d.order, 1, func(ctx context.Context, replica string) error {
+		return d.ask(d.order(&d.replicas), func(ctx context.Context, replica string) error {
 			body, err := d.get(ctx, fmt.Sprintf("%s/slot/%d?election=%s", replica, d.Slot, e.ID), nil)
 			if err != nil {
 				return err
@@ -151,7 +147,7 @@ func (d *device) open(issuer string) error {
 	}
 	// The review opens a connection to the issuer. If that fails, the claim finds out.
 	connect := func() error {
-		go d.get(d.ctx, issuer+"/healthz", nil) //nolint:errcheck
+		go d.get(d.ctx, d.order(&d.issuers)()[0]+"/healthz", nil) //nolint:errcheck
 		return nil
 	}
 	pictures := func() error {
@@ -160,11 +156,14 @@ func (d *device) open(issuer string) error {
 	}
 	for _, step := range [][]func() error{
 		{d.static(site.FilePath(e.ID), hasHash(e.ID)), d.static(site.NetworkPath, d.checkNetwork)},
-		{d.static(site.KeysPath(e, d.Class), d.checkReceipts), d.poll(2), slot},
-		{pictures, d.poll(1), slot, connect}, // the review
-		{d.poll(2)},                          // the press on Cast
+		{d.static(site.KeysPath(e, d.Class), d.checkReceipts), d.poll, d.secondOpinion, slot},
+		{pictures, d.poll, slot, connect}, // the review
+		{d.poll, d.secondOpinion},         // the press on Cast
 	} {
 		d.step.Add(1)
+		d.mu.Lock()
+		d.knownBefore = d.known
+		d.mu.Unlock()
 		var together errgroup.Group
 		for _, request := range step {
 			together.Go(request)
@@ -215,19 +214,38 @@ func (d *device) patience(first time.Duration, try int) time.Duration {
 	return first << min(try, 2)
 }
 
-func (d *device) order() []string {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return slices.Clone(d.replicas)
+// shuffled returns hosts in a random order, but with first in front if it is one of them.
+func shuffled(hosts []string, first string) []string {
+	hosts = slices.Clone(hosts)
+	rand.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+	if i := slices.Index(hosts, first); i > 0 {
+		hosts[0], hosts[i] = first, hosts[0]
+	}
+	return hosts
 }
 
-// demote sends the replicas among some hosts to the back of the order.
+// order returns the function that reads one of the device's orders.
+func (d *device) order(of *[]string) func() []string {
+	return func() []string {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		return slices.Clone(*of)
+	}
+}
+
+// issuer returns the index of the issuer that the device now asks first.
+func (d *device) issuer() int { return slices.Index(d.Issuers, d.order(&d.issuers)()[0]) }
+
+// demote sends hosts to the back of their orders.
 func (d *device) demote(hosts ...string) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, host := range hosts {
-		if i := slices.Index(d.replicas, host); i >= 0 {
-			d.replicas = append(slices.Delete(d.replicas, i, i+1), host)
+		for _, order := range [][]string{d.replicas, d.issuers} {
+			if i := slices.Index(order, host); i >= 0 {
+				copy(order[i:], order[i+1:])
+				order[len(order)-1] = host
+			}
 		}
 	}
 }
@@ -235,35 +253,43 @@ func (d *device) demote(hosts ...string) {
 // static returns the step that loads a file from the page's own host, or else from a replica.
 func (d *device) static(path string, check func([]byte) error) func() error {
 	hosts := func() []string {
-		return append([]string{d.home}, slices.DeleteFunc(d.order(), func(replica string) bool { return replica == d.home })...)
+		return append([]string{d.home}, slices.DeleteFunc(d.order(&d.replicas)(), func(replica string) bool { return replica == d.home })...)
 	}
 	return func() error {
-		return d.ask(hosts, 1, func(ctx context.Context, host string) error {
+		return d.ask(hosts, func(ctx context.Context, host string) error {
 			_, err := d.get(ctx, host+"/"+path, check)
 			return err
 		})
 	}
 }
 
-// poll returns the step that asks some replicas for news of the poll.
-func (d *device) poll(need int) func() error {
-	return func() error {
+// poll asks a replica for news of the poll.
+func (d *device) poll() error { return d.ask(d.order(&d.replicas), d.newsRequest()) }
+
+// secondOpinion asks an issuer for the same, or else a second replica. The page does not wait long for it.
+func (d *device) secondOpinion() error {
+	ctx, cancel := context.WithTimeout(d.ctx, d.patience(nodeWait, 0)*3/2)
+	defer cancel()
+	if request := d.newsRequest(); !d.round(ctx, d.order(&d.issuers)(), request) {
+		d.round(ctx, d.order(&d.replicas)()[1:], request)
+	}
+	return nil
+}
+
+func (d *device) newsRequest() func(context.Context, string) error {
+	query := fmt.Sprintf("/entries?kind=%s&known=%d&election=%s", record.KindList(record.PollKinds), d.knownBefore, d.Election.ID)
+	return func(ctx context.Context, host string) error {
+		body, err := d.get(ctx, host+query, d.checkReceipts)
 		d.mu.Lock()
-		query := fmt.Sprintf("/entries?kind=%s&known=%d&election=%s", pollKinds, d.known, d.Election.ID)
-		d.mu.Unlock()
-		return d.ask(d.order, need, func(ctx context.Context, replica string) error {
-			body, err := d.get(ctx, replica+query, d.checkReceipts)
-			d.mu.Lock()
-			defer d.mu.Unlock()
-			d.known = max(d.known, bytes.Count(body, []byte{'"'})/2)
-			return err
-		})
+		defer d.mu.Unlock()
+		d.known = max(d.known, bytes.Count(body, []byte{'"'})/2)
+		return err
 	}
 }
 
 // ask repeats rounds of a request, with growing pauses, until one gets an answer.
-func (d *device) ask(hosts func() []string, need int, try func(ctx context.Context, host string) error) error {
-	for round := 0; !d.round(hosts(), need, try); round++ {
+func (d *device) ask(hosts func() []string, try func(ctx context.Context, host string) error) error {
+	for round := 0; !d.round(d.ctx, hosts(), try); round++ {
 		pause := 500 * time.Millisecond << min(round, 2)
 		if !wait.Sleep(d.ctx, pause+rand.N(pause)) {
 			return context.Cause(d.ctx)
@@ -272,10 +298,9 @@ func (d *device) ask(hosts func() []string, need int, try func(ctx context.Conte
 	return nil
 }
 
-// round asks the first hosts, and one more at each failure or silence, until need of them have
-// answered or none is left. It reports whether any has answered.
-func (d *device) round(hosts []string, need int, try func(ctx context.Context, host string) error) bool {
-	ctx, cancel := context.WithCancel(d.ctx)
+// round asks the first host, and one more at each failure or silence. It reports whether any has answered.
+func (d *device) round(ctx context.Context, hosts []string, try func(ctx context.Context, host string) error) bool {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type outcome struct {
 		host string
@@ -284,27 +309,26 @@ func (d *device) round(hosts []string, need int, try func(ctx context.Context, h
 	outcomes := make(chan outcome, len(hosts))
 	var waiting []string
 	defer func() { d.demote(waiting...) }()
-	for good, extra := 0, 0; good < need; {
-		for ; len(hosts) > 0 && good+len(waiting) < need+extra; hosts = hosts[1:] {
+	for extra := 0; ctx.Err() == nil; {
+		for ; len(hosts) > 0 && len(waiting) <= extra; hosts = hosts[1:] {
 			host := hosts[0]
 			waiting = append(waiting, host)
 			go func() { outcomes <- outcome{host, try(ctx, host)} }()
 		}
 		if len(waiting) == 0 {
-			return good > 0
+			break
 		}
 		select {
 		case <-time.After(d.patience(nodeWait, extra)):
 			extra++
 		case o := <-outcomes:
 			if waiting = slices.DeleteFunc(waiting, func(host string) bool { return host == o.host }); o.err == nil {
-				good++
-			} else {
-				d.demote(o.host)
+				return true
 			}
+			d.demote(o.host)
 		}
 	}
-	return true
+	return false
 }
 
 // loadPictures fetches the logo and the photographs of the member's contests, one at a time.

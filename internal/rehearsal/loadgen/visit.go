@@ -56,11 +56,11 @@ func (c *Generator) visit(ctx context.Context, a workload.Arrival, moment time.T
 
 func (v *visit) runOnDevice() {
 	d := v.newDevice(v.ctx, v.Arrival)
-	if err := d.open(v.Issuers[v.Issuer]); err != nil {
+	if err := d.open(v.Issuer); err != nil {
 		v.noteClaim(history.Claim{Exchange: history.Exchange{Answer: history.Unanswered}})
 	} else {
 		if v.record.Loaded = history.MillisOf(time.Since(v.moment)); v.TLS != nil {
-			v.Client = v.Client.Device(d.http)
+			v.Client, v.Issuer = v.Client.Device(d.http), d.issuer()
 		}
 		v.run()
 	}

@@ -1,0 +1,55 @@
+package issuer_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/testkit/votertest"
+	"hustings/internal/util/hedge"
+)
+
+func TestAnIssuerProvesEachEntryAboutThePollThatAVoterLacks(t *testing.T) {
+	t.Parallel()
+	p := votertest.Start(t, election.TestSmall).Open()
+	c, verifier := p.Cluster(), record.NewVerifier(p.Election)
+	ask := func(known int, id election.Hash) (kinds []election.Kind, err error) {
+		url := fmt.Sprintf("%s/entries?kind=%s&known=%d&election=%s", p.URL(election.Issuer, 0), record.KindList(record.PollKinds), known, id)
+		body, err := record.Call(c.Ctx, http.DefaultClient, url, nil, 1<<20, time.Minute)
+		var texts []string
+		if err == nil {
+			err = json.Unmarshal(body, &texts)
+		}
+		for _, text := range texts {
+			kinds = append(kinds, election.Kind(must(verifier.Receipt([]byte(text))).Entry[0]))
+		}
+		return kinds, err
+	}
+	await := func(want ...election.Kind) {
+		t.Helper()
+		for try := 0; ; try++ {
+			if kinds, _ := ask(len(want)-1, p.ID); slices.Equal(kinds, want) {
+				break
+			}
+			c.Check(hedge.Pause(c.Ctx, try))
+		}
+		if kinds, err := ask(len(want), p.ID); err != nil || kinds != nil {
+			t.Errorf("a voter who knows all was told %v (%v)", kinds, err)
+		}
+	}
+	await(election.KindOpen)
+	c.Submit(c.Sign(&election.Extend{Deadline: p.Closes + 60}))
+	await(election.KindOpen, election.KindExtend)
+	p.Restart(election.Issuer, 0)
+	await(election.KindOpen, election.KindExtend)
+	p.Close()
+	await(election.KindOpen, election.KindExtend, election.KindStop, election.KindLastCall, election.KindClose)
+	if _, err := ask(0, election.Hash{1}); err == nil {
+		t.Error("the issuer answered for another election")
+	}
+}
