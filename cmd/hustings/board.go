@@ -48,7 +48,7 @@ func newBoardCommand() *cobra.Command {
 		return nil
 	}
 	flags := cmd.Flags()
-	flags.IntVar(&readMiB, "read-rate", board.DefaultReadRate>>20, "the `MiB` a second of the record that the public may download until the poll closes")
+	flags.IntVar(&readMiB, "read-rate", board.DefaultReadRate>>20, "the `MiB` a second of the record that the public may download until the poll closes; about 40% of the link, since it paces the voting page too")
 	flags.StringVar(&options.Page, "page", "", "the election's voting page, a `file` from hustings page, if this release has another")
 	flags.IntSliceVar(&without, "without", nil, "go on without the replicas with these `numbers`, which are gone for good")
 	flags.IntVar(&liar, "resolve-split", 0, "choose one branch of a split log, without the replica with this `number`")

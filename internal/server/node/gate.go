@@ -9,6 +9,8 @@ import (
 	"runtime/metrics"
 	"sync"
 	"time"
+
+	"hustings/internal/util/wait"
 )
 
 // The lines at a gate, in the order in which they are served.
@@ -24,8 +26,14 @@ const (
 	gateDepth = 8
 	// gateTick is how often a closed gate looks again.
 	gateTick = time.Millisecond
+	// Each line moves by one in this many ticks, however busy the node is.
+	trickleTicks = 8
+	// The gate closes while answers wait this long for the link. They may run as far ahead of it, too.
+	linkQueue = 25 * time.Millisecond
+	// A node is strained for strainTime after a handshake has waited for strainWait.
+	strainWait, strainTime = 10 * time.Millisecond, 500 * time.Millisecond
 	// A line is served in order of arrival until its oldest has waited for fairWait, and then the newest first.
-	fairWait = 100 * time.Millisecond
+	fairWait = 400 * time.Millisecond
 	// At most maxHandshakes wait, each for at most handshakeWait. By then the client has turned to another node.
 	maxHandshakes, handshakeWait = 2048, 3 * time.Second
 )
@@ -37,8 +45,8 @@ var errOverloaded = errors.New("the node is overloaded, and turns new connection
 // Go's scheduler has no priorities. If a node took all that came, then under overload
 // consensus and every voter would wait behind all of it, their clients would try again, and
 // little would be finished in time. So new work waits here, at almost no cost, while the
-// processors have a queue. Under lasting overload the newest goes first, since its client is
-// the likeliest to be still waiting. Each line moves by at least one at every tick.
+// processors or the link have a queue. Under lasting overload the newest goes first, since its client is
+// the likeliest to be still waiting.
 type gate struct {
 	// room returns how much more work the processors can take now.
 	room func() int
@@ -46,8 +54,11 @@ type gate struct {
 	mu      sync.Mutex
 	lines   [crowdLine + 1]list.List // of *waiter, the oldest first
 	serving bool
-	// refused is when a handshake was last turned away.
-	refused time.Time
+	ticks   int
+	// linkFree is when the link will have carried all the answers that Pace has let through.
+	linkFree time.Time
+	// refused and delayed are when a handshake was last turned away, and when one last waited for strainWait.
+	refused, delayed time.Time
 }
 
 type waiter struct {
@@ -61,10 +72,18 @@ func processorRoom() int {
 	return gateDepth*runtime.GOMAXPROCS(0) - int(runnable[0].Value.Uint64())
 }
 
+// free is room, or 0 while the link has a queue. The caller holds the lock.
+func (g *gate) free() int {
+	if time.Until(g.linkFree) > linkQueue {
+		return 0
+	}
+	return g.room()
+}
+
 // pass waits in a line. It reports false if ctx ends first, or if the caller loses its place.
 func (g *gate) pass(ctx context.Context, line int) bool {
 	g.mu.Lock()
-	if !g.serving && g.room() > 0 {
+	if !g.serving && g.free() > 0 {
 		g.mu.Unlock()
 		return true
 	}
@@ -103,11 +122,17 @@ func (g *gate) serve() {
 func (g *gate) admit() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	room := g.room()
-	g.serving = false
+	room := g.free()
+	g.serving, g.ticks = false, g.ticks+1
+	if oldest := g.lines[handshakeLine].Front(); oldest != nil && time.Since(oldest.Value.(*waiter).since) > strainWait {
+		g.delayed = time.Now()
+	}
 	for i := range g.lines {
 		waiters := &g.lines[i]
-		for room = max(room, 1); room > 0 && waiters.Len() > 0; room-- {
+		if g.ticks%trickleTicks == 0 {
+			room = max(room, 1)
+		}
+		for ; room > 0 && waiters.Len() > 0; room-- {
 			next := waiters.Front()
 			if time.Since(next.Value.(*waiter).since) > fairWait {
 				next = waiters.Back()
@@ -127,6 +152,46 @@ func (g *gate) health() error {
 		return errOverloaded
 	}
 	return nil
+}
+
+// Strained reports whether the node that serves a public request has lately kept new connections waiting.
+// It should then leave out what a vote does not need.
+func Strained(ctx context.Context) bool {
+	request, ok := ctx.Value(requestKey{}).(*queueItem)
+	if !ok {
+		return false
+	}
+	g := &request.limiter.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return time.Since(g.delayed) < strainTime
+}
+
+// Pace sends a large public answer in its turn, which needs the link for the time cost. Together such answers then
+// cannot fill the link, whose queue would delay everything else and lose its packets. An answer that its client
+// does not take costs nothing, so asking and leaving holds nobody up.
+func Pace(ctx context.Context, cost time.Duration, send func() error) error {
+	request, ok := ctx.Value(requestKey{}).(*queueItem)
+	if !ok {
+		return send()
+	}
+	g := &request.limiter.gate
+	book := func(cost time.Duration) (turn time.Duration) {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		turn = max(time.Until(g.linkFree), -linkQueue)
+		g.linkFree = time.Now().Add(turn + cost)
+		return turn
+	}
+	defer func() {
+		if ctx.Err() != nil {
+			book(-cost)
+		}
+	}()
+	if !wait.Sleep(ctx, book(cost)) {
+		return context.Cause(ctx)
+	}
+	return send()
 }
 
 // guard returns TLS settings under which each handshake passes the gate.

@@ -15,7 +15,8 @@ import (
 
 func TestTheGateServesHandshakesFirstAndUnderOverloadTheNewest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g, order := &gate{room: func() int { return 0 }}, make(chan int, 1000)
+		l, order := &limiter{gate: gate{room: func() int { return 0 }}}, make(chan int, 1000)
+		g, request := &l.gate, context.WithValue(t.Context(), requestKey{}, &queueItem{limiter: l})
 		for i := range cap(order) {
 			go func() {
 				if g.pass(t.Context(), handshakeLine) {
@@ -24,13 +25,13 @@ func TestTheGateServesHandshakesFirstAndUnderOverloadTheNewest(t *testing.T) {
 			}()
 			synctest.Wait()
 		}
-		time.Sleep(fairWait + 3*gateTick + gateTick/2)
+		time.Sleep(fairWait + 3*trickleTicks*gateTick + gateTick/2)
 		var got []int
 		for len(order) > 0 {
 			got = append(got, <-order)
 		}
-		if want := []int{98, 99, 999, 998, 997}; !slices.Equal(got[98:], want) {
-			t.Errorf("after the first 98, the gate let in %v, want %v", got[98:], want)
+		if want := []int{48, 49, 999, 998, 997}; !slices.Equal(got[48:], want) || !Strained(request) {
+			t.Errorf("after the first 48, the gate let in %v, want %v; strained: %v", got[48:], want, Strained(request))
 		}
 
 		var crowd atomic.Int64
@@ -43,10 +44,10 @@ func TestTheGateServesHandshakesFirstAndUnderOverloadTheNewest(t *testing.T) {
 		g.mu.Lock()
 		g.room = func() int { return 50 }
 		g.mu.Unlock()
-		if time.Sleep(10 * gateTick); len(order) != 500 || crowd.Load() != 10 {
-			t.Errorf("10 ticks let in %d handshakes and %d of the crowd, want 500 and 10", len(order), crowd.Load())
+		if time.Sleep(10 * gateTick); len(order) != 500 || crowd.Load() != 1 {
+			t.Errorf("10 ticks let in %d handshakes and %d of the crowd, want 500 and 1", len(order), crowd.Load())
 		}
-		if time.Sleep(time.Second); g.health() != nil || crowd.Load() != 100 {
+		if time.Sleep(time.Second); g.health() != nil || Strained(request) || crowd.Load() != 100 {
 			t.Errorf("%d of the crowd came in, and the gate says: %v", crowd.Load(), g.health())
 		}
 	})
@@ -68,6 +69,36 @@ func TestAFullGateTurnsItsOldestAwayAndSaysSo(t *testing.T) {
 		}
 		if time.Sleep(time.Minute); len(refused) > 0 || g.health() != nil {
 			t.Errorf("%d more were turned away, and the gate says: %v", len(refused), g.health())
+		}
+	})
+}
+
+func TestPacedAnswersKeepToTheLinkAndHoldNewcomersBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &limiter{gate: gate{room: func() int { return 1000 }}}
+		request := context.WithValue(t.Context(), requestKey{}, &queueItem{limiter: l})
+		leavers, leave := context.WithCancel(request)
+		var sent, admitted atomic.Int64
+		ask := func(ctx context.Context, n int) {
+			for range n {
+				go Pace(ctx, time.Millisecond, func() error { sent.Add(1); return nil }) //nolint:errcheck
+			}
+			synctest.Wait()
+		}
+		ask(request, 225)
+		ask(leavers, 5000)
+		leave()
+		for range 100 {
+			go func() {
+				l.gate.pass(t.Context(), handshakeLine)
+				admitted.Add(1)
+			}()
+		}
+		if time.Sleep(100*time.Millisecond - 1); sent.Load() != 125 || admitted.Load() != 100/trickleTicks {
+			t.Errorf("after 100 ms, %d answers have left and %d newcomers are in", sent.Load(), admitted.Load())
+		}
+		if time.Sleep(100 * time.Millisecond); sent.Load() != 225 || admitted.Load() != 100 {
+			t.Errorf("after 200 ms, %d answers have left and %d newcomers are in", sent.Load(), admitted.Load())
 		}
 	})
 }

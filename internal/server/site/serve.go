@@ -14,12 +14,16 @@ import (
 	"hustings/web"
 )
 
+// pageShare lets the page fill 70% of a link of 1 Gbit/s at the default rate. A voter's other answers add a tenth.
+const pageShare = 1.7
+
 var errShed = record.Problemf(record.Busy, "pictures must wait while this replica serves many voters")
 
 // Handler serves the site from the root of a listener.
 //
 // Pictures get only what the other files leave of a rate in bytes a second, and are
-// refused beyond it. The other files are never refused or delayed.
+// refused beyond it, or while the node's processors are short. The page, which begins a vote, may take
+// pageShare times that rate, and beyond it waits its turn. The other files are never refused or delayed.
 func (s *Site) Handler(bytesPerSecond int) node.Handler {
 	burst := max(bytesPerSecond/16, election.MaxImageSize)
 	budget := rate.NewLimiter(rate.Limit(bytesPerSecond), burst)
@@ -32,15 +36,22 @@ func (s *Site) Handler(bytesPerSecond int) node.Handler {
 		if err != nil {
 			return err
 		}
-		if f.picture && !budget.AllowN(time.Now(), len(f.plain)) {
+		if f.picture && (node.Strained(req.Context()) || !budget.AllowN(time.Now(), len(f.plain))) {
 			return errShed
 		}
-		size, err := f.serve(w, req)
-		// The debt is bounded, so that pictures come back as soon as the rush is over.
-		if !f.picture && budget.Tokens() > -float64(burst) {
-			budget.ReserveN(time.Now(), min(size, burst))
+		send := func() error {
+			size, err := f.serve(w, req)
+			// The debt is bounded, so that pictures come back as soon as the rush is over.
+			if !f.picture && budget.Tokens() > -float64(burst) {
+				budget.ReserveN(time.Now(), min(size, burst))
+			}
+			return err
 		}
-		return err
+		if f.contentType != htmlType {
+			return send()
+		}
+		size := len(f.compressed()[0].data)
+		return node.Pace(req.Context(), time.Duration(float64(size)/(pageShare*float64(bytesPerSecond))*float64(time.Second)), send)
 	}
 }
 
