@@ -146,7 +146,7 @@ func newPrepareCommand() *cobra.Command {
 		Use:   "prepare WORKLOAD.json --hosts FILE --plan DIR",
 		Short: "Make the keys, manifest and address book of a rehearsal across machines",
 		Long: "Each line of the hosts file has a host's name or address, then its parts: any of board, issuer,\n" +
-			"intake, mixer, voters, checker and downloads. Copy the plan's folder to every host, and run\n" +
+			"intake, mixer, voters, checker, downloads and nginx. Copy the plan's folder to every host, and run\n" +
 			"'hustings rehearse play' on each. A plan serves for one election.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {

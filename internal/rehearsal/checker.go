@@ -37,6 +37,15 @@ func (c *checker) Write(p []byte) (int, error) {
 	return c.output.Write(p)
 }
 
+// publicCommand returns a command that reads the board as anyone may.
+func (p *runner) publicCommand(args ...string) *exec.Cmd {
+	cmd := exec.Command(p.Program, append(args, p.suiteFlags()...)...)
+	if p.FreshTLS {
+		cmd.Env = append(os.Environ(), "SSL_CERT_FILE="+p.path(certificateFile))
+	}
+	return cmd
+}
+
 func (p *runner) startChecker() (*checker, error) {
 	log, err := os.Create(filepath.Join(p.Dir, checkerLog))
 	if err != nil {
@@ -45,10 +54,7 @@ func (p *runner) startChecker() (*checker, error) {
 	defer log.Close()
 	args := []string{"verify", "--follow", "--json", "--election", p.election.ID.String()}
 	args = append(args, p.network.URLs(p.election, election.Board)...)
-	cmd := exec.Command(p.Program, append(args, p.suiteFlags()...)...)
-	if p.FreshTLS {
-		cmd.Env = append(os.Environ(), "SSL_CERT_FILE="+p.path(certificateFile))
-	}
+	cmd := p.publicCommand(args...)
 	c := new(checker)
 	cmd.Stdout, cmd.Stderr = c, log
 	c.Process, err = host.Start(cmd, "")

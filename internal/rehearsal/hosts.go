@@ -22,13 +22,15 @@ type Machine struct {
 	Checker bool `json:"checker,omitempty"`
 	// Downloads gives it a share of those who download the record.
 	Downloads bool `json:"downloads,omitempty"`
+	// Nginx makes it one of the hosts of the voting page, which it serves with nginx.
+	Nginx bool `json:"nginx,omitempty"`
 }
 
 // Machines is everything that a rehearsal runs on.
 type Machines []Machine
 
 // ParseHosts reads a list of machines. Each line has a host and its parts:
-// board, issuer, intake, mixer, voters, checker or downloads. Nodes are numbered
+// board, issuer, intake, mixer, voters, checker, downloads or nginx. Nodes are numbered
 // in order, and # starts a comment.
 func ParseHosts(text string) (Machines, error) {
 	var machines Machines
@@ -54,8 +56,10 @@ func ParseHosts(text string) (Machines, error) {
 				m.Checker = true
 			case word == "downloads":
 				m.Downloads = true
+			case word == "nginx":
+				m.Nginx = true
 			default:
-				return nil, fmt.Errorf("line %d: %.40q is not board, issuer, intake, mixer, voters, checker or downloads", i+1, word)
+				return nil, fmt.Errorf("line %d: %.40q is not board, issuer, intake, mixer, voters, checker, downloads or nginx", i+1, word)
 			}
 		}
 		machines = append(machines, m)

@@ -109,7 +109,7 @@ func Prepare(dir string, w *workload.Workload, machines Machines, s Settings, ne
 	if err := makeEmptyFolder(dir); err != nil {
 		return nil, err
 	}
-	if err := p.addPictures(&m); err != nil {
+	if err := errors.Join(p.addPictures(&m), p.addPageHosts(&m, nextPort)); err != nil {
 		return nil, err
 	}
 	if p.election, err = election.New(m); err != nil {

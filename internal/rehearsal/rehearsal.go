@@ -34,6 +34,7 @@ const (
 	planFolder       = "plan"
 	nodesFolder      = "nodes"
 	dataFolder       = "data"
+	nginxFolder      = "nginx"
 	inboxFolder      = "inbox"
 	RecordFolder     = "record"
 	historyFile      = "history.jsonl"

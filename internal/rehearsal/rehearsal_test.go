@@ -235,8 +235,12 @@ func TestASavedPollIsMixedAgain(t *testing.T) {
 
 func TestSeveralMachinesMakeOneReport(t *testing.T) {
 	t.Parallel()
-	// One address spelled four ways stands for four machines.
-	machines, err := ParseHosts(`
+	// One address spelled in several ways stands for several machines. "make test" puts nginx on the path.
+	pageHost := ""
+	if _, err := exec.LookPath("nginx"); err == nil {
+		pageHost = "localhost nginx"
+	}
+	machines, err := ParseHosts(pageHost + `
 		127.0.0.1           board board issuer mixer
 		::ffff:127.0.0.1    board intake mixer voters # This one coordinates.
 		::ffff:7f00:1       voters
@@ -269,8 +273,9 @@ func TestSeveralMachinesMakeOneReport(t *testing.T) {
 	if playing.Wait(); t.Failed() {
 		return
 	}
-	if requirePass(t, reports[1], options[1]); reports[1].Voters != 100 || len(reports[1].Nodes) != 8 {
-		t.Errorf("the report has %d voters, and the nodes %v", reports[1].Voters, reports[1].Nodes)
+	lead := len(machines) - 3
+	if requirePass(t, reports[lead], options[lead]); reports[lead].Voters != 100 || len(reports[lead].Nodes) != 8 || reports[lead].BytesPerNewDevice == 0 {
+		t.Errorf("the report has %d voters, and the nodes %v", reports[lead].Voters, reports[lead].Nodes)
 	}
 }
 

@@ -171,6 +171,13 @@ func (p *runner) takePart(ctx context.Context) error {
 		return err
 	}
 	tasks, ctx := errgroup.WithContext(ctx)
+	if p.Nginx {
+		nginx, err := p.startNginx(ctx)
+		if err != nil {
+			return err
+		}
+		tasks.Go(func() error { return p.awaitNginx(ctx, nginx) })
+	}
 	var checker *checker
 	if p.Checker {
 		var err error
