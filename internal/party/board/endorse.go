@@ -52,6 +52,12 @@ func (r *replica) due(timetable *timetable) election.Entry {
 	entry := timetable.due(moment{time.Now(), r.now(), summary, outage == nil})
 	timetable.backlog = min(timetable.backlog, r.majorityBacklog())
 	r.held.Set(timetable.held)
+	// The officer's stop takes effect at once, so an outage that began just before it would go unseen.
+	if summary.Phase == election.Voting && summary.Deadline == 0 && !summary.Ended {
+		if timetable.stopped = cmp.Or(timetable.stopped, time.Now()); !r.probedSince(timetable.stopped) {
+			entry = nil
+		}
+	}
 	if counted := r.counted.Load(); counted != nil && summary.Phase == election.Mixing && r.unchecked.Load().size() == 0 {
 		entry = counted.entry
 	}

@@ -90,6 +90,13 @@ func (r *replica) probe(ctx context.Context, p election.Party) (err error) {
 
 var errMixerSilent = errors.New("its peer address does not answer")
 
+// probedSince reports whether every issuer and intake node that counts as working has answered since a time.
+func (r *replica) probedSince(since time.Time) bool {
+	return !slices.ContainsFunc(slices.Concat(r.issuers.nodes, r.intakes.nodes), func(n *serviceNode) bool {
+		return n.problem() == "" && n.health.Load().asked.Before(since)
+	})
+}
+
 // problem says why voters cannot count on the node, or is empty.
 func (n *serviceNode) problem() string {
 	switch answer := n.health.Load(); {

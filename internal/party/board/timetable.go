@@ -46,6 +46,8 @@ type timetable struct {
 	// voted is when the number of claims and ballots last changed, to entries.
 	voted   time.Time
 	entries int
+	// stopped is when the replica saw the officer's stop.
+	stopped time.Time
 	// interrupted says that the current stretch follows an outage.
 	interrupted bool
 	// held says why the last call of due found nothing due although the closing time had passed.

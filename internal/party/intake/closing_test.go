@@ -40,9 +40,6 @@ func outage(t *testing.T, p *votertest.Poll, role election.Role, n int) (starts 
 	for i := range n {
 		starts = append(starts, p.Stop(role, i))
 	}
-	// A replica trusts a node's last good answer for up to 1.2 s. The officer's stop, unlike
-	// a closing time, takes effect at once, so it must come after those answers have expired.
-	time.Sleep(1500 * time.Millisecond)
 	c := p.Cluster()
 	c.Submit(c.Sign(&election.Stop{}))
 	awaitStatus(p, func(s *record.Status) bool { return s.HeldOpen })

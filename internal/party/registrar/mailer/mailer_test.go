@@ -17,6 +17,9 @@ import (
 )
 
 // send sends mails, and returns the reason for each that was refused, by index.
+// putOff begins the reason of a mail that did not fail for good.
+const putOff = "put off: "
+
 func send(t *testing.T, c Config, mails ...Mail) (map[int]string, error) {
 	t.Helper()
 	if c.From = "Wahlbüro <vote@example.org>"; c.Rate == 0 {
@@ -33,7 +36,7 @@ func send(t *testing.T, c Config, mails ...Mail) (map[int]string, error) {
 		mu.Lock()
 		defer mu.Unlock()
 		if r != nil {
-			refused[i] = r.Reason
+			refused[i] = when(r.Later, putOff) + r.Reason
 		}
 		return nil
 	})

@@ -146,7 +146,7 @@ func TestEachMemberGetsOneCopyFromADifficultServer(t *testing.T) {
 	}
 }
 
-func TestAQuotaStopsTheMailingAtOnce(t *testing.T) {
+func TestAQuotaStopsTheMailingAndBlamesNoMember(t *testing.T) {
 	for command, reply := range map[string]string{
 		"MAIL": "550 5.4.5 Daily user sending limit exceeded.",
 		"RCPT": "454 Throttling failure: Daily message quota exceeded.",
@@ -156,7 +156,7 @@ func TestAQuotaStopsTheMailingAtOnce(t *testing.T) {
 			return when(len(s.copies) >= 5 && strings.HasPrefix(line, command), reply)
 		}}
 		failed, err := send(t, Config{URL: s.start(t), Connections: 1}, some(30)...)
-		if members, _ := s.received(); !errors.Is(err, ErrQuota) || len(failed) > 1 || members != 5 {
+		if members, _ := s.received(); !errors.Is(err, ErrQuota) || len(failed) != 1 || !strings.HasPrefix(failed[5], putOff) || members != 5 {
 			t.Errorf("%s: %d got mail and %v failed: %v", reply, members, failed, err)
 		}
 	}
