@@ -16,15 +16,15 @@ func TestPowerCutTestsCatchLostDurability(t *testing.T) {
 		chunk = "internal/protocol/chunk/store.go"
 	)
 	for name, bug := range map[string][3]string{
-		"a new file is not synced":                     {files, "return Sync(f)", "return nil"},
-		"a rename is not synced":                       {files, "return SyncDir(dir)", "return nil"},
-		"a new folder is not synced":                   {files, "return SyncDir(parent)", "return nil"},
-		"the write-ahead log is not synced":            {wal, "return durable.Sync(l.file)", "return nil"},
-		"a new segment's name is not synced":           {wal, "return durable.SyncDir(l.dir)", "return nil"},
-		"the log is not synced":                        {"internal/party/board/logstore/store.go", "err := s.file.Sync()", "err := error(nil)"},
-		"chunks are not synced":                        {chunk, "durable.Sync(handle), ", ""},
-		"chunks' names are not synced":                 {chunk, "return durable.SyncDir(s.folder.dir())", "return nil"},
-		"a blob is proposed once one replica holds it": {"internal/party/board/blobs.go", "for range r.e.ReceiptQuorum {", "for range 1 {"},
+		"a new file is not synced":                 {files, "return Sync(f)", "return nil"},
+		"a rename is not synced":                   {files, "return SyncDir(dir)", "return nil"},
+		"a new folder is not synced":               {files, "return SyncDir(parent)", "return nil"},
+		"the write-ahead log is not synced":        {wal, "return durable.Sync(l.file)", "return nil"},
+		"a new segment's name is not synced":       {wal, "return durable.SyncDir(l.dir)", "return nil"},
+		"the log is not synced":                    {"internal/party/board/logstore/store.go", "err := s.file.Sync()", "err := error(nil)"},
+		"chunks are not synced":                    {chunk, "durable.Sync(handle), ", ""},
+		"chunks' names are not synced":             {chunk, "return durable.SyncDir(s.folder.dir())", "return nil"},
+		"a replica signs for a blob that it lacks": {"internal/party/board/holding.go", "signature, err := r.hold(ctx, raw, entry)", "signature, err := ed25519.Sign(r.key, holdingStatement(r.e, raw)), ctx.Err()"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -106,7 +106,7 @@ run as before until the back-off acts. Having the replicas agree on whom to leav
 **One split survived the command.** In seed 930830, with four replicas, one replica's log was a prefix of the winner's although it had applied another batch. Replaying the winner's later batches split the log again.
 Under `--resolve-split` a replica now drops its applied Raft entries, so one with a shorter log has to download the winner's.
 
-**Absurd terms halted the board for good.** [Replication](../docs/replication.md#false-terms) has the rule. These simpler ones were rejected.
+**Absurd terms halted the board for good.** An allowance limited them, until [second opinions](lying-replica.md) replaced it. These simpler ones were rejected.
 
 | rule | what is wrong with it |
 | --- | --- |

@@ -22,24 +22,34 @@ func (p *runner) selectFaults() {
 	}
 }
 
-// agreeOnLeader returns the replica that a fault hits: the leader that any machine
+// agreeOnReplica returns the replica that a fault hits: the leader or follower that any machine
 // saw first. No machine acts before the coordinator has that answer, so a machine that
 // looks late, and sees the successor, is told of the earlier one.
-func (p *runner) agreeOnLeader(ctx context.Context, fault int) (leader election.Party, err error) {
+func (p *runner) agreeOnReplica(ctx context.Context, fault int, which string) (hit election.Party, err error) {
 	name := fmt.Sprint(eventLeader, fault)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
 		// Either step fails only if ctx ends or the coordinator is lost, which Await reports.
-		if seen, err := p.board.leader(ctx); err == nil {
+		if seen, err := p.board.find(ctx, which, fault); err == nil {
 			_ = p.announce(ctx, name, seen)
 		}
 	}()
 	agreed, err := p.events.Await(ctx, name)
 	if err == nil {
-		err = json.Unmarshal(agreed.Note, &leader)
+		err = json.Unmarshal(agreed.Note, &hit)
 	}
-	return leader, err
+	return hit, err
+}
+
+// strayEntry returns what a registrar could give a lying replica: an addition to the roll whose keys nobody holds.
+func (p *runner) strayEntry() ([]byte, error) {
+	registrar, err := p.identity(election.Party{Role: election.Registrar})
+	if err != nil {
+		return nil, err
+	}
+	keys := election.Blob{Rows: 1, RowSize: p.election.RollRowSize(), Index: election.Hash{1}}
+	return p.election.Sign(&election.Roll{First: p.workload.Members, Keys: keys}, registrar.Key.Signing()), nil
 }
 
 func (p *runner) shareOutcome(ctx context.Context, try int, outcome *bool) (done bool, err error) {

@@ -27,7 +27,7 @@ import (
 // whose progress an injector watches, and which it can make cheat.
 const FaultyMixerCommand = "faulty-mixer"
 
-// LiarCommand is the same for a replica that an injector can make lie or censor.
+// LiarCommand is the same for a replica that an injector can make lie, censor or forge.
 const LiarCommand = "liar"
 
 // startNode starts a node in a folder of its own, and gives it to the injector.

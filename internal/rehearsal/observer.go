@@ -10,6 +10,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/rehearsal/fault"
+	"hustings/internal/rehearsal/workload"
 	"hustings/internal/util/hedge"
 	"hustings/internal/util/wait"
 )
@@ -81,21 +82,24 @@ func (o *observer) longest(ctx context.Context) (size int64) {
 	return size
 }
 
-// leader waits until a majority of replicas name one leader, who says so too.
-func (o *observer) leader(ctx context.Context) (leader election.Party, err error) {
+// find waits until a majority of replicas name one leader, who says so too. It returns that
+// one, or if asked for a follower then one of those that name it, which choice decides.
+func (o *observer) find(ctx context.Context, which string, choice int) (found election.Party, err error) {
 	named := make([]int, len(o.replicas)) // from 1
 	err = o.watch(ctx, statusInterval, func(i int, s *record.Status) bool {
 		named[i] = s.Leader
-		votes := 0
-		for _, n := range named {
-			if n == s.Leader {
-				votes++
+		var followers []int
+		for j, n := range named {
+			if n == s.Leader && j+1 != n {
+				followers = append(followers, j)
 			}
 		}
-		leader = replica(s.Leader - 1)
-		return s.Leader > 0 && s.Leader <= len(named) && named[s.Leader-1] == s.Leader && votes >= election.Majority(len(named))
+		if found = replica(s.Leader - 1); which == workload.Follower && followers != nil {
+			found = replica(followers[choice%len(followers)])
+		}
+		return s.Leader > 0 && s.Leader <= len(named) && named[s.Leader-1] == s.Leader && len(followers)+1 >= election.Majority(len(named))
 	})
-	return leader, err
+	return found, err
 }
 
 // published waits for the entry that ends a mixer's work, and reports whether it holds that work.

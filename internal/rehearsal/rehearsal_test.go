@@ -132,8 +132,29 @@ func TestVotingOutlastsALyingLeaderAndACensor(t *testing.T) {
 		{"at": "voting+0.5s", "do": "lie", "node": "board:leader", "for_seconds": 1},
 		{"at": "voting+4s", "do": "censor", "node": "board:leader", "for_seconds": 600}]`),
 		workload.Standard, testSuite, o)
-	if evidence, err := filepath.Glob(filepath.Join(o.Dir, nodesFolder, "board*", dataFolder, "set-aside-*")); err != nil || len(evidence) == 0 {
-		t.Errorf("no replica set a log aside (%v)", err)
+	if barring := barredBy(t, o); len(barring) < 4 {
+		t.Errorf("only %v have barred the liar", barring)
+	}
+}
+
+// barredBy returns the lists of barred replicas that the replicas have stored.
+func barredBy(t *testing.T, o Options) []string {
+	files, err := filepath.Glob(filepath.Join(o.Dir, nodesFolder, "board*", dataFolder, "liars.json"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return files
+}
+
+func TestVotingOutlastsAForgingFollower(t *testing.T) {
+	t.Parallel()
+	o := newOptions(t)
+	rehearse(t, newWorkload(t, 300, 6, misbehaviour, `"faults": [
+		{"at": "voting+0.5s", "do": "forge", "node": "board:follower", "for_seconds": 600},
+		{"at": "close+0s", "do": "pause", "node": "board:follower", "for_seconds": 0.2}]`),
+		workload.Standard, testSuite, o)
+	if barring := barredBy(t, o); barring != nil {
+		t.Errorf("%v name a leader, and none lied", barring)
 	}
 }
 
@@ -183,7 +204,7 @@ func TestMachinesAgreeOnTheLeaderThatAFaultHits(t *testing.T) {
 			events: event.NewClient(server.Listener.Addr().String(), "token", "a", time.Minute),
 			board:  &observer{replicas: record.Servers(server.Client(), urls...)},
 		}
-		if hit, err := machine.agreeOnLeader(t.Context(), c.fault); err != nil || hit != replica(c.want-1) {
+		if hit, err := machine.agreeOnReplica(t.Context(), c.fault, workload.Leader); err != nil || hit != replica(c.want-1) {
 			t.Errorf("%+v: the fault hits %s (%v)", c, hit, err)
 		}
 	}

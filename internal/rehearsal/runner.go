@@ -132,7 +132,7 @@ func (p *runner) runParts(ctx context.Context) error {
 
 func (p *runner) work(ctx context.Context, nextPort func() (int, error)) error {
 	p.injector = fault.NewInjector(p.workload, fault.Environment{
-		Start: p.start, Close: p.events.Once(ctx, eventClose), Leader: p.agreeOnLeader, Share: p.shareOutcome, Published: p.board.published,
+		Start: p.start, Close: p.events.Once(ctx, eventClose), Replica: p.agreeOnReplica, Stray: p.strayEntry, Share: p.shareOutcome, Published: p.board.published,
 		Floods: p.floods, Flood: p.startFlood,
 		Logf: p.Logf, Failed: func(err error) { p.fail(ctx, err) },
 	})

@@ -11,6 +11,7 @@ import (
 	"hustings/internal/party/board/consensus"
 	"hustings/internal/party/board/logstore"
 	"hustings/internal/party/board/notary"
+	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/replay"
 	"hustings/internal/util/wait"
@@ -48,10 +49,13 @@ func (r *replica) nextRun(batches []consensus.Batch) [][]*ticket {
 	var run [][]*ticket
 	for size, last := 0, false; len(run) < len(batches) && size < maxRun && !last; {
 		raws := splitBatch(batches[len(run)].Data)
-		batch := make([]*ticket, len(raws))
+		batch := make([]*ticket, 0, len(raws))
 		for i, raw := range raws {
 			entry, _ := r.e.Parse(raw) // The check refuses what does not parse.
-			batch[i] = r.tickets.committed(raw, entry)
+			if election.Blobs(entry) != nil && (i == 0 || !certifies(r.e, raws[i-1], raw)) {
+				continue // It gets no outcome, since an honest replica may yet propose it with a certificate.
+			}
+			batch = append(batch, r.tickets.committed(raw, entry))
 			last = last || replay.BringsKeys(raw)
 		}
 		run, size = append(run, batch), size+len(batch)
@@ -96,7 +100,7 @@ func (r *replica) applyRun(ctx context.Context, run [][]*ticket, batches []conse
 		}
 		if len(accepted) > 0 {
 			tree = r.store.Append(accepted)
-			steps = append(steps, notary.Step{Tree: tree, Position: batches[b].Position, Direct: batches[b].Direct})
+			steps = append(steps, notary.Step{Tree: tree, Position: batches[b].Position})
 		}
 	}
 	r.reach(applied{tree, batches[len(run)-1].Position}, steps...)
@@ -127,7 +131,7 @@ func (r *replica) runSyncer(ctx context.Context) error {
 			if err := r.store.Commit(commit); err != nil {
 				return fmt.Errorf("store the log: %w", err)
 			}
-			r.consensus.Stored(consensus.Snapshot{Position: now.Position, Descriptor: encodeDescriptor(now.Tree, within)})
+			r.consensus.Stored(consensus.Snapshot{Position: now.Position, Tree: now.Tree, Descriptor: descriptorOf(within)})
 			r.durable.Set(now)
 		}
 		if !wait.For(ctx, changed) {

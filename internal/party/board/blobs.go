@@ -19,8 +19,6 @@ const (
 	// holdWait is how long one try waits for an entry's blobs. Chunks that came
 	// are kept, so the next try goes on from there.
 	holdWait = 50 * time.Second
-	// holdRetry is the pause before asking a replica again to hold blobs.
-	holdRetry = 200 * time.Millisecond
 	// scrubGap is how often a replica looks for chunks that it has lost.
 	scrubGap = 30 * time.Second
 )
@@ -75,56 +73,6 @@ func (b *blobs) checkKeys(ctx context.Context, roll *election.Roll) error {
 		}
 		return err
 	})
-}
-
-// proposeOnceHeld proposes an entry when a quorum of replicas hold its blobs durably.
-func (r *replica) proposeOnceHeld(ctx context.Context, t *ticket) {
-	ctx, cancel := context.WithCancel(ctx)
-	var asking sync.WaitGroup
-	defer asking.Wait()
-	defer cancel()
-
-	r.verifier.Preview(t.raw)
-	held := make(chan struct{}, len(r.e.Replicas))
-	for replica := range r.e.Replicas {
-		asking.Go(func() {
-			if r.askToHold(ctx, replica, t) {
-				held <- struct{}{}
-			}
-		})
-	}
-	for range r.e.ReceiptQuorum {
-		select {
-		case <-held:
-		case <-t.done:
-			return
-		case <-ctx.Done():
-			return
-		}
-	}
-	r.propose([]*ticket{t})
-}
-
-// askToHold reports true once a replica holds a ticket's blobs. Another replica
-// may refuse falsely, so only this replica's own refusal settles the ticket.
-func (r *replica) askToHold(ctx context.Context, replica int, t *ticket) bool {
-	if replica == r.self {
-		err := r.blobs.fetchAndSync(ctx, t.entry, true)
-		if refusal, ok := errors.AsType[*election.Refusal](err); ok {
-			r.tickets.settle(t, election.Outcome{Refusal: refusal})
-		} else if err != nil && ctx.Err() == nil {
-			_ = r.fail(fmt.Errorf("store a blob: %w", err))
-		}
-		return err == nil
-	}
-	for {
-		if _, err := r.call(ctx, replica, "/hold", t.raw, 0, holdWait); err == nil {
-			return true
-		}
-		if !wait.Sleep(ctx, holdRetry) {
-			return false
-		}
-	}
 }
 
 // runBlobKeeper makes this replica hold every blob of the record, and fetch again

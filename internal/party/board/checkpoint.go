@@ -70,9 +70,6 @@ func (r *replica) runNotary(ctx context.Context) error {
 }
 
 func (r *replica) carryOut(ctx context.Context, out notary.Output) error {
-	if out.LiarTerm != 0 {
-		r.consensus.Accuse(out.LiarTerm)
-	}
 	status, _ := r.consensus.Status()
 	if err := cmp.Or(r.noteBarred(status.Barred), out.Err); err != nil {
 		return err

@@ -34,9 +34,10 @@ type cluster struct {
 	// client is an outside party that no partition affects.
 	client *node.Identity
 
-	mu    sync.Mutex
-	side  []int // replicas on different sides cannot reach one another
-	conns map[net.Conn][2]int
+	mu      sync.Mutex
+	side    []int // replicas on different sides cannot reach one another
+	bridges []int // but these replicas reach all
+	conns   map[net.Conn][2]int
 }
 
 // A replicaHome is a replica's place in a cluster, across its restarts.
@@ -177,7 +178,9 @@ func (c *cluster) relay(conn net.Conn, from, to int) {
 	forward(onward, conn)
 }
 
-func (c *cluster) cut(from, to int) bool { return from != outside && c.side[from] != c.side[to] }
+func (c *cluster) cut(from, to int) bool {
+	return from != outside && c.side[from] != c.side[to] && !slices.Contains(c.bridges, from) && !slices.Contains(c.bridges, to)
+}
 
 // partition cuts each group of replicas off from all others. With none, it heals.
 func (c *cluster) partition(groups ...[]int) {

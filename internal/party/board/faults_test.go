@@ -49,7 +49,10 @@ func TestRollbackUnderLoad(t *testing.T) {
 			leader := c.leader()
 			victims := []int{leader, others(leader)[0]}
 			backups := []string{c.backup(victims[0]), c.backup(victims[1])}
-			time.Sleep(time.Second)
+			for _, i := range victims {
+				copied := c.at(i).durable.Load().N // The backup holds no more than this.
+				c.eventually("the replica has signed entries that its backup lacks", func() bool { return c.at(i).notary.SignedSize(i) > copied+50 })
+			}
 			for k, i := range victims {
 				c.replace(i, backups[k])
 			}

@@ -69,22 +69,3 @@ func (r *replica) serveRange(w http.ResponseWriter, req *http.Request) error {
 	}
 	return node.Reply(w, node.BinaryType, record.AppendBundle(nil, entries...))
 }
-
-// serveHold answers once this replica durably holds the blobs of the entry in the request.
-func (r *replica) serveHold(w http.ResponseWriter, req *http.Request) error {
-	raw, err := readBody(w, req, election.MaxEntrySize)
-	if err != nil {
-		return err
-	}
-	entry, err := r.e.Authenticate(raw)
-	if err != nil {
-		return err
-	}
-	if refusal := r.state.Peek(entry).Refusal; refusal != nil {
-		return refusal
-	}
-	r.verifier.Preview(raw)
-	ctx, cancel := context.WithTimeout(req.Context(), holdWait)
-	defer cancel()
-	return r.blobs.fetchAndSync(ctx, entry, true)
-}

@@ -215,6 +215,9 @@ func (r *replica) propose(batch []*ticket) {
 	for len(batch) > 0 {
 		data, n := []byte{batchVersion}, 0
 		for ; n < len(batch) && len(data) < proposalBytes; n++ {
+			if certificate := batch[n].certificate; certificate != nil {
+				data = record.AppendBundle(data, certificate)
+			}
 			data = record.AppendBundle(data, batch[n].raw)
 		}
 		r.tickets.proposed(batch[:n], time.Now(), r.consensus.Propose(data) == nil)

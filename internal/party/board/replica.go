@@ -16,7 +16,7 @@
 //  3. It serves no entry, tile or receipt beyond a standing checkpoint.
 //  4. A refusal that a lagging replica could give wrongly is given only after a
 //     round through consensus.
-//  5. An entry that names blobs is proposed only once a quorum holds them durably.
+//  5. An entry that names blobs enters the log only with a quorum's signatures that they hold them.
 //  6. It endorses a result only after it has itself checked every entry, shuffle
 //     and decryption.
 //
@@ -250,7 +250,7 @@ func (r *replica) openRest(options Options) error {
 		KnownCommit: r.knownCommit, Witnessed: witnessed,
 	}
 	if start := r.applied.Load(); start.Index > 0 {
-		config.Stored = consensus.Snapshot{Position: start.Position, Descriptor: encodeDescriptor(start.Tree, r.saved)}
+		config.Stored = consensus.Snapshot{Position: start.Position, Tree: start.Tree, Descriptor: descriptorOf(r.saved)}
 	}
 	if r.consensus, err = consensus.Open(config); err != nil {
 		return err

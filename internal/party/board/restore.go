@@ -2,7 +2,6 @@ package board
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -23,26 +22,14 @@ const (
 	// restoreWindow is how many ranges a replica asks for at once.
 	restoreWindow = 16
 	rangeTimeout  = 5 * time.Second
-
-	descriptorVersion = 1
-	descriptorHead    = 1 + 8 + tlog.HashSize
 )
 
-// encodeDescriptor returns a snapshot's descriptor: its tree, then the latest
-// checkpoint within it, if there is one.
-func encodeDescriptor(tree tlog.Tree, within *record.Checkpoint) []byte {
-	data := append(binary.BigEndian.AppendUint64([]byte{descriptorVersion}, uint64(tree.N)), tree.Hash[:]...)
-	if within != nil {
-		data = append(data, within.Note...)
+// descriptorOf returns a snapshot's descriptor, which is the latest checkpoint within it, if there is one.
+func descriptorOf(within *record.Checkpoint) []byte {
+	if within == nil {
+		return nil
 	}
-	return data
-}
-
-func parseDescriptor(data []byte) (tree tlog.Tree, note []byte, err error) {
-	if len(data) < descriptorHead || data[0] != descriptorVersion || data[1] >= 0x80 {
-		return tree, nil, errors.New("the snapshot's descriptor is malformed")
-	}
-	return tlog.Tree{N: int64(binary.BigEndian.Uint64(data[1:])), Hash: tlog.Hash(data[9:])}, data[descriptorHead:], nil
+	return within.Note
 }
 
 // An entryRange is the entries in [from, to).
@@ -56,11 +43,7 @@ func (u entryRange) size() int64 { return u.to - u.from }
 // it, so their proofs wait for runChecker. All others are checked here, before
 // this replica can sign them.
 func (a application) Restore(ctx context.Context, snapshot consensus.Snapshot, from int) error {
-	tree, note, err := parseDescriptor(snapshot.Descriptor)
-	if err != nil {
-		return err
-	}
-	have := a.applied.Load().N
+	tree, have := snapshot.Tree, a.applied.Load().N
 	a.log.Info("restoring the log from other replicas", "have", have, "want", tree.N)
 	if err := a.download(ctx, have, tree, from); err != nil {
 		if cut := a.store.Truncate(have); cut != nil {
@@ -69,7 +52,7 @@ func (a application) Restore(ctx context.Context, snapshot consensus.Snapshot, f
 		return err
 	}
 	signed := have
-	if c, err := a.store.OpenCheckpoint(a.e, note); err == nil {
+	if c, err := a.store.OpenCheckpoint(a.e, snapshot.Descriptor); err == nil {
 		signed = max(have, c.N)
 	}
 

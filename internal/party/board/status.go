@@ -135,12 +135,13 @@ func (r *replica) boardWaits(cluster consensus.Status) (string, []election.Owed)
 	return "", nil
 }
 
+// splitAdvice names a replica only if it is known to have lied.
 func splitAdvice(barred []int) string {
-	liar := "the one that led when receipts stopped"
+	liar := "find the replica to leave out as the runbook says, stop it"
 	if len(barred) == 1 {
-		liar = replicaParty(barred[0]).String() + ", which lied"
+		liar = "stop " + replicaParty(barred[0]).String() + ", which lied"
 	}
-	return "The log has split, and neither branch stands. If that lasts, stop " + liar +
+	return "The log has split, and neither branch stands. If that lasts for a minute, " + liar +
 		", and restart each other replica with --resolve-split and that one's number."
 }
 

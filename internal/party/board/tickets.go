@@ -26,10 +26,11 @@ type ticket struct {
 	outcome election.Outcome
 
 	// The rest is for a ticket that was submitted here.
-	submitted bool
-	expires   time.Time
-	proposals int
-	proposeAt time.Time // when to propose it again; zero until it is first proposed
+	submitted   bool
+	expires     time.Time
+	certificate []byte // for an entry that names blobs; see certifies
+	proposals   int
+	proposeAt   time.Time // when to propose it again; zero until it is first proposed
 }
 
 // wait returns the outcome, or a refusal to retry if ctx ends first.

@@ -17,8 +17,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"golang.org/x/mod/sumdb/tlog"
-
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
@@ -96,12 +94,17 @@ func FuzzSplitBatch(f *testing.F) {
 	})
 }
 
-func FuzzParseDescriptor(f *testing.F) {
-	f.Add(encodeDescriptor(tlog.Tree{N: 9}, &record.Checkpoint{Note: []byte("note")}))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		tree, note, err := parseDescriptor(data)
-		if err == nil && (tree.N < 0 || !bytes.Equal(encodeDescriptor(tree, &record.Checkpoint{Note: note}), data)) {
-			t.Fatal("a descriptor has two encodings")
+func FuzzCertificate(f *testing.F) {
+	poll, raw := electiontest.New(f, electiontest.Config{}), []byte("entry")
+	good := certificateBy(poll, raw, 0, 2, 4)
+	f.Add(good)
+	f.Add(certificateBy(poll, raw, 0, 2, 2))
+	f.Add(certificateBy(poll, raw, 2, 0, 4))
+	f.Add(certificateBy(poll, raw, 0, 2))
+	f.Add(certificateBy(poll, []byte("other"), 0, 2, 4))
+	f.Fuzz(func(t *testing.T, certificate []byte) {
+		if certifies(poll.Election, certificate, raw) != bytes.Equal(certificate, good) {
+			t.Errorf("%x is judged wrongly", certificate)
 		}
 	})
 }

@@ -17,7 +17,6 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"hustings/internal/party/board/logstore"
-	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
@@ -190,51 +189,95 @@ func (s swapping) Write(data []byte) (int, error) {
 	return s.Conn.Write(data)
 }
 
-func TestSplitIsResolvedForTheBranchThatMostWitnessesHold(t *testing.T) {
-	t.Parallel()
-	c := openPoll(t, sevenWitnesses, Options{})
-	v := c.newVoters(3)
-	var swap atomic.Pointer[[2][]byte]
+// swapForTwo restarts the replicas so that each can swap an entry in what it sends to the last two of the others.
+func (c *cluster) swapForTwo() *atomic.Pointer[[2][]byte] {
+	swap := new(atomic.Pointer[[2][]byte])
 	c.stop(c.all()...)
 	for i, m := range c.replicas {
 		m.wrap = func(s Stream) net.Conn {
 			if s.Consensus && s.Dialled && slices.Contains(others(i)[2:], s.Replica) {
-				return swapping{s.Conn, &swap}
+				return swapping{s.Conn, swap}
 			}
 			return s.Conn
 		}
 	}
 	c.start(c.all()...)
+	return swap
+}
+
+func TestAnEvenSplitIsNeverAppliedAndItsLeaderIsBarred(t *testing.T) {
+	t.Parallel()
+	c := openPoll(t, sevenWitnesses, Options{})
+	v := c.newVoters(3)
+	swap := c.swapForTwo()
+	c.audit()
+	c.keepWitnesses(0)
+	liar := c.leader()
+	swap.Store(&[2][]byte{v[0].claim, v[1].claim})
+	c.check(c.at(liar).consensus.Propose(batchOf(v[0].claim)))
+	c.eventually("the others bar the leader", func() bool {
+		return !slices.ContainsFunc(others(liar), func(i int) bool {
+			status, _ := c.at(i).consensus.Status()
+			return !slices.Equal(status.Barred, []int{liar})
+		})
+	})
+	swap.Store(nil)
+	c.audit(c.vote(v[2:], 0)()...)
+}
+
+func TestFourReplicasBeginAnElectionWithoutTheFifth(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, sevenWitnesses, Options{})
+	for i := range c.replicas {
+		c.replace(i, "")
+	}
+	c.start(others(4)...)
+	c.Open()
+	c.publish(0)
+	c.awaitPhase(election.Voting, others(4)...)
+	receipts := c.vote(c.newVoters(2), 0)()
+	c.start(4)
+	c.audit(receipts...)
+}
+
+func TestSplitIsResolvedForTheBranchThatMostWitnessesHold(t *testing.T) {
+	t.Parallel()
+	c := openPoll(t, sevenWitnesses, Options{})
+	v := c.newVoters(3)
+	swap := c.swapForTwo()
 	size := int64(len(c.audit()))
 	liar := c.leader()
 	honest := others(liar)
 
-	// Four witnesses get the first branch, and three the second.
-	c.keepWitnesses(4)
+	// The two pairs cannot hear each other. Four witnesses get the first branch, and three the second.
+	c.keepWitnesses(0)
+	c.mu.Lock()
+	c.bridges = []int{liar}
+	c.mu.Unlock()
+	c.partition(honest[:2])
+	c.eventually("the pairs miss each other", func() bool {
+		return !slices.ContainsFunc(honest, func(i int) bool { return len(c.at(i).unheard()) != 2 })
+	})
 	swap.Store(&[2][]byte{v[0].claim, v[1].claim})
 	c.wantNoAnswer(v[0].claim, liar)
-	c.eventually("both branches are stored, and four witnesses hold the first", func() bool {
-		first := c.at(honest[0]).durable.Load().Tree
-		return !slices.ContainsFunc(honest, func(i int) bool { return c.at(i).durable.Load().N != size+1 }) &&
-			!slices.ContainsFunc(c.client.Peers(election.Mixer)[:4], func(mixer chunk.Peer) bool {
-				head, err := record.AskHead(c.context(), c.Election, mixer)
-				return err != nil || head == nil || head.Tree != first
-			})
+	c.eventually("both branches are stored", func() bool {
+		return !slices.ContainsFunc(honest, func(i int) bool { return c.at(i).durable.Load().N != size+1 })
 	})
-	second := must(record.ParseNote(c.Election, c.Checkpoint(c.at(honest[3]).durable.Load().Tree).Note))
-	second.Signatures[0] = nil
 	c.stop(c.all()...)
 	swap.Store(nil)
+	c.partition()
 	c.keepWitnesses(7)
-	store := must(logstore.OpenReadOnly(filepath.Join(c.replicas[honest[3]].dir, logFile), c.ID))
-	for i := 4; i < 7; i++ {
-		mixer, addition := c.client.Peers(election.Mixer)[i], &record.Addition{SignedTree: second}
+	for i, mixer := range c.client.Peers(election.Mixer) {
+		store := must(logstore.OpenReadOnly(filepath.Join(c.replicas[honest[i/4*2]].dir, logFile), c.ID))
+		branch := must(record.ParseNote(c.Election, c.Checkpoint(store.Committed().Tree).Note))
+		branch.Signatures[0] = nil
+		addition := &record.Addition{SignedTree: branch}
 		if head := must(record.AskHead(c.context(), c.Election, mixer)); head != nil && head.N > 0 {
-			addition.Old, addition.Proof = head.N, must(tlog.ProveTree(second.N, head.N, store))
+			addition.Old, addition.Proof = head.N, must(tlog.ProveTree(branch.N, head.N, store))
 		}
 		must(record.AddCheckpoint(c.context(), c.Election, i, mixer, addition))
+		c.check(store.Close())
 	}
-	c.check(store.Close())
 
 	c.start(honest...)
 	c.eventually("the status says what to do", func() bool { return strings.Contains(c.at(honest[0]).status().Waiting, "--resolve-split") })

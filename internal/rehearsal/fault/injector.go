@@ -41,9 +41,11 @@ type Target struct {
 type Environment struct {
 	// Start gives the start of the first segment, and Close the time of the close entry.
 	Start, Close func(context.Context) (time.Time, error)
-	// Leader gives the replica that led when a fault fell due. Every machine gets the
-	// same answer for one fault, even one that asks after the fault has deposed it.
-	Leader func(ctx context.Context, fault int) (election.Party, error)
+	// Replica gives the leader or follower that a try at a fault hits. Every machine gets the
+	// same answer for one try, even one that asks after the fault has deposed it.
+	Replica func(ctx context.Context, try int, which string) (election.Party, error)
+	// Stray gives a well-signed entry whose blob nobody holds.
+	Stray func() ([]byte, error)
 	// Share tells every machine how one try at a fault ended. The machine that made
 	// the try passes its outcome, and the others pass nil.
 	Share func(ctx context.Context, try int, outcome *bool) (bool, error)
@@ -148,14 +150,19 @@ func (d *Injector) runTimed(ctx context.Context, i int, f workload.Fault) error 
 	if f.Do.Dishonest() {
 		return d.misbehave(ctx, i)
 	}
-	node, err := election.ParseParty(f.Node)
-	if f.Node == workload.Leader {
-		node, err = d.env.Leader(ctx, i)
-	}
+	node, err := d.victim(ctx, f, i)
 	if _, here := d.targets[node]; err != nil || !here && f.Do != workload.Flood {
 		return err
 	}
 	return d.fire(ctx, i, node)
+}
+
+// victim returns the node that a try at a fault hits.
+func (d *Injector) victim(ctx context.Context, f workload.Fault, try int) (election.Party, error) {
+	if f.Named() {
+		return election.ParseParty(f.Node)
+	}
+	return d.env.Replica(ctx, try, f.Node)
 }
 
 // fire does fault i to node, and undoes it when its time is up.

@@ -2,6 +2,7 @@ package fault
 
 import (
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"time"
 
@@ -34,23 +35,33 @@ func (d *Injector) AnswerReplica(node election.Party) func(line string) string {
 		if json.Unmarshal([]byte(line), &p) == nil && p.Done != r.done.Load() {
 			r.done.Set(p.Done)
 		}
-		order, _ := json.Marshal(r.order.Load()) // It has only numbers and flags.
+		order, _ := json.Marshal(r.order.Load()) // It has only numbers, flags and text.
 		return string(order)
 	}
 }
 
-// misbehave fires a lie or a censorship, which only a replica that still leads can carry out.
+// misbehave fires a lie, a censorship or forgeries. Only a replica that still leads can carry out the first two.
 func (d *Injector) misbehave(ctx context.Context, i int) error {
+	f := d.w.Faults[i]
+	order := liar.Order{Lie: f.Do == workload.Lie, Censor: f.Do == workload.Censor, Forge: f.Do == workload.Forge, Seed: uint64(d.w.Seed)}
+	if order.Forge {
+		stray, err := d.env.Stray()
+		if err != nil {
+			return err
+		}
+		order.Stray = hex.EncodeToString(stray)
+	}
 	for try := range maxOrders {
 		round := i + try*len(d.w.Faults)
-		node, err := d.env.Leader(ctx, round)
+		order.Number = round + 1
+		node, err := d.victim(ctx, f, round)
 		if err != nil {
 			return err
 		}
 		var outcome *bool
 		if r := d.dishonest[node]; r != nil {
 			now := time.Now()
-			if outcome = new(r.carryOut(ctx, d.w.Faults[i], round+1)); *outcome {
+			if outcome = new(r.carryOut(ctx, f, order)); *outcome {
 				if err := d.note(ctx, i, node, now); err != nil {
 					return err
 				}
@@ -64,8 +75,7 @@ func (d *Injector) misbehave(ctx context.Context, i int) error {
 }
 
 // carryOut reports whether an order took effect. It then lasts for the fault's length.
-func (r *dishonest) carryOut(ctx context.Context, f workload.Fault, number int) bool {
-	order := liar.Order{Number: number, Lie: f.Do == workload.Lie, Censor: f.Do == workload.Censor}
+func (r *dishonest) carryOut(ctx context.Context, f workload.Fault, order liar.Order) bool {
 	end := func() {
 		r.order.Update(func(current liar.Order) liar.Order {
 			if current == order {
@@ -77,7 +87,7 @@ func (r *dishonest) carryOut(ctx context.Context, f workload.Fault, number int) 
 	r.order.Set(order)
 	ctx, cancel := context.WithTimeout(ctx, orderPatience)
 	defer cancel()
-	_, done := r.done.Until(ctx, func(done int) bool { return done == number })
+	_, done := r.done.Until(ctx, func(done int) bool { return done == order.Number })
 	if done {
 		time.AfterFunc(f.Length(), end)
 	} else {

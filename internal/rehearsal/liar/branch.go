@@ -2,47 +2,33 @@ package liar
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
-	"hustings/internal/party/board/notary"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
-	"hustings/internal/util/hedge"
 )
 
-const (
-	maxTail     = 1 << 10 // the most entries that a replica gives another at once
-	callTimeout = 5 * time.Second
-)
+const callTimeout = 5 * time.Second
 
-// A branch is the second log of a lie, up to the first batch in which the misled replicas
-// differ from the rest.
+// A branch is the second log of a lie, as the liar offers it: its own log, and then the
+// first batch in which the misled replicas differ from the rest.
 type branch struct {
 	node   *node.Node
-	misled []int
 	told   func()
-
-	mu     sync.Mutex
-	first  map[tlog.Tree]tlog.Tree          // what the other followers made of each log
-	second map[tlog.Tree]*record.SignedTree // and what the misled did, with their signatures
-	parted bool
-
-	offer atomic.Pointer[offer]
+	parted sync.Once
+	offer  atomic.Pointer[offer]
 }
 
 // An offer is a checkpoint of the second log, and proofs for the entries of its last step.
@@ -51,69 +37,33 @@ type offer struct {
 	answers map[string]record.Answer
 }
 
-func newBranch(n *node.Node, misled []int, told func()) *branch {
-	return &branch{node: n, misled: misled, told: told, first: map[tlog.Tree]tlog.Tree{}, second: map[tlog.Tree]*record.SignedTree{}}
-}
-
-// hear notes a follower's signatures, and signs the second log once all the misled have.
-func (b *branch) hear(follower int, signatures []notary.Signature) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	e := b.node.Election
-	for _, s := range signatures {
-		if b.parted || s.Term == 0 {
-			continue
-		}
-		if !slices.Contains(b.misled, follower) {
-			b.first[s.Before] = s.Tree
-		} else {
-			b.second[s.Before] = cmp.Or(b.second[s.Before], &record.SignedTree{
-				Head: s.Head, Signatures: make([][]byte, len(e.Replicas)), Cosignatures: make([][]byte, len(e.Mixers)),
-			})
-			b.second[s.Before].Signatures[follower] = s.Bytes
-		}
-		first, known := b.first[s.Before]
-		if c := b.second[s.Before]; known && c != nil && c.Tree != first && record.Count(c.Signatures) == len(b.misled) {
-			c.Signatures[b.node.Self.Index] = ed25519.Sign(b.node.Key.Signing(), c.Body(e))
-			b.parted = true
-			go b.prepare(s.Before, first, c)
-		}
-	}
-}
-
-// prepare collects the signatures and proofs of an offer. If a step fails, the offer goes without them.
-func (b *branch) prepare(before, first tlog.Tree, c *record.SignedTree) {
+// prepare signs the second log, which no honest replica does, and makes its offer.
+func (b *branch) prepare(tail [][]byte) {
 	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 	defer cancel()
-	e := b.node.Election
-	b.offer.Store(&offer{note: c.Note(e)})
 	b.told()
-	holder := b.node.Peer(replica(b.misled[0]))
-	bundle, err := record.Call(ctx, holder.Client, fmt.Sprintf("%s/log?from=%d&to=%d", holder.URL, before.N, c.N), nil, maxTail*(2+election.MaxEntrySize), callTimeout)
-	tail, _ := record.SplitBundle(bundle, maxTail)
-	log := &overlay{base: tlog.TileHashReader(before, ownTiles{ctx, b.node}), size: tlog.StoredHashCount(before.N)}
-	var answers map[string]record.Answer
-	if err == nil {
-		answers, err = log.extend(before.N, tail)
+	e, own := b.node.Election, b.node.Peer(b.node.Self)
+	note, err := record.Call(ctx, own.Client, own.URL+"/checkpoint", nil, record.MaxCheckpointSize, callTimeout)
+	before, errNote := record.OpenCheckpoint(e, note)
+	log := &overlay{base: tlog.TileHashReader(before.Tree, ownTiles{ctx, b.node}), size: tlog.StoredHashCount(before.N)}
+	answers, errTail := log.extend(before.N, tail)
+	c := &record.SignedTree{Signatures: make([][]byte, len(e.Replicas)), Cosignatures: make([][]byte, len(e.Mixers))}
+	c.N = before.N + int64(len(tail))
+	if err = errors.Join(err, errNote, errTail); err == nil {
+		c.Hash, err = tlog.TreeHash(c.N, log)
 	}
+	if err != nil {
+		b.node.Log.Warn("the rehearsal could not sign a second log", "error", err)
+		return
+	}
+	c.Signatures[b.node.Self.Index] = ed25519.Sign(b.node.Key.Signing(), c.Body(e))
+	cosigned := b.tryWitnesses(ctx, c)
 	b.offer.Store(&offer{c.Note(e), answers})
-	cosigned := b.tryWitnesses(ctx, first, c)
-	b.offer.Store(&offer{c.Note(e), answers})
-	b.node.Log.Warn("the rehearsal has signed a second log", "parted_at", before.N, "receipts", len(answers), "cosignatures", cosigned, "error", err)
+	b.node.Log.Warn("the rehearsal has signed a second log", "parted_at", before.N, "receipts", len(answers), "cosignatures", cosigned)
 }
 
-// tryWitnesses waits until the first log stands, and then asks every witness to cosign the second too.
-func (b *branch) tryWitnesses(ctx context.Context, first tlog.Tree, c *record.SignedTree) int {
-	own := b.node.Peer(b.node.Self)
-	if _, err := hedge.Retry(ctx, func() (*record.Status, error) {
-		status, err := record.AskStatus(ctx, own, statusTimeout)
-		if err == nil && status.Signed < first.N {
-			err = errors.New("the first log does not stand yet")
-		}
-		return status, err
-	}); err != nil {
-		return 0
-	}
+// tryWitnesses asks every witness to cosign the second log.
+func (b *branch) tryWitnesses(ctx context.Context, c *record.SignedTree) int {
 	for i, witness := range b.node.Peers(election.Mixer) {
 		addition := &record.Addition{SignedTree: c}
 		_, err := record.AddCheckpoint(ctx, b.node.Election, i, witness, addition)

@@ -1,4 +1,4 @@
-// Package liar runs a real replica whose supervisor can make it lie or censor.
+// Package liar runs a real replica whose supervisor can make it lie, censor or forge.
 // The replica knows nothing of that: this package holds its key too, and changes
 // what passes between it and everyone else.
 package liar
@@ -6,15 +6,16 @@ package liar
 import (
 	"bufio"
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"io"
-	"slices"
+	"math/rand/v2"
 	"sync"
 	"time"
 
 	"hustings/internal/party/board"
-	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/rehearsal/forger"
 	"hustings/internal/server/node"
 	"hustings/internal/util/wait"
 )
@@ -31,6 +32,11 @@ type Order struct {
 	// Lie gives two followers other entries than the rest, signs both logs, and
 	// offers the second to half of all who ask. Censor sends followers no entries.
 	Lie, Censor bool
+	// Forge adds false messages that Seed decides. Their batches hold Stray, a well-signed
+	// entry in hexadecimal, whose blob nobody has.
+	Forge bool
+	Seed  uint64
+	Stray string
 }
 
 // A Prompt is one line of JSON to the supervisor, which answers with the current Order.
@@ -41,14 +47,15 @@ type Prompt struct {
 
 // A Replica takes orders for one process, across the restarts of its replica.
 type Replica struct {
-	mu    sync.Mutex
-	node  *node.Node
-	order Order
-	done  int
-	// sent is the highest index of any entry sent so far, and from is the index at which the lie begins.
-	sent, from uint64
-	misled     []int
-	branch     *branch
+	mu     sync.Mutex
+	node   *node.Node
+	order  Order
+	done   int
+	sent   uint64 // the highest index of any entry sent so far
+	twin   *forger.Twin
+	forger *forger.Forger
+	misled []int
+	branch *branch
 }
 
 // Obey asks the supervisor for orders until ctx ends or the supervisor is gone.
@@ -76,7 +83,7 @@ func (p *Replica) Obey(ctx context.Context, orders io.Reader, prompts io.Writer)
 }
 
 // chooseMisled returns the followers who get the second log, or nil if too few are up.
-// The first log goes to just enough of them for witnesses to make it stand.
+// The first log goes to just enough of them for Raft to commit it.
 func chooseMisled(ctx context.Context, n *node.Node) []int {
 	status, err := record.AskStatus(ctx, n.Peer(n.Self), statusTimeout)
 	if err != nil {
@@ -97,9 +104,17 @@ func chooseMisled(ctx context.Context, n *node.Node) []int {
 func (p *Replica) take(order Order, misled []int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.order, p.misled, p.from, p.branch = order, misled, p.sent+1, nil
+	p.order, p.misled, p.branch = order, misled, nil
 	if order.Lie {
-		p.branch = newBranch(p.node, misled, func() { p.report(order) })
+		p.branch = &branch{node: p.node, told: func() { p.report(order) }}
+		p.twin = &forger.Twin{From: p.sent + 1, Change: p.branch.otherBatch}
+	}
+	if order.Forge {
+		stray, err := hex.DecodeString(order.Stray)
+		p.order.Forge, p.forger = err == nil, &forger.Forger{
+			Rand: rand.New(rand.NewPCG(order.Seed, uint64(order.Number))), Self: p.node.Self.Index, Replicas: len(p.node.Election.Replicas),
+			Batch: func() []byte { return record.AppendBundle([]byte{batchVersion}, stray) },
+		}
 	}
 }
 
@@ -116,10 +131,6 @@ func (p *Replica) secondBranch() *branch {
 	return p.branch
 }
 
-func (p *Replica) misleads(replica int, index uint64) bool {
-	return p.order.Lie && index >= p.from && slices.Contains(p.misled, replica)
-}
-
 // Run serves as a replica until ctx ends.
 func (p *Replica) Run(ctx context.Context, n *node.Node) error {
 	p.mu.Lock()
@@ -130,5 +141,3 @@ func (p *Replica) Run(ctx context.Context, n *node.Node) error {
 	}
 	return board.Run(ctx, n, board.Options{WrapStream: p.wrap})
 }
-
-func replica(index int) election.Party { return election.Party{Role: election.Board, Index: index} }

@@ -2,8 +2,8 @@ package liar
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"io"
 	"math"
@@ -13,21 +13,13 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"hustings/internal/party/board"
-	"hustings/internal/party/board/notary"
+	"hustings/internal/party/board/consensus/wire"
 	"hustings/internal/protocol/record"
+	"hustings/internal/rehearsal/forger"
 )
 
-// These describe the format of the replicas' streams. If that format changes, a lie
-// no longer takes effect, and the rehearsal reports that the fault never fired.
-const (
-	tagRaft      = 1
-	raftIndexAt  = 2 + 3*8               // after the tag, the kind and three numbers
-	raftHeadSize = raftIndexAt + 2*8 + 2 // and then come the entries, each as term, length and data
-	batchHead    = 2                     // an entry's kind, and the version of its batch
-
-	gossipFrameSize = 1 + 8 + 64
-	gossipNews      = 3
-)
+// batchVersion is the first byte of the board's batches.
+const batchVersion = 1
 
 // A tapped stream sends one of its directions through a pipe as well, or instead.
 type tapped struct {
@@ -41,29 +33,41 @@ func (t tapped) Read(b []byte) (int, error)  { return t.in.Read(b) }
 func (t tapped) Write(b []byte) (int, error) { return t.out.Write(b) }
 func (t tapped) Close() error                { return errors.Join(t.pipe.Close(), t.Conn.Close()) }
 
-// wrap rewrites the consensus messages that leave, and overhears the signatures that come.
+// wrap rewrites the consensus messages that leave, and overhears those that come.
 func (p *Replica) wrap(s board.Stream) net.Conn {
-	if !s.Dialled {
+	if !s.Consensus {
 		return s.Conn
 	}
 	from, to := io.Pipe()
-	if s.Consensus {
-		go func() { from.CloseWithError(p.relay(s, bufio.NewReader(from))) }()
+	if s.Dialled {
+		go func() {
+			from.CloseWithError(relay(s.Conn, from, func(message []byte) [][]byte { return p.tamper(s.Replica, message) }))
+		}()
 		return tapped{s.Conn, s.Conn, to, to}
 	}
-	go func() { from.CloseWithError(p.overhear(s.Replica, from)) }()
+	go func() {
+		from.CloseWithError(relay(io.Discard, from, func(message []byte) [][]byte {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			if p.order.Forge {
+				p.forger.Overhear(s.Replica, message)
+			}
+			return nil
+		}))
+	}()
 	return tapped{s.Conn, io.TeeReader(s.Conn, to), s.Conn, to}
 }
 
-// relay copies a greeting, a lane's byte, and then messages behind their lengths.
-func (p *Replica) relay(s board.Stream, in *bufio.Reader) error {
+// relay copies a greeting and a lane's byte, and then replaces each message that follows behind its length.
+func relay(out io.Writer, stream io.Reader, replace func([]byte) [][]byte) error {
+	in := bufio.NewReader(stream)
 	data, err := in.ReadBytes('\n')
 	if err != nil {
 		return err
 	}
 	lane, err := in.ReadByte()
 	for data = append(data, lane); err == nil; {
-		if _, err := s.Write(data); err != nil {
+		if _, err := out.Write(data); err != nil {
 			return err
 		}
 		var length uint32
@@ -72,67 +76,68 @@ func (p *Replica) relay(s board.Stream, in *bufio.Reader) error {
 		}
 		message := make([]byte, length)
 		if _, err = io.ReadFull(in, message); err == nil {
-			message = p.tamper(s.Replica, message)
-			data = append(binary.BigEndian.AppendUint32(data[:0], uint32(len(message))), message...)
+			data = data[:0]
+			for _, message := range replace(message) {
+				data = append(binary.BigEndian.AppendUint32(data, uint32(len(message))), message...)
+			}
 		}
 	}
 	return err
 }
 
 // tamper returns what a replica gets in place of a message. An empty one only keeps the stream alive.
-func (p *Replica) tamper(to int, message []byte) []byte {
-	if len(message) < raftHeadSize || message[0] != tagRaft {
-		return message
-	}
+func (p *Replica) tamper(to int, data []byte) [][]byte {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.order.Censor && pb.MessageType(message[1]) == pb.MsgHeartbeat {
+	message, _ := wire.Parse(data) // Only an empty one does not parse.
+	if p.order.Forge {
+		p.forger.Overhear(p.forger.Self, data)
+	}
+	switch m := message.(type) {
+	case *wire.Report:
+		if p.order.Forge {
+			return append([][]byte{data}, p.forge(to)...)
+		}
+	case *wire.Raft:
+		if m.Kind == pb.MsgHeartbeat && p.order.Censor {
+			p.done = p.order.Number
+		}
+		if m.Kind != pb.MsgApp {
+			break
+		}
+		if p.sent = max(p.sent, m.At.Index+uint64(len(m.Entries))); p.order.Censor {
+			return [][]byte{nil}
+		}
+		if p.order.Lie && slices.Contains(p.misled, to) {
+			p.twin.Rewrite(m)
+			data = wire.Encode(m)
+		}
+	}
+	return [][]byte{data}
+}
+
+// forge returns a forgery of each kind, in an order that the seed decides.
+func (p *Replica) forge(to int) (forged [][]byte) {
+	for _, kind := range p.forger.Rand.Perm(forger.Kinds) {
+		forged = append(forged, p.forger.Forge(kind, to)...)
+	}
+	if forged != nil {
 		p.done = p.order.Number
 	}
-	if pb.MessageType(message[1]) != pb.MsgApp {
-		return message
-	}
-	if p.order.Censor {
-		return nil
-	}
-	out, index := slices.Clone(message[:raftHeadSize]), binary.BigEndian.Uint64(message[raftIndexAt:])
-	for rest := message[raftHeadSize:]; len(rest) > 0; {
-		term, data := rest[:8], rest[16:][:binary.BigEndian.Uint64(rest[8:])]
-		rest, index = rest[16+len(data):], index+1
-		if p.sent = max(p.sent, index); p.misleads(to, index) {
-			data = otherBatch(data, index)
-		}
-		out = append(binary.BigEndian.AppendUint64(append(out, term...), uint64(len(data))), data...)
-	}
-	return out
+	return forged
 }
 
 // otherBatch reverses a batch's entries, and at every second index leaves one out.
-func otherBatch(data []byte, index uint64) []byte {
-	if len(data) <= batchHead || data[0] != 1 {
-		return data
+func (b *branch) otherBatch(batch []byte, index uint64) []byte {
+	if len(batch) == 0 || batch[0] != batchVersion {
+		return batch
 	}
-	entries, _ := record.SplitBundle(data[batchHead:], math.MaxInt)
+	entries, _ := record.SplitBundle(batch[1:], math.MaxInt)
 	slices.Reverse(entries)
-	return record.AppendBundle(slices.Clone(data[:batchHead]), entries[min(len(entries), int(index%2)):]...)
-}
-
-// overhear reads a replica's stream of signatures.
-func (p *Replica) overhear(replica int, in io.Reader) error {
-	for frame := make([]byte, gossipFrameSize); ; {
-		if _, err := io.ReadFull(in, frame); err != nil {
-			return err
-		}
-		if frame[0] != gossipNews {
-			continue
-		}
-		text := make([]byte, binary.BigEndian.Uint64(frame[1:]))
-		if _, err := io.ReadFull(in, text); err != nil {
-			return err
-		}
-		var news notary.News
-		if b := p.secondBranch(); b != nil && json.Unmarshal(text, &news) == nil {
-			b.hear(replica, news.Signatures)
-		}
+	entries = entries[min(len(entries), int(index%2)):]
+	other := record.AppendBundle([]byte{batchVersion}, entries...)
+	if !bytes.Equal(other, batch) {
+		b.parted.Do(func() { go b.prepare(entries) })
 	}
+	return other
 }

@@ -28,13 +28,14 @@ const (
 	Flood    Action = "flood"    // tied up by stalled requests and slow readers
 	Lie      Action = "lie"      // the leader gives followers different entries, and signs both logs
 	Censor   Action = "censor"   // the leader keeps its heartbeats, and orders nothing
+	Forge    Action = "forge"    // a replica also sends its peers false messages
 	Withhold Action = "withhold" // a mixer announces and logs its work, but serves no chunk
 	Slow     Action = "slow"     // runs for only a share of the time
 	Narrow   Action = "narrow"   // has a narrow link to the other servers
 )
 
-// Dishonest reports whether the action needs a leader that misbehaves.
-func (a Action) Dishonest() bool { return a == Lie || a == Censor }
+// Dishonest reports whether the action needs a replica that misbehaves.
+func (a Action) Dishonest() bool { return a == Lie || a == Censor || a == Forge }
 
 // ForMixers reports whether the action needs a mixer that misbehaves.
 func (a Action) ForMixers() bool { return a == Cheat || a == Withhold }
@@ -42,10 +43,16 @@ func (a Action) ForMixers() bool { return a == Cheat || a == Withhold }
 // maxDestroyed is the most nodes of one role that a workload may destroy.
 const maxDestroyed = 2
 
-var actions = []Action{Kill, Pause, Isolate, Wipe, Rollback, Cheat, Destroy, Flood, Withhold, Slow, Narrow, Lie, Censor}
+var actions = []Action{Kill, Pause, Isolate, Wipe, Rollback, Cheat, Destroy, Flood, Withhold, Slow, Narrow, Lie, Censor, Forge}
 
-// Leader names whichever replica leads when the fault fires.
-const Leader = "board:leader"
+// These name whichever replica leads when the fault fires, and a running one that does not.
+const (
+	Leader   = "board:leader"
+	Follower = "board:follower"
+)
+
+// Named reports whether the fault's node is known beforehand.
+func (f Fault) Named() bool { return f.Node != Leader && f.Node != Follower }
 
 // Fault is one thing that breaks. Its methods assume a valid workload.
 type Fault struct {
@@ -153,7 +160,7 @@ func (f Fault) Age() time.Duration {
 
 // MayHit reports whether node is the fault's target, or may turn out to be.
 func (f Fault) MayHit(node election.Party) bool {
-	return f.Node == node.String() || f.Node == Leader && node.Role == election.Board
+	return f.Node == node.String() || !f.Named() && node.Role == election.Board
 }
 
 func (f Fault) validate() error {
@@ -166,13 +173,15 @@ func (f Fault) validate() error {
 	}
 	node, err := election.ParseParty(f.Node)
 	switch {
-	case f.Node != Leader && (err != nil || Standard[node.Role] == 0):
-		return fmt.Errorf("node: %.40q is not board:leader, board:N, issuer:N, intake:N or mixer:N", f.Node)
+	case f.Named() && (err != nil || Standard[node.Role] == 0):
+		return fmt.Errorf("node: %.40q is not board:leader, board:follower, board:N, issuer:N, intake:N or mixer:N", f.Node)
 	case f.Do.ForMixers() && node.Role != election.Mixer:
 		return fmt.Errorf("do: only a mixer can %s, and %s is none", f.Do, f.Node)
 	case (f.Do == Destroy || f.Do == Flood) && node.Role == election.Mixer:
 		return fmt.Errorf("do: %s is for replicas, issuers and intake nodes, and %s is none", f.Do, f.Node)
-	case f.Do.Dishonest() && f.Node != Leader:
+	case f.Do == Forge && f.role() != election.Board:
+		return fmt.Errorf("do: only a replica can forge, and %s is none", f.Node)
+	case (f.Do == Lie || f.Do == Censor) && f.Node != Leader:
 		return fmt.Errorf("node: only %s can %s", Leader, f.Do)
 	case anchor.IsStage() && node.Role != election.Mixer:
 		return fmt.Errorf("at: only a mixer reaches %s, and %s is none", f.At, f.Node)
@@ -220,9 +229,8 @@ func (f Fault) role() election.Role {
 func (w *Workload) Fits(c Counts) error {
 	destroyed, seen := Counts{}, map[string]bool{}
 	for i, f := range w.Faults {
-		if !slices.ContainsFunc(c.Nodes(), f.MayHit) {
-			node, _ := election.ParseParty(f.Node)
-			return fmt.Errorf("faults[%d].node: there is no %s: they run from 1 to %d", i, f.Node, c[node.Role])
+		if !slices.ContainsFunc(c.Nodes(), f.MayHit) || f.Node == Follower && c[election.Board] < 2 {
+			return fmt.Errorf("faults[%d].node: there is no %s: they run from 1 to %d", i, f.Node, c[f.role()])
 		}
 		if f.Do != Destroy || seen[f.Node] {
 			continue
@@ -232,7 +240,7 @@ func (w *Workload) Fits(c Counts) error {
 		if role == election.Intake {
 			needed = 1
 		}
-		seen[f.Node] = f.Node != Leader // Each leader is another replica.
+		seen[f.Node] = f.Named() // Each leader or follower is another replica.
 		if destroyed[role]++; destroyed[role] > min(maxDestroyed, c[role]-needed) {
 			return fmt.Errorf("faults[%d].do: at most %d of the %d %s nodes can be destroyed", i, destroyed[role]-1, c[role], role)
 		}

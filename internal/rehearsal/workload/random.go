@@ -65,7 +65,7 @@ func Random(seed Seed) *Workload {
 	if r.IntN(3) == 0 {
 		w.Faults = append(w.Faults, Fault{At: fmt.Sprintf("voting+%.1fs", 10*r.Float64()), Do: Censor, Node: Leader, ForSeconds: float64(1 + r.IntN(8))})
 	}
-	if r.IntN(3) == 0 {
+	if r.IntN(3) != 0 {
 		addLie(r, w)
 	}
 	if r.IntN(2) == 0 {
@@ -93,17 +93,21 @@ func addSlowness(r *rand.Rand, w *Workload) {
 	}
 }
 
-// addLie begins the poll with a lie, and moves the other faults to after it. A
+// addLie begins the poll with a lie or with forgeries, and moves the other faults to after it. A
 // liar and a replica that has lost its data are two bad replicas, which may fork the log.
 func addLie(r *rand.Rand, w *Workload) {
-	const calm = 4
+	lie := Fault{At: fmt.Sprintf("voting+%.1fs", r.Float64()), Do: Lie, Node: Leader, ForSeconds: float64(r.IntN(3))}
+	if r.IntN(2) == 0 {
+		lie.Do, lie.Node, lie.ForSeconds = Forge, pick(r, Leader, Follower, nodeOf(r, election.Board)), float64(1+r.IntN(8))
+	}
+	calm := lie.ForSeconds + 2
 	w.Arrivals[0].Seconds += calm
 	for i, f := range w.Faults {
 		if f.Anchor() == AfterStart {
 			w.Faults[i].At = fmt.Sprintf("voting+%.1fs", w.Offset(f).Seconds()+calm)
 		}
 	}
-	w.Faults = append(w.Faults, Fault{At: fmt.Sprintf("voting+%.1fs", r.Float64()), Do: Lie, Node: Leader, ForSeconds: float64(r.IntN(3))})
+	w.Faults = append(w.Faults, lie)
 }
 
 // limitLostDisks lets at most two replicas' disks be lost, and only kills the rest. An
@@ -138,7 +142,7 @@ func randomFault(r *rand.Rand, at, node string) Fault {
 // anyNode picks a replica more often than not, since they hold the state.
 func anyNode(r *rand.Rand) string {
 	if r.IntN(4) == 0 {
-		return Leader
+		return pick(r, Leader, Leader, Follower)
 	}
 	return nodeOf(r, pick(r, election.Board, election.Board, election.Board, election.Issuer, election.Intake, election.Mixer))
 }

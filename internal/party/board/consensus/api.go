@@ -15,6 +15,7 @@ import (
 	"net"
 
 	"hustings/internal/party/board/consensus/core"
+	"hustings/internal/party/board/consensus/wire"
 )
 
 // The types that the application shares with the protocol.
@@ -53,7 +54,7 @@ func Epoch(term uint64) uint64 { return core.Epoch(term) }
 var ErrLost = core.ErrLost
 
 // MaxBatch is the size in bytes of the largest proposal.
-const MaxBatch = core.MaxBatch
+const MaxBatch = wire.MaxBatch
 
 // Temporary errors of [Node.Propose]. After either, propose again later.
 var (
@@ -69,14 +70,15 @@ type Application interface {
 	// durable, and calls [Node.Stored] once they are. An error stops the replica.
 	Apply(ctx context.Context, batches []Batch) error
 
-	// Restore brings the state forward to snapshot, which is later than every
-	// batch applied so far, by fetching what it lacks from other replicas.
+	// Restore brings the state forward to snapshot, by fetching what it lacks from
+	// other replicas. It must fail unless the snapshot's tree extends its own. The
+	// position may be any, since the state may have come from batches that were dropped.
 	// Replica from holds all of it, and must serve it whether or not it has
 	// joined. The state and the snapshot's position are durable on return.
 	//
 	// Restore may take minutes, but must fail once it makes no progress. After
 	// a failure the state must be as it was before the call, since either
-	// method may be called next, with any snapshot later than that state.
+	// method may be called next, with any snapshot.
 	Restore(ctx context.Context, snapshot Snapshot, from int) error
 }
 

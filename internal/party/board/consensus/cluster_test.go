@@ -6,21 +6,24 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"slices"
-	"strconv"
 	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
 )
 
 const patience = time.Minute
 
 // A cluster is real nodes on loopback sockets and real disks.
 type cluster struct {
-	t       testing.TB
-	retain  uint64
-	members []*member
+	t         testing.TB
+	retain    uint64
+	witnessed bool
+	members   []*member
 }
 
 // A member is a node's machine and application. The application keeps a hash
@@ -46,8 +49,23 @@ type record struct {
 	hash [sha256.Size]byte
 }
 
+// bothWays runs a test on the protocol of a board with witnesses, and on that of one without.
+func bothWays(t *testing.T, size int, retain uint64, test func(t *testing.T, c *cluster)) {
+	t.Parallel()
+	for name, witnessed := range map[string]bool{"with witnesses": true, "without": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, startCluster(t, size, retain, witnessed))
+		})
+	}
+}
+
 func newCluster(t testing.TB, size int, retain uint64) *cluster {
-	c := &cluster{t: t, retain: retain}
+	return startCluster(t, size, retain, true)
+}
+
+func startCluster(t testing.TB, size int, retain uint64, witnessed bool) *cluster {
+	c := &cluster{t: t, retain: retain, witnessed: witnessed}
 	for id := range size {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
@@ -143,7 +161,7 @@ func (m *member) snapshot() Snapshot {
 	if len(records) == 0 {
 		return Snapshot{}
 	}
-	return Snapshot{Position: records[len(records)-1].Position, Descriptor: []byte(strconv.Itoa(len(records)))}
+	return Snapshot{Position: records[len(records)-1].Position, Tree: treeOf(records)}
 }
 
 func (m *member) Apply(_ context.Context, batches []Batch) error {
@@ -162,7 +180,7 @@ func (m *member) Apply(_ context.Context, batches []Batch) error {
 }
 
 func (m *member) Restore(_ context.Context, snapshot Snapshot, from int) error {
-	count, _ := strconv.Atoi(string(snapshot.Descriptor))
+	count := int(snapshot.Tree.N)
 	records := m.c.members[from].records()
 	if len(records) < count {
 		return errors.New("the peer lacks the snapshot")
@@ -171,9 +189,33 @@ func (m *member) Restore(_ context.Context, snapshot Snapshot, from int) error {
 	return nil
 }
 
+// treeOf stands for the signed log. Each batch is one entry of it.
+func treeOf(records []record) tlog.Tree {
+	if len(records) == 0 {
+		return tlog.Tree{}
+	}
+	return tlog.Tree{N: int64(len(records)), Hash: records[len(records)-1].hash}
+}
+
+// A member is its own SignedLog. No witness answers, so every restart needs all replicas.
+func (m *member) Tree() (tlog.Tree, bool)     { return treeOf(m.records()), false }
+func (m *member) Prefix(size int64) tlog.Tree { return treeOf(m.records()[:size]) }
+func (m *member) Certified() int64            { return 0 }
+func (m *member) Settled() uint64             { return math.MaxUint64 }
+func (m *member) Heads(uint64) (int, bool)    { return 0, false }
+
+func (m *member) TreeAt(index uint64) (tlog.Tree, bool) {
+	return treeOf(slices.DeleteFunc(slices.Clone(m.records()), func(r record) bool { return r.Index > index })), true
+}
+
 func (m *member) start() {
+	var witnessed *Witnessed
+	if size := len(m.c.members); m.c.witnessed {
+		witnessed = &Witnessed{Log: m, HeadsNeeded: 5, MayOmit: size > 2, Alone: min(size, size/2+2)}
+	}
 	node, err := Open(Config{
 		Self: m.id, Replicas: len(m.c.members), Dir: m.dir, Dial: m.dial, App: m, Stored: m.snapshot(), Retain: m.c.retain,
+		Witnessed: witnessed,
 	})
 	if err != nil {
 		m.c.t.Fatal(err)

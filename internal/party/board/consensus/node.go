@@ -17,6 +17,7 @@ import (
 	"hustings/internal/party/board/consensus/core"
 	"hustings/internal/party/board/consensus/transport"
 	"hustings/internal/party/board/consensus/wal"
+	"hustings/internal/party/board/consensus/wire"
 	"hustings/internal/util/wait"
 )
 
@@ -70,7 +71,7 @@ func Open(cfg Config) (*Node, error) {
 	}
 	n := &Node{
 		app: cfg.App, self: cfg.Self, wal: log, logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
-		written: wait.NewSignal(), tasks: make(chan *core.Task, 1), status: Status{Leader: Nobody},
+		written: wait.NewSignal(), tasks: make(chan *core.Task, 1), status: Status{LeftOut: Nobody, Leader: Nobody},
 	}
 	for _, cut := range contents.Cuts {
 		n.logger.Warn("dropped torn or damaged bytes from the write-ahead log",
@@ -86,7 +87,7 @@ func Open(cfg Config) (*Node, error) {
 		}
 	}
 	n.transport = transport.New(transport.Config{
-		Peers: peers, MaxMessage: core.MaxMessage, Dial: cfg.Dial,
+		Peers: peers, MaxMessage: wire.MaxMessage, Dial: cfg.Dial,
 		Receive: func(peer int, message []byte) (err error) {
 			n.do(func() { err = n.core.Receive(peer, message) })
 			return err
@@ -114,7 +115,7 @@ func (n *Node) Run(ctx context.Context) error {
 	case <-n.life.Done():
 	}
 	n.mu.Lock()
-	n.publish(Status{Leader: Nobody, Term: n.status.Term, Barred: n.status.Barred})
+	n.publish(Status{LeftOut: Nobody, Leader: Nobody, Term: n.status.Term, Barred: n.status.Barred})
 	n.mu.Unlock()
 	wg.Wait()
 	err := context.Cause(n.life)
@@ -138,11 +139,6 @@ func (n *Node) Propose(batch []byte) error {
 // seconds under load: a replica with 256 MiB unstored takes no more entries.
 func (n *Node) Stored(snapshot Snapshot) {
 	n.do(func() { n.core.Stored(snapshot) })
-}
-
-// Accuse notes that a term's leader gave replicas different entries.
-func (n *Node) Accuse(term uint64) {
-	n.do(func() { n.core.Accuse(term) })
 }
 
 // Accept serves a stream that the replica peer dialled, until it ends, and
@@ -200,7 +196,7 @@ func (n *Node) do(event func()) {
 func (n *Node) publish(s Status) {
 	old := n.status
 	if s.Phase == old.Phase && s.Leader == old.Leader && s.Term == old.Term &&
-		s.Restoring == old.Restoring && s.Diverged == old.Diverged &&
+		s.Restoring == old.Restoring && s.LeftOut == old.LeftOut &&
 		slices.Equal(s.WaitingFor, old.WaitingFor) && slices.Equal(s.Barred, old.Barred) {
 		return
 	}
@@ -221,7 +217,7 @@ func (n *Node) tick() {
 			var s Status
 			s, changed = n.Status()
 			n.logger.Info("replication status", "phase", s.Phase.String(), "leader", s.Leader+1, "term", s.Term,
-				"restoring", s.Restoring, "waiting_for", fromOne(s.WaitingFor), "diverged", s.Diverged, "barred", fromOne(s.Barred))
+				"restoring", s.Restoring, "waiting_for", fromOne(s.WaitingFor), "left_out_in_turn", s.LeftOut+1, "barred", fromOne(s.Barred))
 		case <-n.life.Done():
 			return
 		}

@@ -51,6 +51,8 @@ type cosigning struct {
 	failures   int                // rounds that have failed since another replica last made a tree stand
 	refreshAt  int
 
+	longestHead int64 // the size of the longest head that any witness has shown
+
 	survey   uint64 // see core.SignedLog
 	surveyAt int    // the tick of the last call of Heads
 }
@@ -222,7 +224,7 @@ func (n *Notary) takeHead(w *witness, r Request, a Answer) {
 	if a.Err != nil || head != nil && !n.wellSigned(head) {
 		return
 	}
-	w.size, w.known = size(head), true
+	w.size, w.known, n.longestHead = size(head), true, max(n.longestHead, size(head))
 	extended := head == nil || n.extends(head.Tree)
 	w.answered = r.survey == n.survey
 	w.extended = extended && w.answered

@@ -12,10 +12,9 @@ import (
 // News is what one replica's notary tells another's. It may be lost or repeated.
 type News struct {
 	Signatures []Signature `json:",omitempty"`
-	// Tree is the sender's whole log, and Standing the size of its longest standing checkpoint.
-	Tree     tlog.Tree
-	Standing int64
-	Offers   []Offer `json:",omitempty"`
+	// Tree is the sender's whole log.
+	Tree   tlog.Tree
+	Offers []Offer `json:",omitempty"`
 }
 
 // An Offer is a standing checkpoint, or a provisional head with its cosignatures.
@@ -36,10 +35,8 @@ type Cursor struct {
 // A peer is what a notary has heard from another replica.
 type peer struct {
 	signatures []Signature // in rising order
-	heardUntil int         // the tick until which tree and standing count as current
+	heardUntil int         // the tick until which tree counts as current
 	tree       tlog.Tree
-	standing   int64
-	divergedIn uint64 // the last term in which its log and this one diverged
 }
 
 func (n *Notary) hears(p *peer) bool { return n.now < p.heardUntil }
@@ -63,7 +60,7 @@ func (n *Notary) News(replica int, cursor *Cursor, full bool) News {
 	if full {
 		unsent = max(unsent, 1)
 	}
-	news := News{Signatures: slices.Clone(n.own[max(0, len(n.own)-unsent):]), Tree: n.tip(), Standing: size(n.standing)}
+	news := News{Signatures: slices.Clone(n.own[max(0, len(n.own)-unsent):]), Tree: n.tip()}
 	if w := n.witnessed; w != nil && w.N >= size(n.standing) && (w != cursor.witnessed && n.announce || full && w.Provisional) {
 		news.Offers = append(news.Offers, Offer{SignedTree: *w})
 	}
@@ -83,7 +80,7 @@ func (n *Notary) Hear(replica int, news News) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	p := &n.peers[replica]
-	p.heardUntil, p.tree, p.standing = n.now+silentTicks, news.Tree, news.Standing
+	p.heardUntil, p.tree = n.now+silentTicks, news.Tree
 	for _, s := range news.Signatures {
 		if len(s.Bytes) > ed25519.SignatureSize {
 			continue
@@ -91,9 +88,6 @@ func (n *Notary) Hear(replica int, news News) {
 		s.verified = false
 		p.add(s)
 		n.tally(s.Head)
-		if at := n.stepsUpTo(s.Before.N); at < len(n.steps) {
-			n.compare(n.steps[at], p, s)
-		}
 	}
 	for _, offer := range news.Offers[:min(2, len(news.Offers))] {
 		n.consider(offer)
@@ -135,8 +129,8 @@ func (n *Notary) OnOtherBranches() (replicas []int) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for replica := range n.peers {
-		// A longer log cannot be compared with this one, unless compare saw the step at which they diverged.
-		if p := &n.peers[replica]; n.hears(p) && (p.tree.N <= n.tip().N && !n.extends(p.tree) || p.tree.N > n.tip().N && p.divergedIn != 0) {
+		// A longer log cannot be compared with this one. Its holder reports the split.
+		if p := &n.peers[replica]; n.hears(p) && p.tree.N <= n.tip().N && !n.extends(p.tree) {
 			replicas = append(replicas, replica)
 		}
 	}

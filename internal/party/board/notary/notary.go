@@ -24,6 +24,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -95,14 +96,6 @@ func (cfg Config) HeadsNeeded() int {
 type Step struct {
 	tlog.Tree
 	Position core.Position
-	// Direct is copied from the step's [core.Batch], and is false after a restore.
-	Direct bool
-}
-
-// A step is a Step together with the tree of the log before it.
-type step struct {
-	Step
-	before tlog.Tree
 }
 
 // A View is what Advance needs to know of the rest of the replica.
@@ -123,8 +116,6 @@ type Output struct {
 	News bool
 	// Requests are for witnesses. Each needs one call of [Notary.Answer], however it ends.
 	Requests []Request
-	// LiarTerm, if not 0, is a term whose leader gave replicas different entries.
-	LiarTerm uint64
 	// Err, if not nil, means that the replica must stop.
 	Err error
 }
@@ -137,7 +128,7 @@ type Notary struct {
 	out Output
 	now int // ticks
 
-	steps  []step // in rising order, and never empty
+	steps  []Step // in rising order, and never empty
 	fence  int64  // the size that witnesses must have cosigned in this epoch
 	signed record.Head
 	own    []Signature // the latest signatures that this replica has made, oldest first
@@ -168,7 +159,7 @@ type Notary struct {
 // New returns the notary of a replica that has not joined. The caller must call
 // Applied, if only to give the fence, before it calls Advance.
 func New(cfg Config) *Notary {
-	n := &Notary{cfg: cfg, steps: []step{{Step: Step{Tree: cfg.Start}}}, peers: make([]peer, cfg.Quorum.Replicas)}
+	n := &Notary{cfg: cfg, steps: []Step{{Tree: cfg.Start}}, peers: make([]peer, cfg.Quorum.Replicas)}
 	n.signed.N, n.fence = -1, Unfenced
 	n.witnesses = make([]witness, cfg.Quorum.Witnesses)
 	if cfg.Saved != nil {
@@ -185,10 +176,12 @@ func (n *Notary) Applied(fence int64, steps ...Step) {
 	defer n.mu.Unlock()
 	n.fence = fence
 	for _, s := range steps {
-		if s.N > n.tip().N {
-			n.steps = lastOf(append(n.steps, step{s, n.tip()}))
-			n.compareStep(n.steps[len(n.steps)-1])
+		if last := &n.steps[len(n.steps)-1]; s.N > last.N {
+			n.steps = lastOf(append(n.steps, s))
 			n.tally(record.Head{Tree: s.Tree})
+		} else if s.Position.Index < last.Position.Index {
+			*last = s // A restore has put the same log at an earlier position.
+			n.lastStanding = Step{}
 		}
 	}
 	for n.next != nil && n.next.N <= n.tip().N {
@@ -218,7 +211,7 @@ func (n *Notary) Advance(v View) Output {
 	if joined := v.Consensus.Phase == core.Joined; joined != n.joined {
 		n.joined, n.joinedSize, n.mustReach = joined, n.tip().N, size(n.longest)
 	}
-	n.stopIfStranded(v.Consensus)
+	n.stopIfStranded()
 	if n.out.Err == nil {
 		n.sign(v.Durable)
 		n.gather()
@@ -236,18 +229,10 @@ func (n *Notary) Advance(v View) Output {
 }
 
 // stopIfStranded stops a replica that can never reach the board's log from its own.
-func (n *Notary) stopIfStranded(consensus core.Status) {
+func (n *Notary) stopIfStranded() {
 	q := n.cfg.Quorum
 	if n.joined && n.longest != nil && (q.Witnesses == 0 || q.Replicas == 1 || n.lost >= lostTicks) {
 		n.stop(fmt.Errorf("a checkpoint of %d entries was signed, and the log has %d: %w", n.longest.N, n.tip().N, core.ErrLost))
-	}
-	// A replica whose Raft log has diverged must start again. It sets its log aside only
-	// once peers hold all of its entries under a standing checkpoint.
-	if best := n.best(); consensus.Diverged && best != nil && best.N >= n.tip().N {
-		holders := n.peersWith(func(p *peer) bool { return n.hears(p) && p.standing >= max(n.tip().N, size(n.longest)) })
-		if holders >= 2 || holders == 1 && (n.longest != nil || q.Replicas == 2) {
-			n.stop(&SetAside{best})
-		}
 	}
 }
 
@@ -272,7 +257,7 @@ func (n *Notary) learn(c *record.SignedTree) {
 	case n.standing == nil || c.N > n.standing.N:
 		n.standing, n.stalled = c, 0
 		if at := n.stepsUpTo(c.N); at > 0 && n.steps[at-1].Position.Index > 0 {
-			n.lastStanding = n.steps[at-1].Step
+			n.lastStanding = n.steps[at-1]
 		}
 	}
 }
@@ -317,6 +302,32 @@ func (n *Notary) Tree() (tree tlog.Tree, behind bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return n.tip(), n.longest != nil
+}
+
+// TreeAt implements core.SignedLog.
+func (n *Notary) TreeAt(index uint64) (tree tlog.Tree, recent bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, s := range slices.Backward(n.steps) {
+		if s.Position.Index <= index {
+			return s.Tree, true
+		}
+	}
+	return tree, false
+}
+
+// Settled implements core.SignedLog.
+func (n *Notary) Settled() uint64 {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.lastStanding.Position.Index
+}
+
+// Certified implements core.SignedLog.
+func (n *Notary) Certified() int64 {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return max(size(n.best()), n.longestHead)
 }
 
 // Prefix implements core.SignedLog.

@@ -104,7 +104,7 @@ func TestWithoutWitnessesAMajorityOnAnotherLogStopsTheReplica(t *testing.T) {
 func FuzzNews(f *testing.F) {
 	head := record.Head{Tree: tlog.Tree{N: 9}}
 	seed, _ := json.Marshal(News{
-		Signatures: []Signature{{Head: head, Bytes: []byte("x"), Term: 1}}, Tree: tlog.Tree{N: 3},
+		Signatures: []Signature{{Head: head, Bytes: []byte("x")}}, Tree: tlog.Tree{N: 3},
 		Offers: []Offer{{SignedTree: record.SignedTree{Head: head, Signatures: slices.Repeat([][]byte{{1}}, 5), Cosignatures: make([][]byte, 7)}}},
 	})
 	f.Add(seed)
@@ -115,11 +115,11 @@ func FuzzNews(f *testing.F) {
 		}
 		n := newNotary(record.NewQuorum(5, 3, 7), new(int))
 		n.cfg.Keys = onlyOwnKey{}
-		n.Applied(0, Step{Tree: tlog.Tree{N: 9}, Position: core.Position{Index: 1, Term: 1}, Direct: true})
+		n.Applied(0, Step{Tree: tlog.Tree{N: 9}, Position: core.Position{Index: 1}})
 		n.Hear(1, news)
 		n.News(1, new(Cursor), true)
 		n.OnOtherBranches()
-		if out := n.Advance(joined(9)); out.Err != nil || out.Checkpoint != nil || out.LiarTerm != 0 {
+		if out := n.Advance(joined(9)); out.Err != nil || out.Checkpoint != nil {
 			t.Fatalf("one peer's word gave %+v", out)
 		}
 	})

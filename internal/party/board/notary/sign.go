@@ -3,8 +3,6 @@ package notary
 import (
 	"sort"
 
-	"golang.org/x/mod/sumdb/tlog"
-
 	"hustings/internal/protocol/record"
 )
 
@@ -14,9 +12,6 @@ import (
 type Signature struct {
 	record.Head
 	Bytes []byte
-	// Before is the log before the step, and Term the term whose leader gave the replica its batch, or 0.
-	Before tlog.Tree
-	Term   uint64
 
 	verified bool
 }
@@ -40,20 +35,12 @@ func (n *Notary) sign(durable int64) {
 		if head == n.signed {
 			continue
 		}
-		signature := Signature{Head: head, Bytes: n.cfg.Keys.Sign(head), Before: s.before, Term: s.term(), verified: true}
+		signature := Signature{Head: head, Bytes: n.cfg.Keys.Sign(head), verified: true}
 		n.peers[n.cfg.Self].add(signature)
 		n.tally(head)
 		n.own, n.made = lastOf(append(n.own, signature)), n.made+1
 		n.signed, n.out.News = head, true
 	}
-}
-
-// term returns the term whose leader gave this replica a step's batch, or 0 if another replica did.
-func (s step) term() uint64 {
-	if !s.Direct {
-		return 0
-	}
-	return s.Position.Term
 }
 
 // add keeps a signature. A replica that has restarted may go back to a smaller size.
@@ -148,30 +135,6 @@ func (n *Notary) collect(place **record.Head, need int) *record.SignedTree {
 		n.tally(record.Head{Tree: n.steps[at].Tree, Provisional: head.Provisional})
 	}
 	return n.collect(place, need)
-}
-
-// compareStep compares a new step with what peers have signed after the same log.
-func (n *Notary) compareStep(own step) {
-	for replica := range n.peers {
-		p := &n.peers[replica]
-		if at, _ := p.find(own.before.N + 1); at < len(p.signatures) {
-			n.compare(own, p, p.signatures[at])
-		}
-	}
-}
-
-// compare looks for a lying leader. Two replicas that start from the same log and
-// apply the next batch of the same term must arrive at the same log. One peer who
-// says otherwise may itself be the liar, so it takes two.
-func (n *Notary) compare(own step, p *peer, theirs Signature) {
-	term := own.term()
-	if term == 0 || theirs.Term != term || theirs.Before != own.before || theirs.Tree == own.Tree {
-		return
-	}
-	p.divergedIn = term
-	if n.peersWith(func(p *peer) bool { return p.divergedIn == term }) >= 2 {
-		n.out.LiarTerm = term
-	}
 }
 
 // SignedSize returns the last size that a replica said it has signed.

@@ -3,6 +3,9 @@ package core
 import (
 	"bytes"
 	"fmt"
+	"math"
+
+	"hustings/internal/party/board/consensus/wire"
 )
 
 // maxTask bounds the bytes of one task's batches.
@@ -14,77 +17,107 @@ type Task struct {
 	Batches  []Batch
 	Snapshot Snapshot
 	From     int
+
+	hash wire.Hash // of the snapshot's position
 }
 
 // Done confirms the last Task. Only restoring may fail.
 func (c *Core) Done(ok bool) {
 	task, restoring := c.task, c.restoring()
 	c.task = nil
-	if !restoring || !ok {
+	if !restoring {
 		return
 	}
-	c.adopt(task.Snapshot)
-	if c.raft != nil {
-		// The Raft library does not allow its log to be changed from outside, so it is started again.
-		c.write(c.log.last(), nil)
-		c.startRaft()
-	} else if c.goal != nil {
-		c.advance(max(c.goal.reached, task.Snapshot.Index))
+	if c.restoreFailed = !ok && !c.restoreFailed; !ok {
+		return
+	}
+	if task.Snapshot.Index < c.handed {
+		c.knownCommit = 0 // It counted in a log that was dropped.
+	}
+	c.adopt(task.Snapshot, task.hash)
+	switch g := c.goal; {
+	case c.raft != nil:
+		c.restartRaft(c.log.last())
+	case g != nil && c.handed >= g.Index && task.Snapshot.Term < g.Term:
+		c.wait() // The others have gone on without the goal.
+	case g != nil:
+		c.goal.idle = 0
+		c.advance(c.log.at(c.handed))
 	}
 }
 
 // Stored records that the application's state is durable up to snapshot.
 func (c *Core) Stored(snapshot Snapshot) {
 	switch {
-	case len(snapshot.Descriptor) > MaxDescriptor:
-		c.out.Err = fmt.Errorf("a snapshot's descriptor has at most %d bytes, not %d", MaxDescriptor, len(snapshot.Descriptor))
+	case len(snapshot.Descriptor) > wire.MaxDescriptor:
+		c.out.Err = fmt.Errorf("a snapshot's descriptor has at most %d bytes, not %d", wire.MaxDescriptor, len(snapshot.Descriptor))
 	case snapshot.Index <= c.log.snapshot.Index || snapshot.Index > c.handed:
 		// The snapshot is either older than the last one, or a restored state that Done is about to adopt.
-	case !c.log.contains(snapshot.Position):
-		c.out.Err = fmt.Errorf("the application stored position %v, which it was not given", snapshot.Position)
-	default:
+	case c.log.contains(wire.Mark{Position: snapshot.Position}):
 		c.setSnapshot(snapshot)
+	case !c.restoring():
+		c.out.Err = fmt.Errorf("the application stored position %v, which it was not given", snapshot.Position)
 	}
 }
 
 // adopt continues from a state that the application loaded or restored. If the
 // Raft log does not contain that state's position, the Raft log is discarded.
-func (c *Core) adopt(snapshot Snapshot) {
-	if !c.log.contains(snapshot.Position) {
-		c.log.replace(snapshot.Position, nil)
+func (c *Core) adopt(snapshot Snapshot, hash wire.Hash) {
+	if snapshot.Index == 0 {
+		hash = firstHash
+	}
+	if at := (wire.Mark{Position: snapshot.Position, Hash: hash}); c.log.contains(at) {
+		c.log.learn(at)
+	} else {
+		c.log.replace(at, nil)
 	}
 	c.raiseTerm(snapshot.Term)
-	c.handed = snapshot.Index
-	c.commit = max(c.commit, snapshot.Index)
+	c.handed, c.adopted = snapshot.Index, snapshot.Index
+	c.distrustCommit()
 	c.setSnapshot(snapshot)
 }
 
-func (c *Core) setSnapshot(snapshot Snapshot) {
-	c.log.snapshot = Snapshot{snapshot.Position, bytes.Clone(snapshot.Descriptor)}
-	c.knownCommit = max(c.knownCommit, snapshot.Index)
-	c.log.compact(c.cfg.Retain)
+// distrustCommit forgets which of the entries that the application lacks were committed or agreed.
+func (c *Core) distrustCommit() {
+	c.commit, c.agreed = c.handed, c.handed
+	c.forgetHoldings()
 }
 
-// deliver hands the next committed batches to an idle application. It need not
+// setSnapshot also drops old entries. With witnesses it keeps those that do not stand yet, if there
+// is room, since a snapshot that only this replica has reached would find no second opinion.
+func (c *Core) setSnapshot(snapshot Snapshot) {
+	snapshot.Descriptor = bytes.Clone(snapshot.Descriptor)
+	c.log.snapshot = snapshot
+	c.knownCommit = max(c.knownCommit, snapshot.Index)
+	limit := uint64(math.MaxUint64)
+	if w := c.cfg.Witnessed; w != nil && c.log.sizeAt(snapshot.Index)-c.log.baseSize < c.cfg.Retain+defaultBacklog {
+		limit = w.Log.Settled()
+	}
+	c.log.compact(c.cfg.Retain, limit)
+}
+
+// deliver hands the next agreed batches to an idle application. It need not
 // wait for this replica's disk, because a majority has already synced them.
 func (c *Core) deliver() {
+	if c.raft != nil {
+		c.agree()
+	}
 	for c.raft != nil && c.task == nil {
 		// An exchange's goal may be uncommitted, and be overwritten in a later term.
 		term := c.log.at(c.handed).Term
 		if (c.handed >= c.goal.Index || term > c.goal.Term) && !c.newEpoch(term, c.term) {
-			c.joined, c.suspect, c.attempts = true, Nobody, 0
+			c.joined = true
 		}
-		if c.handed == c.commit {
+		if c.handed == c.agreed {
 			return
 		}
 		var batches []Batch
-		for _, e := range c.log.slice(c.handed, c.commit, maxTask) {
+		for _, e := range c.log.slice(c.handed, c.agreed, maxTask) {
 			c.handed++
-			if len(e.Data) > 0 && e.Data[0] == entryBatch {
-				direct := e.GetTerm() == c.term && c.handed > c.goal.Index
-				batches = append(batches, Batch{Position: c.log.at(c.handed), Data: e.Data[1:], Direct: direct})
-			} else if c.newEpoch(term, e.GetTerm()) {
-				batches = append(batches, Batch{Position: c.log.at(c.handed)})
+			if at := c.log.at(c.handed).Position; len(e.Data) > 0 && e.Data[0] == wire.EntryBatch {
+				batches = append(batches, Batch{Position: at, Data: e.Data[1:]})
+			} else if c.newEpoch(term, at.Term) {
+				batches = append(batches, Batch{Position: at})
 			}
 			term = e.GetTerm()
 		}
@@ -110,5 +143,5 @@ func (c *Core) restoring() bool { return c.task != nil && len(c.task.Batches) ==
 
 // overloaded reports whether taking more entries would let memory grow without bound.
 func (c *Core) overloaded() bool {
-	return c.unsynced+c.log.sizeAt(c.commit)-c.log.sizeAt(c.log.snapshot.Index) > c.cfg.Backlog
+	return c.unsynced+c.log.sizeAt(c.agreed)-c.log.sizeAt(c.log.snapshot.Index) > c.cfg.Backlog
 }

@@ -3,144 +3,141 @@ package core
 import (
 	"slices"
 
-	pb "go.etcd.io/raft/v3/raftpb"
+	"hustings/internal/party/board/consensus/wire"
 )
 
 const (
 	fetchTicks = 50  // how long a peer may leave a fetch unanswered before another is asked
-	stallTicks = 400 // how long a replica may make no progress before it seeks a new goal
+	idleTicks  = 400 // how long a replica may make no progress before it seeks a new goal
 )
 
-// A goal is a position that a replica's log must reach before it enters Raft.
+// A goal is a mark that a replica's log must reach before it enters Raft.
 type goal struct {
-	Position
-	committed bool   // true for a marker, and false for the result of an exchange
-	holder    int    // the replica that reported this position, if it is no marker
-	source    int    // the peer that is asked for entries
-	reached   uint64 // the log is known to agree with the goal's up to here
-	idle      int    // ticks without progress
+	wire.Mark
+	source  int       // the peer that is asked for entries
+	reached wire.Mark // the log is known to agree with the goal's up to here
+	done    bool
+	best    uint64 // the highest index that it has reached
+	idle    int    // ticks since then
 }
 
-// catchUpTo ends the wait, and starts to fetch the log up to g.
+// catchUpTo ends the wait, and starts to fetch the log up to g. The replica may have
+// voted in term and forgotten, so it counts its vote as used.
 func (c *Core) catchUpTo(g *goal, term uint64) {
-	c.own.waiting, c.goal, c.divergedAt = false, g, 0
-	c.raiseTerm(term)
-	c.vote = raftID(c.cfg.Self)
+	c.own.Waiting, c.goal = false, g
+	c.term, c.vote, c.watch.ledIn = term, raftID(c.cfg.Self), 0
+	if g.source == c.cfg.Self && !c.log.last().Known() {
+		// The hashes are lost everywhere, so they begin again from this log.
+		c.log.learn(wire.Mark{Position: c.log.base.Position, Hash: firstHash})
+		g.Mark = c.log.last()
+	}
 	c.broadcastReport()
-	switch {
-	case c.log.contains(g.Position) && c.commit <= g.Index:
-		c.advance(g.Index)
-	case c.commit < g.Index:
-		c.advance(c.commit)
-	default:
-		c.diverge()
+	if c.log.holds(g.Mark) && c.handed <= g.Index {
+		c.advance(g.Mark)
+	} else {
+		g.reached = c.log.at(c.handed)
+		c.fetch()
 	}
 }
 
-// raiseTerm moves up to term. The replica may have voted in it and forgotten, so it counts its vote as used.
+// raiseTerm moves up to term, with its vote used.
 func (c *Core) raiseTerm(term uint64) {
 	if term > c.term {
 		c.term, c.vote = term, raftID(c.cfg.Self)
 	}
 }
 
-// advance notes progress up to index, and takes the next step.
-func (c *Core) advance(index uint64) {
+// advance notes progress up to a mark, and asks for what follows.
+func (c *Core) advance(reached wire.Mark) {
 	g := c.goal
-	g.reached, g.idle = index, 0
-	if g.reached < g.Index {
-		c.send(g.source, &fetch{goal: g.Position, after: g.reached})
-		return
+	if reached.Index > g.best {
+		g.best, g.idle = reached.Index, 0
 	}
-	c.knownCommit = min(c.knownCommit, c.log.lastIndex())
-	c.write(c.log.last(), nil)
+	if g.reached, g.done = reached, false; reached.Known() && reached.Index >= g.Index && reached.Term >= g.Term {
+		c.finish()
+	} else {
+		c.fetch()
+	}
+}
+
+func (c *Core) fetch() {
+	if g := c.goal; g.source != c.cfg.Self {
+		c.send(g.source, &wire.Fetch{Goal: g.Mark, After: g.reached})
+	}
+}
+
+// finish stores the term and the log that has reached the goal, less any entries of later terms.
+func (c *Core) finish() {
+	c.raiseTerm(c.log.at(c.handed).Term)
+	last := c.log.last()
+	for last.Term > c.term {
+		last = c.log.at(last.Index - 1)
+	}
+	c.goal.done, c.knownCommit = true, min(c.knownCommit, last.Index)
+	c.write(last, nil)
 }
 
 // joinIfReady enters Raft once the goal is reached and everything is synced.
 func (c *Core) joinIfReady() {
-	if c.goal.reached < c.goal.Index || len(c.pending) > 0 {
-		return
+	if c.goal.done && len(c.pending) == 0 {
+		c.startRaft()
 	}
-	if c.goal.committed {
-		c.commit = max(c.commit, c.goal.Index)
-	}
-	c.startRaft()
 }
 
 func (c *Core) tickCatchUp() {
 	g := c.goal
-	if g.reached >= g.Index || c.restoring() {
+	if g.done {
 		return
 	}
-	g.idle++
+	if g.idle++; c.restoring() {
+		return
+	}
 	// Give the goal up only if a leader or an exchange could supply a new one.
-	hasLeader := slices.ContainsFunc(c.peers, func(p *peer) bool { return p.report != nil && p.report.leading })
-	if g.idle >= stallTicks && (hasLeader || c.exchangePossible()) {
-		if !g.committed {
-			c.suspect, c.fetchFailed = g.holder, true
-		}
+	hasLeader := slices.ContainsFunc(c.peers, func(p *peer) bool { return p.report != nil && p.now.Leader == p.id })
+	if g.idle >= idleTicks && (hasLeader || c.exchangePossible()) {
 		c.wait()
 	} else if g.idle%fetchTicks == 0 {
 		next := slices.IndexFunc(c.peers, func(p *peer) bool { return p.id > g.source })
 		g.source = c.peers[max(next, 0)].id
-		c.send(g.source, &fetch{goal: g.Position, after: g.reached})
+		c.fetch()
 	}
 }
 
 // onFetch helps a peer to catch up. That is safe in any phase, because two logs that
-// contain the same position agree up to it, and a snapshot holds only committed batches.
-func (c *Core) onFetch(from int, f *fetch) {
+// hold the same mark agree up to it, and a snapshot holds only agreed batches.
+func (c *Core) onFetch(from int, f *wire.Fetch) {
 	switch {
-	case f.after >= f.goal.Index:
-	case !c.log.contains(f.goal) && c.log.base.Index < f.goal.Index:
-	case f.after < c.log.base.Index:
-		c.send(from, &snapshotOffer{goal: f.goal, base: c.log.base.Index, snapshot: c.log.snapshot})
+	case !c.log.contains(f.Goal) && c.log.base.Index < f.Goal.Index, !c.log.last().Known():
+	case !c.log.contains(f.After):
+		o := c.offer()
+		o.Goal, o.After = f.Goal.Position, f.After.Index
+		c.send(from, o)
 	default:
-		entries := c.log.slice(f.after, f.goal.Index, maxAppendBytes)
-		c.send(from, &fetchReply{goal: f.goal, prev: c.log.at(f.after), entries: entries})
+		entries := c.log.slice(f.After.Index, max(f.After.Index, f.Goal.Index), maxAppendBytes)
+		c.send(from, &wire.FetchReply{Goal: f.Goal.Position, Prev: c.log.at(f.After.Index), Entries: entries})
 	}
 }
 
-// fetching reports whether the replica still lacks part of the log up to goal.
-func (c *Core) fetching(goal Position) bool {
-	return c.raft == nil && c.goal != nil && c.goal.Position == goal && c.goal.reached < goal.Index
+// fetching reports whether the replica is asking a peer for the log up to goal.
+func (c *Core) fetching(from int, goal Position) bool {
+	g := c.goal
+	return c.raft == nil && g != nil && !g.done && g.Position == goal && (g.source == from || c.cfg.Witnessed == nil) && !c.restoring()
 }
 
-func (c *Core) onFetchReply(ch *fetchReply) {
-	if !c.fetching(ch.goal) || c.restoring() || ch.prev.Index != c.goal.reached || len(ch.entries) == 0 {
+func (c *Core) onFetchReply(from int, r *wire.FetchReply) {
+	g, at := c.goal, r.Prev
+	if !c.fetching(from, r.Goal) || at.Index != g.reached.Index || !at.Known() || !c.log.contains(at) || len(r.Entries) == 0 && at.Index < g.Index {
 		return
 	}
-	if !c.log.contains(ch.prev) {
-		c.diverge()
-		return
-	}
+	c.log.learn(at)
 	// Overwrite only from the first entry that differs. If none does, later entries stay, since they may be committed.
-	differs := func(e *pb.Entry) bool { return !c.log.contains(Position{e.GetIndex(), e.GetTerm()}) }
-	if i := slices.IndexFunc(ch.entries, differs); i >= 0 {
-		c.write(c.log.at(ch.prev.Index+uint64(i)), ch.entries[i:])
-	}
-	c.advance(ch.prev.Index + uint64(len(ch.entries)))
-}
-
-// onSnapshotOffer restores a peer's snapshot, unless the entries that the peer still has
-// are enough. Under load, more entries arrive during a restore, so several may be
-// needed. Each is shorter than the last, until one ends within the retained entries.
-func (c *Core) onSnapshotOffer(from int, o *snapshotOffer) {
-	at, restore := o.snapshot.Position, &Task{Snapshot: o.snapshot, From: from}
-	switch {
-	case c.fetching(o.goal) && !c.restoring() && c.goal.reached < o.base:
-		if c.log.contains(at) {
-			c.advance(at.Index)
-		} else {
-			c.assign(restore)
+	for i, e := range r.Entries {
+		if !c.log.holds(at.Next(e)) {
+			c.write(at, r.Entries[i:])
+			at = c.log.last()
+			break
 		}
-	case c.raft == nil || o.term < c.term:
-	case c.log.contains(at):
-		c.step(from, &raftMessage{kind: pb.MsgApp, term: o.term, at: at, commit: at.Index})
-	case c.commit >= o.base:
-		// Raft answers an append below its commit index with that index.
-		c.step(from, &raftMessage{kind: pb.MsgApp, term: o.term})
-	case len(c.pending) == 0: // A disk that is behind is given no more work.
-		c.assign(restore)
+		at = at.Next(e)
 	}
+	c.advance(at)
 }

@@ -23,14 +23,16 @@
 //
 // # With witnesses
 //
-// A board that has witnesses follows four more rules. See [Witnessed].
+// A board that has witnesses follows more rules. See [Witnessed].
 //
 //   - An exchange needs the replicas' signed logs to agree. It may leave one
 //     replica out if the others' log extends the witnesses' heads, and then goes
 //     on in a new [Epoch].
 //   - Followers depose a leader that does not order what they propose.
 //   - A leader that gave followers different entries is barred from leading.
-//   - A message is dropped if its term is far ahead, unless two peers have reached that term.
+//   - A replica takes no term, leader or snapshot on one peer's word (belief.go, snapshot.go).
+//   - It applies an entry only once it has compared its log with the other followers' (agree.go).
+//   - While the board is stalled, the replicas leave each one out in turn (turns.go).
 //
 // # Invariants
 //
@@ -45,7 +47,7 @@
 //     committed before the replica began to wait.
 //
 // These hold among replicas that follow the protocol, and within one epoch. A
-// leader that lies can give replicas different orders, and a new epoch can drop
+// leader that lies can give replicas different orders if they cannot hear one another, and a new epoch can drop
 // committed batches that no standing checkpoint covers. Package notary keeps
 // readers from ever seeing either.
 package core
@@ -58,6 +60,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"hustings/internal/party/board/consensus/wire"
 )
 
 // TickInterval is how often a driver calls [Core.Tick].
@@ -94,8 +98,8 @@ type Config struct {
 
 // Check reports what is wrong with the replicas' numbers, if anything.
 func (cfg Config) Check() error {
-	if cfg.Replicas < 1 || cfg.Replicas > MaxReplicas {
-		return fmt.Errorf("a board has 1 to %d replicas, not %d", MaxReplicas, cfg.Replicas)
+	if cfg.Replicas < 1 || cfg.Replicas > wire.MaxReplicas {
+		return fmt.Errorf("a board has 1 to %d replicas, not %d", wire.MaxReplicas, cfg.Replicas)
 	}
 	for _, replica := range append([]int{cfg.Self}, cfg.Without...) {
 		if replica < 0 || replica >= cfg.Replicas {
@@ -146,34 +150,36 @@ type Core struct {
 
 	log         *entryLog
 	term        uint64
-	firstTerm   uint64 // the term at the start
 	knownCommit uint64 // the highest index that this disk has known to be committed
 	commit      uint64
+	agreed      uint64 // entries up to here may be applied; see agree
 	pending     []pendingWrite
 	unsynced    uint64 // bytes in pending
 
 	// The replica is waiting while goal is nil, and then catching up until raft is set.
-	own          report // this replica's report, most of which is frozen when the wait ends
-	began        int    // the tick at which this replica or a peer last began to wait
-	survey       uint64 // numbers the rounds of asking the witnesses for their heads
-	omitted      int    // the replica that the last exchange left out, or Nobody
-	suspect      int    // the replica to leave out of the next exchange, or Nobody once this one has joined
-	fetchFailed  bool   // the suspect's log was chosen by the last exchange, and could not be fetched
-	attempts     int    // how many exchanges this replica has ended since it last joined
-	unsharedSize int64  // the shortest prefix that search has found not to be shared
-	blocked      int    // ticks for which too few replicas have been left to commit anything
+	own          wire.Report // this replica's report, most of which is frozen when the wait ends
+	began        int         // the tick at which this replica or a peer last began to wait
+	survey       uint64      // numbers the rounds of asking the witnesses for their heads
+	omitted      int         // the replica that the last exchange left out, or Nobody
+	unsharedSize int64       // the shortest prefix that search has found not to be shared
+	blocked      int         // ticks for which too few replicas have been left to commit anything
 	goal         *goal
 	raft         *raft.RawNode
 	vote         uint64
 	leader       int
 	timer        electionTimer
 
-	divergedAt int // the tick at which the others' log was found to contradict this one, or 0
-	watch      leaderWatch
+	watch          leaderWatch
+	turns          turns
+	holding        wire.Holding // how far this term's leader has brought the log
+	followingSince int          // the tick since which the replica has been following; see following
+	offered        *offered     // the snapshot that awaits a second opinion
 
-	task   *Task  // what the application is working on
-	handed uint64 // the index that it reaches once it has applied all it was given
-	joined bool   // whether it has applied everything up to the goal
+	task          *Task  // what the application is working on
+	handed        uint64 // the index that it reaches once it has applied all it was given
+	adopted       uint64 // the index at which it started, or that it last restored
+	restoreFailed bool   // the last restore failed, and its source was the one that offered it
+	joined        bool   // whether it has applied everything up to the goal
 }
 
 // New starts a replica from the records that its disk holds, oldest first.
@@ -183,7 +189,7 @@ func New(cfg Config, records []Record) (*Core, error) {
 		return nil, err
 	}
 	cfg.Retain, cfg.Backlog = cmp.Or(cfg.Retain, defaultRetain), cmp.Or(cfg.Backlog, defaultBacklog)
-	c := &Core{cfg: cfg, log: &entryLog{}, suspect: Nobody, watch: newLeaderWatch(cfg)}
+	c := &Core{cfg: cfg, log: &entryLog{}, turns: turns{leftOut: Nobody}, watch: newLeaderWatch(cfg)}
 	for id := range cfg.Replicas {
 		if id != cfg.Self {
 			c.peers = append(c.peers, &peer{id: id, gone: slices.Contains(cfg.Without, id)})
@@ -192,20 +198,11 @@ func New(cfg Config, records []Record) (*Core, error) {
 	if err := c.replay(records); err != nil {
 		return nil, err
 	}
-	c.adopt(cfg.Stored)
+	c.adopt(cfg.Stored, wire.Hash{})
 	c.knownCommit = max(c.knownCommit, cfg.KnownCommit)
 	if w := cfg.Witnessed; w != nil {
 		c.raiseTerm(w.Term)
-		if w.Split {
-			// Drop the entries that were never applied. They were never signed, and may be of either branch.
-			c.knownCommit = c.handed
-			c.write(c.log.at(c.handed), nil)
-			// Drop the applied ones too, so that a replica with a shorter log restores the winner's. If a liar
-			// gave it a batch that added no entry, the winner's later batches would lead it to another log.
-			c.log.compact(0)
-		}
 	}
-	c.firstTerm = c.term
 	c.wait()
 	return c, nil
 }
@@ -219,6 +216,8 @@ func (c *Core) Tick() {
 	} else if c.goal != nil {
 		c.tickCatchUp()
 	}
+	c.tickOffer()
+	c.tickTurns()
 	c.tickRejoin()
 }
 
@@ -229,36 +228,39 @@ func (c *Core) Receive(from int, data []byte) error {
 	if p == nil {
 		return fmt.Errorf("replica %d is not a peer", from+1)
 	}
-	m, err := parseMessage(data)
+	m, err := wire.Parse(data)
 	if err != nil {
 		return err
+	}
+	if r, ok := m.(*wire.Report); ok {
+		if len(r.Of) != c.cfg.Replicas || r.Witnessed != c.own.Witnessed {
+			return fmt.Errorf("replica %d belongs to another kind of board than this one of %d replicas", from+1, c.cfg.Replicas)
+		}
+		p.now, p.heardAt = &r.Now, c.now
+		c.takeTurn()
+		c.noteReport(p)
 	}
 	if c.ignores(p, m) {
 		return nil
 	}
-	if r, ok := m.(*report); ok {
-		p.term = r.currentTerm
-	}
-	if !c.believes(highestTerm(m)) {
-		return nil
-	}
 	switch m := m.(type) {
-	case *report:
-		if len(m.seen) != c.cfg.Replicas || m.witnessed != (c.cfg.Witnessed != nil) {
-			return fmt.Errorf("replica %d belongs to another kind of board than this one of %d replicas", from+1, c.cfg.Replicas)
-		}
+	case *wire.Report:
 		c.onReport(p, m)
-	case *admission:
+	case *wire.Admission:
 		c.onAdmission(from, m)
-	case *fetch:
+	case *wire.Fetch:
 		c.onFetch(from, m)
-	case *fetchReply:
-		c.onFetchReply(m)
-	case *snapshotOffer:
-		c.onSnapshotOffer(from, m)
-	case *proposal:
-		_ = c.appendEntry(entryBatch, m.batch) // Proposals are made again if they are lost.
-	case *raftMessage:
+	case *wire.FetchReply:
+		c.onFetchReply(from, m)
+	case *wire.Offer:
+		c.onOffer(from, m)
+	case *wire.Opinion:
+		c.onOpinion(from, m)
+	case *wire.Holding:
+		p.note(*m)
+	case *wire.Proposal:
+		_ = c.appendEntry(wire.EntryBatch, m.Batch) // Proposals are made again if they are lost.
+	case *wire.Raft:
 		c.step(from, m)
 	}
 	return nil
@@ -267,14 +269,14 @@ func (c *Core) Receive(from int, data []byte) error {
 // Propose sends a copy of batch towards the leader. The batch may still be lost after a nil error.
 func (c *Core) Propose(batch []byte) error {
 	switch {
-	case len(batch) == 0 || len(batch) > MaxBatch:
-		return fmt.Errorf("a batch has 1 to %d bytes, not %d", MaxBatch, len(batch))
+	case len(batch) == 0 || len(batch) > wire.MaxBatch:
+		return fmt.Errorf("a batch has 1 to %d bytes, not %d", wire.MaxBatch, len(batch))
 	case c.leader == Nobody:
 		return ErrNoLeader
 	case c.leading():
-		return c.appendEntry(entryBatch, batch)
+		return c.appendEntry(wire.EntryBatch, batch)
 	}
-	c.send(c.leader, &proposal{batch})
+	c.send(c.leader, &wire.Proposal{Batch: batch})
 	c.watchProposal(batch)
 	return nil
 }
@@ -290,7 +292,7 @@ func (c *Core) Output() Output {
 
 // Status returns the replica's view of the cluster.
 func (c *Core) Status() Status {
-	s := Status{Leader: c.leader, Term: c.term, Restoring: c.restoring(), Diverged: c.divergedAt > 0}
+	s := Status{Leader: c.leader, Term: c.term, Restoring: c.restoring(), LeftOut: c.turns.leftOut}
 	if c.joined {
 		s.Phase = Joined
 	} else if c.goal != nil {
@@ -314,6 +316,33 @@ func (c *Core) peer(id int) *peer {
 	return nil
 }
 
-func (c *Core) send(to int, m message) {
-	c.out.Send = append(c.out.Send, Envelope{To: to, Data: encodeMessage(m), Bulk: isBulk(m)})
+func (c *Core) send(to int, m wire.Message) {
+	c.out.Send = append(c.out.Send, Envelope{To: to, Data: wire.Encode(m), Bulk: wire.IsBulk(m)})
+}
+
+func (c *Core) broadcast(m wire.Message) {
+	data := wire.Encode(m)
+	for _, p := range c.peers {
+		c.out.Send = append(c.out.Send, Envelope{To: p.id, Data: data})
+	}
+}
+
+// count returns of how many peers something holds.
+func (c *Core) count(holds func(*peer) bool) (n int) {
+	for _, p := range c.peers {
+		if holds(p) {
+			n++
+		}
+	}
+	return n
+}
+
+// reachedBy returns the highest value that n replicas have reached, where own is this one's.
+func (c *Core) reachedBy(n int, own uint64, of func(*peer) uint64) uint64 {
+	values := append(make([]uint64, 0, 8), own)
+	for _, p := range c.peers {
+		values = append(values, of(p))
+	}
+	slices.Sort(values)
+	return values[len(values)-n]
 }

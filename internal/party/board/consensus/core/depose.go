@@ -2,28 +2,31 @@ package core
 
 import (
 	"bytes"
-	"maps"
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"hustings/internal/party/board/consensus/wire"
 )
 
 const (
 	resendTicks    = 50  // between repeats of the proposal that a follower is watching
-	complaintTicks = 200 // until the follower complains, which doubles while leaders keep being deposed
+	complaintTicks = 200 // until the follower complains, or twice that if the last leader was deposed
 	refusalTicks   = 400 // for which a deposed leader gets no votes; this doubles each time
 	forgiveTicks   = 300 // without any leader before the deposed ones get votes again
 
-	maxComplaintDoublings = 3
+	maxComplaintDoublings = 1
 	maxRefusalDoublings   = 10
 	maxBarred             = 2
-	rememberedTerms       = 64
 )
+
+// dummyBatch tests a leader, and adds nothing to the application's state.
+var dummyBatch = []byte{0}
 
 // A leaderWatch is what a replica knows of leaders' misbehaviour, on a board with witnesses.
 //
 // A follower watches one of its proposals at a time, and complains if that is
-// not committed. Two complaints depose the leader. One is not enough, since the
+// not agreed. Two complaints depose the leader. One is not enough, since the
 // fault may lie with the follower. In the same way a liar is barred once two
 // replicas accuse it.
 type leaderWatch struct {
@@ -31,11 +34,15 @@ type leaderWatch struct {
 	proposedIn uint64 // the term in which it was proposed
 	age        int    // the ticks since then
 	complaint  uint64 // the term whose leader this replica complains of, or 0
-	deposals   int    // how many leaders were deposed since a proposal was last committed promptly
+	deposals   int    // how many leaders were deposed since a proposal was last agreed promptly
 	deposedIn  uint64 // the last term whose leader was deposed
+	stuck      int    // the ticks for which the log has had entries to agree on, and none was agreed
 	leaderless int    // the ticks for which there has been no leader
 
-	leaders map[uint64]int // the leader of each recent term
+	// leader is the one replica that this one may follow in the term ledIn.
+	leader int
+	ledIn  uint64
+
 	// These are indexed by replica.
 	accused      []bool
 	refusals     []int
@@ -44,7 +51,7 @@ type leaderWatch struct {
 
 func newLeaderWatch(cfg Config) leaderWatch {
 	n := cfg.Replicas
-	w := leaderWatch{leaders: map[uint64]int{}, accused: make([]bool, n), refusals: make([]int, n), refusedUntil: make([]int, n)}
+	w := leaderWatch{accused: make([]bool, n), refusals: make([]int, n), refusedUntil: make([]int, n)}
 	if cfg.Witnessed != nil {
 		for id := range n {
 			w.accused[id] = slices.Contains(cfg.Witnessed.Barred, id)
@@ -60,24 +67,24 @@ func (c *Core) watchProposal(batch []byte) {
 	}
 }
 
-// noteProgress notes the leader, and looks for the watched batch among the
-// entries that were committed after the given index.
-func (c *Core) noteProgress(after uint64) {
+func (c *Core) noteLeader() {
+	if c.leader != Nobody {
+		c.watch.leader, c.watch.ledIn = c.leader, c.term
+	}
+}
+
+// noteProgress looks for the watched batch among entries that have been agreed.
+func (c *Core) noteProgress(entries []*pb.Entry) {
 	w := &c.watch
-	if c.cfg.Witnessed == nil || c.leader == Nobody {
-		return
-	}
-	if _, known := w.leaders[c.term]; !known {
-		if len(w.leaders) == rememberedTerms {
-			delete(w.leaders, slices.Min(slices.Collect(maps.Keys(w.leaders))))
-		}
-		w.leaders[c.term] = c.leader
-	}
-	for _, e := range c.log.entries[after-c.log.base.Index : c.commit-c.log.base.Index] {
-		if w.proposal != nil && len(e.Data) > 0 && bytes.Equal(e.Data[1:], w.proposal) {
+	for _, e := range entries {
+		watched := w.proposal != nil && len(e.Data) > 0 && bytes.Equal(e.Data[1:], w.proposal)
+		if watched {
 			if w.proposal, w.complaint = nil, 0; w.age < resendTicks {
 				w.deposals = 0
 			}
+		}
+		if w.stuck = 0; watched || c.leading() {
+			c.unstall()
 		}
 	}
 }
@@ -96,26 +103,22 @@ func (c *Core) tickWatch() {
 		}
 		return
 	}
-	if !c.joined && !c.leading() && c.handed == c.commit {
-		c.watchProposal([]byte{0}) // The application proposes nothing until it has joined, so test the leader with a dummy batch.
+	if w.stuck++; c.agreed == c.log.lastIndex() {
+		w.stuck = 0
+	}
+	// The application proposes nothing until it has joined, and may have nothing to propose. A dummy batch then tests the leader.
+	if !c.leading() && (!c.joined && c.handed == c.agreed || w.stuck >= resendTicks) {
+		c.watchProposal(dummyBatch)
 	}
 	if w.leaderless = 0; w.proposal == nil || c.restoring() || c.overloaded() {
 		return
 	}
 	if w.age++; w.age%resendTicks == 0 {
-		c.send(c.leader, &proposal{w.proposal})
+		c.send(c.leader, &wire.Proposal{Batch: w.proposal})
 	}
 	if w.age >= complaintTicks<<min(w.deposals, maxComplaintDoublings) && w.complaint != c.term {
 		w.complaint = c.term
 		c.broadcastReport()
-		c.judgeLeaders()
-	}
-}
-
-// Accuse notes that a term's leader gave replicas different entries.
-func (c *Core) Accuse(term uint64) {
-	if leader, known := c.watch.leaders[term]; known {
-		c.accuse(leader)
 		c.judgeLeaders()
 	}
 }
@@ -136,13 +139,13 @@ func (c *Core) accuse(id int) {
 
 // twoReplicasSay reports whether at least two replicas say something. The argument own tells whether
 // this replica does. On a board of two replicas, one is enough.
-func (c *Core) twoReplicasSay(own bool, says func(*report) bool) bool {
+func (c *Core) twoReplicasSay(own bool, says func(*wire.Report) bool) bool {
 	count := 0
 	if own {
 		count++
 	}
 	for _, p := range c.peers {
-		if p.report != nil && p.report.witnessed && says(p.report) {
+		if p.report != nil && says(p.report) {
 			count++
 		}
 	}
@@ -160,8 +163,7 @@ func (c *Core) judgeLeaders() {
 			c.accuse(id)
 		}
 	}
-	leader, known := w.leaders[c.term]
-	if known && w.deposedIn != c.term && c.twoReplicasSay(w.complaint == c.term, func(r *report) bool { return r.complaint == c.term }) {
+	if leader := w.leader; w.ledIn == c.term && c.term > 0 && w.deposedIn != c.term && c.twoReplicasSay(w.complaint == c.term, func(r *wire.Report) bool { return r.Now.Complaint == c.term }) {
 		w.refusedUntil[leader] = c.now + refusalTicks<<min(w.refusals[leader], maxRefusalDoublings)
 		w.refusals[leader]++
 		w.deposedIn, w.deposals = c.term, w.deposals+1
@@ -172,7 +174,7 @@ func (c *Core) judgeLeaders() {
 }
 
 func (c *Core) barred(id int) bool {
-	return c.twoReplicasSay(c.watch.accused[id], func(r *report) bool { return r.accused[id] })
+	return c.twoReplicasSay(c.watch.accused[id], func(r *wire.Report) bool { return r.Of[id].Accused })
 }
 
 // refuses reports whether this replica will not follow another at the moment.
@@ -181,18 +183,21 @@ func (c *Core) refuses(id int) bool {
 }
 
 // ignores reports whether to drop a message. A refused replica's attempts to lead are
-// dropped. While a split is being resolved, so is everything from the replica that is left out.
-func (c *Core) ignores(p *peer, m message) bool {
+// dropped. So is everything from a replica that is left out, in its turn or to resolve a split.
+func (c *Core) ignores(p *peer, m wire.Message) bool {
 	if w := c.cfg.Witnessed; w == nil || w.Split && p.gone {
 		return w != nil
 	}
+	if p.id == c.turns.leftOut {
+		return true
+	}
 	switch m := m.(type) {
-	case *admission:
+	case *wire.Admission:
 		return c.refuses(p.id)
-	case *snapshotOffer:
-		return m.term > 0 && c.refuses(p.id)
-	case *raftMessage:
-		switch m.kind {
+	case *wire.Offer:
+		return m.Term > 0 && c.refuses(p.id)
+	case *wire.Raft:
+		switch m.Kind {
 		case pb.MsgPreVote, pb.MsgVote:
 			return c.watch.accused[p.id] || c.refuses(p.id)
 		case pb.MsgApp, pb.MsgHeartbeat, pb.MsgTimeoutNow:

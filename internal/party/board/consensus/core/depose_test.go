@@ -10,9 +10,12 @@ import (
 
 type emptyLog struct{}
 
-func (emptyLog) Tree() (tlog.Tree, bool)  { return tlog.Tree{}, false }
-func (emptyLog) Prefix(int64) tlog.Tree   { return tlog.Tree{} }
-func (emptyLog) Heads(uint64) (int, bool) { return 0, false }
+func (emptyLog) Tree() (tlog.Tree, bool)         { return tlog.Tree{}, false }
+func (emptyLog) Prefix(int64) tlog.Tree          { return tlog.Tree{} }
+func (emptyLog) TreeAt(uint64) (tlog.Tree, bool) { return tlog.Tree{}, true }
+func (emptyLog) Certified() int64                { return 0 }
+func (emptyLog) Settled() uint64                 { return 0 }
+func (emptyLog) Heads(uint64) (int, bool)        { return 0, false }
 
 func TestAtMostTwoReplicasAreBarredAndAMajorityMayStillLead(t *testing.T) {
 	for replicas, want := range map[int][]int{2: nil, 3: {1}, 5: {1, 2}, 7: {1, 2}} {
@@ -21,9 +24,7 @@ func TestAtMostTwoReplicasAreBarredAndAMajorityMayStillLead(t *testing.T) {
 			t.Fatal(err)
 		}
 		for leader := 1; leader < replicas; leader++ {
-			term := uint64(leader)
-			c.watch.leaders[term] = leader
-			c.Accuse(term)
+			c.accuse(leader)
 		}
 		if got := c.Status().Barred; !slices.Equal(got, want) {
 			t.Errorf("of %d replicas, %v are barred, want %v", replicas, got, want)

@@ -4,6 +4,8 @@ import (
 	"errors"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"hustings/internal/party/board/consensus/wire"
 )
 
 // A Record is one change to a replica's durable state. Each says what the log
@@ -15,21 +17,6 @@ type Record struct {
 	Data  []byte
 }
 
-// A change is what a Record holds. It holds no vote, because a replica that starts never
-// votes in the term that it finds on its disk.
-type change struct {
-	term        uint64
-	knownCommit uint64
-	prev        Position
-	entries     []*pb.Entry
-}
-
-func (ch *change) fields(c *codec) {
-	c.numbers(&ch.term, &ch.knownCommit)
-	c.position(&ch.prev)
-	c.entries(ch.prev.Index, &ch.entries)
-}
-
 // A pendingWrite is a record that is not yet synced.
 type pendingWrite struct {
 	size uint64
@@ -38,21 +25,21 @@ type pendingWrite struct {
 
 func (c *Core) replay(records []Record) error {
 	for _, r := range records {
-		var ch change
-		if !decode(r.Data, &ch) {
+		ch, ok := wire.ParseChange(r.Data)
+		if !ok {
 			return errors.New("the write-ahead log holds a record that this version cannot read")
 		}
-		c.term, c.knownCommit = ch.term, ch.knownCommit
-		c.log.replace(ch.prev, ch.entries)
+		c.term, c.knownCommit = ch.Term, ch.KnownCommit
+		c.log.replace(ch.Prev, ch.Entries)
 	}
 	return nil
 }
 
 // write makes the log end with prev and then entries, at once in memory and
 // soon on disk, where it also stores the term.
-func (c *Core) write(prev Position, entries []*pb.Entry) {
+func (c *Core) write(prev wire.Mark, entries []*pb.Entry) {
 	c.log.replace(prev, entries)
-	data := encode(nil, &change{term: c.term, knownCommit: c.knownCommit, prev: prev, entries: entries})
+	data := (&wire.Change{Term: c.term, KnownCommit: c.knownCommit, Prev: prev, Entries: entries}).Encode()
 	c.out.Write = append(c.out.Write, Record{Index: c.log.lastIndex(), Data: data})
 	c.pending = append(c.pending, pendingWrite{size: uint64(len(data))})
 	c.unsynced += uint64(len(data))
@@ -66,6 +53,13 @@ func (c *Core) afterSync(m *pb.Message) {
 	}
 	last := &c.pending[len(c.pending)-1]
 	last.held = append(last.held, m)
+}
+
+// dropHeld forgets the votes and acknowledgements that are waiting for a sync.
+func (c *Core) dropHeld() {
+	for i := range c.pending {
+		c.pending[i].held = nil
+	}
 }
 
 // Synced confirms that the next n records of Output.Write are durable.

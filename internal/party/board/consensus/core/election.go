@@ -23,6 +23,7 @@ type electionTimer struct {
 	elapsed    int
 	timeout    int
 	terms      int // how many terms have begun since there was last a leader
+	yieldUntil int // the tick until which a leader that hands over backs the next term
 	handOverAt int // the tick before which an overloaded leader stays
 }
 
@@ -95,13 +96,15 @@ func (c *Core) HandOver() bool {
 	}
 	var successor, match uint64
 	c.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if p := c.peer(replicaOf(id)); p != nil && p.report != nil && !p.report.waiting && !c.refuses(p.id) && progress.Match > match {
+		if p := c.peer(replicaOf(id)); p != nil && p.report != nil && !p.report.Waiting && !c.refuses(p.id) && progress.Match > match {
 			successor, match = id, progress.Match
 		}
 	})
 	if successor == 0 {
 		return false
 	}
+	c.timer.yieldUntil = c.now + quorumTicks
+	c.broadcastReport()
 	c.raft.TransferLeader(successor)
 	c.drain()
 	return true

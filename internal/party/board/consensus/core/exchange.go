@@ -3,58 +3,57 @@ package core
 import (
 	"cmp"
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
+
+	"hustings/internal/party/board/consensus/wire"
 )
 
 // omitTicks is how long the waiting replicas wait for an absent one before they may leave it out.
 // It counts from when the last of them began to wait.
 const omitTicks = 150
 
-const (
-	backOffTicks = 50 // the most that each fruitless exchange after the first adds to omitTicks
-	maxBackOffs  = 3
-)
+// maxLead is how far one replica's term may lie above all others' in an exchange. An honest
+// replica can be alone in a new epoch, but not in many. With no limit, a liar could use up the terms.
+const maxLead = 4 << (2 * epochBits)
 
 // A participant is a replica that takes part in an exchange, with its report.
 type participant struct {
 	id int
-	*report
+	*wire.Report
 }
 
 // exchange brings a waiting replica's report up to date, and ends the wait if
 // enough replicas have made reports that name the same nonces.
 func (c *Core) exchange() {
 	c.updateReport()
-	for _, omitted := range c.omissions() {
-		if participants := c.participants(omitted); participants != nil && c.conclude(participants, omitted) {
-			return
-		}
+	omitted := c.omission()
+	if participants := c.participants(omitted); participants != nil {
+		c.conclude(participants, omitted)
 	}
 }
 
 // updateReport refreshes this replica's report, and sends it at once if peers may be waiting for the change.
 func (c *Core) updateReport() {
 	own, changed := &c.own, false
-	own.last, own.term, own.knownCommit = c.log.last(), c.term, c.knownCommit
+	own.Last, own.Term, own.KnownCommit = c.log.last(), c.term, c.knownCommit
 	for _, p := range c.peers {
-		var latest nonce
+		var latest wire.Nonce
 		if p.report != nil {
-			latest = p.report.seen[p.id]
+			latest = p.report.Of[p.id].Nonce
 		}
-		changed = changed || latest != own.seen[p.id]
-		if latest != own.seen[p.id] && latest != (nonce{}) {
+		changed = changed || latest != own.Of[p.id].Nonce
+		if latest != own.Of[p.id].Nonce && latest != (wire.Nonce{}) {
 			c.began = c.now
 		}
-		own.seen[p.id] = latest
+		own.Of[p.id].Nonce = latest
 	}
 	if changed {
-		c.survey, own.heads = c.survey+1, 0
+		c.survey, own.Heads = c.survey+1, 0
 		c.restartSearch()
 	}
-	if own.witnessed && c.compareLogs() || changed {
+	if own.Witnessed && c.compareLogs() || changed {
 		c.broadcastReport()
 	}
 }
@@ -62,72 +61,63 @@ func (c *Core) updateReport() {
 // compareLogs fills in what the report says of the signed log, and reports whether that changed.
 func (c *Core) compareLogs() (changed bool) {
 	own, log := &c.own, c.cfg.Witnessed.Log
-	own.tree, own.behind = log.Tree()
-	own.applied, own.extends[c.cfg.Self], own.contains[c.cfg.Self] = c.log.at(c.handed), true, true
+	own.Tree, own.Behind = log.Tree()
+	own.Applied, own.Of[c.cfg.Self].Extends, own.Of[c.cfg.Self].Contains = c.log.at(c.handed), true, true
 	for _, p := range c.peers {
 		if p.report == nil {
 			continue
 		}
-		if trees := [2]tlog.Tree{own.tree, p.report.tree}; p.compared == nil || *p.compared != trees {
-			p.compared, own.extends[p.id], changed = &trees, c.extends(p.report.tree), true
+		if trees := [2]tlog.Tree{own.Tree, p.report.Tree}; p.compared == nil || *p.compared != trees {
+			p.compared, own.Of[p.id].Extends, changed = &trees, c.extends(p.report.Tree), true
 		}
 		// For a position before the entries that are kept, only the signed logs can be compared.
-		own.contains[p.id] = c.log.contains(p.report.applied) || p.report.applied.Index < c.log.base.Index && own.extends[p.id]
+		contains := c.log.contains(p.report.Applied) || p.report.Applied.Index < c.log.base.Index && own.Of[p.id].Extends
+		own.Of[p.id].Contains, changed = contains, changed || contains != own.Of[p.id].Contains
 	}
 	extended, outvoted := log.Heads(c.survey)
-	if uint64(extended) > own.heads {
-		own.heads, changed = uint64(extended), true
+	if uint64(extended) > own.Heads {
+		own.Heads, changed = uint64(extended), true
 	}
-	own.outvoted = outvoted
-	return c.cfg.Witnessed.Split && c.search() || changed
+	own.Outvoted = outvoted
+	return c.resolving() && c.search() || changed
 }
 
+// extends reports whether this replica's signed log extends a tree.
 func (c *Core) extends(tree tlog.Tree) bool {
-	return tree.N <= c.own.tree.N && c.cfg.Witnessed.Log.Prefix(tree.N) == tree
+	own, _ := c.cfg.Witnessed.Log.Tree()
+	return tree.N <= own.N && c.cfg.Witnessed.Log.Prefix(tree.N) == tree
 }
 
-// omissions lists the replicas that an exchange may now leave out, the best choice first.
-// A barred replica may be left out at once. So may the suspect, whose log an exchange
-// chose without the replica coming to join. Any other is left out only after omitTicks.
-func (c *Core) omissions() (choices []int) {
-	if w := c.cfg.Witnessed; w == nil || !w.MayOmit {
-		return []int{Nobody}
+// omission returns the replica that an exchange now leaves out, or Nobody. That is the one
+// whose turn it is, or else after a while one that is silent, is barred, or has a term far ahead.
+func (c *Core) omission() int {
+	if w := c.cfg.Witnessed; c.turns.leftOut != Nobody || w == nil || !w.MayOmit || c.now-c.began < omitTicks {
+		return c.turns.leftOut
 	}
-	for _, p := range c.peers {
-		if c.barred(p.id) || p.id == c.suspect {
-			choices = append(choices, p.id)
-		}
+	if missing := c.missing(); len(missing) == 1 {
+		return missing[0]
 	}
-	tooSoon := c.now-c.began < omitTicks+c.backOff()
-	if choices == nil || !tooSoon {
-		choices = append(choices, Nobody)
+	if i := slices.IndexFunc(c.peers, func(p *peer) bool { return c.barred(p.id) || p.report != nil && c.farAhead(p.report.Term) }); i >= 0 {
+		return c.peers[i].id
 	}
-	for _, p := range c.peers {
-		if !tooSoon && !slices.Contains(choices, p.id) {
-			choices = append(choices, p.id)
-		}
-	}
-	return choices
+	return Nobody
 }
 
-// backOff returns the extra ticks that a replica waits after exchanges that led nowhere.
-// Without it, two replicas with fast clocks can take turns to leave each other out, and each
-// new nonce restarts the others' wait just before it ends. The nonce supplies the randomness.
-func (c *Core) backOff() int {
-	most := backOffTicks * min(max(c.attempts-1, 0), maxBackOffs)
-	return most * int(c.own.seen[c.cfg.Self][0]) / math.MaxUint8
+// farAhead reports whether a term lies more than maxLead above the second highest that is reported.
+func (c *Core) farAhead(term uint64) bool {
+	return len(c.peers) > 1 && term > maxLead+c.reachedBy(2, c.own.Term, func(p *peer) uint64 {
+		if p.report == nil {
+			return 0
+		}
+		return p.report.Term
+	})
 }
 
 // exchangePossible reports whether enough replicas can be heard for an exchange.
 func (c *Core) exchangePossible() bool {
-	silent := 0
-	for _, p := range c.peers {
-		if p.report == nil {
-			silent++
-		}
-	}
+	silent := c.count(func(p *peer) bool { return p.report == nil })
 	w := c.cfg.Witnessed
-	return len(c.missing()) == 0 || w != nil && w.MayOmit && silent == 1
+	return len(c.missing()) == 0 && c.turns.leftOut == Nobody || w != nil && w.MayOmit && silent == 1
 }
 
 // participants returns this replica and its peers, less the omitted one or those that
@@ -146,9 +136,9 @@ func (c *Core) participants(omitted int) []participant {
 	return participants
 }
 
-func (c *Core) sameNonces(r *report, omitted int) bool {
-	for id, n := range r.seen {
-		if id != omitted && n != c.own.seen[id] {
+func (c *Core) sameNonces(r *wire.Report, omitted int) bool {
+	for id, view := range r.Of {
+		if id != omitted && view.Nonce != c.own.Of[id].Nonce {
 			return false
 		}
 	}
@@ -156,92 +146,77 @@ func (c *Core) sameNonces(r *report, omitted int) bool {
 }
 
 // conclude ends the wait with the best of the participants' logs, if they may go on.
-func (c *Core) conclude(participants []participant, omitted int) bool {
-	all, best := len(participants) == c.cfg.Replicas, mostRecent(participants)
-	dropsEntries := !all
-	if w := c.cfg.Witnessed; w != nil {
-		i := slices.IndexFunc(participants, func(m participant) bool { return extendsAll(m, participants) && (all || c.witnessesAccept(m)) })
-		switch {
-		case i < 0 || !onOneBranch(participants):
-			return w.Split && c.leaveLosingBranch(participants)
-		case w.Split && c.awaitConflictingRaftLogs(participants), c.awaitDroppedEpochs(participants, participants[i]):
-			return c.out.Err != nil
-		case c.tooFewCanFollow(best, participants):
-			if !c.witnessesAccept(participants[i]) {
-				return false
+func (c *Core) conclude(participants []participant, omitted int) {
+	dropsEntries, candidates := len(participants) < c.cfg.Replicas, participants
+	term := slices.MaxFunc(participants, func(a, b participant) int { return cmp.Compare(a.Term, b.Term) }).Term + 1
+	if c.cfg.Witnessed != nil {
+		dropsEntries = dropsEntries || !onOneBranch(participants)
+		longest := those(participants, func(m participant) bool { return c.mayGoOn(m, participants) && (!dropsEntries || c.witnessesAccept(m)) })
+		if len(longest) == 0 {
+			if c.resolving() {
+				c.leaveLosingBranch(participants)
 			}
-			unusable := func(m participant) bool { return c.tooFewCanFollow(m, participants) }
-			best, dropsEntries = mostRecent(slices.DeleteFunc(slices.Clone(participants), unusable)), true
+			if omitted != Nobody && c.peer(omitted).now == nil {
+				c.unstall() // Only the absent replica or the witnesses can help.
+			}
+			return
 		}
+		if c.farAhead(term - 1) {
+			return
+		}
+		// Whatever stands is in the longest signed log, so a Raft log that does not lead there is passed over.
+		candidates = those(participants, func(m participant) bool {
+			return slices.ContainsFunc(longest, func(l participant) bool { return m.Of[l.id].Contains })
+		})
 	}
+	if len(candidates) == 0 {
+		return
+	}
+	best := mostRecent(candidates)
 	if c.lacksCommitted(participants, best, omitted) {
-		return c.out.Err != nil
+		return
 	}
-	term := slices.MaxFunc(participants, func(a, b participant) int { return cmp.Compare(a.term, b.term) }).term + 1
 	// If the best log has no part in the latest epoch, other logs may have used that epoch's terms.
-	if dropsEntries || c.newEpoch(best.last.Term, term) {
+	if dropsEntries || c.newEpoch(best.Last.Term, term) {
 		term = c.jump(term, participants)
 	}
-	// A replica that failed to supply its log is left out of two exchanges. With only one, two
-	// groups of replicas could take turns to leave it out, and neither would have a majority.
-	// With no limit, each replica could go on leaving out a different one.
-	if !c.fetchFailed || omitted == Nobody || omitted != c.suspect {
-		c.suspect = best.id
-	}
-	c.omitted, c.fetchFailed = omitted, false
-	c.attempts++
-	c.catchUpTo(&goal{Position: best.last, holder: best.id, source: best.id}, term)
-	return true
+	c.omitted = omitted
+	c.catchUpTo(&goal{Mark: best.Last, source: best.id}, term)
 }
 
-// mostRecent returns the first participant whose Raft log ends with the highest term and index.
+func those(participants []participant, holds func(participant) bool) []participant {
+	return slices.DeleteFunc(slices.Clone(participants), func(m participant) bool { return !holds(m) })
+}
+
+// mostRecent returns the participant whose Raft log ends with the highest term and index.
+// Every participant must pick the same one, and best one whose hash is known.
 func mostRecent(participants []participant) participant {
-	return slices.MaxFunc(participants, func(a, b participant) int { return a.last.compare(b.last) })
+	return slices.MaxFunc(participants, func(a, b participant) int {
+		return cmp.Or(a.Last.Compare(b.Last.Position), slices.Compare(a.Last.Hash[:], b.Last.Hash[:]), cmp.Compare(b.id, a.id))
+	})
 }
 
-// tooFewCanFollow reports whether so many participants have applied entries that a
-// Raft log lacks that the rest are no majority. Such a log comes from a restart that
-// dropped those entries, and ended before it had added any of its own.
-func (c *Core) tooFewCanFollow(source participant, participants []participant) bool {
-	able := 0
-	for _, m := range participants {
-		if source.contains[m.id] || m.tree.N <= source.tree.N {
-			able++
-		}
-	}
-	return able < c.cfg.majority()
-}
-
-// extendsAll reports whether a participant's signed log extends those of all the participants.
-func extendsAll(m participant, participants []participant) bool {
-	return !slices.ContainsFunc(participants, func(other participant) bool { return !m.extends[other.id] })
+// mayGoOn reports whether a participant's signed log extends those of all the others. One may be on another
+// branch, which a liar can bring about. That branch has too few signers to stand without the witnesses.
+func (c *Core) mayGoOn(m participant, participants []participant) bool {
+	within := those(participants, func(other participant) bool { return m.Of[other.id].Extends })
+	beyond := slices.ContainsFunc(participants, func(other participant) bool { return !m.Of[other.id].Extends && other.Of[m.id].Extends })
+	oneApart := c.takesTurns() && !beyond && len(within) >= max(len(participants)-1, c.cfg.majority())
+	return onOneBranch(within) && (len(within) == len(participants) || oneApart)
 }
 
 // onOneBranch reports whether, of any two participants, one says that its signed log extends
 // the other's. A liar can claim to extend two logs that conflict, but their holders know better.
 func onOneBranch(participants []participant) bool {
 	return !slices.ContainsFunc(participants, func(a participant) bool {
-		return slices.ContainsFunc(participants, func(b participant) bool { return !a.extends[b.id] && !b.extends[a.id] })
+		return slices.ContainsFunc(participants, func(b participant) bool { return !a.Of[b.id].Extends && !b.Of[a.id].Extends })
 	})
 }
 
 // witnessesAccept reports whether a participant's signed log extends the heads of enough
 // witnesses, and every standing checkpoint that the participant knows of.
 func (c *Core) witnessesAccept(m participant) bool {
-	return !m.behind && m.heads >= uint64(c.cfg.Witnessed.HeadsNeeded)
-}
-
-// awaitDroppedEpochs reports whether any participant took part in a restart that dropped
-// a standing checkpoint, which the participant longest still holds. Such a Raft log has
-// the later terms, but must not be chosen. The exchange waits until it is set aside.
-func (c *Core) awaitDroppedEpochs(participants []participant, longest participant) bool {
-	dropped := func(m participant) bool {
-		return m.behind && !longest.behind && Epoch(m.last.Term) > Epoch(longest.last.Term) && !m.contains[longest.id]
-	}
-	if dropped(participants[0]) {
-		c.divergedAt = max(c.now, 1)
-	}
-	return slices.ContainsFunc(participants, dropped)
+	return !m.Behind && m.Heads >= uint64(c.cfg.Witnessed.HeadsNeeded)
 }
 
 // lacksCommitted reports whether a participant knows of committed entries that the best
@@ -253,18 +228,18 @@ func (c *Core) awaitDroppedEpochs(participants []participant, longest participan
 // epoch, they would have cosigned its restart entry.
 func (c *Core) lacksCommitted(participants []participant, best participant, omitted int) bool {
 	if c.cfg.Witnessed == nil {
-		if slices.ContainsFunc(participants, func(m participant) bool { return m.knownCommit > best.last.Index }) {
+		if slices.ContainsFunc(participants, func(m participant) bool { return m.KnownCommit > best.Last.Index }) {
 			c.out.Err = ErrLost
 		}
 		return c.out.Err != nil
 	}
-	accepted, epoch := slices.ContainsFunc(participants, c.witnessesAccept), Epoch(best.last.Term)
-	longest := slices.MaxFunc(participants, func(a, b participant) int { return cmp.Compare(a.last.Index, b.last.Index) }).last.Index
+	accepted, epoch := slices.ContainsFunc(participants, c.witnessesAccept), Epoch(best.Last.Term)
+	longest := slices.MaxFunc(participants, func(a, b participant) int { return cmp.Compare(a.Last.Index, b.Last.Index) }).Last.Index
 	lost := func(m participant) bool {
-		return m.knownCommit > longest && (Epoch(m.term) == epoch || Epoch(m.term) > epoch && !accepted)
+		return m.KnownCommit > longest && (Epoch(m.Term) == epoch || Epoch(m.Term) > epoch && !accepted)
 	}
 	// A peer's word is not enough to stop for, and a replica that was left out may still have the entries.
-	undecided := Epoch(c.term) > epoch && slices.ContainsFunc(participants, func(m participant) bool { return !m.outvoted })
+	undecided := Epoch(c.term) > epoch && slices.ContainsFunc(participants, func(m participant) bool { return !m.Outvoted })
 	if lost(participants[0]) && omitted == Nobody && !undecided {
 		c.out.Err = ErrLost
 	}
@@ -281,7 +256,7 @@ func (c *Core) jump(term uint64, participants []participant) uint64 {
 	}
 	var random uint64
 	for _, m := range participants {
-		random ^= binary.BigEndian.Uint64(c.own.seen[m.id][8:])
+		random ^= binary.BigEndian.Uint64(c.own.Of[m.id].Nonce[8:])
 	}
 	return (Epoch(term) + 1 + random%(1<<epochBits)) << epochBits
 }

@@ -6,13 +6,12 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"hustings/internal/party/board/consensus/wire"
 )
 
-// An entry's first byte says what it is. A new leader's first entry has no bytes.
-const (
-	entryBatch  byte = 1
-	entryMarker byte = 2
-)
+// firstHash begins the chain of hashes.
+var firstHash = wire.Hash{1}
 
 // entryOverhead is roughly the memory that an entry takes beside its data.
 const entryOverhead = 128
@@ -20,27 +19,58 @@ const entryOverhead = 128
 // An entryLog is the part of the replicated log that is kept in memory, synced
 // or not. Always base ≤ snapshot ≤ last.
 type entryLog struct {
-	base     Position // the entry before entries[0]
+	base     wire.Mark // the entry before entries[0]
 	baseSize uint64
 	entries  []*pb.Entry
+	hashes   []wire.Hash
 	sizes    []uint64 // a running total of sizes, up to each entry
 	snapshot Snapshot // the application's latest durable state
 }
 
 func (l *entryLog) lastIndex() uint64 { return l.base.Index + uint64(len(l.entries)) }
 
-func (l *entryLog) last() Position { return l.at(l.lastIndex()) }
+func (l *entryLog) last() wire.Mark { return l.at(l.lastIndex()) }
 
-// at returns the position at an index from base to last.
-func (l *entryLog) at(index uint64) Position {
+// at returns the mark at an index from base to last.
+func (l *entryLog) at(index uint64) wire.Mark {
 	if index == l.base.Index {
 		return l.base
 	}
-	return Position{index, l.entries[index-l.base.Index-1].GetTerm()}
+	i := index - l.base.Index - 1
+	return wire.Mark{Position: Position{Index: index, Term: l.entries[i].GetTerm()}, Hash: l.hashes[i]}
 }
 
-func (l *entryLog) contains(p Position) bool {
-	return l.base.Index <= p.Index && p.Index <= l.lastIndex() && l.at(p.Index) == p
+func (l *entryLog) spans(index uint64) bool { return l.base.Index <= index && index <= l.lastIndex() }
+
+// holds reports whether the log is certain to agree with a mark's log up to it.
+func (l *entryLog) holds(m wire.Mark) bool {
+	return m.Known() && l.spans(m.Index) && l.at(m.Index) == m
+}
+
+// contains is like holds, except that it goes by the position alone if either hash is not known.
+func (l *entryLog) contains(m wire.Mark) bool {
+	if !l.spans(m.Index) {
+		return false
+	}
+	own := l.at(m.Index)
+	return own == m || own.Position == m.Position && (!own.Known() || !m.Known())
+}
+
+// learn takes the hash of a mark that the log contains, if it lacks it, and works out the later ones.
+func (l *entryLog) learn(m wire.Mark) {
+	if l.at(m.Index).Known() || !m.Known() {
+		return
+	}
+	from := int(m.Index - l.base.Index)
+	if from == 0 {
+		l.base = m
+	} else {
+		l.hashes[from-1] = m.Hash
+	}
+	for i := from; i < len(l.entries); i++ {
+		m = m.Next(l.entries[i])
+		l.hashes[i] = m.Hash
+	}
 }
 
 // sizeAt returns the running total at an index from base to last.
@@ -62,25 +92,26 @@ func (l *entryLog) slice(after, last, limit uint64) []*pb.Entry {
 
 // replace makes the log end with prev and then entries. If it does not contain
 // prev, nothing of it is kept.
-func (l *entryLog) replace(prev Position, entries []*pb.Entry) {
+func (l *entryLog) replace(prev wire.Mark, entries []*pb.Entry) {
 	if !l.contains(prev) {
 		l.base = prev
 	}
+	l.learn(prev)
 	keep, size := int(prev.Index-l.base.Index), l.sizeAt(prev.Index)
 	l.entries = append(slices.Delete(l.entries, keep, len(l.entries)), entries...)
-	l.sizes = l.sizes[:keep]
+	l.sizes, l.hashes, prev = l.sizes[:keep], l.hashes[:keep], l.at(prev.Index)
 	for _, e := range entries {
-		size += uint64(len(e.Data)) + entryOverhead
-		l.sizes = append(l.sizes, size)
+		size, prev = size+uint64(len(e.Data))+entryOverhead, prev.Next(e)
+		l.sizes, l.hashes = append(l.sizes, size), append(l.hashes, prev.Hash)
 	}
 }
 
-// compact drops the oldest entries until at most retain bytes precede the snapshot.
-func (l *entryLog) compact(retain uint64) {
-	for l.sizeAt(l.snapshot.Index)-l.baseSize > retain {
+// compact drops the oldest entries, but none after limit, until at most retain bytes precede the snapshot.
+func (l *entryLog) compact(retain, limit uint64) {
+	for l.base.Index < limit && l.sizeAt(l.snapshot.Index)-l.baseSize > retain {
 		l.base, l.baseSize = l.at(l.base.Index+1), l.sizes[0]
 		l.entries[0] = nil
-		l.entries, l.sizes = l.entries[1:], l.sizes[1:]
+		l.entries, l.hashes, l.sizes = l.entries[1:], l.hashes[1:], l.sizes[1:]
 	}
 }
 

@@ -7,26 +7,35 @@ import (
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"hustings/internal/party/board/consensus/wire"
 )
 
+func mark(index, term uint64) wire.Mark {
+	return wire.Mark{Position: Position{Index: index, Term: term}, Hash: firstHash}
+}
+
 func samples() [][]byte {
-	entries := []*pb.Entry{{Term: new(uint64(2))}, {Term: new(uint64(2)), Data: []byte{entryBatch, 9}}}
-	messages := []message{
-		&raftMessage{kind: pb.MsgApp, term: 2, at: Position{1, 2}, commit: 3, entries: entries},
-		&proposal{[]byte("batch")},
-		&report{waiting: true, last: Position{4, 2}, term: 2, seen: []nonce{{1}, {2}, {3}}},
-		&report{seen: []nonce{{1}, {2}, {3}}, witnessed: true, heads: 5, extends: []bool{true, false, true}, accused: make([]bool, 3), contains: make([]bool, 3), answers: make([]answer, 3)},
-		&admission{nonce{1}, Position{4, 2}},
-		&fetch{goal: Position{1, 2}},
-		&fetchReply{goal: Position{2, 2}, entries: entries},
-		&snapshotOffer{term: 2, base: 7, snapshot: Snapshot{Position{9, 2}, []byte("state")}},
+	entries := []*pb.Entry{{Term: new(uint64(2))}, {Term: new(uint64(2)), Data: []byte{wire.EntryBatch, 9}}}
+	views := []wire.View{{Nonce: wire.Nonce{1}, Extends: true}, {Nonce: wire.Nonce{2}}, {Nonce: wire.Nonce{3}, Accused: true}}
+	messages := []wire.Message{
+		&wire.Raft{Kind: pb.MsgApp, Term: 2, At: mark(1, 2), Commit: 3, Entries: entries},
+		&wire.Proposal{Batch: []byte("batch")},
+		&wire.Report{Waiting: true, Last: mark(4, 2), Term: 2, Of: views},
+		&wire.Report{Witnessed: true, Heads: 5, Of: views, Now: wire.Now{Term: 2, Leader: Nobody, Turn: 3}},
+		&wire.Admission{Nonce: wire.Nonce{1}, Marker: mark(4, 2)},
+		&wire.Fetch{Goal: mark(1, 2), After: mark(0, 0)},
+		&wire.FetchReply{Goal: mark(2, 2).Position, Prev: mark(0, 0), Entries: entries},
+		&wire.Offer{Term: 2, Base: 7, Snapshot: Snapshot{Position: mark(9, 2).Position, Descriptor: []byte("state")}, Hash: firstHash},
+		&wire.Opinion{At: mark(1, 2).Position},
+		&wire.Holding{Term: 2, Index: 1},
 	}
-	for _, kind := range raftKinds {
-		messages = append(messages, &raftMessage{kind: kind, term: 2, at: Position{9, 2}, commit: 9})
+	for _, kind := range wire.RaftKinds {
+		messages = append(messages, &wire.Raft{Kind: kind, Term: 2, At: mark(9, 2), Commit: 9})
 	}
 	var encoded [][]byte
 	for _, m := range messages {
-		encoded = append(encoded, encodeMessage(m))
+		encoded = append(encoded, wire.Encode(m))
 	}
 	return encoded
 }
@@ -35,15 +44,16 @@ func TestMalformedMessagesAreRefused(t *testing.T) {
 	for name, data := range map[string][]byte{
 		"empty":           nil,
 		"unknown kind":    {99},
-		"short":           encodeMessage(&fetch{})[:9],
-		"trailing byte":   append(encodeMessage(&fetch{}), 0),
-		"huge number":     encodeMessage(&fetch{after: maxNumber + 1}),
-		"huge length":     binary.BigEndian.AppendUint64([]byte{tagProposal}, maxNumber),
-		"empty batch":     encodeMessage(&proposal{}),
-		"oversized batch": encodeMessage(&proposal{make([]byte, MaxBatch+1)}),
-		"no term":         encodeMessage(&raftMessage{kind: pb.MsgApp}),
-		"local kind":      encodeMessage(&raftMessage{kind: pb.MsgHup, term: 1}),
-		"other size":      encodeMessage(&report{seen: make([]nonce, 5)}),
+		"short":           wire.Encode(&wire.Fetch{})[:9],
+		"trailing byte":   append(wire.Encode(&wire.Fetch{}), 0),
+		"huge number":     wire.Encode(&wire.Fetch{After: mark(wire.MaxNumber+1, 1)}),
+		"huge length":     binary.BigEndian.AppendUint64(samples()[1][:1], wire.MaxNumber),
+		"empty batch":     wire.Encode(&wire.Proposal{}),
+		"oversized batch": wire.Encode(&wire.Proposal{Batch: make([]byte, wire.MaxBatch+1)}),
+		"no term":         wire.Encode(&wire.Raft{Kind: pb.MsgApp}),
+		"local kind":      wire.Encode(&wire.Raft{Kind: pb.MsgHup, Term: 1}),
+		"falling term":    wire.Encode(&wire.Raft{Kind: pb.MsgApp, Term: 1, At: mark(1, 2)}),
+		"other size":      wire.Encode(&wire.Report{Of: make([]wire.View, 5)}),
 	} {
 		if start(t, 1).Receive(2, data) == nil {
 			t.Errorf("%s: accepted", name)
@@ -56,24 +66,24 @@ func TestMalformedMessagesAreRefused(t *testing.T) {
 
 func FuzzMessageHasOneEncoding(f *testing.F) {
 	for _, data := range samples() {
-		if _, err := parseMessage(data); err != nil {
+		if _, err := wire.Parse(data); err != nil {
 			f.Fatal(err)
 		}
 		f.Add(data)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if m, err := parseMessage(data); err == nil && !bytes.Equal(encodeMessage(m), data) {
-			t.Errorf("%x encodes again as %x", data, encodeMessage(m))
+		if m, err := wire.Parse(data); err == nil && !bytes.Equal(wire.Encode(m), data) {
+			t.Errorf("%x encodes again as %x", data, wire.Encode(m))
 		}
 	})
 }
 
 func FuzzRecordsReplay(f *testing.F) {
-	entries := []*pb.Entry{{Term: new(uint64(1))}, {Term: new(uint64(2)), Data: []byte{entryBatch, 9}}}
-	f.Add(encode(nil, &change{term: 2, entries: entries}), encode(nil, &change{term: 3, prev: Position{1, 1}}))
+	entries := []*pb.Entry{{Term: new(uint64(1))}, {Term: new(uint64(2)), Data: []byte{wire.EntryBatch, 9}}}
+	f.Add((&wire.Change{Term: 2, Entries: entries}).Encode(), (&wire.Change{Term: 3, Prev: mark(1, 1)}).Encode())
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		c, err := New(config(1), []Record{{Data: first}, {Data: second}})
-		if err == nil && !c.log.contains(Position{}) {
+		if err == nil && !c.log.contains(wire.Mark{}) {
 			t.Errorf("the log begins at %v, after the application's state", c.log.base)
 		}
 	})

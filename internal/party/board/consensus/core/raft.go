@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"hustings/internal/party/board/consensus/wire"
 )
 
 const (
@@ -61,6 +63,15 @@ func (c *Core) startRaft() {
 	}
 }
 
+// restartRaft makes the log end at a mark. The library does not allow its log to be
+// changed from outside, so it is started again.
+func (c *Core) restartRaft(last wire.Mark) {
+	c.dropHeld()
+	c.distrustCommit()
+	c.write(last, nil)
+	c.startRaft()
+}
+
 func (c *Core) leading() bool { return c.leader == c.cfg.Self }
 
 // appendEntry adds an entry to the log, if this replica leads and has room.
@@ -75,51 +86,63 @@ func (c *Core) appendEntry(kind byte, body []byte) error {
 	return nil
 }
 
-// step gives a peer's message to the library.
-func (c *Core) step(from int, m *raftMessage) {
-	if c.raft == nil {
+// step gives a peer's message to the library, unless that would take the peer's word for too much.
+func (c *Core) step(from int, m *wire.Raft) {
+	if c.raft == nil || !c.believes(from, m) {
 		return
 	}
-	if m.term >= c.term {
+	end := m.At
+	if m.Term >= c.term {
 		// No correct peer names an entry beyond this log, and the library would panic.
-		if m.kind == pb.MsgHeartbeat && m.commit > c.log.lastIndex() ||
-			m.kind == pb.MsgAppResp && !m.reject && m.at.Index > c.log.lastIndex() {
+		if m.Kind == pb.MsgHeartbeat && m.Commit > c.log.lastIndex() ||
+			m.Kind == pb.MsgAppResp && !m.Reject && m.At.Index > c.log.lastIndex() {
 			return
 		}
-		if len(m.entries) > 0 && c.overloaded() {
+		if len(m.Entries) > 0 && c.overloaded() {
 			return
 		}
-		if m.kind == pb.MsgApp && c.contradictsCommitted(m) {
-			c.diverge()
-			return
+		for i := 0; m.Kind == pb.MsgApp; i++ {
+			if !c.makeRoom(m.Term, end) {
+				return
+			}
+			if i == len(m.Entries) {
+				break
+			}
+			end = end.Next(m.Entries[i])
 		}
 	}
 	msg := &pb.Message{
-		Type: m.kind.Enum(), From: new(raftID(from)), To: new(raftID(c.cfg.Self)), Term: &m.term,
-		Index: &m.at.Index, LogTerm: &m.at.Term, Commit: &m.commit,
-		Reject: &m.reject, RejectHint: &m.hint, Entries: m.entries,
+		Type: m.Kind.Enum(), From: new(raftID(from)), To: new(raftID(c.cfg.Self)), Term: &m.Term,
+		Index: &m.At.Index, LogTerm: &m.At.Term, Commit: &m.Commit,
+		Reject: &m.Reject, RejectHint: &m.Hint, Entries: m.Entries,
 	}
-	if m.transfer {
+	if m.Transfer {
 		msg.Context = []byte(transferContext)
 	}
 	_ = c.raft.Step(msg) // It fails only for kinds and senders that do not get this far.
 	c.drain()
-	if from == c.leader && m.term == c.term && (m.kind == pb.MsgApp || m.kind == pb.MsgHeartbeat) {
+	if from == c.leader && m.Term == c.term && (m.Kind == pb.MsgApp || m.Kind == pb.MsgHeartbeat) {
 		c.heardLeader()
+		c.hold(end)
 	}
 }
 
-// contradictsCommitted reports whether an append has another term at a committed
-// index. The library takes that to be impossible, and would acknowledge it.
-func (c *Core) contradictsCommitted(m *raftMessage) bool {
-	at := m.at
-	if at.Index > c.commit {
+// makeRoom deals with a mark of a leader's log that contradicts this one in a way which the library
+// takes to be impossible: at a committed index, or at the same position. A later leader may replace
+// entries that were not agreed, and nobody may replace others. It reports whether the append may go on.
+func (c *Core) makeRoom(term uint64, m wire.Mark) bool {
+	switch {
+	case !c.log.spans(m.Index) || c.log.holds(m) || m.Index > c.commit && c.log.at(m.Index).Term != m.Term:
+		return true
+	case c.cfg.Witnessed == nil:
+		c.out.Err = ErrDiverged
+		return false
+	case m.Index <= c.handed || c.log.last().Term == term:
+		c.watchProposal(dummyBatch)
 		return false
 	}
-	if n := min(uint64(len(m.entries)), c.commit-at.Index); n > 0 {
-		at = Position{at.Index + n, m.entries[n-1].GetTerm()}
-	}
-	return at.Index >= c.log.base.Index && !c.log.contains(at)
+	c.restartRaft(c.log.at(c.handed))
+	return true
 }
 
 // drain carries out all that the library has ready. Entries are sent to
@@ -127,7 +150,7 @@ func (c *Core) contradictsCommitted(m *raftMessage) bool {
 func (c *Core) drain() {
 	for c.raft.HasReady() {
 		ready := c.raft.Ready()
-		newTerm, committed := ready.GetTerm() > c.term, c.commit
+		newTerm, vote, leader := ready.GetTerm() > c.term, c.vote, c.leader
 		if ready.HardState != nil {
 			c.term, c.vote, c.commit = ready.GetTerm(), ready.GetVote(), ready.GetCommit()
 		}
@@ -136,13 +159,17 @@ func (c *Core) drain() {
 		}
 		if newTerm {
 			c.termBegan()
+			c.forgetHoldings()
 		}
 		if len(ready.Entries) > 0 {
 			c.write(c.log.at(ready.Entries[0].GetIndex()-1), ready.Entries)
 		} else if newTerm {
 			c.write(c.log.last(), nil)
 		}
-		c.noteProgress(committed)
+		if newTerm || vote != c.vote || leader != c.leader {
+			c.noteLeader()
+			c.broadcastReport()
+		}
 		for _, m := range ready.Messages {
 			if !raft.IsLocalMsgTarget(m.GetTo()) {
 				c.dispatch(m)
@@ -168,13 +195,19 @@ func (c *Core) dispatch(m *pb.Message) {
 	case m.GetType() == pb.MsgSnap:
 		// A restore takes too long for the library to wait for. Reporting a failure makes
 		// it repeat the offer at each heartbeat, until the follower says that it has enough.
-		c.send(to, &snapshotOffer{term: m.GetTerm(), base: c.log.base.Index, snapshot: c.log.snapshot})
+		o := c.offer()
+		o.Term = m.GetTerm()
+		c.send(to, o)
 		c.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
 	default:
-		c.send(to, &raftMessage{
-			kind: m.GetType(), term: m.GetTerm(), at: Position{m.GetIndex(), m.GetLogTerm()}, commit: m.GetCommit(),
-			reject: m.GetReject(), hint: m.GetRejectHint(), transfer: string(m.Context) == transferContext,
-			entries: m.Entries,
+		at := wire.Mark{Position: Position{Index: m.GetIndex(), Term: m.GetLogTerm()}}
+		if m.GetType() == pb.MsgApp {
+			at = c.log.at(at.Index)
+		}
+		c.send(to, &wire.Raft{
+			Kind: m.GetType(), Term: m.GetTerm(), At: at, Commit: m.GetCommit(),
+			Reject: m.GetReject(), Hint: m.GetRejectHint(), Transfer: string(m.Context) == transferContext,
+			Entries: m.Entries,
 		})
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 
 	"golang.org/x/mod/sumdb/tlog"
+
+	"hustings/internal/party/board/consensus/wire"
 )
 
 const (
@@ -12,47 +14,42 @@ const (
 	blockedTicks = 30  // of a lost quorum before a replica leaves Raft for an exchange
 
 	leaderlessTicks = 200 // without a leader before a replica joins a waiting peer, if it has witnesses
-	divergedTicks   = 200 // for which a replica whose log has diverged takes no marker
-)
 
-// A nonce identifies one period of waiting by one replica. The zero nonce means that none is known.
-type nonce [16]byte
+)
 
 // A peer is what a replica knows of another.
 type peer struct {
 	id      int
-	gone    bool    // the operators have declared it gone for good
-	report  *report // its latest report, or nil if it has been silent
+	gone    bool         // the operators have declared it gone for good
+	report  *wire.Report // its latest report, or nil if it has been silent or is left out
+	now     *wire.Now    // the current part of its latest report, even if it is left out
 	heardAt int
-	term    uint64 // the term that it last said it was in, believed or not
 	// compared holds this replica's tree and the peer's, as they were last compared.
 	compared *[2]tlog.Tree
 
 	// These describe the last marker that this replica, as leader, appended for the peer.
-	marked   nonce
-	marker   Position
+	marked   wire.Nonce
+	marker   wire.Mark
 	admitted bool
+
+	agreement
 }
 
 // wait leaves Raft, if the replica was in it, and starts a period of waiting.
 // From here on it sends no vote or acknowledgement, not even one that was waiting for a sync.
 func (c *Core) wait() {
 	c.raft, c.goal, c.leader, c.joined, c.blocked = nil, nil, Nobody, false, 0
-	c.began, c.omitted = c.now, Nobody
+	c.began, c.omitted, c.offered = c.now, Nobody, nil
 	c.survey++
-	for i := range c.pending {
-		c.pending[i].held = nil
-	}
-	n := c.cfg.Replicas
-	c.own = report{
-		waiting: true, seen: make([]nonce, n),
-		witnessed: c.cfg.Witnessed != nil, extends: make([]bool, n), contains: make([]bool, n), answers: make([]answer, n),
-	}
+	c.raiseTerm(c.log.last().Term) // It may have taken a lower one, and not yet dropped the later entries.
+	c.dropHeld()
+	c.distrustCommit()
+	c.own = wire.Report{Waiting: true, Witnessed: c.cfg.Witnessed != nil, Of: make([]wire.View, c.cfg.Replicas)}
 	c.restartSearch()
 	for _, p := range c.peers {
 		p.compared = nil
 	}
-	fresh := c.own.seen[c.cfg.Self][:]
+	fresh := c.own.Of[c.cfg.Self].Nonce[:]
 	binary.BigEndian.PutUint64(fresh, c.cfg.Rand.Uint64()|1)
 	binary.BigEndian.PutUint64(fresh[8:], c.cfg.Rand.Uint64())
 	c.exchange()
@@ -62,11 +59,11 @@ func (c *Core) wait() {
 func (c *Core) tickRejoin() {
 	for _, p := range c.peers {
 		if c.now-p.heardAt > silentTicks {
-			p.report = nil
+			p.report, p.now = nil, nil
 		}
 	}
 	switch {
-	case c.own.waiting:
+	case c.own.Waiting:
 		c.exchange()
 	case !c.quorumLost():
 		c.blocked = 0
@@ -81,29 +78,37 @@ func (c *Core) tickRejoin() {
 }
 
 func (c *Core) broadcastReport() {
-	c.own.leading, c.own.accused, c.own.complaint = c.leading(), c.watch.accused, c.watch.complaint
-	c.own.currentTerm = c.term
-	for _, p := range c.peers {
-		c.send(p.id, &c.own)
+	now := wire.Now{
+		Term: c.term, Leader: c.leader, Vote: replicaOf(c.vote), Seeking: c.seeking(), Following: c.following(),
+		Holding: c.holding, Complaint: c.watch.complaint,
+		Stalled: c.turns.stalled >= resendTicks, Turn: c.turns.turn, Wish: c.turns.wish, InTurn: c.turns.leftOut != Nobody,
 	}
+	if w := c.cfg.Witnessed; w != nil {
+		now.Tree, _ = w.Log.Tree()
+	}
+	c.own.Now = now
+	for id, accused := range c.watch.accused {
+		c.own.Of[id].Accused = accused
+	}
+	c.broadcast(&c.own)
 }
 
-func (c *Core) onReport(p *peer, r *report) {
-	p.report, p.heardAt = r, c.now
+func (c *Core) onReport(p *peer, r *wire.Report) {
+	p.report = r
 	c.judgeLeaders()
-	if c.own.waiting {
+	if c.own.Waiting {
 		c.exchange()
-	} else if r.waiting && c.leading() {
-		c.mark(p, r.seen[p.id])
+	} else if r.Waiting && c.leading() {
+		c.mark(p, r.Of[p.id].Nonce)
 	}
 }
 
 // mark appends a marker for a waiting peer, unless this term already has one for the same nonce.
-func (c *Core) mark(p *peer, n nonce) {
+func (c *Core) mark(p *peer, n wire.Nonce) {
 	c.raft.ReportUnreachable(raftID(p.id)) // A waiting peer ignores entries.
 	p.admitted = false                     // An admission already sent may have been lost.
 	if p.marked != n || p.marker.Term != c.term {
-		if c.appendEntry(entryMarker, n[:]) != nil {
+		if c.appendEntry(wire.EntryMarker, n[:]) != nil {
 			return
 		}
 		p.marked, p.marker = n, c.log.last()
@@ -116,15 +121,16 @@ func (c *Core) admit() {
 	for _, p := range c.peers {
 		if c.leading() && !p.admitted && p.marker.Term == c.term && p.marker.Index <= c.commit {
 			p.admitted = true
-			c.send(p.id, &admission{nonce: p.marked, marker: p.marker})
+			c.send(p.id, &wire.Admission{Nonce: p.marked, Marker: p.marker})
 		}
 	}
 }
 
-func (c *Core) onAdmission(from int, a *admission) {
-	recentlyDiverged := c.divergedAt > 0 && c.now-c.divergedAt < divergedTicks
-	if c.own.waiting && a.nonce == c.own.seen[c.cfg.Self] && !recentlyDiverged {
-		c.catchUpTo(&goal{Position: a.marker, committed: true, source: from}, a.marker.Term)
+// onAdmission takes the marker's term even if it is lower than this replica's, which a liar may have
+// raised. That is safe, because a marker is also all that a replica with an empty disk needs.
+func (c *Core) onAdmission(from int, a *wire.Admission) {
+	if c.own.Waiting && a.Nonce == c.own.Of[c.cfg.Self].Nonce && c.elected(from, a.Marker.Term) {
+		c.catchUpTo(&goal{Mark: a.Marker, source: from}, a.Marker.Term)
 	}
 }
 
@@ -136,7 +142,7 @@ func (c *Core) quorumLost() bool {
 		switch {
 		case p.report == nil:
 			able--
-		case p.report.waiting:
+		case p.report.Waiting:
 			waiting = true
 			// A peer with the same nonces is about to finish the exchange that this replica has finished.
 			if !c.sameNonces(p.report, c.omitted) {
@@ -149,23 +155,11 @@ func (c *Core) quorumLost() bool {
 	return (able < c.cfg.majority() || stuck) && c.exchangePossible()
 }
 
-// diverge handles the finding that the others' log lacks entries that this
-// replica holds as committed. With witnesses that is no proof of which side is
-// right, so the replica waits for a standing checkpoint to decide.
-func (c *Core) diverge() {
-	if c.cfg.Witnessed == nil {
-		c.out.Err = ErrDiverged
-		return
-	}
-	c.divergedAt = max(c.now, 1)
-	c.wait()
-}
-
 // missing lists the silent replicas that are not declared gone.
 func (c *Core) missing() []int {
 	var ids []int
 	for _, p := range c.peers {
-		if p.report == nil && !p.gone {
+		if p.now == nil && !p.gone {
 			ids = append(ids, p.id)
 		}
 	}

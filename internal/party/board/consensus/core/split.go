@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
+
+	"hustings/internal/party/board/consensus/wire"
 )
 
 // This file resolves a split, in which a liar has left the others on branches of
@@ -16,51 +18,53 @@ import (
 //     longest such prefix by bisection, in which the others answer its questions.
 //   - Witnesses may have cosigned. So the winner must extend enough of their heads.
 
-// An answer says whether a replica's log extends the tree that another asked about.
-type answer struct {
-	size    int64
-	extends bool
+// resolving reports whether the exchange leaves out the liar, as the operators say or because it is barred.
+func (c *Core) resolving() bool {
+	omitted := c.omission()
+	return c.cfg.Witnessed.Split || omitted != Nobody && c.barred(omitted)
 }
 
 func (c *Core) restartSearch() {
-	c.own.sharedSize, c.own.searched, c.own.question = 0, false, tlog.Tree{}
-	clear(c.own.answers)
+	c.own.SharedSize, c.own.Searched, c.own.Question = 0, false, tlog.Tree{}
+	for id := range c.own.Of {
+		c.own.Of[id].Answer = wire.Answer{}
+	}
 }
 
 // search answers the peers' questions, and takes the next step of its own
-// bisection: its log is shared up to own.sharedSize entries, and not up to c.unsharedSize.
+// bisection: its log is shared up to own.SharedSize entries, and not up to c.unsharedSize.
 // It reports whether the report has changed.
 func (c *Core) search() (changed bool) {
-	own, participants := &c.own, c.participants(Nobody)
+	own, participants := &c.own, c.participants(c.omission())
 	if participants == nil {
 		return false
 	}
 	// The absent replicas may have signed anything.
 	yes, no := c.cfg.Replicas-len(participants)+1, 0
 	for _, m := range participants[1:] {
-		if own.answers[m.id].size != m.question.N {
-			own.answers[m.id], changed = answer{m.question.N, c.extends(m.question)}, true
+		if own.Of[m.id].Answer.Size != m.Question.N {
+			own.Of[m.id].Answer, changed = wire.Answer{Size: m.Question.N, Extends: c.extends(m.Question)}, true
 		}
-		if a := m.answers[c.cfg.Self]; a.size == own.question.N && a.extends {
+		if a := m.Of[c.cfg.Self].Answer; a.Size == own.Question.N && a.Extends {
 			yes++
-		} else if a.size == own.question.N {
+		} else if a.Size == own.Question.N {
 			no++
 		}
 	}
 	switch alone := c.cfg.Witnessed.Alone; {
-	case own.searched:
+	case own.Searched:
 		return changed
-	case own.question.N == 0:
-		c.unsharedSize = own.tree.N + 1
+	case own.Question.N == 0:
+		c.unsharedSize = own.Tree.N + 1
 	case yes >= alone:
-		own.sharedSize = own.question.N
+		own.SharedSize = own.Question.N
 	case c.cfg.Replicas-no < alone:
-		c.unsharedSize = own.question.N
+		c.unsharedSize = own.Question.N
 	default:
 		return changed
 	}
-	if own.searched = c.unsharedSize == own.sharedSize+1; !own.searched {
-		own.question = c.cfg.Witnessed.Log.Prefix((own.sharedSize + c.unsharedSize) / 2)
+	if own.Searched = c.unsharedSize == own.SharedSize+1; !own.Searched {
+		own.Question = c.cfg.Witnessed.Log.Prefix((own.SharedSize + c.unsharedSize) / 2)
 	}
 	return true
 }
@@ -69,52 +73,27 @@ func (c *Core) search() (changed bool) {
 // witnesses contradict ranks last. That is safe, because it happens only after replicas
 // have lost data and restarted, and the log was then signed only as provisional.
 func (m participant) support() int64 {
-	if m.outvoted || m.behind {
+	if m.Outvoted || m.Behind {
 		return -1
 	}
-	return m.sharedSize
+	return m.SharedSize
 }
 
 // leaveLosingBranch stops this replica if the winner's branch conflicts with its own. Replicas
 // that lack the longest shared prefix stop first. If one that has it stopped earlier, too few
 // would share that prefix, and the next comparison could choose a branch without it.
-func (c *Core) leaveLosingBranch(participants []participant) bool {
-	if slices.ContainsFunc(participants, func(m participant) bool { return !m.searched }) {
-		return false
+func (c *Core) leaveLosingBranch(participants []participant) {
+	if slices.ContainsFunc(participants, func(m participant) bool { return !m.Searched }) {
+		return
 	}
 	winner := slices.MaxFunc(participants, func(a, b participant) int {
-		return cmp.Or(cmp.Compare(a.support(), b.support()), cmp.Compare(a.heads, b.heads), cmp.Compare(a.tree.N, b.tree.N), cmp.Compare(b.id, a.id))
+		return cmp.Or(cmp.Compare(a.support(), b.support()), cmp.Compare(a.Heads, b.Heads), cmp.Compare(a.Tree.N, b.Tree.N), cmp.Compare(b.id, a.id))
 	})
-	loses := func(m participant) bool { return !winner.extends[m.id] && !m.extends[winner.id] }
+	loses := func(m participant) bool { return !winner.Of[m.id].Extends && !m.Of[winner.id].Extends }
 	goesFirst := func(m participant) bool { return loses(m) && m.support() < winner.support() }
-	if self := participants[0]; winner.behind || winner.heads < uint64(c.cfg.Witnessed.HeadsNeeded) || !loses(self) || !goesFirst(self) && slices.ContainsFunc(participants, goesFirst) {
-		return false
+	if self := participants[0]; winner.Behind || winner.Heads < uint64(c.cfg.Witnessed.HeadsNeeded) || !loses(self) || !goesFirst(self) && slices.ContainsFunc(participants, goesFirst) {
+		return
 	}
-	c.stopAsLoser(participants)
-	return true
-}
-
-// awaitConflictingRaftLogs is for participants whose signed logs agree. It reports whether
-// any has a Raft log that cannot lead to the longest signed log, and stops this
-// replica if it is one. For example, a replica may have applied the empty first batch
-// of a new epoch at an index where the winner has a ballot. Its signed log is then a
-// prefix of the winner's, but its later term would make the exchange drop that ballot.
-func (c *Core) awaitConflictingRaftLogs(participants []participant) bool {
-	// Every participant must pick the same ones, so ties go to the lowest index.
-	sorted := slices.SortedFunc(slices.Values(participants), func(a, b participant) int { return cmp.Compare(a.id, b.id) })
-	longest := mostRecent(slices.DeleteFunc(slices.Clone(sorted), func(m participant) bool { return !extendsAll(m, participants) }))
-	best := mostRecent(slices.DeleteFunc(sorted, func(m participant) bool { return m.id != longest.id && !m.contains[longest.id] }))
-	conflicts := func(m participant) bool {
-		return m.last.compare(best.last) > 0 || m.id != longest.id && !best.contains[m.id]
-	}
-	if conflicts(participants[0]) {
-		c.stopAsLoser(participants)
-	}
-	return slices.ContainsFunc(participants, conflicts)
-}
-
-// stopAsLoser has this replica set its log aside. It starts again in a new epoch,
-// so it signs nothing that could stand until witnesses have cosigned the winner's branch.
-func (c *Core) stopAsLoser(participants []participant) {
+	// It starts again in a new epoch, so it signs nothing that could stand until witnesses have cosigned the winner's branch.
 	c.out.Err = &LosingBranchError{c.jump(c.term, participants)}
 }

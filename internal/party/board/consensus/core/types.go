@@ -1,17 +1,19 @@
 package core
 
 import (
-	"cmp"
 	"errors"
 
 	"golang.org/x/mod/sumdb/tlog"
+
+	"hustings/internal/party/board/consensus/wire"
 )
 
-// Limits on what replicas accept from the application and from one another.
-const (
-	MaxReplicas   = 255
-	MaxBatch      = 8 << 20
-	MaxDescriptor = 64 << 10
+// The types that the application shares with the messages.
+type (
+	// A Position names an entry of the replicated log.
+	Position = wire.Position
+	// A Snapshot describes the application's state.
+	Snapshot = wire.Snapshot
 )
 
 // Errors of a proposal. After either, the batch may be proposed again.
@@ -36,7 +38,7 @@ type LosingBranchError struct{ Term uint64 }
 func (*LosingBranchError) Error() string { return "the witnesses favour another branch of the log" }
 
 // Nobody takes the place of a replica's index where there is no such replica.
-const Nobody = -1
+const Nobody = wire.Nobody
 
 // An epoch has 2^epochBits terms, far more than ordinary elections of a leader use up.
 const epochBits = 20
@@ -70,22 +72,16 @@ type SignedLog interface {
 	Tree() (tree tlog.Tree, behind bool)
 	// Prefix returns the tree of the log's first entries.
 	Prefix(size int64) tlog.Tree
+	// TreeAt returns the tree after the last batch up to an index, if that was recent.
+	TreeAt(index uint64) (tree tlog.Tree, recent bool)
+	// Settled returns the index of the last batch that added an entry which stands, or 0.
+	Settled() uint64
+	// Certified returns the size of the longest log that a majority of replicas is known to have signed.
+	Certified() int64
 	// Heads returns how many witnesses have a head that the log extends, and whether
 	// so many have another that the log cannot reach [Witnessed.HeadsNeeded]. It counts only
 	// the witnesses that were asked after the first call with this survey number.
 	Heads(survey uint64) (extended int, outvoted bool)
-}
-
-// A Position names one entry of the replicated log, and with it all the
-// entries before. The zero Position is the start of the log.
-type Position struct {
-	Index uint64
-	Term  uint64
-}
-
-// compare is positive if a log that ends at p is more recent than one that ends at q.
-func (p Position) compare(q Position) int {
-	return cmp.Or(cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index))
 }
 
 // A Batch is a committed proposal. Indexes rise, with gaps where the log holds
@@ -95,18 +91,6 @@ func (p Position) compare(q Position) int {
 type Batch struct {
 	Position
 	Data []byte
-	// Direct says that this replica had the batch from the leader of its term, and not
-	// from a later leader or a peer, either of which could have changed it.
-	Direct bool
-}
-
-// A Snapshot describes the application's state after the batch at Position.
-// The zero Snapshot is the state before any batch.
-type Snapshot struct {
-	Position
-	// Descriptor is all that another replica's application needs in order to
-	// fetch and check that state. It has at most MaxDescriptor bytes.
-	Descriptor []byte
 }
 
 // A Phase says how far a replica has come since it started.
@@ -138,9 +122,9 @@ type Status struct {
 	// WaitingFor lists the replicas whose absence keeps this one without a
 	// leader. It is empty while there is one.
 	WaitingFor []int
-	// Diverged says that the others went on without entries that this replica has
-	// applied. Only a board with witnesses reports it; any other stops with ErrDiverged.
-	Diverged bool
+	// LeftOut is the replica that this one ignores at the moment, or Nobody. Each is
+	// left out in turn while the board is stalled, so that shows no fault of the replica's.
+	LeftOut int
 	// Barred lists the replicas that lied as leaders, and that this one never votes for.
 	Barred []int
 }

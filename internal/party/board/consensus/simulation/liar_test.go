@@ -3,13 +3,17 @@ package simulation
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
+	"fmt"
 	"slices"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"hustings/internal/party/board/consensus/core"
+	"hustings/internal/party/board/consensus/wire"
 	"hustings/internal/party/board/notary"
 	"hustings/internal/protocol/record"
+	"hustings/internal/rehearsal/forger"
 )
 
 // lies says how a lying replica behaves at the moment. It runs the real code, and
@@ -23,47 +27,97 @@ type lies struct {
 	falsifiesReports bool  // its reports vouch for everything, and blame the honest
 	echoes           bool  // it signs whatever a peer has signed
 
-	term func(to *replica) uint64 // if set, gives the term that each message claims
-}
+	forges   []int   // the kinds of forgery that it sends beside its true messages
+	victims  []int   // those who get them, or nil for all
+	distorts float64 // the chance that a true message is changed
 
-const tagReport = 3
+	term  func(to *replica) uint64 // if set, gives the term that each message claims
+	twins map[int]*forger.Twin
+}
 
 // corrupt makes one replica the liar.
 func (w *world) corrupt(r *replica) {
 	w.logf("replica %d is the liar", r.id)
 	r.lies, w.liar, w.liars.replicas = new(lies), r, 1<<r.id
+	w.forger = &forger.Forger{Rand: w.rand, Self: r.id, Replicas: len(w.replicas), Batch: func() []byte {
+		w.proposed++
+		return fmt.Append(nil, "forged ", w.proposed)
+	}}
+}
+
+// overhear lets the liar learn from a message, and answer some with forgeries.
+func (r *replica) overhear(from *replica, data []byte) {
+	w, l := r.w, r.lies
+	if l == nil || len(l.forges) == 0 && l.distorts == 0 || !w.chance(0.5) {
+		return
+	}
+	w.forger.Overhear(from.id, data)
+	if len(l.forges) > 0 && from != r && (l.victims == nil || slices.Contains(l.victims, from.id)) && w.chance(0.4) {
+		w.oneOrder = false
+		for _, forged := range w.forger.Forge(pick(w, l.forges...), from.id) {
+			w.post(r, from, forged)
+		}
+	}
 }
 
 // tamper returns a message as the liar sends it, or nil.
 func (r *replica) tamper(e core.Envelope) []byte {
-	switch l := r.lies; {
-	case l == nil:
-	case l.term != nil:
-		return r.falseTerm(e.Data, l.term(r.w.replica(e.To)))
-	case l.onlyReports && e.Data[0] != tagReport, l.censors && e.Bulk:
-		return nil
-	case l.falsifiesReports && e.Data[0] == tagReport:
-		return r.falsifyReport(slices.Clone(e.Data))
-	case slices.Contains(l.misled, e.To) && e.Bulk && r.status.Leader == r.id:
-		r.w.oneOrder = false
-		other := []byte("botch")
-		if l.scatters {
-			other[4] = byte('0' + e.To)
-		}
-		return bytes.ReplaceAll(e.Data, []byte("batch"), other)
+	w, l := r.w, r.lies
+	if l == nil {
+		return e.Data
 	}
-	return e.Data
+	r.overhear(r, e.Data)
+	m := must(wire.Parse(e.Data))
+	report, _ := m.(*wire.Report)
+	raft, _ := m.(*wire.Raft)
+	switch {
+	case l.term != nil:
+		falsifyTerm(w, m, l.term(w.replica(e.To)))
+	case l.onlyReports && report == nil, l.censors && e.Bulk:
+		return nil
+	case l.falsifiesReports && report != nil:
+		report.Heads, report.Now.Complaint = uint64(len(w.witnesses)), r.status.Term
+		for id := range report.Of {
+			report.Of[id].Extends, report.Of[id].Accused = true, true
+		}
+	case slices.Contains(l.misled, e.To) && raft != nil && raft.Kind == pb.MsgApp:
+		w.oneOrder = false
+		l.twin(e.To, raft.At.Index+1).Rewrite(raft)
+	}
+	if w.chance(l.distorts) {
+		w.oneOrder = false
+		return w.forger.Distort(wire.Encode(m))
+	}
+	return wire.Encode(m)
 }
 
-// falsifyReport rewrites a report, which ends with heads, a complaint and two flags for each replica.
-func (r *replica) falsifyReport(report []byte) []byte {
-	flags := len(report) - 2*len(r.w.replicas)
-	binary.BigEndian.PutUint64(report[flags-16:], uint64(len(r.w.witnesses)))
-	binary.BigEndian.PutUint64(report[flags-8:], r.status.Term)
-	for i := flags; i < len(report); i++ {
-		report[i] = 1
+// twin returns the second log that a misled replica gets.
+func (l *lies) twin(to int, from uint64) *forger.Twin {
+	other := []byte("botch")
+	if l.scatters {
+		other[4] = byte('0' + to)
+	} else {
+		to = 0
 	}
-	return report
+	if l.twins == nil {
+		l.twins = map[int]*forger.Twin{}
+	}
+	l.twins[to] = cmp.Or(l.twins[to], &forger.Twin{From: from, Change: func(batch []byte, _ uint64) []byte {
+		return bytes.ReplaceAll(batch, []byte("batch"), other)
+	}})
+	return l.twins[to]
+}
+
+// forgeries returns a plan to send any well-formed messages. Boards of fewer than five promise nothing against that.
+func (w *world) forgeries(l lies) lies {
+	if len(w.replicas) < 5 || w.chance(0.25) {
+		return l
+	}
+	l.forges, l.distorts = w.rand.Perm(forger.Kinds)[:pick(w, 1, 2, 3, forger.Kinds)], pick(w, 0, 0, 0.02, 0.3, 1)
+	if others := w.others(w.liar); w.chance(0.4) {
+		l.victims = others[:1+w.rand.IntN(len(others))]
+	}
+	return l
 }
 
 // echo gives a peer the liar's signature on all that the peer has signed.
@@ -98,6 +152,9 @@ func (w *world) lie() {
 	w.makeLiarLead()
 	others := w.others(w.liar)
 	*w.liar.lies = lies{misled: others[:pick(w, 1, len(others)/2, len(others)/2, len(others)-1)], scatters: w.chance(0.2), echoes: w.chance(0.6), withholds: w.chance(0.5)}
+	if w.chance(0.3) {
+		*w.liar.lies = w.forgeries(*w.liar.lies)
+	}
 	w.logf("the liar's plan is %+v", *w.liar.lies)
 	for range w.rand.IntN(4) {
 		w.run(w.upTo(300 * ms))
@@ -110,7 +167,7 @@ func (w *world) misbehave() {
 	if w.liar == nil {
 		return
 	}
-	*w.liar.lies = lies{censors: w.chance(0.3), onlyReports: w.chance(0.2), withholds: w.chance(0.3), falsifiesReports: w.chance(0.3), echoes: w.chance(0.5)}
+	*w.liar.lies = w.forgeries(lies{censors: w.chance(0.3), onlyReports: w.chance(0.2), withholds: w.chance(0.3), falsifiesReports: w.chance(0.3), echoes: w.chance(0.5)})
 	w.logf("the liar's plan is %+v", *w.liar.lies)
 	if w.chance(0.3) {
 		w.liar.replaceDisk(pick(w, append(w.liar.backups, w.emptyDisk())...))
@@ -122,7 +179,7 @@ func (w *world) misbehave() {
 		if w.chance(0.3) {
 			offer.Signatures = slices.Repeat([][]byte{mark}, len(w.replicas))
 		}
-		w.liar.tell(w.replica(w.others(w.liar)[0]), notary.News{Offers: []notary.Offer{offer}, Standing: 1 << 30})
+		w.liar.tell(w.replica(w.others(w.liar)[0]), notary.News{Offers: []notary.Offer{offer}})
 	}
 }
 

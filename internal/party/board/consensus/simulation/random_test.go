@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"flag"
-	"fmt"
 	"runtime"
 	"slices"
 	"sync"
@@ -17,6 +16,7 @@ var (
 	firstSeed   = flag.Uint64("first", 1, "the first seed to simulate")
 	seeds       = flag.Uint64("seeds", 300, "how many seeds to simulate")
 	maxFailures = flag.Uint64("failures", 1, "stop once this many seeds have failed")
+	liar        = flag.Bool("liar", false, "give every seed five replicas and seven witnesses, and one liar of each kind")
 	trace       = flag.Bool("trace", false, "print each fault and change of status")
 )
 
@@ -31,12 +31,12 @@ func TestRandomFaults(t *testing.T) {
 			for i := next.Add(1) - 1; i < *seeds && failures.Load() < *maxFailures; i = next.Add(1) - 1 {
 				seed := *firstSeed + i
 				w := randomWorld(seed)
-				if *trace {
-					w.trace = func(line string) { fmt.Println(line) }
-				}
 				if err := catch(w.runRandomFaults); err != nil {
 					failures.Add(1)
 					t.Errorf("seed %d: %v\nreplay with -run Random -first %d -seeds 1 -trace", seed, err, seed)
+				}
+				if w.splits+w.halts > 0 {
+					t.Logf("seed %d ended in a split", seed)
 				}
 				mu.Lock()
 				entries, terms, epochs = entries+int(w.standing.tree.N), terms+len(w.leaders), epochs+w.epochs()
@@ -82,8 +82,11 @@ func randomWorld(seed uint64) *world {
 	if seed%7 == 0 {
 		witnesses = 0
 	}
+	if *liar {
+		size, witnesses = 5, 7
+	}
 	w := newWorld(seed, size, witnesses)
-	if witnesses > 0 && size > 2 && w.chance(0.45) {
+	if witnesses > 0 && size > 2 && (w.chance(0.45) || *liar) {
 		w.corrupt(pick(w, w.replicas...))
 	}
 	// Any two quorums of witnesses have a good one in common.
@@ -92,6 +95,9 @@ func randomWorld(seed uint64) *world {
 		if m.syncTime = pick(w, ms, ms, 10*ms, 100*ms); w.chance(0.1) && w.badWitnesses() < w.maxBadWitnesses {
 			w.liars.witnesses |= 1 << m.id
 		}
+	}
+	if *liar {
+		w.maxBadWitnesses, w.liars.witnesses = 1, 1<<w.rand.IntN(witnesses)
 	}
 	w.retain = pick[uint64](w, 1, 1000, 1<<20)
 	w.backlog = pick[uint64](w, 0, 0, 8000)
@@ -119,6 +125,7 @@ func (w *world) runRandomFaults() {
 	}
 	if w.liar != nil {
 		mix = append(mix, w.lie, w.misbehave)
+		faults = append(faults, w.cutIntoPairs)
 	}
 	if w.witnesses != nil && w.chance(0.1) {
 		w.after(w.upTo(20*time.Second), func() { w.finishing = true })
@@ -152,14 +159,19 @@ func (w *world) runRandomFaults() {
 // The operators may step in only if neither of two branches stands.
 func (w *world) recover() {
 	if w.liar != nil && len(w.replicas) >= 5 {
-		*w.liar.lies = pick(w, lies{}, lies{censors: true}, lies{onlyReports: true, withholds: true}, lies{withholds: true, falsifiesReports: true})
+		*w.liar.lies = w.forgeries(pick(w, lies{}, lies{censors: true}, lies{onlyReports: true, withholds: true}, lies{withholds: true, falsifiesReports: true}))
 		if w.logf("the liar's plan is %+v", *w.liar.lies); w.chance(0.2) {
 			w.liar.pausedUntil = time.Hour
 		}
 	} else if w.liar != nil {
 		*w.liar.lies = lies{}
 	}
-	if w.progressOnceUnsplit(25 * time.Second) {
+	// A liar can have one honest replica left out for a while, by behaving in that one's turn.
+	spared := 0
+	if w.liar != nil && len(w.replicas) >= 5 {
+		spared = 1
+	}
+	if w.progressOnceUnsplit(spared, 25*time.Second+time.Duration(spared)*5*time.Second) && (spared == 0 || w.progressWithin(2*time.Minute)) {
 		return
 	}
 	for _, r := range w.honest() {
@@ -169,6 +181,9 @@ func (w *world) recover() {
 	}
 	if !w.isSplit() {
 		w.failf("no progress")
+	}
+	if w.liar != nil && len(w.replicas) >= 5 && !w.blind {
+		w.failf("a lie split replicas that heard one another")
 	}
 	// Half of the witnesses and a quorum of them must have a good one in common.
 	if q := w.quorum(); w.badWitnesses() >= (q.Witnesses+1)/2+q.Cosigners-q.Witnesses {
@@ -183,9 +198,9 @@ func (w *world) recover() {
 	}
 }
 
-// progressOnceUnsplit is progressWithin, except that if a split ends by itself within
+// progressOnceUnsplit is progressOfAllBut, except that if a split ends by itself within
 // the limit, the limit counts from then.
-func (w *world) progressOnceUnsplit(limit time.Duration) bool {
+func (w *world) progressOnceUnsplit(spared int, limit time.Duration) bool {
 	splitAt, end := w.now, w.now+limit
 	var watch func()
 	watch = func() {
@@ -197,7 +212,7 @@ func (w *world) progressOnceUnsplit(limit time.Duration) bool {
 		}
 	}
 	w.after(time.Second, watch)
-	return w.progressWithin(limit) || !w.isSplit() && splitAt+limit > w.now && w.progressWithin(splitAt+limit-w.now)
+	return w.progressOfAllBut(spared, limit) || !w.isSplit() && splitAt+limit > w.now && w.progressOfAllBut(spared, splitAt+limit-w.now)
 }
 
 // restartWithoutOne cuts all power, and keeps one replica away for a while.
@@ -283,6 +298,17 @@ func (w *world) strandLeader() {
 			w.partition(leader.id, r.id)
 		}
 	}
+}
+
+// cutIntoPairs leaves the liar as the only link between two halves of the others.
+func (w *world) cutIntoPairs() {
+	others := w.others(w.liar)
+	w.partition(others[:len(others)/2]...)
+	for _, id := range others {
+		w.cut[[2]int{id, w.liar.id}], w.cut[[2]int{w.liar.id, id}] = false, false
+	}
+	w.run(w.upTo(2 * time.Second))
+	w.liar.lies.misled, w.liar.lies.twins = others[:len(others)/2], nil
 }
 
 func (w *world) cutOneWay() {
@@ -373,7 +399,7 @@ func (w *world) loseData() {
 			return disk{records, stored, now.checkpoint, now.barred, now.term}
 		}
 		r.replaceDisk(pick(w, w.emptyDisk(), w.emptyDisk(), old, old,
-			with(holed, now.stored), with(old.records, now.stored), with(now.records, old.stored), with(now.records, w.states[0])))
+			with(holed, now.stored), with(old.records, now.stored), with(now.records, old.stored), with(now.records, w.empty)))
 		w.restartSoon(r)
 	}
 }

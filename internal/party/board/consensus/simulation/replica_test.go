@@ -3,7 +3,6 @@ package simulation
 import (
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"time"
 
 	"hustings/internal/party/board/consensus/core"
@@ -20,7 +19,7 @@ type disk struct {
 	term       uint64
 }
 
-func (w *world) emptyDisk() disk { return disk{stored: w.states[0]} }
+func (w *world) emptyDisk() disk { return disk{stored: w.empty} }
 
 // A replica is a machine, and the driver and application that run on it.
 type replica struct {
@@ -46,7 +45,10 @@ type replica struct {
 	compact  uint64
 	syncing  bool
 	applied  *state
-	owed     int // batches committed before it began to wait
+	restores int
+	turn     [2]uint64             // as last traced
+	heardAt  map[int]time.Duration // when each peer's last message came
+	owed     int                   // batches committed before it began to wait
 
 	notary  *notary.Notary
 	cursors []notary.Cursor
@@ -61,7 +63,7 @@ func (r *replica) start() {
 		return
 	}
 	w.logf("replica %d starts with %d records and %v", r.id, len(r.disk.records), r.disk.stored)
-	r.applied, r.owed, r.stoppedBy = r.disk.stored, len(w.truth), nil
+	r.applied, r.owed, r.stoppedBy, r.heardAt = r.disk.stored, len(w.truth), nil, map[int]time.Duration{}
 	c, err := core.New(core.Config{
 		Self: r.id, Replicas: len(w.replicas), Stored: r.applied.snapshot(), Without: r.without, Witnessed: r.startNotary(),
 		Retain: w.retain, Backlog: w.backlog, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
@@ -183,7 +185,7 @@ func (r *replica) apply(batches []core.Batch) {
 			w.failf("replica %d was handed index %d after %v", r.id, b.Index, r.applied)
 		}
 		r.applied = w.next(r.applied, b)
-		r.notary.Applied(r.applied.fence, notary.Step{Tree: r.applied.tree, Position: b.Position, Direct: b.Direct})
+		r.notary.Applied(r.applied.fence, notary.Step{Tree: r.applied.tree, Position: b.Position})
 		if w.oneOrder && r.applied.batches > len(w.truth) {
 			w.truth = append(w.truth, r.applied)
 		}
@@ -191,9 +193,13 @@ func (r *replica) apply(batches []core.Batch) {
 			w.failf("fork: replica %d was handed %v in place of %v", r.id, r.applied, w.truth[r.applied.batches-1])
 		}
 	}
-	applied := r.applied
+	r.noteBlindness()
+	applied, restores := r.applied, r.restores
 	r.later(w.upTo(ms), func() { r.core.Done(true) })
 	r.later(w.upTo(20*r.syncTime), func() {
+		if restores != r.restores {
+			return
+		}
 		if applied.batch.Index > r.disk.stored.batch.Index {
 			r.disk.stored = applied
 		}
@@ -203,28 +209,51 @@ func (r *replica) apply(batches []core.Batch) {
 
 func (r *replica) restore(snapshot core.Snapshot, from *replica) {
 	w := r.w
-	target := w.states[must(strconv.Atoi(string(snapshot.Descriptor)))]
-	if snapshot.Index <= r.applied.batch.Index || snapshot.Position != target.batch.Position {
+	// The peer's entries give the tree, and the position is taken on trust, as in a real replica.
+	target := from.disk.stored
+	for target.parent != nil && (target.tree.N > snapshot.Tree.N || target.parent.tree == snapshot.Tree && target.batch.Position != snapshot.Position) {
+		target = target.parent
+	}
+	if r.applied.tree == snapshot.Tree && target.batch.Position != snapshot.Position {
+		target = r.applied
+	}
+	if w.oneOrder && (snapshot.Index <= r.applied.batch.Index || !slices.ContainsFunc(w.truth, func(s *state) bool { return s.batch.Position == snapshot.Position && s.tree == snapshot.Tree })) {
 		w.failf("replica %d, with %v, was told to restore %v", r.id, r.applied, snapshot)
 	}
 	r.later(time.Duration(max(1, target.batches-r.applied.batches))*r.restoreTime, func() {
-		ok := from.core != nil && from.disk.stored.extends(target.tree) && target.extends(r.applied.tree) && !w.cut[[2]int{from.id, r.id}]
-		if !ok {
+		served := from.core != nil && !w.cut[[2]int{from.id, r.id}] && (from.lies == nil || !from.lies.censors)
+		if !served || target.tree != snapshot.Tree || !target.extends(r.applied.tree) || w.oneOrder && target.batch.Position != snapshot.Position {
 			r.later(200*ms, func() { r.core.Done(false) })
 			return
 		}
+		if target.batch.Position != snapshot.Position {
+			target = w.next(target, core.Batch{Position: snapshot.Position})
+		}
+		w.logf("replica %d restores %v from %d", r.id, target, from.id)
 		r.applied, r.disk.stored = target, target
 		r.notary.Applied(target.fence, notary.Step{Tree: target.tree, Position: snapshot.Position})
-		w.restores++
+		w.restores, r.restores = w.restores+1, r.restores+1
 		r.core.Done(true)
 	})
+}
+
+// noteBlindness notes that an honest replica has applied a batch with no recent word from so many
+// honest others that they and the liar are a majority. Only then can a lie split the log.
+func (r *replica) noteBlindness() {
+	unheard := 0
+	for _, peer := range r.w.replicas {
+		if at, heard := r.heardAt[peer.id]; peer != r && peer.lies == nil && (!heard || r.w.now-at > 500*ms) {
+			unheard++
+		}
+	}
+	r.w.blind = r.w.blind || r.lies == nil && unheard >= len(r.w.replicas)/2
 }
 
 // observe checks what a replica says of itself.
 func (r *replica) observe(s core.Status) {
 	w, old := r.w, r.status
 	r.status, r.disk.barred = s, s.Barred
-	if s.Phase != old.Phase || s.Leader != old.Leader || s.Term != old.Term || len(s.Barred) != len(old.Barred) {
+	if s.Phase != old.Phase || s.Leader != old.Leader || s.Term != old.Term || len(s.Barred) != len(old.Barred) || s.LeftOut != old.LeftOut {
 		w.logf("replica %d: %+v", r.id, s)
 	}
 	if w.witnesses != nil && w.lostData && core.Epoch(s.Term) > 0 {

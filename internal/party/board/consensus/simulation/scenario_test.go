@@ -10,9 +10,12 @@ import (
 )
 
 // scenario runs a script on several seeds, each from a healthy cluster with some history.
+// It does so with witnesses, and without them as in version 1.
 func scenario(t *testing.T, replicas int, script func(w *world)) {
 	t.Helper()
-	scenarioWith(t, replicas, 0, script)
+	t.Parallel()
+	t.Run("with witnesses", func(t *testing.T) { scenarioWith(t, replicas, 7, script) })
+	t.Run("without", func(t *testing.T) { scenarioWith(t, replicas, 0, script) })
 }
 
 func scenarioWith(t *testing.T, replicas, witnesses int, script func(w *world)) {
@@ -81,9 +84,10 @@ func (w *world) follower() *replica { return w.replica((w.leader().id + 1) % len
 
 func TestPowerCutAtEachStep(t *testing.T) {
 	t.Parallel()
-	for _, replicas := range []int{1, 5} {
+	for _, size := range [][2]int{{1, 0}, {5, 0}, {1, 1}, {5, 7}} {
+		replicas, witnesses := size[0], size[1]
 		for step := range 300 {
-			w := newWorld(uint64(step), replicas, 0)
+			w := newWorld(uint64(step), replicas, witnesses)
 			if err := catch(func() {
 				w.startAll()
 				w.progress()
@@ -96,7 +100,7 @@ func TestPowerCutAtEachStep(t *testing.T) {
 				}
 				w.progress()
 			}); err != nil {
-				t.Fatalf("%d replicas, step %d: %v", replicas, step, err)
+				t.Fatalf("%d replicas, %d witnesses, step %d: %v", replicas, witnesses, step, err)
 			}
 		}
 	}
@@ -196,6 +200,7 @@ func TestAdmissionOfAnEarlierStartIsIgnored(t *testing.T) {
 
 func TestGoingOnWithoutAReplica(t *testing.T) {
 	scenario(t, 5, func(w *world) {
+		w.keepWitnesses(0) // They would let four go on by themselves.
 		w.replica(4).crash()
 		w.replica(0).crash()
 		w.replica(1).crash()
@@ -203,6 +208,7 @@ func TestGoingOnWithoutAReplica(t *testing.T) {
 		w.replica(0).start()
 		w.replica(1).start()
 		w.mustStall(0, 1)
+		w.keepWitnesses(7)
 		for _, r := range w.replicas[:4] {
 			r.without = []int{4}
 			r.restart()
@@ -218,6 +224,7 @@ func TestReplicaThatWasWronglyGivenUpStops(t *testing.T) {
 		w.run(time.Second)
 		known, gone := len(w.truth), w.replica(4)
 		w.retain = 1 << 20
+		w.keepWitnesses(0)
 		w.commitOn(2, 3, 4)
 		w.run(time.Second)
 		for _, r := range w.replicas {
@@ -228,6 +235,7 @@ func TestReplicaThatWasWronglyGivenUpStops(t *testing.T) {
 		// The risk comes true: the others write another history.
 		w.truth, w.risky = w.truth[:known], true
 		w.partition()
+		w.keepWitnesses(7)
 		for _, r := range w.replicas[:4] {
 			r.without = []int{4}
 			r.start()
@@ -236,7 +244,7 @@ func TestReplicaThatWasWronglyGivenUpStops(t *testing.T) {
 		w.runLoaded(5 * time.Second)
 		gone.mayStop = true
 		gone.start()
-		if w.run(5 * time.Second); !errors.Is(gone.stoppedBy, core.ErrDiverged) {
+		if w.run(5 * time.Second); w.witnesses == nil && !errors.Is(gone.stoppedBy, core.ErrDiverged) || w.witnesses != nil && w.setAsides != 1 {
 			w.failf("the replica is %+v, with error %v", gone.status, gone.stoppedBy)
 		}
 	})
@@ -247,7 +255,7 @@ func TestLoneReplicaThatLostItsStateStops(t *testing.T) {
 		w.runLoaded(3 * time.Second)
 		r := w.replica(0)
 		whole := r.backUp()
-		r.replaceDisk(disk{records: whole.records, stored: w.states[0]})
+		r.replaceDisk(disk{records: whole.records, stored: w.empty})
 		r.mayStop = true
 		if r.start(); !errors.Is(r.stoppedBy, core.ErrLost) {
 			w.failf("the replica is %+v, with error %v", r.status, r.stoppedBy)

@@ -122,10 +122,6 @@ func (r *replica) tickNotary() {
 func (r *replica) advance() error {
 	w := r.w
 	out := r.notary.Advance(notary.View{Consensus: r.status, Durable: r.disk.stored.tree.N})
-	if out.LiarTerm != 0 {
-		r.core.Accuse(out.LiarTerm)
-		r.disk.barred = r.core.Status().Barred
-	}
 	if r.ready = out.Ready; out.Err != nil {
 		return out.Err
 	}
@@ -190,7 +186,7 @@ func (r *replica) stop(err error) {
 	if w.oneOrder {
 		w.failf("replica %d set its log aside though nothing forked: %v", r.id, err)
 	}
-	for kept.batch.Index > agreed.Position.Index {
+	for kept.parent != nil && (kept.tree != agreed.Tree || kept.batch.Position != agreed.Position) {
 		kept = kept.parent
 	}
 	w.logf("replica %d sets %v aside, and keeps %v: %v", r.id, r.applied, kept, err)

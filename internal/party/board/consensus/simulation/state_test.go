@@ -3,7 +3,6 @@ package simulation
 import (
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -18,7 +17,6 @@ const lastEntry = "result"
 // A state is an application after some batches, each of which is one entry of its
 // public log unless the log already holds it. All states of a world form one tree.
 type state struct {
-	id       int
 	parent   *state
 	children []*state
 	batch    core.Batch
@@ -53,7 +51,7 @@ func (w *world) next(s *state, b core.Batch) *state {
 			return child
 		}
 	}
-	child := &state{id: len(w.states), parent: s, batch: b, batches: s.batches + 1, tree: s.tree, hashes: slices.Clip(s.hashes), final: s.final}
+	child := &state{parent: s, batch: b, batches: s.batches + 1, tree: s.tree, hashes: slices.Clip(s.hashes), final: s.final}
 	if entry := string(b.Data); len(entry) > 1 && !s.final && s.sizeAfter(entry) == 0 {
 		child.hashes = append(child.hashes, must(tlog.StoredHashes(s.tree.N, b.Data, s))...)
 		child.tree = tlog.Tree{N: s.tree.N + 1, Hash: must(tlog.TreeHash(s.tree.N+1, child))}
@@ -67,7 +65,7 @@ func (w *world) next(s *state, b core.Batch) *state {
 			child.fence = notary.Unfenced
 		}
 	}
-	s.children, w.states = append(s.children, child), append(w.states, child)
+	s.children = append(s.children, child)
 	return child
 }
 
@@ -94,7 +92,7 @@ func (s *state) snapshot() core.Snapshot {
 	if s.parent == nil {
 		return core.Snapshot{}
 	}
-	return core.Snapshot{Position: s.batch.Position, Descriptor: []byte(strconv.Itoa(s.id))}
+	return core.Snapshot{Position: s.batch.Position, Tree: s.tree}
 }
 
 func (s *state) String() string {

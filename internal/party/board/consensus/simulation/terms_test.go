@@ -1,31 +1,24 @@
 package simulation
 
 import (
-	"encoding/binary"
-	"slices"
 	"testing"
 	"time"
+
+	"hustings/internal/party/board/consensus/wire"
 )
 
-const (
-	topTerm = 1 << 62 // the highest that a message can hold
-	tagRaft = 1
-)
+const topTerm = wire.MaxNumber
 
-// falseTerm rewrites the term of a Raft message or a report, or the term of the last entry that a report names.
-func (r *replica) falseTerm(data []byte, term uint64) []byte {
-	data = slices.Clone(data)
-	switch data[0] {
-	case tagRaft:
-		binary.BigEndian.PutUint64(data[2:], term)
-	case tagReport:
-		binary.BigEndian.PutUint64(data[19:], term)
-		if r.w.chance(0.5) {
-			binary.BigEndian.PutUint64(data[11:], term)
+// falsifyTerm rewrites the term of a Raft message or a report, or the term of the last entry that a report names.
+func falsifyTerm(w *world, m wire.Message, term uint64) {
+	switch m := m.(type) {
+	case *wire.Raft:
+		m.Term = term
+	case *wire.Report:
+		if m.Term, m.Now.Term = term, term; w.chance(0.5) {
+			m.Last.Term = term
 		}
-		binary.BigEndian.PutUint64(data[36+16*len(r.w.replicas):], term)
 	}
-	return data
 }
 
 func (w *world) restartAll() {
@@ -66,7 +59,7 @@ func TestWitnessedALiarCannotClimbToTheLastTerm(t *testing.T) {
 		w.runLoaded(10 * time.Second)
 		w.liar.crash()
 		w.progress()
-		if term := w.leader().status.Term; term < 1<<45 || term > topTerm>>12 {
+		if term := w.leader().status.Term; term > topTerm>>12 {
 			w.failf("the liar raised the term to %d", term)
 		}
 	})
@@ -76,7 +69,7 @@ func TestWitnessedReplicasCatchUpOverManyEpochs(t *testing.T) {
 	witnessed(t, func(w *world) {
 		away := w.replica(4)
 		away.crash()
-		for w.leader() == nil || w.leader().status.Term < 1<<47 { // twice what a replica believes of one peer
+		for w.leader() == nil || w.leader().status.Term < 1<<47 { // many times what a replica may be ahead in an exchange
 			for _, r := range w.replicas[:4] {
 				r.restart()
 			}

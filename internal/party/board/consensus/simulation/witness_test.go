@@ -36,12 +36,16 @@ func (m *mixer) tree() tlog.Tree {
 	return m.head.Tree
 }
 
-// serve answers a request. A liar shows no head, and cosigns anything.
+// serve answers a request. A liar cosigns anything. It may also say nothing, or show any head or size.
 func (m *mixer) serve(a *record.Addition) notary.Answer {
 	w := m.w
 	switch {
 	case m.down:
 		return notary.Answer{Err: errNoAnswer}
+	case m.lies() && len(w.heads) > 0 && w.chance(0.5):
+		h := pick(w, w.heads[max(0, len(w.heads)-20):]...)
+		return pick(w, notary.Answer{Err: errNoAnswer}, notary.Answer{Head: w.assemble(h), Cosignature: mark},
+			notary.Answer{Err: &record.OldSizeError{Size: pick(w, 0, h.N, h.N+1, 1<<62)}})
 	case m.lies():
 		return notary.Answer{Cosignature: mark}
 	case a == nil:

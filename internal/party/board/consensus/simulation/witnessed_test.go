@@ -1,11 +1,15 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"hustings/internal/party/board/consensus/core"
+	"hustings/internal/party/board/consensus/wire"
 	"hustings/internal/party/board/notary"
 	"hustings/internal/protocol/record"
 )
@@ -164,22 +168,57 @@ func TestWitnessedCensorIsDeposedForLongerEachTime(t *testing.T) {
 	})
 }
 
+// split stops all replicas, and leaves each group of honest ones with an entry of its own, which they
+// and the liar have signed. No witness has seen those entries.
+func (w *world) split(groups ...[]int) {
+	w.run(time.Second)
+	w.keepWitnesses(0)
+	w.oneOrder = false
+	for _, r := range w.replicas {
+		r.crash()
+	}
+	for i, group := range groups {
+		for _, id := range group {
+			d := &w.replica(id).disk
+			change, _ := wire.ParseChange(d.records[len(d.records)-1].Data)
+			for _, e := range change.Entries {
+				change.Prev = change.Prev.Next(e)
+			}
+			batch := core.Batch{Position: core.Position{Index: change.Prev.Index + 1, Term: change.Term}, Data: fmt.Append(nil, "branch ", i)}
+			change.Entries = []*pb.Entry{{Term: &change.Term, Data: append([]byte{wire.EntryBatch}, batch.Data...)}}
+			d.records, d.stored = append(d.records, core.Record{Index: batch.Index, Data: change.Encode()}), w.next(d.stored, batch)
+			w.sign(record.Head{Tree: d.stored.tree}, signers{replicas: 1 << id})
+		}
+	}
+}
+
 func TestWitnessedSplitIsResolvedByOneCommand(t *testing.T) {
 	for name, script := range map[string]func(w *world, others []int){
 		"four witnesses against three": func(w *world, others []int) {
-			w.liar.lies.misled = others[:2]
-			w.runLoaded(time.Second)
+			w.split(others[:2], others[2:])
 			w.keepWitnesses(7)
 			w.submit(w.latestHead(w.replica(others[0])), w.witnesses[:4]...)
 			w.submit(w.latestHead(w.replica(others[2])), w.witnesses[4:]...)
 		},
 		"four branches": func(w *world, others []int) {
-			w.liar.lies.misled, w.liar.lies.scatters = others, true
-			w.runLoaded(time.Second)
+			w.split(others[:1], others[1:2], others[2:3], others[3:])
 		},
 		"receipts that only the liar has seen": func(w *world, others []int) {
-			w.liar.lies.misled = []int{slices.Min(others)}
-			w.runLoaded(time.Second)
+			slices.Sort(others)
+			w.split(others[:1], others[1:])
+		},
+		"two pairs that could not hear each other": func(w *world, others []int) {
+			for _, a := range others[:2] {
+				for _, b := range others[2:] {
+					w.cut[[2]int{a, b}], w.cut[[2]int{b, a}] = true, true
+				}
+			}
+			w.run(2 * time.Second)
+			w.liar.lies.misled = others[:2]
+			if w.runLoaded(time.Second); !w.isSplit() {
+				w.failf("the log has not split")
+			}
+			w.partition()
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -213,6 +252,9 @@ func (w *world) hideSplit(lag int) {
 		s = s.parent
 	}
 	misled.disk.stored, misled.disk.checkpoint = w.next(s.parent, core.Batch{Position: s.batch.Position, Data: []byte{0}}), nil
+	for _, r := range w.replicas {
+		r.disk.records = nil // as after an upgrade, since the hashes of a write-ahead log would show the lie
+	}
 	w.oneOrder = false
 	w.keepWitnesses(1)
 }
@@ -235,15 +277,6 @@ func TestWitnessedSplitInTheLastBatchEndsByTheSecondCommand(t *testing.T) {
 	})
 }
 
-// These seeds once ended in a halt. The planted bugs show whether they still reach its cause.
-func TestWitnessedSeedsThatOnceHalted(t *testing.T) {
-	for _, seed := range []uint64{811772, 886932, 930830} {
-		if err := catch(randomWorld(seed).runRandomFaults); err != nil {
-			t.Errorf("seed %d: %v", seed, err)
-		}
-	}
-}
-
 func TestWitnessedThreeGoOnIfTheirOperatorsAcceptTheRisk(t *testing.T) {
 	witnessed(t, func(w *world) {
 		for _, r := range w.replicas {
@@ -262,12 +295,12 @@ func TestWitnessedWitnessesLeaveABranchThatHasLost(t *testing.T) {
 		w.keepWitnesses(0)
 		w.corrupt(w.leader())
 		others := w.others(w.liar)
-		*w.liar.lies = lies{misled: others[:2], withholds: true}
-		w.runLoaded(time.Second)
+		w.split(others[:2], others[2:])
 		w.keepWitnesses(7)
 		w.submit(w.latestHead(w.replica(others[0])), w.witnesses[:2]...)
 		w.submit(w.latestHead(w.replica(others[2])), w.witnesses[2:]...)
-		*w.liar.lies = lies{}
+		w.liar.disk = w.replica(others[2]).backUp()
+		w.startAll()
 		w.resumes()
 		w.runLoaded(3 * time.Second)
 		w.keepWitnesses(5)
@@ -284,8 +317,7 @@ func TestWitnessedSplitWaitsForMostOfAllWitnesses(t *testing.T) {
 		w.corrupt(w.leader())
 		w.liars.witnesses = 1
 		others := w.others(w.liar)
-		*w.liar.lies = lies{misled: others[:2], withholds: true}
-		w.runLoaded(time.Second)
+		w.split(others[:2], others[2:])
 		w.liar.crash()
 		// One branch stands, with the lying witness's help. Only two of its honest witnesses answer.
 		w.keepWitnesses(7)
@@ -304,8 +336,7 @@ func TestWitnessedSplitIsResolvedWhenEachBranchHasHalfOfTheWitnesses(t *testing.
 		w.keepWitnesses(0)
 		w.corrupt(w.leader())
 		others := w.others(w.liar)
-		*w.liar.lies = lies{misled: others[:2], withholds: true}
-		w.runLoaded(time.Second)
+		w.split(others[:2], others[2:])
 		w.liar.crash()
 		w.keepWitnesses(6)
 		w.submit(w.latestHead(w.replica(others[0])), w.witnesses[:3]...)
@@ -356,7 +387,7 @@ func TestWitnessedWriteAheadLogOfADroppedEpochIsNoSignOfLostEntries(t *testing.T
 		for _, r := range w.replicas {
 			r.crash()
 		}
-		w.replica(4).replaceDisk(disk{records: old.records, stored: w.states[0]})
+		w.replica(4).replaceDisk(disk{records: old.records, stored: w.empty})
 		w.startAll()
 		w.resumes()
 	})
@@ -367,8 +398,7 @@ func TestWitnessedLiarCannotPassOffTwoBranchesAsOneAtARestart(t *testing.T) {
 		w.keepWitnesses(0)
 		w.corrupt(w.leader())
 		others := w.others(w.liar)
-		*w.liar.lies = lies{misled: others[:2], withholds: true}
-		w.runLoaded(time.Second)
+		w.split(others[:2], others[2:])
 		*w.liar.lies = lies{withholds: true, falsifiesReports: true}
 		for _, r := range w.replicas {
 			r.restart()

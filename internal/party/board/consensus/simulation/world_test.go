@@ -4,19 +4,23 @@ import (
 	"container/heap"
 	"fmt"
 	"math/rand/v2"
-	"slices"
+	"runtime/debug"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
 	"hustings/internal/party/board/consensus/core"
+	"hustings/internal/party/board/consensus/wire"
 	"hustings/internal/protocol/record"
+	"hustings/internal/rehearsal/forger"
 )
 
 const (
 	ms        = time.Millisecond
 	maxEvents = 3_000_000 // many times what any run needs
 )
+
+var tagReport = wire.Encode(new(wire.Report))[0]
 
 // A violation is a broken invariant. The world panics with it.
 type violation string
@@ -44,9 +48,10 @@ type world struct {
 	leaders    map[uint64]int // by term
 	oneOrder   bool           // nothing has yet happened that lets replicas' orders differ
 	lostData   bool
+	blind      bool // see noteBlindness
 	finishing  bool // every proposal is of the last entry
 
-	states   []*state // by id; the first is empty
+	empty    *state
 	logs     map[tlog.Tree]*state
 	signed   map[record.Head]signers
 	heads    []record.Head // the keys of signed, oldest first
@@ -57,6 +62,7 @@ type world struct {
 	maxBadWitnesses int
 	liar            *replica
 	liars           signers
+	forger          *forger.Forger
 
 	totals
 }
@@ -90,7 +96,10 @@ func newWorld(seed uint64, replicas, witnesses int) *world {
 	w := &world{
 		rand: rand.New(rand.NewPCG(seed, 0)), retain: 2000, latency: ms / 4,
 		cut: map[[2]int]bool{}, leaders: map[uint64]int{}, oneOrder: true,
-		states: []*state{empty}, logs: map[tlog.Tree]*state{empty.tree: empty}, signed: map[record.Head]signers{}, standing: empty,
+		empty: empty, logs: map[tlog.Tree]*state{empty.tree: empty}, signed: map[record.Head]signers{}, standing: empty,
+	}
+	if *trace {
+		w.trace = func(line string) { fmt.Println(line) }
 	}
 	for id := range replicas {
 		w.replicas = append(w.replicas, &replica{
@@ -170,15 +179,27 @@ func (w *world) carry(from, to int, deliver func()) {
 }
 
 func (w *world) send(from *replica, e core.Envelope) {
-	data, to := from.tamper(e), w.replica(e.To)
-	if data == nil {
-		return
+	if w.trace != nil {
+		if r, ok := must(wire.Parse(e.Data)).(*wire.Report); ok && from.turn != [2]uint64{r.Now.Turn, r.Now.Wish} {
+			from.turn = [2]uint64{r.Now.Turn, r.Now.Wish}
+			w.logf("replica %d is in turn %d, and wishes for %d", from.id, r.Now.Turn, r.Now.Wish)
+		}
 	}
+	if data := from.tamper(e); data != nil {
+		w.post(from, w.replica(e.To), data)
+	}
+}
+
+func (w *world) post(from, to *replica, data []byte) {
 	w.carry(from.id, to.id, func() {
 		to.handle(to.core, func() {
-			if err := to.core.Receive(from.id, data); err != nil {
+			if err := to.core.Receive(from.id, data); err != nil && from.lies == nil {
 				w.failf("replica %d refused a message from %d: %v", to.id, from.id, err)
 			}
+			if data[0] == tagReport {
+				to.heardAt[from.id] = w.now
+			}
+			to.overhear(from, data)
 		})
 	})
 }
@@ -252,14 +273,24 @@ func (w *world) progress() {
 
 // progressWithin reports whether every running honest replica joins, and serves a
 // checkpoint of all that ever stood and of something new.
-func (w *world) progressWithin(limit time.Duration) bool {
+func (w *world) progressWithin(limit time.Duration) bool { return w.progressOfAllBut(0, limit) }
+
+func (w *world) progressOfAllBut(spared int, limit time.Duration) bool {
 	defer w.load(100 * ms)()
 	batches, stood := len(w.truth), w.standing
 	behind := func(r *replica) bool {
 		return r.core != nil && r.lies == nil && (!r.ready || r.serves == nil || w.oneOrder && r.applied.batches <= batches ||
 			!r.serves.final && r.serves.tree.N <= stood.tree.N || !w.risky && !r.serves.extends(stood.tree))
 	}
-	if w.runUntil(limit, func() bool { return !slices.ContainsFunc(w.replicas, behind) }) {
+	if w.runUntil(limit, func() bool {
+		count := 0
+		for _, r := range w.replicas {
+			if behind(r) {
+				count++
+			}
+		}
+		return count <= spared
+	}) {
 		return true
 	}
 	for _, r := range w.replicas {
@@ -275,7 +306,9 @@ func (w *world) progressWithin(limit time.Duration) bool {
 func catch(script func()) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%v", cause)
+			if err = fmt.Errorf("%v", cause); *trace {
+				debug.PrintStack()
+			}
 		}
 	}()
 	script()

@@ -25,7 +25,7 @@ import (
 )
 
 // greeting names the version of the streams and of the messages on them.
-const greeting = "hustings replication 1\n"
+const greeting = "hustings replication 2\n"
 
 const (
 	pingInterval = 200 * time.Millisecond

@@ -93,7 +93,7 @@ func TestBadStreamsAreRefused(t *testing.T) {
 		data, want string
 	}{
 		{3, greeting + "\x00", "not a peer"},
-		{1, "hustings replication 2\n\x00", "another version"},
+		{1, "hustings replication 1\n\x00", "another version"},
 		{1, greeting + "\x02", "another version"},
 		{1, greeting + "\x00\xff\xff\xff\xff", "at most 100 bytes"},
 	} {

@@ -1,4 +1,4 @@
-package core
+package wire
 
 import (
 	"encoding/binary"
@@ -7,8 +7,8 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 )
 
-// maxNumber keeps terms and indexes far from overflowing.
-const maxNumber = 1 << 62
+// MaxNumber keeps terms and indexes far from overflowing.
+const MaxNumber = 1 << 62
 
 // A structure lists its fields once, for reading and writing alike. Numbers
 // take 8 bytes, big-endian, and precede byte strings as their lengths; flags
@@ -61,7 +61,7 @@ func (c *codec) numbers(values ...*uint64) {
 			c.data = binary.BigEndian.AppendUint64(c.data, *v)
 		} else if b := c.take(8); b != nil {
 			*v = binary.BigEndian.Uint64(b)
-			c.require(*v <= maxNumber)
+			c.require(*v <= MaxNumber)
 		}
 	}
 }
@@ -79,6 +79,18 @@ func (c *codec) flags(values ...*bool) {
 }
 
 func (c *codec) position(p *Position) { c.numbers(&p.Index, &p.Term) }
+
+func (c *codec) mark(m *Mark) {
+	c.position(&m.Position)
+	c.fixed(m.Hash[:])
+}
+
+// replica takes one byte for a replica's index, or for Nobody.
+func (c *codec) replica(id *int) {
+	b := []byte{byte(*id + 1)}
+	c.fixed(b)
+	*id = int(b[0]) - 1
+}
 
 func (c *codec) size(size *int64) {
 	number := uint64(*size)
@@ -112,4 +124,13 @@ func (c *codec) entries(after uint64, entries *[]*pb.Entry) {
 		c.numbers(e.Term)
 		c.bytes(&e.Data, 1+MaxBatch)
 	}
+}
+
+// rising requires that terms never fall from first, through the entries, to last.
+func (c *codec) rising(first uint64, entries []*pb.Entry, last uint64) {
+	for _, e := range entries {
+		c.require(first <= e.GetTerm())
+		first = e.GetTerm()
+	}
+	c.require(first <= last)
 }

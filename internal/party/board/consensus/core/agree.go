@@ -1,0 +1,113 @@
+package core
+
+import (
+	"math"
+
+	"hustings/internal/party/board/consensus/wire"
+)
+
+// A liar can have Raft commit two logs: as leader by giving followers different entries, and as
+// follower by false acknowledgements or a second vote. So on a board with witnesses followers
+// tell one another what they hold, and a committed entry is applied only once it is agreed.
+
+const (
+	maxAhead    = 64 // how many of a peer's holdings wait for this replica's log to reach them
+	settleTicks = 20 // for the others to learn that this replica follows a leader again
+)
+
+// agreement is what a replica knows of a peer's log in the current term.
+type agreement struct {
+	ahead       []wire.Holding // those that could not be compared yet
+	agrees      uint64         // the index up to which the two logs are equal
+	contradicts bool           // it had other entries from the same leader
+	aside       bool           // it is following nobody or is left out, and has applied nothing that this replica has not
+}
+
+func (a *agreement) note(h wire.Holding) {
+	switch n := len(a.ahead); {
+	case n > 0 && a.ahead[n-1].Term != h.Term:
+		a.ahead = append(a.ahead[:0], h)
+	case n == maxAhead:
+		a.ahead[n-1] = h
+	case n == 0 || a.ahead[n-1] != h:
+		a.ahead = append(a.ahead, h)
+	}
+}
+
+func (c *Core) noteReport(p *peer) {
+	if c.cfg.Witnessed != nil {
+		p.note(p.now.Holding)
+		p.aside = (!p.now.Following || p.id == c.turns.leftOut) && c.extends(p.now.Tree)
+	}
+}
+
+func (c *Core) forgetHoldings() {
+	c.holding = wire.Holding{}
+	for _, p := range c.peers {
+		p.agrees, p.contradicts = 0, false
+	}
+}
+
+// following reports whether the replica takes entries as they come.
+func (c *Core) following() bool { return c.leader != Nobody && !c.restoring() && !c.overloaded() }
+
+// hold tells the others that the leader has brought this log up to a mark.
+func (c *Core) hold(m wire.Mark) {
+	if c.cfg.Witnessed != nil && m.Index > c.holding.Index && c.log.holds(m) {
+		c.holding = wire.Holding{Term: c.term, Leader: c.leader, Index: m.Index, Hash: m.Hash}
+		c.broadcast(&c.holding)
+	}
+}
+
+// agree moves c.agreed over the committed entries that a majority holds, unless the other replicas
+// in reach could be a majority for another log, with the help of one liar. So of five, four must
+// agree, or three if another is silent or stands aside.
+func (c *Core) agree() {
+	limit := c.commit
+	if !c.following() {
+		c.followingSince = c.now
+	}
+	if c.cfg.Witnessed != nil {
+		c.compareHoldings()
+		spare, settled := max(1, c.cfg.majority()-2), c.now-c.followingSince >= settleTicks
+		limit = min(limit, c.reachedBy(c.cfg.majority(), limit, func(p *peer) uint64 { return p.agrees }),
+			c.reachedBy(max(1, c.cfg.Replicas-spare), limit, func(p *peer) uint64 {
+				if p.now == nil || p.aside && settled || p.id == c.turns.leftOut && c.barred(p.id) {
+					return math.MaxUint64
+				}
+				return p.agrees
+			}))
+	}
+	if limit > c.agreed {
+		base := c.log.base.Index
+		c.noteProgress(c.log.entries[c.agreed-base : limit-base])
+		c.agreed = limit
+	}
+}
+
+// compareHoldings checks the peers' holdings that lie within what the leader has given this replica.
+// If two of them had other entries from the same leader, one is honest, so that leader lied.
+func (c *Core) compareHoldings() {
+	given, leader := c.holding.Index, c.holding.Leader
+	if c.leading() {
+		given, leader = c.log.lastIndex(), c.cfg.Self
+	}
+	for _, p := range c.peers {
+		for ; len(p.ahead) > 0 && (p.ahead[0].Term < c.term || p.ahead[0].Term == c.term && p.ahead[0].Index <= given); p.ahead = p.ahead[1:] {
+			switch h := p.ahead[0]; {
+			case h.Term < c.term || !c.log.spans(h.Index):
+			case c.log.at(h.Index).Hash == h.Hash:
+				p.agrees = max(p.agrees, h.Index)
+			case h.Leader == leader && given > 0:
+				p.contradicts = true
+			}
+		}
+		if p.id == leader {
+			p.agrees = given
+		}
+	}
+	if !c.leading() && c.count(func(p *peer) bool { return p.contradicts }) >= 2 {
+		c.accuse(leader)
+		c.judgeLeaders()
+	}
+}

@@ -1,0 +1,51 @@
+package core
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"hustings/internal/party/board/consensus/wire"
+)
+
+// Raft takes any term, and any claim to lead, from a single message. On a board with witnesses a
+// replica asks its own state and its other peers' reports first. At most one of them lies.
+
+// smallStep is how far a replica that seeks a leader lets its term rise, since it may have missed some elections.
+const smallStep = 1 << 10
+
+// believes reports whether a message may reach the Raft library.
+func (c *Core) believes(from int, m *wire.Raft) bool {
+	switch {
+	case m.Term < c.term, m.Kind == pb.MsgPreVote, m.Kind == pb.MsgPreVoteResp && !m.Reject: // These change no term.
+		return true
+	case m.Kind == pb.MsgApp, m.Kind == pb.MsgHeartbeat, m.Kind == pb.MsgTimeoutNow:
+		if w := &c.watch; w.ledIn == m.Term {
+			return w.leader == from
+		}
+		return c.elected(from, m.Term)
+	}
+	backs := func(term uint64, seeking bool) bool { return m.Term <= term || seeking && m.Term <= term+smallStep }
+	return backs(c.term, c.seeking()) || c.seconded(from, func(now *wire.Now) bool { return backs(now.Term, now.Seeking) })
+}
+
+// seeking reports whether the replica would welcome an election: it is handing over, or
+// neither it nor a majority has a leader.
+func (c *Core) seeking() bool {
+	if c.leader != Nobody {
+		return c.leading() && c.now < c.timer.yieldUntil
+	}
+	return c.raft != nil && c.count(func(p *peer) bool { return p.report != nil && p.now.Leader != Nobody && p.now.Leader != p.id }) < c.cfg.majority()-1
+}
+
+// seconded reports whether a peer other than the given one says something, or no second is needed.
+func (c *Core) seconded(first int, says func(*wire.Now) bool) bool {
+	return c.cfg.Witnessed == nil || len(c.peers) < 2 || c.count(func(p *peer) bool { return p.id != first && p.report != nil && says(p.now) }) > 0
+}
+
+// elected reports whether a replica that claims to lead a term has a majority of votes, or already has a follower.
+func (c *Core) elected(id int, term uint64) bool {
+	votes := 1 + c.count(func(p *peer) bool { return p.id != id && p.report != nil && p.now.Term == term && p.now.Vote == id })
+	if c.term == term && c.vote == raftID(id) {
+		votes++
+	}
+	return votes >= c.cfg.majority() || c.seconded(id, func(now *wire.Now) bool { return now.Term == term && now.Leader == id })
+}

@@ -1,0 +1,136 @@
+package core
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"hustings/internal/party/board/consensus/wire"
+)
+
+const (
+	opinionTicks = 100     // for which a replica seeks a second opinion on one snapshot
+	maxLeap      = 1 << 32 // how many entries a snapshot that has none may skip
+)
+
+// offered is a snapshot that awaits a second opinion.
+type offered struct {
+	*wire.Offer
+	from      int
+	at        int // the tick at which it came
+	handed    uint64
+	certified int64 // see SignedLog.Certified, at that time
+}
+
+func (c *Core) offer() *wire.Offer {
+	l := c.log
+	return &wire.Offer{Base: l.base.Index, Snapshot: l.snapshot, Hash: l.at(l.snapshot.Index).Hash}
+}
+
+// onOffer restores a peer's snapshot, unless the entries that the peer still has
+// are enough. Under load, more entries arrive during a restore, so several may be
+// needed. Each is shorter than the last, until one ends within the retained entries.
+func (c *Core) onOffer(from int, o *wire.Offer) {
+	held := c.log.holds(o.Mark()) && o.Snapshot.Index >= c.handed
+	switch {
+	case !c.fetching(from, o.Goal) || o.After != c.goal.reached.Index:
+	case held && o.Snapshot.Index != c.goal.reached.Index:
+		c.advance(o.Mark())
+	case c.goal.reached.Index >= o.Base && c.goal.reached.Index > c.handed:
+		c.advance(c.log.at(c.handed)) // The entries that were fetched so far are of another log.
+	case c.goal.reached.Index >= o.Base && c.cfg.Witnessed == nil:
+		c.out.Err = ErrDiverged
+	default:
+		c.consider(from, o)
+	}
+	switch appendAt := (&wire.Raft{Kind: pb.MsgApp, Term: o.Term}); {
+	case c.raft == nil || o.Term < c.term || !c.believes(from, appendAt):
+	case held:
+		appendAt.At, appendAt.Commit = o.Mark(), o.Snapshot.Index
+		c.step(from, appendAt)
+	case c.commit >= o.Base:
+		appendAt.At.Hash = firstHash
+		c.step(from, appendAt) // Raft answers an append below its commit index with that index.
+	case len(c.pending) == 0: // A disk that is behind is given no more work.
+		c.consider(from, o)
+	}
+}
+
+// consider asks the other replicas about a snapshot, since a state cannot be undone once it is restored.
+func (c *Core) consider(from int, o *wire.Offer) {
+	w := c.cfg.Witnessed
+	if w == nil || w.Split || len(c.peers) < 2 {
+		c.restore(o, from)
+		return
+	}
+	if own, _ := w.Log.Tree(); c.task != nil || o.Snapshot.Tree.N < own.N || !o.Mark().Known() {
+		return
+	}
+	if s := c.offered; s == nil || s.from != from || s.handed != c.handed || c.now-s.at >= opinionTicks {
+		c.offered = &offered{o, from, c.now, c.handed, w.Log.Certified()}
+	}
+	s := c.offered.Snapshot
+	c.broadcast(&wire.Opinion{At: s.Position, Tree: s.Tree, Applied: c.handed})
+}
+
+// stillOffered returns the snapshot that awaits an opinion, unless the replica has moved on since.
+func (c *Core) stillOffered() *offered {
+	if s := c.offered; s != nil && c.task == nil && s.handed == c.handed && !c.log.holds(s.Mark()) {
+		return s
+	}
+	return nil
+}
+
+// tickOffer takes a snapshot on one replica's word if there can be no second opinion. That is so if a majority
+// once signed a log that every other replica in reach lacks, because they lag or have lost their disks.
+// So does a replica that has no write-ahead log, as after an upgrade, or whose board cannot go on without the other.
+func (c *Core) tickOffer() {
+	s := c.stillOffered()
+	if s == nil || c.now-s.at != 2*reportTicks {
+		return
+	}
+	own, _ := c.cfg.Witnessed.Log.Tree()
+	heard := c.count(func(p *peer) bool { return p.report != nil })
+	hasIt := func(p *peer) bool { return p.id != s.from && p.report != nil && p.now.Tree.N >= s.certified }
+	alone := own.N < s.certified && heard+1 >= c.cfg.majority() && !slices.ContainsFunc(c.peers, hasIt)
+	stranded := c.raft == nil && (!c.log.last().Known() || !c.cfg.Witnessed.MayOmit && c.goal.idle >= idleTicks/2)
+	if (alone || stranded) && s.Snapshot.Index <= c.handed+maxLeap && s.Snapshot.Term <= c.term+smallStep {
+		c.restore(s.Offer, s.from)
+	}
+}
+
+func (c *Core) onOpinion(from int, o *wire.Opinion) {
+	switch s := c.stillOffered(); {
+	case c.cfg.Witnessed == nil:
+	case !o.Confirms && c.confirms(o):
+		c.send(from, &wire.Opinion{Confirms: true, At: o.At, Tree: o.Tree})
+	case o.Confirms && s != nil && from != s.from && o.At == s.Snapshot.Position && o.Tree == s.Snapshot.Tree:
+		// Either of the two may be a liar that serves nothing, so they take turns.
+		if !c.restoreFailed {
+			from = s.from
+		}
+		c.restore(s.Offer, from)
+	}
+}
+
+// confirms reports whether this replica's signed log was the tree in question at that position.
+// It speaks only of what it has stored, so that the asker is never left as the only holder.
+func (c *Core) confirms(o *wire.Opinion) bool {
+	switch {
+	case c.restoring() || o.At.Index > c.log.snapshot.Index || o.At.Term > c.log.snapshot.Term:
+		return false
+	case o.At.Index >= c.log.base.Index && c.log.at(o.At.Index).Position != o.At:
+		return false
+	case o.At.Index >= c.adopted:
+		tree, recent := c.cfg.Witnessed.Log.TreeAt(o.At.Index)
+		return recent && tree == o.Tree
+	}
+	// After a start it cannot tell where in the replicated log an earlier tree was. If it has applied nothing
+	// since, the board may be waiting for the asker. It then vouches for the tree alone, if entries cannot help.
+	return c.handed == c.adopted && o.Applied < c.log.base.Index && c.extends(o.Tree)
+}
+
+func (c *Core) restore(o *wire.Offer, from int) {
+	c.offered = nil
+	c.assign(&Task{Snapshot: o.Snapshot, From: from, hash: o.Hash})
+}

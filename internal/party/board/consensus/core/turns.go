@@ -1,0 +1,118 @@
+package core
+
+import "hustings/internal/party/board/consensus/wire"
+
+// No list of rules foresees every lie. So when the board stalls, the replicas leave each one out in
+// turn: they ignore it, and restart by an exchange without it. That needs no diagnosis, and is
+// as safe as that replica's crash. In one turn of each round they leave nobody out.
+//
+// Turns are numbered, and need no shared clock. A stalled replica wishes for the next turn, and
+// all take a turn that a majority wishes for, or that two others have taken.
+
+const (
+	turnTicks = 350  // of a stall before a replica wishes for the next turn; this doubles with each round that fails
+	calmTicks = 100  // without trouble before a stall is over, if nothing is proposed
+	keepTicks = 1000 // for which a choice that works is kept; this doubles each time
+
+	maxTurnDoublings = 3
+	maxKeepDoublings = 3
+)
+
+type turns struct {
+	turn, wish uint64
+	leftOut    int
+	began      int  // the tick at which this turn was taken
+	stalled    int  // the ticks of trouble in this turn, since the board last worked
+	calm       int  // the ticks since the last one of trouble
+	worked     bool // this turn's choice was kept to the end
+	failed     int  // how many turns were taken since the board last worked
+	kept       int  // how many choices have been kept
+}
+
+// takesTurns reports whether the replicas may leave one out by themselves.
+func (c *Core) takesTurns() bool {
+	w := c.cfg.Witnessed
+	return w != nil && w.MayOmit && len(c.cfg.Without) == 0
+}
+
+func (c *Core) unstall() { c.turns.stalled, c.turns.failed = 0, 0 }
+
+func (c *Core) tickTurns() {
+	t, round := &c.turns, uint64(c.cfg.Replicas+1)
+	if c.cfg.Witnessed == nil {
+		return
+	}
+	silent := c.count(func(p *peer) bool { return p.now == nil })
+	if c.count(func(p *peer) bool { return p.now == nil && p.id != t.leftOut }) > 0 {
+		t.leftOut = Nobody // The rest could not go on without two.
+	}
+	switch {
+	case silent > 1:
+		c.unstall()
+	case c.task != nil || c.overloaded(): // The delay is this replica's own.
+	case c.leader == Nobody || c.watch.proposal != nil && c.watch.age >= complaintTicks || c.leading() && c.watch.stuck > 0:
+		t.stalled, t.calm = t.stalled+1, 0
+	case c.watch.proposal != nil || !c.joined: // The leader has its chance first.
+		t.calm = 0
+	default:
+		if t.calm++; t.calm >= calmTicks {
+			c.unstall()
+		}
+	}
+	if t.stalled < turnTicks<<min(t.failed/int(round+1), maxTurnDoublings) {
+		t.wish = t.turn
+		if t.stalled == 0 && !t.worked && c.now-t.began >= keepTicks<<min(t.kept, maxKeepDoublings) {
+			if t.leftOut != Nobody {
+				t.kept++
+			}
+			t.worked, t.leftOut = true, Nobody
+		}
+		return
+	}
+	// If the others are well, the trouble is this replica's alone, and it rejoins.
+	if well := c.count(func(p *peer) bool { return p.report != nil && p.now.Following && !p.now.Stalled }); c.raft != nil && well >= min(2, len(c.peers)) {
+		t.stalled = resendTicks
+		c.wait()
+		return
+	}
+	if t.wish, t.leftOut = t.turn+1, Nobody; t.worked || t.turn == 0 {
+		t.wish = t.turn + round
+	}
+	c.takeTurn()
+}
+
+// takeTurn begins the turn that the reports call for, if that is another.
+func (c *Core) takeTurn() {
+	t := &c.turns
+	if c.cfg.Witnessed == nil {
+		return
+	}
+	field := func(of func(*wire.Now) uint64) func(*peer) uint64 {
+		return func(p *peer) uint64 {
+			if p.now == nil {
+				return 0
+			}
+			return of(p.now)
+		}
+	}
+	wished := c.reachedBy(c.cfg.majority(), t.wish, field(func(now *wire.Now) uint64 { return now.Wish }))
+	taken := c.reachedBy(2, 0, field(func(now *wire.Now) uint64 { return now.Turn }))
+	next := max(wished, taken)
+	// A replica is alone in a later turn if the others have restarted. It goes back to theirs.
+	if next == t.turn || next < t.turn && (c.now-t.began < turnTicks || len(c.missing()) > 1) {
+		return
+	}
+	current := next > t.turn && (next > taken || c.count(func(p *peer) bool { return p.now != nil && p.now.Turn == next && (p.now.InTurn || p.now.Stalled) }) > 0)
+	t.turn, t.wish, t.began, t.leftOut, t.worked = next, next, c.now, Nobody, !current
+	if !current {
+		return
+	}
+	t.stalled, t.failed = resendTicks, t.failed+1
+	choice := int(next%uint64(c.cfg.Replicas+1)) - 1
+	if choice != Nobody && choice != c.cfg.Self && c.takesTurns() && c.count(func(p *peer) bool { return p.now == nil && p.id != choice }) == 0 {
+		t.leftOut, c.peer(choice).report = choice, nil
+	}
+	if c.exchangePossible() {
+		c.wait()
+	}
+}
