@@ -27,6 +27,11 @@ there, or the host could match that moment to the ballot.
 | gzip, as before | 116,040 |
 | Brotli | 98,825 |
 | without the board page's texts, with Spanish and Arabic as files of about 5 KB, and a QR library of 3.7 KB in place of 14.6 KB of source; with the frame | 79,690 |
+| with the page's other changes of this release | 82,448 |
+| with Terser's names for variables | 80,236 |
+
+In a whole vote through a counting proxy, Chromium received 154.6 to 156.6 KB over six or seven connections before, and 98.8 to 98.9 KB over four after (three runs each). Real certificate chains
+and TCP's headers will add perhaps 15 KB. Terser's rewriting of the code would save 1.1 KB more, and deleting the libraries' error messages 2.3 KB. Neither is worth changing cryptographic code by machine.
 
 Most of the rest is the curve library, whose unused parts can be dropped only by patching it. That was not worth an auditor's trouble. The keys keep their receipts: the twelve share a
 checkpoint, which Brotli sends once. The price of the language files is that a page from disk speaks English until it reaches a replica, and that `--page` needs a folder beside the file.

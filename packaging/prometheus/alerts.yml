@@ -26,6 +26,12 @@ groups:
         annotations:
           summary: "{{ $labels.party }} is down. Call its operator."
 
+      - alert: PageChanged
+        expr: max by (address) (hustings_board_page_changed) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.address }} has served another voting page than the manifest names. Have it stopped, and tell the officer."
+
       - alert: DiskWillFill
         expr: >
           hustings_disk_free_bytes < 0.05 * hustings_disk_size_bytes

@@ -30,6 +30,14 @@ tests:
           - {labels: '{alertname="OwnNodeDown", instance="b"}', value: 1}
           - {labels: '{alertname="PartyDown", party="mixer:3"}', value: 1}
 
+  - name: a host that changes the page
+    interval: 1m
+    input_series:
+      - {series: 'hustings_board_page_changed{address="https://a/"}', values: _ _ 1 1}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 1m}
+      - {expr: *firing, eval_time: 3m, exp_samples: [{labels: '{alertname="PageChanged"}', value: 1}]}
+
   - name: disks and certificates
     interval: 1m
     input_series:

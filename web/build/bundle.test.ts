@@ -47,8 +47,11 @@ test("no modules of the pages import each other in a circle", async () => {
 test("a build in another folder, time zone and locale gives the same bytes", (t) => {
   const copy = mkdtempSync(join(tmpdir(), "hustings-build-"));
   t.after(() => rmSync(copy, { recursive: true }));
-  const unused = /\/(dist|node_modules\/(?!@noble|@esbuild|esbuild|preact|lean-qr$)[^/]+)$/;
-  cpSync(web, copy, { recursive: true, filter: (path) => !unused.test(path) || path.includes("node_modules/preact") });
+  const unused = /\/(dist|node_modules\/(?!@noble|@esbuild|esbuild|preact|lean-qr$|terser|acorn$|@jridgewell)[^/]+)$/;
+  cpSync(web, copy, {
+    recursive: true,
+    filter: (path) => !unused.test(path) || /node_modules\/(preact|terser|acorn\/|@jridgewell)/.test(path),
+  });
   mkdirSync(join(copy, "dist"));
   const env = { ...process.env, TZ: "Pacific/Auckland", LC_ALL: "tr_TR.UTF-8" };
   execFileSync(join(web, "node_modules/.bin/tsx"), ["build/main.ts"], { cwd: copy, env });

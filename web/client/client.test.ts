@@ -9,7 +9,7 @@ import { suites } from "../protocol/suite.ts";
 import { readVectors } from "../protocol/testing.ts";
 import { fingerprint } from "./encryption.ts";
 import { publicFragment, readLink, readUrl } from "./link.ts";
-import { call, first, gather, NoAnswer, Proven, Refusal } from "./nodes.ts";
+import { call, first, gather, NoAnswer, persist, Proven, Refusal } from "./nodes.ts";
 import { derive, parseRecoveryCode, recoveryCode } from "./secret.ts";
 
 const { signal } = new AbortController();
@@ -60,6 +60,34 @@ test("a silent node is passed over, and an answer is kept for the next round", a
   await assert.rejects(gather(nodes(3, "a", new TypeError(), new TypeError()), answers, 3, signal), NoAnswer);
   await gather(nodes(3, "again", "silent", "silent", "d", "e"), answers, 3, signal);
   assert.deepEqual([...answers.values()].sort(), ["a", "d", "e"]);
+});
+
+test("silence and failure are met with longer and longer waits", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const life = new AbortController();
+  let now = 0;
+  const [hedges, rounds]: [number[], number[]] = [[], []];
+  const silent = {
+    ...nodes(1, "", "", "", "", ""),
+    ask: () => (hedges.push(now), new Promise<never>(() => undefined)),
+  };
+  const asking = Promise.allSettled([
+    first(silent, life.signal),
+    persist(() => (rounds.push(now), Promise.reject(new NoAnswer())), life.signal),
+  ]);
+  while (now < 20_000) {
+    await new Promise(setImmediate);
+    now += 100;
+    t.mock.timers.tick(100);
+  }
+  life.abort();
+  await asking;
+  assert.deepEqual(hedges, [0, 1000, 3000, 7000, 15_000]);
+  assert.ok(rounds.length >= 6);
+  for (const [i, time] of rounds.slice(1).entries()) {
+    const [pause, least] = [time - (rounds[i] ?? 0), [500, 1000][i] ?? 2000];
+    assert.ok(pause >= least && pause <= 2 * least, rounds.join());
+  }
 });
 
 test("a node's answer may not be too long, or send the voter elsewhere", async (t) => {

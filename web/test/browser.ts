@@ -19,10 +19,10 @@ export function program(name: string, variable: string): string {
 }
 
 /** Starts Chromium, which can reach nothing but this machine. */
-export function launch(): Promise<Browser> {
+export function launch(...flags: string[]): Promise<Browser> {
   const offline = ["--disable-background-networking", "--no-proxy-server"];
   const noNames = "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1";
-  const args = ["--disable-gpu", "--disable-quic", ...offline, noNames];
+  const args = ["--disable-gpu", "--disable-quic", ...offline, noNames, ...flags];
   return chromium.launch({ executablePath: program("chromium", "CHROMIUM"), args });
 }
 

@@ -4,6 +4,7 @@ import { useLayoutEffect, useMemo, useState } from "preact/hooks";
 import type { Board } from "../client/board.ts";
 import { publicFragment, readLink, type Link } from "../client/link.ts";
 import { acrossReload, chosenLanguage } from "../client/memory.ts";
+import { HOME, rank } from "../client/route.ts";
 import { hex } from "../protocol/bytes.ts";
 import { spell } from "../protocol/code.ts";
 import { explain, find, FindElection } from "./find.tsx";
@@ -25,11 +26,16 @@ export function takeLink(): Link {
   return link.codes.length > 0 ? link : { ...link, codes: held };
 }
 
-/** Returns a link to one of a replica's pages, for the same election and language. */
-export function usePageLink(board: Board, path: "/" | "/board"): string {
-  const urls = [...board.urls("board").values()];
+/**
+ * Returns a link to a page, for the same election and language. It stays on this host if it can. A check of the device
+ * is worth most on a page that another group serves.
+ */
+export function usePageLink(board: Board, to: "/" | "/board" | "check"): string {
+  const replicas = [...board.urls("board").values()].map((url) => `${url}/`).sort((a, b) => rank(a) - rank(b));
+  const hosts = (to === "/" && board.election.manifest.page_addresses) || replicas;
+  const host = hosts.find((url) => HOME.includes(url) !== (to === "check")) ?? hosts[0];
   const fragment = publicFragment({ election: hex(board.election.id), boards: [], language: useText().language });
-  return `${urls.find((url) => url === location.origin) ?? urls[0] ?? ""}${path}${fragment}`;
+  return `${host ?? ""}${to === "/board" ? "board" : ""}${fragment}`;
 }
 
 function About({ board: { election } }: { board: Board }) {

@@ -36,7 +36,7 @@ export function Challenged({ board, opened, onBack }: { board: Board; opened: En
   const { election } = board;
   const [replica] = board.urls("board").values();
   const text = writeChallenge(election, encodeEncryption(election, opened));
-  const link = `${usePageLink(board, "/")}&t=${text.replaceAll(" ", "")}`;
+  const link = `${usePageLink(board, "check")}&t=${text.replaceAll(" ", "")}`;
   const shown = useRef<HTMLPreElement>(null);
   const [copying, setCopying] = useState<"copied" | "copyYourself">();
   async function copy() {

@@ -82,15 +82,24 @@ var (
 
 	partyCertificate = prometheus.NewDesc(metricPrefix+"party_certificate_expiry_timestamp_seconds",
 		"When a party's certificate expires, if that is before the close, or 0 if it is bad.", []string{"party"}, nil)
+
+	pageChanged = prometheus.NewDesc(metricPrefix+"page_changed", "1 for a host that has served another voting page during the poll.", []string{"address"}, nil)
 )
 
 func (partyMetrics) Describe(out chan<- *prometheus.Desc) {
 	out <- partyUp
 	out <- partyCertificate
+	out <- pageChanged
 }
 
 func (p partyMetrics) Collect(out chan<- prometheus.Metric) {
-	for _, row := range p.checklist().Rows {
+	list := p.checklist()
+	for _, host := range list.Hosts {
+		if host.Caught != 0 {
+			out <- prometheus.MustNewConstMetric(pageChanged, prometheus.GaugeValue, 1, host.Address)
+		}
+	}
+	for _, row := range list.Rows {
 		up := 1.0
 		if row.IsDown() {
 			up = 0

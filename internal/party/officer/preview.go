@@ -53,6 +53,7 @@ func (p Preview) Write(w io.Writer) error {
 		p.writeContest(out, c)
 	}
 	p.writeParties(out)
+	p.writeTrust(out)
 	return out.Flush()
 }
 
@@ -133,11 +134,21 @@ func (p Preview) writeParties(out io.Writer) {
 		return
 	}
 	fmt.Fprintf(out, "\n== Parties, with the start of each key\n%s\n", strings.Join(lines, "\n"))
-	if len(m.Registrars) > 0 && len(m.Replicas) > 0 && len(m.Issuers) > 0 && len(m.Mixers) > 0 {
-		fmt.Fprintf(out, "\n== Trust\n%s", Trust(m))
-		p.writeHosts(out)
-	}
 }
+
+// writeTrust says as much as is known before all the parties are.
+func (p Preview) writeTrust(out io.Writer) {
+	if m := &p.Manifest; len(m.Registrars) > 0 && len(m.Replicas) > 0 && len(m.Issuers) > 0 && len(m.Mixers) > 0 {
+		fmt.Fprintf(out, "\n== Trust\n%s", Trust(m))
+	} else if len(m.PageAddresses) > 0 {
+		fmt.Fprintf(out, "\n== Trust\n%s", trustInHosts)
+	} else {
+		return
+	}
+	p.writeHosts(out)
+}
+
+const trustInHosts = "Whoever serves a member the voting page can read and change that member's vote.\n"
 
 // writeHosts lists those from whom members get the voting page.
 func (p Preview) writeHosts(out io.Writer) {
@@ -188,6 +199,6 @@ func Trust(m *election.Manifest) string {
 		fmt.Fprintf(&b, "There are custodians, so the count can go on without a mixer. In return, %d of the %d, together with\n"+
 			"most of the mixers, could also open ballots that have not been shuffled.\n", election.Majority(len(m.Custodians)), len(m.Custodians))
 	}
-	b.WriteString("Whoever serves a member the voting page can read and change that member's vote.\n")
+	b.WriteString(trustInHosts)
 	return b.String()
 }

@@ -34,7 +34,8 @@ type Look struct {
 
 // An Alert is the beginning or the end of a trouble.
 type Alert struct {
-	// Name is cannot-vote, count-stopped or disk, or else down or certificate with a party, as in "down mixer:3".
+	// Name is cannot-vote, count-stopped or disk, or else down or certificate with a party, as in "down mixer:3",
+	// or page with an address.
 	Name    string
 	Began   bool
 	Message string
@@ -136,6 +137,12 @@ func (w *Watch) noteElection(found map[string]string, look Look) {
 			found["certificate "+row.Party.String()] = fmt.Sprintf("%s: %s. %s", who, answerTexts[row.Address], row.Problem)
 		} else if row.IsDown() {
 			found["down "+row.Party.String()] = fmt.Sprintf("%s is down: %s", who, cmp.Or(row.Problem, "it does not answer"))
+		}
+	}
+	for _, h := range look.List.Hosts {
+		// A host that some replicas cannot reach for a while is no reason to wake anyone, since its members have spare links.
+		if h.Caught != 0 {
+			found["page "+strings.Join(strings.Fields(record.Printable(h.Address)), "")] = hostLines([]Host{h})
 		}
 	}
 }

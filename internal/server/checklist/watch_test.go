@@ -9,6 +9,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/server/site"
 )
 
 func TestTheWatchTellsOfEachTroubleOnceAsItBeginsAndEnds(t *testing.T) {
@@ -41,6 +42,9 @@ func TestTheWatchTellsOfEachTroubleOnceAsItBeginsAndEnds(t *testing.T) {
 		if look.List = (&List{Rows: []Row{mixer, issuer}}); within(40, 50) {
 			look.Status, look.List, look.Err = nil, nil, errors.New("no replica answers")
 		}
+		if within(105, 115) {
+			look.List.Hosts = []Host{{Finding: site.Finding{Address: "https://a/", State: site.Changed}, Caught: 1}, {Finding: site.Finding{Address: "https://b/", State: site.Silent}}}
+		}
 		for _, alert := range w.Alerts(look) {
 			if minute != 12 { // The first delivery fails.
 				w.Told(alert)
@@ -50,7 +54,8 @@ func TestTheWatchTellsOfEachTroubleOnceAsItBeginsAndEnds(t *testing.T) {
 	}
 	want := []string{
 		"13 cannot-vote true", "22 cannot-vote false", "32 down mixer:1 true", "42 cannot-vote true", "52 cannot-vote false", "62 down mixer:1 false",
-		"73 certificate issuer:1 true", "82 certificate issuer:1 false", "92 disk true", "102 disk false", "157 count-stopped true", "170 count-stopped false",
+		"73 certificate issuer:1 true", "82 certificate issuer:1 false", "92 disk true", "102 disk false",
+		"107 page https://a/ true", "117 page https://a/ false", "157 count-stopped true", "170 count-stopped false",
 	}
 	if !slices.Equal(told, want) {
 		t.Errorf("the watch told\n%q, and not\n%q", told, want)
