@@ -2,9 +2,9 @@
 //
 // A mixer posts its key, checks the poll for itself as it goes, and prepares its
 // re-encryptions while the poll is open. After the close, the mixers shuffle in a fixed
-// order. Each starts as soon as the previous mixer's output exists, without waiting for
-// its proof. It hands its own output to the next mixer, and only then proves it. So the
-// shuffles follow one another, but the slow proofs overlap. If an earlier shuffle turns
+// order. Each starts as soon as the first column of the previous mixer's output exists,
+// without waiting for its proof. It hands its own output to the next mixer, and only then
+// proves it. So the shuffles overlap a little, and the slow proofs a lot. If an earlier shuffle turns
 // out wrong, the mixer abandons its attempt and starts another.
 //
 // When the chain is complete the mixer decrypts, under the rules of package keyholder.
@@ -14,7 +14,9 @@
 // Whatever happens to its data folder, and whatever the board tells it:
 //  1. The secret seed of a shuffle is stored only in an Attempt entry. It is sealed
 //     there: encrypted, and bound to the statement of which list is shuffled.
-//  2. No output is released before the board has given a receipt for that entry.
+//  2. Until the board has given a receipt for that entry, the output is not announced and
+//     no proof is begun. A seed that is not sealed lives in this process's memory alone,
+//     and takes each column of its input once.
 //  3. A seed is used for one statement only. The output and the proof depend on nothing
 //     but those two, so an attempt that is resumed gives the same bytes.
 //  4. It ends an attempt on the record before it starts another.
@@ -92,8 +94,13 @@ type box struct {
 	checks *verifier.Box
 	// announced holds the last output that each other mixer has announced.
 	announced wait.Value[map[election.Party]record.Release]
+	// lent holds what each other mixer has lent.
+	lent wait.Value[map[lender][]election.Hash]
 	// shares holds the chunks of the mixer's shares so far, and last their index.
 	shares wait.Value[[][]byte]
+	// hops names the columns that the mixer has begun to take, and loan is its last offer of its own.
+	hops wait.Value[[]election.Hash]
+	loan *columnLoan
 }
 
 // Run serves as a mixer until ctx ends.
@@ -134,7 +141,7 @@ func RunWith(ctx context.Context, n *node.Node, options Options) error {
 	m.chunks.Peer(private)
 	n.HandleFunc("GET /status", m.report.serve)
 	n.HandleFunc(keyholder.CheckpointPattern, view.ServeCheckpoint)
-	n.Private.HandleFunc("GET /shares/{box}/{chunk}", m.serveShares)
+	n.Private.HandleFunc("GET /progress", m.serveProgress)
 	return n.Serve(ctx, tasks...)
 }
 
@@ -145,6 +152,11 @@ func (m *mixer) listen(ctx context.Context) error {
 		if other := (election.Party{Role: election.Mixer, Index: i}); other != m.Self {
 			wg.Go(func() {
 				record.WatchMixer(ctx, peer, func(status record.MixerReport) {
+					for _, loan := range status.Lent {
+						if loan.Box >= 0 && loan.Box < len(m.boxes) {
+							m.boxes[loan.Box].hearLoan(other, loan)
+						}
+					}
 					for _, release := range status.Released {
 						if release.Box >= 0 && release.Box < len(m.boxes) {
 							m.boxes[release.Box].hear(other, release)
@@ -161,12 +173,17 @@ func (m *mixer) listen(ctx context.Context) error {
 
 // work returns the hooks of one stage, whose steps are kept under name.
 func (b *box) work(stage Stage, name string) lists.Work {
-	return lists.Work{Store: b.steps(name), Progress: func(fraction float64) {
+	return lists.Work{Store: b.steps(name), Progress: b.watch(stage)}
+}
+
+// watch returns the function that hears of a stage's progress.
+func (b *box) watch(stage Stage) func(fraction float64) {
+	return func(fraction float64) {
 		b.progress(stage, fraction)
 		if b.options.Progress != nil {
 			b.options.Progress(b.index, stage, fraction)
 		}
-	}}
+	}
 }
 
 func (b *box) steps(name string) steps {

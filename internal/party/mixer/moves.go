@@ -2,7 +2,6 @@ package mixer
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"hustings/internal/protocol/election"
@@ -52,11 +51,10 @@ func (b *box) moves(ctx context.Context) error {
 			return len(s.Chain) != current.at.position || slices.Index(s.Order, current.mixer) != current.at.position ||
 				b.State.Mixer(vote.Target).Moves != vote.Round
 		}
-		deadline := b.deadline() << min(vote.Round, maxDoublings)
-		timed, cancel := context.WithTimeout(ctx, deadline)
+		timed, cancel := b.patience(ctx, b.deadline()<<min(vote.Round, maxDoublings), current.mixer)
 		_, err = b.await(timed, func(s snapshot) bool { return over(s) || s.failures(current.mixer, current.at) >= maxFailures })
 		cancel()
-		if err != nil && !errors.Is(err, context.DeadlineExceeded) {
+		if err != nil && ctx.Err() != nil {
 			return err
 		}
 		// If the mixer posted a shuffle in time, wait for the verdict on it before

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"hustings/internal/crypto/shuffle/shuffler"
+	"hustings/internal/protocol/chunk"
 	"hustings/internal/util/parallel"
 )
 
@@ -21,6 +22,8 @@ type preparedSeed struct {
 	ready int
 	// reencrypted is the number of chunks of ballots that are re-encrypted already.
 	reencrypted int
+	// output is set once the seed has taken its input by column.
+	output *chunk.Memory
 }
 
 // expected is the number of ballots to precompute for.
@@ -43,7 +46,8 @@ func (b *box) newShuffler(s snapshot, seed [32]byte) *shuffler.Shuffler {
 func (b *box) precompute(ctx context.Context, s snapshot, next *preparedSeed) {
 	ctx, cancel := b.until(ctx, func(s snapshot) bool {
 		_, ready := s.nextPlace(b.Self)
-		return ready
+		_, offered := b.offered(s)
+		return ready || offered
 	})
 	defer cancel()
 	if count := b.expected(s); next.shuffler.Precompute(ctx, count) == nil {

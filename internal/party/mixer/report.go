@@ -30,8 +30,9 @@ type report struct {
 
 	mu     sync.Mutex
 	status record.MixerReport
-	// serials holds the serial number that each of status.Released came with.
-	serials []uint32
+	// serials holds the serial number that each of status.Released came with, and
+	// loanSerials does the same for status.Lent.
+	serials, loanSerials []uint32
 	// The status shows the progress of the largest box, and largest is its number of
 	// ballots.
 	largest  int
@@ -84,9 +85,15 @@ func (r *report) released(release record.Release) {
 	})
 }
 
+func (r *report) lent(loan record.Loan) {
+	r.announce(func(s *record.MixerReport) {
+		s.Lent, r.loanSerials = append(s.Lent, loan), append(r.loanSerials, s.Serial+1)
+	})
+}
+
 func (r *report) sending(entry []byte) { r.announce(func(s *record.MixerReport) { s.Entry = entry }) }
 
-// since returns the status, without the releases that a reader with that serial number has.
+// since returns the status, without the releases and loans that a reader with that serial number has.
 func (r *report) since(after uint32) (record.MixerReport, <-chan struct{}) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -94,6 +101,8 @@ func (r *report) since(after uint32) (record.MixerReport, <-chan struct{}) {
 	if after <= status.Serial { // A larger one is from an earlier run.
 		first, _ := slices.BinarySearch(r.serials, after+1)
 		status.Released = status.Released[first:]
+		first, _ = slices.BinarySearch(r.loanSerials, after+1)
+		status.Lent = status.Lent[first:]
 	}
 	return status, r.changed.Next()
 }

@@ -4,88 +4,69 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
-	"fmt"
-	"net/http"
 	"slices"
-	"strconv"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
-	"hustings/internal/util/hedge"
+	"hustings/internal/protocol/relay"
 )
 
-// sharesWait is how long a request waits for a chunk of shares that is not made yet.
-const sharesWait = 10 * time.Second
-
-// addShares is the chunk.Sink for shares that go only to the other mixers.
-func (b *box) addShares(data []byte) (election.Hash, error) {
-	b.shares.Update(func(chunks [][]byte) [][]byte { return append(slices.Clip(chunks), bytes.Clone(data)) })
-	return sha256.Sum256(data), nil
-}
-
-func (b *box) ownShares(ctx context.Context, chunk int) ([]byte, error) {
-	chunks, ok := b.shares.Until(ctx, func(chunks [][]byte) bool { return chunk < len(chunks) })
-	if !ok {
-		return nil, context.Cause(ctx)
+// lendShares returns the sink for shares that go only to the other mixers, until ctx ends.
+// Shares exist only once the mixer has verified the chain.
+func (b *box) lendShares(ctx context.Context) chunk.Sink {
+	return func(data []byte) (election.Hash, error) {
+		data, h, at := bytes.Clone(data), election.Hash(sha256.Sum256(data)), len(b.shares.Load())
+		b.shares.Update(func(chunks [][]byte) [][]byte { return append(slices.Clip(chunks), data) })
+		b.chunks.Lend(ctx, map[election.Hash][]byte{h: data}, relay.Normal)
+		b.report.lent(record.Loan{Box: b.index, Kind: record.Shares, At: at, Hash: h})
+		return h, nil
 	}
-	return chunks[chunk], nil
-}
-
-// serveShares answers GET /shares/BOX/CHUNK, where both count from 0, and the chunk
-// after the last is the index. Shares exist only once the mixer has verified the chain.
-func (m *mixer) serveShares(w http.ResponseWriter, r *http.Request) {
-	box, boxErr := strconv.ParseUint(r.PathValue("box"), 10, 16)
-	chunk, chunkErr := strconv.ParseUint(r.PathValue("chunk"), 10, 24)
-	if boxErr != nil || chunkErr != nil || int(box) >= len(m.boxes) {
-		record.WriteProblem(w, record.Problemf(election.Malformed, "there is no such box or chunk"))
-		return
-	}
-	ctx, cancel := context.WithTimeout(r.Context(), sharesWait)
-	defer cancel()
-	data, err := m.boxes[box].ownShares(ctx, int(chunk))
-	if err != nil {
-		record.WriteProblem(w, record.Problemf(record.Busy, "those shares are not made yet"))
-		return
-	}
-	w.Header().Set("Content-Type", "application/octet-stream")
-	w.Header().Set("Content-Length", strconv.Itoa(len(data)))
-	_, _ = w.Write(data) // The other mixer asks again.
 }
 
 // gatherShares waits for one chunk of every mixer's shares, and returns them with their hashes.
+// The chunk after the last is the index.
 func (b *box) gatherShares(ctx context.Context, chunk int) ([][]byte, []election.Hash, error) {
-	peers := b.Peers(election.Mixer)
-	shares, hashes := make([][]byte, len(peers)), make([]election.Hash, len(peers))
+	shares, hashes := make([][]byte, len(b.Election.Mixers)), make([]election.Hash, len(b.Election.Mixers))
 	g, ctx := errgroup.WithContext(ctx)
-	for i, peer := range peers {
+	for i := range shares {
 		g.Go(func() (err error) {
-			if i == b.Self.Index {
-				shares[i], err = b.ownShares(ctx, chunk)
-			} else {
-				shares[i], err = b.fetchShares(ctx, peer.Client, fmt.Sprintf("%s/shares/%d/%d", peer.URL, b.index, chunk))
-			}
-			hashes[i] = sha256.Sum256(shares[i])
+			shares[i], hashes[i], err = b.sharesOf(ctx, election.Party{Role: election.Mixer, Index: i}, chunk)
 			return err
 		})
 	}
 	return shares, hashes, g.Wait()
 }
 
-// fetchShares asks until it is answered, since the other mixer may be restarting.
-func (b *box) fetchShares(ctx context.Context, client *http.Client, url string) ([]byte, error) {
-	for try := 0; ; try++ {
-		data, err := record.Call(ctx, client, url, nil, election.MaxIndexSize, 2*sharesWait)
-		if err == nil {
-			return data, nil
+func (b *box) sharesOf(ctx context.Context, mixer election.Party, chunk int) ([]byte, election.Hash, error) {
+	if mixer == b.Self {
+		own, ok := b.shares.Until(ctx, func(chunks [][]byte) bool { return chunk < len(chunks) })
+		if !ok {
+			return nil, election.Hash{}, context.Cause(ctx)
 		}
-		if try == 3 {
-			b.node.Log.Warn("still waiting for a mixer's shares", "box", b.index+1, "error", err)
+		return own[chunk], sha256.Sum256(own[chunk]), nil
+	}
+	series := lender{mixer, record.Shares}
+	for {
+		lent, ok := b.lent.Until(ctx, func(lent map[lender][]election.Hash) bool { return chunk < len(lent[series]) })
+		if !ok {
+			return nil, election.Hash{}, context.Cause(ctx)
 		}
-		if err := hedge.Pause(ctx, min(try, 3)); err != nil {
-			return nil, err
+		// A mixer that restarts may lend another chunk in this one's place.
+		h := lent[series][chunk]
+		current, cancel := context.WithCancel(ctx)
+		go func() {
+			defer cancel()
+			b.lent.Until(current, func(lent map[lender][]election.Hash) bool {
+				return chunk < len(lent[series]) && lent[series][chunk] != h
+			})
+		}()
+		data, err := b.Swarm.Borrow(b.Peer(mixer)).Get(current, h)
+		replaced := current.Err() != nil && ctx.Err() == nil
+		if cancel(); err == nil || !replaced {
+			return data, h, err
 		}
 	}
 }

@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"hustings/internal/crypto/shuffle/shuffler"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -37,9 +36,14 @@ func (b *box) shuffles(ctx context.Context) error {
 			rand.Read(next.seed[:])
 			next.shuffler = b.newShuffler(s, next.seed)
 		}
+		from, offered := b.offered(s)
 		switch at, ready := s.nextPlace(b.Self); {
 		case open != nil:
 			err = b.resume(ctx, s, open)
+		case offered:
+			taken := next
+			next = nil
+			err = b.hop(ctx, s, from, taken)
 		case ready:
 			// The seed is spent from here on, even if the board never hears of it.
 			taken := next
@@ -57,10 +61,11 @@ func (b *box) shuffles(ctx context.Context) error {
 
 // hasWork is false while there is nothing to do but wait for others.
 func (b *box) hasWork(s snapshot, next *preparedSeed) bool {
+	_, offered := b.offered(s)
 	switch at, ready := s.nextPlace(b.Self); {
 	case s.Mix == nil || s.phase < election.Voting || s.phase >= election.Mixing && !s.Closed:
 		return false
-	case s.openAttempt(b.Self) != nil || !s.due(b.Self):
+	case s.openAttempt(b.Self) != nil || !s.due(b.Self) || offered:
 		return true
 	case ready:
 		_, made := s.output(b.Self, at)
@@ -83,13 +88,14 @@ func (b *box) begin(ctx context.Context, s snapshot, at place, fresh *preparedSe
 	b.report.precomputed(-fresh.ready)
 	b.note("attempt begun", time.Time{}, "attempt", a.Number, "position", a.Position)
 
-	// The shuffle starts at once. Only the release of its output waits for the receipt.
+	// The shuffle starts at once. Only the announcement of its output waits for the receipt.
 	var posting errgroup.Group
 	posting.Go(func() error { return b.Submit(ctx, a) })
-	err := b.attempt(ctx, s, a, fresh.shuffler, posting.Wait)
+	err := b.attempt(ctx, s, a, fresh, posting.Wait)
 	if refused := posting.Wait(); errors.Is(refused, keyholder.ErrOvertaken) {
 		// An attempt from an earlier run of this mixer reached the log first. This
-		// attempt has released nothing, so it can be dropped.
+		// attempt has announced nothing, so it can be dropped.
+		b.withdrawColumns()
 		return nil
 	} else if refused != nil {
 		return refused
@@ -107,7 +113,7 @@ func (b *box) resume(ctx context.Context, s snapshot, a *election.Attempt) error
 		return b.end(ctx, a, errSealLost)
 	}
 	b.note("attempt resumed", time.Time{}, "attempt", a.Number, "position", a.Position)
-	return b.end(ctx, a, b.attempt(ctx, s, a, b.newShuffler(s, [32]byte(seed)), func() error { return nil }))
+	return b.end(ctx, a, b.attempt(ctx, s, a, &preparedSeed{shuffler: b.newShuffler(s, [32]byte(seed))}, func() error { return nil }))
 }
 
 // The reasons to abandon an attempt, beside keyholder.ErrOtherProof.
@@ -121,6 +127,7 @@ func (b *box) end(ctx context.Context, a *election.Attempt, failure error) error
 	if errors.Is(failure, errOutdated) || errors.Is(failure, errSealLost) || errors.Is(failure, keyholder.ErrOtherProof) {
 		b.node.Log.Warn("abandoning an attempt", "attempt", a.Number, "reason", failure)
 		b.progress(waiting, 0)
+		b.withdrawColumns()
 		if len(b.boxes) == 1 { // The hints are of all boxes together.
 			b.Store.Withdraw()
 		}
@@ -138,7 +145,7 @@ func (b *box) end(ctx context.Context, a *election.Attempt, failure error) error
 func stepsName(a *election.Attempt) string { return fmt.Sprint("attempt-", a.Number) }
 
 // attempt runs an attempt until its completion is in the log, or it is outdated.
-func (b *box) attempt(ctx context.Context, s snapshot, a *election.Attempt, shuffler *shuffler.Shuffler, onBoard func() error) error {
+func (b *box) attempt(ctx context.Context, s snapshot, a *election.Attempt, seed *preparedSeed, onBoard func() error) error {
 	// Just after a restart, the mixer may not have heard of the earlier mixers' outputs
 	// yet, and that is no reason to abandon the attempt. Once it has heard of them,
 	// they can vanish again only by being found wrong.
@@ -153,12 +160,19 @@ func (b *box) attempt(ctx context.Context, s snapshot, a *election.Attempt, shuf
 	}
 	live, cancel := b.until(ctx, outdated)
 	defer cancel()
-	if a.Position > 0 {
-		go b.fetchInput(live, s.Order[a.Position-1], b.Input(a.Shuffling))
-	}
-	task := keyholder.ShuffleTask{Shuffler: shuffler, Number: a.Number, Shuffling: a.Shuffling, Sealed: a.Sealed}
+	task := keyholder.ShuffleTask{Shuffler: seed.shuffler, Number: a.Number, Shuffling: a.Shuffling, Sealed: a.Sealed}
 	var completion election.Entry
-	output, err := b.handOn(live, task, stepsName(a), onBoard)
+	var err error
+	output := seed.output
+	if output == nil {
+		output, err = b.shuffleRows(live, s, task, stepsName(a))
+	}
+	if err == nil {
+		err = b.lendOutput(ctx, s, output, seed.output != nil)
+	}
+	if err == nil {
+		err = b.release(task, output, onBoard)
+	}
 	if err == nil {
 		completion, err = b.prove(live, task, output, stepsName(a))
 	}
@@ -174,36 +188,35 @@ func (b *box) attempt(ctx context.Context, s snapshot, a *election.Attempt, shuf
 	return b.complete(ctx, a, completion)
 }
 
-// fetchInput fetches the input urgently, so that both mixers give it their whole
-// bandwidth.
-func (b *box) fetchInput(ctx context.Context, from election.Party, input election.Blob) {
-	_, _ = chunk.Open(ctx, b.Swarm.From(b.Peer(from)).At(relay.First), input) // The shuffle reads the same blob, and reports any failure.
+// shuffleRows shuffles an input that does not come by column.
+func (b *box) shuffleRows(ctx context.Context, s snapshot, t keyholder.ShuffleTask, steps string) (*chunk.Memory, error) {
+	began := time.Now()
+	if from, ok := s.neighbour(b.Self, -1); ok {
+		go func() {
+			_, _ = chunk.Open(ctx, b.Swarm.From(b.Peer(from)).At(relay.First), b.Input(t.Shuffling)) // The shuffle reads the same blob, and reports any failure.
+		}()
+	}
+	output, err := b.prover.Shuffle(ctx, t, b.work(Shuffle, steps))
+	if err == nil {
+		b.note("input received and shuffled", began, "attempt", t.Number)
+	}
+	return output, err
 }
 
-// handOn shuffles, and releases the output.
-func (b *box) handOn(ctx context.Context, t keyholder.ShuffleTask, steps string, onBoard func() error) (*chunk.Memory, error) {
+// release stores an output for others to fetch, and announces it once its attempt has a receipt.
+func (b *box) release(t keyholder.ShuffleTask, output *chunk.Memory, onBoard func() error) error {
 	began := time.Now()
-	output, err := b.prover.Shuffle(ctx, t, b.work(Shuffle, steps))
-	if err != nil {
-		return nil, err
-	}
-	b.note("input received and shuffled", began, "attempt", t.Number)
-
-	began = time.Now()
-	if err := onBoard(); err != nil {
-		return nil, err
-	}
-	if t.Position+1 < len(b.Election.Mixers) {
-		b.chunks.Lend(ctx, output, relay.First)
-	}
-	b.report.released(record.Release{Box: b.index, Attempt: t.Number, Output: output.Blob.Index})
 	store := b.Store.Publish
 	if b.keepsQuiet(t) {
 		store = b.Store.Keep
 	}
 	if err := store(output); err != nil {
-		return nil, err
+		return err
 	}
+	if err := onBoard(); err != nil {
+		return err
+	}
+	b.report.released(record.Release{Box: b.index, Attempt: t.Number, Output: output.Blob.Index})
 	b.note("output released", began, "attempt", t.Number)
-	return output, nil
+	return nil
 }

@@ -32,6 +32,7 @@ type snapshot struct {
 	// attempts holds each mixer's attempts, in order.
 	attempts map[election.Party][]attempt
 	heard    map[election.Party]record.Release
+	lent     map[lender][]election.Hash
 }
 
 func (s snapshot) final() bool { return s.phase == election.Final }
@@ -74,13 +75,16 @@ func (b *box) await(ctx context.Context, done func(snapshot) bool) (snapshot, er
 	for {
 		status, logged := b.checks.Status()
 		heard, announced := b.announced.Watch()
+		lent, offered := b.lent.Watch()
 		s := newSnapshot(status, heard)
+		s.lent = lent
 		if s.phase = b.State.Summary().Phase; done(s) {
 			return s, nil
 		}
 		select {
 		case <-logged:
 		case <-announced:
+		case <-offered:
 		case <-ctx.Done():
 			return s, context.Cause(ctx)
 		}

@@ -25,11 +25,13 @@ type MixerReport struct {
 	// Released lists the outputs and proofs that the mixer has published since it
 	// started, oldest first. With ?after=SERIAL, it lists only the later ones.
 	Released []Release `json:"released"`
+	// Lent lists, in the same way, what it has lent to the other mixers.
+	Lent []Loan `json:"lent,omitempty"`
 	// Entry is the last signed entry with blobs that the mixer sent to the board.
 	Entry []byte `json:"entry,omitempty"`
 	// Troubles names the peers that fail to supply the mixer with bulk data.
 	Troubles []relay.Trouble `json:"troubles,omitempty"`
-	// Serial changes with Released and Entry. GET /status?after=SERIAL waits up
+	// Serial changes with Released, Lent and Entry. GET /status?after=SERIAL waits up
 	// to 10 s for that.
 	Serial uint32 `json:"serial"`
 }
@@ -43,6 +45,26 @@ type Release struct {
 	Proof   election.Hash `json:"proof,omitzero"`
 	// Digest is for the mixer's partner, if it has one, to use as its salt. It is in hexadecimal.
 	Digest string `json:"digest,omitempty"`
+}
+
+// LoanKind says what a mixer lends.
+type LoanKind string
+
+// The kinds of loan.
+const (
+	// Columns are those of a mixer's output, each a blob named by its index.
+	Columns LoanKind = "columns"
+	// Shares are the chunks of a mixer's decryption shares, and then their index.
+	Shares LoanKind = "shares"
+)
+
+// Loan names one of a series of things that a mixer serves to the other mixers from memory.
+// One at 0 replaces the box's series of that kind, and without a Hash it leaves none.
+type Loan struct {
+	Box  int           `json:"box,omitempty"`
+	Kind LoanKind      `json:"kind"`
+	At   int           `json:"at"`
+	Hash election.Hash `json:"hash,omitzero"`
 }
 
 // AskMixer returns a mixer's status.

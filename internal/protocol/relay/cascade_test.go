@@ -31,7 +31,7 @@ func TestCascade(t *testing.T) {
 		publish := func(nd *node, chunks int, priority Priority) []election.Hash {
 			seed++
 			m := must(chunk.Cut(noise(seed, chunks<<20), 1))
-			if nd.server.Lend(t.Context(), m, priority); nd.store.Publish(m) != nil {
+			if nd.server.Lend(t.Context(), m.Chunks(), priority); nd.store.Publish(m) != nil {
 				t.Fatal("the list was not stored")
 			}
 			return must(chunk.Open(t.Context(), nd.store, m.Blob)).Hashes

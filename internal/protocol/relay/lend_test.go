@@ -20,7 +20,7 @@ func TestALentBlobIsForPartiesAndIsStoredByNobody(t *testing.T) {
 		nodes := newNetwork(t, 2)
 		lender, borrower, blob := nodes[0], nodes[1], must(chunk.Cut(noise(1, 3<<20), 32))
 		loan, end := context.WithCancel(t.Context())
-		lender.server.Lend(loan, blob, First)
+		lender.server.Lend(loan, blob.Chunks(), First)
 		if !bytes.Equal(must(chunk.ReadAll(t.Context(), borrower.swarm.Borrow(lender.Peer).At(First), blob.Blob)), blob.Data) {
 			t.Error("wrong bytes")
 		}
@@ -52,7 +52,7 @@ func TestANodeRelaysLessThanItTakesInUrgently(t *testing.T) {
 			nd.narrow(100)
 		}
 		earlier, blob := must(chunk.Write(next.store.Put, 1, noise(1, 60<<20))), must(chunk.Cut(noise(2, 40<<20), 1))
-		maker.server.Lend(t.Context(), blob, First)
+		maker.server.Lend(t.Context(), blob.Chunks(), First)
 		urgent := must(chunk.Open(t.Context(), next.swarm.From(maker.Peer).At(First), blob.Blob))
 		others := must(chunk.Open(t.Context(), reader.swarm, earlier))
 		await(urgent.Hashes, next)
@@ -78,6 +78,17 @@ func TestPriorityLastWaitsForIdleLinks(t *testing.T) {
 				t.Error("a chunk of priority Last came first")
 			}
 			await(copied.Hashes, copier)
+		}
+	})
+}
+
+func TestABorrowerGetsNothingThatLacksItsDigest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := newNetwork(t, 2)
+		nodes[0].serveChunks(func(w http.ResponseWriter, _ *http.Request) { must(w.Write([]byte("another column"))) })
+		data, err := nodes[1].swarm.Borrow(nodes[0].Peer).At(First).Limit(time.Minute).Get(t.Context(), must(chunk.Discard([]byte("a column"))))
+		if !errors.Is(err, ErrUnsupplied) {
+			t.Errorf("got %q, %v", data, err)
 		}
 	})
 }

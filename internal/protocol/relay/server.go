@@ -30,7 +30,7 @@ type Server struct {
 	checks chan struct{}
 
 	mu    sync.Mutex
-	loans map[*loan]struct{}
+	loans map[election.Hash]loan
 	// trickled says how far each chunk has been sent in small pieces.
 	trickled map[election.Hash]trickle
 }
@@ -40,12 +40,15 @@ type trickle struct {
 	at  time.Time
 }
 
-// A loan is the chunks that one call of Lend serves.
-type loan struct{ chunks map[election.Hash][]byte }
+// A loan is a chunk, and the number of calls of Lend that serve it.
+type loan struct {
+	data  []byte
+	count int
+}
 
 // NewServer returns the server that shares a swarm's store and link.
 func NewServer(swarm *Swarm) *Server {
-	return &Server{swarm: swarm, checks: make(chan struct{}, maxChecks), loans: map[*loan]struct{}{}, trickled: map[election.Hash]trickle{}}
+	return &Server{swarm: swarm, checks: make(chan struct{}, maxChecks), loans: map[election.Hash]loan{}, trickled: map[election.Hash]trickle{}}
 }
 
 // Routes is where a Server registers its handlers, such as an http.ServeMux.
@@ -65,35 +68,35 @@ func (s *Server) mount(mux Routes, party bool) {
 	mux.HandleFunc("GET /chunk/{hash}", func(w http.ResponseWriter, r *http.Request) { s.serveChunk(w, r, party) })
 }
 
-// Lend serves a blob from memory to the election's parties, until ctx ends. No feed lists
-// it, so its borrower must learn its name in another way. At priority First, the uplink
-// serves nothing else while the blob is fetched once.
-func (s *Server) Lend(ctx context.Context, m *chunk.Memory, priority Priority) {
-	lent := &loan{m.Chunks()}
-	s.mu.Lock()
-	s.loans[lent] = struct{}{}
-	s.mu.Unlock()
-	context.AfterFunc(ctx, func() {
+// Lend serves chunks from memory to the election's parties, until ctx ends. No feed lists
+// them, so a borrower must learn their names in another way. At priority First, the uplink
+// serves nothing else while they are fetched once.
+func (s *Server) Lend(ctx context.Context, chunks map[election.Hash][]byte, priority Priority) {
+	count := func(change int) (size int) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		delete(s.loans, lent)
-	})
+		for h, data := range chunks {
+			if s.loans[h] = (loan{data, s.loans[h].count + change}); s.loans[h].count == 0 {
+				delete(s.loans, h)
+			}
+			size += len(data)
+		}
+		return size
+	}
+	size := count(1)
+	context.AfterFunc(ctx, func() { count(-1) })
 	if priority == First {
 		s.swarm.mu.Lock()
 		defer s.swarm.mu.Unlock()
-		s.swarm.lend(len(m.Data))
+		s.swarm.lend(size)
 	}
 }
 
 func (s *Server) lent(h election.Hash) ([]byte, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for l := range s.loans {
-		if data, ok := l.chunks[h]; ok {
-			return data, true
-		}
-	}
-	return nil, false
+	l, ok := s.loans[h]
+	return l.data, ok
 }
 
 // PutPattern is the route of ServePut.

@@ -21,6 +21,8 @@ type ShuffleTask struct {
 	Sealed []byte
 	// Salt is the partner's digest, or nil to prove alone.
 	Salt []byte
+	// Columns, if set, gives the input to Shuffle, which then reads only the statement's Box.
+	Columns shuffler.Columns
 }
 
 func (v *View) boxStatus(box int) verifier.BoxStatus {
@@ -67,11 +69,14 @@ func (v *View) Digest(ctx context.Context, t ShuffleTask, output election.Blob, 
 // Shuffle re-encrypts the task's input as it arrives, and returns the output.
 func (v *View) Shuffle(ctx context.Context, t ShuffleTask, work lists.Work) (*chunk.Memory, error) {
 	blob := v.Input(t.Shuffling)
-	input, err := v.boxStatus(t.Box).Mix.OpenList(ctx, v.Swarm, blob)
-	if err != nil {
-		return nil, err
+	var output []byte
+	var input lists.List
+	var err error
+	if t.Columns != nil {
+		output, err = t.Shuffler.ShuffleColumns(ctx, t.Columns, blob.Rows, v.priority.during(work))
+	} else if input, err = v.boxStatus(t.Box).Mix.OpenList(ctx, v.Swarm, blob); err == nil {
+		output, err = t.Shuffler.Shuffle(ctx, input, blob.Rows, v.priority.during(work))
 	}
-	output, err := t.Shuffler.Shuffle(ctx, input, blob.Rows, v.priority.during(work))
 	if err != nil {
 		return nil, err
 	}

@@ -36,6 +36,7 @@ type Shuffler struct {
 	factors   map[int][]group.Points // by chunk of the input, then by component
 	early     map[int]anticipated    // takes the place of a chunk's factors
 	started   bool                   // Shuffle has begun, so neither map may grow
+	byColumns bool                   // it was ShuffleColumns
 
 	orderMu sync.Mutex
 	order   *secret.Permutation
@@ -183,22 +184,11 @@ func (s *Shuffler) Shuffle(ctx context.Context, input lists.List, count int, wor
 	if err != nil {
 		return nil, err
 	}
-	s.factorsMu.Lock()
-	s.started = true
-	s.factorsMu.Unlock()
-	s.Release()
-	source := make(chan []uint32, 1)
-	go func() { source <- sources(s.places(count), count) }()
-	// Clearing this much memory takes a while, and the next mixer is waiting.
-	var keptOutput, keptInput *lists.KeptList
-	var clearing sync.WaitGroup
-	for _, list := range []**lists.KeptList{&keptOutput, &keptInput} {
-		if s.Reserve(count) {
-			clearing.Go(func() { *list = s.NewKept(count) })
-		}
+	r, err := s.begin(count, false)
+	if err != nil {
+		return nil, err
 	}
-	j, output := work.Start(ctx), make([]byte, count*size)
-	clearing.Wait()
+	j, output, keptInput, keptOutput := work.Start(ctx), r.output, r.keptInput, r.keptOutput
 	var computed atomic.Int64
 	err = j.Each(1, vec.CeilDiv(count, per), func(chunk int) error {
 		rows, err := in.Chunk(ctx, chunk)
@@ -224,23 +214,63 @@ func (s *Shuffler) Shuffle(ctx context.Context, input lists.List, count int, wor
 		}
 		return nil
 	})
-	if err != nil {
-		s.Release()
-		return nil, err
-	}
-	if keptOutput != nil && int(computed.Load()) == len(keptOutput.Chunks) {
-		keptOutput.Source = <-source
-		parallel.Do(len(output), per*size, func(lo, hi int) { keptOutput.Chunks[lo/(per*size)] = lists.FingerprintOf(output[lo:hi]) })
-		s.Keep(keptOutput)
-		s.Keep(keptInput)
-	} else {
-		s.Release() // Some rows were never decoded. Prove makes room for the output again.
-	}
+	return r.end(j, int(computed.Load()) == r.chunks(), err)
+}
+
+// run is a shuffle in progress.
+type run struct {
+	*Shuffler
+	count  int
+	output []byte
+	// The kept lists, where memory allows, hold the points by input position.
+	keptInput, keptOutput *lists.KeptList
+	source                chan []uint32
+}
+
+func (s *Shuffler) begin(count int, byColumns bool) (*run, error) {
 	s.factorsMu.Lock()
-	s.factors, s.early = nil, nil
+	used := s.byColumns || s.started && byColumns
+	s.started, s.byColumns = true, s.byColumns || byColumns
 	s.factorsMu.Unlock()
+	if used {
+		return nil, ErrSeedUsed
+	}
+	s.Release()
+	r := &run{Shuffler: s, count: count, source: make(chan []uint32, 1)}
+	go func() { r.source <- sources(s.places(count), count) }()
+	// Clearing this much memory takes a while, and the next mixer is waiting.
+	var clearing sync.WaitGroup
+	for _, list := range []**lists.KeptList{&r.keptOutput, &r.keptInput} {
+		if s.Reserve(count) {
+			clearing.Go(func() { *list = s.NewKept(count) })
+		}
+	}
+	r.output = make([]byte, count*s.RowSize())
+	clearing.Wait()
+	return r, nil
+}
+
+func (r *run) chunks() int { return vec.CeilDiv(r.count, lists.ChunkRows(r.RowSize())) }
+
+// end returns the output, unless the run has failed. Decoded says that every row was decoded.
+func (r *run) end(j *lists.Job, decoded bool, failure error) ([]byte, error) {
+	if failure != nil {
+		r.Release()
+		return nil, failure
+	}
+	if stride := lists.ChunkRows(r.RowSize()) * r.RowSize(); r.keptOutput != nil && decoded {
+		r.keptOutput.Source = <-r.source
+		parallel.Do(len(r.output), stride, func(lo, hi int) { r.keptOutput.Chunks[lo/stride] = lists.FingerprintOf(r.output[lo:hi]) })
+		r.Keep(r.keptOutput)
+		r.Keep(r.keptInput)
+	} else {
+		r.Release() // Prove makes room for the output again.
+	}
+	r.factorsMu.Lock()
+	r.factors, r.early = nil, nil
+	r.factorsMu.Unlock()
 	j.Finish()
-	return output, nil
+	return r.output, nil
 }
 
 // take removes and returns what was prepared for a chunk.
@@ -264,22 +294,31 @@ func (s *Shuffler) reencrypt(first int, rows []byte, factors []group.Points, bef
 	in := lists.BareSpan(first, rows, size, "S3", "input list")
 	fresh := make([]byte, len(rows))
 	return fresh, parallel.Ranges(len(rows)/size, vec.PointBlock, func(lo, hi int) error {
-		room := func(list *lists.KeptList, c int) group.Points {
-			if list == nil {
-				return s.Group.NewPoints(hi - lo)
-			}
-			return list.Components[c].Slice(first+lo, first+hi)
-		}
 		encoded := make([]byte, (hi-lo)*group.ElementSize)
 		for c := range factors {
-			old, changed := room(before, c), room(after, c)
-			if err := in.Part(lo, hi).Component(s.Group, old, c); err != nil {
+			if err := s.pad(encoded, in.Part(lo, hi), c, c, factors[c].Slice(lo, hi), before, after); err != nil {
 				return err
 			}
-			s.Group.Add(changed, old, factors[c].Slice(lo, hi))
-			s.Group.Encode(encoded, changed)
 			lists.SetComponent(fresh[lo*size:hi*size], size, c, encoded)
 		}
 		return nil
 	})
+}
+
+// pad adds factors to one element of each row of in, which is component c of the list, and
+// encodes the sums.
+func (s *Shuffler) pad(encoded []byte, in lists.Span, element, c int, factors group.Points, before, after *lists.KeptList) error {
+	room := func(list *lists.KeptList) group.Points {
+		if list == nil {
+			return s.Group.NewPoints(factors.Len())
+		}
+		return list.Components[c].Slice(in.First, in.First+factors.Len())
+	}
+	old, changed := room(before), room(after)
+	if err := in.Component(s.Group, old, element); err != nil {
+		return err
+	}
+	s.Group.Add(changed, old, factors)
+	s.Group.Encode(encoded, changed)
+	return nil
 }
