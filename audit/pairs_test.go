@@ -154,6 +154,22 @@ var brokenPairs = []recordCase{
 		p.PostShuffle(a)
 		return p.PostShuffle(spoilSum(p, b))
 	})},
+	{name: "the first partner's proof fails against its input, singly", check: "A12", party: "mixer:2", exact: true, rejected: []string{"mixer:2 S14"}, build: paired(func(p *poll, first, second *unproved) election.Blob {
+		publish(p, 1, first.Output)
+		p.PostShuffle(spoilSum(p, first.Prove(second.Digest())))
+		return p.PostShuffle(second.Prove(nil))
+	})},
+	{name: "the second partner's proof fails against its output, singly", check: "A12", party: "mixer:3", exact: true, rejected: []string{"mixer:3 S14"}, build: paired(func(p *poll, first, second *unproved) election.Blob {
+		p.PostShuffle(first.Prove(nil))
+		return p.PostShuffle(spoilSum(p, second.Prove(first.Digest())))
+	})},
+	{name: "a published list that no shuffle reads is missing", check: "A7", party: "publisher", build: func(p *poll) files {
+		list := altered(p, p.FirstList())
+		publish(p, 0, list)
+		f := paired(postPair)(p)
+		delete(f, "chunk/"+list.Index.String())
+		return f
+	}},
 	{name: "a pair starts from another list", check: "A12", party: "mixer:2", build: func(p *poll) files {
 		first := p.NewUnproved(1, 1, altered(p, p.Shuffle(p.FirstList(), 0, 0)), nil)
 		return conclude(p, postPair(p, first, p.NewUnproved(2, 2, first.Output, nil)))

@@ -255,6 +255,7 @@ func (g *guided) declare() {
 func (g *guided) audit() {
 	g.contains(g.read("auditor/followed.txt"), "Verified")
 	g.run("auditor", g.guide("auditor", "Keep a copy and check it", "south"))
+	g.contains(g.run("auditor", g.guide("auditor", "Check every link", "south")), "3 of 3 shuffles have passed alone")
 	g.contains(g.run("auditor", g.guide("auditor", "Count again", "south")), "Elected: First Nominee; Third Nominee")
 	g.contains(g.run("auditor", g.guide("auditor", "Check a member's receipt", "south")), "Verified")
 	for _, file := range []string{"report.html", "results.csv", "turnout.csv", "contest-1.blt"} {

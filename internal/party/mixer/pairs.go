@@ -48,12 +48,16 @@ func (b *box) deadline() time.Duration {
 	return time.Duration(b.Election.MixerDeadlineSeconds) * time.Second
 }
 
-// disturbed reports whether the box has seen a rejection, a move or a stand-in. Mixers then
-// prove alone.
-func (s snapshot) disturbed() bool {
-	return len(s.Rejected) > 0 || slices.ContainsFunc(s.Entries, func(n election.Notice) bool {
+// cannotPair reports whether a mixer must prove alone, because the box has seen a rejection, a
+// move or a stand-in, or because its partner's first attempt has ended without a salt.
+func (s snapshot) cannotPair(partner election.Party) bool {
+	carried := func(n election.Notice) bool {
 		return n.Decisive && (n.Entry.Kind() == election.KindMove || n.Entry.Kind() == election.KindStandIn)
-	})
+	}
+	if len(s.Rejected) > 0 || slices.ContainsFunc(s.Entries, carried) {
+		return true
+	}
+	return s.firstEnded(partner) && (s.attempts[partner][0].failed || s.attempts[partner][0].completion.Role == shuffle.Alone)
 }
 
 // firstEnded reports whether a mixer's first attempt, the only one that pairs, has ended.
@@ -71,11 +75,11 @@ func (b *box) awaitSalt(ctx context.Context, partner election.Party) (salt []byt
 		if salt, err = hex.DecodeString(s.heard[partner].Digest); err != nil || len(salt) != election.SaltSize {
 			salt = nil
 		}
-		return salt != nil || s.disturbed() || s.firstEnded(partner)
+		return salt != nil || s.cannotPair(partner) || s.firstEnded(partner)
 	})
-	if ended := s.firstEnded(partner); s.disturbed() || ended && (s.attempts[partner][0].failed || s.attempts[partner][0].completion.Role == shuffle.Alone) {
+	if s.cannotPair(partner) {
 		salt = nil
-	} else if ended && salt == nil {
+	} else if s.firstEnded(partner) && salt == nil {
 		// A partner that has restarted since its completion announces nothing.
 		salt, late = b.loggedDigest(timed, s, partner)
 	}

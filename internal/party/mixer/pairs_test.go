@@ -20,6 +20,7 @@ import (
 	"hustings/internal/server/keyholder"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/testkit/mixtest"
+	"hustings/internal/util/wait"
 )
 
 // pairedLinks says of each link whether it joined as half of a pair.
@@ -97,15 +98,21 @@ func TestACheatingPartnerIsNamedAndRedoneAlone(t *testing.T) {
 	}
 }
 
-// stalled never finishes a proof.
-type stalled struct{ mixer.Prover }
+// stalled never finishes a proof. It closes begun, if that is set, when it starts one.
+type stalled struct {
+	mixer.Prover
+	begun chan struct{}
+}
 
-func (stalled) Prove(ctx context.Context, _ keyholder.ShuffleTask, _ *chunk.Memory, _ lists.Work) (*chunk.Memory, error) {
+func (p stalled) Prove(ctx context.Context, _ keyholder.ShuffleTask, _ *chunk.Memory, _ lists.Work) (*chunk.Memory, error) {
+	if p.begun != nil {
+		close(p.begun)
+	}
 	<-ctx.Done()
 	return nil, ctx.Err()
 }
 
-var stalling = mixer.Options{Wrap: func(honest mixer.Prover) mixer.Prover { return stalled{honest} }}
+var stalling = mixer.Options{Wrap: func(honest mixer.Prover) mixer.Prover { return stalled{Prover: honest} }}
 
 // The second partner gives its digest and no more, so the first's completion waits for it.
 func TestASilentSecondPartnerIsMovedAndTheFirstIsNot(t *testing.T) {
@@ -205,4 +212,23 @@ func TestEraseWaitsUntilTheMiddleListIsCopied(t *testing.T) {
 	}
 	c.Start(1, mixer.Options{})
 	c.Check(mixer.Erase(c.Ctx, id, nil, keys, data))
+}
+
+// The partner's digest comes only after the mixer has chosen to prove alone.
+func TestARestartedPartnerKeepsItsChoiceOfSalt(t *testing.T) {
+	t.Parallel()
+	proving := make(chan struct{})
+	c := mixtest.New(t, mixtest.Config{Config: electiontest.Config{Mixers: 2}, Ballots: 5, DeadlineSeconds: 4, Options: map[int]mixer.Options{
+		0: {Wrap: func(honest mixer.Prover) mixer.Prover { return stalled{honest, proving} }},
+	}})
+	c.Stop(1)
+	c.StopPoll()
+	wait.For(c.Ctx, proving)
+	c.Start(1, mixer.Options{})
+	c.Await(1, election.KindCompletion)
+	c.Stop(0)
+	c.Start(0, mixer.Options{})
+	if first := c.VerifyEveryLink().Chain[0].Completion; first.Role != shuffle.Alone || first.Number != 1 {
+		t.Errorf("attempt %d is proved as the %s partner", first.Number, first.Role)
+	}
 }

@@ -58,7 +58,7 @@ func checksAlone(it item) []check {
 // it reads no list.
 func checksOfPair(first, second item) []check {
 	agreement := check{item: first, of: []item{first, second}}
-	agreement.key, agreement.Index = first.key+second.key, min(first.Index, second.Index)
+	agreement.key += second.key
 	return []check{agreement, ownCheck(first), ownCheck(second)}
 }
 
