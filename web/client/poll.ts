@@ -1,12 +1,13 @@
 /** What a device knows of the poll: its phase, its deadline and what the officer has changed. */
 import { Changes } from "../protocol/changes.ts";
 import { parseEntry, type Entry, type Kind } from "../protocol/entry.ts";
-import { majority } from "../protocol/lists.ts";
+import { at, majority } from "../protocol/lists.ts";
 import { MAX_LIST_SIZE, type Board } from "./board.ts";
-import { gather, NoAnswer, Refusal, scoped, sleep } from "./nodes.ts";
+import { first, gather, NoAnswer, Refusal, scoped, sleep } from "./nodes.ts";
+import { demote, isAtHome, rank } from "./route.ts";
 
 const ENTRIES_PER_PAGE = 1000;
-/** Once one replica has answered, a second has this long. */
+/** Once one replica has answered, a second party has this long. */
 const SECOND_OPINION_MS = 1500;
 
 /** How far the poll has come. From the last call, which begins `closing`, only those who have claimed can cast. */
@@ -36,8 +37,9 @@ export class PollReader {
 
   /**
    * Returns the poll's state, which is the same object until it changes. That the poll has opened or closed is proved;
-   * that it has not opened is a majority's word. One replica could leave out a withdrawal, so the first call waits for
-   * two, and so does one that must be `sure`, unless only one answers in good time.
+   * that it has not opened is a majority's word. One replica could leave out a withdrawal, so the first call also waits
+   * for a second party, and so does one that must be `sure`, unless only one answers in good time. Before the claim that
+   * is an issuer, whose connection the claim will use.
    */
   async read(signal: AbortSignal, sure = !this.latest): Promise<Poll> {
     const { board, entries } = this;
@@ -45,7 +47,7 @@ export class PollReader {
     const kinds = election.manifest.version === 1 ? POLL_KINDS : [...POLL_KINDS, ...CHANGE_KINDS];
     let heard: () => void;
     const oneAnswer = new Promise<void>((resolve) => (heard = resolve));
-    const ask = async (url: string, signal: AbortSignal) => {
+    const list = async (url: string, signal: AbortSignal) => {
       for (let from = 0, full = true; full;) {
         // The count is the same for every device that is up to date, so it marks nobody.
         const query = `/entries?kind=${kinds.join(",")}&${from > 0 ? `from=${from}` : `known=${entries.size}`}`;
@@ -57,20 +59,50 @@ export class PollReader {
         }
         full = page.length === ENTRIES_PER_PAGE;
       }
+    };
+    const ask = async (url: string, signal: AbortSignal) => {
+      await list(url, signal);
       if (!this.has("open")) throw new Refusal("too-early");
       heard();
     };
     const [urls, answers] = [board.urls("board"), new Map<number, void>()];
     const need = sure && election.manifest.version > 1 ? Math.min(2, urls.size) : 1;
     const question = { urls, ask, belief: majority(election.cards.board.length) };
+    const hear = async (signal: AbortSignal) => {
+      if (need > 1 && isAtHome()) {
+        const second = first({ urls: this.otherGroupsIssuers(), ask: list, belief: Infinity }, signal);
+        const [, [{ status }]] = await Promise.all([
+          gather(question, answers, 1, signal),
+          Promise.allSettled([second]),
+        ]);
+        if (status === "fulfilled") return;
+      }
+      await gather(question, answers, need, signal);
+    };
     await scoped(signal, ({ signal }) =>
-      Promise.race([gather(question, answers, need, signal), oneAnswer.then(() => sleep(SECOND_OPINION_MS, signal))]),
+      Promise.race([hear(signal), oneAnswer.then(() => sleep(SECOND_OPINION_MS, signal))]),
     ).catch((error: unknown) => {
       const early = error instanceof Refusal && error.reason === "too-early";
       if (!(early || (error instanceof NoAnswer && answers.size > 0))) throw error;
     });
     if (this.latest?.size !== entries.size) this.latest = { size: entries.size, poll: this.sumUp() };
     return this.latest.poll;
+  }
+
+  /** Returns the issuers that the group of the replica which is asked first does not run. */
+  private otherGroupsIssuers(): Map<number, string> {
+    const { cards } = this.board.election;
+    const [replica] = at(
+      [...this.board.urls("board")].sort(([, a], [, b]) => rank(a) - rank(b)),
+      0,
+    );
+    const issuers = this.board.urls("issuer");
+    for (const [issuer, url] of issuers) {
+      if (at(cards.issuer, issuer).name !== at(cards.board, replica).name) continue;
+      issuers.delete(issuer);
+      demote(url); // The claim then goes where this question does.
+    }
+    return issuers;
   }
 
   private has(kind: Kind): boolean {

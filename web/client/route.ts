@@ -42,6 +42,8 @@ export function demote(url: string): void {
   ranks.set(url, ++failures);
 }
 
+export const isAtHome = () => atHome;
+
 /** From this call on, nothing but a request for a static file depends on the page's host. */
 export function leaveHome(): void {
   if (atHome) ranks.clear();
