@@ -12,6 +12,7 @@ require (
 	github.com/emersion/go-smtp v0.26.0 // tests only: the mail server
 	github.com/gofrs/flock v0.13.2 // one process to a data folder
 	github.com/gtank/ristretto255 v0.2.0 // tests only: the reference for our ristretto255
+	github.com/klauspost/compress v1.20.1 // compresses plaintexts in transit
 	github.com/makiuchi-d/gozxing v0.1.1 // tests only: reads the letters' QR codes back
 	github.com/pelletier/go-toml/v2 v2.4.3 // the election file and cards, with line numbers for errors
 	github.com/prometheus/client_golang v1.25.0 // metrics

@@ -11,10 +11,7 @@ import (
 	"net"
 	"time"
 
-	"golang.org/x/mod/sumdb/tlog"
-
 	"hustings/internal/party/board/notary"
-	"hustings/internal/protocol/record"
 	"hustings/internal/util/wait"
 )
 
@@ -31,9 +28,8 @@ const (
 // A frame is a kind, a size and a signature. Fields that a kind does not use are zero.
 const (
 	frameIdle        = iota // the writer endorses nothing
-	frameTree               // in version 1, its signature on the checkpoint of a size
 	frameEndorsement        // its signature on the entry that it thinks is due
-	frameNews               // in version 2, a notary.News follows as JSON of this size
+	frameNews               // a notary.News follows as JSON of this size
 
 	frameSize   = 1 + 8 + ed25519.SignatureSize
 	maxNewsSize = 1 << 20
@@ -82,26 +78,15 @@ func (r *replica) hears(replica int) bool {
 // it has joined, since a checkpoint that it knows may decide how the others restart.
 func (r *replica) gossips(joined bool) bool { return joined || r.quorum.Witnesses > 0 }
 
-// appendNews encodes the notary's news as the election's version does.
-func (r *replica) appendNews(data []byte, news notary.News) ([]byte, error) {
-	if r.quorum.Witnesses > 0 {
-		text, err := json.Marshal(news)
-		return append(frame{kind: frameNews, size: int64(len(text))}.appendTo(data), text...), err
-	}
-	for _, s := range news.Signatures {
-		data = frame{frameTree, s.N, [ed25519.SignatureSize]byte(s.Bytes)}.appendTo(data)
-	}
-	return data, nil
+func appendNews(data []byte, news notary.News) ([]byte, error) {
+	text, err := json.Marshal(news)
+	return append(frame{kind: frameNews, size: int64(len(text))}.appendTo(data), text...), err
 }
 
 // readNews reads the news that begins with a frame.
-func (r *replica) readNews(in io.Reader, f frame) (news notary.News, err error) {
-	if (f.kind == frameNews) != (r.quorum.Witnesses > 0) || f.kind == frameNews && f.size > maxNewsSize {
+func readNews(in io.Reader, f frame) (news notary.News, err error) {
+	if f.size > maxNewsSize {
 		return news, errMalformedFrame
-	}
-	if f.kind == frameTree {
-		news.Signatures = []notary.Signature{{Head: record.Head{Tree: tlog.Tree{N: f.size}}, Bytes: f.signature[:]}}
-		return news, nil
 	}
 	text := make([]byte, f.size)
 	if _, err := io.ReadFull(in, text); err != nil {
@@ -125,7 +110,7 @@ func (r *replica) writeGossip(ctx context.Context, replica int, conn net.Conn) {
 			data = own.endorsement.appendTo(data)
 		}
 		var err error
-		if data, err = r.appendNews(data, r.notary.News(replica, &cursor, full)); err != nil || !r.gossips(joined) {
+		if data, err = appendNews(data, r.notary.News(replica, &cursor, full)); err != nil || !r.gossips(joined) {
 			return
 		}
 		if conn.SetWriteDeadline(time.Now().Add(silence)) != nil {
@@ -167,8 +152,8 @@ func (r *replica) readGossip(ctx context.Context, replica int, conn net.Conn) {
 		if err != nil {
 			return
 		}
-		if f.kind == frameTree || f.kind == frameNews {
-			news, err := r.readNews(in, f)
+		if f.kind == frameNews {
+			news, err := readNews(in, f)
 			if err != nil {
 				return
 			}

@@ -139,6 +139,7 @@ type hop struct {
 // borrow starts to fetch each column as it is offered. It returns when the offer changes.
 func (h *hop) borrow(ctx context.Context) error {
 	var taken []election.Hash
+	var last *borrowed
 	source := h.Swarm.Borrow(h.Peer(h.from)).At(relay.First)
 	_, err := h.await(ctx, func(s snapshot) bool {
 		columns := s.lent[lender{h.from, record.Columns}]
@@ -148,9 +149,9 @@ func (h *hop) borrow(ctx context.Context) error {
 			return true
 		}
 		for _, index := range columns[shared:min(len(columns), h.list.RowSize/group.ElementSize)] {
-			column := borrowBlob(ctx, source, election.Blob{Rows: h.list.Rows, RowSize: group.ElementSize, Index: index})
+			column := borrowBlob(ctx, source, election.Blob{Rows: h.list.Rows, RowSize: group.ElementSize, Index: index}, last)
 			h.columns.Update(func(old []*borrowed) []*borrowed { return append(old, column) })
-			taken = append(taken, index)
+			taken, last = append(taken, index), column
 		}
 		return len(taken) == 0
 	})

@@ -3,12 +3,11 @@ package mixer
 import (
 	"context"
 	"maps"
-	"sync"
-	"sync/atomic"
 
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/relay"
 	"hustings/internal/util/wait"
 )
 
@@ -44,53 +43,47 @@ func (b *box) hearLoan(from election.Party, loan record.Loan) {
 // borrowed is a lists.List whose chunks are all fetched at once, and kept in memory.
 type borrowed struct {
 	blob election.Blob
-	// opened is closed once the index has come, or failure is set.
-	opened  chan struct{}
+	// asked is closed once the chunks have been asked for, or failure is set.
+	asked   chan struct{}
 	failure error
-	chunks  []func() ([]byte, error)
-	lacking atomic.Int64
+	chunks  *relay.Batch
 }
 
-func borrowBlob(ctx context.Context, source chunk.Source, blob election.Blob) *borrowed {
-	b := &borrowed{blob: blob, opened: make(chan struct{})}
-	b.lacking.Store(int64(blob.Chunks()))
+// borrowBlob asks for a blob's chunks after those of an earlier one, which may be nil.
+func borrowBlob(ctx context.Context, source relay.Source, blob election.Blob, earlier *borrowed) *borrowed {
+	b := &borrowed{blob: blob, asked: make(chan struct{})}
 	go func() {
-		defer close(b.opened)
-		var r *chunk.Reader
-		if r, b.failure = chunk.Open(ctx, source, blob); b.failure != nil {
+		defer close(b.asked)
+		r, err := chunk.Open(ctx, source, blob)
+		if b.failure = err; err != nil {
 			return
 		}
-		for i := range r.Hashes {
-			b.chunks = append(b.chunks, sync.OnceValues(func() ([]byte, error) {
-				defer b.lacking.Add(-1)
-				return r.Chunk(ctx, i)
-			}))
+		if earlier != nil {
+			<-earlier.asked
 		}
-		// The swarm fetches in the order of the asking, so only some are asked for at a time.
-		const ahead = 48
-		var next atomic.Int64
-		for range min(ahead, len(b.chunks)) {
-			go func() {
-				for i := next.Add(1) - 1; i < int64(len(b.chunks)); i = next.Add(1) - 1 {
-					_, _ = b.chunks[i]() // Whoever reads the chunk gets the error.
-				}
-			}()
-		}
+		b.chunks = source.Ask(ctx, r.Hashes...)
 	}()
 	return b
 }
 
 // awaited reports whether any of the blob has yet to come.
-func (b *borrowed) awaited() bool { return b.lacking.Load() > 0 }
+func (b *borrowed) awaited() bool {
+	select {
+	case <-b.asked:
+		return b.failure == nil && b.chunks.Awaited()
+	default:
+		return true
+	}
+}
 
 func (b *borrowed) Size() int64 { return b.blob.Size() }
 
-// Chunk returns only bytes that match the blob's digest.
+// Chunk returns only bytes that match the blob's digest. Its caller checks their length.
 func (b *borrowed) Chunk(ctx context.Context, i int) ([]byte, error) {
-	if !wait.For(ctx, b.opened) {
+	if !wait.For(ctx, b.asked) {
 		return nil, ctx.Err()
 	} else if b.failure != nil {
 		return nil, b.failure
 	}
-	return b.chunks[i]()
+	return b.chunks.Get(ctx, i)
 }

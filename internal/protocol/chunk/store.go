@@ -204,15 +204,18 @@ func (s *Store) Get(ctx context.Context, h election.Hash) ([]byte, error) {
 
 // OpenFile returns a chunk's file for serving, or fails as Get does. A chunk is mostly
 // passed on within seconds of its arrival, so a recent check is not repeated.
-func (s *Store) OpenFile(ctx context.Context, h election.Hash) (*os.File, error) {
+func (s *Store) OpenFile(ctx context.Context, h election.Hash) (_ *os.File, size int, _ error) {
 	_, f := s.file(h)
 	info, err := os.Stat(s.folder.Path(h))
 	if err != nil || info.Size() != int64(f.size) || info.ModTime().After(f.checked) || time.Since(f.checked) > recheckAfter {
-		if _, err := s.Get(ctx, h); err != nil {
-			return nil, err
+		data, err := s.Get(ctx, h)
+		if err != nil {
+			return nil, 0, err
 		}
+		f.size = len(data)
 	}
-	return os.Open(s.folder.Path(h))
+	file, err := os.Open(s.folder.Path(h))
+	return file, f.size, err
 }
 
 // Size returns a chunk's length, and reads it only if it has never been checked.

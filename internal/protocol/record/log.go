@@ -54,6 +54,8 @@ type Log struct {
 
 	verifier *Verifier
 	copies   []getter
+	// followers holds what is behind each copy that is a server.
+	followers []*follower
 	// folder says that the one copy is a folder, all of whose tiles are checked.
 	folder bool
 	// Requests for a checkpoint have a pool of their own. They may wait for the log to
@@ -102,16 +104,14 @@ func ReadFile(path string, limit int64) ([]byte, error) {
 
 // NewLog returns the log that one or more servers hold.
 func NewLog(e *election.Election, servers []chunk.Peer) *Log {
-	copies := make([]getter, len(servers))
+	copies, followers := make([]getter, len(servers)), make([]*follower, len(servers))
 	for i, server := range servers {
-		copies[i] = func(ctx context.Context, path string, limit int64) ([]byte, error) {
-			if strings.HasPrefix(path, "tile/") {
-				path += "?" + ElectionQuery + "=" + e.ID.String()
-			}
-			return Download(ctx, server, path, limit)
-		}
+		followers[i] = &follower{e: e, server: server}
+		copies[i] = followers[i].get
 	}
-	return newLog(e, copies)
+	l := newLog(e, copies)
+	l.followers = followers
+	return l
 }
 
 // Reuse makes a new Log take each tile that a folder holds from there, and check it as
@@ -142,7 +142,7 @@ func RetryDownload[T any](ctx context.Context, retries int, try func() (T, error
 // ask returns the first good answer of any copy.
 func ask[T any](ctx context.Context, l *Log, pool *hedge.Pool, first int, patient bool, try func(getter) (T, error)) (T, error) {
 	once := func() (T, error) {
-		value, _, err := hedge.Do(ctx, pool, first, func(i int) (T, error) { return try(l.copies[i]) })
+		value, _, err := hedge.Do(ctx, pool, first, func(i int) (T, error) { return fromCopy(l, i, try) })
 		if patient && l.OnBehind != nil && errors.Is(err, ErrBehind) {
 			l.OnBehind(err)
 		}
@@ -238,7 +238,7 @@ func (l *Log) compare(ctx context.Context, short, long Checkpoint) (Checkpoint, 
 	// A server that lags does not have the longer log's tiles, so every server may be
 	// asked.
 	fork, _, err := hedge.Do(ctx, l.pool, l.first, func(i int) (*Fork, error) {
-		return findFork(short, long, l.hashes(ctx, l.copies[i], long.Tree))
+		return fromCopy(l, i, func(get getter) (*Fork, error) { return findFork(short, long, l.hashes(ctx, get, long.Tree)) })
 	})
 	return long, fork, err
 }

@@ -151,3 +151,19 @@ func TestALiarWhoSuppliesOnePieceIsFoundAndNobodyElseIsBlamed(t *testing.T) {
 		}
 	})
 }
+
+func TestPlaintextsTravelCompressed(t *testing.T) {
+	for _, mbit := range []float64{2, 1000} {
+		synctest.Test(t, func(t *testing.T) {
+			nodes, data := newNetwork(t, 2), noise(1, 5<<19)
+			for row := range slices.Chunk(data, 32) {
+				clear(row[8:])
+			}
+			nodes[1].narrow(mbit)
+			got := must(chunk.ReadAll(t.Context(), nodes[1].swarm, must(chunk.Write(nodes[0].store.Put, 32, data))))
+			if carried, _ := nodes[1].down.figures(); !bytes.Equal(got, data) || carried > len(data)/2 {
+				t.Errorf("%d bytes were carried for %d", carried, len(data))
+			}
+		})
+	}
+}

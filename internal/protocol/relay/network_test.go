@@ -213,12 +213,13 @@ func FuzzParsePage(f *testing.F) {
 }
 
 func FuzzPiece(f *testing.F) {
-	f.Add("bytes 2-3/5", []byte("cd"))
-	f.Fuzz(func(t *testing.T, contentRange string, body []byte) {
+	f.Add("bytes 2-3/5", []byte("cd"), "")
+	f.Add("bytes 2-3/5", must(newPacker()).EncodeAll(make([]byte, 1<<22), nil), packing)
+	f.Fuzz(func(t *testing.T, contentRange string, body []byte, packed string) {
 		have := partial{data: []byte("ab"), total: 5, from: 1}
-		resp := &http.Response{StatusCode: http.StatusPartialContent, Header: http.Header{"Content-Range": {contentRange}}, Body: io.NopCloser(bytes.NewReader(body))}
-		_ = have.read(resp, 2, 100)
-		if have.total != 5 || len(have.data) > 5 || !bytes.HasPrefix(append([]byte("ab"), body...), have.data) {
+		resp := &http.Response{StatusCode: http.StatusPartialContent, Header: http.Header{"Content-Range": {contentRange}, packedHeader: {packed}}, Body: io.NopCloser(bytes.NewReader(body))}
+		_ = have.read(resp, 2, 100, newUnpacker)
+		if have.total != 5 || len(have.data) > 5 || packed != packing && !bytes.HasPrefix(append([]byte("ab"), body...), have.data) {
 			t.Fatalf("the piece made %+v", have)
 		}
 	})

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
+
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/util/wait"
@@ -91,7 +93,7 @@ func (p partial) whole() bool { return p.from != 0 && len(p.data) == p.total }
 
 // ask returns the headers that ask for at most size more bytes.
 func (p partial) ask(size int, priority Priority) http.Header {
-	header := http.Header{priorityHeader: {fmt.Sprint("u=", priority)}}
+	header := http.Header{priorityHeader: {fmt.Sprint("u=", priority)}, packedHeader: {packing}}
 	if len(p.data) > 0 || size < election.ChunkSize {
 		header.Set("Range", fmt.Sprintf("bytes=%d-%d", len(p.data), len(p.data)+size-1))
 	}
@@ -100,7 +102,7 @@ func (p partial) ask(size int, priority Priority) http.Header {
 
 // read adds what a peer's answer brings, even if it then breaks off. A server that
 // ignores ranges sends the whole chunk instead. The chunk has at most limit bytes.
-func (p *partial) read(resp *http.Response, from peerSet, limit int) (err error) {
+func (p *partial) read(resp *http.Response, from peerSet, limit int, unpacker func() (*zstd.Decoder, error)) (err error) {
 	first, last, total := 0, int(resp.ContentLength)-1, int(resp.ContentLength)
 	if resp.StatusCode == http.StatusOK {
 		*p = partial{}
@@ -119,7 +121,7 @@ func (p *partial) read(resp *http.Response, from peerSet, limit int) (err error)
 		return err
 	}
 	data := slices.Grow(p.data, total-first)
-	n, err := io.ReadFull(resp.Body, data[first:last+1])
+	n, err := readPiece(resp, data[first:last+1], unpacker)
 	*p = partial{data[:first+n], total, p.from | from}
 	return err
 }

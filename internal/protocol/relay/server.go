@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
+
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/util/wait"
@@ -26,8 +28,9 @@ const maxChecks = 16
 //	GET /chunks?epoch=E&from=N     the feed, from its Nth item; waits for news
 //	PUT /chunk/HEX                 stores a chunk, not yet durably
 type Server struct {
-	swarm  *Swarm
-	checks chan struct{}
+	swarm           *Swarm
+	checks, packing chan struct{}
+	packer          func() (*zstd.Encoder, error)
 
 	mu    sync.Mutex
 	loans map[election.Hash]loan
@@ -48,7 +51,10 @@ type loan struct {
 
 // NewServer returns the server that shares a swarm's store and link.
 func NewServer(swarm *Swarm) *Server {
-	return &Server{swarm: swarm, checks: make(chan struct{}, maxChecks), loans: map[election.Hash]loan{}, trickled: map[election.Hash]trickle{}}
+	return &Server{
+		swarm: swarm, packer: sync.OnceValues(newPacker), checks: make(chan struct{}, maxChecks), packing: make(chan struct{}, maxPacking),
+		loans: map[election.Hash]loan{}, trickled: map[election.Hash]trickle{},
+	}
 }
 
 // Routes is where a Server registers its handlers, such as an http.ServeMux.
@@ -192,11 +198,11 @@ func (s *Server) serveChunk(w http.ResponseWriter, r *http.Request, party bool) 
 		refuse(w, http.StatusConflict, "busy", "another node is taking this chunk, and will pass it on")
 		return
 	}
-	var content io.ReadSeeker = bytes.NewReader(data)
+	content := io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data)))
 	if !lent {
 		// A slow reader then holds a file open, and no memory.
 		s.checks <- struct{}{}
-		file, err := s.swarm.store.OpenFile(r.Context(), h)
+		file, length, err := s.swarm.store.OpenFile(r.Context(), h)
 		<-s.checks
 		if errors.Is(err, chunk.ErrMissing) {
 			refuse(w, http.StatusNotFound, "not-found", "this node does not hold the chunk")
@@ -206,11 +212,14 @@ func (s *Server) serveChunk(w http.ResponseWriter, r *http.Request, party bool) 
 			return
 		}
 		defer file.Close()
-		content = file
+		content = io.NewSectionReader(file, 0, int64(length))
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("Cache-Control", "public, max-age=31536000, immutable")
-	if http.ServeContent(w, r, "", time.Time{}, content); party {
+	if r.Header.Get(packedHeader) != packing || !s.servePacked(w, content, start, size) {
+		http.ServeContent(w, r, "", time.Time{}, content)
+	}
+	if party {
 		s.swarm.moved.Add(int64(size))
 	}
 }

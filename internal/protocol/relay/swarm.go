@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
+
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/util/wait"
@@ -22,9 +24,10 @@ type peerSet uint64
 // Swarm fetches chunks from peers. As a chunk.Source it works at priority Normal.
 type Swarm struct {
 	Source
-	store  *chunk.Store
-	peers  []*peer
-	report func(Trouble, bool)
+	store    *chunk.Store
+	peers    []*peer
+	report   func(Trouble, bool)
+	unpacker func() (*zstd.Decoder, error)
 
 	// life ends with Run, or when the store fails.
 	life   context.Context
@@ -92,7 +95,7 @@ type want struct {
 // NewSwarm returns the one swarm of a store. With a nil store, it keeps nothing.
 func NewSwarm(store *chunk.Store, peers []chunk.Peer) *Swarm {
 	s := &Swarm{
-		store: store, report: func(Trouble, bool) {}, nudged: wait.NewSignal(), link: link{window: newWindow(maxWindow)},
+		store: store, unpacker: sync.OnceValues(newUnpacker), report: func(Trouble, bool) {}, nudged: wait.NewSignal(), link: link{window: newWindow(maxWindow)},
 		suppliers: map[election.Hash]peerSet{}, wants: map[election.Hash]*want{}, flights: map[*flight]struct{}{},
 	}
 	s.Source = Source{swarm: s, priority: Normal, borrows: store == nil}

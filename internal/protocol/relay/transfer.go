@@ -85,7 +85,7 @@ func (s *Swarm) fetch(ctx context.Context, f *flight, h election.Hash, have *par
 			s.noteUrgent(&s.receiving, f.size)
 		}
 		s.mu.Unlock()
-		err := have.read(resp, f.peer.bit, limit)
+		err := have.read(resp, f.peer.bit, limit, s.unpacker)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if took, allowed := time.Since(f.began)-f.lost, f.allowed()-f.lost; err == nil {

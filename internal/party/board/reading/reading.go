@@ -4,6 +4,7 @@
 package reading
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strconv"
@@ -141,7 +142,11 @@ func (s *Server) serveTile(w http.ResponseWriter, req *http.Request) error {
 		return err
 	}
 	node.Charge(req.Context(), len(data))
-	if req.URL.Query().Get(record.ElectionQuery) != "" {
+	skip, err := strconv.ParseUint(cmp.Or(req.URL.Query().Get(record.SkipQuery), "0"), 10, 31)
+	if err != nil {
+		return record.Problemf(election.Malformed, "%s is no number of bytes", record.SkipQuery)
+	}
+	if data = data[min(int(skip), len(data)):]; req.URL.Query().Get(record.ElectionQuery) != "" {
 		w.Header().Set("Cache-Control", node.CacheForEver)
 	}
 	return node.Reply(w, node.BinaryType, data)

@@ -1,0 +1,82 @@
+package record
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+)
+
+// SkipQuery is the query parameter with which a reader says how many bytes at the start of a
+// tile it has already. A plain web server ignores it.
+const SkipQuery = "skip"
+
+// A follower reads the log from one server. The last tile of each level only grows, so it
+// remembers those, and asks for just what is new. Otherwise every entry after the close would
+// cost each reader a whole bundle, which on a narrow link takes longer than the lists.
+type follower struct {
+	e      *election.Election
+	server chunk.Peer
+	// last holds a partialTile for each level. Nothing has checked its bytes.
+	last sync.Map
+}
+
+type partialTile struct {
+	tlog.Tile
+	data []byte
+}
+
+// get is a getter.
+func (f *follower) get(ctx context.Context, path string, limit int64) ([]byte, error) {
+	tile, err := ParseTilePath(path)
+	if err != nil {
+		return Download(ctx, f.server, path, limit)
+	}
+	path += "?" + ElectionQuery + "=" + f.e.ID.String()
+	var have []byte
+	if kept, ok := f.last.Load(tile.L); ok && tile.W < TileWidth {
+		if last := kept.(partialTile); last.Tile == tile {
+			return last.data, nil
+		} else if last.N == tile.N && last.W < tile.W {
+			have, path = last.data, fmt.Sprintf("%s&%s=%d", path, SkipQuery, len(last.data))
+		}
+	}
+	data, err := Download(ctx, f.server, path, limit)
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.HasPrefix(data, have) {
+		data = slices.Concat(have, data)
+	}
+	if tile.W < TileWidth {
+		f.last.Store(tile.L, partialTile{tile, data})
+	}
+	return data, nil
+}
+
+// forget reports whether the follower remembered anything.
+func (f *follower) forget() (remembered bool) {
+	f.last.Range(func(level, _ any) bool {
+		f.last.Delete(level)
+		remembered = true
+		return true
+	})
+	return remembered
+}
+
+// fromCopy reads from copy i with try, which checks what it gets. A failure counts only if it
+// comes from fresh bytes.
+func fromCopy[T any](l *Log, i int, try func(getter) (T, error)) (T, error) {
+	value, err := try(l.copies[i])
+	if err != nil && !errors.Is(err, ErrUnavailable) && l.followers != nil && l.followers[i].forget() {
+		return try(l.copies[i])
+	}
+	return value, err
+}

@@ -1,0 +1,42 @@
+package record_test
+
+import (
+	"bytes"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/record"
+	"hustings/internal/testkit/electiontest"
+)
+
+func TestAFollowerDownloadsEachEntryOnce(t *testing.T) {
+	p := electiontest.New(t, electiontest.Config{})
+	var files atomic.Value
+	var sent atomic.Int64
+	log := record.NewLog(p.Election, []chunk.Peer{serve(t, func(w http.ResponseWriter, r *http.Request) {
+		skip, _ := strconv.Atoi(r.URL.Query().Get(record.SkipQuery))
+		data := files.Load().(map[string][]byte)[r.URL.Path[1:]][skip:]
+		if strings.HasPrefix(r.URL.Path, "/tile/") {
+			sent.Add(int64(len(data)))
+		}
+		_, _ = w.Write(data)
+	})})
+	for size := 500; size < 510; size++ {
+		b := newBoard(p, "entry", size)
+		files.Store(b.files())
+		sent.Store(0)
+		err := log.Read(t.Context(), must(log.Next(t.Context())), int64(size-1), func(_ int64, entries [][]byte) error {
+			if len(entries) != 1 || !bytes.Equal(entries[0], b.log[size-1]) {
+				t.Errorf("read %q", entries)
+			}
+			return nil
+		})
+		if want := int64(32 + 2 + len(b.log[size-1])); err != nil || size > 501 && sent.Load() != want {
+			t.Errorf("one more entry took %d bytes of tiles, want %d: %v", sent.Load(), want, err)
+		}
+	}
+}
