@@ -2,6 +2,7 @@
 import { useState } from "preact/hooks";
 import type { Board } from "../client/board.ts";
 import { Refusal } from "../client/nodes.ts";
+import { isReplaced } from "../client/poll.ts";
 import type { Code } from "../protocol/code.ts";
 import { readCode } from "../ui/code.ts";
 import { Field, Form } from "../ui/forms.tsx";
@@ -21,6 +22,7 @@ function Answer({ board, code }: { board: Board; code: Code }) {
     },
     (error) => {
       if (!(error instanceof Refusal)) setAnswer(["warn", "slotUnknown"]);
+      else if (isReplaced(error)) setAnswer(["warn", "replacedTitle"]);
       else setAnswer(["warn", error.reason === "old-code" ? "oldCodeTitle" : "notOnRollTitle"]);
     },
     [code],

@@ -12,6 +12,6 @@ Object.assign(TEXTS, { en, es, ar });
 acrossReload.write([]);
 
 render(
-  <Site>{(board, _, { poll }) => <Overview board={board} poll={poll} />}</Site>,
+  <Site>{(board, _, live) => <Overview board={board} live={live} />}</Site>,
   document.body.appendChild(document.createElement("div")),
 );

@@ -1,11 +1,14 @@
-import { useRef } from "preact/hooks";
+import { useRef, useState } from "preact/hooks";
 import type { Board } from "../client/board.ts";
-import type { Poll } from "../client/poll.ts";
+import { isReplaced, type Poll } from "../client/poll.ts";
+import { onLock } from "../client/tabs.ts";
 import { Busy, Heading, Notice } from "../ui/parts.tsx";
+import type { LivePoll } from "../ui/poll.ts";
 import { ReceiptCheck } from "../ui/receipt.tsx";
 import { usePageLink } from "../ui/site.tsx";
 import { useText } from "../ui/text.tsx";
-import { useWatch } from "../ui/watch.ts";
+import { useListeners, useWatch } from "../ui/watch.ts";
+import { readAgreement } from "./agreement.ts";
 import { ChangesPanel } from "./changes.tsx";
 import { Checklist } from "./checklist.tsx";
 import { SlotCheck } from "./lookup.tsx";
@@ -18,16 +21,48 @@ import { TurnoutPanel } from "./turnout.tsx";
 import { Verify } from "./verify.tsx";
 
 const STATUS_PAUSE_MS = 3000;
+const AGREEMENT_PAUSE_MS = 10_000;
 
-export function Overview({ board, poll }: { board: Board; poll?: Poll }) {
+/** A member's code and receipt go when any tab locks, and when this one is left. */
+function MemberChecks({ board, poll }: { board: Board; poll?: Poll }) {
+  const { t } = useText();
+  const votingPage = usePageLink(board, "/");
+  const [turn, setTurn] = useState(0);
+  useListeners(
+    (signal) => {
+      onLock(() => setTurn(turn + 1), signal);
+      addEventListener("pagehide", () => setTurn(turn + 1), { signal });
+    },
+    [turn],
+  );
+  return (
+    <div class="columns" key={turn}>
+      <Panel title={t("receiptTitle")}>
+        <ReceiptCheck board={board} poll={poll} />
+        <a class="link" href={`${votingPage}&t=`}>
+          {t("openTitle")}
+        </a>
+      </Panel>
+      <SlotCheck board={board} />
+    </div>
+  );
+}
+
+export function Overview({ board, live }: { board: Board; live: LivePoll }) {
   const { t } = useText();
   const { election } = board;
+  const { poll } = live;
   const votingPage = usePageLink(board, "/");
   const { value: status, error } = useWatch(
     (signal) => readStatus(board, signal),
     () => STATUS_PAUSE_MS,
   );
+  const { value: agreement } = useWatch(
+    (signal) => readAgreement(board, signal),
+    () => AGREEMENT_PAUSE_MS,
+  );
   const failed = !!error;
+  const replaced = isReplaced(error);
   const final = status?.phase === "final";
   // Replicas that wait for one another to start have no status yet, but do have a checklist.
   const settingUp = status ? PHASES.indexOf(status.phase) < PHASES.indexOf("voting") : failed;
@@ -40,19 +75,25 @@ export function Overview({ board, poll }: { board: Board; poll?: Poll }) {
     <div class="stack">
       <div class="spread">
         <Heading>{t("publicBoard")}</Heading>
-        {status?.phase === "voting" && (
+        {status?.phase === "voting" && !failed && (
           <a class="button" href={votingPage}>
             {t("goVote")}
           </a>
         )}
       </div>
-      {failed && <Notice tone="bad">{t("boardStale")}</Notice>}
+      {replaced ? (
+        <Notice tone="bad" title={t("replacedTitle")}>
+          {t("replacedText")}
+        </Notice>
+      ) : (
+        failed && <Notice tone="bad">{t("boardStale")}</Notice>
+      )}
       {forged.current && (
         <Notice tone="bad" title={t("forgedReportTitle")}>
           {t("forgedReportText")}
         </Notice>
       )}
-      {status ? <PhasePanel election={election} status={status} /> : <Busy label="loading" />}
+      {status ? <PhasePanel election={election} status={status} stale={failed} /> : <Busy label="loading" />}
       {settingUp && <Checklist board={board} unfolded />}
       {status && (
         <>
@@ -60,23 +101,15 @@ export function Overview({ board, poll }: { board: Board; poll?: Poll }) {
           {poll && <ChangesPanel manifest={election.manifest} poll={poll} />}
           <TurnoutPanel status={status} />
           <div class="columns">
-            <Replicas board={board} />
+            {!replaced && <Replicas election={election} agreement={agreement} />}
             <Mixers election={election} status={status} />
           </div>
           {!final && status.phase !== "mixing" && <Services election={election} status={status} />}
           {!settingUp && <Checklist board={board} />}
         </>
       )}
-      <div class="columns">
-        <Panel title={t("receiptTitle")}>
-          <ReceiptCheck board={board} poll={poll} />
-          <a class="link" href={`${votingPage}&t=`}>
-            {t("openTitle")}
-          </a>
-        </Panel>
-        <SlotCheck board={board} />
-      </div>
-      <Verify board={board} final={final} />
+      <MemberChecks board={board} poll={poll} />
+      {!replaced && <Verify board={board} final={final} agreement={agreement} />}
     </div>
   );
 }

@@ -1,26 +1,18 @@
 /** The panels on the election's servers. */
-import type { Board } from "../client/board.ts";
 import type { Election } from "../protocol/manifest.ts";
 import { Bar, Busy, Notice } from "../ui/parts.tsx";
 import { Own, useText, type Key } from "../ui/text.tsx";
-import { useWatch } from "../ui/watch.ts";
-import { readAgreement } from "./agreement.ts";
+import type { Agreement } from "./agreement.ts";
 import { Badge, Panel } from "./panel.tsx";
 import type { Status } from "./status.ts";
 
-const AGREEMENT_PAUSE_MS = 10_000;
-
-export function Replicas({ board }: { board: Board }) {
+export function Replicas({ election, agreement }: { election: Election; agreement?: Agreement }) {
   const { t } = useText();
-  const cards = board.election.cards.board;
-  const { value: agreement } = useWatch(
-    (signal) => readAgreement(board, signal),
-    () => AGREEMENT_PAUSE_MS,
-  );
-  if (!agreement) {
+  const cards = election.cards.board;
+  if (!agreement?.replicas.size) {
     return (
       <Panel title={t("replicas")}>
-        <Busy label="replicasAsking" />
+        {agreement ? <p>{t("replicasUnreached")}</p> : <Busy label="replicasAsking" />}
       </Panel>
     );
   }
@@ -68,7 +60,7 @@ const STAGES = new Map<string, readonly [label: Key, before: number, within: num
 export function Mixers({ election, status }: { election: Election; status: Status }) {
   const { t } = useText();
   const mixing = status.phase === "mixing";
-  const unreachable = (i: number) => mixing && status.mixers[i]?.activity === "unreachable";
+  const down = status.mixers.map(({ up, stage }) => up === false && stage !== "decrypted" && status.phase !== "final");
   return (
     <Panel title={t("mixers")}>
       <p class="muted">{t("mixersHelp")}</p>
@@ -82,20 +74,18 @@ export function Mixers({ election, status }: { election: Election; status: Statu
                 <Own text={name} />
               </span>
               {rejected.length > 0 && <span class="error">{t("mixerRejected", { n: rejected.length })}</span>}
-              {unreachable(i) && before < 1 && <Badge tone="warn" label="replicaDown" />}
+              {down[i] && <Badge tone="warn" label="replicaDown" />}
               {before === 1 ? (
                 <Badge tone="good" icon="good" label={label} />
               ) : (
-                <Badge tone={before ? "info" : undefined} label={label} />
+                (before > 0 || !down[i]) && <Badge tone={before ? "info" : undefined} label={label} />
               )}
               {mixing && <Bar share={before + within * Math.min(1, progress)} />}
             </li>
           );
         })}
       </ul>
-      {status.mixers.some(({ stage }, i) => unreachable(i) && stage !== "decrypted") && (
-        <Notice tone="warn">{t("mixerUnreachable")}</Notice>
-      )}
+      {down.includes(true) && <Notice tone="warn">{t("mixerUnreachable")}</Notice>}
       {status.mixers.some(({ rejected }) => rejected?.length) && <p class="muted">{t("mixerRejectedText")}</p>}
     </Panel>
   );
@@ -115,7 +105,6 @@ export function Services({ election, status }: { election: Election; status: Sta
           seen && (
             <Panel key={name} title={t(name)}>
               <p class="muted">{t(`${name}Help`, { n: need })}</p>
-              {seen.filter(({ up }) => up).length < need && <Notice tone="bad">{t("servicesDown")}</Notice>}
               <ul class="plain rows">
                 {cards.map((card, i) => (
                   <li key={i}>

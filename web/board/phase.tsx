@@ -1,10 +1,16 @@
 /** Says what phase the election is in, and what that means for a member. */
+import { useRef } from "preact/hooks";
 import { partyName, type Election, type Role } from "../protocol/manifest.ts";
 import { Fact, Notice, Progress } from "../ui/parts.tsx";
 import { useText } from "../ui/text.tsx";
 import { PHASES, type Status } from "./status.ts";
 
 const STEPS = ["phaseSetup", "phaseVoting", "phaseClosing", "phaseMixing", "phaseFinal"] as const;
+
+const OUTAGES = { board: "replicas", mixers: "mixers", issuers: "issuers", intakes: "intakes" } as const;
+
+/** A poll with no outage keeps to its times within this many seconds. */
+const PUNCTUAL = 10;
 
 /** Returns the name on the card of a party such as `mixer:3`. */
 function cardName({ cards }: Election, party: string): string {
@@ -14,11 +20,39 @@ function cardName({ cards }: Election, party: string): string {
   return named[0]?.name ?? party;
 }
 
-export function PhasePanel({ election, status }: { election: Election; status: Status }) {
+/** Says whether members can vote at this moment, and why a poll is still open after its closing time. */
+function Service({ status: { phase, can_vote, outage = [], held_for, ended } }: { status: Status }) {
+  const { t, list } = useText();
+  const missing = Object.entries(OUTAGES).filter(([role]) => outage.includes(role));
+  return (
+    <>
+      {can_vote && phase === "voting" && <Notice tone="good" title={t("canVote")} />}
+      {outage.length > 0 && (
+        <Notice tone="bad" title={t("cannotVote")}>
+          {t("cannotVoteText", { names: list(missing.map(([, name]) => t(name))) })}
+        </Notice>
+      )}
+      {held_for && !ended && <Notice tone="warn">{t(held_for === "outage" ? "heldOpenText" : "heldGraceText")}</Notice>}
+    </>
+  );
+}
+
+/** A `stale` status is the last that came, and says nothing of this moment. */
+export function PhasePanel({ election, status, stale }: { election: Election; status: Status; stale: boolean }) {
   const { t, time, duration, list } = useText();
+  const { opens, closes, grace_seconds } = election.manifest;
+  const { deadline } = status;
   const step = STEPS[PHASES.indexOf(status.phase) - PHASES.indexOf("approved")] ?? "phaseSetup";
   const awaited = new Set(status.waiting_for?.map(({ party }) => cardName(election, party)));
-  const stopped = status.deadline === 0 && step !== "phaseSetup";
+  const stopped = deadline === 0 && step !== "phaseSetup";
+  const over = step === "phaseMixing" || step === "phaseFinal";
+  // The replicas answer in turn, and not each of them saw everything.
+  const seen = useRef({ lastCall: 0, closed: 0, held: false }).current;
+  seen.lastCall = status.last_call_at ?? seen.lastCall;
+  seen.closed = status.closed_at ?? seen.closed;
+  seen.held ||= !!status.held_for;
+  const lateCall = deadline > 0 && seen.lastCall > deadline + PUNCTUAL;
+  const lateClose = seen.lastCall > 0 && seen.closed > seen.lastCall + grace_seconds + PUNCTUAL;
   return (
     <div class="card">
       <Progress label="phaseLabel" steps={STEPS} current={step} />
@@ -26,16 +60,21 @@ export function PhasePanel({ election, status }: { election: Election; status: S
         <Fact label="phaseLabel">
           <span role="status">{t(step)}</span>
         </Fact>
-        <Fact label="opens">{time(election.manifest.opens)}</Fact>
-        {status.deadline > 0 && <Fact label="closes">{time(status.deadline)}</Fact>}
+        <Fact label="opens">{time(opens)}</Fact>
+        {deadline > 0 && <Fact label={over ? "dueToClose" : "closes"}>{time(deadline)}</Fact>}
+        {over && seen.lastCall > 0 && <Fact label="phaseClosing">{time(seen.lastCall)}</Fact>}
+        {over && seen.closed > 0 && <Fact label="closedAt">{time(seen.closed)}</Fact>}
       </dl>
-      {step === "phaseClosing" && <p>{t("lastCallText", { time: duration(election.manifest.grace_seconds) })}</p>}
+      <div role="status" class="stack tight">
+        {!stale && <Service status={status} />}
+      </div>
+      {step === "phaseClosing" && <p>{t("lastCallText", { time: duration(grace_seconds) })}</p>}
       {step === "phaseMixing" && <p>{t("mixingText")}</p>}
-      {status.deadline > election.manifest.closes && (
-        <p>{t("extendedText", { time: time(election.manifest.closes) })}</p>
+      {deadline > closes && <p>{t("extendedText", { time: time(closes) })}</p>}
+      {stopped && <p>{t("stoppedText", { time: time(closes) })}</p>}
+      {(over || step === "phaseClosing") && !status.held_for && (seen.held || lateCall || lateClose) && (
+        <p>{t("heldPastText")}</p>
       )}
-      {stopped && <p>{t("stoppedText", { time: time(election.manifest.closes) })}</p>}
-      {status.held_open && <Notice tone="warn">{t("heldOpenText")}</Notice>}
       {status.ended && <p>{t("endedText")}</p>}
       {awaited.size > 0 && <p class="muted">{t("waitingFor", { names: list([...awaited]) })}</p>}
     </div>

@@ -40,18 +40,19 @@ export function explainStage(text: Text, { contest, result }: ContestProps, inde
   return sentences;
 }
 
+/** Returns the votes for it that a motion needed. A result of version 1 does not say, and has only simple majorities. */
+export function votesNeeded({ motion, stages }: ContestResult): number {
+  return motion?.votes_needed ?? Math.floor((votesOf(at(stages, 0), 1) + votesOf(at(stages, 0), 2)) / 2) + 1;
+}
+
 function explainMotion({ t, percent }: Text, result: ContestResult): string[] {
   const [votesFor, against] = [votesOf(at(result.stages, 0), 1), votesOf(at(result.stages, 0), 2)];
   const { motion } = result;
-  const sentences = [motion?.majority ? t("motionMajority", { share: motion.majority }) : t("motionSimple")];
-  if (motion?.majority) {
-    const values = { needed: motion.votes_needed, n: votesFor, margin: Math.abs(votesFor - motion.votes_needed) };
-    const share = percent(votesFor / Math.max(1, votesFor + against));
-    sentences.push(t(motion.majority_met ? "motionMet" : "motionShort", { ...values, share }));
-  } else {
-    const key = votesFor === against ? "motionLevel" : votesFor > against ? "motionAhead" : "motionBehind";
-    sentences.push(t(key, { margin: Math.abs(votesFor - against) }));
-  }
+  const share = percent(votesFor / Math.max(1, votesFor + against));
+  const sentences = [
+    motion?.majority ? t("motionMajority", { share: motion.majority }) : t("motionSimple"),
+    t("motionVotes", { needed: votesNeeded(result), n: votesFor, share }),
+  ];
   if (motion?.quorum) {
     sentences.push(
       t(motion.quorum_met ? "quorumMet" : "quorumShort", { needed: motion.members_needed, n: result.valid }),
@@ -75,6 +76,7 @@ export function explainContest(text: Text, { contest, result }: ContestProps): s
     sentences.push(t("approvalLot", { names: names(first.lot), n: votesOf(first, at(first.lot, 0)), drawn }));
   }
   if (withdrawn) sentences.push(t("resultWithdrawn", { names: names(withdrawn) }));
+  if (withdrawn && ranked) sentences.push(t("resultWithdrawnBlank"));
   if (unfilled) sentences.push(t("resultUnfilled", { n: unfilled }));
   return sentences;
 }

@@ -1,7 +1,9 @@
 /** The result: its totals, and each contest with the reasons for its outcome. Every figure here is signed. */
+import { useMemo } from "preact/hooks";
 import type { Board } from "../client/board.ts";
 import { at } from "../protocol/lists.ts";
 import type { Election } from "../protocol/manifest.ts";
+import { margins, type Margin } from "../protocol/margin.ts";
 import type { Result } from "../protocol/result.ts";
 import { Bar, Busy, Fact, Icon, Notice } from "../ui/parts.tsx";
 import { OptionName, Own, useText } from "../ui/text.tsx";
@@ -13,29 +15,50 @@ import { readResult } from "./signed.ts";
 import { Stages } from "./stages.tsx";
 import { Totals } from "./totals.tsx";
 
-function ContestPanel({ election, ...props }: ContestProps & { election: Election }) {
+function MarginNote({ election, margin, stages }: { election: Election; margin: Margin; stages: number }) {
+  const { t, list, own, number } = useText();
+  const { ballots, classes, stage } = margin;
+  const names = election.classes.flatMap(({ id, title }) =>
+    classes?.[id] ? [`${own(title).text} (${number(classes[id])})`] : [],
+  );
+  return (
+    <p>
+      <strong>{t("margin", { n: ballots })}</strong>{" "}
+      {stage && stages > 1 ? t("marginStage", { n: stage }) : t("marginText")}{" "}
+      {names.length > 0 && t("marginClasses", { names: list(names) })}
+    </p>
+  );
+}
+
+function ContestPanel({ election, margin, ...props }: ContestProps & { election: Election; margin?: Margin }) {
   const { contest, result } = props;
   const text = useText();
   const { t } = text;
   const voters = election.classes.filter(({ id }) => contest.classes?.includes(id) ?? true);
+  const motion = contest.rule === "motion";
+  const carried = result.winners[0] === 1;
+  const byLot = (option: number) => result.stages.some(({ lot, surplus }) => !surplus && lot?.includes(option));
   return (
     <Panel title={<Wording contest={contest} />}>
       <ContestText contest={contest} />
-      <div class="outcome">
-        {contest.rule === "motion" ? (
-          <strong>{t(result.winners[0] === 1 ? "carried" : "lost")}</strong>
+      <div class={`outcome ${!motion ? "info" : carried ? "good" : "bad"}`}>
+        {motion ? (
+          <strong>
+            <Icon name={carried ? "good" : "cross"} /> {t(carried ? "carried" : "lost")}
+          </strong>
         ) : (
           <>
             <span class="muted">{t(result.winners.length > 0 ? "elected" : "nobodyElected")}</span>
             {result.winners.map((option) => (
               <strong key={option}>
-                <Icon name="good" /> <OptionName contest={contest} option={option} />
+                <Icon name="good" /> <OptionName contest={contest} option={option} /> {byLot(option) && t("byLot")}
               </strong>
             ))}
           </>
         )}
       </div>
       <p>{explainContest(text, props).join(" ")}</p>
+      {margin && <MarginNote election={election} margin={margin} stages={result.stages.length} />}
       {contest.rule === "scottish-stv" ? <Stages {...props} /> : <Totals {...props} index={0} />}
       <p class="muted">
         {t("contestTotals", { valid: result.valid, blank: result.blank })}
@@ -82,6 +105,7 @@ export function ResultPanels({ board }: { board: Board }) {
     (signal) => readResult(board, signal),
     () => undefined,
   );
+  const closest = useMemo(() => result && margins(election, result), [result]);
   if (result?.classes?.some(({ claims, ballots }) => ballots > claims)) {
     return (
       <Notice tone="bad" title={t("forgedTitle")}>
@@ -113,7 +137,13 @@ export function ResultPanels({ board }: { board: Board }) {
       </Panel>
       {result &&
         election.manifest.contests.map((contest, i) => (
-          <ContestPanel key={contest.id} election={election} contest={contest} result={at(result.contests, i)} />
+          <ContestPanel
+            key={contest.id}
+            election={election}
+            contest={contest}
+            result={at(result.contests, i)}
+            margin={closest?.[contest.id]}
+          />
         ))}
     </>
   );

@@ -7,9 +7,12 @@ import { at, generate } from "../protocol/lists.ts";
 import type { Contest } from "../protocol/manifest.ts";
 import type { Shape } from "../protocol/marks.ts";
 import { resultDigest, type Result } from "../protocol/result.ts";
-import { Text } from "../ui/text.tsx";
+import { en } from "../locale/board/texts.ts";
+import { Text, TEXTS } from "../ui/text.tsx";
 import { explainContest, explainStage } from "./reasons.ts";
 import { fromSignedNumbers } from "./signed.ts";
+
+TEXTS.en = en;
 
 const SEED = new Uint8Array(32);
 const text = new Text("en");
@@ -58,7 +61,7 @@ test("nothing that the signature leaves out reaches the page", () => {
   assert.deepEqual(fromSignedNumbers(shapes, changed), fromSignedNumbers(shapes, full));
 });
 
-test("a result says who was tied, what settled it, why a seat went below the quota, and by how much a motion won", () => {
+test("a result says who was tied, what settled it, why a seat went below the quota, and what a motion needed", () => {
   const approval = counted("approval", 3, 1, [12, [1]], [12, [2]], [3, [3]]);
   assert.match(
     explainContest(text, approval).join(" "),
@@ -73,7 +76,10 @@ test("a result says who was tied, what settled it, why a seat went below the quo
   );
   assert.match(explainStage(text, stv, 3).join(" "), /Elected below the quota, .*: A\.$/);
 
-  assert.match(explainContest(text, counted("motion", 3, 1, [7, [1]], [5, [2]])).join(" "), /for it lead by 2\.$/);
+  assert.match(
+    explainContest(text, counted("motion", 3, 1, [7, [1]], [5, [2]])).join(" "),
+    /It needed 7 and had 7 \(58\.33%\)\.$/,
+  );
   assert.match(explainContest(text, counted("motion", 3, 1, [5, [1]], [5, [2]])).join(" "), /level/);
 });
 

@@ -7,7 +7,7 @@ import { Chart, type Line } from "./chart.tsx";
 import { explainStage, votesOf, type ContestProps } from "./reasons.ts";
 import { colour, optionsOf, Totals } from "./totals.tsx";
 
-/** The key names each winner's line, and that of the candidate who is excluded at the stage in view. */
+/** The key is the same at every stage, or on a phone the buttons below it would move from under the thumb. */
 function StagesChart({ contest, result, shown }: ContestProps & { shown: number }) {
   const { t, number, option: optionName } = useText();
   const { stages, quota = 0, winners } = result;
@@ -29,6 +29,10 @@ function StagesChart({ contest, result, shown }: ContestProps & { shown: number 
   const quotaLine: Line = { name: t("quota", { n: quota }), style: "quota", points: generate(2, (x) => [x, quota]) };
   const cursor: Line = { style: "cursor", points: generate(2, (y) => [shown / last, y * top]) };
   const named = [...winners, ...(leaving ? [leaving] : [])].map((option) => at(lines, option - 1));
+  const others = [
+    { name: t("excludedNow"), style: "leaving" },
+    { name: t("otherCandidates"), style: "other" },
+  ];
   const stageName = (i: number) => `${t("stageAxis")} ${number(i + 1)}`;
   return (
     <div class="stack tight">
@@ -38,7 +42,7 @@ function StagesChart({ contest, result, shown }: ContestProps & { shown: number 
         description={t("stagesChart")}
       />
       <ul class="plain legend">
-        {[quotaLine, ...named, { name: t("otherCandidates"), style: "other" }].map(({ name, style }, i) => (
+        {[quotaLine, ...named.slice(0, winners.length), ...others].map(({ name, style }, i) => (
           <li key={i} class={style}>
             <bdi>{name}</bdi>
           </li>

@@ -1,6 +1,6 @@
 /** A replica's own account of how the election stands. */
 import type { Board } from "../client/board.ts";
-import { parseJson } from "../client/nodes.ts";
+import { NoAnswer, parseJson } from "../client/nodes.ts";
 
 export const MAX_REPORT_SIZE = 16 * 2 ** 20;
 
@@ -12,9 +12,9 @@ export interface Turnout {
 }
 
 interface MixerStatus {
+  readonly up?: boolean;
   readonly stage: string;
   readonly rejected?: readonly string[];
-  readonly activity?: string;
   readonly progress?: number;
 }
 
@@ -30,24 +30,41 @@ export interface Status {
   readonly excess?: number;
   readonly deadline: number;
   readonly turnout: readonly Turnout[] | null;
-  /** Whether an outage keeps the poll open past its deadline, and whether the officer has given up waiting for it. */
-  readonly held_open?: boolean;
+  /** Whether a member could finish voting now. If none could though the poll is open, `outage` says what is missing. */
+  readonly can_vote?: boolean;
+  readonly outage?: readonly string[];
+  /** Why an outage keeps the poll open past its deadline, and whether the officer has given up waiting for it. */
+  readonly held_for?: "outage" | "grace" | "backlog";
   readonly ended?: boolean;
+  /** When claims, and then ballots, really stopped. A replica that was away does not know. */
+  readonly last_call_at?: number;
+  readonly closed_at?: number;
   readonly issuers?: readonly { readonly up: boolean }[];
   readonly intakes?: readonly { readonly up: boolean }[];
   readonly mixers: readonly MixerStatus[];
   readonly waiting_for: readonly { readonly party: string }[] | null;
 }
 
-export function readStatus(board: Board, signal: AbortSignal): Promise<Status> {
+/** A replica that is cut off from the others reports an outage that may be only its own, so its word comes last. */
+export async function readStatus(board: Board, signal: AbortSignal): Promise<Status> {
+  let cutOff: Status | undefined;
   function read(body: Uint8Array) {
     const status = parseJson(body) as Status;
-    const { size, members, claims, ballots, deadline, turnout, mixers, waiting_for } = status;
-    const numbers = [size, members, claims, ballots, deadline, ...(turnout ?? []).flatMap((p) => [p.time, p.ballots])];
+    const { size, members, claims, ballots, deadline, turnout, mixers, waiting_for, outage = [] } = status;
+    const times = [deadline, status.last_call_at ?? 0, status.closed_at ?? 0];
+    const numbers = [size, members, claims, ballots, ...times, ...(turnout ?? []).flatMap((p) => [p.time, p.ballots])];
     const texts = [...mixers.map(({ stage }) => stage), ...(waiting_for ?? []).map(({ party }) => party)];
     const sound = numbers.every(Number.isSafeInteger) && texts.every((text) => typeof text === "string");
-    if (!status.joined || !sound || !PHASES.includes(status.phase)) throw new RangeError("no status to show");
-    return status;
+    if (!status.joined || !sound || !Array.isArray(outage) || !PHASES.includes(status.phase))
+      throw new RangeError("no status to show");
+    if (!outage.includes("board")) return status;
+    cutOff = status;
+    throw new NoAnswer("the replica hears too few others");
   }
-  return board.get("/status", MAX_REPORT_SIZE, read, signal);
+  try {
+    return await board.get("/status", MAX_REPORT_SIZE, read, signal);
+  } catch (error) {
+    if (cutOff) return cutOff;
+    throw error;
+  }
 }

@@ -3,7 +3,7 @@ import type { ContestResult } from "../protocol/result.ts";
 import { Bar } from "../ui/parts.tsx";
 import { OptionName, useText } from "../ui/text.tsx";
 import { Badge } from "./panel.tsx";
-import { votesOf, type ContestProps } from "./reasons.ts";
+import { votesNeeded, votesOf, type ContestProps } from "./reasons.ts";
 
 /** The number of winners' colours in the style sheet. Further winners have them again, with dashed lines. */
 const COLOURS = 7;
@@ -22,8 +22,15 @@ export function Totals({ contest, result, index }: ContestProps & { index: numbe
   const ranked = contest.rule === "scottish-stv";
   const options = optionsOf(result);
   const peaks = options.map((option) => Math.max(...stages.map((each) => votesOf(each, option))));
-  const full = Math.max(1, quota ?? 0, ...peaks);
-  if (contest.rule !== "motion") {
+  const motion = contest.rule === "motion";
+  const needed = motion ? votesNeeded(result) : ranked ? quota : undefined;
+  const full = Math.max(1, needed ?? 0, ...peaks);
+  function style(option: number) {
+    if (ranked) return colour(result, option);
+    if (motion && option === 1) return winners[0] === 1 ? "good" : "bad";
+    return !motion && winners.includes(option) ? "winner" : "other";
+  }
+  if (!motion) {
     options.sort(
       (a, b) => Number(winners.includes(b)) - Number(winners.includes(a)) || at(peaks, b - 1) - at(peaks, a - 1),
     );
@@ -40,17 +47,21 @@ export function Totals({ contest, result, index }: ContestProps & { index: numbe
   return (
     <ul class="plain rows totals">
       {options.map((option) => (
-        <li key={option} class={ranked ? colour(result, option) : winners.includes(option) ? "winner" : "other"}>
+        <li key={option} class={style(option)}>
           <span class="name">
             <OptionName contest={contest} option={option} />{" "}
             {sofar.some(({ elected }) => elected?.includes(option)) && (
               <Badge tone="good" icon="good" label="elected" />
             )}
             {sofar.some(({ excluded }) => excluded === option) && <Badge label="excluded" />}
+            {motion && option === 1 && <span class="muted">{t("motionMark", { n: needed ?? 0 })}</span>}
             {withdrawn.includes(option) && <Badge label="withdrawn" />}
           </span>
           {figures(votesOf(stage, option), before && votesOf(before, option))}
-          <Bar share={votesOf(stage, option) / full} mark={ranked && quota ? quota / full : undefined} />
+          <Bar
+            share={votesOf(stage, option) / full}
+            mark={needed && (ranked || option === 1) ? needed / full : undefined}
+          />
         </li>
       ))}
       {ranked && (

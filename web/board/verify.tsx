@@ -4,9 +4,10 @@ import type { Report } from "../checker/report.ts";
 import type { Board } from "../client/board.ts";
 import { hex } from "../protocol/bytes.ts";
 import { generate } from "../protocol/lists.ts";
-import { Bar, Notice } from "../ui/parts.tsx";
+import { Bar, Disclosure, Notice } from "../ui/parts.tsx";
 import { useText } from "../ui/text.tsx";
 import { useTask } from "../ui/watch.ts";
+import type { Agreement } from "./agreement.ts";
 import { Panel } from "./panel.tsx";
 import type { News, Order } from "./worker.ts";
 
@@ -70,20 +71,26 @@ function Run({ board, onEnd }: { board: Board; onEnd: () => void }) {
       tone={verdict === "wrong" ? "bad" : "warn"}
       title={t(verdict === "wrong" ? "verifyBad" : "verifyUnfinished")}
     >
-      <bdi lang="en">{failure ? `${failure.check}, ${failure.party}: ${failure.message}` : error}</bdi>
+      <p>{t(verdict === "wrong" ? "verifyBadText" : "verifyUnfinishedText")}</p>
+      <Disclosure title="verifyDetails">
+        <bdi lang="en">{failure ? `${failure.check}, ${failure.party}: ${failure.message}` : error}</bdi>
+      </Disclosure>
     </Notice>
   );
 }
 
-export function Verify({ board, final }: { board: Board; final: boolean }) {
+export function Verify({ board, final, agreement }: { board: Board; final: boolean; agreement?: Agreement }) {
   const { t } = useText();
   const [run, setRun] = useState<{ number: number; over: boolean }>();
   const running = run?.over === false;
-  const [replica] = board.urls("board").values();
+  // The command names those that answer here, so that it still works if one of them fails next.
+  const all = [...board.urls("board")];
+  const answering = all.filter(([replica]) => agreement?.replicas.has(replica));
+  const replicas = (answering.length > 0 ? answering : all).map(([, url]) => url).join(" ");
   return (
     <Panel title={t("verifyTitle")}>
       <p>{t("verifyHelp")}</p>
-      <pre dir="ltr">{`hustings verify ${replica}${final ? "" : " --follow"} --election ${hex(board.election.id)}`}</pre>
+      <pre dir="ltr">{`hustings verify ${replicas}${final ? "" : " --follow"} --election ${hex(board.election.id)}`}</pre>
       <p class="muted">{t("verifyHereHelp")}</p>
       {final && (
         <div class="actions">

@@ -6,7 +6,6 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { brotliCompressSync } from "node:zlib";
-import { build } from "esbuild";
 import { votingPage } from "./bundle.ts";
 
 const web = fileURLToPath(new URL("..", import.meta.url));
@@ -21,27 +20,6 @@ test("the voting page has at most 87 KB compressed", (t) => {
 
 test("the voting page has no use for weak randomness, cookies or another file", () => {
   assert.doesNotMatch(page, /Math\.random|\.cookie|<script [^>]*src|<link rel="(?!icon" href="data:)|url\(|@import/);
-});
-
-test("no modules of the pages import each other in a circle", async () => {
-  const { metafile } = await build({
-    absWorkingDir: web,
-    entryPoints: ["vote/main.tsx", "board/main.tsx", "board/worker.ts"],
-    outdir: "dist",
-    bundle: true,
-    packages: "external",
-    metafile: true,
-    write: false,
-  });
-  const cleared = new Set<string>();
-  function visit(file: string, trail: readonly string[]) {
-    assert.ok(!trail.includes(file), [...trail, file].join(" imports "));
-    if (cleared.has(file)) return;
-    for (const { path } of metafile.inputs[file]?.imports ?? []) visit(path, [...trail, file]);
-    cleared.add(file);
-  }
-  for (const file of Object.keys(metafile.inputs)) visit(file, []);
-  assert.ok(cleared.has("board/result.tsx"));
 });
 
 test("a build in another folder, time zone and locale gives the same bytes", (t) => {

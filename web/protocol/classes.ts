@@ -1,8 +1,21 @@
 /** The classes of member, and the ballot boxes that follow from them (classes.md). */
 import { demand } from "./failure.ts";
 import { at, distinct, sum } from "./lists.ts";
-import type { ClassDescription, Contest, Manifest } from "./manifest.ts";
 import { Layout, type Shape } from "./marks.ts";
+
+/** A class as the manifest gives it. */
+export interface ClassDescription {
+  readonly id: string;
+  readonly title: string;
+  readonly weight: number;
+  readonly open_votes?: boolean;
+}
+
+/** What the division needs to know of a contest. */
+interface Contest {
+  readonly id: string;
+  readonly classes?: readonly string[];
+}
 
 /** The contests that share one electorate and one weight. Contests and classes are indexes in the manifest. */
 export interface Box {
@@ -48,7 +61,10 @@ function electorate(ids: readonly string[], { id, classes = ids }: Contest): num
 }
 
 /** Works out the classes and boxes, and makes checks C1 to C4. */
-export function divide(manifest: Manifest, shapes: readonly Shape[]): Division {
+export function divide(
+  manifest: { readonly classes?: readonly ClassDescription[]; readonly contests: readonly Contest[] },
+  shapes: readonly Shape[],
+): Division {
   const described = manifest.classes ?? [EVERYBODY];
   const ids = described.map(({ id }) => id);
   demand(distinct(ids), "C1", "two classes have the same id");

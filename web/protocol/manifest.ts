@@ -1,6 +1,6 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { equalBytes, fromUtf8, utf8 } from "./bytes.ts";
-import { divide, type Division } from "./classes.ts";
+import { divide, type ClassDescription, type Division } from "./classes.ts";
 import { demand, Failure } from "./failure.ts";
 import { distinct, majority } from "./lists.ts";
 import type { Rule, Shape } from "./marks.ts";
@@ -34,13 +34,6 @@ export interface Contest {
   readonly seats?: number;
   readonly shuffle?: boolean;
   readonly candidates?: readonly Candidate[];
-}
-
-export interface ClassDescription {
-  readonly id: string;
-  readonly title: string;
-  readonly weight: number;
-  readonly open_votes?: boolean;
 }
 
 type ByLanguage = Readonly<Record<string, Readonly<Record<string, string>>>>;

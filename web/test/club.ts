@@ -10,10 +10,14 @@ import { PROGRAM } from "./cluster.ts";
 import { freePort, until } from "./engines.ts";
 
 /** `files` holds election.toml, members.csv and whatever else the election needs, by name. `front` has further flags. */
-export async function startClub(files: Readonly<Record<string, string | Uint8Array>>, front: readonly string[] = []) {
+export async function startClub(
+  files: Readonly<Record<string, string | Uint8Array>>,
+  front: readonly string[] = [],
+  at?: string,
+) {
   const dir = mkdtempSync(join(tmpdir(), "hustings-club-"));
   for (const [name, content] of Object.entries(files)) writeFileSync(join(dir, name), content);
-  const url = `http://127.0.0.1:${await freePort()}`;
+  const url = at ?? `http://127.0.0.1:${await freePort()}`;
   const args = ["club", "election.toml", "members.csv", "--public", url, "--backup", "backup", ...front];
   const child = spawn(PROGRAM, args, { cwd: dir });
   process.once("exit", () => child.kill());

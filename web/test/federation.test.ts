@@ -288,11 +288,12 @@ test("the board explains the result, and shows only what was signed", async () =
     /Elected Eve .*for want of candidates: 1\..*Open only to: Northern region\./,
   );
   auditor =
-    /Elected (Fay|Gil) .*Fay and Gil were tied on 3, .* A lot, .* chose \1\./.exec(await text("Auditor"))?.[1] ??
-    assert.fail();
+    /Elected (Fay|Gil) \(by lot\) .*Fay and Gil were tied on 3, .* A lot, .* chose \1\./.exec(
+      await text("Auditor"),
+    )?.[1] ?? assert.fail();
   assert.match(
     await text("The merger"),
-    /1 July\. .*1 June\. The motion is lost .*at least 2\/3 .*needed 4 and had 3 \(60%\), which is 1 short .*The quorum was met/,
+    /1 July\. .*1 June\. The motion is lost .*at least 2\/3 .*needed 4 and had 3 \(60%\)\. The quorum was met.* Margin, in ballots: 1\./,
   );
   assert.match(
     await text(en.changesTitle),

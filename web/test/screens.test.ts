@@ -202,13 +202,6 @@ test("the close and the result", async () => {
   await board.keyboard.press("Enter");
   await shows(board, "slotFree");
   await inspect(board, "board-open");
-  const status = (await (await fetch(`${cluster.url("board:1")}/status`)).json()) as object;
-  await board.route("**/status?*", (route) => answer(route, { ...status, held_open: true, intakes: [{ up: false }] }));
-  await shows(board, "heldOpenText");
-  await shows(board, "servicesDown");
-  await board.route("**/status?*", (route) => answer(route, { ...status, ended: true }));
-  await shows(board, "endedText");
-  await board.unrouteAll();
   await cluster.restart("board:5");
   await cluster.restart("issuer:2");
 

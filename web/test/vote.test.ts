@@ -42,6 +42,7 @@ import {
 } from "./browser.ts";
 import { hustings, startCluster, type Member } from "./cluster.ts";
 import { until } from "./engines.ts";
+import { inspect } from "./inspect.ts";
 
 const [cluster, browser] = await Promise.all([startCluster(), launch()]);
 after(() => Promise.all([browser.close(), cluster.stop()]));
@@ -715,5 +716,7 @@ test("the verified count holds exactly those votes, and the board page shows it"
   });
   await checkHere("verifyUnfinished", (route) => answer(route, "", 404));
   await checkHere("verifyBad", (route, url) => (url.includes("/chunk/") ? answer(route, "changed") : route.continue()));
+  await shows(page, "verifyBadText");
+  await inspect(page, "board-failed");
   await context.close();
 });

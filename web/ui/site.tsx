@@ -10,7 +10,7 @@ import { spell } from "../protocol/code.ts";
 import { explain, find, FindElection } from "./find.tsx";
 import { fetchImages, useImages } from "./images.tsx";
 import { useLanguage } from "./languages.ts";
-import { Busy, Code, Disclosure, Fact, Icon, Notice } from "./parts.tsx";
+import { Busy, Code, Disclosure, Fact, Icon } from "./parts.tsx";
 import { usePoll, type LivePoll } from "./poll.ts";
 import { guardTaps, watchTaps } from "./taps.ts";
 import { chooseLanguage, languageName, languages, Text, TextContext, useText, type Key } from "./text.tsx";
@@ -54,15 +54,6 @@ function About({ board: { election } }: { board: Board }) {
         </dl>
       </Disclosure>
     </>
-  );
-}
-
-export function Replaced() {
-  const { t } = useText();
-  return (
-    <Notice tone="bad" title={t("replacedTitle")}>
-      {t("replacedText")}
-    </Notice>
   );
 }
 
@@ -153,7 +144,6 @@ export function Site({ children }: SiteProps) {
         </div>
       </header>
       <main class="wrap">
-        {live.replaced && <Replaced />}
         {board ? (
           children(board, link, live)
         ) : found ? (

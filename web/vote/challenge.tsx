@@ -9,6 +9,7 @@ import {
   openEncryption,
   type Encryption,
 } from "../client/encryption.ts";
+import { rank } from "../client/route.ts";
 import { spell } from "../protocol/code.ts";
 import { at } from "../protocol/lists.ts";
 import type { Marks } from "../protocol/marks.ts";
@@ -34,7 +35,7 @@ export function forgetCopy(): void {
 export function Challenged({ board, opened, onBack }: { board: Board; opened: Encryption; onBack: () => void }) {
   const { t } = useText();
   const { election } = board;
-  const [replica] = board.urls("board").values();
+  const [replica] = [...board.urls("board").values()].sort((a, b) => rank(a) - rank(b)); // One that failed ranks last.
   const text = writeChallenge(election, encodeEncryption(election, opened));
   const link = `${usePageLink(board, "check")}&t=${text.replaceAll(" ", "")}`;
   const shown = useRef<HTMLPreElement>(null);

@@ -14,7 +14,7 @@ import { useText } from "../ui/text.tsx";
 import { useListeners } from "../ui/watch.ts";
 import { ChallengeCheck, forgetCopy } from "./challenge.tsx";
 import { useNavigation } from "./place.ts";
-import { Message } from "./screen.tsx";
+import { Message, Replaced } from "./screen.tsx";
 import { Visit, type Farewell } from "./visit.tsx";
 import { completeSet, Welcome, type Greeting } from "./welcome.tsx";
 
@@ -147,6 +147,7 @@ export function Lobby({ board, link, live }: { board: Board; link: Link; live: L
       </Message>
     );
   }
+  if (live.replaced) return <Replaced />;
   return (
     <Welcome
       board={board}

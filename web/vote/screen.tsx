@@ -37,6 +37,11 @@ export function Message({ tone, icon, title, text, children }: MessageProps) {
   );
 }
 
+/** Nobody can vote on servers that have gone on to another election. */
+export function Replaced() {
+  return <Message tone="warn" title="replacedTitle" text="replacedText" />;
+}
+
 /** The poll's times, and the fingerprint that the member's letter asks them to compare. */
 export function ElectionFacts({ election, poll }: { election: Election; poll?: Poll }) {
   const { t, time } = useText();

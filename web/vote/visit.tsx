@@ -14,6 +14,7 @@ import { useNavigation, useScroll } from "./place.ts";
 import { usePreload } from "./preload.ts";
 import { Review } from "./review.tsx";
 import { SavedScreen } from "./saved.tsx";
+import { Replaced } from "./screen.tsx";
 import { isLate, isOver, useVote } from "./standing.ts";
 import { Start } from "./start.tsx";
 import { Closed, Stopped } from "./stopped.tsx";
@@ -43,7 +44,7 @@ export function Visit({ board, codes, live, onLeave }: VisitProps) {
     if (saved) restart();
   }, [saved]);
 
-  const over = isOver(voter, poll);
+  const over = isOver(voter, poll) || live.replaced;
   const marking = standing.is === "marking" && !!poll && !over;
   useScroll(voter.tag, place, marking);
 
@@ -60,6 +61,7 @@ export function Visit({ board, codes, live, onLeave }: VisitProps) {
       const forget = () => void voter.forget().then(() => onLeave("erased"), leave);
       return <SavedScreen board={board} saved={standing.saved} onForget={forget} />;
     }
+    if (live.replaced) return <Replaced />;
     if (standing.is === "casting") {
       return <Casting vote={vote} waitMs={standing.waitMs} closed={poll?.phase === "closed"} onLeave={leave} />;
     }
@@ -86,7 +88,7 @@ export function Visit({ board, codes, live, onLeave }: VisitProps) {
   return (
     <div class="visit">
       <div class="leave">
-        {standing.is !== "casting" && (
+        {(standing.is !== "casting" || live.replaced) && (
           <button class="link" onClick={holding ? () => setLeaving(true) : leave}>
             <Icon name="lock" /> {t("leave")}
           </button>

@@ -6,6 +6,11 @@ export const en = {
   phaseClosing: "Last call",
   phaseMixing: "Counting",
   phaseFinal: "Result",
+  canVote: "Members can vote now",
+  cannotVote: "No member can vote just now",
+  cannotVoteText: "Too few of these are working: {names}. Ballots that have a receipt are safe.",
+  dueToClose: "Was due to close",
+  closedAt: "Closed, as a replica saw it",
   lastCallText:
     "This is the last call. Nobody new can begin to vote. Members who already have their credential get {time} to cast, and then the poll closes.",
   mixingText:
@@ -15,8 +20,11 @@ export const en = {
     "The election officer ended the poll by hand, as this election’s rules allow. It was first due to close on {time}.",
   heldOpenText:
     "The closing time has passed, but an outage kept members from voting. The poll stays open until they have had time to finish.",
+  heldGraceText:
+    "The closing time has passed, but an outage kept members from voting. It is over, and the poll stays open to give them time.",
+  heldPastText: "The poll stayed open past its closing time, to make up for time in which members could not vote.",
   endedText: "The election officer ordered the poll to close without waiting for an outage to end.",
-  boardStale: "No replica answers just now. These figures may be out of date.",
+  boardStale: "No replica answers just now, so check that you are online. These figures may be out of date.",
   forgedText: "The record holds more ballots than credentials were claimed, which proves that credentials were forged.",
   forgedReportTitle: "A replica reports forged credentials",
   forgedReportText:
@@ -36,6 +44,7 @@ export const en = {
   turnoutSource: "As one replica reports it. A checker confirms the totals.",
   replicas: "Replicas of the board",
   replicasAsking: "Asking the replicas…",
+  replicasUnreached: "This device cannot reach any replica just now. That shows nothing about the record.",
   replicasAgree: "{n} of {total} replicas show the same signed record.",
   replicasFork: "The replicas have signed two different records. Run the checker, and tell the election officer.",
   replicaAgrees: "Agrees",
@@ -61,7 +70,6 @@ export const en = {
   intakesHelp: "They carry ballots to the board. Needed for voting: {n}.",
   serviceUp: "Working",
   serviceDown: "Not working",
-  servicesDown: "Too few are working, so members cannot vote just now.",
   slotTitle: "Has my code been used?",
   slotHelp: "The code stays on this device. Only its place on the roll is looked up.",
   slotClaimed:
@@ -74,8 +82,13 @@ export const en = {
   verifyRunning: "Checking the record…",
   verifyStop: "Stop",
   verifyGood: "Verified in this browser: every proof holds, and the recount matches. Ballots: {n}.",
-  verifyUnfinished: "The check could not finish. That does not show that the record is wrong. Try again later.",
+  verifyUnfinished: "The check could not finish",
+  verifyUnfinishedText:
+    "That does not show that the record is wrong. Check that you are online and try again, or run the command above on a computer.",
   verifyBad: "The record was NOT verified.",
+  verifyBadText:
+    "Part of the record failed a check, so do not rely on the result yet. Run the command above on a computer, which checks it separately. If that fails too, tell the election officer, and give them the details below.",
+  verifyDetails: "Technical details",
   result: "Result",
   resultSigned: "A majority of the replicas each checked every proof, recounted, and signed these totals.",
   blankBallots: "Blank ballots",
@@ -89,6 +102,7 @@ export const en = {
   classVoted: "{n} of {total}",
   quota: "Quota: {n}",
   elected: "Elected",
+  byLot: "(by lot)",
   nobodyElected: "Nobody is elected.",
   excluded: "Excluded",
   withdrawn: "Withdrawn",
@@ -100,13 +114,16 @@ export const en = {
   approvalLot:
     "{names} were tied on {n}, with too few seats left for all of them. A lot, which nobody could steer, chose {drawn}.",
   resultWithdrawn: "Withdrawn before the close, and passed over in the count: {names}.",
+  resultWithdrawnBlank: "A ballot that ranked nobody else is counted as blank.",
   resultUnfilled: "Seats left unfilled for want of candidates: {n}.",
   motionSimple: "The motion needs more votes for it than against it. Abstentions count for neither side.",
-  motionAhead: "The votes for it lead by {margin}.",
-  motionBehind: "The votes against it lead by {margin}.",
-  motionLevel: "The two sides are level, which is not enough.",
-  motionMet: "It needed {needed} and had {n} ({share}), which meets that majority with {margin} to spare.",
-  motionShort: "It needed {needed} and had {n} ({share}), which is {margin} short of that majority.",
+  motionVotes: "It needed {needed} and had {n} ({share}).",
+  motionMark: "(needed {n}, at the mark)",
+  margin: "Margin, in ballots: {n}.",
+  marginText: "As few as that, if marked differently, added or left out, could have changed the outcome.",
+  marginStage:
+    "As few as that, if marked differently, added or left out, could have changed stage {n}, and so perhaps the outcome.",
+  marginClasses: "They would have to be of: {names}.",
   quorumMet: "The quorum was met. Members needed: {needed}. Members who took part: {n}.",
   quorumShort:
     "The quorum was not met, so the motion cannot be carried. Members needed: {needed}. Members who took part: {n}.",
@@ -125,6 +142,7 @@ export const en = {
   lastStage: "Last stage",
   allStages: "Read every stage",
   otherCandidates: "Other candidates",
+  excludedNow: "Excluded at this stage",
   nonTransferable: "Non-transferable",
   nonTransferableHelp: "Non-transferable votes are ballots with no further preference, and fractions lost in rounding.",
   totalVotes: "All valid votes",

@@ -8,6 +8,11 @@ export const es: BoardMessages = {
   phaseClosing: "Última llamada",
   phaseMixing: "Recuento",
   phaseFinal: "Resultado",
+  canVote: "Ahora se puede votar",
+  cannotVote: "Ahora nadie puede votar",
+  cannotVoteText: "Funcionan muy pocos de estos: {names}. Las papeletas que tienen recibo están a salvo.",
+  dueToClose: "Cierre previsto",
+  closedAt: "Cierre real, según una réplica",
   lastCallText:
     "Es la última llamada. Nadie más puede empezar a votar. Quienes ya tienen su credencial disponen de {time} para depositar, y después se cierra la votación.",
   mixingText:
@@ -17,8 +22,11 @@ export const es: BoardMessages = {
     "La junta electoral cerró la votación a mano, como permiten las reglas de esta elección. El cierre estaba previsto para el {time}.",
   heldOpenText:
     "Ya pasó la hora de cierre, pero una avería impidió votar. La votación sigue abierta hasta que haya habido tiempo de terminar.",
+  heldGraceText:
+    "Ya pasó la hora de cierre, pero una avería impidió votar. Ya se ha resuelto, y la votación sigue abierta para dar tiempo.",
+  heldPastText: "La votación siguió abierta tras la hora de cierre, para compensar el tiempo en que no se pudo votar.",
   endedText: "La junta electoral ordenó cerrar la votación sin esperar al fin de una avería.",
-  boardStale: "Ahora no responde ninguna réplica. Estas cifras pueden estar desactualizadas.",
+  boardStale: "Ahora no responde ninguna réplica: compruebe su conexión. Estas cifras pueden estar desactualizadas.",
   forgedText:
     "El registro tiene más papeletas que credenciales solicitadas, lo que prueba que se falsificaron credenciales.",
   forgedReportTitle: "Una réplica informa de credenciales falsificadas",
@@ -39,6 +47,7 @@ export const es: BoardMessages = {
   turnoutSource: "Según informa una réplica. Un verificador confirma los totales.",
   replicas: "Réplicas del tablón",
   replicasAsking: "Consultando las réplicas…",
+  replicasUnreached: "Este dispositivo no puede contactar ahora con ninguna réplica. Eso no dice nada del registro.",
   replicasAgree: "{n} de {total} réplicas muestran el mismo registro firmado.",
   replicasFork:
     "Las réplicas han firmado dos registros distintos. Ejecute el verificador y avise a la junta electoral.",
@@ -65,7 +74,6 @@ export const es: BoardMessages = {
   intakesHelp: "Llevan las papeletas al tablón. Necesarios para votar: {n}.",
   serviceUp: "En servicio",
   serviceDown: "Fuera de servicio",
-  servicesDown: "Funcionan muy pocos, así que ahora no se puede votar.",
   slotTitle: "¿Se ha usado mi código?",
   slotHelp: "El código no sale de este dispositivo. Solo se consulta su lugar en el censo.",
   slotClaimed:
@@ -80,9 +88,13 @@ export const es: BoardMessages = {
   verifyRunning: "Comprobando el registro…",
   verifyStop: "Detener",
   verifyGood: "Verificado en este navegador: todas las pruebas son válidas y el recuento coincide. Papeletas: {n}.",
-  verifyUnfinished:
-    "La comprobación no pudo terminar. Eso no significa que el registro sea incorrecto. Inténtelo más tarde.",
+  verifyUnfinished: "La comprobación no pudo terminar",
+  verifyUnfinishedText:
+    "Eso no significa que el registro sea incorrecto. Compruebe su conexión e inténtelo de nuevo, o ejecute la orden de arriba en un ordenador.",
   verifyBad: "El registro NO se ha verificado.",
+  verifyBadText:
+    "Parte del registro no superó una comprobación, así que no confíe aún en el resultado. Ejecute la orden de arriba en un ordenador, que lo comprueba por separado. Si también falla, avise a la junta electoral y dele los detalles siguientes.",
+  verifyDetails: "Detalles técnicos",
   result: "Resultado",
   resultSigned: "Una mayoría de las réplicas comprobó todas las pruebas, repitió el recuento y firmó estos totales.",
   blankBallots: "Papeletas en blanco",
@@ -96,6 +108,7 @@ export const es: BoardMessages = {
   classVoted: "{n} de {total}",
   quota: "Cuota: {n}",
   elected: "Con puesto",
+  byLot: "(por sorteo)",
   nobodyElected: "Nadie obtiene puesto.",
   excluded: "Fuera",
   withdrawn: "Retirada",
@@ -107,13 +120,16 @@ export const es: BoardMessages = {
   approvalLot:
     "{names} empataron a {n} y no quedaban puestos para todas. Un sorteo, que nadie pudo manipular, eligió a {drawn}.",
   resultWithdrawn: "Retiradas antes del cierre y omitidas en el recuento: {names}.",
+  resultWithdrawnBlank: "La papeleta que no eligió a nadie más cuenta como en blanco.",
   resultUnfilled: "Puestos sin cubrir por falta de candidaturas: {n}.",
   motionSimple: "La moción necesita más votos a favor que en contra. Las abstenciones no cuentan para ningún lado.",
-  motionAhead: "Los votos a favor ganan por {margin}.",
-  motionBehind: "Los votos en contra ganan por {margin}.",
-  motionLevel: "Los dos lados empatan, y eso no basta.",
-  motionMet: "Necesitaba {needed} y obtuvo {n} ({share}): alcanza esa mayoría con un margen de {margin}.",
-  motionShort: "Necesitaba {needed} y obtuvo {n} ({share}): no alcanza esa mayoría por {margin}.",
+  motionVotes: "Necesitaba {needed} y obtuvo {n} ({share}).",
+  motionMark: "(necesitaba {n}, en la marca)",
+  margin: "Margen, en papeletas: {n}.",
+  marginText: "Bastaría con marcar de otro modo, añadir o quitar esa cantidad para poder cambiar el resultado.",
+  marginStage:
+    "Bastaría con marcar de otro modo, añadir o quitar esa cantidad para poder cambiar la ronda {n}, y quizá el resultado.",
+  marginClasses: "Tendrían que ser de: {names}.",
   quorumMet: "Se alcanzó el cuórum. Participación necesaria: {needed}. Participación: {n}.",
   quorumShort:
     "No se alcanzó el cuórum, así que la moción no puede aprobarse. Participación necesaria: {needed}. Participación: {n}.",
@@ -133,6 +149,7 @@ export const es: BoardMessages = {
   lastStage: "Última ronda",
   allStages: "Leer todas las rondas",
   otherCandidates: "Otras candidaturas",
+  excludedNow: "Fuera en esta ronda",
   nonTransferable: "No transferibles",
   nonTransferableHelp:
     "Los votos no transferibles son papeletas sin más preferencias y fracciones perdidas al redondear.",

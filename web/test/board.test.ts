@@ -1,0 +1,171 @@
+/** What the board page tells an observer as real nodes fail, return and are replaced, in all three engines. */
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { en } from "../locale/board/texts.ts";
+import { at } from "../protocol/lists.ts";
+import { comeBack, device, launch, shows } from "./browser.ts";
+import { startClub } from "./club.ts";
+import { hustings, startCluster } from "./cluster.ts";
+import { inspect } from "./inspect.ts";
+import { startReaders, type Reader } from "./reader.ts";
+
+const [cluster, { each, quit }, browser] = await Promise.all([startCluster("-grace", "15"), startReaders(), launch()]);
+let stopping: Promise<void> | undefined;
+after(() => Promise.all([quit(), browser.close(), stopping ?? cluster.stop()]));
+await cluster.next();
+
+const boardPage = `${cluster.url("board:2")}/board`;
+const inspected = await (await device(browser)).open(boardPage);
+
+/** Waits for the page to show a text, and has it ask at once, as it does when the reader comes back to it. */
+const learns = (key: keyof typeof en) => each(({ setHidden, shows }) => setHidden(false).then(() => shows(key)));
+
+/** Returns the text of each row of a panel. */
+const rows = ({ run }: Reader, title: string) =>
+  run((title) => {
+    const panel = [...document.querySelectorAll("h2")].find((each) => each.textContent === title)?.parentElement;
+    return Array.from(panel?.querySelectorAll("li") ?? [], (row) => row.textContent);
+  }, title);
+
+test("the board says whether members can vote, tells a dead mixer from a waiting one, and names no dead replica", async () => {
+  for (const [board, ferry] of [
+    ["1,2", "for"],
+    ["1,3", "against"],
+    ["2", "against"],
+    ["3", "abstain"],
+    ["4,1", "against"],
+  ]) {
+    const { codes } = cluster.member();
+    const flags = [
+      ...codes.flatMap((code) => ["--code", code]),
+      "--dir",
+      join(cluster.dir, at(codes, 0)),
+      "--gap",
+      "0",
+    ];
+    await hustings("vote", ...cluster.flags, ...flags, "--yes", "--mark", `board=${board}`, "--mark", `ferry=${ferry}`);
+  }
+  await each(({ reopen }) => reopen(boardPage));
+  await learns("canVote");
+
+  const dead = ["mixer:2", "board:1", "board:5"];
+  for (const party of dead) await cluster.kill(party);
+  await learns("cannotVote");
+  await learns("mixerUnreachable");
+  await each(async (reader) => {
+    await reader.lacks(en.canVote);
+    const [live = "", down = ""] = await rows(reader, en.mixers);
+    assert.ok(live.endsWith(en.stageWaiting) && down.endsWith(en.replicaDown), `${live}, ${down}`);
+    await reader.says(`hustings verify ${[2, 3, 4].map((n) => cluster.url(`board:${n}`)).join(" ")} --follow`);
+  });
+  await shows(inspected, "cannotVote");
+  await inspect(inspected, "board-outage");
+  for (const party of dead) await cluster.restart(party);
+  await learns("canVote");
+});
+
+test("a poll that an outage holds open is explained until the officer ends it, and then gives its real closing time", async () => {
+  for (const party of ["intake:1", "intake:2", "intake:3"]) await cluster.kill(party);
+  await learns("cannotVote");
+  await cluster.next(async () => {
+    await learns("heldOpenText");
+    await cluster.restart("intake:1");
+    await learns("heldGraceText");
+    await cluster.kill("intake:1");
+    await learns("heldOpenText");
+    await cluster.officer("end");
+    await learns("endedText");
+  });
+  await learns("resultSigned");
+  const { closed_at } = (await (await fetch(`${cluster.url("board:2")}/status`)).json()) as { closed_at: number };
+  await each(async ({ fact, shows, run }) => {
+    // Replicas see the close a moment apart, and that may be in the next minute.
+    const minutes = await run(
+      (at) => [at - 5, at + 5].map((at) => new Date(1000 * at).toLocaleTimeString("en-GB", { timeStyle: "short" })),
+      closed_at,
+    );
+    const shown = await fact("closedAt");
+    assert.ok(
+      minutes.some((minute) => shown.includes(minute)),
+      shown,
+    );
+    await shows("heldPastText");
+  });
+  await shows(inspected, "closedAt");
+  await inspect(inspected, "board-held");
+});
+
+test("a count's Next button stays under the thumb, and a lost motion looks lost and marks its majority", () =>
+  each(async ({ find, click, says, run, texts }) => {
+    const next = await find(en.next);
+    const stages = (await texts(".story li")).length;
+    assert.ok(stages > 10);
+    for (let stage = 2; stage <= stages; stage++) {
+      await click(...next);
+      await says(`Stage ${stage} of`);
+      assert.deepEqual(await find(en.next), next, `stage ${stage}`);
+    }
+
+    await says("It needed 3 and had 1 (25%).");
+    const { colours, marks } = await run(() => {
+      const outcomes = [...document.querySelectorAll(".outcome")];
+      const marks = outcomes.at(-1)?.parentElement?.querySelectorAll<HTMLElement>(".mark") ?? [];
+      return {
+        colours: outcomes.map((each) => getComputedStyle(each).backgroundColor),
+        marks: Array.from(marks, (mark) => mark.style.insetInlineStart),
+      };
+    });
+    assert.notEqual(colours.at(-1), colours[0]);
+    assert.deepEqual(marks, ["100%"]);
+  }));
+
+test("an observer who reaches no replica is not told that none agrees", async () => {
+  await (stopping = cluster.stop());
+  await learns("replicasUnreached");
+  await learns("boardStale");
+  await each(({ lacks }) => lacks("0 of 5"));
+});
+
+test("a tab that is left open takes no answer from a later election at its address, and a wide logo keeps its shape", async (t) => {
+  const canvas = await browser.newPage({ viewport: { width: 400, height: 100 } });
+  await canvas.setContent(`<body style="margin: 0; font: 70px/100px serif; text-align: center">Allotments</body>`);
+  const day = (offset: number) => `${new Date(Date.now() + offset * 86_400_000).toISOString().slice(0, 10)} 00:00 UTC`;
+  const files = async (days: number) => ({
+    "members.csv": "id,name,address\n1,Ann,1 Quay Street\n2,Ben,2 Quay Street\n",
+    "logo.png": await canvas.screenshot(),
+    "election.toml": `version = 2
+title = "Annual meeting of the Allotment Society"
+language = "en"
+logo = "logo.png"
+opens = "${day(0)}"
+closes = "${day(days)}"
+contest = [{ id = "shed", rule = "motion", title = "Build a shed" }]
+`,
+  });
+  let club = await startClub(await files(2));
+  t.after(() => club.stop());
+  const link = await club.link("1");
+  const code = /c=([\w-]+)/.exec(link)?.[1] ?? assert.fail();
+  await each(async ({ reopen, shows, waitFor }) => {
+    await reopen(`${club.url}/board`);
+    await shows("canVote");
+    await waitFor("a wide logo", () => (document.querySelector(".logo img")?.clientWidth ?? 0) > 150);
+  });
+  await inspected.goto(link);
+  await shows(inspected, "startTitle");
+  await inspect(inspected, "wide-logo");
+
+  await club.stop();
+  club = await startClub(await files(5), [], club.url);
+  await learns("replacedTitle");
+  await each(async ({ lacks, fill, run, says }) => {
+    for (const words of ["extended", en.canVote, en.goVote]) await lacks(words);
+    await fill(en.code, code);
+    await run(() => [...document.forms].at(-1)?.requestSubmit());
+    await says(en.replacedTitle, "form + [role=status]");
+  });
+  await comeBack(inspected);
+  await shows(inspected, "replacedTitle");
+  await inspect(inspected, "replaced");
+});
