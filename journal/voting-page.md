@@ -201,3 +201,47 @@ needs no plural form.
 The keyboard test failed once, with a box still ticked after it was unticked. Leaving the review makes the page read its storage again, in case another tab has written.
 A mark made while that read was on its way was then overwritten with the older draft. The review showed the wrong marks truly, but a member could have missed that.
 The wallet now reads again if its own tab changed anything meanwhile, and a test holds a read back to show it.
+
+## Changes that come while a member marks
+
+The page learned of a withdrawal or correction once a minute, so members cast on wordings that had changed. It now also asks as the review opens and
+at Cast. Three thousand voters a second ask, so "nothing new" had to be nearly free.
+
+| how to ask | why not, or why |
+| --- | --- |
+| The whole list again | Each entry comes with a receipt and a dozen signatures to check, and there is always at least the opening. |
+| Entries after the last known index | A replica that once left out an earlier entry would have hidden it for good. The index would also be a finer mark of a device. |
+| **The number of entries known** | The answer is `[]` unless the replica has more, and then it is the whole list, which mends any gap. |
+
+Asking at Cast tells a replica when Cast was pressed. For most members the claim says that anyway. But one who claimed early used to send the
+ballot at once, and the question would have come a moment before it. So that member now waits too, except in the grace period, where a wait could lose the vote.
+
+We turned down casting anyway when nobody answers within a second. That would be kinder to a flooded board, but it gives up the promise exactly
+when a slow line has kept the page out of date. We also turned down asking again after the pause, which would time the ballot to the millisecond.
+
+A notice above the list was out of view, and moved the rows. A change now opens a dialog, which takes any tap that was on its way and which a screen reader
+reads out. A bar then stays at the top of the window. What counts as news is what came after the member first saw the ballot, and the wallet keeps that list,
+so a member who comes back the next day is told too.
+
+## One guard for each control
+
+The first guard against double taps covered the whole page, and each ignored tap restarted it, so a quick member could lose tap after tap. Rows had no guard,
+so a double tap chose a candidate and dropped them. Now the page is guarded for one fixed 500 ms after it changes, a control that toggles is guarded after its own tap,
+and an ignored tap restarts only the guard of the control under it.
+
+We considered making a tap on a ranked candidate do nothing. It ends every accidental removal, but a second tap is how people expect to clear a choice.
+An "Undo" that is always in the bottom bar covers the slips that are too slow for a guard.
+
+## What ends with a turn
+
+A test encryption stayed in the page's copy of its link, and a member's step stayed in the tab's history, so the next person met both. The test now lives only as long
+as its screen. Each step carries a tag that only the member's codes give, so it is the start to anyone else, and the member who comes back still finds their place.
+
+A member who has voted and opens one of two links was asked to cast their vote. Looking the slot up with that one code would tell them more, but would name the slot of a member
+who claimed early, just before their cast. So the page asks nobody, and only asks for the other code.
+
+## Three engines at once
+
+The tests of these faults take the same steps in Chromium, Firefox and WebKit side by side, on one cluster, so an outage or a correction is made once for all three.
+None depends on the machine's speed. A double tap is made while the page's 500 ms timers are held, and a page that must not learn of a change by itself is told that it is hidden.
+Firefox runs a test's script with a `Date` of its own, and WebKit matches `:focus-within` only in the window that has the focus. Both first looked like faults of the page.

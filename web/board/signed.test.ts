@@ -80,7 +80,7 @@ test("a result says who was tied, what settled it, why a seat went below the quo
     explainContest(text, counted("motion", 3, 1, [7, [1]], [5, [2]])).join(" "),
     /It needed 7 and had 7 \(58\.33%\)\.$/,
   );
-  assert.match(explainContest(text, counted("motion", 3, 1, [5, [1]], [5, [2]])).join(" "), /level/);
+  assert.match(explainContest(text, counted("motion", 3, 1, [5, [1]], [5, [2]])).join(" "), /It needed 6 and had 5 /);
 });
 
 test("no figure is rounded up to a tie, a quota or a majority", () => {

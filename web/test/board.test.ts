@@ -92,7 +92,7 @@ test("a poll that an outage holds open is explained until the officer ends it, a
     );
     await shows("heldPastText");
   });
-  await shows(inspected, "closedAt");
+  await shows(inspected, "resultSigned");
   await inspect(inspected, "board-held");
 });
 

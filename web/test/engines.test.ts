@@ -88,5 +88,19 @@ for (const [name, startEngine] of Object.entries(ENGINES)) {
       await shows("savedTitle");
       assert.equal(await ballots(), before + 1);
     });
+
+    test("a member who claimed on an earlier visit waits too, since asking for changes shows when Cast was pressed", async () => {
+      const { press, shows, setWait, waiting } = actions(engine);
+      const { link } = cluster.member();
+      await engine.reopen(link);
+      await press(...STEPS, en.reserveTitle, en.reserveDo);
+      await shows("claimed");
+      await press(en.leave, en.leaveAnyway);
+      await engine.reopen(link);
+      await shows("startClaimed");
+      await setWait("longest");
+      await press(en.continue, en.toReview, en.cast);
+      await waiting();
+    });
   });
 }

@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { en } from "../locale/en.ts";
+import { es } from "../locale/es.ts";
 import { at } from "../protocol/lists.ts";
 import { FIRST_CONTEST } from "./browser.ts";
 import { hustings, startCluster } from "./cluster.ts";
@@ -311,6 +312,21 @@ test("a receipt whose title or fingerprint was changed is not called genuine", (
       await shows(genuine ? "receiptGood" : "receiptAltered");
       await lacks(genuine ? en.receiptAltered : en.receiptGood);
     }
+  }));
+
+test("the page opens in the language of the link, unless the member has chosen another for that link", () =>
+  each(async ({ reopen, shows, says, run }) => {
+    const [arabic, spanish] = [`${cluster.page}&l=ar`, `${cluster.page}&l=es-MX`];
+    await reopen(arabic);
+    await says("اتحاد هاربرلاين التعاوني");
+    await run(() => {
+      const menu = document.querySelector("select");
+      if (menu) Object.assign(menu, { value: "en" }).dispatchEvent(new Event("change"));
+    });
+    await reopen(arabic);
+    await shows("welcomeTitle", "h1");
+    await reopen(spanish);
+    await says(es.welcomeTitle, "h1");
   }));
 
 test("after the close, no screen invites a member to vote", async () => {

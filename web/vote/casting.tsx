@@ -40,20 +40,20 @@ export function Casting({ vote, waitMs, closed, onLeave }: CastingProps) {
       <div class="card">
         <Bar share={[0.05, 0.1 + 0.8 * waited, 0.95][task] ?? 0} />
         <p class="busy">{t(TASKS[task])}</p>
+        <div role="status">
+          {stalled.current && (
+            <Notice tone="warn" title={t("castingSlow")}>
+              <p>{t(closed ? "castingClosed" : "castingStalled")}</p>
+              {closed && <AskTheBoard vote={vote} />}
+            </Notice>
+          )}
+        </div>
       </div>
       {!closed && (
         <div class="card">
           <RecoveryCode voter={vote.voter} />
         </div>
       )}
-      <div role="status">
-        {stalled.current && (
-          <Notice tone="warn" title={t("castingSlow")}>
-            <p>{t(closed ? "castingClosed" : "castingStalled")}</p>
-            {closed && <AskTheBoard vote={vote} />}
-          </Notice>
-        )}
-      </div>
       {stalled.current && (
         <div class="actions">
           <Action label="leave" onClick={onLeave} />

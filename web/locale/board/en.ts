@@ -123,7 +123,7 @@ export const en = {
   marginText: "As few as that, if marked differently, added or left out, could have changed the outcome.",
   marginStage:
     "As few as that, if marked differently, added or left out, could have changed stage {n}, and so perhaps the outcome.",
-  marginClasses: "They would have to be of: {names}.",
+  marginClasses: "One such set, by class: {names}.",
   quorumMet: "The quorum was met. Members needed: {needed}. Members who took part: {n}.",
   quorumShort:
     "The quorum was not met, so the motion cannot be carried. Members needed: {needed}. Members who took part: {n}.",

@@ -129,7 +129,7 @@ export const es: BoardMessages = {
   marginText: "Bastaría con marcar de otro modo, añadir o quitar esa cantidad para poder cambiar el resultado.",
   marginStage:
     "Bastaría con marcar de otro modo, añadir o quitar esa cantidad para poder cambiar la ronda {n}, y quizá el resultado.",
-  marginClasses: "Tendrían que ser de: {names}.",
+  marginClasses: "Un conjunto así, por clase: {names}.",
   quorumMet: "Se alcanzó el cuórum. Participación necesaria: {needed}. Participación: {n}.",
   quorumShort:
     "No se alcanzó el cuórum, así que la moción no puede aprobarse. Participación necesaria: {needed}. Participación: {n}.",
