@@ -24,14 +24,25 @@ interface Row {
   readonly codes?: { readonly sent: number; readonly unsent: number };
 }
 
+/** What the replica found at one of the voting page's addresses. */
+interface Host {
+  readonly address: string;
+  readonly state: string;
+  readonly problem?: string;
+}
+
+/** Returns a row for each party, and then one for each host. */
 function readRows(body: Uint8Array): readonly Row[] {
-  const { parties } = parseJson(body) as { parties: Row[] };
-  for (const { party, name, state, next = "", address = "", problem = "", clock_ms = 0, codes } of parties) {
+  const { parties, hosts = [] } = parseJson(body) as { parties: Row[]; hosts?: Host[] };
+  const rows = parties.concat(
+    hosts.map(({ address, state, problem }) => ({ party: address, name: "", state, problem })),
+  );
+  for (const { party, name, state, next = "", address = "", problem = "", clock_ms = 0, codes } of rows) {
     const texts = [party, name, state, next, address, problem].every((text) => typeof text === "string");
     const numbers = [clock_ms, codes?.sent ?? 0, codes?.unsent ?? 0].every(Number.isSafeInteger);
     if (!texts || !numbers) throw new RangeError("no checklist to show");
   }
-  return parties;
+  return rows;
 }
 
 const TONES = new Map<string, Tone>([
@@ -39,6 +50,10 @@ const TONES = new Map<string, Tone>([
   ["preparing", "warn"],
   ["ready", "good"],
   ["counting", "info"],
+  ["good", "good"],
+  ["incomplete", "warn"],
+  ["silent", "warn"],
+  ["changed", "bad"],
 ]);
 
 function Party({ row: { party, name, state, next, address, problem, clock_ms, codes } }: { row: Row }) {
@@ -57,9 +72,7 @@ function Party({ row: { party, name, state, next, address, problem, clock_ms, co
   ].filter(Boolean);
   return (
     <li>
-      <strong class="name">
-        <Own text={name} />
-      </strong>
+      <strong class="name">{name ? <Own text={name} /> : t("pageHost")}</strong>
       <Code>{party}</Code>
       <span class={`badge ${TONES.get(state) ?? ""}`}>{words("state", state)}</span>
       {facts.length > 0 && <p class="muted">{facts.join(" ")}</p>}

@@ -299,7 +299,8 @@ test("a receipt whose title or fingerprint was changed is not called genuine", (
     const [election, ballot] = [await fact("fingerprint"), await fact("ballotFingerprint")];
     const receipt = `Harbourline Cooperative Federation\nElection fingerprint: ${election}\n\n${ballot}\n${proof}`;
     const other = (fingerprint: string) => (fingerprint.startsWith("7") ? "8" : "7") + fingerprint.slice(1);
-    await reopen(`${cluster.url("board:3")}/board`);
+    await reopen(cluster.page);
+    await press(en.receiptTitle);
     for (const [text, genuine] of [
       [receipt.replace("Federation", "Federation of 2031"), false],
       [receipt.replace(election, other(election)), false],

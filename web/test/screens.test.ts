@@ -41,6 +41,7 @@ test("before the poll opens", async () => {
   await shows(board, "replicaAgrees");
   const issuer = board.locator(".checklist li", { hasText: "issuer:2" });
   await issuer.getByText(en["address.plain"]).waitFor();
+  await shows(board, "state.good");
   await cluster.kill("issuer:2");
   await issuer.getByText(`Next: ${en["next.startNode"]}.`).waitFor();
   await inspect(board, "board-setup");
