@@ -191,3 +191,16 @@ func TestLostSealingKeyMeansAFreshSeed(t *testing.T) {
 		t.Errorf("attempt %d is in the chain, after the outputs %v", link.Number, w.outputs)
 	}
 }
+
+func TestAMixerKilledInItsProofDoesNotShuffleAgain(t *testing.T) {
+	t.Parallel()
+	c, w := watchedCluster(t, "proving")
+	c.StopPoll()
+	w.stopMixer(c)
+	c.Start(watched, mixer.Options{Progress: func(_ int, stage mixer.Stage, _ float64) {
+		if stage == mixer.Shuffle {
+			t.Error("it shuffles again")
+		}
+	}})
+	c.VerifyEveryLink()
+}

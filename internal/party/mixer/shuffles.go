@@ -165,6 +165,7 @@ func (b *box) attempt(ctx context.Context, s snapshot, a *election.Attempt, seed
 	var err error
 	output := seed.output
 	if output == nil {
+		task.Made = b.recallOutput(a)
 		output, err = b.shuffleRows(live, s, task, stepsName(a))
 	}
 	if err == nil {
@@ -174,6 +175,7 @@ func (b *box) attempt(ctx context.Context, s snapshot, a *election.Attempt, seed
 		err = b.release(task, output, onBoard)
 	}
 	if err == nil {
+		b.rememberOutput(a, output.Blob.Index)
 		completion, err = b.prove(live, task, output, stepsName(a))
 	}
 	if keyholder.Wrong(err) {

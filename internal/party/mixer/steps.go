@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"hustings/internal/protocol/election"
 	"hustings/internal/util/durable"
 )
 
@@ -31,4 +32,19 @@ func (s steps) Put(name string, data []byte) {
 	path := filepath.Join(string(s), name)
 	_ = os.Remove(path) // What is there may be no plain file.
 	_ = os.WriteFile(path, data, 0o600)
+}
+
+// outputStep holds the digest of an attempt's output, sealed to that attempt. A mixer that
+// restarts during its proof then need not shuffle again.
+const outputStep = "output"
+
+func (b *box) rememberOutput(a *election.Attempt, output election.Hash) {
+	b.steps(stepsName(a)).Put(outputStep, b.sealer.seal(output[:], append([]byte(outputStep), a.Sealed...)))
+}
+
+// recallOutput returns the zero hash unless the step is there and genuine.
+func (b *box) recallOutput(a *election.Attempt) (output election.Hash) {
+	digest, _ := b.sealer.open(b.steps(stepsName(a)).Get(outputStep), append([]byte(outputStep), a.Sealed...))
+	copy(output[:], digest)
+	return output
 }

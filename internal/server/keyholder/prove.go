@@ -23,6 +23,9 @@ type ShuffleTask struct {
 	Salt []byte
 	// Columns, if set, gives the input to Shuffle, which then reads only the statement's Box.
 	Columns shuffler.Columns
+	// Made, if set, is the digest of the output that this very seed made before a restart. A proof
+	// against any other list could show where a row went.
+	Made election.Hash
 }
 
 func (v *View) boxStatus(box int) verifier.BoxStatus {
@@ -72,7 +75,9 @@ func (v *View) Shuffle(ctx context.Context, t ShuffleTask, work lists.Work) (*ch
 	var output []byte
 	var input lists.List
 	var err error
-	if t.Columns != nil {
+	if made, ok := v.storedOutput(ctx, t); ok {
+		output = made
+	} else if t.Columns != nil {
 		output, err = t.Shuffler.ShuffleColumns(ctx, t.Columns, blob.Rows, v.priority.during(work))
 	} else if input, err = v.boxStatus(t.Box).Mix.OpenList(ctx, v.Swarm, blob); err == nil {
 		output, err = t.Shuffler.Shuffle(ctx, input, blob.Rows, v.priority.during(work))
@@ -82,6 +87,17 @@ func (v *View) Shuffle(ctx context.Context, t ShuffleTask, work lists.Work) (*ch
 	}
 	v.priority.claim() // The proof follows.
 	return chunk.Cut(output, blob.RowSize)
+}
+
+// storedOutput returns the output that was made before a restart, if the store still has all of it.
+func (v *View) storedOutput(ctx context.Context, t ShuffleTask) (rows []byte, ok bool) {
+	if t.Made == (election.Hash{}) {
+		return nil, false
+	}
+	blob := v.Input(election.Shuffling{Box: t.Box, Input: t.Made})
+	rows = make([]byte, 0, blob.Size())
+	err := chunk.Stream(ctx, v.Store, blob, func(more []byte) { rows = append(rows, more...) })
+	return rows, err == nil
 }
 
 // Prove returns the proof of the task's output, once it is pinned. The party checks
