@@ -87,7 +87,7 @@ func linksOf(s verifier.Status) (entries []int64) {
 func TestTheChainDoesNotDependOnTiming(t *testing.T) {
 	base := openPoll(t, electiontest.Config{}, len(markings))
 	base.Close()
-	for _, c := range slices.Concat(goodRecords, slicedRecords) {
+	for _, c := range slices.Concat(goodRecords, slicedRecords, pairedRecords) {
 		p := base.Branch(t)
 		c.build(p)
 		want := newRig(t, p, verifier.Config{Scope: verifier.ScopeAll}).settle(len(p.Entries))
@@ -181,4 +181,28 @@ func TestARestartChecksNoValidShuffleAgain(t *testing.T) {
 	if _, again := steps.Load("the shuffle of mixer:1"); again || !s.Complete || len(s.Rejected) != 1 {
 		t.Errorf("got %+v, and the first link was checked again: %v", s, again)
 	}
+}
+
+// The second partner shows its completion, and never serves its proof.
+func TestAFirstPartnerWaitsWithoutBlockingTheChain(t *testing.T) {
+	p := openPoll(t, electiontest.Config{}, 3)
+	p.Close()
+	_, first, second := partners(p, nil, nil)
+	a, b := electiontest.ProvePair(first, second)
+	p.PostShuffle(a)
+	p.Post(&election.Attempt{Mixer: 2, Number: 1, Shuffling: b.Shuffling})
+	r := newRig(t, p, verifier.Config{})
+	want := func(links, owing int) {
+		t.Helper()
+		if box := r.settle(len(p.Entries)).Boxes[0]; len(box.Chain) != links || box.Pending != nil || box.Owed().Party.Index != owing {
+			t.Errorf("%d links, %d pending, and %v", len(box.Chain), len(box.Pending), box.Owed())
+		}
+	}
+	want(1, 2)
+	b.Proof.Index[0]++
+	r.Preview(p.Sign(b))
+	p.Post(&election.Abandon{Mixer: 2, Number: 1})
+	want(1, 1)
+	publish(p, 1, a.Output)
+	want(2, 2)
 }

@@ -103,18 +103,10 @@ func (b *box) loggedDigest(ctx context.Context, s snapshot, partner election.Par
 
 // waitingList returns the middle list for lack of which the chain stops before first, if any.
 func (s snapshot) waitingList(first election.Party) (election.Blob, bool) {
-	links, last := slices.Concat(s.Chain, s.Pending), s.Input
-	if len(links) > 0 {
-		last = links[len(links)-1].Completion.Output
-	}
-	if len(s.attempts[first]) == 0 || slices.Index(s.Order, first) != len(links) {
+	if s.Waiting == nil || s.Waiting.Mixer != first.Index {
 		return election.Blob{}, false
 	}
-	a := s.attempts[first][0]
-	if a.failed || a.completion == nil || a.completion.Role != shuffle.First || placeOf(a.Attempt) != (place{len(links), last.Index}) {
-		return election.Blob{}, false
-	}
-	return a.completion.Output, !slices.Contains(s.Published, a.completion.Output.Index)
+	return s.Waiting.Output, true
 }
 
 // publishMiddle publishes the list between this mixer and its partner if their pair fails, or has

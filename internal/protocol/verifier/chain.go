@@ -186,6 +186,18 @@ func (r *chain) next(shuffles []item) []link {
 	return nil
 }
 
+// waiting returns the first partner's completion that is next, but can join only with its
+// partner's or once its output is published.
+func (r *chain) waiting(items []item) *election.Completion {
+	for _, it := range items {
+		if c := it.shuffle; c != nil && c.Role == shuffle.First && r.fits(it, len(r.links), r.last.Index) &&
+			r.verdicts.failure(it) == nil && !slices.Contains(r.published, c.Output.Index) {
+			return c
+		}
+	}
+	return nil
+}
+
 // fits reports whether a shuffle has the author, position and input that a place calls for.
 func (r *chain) fits(it item, at int, input election.Hash) bool {
 	if at >= len(r.order) {

@@ -119,11 +119,11 @@ func (b *Box) sideShuffles(r *chain) []check {
 	// alive says, of each output so far, whether it could still be a link's.
 	alive := map[election.Hash]bool{b.input.Index: false}
 	var joining, rest []check
+	waiting := r.waiting(completions)
 	for _, it := range completions {
 		c := it.shuffle
 		inputAlive, inputMade := alive[c.Input]
-		waiting := c.Role == shuffle.First && r.fits(it, len(r.links), r.last.Index)
-		mayJoin := (waiting || c.Position > len(r.links) && (inputAlive || !inputMade)) && b.verdicts.failure(it) == nil
+		mayJoin := (c == waiting || c.Position > len(r.links) && (inputAlive || !inputMade)) && b.verdicts.failure(it) == nil
 		alive[c.Output.Index] = alive[c.Output.Index] || mayJoin
 		if c.Role != shuffle.Second && !held[c.Input] {
 			continue
