@@ -7,7 +7,7 @@ GOLANGCI := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 PEBBLE := github.com/letsencrypt/pebble/v2/cmd/...@v2.10.3
 WEB_PACKAGES := web/node_modules/.package-lock.json
 
-.PHONY: tools postfix every-path emulated race fuzz second-check pages browser build demo test lint install release clean
+.PHONY: planted tools postfix every-path emulated race fuzz second-check pages browser build demo test lint install release clean
 
 build: pages
 	$(TUNED) go build -trimpath -ldflags='$(STAMP)' -o bin/ $(PROGRAMS)
@@ -29,6 +29,10 @@ CONCURRENT := ./internal/party/... ./internal/server/... ./internal/setup/... ./
 RACE_TESTS_AT_ONCE = $(shell n=$$(nproc 2>/dev/null || echo 4); echo $$((n < 4 ? n : 4)))
 race:
 	$(TUNED) CGO_ENABLED=1 go test -race -short -parallel $(RACE_TESTS_AT_ONCE) -timeout 60m $(CONCURRENT)
+
+# Plants each of a list of bugs in the rules of replication, and fails unless the simulation catches it.
+planted:
+	$(TUNED) go test -count=1 -timeout 60m -run Planted ./internal/party/board/consensus/simulation -planted
 
 # Tests the arithmetic, and fails if this processor made it skip a path. So a release needs AVX-512.
 ARITHMETIC := ./internal/crypto/group/... ./internal/crypto/blindsig/...

@@ -18,6 +18,16 @@ type Bug struct{ File, Right, Wrong string }
 // unless the build succeeds and some test fails.
 func (b Bug) Fails(t *testing.T, args ...string) []byte {
 	t.Helper()
+	output, caught := b.Try(t, args...)
+	if !caught {
+		t.Fatalf("no test caught the bug:\n%s", output)
+	}
+	return output
+}
+
+// Try is like Fails, except that it reports whether a test failed. It fails t only if the build does.
+func (b Bug) Try(t *testing.T, args ...string) (output []byte, caught bool) {
+	t.Helper()
 	path, err := filepath.Abs(b.File)
 	if err != nil {
 		t.Fatal(err)
@@ -34,9 +44,9 @@ func (b Bug) Fails(t *testing.T, args ...string) []byte {
 			t.Fatal(err)
 		}
 	}
-	output, err := exec.CommandContext(t.Context(), "go", append([]string{"test", "-overlay", overlay, "-vet", "off"}, args...)...).CombinedOutput()
-	if err == nil || !bytes.Contains(output, []byte("--- FAIL")) {
-		t.Fatalf("no test caught the bug (%v):\n%s", err, output)
+	output, err = exec.CommandContext(t.Context(), "go", append([]string{"test", "-overlay", overlay, "-vet", "off"}, args...)...).CombinedOutput()
+	if caught = bytes.Contains(output, []byte("--- FAIL")); err != nil && !caught {
+		t.Fatalf("the tests did not run (%v):\n%s", err, output)
 	}
-	return output
+	return output, caught
 }

@@ -2,11 +2,16 @@ package simulation
 
 import (
 	"bytes"
+	"encoding/json"
 	"flag"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"strings"
+	"sync"
 	"testing"
 
 	"hustings/internal/testkit/planttest"
@@ -82,7 +87,7 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"9: leave a replica out for good", "turns.go", "t.worked, t.leftOut = true, Nobody", "t.worked = true"},
 }
 
-// The bugs are planted only on request, so this keeps their list from going out of date unnoticed.
+// This is quick enough to run with the other tests.
 func TestEachPlantedBugFitsTheSource(t *testing.T) {
 	for _, bug := range bugs {
 		source, err := os.ReadFile(filepath.Join("..", "core", bug.file))
@@ -92,18 +97,51 @@ func TestEachPlantedBugFitsTheSource(t *testing.T) {
 	}
 }
 
+// catchesFile remembers which scenario or seed last caught each bug, so that few need a search.
+const catchesFile = "testdata/catches.json"
+
 func TestPlantedBugsAreCaught(t *testing.T) {
 	if !*planted {
-		t.Skip("builds the package once for each bug; run with -planted")
+		t.Skip("builds the package once for each bug; run make planted")
 	}
-	args := []string{"-run", "RandomFaults|Witnessed", "-failfast", ".", "-seeds", "3000"}
-	if output, err := exec.CommandContext(t.Context(), "go", append([]string{"test"}, args...)...).CombinedOutput(); err != nil {
-		t.Fatalf("the tests fail with no bug planted:\n%s", output)
+	var mu sync.Mutex
+	catches := map[string]string{}
+	if err := json.Unmarshal(must(os.ReadFile(catchesFile)), &catches); err != nil {
+		t.Fatal(err)
 	}
+	known := maps.Clone(catches)
+	t.Cleanup(func() {
+		if !maps.Equal(catches, known) {
+			t.Logf("writing %s: %v", catchesFile, os.WriteFile(catchesFile, append(must(json.MarshalIndent(catches, "", " ")), '\n'), 0o600))
+		}
+	})
 	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
-			output := planttest.Bug{File: filepath.Join("..", "core", bug.file), Right: bug.right, Wrong: bug.wrong}.Fails(t, args...)
-			t.Logf("%s", bytes.Join(regexp.MustCompile(`--- FAIL: \S+|seed \d+: .*`).FindAll(output, 2), []byte(", ")))
+			t.Parallel()
+			bug, name := planttest.Bug{File: filepath.Join("..", "core", bug.file), Right: bug.right, Wrong: bug.wrong}, bug.name
+			searches := []string{"-skip RandomFaults|Planted|Replays .", "-run RandomFaults . -seeds 3000", "-run RandomFaults . -seeds 3000 -liar"}
+			if catch, found := known[name]; found {
+				searches = slices.Insert(searches, 0, catch)
+			}
+			for _, search := range searches {
+				output, caught := bug.Try(t, strings.Fields("-failfast -timeout 30m "+search)...)
+				if !caught {
+					continue
+				}
+				catch := "-run ^" + string(regexp.MustCompile(`--- FAIL: (\w+)`).FindSubmatch(output)[1]) + "$ ."
+				if seed := regexp.MustCompile(`-first \d+ -seeds 1( -liar)?`).Find(output); seed != nil {
+					catch += " " + string(seed)
+				}
+				// The same test must pass without the bug.
+				if output, err := exec.CommandContext(t.Context(), "go", strings.Fields("test "+catch)...).CombinedOutput(); err != nil {
+					t.Fatalf("the test fails with no bug planted:\n%s", output)
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				catches[name] = catch
+				return
+			}
+			t.Error("no test caught the bug")
 		})
 	}
 }

@@ -33,7 +33,7 @@ func TestRandomFaults(t *testing.T) {
 				w := randomWorld(seed)
 				if err := catch(w.runRandomFaults); err != nil {
 					failures.Add(1)
-					t.Errorf("seed %d: %v\nreplay with -run Random -first %d -seeds 1 -trace", seed, err, seed)
+					t.Errorf("seed %d: %v\nreplay with -run Random -first %d -seeds 1%s -args -trace", seed, err, seed, map[bool]string{true: " -liar"}[*liar])
 				}
 				if w.splits+w.halts > 0 {
 					t.Logf("seed %d ended in a split", seed)
