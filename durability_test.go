@@ -24,7 +24,7 @@ func TestPowerCutTestsCatchLostDurability(t *testing.T) {
 		"the log is not synced":                    {"internal/party/board/logstore/store.go", "err := s.file.Sync()", "err := error(nil)"},
 		"chunks are not synced":                    {chunk, "durable.Sync(handle), ", ""},
 		"chunks' names are not synced":             {chunk, "return durable.SyncDir(s.folder.dir())", "return nil"},
-		"a replica signs for a blob that it lacks": {"internal/party/board/holding.go", "signature, err := r.hold(ctx, raw, entry)", "signature, err := ed25519.Sign(r.key, holdingStatement(r.e, raw)), ctx.Err()"},
+		"a replica signs for a blob that it lacks": {"internal/party/board/peer.go", "r.blobs.Hold(ctx, raw, entry)", "r.blobs.Hold(ctx, raw, new(election.Stop))"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -20,6 +20,7 @@ import (
 	"hustings/audit"
 	"hustings/internal/crypto/group"
 	"hustings/internal/party/board/export"
+	"hustings/internal/party/board/gossip"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
@@ -299,8 +300,8 @@ func TestEndpoints(t *testing.T) {
 		{"/submit", make([]byte, record.MaxSubmissionSize+1), election.TooLarge},
 		{"/hold", c.Entries[0], election.Forged},
 		{"/log?from=0&to=1", nil, election.Forged},
-		{consensusPath, nil, election.Forged},
-		{gossipPath, nil, election.Forged},
+		{gossip.ConsensusPath, nil, election.Forged},
+		{gossip.NewsPath, nil, election.Forged},
 	} {
 		if _, err := record.Call(c.context(), peer.Client, peer.URL+tc.path, tc.body, 1<<20, patience); codeOf(err) != tc.want {
 			t.Errorf("%s from a registrar: got %v, want %q", tc.path, err, tc.want)
@@ -403,7 +404,7 @@ func TestStatusComesFromTheReplicaThatIsFurthest(t *testing.T) {
 	c.replace(0, "")
 	c.partition([]int{0})
 	c.start(0)
-	c.eventually("replica 1 counts as down", func() bool { return !c.at(1).hears(0) })
+	c.eventually("replica 1 counts as down", func() bool { return !c.at(1).mesh.Hears(0) })
 
 	var text strings.Builder
 	c.check(must(record.BestStatus(c.context(), record.Servers(http.DefaultClient, c.at(0).url, c.at(1).url+"/"))).WriteText(&text))

@@ -76,7 +76,7 @@ func (r *replica) carryOut(ctx context.Context, out notary.Output) error {
 	}
 	if out.Ready != r.joined.Load() {
 		r.joined.Set(out.Ready)
-		r.announced.Set(struct{}{})
+		r.mesh.Announce()
 		if out.Ready {
 			if err := os.Remove(r.path(damagedLogFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
@@ -87,7 +87,7 @@ func (r *replica) carryOut(ctx context.Context, out notary.Output) error {
 		r.checkpoint.Set(&record.Checkpoint{Tree: c.Tree, Note: c.Note(r.e)})
 	}
 	if out.News {
-		r.announced.Set(struct{}{})
+		r.mesh.Announce()
 	}
 	for _, request := range out.Requests {
 		r.tasks.Go(func() { r.askWitness(ctx, request) })

@@ -130,7 +130,7 @@ func (c *cluster) audit(receipts ...*record.Receipt) [][]byte {
 	}
 	c.eventually("the replicas agree", func() bool {
 		first := running[0]
-		return first.barrier(c.context()) && !slices.ContainsFunc(running, func(r *run) bool {
+		return first.pending.Barrier(c.context()) && !slices.ContainsFunc(running, func(r *run) bool {
 			signed, durable := r.checkpoint.Load(), r.durable.Load()
 			return r.health() != nil || signed == nil || signed.N != first.state.Summary().Size ||
 				signed.Tree != durable.Tree || signed.Tree != first.durable.Load().Tree

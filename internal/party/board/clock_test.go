@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"hustings/internal/party/board/timetable"
 	"hustings/internal/protocol/election"
 	"hustings/internal/testkit/electiontest"
 )
@@ -19,7 +20,7 @@ func (c *cluster) setClocks(skew time.Duration, replicas ...int) {
 // awaitEndorsement waits until one replica has heard another endorse an entry.
 func (c *cluster) awaitEndorsement(at, by int) {
 	c.t.Helper()
-	c.eventually("a replica endorses an entry", func() bool { return c.at(at).peers[by].Load().endorsement.kind == frameEndorsement })
+	c.eventually("a replica endorses an entry", func() bool { return c.at(at).mesh.Endorsement(by).Due })
 }
 
 func TestAStoppedReplicaNoLongerVotesForTheLastCall(t *testing.T) {
@@ -29,7 +30,7 @@ func TestAStoppedReplicaNoLongerVotesForTheLastCall(t *testing.T) {
 	c.setClocks(2*time.Hour, 0)
 	c.awaitEndorsement(1, 0)
 	c.stop(0)
-	c.eventually("it is missed", func() bool { return !slices.ContainsFunc(others(0), func(i int) bool { return c.at(i).hears(0) }) })
+	c.eventually("it is missed", func() bool { return !slices.ContainsFunc(others(0), func(i int) bool { return c.at(i).mesh.Hears(0) }) })
 	c.setClocks(2*time.Hour, 1, 2)
 	c.awaitEndorsement(1, 2)
 	c.awaitEndorsement(2, 1)
@@ -43,7 +44,7 @@ func TestAReplicaThatCannotServeTakesBackItsEndorsement(t *testing.T) {
 	c.setClocks(2*time.Hour, 0)
 	c.awaitEndorsement(0, 0)
 	c.partition([]int{0})
-	c.eventually("it endorses nothing", func() bool { return c.at(0).peers[0].Load().endorsement.kind == frameIdle })
+	c.eventually("it endorses nothing", func() bool { return !c.at(0).mesh.Endorsement(0).Due })
 }
 
 // Voters keep coming after the closing time, and would hold open a poll that believed in an outage.
@@ -75,7 +76,7 @@ func TestClocksThatWerePutRightDoNotHoldThePollOpen(t *testing.T) {
 					c.setClocks(time.Hour, c.all()...)
 				}
 				coming.Go(func() { _, _ = c.submitTo(3, patience, v.claim) }) // Only its effect on the timetable matters.
-				time.Sleep(quietTime / 5)
+				time.Sleep(timetable.QuietTime / 5)
 			}
 			t.Errorf("the poll took %d late claims, and is still open", c.at(3).state.Summary().Claims)
 		})
@@ -89,10 +90,9 @@ func TestNoResultIsEndorsedOverUncheckedEntries(t *testing.T) {
 	c.awaitPhase(election.Mixing, 0)
 	r := c.at(0).replica
 	c.stop(0) // Its checker would otherwise catch up.
-	r.counted.Set(&counted{entry: new(election.Result)})
 	for unchecked, want := range map[entryRange]bool{{1, 2}: false, {2, 2}: true} {
 		r.unchecked.Set(unchecked)
-		if _, got := r.due(newTimetable(r.e, time.Time{})).(*election.Result); got != want {
+		if _, got := r.due(timetable.New(r.e, time.Time{}), new(election.Result)).(*election.Result); got != want {
 			t.Errorf("with the entries %v unchecked, a result is due: %v", unchecked, got)
 		}
 	}

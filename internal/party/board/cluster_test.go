@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"hustings/internal/party/board/gossip"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
@@ -46,7 +47,7 @@ type replicaHome struct {
 	network *record.Network
 	skew    atomic.Int64 // of its clock, as a time.Duration
 	run     atomic.Pointer[run]
-	wrap    func(Stream) net.Conn
+	wrap    func(gossip.Stream) net.Conn
 }
 
 type run struct {

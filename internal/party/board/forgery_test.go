@@ -11,7 +11,9 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"hustings/audit"
+	"hustings/internal/party/board/blobs"
 	"hustings/internal/party/board/consensus/wire"
+	"hustings/internal/party/board/pending"
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -22,17 +24,19 @@ import (
 func certificateBy(poll *electiontest.Poll, raw []byte, replicas ...int) []byte {
 	certificate := []byte{0}
 	for _, i := range replicas {
-		signature := ed25519.Sign(poll.Key(election.Board, i).Signing(), holdingStatement(poll.Election, raw))
+		signature := ed25519.Sign(poll.Key(election.Board, i).Signing(), blobs.Statement(poll.Election, raw))
 		certificate = append(append(certificate, byte(i)), signature...)
 	}
 	return certificate
 }
 
-func batchOf(entries ...[]byte) []byte { return record.AppendBundle([]byte{batchVersion}, entries...) }
+func batchOf(entries ...[]byte) []byte {
+	return record.AppendBundle([]byte{pending.BatchVersion}, entries...)
+}
 
 // say sends one message under a liar's own key, and returns once it has been read.
 func (c *cluster) say(liar, to int, m wire.Message) {
-	conn, data := must(c.at(liar).dialConsensus(c.context(), to)), wire.Encode(m)
+	conn, data := must(c.at(liar).mesh.DialConsensus(c.context(), to)), wire.Encode(m)
 	defer conn.Close()
 	must(conn.Write(append(binary.BigEndian.AppendUint32([]byte("hustings replication 2\n\x01"), uint32(len(data))), data...)))
 	for _, err := conn.Read(make([]byte, 1)); err == nil; _, err = conn.Read(make([]byte, 1)) {
@@ -42,7 +46,9 @@ func (c *cluster) say(liar, to int, m wire.Message) {
 
 // commitFrom has a replica propose a batch, and waits until every replica has applied it.
 func (c *cluster) commitFrom(liar int, batch []byte) {
-	c.eventually("the batch is applied", func() bool { return c.at(liar).consensus.Propose(batch) == nil && c.at(liar).barrier(c.context()) })
+	c.eventually("the batch is applied", func() bool {
+		return c.at(liar).consensus.Propose(batch) == nil && c.at(liar).pending.Barrier(c.context())
+	})
 	c.audit()
 }
 
@@ -161,9 +167,9 @@ func TestAReplicaStopsIfTheLogsResultIsNotItsOwnCount(t *testing.T) {
 	c.stop(3, 4)
 	c.at(2).unchecked.Update(func(entryRange) entryRange { return entryRange{1, 0} })
 	c.publish(from)
-	c.eventually("a replica has counted", func() bool { return c.at(0).counted.Load() != nil })
+	c.eventually("a replica has counted", func() bool { return c.at(0).counter.Result() != nil })
 
-	wrong := *c.at(0).counted.Load().entry
+	wrong := *c.at(0).counter.Result()
 	wrong.Count[0] ^= 1
 	var endorsements []election.Endorsement
 	for i := range 3 {

@@ -3,41 +3,32 @@ package board
 import (
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 
+	"hustings/internal/party/board/services"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
 )
 
-// lacks says why the other replicas could not yet lose their data without harm.
-func (r *replica) lacks() error {
-	unseen := r.state.Notices(r.blobs.seen.Load())
-	if r.blobs.unheld.Load() > 0 || slices.ContainsFunc(unseen, func(n election.Notice) bool { return election.Blobs(n.Entry) != nil }) {
-		return record.Problemf(record.Busy, "this replica is still fetching some of the record's bulk data")
-	}
-	return nil
-}
-
 // outage returns the roles of which too few nodes work for a member to finish voting, and the nodes
 // of those roles that are down. It needs no voter to have tried.
 func (r *replica) outage() (roles []string, down []election.Owed) {
-	unheard := r.unheard()
-	needsMixers := len(r.peers)-len(unheard) < r.quorum.Alone
-	if !r.serving() || r.stalled.Load() || needsMixers && r.witnesses.lacking() != nil {
+	unheard := r.mesh.Unheard()
+	needsMixers := len(r.e.Replicas)-len(unheard) < r.quorum.Alone
+	if !r.serving() || r.stalled.Load() || needsMixers && r.services.Witnesses.Lacking() != nil {
 		roles, down = []string{"board"}, owedByReplicas("start, or be reachable", unheard)
 	}
-	note := func(role string, s *service) {
-		if lacking := s.lacking(); lacking != nil {
+	note := func(role string, s *services.Service) {
+		if lacking := s.Lacking(); lacking != nil {
 			roles, down = append(roles, role), append(down, lacking...)
 		}
 	}
 	if needsMixers {
-		note("mixers", r.witnesses)
+		note("mixers", r.services.Witnesses)
 	}
-	note("issuers", r.issuers)
-	note("intakes", r.intakes)
+	note("issuers", r.services.Issuers)
+	note("intakes", r.services.Intakes)
 	return roles, down
 }
 

@@ -38,7 +38,7 @@ func TestAReplicaIsHealthyOnlyOnceItHoldsEveryBlob(t *testing.T) {
 	if answer, err := c.get(4, "/healthz"); err == nil {
 		t.Fatalf("a replica that lacks a list answers %q", answer)
 	}
-	must(c.at(0).blobs.store.Put(saved))
+	must(c.at(0).blobs.Store.Put(saved))
 	c.eventually("it is healthy", func() bool { _, err := c.get(4, "/healthz"); return err == nil })
 	must(chunk.ReadAll(t.Context(), chunk.Folder(c.replicas[4].dir), list))
 }

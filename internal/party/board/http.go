@@ -6,7 +6,10 @@ import (
 	"io"
 	"net/http"
 
+	"hustings/internal/party/board/blobs"
+	"hustings/internal/party/board/gossip"
 	"hustings/internal/party/board/reading"
+	"hustings/internal/party/board/throttle"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/relay"
@@ -28,10 +31,12 @@ func (r *replica) handle(h node.Handler) http.HandlerFunc {
 func (r *replica) addRoutes(options Options) error {
 	readRate := cmp.Or(options.ReadRate, DefaultReadRate)
 	public, peer := r.node.Public, r.node.Private
-	readers := newReaders(r, readRate)
+	size := func() int64 { return r.applied.Load().N }
+	throttled := throttle.Replica{Node: r.node, State: r.state, Joined: r.joined.Load, Applied: size}
+	readers := throttle.Public(throttled, readRate)
 	reads := reading.New(reading.Replica{
 		Log: r.store, State: r.state, Election: r.e, Checkpoint: &r.checkpoint,
-		Joined: r.joined.Load, Applied: func() int64 { return r.applied.Load().N }, Report: r.report,
+		Joined: r.joined.Load, Applied: size, Report: r.counter.Report,
 	})
 	for pattern, h := range reads.Routes() {
 		readers.HandleFunc(pattern, r.handle(h))
@@ -45,27 +50,19 @@ func (r *replica) addRoutes(options Options) error {
 		return record.Problemf(record.NotFound, "a replica has no such path")
 	}))
 
-	chunks := relay.NewServer(r.blobs.swarm)
+	chunks := relay.NewServer(r.blobs.Swarm)
 	chunks.Public(readers)
-	chunks.Peer(partyReaders{newThrottle(r, readRate)})
-	peer.HandleFunc(relay.PutPattern, r.only(r.limitUploads(chunks.ServePut), election.Officer, election.Registrar, election.Custodian))
+	chunks.Peer(throttle.Parties(throttled, readRate))
+	peer.HandleFunc(relay.PutPattern, r.only(r.handle(r.blobs.LimitUploads(chunks.ServePut)), election.Officer, election.Registrar, election.Custodian))
 	peer.HandleFunc("GET /proposal", r.handle(func(w http.ResponseWriter, req *http.Request) error {
 		return node.ReplyJSON(w, req, r.state.Proposal())
 	}))
 	peer.HandleFunc("POST /submit", r.handle(r.serveSubmit))
-	peer.HandleFunc("POST /hold", r.only(r.handle(r.serveHold), election.Board))
-	peer.HandleFunc("GET /log", r.only(newThrottle(r, readRate).limit(requestBytes, r.handle(r.serveRange)), election.Board))
-	peer.HandleFunc("GET "+consensusPath, r.only(r.serveConsensus, election.Board))
-	peer.HandleFunc("GET "+gossipPath, r.only(r.serveGossip, election.Board))
-	return r.addSite(siteSource{reads, r.blobs.store}, options.Page, readRate)
-}
-
-// report returns this replica's own count as JSON, once it matches the log's result.
-func (r *replica) report() []byte {
-	if counted, final := r.counted.Load(), r.finalResult(); counted != nil && final != nil && *counted.entry == *final {
-		return counted.report
-	}
-	return nil
+	peer.HandleFunc("POST "+blobs.HoldPath, r.only(r.handle(r.serveHold), election.Board))
+	peer.HandleFunc("GET /log", r.only(throttle.New(throttled, readRate).Limit(r.handle(r.serveRange)), election.Board))
+	peer.HandleFunc("GET "+gossip.ConsensusPath, r.only(r.serveConsensus, election.Board))
+	peer.HandleFunc("GET "+gossip.NewsPath, r.only(r.mesh.Serve, election.Board))
+	return r.addSite(siteSource{reads, r.blobs.Store}, options.Page, readRate)
 }
 
 func readBody(w http.ResponseWriter, req *http.Request, limit int64) ([]byte, error) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"hustings/internal/party/board/consensus"
+	"hustings/internal/party/board/pending"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/testkit/electiontest"
@@ -22,8 +23,8 @@ func TestLyingLeaderCannotAddAnInvalidEntry(t *testing.T) {
 		leader := c.at(c.leader())
 		for _, batch := range [][]byte{
 			{9, 9, 9},
-			{batchVersion, 0, 200, 1},
-			record.AppendBundle([]byte{batchVersion}, flipped(v[0].ballot), flipped(v[2].claim), lone, nil, v[0].claim, v[1].ballot, v[1].second),
+			{pending.BatchVersion, 0, 200, 1},
+			record.AppendBundle([]byte{pending.BatchVersion}, flipped(v[0].ballot), flipped(v[2].claim), lone, nil, v[0].claim, v[1].ballot, v[1].second),
 		} {
 			_ = leader.consensus.Propose(batch)
 		}

@@ -30,8 +30,8 @@ func newMetrics(r *replica) *metrics {
 	gauge("durable_entries", "Entries that this replica has synced.", func() int64 { return r.durable.Load().N })
 	gauge("signed_entries", "Entries under the latest checkpoint.", r.signedSize)
 	gauge("unchecked_entries", "Entries from other replicas that await a check.", func() int64 { return r.unchecked.Load().size() })
-	gauge("waiting_entries", "Submitted entries that have no outcome yet.", func() int64 { return int64(r.tickets.waiting()) })
-	gauge("replicas_up", "Replicas that have joined and can be heard.", func() int64 { return int64(len(r.peers) - len(r.unheard())) })
+	gauge("waiting_entries", "Submitted entries that have no outcome yet.", func() int64 { return int64(r.pending.Waiting()) })
+	gauge("replicas_up", "Replicas that have joined and can be heard.", func() int64 { return int64(len(r.e.Replicas) - len(r.mesh.Unheard())) })
 	gauge("can_vote", "1 if a member could finish voting now, and otherwise 0.", func() int64 {
 		if r.cannotVote() != nil {
 			return 0

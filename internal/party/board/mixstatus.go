@@ -37,7 +37,7 @@ func (r *replica) mixerStage(party election.Party, phase election.Phase, mix ver
 func (r *replica) mixWaits(mix verifier.Status) (string, []election.Owed) {
 	for i, box := range mix.Boxes {
 		if next := len(box.Chain) + len(box.Pending); next < len(box.Order) {
-			return fmt.Sprintf("%d of %d shuffles%s are on the board.", next, len(box.Order), r.verifier.Boxes[i].Suffix()),
+			return fmt.Sprintf("%d of %d shuffles%s are on the board.", next, len(box.Order), r.counter.Verifier.Boxes[i].Suffix()),
 				[]election.Owed{{Party: box.Order[next], What: "publish a valid shuffle"}}
 		}
 	}
@@ -50,7 +50,7 @@ func (r *replica) mixWaits(mix verifier.Status) (string, []election.Owed) {
 			owed = append(owed, election.Owed{Party: party, What: "publish a valid decryption"})
 		}
 		if owed != nil && !box.Opened {
-			return fmt.Sprintf("The shuffles are verified, and the last list%s is being decrypted.", r.verifier.Boxes[i].Suffix()), owed
+			return fmt.Sprintf("The shuffles are verified, and the last list%s is being decrypted.", r.counter.Verifier.Boxes[i].Suffix()), owed
 		}
 	}
 	return "The votes are being counted.", r.unendorsed("sign the result")

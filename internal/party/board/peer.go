@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"hustings/internal/party/board/blobs"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
@@ -35,20 +36,8 @@ func (r *replica) serveConsensus(w http.ResponseWriter, req *http.Request) {
 		return
 	}
 	caller, _ := r.node.Caller(req)
-	if conn, ok := r.accept(w, req); ok {
+	if conn, ok := r.mesh.Accept(w, req); ok {
 		r.consensus.Accept(caller.Index, conn)
-	}
-}
-
-// serveGossip opens a stream of news. If this replica sends none yet, it waits a moment for that to change.
-func (r *replica) serveGossip(w http.ResponseWriter, req *http.Request) {
-	ctx, cancel := context.WithTimeout(req.Context(), upgradeTimeout/2)
-	defer cancel()
-	if _, ok := r.joined.Until(ctx, r.gossips); !ok {
-		record.WriteProblem(w, errNotJoined)
-	} else if conn, ok := r.accept(w, req); ok {
-		caller, _ := r.node.Caller(req)
-		r.writeGossip(req.Context(), caller.Index, conn)
 	}
 }
 
@@ -68,4 +57,27 @@ func (r *replica) serveRange(w http.ResponseWriter, req *http.Request) error {
 		return err
 	}
 	return node.Reply(w, node.BinaryType, record.AppendBundle(nil, entries...))
+}
+
+// serveHold answers with this replica's signature for the blobs of the entry in the request.
+func (r *replica) serveHold(w http.ResponseWriter, req *http.Request) error {
+	raw, err := readBody(w, req, election.MaxEntrySize)
+	if err != nil {
+		return err
+	}
+	entry, err := r.e.Authenticate(raw)
+	if err != nil {
+		return err
+	}
+	if refusal := r.state.Peek(entry).Refusal; refusal != nil {
+		return refusal
+	}
+	r.counter.Verifier.Preview(raw)
+	ctx, cancel := context.WithTimeout(req.Context(), blobs.HoldWait)
+	defer cancel()
+	signature, err := r.blobs.Hold(ctx, raw, entry)
+	if err != nil {
+		return err
+	}
+	return node.Reply(w, node.BinaryType, signature)
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"hustings/internal/party/board/pending"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/replay"
 	"hustings/internal/util/wait"
@@ -32,11 +33,11 @@ func trustVoters(kind election.Kind) bool { return kind.Author() == "" }
 // applier applies entries to a state of this replica. A Roll waits for its blob.
 func (r *replica) applier(state *election.State, trusted trust) *replay.Applier {
 	return &replay.Applier{
-		State: state, Chunks: r.blobs.swarm,
+		State: state, Chunks: r.blobs.Swarm,
 		Trusts: func(_ int64, kind election.Kind) bool { return trusted(kind) },
 		Check:  func(raws [][]byte) []election.Checked { return r.checkIn(state, raws) },
 		FetchRoll: func(ctx context.Context, roll *election.Roll) error {
-			return r.blobs.fetchAndSync(ctx, roll, !trusted(election.KindClaim)) // Checking the roll's keys costs as much as checking the claims, so both are skipped together.
+			return r.blobs.Fetch(ctx, roll, !trusted(election.KindClaim)) // Checking the roll's keys costs as much as checking the claims, so both are skipped together.
 		},
 	}
 }
@@ -84,7 +85,7 @@ func (r *replica) checkRestored(ctx context.Context) error {
 			return err
 		}
 		// Until the close, voters come first. So take small steps, and rest as long as each one took.
-		began, gentle, step := time.Now(), r.state.Summary().Phase < election.Mixing, int64(maxRun)
+		began, gentle, step := time.Now(), r.state.Summary().Phase < election.Mixing, int64(pending.MaxRun)
 		if gentle {
 			step = gentleStep
 		}
@@ -98,4 +99,15 @@ func (r *replica) checkRestored(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (r *replica) checkIn(state *election.State, raws [][]byte) []election.Checked {
+	checked, parsed := state.Check(raws), 0
+	for _, c := range checked {
+		if c.Entry != nil {
+			parsed++
+		}
+	}
+	r.metrics.checked.Add(float64(parsed))
+	return checked
 }

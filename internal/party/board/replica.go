@@ -14,11 +14,13 @@
 //  2. The replica signs only while it has joined, and only logs that are committed
 //     and durable here. Package notary has the rules for signing.
 //  3. It serves no entry, tile or receipt beyond a standing checkpoint.
-//  4. A refusal that a lagging replica could give wrongly is given only after a
-//     round through consensus.
-//  5. An entry that names blobs enters the log only with a quorum's signatures that they hold them.
-//  6. It endorses a result only after it has itself checked every entry, shuffle
+//  4. It endorses a result only after it has itself checked every entry, shuffle
 //     and decryption.
+//
+// This package applies and stores the log, and joins the parts, each of which has a package:
+// pending takes entries to consensus, which orders them. Package notary signs, and gossip
+// carries the signatures. Package blobs holds the bulk data, and counting checks the mix.
+// Packages services and timetable decide when the poll closes, and reading and throttle serve readers.
 //
 // The log is the replica's only state: a start replays it.
 // docs/specification/http.md gives the endpoints and their limits.
@@ -39,15 +41,18 @@ import (
 	"sync/atomic"
 	"time"
 
+	"hustings/internal/party/board/blobs"
 	"hustings/internal/party/board/consensus"
+	"hustings/internal/party/board/counting"
+	"hustings/internal/party/board/gossip"
 	"hustings/internal/party/board/logstore"
 	"hustings/internal/party/board/notary"
+	"hustings/internal/party/board/pending"
 	"hustings/internal/party/board/reading"
-	"hustings/internal/protocol/chunk"
+	"hustings/internal/party/board/services"
+	"hustings/internal/party/board/timetable"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
-	"hustings/internal/protocol/relay"
-	"hustings/internal/protocol/verifier"
 	"hustings/internal/server/checklist"
 	"hustings/internal/server/node"
 	"hustings/internal/util/durable"
@@ -59,8 +64,6 @@ const (
 	logFile        = logstore.FileName
 	damagedLogFile = "log.damaged"
 	consensusDir   = "raft"
-	turnoutFile    = "turnout.json"
-	resultFile     = "result.json"
 	liarsFile      = "liars.json"
 	setAsidePrefix = "set-aside-"
 )
@@ -87,7 +90,7 @@ type Options struct {
 	// Page is the file with the election's voting page, for a program whose own is another.
 	Page string
 	// WrapStream lets another program stand between this replica and its streams to the others.
-	WrapStream func(Stream) net.Conn
+	WrapStream func(gossip.Stream) net.Conn
 }
 
 // WithoutRisk is what to tell an operator who sets Options.Without.
@@ -111,33 +114,25 @@ type replica struct {
 	store     *logstore.Store
 	state     *election.State
 	consensus *consensus.Node
-	tickets   *tickets
+	pending   *pending.Queue
 	notary    *notary.Notary
-	blobs     *blobs
-	verifier  *verifier.Verifier
+	mesh      *gossip.Mesh
+	blobs     *blobs.Keeper
+	counter   *counting.Counter
+	services  *services.Watch
+	chart     *timetable.Chart
+	prober    checklist.Prober
 	metrics   *metrics
-
-	issuers, intakes *service
-	witnesses        *service
-	prober           checklist.Prober
-	askHealth        func(context.Context, election.Party) error
 
 	applied       wait.Value[applied]
 	durable       wait.Value[applied]
 	unchecked     wait.Value[entryRange] // restored entries whose proofs await runChecker
 	joined        wait.Value[bool]
 	checkpoint    wait.Value[*record.Checkpoint] // nil until one stands after the replica joins
-	counted       wait.Value[*counted]
-	turnout       wait.Value[[]record.Turnout]
-	closing       wait.Value[record.Closing]
 	held          wait.Value[record.Hold]
-	mixers        wait.Value[[]record.MixerReport]
-	peers         []wait.Value[peerView] // indexed by replica; this replica's own element holds only its endorsement
 	wakeEndorser  wait.Signal
-	wakeNotary    wait.Signal          // the notary has had news
-	announced     wait.Value[struct{}] // the notary has news for peers
-	witnessErrors []wait.Value[error]  // indexed by mixer; the error of the last request to it
-	wrapStream    func(Stream) net.Conn
+	wakeNotary    wait.Signal         // the notary has had news
+	witnessErrors []wait.Value[error] // indexed by mixer; the error of the last request to it
 
 	saved             *record.Checkpoint // from the last run, if any
 	liars             liars              // only runNotary changes it
@@ -170,9 +165,8 @@ func open(n *node.Node, options Options) (*replica, error) {
 	e := n.Election
 	r := &replica{
 		node: n, e: e, self: n.Self.Index, key: n.Key.Signing(), log: n.Log, now: options.Clock,
-		state: election.NewState(e), tickets: newTickets(),
-		peers: make([]wait.Value[peerView], len(e.Replicas)), wakeEndorser: wait.NewSignal(), wakeNotary: wait.NewSignal(),
-		quorum: record.QuorumOf(e), witnessErrors: make([]wait.Value[error], len(e.Mixers)), wrapStream: options.WrapStream,
+		state: election.NewState(e), wakeEndorser: wait.NewSignal(), wakeNotary: wait.NewSignal(),
+		quorum: record.QuorumOf(e), witnessErrors: make([]wait.Value[error], len(e.Mixers)),
 	}
 	if options.Split && r.quorum.Witnesses == 0 {
 		return nil, errors.New("a split cannot be resolved in an election of version 1, which has no witnesses")
@@ -180,11 +174,10 @@ func open(n *node.Node, options Options) (*replica, error) {
 	if r.now == nil {
 		r.now = time.Now
 	}
-	if r.askHealth = options.AskHealth; r.askHealth == nil {
-		r.askHealth = n.AskHealth
+	if options.AskHealth == nil {
+		options.AskHealth = n.AskHealth
 	}
-	r.issuers, r.intakes = r.newService(election.Issuer, e.IssuerThreshold), r.newService(election.Intake, 1)
-	r.witnesses = r.newService(election.Mixer, r.quorum.Cosigners)
+	r.services, r.chart = services.New(n, r.state, options.AskHealth), timetable.LoadChart(n.DataDir, r.now)
 	if err := r.openLog(); err != nil {
 		return nil, err
 	}
@@ -230,22 +223,17 @@ func (r *replica) openRest(options Options) error {
 	if err != nil {
 		return err
 	}
-	r.loadTurnout()
-
-	chunks, err := chunk.OpenStore(r.node.DataDir)
-	if err != nil {
+	r.mesh = gossip.New(gossip.Config{Node: r.node, Notary: r.notary, Joined: &r.joined, Heard: r.wakeNotary, Endorsed: r.wakeEndorser, Wrap: options.WrapStream})
+	if r.blobs, err = blobs.Open(r.node, r.state); err != nil {
 		return err
 	}
-	r.blobs = &blobs{e: r.e, store: chunks, swarm: relay.NewSwarm(chunks, r.node.ChunkPeers())}
-	r.node.WatchSwarm(r.blobs.swarm)
-	r.verifier = verifier.New(verifier.Config{State: r.state, Put: chunks.Put, Chunks: r.blobs.swarm, Store: chunks, Scope: verifier.ScopeCount})
-
+	r.counter = counting.New(r.node, r.state, r.store, r.blobs, r.watchSize)
 	if err := r.addRoutes(options); err != nil {
 		return err
 	}
 
 	config := consensus.Config{
-		Self: r.self, Replicas: len(r.e.Replicas), Dir: r.path(consensusDir), Dial: r.dialConsensus,
+		Self: r.self, Replicas: len(r.e.Replicas), Dir: r.path(consensusDir), Dial: r.mesh.DialConsensus,
 		App: application{r}, Without: options.Without, Retain: options.Retain, Logger: r.log,
 		KnownCommit: r.knownCommit, Witnessed: witnessed,
 	}
@@ -255,8 +243,16 @@ func (r *replica) openRest(options Options) error {
 	if r.consensus, err = consensus.Open(config); err != nil {
 		return err
 	}
+	r.pending = pending.New(pending.Config{
+		Election: r.e, State: r.state, Consensus: r.consensus, Now: r.now,
+		Check: func(raws [][]byte) []election.Checked { return r.checkIn(r.state, raws) },
+		Certify: func(ctx context.Context, raw []byte, entry election.Entry) ([]byte, error) {
+			r.counter.Verifier.Preview(raw)
+			return r.blobs.Certify(ctx, raw, entry)
+		},
+	})
 	r.metrics = newMetrics(r)
-	r.node.Health, r.node.Lacks = r.health, r.lacks
+	r.node.Health, r.node.Lacks = r.health, r.blobs.Lacks
 	r.node.HandleFunc("GET /can-vote", r.handle(r.serveCanVote))
 	return nil
 }
@@ -274,9 +270,9 @@ func (r *replica) run(ctx context.Context) error {
 			})
 		}
 	}
-	start(r.healthWatches()...)
+	start(r.services.Run)
 	start(func(ctx context.Context) error { return r.prober.Run(ctx, r.node.Identity) }, r.watchHosts)
-	start(r.blobs.swarm.Run, r.blobs.store.SyncBehind, func(ctx context.Context) error {
+	start(r.blobs.Swarm.Run, r.blobs.Store.SyncBehind, func(ctx context.Context) error {
 		// The replay needs the swarm if a chunk of the roll is damaged.
 		began := time.Now()
 		err := r.replay(ctx, r.state, r.applied.Load().N, trustAll)
@@ -288,13 +284,10 @@ func (r *replica) run(ctx context.Context) error {
 		r.log.Info("replayed the log", "entries", r.applied.Load().N, "seconds", time.Since(began).Seconds())
 		r.notary.Applied(r.fence(r.applied.Load()))
 		r.replayed.Store(true)
-		start(r.consensus.Run, r.runProposer, r.runRetries, r.runSyncer, r.runNotary,
-			r.runCheckpointSaver, r.runEndorser, r.runBlobKeeper, r.runChecker, r.runCounter, r.runTurnout, r.runMixerWatch)
-		for replica := range r.peers {
-			if replica != r.self {
-				start(func(ctx context.Context) error { return r.runGossip(ctx, replica) })
-			}
-		}
+		start(r.consensus.Run, r.pending.Run, r.runSyncer, r.runChecker, r.runNotary, r.mesh.Run, r.runCheckpointSaver, r.runEndorser, r.services.RunMixers,
+			func(ctx context.Context) error { return r.blobs.Run(ctx, r.watchSize) },
+			func(ctx context.Context) error { return r.failIfDamaged(r.counter.Run(ctx, r.wakeEndorser)) },
+			func(ctx context.Context) error { return r.chart.Run(ctx, r.state, r.joined.Load, r.health) })
 		return nil
 	})
 	err, _ := r.failure.Until(ctx, func(err error) bool { return err != nil })
@@ -331,7 +324,7 @@ func (r *replica) health() error {
 		return errNotJoined
 	case status.Restoring:
 		return record.Problemf(record.Busy, "this replica has fallen behind, and is catching up")
-	case len(r.peers)-len(r.unheard()) < r.e.ReceiptQuorum:
+	case len(r.e.Replicas)-len(r.mesh.Unheard()) < r.e.ReceiptQuorum:
 		return record.Problemf(record.Busy, "this replica hears too few of the others to give receipts")
 	}
 	return nil

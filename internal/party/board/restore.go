@@ -10,6 +10,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 	"golang.org/x/sync/errgroup"
 
+	"hustings/internal/party/board/blobs"
 	"hustings/internal/party/board/consensus"
 	"hustings/internal/party/board/notary"
 	"hustings/internal/protocol/election"
@@ -80,7 +81,7 @@ func (a application) Restore(ctx context.Context, snapshot consensus.Snapshot, f
 // download extends the store from have entries to the given tree, and fetches
 // the roll that the new entries name. The state is not touched.
 func (r *replica) download(ctx context.Context, have int64, tree tlog.Tree, source int) error {
-	failed := make([]bool, len(r.peers))
+	failed := make([]bool, len(r.e.Replicas))
 	var rolls []election.Entry
 	for next := have; next < tree.N; {
 		raws, err := r.fetchWindow(ctx, entryRange{next, tree.N}, source, failed)
@@ -107,10 +108,10 @@ func (r *replica) download(ctx context.Context, have int64, tree tlog.Tree, sour
 		r.distrustFollowers = true
 		return errors.New("the entries from other replicas do not match the snapshot")
 	}
-	ctx, cancel := context.WithTimeout(ctx, holdWait)
+	ctx, cancel := context.WithTimeout(ctx, blobs.HoldWait)
 	defer cancel()
 	for _, roll := range rolls {
-		if err := r.blobs.fetchAndSync(ctx, roll, false); err != nil {
+		if err := r.blobs.Fetch(ctx, roll, false); err != nil {
 			return fmt.Errorf("fetch the roll: %w", err)
 		}
 	}
@@ -124,8 +125,8 @@ func (r *replica) download(ctx context.Context, have int64, tree tlog.Tree, sour
 // After one, only the source is asked.
 func (r *replica) fetchWindow(ctx context.Context, rest entryRange, source int, failed []bool) ([][]byte, error) {
 	var followers []int
-	for replica := range r.peers {
-		if replica != r.self && replica != source && !r.distrustFollowers && !failed[replica] && r.hears(replica) {
+	for replica := range r.e.Replicas {
+		if replica != r.self && replica != source && !r.distrustFollowers && !failed[replica] && r.mesh.Hears(replica) {
 			followers = append(followers, replica)
 		}
 	}

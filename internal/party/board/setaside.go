@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"hustings/internal/party/board/consensus"
+	"hustings/internal/party/board/counting"
 	"hustings/internal/party/board/logstore"
 	"hustings/internal/party/board/notary"
 	"hustings/internal/protocol/election"
@@ -94,7 +95,7 @@ func (r *replica) setAsideFor(cause error) error {
 	if err != nil {
 		return err
 	}
-	for _, name := range []string{consensusDir, logFile, resultFile} {
+	for _, name := range []string{consensusDir, logFile, counting.ResultFile} {
 		if err := os.Rename(r.path(name), filepath.Join(dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

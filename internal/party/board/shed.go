@@ -37,5 +37,5 @@ func (r *replica) shedBundles(next node.Handler) node.Handler {
 func (r *replica) leadsOpenPoll() bool {
 	status, _ := r.consensus.Status()
 	phase := r.state.Summary().Phase
-	return status.Leader == r.self && (phase == election.Voting || phase == election.Closing) && len(r.unheard()) < len(r.e.Replicas)-1
+	return status.Leader == r.self && (phase == election.Voting || phase == election.Closing) && len(r.mesh.Unheard()) < len(r.e.Replicas)-1
 }

@@ -1,21 +1,15 @@
 package board
 
 import (
-	"context"
 	"fmt"
-	"sync"
 	"time"
 
 	"hustings/internal/party/board/consensus"
-	"hustings/internal/protocol/chunk"
+	"hustings/internal/party/board/services"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/verifier"
-	"hustings/internal/util/wait"
 )
-
-// mixerPoll is how often a replica asks the mixers for their progress.
-const mixerPoll = time.Second
 
 func (r *replica) signedSize() int64 {
 	if c := r.checkpoint.Load(); c != nil {
@@ -26,19 +20,19 @@ func (r *replica) signedSize() int64 {
 
 func (r *replica) status() record.Status {
 	cluster, _ := r.consensus.Status()
-	mix, _ := r.verifier.Status()
+	mix, _ := r.counter.Verifier.Status()
 	s := record.Status{
 		Election: r.e.ID, Title: r.e.Title, Suite: r.e.Suite, Opens: r.e.Opens,
 		Replica: r.node.Self, Joined: r.joined.Load(), Leader: cluster.Leader + 1, Term: cluster.Term,
 		Unchecked: r.unchecked.Load().size(), Summary: r.state.Summary(), Signed: r.signedSize(),
-		Codes: r.state.Deliveries(), Turnout: append([]record.Turnout{}, r.turnout.Load()...), WaitingFor: []election.Owed{},
-		Troubles: r.blobs.swarm.Troubles(), Issuers: []record.NodeStatus{}, Intakes: []record.NodeStatus{},
+		Codes: r.state.Deliveries(), Turnout: append([]record.Turnout{}, r.chart.Points.Load()...), WaitingFor: []election.Owed{},
+		Troubles: r.blobs.Swarm.Troubles(), Issuers: []record.NodeStatus{}, Intakes: []record.NodeStatus{},
 	}
 	for i, card := range r.e.Replicas {
-		s.Replicas = append(s.Replicas, record.ReplicaStatus{Party: replicaParty(i), Name: card.Name, Up: r.hears(i), Signed: r.notary.SignedSize(i)})
+		s.Replicas = append(s.Replicas, record.ReplicaStatus{Party: replicaParty(i), Name: card.Name, Up: r.mesh.Hears(i), Signed: r.notary.SignedSize(i)})
 	}
 	if s.Phase < election.Mixing {
-		s.Issuers, s.Intakes = r.issuers.status(r.e), r.intakes.status(r.e)
+		s.Issuers, s.Intakes = r.services.Issuers.Status(r.e), r.services.Intakes.Status(r.e)
 	}
 	for i := range r.e.Mixers {
 		s.Mixers = append(s.Mixers, r.mixerStatus(i, s.Phase, mix))
@@ -52,20 +46,20 @@ func (r *replica) status() record.Status {
 		s.Outage, _ = r.outage()
 		s.CanVote, s.HeldFor = s.Outage == nil, r.heldFor(s.Summary, s.Outage)
 	}
-	s.HeldOpen, s.Closing = s.HeldFor != "", r.closing.Load()
+	s.HeldOpen, s.Closing = s.HeldFor != "", r.chart.Closing.Load()
 	return s
 }
 
 func (r *replica) mixerStatus(index int, phase election.Phase, mix verifier.Status) record.MixerStatus {
 	party := election.Party{Role: election.Mixer, Index: index}
 	m := record.MixerStatus{NodeStatus: record.NodeStatus{Party: party, Name: r.e.Mixers[index].Name}, Stage: r.mixerStage(party, phase, mix), Attempts: r.state.Mixer(index).Attempts}
-	if reports := r.mixers.Load(); reports != nil {
+	if reports := r.services.Mixers.Load(); reports != nil {
 		m.Activity, m.Progress, m.Troubles = reports[index].Stage, reports[index].Progress, reports[index].Troubles
 	}
 	if phase < election.Mixing {
-		m.Problem = r.witnesses.nodes[index].problem()
+		m.Problem = r.services.Witnesses.Problem(index)
 	} else if m.Activity == record.Unreachable {
-		m.Problem = errMixerSilent.Error()
+		m.Problem = services.ErrMixerSilent.Error()
 	}
 	m.Up = m.Problem == "" && phase < election.Final
 	for _, finding := range mix.Rejected {
@@ -74,33 +68,6 @@ func (r *replica) mixerStatus(index int, phase election.Phase, mix verifier.Stat
 		}
 	}
 	return m
-}
-
-// runMixerWatch asks the mixers how far they are, from the close to the result.
-func (r *replica) runMixerWatch(ctx context.Context) error {
-	defer r.mixers.Set(nil)
-	for wait.Sleep(ctx, mixerPoll) && r.state.Summary().Phase < election.Final {
-		if r.state.Summary().Phase < election.Mixing {
-			continue
-		}
-		reports := make([]record.MixerReport, len(r.e.Mixers))
-		var asking sync.WaitGroup
-		for i, mixer := range r.node.Peers(election.Mixer) {
-			asking.Go(func() { reports[i] = askMixer(ctx, mixer) })
-		}
-		asking.Wait()
-		r.mixers.Set(reports)
-	}
-	return nil
-}
-
-func askMixer(ctx context.Context, mixer chunk.Peer) record.MixerReport {
-	const maxStage, maxTroubles = 32, 64 << 10
-	report, err := record.AskMixer(ctx, mixer, 2*mixerPoll)
-	if err != nil || len(report.Stage) > maxStage || report.Progress < 0 || report.Progress > 1 || len(fmt.Sprint(report.Troubles)) > maxTroubles {
-		return record.MixerReport{Stage: record.Unreachable}
-	}
-	return report
 }
 
 func owedByReplicas(what string, indexes []int) (owed []election.Owed) {
@@ -115,7 +82,7 @@ func (r *replica) boardWaits(cluster consensus.Status) (string, []election.Owed)
 	const comeBack = "start, or be reachable"
 	absent, otherBranches, witnesses := cluster.WaitingFor, r.notary.OnOtherBranches(), r.owedByWitnesses()
 	if r.serving() {
-		absent = r.unheard()
+		absent = r.mesh.Unheard()
 	}
 	switch {
 	case !r.replayed.Load():
@@ -129,8 +96,8 @@ func (r *replica) boardWaits(cluster consensus.Status) (string, []election.Owed)
 		return "The board is waiting for more of its replicas.", owedByReplicas(comeBack, absent)
 	case !r.joined.Load():
 		return "This replica is catching up with the others.", owedByReplicas("catch up", []int{r.self})
-	case !r.serving() && len(r.unheard()) > 0:
-		return fmt.Sprintf("The board needs %d replicas to give receipts.", r.e.ReceiptQuorum), owedByReplicas(comeBack, r.unheard())
+	case !r.serving() && len(r.mesh.Unheard()) > 0:
+		return fmt.Sprintf("The board needs %d replicas to give receipts.", r.e.ReceiptQuorum), owedByReplicas(comeBack, r.mesh.Unheard())
 	}
 	return "", nil
 }
@@ -190,8 +157,8 @@ func (r *replica) electionWaits(s election.Summary, mix verifier.Status) (string
 // unendorsed lists the replicas that endorse nothing.
 func (r *replica) unendorsed(what string) []election.Owed {
 	var indexes []int
-	for i := range r.peers {
-		if !r.hears(i) || r.peers[i].Load().endorsement.kind != frameEndorsement {
+	for i := range r.e.Replicas {
+		if !r.mesh.Hears(i) || !r.mesh.Endorsement(i).Due {
 			indexes = append(indexes, i)
 		}
 	}

@@ -6,7 +6,9 @@ import (
 	"net/http"
 	"time"
 
+	"hustings/internal/party/board/blobs"
 	"hustings/internal/party/board/logstore"
+	"hustings/internal/party/board/pending"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
@@ -27,7 +29,7 @@ func (r *replica) serveSubmit(w http.ResponseWriter, req *http.Request) error {
 	}
 	defer r.submitting.Add(-int64(len(body)))
 	if r.submitting.Add(int64(len(body))) > maxSubmitting {
-		return overloaded.Refusal
+		return pending.Overloaded.Refusal
 	}
 	raws, rest := record.SplitBundle(body, record.MaxSubmissionEntries)
 	if len(rest) > 0 && len(raws) == record.MaxSubmissionEntries {
@@ -37,13 +39,13 @@ func (r *replica) serveSubmit(w http.ResponseWriter, req *http.Request) error {
 		return record.Problemf(election.Malformed, "a submission is one or more entries, each behind its two-byte length")
 	}
 
-	wait := submitWait
+	wait := pending.SubmitWait
 	if entry, _ := r.e.Parse(raws[0]); len(raws) == 1 && election.Blobs(entry) != nil {
-		wait = holdWait
+		wait = blobs.HoldWait
 	}
 	ctx, cancel := context.WithTimeout(req.Context(), wait)
 	defer cancel()
-	note, answers, err := r.answer(ctx, raws, r.decide(ctx, raws))
+	note, answers, err := r.answer(ctx, raws, r.pending.Decide(ctx, raws))
 	if err != nil {
 		return err
 	}
@@ -77,7 +79,7 @@ func (r *replica) answer(ctx context.Context, raws [][]byte, outcomes []election
 		case !inLog(o):
 			a.Refusal = o.Refusal
 		case prover == nil || o.Index >= prover.Tree().N:
-			a.Refusal = undecided.Refusal
+			a.Refusal = pending.Undecided.Refusal
 		default:
 			a.Index = o.Index
 			if a.Earlier, a.Proof, err = prover.Prove(o.Index); err != nil {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"testing"
 
+	"hustings/internal/party/board/blobs"
 	"hustings/internal/protocol/election"
 	"hustings/internal/testkit/electiontest"
 )
@@ -25,7 +26,7 @@ func TestARegistrarCannotFillAReplicasDisk(t *testing.T) {
 		defer resp.Body.Close()
 		return resp.StatusCode
 	}
-	const allowed = baseAllowance / election.MaxIndexSize
+	const allowed = blobs.BaseAllowance / election.MaxIndexSize
 	for n := range allowed {
 		if status := put(n); status != http.StatusOK {
 			t.Fatalf("upload %d got the status %d", n, status)

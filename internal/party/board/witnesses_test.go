@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"hustings/internal/party/board/gossip"
 	"hustings/internal/party/board/logstore"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -194,7 +195,7 @@ func (c *cluster) swapForTwo() *atomic.Pointer[[2][]byte] {
 	swap := new(atomic.Pointer[[2][]byte])
 	c.stop(c.all()...)
 	for i, m := range c.replicas {
-		m.wrap = func(s Stream) net.Conn {
+		m.wrap = func(s gossip.Stream) net.Conn {
 			if s.Consensus && s.Dialled && slices.Contains(others(i)[2:], s.Replica) {
 				return swapping{s.Conn, swap}
 			}
@@ -256,7 +257,7 @@ func TestSplitIsResolvedForTheBranchThatMostWitnessesHold(t *testing.T) {
 	c.mu.Unlock()
 	c.partition(honest[:2])
 	c.eventually("the pairs miss each other", func() bool {
-		return !slices.ContainsFunc(honest, func(i int) bool { return len(c.at(i).unheard()) != 2 })
+		return !slices.ContainsFunc(honest, func(i int) bool { return len(c.at(i).mesh.Unheard()) != 2 })
 	})
 	swap.Store(&[2][]byte{v[0].claim, v[1].claim})
 	c.wantNoAnswer(v[0].claim, liar)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"hustings/internal/party/board"
+	"hustings/internal/party/board/pending"
 	"hustings/internal/protocol/record"
 	"hustings/internal/rehearsal/forger"
 	"hustings/internal/server/node"
@@ -113,7 +114,7 @@ func (p *Replica) take(order Order, misled []int) {
 		stray, err := hex.DecodeString(order.Stray)
 		p.order.Forge, p.forger = err == nil, &forger.Forger{
 			Rand: rand.New(rand.NewPCG(order.Seed, uint64(order.Number))), Self: p.node.Self.Index, Replicas: len(p.node.Election.Replicas),
-			Batch: func() []byte { return record.AppendBundle([]byte{batchVersion}, stray) },
+			Batch: func() []byte { return record.AppendBundle([]byte{pending.BatchVersion}, stray) },
 		}
 	}
 }

@@ -12,14 +12,12 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"hustings/internal/party/board"
 	"hustings/internal/party/board/consensus/wire"
+	"hustings/internal/party/board/gossip"
+	"hustings/internal/party/board/pending"
 	"hustings/internal/protocol/record"
 	"hustings/internal/rehearsal/forger"
 )
-
-// batchVersion is the first byte of the board's batches.
-const batchVersion = 1
 
 // A tapped stream sends one of its directions through a pipe as well, or instead.
 type tapped struct {
@@ -34,7 +32,7 @@ func (t tapped) Write(b []byte) (int, error) { return t.out.Write(b) }
 func (t tapped) Close() error                { return errors.Join(t.pipe.Close(), t.Conn.Close()) }
 
 // wrap rewrites the consensus messages that leave, and overhears those that come.
-func (p *Replica) wrap(s board.Stream) net.Conn {
+func (p *Replica) wrap(s gossip.Stream) net.Conn {
 	if !s.Consensus {
 		return s.Conn
 	}
@@ -129,13 +127,13 @@ func (p *Replica) forge(to int) (forged [][]byte) {
 
 // otherBatch reverses a batch's entries, and at every second index leaves one out.
 func (b *branch) otherBatch(batch []byte, index uint64) []byte {
-	if len(batch) == 0 || batch[0] != batchVersion {
+	if len(batch) == 0 || batch[0] != pending.BatchVersion {
 		return batch
 	}
 	entries, _ := record.SplitBundle(batch[1:], math.MaxInt)
 	slices.Reverse(entries)
 	entries = entries[min(len(entries), int(index%2)):]
-	other := record.AppendBundle([]byte{batchVersion}, entries...)
+	other := record.AppendBundle([]byte{pending.BatchVersion}, entries...)
 	if !bytes.Equal(other, batch) {
 		b.parted.Do(func() { go b.prepare(entries) })
 	}

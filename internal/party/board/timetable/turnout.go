@@ -1,9 +1,10 @@
-package board
+package timetable
 
 import (
 	"context"
 	"encoding/json"
 	"hash/crc32"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -30,64 +31,78 @@ type turnoutChart struct {
 	record.Closing
 }
 
-// loadTurnout reads the chart of earlier runs. One that is missing or damaged starts afresh.
-func (r *replica) loadTurnout() {
-	var chart turnoutChart
-	var points []record.Turnout
-	data, _ := durable.ReadFile(r.path(turnoutFile), maxTurnoutSize)
-	if json.Unmarshal(data, &chart) == nil && chart.Version == turnoutVersion &&
-		chart.CRC == crc32.ChecksumIEEE(chart.Points) && json.Unmarshal(chart.Points, &points) == nil {
-		r.turnout.Set(points)
-		r.closing.Set(chart.Closing)
-	}
+// TurnoutFile is the file of a data folder that holds the chart.
+const TurnoutFile = "turnout.json"
+
+// A Chart is the turnout so far, and when the poll closed. It is safe for concurrent use.
+type Chart struct {
+	Points  wait.Value[[]record.Turnout]
+	Closing wait.Value[record.Closing]
+
+	path string
+	now  func() time.Time
 }
 
-// lastTurnoutTime returns about when an earlier run last saw the poll open, or the zero time.
-func (r *replica) lastTurnoutTime() time.Time {
-	if points := r.turnout.Load(); len(points) > 0 {
-		return time.Now().Add(time.Unix(points[len(points)-1].Time, 0).Sub(r.now()))
+// LoadChart reads the chart of earlier runs. One that is missing or damaged starts afresh.
+func LoadChart(dir string, now func() time.Time) *Chart {
+	c := &Chart{path: filepath.Join(dir, TurnoutFile), now: now}
+	var chart turnoutChart
+	var points []record.Turnout
+	data, _ := durable.ReadFile(c.path, maxTurnoutSize)
+	if json.Unmarshal(data, &chart) == nil && chart.Version == turnoutVersion &&
+		chart.CRC == crc32.ChecksumIEEE(chart.Points) && json.Unmarshal(chart.Points, &points) == nil {
+		c.Points.Set(points)
+		c.Closing.Set(chart.Closing)
+	}
+	return c
+}
+
+// LastTime returns about when an earlier run last saw the poll open, or the zero time.
+func (c *Chart) LastTime() time.Time {
+	if points := c.Points.Load(); len(points) > 0 {
+		return time.Now().Add(time.Unix(points[len(points)-1].Time, 0).Sub(c.now()))
 	}
 	return time.Time{}
 }
 
-func (r *replica) saveTurnout() error {
-	points, err := json.Marshal(r.turnout.Load())
+func (c *Chart) save() error {
+	points, err := json.Marshal(c.Points.Load())
 	if err != nil {
 		return err
 	}
-	data, err := json.Marshal(turnoutChart{turnoutVersion, points, crc32.ChecksumIEEE(points), r.closing.Load()})
+	data, err := json.Marshal(turnoutChart{turnoutVersion, points, crc32.ChecksumIEEE(points), c.Closing.Load()})
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(r.path(turnoutFile), data, 0o600)
+	return durable.WriteFile(c.path, data, 0o600)
 }
 
-// runTurnout notes the turnout from the opening to the close.
-func (r *replica) runTurnout(ctx context.Context) error {
+// Run notes the turnout from the opening to the close. A replica that is not healthy may be out of date.
+func (c *Chart) Run(ctx context.Context, state *election.State, joined func() bool, health func() error) error {
 	// watched is the phase at the last look, if the replica was up to date then.
 	watched := election.Unstarted
-	for saved, s := time.Now(), r.state.Summary(); s.Phase < election.Mixing; {
+	for saved, s := time.Now(), state.Summary(); s.Phase < election.Mixing; {
 		running := wait.Sleep(ctx, turnoutGap)
-		s = r.state.Summary()
-		now := r.now().Unix()
-		if r.joined.Load() && s.Phase >= election.Voting {
-			r.turnout.Set(withPoint(r.turnout.Load(), record.Turnout{Time: now, Claims: s.Claims, Ballots: s.Ballots}))
+		s = state.Summary()
+		now := c.now().Unix()
+		if joined() && s.Phase >= election.Voting {
+			c.Points.Set(withPoint(c.Points.Load(), record.Turnout{Time: now, Claims: s.Claims, Ballots: s.Ballots}))
 		}
-		r.closing.Set(withClosing(r.closing.Load(), watched, s.Phase, now))
-		if watched = s.Phase; r.health() != nil {
+		c.Closing.Set(withClosing(c.Closing.Load(), watched, s.Phase, now))
+		if watched = s.Phase; health() != nil {
 			watched = election.Unstarted
 		}
 		if !running {
 			break
 		}
 		if time.Since(saved) > turnoutSave {
-			if err := r.saveTurnout(); err != nil {
+			if err := c.save(); err != nil {
 				return err
 			}
 			saved = time.Now()
 		}
 	}
-	return r.saveTurnout()
+	return c.save()
 }
 
 // withPoint returns a chart that ends at latest, thinned to even steps. It drops the points

@@ -1,4 +1,4 @@
-package board
+package blobs
 
 import (
 	"context"
@@ -13,17 +13,17 @@ import (
 	"hustings/internal/util/wait"
 )
 
-// copyMiddleLists adds the lists between partners to this replica's record. The result is
+// CopyMiddleLists adds the lists between partners to this replica's record. The result is
 // final by then, so it waited for none of them. A list that nobody serves is wanted for good,
 // and holds nothing up.
-func (r *replica) copyMiddleLists(ctx context.Context) error {
+func (k *Keeper) CopyMiddleLists(ctx context.Context) error {
 	g, ctx := errgroup.WithContext(ctx)
-	for _, list := range election.MiddleLists(r.state.Notices(0)) {
+	for _, list := range election.MiddleLists(k.state.Notices(0)) {
 		g.Go(func() error {
 			for {
-				err := r.blobs.swarm.At(relay.Last).Fetch(ctx, list)
+				err := k.Swarm.At(relay.Last).Fetch(ctx, list)
 				if err == nil {
-					err = r.blobs.store.Sync(ctx, list)
+					err = k.Store.Sync(ctx, list)
 				}
 				switch {
 				case errors.Is(err, chunk.ErrMalformed) || ctx.Err() != nil:

@@ -1,4 +1,5 @@
-package board
+// Package throttle keeps those who read from a replica from taking the uplink and cores that voters need.
+package throttle
 
 import (
 	"context"
@@ -10,6 +11,8 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/relay"
+	"hustings/internal/server/node"
 )
 
 const (
@@ -23,23 +26,35 @@ const (
 	recentEntries = 1 << 16
 )
 
-// A throttle keeps readers from taking the uplink and cores that voters need.
-// While voters may come, its readers share some bytes a second. It refuses nobody:
+// Replica is what a throttle needs to know of its replica.
+type Replica struct {
+	Node    *node.Node
+	State   *election.State
+	Joined  func() bool
+	Applied func() int64
+}
+
+// A Throttle is a rate that some readers share.
+// It holds only while voters may come. It refuses nobody:
 // package node bounds the memory of those who wait.
-type throttle struct {
-	replica *replica
+type Throttle struct {
+	replica Replica
 	rate    *rate.Limiter
 	// line lets one reader at a time wait for the rate, in order of arrival. A reader who
 	// gives up while in line has therefore reserved no bytes that the others must wait for.
 	line *semaphore.Weighted
 }
 
-func newThrottle(r *replica, bytesPerSecond int) *throttle {
-	return &throttle{replica: r, rate: rate.NewLimiter(rate.Limit(bytesPerSecond), 8*sliceBytes), line: semaphore.NewWeighted(1)}
+// New returns a throttle of some bytes a second.
+func New(r Replica, bytesPerSecond int) *Throttle {
+	return &Throttle{replica: r, rate: rate.NewLimiter(rate.Limit(bytesPerSecond), 8*sliceBytes), line: semaphore.NewWeighted(1)}
 }
 
-// limit puts a handler under the throttle. A request waits for its first bytes before it is served.
-func (t *throttle) limit(first int, next http.HandlerFunc) http.HandlerFunc {
+// Limit puts a handler under the throttle.
+func (t *Throttle) Limit(next http.HandlerFunc) http.HandlerFunc { return t.limit(requestBytes, next) }
+
+// limit is Limit with a price for each request. A request waits for its first bytes before it is served.
+func (t *Throttle) limit(first int, next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, req *http.Request) {
 		if t.wait(req.Context(), first) {
 			t.limitBeyond(first, next)(w, req)
@@ -48,15 +63,15 @@ func (t *throttle) limit(first int, next http.HandlerFunc) http.HandlerFunc {
 }
 
 // limitBeyond puts a handler's answers under the throttle, except for the first bytes of each.
-func (t *throttle) limitBeyond(first int, next http.HandlerFunc) http.HandlerFunc {
+func (t *Throttle) limitBeyond(first int, next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, req *http.Request) {
 		next(&throttledWriter{w, req.Context(), t, first}, req)
 	}
 }
 
 // wait spends n bytes, and reports false if ctx ends first.
-func (t *throttle) wait(ctx context.Context, n int) bool {
-	if r := t.replica; !r.joined.Load() || r.state.Summary().Phase >= election.Mixing {
+func (t *Throttle) wait(ctx context.Context, n int) bool {
+	if r := t.replica; !r.Joined() || r.State.Summary().Phase >= election.Mixing {
 		return true
 	}
 	if t.line.Acquire(ctx, 1) != nil {
@@ -69,7 +84,7 @@ func (t *throttle) wait(ctx context.Context, n int) bool {
 type throttledWriter struct {
 	http.ResponseWriter
 	ctx      context.Context
-	throttle *throttle
+	throttle *Throttle
 	paid     int // bytes that may be written without a wait
 }
 
@@ -91,12 +106,13 @@ func (w *throttledWriter) Write(data []byte) (written int, err error) {
 // own, so that no kind starves another. An answer of the size that a voter's
 // device needs never waits.
 type readers struct {
-	*replica
-	archive, recent, lookups *throttle
+	Replica
+	archive, recent, lookups *Throttle
 }
 
-func newReaders(r *replica, bytesPerSecond int) readers {
-	return readers{r, newThrottle(r, bytesPerSecond/2), newThrottle(r, bytesPerSecond/2), newThrottle(r, bytesPerSecond)}
+// Public returns routes on the public listener that are under throttles.
+func Public(r Replica, bytesPerSecond int) relay.Routes {
+	return readers{r, New(r, bytesPerSecond/2), New(r, bytesPerSecond/2), New(r, bytesPerSecond)}
 }
 
 // deviceBytes is above the size of the manifest, and of the receipts for the keys that one voter needs.
@@ -108,12 +124,12 @@ func deviceBytes(e *election.Election) int {
 // HandleFunc implements relay.Routes.
 func (rs readers) HandleFunc(pattern string, handler func(http.ResponseWriter, *http.Request)) {
 	recent, archive := rs.recent.limit(requestBytes, handler), rs.archive.limit(requestBytes, handler)
-	chunks, lookups := rs.archive.limit(chunkRequestBytes, handler), rs.lookups.limitBeyond(deviceBytes(rs.e), handler)
-	rs.node.Public.HandleFunc(pattern, func(w http.ResponseWriter, req *http.Request) {
+	chunks, lookups := rs.archive.limit(chunkRequestBytes, handler), rs.lookups.limitBeyond(deviceBytes(rs.Node.Election), handler)
+	rs.Node.Public.HandleFunc(pattern, func(w http.ResponseWriter, req *http.Request) {
 		path := strings.TrimPrefix(req.URL.Path, "/")
 		tile, err := record.ParseTilePath(path)
 		switch {
-		case err == nil && (tile.L > 0 || (rs.applied.Load().N-recentEntries)/record.TileWidth <= tile.N), path == "chunks":
+		case err == nil && (tile.L > 0 || (rs.Applied()-recentEntries)/record.TileWidth <= tile.N), path == "chunks":
 			recent(w, req)
 		case err == nil:
 			archive(w, req)
@@ -127,13 +143,16 @@ func (rs readers) HandleFunc(pattern string, handler func(http.ResponseWriter, *
 
 // partyReaders adds the routes by which other parties fetch chunks. If the poll opens just
 // after the roll is published, a dozen of them are still fetching it, and would fill the uplink.
-type partyReaders struct{ *throttle }
+type partyReaders struct{ *Throttle }
+
+// Parties returns routes on the peer listener that are under a throttle while the poll is open.
+func Parties(r Replica, bytesPerSecond int) relay.Routes { return partyReaders{New(r, bytesPerSecond)} }
 
 // HandleFunc implements relay.Routes.
 func (ps partyReaders) HandleFunc(pattern string, handler func(http.ResponseWriter, *http.Request)) {
 	limited := ps.limit(requestBytes, handler)
-	ps.replica.node.Private.HandleFunc(pattern, func(w http.ResponseWriter, req *http.Request) {
-		if phase := ps.replica.state.Summary().Phase; phase == election.Voting || phase == election.Closing {
+	ps.replica.Node.Private.HandleFunc(pattern, func(w http.ResponseWriter, req *http.Request) {
+		if phase := ps.replica.State.Summary().Phase; phase == election.Voting || phase == election.Closing {
 			limited(w, req)
 		} else {
 			handler(w, req)

@@ -1,4 +1,4 @@
-package board
+package blobs
 
 import (
 	"net/http"
@@ -6,11 +6,13 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
 )
 
 const (
-	// A party's allowance holds all of a manifest's images, or several tries at doubling the roll.
-	baseAllowance, allowancePerSlot = 2 * election.MaxImages * election.MaxImageSize, 128
+	// BaseAllowance holds all of a manifest's images, and allowancePerSlot several tries at doubling the roll.
+	BaseAllowance    = 2 * election.MaxImages * election.MaxImageSize
+	allowancePerSlot = 128
 	// leastUpload is what a small chunk costs, since each takes a file and some memory.
 	leastUpload = 16 << 10
 )
@@ -19,29 +21,29 @@ const (
 // chunks before any entry names them, so the log's rules cannot bound them. Once the
 // officer has approved the roll, each party has an allowance for each run of the replica.
 type uploads struct {
-	*replica
+	*Keeper
 	mu    sync.Mutex
 	spent map[election.Party]int64
 }
 
-// limitUploads puts the allowance before the handler that stores a chunk.
-func (r *replica) limitUploads(store http.HandlerFunc) http.HandlerFunc {
-	u := &uploads{replica: r, spent: map[election.Party]int64{}}
-	return r.handle(func(w http.ResponseWriter, req *http.Request) error {
+// LimitUploads puts the allowance before the handler that stores a chunk.
+func (k *Keeper) LimitUploads(store http.HandlerFunc) node.Handler {
+	u := &uploads{Keeper: k, spent: map[election.Party]int64{}}
+	return func(w http.ResponseWriter, req *http.Request) error {
 		size := req.ContentLength
 		if size < 0 {
 			size = election.MaxIndexSize
 		}
 		// A chunk that is sent again takes no more room.
-		if h, err := election.ParseHash(req.PathValue("hash")); err == nil && !r.blobs.store.Has(h) {
-			caller, _ := r.node.Caller(req)
+		if h, err := election.ParseHash(req.PathValue("hash")); err == nil && !k.Store.Has(h) {
+			caller, _ := k.node.Caller(req)
 			if err := u.spend(caller, size); err != nil {
 				return err
 			}
 		}
 		store(w, req)
 		return nil
-	})
+	}
 }
 
 func (u *uploads) spend(who election.Party, size int64) error {
@@ -49,7 +51,7 @@ func (u *uploads) spend(who election.Party, size int64) error {
 	if s.Phase < election.Approved || who.Role == election.Custodian && u.standingIn() {
 		return nil
 	}
-	allowance := baseAllowance + allowancePerSlot*int64(s.Members+s.Struck)
+	allowance := BaseAllowance + allowancePerSlot*int64(s.Members+s.Struck)
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	size = max(size, leastUpload)

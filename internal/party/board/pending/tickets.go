@@ -1,4 +1,4 @@
-package board
+package pending
 
 import (
 	"context"
@@ -28,7 +28,7 @@ type ticket struct {
 	// The rest is for a ticket that was submitted here.
 	submitted   bool
 	expires     time.Time
-	certificate []byte // for an entry that names blobs; see certifies
+	certificate []byte // for an entry that names blobs; see package blobs
 	proposals   int
 	proposeAt   time.Time // when to propose it again; zero until it is first proposed
 }
@@ -36,7 +36,7 @@ type ticket struct {
 // wait returns the outcome, or a refusal to retry if ctx ends first.
 func (t *ticket) wait(ctx context.Context) election.Outcome {
 	if !t.settled() && !wait.For(ctx, t.done) {
-		return undecided
+		return Undecided
 	}
 	return t.outcome
 }
@@ -180,7 +180,7 @@ func (ts *tickets) overdue(now, due time.Time) []*ticket {
 		switch {
 		case !t.submitted:
 		case now.After(t.expires):
-			ts.settleLocked(t, undecided)
+			ts.settleLocked(t, Undecided)
 		case !t.proposeAt.IsZero() && !t.proposeAt.After(due):
 			batch = append(batch, t)
 		}

@@ -1,4 +1,4 @@
-package board
+package gossip
 
 import (
 	"bufio"
@@ -16,8 +16,8 @@ import (
 
 // Two paths of the peer listener turn a connection into a stream between replicas.
 const (
-	consensusPath = "/stream/consensus"
-	gossipPath    = "/stream/signatures"
+	ConsensusPath = "/stream/consensus"
+	NewsPath      = "/stream/signatures"
 
 	upgradeProtocol = "hustings-stream/1"
 	upgradeTimeout  = 2 * time.Second
@@ -32,22 +32,23 @@ type Stream struct {
 	Dialled   bool
 }
 
-func (r *replica) wrap(s Stream) net.Conn {
-	if r.wrapStream == nil {
+func (m *Mesh) wrap(s Stream) net.Conn {
+	if m.Wrap == nil {
 		return s.Conn
 	}
-	return r.wrapStream(s)
+	return m.Wrap(s)
 }
 
-func (r *replica) dialConsensus(ctx context.Context, replica int) (net.Conn, error) {
-	return r.dial(ctx, replica, consensusPath)
+// DialConsensus opens a stream for consensus to another replica.
+func (m *Mesh) DialConsensus(ctx context.Context, replica int) (net.Conn, error) {
+	return m.dial(ctx, replica, ConsensusPath)
 }
 
 // dial opens a stream to another replica.
-func (r *replica) dial(ctx context.Context, replica int, path string) (net.Conn, error) {
+func (m *Mesh) dial(ctx context.Context, replica int, path string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, upgradeTimeout)
 	defer cancel()
-	conn, err := r.node.Dial(ctx, replicaParty(replica))
+	conn, err := m.Node.Dial(ctx, election.Party{Role: election.Board, Index: replica})
 	if err != nil {
 		return nil, err
 	}
@@ -56,7 +57,7 @@ func (r *replica) dial(ctx context.Context, replica int, path string) (net.Conn,
 	if !keep() || err != nil {
 		return nil, errors.Join(err, ctx.Err(), conn.Close())
 	}
-	return r.wrap(Stream{stream, replica, path == consensusPath, true}), nil
+	return m.wrap(Stream{stream, replica, path == ConsensusPath, true}), nil
 }
 
 func upgrade(conn net.Conn, path string) (net.Conn, error) {
@@ -95,8 +96,8 @@ func (c *bufferedConn) Read(p []byte) (int, error) {
 	return n, nil
 }
 
-// accept turns a request into a stream. On failure it has answered the request.
-func (r *replica) accept(w http.ResponseWriter, req *http.Request) (net.Conn, bool) {
+// Accept turns a request into a stream. On failure it has answered the request.
+func (m *Mesh) Accept(w http.ResponseWriter, req *http.Request) (net.Conn, bool) {
 	if req.Header.Get("Upgrade") != upgradeProtocol {
 		record.WriteProblem(w, record.Problemf(election.Malformed, "this path needs an upgrade to %s", upgradeProtocol))
 		return nil, false
@@ -110,6 +111,6 @@ func (r *replica) accept(w http.ResponseWriter, req *http.Request) (net.Conn, bo
 		_ = conn.Close() // The dialler tries again.
 		return nil, false
 	}
-	caller, _ := r.node.Caller(req)
-	return r.wrap(Stream{withBuffered(conn, buffers.Reader), caller.Index, req.URL.Path == consensusPath, false}), true
+	caller, _ := m.Node.Caller(req)
+	return m.wrap(Stream{withBuffered(conn, buffers.Reader), caller.Index, req.URL.Path == ConsensusPath, false}), true
 }

@@ -1,4 +1,4 @@
-package board
+package timetable
 
 import (
 	"testing"
@@ -37,7 +37,7 @@ func TestTimetable(t *testing.T) {
 		"a backlog that never ends":    {services: span{150, 300}, voters: span{300, 999}, open: 100, lastCall: 451, close: 482},
 		"a backlog that is long since": {services: span{110, 140}, voters: span{0, 999}, open: 100, lastCall: 202, close: 233},
 	} {
-		table := newTimetable(&election.Election{Manifest: election.Manifest{Opens: opens, GraceSeconds: grace}}, time.Time{})
+		table := New(&election.Election{Manifest: election.Manifest{Opens: opens, GraceSeconds: grace}}, time.Time{})
 		s, due := election.Summary{Phase: election.Approved, Deadline: deadline}, map[election.Kind]int64{}
 		for now := int64(1); now < 1000; now++ {
 			within := func(s span) bool { return s.from <= now && now < s.to }
@@ -51,7 +51,7 @@ func TestTimetable(t *testing.T) {
 			if within(tc.board) {
 				continue
 			}
-			if entry := table.due(moment{time.Unix(now, 0), time.Unix(now, 0), s, !within(tc.services)}); entry != nil {
+			if entry := table.Due(Moment{time.Unix(now, 0), time.Unix(now, 0), s, !within(tc.services), time.Time{}}); entry != nil {
 				due[entry.Kind()] = now
 				s.Phase++
 			}
@@ -66,9 +66,9 @@ func TestTimetable(t *testing.T) {
 func TestOnlyABreakOfMoreThanASecondIsAnOutage(t *testing.T) {
 	const tick, deadline = 100 * time.Millisecond, 200
 	for length, want := range map[time.Duration]int64{900 * time.Millisecond: 202, 1100 * time.Millisecond: 229} {
-		table := newTimetable(&election.Election{Manifest: election.Manifest{GraceSeconds: 30}}, time.Time{})
+		table := New(&election.Election{Manifest: election.Manifest{GraceSeconds: 30}}, time.Time{})
 		broken, now := time.Unix(198, 0), time.Unix(100, 0)
-		for table.due(moment{now, now, election.Summary{Phase: election.Voting, Deadline: deadline}, true}) == nil {
+		for table.Due(Moment{now, now, election.Summary{Phase: election.Voting, Deadline: deadline}, true, time.Time{}}) == nil {
 			if now.Equal(broken) {
 				now = now.Add(length)
 			} else {
@@ -83,19 +83,19 @@ func TestOnlyABreakOfMoreThanASecondIsAnOutage(t *testing.T) {
 
 func TestWhyAPollIsHeldOpen(t *testing.T) {
 	// The replica's last run ended by a clock that was an hour ahead.
-	table := newTimetable(&election.Election{Manifest: election.Manifest{GraceSeconds: 30}}, time.Unix(3700, 0))
+	table := New(&election.Election{Manifest: election.Manifest{GraceSeconds: 30}}, time.Unix(3700, 0))
 	s := election.Summary{Phase: election.Voting, Deadline: 200}
 	for now := int64(100); now < 400; now++ {
 		s.Ballots++
-		due := table.due(moment{time.Unix(now, 0), time.Unix(now, 0), s, now < 150 || now >= 250})
+		due := table.Due(Moment{time.Unix(now, 0), time.Unix(now, 0), s, now < 150 || now >= 250, time.Time{}})
 		var want record.Hold
 		if now >= 250 && now < 280 {
 			want = record.HeldForGrace
 		} else if now >= 280 && now < 351 {
 			want = record.HeldForBacklog
 		}
-		if table.held != want || (due != nil) != (now >= 351) {
-			t.Fatalf("at %d the poll is held for %q, and %v is due", now, table.held, due)
+		if table.Held != want || (due != nil) != (now >= 351) {
+			t.Fatalf("at %d the poll is held for %q, and %v is due", now, table.Held, due)
 		}
 	}
 }

@@ -1,11 +1,20 @@
-package board
+// Package pending holds a replica's entries from their submission, or their arrival through consensus,
+// until their outcome. It checks and proposes them in batches.
+//  1. All copies of an entry share one check and one outcome.
+//  2. A refusal that a lagging replica could give wrongly is given only after a round through consensus.
+//  3. An entry that names blobs is proposed, and taken from a batch, only with its certificate.
+package pending
 
 import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"hustings/internal/party/board/blobs"
 	"hustings/internal/party/board/consensus"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -22,10 +31,10 @@ const (
 	// proposalBytes is the size at which a proposal is cut.
 	proposalBytes = 1 << 20
 
-	// submitWait is how long a submission waits for its outcome.
-	submitWait = 4 * time.Second
+	// SubmitWait is how long a submission waits for its outcome.
+	SubmitWait = 4 * time.Second
 	// ticketLife is longer, so that under overload a retry finds its entry still checked.
-	ticketLife = 3 * submitWait
+	ticketLife = 3 * SubmitWait
 	// A proposal that consensus took is made again under a new leader, or after
 	// proposalTimeout, which doubles up to maxDoublings times since the cause may
 	// be overload. One that consensus did not take is made again after retryGap.
@@ -33,40 +42,91 @@ const (
 	maxDoublings    = 3
 	retryGap        = 50 * time.Millisecond
 
-	// batchVersion is the first byte of a consensus batch. Entries follow as in a bundle.
-	batchVersion = 1
+	// BatchVersion is the first byte of a consensus batch. Entries follow as in a bundle.
+	BatchVersion = 1
 )
 
 // The outcomes that ask for a retry.
 var (
-	undecided  = busy("the board has not decided on the entry yet; it may still be saved")
-	overloaded = busy("this replica has too many entries waiting")
+	Undecided  = busy("the board has not decided on the entry yet; it may still be saved")
+	Overloaded = busy("this replica has too many entries waiting")
 )
 
 func busy(message string) election.Outcome {
 	return election.Outcome{Refusal: &election.Refusal{Reason: record.Busy, Message: message}}
 }
 
-// These are the least times between two batches that are proposed, and two that are applied.
-// Applying a batch costs pairings, signatures
-// and a sync whatever its size, and sets off a round of requests at every issuer.
-const proposePace, applyPace = 10 * time.Millisecond, 25 * time.Millisecond
+// proposePace is the least time between two batches that are proposed.
+const proposePace = 10 * time.Millisecond
 
-// decide returns what becomes of submitted entries, in this replica's log.
-func (r *replica) decide(ctx context.Context, raws [][]byte) []election.Outcome {
+// Config connects a Queue to its replica.
+type Config struct {
+	Election  *election.Election
+	State     *election.State
+	Consensus *consensus.Node
+	Now       func() time.Time
+	// Check checks entries' signatures and proofs.
+	Check func(raws [][]byte) []election.Checked
+	// Certify is [blobs.Keeper.Certify].
+	Certify func(context.Context, []byte, election.Entry) ([]byte, error)
+}
+
+// A Queue is one replica's pending entries. It is safe for concurrent use.
+type Queue struct {
+	Config
+	tickets *tickets
+}
+
+// New returns a queue that proposes nothing until Run is called.
+func New(cfg Config) *Queue { return &Queue{cfg, newTickets()} }
+
+// Waiting returns how many submitted entries have no outcome yet.
+func (q *Queue) Waiting() int { return q.tickets.waiting() }
+
+// Submit proposes an entry, unless the log decides it, and does not wait for the outcome.
+func (q *Queue) Submit(raw []byte) { q.enter(raw) }
+
+// Run proposes entries until ctx ends, or a blob cannot be stored.
+func (q *Queue) Run(ctx context.Context) error {
+	g, ctx := errgroup.WithContext(ctx)
+	g.Go(func() error { return q.runRetries(ctx) })
+	q.runProposer(ctx, g)
+	return g.Wait()
+}
+
+// proposeOnceHeld proposes an entry when a quorum of replicas have signed for its blobs.
+func (q *Queue) proposeOnceHeld(ctx context.Context, t *ticket) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		wait.For(ctx, t.done)
+		cancel()
+	}()
+	if t.certificate, err = q.Certify(ctx, t.raw, t.entry); err == nil {
+		q.propose([]*ticket{t})
+	} else if refusal, ok := errors.AsType[*election.Refusal](err); ok {
+		q.tickets.settle(t, election.Outcome{Refusal: refusal})
+	} else if ctx.Err() == nil {
+		return fmt.Errorf("store a blob: %w", err)
+	}
+	return nil
+}
+
+// Decide returns what becomes of submitted entries, in this replica's log.
+func (q *Queue) Decide(ctx context.Context, raws [][]byte) []election.Outcome {
 	outcomes := make([]election.Outcome, len(raws))
 	pending := make([]*ticket, len(raws))
 	var doubted []int
 	for i, raw := range raws {
-		if outcomes[i], pending[i] = r.enter(raw); mayBeStale(outcomes[i].Refusal) {
+		if outcomes[i], pending[i] = q.enter(raw); mayBeStale(outcomes[i].Refusal) {
 			doubted = append(doubted, i)
 		}
 	}
 	if len(doubted) > 0 {
-		current := r.barrier(ctx)
+		current := q.Barrier(ctx)
 		for _, i := range doubted {
-			if outcomes[i] = undecided; current {
-				outcomes[i], pending[i] = r.enter(raws[i])
+			if outcomes[i] = Undecided; current {
+				outcomes[i], pending[i] = q.enter(raws[i])
 			}
 		}
 	}
@@ -92,18 +152,18 @@ func mayBeStale(refusal *election.Refusal) bool {
 }
 
 // enter returns either an entry's outcome, if the log so far decides it, or its ticket.
-func (r *replica) enter(raw []byte) (election.Outcome, *ticket) {
-	entry, err := r.e.Parse(raw)
+func (q *Queue) enter(raw []byte) (election.Outcome, *ticket) {
+	entry, err := q.Election.Parse(raw)
 	if refusal, ok := errors.AsType[*election.Refusal](err); ok {
 		return election.Outcome{Refusal: refusal}, nil
 	}
-	if outcome := r.state.Peek(entry); outcome.Refusal != nil {
+	if outcome := q.State.Peek(entry); outcome.Refusal != nil {
 		return outcome, nil
 	}
 	// The state machine has no clock, so the replica must refuse an End that comes
 	// before the deadline. It would take away the grace period for outages that have
 	// not happened yet.
-	if end, ok := entry.(*election.End); ok && r.now().Unix() < end.Deadline {
+	if end, ok := entry.(*election.End); ok && q.Now().Unix() < end.Deadline {
 		return election.Outcome{Refusal: &election.Refusal{Reason: election.TooEarly, Message: "the poll cannot be ended before its closing time"}}, nil
 	}
 	life, limit := ticketLife, maxWaiting
@@ -111,59 +171,58 @@ func (r *replica) enter(raw []byte) (election.Outcome, *ticket) {
 		limit += partyMargin
 	}
 	if election.Blobs(entry) != nil {
-		life = holdWait
+		life = blobs.HoldWait
 	}
-	if t := r.tickets.submit(raw, entry, time.Now().Add(life), limit); t != nil {
+	if t := q.tickets.submit(raw, entry, time.Now().Add(life), limit); t != nil {
 		return election.Outcome{}, t
 	}
-	return overloaded, nil
+	return Overloaded, nil
 }
 
-// barrier reports true once this replica has applied all that was committed before
+// Barrier reports true once this replica has applied all that was committed before
 // the call. It proposes random bytes that do not parse as an entry, and waits until
 // they come back from consensus.
-func (r *replica) barrier(ctx context.Context) bool {
-	t := r.tickets.submit([]byte("\x00"+rand.Text()), nil, time.Now().Add(submitWait), maxWaiting+partyMargin)
-	return t != nil && t.wait(ctx) != undecided
+func (q *Queue) Barrier(ctx context.Context) bool {
+	t := q.tickets.submit([]byte("\x00"+rand.Text()), nil, time.Now().Add(SubmitWait), maxWaiting+partyMargin)
+	return t != nil && t.wait(ctx) != Undecided
 }
 
 // runProposer checks submitted entries in batches, and proposes those that pass.
 //
 // Ballots are not checked here, but only just before they are applied. Intake nodes
 // keep most forged ones out, and checking them in a separate batch would cost a pairing more.
-func (r *replica) runProposer(ctx context.Context) error {
-	for wait.For(ctx, r.tickets.news) && r.awaitLeader(ctx) {
+func (q *Queue) runProposer(ctx context.Context, g *errgroup.Group) {
+	for wait.For(ctx, q.tickets.news) && q.awaitLeader(ctx) {
 		started := time.Now()
 		var passed, suspect []*ticket
-		for _, t := range r.dropTaken(r.tickets.take(maxProposal)) {
+		for _, t := range q.dropTaken(q.tickets.take(maxProposal)) {
 			if t.entry == nil || t.entry.Kind() == election.KindBallot {
 				passed = append(passed, t)
 			} else {
 				suspect = append(suspect, t)
 			}
 		}
-		r.tickets.check(suspect, r.check)
+		q.tickets.check(suspect, q.Check)
 		for _, t := range suspect {
 			switch {
 			case t.checked.Refusal != nil:
-				r.tickets.settle(t, election.Outcome{Refusal: t.checked.Refusal})
+				q.tickets.settle(t, election.Outcome{Refusal: t.checked.Refusal})
 			case election.Blobs(t.entry) != nil:
-				r.tasks.Go(func() { r.proposeOnceHeld(ctx, t) })
+				g.Go(func() error { return q.proposeOnceHeld(ctx, t) })
 			default:
 				passed = append(passed, t)
 			}
 		}
-		r.propose(r.dropTaken(passed)) // Another replica's copy may have overtaken one.
+		q.propose(q.dropTaken(passed)) // Another replica's copy may have overtaken one.
 		wait.Sleep(ctx, proposePace-time.Since(started))
 	}
-	return nil
 }
 
 // awaitLeader waits until there is a leader, so that checking entries does not slow the
 // election of one. It reports false if ctx ends first.
-func (r *replica) awaitLeader(ctx context.Context) bool {
+func (q *Queue) awaitLeader(ctx context.Context) bool {
 	for {
-		status, changed := r.consensus.Status()
+		status, changed := q.Consensus.Status()
 		if status.Leader != consensus.Nobody {
 			return true
 		}
@@ -174,11 +233,11 @@ func (r *replica) awaitLeader(ctx context.Context) bool {
 }
 
 // dropTaken settles the tickets whose place in the log is taken, and returns the rest.
-func (r *replica) dropTaken(batch []*ticket) []*ticket {
+func (q *Queue) dropTaken(batch []*ticket) []*ticket {
 	rest := batch[:0]
 	for _, t := range batch {
-		if outcome, taken := r.taken(t.entry); taken {
-			r.tickets.settle(t, outcome)
+		if outcome, taken := q.taken(t.entry); taken {
+			q.tickets.settle(t, outcome)
 		} else {
 			rest = append(rest, t)
 		}
@@ -189,56 +248,43 @@ func (r *replica) dropTaken(batch []*ticket) []*ticket {
 // taken reports whether the log already has this entry, or one that excludes it, such
 // as another ballot under the same credential. That never changes, so the entry needs
 // no check.
-func (r *replica) taken(entry election.Entry) (election.Outcome, bool) {
+func (q *Queue) taken(entry election.Entry) (election.Outcome, bool) {
 	if entry == nil {
 		return election.Outcome{}, false
 	}
-	outcome := r.state.Peek(entry)
+	outcome := q.State.Peek(entry)
 	return outcome, outcome.Refusal != nil && outcome.Refusal.Reason == election.Taken
 }
 
-func (r *replica) check(raws [][]byte) []election.Checked { return r.checkIn(r.state, raws) }
-
-func (r *replica) checkIn(state *election.State, raws [][]byte) []election.Checked {
-	checked, parsed := state.Check(raws), 0
-	for _, c := range checked {
-		if c.Entry != nil {
-			parsed++
-		}
-	}
-	r.metrics.checked.Add(float64(parsed))
-	return checked
-}
-
 // propose hands tickets to consensus, and schedules the next try.
-func (r *replica) propose(batch []*ticket) {
+func (q *Queue) propose(batch []*ticket) {
 	for len(batch) > 0 {
-		data, n := []byte{batchVersion}, 0
+		data, n := []byte{BatchVersion}, 0
 		for ; n < len(batch) && len(data) < proposalBytes; n++ {
 			if certificate := batch[n].certificate; certificate != nil {
 				data = record.AppendBundle(data, certificate)
 			}
 			data = record.AppendBundle(data, batch[n].raw)
 		}
-		r.tickets.proposed(batch[:n], time.Now(), r.consensus.Propose(data) == nil)
+		q.tickets.proposed(batch[:n], time.Now(), q.Consensus.Propose(data) == nil)
 		batch = batch[n:]
 	}
 }
 
 // runRetries proposes again what consensus may have lost.
-func (r *replica) runRetries(ctx context.Context) error {
+func (q *Queue) runRetries(ctx context.Context) error {
 	ticker := time.NewTicker(retryGap)
 	defer ticker.Stop()
 	var last consensus.Status
 	for {
-		status, changed := r.consensus.Status()
+		status, changed := q.Consensus.Status()
 		now := time.Now()
 		due := now
 		if status.Leader != last.Leader || status.Term != last.Term {
 			due = now.Add(proposalTimeout << maxDoublings)
 		}
 		last = status
-		r.propose(r.dropTaken(r.tickets.overdue(now, due)))
+		q.propose(q.dropTaken(q.tickets.overdue(now, due)))
 		select {
 		case <-ticker.C:
 		case <-changed:

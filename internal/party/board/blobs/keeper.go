@@ -1,0 +1,164 @@
+// Package blobs fetches and keeps a replica's bulk data: the roll, lists, proofs and shares.
+//  1. A replica signs for an entry's blobs only once they are whole and durable here.
+//  2. It keeps every blob that the log names, and fetches again any chunk that is found damaged.
+//  3. Uploads that no entry names cannot fill its disk.
+package blobs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/relay"
+	"hustings/internal/server/node"
+	"hustings/internal/util/parallel"
+	"hustings/internal/util/wait"
+)
+
+const (
+	// HoldWait is how long one try waits for an entry's blobs. Chunks that came
+	// are kept, so the next try goes on from there.
+	HoldWait = 50 * time.Second
+	// scrubGap is how often a replica looks for chunks that it has lost.
+	scrubGap = 30 * time.Second
+)
+
+// A Keeper holds one replica's blobs. It is safe for concurrent use.
+type Keeper struct {
+	Store *chunk.Store
+	Swarm *relay.Swarm
+
+	node  *node.Node
+	e     *election.Election
+	state *election.State
+	// goodKeys holds the hash of each chunk of the roll whose keys are checked.
+	goodKeys sync.Map
+	// Run has looked at the entries before seen, and lacks a blob of unheld of them.
+	seen, unheld atomic.Int64
+}
+
+// Open returns the keeper of a replica's data folder. The caller must run its Swarm and Store.
+func Open(n *node.Node, state *election.State) (*Keeper, error) {
+	store, err := chunk.OpenStore(n.DataDir)
+	if err != nil {
+		return nil, err
+	}
+	k := &Keeper{Store: store, Swarm: relay.NewSwarm(store, n.ChunkPeers()), node: n, e: n.Election, state: state}
+	n.WatchSwarm(k.Swarm)
+	return k, nil
+}
+
+// Fetch returns once an entry's blobs are whole and durable here. It returns an
+// *election.Refusal if no replica could ever accept them.
+func (k *Keeper) Fetch(ctx context.Context, entry election.Entry, checkKeys bool) error {
+	named := election.Blobs(entry)
+	for {
+		err := k.Swarm.Fetch(ctx, named...)
+		if roll, ok := entry.(*election.Roll); ok && checkKeys && err == nil {
+			err = k.checkKeys(ctx, roll)
+		}
+		if err == nil {
+			err = k.Store.Sync(ctx, named...)
+		}
+		switch {
+		case errors.Is(err, chunk.ErrMalformed):
+			return &election.Refusal{Reason: election.Malformed, Message: fmt.Sprintf("the %s entry: %v", entry.Kind(), err)}
+		case !errors.Is(err, chunk.ErrMissing): // A chunk that was found damaged is fetched again.
+			return err
+		}
+	}
+}
+
+func (k *Keeper) checkKeys(ctx context.Context, roll *election.Roll) error {
+	reader, err := chunk.Open(ctx, k.Swarm, roll.Keys)
+	if err != nil {
+		return err
+	}
+	return parallel.Ranges(len(reader.Hashes), 1, func(i, _ int) error {
+		if _, good := k.goodKeys.Load(reader.Hashes[i]); good {
+			return nil
+		}
+		rows, err := reader.Chunk(ctx, i)
+		if err == nil {
+			err = k.e.CheckCodeKeys(rows)
+		}
+		if err == nil {
+			k.goodKeys.Store(reader.Hashes[i], true)
+		}
+		return err
+	})
+}
+
+// Run makes this replica hold every blob of the record, and fetch again
+// any chunk that is found damaged. The function applied watches the size of the log.
+func (k *Keeper) Run(ctx context.Context, applied func() (int64, <-chan struct{})) error {
+	g, ctx := errgroup.WithContext(ctx)
+	for next := int64(0); ; {
+		_, changed := applied()
+		for _, notice := range k.state.Notices(next) {
+			next = notice.Index + 1
+			if election.Blobs(notice.Entry) != nil {
+				k.unheld.Add(1)
+				g.Go(func() error { return k.keep(ctx, notice.Entry) })
+			}
+			k.seen.Store(next)
+		}
+		if !wait.For(ctx, changed) {
+			return g.Wait()
+		}
+	}
+}
+
+func (k *Keeper) keep(ctx context.Context, entry election.Entry) error {
+	for {
+		err := k.Fetch(ctx, entry, false)
+		k.unheld.Add(-1)
+		if _, refused := errors.AsType[*election.Refusal](err); refused || ctx.Err() != nil {
+			return nil
+		}
+		if err != nil {
+			return fmt.Errorf("store a blob: %w", err)
+		}
+		for whole := true; whole; whole = k.Store.Sync(ctx, election.Blobs(entry)...) == nil {
+			if !wait.Sleep(ctx, scrubGap) {
+				return nil
+			}
+		}
+		k.unheld.Add(1)
+	}
+}
+
+// Lacks says why the other replicas could not yet lose their data without harm.
+func (k *Keeper) Lacks() error {
+	unseen := k.state.Notices(k.seen.Load())
+	if k.unheld.Load() > 0 || slices.ContainsFunc(unseen, func(n election.Notice) bool { return election.Blobs(n.Entry) != nil }) {
+		return record.Problemf(record.Busy, "this replica is still fetching some of the record's bulk data")
+	}
+	return nil
+}
+
+// Prune drops the chunks that are no part of the record.
+func (k *Keeper) Prune(ctx context.Context) error {
+	var blobs []election.Blob
+	for _, notice := range k.state.Notices(0) {
+		blobs = append(blobs, election.Blobs(notice.Entry)...)
+	}
+	named, err := chunk.Named(ctx, k.Swarm, blobs)
+	if err != nil {
+		return err
+	}
+	keep := map[election.Hash]bool{}
+	for _, h := range named {
+		keep[h] = true
+	}
+	return k.Store.Prune(func(h election.Hash) bool { return keep[h] })
+}

@@ -1,0 +1,134 @@
+// Package timetable keeps a replica's time: when the poll opens and closes, and the chart of its turnout.
+package timetable
+
+import (
+	"time"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+)
+
+const (
+	// shortestOutage is the shortest break in service that puts off the close.
+	shortestOutage = time.Second
+	// lastCallDelay lets a claim that was sent by the closing time arrive, even
+	// through a break that is too short to be an outage.
+	lastCallDelay = 2 * time.Second
+	// QuietTime without a claim or ballot shows that the voters who queued up in an outage have all been served.
+	QuietTime = 2 * time.Second
+	// MaxBacklog is the most time that they are given.
+	MaxBacklog = time.Hour
+)
+
+// A Timetable says when the poll opens and closes, as one replica sees it.
+//
+// An outage is any time in which a voter could not have finished. The last call
+// and the close are each due once the closing time has passed and voters have been
+// served, in the current phase, for a grace period without an outage. So the two
+// lie a grace period apart, and a poll that was out near its end stays open for a
+// grace period after it returns.
+//
+// A long outage can leave more voters waiting than a grace period serves. So the
+// poll also stays open while voters keep coming, until it has served them for as
+// long as it was out. For example, with a grace of 5 minutes and an outage of 20
+// that ends after the closing time, the last call comes 5 to 20 minutes later.
+//
+// The officer's End entry brings the last call at once, and the close a grace period
+// later, whatever becomes of the issuers and intake nodes.
+type Timetable struct {
+	opens int64
+	grace time.Duration
+
+	phase election.Phase
+	// since and last are the ends of the current stretch of service.
+	since, last time.Time
+	// backlog is the length of past outages, less the service that has followed.
+	backlog time.Duration
+	// voted is when the number of claims and ballots last changed, to entries.
+	voted   time.Time
+	entries int
+	// stopped is when the replica saw the officer's stop.
+	stopped time.Time
+	// interrupted says that the current stretch follows an outage.
+	interrupted bool
+	// Held says why the last call of Due found nothing due although the closing time had passed.
+	Held record.Hold
+}
+
+// New returns the timetable of a replica that last saw voters served at
+// the time last, which is zero if it does not know.
+func New(e *election.Election, last time.Time) *Timetable {
+	return &Timetable{opens: e.Opens, grace: time.Duration(e.GraceSeconds) * time.Second, last: last}
+}
+
+// A Moment is what a replica knows at a time when the board itself is working.
+type Moment struct {
+	// At measures lengths of time, and Clock is compared with the election's times.
+	At, Clock time.Time
+	election.Summary
+	// Served says that enough issuers and intake nodes are working too.
+	Served bool
+	// Probed is the time since which all of those that count as working have answered.
+	Probed time.Time
+}
+
+// Due returns the entry that is due at a moment, or nil.
+func (t *Timetable) Due(m Moment) election.Entry {
+	t.Held = ""
+	if m.Phase == election.Approved && m.Clock.Unix() >= t.opens {
+		return &election.Open{}
+	}
+	if m.Phase != election.Voting && m.Phase != election.Closing || !m.Served && !m.Ended {
+		return nil
+	}
+	t.noteService(m)
+	if m.Deadline == 0 && t.stopped.IsZero() {
+		t.stopped = m.At
+	}
+	draining := t.backlog > 0 && m.At.Sub(t.voted) < QuietTime && m.Deadline != 0 && !m.Ended
+	inGrace := m.At.Sub(t.since) < t.grace && (m.Phase == election.Closing || !m.Ended)
+	switch {
+	case m.Clock.Before(time.Unix(m.Deadline, 0).Add(lastCallDelay)):
+	case m.Phase == election.Voting && !m.Ended && m.Probed.Before(t.stopped):
+		// The officer's stop takes effect at once, so an outage that began just before it would go unseen.
+	case inGrace && t.interrupted:
+		t.Held = record.HeldForGrace
+	case inGrace:
+	case draining:
+		t.Held = record.HeldForBacklog
+	case m.Phase == election.Voting:
+		return &election.LastCall{Deadline: m.Deadline}
+	default:
+		return &election.Close{Deadline: m.Deadline}
+	}
+	return nil
+}
+
+// BacklogAt returns the backlog that there would be if voters were served again at a time.
+func (t *Timetable) BacklogAt(at time.Time) time.Duration {
+	switch gap := max(at.Sub(t.last), 0); {
+	case t.last.IsZero():
+		return 0
+	case gap > shortestOutage:
+		return min(t.backlog+min(gap, MaxBacklog), MaxBacklog)
+	default:
+		return max(t.backlog-gap, 0)
+	}
+}
+
+// LimitBacklog shortens the backlog to at most the given time.
+func (t *Timetable) LimitBacklog(most time.Duration) { t.backlog = min(t.backlog, most) }
+
+func (t *Timetable) noteService(m Moment) {
+	if m.Phase != t.phase {
+		t.phase, t.since, t.interrupted = m.Phase, m.At, false
+	}
+	if !t.last.IsZero() && m.At.Sub(t.last) > shortestOutage {
+		t.since, t.interrupted = m.At, true
+	}
+	t.backlog = t.BacklogAt(m.At)
+	if entries := m.Claims + m.Ballots; entries != t.entries {
+		t.entries, t.voted = entries, m.At
+	}
+	t.last = m.At
+}
