@@ -202,6 +202,7 @@ func (m *member) Tree() (tlog.Tree, bool)     { return treeOf(m.records()), fals
 func (m *member) Prefix(size int64) tlog.Tree { return treeOf(m.records()[:size]) }
 func (m *member) Certified() int64            { return 0 }
 func (m *member) Settled() uint64             { return math.MaxUint64 }
+func (m *member) Provisional() bool           { return false }
 func (m *member) Heads(uint64) (int, bool)    { return 0, false }
 
 func (m *member) TreeAt(index uint64) (tlog.Tree, bool) {

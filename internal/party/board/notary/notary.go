@@ -323,6 +323,13 @@ func (n *Notary) Settled() uint64 {
 	return n.lastStanding.Position.Index
 }
 
+// Provisional implements core.SignedLog.
+func (n *Notary) Provisional() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.fence != Unfenced && n.confirmed() < n.fence
+}
+
 // Certified implements core.SignedLog.
 func (n *Notary) Certified() int64 {
 	n.mu.Lock()

@@ -83,7 +83,7 @@ func (c *Core) noteProgress(entries []*pb.Entry) {
 				w.deposals = 0
 			}
 		}
-		if w.stuck = 0; watched || c.leading() {
+		if w.stuck = 0; (watched || c.leading()) && !c.provisional() {
 			c.unstall()
 		}
 	}

@@ -88,17 +88,22 @@ func (c *Core) extends(tree tlog.Tree) bool {
 	return tree.N <= own.N && c.cfg.Witnessed.Log.Prefix(tree.N) == tree
 }
 
-// omission returns the replica that an exchange now leaves out, or Nobody. That is the one
-// whose turn it is, or else after a while one that is silent, is barred, or has a term far ahead.
+// omission returns the replica that an exchange now leaves out, or Nobody. That is the one whose turn it
+// is. Otherwise it is at first one that is barred, and after a while one that is silent or has a term far ahead.
 func (c *Core) omission() int {
-	if w := c.cfg.Witnessed; c.turns.leftOut != Nobody || w == nil || !w.MayOmit || c.now-c.began < omitTicks {
+	w, missing := c.cfg.Witnessed, c.missing()
+	if c.turns.leftOut != Nobody || w == nil || !w.MayOmit {
 		return c.turns.leftOut
 	}
-	if missing := c.missing(); len(missing) == 1 {
+	patient := c.now-c.began < omitTicks
+	if !patient && len(missing) == 1 {
 		return missing[0]
 	}
-	if i := slices.IndexFunc(c.peers, func(p *peer) bool { return c.barred(p.id) || p.report != nil && c.farAhead(p.report.Term) }); i >= 0 {
-		return c.peers[i].id
+	for _, p := range c.peers {
+		// Without the witnesses' answers, the barred replica is needed.
+		if c.barred(p.id) && c.takesTurns() && (patient || c.own.Heads >= uint64(w.HeadsNeeded) || c.own.Outvoted) || !patient && p.report != nil && c.farAhead(p.report.Term) {
+			return p.id
+		}
 	}
 	return Nobody
 }
@@ -115,7 +120,7 @@ func (c *Core) farAhead(term uint64) bool {
 
 // exchangePossible reports whether enough replicas can be heard for an exchange.
 func (c *Core) exchangePossible() bool {
-	silent := c.count(func(p *peer) bool { return p.report == nil })
+	silent := c.count(func(p *peer) bool { return p.now == nil || p.id == c.turns.leftOut })
 	w := c.cfg.Witnessed
 	return len(c.missing()) == 0 && c.turns.leftOut == Nobody || w != nil && w.MayOmit && silent == 1
 }

@@ -31,7 +31,7 @@ func (c *Core) offer() *wire.Offer {
 // are enough. Under load, more entries arrive during a restore, so several may be
 // needed. Each is shorter than the last, until one ends within the retained entries.
 func (c *Core) onOffer(from int, o *wire.Offer) {
-	held := c.log.holds(o.Mark()) && o.Snapshot.Index >= c.handed
+	held := c.leadsTo(o)
 	switch {
 	case !c.fetching(from, o.Goal) || o.After != c.goal.reached.Index:
 	case held && o.Snapshot.Index != c.goal.reached.Index:
@@ -56,6 +56,11 @@ func (c *Core) onOffer(from int, o *wire.Offer) {
 	}
 }
 
+// leadsTo reports whether this replica's own entries lead from its state to an offered snapshot.
+func (c *Core) leadsTo(o *wire.Offer) bool {
+	return c.log.holds(o.Mark()) && o.Snapshot.Index >= c.handed
+}
+
 // consider asks the other replicas about a snapshot, since a state cannot be undone once it is restored.
 func (c *Core) consider(from int, o *wire.Offer) {
 	w := c.cfg.Witnessed
@@ -75,7 +80,7 @@ func (c *Core) consider(from int, o *wire.Offer) {
 
 // stillOffered returns the snapshot that awaits an opinion, unless the replica has moved on since.
 func (c *Core) stillOffered() *offered {
-	if s := c.offered; s != nil && c.task == nil && s.handed == c.handed && !c.log.holds(s.Mark()) {
+	if s := c.offered; s != nil && c.task == nil && s.handed == c.handed && !c.leadsTo(s.Offer) {
 		return s
 	}
 	return nil

@@ -91,6 +91,17 @@ func (c *Core) leaveLosingBranch(participants []participant) {
 	})
 	loses := func(m participant) bool { return !winner.Of[m.id].Extends && !m.Of[winner.id].Extends }
 	goesFirst := func(m participant) bool { return loses(m) && m.support() < winner.support() }
+	// Until the winner stands, the liar may still have the witnesses cosign a branch that two have signed. So unless
+	// the operators have accepted that risk, one replica keeps it. The others can go on with one apart.
+	if losers := those(participants, loses); !c.cfg.Witnessed.Split && len(losers) > 0 {
+		within := func(m participant) int {
+			return len(those(losers, func(other participant) bool { return m.Of[other.id].Extends }))
+		}
+		keeper := slices.MaxFunc(losers, func(a, b participant) int { return cmp.Or(cmp.Compare(within(a), within(b)), cmp.Compare(a.id, b.id)) })
+		if participants = those(participants, func(m participant) bool { return m.id != keeper.id }); keeper.id == c.cfg.Self {
+			return
+		}
+	}
 	if self := participants[0]; winner.Behind || winner.Heads < uint64(c.cfg.Witnessed.HeadsNeeded) || !loses(self) || !goesFirst(self) && slices.ContainsFunc(participants, goesFirst) {
 		return
 	}

@@ -37,6 +37,9 @@ func (c *Core) takesTurns() bool {
 
 func (c *Core) unstall() { c.turns.stalled, c.turns.failed = 0, 0 }
 
+// provisional reports whether nothing can stand yet, however well entries are ordered.
+func (c *Core) provisional() bool { return c.cfg.Witnessed != nil && c.cfg.Witnessed.Log.Provisional() }
+
 func (c *Core) tickTurns() {
 	t, round := &c.turns, uint64(c.cfg.Replicas+1)
 	if c.cfg.Witnessed == nil {
@@ -50,7 +53,7 @@ func (c *Core) tickTurns() {
 	case silent > 1:
 		c.unstall()
 	case c.task != nil || c.overloaded(): // The delay is this replica's own.
-	case c.leader == Nobody || c.watch.proposal != nil && c.watch.age >= complaintTicks || c.leading() && c.watch.stuck > 0:
+	case c.leader == Nobody || c.provisional() || c.watch.proposal != nil && c.watch.age >= complaintTicks || c.leading() && c.watch.stuck > 0:
 		t.stalled, t.calm = t.stalled+1, 0
 	case c.watch.proposal != nil || !c.joined: // The leader has its chance first.
 		t.calm = 0

@@ -76,6 +76,8 @@ type SignedLog interface {
 	TreeAt(index uint64) (tree tlog.Tree, recent bool)
 	// Settled returns the index of the last batch that added an entry which stands, or 0.
 	Settled() uint64
+	// Provisional reports whether the log has a restart entry that the witnesses have yet to cosign.
+	Provisional() bool
 	// Certified returns the size of the longest log that a majority of replicas is known to have signed.
 	Certified() int64
 	// Heads returns how many witnesses have a head that the log extends, and whether

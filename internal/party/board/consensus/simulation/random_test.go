@@ -182,6 +182,9 @@ func (w *world) recover() {
 	if !w.isSplit() {
 		w.failf("no progress")
 	}
+	if w.liar != nil && !slices.ContainsFunc(w.honest(), func(r *replica) bool { return r.applied.extends(w.standing.tree) }) {
+		w.failf("no honest replica holds %v, which stands", w.standing)
+	}
 	if w.liar != nil && len(w.replicas) >= 5 && !w.blind {
 		w.failf("a lie split replicas that heard one another")
 	}
