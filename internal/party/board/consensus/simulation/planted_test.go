@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"flag"
+	"fmt"
 	"maps"
 	"os"
 	"os/exec"
@@ -98,6 +99,7 @@ func TestEachPlantedBugFitsTheSource(t *testing.T) {
 }
 
 // catchesFile remembers which scenario or seed last caught each bug, so that few need a search.
+// A search goes as far as the flag -seeds says.
 const catchesFile = "testdata/catches.json"
 
 func TestPlantedBugsAreCaught(t *testing.T) {
@@ -119,7 +121,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			bug, name := planttest.Bug{File: filepath.Join("..", "core", bug.file), Right: bug.right, Wrong: bug.wrong}, bug.name
-			searches := []string{"-skip RandomFaults|Planted|Replays .", "-run RandomFaults . -seeds 3000", "-run RandomFaults . -seeds 3000 -liar"}
+			searches := []string{"-skip RandomFaults|Planted|Replays|PowerCutAt .", fmt.Sprint("-run RandomFaults . -seeds ", *seeds), fmt.Sprint("-run RandomFaults . -liar -seeds ", *seeds)}
 			if catch, found := known[name]; found {
 				searches = slices.Insert(searches, 0, catch)
 			}
