@@ -2,6 +2,7 @@ package hustings_test
 
 import (
 	"path"
+	"strings"
 	"testing"
 
 	"hustings/internal/testkit/planttest"
@@ -24,11 +25,12 @@ func TestPowerCutTestsCatchLostDurability(t *testing.T) {
 		"the log is not synced":                    {"internal/party/board/logstore/store.go", "err := s.file.Sync()", "err := error(nil)"},
 		"chunks are not synced":                    {chunk, "durable.Sync(handle), ", ""},
 		"chunks' names are not synced":             {chunk, "return durable.SyncDir(s.folder.dir())", "return nil"},
-		"a replica signs for a blob that it lacks": {"internal/party/board/peer.go", "r.blobs.Hold(ctx, raw, entry)", "r.blobs.Hold(ctx, raw, new(election.Stop))"},
+		"a replica signs for a blob that it lacks": {"internal/party/board/blobs/holding.go", "k.Fetch(ctx, entry, true)", "ctx.Err()"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			planttest.Bug{File: bug[0], Right: bug[1], Wrong: bug[2]}.Fails(t, "-run", "SurvivesAPowerCut", "./"+path.Dir(bug[0]))
+			tested := strings.TrimSuffix(path.Dir(bug[0]), "/blobs") // That package is tested through the board.
+			planttest.Bug{File: bug[0], Right: bug[1], Wrong: bug[2]}.Fails(t, "-run", "SurvivesAPowerCut", "./"+tested)
 		})
 	}
 }

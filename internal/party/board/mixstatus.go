@@ -38,7 +38,7 @@ func (r *replica) mixWaits(mix verifier.Status) (string, []election.Owed) {
 	for i, box := range mix.Boxes {
 		if next := len(box.Chain) + len(box.Pending); next < len(box.Order) {
 			return fmt.Sprintf("%d of %d shuffles%s are on the board.", next, len(box.Order), r.counter.Verifier.Boxes[i].Suffix()),
-				[]election.Owed{{Party: box.Order[next], What: "publish a valid shuffle"}}
+				[]election.Owed{box.Owed()}
 		}
 	}
 	if !mix.Complete {
