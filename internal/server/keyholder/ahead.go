@@ -2,14 +2,10 @@ package keyholder
 
 import (
 	"context"
-	"runtime"
-	"runtime/metrics"
 	"sync"
-	"time"
 
 	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/protocol/election"
-	"hustings/internal/util/wait"
 )
 
 // DecryptAhead works out a mixer's shares of a list that may become a box's last, on
@@ -25,14 +21,7 @@ func (v *View) DecryptAhead(ctx context.Context, box int, guess election.Hash) e
 		return err
 	}
 	secrets := v.Key.BallotSecrets(v.Election)[:status.Mix.Box.Width()]
-	return status.Mix.Decryption.Shares(ctx, secrets, list, blob.Rows, nil, lists.Work{Store: stepsAhead{ctx, &v.ahead, box}})
-}
-
-// ahead holds the sealed steps of DecryptAhead.
-type ahead struct {
-	steps sync.Map // []byte, by aheadStep
-	// asking is held by the one step that is looking for idle cores.
-	asking sync.Mutex
+	return status.Mix.Decryption.Shares(ctx, secrets, list, blob.Rows, nil, lists.Work{Store: stepsAhead{ctx, v, box}})
 }
 
 type aheadStep struct {
@@ -43,40 +32,29 @@ type aheadStep struct {
 // stepsAhead is the lists.Store of DecryptAhead.
 type stepsAhead struct {
 	ctx context.Context
-	*ahead
+	*View
 	box int
 }
 
 // Get comes just before each step's work, and holds it back while the cores are busy.
 func (s stepsAhead) Get(string) []byte {
-	const poll = 5 * time.Millisecond
-	s.asking.Lock()
-	defer s.asking.Unlock()
-	for wait.Sleep(s.ctx, poll) && othersAtWork() > runtime.GOMAXPROCS(0)/2 {
-	}
+	_ = s.priority.pauseAhead(s.ctx) // The job sees for itself that ctx has ended.
 	return nil
 }
 
-func (s stepsAhead) Put(name string, data []byte) { s.steps.Store(aheadStep{s.box, name}, data) }
-
-// othersAtWork counts the goroutines, beside the caller, that have or want a core.
-func othersAtWork() int {
-	samples := []metrics.Sample{{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"}}
-	metrics.Read(samples)
-	return int(samples[0].Value.Uint64()+samples[1].Value.Uint64()) - 1
-}
+func (s stepsAhead) Put(name string, data []byte) { s.ahead.Store(aheadStep{s.box, name}, data) }
 
 // stepsAfterAhead is the lists.Store of Decrypt. It moves each step that was made ahead
 // to the store that outlasts a restart. A step of another list does not open, and is
 // made again.
 type stepsAfterAhead struct {
 	lists.Store
-	*ahead
-	box int
+	ahead *sync.Map
+	box   int
 }
 
 func (s stepsAfterAhead) Get(name string) []byte {
-	data, made := s.steps.LoadAndDelete(aheadStep{s.box, name})
+	data, made := s.ahead.LoadAndDelete(aheadStep{s.box, name})
 	if !made {
 		return s.Store.Get(name)
 	}

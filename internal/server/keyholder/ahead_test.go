@@ -47,7 +47,7 @@ func TestSharesMadeAheadServeOnlyTheirOwnList(t *testing.T) {
 		if err := v.DecryptAhead(t.Context(), 0, guess); err != nil {
 			t.Fatal(err)
 		}
-		made, _ := v.ahead.steps.Load(aheadStep{0, "shares-0"})
+		made, _ := v.ahead.Load(aheadStep{0, "shares-0"})
 		if got := shares(v, steps); got != want {
 			t.Errorf("after the guess %s, the shares are not those of the last list", guess)
 		}

@@ -18,6 +18,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -46,7 +47,8 @@ type View struct {
 	// read is the latest checkpoint that this run has verified.
 	read     wait.Value[record.Checkpoint]
 	priority priority
-	ahead    ahead
+	// ahead holds the sealed steps of DecryptAhead, by aheadStep.
+	ahead sync.Map
 	// working has a place for each proof or decryption that may run at once.
 	working chan struct{}
 }
