@@ -17,6 +17,7 @@ func TestPowerCutTestsCatchLostDurability(t *testing.T) {
 		chunk = "internal/protocol/chunk/store.go"
 	)
 	for name, bug := range map[string][3]string{
+		"a registrar's database is not synced":     {"internal/party/registrar/store/store.go", "synchronous = FULL", "synchronous = NORMAL"},
 		"a new file is not synced":                 {files, "return Sync(f)", "return nil"},
 		"a rename is not synced":                   {files, "return SyncDir(dir)", "return nil"},
 		"a new folder is not synced":               {files, "return SyncDir(parent)", "return nil"},

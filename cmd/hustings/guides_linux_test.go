@@ -42,6 +42,7 @@ type guided struct {
 func TestGuides(t *testing.T) {
 	g := openByHand(t)
 	following := g.start("auditor", strings.TrimSpace(g.guide("auditor", "Follow the poll", "east"))+" >followed.txt 2>&1 &")
+	g.openDesk()
 	g.voteFromCommandLine()
 	g.restartEachNodeUnderLoad()
 	g.declare()
@@ -163,6 +164,16 @@ func (g *guided) sendCodes(folder string, mail *smtptest.Server) {
 	g.run(folder, strings.Replace(g.guide("registrar", "Send the codes", ""), "smtp://desk@mail.example.org", mail.URL+" --rate 1000", 1))
 }
 
+// openDesk serves the help desk over TLS. The browser tests use it.
+func (g *guided) openDesk() {
+	address := g.hosts["board.spare"] + publicPort
+	script := strings.NewReplacer("10.0.0.5:8443", address, "desk.pem", g.path("cert.pem"), "desk.key", g.path("key.pem"),
+		"smtp://desk@mail.example.org", smtptest.Start(g, smtptest.Options{}).URL).Replace(g.guide("registrar", "The help desk", ""))
+	desk := g.start("registrar", strings.TrimSpace(script)+" &")
+	g.await("the help desk", func() bool { return strings.Contains(g.get("https://"+address), "Sign in") })
+	g.check(desk.stop())
+}
+
 func (g *guided) boardURL() string { return "https://" + g.hosts["board.north"] + publicPort }
 
 // voteFromCommandLine leaves one ballot, and one credential unused.
@@ -258,8 +269,12 @@ func (g *guided) audit() {
 	g.contains(g.run("auditor", g.guide("auditor", "Check every link", "south")), "3 of 3 shuffles have passed alone")
 	g.contains(g.run("auditor", g.guide("auditor", "Count again", "south")), "Elected: First Nominee; Third Nominee")
 	g.contains(g.run("auditor", g.guide("auditor", "Check a member's receipt", "south")), "Verified")
+	// Only a replica can give the closing time, and the auditor works from a folder.
+	closed := regexp.MustCompile(`According to the replicas, .*closed on <b>.*?</b>\.`)
+	const unknown = "The record does not hold the time at which it really closed, and no replica gave it."
+	g.contains(g.read("officer/results/report.html"), "According to the replicas")
 	for _, file := range []string{"report.html", "results.csv", "turnout.csv", "contest-1.blt"} {
-		if g.read("auditor/results/"+file) != g.read("officer/results/"+file) {
+		if g.read("auditor/results/"+file) != closed.ReplaceAllString(g.read("officer/results/"+file), unknown) {
 			g.Errorf("the auditor's %s differs from the officer's", file)
 		}
 	}

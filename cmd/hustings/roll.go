@@ -36,13 +36,13 @@ func newRollCommand() *cobra.Command {
 	cmd.AddCommand(
 		newRollCheckCommand(), newRollImportCommand(), newRollSlotsCommand(), newRollPublishCommand(),
 		newRollStrikeCommand(), newAgreeCommand(), newRollReissueCommand(), newRollStatusCommand(), newRollListCommand(),
-		newRollSendCommand(), newRollRemindCommand(), newRollLettersCommand(), newRollExportCommand(), newRollEraseCommand(),
+		newRollSendCommand(), newRollRemindCommand(), newRollLettersCommand(), newRollExportCommand(), newRollDeskCommand(), newRollEraseCommand(),
 	)
 	return cmd
 }
 
-// withBook makes cmd open the registrar's book with open, and run with it.
-func withBook(cmd *cobra.Command, open func(string, *node.Identity) (*registrar.Book, error), run func(*registrar.Book, []string) error) *cobra.Command {
+// withBook makes cmd open the registrar's book, and run with it.
+func withBook(cmd *cobra.Command, run func(*registrar.Book, []string) error) *cobra.Command {
 	var files node.Files
 	cli.PartyFlags(cmd, &files)
 	dir := cmd.Flags().String("data", "roll", "the registrar's private data `folder`")
@@ -54,7 +54,7 @@ func withBook(cmd *cobra.Command, open func(string, *node.Identity) (*registrar.
 		if err != nil {
 			return err
 		}
-		book, err := open(*dir, id)
+		book, err := registrar.Open(*dir, id)
 		if err != nil {
 			return err
 		}
@@ -79,7 +79,7 @@ func newRollImportCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	}
 	im.addFlags(cmd)
-	return withBook(cmd, registrar.Open, func(book *registrar.Book, args []string) error {
+	return withBook(cmd, func(book *registrar.Book, args []string) error {
 		if err := im.read(cmd, args[0]); err != nil {
 			return err
 		}
@@ -143,7 +143,7 @@ func newRollSlotsCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "slots --out FILE", Short: "Write the slot file that the other registrars import with"}
 	path := cmd.Flags().String("out", "", "the `file` to write")
 	cli.Require(cmd, "out")
-	return withBook(cmd, registrar.OpenShared, func(book *registrar.Book, _ []string) error {
+	return withBook(cmd, func(book *registrar.Book, _ []string) error {
 		if err := book.WriteSlots(*path); err != nil {
 			return err
 		}
@@ -155,7 +155,7 @@ func newRollSlotsCommand() *cobra.Command {
 func newRollPublishCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "publish", Short: "Put the public keys of the members' codes on the board"}
 	wait := waitFlag(cmd, rollWait)
-	return withBook(cmd, registrar.Open, func(book *registrar.Book, _ []string) error {
+	return withBook(cmd, func(book *registrar.Book, _ []string) error {
 		ctx, cancel := wait()
 		defer cancel()
 		if err := book.Publish(ctx); err != nil {
@@ -181,7 +181,7 @@ func newRollReissueCommand() *cobra.Command {
 func withChange(cmd *cobra.Command, change func(*registrar.Book, context.Context, []string) (int, error), question, report string) *cobra.Command {
 	cmd.Args = cobra.MinimumNArgs(1)
 	confirm, wait := yesFlag(cmd), waitFlag(cmd, rollWait)
-	return withBook(cmd, registrar.OpenShared, func(book *registrar.Book, ids []string) error {
+	return withBook(cmd, func(book *registrar.Book, ids []string) error {
 		found, err := book.Members(ids)
 		if err != nil {
 			return err
@@ -206,7 +206,7 @@ func withChange(cmd *cobra.Command, change func(*registrar.Book, context.Context
 func newRollStatusCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "status", Short: "Count the members by what has become of their codes"}
 	asJSON := cmd.Flags().Bool("json", false, "print the counts as JSON")
-	return withBook(cmd, registrar.OpenShared, func(book *registrar.Book, _ []string) error {
+	return withBook(cmd, func(book *registrar.Book, _ []string) error {
 		status, err := book.Status(cmd.Context())
 		if err != nil {
 			return err

@@ -4,7 +4,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/smtptest"
 	"hustings/internal/protocol/election"
 	"hustings/internal/testkit/votertest"
@@ -60,6 +62,24 @@ func TestRollCommands(t *testing.T) {
 		out := term.run(newRollCommand(), "", args...)
 		if (out.failure != "") != step.fails || !strings.Contains(out.stdout+out.stderr+out.failure, step.want) {
 			t.Fatalf("%s: roll %s: got %+v, want %q", step.who, step.command, out, step.want)
+		}
+	}
+}
+
+func TestAMailingThatWouldBeLateSaysSo(t *testing.T) {
+	now := time.Date(2040, 5, 1, 9, 0, 0, 0, time.UTC)
+	for hours, want := range map[int]string{200: "6000000 mails take until", 72: "give --rate 26 --connections 6", 1: "No one server"} {
+		text, late := describePlan(registrar.Plan{Mails: 6_000_000, Due: now.Add(time.Duration(hours) * time.Hour)}, 10, now)
+		if !strings.Contains(text, want) || late != (hours < 200) || late != strings.Contains(text, "after the poll opens") {
+			t.Errorf("with %d hours left: %s", hours, text)
+		}
+	}
+}
+
+func TestTheDeskListensOnlyInPrivate(t *testing.T) {
+	for address, want := range map[string]string{"0.0.0.0:0": "not a private address", "192.0.2.1:0": "not a private address", ":0": "must be an IP address", "10.0.0.5:0": "--tls-cert"} {
+		if _, _, err := listenPrivately(t.Context(), address, "", ""); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: %v", address, err)
 		}
 	}
 }

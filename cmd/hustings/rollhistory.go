@@ -22,7 +22,7 @@ func newRollListCommand() *cobra.Command {
 	member := cmd.Flags().String("member", "", "give the history of the member with this `id`, and what to tell them")
 	asJSON := cmd.Flags().Bool("json", false, "with --member, print the history as JSON")
 	cmd.MarkFlagsMutuallyExclusive("undelivered", "state", "member")
-	return withBook(cmd, registrar.OpenShared, func(book *registrar.Book, _ []string) error {
+	return withBook(cmd, func(book *registrar.Book, _ []string) error {
 		switch {
 		case cmd.Flags().Changed("member"):
 			return printHistory(cmd, book, *member, *asJSON)
@@ -72,6 +72,9 @@ func printHistory(cmd *cobra.Command, book *registrar.Book, id string, asJSON bo
 		when := "Earlier"
 		if !event.Time.IsZero() {
 			when = event.Time.Local().Format("2006-01-02 15:04 MST")
+		}
+		if event.Clerk != "" {
+			event.What += " (" + event.Clerk + ")"
 		}
 		line(when, event.What)
 	}

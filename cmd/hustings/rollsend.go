@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"strings"
 	"time"
@@ -84,9 +85,9 @@ func newRollSendCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&s.Failed, "failed", false, "also try again for the members whose mail was refused")
 	limit := cmd.Flags().Uint32("limit", 0, "send at most this `number` of codes, to stay within a daily quota (default all)")
 	testOnly := cmd.Flags().Bool("test", false, "only mail the sender a sample in each language")
-	confirm := yesFlag(cmd)
 	hint := "correct their addresses with 'hustings roll import --update' and send with --failed, or run 'hustings roll letters'"
-	return withMailing(cmd, hint, func(book *registrar.Book, server *mailer.Server, o letter.Options) (registrar.Tally, error) {
+	confirm := yesFlag(cmd)
+	return withMailing(cmd, confirm, hint, func(book *registrar.Book, server *mailer.Server, o letter.Options) (registrar.Tally, error) {
 		if *testOnly {
 			refusal, err := book.SendTest(cmd.Context(), server, o)
 			if err == nil && refusal != "" {
@@ -109,30 +110,31 @@ func newRollRemindCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "remind --smtp URL --from ADDRESS", Short: "Mail a reminder to the members who have not used their code"}
 	round := cmd.Flags().Int("round", 1, "each member gets one reminder in a round: raise this `number` to remind them again")
 	hint := "later rounds skip those addresses until 'hustings roll import --update' changes them"
-	return withMailing(cmd, hint, func(book *registrar.Book, server *mailer.Server, o letter.Options) (registrar.Tally, error) {
+	return withMailing(cmd, yesFlag(cmd), hint, func(book *registrar.Book, server *mailer.Server, o letter.Options) (registrar.Tally, error) {
 		return book.Remind(cmd.Context(), server, *round, o)
 	})
 }
 
 // withMailing makes cmd run a mailing. hint is the advice on refused mail.
-func withMailing(cmd *cobra.Command, hint string, send func(*registrar.Book, *mailer.Server, letter.Options) (registrar.Tally, error)) *cobra.Command {
+func withMailing(cmd *cobra.Command, confirm func(string) error, hint string, send func(*registrar.Book, *mailer.Server, letter.Options) (registrar.Tally, error)) *cobra.Command {
 	var m mailFlags
 	var o letter.Options
 	m.add(cmd)
 	letterFlags(cmd, &o)
 	cli.Require(cmd, "smtp", "from")
-	return withBook(cmd, registrar.Open, func(book *registrar.Book, _ []string) error {
+	return withBook(cmd, func(book *registrar.Book, _ []string) error {
 		server, err := m.open()
 		if err != nil {
 			return err
 		}
-		reported := time.Now()
-		book.Progress = func(t registrar.Tally) {
-			if time.Since(reported) > 10*time.Second {
-				reported, t.Troubles = time.Now(), nil
-				fmt.Fprintln(cmd.ErrOrStderr(), t)
+		book.Planned = func(p registrar.Plan) error {
+			text, late := describePlan(p, m.Rate, time.Now())
+			if fmt.Fprint(cmd.ErrOrStderr(), text); late {
+				return confirm("Go on at this rate?")
 			}
+			return nil
 		}
+		showProgress(cmd, book, registrar.Tally.String)
 		tally, err := send(book, server, o)
 		if err == nil || tally.Total > 0 {
 			fmt.Fprintln(cmd.ErrOrStderr(), tally)
@@ -156,8 +158,45 @@ func withMailing(cmd *cobra.Command, hint string, send func(*registrar.Book, *ma
 	})
 }
 
+const momentLayout = "Mon 2 Jan 15:04 MST"
+
+// describePlan says when a mailing can finish, and if that is late, how to finish in time.
+func describePlan(p registrar.Plan, rate float64, now time.Time) (text string, late bool) {
+	seconds, left := float64(p.Mails)/rate, p.Due.Sub(now).Seconds()
+	if seconds < time.Minute.Seconds() {
+		return "", false
+	}
+	text = fmt.Sprintf("At --rate %v, %d mails take until %s at the earliest.\n", rate, p.Mails, time.Unix(now.Unix()+int64(min(seconds, 1e11)), 0).Format(momentLayout))
+	if seconds <= left {
+		return text, false
+	}
+	// This leaves a tenth of the time over, and allows a fifth of a second for each mail on its connection.
+	needed := math.Ceil(float64(p.Mails) / (0.9 * max(left, 1)))
+	connections := max(mailer.DefaultConnections, math.Ceil(needed/5))
+	text += fmt.Sprintf("warning: that is after the poll %s, on %s. ", map[bool]string{false: "opens", true: "closes"}[p.Open], p.Due.Format(momentLayout))
+	if connections > mailer.MaxConnections {
+		return text + "No one server is likely to finish in time: give a bulk mailer the files of 'hustings roll export', or ask the officer for more time.\n", true
+	}
+	return text + fmt.Sprintf("To finish in time, give --rate %v --connections %v, if your mail provider allows that.\n", needed, connections), true
+}
+
+// showProgress prints how far a long job has come every ten seconds, and when it will finish.
+func showProgress(cmd *cobra.Command, book *registrar.Book, describe func(registrar.Tally) string) {
+	reported := time.Now()
+	book.Progress = func(t registrar.Tally) {
+		if time.Since(reported) > 10*time.Second {
+			reported, t.Troubles = time.Now(), nil
+			fmt.Fprintf(cmd.ErrOrStderr(), "%s At this pace, it will finish on %s.\n", describe(t), t.Finish().Format(momentLayout))
+		}
+	}
+}
+
 // adviseOnBook is adviseOnRoll after work that stands whether or not the board answers.
+// It does not count millions of members after work for a few who were named.
 func adviseOnBook(cmd *cobra.Command, book *registrar.Book) {
+	if named := cmd.Flags().Changed("member") || cmd.Flags().NArg() > 0; named && !book.Small() {
+		return
+	}
 	if status, err := book.Status(cmd.Context()); err == nil {
 		adviseOnRoll(cmd.ErrOrStderr(), status)
 	}
@@ -172,7 +211,9 @@ func newRollLettersCommand() *cobra.Command {
 
 func newRollExportCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "export --out FOLDER", Short: "Write the codes that have not gone out to a mail-merge CSV file"}
-	return withCodeFiles(cmd, new(registrar.Selection), (*registrar.Book).Export)
+	var s registrar.Selection
+	cmd.Flags().BoolVar(&s.Postal, "postal", false, "only the members whom mail cannot reach")
+	return withCodeFiles(cmd, &s, (*registrar.Book).Export)
 }
 
 type codeWriter func(*registrar.Book, context.Context, string, registrar.Selection, letter.Options) ([]string, int, error)
@@ -183,7 +224,8 @@ func withCodeFiles(cmd *cobra.Command, s *registrar.Selection, write codeWriter)
 	cli.Require(cmd, "out")
 	selectionFlags(cmd, s)
 	letterFlags(cmd, &o)
-	return withBook(cmd, registrar.Open, func(book *registrar.Book, _ []string) error {
+	return withBook(cmd, func(book *registrar.Book, _ []string) error {
+		showProgress(cmd, book, func(t registrar.Tally) string { return fmt.Sprintf("Codes written: %d of %d.", t.Sent, t.Total) })
 		files, n, err := write(book, cmd.Context(), *dir, *s, o)
 		for _, file := range files {
 			fmt.Fprintln(cmd.OutOrStdout(), file)

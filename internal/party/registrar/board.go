@@ -6,14 +6,20 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math/bits"
-	"os"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"hustings/internal/party/registrar/members"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/util/durable"
+	"hustings/internal/util/wait"
 )
 
 // boardView is what a registrar needs of the log up to a checkpoint. It is kept
@@ -45,9 +51,28 @@ type boardView struct {
 	// Versions holds the version of each code that this registrar has reissued.
 	Versions map[int]int `json:"versions"`
 
-	log *record.Log
-	// least is a size that the log is known to have reached.
-	least int64
+	self int
+	log  *record.Log
+	// asked is when this process began the reading that gave the view.
+	asked time.Time
+}
+
+// follower keeps a book's view of the board. A view is never changed once others can see it.
+type follower struct {
+	current atomic.Pointer[boardView]
+	// reading lets one goroutine at a time read the board, and guards saved.
+	reading sync.Mutex
+	saved   time.Time
+	// following says that Follow keeps the view fresh.
+	following atomic.Bool
+}
+
+// view returns the view as of the last sync.
+func (b *Book) view() *boardView {
+	if b.current.Load() == nil {
+		b.current.CompareAndSwap(nil, b.loadBoard())
+	}
+	return b.current.Load()
 }
 
 // maxBoardViewSize allows for tens of millions of struck slots and reissued codes.
@@ -59,7 +84,7 @@ func (b *Book) loadBoard() *boardView {
 	log := record.NewLog(e, b.id.Peers(election.Board))
 	data, _ := durable.ReadFile(b.path(boardFile), maxBoardViewSize)
 	if end := bytes.LastIndexByte(data, '\n'); end >= 0 && bytes.Equal(data, seal(slices.Clone(data[:end]))) {
-		saved := &boardView{log: log}
+		saved := &boardView{self: b.id.Self.Index, log: log}
 		if body, ok := bytes.CutPrefix(data[:end], []byte(b.heading(boardFile))); ok && json.Unmarshal(body, saved) == nil {
 			if checkpoint, err := record.OpenCheckpoint(e, saved.Checkpoint); err == nil {
 				log.Recall(checkpoint)
@@ -67,49 +92,98 @@ func (b *Book) loadBoard() *boardView {
 			}
 		}
 	}
-	return &boardView{Deadline: e.Closes, Lengths: make([]int, len(e.Registrars)), Struck: map[int]bool{}, Removals: map[int]int{}, Versions: map[int]int{}, log: log}
+	return &boardView{Deadline: e.Closes, Lengths: make([]int, len(e.Registrars)), Struck: map[int]bool{}, Removals: map[int]int{}, Versions: map[int]int{}, self: b.id.Self.Index, log: log}
 }
 
 // seal appends a checksum.
 func seal(data []byte) []byte { return fmt.Appendf(data, "\n%x", sha256.Sum256(data)) }
 
-// sync brings the view up to date, and checks that the book agrees with it.
-func (b *Book) sync(ctx context.Context) error {
-	if len(b.rows) == 0 {
-		return errEmpty
-	}
-	if err := b.readBoard(ctx); err != nil {
+// sync brings the view up to date, at least as far as some receipts, and checks that the book agrees with it.
+func (b *Book) sync(ctx context.Context, receipts ...*record.Receipt) error {
+	if _, err := b.store(); err != nil {
 		return err
 	}
-	if published := b.board.Lengths[b.id.Self.Index]; published > min(b.journal.owned, len(b.rows)) {
+	if err := b.readBoard(ctx, receipts...); err != nil {
+		return err
+	}
+	published := b.view().Lengths[b.id.Self.Index]
+	facts, err := b.facts()
+	if err == nil && published > min(facts.Owned, facts.Size) {
 		return fmt.Errorf("the board has %d slots from %s that %s does not know of, so its codes would go to the wrong members: "+
 			"restore the folder from a backup, or import into a new one with --slots and the slot file", published, b.id.Self, b.dir)
 	}
-	return nil
+	return err
 }
 
-func (b *Book) readBoard(ctx context.Context) error {
-	if b.board == nil {
-		b.board = b.loadBoard()
+func (b *Book) readBoard(ctx context.Context, receipts ...*record.Receipt) error {
+	called, least := time.Now(), int64(0)
+	for _, r := range receipts {
+		least = max(least, r.Checkpoint.N)
 	}
-	v := b.board
-	v.least = max(v.least, b.longestLog(ctx))
+	b.reading.Lock()
+	defer b.reading.Unlock()
+	v := *b.view()
+	if v.asked.After(called) && v.Read >= least {
+		return nil // Another goroutine has read it for this one too.
+	}
+	v.asked, v.Claims, v.Lengths = time.Now(), slices.Clone(v.Claims), slices.Clone(v.Lengths)
+	v.Struck, v.Removals, v.Versions = maps.Clone(v.Struck), maps.Clone(v.Removals), maps.Clone(v.Versions)
+	least = max(least, b.longestLog(ctx))
 	checkpoint, err := v.log.Latest(ctx)
-	for err == nil && checkpoint.N < v.least {
+	for err == nil && checkpoint.N < least {
 		checkpoint, err = v.log.Next(ctx)
 	}
 	if err == nil {
-		err = v.log.Read(ctx, checkpoint, v.Read, func(_ int64, entries [][]byte) error { return v.apply(b, entries) })
+		err = v.log.Read(ctx, checkpoint, v.Read, func(_ int64, entries [][]byte) error { return v.apply(b.id.Election, entries) })
 	}
 	if err != nil {
+		// What was read has been checked, and need not be read again.
+		v.asked = b.view().asked
+		b.current.Store(&v)
 		return fmt.Errorf("reading the board, whose state 'hustings status' shows: %w", err)
 	}
-	if bytes.Equal(v.Checkpoint, checkpoint.Note) {
+	same := bytes.Equal(v.Checkpoint, checkpoint.Note)
+	if same || b.following.Load() && time.Since(b.saved) < followEvery {
+		b.current.Store(&v)
 		return nil
 	}
-	v.Checkpoint = checkpoint.Note
+	v.Checkpoint, b.saved = checkpoint.Note, time.Now()
+	b.current.Store(&v)
 	body, _ := json.Marshal(v) // Every field can be marshalled.
 	return durable.WriteFile(b.path(boardFile), seal(append([]byte(b.heading(boardFile)), body...)), 0o600)
+}
+
+const followEvery = time.Second
+
+// Follow reads the board until ctx ends, so that History and Search need not wait for it.
+func (b *Book) Follow(ctx context.Context) {
+	b.following.Store(true)
+	defer b.following.Store(false)
+	moves := rate.Sometimes{Interval: syncEvery}
+	for failing := false; wait.Sleep(ctx, followEvery); {
+		moves.Do(func() { b.learnMoves(ctx) })
+		brief, cancel := context.WithTimeout(ctx, syncEvery/4)
+		err := b.sync(brief)
+		if cancel(); err != nil && !failing && ctx.Err() == nil {
+			b.warn(err)
+		}
+		failing = err != nil
+	}
+}
+
+// learnMoves lets letters lead to the new address of a replica that has moved.
+func (b *Book) learnMoves(ctx context.Context) {
+	if err := b.id.SwapMoves(ctx); err != nil {
+		b.warn(fmt.Errorf("letters may name a replica's old address: %w", err))
+	}
+}
+
+// glance is sync for a look-up.
+func (b *Book) glance(ctx context.Context) error {
+	if b.following.Load() {
+		return nil
+	}
+	return b.sync(ctx)
 }
 
 // longestLog returns the longest signed size among the first majority of
@@ -133,22 +207,22 @@ func (b *Book) longestLog(ctx context.Context) (longest int64) {
 	return longest
 }
 
-func (v *boardView) apply(b *Book, entries [][]byte) error {
+func (v *boardView) apply(e *election.Election, entries [][]byte) error {
 	for _, raw := range entries {
 		// Half of the log is ballots, which say nothing of the roll.
 		if len(raw) == 0 || election.Kind(raw[0]) != election.KindBallot {
-			entry, err := b.id.Election.Parse(raw)
+			entry, err := e.Parse(raw)
 			if err != nil {
 				return fmt.Errorf("entry %d: %w", v.Read, err)
 			}
-			v.note(b.id.Election, entry, b.id.Self.Index)
+			v.note(e, entry)
 		}
 		v.Read++
 	}
 	return nil
 }
 
-func (v *boardView) note(e *election.Election, entry election.Entry, self int) {
+func (v *boardView) note(e *election.Election, entry election.Entry) {
 	switch x := entry.(type) {
 	case *election.Roll:
 		if v.Lengths[x.Registrar] = x.First + x.Keys.Rows; !v.Fixed {
@@ -166,13 +240,13 @@ func (v *boardView) note(e *election.Election, entry election.Entry, self int) {
 		}
 		v.Size = slices.Min(v.Lengths)
 	case *election.Delivery:
-		if x.Registrar == self {
+		if x.Registrar == v.self {
 			v.Delivery = *x
 		}
 	case *election.Strike:
 		v.Struck[x.Slot] = true
 	case *election.Reissue:
-		if x.Registrar == self {
+		if x.Registrar == v.self {
 			v.Versions[x.Slot] = x.Version
 		}
 	case *election.Claim:
@@ -195,26 +269,16 @@ func (v *boardView) claimed(slot int) bool {
 	return slot/8 < len(v.Claims) && v.Claims[slot/8]&(1<<(slot%8)) != 0
 }
 
-// boardSaved returns when a command last saved the view, or the zero time.
-func (b *Book) boardSaved() time.Time {
-	info, err := os.Stat(b.path(boardFile))
-	if err != nil {
-		return time.Time{}
-	}
-	return info.ModTime()
-}
-
-// state returns where a slot's member stands, as of the last sync.
-func (b *Book) state(slot int) State {
-	v := b.board
-	switch sent := b.journal.slot(slot); {
+// state returns where a slot's member stands.
+func (v *boardView) state(slot int, sent sending) State {
+	switch {
 	case slot >= v.Size:
 		return Unpublished
 	case v.Struck[slot]:
 		return Struck
 	case v.claimed(slot):
 		return Claimed
-	case v.Removals[slot]&(1<<b.id.Self.Index) != 0:
+	case v.Removals[slot]&(1<<v.self) != 0:
 		return Striking
 	case sent.state == 0 || int(sent.version) != v.Versions[slot]:
 		return Waiting
@@ -223,14 +287,9 @@ func (b *Book) state(slot int) State {
 	}
 }
 
-// code returns a slot's current code.
-func (b *Book) code(slot int) election.Code { return b.codeVersion(slot, b.board.Versions[slot]) }
-
-func (b *Book) codeVersion(slot, version int) election.Code {
+// code returns a version of the code of the member in a slot.
+func (b *Book) code(slot int, row members.Row, version int) election.Code {
 	code := b.codes.Code(slot, version)
-	code.Class = b.classOf(slot)
+	code.Class = b.classOf(row)
 	return code
 }
-
-// readAtLeast makes the next sync read at least as far as a receipt.
-func (b *Book) readAtLeast(r *record.Receipt) { b.board.least = max(b.board.least, r.Checkpoint.N) }

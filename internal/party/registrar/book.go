@@ -3,24 +3,23 @@
 //
 // A registrar's data folder, its book, holds:
 //
-//	members   each slot's member; replaced whole
-//	journal   how much was published, and what was sent; only appended to
-//	board     what the verified log said when it was last read; can be deleted
-//	erased    all that is left after Erase
+//	members.db  each slot's member, what was done for them, and the help desk's clerks
+//	board       what the verified log said when it was last read; can be deleted
+//	erased      all that is left after Erase, beside empty lock files
 //
-// Whenever a command stops:
+// Any number of processes may have a book open. Whenever one stops:
 //  1. A slot's member never changes, and a member has one slot.
 //  2. The book holds no code. Each code is derived from the registrar's key, the slot
 //     and a version.
 //  3. A code goes out only if the verified log has its slot on the roll, and only
 //     from the book that published the slot or took it from a slot file.
 //  4. A code is noted as sent only after it has gone, so a crash can send the
-//     same code twice but cannot leave a member out.
+//     same code twice but cannot leave a member out. Only a letter for a clerk is
+//     noted first, so that no clerk sees a code unrecorded.
 package registrar
 
 import (
 	"bufio"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -30,26 +29,31 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/gofrs/flock"
 
 	"hustings/internal/party/registrar/members"
+	"hustings/internal/party/registrar/store"
 	"hustings/internal/server/node"
 	"hustings/internal/util/durable"
 )
 
 const (
-	membersFile = "members"
-	journalFile = "journal"
-	boardFile   = "board"
-	erasedFile  = "erased"
+	databaseFile = "members.db"
+	boardFile    = "board"
+	erasedFile   = "erased"
 
-	// formatVersion is the version of every file in a book, and of slot files.
-	// Version 1 is also read: it lacks classes, languages and the times of events.
+	// formatVersion is the version of a book's text files, and of slot files. Version 1 is also read.
 	formatVersion = 2
 )
 
-// Book is a registrar's private data. One goroutine at a time may use it.
+// Book is a registrar's private data. Once it has members, it is safe for concurrent use.
 type Book struct {
-	// Progress, if not nil, is called after each mail, by one goroutine at a time.
+	// Planned, if not nil, is called before a mailing to more than the members who were named. Its error stops it.
+	Planned func(Plan) error
+	// Progress, if not nil, is called after each mail and each file of letters, by one goroutine at a time.
 	Progress func(Tally)
 	// Tested, if not nil, is called when the test mail before a book's first mailing
 	// has gone to the sender, with what SendTest returned. Its error stops the mailing.
@@ -57,82 +61,168 @@ type Book struct {
 	// Warn, if not nil, is told of failures that stop nothing.
 	Warn func(error)
 
+	// clerk is named in the events that this Book records.
+	clerk string
+	*folder
+}
+
+// folder is what a Book shares with those that As returns.
+type folder struct {
 	dir   string
 	id    *node.Identity
 	codes Codes
-	lock  io.Closer
-	// rows holds each slot's member.
-	rows []members.Row
 	// classes maps the id of each class to its index.
 	classes map[string]int
-	journal *journal
-	board   *boardView
-	logo    []byte
+	lock    io.Closer
+	// db is nil until members have been imported.
+	db   *store.DB
+	size atomic.Int64
+	logo atomic.Pointer[[]byte]
+
+	follower
+	reporting sync.Mutex
 }
 
-// Open opens the book in a folder, which it makes if need be. Only one process
-// at a time can have a book open.
-func Open(dir string, id *node.Identity) (*Book, error) {
-	lock, err := durable.Lock(dir)
-	if err != nil {
-		return nil, err
-	}
-	b, err := OpenShared(dir, id)
-	if err == nil {
-		b.lock = lock
-		err = b.journal.openForWriting()
-	}
-	if err != nil {
-		return nil, errors.Join(err, lock.Close())
-	}
-	return b, nil
-}
-
-// OpenShared opens a book that another process may have open, as during a long
-// mailing. It can list, strike out and reissue, but not import, publish or send.
-func OpenShared(dir string, id *node.Identity) (_ *Book, err error) {
-	b := &Book{dir: dir, id: id, classes: map[string]int{}}
+// Open opens the book in a folder, which it makes if need be.
+func Open(dir string, id *node.Identity) (_ *Book, err error) {
+	b := &Book{folder: &folder{dir: dir, id: id, classes: map[string]int{}}}
 	for _, class := range id.Election.Classes {
 		b.classes[class.ID] = class.Index
 	}
 	if b.codes, err = NewCodes(id.Election, id.Key); err != nil {
 		return nil, err
 	}
-	if _, err := os.Stat(b.path(erasedFile)); err == nil {
-		return nil, fmt.Errorf("%s: %w: use another folder for another election", dir, ErrErased)
-	}
-	// Another process may be adding members. It stores them before the journal mentions
-	// them, so reading the journal first never meets an unknown slot.
-	if b.journal, err = readJournal(b.path(journalFile), b.heading(journalFile)); err != nil {
+	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	if err := b.readMembers(); err != nil {
+	// Erase takes this lock for itself, as every command of the earlier releases did.
+	if b.lock, err = b.hold("lock", (*flock.Flock).TryRLock); err != nil {
 		return nil, err
+	}
+	if _, err = os.Stat(b.path(erasedFile)); err == nil {
+		err = fmt.Errorf("%s: %w: use another folder for another election", dir, ErrErased)
+	} else if err = b.migrate(); err == nil {
+		err = b.connect()
+	}
+	if err != nil {
+		return nil, errors.Join(err, b.Close())
 	}
 	return b, nil
 }
 
-// Close lets another process open the book.
-func (b *Book) Close() error {
-	if b.lock == nil {
-		return nil
+// connect opens the database if there is one, and notes its size.
+func (b *Book) connect() (err error) {
+	if b.db == nil {
+		if b.db, err = store.Open(b.path(databaseFile), b.owner()); errors.Is(err, fs.ErrNotExist) {
+			return nil
+		} else if err != nil {
+			return err
+		}
 	}
-	return errors.Join(b.journal.file.Close(), b.lock.Close())
+	_, err = b.facts()
+	return err
 }
 
-// Len is the number of slots, struck ones included.
-func (b *Book) Len() int { return len(b.rows) }
+func (b *Book) store() (*store.DB, error) {
+	if b.db == nil {
+		return nil, errEmpty
+	}
+	return b.db, nil
+}
+
+func (b *Book) facts() (store.Facts, error) {
+	if b.db == nil {
+		return store.Facts{}, errEmpty
+	}
+	facts, err := b.db.Facts()
+	if err == nil {
+		b.size.Store(int64(facts.Size))
+	}
+	return facts, err
+}
+
+// Close closes the book.
+func (b *Book) Close() (err error) {
+	if b.db != nil {
+		err = b.db.Close()
+	}
+	return errors.Join(err, b.lock.Close())
+}
+
+// Len is the number of slots, struck ones included, when this process last looked.
+func (b *Book) Len() int { return int(b.size.Load()) }
+
+// The jobs that only one process at a time may do. Work for members who are named needs no turn.
+const (
+	changingSlots = "importing or publishing"
+	sendingCodes  = "mailing codes"
+	reminding     = "mailing reminders"
+	writingCodes  = "writing codes to files"
+)
+
+// takeTurn keeps other processes from a job until the result is closed.
+func (b *Book) takeTurn(job string) (io.Closer, error) {
+	lock, err := b.hold("lock-"+strings.ReplaceAll(job, " ", "-"), (*flock.Flock).TryLock)
+	if errors.Is(err, durable.ErrLocked) {
+		return nil, fmt.Errorf("another command is %s: %w", job, err)
+	}
+	return lock, err
+}
+
+func (b *Book) hold(name string, try func(*flock.Flock) (bool, error)) (io.Closer, error) {
+	lock := flock.New(b.path(name))
+	if ok, err := try(lock); err != nil {
+		return nil, err
+	} else if !ok {
+		return nil, fmt.Errorf("the folder %s %w: stop that one, or wait for it to end", b.dir, durable.ErrLocked)
+	}
+	return lock, nil
+}
 
 var (
-	errShared = errors.New("the book was opened only for reading")
-	errEmpty  = errors.New("no members have been imported into this data folder: run 'hustings roll import', or name the folder with --data")
+	// ErrNoMember is the error for an id that is not in the book.
+	ErrNoMember = errors.New("no member")
+
+	errEmpty = errors.New("no members have been imported into this data folder: run 'hustings roll import', or name the folder with --data")
 )
+
+func (b *Book) warn(err error) {
+	if b.Warn != nil {
+		b.Warn(err)
+	}
+}
 
 func (b *Book) path(name string) string { return filepath.Join(b.dir, name) }
 
-// heading is the first line of one of the book's files.
+func (b *Book) owner() string { return fmt.Sprintf("%s %s", b.id.Election.ID, b.id.Self) }
+
+// heading is the first line of one of the book's text files.
 func (b *Book) heading(name string) string {
-	return fmt.Sprintf("hustings-%s %d %s %s\n", name, formatVersion, b.id.Election.ID, b.id.Self)
+	return fmt.Sprintf("hustings-%s %d %s\n", name, formatVersion, b.owner())
+}
+
+// rows returns each slot's member.
+func (b *Book) rows() ([]members.Row, error) {
+	if b.db == nil {
+		return nil, nil
+	}
+	rows := make([]members.Row, 0, b.Len())
+	err := b.db.Members(func(e store.Entry) {
+		if e.Slot >= len(rows) {
+			rows = slices.Grow(rows, e.Slot+1-len(rows))[:e.Slot+1]
+		}
+		rows[e.Slot] = e.Row
+	})
+	return rows, err
+}
+
+// Members returns the members with the given ids, each once.
+func (b *Book) Members(ids []string) (list []members.Member, err error) {
+	found, err := b.findAll(ids)
+	for _, m := range found {
+		list = append(list, m.Member())
+	}
+	return list, err
 }
 
 // checkHeading says how a file's first line differs from the expected one.
@@ -147,53 +237,6 @@ func checkHeading(path, line, want string) error {
 		return fmt.Errorf("%s belongs to another election or registrar", path)
 	}
 	return nil
-}
-
-// writeMembers stores a heading, each slot's row, and the SHA-256 of those lines.
-func (b *Book) writeMembers(rows []members.Row) error {
-	err := writePrivate(b.path(membersFile), func(w io.Writer) error {
-		sum := sha256.New()
-		lines := bufio.NewWriter(io.MultiWriter(w, sum))
-		_, _ = lines.WriteString(b.heading(membersFile)) // Flush reports any failure.
-		for _, row := range rows {
-			_, _ = lines.WriteString(string(row))
-			_ = lines.WriteByte('\n')
-		}
-		if err := lines.Flush(); err != nil {
-			return err
-		}
-		_, err := fmt.Fprintf(w, "%x\n", sum.Sum(nil))
-		return err
-	})
-	if err == nil {
-		b.rows = rows
-	}
-	return err
-}
-
-func (b *Book) readMembers() error {
-	path := b.path(membersFile)
-	sum, sealed := sha256.New(), false
-	err := readLines(path, b.heading(membersFile), func(heading string, line []byte) error {
-		if len(b.rows) == 0 {
-			fmt.Fprintln(sum, heading)
-		}
-		// Every row has tabs, and the checksum has none.
-		row := string(line)
-		if sealed = !strings.Contains(row, "\t") && row == fmt.Sprintf("%x", sum.Sum(nil)); !sealed {
-			sum.Write(line)
-			sum.Write([]byte{'\n'})
-			b.rows = append(b.rows, members.Row(row))
-		}
-		return nil
-	})
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	if err == nil && !sealed {
-		return fmt.Errorf("%s is damaged or was edited: restore it from a backup", path)
-	}
-	return err
 }
 
 // readLines checks a file's heading, and hands on each later line with it.
@@ -228,37 +271,4 @@ func writePrivate(path string, fill func(io.Writer) error) error {
 		}
 		return w.Flush()
 	})
-}
-
-// find returns the slots of the members with the given ids, each once. As in
-// an import, case and spaces make no difference.
-func (b *Book) find(ids []string) ([]int, error) {
-	wanted := map[members.Key]bool{}
-	for _, id := range ids {
-		wanted[members.KeyOf(id)] = true
-	}
-	var slots []int
-	for slot := 0; slot < len(b.rows) && len(wanted) > 0; slot++ {
-		if key := members.KeyOf(b.rows[slot].ID()); wanted[key] {
-			slots = append(slots, slot)
-			delete(wanted, key)
-		}
-	}
-	for _, id := range ids {
-		if wanted[members.KeyOf(id)] {
-			return nil, fmt.Errorf("no member has the id %.80q", id)
-		}
-	}
-	return slots, nil
-}
-
-// Members returns the members with the given ids, each once.
-func (b *Book) Members(ids []string) ([]members.Member, error) {
-	slots, err := b.find(ids)
-	found := make([]members.Member, len(slots))
-	for i, slot := range slots {
-		found[i] = b.rows[slot].Member()
-	}
-	slices.SortFunc(found, func(x, y members.Member) int { return strings.Compare(x.ID, y.ID) })
-	return found, err
 }

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"hustings/internal/party/registrar/store"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 )
@@ -19,49 +20,61 @@ const posters = 16
 // this registrar. Once the officer has approved the roll, the slots join it only
 // with the officer's amendment.
 func (b *Book) Publish(ctx context.Context) error {
-	if err := b.sync(ctx); err != nil {
-		return err
-	}
-	first := b.board.Lengths[b.id.Self.Index]
-	if first == len(b.rows) {
-		return nil
-	}
-	if b.board.LastCall || b.board.Fixed && !b.id.Election.Has(election.KindAmend) {
-		return fmt.Errorf("it is too late to add to the roll: %d imported members stay off it", len(b.rows)-first)
-	}
-	if err := b.own(len(b.rows)); err != nil {
-		return err
-	}
-	receipt, err := publish(ctx, b.id, first, len(b.rows)-first, b.classOf)
-	// An interrupted run may have landed fewer slots since the board was read.
-	taken, raced := errors.AsType[*record.TakenError](err)
-	if raced {
-		b.readAtLeast(taken.Earlier)
-		return b.Publish(ctx)
-	}
+	turn, err := b.takeTurn(changingSlots)
 	if err != nil {
 		return err
 	}
-	b.readAtLeast(receipt)
-	defer b.report(ctx)
-	return b.sync(ctx)
+	defer turn.Close()
+	return b.publishAfter(ctx)
+}
+
+func (b *Book) publishAfter(ctx context.Context, earlier ...*record.Receipt) error {
+	if err := b.sync(ctx, earlier...); err != nil {
+		return err
+	}
+	v, size := b.view(), b.Len()
+	first := v.Lengths[v.self]
+	if first == size {
+		return nil
+	}
+	if v.LastCall || v.Fixed && !b.id.Election.Has(election.KindAmend) {
+		return fmt.Errorf("it is too late to add to the roll: %d imported members stay off it", size-first)
+	}
+	classes := make([]int, size)
+	if len(b.id.Election.Classes) > 1 {
+		if err := b.db.Members(func(e store.Entry) { classes[e.Slot] = b.classOf(e.Row) }); err != nil {
+			return err
+		}
+	}
+	if err := b.db.Write(store.Change{Owned: size}); err != nil {
+		return err
+	}
+	receipt, err := publish(ctx, b.id, first, size-first, func(slot int) int { return classes[slot] })
+	// An interrupted run may have landed fewer slots since the board was read.
+	if taken, raced := errors.AsType[*record.TakenError](err); raced {
+		return b.publishAfter(ctx, taken.Earlier)
+	} else if err != nil {
+		return err
+	}
+	defer b.report(ctx, nil)
+	return b.sync(ctx, receipt)
 }
 
 // Strike takes members off the roll for good, by a public entry for each. It returns
 // how many entries it posted. Once the officer has approved the roll, such an entry is
 // only a request: every registrar and the officer must agree.
 func (b *Book) Strike(ctx context.Context, ids []string) (int, error) {
-	return b.change(ctx, ids, func(slot int, state State) (election.Entry, error) {
-		switch state {
+	return b.change(ctx, ids, func(m member) (election.Entry, error) {
+		switch m.state {
 		case Struck, Striking:
 			return nil, nil
 		case Claimed, Unpublished:
-			return nil, b.unfit(slot, state)
+			return nil, m.unfit()
 		}
-		if b.board.Fixed && b.id.Election.Has(election.KindRemoval) {
-			return &election.Removal{Registrar: b.id.Self.Index, Slot: slot}, nil
+		if b.view().Fixed && b.id.Election.Has(election.KindRemoval) {
+			return &election.Removal{Registrar: b.id.Self.Index, Slot: m.Slot}, nil
 		}
-		return &election.Strike{Registrar: b.id.Self.Index, Slot: slot}, nil
+		return &election.Strike{Registrar: b.id.Self.Index, Slot: m.Slot}, nil
 	})
 }
 
@@ -69,72 +82,72 @@ func (b *Book) Strike(ctx context.Context, ids []string) (int, error) {
 // public entry for each, and returns how many it replaced. A member whose code
 // was reissued and has not gone out yet keeps that code, so a repeat does nothing.
 func (b *Book) Reissue(ctx context.Context, ids []string) (int, error) {
-	return b.change(ctx, ids, func(slot int, state State) (election.Entry, error) {
-		version := b.board.Versions[slot]
+	return b.change(ctx, ids, func(m member) (election.Entry, error) {
 		switch {
-		case !state.canVote():
-			return nil, b.unfit(slot, state)
-		case state == Waiting && version > 0:
+		case !m.state.canVote():
+			return nil, m.unfit()
+		case m.state == Waiting && m.version > 0:
 			return nil, nil
 		}
-		key := b.id.Election.CodeKeys([]election.Code{b.codeVersion(slot, version+1)})[0]
-		return &election.Reissue{Registrar: b.id.Self.Index, Slot: slot, Version: version + 1, Key: key}, nil
+		key := b.id.Election.CodeKeys([]election.Code{b.code(m.Slot, m.Row, m.version+1)})[0]
+		return &election.Reissue{Registrar: b.id.Self.Index, Slot: m.Slot, Version: m.version + 1, Key: key}, nil
 	})
 }
 
 // change posts the entry, if any, that decide gives for each member. It posts
 // none if decide refuses any member.
-func (b *Book) change(ctx context.Context, ids []string, decide func(slot int, state State) (election.Entry, error)) (int, error) {
+func (b *Book) change(ctx context.Context, ids []string, decide func(m member) (election.Entry, error)) (int, error) {
 	if err := b.sync(ctx); err != nil {
 		return 0, err
 	}
-	slots, err := b.find(ids)
+	list, err := b.findAll(ids)
 	if err != nil {
 		return 0, err
 	}
-	entries := make([]election.Entry, len(slots))
-	for i, slot := range slots {
-		if entries[i], err = decide(slot, b.state(slot)); err != nil {
+	entries := make([]election.Entry, len(list))
+	for i, m := range list {
+		if entries[i], err = decide(m); err != nil {
 			return 0, err
 		}
 	}
-	receipts, errs := make([]*record.Receipt, len(slots)), make([]error, len(slots))
+	receipts, errs := make([]*record.Receipt, len(list)), make([]error, len(list))
 	var group errgroup.Group
 	group.SetLimit(posters)
 	for i, entry := range entries {
 		if entry != nil {
 			group.Go(func() error {
-				receipts[i], errs[i] = b.post(ctx, slots[i], entry)
+				receipts[i], errs[i] = b.post(ctx, list[i], entry)
 				return nil
 			})
 		}
 	}
 	_ = group.Wait() // One member's refusal must not stop the others, so errs has them.
 	receipts = slices.DeleteFunc(receipts, func(r *record.Receipt) bool { return r == nil })
-	for _, receipt := range receipts {
-		b.readAtLeast(receipt)
-	}
-	defer b.report(ctx)
-	return len(receipts), errors.Join(append(errs, b.sync(ctx))...)
+	defer b.reportAfter(ctx, len(list))
+	return len(receipts), errors.Join(append(errs, b.sync(ctx, receipts...))...)
 }
 
-func (b *Book) post(ctx context.Context, slot int, entry election.Entry) (*record.Receipt, error) {
+func (b *Book) post(ctx context.Context, m member, entry election.Entry) (*record.Receipt, error) {
 	receipt, err := b.id.Board.Submit(ctx, b.id.Sign(entry))
 	if taken, ok := errors.AsType[*record.TakenError](err); ok && entry.Kind() == election.KindStrike {
 		return taken.Earlier, nil // Another registrar was first.
 	}
 	if err != nil {
-		return nil, fmt.Errorf("member %q: %w", b.rows[slot].ID(), err)
+		return nil, fmt.Errorf("member %q: %w", m.ID(), err)
 	}
-	return receipt, nil
+	event := b.event(struckOut, m.Slot, 0, "")
+	if entry.Kind() == election.KindReissue {
+		event = b.event(reissued, m.Slot, m.version+1, "")
+	}
+	return receipt, b.db.Write(store.Change{Events: []store.Event{event}})
 }
 
 // unfit returns an error that explains why a member's state rules out the change.
-func (b *Book) unfit(slot int, state State) error {
-	return fmt.Errorf("member %q %s", b.rows[slot].ID(), map[State]string{
+func (m member) unfit() error {
+	return fmt.Errorf("member %q %s", m.ID(), map[State]string{
 		Unpublished: "is not on the roll yet: every registrar must first run 'hustings roll publish', and after the approval the officer 'hustings officer amend'",
 		Claimed:     "has already claimed a credential, which nothing can undo",
 		Striking:    "is being struck off the roll",
 		Struck:      "was struck off the roll",
-	}[state])
+	}[m.state])
 }

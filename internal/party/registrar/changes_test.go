@@ -50,7 +50,7 @@ func TestAMemberStruckDuringAMailingGetsNoCode(t *testing.T) {
 	o := p.first
 	o.Progress = func(tally registrar.Tally) {
 		if tally.Sent == 1 {
-			must(must(registrar.OpenShared(o.dir, o.id)).Strike(t.Context(), []string{"m29"}))
+			must(o.another().Strike(t.Context(), []string{"m29"}))
 		}
 	}
 	wantTally(t, o.send(everyone), 19, 0)

@@ -66,12 +66,12 @@ func FitClasses(list *members.List, m *election.Manifest, needed bool) error {
 	return problems
 }
 
-// classOf returns the index of a slot's class.
-func (b *Book) classOf(slot int) int {
+// classOf returns the index of a member's class.
+func (b *Book) classOf(row members.Row) int {
 	if len(b.id.Election.Classes) == 1 {
 		return 0
 	}
-	return b.classes[b.rows[slot].Member().Class]
+	return b.classes[row.Member().Class]
 }
 
 // slotClass is the class that registrars must agree on. In an election without

@@ -1,7 +1,7 @@
 package registrar
 
 import (
-	"cmp"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,8 +12,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"hustings/internal/party/registrar/letter"
+	"hustings/internal/party/registrar/store"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/relay"
 	"hustings/internal/util/durable"
@@ -32,6 +34,8 @@ type Selection struct {
 	Failed bool
 	// All makes Letters include the members who have an email address.
 	All bool
+	// Postal makes Export leave out the members whom mail can reach.
+	Postal bool
 	// Again adds the members whose code has gone out already.
 	Again bool
 	// Members, if not empty, replaces all of that with the members who have these ids.
@@ -42,68 +46,132 @@ type Selection struct {
 
 // prepare reads the board, and returns the form for the letters.
 func (b *Book) prepare(ctx context.Context, o letter.Options) (*letter.Form, error) {
-	if b.lock == nil {
-		return nil, errShared
+	if !b.following.Load() {
+		b.learnMoves(ctx)
 	}
 	if err := b.sync(ctx); err != nil {
 		return nil, err
 	}
-	if b.board.LastCall {
+	e, v := b.id.Election, b.view()
+	if v.LastCall {
 		return nil, errors.New("the poll has closed, so a code is of no use")
 	}
-	if b.board.Size == 0 {
+	if v.Size == 0 {
 		return nil, fmt.Errorf("nobody is on the roll yet: %s must first run 'hustings roll publish'", strings.Join(b.behind(), " and "))
 	}
-	e := b.id.Election
-	form, err := letter.NewForm(e, b.id.Network, b.id.Self.Index, b.board.Deadline, o)
+	form, err := letter.NewForm(e, b.id.Addresses(), v.self, v.Deadline, o)
 	if err != nil || e.Logo == (election.Hash{}) {
 		return form, err
 	}
-	if b.logo == nil {
-		if b.logo, err = relay.GetFromAny(ctx, b.id.Peers(election.Board), e.Logo, election.MaxImageSize); err != nil {
+	if b.logo.Load() == nil {
+		logo, err := relay.GetFromAny(ctx, b.id.Peers(election.Board), e.Logo, election.MaxImageSize)
+		if err != nil {
 			return nil, fmt.Errorf("no replica has the election's logo: ask the officer to run 'hustings officer start' again: %w", err)
 		}
+		b.logo.Store(&logo)
 	}
-	form.Logo = b.logo
+	form.Logo = *b.logo.Load()
 	return form, nil
 }
 
-// canVote reports whether a member in this state has a use for a code.
-func (s State) canVote() bool {
-	return s != Unpublished && s != Claimed && s != Striking && s != Struck
+// letterTo returns the letter with a member's current code.
+func (b *Book) letterTo(m member, form *letter.Form) letter.Letter {
+	return form.Letter(m.Member(), b.code(m.Slot, m.Row, m.version))
 }
 
-// selected returns the slots of a selection. Unless the selection names its members,
-// only those that suits accepts are included.
-func (b *Book) selected(s Selection, suits func(slot int, state State) bool) ([]int, error) {
-	if len(s.Members) == 0 {
-		slots := b.deferredLast(b.slotsWhere(func(slot int, state State) bool {
-			return (state == Waiting || s.Failed && state == Failed || s.Again && state.canVote()) && suits(slot, state)
-		}))
-		return slots[:min(len(slots), cmp.Or(s.Limit, len(slots)))], nil
+// A run is the members who are to get something. Others may use the book while it lasts.
+type run struct {
+	members []member
+	// wants says whether a member, as they now stand, is still one of them.
+	wants func(member) bool
+	// last is the number of the last event that members account for, and 0 if they were named.
+	last int64
+	turn io.Closer
+}
+
+func (r *run) end() {
+	if r.turn != nil {
+		_ = r.turn.Close() // The lock ends with the process in any case.
 	}
-	slots, err := b.find(s.Members)
-	for _, slot := range slots {
-		if state := b.state(slot); !state.canVote() {
-			return nil, b.unfit(slot, state)
+}
+
+// begin takes the turn for a job, and finds the members who want it. Those whose mail was
+// deferred before come behind the others, whom they could hold up.
+func (b *Book) begin(job string, wants func(member) bool) (*run, error) {
+	turn, err := b.takeTurn(job)
+	if err != nil {
+		return nil, err
+	}
+	list, l, err := b.where(wants)
+	if err != nil {
+		return nil, errors.Join(err, turn.Close())
+	}
+	var later []member
+	list = slices.DeleteFunc(list, func(m member) bool {
+		if m.sent.deferred {
+			later = append(later, m)
+		}
+		return m.sent.deferred
+	})
+	return &run{append(list, later...), wants, l.last, turn}, nil
+}
+
+// selected begins a run for a selection. Unless that names its members, only those whom suits accepts are included.
+func (b *Book) selected(job string, s Selection, suits func(member) bool) (*run, error) {
+	if len(s.Members) == 0 {
+		r, err := b.begin(job, func(m member) bool {
+			return (m.state == Waiting || s.Failed && m.state == Failed || s.Again && m.state.canVote()) && suits(m)
+		})
+		if err == nil && s.Limit > 0 {
+			r.members = r.members[:min(len(r.members), s.Limit)]
+		}
+		return r, err
+	}
+	list, err := b.findAll(s.Members)
+	for _, m := range list {
+		if !m.state.canVote() {
+			return nil, m.unfit()
 		}
 	}
-	return slots, err
+	return &run{members: list, wants: func(m member) bool { return m.state.canVote() }}, err
 }
 
-func (b *Book) hasEmail(slot int) bool { return b.rows[slot].Member().Mailbox() != "" }
+// isPostal reports whether mail cannot reach a member.
+func isPostal(m member) bool { return m.state == Failed || m.state == Printed || !m.hasEmail() }
 
 // Letters writes printable letters, into new files in the folder dir, for the
 // members whom mail cannot reach. It returns the files and the number of letters.
 func (b *Book) Letters(ctx context.Context, dir string, s Selection, o letter.Options) ([]string, int, error) {
-	return b.writeFiles(ctx, dir, s, o, output{"letters-%04d.html", lettersPerFile, Printed, (*letter.Form).WritePages, func(slot int, state State) bool {
-		return s.All || state == Failed || state == Printed || !b.hasEmail(slot)
+	return b.writeFiles(ctx, dir, s, o, output{"letters-%04d.html", lettersPerFile, Printed, (*letter.Form).WritePages, func(m member) bool { return s.All || isPostal(m) }})
+}
+
+// Export is Letters for a mail merge, and unless the selection is Postal, for members with any address or none.
+func (b *Book) Export(ctx context.Context, dir string, s Selection, o letter.Options) ([]string, int, error) {
+	return b.writeFiles(ctx, dir, s, o, output{"codes-%04d.csv", rowsPerFile, Exported, (*letter.Form).WriteMerge, func(m member) bool {
+		return !s.Postal || isPostal(m) || m.state == Exported && m.sent.mailbox == mailboxRefused
 	}})
 }
 
-// Export is Letters for a mail merge, and for members with any address or none.
-func (b *Book) Export(ctx context.Context, dir string, s Selection, o letter.Options) ([]string, int, error) {
-	return b.writeFiles(ctx, dir, s, o, output{"codes-%04d.csv", rowsPerFile, Exported, (*letter.Form).WriteMerge, func(int, State) bool { return true }})
+// Print returns one member's letter, once it has recorded that.
+func (b *Book) Print(ctx context.Context, id string, o letter.Options) ([]byte, error) {
+	form, err := b.prepare(ctx, o)
+	if err != nil {
+		return nil, err
+	}
+	r, err := b.selected(writingCodes, Selection{Members: []string{id}}, nil)
+	if err != nil {
+		return nil, err
+	}
+	var page bytes.Buffer
+	m := r.members[0]
+	if err := form.WritePages(&page, slices.Values([]letter.Letter{b.letterTo(m, form)})); err != nil {
+		return nil, err
+	}
+	if err := b.db.Write(store.Change{Events: []store.Event{b.event(Printed, m.Slot, m.version, "")}}); err != nil {
+		return nil, err
+	}
+	b.reportAfter(ctx, 1)
+	return page.Bytes(), nil
 }
 
 // output is a kind of file that holds codes.
@@ -112,7 +180,7 @@ type output struct {
 	perFile int
 	state   State
 	write   func(*letter.Form, io.Writer, iter.Seq[letter.Letter]) error
-	suits   func(slot int, state State) bool
+	suits   func(member) bool
 }
 
 func (b *Book) writeFiles(ctx context.Context, dir string, s Selection, o letter.Options, out output) (files []string, n int, err error) {
@@ -121,16 +189,25 @@ func (b *Book) writeFiles(ctx context.Context, dir string, s Selection, o letter
 		return nil, 0, err
 	}
 	s.Failed = true
-	slots, err := b.selected(s, out.suits)
-	if err != nil || len(slots) == 0 {
+	r, err := b.selected(writingCodes, s, out.suits)
+	if err != nil {
 		return nil, 0, err
+	}
+	defer r.end()
+	if len(r.members) == 0 {
+		return nil, 0, nil
 	}
 	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return nil, 0, err
 	}
-	defer b.report(ctx)
-	number := 0
-	for part := range slices.Chunk(slots, out.perFile) {
+	defer b.reportAfter(ctx, len(r.members))
+	number, began, touched := 0, time.Now(), map[int]bool{}
+	for part := range slices.Chunk(r.members, out.perFile) {
+		if part, err = b.refresh(ctx, r, part, touched); err != nil {
+			return files, n, err
+		} else if len(part) == 0 {
+			continue
+		}
 		// An earlier file may not have been printed yet, so none is replaced.
 		var path string
 		for err = nil; err == nil; _, err = os.Lstat(path) {
@@ -147,14 +224,56 @@ func (b *Book) writeFiles(ctx context.Context, dir string, s Selection, o letter
 			return files, n, err
 		}
 		files, n = append(files, path), n+len(part)
+		if b.Progress != nil {
+			b.Progress(Tally{Total: len(r.members), Sent: n, Began: began})
+		}
 	}
 	return files, n, nil
 }
 
-func (b *Book) writeFile(path string, form *letter.Form, slots []int, out output) error {
+// refresh reads again those of a run's next members for whom anything was done since it began.
+// touched keeps their slots between calls.
+func (b *Book) refresh(ctx context.Context, r *run, part []member, touched map[int]bool) (fresh []member, err error) {
+	if r.turn == nil {
+		return part, nil
+	}
+	err = b.db.EventsAfter(r.last, func(e store.Event) {
+		// An export's own events would be millions.
+		if r.last = e.N; State(e.Kind) != Exported {
+			touched[e.Slot] = true
+		}
+	})
+	for _, m := range part {
+		if touched[m.Slot] && err == nil {
+			m, err = b.lookAgain(ctx, m)
+		}
+		if r.wants(m) {
+			fresh = append(fresh, m)
+		}
+	}
+	return fresh, err
+}
+
+// lookAgain returns a member as they now stand. It reads the board
+// if another process has struck the member out or reissued their code.
+func (b *Book) lookAgain(ctx context.Context, was member) (member, error) {
+	m, events, err := b.find(was.ID())
+	if err != nil {
+		return m, err
+	}
+	behind := slices.ContainsFunc(events, func(e store.Event) bool {
+		return State(e.Kind) == reissued && e.Number > m.version || State(e.Kind) == struckOut && m.state.canVote()
+	})
+	if behind {
+		err = b.sync(ctx)
+	}
+	return b.view().member(m.Entry, m.sent), err
+}
+
+func (b *Book) writeFile(path string, form *letter.Form, list []member, out output) error {
 	letters := func(yield func(letter.Letter) bool) {
-		for _, slot := range slots {
-			if !yield(form.Letter(b.rows[slot].Member(), b.code(slot))) {
+		for _, m := range list {
+			if !yield(b.letterTo(m, form)) {
 				return
 			}
 		}
@@ -162,9 +281,9 @@ func (b *Book) writeFile(path string, form *letter.Form, slots []int, out output
 	if err := writePrivate(path, func(w io.Writer) error { return out.write(form, w, letters) }); err != nil {
 		return err
 	}
-	events := make([]event, len(slots))
-	for i, slot := range slots {
-		events[i] = event{kind: out.state, slot: slot, number: b.board.Versions[slot]}
+	events := make([]store.Event, len(list))
+	for i, m := range list {
+		events[i] = b.event(out.state, m.Slot, m.version, "")
 	}
-	return b.journal.record(events...)
+	return b.db.Record(events)
 }

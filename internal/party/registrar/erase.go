@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"time"
 
+	"hustings/internal/party/registrar/store"
 	"hustings/internal/server/node"
 	"hustings/internal/util/durable"
 )
@@ -21,16 +23,14 @@ var ErrErased = errors.New("this registrar's map from slots to members was erase
 //
 // confirm is called once those checks have passed, and its error stops the erasure.
 func Erase(ctx context.Context, dir string, id *node.Identity, confirm func() error) error {
-	b := &Book{dir: dir, id: id}
-	// The heading shows that the folder is this election's, before anything in it is touched.
-	err := readLines(b.path(erasedFile), b.heading(erasedFile), skipLine)
+	b := &Book{folder: &folder{dir: dir, id: id}}
+	// The folder must be this election's, before anything in it is touched.
+	err := readLines(b.path(erasedFile), b.heading(erasedFile), func(string, []byte) error { return nil })
 	begun := err == nil
 	if errors.Is(err, fs.ErrNotExist) {
-		err = readLines(b.path(membersFile), b.heading(membersFile), skipLine)
+		err = checkBook(dir, id)
 	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return errEmpty
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	lock, err := durable.Lock(dir)
@@ -51,18 +51,28 @@ func Erase(ctx context.Context, dir string, id *node.Identity, confirm func() er
 	}
 	files, err := os.ReadDir(dir)
 	for _, f := range files {
-		if name := f.Name(); name == membersFile || name == journalFile || name == boardFile || durable.IsTemp(name) {
+		if name := f.Name(); slices.Contains(append(store.Files(databaseFile), membersFile, journalFile, boardFile), name) || durable.IsTemp(name) {
 			err = errors.Join(err, durable.Shred(b.path(name)))
 		}
 	}
 	return errors.Join(err, durable.SyncDir(dir))
 }
 
-func skipLine(string, []byte) error { return nil }
+func checkBook(dir string, id *node.Identity) error {
+	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
+		return errEmpty
+	}
+	b, err := Open(dir, id)
+	if err != nil {
+		return err
+	}
+	_, err = b.store()
+	return errors.Join(err, b.Close())
+}
 
 func (b *Book) checkOver(ctx context.Context) error {
 	err := b.readBoard(ctx)
-	switch v := b.board; {
+	switch v := b.view(); {
 	case v.Result:
 		return nil
 	case err == nil:

@@ -21,7 +21,7 @@ func TestNothingIsErasedWhileTheBoardShowsNoResult(t *testing.T) {
 	o := newPoll(t, numbered(0, 3)).first
 	check(o.Close())
 	wantError(t, registrar.Erase(t.Context(), o.dir, o.id, agree), "no result yet")
-	if must(registrar.OpenShared(o.dir, o.id)).Len() != 3 {
+	if o.another().Len() != 3 {
 		t.Error("members were lost")
 	}
 }
@@ -39,6 +39,9 @@ func TestEraseLeavesNoMemberOnceThePollIsOver(t *testing.T) {
 		}
 		o := newOffice(t, must(node.NewIdentity(poll.Election, network, poll.Key(election.Registrar, 0), election.Registrar)))
 		must(o.Import(list(numbered(0, 3)), registrar.ImportOptions{}))
+		must(o.Import(list("m1,Member One,\n"+numbered(3, 5)), registrar.ImportOptions{Update: true}))
+		must(must(o.Clerks()).AddClerk("Member of staff"))
+		wantError(t, registrar.Erase(t.Context(), o.dir, o.id, agree), "in use")
 		check(o.Close())
 		return o
 	}
@@ -49,12 +52,12 @@ func TestEraseLeavesNoMemberOnceThePollIsOver(t *testing.T) {
 
 	// A second name for the file shows what becomes of its bytes.
 	link := filepath.Join(t.TempDir(), "members")
-	check(os.Link(filepath.Join(over.dir, "members"), link))
+	check(os.Link(filepath.Join(over.dir, "members.db"), link))
 	for range 2 {
 		check(registrar.Erase(t.Context(), over.dir, over.id, agree))
 	}
 	for _, path := range append(must(filepath.Glob(filepath.Join(over.dir, "*"))), link) {
-		if strings.Contains(read(path), "Member") || strings.Contains(read(path), "journal") {
+		if filepath.Base(path) != "erased" && strings.Trim(read(path), "\x00") != "" {
 			t.Errorf("%s holds %q", path, read(path))
 		}
 	}

@@ -74,6 +74,14 @@ func (o *office) reopen() {
 	o.Book = must(registrar.Open(o.dir, o.id))
 }
 
+// another opens the book as a second process would.
+func (o *office) another() *office {
+	other := *o
+	other.Book = must(registrar.Open(o.dir, o.id))
+	o.t.Cleanup(func() { _ = other.Close() })
+	return &other
+}
+
 func (o *office) server() *mailer.Server {
 	return must(mailer.New(mailer.Config{URL: o.smtp.URL, From: "vote@example.org", Rate: 1e4, Pause: time.Millisecond}))
 }

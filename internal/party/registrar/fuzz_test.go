@@ -1,7 +1,6 @@
 package registrar_test
 
 import (
-	"os"
 	"path/filepath"
 	"testing"
 
@@ -9,18 +8,16 @@ import (
 	"hustings/internal/testkit/electiontest"
 )
 
-// FuzzBook gives a registrar any members file and journal.
+// FuzzBook gives a registrar any members file and journal of an earlier release.
 func FuzzBook(f *testing.F) {
-	id, dir := offlineIdentity(electiontest.New(f, electiontest.Config{}), 0), f.TempDir()
-	book := must(registrar.Open(dir, id))
-	must(book.Import(list(numbered(0, 3)), registrar.ImportOptions{}))
-	check(book.Close())
-	members, journal := filepath.Join(dir, "members"), filepath.Join(dir, "journal")
-	f.Add(must(os.ReadFile(members)), must(os.ReadFile(journal)))
-	f.Fuzz(func(t *testing.T, rows, events []byte) {
-		write(members, string(rows))
-		write(journal, string(events))
-		if book, err := registrar.OpenShared(dir, id); err == nil && book.Len() != 3 {
+	id := offlineIdentity(electiontest.New(f, electiontest.Config{}), 0)
+	rows, events := releasedFiles(id, 2, "a\tA\t\t\nb\tB\t\t\nc\tC\t\t\n", "owned@1 3 0 ", "failed@1 2 1 550 no")
+	f.Add(rows, events)
+	f.Fuzz(func(t *testing.T, rows, events string) {
+		dir := t.TempDir()
+		write(filepath.Join(dir, "members"), rows)
+		write(filepath.Join(dir, "journal"), events)
+		if book, err := registrar.Open(dir, id); err == nil && (book.Close() != nil || book.Len() != 3) {
 			t.Fatalf("a book of 3 members now has %d", book.Len())
 		}
 	})

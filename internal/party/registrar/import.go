@@ -13,6 +13,7 @@ import (
 
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/members"
+	"hustings/internal/party/registrar/store"
 	"hustings/internal/protocol/election"
 )
 
@@ -44,13 +45,18 @@ type Imported struct {
 // Import gives a slot to each member of a list who has none. It does all of
 // that or nothing, and does not use the board.
 func (b *Book) Import(list *members.List, o ImportOptions) (Imported, error) {
-	if b.lock == nil {
-		return Imported{}, errShared
-	}
 	if err := list.Err(); err != nil && (!o.SkipProblems || list.Partial || list.Len() == 0) {
 		return Imported{}, err
 	}
-	m := &merger{list: list, rows: slices.Grow(slices.Clone(b.rows), list.Len()), placed: make([]bool, list.Len()), book: b}
+	turn, err := b.takeTurn(changingSlots)
+	if err != nil {
+		return Imported{}, err
+	}
+	defer turn.Close()
+	m, err := b.newMerger(list)
+	if err != nil {
+		return Imported{}, err
+	}
 	if err := FitClasses(list, &b.id.Election.Manifest, false); err != nil {
 		return Imported{}, err
 	}
@@ -77,32 +83,36 @@ func (b *Book) Import(list *members.List, o ImportOptions) (Imported, error) {
 	if len(m.rows) > election.MaxMembers {
 		return Imported{}, fmt.Errorf("a roll has at most %d members", election.MaxMembers)
 	}
-	if m.Added = len(m.rows) - len(b.rows); o.DryRun {
+	if m.Added = len(m.rows) - m.change.First; o.DryRun {
 		return m.Imported, nil
 	}
-	if m.Added+m.Updated > 0 {
-		// The journal goes first, so that a crash cannot leave a new address noted as mailed.
-		if err := b.journal.record(m.readdressed...); err != nil {
-			return Imported{}, err
-		}
-		if err := b.writeMembers(m.rows); err != nil {
-			return Imported{}, err
-		}
+	// The registrars have agreed on the slots of a slot file, so this book may send their
+	// codes even if a data folder that is now lost published them.
+	m.change.Added, m.change.Owned = m.rows[m.change.First:], m.followed
+	if b.db == nil {
+		err = store.Create(b.path(databaseFile), b.owner(), m.change)
+	} else {
+		err = b.db.Write(m.change)
 	}
-	if o.Slots != "" {
-		// The registrars have agreed on these slots, so this book may send their codes
-		// even if a data folder that is now lost published them.
-		return m.Imported, b.own(m.followed)
+	if err != nil {
+		return Imported{}, err
 	}
-	return m.Imported, nil
+	return m.Imported, b.connect()
 }
 
-// own records that this book is responsible for sending the codes of the first n slots.
-func (b *Book) own(n int) error {
-	if n <= b.journal.owned {
-		return nil
+func (b *Book) newMerger(list *members.List) (m *merger, err error) {
+	m = &merger{list: list, placed: make([]bool, list.Len()), book: b}
+	if err := b.connect(); err != nil {
+		return nil, err
 	}
-	return b.journal.record(event{kind: owned, slot: n})
+	if b.db != nil {
+		if m.facts, err = b.facts(); err != nil {
+			return nil, err
+		}
+	}
+	m.rows, err = b.rows()
+	m.change.First, m.rows = len(m.rows), slices.Grow(m.rows, list.Len())
+	return m, err
 }
 
 // merger adds a list to the members that already have slots.
@@ -115,8 +125,8 @@ type merger struct {
 	placed []bool
 	// followed is the number of slots that were read from a slot file.
 	followed int
-	// readdressed has an event for each member whose email address changes.
-	readdressed []event
+	facts    store.Facts
+	change   store.Change
 }
 
 func (m *merger) matchEarlier(update bool) error {
@@ -133,13 +143,12 @@ func (m *merger) matchEarlier(update bool) error {
 			m.Unchanged++
 		case listed.ID() != row.ID():
 			problems = m.note(problems, i, "the id %q differs only in case or spaces from %q, which was imported before", listed.ID(), row.ID())
-		case m.book.slotClass(listed) != m.book.slotClass(row) && slot < m.book.journal.owned:
+		case m.book.slotClass(listed) != m.book.slotClass(row) && slot < m.facts.Owned:
 			problems = m.note(problems, i, "member %q is in the class %q, which cannot change once it is published or taken from a slot file: "+
 				"strike the member, and add them under another id", row.ID(), row.Member().Class)
 		case update:
-			if listed.Member().Email != row.Member().Email {
-				m.readdressed = append(m.readdressed, event{kind: readdressed, slot: slot})
-			}
+			m.change.Updated = append(m.change.Updated, listed)
+			m.change.Events = append(m.change.Events, m.book.corrections(slot, row.Member(), listed.Member())...)
 			m.rows[slot] = listed
 			m.Updated++
 		default:
@@ -242,24 +251,26 @@ func (b *Book) slotsHeading() string {
 // It lets nobody vote, but with the board it shows
 // who has claimed.
 func (b *Book) WriteSlots(path string) error {
-	if len(b.rows) == 0 {
-		return errEmpty
+	rows, err := b.rows()
+	if err != nil || rows == nil {
+		return cmp.Or(err, errEmpty)
 	}
 	return writePrivate(path, func(w io.Writer) error {
 		_, err := io.WriteString(w, b.slotsHeading())
-		for slot := 0; slot < len(b.rows) && err == nil; slot++ {
-			_, err = io.WriteString(w, strings.TrimSuffix(b.rows[slot].ID()+"\t"+b.slotClass(b.rows[slot]), "\t")+"\n")
+		for slot := 0; slot < len(rows) && err == nil; slot++ {
+			_, err = io.WriteString(w, strings.TrimSuffix(rows[slot].ID()+"\t"+b.slotClass(rows[slot]), "\t")+"\n")
 		}
 		return err
 	})
 }
 
 // SlotsDigest is the same at two registrars who give every member the same slot and class.
-func (b *Book) SlotsDigest() election.Hash {
+func (b *Book) SlotsDigest() (election.Hash, error) {
+	rows, err := b.rows()
 	sum := sha256.New()
-	for _, row := range b.rows {
+	for _, row := range rows {
 		key := members.KeyOf(row.ID())
 		sum.Write(append(key[:], b.slotClass(row)+"\n"...))
 	}
-	return election.Hash(sum.Sum(nil))
+	return election.Hash(sum.Sum(nil)), err
 }

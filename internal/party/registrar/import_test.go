@@ -94,19 +94,9 @@ func TestASlotFileIsTrustedForOrderAlone(t *testing.T) {
 	}
 }
 
-func TestABookHasOneOwnerAndShowsDamage(t *testing.T) {
+func TestABookHasOneOwner(t *testing.T) {
 	first, second := offline(t)
 	must(first.Import(list(numbered(0, 3)), registrar.ImportOptions{}))
-	_, err := registrar.Open(first.dir, first.id)
-	wantError(t, err, "in use by another process")
-	_, err = registrar.OpenShared(first.dir, second.id)
+	_, err := registrar.Open(first.dir, second.id)
 	wantError(t, err, "another election or registrar")
-
-	path := filepath.Join(first.dir, "members")
-	whole := read(path)
-	for _, damaged := range []string{strings.Replace(whole, "m1@", "m2@", 1), whole[:len(whole)-65], whole + "x\t\t\t\n"} {
-		write(path, damaged)
-		_, err = registrar.OpenShared(first.dir, first.id)
-		wantError(t, err, "damaged")
-	}
 }

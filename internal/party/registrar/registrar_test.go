@@ -102,13 +102,11 @@ func TestAMailingResumesAfterACrash(t *testing.T) {
 		t.Fatalf("got %+v and %d mails: %v", tally, len(o.smtp.Messages()), err)
 	}
 
-	// The power fails in the middle of the last event, and the view of the board is torn.
-	for _, name := range []string{"journal", "board"} {
-		path := filepath.Join(o.dir, name)
-		write(path, read(path)[:len(read(path))-4]+"\x00\x00")
-	}
+	// The power fails, and the view of the board is torn. Package store tests what becomes of the database.
+	path := filepath.Join(o.dir, "board")
+	write(path, read(path)[:len(read(path))-4]+"\x00\x00")
 	o.reopen()
-	wantTally(t, o.send(everyone), 41-tally.Sent, 0)
+	wantTally(t, o.send(everyone), 40-tally.Sent, 0)
 	o.reopen()
 	wantTally(t, o.send(everyone), 0, 0)
 	got := map[string]bool{}
@@ -142,10 +140,11 @@ func TestRollChangesAreOnTheRecordOrRefused(t *testing.T) {
 
 	lost := p.first.code("m1")
 	for _, want := range []int{1, 0} {
-		shared := must(registrar.OpenShared(p.first.dir, p.first.id))
+		shared := must(registrar.Open(p.first.dir, p.first.id))
 		if got := must(shared.Reissue(ctx, []string{"m1"})); got != want {
 			t.Errorf("replaced %d codes, want %d", got, want)
 		}
+		check(shared.Close())
 	}
 	wantTally(t, p.first.send(everyone), 1, 0)
 	wantError(t, p.claim(lost, p.second.code("m1")), "version")

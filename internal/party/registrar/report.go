@@ -14,32 +14,59 @@ const (
 	reportWait  = 15 * time.Second
 )
 
+// smallRoll is the most members that are counted again after work for one or a few. To count millions takes seconds.
+const smallRoll = 100_000
+
+// Small reports whether Status is quick.
+func (b *Book) Small() bool { return b.Len() <= smallRoll }
+
+// reportAfter is report after work for a number of members.
+func (b *Book) reportAfter(ctx context.Context, members int) {
+	if b.Small() || members > smallRoll/1000 {
+		b.report(ctx, nil)
+	}
+}
+
 // report tells the board how many of this registrar's codes have gone out, if that
 // has changed. Members need their codes whatever the board does, so a failure is
-// only a warning, and the next command makes up for it.
-func (b *Book) report(ctx context.Context) {
-	v := b.board
-	if !b.id.Election.Has(election.KindDelivery) || v.LastCall || ctx.Err() != nil {
+// only a warning, and the next command makes up for it. l may be nil.
+func (b *Book) report(ctx context.Context, l *ledger) {
+	if !b.id.Election.Has(election.KindDelivery) || b.view().LastCall || ctx.Err() != nil || !b.reporting.TryLock() {
 		return
 	}
-	last := v.Delivery
-	next := election.Delivery{Registrar: b.id.Self.Index, Number: last.Number + 1}
-	for slot := range v.Lengths[b.id.Self.Index] {
-		if state := b.state(slot); state.Undelivered() {
+	defer b.reporting.Unlock()
+	if err := b.postDelivery(ctx, l); err != nil {
+		b.warn(fmt.Errorf("the board's count of codes sent stays as it was until 'hustings roll status' is run: %w", err))
+	}
+}
+
+func (b *Book) postDelivery(ctx context.Context, l *ledger) (err error) {
+	if l == nil {
+		if l, err = b.readLedger(); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, reportWait)
+	defer cancel()
+	// Another process may have reported meanwhile.
+	if err := b.sync(ctx); err != nil {
+		return err
+	}
+	v := b.view()
+	next := election.Delivery{Registrar: v.self, Number: v.Delivery.Number + 1}
+	for slot := range v.Lengths[v.self] {
+		if state := v.state(slot, l.of(slot)); state.Undelivered() {
 			next.Unsent++
 		} else if state != Struck && state != Striking {
 			next.Sent++
 		}
 	}
-	if next.Sent == last.Sent && next.Unsent == last.Unsent {
-		return
+	if next.Sent == v.Delivery.Sent && next.Unsent == v.Delivery.Unsent {
+		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, reportWait)
-	defer cancel()
-	if receipt, err := b.id.Board.Submit(ctx, b.id.Sign(&next)); err == nil {
-		b.readAtLeast(receipt)
-		v.Delivery = next
-	} else if b.Warn != nil {
-		b.Warn(fmt.Errorf("the board's count of codes sent stays as it was until 'hustings roll status' is run: %w", err))
+	receipt, err := b.id.Board.Submit(ctx, b.id.Sign(&next))
+	if err != nil {
+		return err
 	}
+	return b.sync(ctx, receipt)
 }

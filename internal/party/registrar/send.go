@@ -2,6 +2,7 @@ package registrar
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"regexp"
@@ -13,6 +14,8 @@ import (
 
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/mailer"
+	"hustings/internal/party/registrar/store"
+	"hustings/internal/util/wait"
 )
 
 // syncEvery is how often a mailing reads the board again. Millions of mails take
@@ -28,6 +31,22 @@ type Tally struct {
 	Sent, Failed, Deferred int
 	// Troubles names the first few members whose mail failed or was deferred, with the reason.
 	Troubles []string
+	// Began is when the first was begun.
+	Began time.Time
+}
+
+// Finish returns when the rest will be done, at the pace so far.
+func (t Tally) Finish() time.Time {
+	done := max(1, t.Sent+t.Failed+t.Deferred)
+	return t.Began.Add(time.Duration(float64(time.Since(t.Began)) * float64(t.Total) / float64(done)))
+}
+
+// Plan is a mailing that is about to begin.
+type Plan struct {
+	Mails int
+	// Due is when they should all have gone: the poll's opening, or once it is Open, its closing time.
+	Due  time.Time
+	Open bool
 }
 
 // maxTroubles is the most members that a Tally names.
@@ -60,8 +79,8 @@ func DescribeTest(server *mailer.Server, refusal string) string {
 
 // testFirst sends the test mail, unless this book has done so before.
 func (b *Book) testFirst(ctx context.Context, server *mailer.Server, o letter.Options) error {
-	if b.journal.tested {
-		return nil
+	if facts, err := b.facts(); err != nil || facts.Tested {
+		return err
 	}
 	refusal, err := b.SendTest(ctx, server, o)
 	if err == nil && b.Tested != nil {
@@ -70,7 +89,7 @@ func (b *Book) testFirst(ctx context.Context, server *mailer.Server, o letter.Op
 	if err != nil {
 		return err
 	}
-	return b.journal.record(event{kind: tested})
+	return b.db.Write(store.Change{Tested: true})
 }
 
 // Send mails each selected member who has an email address their code, after a
@@ -80,23 +99,23 @@ func (b *Book) Send(ctx context.Context, server *mailer.Server, s Selection, o l
 	if err != nil {
 		return Tally{}, err
 	}
-	slots, err := b.selected(s, func(slot int, _ State) bool { return b.hasEmail(slot) })
+	r, err := b.selected(sendingCodes, s, member.hasEmail)
 	if err != nil {
 		return Tally{}, err
 	}
-	for _, slot := range slots {
-		if !b.hasEmail(slot) {
-			return Tally{}, fmt.Errorf("member %q has no email address, or wants no email: use 'hustings roll letters'", b.rows[slot].ID())
+	defer r.end()
+	for _, m := range r.members {
+		if !m.hasEmail() {
+			return Tally{}, fmt.Errorf("member %q has no email address, or wants no email, so they need a letter", m.ID())
 		}
 	}
-	if len(slots) > 0 {
+	if len(r.members) > 0 {
 		if err := b.testFirst(ctx, server, o); err != nil {
 			return Tally{}, err
 		}
 	}
-	return b.mail(ctx, server, slots, func(slot int) (event, mailer.Mail) {
-		code := b.code(slot)
-		return event{kind: Mailed, slot: slot, number: code.Version}, form.Letter(b.rows[slot].Member(), code).Mail()
+	return b.mail(ctx, server, r, func(m member) (posting, mailer.Mail) {
+		return posting{m, Mailed, m.version}, b.letterTo(m, form).Mail()
 	})
 }
 
@@ -112,84 +131,104 @@ func (b *Book) Remind(ctx context.Context, server *mailer.Server, round int, o l
 	if err != nil {
 		return Tally{}, err
 	}
-	slots := b.slotsWhere(func(slot int, state State) bool {
-		sent := b.journal.slot(slot)
-		return state.canVote() && !state.Undelivered() && int(sent.round) < round && sent.mailbox != mailboxRefused && b.hasEmail(slot)
+	r, err := b.begin(reminding, func(m member) bool {
+		return m.state.canVote() && !m.state.Undelivered() && int(m.sent.round) < round && m.sent.mailbox != mailboxRefused && m.hasEmail()
 	})
-	return b.mail(ctx, server, b.deferredLast(slots), func(slot int) (event, mailer.Mail) {
-		l := form.Plain(b.rows[slot].Member(), slot)
-		if b.state(slot) == Mailed && b.journal.slot(slot).mailbox == mailboxHasCode {
-			l = form.Letter(l.Member, b.code(slot))
+	if err != nil {
+		return Tally{}, err
+	}
+	defer r.end()
+	return b.mail(ctx, server, r, func(m member) (posting, mailer.Mail) {
+		l := form.Plain(m.Member(), m.Slot)
+		if m.state == Mailed && m.sent.mailbox == mailboxHasCode {
+			l = b.letterTo(m, form)
 		}
-		return event{kind: reminded, slot: slot, number: round}, l.Reminder()
+		return posting{m, reminded, round}, l.Reminder()
 	})
 }
 
-// mail sends what compose gives for each slot, and records the event that goes with it.
-func (b *Book) mail(ctx context.Context, server *mailer.Server, slots []int, compose func(slot int) (event, mailer.Mail)) (Tally, error) {
-	mails := func(yield func(event, mailer.Mail) bool) {
-		synced, reported, saved := time.Now(), time.Now(), b.boardSaved()
-		for _, slot := range slots {
-			// Read the board again after a while, or when another process has struck
-			// out or reissued a code, which updates the saved view.
-			if time.Since(synced) > syncEvery || !b.boardSaved().Equal(saved) {
-				// Members need their codes even while the board is out of reach.
-				brief, cancel := context.WithTimeout(ctx, syncEvery/4)
-				_ = b.sync(brief)
-				cancel()
-				synced, saved = time.Now(), b.boardSaved()
-			}
-			if time.Since(reported) > reportEvery {
-				b.report(ctx)
-				reported = time.Now()
-			}
-			if b.board.LastCall || b.state(slot).canVote() && !yield(compose(slot)) {
+// posting is a mail to a member, with the kind and number of the event that it makes if it goes.
+type posting struct {
+	member
+	kind   State
+	number int
+}
+
+func (b *Book) plan(r *run) error {
+	if b.Planned == nil || r.turn == nil || len(r.members) == 0 {
+		return nil
+	}
+	p := Plan{Mails: len(r.members), Due: time.Unix(b.id.Election.Opens, 0)}
+	if p.Open = time.Now().After(p.Due); p.Open {
+		p.Due = time.Unix(b.view().Deadline, 0)
+	}
+	return b.Planned(p)
+}
+
+// mail sends what compose gives for each member of a run, and records what becomes of it.
+func (b *Book) mail(ctx context.Context, server *mailer.Server, r *run, compose func(member) (posting, mailer.Mail)) (Tally, error) {
+	if err := b.plan(r); err != nil {
+		return Tally{}, err
+	}
+	stopWatching := b.watch(ctx)
+	var unread error
+	mails := func(yield func(posting, mailer.Mail) bool) {
+		for _, m := range r.members {
+			if m, unread = b.lookAgain(ctx, m); unread != nil || b.view().LastCall || r.wants(m) && m.hasEmail() && !yield(compose(m)) {
 				return
 			}
 		}
 	}
 	var mu sync.Mutex
-	tally := Tally{Total: len(slots)}
-	err := mailer.Send(ctx, server, mails, func(e event, failure *mailer.Failure) error {
-		count := &tally.Sent
+	tally := Tally{Total: len(r.members), Began: time.Now()}
+	err := mailer.Send(ctx, server, mails, func(p posting, failure *mailer.Failure) error {
+		count, reason := &tally.Sent, ""
 		switch {
 		case failure == nil:
 		case failure.Later:
-			e.kind, e.reason, count = deferred, cleanReason(failure.Reason), &tally.Deferred
-		case e.kind == Mailed:
-			e.kind, e.reason, count = Failed, cleanReason(failure.Reason), &tally.Failed
+			p.kind, reason, count = deferred, cleanReason(failure.Reason), &tally.Deferred
+		case p.kind == Mailed:
+			p.kind, reason, count = Failed, cleanReason(failure.Reason), &tally.Failed
 		default:
-			e.kind, e.reason, count = reminderRefused, cleanReason(failure.Reason), &tally.Failed
+			p.kind, reason, count = reminderRefused, cleanReason(failure.Reason), &tally.Failed
 		}
-		if err := b.journal.record(e); err != nil {
+		if err := b.db.Write(store.Change{Events: []store.Event{b.event(p.kind, p.Slot, p.number, reason)}}); err != nil {
 			return err
 		}
 		mu.Lock()
 		defer mu.Unlock()
 		if *count++; failure != nil && len(tally.Troubles) < maxTroubles {
-			m := b.rows[e.slot].Member()
-			tally.Troubles = append(tally.Troubles, fmt.Sprintf("member %q (%s): %s", m.ID, m.Email, e.reason))
+			tally.Troubles = append(tally.Troubles, fmt.Sprintf("member %q (%s): %s", p.ID(), p.Member().Email, reason))
 		}
 		if b.Progress != nil {
 			b.Progress(tally)
 		}
 		return nil
 	})
-	b.report(ctx)
-	return tally, err
+	stopWatching()
+	b.reportAfter(ctx, len(r.members))
+	return tally, errors.Join(err, unread)
 }
 
-// deferredLast puts the members whose mail was deferred before behind the others, whom they could hold up.
-func (b *Book) deferredLast(slots []int) []int {
-	var first, last []int
-	for _, slot := range slots {
-		if b.journal.slot(slot).deferred {
-			last = append(last, slot)
-		} else {
-			first = append(first, slot)
+// watch reads the board and reports to it now and then, until stop is called.
+func (b *Book) watch(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		for reported := time.Now(); wait.Sleep(ctx, syncEvery); {
+			// Members need their codes even while the board is out of reach.
+			brief, cancel := context.WithTimeout(ctx, syncEvery/2)
+			_ = b.sync(brief)
+			if cancel(); time.Since(reported) > reportEvery {
+				b.report(ctx, nil)
+				reported = time.Now()
+			}
 		}
+	})
+	return func() {
+		cancel()
+		watching.Wait()
 	}
-	return append(first, last...)
 }
 
 // String gives the counts in a line, and then a line for each of the Troubles.

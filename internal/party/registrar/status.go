@@ -2,9 +2,9 @@ package registrar
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"slices"
-	"strings"
 
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/protocol/election"
@@ -27,24 +27,25 @@ func (b *Book) Status(ctx context.Context) (Status, error) {
 	if err := b.sync(ctx); err != nil {
 		return Status{}, err
 	}
-	b.report(ctx)
-	s := Status{Members: map[State]int{}, Behind: b.behind(), NeedsOfficer: b.board.Fixed && b.id.Election.Has(election.KindAmend)}
+	s := Status{Members: map[State]int{}, Behind: b.behind(), NeedsOfficer: b.view().Fixed && b.id.Election.Has(election.KindAmend)}
 	for _, state := range States {
 		s.Members[state] = 0
 	}
-	for slot, row := range b.rows {
-		state := b.state(slot)
-		if s.Members[state]++; state == Waiting && row.Member().Mailbox() == "" {
+	l, err := b.each(func(m member) {
+		if s.Members[m.state]++; m.state == Waiting && !m.hasEmail() {
 			s.NeedLetters++
 		}
+	})
+	if err == nil {
+		b.report(ctx, l)
 	}
-	return s, nil
+	return s, err
 }
 
 func (b *Book) behind() []string {
 	parties := []string{}
-	for i, length := range b.board.Lengths {
-		if length < len(b.rows) {
+	for i, length := range b.view().Lengths {
+		if length < b.Len() {
 			parties = append(parties, election.Party{Role: election.Registrar, Index: i}.String())
 		}
 	}
@@ -65,28 +66,45 @@ func (b *Book) List(ctx context.Context, keep func(State) bool) (iter.Seq[Standi
 	if err := b.sync(ctx); err != nil {
 		return nil, err
 	}
-	slots := b.slotsWhere(func(_ int, state State) bool { return keep(state) })
+	list, l, err := b.where(func(m member) bool { return keep(m.state) })
 	return func(yield func(Standing) bool) {
-		for _, slot := range slots {
-			s := Standing{Member: b.rows[slot].Member(), State: b.state(slot)}
+		for _, m := range list {
+			s := Standing{Member: m.Member(), State: m.state}
 			if s.State.Undelivered() {
-				s.Reason = b.journal.reasons[slot]
+				s.Reason = l.reasons[m.Slot]
 			}
 			if !yield(s) {
 				return
 			}
 		}
-	}, nil
+	}, err
 }
 
-// slotsWhere returns the slots that pass keep, in the order of their members' ids. A
-// list or a mailing in the order of slots would reveal which member has which slot.
-func (b *Book) slotsWhere(keep func(slot int, state State) bool) (slots []int) {
-	for slot := range b.rows {
-		if keep(slot, b.state(slot)) {
-			slots = append(slots, slot)
-		}
+// Search returns the member whose id is text, and then others who have each of its words in their
+// id, name or addresses. It returns at most limit, and needs Index.
+func (b *Book) Search(ctx context.Context, text string, limit int) (found []Standing, err error) {
+	if err := b.glance(ctx); err != nil {
+		return nil, err
 	}
-	slices.SortFunc(slots, func(x, y int) int { return strings.Compare(string(b.rows[x]), string(b.rows[y])) })
-	return slots
+	entries, err := b.db.Search(text, limit)
+	if err != nil {
+		return nil, err
+	}
+	ids := make([]string, len(entries))
+	for i, e := range entries {
+		ids[i] = e.ID()
+	}
+	list, err := b.findAll(ids)
+	if err != nil {
+		return nil, err
+	}
+	if m, _, err := b.find(text); err == nil {
+		list = append([]member{m}, slices.DeleteFunc(list, func(other member) bool { return other.Slot == m.Slot })...)
+	} else if !errors.Is(err, ErrNoMember) {
+		return nil, err
+	}
+	for _, m := range list[:min(limit, len(list))] {
+		found = append(found, Standing{Member: m.Member(), State: m.state})
+	}
+	return found, nil
 }

@@ -41,7 +41,10 @@ func (j *joining) publishRoll(ctx context.Context, id *node.Identity) (err error
 	if err != nil {
 		return err
 	}
-	digest := book.SlotsDigest()
+	digest, err := book.SlotsDigest()
+	if err != nil {
+		return err
+	}
 	if book.Len() > j.progress.Slots && digest != j.progress.Offered {
 		if err := j.Confirm(fmt.Sprintf("Publish a roll of %d members?", book.Len())); err != nil {
 			return fmt.Errorf("%w: to begin again with another list before anything is published, delete the folder %s", err, rollFolder)
@@ -135,7 +138,10 @@ func (j *joining) restoreRoll(ctx context.Context, id *node.Identity) (err error
 	if err := book.Publish(ctx); err != nil {
 		return err
 	}
-	j.progress.Slots, j.progress.Offered = book.Len(), book.SlotsDigest()
+	j.progress.Slots = book.Len()
+	if j.progress.Offered, err = book.SlotsDigest(); err != nil {
+		return err
+	}
 	j.say("The roll of %d members is restored, with the same codes. The history of what was sent is not, so 'hustings roll send' would mail everyone again.", book.Len())
 	return j.progress.Save()
 }

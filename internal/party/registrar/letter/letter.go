@@ -124,6 +124,11 @@ func (l Letter) Reminder() mailer.Mail {
 	return l.mail("reminder_subject", paragraph{Text: l.Say("reminder") + "\n" + l.Say("closing")}, l.sayIf(l.Code == "" || l.Own.URL == "", "earlier_code"))
 }
 
+// Notice returns the mail which tells a member's old address that it was changed.
+func (l Letter) Notice() mailer.Mail {
+	return l.compose("changed_subject", []paragraph{{Text: l.Say("greeting")}, {Text: l.Say("changed")}, l.sayIf(l.Contact != "", "contact"), {Text: l.Say("signature")}})
+}
+
 func (l Letter) sayIf(condition bool, phrase string) paragraph {
 	if !condition {
 		return paragraph{}
@@ -151,7 +156,10 @@ func (l Letter) mail(subject string, opening ...paragraph) mailer.Mail {
 	paragraphs = append(paragraphs,
 		paragraph{Text: l.Say("fingerprint"), Value: l.Fingerprint}, paragraph{Text: l.Say("care")},
 		l.sayIf(l.Contact != "", "contact"), paragraph{Text: l.Say("signature")})
+	return l.compose(subject, paragraphs)
+}
 
+func (l Letter) compose(subject string, paragraphs []paragraph) mailer.Mail {
 	var plain, html strings.Builder
 	for _, p := range paragraphs {
 		if p.Text != "" {
@@ -195,7 +203,15 @@ func (l Letter) QR() (template.URL, error) {
 // WritePages writes an HTML file that prints one letter to a page, and loads
 // nothing from elsewhere.
 func (f *Form) WritePages(w io.Writer, letters iter.Seq[Letter]) error {
-	pages := map[string]any{"Letters": letters}
+	return f.writePages(w, map[string]any{"Letters": letters})
+}
+
+// WriteNotices is WritePages for letters that say what Notice does.
+func (f *Form) WriteNotices(w io.Writer, letters iter.Seq[Letter]) error {
+	return f.writePages(w, map[string]any{"Letters": letters, "Notices": true})
+}
+
+func (f *Form) writePages(w io.Writer, pages map[string]any) error {
 	if f.Logo != nil {
 		pages["Logo"] = dataURL(f.Logo)
 	}

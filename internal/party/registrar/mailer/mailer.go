@@ -25,7 +25,8 @@ const (
 	DefaultRate        = 10
 	DefaultConnections = 2
 
-	maxConnections = 256
+	// MaxConnections is the most that a mailing may open.
+	MaxConnections = 256
 )
 
 // Config says how to reach a mail server. Only URL and From are needed.
@@ -96,8 +97,8 @@ func New(c Config) (*Server, error) {
 		return nil, fmt.Errorf("there is no password for the mail user %q", s.user)
 	case s.user != "" && s.security == plain && !local:
 		return nil, errors.New("a password is never sent to another machine without TLS")
-	case !(c.Rate >= 0) || c.Connections < 0 || c.Connections > maxConnections:
-		return nil, fmt.Errorf("the rate must be above 0, and the connections from 1 to %d", maxConnections)
+	case !(c.Rate >= 0) || c.Connections < 0 || c.Connections > MaxConnections:
+		return nil, fmt.Errorf("the rate must be above 0, and the connections from 1 to %d", MaxConnections)
 	}
 	if s.from, err = mail.ParseAddress(c.From); err != nil {
 		return nil, fmt.Errorf("the sender %.80q is not an address such as vote@example.org: %w", c.From, err)

@@ -16,10 +16,10 @@ import (
 	"hustings/internal/party/registrar/smtptest"
 )
 
-// send sends mails, and returns the reason for each that was refused, by index.
 // putOff begins the reason of a mail that did not fail for good.
 const putOff = "put off: "
 
+// send sends mails, and returns the reason for each that was refused, by index.
 func send(t *testing.T, c Config, mails ...Mail) (map[int]string, error) {
 	t.Helper()
 	if c.From = "Wahlbüro <vote@example.org>"; c.Rate == 0 {
@@ -124,7 +124,7 @@ func TestRefusalsHurtNoOtherMail(t *testing.T) {
 	mails := some(6)
 	mails[4].To = "zoë@example.org"
 	refused, err := send(t, Config{URL: s.URL, Connections: 1}, mails...)
-	want := map[int]string{1: "550 5.1.1 no such mailbox", 2: "452 4.0.0 mailbox full", 4: "553 5.1.3 the mail server takes only ASCII addresses"}
+	want := map[int]string{1: "550 5.1.1 no such mailbox", 2: putOff + "452 4.0.0 mailbox full", 4: "553 5.1.3 the mail server takes only ASCII addresses"}
 	if err != nil || !maps.Equal(refused, want) || len(s.Messages()) != 3 {
 		t.Errorf("refused %v and took %d: %v", refused, len(s.Messages()), err)
 	}

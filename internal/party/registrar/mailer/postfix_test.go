@@ -111,7 +111,7 @@ func TestPostfixTakesEachMailOnce(t *testing.T) {
 	mails := some(40)
 	mails[3].To = "zoë@example.org"
 	failed, err := send(t, c, mails...)
-	if err != nil || len(failed) != 2 || !strings.HasPrefix(failed[1], "550 5.1.1") || !strings.HasPrefix(failed[2], "452 4.2.2") {
+	if err != nil || len(failed) != 2 || !strings.HasPrefix(failed[1], "550 5.1.1") || !strings.HasPrefix(failed[2], putOff+"452 4.2.2") {
 		t.Errorf("failed: %v: %v", failed, err)
 	}
 	got, want := map[string]int{}, map[string]int{}

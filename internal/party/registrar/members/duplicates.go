@@ -3,6 +3,8 @@ package members
 import (
 	"cmp"
 	"strings"
+
+	"hustings/internal/util/parallel"
 )
 
 // A likeness is a hash that two rows share if they have the same name, and the
@@ -27,26 +29,75 @@ func (m Member) likenesses() []likeness {
 // unpadded is an id as a spreadsheet leaves it after reading it as a number.
 func unpadded(id string) string { return strings.TrimLeft(id, "0") }
 
+// shards is the number of parts in the tables of ids and likenesses. Millions of rows
+// make tables far larger than a processor's cache, so each part is searched on its own core.
+const shards = 16
+
+// earlierRows numbers the rows of a file from 1, and finds those that are like another.
+type earlierRows struct {
+	// ids holds the first row with each key, and alike the latest with each likeness.
+	ids   [shards]map[Key]int32
+	alike [shards]map[likeness]int32
+	// loadedAs holds the index in the list of each row's member, or of the one whom it repeats, or -1.
+	loadedAs []int32
+}
+
+func newEarlierRows() (e earlierRows) {
+	for s := range shards {
+		e.ids[s], e.alike[s] = map[Key]int32{}, map[likeness]int32{}
+	}
+	e.loadedAs = []int32{-1}
+	return e
+}
+
+// note numbers the next rows, and tells each of the earlier ones that it is like.
+func (e *earlierRows) note(batch []parsedRow) {
+	first := int32(len(e.loadedAs))
+	for i := range batch {
+		batch[i].number, e.loadedAs = first+int32(i), append(e.loadedAs, -1)
+	}
+	parallel.Do(shards, 1, func(s, _ int) {
+		for i := range batch {
+			r := &batch[i]
+			if r.problem != nil {
+				continue
+			}
+			if int(r.key[0])%shards == s {
+				if earlier, taken := e.ids[s][r.key]; taken {
+					r.sameID = earlier
+				} else {
+					e.ids[s][r.key] = r.number
+				}
+			}
+			for j, hash := range r.likenesses {
+				if int(hash[0])%shards == s {
+					if earlier, seen := e.alike[s][hash]; seen {
+						r.alike[j] = earlier
+					}
+					e.alike[s][hash] = r.number
+				}
+			}
+		}
+	})
+}
+
 // isDuplicate looks for an earlier row that may be the same person, who would
 // then have two votes. If the ids also differ only in leading zeros, the row is
 // refused. Otherwise it stays with a warning, since a parent and child may share
 // a name and an address.
 func (l *List) isDuplicate(r *parsedRow) bool {
-	line, m, hashes, warned := r.line, &r.member, r.likenesses, false
-	for _, hash := range hashes {
-		i, seen := l.alike[hash]
-		switch {
-		case !seen:
-		case unpadded(l.Rows[i].ID()) == unpadded(m.ID):
-			l.refuse(line, "%q is likely a duplicate of %q on line %d, with the same name and address: delete one", m.ID, l.Rows[i].ID(), l.lines[i])
+	warned := false
+	for _, earlier := range r.alike {
+		switch i, id := l.earlier.loadedAs[earlier], r.member.ID; {
+		case i < 0:
+		case unpadded(l.Rows[i].ID()) == unpadded(id):
+			l.earlier.loadedAs[r.number] = i
+			l.refuse(r.line, "%q is likely a duplicate of %q on line %d, with the same name and address: delete one", id, l.Rows[i].ID(), l.lines[i])
 			return true
 		case !warned:
-			l.warn(line, "%q may be a duplicate of %q on line %d, with the same name and address; each gets a vote", m.ID, l.Rows[i].ID(), l.lines[i])
+			l.warn(r.line, "%q may be a duplicate of %q on line %d, with the same name and address; each gets a vote", id, l.Rows[i].ID(), l.lines[i])
 			warned = true
 		}
-	}
-	for _, hash := range hashes {
-		l.alike[hash] = int32(len(l.Rows))
 	}
 	return false
 }

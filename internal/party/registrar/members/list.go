@@ -152,12 +152,10 @@ type List struct {
 	// Weights holds the first line of each pair of a class and a number of votes.
 	Weights map[Weight]int
 
-	header *header
-	lines  []int32
-	index  map[Key]int32
-	// alike holds the latest row with each likeness, while the file is read.
-	alike  map[likeness]int32
-	strays strayEmails
+	header  *header
+	lines   []int32
+	earlier earlierRows
+	strays  strayEmails
 
 	voting, notVoting statuses
 	// noStatus is the first line whose status is empty.
@@ -181,8 +179,9 @@ func (l *List) Line(i int) int { return int(l.lines[i]) }
 
 // Find returns the index of the member whose id has the same key as id.
 func (l *List) Find(id string) (int, bool) {
-	i, ok := l.index[KeyOf(id)]
-	return int(i), ok
+	key := KeyOf(id)
+	i := int(l.earlier.loadedAs[l.earlier.ids[key[0]%shards][key]])
+	return i, i >= 0 && (l.Rows[i].ID() == id || KeyOf(l.Rows[i].ID()) == key)
 }
 
 // Over returns the member at an index. For each column that the file lacks, it keeps
@@ -223,15 +222,18 @@ func (l *List) Err() error {
 
 // add loads a row's member and reports true, unless an earlier row has the same member.
 func (l *List) add(r *parsedRow) bool {
-	i, taken := l.index[r.key]
+	i, taken := l.earlier.loadedAs[r.sameID], r.sameID != 0
+	l.earlier.loadedAs[r.number] = i
 	switch id := r.member.ID; {
 	case !taken && l.isDuplicate(r):
 	case !taken:
-		l.index[r.key] = int32(len(l.Rows))
+		l.earlier.loadedAs[r.number] = int32(len(l.Rows))
 		l.Rows, l.lines = append(l.Rows, r.packed), append(l.lines, int32(r.line))
 		return true
 	case l.Rows[i].ID() == id:
 		l.refuse(r.line, "the id %q is already on line %d", id, l.lines[i])
+	case KeyOf(l.Rows[i].ID()) != r.key:
+		l.refuse(r.line, "the id %q is already on an earlier line, which repeats line %d", id, l.lines[i])
 	default:
 		l.refuse(r.line, "the id %q differs only in case or spaces from %q on line %d", id, l.Rows[i].ID(), l.lines[i])
 	}

@@ -27,7 +27,7 @@ const (
 	// maxRowSize is about the most bytes in a row.
 	maxRowSize = 1 << 20
 	// batchSize is the most rows that are parsed together. A batch also ends after maxRowSize bytes.
-	batchSize = 4096
+	batchSize = 16384
 
 	saveAs = `save it from the spreadsheet as "CSV UTF-8"`
 )
@@ -67,8 +67,8 @@ func ReadFile(path string, o Options) (*List, error) {
 // Read reads a member list in CSV or .xlsx. It fails only if r does: whatever is
 // wrong with the content is among the list's problems.
 func Read(r io.Reader, o Options) (*List, error) {
-	l := &List{index: map[Key]int32{}, alike: map[likeness]int32{}, voting: statuses{}, notVoting: statuses{}, Weights: map[Weight]int{}}
-	defer func() { l.alike = nil }()
+	l := &List{earlier: newEarlierRows(), voting: statuses{}, notVoting: statuses{}, Weights: map[Weight]int{}}
+	defer func() { clear(l.earlier.alike[:]) }()
 	file := bufio.NewReader(r)
 	if magic, err := file.Peek(len(zipMagic)); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
@@ -164,6 +164,9 @@ type parsedRow struct {
 	packed     Row
 	key        Key
 	likenesses []likeness
+	// number is the row's among earlierRows. sameID and alike are those of rows that it is like, or 0.
+	number, sameID int32
+	alike          [2]int32
 	// strayEmail is the unread column that holds the row's only email address, or -1.
 	strayEmail int
 }
@@ -188,6 +191,7 @@ func (l *List) readRows(source *rowSource, h *header) error {
 		parsed := batch
 		batch, previous = previous[:0], parsed
 		adding.Go(func() {
+			l.earlier.note(parsed)
 			for i := range parsed {
 				l.addRow(&parsed[i])
 			}

@@ -100,7 +100,7 @@ func (h *header) member(cells []string) (m Member, flaw, err error) {
 	}
 	shifted := m.Email == "" && IsEmail(m.Name)
 	if m.Email != "" && !IsEmail(m.Email) {
-		m.Email, flaw = "", fmt.Errorf("%.80q is not one email address such as ann@example.org", m.Email)
+		m.Email, flaw = "", notEmail(m.Email)
 	}
 	switch width := len(h.columns); {
 	case len(cells) > width && slices.ContainsFunc(cells[width:], isFilled):
@@ -155,4 +155,17 @@ func IsEmail(s string) bool {
 	}
 	parsed, err := mail.ParseAddress(s)
 	return err == nil && parsed.Address == s
+}
+
+// Readdressed returns a member with other addresses, as a person has typed them.
+func (m Member) Readdressed(email, address string) (Member, error) {
+	m.Email, m.Address = trim(email), strings.Join(splitLines(strings.ToValidUTF8(address, "")), "\n")
+	if m.Email != "" && (!IsEmail(m.Email) || isGarbled(m.Email)) {
+		return m, notEmail(m.Email)
+	}
+	return m, m.check()
+}
+
+func notEmail(text string) error {
+	return fmt.Errorf("%.80q is not one email address such as ann@example.org", text)
 }

@@ -1,0 +1,159 @@
+package registrar_test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/cookiejar"
+	"net/http/httptest"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/desk"
+	"hustings/internal/party/registrar/letter"
+	"hustings/internal/party/registrar/smtptest"
+)
+
+func TestAMailingLeavesTheBookOpenToOthers(t *testing.T) {
+	p, ctx := newPoll(t, numbered(10, 40)+"post,P,\n"), t.Context()
+	o, other := p.first, p.first.another()
+	var merge []string
+	o.Progress = func(tally registrar.Tally) {
+		if tally.Sent != 1 {
+			return
+		}
+		_, err := other.Send(ctx, o.server(), everyone, letter.Options{})
+		wantError(t, err, "another command is mailing codes")
+		wantTally(t, other.send(registrar.Selection{Members: []string{"m39"}}), 1, 0)
+		must(other.Reissue(ctx, []string{"m38"}))
+		must(other.Import(list("m37,Member 37,new@example.org\n"), registrar.ImportOptions{Update: true}))
+		_, _, errLetter := other.Letters(ctx, t.TempDir(), registrar.Selection{Members: []string{"m36"}}, letter.Options{})
+		merge, _, err = other.Export(ctx, t.TempDir(), registrar.Selection{Postal: true}, letter.Options{})
+		check(errors.Join(err, errLetter))
+	}
+	wantTally(t, o.send(everyone), 28, 0)
+	got := recipients(o.smtp.Messages())
+	if len(slices.Compact(slices.Clone(got))) != 29 || len(got) != 29 || slices.Contains(got, "m36") || !slices.Contains(got, "new") || o.code("m38").Version != 1 {
+		t.Errorf("mail went to %v, and m38 has the version %d", got, o.code("m38").Version)
+	}
+	if rows := read(merge[0]); !strings.Contains(rows, "\npost,") || strings.Contains(rows, "m35") {
+		t.Errorf("the postal members are %s", rows)
+	}
+}
+
+// clerk is a browser at the help desk.
+type clerk struct {
+	*http.Client
+	url string
+}
+
+func (o *office) openDesk() string {
+	check(o.Index(o.t.Context(), func() {}))
+	server := httptest.NewServer(must(desk.New(desk.Config{Book: o.Book, Mail: o.server()})))
+	o.t.Cleanup(server.Close)
+	return server.URL
+}
+
+func (o *office) signIn(deskURL, name string) clerk {
+	c := clerk{&http.Client{Jar: must(cookiejar.New(nil))}, deskURL}
+	c.visit("/sign-in", url.Values{"credential": {must(must(o.Clerks()).AddClerk(name))}})
+	return c
+}
+
+// visit posts a form, or with none, gets a page. headers holds names and values in turn.
+func (c clerk) visit(path string, form url.Values, headers ...string) string {
+	request := httptest.NewRequest(map[bool]string{true: "GET", false: "POST"}[form == nil], c.url+path, strings.NewReader(form.Encode()))
+	request.RequestURI = ""
+	for pair := range slices.Chunk(append(headers, "Content-Type", "application/x-www-form-urlencoded"), 2) {
+		request.Header.Set(pair[0], pair[1])
+	}
+	response, err := c.Do(request)
+	check(err)
+	defer response.Body.Close()
+	return string(must(io.ReadAll(response.Body)))
+}
+
+func (c clerk) act(id, action string, fields ...string) string {
+	form := url.Values{"action": {action}}
+	for pair := range slices.Chunk(fields, 2) {
+		form.Set(pair[0], pair[1])
+	}
+	return c.visit("/member?id="+url.QueryEscape(id), form)
+}
+
+func wantText(t *testing.T, text string, parts ...string) {
+	t.Helper()
+	for _, part := range parts {
+		if !strings.Contains(text, part) {
+			t.Errorf("there is no %q in %s", part, text)
+		}
+	}
+}
+
+func TestTheDeskServesOnlyItsClerks(t *testing.T) {
+	o := newPoll(t, numbered(0, 2)).first
+	deskURL := o.openDesk()
+	stranger, gone, ann := clerk{http.DefaultClient, deskURL}, o.signIn(deskURL, "Bo"), o.signIn(deskURL, "Ann")
+	check(must(o.Clerks()).RemoveClerk("Bo"))
+	for _, text := range []string{
+		stranger.visit("/sign-in", url.Values{"credential": {""}}), stranger.visit("/?find=m0", nil), stranger.visit("/member?id=m0", nil), stranger.act("m0", "print"),
+		gone.act("m0", "print"), ann.visit("/member?id=m0", url.Values{"action": {"print"}}, "Sec-Fetch-Site", "same-site"),
+		ann.visit("/sign-out", url.Values{}), ann.act("m0", "print"),
+	} {
+		if strings.Contains(text, "Member 0") {
+			t.Errorf("got %s", text)
+		}
+	}
+	if h := must(o.History(t.Context(), "m0")); len(h.Events) > 0 {
+		t.Errorf("got %+v", h.Events)
+	}
+}
+
+func TestAChangedAddressIsToldToTheOldOne(t *testing.T) {
+	p := newPoll(t, numbered(0, 2))
+	o := p.first
+	must(o.Import(listOf("id,name,address\nm1,Member 1,1 Quay St\n"), registrar.ImportOptions{Update: true}))
+	ann := o.signIn(o.openDesk(), "Ann")
+	wantText(t, ann.act("m0", "correct", "email", "a@example.org\r\nBcc: b@example.org", "address", ""), "not one email address")
+	wantText(t, ann.act("m0", "correct", "email", "zoe@example.org", "address", ""), "addresses are saved", "changed from: m0@example.org", "A mail told m0@example.org")
+	if got := o.smtp.Messages(); len(got) != 1 || got[0].To != "m0@example.org" || got[0].Code() != "" || !strings.Contains(got[0].Body, "has been changed") {
+		t.Errorf("got %v", got)
+	}
+	wantText(t, ann.visit("/?find="+url.QueryEscape("ZOË@example.org"), nil), "Member 0")
+	wantText(t, ann.visit("/?find=m0@example.org+%22+OR+*", nil), "Nobody matches")
+
+	o.smtp.Reject("m1@example.org")
+	notice := ann.act("m1", "correct", "email", "", "address", "2 Low Rd")
+	if wantText(t, notice, "1 Quay St", "has been changed"); smtptest.Codes(notice) != nil || strings.Contains(notice, "Low Rd") {
+		t.Errorf("got %s", notice)
+	}
+	_, err := o.Correct(t.Context(), nil, "m0", "other@example.org", "", letter.Options{})
+	wantError(t, err, "no mail server")
+}
+
+func TestTwentyClerksWorkAtOnce(t *testing.T) {
+	p := newPoll(t, numbered(0, 20))
+	p.second.send(everyone)
+	o := p.first
+	deskURL := o.openDesk()
+	var clerks sync.WaitGroup
+	for i := range 20 {
+		c, id := o.signIn(deskURL, fmt.Sprint("Clerk ", i)), fmt.Sprint("m", i)
+		clerks.Go(func() {
+			wantText(t, c.act(id, "reissue", "sure", "on"), "old code no longer works")
+			wantText(t, c.act(id, "mail"), "The mail server took replacement code 1")
+			printed, history := smtptest.Codes(c.act(id, "print")), c.visit("/member?id="+id, nil)
+			if len(printed) != 1 || printed[0] != p.FormatCode(o.code(id)) || strings.Contains(history, printed[0]) || strings.Count(history, fmt.Sprint(`"whole">Clerk `, i, "<")) != 3 {
+				t.Errorf("%s got the letter %v, and the history %s", id, printed, history)
+			}
+		})
+	}
+	clerks.Wait()
+	p.Open()
+	check(p.claimAs("m7"))
+}

@@ -1,0 +1,74 @@
+package registrar_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/letter"
+	"hustings/internal/server/node"
+)
+
+// releasedFiles returns the members file and the journal as a release wrote them.
+func releasedFiles(id *node.Identity, version int, rows string, events ...string) (members, journal string) {
+	owner := fmt.Sprintf("%d %s %s\n", version, id.Election.ID, id.Self)
+	members, journal = "hustings-members "+owner+rows, "hustings-journal "+owner
+	for _, event := range events {
+		journal += fmt.Sprintf("\n%08x %s", crc32.ChecksumIEEE([]byte(event)), event)
+	}
+	return fmt.Sprintf("%s%x\n", members, sha256.Sum256([]byte(members))), journal
+}
+
+func TestAReleasedBookKeepsItsCodesAndItsHistory(t *testing.T) {
+	p := newPoll(t, numbered(0, 4))
+	p.first.send(everyone)
+	slots := p.first.slots()
+	var rows string
+	for _, id := range slots {
+		rows += fmt.Sprintf("%s\tMember %s\t%s@example.org\t1 Quay St\tLeith\x1f\x1fes\n", id, id[1:], id)
+	}
+	event := func(kind, id, rest string) string { return fmt.Sprint(kind, " ", slices.Index(slots, id), " ", rest) }
+	members, journal := releasedFiles(p.first.id, 2, rows, "owned@1 4 0 ", "tested@1 0 0 ", event("mailed", "m0", "0 "),
+		event("reminded@1800000000", "m0", "1 "), event("failed@2", "m1", "0 550 no such user"), event("printed@3", "m2", "0 "), event("mailed@4", "m3", "0 "))
+	dir := t.TempDir()
+	restore := func(members string) {
+		write(filepath.Join(dir, "members"), members)
+		write(filepath.Join(dir, "journal"), journal[:len(journal)-2]) // A crash tore the last line.
+	}
+	for _, damaged := range []string{strings.Replace(members, "m1@", "m2@", 1), members[:len(members)-65], members + "x\t\t\t\n"} {
+		restore(damaged)
+		_, err := registrar.Open(dir, p.first.id)
+		wantError(t, err, "damaged")
+	}
+	restore(members)
+	_, err := registrar.Open(dir, p.second.id)
+	wantError(t, err, "another election or registrar")
+
+	o := &office{Book: must(registrar.Open(dir, p.first.id)), t: t, id: p.first.id, dir: dir, smtp: p.second.smtp}
+	if got := o.undelivered(); !slices.Equal(got, []string{"m1 failed 550 no such user", "m3 waiting"}) {
+		t.Errorf("undelivered: %q", got)
+	}
+	if h := must(o.History(t.Context(), "m0")); len(h.Events) != 2 || !h.Events[0].Time.IsZero() || h.Events[1].Time.Unix() != 1800000000 || h.Address != "1 Quay St\nLeith" || h.Language != "es" {
+		t.Errorf("got %+v", h)
+	}
+	if wantTally(t, o.send(everyone), 1, 0); len(o.smtp.All()) != 1 || o.code("m3") != p.first.code("m3") {
+		t.Errorf("got the mails %v", o.smtp.All())
+	}
+	// A crash before the old files were destroyed must not undo what was done since.
+	restore(members)
+	o.reopen()
+	wantTally(t, o.send(everyone), 0, 0)
+	wantTally(t, must(o.Remind(t.Context(), o.server(), 1, letter.Options{})), 2, 0)
+	check(o.Close())
+	for _, name := range []string{"members", "journal"} {
+		if _, err := os.Stat(filepath.Join(dir, name)); err == nil {
+			t.Errorf("the file %s is left", name)
+		}
+	}
+}

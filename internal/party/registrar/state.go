@@ -1,0 +1,210 @@
+package registrar
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"hustings/internal/party/registrar/store"
+)
+
+// State is where a member stands.
+type State string
+
+// The states of a member. Those from Mailed to Failed are also kinds of event.
+const (
+	// Unpublished is a slot that some registrar has yet to publish, or the officer to admit.
+	Unpublished State = "unpublished"
+	// Waiting is a member whose current code has not gone out.
+	Waiting State = "waiting"
+	// Mailed says that the mail server took the current code.
+	Mailed State = "mailed"
+	// Printed says that the current code is in a file of letters.
+	Printed State = "printed"
+	// Exported says that the current code is in a mail-merge file.
+	Exported State = "exported"
+	// Failed says that the mail server refused the current code.
+	Failed State = "failed"
+	// Claimed is a member who has used their codes.
+	Claimed State = "claimed"
+	// Striking is a member whom this registrar has asked to strike from the approved roll.
+	// Their codes work until the other registrars and the officer agree.
+	Striking State = "striking"
+	// Struck is a member who was struck off the roll.
+	Struck State = "struck"
+)
+
+// States lists the states, in the order in which members pass through them.
+var States = []State{Unpublished, Waiting, Failed, Mailed, Printed, Exported, Claimed, Striking, Struck}
+
+// Undelivered reports whether a member in this state still needs a code.
+func (s State) Undelivered() bool { return s == Unpublished || s == Waiting || s == Failed }
+
+// canVote reports whether a member in this state has a use for a code.
+func (s State) canVote() bool {
+	return s != Unpublished && s != Claimed && s != Striking && s != Struck
+}
+
+// The other kinds of event.
+const (
+	// reminded and reminderRefused are the outcomes of a reminder in the event's round.
+	reminded        State = "reminded"
+	reminderRefused State = "reminder-refused"
+	// deferred says that the mail server wants a mail later. The member's state stays.
+	deferred State = "deferred"
+	// readdressed says that the member's email address was changed, and corrected that another detail was.
+	readdressed State = "readdressed"
+	corrected   State = "corrected"
+	// told and untold say whether an earlier address heard of such a change.
+	told   State = "told"
+	untold State = "untold"
+	// reissued and struckOut say that this registrar posted that entry. The board has the last word on both.
+	reissued  State = "reissued"
+	struckOut State = "struck-out"
+)
+
+// event returns an event that happens now, in the name of the book's clerk.
+func (b *Book) event(kind State, slot, number int, detail string) store.Event {
+	return store.Event{Slot: slot, Time: time.Now().Unix(), Kind: string(kind), Number: number, Detail: detail, Clerk: b.clerk}
+}
+
+// sending is what a slot's events add up to.
+type sending struct {
+	// state is an index into States, and 0 before any event.
+	state, version, round uint8
+	mailbox               mailbox
+	// deferred says that the mail server deferred the last mail.
+	deferred bool
+}
+
+// mailbox is what is known of a member's present email address.
+type mailbox uint8
+
+const (
+	mailboxUntried mailbox = iota
+	mailboxHasCode
+	mailboxRefused
+)
+
+func (s *sending) apply(e store.Event) {
+	kind := State(e.Kind)
+	s.deferred = kind == deferred
+	switch kind {
+	case Mailed:
+		s.mailbox = mailboxHasCode
+	case Failed, reminderRefused:
+		s.mailbox = mailboxRefused
+	case readdressed:
+		s.mailbox = mailboxUntried
+	}
+	// A slow mailing may note an earlier code after a clerk has sent its replacement.
+	if state := slices.Index(States, kind); state >= 0 && e.Number >= int(s.version) {
+		s.state, s.version = uint8(state), uint8(e.Number)
+	} else if kind == reminded || kind == reminderRefused {
+		s.round = uint8(e.Number)
+	}
+}
+
+// A member is a slot's member as the database and a view of the board have them.
+type member struct {
+	store.Entry
+	sent  sending
+	state State
+	// version is that of the member's current code.
+	version int
+}
+
+func (m member) hasEmail() bool { return m.Member().Mailbox() != "" }
+
+func (v *boardView) member(e store.Entry, sent sending) member {
+	return member{e, sent, v.state(e.Slot, sent), v.Versions[e.Slot]}
+}
+
+// find returns the member with an id, and their events. It reads no other member's.
+func (b *Book) find(id string) (m member, events []store.Event, err error) {
+	db, err := b.store()
+	if err != nil {
+		return m, nil, err
+	}
+	entry, ok, err := db.Find(id)
+	if err != nil || !ok {
+		return m, nil, cmp.Or(err, fmt.Errorf("%w has the id %.80q", ErrNoMember, id))
+	}
+	var sent sending
+	err = db.EventsOf(entry.Slot, func(e store.Event) {
+		sent.apply(e)
+		events = append(events, e)
+	})
+	return b.view().member(entry, sent), events, err
+}
+
+// findAll returns the members with some ids, each once.
+func (b *Book) findAll(ids []string) ([]member, error) {
+	found := make([]member, len(ids))
+	for i, id := range ids {
+		var err error
+		if found[i], _, err = b.find(id); err != nil {
+			return nil, err
+		}
+	}
+	return slices.Compact(inOrder(found)), nil
+}
+
+// inOrder sorts members by id. A list or a mailing in the order of slots would reveal which member has which slot.
+func inOrder(list []member) []member {
+	slices.SortFunc(list, func(x, y member) int { return cmp.Compare(x.Row, y.Row) })
+	return list
+}
+
+// ledger is what the events of all slots add up to.
+type ledger struct {
+	slots []sending
+	// reasons holds what the mail server last said against each code that has not gone out since.
+	reasons map[int]string
+	// last is the number of the last event.
+	last int64
+}
+
+func (b *Book) readLedger() (*ledger, error) {
+	l := &ledger{reasons: map[int]string{}}
+	return l, b.db.EventsAfter(0, func(e store.Event) {
+		if missing := e.Slot + 1 - len(l.slots); missing > 0 {
+			l.slots = append(l.slots, make([]sending, missing)...)
+		}
+		l.slots[e.Slot].apply(e)
+		switch l.last = e.N; State(e.Kind) {
+		case Failed, deferred:
+			l.reasons[e.Slot] = e.Detail
+		case Mailed, Printed, Exported:
+			delete(l.reasons, e.Slot)
+		}
+	})
+}
+
+func (l *ledger) of(slot int) sending {
+	if slot >= len(l.slots) {
+		return sending{}
+	}
+	return l.slots[slot]
+}
+
+// each gives every member to use, and returns the ledger that their states come from.
+func (b *Book) each(use func(member)) (*ledger, error) {
+	l, err := b.readLedger()
+	if err != nil {
+		return nil, err
+	}
+	v := b.view()
+	return l, b.db.Members(func(e store.Entry) { use(v.member(e, l.of(e.Slot))) })
+}
+
+// where returns the members who pass keep, in the order of their ids.
+func (b *Book) where(keep func(member) bool) (kept []member, l *ledger, err error) {
+	l, err = b.each(func(m member) {
+		if keep(m) {
+			kept = append(kept, m)
+		}
+	})
+	return inOrder(kept), l, err
+}

@@ -1,0 +1,100 @@
+package store
+
+import (
+	"encoding/binary"
+	"strings"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"hustings/internal/party/registrar/members"
+)
+
+// Entry is a slot and its member.
+type Entry struct {
+	Slot int
+	members.Row
+}
+
+// Event is something that was done for the member in a slot.
+type Event struct {
+	// N numbers the events in the order in which they were stored.
+	N    int64
+	Slot int
+	// Time is in seconds since 1970, and 0 in an event of version 1.
+	Time int64
+	Kind string
+	// Number is a code's version, or a round of reminders.
+	Number int
+	// Detail is a line from the mail server, or the address that was replaced.
+	Detail string
+	// Clerk is empty for what a command did.
+	Clerk string
+}
+
+func keyOf(id string) int64 {
+	key := members.KeyOf(id)
+	return int64(binary.BigEndian.Uint64(key[:]) >> 1)
+}
+
+func (d *DB) entries(where string, args []any, each func(Entry)) error {
+	var e Entry
+	return d.scan("SELECT slot, row FROM members "+where, args, []any{&e.Slot, (*string)(&e.Row)}, func() { each(e) })
+}
+
+// Members gives each member to each, in an order that says nothing of their slots.
+func (d *DB) Members(each func(Entry)) error { return d.entries("", nil, each) }
+
+// Find returns the member with an id. As in an import, case and spaces make no difference.
+func (d *DB) Find(id string) (found Entry, ok bool, err error) {
+	err = d.entries("WHERE key = ?", []any{keyOf(id)}, func(e Entry) { found, ok = e, members.KeyOf(e.ID()) == members.KeyOf(id) })
+	return found, ok, err
+}
+
+func (d *DB) events(where string, arg any, each func(Event)) error {
+	var e Event
+	return d.scan("SELECT * FROM events WHERE "+where+" ORDER BY n", []any{arg},
+		[]any{&e.N, &e.Slot, &e.Time, &e.Kind, &e.Number, &e.Detail, &e.Clerk}, func() { each(e) })
+}
+
+// EventsAfter gives each event after the nth to each, in order.
+func (d *DB) EventsAfter(n int64, each func(Event)) error { return d.events("n > ?", n, each) }
+
+// EventsOf gives each of a slot's events to each, in order.
+func (d *DB) EventsOf(slot int, each func(Event)) error { return d.events("slot = ?", slot, each) }
+
+// Only a help desk needs the index of words, so an import does not wait for it.
+const wordIndex = `
+CREATE VIRTUAL TABLE words USING fts5 (row, content = members, content_rowid = key, columnsize = 0, tokenize = 'unicode61 remove_diacritics 2');
+INSERT INTO words (words, rank) VALUES ('hashsize', 16777216);
+INSERT INTO words (words) VALUES ('rebuild');
+CREATE TRIGGER index_added AFTER INSERT ON members BEGIN
+	INSERT INTO words (rowid, row) VALUES (new.key, new.row);
+END;
+CREATE TRIGGER index_updated AFTER UPDATE ON members BEGIN
+	INSERT INTO words (words, rowid, row) VALUES ('delete', old.key, old.row);
+	INSERT INTO words (rowid, row) VALUES (new.key, new.row);
+END;`
+
+// Index prepares the database for Search, unless that has been done. It calls begin first. Other writers wait for it.
+func (d *DB) Index(begin func()) error {
+	return d.transact(func(c *sqlite3.Conn) error {
+		exists, _, err := c.Prepare("SELECT 1 FROM sqlite_schema WHERE name = 'words'")
+		if err != nil {
+			return err
+		}
+		found := exists.Step()
+		if err := exists.Close(); err != nil || found {
+			return err
+		}
+		begin()
+		return c.Exec(wordIndex)
+	})
+}
+
+// Search returns up to limit members whose id, name and addresses have each of a text's words, whatever their case and accents.
+func (d *DB) Search(text string, limit int) (found []Entry, err error) {
+	// In quotes, a word cannot be an operator.
+	query := `"` + strings.Join(strings.Fields(strings.NewReplacer(`"`, " ", "\x00", " ").Replace(text)), `" "`) + `"`
+	err = d.entries("WHERE key IN (SELECT rowid FROM words(?) LIMIT ?)", []any{query, limit}, func(e Entry) { found = append(found, e) })
+	return found, err
+}

@@ -1,0 +1,177 @@
+// Package store keeps a registrar's members, their history and its clerks in one SQLite
+// database, which any number of goroutines and processes may use at once.
+//
+//  1. A write that has returned survives a power cut, and any other is kept whole or not at all.
+//  2. A slot's member never changes, and no event is changed or deleted.
+//  3. Every page has a checksum, so damage gives an error and not another member.
+//  4. Nothing is written outside the database's own Files.
+package store
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/ncruces/go-sqlite3"
+	"github.com/ncruces/go-sqlite3/driver"
+	"github.com/ncruces/go-sqlite3/ext/fts5"
+
+	"hustings/internal/util/batch"
+	"hustings/internal/util/durable"
+)
+
+// version is the database's user_version. Versions 1 and 2 were text files.
+const version = 3
+
+// A member's key comes from their id. As the row's own key it needs no index, which would double the time of an import.
+const schema = `
+CREATE TABLE book (owner TEXT NOT NULL, size INTEGER NOT NULL, owned INTEGER NOT NULL, tested INTEGER NOT NULL);
+CREATE TABLE members (key INTEGER PRIMARY KEY, slot INTEGER NOT NULL, row TEXT NOT NULL);
+CREATE TABLE events (n INTEGER PRIMARY KEY, slot INTEGER NOT NULL, time INTEGER NOT NULL, kind TEXT NOT NULL,
+	number INTEGER NOT NULL, detail TEXT NOT NULL, clerk TEXT NOT NULL);
+CREATE INDEX events_by_slot ON events (slot);
+CREATE TABLE clerks (name TEXT PRIMARY KEY, credential BLOB NOT NULL UNIQUE);`
+
+// A writer waits for up to ten minutes, since another may be importing millions of members.
+const settings = `PRAGMA busy_timeout = 600000; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;
+PRAGMA temp_store = MEMORY; PRAGMA wal_autocheckpoint = 256; PRAGMA journal_size_limit = 16777216;`
+
+// fileSystem names SQLite's VFS. Tests replace it with one whose power can be cut.
+var fileSystem = "os"
+
+// Files lists the files of the database at path.
+func Files(path string) []string { return []string{path, path + "-wal", path + "-shm"} }
+
+func address(path string) (string, error) {
+	path, err := filepath.Abs(path)
+	return (&url.URL{Scheme: "file", OmitHost: true, Path: filepath.ToSlash(path), RawQuery: "mode=rw&vfs=" + fileSystem}).String(), err
+}
+
+// DB is an open database. It is safe for concurrent use.
+type DB struct {
+	path   string
+	db     *sql.DB
+	writes *batch.Queue[Change, error]
+}
+
+// Open opens the database that Create made for an owner. If there is none, the error matches fs.ErrNotExist.
+func Open(path, owner string) (*DB, error) {
+	if _, err := os.Stat(path); err != nil {
+		return nil, err
+	}
+	// SQLite would make these for anyone to read. They then stay, so their names are synced only once.
+	for _, name := range Files(path)[1:] {
+		if _, err := os.Stat(name); errors.Is(err, fs.ErrNotExist) {
+			if err := durable.CreateFile(name, nil, 0o600); err != nil && !errors.Is(err, fs.ErrExist) {
+				return nil, err
+			}
+		}
+	}
+	uri, err := address(path)
+	if err != nil {
+		return nil, err
+	}
+	db, err := driver.Open(uri, func(c *sqlite3.Conn) error {
+		_, err := c.FileControl("main", sqlite3.FCNTL_PERSIST_WAL, true)
+		return errors.Join(err, c.Exec(settings), fts5.Register(c))
+	})
+	if err != nil {
+		return nil, err
+	}
+	const connections = 4
+	db.SetMaxOpenConns(connections)
+	db.SetMaxIdleConns(connections)
+	d := &DB{path: path, db: db}
+	d.writes = batch.New(batch.Options{Size: 256, Workers: 1, Pace: writePause}, func(changes []Change) []error {
+		return slices.Repeat([]error{d.commit(changes)}, len(changes))
+	})
+	if err := d.checkOwner(owner); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return d, nil
+}
+
+func (d *DB) checkOwner(want string) error {
+	var found int
+	var owner string
+	if err := d.scan("PRAGMA user_version", nil, []any{&found}, nil); err != nil {
+		return err
+	} else if found != version {
+		return fmt.Errorf("%s has version %d, and this release reads version %d", d.path, found, version)
+	}
+	if err := d.scan("SELECT owner FROM book", nil, []any{&owner}, nil); err != nil {
+		return err
+	} else if owner != want {
+		return fmt.Errorf("%s belongs to another election or registrar", d.path)
+	}
+	return nil
+}
+
+// Close closes the database.
+func (d *DB) Close() error { return d.db.Close() }
+
+// scan runs a query. It stores each row of the answer in into, and then calls each, if that is not nil.
+func (d *DB) scan(query string, args, into []any, each func()) error {
+	rows, err := d.db.QueryContext(context.Background(), query, args...)
+	if err != nil {
+		return d.explain(err)
+	}
+	defer rows.Close()
+	for rows.Next() {
+		if err := rows.Scan(into...); err != nil {
+			return d.explain(err)
+		}
+		if each != nil {
+			each()
+		}
+	}
+	return d.explain(rows.Err())
+}
+
+// transact runs write in a transaction, and returns once that is on the disk.
+func (d *DB) transact(write func(*sqlite3.Conn) error) error {
+	conn, err := d.db.Conn(context.Background())
+	if err != nil {
+		return d.explain(err)
+	}
+	defer conn.Close()
+	return d.explain(conn.Raw(func(raw any) (err error) {
+		c := raw.(driver.Conn).Raw()
+		tx, err := c.BeginImmediate()
+		if err != nil {
+			return err
+		}
+		defer tx.End(&err)
+		return write(c)
+	}))
+}
+
+func (d *DB) explain(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, sqlite3.IOERR_DATA) || errors.Is(err, sqlite3.CORRUPT) || errors.Is(err, sqlite3.NOTADB):
+		return fmt.Errorf("%s is damaged, so restore the folder from a backup: %w", d.path, err)
+	}
+	return fmt.Errorf("%s: %w", d.path, err)
+}
+
+// Facts is what a database holds of the whole book.
+type Facts struct {
+	// Size is the number of slots. The book is responsible for sending the codes of the first Owned.
+	Size, Owned int
+	// Tested says that the sender has had a test mail.
+	Tested bool
+}
+
+// Facts returns the book's facts.
+func (d *DB) Facts() (f Facts, err error) {
+	err = d.scan("SELECT size, owned, tested FROM book", nil, []any{&f.Size, &f.Owned, &f.Tested}, nil)
+	return f, err
+}

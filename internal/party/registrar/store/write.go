@@ -1,0 +1,207 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"hustings/internal/party/registrar/members"
+	"hustings/internal/util/durable"
+	"hustings/internal/util/parallel"
+)
+
+// writePause is the least time between the starts of one process's transactions.
+// SQLite has no queue of writers, so a busy one must leave gaps for the others.
+const writePause = 4 * time.Millisecond
+
+// Change is what one transaction does.
+type Change struct {
+	// Added holds the members of the slots from First on. First must be the book's size.
+	First int
+	Added []members.Row
+	// Updated holds new details for members who are there.
+	Updated []members.Row
+	Events  []Event
+	// Owned and Tested can only raise the book's Facts.
+	Owned  int
+	Tested bool
+}
+
+// Write makes a change. Several goroutines' changes share one sync, and fail together.
+func (d *DB) Write(c Change) error {
+	failure, err := d.writes.Do(context.Background(), c)
+	return errors.Join(failure, err)
+}
+
+// Record stores any number of events, a few thousand at a time, so that it holds up no other writer.
+func (d *DB) Record(events []Event) error {
+	slices.SortStableFunc(events, func(a, b Event) int { return cmp.Compare(a.Slot, b.Slot) })
+	for part := range slices.Chunk(events, 2000) {
+		if err := d.Write(Change{Events: part}); err != nil {
+			return err
+		}
+		time.Sleep(writePause)
+	}
+	return nil
+}
+
+func (d *DB) commit(changes []Change) error {
+	return d.transact(func(c *sqlite3.Conn) error {
+		for _, change := range changes {
+			if err := change.apply(c); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// Create makes a database for an owner, with a first change. The file has its name only once it
+// is whole, so it needs no journal meanwhile. The caller keeps other processes from doing the same.
+func Create(path, owner string, first Change) error {
+	// A log that outlived an earlier database would be played into this one.
+	for _, name := range Files(path)[1:] {
+		if err := durable.Shred(name); err != nil {
+			return err
+		}
+	}
+	return durable.WriteStream(path, 0o600, func(file io.Writer) (err error) {
+		uri, err := address(file.(*os.File).Name())
+		if err != nil {
+			return err
+		}
+		c, err := sqlite3.Open(uri)
+		if err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, c.Close()) }()
+		if err := errors.Join(c.Exec("PRAGMA page_size = 16384; PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA temp_store = MEMORY"), c.EnableChecksums("main")); err != nil {
+			return err
+		}
+		if err := c.Exec(fmt.Sprintf("PRAGMA cache_size = -65536; BEGIN; %s PRAGMA user_version = %d; INSERT INTO book VALUES (%s, 0, 0, 0)", schema, version, sqlite3.Quote(owner))); err != nil {
+			return err
+		}
+		if err := first.apply(c); err != nil {
+			return err
+		}
+		return c.Exec("COMMIT; PRAGMA journal_mode = WAL")
+	})
+}
+
+func (change Change) apply(c *sqlite3.Conn) error {
+	if len(change.Added) > 0 {
+		if err := change.add(c); err != nil {
+			return err
+		}
+	}
+	if change.Owned > 0 || change.Tested {
+		if err := c.Exec(fmt.Sprintf("UPDATE book SET owned = max(owned, %d), tested = max(tested, %t)", change.Owned, change.Tested)); err != nil {
+			return err
+		}
+	}
+	err := execute(c, "UPDATE members SET row = ? WHERE key = ?", change.Updated, 1, func(s *sqlite3.Stmt, _ int, row members.Row) error {
+		return errors.Join(s.BindText(1, string(row)), s.BindInt64(2, keyOf(row.ID())))
+	})
+	if err != nil {
+		return err
+	}
+	return execute(c, "INSERT INTO events VALUES (NULL, ?, ?, ?, ?, ?, ?)", change.Events, 1, func(s *sqlite3.Stmt, _ int, e Event) error {
+		return errors.Join(s.BindInt(1, e.Slot), s.BindInt64(2, e.Time), s.BindText(3, e.Kind), s.BindInt(4, e.Number), s.BindText(5, e.Detail), s.BindText(6, e.Clerk))
+	})
+}
+
+// add inserts members in the order of their keys, and many to a statement, which is several times faster.
+func (change Change) add(c *sqlite3.Conn) error {
+	if err := c.Exec(fmt.Sprintf("UPDATE book SET size = size + %d WHERE size = %d", len(change.Added), change.First)); err != nil {
+		return err
+	} else if c.Changes() != 1 {
+		return errors.New("other members were imported meanwhile")
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	defer stop()
+	for bucket := range inKeyOrder(ctx, change.Added) {
+		const most = 100
+		rest := len(bucket) - len(bucket)%most
+		for _, part := range [][]keyedRow{bucket[:rest], bucket[rest:]} {
+			n := max(1, min(most, len(part)))
+			err := execute(c, "INSERT INTO members VALUES "+strings.Repeat(", (?, ?, ?)", n)[2:], part, n, func(s *sqlite3.Stmt, i int, k keyedRow) error {
+				return errors.Join(s.BindInt64(3*i+1, k.key), s.BindInt(3*i+2, change.First+k.index), s.BindText(3*i+3, k.row))
+			})
+			if errors.Is(err, sqlite3.CONSTRAINT_PRIMARYKEY) {
+				return fmt.Errorf("two ids have the same 63-bit hash, so one of them must change: %w", err)
+			} else if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+type keyedRow struct {
+	key   int64
+	index int
+	row   string
+}
+
+// inKeyOrder yields rows in buckets. SQLite uses one core, so others sort each bucket
+// ahead of it, and copy its rows together from all over the memory.
+func inKeyOrder(ctx context.Context, rows []members.Row) <-chan []keyedRow {
+	keys := make([]int64, len(rows))
+	parallel.Do(len(rows), 4096, func(lo, hi int) {
+		for i := lo; i < hi; i++ {
+			keys[i] = keyOf(rows[i].ID())
+		}
+	})
+	var buckets [128][]int32
+	for i, key := range keys {
+		buckets[key>>56] = append(buckets[key>>56], int32(i))
+	}
+	ready := make(chan []keyedRow, 2)
+	go func() {
+		defer close(ready)
+		for _, indexes := range buckets {
+			bucket := make([]keyedRow, len(indexes))
+			parallel.Do(len(bucket), 4096, func(lo, hi int) {
+				for j := lo; j < hi; j++ {
+					bucket[j] = keyedRow{keys[indexes[j]], int(indexes[j]), strings.Clone(string(rows[indexes[j]]))}
+				}
+			})
+			slices.SortFunc(bucket, func(a, b keyedRow) int { return cmp.Compare(a.key, b.key) })
+			select {
+			case ready <- bucket:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return ready
+}
+
+// execute runs a statement once for each n items, which bind numbers from 0.
+func execute[T any](c *sqlite3.Conn, statement string, items []T, n int, bind func(*sqlite3.Stmt, int, T) error) (err error) {
+	if len(items) == 0 {
+		return nil
+	}
+	s, _, err := c.Prepare(statement)
+	if err != nil {
+		return err
+	}
+	defer func() { err = cmp.Or(err, s.Close()) }()
+	for i, item := range items {
+		if err = bind(s, i%n, item); err == nil && i%n == n-1 {
+			err = s.Exec()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
