@@ -1,12 +1,10 @@
 /** What the board page tells an observer as real nodes fail, return and are replaced, in all three engines. */
 import assert from "node:assert/strict";
-import { join } from "node:path";
 import { after, test } from "node:test";
 import { en } from "../locale/board/texts.ts";
-import { at } from "../protocol/lists.ts";
 import { comeBack, device, launch, shows } from "./browser.ts";
 import { startClub } from "./club.ts";
-import { hustings, startCluster } from "./cluster.ts";
+import { startCluster } from "./cluster.ts";
 import { inspect } from "./inspect.ts";
 import { startReaders, type Reader } from "./reader.ts";
 
@@ -36,15 +34,7 @@ test("the board says whether members can vote, tells a dead mixer from a waiting
     ["3", "abstain"],
     ["4,1", "against"],
   ]) {
-    const { codes } = cluster.member();
-    const flags = [
-      ...codes.flatMap((code) => ["--code", code]),
-      "--dir",
-      join(cluster.dir, at(codes, 0)),
-      "--gap",
-      "0",
-    ];
-    await hustings("vote", ...cluster.flags, ...flags, "--yes", "--mark", `board=${board}`, "--mark", `ferry=${ferry}`);
+    await cluster.vote(cluster.member().codes, `board=${board}`, `ferry=${ferry}`);
   }
   await each(({ reopen }) => reopen(boardPage));
   await learns("canVote");

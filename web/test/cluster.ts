@@ -87,6 +87,11 @@ export async function startCluster(...flags: string[]) {
       await meanwhile?.();
       await answer();
     },
+    /** Votes on the command line, which stands for another device. */
+    vote(codes: readonly string[], ...marks: string[]) {
+      const given = [...codes.flatMap((code) => ["--code", code]), ...marks.flatMap((mark) => ["--mark", mark])];
+      return hustings("vote", ...this.flags, ...given, "--dir", join(dir, codes.join()), "--gap", "0", "--yes");
+    },
     officer: (...args: string[]) => as("officer-1", "officer", ...args),
     /** Makes a withdrawal or a correction, to which both registrars agree. */
     async change(...args: string[]) {

@@ -1,12 +1,11 @@
 /** What could cost a member their vote or their secrecy, or lose them their way, in all three engines on real nodes. */
 import assert from "node:assert/strict";
-import { join } from "node:path";
 import { after, test } from "node:test";
 import { en } from "../locale/en.ts";
 import { es } from "../locale/es.ts";
 import { at } from "../protocol/lists.ts";
 import { FIRST_CONTEST } from "./browser.ts";
-import { hustings, startCluster } from "./cluster.ts";
+import { startCluster } from "./cluster.ts";
 import { startReaders, STEPS, type Reader } from "./reader.ts";
 
 const [cluster, { each, quit }] = await Promise.all([startCluster(), startReaders()]);
@@ -170,14 +169,7 @@ test("Cast on a second device says that its choices do not count", () =>
     await press(...STEPS);
     await find(en.cast);
     await setHidden(true);
-    const flags = [
-      ...codes.flatMap((code) => ["--code", code]),
-      "--dir",
-      join(cluster.dir, at(codes, 0)),
-      "--gap",
-      "0",
-    ];
-    await hustings("vote", ...cluster.flags, ...flags, "--yes", "--mark", "ferry=against");
+    await cluster.vote(codes, "ferry=against");
     await press(en.cast);
     await shows("usedChoices");
   }));
