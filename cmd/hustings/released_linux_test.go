@@ -11,7 +11,6 @@ import (
 
 	"hustings/internal/protocol/record"
 	"hustings/internal/rehearsal/host"
-	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
 )
 
@@ -128,14 +127,12 @@ func (w release) resume(state string, mixers ...string) *oldPoll {
 
 // moveAddresses gives the poll this test's own host, so that tests can run side by side.
 func (w release) moveAddresses() {
-	e, err := node.Files{Manifest: w.path("poll/manifest.json")}.Election()
-	w.check(err)
 	network, err := record.ParseNetwork([]byte(strings.ReplaceAll(w.read("poll/network.json"), "127.0.0.1", w.hosts["poll"])))
 	w.check(err)
 	for p, address := range network.Nodes {
 		key, err := partykey.Load(w.path(fmt.Sprintf("poll/%s-%d/keys", p.Role, p.Index+1)))
 		if w.check(err); address.Signature != "" {
-			network.Sign(e, p, key.Signing())
+			network.Sign(p, key.Signing())
 		}
 	}
 	w.write("poll/network.json", string(network.Bytes()))

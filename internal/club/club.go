@@ -235,7 +235,7 @@ func (c *club) openNodes(log *slog.Logger) (nodes map[election.Role]*node.Node, 
 			address.Peer = peers[role].Addr().String()
 		}
 		network.Nodes[election.Party{Role: role}] = address
-		network.Sign(c.e, election.Party{Role: role}, c.keys[role].Signing())
+		network.Sign(election.Party{Role: role}, c.keys[role].Signing())
 	}
 	nodes = map[election.Role]*node.Node{}
 	for _, role := range roles {

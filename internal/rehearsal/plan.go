@@ -216,7 +216,7 @@ func (p *Plan) place(nextPort func() (int, error)) (err error) {
 				return err
 			}
 			p.network.Nodes[who] = a
-			p.network.Sign(p.election, who, key.Signing())
+			p.network.Sign(who, key.Signing())
 		}
 	}
 	return errors.Join(err,

@@ -16,13 +16,15 @@ import (
 func (r *replica) outage() (roles []string, down []election.Owed) {
 	unheard := r.mesh.Unheard()
 	needsMixers := len(r.e.Replicas)-len(unheard) < r.quorum.Alone
-	if !r.serving() || r.stalled.Load() || needsMixers && r.services.Witnesses.Lacking() != nil {
-		roles, down = []string{"board"}, owedByReplicas("start, or be reachable", unheard)
-	}
 	note := func(role string, s *services.Service) {
 		if lacking := s.Lacking(); lacking != nil {
 			roles, down = append(roles, role), append(down, lacking...)
 		}
+	}
+	if !r.serving() || r.stalled.Load() || needsMixers && r.services.Witnesses.Lacking() != nil {
+		roles, down = []string{"board"}, owedByReplicas("start, or be reachable", unheard)
+	} else {
+		note("board", r.services.Replicas)
 	}
 	if needsMixers {
 		note("mixers", r.services.Witnesses)

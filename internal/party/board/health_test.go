@@ -1,9 +1,12 @@
 package board
 
 import (
+	"context"
+	"errors"
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -86,4 +89,30 @@ func TestOneSignalSaysWhetherAMemberCanVote(t *testing.T) {
 	if got := must(record.AskClosing(t.Context(), c.client.Peers(election.Board))); got.LastCallAt < reopened || got.ClosedAt < got.LastCallAt {
 		t.Errorf("the poll could not close before %d, and the replicas say %v", reopened, got)
 	}
+}
+
+func TestAPollStaysOpenWhileNoReplicasPublicURLAnswers(t *testing.T) {
+	t.Parallel()
+	var reachable atomic.Bool
+	c := openPoll(t, electiontest.Config{Replicas: 3}, Options{AskHealth: func(_ context.Context, p election.Party) error {
+		if p != replicaParty(2) || !reachable.Load() {
+			return errors.New("no route")
+		}
+		return nil
+	}})
+	c.stop(c.all()...)
+	for _, m := range c.replicas {
+		for i := range c.replicas {
+			m.network.Nodes[replicaParty(i)] = record.Address{Public: "https://board.invalid", Peer: m.network.Nodes[replicaParty(i)].Peer}
+		}
+	}
+	c.start(c.all()...)
+	c.audit()
+	c.setClocks(2*time.Hour, c.all()...)
+	time.Sleep(brief)
+	if s := c.at(0).status(); s.Phase != election.Voting || s.CanVote || s.HeldFor != record.HeldForOutage {
+		t.Fatalf("no voter can reach a replica, and the status is %+v", s)
+	}
+	reachable.Store(true)
+	c.awaitPhase(election.Mixing, 0)
 }

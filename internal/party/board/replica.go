@@ -84,7 +84,7 @@ type Options struct {
 	Retain uint64
 	// Clock gives the time by which the poll opens and closes.
 	Clock func() time.Time
-	// AskHealth says why voters cannot use an issuer or intake node. By default the
+	// AskHealth says why voters cannot use an issuer, intake node or replica. By default the
 	// replica asks at the node's public URL.
 	AskHealth func(context.Context, election.Party) error
 	// Page is the file with the election's voting page, for a program whose own is another.

@@ -35,10 +35,9 @@ func (a Address) SignedBy(role election.Role, key election.PublicKey) bool {
 	return a.Public == "" || err == nil && ed25519.Verify(key[:], a.message(role), signature)
 }
 
-// Sign signs a party's address in the book. The books of version 1 stay without
-// signatures, since the releases that made them would refuse the field.
-func (n *Network) Sign(e *election.Election, p election.Party, key ed25519.PrivateKey) {
-	if a, listed := n.Nodes[p]; listed && e.Version >= 2 {
+// Sign signs a party's address in the book.
+func (n *Network) Sign(p election.Party, key ed25519.PrivateKey) {
+	if a, listed := n.Nodes[p]; listed {
 		n.Nodes[p] = a.Signed(p.Role, key)
 	}
 }

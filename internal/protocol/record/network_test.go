@@ -18,7 +18,7 @@ func TestAReplicaCannotChooseAVotersAddresses(t *testing.T) {
 		for i := range p.Cards(role) {
 			who := election.Party{Role: role, Index: i}
 			book.Nodes[who] = record.Address{Public: fmt.Sprintf("https://%s%d.example/", role, i)}
-			book.Sign(p.Election, who, p.Key(role, i).Signing())
+			book.Sign(who, p.Key(role, i).Signing())
 		}
 	}
 	served := must(record.ParseNetwork(book.Public().Bytes()))

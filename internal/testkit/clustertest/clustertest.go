@@ -154,7 +154,7 @@ func (c *Cluster) StopNode(p election.Party) { c.stops[p]() }
 func (c *Cluster) StartBoard() {
 	for p, address := range c.Network.Nodes {
 		if !address.SignedBy(p.Role, c.Key(p.Role, p.Index).Card().SigningKey) {
-			c.Network.Sign(c.Election, p, c.Key(p.Role, p.Index).Signing())
+			c.Network.Sign(p, c.Key(p.Role, p.Index).Signing())
 		}
 	}
 	for i := range c.Replicas {

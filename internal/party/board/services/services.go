@@ -1,4 +1,4 @@
-// Package services watches, for one replica, the issuers, intake nodes and mixers that voters and the count need.
+// Package services watches, for one replica, the nodes that voters and the count need.
 package services
 
 import (
@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// healthPoll is how often a replica asks each issuer, intake node and mixer for its
+	// healthPoll is how often a replica asks each node for its
 	// health. A good answer counts for healthLife from when it was asked for.
 	healthPoll    = 400 * time.Millisecond
 	healthLife    = 1200 * time.Millisecond
@@ -29,7 +29,8 @@ const mixerPoll = time.Second
 
 // A Watch is what one replica knows of the other nodes. It is safe for concurrent use.
 type Watch struct {
-	Issuers, Intakes, Witnesses *Service
+	// Replicas are asked at their public URLs, where a voter gets the page and the address book.
+	Issuers, Intakes, Witnesses, Replicas *Service
 	// Mixers holds the mixers' own reports, from the close to the result.
 	Mixers wait.Value[[]record.MixerReport]
 
@@ -39,15 +40,15 @@ type Watch struct {
 	askHealth func(context.Context, election.Party) error
 }
 
-// New returns a watch. The function askHealth says why voters cannot use an issuer or intake node.
+// New returns a watch. The function askHealth says why voters cannot use an issuer, intake node or replica.
 func New(n *node.Node, state *election.State, askHealth func(context.Context, election.Party) error) *Watch {
 	w := &Watch{node: n, e: n.Election, state: state, askHealth: askHealth}
 	w.Issuers, w.Intakes = w.newService(election.Issuer, w.e.IssuerThreshold), w.newService(election.Intake, 1)
-	w.Witnesses = w.newService(election.Mixer, record.QuorumOf(w.e).Cosigners)
+	w.Witnesses, w.Replicas = w.newService(election.Mixer, record.QuorumOf(w.e).Cosigners), w.newService(election.Board, 1)
 	return w
 }
 
-// A Service is the nodes of one role that voters need beside the board.
+// A Service is the nodes of one role that voters need.
 type Service struct {
 	// need is how many must be working for a voter to finish.
 	need  int
@@ -81,10 +82,10 @@ func (w *Watch) newService(role election.Role, need int) *Service {
 	return s
 }
 
-// Run asks each issuer, intake node and mixer for its health, until the close.
+// Run asks each node for its health, until the close.
 func (w *Watch) Run(ctx context.Context) error {
 	var asking sync.WaitGroup
-	for _, n := range slices.Concat(w.Issuers.nodes, w.Intakes.nodes, w.Witnesses.nodes) {
+	for _, n := range slices.Concat(w.Issuers.nodes, w.Intakes.nodes, w.Witnesses.nodes, w.Replicas.nodes) {
 		asking.Go(func() {
 			for asked := time.Now(); n.listed && w.state.Summary().Phase < election.Mixing; asked = time.Now() {
 				asking, cancel := context.WithTimeout(ctx, healthTimeout)
@@ -118,10 +119,10 @@ func (w *Watch) probe(ctx context.Context, p election.Party) (err error) {
 // ErrMixerSilent is the problem of a mixer that does not answer.
 var ErrMixerSilent = errors.New("its peer address does not answer")
 
-// Probed returns the time since which every issuer and intake node that counts as working has answered.
+// Probed returns the time since which every issuer, intake node and replica that counts as working has answered.
 func (w *Watch) Probed() time.Time {
 	since := time.Now()
-	for _, n := range slices.Concat(w.Issuers.nodes, w.Intakes.nodes) {
+	for _, n := range slices.Concat(w.Issuers.nodes, w.Intakes.nodes, w.Replicas.nodes) {
 		if asked := n.health.Load().asked; n.problem() == "" && asked.Before(since) {
 			since = asked
 		}
