@@ -29,3 +29,24 @@ Ten local rehearsals each put a part out across the closing time, with a grace o
 three replicas; two replicas and three witnesses; a break of 0.8 s; and two issuers and two intake nodes destroyed with a third issuer killed. Every voter got a receipt.
 
 Twelve more ran on separate machines at 3,000 voters a second, so that 30,000 voters were waiting when the nodes came back. All of them got a receipt within 5 s of the restart.
+
+## Clocks, and one signal
+
+Two faults came from trusting one replica's past. A stopped replica's last endorsement still counted, so three clocks that were wrong at different times made a majority.
+And a replica took the time since its last run for an outage, so three that were away in turn, or whose clocks were put right, held the poll open while late voters kept coming.
+
+| option for the backlog | outcome |
+| --- | --- |
+| Ignore a saved time that lies in the future | It mends a clock that was ahead, but not one that was behind, nor replicas that were simply stopped in turn. |
+| Forget the saved time | After a power cut of every replica, the voters who queued would get only one grace period. |
+| **Cap it at what a majority of the others report** | Built. That majority could close the poll anyway, so no voter loses time, and errors no longer add up. |
+
+The first test of this passed on the old code. Its voters began after the closing time, so the last call came before any backlog could show. They now begin before it.
+
+A replica that hoards others' endorsements can still use them later, since they name no time. That takes a liar and two clocks that were ahead, which is beyond the promise.
+
+An idle board could not tell that it had too few witnesses, so replicas now probe the mixers, and one another's public URLs. `/can-vote` is the result of all the probes.
+It is kept apart from `/healthz`, since a load balancer must not drop a good node because others are down.
+
+The time of the close is each replica's word, and the declaration takes the median. Putting it in the log would need either agreement on a time, which clocks that differ could block,
+or a time in each endorsement, which changes the record and both checkers. The price is that a declaration made from an exported record lacks it.

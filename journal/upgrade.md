@@ -27,3 +27,7 @@ Every history check passed, and both releases' checkers accepted every record. T
 No file had to be edited: the cards and signed addresses that the changelog asks for are needed only for a new election.
 
 Not tried: custodians, the old voting page in a browser, HTTPS, and going back to the old release.
+
+## The third release
+
+Old and new nodes no longer work side by side, so the script and `make upgrade` are gone. The tests of stored files now cover both earlier releases.

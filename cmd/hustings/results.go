@@ -12,9 +12,10 @@ import (
 	"hustings/audit"
 	"hustings/cmd/cli"
 	"hustings/internal/party/officer/results"
-	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
+	"hustings/voter"
 )
 
 func init() { register(newResultsCommand) }
@@ -45,7 +46,7 @@ func newResultsCommand() *cobra.Command {
 			if err != nil {
 				return cli.WithHint(err, "nothing was written; to wait for a running election, give a replica's URL with --follow")
 			}
-			report.Closing = askClosing(cmd, args[0])
+			report.Closing = askClosing(cmd, args[0], report)
 			if err := writeResults(cmd, out, report); err != nil || copyTo == "" {
 				return err
 			}
@@ -63,11 +64,19 @@ func newResultsCommand() *cobra.Command {
 }
 
 // askClosing returns when the poll really closed, if source is the URL of a replica that knows.
-func askClosing(cmd *cobra.Command, source string) record.Closing {
+// It asks every replica, so that one cannot put a false time in the declaration.
+func askClosing(cmd *cobra.Command, source string, report *audit.Report) (closing record.Closing) {
 	if !strings.Contains(source, "://") {
 		return record.Closing{}
 	}
-	closing, err := results.AskClosing(cmd.Context(), []chunk.Peer{{URL: strings.TrimRight(source, "/"), Client: http.DefaultClient}})
+	e, errElection := election.New(*report.Manifest)
+	network, err := voter.FetchNetwork(cmd.Context(), source)
+	if err = errors.Join(errElection, err); err == nil {
+		err = network.Verify(e)
+	}
+	if err == nil {
+		closing, err = results.AskClosing(cmd.Context(), record.Servers(http.DefaultClient, network.URLs(e, election.Board)...))
+	}
 	if err != nil {
 		warner(cmd)(fmt.Errorf("the time at which the poll closed is left out, since only a replica can give it: %w", err))
 	}
