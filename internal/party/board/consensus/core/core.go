@@ -158,6 +158,7 @@ type Core struct {
 
 	// The replica is waiting while goal is nil, and then catching up until raft is set.
 	own          wire.Report // this replica's report, most of which is frozen when the wait ends
+	reports      int         // how many reports were due in this tick
 	began        int         // the tick at which this replica or a peer last began to wait
 	survey       uint64      // numbers the rounds of asking the witnesses for their heads
 	omitted      int         // the replica that the last exchange left out, or Nobody

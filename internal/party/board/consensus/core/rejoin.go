@@ -13,6 +13,7 @@ const (
 	silentTicks  = 100 // without a report before a peer counts as absent
 	blockedTicks = 30  // of a lost quorum before a replica leaves Raft for an exchange
 
+	reportsPerTick  = 6
 	leaderlessTicks = 200 // without a leader before a replica joins a waiting peer, if it has witnesses
 
 )
@@ -57,6 +58,8 @@ func (c *Core) wait() {
 }
 
 func (c *Core) tickRejoin() {
+	held := c.reports > reportsPerTick
+	c.reports = 0
 	for _, p := range c.peers {
 		if c.now-p.heardAt > silentTicks {
 			p.report, p.now = nil, nil
@@ -72,12 +75,16 @@ func (c *Core) tickRejoin() {
 	default:
 		c.wait()
 	}
-	if c.now%reportTicks == 0 {
+	if held || c.now%reportTicks == 0 {
 		c.broadcastReport()
 	}
 }
 
+// broadcastReport sends this replica's report. Reports call forth others, so beyond a few in one tick it waits for the next.
 func (c *Core) broadcastReport() {
+	if c.reports++; c.reports > reportsPerTick {
+		return
+	}
 	now := wire.Now{
 		Term: c.term, Leader: c.leader, Vote: replicaOf(c.vote), Seeking: c.seeking(), Following: c.following(),
 		Holding: c.holding, Complaint: c.watch.complaint,

@@ -36,7 +36,7 @@ func (c *Core) restartSearch() {
 // It reports whether the report has changed.
 func (c *Core) search() (changed bool) {
 	own, participants := &c.own, c.participants(c.omission())
-	if participants == nil {
+	if participants == nil || onOneBranch(participants) {
 		return false
 	}
 	// The absent replicas may have signed anything.
