@@ -39,11 +39,8 @@ CREATE INDEX events_by_slot ON events (slot);
 CREATE TABLE clerks (name TEXT PRIMARY KEY, credential BLOB NOT NULL UNIQUE);`
 
 // A writer waits for up to ten minutes, since another may be importing millions of members.
-const settings = `PRAGMA busy_timeout = 600000; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;
+const settings = `PRAGMA busy_timeout = 600000; PRAGMA synchronous = FULL;
 PRAGMA temp_store = MEMORY; PRAGMA wal_autocheckpoint = 256; PRAGMA journal_size_limit = 16777216;`
-
-// fileSystem names SQLite's VFS. Tests replace it with one whose power can be cut.
-var fileSystem = "os"
 
 // Files lists the files of the database at path.
 func Files(path string) []string { return []string{path, path + "-wal", path + "-shm"} }

@@ -11,44 +11,9 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/ncruces/go-sqlite3/vfs"
-
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/testkit/disktest"
-	"hustings/internal/util/durable"
 )
-
-// watched is SQLite's own file system, but that it syncs through package durable, as a disktest.Disk needs.
-type watched struct{ vfs.VFSFilename }
-
-type watchedFile struct {
-	vfs.File
-	path string
-}
-
-func (w watched) OpenFilename(name *vfs.Filename, flags vfs.OpenFlag) (vfs.File, vfs.OpenFlag, error) {
-	file, flags, err := w.VFSFilename.OpenFilename(name, flags)
-	return watchedFile{file, name.String()}, flags, err
-}
-
-func (f watchedFile) SharedMemory() vfs.SharedMemory {
-	return f.File.(vfs.FileSharedMemory).SharedMemory()
-}
-func (f watchedFile) PersistWAL() bool        { return f.File.(vfs.FilePersistWAL).PersistWAL() }
-func (f watchedFile) SetPersistWAL(keep bool) { f.File.(vfs.FilePersistWAL).SetPersistWAL(keep) }
-
-func (f watchedFile) Sync(vfs.SyncFlag) error {
-	file, err := os.Open(f.path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(durable.Sync(file), file.Close())
-}
-
-func init() {
-	fileSystem = "watched"
-	vfs.Register(fileSystem, watched{vfs.Find("os").(vfs.VFSFilename)})
-}
 
 func must[T any](value T, err error) T {
 	if err != nil {
@@ -105,6 +70,29 @@ func TestEachConfirmedChangeSurvivesAPowerCut(t *testing.T) {
 		for _, d := range append(processes, d) {
 			_ = d.Close() // Two have lost their power.
 		}
+	}
+}
+
+// With the library's own files, a checkpoint panics if another connection has just written.
+func TestCheckpointsAmongSeveralWriters(t *testing.T) {
+	const writers, changes = 8, 150
+	path := create(t, t.TempDir(), 10)
+	var working sync.WaitGroup
+	for range writers {
+		d := must(Open(path, "owner"))
+		defer d.Close()
+		working.Go(func() {
+			for range changes {
+				if err := d.commit([]Change{{Events: []Event{{Detail: strings.Repeat("x", 100_000)}}}}); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	working.Wait()
+	d, events := must(Open(path, "owner")), 0
+	if err := errors.Join(d.EventsOf(0, func(Event) { events++ }), d.Close()); err != nil || events != writers*changes {
+		t.Errorf("there are %d events: %v", events, err)
 	}
 }
 
