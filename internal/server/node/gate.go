@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"net"
 	"runtime"
 	"runtime/metrics"
 	"sync"
@@ -21,9 +22,11 @@ const (
 	crowdLine
 )
 
+// gateDepth is, for each line, the number of goroutines for each core that may be waiting to run while it moves.
+// A handshake brings a whole visit after it, so that line stops sooner.
+var gateDepth = [...]int{handshakeLine: 6, crowdLine: 16}
+
 const (
-	// gateDepth is the number of goroutines for each core that may be waiting to run while the gate is open.
-	gateDepth = 8
 	// gateTick is how often a closed gate looks again.
 	gateTick = time.Millisecond
 	// Each line moves by one in this many ticks, however busy the node is.
@@ -34,8 +37,11 @@ const (
 	strainWait, strainTime = 10 * time.Millisecond, 500 * time.Millisecond
 	// A line is served in order of arrival until its oldest has waited for fairWait, and then the newest first.
 	fairWait = 400 * time.Millisecond
-	// At most maxHandshakes wait, each for at most handshakeWait. By then the client has turned to another node.
-	maxHandshakes, handshakeWait = 2048, 3 * time.Second
+	// While maxHandshakes wait, the node accepts no connection. Each waits for at most handshakeWait.
+	maxHandshakes, handshakeWait = 128, 3 * time.Second
+	// backlog is how many connections the kernel holds meanwhile. It ignores further ones, which costs least,
+	// and their clients' kernels try again. A node gets through them in about a second.
+	backlog = 768
 )
 
 var errOverloaded = errors.New("the node is overloaded, and turns new connections away")
@@ -48,8 +54,8 @@ var errOverloaded = errors.New("the node is overloaded, and turns new connection
 // processors or the link have a queue. Under lasting overload the newest goes first, since its client is
 // the likeliest to be still waiting.
 type gate struct {
-	// room returns how much more work the processors can take now.
-	room func() int
+	// room returns how many of a line the processors can take now.
+	room func(line int) int
 
 	mu      sync.Mutex
 	lines   [crowdLine + 1]list.List // of *waiter, the oldest first
@@ -57,50 +63,47 @@ type gate struct {
 	ticks   int
 	// linkFree is when the link will have carried all the answers that Pace has let through.
 	linkFree time.Time
-	// refused and delayed are when a handshake was last turned away, and when one last waited for strainWait.
-	refused, delayed time.Time
+	// delayed is when a handshake last waited for strainWait, and refused when one last gave up or the line
+	// had been long for a second. short is when the line was last short.
+	delayed, refused, short time.Time
 }
 
 type waiter struct {
 	since    time.Time
-	admitted chan bool
+	admitted chan struct{}
 }
 
-func processorRoom() int {
+func processorRoom(line int) int {
 	runnable := [...]metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	metrics.Read(runnable[:])
-	return gateDepth*runtime.GOMAXPROCS(0) - int(runnable[0].Value.Uint64())
+	return gateDepth[line]*runtime.GOMAXPROCS(0) - int(runnable[0].Value.Uint64())
 }
 
-// free is room, or 0 while the link has a queue. The caller holds the lock.
-func (g *gate) free() int {
-	if time.Until(g.linkFree) > linkQueue {
+// free is room, but 0 for handshakes while the link has a queue. The caller holds the lock.
+func (g *gate) free(line int) int {
+	if line == handshakeLine && time.Until(g.linkFree) > linkQueue {
 		return 0
 	}
-	return g.room()
+	return g.room(line)
 }
 
-// pass waits in a line. It reports false if ctx ends first, or if the caller loses its place.
+// pass waits in a line. It reports false if ctx ends first.
 func (g *gate) pass(ctx context.Context, line int) bool {
 	g.mu.Lock()
-	if !g.serving && g.free() > 0 {
+	if g.lines[handshakeLine].Len()+g.lines[line].Len() == 0 && g.free(line) > 0 {
 		g.mu.Unlock()
 		return true
 	}
-	w, waiters := &waiter{time.Now(), make(chan bool, 1)}, &g.lines[line]
+	w, waiters := &waiter{time.Now(), make(chan struct{})}, &g.lines[line]
 	place := waiters.PushBack(w)
-	if line == handshakeLine && waiters.Len() > maxHandshakes {
-		waiters.Remove(waiters.Front()).(*waiter).admitted <- false
-		g.refused = time.Now()
-	}
 	if !g.serving {
-		g.serving = true
+		g.serving, g.short = true, time.Now()
 		go g.serve()
 	}
 	g.mu.Unlock()
 	select {
-	case admitted := <-w.admitted:
-		return admitted
+	case <-w.admitted:
+		return true
 	case <-ctx.Done():
 		g.mu.Lock()
 		defer g.mu.Unlock()
@@ -122,13 +125,20 @@ func (g *gate) serve() {
 func (g *gate) admit() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	room := g.free()
 	g.serving, g.ticks = false, g.ticks+1
 	if oldest := g.lines[handshakeLine].Front(); oldest != nil && time.Since(oldest.Value.(*waiter).since) > strainWait {
 		g.delayed = time.Now()
 	}
+	if g.lines[handshakeLine].Len() < maxHandshakes/2 {
+		g.short = time.Now()
+	} else if time.Since(g.short) > time.Second {
+		g.refused = time.Now()
+	}
 	for i := range g.lines {
-		waiters := &g.lines[i]
+		waiters, room := &g.lines[i], g.free(i)
+		if g.serving {
+			room = 0 // An earlier line still waits.
+		}
 		if g.ticks%trickleTicks == 0 {
 			room = max(room, 1)
 		}
@@ -137,14 +147,14 @@ func (g *gate) admit() bool {
 			if time.Since(next.Value.(*waiter).since) > fairWait {
 				next = waiters.Back()
 			}
-			waiters.Remove(next).(*waiter).admitted <- true
+			close(waiters.Remove(next).(*waiter).admitted)
 		}
 		g.serving = g.serving || waiters.Len() > 0
 	}
 	return g.serving
 }
 
-// health fails for a while after a handshake was turned away, so that the poll does not close on its voter.
+// health fails while new connections may be lost, so that the poll does not close on their voters.
 func (g *gate) health() error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -154,14 +164,17 @@ func (g *gate) health() error {
 	return nil
 }
 
-// Strained reports whether the node that serves a public request has lately kept new connections waiting.
-// It should then leave out what a vote does not need.
+// Strained reports whether the node has lately kept new connections waiting. It should then
+// put off what a vote does not need.
+func (n *Node) Strained() bool { return n.limiter.gate.strained() }
+
+// Strained is the same for the node that serves a public request.
 func Strained(ctx context.Context) bool {
 	request, ok := ctx.Value(requestKey{}).(*queueItem)
-	if !ok {
-		return false
-	}
-	g := &request.limiter.gate
+	return ok && request.limiter.gate.strained()
+}
+
+func (g *gate) strained() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return time.Since(g.delayed) < strainTime
@@ -192,6 +205,25 @@ func Pace(ctx context.Context, cost time.Duration, send func() error) error {
 		return context.Cause(ctx)
 	}
 	return send()
+}
+
+// A gatedListener leaves new connections to the kernel while the line of handshakes is full.
+type gatedListener struct {
+	net.Listener
+	gate *gate
+}
+
+func (l gatedListener) Accept() (net.Conn, error) {
+	for l.gate.full() {
+		time.Sleep(gateTick)
+	}
+	return l.Listener.Accept()
+}
+
+func (g *gate) full() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.lines[handshakeLine].Len() >= maxHandshakes
 }
 
 // guard returns TLS settings under which each handshake passes the gate.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -15,7 +16,7 @@ import (
 
 func TestTheGateServesHandshakesFirstAndUnderOverloadTheNewest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l, order := &limiter{gate: gate{room: func() int { return 0 }}}, make(chan int, 1000)
+		l, order := &limiter{gate: gate{room: func(int) int { return 0 }}}, make(chan int, 1000)
 		g, request := &l.gate, context.WithValue(t.Context(), requestKey{}, &queueItem{limiter: l})
 		for i := range cap(order) {
 			go func() {
@@ -42,40 +43,42 @@ func TestTheGateServesHandshakesFirstAndUnderOverloadTheNewest(t *testing.T) {
 			}()
 		}
 		g.mu.Lock()
-		g.room = func() int { return 50 }
+		g.room = func(int) int { return 50 }
 		g.mu.Unlock()
 		if time.Sleep(10 * gateTick); len(order) != 500 || crowd.Load() != 1 {
 			t.Errorf("10 ticks let in %d handshakes and %d of the crowd, want 500 and 1", len(order), crowd.Load())
 		}
-		if time.Sleep(time.Second); g.health() != nil || Strained(request) || crowd.Load() != 100 {
+		if time.Sleep(5 * time.Second); g.health() != nil || Strained(request) || crowd.Load() != 100 {
 			t.Errorf("%d of the crowd came in, and the gate says: %v", crowd.Load(), g.health())
 		}
 	})
 }
 
-func TestAFullGateTurnsItsOldestAwayAndSaysSo(t *testing.T) {
+type endlessListener struct{ net.Listener }
+
+func (endlessListener) Accept() (net.Conn, error) { return nil, nil } //nolint:nilnil
+
+func TestAFullGateAcceptsNoMoreThanItServesAndSaysSo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g, refused := &gate{room: func() int { return 0 }}, make(chan int, maxHandshakes+2)
-		for i := range cap(refused) {
-			go func() {
-				if !g.pass(context.Background(), handshakeLine) {
-					refused <- i
-				}
-			}()
+		g, accepted := &gate{room: func(int) int { return 0 }}, 0
+		listener := gatedListener{endlessListener{}, g}
+		for end := time.Now().Add(2*time.Second - 1); time.Now().Before(end); accepted++ {
+			_, _ = listener.Accept()
+			go g.pass(t.Context(), handshakeLine)
 			synctest.Wait()
 		}
-		if len(refused) != 2 || <-refused != 0 || <-refused != 1 || g.health() == nil {
-			t.Errorf("the wrong ones were turned away, or the gate does not say so: %v", g.health())
+		if served := accepted - maxHandshakes; served < 249 || served > 251 || g.health() == nil {
+			t.Errorf("it accepted %d beyond its line, want 250, and says: %v", served, g.health())
 		}
-		if time.Sleep(time.Minute); len(refused) > 0 || g.health() != nil {
-			t.Errorf("%d more were turned away, and the gate says: %v", len(refused), g.health())
+		if time.Sleep(time.Minute); g.health() != nil {
+			t.Error("afterwards the gate says:", g.health())
 		}
 	})
 }
 
 func TestPacedAnswersKeepToTheLinkAndHoldNewcomersBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := &limiter{gate: gate{room: func() int { return 1000 }}}
+		l := &limiter{gate: gate{room: func(int) int { return 1000 }}}
 		request := context.WithValue(t.Context(), requestKey{}, &queueItem{limiter: l})
 		leavers, leave := context.WithCancel(request)
 		var sent, admitted atomic.Int64
@@ -118,7 +121,7 @@ func TestABusyNodeServesAnOpenConnectionWhileAHandshakeWaits(t *testing.T) {
 	defer begun.Close()
 
 	l.gate.mu.Lock()
-	l.gate.serving = true // Nothing serves the lines, so the gate stays shut.
+	l.gate.serving, l.gate.room = true, func(int) int { return 0 } // Nothing serves the lines, so the gate stays shut.
 	l.gate.mu.Unlock()
 	newcomer := make(chan error, 1)
 	go func() {

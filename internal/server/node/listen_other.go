@@ -5,3 +5,5 @@ package node
 import "net"
 
 func savePackets(listener *net.TCPListener) (net.Listener, error) { return listener, nil }
+
+func shortenBacklog(*net.TCPListener) error { return nil }

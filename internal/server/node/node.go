@@ -59,6 +59,8 @@ type Node struct {
 	publicCertificate *certificate
 	boardHealth       boardProbe
 	failures          failures
+	// limiter bounds the public listener.
+	limiter *limiter
 	// lock keeps other processes out of DataDir.
 	lock io.Closer
 	// tasks run beside the role's own.
@@ -74,6 +76,7 @@ func New(id *Identity, log *slog.Logger) *Node {
 		Log:      log.With("node", id.Self.String()),
 		Metrics:  prometheus.NewRegistry(),
 		Health:   func() error { return nil },
+		limiter:  newLimiter(publicMemory, publicFiles),
 		Lacks:    func() error { return nil },
 	}
 	n.failures = newFailures(n.Metrics)
@@ -109,9 +112,9 @@ func (n *Node) Serve(ctx context.Context, tasks ...func(context.Context) error) 
 	public.TLSConfig = n.PublicTLS
 	public.HTTP2 = &http.HTTP2Config{MaxReadFrameSize: maxFrameSize, MaxReceiveBufferPerConnection: maxUnread, MaxReceiveBufferPerStream: maxUnread}
 	peers, metrics := n.newServer(running, n.Private), n.newServer(running, n.operatorRoutes())
-	limiter, roleHealth := newLimiter(publicMemory, publicFiles), n.Health
-	limiter.limit(public)
-	n.Health = func() error { return cmp.Or(roleHealth(), limiter.gate.health()) }
+	n.limiter.limit(public)
+	roleHealth := n.Health
+	n.Health = func() error { return cmp.Or(roleHealth(), n.limiter.gate.health()) }
 	newLimiter(handshakeMemory, handshakeFiles).limitHandshakes(peers)
 
 	serve := func(run func() error) {
@@ -123,7 +126,7 @@ func (n *Node) Serve(ctx context.Context, tasks ...func(context.Context) error) 
 		})
 	}
 	if n.PublicTLS != nil {
-		serve(func() error { return public.ServeTLS(n.PublicListener, "", "") })
+		serve(func() error { return public.ServeTLS(gatedListener{n.PublicListener, &n.limiter.gate}, "", "") })
 	} else if n.PublicListener != nil {
 		serve(func() error { return public.Serve(n.PublicListener) })
 	}

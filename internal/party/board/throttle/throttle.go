@@ -22,6 +22,8 @@ const (
 	// since the replica checks the whole chunk before it sends any.
 	requestBytes      = 4 << 10
 	chunkRequestBytes = sliceBytes
+	// Readers get one part in strainedCost of their rate while the replica keeps voters waiting.
+	strainedCost = 8
 	// recentEntries is how far from the log's end a reader counts as following it.
 	recentEntries = 1 << 16
 )
@@ -78,6 +80,9 @@ func (t *Throttle) wait(ctx context.Context, n int) bool {
 		return false
 	}
 	defer t.line.Release(1)
+	if t.replica.Node.Strained() {
+		n *= strainedCost
+	}
 	return t.rate.WaitN(ctx, n) == nil
 }
 

@@ -1,0 +1,70 @@
+package loadgen
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/rehearsal/history"
+	"hustings/internal/rehearsal/workload"
+	"hustings/internal/server/site"
+	"hustings/internal/testkit/electiontest"
+)
+
+// newGenerator returns one of new devices, whose page hosts are three folders of a server.
+func newGenerator(t *testing.T, serve http.HandlerFunc) *Generator {
+	server := httptest.NewServer(serve)
+	t.Cleanup(server.Close)
+	e := electiontest.New(t, electiontest.Config{Edit: func(m *election.Manifest) {
+		m.Page, m.PageAddresses = election.Hash{1}, []string{server.URL + "/a/", server.URL + "/b/", server.URL + "/c/"}
+	}}).Election
+	w, err := workload.Parse([]byte(`{"members": 10, "contests": [{"id": "m", "rule": "motion"}], "arrivals": [{"seconds": 1, "per_second": 10}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &Generator{Election: e, Workload: w, Shards: 1, NewDevices: 1, Hosts: site.NewHosts(e, new(record.Network))}
+}
+
+func TestADeviceTriesItsOwnLinkAndThenEachSpare(t *testing.T) {
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	var mu sync.Mutex
+	var asked []string
+	c := newGenerator(t, func(w http.ResponseWriter, r *http.Request) {
+		mu.Lock()
+		defer mu.Unlock()
+		if asked = append(asked, r.URL.Path); len(asked) == 3 {
+			stop()
+		}
+		_, _ = w.Write([]byte("not the election's page"))
+	})
+	if err := c.newDevice(ctx, workload.Arrival{Slot: 1}).followLink(); err == nil {
+		t.Error("the device took another page")
+	}
+	mu.Lock()
+	defer mu.Unlock()
+	if want := []string{"/b/", "/a/", "/c/"}; !slices.Equal(asked[:3], want) {
+		t.Errorf("it asked for %v, want %v", asked, want)
+	}
+}
+
+func TestAGeneratorThatStartsVotersFarTooLateStops(t *testing.T) {
+	c := newGenerator(t, http.NotFound)
+	var err error
+	if c.History, err = history.Append[history.Voter](filepath.Join(t.TempDir(), "history")); err != nil {
+		t.Fatal(err)
+	}
+	defer c.History.Close()
+	c.Clients = append(c.Clients, nil)
+	if err := c.Run(t.Context(), time.Now().Add(-2*maxLate)); !errors.Is(err, ErrBehind) {
+		t.Errorf("it ended with %v", err)
+	}
+}
