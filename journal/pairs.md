@@ -76,8 +76,30 @@ CPU microseconds a ballot, from three runs side by side of `hustings bench mix -
 | 48, 6 | 8 | 6.4, 6.9, 7.2 | 4.0, 4.7, 4.9 |
 | **64, 8** | 6 | 6.9, 7.3, 7.6 | 4.2, 4.3, 4.5 |
 
-At 6 million, the extra 0.7 µs is half a second of eight cores. The seven proofs are 252 MB shorter, which is 2 s of a near link and 10 s of a distant one. At 16,000 ballots,
+The first run on separate machines then showed that the last two mixers' processors set the time, so that 0.7 µs mattered. A profile put a fifth of the proof in the
+subtractions of a high band, each of which made its result affine. `Group.Run` now takes all the steps of a band at once, and makes only the last results affine. Three runs side
+by side, with the list already decoded:
+
+| rows | before | after |
+| --- | --- | --- |
+| 32 | 6.3, 6.9, 7.6 | 6.3, 7.0, 8.0 |
+| 64 | 7.1, 7.9, 8.1 | 6.6, 7.0, 7.2 |
+
+So the short proof now costs what the long one did. At 6 million, the seven proofs are 252 MB shorter, which is 2 s of a near link and 10 s of a distant one. At 16,000 ballots,
 64 rows took about half as long again as 8, so lists below 65,536 keep their rows. In a rehearsal of 100,000 ballots on one machine, the checker then took in 341 bytes a ballot after the close.
+
+## What is left of the time
+
+Two thirds of a proof and nine tenths of weighing a list are multi-scalar multiplication, whose buckets already fill the core's cache. These were counted, and not built:
+
+| idea | why not |
+| --- | --- |
+| A mixer skips the check of its own proof. | Only the last mixer would save a pass, and its partner has the same work left. A hardware fault could then make it pin a wrong list. |
+| The weights come from a cipher, in place of SHA-512. | About 1 µs of a mixer's 47, for one more primitive in the specification. |
+| The eight rows of a band share one scalar, and so could share buckets. | It helps only a list that one proof weighs, which is the last: about 0.6 µs. |
+
+A mixer killed in its proof used to shuffle again, since a shuffle by column stores no steps. It now reads its output back. A mixer that is *wiped* late must still fetch four lists and
+seven proofs again, which is 14 s of a near link at 6 million.
 
 ## Removing each check
 
@@ -91,3 +113,5 @@ At 6 million, the extra 0.7 µs is half a second of eight cores. The seven proof
 | pairing only in a first attempt | an older test catches it, and had not been run |
 | a guard on previewed pairs | it was needless, and is gone |
 | that the other half is a second partner | it only saves a wait, since Q3 refuses such a pair too |
+
+15 such edits to the second checker were all caught.

@@ -13,6 +13,8 @@
 // pays for one inversion: pass whole vectors, not one element at a time.
 package group
 
+import "hustings/internal/crypto/group/portable"
+
 const (
 	// ElementSize is the length of an encoded group element.
 	ElementSize = 32
@@ -76,6 +78,9 @@ type Group interface {
 	Add(dst, a, b Points)
 	// Sub sets dst[i] = a[i] − b[i].
 	Sub(dst, a, b Points)
+	// Run takes each step in turn, on vectors of one length. Only the first inputs slots are read
+	// before they are set, and the steps set all the others and none of those. It is faster than a call for each step.
+	Run(slots []Points, inputs int, steps []Step)
 	// Mul sets dst[i] = k·src[i].
 	Mul(dst Points, k *Scalar, src Points)
 	// EncodeMul writes the encoding of each k·src[i]. It is faster than Mul and then Encode.
@@ -89,4 +94,17 @@ type Group interface {
 	Embed(payload *[PayloadSize]byte) Element
 	// Extract returns the payload that a valid element carries. Only the identity has none.
 	Extract(e *Element) (payload [PayloadSize]byte, ok bool)
+}
+
+// A Step sets slot Dst to the sum or the difference of slots A and B. Dst may be A, but not B.
+type Step = portable.Step
+
+func runSingly(g Group, slots []Points, steps []Step) {
+	for _, step := range steps {
+		apply := g.Add
+		if step.Subtract {
+			apply = g.Sub
+		}
+		apply(slots[step.Dst], slots[step.A], slots[step.B])
+	}
 }

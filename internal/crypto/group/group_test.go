@@ -299,3 +299,34 @@ func TestUnequalLengthsPanic(t *testing.T) {
 		}
 	})
 }
+
+func TestRunAgreesWithSingleSteps(t *testing.T) {
+	forEachGroup(t, func(t *testing.T, g Group) {
+		rapid.Check(t, func(r *rapid.T) {
+			n, inputs := rapid.IntRange(0, 150).Draw(r, "length"), rapid.IntRange(1, 8).Draw(r, "inputs")
+			var got, want []Points
+			for i := range inputs {
+				got = append(got, timesG(g, randomScalars(seeded(byte(i%5)), n, ScalarSize)...))
+			}
+			want = slices.Clone(got)
+			var steps []Step
+			for range rapid.IntRange(0, 90).Draw(r, "steps") {
+				slot := rapid.IntRange(0, len(got)-1)
+				step := Step{Dst: len(got), A: slot.Draw(r, "a"), B: slot.Draw(r, "b"), Subtract: rapid.Bool().Draw(r, "subtract")}
+				if step.A >= inputs && step.A != step.B && rapid.Bool().Draw(r, "in place") {
+					step.Dst = step.A
+				} else {
+					got, want = append(got, g.NewPoints(n)), append(want, g.NewPoints(n))
+				}
+				steps = append(steps, step)
+			}
+			g.Run(got, inputs, steps)
+			runSingly(g, want, steps)
+			for i := range got {
+				if !bytes.Equal(encoded(g, got[i]), encoded(g, want[i])) {
+					r.Fatalf("slot %d differs", i)
+				}
+			}
+		})
+	})
+}

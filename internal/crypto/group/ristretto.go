@@ -116,6 +116,20 @@ func (g *ristretto) add(dst, a, b Points, subtract bool) {
 	g.arithmetic.Add(dst.(curvePoints), a.(curvePoints), b.(curvePoints), subtract)
 }
 
+func (g *ristretto) Run(slots []Points, inputs int, steps []Step) {
+	points := make([][]portable.Point, len(slots))
+	for i, slot := range slots {
+		sameLength(slot.Len(), slots[0].Len())
+		points[i] = slot.(curvePoints)
+	}
+	fused, ok := g.arithmetic.(interface {
+		Run([][]portable.Point, int, []Step) bool
+	})
+	if !ok || !fused.Run(points, inputs, steps) {
+		runSingly(g, slots, steps)
+	}
+}
+
 func (g *ristretto) Mul(dst Points, k *Scalar, src Points) {
 	sameLength(dst.Len(), src.Len())
 	g.arithmetic.Mul(dst.(curvePoints), k, src.(curvePoints))

@@ -102,3 +102,5 @@ func (small) Embed(payload *[PayloadSize]byte) Element {
 }
 
 func (small) Extract(e *Element) ([PayloadSize]byte, bool) { return extract(e) }
+
+func (g small) Run(slots []Points, _ int, steps []Step) { runSingly(g, slots, steps) }

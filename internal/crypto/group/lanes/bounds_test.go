@@ -72,6 +72,7 @@ func TestFormulasKeepToTheLimbBounds(t *testing.T) {
 		m.Encode(b[:32*n], p)
 		m.FromUniform(p, b)
 		m.Add(p, p, p, true)
+		m.Run([][]portable.Point{p, p}, 1, []portable.Step{{Dst: 1}, {Dst: 1, A: 1, Subtract: true}})
 		m.Mul(p, &k[0], p)
 		m.EncodeMul(b[:32*n], &k[0], p)
 		m.NewTable(p[0], n).Mul(p, k)

@@ -44,8 +44,15 @@ func (w *workspace[E]) negateAddend(q *addend[E], in Set) {
 
 // addPoint adds q to p. It overwrites w.addend.
 func (w *workspace[E]) addPoint(p, q *Point[E]) {
+	w.addOrSubtract(p, q, false)
+}
+
+func (w *workspace[E]) addOrSubtract(p, q *Point[E], subtract bool) {
 	w.Mul(&w.addend.t2d, &q.T, &w.twoD)
 	w.AddSub(&w.addend.sum, &w.addend.diff, &q.Y, &q.X)
+	if subtract {
+		w.negateAddend(&w.addend, All)
+	}
 	w.Mul(&p.Z, &p.Z, &q.Z)
 	w.addAffine(p, &w.addend)
 }
@@ -108,12 +115,16 @@ func (w *workspace[E]) produceBatches(dst []portable.Point, compute func(batch [
 		compute(batch, start)
 		w.invertEachZ(batch)
 		for j := range batch {
-			p := &batch[j]
-			w.Mul(&p.X, &p.X, &p.T)
-			w.Mul(&p.Y, &p.Y, &p.T)
-			w.StorePoints(dst[start+j*Count:], &p.X, &p.Y)
+			w.store(dst[start+j*Count:], &batch[j])
 		}
 	}
+}
+
+// store writes points whose T is 1/Z.
+func (w *workspace[E]) store(dst []portable.Point, p *Point[E]) {
+	w.Mul(&p.X, &p.X, &p.T)
+	w.Mul(&p.Y, &p.Y, &p.T)
+	w.StorePoints(dst, &p.X, &p.Y)
 }
 
 // invertEachZ sets each T to 1/Z, with one inversion for them all. No Z may be zero.
@@ -147,4 +158,41 @@ func (m *Arithmetic[E]) Add(dst, a, b []portable.Point, subtract bool) {
 		}
 		w.addAffine(p, &w.addend)
 	})
+}
+
+// Run takes many steps of addition, and makes only their last results affine. It does nothing,
+// and reports false, if the vectors are too short or too many for that.
+func (m *Arithmetic[E]) Run(slots [][]portable.Point, inputs int, steps []portable.Step) bool {
+	n, derived := len(slots[0]), len(slots)-inputs
+	if n < Count*m.cost || derived == 0 || len(slots) > batchVectors/2 {
+		return false
+	}
+	w := m.acquire()
+	defer m.release(w)
+	given, most := w.batch[:inputs], (batchVectors-inputs)/derived
+	for start := 0; start < n; start += most * Count {
+		batch := w.batch[inputs:][:derived*min(most, vectors(n-start))]
+		for j := 0; j < len(batch); j += derived {
+			for i := range given {
+				w.load(&given[i], slots[i][start+j/derived*Count:])
+			}
+			slot := func(i int) *Point[E] {
+				if i < inputs {
+					return &given[i]
+				}
+				return &batch[j+i-inputs]
+			}
+			for _, step := range steps {
+				if step.Dst != step.A {
+					w.keep(slot(step.Dst), All, slot(step.A))
+				}
+				w.addOrSubtract(slot(step.Dst), slot(step.B), step.Subtract)
+			}
+		}
+		w.invertEachZ(batch)
+		for j := range batch {
+			w.store(slots[inputs+j%derived][start+j/derived*Count:], &batch[j])
+		}
+	}
+	return true
 }

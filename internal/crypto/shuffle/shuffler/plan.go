@@ -3,6 +3,7 @@ package shuffler
 import (
 	"slices"
 
+	"hustings/internal/crypto/group"
 	"hustings/internal/crypto/shuffle"
 	"hustings/internal/crypto/shuffle/vec"
 )
@@ -33,30 +34,27 @@ type product struct {
 // program is a list of additions and subtractions among numbered slots.
 type program struct {
 	slots int
-	steps []operation
-}
-
-type operation struct {
-	dst, a, b int
-	subtract  bool
+	steps []group.Step
 }
 
 // derive puts a + b or a − b in a new slot, and returns that slot.
 func (p *program) derive(a, b int, subtract bool) int {
-	p.steps = append(p.steps, operation{p.slots, a, b, subtract})
+	p.steps = append(p.steps, group.Step{Dst: p.slots, A: a, B: b, Subtract: subtract})
 	p.slots++
 	return p.slots - 1
 }
 
 // reduce subtracts slot b from slot a, in place.
-func (p *program) reduce(a, b int) { p.steps = append(p.steps, operation{a, a, b, true}) }
+func (p *program) reduce(a, b int) {
+	p.steps = append(p.steps, group.Step{Dst: a, A: a, B: b, Subtract: true})
+}
 
 // run works out entries lo to hi-1 of every slot of scalars.
 func (p *program) run(slots []vector, lo, hi int) {
 	for _, op := range p.steps {
-		dst, a, b := slots[op.dst][lo:hi], slots[op.a][lo:hi], slots[op.b][lo:hi]
+		dst, a, b := slots[op.Dst][lo:hi], slots[op.A][lo:hi], slots[op.B][lo:hi]
 		for j := range dst {
-			if op.subtract {
+			if op.Subtract {
 				dst[j].Subtract(&a[j], &b[j])
 			} else {
 				dst[j].Add(&a[j], &b[j])

@@ -171,13 +171,11 @@ func (p *prover) multiply(block columnBlock, c int) ([]byte, error) {
 				return err
 			}
 		}
-		for _, op := range p.plan.left.steps {
-			apply := p.Group.Add
-			if op.subtract {
-				apply = p.Group.Sub
-			}
-			apply(slot(op.dst, lo, hi), slot(op.a, lo, hi), slot(op.b, lo, hi))
+		slots := make([]group.Points, p.plan.left.slots)
+		for i := range slots {
+			slots[i] = slot(i, lo, hi)
 		}
+		p.Group.Run(slots, p.H, p.plan.left.steps)
 		return nil
 	})
 	if err != nil {
