@@ -147,3 +147,28 @@ func TestWitnessedFourResolveASplitOnceTheLiarIsBarred(t *testing.T) {
 		})
 	}
 }
+
+func TestWitnessedABranchThatStandsAfterItWasSetAsideIsPutBack(t *testing.T) {
+	witnessed(t, func(w *world) {
+		w.corrupt(w.leader())
+		others := w.others(w.liar)
+		w.split(others[:2], others[2:])
+		heads, disks := map[int]record.Head{}, map[int]disk{}
+		for _, id := range others {
+			heads[id], disks[id] = w.latestHead(w.replica(id)), w.replica(id).backUp()
+		}
+		w.keepWitnesses(7)
+		w.resolveSplit()
+		w.runUntil(time.Minute, func() bool { return w.setAsides == 2 })
+		losers := slices.DeleteFunc(others, func(id int) bool { return !w.replica(id).stale })
+		w.submit(heads[losers[0]], w.witnesses...)
+		w.nothingStands()
+		for _, id := range losers {
+			r := w.replica(id)
+			r.crash()
+			r.disk.records, r.disk.stored = disks[id].records, disks[id].stored
+			r.start()
+		}
+		w.resumes()
+	})
+}
