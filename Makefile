@@ -32,7 +32,7 @@ race:
 
 # Plants each of a list of bugs in the rules of replication, and fails unless the simulation catches it.
 planted:
-	$(TUNED) go test -count=1 -timeout 60m -run Planted ./internal/party/board/consensus/simulation -planted
+	$(TUNED) go test -count=1 -timeout 60m -run Planted ./internal/party/board/consensus/simulation -planted -seeds 3000
 
 # Tests the arithmetic, and fails if this processor made it skip a path. So a release needs AVX-512.
 ARITHMETIC := ./internal/crypto/group/... ./internal/crypto/blindsig/...

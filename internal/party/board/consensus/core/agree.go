@@ -20,7 +20,7 @@ type agreement struct {
 	ahead       []wire.Holding // those that could not be compared yet
 	agrees      uint64         // the index up to which the two logs are equal
 	contradicts bool           // it had other entries from the same leader
-	aside       bool           // it is following nobody or is left out, and has applied nothing that this replica has not
+	aside       bool           // it is following nobody or is left out, and has applied nothing else that could stand
 }
 
 func (a *agreement) note(h wire.Holding) {
@@ -34,10 +34,10 @@ func (a *agreement) note(h wire.Holding) {
 	}
 }
 
-func (c *Core) noteReport(p *peer) {
+func (c *Core) noteReport(p *peer, r *wire.Report) {
 	if c.cfg.Witnessed != nil {
 		p.note(p.now.Holding)
-		p.aside = (!p.now.Following || p.id == c.turns.leftOut) && c.extends(p.now.Tree)
+		p.aside = (!p.now.Following || p.id == c.turns.leftOut) && (r.Outvoted || c.extends(p.now.Tree))
 	}
 }
 

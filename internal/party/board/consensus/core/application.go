@@ -106,7 +106,7 @@ func (c *Core) deliver() {
 		// An exchange's goal may be uncommitted, and be overwritten in a later term.
 		term := c.log.at(c.handed).Term
 		if (c.handed >= c.goal.Index || term > c.goal.Term) && !c.newEpoch(term, c.term) {
-			c.joined = true
+			c.joined, c.own.Outvoted = true, false
 		}
 		if c.handed == c.agreed {
 			return

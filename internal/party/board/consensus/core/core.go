@@ -237,9 +237,12 @@ func (c *Core) Receive(from int, data []byte) error {
 		if len(r.Of) != c.cfg.Replicas || r.Witnessed != c.own.Witnessed {
 			return fmt.Errorf("replica %d belongs to another kind of board than this one of %d replicas", from+1, c.cfg.Replicas)
 		}
+		if p.now == nil {
+			c.turns.failed = 0 // The turns so far say nothing of how long one needs.
+		}
 		p.now, p.heardAt = &r.Now, c.now
 		c.takeTurn()
-		c.noteReport(p)
+		c.noteReport(p, r)
 	}
 	if c.ignores(p, m) {
 		return nil

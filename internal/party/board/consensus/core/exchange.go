@@ -173,6 +173,14 @@ func (c *Core) conclude(participants []participant, omitted int) {
 		candidates = those(participants, func(m participant) bool {
 			return slices.ContainsFunc(longest, func(l participant) bool { return m.Of[l.id].Contains })
 		})
+		// So is one that fewer can follow without a snapshot.
+		followers := func(m participant) int {
+			return len(those(participants, func(other participant) bool { return m.Of[other.id].Contains }))
+		}
+		all := candidates
+		candidates = those(all, func(m participant) bool {
+			return !slices.ContainsFunc(all, func(other participant) bool { return followers(other) > followers(m) })
+		})
 	}
 	if len(candidates) == 0 {
 		return

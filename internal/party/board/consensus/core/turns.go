@@ -10,7 +10,7 @@ import "hustings/internal/party/board/consensus/wire"
 // all take a turn that a majority wishes for, or that two others have taken.
 
 const (
-	turnTicks = 350  // of a stall before a replica wishes for the next turn; this doubles with each round that fails
+	turnTicks = 350  // of a stall before a replica wishes for the next turn; this doubles when two rounds have failed
 	calmTicks = 100  // without trouble before a stall is over, if nothing is proposed
 	keepTicks = 1000 // for which a choice that works is kept; this doubles each time
 
@@ -62,7 +62,7 @@ func (c *Core) tickTurns() {
 			c.unstall()
 		}
 	}
-	if t.stalled < turnTicks<<min(t.failed/int(round+1), maxTurnDoublings) {
+	if t.stalled < turnTicks<<min(t.failed/int(2*round), maxTurnDoublings) {
 		t.wish = t.turn
 		if t.stalled == 0 && !t.worked && c.now-t.began >= keepTicks<<min(t.kept, maxKeepDoublings) {
 			if t.leftOut != Nobody {
