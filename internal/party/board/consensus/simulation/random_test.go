@@ -166,9 +166,9 @@ func (w *world) recover() {
 	} else if w.liar != nil {
 		*w.liar.lies = lies{}
 	}
-	// A liar can have one honest replica left out for a while, by behaving in that one's turn.
+	// A liar that forges messages can have one honest replica left out for a while, by behaving in that one's turn.
 	spared := 0
-	if w.liar != nil && len(w.replicas) >= 5 {
+	if w.liar != nil && w.liar.lies.forges != nil {
 		spared = 1
 	}
 	if w.progressOnceUnsplit(spared, 25*time.Second+time.Duration(spared)*5*time.Second) && (spared == 0 || w.progressWithin(2*time.Minute)) {
