@@ -32,7 +32,7 @@ func (r *replica) addRoutes(options Options) error {
 	readRate := cmp.Or(options.ReadRate, DefaultReadRate)
 	public, peer := r.node.Public, r.node.Private
 	size := func() int64 { return r.applied.Load().N }
-	throttled := throttle.Replica{Node: r.node, State: r.state, Joined: r.joined.Load, Applied: size}
+	throttled := throttle.Replica{Node: r.node, Strained: r.node.Strained, State: r.state, Joined: r.joined.Load, Applied: size}
 	readers := throttle.Public(throttled, readRate)
 	reads := reading.New(reading.Replica{
 		Log: r.store, State: r.state, Election: r.e, Checkpoint: &r.checkpoint,

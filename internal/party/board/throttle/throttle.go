@@ -34,6 +34,8 @@ type Replica struct {
 	State   *election.State
 	Joined  func() bool
 	Applied func() int64
+	// Strained says that the replica keeps voters waiting.
+	Strained func() bool
 }
 
 // A Throttle is a rate that some readers share.
@@ -80,7 +82,7 @@ func (t *Throttle) wait(ctx context.Context, n int) bool {
 		return false
 	}
 	defer t.line.Release(1)
-	if t.replica.Node.Strained() {
+	if t.replica.Strained() {
 		n *= strainedCost
 	}
 	return t.rate.WaitN(ctx, n) == nil

@@ -13,7 +13,7 @@ import (
 )
 
 func TestReadersShareARateAndAVoterDoesNotWaitForThem(t *testing.T) {
-	r := Replica{State: electiontest.New(t, electiontest.Config{}).State, Joined: func() bool { return true }}
+	r := Replica{State: electiontest.New(t, electiontest.Config{}).State, Joined: func() bool { return true }, Strained: func() bool { return false }}
 	synctest.Test(t, func(t *testing.T) {
 		const rate, size, readers = 1 << 20, 1 << 16, 2000
 		shared, body := New(r, rate), make([]byte, size)
