@@ -7,7 +7,6 @@ import (
 	"io"
 	"slices"
 
-	"hustings/internal/crypto/shuffle"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/relay"
@@ -17,16 +16,14 @@ import (
 // This file is about the lists between partners, which a verified record may lack.
 
 // checkEveryLink has the verifier check each partner's proof alone, if its middle list can be had.
+// That includes the partners whose shuffles were left outside the chain.
 func (c *checker) checkEveryLink(ctx context.Context, mix *verifier.Verifier, status verifier.Status) error {
 	for i, box := range status.Boxes {
-		for _, link := range box.Chain {
-			if !link.Paired || link.Completion.Role != shuffle.First {
-				continue
-			}
+		for _, list := range election.MiddleLists(box.Entries) {
 			// A malformed list is there, and shows its authors' fault.
-			switch err := c.copy.obtain(ctx, link.Completion.Output); {
+			switch err := c.copy.obtain(ctx, list); {
 			case err == nil || errors.Is(err, chunk.ErrMalformed):
-				mix.Boxes[i].CheckAlone(link.Completion.Output)
+				mix.Boxes[i].CheckAlone(list)
 			case !errors.Is(err, chunk.ErrMissing) && !errors.Is(err, relay.ErrUnsupplied):
 				return err
 			}

@@ -127,6 +127,18 @@ var pairedRecords = []recordCase{
 		publishedAfter(p, first, second)
 		return conclude(p, p.Shuffle(first.Output, 2, 2))
 	}},
+	{name: "a partner cheats on a list that is itself rejected", links: 3, rejected: []string{"mixer:1 S15"}, rejectedByEveryLink: []string{"mixer:2 S15"}, build: func(p *poll) files {
+		spoil := duplicateRow(p.CiphertextSize())
+		first := p.NewUnproved(1, 1, p.PostShuffle(p.NewShuffle(0, 0, p.FirstList(), spoil)), spoil)
+		postPair(p, first, p.NewUnproved(2, 2, first.Output, nil))
+		return honest(p)
+	}},
+	{name: "a second partner cheats, and the first never completes", links: 3, rejectedByEveryLink: []string{"mixer:3 S15"}, build: func(p *poll) files {
+		input, first, second := partners(p, nil, duplicateRow(p.CiphertextSize()))
+		p.PostShuffle(second.Prove(first.Digest()))
+		p.Post(&election.Attempt{Mixer: 1, Number: 1, Shuffling: first.Shuffling}, &election.Abandon{Mixer: 1, Number: 1})
+		return conclude(p, p.Shuffle(input, 1, 1, 2))
+	}},
 	{name: "a first partner whose list nobody publishes is moved, and not named", links: 3, build: withMiddle(func(p *poll) files {
 		input, first, second := partners(p, duplicateRow(p.CiphertextSize()), nil)
 		postPair(p, first, second)

@@ -63,6 +63,10 @@ A model that reviewed it found these, and each has a test now.
 The rehearsal's cheat used to prove its true output and publish another, which fails a check that needs no list. It now proves the forged output, so that only the
 pair's sums differ. That is the slowest cheat to name.
 
+A random rehearsal with two cheats then showed a gap. The later cheat's pair was stranded by the earlier rejection, so nobody published its middle list, and nobody named it. Publishing
+every stranded list would slow each recovery from a cheat by up to two lists, for work that counts for nothing. Those lists join the record after the result anyway, so a check of every link
+now covers partners outside the chain too. In eight rehearsals with two cheats it named both each time, where the plain check named both once.
+
 A checker that keeps up weighs a list twice, once for each proof beside it. Waiting for the second proof would save two of its seven and a half passes. By counting, that is
 about 1 µs of an average mixer's 38, and delays the naming of a cheat, so it was not built. A checker that is behind already weighs each list once.
 

@@ -48,6 +48,9 @@ func (c *coordinator) judge(ctx context.Context, failure, unread error) *report.
 		r.Generators[m.Host], r.DownloadedMiB = part.Generator, r.DownloadedMiB+float64(part.Downloaded>>20)
 		r.Violations, firings = append(r.Violations, part.Problems...), append(firings, part.Firings...)
 	}
+	if err := c.nameStrandedCheats(ctx, firings); err != nil {
+		violate(fmt.Errorf("checking every link of the record: %w", err))
+	}
 	c.judgeFaults(r, firings)
 	if err := c.judgeHistory(r); err != nil {
 		violate(fmt.Errorf("the history could not be read: %w", err))
@@ -92,6 +95,26 @@ func moveLines(to, from string) error {
 	return errors.Join(err, out.Close())
 }
 
+// nameStrandedCheats checks every link of the exported record, if a cheat is still unnamed. A
+// partner who cheats on a list that is rejected anyway shows only against its middle list.
+func (c *coordinator) nameStrandedCheats(ctx context.Context, firings []fault.Firing) error {
+	unnamed := slices.ContainsFunc(firings, func(f fault.Firing) bool {
+		return c.workload.Faults[f.Fault].Do == workload.Cheat && !c.names(f.Node.String())
+	})
+	if !unnamed || !c.checker.Accepted || !c.Export {
+		return nil
+	}
+	checked, err := audit.Verify(ctx, filepath.Join(c.Dir, RecordFolder), audit.Options{AllowInsecure: true, EveryLink: true})
+	if err == nil {
+		c.checker.Rejected = checked.Rejected
+	}
+	return err
+}
+
+func (c *coordinator) names(party string) bool {
+	return slices.ContainsFunc(c.checker.Rejected, func(f *audit.Finding) bool { return f.Party == party })
+}
+
 func (c *coordinator) judgeFaults(r *report.Report, firings []fault.Firing) {
 	cheats := map[string]bool{}
 	for i, f := range c.workload.Faults {
@@ -120,8 +143,7 @@ func (c *coordinator) judgeFaults(r *report.Report, firings []fault.Firing) {
 		}
 	}
 	for _, line := range r.Faults {
-		named := slices.ContainsFunc(c.checker.Rejected, func(f *audit.Finding) bool { return f.Party == line.Node })
-		if line.Do == workload.Cheat && line.Fired && c.checker.Accepted && !named {
+		if line.Do == workload.Cheat && line.Fired && c.checker.Accepted && !c.names(line.Node) {
 			r.Violations = append(r.Violations, fmt.Sprintf("the checker does not name %s, which cheated", line.Node))
 		}
 	}

@@ -7,18 +7,10 @@ import type { Candidate } from "./chain.ts";
 import { plaintexts } from "./decryption.ts";
 import { Fault } from "./fault.ts";
 import { List } from "./list.ts";
-import { partnerOf, type Shuffle } from "./mix.ts";
+import { inputOf, middleOf, partnerOf, type Shuffle } from "./mix.ts";
 import { findOpenings } from "./openings.ts";
 import { readShuffle, type Generators } from "./shuffle.ts";
 import { blameSlices, openBySlices } from "./slices.ts";
-
-function inputOf({ input, output }: Shuffle): BlobName {
-  return { ...output, digest: input };
-}
-
-function middleOf({ log }: MixedBox, entry: Shuffle): BlobName {
-  return partnerOf(log.election, entry) === "first" ? entry.output : inputOf(entry);
-}
 
 function listNamed({ first, judge }: MixedBox, blob: BlobName): Promise<List> {
   return hex(blob.digest) === hex(first.digest) ? Promise.resolve(first) : judge.list(blob);
@@ -28,7 +20,9 @@ async function readCandidate(box: MixedBox, generators: Generators, entry: Logge
   const { election } = box.log;
   const role = partnerOf(election, entry);
   const partner = role && "salt" in entry ? { role, salt: entry.salt } : undefined;
-  const input = role ? new List(middleOf(box, entry).digest, new Uint8Array()) : await listNamed(box, inputOf(entry));
+  const input = role
+    ? new List(middleOf(box.log.election, entry).digest, new Uint8Array())
+    : await listNamed(box, inputOf(entry));
   const output = await listNamed(box, role === "first" ? inputOf(entry) : entry.output);
   const statement = {
     ...{ ...box.setting, version: election.manifest.version, box: box.box.index },
@@ -42,7 +36,7 @@ async function readCandidate(box: MixedBox, generators: Generators, entry: Logge
 async function checkMiddles(box: MixedBox, partners: readonly Candidate[]): Promise<void> {
   const entries = partners.map((candidate) => ({ ...candidate.entry, candidate }));
   const passed = await box.judge.valid(entries, async (entry) => {
-    const middle = await listNamed(box, middleOf(box, entry));
+    const middle = await listNamed(box, middleOf(box.log.election, entry));
     return { middle, proof: entry.candidate.proof.ofInput(middle) };
   });
   for (const { entry, middle } of passed) entry.candidate.alone = { output: entry.candidate.output ?? middle };
@@ -58,7 +52,9 @@ export async function checkShuffles(box: MixedBox, generators: Generators): Prom
   );
   const known = shuffles.filter((entry) => held.has(hex(entry.input)) || partnerOf(log.election, entry) === "second");
   const valid: Candidate[] = await judge.valid(known, (entry) => readCandidate(box, generators, entry));
-  const withMiddles = valid.filter(({ entry, alone }) => !alone && held.has(hex(middleOf(box, entry).digest)));
+  const withMiddles = valid.filter(
+    ({ entry, alone }) => !alone && held.has(hex(middleOf(box.log.election, entry).digest)),
+  );
   await checkMiddles(box, withMiddles);
   const events = [
     ...valid.map((candidate) => ({ entry: candidate.entry, apply: () => chain.addShuffle(candidate) })),
@@ -68,12 +64,12 @@ export async function checkShuffles(box: MixedBox, generators: Generators): Prom
   for (const { apply } of events.sort((a, b) => a.entry.index - b.entry.index)) apply();
 }
 
-/** Checks each paired link alone, if its middle list is there. It returns how many links have passed alone. */
+/** Checks each partner alone, if its middle list is there. It returns how many links have passed alone. */
 export async function checkEveryLink(box: MixedBox): Promise<number> {
-  const { links } = box.chain;
+  const { links, candidates } = box.chain;
   const partners: Candidate[] = [];
-  for (const link of links)
-    if (!link.alone && (await box.judge.record.has(middleOf(box, link.entry)))) partners.push(link);
+  for (const each of candidates)
+    if (!each.alone && (await box.judge.record.has(middleOf(box.log.election, each.entry)))) partners.push(each);
   await checkMiddles(box, partners);
   return links.filter(({ alone }) => alone).length;
 }

@@ -21,7 +21,7 @@ export interface Candidate {
 
 export class Chain {
   readonly links: Candidate[] = [];
-  private readonly candidates: Candidate[] = [];
+  readonly candidates: Candidate[] = [];
   private readonly published: Uint8Array[] = [];
   private order: number[];
   /** The custodians who voted for the open places. There are as many places as these. */

@@ -1,6 +1,6 @@
 /** The log's rules for the mix, which need no blob (L25 to L29, L61 to L63, Q1, Q2, E9 and E10). */
 import { equalBytes } from "../protocol/bytes.ts";
-import { rowsPerChunk, type Entry, type Logged } from "../protocol/entry.ts";
+import { rowsPerChunk, type BlobName, type Entry, type Logged } from "../protocol/entry.ts";
 import { demand } from "../protocol/failure.ts";
 import { at, generate, majority, sum } from "../protocol/lists.ts";
 import type { Election } from "../protocol/manifest.ts";
@@ -15,6 +15,15 @@ export type Vote = Entry<"move" | "stand-in">;
 export function partnerOf(election: Election, entry: Shuffle): "first" | "second" | undefined {
   if (entry.kind !== "completion" || entry.salt.length === 0) return undefined;
   return (election.cards.mixer.length - entry.position) % 2 === 0 ? "first" : "second";
+}
+
+export function inputOf({ input, output }: Shuffle): BlobName {
+  return { ...output, digest: input };
+}
+
+/** Returns the list between a partner and the other. */
+export function middleOf(election: Election, entry: Shuffle): BlobName {
+  return partnerOf(election, entry) === "first" ? entry.output : inputOf(entry);
 }
 
 /** The entries about one box that the checker must judge, in log order. */

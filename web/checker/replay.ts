@@ -4,7 +4,7 @@ import type { JointKeys } from "../protocol/keys.ts";
 import { partyName, type Election } from "../protocol/manifest.ts";
 import { Fault, within } from "./fault.ts";
 import { Log } from "./log.ts";
-import { partnerOf } from "./mix.ts";
+import { middleOf, partnerOf } from "./mix.ts";
 import type { RecordCopy } from "./record.ts";
 import type { Progress } from "./report.ts";
 import { earliest, encodeKeys, type FalseVote, type Vote } from "./votes.ts";
@@ -25,7 +25,9 @@ interface Replay {
 /** Checks the files of the blobs that an entry names, apart from a roll's. */
 async function readBlobs({ record, election }: Replay, entry: Entry): Promise<void> {
   if ("output" in entry) {
-    await (partnerOf(election, entry) === "first" ? record.has(entry.output) : record.blob(entry.output));
+    const partner = partnerOf(election, entry);
+    if (partner) await record.has(middleOf(election, entry));
+    if (partner !== "first") await record.blob(entry.output);
   }
   for (const blob of otherBlobsOf(entry)) await record.blob(blob);
 }

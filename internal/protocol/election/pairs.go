@@ -1,6 +1,10 @@
 package election
 
-import "hustings/internal/crypto/shuffle"
+import (
+	"slices"
+
+	"hustings/internal/crypto/shuffle"
+)
 
 // This file holds the log's rules for paired proofs. See docs/specification/pairs.md.
 
@@ -28,12 +32,20 @@ func (e *Election) checkSalt(x *Completion) *Refusal {
 	return nil
 }
 
-// MiddleLists returns the output of each first partner's completion. Those lists belong in the
-// record, but Blobs leaves them out, since no entry and no result waits for them.
+// MiddleLists returns, without repeats, the middle list of each partner's completion. Those lists
+// belong in the record, but Blobs leaves them out, since no entry and no result waits for them.
 func MiddleLists(notices []Notice) (middles []Blob) {
 	for _, n := range notices {
-		if c, ok := n.Entry.(*Completion); ok && c.Role == shuffle.First {
-			middles = append(middles, c.Output)
+		c, ok := n.Entry.(*Completion)
+		if !ok || c.Role == shuffle.Alone {
+			continue
+		}
+		list := c.Output
+		if c.Role == shuffle.Second {
+			list.Index = c.Input
+		}
+		if !slices.Contains(middles, list) {
+			middles = append(middles, list)
 		}
 	}
 	return middles

@@ -34,7 +34,7 @@ func (x *exporter) copyChunks(ctx context.Context) error {
 			return err
 		}
 		if x.final {
-			if named, err = c.copyMiddleLists(running, named, x.middle); err != nil {
+			if named, err = c.copyMiddleLists(running, named, election.MiddleLists(x.notices)); err != nil {
 				return err
 			}
 		}

@@ -84,9 +84,9 @@ type exporter struct {
 	pending [][]byte    // entries that do not fill a bundle yet
 	roots   []tlog.Hash // of each full bundle so far
 	named   []election.Blob
-	// middle holds the lists between partners, which the replicas copy once the result is final.
-	middle []election.Blob
-	final  bool
+	// notices name the lists between partners, which the replicas copy once the result is final.
+	notices []election.Notice
+	final   bool
 }
 
 // unfinished reports whether a folder holds only what an interrupted export of e leaves.
@@ -169,7 +169,7 @@ func (x *exporter) add(entries [][]byte) error {
 		}
 		entry, _ := x.e.Parse(raw) // What does not parse is for a checker to find.
 		x.named = append(x.named, election.Blobs(entry)...)
-		x.middle = append(x.middle, election.MiddleLists([]election.Notice{{Entry: entry}})...)
+		x.notices = append(x.notices, election.Notice{Entry: entry})
 		x.final = election.Kind(raw[0]) == election.KindResult
 	}
 	x.pending = append(x.pending, entries...)
