@@ -90,7 +90,7 @@ by side, with the list already decoded:
 | 64 | 7.1, 7.9, 8.1 | 6.6, 7.0, 7.2 |
 
 So the short proof now costs what the long one did. At 6 million, the seven proofs are 252 MB shorter, which is 2 s of a near link and 10 s of a distant one. At 16,000 ballots,
-64 rows took about half as long again as 8, so lists below 65,536 keep their rows. In a rehearsal of 100,000 ballots on one machine, the checker then took in 341 bytes a ballot after the close.
+64 rows took 12 to 13 µs against 7 to 8 with 8 rows, so lists below 65,536 keep their rows. In a rehearsal of 100,000 ballots on one machine, the checker then took in 341 bytes a ballot after the close.
 
 ## What is left of the time
 
