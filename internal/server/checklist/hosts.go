@@ -20,6 +20,9 @@ import (
 // The mean time between two looks at the page's hosts is shorter while someone may be mending one.
 const goodHostsEvery, badHostsEvery = time.Minute, 10 * time.Second
 
+// maxAddresses is how many of one replica's addresses are watched for good, beside its present one.
+const maxAddresses = 8
+
 // Host is what replicas found at one of the voting page's addresses.
 type Host struct {
 	site.Finding
@@ -51,7 +54,8 @@ func (p *Prober) WatchHosts(ctx context.Context, id *node.Identity, phase func()
 
 func (p *Prober) lookAtHosts(ctx context.Context, id *node.Identity, phase election.Phase, log *slog.Logger) {
 	before, network := p.Hosts(), id.Addresses()
-	hosts, _ := parallel.Map(addresses(id.Election, network), func(address string) (Host, error) {
+	present, former := p.addresses(id.Election, network)
+	hosts, _ := parallel.Map(slices.Concat(present, former), func(address string) (Host, error) {
 		if i := slices.IndexFunc(before, func(h Host) bool { return h.Address == address && h.Caught != 0 }); i >= 0 {
 			return before[i], nil
 		}
@@ -64,18 +68,29 @@ func (p *Prober) lookAtHosts(ctx context.Context, id *node.Identity, phase elect
 	})
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.hosts = hosts
+	p.hosts = slices.DeleteFunc(hosts, func(h Host) bool { return h.State != site.Changed && slices.Contains(former, h.Address) })
 }
 
-// addresses returns those that the manifest names, and those that the replicas have signed.
-func addresses(e *election.Election, network *record.Network) []string {
-	all := slices.Clone(e.PageAddresses)
+// addresses returns those that the manifest names or the replicas have signed, and those that
+// replicas have left. Letters still lead to the latter, so a move must not end the watch on them.
+func (p *Prober) addresses(e *election.Election, network *record.Network) (present, former []string) {
+	present = slices.Clone(e.PageAddresses)
 	for i, card := range e.Replicas {
-		if a := network.Nodes[election.Party{Role: election.Board, Index: i}]; a.Public != "" && a.SignedBy(election.Board, card.SigningKey) && !slices.Contains(all, a.Public+"/") {
-			all = append(all, a.Public+"/")
+		a := network.Nodes[election.Party{Role: election.Board, Index: i}]
+		address := a.Public + "/"
+		if a.Public == "" || !a.SignedBy(election.Board, card.SigningKey) || slices.Contains(present, address) {
+			continue
+		}
+		if present = append(present, address); len(p.had[i]) < maxAddresses && !slices.Contains(p.had[i], address) {
+			p.had[i] = append(p.had[i], address)
 		}
 	}
-	return all
+	for _, address := range slices.Concat(p.had[:]...) {
+		if !slices.Contains(present, address) && !slices.Contains(former, address) {
+			former = append(former, address)
+		}
+	}
+	return present, former
 }
 
 var hostStates = []site.State{site.Good, site.Incomplete, site.Silent, site.Changed}

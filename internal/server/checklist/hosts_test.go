@@ -49,6 +49,33 @@ func TestAPageThatWasChangedDuringThePollStaysOnTheList(t *testing.T) {
 	}
 }
 
+// Letters still lead to the address that a replica has left.
+func TestAHostDoesNotShakeOffTheWatchByMoving(t *testing.T) {
+	var page atomic.Value
+	host := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/old/" {
+			_, _ = io.WriteString(w, page.Load().(string))
+		} else {
+			_, _ = io.WriteString(w, "right")
+		}
+	}))
+	defer host.Close()
+	p := electiontest.New(t, electiontest.Config{Edit: func(m *election.Manifest) { m.Page = sha256.Sum256([]byte("right")) }})
+	var prober Prober
+	for i, c := range []struct {
+		at, page string
+		changed  bool
+	}{{"/old", "right", false}, {"/new", "right", false}, {"/new", "wrong", true}, {"/newer", "right", true}} {
+		page.Store(c.page)
+		signed := record.Address{Public: host.URL + c.at}.Signed(election.Board, p.Key(election.Board, 0).Signing())
+		id := &node.Identity{Election: p.Election, Network: &record.Network{Nodes: map[election.Party]record.Address{first(election.Board): signed}}}
+		prober.lookAtHosts(t.Context(), id, election.Voting, slog.New(slog.DiscardHandler))
+		if got := prober.Hosts(); c.changed != (len(got) == 2 && got[1].State == site.Changed) || !c.changed && len(got) != 1 {
+			t.Errorf("look %d: got %+v", i, got)
+		}
+	}
+}
+
 func TestOneReplicaCannotHideAChangedPage(t *testing.T) {
 	var urls []string
 	for size, state := range []site.State{site.Changed, site.Silent, site.Changed, site.Good} {

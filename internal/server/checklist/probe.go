@@ -44,6 +44,9 @@ type Probe struct {
 
 // A Prober keeps the latest probe of each node. The zero value is ready.
 type Prober struct {
+	// had holds the first addresses of each replica. Only WatchHosts uses it.
+	had [election.MaxParties][]string
+
 	mu     sync.Mutex
 	latest map[election.Party]Probe
 	hosts  []Host

@@ -82,6 +82,10 @@ func (b asBrowser) RoundTrip(req *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
+	// A browser would go on to another page, and after a redirect it takes the letter's codes along.
+	if response.Header.Get("Refresh") != "" || response.StatusCode/100 == 3 && response.Header.Get("Location") != "" {
+		return nil, errors.Join(fmt.Errorf("%w: the host sends browsers elsewhere", errChanged), response.Body.Close())
+	}
 	var plain io.Reader
 	switch response.Header.Get("Content-Encoding") {
 	case "br":

@@ -195,6 +195,15 @@ func TestAMirrorIsCheckedAndSoIsItsHost(t *testing.T) {
 	expect(address, false, site.Good)
 	expect(address, true, site.Incomplete)
 	expect(host.URL+"/elsewhere/", false, site.Silent)
+	for header, status := range map[string]int{"Location": http.StatusFound, "Refresh": http.StatusOK} {
+		diverting := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set(header, address)
+			w.WriteHeader(status)
+			_, _ = w.Write(html)
+		}))
+		defer diverting.Close()
+		expect(diverting.URL+"/", false, site.Changed)
+	}
 	network.Nodes[election.Party{Role: election.Board}] = record.Address{Public: "https://moved.example.org"}
 	expect(address, false, site.Incomplete)
 	put(t, filepath.Join(dir, "index.html"), slices.Concat(html, []byte("<script>")))
