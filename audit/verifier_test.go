@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"hustings/internal/crypto/group"
 	"hustings/internal/protocol/chunk"
@@ -23,10 +24,12 @@ import (
 type slowSource struct {
 	*electiontest.Chunks
 	reads atomic.Int64
+	asked sync.Map
 }
 
 func (s *slowSource) Get(ctx context.Context, h election.Hash) ([]byte, error) {
 	s.reads.Add(1)
+	s.asked.Store(h, true)
 	data, err := s.Chunks.Get(ctx, h)
 	if errors.Is(err, chunk.ErrMissing) {
 		<-ctx.Done()
@@ -154,6 +157,30 @@ func TestAPreviewWhoseChunksNeverComeHoldsNothingUp(t *testing.T) {
 	}
 	p.Post(c)
 	if s := r.settle(len(p.Entries)); !s.Complete || len(s.Rejected) > 0 {
+		t.Errorf("got %+v", s)
+	}
+}
+
+// A preview brings its lists, and need never reach the log.
+func TestAMixersPreviewsAreBounded(t *testing.T) {
+	p := openPoll(t, electiontest.Config{Mixers: 1}, 4)
+	c := p.NewShuffle(0, 0, p.Close(), nil)
+	p.Post(&election.Attempt{Number: 1, Shuffling: c.Shuffling})
+	r := newRig(t, p, verifier.Config{})
+	r.settle(len(p.Entries))
+	for i := range 8 {
+		phantom := *c
+		phantom.Output.Index = election.Hash{byte(i)}
+		r.Preview(p.Sign(&phantom))
+	}
+	r.Preview(p.Sign(c))
+	for began := time.Now(); time.Since(began) < 300*time.Millisecond; time.Sleep(time.Millisecond) {
+		if _, read := r.source.asked.Load(c.Output.Index); read {
+			t.Fatal("a ninth preview's list was fetched")
+		}
+	}
+	p.Post(c)
+	if s := r.settle(len(p.Entries)); !s.Complete {
 		t.Errorf("got %+v", s)
 	}
 }

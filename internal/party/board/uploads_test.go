@@ -2,6 +2,7 @@ package board
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
 	"io"
@@ -9,7 +10,9 @@ import (
 	"testing"
 
 	"hustings/internal/party/board/blobs"
+	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 	"hustings/internal/testkit/electiontest"
 )
 
@@ -52,4 +55,32 @@ func TestARegistrarCannotFillTheNodesMemory(t *testing.T) {
 			t.Errorf("%d more rows for a roll of %d: %v", rows, members, outcome.Refusal)
 		}
 	}
+}
+
+// The registrar's group runs a replica, which serves the chunks, asks for them to be held, and proposes nothing.
+func TestEntriesThatNeverReachTheLogCannotFillAReplicasDisk(t *testing.T) {
+	t.Parallel()
+	c := openPoll(t, electiontest.Config{Replicas: 3}, Options{})
+	members, honest := c.State.Summary().Members, c.at(0).node.Peer(replicaParty(1))
+	hold := func(rows int) (*election.Roll, error) {
+		roll := c.NewRoll(0, members, rows)
+		c.check(c.at(0).blobs.Store.Keep(must(chunk.Cut(c.Read(roll.Keys), roll.Keys.RowSize))))
+		_, err := record.Call(c.context(), honest.Client, honest.URL+blobs.HoldPath, c.Sign(roll), ed25519.SignatureSize, patience)
+		return roll, err
+	}
+	for rows := 1; rows <= blobs.MaxTries; rows++ {
+		must(hold(rows))
+	}
+	if roll, err := hold(blobs.MaxTries + 1); err == nil || c.at(1).blobs.Store.Has(roll.Keys.Index) {
+		t.Errorf("one try too many gave %v", err)
+	}
+	// An entry that was tried can still be logged, and that frees the series.
+	if answer := must(c.submitTo(1, patience, c.Sign(must(hold(1)))))[0]; answer.Refusal != nil {
+		t.Fatal(answer.Refusal)
+	}
+	members++
+	c.eventually("the next roll is held", func() bool {
+		_, err := hold(1)
+		return err == nil
+	})
 }

@@ -50,12 +50,17 @@ func (b *box) decryptions(ctx context.Context) error {
 	}
 }
 
+// maxAhead is how many lists one run of a mixer decrypts ahead for a box. It stores each, and an
+// announcement is no entry, so the last mixer could otherwise fill its disk and leave no evidence.
+const maxAhead = 4
+
 // decryptAhead returns once the chain is complete or the result final. Until then it
 // prepares the shares of whichever list seems to be the last.
 func (b *box) decryptAhead(ctx context.Context) (snapshot, error) {
-	for guess := (election.Hash{}); ; {
+	for guess, guesses := (election.Hash{}), 0; ; {
 		outdated := func(s snapshot) bool { return s.final() || s.Complete || s.likelyLast() != guess }
-		if guess != (election.Hash{}) {
+		if guess != (election.Hash{}) && guesses < maxAhead {
+			guesses++
 			began := time.Now()
 			working, stop := b.until(ctx, outdated)
 			err := b.DecryptAhead(working, b.index, guess)

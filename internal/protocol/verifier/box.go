@@ -38,8 +38,10 @@ type Box struct {
 	input    election.Blob
 	logged   []item
 	previews []item // at most one of each kind for each party
-	verdicts verdicts
-	weighed  map[string]int // how many sides of a check have passed
+	// previewed counts each party's previews so far.
+	previewed map[election.Party]int
+	verdicts  verdicts
+	weighed   map[string]int // how many sides of a check have passed
 	// atHand holds the middle lists that can be read, though the record need not hold them.
 	atHand []election.Hash
 	folded *foldedSlices
@@ -49,7 +51,7 @@ type Box struct {
 func newBox(v *Verifier, box *election.Box) *Box {
 	return &Box{
 		Box: box, v: v, first: chunk.NewWriter(v.config.Put, box.CiphertextSize()),
-		verdicts: verdicts{}, weighed: map[string]int{}, claims: map[string]*shuffle.Claim{},
+		verdicts: verdicts{}, weighed: map[string]int{}, claims: map[string]*shuffle.Claim{}, previewed: map[election.Party]int{},
 	}
 }
 

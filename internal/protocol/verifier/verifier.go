@@ -183,6 +183,10 @@ func (v *Verifier) Resume(inputs []election.Blob) error {
 	return nil
 }
 
+// maxPreviews bounds one party's previews in a box. Each may bring a whole list, and none need
+// ever reach the log. An honest mixer has two or three.
+const maxPreviews = 8
+
 // Preview takes a mixer's signed entry with blobs that is on its way to the log, so
 // that checking can start while its chunks still travel. A preview never adds to
 // what a status shows. Anything else, and anything forged, is ignored.
@@ -197,6 +201,10 @@ func (v *Verifier) Preview(raw []byte) {
 	box, _ := election.BoxOf(entry)
 	it, b := newItem(v.election, election.Notice{Index: previewed, Entry: entry}), v.Boxes[box]
 	v.update(func() {
+		if slices.ContainsFunc(b.previews, func(old item) bool { return old.key == it.key }) || b.previewed[it.author] == maxPreviews {
+			return
+		}
+		b.previewed[it.author]++
 		b.previews = append(slices.DeleteFunc(b.previews, func(old item) bool {
 			return old.author == it.author && old.Entry.Kind() == entry.Kind()
 		}), it)

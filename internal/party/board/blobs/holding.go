@@ -98,6 +98,9 @@ func (k *Keeper) ask(ctx context.Context, replica int, raw []byte, entry electio
 
 // Hold signs for an entry's blobs once they are checked and durable here.
 func (k *Keeper) Hold(ctx context.Context, raw []byte, entry election.Entry) ([]byte, error) {
+	if err := k.tries.admit(k.e, entry); err != nil {
+		return nil, err
+	}
 	if err := k.Fetch(ctx, entry, true); err != nil {
 		return nil, err
 	}

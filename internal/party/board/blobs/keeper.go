@@ -1,7 +1,7 @@
 // Package blobs fetches and keeps a replica's bulk data: the roll, lists, proofs and shares.
 //  1. A replica signs for an entry's blobs only once they are whole and durable here.
 //  2. It keeps every blob that the log names, and fetches again any chunk that is found damaged.
-//  3. Uploads that no entry names cannot fill its disk.
+//  3. Uploads that no entry names, and entries that never reach the log, cannot fill its disk.
 package blobs
 
 import (
@@ -42,6 +42,7 @@ type Keeper struct {
 	state *election.State
 	// goodKeys holds the hash of each chunk of the roll whose keys are checked.
 	goodKeys sync.Map
+	tries    tries
 	// Run has looked at the entries before seen, and lacks a blob of unheld of them.
 	seen, unheld atomic.Int64
 }
@@ -53,6 +54,7 @@ func Open(n *node.Node, state *election.State) (*Keeper, error) {
 		return nil, err
 	}
 	k := &Keeper{Store: store, Swarm: relay.NewSwarm(store, n.ChunkPeers()), node: n, e: n.Election, state: state}
+	k.tries.pending = map[series][]election.Hash{}
 	n.WatchSwarm(k.Swarm)
 	return k, nil
 }
@@ -107,6 +109,7 @@ func (k *Keeper) Run(ctx context.Context, applied func() (int64, <-chan struct{}
 		for _, notice := range k.state.Notices(next) {
 			next = notice.Index + 1
 			if election.Blobs(notice.Entry) != nil {
+				k.tries.logged(k.e, notice.Entry)
 				k.unheld.Add(1)
 				g.Go(func() error { return k.keep(ctx, notice.Entry) })
 			}

@@ -1,0 +1,64 @@
+package mixer_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"net/http"
+	"testing"
+	"time"
+
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/relay"
+	"hustings/internal/server/node"
+	"hustings/internal/testkit/mixtest"
+	"hustings/internal/util/wait"
+)
+
+// announceLists puts a liar in one mixer's place. It logs one attempt, and then announces and serves one
+// output after another. The result is how many of those another mixer has stored.
+func announceLists(t *testing.T, liar, victim, lists int, lent []record.Loan) (stored int) {
+	const ballots = 5
+	c := mixtest.New(t, mixtest.Config{Ballots: ballots})
+	c.Stop(liar)
+	c.StopPoll()
+	input := c.Close()
+	_, data := c.Folders(mixtest.Mixer(liar))
+	store, err := chunk.OpenStore(data)
+	c.Check(err)
+	var report wait.Value[record.MixerReport]
+	c.StartNode(mixtest.Mixer(liar), func(ctx context.Context, n *node.Node) error {
+		relay.NewServer(relay.NewSwarm(store, nil)).Peer(n.Private)
+		n.HandleFunc("GET /status", func(w http.ResponseWriter, r *http.Request) {
+			wait.Sleep(r.Context(), 10*time.Millisecond)
+			_ = json.NewEncoder(w).Encode(report.Load())
+		})
+		return n.Serve(ctx)
+	})
+	c.Submit(c.Sign(&election.Attempt{Mixer: liar, Number: 1, Shuffling: election.Shuffling{Position: liar, Input: input.Index, Rows: 4}}))
+	for i := range lists {
+		list, err := chunk.Cut(bytes.Repeat([]byte{byte(i)}, ballots*input.RowSize), input.RowSize)
+		c.Check(err)
+		c.Check(store.Keep(list))
+		report.Set(record.MixerReport{Serial: uint32(i + 1), Released: []record.Release{{Attempt: 1, Output: list.Blob.Index}}, Lent: lent})
+		// The first list must come. A busy machine can only make the others seem fewer.
+		for began := time.Now(); !stores(c, mixtest.Mixer(victim), list.Blob) && (i == 0 || time.Since(began) < 500*time.Millisecond); {
+			if !wait.Sleep(c.Ctx, 5*time.Millisecond) {
+				t.Fatal("the first list was not fetched")
+			}
+		}
+		if stores(c, mixtest.Mixer(victim), list.Blob) {
+			stored++
+		}
+	}
+	return stored
+}
+
+func TestTheLastMixersAnnouncementsCannotFillADisk(t *testing.T) {
+	t.Parallel()
+	if stored := announceLists(t, 2, 0, 8, nil); stored > 4 {
+		t.Errorf("%d lists were stored", stored)
+	}
+}
