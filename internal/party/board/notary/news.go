@@ -89,6 +89,9 @@ func (n *Notary) Hear(replica int, news News) {
 		p.add(s)
 		n.tally(s.Head)
 	}
+	if n.cfg.Quorum.Witnesses == 0 {
+		return // There a longer checkpoint means lost entries, and a peer's may only be ahead.
+	}
 	for _, offer := range news.Offers[:min(2, len(news.Offers))] {
 		n.consider(offer)
 	}

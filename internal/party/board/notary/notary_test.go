@@ -100,6 +100,22 @@ func TestWithoutWitnessesAMajorityOnAnotherLogStopsTheReplica(t *testing.T) {
 	}
 }
 
+func TestWithoutWitnessesAReplicaThatLagsGoesOn(t *testing.T) {
+	n, ahead := newNotary(record.NewQuorum(5, 3, 0), new(int)), record.SignedTree{Head: record.Head{Tree: tlog.Tree{N: 7}}, Signatures: make([][]byte, 5)}
+	for replica := 1; replica <= 3; replica++ {
+		ahead.Signatures[replica] = fakeSignature(replica, ahead.Head)
+		says(n, replica, 7, 0)
+	}
+	n.Hear(1, News{Tree: ahead.Tree, Offers: []Offer{{SignedTree: ahead}}})
+	if err := n.Advance(joined(0)).Err; err != nil {
+		t.Fatal(err)
+	}
+	n.Applied(0, Step{Tree: ahead.Tree})
+	if out := n.Advance(joined(7)); out.Err != nil || out.Checkpoint == nil || out.Checkpoint.N != 7 {
+		t.Errorf("having caught up, it gives %+v", out)
+	}
+}
+
 // FuzzNews gives a notary any news from one peer, who has no key but its own.
 func FuzzNews(f *testing.F) {
 	head := record.Head{Tree: tlog.Tree{N: 9}}
