@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"hustings/internal/crypto/group/portable"
+	"hustings/internal/util/pages"
 )
 
 // Ristretto255 returns the group of RFC 9496, on the fastest arithmetic that
@@ -68,7 +69,7 @@ func newRistretto(a arithmetic) *ristretto {
 func (*ristretto) Name() string           { return "ristretto255" }
 func (*ristretto) Generator() Element     { return generator }
 func (g *ristretto) Base() Table          { return g.base }
-func (*ristretto) NewPoints(n int) Points { return make(curvePoints, n) }
+func (*ristretto) NewPoints(n int) Points { return curvePoints(pages.Make[portable.Point](n)) }
 
 func (g *ristretto) Decode(dst Points, src []byte) error { return g.DecodeWithRoots(dst, src, nil) }
 

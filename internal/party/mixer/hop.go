@@ -95,7 +95,7 @@ func (b *box) takeColumns(ctx context.Context, s snapshot, from election.Party, 
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	defer stop(nil)
-	h := &hop{columnLoan: b.offerColumns(ctx, s), from: from, list: s.Input, hashes: make([]election.Hash, s.Input.Chunks())}
+	h := &hop{columnLoan: b.offerColumns(ctx, s, fresh.shuffler), from: from, list: s.Input, hashes: make([]election.Hash, s.Input.Chunks())}
 	watching.Go(func() { stop(h.borrow(live)) })
 	watching.Go(func() {
 		if h.outrun(live) {
@@ -207,17 +207,17 @@ type columnLoan struct {
 	*box
 	ctx context.Context
 	// end tells the next mixer that the columns are no longer offered.
-	end     func()
-	next    election.Party
-	wanted  bool
-	rowSize int
+	end    func()
+	next   election.Party
+	wanted bool
+	maker  *shuffler.Shuffler
 }
 
 // offerColumns begins a loan in place of the last one.
-func (b *box) offerColumns(ctx context.Context, s snapshot) *columnLoan {
+func (b *box) offerColumns(ctx context.Context, s snapshot, maker *shuffler.Shuffler) *columnLoan {
 	b.withdrawColumns()
 	ctx, cancel := context.WithCancel(ctx)
-	b.loan = &columnLoan{box: b, ctx: ctx, rowSize: s.Input.RowSize, end: sync.OnceFunc(func() {
+	b.loan = &columnLoan{box: b, ctx: ctx, maker: maker, end: sync.OnceFunc(func() {
 		cancel()
 		b.report.lent(record.Loan{Box: b.index, Kind: record.Columns})
 	})}
@@ -236,7 +236,7 @@ func (l *columnLoan) Out(c int, rows []byte) error {
 	if !l.wanted {
 		return nil
 	}
-	column, err := chunk.Cut(shuffler.Column(rows, l.rowSize, c), group.ElementSize)
+	column, err := chunk.Cut(l.maker.Column(rows, c), group.ElementSize)
 	if err == nil {
 		l.chunks.Lend(l.ctx, column.Chunks(), relay.First)
 		l.report.lent(record.Loan{Box: l.index, Kind: record.Columns, At: c, Hash: column.Blob.Index})
@@ -250,12 +250,12 @@ func (l *columnLoan) needless(s snapshot, output election.Hash) bool {
 	return s.Complete || slices.ContainsFunc(s.attempts[l.next], func(a attempt) bool { return a.Input == output })
 }
 
-// lendOutput offers the columns of an output that was made from whole rows, unless lent says
-// that they are on offer already. The loan ends once it is needless.
-func (b *box) lendOutput(ctx context.Context, s snapshot, output *chunk.Memory, lent bool) error {
-	if !lent {
-		l := b.offerColumns(ctx, s)
-		for c := 0; c < l.rowSize/group.ElementSize && !l.needless(s, output.Blob.Index); c++ {
+// lendOutput offers the columns of a seed's output, unless it took columns and so has done that
+// already. The loan ends once it is needless.
+func (b *box) lendOutput(ctx context.Context, s snapshot, seed *preparedSeed, output *chunk.Memory) error {
+	if seed.output == nil {
+		l := b.offerColumns(ctx, s, seed.shuffler)
+		for c := 0; c < output.Blob.RowSize/group.ElementSize && !l.needless(s, output.Blob.Index); c++ {
 			if err := l.Out(c, output.Data); err != nil {
 				return err
 			}

@@ -47,7 +47,12 @@ func (w watchedColumns) Out(c int, rows []byte) error { return w.out(c, rows) }
 
 const hopBallots = 9
 
-func firstColumn(rows []byte) []byte { return shuffler.Column(rows, len(rows)/hopBallots, 0) }
+func firstColumn(rows []byte) (column []byte) {
+	for row := range slices.Chunk(rows, len(rows)/hopBallots) {
+		column = append(column, row[:group.ElementSize]...)
+	}
+	return column
+}
 
 func (w *hopWatcher) Shuffle(ctx context.Context, t keyholder.ShuffleTask, work lists.Work) (*chunk.Memory, error) {
 	if to := t.Columns; to != nil {

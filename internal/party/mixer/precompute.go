@@ -50,7 +50,11 @@ func (b *box) precompute(ctx context.Context, s snapshot, next *preparedSeed) {
 		return ready || offered
 	})
 	defer cancel()
-	if count := b.expected(s); next.shuffler.Precompute(ctx, count) == nil {
+	count, most := b.expected(s), b.State.BoxMembers(b.index)
+	if s.Closed {
+		most = count
+	}
+	if next.shuffler.MakeRoom(count, most, s.Order[0] != b.Self); next.shuffler.Precompute(ctx, count) == nil {
 		b.report.precomputed(count - next.ready)
 		next.ready = count
 	}

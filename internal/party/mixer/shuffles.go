@@ -169,7 +169,7 @@ func (b *box) attempt(ctx context.Context, s snapshot, a *election.Attempt, seed
 		output, err = b.shuffleRows(live, s, task, stepsName(a))
 	}
 	if err == nil {
-		err = b.lendOutput(ctx, s, output, seed.output != nil)
+		err = b.lendOutput(ctx, s, seed, output)
 	}
 	if err == nil {
 		err = b.release(task, output, onBoard)

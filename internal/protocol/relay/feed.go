@@ -28,7 +28,7 @@ const (
 	feedWait = 5 * time.Second
 	// feedPause is the least wait between two reads of a feed, so that each read brings
 	// many items. A read is taken to cost readCost bytes, and on a narrow link the wait
-	// grows until all the reads take a fiftieth of it.
+	// grows until all the reads take a fiftieth of it, or the wait is a second.
 	feedPause = 20 * time.Millisecond
 	readCost  = 400
 	// maxListed bounds what one peer's feed can make a Swarm remember.
@@ -70,7 +70,7 @@ func (s *Swarm) follow(ctx context.Context, p *peer) {
 		asked := time.Now()
 		got, err := readFeed(ctx, p.Peer, at)
 		s.mu.Lock()
-		pause := max(feedPause, s.timeFor(50*readCost*len(s.peers)))
+		pause := min(max(feedPause, s.timeFor(50*readCost*len(s.peers))), time.Second)
 		s.note(p, &p.feedTrouble, err)
 		if err == nil && p.chunkTrouble != nil && p.chunkTrouble.Cause == NoAnswer {
 			p.chunkTrouble = nil

@@ -12,11 +12,13 @@ import (
 	"hustings/internal/protocol/election"
 )
 
-// How long a Swarm leaves a peer alone after a busy answer, an error and wrong bytes.
+// How long a Swarm leaves a peer alone after a busy answer, an error, no answer in time
+// and wrong bytes.
 const (
-	busyRest  = 50 * time.Millisecond
-	errorRest = 250 * time.Millisecond
-	liarRest  = 5 * time.Second
+	busyRest   = 50 * time.Millisecond
+	errorRest  = 250 * time.Millisecond
+	pausedRest = 500 * time.Millisecond
+	liarRest   = 5 * time.Second
 )
 
 // start asks a peer for the next piece of a chunk, and returns the piece's load. A quick
@@ -152,7 +154,7 @@ func (s *Swarm) finish(f *flight, w *want, have partial, err error) {
 		return
 	case errors.Is(err, context.Canceled):
 		if f.overdue(now) { // Another peer delivered first. This one may be paused.
-			p.restUntil = now.Add(now.Sub(f.began))
+			p.restUntil = now.Add(pausedRest)
 		}
 		return
 	case errors.Is(err, errBusy):

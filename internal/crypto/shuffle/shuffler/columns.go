@@ -113,10 +113,8 @@ func (s *Shuffler) takeFactors(chunk, c int) (factors group.Points) {
 	return factors
 }
 
-// Column returns column c of some rows.
-func Column(rows []byte, rowSize, c int) []byte {
+func gatherColumn(column, rows []byte, rowSize, c int) []byte {
 	const element = group.ElementSize
-	column := make([]byte, len(rows)/rowSize*element)
 	parallel.Do(len(rows)/rowSize, vec.ScalarBlock, func(lo, hi int) {
 		for i := lo; i < hi; i++ {
 			*(*[element]byte)(column[i*element:]) = [element]byte(rows[i*rowSize+c*element:])

@@ -21,13 +21,17 @@ type byColumn struct {
 	taken []byte
 }
 
+func (p *poll) column(rows []byte, c int) []byte {
+	return gatherColumn(make([]byte, p.count*group.ElementSize), rows, p.RowSize(), c)
+}
+
 func (p *poll) byColumn() *byColumn { return &byColumn{poll: p, taken: make([]byte, len(p.ballots))} }
 
 func (b *byColumn) In(_ context.Context, c int) (lists.List, error) {
 	if c != len(b.out) {
 		b.t.Errorf("column %d was asked for after %d had left", c, len(b.out))
 	}
-	column := Column(b.ballots, b.RowSize(), c)
+	column := b.column(b.ballots, c)
 	if b.spoil != nil {
 		return b.spoil(c, column), nil
 	}
@@ -35,7 +39,7 @@ func (b *byColumn) In(_ context.Context, c int) (lists.List, error) {
 }
 
 func (b *byColumn) Out(c int, rows []byte) error {
-	b.out = append(b.out, Column(rows, b.RowSize(), c))
+	b.out = append(b.out, b.column(rows, c))
 	return nil
 }
 
@@ -51,11 +55,12 @@ func (noSteps) Get(string) []byte           { return nil }
 func (s noSteps) Put(name string, _ []byte) { s.t.Errorf("the step %s left memory", name) }
 
 func TestColumnsGiveTheSameShuffleAndProofAsRows(t *testing.T) {
-	for _, c := range []struct{ count, width, precomputed int }{{0, 1, 0}, {7, 3, 9}, {35_000, 2, 12_000}} {
+	for _, c := range []struct{ count, width, precomputed int }{{0, 1, 0}, {7, 3, 9}, {35_000, 2, 12_000}, {140_000, 1, leastRoom + 1}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			g := countingGroup{group.TestSmall(), new(atomic.Int64)}
 			p := newBandedPoll(t, g, c.count, c.width)
 			want, s, columns := p.mix(0, 8, p.ballots, nil), p.shuffler(0), p.byColumn()
+			s.MakeRoom(c.precomputed, c.count+9, true)
 			if err := s.Precompute(t.Context(), c.precomputed); err != nil {
 				t.Fatal(err)
 			}
@@ -66,7 +71,7 @@ func TestColumnsGiveTheSameShuffleAndProofAsRows(t *testing.T) {
 				t.Error("the output, the proof or the input differs")
 			}
 			for i := range c.width + 1 {
-				if !bytes.Equal(columns.out[i], Column(output, p.RowSize(), i)) {
+				if !bytes.Equal(columns.out[i], s.Column(output, i)) {
 					t.Errorf("column %d left before it was whole", i)
 				}
 			}

@@ -31,6 +31,7 @@ type Shuffler struct {
 	seed   [32]byte
 	secret *secret.Source
 	tables *elgamal.PublicKey
+	room   room
 
 	factorsMu sync.Mutex
 	factors   map[int][]group.Points // by chunk of the input, then by component
@@ -120,7 +121,11 @@ func (s *Shuffler) Precompute(ctx context.Context, count int) error {
 		if needless {
 			return nil
 		}
-		factors := s.computeFactors(chunk*per, rows)
+		var place []group.Points
+		if end := chunk*per + rows; end <= s.room.touched {
+			place = within(s.room.outputPoints, chunk*per, end)
+		}
+		factors := s.computeFactors(place, chunk*per, rows)
 		s.factorsMu.Lock()
 		defer s.factorsMu.Unlock()
 		if !s.started {
@@ -157,9 +162,12 @@ func (s *Shuffler) Anticipate(chunk int, rows []byte) error {
 
 func covers(factors []group.Points, rows int) bool { return factors != nil && factors[0].Len() >= rows }
 
-// computeFactors returns Enc(0; r), by component, for the input rows from first on.
-func (s *Shuffler) computeFactors(first, rows int) []group.Points {
-	factors := s.NewComponents(rows)
+// computeFactors returns Enc(0; r), by component, for the input rows from first on. It
+// puts them in factors, unless that is nil.
+func (s *Shuffler) computeFactors(factors []group.Points, first, rows int) []group.Points {
+	if factors == nil {
+		factors = s.NewComponents(rows)
+	}
 	parallel.Do(rows, vec.PointBlock, func(lo, hi int) {
 		r := s.randomness(first+lo, first+hi)
 		for c := range factors {
@@ -240,12 +248,15 @@ func (s *Shuffler) begin(count int, byColumns bool) (*run, error) {
 	go func() { r.source <- sources(s.places(count), count) }()
 	// Clearing this much memory takes a while, and the next mixer is waiting.
 	var clearing sync.WaitGroup
-	for _, list := range []**lists.KeptList{&r.keptOutput, &r.keptInput} {
+	keep := func(list **lists.KeptList, ready []group.Points) {
 		if s.Reserve(count) {
-			clearing.Go(func() { *list = s.NewKept(count) })
+			clearing.Go(func() { *list = s.NewKept(count, within(ready, 0, count)) })
 		}
 	}
-	r.output = make([]byte, count*s.RowSize())
+	keep(&r.keptOutput, s.room.outputPoints)
+	keep(&r.keptInput, s.room.inputPoints)
+	s.room.outputPoints, s.room.inputPoints = nil, nil
+	r.output = bytesFrom(&s.room.output, count*s.RowSize())
 	clearing.Wait()
 	return r, nil
 }
@@ -289,7 +300,7 @@ func (s *Shuffler) take(chunk int) ([]group.Points, anticipated) {
 func (s *Shuffler) reencrypt(first int, rows []byte, factors []group.Points, before, after *lists.KeptList) ([]byte, error) {
 	size := s.RowSize()
 	if !covers(factors, len(rows)/size) {
-		factors = s.computeFactors(first, len(rows)/size)
+		factors = s.computeFactors(nil, first, len(rows)/size)
 	}
 	in := lists.BareSpan(first, rows, size, "S3", "input list")
 	fresh := make([]byte, len(rows))
