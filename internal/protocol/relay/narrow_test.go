@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"net/http"
+	"os"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -89,8 +91,11 @@ func TestASlowWebServerWithoutRangesIsNeverGivenUp(t *testing.T) {
 		for _, mirror := range nodes[:2] {
 			blob = must(chunk.Write(mirror.store.Put, 1, data))
 			mirror.serve(func(w http.ResponseWriter, r *http.Request) {
-				r.Header.Del("Range")
-				http.FileServer(http.Dir(mirror.dir)).ServeHTTP(w, r)
+				data, err := os.ReadFile(mirror.dir + r.URL.Path)
+				if w.Header().Set("Content-Length", strconv.Itoa(len(data))); err != nil {
+					w.WriteHeader(http.StatusNotFound)
+				}
+				must(w.Write(data))
 			})
 		}
 		reader.narrow(2)

@@ -60,6 +60,8 @@ type peer struct {
 	hints     []election.Hash // offered, and not yet within the quota
 	spent     int
 	inFlight  int // in bytes
+	// sendsWhole says that the peer ignores ranges, as the simplest web servers do.
+	sendsWhole bool
 	// Until slowUntil, the peer is asked only for what no quicker peer has.
 	restUntil, slowUntil time.Time
 	// Each trouble is nil unless the last such request failed.

@@ -35,7 +35,9 @@ func (s *Swarm) start(p *peer, w *want, load int) int {
 	if have.from != 0 {
 		left = have.total - len(have.data)
 	}
-	if 2*left <= 3*size {
+	if p.sendsWhole {
+		size = election.ChunkSize
+	} else if 2*left <= 3*size {
 		size = left
 	}
 	limit := election.ChunkSize // what a hint pays for
@@ -44,7 +46,7 @@ func (s *Swarm) start(p *peer, w *want, load int) int {
 	}
 	ctx, cancel := context.WithCancel(s.life)
 	p.inFlight += size
-	f := &flight{peer: p, priority: priority, size: size, began: time.Now(), patience: patience, peerUsed: p.weigh(p.inFlight), used: load + p.weigh(size), cancel: cancel}
+	f := &flight{peer: p, priority: priority, size: size, began: time.Now(), patience: max(patience, s.timeFor(2*size)), peerUsed: p.weigh(p.inFlight), used: load + p.weigh(size), cancel: cancel}
 	s.flights[f], w.flights = struct{}{}, append(w.flights, f)
 	if priority != First {
 		s.sending.noteOpposite(size)
@@ -79,6 +81,7 @@ func (s *Swarm) fetch(ctx context.Context, f *flight, h election.Hash, have *par
 		answered := time.Now()
 		s.mu.Lock()
 		f.lost, f.answered = f.peer.answered(f.began, receivedAt(resp), answered), true
+		f.peer.sendsWhole = resp.StatusCode == http.StatusOK && resp.Header.Get("Accept-Ranges") != "bytes"
 		if size := int(min(resp.ContentLength, int64(limit))); size >= 0 {
 			f.peer.inFlight, f.size = f.peer.inFlight+size-f.size, size
 		}
