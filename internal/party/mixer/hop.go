@@ -162,29 +162,27 @@ func (h *hop) borrow(ctx context.Context) error {
 }
 
 // outrun fetches the input in its usual form too, with whatever room the columns leave on
-// the link. It reports whether that came first. The previous mixer therefore cannot make
+// the link. It reports whether that came first, or was replaced by another. The previous mixer therefore cannot make
 // this one look silent by holding back only its columns.
 func (h *hop) outrun(ctx context.Context) bool {
-	for {
-		var at place
-		_, err := h.await(ctx, func(s snapshot) (ready bool) {
-			at, ready = s.nextPlace(h.Self)
-			return ready
-		})
-		if err != nil || ctx.Err() != nil {
-			return false
-		}
-		current, cancel := h.until(ctx, func(s snapshot) bool {
-			now, ready := s.nextPlace(h.Self)
-			return !ready || now != at
-		})
-		_ = h.Swarm.Fetch(current, h.Input(election.Shuffling{Box: h.index, Input: at.input})) // The shuffle of a malformed list names it.
-		came := wait.Sleep(current, rowsGrace)
-		if cancel(); came {
-			columns := h.columns.Load()
-			return !h.shuffledAll.Load() && (len(columns) < h.list.RowSize/group.ElementSize || slices.ContainsFunc(columns, (*borrowed).awaited))
-		}
+	var at place
+	_, err := h.await(ctx, func(s snapshot) (ready bool) {
+		at, ready = s.nextPlace(h.Self)
+		return ready
+	})
+	if err != nil {
+		return false
 	}
+	// Only one list is fetched, however many the previous mixer announces.
+	current, cancel := h.until(ctx, func(s snapshot) bool {
+		now, ready := s.nextPlace(h.Self)
+		return !ready || now != at
+	})
+	defer cancel()
+	_ = h.Swarm.Fetch(current, h.Input(election.Shuffling{Box: h.index, Input: at.input})) // The shuffle of a malformed list names it.
+	wait.Sleep(current, rowsGrace)
+	columns := h.columns.Load()
+	return !h.shuffledAll.Load() && (len(columns) < h.list.RowSize/group.ElementSize || slices.ContainsFunc(columns, (*borrowed).awaited))
 }
 
 // In implements shuffler.Columns.

@@ -136,6 +136,8 @@ func TestARestartBeforeTheSealMeansFreshSeedsAndNoBlame(t *testing.T) {
 	c.Start(1, second.options())
 	if finish(t, c); !second.burnt() || !third.burnt() {
 		t.Error("a seed outlived its columns")
+	} else if len(third.firsts) < 2 {
+		t.Error("the third mixer did not take the new columns from their start")
 	}
 }
 

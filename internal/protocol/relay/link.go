@@ -21,7 +21,7 @@ const (
 	// most maxReservation from now. A steady stream therefore keeps the link through short
 	// gaps, but a peer that stalls, or is far slower than this node, soon loses it.
 	urgentCredit   = 8
-	maxReservation = 2 * queueTarget
+	maxReservation = time.Second
 	// urgentStart is the most time that an urgent transfer gets to reach its pace.
 	urgentStart = time.Second
 	// For each urgent byte that travels in one direction, relayShare other bytes may travel

@@ -207,7 +207,9 @@ func (s *Swarm) settle(w *want, data []byte) {
 		return
 	}
 	delete(s.wants, w.hash)
-	s.urgent -= w.callers[First]
+	if s.urgent -= w.callers[First]; s.urgent == 0 && w.callers[First] > 0 {
+		s.receiving.until = time.Time{}
+	}
 	w.borrowed, w.partial = data, partial{}
 	close(w.done)
 	for _, f := range w.flights {
