@@ -154,22 +154,19 @@ func (g *generator) product(signature string, factor func(i, j int) string) {
 	g.Line("f.t[0] = low0\nf.reduce(z)\n}")
 }
 
-// reduce writes step 3.
+// reduce writes step 3. Its columns are all alike, and each is long enough to hide a loop's cost.
 func (g *generator) reduce() {
 	const n = unrolledLimbs
 	g.method("reduce(z *%sVector)")
-	g.Line("var h, next, low %s", g.vector)
+	g.Line("var h, next, low, high %s", g.vector)
 	g.Line("u0, u1, u2, u3, u4, u5, u6, u7, u8 := f.t[8], f.t[9], f.t[10], f.t[11], f.t[12], f.t[13], f.t[14], f.t[15], f.q")
-	for k := n - 1; k >= 0; k-- {
-		var terms []unrolltest.Term
-		for j := range n + 1 {
-			terms = append(terms, unrolltest.Term{X: fmt.Sprintf("f.residues[%d][%d]", j, k), Y: fmt.Sprintf("u%d", j)})
-		}
-		if g.column(k, fmt.Sprintf("f.t[%d]", k), terms); k == n-1 {
-			g.Line("low%d = low%[1]d.Add(high%[1]d) // The result is small, so this is exact.", k)
-		} else {
-			g.join(k)
-		}
+	g.Line("for k := range limbs {")
+	var terms []unrolltest.Term
+	for j := range n + 1 {
+		terms = append(terms, unrolltest.Term{X: fmt.Sprintf("f.residues[%d][k]", j), Y: fmt.Sprintf("u%d", j)})
 	}
-	g.Line("f.t[0] = low0\nf.carry(z)\n}")
+	g.Sum("f.toRadix", "f.t[k]", terms)
+	g.Line("if k == limbs-1 {\nlow = low.Add(h.Sub(f.toRadix)) // The result is small, so this is exact.\n}")
+	g.Line("f.t[k], high = high.MulAdd(f.inverseRadix, low), h.Sub(f.toRadix)\n}")
+	g.Line("f.carry(z)\n}")
 }

@@ -568,192 +568,32 @@ func (f *avx512Field) square(z, b *avx512Vector) {
 }
 
 func (f *avx512Field) reduce(z *avx512Vector) {
-	var h, next, low archsimd.Float64x8
+	var h, next, low, high archsimd.Float64x8
 	u0, u1, u2, u3, u4, u5, u6, u7, u8 := f.t[8], f.t[9], f.t[10], f.t[11], f.t[12], f.t[13], f.t[14], f.t[15], f.q
-
-	// Column 7.
-	h = f.toRadix
-	next = f.residues[0][7].MulAdd(u0, h)
-	low, h = f.t[7].Add(f.residues[0][7].MulAdd(u0, h.Sub(next))), next
-	next = f.residues[1][7].MulAdd(u1, h)
-	low, h = low.Add(f.residues[1][7].MulAdd(u1, h.Sub(next))), next
-	next = f.residues[2][7].MulAdd(u2, h)
-	low, h = low.Add(f.residues[2][7].MulAdd(u2, h.Sub(next))), next
-	next = f.residues[3][7].MulAdd(u3, h)
-	low, h = low.Add(f.residues[3][7].MulAdd(u3, h.Sub(next))), next
-	next = f.residues[4][7].MulAdd(u4, h)
-	low, h = low.Add(f.residues[4][7].MulAdd(u4, h.Sub(next))), next
-	next = f.residues[5][7].MulAdd(u5, h)
-	low, h = low.Add(f.residues[5][7].MulAdd(u5, h.Sub(next))), next
-	next = f.residues[6][7].MulAdd(u6, h)
-	low, h = low.Add(f.residues[6][7].MulAdd(u6, h.Sub(next))), next
-	next = f.residues[7][7].MulAdd(u7, h)
-	low, h = low.Add(f.residues[7][7].MulAdd(u7, h.Sub(next))), next
-	next = f.residues[8][7].MulAdd(u8, h)
-	low, h = low.Add(f.residues[8][7].MulAdd(u8, h.Sub(next))), next
-	low7, high7 := low, h.Sub(f.toRadix)
-	low7 = low7.Add(high7) // The result is small, so this is exact.
-
-	// Column 6.
-	h = f.toRadix
-	next = f.residues[0][6].MulAdd(u0, h)
-	low, h = f.t[6].Add(f.residues[0][6].MulAdd(u0, h.Sub(next))), next
-	next = f.residues[1][6].MulAdd(u1, h)
-	low, h = low.Add(f.residues[1][6].MulAdd(u1, h.Sub(next))), next
-	next = f.residues[2][6].MulAdd(u2, h)
-	low, h = low.Add(f.residues[2][6].MulAdd(u2, h.Sub(next))), next
-	next = f.residues[3][6].MulAdd(u3, h)
-	low, h = low.Add(f.residues[3][6].MulAdd(u3, h.Sub(next))), next
-	next = f.residues[4][6].MulAdd(u4, h)
-	low, h = low.Add(f.residues[4][6].MulAdd(u4, h.Sub(next))), next
-	next = f.residues[5][6].MulAdd(u5, h)
-	low, h = low.Add(f.residues[5][6].MulAdd(u5, h.Sub(next))), next
-	next = f.residues[6][6].MulAdd(u6, h)
-	low, h = low.Add(f.residues[6][6].MulAdd(u6, h.Sub(next))), next
-	next = f.residues[7][6].MulAdd(u7, h)
-	low, h = low.Add(f.residues[7][6].MulAdd(u7, h.Sub(next))), next
-	next = f.residues[8][6].MulAdd(u8, h)
-	low, h = low.Add(f.residues[8][6].MulAdd(u8, h.Sub(next))), next
-	low6, high6 := low, h.Sub(f.toRadix)
-	f.t[7] = high6.MulAdd(f.inverseRadix, low7)
-
-	// Column 5.
-	h = f.toRadix
-	next = f.residues[0][5].MulAdd(u0, h)
-	low, h = f.t[5].Add(f.residues[0][5].MulAdd(u0, h.Sub(next))), next
-	next = f.residues[1][5].MulAdd(u1, h)
-	low, h = low.Add(f.residues[1][5].MulAdd(u1, h.Sub(next))), next
-	next = f.residues[2][5].MulAdd(u2, h)
-	low, h = low.Add(f.residues[2][5].MulAdd(u2, h.Sub(next))), next
-	next = f.residues[3][5].MulAdd(u3, h)
-	low, h = low.Add(f.residues[3][5].MulAdd(u3, h.Sub(next))), next
-	next = f.residues[4][5].MulAdd(u4, h)
-	low, h = low.Add(f.residues[4][5].MulAdd(u4, h.Sub(next))), next
-	next = f.residues[5][5].MulAdd(u5, h)
-	low, h = low.Add(f.residues[5][5].MulAdd(u5, h.Sub(next))), next
-	next = f.residues[6][5].MulAdd(u6, h)
-	low, h = low.Add(f.residues[6][5].MulAdd(u6, h.Sub(next))), next
-	next = f.residues[7][5].MulAdd(u7, h)
-	low, h = low.Add(f.residues[7][5].MulAdd(u7, h.Sub(next))), next
-	next = f.residues[8][5].MulAdd(u8, h)
-	low, h = low.Add(f.residues[8][5].MulAdd(u8, h.Sub(next))), next
-	low5, high5 := low, h.Sub(f.toRadix)
-	f.t[6] = high5.MulAdd(f.inverseRadix, low6)
-
-	// Column 4.
-	h = f.toRadix
-	next = f.residues[0][4].MulAdd(u0, h)
-	low, h = f.t[4].Add(f.residues[0][4].MulAdd(u0, h.Sub(next))), next
-	next = f.residues[1][4].MulAdd(u1, h)
-	low, h = low.Add(f.residues[1][4].MulAdd(u1, h.Sub(next))), next
-	next = f.residues[2][4].MulAdd(u2, h)
-	low, h = low.Add(f.residues[2][4].MulAdd(u2, h.Sub(next))), next
-	next = f.residues[3][4].MulAdd(u3, h)
-	low, h = low.Add(f.residues[3][4].MulAdd(u3, h.Sub(next))), next
-	next = f.residues[4][4].MulAdd(u4, h)
-	low, h = low.Add(f.residues[4][4].MulAdd(u4, h.Sub(next))), next
-	next = f.residues[5][4].MulAdd(u5, h)
-	low, h = low.Add(f.residues[5][4].MulAdd(u5, h.Sub(next))), next
-	next = f.residues[6][4].MulAdd(u6, h)
-	low, h = low.Add(f.residues[6][4].MulAdd(u6, h.Sub(next))), next
-	next = f.residues[7][4].MulAdd(u7, h)
-	low, h = low.Add(f.residues[7][4].MulAdd(u7, h.Sub(next))), next
-	next = f.residues[8][4].MulAdd(u8, h)
-	low, h = low.Add(f.residues[8][4].MulAdd(u8, h.Sub(next))), next
-	low4, high4 := low, h.Sub(f.toRadix)
-	f.t[5] = high4.MulAdd(f.inverseRadix, low5)
-
-	// Column 3.
-	h = f.toRadix
-	next = f.residues[0][3].MulAdd(u0, h)
-	low, h = f.t[3].Add(f.residues[0][3].MulAdd(u0, h.Sub(next))), next
-	next = f.residues[1][3].MulAdd(u1, h)
-	low, h = low.Add(f.residues[1][3].MulAdd(u1, h.Sub(next))), next
-	next = f.residues[2][3].MulAdd(u2, h)
-	low, h = low.Add(f.residues[2][3].MulAdd(u2, h.Sub(next))), next
-	next = f.residues[3][3].MulAdd(u3, h)
-	low, h = low.Add(f.residues[3][3].MulAdd(u3, h.Sub(next))), next
-	next = f.residues[4][3].MulAdd(u4, h)
-	low, h = low.Add(f.residues[4][3].MulAdd(u4, h.Sub(next))), next
-	next = f.residues[5][3].MulAdd(u5, h)
-	low, h = low.Add(f.residues[5][3].MulAdd(u5, h.Sub(next))), next
-	next = f.residues[6][3].MulAdd(u6, h)
-	low, h = low.Add(f.residues[6][3].MulAdd(u6, h.Sub(next))), next
-	next = f.residues[7][3].MulAdd(u7, h)
-	low, h = low.Add(f.residues[7][3].MulAdd(u7, h.Sub(next))), next
-	next = f.residues[8][3].MulAdd(u8, h)
-	low, h = low.Add(f.residues[8][3].MulAdd(u8, h.Sub(next))), next
-	low3, high3 := low, h.Sub(f.toRadix)
-	f.t[4] = high3.MulAdd(f.inverseRadix, low4)
-
-	// Column 2.
-	h = f.toRadix
-	next = f.residues[0][2].MulAdd(u0, h)
-	low, h = f.t[2].Add(f.residues[0][2].MulAdd(u0, h.Sub(next))), next
-	next = f.residues[1][2].MulAdd(u1, h)
-	low, h = low.Add(f.residues[1][2].MulAdd(u1, h.Sub(next))), next
-	next = f.residues[2][2].MulAdd(u2, h)
-	low, h = low.Add(f.residues[2][2].MulAdd(u2, h.Sub(next))), next
-	next = f.residues[3][2].MulAdd(u3, h)
-	low, h = low.Add(f.residues[3][2].MulAdd(u3, h.Sub(next))), next
-	next = f.residues[4][2].MulAdd(u4, h)
-	low, h = low.Add(f.residues[4][2].MulAdd(u4, h.Sub(next))), next
-	next = f.residues[5][2].MulAdd(u5, h)
-	low, h = low.Add(f.residues[5][2].MulAdd(u5, h.Sub(next))), next
-	next = f.residues[6][2].MulAdd(u6, h)
-	low, h = low.Add(f.residues[6][2].MulAdd(u6, h.Sub(next))), next
-	next = f.residues[7][2].MulAdd(u7, h)
-	low, h = low.Add(f.residues[7][2].MulAdd(u7, h.Sub(next))), next
-	next = f.residues[8][2].MulAdd(u8, h)
-	low, h = low.Add(f.residues[8][2].MulAdd(u8, h.Sub(next))), next
-	low2, high2 := low, h.Sub(f.toRadix)
-	f.t[3] = high2.MulAdd(f.inverseRadix, low3)
-
-	// Column 1.
-	h = f.toRadix
-	next = f.residues[0][1].MulAdd(u0, h)
-	low, h = f.t[1].Add(f.residues[0][1].MulAdd(u0, h.Sub(next))), next
-	next = f.residues[1][1].MulAdd(u1, h)
-	low, h = low.Add(f.residues[1][1].MulAdd(u1, h.Sub(next))), next
-	next = f.residues[2][1].MulAdd(u2, h)
-	low, h = low.Add(f.residues[2][1].MulAdd(u2, h.Sub(next))), next
-	next = f.residues[3][1].MulAdd(u3, h)
-	low, h = low.Add(f.residues[3][1].MulAdd(u3, h.Sub(next))), next
-	next = f.residues[4][1].MulAdd(u4, h)
-	low, h = low.Add(f.residues[4][1].MulAdd(u4, h.Sub(next))), next
-	next = f.residues[5][1].MulAdd(u5, h)
-	low, h = low.Add(f.residues[5][1].MulAdd(u5, h.Sub(next))), next
-	next = f.residues[6][1].MulAdd(u6, h)
-	low, h = low.Add(f.residues[6][1].MulAdd(u6, h.Sub(next))), next
-	next = f.residues[7][1].MulAdd(u7, h)
-	low, h = low.Add(f.residues[7][1].MulAdd(u7, h.Sub(next))), next
-	next = f.residues[8][1].MulAdd(u8, h)
-	low, h = low.Add(f.residues[8][1].MulAdd(u8, h.Sub(next))), next
-	low1, high1 := low, h.Sub(f.toRadix)
-	f.t[2] = high1.MulAdd(f.inverseRadix, low2)
-
-	// Column 0.
-	h = f.toRadix
-	next = f.residues[0][0].MulAdd(u0, h)
-	low, h = f.t[0].Add(f.residues[0][0].MulAdd(u0, h.Sub(next))), next
-	next = f.residues[1][0].MulAdd(u1, h)
-	low, h = low.Add(f.residues[1][0].MulAdd(u1, h.Sub(next))), next
-	next = f.residues[2][0].MulAdd(u2, h)
-	low, h = low.Add(f.residues[2][0].MulAdd(u2, h.Sub(next))), next
-	next = f.residues[3][0].MulAdd(u3, h)
-	low, h = low.Add(f.residues[3][0].MulAdd(u3, h.Sub(next))), next
-	next = f.residues[4][0].MulAdd(u4, h)
-	low, h = low.Add(f.residues[4][0].MulAdd(u4, h.Sub(next))), next
-	next = f.residues[5][0].MulAdd(u5, h)
-	low, h = low.Add(f.residues[5][0].MulAdd(u5, h.Sub(next))), next
-	next = f.residues[6][0].MulAdd(u6, h)
-	low, h = low.Add(f.residues[6][0].MulAdd(u6, h.Sub(next))), next
-	next = f.residues[7][0].MulAdd(u7, h)
-	low, h = low.Add(f.residues[7][0].MulAdd(u7, h.Sub(next))), next
-	next = f.residues[8][0].MulAdd(u8, h)
-	low, h = low.Add(f.residues[8][0].MulAdd(u8, h.Sub(next))), next
-	low0, high0 := low, h.Sub(f.toRadix)
-	f.t[1] = high0.MulAdd(f.inverseRadix, low1)
-	f.t[0] = low0
+	for k := range limbs {
+		h = f.toRadix
+		next = f.residues[0][k].MulAdd(u0, h)
+		low, h = f.t[k].Add(f.residues[0][k].MulAdd(u0, h.Sub(next))), next
+		next = f.residues[1][k].MulAdd(u1, h)
+		low, h = low.Add(f.residues[1][k].MulAdd(u1, h.Sub(next))), next
+		next = f.residues[2][k].MulAdd(u2, h)
+		low, h = low.Add(f.residues[2][k].MulAdd(u2, h.Sub(next))), next
+		next = f.residues[3][k].MulAdd(u3, h)
+		low, h = low.Add(f.residues[3][k].MulAdd(u3, h.Sub(next))), next
+		next = f.residues[4][k].MulAdd(u4, h)
+		low, h = low.Add(f.residues[4][k].MulAdd(u4, h.Sub(next))), next
+		next = f.residues[5][k].MulAdd(u5, h)
+		low, h = low.Add(f.residues[5][k].MulAdd(u5, h.Sub(next))), next
+		next = f.residues[6][k].MulAdd(u6, h)
+		low, h = low.Add(f.residues[6][k].MulAdd(u6, h.Sub(next))), next
+		next = f.residues[7][k].MulAdd(u7, h)
+		low, h = low.Add(f.residues[7][k].MulAdd(u7, h.Sub(next))), next
+		next = f.residues[8][k].MulAdd(u8, h)
+		low, h = low.Add(f.residues[8][k].MulAdd(u8, h.Sub(next))), next
+		if k == limbs-1 {
+			low = low.Add(h.Sub(f.toRadix)) // The result is small, so this is exact.
+		}
+		f.t[k], high = high.MulAdd(f.inverseRadix, low), h.Sub(f.toRadix)
+	}
 	f.carry(z)
 }
