@@ -50,6 +50,8 @@ func (a application) Apply(ctx context.Context, batches []consensus.Batch) error
 	return nil
 }
 
+func (r *replica) appliedSize() int64 { return r.applied.Load().N }
+
 // watchSize returns the size of the log, and a channel that is closed when a batch has been applied.
 func (r *replica) watchSize() (int64, <-chan struct{}) {
 	now, changed := r.applied.Watch()

@@ -21,6 +21,7 @@ import (
 	"hustings/internal/crypto/group"
 	"hustings/internal/party/board/export"
 	"hustings/internal/party/board/gossip"
+	"hustings/internal/party/board/health"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
@@ -73,7 +74,7 @@ func TestWholeElection(t *testing.T) {
 	step(func() {
 		c.PostShuffle(c.NewShuffle(1, 1, list, func(rows []byte) { copy(rows, rows[c.CiphertextSize():]) }))
 	})
-	c.eventually("the cheat is named", func() bool { return len(c.at(3).status().Mixers[1].Rejected) == 1 })
+	c.eventually("the cheat is named", func() bool { return len(c.at(3).reporter.Status().Mixers[1].Rejected) == 1 })
 	c.awaitWaitingFor(3, "mixer:2")
 	step(func() { list = c.Shuffle(list, 1, 1, 2) })
 	step(func() { c.Decrypt(list, 0, 2) })
@@ -288,7 +289,7 @@ func TestEndpoints(t *testing.T) {
 		}
 	}
 
-	peer := c.client.Peer(replicaParty(0))
+	peer := c.client.Peer(health.Replica(0))
 	for _, tc := range []struct {
 		path string
 		body []byte
@@ -321,7 +322,7 @@ func TestBlobsAreDurableBeforeTheirEntry(t *testing.T) {
 	if answers, err := c.submitTo(1, time.Second, raw); err == nil || c.at(1).applied.Load().N != 1 {
 		t.Fatalf("a roll that nobody holds got the answer %+v", answers)
 	}
-	c.check(relay.Upload(c.context(), c.client.Peer(replicaParty(4)), c.Chunks, blob))
+	c.check(relay.Upload(c.context(), c.client.Peer(health.Replica(4)), c.Chunks, blob))
 	c.decided(1, raw)
 	holders := 0
 	for _, m := range c.replicas {
@@ -337,7 +338,7 @@ func TestBlobsAreDurableBeforeTheirEntry(t *testing.T) {
 	short := blob
 	short.Rows--
 	for want, keys := range map[election.Reason]election.Blob{election.Forged: noKey, election.Malformed: short} {
-		c.check(relay.Upload(c.context(), c.client.Peer(replicaParty(0)), c.Chunks, noKey))
+		c.check(relay.Upload(c.context(), c.client.Peer(health.Replica(0)), c.Chunks, noKey))
 		if got := reasonOf(c.decided(2, c.Sign(&election.Roll{Registrar: 1, Keys: keys}))[0]); got != want {
 			t.Errorf("a bad roll: got %q, want %q", got, want)
 		}

@@ -119,3 +119,10 @@ func (r *replica) runCheckpointSaver(ctx context.Context) error {
 		wait.Sleep(ctx, saveGap) // A stop cuts this short, and the loop saves once more.
 	}
 }
+
+func (r *replica) signedSize() int64 {
+	if c := r.checkpoint.Load(); c != nil {
+		return c.N
+	}
+	return 0
+}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"hustings/internal/crypto/group"
+	"hustings/internal/party/board/health"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
@@ -30,7 +31,7 @@ func (c *cluster) publish(from int) {
 	for _, raw := range c.Entries[from:] {
 		entry := must(c.Parse(raw))
 		for _, blob := range election.Blobs(entry) {
-			c.check(relay.Upload(c.context(), c.client.Peer(replicaParty(0)), c.Chunks, blob))
+			c.check(relay.Upload(c.context(), c.client.Peer(health.Replica(0)), c.Chunks, blob))
 		}
 		if entry.Kind().Author() != election.Board {
 			c.post(raw)
@@ -83,7 +84,7 @@ func (c *cluster) vote(voters []voter, over time.Duration) func() []*record.Rece
 
 // submitTo gives one replica's own answers, unchecked.
 func (c *cluster) submitTo(i int, wait time.Duration, raws ...[]byte) ([]record.Answer, error) {
-	peer := c.client.Peer(replicaParty(i))
+	peer := c.client.Peer(health.Replica(i))
 	data, err := record.Call(context.Background(), peer.Client, peer.URL+"/submit", record.AppendBundle(nil, raws...), 64<<20, wait)
 	if err != nil {
 		return nil, err
@@ -132,7 +133,7 @@ func (c *cluster) audit(receipts ...*record.Receipt) [][]byte {
 		first := running[0]
 		return first.pending.Barrier(c.context()) && !slices.ContainsFunc(running, func(r *run) bool {
 			signed, durable := r.checkpoint.Load(), r.durable.Load()
-			return r.health() != nil || signed == nil || signed.N != first.state.Summary().Size ||
+			return r.health.Check() != nil || signed == nil || signed.N != first.state.Summary().Size ||
 				signed.Tree != durable.Tree || signed.Tree != first.durable.Load().Tree
 		})
 	})

@@ -58,7 +58,7 @@ func TestClocksThatWerePutRightDoNotHoldThePollOpen(t *testing.T) {
 			for i := range 3 {
 				c.setClocks(wrong, i)
 				c.eventually("the chart has a wrong time", func() bool {
-					chart := c.at(i).status().Turnout
+					chart := c.at(i).reporter.Status().Turnout
 					return len(chart) > 0 && time.Until(time.Unix(chart[len(chart)-1].Time, 0)).Abs() > wrong.Abs()/2
 				})
 				c.stop(i)
@@ -92,7 +92,7 @@ func TestNoResultIsEndorsedOverUncheckedEntries(t *testing.T) {
 	c.stop(0) // Its checker would otherwise catch up.
 	for unchecked, want := range map[entryRange]bool{{1, 2}: false, {2, 2}: true} {
 		r.unchecked.Set(unchecked)
-		if _, got := r.due(timetable.New(r.e, time.Time{}), new(election.Result)).(*election.Result); got != want {
+		if _, got := r.endorser.Due(timetable.New(r.e, time.Time{}), new(election.Result)).(*election.Result); got != want {
 			t.Errorf("with the entries %v unchecked, a result is due: %v", unchecked, got)
 		}
 	}

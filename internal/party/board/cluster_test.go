@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"hustings/internal/party/board/gossip"
+	"hustings/internal/party/board/health"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
@@ -143,7 +144,7 @@ func (c *cluster) linksFrom(from int) *record.Network {
 		}()
 	}
 	for to := range c.replicas {
-		link(replicaParty(to), func(conn net.Conn) { c.relay(conn, from, to) })
+		link(health.Replica(to), func(conn net.Conn) { c.relay(conn, from, to) })
 	}
 	for i := range c.Mixers {
 		network.Nodes[election.Party{Role: election.Mixer, Index: i}] = record.Address{Peer: c.witnesses[i].Addr().String()}
@@ -291,7 +292,7 @@ func (c *cluster) eventually(what string, holds func() bool) {
 		if time.Now().After(deadline) {
 			for i := range c.replicas {
 				if r := c.at(i); r != nil {
-					c.t.Logf("%+v", r.status())
+					c.t.Logf("%+v", r.reporter.Status())
 				}
 			}
 			c.t.Fatal("timed out waiting until", what)
@@ -303,7 +304,7 @@ func (c *cluster) awaitPhase(phase election.Phase, replicas ...int) {
 	c.t.Helper()
 	for _, i := range replicas {
 		c.eventually(fmt.Sprintf("replica %d is in the phase %s", i+1, phase), func() bool {
-			s := c.at(i).status()
+			s := c.at(i).reporter.Status()
 			return s.Joined && s.Phase >= phase && s.Signed == s.Size
 		})
 	}
@@ -312,7 +313,7 @@ func (c *cluster) awaitPhase(phase election.Phase, replicas ...int) {
 func (c *cluster) leader() (leader int) {
 	c.t.Helper()
 	c.eventually("there is a leader", func() bool {
-		leader = slices.IndexFunc(c.all(), func(i int) bool { return c.at(i) != nil && c.at(i).status().Leader == i+1 })
+		leader = slices.IndexFunc(c.all(), func(i int) bool { return c.at(i) != nil && c.at(i).reporter.Status().Leader == i+1 })
 		return leader >= 0
 	})
 	return leader

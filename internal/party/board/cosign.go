@@ -68,15 +68,3 @@ func (r *replica) dueRestart() election.Entry {
 	}
 	return nil
 }
-
-// owedByWitnesses lists the mixers for whom the board is waiting as witnesses.
-func (r *replica) owedByWitnesses() (owed []election.Owed) {
-	for _, i := range r.notary.BlockingWitnesses() {
-		what := "cosign, but it holds a log that this replica lacks"
-		if err := r.witnessErrors[i].Load(); err != nil {
-			what = "cosign: " + err.Error()
-		}
-		owed = append(owed, election.Owed{Party: election.Party{Role: election.Mixer, Index: i}, What: what})
-	}
-	return owed
-}

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"hustings/internal/party/board/health"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
@@ -54,21 +55,21 @@ func TestOneSignalSaysWhetherAMemberCanVote(t *testing.T) {
 		t.Helper()
 		c.eventually("the signal is right", func() bool {
 			_, err := c.get(0, "/can-vote")
-			return (err == nil) == want && c.at(0).status().CanVote == want
+			return (err == nil) == want && c.at(0).reporter.Status().CanVote == want
 		})
 	}
 	c.keepWitnesses(2)
-	c.eventually("the mixer is missed", func() bool { m := c.at(0).status().Mixers; return m[1].Up && !m[2].Up })
+	c.eventually("the mixer is missed", func() bool { m := c.at(0).reporter.Status().Mixers; return m[1].Up && !m[2].Up })
 	await(true)
 	c.stop(3, 4)
-	c.eventually("the status names the mixers", func() bool { return slices.Contains(c.at(0).status().Outage, "mixers") })
+	c.eventually("the status names the mixers", func() bool { return slices.Contains(c.at(0).reporter.Status().Outage, "mixers") })
 	await(false)
 	c.awaitWaitingFor(0, "board:4", "board:5", "mixer:3")
 
 	c.setClocks(2*time.Hour, c.all()...)
 	time.Sleep(brief)
 	var text strings.Builder
-	s := c.at(0).status()
+	s := c.at(0).reporter.Status()
 	if c.check(s.WriteText(&text)); s.HeldFor != record.HeldForOutage || !s.HeldOpen || !strings.Contains(text.String(), "NO MEMBER CAN VOTE") {
 		t.Errorf("after the closing time the poll is held for %q:\n%s", s.HeldFor, &text)
 	}
@@ -78,12 +79,12 @@ func TestOneSignalSaysWhetherAMemberCanVote(t *testing.T) {
 	await(false)
 
 	// The times of the close outlast a restart, and a replica that missed the close gives none.
-	c.eventually("the close is noted", func() bool { return c.at(0).status().ClosedAt != 0 })
-	closing := c.at(0).status().Closing
+	c.eventually("the close is noted", func() bool { return c.at(0).reporter.Status().ClosedAt != 0 })
+	closing := c.at(0).reporter.Status().Closing
 	c.stop(0)
 	c.start(0, 3, 4)
 	c.audit()
-	if got, absent := c.at(0).status().Closing, c.at(4).status().Closing; got != closing || absent != (record.Closing{}) {
+	if got, absent := c.at(0).reporter.Status().Closing, c.at(4).reporter.Status().Closing; got != closing || absent != (record.Closing{}) {
 		t.Errorf("the poll closed at %v, and two replicas say %v and %v", closing, got, absent)
 	}
 	if got := must(record.AskClosing(t.Context(), c.client.Peers(election.Board))); got.LastCallAt < reopened || got.ClosedAt < got.LastCallAt {
@@ -95,7 +96,7 @@ func TestAPollStaysOpenWhileNoReplicasPublicURLAnswers(t *testing.T) {
 	t.Parallel()
 	var reachable atomic.Bool
 	c := openPoll(t, electiontest.Config{Replicas: 3}, Options{AskHealth: func(_ context.Context, p election.Party) error {
-		if p != replicaParty(2) || !reachable.Load() {
+		if p != health.Replica(2) || !reachable.Load() {
 			return errors.New("no route")
 		}
 		return nil
@@ -103,14 +104,14 @@ func TestAPollStaysOpenWhileNoReplicasPublicURLAnswers(t *testing.T) {
 	c.stop(c.all()...)
 	for _, m := range c.replicas {
 		for i := range c.replicas {
-			m.network.Nodes[replicaParty(i)] = record.Address{Public: "https://board.invalid", Peer: m.network.Nodes[replicaParty(i)].Peer}
+			m.network.Nodes[health.Replica(i)] = record.Address{Public: "https://board.invalid", Peer: m.network.Nodes[health.Replica(i)].Peer}
 		}
 	}
 	c.start(c.all()...)
 	c.audit()
 	c.setClocks(2*time.Hour, c.all()...)
 	time.Sleep(brief)
-	if s := c.at(0).status(); s.Phase != election.Voting || s.CanVote || s.HeldFor != record.HeldForOutage {
+	if s := c.at(0).reporter.Status(); s.Phase != election.Voting || s.CanVote || s.HeldFor != record.HeldForOutage {
 		t.Fatalf("no voter can reach a replica, and the status is %+v", s)
 	}
 	reachable.Store(true)

@@ -31,21 +31,17 @@ func (r *replica) handle(h node.Handler) http.HandlerFunc {
 func (r *replica) addRoutes(options Options) error {
 	readRate := cmp.Or(options.ReadRate, DefaultReadRate)
 	public, peer := r.node.Public, r.node.Private
-	size := func() int64 { return r.applied.Load().N }
-	throttled := throttle.Replica{Node: r.node, Strained: r.node.Strained, State: r.state, Joined: r.joined.Load, Applied: size}
+	throttled := throttle.Replica{Node: r.node, Strained: r.node.Strained, State: r.state, Joined: r.joined.Load, Applied: r.appliedSize}
 	readers := throttle.Public(throttled, readRate)
 	reads := reading.New(reading.Replica{
 		Log: r.store, State: r.state, Election: r.e, Checkpoint: &r.checkpoint,
-		Joined: r.joined.Load, Applied: size, Report: r.counter.Report,
+		Joined: r.joined.Load, Applied: r.appliedSize, Report: r.counter.Report,
 	})
 	for pattern, h := range reads.Routes() {
 		readers.HandleFunc(pattern, r.handle(h))
 		peer.HandleFunc(pattern, r.handle(r.shedBundles(h)))
 	}
 	r.node.HandleFunc("GET /checkpoint", r.handle(reads.ServeCheckpoint))
-	r.node.HandleFunc("GET /status", r.handle(func(w http.ResponseWriter, req *http.Request) error { return node.ReplyJSON(w, req, r.status()) }))
-	r.node.HandleFunc("GET "+checklist.Path, r.handle(r.serveChecklist))
-	peer.HandleFunc("POST "+checklist.ErasedPath, r.only(r.handle(r.serveErased), election.Mixer, election.Registrar))
 	public.HandleFunc("/", r.handle(func(http.ResponseWriter, *http.Request) error {
 		return record.Problemf(record.NotFound, "a replica has no such path")
 	}))
@@ -63,6 +59,15 @@ func (r *replica) addRoutes(options Options) error {
 	peer.HandleFunc("GET "+gossip.ConsensusPath, r.only(r.serveConsensus, election.Board))
 	peer.HandleFunc("GET "+gossip.NewsPath, r.only(r.mesh.Serve, election.Board))
 	return r.addSite(siteSource{reads, r.blobs.Store}, options.Page, readRate)
+}
+
+func (r *replica) addReports() {
+	r.node.HandleFunc("GET /status", r.handle(func(w http.ResponseWriter, req *http.Request) error {
+		return node.ReplyJSON(w, req, r.reporter.Status())
+	}))
+	r.node.HandleFunc("GET "+checklist.Path, r.handle(r.reporter.ServeChecklist))
+	r.node.Private.HandleFunc("POST "+checklist.ErasedPath, r.only(r.handle(r.reporter.ServeErased), election.Mixer, election.Registrar))
+	r.node.HandleFunc("GET /can-vote", r.handle(r.health.ServeCanVote))
 }
 
 func readBody(w http.ResponseWriter, req *http.Request, limit int64) ([]byte, error) {

@@ -92,7 +92,7 @@ func TestWipedReplicaChecksWhatItFetched(t *testing.T) {
 	c.replace(3, "")
 	c.start(3)
 	c.audit(receipts...)
-	c.eventually("it has checked every entry", func() bool { return c.at(3).status().Unchecked == 0 })
+	c.eventually("it has checked every entry", func() bool { return c.at(3).reporter.Status().Unchecked == 0 })
 	if checks := c.checks(3); checks < 2*n {
 		t.Errorf("the replica checked %v of %d entries", checks, 2*n)
 	}

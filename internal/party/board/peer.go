@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"hustings/internal/party/board/blobs"
+	"hustings/internal/party/board/health"
+	"hustings/internal/party/board/reading"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
@@ -15,7 +17,7 @@ import (
 
 // call makes a request of another replica.
 func (r *replica) call(ctx context.Context, replica int, path string, body []byte, limit int64, timeout time.Duration) ([]byte, error) {
-	peer := r.node.Peer(replicaParty(replica))
+	peer := r.node.Peer(health.Replica(replica))
 	return record.Call(ctx, peer.Client, peer.URL+path, body, limit, timeout)
 }
 
@@ -32,7 +34,7 @@ func (r *replica) only(handler http.HandlerFunc, roles ...election.Role) http.Ha
 
 func (r *replica) serveConsensus(w http.ResponseWriter, req *http.Request) {
 	if !r.replayed.Load() {
-		record.WriteProblem(w, errNotJoined)
+		record.WriteProblem(w, reading.ErrNotJoined)
 		return
 	}
 	caller, _ := r.node.Caller(req)

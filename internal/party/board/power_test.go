@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"hustings/internal/party/board/health"
 	"hustings/internal/party/board/logstore"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
@@ -101,7 +102,7 @@ func TestTheBlobOfASavedEntrySurvivesAPowerCut(t *testing.T) {
 		resumes = append(resumes, disk.Stall("chunk"))
 		t.Cleanup(resumes[len(resumes)-1])
 	}
-	c.check(relay.Upload(c.context(), c.client.Peer(replicaParty(0)), c.Chunks, blob))
+	c.check(relay.Upload(c.context(), c.client.Peer(health.Replica(0)), c.Chunks, blob))
 	c.wantNoAnswer(raw, 0)
 	if c.at(0).state.Summary().Size != 1 {
 		t.Fatal("the roll is in the log, though too few replicas hold it")

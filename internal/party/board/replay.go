@@ -111,3 +111,5 @@ func (r *replica) checkIn(state *election.State, raws [][]byte) []election.Check
 	r.metrics.checked.Add(float64(parsed))
 	return checked
 }
+
+func (r *replica) uncheckedSize() int64 { return r.unchecked.Load().size() }

@@ -20,7 +20,8 @@
 // This package applies and stores the log, and joins the parts, each of which has a package:
 // pending takes entries to consensus, which orders them. Package notary signs, and gossip
 // carries the signatures. Package blobs holds the bulk data, and counting checks the mix.
-// Packages services and timetable decide when the poll closes, and reading and throttle serve readers.
+// Packages services and health judge whether members can vote, timetable says when the poll closes, and
+// endorsing signs what is due. Packages reading, throttle and reporting serve readers.
 //
 // The log is the replica's only state: a start replays it.
 // docs/specification/http.md gives the endpoints and their limits.
@@ -44,16 +45,17 @@ import (
 	"hustings/internal/party/board/blobs"
 	"hustings/internal/party/board/consensus"
 	"hustings/internal/party/board/counting"
+	"hustings/internal/party/board/endorsing"
 	"hustings/internal/party/board/gossip"
+	"hustings/internal/party/board/health"
 	"hustings/internal/party/board/logstore"
 	"hustings/internal/party/board/notary"
 	"hustings/internal/party/board/pending"
-	"hustings/internal/party/board/reading"
+	"hustings/internal/party/board/reporting"
 	"hustings/internal/party/board/services"
 	"hustings/internal/party/board/timetable"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
-	"hustings/internal/server/checklist"
 	"hustings/internal/server/node"
 	"hustings/internal/util/durable"
 	"hustings/internal/util/wait"
@@ -121,7 +123,9 @@ type replica struct {
 	counter   *counting.Counter
 	services  *services.Watch
 	chart     *timetable.Chart
-	prober    checklist.Prober
+	health    *health.Monitor
+	endorser  *endorsing.Endorser
+	reporter  *reporting.Reporter
 	metrics   *metrics
 
 	applied       wait.Value[applied]
@@ -129,16 +133,13 @@ type replica struct {
 	unchecked     wait.Value[entryRange] // restored entries whose proofs await runChecker
 	joined        wait.Value[bool]
 	checkpoint    wait.Value[*record.Checkpoint] // nil until one stands after the replica joins
-	held          wait.Value[record.Hold]
-	wakeEndorser  wait.Signal
-	wakeNotary    wait.Signal         // the notary has had news
-	witnessErrors []wait.Value[error] // indexed by mixer; the error of the last request to it
+	wakeNotary    wait.Signal                    // the notary has had news
+	witnessErrors []wait.Value[error]            // indexed by mixer; the error of the last request to it
 
 	saved             *record.Checkpoint // from the last run, if any
 	liars             liars              // only runNotary changes it
 	knownCommit       uint64             // see consensus.Config
 	replayed          atomic.Bool
-	stalled           atomic.Bool  // an entry has waited too long for a checkpoint
 	submitting        atomic.Int64 // bytes of the submissions in progress
 	distrustFollowers bool         // only Restore uses it
 
@@ -165,7 +166,7 @@ func open(n *node.Node, options Options) (*replica, error) {
 	e := n.Election
 	r := &replica{
 		node: n, e: e, self: n.Self.Index, key: n.Key.Signing(), log: n.Log, now: options.Clock,
-		state: election.NewState(e), wakeEndorser: wait.NewSignal(), wakeNotary: wait.NewSignal(),
+		state: election.NewState(e), wakeNotary: wait.NewSignal(),
 		quorum: record.QuorumOf(e), witnessErrors: make([]wait.Value[error], len(e.Mixers)),
 	}
 	if options.Split && r.quorum.Witnesses == 0 {
@@ -223,7 +224,8 @@ func (r *replica) openRest(options Options) error {
 	if err != nil {
 		return err
 	}
-	r.mesh = gossip.New(gossip.Config{Node: r.node, Notary: r.notary, Joined: &r.joined, Heard: r.wakeNotary, Endorsed: r.wakeEndorser, Wrap: options.WrapStream})
+	wakeEndorser := wait.NewSignal()
+	r.mesh = gossip.New(gossip.Config{Node: r.node, Notary: r.notary, Joined: &r.joined, Heard: r.wakeNotary, Endorsed: wakeEndorser, Wrap: options.WrapStream})
 	if r.blobs, err = blobs.Open(r.node, r.state); err != nil {
 		return err
 	}
@@ -251,9 +253,22 @@ func (r *replica) openRest(options Options) error {
 			return r.blobs.Certify(ctx, raw, entry)
 		},
 	})
+	r.health = &health.Monitor{
+		Election: r.e, Quorum: r.quorum, State: r.state, Consensus: r.consensus, Mesh: r.mesh, Services: r.services,
+		Joined: r.joined.Load, Applied: r.appliedSize, Signed: r.signedSize,
+	}
+	r.endorser = &endorsing.Endorser{
+		Election: r.e, Self: r.self, Key: r.key, Now: r.now, State: r.state, Mesh: r.mesh, Pending: r.pending, Counter: r.counter,
+		Services: r.services, Chart: r.chart, Health: r.health, Wake: wakeEndorser, Unchecked: r.uncheckedSize, Restart: r.dueRestart,
+	}
+	r.reporter = &reporting.Reporter{
+		Monitor: r.health, Node: r.node, Now: r.now, Notary: r.notary, Swarm: r.blobs.Swarm, Counter: r.counter, Chart: r.chart,
+		Replayed: r.replayed.Load, Unchecked: r.uncheckedSize, Held: r.endorser.Held,
+		WitnessError: func(mixer int) error { return r.witnessErrors[mixer].Load() },
+	}
 	r.metrics = newMetrics(r)
-	r.node.Health, r.node.Lacks = r.health, r.blobs.Lacks
-	r.node.HandleFunc("GET /can-vote", r.handle(r.serveCanVote))
+	r.node.Health, r.node.Lacks = r.health.Check, r.blobs.Lacks
+	r.addReports()
 	return nil
 }
 
@@ -270,8 +285,7 @@ func (r *replica) run(ctx context.Context) error {
 			})
 		}
 	}
-	start(r.services.Run)
-	start(func(ctx context.Context) error { return r.prober.Run(ctx, r.node.Identity) }, r.watchHosts)
+	start(r.services.Run, r.reporter.Probe, r.reporter.WatchHosts)
 	start(r.blobs.Swarm.Run, r.blobs.Store.SyncBehind, func(ctx context.Context) error {
 		// The replay needs the swarm if a chunk of the roll is damaged.
 		began := time.Now()
@@ -284,10 +298,10 @@ func (r *replica) run(ctx context.Context) error {
 		r.log.Info("replayed the log", "entries", r.applied.Load().N, "seconds", time.Since(began).Seconds())
 		r.notary.Applied(r.fence(r.applied.Load()))
 		r.replayed.Store(true)
-		start(r.consensus.Run, r.pending.Run, r.runSyncer, r.runChecker, r.runNotary, r.mesh.Run, r.runCheckpointSaver, r.runEndorser, r.services.RunMixers,
+		start(r.consensus.Run, r.pending.Run, r.runSyncer, r.runChecker, r.runNotary, r.mesh.Run, r.runCheckpointSaver, r.health.Run, r.endorser.Run, r.services.RunMixers,
 			func(ctx context.Context) error { return r.blobs.Run(ctx, r.watchSize) },
-			func(ctx context.Context) error { return r.failIfDamaged(r.counter.Run(ctx, r.wakeEndorser)) },
-			func(ctx context.Context) error { return r.chart.Run(ctx, r.state, r.joined.Load, r.health) })
+			func(ctx context.Context) error { return r.failIfDamaged(r.counter.Run(ctx, r.endorser.Wake)) },
+			func(ctx context.Context) error { return r.chart.Run(ctx, r.state, r.joined.Load, r.health.Check) })
 		return nil
 	})
 	err, _ := r.failure.Until(ctx, func(err error) bool { return err != nil })
@@ -312,24 +326,4 @@ func (r *replica) failIfDamaged(err error) error {
 		return r.fail(fmt.Errorf("%w; start the replica again, and it fetches the log from the others", err))
 	}
 	return err
-}
-
-var errNotJoined = reading.ErrNotJoined
-
-// health says why the replica cannot take submissions. A change of leader is
-// too short to count: the submissions wait for it.
-func (r *replica) health() error {
-	switch status, _ := r.consensus.Status(); {
-	case !r.joined.Load():
-		return errNotJoined
-	case status.Restoring:
-		return record.Problemf(record.Busy, "this replica has fallen behind, and is catching up")
-	case len(r.e.Replicas)-len(r.mesh.Unheard()) < r.e.ReceiptQuorum:
-		return record.Problemf(record.Busy, "this replica hears too few of the others to give receipts")
-	}
-	return nil
-}
-
-func replicaParty(index int) election.Party {
-	return election.Party{Role: election.Board, Index: index}
 }

@@ -12,6 +12,7 @@ import (
 
 	"hustings/internal/party/board/blobs"
 	"hustings/internal/party/board/consensus"
+	"hustings/internal/party/board/health"
 	"hustings/internal/party/board/notary"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -163,7 +164,7 @@ func (r *replica) fetchRange(ctx context.Context, replica int, want entryRange) 
 	}
 	entries, rest := record.SplitBundle(data, int(count))
 	if len(entries) != int(count) || len(rest) != 0 {
-		return nil, fmt.Errorf("%s sent a malformed range of the log", replicaParty(replica))
+		return nil, fmt.Errorf("%s sent a malformed range of the log", health.Replica(replica))
 	}
 	return entries, nil
 }

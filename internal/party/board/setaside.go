@@ -11,6 +11,7 @@ import (
 
 	"hustings/internal/party/board/consensus"
 	"hustings/internal/party/board/counting"
+	"hustings/internal/party/board/health"
 	"hustings/internal/party/board/logstore"
 	"hustings/internal/party/board/notary"
 	"hustings/internal/protocol/election"
@@ -66,7 +67,7 @@ func (r *replica) noteBarred(barred []int) error {
 		return nil
 	}
 	for _, replica := range barred {
-		r.log.Error("a replica gave the others different entries while it led, and is barred from leading", "party", replicaParty(replica))
+		r.log.Error("a replica gave the others different entries while it led, and is barred from leading", "party", health.Replica(replica))
 	}
 	r.liars.Barred = barred
 	return r.saveLiars()

@@ -6,7 +6,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
 )
@@ -36,6 +35,5 @@ func (r *replica) shedBundles(next node.Handler) node.Handler {
 // leadsOpenPoll reports whether voters may come, and this replica leads others who can serve the log.
 func (r *replica) leadsOpenPoll() bool {
 	status, _ := r.consensus.Status()
-	phase := r.state.Summary().Phase
-	return status.Leader == r.self && (phase == election.Voting || phase == election.Closing) && len(r.mesh.Unheard()) < len(r.e.Replicas)-1
+	return status.Leader == r.self && r.state.Summary().Phase.Polling() && len(r.mesh.Unheard()) < len(r.e.Replicas)-1
 }

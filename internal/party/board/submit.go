@@ -20,7 +20,7 @@ const maxSubmitting = 64 << 20
 // serveSubmit answers a batch of entries, once a checkpoint covers their outcomes.
 func (r *replica) serveSubmit(w http.ResponseWriter, req *http.Request) error {
 	began := time.Now()
-	if err := r.health(); err != nil {
+	if err := r.health.Check(); err != nil {
 		return err
 	}
 	body, err := readBody(w, req, record.MaxSubmissionSize)

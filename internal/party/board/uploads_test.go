@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"hustings/internal/party/board/blobs"
+	"hustings/internal/party/board/health"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -19,7 +20,7 @@ import (
 func TestARegistrarCannotFillAReplicasDisk(t *testing.T) {
 	t.Parallel()
 	c := openPoll(t, electiontest.Config{Replicas: 1}, Options{})
-	peer := c.client.Peer(replicaParty(0))
+	peer := c.client.Peer(health.Replica(0))
 	// A body of unknown length costs as much as the largest chunk, which keeps this test small.
 	put := func(n int) int {
 		data := fmt.Append(nil, n)
@@ -61,7 +62,7 @@ func TestARegistrarCannotFillTheNodesMemory(t *testing.T) {
 func TestEntriesThatNeverReachTheLogCannotFillAReplicasDisk(t *testing.T) {
 	t.Parallel()
 	c := openPoll(t, electiontest.Config{Replicas: 3}, Options{})
-	members, honest := c.State.Summary().Members, c.at(0).node.Peer(replicaParty(1))
+	members, honest := c.State.Summary().Members, c.at(0).node.Peer(health.Replica(1))
 	hold := func(rows int) (*election.Roll, error) {
 		roll := c.NewRoll(0, members, rows)
 		c.check(c.at(0).blobs.Store.Keep(must(chunk.Cut(c.Read(roll.Keys), roll.Keys.RowSize))))

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"hustings/internal/party/board/gossip"
+	"hustings/internal/party/board/health"
 	"hustings/internal/party/board/logstore"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -144,8 +145,8 @@ func TestFourReplicasWaitForTheOneThatHoldsAReceipt(t *testing.T) {
 	c.forgetOnTwo(func() { receipts = c.vote(v[:1], 0)() })
 	c.start(others(2)...)
 	c.eventually("they wait for the absent replica", func() bool {
-		s := c.at(0).status()
-		return len(s.WaitingFor) > 3 && s.WaitingFor[0].Party == replicaParty(2) && strings.Contains(s.WaitingFor[3].What, "lacks")
+		s := c.at(0).reporter.Status()
+		return len(s.WaitingFor) > 3 && s.WaitingFor[0].Party == health.Replica(2) && strings.Contains(s.WaitingFor[3].What, "lacks")
 	})
 	c.wantNoAnswer(v[0].second, others(2)...)
 	c.start(2)
@@ -281,7 +282,7 @@ func TestSplitIsResolvedForTheBranchThatMostWitnessesHold(t *testing.T) {
 	}
 
 	c.start(honest...)
-	c.eventually("the status says what to do", func() bool { return strings.Contains(c.at(honest[0]).status().Waiting, "--resolve-split") })
+	c.eventually("the status says what to do", func() bool { return strings.Contains(c.at(honest[0]).reporter.Status().Waiting, "--resolve-split") })
 	c.stop(honest...)
 	c.options.Without, c.options.Split = []int{liar}, true
 	c.start(honest...)

@@ -35,6 +35,9 @@ var phaseFacts = []string{
 
 func (p Phase) String() string { return phaseNames[p] }
 
+// Polling reports whether the poll is open to ballots.
+func (p Phase) Polling() bool { return p == Voting || p == Closing }
+
 // MarshalText implements encoding.TextMarshaler.
 func (p Phase) MarshalText() ([]byte, error) { return []byte(p.String()), nil }
 

@@ -159,7 +159,7 @@ func Parties(r Replica, bytesPerSecond int) relay.Routes { return partyReaders{N
 func (ps partyReaders) HandleFunc(pattern string, handler func(http.ResponseWriter, *http.Request)) {
 	limited := ps.limit(requestBytes, handler)
 	ps.replica.Node.Private.HandleFunc(pattern, func(w http.ResponseWriter, req *http.Request) {
-		if phase := ps.replica.State.Summary().Phase; phase == election.Voting || phase == election.Closing {
+		if ps.replica.State.Summary().Phase.Polling() {
 			limited(w, req)
 		} else {
 			handler(w, req)

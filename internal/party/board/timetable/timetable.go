@@ -78,7 +78,7 @@ func (t *Timetable) Due(m Moment) election.Entry {
 	if m.Phase == election.Approved && m.Clock.Unix() >= t.opens {
 		return &election.Open{}
 	}
-	if m.Phase != election.Voting && m.Phase != election.Closing || !m.Served && !m.Ended {
+	if !m.Phase.Polling() || !m.Served && !m.Ended {
 		return nil
 	}
 	t.noteService(m)

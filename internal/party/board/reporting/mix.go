@@ -1,4 +1,4 @@
-package board
+package reporting
 
 import (
 	"fmt"
@@ -10,7 +10,7 @@ import (
 )
 
 // mixerStage is how far a mixer has come in the box where it is furthest behind.
-func (r *replica) mixerStage(party election.Party, phase election.Phase, mix verifier.Status) record.MixerStage {
+func (r *Reporter) mixerStage(party election.Party, phase election.Phase, mix verifier.Status) record.MixerStage {
 	stages := []record.MixerStage{record.StageWaiting, record.StageShuffling, record.StageChecking, record.StageShuffled, record.StageDecrypting, record.StageDecrypted}
 	own := func(link verifier.Link) bool { return link.Party == party }
 	least := len(stages) - 1
@@ -25,7 +25,7 @@ func (r *replica) mixerStage(party election.Party, phase election.Phase, mix ver
 			stage = record.StageShuffled
 		case slices.ContainsFunc(box.Pending, own):
 			stage = record.StageChecking
-		case r.state.BoxWork(party.Index, i).Open != nil:
+		case r.State.BoxWork(party.Index, i).Open != nil:
 			stage = record.StageShuffling
 		}
 		least = min(least, slices.Index(stages, stage))
@@ -34,10 +34,10 @@ func (r *replica) mixerStage(party election.Party, phase election.Phase, mix ver
 }
 
 // mixWaits says what the first box that is furthest behind waits for.
-func (r *replica) mixWaits(mix verifier.Status) (string, []election.Owed) {
+func (r *Reporter) mixWaits(mix verifier.Status) (string, []election.Owed) {
 	for i, box := range mix.Boxes {
 		if next := len(box.Chain) + len(box.Pending); next < len(box.Order) {
-			return fmt.Sprintf("%d of %d shuffles%s are on the board.", next, len(box.Order), r.counter.Verifier.Boxes[i].Suffix()),
+			return fmt.Sprintf("%d of %d shuffles%s are on the board.", next, len(box.Order), r.Counter.Verifier.Boxes[i].Suffix()),
 				[]election.Owed{box.Owed()}
 		}
 	}
@@ -50,7 +50,7 @@ func (r *replica) mixWaits(mix verifier.Status) (string, []election.Owed) {
 			owed = append(owed, election.Owed{Party: party, What: "publish a valid decryption"})
 		}
 		if owed != nil && !box.Opened {
-			return fmt.Sprintf("The shuffles are verified, and the last list%s is being decrypted.", r.counter.Verifier.Boxes[i].Suffix()), owed
+			return fmt.Sprintf("The shuffles are verified, and the last list%s is being decrypted.", r.Counter.Verifier.Boxes[i].Suffix()), owed
 		}
 	}
 	return "The votes are being counted.", r.unendorsed("sign the result")

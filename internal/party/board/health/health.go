@@ -1,0 +1,127 @@
+// Package health judges, for one replica, whether the board gives receipts and whether a member could vote.
+package health
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"hustings/internal/party/board/consensus"
+	"hustings/internal/party/board/gossip"
+	"hustings/internal/party/board/reading"
+	"hustings/internal/party/board/services"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
+	"hustings/internal/util/wait"
+)
+
+const (
+	// lookEvery is how often the monitor compares the log with its checkpoint.
+	lookEvery = 50 * time.Millisecond
+	// signingTimeout is how long an entry may wait for a checkpoint on a board that is working.
+	signingTimeout = 2 * time.Second
+)
+
+// A Monitor reads the other parts of a replica, and changes none.
+type Monitor struct {
+	Election  *election.Election
+	Quorum    record.Quorum
+	State     *election.State
+	Consensus *consensus.Node
+	Mesh      *gossip.Mesh
+	Services  *services.Watch
+	Joined    func() bool
+	// Applied is the size of the log, and Signed that of its latest checkpoint.
+	Applied, Signed func() int64
+
+	stalled atomic.Bool // an entry has waited too long for a checkpoint
+}
+
+// Run notices a board that gives no receipts. It notes the size of the log and the time,
+// and sees how long it takes until a checkpoint covers that size.
+func (m *Monitor) Run(ctx context.Context) error {
+	for awaited, since := int64(0), time.Now(); wait.Sleep(ctx, lookEvery); {
+		if m.Signed() >= awaited {
+			awaited, since = m.Applied(), time.Now()
+		}
+		m.stalled.Store(time.Since(since) >= signingTimeout)
+	}
+	return nil
+}
+
+// Check says why the replica cannot take submissions. A change of leader is
+// too short to count: the submissions wait for it.
+func (m *Monitor) Check() error {
+	switch status, _ := m.Consensus.Status(); {
+	case !m.Joined():
+		return reading.ErrNotJoined
+	case status.Restoring:
+		return record.Problemf(record.Busy, "this replica has fallen behind, and is catching up")
+	case len(m.Election.Replicas)-len(m.Mesh.Unheard()) < m.Election.ReceiptQuorum:
+		return record.Problemf(record.Busy, "this replica hears too few of the others to give receipts")
+	}
+	return nil
+}
+
+// Serving reports whether the board can give receipts, as far as this replica can tell.
+func (m *Monitor) Serving() bool {
+	status, _ := m.Consensus.Status()
+	return status.Leader != consensus.Nobody && m.Check() == nil
+}
+
+// Outage returns the roles of which too few nodes work for a member to finish voting, and the nodes
+// of those roles that are down. It needs no voter to have tried.
+func (m *Monitor) Outage() (roles []string, down []election.Owed) {
+	unheard := m.Mesh.Unheard()
+	needsMixers := len(m.Election.Replicas)-len(unheard) < m.Quorum.Alone
+	note := func(role string, s *services.Service) {
+		if lacking := s.Lacking(); lacking != nil {
+			roles, down = append(roles, role), append(down, lacking...)
+		}
+	}
+	if !m.Serving() || m.stalled.Load() || needsMixers && m.Services.Witnesses.Lacking() != nil {
+		roles, down = []string{"board"}, OwedByReplicas("start, or be reachable", unheard)
+	} else {
+		note("board", m.Services.Replicas)
+	}
+	if needsMixers {
+		note("mixers", m.Services.Witnesses)
+	}
+	note("issuers", m.Services.Issuers)
+	note("intakes", m.Services.Intakes)
+	return roles, down
+}
+
+// CannotVote says why no member could finish voting now, or is nil.
+func (m *Monitor) CannotVote() error {
+	if s := m.State.Summary(); !s.Phase.Polling() {
+		return fmt.Errorf("the poll is not open: the phase is %s", s.Phase)
+	}
+	if roles, _ := m.Outage(); roles != nil {
+		return fmt.Errorf("no member can vote now, because too few of these work: %s", strings.Join(roles, ", "))
+	}
+	return nil
+}
+
+// ServeCanVote answers a monitor's question whether a member could finish voting now.
+func (m *Monitor) ServeCanVote(w http.ResponseWriter, _ *http.Request) error {
+	if err := m.CannotVote(); err != nil {
+		return record.Problemf(record.Busy, "%v", err)
+	}
+	return node.Reply(w, node.TextType, []byte("ok\n"))
+}
+
+// OwedByReplicas says that the replicas at some indexes each owe a step.
+func OwedByReplicas(what string, indexes []int) (owed []election.Owed) {
+	for _, i := range indexes {
+		owed = append(owed, election.Owed{Party: Replica(i), What: what})
+	}
+	return owed
+}
+
+// Replica names the replica at an index.
+func Replica(index int) election.Party { return election.Party{Role: election.Board, Index: index} }

@@ -1,0 +1,207 @@
+// Package reporting tells people how an election stands, as one replica sees it: the status, the
+// parties' checklist, and the metrics that come from that list. Nothing that a replica signs depends on it.
+package reporting
+
+import (
+	"fmt"
+	"time"
+
+	"hustings/internal/party/board/consensus"
+	"hustings/internal/party/board/counting"
+	"hustings/internal/party/board/health"
+	"hustings/internal/party/board/notary"
+	"hustings/internal/party/board/services"
+	"hustings/internal/party/board/timetable"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/relay"
+	"hustings/internal/protocol/verifier"
+	"hustings/internal/server/checklist"
+	"hustings/internal/server/node"
+)
+
+// A Reporter reads the other parts of a replica, and changes none.
+type Reporter struct {
+	*health.Monitor
+	Node    *node.Node
+	Now     func() time.Time
+	Notary  *notary.Notary
+	Swarm   *relay.Swarm
+	Counter *counting.Counter
+	Chart   *timetable.Chart
+	// Replayed reports whether the replica has read its own log.
+	Replayed func() bool
+	// Unchecked and Held are as in package endorsing.
+	Unchecked func() int64
+	Held      func() record.Hold
+	// WitnessError is the error of the last request to the mixer at an index.
+	WitnessError func(int) error
+
+	prober checklist.Prober
+}
+
+// Status returns the answer to GET /status.
+func (r *Reporter) Status() record.Status {
+	cluster, _ := r.Consensus.Status()
+	mix, _ := r.Counter.Verifier.Status()
+	s := record.Status{
+		Election: r.Election.ID, Title: r.Election.Title, Suite: r.Election.Suite, Opens: r.Election.Opens,
+		Replica: r.Node.Self, Joined: r.Joined(), Leader: cluster.Leader + 1, Term: cluster.Term,
+		Unchecked: r.Unchecked(), Summary: r.State.Summary(), Signed: r.Signed(),
+		Codes: r.State.Deliveries(), Turnout: append([]record.Turnout{}, r.Chart.Points.Load()...), WaitingFor: []election.Owed{},
+		Troubles: r.Swarm.Troubles(), Issuers: []record.NodeStatus{}, Intakes: []record.NodeStatus{},
+	}
+	for i, card := range r.Election.Replicas {
+		s.Replicas = append(s.Replicas, record.ReplicaStatus{Party: health.Replica(i), Name: card.Name, Up: r.Mesh.Hears(i), Signed: r.Notary.SignedSize(i)})
+	}
+	if s.Phase < election.Mixing {
+		s.Issuers, s.Intakes = r.Services.Issuers.Status(r.Election), r.Services.Intakes.Status(r.Election)
+	}
+	for i := range r.Election.Mixers {
+		s.Mixers = append(s.Mixers, r.mixerStatus(i, s.Phase, mix))
+	}
+	var owed []election.Owed
+	if s.Waiting, owed = r.boardWaits(cluster); s.Waiting == "" {
+		s.Waiting, owed = r.electionWaits(s.Summary, mix)
+	}
+	s.WaitingFor = append(s.WaitingFor, owed...)
+	if s.Phase.Polling() {
+		s.Outage, _ = r.Outage()
+		s.CanVote, s.HeldFor = s.Outage == nil, r.heldFor(s.Summary, s.Outage)
+	}
+	s.HeldOpen, s.Closing = s.HeldFor != "", r.Chart.Closing.Load()
+	return s
+}
+
+func (r *Reporter) mixerStatus(index int, phase election.Phase, mix verifier.Status) record.MixerStatus {
+	party := election.Party{Role: election.Mixer, Index: index}
+	m := record.MixerStatus{NodeStatus: record.NodeStatus{Party: party, Name: r.Election.Mixers[index].Name}, Stage: r.mixerStage(party, phase, mix), Attempts: r.State.Mixer(index).Attempts}
+	if reports := r.Services.Mixers.Load(); reports != nil {
+		m.Activity, m.Progress, m.Troubles = reports[index].Stage, reports[index].Progress, reports[index].Troubles
+	}
+	if phase < election.Mixing {
+		m.Problem = r.Services.Witnesses.Problem(index)
+	} else if m.Activity == record.Unreachable {
+		m.Problem = services.ErrMixerSilent.Error()
+	}
+	m.Up = m.Problem == "" && phase < election.Final
+	for _, finding := range mix.Rejected {
+		if finding.Party == party.String() {
+			m.Rejected = append(m.Rejected, finding.Error())
+		}
+	}
+	return m
+}
+
+// boardWaits says what keeps the board itself from working, if anything does.
+func (r *Reporter) boardWaits(cluster consensus.Status) (string, []election.Owed) {
+	const comeBack = "start, or be reachable"
+	absent, otherBranches, witnesses := cluster.WaitingFor, r.Notary.OnOtherBranches(), r.owedByWitnesses()
+	if r.Serving() {
+		absent = r.Mesh.Unheard()
+	}
+	switch {
+	case !r.Replayed():
+		return "This replica is reading its log.", health.OwedByReplicas("read its log", []int{r.Node.Self.Index})
+	case otherBranches != nil && r.Notary.Stalled():
+		return splitAdvice(cluster.Barred), append(health.OwedByReplicas("hold the same log as this replica", otherBranches), witnesses...)
+	case witnesses != nil && r.Notary.Stalled() && (r.Serving() || cluster.Phase == consensus.Waiting && len(absent) == 1 && r.Quorum.MayOmit()):
+		return fmt.Sprintf("The board is waiting for mixers or replicas. A receipt needs %s, and a restart needs every replica or the mixers.", r.Quorum),
+			append(health.OwedByReplicas(comeBack, absent), witnesses...)
+	case len(cluster.WaitingFor) > 0:
+		return "The board is waiting for more of its replicas.", health.OwedByReplicas(comeBack, absent)
+	case !r.Joined():
+		return "This replica is catching up with the others.", health.OwedByReplicas("catch up", []int{r.Node.Self.Index})
+	case !r.Serving() && len(r.Mesh.Unheard()) > 0:
+		return fmt.Sprintf("The board needs %d replicas to give receipts.", r.Election.ReceiptQuorum), health.OwedByReplicas(comeBack, r.Mesh.Unheard())
+	}
+	return "", nil
+}
+
+// splitAdvice names a replica only if it is known to have lied.
+func splitAdvice(barred []int) string {
+	liar := "find the replica to leave out as the runbook says, stop it"
+	if len(barred) == 1 {
+		liar = "stop " + health.Replica(barred[0]).String() + ", which lied"
+	}
+	return "The log has split, and neither branch stands. If that lasts for a minute, " + liar +
+		", and restart each other replica with --resolve-split and that one's number."
+}
+
+// electionWaits says what must happen next in a phase, and who must do it.
+func (r *Reporter) electionWaits(s election.Summary, mix verifier.Status) (string, []election.Owed) {
+	officer := func(what string) []election.Owed {
+		return []election.Owed{{Party: election.Party{Role: election.Officer}, What: what}}
+	}
+	now := r.Now().Unix()
+	if s.Excess > 0 {
+		return "The log holds more ballots than claims, so credentials were forged. This election can have no result.", nil
+	}
+	var amendment []election.Owed
+	if roll := r.State.Proposal(); roll.Added+roll.Struck > 0 {
+		amendment = officer(fmt.Sprintf("amend the roll, to add %d and strike %d as every registrar asks", roll.Added, roll.Struck))
+	}
+	if outage, lacking := r.Outage(); outage != nil && !s.Ended && s.Phase.Polling() {
+		return "No member can vote now. The poll will not close until they have had a grace period.", lacking
+	}
+	switch s.Phase {
+	case election.Unstarted, election.Setup:
+		if missing := r.State.Missing(); missing != nil {
+			return "The election is being set up.", missing
+		}
+		return "Keys, backups and roll are ready.", officer("approve the opening")
+	case election.Approved:
+		if now < r.Election.Opens {
+			return "The poll opens at " + utc(r.Election.Opens) + ".", amendment
+		}
+		return "The poll is due to open.", r.unendorsed("sign the opening")
+	case election.Voting:
+		if now < s.Deadline && r.Election.ClosesByHand {
+			return "Members may vote until " + utc(s.Deadline) + ", or until the officer stops the poll.", amendment
+		} else if now < s.Deadline {
+			return "Members may vote until " + utc(s.Deadline) + ".", amendment
+		}
+		return "The closing time has passed. The last call follows once members have had a grace period without an outage.", r.unendorsed("sign the last call")
+	case election.Closing:
+		return "Members who hold a credential may still cast, for the grace period.", r.unendorsed("sign the close")
+	case election.Mixing:
+		return r.mixWaits(mix)
+	}
+	return "The result is final.", nil
+}
+
+// unendorsed lists the replicas that endorse nothing.
+func (r *Reporter) unendorsed(what string) []election.Owed {
+	var indexes []int
+	for i := range r.Election.Replicas {
+		if !r.Mesh.Hears(i) || !r.Mesh.Endorsement(i).Due {
+			indexes = append(indexes, i)
+		}
+	}
+	return health.OwedByReplicas(what, indexes)
+}
+
+func utc(seconds int64) string { return time.Unix(seconds, 0).UTC().Format("2006-01-02 15:04:05 UTC") }
+
+// heldFor says what is keeping the poll open past its closing time, if anything is.
+func (r *Reporter) heldFor(s election.Summary, outage []string) record.Hold {
+	switch {
+	case !s.Phase.Polling() || r.Now().Unix() < s.Deadline:
+		return ""
+	case outage != nil && !s.Ended || !r.Serving():
+		return record.HeldForOutage
+	}
+	return r.Held()
+}
+
+// owedByWitnesses lists the mixers for whom the board is waiting as witnesses.
+func (r *Reporter) owedByWitnesses() (owed []election.Owed) {
+	for _, i := range r.Notary.BlockingWitnesses() {
+		what := "cosign, but it holds a log that this replica lacks"
+		if err := r.WitnessError(i); err != nil {
+			what = "cosign: " + err.Error()
+		}
+		owed = append(owed, election.Owed{Party: election.Party{Role: election.Mixer, Index: i}, What: what})
+	}
+	return owed
+}
