@@ -1,6 +1,7 @@
 package hustings_test
 
 import (
+	"cmp"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -46,4 +47,37 @@ func TestDocsNameOnlyTestsThatExist(t *testing.T) {
 			t.Errorf("%s names %s, which does not exist", doc, cited)
 		}
 	}
+}
+
+var (
+	codeBlock = regexp.MustCompile("(?ms)^ *```.*?^ *```")
+	link      = regexp.MustCompile(`\]\(([\w./#-]+)\)`)
+	heading   = regexp.MustCompile(`(?m)^#+ (.*)$`)
+	unspelled = regexp.MustCompile(`[^\pL\pN _-]`)
+)
+
+func TestLinksBetweenPagesLeadSomewhere(t *testing.T) {
+	read := func(name string) string {
+		text, err := os.ReadFile(name)
+		if err != nil {
+			t.Error(err)
+		}
+		return codeBlock.ReplaceAllString(string(text), "")
+	}
+	walkSource(t, func(name string, _ fs.DirEntry) error {
+		if !strings.HasSuffix(name, ".md") {
+			return nil
+		}
+		for _, match := range link.FindAllStringSubmatch(read(name), -1) {
+			file, anchor, _ := strings.Cut(match[1], "#")
+			target := filepath.Join(filepath.Dir(name), cmp.Or(file, filepath.Base(name)))
+			hasAnchor := func(h []string) bool {
+				return strings.ReplaceAll(unspelled.ReplaceAllString(strings.ToLower(h[1]), ""), " ", "-") == anchor
+			}
+			if _, err := os.Stat(target); err != nil || anchor != "" && !slices.ContainsFunc(heading.FindAllStringSubmatch(read(target), -1), hasAnchor) {
+				t.Errorf("%s links to %s, which does not exist", name, match[1])
+			}
+		}
+		return nil
+	})
 }
