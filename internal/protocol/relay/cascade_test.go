@@ -12,29 +12,36 @@ import (
 )
 
 var (
-	listChunks = flag.Int("list-chunks", 24, "the MiB in a list of TestCascade; 6 million ballots make 367")
-	mixerCount = flag.Int("mixers", 3, "the mixers of TestCascade")
-	linkMbit   = flag.Float64("link-mbit", 100, "the speed of every link in TestCascade")
+	listChunks = flag.Int("list-chunks", 64, "the chunks in a list of TestCascade; 6 million ballots make 367")
+	linkMbit   = flag.Float64("link-mbit", 1000, "the speed of every link in TestCascade")
+	shrink     = flag.Int("shrink", 16, "how many times smaller TestCascade makes its chunks, and slower its links")
 )
 
-// TestCascade plays the traffic of a mix among mixers, two fewer replicas and a checker,
+// TestCascade plays the traffic of a mix among 7 mixers, 5 replicas and a checker,
 // on simulated links and a simulated clock.
 func TestCascade(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		mixers, servers := *mixerCount, 2**mixerCount-2
+		const mixers, servers = 7, 12
+		chunkBytes := election.ChunkSize / *shrink
 		nodes := (&network{delay: time.Millisecond}).start(t, servers+1, servers)
 		for _, nd := range nodes {
-			nd.narrow(*linkMbit)
+			nd.narrow(*linkMbit / float64(*shrink))
 			nd.swarm.Prefetch(election.Blob{Rows: *listChunks, RowSize: election.ChunkSize})
 		}
-		oneList, seed := nodes[0].up.timeFor(*listChunks<<20), byte(0)
+		oneList, seed := nodes[0].up.timeFor(*listChunks*chunkBytes), byte(0)
 		publish := func(nd *node, chunks int, priority Priority) []election.Hash {
 			seed++
-			m := must(chunk.Cut(noise(seed, chunks<<20), 1))
-			if nd.server.Lend(t.Context(), m.Chunks(), priority); nd.store.Publish(m) != nil {
-				t.Fatal("the list was not stored")
+			var hashes []election.Hash
+			lent := map[election.Hash][]byte{}
+			for data := range slices.Chunk(noise(seed, chunks*chunkBytes), chunkBytes) {
+				h := must(chunk.Discard(data))
+				hashes, lent[h] = append(hashes, h), data
 			}
-			return must(chunk.Open(t.Context(), nd.store, m.Blob)).Hashes
+			nd.server.Lend(t.Context(), lent, priority)
+			for _, h := range hashes {
+				must(nd.store.Offer(lent[h]))
+			}
+			return hashes
 		}
 		// within waits for nodes to hold chunks, and compares the time with a link's best.
 		within := func(what string, began time.Time, floor time.Duration, hashes []election.Hash, nodes ...*node) {
@@ -54,7 +61,7 @@ func TestCascade(t *testing.T) {
 			lists = append(lists, list...)
 		}
 		lists = append(lists, publish(nodes[mixers-1], *listChunks, Normal)...)
-		within("every list on every node", began, time.Duration(mixers+1)*oneList, lists, nodes...)
+		within("every list on every node", began, (mixers+1)*oneList, lists, nodes...)
 
 		began = time.Now()
 		var shares []election.Hash
@@ -64,15 +71,14 @@ func TestCascade(t *testing.T) {
 		for _, nd := range nodes[:mixers] {
 			shares = slices.Concat(shares, publish(nd, *listChunks/2, Normal))
 		}
-		within("every share on the replicas and the checker", began, time.Duration(mixers)*oneList/2, shares, nodes[mixers:]...)
+		within("every share on the replicas and the checker", began, mixers*oneList/2, shares, nodes[mixers:]...)
 
 		received := 0
 		for _, nd := range nodes {
-			bytes, _ := nd.down.figures()
-			received += bytes >> 20
+			received += int(nd.chunkBytes.Load()) / chunkBytes
 		}
 		needed := len(lists)*(len(nodes)-1) + len(shares)*len(nodes[mixers:])
-		t.Logf("%d MiB were received, and %d needed", received, needed)
+		t.Logf("%d chunks were received, and %d needed", received, needed)
 		if received > needed*102/100 {
 			t.Error("chunks were fetched twice")
 		}

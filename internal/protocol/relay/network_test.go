@@ -51,6 +51,8 @@ type node struct {
 	server   *Server
 	mux      *http.ServeMux
 	up, down line
+	// chunkBytes counts what it has been sent of chunks.
+	chunkBytes atomic.Int64
 }
 
 // line is one direction of a link, with one queue that never overflows.
@@ -156,6 +158,9 @@ func (nd *node) RoundTrip(r *http.Request) (*http.Response, error) {
 		return nil, r.Context().Err()
 	}
 	(*to.handler.Load())(answer, r)
+	if strings.HasPrefix(r.URL.Path, "/chunk/") && answer.Code < 300 {
+		nd.chunkBytes.Add(int64(answer.Body.Len()))
+	}
 	// As with TCP and a deep buffer, the whole answer joins the queues at once.
 	answered, body := to.book(nd, header), &stream{ctx: r.Context(), data: answer.Body}
 	for left := answer.Body.Len(); left > 0; left -= packet {

@@ -142,7 +142,7 @@ func (s *Swarm) candidates(now time.Time, stalled peerSet) []candidate {
 		if now.Before(p.restUntil) {
 			continue
 		}
-		if p.weigh(p.inFlight)+minPiece <= p.size {
+		if p.inFlight+minPiece <= p.size {
 			open |= p.bit
 		}
 		if !now.Before(p.slowUntil) && stalled&p.bit == 0 {

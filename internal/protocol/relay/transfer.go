@@ -21,7 +21,7 @@ const (
 	liarRest   = 5 * time.Second
 )
 
-// start asks a peer for the next piece of a chunk, and returns the piece's load. A quick
+// start asks a peer for the next piece of a chunk, and returns the piece's size. A quick
 // peer sends the whole chunk as one piece. The caller holds s.mu.
 func (s *Swarm) start(p *peer, w *want, load int) int {
 	have, priority := w.partial, w.priority()
@@ -31,6 +31,9 @@ func (s *Swarm) start(p *peer, w *want, load int) int {
 		have.data = slices.Clone(have.data) // The earlier flight may still write behind it.
 	}
 	size := max(minPiece, min(p.size, max(s.size, p.size*min(w.callers[First], 1)))/2)
+	if p.size >= 2*firstWindow { // A chunk's pieces come one after another, so few are better.
+		size = max(size, min(s.size/3, 2*p.size))
+	}
 	left := election.ChunkSize
 	if have.from != 0 {
 		left = have.total - len(have.data)
@@ -46,7 +49,7 @@ func (s *Swarm) start(p *peer, w *want, load int) int {
 	}
 	ctx, cancel := context.WithCancel(s.life)
 	p.inFlight += size
-	f := &flight{peer: p, priority: priority, size: size, began: time.Now(), patience: max(patience, s.timeFor(2*size)), peerUsed: p.weigh(p.inFlight), used: load + p.weigh(size), cancel: cancel}
+	f := &flight{peer: p, priority: priority, size: size, began: time.Now(), patience: max(patience, s.timeFor(2*size)), peerUsed: p.inFlight, used: load + size, cancel: cancel}
 	s.flights[f], w.flights = struct{}{}, append(w.flights, f)
 	if priority != First {
 		s.sending.noteOpposite(size)
@@ -63,7 +66,7 @@ func (s *Swarm) start(p *peer, w *want, load int) int {
 		}
 		s.finish(f, w, have, err)
 	})
-	return p.weigh(size)
+	return size
 }
 
 // fetch makes a flight's request, and adds the piece to have.

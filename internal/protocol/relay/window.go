@@ -80,12 +80,6 @@ func (p *path) answered(sent, received, answered time.Time) (lost time.Duration)
 	return lost
 }
 
-// weigh returns how much of a window so many requested bytes take. They use none of it
-// while their requests are held up.
-func (p *path) weigh(bytes int) int {
-	return int(float64(bytes) / (1 + min(float64(p.outward)/float64(queueTarget), 4)))
-}
-
 // A flight is the request for one piece of a chunk.
 type flight struct {
 	peer     *peer
@@ -117,7 +111,7 @@ func (f *flight) overdue(now time.Time) bool { return now.Sub(f.began) > f.allow
 // only for twice the pace that it keeps, so a stalled peer cannot fill the window.
 func (f *flight) load(now time.Time) int {
 	if !f.overdue(now) {
-		return f.peer.weigh(f.size)
+		return f.size
 	}
 	return min(f.size, int(2*float64(f.got.Load())*float64(f.allowed())/float64(now.Sub(f.began))))
 }
