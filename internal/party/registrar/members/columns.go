@@ -72,6 +72,9 @@ var headings = map[Field][]string{
 
 // simplify keeps a heading's letters and digits, in lower case. "Member #" becomes "membernumber".
 func simplify(heading string) string {
+	if heading == "" {
+		return ""
+	}
 	return strings.Map(func(r rune) rune {
 		if unicode.IsLetter(r) || unicode.IsDigit(r) {
 			return unicode.ToLower(r)

@@ -2,6 +2,7 @@ package members
 
 import (
 	"cmp"
+	"hash/maphash"
 	"strings"
 
 	"hustings/internal/util/parallel"
@@ -9,7 +10,9 @@ import (
 
 // A likeness is a hash that two rows share if they have the same name, and the
 // same email address or postal address.
-type likeness [8]byte
+type likeness uint64
+
+var likenessSeed = maphash.MakeSeed()
 
 func (m Member) likenesses() []likeness {
 	hashes := make([]likeness, 0, 2)
@@ -17,10 +20,10 @@ func (m Member) likenesses() []likeness {
 	if m.Email == "" && m.Address == "" {
 		contacts = []string{unpadded(m.ID)}
 	}
+	name := append(appendFolded(make([]byte, 0, 256), cmp.Or(m.Name, unpadded(m.ID))), 0)
 	for _, contact := range contacts {
 		if contact != "" {
-			key := KeyOf(cmp.Or(m.Name, unpadded(m.ID)) + "\x00" + contact)
-			hashes = append(hashes, likeness(key[:]))
+			hashes = append(hashes, likeness(maphash.Bytes(likenessSeed, appendFolded(name, contact))))
 		}
 	}
 	return hashes
@@ -70,7 +73,7 @@ func (e *earlierRows) note(batch []parsedRow) {
 				}
 			}
 			for j, hash := range r.likenesses {
-				if int(hash[0])%shards == s {
+				if int(hash%shards) == s {
 					if earlier, seen := e.alike[s][hash]; seen {
 						r.alike[j] = earlier
 					}

@@ -92,17 +92,28 @@ var fold = cases.Fold()
 
 // KeyOf returns the key of an id.
 func KeyOf(id string) Key {
-	if strings.ContainsFunc(id, func(r rune) bool { return r > unicode.MaxASCII }) {
-		id = norm.NFKC.String(fold.String(norm.NFKC.String(id)))
+	sum := sha256.Sum256(appendFolded(make([]byte, 0, 128), id))
+	return Key(sum[:])
+}
+
+func appendFolded(folded []byte, text string) []byte {
+	for i := range len(text) {
+		if text[i] > unicode.MaxASCII {
+			text = norm.NFKC.String(fold.String(norm.NFKC.String(text)))
+			break
+		}
 	}
-	folded := make([]byte, 0, 128)
-	for _, r := range id {
-		if !isBlank(r) {
+	for _, r := range text {
+		switch {
+		case 'A' <= r && r <= 'Z':
+			folded = append(folded, byte(r)+'a'-'A')
+		case ' ' < r && r <= unicode.MaxASCII:
+			folded = append(folded, byte(r))
+		case !isBlank(r):
 			folded = utf8.AppendRune(folded, unicode.ToLower(r))
 		}
 	}
-	sum := sha256.Sum256(folded)
-	return Key(sum[:])
+	return folded
 }
 
 // isBlank reports whether a character leaves no mark, like a zero-width space.
