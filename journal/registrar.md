@@ -23,10 +23,9 @@ the first version asked one replica, which may lag, and it now reads as far as a
 
 ## Storage
 
-The members are one file, replaced whole, and what was sent is an append-only journal. An embedded database would add a
-dependency for data that is written once and then scanned. Losing a journal line can only send the same code again, so a torn
-line is skipped and there is no repair step. A mail is noted after the server takes it; noting it before would turn a crash
-into a member with no code.
+The first two releases kept the members in one text file, replaced whole, and what was sent in an append-only journal. That needed one writer, so a mailing
+locked the folder for days, and each look-up read every member: 3 to 8 s and 0.9 GB at 6 million. [The help desk](help-desk.md) says what replaced it.
+A mail is noted after the server takes it; noting it before would turn a crash into a member with no code.
 
 The view of the board is a bit for each slot and the few strikes and reissues, saved with its checkpoint. Without it, each
 reissue late in the poll would read every claim and ballot again. Replaying the state machine was not needed, and would
