@@ -4,7 +4,7 @@
 // by. It also cuts the multi-exponentiation argument into bands, and version 1 is the case of one
 // band. docs/specification/shuffle.md gives every equation, and numbers the checks.
 //
-// A checker calls ReadClaim for each proof, and Weigh for each list. For two partners it calls
+// A checker calls ReadObligation for each proof, and Weigh for each list. For two partners it calls
 // Agree in place of weighing the list between them. Package shuffler makes the
 // proofs, and package lists reads the lists.
 package shuffle

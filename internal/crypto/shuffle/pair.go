@@ -34,7 +34,7 @@ func (c *Challenges) sharedWeights() [64]byte {
 // Agree checks that two partners state the same sum for their middle list, under the same
 // weights. If both their outputs pass Weigh too, those two lists hold the same plaintexts.
 // A *lists.CheckError does not say which partner is at fault.
-func Agree(first, second *Claim) error {
+func Agree(first, second *Obligation) error {
 	switch {
 	case !first.made || first.salt != second.digest || second.salt != first.digest:
 		return lists.Failf("Q3", "the partners' salts are not each other's digests")
@@ -45,4 +45,4 @@ func Agree(first, second *Claim) error {
 }
 
 // Digest returns the prover's digest, which its partner takes as its salt.
-func (c *Claim) Digest() [64]byte { return c.digest }
+func (c *Obligation) Digest() [64]byte { return c.digest }

@@ -50,7 +50,7 @@ func (b *box) prove(ctx context.Context, t keyholder.ShuffleTask, output *chunk.
 func (b *box) complete(ctx context.Context, a *election.Attempt, completion election.Entry) error {
 	// Until this mixer's view holds the attempt, it would refuse the completion too. The
 	// mixer would take that to mean that the completion is logged, and work it out again.
-	if err := b.AwaitRefusal(ctx, a); err != nil {
+	if err := b.AwaitDecided(ctx, a); err != nil {
 		return err
 	}
 	began := time.Now()

@@ -93,11 +93,11 @@ func (b *box) loggedDigest(ctx context.Context, s snapshot, partner election.Par
 	if err != nil {
 		return nil, err
 	}
-	claim, err := s.Mix.Params.ReadClaim(ctx, verifier.ShuffleStatement(partner, completion), proof)
+	obligation, err := s.Mix.Params.ReadObligation(ctx, verifier.ShuffleStatement(partner, completion), proof)
 	if err != nil {
 		return nil, err
 	}
-	digest := claim.Digest()
+	digest := obligation.Digest()
 	return digest[:], nil
 }
 

@@ -100,7 +100,7 @@ func (b *box) begin(ctx context.Context, s snapshot, at place, fresh *preparedSe
 	} else if refused != nil {
 		return refused
 	}
-	if stopped := b.AwaitRefusal(ctx, a); stopped != nil {
+	if stopped := b.AwaitDecided(ctx, a); stopped != nil {
 		return stopped
 	}
 	return b.end(ctx, a, err)

@@ -24,8 +24,8 @@ type Box struct {
 	*election.Box
 	v     *Verifier
 	first *chunk.Writer
-	// claims holds what each proof that was read requires of its lists. Only the running job uses it.
-	claims map[string]*shuffle.Claim
+	// obligations holds what each proof that was read requires of its lists. Only the running job uses it.
+	obligations map[string]*shuffle.Obligation
 
 	// The Verifier's lock guards the fields below.
 	changed  wait.Broadcast
@@ -51,7 +51,7 @@ type Box struct {
 func newBox(v *Verifier, box *election.Box) *Box {
 	return &Box{
 		Box: box, v: v, first: chunk.NewWriter(v.config.Put, box.CiphertextSize()),
-		verdicts: verdicts{}, weighed: map[string]int{}, claims: map[string]*shuffle.Claim{}, previewed: map[election.Party]int{},
+		verdicts: verdicts{}, weighed: map[string]int{}, obligations: map[string]*shuffle.Obligation{}, previewed: map[election.Party]int{},
 	}
 }
 

@@ -24,13 +24,13 @@ type check struct {
 // A side is one of the two lists in a proof's statement.
 type side struct {
 	list election.Hash
-	of   func(*shuffle.Claim) shuffle.Side
+	of   func(*shuffle.Obligation) shuffle.Side
 }
 
 // ownCheck is the check whose verdict is the entry's.
 func ownCheck(it item) check {
 	s := ShuffleStatement(it.author, it.shuffle)
-	sides := []side{{s.Input, (*shuffle.Claim).Input}, {s.Output, (*shuffle.Claim).Output}}
+	sides := []side{{s.Input, (*shuffle.Obligation).Input}, {s.Output, (*shuffle.Obligation).Output}}
 	if s.Role != shuffle.Alone {
 		sides = sides[1:]
 	}
@@ -38,7 +38,7 @@ func ownCheck(it item) check {
 }
 
 func middleCheck(it item) check {
-	c := check{it, []item{it}, []side{{ShuffleStatement(it.author, it.shuffle).Input, (*shuffle.Claim).Input}}}
+	c := check{it, []item{it}, []side{{ShuffleStatement(it.author, it.shuffle).Input, (*shuffle.Obligation).Input}}}
 	c.key += "middle"
 	return c
 }

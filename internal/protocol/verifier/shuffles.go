@@ -12,7 +12,7 @@ import (
 
 // planShuffles returns the next step of the first check that has no verdict.
 //
-// Two neighbouring proofs both make a claim about the list between them, and weighing it for both
+// Two neighbouring proofs both have an obligation on the list between them, and weighing it for both
 // costs no more than for one. So if the other proof is already in the log, one job serves both.
 func (b *Box) planShuffles(checks []check) *job {
 	checks = slices.DeleteFunc(checks, func(c check) bool { return b.verdicts.known(c.item) || b.verdicts.wrong(c.of[0]) })
@@ -43,14 +43,14 @@ func (b *Box) agree(ctx context.Context, src chunk.Source, c check) error {
 	if b.recall(c) {
 		return nil
 	}
-	var claims [2]*shuffle.Claim
+	var obligations [2]*shuffle.Obligation
 	for i, it := range c.of {
 		var err error
-		if claims[i], err = b.claim(ctx, src, it); err != nil {
+		if obligations[i], err = b.obligation(ctx, src, it); err != nil {
 			return b.reject(it, err)
 		}
 	}
-	if err := shuffle.Agree(claims[0], claims[1]); err != nil {
+	if err := shuffle.Agree(obligations[0], obligations[1]); err != nil {
 		b.update(func() { b.verdicts[c.key] = verdictOf(err) })
 	} else {
 		b.pass(c)
@@ -65,11 +65,11 @@ func (b *Box) weigh(ctx context.Context, src chunk.Source, checks []check) error
 	}
 	sides := make([]shuffle.Side, len(checks))
 	for i, c := range checks {
-		claim, err := b.claim(ctx, src, c.of[0])
+		obligation, err := b.obligation(ctx, src, c.of[0])
 		if err != nil {
 			return b.reject(c.of[0], err)
 		}
-		sides[i] = c.sides[0].of(claim)
+		sides[i] = c.sides[0].of(obligation)
 	}
 	name := checks[0].sides[0].list
 	list, err := b.openList(ctx, src, name)
@@ -99,11 +99,11 @@ func (b *Box) openList(ctx context.Context, src chunk.Source, name election.Hash
 	return b.mix.OpenList(ctx, src, election.Blob{Rows: b.input.Rows, RowSize: b.input.RowSize, Index: name})
 }
 
-// claim makes the checks on a shuffle's proof that need no list, and returns what its
+// obligation makes the checks on a shuffle's proof that need no list, and returns what its
 // lists must still satisfy.
-func (b *Box) claim(ctx context.Context, src chunk.Source, it item) (*shuffle.Claim, error) {
-	if claim := b.claims[it.key]; claim != nil {
-		return claim, nil
+func (b *Box) obligation(ctx context.Context, src chunk.Source, it item) (*shuffle.Obligation, error) {
+	if obligation := b.obligations[it.key]; obligation != nil {
+		return obligation, nil
 	}
 	// The lists are opened too, so that a malformed one is named as that.
 	for _, s := range ownCheck(it).sides {
@@ -115,11 +115,11 @@ func (b *Box) claim(ctx context.Context, src chunk.Source, it item) (*shuffle.Cl
 	if err != nil {
 		return nil, err
 	}
-	claim, err := b.mix.Params.ReadClaim(ctx, ShuffleStatement(it.author, it.shuffle), proof)
+	obligation, err := b.mix.Params.ReadObligation(ctx, ShuffleStatement(it.author, it.shuffle), proof)
 	if err == nil {
-		b.claims[it.key] = claim
+		b.obligations[it.key] = obligation
 	}
-	return claim, err
+	return obligation, err
 }
 
 // recall passes a check that passed before a restart, and reports whether it did.
@@ -146,7 +146,7 @@ func (b *Box) reject(it item, err error) error {
 		return err
 	}
 	if it.shuffle != nil {
-		delete(b.claims, it.key)
+		delete(b.obligations, it.key)
 		if b.v.roots != nil {
 			b.v.roots.clear() // The lists that follow it will not be needed.
 		}

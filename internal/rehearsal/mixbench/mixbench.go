@@ -209,14 +209,14 @@ func (b *bench) prove() (err error) {
 }
 
 func (b *bench) verify() error {
-	claim, err := b.checker.ReadClaim(b.ctx, b.statement, lists.Bytes(b.proof, 1))
+	obligation, err := b.checker.ReadObligation(b.ctx, b.statement, lists.Bytes(b.proof, 1))
 	if err != nil {
 		return err
 	}
-	if err := b.checker.Weigh(b.ctx, b.list(b.input), lists.Work{}, claim.Input()); err != nil {
+	if err := b.checker.Weigh(b.ctx, b.list(b.input), lists.Work{}, obligation.Input()); err != nil {
 		return err
 	}
-	return b.checker.Weigh(b.ctx, b.list(b.output), lists.Work{}, claim.Output())
+	return b.checker.Weigh(b.ctx, b.list(b.output), lists.Work{}, obligation.Output())
 }
 
 func (b *bench) decrypt() error {

@@ -141,7 +141,7 @@ func (v *View) Submit(ctx context.Context, entry election.Entry) error {
 			return err
 		}
 		timed, cancel := context.WithTimeout(ctx, catchUp)
-		err = v.AwaitRefusal(timed, entry)
+		err = v.AwaitDecided(timed, entry)
 		cancel()
 		if err == nil {
 			return ErrOvertaken
@@ -157,12 +157,12 @@ func (v *View) Post(ctx context.Context, entry election.Entry) error {
 	if err := v.Submit(ctx, entry); err != nil && !errors.Is(err, ErrOvertaken) {
 		return err
 	}
-	return v.AwaitRefusal(ctx, entry)
+	return v.AwaitDecided(ctx, entry)
 }
 
-// AwaitRefusal waits until the party's view of the log would refuse an entry, either
-// because it holds that entry or because the entry no longer fits.
-func (v *View) AwaitRefusal(ctx context.Context, entry election.Entry) error {
+// AwaitDecided waits until the party's view of the log holds an entry, or has moved on
+// so that the entry no longer fits.
+func (v *View) AwaitDecided(ctx context.Context, entry election.Entry) error {
 	if err := v.Await(ctx, func(election.Summary) bool { return v.State.Peek(entry).Refusal != nil }); err != nil {
 		return err
 	}

@@ -68,10 +68,10 @@ func (p Params) checkDecryptions(j *lists.Job, list lists.List, decryptions []Pa
 	})
 }
 
-// A shareClaim is what remains to be checked of a decryption proof once check D4 has
+// A shareObligation is what remains to be checked of a decryption proof once check D4 has
 // passed. It is check D5 times a random weight, and says that baseScale·(batched base)
 // + shareScale·(batched share) + rest is the identity.
-type shareClaim struct {
+type shareObligation struct {
 	*batching
 	shares                *lists.Reader
 	coefficient           *group.Scalar
@@ -80,7 +80,7 @@ type shareClaim struct {
 	rest                  group.Element
 }
 
-func (p Params) newShareClaim(d Part) (*shareClaim, error) {
+func (p Params) newShareObligation(d Part) (*shareObligation, error) {
 	s := d.Statement
 	if len(s.Keys) != p.Width() || p.Group.Decode(p.Group.NewPoints(p.Width()), group.Join(s.Keys)) != nil {
 		return nil, lists.Failf("D1", "the keys are not %d valid elements", p.Width())
@@ -89,44 +89,44 @@ func (p Params) newShareClaim(d Part) (*shareClaim, error) {
 	if err != nil || p.Group.Decode(p.Group.NewPoints(2), d.Proof[:2*group.ElementSize]) != nil {
 		return nil, lists.Failf("D1", "the proof holds an invalid element or scalar")
 	}
-	claim := &shareClaim{batching: p.newBatching(s), coefficient: d.Coefficient, verified: d.Verified}
-	if claim.shares, err = lists.NewReader(d.Shares, s.Count, p.ShareSize(), "D3", "list of shares"); err != nil {
+	obligation := &shareObligation{batching: p.newBatching(s), coefficient: d.Coefficient, verified: d.Verified}
+	if obligation.shares, err = lists.NewReader(d.Shares, s.Count, p.ShareSize(), "D3", "list of shares"); err != nil {
 		return nil, err
 	}
-	c := claim.challenge(&d.Proof)
-	key := vec.Weighted(p.Group, claim.keyWeights, s.Keys...)
+	c := obligation.challenge(&d.Proof)
+	key := vec.Weighted(p.Group, obligation.keyWeights, s.Keys...)
 	if vec.Weighted(p.Group, vector{response, vec.Neg(c)}, p.Group.Generator(), key) != group.Element(d.Proof[:]) {
 		return nil, lists.Failf("D4", "the proof does not match the party's keys")
 	}
 	if d.Verified {
-		return claim, nil
+		return obligation, nil
 	}
 	weight := group.RandomScalar()
-	claim.baseScale, claim.shareScale = vec.Neg(vec.Mul(weight, response)), vec.Mul(weight, c)
-	claim.rest = vec.Weighted(p.Group, vector{weight}, group.Element(d.Proof[group.ElementSize:]))
-	return claim, nil
+	obligation.baseScale, obligation.shareScale = vec.Neg(vec.Mul(weight, response)), vec.Mul(weight, c)
+	obligation.rest = vec.Weighted(p.Group, vector{weight}, group.Element(d.Proof[group.ElementSize:]))
+	return obligation, nil
 }
 
 // openTogether checks the decryptions, and emits the plaintexts unless emit is nil.
 func (p Params) openTogether(j *lists.Job, list lists.List, decryptions []Part, emit lists.Sink) (err error) {
 	var in *lists.Reader
 	var residue vec.Terms
-	claims := make([]*shareClaim, len(decryptions))
+	obligations := make([]*shareObligation, len(decryptions))
 	for i, d := range decryptions {
 		if in, err = p.Ciphertexts(list, d.Statement.Count, "D2", "list of ciphertexts"); err != nil {
 			return err
 		}
-		if claims[i], err = p.newShareClaim(d); err != nil {
+		if obligations[i], err = p.newShareObligation(d); err != nil {
 			return err
 		}
-		residue.Plus(vector{vec.One}, claims[i].rest)
+		residue.Plus(vector{vec.One}, obligations[i].rest)
 	}
 	if emit != nil && !p.makeUpKey(decryptions) {
 		return errors.New("check D6: the decrypting parties' keys do not add up to the joint key")
 	}
 	var mu sync.Mutex
 	err = j.Stream(in.Count, p.ShareSize(), emit, func(lo, hi int) ([]byte, error) {
-		part, plaintexts, err := p.openRows(j.Ctx, in, claims, lo, hi, emit != nil)
+		part, plaintexts, err := p.openRows(j.Ctx, in, obligations, lo, hi, emit != nil)
 		mu.Lock()
 		defer mu.Unlock()
 		residue.Plus(vector{vec.One}, part)
@@ -159,8 +159,8 @@ func (p Params) makeUpKey(decryptions []Part) bool {
 	return slices.Equal(joint, p.Key)
 }
 
-// openRows returns what rows lo to hi-1 add to the claims and, if wanted, their plaintexts.
-func (p Params) openRows(ctx context.Context, in *lists.Reader, claims []*shareClaim, lo, hi int, wanted bool) (group.Element, []byte, error) {
+// openRows returns what rows lo to hi-1 add to the obligations and, if wanted, their plaintexts.
+func (p Params) openRows(ctx context.Context, in *lists.Reader, obligations []*shareObligation, lo, hi int, wanted bool) (group.Element, []byte, error) {
 	bases, messages, err := p.splitRows(ctx, in, lo, hi, wanted)
 	if err != nil {
 		return group.Element{}, nil, err
@@ -169,27 +169,27 @@ func (p Params) openRows(ctx context.Context, in *lists.Reader, claims []*shareC
 	var baseScales vector
 	var baseWeights []vector
 	shares := p.Group.NewPoints((hi - lo) * p.Width())
-	for _, claim := range claims {
-		rows, err := claim.shares.Span(ctx, lo, hi)
+	for _, obligation := range obligations {
+		rows, err := obligation.shares.Span(ctx, lo, hi)
 		if err == nil {
 			err = rows.Decode(p.Group, shares, 1, 0, p.Width())
 		}
 		if err != nil {
 			return group.Element{}, nil, err
 		}
-		if !claim.verified {
-			weights := vec.ShortWeights(&claim.seed, lo, hi)
-			baseScales, baseWeights = append(baseScales, claim.baseScale), append(baseWeights, weights)
-			part.Plus(vector{claim.shareScale}, vec.MultiMul(p.Group, vec.Outer(weights, claim.keyWeights), shares))
+		if !obligation.verified {
+			weights := vec.ShortWeights(&obligation.seed, lo, hi)
+			baseScales, baseWeights = append(baseScales, obligation.baseScale), append(baseWeights, weights)
+			part.Plus(vector{obligation.shareScale}, vec.MultiMul(p.Group, vec.Outer(weights, obligation.keyWeights), shares))
 		}
 		if wanted {
-			if claim.coefficient != nil {
-				p.Group.Mul(shares, claim.coefficient, shares)
+			if obligation.coefficient != nil {
+				p.Group.Mul(shares, obligation.coefficient, shares)
 			}
 			p.Group.Sub(messages, messages, shares)
 		}
 	}
-	if len(baseWeights) > 1 { // One claim's weights are better left short.
+	if len(baseWeights) > 1 { // One obligation's weights are better left short.
 		joint := make(vector, hi-lo)
 		vec.Combine(joint, baseScales, baseWeights...)
 		baseScales, baseWeights = vector{vec.One}, []vector{joint}

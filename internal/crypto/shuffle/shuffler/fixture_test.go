@@ -164,14 +164,14 @@ func (p *poll) verify(chain ...mixed) error {
 func verifyChain(ctx context.Context, p *shuffle.Params, list func([]byte) lists.List, chain ...mixed) error {
 	var sides []shuffle.Side
 	for _, m := range chain {
-		claim, err := p.ReadClaim(ctx, m.Statement, lists.Bytes(m.proof, 1))
+		obligation, err := p.ReadObligation(ctx, m.Statement, lists.Bytes(m.proof, 1))
 		if err == nil {
-			err = p.Weigh(ctx, list(m.input), lists.Work{}, append(sides, claim.Input())...)
+			err = p.Weigh(ctx, list(m.input), lists.Work{}, append(sides, obligation.Input())...)
 		}
 		if err != nil {
 			return err
 		}
-		sides = []shuffle.Side{claim.Output()}
+		sides = []shuffle.Side{obligation.Output()}
 	}
 	return p.Weigh(ctx, list(chain[len(chain)-1].output), lists.Work{}, sides...)
 }

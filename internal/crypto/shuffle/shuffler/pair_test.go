@@ -46,17 +46,17 @@ func (p *poll) provePair(first, second mixed) (mixed, mixed) {
 
 // verifyPair checks a pair without its middle list.
 func (p *poll) verifyPair(first, second mixed) error {
-	var claims []*shuffle.Claim
+	var obligations []*shuffle.Obligation
 	for _, m := range []mixed{first, second} {
-		claim, err := p.ReadClaim(p.t.Context(), m.Statement, lists.Bytes(m.proof, 1))
+		obligation, err := p.ReadObligation(p.t.Context(), m.Statement, lists.Bytes(m.proof, 1))
 		if err == nil {
-			err = p.Weigh(p.t.Context(), p.list(m.output), lists.Work{}, claim.Output())
+			err = p.Weigh(p.t.Context(), p.list(m.output), lists.Work{}, obligation.Output())
 		}
-		if claims = append(claims, claim); err != nil {
+		if obligations = append(obligations, obligation); err != nil {
 			return err
 		}
 	}
-	return shuffle.Agree(claims[0], claims[1])
+	return shuffle.Agree(obligations[0], obligations[1])
 }
 
 func TestHonestPartnersPassTogetherAndAloneUnderAnySalt(t *testing.T) {
@@ -173,7 +173,7 @@ func TestErrorsOfTwoOutputsDoNotCancel(t *testing.T) {
 		for i, m := range []mixed{made, used} {
 			pr := p.decode(m)
 			pr.SumBlinds[1] = vec.Add(pr.SumBlinds[1], vec.Signed(offset*(1-2*i)))
-			sides = append(sides, must(p.ReadClaim(t.Context(), m.Statement, lists.Bytes(pr.Encode(), 1))).Output())
+			sides = append(sides, must(p.ReadObligation(t.Context(), m.Statement, lists.Bytes(pr.Encode(), 1))).Output())
 		}
 		if got := verdict(p.Weigh(t.Context(), p.list(made.output), lists.Work{}, sides...)); got != want {
 			t.Errorf("got %s, want %s", got, want)

@@ -20,8 +20,8 @@ func TestWeighingInAnyOrderProvesOnlyRightLinks(t *testing.T) {
 		p := newPoll(t, group.TestSmall(), 10, 2)
 		rapid.Check(t, func(r *rapid.T) {
 			cheat, inProof := rapid.IntRange(-1, links-1).Draw(r, "cheat"), rapid.Bool().Draw(r, "in the proof")
-			// List i is the output of claims[i] and the input of claims[i+1].
-			all, claims := [][]byte{p.ballots}, make([]*shuffle.Claim, links+2)
+			// List i is the output of obligations[i] and the input of obligations[i+1].
+			all, obligations := [][]byte{p.ballots}, make([]*shuffle.Obligation, links+2)
 			for i := range links {
 				m := p.mix(i, 4, all[i], func(output []byte) {
 					if i == cheat && !inProof {
@@ -31,10 +31,10 @@ func TestWeighingInAnyOrderProvesOnlyRightLinks(t *testing.T) {
 				if i == cheat && inProof {
 					m.proof[len(m.proof)-32] ^= 1
 				}
-				all, claims[i+1] = append(all, m.output), must(p.ReadClaim(t.Context(), m.Statement, lists.Bytes(m.proof, 1)))
+				all, obligations[i+1] = append(all, m.output), must(p.ReadObligation(t.Context(), m.Statement, lists.Bytes(m.proof, 1)))
 			}
 			blamed := false
-			weigh := func(i int, made, used *shuffle.Claim) {
+			weigh := func(i int, made, used *shuffle.Obligation) {
 				sides, first := []shuffle.Side{}, i
 				if made != nil {
 					sides, first = append(sides, made.Output()), i-1
@@ -48,19 +48,19 @@ func TestWeighingInAnyOrderProvesOnlyRightLinks(t *testing.T) {
 				}
 				blamed = blamed || err != nil
 			}
-			if slices.ContainsFunc(claims, (*shuffle.Claim).Proven) {
-				r.Fatal("a claim was proven without its lists")
+			if slices.ContainsFunc(obligations, (*shuffle.Obligation).Proven) {
+				r.Fatal("an obligation was proven without its lists")
 			}
 			for _, i := range rapid.Permutation(vec.Sequence(0, links+1)).Draw(r, "order") {
 				if rapid.Bool().Draw(r, "the output first") {
-					weigh(i, claims[i], nil)
+					weigh(i, obligations[i], nil)
 				}
-				weigh(i, claims[i], claims[i+1])
-				weigh(i, nil, claims[i+1]) // A wrong output leaves this side open.
+				weigh(i, obligations[i], obligations[i+1])
+				weigh(i, nil, obligations[i+1]) // A wrong output leaves this side open.
 			}
-			for i, claim := range claims[1 : links+1] {
-				if claim.Proven() == (i == cheat) || blamed != (cheat >= 0) {
-					r.Fatalf("link %d is proven: %v; a link was blamed: %v", i, claim.Proven(), blamed)
+			for i, obligation := range obligations[1 : links+1] {
+				if obligation.Proven() == (i == cheat) || blamed != (cheat >= 0) {
+					r.Fatalf("link %d is proven: %v; a link was blamed: %v", i, obligation.Proven(), blamed)
 				}
 			}
 		})

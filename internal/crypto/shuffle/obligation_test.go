@@ -22,7 +22,7 @@ func TestTheTwoSidesOfAListDoNotCancel(t *testing.T) {
 	made, used := p.newVerifier(s, p.NewProof(layout)), p.newVerifier(s, p.NewProof(layout))
 	made.Masks[0] = vec.One
 	used.E[2*used.H+1] = vec.Weighted(g, vector{vec.Neg(vec.One)}, g.Generator())
-	err = p.Weigh(t.Context(), lists.Bytes(nil, p.RowSize()), lists.Work{}, made.claim(0).Output(), used.claim(0).Input())
+	err = p.Weigh(t.Context(), lists.Bytes(nil, p.RowSize()), lists.Work{}, made.obligation(0).Output(), used.obligation(0).Input())
 	if wrong, ok := errors.AsType[*lists.CheckError](err); !ok || wrong.Check != "S14" {
 		t.Errorf("got %v, want S14", err)
 	}

@@ -20,7 +20,7 @@ const (
 	outputSide
 )
 
-// A Claim is what remains to be checked of a proof, once every check that needs no list
+// An Obligation is what remains to be checked of a proof, once every check that needs no list
 // has passed. It says which weighted sum the input must have, and which the output. It
 // is safe for concurrent use.
 //
@@ -28,20 +28,20 @@ const (
 // plus the terms that the proof supplies, all times a secret random factor. After version
 // 1, each residue must be the identity. In version 1 the two sides have the same
 // factor, and their residues must add up to the identity.
-type Claim struct {
-	made     bool // by ReadClaim, so that the zero value proves nothing
+type Obligation struct {
+	made     bool // by ReadObligation, so that the zero value proves nothing
 	byValues bool
 	// What Agree compares.
 	digest, salt [64]byte
 	inputSum     []group.Element
 
 	mu       sync.Mutex
-	open     [2]*listClaim    // nil once the side has passed, which frees its weights
-	residues [2]group.Element // of the sides that have passed
+	open     [2]*listObligation // nil once the side has passed, which frees its weights
+	residues [2]group.Element   // of the sides that have passed
 }
 
-// listClaim is one side of a claim.
-type listClaim struct {
+// listObligation is one side of an obligation.
+type listObligation struct {
 	Shape
 	count int
 	rest  group.Element
@@ -52,8 +52,8 @@ type listClaim struct {
 	rows, exponents vector
 }
 
-// ReadClaim checks a proof as far as that is possible without the lists.
-func (p *Params) ReadClaim(ctx context.Context, s Statement, proof lists.List) (*Claim, error) {
+// ReadObligation checks a proof as far as that is possible without the lists.
+func (p *Params) ReadObligation(ctx context.Context, s Statement, proof lists.List) (*Obligation, error) {
 	pr, err := p.ReadProof(ctx, s, proof)
 	if err != nil {
 		return nil, err
@@ -62,56 +62,56 @@ func (p *Params) ReadClaim(ctx context.Context, s Statement, proof lists.List) (
 	if err := v.checkCommitments(); err != nil {
 		return nil, err
 	}
-	return v.claim(s.Count), nil
+	return v.obligation(s.Count), nil
 }
 
-// claim returns checks S14 and S15, summed over the components under their secret weights.
-func (v *verifier) claim(count int) *Claim {
+// obligation returns checks S14 and S15, summed over the components under their secret weights.
+func (v *verifier) obligation(count int) *Obligation {
 	weight := group.RandomScalar()
 	sums := vec.Scaled(weight, v.basis.Sums)
-	input := &listClaim{count: count, t: v.T, scale: sums[v.H]}
-	output := &listClaim{Shape: v.Shape, count: count, exponents: v.Exponents, rows: vec.Scaled(vec.Neg(weight), v.basis.Rows)}
+	input := &listObligation{count: count, t: v.T, scale: sums[v.H]}
+	output := &listObligation{Shape: v.Shape, count: count, exponents: v.Exponents, rows: vec.Scaled(vec.Neg(weight), v.basis.Rows)}
 	var rest vec.Terms
 	rest.Plus(vec.Outer(Stated(v.Shape, sums), v.components), v.E...)
 	for i, component := range v.components {
 		v.AddEncryption(&rest, vec.Neg(vec.Mul(weight, component)), i, v.Masks, v.SumBlinds[1])
 	}
 	output.rest = rest.Sum(v.Group)
-	claim := &Claim{made: true, byValues: v.ByValues, digest: v.Digest, salt: v.statement.Salt, open: [2]*listClaim{input, output}}
+	obligation := &Obligation{made: true, byValues: v.ByValues, digest: v.Digest, salt: v.statement.Salt, open: [2]*listObligation{input, output}}
 	if v.ByValues {
-		claim.inputSum = slices.Clone(v.E[v.H*len(v.components):][:len(v.components)])
+		obligation.inputSum = slices.Clone(v.E[v.H*len(v.components):][:len(v.components)])
 		input.scale = group.RandomScalar()
-		input.rest = vec.Weighted(v.Group, vec.Scaled(vec.Neg(input.scale), v.components), claim.inputSum...)
+		input.rest = vec.Weighted(v.Group, vec.Scaled(vec.Neg(input.scale), v.components), obligation.inputSum...)
 	}
-	return claim
+	return obligation
 }
 
-// A Side is what a claim requires of one of its two lists.
+// A Side is what an obligation requires of one of its two lists.
 type Side struct {
-	claim *Claim
-	side  side
+	obligation *Obligation
+	side       side
 }
 
 // Input returns the side of the statement's input, which is check S15.
-func (c *Claim) Input() Side { return Side{c, inputSide} }
+func (c *Obligation) Input() Side { return Side{c, inputSide} }
 
 // Output returns the side of the statement's output, which is check S14.
-func (c *Claim) Output() Side { return Side{c, outputSide} }
+func (c *Obligation) Output() Side { return Side{c, outputSide} }
 
 // Proven reports whether both lists have passed Weigh, so that the shuffle is right.
-func (c *Claim) Proven() bool {
+func (c *Obligation) Proven() bool {
 	return c != nil && c.made && c.pending(inputSide) == nil && c.pending(outputSide) == nil
 }
 
 // pending returns a side, or nil if it has passed.
-func (c *Claim) pending(s side) *listClaim {
+func (c *Obligation) pending(s side) *listObligation {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.open[s]
 }
 
 // settle judges the residue of one side.
-func (c *Claim) settle(g group.Group, s side, residue group.Element) error {
+func (c *Obligation) settle(g group.Group, s side, residue group.Element) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var left group.Element
@@ -146,7 +146,7 @@ func (p *Params) Weigh(ctx context.Context, list lists.List, work lists.Work, si
 			return err
 		} else if err == nil && residue == (group.Element{}) {
 			for _, s := range sides {
-				err = errors.Join(err, s.claim.settle(p.Group, s.side, residue))
+				err = errors.Join(err, s.obligation.settle(p.Group, s.side, residue))
 			}
 			j.Finish()
 			return err
@@ -154,12 +154,12 @@ func (p *Params) Weigh(ctx context.Context, list lists.List, work lists.Work, si
 		share = 0
 	}
 	for i, s := range sides {
-		if s.claim.pending(s.side) == nil {
+		if s.obligation.pending(s.side) == nil {
 			continue
 		}
 		residue, err := p.residue(j, share/float64(len(sides)), list, s)
 		if err == nil {
-			err = s.claim.settle(p.Group, s.side, residue)
+			err = s.obligation.settle(p.Group, s.side, residue)
 		}
 		if err != nil {
 			return lists.Moved(err, i)
@@ -175,10 +175,10 @@ func (p *Params) Weigh(ctx context.Context, list lists.List, work lists.Work, si
 // residue returns the sum of the residues of those sides that have not passed.
 func (p *Params) residue(j *lists.Job, share float64, list lists.List, sides ...Side) (_ group.Element, err error) {
 	var r *lists.Reader
-	var claims []*listClaim
+	var obligations []*listObligation
 	var rests []group.Element
 	for _, s := range sides {
-		c := s.claim.pending(s.side)
+		c := s.obligation.pending(s.side)
 		if c == nil {
 			continue
 		}
@@ -190,23 +190,23 @@ func (p *Params) residue(j *lists.Job, share float64, list lists.List, sides ...
 		if err != nil {
 			return group.Element{}, err
 		}
-		claims, rests = append(claims, c), append(rests, c.rest)
+		obligations, rests = append(obligations, c), append(rests, c.rest)
 	}
-	if claims == nil {
+	if obligations == nil {
 		return group.Element{}, nil
 	}
 	// The weights of an input alone stay short if their common factor comes last.
-	short := len(claims) == 1 && claims[0].exponents == nil
+	short := len(obligations) == 1 && obligations[0].exponents == nil
 	r.DistrustComputed()
 	parts := make([]group.Element, vec.Blocks(r.Count, r.BlockRows(), len(p.components)))
 	err = j.Each(share, len(parts), func(i int) (err error) {
 		lo, hi := vec.Split(r.Count, len(parts), i)
 		var k vector
 		if short {
-			k = vec.ShortWeights(&claims[0].t, lo, hi)
+			k = vec.ShortWeights(&obligations[0].t, lo, hi)
 		} else {
 			k = make(vector, hi-lo)
-			for _, c := range claims {
+			for _, c := range obligations {
 				c.addWeights(k, lo)
 			}
 		}
@@ -218,13 +218,13 @@ func (p *Params) residue(j *lists.Job, share float64, list lists.List, sides ...
 	}
 	total := vec.Sum(p.Group, parts...)
 	if short {
-		total = vec.Weighted(p.Group, vector{claims[0].scale}, total)
+		total = vec.Weighted(p.Group, vector{obligations[0].scale}, total)
 	}
 	return vec.Sum(p.Group, append(rests, total)...), nil
 }
 
 // addWeights adds to k the weights of the rows from lo on.
-func (c *listClaim) addWeights(k vector, lo int) {
+func (c *listObligation) addWeights(k vector, lo int) {
 	if c.exponents == nil {
 		vec.Combine(k, vector{c.scale}, vec.ShortWeights(&c.t, lo, lo+len(k)))
 		return
