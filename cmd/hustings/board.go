@@ -11,8 +11,6 @@ import (
 	"hustings/internal/server/node"
 )
 
-func init() { register(newBoardCommand) }
-
 func newBoardCommand() *cobra.Command {
 	var (
 		options    board.Options

@@ -12,8 +12,6 @@ import (
 	"hustings/voter"
 )
 
-func init() { register(newChallengeCommand) }
-
 func newChallengeCommand() *cobra.Command {
 	var (
 		source voterSource

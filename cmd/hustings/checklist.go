@@ -17,8 +17,6 @@ import (
 	"hustings/internal/util/wait"
 )
 
-func init() { register(newChecklistCommand) }
-
 const checklistEvery = time.Second
 
 func newChecklistCommand() *cobra.Command {

@@ -13,8 +13,6 @@ import (
 	"hustings/internal/party/officer"
 )
 
-func init() { register(newClubCommand) }
-
 func newClubCommand() *cobra.Command {
 	var (
 		config club.Config

@@ -12,8 +12,6 @@ import (
 	"hustings/internal/protocol/count"
 )
 
-func init() { register(newCountCommand) }
-
 func newCountCommand() *cobra.Command {
 	var (
 		rule   string

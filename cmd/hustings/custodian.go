@@ -14,8 +14,6 @@ import (
 	"hustings/internal/server/node"
 )
 
-func init() { register(newCustodianCommand) }
-
 func newCustodianCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "custodian", Short: "Hold shares of the mixers' keys, and stand in for a lost mixer"}
 	cmd.AddCommand(newCustodianConfirmCommand(), newStandInCommand())

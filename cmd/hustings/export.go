@@ -18,8 +18,6 @@ import (
 	"hustings/internal/util/durable"
 )
 
-func init() { register(newExportCommand) }
-
 func newExportCommand() *cobra.Command {
 	var allowInsecure bool
 	cmd := &cobra.Command{

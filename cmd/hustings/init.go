@@ -18,8 +18,6 @@ import (
 	"hustings/internal/setup"
 )
 
-func init() { register(newInitCommand, newPreviewCommand, newFingerprintCommand) }
-
 // fileArgument returns the file that a command was given, or else election.toml.
 func fileArgument(args []string) string { return append(args, "election.toml")[0] }
 

@@ -8,8 +8,6 @@ import (
 	"hustings/internal/protocol/election"
 )
 
-func init() { register(newIntakeCommand) }
-
 func newIntakeCommand() *cobra.Command {
 	return cli.NodeCommand(election.Intake, "Run a node that checks ballots and takes them to the board", intake.Run)
 }

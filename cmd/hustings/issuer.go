@@ -11,8 +11,6 @@ import (
 	"hustings/internal/server/node"
 )
 
-func init() { register(newIssuerCommand) }
-
 func newIssuerCommand() *cobra.Command {
 	var data string
 	cmd := cli.NodeCommand(election.Issuer, "Run a node that signs voters' credentials, blind", func(ctx context.Context, n *node.Node) error {

@@ -16,8 +16,6 @@ import (
 	"hustings/internal/setup/join"
 )
 
-func init() { register(newJoinCommand) }
-
 func newJoinCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "join INVITATION --backup FILE",

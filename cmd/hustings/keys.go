@@ -17,8 +17,6 @@ import (
 	"hustings/internal/util/durable"
 )
 
-func init() { register(newKeysCommand) }
-
 func newKeysCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "keys",

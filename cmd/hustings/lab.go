@@ -6,14 +6,6 @@ import (
 	"hustings/cmd/cli"
 )
 
-func init() {
-	register(
-		labCommand("rehearse", "Hold a whole election with generated voters and real faults"),
-		labCommand("demo", "Run and verify a small whole election on this machine"),
-		labCommand("bench", "Measure this machine"),
-	)
-}
-
 // labCommand passes a command, with all its arguments, to the program hustings-lab.
 func labCommand(name, short string) func() *cobra.Command {
 	return func() *cobra.Command {

@@ -11,12 +11,21 @@ import (
 	"hustings/web"
 )
 
-// commands holds a constructor for each top-level command. The file that
-// defines a command adds it here.
-var commands []func() *cobra.Command
-
-func register(constructors ...func() *cobra.Command) {
-	commands = append(commands, constructors...)
+// commands holds a constructor for each top-level command.
+var commands = []func() *cobra.Command{
+	// Setting up.
+	newInitCommand, newPreviewCommand, newOfficerCommand, newJoinCommand, newKeysCommand, newFingerprintCommand, newRollCommand, newClubCommand,
+	// Running the nodes.
+	newBoardCommand, newIssuerCommand, newIntakeCommand, newMixerCommand, newCustodianCommand, newServiceCommand, newRestoreCommand,
+	newPageCommand, newSiteCommand, newStatusCommand, newChecklistCommand, newVersionCommand,
+	// Voting.
+	newVoteCommand, newReceiptCommand, newChallengeCommand,
+	// Checking and counting.
+	newVerifyCommand, newExportCommand, newResultsCommand, newCountCommand, newRecountCommand,
+	// Testing and measuring.
+	labCommand("rehearse", "Hold a whole election with generated voters and real faults"),
+	labCommand("demo", "Run and verify a small whole election on this machine"),
+	labCommand("bench", "Measure this machine"),
 }
 
 func main() {

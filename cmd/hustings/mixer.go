@@ -18,8 +18,6 @@ import (
 	"hustings/internal/server/partykey"
 )
 
-func init() { register(newMixerCommand) }
-
 func newMixerCommand() *cobra.Command {
 	cmd := cli.NodeCommand(election.Mixer, "Run a mixer: hold a part of the ballot key, shuffle and decrypt", mixer.Run)
 	cmd.AddCommand(newShowBackupCommand(), newEraseCommand())

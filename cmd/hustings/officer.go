@@ -20,8 +20,6 @@ import (
 	"hustings/web"
 )
 
-func init() { register(newOfficerCommand) }
-
 func newOfficerCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "officer",

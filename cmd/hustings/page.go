@@ -9,8 +9,6 @@ import (
 	"hustings/web"
 )
 
-func init() { register(newPageCommand) }
-
 func newPageCommand() *cobra.Command {
 	var out string
 	cmd := &cobra.Command{

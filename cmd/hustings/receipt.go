@@ -13,8 +13,6 @@ import (
 	"hustings/voter"
 )
 
-func init() { register(newReceiptCommand) }
-
 func newReceiptCommand() *cobra.Command {
 	var (
 		source   voterSource

@@ -13,8 +13,6 @@ import (
 	"hustings/internal/protocol/count"
 )
 
-func init() { register(newRecountCommand) }
-
 func newRecountCommand() *cobra.Command {
 	var (
 		options  audit.Options

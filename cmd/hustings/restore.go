@@ -13,8 +13,6 @@ import (
 	"hustings/internal/setup"
 )
 
-func init() { register(newRestoreCommand) }
-
 func newRestoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "restore URL --backup FILE",

@@ -18,8 +18,6 @@ import (
 	"hustings/voter"
 )
 
-func init() { register(newResultsCommand) }
-
 func newResultsCommand() *cobra.Command {
 	var (
 		options     audit.Options

@@ -19,8 +19,6 @@ import (
 	"hustings/internal/server/node"
 )
 
-func init() { register(newRollCommand) }
-
 // rollWait allows for the upload of millions of keys.
 const rollWait = 10 * time.Minute
 

@@ -8,8 +8,6 @@ import (
 	"hustings/internal/setup/service"
 )
 
-func init() { register(newServiceCommand) }
-
 func newServiceCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "service",

@@ -15,8 +15,6 @@ import (
 	"hustings/internal/server/site"
 )
 
-func init() { register(newSiteCommand) }
-
 func newSiteCommand() *cobra.Command {
 	var (
 		identity      string

@@ -18,8 +18,6 @@ import (
 	"hustings/internal/setup"
 )
 
-func init() { register(newStatusCommand) }
-
 func newStatusCommand() *cobra.Command {
 	var (
 		replicas         func([]string) (boardView, error)

@@ -17,8 +17,6 @@ import (
 	"hustings/internal/protocol/record"
 )
 
-func init() { register(newVerifyCommand) }
-
 // checkerGCPercent keeps the checker within 2 GiB at 6 million ballots. Its large
 // tables hold no pointers, so collecting more often costs little.
 const checkerGCPercent = 40

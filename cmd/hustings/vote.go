@@ -16,8 +16,6 @@ import (
 	"hustings/voter"
 )
 
-func init() { register(newVoteCommand) }
-
 type voteOptions struct {
 	source                        voterSource
 	codes, marks                  []string
