@@ -53,10 +53,11 @@ emulated: build
 	rm -rf bin/emulated && bin/hustings demo --dir bin/emulated && qemu-aarch64 bin/hustings-arm64 verify bin/emulated/record
 
 # Fuzzes each target in turn, for FUZZTIME.
-fuzz:
+fuzz: pages
 	grep -rE --include='*_test.go' '^func Fuzz' audit cmd internal voter | sed -E 's|/[^/]*:func ([A-Za-z0-9]*).*| \1|' | while read -r dir name; do \
 		$(TUNED) go test ./$$dir -run '^$$' -fuzz "^$$name\$$" -fuzztime $(or $(FUZZTIME),1m) || exit; \
 	done
+	cd web && FUZZTIME=$(or $(FUZZTIME),1m) npm run --silent fuzz
 
 lint: bin/golangci-lint $(WEB_PACKAGES)
 	$(TUNED) bin/golangci-lint run --allow-parallel-runners

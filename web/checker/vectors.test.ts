@@ -15,10 +15,9 @@ import { suites, type SuiteName } from "../protocol/suite.ts";
 import {
   bytes64,
   LOGS,
-  mutate,
+  mutations,
   points,
   readVectors,
-  seeded,
   verdict,
   VERSIONS,
   type LogVectors,
@@ -42,8 +41,7 @@ const list = (digest: string, bytes: string) => new List(fromHex(digest), fromHe
 
 /** Asserts that no seeded change to some valid bytes passes, or throws anything but a failed check. */
 function fuzz(valid: Uint8Array, rounds: number, check: (bytes: Uint8Array) => unknown): void {
-  const below = seeded(hex(valid));
-  for (const bytes of generate(rounds, () => mutate(valid, below))) {
+  for (const [bytes] of mutations([valid], rounds)) {
     assert.notEqual(
       verdict(() => check(bytes)),
       "ok",
@@ -97,8 +95,7 @@ async function proofVerdict(read: () => Proof): Promise<string> {
 }
 
 async function fuzzProof(valid: Uint8Array, rounds: number, read: (bytes: Uint8Array) => Proof): Promise<void> {
-  const below = seeded(hex(valid));
-  for (const bytes of generate(rounds, () => mutate(valid, below))) {
+  for (const [bytes] of mutations([valid], rounds)) {
     assert.notEqual(await proofVerdict(() => read(bytes)), "ok", hex(bytes));
   }
 }
@@ -371,8 +368,8 @@ test("a later proof of a fork is refused for its version", () => {
 
 test("fuzz: a changed proof of a fork is refused, unless its value is the same", () => {
   const good = record.forks["good"];
-  const below = seeded("fork");
-  for (const text of generate(150, () => fromUtf8(mutate(utf8(JSON.stringify(good)), below)))) {
+  for (const [bytes] of mutations([utf8(JSON.stringify(good))], 150)) {
+    const text = fromUtf8(bytes);
     if (verdict(() => verifyFork(recordElection, text)) === "ok") assert.deepEqual(JSON.parse(text), good);
   }
 });

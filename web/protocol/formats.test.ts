@@ -1,15 +1,15 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { verifyAddresses, type AddressBook } from "./addresses.ts";
-import { equalBytes, fromUtf8, hex, utf8 } from "./bytes.ts";
+import { fromUtf8, hex, utf8 } from "./bytes.ts";
 import { verifyCheckpoint, verifyReceipt } from "./checkpoint.ts";
 import { parseCode, readSpelling, spell, SpellingError } from "./code.ts";
 import { parseEntry, verifySignatures } from "./entry.ts";
 import { jointKeys } from "./keys.ts";
-import { at, distinct, generate } from "./lists.ts";
+import { at, distinct } from "./lists.ts";
 import { checkSigningKeys, loadElection } from "./manifest.ts";
 import { Layout } from "./marks.ts";
-import { bytes64, LOGS, mutate, readVectors, seeded, verdict, VERSIONS, type LogVectors } from "./testing.ts";
+import { bytes64, LOGS, mutations, readVectors, verdict, VERSIONS, type LogVectors } from "./testing.ts";
 
 const log = readVectors("log") as LogVectors;
 const election = loadElection(utf8(log.manifest));
@@ -83,24 +83,39 @@ for (const version of VERSIONS) {
       assert.equal(verdict(() => verifyReceipt(election, text)) === "ok", name.startsWith("good"), name);
     }
   });
-
-  test(`fuzz: a changed manifest of ${version}log.json is refused, or is the one encoding of its value`, () => {
-    for (const bytes of mutations(utf8(log.manifest), 1000)) {
-      verdict(() => assert.equal(`${JSON.stringify(loadElection(bytes).manifest, null, 1)}\n`, fromUtf8(bytes)));
-    }
-  });
-
-  test(`fuzz: a changed entry of a party in ${version}log.json is refused`, () => {
-    for (const entry of accepted(log).filter((bytes) => parseEntry(election, bytes).role !== "voter")) {
-      for (const bytes of mutations(entry, 5)) {
-        assert.notEqual(
-          verdict(() => verifySignatures(election, parseEntry(election, bytes))),
-          "ok",
-        );
-      }
-    }
-  });
 }
+
+const logs = LOGS.map((file) => readVectors(file) as LogVectors);
+
+test("fuzz: a changed manifest is refused, or is the one encoding of its value", () => {
+  const full = ["v2", "v3"].map((version) => readVectors(`${version}/every-field`) as LogVectors);
+  for (const [bytes] of mutations(
+    [...logs, ...full].map(({ manifest }) => utf8(manifest)),
+    1000,
+  )) {
+    verdict(() => assert.equal(`${JSON.stringify(loadElection(bytes).manifest, null, 1)}\n`, fromUtf8(bytes)));
+  }
+});
+
+test("fuzz: a changed entry of a party is refused", () => {
+  const signed = logs.flatMap((log) => {
+    const election = loadElection(utf8(log.manifest));
+    return accepted(log)
+      .map((entry) => ({ election, entry }))
+      .filter(({ entry }) => parseEntry(election, entry).role !== "voter");
+  });
+  for (const [bytes, which] of mutations(
+    signed.map(({ entry }) => entry),
+    5,
+  )) {
+    const { election } = at(signed, which);
+    assert.notEqual(
+      verdict(() => verifySignatures(election, parseEntry(election, bytes))),
+      "ok",
+      hex(bytes),
+    );
+  }
+});
 
 test("v2/log.json: address books", () => {
   const { manifest, network = "", bad_networks = {} } = readVectors("v2/log") as LogVectors;
@@ -153,29 +168,22 @@ test("every number below a ballot's bound is one marking, and packs back to itse
   assert.throws(() => layout.pack([[], [], [1, 2]]), RangeError);
 });
 
-function mutations(original: Uint8Array, count: number): Uint8Array[] {
-  const below = seeded(hex(original));
-  return generate(count, () => mutate(original, below)).filter((bytes) => !equalBytes(bytes, original));
-}
-
 test("fuzz: a changed checkpoint or receipt is refused", () => {
-  for (const bytes of mutations(utf8(record.checkpoints["good"] ?? ""), 200)) {
+  const good = [record.checkpoints, record.receipts].map((texts) => utf8(texts["good"] ?? ""));
+  for (const [bytes, which] of mutations(good, 200)) {
+    const verify = which === 0 ? verifyCheckpoint : verifyReceipt;
     assert.notEqual(
-      verdict(() => verifyCheckpoint(recordElection, fromUtf8(bytes))),
+      verdict(() => verify(recordElection, fromUtf8(bytes))),
       "ok",
-    );
-  }
-  for (const bytes of mutations(utf8(record.receipts["good"] ?? ""), 200)) {
-    assert.notEqual(
-      verdict(() => verifyReceipt(recordElection, fromUtf8(bytes))),
-      "ok",
+      fromUtf8(bytes),
     );
   }
 });
 
 test("fuzz: a changed voting code is refused, or is read as the same code", () => {
   const { typed } = at(log.codes, 0);
-  for (const text of mutations(utf8(typed), 2000).map(fromUtf8)) {
+  for (const [bytes] of mutations([utf8(typed)], 2000)) {
+    const text = fromUtf8(bytes);
     try {
       parseCode(election, text);
       assert.equal(spell(readSpelling(text)), typed);

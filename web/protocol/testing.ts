@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
 import { readFileSync } from "node:fs";
-import { fromHex, join, utf8 } from "./bytes.ts";
+import { equalBytes, fromHex, hex, join, utf8 } from "./bytes.ts";
 import { Failure } from "./failure.ts";
 import { decodeAll, type Group, type Point } from "./group.ts";
 import { at } from "./lists.ts";
@@ -73,4 +73,29 @@ export function mutate(bytes: Uint8Array, below: (bound: number) => number): Uin
     () => [head, at(INSERTIONS, below(INSERTIONS.length)), tail],
   ];
   return join(at(edits, below(2) * below(edits.length))());
+}
+
+/** How long each test whose name begins with "fuzz" goes on, from a FUZZTIME such as 30s, 10m or 1h. */
+function fuzzMs(): number {
+  const [, amount, unit] = /^(\d+)([smh])$/.exec(process.env["FUZZTIME"] ?? "0s") ?? assert.fail("bad FUZZTIME");
+  return Number(amount) * 1000 * 60 ** "smh".indexOf(unit ?? "");
+}
+
+/**
+ * Yields `count` seeded changes of each valid input, with that input's index. Until FUZZTIME has passed it yields more,
+ * which have up to four changes each.
+ */
+export function* mutations(originals: readonly Uint8Array[], count: number): Generator<[Uint8Array, number]> {
+  const end = performance.now() + fuzzMs();
+  const sources = originals.map((original) => seeded(hex(original)));
+  let round = 0;
+  for (; round < count || performance.now() < end; round++) {
+    for (const [which, original] of originals.entries()) {
+      const below = at(sources, which);
+      let bytes = mutate(original, below);
+      for (let more = round < count ? 0 : below(4); more > 0 && bytes.length > 0; more--) bytes = mutate(bytes, below);
+      if (!originals.some((valid) => equalBytes(bytes, valid))) yield [bytes, which];
+    }
+  }
+  if (round > count) console.log(`${round * originals.length} inputs`);
 }

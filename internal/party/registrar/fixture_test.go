@@ -33,7 +33,7 @@ func check(err error) {
 	}
 }
 
-func wantError(t *testing.T, err error, part string) {
+func wantError(t testing.TB, err error, part string) {
 	t.Helper()
 	if err == nil || !strings.Contains(err.Error(), part) {
 		t.Errorf("got the error %v, want %q", err, part)
@@ -55,13 +55,13 @@ func numbered(lo, hi int) (rows string) {
 // office is one registrar, with a mail server of its own.
 type office struct {
 	*registrar.Book
-	t    *testing.T
+	t    testing.TB
 	id   *node.Identity
 	dir  string
 	smtp *smtptest.Server
 }
 
-func newOffice(t *testing.T, id *node.Identity) *office {
+func newOffice(t testing.TB, id *node.Identity) *office {
 	o := &office{t: t, id: id, dir: t.TempDir(), smtp: smtptest.Start(t, smtptest.Options{})}
 	o.Book = must(registrar.Open(o.dir, id))
 	t.Cleanup(func() { _ = o.Close() })
@@ -117,12 +117,16 @@ func (o *office) undelivered() (lines []string) {
 // poll is a running election with two registrars.
 type poll struct {
 	*votertest.Poll
-	t             *testing.T
+	t             testing.TB
 	first, second *office
 }
 
 func newPoll(t *testing.T, rows string) *poll {
 	t.Parallel()
+	return startPoll(t, rows)
+}
+
+func startPoll(t testing.TB, rows string) *poll {
 	p := &poll{Poll: votertest.StartWithoutRoll(t, election.TestSmall), t: t}
 	p.first, p.second = newOffice(t, p.Registrar(0)), newOffice(t, p.Registrar(1))
 	p.add(rows)

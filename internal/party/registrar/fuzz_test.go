@@ -1,7 +1,9 @@
 package registrar_test
 
 import (
+	"net/url"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"hustings/internal/party/registrar"
@@ -33,6 +35,32 @@ func FuzzSlotFile(f *testing.F) {
 		write(path, "hustings-slots 1 "+id.Election.ID.String()+"\n"+slots)
 		if _, err := book.Import(list(numbered(0, 3)), registrar.ImportOptions{Slots: path}); (err == nil) != (book.Len() == 3) {
 			t.Fatalf("3 members have %d slots, with the error %v", book.Len(), err)
+		}
+	})
+}
+
+// FuzzDesk has a clerk and a stranger send any search and any form.
+func FuzzDesk(f *testing.F) {
+	o := startPoll(f, numbered(0, 3)).first
+	deskURL := o.openDesk()
+	ann, stranger := o.signIn(deskURL, "Ann"), o.signIn(deskURL, "Bo")
+	check(must(o.Clerks()).RemoveClerk("Bo"))
+	f.Add(`find=m0@example.org+"+OR+*&id=m0&done=mail`, "action=print")
+	f.Add("find=<script>&id=m1", "action=correct&email=zo%C3%AB@b%C3%BCcher.example&address=<script>%0D%0A1+Quay+St")
+	f.Add("id=m2", "action=mail&sure=&credential=x")
+	f.Fuzz(func(t *testing.T, rawQuery, rawForm string) {
+		query, _ := url.ParseQuery(rawQuery) // A browser sends only the fields that are well formed.
+		form, _ := url.ParseQuery(rawForm)
+		for path, form := range map[string]url.Values{"/?": nil, "/member?": nil, "/member?&": form} {
+			if text := ann.visit(path+query.Encode(), form); strings.Contains(text, "<script") {
+				t.Fatalf("a clerk's text became markup: %s", text)
+			}
+			if text := stranger.visit(path+query.Encode(), form); strings.Contains(text, "Member ") {
+				t.Fatalf("a stranger got %s", text)
+			}
+		}
+		if _, err := o.Search(t.Context(), query.Get("find"), 1); err != nil {
+			t.Fatalf("the search failed: %v", err)
 		}
 	})
 }

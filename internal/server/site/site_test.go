@@ -47,7 +47,7 @@ func (board) Keys(context.Context, int) ([]byte, error) {
 	return nil, record.Problemf(record.NotFound, "not yet")
 }
 
-func put(t *testing.T, path string, data []byte) string {
+func put(t testing.TB, path string, data []byte) string {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		t.Fatal(err)
 	}
@@ -57,7 +57,7 @@ func put(t *testing.T, path string, data []byte) string {
 	return path
 }
 
-func newSite(t *testing.T) (*election.Election, *record.Network, *site.Site) {
+func newSite(t testing.TB) (*election.Election, *record.Network, *site.Site) {
 	// Version 1 needs no signed addresses.
 	e := electiontest.New(t, electiontest.Config{Version: 1, Edit: func(m *election.Manifest) { m.Page = sha256.Sum256(html) }}).Election
 	e.Logo = sha256.Sum256(logo)

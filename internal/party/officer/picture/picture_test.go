@@ -105,3 +105,26 @@ func FuzzOrientation(f *testing.F) {
 		}
 	})
 }
+
+func FuzzPicture(f *testing.F) {
+	f.Add(camera(f, 9, 4, binary.BigEndian, 5))
+	for _, picture := range []image.Image{image.NewNRGBA(image.Rect(0, 0, 4000, 1)), image.NewPaletted(image.Rect(0, 0, 3, 5), color.Palette{color.Transparent})} {
+		var file bytes.Buffer
+		if err := png.Encode(&file, picture); err != nil {
+			f.Fatal(err)
+		}
+		f.Add(file.Bytes())
+	}
+	f.Fuzz(func(t *testing.T, file []byte) {
+		if size, _, err := image.DecodeConfig(bytes.NewReader(file)); err == nil && size.Width*size.Height > 1<<16 {
+			t.Skip("a large picture is only slower")
+		}
+		for _, shrink := range []func([]byte) ([]byte, error){Photo, Logo} {
+			if small, err := shrink(file); err == nil {
+				if size, _, err := image.DecodeConfig(bytes.NewReader(small)); err != nil || size.Width > logoWidth || size.Height > logoHeight {
+					t.Fatalf("got %+v, %v", size, err)
+				}
+			}
+		}
+	})
+}

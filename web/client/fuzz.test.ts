@@ -1,0 +1,80 @@
+/** Gives the page's parsers changed copies of what members paste, and of what servers answer. */
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { verifyAddresses, type AddressBook } from "../protocol/addresses.ts";
+import { equalBytes, fromUtf8, hex, utf8 } from "../protocol/bytes.ts";
+import { verifyReceipt } from "../protocol/checkpoint.ts";
+import { SpellingError } from "../protocol/code.ts";
+import { at } from "../protocol/lists.ts";
+import { loadElection } from "../protocol/manifest.ts";
+import { mutations, readVectors, verdict, type LogVectors } from "../protocol/testing.ts";
+import { readChallenge, writeChallenge } from "./challenge.ts";
+import { publicFragment, readIdentity, readLink, readUrl } from "./link.ts";
+import { findReceipt, wordsAgree } from "./receipt.ts";
+
+const log = readVectors("v2/log") as LogVectors;
+const election = loadElection(utf8(log.manifest));
+
+/** Quotes a text as a mail program would. */
+const quoted = (text: string) => `Ann wrote:\r\n${text.replace(/.{1,60}/g, "> $&\r\n")}\r\nBe careful`;
+
+test("fuzz: no link leaves its codes in the address bar, or names a board that is no web address", () => {
+  const code = at(log.codes, 0).typed;
+  const valid = `https://vote.example/#e=${log.fingerprint}&c=${code}&b=https%3A%2F%2Fb.example%2Fa&b=c.example:8&l=zh-TW&t=`;
+  for (const [bytes] of mutations([utf8(valid), utf8(`e=${log.election}`)], 1000)) {
+    const link = readLink(fromUtf8(bytes));
+    const left = readLink(publicFragment(link));
+    assert.deepEqual([left.codes, left.test, left.election], [[], undefined, link.election]);
+    for (const board of link.boards) assert.match(readUrl(board) ?? "https://none", /^https?:\/\/[^\s?#]+$/);
+    try {
+      assert.ok(readIdentity(link.election).length <= 2 * bytes.length);
+    } catch (error) {
+      if (!(error instanceof SpellingError)) throw error;
+    }
+  }
+});
+
+test("fuzz: a changed test encryption is found whole, or not at all", () => {
+  const { elements, boxes } = at(election.classes, 0);
+  const body = Uint8Array.from({ length: 1 + 32 * (elements + boxes.length) }, (_, i) => 7 * i);
+  const text = writeChallenge(election, body);
+  const forms = [text, quoted(text), `https://vote.example/#t=${text.replaceAll(" ", "")}&l=es`];
+  for (const form of forms) assert.deepEqual(readChallenge(election, form), body);
+  for (const [bytes] of mutations(forms.map(utf8), 300)) {
+    assert.ok(equalBytes(readChallenge(election, fromUtf8(bytes)) ?? body, body), fromUtf8(bytes));
+  }
+});
+
+test("fuzz: a changed printout proves the same ballot, or nothing", () => {
+  const { manifest, receipts } = readVectors("v2/record") as { manifest: string; receipts: { good: string } };
+  const election = loadElection(utf8(manifest));
+  const proved = (text: string) => {
+    const { index, entry } = verifyReceipt(election, findReceipt(text));
+    return [index, hex(entry)];
+  };
+  const [saved, want] = [`Orchard\n${log.fingerprint}\n\n${receipts.good}`, proved(receipts.good)];
+  assert.deepEqual(proved(quoted(saved)), want);
+  for (const [bytes] of mutations([utf8(saved), utf8(quoted(saved))], 50)) {
+    const text = fromUtf8(bytes);
+    verdict(() => assert.deepEqual(proved(text), want, text));
+    if (text.includes(log.fingerprint)) assert.ok(!wordsAgree(text, ["Another title"], [log.fingerprint]), text);
+  }
+});
+
+test("fuzz: a changed address book is refused, or gives the same addresses", () => {
+  const read = (text: string) => {
+    const { nodes } = JSON.parse(text) as { nodes: AddressBook };
+    verifyAddresses(election, nodes);
+    return ["board:1", "issuer:1", "intake:1"].map((party) => nodes[party]?.public);
+  };
+  const want = read(log.network ?? "");
+  for (const [bytes] of mutations([utf8(log.network ?? "")], 100)) {
+    let found = want;
+    try {
+      found = read(fromUtf8(bytes));
+    } catch {
+      // The page takes any error here as a refusal.
+    }
+    assert.deepEqual(found, want);
+  }
+});
