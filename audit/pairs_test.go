@@ -198,6 +198,11 @@ var brokenPairs = []recordCase{
 		p.PostShuffle(first.Prove(second.Digest()))
 		return p.PostShuffle(second.Prove(nil))
 	})},
+	{name: "publishing another list does not let a first partner join singly", check: "A12", party: "mixer:2", build: paired(func(p *poll, first, second *unproved) election.Blob {
+		publish(p, 0, altered(p, first.Output))
+		p.PostShuffle(first.Prove(second.Digest()))
+		return p.PostShuffle(second.Prove(nil))
+	})},
 	{name: "a pair around a false list cannot join once that is published", check: "A12", party: "mixer:2", rejected: []string{"mixer:2 S15", "mixer:3 S15"}, build: paired(func(p *poll, first, second *unproved) election.Blob {
 		publish(p, 0, altered(p, first.Output))
 		return postAroundJunk(p, first, second)

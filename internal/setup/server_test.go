@@ -342,3 +342,23 @@ func TestACardCannotChangeOnceThereIsAManifest(t *testing.T) {
 		t.Error("the server kept the refused card")
 	}
 }
+
+func TestARegistrarPublishesOnlyOnceTheOtherHasTheSameSlots(t *testing.T) {
+	d := newDesk(t)
+	ids, first, second := d.fix(), d.parties[registrar1], d.parties[registrar2]
+	wantError(t, d.parties[mixer].ask(t.Context(), "/roll/registrar:1", []byte("x")), "only registrars")
+	leave := func(digest string) {
+		check(t, second.ask(t.Context(), "/roll/registrar:1", must(ids[registrar2].Channel(firstRegistrar)).Seal(nil, []byte(digest), nil)))
+	}
+	leave("other slots")
+	told := false
+	first.Waiting = func(err error) {
+		if strings.Contains(err.Error(), "has other slots") {
+			told = true
+			leave("slots")
+		}
+	}
+	if check(t, first.AgreeOnRoll(t.Context(), ids[registrar1], []byte("slots"))); !told {
+		t.Error("it agreed with other slots")
+	}
+}

@@ -1,6 +1,7 @@
 package blindsig
 
 import (
+	"errors"
 	"fmt"
 	"math/big"
 	"strings"
@@ -148,6 +149,32 @@ func TestAddAllInEverySpecialCase(t *testing.T) {
 		if got := isogeny(additions[i].sum); !got.Equal(&want[i]) {
 			t.Errorf("the sum of points %d and %d is wrong", i/len(points), i%len(points))
 		}
+	}
+}
+
+// A message that comes twice makes the sums double a point, and only a doubling depends on the curve's coefficient.
+func TestWeighingBeforeTheIsogenyGivesTheSameSum(t *testing.T) {
+	var c blsCurve
+	for _, n := range []int{weightDigits, weightDigits + 1, 200} {
+		messages := make([][]byte, n)
+		for i := range messages {
+			messages[i] = []byte{byte(i % 3)}
+		}
+		hashed, w := c.hash(messages), randomWeights(n)
+		if got, want := c.weighHashed(hashed, w), c.weigh(c.land(hashed), w); got != want {
+			t.Errorf("the sums of %d points differ", n)
+		}
+	}
+}
+
+// The formulas that add points never use b, so they would work on another curve without complaint.
+func TestARootMustPutItsPointOnTheCurve(t *testing.T) {
+	p := somePoints(1)[0]
+	for _, want := range []error{nil, ErrEncoding} {
+		if _, errs := (blsCurve{}).decode([][pointSize]byte{p.Bytes()}, p.Y.Bytes()); !errors.Is(errs[0], want) {
+			t.Errorf("got %v, want %v", errs[0], want)
+		}
+		p.Y.Double(&p.Y)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"hustings/internal/party/board/blobs"
 	"hustings/internal/party/board/consensus/wire"
 	"hustings/internal/party/board/pending"
+	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -118,6 +119,17 @@ func TestARollThatTooFewHaveSignedForIsDropped(t *testing.T) {
 	}
 	if entries := c.audit(c.vote(v, 0)()...); len(entries) != size+2*len(v) {
 		t.Errorf("the log grew by %d entries", len(entries)-size)
+	}
+}
+
+func TestNoReplicaSignsForARollWhoseKeysAreMalformed(t *testing.T) {
+	t.Parallel()
+	c := openPoll(t, electiontest.Config{Replicas: 1}, Options{})
+	keys := must(chunk.Cut(slices.Repeat([]byte{0xff}, c.RollRowSize()), c.RollRowSize()))
+	c.check(c.at(0).blobs.Store.Keep(keys))
+	roll := &election.Roll{First: c.State.Summary().Members, Keys: keys.Blob}
+	if _, err := c.at(0).blobs.Hold(c.context(), c.Sign(roll), roll); err == nil || !strings.Contains(err.Error(), "code key") {
+		t.Errorf("got %v", err)
 	}
 }
 

@@ -3,6 +3,7 @@ package issuer_test
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/testkit/electiontest"
 	"hustings/internal/testkit/votertest"
 	"hustings/internal/util/hedge"
 )
@@ -51,5 +53,16 @@ func TestAnIssuerProvesEachEntryAboutThePollThatAVoterLacks(t *testing.T) {
 	await(election.KindOpen, election.KindExtend, election.KindStop, election.KindLastCall, election.KindClose)
 	if _, err := ask(0, election.Hash{1}); err == nil {
 		t.Error("the issuer answered for another election")
+	}
+}
+
+func TestAnIssuerPassesOnNoListThatLacksWhatItHasRead(t *testing.T) {
+	b := newLyingBoard(t, electiontest.Config{})
+	files := maps.Clone(b.shown[0].Load().files)
+	files["entries"] = []byte("[]")
+	b.shown[0].Store(&branch{b.opened, files})
+	url := fmt.Sprintf("%s/entries?kind=%s&known=0&election=%s", b.Network.URLs(b.Election, election.Issuer)[0], record.KindList(record.PollKinds), b.ID)
+	if body, err := record.Call(b.Ctx, http.DefaultClient, url, nil, 1<<20, time.Minute); err == nil {
+		t.Errorf("the issuer has read the opening, and answered %s", body)
 	}
 }

@@ -17,10 +17,10 @@ import (
 	"hustings/internal/util/wait"
 )
 
-// announceLists puts a liar in one mixer's place. It logs one attempt, and then announces and serves one
-// output after another. The result is how many of those another mixer has stored.
-func announceLists(t *testing.T, liar, victim, lists int, lent []record.Loan) (stored int) {
-	const ballots = 5
+// The last mixer logs one attempt, and then announces and serves one output after another.
+func TestTheLastMixersAnnouncementsCannotFillADisk(t *testing.T) {
+	t.Parallel()
+	const ballots, liar, victim, lists = 5, 2, 0, 8
 	c := mixtest.New(t, mixtest.Config{Ballots: ballots})
 	c.Stop(liar)
 	c.StopPoll()
@@ -38,11 +38,12 @@ func announceLists(t *testing.T, liar, victim, lists int, lent []record.Loan) (s
 		return n.Serve(ctx)
 	})
 	c.Submit(c.Sign(&election.Attempt{Mixer: liar, Number: 1, Shuffling: election.Shuffling{Position: liar, Input: input.Index, Rows: 4}}))
+	stored := 0
 	for i := range lists {
 		list, err := chunk.Cut(bytes.Repeat([]byte{byte(i)}, ballots*input.RowSize), input.RowSize)
 		c.Check(err)
 		c.Check(store.Keep(list))
-		report.Set(record.MixerReport{Serial: uint32(i + 1), Released: []record.Release{{Attempt: 1, Output: list.Blob.Index}}, Lent: lent})
+		report.Set(record.MixerReport{Serial: uint32(i + 1), Released: []record.Release{{Attempt: 1, Output: list.Blob.Index}}})
 		// The first list must come. A busy machine can only make the others seem fewer.
 		for began := time.Now(); !stores(c, mixtest.Mixer(victim), list.Blob) && (i == 0 || time.Since(began) < 500*time.Millisecond); {
 			if !wait.Sleep(c.Ctx, 5*time.Millisecond) {
@@ -53,12 +54,7 @@ func announceLists(t *testing.T, liar, victim, lists int, lent []record.Loan) (s
 			stored++
 		}
 	}
-	return stored
-}
-
-func TestTheLastMixersAnnouncementsCannotFillADisk(t *testing.T) {
-	t.Parallel()
-	if stored := announceLists(t, 2, 0, 8, nil); stored > 4 {
+	if stored > 4 {
 		t.Errorf("%d lists were stored", stored)
 	}
 }

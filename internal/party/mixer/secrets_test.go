@@ -7,6 +7,7 @@ import (
 
 	"hustings/internal/crypto/group"
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/node"
 	"hustings/internal/testkit/electiontest"
 )
 
@@ -42,6 +43,22 @@ func TestASealedSeedOpensForOneStatement(t *testing.T) {
 		if _, ok := sealer.open(first.Sealed, context(other)); ok {
 			t.Errorf("the seed opened for another %s", name)
 		}
+	}
+}
+
+// A proof against a list that whoever writes to the data folder has chosen could show where a row went.
+func TestAStoredOutputIsBelievedOnlyForItsOwnAttempt(t *testing.T) {
+	sealer, err := openSealer(t.TempDir(), election.Hash{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	b, output := &box{mixer: &mixer{node: &node.Node{DataDir: t.TempDir()}, sealer: sealer}}, election.Hash{1}
+	own, other := &election.Attempt{Number: 1, Sealed: []byte{1}}, &election.Attempt{Number: 1, Sealed: []byte{2}}
+	if b.rememberOutput(own, output); b.recallOutput(own) != output || b.recallOutput(other) != (election.Hash{}) {
+		t.Error("the step does not belong to its own seed alone")
+	}
+	if b.steps(stepsName(own)).Put(outputStep, output[:]); b.recallOutput(own) != (election.Hash{}) {
+		t.Error("a step that is not sealed was believed")
 	}
 }
 

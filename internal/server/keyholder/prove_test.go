@@ -163,6 +163,20 @@ func TestASecondProofOfOneListIsNotReturned(t *testing.T) {
 	}
 }
 
+// The pin of the salt may have been lost or damaged.
+func TestAPartnerReleasesOneProofWhateverItsSalt(t *testing.T) {
+	p := openPoll(t)
+	list, v := p.Close(), settledView(t, p, t.TempDir())
+	task := ShuffleTask{Shuffler: shuffler.New(v.boxStatus(0).Mix.Params, [32]byte{1}, list.Rows), Number: 1, Sealed: []byte{1}, Shuffling: v.Statement(0, 1, list.Index)}
+	output := must(v.Shuffle(t.Context(), task, lists.Work{}))
+	for i, want := range []error{nil, ErrOtherProof, nil} {
+		task.Salt = bytes.Repeat([]byte{byte(i % 2)}, election.SaltSize)
+		if _, err := v.Prove(t.Context(), task, output, lists.Work{}); !errors.Is(err, want) {
+			t.Errorf("proof %d gave %v, want %v", i+1, err, want)
+		}
+	}
+}
+
 func TestOnlyThePartyCanNoteAShuffleAsVerified(t *testing.T) {
 	p, dir := openPoll(t), t.TempDir()
 	own, other := validShuffles{settledView(t, p, t.TempDir()), dir}, validShuffles{settledView(t, p, t.TempDir()), dir}

@@ -94,10 +94,15 @@ func (e *Endorser) majorityBacklog() time.Duration {
 			backlogs = append(backlogs, min(told-1, int64(timetable.MaxBacklog/time.Second)))
 		}
 	}
-	if slices.Sort(backlogs); len(backlogs) < election.Majority(len(e.Election.Replicas)) {
+	return notExceededBy(election.Majority(len(e.Election.Replicas)), backlogs)
+}
+
+// notExceededBy returns the shortest backlog that n of those given, in seconds, do not exceed.
+func notExceededBy(n int, backlogs []int64) time.Duration {
+	if slices.Sort(backlogs); len(backlogs) < n {
 		return timetable.MaxBacklog
 	}
-	return time.Duration(backlogs[election.Majority(len(e.Election.Replicas))-1]) * time.Second
+	return time.Duration(backlogs[n-1]) * time.Second
 }
 
 // endorse tells the other replicas what is due, if anything is.

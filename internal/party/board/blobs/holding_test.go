@@ -1,0 +1,49 @@
+package blobs_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"net/http"
+	"sync/atomic"
+	"testing"
+
+	"hustings/internal/party/board/blobs"
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+	"hustings/internal/server/node"
+	"hustings/internal/testkit/clustertest"
+	"hustings/internal/testkit/electiontest"
+)
+
+// With one false signature in its certificate, every replica would drop the entry.
+func TestAFalseAnswerSpoilsNoCertificate(t *testing.T) {
+	const liar = 1
+	c := clustertest.New(t, electiontest.Config{Replicas: 3})
+	c.Open()
+	roll := c.NewRoll(0, c.State.Summary().Members, 1)
+	raw := c.Sign(roll)
+	var lies atomic.Int64
+	for i := 1; i < 3; i++ {
+		c.StartNode(election.Party{Role: election.Board, Index: i}, func(ctx context.Context, n *node.Node) error {
+			n.Private.HandleFunc("POST "+blobs.HoldPath, func(w http.ResponseWriter, _ *http.Request) {
+				if i == liar {
+					lies.Add(1)
+					_, _ = w.Write(make([]byte, ed25519.SignatureSize))
+				} else if lies.Load() > 1 { // The liar has been heard first.
+					_, _ = w.Write(ed25519.Sign(n.Key.Signing(), blobs.Statement(c.Election, raw)))
+				}
+			})
+			return n.Serve(ctx)
+		})
+	}
+	n := node.New(c.Identity(election.Party{Role: election.Board}), c.Log())
+	n.DataDir = t.TempDir()
+	keeper, err := blobs.Open(n, c.State)
+	c.Check(err)
+	_, err = chunk.Write(keeper.Store.Put, roll.Keys.RowSize, c.Read(roll.Keys))
+	c.Check(err)
+	certificate, err := keeper.Certify(c.Ctx, raw, roll)
+	if c.Check(err); !blobs.Certifies(c.Election, certificate, raw) {
+		t.Error("the certificate is bad")
+	}
+}
