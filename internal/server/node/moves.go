@@ -192,15 +192,14 @@ func FetchAddresses(ctx context.Context, e *election.Election, key *partykey.Key
 		return nil, err
 	}
 	others, errs := parallel.Map(record.Servers(http.DefaultClient, book.URLs(e, election.Board)...), ask)
-	votes := map[election.Party]map[record.Address]int{}
-	for i, other := range others {
-		for p := range book.Nodes {
-			if votes[p] == nil {
-				votes[p] = map[record.Address]int{}
-			}
-			if errs[i] == nil {
-				if votes[p][other.Nodes[p]]++; votes[p][other.Nodes[p]] > votes[p][book.Nodes[p]] {
-					book.Nodes[p] = other.Nodes[p]
+	for _, role := range election.Roles {
+		for index := range e.Cards(role) {
+			p, votes := election.Party{Role: role, Index: index}, map[record.Address]int{}
+			for i, other := range others {
+				if errs[i] == nil {
+					if votes[other.Nodes[p]]++; votes[other.Nodes[p]] > votes[book.Nodes[p]] {
+						book.Nodes[p] = other.Nodes[p]
+					}
 				}
 			}
 		}

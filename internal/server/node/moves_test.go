@@ -1,0 +1,84 @@
+package node
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"log/slog"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/testkit/electiontest"
+)
+
+// books serves the true address book at every replica's public URL but the first, and what lie makes of it there.
+func books(t *testing.T, lie func(*record.Network)) (*electiontest.Poll, *record.Network) {
+	p := electiontest.New(t, electiontest.Config{Replicas: 5})
+	network := &record.Network{Version: record.NetworkVersion, Nodes: map[election.Party]record.Address{}}
+	host := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		book := &record.Network{Version: network.Version, Nodes: maps.Clone(network.Nodes)}
+		if r.URL.Path == "/board:1"+bookPath {
+			lie(book)
+		}
+		_, _ = w.Write(book.Bytes())
+	}))
+	t.Cleanup(host.Close)
+	for _, role := range []election.Role{election.Board, election.Issuer, election.Intake, election.Mixer} {
+		for i := range p.Cards(role) {
+			who, address := election.Party{Role: role, Index: i}, record.Address{}
+			if record.ServesVoters(role) {
+				address.Public = host.URL + "/" + who.String()
+			}
+			if HasData(role) {
+				address.Peer = "true.invalid:1"
+			}
+			network.Nodes[who] = address.Signed(role, p.Key(role, i).Signing())
+		}
+	}
+	return p, network
+}
+
+func TestARestoredPartyTakesNoAddressOnOneReplicasWord(t *testing.T) {
+	mixer := election.Party{Role: election.Mixer}
+	for name, lie := range map[string]func(*record.Network){
+		"a false peer address":      func(n *record.Network) { n.Nodes[mixer] = record.Address{Peer: "false.invalid:1"} },
+		"a move that nobody signed": func(n *record.Network) { n.Nodes[mixer] = record.Address{Peer: "false.invalid:1", Moved: 1} },
+		"a party left out":          func(n *record.Network) { delete(n.Nodes, mixer) },
+	} {
+		p, network := books(t, lie)
+		got := must(FetchAddresses(t.Context(), p.Election, p.Key(election.Issuer, 0), network.URLs(p.Election, election.Board)[0]))
+		if !bytes.Equal(got.Bytes(), network.Bytes()) {
+			t.Errorf("after %s, the mixer is at %+v", name, got.Nodes[mixer])
+		}
+	}
+}
+
+func TestOnlyAPartyGetsThePeerAddresses(t *testing.T) {
+	p, network := books(t, nil)
+	n := New(must(NewIdentity(p.Election, network, p.Key(election.Board, 0), election.Board)), slog.New(slog.DiscardHandler))
+	named, stranger := p.Key(election.Mixer, 0), electiontest.New(t, electiontest.Config{}).Key(election.Issuer, 0)
+	for signer, want := range map[string]bool{string(named.Signing()): true, string(stranger.Signing()): false} {
+		key, answer := named.Card().SigningKey, httptest.NewRecorder()
+		proof := append(key[:], ed25519.Sign([]byte(signer), bookRequest(p.Election))...)
+		n.serveBook(answer, httptest.NewRequest(http.MethodPost, bookPath, bytes.NewReader(proof)))
+		if bytes.Contains(answer.Body.Bytes(), []byte("true.invalid")) != want {
+			t.Errorf("got %d %.80s", answer.Code, answer.Body)
+		}
+	}
+}
+
+func TestANodeStopsOnceItsPartyHasMoved(t *testing.T) {
+	p, network := books(t, nil)
+	key, self := p.Key(election.Mixer, 0), election.Party{Role: election.Mixer}
+	id := must(NewIdentity(p.Election, network, key, election.Mixer))
+	if err := id.hear(must(network.Move(p.Election, self, key.Signing(), record.Address{Peer: "new.invalid:1"}, time.Now()))); err != nil {
+		t.Fatal(err)
+	}
+	if !id.book.superseded.Load() || id.Addresses().Nodes[self] != network.Nodes[self] {
+		t.Errorf("it goes on, at %+v", id.Addresses().Nodes[self])
+	}
+}
