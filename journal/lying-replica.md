@@ -4,7 +4,51 @@
 
 Witnesses kept one lying replica from forking the log, but it could still end the election. At 5cb1a39 a follower halted the board for good with one snapshot offer at
 index 2^62, logged an entry whose blob nobody held, and got the honest leader barred with two appends. All three have one cause: a replica changed its lasting state on one peer's word.
+[Replication](../docs/replication.md#a-replica-that-lies) has the rules that now hold.
+
+## Choices
+
+| question | chosen | not chosen, and why |
+| --- | --- | --- |
+| Keep Raft? | Yes, but its commit is only advice. A replica applies what its peers agree on, and may drop the rest. | A Byzantine library needs four of five, so two crashes would stop it. A protocol of our own would have lost the library's flow control and its years of use. |
+| How is a term or a leader proved? | By the reports that every replica already sends to all the others. | Signed votes and batches prove no more to a replica that hears the voters itself, and cost a signature for each batch. They would let a leader be named to outsiders, which these rules cannot. |
+| When do followers compare? | As they take entries, beside Raft's own round, so it adds no message delay. | Comparing after applying is simpler, but each lie would then restart two replicas and replay their logs. |
+| Who agrees on whom to leave out? | Numbered turns, which three must wish for. | A turn chosen by the clock needs right clocks just when a replica may be lying about everything else. Each replica's own guess, as before, needed a suspect, a count of attempts and a back-off, and still had no bound. |
+| What becomes of a write-ahead log of version 1? | Only its term is kept. | Its batches have no certificates for their blobs. Honouring them would let a liar send that form too, and dropping them would part replicas that had already applied them. No receipt rests on that log. |
+
+The allowances for terms, the suspect, the back-off, the notary's comparison of signed steps, and four special cases of the exchange are gone.
+
+## What the simulation found
+
+Its liar changes any field of any true message, and sends nine kinds of forgery that fit what its victim last reported. Its lying witness shows any head or size, or says nothing.
+
+| what went wrong | what was done |
+| --- | --- |
+| A heartbeat's answer with the flag of a hand-over made the Raft library panic. That was possible at 5cb1a39 too. | Only a vote request may have that flag. |
+| The liar raised one replica's term each time that it rejoined, and so kept it out. | A replica backs a new term only while most others have no leader either. |
+| Two replicas each applied a different batch alone, and every restart waited for them to agree. | An exchange may pass over one that is alone on its branch. |
+| Three replicas went on while the fourth honest one was being left out, which split the log with no partition. | A replica that is left out still counts against going on with three, unless it is barred or its branch cannot stand. |
+| The only holder of the longest log had dropped its entries, and nobody could confirm its snapshot. | Entries are kept until they stand, a replica confirms only what it has stored, and a restart prefers the log that most can follow. |
+| The first automatic end of a split let both holders drop the losing branch. The liar then had the witnesses cosign it, so it stood and no replica held it. | One holder keeps it until the winner stands. `--resolve-split` has the same window, and the runbook now says how to put the branch back. |
+| Reordered reports called forth four more each, without end. | A replica sends at most six in one tick. |
+
+## Why `--resolve-split` stays
+
+Voting must go on with two replicas down, so three must be able to apply and sign. A pair cannot tell two crashed peers from two that it cannot hear. If the network parts
+the honest replicas into pairs, a liar that reaches both can therefore have two logs signed. Afterwards the four see two against two and a silent fifth. That looks the same as an honest fifth, one liar among
+the four, and a branch that has stood with four signatures. The witnesses cannot decide it either, once they are split three against three or four.
+
+Two designs would close this, and neither was built. With only three in agreement, a replica could sign provisionally until five witnesses have cosigned, and then sign again. That triples the rounds
+for a receipt while two replicas are down, and a replica must then store which of its log it has really signed. Or witnesses could grant one trio at a time, which needs a new request and lasting state in every mixer.
 
 ## The runs
 
-The simulation's liar sends any well-formed message.
+RUNS
+
+## Three tests that had been loosened
+
+| commit | verdict |
+| --- | --- |
+| 03b2590 | It let the test of a mail quota blame any one member. The test now demands that just the mail in hand is put off, and that none fails. |
+| f0bd07b | Waiting for a follower to apply the first entry only sets the scene, and stays. The sleep before the officer's stop hid a real fault: an outage that had just begun did not put off the close. The stop now waits for fresh answers, and the sleep is gone. |
+| 7231bdc | Five replicas in place of three leave the assertion as it was. Keeping the witnesses down at the start left four replicas that begin an election untested, and a new test covers that. |

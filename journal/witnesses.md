@@ -59,7 +59,7 @@ The weak point is that each replica decides alone whom to leave out of an exchan
 | 6988846, since reverted | 900,001 to 1,000,000 | 0 | 6: seeds 910214, 930830, 955125, 955186, 960891 and 986218 |
 | 6010b51, whose rules are the present ones | 1,100,001 to 1,200,000 | 0 | 1: seed 1164220, which fails on the earlier rules too |
 
-So the set is not clean. [What is still open](#what-is-still-open) describes the last failure. The simulation also excuses a split that has too many bad witnesses, or too few replicas left, to be resolved.
+So the set is not clean. [What was left open](#what-was-left-open) describes the last failure. The simulation also excuses a split that has too many bad witnesses, or too few replicas left, to be resolved.
 It counted 383 of those in the first set and 350 in the last.
 
 **Random schedules.** `hustings rehearse random N` for N from 201 to 250 ran once each on the small groups, at 93db0f6, whose board lacks only the fix for seed 754855. All 50 passed the history check.
@@ -116,7 +116,9 @@ Under `--resolve-split` a replica now drops its applied Raft entries, so one wit
 
 Reports gained the sender's current term, because the term that they already held is frozen when the wait ends. The random runs have no liar that falsifies terms. Only named scenarios do.
 
-## What is still open
+## What was left open
+
+The [next release](lying-replica.md) took these up.
 
 **A lying leader of three.** In seed 1164220 the liar leads on a branch of its own. One honest replica tries without end to download that log, and makes no complaint while it does. Voting resumes once the liar is stopped.
 

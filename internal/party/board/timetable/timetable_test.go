@@ -99,3 +99,17 @@ func TestWhyAPollIsHeldOpen(t *testing.T) {
 		}
 	}
 }
+
+func TestTheOfficersStopWaitsForFreshAnswersFromTheOtherNodes(t *testing.T) {
+	table := New(new(election.Election), time.Time{})
+	stop := time.Unix(100, 0)
+	for _, c := range []struct {
+		after, probed time.Duration
+		due           bool
+	}{{0, -time.Second, false}, {300 * time.Millisecond, -time.Millisecond, false}, {400 * time.Millisecond, 0, true}} {
+		now := stop.Add(c.after)
+		if entry := table.Due(Moment{now, now, election.Summary{Phase: election.Voting}, true, stop.Add(c.probed)}); (entry != nil) != c.due {
+			t.Errorf("%v after the stop, with answers from %v, %v is due", c.after, c.probed, entry)
+		}
+	}
+}
