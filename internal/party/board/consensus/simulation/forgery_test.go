@@ -172,3 +172,31 @@ func TestWitnessedABranchThatStandsAfterItWasSetAsideIsPutBack(t *testing.T) {
 		w.resumes()
 	})
 }
+
+func TestWitnessedAPairWaitsForTheOtherThoughItsWordIsLate(t *testing.T) {
+	witnessed(t, func(w *world) {
+		w.corrupt(w.leader())
+		others := w.others(w.liar)
+		w.run(time.Second)
+		w.linkOnlyByLiar(others[:2])
+		*w.liar.lies = lies{misled: others[:2], withholds: true}
+		if w.runLoaded(500 * ms); w.isSplit() {
+			w.failf("the log has split")
+		}
+		w.partition()
+		w.resumes()
+	})
+}
+
+func TestWitnessedASavedCheckpointOutweighsTheLogBesideIt(t *testing.T) {
+	witnessed(t, func(w *world) {
+		w.corrupt(w.leader())
+		others := w.others(w.liar)
+		w.split(others[:1], others[1:])
+		loser := w.replica(others[0])
+		loser.disk.checkpoint = w.assemble(w.latestHead(w.replica(others[1])))
+		if loser.start(); w.setAsides != 1 {
+			w.failf("the replica keeps %v", loser.applied)
+		}
+	})
+}

@@ -303,13 +303,18 @@ func (w *world) strandLeader() {
 	}
 }
 
-// cutIntoPairs leaves the liar as the only link between two halves of the others.
-func (w *world) cutIntoPairs() {
-	others := w.others(w.liar)
-	w.partition(others[:len(others)/2]...)
-	for _, id := range others {
+// linkOnlyByLiar leaves the liar as the only link between some replicas and the rest.
+func (w *world) linkOnlyByLiar(side []int) {
+	w.partition(side...)
+	for id := range w.replicas {
 		w.cut[[2]int{id, w.liar.id}], w.cut[[2]int{w.liar.id, id}] = false, false
 	}
+}
+
+// cutIntoPairs parts the honest replicas into two halves, and then lies to one.
+func (w *world) cutIntoPairs() {
+	others := w.others(w.liar)
+	w.linkOnlyByLiar(others[:len(others)/2])
 	w.run(w.upTo(2 * time.Second))
 	w.liar.lies.misled, w.liar.lies.twins = others[:len(others)/2], nil
 }

@@ -171,6 +171,10 @@ func TestWitnessedCensorIsDeposedForLongerEachTime(t *testing.T) {
 // split stops all replicas, and leaves each group of honest ones with an entry of its own, which they
 // and the liar have signed. No witness has seen those entries.
 func (w *world) split(groups ...[]int) {
+	w.splitBy(func(group int) []byte { return fmt.Append(nil, "branch ", group) }, groups...)
+}
+
+func (w *world) splitBy(batchOf func(group int) []byte, groups ...[]int) {
 	w.run(time.Second)
 	w.keepWitnesses(0)
 	w.oneOrder = false
@@ -184,7 +188,7 @@ func (w *world) split(groups ...[]int) {
 			for _, e := range change.Entries {
 				change.Prev = change.Prev.Next(e)
 			}
-			batch := core.Batch{Position: core.Position{Index: change.Prev.Index + 1, Term: change.Term}, Data: fmt.Append(nil, "branch ", i)}
+			batch := core.Batch{Position: core.Position{Index: change.Prev.Index + 1, Term: change.Term}, Data: batchOf(i)}
 			change.Entries = []*pb.Entry{{Term: &change.Term, Data: append([]byte{wire.EntryBatch}, batch.Data...)}}
 			d.records, d.stored = append(d.records, core.Record{Index: batch.Index, Data: change.Encode()}), w.next(d.stored, batch)
 			w.sign(record.Head{Tree: d.stored.tree}, signers{replicas: 1 << id})
@@ -208,11 +212,7 @@ func TestWitnessedSplitIsResolvedByOneCommand(t *testing.T) {
 			w.split(others[:1], others[1:])
 		},
 		"two pairs that could not hear each other": func(w *world, others []int) {
-			for _, a := range others[:2] {
-				for _, b := range others[2:] {
-					w.cut[[2]int{a, b}], w.cut[[2]int{b, a}] = true, true
-				}
-			}
+			w.linkOnlyByLiar(others[:2])
 			w.run(2 * time.Second)
 			w.liar.lies.misled = others[:2]
 			if w.runLoaded(time.Second); !w.isSplit() {
@@ -438,5 +438,32 @@ func TestWitnessedRestartPassesOverALogThatMostCannotFollow(t *testing.T) {
 		w.partition()
 		w.startAll()
 		w.resumes()
+	})
+}
+
+func TestWitnessedRestartKeepsASignedEntryThoughMostRaftLogsLackIt(t *testing.T) {
+	witnessed(t, func(w *world) {
+		w.splitBy(func(group int) []byte { return [][]byte{[]byte("signed"), {0}}[group] }, []int{0, 1}, []int{2, 3, 4})
+		signed := w.replica(0).disk.stored
+		w.keepWitnesses(7)
+		w.startAll()
+		if w.resumes(); !w.standing.extends(signed.tree) {
+			w.failf("the restart dropped %v", signed)
+		}
+	})
+}
+
+// A late checkpoint of that epoch would hold the same restart entry, and so not be shut out.
+func TestWitnessedRestartNeverTakesUpAnEpochThatAddedNothing(t *testing.T) {
+	witnessed(t, func(w *world) {
+		w.restartWithoutACheckpoint()
+		w.run(50 * ms)
+		dropped := core.Epoch(w.replica(0).status.Term)
+		w.partition()
+		w.keepWitnesses(7)
+		w.restartAll()
+		if w.resumes(); dropped == 0 || core.Epoch(w.leader().status.Term) == dropped {
+			w.failf("the board goes on in epoch %d", dropped)
+		}
 	})
 }
