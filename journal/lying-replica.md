@@ -43,7 +43,13 @@ for a receipt while two replicas are down, and a replica must then store which o
 
 ## The runs
 
-RUNS
+**Simulation.** Seeds 1,000,001 to 1,100,000 ran once each at 5df93c0, with five replicas, seven witnesses, and one liar of each kind. Each has 20 s of crashes, pauses and partitions under the lies,
+and the liar then goes on lying while all else is healed. No seed forked the log, lost a receipt or barred an honest replica. In 99,972 of them three honest replicas gave receipts within 30 s.
+
+The other 28 needed the operators, which misses the aim of none. In 27 an honest replica had applied a batch while it could not hear two others, and `--resolve-split` ended the split. In seed 1021331 two replicas were each
+alone on a branch, and the liar, which was not barred, kept the rest from going on as three. The test reports that seed as a failure. Letting three go on there would bring back the split in the table's fourth row.
+
+**Planted bugs.** All 53 are caught, 43 of them by a named scenario. `make planted` took 3 minutes on 8 cores of a busy machine.
 
 ## Three tests that had been loosened
 

@@ -53,10 +53,7 @@ type record struct {
 func bothWays(t *testing.T, size int, retain uint64, test func(t *testing.T, c *cluster)) {
 	t.Parallel()
 	for name, witnessed := range map[string]bool{"with witnesses": true, "without": false} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			test(t, startCluster(t, size, retain, witnessed))
-		})
+		t.Run(name, func(t *testing.T) { test(t, startCluster(t, size, retain, witnessed)) })
 	}
 }
 
