@@ -43,7 +43,7 @@ func (p *runner) startFlood(ctx context.Context, i int, who election.Party) erro
 	p.flooding.Go(func() {
 		defer context.AfterFunc(ctx, process.Stop)()
 		if _, err := process.Wait(); err != nil && ctx.Err() == nil {
-			p.problem(fmt.Errorf("the flood of %s failed: %s", who, host.LastWords(path)))
+			p.problem(fmt.Errorf("the flood of %s failed (%w): %s", who, err, host.LastWords(path)))
 		}
 	})
 	return nil

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"hustings/internal/util/wait"
@@ -16,17 +17,15 @@ import (
 
 // The lines at a gate, in the order in which they are served.
 const (
-	// handshakeLine holds new TLS connections, before their key exchange.
+	// handshakeLine holds new connections, before their key exchange.
 	handshakeLine = iota
-	// crowdLine holds the requests of connections that already have many open.
+	// crowdLine holds the reads and requests of connections that already have many requests open.
 	crowdLine
 )
 
-// gateDepth is, for each line, the number of goroutines for each core that may be waiting to run while it moves.
-// A handshake brings a whole visit after it, so that line stops sooner.
-var gateDepth = [...]int{handshakeLine: 6, crowdLine: 16}
-
 const (
+	// gateDepth is the number of goroutines for each core that may be waiting to run while the gate is open.
+	gateDepth = 6
 	// gateTick is how often a closed gate looks again.
 	gateTick = time.Millisecond
 	// Each line moves by one in this many ticks, however busy the node is.
@@ -76,7 +75,13 @@ type waiter struct {
 func processorRoom(line int) int {
 	runnable := [...]metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	metrics.Read(runnable[:])
-	return gateDepth[line]*runtime.GOMAXPROCS(0) - int(runnable[0].Value.Uint64())
+	cores := runtime.GOMAXPROCS(0)
+	room := gateDepth*cores - int(runnable[0].Value.Uint64())
+	if line == crowdLine {
+		// A lone proxy mostly finds this line empty. A flood's connections keep it full, and share this trickle.
+		return min(room, cores)
+	}
+	return room
 }
 
 // free is room, but 0 for handshakes while the link has a queue. The caller holds the lock.
@@ -113,6 +118,12 @@ func (g *gate) pass(ctx context.Context, line int) bool {
 		}
 		return false
 	}
+}
+
+func (g *gate) admitNewcomer(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, handshakeWait)
+	defer cancel()
+	return g.pass(ctx, handshakeLine)
 }
 
 func (g *gate) serve() {
@@ -217,7 +228,40 @@ func (l gatedListener) Accept() (net.Conn, error) {
 	for l.gate.full() {
 		time.Sleep(gateTick)
 	}
-	return l.Listener.Accept()
+	conn, err := l.Listener.Accept()
+	if socket, ok := conn.(socket); ok {
+		conn = &gatedConn{socket: socket, gate: l.gate}
+	}
+	return conn, err
+}
+
+// A gatedConn is read only through the gate while it is crowded.
+type gatedConn struct {
+	socket
+	gate     *gate
+	crowding *atomic.Pointer[crowding]
+	// plain marks a connection without TLS, whose reads are counted.
+	plain bool
+	reads int
+}
+
+// yieldReads is how many reads, two to a frame, a plain connection may make before its handlers get to run.
+// Until they have run, nothing shows that it is crowded.
+const yieldReads = 16
+
+func (c *gatedConn) Read(data []byte) (int, error) {
+	if c.plain {
+		// The first read stands for the handshake.
+		if c.reads++; c.reads == 1 && !c.gate.admitNewcomer(context.Background()) {
+			return 0, errOverloaded
+		} else if c.reads%yieldReads == 0 {
+			runtime.Gosched()
+		}
+	}
+	if crowding := c.crowding.Load(); crowding != nil {
+		c.gate.pass(crowding, crowdLine) // Either way, it may now be read.
+	}
+	return c.socket.Read(data)
 }
 
 func (g *gate) full() bool {
@@ -233,9 +277,7 @@ func (g *gate) guard(config *tls.Config) *tls.Config {
 	}
 	config = config.Clone()
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		ctx, cancel := context.WithTimeout(hello.Context(), handshakeWait)
-		defer cancel()
-		if !g.pass(ctx, handshakeLine) {
+		if !g.admitNewcomer(hello.Context()) {
 			return nil, errOverloaded
 		}
 		return nil, nil //nolint:nilnil // That keeps the settings as they are.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -18,8 +19,12 @@ const (
 	publicMemory     = 256 << 20
 	connectionMemory = 32 << 10
 	requestMemory    = 12 << 10
-	// crowdedMemory is more than a browser's requests hold at once. Beyond it, a connection's requests wait at the gate.
+	// crowdedMemory is more than a browser's requests hold at once. Beyond it a connection is crowded,
+	// and what it sends waits at the gate.
 	crowdedMemory = connectionMemory + 16*requestMemory
+	// While more than maxCrowd requests of crowded connections are open, none may stay for longer than crowdLife.
+	// The garbage collector scans each one's stack, which would take a third of a small machine.
+	maxCrowd, crowdLife = 1024, 500 * time.Millisecond
 	// handshakeMemory is the same bound for connections to the peer listener that have not yet proved a key.
 	handshakeMemory = 64 << 20
 
@@ -50,6 +55,7 @@ type limiter struct {
 
 	mu          sync.Mutex
 	queue       list.List // of *queueItem, the oldest first
+	crowd       list.List // of the *queueItem that entered it on a crowded connection, the oldest first
 	memory      int
 	connections map[net.Conn]*connection
 }
@@ -62,6 +68,26 @@ type connection struct {
 	memory int
 	// A dropped connection no longer counts. stalled means that it had a request in the queue when it was dropped.
 	dropped, stalled bool
+	// crowding is nil unless the connection is crowded. It may be read without the lock.
+	crowding atomic.Pointer[crowding]
+}
+
+// A crowding is done when its connection stops being crowded.
+type crowding struct {
+	context.Context
+	end context.CancelFunc
+}
+
+// noteMemory begins or ends the connection's crowding. The caller holds the lock.
+func (c *connection) noteMemory() {
+	switch was, is := c.crowding.Load(), c.memory > crowdedMemory && !c.dropped; {
+	case is && was == nil:
+		ctx, end := context.WithCancel(context.Background())
+		c.crowding.Store(&crowding{ctx, end})
+	case !is && was != nil:
+		c.crowding.Store(nil)
+		was.end()
+	}
 }
 
 // A queueItem is a connection or a request.
@@ -70,6 +96,9 @@ type queueItem struct {
 	conn    *connection
 	memory  int
 	place   *list.Element // nil while it is not in the queue
+	// crowdPlace is its place in the crowd, if it has one, and entered is when it took that.
+	crowdPlace *list.Element
+	entered    time.Time
 }
 
 func newLimiter(memory int, files float64) *limiter {
@@ -100,14 +129,13 @@ func (l *limiter) limit(server *http.Server) {
 		if strings.HasPrefix(r.URL.Path, "/chunk/") {
 			request.memory += l.fileMemory
 		}
-		var crowded bool
 		l.change(func() {
-			crowded = request.conn.memory > crowdedMemory
 			request.conn.self.enter()
 			request.enter()
 		})
 		defer l.change(request.leave)
-		if crowded && !l.gate.pass(r.Context(), crowdLine) {
+		// One TLS record can bring hundreds of requests, so holding back the reads is not enough.
+		if r.TLS != nil && request.conn.crowding.Load() != nil && !l.gate.pass(r.Context(), crowdLine) {
 			panic(http.ErrAbortHandler) // The client has gone, or the node is stopping.
 		}
 		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), requestKey{}, request)))
@@ -130,6 +158,9 @@ func (l *limiter) limitHandshakes(server *http.Server) {
 
 func (l *limiter) accept(ctx context.Context, conn net.Conn) context.Context {
 	c := &connection{Conn: conn}
+	if gated, ok := beneathTLS(conn).(*gatedConn); ok {
+		gated.crowding, gated.plain = &c.crowding, conn == gated
+	}
 	c.self = queueItem{limiter: l, conn: c, memory: connectionMemory}
 	l.change(func() {
 		l.connections[conn] = c
@@ -150,8 +181,8 @@ func (l *limiter) forget(conn net.Conn) {
 func (l *limiter) change(edit func()) {
 	var victims []*connection
 	l.mu.Lock()
-	for edit(); l.memory > l.maxMemory || len(l.connections) > l.maxConnections; {
-		oldest := l.queue.Front().Value.(*queueItem)
+	edit()
+	for oldest := l.surplus(); oldest != nil; oldest = l.surplus() {
 		if c := oldest.conn; !c.dropped {
 			c.stalled = c.memory > connectionMemory
 			l.release(c)
@@ -165,11 +196,25 @@ func (l *limiter) change(edit func()) {
 	}
 }
 
+// surplus returns the item that must give way next, or nil if all fit.
+func (l *limiter) surplus() *queueItem {
+	if l.memory > l.maxMemory || len(l.connections) > l.maxConnections {
+		return l.queue.Front().Value.(*queueItem)
+	}
+	if l.crowd.Len() > maxCrowd {
+		if oldest := l.crowd.Front().Value.(*queueItem); oldest.conn.dropped || time.Since(oldest.entered) > crowdLife {
+			return oldest
+		}
+	}
+	return nil
+}
+
 // release stops counting a connection and its requests.
 func (l *limiter) release(c *connection) {
 	c.self.leave()
 	l.memory -= c.memory
 	c.dropped = true
+	c.noteMemory()
 	delete(l.connections, c.Conn)
 }
 
@@ -183,14 +228,18 @@ type socket interface {
 
 // close ends a dropped connection.
 func (l *limiter) close(c *connection) {
-	conn := c.Conn
-	if secure, ok := conn.(*tls.Conn); ok {
-		conn = secure.NetConn() // Sending TLS's closing alert could block on a client that does not read.
-	}
+	conn := beneathTLS(c.Conn) // Sending TLS's closing alert could block on a client that does not read.
 	if socket, ok := conn.(socket); ok && c.stalled {
 		l.linger(socket)
 	}
 	_ = conn.Close() // The client may have closed it first.
+}
+
+func beneathTLS(conn net.Conn) net.Conn {
+	if secure, ok := conn.(*tls.Conn); ok {
+		return secure.NetConn()
+	}
+	return conn
 }
 
 // linger keeps a copy of a socket open for a while, if there is a place for it.
@@ -219,6 +268,9 @@ func (item *queueItem) enter() {
 		item.limiter.queue.MoveToBack(item.place)
 	default:
 		item.place = item.limiter.queue.PushBack(item)
+		if item.conn.crowding.Load() != nil {
+			item.crowdPlace, item.entered = item.limiter.crowd.PushBack(item), time.Now()
+		}
 		item.count(item.memory)
 	}
 }
@@ -227,7 +279,10 @@ func (item *queueItem) enter() {
 func (item *queueItem) leave() {
 	if item.place != nil {
 		item.limiter.queue.Remove(item.place)
-		item.place = nil
+		if item.crowdPlace != nil {
+			item.limiter.crowd.Remove(item.crowdPlace)
+		}
+		item.place, item.crowdPlace = nil, nil
 		item.count(-item.memory)
 	}
 }
@@ -236,6 +291,7 @@ func (item *queueItem) count(memory int) {
 	if !item.conn.dropped {
 		item.conn.memory += memory
 		item.limiter.memory += memory
+		item.conn.noteMemory()
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -157,4 +158,34 @@ func TestStalledRequestsMakeRoomForAVoter(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAConnectionWhoseManyRequestsStallGivesWayLongBeforeMemoryRunsOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLimiter(publicMemory, 1)
+		open := func(requests int) *connection {
+			conn, _ := net.Pipe()
+			c := l.accept(t.Context(), conn).Value(connectionKey{}).(*connection)
+			for range requests {
+				l.change((&queueItem{limiter: l, conn: c, memory: requestMemory}).enter)
+			}
+			return c
+		}
+		browser, proxy := open(6), open(200)
+		time.Sleep(time.Minute)
+		if open(1); proxy.dropped {
+			t.Error("a crowded connection was dropped though it was alone")
+		}
+		var flood []*connection
+		for range 20 {
+			flood = append(flood, open(250))
+		}
+		if flood[0].dropped {
+			t.Error("a connection was dropped before its requests had stalled")
+		}
+		time.Sleep(crowdLife + 1)
+		if open(1); browser.dropped || !flood[0].dropped || flood[0].crowding.Load() != nil || l.crowd.Len() > maxCrowd {
+			t.Errorf("the wrong connections were dropped, and %d requests of crowded ones are left", l.crowd.Len())
+		}
+	})
 }

@@ -128,7 +128,7 @@ func (n *Node) Serve(ctx context.Context, tasks ...func(context.Context) error) 
 	if n.PublicTLS != nil {
 		serve(func() error { return public.ServeTLS(gatedListener{n.PublicListener, &n.limiter.gate}, "", "") })
 	} else if n.PublicListener != nil {
-		serve(func() error { return public.Serve(n.PublicListener) })
+		serve(func() error { return public.Serve(gatedListener{n.PublicListener, &n.limiter.gate}) })
 	}
 	if n.MetricsListener != nil {
 		serve(func() error { return metrics.Serve(n.MetricsListener) })

@@ -28,6 +28,8 @@ const (
 	tileWait = 250 * time.Millisecond
 	// A reader who waits for more than the log's next entry looks again after these pauses.
 	firstPause, longestPause = 5 * time.Millisecond, time.Second
+	// entryTime is less than any board needs for an entry.
+	entryTime = 5 * time.Microsecond
 )
 
 // ErrNotJoined is the answer of a replica whose log may be out of date.
@@ -92,7 +94,7 @@ func (s *Server) latest(ctx context.Context, size int64, patience time.Duration)
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		// Thousands may wait for a size that is far off, and must not all wake at each checkpoint.
-		for pause := firstPause; size > s.Applied()+1 && wait.Sleep(ctx, pause); {
+		for pause := min(firstPause+time.Duration(size-s.Applied())*entryTime, longestPause); size > s.Applied()+1 && wait.Sleep(ctx, pause); {
 			pause = min(2*pause, longestPause)
 		}
 		c, _ = s.Checkpoint.Until(ctx, func(c *record.Checkpoint) bool { return c != nil && c.N >= size })
