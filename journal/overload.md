@@ -37,3 +37,23 @@ Real voters share no client, so each hedges alone, and none learns from another 
 for as long as a node is paused, and can at worst triple the load. The servers' own defence is therefore separate: a bound
 on entries in progress, an immediate "retry after" past it, one piece of work for all copies of an entry, and one proposal
 for all issuers' copies of a claim.
+
+## Real voters, and a gate
+
+With [every voter a new device](new-devices.md), nothing on the servers told begun work from new. Go's scheduler has no priorities, so consensus waited behind every handshake. A lone client now hedges after 1 s,
+as the page does, and pauses for up to 4 s between rounds. Longer pauses would shed more, but a voter must come back within the shortest grace period after an outage.
+
+On the server, new connections wait at a gate before their key exchange while the process has goroutines waiting to run. That number needs no setting, and it also rises when another process takes the cores.
+Each row is one run of 7,000 or 8,000 voters a second, on machines that held from 3,300 to 4,300 at the time.
+
+| the gate | served each second | what went wrong |
+| --- | --- | --- |
+| 8 goroutines a core, and 2,048 waiting handshakes | 2,000 to 7,400 | Pages filled the links. Replicas offered up to 1.7 Gbit/s, lost packets, and stalled consensus. |
+| the same, with pages paced to 70% of the link | 2,200 to 5,700; mean 3,400 | Admission came in waves. |
+| 2 goroutines a core | 1,200 to 3,800; mean 2,600 | I expected a shorter queue to be steadier. But accepting a connection only to turn it away took the time that was saved. |
+| 6 a core, and nothing accepted while 128 wait (kept) | 2,500 to 4,500; mean 3,400 over 12 s | The generators ran out of files, since a voter whom the kernel ignores keeps a socket. |
+
+Serving the newest first after 100 ms turned every short stall of a machine into a few waits of 3 s: at 3,500 a second the p99 was 2.2 s. With 400 ms it was 342 ms.
+
+Pacing needs the link's rate, which a replica takes from `--read-rate`. A limit on pages in flight would need no setting, but slow phones would fill it while the link was idle. Pacing handshakes in place of pages
+would let a flood of handshakes use up the pages' share. A page that its client does not take is not charged, for the same reason.
