@@ -60,6 +60,9 @@ func Run(commands []func() *cobra.Command, args []string) int {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
+	// A script need not know which commands ask. Those that do have a --yes of their own, which their help lists.
+	root.PersistentFlags().Bool("yes", false, "")
+	cobra.CheckErr(root.PersistentFlags().MarkHidden("yes"))
 	for _, newCommand := range commands {
 		root.AddCommand(newCommand())
 	}

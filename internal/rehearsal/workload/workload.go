@@ -289,7 +289,7 @@ func (b Behaviour) validate() error {
 
 func inRange[T int | float64](name string, value, low, high T) error {
 	if value < low || value > high {
-		return fmt.Errorf("%s must be from %.0f to %.0f, not %v", name, float64(low), float64(high), value)
+		return fmt.Errorf("%s must be from %.15g to %.15g, not %.15g", name, float64(low), float64(high), float64(value))
 	}
 	return nil
 }

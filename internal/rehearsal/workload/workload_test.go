@@ -55,6 +55,12 @@ func TestRefusalsNameTheField(t *testing.T) {
 		{`"seed": 7`, `"grace_seconds": 9`, "grace_seconds"},
 		{`mixer:3`, `officer:1`, "faults[1].node"},
 		{`"for_seconds": 5`, `"for_seconds": -5`, "faults[0].for_seconds"},
+		{`"cheat"`, `"slow", "share": 0.049`, "faults[1].share must be from 0.05 to 1, not 0.049"},
+		{`"cheat"`, `"slow"`, "faults[1].share"},
+		{`"cheat"`, `"narrow", "mbit_s": 10001`, "faults[1].mbit_s must be from 1 to 10000, not 10001"},
+		{`"cheat"`, `"cheat", "mbit_s": 1`, "faults[1].mbit_s"},
+		{`"cheat"`, `"forge"`, "faults[1].do"},
+		{`"kill"`, `"withhold"`, "faults[0].do"},
 		{`"for_seconds": 5`, `"age_seconds": 5`, "faults[0].age_seconds"},
 		{`"mixer:3"}]}`, `"mixer:3"}]}{}`, "more text"},
 	} {
