@@ -17,13 +17,14 @@ const (
 )
 
 const (
-	// Each urgent piece reserves the link for urgentCredit times as long as it takes, to at
-	// most maxReservation from now. A steady stream therefore keeps the link through short
-	// gaps, but a peer that stalls, or is far slower than this node, soon loses it.
-	urgentCredit   = 8
-	maxReservation = time.Second
-	// urgentStart is the most time that an urgent transfer gets to reach its pace.
-	urgentStart = time.Second
+	// Urgent data keeps the link while it has credit, and has not been silent for urgentGap.
+	// It starts with maxCredit, and each piece earns urgentCredit times as long as it should
+	// take. So only a peer that is far slower than this node for long loses the link. Other
+	// traffic could be what keeps it slow, so it gets retryCredit again after retryAfter.
+	urgentGap               = time.Second
+	urgentCredit            = 8
+	maxCredit               = 4 * time.Second
+	retryCredit, retryAfter = 2 * time.Second, 2 * time.Second
 	// For each urgent byte that travels in one direction, relayShare other bytes may travel
 	// in the opposite direction.
 	relayShare = 0.7
@@ -50,15 +51,18 @@ type link struct {
 
 // direction is one way in which urgent data may be flowing.
 type direction struct {
-	until time.Time
+	// It is flowing until the earlier of these.
+	until, credit time.Time
 	// opposite is how many other bytes may now go the other way.
 	opposite int
 }
 
-func (d *direction) flowing() bool { return time.Now().Before(d.until) }
+func (d *direction) flowing() bool { return time.Now().Before(d.until) && time.Now().Before(d.credit) }
 
-func (d *direction) reserve(length time.Duration) {
-	if until := time.Now().Add(length); until.After(d.until) {
+// expect reserves the link for urgent data that should take so long, and is about to be asked for.
+func (d *direction) expect(length time.Duration) {
+	d.credit = time.Now().Add(maxCredit)
+	if until := time.Now().Add(min(urgentCredit*length, urgentGap)); until.After(d.until) {
 		d.until = until
 	}
 }
@@ -72,14 +76,20 @@ func (d *direction) noteOpposite(bytes int) {
 }
 
 func (l *link) noteUrgent(d *direction, bytes int) {
-	d.reserve(min(max(time.Until(d.until), 0)+l.timeFor(urgentCredit*bytes), maxReservation))
+	now := time.Now()
+	if left := d.credit.Sub(now); left > 0 {
+		d.credit = now.Add(min(left+l.timeFor(urgentCredit*bytes), maxCredit))
+	} else if -left >= retryAfter {
+		d.credit = now.Add(retryCredit)
+	}
+	d.until = now.Add(urgentGap)
 	d.opposite = min(d.opposite+int(relayShare*float64(bytes)), l.size/4)
 }
 
 // lend keeps the uplink for urgent bytes that a peer is about to ask for.
 func (l *link) lend(bytes int) {
 	l.owed += bytes
-	l.sending.reserve(min(l.timeFor(urgentCredit*bytes), urgentStart))
+	l.sending.expect(l.timeFor(bytes))
 }
 
 // maySend reports whether the node should serve a request for so many bytes now.

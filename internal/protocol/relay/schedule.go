@@ -79,7 +79,7 @@ func (s *Swarm) survey(now time.Time) (t traffic) {
 	var lateBytes [maxPeers]int
 	for f := range s.flights {
 		t.load, t.busy = t.load+f.load(now), t.busy || f.priority != Last
-		if now.Sub(f.began) > f.allowed() {
+		if now.Sub(f.began) > f.allowed()+f.leeway() {
 			lateBytes[bits.TrailingZeros64(uint64(f.peer.bit))] += f.size
 		}
 		if f.overdue(now) {

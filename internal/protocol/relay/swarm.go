@@ -153,7 +153,7 @@ func (s *Swarm) need(by Source, hashes ...election.Hash) []*want {
 		}
 	}
 	if by.priority == First && s.urgent == 0 && len(wants) > 0 {
-		s.receiving.reserve(min(s.timeFor(urgentCredit*len(wants)*election.ChunkSize), urgentStart))
+		s.receiving.expect(s.timeFor(len(wants) * election.ChunkSize))
 	}
 	s.count(by, wants, 1)
 	s.wake()

@@ -97,7 +97,7 @@ func (s *Swarm) fetch(ctx context.Context, f *flight, h election.Hash, have *par
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if took, allowed := time.Since(f.began)-f.lost, f.allowed()-f.lost; err == nil {
-			f.peer.arrived(f.size, f.peerUsed, took, allowed)
+			f.peer.arrived(f.size, f.peerUsed, took, allowed+f.leeway())
 			s.arrived(f.size, f.used, took, allowed)
 		}
 		s.land(f) // The link is free while the chunk is checked and stored.

@@ -105,6 +105,15 @@ func (f *flight) allowed() time.Duration {
 	return queueTarget + f.peer.roundTrip + f.peer.outward*3/2
 }
 
+// leeway is how much later the flight may be before its peer's window shrinks. An urgent flow
+// has the link to itself, so any gap in it would be lost time.
+func (f *flight) leeway() time.Duration {
+	if f.priority == First {
+		return queueTarget
+	}
+	return 0
+}
+
 func (f *flight) overdue(now time.Time) bool { return now.Sub(f.began) > f.allowed()+f.patience }
 
 // load returns how much of the node's window the flight takes. One that is overdue counts

@@ -1,0 +1,54 @@
+# Transfers that follow the link
+
+## The problem
+
+The relay, the roll's upload and `export` each ran a fixed number of chunks at once under a fixed time limit, and the relay asked a further peer every 600 ms.
+With one mixer at 2 Mbit/s, an input of 2 MB took 116 s. A mixer at 100 Mbit/s needed 100 s to get one entry into the log, since 33 MiB of chunks stood in front of it.
+A roll of 13 MB was never published over 2 Mbit/s, and `export` failed at 3 Mbit/s. [Moving the lists](relay.md) has the design that this replaces.
+
+## The design
+
+The receiver decides. It has one window of bytes for its own link, and one for each peer. A window grows while pieces arrive within 200 ms beyond the round trip,
+and shrinks while they are late. Where a chunk is too much for a window, it is fetched in ranges of 8 KiB or more, each from whichever peer is best then.
+
+- **A held-up request does not make its piece late.** A node whose uplink is full would otherwise shrink its downloads to nothing. Each answer says when its request came, and only changes in that delay are used, so the clocks need not agree.
+- **One late peer does not shrink the node's window.** It takes two.
+- **A narrow uplink sends each byte once.** It refuses a small piece that it has just sent to someone else. Without that, seven readers of 8 MiB took 21.8 MB from a 2 Mbit/s uplink, and with it 9 to 11.
+- **Pieces from several peers that fail the hash blame nobody.** The chunk is then taken from one peer alone.
+- **Only a transfer that has stood still for 15 s is given up.** A second peer is asked when a piece is overdue and the window has room.
+
+Dropped on paper: a sender that watches its own socket's queue, which works on Linux only; and priorities as different targets for the delay, which need no reservation but take about a second to yield, most of a column's hop.
+
+## What failed
+
+All from `TestCascade`, whose links are now single deep queues, where they used to share packet by packet. Single runs with 7 mixers and lists of 32 MiB at 200 Mbit/s, where the links need 10.7 s:
+
+| setting | every list on every node |
+| --- | --- |
+| windows stretched by the time that requests were held up, and pieces of half a window | 16.2 s |
+| the same, with a target of 100 ms | 15.4 s |
+| no stretching, 100 ms | 14.5 s |
+| no stretching, larger pieces, 200 ms (chosen) | 14.7 s |
+| the same with 100 ms | 14.3 s |
+
+Stretching fed the queues that held the requests up. A looser target for peers with a small share made it worse still, and had chunks fetched twice. The target stayed at 200 ms because a request
+takes about 70 ms on a busy machine, which the simulation leaves out.
+
+**A wrong step.** Full-size chunks made that test slow, so I cut it to three mixers. A review by a model found that at seven, background copying starved the sixth hop, which took 9 s for 2.
+A reservation of at most 400 ms had lapsed once, and never recovered. It is now at most a second. The test has seven mixers and its old limits again, on chunks a sixteenth of the size, and takes 5.6 to 5.7 s against the old relay's 5.5.
+With full-size chunks (`-shrink 1`) it takes 6.8 s, which misses its limit of 6.6.
+
+A chunk's pieces come one after another. So with its uplink full too, a node at 2 Mbit/s needed 33 to 38 s in the simulation for a download of 25 s. That was left.
+
+## The log on a narrow link
+
+Each entry after the close made every follower download the last bundle again, up to 256 ballots, and the tiles above it twice. A follower now remembers those tiles, and asks only for their new ends.
+
+## Measurements
+
+On one busy machine, one run each:
+
+| case | took | its bytes need |
+| --- | --- | --- |
+| 60,000 ballots, mixer 4 under `narrow` at 2 Mbit/s, which took in 23.0 MiB | 108 s | 96 s |
+| `export` of 38 MiB of chunks from a mirror at 3 Mbit/s that ignores ranges, killed after 40 s and run again | 114 s | about 105 s |
