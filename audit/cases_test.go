@@ -233,7 +233,7 @@ var brokenJoins = []recordCase{
 		for _, marks := range append(slices.Clone(markings), markings[0]) {
 			extra.Add(p.Pack(marks))
 		}
-		r.Count = p.State.Count([]*count.Tally{extra}, p.Seed()).Digest()
+		r.Count = p.Count(p.State.Facts(), []*count.Tally{extra}, p.Seed()).Digest()
 	})},
 	{name: "the result names another list", check: "A15", party: "board", build: editEntry(func(p *poll, r *election.Result) {
 		r.List = p.FirstList().Index

@@ -165,7 +165,7 @@ func TestAPlaintextWithNoPayloadIsSpoiled(t *testing.T) {
 	p.Decrypt(last, p.AllMixers()...)
 	tallies := p.Tallies()
 	tallies[0].AddSpoiled(1)
-	want := p.State.Count(tallies, p.Seed())
+	want := p.Count(p.State.Facts(), tallies, p.Seed())
 	p.Post(&election.Result{List: last.Index, Count: want.Digest()})
 	if got := verify(t, p.Files()); !reflect.DeepEqual(got.Result, want) {
 		t.Errorf("got %+v, %s", got.Result, got.Error)

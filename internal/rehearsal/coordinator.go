@@ -212,7 +212,8 @@ func (c *coordinator) postRollAndBackups(ctx context.Context) error {
 			case err != nil:
 				return err
 			case who.Role == election.Registrar:
-				return registrar.Publish(ctx, id, 0, c.workload.Members+c.Guests.Members, c.workload.Roll().Class)
+				_, err := registrar.Publish(ctx, id, 0, c.workload.Members+c.Guests.Members, c.workload.Roll().Class)
+				return err
 			}
 			return mixer.ShowBackup(ctx, id)
 		})

@@ -88,9 +88,6 @@ func (k *PublicKey) Prefix(width int) *PublicKey {
 	return &PublicKey{k.g, k.elements[:width], k.tables[:width+1]}
 }
 
-// Elements returns Y₁…Y_w.
-func (k *PublicKey) Elements() []group.Element { return slices.Clone(k.elements) }
-
 // Table returns the table for one component of a ciphertext: G for 0, and
 // Y₁…Y_w for 1 to w.
 func (k *PublicKey) Table(component int) group.Table { return k.tables[component] }

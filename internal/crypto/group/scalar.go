@@ -8,16 +8,13 @@ const ScalarSize = scalar.Size
 // Scalar is an integer modulo the group order ℓ. The zero value is 0.
 type Scalar = scalar.Scalar
 
-// ErrScalar reports bytes that are not the canonical encoding of a scalar.
-var ErrScalar = scalar.ErrEncoding
-
 // ScalarFromUint64 returns v as a scalar.
 func ScalarFromUint64(v uint64) Scalar { return scalar.FromUint64(v) }
 
 // ScalarFromWide returns the little-endian integer b modulo ℓ.
 func ScalarFromWide(b *[64]byte) Scalar { return scalar.FromWide(b) }
 
-// DecodeScalar reads a canonical scalar, and returns ErrScalar for anything else.
+// DecodeScalar reads a canonical scalar, and refuses anything else.
 func DecodeScalar(b []byte) (Scalar, error) { return scalar.Decode(b) }
 
 // RandomScalar returns a uniform scalar from the system's generator.

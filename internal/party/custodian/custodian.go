@@ -26,6 +26,7 @@ import (
 	"hustings/internal/protocol/relay"
 	"hustings/internal/protocol/verifier"
 	"hustings/internal/server/keyholder"
+	"hustings/internal/server/keyholder/shuffling"
 	"hustings/internal/server/node"
 	"hustings/internal/util/durable"
 	"hustings/internal/util/hedge"
@@ -160,20 +161,21 @@ func (s StandIn) shuffle(ctx context.Context, v *keyholder.View, box *verifier.B
 	s.Log.Info("shuffling", "box", box.Index+1, "position", len(status.Chain), "ballots", status.Ballots)
 	var seed [32]byte
 	rand.Read(seed[:])
-	task := keyholder.ShuffleTask{
+	prover := shuffling.Prover{View: v}
+	task := shuffling.Task{
 		Shuffler: shuffler.New(status.Mix.Params, seed, status.Ballots),
-		Number:   1, Shuffling: v.Statement(box.Index, len(status.Chain), status.Last.Index),
+		Number:   1, Shuffling: prover.Statement(box.Index, len(status.Chain), status.Last.Index),
 	}
 	for _, n := range status.Entries {
 		if own, ok := n.Entry.(*election.StandInShuffle); ok && own.Custodian == s.Self.Index {
 			task.Number = own.Number + 1
 		}
 	}
-	output, err := v.Shuffle(ctx, task, lists.Work{})
+	output, err := prover.Shuffle(ctx, task, lists.Work{})
 	if err != nil {
 		return err
 	}
-	proof, err := v.Prove(ctx, task, output, lists.Work{})
+	proof, err := prover.Prove(ctx, task, output, lists.Work{})
 	if err != nil {
 		return err
 	}
@@ -183,7 +185,7 @@ func (s StandIn) shuffle(ctx context.Context, v *keyholder.View, box *verifier.B
 	if err := errors.Join(v.Store.Keep(output), v.Store.Keep(proof)); err != nil {
 		return err
 	}
-	return s.publish(ctx, v, v.Entry(task, output.Blob, proof.Blob))
+	return s.publish(ctx, v, prover.Entry(task, output.Blob, proof.Blob))
 }
 
 // awaitMixers returns once every mixer that the count still needs has shown that it

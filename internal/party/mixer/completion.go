@@ -9,12 +9,12 @@ import (
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
-	"hustings/internal/server/keyholder"
+	"hustings/internal/server/keyholder/shuffling"
 )
 
 // prove makes the proof of an output that has been handed on, releases it, and returns the
 // attempt's completion.
-func (b *box) prove(ctx context.Context, t keyholder.ShuffleTask, output *chunk.Memory, steps string) (election.Entry, error) {
+func (b *box) prove(ctx context.Context, t shuffling.Task, output *chunk.Memory, steps string) (election.Entry, error) {
 	release := record.Release{Box: b.index, Attempt: t.Number, Output: output.Blob.Index}
 	if partner, ok := b.partner(t); ok {
 		digest, err := b.Digest(ctx, t, output.Blob, lists.Work{Store: b.steps(steps)})

@@ -16,6 +16,7 @@ import (
 	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/relay"
 	"hustings/internal/server/keyholder"
+	"hustings/internal/server/keyholder/shuffling"
 	"hustings/internal/util/wait"
 )
 
@@ -102,7 +103,7 @@ func (b *box) takeColumns(ctx context.Context, s snapshot, from election.Party, 
 			stop(errColumnsLate)
 		}
 	})
-	task := keyholder.ShuffleTask{Shuffler: fresh.shuffler, Number: len(s.attempts[b.Self]) + 1, Shuffling: election.Shuffling{Box: b.index}, Columns: h}
+	task := shuffling.Task{Shuffler: fresh.shuffler, Number: len(s.attempts[b.Self]) + 1, Shuffling: election.Shuffling{Box: b.index}, Columns: h}
 	fresh.output, err = b.prover.Shuffle(live, task, lists.Work{Progress: b.watch(Shuffle)})
 	var input election.Blob
 	if err == nil {

@@ -13,7 +13,7 @@ import (
 	"hustings/internal/party/mixer"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
-	"hustings/internal/server/keyholder"
+	"hustings/internal/server/keyholder/shuffling"
 	"hustings/internal/testkit/mixtest"
 	"hustings/internal/util/wait"
 )
@@ -54,7 +54,7 @@ func firstColumn(rows []byte) (column []byte) {
 	return column
 }
 
-func (w *hopWatcher) Shuffle(ctx context.Context, t keyholder.ShuffleTask, work lists.Work) (*chunk.Memory, error) {
+func (w *hopWatcher) Shuffle(ctx context.Context, t shuffling.Task, work lists.Work) (*chunk.Memory, error) {
 	if to := t.Columns; to != nil {
 		t.Columns = watchedColumns{to, func(c int, rows []byte) error {
 			if w.mu.Lock(); c == 0 {
@@ -69,7 +69,7 @@ func (w *hopWatcher) Shuffle(ctx context.Context, t keyholder.ShuffleTask, work 
 	return w.Prover.Shuffle(ctx, t, work)
 }
 
-func (w *hopWatcher) Prove(ctx context.Context, t keyholder.ShuffleTask, output *chunk.Memory, work lists.Work) (*chunk.Memory, error) {
+func (w *hopWatcher) Prove(ctx context.Context, t shuffling.Task, output *chunk.Memory, work lists.Work) (*chunk.Memory, error) {
 	w.mu.Lock()
 	w.proved = append(w.proved, firstColumn(output.Data))
 	w.mu.Unlock()

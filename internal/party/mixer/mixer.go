@@ -41,6 +41,7 @@ import (
 	"hustings/internal/protocol/relay"
 	"hustings/internal/protocol/verifier"
 	"hustings/internal/server/keyholder"
+	"hustings/internal/server/keyholder/shuffling"
 	"hustings/internal/server/node"
 	"hustings/internal/server/witness"
 	"hustings/internal/util/wait"
@@ -58,10 +59,10 @@ const (
 	done    Stage = "done"
 )
 
-// Prover makes what a mixer publishes. A *keyholder.View is the honest one.
+// Prover makes what a mixer publishes. A shuffling.Prover is the honest one.
 type Prover interface {
-	Shuffle(context.Context, keyholder.ShuffleTask, lists.Work) (output *chunk.Memory, err error)
-	Prove(_ context.Context, _ keyholder.ShuffleTask, output *chunk.Memory, _ lists.Work) (proof *chunk.Memory, err error)
+	Shuffle(context.Context, shuffling.Task, lists.Work) (output *chunk.Memory, err error)
+	Prove(_ context.Context, _ shuffling.Task, output *chunk.Memory, _ lists.Work) (proof *chunk.Memory, err error)
 	Decrypt(context.Context, keyholder.DecryptionTask, chunk.Sink, lists.Work) (election.Entry, error)
 }
 
@@ -77,7 +78,7 @@ type Options struct {
 }
 
 type mixer struct {
-	*keyholder.View
+	shuffling.Prover
 	node    *node.Node
 	options Options
 	prover  Prover
@@ -119,12 +120,13 @@ func RunWith(ctx context.Context, n *node.Node, options Options) error {
 	if err != nil {
 		return err
 	}
+	honest := shuffling.Prover{View: view}
 	m := &mixer{
-		View: view, node: n, options: options, prover: view, sealer: sealer,
+		Prover: honest, node: n, options: options, prover: honest, sealer: sealer,
 		chunks: relay.NewServer(view.Swarm), report: newReport(n, view.Swarm),
 	}
 	if options.Wrap != nil {
-		m.prover = options.Wrap(view)
+		m.prover = options.Wrap(honest)
 	}
 	tasks := append(view.Tasks(), m.setUp, m.listen, m.finish)
 	for i, checks := range view.Verifier.Boxes {

@@ -11,6 +11,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/verifier"
 	"hustings/internal/server/keyholder"
+	"hustings/internal/server/keyholder/shuffling"
 )
 
 // This file is what a mixer does as one of two partners. docs/specification/pairs.md gives the rules.
@@ -32,14 +33,14 @@ func (b *box) roleOf(mixer int) (role shuffle.Role, partner election.Party) {
 
 // partner returns the mixer with which a task may be proved. Only a first attempt at the
 // mixer's own place has one.
-func (b *box) partner(t keyholder.ShuffleTask) (election.Party, bool) {
+func (b *box) partner(t shuffling.Task) (election.Party, bool) {
 	role, partner := b.roleOf(b.Self.Index)
 	return partner, role != shuffle.Alone && t.Number == 1 && t.Position == b.Self.Index
 }
 
 // keepsQuiet reports whether a task's output may stay a middle list, which nobody but the
 // partner should fetch before the result.
-func (b *box) keepsQuiet(t keyholder.ShuffleTask) bool {
+func (b *box) keepsQuiet(t shuffling.Task) bool {
 	partner, ok := b.partner(t)
 	return ok && partner.Index > b.Self.Index
 }

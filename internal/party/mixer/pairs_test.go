@@ -17,7 +17,7 @@ import (
 	"hustings/internal/party/mixer"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
-	"hustings/internal/server/keyholder"
+	"hustings/internal/server/keyholder/shuffling"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/testkit/mixtest"
 	"hustings/internal/util/wait"
@@ -104,7 +104,7 @@ type stalled struct {
 	begun chan struct{}
 }
 
-func (p stalled) Prove(ctx context.Context, _ keyholder.ShuffleTask, _ *chunk.Memory, _ lists.Work) (*chunk.Memory, error) {
+func (p stalled) Prove(ctx context.Context, _ shuffling.Task, _ *chunk.Memory, _ lists.Work) (*chunk.Memory, error) {
 	if p.begun != nil {
 		close(p.begun)
 	}

@@ -14,6 +14,7 @@ import (
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/keyholder"
+	"hustings/internal/server/keyholder/shuffling"
 	"hustings/internal/testkit/mixtest"
 )
 
@@ -67,13 +68,13 @@ func (w *watcher) note(seen map[int]map[election.Hash]bool, attempt int, b elect
 	seen[attempt][b.Index] = true
 }
 
-func (w *watcher) Shuffle(ctx context.Context, t keyholder.ShuffleTask, work lists.Work) (*chunk.Memory, error) {
+func (w *watcher) Shuffle(ctx context.Context, t shuffling.Task, work lists.Work) (*chunk.Memory, error) {
 	output, err := w.Prover.Shuffle(ctx, t, w.midway(ctx, "shuffling", work))
 	return output, errors.Join(err, ctx.Err())
 }
 
 // Prove is called just after the output is released, and its proof is released next.
-func (w *watcher) Prove(ctx context.Context, t keyholder.ShuffleTask, output *chunk.Memory, work lists.Work) (*chunk.Memory, error) {
+func (w *watcher) Prove(ctx context.Context, t shuffling.Task, output *chunk.Memory, work lists.Work) (*chunk.Memory, error) {
 	w.note(w.outputs, t.Number, output.Blob)
 	if !onBoard(w.cluster(), t) {
 		w.t.Errorf("the output of attempt %d left before the attempt was on the board", t.Number)
@@ -96,7 +97,7 @@ func (w *watcher) Decrypt(ctx context.Context, t keyholder.DecryptionTask, sink 
 
 const watched = 1
 
-func onBoard(c *mixtest.Cluster, t keyholder.ShuffleTask) bool {
+func onBoard(c *mixtest.Cluster, t shuffling.Task) bool {
 	for _, entry := range c.Await(0, election.KindAttempt) {
 		if a := entry.(*election.Attempt); a.Mixer == watched && a.Number == t.Number && a.Shuffling == t.Shuffling {
 			return true

@@ -16,6 +16,7 @@ import (
 	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/relay"
 	"hustings/internal/server/keyholder"
+	"hustings/internal/server/keyholder/shuffling"
 	"hustings/internal/util/hedge"
 )
 
@@ -160,7 +161,7 @@ func (b *box) attempt(ctx context.Context, s snapshot, a *election.Attempt, seed
 	}
 	live, cancel := b.until(ctx, outdated)
 	defer cancel()
-	task := keyholder.ShuffleTask{Shuffler: seed.shuffler, Number: a.Number, Shuffling: a.Shuffling, Sealed: a.Sealed}
+	task := shuffling.Task{Shuffler: seed.shuffler, Number: a.Number, Shuffling: a.Shuffling, Sealed: a.Sealed}
 	var completion election.Entry
 	var err error
 	output := seed.output
@@ -191,7 +192,7 @@ func (b *box) attempt(ctx context.Context, s snapshot, a *election.Attempt, seed
 }
 
 // shuffleRows shuffles an input that does not come by column.
-func (b *box) shuffleRows(ctx context.Context, s snapshot, t keyholder.ShuffleTask, steps string) (*chunk.Memory, error) {
+func (b *box) shuffleRows(ctx context.Context, s snapshot, t shuffling.Task, steps string) (*chunk.Memory, error) {
 	began := time.Now()
 	if from, ok := s.neighbour(b.Self, -1); ok {
 		go func() {
@@ -206,7 +207,7 @@ func (b *box) shuffleRows(ctx context.Context, s snapshot, t keyholder.ShuffleTa
 }
 
 // release stores an output for others to fetch, and announces it once its attempt has a receipt.
-func (b *box) release(t keyholder.ShuffleTask, output *chunk.Memory, onBoard func() error) error {
+func (b *box) release(t shuffling.Task, output *chunk.Memory, onBoard func() error) error {
 	began := time.Now()
 	store := b.Store.Publish
 	if b.keepsQuiet(t) {

@@ -49,7 +49,7 @@ func (b *Book) publishAfter(ctx context.Context, earlier ...*record.Receipt) err
 	if err := b.db.Write(store.Change{Owned: size}); err != nil {
 		return err
 	}
-	receipt, err := publish(ctx, b.id, first, size-first, func(slot int) int { return classes[slot] })
+	receipt, err := Publish(ctx, b.id, first, size-first, func(slot int) int { return classes[slot] })
 	// An interrupted run may have landed fewer slots since the board was read.
 	if taken, raced := errors.AsType[*record.TakenError](err); raced {
 		return b.publishAfter(ctx, taken.Earlier)

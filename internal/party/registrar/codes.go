@@ -35,12 +35,7 @@ func (c Codes) Code(slot, version int) election.Code {
 
 // Publish adds the slots from first to first+n-1 to the roll, each in the class that
 // classOf gives. It can safely be repeated.
-func Publish(ctx context.Context, id *node.Identity, first, n int, classOf func(slot int) int) error {
-	_, err := publish(ctx, id, first, n, classOf)
-	return err
-}
-
-func publish(ctx context.Context, id *node.Identity, first, n int, classOf func(slot int) int) (*record.Receipt, error) {
+func Publish(ctx context.Context, id *node.Identity, first, n int, classOf func(slot int) int) (*record.Receipt, error) {
 	codes, err := NewCodes(id.Election, id.Key)
 	if err != nil {
 		return nil, err

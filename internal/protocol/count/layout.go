@@ -62,9 +62,6 @@ func NewLayout(contests []Contest) (*Layout, error) {
 // Width is the number of payloads, and so of group elements, in every ballot.
 func (l *Layout) Width() int { return l.width }
 
-// Contests returns the contests in ballot order.
-func (l *Layout) Contests() []Contest { return slices.Clone(l.contests) }
-
 // Pack encodes marks as Width payloads. The order of approval marks is dropped.
 func (l *Layout) Pack(marks Marks) ([]Payload, error) {
 	if len(marks) != len(l.contests) {

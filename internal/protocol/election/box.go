@@ -143,14 +143,6 @@ func (c *Class) Unpack(payloads []count.Payload) (count.Marks, error) {
 	return marks, nil
 }
 
-// ClassByID returns the class that the manifest lists under an id, or nil.
-func (e *Election) ClassByID(id string) *Class {
-	if i := slices.IndexFunc(e.ClassList, func(c ClassSpec) bool { return c.ID == id }); i >= 0 {
-		return e.Classes[i]
-	}
-	return nil
-}
-
 // Width is the number of ballot keys, which is the width of the widest box.
 func (e *Election) Width() int { return e.width }
 

@@ -68,7 +68,7 @@ func TestEachClassMeetsEachOfItsContestsInOneBoxOfItsWeight(t *testing.T) {
 
 func TestAClassCannotMarkAnothersContest(t *testing.T) {
 	e := electiontest.New(t, federation(election.TestSmall)).Election
-	if _, err := e.ClassByID("south").Pack(count.Marks{{1}, {1}, {}}); err == nil || !strings.Contains(err.Error(), "no vote") {
+	if _, err := e.Classes[slices.IndexFunc(e.ClassList, func(c election.ClassSpec) bool { return c.ID == "south" })].Pack(count.Marks{{1}, {1}, {}}); err == nil || !strings.Contains(err.Error(), "no vote") {
 		t.Errorf("got %v", err)
 	}
 }

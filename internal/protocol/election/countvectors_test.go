@@ -52,7 +52,8 @@ func newCountVector(t *testing.T, m election.Manifest, seed uint64, withdrawn ma
 		b := boxVector{Classes: box.Classes, Contests: box.Contests, Weight: box.Weight, Width: box.Width()}
 		for left := 24 * len(box.Classes); left > 0; {
 			var marks count.Marks
-			for _, c := range box.Layout.Contests() {
+			for _, i := range box.Contests {
+				c := e.Contests[i].Counting()
 				options := random.Perm(c.Options())[:random.IntN(min(c.MaxMarks(), 3)+1)]
 				for j := range options {
 					options[j]++

@@ -75,8 +75,3 @@ func (e *Election) Poll(facts Facts, tallies []*count.Tally) *count.Poll {
 func (e *Election) Count(facts Facts, tallies []*count.Tally, seed count.Seed) *count.Result {
 	return e.Poll(facts, tallies).Count(seed)
 }
-
-// Count counts a closed poll from each box's tally.
-func (s *State) Count(tallies []*count.Tally, seed count.Seed) *count.Result {
-	return s.e.Count(s.Facts(), tallies, seed)
-}

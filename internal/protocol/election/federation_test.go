@@ -239,7 +239,7 @@ func TestAResumedPollCountsAsTheWholeLogDoes(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if got, want := resumed.Count(s.NewTallies(), count.Seed{}), s.State.Count(s.NewTallies(), count.Seed{}); got.Digest() != want.Digest() || len(got.Contests[0].Withdrawn) != 1 {
+	if got, want := s.Count(resumed.Facts(), s.NewTallies(), count.Seed{}), s.Count(s.State.Facts(), s.NewTallies(), count.Seed{}); got.Digest() != want.Digest() || len(got.Contests[0].Withdrawn) != 1 {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }

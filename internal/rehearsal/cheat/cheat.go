@@ -12,6 +12,7 @@ import (
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/keyholder"
+	"hustings/internal/server/keyholder/shuffling"
 )
 
 // Cheat is a mixer's prover that is honest until Arm is called, and again after
@@ -59,7 +60,7 @@ func (c *Cheat) fire(stage mixer.Stage) bool {
 
 // Shuffle changes a vote by swapping two elements of the first ciphertext. The
 // list stays well formed, so the mixers downstream work on it.
-func (c *Cheat) Shuffle(ctx context.Context, t keyholder.ShuffleTask, work lists.Work) (*chunk.Memory, error) {
+func (c *Cheat) Shuffle(ctx context.Context, t shuffling.Task, work lists.Work) (*chunk.Memory, error) {
 	output, err := c.Prover.Shuffle(ctx, t, work)
 	forge := err == nil && len(output.Data) > 0 && c.isArmed(mixer.Shuffle)
 	if c.forged.Store(t.Box, forge); !forge {
@@ -74,7 +75,7 @@ func (c *Cheat) Shuffle(ctx context.Context, t keyholder.ShuffleTask, work lists
 // Prove proves a forged output as if it were true, which passes every check but that of the input's
 // sum. So a pair fails without showing who cheated. If the list had no vote to change, it damages the proof. The cheat is used up only here, so it
 // carries over if the attempt is abandoned before its proof.
-func (c *Cheat) Prove(ctx context.Context, t keyholder.ShuffleTask, output *chunk.Memory, work lists.Work) (*chunk.Memory, error) {
+func (c *Cheat) Prove(ctx context.Context, t shuffling.Task, output *chunk.Memory, work lists.Work) (*chunk.Memory, error) {
 	forged, _ := c.forged.LoadAndDelete(t.Box)
 	proof, err := c.Prover.Prove(ctx, t, output, work)
 	if err != nil || !c.fire(mixer.Shuffle) && !c.fire(mixer.Proof) || forged == true {

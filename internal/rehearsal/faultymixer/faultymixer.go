@@ -17,6 +17,7 @@ import (
 	"hustings/internal/protocol/relay"
 	"hustings/internal/rehearsal/cheat"
 	"hustings/internal/server/keyholder"
+	"hustings/internal/server/keyholder/shuffling"
 	"hustings/internal/server/node"
 )
 
@@ -85,11 +86,11 @@ func (p *prover) begin(key workKey, number int) mixer.Prover {
 	return p.current[key].prover.Wrap(p.honest)
 }
 
-func (p *prover) Shuffle(ctx context.Context, t keyholder.ShuffleTask, work lists.Work) (*chunk.Memory, error) {
+func (p *prover) Shuffle(ctx context.Context, t shuffling.Task, work lists.Work) (*chunk.Memory, error) {
 	return p.begin(workKey{t.Box, false}, t.Number).Shuffle(ctx, t, work)
 }
 
-func (p *prover) Prove(ctx context.Context, t keyholder.ShuffleTask, output *chunk.Memory, work lists.Work) (*chunk.Memory, error) {
+func (p *prover) Prove(ctx context.Context, t shuffling.Task, output *chunk.Memory, work lists.Work) (*chunk.Memory, error) {
 	p.mu.Lock()
 	prover := p.current[workKey{t.Box, false}].prover
 	p.mu.Unlock()

@@ -13,7 +13,7 @@ import (
 // ballots. So it pins nothing and returns nothing: the shares stay in this view's memory,
 // each chunk sealed to its ciphertexts, where only Decrypt can use them.
 func (v *View) DecryptAhead(ctx context.Context, box int, guess election.Hash) error {
-	status := v.boxStatus(box)
+	status := v.BoxStatus(box)
 	blob := status.Input
 	blob.Index = guess
 	list, err := status.Mix.OpenList(ctx, v.Swarm, blob)
@@ -38,7 +38,7 @@ type stepsAhead struct {
 
 // Get comes just before each step's work, and holds it back while the cores are busy.
 func (s stepsAhead) Get(string) []byte {
-	_ = s.priority.pauseAhead(s.ctx) // The job sees for itself that ctx has ended.
+	_ = s.Cores.PauseAhead(s.ctx) // The job sees for itself that ctx has ended.
 	return nil
 }
 

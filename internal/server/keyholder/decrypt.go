@@ -26,7 +26,7 @@ type DecryptionTask struct {
 // Owes returns the party's next full decryption of a box for a mixer, unless the
 // log already holds a valid one. The box's chain must be complete.
 func (v *View) Owes(ctx context.Context, box, mixer int) (DecryptionTask, bool, error) {
-	task, status := DecryptionTask{Box: box, Mixer: mixer, Number: 1}, v.boxStatus(box)
+	task, status := DecryptionTask{Box: box, Mixer: mixer, Number: 1}, v.BoxStatus(box)
 	var last election.Entry
 	for _, n := range status.Entries {
 		if d := election.DecryptionOf(n.Entry); d != nil && d.Mixer == mixer {
@@ -99,12 +99,12 @@ const provingShare = 0.12
 // as it is made, and then their index. It returns the entry to post. The caller has no
 // way to choose another list.
 func (v *View) Decrypt(ctx context.Context, t DecryptionTask, sink chunk.Sink, work lists.Work) (election.Entry, error) {
-	status := v.boxStatus(t.Box)
+	status := v.BoxStatus(t.Box)
 	secrets, err := v.secrets(status, t.Mixer)
 	if err != nil {
 		return nil, err
 	}
-	done, err := v.work(ctx)
+	done, err := v.Cores.Start(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -113,7 +113,7 @@ func (v *View) Decrypt(ctx context.Context, t DecryptionTask, sink chunk.Sink, w
 	if err != nil {
 		return nil, err
 	}
-	work, params := v.priority.during(work), status.Mix.Params
+	work, params := v.Cores.During(work), status.Mix.Params
 	if work.Store != nil && v.isMixer(t.Mixer) {
 		work.Store = stepsAfterAhead{work.Store, &v.ahead, t.Box}
 	}
@@ -144,7 +144,7 @@ func (v *View) Decrypt(ctx context.Context, t DecryptionTask, sink chunk.Sink, w
 
 // ProveSlices returns a mixer's proof for a box's slices, which must all be in the log.
 func (v *View) ProveSlices(ctx context.Context, box int) (*election.SliceProof, error) {
-	status := v.boxStatus(box)
+	status := v.BoxStatus(box)
 	secrets, err := v.secrets(status, v.Self.Index)
 	if err != nil {
 		return nil, err
@@ -157,4 +157,9 @@ func part(work lists.Work, from, to float64) lists.Work {
 	report := work.Progress
 	work.Progress = func(fraction float64) { report(from*(1-fraction) + to*fraction) }
 	return work
+}
+
+// Wrong reports whether err is a verdict on a list or proof, and so will not pass with time.
+func Wrong(err error) bool {
+	return errors.As(err, new(*lists.CheckError)) || errors.Is(err, chunk.ErrMalformed)
 }

@@ -27,11 +27,11 @@ func (v *View) pinList(box int, list election.Hash) error {
 	return partykey.Pin(v.file(suffix), "list", list, ErrOtherList)
 }
 
-// pinProof makes proof the only one from a sealed seed that the party will ever
+// PinProof makes proof the only one from a sealed seed that the party will ever
 // release. All proofs from one seed use the same random masks. If a hardware fault
 // spoiled one of them, anyone who had both that proof and the right one could work out
 // the permutation.
-func (v *View) pinProof(sealed []byte, proof election.Hash) error {
+func (v *View) PinProof(sealed []byte, proof election.Hash) error {
 	return partykey.Pin(v.seedFile("proof", sealed), "proof", proof, ErrOtherProof)
 }
 

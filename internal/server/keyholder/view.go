@@ -1,5 +1,5 @@
 // Package keyholder is what mixers and custodians share: their own verified view
-// of the record, the proving of a shuffle, and the one way to decrypt.
+// of the record, their pins, and the one way to decrypt. Package shuffling makes their shuffles.
 //
 // These rules hold for every party that has a share of the ballot key. To pin a value
 // means to write its hash to a file in the party's key folder, which is never changed
@@ -28,6 +28,7 @@ import (
 	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/relay"
 	"hustings/internal/protocol/verifier"
+	"hustings/internal/server/keyholder/cores"
 	"hustings/internal/server/node"
 	"hustings/internal/util/wait"
 )
@@ -39,23 +40,17 @@ type View struct {
 	Verifier *verifier.Verifier
 	Store    *chunk.Store
 	Swarm    *relay.Swarm
+	Cores    *cores.Priority
 
 	keyDir string
 	log    *record.Log
 	// checked is the size of the log that an earlier run verified.
 	checked int64
 	// read is the latest checkpoint that this run has verified.
-	read     wait.Value[record.Checkpoint]
-	priority priority
+	read wait.Value[record.Checkpoint]
 	// ahead holds the sealed steps of DecryptAhead, by aheadStep.
 	ahead sync.Map
-	// working has a place for each proof or decryption that may run at once.
-	working chan struct{}
 }
-
-// Each proof or decryption uses every core, so more than maxWorking at once would
-// only delay the first.
-const maxWorking = 2
 
 // Open starts a view with the party's key folder, and a data folder that may be
 // empty or old. It does not check again what the party has verified before.
@@ -67,7 +62,7 @@ func Open(id *node.Identity, keyDir, dataDir string, logger *slog.Logger) (*View
 	v := &View{
 		Identity: id, State: election.NewState(id.Election), keyDir: keyDir,
 		Store: store, Swarm: relay.NewSwarm(store, id.ChunkPeers()),
-		log: record.NewLog(id.Election, id.Peers(election.Board)), working: make(chan struct{}, maxWorking),
+		log: record.NewLog(id.Election, id.Peers(election.Board)), Cores: cores.New(),
 	}
 	seldom := rate.Sometimes{Interval: time.Minute}
 	v.log.OnBehind = func(err error) {
@@ -88,7 +83,7 @@ func Open(id *node.Identity, keyDir, dataDir string, logger *slog.Logger) (*View
 		v.checked = saved.checkpoint.N
 	}
 	v.Verifier = verifier.New(verifier.Config{
-		State: v.State, Put: store.Put, Chunks: v.Swarm, Scope: verifier.ScopeChain, Pause: v.priority.pause,
+		State: v.State, Put: store.Put, Chunks: v.Swarm, Scope: verifier.ScopeChain, Pause: v.Cores.Pause,
 		Store: store, Memory: validShuffles{v, store.Beside("verified")},
 	})
 	if resumed {
@@ -117,6 +112,12 @@ func (v *View) prefetch(ctx context.Context) error {
 		return s.Complete
 	})
 	return err
+}
+
+// BoxStatus returns what the view shows of the box at an index.
+func (v *View) BoxStatus(box int) verifier.BoxStatus {
+	status, _ := v.Verifier.Boxes[box].Status()
+	return status
 }
 
 // Await waits until done holds of the state machine's summary.
@@ -170,17 +171,4 @@ func (v *View) AwaitDecided(ctx context.Context, entry election.Entry) error {
 	now := v.State.Summary()
 	_, err := v.Verifier.Wait(ctx, func(s verifier.Status) bool { return now.Phase < election.Mixing || s.Size >= now.Size })
 	return err
-}
-
-// work waits for a place to prove or decrypt, and returns the function that frees it.
-func (v *View) work(ctx context.Context) (done func(), err error) {
-	select {
-	case v.working <- struct{}{}:
-		return func() {
-			v.priority.release()
-			<-v.working
-		}, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
 }

@@ -206,7 +206,7 @@ func (p *Poll) Seed() count.Seed {
 
 // Expected is the count of the votes that were cast, taken from their plaintexts.
 func (p *Poll) Expected() *count.Result {
-	return p.State.Count(p.Tallies(), p.Seed())
+	return p.Count(p.State.Facts(), p.Tallies(), p.Seed())
 }
 
 // PostResult posts the expected result, for chains that end in lists.

@@ -61,7 +61,8 @@ func Start(t testing.TB, suite string) *Poll {
 	t.Helper()
 	p := StartWithoutRoll(t, suite)
 	for i := range p.Registrars {
-		p.cluster.Check(registrar.Publish(p.cluster.Ctx, p.Registrar(i), 0, Members, func(int) int { return 0 }))
+		_, err := registrar.Publish(p.cluster.Ctx, p.Registrar(i), 0, Members, func(int) int { return 0 })
+		p.cluster.Check(err)
 	}
 	return p
 }

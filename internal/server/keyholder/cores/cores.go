@@ -1,4 +1,5 @@
-package keyholder
+// Package cores shares out a keyholder's processors, since goroutines have no priorities.
+package cores
 
 import (
 	"context"
@@ -18,30 +19,50 @@ const (
 	priorityPoll = 4 * time.Millisecond
 )
 
-// priority shares out the cores, since goroutines have no priorities. The party's own
-// work comes first, because others are waiting for it. The checking of other parties'
+// Priority puts the party's own work first, because others are waiting for it. The checking of others'
 // proofs gets the cores that it leaves idle, and all of them once it is stuck, for example
 // on a list that never comes: the checks may show that the list is wrong, which ends the
 // wait. Decrypting ahead gets only idle cores.
-type priority struct {
+type Priority struct {
+	// working has a place for each proof or decryption that may run at once.
+	working       chan struct{}
 	until         atomic.Pointer[time.Time]
 	checks, ahead idleQueue
 }
 
-func (p *priority) claim() { p.until.Store(new(time.Now().Add(priorityTime))) }
+// Each proof or decryption uses every core, so more than maxWorking at once would
+// only delay the first.
+const maxWorking = 2
 
-func (p *priority) release() { p.until.Store(nil) }
+// New returns the priority of a party that has no work yet.
+func New() *Priority { return &Priority{working: make(chan struct{}, maxWorking)} }
 
-func (p *priority) free() bool {
+// Start waits for a place to prove or decrypt, and returns the function that frees it.
+func (p *Priority) Start(ctx context.Context) (done func(), err error) {
+	select {
+	case p.working <- struct{}{}:
+		return func() {
+			p.until.Store(nil)
+			<-p.working
+		}, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// Take keeps the checks paused for a while.
+func (p *Priority) Take() { p.until.Store(new(time.Now().Add(priorityTime))) }
+
+func (p *Priority) free() bool {
 	until := p.until.Load()
 	return until == nil || time.Now().After(*until)
 }
 
-// pause holds back one step of a check.
-func (p *priority) pause(ctx context.Context) error { return p.checks.await(ctx, p.free) }
+// Pause holds back one step of a check.
+func (p *Priority) Pause(ctx context.Context) error { return p.checks.await(ctx, p.free) }
 
-// pauseAhead holds back one step of decrypting ahead.
-func (p *priority) pauseAhead(ctx context.Context) error {
+// PauseAhead holds back one step of decrypting ahead.
+func (p *Priority) PauseAhead(ctx context.Context) error {
 	return p.ahead.await(ctx, func() bool { return false })
 }
 
@@ -73,11 +94,11 @@ func othersAtWork() int {
 	return int(samples[0].Value.Uint64()+samples[1].Value.Uint64()) - 1
 }
 
-// during makes each sign of work's progress claim the priority.
-func (p *priority) during(work lists.Work) lists.Work {
+// During makes each sign of work's progress take the priority.
+func (p *Priority) During(work lists.Work) lists.Work {
 	report := work.Progress
 	work.Progress = func(fraction float64) {
-		p.claim()
+		p.Take()
 		if report != nil {
 			report(fraction)
 		}

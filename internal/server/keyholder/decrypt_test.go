@@ -10,13 +10,13 @@ import (
 
 	"hustings/internal/crypto/group"
 	"hustings/internal/crypto/shuffle/lists"
-	"hustings/internal/crypto/shuffle/shuffler"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/relay"
 	"hustings/internal/protocol/verifier"
+	"hustings/internal/server/keyholder/cores"
 	"hustings/internal/server/node"
 	"hustings/internal/testkit/electiontest"
 )
@@ -43,9 +43,9 @@ func settledView(t *testing.T, p *poll, keyDir string) *View {
 	store := must(chunk.OpenStore(t.TempDir()))
 	v := &View{
 		Identity: &node.Identity{Election: p.Election, Key: p.Key(election.Mixer, 0), Self: election.Party{Role: election.Mixer}},
-		State:    p.State, Store: store, Swarm: relay.NewSwarm(store, nil), keyDir: keyDir, working: make(chan struct{}, maxWorking),
+		State:    p.State, Store: store, Swarm: relay.NewSwarm(store, nil), keyDir: keyDir, Cores: cores.New(),
 	}
-	v.Verifier = verifier.New(verifier.Config{State: p.State, Put: store.Put, Chunks: v.Swarm, Pause: v.priority.pause})
+	v.Verifier = verifier.New(verifier.Config{State: p.State, Put: store.Put, Chunks: v.Swarm, Pause: v.Cores.Pause})
 	for i, raw := range p.Entries {
 		entry := must(p.Parse(raw))
 		for _, b := range election.Blobs(entry) {
@@ -61,6 +61,9 @@ func settledView(t *testing.T, p *poll, keyDir string) *View {
 	must(v.Verifier.Wait(t.Context(), func(s verifier.Status) bool { return s.Settled }))
 	return v
 }
+
+// The tests of package shuffling's pins need these too.
+var OpenPoll, SettledView = openPoll, settledView
 
 // decrypt fails the test if a refusal lets any share out.
 func decrypt(t *testing.T, v *View, mixer int) error {
@@ -136,43 +139,6 @@ func TestEachBoxPinsItsOwnList(t *testing.T) {
 		own, other := election.Hash{byte(box)}, election.Hash{byte(box + 1)}
 		if first, second := v.pinList(box, own), v.pinList(box, other); first != nil || !errors.Is(second, ErrOtherList) {
 			t.Errorf("box %d: its first list gave %v, and a second %v", box, first, second)
-		}
-	}
-}
-
-func TestASecondProofOfOneListIsNotReturned(t *testing.T) {
-	p, keyDir := openPoll(t), t.TempDir()
-	list := p.Close()
-	prove := func(spoil bool) (*chunk.Memory, error) {
-		v := settledView(t, p, keyDir)
-		task := ShuffleTask{Shuffler: shuffler.New(v.boxStatus(0).Mix.Params, [32]byte{1}, list.Rows), Number: 1, Sealed: []byte{1}, Shuffling: v.Statement(0, 0, list.Index)}
-		output := must(v.Shuffle(t.Context(), task, lists.Work{}))
-		if spoil { // The list has left, and then a fault changes the copy in memory.
-			copy(output.Data, output.Data[list.RowSize:])
-		}
-		return v.Prove(t.Context(), task, output, lists.Work{})
-	}
-	for _, first := range []bool{true, false} {
-		keyDir = t.TempDir()
-		if one, again := must(prove(first)), must(prove(first)); one.Blob != again.Blob {
-			t.Fatal("a restart gave another proof")
-		}
-		if proof, err := prove(!first); proof != nil || !errors.Is(err, ErrOtherProof) {
-			t.Fatalf("a right and a spoiled proof both left, with the error %v", err)
-		}
-	}
-}
-
-// The pin of the salt may have been lost or damaged.
-func TestAPartnerReleasesOneProofWhateverItsSalt(t *testing.T) {
-	p := openPoll(t)
-	list, v := p.Close(), settledView(t, p, t.TempDir())
-	task := ShuffleTask{Shuffler: shuffler.New(v.boxStatus(0).Mix.Params, [32]byte{1}, list.Rows), Number: 1, Sealed: []byte{1}, Shuffling: v.Statement(0, 1, list.Index)}
-	output := must(v.Shuffle(t.Context(), task, lists.Work{}))
-	for i, want := range []error{nil, ErrOtherProof, nil} {
-		task.Salt = bytes.Repeat([]byte{byte(i % 2)}, election.SaltSize)
-		if _, err := v.Prove(t.Context(), task, output, lists.Work{}); !errors.Is(err, want) {
-			t.Errorf("proof %d gave %v, want %v", i+1, err, want)
 		}
 	}
 }

@@ -1,0 +1,129 @@
+// Package shuffling makes the shuffles of a mixer or custodian, and their proofs.
+package shuffling
+
+import (
+	"context"
+
+	"hustings/internal/crypto/shuffle/lists"
+	"hustings/internal/crypto/shuffle/shuffler"
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/verifier"
+	"hustings/internal/server/keyholder"
+)
+
+// A Prover shuffles for the party whose view it has, and pins each proof before it returns it.
+type Prover struct{ *keyholder.View }
+
+// Task is one seed's shuffle of one statement.
+type Task struct {
+	Shuffler *shuffler.Shuffler
+	// Number is that of the entry which will carry the shuffle.
+	Number int
+	election.Shuffling
+	// Sealed is the seed as its attempt holds it, or nil for a seed that serves only once.
+	Sealed []byte
+	// Salt is the partner's digest, or nil to prove alone.
+	Salt []byte
+	// Columns, if set, gives the input to Shuffle, which then reads only the statement's Box.
+	Columns shuffler.Columns
+	// Made, if set, is the digest of the output that this very seed made before a restart. A proof
+	// against any other list could show where a row went.
+	Made election.Hash
+}
+
+// Statement returns what the party would shuffle at a position of a box's chain.
+func (p Prover) Statement(box, position int, input election.Hash) election.Shuffling {
+	status := p.BoxStatus(box)
+	return election.Shuffling{Box: box, Position: position, Input: input, Rows: status.Mix.Params.DefaultRows(status.Ballots)}
+}
+
+// Input returns the name of the list that a statement is about.
+func (p Prover) Input(s election.Shuffling) election.Blob {
+	list := p.BoxStatus(s.Box).Input
+	list.Index = s.Input
+	return list
+}
+
+// Entry returns the party's entry for a finished task.
+func (p Prover) Entry(t Task, output, proof election.Blob) election.Entry {
+	if p.Self.Role == election.Custodian {
+		return &election.StandInShuffle{Custodian: p.Self.Index, Number: t.Number, Shuffling: t.Shuffling, Output: output, Proof: proof}
+	}
+	return p.completion(t, output, proof)
+}
+
+func (p Prover) completion(t Task, output, proof election.Blob) *election.Completion {
+	c := &election.Completion{Mixer: p.Self.Index, Number: t.Number, Shuffling: t.Shuffling, Output: output, Proof: proof, Salt: t.Salt}
+	if len(t.Salt) > 0 {
+		c.Role = p.Election.PartnerAt(t.Position)
+	}
+	return c
+}
+
+// Digest returns the party's digest as a partner, for the other partner to use as its salt.
+func (p Prover) Digest(ctx context.Context, t Task, output election.Blob, work lists.Work) ([]byte, error) {
+	t.Salt = make([]byte, election.SaltSize)
+	digest, err := t.Shuffler.Digest(ctx, verifier.ShuffleStatement(p.Self, p.completion(t, output, election.Blob{})), p.Cores.During(work))
+	return digest[:], err
+}
+
+// Shuffle re-encrypts the task's input as it arrives, and returns the output.
+func (p Prover) Shuffle(ctx context.Context, t Task, work lists.Work) (*chunk.Memory, error) {
+	blob := p.Input(t.Shuffling)
+	var output []byte
+	var input lists.List
+	var err error
+	if made, ok := p.storedOutput(ctx, t); ok {
+		output = made
+	} else if t.Columns != nil {
+		output, err = t.Shuffler.ShuffleColumns(ctx, t.Columns, blob.Rows, p.Cores.During(work))
+	} else if input, err = p.BoxStatus(t.Box).Mix.OpenList(ctx, p.Swarm, blob); err == nil {
+		output, err = t.Shuffler.Shuffle(ctx, input, blob.Rows, p.Cores.During(work))
+	}
+	if err != nil {
+		return nil, err
+	}
+	p.Cores.Take() // The proof follows.
+	return chunk.Cut(output, blob.RowSize)
+}
+
+// storedOutput returns the output that was made before a restart, if the store still has all of it.
+func (p Prover) storedOutput(ctx context.Context, t Task) (rows []byte, ok bool) {
+	if t.Made == (election.Hash{}) {
+		return nil, false
+	}
+	blob := p.Input(election.Shuffling{Box: t.Box, Input: t.Made})
+	rows = make([]byte, 0, blob.Size())
+	err := chunk.Stream(ctx, p.Store, blob, func(more []byte) { rows = append(rows, more...) })
+	return rows, err == nil
+}
+
+// Prove returns the proof of the task's output, once it is pinned. The party checks
+// it afterwards, with the rest of the chain.
+func (p Prover) Prove(ctx context.Context, t Task, output *chunk.Memory, work lists.Work) (*chunk.Memory, error) {
+	done, err := p.Cores.Start(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	// A first partner reads its input again, by the digest under which it shuffled it.
+	statement, read := verifier.ShuffleStatement(p.Self, p.completion(t, output.Blob, election.Blob{})), output.Blob
+	read.Index = statement.Output
+	list, err := p.BoxStatus(t.Box).Mix.OpenList(ctx, output.Over(p.Swarm), read)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := t.Shuffler.Prove(ctx, statement, list, p.Cores.During(work))
+	if err != nil {
+		return nil, err
+	}
+	proof, err := chunk.Cut(encoded, 1)
+	if err == nil && t.Sealed != nil {
+		err = p.PinProof(t.Sealed, proof.Blob.Index)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return proof, nil
+}
