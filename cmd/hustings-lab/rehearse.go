@@ -229,6 +229,7 @@ func newLiarCommand() *cobra.Command {
 	cmd := cli.NodeCommand(election.Board, "Run a replica under a rehearsal's control", replica.Run)
 	cmd.PreRun = func(cmd *cobra.Command, _ []string) { go replica.Obey(cmd.Context(), os.Stdin, os.Stdout) }
 	cmd.Use, cmd.Hidden = rehearsal.LiarCommand, true
+	cmd.Flags().IntVar(&replica.ReadMiB, "read-rate", 0, "as for a replica")
 	return cmd
 }
 

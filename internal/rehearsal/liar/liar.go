@@ -48,6 +48,9 @@ type Prompt struct {
 
 // A Replica takes orders for one process, across the restarts of its replica.
 type Replica struct {
+	// ReadMiB is the replica's read rate in MiB a second, or 0 for the default.
+	ReadMiB int
+
 	mu     sync.Mutex
 	node   *node.Node
 	order  Order
@@ -140,5 +143,5 @@ func (p *Replica) Run(ctx context.Context, n *node.Node) error {
 	if err := p.intercept(n); err != nil {
 		return err
 	}
-	return board.Run(ctx, n, board.Options{WrapStream: p.wrap})
+	return board.Run(ctx, n, board.Options{WrapStream: p.wrap, ReadRate: p.ReadMiB << 20})
 }
