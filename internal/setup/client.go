@@ -90,6 +90,7 @@ func (c *Client) Name(ctx context.Context) (string, error) {
 }
 
 // HandIn gives the server the party's card. Until there is a manifest, a later card from the same key replaces it.
+// Once the party has confirmed the manifest, a later card counts only if the officer makes another.
 func (c *Client) HandIn(ctx context.Context, card officer.Card) error {
 	_, err := c.call(ctx, "/card", card.Bytes(), 0, askTimeout)
 	return err

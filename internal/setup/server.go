@@ -315,7 +315,8 @@ func (s *Server) takeCard(w http.ResponseWriter, r *http.Request, found guest) e
 				return err
 			}
 		}
-		if s.fixed != nil && g.Card != text {
+		// A party that has confirmed the manifest may have moved since, which a later manifest has to know.
+		if s.fixed != nil && g.Card != text && g.Confirmed != s.fixed.Election.ID {
 			return record.Problemf(election.TooLate, "the manifest has been made, with another card: give the same addresses as before, and once you have joined, give the command again with the new ones")
 		}
 		if i := slices.IndexFunc(s.guests, func(other guest) bool { return other.Key == card.SigningKey && other.Party != g.Party }); i >= 0 {

@@ -125,6 +125,20 @@ func (p party) ask(ctx context.Context, path string, body []byte) error {
 	return err
 }
 
+func TestALaterManifestHasTheAddressToWhichAPartyMoved(t *testing.T) {
+	d := newDesk(t)
+	ids, p := d.fix(), d.parties[mixer]
+	moved := officer.NewCard(p.key, election.Mixer, record.Address{Peer: "moved.invalid:7443"})
+	wantError(t, p.HandIn(t.Context(), moved), "give the same addresses as before")
+	check(t, p.Confirmed(t.Context(), ids[mixer].Election.ID))
+	check(t, p.HandIn(t.Context(), moved))
+	if _, network := d.seal(must(d.Cards())); network.Nodes[ids[mixer].Self] != moved.Address {
+		t.Errorf("the next address book has %+v", network.Nodes[ids[mixer].Self])
+	}
+	_, _, err := p.Election(t.Context(), p.card)
+	check(t, err)
+}
+
 func TestASecondKeyIsRefusedAndShows(t *testing.T) {
 	d := newDesk(t)
 	cards, owner := d.handInAll(), d.parties[mixer]

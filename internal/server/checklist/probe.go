@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -115,6 +116,7 @@ func (p *Prober) note(party election.Party, probe Probe) {
 	if p.latest == nil {
 		p.latest = map[election.Party]Probe{}
 	}
+	probe.Problem = strings.TrimPrefix(probe.Problem, party.String()+": ") // Its row names the party.
 	p.latest[party] = probe
 }
 

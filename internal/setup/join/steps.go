@@ -49,7 +49,11 @@ func (j *joining) takePart(ctx context.Context, id *node.Identity) error {
 	beside.Go(func() {
 		ctx, cancel := context.WithTimeout(ctx, confirmPatience)
 		defer cancel()
-		if err := quiet.Confirmed(ctx, id.Election.ID); err != nil && ctx.Err() == nil {
+		err := quiet.Confirmed(ctx, id.Election.ID)
+		if err == nil { // The addresses may be new.
+			err = quiet.HandIn(ctx, officer.NewCard(id.Key, id.Self.Role, j.Address))
+		}
+		if err != nil && ctx.Err() == nil {
 			j.Warn(err)
 		}
 	})
