@@ -44,7 +44,7 @@ export class PollReader {
   async read(signal: AbortSignal, sure = !this.latest): Promise<Poll> {
     const { board, entries } = this;
     const { election } = board;
-    const kinds = election.manifest.version === 1 ? POLL_KINDS : [...POLL_KINDS, ...CHANGE_KINDS];
+    const kinds: readonly Kind[] = election.manifest.version === 1 ? POLL_KINDS : [...POLL_KINDS, ...CHANGE_KINDS];
     let heard: () => void;
     const oneAnswer = new Promise<void>((resolve) => (heard = resolve));
     const list = async (url: string, signal: AbortSignal) => {
@@ -54,7 +54,10 @@ export class PollReader {
         const page = board.receipts(await board.read(url, query, MAX_LIST_SIZE, signal));
         for (const { index, entry } of page) {
           if (index < from) throw new RangeError("the entries are out of order");
-          entries.set(index, parseEntry(election, entry));
+          const parsed = parseEntry(election, entry);
+          // Any other entry would raise the count, and honest nodes would then say that nothing is new.
+          if (!kinds.includes(parsed.kind)) throw new RangeError("an entry was not asked for");
+          entries.set(index, parsed);
           from = index + 1;
         }
         full = page.length === ENTRIES_PER_PAGE;

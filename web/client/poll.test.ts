@@ -1,0 +1,46 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { utf8 } from "../protocol/bytes.ts";
+import { parseEntry, type Kind } from "../protocol/entry.ts";
+import { at } from "../protocol/lists.ts";
+import { loadElection } from "../protocol/manifest.ts";
+import { bytes64, readVectors, type LogVectors } from "../protocol/testing.ts";
+import type { Board } from "./board.ts";
+import { PollReader } from "./poll.ts";
+import { demote, leaveHome } from "./route.ts";
+
+const { manifest, steps } = readVectors("v3/log") as LogVectors;
+const election = loadElection(utf8(manifest));
+const log = steps.filter(({ refusal }) => !refusal).map(({ entry }, index) => ({ index, entry: bytes64(entry) }));
+const ofKinds = (...kinds: Kind[]) => log.filter(({ entry }) => kinds.includes(parseEntry(election, entry).kind));
+const open = at(ofKinds("open"), 0);
+const withdrawal = { ...at(ofKinds("withdraw"), 0), index: log.length };
+const { signal } = new AbortController();
+
+/** Returns a board whose nodes answer with true entries of the log. The receipts are taken as checked. */
+function boardOf(answer: (url: string, known: number) => typeof log): Board {
+  const urls = (role: "board" | "issuer") => new Map([0, 1, 2].map((i) => [i, `${role}${i}`]));
+  const read = (url: string, query: string) => Promise.resolve(answer(url, Number(/known=(\d+)/.exec(query)?.[1])));
+  return { election, urls, read, receipts: (page: typeof log) => page } as unknown as Board;
+}
+
+test("the second opinion is not that of the first replica's own group", async () => {
+  const named = (role: "board" | "issuer") => election.cards[role].map((card, i) => ({ ...card, name: `${i}` }));
+  const cards = { ...election.cards, board: named("board"), issuer: named("issuer") };
+  const board = boardOf((url) => (url.endsWith("0") ? [open] : [open, withdrawal]));
+  for (const url of ["board1", "board2", "issuer1", "issuer2"]) demote(url);
+  const poll = await new PollReader(Object.assign(board, { election: { ...election, cards } })).read(signal);
+  assert.equal(poll.changes.withdrawals.length, 1);
+});
+
+test("a replica that lists other entries cannot make the others say that nothing is new", async () => {
+  let truth = [open];
+  const padded = ofKinds("start", "mixer-key", "open");
+  const board = boardOf((url, known) => (url === "board0" ? padded : truth.length > known ? truth : []));
+  leaveHome();
+  for (const url of ["board1", "board2"]) demote(url);
+  const reader = new PollReader(board);
+  await reader.read(signal);
+  truth = [open, withdrawal];
+  assert.equal((await reader.read(signal, true)).changes.withdrawals.length, 1);
+});
