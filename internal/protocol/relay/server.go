@@ -144,8 +144,9 @@ func (s *Server) repeats(h election.Hash, first, size int, party bool) bool {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if sent := s.trickled[h]; first < sent.end && time.Since(sent.at) < repeatAfter {
-		return true
+	// Only a later piece renews the refusal, so no party can keep it up for more than a few minutes.
+	if sent := s.trickled[h]; first < sent.end {
+		return time.Since(sent.at) < repeatAfter
 	}
 	if party && first < election.ChunkSize && size >= minPiece {
 		s.trickled[h] = trickle{first + size, time.Now()}

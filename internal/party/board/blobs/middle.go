@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,6 +14,10 @@ import (
 	"hustings/internal/util/wait"
 )
 
+// A list moves only between idle links for idleWait, and for as long again as it would take at idleRate
+// bytes a second. After that it takes its turn, since any one reader can keep a link from being idle.
+const idleWait, idleRate = 10 * time.Second, 1 << 20
+
 // CopyMiddleLists adds the lists between partners to this replica's record. The result is
 // final by then, so it waited for none of them. A list that nobody serves is wanted for good,
 // and holds nothing up.
@@ -20,8 +25,10 @@ func (k *Keeper) CopyMiddleLists(ctx context.Context) error {
 	g, ctx := errgroup.WithContext(ctx)
 	for _, list := range election.MiddleLists(k.state.Notices(0)) {
 		g.Go(func() error {
-			for {
-				err := k.Swarm.At(relay.Last).Fetch(ctx, list)
+			polite, cancel := context.WithTimeout(ctx, idleWait+time.Duration(list.Size()/idleRate)*time.Second)
+			_ = k.Swarm.At(relay.Last).Fetch(polite, list) // The next fetch meets any failure again.
+			for cancel(); ; {
+				err := k.Swarm.Fetch(ctx, list)
 				if err == nil {
 					err = k.Store.Sync(ctx, list)
 				}
