@@ -99,6 +99,10 @@ var pairedRecords = []recordCase{
 		publish(p, 1, first.Output)
 		return last
 	})},
+	{name: "publishing another list does not keep a pair from joining", links: 3, build: paired(func(p *poll, first, second *unproved) election.Blob {
+		publish(p, 0, altered(p, first.Output))
+		return postPair(p, first, second)
+	})},
 	{name: "a pair stands against a move", links: 3, build: paired(func(p *poll, first, second *unproved) election.Blob {
 		defer move(p, 1, 0, 2)
 		return postPair(p, first, second)

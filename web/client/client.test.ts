@@ -3,11 +3,13 @@ import { once } from "node:events";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { test } from "node:test";
-import { fromHex, hex } from "../protocol/bytes.ts";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { fromHex, hex, utf8 } from "../protocol/bytes.ts";
 import { SpellingError } from "../protocol/code.ts";
 import { suites } from "../protocol/suite.ts";
 import { readVectors } from "../protocol/testing.ts";
 import { fingerprint } from "./encryption.ts";
+import { readByHash } from "./files.ts";
 import { publicFragment, readLink, readUrl } from "./link.ts";
 import { call, first, gather, NoAnswer, persist, Proven, Refusal } from "./nodes.ts";
 import { derive, parseRecoveryCode, recoveryCode } from "./secret.ts";
@@ -101,4 +103,13 @@ test("a node's answer may not be too long, or send the voter elsewhere", async (
   assert.equal((await call(url, 5, signal)).length, 5);
   await assert.rejects(call(url, 4, signal), NoAnswer);
   await assert.rejects(call(`${url}/moved`, 5, signal), TypeError);
+});
+
+test("a file whose bytes lack its hash counts as no file", async (t) => {
+  const server = createServer((_, response) => response.end("file")).listen(0, "127.0.0.1");
+  t.after(() => server.close());
+  await once(server, "listening");
+  const folder = `http://127.0.0.1:${(server.address() as AddressInfo).port}/`;
+  assert.deepEqual(await readByHash(folder, hex(sha256(utf8("file"))), 99, signal), utf8("file"));
+  await assert.rejects(readByHash(folder, hex(sha256(utf8("other"))), 99, signal), Refusal);
 });
