@@ -21,6 +21,13 @@ So the row stays packed, and its key is 63 bits of the id's hash, which needs no
 The first import builds a new file without a journal. The index of words takes 69 s, so it waits for the desk's first start.
 
 The first whole import took 23 s against the old 16 s. To win that back, the list's two hash tables were split over the cores, and rows are sorted and copied together ahead of SQLite's one thread.
+These are alternating runs against 5cb1a39, on 32 shared cores. The first row is from before the search for duplicates got a cheaper hash. The new import is level only while cores are free, since it does half as much work again.
+
+| load | new, s | old, s | processor time, new and old |
+| --- | --- | --- | --- |
+| 55 to 220 | 22.8, 26.3, 30.4 | 22.6, 27.9, 22.1 | 78 and 48 s |
+| 290 to 700 | 55.5, 38.8, 34.4 | 41.7, 34.0, 21.9 | 62 and 45 s |
+| 55 to 85 | 17.9, 21.2, 21.0 | 22.6, 20.0, 26.1 | 72 and 49 s |
 
 ## What went wrong
 
