@@ -72,11 +72,6 @@ func (n *Node) listenPublic(address string) (err error) {
 	if n.PublicListener, err = config.Listen(context.Background(), "tcp", address); err != nil {
 		return err
 	}
-	if n.PublicTLS != nil {
-		if err := shortenBacklog(n.PublicListener.(*net.TCPListener)); err != nil {
-			return err
-		}
-	}
 	if n.PublicListener, err = savePackets(n.PublicListener.(*net.TCPListener)); err != nil {
 		n.Log.Warn("cannot delay acknowledgements, so each connection takes a few more packets", "error", err)
 	}

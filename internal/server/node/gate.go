@@ -36,11 +36,8 @@ const (
 	strainWait, strainTime = 10 * time.Millisecond, 500 * time.Millisecond
 	// A line is served in order of arrival until its oldest has waited for fairWait, and then the newest first.
 	fairWait = 400 * time.Millisecond
-	// While maxHandshakes wait, the node accepts no connection. Each waits for at most handshakeWait.
-	maxHandshakes, handshakeWait = 128, 3 * time.Second
-	// backlog is how many connections the kernel holds meanwhile. It ignores further ones, which costs least,
-	// and their clients' kernels try again. A node gets through them in about a second.
-	backlog = 768
+	// While maxHandshakes wait, the node closes new connections unread. Each waits for at most handshakeWait.
+	maxHandshakes, handshakeWait = 512, 3 * time.Second
 )
 
 var errOverloaded = errors.New("the node is overloaded, and turns new connections away")
@@ -62,9 +59,8 @@ type gate struct {
 	ticks   int
 	// linkFree is when the link will have carried all the answers that Pace has let through.
 	linkFree time.Time
-	// delayed is when a handshake last waited for strainWait, and refused when one last gave up or the line
-	// had been long for a second. short is when the line was last short.
-	delayed, refused, short time.Time
+	// delayed is when a handshake last waited for strainWait, and refused when one was last turned away.
+	delayed, refused time.Time
 }
 
 type waiter struct {
@@ -102,7 +98,7 @@ func (g *gate) pass(ctx context.Context, line int) bool {
 	w, waiters := &waiter{time.Now(), make(chan struct{})}, &g.lines[line]
 	place := waiters.PushBack(w)
 	if !g.serving {
-		g.serving, g.short = true, time.Now()
+		g.serving = true
 		go g.serve()
 	}
 	g.mu.Unlock()
@@ -140,11 +136,6 @@ func (g *gate) admit() bool {
 	if oldest := g.lines[handshakeLine].Front(); oldest != nil && time.Since(oldest.Value.(*waiter).since) > strainWait {
 		g.delayed = time.Now()
 	}
-	if g.lines[handshakeLine].Len() < maxHandshakes/2 {
-		g.short = time.Now()
-	} else if time.Since(g.short) > time.Second {
-		g.refused = time.Now()
-	}
 	for i := range g.lines {
 		waiters, room := &g.lines[i], g.free(i)
 		if g.serving {
@@ -165,7 +156,7 @@ func (g *gate) admit() bool {
 	return g.serving
 }
 
-// health fails while new connections may be lost, so that the poll does not close on their voters.
+// health fails for a while after a connection was turned away, so that the poll does not close on its voter.
 func (g *gate) health() error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -218,17 +209,18 @@ func Pace(ctx context.Context, cost time.Duration, send func() error) error {
 	return send()
 }
 
-// A gatedListener leaves new connections to the kernel while the line of handshakes is full.
+// A gatedListener turns new connections away, at the least cost, while the line of handshakes is full.
 type gatedListener struct {
 	net.Listener
 	gate *gate
 }
 
 func (l gatedListener) Accept() (net.Conn, error) {
-	for l.gate.full() {
-		time.Sleep(gateTick)
-	}
 	conn, err := l.Listener.Accept()
+	for err == nil && l.gate.turnsAway() {
+		_ = conn.Close() // Nothing was written.
+		conn, err = l.Listener.Accept()
+	}
 	if socket, ok := conn.(socket); ok {
 		conn = &gatedConn{socket: socket, gate: l.gate}
 	}
@@ -264,10 +256,14 @@ func (c *gatedConn) Read(data []byte) (int, error) {
 	return c.socket.Read(data)
 }
 
-func (g *gate) full() bool {
+func (g *gate) turnsAway() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.lines[handshakeLine].Len() >= maxHandshakes
+	full := g.lines[handshakeLine].Len() >= maxHandshakes
+	if full {
+		g.refused = time.Now()
+	}
+	return full
 }
 
 // guard returns TLS settings under which each handshake passes the gate.

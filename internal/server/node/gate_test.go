@@ -3,7 +3,9 @@ package node
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -54,21 +56,33 @@ func TestTheGateServesHandshakesFirstAndUnderOverloadTheNewest(t *testing.T) {
 	})
 }
 
-type endlessListener struct{ net.Listener }
+// A steadyListener gets a connection every millisecond.
+type steadyListener struct {
+	net.Listener
+	clients []net.Conn
+}
 
-func (endlessListener) Accept() (net.Conn, error) { return nil, nil } //nolint:nilnil
+func (l *steadyListener) Accept() (net.Conn, error) {
+	time.Sleep(time.Millisecond)
+	client, server := net.Pipe()
+	l.clients = append(l.clients, client)
+	return server, nil
+}
 
-func TestAFullGateAcceptsNoMoreThanItServesAndSaysSo(t *testing.T) {
+func TestAFullGateClosesNewConnectionsAndSaysSo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g, accepted := &gate{room: func(int) int { return 0 }}, 0
-		listener := gatedListener{endlessListener{}, g}
-		for end := time.Now().Add(2*time.Second - 1); time.Now().Before(end); accepted++ {
-			_, _ = listener.Accept()
+		g, from := &gate{room: func(int) int { return 0 }}, new(steadyListener)
+		for accepted := 0; accepted == len(from.clients); accepted++ {
+			if g.health() != nil {
+				t.Fatal("the gate is unwell before it has turned anyone away")
+			}
+			_, _ = gatedListener{from, g}.Accept()
 			go g.pass(t.Context(), handshakeLine)
 			synctest.Wait()
 		}
-		if served := accepted - maxHandshakes; served < 249 || served > 251 || g.health() == nil {
-			t.Errorf("it accepted %d beyond its line, want 250, and says: %v", served, g.health())
+		_, err := from.clients[len(from.clients)-2].Read(nil)
+		if waiting := g.lines[handshakeLine].Len(); waiting != maxHandshakes || !errors.Is(err, io.EOF) || g.health() == nil {
+			t.Errorf("%d wait, a newcomer got %v, and the gate says: %v", waiting, err, g.health())
 		}
 		if time.Sleep(time.Minute); g.health() != nil {
 			t.Error("afterwards the gate says:", g.health())

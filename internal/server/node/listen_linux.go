@@ -22,20 +22,11 @@ func savePackets(listener *net.TCPListener) (net.Listener, error) {
 }
 
 func setOption(conn syscall.Conn, option, value int) error {
-	return control(conn, func(fd int) error { return syscall.SetsockoptInt(fd, syscall.IPPROTO_TCP, option, value) })
-}
-
-// shortenBacklog gives a listener the backlog that its gate needs. Go always takes the system's largest.
-func shortenBacklog(listener *net.TCPListener) error {
-	return control(listener, func(fd int) error { return syscall.Listen(fd, backlog) })
-}
-
-func control(conn syscall.Conn, do func(fd int) error) error {
 	socket, err := conn.SyscallConn()
 	if err != nil {
 		return err
 	}
-	controlErr := socket.Control(func(fd uintptr) { err = do(int(fd)) })
+	controlErr := socket.Control(func(fd uintptr) { err = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, option, value) })
 	return errors.Join(controlErr, err)
 }
 

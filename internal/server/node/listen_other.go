@@ -5,5 +5,3 @@ package node
 import "net"
 
 func savePackets(listener *net.TCPListener) (net.Listener, error) { return listener, nil }
-
-func shortenBacklog(*net.TCPListener) error { return nil }
