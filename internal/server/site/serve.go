@@ -47,7 +47,7 @@ func (s *Site) Handler(bytesPerSecond int) node.Handler {
 			}
 			return err
 		}
-		if f.contentType != htmlType {
+		if f.contentType != htmlType || req.Method == http.MethodHead || req.Header.Get("If-None-Match") == f.tag {
 			return send()
 		}
 		size := len(f.compressed()[0].data)
