@@ -25,7 +25,7 @@ const (
 
 const (
 	// gateDepth is the number of goroutines for each core that may be waiting to run while the gate is open.
-	gateDepth = 6
+	gateDepth = 8
 	// gateTick is how often a closed gate looks again.
 	gateTick = time.Millisecond
 	// Each line moves by one in this many ticks, however busy the node is.
