@@ -35,7 +35,7 @@ Stretching fed the queues that held the requests up. A looser target for peers w
 takes about 70 ms on a busy machine, which the simulation leaves out.
 
 **A wrong step.** Full-size chunks made that test slow, so I cut it to three mixers. A review by a model found that at seven, background copying starved the sixth hop, which took 9 s for 2.
-A reservation of at most 400 ms had lapsed once, and never recovered. It is now at most a second. The test has seven mixers and its old limits again, on chunks a sixteenth of the size, and takes 5.6 to 5.7 s against the old relay's 5.5.
+A reservation of at most 400 ms had lapsed once, and never recovered. Real machines [showed the same](columns.md#on-separate-machines). The test has seven mixers and its old limits again, on chunks a sixteenth of the size, and takes 5.6 to 5.7 s against the old relay's 5.5.
 With full-size chunks (`-shrink 1`) it takes 6.8 s, which misses its limit of 6.6.
 
 A chunk's pieces come one after another. So with its uplink full too, a node at 2 Mbit/s needed 33 to 38 s in the simulation for a download of 25 s. That was left.
@@ -43,6 +43,10 @@ A chunk's pieces come one after another. So with its uplink full too, a node at 
 ## The log on a narrow link
 
 Each entry after the close made every follower download the last bundle again, up to 256 ballots, and the tiles above it twice. A follower now remembers those tiles, and asks only for their new ends.
+
+## Plaintexts
+
+Plaintexts are mostly zero bytes, and every node waits for them at the very end. A piece whose first KiB is a quarter zeros is sent as Zstandard. The lists look random, and are left alone.
 
 ## Measurements
 

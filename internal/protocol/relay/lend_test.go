@@ -92,3 +92,31 @@ func TestABorrowerGetsNothingThatLacksItsDigest(t *testing.T) {
 		}
 	})
 }
+
+func TestAHopKeepsItsLinkThroughADipButNotWhileItCrawls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := link{window: window{size: 5 << 20}}
+		l.lend(1 << 30)
+		// crawl asks for a hundredth of what the link carries, and returns how often others were served.
+		crawl := func(tenths int) (served int) {
+			for range tenths {
+				time.Sleep(100 * time.Millisecond)
+				if l.maySend(First, true, 25<<10); l.maySend(Normal, false, 1) {
+					served++
+				}
+			}
+			return served
+		}
+		if served := crawl(30); served > 0 {
+			t.Errorf("others were served %d times in a dip of 3 s", served)
+		}
+		if served := crawl(400); served < 150 || served > 250 {
+			t.Errorf("others were served %d times of 400 beside a hop that crawls", served)
+		}
+		l.lend(1)
+		l.recall(1<<30 + 1)
+		if crawl(10) < 10 {
+			t.Error("a loan that has ended keeps the link")
+		}
+	})
+}

@@ -45,6 +45,8 @@ type link struct {
 	// owed is the number of bytes that were lent as urgent and not yet asked for. It
 	// bounds how long a peer can keep the uplink.
 	owed int
+	// lent is the number of urgent bytes on loan.
+	lent int
 	// served is the time of the last upload that was not of priority Last.
 	served time.Time
 }
@@ -88,8 +90,16 @@ func (l *link) noteUrgent(d *direction, bytes int) {
 
 // lend keeps the uplink for urgent bytes that a peer is about to ask for.
 func (l *link) lend(bytes int) {
-	l.owed += bytes
+	l.owed, l.lent = l.owed+bytes, l.lent+bytes
 	l.sending.expect(l.timeFor(bytes))
+}
+
+// recall ends a loan of urgent bytes, whether or not they were asked for.
+func (l *link) recall(bytes int) {
+	if l.lent -= bytes; l.lent == 0 {
+		l.sending.until = time.Time{}
+	}
+	l.owed = min(l.owed, l.lent)
 }
 
 // maySend reports whether the node should serve a request for so many bytes now.

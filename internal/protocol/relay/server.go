@@ -95,6 +95,11 @@ func (s *Server) Lend(ctx context.Context, chunks map[election.Hash][]byte, prio
 		s.swarm.mu.Lock()
 		defer s.swarm.mu.Unlock()
 		s.swarm.lend(size)
+		context.AfterFunc(ctx, func() {
+			s.swarm.mu.Lock()
+			defer s.swarm.mu.Unlock()
+			s.swarm.recall(size)
+		})
 	}
 }
 
