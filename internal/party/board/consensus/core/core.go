@@ -46,10 +46,10 @@
 //  4. A replica is Joined only once its application has every batch that was
 //     committed before the replica began to wait.
 //
-// These hold among replicas that follow the protocol, and within one epoch. A
-// leader that lies can give replicas different orders if they cannot hear one another, and a new epoch can drop
-// committed batches that no standing checkpoint covers. Package notary keeps
-// readers from ever seeing either.
+// These hold among replicas that follow the protocol, and within one epoch. A liar
+// can give different orders to replicas that cannot hear one another, and a restart
+// with witnesses can drop committed batches that no standing checkpoint covers.
+// Package notary keeps readers from ever seeing either.
 package core
 
 import (
