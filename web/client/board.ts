@@ -120,7 +120,12 @@ export class Board {
 
   /** Gives `read` the parties' entries of some kinds, each of which is proved. */
   entries<T>(kinds: readonly Kind[], read: (entries: Uint8Array[]) => T, signal: AbortSignal): Promise<T> {
-    const proved = (body: Uint8Array) => read(this.receipts(body).map(({ entry }) => entry));
+    const proved = (body: Uint8Array) => {
+      const all = this.receipts(body).map(({ entry }) => entry);
+      const asked = (entry: Uint8Array) => kinds.includes(parseEntry(this.election, entry).kind);
+      if (!all.every(asked)) throw new RangeError("an entry was not asked for");
+      return read(all);
+    };
     return this.get(`/entries?kind=${kinds.join(",")}`, MAX_LIST_SIZE, proved, signal);
   }
 

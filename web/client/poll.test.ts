@@ -5,7 +5,7 @@ import { parseEntry, type Kind } from "../protocol/entry.ts";
 import { at } from "../protocol/lists.ts";
 import { loadElection } from "../protocol/manifest.ts";
 import { bytes64, readVectors, type LogVectors } from "../protocol/testing.ts";
-import type { Board } from "./board.ts";
+import { Board } from "./board.ts";
 import { PollReader } from "./poll.ts";
 import { demote, leaveHome } from "./route.ts";
 
@@ -43,4 +43,15 @@ test("a replica that lists other entries cannot make the others say that nothing
   await reader.read(signal);
   truth = [open, withdrawal];
   assert.equal((await reader.read(signal, true)).changes.withdrawals.length, 1);
+});
+
+test("a list of other entries than were asked for is no answer", async () => {
+  const get = (_: string, __: number, read: (body: unknown) => unknown) => Promise.resolve([open]).then(read);
+  const board = Object.assign(
+    boardOf(() => []),
+    { get },
+  );
+  const entries = (kind: Kind) => Board.prototype.entries.call(board, [kind], (all) => all.length, signal);
+  assert.equal(await entries("open"), 1);
+  await assert.rejects(entries("result"), RangeError);
 });

@@ -43,3 +43,14 @@ func TestOneReplicaThatClaimsTheLongestLogIsNotBelieved(t *testing.T) {
 		})
 	}
 }
+
+func TestOneReplicaCannotHideAnOutage(t *testing.T) {
+	replica := func(size int64, outage ...string) chunk.Peer {
+		return serve(t, func(w http.ResponseWriter, _ *http.Request) {
+			_ = json.NewEncoder(w).Encode(record.Status{Replica: election.Party{Role: election.Board}, Joined: true, Summary: election.Summary{Size: size}, Outage: outage})
+		})
+	}
+	if must(record.BestStatus(t.Context(), []chunk.Peer{replica(99), replica(50, "issuers"), replica(50, "issuers")})).Outage == nil {
+		t.Error("the liar was believed")
+	}
+}

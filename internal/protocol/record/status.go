@@ -214,7 +214,7 @@ func (s *Status) progress() int64 {
 // agrees reports whether two statuses say the same of what the parties' commands act on.
 func (s *Status) agrees(other *Status) bool {
 	return s.Phase == other.Phase && s.Deadline == other.Deadline && s.Ended == other.Ended &&
-		s.Members == other.Members && s.Disputed == other.Disputed && s.Excess == other.Excess &&
+		s.Members == other.Members && s.Disputed == other.Disputed && s.Excess == other.Excess && (s.Outage == nil) == (other.Outage == nil) &&
 		(s.Phase != election.Setup || !s.Joined || !other.Joined || slices.Equal(s.WaitingFor, other.WaitingFor))
 }
 

@@ -122,7 +122,8 @@ const (
 	Silent    Answer = "silent"
 )
 
-// Fetch returns the list of the replica that has come furthest. Unless want is zero, it must be of that election.
+// Fetch returns the list of the replica that has come furthest, with any trouble that two others see and it does not.
+// Unless want is zero, it must be of that election.
 func Fetch(ctx context.Context, replicas []chunk.Peer, want election.Hash) (*List, error) {
 	lists, errs := parallel.Map(replicas, func(replica chunk.Peer) (list List, err error) {
 		data, err := record.Call(ctx, replica.Client, replica.URL+Path, nil, maxListSize, patience)
@@ -147,8 +148,33 @@ func Fetch(ctx context.Context, replicas []chunk.Peer, want election.Hash) (*Lis
 	if best == nil {
 		return nil, fmt.Errorf("no replica answers: %w", errors.Join(errs...))
 	}
+	for _, troubled := range []func(Row) bool{Row.IsDown, func(r Row) bool { return r.Address == BadCertificate || r.Address == Expiring }} {
+		seen := map[election.Party]int{}
+		for i, list := range lists {
+			for _, row := range list.Rows {
+				if errs[i] != nil || !troubled(row) {
+					continue
+				}
+				if by, again := seen[row.Party]; again && by != i {
+					best.Rows = withTrouble(best.Rows, row, troubled)
+				}
+				seen[row.Party] = i
+			}
+		}
+	}
 	best.Hosts = hosts
 	return best, nil
+}
+
+// withTrouble puts a row in its party's place, unless the row there shows that trouble too.
+func withTrouble(rows []Row, row Row, troubled func(Row) bool) []Row {
+	at := slices.IndexFunc(rows, func(r Row) bool { return r.Party == row.Party })
+	if at < 0 {
+		return append(rows, row)
+	} else if !troubled(rows[at]) {
+		rows[at] = row
+	}
+	return rows
 }
 
 // ReportErased tells every replica that a party has erased its secrets.

@@ -8,9 +8,11 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -73,6 +75,30 @@ func TestAHostDoesNotShakeOffTheWatchByMoving(t *testing.T) {
 		if got := prober.Hosts(); c.changed != (len(got) == 2 && got[1].State == site.Changed) || !c.changed && len(got) != 1 {
 			t.Errorf("look %d: got %+v", i, got)
 		}
+	}
+}
+
+// The liar is asked first, and claims the longest log.
+func TestOneReplicaCannotSilenceTheWatch(t *testing.T) {
+	finding, mixer, issuer := site.Finding{Address: "https://h/", State: site.Changed}, first(election.Mixer), first(election.Issuer)
+	truth := List{Rows: []Row{{Party: mixer, State: Down}, {Party: issuer, Address: BadCertificate}}, Hosts: []Host{{Finding: finding, Caught: 1}}}
+	alone := List{Rows: append(slices.Clip(truth.Rows), Row{Party: first(election.Intake), State: Down})}
+	var urls []string
+	for _, list := range []List{{Size: 9, Rows: []Row{{Party: mixer, State: Ready}}, Hosts: []Host{{Finding: finding}}}, truth, alone} {
+		replica := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(list) }))
+		defer replica.Close()
+		urls = append(urls, replica.URL)
+	}
+	list, err := Fetch(t.Context(), record.Servers(http.DefaultClient, urls...), election.Hash{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var names []string
+	for _, alert := range new(Watch).Alerts(Look{At: time.Now(), List: list, Status: &record.Status{Joined: true}}) {
+		names = append(names, alert.Name)
+	}
+	if want := []string{"certificate issuer:1", "down mixer:1", "page https://h/"}; !slices.Equal(names, want) {
+		t.Errorf("got %q", names)
 	}
 }
 
