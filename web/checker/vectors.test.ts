@@ -163,18 +163,30 @@ for (const version of VERSIONS) {
   });
 }
 
-test("v3/pairs.json", async () => {
-  type Half = ShuffleVectors["cases"][number] & Record<"salt" | "digest", string>;
-  const pairs = readVectors("v3/pairs") as {
-    election: string;
-    cases: (Record<"name" | "verdict", string> & Record<"first" | "second", Half>)[];
+type Half = ShuffleVectors["cases"][number] & Record<"salt" | "digest", string>;
+const pairs = readVectors("v3/pairs") as {
+  election: string;
+  cases: (Record<"name" | "verdict", string> & Record<"first" | "second", Half>)[];
+};
+const pairGenerators = new Generators(suites.production, fromHex(pairs.election));
+
+function readHalf(role: "first" | "second", v: Half, proof: Uint8Array = fromHex(v.proof)) {
+  const lists = { input: list(v.input, ""), output: list(v.output, v.output_list) };
+  const statement = {
+    ...v,
+    ...lists,
+    election: fromHex(pairs.election),
+    group,
+    version: 3,
+    key: points(group, v.key),
+    m: v.rows,
   };
-  const election = fromHex(pairs.election);
-  const generators = new Generators(suites.production, election);
+  return readShuffle(pairGenerators, { ...statement, partner: { role, salt: fromHex(v.salt) } }, proof);
+}
+
+test("v3/pairs.json", async () => {
   async function read(role: "first" | "second", v: Half) {
-    const lists = { input: list(v.input, ""), output: list(v.output, v.output_list) };
-    const statement = { ...v, ...lists, election, group, version: 3, key: points(group, v.key), m: v.rows };
-    const proof = readShuffle(generators, { ...statement, partner: { role, salt: fromHex(v.salt) } }, fromHex(v.proof));
+    const proof = readHalf(role, v);
     assert.equal(hex(proof.digest), v.digest);
     assert.equal(await proofVerdict(() => proof), "ok");
     assert.equal(await proofVerdict(() => proof.ofInput(list(v.input, v.input_list))), v.verdict);
@@ -182,6 +194,14 @@ test("v3/pairs.json", async () => {
   }
   for (const { name, verdict, first, second } of pairs.cases) {
     assert.equal(disagreement(await read("first", first), await read("second", second)) ?? "ok", verdict, name);
+  }
+});
+
+test("fuzz: a changed proof of either partner is refused", async () => {
+  const { first, second } = at(pairs.cases, 0);
+  for (const [bytes, which] of mutations([fromHex(first.proof), fromHex(second.proof)], 10)) {
+    const read = () => (which === 0 ? readHalf("first", first, bytes) : readHalf("second", second, bytes));
+    assert.notEqual(await proofVerdict(read), "ok", hex(bytes));
   }
 });
 
