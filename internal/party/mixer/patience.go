@@ -20,13 +20,13 @@ const (
 )
 
 func (m *mixer) serveProgress(w http.ResponseWriter, _ *http.Request) {
-	_, _ = w.Write(strconv.AppendInt(nil, m.Swarm.Moved(), 10)) // The other mixer asks again.
+	_, _ = w.Write(strconv.AppendInt(nil, m.Moved(), 10)) // The other mixer asks again.
 }
 
-// moved returns how many bytes of bulk data a mixer says that it has fetched and served.
+// moved returns how many bytes a mixer says that it has fetched and served.
 func (m *mixer) moved(ctx context.Context, mixer election.Party) (int64, error) {
 	if mixer == m.Self {
-		return m.Swarm.Moved(), nil
+		return m.Moved(), nil
 	}
 	if mixer.Role != election.Mixer {
 		return 0, nil
@@ -78,6 +78,8 @@ func patience(ctx context.Context, deadline, most time.Duration, moved func(cont
 				now := time.Now()
 				if !asked.IsZero() && float64(bytes-last) >= floor*now.Sub(asked).Seconds() {
 					excuse(asked, now)
+				} else if now.Sub(asked) < deadline/2 {
+					continue // The log is counted a bundle at a time, so it comes in bursts.
 				}
 				last, asked = bytes, now
 			}

@@ -13,14 +13,15 @@ import (
 func TestAMixerIsSilentOnlyWhileItMovesLessThanTheFloor(t *testing.T) {
 	const deadline, most = 20 * time.Second, time.Hour
 	for name, c := range map[string]struct {
-		perSecond   float64
-		moves, want time.Duration
+		perSecond          float64
+		burst, moves, want time.Duration
 	}{
-		"down":                     {-1, 0, deadline},
-		"below the floor":          {floor * 0.9, most, deadline},
-		"at 0.3 Mbit/s for long":   {300_000 / 8, 10 * time.Minute, 10*time.Minute + deadline},
-		"quick, and then silent":   {1e8, 4 * time.Second, 4*time.Second + deadline},
-		"claiming progress always": {1e8, 9 * most, most + deadline},
+		"reading the log in bursts": {1e5, 8 * time.Second, 400 * time.Second, 400*time.Second + deadline},
+		"down":                      {-1, 0, 0, deadline},
+		"below the floor":           {floor * 0.9, 0, most, deadline},
+		"at 0.3 Mbit/s for long":    {300_000 / 8, 0, 10 * time.Minute, 10*time.Minute + deadline},
+		"quick, and then silent":    {1e8, 0, 4 * time.Second, 4*time.Second + deadline},
+		"claiming progress always":  {1e8, 0, 9 * most, most + deadline},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			began := time.Now()
@@ -28,7 +29,7 @@ func TestAMixerIsSilentOnlyWhileItMovesLessThanTheFloor(t *testing.T) {
 				if c.perSecond < 0 {
 					return 0, errors.New("no answer")
 				}
-				return int64(c.perSecond * min(time.Since(began), c.moves).Seconds()), nil
+				return int64(c.perSecond * min(time.Since(began), c.moves).Truncate(c.burst).Seconds()), nil
 			}, make([]election.Party, 2))
 			defer cancel()
 			if <-ctx.Done(); time.Since(began) != c.want {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -26,6 +27,8 @@ type follower struct {
 	server chunk.Peer
 	// last holds a partialTile for each level. Nothing has checked its bytes.
 	last sync.Map
+	// downloaded counts the bytes of tiles.
+	downloaded atomic.Int64
 }
 
 type partialTile struct {
@@ -52,6 +55,7 @@ func (f *follower) get(ctx context.Context, path string, limit int64) ([]byte, e
 	if err != nil {
 		return nil, err
 	}
+	f.downloaded.Add(int64(len(data)))
 	if !bytes.HasPrefix(data, have) {
 		data = slices.Concat(have, data)
 	}
@@ -69,6 +73,14 @@ func (f *follower) forget() (remembered bool) {
 		return true
 	})
 	return remembered
+}
+
+// Downloaded is the number of bytes of tiles that have come from servers. Any goroutine may call it.
+func (l *Log) Downloaded() (bytes int64) {
+	for _, f := range l.followers {
+		bytes += f.downloaded.Load()
+	}
+	return bytes
 }
 
 // fromCopy reads from copy i with try, which checks what it gets. A failure counts only if it

@@ -120,6 +120,9 @@ func (v *View) BoxStatus(box int) verifier.BoxStatus {
 	return status
 }
 
+// Moved is the number of bytes of the log and of chunks that the party has fetched and served.
+func (v *View) Moved() int64 { return v.log.Downloaded() + v.Swarm.Moved() }
+
 // Await waits until done holds of the state machine's summary.
 func (v *View) Await(ctx context.Context, done func(election.Summary) bool) error {
 	_, err := v.Verifier.Wait(ctx, func(verifier.Status) bool { return done(v.State.Summary()) })
