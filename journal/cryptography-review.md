@@ -136,3 +136,67 @@ Giving every band the same mask, which would reveal the permutation, was caught 
 - **The weights of a ciphertext's components last as long as the process,** and enter sums whose time varies. A mixer that learnt them could make errors in two
   components cancel for that one checker. No way to learn 252 bits from such timings is known, and every other checker has its own.
 - **A proof leaves before its maker has checked it.** [The proof's masks](proof-masks.md) says what a hardware fault can then leak.
+
+## Version 3
+
+**A language model made this third review too.** It wrote none of the code, and read it beside the specification and the twelve conditions from the review of the design. It covers what is new since
+`5cb1a39`: pairs, hops by column, decrypting ahead, roots, consent, moves, signed holding, the issuer's saved log, and the page's frame and hosts. It read the new rules of consensus, but proved nothing
+about them. It does not cover the vector arithmetic, timing, or the registrar's database.
+
+It found no way to make a checker accept a wrong result, and none to undo an honest shuffle. Every fault that it found lay around the cryptography, and most were of one kind: a new shortcut trusted
+a number or a name that one party supplies.
+
+### Found and fixed
+
+Each test was seen to fail before its fix.
+
+| finding | what it took | fix | test |
+| --- | --- | --- | --- |
+| **A page could be blinded to every later withdrawal, correction and close.** It tells nodes how many entries about the poll it has, and counted any entry with a true receipt. Once its count was too high, honest nodes answered that nothing was new. | One replica. | An entry of another kind spoils the answer. The board page had the same gap, by which a replica could hide the result. | *web* `poll.test.ts` |
+| **A host could shake off the watch on its page.** A move dropped the finding, and nobody fetched the old address again, though the letters lead there. A `Refresh` header beside the right page passed, and a redirect counted only as silence. | One replica. | Former addresses stay watched, and both headers count as a changed page. | `TestAHostDoesNotShakeOffTheWatchByMoving`, `TestAMirrorIsCheckedAndSoIsItsHost` |
+| **The night watch could be silenced.** The replica that claimed the longest log supplied every row and the word on outages. By reporting its own page as changed, with no time, it cancelled that alert too. | One replica. | A trouble that two replicas see is shown. | `TestOneReplicaCannotSilenceTheWatch`, `TestOneReplicaCannotHideAnOutage` |
+| **Disks could be filled without a trace.** A request to hold blobs, a preview, and an announcement to the next mixer or by the last one each had honest nodes store a whole list, any number of times. | One mixer, or a registrar with a replica. | Each is bounded. The next mixer's bound has no test of its own. | `TestEntriesThatNeverReachTheLogCannotFillAReplicasDisk`, `TestAMixersPreviewsAreBounded`, `TestTheLastMixersAnnouncementsCannotFillADisk` |
+| **The middle lists could be kept off the record,** and their mixers from erasing their secrets, since those lists moved only between idle links. | A request a second to each partner, from anyone. | After a while they move like other data. | `TestAReaderCannotKeepAMiddleListOffTheRecord` |
+| **Small pieces of a chunk could be refused to everyone for good,** since a node does not send one twice within 2 s. | One party that kept asking. | Only a later piece renews the refusal. | `TestAPartyCannotKeepAChunkFromTheOthersForGood` |
+| **A restored party never found a mixer** that its first replica left out of the address book. | One replica. | The others are asked about every party. | `TestARestoredPartyTakesNoAddressOnOneReplicasWord` |
+| **An honest replica of version 1 stopped, and said that ballots might be lost,** if it was a batch behind when a peer's checkpoint came. Those had begun to reach it when all versions came to send the same news. | A busy machine. It spoilt two runs of mutations. | It ignores them, as before. | `TestWithoutWitnessesAReplicaThatLagsGoesOn` |
+
+### The twelve conditions
+
+Each holds in the code. [Removing each](mutations.md#version-3) shows which test depends on it.
+
+| condition | how it is met |
+| --- | --- |
+| 1. `t` hashes both digests, in order. | A digest is the proof's own transcript after round 1, so it holds the author, the role, both lists and the key. |
+| 2. Nothing later is shared. | Each proof goes on in its own transcript. |
+| 3. `t` comes before the nonces of round 2. | It is appended as it is drawn, and each round's nonces and stored steps derive from the transcript. |
+| 4. Each proof is judged under its own salt. | The statement is made from one entry. |
+| 5. A pair fits exactly. | Both halves must fit their places, and the sums are compared as encodings, in every component. Each S14 has a fresh weight. |
+| 6. One seed gives one proof. | The salt is stored before use, and the proof's digest before release. A first partner reads its input by digest, and a stored output is believed only under a seal to its attempt. |
+| 7. The log alone decides the chain. | The middle checks have a verdict of their own, which no pair needs. |
+| 8. Pairs fall back to single links. | A waiting completion is no link, so its author can be moved. |
+| 9. A seed takes each column once. | A seed leaves the mixer's loop as a hop begins, and is sealed only if the rows that it took have the announced digest. A restart, a wipe, a rollback and a retry each draw a new seed, or resume a sealed one by that digest. |
+| 10. Nothing of a column leaves early. | A column is lent after its last chunk. The progress that a mixer reports counts rows of the input, so it shows nothing of the order. |
+| 11. Early shares stay in memory. | They are sealed under the mixer's key to their ciphertexts, and only the call that pins the list can emit them. |
+| 12. Every middle list goes on the record. | This held only while the partners were idle, as above. |
+
+### Checked, with nothing else found
+
+- **Factors that share memory with the output.** A chunk's factors are taken once, and memory that holds some is never cleared again. So no row goes out without its pad.
+- **Roots.** A root must be reduced, square to the right value and agree with the flag, so a point still has one encoding.
+- **The isogeny after the sum.** It respects addition, the two curves have the same odd order, and it maps the identity to the identity. Only a doubling depends on which curve a sum is on.
+- **Consent.** Its hash numbers a correction among those of its own text, so an old consent cannot bring a text back.
+- **A move** signs the election, the party, its number and both addresses. **A holder** signs the election and the whole entry. Neither text starts as another of that key's does.
+- **The issuer's saved log** is used only up to a seal that its stored checkpoint covers, and each seal's HMAC covers the one before.
+- **The frame** takes orders only from its parent, and the page's policy lets nobody load another document in it.
+
+### Left as it is
+
+These were found by reading, and none was tried. [The promises](../docs/promises.md#what-hustings-does-not-promise) now give each with its reason.
+
+- A group can sign another URL of its intake node for each voter whose address book it supplies, and so match claim and cast.
+- A group can hide a change to the ballot from a member whose second opinion is slow, or comes from the same group under another name.
+- A changed page that comes with an error status looks like a host that is down. Former addresses are watched only until the watcher restarts.
+- A mixer that lies about its traffic keeps its turn for up to 60 hours at 6 million ballots.
+- A move makes other nodes connect to an address that nobody has approved.
+- A lying replica can stop one that starts with an empty disk, and one registrar can block a correction.

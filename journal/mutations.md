@@ -53,3 +53,62 @@ first run and caught both in a later one. It does not wait for the issuers to re
 The first run reported all four edits of the slices that reach the checker as caught by one test about forks. That test was failing
 without any edit, at that commit. The four were run again on a later commit, together with an edit that changes only a comment, and
 each was then caught by another test. A run of mutations needs such a control, and needs the name of the test that failed.
+
+## Version 3
+
+Another model made 110 such edits to what is new since `5cb1a39`, 96 in Go and 14 in TypeScript, by the same method. It again chose them by reading. The TypeScript was edited in a copy of the tree.
+Each batch had a control that changed only a comment, or nothing, and passed.
+
+**The tests caught 87. The other 23 now each have a test,** which was seen to fail under its edit. None of the 23 was a fault in the product.
+
+| area | edits | survived |
+| --- | --- | --- |
+| the equations S5 to S15 | 11 | 0 |
+| a pair's transcript, Q3, Q4 and the weights | 10 | 0 |
+| the chain, Q1, Q2 and checking every link | 13 | 1 |
+| a partner's pins, waits and deadline | 7 | 2 |
+| hops by column | 5 | 0 |
+| decrypting, and decrypting ahead | 3 | 0 |
+| roots and the isogeny | 6 | 2 |
+| consent | 5 | 0 |
+| signed holding | 5 | 2 |
+| the new rules of consensus | 6 | 3 |
+| the issuer's saved log and second opinion | 4 | 1 |
+| moves and restoring a party | 8 | 3 |
+| the poll's clock | 3 | 2 |
+| the roll and the help desk | 4 | 1 |
+| the set-up | 4 | 2 |
+| checking the hosts | 2 | 0 |
+| the second checker | 8 | 1 |
+| the page | 6 | 3 |
+
+| edit that survived | new test |
+| --- | --- |
+| Any published list counts as the pair's own, in either checker. | two records in `v3/checker.json`, named "publishing another list…" |
+| A partner's proof is not pinned. | `TestAPartnerReleasesOneProofWhateverItsSalt` |
+| A stored output is believed without its seal. | `TestAStoredOutputIsBelievedOnlyForItsOwnAttempt` |
+| A root need not put its point on the curve. | `TestARootMustPutItsPointOnTheCurve` |
+| Hashes are added on the wrong curve. | `TestWeighingBeforeTheIsogenyGivesTheSameSum` |
+| A replica signs for a roll whose keys are malformed. | `TestNoReplicaSignsForARollWhoseKeysAreMalformed` |
+| A false answer goes into a certificate. | `TestAFalseAnswerSpoilsNoCertificate` |
+| Three of five are enough to apply a batch. | `TestThreeOfFiveAreNotEnoughWhileTheOtherTwoFollow` |
+| A peer stands aside whatever it has applied. | `TestAPeerStandsAsideOnlyIfItHasAppliedNothingElse` |
+| An admission counts from anyone. | `TestAnAdmissionCountsOnlyFromALeaderThatAnotherFollows` |
+| An issuer passes on a replica's short list of changes. | `TestAnIssuerPassesOnNoListThatLacksWhatItHasRead` |
+| Whoever names a party's key gets the peer addresses. | `TestOnlyAPartyGetsThePeerAddresses` |
+| A restored party believes its first replica's address book. | `TestARestoredPartyTakesNoAddressOnOneReplicasWord` |
+| `hustings restore` ignores `--fingerprint`. | a step in `TestGuidesJoining` |
+| The officer's stop does not wait for fresh answers. | `TestTheOfficersStopWaitsForFreshAnswersFromTheOtherNodes`, which the rule's author added meanwhile |
+| One replica's backlog is taken for the majority's. | `TestTwoReplicasCannotShortenTheOthersBacklog` |
+| A clerk's session never ends. | `TestASessionEnds` |
+| A registrar agrees with other slots. Any party may leave a digest of the roll. | `TestARegistrarPublishesOnlyOnceTheOtherHasTheSameSlots` |
+| The frame takes orders from anyone. | `frame.test.ts` |
+| A file's hash is not compared. | `client.test.ts` |
+| The second opinion may come from the first replica's group. | `poll.test.ts` |
+
+### What went wrong this time
+
+- Two edits seemed caught, by tests of version 1 that had nothing to do with them. Those had met [a real fault](cryptography-review.md#version-3), and the edits count as survivors.
+- Three of the new tests did not fail under their edits at first. Twice a later check refused the same input, so those tests now call the earlier one directly. And one record told only the Go checker from its edit.
+- Some edits were caught only by a test that ran out of time, which on a machine this busy is weak evidence. For one, a node that goes on after its party has moved, there is now `TestANodeStopsOnceItsPartyHasMoved`.
+- The simulation's default seeds missed the three edits to consensus. `make planted` finds a bug like the first with a seed of its own.
