@@ -185,6 +185,7 @@ test("nothing of a test encryption outlives its member's turn, whether it came a
     await follow(link);
     await says("Saltmarsh Pilots");
     await reader.back();
+    await shows("resumed");
     await press(en.leave, en.startAgain, en.openTitle);
     await shows("openHelp");
     await lacks("Saltmarsh Pilots");
