@@ -63,7 +63,7 @@ func (c *Cheat) fire(stage mixer.Stage) bool {
 func (c *Cheat) Shuffle(ctx context.Context, t shuffling.Task, work lists.Work) (*chunk.Memory, error) {
 	output, err := c.Prover.Shuffle(ctx, t, work)
 	forge := err == nil && len(output.Data) > 0 && c.isArmed(mixer.Shuffle)
-	if c.forged.Store(t.Box, forge); !forge {
+	if c.forged.Store(t.Box, forge); !forge || output.Blob.Index == t.Made { // That one was forged before a restart.
 		return output, err
 	}
 	forged := bytes.Clone(output.Data)

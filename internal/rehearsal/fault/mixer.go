@@ -52,7 +52,7 @@ func (d *Injector) AnswerMixer(ctx context.Context, node election.Party) func(li
 			if l, given := lies[i]; given && l.covers(node, p) {
 				answer = faultymixer.Lie
 			}
-			if err != nil || !f.MayHit(node) || d.hasFired(i) {
+			if err != nil || p.Repeat || !f.MayHit(node) || d.hasFired(i) {
 				continue
 			}
 			if f.Do == workload.Cheat {

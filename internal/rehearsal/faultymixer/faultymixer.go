@@ -28,6 +28,8 @@ type Prompt struct {
 	// Number is that of the attempt or decryption, and Percent how far it is.
 	Number  int
 	Percent float64
+	// Repeat says that a restarted mixer has this work already. It asks only whether the work was a lie.
+	Repeat bool
 }
 
 // Lie is the answer that makes the current work wrong. Any other line means "go on".
@@ -67,15 +69,20 @@ func Run(ctx context.Context, n *node.Node, answers io.Reader, prompts io.Writer
 }
 
 func (p *prover) progress(box int, stage mixer.Stage, fraction float64) {
+	p.ask(Prompt{Stage: stage, Box: box, Percent: 100 * fraction})
+}
+
+func (p *prover) ask(prompt Prompt) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	w := p.current[workKey{box, stage == mixer.Decrypt}]
-	if p.prompts.Encode(Prompt{stage, box, w.number, 100 * fraction}) != nil || !p.answers.Scan() {
+	w := p.current[workKey{prompt.Box, prompt.Stage == mixer.Decrypt}]
+	prompt.Number = w.number
+	if p.prompts.Encode(prompt) != nil || !p.answers.Scan() {
 		return // With no supervisor, it is an honest mixer.
 	}
 	if p.answers.Text() == Lie && !w.armed {
 		w.armed = true
-		w.prover.Arm(stage)
+		w.prover.Arm(prompt.Stage)
 	}
 }
 
@@ -87,7 +94,11 @@ func (p *prover) begin(key workKey, number int) mixer.Prover {
 }
 
 func (p *prover) Shuffle(ctx context.Context, t shuffling.Task, work lists.Work) (*chunk.Memory, error) {
-	return p.begin(workKey{t.Box, false}, t.Number).Shuffle(ctx, t, work)
+	prover := p.begin(workKey{t.Box, false}, t.Number)
+	if t.Made != (election.Hash{}) {
+		p.ask(Prompt{Stage: mixer.Shuffle, Box: t.Box, Repeat: true})
+	}
+	return prover.Shuffle(ctx, t, work)
 }
 
 func (p *prover) Prove(ctx context.Context, t shuffling.Task, output *chunk.Memory, work lists.Work) (*chunk.Memory, error) {
