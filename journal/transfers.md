@@ -56,3 +56,16 @@ On one busy machine, one run each:
 | --- | --- | --- |
 | 60,000 ballots, mixer 4 under `narrow` at 2 Mbit/s, which took in 23.0 MiB | 108 s | 96 s |
 | `export` of 38 MiB of chunks from a mirror at 3 Mbit/s that ignores ranges, killed after 40 s and run again | 114 s | about 105 s |
+
+On ten virtual machines of 8 vCPUs, with 6 mixers, 3 replicas and a checker, on the near network. One run each, of the code at `64c84af`, and not in strict alternation:
+
+| poll | close to verified | `5cb1a39` | ratio | peak MiB of memory: replica, mixer, checker | `5cb1a39` | peak MiB of disk: replica, mixer | `5cb1a39` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| a million ballots of 10 elements | 41.6 s | 53.2 s | 0.78 | 1,171, 3,512, 944 | 1,155, 3,206, 1,033 | 3,225, 2,852 | 4,102, 3,338 |
+| a million in 64 regions | 18.1 s | 22.0 s | 0.82 | 783, 1,756, 488 | 879, 1,677, 510 | 1,523, 1,127 | 1,905, 1,368 |
+| 10,000 | 0.6 s | 1.1 s | | 226, 191, 49 | 226, 187, 47 | 14, 6 | 14, 7 |
+| 100 | 1.0 s | 0.9 s | | 114, 56, 35 | 82, 55, 34 | 1, 0 | 1, 0 |
+| 3 million, with mixer 4 under `narrow` at 100 Mbit/s | 69.5 s | not run | | 880, 2,619, 806 | | 2,695, 1,734 | |
+
+The narrow mixer took in 722 MiB, which needs 60.6 s, and its attempt was on the log 0.1 s after its input. The wide ballots miss their aim of 0.70. Their lists had passed every mixer after 11 s, and the rest is proving, checking
+and decrypting. A mixer's peak memory is 5 to 10% higher on the two large polls, probably from the columns that it holds for the hop.
