@@ -36,3 +36,21 @@ The set-up server has the same bound, and there the oldest request is a registra
 ## What it does not stop
 
 A flood of complete requests, handshakes or forged ballots costs processor time, and enough of it overloads a node. The node then says so, and the poll stays open.
+
+## Two cores, again
+
+The [gate](overload.md#real-voters-and-a-gate) gave a way to pace a connection without harming a proxy: a connection with many open requests waits only while the processors have a queue. Each row is 3,000 voters a second
+with every public node flooded, on machines of 2 cores that other work was slowing. Without a flood their p99 was 320 to 450 ms.
+
+| step | p99, ms | what the profile showed |
+| --- | --- | --- |
+| a crowded connection's requests wait at the gate | 3,977 | Each had a goroutine by then. The collector spent a quarter of the time on 20,000 stacks. |
+| its reads wait too, and it is dropped once a request has stalled for 0.5 s | 4,769 | The dropped connections all came back together, every 15 s. |
+| those reads are held to one for each core and millisecond, and new plain connections pass the gate | 2,530, 2,229, 2,156 | The flood still got all its requests in. |
+| the reader yields after every 8 frames | 1,070, 919, 1,016 | |
+| the second release, in turn with the row above | 7,048, 8,301, 6,363 | |
+
+The fourth step was the one that mattered, and I found it late. Go's HTTP/2 server hands each frame from one goroutine to another and back, and those two keep the processor. So it read all 250 requests of a connection before the
+first handler had run and shown the connection to be crowded. The first and third rows had the flood come from six machines of 8 cores, and the others from two of 4.
+
+A flood can still ask for the page a thousand times a second and never read it, if it drops each request only after its turn has passed. That takes a replica's share of the link for pages, as a flood of handshakes takes its processors.
