@@ -44,16 +44,18 @@ With [every voter a new device](new-devices.md), nothing on the servers told beg
 as the page does, and pauses for up to 4 s between rounds. Longer pauses would shed more, but a voter must come back within the shortest grace period after an outage.
 
 On the server, new connections wait at a gate before their key exchange while the process has goroutines waiting to run. That number needs no setting, and it also rises when another process takes the cores.
-Each row is one run of 7,000 or 8,000 voters a second, on machines that held from 3,300 to 4,300 at the time.
+Each row offers 6,500 to 8,000 voters a second. The machines held about 4,300 at the time of the first two rows, and 3,100 at that of the last two.
 
 | the gate | served each second | what went wrong |
 | --- | --- | --- |
 | 8 goroutines a core, and 2,048 waiting handshakes | 2,000 to 7,400 | Pages filled the links. Replicas offered up to 1.7 Gbit/s, lost packets, and stalled consensus. |
 | the same, with pages paced to 70% of the link | 2,200 to 5,700; mean 3,400 | Admission came in waves. |
 | 2 goroutines a core | 1,200 to 3,800; mean 2,600 | I expected a shorter queue to be steadier. But accepting a connection only to turn it away took the time that was saved. |
-| 6 a core, and nothing accepted while 128 wait (kept) | 2,500 to 4,500; mean 3,400 over 12 s | The generators ran out of files, since a voter whom the kernel ignores keeps a socket. |
+| 6 a core, and nothing accepted while 128 wait, so that the kernel ignores the rest (three runs) | about 3,000 for 10 s, then under 1,300 | An ignored voter keeps a socket, and its kernel keeps trying. Each run ended when the generators ran out of files, so they may share the blame. At 1.4 times the capacity this design served all of the capacity. |
+| new connections are closed unread while 512 wait (kept) | 2,000 to 3,900; mean 2,900 | Single seconds still dip to two thirds. |
 
-Serving the newest first after 100 ms turned every short stall of a machine into a few waits of 3 s: at 3,500 a second the p99 was 2.2 s. With 400 ms it was 342 ms.
+Serving the newest first after 100 ms turned every short stall of a machine into a few waits of 3 s: at 3,500 a second the p99 was 2.2 s. With 400 ms it was 342 ms. Near the capacity, a depth of 6 goroutines a core gave a p99 of 3.8 and 4.1 s
+where 8 gave 1.2 s, in three runs in a row, so 8 was kept. Batching 2.5 times less often under strain saved no processor time, and was dropped.
 
 Pacing needs the link's rate, which a replica takes from `--read-rate`. A limit on pages in flight would need no setting, but slow phones would fill it while the link was idle. Pacing handshakes in place of pages
 would let a flood of handshakes use up the pages' share. A page that its client does not take is not charged, for the same reason.
