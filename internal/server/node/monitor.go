@@ -86,7 +86,7 @@ func ReadClock(header http.Header) (time.Time, bool) {
 	return time.UnixMilli(ms), err == nil
 }
 
-// workingPath is like /healthz, but does not wait for what the node Lacks.
+// workingPath is like /healthz, but ignores what the node Lacks, and a crowd at its public port.
 const workingPath = "/working"
 
 // ElectionHeader gives the fingerprint of a node's election, in its answers about its health.
@@ -106,7 +106,7 @@ func (n *Node) serveHealth(health func() error) http.HandlerFunc {
 	}
 }
 
-func (n *Node) health() error { return cmp.Or(n.working(), n.Lacks()) }
+func (n *Node) health() error { return cmp.Or(n.working(), n.Lacks(), n.limiter.gate.health()) }
 
 // working returns the role's own Health. Every role but the board also cannot work
 // while it cannot reach the board.

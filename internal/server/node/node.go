@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -113,8 +112,6 @@ func (n *Node) Serve(ctx context.Context, tasks ...func(context.Context) error) 
 	public.HTTP2 = &http.HTTP2Config{MaxReadFrameSize: maxFrameSize, MaxReceiveBufferPerConnection: maxUnread, MaxReceiveBufferPerStream: maxUnread}
 	peers, metrics := n.newServer(running, n.Private), n.newServer(running, n.operatorRoutes())
 	n.limiter.limit(public)
-	roleHealth := n.Health
-	n.Health = func() error { return cmp.Or(roleHealth(), n.limiter.gate.health()) }
 	newLimiter(handshakeMemory, handshakeFiles).limitHandshakes(peers)
 
 	serve := func(run func() error) {
