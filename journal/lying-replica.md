@@ -49,6 +49,29 @@ and the liar then goes on lying while all else is healed. No seed forked the log
 The other 28 needed the operators, which misses the aim of none. In 27 an honest replica had applied a batch while it could not hear two others, and `--resolve-split` ended the split. In seed 1021331 two replicas were each
 alone on a branch, and the liar, which was not barred, kept the rest from going on as three. The test reports that seed as a failure. Letting three go on there would bring back the split in the table's fourth row.
 
+**Random schedules.** Two sets of 50 ran, each schedule once. Of seeds 1000 to 1049 at e6da7e8, 49 passed: in 1037 a cheating mixer went unnamed, which has since been fixed. Of seeds 2000 to 2049 at 734d5d6, 49 passed.
+Seed 2027 hung in the rehearsal itself: `host.awaitStop` never returned while a snapshot was taken for a rollback, and it held the node's lock. Why the process did not stop is not known, and three repeats passed.
+
+**The wait.** Five separate 8-core machines each ran a replica and a share of the other roles, and one also ran the generator. Each run was 30 s at 3,000 voters a second. The old program is 5cb1a39, and the two took turns.
+The new one also holds the session's other changes up to then.
+
+| p99 wait, ms | old | new |
+| --- | --- | --- |
+| near | 332, 344, 285, 267, 350 | 416, 349, 266, 266, 281 |
+| distant | 809, 863, 870 | 807, 834, 835 |
+
+The difference is within the noise. What signed holding adds to close-to-verified was not measured: the signature travels in a reply that was already awaited.
+
+**Lies under that load**, one run each. Every voter got a receipt.
+
+| fault | p99 near, ms | p99 distant, ms |
+| --- | --- | --- |
+| `lie` | 441 | 923 |
+| `forge`, as a follower | 260 | 844 |
+| `forge`, as the leader | 379 | not run |
+
+With a forger among the followers and the leader killed, there were no receipts for 21 s, and the longest wait was 40 s while the backlog cleared.
+
 **Planted bugs.** All 53 are caught, 43 of them by a named scenario. `make planted` took 3 minutes on 8 cores of a busy machine.
 
 ## Three tests that had been loosened
