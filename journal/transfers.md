@@ -69,3 +69,7 @@ On ten virtual machines of 8 vCPUs, with 6 mixers, 3 replicas and a checker, on 
 
 The narrow mixer took in 722 MiB, which needs 60.6 s, and its attempt was on the log 0.1 s after its input. The wide ballots miss their aim of 0.70. Their lists had passed every mixer after 11 s, and the rest is proving, checking
 and decrypting. A mixer's peak memory is 5 to 10% higher on the two large polls, probably from the columns that it holds for the hop.
+
+On the same machines, with mixer 4's own link capped at 2 Mbit/s from the start of a poll of 40,000, the result came after 169 s. That mixer took in 34.9 MiB after the close, which needs 146 s. Most of it was the log, on which
+it was 108 s behind, and it was not moved though the deadline was 100 s. Two things there are still poor. Reading a long log is not under the window, so other requests stood still for 15 s meanwhile. And its list took
+19 s to reach the next mixer where the wire needs 10, and its completion 35 s to reach the log. I did not find out why.
