@@ -195,3 +195,58 @@ Four targets were written for parsers that had none: `FuzzIssuerAnswer`, `FuzzVe
 These new inputs have no target: `liars.json` and the other small state files that only the standard library decodes; images, of which
 the standard library reads only the header; a mail server's replies; and what a rehearsal's own tools read from its nodes. The TypeScript
 parsers were not part of this run.
+
+## Version 3
+
+Version 3 added or changed the parsers below. Each ran for 10 minutes on one worker, at a low priority: 28 Go targets, 7 TypeScript tests
+and 109 million inputs in all. **None failed.** They ran at commits from `a273476` on, while the release was still changing.
+The load was between 25 and 450 on 32 cores, so the number of inputs again says more than the time. The desk, the saved log and a pair's proofs were explored little.
+
+Five Go targets were written for parsers that had none: `FuzzSavedLog`, `FuzzHost`, `FuzzPicture`, `FuzzDesk` and `FuzzLoans`.
+`FuzzSignedEntry` ran a second time, because none of its seeds was a middle list, and a fuzzer is unlikely to invent one.
+
+The TypeScript tests had made a fixed, small number of changes, and left out version 3's manifests and entries, and all that a member pastes.
+They now share one source of seeded changes, which goes on for `FUZZTIME` and then makes up to four changes to an input. A fuzzer guided by
+coverage would reach further, but it would be another package to install and audit. So these runs are weaker than Go's.
+
+| package | target | reads | thousands of inputs |
+| --- | --- | --- | --- |
+| `crypto/shuffle/shuffler` | `FuzzShuffleProof` | a shuffle's proof | 4,977 |
+| `party/board` | `FuzzCertificate` | the replicas' statements that they hold a blob | 2,155 |
+| `party/board` | `FuzzRequests` | any request to a replica | 1,028 |
+| `party/board/consensus/core` | `FuzzMessageHasOneEncoding` | a peer's message | 6,732 |
+| `party/board/consensus/core` | `FuzzReceive` | a peer's message, acted on | 549 |
+| `party/board/consensus/core` | `FuzzRecordsReplay` | write-ahead records | 7,191 |
+| `party/board/timetable` | `FuzzTurnout` | the turnout file | 997 |
+| `party/issuer` | `FuzzSavedLog` | an issuer's saved log | 79 |
+| `party/mixer` | `FuzzLoans` | a mixer's announcements of columns and shares | 2,164 |
+| `party/officer` | `FuzzElectionFile` | an election file | 2,947 |
+| `party/officer/picture` | `FuzzOrientation` | a camera's notes | 16,526 |
+| `party/officer/picture` | `FuzzPicture` | a photograph or logo | 4,650 |
+| `party/registrar` | `FuzzDesk` | a clerk's searches and forms | 25 |
+| `party/registrar/letter` | `FuzzLanguages` | a language's tag or name | 2,128 |
+| `party/registrar/members` | `FuzzRead` | a member list | 2,147 |
+| `party/registrar/members` | `FuzzSheet` | a workbook's sheet | 87 |
+| `party/registrar/store` | `FuzzSearch` | a search of the roll's database | 818 |
+| `protocol/count` | `FuzzReadBLT` | a BLT file | 5,329 |
+| `protocol/election` | `FuzzEntry` | an entry | 3,188 |
+| `protocol/election` | `FuzzManifest` | a manifest | 2,458 |
+| `protocol/election` | `FuzzSignedEntry` | any entry that a party signs, consents and middle lists included | 1,527 |
+| `protocol/record` | `FuzzMoves` | a node's move | 3,057 |
+| `protocol/record` | `FuzzNetwork` | an address book | 3,240 |
+| `protocol/relay` | `FuzzParsePage` | a page of the relay's feed | 3,967 |
+| `protocol/relay` | `FuzzPiece` | a piece of a chunk, plain or compressed | 3,678 |
+| `rehearsal/workload` | `FuzzParse` | a workload | 6,628 |
+| `server/site` | `FuzzHost` | a host's files, in any encoding | 1,707 |
+| `voter` | `FuzzOpenChallenge` | a test encryption | 345 |
+| `web/checker` | a seeded test | either proof of a pair | 56 |
+| `web/client` | a seeded test | an address book | 271 |
+| `web/client` | a seeded test | a pasted test encryption | 6,475 |
+| `web/client` | a seeded test | a link | 8,661 |
+| `web/client` | a seeded test | a printed or mailed receipt | 307 |
+| `web/protocol` | a seeded test | a party's entry of any version | 939 |
+| `web/protocol` | a seeded test | a manifest of any version | 2,141 |
+
+These have no target: the seal around a backup's slots, which must open before anything is parsed; `manifest-source.json` and the registrar's
+database, which libraries decode; the query of an issuer's list of changes, which is one number; and the page's reading of its language files, which are checked by hash first.
+`FuzzLoans` ends where a mixer has noted what it was offered. The mixers' own tests cover the taking of columns.
