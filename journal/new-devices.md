@@ -47,3 +47,23 @@ any handshake has waited 10 ms. That gave a median of 347 ms and a p99 of 769, w
 An issuer's restart is in [its own file](issuer.md#a-restart-that-does-not-read-the-log-again). The first run at 11.7 million entries showed that a replica took 17 s: 4 to check its log's hashes, 11.4 to replay it, and 1.7 to rejoin.
 The replay's one applying thread spent two thirds of its time in cache misses, in the tables of slots and credentials. Looking up 128 entries ahead lets the processor overlap those. On a synthetic log of that size the thread's
 time fell from 7.2 s to 5.8, and the replay's from 7.3 to 6.8, since hashing then fills the four cores. A stored copy of the state would be faster still, but the log would no longer be a replica's only state.
+
+With that change and a warm page cache, on busy hosts, a replica took 5 s to check its log, 8 to 11 to replay it, and 2.5 to rejoin. The voters' p99 in those seconds was 0.7 s. After all five issuers were killed it was 7.9 to 9.4 s.
+
+## The runs
+
+The quiet runs were made before 13:00 on 21ad042, or just before it for the pictures. From then on other teams' clusters shared the hosts. The same commit, run again, had a p99 of 1.2 s at 3,000 a second and 10 s at 4,000.
+The busy runs at 6 million members, the overload and the restarts were on a working tree between 92174eb and 2d53086, whose gate was 6 goroutines deep. Two of the picture runs and one run of the
+killed nodes had the [earlier gates](overload.md#real-voters-and-a-gate), which gave 1.7 to 3.7 s without a fault. The final commit was never run on quiet hosts, and most rows have fewer than the three runs that were planned.
+
+| what issue 25 asked | result |
+| --- | --- |
+| a p99 of 500 ms at 3,000 new devices a second | Met once, on quiet hosts with a small roll. Missed in every run at 6 million members, all of them on busy hosts. |
+| 1 s with pictures | Met once on quiet hosts, by refusing most of them. Missed on busy ones, where even refusing 25 requests is too much. |
+| the bytes of a device | Met. |
+| 4 s after a node dies | Met for an issuer, an intake node and a mixer. Met for a replica on quiet hosts only: on busy ones its voters overload the other four. |
+| twice the capacity | The mean is 92% of the capacity, but single seconds fall to 64%. |
+| floods on 2 cores, 1 s | Two runs of six met it, and the worst was 1.15 s. |
+| a restart within 15 s | Met by issuers and intake nodes. Missed by replicas, and by mixers, which keep no copy of the log. |
+
+The bottleneck in every row is the replicas' processors: handshakes, the page's bytes through the kernel and the tunnel, and consensus all share four cores. The next steps would be a stored copy of a replica's state, and a saved log for mixers.
