@@ -50,10 +50,10 @@ The other 28 needed the operators, which misses the aim of none. In 27 an honest
 alone on a branch, and the liar, which was not barred, kept the rest from going on as three. The test reports that seed as a failure. Letting three go on there would bring back the split in the table's fourth row.
 
 **Random schedules.** Two sets of 50 ran, each schedule once. Of seeds 1000 to 1049 at e6da7e8, 49 passed: in 1037 a cheating mixer went unnamed, which has since been fixed. Of seeds 2000 to 2049 at 734d5d6, 49 passed.
-Seed 2027 hung in the rehearsal itself: `host.awaitStop` never returned while a snapshot was taken for a rollback, and it held the node's lock. Why the process did not stop is not known, and three repeats passed.
+Seed 2027 hung in the rehearsal itself: `host.awaitStop` never returned while a snapshot was taken for a rollback, and it held the node's lock. Three repeats passed. The likely cause is that a mixer's wrapper was started through `hustings`, which replaced itself with `hustings-lab`, and Linux drops a group stop that meets an `execve`. The wrappers now start directly. That cause was not reproduced.
 
 **The wait.** Five separate 8-core machines each ran a replica and a share of the other roles, and one also ran the generator. Each run was 30 s at 3,000 voters a second. The old program is 5cb1a39, and the two took turns.
-The new one also holds the session's other changes up to then.
+The new one also holds this release's other changes up to then.
 
 | p99 wait, ms | old | new |
 | --- | --- | --- |

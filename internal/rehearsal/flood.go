@@ -34,7 +34,7 @@ func (p *runner) startFlood(ctx context.Context, i int, who election.Party) erro
 		return err
 	}
 	defer log.Close()
-	cmd := exec.Command(p.Program, "rehearse", FloodCommand, p.dir, strconv.Itoa(p.faultNumbers[i]), who.String())
+	cmd := exec.Command(p.lab(), "rehearse", FloodCommand, p.dir, strconv.Itoa(p.faultNumbers[i]), who.String())
 	cmd.Stdout, cmd.Stderr = log, log
 	process, err := host.Start(cmd, "")
 	if err != nil {

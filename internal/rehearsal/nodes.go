@@ -60,10 +60,10 @@ func (p *runner) startNode(ctx context.Context, who election.Party, nextPort fun
 		Failed:  func(err error) { p.fail(ctx, fmt.Errorf("%s %w", who, err)) },
 	}
 	if hitBy(func(f workload.Fault) bool { return f.Anchor().IsStage() || f.Do.ForMixers() }) {
-		spec.Command, spec.Converse = []string{p.Program, "rehearse", FaultyMixerCommand}, p.injector.AnswerMixer(ctx, who)
+		spec.Command, spec.Converse = []string{p.lab(), "rehearse", FaultyMixerCommand}, p.injector.AnswerMixer(ctx, who)
 	}
 	if hitBy(func(f workload.Fault) bool { return f.Do.Dishonest() }) {
-		spec.Command, spec.Converse = []string{p.Program, "rehearse", LiarCommand}, p.injector.AnswerReplica(who)
+		spec.Command, spec.Converse = []string{p.lab(), "rehearse", LiarCommand}, p.injector.AnswerReplica(who)
 	}
 	_, public, _ := strings.Cut(p.network.Nodes[who].Public, "://")
 	spec.Command = append(spec.Command,
@@ -159,3 +159,7 @@ func (p *runner) stopNodes() {
 	}
 	stopping.Wait()
 }
+
+// lab is the program that runs the wrappers. They are not started through Program, which would
+// replace itself with this one: a SIGSTOP that meets that moment is lost.
+func (p *runner) lab() string { return filepath.Join(filepath.Dir(p.Program), "hustings-lab") }
