@@ -63,7 +63,8 @@ killed nodes had the [earlier gates](overload.md#real-voters-and-a-gate), which 
 | the bytes of a device | Met. |
 | 4 s after a node dies | Met for an issuer, an intake node and a mixer. Met for a replica on quiet hosts only: on busy ones its voters overload the other four. |
 | twice the capacity | The mean is 92% of the capacity, but single seconds fall to 64%. |
+| 1 s with nginx and distant nodes, on 2d53086 | Missed by half a second. The rate held, and the waits lie close together, which points to the chain of round trips and not to a queue. |
 | floods on 2 cores, 1 s | Two runs of six met it, and the worst was 1.15 s. |
 | a restart within 15 s | Met by issuers and intake nodes. Missed by replicas, and by mixers, which keep no copy of the log. |
 
-The bottleneck in every row is the replicas' processors: handshakes, the page's bytes through the kernel and the tunnel, and consensus all share four cores. The next steps would be a stored copy of a replica's state, and a saved log for mixers.
+Where the replicas serve the page, the bottleneck is their processors: handshakes, the page's bytes through the kernel and the tunnel, and consensus all share four cores. The next steps would be fewer round trips for a device, a stored copy of a replica's state, and a saved log for mixers.
