@@ -198,8 +198,8 @@ parsers were not part of this run.
 
 ## Version 3
 
-Version 3 added or changed the parsers below. Each ran for 10 minutes on one worker, at a low priority: 28 Go targets, 7 TypeScript tests
-and 109 million inputs in all. **None failed.** They ran at commits from `a273476` on, while the release was still changing.
+Version 3 added or changed the parsers below. Each ran for 10 minutes on one worker, at a low priority: 36 Go targets, 7 TypeScript tests
+and 124 million inputs in all. **None failed.** They ran at commits from `a273476` on, while the release was still changing.
 The load was between 25 and 450 on 32 cores, so the number of inputs again says more than the time. The desk, the saved log and a pair's proofs were explored little.
 
 Five Go targets were written for parsers that had none: `FuzzSavedLog`, `FuzzHost`, `FuzzPicture`, `FuzzDesk` and `FuzzLoans`.
@@ -211,6 +211,7 @@ coverage would reach further, but it would be another package to install and aud
 
 | package | target | reads | thousands of inputs |
 | --- | --- | --- | --- |
+| `audit` | `FuzzRecord` | a record with any file changed or cut | 65 |
 | `crypto/shuffle/shuffler` | `FuzzShuffleProof` | a shuffle's proof | 4,977 |
 | `party/board` | `FuzzCertificate` | the replicas' statements that they hold a blob | 2,155 |
 | `party/board` | `FuzzRequests` | any request to a replica | 1,028 |
@@ -223,21 +224,28 @@ coverage would reach further, but it would be another package to install and aud
 | `party/officer` | `FuzzElectionFile` | an election file | 2,947 |
 | `party/officer/picture` | `FuzzOrientation` | a camera's notes | 16,526 |
 | `party/officer/picture` | `FuzzPicture` | a photograph or logo | 4,650 |
+| `party/registrar` | `FuzzBook` | an earlier release's roll folder | 240 |
 | `party/registrar` | `FuzzDesk` | a clerk's searches and forms | 25 |
+| `party/registrar` | `FuzzSlotFile` | a slot file, which is also what a backup's slots hold | 171 |
 | `party/registrar/letter` | `FuzzLanguages` | a language's tag or name | 2,128 |
 | `party/registrar/members` | `FuzzRead` | a member list | 2,147 |
 | `party/registrar/members` | `FuzzSheet` | a workbook's sheet | 87 |
 | `party/registrar/store` | `FuzzSearch` | a search of the roll's database | 818 |
+| `protocol/chunk` | `FuzzBlob` | a blob's index and chunks | 5,088 |
 | `protocol/count` | `FuzzReadBLT` | a BLT file | 5,329 |
 | `protocol/election` | `FuzzEntry` | an entry | 3,188 |
 | `protocol/election` | `FuzzManifest` | a manifest | 2,458 |
 | `protocol/election` | `FuzzSignedEntry` | any entry that a party signs, consents and middle lists included | 1,527 |
 | `protocol/record` | `FuzzMoves` | a node's move | 3,057 |
 | `protocol/record` | `FuzzNetwork` | an address book | 3,240 |
+| `protocol/record` | `FuzzServerAnswers` | problems, statuses, lists of entries | 2,294 |
 | `protocol/relay` | `FuzzParsePage` | a page of the relay's feed | 3,967 |
 | `protocol/relay` | `FuzzPiece` | a piece of a chunk, plain or compressed | 3,678 |
 | `rehearsal/workload` | `FuzzParse` | a workload | 6,628 |
+| `server/admission` | `FuzzVoterRequest` | a voter's request | 3,607 |
 | `server/site` | `FuzzHost` | a host's files, in any encoding | 1,707 |
+| `setup` | `FuzzRequests` | any request to the set-up server | 2,499 |
+| `setup` | `FuzzStoredGuests` | the file of invited parties | 720 |
 | `voter` | `FuzzOpenChallenge` | a test encryption | 345 |
 | `web/checker` | a seeded test | either proof of a pair | 56 |
 | `web/client` | a seeded test | an address book | 271 |
