@@ -50,11 +50,12 @@ func (b *box) precompute(ctx context.Context, s snapshot, next *preparedSeed) {
 		return ready || offered
 	})
 	defer cancel()
-	count, most := b.expected(s), b.State.BoxMembers(b.index)
-	if s.Closed {
-		most = count
+	count := b.expected(s)
+	// After the close, an earlier attempt's lists may still be in memory.
+	if !s.Closed {
+		next.shuffler.MakeRoom(count, b.State.BoxMembers(b.index), s.Order[0] != b.Self)
 	}
-	if next.shuffler.MakeRoom(count, most, s.Order[0] != b.Self); next.shuffler.Precompute(ctx, count) == nil {
+	if next.shuffler.Precompute(ctx, count) == nil {
 		b.report.precomputed(count - next.ready)
 		next.ready = count
 	}
