@@ -50,3 +50,12 @@ It is kept apart from `/healthz`, since a load balancer must not drop a good nod
 
 The time of the close is each replica's word, and the declaration takes the median. Putting it in the log would need either agreement on a time, which clocks that differ could block,
 or a time in each endorsement, which changes the record and both checkers. The price is that a declaration made from an exported record lacks it.
+
+## Hosts that fail near the closing time
+
+A new device starts at its own link, and reaches its second spare after 9 s. With two of five replicas killed from 6 s to 1 s before the closing time, there was no outage, and 27 of 1,080 new devices were refused although they came in time.
+Counting any failed host as an outage would let one destroyed replica hold the poll open for good. So the last call waits until 15 s after the failure, but no longer than 15 s after the closing time.
+All 1,080 then got a receipt, whether the two were killed, paused or destroyed. With no fault the poll closed on time.
+
+The 15 s also run from the end of an outage, since a device that has tried all its links tries only every 12 s, and a grace period may be 10 s. No rehearsal showed that loss.
+If only some of its hosts return, such a device can still be too slow. The officer's stop is not put off, since it promises no time to members who are still loading the page.

@@ -92,6 +92,40 @@ func TestOneSignalSaysWhetherAMemberCanVote(t *testing.T) {
 	}
 }
 
+// listPublicURLs restarts the replicas with a public URL each, for which Options.AskHealth answers.
+func (c *cluster) listPublicURLs() {
+	c.stop(c.all()...)
+	for _, m := range c.replicas {
+		for i := range c.replicas {
+			m.network.Nodes[health.Replica(i)] = record.Address{Public: "https://board.invalid", Peer: m.network.Nodes[health.Replica(i)].Peer}
+		}
+	}
+	c.start(c.all()...)
+	c.audit()
+}
+
+func TestOneDeadHostPutsOffTheLastCallButNotForLong(t *testing.T) {
+	t.Parallel()
+	c := openPoll(t, electiontest.Config{Replicas: 3}, Options{AskHealth: func(_ context.Context, p election.Party) error {
+		if p == health.Replica(2) {
+			return errors.New("no route")
+		}
+		return nil
+	}})
+	c.listPublicURLs()
+	c.setClocks(time.Until(time.Unix(c.at(0).state.Summary().Deadline+2, 0)), c.all()...)
+	c.eventually("the poll is held open, or closes", func() bool {
+		s := c.at(0).reporter.Status()
+		return s.HeldFor == record.HeldForGrace || s.Phase != election.Voting
+	})
+	time.Sleep(brief)
+	if s := c.at(0).reporter.Status(); s.Phase != election.Voting {
+		t.Fatalf("members may still be trying their spare links, and the phase is %s", s.Phase)
+	}
+	c.setClocks(2*time.Hour, c.all()...)
+	c.awaitPhase(election.Mixing, 0)
+}
+
 func TestAPollStaysOpenWhileNoReplicasPublicURLAnswers(t *testing.T) {
 	t.Parallel()
 	var reachable atomic.Bool
@@ -101,14 +135,7 @@ func TestAPollStaysOpenWhileNoReplicasPublicURLAnswers(t *testing.T) {
 		}
 		return nil
 	}})
-	c.stop(c.all()...)
-	for _, m := range c.replicas {
-		for i := range c.replicas {
-			m.network.Nodes[health.Replica(i)] = record.Address{Public: "https://board.invalid", Peer: m.network.Nodes[health.Replica(i)].Peer}
-		}
-	}
-	c.start(c.all()...)
-	c.audit()
+	c.listPublicURLs()
 	c.setClocks(2*time.Hour, c.all()...)
 	time.Sleep(brief)
 	if s := c.at(0).reporter.Status(); s.Phase != election.Voting || s.CanVote || s.HeldFor != record.HeldForOutage {

@@ -41,6 +41,8 @@ type Endorser struct {
 	Wake wait.Signal
 	// Unchecked is the number of entries in the log whose proofs this replica has yet to check.
 	Unchecked func() int64
+	// HostSilent says whether a page address in the manifest gave no page when it was last checked.
+	HostSilent func() bool
 	// Restart returns the restart entry if the log still lacks it, or nil.
 	Restart func() election.Entry
 
@@ -75,7 +77,14 @@ func (e *Endorser) Run(ctx context.Context) error {
 func (e *Endorser) Due(table *timetable.Timetable, counted *election.Result) election.Entry {
 	summary := e.State.Summary()
 	outage, _ := e.Health.Outage()
-	entry := table.Due(timetable.Moment{At: time.Now(), Clock: e.Now(), Summary: summary, Served: outage == nil, Probed: e.Services.Probed()})
+	moment := timetable.Moment{
+		At: time.Now(), Clock: e.Now(), Summary: summary, Served: outage == nil,
+		Probed: e.Services.Probed(), HostFailed: e.Services.Replicas.LastFailure(),
+	}
+	if e.HostSilent() {
+		moment.HostFailed = moment.At
+	}
+	entry := table.Due(moment)
 	table.LimitBacklog(e.majorityBacklog())
 	e.held.Set(table.Held)
 	if counted != nil && summary.Phase == election.Mixing && e.Unchecked() == 0 {

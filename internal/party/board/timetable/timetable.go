@@ -14,6 +14,8 @@ const (
 	// lastCallDelay lets a claim that was sent by the closing time arrive, even
 	// through a break that is too short to be an outage.
 	lastCallDelay = 2 * time.Second
+	// spareTime lets a member try both spare links in their letter, which takes about 9 s, and then claim.
+	spareTime = 15 * time.Second
 	// QuietTime without a claim or ballot shows that the voters who queued up in an outage have all been served.
 	QuietTime = 2 * time.Second
 	// MaxBacklog is the most time that they are given.
@@ -32,6 +34,10 @@ const (
 // poll also stays open while voters keep coming, until it has served them for as
 // long as it was out. For example, with a grace of 5 minutes and an outage of 20
 // that ends after the closing time, the last call comes 5 to 20 minutes later.
+//
+// A host of the voting page that fails is no outage, but its members lose time on their
+// links. So the last call waits until spareTime after the failure, and since the host may
+// never return, no longer than spareTime after the closing time or the last outage.
 //
 // The officer's End entry brings the last call at once, and the close a grace period
 // later, whatever becomes of the issuers and intake nodes.
@@ -70,6 +76,8 @@ type Moment struct {
 	Served bool
 	// Probed is the time since which all of those that count as working have answered.
 	Probed time.Time
+	// HostFailed is when a host of the voting page last failed to answer, or zero.
+	HostFailed time.Time
 }
 
 // Due returns the entry that is due at a moment, or nil.
@@ -91,7 +99,7 @@ func (t *Timetable) Due(m Moment) election.Entry {
 	case m.Clock.Before(time.Unix(m.Deadline, 0).Add(lastCallDelay)):
 	case m.Phase == election.Voting && !m.Ended && m.Probed.Before(t.stopped):
 		// The officer's stop takes effect at once, so an outage that began just before it would go unseen.
-	case inGrace && t.interrupted:
+	case inGrace && t.interrupted, t.onSpares(m):
 		t.Held = record.HeldForGrace
 	case inGrace:
 	case draining:
@@ -102,6 +110,14 @@ func (t *Timetable) Due(m Moment) election.Entry {
 		return &election.Close{Deadline: m.Deadline}
 	}
 	return nil
+}
+
+// onSpares reports whether members who came in time may still be trying their links.
+func (t *Timetable) onSpares(m Moment) bool {
+	if m.Phase != election.Voting || m.Deadline == 0 || m.Ended || m.At.Sub(m.HostFailed) >= spareTime {
+		return false
+	}
+	return m.Clock.Before(time.Unix(m.Deadline, 0).Add(spareTime)) || t.interrupted && m.At.Sub(t.since) < spareTime
 }
 
 // BacklogAt returns the backlog that there would be if voters were served again at a time.

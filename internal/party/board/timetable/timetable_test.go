@@ -12,10 +12,10 @@ func TestTimetable(t *testing.T) {
 	const opens, deadline, grace = 100, 200, 30
 	type span struct{ from, to int64 }
 	type story struct {
-		// In these seconds the board is out, the issuers or intake nodes are out, and voters come.
-		board, services, voters span
-		extendAt, endAt         int64
-		open, lastCall, close   int64
+		// In these seconds the board is out, the issuers or intake nodes are out, a host of the page is out, and voters come.
+		board, services, host, voters span
+		extendAt, endAt               int64
+		open, lastCall, close         int64
 	}
 	for name, tc := range map[string]story{
 		"no outage":                    {open: 100, lastCall: 202, close: 233},
@@ -36,7 +36,13 @@ func TestTimetable(t *testing.T) {
 		"a backlog beyond the grace":   {services: span{150, 300}, voters: span{300, 360}, open: 100, lastCall: 361, close: 392},
 		"a backlog that never ends":    {services: span{150, 300}, voters: span{300, 999}, open: 100, lastCall: 451, close: 482},
 		"a backlog that is long since": {services: span{110, 140}, voters: span{0, 999}, open: 100, lastCall: 202, close: 233},
+		"a host that was out earlier":  {host: span{150, 185}, open: 100, lastCall: 202, close: 233},
+		"a host out just before it":    {host: span{194, 199}, open: 100, lastCall: 213, close: 244},
+		"a host that never returns":    {host: span{150, 999}, voters: span{0, 999}, open: 100, lastCall: 215, close: 246},
+		"a host out in grace":          {host: span{203, 999}, open: 100, lastCall: 202, close: 233},
+		"an end while a host is out":   {host: span{150, 999}, endAt: 205, open: 100, lastCall: 205, close: 236},
 	} {
+		var hostFailed time.Time
 		table := New(&election.Election{Manifest: election.Manifest{Opens: opens, GraceSeconds: grace}}, time.Time{})
 		s, due := election.Summary{Phase: election.Approved, Deadline: deadline}, map[election.Kind]int64{}
 		for now := int64(1); now < 1000; now++ {
@@ -48,10 +54,13 @@ func TestTimetable(t *testing.T) {
 			if within(tc.voters) {
 				s.Ballots++
 			}
+			if within(tc.host) {
+				hostFailed = time.Unix(now, 0)
+			}
 			if within(tc.board) {
 				continue
 			}
-			if entry := table.Due(Moment{time.Unix(now, 0), time.Unix(now, 0), s, !within(tc.services), time.Time{}}); entry != nil {
+			if entry := table.Due(Moment{time.Unix(now, 0), time.Unix(now, 0), s, !within(tc.services), time.Time{}, hostFailed}); entry != nil {
 				due[entry.Kind()] = now
 				s.Phase++
 			}
@@ -62,13 +71,25 @@ func TestTimetable(t *testing.T) {
 	}
 }
 
+// A member whose links all failed in an outage may try again only after a short grace period has ended.
+func TestMembersGetTimeForTheirLinksAfterAnOutage(t *testing.T) {
+	table := New(&election.Election{Manifest: election.Manifest{GraceSeconds: 10}}, time.Unix(190, 0))
+	for now := int64(300); now < 320; now++ {
+		at := time.Unix(now, 0)
+		due := table.Due(Moment{At: at, Clock: at, Summary: election.Summary{Phase: election.Voting, Deadline: 200}, Served: true, HostFailed: at})
+		if (due != nil) != (now >= 315) {
+			t.Fatalf("at %d, %v is due", now, due)
+		}
+	}
+}
+
 // A change of leader stops the board for a moment, which must not put off the close.
 func TestOnlyABreakOfMoreThanASecondIsAnOutage(t *testing.T) {
 	const tick, deadline = 100 * time.Millisecond, 200
 	for length, want := range map[time.Duration]int64{900 * time.Millisecond: 202, 1100 * time.Millisecond: 229} {
 		table := New(&election.Election{Manifest: election.Manifest{GraceSeconds: 30}}, time.Time{})
 		broken, now := time.Unix(198, 0), time.Unix(100, 0)
-		for table.Due(Moment{now, now, election.Summary{Phase: election.Voting, Deadline: deadline}, true, time.Time{}}) == nil {
+		for table.Due(Moment{now, now, election.Summary{Phase: election.Voting, Deadline: deadline}, true, time.Time{}, time.Time{}}) == nil {
 			if now.Equal(broken) {
 				now = now.Add(length)
 			} else {
@@ -87,7 +108,7 @@ func TestWhyAPollIsHeldOpen(t *testing.T) {
 	s := election.Summary{Phase: election.Voting, Deadline: 200}
 	for now := int64(100); now < 400; now++ {
 		s.Ballots++
-		due := table.Due(Moment{time.Unix(now, 0), time.Unix(now, 0), s, now < 150 || now >= 250, time.Time{}})
+		due := table.Due(Moment{time.Unix(now, 0), time.Unix(now, 0), s, now < 150 || now >= 250, time.Time{}, time.Time{}})
 		var want record.Hold
 		if now >= 250 && now < 280 {
 			want = record.HeldForGrace
@@ -108,7 +129,7 @@ func TestTheOfficersStopWaitsForFreshAnswersFromTheOtherNodes(t *testing.T) {
 		due           bool
 	}{{0, -time.Second, false}, {300 * time.Millisecond, -time.Millisecond, false}, {400 * time.Millisecond, 0, true}} {
 		now := stop.Add(c.after)
-		if entry := table.Due(Moment{now, now, election.Summary{Phase: election.Voting}, true, stop.Add(c.probed)}); (entry != nil) != c.due {
+		if entry := table.Due(Moment{now, now, election.Summary{Phase: election.Voting}, true, stop.Add(c.probed), now}); (entry != nil) != c.due {
 			t.Errorf("%v after the stop, with answers from %v, %v is due", c.after, c.probed, entry)
 		}
 	}
