@@ -73,3 +73,14 @@ and decrypting. A mixer's peak memory is 5 to 10% higher on the two large polls,
 On the same machines, with mixer 4's own link capped at 2 Mbit/s from the start of a poll of 40,000, the result came after 169 s. That mixer took in 34.9 MiB after the close, which needs 146 s. Most of it was the log, on which
 it was 108 s behind, and it was not moved though the deadline was 100 s. Two things there are still poor. Reading a long log is not under the window, so other requests stood still for 15 s meanwhile. And its list took
 19 s to reach the next mixer where the wire needs 10, and its completion 35 s to reach the log. I did not find out why.
+
+A million ballots on ten such machines, at `969d705`, with a deadline of 30 s. One run each:
+
+| case | close to verified | `5cb1a39` | what the timeline shows |
+| --- | --- | --- | --- |
+| mixer 4's own link at 100 Mbit/s and 20 ms | 29.5 s | 47.9 s | The ratio of 0.62 misses 0.55. It took in 240 MiB, which needs 20.1 s, so 1.47 misses 1.3 too. From its shares to the last slice took 4.4 s. |
+| a second partner cheats | 17.4 s | 16.1 s | That is slower than before. The cheat was named at about 8 s, and three links were made again. |
+| a first partner withholds for 45 s | 51.1 s | | It was moved at 34 s, and the others had finished by 40 s. |
+| a second partner withholds for 45 s | 51.7 s | | The middle list was published at 20 s, and its own deadline began only then, so it was not moved before the fault ended. |
+
+A second partner that withholds therefore holds the others up for one and a half deadlines.
