@@ -5,6 +5,7 @@ package rehearsal
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -390,7 +391,8 @@ func TestABrokenNodeAndAnUnfiredFaultFailTheRun(t *testing.T) {
 	script := fmt.Sprintf(`#!/bin/sh
 		[ "$1" = intake ] || exec %q "$@"
 		until [ -e %q ]; do sleep 0.1; done; echo no good; exit 1`, program, filepath.Join(o.Dir, historyFile))
-	if err := os.WriteFile(o.Program, []byte(script), 0o700); err != nil {
+	lab := filepath.Join(filepath.Dir(o.Program), "hustings-lab")
+	if err := errors.Join(os.WriteFile(o.Program, []byte(script), 0o700), os.Symlink(program+"-lab", lab)); err != nil {
 		t.Fatal(err)
 	}
 	t.Parallel() // Not before: a process that another test forks could hold the script open.
