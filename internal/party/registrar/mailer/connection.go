@@ -32,8 +32,10 @@ const (
 // A connection is one SMTP session. It dials the server when it is not connected.
 type connection struct {
 	*Server
-	socket *socket
-	client *smtp.Client
+	// delivered says that the server has taken a mail on it.
+	delivered bool
+	socket    *socket
+	client    *smtp.Client
 }
 
 // A tlsError means that the server's certificate is bad, so trying again will not help.

@@ -55,7 +55,7 @@ type mailing[T any] struct {
 	offers, returns chan *job[T]
 
 	failedInARow, connected, begun atomic.Int64
-	answered                       atomic.Bool
+	answered, delivered            atomic.Bool
 
 	mu sync.Mutex
 	// lastTaken is the last address for which the server took a mail.
@@ -179,10 +179,12 @@ func (m *mailing[T]) settle(ctx context.Context, c *connection, j *job[T], at st
 	}
 	if failure == nil {
 		m.failedInARow.Store(0)
+		m.delivered.Store(true)
+		c.delivered = true
 		return nil, errors.Join(m.done(j.tag, nil), m.noteTaken(j.to, j.offer))
 	}
 	outcome := &Failure{Reason: describe(failure)}
-	switch judge(failure, at) {
+	switch verdict := judge(failure, at); verdict {
 	case fatal:
 		return nil, fmt.Errorf("the mail server %s: %w", m.address, failure)
 	case overQuota:
@@ -194,6 +196,9 @@ func (m *mailing[T]) settle(ctx context.Context, c *connection, j *job[T], at st
 	case busy, deferred:
 		if at == opening {
 			return j, nil // The server has not seen this mail.
+		}
+		if verdict == busy && !c.delivered && m.delivered.Load() {
+			return j, nil // Another connection works, so the fault is this one's, which will give up.
 		}
 		if j.tries++; j.tries < mailTries {
 			j.due = time.Now().Add(m.pause << (j.tries - 1))
