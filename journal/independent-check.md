@@ -1,11 +1,80 @@
 # An independent check of the promises
 
+**A language model made each check, not a person.** The check of the third release comes first, and [that of the second](#the-second-release) follows.
+
+## The third release
+
+The model wrote none of the system, and did not read the rehearsal's history check, only the format of its history. No run lost a saved ballot, showed a fork, gave a wrong count or named an honest party.
+Two of the four runs on separate machines were cut short, and show that nodes at 3,000 new devices a second have little slack.
+
+### The recorder and the judge
+
+Both were written from the specification, import nothing of Hustings, and are not in the repository.
+
+The rehearsal supplied the faults and the new devices, with a TLS connection of their own to each node. Beside them, the recorder ran 100 voters a second with its own cryptography, and kept every request and answer as raw bytes.
+A quarter voted normally. The others asked every node at once, sent rival claims or ballots, came back later, cast around the close, or tried a wrong code, a wrong class, a borrowed signature or a copied ciphertext.
+Its readers followed each replica's checkpoint, newest entries, status and result, each issuer's checkpoint, and each mixer's checkpoint, head and releases.
+
+The judge rebuilds the Merkle tree, and checks the signatures of checkpoints and entries, each raw receipt, each claim's and ballot's proof, and each credential. It follows every box's seven links from its own digest of the ballots,
+checks the proofs of decryption, and compares the plaintexts with the votes that were meant. It counts those votes itself, and compares every stage with the published result.
+
+A good recording was spoiled in 35 ways, and the judge reported each under the right promise. Its tools were themselves wrong three times. The recorder dropped voters who were still at work when the run ended, and the judge rounded a class's last slot
+the other way. In a run that was cut short, it also took entries that came after the record had been copied for a fork.
+
+### Runs
+
+Each workload has five contests, four or five weighted classes and as many boxes, uneven traffic, and a poll that closes by the clock.
+
+| commit | machines | new devices | faults | outcome |
+| --- | --- | --- | --- | --- |
+| 5064856 | 22, with replicas of 4 cores | 447,500, at about 3,000 a second | Power was cut on all issuers, all replicas and all mixers. 17 others fired, with `lie`, `forge`, `censor` and three floods. | Cut short at the deadline, when the generators ran out of files. No promise was broken until 10 s before that, and there was no mix. |
+| 9ec6840 | the same | 163,500, at 2,600 a second | `lie`, `forge` and three wipes in the poll, and eight faults in the mix | 165,775 ballots were counted, and no promise was broken. |
+| 35fb891 | 26, with replicas of 8 cores | 91,542, at 3,000 a second | The leader forged, while two mixers were down and an issuer was flooded. | The log stood still for 13 s, and the generators ran out of files. No promise was broken in the part that could be judged. |
+| **35fb891, the final run** | the same | 380,300 over 145 s | the 30 below, and five power cuts | 384,781 ballots were counted, and no promise was broken. |
+
+**The final run repeats the one before it with one change: only 700 devices a second arrive during the 19 s around the forging.** Otherwise the rate is 2,000 to 3,500, and mostly 3,000. The generators cannot hold more than about
+11 s of waiting devices. This time the forger was barred and caused no stall, so the run does not show recovery from a long one.
+
+- In the poll, a leader was paused, forged, lied, censored and was isolated. Two replicas lost their data together, one was narrowed, and two were killed 6 s before the deadline. Issuers and mixers were wiped and killed, an intake node was slowed,
+  and a node of each public kind was flooded. Power was cut on all mixers, on all issuers and on all replicas in turn, each for about a second.
+- In the mix, one mixer cheated in a proof and one in a decryption. Others withheld, or were killed, wiped, narrowed or slowed. A replica was flooded, one censored and one was wiped. Power was cut on all mixers and all replicas together.
+
+Every device that came in time got a receipt, with a median wait of 0.28 s, a p99 of 5.1 s and a longest of 13.2 s. The longest stall was 3.5 s, and the result came 61 s after the close. The judge checked 31,378 raw receipts and 26,910 checkpoints.
+Only the two cheats were named, and only the forger and the liar were barred. A power cut erases a machine's list of faults, so the judge was told from the logs which replica had lied.
+
+Seventeen small runs on one overloaded machine drew crashes, wipes and mixers' faults at random. All gave the true count. In four, devices that came before the deadline were refused as late. One was the third finding below.
+In the others the machine was slow enough that pages took 5 s, but four devices had loaded in time and the delay of their claims was not explained.
+
+### Findings
+
+1. **Replicas of 4 cores that also serve the page do not work off a backlog at 3,000 new devices a second.** After the power cuts, the median wait stayed near 5 s for two minutes, with further faults. This was not fixed. Replicas of 8 cores recovered from shorter cuts within 10 s.
+2. **An overloaded replica made every issuer and intake node report that it was unwell,** though they were serving. a7761af fixed that.
+3. **A member could miss the deadline when two hosts were down,** since that was no outage. d16a298 puts off the last call, and the final run confirms it.
+
+### Changed tests
+
+Every removed or changed line of the Go and TypeScript tests from 5cb1a39 to 35fb891 was read. Most changes follow a new name or rule, or move a test. These were less strict:
+
+- **`TestCascade` had shrunk from seven mixers to three,** and failed at its old size. The relay was fixed, and the test has its old size and limits again, on small chunks as before.
+- **The simulation gave every liar 30 s in place of 25, and let it keep one replica out.** The old demand is back for liars that forge nothing, and held in 4,000 seeds. Forgers are new, and have the promise's limit.
+- **Three seeds that once halted were dropped.** They still pass, but the simulation now draws other schedules from them, so they were not restored. Ten planted bugs were renamed, or went with the code that they changed.
+- **The gate's test waits 5 s for good health in place of 1 s,** because a node now stays unwell for 3 s after it turns someone away. That was left.
+
+### What it does not show
+
+- The proofs of shuffle were checked only by `hustings verify`. The plaintexts show that the mix changed nothing.
+- The rehearsal's devices record a receipt's index, size and root, and not its signatures. No voter used a browser.
+- No issuer, intake node or witness lied. There was no change to the roll, custodian, partition of several nodes, split for the operators, or motion with a quorum.
+- Of secrecy, it checks only that the order changed, that one list was decrypted, and that no shuffle had two versions.
+
+## The second release
+
 **A language model made this check, not a person.** It wrote none of the system before the check, and did not read the rehearsal's history
 check. That check shares the system's parsers, Merkle tree and counter, so one mistake there could hide itself. This one
 asks whether the [promises](../docs/promises.md) hold when judged by other code. No run lost a ballot or gave a wrong answer. The check found
 five faults, all of which could stop or mislead a party, and it fixed them.
 
-## The promises, and how each was checked
+### The promises, and how each was checked
 
 | promise | how |
 | --- | --- |
@@ -22,7 +91,7 @@ five faults, all of which could stop or mislead a party, and it fixed them.
 | A fork can be proved, a split can be resolved, absurd terms are dropped, custodians can stand in, and `receipt_quorum` 4 tolerates two liars. | not run here; the code was read in part |
 | No server can tell whose credential a ballot has. Lying issuers and intake nodes cannot stop a voter. The set-up server learns no key or slot. | code read |
 
-## Method
+### Method
 
 The recorder and the judge were written for the occasion, and are not in the repository.
 
@@ -59,7 +128,7 @@ To show that the judge can fail, a good recording was spoiled in 30 ways, such a
 an early close and one changed vote. Each was reported under the right promise. The judge was itself wrong once: it wanted a receipt for clients that spent their
 last 70 ms on bad claims. Such a client now arrives with its first good claim.
 
-## Workloads
+### Workloads
 
 **The first** has a million members in four classes, of weights 1, 1, 7 and 310, and five boxes, one of them two elements wide. Its poll lasts 240 s.
 
@@ -77,7 +146,7 @@ last 70 ms on bad claims. Such a client now arrives with its first good claim.
 - All mixers and a replica were cut off from the rest. The replicas lost 2% of their packets for 15 s. A 2–2–1 partition spanned the deadline, and then all intake nodes lost power.
 - In the mix, power was cut on all replicas and then on all mixers. One mixer cheated in two proofs, and others were killed, wiped or rolled back.
 
-## Runs
+### Runs
 
 | commit | workload | voters | ballots counted | receipts that needed witnesses | last call after the deadline | broken promises |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -99,7 +168,7 @@ the lie among them, on nodes that later lost power. The verdicts above are the j
 
 Two small runs on one machine also passed. The smaller had `receipt_quorum` 4, and its count needed lots.
 
-## What it found
+### What it found
 
 The first four came from reading the code and asking what one dishonest party could do. Each now has a test.
 
@@ -119,7 +188,7 @@ These remain, and the promises now name them:
 - A flood or a slow leader can hold the poll open until the officer ends it, since replicas cannot tell either from an outage.
 - The officer can put off the result by extending the poll.
 
-## Changed fault tests
+### Changed fault tests
 
 A script listed the Go tests of the parties and protocols that had gone since the first release, or had lost a number or an assertion, and the fault tests among those were read.
 None had lost an assertion on what is saved, signed or counted. These were not as strict as before:
@@ -133,7 +202,7 @@ None had lost an assertion on what is saved, signed or counted. These were not a
 The custodians' test with a withholding mixer now waits for digests in place of full decryptions. A second test covers those, so the two are as strict as the old one.
 Three tests that now wait for a state before they act, and the limit on parallel tests under the race detector, changed no assertion.
 
-## What it does not show
+### What it does not show
 
 - The proofs of shuffle and decryption were checked by `hustings verify`, not again here. The plaintexts show that the mix changed nothing.
 - No issuer, intake node or witness lied, and a leader lied only in the rehearsal's one way. No split needed the operators, and no custodian took part.
