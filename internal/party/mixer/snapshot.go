@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -91,14 +92,19 @@ func (b *box) await(ctx context.Context, done func(snapshot) bool) (snapshot, er
 	}
 }
 
-// until returns a context that ends once over holds.
-func (b *box) until(ctx context.Context, over func(snapshot) bool) (context.Context, context.CancelFunc) {
+// until returns a context that ends once over holds. After stop has returned, over is not
+// running and never runs again, so the caller may change what it reads.
+func (b *box) until(ctx context.Context, over func(snapshot) bool) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
-	go func() {
+	var watching sync.WaitGroup
+	watching.Go(func() {
 		defer cancel()
 		_, _ = b.await(ctx, over) // It fails only if ctx has already ended.
-	}()
-	return ctx, cancel
+	})
+	return ctx, func() {
+		cancel()
+		watching.Wait()
+	}
 }
 
 // openAttempt returns the attempt that a mixer has yet to end, if any.
