@@ -27,8 +27,9 @@ CONCURRENT := ./internal/party/... ./internal/server/... ./internal/setup/... ./
 # Most of their tests run a whole cluster, which under the detector needs several cores. Go would
 # start one test for each core in each package, and the clusters would starve one another.
 RACE_TESTS_AT_ONCE = $(shell n=$$(nproc 2>/dev/null || echo 4); echo $$((n < 4 ? n : 4)))
+# The simulation of replication is left out, since it runs each seed on one goroutine.
 race:
-	$(TUNED) CGO_ENABLED=1 go test -race -short -parallel $(RACE_TESTS_AT_ONCE) -timeout 60m $(CONCURRENT)
+	$(TUNED) CGO_ENABLED=1 go test -race -short -parallel $(RACE_TESTS_AT_ONCE) -timeout 60m $$($(TUNED) go list $(CONCURRENT) | grep -v '/simulation$$')
 
 # Plants each of a list of bugs in the rules of replication, and fails unless the simulation catches it.
 planted:
