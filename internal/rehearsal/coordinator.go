@@ -119,9 +119,9 @@ func (c *coordinator) holdElection(ctx context.Context) (err error) {
 	return c.awaitAll(ctx, eventSettled)
 }
 
-// awaitLoss returns when a machine has fallen silent, or ctx ends.
+// awaitLoss returns when a machine has fallen silent before handing in its part, or ctx ends.
 func (c *coordinator) awaitLoss(ctx context.Context, host string) error {
-	for host == c.Host || c.server.Silence(host) < lostAfter {
+	for host == c.Host || c.server.Silence(host) < lostAfter || c.server.Announced(eventPart+host) {
 		if !wait.Sleep(ctx, time.Second) {
 			return context.Cause(ctx)
 		}

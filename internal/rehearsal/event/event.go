@@ -89,13 +89,23 @@ func (s *Server) Silence(host string) time.Duration {
 	return 0
 }
 
-func (s *Server) slot(r *http.Request) *slot {
-	value, _ := s.slots.LoadOrStore(r.PathValue("name"), &slot{announced: make(chan struct{})})
+// Announced reports whether an event has been announced.
+func (s *Server) Announced(name string) bool {
+	select {
+	case <-s.slot(name).announced:
+		return true
+	default:
+		return false
+	}
+}
+
+func (s *Server) slot(name string) *slot {
+	value, _ := s.slots.LoadOrStore(name, &slot{announced: make(chan struct{})})
 	return value.(*slot)
 }
 
 func (s *Server) await(w http.ResponseWriter, r *http.Request) {
-	slot := s.slot(r)
+	slot := s.slot(r.PathValue("name"))
 	select {
 	case <-slot.announced:
 		_ = json.NewEncoder(w).Encode(message{time.Since(slot.event.At), slot.event.Note}) // The client asks again.
@@ -111,7 +121,7 @@ func (s *Server) announce(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	slot := s.slot(r)
+	slot := s.slot(r.PathValue("name"))
 	slot.once.Do(func() {
 		slot.event = Event{time.Now().Add(-m.Age), m.Note}
 		close(slot.announced)
