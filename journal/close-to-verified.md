@@ -174,3 +174,82 @@ Tried at 6 million, with no gain: proofs of half the size, fewer and more chunks
 - **Shared weights** (step G) save processor time, which is not the limit here, and nobody has reviewed them.
 - **Sending a list one column at a time** would overlap the hops and end the cascade near 12 s. It moves no fewer bytes, and changes every list's format.
 - **Decrypting while the last link is being checked** would gain 2 s, and breaks the rule that a mixer checks the whole chain first.
+
+## The third release
+
+One poll of 6 million (seed 303) was saved under `5cb1a39` and one under the new code, on the same 14 machines, and each was mixed again for every figure. The hosts were busier than for the second release:
+`5cb1a39` took 57 to 69 s where it had taken 40. The final code is `c260ca6`. Later commits change little in the mix.
+
+### The runs
+
+Seconds from the close to the verdict, in the order in which they ran.
+
+| network | runs | ratio of medians | aim |
+| --- | --- | --- | --- |
+| near | old 69.3; then new 48.9, old 62.2, new 45.4, old 57.5, new 46.6 | 0.75; or 0.79 against the two old runs in between | 0.75, and 0.62 |
+| distant | old 211.0, old 211.4, new 129.3, old 220.2, new 127.9 | 0.61 | 0.55: **missed** |
+| near, mixer 4 on half its cores | old 80.1, new 57.9 | 0.72 | 0.80 |
+| near, mixer 4 cheats | old 83.5, new 78.8 | 0.94 | 1 |
+
+| other measure | old | new | aim |
+| --- | --- | --- | --- |
+| a mixer's machine after the close: user and kernel seconds | 313 + 87, 298 + 79, 277 + 73 | 234 + 48, 230 + 46, 230 + 45 | 0.75; got 0.73 |
+| bytes a ballot into the checker | 564, by count | 307 | 375 |
+| a partner killed, seconds more than no fault | | 0.8, 2.2 | 6 |
+| a partner wiped | | 11.3, 8.4 | 6: **missed** |
+| peak MiB of memory: replica; mixer; checker | 1,350 to 1,417; 4,322 to 4,719; 1,433 to 1,606 | 1,241 to 1,305; 4,651 to 4,833; 1,367 to 1,607 | no worse: **a mixer misses by 2%** |
+| a mixer's peak after a cheat; after a wipe | 5,279 | 6,584; 7,126 | **missed** |
+| peak MiB of disk: replica; mixer | 6,613 to 6,643; 4,840 to 4,875 | 5,841 to 5,921; 3,683 to 3,823 | no worse |
+| cold check of 1 million, with AVX-512 | 12.0, 12.0, 12.7 | 9.2, 9.1, 9.2 | 0.75; got 0.77: **missed** |
+| the same with AVX2 | 20.3, 19.3, 20.1 | 14.1, 14.5, 20.5 | 0.75; got 0.72 |
+
+The faults ran once each, with 3 replicas, at two of the stages for each kind. A wiped mixer has to fetch its lists again and redo its precomputation, on a machine that is already the bottleneck.
+The high peaks after a fault came from preparing a second shuffle's memory beside the first one's lists. `0a73878` stops that, and has not been measured at this size.
+[Transfers](transfers.md) has the smaller polls, the narrow links and the withheld lists.
+
+On one idle machine of 32 vCPUs with AVX2, at 200,000 voters, three times each in turn:
+
+| against | old, s | new, s | ratio |
+| --- | --- | --- | --- |
+| `5cb1a39` (new: `734d5d6`) | 12.5, 12.1, 11.5 | 9.6, 9.1, 8.6 | 0.75 |
+| the baseline, `fea2789` (new: `e79ca5f`) | 39.9, 36.4, 35.1 | 8.4, 8.0, 8.3 | 0.23 |
+| a cold check of 1 million on 8 of its vCPUs, `5cb1a39` (new: `58f56da`) | 24.3, 24.2, 25.3 | 18.5, 18.1, 18.5 | 0.76 |
+
+### Pairs against single links
+
+The same code with `pairing` set to false took 54.8 s on the near network and at least 172 s on the distant one, once each. Pairs therefore gain 15% and at least 25%, and stay.
+The distant figure is the time to the board's result. That run's checker took 283 s, because the poll closed while it still had 680 MB of the log to read.
+The rehearsal takes an idle checker for one that has caught up, and a checker that waits for a full link is idle too.
+
+### Each step's gain
+
+| code | near | distant |
+| --- | --- | --- |
+| `5cb1a39` | 57 to 69 | 211 |
+| everything but pairs | 54.8 | at least 172 |
+| pairs, columns and decrypting ahead, with proofs of 12 bytes (`549384e`) | 51.9 | |
+| with proofs of 6 bytes and compressed plaintexts; on the distant network also checks during one's own waits (`5df93c0`) | 56.9, under a profiler | 141.1 |
+| with a hop that keeps its link, and memory touched during the poll (`c260ca6`) | 45 to 49 | 127.9, 129.3 |
+
+The steps landed within an hour of one another, so columns and decrypting ahead have no runs of their own. **Decrypting ahead gains nothing on the near network**, where no core is idle
+once the last list exists. On the distant one it cut the decryption after the check from 4.6 s to about 1.
+
+### What is left, and what did not help
+
+**Near.** The last two mixers each have 275 processor-seconds of work, and idle for the first 10 s since no proof exists yet. A profile of the sixth gave 35% to multi-scalar multiplication, 16% to decrypting,
+13% to square roots, 7% to system calls and 5% to hashing. 25 s on these machines would need less arithmetic, which only the telescoped cascade offers.
+
+**Distant.** A node needs 73 s to take in its bytes. For the first 20 s nothing can spread, because the only two machines that hold a list are using their uplinks for hops. After the last list, the check,
+the exchange of shares and the proofs take 18 s. That is 111 s if every link is full in between, so 0.55 of 211 s leaves no slack. Two designs were counted and not built:
+
+- Let everyone fetch the columns of the lists that they will need, as the next mixer does. That would fill the first 16 s, but every node would have to turn columns into rows.
+- Send shares early under a fresh key. The links are full anyway, so it gains about 4 s.
+
+**Huge pages for the whole heap** made `bench mix` slower: 6 to 7 s in the kernel against 2, for 2 million ballots, although the page faults fell from 430,000 to 8,000. The cost is a virtual machine's first touch of
+its memory, whatever the page size. Touching it during the poll was the cure.
+
+**The run of 15 million** gave its verdict after 136.9 s, with every saved ballot counted, but its report said that it had failed. The checker's machine had handed in its part and
+stopped, and was then taken for lost while the others' parts were gathered. That is fixed, and the checker's memory in that run is unknown.
+
+**A slip in measuring.** Catching up at 200 Mbit/s took 6 minutes a run, so the links were narrowed only just before the close, with the coordinator paused meanwhile. One pause lasted 49 s,
+the rehearsal took a machine for lost, and that run was thrown away before its close.
