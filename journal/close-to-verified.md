@@ -187,8 +187,9 @@ Seconds from the close to the verdict, in the order in which they ran.
 | network | runs | ratio of medians | aim |
 | --- | --- | --- | --- |
 | near | old 69.3; then new 48.9, old 62.2, new 45.4, old 57.5, new 46.6 | 0.75; or 0.79 against the two old runs in between | 0.75, and 0.62 |
-| distant | old 211.0, old 211.4, new 129.3, old 220.2, new 127.9 | 0.61 | 0.55: **missed** |
+| distant | old 211.0, old 211.4, new 129.3, old 220.2, new 127.9, new 128.8 | 0.61 | 0.55: **missed** |
 | near, mixer 4 on half its cores | old 80.1, new 57.9 | 0.72 | 0.80 |
+| near, mixer 4 at 100 Mbit/s | new 191.1, where 307 bytes a ballot need 146; old not run here | 0.49 of the 393 s that `5cb1a39` took on other machines | 0.55; and 1.3 times its bytes, which 1.31 just misses |
 | near, mixer 4 cheats | old 83.5, new 78.8 | 0.94 | 1 |
 
 | other measure | old | new | aim |
@@ -229,7 +230,7 @@ The rehearsal takes an idle checker for one that has caught up, and a checker th
 | everything but pairs | 54.8 | at least 172 |
 | pairs, columns and decrypting ahead, with proofs of 12 bytes (`549384e`) | 51.9 | |
 | with proofs of 6 bytes and compressed plaintexts; on the distant network also checks during one's own waits (`5df93c0`) | 56.9, under a profiler | 141.1 |
-| with a hop that keeps its link, and memory touched during the poll (`c260ca6`) | 45 to 49 | 127.9, 129.3 |
+| with a hop that keeps its link, and memory touched during the poll (`c260ca6`) | 45 to 49 | 128 to 129 |
 
 The steps landed within an hour of one another, so columns and decrypting ahead have no runs of their own. **Decrypting ahead gains nothing on the near network**, where no core is idle
 once the last list exists. On the distant one it cut the decryption after the check from 4.6 s to about 1.
