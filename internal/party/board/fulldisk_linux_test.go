@@ -7,28 +7,26 @@ import (
 	"syscall"
 	"testing"
 
+	"hustings/internal/testkit/disktest"
 	"hustings/internal/testkit/electiontest"
 )
 
-// The limit on a file's size is the whole process's, so this test runs alone.
 func TestFullDiskStopsTheReplicaCleanly(t *testing.T) {
+	t.Parallel()
+	if !disktest.Alone(t) {
+		return
+	}
 	c := openPoll(t, electiontest.Config{Members: 40, Replicas: 1}, Options{})
 	v := c.newVoters(40)
 	receipts := c.vote(v[:10], 0)()
 
-	var unlimited syscall.Rlimit
-	c.check(syscall.Getrlimit(syscall.RLIMIT_FSIZE, &unlimited))
-	full := unlimited
-	full.Cur = uint64(must(os.Stat(filepath.Join(c.replicas[0].dir, logFile))).Size()) + 100
-	c.check(syscall.Setrlimit(syscall.RLIMIT_FSIZE, &full))
-	defer func() { c.check(syscall.Setrlimit(syscall.RLIMIT_FSIZE, &unlimited)) }()
-
+	free := disktest.Fill(t, must(os.Stat(filepath.Join(c.replicas[0].dir, logFile))).Size()+100)
 	wait := c.vote(v[10:], 0)
 	signed := c.at(0).notary
 	if err := c.awaitFailure(0); !errors.Is(err, syscall.EFBIG) {
 		t.Fatalf("the replica stopped with %v", err)
 	}
-	c.check(syscall.Setrlimit(syscall.RLIMIT_FSIZE, &unlimited))
+	free()
 	c.start(0)
 	if stored := c.at(0).store.Committed().N; signed.SignedSize(0) > stored {
 		t.Errorf("it signed %d entries and stored %d", signed.SignedSize(0), stored)

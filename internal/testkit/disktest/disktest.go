@@ -1,4 +1,4 @@
-// Package disktest gives tests a folder whose power can be cut.
+// Package disktest gives tests a folder whose power can be cut, and a disk that fills up.
 //
 // A Disk is an ordinary folder, and watches the calls of durable.Sync below it. A
 // cut keeps no more than POSIX promises: a file has the bytes that it had when it

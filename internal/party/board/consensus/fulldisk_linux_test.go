@@ -5,30 +5,26 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+
+	"hustings/internal/testkit/disktest"
 )
 
-// A limit on file size makes a write fail part-way, as a full disk does. It
-// covers the whole process, so this test does not run in parallel.
 func TestFullDiskStopsTheReplicaCleanly(t *testing.T) {
+	t.Parallel()
+	if !disktest.Alone(t) {
+		return
+	}
 	c := newCluster(t, 1, 0)
 	m := c.leader()
 	m.commitMany(3)
 	before := m.records()
 
-	var usual syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_FSIZE, &usual); err != nil {
-		t.Fatal(err)
-	}
-	if err := syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: 4 << 20, Max: usual.Max}); err != nil {
-		t.Fatal(err)
-	}
+	free := disktest.Fill(t, 4<<20)
 	err := m.running().Propose(make([]byte, MaxBatch))
 	if err == nil {
 		err = m.wait()
 	}
-	if err := syscall.Setrlimit(syscall.RLIMIT_FSIZE, &usual); err != nil {
-		t.Fatal(err)
-	}
+	free()
 	if !errors.Is(err, syscall.EFBIG) {
 		t.Fatalf("Run returned %v", err)
 	}
