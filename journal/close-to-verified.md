@@ -220,7 +220,7 @@ On one idle machine of 32 vCPUs with AVX2, at 200,000 voters, three times each i
 
 The same code with `pairing` set to false took 54.8 s on the near network and at least 172 s on the distant one, once each. Pairs therefore gain 15% and at least 25%, and stay.
 The distant figure is the time to the board's result. That run's checker took 283 s, because the poll closed while it still had 680 MB of the log to read.
-The rehearsal takes an idle checker for one that has caught up, and a checker that waits for a full link is idle too.
+The rehearsal then took an idle checker for one that had caught up, and a checker that waits for a full link is idle too. It now also waits for downloads to end.
 
 ### Each step's gain
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,7 +16,6 @@ import (
 	"hustings/internal/rehearsal/fault"
 	"hustings/internal/rehearsal/host"
 	"hustings/internal/rehearsal/report"
-	"hustings/internal/util/wait"
 )
 
 // The events. The package comment gives their order.
@@ -206,31 +204,6 @@ func (p *runner) takePart(ctx context.Context) error {
 		return p.announce(ctx, eventVoted+p.Host, nil)
 	})
 	return tasks.Wait()
-}
-
-// awaitIdle waits until the processes of a saved poll have caught up and precomputed,
-// as they would have while it was open. They are then idle.
-func (p *runner) awaitIdle(ctx context.Context, checker *checker) error {
-	// A replica's heartbeats alone can take a tenth of a core.
-	const window, idle = 3 * time.Second, 0.3 // CPU seconds of each process for each second
-	spent := func() (cpu []float64) {
-		for _, who := range p.Nodes {
-			cpu = append(cpu, p.nodes[who.String()].CPUSeconds())
-		}
-		if checker != nil {
-			cpu = append(cpu, checker.CPUSeconds())
-		}
-		return cpu
-	}
-	for {
-		before := spent()
-		if !wait.Sleep(ctx, window) {
-			return context.Cause(ctx)
-		}
-		if slices.EqualFunc(before, spent(), func(then, now float64) bool { return now-then < idle*window.Seconds() }) {
-			return p.announce(ctx, eventReady+p.Host, nil)
-		}
-	}
 }
 
 func (p *runner) announce(ctx context.Context, name string, note any) error {
