@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -142,14 +143,16 @@ func isPostal(m member) bool { return m.state == Failed || m.state == Printed ||
 // Letters writes printable letters, into new files in the folder dir, for the
 // members whom mail cannot reach. It returns the files and the number of letters.
 func (b *Book) Letters(ctx context.Context, dir string, s Selection, o letter.Options) ([]string, int, error) {
-	return b.writeFiles(ctx, dir, s, o, output{"letters-%04d.html", lettersPerFile, Printed, (*letter.Form).WritePages, func(m member) bool { return s.All || isPostal(m) }})
+	pages := output{name: "letters-%04d.html", perFile: lettersPerFile, state: Printed, write: (*letter.Form).WritePages}
+	return b.writeFiles(ctx, dir, s, o, pages, func(m member) bool { return s.All || isPostal(m) })
 }
 
 // Export is Letters for a mail merge, and unless the selection is Postal, for members with any address or none.
 func (b *Book) Export(ctx context.Context, dir string, s Selection, o letter.Options) ([]string, int, error) {
-	return b.writeFiles(ctx, dir, s, o, output{"codes-%04d.csv", rowsPerFile, Exported, (*letter.Form).WriteMerge, func(m member) bool {
+	merge := output{name: "codes-%04d.csv", perFile: rowsPerFile, state: Exported, write: (*letter.Form).WriteMerge}
+	return b.writeFiles(ctx, dir, s, o, merge, func(m member) bool {
 		return !s.Postal || isPostal(m) || m.state == Exported && m.sent.mailbox == mailboxRefused
-	}})
+	})
 }
 
 // Print returns one member's letter, once it has recorded that.
@@ -180,16 +183,37 @@ type output struct {
 	perFile int
 	state   State
 	write   func(*letter.Form, io.Writer, iter.Seq[letter.Letter]) error
-	suits   func(member) bool
+	// number is that of the last name that was tried.
+	number int
 }
 
-func (b *Book) writeFiles(ctx context.Context, dir string, s Selection, o letter.Options, out output) (files []string, n int, err error) {
+// create fills the next file of this kind in a folder. It replaces none, since an
+// earlier one, or one that another command has just written, may not have been printed yet.
+func (o *output) create(ctx context.Context, dir string, form *letter.Form, letters iter.Seq[letter.Letter]) (string, error) {
+	for ctx.Err() == nil {
+		o.number++
+		path := filepath.Join(dir, fmt.Sprintf(o.name, o.number))
+		if _, err := os.Lstat(path); err == nil {
+			continue
+		}
+		err := durable.CreateStream(path, 0o600, func(file io.Writer) error {
+			w := bufio.NewWriterSize(file, 1<<20)
+			return errors.Join(o.write(form, w, letters), w.Flush())
+		})
+		if !errors.Is(err, fs.ErrExist) {
+			return path, err
+		}
+	}
+	return "", context.Cause(ctx)
+}
+
+func (b *Book) writeFiles(ctx context.Context, dir string, s Selection, o letter.Options, out output, suits func(member) bool) (files []string, n int, err error) {
 	form, err := b.prepare(ctx, o)
 	if err != nil {
 		return nil, 0, err
 	}
 	s.Failed = true
-	r, err := b.selected(writingCodes, s, out.suits)
+	r, err := b.selected(writingCodes, s, suits)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -201,26 +225,15 @@ func (b *Book) writeFiles(ctx context.Context, dir string, s Selection, o letter
 		return nil, 0, err
 	}
 	defer b.reportAfter(ctx, len(r.members))
-	number, began, touched := 0, time.Now(), map[int]bool{}
+	began, touched := time.Now(), map[int]bool{}
 	for part := range slices.Chunk(r.members, out.perFile) {
 		if part, err = b.refresh(ctx, r, part, touched); err != nil {
 			return files, n, err
 		} else if len(part) == 0 {
 			continue
 		}
-		// An earlier file may not have been printed yet, so none is replaced.
-		var path string
-		for err = nil; err == nil; _, err = os.Lstat(path) {
-			number++
-			path = filepath.Join(dir, fmt.Sprintf(out.name, number))
-		}
-		if !errors.Is(err, fs.ErrNotExist) {
-			return files, n, err
-		}
-		if err := context.Cause(ctx); err != nil {
-			return files, n, err
-		}
-		if err := b.writeFile(path, form, part, out); err != nil {
+		path, err := b.writeFile(ctx, dir, &out, form, part)
+		if err != nil {
 			return files, n, err
 		}
 		files, n = append(files, path), n+len(part)
@@ -270,7 +283,7 @@ func (b *Book) lookAgain(ctx context.Context, was member) (member, error) {
 	return b.view().member(m.Entry, m.sent), err
 }
 
-func (b *Book) writeFile(path string, form *letter.Form, list []member, out output) error {
+func (b *Book) writeFile(ctx context.Context, dir string, out *output, form *letter.Form, list []member) (string, error) {
 	letters := func(yield func(letter.Letter) bool) {
 		for _, m := range list {
 			if !yield(b.letterTo(m, form)) {
@@ -278,12 +291,13 @@ func (b *Book) writeFile(path string, form *letter.Form, list []member, out outp
 			}
 		}
 	}
-	if err := writePrivate(path, func(w io.Writer) error { return out.write(form, w, letters) }); err != nil {
-		return err
+	path, err := out.create(ctx, dir, form, letters)
+	if err != nil {
+		return "", err
 	}
 	events := make([]store.Event, len(list))
 	for i, m := range list {
 		events[i] = b.event(out.state, m.Slot, m.version, "")
 	}
-	return b.db.Record(events)
+	return path, b.db.Record(events)
 }

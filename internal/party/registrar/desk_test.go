@@ -157,3 +157,23 @@ func TestTwentyClerksWorkAtOnce(t *testing.T) {
 	p.Open()
 	check(p.claimAs("m7"))
 }
+
+func TestCommandsThatWriteToOneFolderAtOnceLoseNoLetter(t *testing.T) {
+	const commands = 20
+	o, dir := newPoll(t, numbered(0, commands)).first, t.TempDir()
+	var writing sync.WaitGroup
+	files := make([][]string, commands)
+	for i := range commands {
+		writing.Go(func() {
+			var err error
+			files[i], _, err = o.Letters(t.Context(), dir, registrar.Selection{Members: []string{fmt.Sprint("m", i)}}, letter.Options{})
+			check(err)
+		})
+	}
+	writing.Wait()
+	for i, written := range files {
+		if !strings.Contains(read(written[0]), fmt.Sprintf("for member m%d alone", i)) {
+			t.Errorf("%s no longer holds the letter to m%d", written[0], i)
+		}
+	}
+}

@@ -33,7 +33,12 @@ func WriteStream(path string, perm fs.FileMode, fill func(io.Writer) error) erro
 // CreateFile creates the file at path and never replaces one: if path exists,
 // the error matches fs.ErrExist. Of several concurrent calls, one succeeds.
 func CreateFile(path string, data []byte, perm fs.FileMode) error {
-	return publish(path, perm, writeAll(data), renameExclusive)
+	return CreateStream(path, perm, writeAll(data))
+}
+
+// CreateStream is to CreateFile what WriteStream is to WriteFile.
+func CreateStream(path string, perm fs.FileMode, fill func(io.Writer) error) error {
+	return publish(path, perm, fill, renameExclusive)
 }
 
 // MkdirAll creates the folder at path and any missing parents.
