@@ -11,6 +11,7 @@ import (
 	_ "embed" // for the template
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -102,6 +103,8 @@ type Draft struct {
 	texts map[string]bool
 	// images holds the logo and photographs, by hash.
 	images map[election.Hash][]byte
+	// originals gives, for each of those, the hash of the file that it was shrunk from.
+	originals map[election.Hash]election.Hash
 }
 
 // ReadDraft reads an election file. Its error gives every problem, by line.
@@ -119,7 +122,7 @@ func parseDraft(name string, data []byte) (*Draft, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Draft{doc: doc, patterns: f.Cards, texts: map[string]bool{}, images: map[election.Hash][]byte{}, Zone: time.Local}
+	d := &Draft{doc: doc, patterns: f.Cards, texts: map[string]bool{}, images: map[election.Hash][]byte{}, originals: map[election.Hash]election.Hash{}, Zone: time.Local}
 	doc.checkVersion(f.Version, draftVersion)
 	doc.check("language", election.CheckLanguage(f.Language))
 	opens, closes := d.time("opens", f.Opens), d.time("closes", f.Closes)
@@ -262,7 +265,10 @@ func (d *Draft) Cards() ([]Card, error) {
 		if !filepath.IsAbs(folder) {
 			folder = filepath.Join(filepath.Dir(d.doc.name), folder)
 		}
-		files, _ := os.ReadDir(folder) // A folder that cannot be read holds no match.
+		files, err := os.ReadDir(folder)
+		if !errors.Is(err, fs.ErrNotExist) {
+			errs = append(errs, d.errorAt("cards", err))
+		}
 		found := false
 		for _, file := range files {
 			path := filepath.Join(folder, file.Name())

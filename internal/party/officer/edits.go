@@ -43,6 +43,14 @@ func (d *Draft) compare(e *election.Election) error {
 	if m.Version, m.Suite, m.Salt, m.Page = e.Version, e.Suite, e.Salt, e.Page; e.Version == 1 {
 		m.TimeZone = ""
 	}
+	if e.Version < 3 { // Such a manifest names each image as it was before it was shrunk.
+		m.Logo = d.originals[m.Logo]
+		for _, contest := range m.Contests {
+			for i, candidate := range contest.Candidates {
+				contest.Candidates[i].Photo = d.originals[candidate.Photo]
+			}
+		}
+	}
 	edited, errEdited := fields(&m)
 	fixed, errFixed := fields(&e.Manifest)
 	if err := errors.Join(errEdited, errFixed); err != nil {

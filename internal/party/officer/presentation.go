@@ -33,12 +33,13 @@ func (d *Draft) image(setting, name string, shrink func([]byte) ([]byte, error))
 	if !filepath.IsAbs(path) {
 		path = filepath.Join(filepath.Dir(d.doc.name), path)
 	}
-	data, err := durable.ReadFile(path, picture.MaxFileSize)
+	original, err := durable.ReadFile(path, picture.MaxFileSize)
 	if err != nil {
 		d.doc.failf(setting, "%v: check the name, or save it in less than %d MiB", err, picture.MaxFileSize>>20)
 		return election.Hash{}
 	}
-	if data, err = shrink(data); err != nil {
+	data, err := shrink(original)
+	if err != nil {
 		d.doc.failf(setting, "%.80q: %v", name, err)
 		return election.Hash{}
 	}
@@ -46,7 +47,7 @@ func (d *Draft) image(setting, name string, shrink func([]byte) ([]byte, error))
 	if len(d.images) == election.MaxImages && d.images[hash] == nil {
 		d.doc.failf(setting, "an election has at most %d images", election.MaxImages)
 	} else {
-		d.images[hash] = data
+		d.images[hash], d.originals[hash] = data, sha256.Sum256(original)
 	}
 	return hash
 }

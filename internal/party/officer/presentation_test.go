@@ -14,6 +14,7 @@ import (
 
 	"hustings/internal/party/officer/picture"
 	"hustings/internal/protocol/election"
+	"hustings/internal/server/partykey"
 )
 
 func TestThePagesHostsAreReadAsTypedAndListedUnderTrust(t *testing.T) {
@@ -89,5 +90,54 @@ candidate = [{name = "Ann", photo = "a.png"}, {name = "Bo"}]
 	photo, errPhoto := picture.Photo(small.Bytes())
 	if m := d.Manifest; errLogo != nil || errPhoto != nil || m.Logo != sha256.Sum256(logo) || m.Contests[0].Candidates[0].Photo != sha256.Sum256(photo) || len(d.images) != 2 || m.Mail["en"]["greeting"] != "Ahoy {name}" {
 		t.Errorf("got %+v", m)
+	}
+}
+
+func TestAnElectionOfVersion2WithImagesIsNotTakenForEdited(t *testing.T) {
+	dir := t.TempDir()
+	var logo bytes.Buffer
+	text, _ := edited(t, `name = "Third Candidate"`, `name = "Third Candidate"`+"\nphoto = \"a.png\"")
+	path := filepath.Join(dir, "e.toml")
+	err := png.Encode(&logo, image.NewGray(image.Rect(0, 0, 600, 8)))
+	if err := errors.Join(err, os.WriteFile(filepath.Join(dir, "a.png"), logo.Bytes(), 0o600), os.WriteFile(path, []byte("logo = \"a.png\"\n"+text), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	d, err := ReadDraft(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var cards []Card
+	for _, role := range election.Roles {
+		if role != election.Custodian {
+			cards = append(cards, Card{Card: partykey.Generate("North").Card(), Role: role})
+		}
+	}
+	m, _, err := d.WithParties(cards)
+	m.Version, m.Logo, m.Contests[0].Candidates[2].Photo = 2, sha256.Sum256(logo.Bytes()), sha256.Sum256(logo.Bytes())
+	m.Salt[0] = 1
+	e, errNew := election.New(m)
+	if err := errors.Join(err, errNew); err != nil {
+		t.Fatal(err)
+	}
+	if err := CheckUnedited(path, e); err != nil {
+		t.Error(err)
+	}
+	logo.Reset()
+	if err := errors.Join(png.Encode(&logo, image.NewGray(image.Rect(0, 0, 9, 9))), os.WriteFile(filepath.Join(dir, "a.png"), logo.Bytes(), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if err := CheckUnedited(path, e); err == nil || !strings.Contains(err.Error(), "contests, logo") {
+		t.Errorf("with another image, got %v", err)
+	}
+}
+
+func TestAFolderOfCardsThatCannotBeReadIsNotTakenForEmpty(t *testing.T) {
+	dir := t.TempDir()
+	d, err := parseDraft(filepath.Join(dir, "e.toml"), Template(today))
+	if err := errors.Join(err, os.Symlink("cards", filepath.Join(dir, "cards"))); err != nil {
+		t.Fatal(err)
+	}
+	if cards, err := d.Cards(); err == nil {
+		t.Errorf("got the cards %v", cards)
 	}
 }
