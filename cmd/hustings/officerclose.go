@@ -33,7 +33,7 @@ func newExtendCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if text, long := officer.DescribeExtension(current, closes); long && !cmd.Flags().Changed("yes") {
+		if text, long := officer.DescribeExtension(current, closes); long && cmd.Flag("yes").Value.String() != "true" {
 			return cli.WithHint(errors.New("that is more than a month, so the date may be a slip. "+text), "if you mean it, add --yes")
 		} else if text != "" {
 			if err := confirm(text + " It cannot be moved back. Go on?"); err != nil {

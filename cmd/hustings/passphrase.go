@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
@@ -15,6 +16,21 @@ import (
 
 // maxSecretSize bounds a file that holds a passphrase or a password.
 const maxSecretSize = 4 << 10
+
+// readSecret returns the first line of a file.
+func readSecret(path string) (string, error) {
+	data, err := record.ReadFile(path, maxSecretSize)
+	line, _, _ := strings.Cut(strings.TrimPrefix(string(data), "\ufeff"), "\n")
+	return strings.TrimSuffix(line, "\r"), err
+}
+
+// checkTyped refuses a file's secret if nobody could type it. A backup that has such a passphrase already must still open.
+func checkTyped(path, secret string) error {
+	if !utf8.ValidString(secret) || strings.Contains(secret, "\x00") {
+		return fmt.Errorf("%s is not UTF-8 text: save it again as plain text in UTF-8", path)
+	}
+	return nil
+}
 
 // passphrase is a backup's, typed at the terminal or read from a file.
 type passphrase struct{ file string }
@@ -30,6 +46,9 @@ func (p *passphrase) reader(cmd *cobra.Command) func() (string, error) {
 // choose asks for a new passphrase, twice if it is typed.
 func (p *passphrase) choose(cmd *cobra.Command) (string, error) {
 	first, err := p.read(cmd, "A passphrase for the backup: ")
+	if err == nil && p.file != "" {
+		err = checkTyped(p.file, first)
+	}
 	if err != nil || p.file != "" {
 		return first, err
 	}
@@ -42,9 +61,7 @@ func (p *passphrase) choose(cmd *cobra.Command) (string, error) {
 
 func (p *passphrase) read(cmd *cobra.Command, prompt string) (string, error) {
 	if p.file != "" {
-		data, err := record.ReadFile(p.file, maxSecretSize)
-		line, _, _ := strings.Cut(strings.TrimPrefix(string(data), "\ufeff"), "\n")
-		return strings.TrimSuffix(line, "\r"), err
+		return readSecret(p.file)
 	}
 	terminal := int(os.Stdin.Fd())
 	state, err := term.GetState(terminal)

@@ -20,7 +20,7 @@ func TestRollCommands(t *testing.T) {
 	in := func(name string) string { return filepath.Join(term.dir, name) }
 	words := strings.NewReplacer(
 		"LIST", term.write("members.csv", "id,name,email\n1,Ann,ann@example.org\n2,=Bo,bo@example.org\n3,Cy,\n4,Di,\n"),
-		"SLOTS", in("slots.txt"), "OUT", in("out"), "URL", mail.URL, "PASSWORD", term.write("password", "secret\n"),
+		"SLOTS", in("slots.txt"), "OUT", in("out"), "URL", mail.URL, "PASSWORD", term.write("password", "\ufeffsecret\r\n"),
 	)
 	files := []string{"--allow-insecure", "--manifest", term.write("manifest.json", string(poll.Bytes)), "--network", term.write("network.json", string(poll.Network.Bytes()))}
 	for i, name := range []string{"first", "second"} {

@@ -1,13 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"math"
 	"os"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -40,14 +40,13 @@ func (m *mailFlags) add(cmd *cobra.Command) {
 	flags.IntVar(&m.Connections, "connections", mailer.DefaultConnections, "the number of connections to the mail server")
 }
 
-func (m *mailFlags) open() (*mailer.Server, error) {
+func (m *mailFlags) open() (server *mailer.Server, err error) {
 	m.Password = os.Getenv(smtpPasswordVariable)
 	if m.passwordFile != "" {
-		data, err := record.ReadFile(m.passwordFile, maxSecretSize)
-		if err != nil {
+		m.Password, err = readSecret(m.passwordFile)
+		if err = cmp.Or(err, checkTyped(m.passwordFile, m.Password)); err != nil {
 			return nil, err
 		}
-		m.Password = strings.TrimRight(string(data), "\r\n")
 	}
 	if m.caFile != "" {
 		data, err := record.ReadFile(m.caFile, node.MaxPEMSize)
@@ -61,8 +60,7 @@ func (m *mailFlags) open() (*mailer.Server, error) {
 	if m.Rate == 0 || m.Connections == 0 {
 		return nil, cli.Usagef("--rate and --connections must be above 0")
 	}
-	server, err := mailer.New(m.Config)
-	if err != nil {
+	if server, err = mailer.New(m.Config); err != nil {
 		return nil, cli.WrongCall(err)
 	}
 	return server, nil
