@@ -188,8 +188,8 @@ func (c *checker) checkRecord(ctx context.Context, state *election.State) error 
 	}
 
 	repeats := new(repeatFinder)
-	r := &verifier.Reader{Log: log, Verifier: mix, Observe: func(index int64, entry election.Entry) {
-		switch entry := entry.(type) {
+	r := &verifier.Reader{Log: log, Verifier: mix, Observe: func(index int64, read election.Checked) {
+		switch entry := read.Entry.(type) {
 		case *election.Ballot:
 			for _, row := range state.Election().Rows(entry) {
 				repeats.add(index, row)

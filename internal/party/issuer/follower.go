@@ -11,9 +11,11 @@ import (
 	"time"
 
 	"hustings/internal/crypto/schnorr"
+	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/replay"
+	"hustings/internal/server/node/savedlog"
 	"hustings/internal/util/hedge"
 	"hustings/internal/util/wait"
 )
@@ -32,15 +34,14 @@ const (
 // when somebody asks for its signature, so a restarting issuer need not check the
 // proofs of millions of members who have already voted.
 type follower struct {
-	e     *election.Election
-	tail  *record.Tail
-	saved *savedLog
+	tail *record.Tail
+	// chunks gives the roll.
+	chunks chunk.Source
+	saved  *savedlog.Log
 	// store makes a checkpoint durable.
 	store func(record.Checkpoint) error
 	// warn is told of each failure that the follower will try to get past.
 	warn func(error)
-	// padded is applySaved's buffer.
-	padded []byte
 	// state has applied every entry but the ballots, so its indexes are not the log's.
 	state *election.State
 
@@ -176,7 +177,7 @@ func (f *follower) run(ctx context.Context, known []record.Checkpoint, caughtUp 
 		if caughtUp(); closed {
 			return nil
 		}
-		f.saved.seal(target)
+		f.saved.Seal(target)
 	}
 	return err
 }
@@ -212,16 +213,15 @@ func (f *follower) apply(ctx context.Context, entries [][]byte) error {
 		entries, after = entries[:end], errClosed
 	}
 	applier := replay.Applier{
-		State: f.state, Chunks: f.saved,
+		State: f.state, Chunks: f.chunks,
 		Trusts: func(_ int64, kind election.Kind) bool { return kind == election.KindClaim },
 		Applied: func(_ int64, c election.Checked) error {
-			item := c.Raw
+			var d digest
 			if entry, ok := c.Entry.(*election.Claim); ok {
-				d := f.digestOf(claim{entry, c.Raw})
+				d = f.digestOf(claim{entry, c.Raw})
 				f.recordFirst(entry.Slot, d)
-				item = slices.Concat(item[:len(item)-f.e.ClaimTailSize()], d[:])
 			}
-			f.saved.add(item)
+			f.saved.Add(c, d[:]...)
 			return nil
 		},
 	}
@@ -232,22 +232,4 @@ func (f *follower) apply(ctx context.Context, entries [][]byte) error {
 		return fmt.Errorf("%w: %w", errInvalidLog, err)
 	}
 	return after
-}
-
-// applySaved takes in an item of the saved log, which was checked when it was first read.
-func (f *follower) applySaved(ctx context.Context, item []byte) error {
-	if election.Kind(item[0]) == election.KindClaim {
-		// The digest stands where the blinded credential begins, and zeros fill the rest.
-		f.padded = append(append(f.padded[:0], item...), make([]byte, f.e.ClaimTailSize()-len(digest{}))...)
-		item = f.padded
-	}
-	c := f.e.Vouch(item)
-	if entry, ok := c.Entry.(*election.Claim); ok {
-		f.recordFirst(entry.Slot, digest(entry.Blinded[:]))
-	}
-	outcome, err := (&replay.Applier{State: f.state, Chunks: f.saved}).Apply(ctx, c)
-	if outcome.Refusal != nil {
-		return outcome.Refusal
-	}
-	return err
 }

@@ -41,10 +41,12 @@ func (is *issuer) file(ending string) string {
 // go on serving its head, or an issuer that has lost its own could follow the other branch.
 func (is *issuer) follow(ctx context.Context) error {
 	began := time.Now()
-	if err := is.resume(ctx, filepath.Join(cmp.Or(is.DataDir, is.KeyDir), is.Election.ID.String()+savedFolder)); err != nil {
+	err := is.resume(ctx, filepath.Join(cmp.Or(is.DataDir, is.KeyDir), is.Election.ID.String()+savedFolder))
+	defer is.follower.saved.Close()
+	if err != nil {
 		return err
 	}
-	err := is.follower.run(ctx, append(is.otherHeads(ctx), is.storedHead), func() {
+	err = is.follower.run(ctx, append(is.otherHeads(ctx), is.storedHead), func() {
 		is.Log.Info("has caught up with the log", "entries", is.follower.head.Load().N, "seconds", time.Since(began).Seconds())
 		close(is.caughtUp)
 	})

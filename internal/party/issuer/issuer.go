@@ -78,9 +78,8 @@ func Run(ctx context.Context, n *node.Node) error {
 	}
 	salt := n.Key.Secret(e.ID, "claim digests")
 	is.storedHead, is.follower = is.loadHead(), &follower{
-		e: e, tail: n.Board.NewTail(), state: election.NewState(e), salt: [16]byte(salt[:]),
+		tail: n.Board.NewTail(), chunks: n.Board.Chunks(), state: election.NewState(e), salt: [16]byte(salt[:]),
 		store: is.storeHead, warn: is.throttledWarning("cannot follow the board's log"),
-		saved: &savedLog{board: n.Board.Chunks(), warn: is.throttledWarning("cannot save what it reads, so its next start will be slow")},
 	}
 	is.halted, is.halt = context.WithCancelCause(context.Background())
 	is.answerQueue, is.signQueue = batch.New(answerOptions, is.answerBatch), batch.New(signOptions, is.signGroups)
@@ -102,7 +101,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	n.Health = func() error {
 		return cmp.Or(context.Cause(is.halted), is.shares.Ready(), is.follower.health(), handler.Health())
 	}
-	return errors.Join(n.Serve(ctx, is.follow, is.generateKeys), is.follower.saved.close())
+	return n.Serve(ctx, is.follow, is.generateKeys)
 }
 
 // throttledWarning returns a function that logs a failure which may repeat many times a second.

@@ -6,16 +6,20 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"testing"
+	"time"
 
 	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/party/mixer"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 	"hustings/internal/server/keyholder"
 	"hustings/internal/server/keyholder/shuffling"
 	"hustings/internal/testkit/mixtest"
+	"hustings/internal/util/wait"
 )
 
 // watcher stands between a mixer and its prover through all its restarts. It
@@ -204,4 +208,35 @@ func TestAMixerKilledInItsProofDoesNotShuffleAgain(t *testing.T) {
 		}
 	}})
 	c.VerifyEveryLink()
+}
+
+func TestAMixerRestartedInThePollDoesNotDownloadItAgain(t *testing.T) {
+	t.Parallel()
+	c := mixtest.New(t, mixtest.Config{Ballots: 3 * record.TileWidth})
+	peer := c.Officer.Peer(mixtest.Mixer(0))
+	keys, data := c.Folders(mixtest.Mixer(0))
+	latest, err := record.NewLog(c.Election, c.Officer.Peers(election.Board)).Latest(c.Ctx)
+	c.Check(err)
+	// A mixer seals what it reads first after a start, so this one saves the whole poll.
+	c.Stop(0)
+	c.Check(errors.Join(os.RemoveAll(keys), os.RemoveAll(data)))
+	c.Start(0, mixer.Options{})
+	for noted := []byte(nil); len(noted) == 0 && wait.Sleep(c.Ctx, 10*time.Millisecond); {
+		noted, _ = os.ReadFile(filepath.Join(keys, c.ID.String()+".poll")) // It is missing at first.
+	}
+	c.Stop(0)
+	// The first mixer begins to shuffle as soon as it has read the close.
+	moved := make(chan []byte, 1)
+	c.Start(0, mixer.Options{Progress: func(_ int, stage mixer.Stage, fraction float64) {
+		if stage == mixer.Shuffle && fraction == 0 && len(moved) == 0 {
+			text, _ := record.Call(c.Ctx, peer.Client, peer.URL+"/progress", nil, 20, time.Minute) // No number fails the test.
+			moved <- text
+		}
+	}})
+	c.StopPoll()
+	c.Verify()
+	// No claim or ballot has under 150 bytes, and the last bundle is fetched whole.
+	if bytes, err := strconv.ParseInt(string(<-moved), 10, 64); err != nil || bytes > latest.N*150/2 {
+		t.Errorf("it fetched %d bytes of a log of %d entries: %v", bytes, latest.N, err)
+	}
 }

@@ -24,7 +24,7 @@ type Reader struct {
 	Log      *record.Log
 	Verifier *Verifier
 	// Observe, if set, sees each entry after the verifier.
-	Observe func(index int64, entry election.Entry)
+	Observe func(index int64, c election.Checked)
 	// Checked is the number of entries at the start of the log that the caller
 	// verified in an earlier run. Log must have recalled a checkpoint over them.
 	Checked int64
@@ -67,7 +67,7 @@ func (r *Reader) Read(ctx context.Context, c record.Checkpoint) error {
 	applier := replay.Applier{
 		State: config.State, Chunks: config.Chunks,
 		Trusts:  func(index int64, _ election.Kind) bool { return index < r.Checked },
-		Applied: func(index int64, checked election.Checked) error { return r.add(index, checked.Entry, c.N) },
+		Applied: func(index int64, checked election.Checked) error { return r.add(index, checked, c.N) },
 	}
 	from := config.State.Summary().Size
 	err := applier.Run(ctx, func(ctx context.Context, add func([][]byte) error) error {
@@ -92,16 +92,16 @@ func (r *Reader) Read(ctx context.Context, c record.Checkpoint) error {
 }
 
 // add passes on an entry that was applied, from a log of the given size.
-func (r *Reader) add(index int64, entry election.Entry, size int64) error {
+func (r *Reader) add(index int64, c election.Checked, size int64) error {
 	config := r.Verifier.config
-	if entry.Kind() == election.KindClose {
+	if c.Entry.Kind() == election.KindClose {
 		config.State.ForgetVoters()
 	}
-	if err := r.Verifier.Add(index, entry); err != nil {
+	if err := r.Verifier.Add(index, c.Entry); err != nil {
 		return err
 	}
 	if r.Observe != nil {
-		r.Observe(index, entry)
+		r.Observe(index, c)
 	}
 	if read := index + 1; config.Progress != nil && (read == size || read%entriesPerReport == 0) {
 		s := config.State.Summary()

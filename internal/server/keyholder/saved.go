@@ -24,6 +24,8 @@ const (
 	maxPollSize = 64 << 20
 	// saveGap is how much of an open poll a restart may have to verify again.
 	saveGap = 2 * time.Second
+	// savedLogFile is in the data folder while the poll is open.
+	savedLogFile = "saved-log"
 )
 
 // savedPoll is a party's note to itself of how far it has verified a poll.
@@ -52,7 +54,7 @@ func (v *View) mac(purpose string, data []byte) []byte {
 	return mac.Sum(nil)
 }
 
-// savePoll keeps the note current until the close.
+// savePoll keeps the note current until the close. The note then takes the place of the saved log.
 func (v *View) savePoll(ctx context.Context) error {
 	for size := v.checked; ; {
 		timed, cancel := context.WithTimeout(ctx, saveGap)
@@ -62,7 +64,13 @@ func (v *View) savePoll(ctx context.Context) error {
 		}
 		if status.Closed {
 			poll, _ := v.State.ClosedPoll()
-			return v.writePoll(savedPoll{Checkpoint: v.log.Seen().Note, Closed: &poll, Inputs: status.Inputs()})
+			if err := v.writePoll(savedPoll{Checkpoint: v.log.Seen().Note, Closed: &poll, Inputs: status.Inputs()}); err != nil {
+				return err
+			}
+			if err := os.RemoveAll(v.Store.Beside(savedLogFile)); err != nil {
+				v.logger.Warn("the saved log could not be deleted", "error", err)
+			}
+			return nil
 		}
 		if read := v.read.Load(); read.N > size {
 			if err := v.writePoll(savedPoll{Checkpoint: read.Note}); err != nil {

@@ -43,6 +43,7 @@ type View struct {
 	Cores    *cores.Priority
 
 	keyDir string
+	logger *slog.Logger
 	log    *record.Log
 	// checked is the size of the log that an earlier run verified.
 	checked int64
@@ -60,7 +61,7 @@ func Open(id *node.Identity, keyDir, dataDir string, logger *slog.Logger) (*View
 		return nil, err
 	}
 	v := &View{
-		Identity: id, State: election.NewState(id.Election), keyDir: keyDir,
+		Identity: id, State: election.NewState(id.Election), keyDir: keyDir, logger: logger,
 		Store: store, Swarm: relay.NewSwarm(store, id.ChunkPeers()),
 		log: record.NewLog(id.Election, id.Peers(election.Board)), Cores: cores.New(),
 	}
@@ -95,8 +96,7 @@ func Open(id *node.Identity, keyDir, dataDir string, logger *slog.Logger) (*View
 // Tasks returns the work that keeps the view current. Each task runs until its
 // context ends, or returns nil when it has no more to do.
 func (v *View) Tasks() []func(context.Context) error {
-	reader := &verifier.Reader{Log: v.log, Verifier: v.Verifier, Checked: v.checked, OnRead: v.read.Set}
-	return []func(context.Context) error{v.Swarm.Run, v.Verifier.Run, reader.Follow, v.savePoll, v.prefetch}
+	return []func(context.Context) error{v.Swarm.Run, v.Verifier.Run, v.follow, v.savePoll, v.prefetch}
 }
 
 // prefetch fetches the chunks that other mixers hint at, as long as shuffles are still

@@ -1,0 +1,78 @@
+package keyholder
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/replay"
+	"hustings/internal/protocol/verifier"
+	"hustings/internal/server/node/savedlog"
+	"hustings/internal/util/hedge"
+)
+
+// follow reads the log until the result. Before the close it starts from the saved log, and adds to it.
+func (v *View) follow(ctx context.Context) error {
+	reader := &verifier.Reader{Log: v.log, Verifier: v.Verifier, Checked: v.checked}
+	if v.State.Summary().Phase >= election.Mixing {
+		return reader.Follow(ctx)
+	}
+	began := time.Now()
+	saved, err := v.openSavedLog(ctx, v.checked)
+	if err != nil {
+		return err
+	}
+	defer saved.Close()
+	err = saved.Replay(ctx, replay.Applier{State: v.State, Chunks: v.Swarm, Applied: func(index int64, c election.Checked) error {
+		return v.Verifier.Add(index, c.Entry)
+	}})
+	if err != nil {
+		return err
+	}
+	if saved.Checkpoint.N > 0 {
+		v.logger.Info("has read its saved log", "entries", saved.Checkpoint.N, "seconds", time.Since(began).Seconds())
+	}
+	reader.Observe = func(_ int64, c election.Checked) {
+		if c.Entry.Kind() == election.KindClose {
+			saved.Close()
+		}
+		saved.Add(c)
+	}
+	reader.OnRead = func(c record.Checkpoint) {
+		saved.Seal(c)
+		v.read.Set(c)
+	}
+	return reader.Follow(ctx)
+}
+
+// openSavedLog keeps at most limit entries, and only if they are shown to begin the log that the
+// party's note names. So that note alone decides which log the party follows, and which proofs it skips.
+func (v *View) openSavedLog(ctx context.Context, limit int64) (*savedlog.Log, error) {
+	saved := savedlog.Open(v.Store.Beside(savedLogFile), v.Identity, limit, func(err error) {
+		v.logger.Warn("cannot save what it reads, so its next start will be slow", "error", err)
+	})
+	if saved.Checkpoint.N == 0 {
+		return saved, nil
+	}
+	var fork *record.Fork
+	v.log.Patient = true
+	_, err := v.log.Latest(ctx)
+	if err == nil {
+		fork, err = hedge.Retry(ctx, func() (fork *record.Fork, _ error) {
+			if err := v.log.Include(ctx, saved.Checkpoint); !errors.As(err, &fork) {
+				return nil, err
+			}
+			return fork, nil
+		})
+	}
+	if err == nil && fork == nil {
+		return saved, nil
+	}
+	if saved.Close(); err != nil {
+		return nil, err
+	}
+	v.logger.Error("the saved log is of another branch, so the log is read again", "error", fork)
+	return v.openSavedLog(ctx, 0)
+}
