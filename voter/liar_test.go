@@ -15,6 +15,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/testkit/votertest"
 	"hustings/voter"
 )
@@ -24,7 +25,7 @@ func answer(body []byte) votertest.Lie {
 }
 
 func refuse(err error) votertest.Lie {
-	return func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { record.WriteProblem(w, err) }
+	return func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { boardapi.WriteProblem(w, err) }
 }
 
 func dead(http.ResponseWriter, *http.Request, http.Handler) { panic(http.ErrAbortHandler) }
@@ -67,7 +68,7 @@ func TestVoterIsServedDespiteLiars(t *testing.T) {
 		"another's receipt":     answer(otherReceipt.Text()),
 		"endless answer":        answer(make([]byte, 4*record.MaxReceiptSize)),
 		"taken without proof":   refuse(record.Problemf(election.Taken, "taken")),
-		"taken by a stranger":   refuse(&record.TakenError{Earlier: otherReceipt}),
+		"taken by a stranger":   refuse(&boardapi.TakenError{Earlier: otherReceipt}),
 		"redirect": func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
 			if r.URL.Path == "/elsewhere" {
 				t.Error("the client followed a redirect")
@@ -129,7 +130,7 @@ func TestClientOutlastsAnOutage(t *testing.T) {
 	b.Replace(t, election.Intake, 1, dead)
 	b.Replace(t, election.Intake, 2, func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
 		if failures.Add(1) == 1 {
-			record.WriteProblem(w, record.Problemf(record.Busy, "busy"))
+			boardapi.WriteProblem(w, record.Problemf(record.Busy, "busy"))
 			return
 		}
 		honest.ServeHTTP(w, r)

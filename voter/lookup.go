@@ -11,6 +11,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 )
 
 const fetchTimeout = 30 * time.Second
@@ -90,7 +91,7 @@ func BallotOf(e *Election, receipt *Receipt) (*Ballot, error) {
 // FindReceipt asks the replicas for the receipt of a credential's ballot. No
 // replica can prove that there is none, so an error does not show that.
 func (c *Client) FindReceipt(ctx context.Context, credential CredentialKey) (*Receipt, error) {
-	return record.Get(ctx, c.board, fmt.Sprintf("/ballot/%x", credential[:]), record.MaxReceiptSize, func(text []byte) (*Receipt, error) {
+	return boardapi.Get(ctx, c.board, fmt.Sprintf("/ballot/%x", credential[:]), record.MaxReceiptSize, func(text []byte) (*Receipt, error) {
 		receipt, ballot, err := CheckReceipt(c.public, text)
 		if err == nil && ballot.Credential != credential {
 			return nil, errors.New("the replica's receipt is for another credential")
@@ -104,8 +105,8 @@ func (c *Client) FindReceipt(ctx context.Context, credential CredentialKey) (*Re
 // other shows one.
 func (c *Client) FindClaim(ctx context.Context, slot int) (*Receipt, error) {
 	var unclaimed atomic.Int64
-	receipt, err := record.Get(ctx, c.board, fmt.Sprint("/slot/", slot), 2*record.MaxReceiptSize, func(data []byte) (*Receipt, error) {
-		var status record.SlotStatus
+	receipt, err := boardapi.Get(ctx, c.board, fmt.Sprint("/slot/", slot), 2*record.MaxReceiptSize, func(data []byte) (*Receipt, error) {
+		var status boardapi.SlotStatus
 		if err := json.Unmarshal(data, &status); err != nil {
 			return nil, err
 		}

@@ -5,6 +5,7 @@ import (
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 )
 
 // The plain data that a voter shares with the other parties.
@@ -43,7 +44,7 @@ type (
 	// Reason is the class of a Refusal.
 	Reason = election.Reason
 	// TakenError proves that a different claim or ballot came first. Earlier is that one's Receipt.
-	TakenError = record.TakenError
+	TakenError = boardapi.TakenError
 )
 
 // The rules by which a Contest is counted.

@@ -27,6 +27,7 @@ import (
 	"hustings/internal/crypto/elgamal"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/util/batch"
 )
 
@@ -59,7 +60,7 @@ type connection struct {
 	public           *Election
 	e                *election.Election
 	ballotKey        *elgamal.PublicKey
-	board            *record.Client
+	board            *boardapi.Client
 	issuers, intakes *nodes
 	blinding         *batch.Queue[Secret, *Claim]
 }
@@ -138,10 +139,10 @@ func NewHTTPClient() *http.Client {
 	}
 }
 
-func newBoardClient(e *election.Election, network *Network, client *http.Client) (*record.Client, error) {
+func newBoardClient(e *election.Election, network *Network, client *http.Client) (*boardapi.Client, error) {
 	replicas := record.Servers(client, network.URLs(e, election.Board)...)
 	if len(replicas) == 0 {
 		return nil, errors.New("the address book has no public URL for any board replica")
 	}
-	return record.NewClient(e, replicas), nil
+	return boardapi.NewClient(e, replicas), nil
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/voter"
 )
 
@@ -74,7 +75,7 @@ func TestNodesMoveToNewHostsDuringAPollWithOneCommandEach(t *testing.T) {
 	g.await("every replica to follow the moves", func() bool {
 		for _, group := range []string{"east", "north", "spare"} {
 			url := "https://" + g.hosts["board."+group] + publicPort
-			var status record.Status
+			var status boardapi.Status
 			if json.Unmarshal([]byte(g.get(url+"/status")), &status) != nil || !status.Replicas[2].Up || !status.Issuers[2].Up || !status.Mixers[2].Up ||
 				!strings.Contains(g.get(url+"/network"), g.hosts["issuer.spare"]+publicPort) {
 				return false

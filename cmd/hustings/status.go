@@ -14,6 +14,7 @@ import (
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/server/node"
 	"hustings/internal/setup"
 )
@@ -95,8 +96,8 @@ func replicaFlags(cmd *cobra.Command) func(urls []string) (boardView, error) {
 	}
 }
 
-func (v boardView) status(ctx context.Context) (*record.Status, error) {
-	status, err := record.BestStatus(ctx, v.replicas)
+func (v boardView) status(ctx context.Context) (*boardapi.Status, error) {
+	status, err := boardapi.BestStatus(ctx, v.replicas)
 	if err != nil {
 		return nil, cli.WithHint(err, noBoardHint)
 	}

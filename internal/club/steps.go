@@ -18,6 +18,7 @@ import (
 	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
 	"hustings/internal/util/durable"
@@ -78,8 +79,8 @@ func (c *club) takeSteps(ctx context.Context) error {
 	return c.declare(ctx)
 }
 
-func (c *club) status(ctx context.Context) (*record.Status, error) {
-	return hedge.Retry(ctx, func() (*record.Status, error) { return officer.Status(ctx, c.ids[election.Officer]) })
+func (c *club) status(ctx context.Context) (*boardapi.Status, error) {
+	return hedge.Retry(ctx, func() (*boardapi.Status, error) { return officer.Status(ctx, c.ids[election.Officer]) })
 }
 
 // backUp copies the keys, and shows that the copy restores the mixer's.
@@ -106,7 +107,7 @@ func (c *club) backUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := mixer.ShowBackup(ctx, restored); err != nil && !errors.As(err, new(*record.TakenError)) {
+	if err := mixer.ShowBackup(ctx, restored); err != nil && !errors.As(err, new(*boardapi.TakenError)) {
 		return err
 	}
 	c.Say("The keys are backed up, unencrypted, in %s. Lock it away.", folder)

@@ -18,6 +18,7 @@ import (
 	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/rehearsal/event"
 	"hustings/internal/rehearsal/report"
 	"hustings/internal/rehearsal/workload"
@@ -165,7 +166,7 @@ func (c *coordinator) open(ctx context.Context) error {
 	}
 	// Every replica must have joined, or the first faults would meet a weaker cluster than planned.
 	joined := map[int]bool{}
-	err := c.board.watch(ctx, statusInterval, func(i int, s *record.Status) bool {
+	err := c.board.watch(ctx, statusInterval, func(i int, s *boardapi.Status) bool {
 		if s.Joined && s.Phase >= election.Voting {
 			joined[i] = true
 		}
@@ -291,8 +292,8 @@ func (c *coordinator) watchProgress(ctx context.Context) error {
 	defer cancel()
 	timer := time.AfterFunc(patience, cancel)
 	defer timer.Stop()
-	latest, told := new(record.Status), time.Now()
-	_ = c.board.watch(stalled, time.Second, func(_ int, s *record.Status) bool { // It ends only with its context.
+	latest, told := new(boardapi.Status), time.Now()
+	_ = c.board.watch(stalled, time.Second, func(_ int, s *boardapi.Status) bool { // It ends only with its context.
 		if s.Size > latest.Size {
 			timer.Reset(patience)
 		}
@@ -308,7 +309,7 @@ func (c *coordinator) watchProgress(ctx context.Context) error {
 	return fmt.Errorf("the log stood still for %v: %s", patience.Round(time.Second), describe(latest))
 }
 
-func describe(s *record.Status) string {
+func describe(s *boardapi.Status) string {
 	text := fmt.Sprintf("phase %s, %d claims, %d ballots", s.Phase, s.Claims, s.Ballots)
 	if len(s.WaitingFor) > 0 {
 		text += fmt.Sprint(", waiting for ", s.WaitingFor)

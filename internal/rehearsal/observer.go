@@ -9,6 +9,7 @@ import (
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/rehearsal/fault"
 	"hustings/internal/rehearsal/workload"
 	"hustings/internal/util/hedge"
@@ -37,7 +38,7 @@ func (p *Plan) publicPeers(role election.Role) []chunk.Peer {
 }
 
 // watch passes on each replica's status at intervals, one at a time, until done says to stop.
-func (o *observer) watch(ctx context.Context, interval time.Duration, done func(replica int, s *record.Status) bool) error {
+func (o *observer) watch(ctx context.Context, interval time.Duration, done func(replica int, s *boardapi.Status) bool) error {
 	asking, stop := context.WithCancel(ctx)
 	defer stop()
 	var askers sync.WaitGroup
@@ -46,7 +47,7 @@ func (o *observer) watch(ctx context.Context, interval time.Duration, done func(
 	for i, replica := range o.replicas {
 		askers.Go(func() {
 			for ; asking.Err() == nil; wait.Sleep(asking, interval) {
-				s, err := record.AskStatus(asking, replica, statusTimeout)
+				s, err := boardapi.AskStatus(asking, replica, statusTimeout)
 				if err != nil {
 					continue
 				}
@@ -66,14 +67,14 @@ func (o *observer) watch(ctx context.Context, interval time.Duration, done func(
 
 // awaitPhase returns when any replica has come to a phase.
 func (o *observer) awaitPhase(ctx context.Context, phase election.Phase) error {
-	return o.watch(ctx, statusInterval, func(_ int, s *record.Status) bool { return s.Phase >= phase })
+	return o.watch(ctx, statusInterval, func(_ int, s *boardapi.Status) bool { return s.Phase >= phase })
 }
 
 // longest returns the size of the longest log that a majority of replicas tell of.
 // It covers every receipt, since a majority signed each.
 func (o *observer) longest(ctx context.Context) (size int64) {
 	heard := map[int]bool{}
-	_ = o.watch(ctx, statusInterval, func(i int, s *record.Status) bool { // If ctx has ended, the caller's next step says so.
+	_ = o.watch(ctx, statusInterval, func(i int, s *boardapi.Status) bool { // If ctx has ended, the caller's next step says so.
 		if s.Joined {
 			heard[i], size = true, max(size, s.Size)
 		}
@@ -86,7 +87,7 @@ func (o *observer) longest(ctx context.Context) (size int64) {
 // one, or if asked for a follower then one of those that name it, which choice decides.
 func (o *observer) find(ctx context.Context, which string, choice int) (found election.Party, err error) {
 	named := make([]int, len(o.replicas)) // from 1
-	err = o.watch(ctx, statusInterval, func(i int, s *record.Status) bool {
+	err = o.watch(ctx, statusInterval, func(i int, s *boardapi.Status) bool {
 		named[i] = s.Leader
 		var followers []int
 		for j, n := range named {
@@ -104,7 +105,7 @@ func (o *observer) find(ctx context.Context, which string, choice int) (found el
 
 // published waits for the entry that ends a mixer's work, and reports whether it holds that work.
 func (o *observer) published(ctx context.Context, work fault.Work) (bool, error) {
-	client, from := record.NewClient(o.e, o.replicas), int64(0)
+	client, from := boardapi.NewClient(o.e, o.replicas), int64(0)
 	for {
 		receipts, err := hedge.Retry(ctx, func() ([]*record.Receipt, error) {
 			return client.Entries(ctx, from, 1, election.KindCompletion, election.KindAbandon, election.KindDecryption, election.KindSharesDigest)

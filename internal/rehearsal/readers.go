@@ -14,6 +14,7 @@ import (
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/rehearsal/history"
 	"hustings/internal/util/wait"
 )
@@ -106,7 +107,7 @@ func (r reader) readCheckpoints(ctx context.Context) {
 // readResult asks for the result until it gets one, and then at once for the checkpoint.
 func (r reader) readResult(ctx context.Context) {
 	for ; ctx.Err() == nil; wait.Sleep(ctx, resultInterval) {
-		data, err := record.Call(ctx, r.Client, r.URL+"/result", nil, record.MaxResultSize, readTimeout)
+		data, err := record.Call(ctx, r.Client, r.URL+"/result", nil, boardapi.MaxResultSize, readTimeout)
 		if err != nil {
 			continue
 		}

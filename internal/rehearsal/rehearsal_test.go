@@ -22,6 +22,7 @@ import (
 	"hustings/audit"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/rehearsal/event"
 	"hustings/internal/rehearsal/report"
 	"hustings/internal/rehearsal/workload"
@@ -192,7 +193,7 @@ func TestMachinesAgreeOnTheLeaderThatAFaultHits(t *testing.T) {
 	var urls []string
 	for i := range 3 {
 		replica := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-			_ = json.NewEncoder(w).Encode(record.Status{Replica: replica(i), Leader: int(leader.Load())}) // The asker may have gone.
+			_ = json.NewEncoder(w).Encode(boardapi.Status{Replica: replica(i), Leader: int(leader.Load())}) // The asker may have gone.
 		}))
 		defer replica.Close()
 		urls = append(urls, replica.URL)

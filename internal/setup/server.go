@@ -20,6 +20,7 @@ import (
 	"hustings/internal/party/officer"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/server/checklist"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
@@ -218,7 +219,7 @@ func (s *Server) invited(handle func(http.ResponseWriter, *http.Request, guest) 
 			s.Warn(err)
 		}
 		w.Header().Set("Connection", "close") // The rest of a refused body is not waited for.
-		record.WriteProblem(w, err)
+		boardapi.WriteProblem(w, err)
 	}
 }
 

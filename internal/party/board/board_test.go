@@ -26,6 +26,7 @@ import (
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/protocol/relay"
 	"hustings/internal/testkit/electiontest"
 )
@@ -43,7 +44,7 @@ func (c *cluster) closePoll() election.Blob {
 func (c *cluster) awaitWaitingFor(i int, parties ...string) {
 	c.t.Helper()
 	c.eventually(fmt.Sprint("the election waits for ", parties), func() bool {
-		var s record.Status
+		var s boardapi.Status
 		c.check(json.Unmarshal(must(c.get(i, "/status")), &s))
 		var got []string
 		for _, owed := range s.WaitingFor {
@@ -239,7 +240,7 @@ func TestEndpoints(t *testing.T) {
 	receipts := c.vote(v, 0)()
 	size := receipts[1].Checkpoint.N
 
-	var slot record.SlotStatus
+	var slot boardapi.SlotStatus
 	c.check(json.Unmarshal(must(c.get(0, "/slot/0")), &slot))
 	if claim := must(c.client.Board.Receipt([]byte(slot.Receipt))); !slot.OnRoll || !bytes.Equal(claim.Entry, v[0].claim) {
 		t.Errorf("slot 0: %+v", slot)
@@ -297,8 +298,8 @@ func TestEndpoints(t *testing.T) {
 	}{
 		{"/submit", []byte{}, election.Malformed},
 		{"/submit", []byte{0, 9, 1}, election.Malformed},
-		{"/submit", make([]byte, 2*record.MaxSubmissionEntries+2), election.TooLarge},
-		{"/submit", make([]byte, record.MaxSubmissionSize+1), election.TooLarge},
+		{"/submit", make([]byte, 2*boardapi.MaxSubmissionEntries+2), election.TooLarge},
+		{"/submit", make([]byte, boardapi.MaxSubmissionSize+1), election.TooLarge},
 		{"/hold", c.Entries[0], election.Forged},
 		{"/log?from=0&to=1", nil, election.Forged},
 		{gossip.ConsensusPath, nil, election.Forged},
@@ -408,13 +409,13 @@ func TestStatusComesFromTheReplicaThatIsFurthest(t *testing.T) {
 	c.eventually("replica 1 counts as down", func() bool { return !c.at(1).mesh.Hears(0) })
 
 	var text strings.Builder
-	c.check(must(record.BestStatus(c.context(), record.Servers(http.DefaultClient, c.at(0).url, c.at(1).url+"/"))).WriteText(&text))
+	c.check(must(boardapi.BestStatus(c.context(), record.Servers(http.DefaultClient, c.at(0).url, c.at(1).url+"/"))).WriteText(&text))
 	for _, want := range []string{"INSECURE", "setup, according to board:2", "DOWN", "issuer:3 has yet to deal", "registrar:2 has yet to publish the roll"} {
 		if !strings.Contains(text.String(), want) {
 			t.Errorf("no %q in:\n%s", want, &text)
 		}
 	}
-	if _, err := record.BestStatus(c.context(), nil); err == nil {
+	if _, err := boardapi.BestStatus(c.context(), nil); err == nil {
 		t.Error("a status from no replica")
 	}
 }

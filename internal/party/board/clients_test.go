@@ -14,6 +14,7 @@ import (
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/protocol/relay"
 )
 
@@ -83,29 +84,29 @@ func (c *cluster) vote(voters []voter, over time.Duration) func() []*record.Rece
 }
 
 // submitTo gives one replica's own answers, unchecked.
-func (c *cluster) submitTo(i int, wait time.Duration, raws ...[]byte) ([]record.Answer, error) {
+func (c *cluster) submitTo(i int, wait time.Duration, raws ...[]byte) ([]boardapi.Answer, error) {
 	peer := c.client.Peer(health.Replica(i))
 	data, err := record.Call(context.Background(), peer.Client, peer.URL+"/submit", record.AppendBundle(nil, raws...), 64<<20, wait)
 	if err != nil {
 		return nil, err
 	}
-	_, answers, err := record.DecodeAnswers(data, len(raws))
+	_, answers, err := boardapi.DecodeAnswers(data, len(raws))
 	return answers, err
 }
 
 // decided is submitTo, repeated until the replica has decided on every entry.
-func (c *cluster) decided(i int, raws ...[]byte) (answers []record.Answer) {
+func (c *cluster) decided(i int, raws ...[]byte) (answers []boardapi.Answer) {
 	c.t.Helper()
 	c.eventually("the replica decides", func() bool {
 		var err error
 		answers, err = c.submitTo(i, patience, raws...)
-		return err == nil && !slices.ContainsFunc(answers, func(a record.Answer) bool { return reasonOf(a) == record.Busy })
+		return err == nil && !slices.ContainsFunc(answers, func(a boardapi.Answer) bool { return reasonOf(a) == record.Busy })
 	})
 	return answers
 }
 
 // reasonOf is empty for an entry that is saved.
-func reasonOf(a record.Answer) election.Reason {
+func reasonOf(a boardapi.Answer) election.Reason {
 	switch {
 	case a.Refusal != nil:
 		return a.Refusal.Reason

@@ -9,6 +9,7 @@ import (
 	"hustings/internal/party/board/notary"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 )
 
 // witnessTimeout bounds one request to a witness.
@@ -29,9 +30,9 @@ func (r *replica) askWitness(ctx context.Context, request notary.Request) {
 	var answer notary.Answer
 	witness := r.node.Peer(election.Party{Role: election.Mixer, Index: request.Witness})
 	if request.Addition == nil {
-		answer.Head, answer.Err = record.AskHead(ctx, r.e, witness)
+		answer.Head, answer.Err = boardapi.AskHead(ctx, r.e, witness)
 	} else {
-		answer.Cosignature, answer.Err = record.AddCheckpoint(ctx, r.e, request.Witness, witness, request.Addition)
+		answer.Cosignature, answer.Err = boardapi.AddCheckpoint(ctx, r.e, request.Witness, witness, request.Addition)
 	}
 	r.witnessErrors[request.Witness].Set(answer.Err)
 	r.notary.Answer(request, answer)

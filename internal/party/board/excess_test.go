@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"hustings/internal/protocol/election"
-	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/testkit/electiontest"
 )
 
@@ -21,7 +21,7 @@ func TestABallotBeyondTheClaimsIsKeptAndItsSenderTold(t *testing.T) {
 			t.Errorf("step %d: got %q, want %q", i, got, step.want)
 		}
 	}
-	if status := must(record.BestStatus(c.context(), c.client.Peers(election.Board))); status.Ballots != 2 || status.Excess != 1 || !strings.Contains(status.Waiting, "no result") {
+	if status := must(boardapi.BestStatus(c.context(), c.client.Peers(election.Board))); status.Ballots != 2 || status.Excess != 1 || !strings.Contains(status.Waiting, "no result") {
 		t.Errorf("got %+v", status.Summary)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/testkit/electiontest"
 )
 
@@ -274,7 +275,7 @@ func TestOneClaimPerSlotAcrossAPartition(t *testing.T) {
 	}
 	leader := c.leader()
 	c.partition([]int{leader, others(leader)[0]})
-	saved := make([][]record.Answer, 5)
+	saved := make([][]boardapi.Answer, 5)
 	var wg sync.WaitGroup
 	for replica := range claims {
 		wg.Go(func() { saved[replica], _ = c.submitTo(replica, brief, claims[replica]...) })

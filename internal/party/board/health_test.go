@@ -15,6 +15,7 @@ import (
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/testkit/electiontest"
 )
 
@@ -70,7 +71,7 @@ func TestOneSignalSaysWhetherAMemberCanVote(t *testing.T) {
 	time.Sleep(brief)
 	var text strings.Builder
 	s := c.at(0).reporter.Status()
-	if c.check(s.WriteText(&text)); s.HeldFor != record.HeldForOutage || !s.HeldOpen || !strings.Contains(text.String(), "NO MEMBER CAN VOTE") {
+	if c.check(s.WriteText(&text)); s.HeldFor != boardapi.HeldForOutage || !s.HeldOpen || !strings.Contains(text.String(), "NO MEMBER CAN VOTE") {
 		t.Errorf("after the closing time the poll is held for %q:\n%s", s.HeldFor, &text)
 	}
 	reopened := time.Now().Add(2 * time.Hour).Unix()
@@ -87,7 +88,7 @@ func TestOneSignalSaysWhetherAMemberCanVote(t *testing.T) {
 	if got, absent := c.at(0).reporter.Status().Closing, c.at(4).reporter.Status().Closing; got != closing || absent != (record.Closing{}) {
 		t.Errorf("the poll closed at %v, and two replicas say %v and %v", closing, got, absent)
 	}
-	if got := must(record.AskClosing(t.Context(), c.client.Peers(election.Board))); got.LastCallAt < reopened || got.ClosedAt < got.LastCallAt {
+	if got := must(boardapi.AskClosing(t.Context(), c.client.Peers(election.Board))); got.LastCallAt < reopened || got.ClosedAt < got.LastCallAt {
 		t.Errorf("the poll could not close before %d, and the replicas say %v", reopened, got)
 	}
 }
@@ -116,7 +117,7 @@ func TestOneDeadHostPutsOffTheLastCallButNotForLong(t *testing.T) {
 	c.setClocks(time.Until(time.Unix(c.at(0).state.Summary().Deadline+2, 0)), c.all()...)
 	c.eventually("the poll is held open, or closes", func() bool {
 		s := c.at(0).reporter.Status()
-		return s.HeldFor == record.HeldForGrace || s.Phase != election.Voting
+		return s.HeldFor == boardapi.HeldForGrace || s.Phase != election.Voting
 	})
 	time.Sleep(brief)
 	if s := c.at(0).reporter.Status(); s.Phase != election.Voting {
@@ -138,7 +139,7 @@ func TestAPollStaysOpenWhileNoReplicasPublicURLAnswers(t *testing.T) {
 	c.listPublicURLs()
 	c.setClocks(2*time.Hour, c.all()...)
 	time.Sleep(brief)
-	if s := c.at(0).reporter.Status(); s.Phase != election.Voting || s.CanVote || s.HeldFor != record.HeldForOutage {
+	if s := c.at(0).reporter.Status(); s.Phase != election.Voting || s.CanVote || s.HeldFor != boardapi.HeldForOutage {
 		t.Fatalf("no voter can reach a replica, and the status is %+v", s)
 	}
 	reachable.Store(true)

@@ -9,6 +9,7 @@ import (
 
 	"hustings/internal/party/board/consensus"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/testkit/electiontest"
 )
 
@@ -54,7 +55,7 @@ func TestLoneReplicaThatLostSavedBallotsStops(t *testing.T) {
 				c.vote(v[i:i+1], 0)()
 			}
 			c.eventually("the witness has the last checkpoint", func() bool {
-				head, err := record.AskHead(c.context(), c.Election, c.client.Peers("mixer")[0])
+				head, err := boardapi.AskHead(c.context(), c.Election, c.client.Peers("mixer")[0])
 				return damage.version == 1 || err == nil && head != nil && head.N == c.at(0).signedSize()
 			})
 			c.stop(0)

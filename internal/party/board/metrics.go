@@ -8,7 +8,7 @@ import (
 
 	"hustings/internal/party/board/reporting"
 	"hustings/internal/protocol/election"
-	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 )
 
 type metrics struct {
@@ -53,7 +53,7 @@ func newMetrics(r *replica) *metrics {
 	}
 }
 
-func (m *metrics) answered(answers []record.Answer, wait time.Duration) {
+func (m *metrics) answered(answers []boardapi.Answer, wait time.Duration) {
 	m.waits.Observe(wait.Seconds())
 	counts := map[string]float64{}
 	for _, a := range answers {

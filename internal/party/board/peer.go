@@ -12,6 +12,7 @@ import (
 	"hustings/internal/party/board/reading"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/server/node"
 )
 
@@ -25,7 +26,7 @@ func (r *replica) call(ctx context.Context, replica int, path string, body []byt
 func (r *replica) only(handler http.HandlerFunc, roles ...election.Role) http.HandlerFunc {
 	return func(w http.ResponseWriter, req *http.Request) {
 		if caller, ok := r.node.Caller(req); !ok || !slices.Contains(roles, caller.Role) {
-			record.WriteProblem(w, record.Problemf(election.Forged, "only a party of the roles %v may use this path", roles))
+			boardapi.WriteProblem(w, record.Problemf(election.Forged, "only a party of the roles %v may use this path", roles))
 			return
 		}
 		handler(w, req)
@@ -34,7 +35,7 @@ func (r *replica) only(handler http.HandlerFunc, roles ...election.Role) http.Ha
 
 func (r *replica) serveConsensus(w http.ResponseWriter, req *http.Request) {
 	if !r.replayed.Load() {
-		record.WriteProblem(w, reading.ErrNotJoined)
+		boardapi.WriteProblem(w, reading.ErrNotJoined)
 		return
 	}
 	caller, _ := r.node.Caller(req)

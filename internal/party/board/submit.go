@@ -11,6 +11,7 @@ import (
 	"hustings/internal/party/board/pending"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/server/node"
 )
 
@@ -23,7 +24,7 @@ func (r *replica) serveSubmit(w http.ResponseWriter, req *http.Request) error {
 	if err := r.health.Check(); err != nil {
 		return err
 	}
-	body, err := readBody(w, req, record.MaxSubmissionSize)
+	body, err := readBody(w, req, boardapi.MaxSubmissionSize)
 	if err != nil {
 		return err
 	}
@@ -31,9 +32,9 @@ func (r *replica) serveSubmit(w http.ResponseWriter, req *http.Request) error {
 	if r.submitting.Add(int64(len(body))) > maxSubmitting {
 		return pending.Overloaded.Refusal
 	}
-	raws, rest := record.SplitBundle(body, record.MaxSubmissionEntries)
-	if len(rest) > 0 && len(raws) == record.MaxSubmissionEntries {
-		return record.Problemf(election.TooLarge, "a submission has at most %d entries", record.MaxSubmissionEntries)
+	raws, rest := record.SplitBundle(body, boardapi.MaxSubmissionEntries)
+	if len(rest) > 0 && len(raws) == boardapi.MaxSubmissionEntries {
+		return record.Problemf(election.TooLarge, "a submission has at most %d entries", boardapi.MaxSubmissionEntries)
 	}
 	if len(rest) > 0 || len(raws) == 0 {
 		return record.Problemf(election.Malformed, "a submission is one or more entries, each behind its two-byte length")
@@ -50,14 +51,14 @@ func (r *replica) serveSubmit(w http.ResponseWriter, req *http.Request) error {
 		return err
 	}
 	r.metrics.answered(answers, time.Since(began))
-	return node.Reply(w, node.BinaryType, record.EncodeAnswers(note, answers))
+	return node.Reply(w, node.BinaryType, boardapi.EncodeAnswers(note, answers))
 }
 
 // inLog reports whether an outcome names an entry of the log: its own, or an earlier one.
 func inLog(o election.Outcome) bool { return o.Refusal == nil || o.Refusal.Reason == election.Taken }
 
 // answer proves the outcomes that name an entry of the log, under one checkpoint.
-func (r *replica) answer(ctx context.Context, raws [][]byte, outcomes []election.Outcome) (note []byte, answers []record.Answer, err error) {
+func (r *replica) answer(ctx context.Context, raws [][]byte, outcomes []election.Outcome) (note []byte, answers []boardapi.Answer, err error) {
 	var size int64
 	for _, o := range outcomes {
 		if inLog(o) {
@@ -73,7 +74,7 @@ func (r *replica) answer(ctx context.Context, raws [][]byte, outcomes []election
 			note = c.Note
 		}
 	}
-	answers = make([]record.Answer, len(raws))
+	answers = make([]boardapi.Answer, len(raws))
 	for i, o := range outcomes {
 		switch a := &answers[i]; {
 		case !inLog(o):

@@ -21,6 +21,7 @@ import (
 	"hustings/internal/party/board/logstore"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/server/node"
 	"hustings/internal/server/witness"
 	"hustings/internal/testkit/electiontest"
@@ -273,11 +274,11 @@ func TestSplitIsResolvedForTheBranchThatMostWitnessesHold(t *testing.T) {
 		store := must(logstore.OpenReadOnly(filepath.Join(c.replicas[honest[i/4*2]].dir, logFile), c.ID))
 		branch := must(record.ParseNote(c.Election, c.Checkpoint(store.Committed().Tree).Note))
 		branch.Signatures[0] = nil
-		addition := &record.Addition{SignedTree: branch}
-		if head := must(record.AskHead(c.context(), c.Election, mixer)); head != nil && head.N > 0 {
+		addition := &boardapi.Addition{SignedTree: branch}
+		if head := must(boardapi.AskHead(c.context(), c.Election, mixer)); head != nil && head.N > 0 {
 			addition.Old, addition.Proof = head.N, must(tlog.ProveTree(branch.N, head.N, store))
 		}
-		must(record.AddCheckpoint(c.context(), c.Election, i, mixer, addition))
+		must(boardapi.AddCheckpoint(c.context(), c.Election, i, mixer, addition))
 		c.check(store.Close())
 	}
 

@@ -9,7 +9,7 @@ import (
 	"hustings/internal/party/officer"
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
-	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/testkit/votertest"
 	"hustings/internal/util/hedge"
 	"hustings/voter"
@@ -23,9 +23,9 @@ func must[T any](value T, err error) T {
 }
 
 // awaitStatus waits until the board's status is as wanted.
-func awaitStatus(p *votertest.Poll, wanted func(*record.Status) bool) *record.Status {
+func awaitStatus(p *votertest.Poll, wanted func(*boardapi.Status) bool) *boardapi.Status {
 	c := p.Cluster()
-	return must(hedge.Retry(c.Ctx, func() (*record.Status, error) {
+	return must(hedge.Retry(c.Ctx, func() (*boardapi.Status, error) {
 		status, err := officer.Status(c.Ctx, c.Officer)
 		if err == nil && !wanted(status) {
 			err = errors.New(status.Waiting)
@@ -42,10 +42,10 @@ func outage(t *testing.T, p *votertest.Poll, role election.Role, n int) (starts 
 	}
 	c := p.Cluster()
 	c.Submit(c.Sign(&election.Stop{}))
-	awaitStatus(p, func(s *record.Status) bool { return s.HeldOpen })
+	awaitStatus(p, func(s *boardapi.Status) bool { return s.HeldOpen })
 	time.Sleep(3 * time.Second)
 	var text strings.Builder
-	status := awaitStatus(p, func(*record.Status) bool { return true })
+	status := awaitStatus(p, func(*boardapi.Status) bool { return true })
 	if c.Check(status.WriteText(&text)); status.Phase != election.Voting || !strings.Contains(text.String(), string(role)+":3 has yet to serve voters") {
 		t.Fatalf("during the outage the status is:\n%s", &text)
 	}

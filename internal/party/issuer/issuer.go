@@ -29,6 +29,7 @@ import (
 	"hustings/internal/crypto/dkg"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/server/admission"
 	"hustings/internal/server/node"
 	"hustings/internal/util/batch"
@@ -127,7 +128,7 @@ func (is *issuer) answer(ctx context.Context, entry *election.Claim, raw []byte)
 // log already has the same claim with a different proof, that counts as success.
 func (is *issuer) submit(ctx context.Context, c claim) (record.Checkpoint, error) {
 	receipt, err := is.Board.Submit(ctx, c.raw)
-	if taken, ok := errors.AsType[*record.TakenError](err); ok && is.follower.digestOf(claim{raw: taken.Earlier.Entry}) == is.follower.digestOf(c) {
+	if taken, ok := errors.AsType[*boardapi.TakenError](err); ok && is.follower.digestOf(claim{raw: taken.Earlier.Entry}) == is.follower.digestOf(c) {
 		receipt, err = taken.Earlier, nil
 	}
 	if err != nil {

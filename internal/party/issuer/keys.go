@@ -11,7 +11,7 @@ import (
 
 	"hustings/internal/crypto/dkg"
 	"hustings/internal/protocol/election"
-	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/server/partykey"
 	"hustings/internal/util/wait"
 )
@@ -77,7 +77,7 @@ func (is *issuer) post(ctx context.Context, entry election.Entry) error {
 	if refusal := is.follower.state.Peek(entry).Refusal; refusal != nil && refusal.Reason == election.Taken {
 		return nil
 	}
-	if _, err := is.Board.Post(ctx, is.Sign(entry)); err != nil && !errors.As(err, new(*record.TakenError)) {
+	if _, err := is.Board.Post(ctx, is.Sign(entry)); err != nil && !errors.As(err, new(*boardapi.TakenError)) {
 		return fmt.Errorf("post the %s entry: %w", entry.Kind(), err)
 	}
 	return nil

@@ -20,6 +20,7 @@ import (
 	"hustings/internal/party/issuer"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/server/node"
 	"hustings/internal/testkit/clustertest"
 	"hustings/internal/testkit/electiontest"
@@ -91,16 +92,16 @@ func (br *branch) serve(w http.ResponseWriter, r *http.Request) {
 		stored = append(stored, must(tlog.StoredHashes(int64(i), raw, hashes))...)
 	}
 	body, _ := io.ReadAll(r.Body)
-	raws, _ := record.SplitBundle(body, record.MaxSubmissionEntries)
-	answers := make([]record.Answer, len(raws))
+	raws, _ := record.SplitBundle(body, boardapi.MaxSubmissionEntries)
+	answers := make([]boardapi.Answer, len(raws))
 	for i, raw := range raws {
 		if index := int64(slices.IndexFunc(br.entries, func(e []byte) bool { return bytes.Equal(e, raw) })); index >= 0 {
-			answers[i] = record.Answer{Index: index, Proof: must(tlog.ProveRecord(tree.N, index, hashes))}
+			answers[i] = boardapi.Answer{Index: index, Proof: must(tlog.ProveRecord(tree.N, index, hashes))}
 		} else {
 			answers[i].Refusal = &election.Refusal{Reason: election.TooLate}
 		}
 	}
-	_, _ = w.Write(record.EncodeAnswers(br.files[record.CheckpointFile], answers))
+	_, _ = w.Write(boardapi.EncodeAnswers(br.files[record.CheckpointFile], answers))
 }
 
 // show makes the replicas show some issuers a log. They keep serving the files of its beginnings.

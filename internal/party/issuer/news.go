@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/server/node"
 )
 
@@ -39,7 +40,7 @@ type news struct {
 func (is *issuer) serveNews(w http.ResponseWriter, r *http.Request) error {
 	query := r.URL.Query()
 	known, err := strconv.Atoi(query.Get("known"))
-	if err != nil || query.Get("kind") != record.KindList(record.PollKinds) || query.Get(record.ElectionQuery) != is.Election.ID.String() {
+	if err != nil || query.Get("kind") != boardapi.KindList(boardapi.PollKinds) || query.Get(record.ElectionQuery) != is.Election.ID.String() {
 		return record.Problemf(record.NotFound, "an issuer lists only the entries about its own poll")
 	}
 	if err := cmp.Or(context.Cause(is.halted), is.shares.Ready()); err != nil {
@@ -64,14 +65,14 @@ func (is *issuer) latestNews() (count int, receipts []byte) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, notice := range is.follower.state.Notices(n.next) {
-		if n.next = notice.Index + 1; slices.Contains(record.PollKinds, notice.Entry.Kind()) {
+		if n.next = notice.Index + 1; slices.Contains(boardapi.PollKinds, notice.Entry.Kind()) {
 			n.count++
 		}
 	}
 	if count = n.count; is.follower.closed() {
 		count++ // The follower does not apply the close.
 	}
-	if n.proved < min(count, record.MaxListed) {
+	if n.proved < min(count, boardapi.MaxListed) {
 		return count, nil
 	}
 	return count, n.receipts
@@ -81,7 +82,7 @@ func (is *issuer) latestNews() (count int, receipts []byte) {
 func (is *issuer) fetchNews(count int) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), newsTimeout)
 	defer cancel()
-	receipts, err := is.Board.Entries(ctx, 0, min(count, record.MaxListed), record.PollKinds...)
+	receipts, err := is.Board.Entries(ctx, 0, min(count, boardapi.MaxListed), boardapi.PollKinds...)
 	if err != nil {
 		return nil, err
 	}

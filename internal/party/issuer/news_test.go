@@ -11,6 +11,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/testkit/votertest"
 	"hustings/internal/util/hedge"
@@ -21,7 +22,7 @@ func TestAnIssuerProvesEachEntryAboutThePollThatAVoterLacks(t *testing.T) {
 	p := votertest.Start(t, election.TestSmall).Open()
 	c, verifier := p.Cluster(), record.NewVerifier(p.Election)
 	ask := func(known int, id election.Hash) (kinds []election.Kind, err error) {
-		url := fmt.Sprintf("%s/entries?kind=%s&known=%d&election=%s", p.URL(election.Issuer, 0), record.KindList(record.PollKinds), known, id)
+		url := fmt.Sprintf("%s/entries?kind=%s&known=%d&election=%s", p.URL(election.Issuer, 0), boardapi.KindList(boardapi.PollKinds), known, id)
 		body, err := record.Call(c.Ctx, http.DefaultClient, url, nil, 1<<20, time.Minute)
 		var texts []string
 		if err == nil {
@@ -61,7 +62,7 @@ func TestAnIssuerPassesOnNoListThatLacksWhatItHasRead(t *testing.T) {
 	files := maps.Clone(b.shown[0].Load().files)
 	files["entries"] = []byte("[]")
 	b.shown[0].Store(&branch{b.opened, files})
-	url := fmt.Sprintf("%s/entries?kind=%s&known=0&election=%s", b.Network.URLs(b.Election, election.Issuer)[0], record.KindList(record.PollKinds), b.ID)
+	url := fmt.Sprintf("%s/entries?kind=%s&known=0&election=%s", b.Network.URLs(b.Election, election.Issuer)[0], boardapi.KindList(boardapi.PollKinds), b.ID)
 	if body, err := record.Call(b.Ctx, http.DefaultClient, url, nil, 1<<20, time.Minute); err == nil {
 		t.Errorf("the issuer has read the opening, and answered %s", body)
 	}

@@ -10,6 +10,7 @@ import (
 	"hustings/internal/party/mixer"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/server/witness"
 	"hustings/internal/testkit/mixtest"
 	"hustings/internal/util/wait"
@@ -18,7 +19,7 @@ import (
 // awaitHead waits until the first mixer answers as a witness with a head that is wanted.
 func awaitHead(c *mixtest.Cluster, wanted func(*record.SignedTree) bool) *record.SignedTree {
 	for {
-		head, err := record.AskHead(c.Ctx, c.Election, c.Officer.Peer(mixtest.Mixer(0)))
+		head, err := boardapi.AskHead(c.Ctx, c.Election, c.Officer.Peer(mixtest.Mixer(0)))
 		if err == nil && wanted(head) {
 			return head
 		}
@@ -40,10 +41,10 @@ func TestAMixerCosignsWhileItsShuffleIsStuck(t *testing.T) {
 	<-stuck
 
 	// The mixer's own attempt is in the log by now. The head must get that far, and be cosigned again on request.
-	status, err := record.AskStatus(c.Ctx, c.Officer.Peer(election.Party{Role: election.Board}), time.Minute)
+	status, err := boardapi.AskStatus(c.Ctx, c.Officer.Peer(election.Party{Role: election.Board}), time.Minute)
 	c.Check(err)
 	head := awaitHead(c, func(head *record.SignedTree) bool { return head != nil && head.N >= status.Signed })
-	cosignature, err := record.AddCheckpoint(c.Ctx, c.Election, 0, c.Officer.Peer(mixtest.Mixer(0)), &record.Addition{Old: head.N, SignedTree: head})
+	cosignature, err := boardapi.AddCheckpoint(c.Ctx, c.Election, 0, c.Officer.Peer(mixtest.Mixer(0)), &boardapi.Addition{Old: head.N, SignedTree: head})
 	if err != nil || !(record.ManifestKeys{Election: c.Election}).Cosigned(0, head.Head, cosignature) {
 		t.Errorf("the mixer gave no valid cosignature (%v)", err)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/server/node"
 	"hustings/internal/util/hedge"
 )
@@ -38,7 +39,7 @@ func (n *NotReady) Error() string {
 }
 
 // AwaitReady waits, until ctx ends, for the keys, backups and roll.
-func AwaitReady(ctx context.Context, id *node.Identity) (*record.Status, error) {
+func AwaitReady(ctx context.Context, id *node.Identity) (*boardapi.Status, error) {
 	var missing error
 	for try := 0; ; try++ {
 		if status, err := Status(ctx, id); err == nil {
@@ -55,7 +56,7 @@ func AwaitReady(ctx context.Context, id *node.Identity) (*record.Status, error) 
 }
 
 // Unsent returns a sentence for each registrar that has codes yet to send.
-func Unsent(e *election.Election, s *record.Status) (sentences []string) {
+func Unsent(e *election.Election, s *boardapi.Status) (sentences []string) {
 	for i, d := range s.Codes[:min(len(s.Codes), len(e.Registrars))] {
 		if d.Unsent > 0 {
 			sentences = append(sentences, fmt.Sprintf("%s (%s) has sent %d codes, and %d are unsent.",
@@ -98,7 +99,7 @@ func Open(ctx context.Context, id *node.Identity, members int) (int, error) {
 	return roll.Total(), err
 }
 
-func notReady(e *election.Election, s *record.Status) error {
+func notReady(e *election.Election, s *boardapi.Status) error {
 	approval := func(o election.Owed) bool { return o.Party.Role == election.Officer && s.Phase == election.Setup }
 	if missing := slices.DeleteFunc(s.WaitingFor, approval); s.Phase < election.Approved && len(missing) > 0 {
 		return &NotReady{e, missing}
@@ -107,8 +108,8 @@ func notReady(e *election.Election, s *record.Status) error {
 }
 
 // Status returns what the most advanced replica says of the election.
-func Status(ctx context.Context, id *node.Identity) (*record.Status, error) {
-	return record.BestStatus(ctx, id.Peers(election.Board))
+func Status(ctx context.Context, id *node.Identity) (*boardapi.Status, error) {
+	return boardapi.BestStatus(ctx, id.Peers(election.Board))
 }
 
 // Unhealthy returns an error for each node that a voter could not use from here.

@@ -11,6 +11,7 @@ import (
 	"hustings/internal/party/registrar/store"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 )
 
 // posters is the number of strikes or reissues that are sent at once.
@@ -51,7 +52,7 @@ func (b *Book) publishAfter(ctx context.Context, earlier ...*record.Receipt) err
 	}
 	receipt, err := Publish(ctx, b.id, first, size-first, func(slot int) int { return classes[slot] })
 	// An interrupted run may have landed fewer slots since the board was read.
-	if taken, raced := errors.AsType[*record.TakenError](err); raced {
+	if taken, raced := errors.AsType[*boardapi.TakenError](err); raced {
 		return b.publishAfter(ctx, taken.Earlier)
 	} else if err != nil {
 		return err
@@ -129,7 +130,7 @@ func (b *Book) change(ctx context.Context, ids []string, decide func(m member) (
 
 func (b *Book) post(ctx context.Context, m member, entry election.Entry) (*record.Receipt, error) {
 	receipt, err := b.id.Board.Submit(ctx, b.id.Sign(entry))
-	if taken, ok := errors.AsType[*record.TakenError](err); ok && entry.Kind() == election.KindStrike {
+	if taken, ok := errors.AsType[*boardapi.TakenError](err); ok && entry.Kind() == election.KindStrike {
 		return taken.Earlier, nil // Another registrar was first.
 	}
 	if err != nil {

@@ -17,6 +17,9 @@ import (
 	"hustings/internal/util/wait"
 )
 
+// ReadTimeout bounds a request for something that a server has at hand.
+const ReadTimeout = 15 * time.Second
+
 // Call makes one request, a POST if body is not nil, and returns an answer of
 // at most limit bytes. A server's own refusal comes as a *Problem, whose
 // message is one short line.
@@ -31,9 +34,9 @@ func Call(ctx context.Context, client *http.Client, url string, body []byte, lim
 func Download(ctx context.Context, server chunk.Peer, path string, limit int64) ([]byte, error) {
 	// The time for the most bytes allowed, at a crawl, bounds a server that only drips.
 	const slowest = 1 << 10
-	ctx, cancel := context.WithTimeout(ctx, 8*readTimeout+time.Duration(limit/slowest)*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, 8*ReadTimeout+time.Duration(limit/slowest)*time.Second)
 	defer cancel()
-	ctx, watch := wait.WhileMoving(ctx, readTimeout)
+	ctx, watch := wait.WhileMoving(ctx, ReadTimeout)
 	defer watch.Stop()
 	url := server.URL + "/" + path
 	data, err := call(ctx, server.Client, url, nil, limit, func(answer io.Reader) io.Reader { return watch.Reader(answer, nil) })
@@ -47,7 +50,7 @@ func Download(ctx context.Context, server chunk.Peer, path string, limit int64) 
 }
 
 func call(ctx context.Context, client *http.Client, url string, body []byte, limit int64, through func(io.Reader) io.Reader) ([]byte, error) {
-	request, err := newRequest(ctx, url, body)
+	request, err := NewRequest(ctx, url, body)
 	if err != nil {
 		return nil, err
 	}
@@ -92,7 +95,8 @@ func Printable(text string) string {
 	}, text)
 }
 
-func newRequest(ctx context.Context, url string, body []byte) (*http.Request, error) {
+// NewRequest returns a GET, or a POST if body is not nil.
+func NewRequest(ctx context.Context, url string, body []byte) (*http.Request, error) {
 	if body == nil {
 		return http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	}
@@ -106,8 +110,8 @@ func newRequest(ctx context.Context, url string, body []byte) (*http.Request, er
 	return request, err
 }
 
-// callJSON decodes a server's answer to a GET into v.
-func callJSON(ctx context.Context, server chunk.Peer, path string, limit int64, timeout time.Duration, v any) error {
+// CallJSON decodes a server's answer to a GET into v.
+func CallJSON(ctx context.Context, server chunk.Peer, path string, limit int64, timeout time.Duration, v any) error {
 	data, err := Call(ctx, server.Client, server.URL+path, nil, limit, timeout)
 	if err != nil {
 		return err

@@ -1,4 +1,4 @@
-// Package record reads the public board, and carries entries to it.
+// Package record reads the public board. Package boardapi carries entries to it.
 //
 // The board is an append-only log in C2SP tiles (c2sp.org/tlog-tiles). Nothing
 // in this package trusts a server:

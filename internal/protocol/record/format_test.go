@@ -13,6 +13,8 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
+	"hustings/internal/protocol/record/recordtest"
 	"hustings/internal/testkit/electiontest"
 )
 
@@ -30,16 +32,16 @@ type vectors struct {
 
 func writeVectors(t *testing.T) {
 	p := electiontest.New(t, electiontest.Config{Version: 1, Suite: election.Production})
-	b := newBoard(p, "entry", 13)
-	good, receipt := string(b.checkpoint().Note), string(b.receipt(6).Text())
+	b := recordtest.NewBoard(p, "entry", 13)
+	good, receipt := string(b.Checkpoint().Note), string(b.Receipt(6).Text())
 	lines := strings.SplitAfter(good, "\n")
-	other := b.receipt(6)
+	other := b.Receipt(6)
 	other.Entry = []byte("entry 7")
 	fork := forkOf(t, p, 1000)
-	longer := newBoard(p, "entry", 1000)
+	longer := recordtest.NewBoard(p, "entry", 1000)
 	agreeing := &record.Fork{
-		Version: 1, Short: fork.Short, Long: string(longer.checkpoint().Note),
-		Prefix: longer.signed(300).Hash, Proof: must(tlog.ProveTree(1000, 300, longer)),
+		Version: 1, Short: fork.Short, Long: string(longer.Checkpoint().Note),
+		Prefix: longer.Signed(300).Hash, Proof: must(tlog.ProveTree(1000, 300, longer)),
 	}
 	unproved := *agreeing
 	unproved.Prefix = fork.Prefix
@@ -48,12 +50,12 @@ func writeVectors(t *testing.T) {
 		Manifest: string(p.Bytes),
 		Checkpoints: map[string]string{
 			"good":                 good,
-			"good, all five":       string(b.signed(13, 0, 1, 2, 3, 4).Note),
+			"good, all five":       string(b.Signed(13, 0, 1, 2, 3, 4).Note),
 			"R1 out of order":      strings.Join(lines[:4], "") + lines[5] + lines[4] + lines[6],
 			"R1 one replica twice": strings.Join(lines[:6], "") + lines[5],
 			"R1 leading zero":      strings.Replace(good, "\n13\n", "\n013\n", 1),
 			"R1 unknown signer":    good + strings.Replace(lines[6], "replica-4", "replica-6", 1),
-			"R2 two signatures":    string(b.signed(13, 1, 4).Note),
+			"R2 two signatures":    string(b.Signed(13, 1, 4).Note),
 			"R2 another size":      strings.Replace(good, "\n13\n", "\n12\n", 1),
 		},
 		Receipts: map[string]string{
@@ -134,13 +136,13 @@ func FuzzReceipt(f *testing.F) {
 }
 
 func FuzzAnswers(f *testing.F) {
-	f.Add(record.EncodeAnswers([]byte("note"), []record.Answer{
+	f.Add(boardapi.EncodeAnswers([]byte("note"), []boardapi.Answer{
 		{Index: 3, Proof: make(tlog.RecordProof, 2), Earlier: []byte("x")},
 		{Refusal: &election.Refusal{Reason: election.Forged, Message: "no"}},
 	}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		note, answers, err := record.DecodeAnswers(data, 2)
-		if err == nil && len(data) < 16<<10 && !bytes.Equal(record.EncodeAnswers(note, answers), data) {
+		note, answers, err := boardapi.DecodeAnswers(data, 2)
+		if err == nil && len(data) < 16<<10 && !bytes.Equal(boardapi.EncodeAnswers(note, answers), data) {
 			t.Fatal("a second spelling")
 		}
 	})

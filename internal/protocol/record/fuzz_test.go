@@ -15,6 +15,8 @@ import (
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
+	"hustings/internal/protocol/record/recordtest"
 	"hustings/internal/testkit/electiontest"
 )
 
@@ -70,10 +72,10 @@ func FuzzServerAnswers(f *testing.F) {
 		}
 
 		replicas := []chunk.Peer{{URL: "http://node", Client: &http.Client{Transport: parrot{http.StatusOK, body}}}}
-		if _, err := record.NewClient(e, replicas).Keys(t.Context()); err == nil {
+		if _, err := boardapi.NewClient(e, replicas).Keys(t.Context()); err == nil {
 			t.Fatal("a replica made up the keys")
 		}
-		if status, err := record.BestStatus(t.Context(), replicas); err == nil {
+		if status, err := boardapi.BestStatus(t.Context(), replicas); err == nil {
 			var text strings.Builder
 			if err := status.WriteText(&text); err != nil || strings.ContainsAny(text.String(), "\x1b\r") {
 				t.Fatalf("the status reads %q, %v", &text, err)
@@ -85,7 +87,7 @@ func FuzzServerAnswers(f *testing.F) {
 // FuzzVersion2Answers gives any answer to the requests that only version 2 has.
 func FuzzVersion2Answers(f *testing.F) {
 	p := electiontest.New(f, electiontest.Config{Mixers: 2})
-	e, signed := p.Election, must(record.ParseNote(p.Election, newBoard(p, "entry", 3).checkpoint().Note))
+	e, signed := p.Election, must(record.ParseNote(p.Election, recordtest.NewBoard(p, "entry", 3).Checkpoint().Note))
 	f.Add(signed.Note(e))
 	f.Add(record.CosignatureLine(e, 1, record.Cosign(e, p.Key(election.Mixer, 1).Signing(), signed.Head, 1)))
 	f.Add([]byte(`{"size":9,"members":[20],"added":1,"struck":2}`))
@@ -93,13 +95,13 @@ func FuzzVersion2Answers(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte) {
 		server := chunk.Peer{URL: "http://node", Client: &http.Client{Transport: parrot{http.StatusOK, body}}}
 		keys, other := record.ManifestKeys{Election: e}, record.Head{Tree: tlog.Tree{N: 4}}
-		if cosignature, err := record.AddCheckpoint(t.Context(), e, 1, server, &record.Addition{SignedTree: signed}); err == nil && keys.Cosigned(1, other, cosignature) {
+		if cosignature, err := boardapi.AddCheckpoint(t.Context(), e, 1, server, &boardapi.Addition{SignedTree: signed}); err == nil && keys.Cosigned(1, other, cosignature) {
 			t.Fatal("a cosignature holds for a tree that the witness never saw")
 		}
-		if head, _ := record.AskHead(t.Context(), e, server); head != nil && head.Head != signed.Head && record.Count(head.Signatures) > 0 && head.Verify(keys) == nil {
+		if head, _ := boardapi.AskHead(t.Context(), e, server); head != nil && head.Head != signed.Head && record.Count(head.Signatures) > 0 && head.Verify(keys) == nil {
 			t.Fatal("a witness made up a signed head")
 		}
-		client := record.NewClient(e, []chunk.Peer{server})
+		client := boardapi.NewClient(e, []chunk.Peer{server})
 		if proposal, err := client.Proposal(t.Context()); err == nil {
 			e.Encode(proposal.Approve()) // These panic on a number that does not fit its field.
 			e.Encode(proposal.Amend())
@@ -114,7 +116,7 @@ func FuzzVersion2Answers(f *testing.F) {
 }
 
 func TestASilentServerIsNamed(t *testing.T) {
-	silent := serve(t, func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
+	silent := recordtest.Serve(t, func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
 	_, err := record.Call(t.Context(), silent.Client, silent.URL, nil, 1, time.Millisecond)
 	if err == nil || !strings.Contains(err.Error(), silent.URL+" did not answer in time") {
 		t.Errorf("got %v", err)

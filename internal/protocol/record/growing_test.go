@@ -10,6 +10,7 @@ import (
 
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/recordtest"
 	"hustings/internal/testkit/electiontest"
 )
 
@@ -17,7 +18,7 @@ func TestAFollowerDownloadsEachEntryOnce(t *testing.T) {
 	p := electiontest.New(t, electiontest.Config{})
 	var files atomic.Value
 	var sent atomic.Int64
-	log := record.NewLog(p.Election, []chunk.Peer{serve(t, func(w http.ResponseWriter, r *http.Request) {
+	log := record.NewLog(p.Election, []chunk.Peer{recordtest.Serve(t, func(w http.ResponseWriter, r *http.Request) {
 		skip, _ := strconv.Atoi(r.URL.Query().Get(record.SkipQuery))
 		data := files.Load().(map[string][]byte)[r.URL.Path[1:]][skip:]
 		if strings.HasPrefix(r.URL.Path, "/tile/") {
@@ -26,16 +27,16 @@ func TestAFollowerDownloadsEachEntryOnce(t *testing.T) {
 		_, _ = w.Write(data)
 	})})
 	for size := 500; size < 510; size++ {
-		b := newBoard(p, "entry", size)
-		files.Store(b.files())
+		b := recordtest.NewBoard(p, "entry", size)
+		files.Store(b.Files())
 		sent.Store(0)
 		err := log.Read(t.Context(), must(log.Next(t.Context())), int64(size-1), func(_ int64, entries [][]byte) error {
-			if len(entries) != 1 || !bytes.Equal(entries[0], b.log[size-1]) {
+			if len(entries) != 1 || !bytes.Equal(entries[0], b.Log[size-1]) {
 				t.Errorf("read %q", entries)
 			}
 			return nil
 		})
-		if want := int64(32 + 2 + len(b.log[size-1])); err != nil || size > 501 && sent.Load() != want {
+		if want := int64(32 + 2 + len(b.Log[size-1])); err != nil || size > 501 && sent.Load() != want {
 			t.Errorf("one more entry took %d bytes of tiles, want %d: %v", sent.Load(), want, err)
 		}
 	}

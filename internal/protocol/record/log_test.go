@@ -11,6 +11,7 @@ import (
 
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/recordtest"
 	"hustings/internal/testkit/electiontest"
 )
 
@@ -32,20 +33,20 @@ func readAll(t *testing.T, log *record.Log, from int64) (entries [][]byte, err e
 func TestFolderIsReadWholeAndEveryFileCounts(t *testing.T) {
 	p := electiontest.New(t, electiontest.Config{})
 	for _, size := range []int{1, 255, 256, 257, 777, 66_000} {
-		b, dir := newBoard(p, "entry", size), t.TempDir()
+		b, dir := recordtest.NewBoard(p, "entry", size), t.TempDir()
 		write := func(path string, data []byte) {
 			path = filepath.Join(dir, path)
 			if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, data, 0o600)); err != nil {
 				t.Fatal(err)
 			}
 		}
-		files := b.files()
+		files := b.Files()
 		for path, data := range files {
 			write(path, data)
 		}
 		for _, from := range []int{0, size / 2, size} {
 			got, err := readAll(t, record.OpenFolder(p.Election, dir), int64(from))
-			if err != nil || !slices.EqualFunc(got, b.log[from:], bytes.Equal) {
+			if err != nil || !slices.EqualFunc(got, b.Log[from:], bytes.Equal) {
 				t.Fatalf("%d entries from %d: got %d, %v", size, from, len(got), err)
 			}
 		}
@@ -68,12 +69,12 @@ func TestFolderIsReadWholeAndEveryFileCounts(t *testing.T) {
 
 func TestReaderPassesOverALyingMirror(t *testing.T) {
 	p := electiontest.New(t, electiontest.Config{})
-	b := newBoard(p, "entry", 700)
-	good, bad := b.files(), newBoard(p, "other", 700).files()
+	b := recordtest.NewBoard(p, "entry", 700)
+	good, bad := b.Files(), recordtest.NewBoard(p, "other", 700).Files()
 	bad[record.CheckpointFile] = good[record.CheckpointFile]
-	liar := mirror(t, func() map[string][]byte { return bad })
-	got, err := readAll(t, record.NewLog(p.Election, []chunk.Peer{liar, liar, mirror(t, func() map[string][]byte { return good })}), 0)
-	if err != nil || !slices.EqualFunc(got, b.log, bytes.Equal) {
+	liar := recordtest.Mirror(t, func() map[string][]byte { return bad })
+	got, err := readAll(t, record.NewLog(p.Election, []chunk.Peer{liar, liar, recordtest.Mirror(t, func() map[string][]byte { return good })}), 0)
+	if err != nil || !slices.EqualFunc(got, b.Log, bytes.Equal) {
 		t.Fatalf("got %d entries, %v", len(got), err)
 	}
 }
@@ -81,10 +82,10 @@ func TestReaderPassesOverALyingMirror(t *testing.T) {
 // forkOf shows a reader a log of 300 entries, and then a different one.
 func forkOf(t *testing.T, p *electiontest.Poll, size int) *record.Fork {
 	var shown atomic.Value
-	shown.Store(newBoard(p, "entry", 300).files())
-	log := record.NewLog(p.Election, []chunk.Peer{mirror(t, func() map[string][]byte { return shown.Load().(map[string][]byte) })})
+	shown.Store(recordtest.NewBoard(p, "entry", 300).Files())
+	log := record.NewLog(p.Election, []chunk.Peer{recordtest.Mirror(t, func() map[string][]byte { return shown.Load().(map[string][]byte) })})
 	must(log.Next(t.Context()))
-	shown.Store(newBoard(p, "other", size).files())
+	shown.Store(recordtest.NewBoard(p, "other", size).Files())
 	_, err := log.Next(t.Context())
 	fork, ok := errors.AsType[*record.Fork](err)
 	if !ok {
@@ -104,13 +105,13 @@ func TestReaderRejectsConflictingCheckpoints(t *testing.T) {
 
 func TestReaderNeverGoesBack(t *testing.T) {
 	p := electiontest.New(t, electiontest.Config{})
-	b := newBoard(p, "entry", 300)
-	files := b.files()
+	b := recordtest.NewBoard(p, "entry", 300)
+	files := b.Files()
 	var stale atomic.Bool
-	log := record.NewLog(p.Election, []chunk.Peer{mirror(t, func() map[string][]byte {
+	log := record.NewLog(p.Election, []chunk.Peer{recordtest.Mirror(t, func() map[string][]byte {
 		if stale.Load() {
-			old := b.files()
-			old[record.CheckpointFile] = b.standing(100).Note
+			old := b.Files()
+			old[record.CheckpointFile] = b.Standing(100).Note
 			return old
 		}
 		return files
@@ -120,4 +121,11 @@ func TestReaderNeverGoesBack(t *testing.T) {
 	if c, err := log.Latest(t.Context()); err != nil || c.N != 300 {
 		t.Fatalf("got %d entries, %v", c.N, err)
 	}
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
 }

@@ -69,7 +69,7 @@ type Loan struct {
 
 // AskMixer returns a mixer's status.
 func AskMixer(ctx context.Context, mixer chunk.Peer, timeout time.Duration) (report MixerReport, err error) {
-	err = callJSON(ctx, mixer, "/status", maxMixerReportSize, timeout, &report)
+	err = CallJSON(ctx, mixer, "/status", maxMixerReportSize, timeout, &report)
 	return report, err
 }
 
@@ -79,7 +79,7 @@ func WatchMixer(ctx context.Context, mixer chunk.Peer, heard func(MixerReport)) 
 	var serial uint32
 	for failures := 0; hedge.Pause(ctx, failures) == nil; failures++ {
 		var status MixerReport
-		if callJSON(ctx, mixer, fmt.Sprint("/status?after=", serial), maxMixerReportSize, readTimeout, &status) != nil {
+		if CallJSON(ctx, mixer, fmt.Sprint("/status?after=", serial), maxMixerReportSize, ReadTimeout, &status) != nil {
 			continue
 		}
 		if failures = -1; status.Serial != serial {

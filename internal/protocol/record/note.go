@@ -122,7 +122,7 @@ func ParseNote(e *election.Election, note []byte) (*SignedTree, error) {
 	if string(s.Body(e)) != body+"\n" {
 		return nil, errEncoding
 	}
-	if err := s.readLines(e, signatures); err != nil {
+	if err := s.ReadLines(e, signatures); err != nil {
 		return nil, err
 	}
 	if e.Version == 1 && !bytes.Equal(s.Note(e), note) {
@@ -133,8 +133,8 @@ func ParseNote(e *election.Election, note []byte) (*SignedTree, error) {
 
 var errEncoding = errors.New("not in its one valid encoding")
 
-// readLines adds to s the signatures in a note's signature lines.
-func (s *SignedTree) readLines(e *election.Election, lines string) error {
+// ReadLines adds to s the signatures in a note's signature lines.
+func (s *SignedTree) ReadLines(e *election.Election, lines string) error {
 	for line := range strings.Lines(lines) {
 		name, raw, ok := parseLine(line)
 		if !ok {

@@ -1,10 +1,7 @@
 package record
 
 import (
-	"encoding/json"
-	"errors"
 	"fmt"
-	"net/http"
 
 	"hustings/internal/protocol/election"
 )
@@ -32,45 +29,4 @@ func (p *Problem) Error() string { return p.Message }
 // Problemf returns a problem with a formatted message.
 func Problemf(code election.Reason, format string, args ...any) *Problem {
 	return &Problem{Code: code, Message: fmt.Sprintf(format, args...)}
-}
-
-// TakenError refuses an entry with proof that an earlier, different one has its slot,
-// credential or unique key.
-type TakenError struct{ Earlier *Receipt }
-
-func (e *TakenError) Error() string {
-	return fmt.Sprintf("a different %s entry came first, as number %d of the log", election.Kind(e.Earlier.Entry[0]), e.Earlier.Index)
-}
-
-// WriteProblem answers a request with an error. Any error other than a *Problem, a
-// *TakenError or an *election.Refusal is reported as Busy, without its text.
-func WriteProblem(w http.ResponseWriter, err error) {
-	p := Problemf(Busy, "this server cannot answer now: try again, or try another")
-	if known, ok := errors.AsType[*Problem](err); ok {
-		p = known
-	}
-	if refusal, ok := errors.AsType[*election.Refusal](err); ok {
-		p = &Problem{Code: refusal.Reason, Message: refusal.Message}
-	}
-	if taken, ok := errors.AsType[*TakenError](err); ok {
-		p = &Problem{election.Taken, taken.Error(), string(taken.Earlier.Text())}
-	}
-	status := http.StatusForbidden
-	switch p.Code {
-	case election.Malformed:
-		status = http.StatusBadRequest
-	case election.TooLarge:
-		status = http.StatusRequestEntityTooLarge
-	case election.Taken:
-		status = http.StatusConflict
-	case NotFound, OtherElection:
-		status = http.StatusNotFound
-	case Busy:
-		status = http.StatusServiceUnavailable
-		w.Header().Set("Retry-After", "1")
-	}
-	w.Header().Set("Content-Type", "application/json")
-	w.Header().Set("Cache-Control", "no-store")
-	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(p) // A client that has gone needs no answer.
 }

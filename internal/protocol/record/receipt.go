@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"strconv"
 
+	"hustings/internal/protocol/election"
+
 	"golang.org/x/mod/sumdb/tlog"
 )
 
@@ -41,8 +43,8 @@ func (r *Receipt) Text() []byte {
 	return append(append(text, '\n'), r.Checkpoint.Note...)
 }
 
-// check verifies the inclusion proof under a checkpoint that is known to be good.
-func (r *Receipt) check() error {
+// Check verifies the inclusion proof under a checkpoint that is known to be good.
+func (r *Receipt) Check() error {
 	if tlog.CheckRecord(r.Proof, r.Checkpoint.N, r.Checkpoint.Hash, r.Index, tlog.RecordHash(r.Entry)) != nil {
 		return fmt.Errorf("%w: its entry is not number %d of the signed log", ErrReceipt, r.Index)
 	}
@@ -82,8 +84,15 @@ func (v *Verifier) Receipt(text []byte) (*Receipt, error) {
 	if !bytes.Equal(r.Text(), text) {
 		return nil, fmt.Errorf("%w: not in its one valid encoding", ErrReceipt)
 	}
-	if err := r.check(); err != nil {
+	if err := r.Check(); err != nil {
 		return nil, err
 	}
 	return r, nil
+}
+
+// Conflict reports whether two different encoded entries exclude one another.
+func (v *Verifier) Conflict(a, b []byte) bool {
+	x, errX := v.e.Parse(a)
+	y, errY := v.e.Parse(b)
+	return errX == nil && errY == nil && string(a) != string(b) && election.Conflict(x, y)
 }

@@ -13,6 +13,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/recordtest"
 	"hustings/internal/testkit/electiontest"
 )
 
@@ -36,8 +37,8 @@ func TestAnyTwoStandingCheckpointsShareEnoughSigners(t *testing.T) {
 }
 
 // cosigned returns the log's head under the signatures of the first replicas and mixers.
-func (b *board) cosigned(provisional bool, replicas, mixers int, timestamp uint64) string {
-	size := int64(len(b.log))
+func cosigned(b *recordtest.Board, provisional bool, replicas, mixers int, timestamp uint64) string {
+	size := int64(len(b.Log))
 	s := record.SignedTree{Head: record.Head{Tree: tlog.Tree{N: size, Hash: must(tlog.TreeHash(size, b))}, Provisional: provisional}}
 	for i := range replicas {
 		s.Signatures = append(s.Signatures, ed25519.Sign(b.Key(election.Board, i).Signing(), s.Body(b.Election)))
@@ -51,34 +52,34 @@ func (b *board) cosigned(provisional bool, replicas, mixers int, timestamp uint6
 func writeStandingVectors(t *testing.T) {
 	const now = 1_800_000_000
 	p := electiontest.New(t, electiontest.Config{Version: 2, Suite: election.Production, Mixers: 7})
-	b := newBoard(p, "entry", 13)
-	four, three, witnessed := b.cosigned(false, 4, 0, now), b.cosigned(false, 3, 0, now), b.cosigned(false, 3, 5, now)
+	b := recordtest.NewBoard(p, "entry", 13)
+	four, three, witnessed := cosigned(b, false, 4, 0, now), cosigned(b, false, 3, 0, now), cosigned(b, false, 3, 5, now)
 	lines := strings.SplitAfter(witnessed, "\n")
 	body, lastWitness := strings.Join(lines[:4], ""), lines[11]
 	reversed := slices.Clone(lines[4:])
 	slices.Reverse(reversed)
-	otherTree := strings.SplitAfter(newBoard(p, "other", 13).cosigned(false, 3, 5, now), "\n")
+	otherTree := strings.SplitAfter(cosigned(recordtest.NewBoard(p, "other", 13), false, 3, 5, now), "\n")
 	const stranger = "— witness.example/w1 c3RyYW5nZXIncyBzaWduYXR1cmU=\n"
 	underAnotherID := strings.Replace(lastWitness, "witness-5", "witness-6", 1)
 	receipt := func(note string) string {
-		r := b.receipt(6)
+		r := b.Receipt(6)
 		r.Checkpoint.Note = []byte(note)
 		return string(r.Text())
 	}
 	fork := forkOf(t, p, 1000)
 	unwitnessed := *fork
-	unwitnessed.Short = newBoard(p, "entry", 300).cosigned(false, 3, 4, now)
+	unwitnessed.Short = cosigned(recordtest.NewBoard(p, "entry", 300), false, 3, 4, now)
 	data := must(json.MarshalIndent(vectors{
 		About:    "A case is accepted exactly if its name begins with good.",
 		Manifest: string(p.Bytes),
 		Checkpoints: map[string]string{
 			"good, four replicas":                  four,
 			"good, three replicas and five mixers": witnessed,
-			"good, everybody":                      b.cosigned(false, 5, 7, now),
+			"good, everybody":                      cosigned(b, false, 5, 7, now),
 			"good, in another order":               body + strings.Join(reversed, ""),
 			"good, with an outside witness":        four + stranger,
 			"good, a known name with another id":   four + underAnotherID,
-			"R1 provisional":                       b.cosigned(true, 5, 7, now),
+			"R1 provisional":                       cosigned(b, true, 5, 7, now),
 			"R1 leading zero":                      strings.Replace(four, "\n13\n", "\n013\n", 1),
 			"R1 no signature":                      body,
 			"R1 too long":                          four + strings.Repeat(stranger, 400),
@@ -92,11 +93,11 @@ func writeStandingVectors(t *testing.T) {
 			"R8 one replica twice":                 four + lines[4],
 			"R2 another size":                      strings.Replace(four, "\n13\n", "\n12\n", 1),
 			"R2 a cosignature on another tree":     four + otherTree[11],
-			"R2 a time of 2^63":                    b.cosigned(false, 3, 5, 1<<63),
+			"R2 a time of 2^63":                    cosigned(b, false, 3, 5, 1<<63),
 			"R9 three replicas":                    three,
-			"R9 three replicas and four mixers":    b.cosigned(false, 3, 4, now),
-			"R9 two replicas and seven mixers":     b.cosigned(false, 2, 7, now),
-			"R9 an outside witness is no fifth":    b.cosigned(false, 3, 4, now) + stranger + underAnotherID,
+			"R9 three replicas and four mixers":    cosigned(b, false, 3, 4, now),
+			"R9 two replicas and seven mixers":     cosigned(b, false, 2, 7, now),
+			"R9 an outside witness is no fifth":    cosigned(b, false, 3, 4, now) + stranger + underAnotherID,
 		},
 		Receipts: map[string]string{
 			"good": receipt(four), "good, witnessed": receipt(witnessed + stranger), "R5 does not stand": receipt(three),

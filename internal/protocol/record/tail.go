@@ -10,6 +10,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 	"golang.org/x/sync/errgroup"
 
+	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/util/hedge"
 )
@@ -34,11 +35,12 @@ type Tail struct {
 	asked int
 }
 
-// NewTail returns a reader of the replicas' log, which has handed on no entry yet.
-func (c *Client) NewTail() *Tail {
-	log := NewLog(c.e, c.replicas)
-	log.verifier, log.first, log.fetchers = c.Verifier, c.Home%len(c.replicas), catchUpFetchers
-	return &Tail{log: log, steps: hedge.NewPool(len(c.replicas), 100*time.Millisecond, time.Second)}
+// NewTail returns a reader of the replicas' log, which has handed on no entry yet. It asks the
+// replica at the index home first.
+func NewTail(v *Verifier, replicas []chunk.Peer, home int) *Tail {
+	log := NewLog(v.e, replicas)
+	log.verifier, log.first, log.fetchers = v, home%len(replicas), catchUpFetchers
+	return &Tail{log: log, steps: hedge.NewPool(len(replicas), 100*time.Millisecond, time.Second)}
 }
 
 // Resume makes a new Tail go on after a checkpoint, whose entries the caller has from an earlier run.

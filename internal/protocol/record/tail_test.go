@@ -14,6 +14,8 @@ import (
 
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
+	"hustings/internal/protocol/record/recordtest"
 	"hustings/internal/testkit/electiontest"
 )
 
@@ -36,7 +38,7 @@ func TestATailTakesStepsOfAnySizePastALiarAndStopsAtAFork(t *testing.T) {
 		_, _ = w.Write(bytes.ReplaceAll((*files.Load())[r.URL.Path[1:]], []byte("entry"), []byte("other")))
 	}))
 	defer liar.Close()
-	tail := record.NewClient(p.Election, record.Servers(honest.Client(), liar.URL, honest.URL)).NewTail()
+	tail := boardapi.NewClient(p.Election, record.Servers(honest.Client(), liar.URL, honest.URL)).NewTail()
 	advance := func(more int) error {
 		for range more {
 			log = append(log, fmt.Append(nil, "entry ", len(log)))
@@ -68,10 +70,10 @@ func TestATailTakesStepsOfAnySizePastALiarAndStopsAtAFork(t *testing.T) {
 
 func TestATailTakesNoStepAwayFromACheckpointThatItMustAgreeWith(t *testing.T) {
 	p := electiontest.New(t, electiontest.Config{})
-	required, shown := newBoard(p, "one", 3), newBoard(p, "other", 5)
-	tail := record.NewClient(p.Election, []chunk.Peer{mirror(t, shown.files)}).NewTail()
-	must(tail.Require(t.Context(), required.checkpoint()))
-	err := tail.Advance(t.Context(), shown.checkpoint(), func(entries [][]byte) error {
+	required, shown := recordtest.NewBoard(p, "one", 3), recordtest.NewBoard(p, "other", 5)
+	tail := boardapi.NewClient(p.Election, []chunk.Peer{recordtest.Mirror(t, shown.Files)}).NewTail()
+	must(tail.Require(t.Context(), required.Checkpoint()))
+	err := tail.Advance(t.Context(), shown.Checkpoint(), func(entries [][]byte) error {
 		t.Errorf("got %d entries of another log", len(entries))
 		return nil
 	})

@@ -17,6 +17,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/server/node"
 )
 
@@ -34,7 +35,7 @@ type branch struct {
 // An offer is a checkpoint of the second log, and proofs for the entries of its last step.
 type offer struct {
 	note    []byte
-	answers map[string]record.Answer
+	answers map[string]boardapi.Answer
 }
 
 // prepare signs the second log, which no honest replica does, and makes its offer.
@@ -65,11 +66,11 @@ func (b *branch) prepare(tail [][]byte) {
 // tryWitnesses asks every witness to cosign the second log.
 func (b *branch) tryWitnesses(ctx context.Context, c *record.SignedTree) int {
 	for i, witness := range b.node.Peers(election.Mixer) {
-		addition := &record.Addition{SignedTree: c}
-		_, err := record.AddCheckpoint(ctx, b.node.Election, i, witness, addition)
-		if old, ok := errors.AsType[*record.OldSizeError](err); ok {
+		addition := &boardapi.Addition{SignedTree: c}
+		_, err := boardapi.AddCheckpoint(ctx, b.node.Election, i, witness, addition)
+		if old, ok := errors.AsType[*boardapi.OldSizeError](err); ok {
 			addition.Old = old.Size
-			c.Cosignatures[i], _ = record.AddCheckpoint(ctx, b.node.Election, i, witness, addition) // An honest witness refuses.
+			c.Cosignatures[i], _ = boardapi.AddCheckpoint(ctx, b.node.Election, i, witness, addition) // An honest witness refuses.
 		}
 	}
 	return record.Count(c.Cosignatures)
@@ -99,7 +100,7 @@ func (o *overlay) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
 }
 
 // extend appends entries from an index on, and returns a proof for each.
-func (o *overlay) extend(from int64, entries [][]byte) (map[string]record.Answer, error) {
+func (o *overlay) extend(from int64, entries [][]byte) (map[string]boardapi.Answer, error) {
 	for i, entry := range entries {
 		hashes, err := tlog.StoredHashes(from+int64(i), entry, o)
 		if err != nil {
@@ -107,13 +108,13 @@ func (o *overlay) extend(from int64, entries [][]byte) (map[string]record.Answer
 		}
 		o.own = append(o.own, hashes...)
 	}
-	answers := map[string]record.Answer{}
+	answers := map[string]boardapi.Answer{}
 	for i, entry := range entries {
 		proof, err := tlog.ProveRecord(from+int64(len(entries)), from+int64(i), o)
 		if err != nil {
 			return nil, err
 		}
-		answers[string(entry)] = record.Answer{Index: from + int64(i), Proof: proof}
+		answers[string(entry)] = boardapi.Answer{Index: from + int64(i), Proof: proof}
 	}
 	return answers, nil
 }
@@ -179,13 +180,13 @@ func (p *Replica) twoFaced(mux *http.ServeMux, forge func(o *offer, request []by
 
 // receipts answers a submission from the second log.
 func (o *offer) receipts(submission []byte) []byte {
-	entries, _ := record.SplitBundle(submission, record.MaxSubmissionEntries)
-	answers := make([]record.Answer, len(entries))
+	entries, _ := record.SplitBundle(submission, boardapi.MaxSubmissionEntries)
+	answers := make([]boardapi.Answer, len(entries))
 	for i, entry := range entries {
 		var held bool
 		if answers[i], held = o.answers[string(entry)]; !held {
 			answers[i].Refusal = &election.Refusal{Reason: record.Busy, Message: "the board has not decided on the entry yet"}
 		}
 	}
-	return record.EncodeAnswers(o.note, answers)
+	return boardapi.EncodeAnswers(o.note, answers)
 }

@@ -16,6 +16,7 @@ import (
 	"hustings/internal/party/board"
 	"hustings/internal/party/board/pending"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/rehearsal/forger"
 	"hustings/internal/server/node"
 	"hustings/internal/util/wait"
@@ -89,7 +90,7 @@ func (p *Replica) Obey(ctx context.Context, orders io.Reader, prompts io.Writer)
 // chooseMisled returns the followers who get the second log, or nil if too few are up.
 // The first log goes to just enough of them for Raft to commit it.
 func chooseMisled(ctx context.Context, n *node.Node) []int {
-	status, err := record.AskStatus(ctx, n.Peer(n.Self), statusTimeout)
+	status, err := boardapi.AskStatus(ctx, n.Peer(n.Self), statusTimeout)
 	if err != nil {
 		return nil
 	}

@@ -26,6 +26,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/rehearsal/workload"
 	"hustings/internal/server/site"
 	"hustings/internal/util/wait"
@@ -142,7 +143,7 @@ func (d *device) open(issuer int) error {
 			if err != nil {
 				return err
 			}
-			return json.Unmarshal(body, new(record.SlotStatus))
+			return json.Unmarshal(body, new(boardapi.SlotStatus))
 		})
 	}
 	// The review opens a connection to the issuer. If that fails, the claim finds out.
@@ -277,7 +278,7 @@ func (d *device) secondOpinion() error {
 }
 
 func (d *device) newsRequest() func(context.Context, string) error {
-	query := fmt.Sprintf("/entries?kind=%s&known=%d&election=%s", record.KindList(record.PollKinds), d.knownBefore, d.Election.ID)
+	query := fmt.Sprintf("/entries?kind=%s&known=%d&election=%s", boardapi.KindList(boardapi.PollKinds), d.knownBefore, d.Election.ID)
 	return func(ctx context.Context, host string) error {
 		body, err := d.get(ctx, host+query, d.checkReceipts)
 		d.mu.Lock()

@@ -31,6 +31,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/server/node"
 	"hustings/internal/util/recent"
 )
@@ -196,7 +197,7 @@ func (h *Handler[E]) finish(j *job) {
 		h.failed = time.Now()
 	}
 	// Other refusals are not cached, because some, such as "too early", stop being true.
-	if j.err == nil || errors.As(j.err, new(*record.TakenError)) {
+	if j.err == nil || errors.As(j.err, new(*boardapi.TakenError)) {
 		h.final.Put(j.id, j)
 	}
 	close(j.done)
@@ -218,7 +219,7 @@ func outcome(err error) string {
 	switch {
 	case err == nil:
 		return "ok"
-	case errors.As(err, new(*record.TakenError)):
+	case errors.As(err, new(*boardapi.TakenError)):
 		return "taken"
 	case errors.As(err, new(*election.Refusal)), isProblem && problem.Code != record.Busy:
 		return "refused"

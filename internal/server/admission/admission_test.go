@@ -17,6 +17,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/server/admission"
 	"hustings/internal/server/node"
 	"hustings/internal/testkit/electiontest"
@@ -111,7 +112,7 @@ func TestCopiesShareOnePieceOfWork(t *testing.T) {
 }
 
 func TestOnlyFinalAnswersAreRemembered(t *testing.T) {
-	taken := &record.TakenError{Earlier: &record.Receipt{Entry: []byte{byte(election.KindClaim)}}}
+	taken := &boardapi.TakenError{Earlier: &record.Receipt{Entry: []byte{byte(election.KindClaim)}}}
 	for err, want := range map[error]int64{taken: 1, &election.Refusal{Reason: election.TooEarly}: 2, errors.New("no board"): 2} {
 		d := newHandler(t, func(context.Context) error { return err })
 		if first, second := d.sendClaim(1), d.sendClaim(1); first.Code != second.Code || d.calls.Load() != want {

@@ -13,7 +13,7 @@ import (
 	"unicode"
 
 	"hustings/internal/protocol/election"
-	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/server/node"
 	"hustings/internal/testkit/electiontest"
 )
@@ -29,7 +29,7 @@ func TestEachPartysNextStep(t *testing.T) {
 	running, sent := Probe{Running: true}, []election.Delivery{{Number: 1, Sent: 2}}
 	for _, c := range []struct {
 		role   election.Role
-		status record.Status
+		status boardapi.Status
 		probe  Probe
 		owes   string
 		state  State
@@ -62,8 +62,8 @@ func TestEachPartysNextStep(t *testing.T) {
 	}
 }
 
-func in(phase election.Phase, codes ...election.Delivery) (s record.Status) {
-	s.Phase, s.Codes, s.Mixers = phase, append(codes, election.Delivery{}), make([]record.MixerStatus, 1)
+func in(phase election.Phase, codes ...election.Delivery) (s boardapi.Status) {
+	s.Phase, s.Codes, s.Mixers = phase, append(codes, election.Delivery{}), make([]boardapi.MixerStatus, 1)
 	return s
 }
 

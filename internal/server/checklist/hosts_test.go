@@ -16,6 +16,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/server/node"
 	"hustings/internal/server/site"
 	"hustings/internal/testkit/electiontest"
@@ -94,7 +95,7 @@ func TestOneReplicaCannotSilenceTheWatch(t *testing.T) {
 		t.Fatal(err)
 	}
 	var names []string
-	for _, alert := range new(Watch).Alerts(Look{At: time.Now(), List: list, Status: &record.Status{Joined: true}}) {
+	for _, alert := range new(Watch).Alerts(Look{At: time.Now(), List: list, Status: &boardapi.Status{Joined: true}}) {
 		names = append(names, alert.Name)
 	}
 	if want := []string{"certificate issuer:1", "down mixer:1", "page https://h/"}; !slices.Equal(names, want) {

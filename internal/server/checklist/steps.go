@@ -6,14 +6,14 @@ import (
 	"time"
 
 	"hustings/internal/protocol/election"
-	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/server/node"
 )
 
 // Facts is what a replica knows of the parties.
 type Facts struct {
 	Election *election.Election
-	Status   record.Status
+	Status   boardapi.Status
 	// Missing is what the set-up still lacks.
 	Missing []election.Owed
 	Probes  map[election.Party]Probe
@@ -88,7 +88,7 @@ func (f *Facts) standing(p election.Party) (State, Step) {
 		return Preparing, ""
 	case s.Phase == election.Unstarted:
 		return Preparing, KeepRunning
-	case s.Phase == election.Mixing && p.Role == election.Mixer && p.Index < len(s.Mixers) && s.Mixers[p.Index].Stage != record.StageDecrypted:
+	case s.Phase == election.Mixing && p.Role == election.Mixer && p.Index < len(s.Mixers) && s.Mixers[p.Index].Stage != boardapi.StageDecrypted:
 		return Counting, KeepRunning
 	case isNode:
 		return Ready, KeepRunning
@@ -125,6 +125,6 @@ func setupStep(owed election.Owed) Step {
 func (f *Facts) up(p election.Party) bool {
 	s := &f.Status
 	return f.Probes[p].Running ||
-		slices.ContainsFunc(s.Replicas, func(r record.ReplicaStatus) bool { return r.Party == p && r.Up }) ||
-		slices.ContainsFunc(slices.Concat(s.Issuers, s.Intakes), func(n record.NodeStatus) bool { return n.Party == p && n.Up })
+		slices.ContainsFunc(s.Replicas, func(r boardapi.ReplicaStatus) bool { return r.Party == p && r.Up }) ||
+		slices.ContainsFunc(slices.Concat(s.Issuers, s.Intakes), func(n boardapi.NodeStatus) bool { return n.Party == p && n.Up })
 }

@@ -10,6 +10,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 )
 
 // These limits are those of packaging/prometheus/alerts.yml.
@@ -25,7 +26,7 @@ const (
 type Look struct {
 	At time.Time
 	// Status and List are nil if no replica gave one, and Err then says why.
-	Status *record.Status
+	Status *boardapi.Status
 	List   *List
 	Err    error
 	// Free and Size are those of this machine's disk, in bytes.

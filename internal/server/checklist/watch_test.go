@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"hustings/internal/protocol/election"
-	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/server/site"
 )
 
@@ -18,7 +18,7 @@ func TestTheWatchTellsOfEachTroubleOnceAsItBeginsAndEnds(t *testing.T) {
 	var told []string
 	for minute := range 200 {
 		within := func(from, to int) bool { return from <= minute && minute < to }
-		s := &record.Status{Joined: true, Summary: election.Summary{Phase: election.Voting, Size: int64(min(minute, 140))}}
+		s := &boardapi.Status{Joined: true, Summary: election.Summary{Phase: election.Voting, Size: int64(min(minute, 140))}}
 		mixer, issuer := Row{Party: first(election.Mixer), State: Ready}, Row{Party: first(election.Issuer), State: Ready}
 		look := Look{At: start.Add(time.Duration(minute) * time.Minute), Status: s, Free: 500, Size: 1000}
 		if within(5, 7) || within(10, 20) { // The first is too short to count.

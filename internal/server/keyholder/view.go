@@ -26,6 +26,7 @@ import (
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/protocol/relay"
 	"hustings/internal/protocol/verifier"
 	"hustings/internal/server/keyholder/cores"
@@ -141,7 +142,7 @@ func (v *View) Submit(ctx context.Context, entry election.Entry) error {
 		_, err := v.Board.Post(ctx, v.Sign(entry))
 		refusal, refused := errors.AsType[*election.Refusal](err)
 		late := refused && (refusal.Reason == election.OutOfOrder || refusal.Reason == election.TooLate)
-		if !late && !errors.As(err, new(*record.TakenError)) {
+		if !late && !errors.As(err, new(*boardapi.TakenError)) {
 			return err
 		}
 		timed, cancel := context.WithTimeout(ctx, catchUp)

@@ -17,6 +17,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 )
 
 // The kinds of failure in serving, as the metrics label them.
@@ -73,15 +74,15 @@ func (n *Node) report(kind string, cause any, details ...any) {
 	}
 }
 
-// Refuse answers a request with an error, as record.WriteProblem does. That keeps
+// Refuse answers a request with an error, as boardapi.WriteProblem does. That keeps
 // the text of an unexpected error from the client, so Refuse logs it, unless the
 // cause is that the client has gone.
 func (n *Node) Refuse(w http.ResponseWriter, r *http.Request, err error) {
-	told := errors.As(err, new(*record.Problem)) || errors.As(err, new(*election.Refusal)) || errors.As(err, new(*record.TakenError))
+	told := errors.As(err, new(*record.Problem)) || errors.As(err, new(*election.Refusal)) || errors.As(err, new(*boardapi.TakenError))
 	if !told && r.Context().Err() == nil {
 		n.report(failedAnswer, err, "route", r.Pattern)
 	}
-	record.WriteProblem(w, err)
+	boardapi.WriteProblem(w, err)
 }
 
 // recovering logs and counts a handler's panic, and breaks off its answer.

@@ -22,6 +22,7 @@ import (
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/server/partykey"
 )
 
@@ -34,7 +35,7 @@ type Identity struct {
 	Key     *partykey.Key
 	Self    election.Party
 	// Board is the party's client of the replicas.
-	Board *record.Client
+	Board *boardapi.Client
 
 	certificate        tls.Certificate
 	peers, publicPeers sync.Map
@@ -58,7 +59,7 @@ func NewIdentity(e *election.Election, network *record.Network, key *partykey.Ke
 	if id.certificate, err = KeyCertificate(key, e.Fingerprint()); err != nil {
 		return nil, err
 	}
-	id.Board = record.NewClient(e, id.Peers(election.Board))
+	id.Board = boardapi.NewClient(e, id.Peers(election.Board))
 	if id.Board.Home = self.Index; role == election.Intake {
 		id.Board.Home += len(e.Issuers) + len(e.Replicas)/2 // The first of each role, often the busiest, get different replicas.
 	}

@@ -18,6 +18,7 @@ import (
 	"hustings/internal/crypto/group"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/util/durable"
 )
 
@@ -99,7 +100,7 @@ func (n *Node) serveHealth(health func() error) http.HandlerFunc {
 		w.Header().Set(ElectionHeader, fingerprint)
 		err := health()
 		if StampClock(w.Header()); err != nil {
-			record.WriteProblem(w, record.Problemf(record.Busy, "%v", err))
+			boardapi.WriteProblem(w, record.Problemf(record.Busy, "%v", err))
 			return
 		}
 		fmt.Fprintln(w, "ok")
@@ -124,13 +125,13 @@ type boardProbe struct {
 	ok      bool
 }
 
-func (p *boardProbe) up(board *record.Client) bool {
+func (p *boardProbe) up(board *boardapi.Client) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if time.Since(p.checked) > time.Second {
 		ctx, cancel := context.WithTimeout(context.Background(), 3*time.Second)
 		defer cancel()
-		_, err := record.Get(ctx, board, workingPath, maxHealthSize, func(answer []byte) ([]byte, error) { return answer, nil })
+		_, err := boardapi.Get(ctx, board, workingPath, maxHealthSize, func(answer []byte) ([]byte, error) { return answer, nil })
 		p.checked, p.ok = time.Now(), err == nil
 	}
 	return p.ok

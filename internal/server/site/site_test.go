@@ -21,6 +21,7 @@ import (
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/server/node"
 	"hustings/internal/server/site"
 	"hustings/internal/testkit/electiontest"
@@ -70,7 +71,7 @@ func newSite(t testing.TB) (*election.Election, *record.Network, *site.Site) {
 func serving(h node.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, req *http.Request) {
 		if err := h(w, req); err != nil {
-			record.WriteProblem(w, err)
+			boardapi.WriteProblem(w, err)
 		}
 	}
 }

@@ -19,9 +19,10 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 )
 
-// The reasons for which a witness refuses to cosign, besides a *record.OldSizeError.
+// The reasons for which a witness refuses to cosign, besides a *boardapi.OldSizeError.
 var (
 	ErrUnsigned     = errors.New("the checkpoint lacks a quorum of good signatures from replicas")
 	ErrOldTooLarge  = errors.New("the old size is above the checkpoint's")
@@ -31,14 +32,14 @@ var (
 
 // Check returns nil if a witness may move its head to the tree of an addition.
 // A witness that has no head yet passes the zero Tree.
-func Check(q record.Quorum, keys record.SignatureChecker, head tlog.Tree, a *record.Addition) error {
+func Check(q record.Quorum, keys record.SignatureChecker, head tlog.Tree, a *boardapi.Addition) error {
 	switch {
 	case record.Count(a.Signatures) < q.Signers || a.Verify(keys) != nil:
 		return ErrUnsigned
 	case a.Old > a.N:
 		return ErrOldTooLarge
 	case a.Old != head.N:
-		return &record.OldSizeError{Size: head.N}
+		return &boardapi.OldSizeError{Size: head.N}
 	case q.Stands(a.SignedTree):
 		// The checkpoint already stands. If it does not extend the head, then the head
 		// is on a branch that can never stand, and is safe to leave.

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/server/node"
 	"hustings/internal/util/durable"
 )
@@ -55,8 +56,8 @@ func Mount(n *node.Node) error {
 		}
 		return nil
 	}
-	n.Private.HandleFunc("POST "+record.AddCheckpointPath, w.serveAddition)
-	n.HandleFunc("GET "+record.WitnessHeadPath, w.serveHead)
+	n.Private.HandleFunc("POST "+boardapi.AddCheckpointPath, w.serveAddition)
+	n.HandleFunc("GET "+boardapi.WitnessHeadPath, w.serveHead)
 	return nil
 }
 
@@ -80,7 +81,7 @@ func (w *witness) load() (*head, error) {
 }
 
 // move checks an addition, and makes its tree the head.
-func (w *witness) move(a *record.Addition) error {
+func (w *witness) move(a *boardapi.Addition) error {
 	w.moving.Lock()
 	defer w.moving.Unlock()
 	e, old := w.node.Election, w.head.Load()
@@ -98,12 +99,12 @@ func (w *witness) move(a *record.Addition) error {
 
 func (w *witness) serveAddition(out http.ResponseWriter, req *http.Request) {
 	e := w.node.Election
-	text, err := io.ReadAll(http.MaxBytesReader(out, req.Body, record.MaxAdditionSize))
+	text, err := io.ReadAll(http.MaxBytesReader(out, req.Body, boardapi.MaxAdditionSize))
 	if err != nil {
 		http.Error(out, err.Error(), http.StatusBadRequest)
 		return
 	}
-	a, err := record.ParseAddition(e, text)
+	a, err := boardapi.ParseAddition(e, text)
 	if errors.Is(err, record.ErrOrigin) {
 		http.Error(out, err.Error(), http.StatusNotFound)
 		return
@@ -120,9 +121,9 @@ func (w *witness) serveAddition(out http.ResponseWriter, req *http.Request) {
 }
 
 // refuse answers with the status that c2sp.org/tlog-witness gives to a reason.
-func (w *witness) refuse(out http.ResponseWriter, a *record.Addition, reason error) {
-	if old, ok := errors.AsType[*record.OldSizeError](reason); ok {
-		reply(out, http.StatusConflict, record.SizeType, fmt.Appendf(nil, "%d\n", old.Size))
+func (w *witness) refuse(out http.ResponseWriter, a *boardapi.Addition, reason error) {
+	if old, ok := errors.AsType[*boardapi.OldSizeError](reason); ok {
+		reply(out, http.StatusConflict, boardapi.SizeType, fmt.Appendf(nil, "%d\n", old.Size))
 		return
 	}
 	status := http.StatusInternalServerError

@@ -18,6 +18,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/server/node"
 	"hustings/internal/server/witness"
 	"hustings/internal/testkit/electiontest"
@@ -72,9 +73,9 @@ func (f *fixture) start(t testing.TB) {
 	}
 }
 
-func (f *fixture) addition(b branch, old, size int64, signers int) *record.Addition {
+func (f *fixture) addition(b branch, old, size int64, signers int) *boardapi.Addition {
 	head := record.Head{Tree: tlog.Tree{N: size, Hash: must(tlog.TreeHash(size, b))}}
-	a := &record.Addition{Old: old, SignedTree: &record.SignedTree{Head: head}}
+	a := &boardapi.Addition{Old: old, SignedTree: &record.SignedTree{Head: head}}
 	for i := range signers {
 		a.Signatures = append(a.Signatures, ed25519.Sign(f.Key(election.Board, i).Signing(), head.Body(f.Election)))
 	}
@@ -90,8 +91,8 @@ func (f *fixture) call(method, path string, body []byte) *httptest.ResponseRecor
 	return answer
 }
 
-func (f *fixture) add(a *record.Addition) *httptest.ResponseRecorder {
-	return f.call(http.MethodPost, record.AddCheckpointPath, a.Text(f.Election))
+func (f *fixture) add(a *boardapi.Addition) *httptest.ResponseRecorder {
+	return f.call(http.MethodPost, boardapi.AddCheckpointPath, a.Text(f.Election))
 }
 
 func TestWitnessMovesOnlyToAnExtensionOrAStandingCheckpoint(t *testing.T) {
@@ -101,7 +102,7 @@ func TestWitnessMovesOnlyToAnExtensionOrAStandingCheckpoint(t *testing.T) {
 	head := ""
 	for _, step := range []struct {
 		name string
-		*record.Addition
+		*boardapi.Addition
 		status int
 	}{
 		{"two signatures", f.addition(x, 0, 8, 2), 403},
@@ -123,7 +124,7 @@ func TestWitnessMovesOnlyToAnExtensionOrAStandingCheckpoint(t *testing.T) {
 			head = string(step.Note(f.Election))
 		}
 		f.start(t) // A restart forgets nothing.
-		if got := f.call(http.MethodGet, record.WitnessHeadPath, nil); got.Code != http.StatusOK || got.Body.String() != head {
+		if got := f.call(http.MethodGet, boardapi.WitnessHeadPath, nil); got.Code != http.StatusOK || got.Body.String() != head {
 			t.Fatalf("after %s, the head is %d %q", step.name, got.Code, got.Body)
 		}
 	}
@@ -132,7 +133,7 @@ func TestWitnessMovesOnlyToAnExtensionOrAStandingCheckpoint(t *testing.T) {
 func TestAnswersHaveTheStandardForm(t *testing.T) {
 	f, x := newFixture(t), newBranch("x")
 	a := f.addition(x, 0, 8, 3)
-	answer := f.call(http.MethodPost, record.AddCheckpointPath, append(a.Text(f.Election), "— example.org/other AAAAAAAA\n"...))
+	answer := f.call(http.MethodPost, boardapi.AddCheckpointPath, append(a.Text(f.Election), "— example.org/other AAAAAAAA\n"...))
 	raw := must(base64.StdEncoding.DecodeString(strings.TrimPrefix(answer.Body.String(), "— witness-2 ")))
 	message := fmt.Sprintf("cosignature/v1\ntime %d\nhustings/%s\n8\n%s\n", binary.BigEndian.Uint64(raw[4:]), f.ID, a.Hash)
 	if !ed25519.Verify(f.Mixers[1].SigningKey[:], []byte(message), raw[12:]) {
@@ -143,7 +144,7 @@ func TestAnswersHaveTheStandardForm(t *testing.T) {
 		t.Errorf("got %q, %v", answer.Body, answer.Header())
 	}
 	other := bytes.Replace(a.Text(f.Election), []byte("hustings/"), []byte("other/"), 1)
-	if code := f.call(http.MethodPost, record.AddCheckpointPath, other).Code; code != http.StatusNotFound {
+	if code := f.call(http.MethodPost, boardapi.AddCheckpointPath, other).Code; code != http.StatusNotFound {
 		t.Errorf("another log got %d", code)
 	}
 }
@@ -162,8 +163,8 @@ func FuzzAddition(f *testing.F) {
 	p := newFixture(f)
 	f.Add(p.addition(newBranch("x"), 3, 8, 3).Text(p.Election))
 	f.Fuzz(func(t *testing.T, text []byte) {
-		if a, err := record.ParseAddition(p.Election, text); err == nil && record.Count(a.Signatures) > 0 {
-			again, err := record.ParseAddition(p.Election, a.Text(p.Election))
+		if a, err := boardapi.ParseAddition(p.Election, text); err == nil && record.Count(a.Signatures) > 0 {
+			again, err := boardapi.ParseAddition(p.Election, a.Text(p.Election))
 			if err != nil || !bytes.Equal(again.Text(p.Election), a.Text(p.Election)) {
 				t.Fatalf("it does not survive being written again: %v", err)
 			}

@@ -19,6 +19,7 @@ import (
 	"hustings/internal/party/officer"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/server/node"
 	"hustings/internal/setup"
 	"hustings/internal/util/wait"
@@ -136,7 +137,7 @@ func (j *joining) once(ctx context.Context, id *node.Identity, step func(context
 			err = step(ctx, id)
 		}
 		// A run that was killed may have posted its own entry.
-		if err == nil || errors.As(err, new(*record.TakenError)) {
+		if err == nil || errors.As(err, new(*boardapi.TakenError)) {
 			break
 		}
 		// Another party may be days behind.

@@ -15,7 +15,7 @@ import (
 	"hustings/internal/party/board/logstore"
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
-	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/protocol/verifier"
 	"hustings/internal/server/node"
 	"hustings/internal/util/durable"
@@ -182,7 +182,7 @@ func (c *Counter) finalResult() *election.Result {
 // loadResult reports whether an earlier run left the count that the log's Result names.
 func (c *Counter) loadResult() bool {
 	final := c.finalResult()
-	stored, err := durable.ReadFile(c.path(), record.MaxResultSize)
+	stored, err := durable.ReadFile(c.path(), boardapi.MaxResultSize)
 	var result count.Result
 	if final == nil || err != nil || json.Unmarshal(stored, &result) != nil || result.Digest() != final.Count {
 		return false

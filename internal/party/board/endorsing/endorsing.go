@@ -17,7 +17,7 @@ import (
 	"hustings/internal/party/board/services"
 	"hustings/internal/party/board/timetable"
 	"hustings/internal/protocol/election"
-	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/util/wait"
 )
 
@@ -46,11 +46,11 @@ type Endorser struct {
 	// Restart returns the restart entry if the log still lacks it, or nil.
 	Restart func() election.Entry
 
-	held wait.Value[record.Hold]
+	held wait.Value[boardapi.Hold]
 }
 
 // Held says why the timetable last kept the poll open, if it did.
-func (e *Endorser) Held() record.Hold { return e.held.Load() }
+func (e *Endorser) Held() boardapi.Hold { return e.held.Load() }
 
 // Run signs the entry that this replica thinks is due, and submits it
 // once a majority of replicas have signed the same.

@@ -18,6 +18,7 @@ import (
 	"hustings/internal/party/board/notary"
 	"hustings/internal/party/board/reading"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/server/node"
 	"hustings/internal/util/wait"
 )
@@ -150,7 +151,7 @@ func (m *Mesh) Serve(w http.ResponseWriter, req *http.Request) {
 	ctx, cancel := context.WithTimeout(req.Context(), upgradeTimeout/2)
 	defer cancel()
 	if _, ok := m.Joined.Until(ctx, m.gossips); !ok {
-		record.WriteProblem(w, reading.ErrNotJoined)
+		boardapi.WriteProblem(w, reading.ErrNotJoined)
 	} else if conn, ok := m.Accept(w, req); ok {
 		caller, _ := m.Node.Caller(req)
 		m.writeGossip(req.Context(), caller.Index, conn)

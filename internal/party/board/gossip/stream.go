@@ -12,6 +12,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 )
 
 // Two paths of the peer listener turn a connection into a stream between replicas.
@@ -99,12 +100,12 @@ func (c *bufferedConn) Read(p []byte) (int, error) {
 // Accept turns a request into a stream. On failure it has answered the request.
 func (m *Mesh) Accept(w http.ResponseWriter, req *http.Request) (net.Conn, bool) {
 	if req.Header.Get("Upgrade") != upgradeProtocol {
-		record.WriteProblem(w, record.Problemf(election.Malformed, "this path needs an upgrade to %s", upgradeProtocol))
+		boardapi.WriteProblem(w, record.Problemf(election.Malformed, "this path needs an upgrade to %s", upgradeProtocol))
 		return nil, false
 	}
 	conn, buffers, err := http.NewResponseController(w).Hijack()
 	if err != nil {
-		record.WriteProblem(w, err)
+		boardapi.WriteProblem(w, err)
 		return nil, false
 	}
 	if _, err := fmt.Fprintf(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", upgradeProtocol); err != nil {

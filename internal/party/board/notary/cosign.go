@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 )
 
 const (
@@ -25,7 +26,7 @@ const (
 // A Request is an Addition for a witness, or if that is nil a question for its head.
 type Request struct {
 	Witness  int
-	Addition *record.Addition
+	Addition *boardapi.Addition
 	survey   uint64
 }
 
@@ -153,7 +154,7 @@ func (n *Notary) request(i int) {
 		n.fail(w)
 	default:
 		w.busy, w.tries = true, w.tries+1
-		addition := &record.Addition{Old: w.size, Proof: n.prove(n.round.N, w.size), SignedTree: clone(n.round)}
+		addition := &boardapi.Addition{Old: w.size, Proof: n.prove(n.round.N, w.size), SignedTree: clone(n.round)}
 		n.out.Requests = append(n.out.Requests, Request{Witness: i, Addition: addition})
 	}
 }
@@ -188,7 +189,7 @@ func (n *Notary) Answer(r Request, a Answer) {
 		n.takeHead(w, r, a)
 		return
 	}
-	old, moved := errors.AsType[*record.OldSizeError](a.Err)
+	old, moved := errors.AsType[*boardapi.OldSizeError](a.Err)
 	if moved {
 		w.size, w.known = old.Size, old.Size <= n.tip().N
 	} else if a.Err == nil {

@@ -15,6 +15,7 @@ import (
 	"hustings/internal/party/board/logstore"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/server/node"
 )
 
@@ -65,7 +66,7 @@ func (s *Server) serveEntries(w http.ResponseWriter, req *http.Request) error {
 
 // Keys returns the receipts for all of a class's keys, as a JSON array.
 func (s *Server) Keys(ctx context.Context, class int) ([]byte, error) {
-	indexes := s.indexes([]election.Kind{election.KindConfirm, election.KindMixerKey}, 0, class, record.MaxListed)
+	indexes := s.indexes([]election.Kind{election.KindConfirm, election.KindMixerKey}, 0, class, boardapi.MaxListed)
 	cache, err := s.cacheOver(ctx, indexes)
 	if err != nil {
 		return nil, err
@@ -102,12 +103,12 @@ func (s *Server) selected(req *http.Request) (indexes []int64, err error) {
 			kinds = append(kinds, kind)
 		}
 	}
-	indexes = s.indexes(kinds, from, int(class), int(max(known+1, record.MaxListed)))
+	indexes = s.indexes(kinds, from, int(class), int(max(known+1, boardapi.MaxListed)))
 	// Every voter asks twice whether the ballot has changed, so "no" must cost almost nothing.
 	if int64(len(indexes)) <= known {
 		return nil, nil
 	}
-	return indexes[:min(len(indexes), record.MaxListed)], nil
+	return indexes[:min(len(indexes), boardapi.MaxListed)], nil
 }
 
 // indexes returns those of the first notices from an index on that have some kinds and

@@ -15,6 +15,7 @@ import (
 	"hustings/internal/party/board/logstore"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/server/node"
 	"hustings/internal/util/wait"
 )
@@ -195,7 +196,7 @@ func (s *Server) serveSlot(w http.ResponseWriter, req *http.Request) error {
 		return ErrNotJoined
 	}
 	slot := s.State.Slot(int(n))
-	status := record.SlotStatus{OnRoll: slot.OnRoll, Struck: slot.Struck, Versions: append([]int{}, slot.Versions...)}
+	status := boardapi.SlotStatus{OnRoll: slot.OnRoll, Struck: slot.Struck, Versions: append([]int{}, slot.Versions...)}
 	if slot.Claim != 0 {
 		text, err := s.receipt(req.Context(), slot.Claim)
 		if err != nil {

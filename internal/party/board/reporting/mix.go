@@ -5,28 +5,28 @@ import (
 	"slices"
 
 	"hustings/internal/protocol/election"
-	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/protocol/verifier"
 )
 
 // mixerStage is how far a mixer has come in the box where it is furthest behind.
-func (r *Reporter) mixerStage(party election.Party, phase election.Phase, mix verifier.Status) record.MixerStage {
-	stages := []record.MixerStage{record.StageWaiting, record.StageShuffling, record.StageChecking, record.StageShuffled, record.StageDecrypting, record.StageDecrypted}
+func (r *Reporter) mixerStage(party election.Party, phase election.Phase, mix verifier.Status) boardapi.MixerStage {
+	stages := []boardapi.MixerStage{boardapi.StageWaiting, boardapi.StageShuffling, boardapi.StageChecking, boardapi.StageShuffled, boardapi.StageDecrypting, boardapi.StageDecrypted}
 	own := func(link verifier.Link) bool { return link.Party == party }
 	least := len(stages) - 1
 	for i, box := range mix.Boxes {
-		stage := record.StageWaiting
+		stage := boardapi.StageWaiting
 		switch {
 		case phase == election.Final || box.Complete && !slices.Contains(box.Awaited(), party):
-			stage = record.StageDecrypted
+			stage = boardapi.StageDecrypted
 		case box.Complete:
-			stage = record.StageDecrypting
+			stage = boardapi.StageDecrypting
 		case slices.ContainsFunc(box.Chain, own):
-			stage = record.StageShuffled
+			stage = boardapi.StageShuffled
 		case slices.ContainsFunc(box.Pending, own):
-			stage = record.StageChecking
+			stage = boardapi.StageChecking
 		case r.State.BoxWork(party.Index, i).Open != nil:
-			stage = record.StageShuffling
+			stage = boardapi.StageShuffling
 		}
 		least = min(least, slices.Index(stages, stage))
 	}

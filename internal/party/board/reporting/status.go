@@ -13,7 +13,7 @@ import (
 	"hustings/internal/party/board/services"
 	"hustings/internal/party/board/timetable"
 	"hustings/internal/protocol/election"
-	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/protocol/relay"
 	"hustings/internal/protocol/verifier"
 	"hustings/internal/server/checklist"
@@ -33,7 +33,7 @@ type Reporter struct {
 	Replayed func() bool
 	// Unchecked and Held are as in package endorsing.
 	Unchecked func() int64
-	Held      func() record.Hold
+	Held      func() boardapi.Hold
 	// WitnessError is the error of the last request to the mixer at an index.
 	WitnessError func(int) error
 
@@ -41,18 +41,18 @@ type Reporter struct {
 }
 
 // Status returns the answer to GET /status.
-func (r *Reporter) Status() record.Status {
+func (r *Reporter) Status() boardapi.Status {
 	cluster, _ := r.Consensus.Status()
 	mix, _ := r.Counter.Verifier.Status()
-	s := record.Status{
+	s := boardapi.Status{
 		Election: r.Election.ID, Title: r.Election.Title, Suite: r.Election.Suite, Opens: r.Election.Opens,
 		Replica: r.Node.Self, Joined: r.Joined(), Leader: cluster.Leader + 1, Term: cluster.Term,
 		Unchecked: r.Unchecked(), Summary: r.State.Summary(), Signed: r.Signed(),
-		Codes: r.State.Deliveries(), Turnout: append([]record.Turnout{}, r.Chart.Points.Load()...), WaitingFor: []election.Owed{},
-		Troubles: r.Swarm.Troubles(), Issuers: []record.NodeStatus{}, Intakes: []record.NodeStatus{},
+		Codes: r.State.Deliveries(), Turnout: append([]boardapi.Turnout{}, r.Chart.Points.Load()...), WaitingFor: []election.Owed{},
+		Troubles: r.Swarm.Troubles(), Issuers: []boardapi.NodeStatus{}, Intakes: []boardapi.NodeStatus{},
 	}
 	for i, card := range r.Election.Replicas {
-		s.Replicas = append(s.Replicas, record.ReplicaStatus{Party: health.Replica(i), Name: card.Name, Up: r.Mesh.Hears(i), Signed: r.Notary.SignedSize(i)})
+		s.Replicas = append(s.Replicas, boardapi.ReplicaStatus{Party: health.Replica(i), Name: card.Name, Up: r.Mesh.Hears(i), Signed: r.Notary.SignedSize(i)})
 	}
 	if s.Phase < election.Mixing {
 		s.Issuers, s.Intakes = r.Services.Issuers.Status(r.Election), r.Services.Intakes.Status(r.Election)
@@ -73,15 +73,15 @@ func (r *Reporter) Status() record.Status {
 	return s
 }
 
-func (r *Reporter) mixerStatus(index int, phase election.Phase, mix verifier.Status) record.MixerStatus {
+func (r *Reporter) mixerStatus(index int, phase election.Phase, mix verifier.Status) boardapi.MixerStatus {
 	party := election.Party{Role: election.Mixer, Index: index}
-	m := record.MixerStatus{NodeStatus: record.NodeStatus{Party: party, Name: r.Election.Mixers[index].Name}, Stage: r.mixerStage(party, phase, mix), Attempts: r.State.Mixer(index).Attempts}
+	m := boardapi.MixerStatus{NodeStatus: boardapi.NodeStatus{Party: party, Name: r.Election.Mixers[index].Name}, Stage: r.mixerStage(party, phase, mix), Attempts: r.State.Mixer(index).Attempts}
 	if reports := r.Services.Mixers.Load(); reports != nil {
 		m.Activity, m.Progress, m.Troubles = reports[index].Stage, reports[index].Progress, reports[index].Troubles
 	}
 	if phase < election.Mixing {
 		m.Problem = r.Services.Witnesses.Problem(index)
-	} else if m.Activity == record.Unreachable {
+	} else if m.Activity == boardapi.Unreachable {
 		m.Problem = services.ErrMixerSilent.Error()
 	}
 	m.Up = m.Problem == "" && phase < election.Final
@@ -184,12 +184,12 @@ func (r *Reporter) unendorsed(what string) []election.Owed {
 func utc(seconds int64) string { return time.Unix(seconds, 0).UTC().Format("2006-01-02 15:04:05 UTC") }
 
 // heldFor says what is keeping the poll open past its closing time, if anything is.
-func (r *Reporter) heldFor(s election.Summary, outage []string) record.Hold {
+func (r *Reporter) heldFor(s election.Summary, outage []string) boardapi.Hold {
 	switch {
 	case !s.Phase.Polling() || r.Now().Unix() < s.Deadline:
 		return ""
 	case outage != nil && !s.Ended || !r.Serving():
-		return record.HeldForOutage
+		return boardapi.HeldForOutage
 	}
 	return r.Held()
 }

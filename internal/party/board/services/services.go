@@ -12,6 +12,7 @@ import (
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/server/node"
 	"hustings/internal/util/wait"
 )
@@ -111,7 +112,7 @@ func (w *Watch) probe(ctx context.Context, p election.Party) (err error) {
 	case p.Role != election.Mixer:
 		return w.askHealth(ctx, p)
 	case record.QuorumOf(w.e).Witnesses > 0:
-		_, err = record.AskHead(ctx, w.e, w.node.Peer(p))
+		_, err = boardapi.AskHead(ctx, w.e, w.node.Peer(p))
 	default:
 		_, err = record.AskMixer(ctx, w.node.Peer(p), healthTimeout)
 	}
@@ -178,12 +179,12 @@ func (s *Service) Lacking() (owed []election.Owed) {
 }
 
 // Status returns the status of each node.
-func (s *Service) Status(e *election.Election) []record.NodeStatus {
-	statuses := make([]record.NodeStatus, len(s.nodes))
+func (s *Service) Status(e *election.Election) []boardapi.NodeStatus {
+	statuses := make([]boardapi.NodeStatus, len(s.nodes))
 	for i, n := range s.nodes {
 		card, _ := e.Card(n.party)
 		problem := n.problem()
-		statuses[i] = record.NodeStatus{Party: n.party, Name: card.Name, Up: problem == "", Problem: problem}
+		statuses[i] = boardapi.NodeStatus{Party: n.party, Name: card.Name, Up: problem == "", Problem: problem}
 	}
 	return statuses
 }
@@ -210,7 +211,7 @@ func askMixer(ctx context.Context, mixer chunk.Peer) record.MixerReport {
 	const maxStage, maxTroubles = 32, 64 << 10
 	report, err := record.AskMixer(ctx, mixer, 2*mixerPoll)
 	if err != nil || len(report.Stage) > maxStage || report.Progress < 0 || report.Progress > 1 || len(fmt.Sprint(report.Troubles)) > maxTroubles {
-		return record.MixerReport{Stage: record.Unreachable}
+		return record.MixerReport{Stage: boardapi.Unreachable}
 	}
 	return report
 }

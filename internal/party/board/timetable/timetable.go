@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"hustings/internal/protocol/election"
-	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 )
 
 const (
@@ -58,7 +58,7 @@ type Timetable struct {
 	// interrupted says that the current stretch follows an outage.
 	interrupted bool
 	// Held says why the last call of Due found nothing due although the closing time had passed.
-	Held record.Hold
+	Held boardapi.Hold
 }
 
 // New returns the timetable of a replica that last saw voters served at
@@ -100,10 +100,10 @@ func (t *Timetable) Due(m Moment) election.Entry {
 	case m.Phase == election.Voting && !m.Ended && m.Probed.Before(t.stopped):
 		// The officer's stop takes effect at once, so an outage that began just before it would go unseen.
 	case inGrace && t.interrupted, t.onSpares(m):
-		t.Held = record.HeldForGrace
+		t.Held = boardapi.HeldForGrace
 	case inGrace:
 	case draining:
-		t.Held = record.HeldForBacklog
+		t.Held = boardapi.HeldForBacklog
 	case m.Phase == election.Voting:
 		return &election.LastCall{Deadline: m.Deadline}
 	default:

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"hustings/internal/protocol/election"
-	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 )
 
 func TestTimetable(t *testing.T) {
@@ -109,11 +109,11 @@ func TestWhyAPollIsHeldOpen(t *testing.T) {
 	for now := int64(100); now < 400; now++ {
 		s.Ballots++
 		due := table.Due(Moment{time.Unix(now, 0), time.Unix(now, 0), s, now < 150 || now >= 250, time.Time{}, time.Time{}})
-		var want record.Hold
+		var want boardapi.Hold
 		if now >= 250 && now < 280 {
-			want = record.HeldForGrace
+			want = boardapi.HeldForGrace
 		} else if now >= 280 && now < 351 {
-			want = record.HeldForBacklog
+			want = boardapi.HeldForBacklog
 		}
 		if table.Held != want || (due != nil) != (now >= 351) {
 			t.Fatalf("at %d the poll is held for %q, and %v is due", now, table.Held, due)

@@ -10,6 +10,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/util/durable"
 	"hustings/internal/util/wait"
 )
@@ -36,7 +37,7 @@ const TurnoutFile = "turnout.json"
 
 // A Chart is the turnout so far, and when the poll closed. It is safe for concurrent use.
 type Chart struct {
-	Points  wait.Value[[]record.Turnout]
+	Points  wait.Value[[]boardapi.Turnout]
 	Closing wait.Value[record.Closing]
 
 	path string
@@ -47,7 +48,7 @@ type Chart struct {
 func LoadChart(dir string, now func() time.Time) *Chart {
 	c := &Chart{path: filepath.Join(dir, TurnoutFile), now: now}
 	var chart turnoutChart
-	var points []record.Turnout
+	var points []boardapi.Turnout
 	data, _ := durable.ReadFile(c.path, maxTurnoutSize)
 	if json.Unmarshal(data, &chart) == nil && chart.Version == turnoutVersion &&
 		chart.CRC == crc32.ChecksumIEEE(chart.Points) && json.Unmarshal(chart.Points, &points) == nil {
@@ -86,7 +87,7 @@ func (c *Chart) Run(ctx context.Context, state *election.State, joined func() bo
 		s = state.Summary()
 		now := c.now().Unix()
 		if joined() && s.Phase >= election.Voting {
-			c.Points.Set(withPoint(c.Points.Load(), record.Turnout{Time: now, Claims: s.Claims, Ballots: s.Ballots}))
+			c.Points.Set(withPoint(c.Points.Load(), boardapi.Turnout{Time: now, Claims: s.Claims, Ballots: s.Ballots}))
 		}
 		c.Closing.Set(withClosing(c.Closing.Load(), watched, s.Phase, now))
 		if watched = s.Phase; health() != nil {
@@ -107,16 +108,16 @@ func (c *Chart) Run(ctx context.Context, state *election.State, joined func() bo
 
 // withPoint returns a chart that ends at latest, thinned to even steps. It drops the points
 // that a clock which has since been put back has left in the future.
-func withPoint(points []record.Turnout, latest record.Turnout) []record.Turnout {
-	points = slices.DeleteFunc(slices.Clone(points), func(p record.Turnout) bool { return p.Time > latest.Time })
+func withPoint(points []boardapi.Turnout, latest boardapi.Turnout) []boardapi.Turnout {
+	points = slices.DeleteFunc(slices.Clone(points), func(p boardapi.Turnout) bool { return p.Time > latest.Time })
 	if len(points) == 0 {
-		return []record.Turnout{latest}
+		return []boardapi.Turnout{latest}
 	}
 	start, step := points[0].Time, int64(1)
 	for step <= (latest.Time-start-1)/turnoutPoints {
 		step *= 2
 	}
-	return append(slices.CompactFunc(points, func(a, b record.Turnout) bool {
+	return append(slices.CompactFunc(points, func(a, b boardapi.Turnout) bool {
 		return (a.Time-start)/step == (b.Time-start)/step
 	}), latest)
 }

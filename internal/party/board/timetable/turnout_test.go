@@ -8,14 +8,14 @@ import (
 	"testing"
 	"time"
 
-	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 )
 
 func TestTurnoutChartStaysSmallAndEven(t *testing.T) {
-	var points []record.Turnout
+	var points []boardapi.Turnout
 	const end = 20_000
 	for now := range end + 1 {
-		points = withPoint(points, record.Turnout{Time: int64(now), Ballots: now})
+		points = withPoint(points, boardapi.Turnout{Time: int64(now), Ballots: now})
 	}
 	if len(points) < turnoutPoints/2 || len(points) > turnoutPoints+2 || points[0].Time != 0 || points[len(points)-1].Ballots != end {
 		t.Fatalf("%d points from %v to %v", len(points), points[0], points[len(points)-1])
@@ -37,7 +37,7 @@ func FuzzTurnout(f *testing.F) {
 		if err := os.WriteFile(filepath.Join(dir, TurnoutFile), chart, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		latest := record.Turnout{Time: 1 << 31}
+		latest := boardapi.Turnout{Time: 1 << 31}
 		if chart := withPoint(LoadChart(dir, time.Now).Points.Load(), latest); chart[len(chart)-1] != latest {
 			t.Fatalf("the chart %v lacks its last point", chart)
 		}

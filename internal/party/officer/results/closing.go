@@ -6,6 +6,7 @@ import (
 
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/util/wait"
 )
 
@@ -14,7 +15,7 @@ import (
 func AskClosing(ctx context.Context, replicas []chunk.Peer) (record.Closing, error) {
 	const tries, pause = 10, 500 * time.Millisecond
 	for try := 1; ; try++ {
-		closing, err := record.AskClosing(ctx, replicas)
+		closing, err := boardapi.AskClosing(ctx, replicas)
 		if err != nil || closing.ClosedAt != 0 || try == tries || !wait.Sleep(ctx, pause) {
 			return closing, err
 		}

@@ -8,6 +8,7 @@ import (
 
 	"hustings/internal/party/board/notary"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/server/witness"
 )
 
@@ -37,7 +38,7 @@ func (m *mixer) tree() tlog.Tree {
 }
 
 // serve answers a request. A liar cosigns anything. It may also say nothing, or show any head or size.
-func (m *mixer) serve(a *record.Addition) notary.Answer {
+func (m *mixer) serve(a *boardapi.Addition) notary.Answer {
 	w := m.w
 	switch {
 	case m.down:
@@ -45,7 +46,7 @@ func (m *mixer) serve(a *record.Addition) notary.Answer {
 	case m.lies() && len(w.heads) > 0 && w.chance(0.5):
 		h := pick(w, w.heads[max(0, len(w.heads)-20):]...)
 		return pick(w, notary.Answer{Err: errNoAnswer}, notary.Answer{Head: w.assemble(h), Cosignature: mark},
-			notary.Answer{Err: &record.OldSizeError{Size: pick(w, 0, h.N, h.N+1, 1<<62)}})
+			notary.Answer{Err: &boardapi.OldSizeError{Size: pick(w, 0, h.N, h.N+1, 1<<62)}})
 	case m.lies():
 		return notary.Answer{Cosignature: mark}
 	case a == nil:
@@ -91,7 +92,7 @@ func (r *replica) ask(request notary.Request) {
 // submit gives a head to some witnesses, with every signature that it has, as anybody could.
 func (w *world) submit(h record.Head, to ...*mixer) {
 	for _, m := range to {
-		a := &record.Addition{Old: m.tree().N, SignedTree: w.assemble(h)}
+		a := &boardapi.Addition{Old: m.tree().N, SignedTree: w.assemble(h)}
 		if 0 < a.Old && a.Old <= h.N {
 			a.Proof = must(tlog.ProveTree(h.N, a.Old, w.logs[h.Tree]))
 		}

@@ -1,4 +1,4 @@
-package record
+package boardapi
 
 import (
 	"bytes"
@@ -15,6 +15,7 @@ import (
 
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/relay"
 	"hustings/internal/util/parallel"
 )
@@ -57,7 +58,7 @@ type Status struct {
 	// HeldOpen says that the closing time has passed, and that an outage keeps the poll open. HeldFor says how.
 	HeldOpen bool `json:"held_open"`
 	HeldFor  Hold `json:"held_for,omitempty"`
-	Closing
+	record.Closing
 	// Troubles names the peers that fail to supply this replica with bulk data.
 	Troubles []relay.Trouble `json:"troubles,omitempty"`
 	// Turnout is what this replica saw at some moments of the poll, oldest first.
@@ -79,18 +80,11 @@ const (
 	HeldForBacklog Hold = "backlog" // members who waited through the outage are still coming
 )
 
-// Closing says when the poll really stopped taking claims, and then ballots, in seconds since 1970. The
-// log holds no times, so this is the word of replicas. A time is 0 if they have not seen it pass.
-type Closing struct {
-	LastCallAt int64 `json:"last_call_at,omitempty"`
-	ClosedAt   int64 `json:"closed_at,omitempty"`
-}
-
 // AskClosing returns the median of the times that the replicas give. It fails only if none answers.
-func AskClosing(ctx context.Context, replicas []chunk.Peer) (Closing, error) {
+func AskClosing(ctx context.Context, replicas []chunk.Peer) (record.Closing, error) {
 	statuses, errs := parallel.Map(replicas, func(replica chunk.Peer) (*Status, error) { return AskStatus(ctx, replica, statusTimeout) })
 	if !slices.Contains(errs, nil) {
-		return Closing{}, errors.Join(append([]error{errors.New("no replica answers")}, errs...)...)
+		return record.Closing{}, errors.Join(append([]error{errors.New("no replica answers")}, errs...)...)
 	}
 	median := func(of func(*Status) int64) int64 {
 		var times []int64
@@ -104,7 +98,7 @@ func AskClosing(ctx context.Context, replicas []chunk.Peer) (Closing, error) {
 		}
 		return times[len(times)/2]
 	}
-	return Closing{median(func(s *Status) int64 { return s.LastCallAt }), median(func(s *Status) int64 { return s.ClosedAt })}, nil
+	return record.Closing{LastCallAt: median(func(s *Status) int64 { return s.LastCallAt }), ClosedAt: median(func(s *Status) int64 { return s.ClosedAt })}, nil
 }
 
 // ReplicaStatus is what the answering replica knows of another, or of itself.
@@ -177,7 +171,7 @@ type SlotStatus struct {
 // AskStatus returns one replica's status.
 func AskStatus(ctx context.Context, replica chunk.Peer, timeout time.Duration) (*Status, error) {
 	s := new(Status)
-	if err := callJSON(ctx, replica, "/status", maxStatusSize, timeout, s); err != nil {
+	if err := record.CallJSON(ctx, replica, "/status", maxStatusSize, timeout, s); err != nil {
 		return nil, err
 	}
 	if s.Replica.Role != election.Board {
@@ -274,7 +268,7 @@ func (s *Status) WriteText(w io.Writer) error {
 	if err := table.Flush(); err != nil {
 		return err
 	}
-	_, err := io.WriteString(w, Printable(text.String()))
+	_, err := io.WriteString(w, record.Printable(text.String()))
 	return err
 }
 

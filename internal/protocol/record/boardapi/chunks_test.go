@@ -1,4 +1,4 @@
-package record_test
+package boardapi_test
 
 import (
 	"crypto/sha256"
@@ -7,7 +7,8 @@ import (
 	"testing"
 
 	"hustings/internal/protocol/chunk"
-	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
+	"hustings/internal/protocol/record/recordtest"
 	"hustings/internal/testkit/electiontest"
 )
 
@@ -15,14 +16,14 @@ import (
 func TestAChunkFromTheReplicasMustHaveItsHash(t *testing.T) {
 	const genuine = "the registrar's keys"
 	var asked atomic.Bool
-	replica := serve(t, func(w http.ResponseWriter, _ *http.Request) {
+	replica := recordtest.Serve(t, func(w http.ResponseWriter, _ *http.Request) {
 		answer := "the replica's own keys"
 		if asked.Swap(true) {
 			answer = genuine
 		}
 		_, _ = w.Write([]byte(answer))
 	})
-	client := record.NewClient(electiontest.New(t, electiontest.Config{}).Election, []chunk.Peer{replica})
+	client := boardapi.NewClient(electiontest.New(t, electiontest.Config{}).Election, []chunk.Peer{replica})
 	if data, err := client.Chunks().Get(t.Context(), sha256.Sum256([]byte(genuine))); string(data) != genuine {
 		t.Errorf("got %q, %v", data, err)
 	}

@@ -1,4 +1,4 @@
-package record
+package boardapi
 
 import (
 	"context"
@@ -22,7 +22,7 @@ func (c *Client) AllEntries(ctx context.Context, kinds ...election.Kind) (longes
 	answers := make(chan answer, len(c.replicas))
 	for i := range c.replicas {
 		go func() {
-			one := &Client{Verifier: c.Verifier, replicas: c.replicas[i : i+1], pool: hedge.NewPool(1, time.Second, time.Second)}
+			one := &Client{Verifier: c.Verifier, e: c.e, replicas: c.replicas[i : i+1], pool: hedge.NewPool(1, time.Second, time.Second)}
 			entries, err := one.readPages(ctx, kinds)
 			answers <- answer{entries, err}
 		}()

@@ -1,4 +1,10 @@
-package record
+// Package boardapi is what parties and voters say to the board, beyond reading its record: a client
+// that submits and lists entries, the replicas' statuses, and the replicas' calls to witnesses. A
+// checker needs none of it.
+//
+// It believes one replica only where that replica gives a proof, which package record checks.
+// docs/specification/http.md gives the formats.
+package boardapi
 
 import (
 	"context"
@@ -13,6 +19,8 @@ import (
 
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/relay"
 	"hustings/internal/util/batch"
 	"hustings/internal/util/hedge"
 )
@@ -22,7 +30,6 @@ const (
 	// of a party's entry, which may wait for its blobs to reach a majority.
 	voterTimeout = 5 * time.Second
 	partyTimeout = time.Minute
-	readTimeout  = 15 * time.Second
 
 	// MaxListed is the most receipts in one answer from /entries.
 	MaxListed = 1000
@@ -32,12 +39,13 @@ const (
 
 // Client talks to the board's replicas. It is safe for concurrent use.
 type Client struct {
-	*Verifier
+	*record.Verifier
 	// Home is the index of the replica that gets this client's claims and ballots, as
 	// long as it answers well. Different nodes should have different homes. They then
 	// spread the work, and each sends a few large batches.
 	Home int
 
+	e        *election.Election
 	replicas []chunk.Peer
 	pool     *hedge.Pool
 	// queues[i] batches the claims and ballots for which replica i is asked first.
@@ -47,14 +55,14 @@ type Client struct {
 // reply is one replica's checked answer for one entry.
 type reply struct {
 	replica int
-	receipt *Receipt
+	receipt *record.Receipt
 	err     error
 }
 
 // NewClient returns a client of the given replicas. Submit needs their peer
 // listeners; for the rest, public ones will do.
 func NewClient(e *election.Election, replicas []chunk.Peer) *Client {
-	c := &Client{Verifier: NewVerifier(e), replicas: replicas, pool: hedge.NewPool(len(replicas), 150*time.Millisecond, time.Second)}
+	c := &Client{Verifier: record.NewVerifier(e), e: e, replicas: replicas, pool: hedge.NewPool(len(replicas), 150*time.Millisecond, time.Second)}
 	largest := 96 + e.MaxVoterEntrySize()
 	options := batch.Options{
 		Size:    min(MaxSubmissionEntries, MaxSubmissionSize/largest),
@@ -77,7 +85,7 @@ func NewClient(e *election.Election, replicas []chunk.Peer) *Client {
 // Apart from the end of ctx, it fails in three ways. A *TakenError proves that a
 // different entry came first. An *election.Refusal has no proof, so it is returned only
 // if two replicas give the same reason. A Busy *Problem means that too many calls are waiting.
-func (c *Client) Submit(ctx context.Context, raw []byte) (*Receipt, error) {
+func (c *Client) Submit(ctx context.Context, raw []byte) (*record.Receipt, error) {
 	entry, err := c.e.Parse(raw)
 	if err != nil {
 		return nil, err
@@ -95,8 +103,8 @@ func (c *Client) Submit(ctx context.Context, raw []byte) (*Receipt, error) {
 		case r.receipt != nil || errors.As(r.err, new(*TakenError)):
 			return r.receipt, r.err
 		case errors.Is(r.err, batch.ErrFull):
-			return nil, Problemf(Busy, "too many entries are waiting for the board")
-		case refused && refusal.Reason != Busy && refusers[refusal.Reason]&(1<<r.replica) == 0:
+			return nil, record.Problemf(record.Busy, "too many entries are waiting for the board")
+		case refused && refusal.Reason != record.Busy && refusers[refusal.Reason]&(1<<r.replica) == 0:
 			refusers[refusal.Reason] |= 1 << r.replica
 			if bits.OnesCount64(refusers[refusal.Reason]) == min(2, len(c.replicas)) {
 				return nil, refusal
@@ -125,10 +133,10 @@ func (c *Client) submitOnce(ctx context.Context, first int, kind election.Kind, 
 
 // send gets one replica's answers for a batch.
 func (c *Client) send(ctx context.Context, first int, entries [][]byte, timeout time.Duration) []reply {
-	body := AppendBundle(nil, entries...)
-	limit := int64(MaxCheckpointSize + len(entries)*(election.MaxEntrySize+2048))
+	body := record.AppendBundle(nil, entries...)
+	limit := int64(record.MaxCheckpointSize + len(entries)*(election.MaxEntrySize+2048))
 	replies, _, err := hedge.Do(ctx, c.pool, first, func(i int) ([]reply, error) {
-		data, err := Call(ctx, c.replicas[i].Client, c.replicas[i].URL+"/submit", body, limit, timeout)
+		data, err := record.Call(ctx, c.replicas[i].Client, c.replicas[i].URL+"/submit", body, limit, timeout)
 		if err != nil {
 			return nil, err
 		}
@@ -149,7 +157,7 @@ func (c *Client) checkAnswers(replica int, entries [][]byte, data []byte) ([]rep
 	if err != nil {
 		return nil, err
 	}
-	var checkpoint Checkpoint
+	var checkpoint record.Checkpoint
 	if len(note) > 0 {
 		if checkpoint, err = c.Checkpoint(note); err != nil {
 			return nil, err
@@ -158,7 +166,7 @@ func (c *Client) checkAnswers(replica int, entries [][]byte, data []byte) ([]rep
 	replies := make([]reply, len(entries))
 	for i, a := range answers {
 		replies[i].replica = replica
-		receipt := &Receipt{entries[i], a.Index, a.Proof, checkpoint}
+		receipt := &record.Receipt{Entry: entries[i], Index: a.Index, Proof: a.Proof, Checkpoint: checkpoint}
 		switch {
 		case a.Refusal != nil && a.Refusal.Reason != election.Taken:
 			replies[i].err = a.Refusal
@@ -168,27 +176,20 @@ func (c *Client) checkAnswers(replica int, entries [][]byte, data []byte) ([]rep
 		case c.Conflict(a.Earlier, entries[i]):
 			receipt.Entry, replies[i].err = a.Earlier, &TakenError{receipt}
 		default:
-			return nil, fmt.Errorf("%w: the earlier entry is no rival of the submitted one", ErrReceipt)
+			return nil, fmt.Errorf("%w: the earlier entry is no rival of the submitted one", record.ErrReceipt)
 		}
-		if err := receipt.check(); err != nil {
+		if err := receipt.Check(); err != nil {
 			return nil, err
 		}
 	}
 	return replies, nil
 }
 
-// Conflict reports whether two different encoded entries exclude one another.
-func (v *Verifier) Conflict(a, b []byte) bool {
-	x, errX := v.e.Parse(a)
-	y, errY := v.e.Parse(b)
-	return errX == nil && errY == nil && string(a) != string(b) && election.Conflict(x, y)
-}
-
 // Get reads a path from the first replica whose answer read accepts. It asks
 // each at most once.
 func Get[T any](ctx context.Context, c *Client, path string, limit int64, read func([]byte) (T, error)) (T, error) {
 	value, _, err := hedge.Do(ctx, c.pool, 0, func(i int) (value T, err error) {
-		data, err := Call(ctx, c.replicas[i].Client, c.replicas[i].URL+path, nil, limit, readTimeout)
+		data, err := record.Call(ctx, c.replicas[i].Client, c.replicas[i].URL+path, nil, limit, record.ReadTimeout)
 		if err != nil {
 			return value, err
 		}
@@ -200,7 +201,7 @@ func Get[T any](ctx context.Context, c *Client, path string, limit int64, read f
 // Entries returns checked receipts for up to MaxListed parties' entries of the
 // given kinds, from an index on. A replica may leave entries out, so the caller
 // says how many it needs: one that lists fewer is passed over.
-func (c *Client) Entries(ctx context.Context, from int64, need int, kinds ...election.Kind) ([]*Receipt, error) {
+func (c *Client) Entries(ctx context.Context, from int64, need int, kinds ...election.Kind) ([]*record.Receipt, error) {
 	return c.list(ctx, "", from, need, kinds)
 }
 
@@ -221,14 +222,14 @@ func KindList(kinds []election.Kind) string {
 }
 
 // list is Entries, with more of a query.
-func (c *Client) list(ctx context.Context, query string, from int64, need int, kinds []election.Kind) ([]*Receipt, error) {
+func (c *Client) list(ctx context.Context, query string, from int64, need int, kinds []election.Kind) ([]*record.Receipt, error) {
 	list := KindList(kinds)
-	return Get(ctx, c, fmt.Sprintf("/entries?kind=%s&from=%d%s", list, from, query), MaxListed*MaxReceiptSize, func(data []byte) ([]*Receipt, error) {
+	return Get(ctx, c, fmt.Sprintf("/entries?kind=%s&from=%d%s", list, from, query), MaxListed*record.MaxReceiptSize, func(data []byte) ([]*record.Receipt, error) {
 		var texts []string
 		if err := json.Unmarshal(data, &texts); err != nil {
 			return nil, err
 		}
-		receipts, next := make([]*Receipt, len(texts)), from
+		receipts, next := make([]*record.Receipt, len(texts)), from
 		for i, text := range texts {
 			r, err := c.Receipt([]byte(text))
 			if err != nil {
@@ -240,7 +241,7 @@ func (c *Client) list(ctx context.Context, query string, from int64, need int, k
 			receipts[i], next = r, r.Index+1
 		}
 		if len(receipts) < need {
-			return nil, Problemf(election.TooEarly, "the board has %d of the %d %s entries", len(receipts), need, list)
+			return nil, record.Problemf(election.TooEarly, "the board has %d of the %d %s entries", len(receipts), need, list)
 		}
 		return receipts, nil
 	})
@@ -248,7 +249,7 @@ func (c *Client) list(ctx context.Context, query string, from int64, need int, k
 
 // Post is Submit for a party that can wait: it tries again for as
 // long as the board says that it is too early.
-func (c *Client) Post(ctx context.Context, raw []byte) (*Receipt, error) {
+func (c *Client) Post(ctx context.Context, raw []byte) (*record.Receipt, error) {
 	for try := 0; ; try++ {
 		receipt, err := c.Submit(ctx, raw)
 		if refusal, ok := errors.AsType[*election.Refusal](err); !ok || refusal.Reason != election.TooEarly || hedge.Pause(ctx, try) != nil {
@@ -256,3 +257,10 @@ func (c *Client) Post(ctx context.Context, raw []byte) (*Receipt, error) {
 		}
 	}
 }
+
+// Chunks returns the replicas as a source of chunks, for a party that stores none.
+// It tries for each chunk until its context ends.
+func (c *Client) Chunks() chunk.Source { return relay.NewSwarm(nil, c.replicas) }
+
+// NewTail returns a reader of the replicas' log, which has handed on no entry yet.
+func (c *Client) NewTail() *record.Tail { return record.NewTail(c.Verifier, c.replicas, c.Home) }

@@ -1,4 +1,4 @@
-package record
+package boardapi
 
 import (
 	"bytes"
@@ -14,6 +14,7 @@ import (
 
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 )
 
 // A witness's paths. The first is the add-checkpoint call of c2sp.org/tlog-witness.
@@ -25,7 +26,7 @@ const (
 const (
 	maxProofLines = 63
 	// MaxAdditionSize is above the size of any add-checkpoint request.
-	MaxAdditionSize = MaxCheckpointSize + 4<<10
+	MaxAdditionSize = record.MaxCheckpointSize + 4<<10
 	// SizeType is the content type of an answer that gives a witness's size.
 	SizeType = "text/x.tlog.size"
 )
@@ -35,7 +36,7 @@ const (
 type Addition struct {
 	Old   int64
 	Proof tlog.TreeProof
-	*SignedTree
+	*record.SignedTree
 }
 
 // Text returns the body of the request.
@@ -64,7 +65,7 @@ func ParseAddition(e *election.Election, text []byte) (*Addition, error) {
 		return nil, errors.New("the old size or the consistency proof is malformed")
 	}
 	var err error
-	if a.SignedTree, err = ParseNote(e, note); err != nil {
+	if a.SignedTree, err = record.ParseNote(e, note); err != nil {
 		return nil, fmt.Errorf("the checkpoint: %w", err)
 	}
 	return a, nil
@@ -79,7 +80,7 @@ func (e *OldSizeError) Error() string {
 
 // AddCheckpoint returns a witness's cosignature, which it does not verify.
 func AddCheckpoint(ctx context.Context, e *election.Election, witness int, server chunk.Peer, a *Addition) ([]byte, error) {
-	request, err := newRequest(ctx, server.URL+AddCheckpointPath, a.Text(e))
+	request, err := record.NewRequest(ctx, server.URL+AddCheckpointPath, a.Text(e))
 	if err != nil {
 		return nil, err
 	}
@@ -88,7 +89,7 @@ func AddCheckpoint(ctx context.Context, e *election.Election, witness int, serve
 		return nil, err
 	}
 	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, MaxCheckpointSize))
+	body, err := io.ReadAll(io.LimitReader(response.Body, record.MaxCheckpointSize))
 	if err != nil {
 		return nil, err
 	}
@@ -102,8 +103,8 @@ func AddCheckpoint(ctx context.Context, e *election.Election, witness int, serve
 	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("status %d: %.200q", response.StatusCode, bytes.TrimSpace(body))
 	}
-	answer := SignedTree{Cosignatures: make([][]byte, len(e.Mixers))}
-	if err := answer.readLines(e, string(body)); err != nil {
+	answer := record.SignedTree{Cosignatures: make([][]byte, len(e.Mixers))}
+	if err := answer.ReadLines(e, string(body)); err != nil {
 		return nil, err
 	}
 	if answer.Cosignatures[witness] == nil {
@@ -114,10 +115,10 @@ func AddCheckpoint(ctx context.Context, e *election.Election, witness int, serve
 
 // AskHead returns the last tree that a witness cosigned, or nil if there is none.
 // It verifies no signature.
-func AskHead(ctx context.Context, e *election.Election, server chunk.Peer) (*SignedTree, error) {
-	note, err := Call(ctx, server.Client, server.URL+WitnessHeadPath, nil, MaxCheckpointSize, readTimeout)
+func AskHead(ctx context.Context, e *election.Election, server chunk.Peer) (*record.SignedTree, error) {
+	note, err := record.Call(ctx, server.Client, server.URL+WitnessHeadPath, nil, record.MaxCheckpointSize, record.ReadTimeout)
 	if err != nil || len(note) == 0 {
 		return nil, err
 	}
-	return ParseNote(e, note)
+	return record.ParseNote(e, note)
 }

@@ -1,4 +1,4 @@
-package record
+package boardapi
 
 import (
 	"cmp"
@@ -9,6 +9,7 @@ import (
 
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 )
 
 // Keys returns the joint keys of every class, checked against the parties' own
@@ -51,7 +52,7 @@ func (c *Client) Proposal(ctx context.Context) (*election.Proposal, error) {
 	best, errs := survey[election.Proposal]{
 		ask: func(ctx context.Context, replica chunk.Peer) (*election.Proposal, error) {
 			p := new(election.Proposal)
-			if err := callJSON(ctx, replica, "/proposal", maxSize, statusTimeout, p); err != nil || !p.Fits(c.e) {
+			if err := record.CallJSON(ctx, replica, "/proposal", maxSize, statusTimeout, p); err != nil || !p.Fits(c.e) {
 				return nil, err
 			}
 			return p, nil

@@ -1,4 +1,4 @@
-package record_test
+package boardapi_test
 
 import (
 	"encoding/json"
@@ -7,17 +7,18 @@ import (
 
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
-	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
+	"hustings/internal/protocol/record/recordtest"
 	"hustings/internal/testkit/electiontest"
 )
 
 func TestOneReplicaThatClaimsTheLongestLogIsNotBelieved(t *testing.T) {
 	e := electiontest.New(t, electiontest.Config{}).Election
 	replica := func(size int64, members int) chunk.Peer {
-		return serve(t, func(w http.ResponseWriter, r *http.Request) {
+		return recordtest.Serve(t, func(w http.ResponseWriter, r *http.Request) {
 			var answer any = election.Proposal{Size: size, Members: []int{members}}
 			if r.URL.Path == "/status" {
-				answer = record.Status{Replica: election.Party{Role: election.Board}, Joined: true, Summary: election.Summary{Size: size, Members: members}}
+				answer = boardapi.Status{Replica: election.Party{Role: election.Board}, Joined: true, Summary: election.Summary{Size: size, Members: members}}
 			}
 			_ = json.NewEncoder(w).Encode(answer)
 		})
@@ -31,13 +32,13 @@ func TestOneReplicaThatClaimsTheLongestLogIsNotBelieved(t *testing.T) {
 	} {
 		t.Run(name+", for the roll", func(t *testing.T) {
 			t.Parallel()
-			if got := must(record.NewClient(e, replicas).Proposal(t.Context())).Total(); got != 30 {
+			if got := must(boardapi.NewClient(e, replicas).Proposal(t.Context())).Total(); got != 30 {
 				t.Errorf("the roll has %d members", got)
 			}
 		})
 		t.Run(name+", for the status", func(t *testing.T) {
 			t.Parallel()
-			if got := must(record.BestStatus(t.Context(), replicas)).Members; got != 30 {
+			if got := must(boardapi.BestStatus(t.Context(), replicas)).Members; got != 30 {
 				t.Errorf("the status gives %d members", got)
 			}
 		})
@@ -46,11 +47,11 @@ func TestOneReplicaThatClaimsTheLongestLogIsNotBelieved(t *testing.T) {
 
 func TestOneReplicaCannotHideAnOutage(t *testing.T) {
 	replica := func(size int64, outage ...string) chunk.Peer {
-		return serve(t, func(w http.ResponseWriter, _ *http.Request) {
-			_ = json.NewEncoder(w).Encode(record.Status{Replica: election.Party{Role: election.Board}, Joined: true, Summary: election.Summary{Size: size}, Outage: outage})
+		return recordtest.Serve(t, func(w http.ResponseWriter, _ *http.Request) {
+			_ = json.NewEncoder(w).Encode(boardapi.Status{Replica: election.Party{Role: election.Board}, Joined: true, Summary: election.Summary{Size: size}, Outage: outage})
 		})
 	}
-	if must(record.BestStatus(t.Context(), []chunk.Peer{replica(99), replica(50, "issuers"), replica(50, "issuers")})).Outage == nil {
+	if must(boardapi.BestStatus(t.Context(), []chunk.Peer{replica(99), replica(50, "issuers"), replica(50, "issuers")})).Outage == nil {
 		t.Error("the liar was believed")
 	}
 }
