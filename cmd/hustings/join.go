@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"strings"
 
@@ -73,9 +72,9 @@ func (j *joinFlags) run(cmd *cobra.Command, steps func() error) error {
 		} else if err := j.list.list.Err(); err != nil && !j.list.SkipProblems {
 			return cli.WithHint(err, "correct the list, or give --skip-problems")
 		}
-		j.HasSlots = j.list.Slots != ""
-		j.Import = func(book *registrar.Book, slots string) error {
-			j.list.Slots = cmp.Or(slots, j.list.Slots)
+		j.Slots = j.list.Slots
+		j.Import = func(book *registrar.Book, slots []byte) error {
+			j.list.Slots = slots
 			_, err := j.list.into(cmd, book)
 			return err
 		}

@@ -17,6 +17,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
+	"hustings/internal/util/durable"
 )
 
 // rollWait allows for the upload of millions of keys.
@@ -84,7 +85,7 @@ func newRollImportCommand() *cobra.Command {
 		added, err := im.into(cmd, book)
 		if added > 0 {
 			fmt.Fprintln(cmd.ErrOrStderr(), "Next, once the officer has started the election, run 'hustings roll publish', and back up the data folder.")
-			if im.Slots == "" {
+			if im.Slots == nil {
 				fmt.Fprintln(cmd.ErrOrStderr(), "Any other registrars need your slot file, from 'hustings roll slots'. Publish only when each has imported it, which compares the lists.")
 			}
 		}
@@ -95,18 +96,24 @@ func newRollImportCommand() *cobra.Command {
 // importer reads a member list, and imports it into a book.
 type importer struct {
 	registrar.ImportOptions
-	reading members.Options
-	list    *members.List
+	slotFile string
+	reading  members.Options
+	list     *members.List
 }
 
 func (im *importer) addFlags(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&im.Slots, "slots", "", "the first registrar's slot `file`, if it was handed over")
+	cmd.Flags().StringVar(&im.slotFile, "slots", "", "the first registrar's slot `file`, if it was handed over")
 	cmd.Flags().BoolVar(&im.SkipProblems, "skip-problems", false, "leave out the rows that have problems, but give a letter to a member whose email address is bad")
 	cmd.Flags().BoolVar(&im.Update, "update", false, "change the names and addresses of members who were imported before")
 	listFlags(cmd, &im.reading)
 }
 
 func (im *importer) read(cmd *cobra.Command, path string) (err error) {
+	if im.slotFile != "" {
+		if im.Slots, err = record.ReadFile(im.slotFile, registrar.MaxSlotsSize); err != nil {
+			return err
+		}
+	}
 	im.reading.Lenient = im.SkipProblems
 	if im.list, err = members.ReadFile(path, im.reading); err == nil {
 		fmt.Fprint(cmd.ErrOrStderr(), im.list.Describe(someWarnings))
@@ -142,7 +149,11 @@ func newRollSlotsCommand() *cobra.Command {
 	path := cmd.Flags().String("out", "", "the `file` to write")
 	cli.Require(cmd, "out")
 	return withBook(cmd, func(book *registrar.Book, _ []string) error {
-		if err := book.WriteSlots(*path); err != nil {
+		slots, err := book.SlotFile()
+		if err == nil {
+			err = durable.WriteFile(*path, slots, 0o600)
+		}
+		if err != nil {
 			return err
 		}
 		fmt.Fprintf(cmd.ErrOrStderr(), "Wrote %d slots to %s. Give it to the other registrars only: with it, the board shows who has voted.\n", book.Len(), *path)

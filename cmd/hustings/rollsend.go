@@ -87,16 +87,16 @@ func newRollSendCommand() *cobra.Command {
 	confirm := yesFlag(cmd)
 	return withMailing(cmd, confirm, hint, func(book *registrar.Book, server *mailer.Server, o letter.Options) (registrar.Tally, error) {
 		if *testOnly {
-			refusal, err := book.SendTest(cmd.Context(), server, o)
-			if err == nil && refusal != "" {
-				err = errors.New(registrar.DescribeTest(server, refusal))
+			outcome, refused, err := book.SendTest(cmd.Context(), server, o)
+			if refused {
+				err = errors.New(outcome)
 			} else if err == nil {
-				fmt.Fprintln(cmd.ErrOrStderr(), registrar.DescribeTest(server, refusal))
+				fmt.Fprintln(cmd.ErrOrStderr(), outcome)
 			}
 			return registrar.Tally{}, err
 		}
-		book.Tested = func(refusal string) error {
-			fmt.Fprintln(cmd.ErrOrStderr(), registrar.DescribeTest(server, refusal))
+		book.Tested = func(outcome string) error {
+			fmt.Fprintln(cmd.ErrOrStderr(), outcome)
 			return confirm("Mail the members now?")
 		}
 		s.Limit = int(*limit)

@@ -121,15 +121,10 @@ func (w *nightWatch) tell(cmd *cobra.Command, alert checklist.Alert) error {
 		}
 	}
 	if w.server != nil {
-		one := func(yield func(int, mailer.Mail) bool) {
-			yield(0, mailer.Mail{To: w.to, Subject: fmt.Sprintf("Hustings: %s %s", alert.Name, state), Body: line + "\n"})
+		failure, err := w.server.SendOne(ctx, mailer.Mail{To: w.to, Subject: fmt.Sprintf("Hustings: %s %s", alert.Name, state), Body: line + "\n"})
+		if errs = append(errs, err); failure != nil {
+			errs = append(errs, fmt.Errorf("the mail to %s: %s", w.to, failure.Reason))
 		}
-		errs = append(errs, mailer.Send(ctx, w.server, one, func(_ int, failure *mailer.Failure) error {
-			if failure != nil {
-				return fmt.Errorf("the mail to %s: %s", w.to, failure.Reason)
-			}
-			return nil
-		}))
 	}
 	return errors.Join(errs...)
 }

@@ -173,8 +173,8 @@ func (c *club) sendCodes(ctx context.Context, book *registrar.Book) (mailErr err
 		return err
 	}
 	if c.Mail != nil {
-		book.Tested = func(refusal string) error {
-			c.Say("%s", registrar.DescribeTest(c.Mail, refusal))
+		book.Tested = func(outcome string) error {
+			c.Say("%s", outcome)
 			return nil
 		}
 		var tally registrar.Tally

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
@@ -19,9 +20,7 @@ import (
 )
 
 const (
-	// MaxSlotsSize allows ten million members with ids of 100 bytes.
-	MaxSlotsSize = 1 << 30
-	maxSealed    = MaxSlotsSize + node.ChannelOverhead
+	maxSealed    = registrar.MaxSlotsSize + node.ChannelOverhead
 	slotsTimeout = time.Hour
 	// A sealed file begins with a nonce, so its first nameSize bytes tell it from any other.
 	nameSize = 16
@@ -75,7 +74,7 @@ func (s *Server) takeSlots(w http.ResponseWriter, r *http.Request, from guest, i
 	case from.Party != firstRegistrar || err != nil || !known || to.Role != election.Registrar:
 		return record.Problemf(election.Forged, "only the first registrar sends a slot file, and only to another registrar")
 	case r.ContentLength < 0 || r.ContentLength > maxSealed:
-		return record.Problemf(election.TooLarge, "a slot file must state its length, which is at most %d bytes", MaxSlotsSize)
+		return record.Problemf(election.TooLarge, "a slot file must state its length, which is at most %d bytes", registrar.MaxSlotsSize)
 	case !s.uploading.TryLock():
 		return record.Problemf(record.Busy, "another slot file is arriving")
 	}

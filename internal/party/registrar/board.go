@@ -100,8 +100,8 @@ func seal(data []byte) []byte { return fmt.Appendf(data, "\n%x", sha256.Sum256(d
 
 // sync brings the view up to date, at least as far as some receipts, and checks that the book agrees with it.
 func (b *Book) sync(ctx context.Context, receipts ...*record.Receipt) error {
-	if _, err := b.store(); err != nil {
-		return err
+	if b.db == nil {
+		return errEmpty
 	}
 	if err := b.readBoard(ctx, receipts...); err != nil {
 		return err
@@ -160,9 +160,14 @@ func (b *Book) Follow(ctx context.Context) {
 	b.following.Store(true)
 	defer b.following.Store(false)
 	moves := rate.Sometimes{Interval: syncEvery}
-	for failing := false; wait.Sleep(ctx, followEvery); {
-		moves.Do(func() { b.learnMoves(ctx) })
-		brief, cancel := context.WithTimeout(ctx, syncEvery/4)
+	b.keepUp(ctx, followEvery, func() { moves.Do(func() { b.learnMoves(ctx) }) })
+}
+
+// keepUp reads the board at an interval until ctx ends, and calls then after each reading.
+// Members need their codes even while the board is out of reach, so a failure is only a warning.
+func (b *Book) keepUp(ctx context.Context, every time.Duration, then func()) {
+	for failing := false; wait.Sleep(ctx, every); then() {
+		brief, cancel := context.WithTimeout(ctx, syncEvery/2)
 		err := b.sync(brief)
 		if cancel(); err != nil && !failing && ctx.Err() == nil {
 			b.warn(err)

@@ -32,8 +32,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/gofrs/flock"
-
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/party/registrar/store"
 	"hustings/internal/server/node"
@@ -56,8 +54,8 @@ type Book struct {
 	// Progress, if not nil, is called after each mail and each file of letters, by one goroutine at a time.
 	Progress func(Tally)
 	// Tested, if not nil, is called when the test mail before a book's first mailing
-	// has gone to the sender, with what SendTest returned. Its error stops the mailing.
-	Tested func(refusal string) error
+	// has gone to the sender, with the outcome that SendTest returned. Its error stops the mailing.
+	Tested func(outcome string) error
 	// Warn, if not nil, is told of failures that stop nothing.
 	Warn func(error)
 
@@ -92,50 +90,31 @@ func Open(dir string, id *node.Identity) (_ *Book, err error) {
 	if b.codes, err = NewCodes(id.Election, id.Key); err != nil {
 		return nil, err
 	}
-	if err := durable.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
-	}
 	// Erase takes this lock for itself, as every command of the earlier releases did.
-	if b.lock, err = b.hold("lock", (*flock.Flock).TryRLock); err != nil {
+	if b.lock, err = durable.Share(dir); err != nil {
 		return nil, err
 	}
 	if _, err = os.Stat(b.path(erasedFile)); err == nil {
 		err = fmt.Errorf("%s: %w: use another folder for another election", dir, ErrErased)
 	} else if err = b.migrate(); err == nil {
-		err = b.connect()
+		_, err = b.facts()
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, errEmpty) {
 		return nil, errors.Join(err, b.Close())
 	}
 	return b, nil
 }
 
-// connect opens the database if there is one, and notes its size.
-func (b *Book) connect() (err error) {
+// facts opens the database if need be, and notes its size. Without one, the error is errEmpty.
+func (b *Book) facts() (facts store.Facts, err error) {
 	if b.db == nil {
 		if b.db, err = store.Open(b.path(databaseFile), b.owner()); errors.Is(err, fs.ErrNotExist) {
-			return nil
+			return facts, errEmpty
 		} else if err != nil {
-			return err
+			return facts, err
 		}
 	}
-	_, err = b.facts()
-	return err
-}
-
-func (b *Book) store() (*store.DB, error) {
-	if b.db == nil {
-		return nil, errEmpty
-	}
-	return b.db, nil
-}
-
-func (b *Book) facts() (store.Facts, error) {
-	if b.db == nil {
-		return store.Facts{}, errEmpty
-	}
-	facts, err := b.db.Facts()
-	if err == nil {
+	if facts, err = b.db.Facts(); err == nil {
 		b.size.Store(int64(facts.Size))
 	}
 	return facts, err
@@ -162,21 +141,11 @@ const (
 
 // takeTurn keeps other processes from a job until the result is closed.
 func (b *Book) takeTurn(job string) (io.Closer, error) {
-	lock, err := b.hold("lock-"+strings.ReplaceAll(job, " ", "-"), (*flock.Flock).TryLock)
+	lock, err := durable.LockJob(b.dir, strings.ReplaceAll(job, " ", "-"))
 	if errors.Is(err, durable.ErrLocked) {
 		return nil, fmt.Errorf("another command is %s: %w", job, err)
 	}
 	return lock, err
-}
-
-func (b *Book) hold(name string, try func(*flock.Flock) (bool, error)) (io.Closer, error) {
-	lock := flock.New(b.path(name))
-	if ok, err := try(lock); err != nil {
-		return nil, err
-	} else if !ok {
-		return nil, fmt.Errorf("the folder %s %w: stop that one, or wait for it to end", b.dir, durable.ErrLocked)
-	}
-	return lock, nil
 }
 
 var (
@@ -204,7 +173,7 @@ func (b *Book) heading(name string) string {
 // rows returns each slot's member.
 func (b *Book) rows() ([]members.Row, error) {
 	if b.db == nil {
-		return nil, nil
+		return nil, errEmpty
 	}
 	rows := make([]members.Row, 0, b.Len())
 	err := b.db.Members(func(e store.Entry) {
@@ -239,36 +208,30 @@ func checkHeading(path, line, want string) error {
 	return nil
 }
 
-// readLines checks a file's heading, and hands on each later line with it.
-func readLines(path, want string, use func(heading string, line []byte) error) error {
-	f, err := durable.Open(path, os.O_RDONLY)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	lines := bufio.NewScanner(f)
+// readLines checks the heading of the file with a name, and hands on each later line with it.
+func readLines(name string, file io.Reader, want string, use func(heading string, line []byte) error) (err error) {
+	lines := bufio.NewScanner(file)
 	lines.Buffer(make([]byte, 1<<20), 16<<20)
 	lines.Scan()
 	heading := lines.Text()
 	if lines.Err() == nil {
-		err = checkHeading(path, heading, want)
+		err = checkHeading(name, heading, want)
 	}
 	for err == nil && lines.Scan() {
 		err = use(heading, lines.Bytes())
 	}
 	if lines.Err() != nil {
-		return fmt.Errorf("%s: %w", path, lines.Err())
+		return fmt.Errorf("%s: %w", name, lines.Err())
 	}
 	return err
 }
 
-// writePrivate durably writes a file that only its owner can read.
-func writePrivate(path string, fill func(io.Writer) error) error {
-	return durable.WriteStream(path, 0o600, func(file io.Writer) error {
-		w := bufio.NewWriterSize(file, 1<<20)
-		if err := fill(w); err != nil {
-			return err
-		}
-		return w.Flush()
-	})
+// readFile is readLines for one of the book's text files.
+func (b *Book) readFile(name string, use func(heading string, line []byte) error) error {
+	f, err := durable.Open(b.path(name), os.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return readLines(b.path(name), f, b.heading(name), use)
 }

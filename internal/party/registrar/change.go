@@ -136,11 +136,10 @@ func (b *Book) post(ctx context.Context, m member, entry election.Entry) (*recor
 	if err != nil {
 		return nil, fmt.Errorf("member %q: %w", m.ID(), err)
 	}
-	event := b.event(struckOut, m.Slot, 0, "")
 	if entry.Kind() == election.KindReissue {
-		event = b.event(reissued, m.Slot, m.version+1, "")
+		return receipt, b.record(reissued, m.Slot, m.version+1, "")
 	}
-	return receipt, b.db.Write(store.Change{Events: []store.Event{event}})
+	return receipt, b.record(struckOut, m.Slot, 0, "")
 }
 
 // unfit returns an error that explains why a member's state rules out the change.

@@ -3,7 +3,6 @@ package registrar
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"strings"
 
 	"hustings/internal/party/registrar/members"
@@ -30,9 +29,6 @@ func FitClasses(list *members.List, m *election.Manifest, needed bool) error {
 		classes[id], shared[id] = class, false
 	}
 	var problems members.Problems
-	refuse := func(line int, format string, args ...any) {
-		problems = append(problems, members.Problem{Line: line, Message: fmt.Sprintf(format, args...)})
-	}
 	known := fmt.Sprintf("%.300s", strings.Join(ids, ", "))
 	switch {
 	case ids == nil:
@@ -42,28 +38,24 @@ func FitClasses(list *members.List, m *election.Manifest, needed bool) error {
 			key := members.KeyOf(member.Class)
 			switch class, ok := classes[key]; {
 			case !ok || member.Class == "":
-				refuse(list.Line(i), "the class %.40q is not one of the election's: %s", member.Class, known)
+				problems.Add(list.Line(i), "the class %.40q is not one of the election's: %s", member.Class, known)
 			case shared[key]:
-				refuse(list.Line(i), "several classes have the title %.40q, so give the id of one: %s", member.Class, known)
+				problems.Add(list.Line(i), "several classes have the title %.40q, so give the id of one: %s", member.Class, known)
 			case member.Class != class.ID:
 				member.Class = class.ID
 				list.Rows[i] = member.Row()
 			}
 		}
 	case needed && list.Len() > 0:
-		refuse(list.Line(0), `the election has classes, so the list needs a column headed "class", or --column "class=HEADING", with one of: %s`, known)
+		problems.Add(list.Line(0), `the election has classes, so the list needs a column headed "class", or --column "class=HEADING", with one of: %s`, known)
 	}
 	for given, line := range list.Weights {
 		class, ok := classes[members.KeyOf(given.Class)]
 		if weight := cmp.Or(class.Weight, 1); given.Votes != float64(weight) && (ok || ids == nil) {
-			refuse(line, "the list gives this member %v votes, and the election gives them %d: correct the class, or the election file's weights", given.Votes, weight)
+			problems.Add(line, "the list gives this member %v votes, and the election gives them %d: correct the class, or the election file's weights", given.Votes, weight)
 		}
 	}
-	if problems == nil {
-		return nil
-	}
-	slices.SortFunc(problems, func(a, b members.Problem) int { return cmp.Compare(a.Line, b.Line) })
-	return problems
+	return problems.Err()
 }
 
 // classOf returns the index of a member's class.

@@ -18,7 +18,10 @@ type Clerks interface {
 }
 
 // Clerks returns the book's clerks.
-func (b *Book) Clerks() (Clerks, error) { return b.store() }
+func (b *Book) Clerks() (Clerks, error) {
+	_, err := b.facts()
+	return b.db, err
+}
 
 // Index reads the board, and prepares the book for Search. The first time, it calls begin
 // and takes a while, during which nothing else can be recorded.

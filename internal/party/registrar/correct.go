@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -37,17 +36,15 @@ func (b *Book) Correct(ctx context.Context, server *mailer.Server, id, email, ad
 	if was.Mailbox() != "" && server == nil {
 		return nil, errors.New("the old address must be told of a change, and this desk has no mail server: it needs --smtp and --from")
 	} else if was.Mailbox() != "" {
-		err := mailer.Send(ctx, server, maps.All(map[int]mailer.Mail{0: plain.Notice()}), func(_ int, failure *mailer.Failure) error {
-			// An address that is being corrected is often a dead one.
-			if mailed = failure == nil; mailed {
-				change.Events = append(change.Events, b.event(told, m.Slot, 0, "A mail told "+was.Email+" of the change."))
-			} else {
-				change.Events = append(change.Events, b.event(untold, m.Slot, 0, cleanReason(failure.Reason)))
-			}
-			return nil
-		})
+		failure, err := server.SendOne(ctx, plain.Notice())
 		if err != nil {
 			return nil, fmt.Errorf("nothing was changed, since the old address could not be told: %w", err)
+		}
+		// An address that is being corrected is often a dead one.
+		if mailed = failure == nil; mailed {
+			change.Events = append(change.Events, b.event(told, m.Slot, 0, "A mail told "+was.Email+" of the change."))
+		} else {
+			change.Events = append(change.Events, b.event(untold, m.Slot, 0, cleanReason(failure.Reason)))
 		}
 	}
 	var page bytes.Buffer

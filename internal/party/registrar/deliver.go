@@ -41,8 +41,12 @@ type Selection struct {
 	Again bool
 	// Members, if not empty, replaces all of that with the members who have these ids.
 	Members []string
-	// Limit, if not 0, leaves the members beyond that number for another time.
+	// Limit, if not 0, makes Send leave the members beyond that number for another time.
 	Limit int
+}
+
+func (s Selection) includes(m member) bool {
+	return m.state == Waiting || s.Failed && m.state == Failed || s.Again && m.state.canVote()
 }
 
 // prepare reads the board, and returns the form for the letters.
@@ -82,6 +86,7 @@ func (b *Book) letterTo(m member, form *letter.Form) letter.Letter {
 
 // A run is the members who are to get something. Others may use the book while it lasts.
 type run struct {
+	form    *letter.Form
 	members []member
 	// wants says whether a member, as they now stand, is still one of them.
 	wants func(member) bool
@@ -96,9 +101,23 @@ func (r *run) end() {
 	}
 }
 
-// begin takes the turn for a job, and finds the members who want it. Those whose mail was
-// deferred before come behind the others, whom they could hold up.
-func (b *Book) begin(job string, wants func(member) bool) (*run, error) {
+// begin reads the board, and starts a run for the members who have the given ids. With none, it takes
+// the turn for a job, and finds the members who want it. Those whose mail was deferred before
+// come behind the others, whom they could hold up.
+func (b *Book) begin(ctx context.Context, job string, ids []string, o letter.Options, wants func(member) bool) (*run, error) {
+	form, err := b.prepare(ctx, o)
+	if err != nil {
+		return nil, err
+	}
+	if len(ids) > 0 {
+		list, err := b.findAll(ids)
+		for _, m := range list {
+			if !m.state.canVote() {
+				return nil, m.unfit()
+			}
+		}
+		return &run{form: form, members: list, wants: func(m member) bool { return m.state.canVote() }}, err
+	}
 	turn, err := b.takeTurn(job)
 	if err != nil {
 		return nil, err
@@ -114,27 +133,7 @@ func (b *Book) begin(job string, wants func(member) bool) (*run, error) {
 		}
 		return m.sent.deferred
 	})
-	return &run{append(list, later...), wants, l.last, turn}, nil
-}
-
-// selected begins a run for a selection. Unless that names its members, only those whom suits accepts are included.
-func (b *Book) selected(job string, s Selection, suits func(member) bool) (*run, error) {
-	if len(s.Members) == 0 {
-		r, err := b.begin(job, func(m member) bool {
-			return (m.state == Waiting || s.Failed && m.state == Failed || s.Again && m.state.canVote()) && suits(m)
-		})
-		if err == nil && s.Limit > 0 {
-			r.members = r.members[:min(len(r.members), s.Limit)]
-		}
-		return r, err
-	}
-	list, err := b.findAll(s.Members)
-	for _, m := range list {
-		if !m.state.canVote() {
-			return nil, m.unfit()
-		}
-	}
-	return &run{members: list, wants: func(m member) bool { return m.state.canVote() }}, err
+	return &run{form, append(list, later...), wants, l.last, turn}, nil
 }
 
 // isPostal reports whether mail cannot reach a member.
@@ -157,20 +156,16 @@ func (b *Book) Export(ctx context.Context, dir string, s Selection, o letter.Opt
 
 // Print returns one member's letter, once it has recorded that.
 func (b *Book) Print(ctx context.Context, id string, o letter.Options) ([]byte, error) {
-	form, err := b.prepare(ctx, o)
-	if err != nil {
-		return nil, err
-	}
-	r, err := b.selected(writingCodes, Selection{Members: []string{id}}, nil)
+	r, err := b.begin(ctx, writingCodes, []string{id}, o, nil)
 	if err != nil {
 		return nil, err
 	}
 	var page bytes.Buffer
 	m := r.members[0]
-	if err := form.WritePages(&page, slices.Values([]letter.Letter{b.letterTo(m, form)})); err != nil {
+	if err := r.form.WritePages(&page, slices.Values([]letter.Letter{b.letterTo(m, r.form)})); err != nil {
 		return nil, err
 	}
-	if err := b.db.Write(store.Change{Events: []store.Event{b.event(Printed, m.Slot, m.version, "")}}); err != nil {
+	if err := b.record(Printed, m.Slot, m.version, ""); err != nil {
 		return nil, err
 	}
 	b.reportAfter(ctx, 1)
@@ -208,12 +203,8 @@ func (o *output) create(ctx context.Context, dir string, form *letter.Form, lett
 }
 
 func (b *Book) writeFiles(ctx context.Context, dir string, s Selection, o letter.Options, out output, suits func(member) bool) (files []string, n int, err error) {
-	form, err := b.prepare(ctx, o)
-	if err != nil {
-		return nil, 0, err
-	}
 	s.Failed = true
-	r, err := b.selected(writingCodes, s, suits)
+	r, err := b.begin(ctx, writingCodes, s.Members, o, func(m member) bool { return s.includes(m) && suits(m) })
 	if err != nil {
 		return nil, 0, err
 	}
@@ -232,7 +223,7 @@ func (b *Book) writeFiles(ctx context.Context, dir string, s Selection, o letter
 		} else if len(part) == 0 {
 			continue
 		}
-		path, err := b.writeFile(ctx, dir, &out, form, part)
+		path, err := b.writeFile(ctx, dir, &out, r.form, part)
 		if err != nil {
 			return files, n, err
 		}

@@ -25,7 +25,7 @@ var ErrErased = errors.New("this registrar's map from slots to members was erase
 func Erase(ctx context.Context, dir string, id *node.Identity, confirm func() error) error {
 	b := &Book{folder: &folder{dir: dir, id: id}}
 	// The folder must be this election's, before anything in it is touched.
-	err := readLines(b.path(erasedFile), b.heading(erasedFile), func(string, []byte) error { return nil })
+	err := b.readFile(erasedFile, func(string, []byte) error { return nil })
 	begun := err == nil
 	if errors.Is(err, fs.ErrNotExist) {
 		err = checkBook(dir, id)
@@ -66,7 +66,7 @@ func checkBook(dir string, id *node.Identity) error {
 	if err != nil {
 		return err
 	}
-	_, err = b.store()
+	_, err = b.facts()
 	return errors.Join(err, b.Close())
 }
 

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -90,11 +89,7 @@ func (o *office) send(s registrar.Selection) registrar.Tally {
 	return must(o.Send(o.t.Context(), o.server(), s, letter.Options{}))
 }
 
-func (o *office) slotFile() string {
-	path := filepath.Join(o.t.TempDir(), "slots")
-	check(o.WriteSlots(path))
-	return path
-}
+func (o *office) slotFile() []byte { return must(o.SlotFile()) }
 
 // code returns the last code that was mailed to a member.
 func (o *office) code(id string) (code election.Code) {

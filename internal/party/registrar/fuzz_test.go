@@ -30,10 +30,10 @@ func FuzzSlotFile(f *testing.F) {
 	id := offlineIdentity(electiontest.New(f, electiontest.Config{}), 1)
 	f.Add("m2\nm0\nm1\n")
 	f.Fuzz(func(t *testing.T, slots string) {
-		book, path := must(registrar.Open(t.TempDir(), id)), filepath.Join(t.TempDir(), "slots")
+		book := must(registrar.Open(t.TempDir(), id))
 		defer book.Close()
-		write(path, "hustings-slots 1 "+id.Election.ID.String()+"\n"+slots)
-		if _, err := book.Import(list(numbered(0, 3)), registrar.ImportOptions{Slots: path}); (err == nil) != (book.Len() == 3) {
+		file := []byte("hustings-slots 1 " + id.Election.ID.String() + "\n" + slots)
+		if _, err := book.Import(list(numbered(0, 3)), registrar.ImportOptions{Slots: file}); (err == nil) != (book.Len() == 3) {
 			t.Fatalf("3 members have %d slots, with the error %v", book.Len(), err)
 		}
 	})

@@ -1,12 +1,11 @@
 package registrar
 
 import (
-	"cmp"
+	"bytes"
 	crand "crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -22,9 +21,9 @@ var ErrNeedsSlots = errors.New("must give members the same slots as the first re
 
 // ImportOptions changes how a list is imported.
 type ImportOptions struct {
-	// Slots is the path of another registrar's slot file. Every registrar but
-	// the first needs one.
-	Slots string
+	// Slots, if not nil, is the content of another registrar's slot file. Every
+	// registrar but the first needs one.
+	Slots []byte
 	// SkipProblems leaves out the rows that the list refused, and imports the rest.
 	SkipProblems bool
 	// Update takes the list's name and addresses for members who are already there.
@@ -53,14 +52,19 @@ func (b *Book) Import(list *members.List, o ImportOptions) (Imported, error) {
 		return Imported{}, err
 	}
 	defer turn.Close()
-	m, err := b.newMerger(list)
-	if err != nil {
+	facts, err := b.facts()
+	m := &merger{book: b, list: list, placed: make([]bool, list.Len())}
+	if err == nil {
+		m.rows, err = b.rows()
+	}
+	if err != nil && !errors.Is(err, errEmpty) {
 		return Imported{}, err
 	}
+	m.change.First, m.rows = len(m.rows), slices.Grow(m.rows, list.Len())
 	if err := FitClasses(list, &b.id.Election.Manifest, false); err != nil {
 		return Imported{}, err
 	}
-	if err := m.matchEarlier(o.Update); err != nil {
+	if err := m.matchEarlier(o.Update, facts.Owned); err != nil {
 		return Imported{}, err
 	}
 	if !list.Has(members.Class) && slices.Contains(m.placed, false) {
@@ -70,8 +74,8 @@ func (b *Book) Import(list *members.List, o ImportOptions) (Imported, error) {
 	}
 	m.countLanguages(letter.NewLanguages(b.id.Election))
 	switch {
-	case o.Slots != "":
-		if err := m.follow(o.Slots, b.slotsHeading()); err != nil {
+	case o.Slots != nil:
+		if err := m.follow(o.Slots); err != nil {
 			return Imported{}, err
 		}
 	case b.id.Self.Index > 0 && slices.Contains(m.placed, false):
@@ -97,22 +101,8 @@ func (b *Book) Import(list *members.List, o ImportOptions) (Imported, error) {
 	if err != nil {
 		return Imported{}, err
 	}
-	return m.Imported, b.connect()
-}
-
-func (b *Book) newMerger(list *members.List) (m *merger, err error) {
-	m = &merger{list: list, placed: make([]bool, list.Len()), book: b}
-	if err := b.connect(); err != nil {
-		return nil, err
-	}
-	if b.db != nil {
-		if m.facts, err = b.facts(); err != nil {
-			return nil, err
-		}
-	}
-	m.rows, err = b.rows()
-	m.change.First, m.rows = len(m.rows), slices.Grow(m.rows, list.Len())
-	return m, err
+	_, err = b.facts()
+	return m.Imported, err
 }
 
 // merger adds a list to the members that already have slots.
@@ -125,11 +115,11 @@ type merger struct {
 	placed []bool
 	// followed is the number of slots that were read from a slot file.
 	followed int
-	facts    store.Facts
 	change   store.Change
 }
 
-func (m *merger) matchEarlier(update bool) error {
+// matchEarlier finds the earlier members on the list. The classes of the first owned slots are fixed.
+func (m *merger) matchEarlier(update bool, owned int) error {
 	var problems members.Problems
 	for slot, row := range m.rows {
 		i, ok := m.list.Find(row.ID())
@@ -142,9 +132,9 @@ func (m *merger) matchEarlier(update bool) error {
 		case listed == row:
 			m.Unchanged++
 		case listed.ID() != row.ID():
-			problems = m.note(problems, i, "the id %q differs only in case or spaces from %q, which was imported before", listed.ID(), row.ID())
-		case m.book.slotClass(listed) != m.book.slotClass(row) && slot < m.facts.Owned:
-			problems = m.note(problems, i, "member %q is in the class %q, which cannot change once it is published or taken from a slot file: "+
+			problems.Add(m.list.Line(i), "the id %q differs only in case or spaces from %q, which was imported before", listed.ID(), row.ID())
+		case m.book.slotClass(listed) != m.book.slotClass(row) && slot < owned:
+			problems.Add(m.list.Line(i), "member %q is in the class %q, which cannot change once it is published or taken from a slot file: "+
 				"strike the member, and add them under another id", row.ID(), row.Member().Class)
 		case update:
 			m.change.Updated = append(m.change.Updated, listed)
@@ -152,18 +142,10 @@ func (m *merger) matchEarlier(update bool) error {
 			m.rows[slot] = listed
 			m.Updated++
 		default:
-			problems = m.note(problems, i, "member %q was imported before with another name or address: give --update to change it", row.ID())
+			problems.Add(m.list.Line(i), "member %q was imported before with another name or address: give --update to change it", row.ID())
 		}
 	}
-	if problems == nil {
-		return nil
-	}
-	slices.SortFunc(problems, func(a, b members.Problem) int { return cmp.Compare(a.Line, b.Line) })
-	return problems
-}
-
-func (m *merger) note(problems members.Problems, i int, format string, args ...any) members.Problems {
-	return append(problems, members.Problem{Line: m.list.Line(i), Message: fmt.Sprintf(format, args...)})
+	return problems.Err()
 }
 
 func (m *merger) countLanguages(languages *letter.Languages) {
@@ -192,11 +174,11 @@ func (m *merger) draw() {
 // follow gives the new members the slots that a slot file gives them. Only the order is
 // taken on trust: the file must keep every earlier slot, and add exactly the list's new
 // members, once each and in the list's classes.
-func (m *merger) follow(path, heading string) error {
-	var differences Differences
+func (m *merger) follow(slots []byte) error {
+	var differences []string
 	differ := func(format string, args ...any) { differences = append(differences, fmt.Sprintf(format, args...)) }
 	earlier := len(m.rows)
-	err := readLines(path, heading, func(_ string, line []byte) error {
+	err := readLines("the slot file", bytes.NewReader(slots), m.book.slotsHeading(), func(_ string, line []byte) error {
 		id, class, _ := strings.Cut(string(line), "\t")
 		slot := m.followed
 		m.followed++
@@ -204,13 +186,13 @@ func (m *merger) follow(path, heading string) error {
 		switch i, listed := m.list.Find(id); {
 		case slot < earlier:
 			if row = m.rows[slot]; members.KeyOf(id) != members.KeyOf(row.ID()) {
-				return fmt.Errorf("%s, line %d: %.80q has the slot that already belongs to %q", path, slot+2, id, row.ID())
+				return fmt.Errorf("line %d of the slot file: %.80q has the slot that already belongs to %q", slot+2, id, row.ID())
 			}
 		case !listed:
 			differ("%.80q is on the first registrar's list, and not on yours", id)
 			return nil
 		case m.placed[i]:
-			return fmt.Errorf("%s, line %d: %q is given a second slot", path, slot+2, id)
+			return fmt.Errorf("line %d of the slot file: %q is given a second slot", slot+2, id)
 		default:
 			row = m.list.Rows[i]
 			m.rows, m.placed[i] = append(m.rows, row), true
@@ -232,36 +214,26 @@ func (m *merger) follow(path, heading string) error {
 		return nil
 	}
 	slices.Sort(differences) // The order of the slots is secret.
-	return differences
-}
-
-// Differences is an error that lists every way in which two registrars' lists differ.
-type Differences []string
-
-func (d Differences) Error() string {
-	return fmt.Sprintf("the registrars' lists must agree, and these differences were found (%d):\n  %s", len(d), strings.Join(d, "\n  "))
+	return fmt.Errorf("the registrars' lists must agree, and these differences were found (%d):\n  %s", len(differences), strings.Join(differences, "\n  "))
 }
 
 func (b *Book) slotsHeading() string {
 	return fmt.Sprintf("hustings-slots %d %s\n", formatVersion, b.id.Election.ID)
 }
 
-// WriteSlots writes the slot file for the other registrars: a heading, then each
+// MaxSlotsSize allows a slot file ten million members with ids of 100 bytes.
+const MaxSlotsSize = 1 << 30
+
+// SlotFile returns the slot file for the other registrars: a heading, then each
 // slot's member id on a line, with a tab and their class if the election has classes.
-// It lets nobody vote, but with the board it shows
-// who has claimed.
-func (b *Book) WriteSlots(path string) error {
+// It lets nobody vote, but with the board it shows who has claimed.
+func (b *Book) SlotFile() ([]byte, error) {
 	rows, err := b.rows()
-	if err != nil || rows == nil {
-		return cmp.Or(err, errEmpty)
+	file := []byte(b.slotsHeading())
+	for _, row := range rows {
+		file = append(file, strings.TrimSuffix(row.ID()+"\t"+b.slotClass(row), "\t")+"\n"...)
 	}
-	return writePrivate(path, func(w io.Writer) error {
-		_, err := io.WriteString(w, b.slotsHeading())
-		for slot := 0; slot < len(rows) && err == nil; slot++ {
-			_, err = io.WriteString(w, strings.TrimSuffix(rows[slot].ID()+"\t"+b.slotClass(rows[slot]), "\t")+"\n")
-		}
-		return err
-	})
+	return file, err
 }
 
 // SlotsDigest is the same at two registrars who give every member the same slot and class.

@@ -1,7 +1,6 @@
 package registrar_test
 
 import (
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -22,7 +21,7 @@ func offlineIdentity(p *electiontest.Poll, i int) *node.Identity {
 	return &node.Identity{Election: p.Election, Key: p.Key(election.Registrar, i), Self: election.Party{Role: election.Registrar, Index: i}}
 }
 
-func (o *office) slots() []string { return strings.Fields(read(o.slotFile()))[3:] }
+func (o *office) slots() []string { return strings.Fields(string(o.slotFile()))[3:] }
 
 func TestSlotsAreRandomAndNeverMove(t *testing.T) {
 	o, _ := offline(t)
@@ -67,9 +66,9 @@ func TestAnImportIsWholeOrRefused(t *testing.T) {
 func TestASlotFileIsTrustedForOrderAlone(t *testing.T) {
 	first, second := offline(t)
 	must(first.Import(list(numbered(0, 3)), registrar.ImportOptions{}))
-	heading, _, _ := strings.Cut(read(first.slotFile()), "\n")
+	heading, _, _ := strings.Cut(string(first.slotFile()), "\n")
 	follow := func(text string) error {
-		_, err := second.Import(list(numbered(0, 3)), registrar.ImportOptions{Slots: write(filepath.Join(t.TempDir(), "slots"), text)})
+		_, err := second.Import(list(numbered(0, 3)), registrar.ImportOptions{Slots: []byte(text)})
 		return err
 	}
 	_, err := second.Import(list(numbered(0, 3)), registrar.ImportOptions{})

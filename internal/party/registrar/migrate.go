@@ -36,17 +36,14 @@ func (b *Book) migrate() error {
 		return err
 	}
 	defer turn.Close()
-	if err := b.connect(); err != nil {
-		return err
-	}
-	if b.db == nil {
+	if _, err = b.facts(); errors.Is(err, errEmpty) {
 		var all store.Change
-		if err := errors.Join(b.readMembers(&all), b.readJournal(&all)); err != nil {
-			return err
+		if err = errors.Join(b.readMembers(&all), b.readJournal(&all)); err == nil {
+			err = store.Create(b.path(databaseFile), b.owner(), all)
 		}
-		if err := store.Create(b.path(databaseFile), b.owner(), all); err != nil {
-			return err
-		}
+	}
+	if err != nil {
+		return err
 	}
 	if err := durable.Shred(b.path(journalFile)); err != nil {
 		return err
@@ -55,9 +52,8 @@ func (b *Book) migrate() error {
 }
 
 func (b *Book) readMembers(into *store.Change) error {
-	path := b.path(membersFile)
 	sum, sealed := sha256.New(), false
-	err := readLines(path, b.heading(membersFile), func(heading string, line []byte) error {
+	err := b.readFile(membersFile, func(heading string, line []byte) error {
 		if len(into.Added) == 0 {
 			fmt.Fprintln(sum, heading)
 		}
@@ -71,14 +67,14 @@ func (b *Book) readMembers(into *store.Change) error {
 		return nil
 	})
 	if err == nil && !sealed {
-		return fmt.Errorf("%s is damaged or was edited: restore it from a backup", path)
+		return fmt.Errorf("%s is damaged or was edited: restore it from a backup", b.path(membersFile))
 	}
 	return err
 }
 
 // readJournal skips a line that a crash has torn, which can only cause a code to be sent again.
 func (b *Book) readJournal(into *store.Change) error {
-	err := readLines(b.path(journalFile), b.heading(journalFile), func(_ string, line []byte) error {
+	err := b.readFile(journalFile, func(_ string, line []byte) error {
 		switch e, ok := parseEvent(line); {
 		case !ok:
 		case e.Kind == "owned":

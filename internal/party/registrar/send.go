@@ -6,16 +6,16 @@ import (
 	"fmt"
 	"math"
 	"regexp"
-	"slices"
 	"strings"
 	"sync"
 	"time"
 	"unicode"
 
+	"golang.org/x/time/rate"
+
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/mailer"
 	"hustings/internal/party/registrar/store"
-	"hustings/internal/util/wait"
 )
 
 // syncEvery is how often a mailing reads the board again. Millions of mails take
@@ -52,29 +52,21 @@ type Plan struct {
 // maxTroubles is the most members that a Tally names.
 const maxTroubles = 10
 
-// SendTest mails the sender a sample in each of the election's languages. It
-// returns the server's reason if the sender's own mailbox refused one.
-func (b *Book) SendTest(ctx context.Context, server *mailer.Server, o letter.Options) (refusal string, err error) {
+// SendTest mails the sender a sample in each of the election's languages. It returns
+// a sentence for the registrar, and whether the sender's own mailbox refused one.
+func (b *Book) SendTest(ctx context.Context, server *mailer.Server, o letter.Options) (outcome string, refused bool, err error) {
 	form, err := b.prepare(ctx, o)
 	if err != nil {
-		return "", err
+		return "", false, err
 	}
-	var once sync.Once
-	err = mailer.Send(ctx, server, slices.All(form.Samples(server.Sender())), func(_ int, failure *mailer.Failure) error {
-		if failure != nil {
-			once.Do(func() { refusal = cleanReason(failure.Reason) })
+	for _, sample := range form.Samples(server.Sender()) {
+		if failure, err := server.SendOne(ctx, sample); err != nil {
+			return "", false, err
+		} else if failure != nil {
+			return fmt.Sprintf("The test mail to %s failed, so you may not see bounces either: %s", server.Sender(), cleanReason(failure.Reason)), true, nil
 		}
-		return nil
-	})
-	return refusal, err
-}
-
-// DescribeTest tells the registrar the outcome of SendTest.
-func DescribeTest(server *mailer.Server, refusal string) string {
-	if refusal != "" {
-		return fmt.Sprintf("The test mail to %s failed, so you may not see bounces either: %s", server.Sender(), refusal)
 	}
-	return fmt.Sprintf("A test mail went to %s. Check its wording, and that it is not taken for spam.", server.Sender())
+	return fmt.Sprintf("A test mail went to %s. Check its wording, and that it is not taken for spam.", server.Sender()), false, nil
 }
 
 // testFirst sends the test mail, unless this book has done so before.
@@ -82,9 +74,9 @@ func (b *Book) testFirst(ctx context.Context, server *mailer.Server, o letter.Op
 	if facts, err := b.facts(); err != nil || facts.Tested {
 		return err
 	}
-	refusal, err := b.SendTest(ctx, server, o)
+	outcome, _, err := b.SendTest(ctx, server, o)
 	if err == nil && b.Tested != nil {
-		err = b.Tested(refusal)
+		err = b.Tested(outcome)
 	}
 	if err != nil {
 		return err
@@ -95,15 +87,14 @@ func (b *Book) testFirst(ctx context.Context, server *mailer.Server, o letter.Op
 // Send mails each selected member who has an email address their code, after a
 // test mail to the sender if this is the first mailing. After an error, or a crash, another call goes on with those who are left.
 func (b *Book) Send(ctx context.Context, server *mailer.Server, s Selection, o letter.Options) (Tally, error) {
-	form, err := b.prepare(ctx, o)
-	if err != nil {
-		return Tally{}, err
-	}
-	r, err := b.selected(sendingCodes, s, member.hasEmail)
+	r, err := b.begin(ctx, sendingCodes, s.Members, o, func(m member) bool { return s.includes(m) && m.hasEmail() })
 	if err != nil {
 		return Tally{}, err
 	}
 	defer r.end()
+	if s.Limit > 0 && len(s.Members) == 0 {
+		r.members = r.members[:min(len(r.members), s.Limit)]
+	}
 	for _, m := range r.members {
 		if !m.hasEmail() {
 			return Tally{}, fmt.Errorf("member %q has no email address, or wants no email, so they need a letter", m.ID())
@@ -115,7 +106,7 @@ func (b *Book) Send(ctx context.Context, server *mailer.Server, s Selection, o l
 		}
 	}
 	return b.mail(ctx, server, r, func(m member) (posting, mailer.Mail) {
-		return posting{m, Mailed, m.version}, b.letterTo(m, form).Mail()
+		return posting{m, Mailed, m.version}, b.letterTo(m, r.form).Mail()
 	})
 }
 
@@ -127,11 +118,7 @@ func (b *Book) Remind(ctx context.Context, server *mailer.Server, round int, o l
 	if round < 1 || round > math.MaxUint8 {
 		return Tally{}, fmt.Errorf("the round must be from 1 to %d", math.MaxUint8)
 	}
-	form, err := b.prepare(ctx, o)
-	if err != nil {
-		return Tally{}, err
-	}
-	r, err := b.begin(reminding, func(m member) bool {
+	r, err := b.begin(ctx, reminding, nil, o, func(m member) bool {
 		return m.state.canVote() && !m.state.Undelivered() && int(m.sent.round) < round && m.sent.mailbox != mailboxRefused && m.hasEmail()
 	})
 	if err != nil {
@@ -139,9 +126,9 @@ func (b *Book) Remind(ctx context.Context, server *mailer.Server, round int, o l
 	}
 	defer r.end()
 	return b.mail(ctx, server, r, func(m member) (posting, mailer.Mail) {
-		l := form.Plain(m.Member(), m.Slot)
+		l := r.form.Plain(m.Member(), m.Slot)
 		if m.state == Mailed && m.sent.mailbox == mailboxHasCode {
-			l = b.letterTo(m, form)
+			l = b.letterTo(m, r.form)
 		}
 		return posting{m, reminded, round}, l.Reminder()
 	})
@@ -170,7 +157,10 @@ func (b *Book) mail(ctx context.Context, server *mailer.Server, r *run, compose 
 	if err := b.plan(r); err != nil {
 		return Tally{}, err
 	}
-	stopWatching := b.watch(ctx)
+	watching, stop := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	reports := rate.Sometimes{Interval: reportEvery}
+	watcher.Go(func() { b.keepUp(watching, syncEvery, func() { reports.Do(func() { b.report(watching, nil) }) }) })
 	var unread error
 	mails := func(yield func(posting, mailer.Mail) bool) {
 		for _, m := range r.members {
@@ -192,7 +182,7 @@ func (b *Book) mail(ctx context.Context, server *mailer.Server, r *run, compose 
 		default:
 			p.kind, reason, count = reminderRefused, cleanReason(failure.Reason), &tally.Failed
 		}
-		if err := b.db.Write(store.Change{Events: []store.Event{b.event(p.kind, p.Slot, p.number, reason)}}); err != nil {
+		if err := b.record(p.kind, p.Slot, p.number, reason); err != nil {
 			return err
 		}
 		mu.Lock()
@@ -205,30 +195,10 @@ func (b *Book) mail(ctx context.Context, server *mailer.Server, r *run, compose 
 		}
 		return nil
 	})
-	stopWatching()
+	stop()
+	watcher.Wait()
 	b.reportAfter(ctx, len(r.members))
 	return tally, errors.Join(err, unread)
-}
-
-// watch reads the board and reports to it now and then, until stop is called.
-func (b *Book) watch(ctx context.Context) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	var watching sync.WaitGroup
-	watching.Go(func() {
-		for reported := time.Now(); wait.Sleep(ctx, syncEvery); {
-			// Members need their codes even while the board is out of reach.
-			brief, cancel := context.WithTimeout(ctx, syncEvery/2)
-			_ = b.sync(brief)
-			if cancel(); time.Since(reported) > reportEvery {
-				b.report(ctx, nil)
-				reported = time.Now()
-			}
-		}
-	})
-	return func() {
-		cancel()
-		watching.Wait()
-	}
 }
 
 // String gives the counts in a line, and then a line for each of the Troubles.

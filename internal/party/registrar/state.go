@@ -69,6 +69,11 @@ func (b *Book) event(kind State, slot, number int, detail string) store.Event {
 	return store.Event{Slot: slot, Time: time.Now().Unix(), Kind: string(kind), Number: number, Detail: detail, Clerk: b.clerk}
 }
 
+// record stores one such event.
+func (b *Book) record(kind State, slot, number int, detail string) error {
+	return b.db.Write(store.Change{Events: []store.Event{b.event(kind, slot, number, detail)}})
+}
+
 // sending is what a slot's events add up to.
 type sending struct {
 	// state is an index into States, and 0 before any event.
@@ -123,16 +128,15 @@ func (v *boardView) member(e store.Entry, sent sending) member {
 
 // find returns the member with an id, and their events. It reads no other member's.
 func (b *Book) find(id string) (m member, events []store.Event, err error) {
-	db, err := b.store()
-	if err != nil {
-		return m, nil, err
+	if b.db == nil {
+		return m, nil, errEmpty
 	}
-	entry, ok, err := db.Find(id)
+	entry, ok, err := b.db.Find(id)
 	if err != nil || !ok {
 		return m, nil, cmp.Or(err, fmt.Errorf("%w has the id %.80q", ErrNoMember, id))
 	}
 	var sent sending
-	err = db.EventsOf(entry.Slot, func(e store.Event) {
+	err = b.db.EventsOf(entry.Slot, func(e store.Event) {
 		sent.apply(e)
 		events = append(events, e)
 	})

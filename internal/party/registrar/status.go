@@ -1,12 +1,14 @@
 package registrar
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
 	"slices"
 
 	"hustings/internal/party/registrar/members"
+	"hustings/internal/party/registrar/store"
 	"hustings/internal/protocol/election"
 )
 
@@ -90,21 +92,17 @@ func (b *Book) Search(ctx context.Context, text string, limit int) (found []Stan
 	if err != nil {
 		return nil, err
 	}
-	ids := make([]string, len(entries))
-	for i, e := range entries {
-		ids[i] = e.ID()
+	slices.SortFunc(entries, func(x, y store.Entry) int { return cmp.Compare(x.Row, y.Row) })
+	ids := []string{text}
+	for _, e := range entries {
+		ids = append(ids, e.ID())
 	}
-	list, err := b.findAll(ids)
-	if err != nil {
-		return nil, err
+	for _, id := range ids {
+		if m, _, err := b.find(id); err == nil && (found == nil || m.ID() != found[0].ID) {
+			found = append(found, Standing{Member: m.Member(), State: m.state})
+		} else if err != nil && !errors.Is(err, ErrNoMember) {
+			return nil, err
+		}
 	}
-	if m, _, err := b.find(text); err == nil {
-		list = append([]member{m}, slices.DeleteFunc(list, func(other member) bool { return other.Slot == m.Slot })...)
-	} else if !errors.Is(err, ErrNoMember) {
-		return nil, err
-	}
-	for _, m := range list[:min(limit, len(list))] {
-		found = append(found, Standing{Member: m.Member(), State: m.state})
-	}
-	return found, nil
+	return found[:min(limit, len(found))], nil
 }

@@ -42,10 +42,10 @@ type Config struct {
 
 	// Key makes the key and its backup if need be, and returns the key as the backup restores it.
 	Key func(name string) (*partykey.Key, error)
-	// Import imports a registrar's member list, if one was given, with the slot file that is named.
-	// HasSlots says that the operator has named one too.
-	HasSlots bool
-	Import   func(book *registrar.Book, slots string) error
+	// Import imports a registrar's member list, if one was given, with a slot file or nil.
+	// Slots is the one that the operator has named, if any.
+	Import   func(book *registrar.Book, slots []byte) error
+	Slots    []byte
 	Confirm  func(question string) error
 	ReadLine func(context.Context) (string, error)
 	Warn     func(error)

@@ -17,16 +17,26 @@ var ErrLocked = errors.New("is in use by another process")
 
 // Lock makes the folder dir if need be, and keeps every other caller out of it
 // until the result is closed or the process ends, however it ends.
-func Lock(dir string) (io.Closer, error) {
+func Lock(dir string) (io.Closer, error) { return lock(dir, lockFile, (*flock.Flock).TryLock) }
+
+// Share is Lock, but keeps out only the callers of Lock.
+func Share(dir string) (io.Closer, error) { return lock(dir, lockFile, (*flock.Flock).TryRLock) }
+
+// LockJob is Lock, but keeps out only the callers who name the same job.
+func LockJob(dir, job string) (io.Closer, error) {
+	return lock(dir, lockFile+"-"+job, (*flock.Flock).TryLock)
+}
+
+func lock(dir, name string, try func(*flock.Flock) (bool, error)) (io.Closer, error) {
 	if err := MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	path := filepath.Join(dir, lockFile)
+	path := filepath.Join(dir, name)
 	if _, err := plainSize(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	lock := flock.New(path)
-	if ok, err := lock.TryLock(); err != nil {
+	if ok, err := try(lock); err != nil {
 		return nil, fmt.Errorf("lock %s: %w", dir, err)
 	} else if !ok {
 		return nil, fmt.Errorf("the folder %s %w: stop that one, or wait for it to end", dir, ErrLocked)

@@ -216,3 +216,12 @@ func (m *mailing[T]) settle(ctx context.Context, c *connection, j *job[T], at st
 	}
 	return nil, nil
 }
+
+// SendOne is Send for one mail. The failure is nil if the server took it.
+func (s *Server) SendOne(ctx context.Context, mail Mail) (failure *Failure, err error) {
+	err = Send(ctx, s, slices.All([]Mail{mail}), func(_ int, f *Failure) error {
+		failure = f
+		return nil
+	})
+	return failure, err
+}

@@ -1,6 +1,7 @@
 package members
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -107,7 +108,7 @@ func (h *header) assignColumns(o *Options) (err error) {
 			case c.Field != "" || c.told || simple[i] == "" || !slices.Contains(names, simple[i]):
 			case found && field != "" && field != Address:
 				first := h.columns[h.column(field)].Heading
-				err = firstError(err, "two columns could be the %s, %.40q and %.40q: delete one, or %s", field, first, c.Heading, nameIt(field))
+				err = cmp.Or(err, fmt.Errorf("two columns could be the %s, %.40q and %.40q: delete one, or %s", field, first, c.Heading, nameIt(field)))
 			default:
 				found, h.columns[i].Field, h.columns[i].told = true, field, told
 				h.fields[field] = append(h.fields[field], i)
@@ -117,7 +118,7 @@ func (h *header) assignColumns(o *Options) (err error) {
 	}
 	for _, told := range o.Columns {
 		if !assign(told.Field, []string{simplify(told.Heading)}, true) {
-			err = firstError(err, "no column is headed %.40q, or it was named twice: the headings are %s", told.Heading, h.listHeadings())
+			err = cmp.Or(err, fmt.Errorf("no column is headed %.40q, or it was named twice: the headings are %s", told.Heading, h.listHeadings()))
 		}
 	}
 	for _, field := range Fields {
@@ -131,13 +132,6 @@ func (h *header) assignColumns(o *Options) (err error) {
 		}
 	}
 	return err
-}
-
-func firstError(earlier error, format string, args ...any) error {
-	if earlier != nil {
-		return earlier
-	}
-	return fmt.Errorf(format, args...)
 }
 
 func nameIt(field Field) string {

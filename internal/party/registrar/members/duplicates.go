@@ -95,10 +95,10 @@ func (l *List) isDuplicate(r *parsedRow) bool {
 		case i < 0:
 		case unpadded(l.Rows[i].ID()) == unpadded(id):
 			l.earlier.loadedAs[r.number] = i
-			l.refuse(r.line, "%q is likely a duplicate of %q on line %d, with the same name and address: delete one", id, l.Rows[i].ID(), l.lines[i])
+			l.Problems.Add(r.line, "%q is likely a duplicate of %q on line %d, with the same name and address: delete one", id, l.Rows[i].ID(), l.lines[i])
 			return true
 		case !warned:
-			l.warn(r.line, "%q may be a duplicate of %q on line %d, with the same name and address; each gets a vote", id, l.Rows[i].ID(), l.lines[i])
+			l.Warnings.Add(r.line, "%q may be a duplicate of %q on line %d, with the same name and address; each gets a vote", id, l.Rows[i].ID(), l.lines[i])
 			warned = true
 		}
 	}

@@ -1,6 +1,7 @@
 package members
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -100,7 +101,7 @@ func (l *List) findHeader(lines []string, o *Options) *header {
 	case garbled >= 0 && (likeliest == nil || garbled <= likeliest.above):
 		l.spoil(garbled+1, "%v", errEncoding)
 	case likeliest != nil:
-		l.spoil(likeliest.above+1, "%v", firstError(likeliest.doubt, "%w", likeliest.lack()))
+		l.spoil(likeliest.above+1, "%v", cmp.Or(likeliest.doubt, likeliest.lack()))
 	default:
 		l.spoil(1, `there is no header that is known: one of the first rows must name the columns, as in "id,name,email"; `+
 			`for other headings give --column "id=HEADING" --column "name=HEADING"`)

@@ -6,8 +6,10 @@
 package members
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -149,6 +151,20 @@ func (ps Problems) Error() string {
 	return text
 }
 
+// Add notes a problem.
+func (ps *Problems) Add(line int, format string, args ...any) {
+	*ps = append(*ps, Problem{line, fmt.Sprintf(format, args...)})
+}
+
+// Err puts the problems in the order of their lines, and returns them, or nil if there are none.
+func (ps Problems) Err() error {
+	if len(ps) == 0 {
+		return nil
+	}
+	slices.SortStableFunc(ps, func(a, b Problem) int { return cmp.Compare(a.Line, b.Line) })
+	return ps
+}
+
 // List is the members that a file holds, in its order.
 type List struct {
 	Rows     []Row
@@ -157,7 +173,7 @@ type List struct {
 	// can tell which members are missing.
 	Partial bool
 	// Warnings tell of rows that were loaded, but that a person should look at.
-	Warnings []Problem
+	Warnings Problems
 	// Columns says what became of each of the file's columns.
 	Columns []Column
 	// Weights holds the first line of each pair of a class and a number of votes.
@@ -224,12 +240,7 @@ func (l *List) Over(i int, earlier Row) Row {
 }
 
 // Err returns the list's problems, or nil if there are none.
-func (l *List) Err() error {
-	if len(l.Problems) == 0 {
-		return nil
-	}
-	return l.Problems
-}
+func (l *List) Err() error { return l.Problems.Err() }
 
 // add loads a row's member and reports true, unless an earlier row has the same member.
 func (l *List) add(r *parsedRow) bool {
@@ -242,26 +253,17 @@ func (l *List) add(r *parsedRow) bool {
 		l.Rows, l.lines = append(l.Rows, r.packed), append(l.lines, int32(r.line))
 		return true
 	case l.Rows[i].ID() == id:
-		l.refuse(r.line, "the id %q is already on line %d", id, l.lines[i])
+		l.Problems.Add(r.line, "the id %q is already on line %d", id, l.lines[i])
 	case KeyOf(l.Rows[i].ID()) != r.key:
-		l.refuse(r.line, "the id %q is already on an earlier line, which repeats line %d", id, l.lines[i])
+		l.Problems.Add(r.line, "the id %q is already on an earlier line, which repeats line %d", id, l.lines[i])
 	default:
-		l.refuse(r.line, "the id %q differs only in case or spaces from %q on line %d", id, l.Rows[i].ID(), l.lines[i])
+		l.Problems.Add(r.line, "the id %q differs only in case or spaces from %q on line %d", id, l.Rows[i].ID(), l.lines[i])
 	}
 	return false
 }
 
-// refuse notes a problem of one row.
-func (l *List) refuse(line int, format string, args ...any) {
-	l.Problems = append(l.Problems, Problem{line, fmt.Sprintf(format, args...)})
-}
-
-func (l *List) warn(line int, format string, args ...any) {
-	l.Warnings = append(l.Warnings, Problem{line, fmt.Sprintf(format, args...)})
-}
-
 // spoil notes a problem that may hide other rows.
 func (l *List) spoil(line int, format string, args ...any) {
-	l.refuse(line, format, args...)
+	l.Problems.Add(line, format, args...)
 	l.Partial = true
 }

@@ -263,14 +263,14 @@ func (l *List) addRow(r *parsedRow) {
 	case errors.Is(r.problem, errLeftOut):
 		l.notVoting.add(l.header.cell(r.cells, Status))
 	case r.problem != nil:
-		l.refuse(r.line, "%v", r.problem)
+		l.Problems.Add(r.line, "%v", r.problem)
 		l.Partial = l.Partial || r.hidesRows
 		if status := l.header.cell(r.cells, Status); slices.Contains(departures, simplify(status)) {
 			l.notVoting.add(status)
 		}
 	case l.add(r):
 		if l.noteRights(r.line, r.member, r.cells); r.flaw != nil {
-			l.warn(r.line, "%v: member %q stays without that cell, and gets a letter if they have no email address left", r.flaw, r.member.ID)
+			l.Warnings.Add(r.line, "%v: member %q stays without that cell, and gets a letter if they have no email address left", r.flaw, r.member.ID)
 		}
 	}
 	if r.member.Email != "" {
@@ -300,7 +300,7 @@ func (l *List) judgeStrayEmails() {
 	fix := fmt.Sprintf("give --column %.50q, or --ignore %.40q to send letters", "email="+heading, heading)
 	switch {
 	case s.anyRead:
-		l.warn(s.line, "%s that are not used, and %d members who have no other will get letters", where, s.rows)
+		l.Warnings.Add(s.line, "%s that are not used, and %d members who have no other will get letters", where, s.rows)
 	case h.has(Email):
 		l.spoil(s.line, "%s, and %.40q holds none: %s", where, h.columns[h.column(Email)].Heading, fix)
 	default:

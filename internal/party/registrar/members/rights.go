@@ -93,7 +93,7 @@ func (l *List) judgeStatuses() {
 	}
 	for _, named := range h.options.Eligible {
 		if !slices.ContainsFunc(slices.Collect(maps.Keys(l.voting)), func(status string) bool { return strings.EqualFold(trim(named), status) }) {
-			l.warn(h.above+1, "no member has the status %.40q, which --eligible names", named)
+			l.Warnings.Add(h.above+1, "no member has the status %.40q, which --eligible names", named)
 		}
 	}
 }
