@@ -18,8 +18,6 @@ type BoxWork struct {
 	Attempts, Decryptions int
 	// Open is the attempt that has neither a completion nor an abandon entry.
 	Open *Attempt
-	// sliced counts its entries of decryption by slices, which come in a fixed order.
-	sliced int
 }
 
 // Mixer returns the state of the mixer at an index of the manifest.

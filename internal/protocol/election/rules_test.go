@@ -131,6 +131,19 @@ func (s *story) breakSliceRules() {
 	s.Post(slice(2, 0), &election.SliceProof{})
 }
 
+// tellMiddleLists breaks the slices' rules after every mixer has published a middle list, which is no step of a decryption.
+func tellMiddleLists(t *testing.T) *story {
+	s := &story{Poll: electiontest.New(t, electiontest.Config{Suite: election.Production, Members: 3, Contests: []count.Contest{{ID: "merger", Rule: count.Motion}}})}
+	s.Open()
+	list := s.Close()
+	for _, mixer := range s.AllMixers() {
+		s.Post(&election.MiddleList{MixerBox: election.MixerBox{Mixer: mixer}, List: list})
+	}
+	s.breakSliceRules()
+	s.note()
+	return s
+}
+
 func (s *story) breakStandInRules(list election.Blob) {
 	decryption := func(holder, number, rows int) election.Entry {
 		return &election.HolderDecryption{

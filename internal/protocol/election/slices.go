@@ -83,11 +83,6 @@ func (x *Slice) blobs() []Blob { return []Blob{x.Plaintexts} }
 
 func (x MixerBox) box() int { return x.Box }
 
-func (x MixerBox) apply(s *State) bool {
-	s.mixers[x.Mixer].change(x.Box, func(w *BoxWork) { w.sliced++ })
-	return false
-}
-
 func (x *Slice) check(s *State) *Refusal {
 	if refusal := s.checkAllWrote(KindSharesDigest, x.Box); refusal != nil {
 		return refusal
@@ -99,8 +94,8 @@ func (x *Slice) check(s *State) *Refusal {
 func (x *SliceProof) check(s *State) *Refusal { return s.checkAllWrote(KindSlice, x.Box) }
 
 func (s *State) checkAllWrote(kind Kind, box int) *Refusal {
-	for i, m := range s.mixers {
-		if m.boxes[box].sliced <= int(kind-KindSharesDigest) {
+	for i := range s.mixers {
+		if !s.has(keyFor(kind, i, box, 0)) {
 			return refuse(TooEarly, "too early: %s has written no %s entry for box %d", Party{Mixer, i}, kind, box+1)
 		}
 	}

@@ -193,6 +193,12 @@ func keyOf(entry Entry) uniqueKey {
 	return uniqueKey{kind: entry.Kind()}
 }
 
+// has reports whether the log holds the entry with a key.
+func (s *State) has(key uniqueKey) bool {
+	_, ok := s.taken[key]
+	return ok
+}
+
 // earlier finds the entry that holds this one's slot, credential or key.
 func (s *State) earlier(entry Entry) (index int64, what string) {
 	switch entry := entry.(type) {

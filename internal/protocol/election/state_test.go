@@ -142,6 +142,15 @@ func writeVectors(t *testing.T) {
 	})
 }
 
+func writeRulesOfVersion3(t *testing.T) {
+	s := tellMiddleLists(t)
+	vectortest.Pin(t, vectorsDir+"v3/rules.json", vectors{
+		About:    "As v2/log.json.",
+		Manifest: string(s.Bytes), Election: s.ID, Fingerprint: s.Fingerprint(), BadManifests: map[string]edit{},
+		Codes: []codeVector{}, Rolls: s.rolls(), Steps: s.steps,
+	})
+}
+
 func writeVectorsOfVersion2(t *testing.T) {
 	s := tellFederation(t, election.Production)
 	code := s.Codes(5)[1]
@@ -195,9 +204,10 @@ func (x edit) of(text string) []byte {
 func TestVectors(t *testing.T) {
 	if flag.Lookup("update").Value.String() == "true" {
 		t.Run("write v3", writeVectors)
+		t.Run("write rules", writeRulesOfVersion3)
 		t.Run("write v2", writeVectorsOfVersion2)
 	}
-	for _, name := range []string{"log.json", "v2/log.json", "v2/rules.json", "v3/log.json"} {
+	for _, name := range []string{"log.json", "v2/log.json", "v2/rules.json", "v3/log.json", "v3/rules.json"} {
 		t.Run(name, func(t *testing.T) { checkVectors(t, name) })
 	}
 }
