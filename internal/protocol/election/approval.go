@@ -153,7 +153,7 @@ func (x *Approve) check(s *State) *Refusal {
 	return cmp.Or(s.e.checkTotalWeight(p.Members), s.e.CheckBoxSizes(p.Members))
 }
 
-func (*Approve) apply(s *State) bool { return s.enter(Approved) }
+func (*Approve) apply(s *State) { s.summary.Phase = Approved }
 
 // Amend is the officer's consent to the changes that all the registrars have asked for
 // since the approval or the last Amend.
@@ -193,7 +193,7 @@ func (x *Amend) check(s *State) *Refusal {
 	}
 }
 
-func (x *Amend) apply(s *State) bool {
+func (x *Amend) apply(s *State) {
 	for _, slot := range s.agreedRemovals() {
 		s.strike(slot)
 		s.roll.amended[s.roll.class(slot)].Struck++
@@ -204,7 +204,6 @@ func (x *Amend) apply(s *State) bool {
 	}
 	s.admitListed()
 	s.summary.Added, s.summary.Removed = s.summary.Added+x.Added, s.summary.Removed+x.Struck
-	return false
 }
 
 // Amended counts the members of one class whom amendments have added and struck.

@@ -38,10 +38,7 @@ func (x *Withdraw) key() uniqueKey { return keyFor(KindWithdraw, 0, x.Contest, x
 
 func (x *Withdraw) check(s *State) *Refusal { return s.checkConsent(x) }
 
-func (x *Withdraw) apply(s *State) bool {
-	s.changes.withdrawals = append(s.changes.withdrawals, x)
-	return false
-}
+func (x *Withdraw) apply(s *State) { s.changes.withdrawals = append(s.changes.withdrawals, x) }
 
 func withdrawn(entries []*Withdraw) map[int][]int {
 	byContest := map[int][]int{}
@@ -206,10 +203,7 @@ func foldName(name string) string {
 	}, name)
 }
 
-func (x *Correct) apply(s *State) bool {
-	s.changes.corrections = append(s.changes.corrections, x)
-	return false
-}
+func (x *Correct) apply(s *State) { s.changes.corrections = append(s.changes.corrections, x) }
 
 // Wording is what the ballot paper says in one language, after the officer's changes.
 type Wording struct {

@@ -39,9 +39,8 @@ func (x *Consent) check(s *State) *Refusal {
 	return nil
 }
 
-func (x *Consent) apply(s *State) bool {
+func (x *Consent) apply(s *State) {
 	s.changes.consents[x.Registrar] = append(s.changes.consents[x.Registrar], x.Change)
-	return false
 }
 
 // ChangeHash names a Withdraw entry, or a Correct entry that follows the earlier ones. It

@@ -76,7 +76,7 @@ func newCountVector(t *testing.T, m election.Manifest, seed uint64, withdrawn ma
 		}
 		v.Boxes = append(v.Boxes, b)
 	}
-	v.Result = e.Count(v.Facts, tallies, v.Seed)
+	v.Result = e.Poll(v.Facts, tallies).Count(v.Seed)
 	v.Digest = new(v.Result.Digest())[:]
 	return v
 }

@@ -101,10 +101,7 @@ func (x *Deal) verify(s *State) *Refusal {
 	return nil
 }
 
-func (x *Deal) apply(s *State) bool {
-	s.setup.deals[x.Class][x.Issuer] = x.Deal
-	return false
-}
+func (x *Deal) apply(s *State) { s.setup.deals[x.Class][x.Issuer] = x.Deal }
 
 // Kind implements Entry.
 func (*Confirm) Kind() Kind { return KindConfirm }
@@ -149,7 +146,4 @@ func (x *Confirm) verify(s *State) *Refusal {
 	return s.setup.checkKeysWith(s.e, x)
 }
 
-func (x *Confirm) apply(s *State) bool {
-	s.setup.addKeyPart(s.e, x)
-	return false
-}
+func (x *Confirm) apply(s *State) { s.setup.addKeyPart(s.e, x) }

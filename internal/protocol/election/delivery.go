@@ -37,10 +37,7 @@ func (x *Delivery) check(s *State) *Refusal {
 	return nil
 }
 
-func (x *Delivery) apply(s *State) bool {
-	s.roll.deliveries[x.Registrar] = *x
-	return false
-}
+func (x *Delivery) apply(s *State) { s.roll.deliveries[x.Registrar] = *x }
 
 // Deliveries returns each registrar's latest report, or nil if the election's version
 // has none. A registrar that has made no report counts as having sent nothing.

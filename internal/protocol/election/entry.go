@@ -9,7 +9,7 @@ type Entry interface {
 }
 
 // An entry's type gives its rules by implementing any of the interfaces below.
-// The State's lock is held while check, verify and apply run.
+// The State's lock is held while check, verify, apply and cast run.
 type (
 	// A keyed entry has a unique key, and the log holds at most one entry with each
 	// key. For a kind that is not keyed, the log holds at most one entry in all.
@@ -19,9 +19,10 @@ type (
 	ruled interface{ check(*State) *Refusal }
 	// A proved entry carries more to verify than its author's signature.
 	proved interface{ verify(*State) *Refusal }
-	// An effective entry changes the state. It reports whether it is the vote that
-	// completes a majority.
-	effective interface{ apply(*State) (decisive bool) }
+	// An effective entry changes the state.
+	effective interface{ apply(*State) }
+	// A vote changes the state too, and reports whether it completes a majority.
+	vote interface{ cast(*State) (decisive bool) }
 	// A bulky entry names blobs, which become part of the record.
 	bulky interface{ blobs() []Blob }
 )

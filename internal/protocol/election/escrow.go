@@ -41,17 +41,35 @@ func (x *Escrow) fields(c *codec) {
 	c.sized(&x.Deals[1])
 }
 
+func (x *Escrow) key() uniqueKey { return keyFor(KindEscrow, x.Mixer, x.Element, 0) }
+func (x *Escrow) apply(s *State) { s.mixers[x.Mixer].escrows++ }
+
+func (x *Escrow) check(s *State) *Refusal {
+	if s.setup.mixers[x.Mixer] == nil {
+		return refuse(TooEarly, "too early for an escrow: %s has not posted its key", Party{Mixer, x.Mixer})
+	}
+	return nil
+}
+
+func (x *Escrow) verify(s *State) *Refusal {
+	if err := s.e.checkEscrow(x, s.setup.mixers[x.Mixer].Keys[x.Element]); err != nil {
+		return refuse(Forged, "the escrow of %s: %v", Party{Mixer, x.Mixer}, err)
+	}
+	return nil
+}
+
 // Kind implements Entry.
 func (x *EscrowConfirm) Kind() Kind { return byRole(x.Holder, KindMixerHold, KindCustodianHold) }
 
 func (x *EscrowConfirm) fields(c *codec) { c.party(x.Holder.Role, &x.Holder.Index) }
+func (x *EscrowConfirm) key() uniqueKey  { return keyFor(x.Kind(), x.Holder.Index, 0, 0) }
 
-func (x *Escrow) key() uniqueKey          { return keyFor(x.Kind(), x.Mixer, x.Element, 0) }
-func (x *Escrow) check(s *State) *Refusal { return s.checkCustody(x) }
-func (x *Escrow) apply(s *State) bool     { return s.applyCustody(x) }
-
-func (x *EscrowConfirm) key() uniqueKey          { return keyFor(x.Kind(), x.Holder.Index, 0, 0) }
-func (x *EscrowConfirm) check(s *State) *Refusal { return s.checkCustody(x) }
+func (*EscrowConfirm) check(s *State) *Refusal {
+	if owed := s.unescrowed(); owed != nil {
+		return refuse(TooEarly, "too early to confirm shares: %s has not put its key in escrow", owed[0].Party)
+	}
+	return nil
+}
 
 func byRole(holder Party, mixer, custodian Kind) Kind {
 	if holder.Role == Custodian {
@@ -201,9 +219,14 @@ func (e *Election) NewEscrowConfirm(notices []Notice, holder Party, box *ecdh.Pr
 	return &EscrowConfirm{holder}, nil
 }
 
-// unescrowed returns the first mixer that owes an Escrow entry, or -1.
-func (s *State) unescrowed() int {
-	return slices.IndexFunc(s.custody.escrows, func(count int) bool { return count < s.e.Width() })
+// unescrowed lists the mixers that owe an Escrow entry.
+func (s *State) unescrowed() (owed []Owed) {
+	for i := range s.mixers {
+		if s.mixers[i].escrows < s.e.Width() {
+			owed = append(owed, Owed{Party{Mixer, i}, "put its key in escrow"})
+		}
+	}
+	return owed
 }
 
 // missingEscrow lists what the custodians' scheme needs before the poll opens.
@@ -211,18 +234,13 @@ func (s *State) missingEscrow() []Owed {
 	if len(s.e.Custodians) == 0 {
 		return nil
 	}
-	var owed []Owed
-	for i, count := range s.custody.escrows {
-		if count < s.e.Width() {
-			owed = append(owed, Owed{Party{Mixer, i}, "put its key in escrow"})
-		}
-	}
+	owed := s.unescrowed()
 	if owed != nil {
 		return owed
 	}
 	for _, role := range HolderRoles {
 		for i := range s.e.Cards(role) {
-			if _, ok := s.taken[keyOf(&EscrowConfirm{Party{role, i}})]; !ok {
+			if !s.has(keyOf(&EscrowConfirm{Party{role, i}})) {
 				owed = append(owed, Owed{Party{role, i}, "confirm its shares of the mixers' keys"})
 			}
 		}

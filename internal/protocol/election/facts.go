@@ -70,8 +70,3 @@ func (e *Election) Poll(facts Facts, tallies []*count.Tally) *count.Poll {
 	}
 	return p
 }
-
-// Count counts an election from its facts and each box's tally.
-func (e *Election) Count(facts Facts, tallies []*count.Tally, seed count.Seed) *count.Result {
-	return e.Poll(facts, tallies).Count(seed)
-}

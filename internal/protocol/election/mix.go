@@ -1,23 +1,20 @@
 package election
 
+// This file holds what the rules for the entries after the close have in common. They need no blob.
+
 // MaxAttempts bounds each mixer's moves, and its attempts and decryptions in each box.
 const MaxAttempts = 1000
 
-// MixerState is what one mixer has put on the record since the close.
+// MixerState is what the record says of one mixer.
 type MixerState struct {
-	// Attempts counts its attempts in all boxes, and Open those that have not ended.
-	Attempts, Open int
+	// Attempts counts its attempts in all boxes.
+	Attempts int
 	// Moves is the number of times that a majority voted to move this mixer.
 	Moves int
-	votes int
-	boxes map[int]BoxWork
-}
-
-// BoxWork is what one mixer has put on the record for one box.
-type BoxWork struct {
-	Attempts, Decryptions int
-	// Open is the attempt that has neither a completion nor an abandon entry.
-	Open *Attempt
+	// escrows counts its keys in escrow.
+	escrows int
+	// votes counts those for its next move, and standIns the custodians' to go on without it.
+	votes, standIns int
 }
 
 // Mixer returns the state of the mixer at an index of the manifest.
@@ -27,59 +24,28 @@ func (s *State) Mixer(index int) MixerState {
 	return s.mixers[index]
 }
 
-// BoxWork returns what a mixer has put on the record for a box.
-func (s *State) BoxWork(mixer, box int) BoxWork {
+// Attempting reports whether a mixer has an attempt in a box that has neither a completion nor an abandon entry.
+func (s *State) Attempting(mixer, box int) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.mixers[mixer].boxes[box]
+	return s.open[MixerBox{mixer, box}] != nil
 }
 
-func (m *MixerState) change(box int, change func(*BoxWork)) {
-	if m.boxes == nil {
-		m.boxes = map[int]BoxWork{}
-	}
-	work := m.boxes[box]
-	change(&work)
-	m.boxes[box] = work
-}
-
-// maxProofSize is far above any honest proof for a list of n ciphertexts.
-func maxProofSize(n int) int64 { return 16<<20 + 256*int64(n) }
-
-// checkMix holds the rules for mixers' entries that need no blob.
-func (s *State) checkMix(entry Entry) *Refusal {
-	switch entry := entry.(type) {
-	case *Attempt:
-		m := s.mixers[entry.Mixer].boxes[entry.Box]
-		if m.Open != nil {
-			return refuse(OutOfOrder, "%s has not ended attempt %d", Party{Mixer, entry.Mixer}, m.Open.Number)
-		}
-		if entry.Position >= len(s.mixers) {
-			return refuse(Malformed, "a chain of %d mixers has no position %d", len(s.mixers), entry.Position)
-		}
-		return checkNumber(entry, Party{Mixer, entry.Mixer}, entry.Number, m.Attempts+1)
-	case *Completion:
-		if refusal := s.checkOpen(entry.Mixer, entry.Box, entry.Number); refusal != nil {
-			return refusal
-		}
-		if entry.Shuffling != s.mixers[entry.Mixer].boxes[entry.Box].Open.Shuffling {
-			return refuse(OutOfOrder, "%s completes another statement than it attempted", Party{Mixer, entry.Mixer})
-		}
-		if refusal := s.e.checkSalt(entry); refusal != nil {
-			return refusal
-		}
-		return checkShuffleSize(Party{Mixer, entry.Mixer}, entry.Output, entry.Proof, s.boxBallots(entry.Box))
-	case *Abandon:
-		return s.checkOpen(entry.Mixer, entry.Box, entry.Number)
-	case *Move:
-		return checkNumber(entry, Party{Mixer, entry.Mixer}, entry.Round, s.mixers[entry.Target].Moves)
-	case *Decryption:
-		if refusal := checkNumber(entry, Party{Mixer, entry.Mixer}, entry.Number, s.mixers[entry.Mixer].boxes[entry.Box].Decryptions+1); refusal != nil {
-			return refusal
-		}
-		return checkRows(Party{Mixer, entry.Mixer}, entry.Shares, s.boxBallots(entry.Box))
+func (s *State) checkOpen(mixer, box, number int) *Refusal {
+	if open := s.open[MixerBox{mixer, box}]; open == nil || open.Number != number {
+		return refuse(OutOfOrder, "%s has no open attempt %d", Party{Mixer, mixer}, number)
 	}
 	return nil
+}
+
+// checkNext refuses a numbered entry unless it is the next in its series: the entries whose
+// keys differ from its own only in the round, which is their number.
+func (s *State) checkNext(entry Entry, author Party) *Refusal {
+	key, next := keyOf(entry), keyOf(entry)
+	for next.round = 1; s.has(next); {
+		next.round++
+	}
+	return checkNumber(entry, author, int(key.round), int(next.round))
 }
 
 func checkNumber(entry Entry, author Party, got, want int) *Refusal {
@@ -92,12 +58,8 @@ func checkNumber(entry Entry, author Party, got, want int) *Refusal {
 	return nil
 }
 
-func (s *State) checkOpen(mixer, box, number int) *Refusal {
-	if open := s.mixers[mixer].boxes[box].Open; open == nil || open.Number != number {
-		return refuse(OutOfOrder, "%s has no open attempt %d", Party{Mixer, mixer}, number)
-	}
-	return nil
-}
+// maxProofSize is far above any honest proof for a list of n ciphertexts.
+func maxProofSize(n int) int64 { return 16<<20 + 256*int64(n) }
 
 func checkShuffleSize(author Party, output, proof Blob, ballots int) *Refusal {
 	if proof.Size() > maxProofSize(ballots) {
@@ -111,35 +73,4 @@ func checkRows(author Party, b Blob, ballots int) *Refusal {
 		return refuse(Malformed, "%s gives %d rows for %d ballots", author, b.Rows, ballots)
 	}
 	return nil
-}
-
-// applyMix records a mixer's entry, and reports whether it is the vote that
-// makes a majority for a move.
-func (s *State) applyMix(entry Entry) (decisive bool) {
-	switch entry := entry.(type) {
-	case *Attempt:
-		m := &s.mixers[entry.Mixer]
-		m.Attempts, m.Open = m.Attempts+1, m.Open+1
-		m.change(entry.Box, func(w *BoxWork) { w.Attempts, w.Open = w.Attempts+1, entry })
-	case *Completion:
-		s.mixers[entry.Mixer].endAttempt(entry.Box)
-	case *Abandon:
-		s.mixers[entry.Mixer].endAttempt(entry.Box)
-	case *Decryption:
-		s.mixers[entry.Mixer].change(entry.Box, func(w *BoxWork) { w.Decryptions++ })
-	case *Move:
-		target := &s.mixers[entry.Target]
-		target.votes++
-		if target.votes == Majority(len(s.mixers)) {
-			target.votes = 0
-			target.Moves++
-			return true
-		}
-	}
-	return false
-}
-
-func (m *MixerState) endAttempt(box int) {
-	m.Open--
-	m.change(box, func(w *BoxWork) { w.Open = nil })
 }

@@ -1,11 +1,13 @@
 package election
 
 import (
+	"cmp"
+
 	"hustings/internal/crypto/group"
 	"hustings/internal/crypto/shuffle"
 )
 
-// This file holds the mixers' entries after the close. Their rules are in mix.go.
+// This file holds the mixers' entries after the close.
 
 // Shuffling says which list an attempt shuffles, and at which position in the chain.
 type Shuffling struct {
@@ -113,6 +115,23 @@ func (x *Attempt) fields(c *codec) {
 	c.sized(&x.Sealed)
 }
 
+func (x *Attempt) key() uniqueKey { return keyFor(KindAttempt, x.Mixer, x.Box, x.Number) }
+
+func (x *Attempt) check(s *State) *Refusal {
+	if open := s.open[MixerBox{x.Mixer, x.Box}]; open != nil {
+		return refuse(OutOfOrder, "%s has not ended attempt %d", Party{Mixer, x.Mixer}, open.Number)
+	}
+	if x.Position >= len(s.mixers) {
+		return refuse(Malformed, "a chain of %d mixers has no position %d", len(s.mixers), x.Position)
+	}
+	return s.checkNext(x, Party{Mixer, x.Mixer})
+}
+
+func (x *Attempt) apply(s *State) {
+	s.mixers[x.Mixer].Attempts++
+	s.open[MixerBox{x.Mixer, x.Box}] = x
+}
+
 // Kind implements Entry.
 func (*Completion) Kind() Kind { return KindCompletion }
 
@@ -129,6 +148,26 @@ func (x *Completion) fields(c *codec) {
 	}
 }
 
+func (x *Completion) key() uniqueKey { return keyFor(KindCompletion, x.Mixer, x.Box, x.Number) }
+func (x *Completion) apply(s *State) { delete(s.open, MixerBox{x.Mixer, x.Box}) }
+
+func (x *Completion) check(s *State) *Refusal {
+	if refusal := s.checkOpen(x.Mixer, x.Box, x.Number); refusal != nil {
+		return refusal
+	}
+	if x.Shuffling != s.open[MixerBox{x.Mixer, x.Box}].Shuffling {
+		return refuse(OutOfOrder, "%s completes another statement than it attempted", Party{Mixer, x.Mixer})
+	}
+	return cmp.Or(s.e.checkSalt(x), checkShuffleSize(Party{Mixer, x.Mixer}, x.Output, x.Proof, s.boxBallots(x.Box)))
+}
+
+func (x *Completion) blobs() []Blob {
+	if x.Role == shuffle.First {
+		return []Blob{x.Proof}
+	}
+	return []Blob{x.Output, x.Proof}
+}
+
 // Kind implements Entry.
 func (*Abandon) Kind() Kind { return KindAbandon }
 
@@ -138,6 +177,10 @@ func (x *Abandon) fields(c *codec) {
 	c.box(&x.Box)
 }
 
+func (x *Abandon) key() uniqueKey          { return keyFor(KindAbandon, x.Mixer, x.Box, x.Number) }
+func (x *Abandon) check(s *State) *Refusal { return s.checkOpen(x.Mixer, x.Box, x.Number) }
+func (x *Abandon) apply(s *State)          { delete(s.open, MixerBox{x.Mixer, x.Box}) }
+
 // Kind implements Entry.
 func (*Move) Kind() Kind { return KindMove }
 
@@ -145,6 +188,21 @@ func (x *Move) fields(c *codec) {
 	c.party(Mixer, &x.Mixer)
 	c.party(Mixer, &x.Target)
 	number(c, &x.Round, 2)
+}
+
+func (x *Move) key() uniqueKey { return keyFor(KindMove, x.Mixer, x.Target, x.Round) }
+
+func (x *Move) check(s *State) *Refusal {
+	return checkNumber(x, Party{Mixer, x.Mixer}, x.Round, s.mixers[x.Target].Moves)
+}
+
+func (x *Move) cast(s *State) (decisive bool) {
+	target := &s.mixers[x.Target]
+	if target.votes++; target.votes < Majority(len(s.mixers)) {
+		return false
+	}
+	target.votes, target.Moves = 0, target.Moves+1
+	return true
 }
 
 // Kind implements Entry.
@@ -160,30 +218,10 @@ func (x *Decryption) fields(c *codec) {
 	c.sized(&x.Lot)
 }
 
-func (x *Attempt) key() uniqueKey          { return keyFor(x.Kind(), x.Mixer, x.Box, x.Number) }
-func (x *Attempt) check(s *State) *Refusal { return s.checkMix(x) }
-func (x *Attempt) apply(s *State) bool     { return s.applyMix(x) }
+func (x *Decryption) key() uniqueKey { return keyFor(KindDecryption, x.Mixer, x.Box, x.Number) }
+func (x *Decryption) blobs() []Blob  { return []Blob{x.Shares} }
 
-func (x *Completion) key() uniqueKey          { return keyFor(x.Kind(), x.Mixer, x.Box, x.Number) }
-func (x *Completion) check(s *State) *Refusal { return s.checkMix(x) }
-func (x *Completion) apply(s *State) bool     { return s.applyMix(x) }
-
-func (x *Completion) blobs() []Blob {
-	if x.Role == shuffle.First {
-		return []Blob{x.Proof}
-	}
-	return []Blob{x.Output, x.Proof}
+func (x *Decryption) check(s *State) *Refusal {
+	author := Party{Mixer, x.Mixer}
+	return cmp.Or(s.checkNext(x, author), checkRows(author, x.Shares, s.boxBallots(x.Box)))
 }
-
-func (x *Abandon) key() uniqueKey          { return keyFor(x.Kind(), x.Mixer, x.Box, x.Number) }
-func (x *Abandon) check(s *State) *Refusal { return s.checkMix(x) }
-func (x *Abandon) apply(s *State) bool     { return s.applyMix(x) }
-
-func (x *Move) key() uniqueKey          { return keyFor(x.Kind(), x.Mixer, x.Target, x.Round) }
-func (x *Move) check(s *State) *Refusal { return s.checkMix(x) }
-func (x *Move) apply(s *State) bool     { return s.applyMix(x) }
-
-func (x *Decryption) key() uniqueKey          { return keyFor(x.Kind(), x.Mixer, x.Box, x.Number) }
-func (x *Decryption) check(s *State) *Refusal { return s.checkMix(x) }
-func (x *Decryption) apply(s *State) bool     { return s.applyMix(x) }
-func (x *Decryption) blobs() []Blob           { return []Blob{x.Shares} }

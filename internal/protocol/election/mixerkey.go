@@ -70,10 +70,7 @@ func (x *MixerKey) verify(s *State) *Refusal {
 	return s.setup.checkKeysWith(s.e, x)
 }
 
-func (x *MixerKey) apply(s *State) bool {
-	s.setup.addKeyPart(s.e, x)
-	return false
-}
+func (x *MixerKey) apply(s *State) { s.setup.addKeyPart(s.e, x) }
 
 // Kind implements Entry.
 func (*Backup) Kind() Kind { return KindBackup }
@@ -94,9 +91,4 @@ func (x *Backup) check(s *State) *Refusal {
 
 func (x *Backup) verify(s *State) *Refusal {
 	return s.e.checkMixerProof(KindBackup, x.Mixer, s.setup.mixers[x.Mixer].Keys, x.Proof)
-}
-
-func (x *Backup) apply(s *State) bool {
-	s.setup.backups[x.Mixer] = true
-	return false
 }

@@ -61,10 +61,9 @@ func (x *Roll) check(s *State) *Refusal {
 // approval, its list may have only twice the slots that have joined the roll, and rollRoom more.
 const rollRoom = 100_000
 
-func (x *Roll) apply(s *State) bool {
+func (x *Roll) apply(s *State) {
 	s.roll.pendingRows, s.roll.loading = x.Keys.Rows, x.Registrar
 	s.noteRollEntry(x)
-	return false
 }
 
 // Strike takes an unclaimed slot off the roll, before the officer has approved it.
@@ -90,10 +89,9 @@ func (x *Strike) check(s *State) *Refusal {
 	return s.roll.checkFree(x.Slot)
 }
 
-func (x *Strike) apply(s *State) bool {
+func (x *Strike) apply(s *State) {
 	s.strike(x.Slot)
 	s.noteRollEntry(x)
-	return false
 }
 
 // Removal asks to strike a slot from an approved roll. The officer's next Amend strikes
@@ -106,10 +104,9 @@ func (x *Removal) fields(c *codec)         { (*Strike)(x).fields(c) }
 func (x *Removal) key() uniqueKey          { return keyFor(KindRemoval, x.Registrar, x.Slot, 0) }
 func (x *Removal) check(s *State) *Refusal { return s.roll.checkFree(x.Slot) }
 
-func (x *Removal) apply(s *State) bool {
+func (x *Removal) apply(s *State) {
 	s.roll.removals[x.Slot]++
 	s.noteRollEntry(x)
-	return s.roll.removals[x.Slot] == len(s.e.Registrars)
 }
 
 // Reissue replaces one registrar's code key at an unclaimed slot.
@@ -153,9 +150,8 @@ func (x *Reissue) verify(s *State) (refusal *Refusal) {
 	return refusal
 }
 
-func (x *Reissue) apply(s *State) bool {
+func (x *Reissue) apply(s *State) {
 	at := part{x.Slot, x.Registrar}
 	s.roll.reissued[at] = append(s.roll.reissued[at], x.Key)
 	s.summary.Reissues++
-	return false
 }

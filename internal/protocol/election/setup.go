@@ -8,18 +8,14 @@ import (
 // setup is what the issuers and mixers have posted before the poll.
 type setup struct {
 	keyParts
-	deals   [][][]byte // by class, then by issuer
-	backups []bool
+	deals [][][]byte // by class, then by issuer
 	// partsOwed is the number of Confirm and MixerKey entries that keys waits for.
 	partsOwed int
 	keys      *Keys
 }
 
 func newSetup(e *Election) setup {
-	return setup{
-		keyParts: newKeyParts(e), deals: byClassAndIssuer[[]byte](e), backups: make([]bool, len(e.Mixers)),
-		partsOwed: len(e.Classes)*len(e.Issuers) + len(e.Mixers),
-	}
+	return setup{keyParts: newKeyParts(e), deals: byClassAndIssuer[[]byte](e), partsOwed: len(e.Classes)*len(e.Issuers) + len(e.Mixers)}
 }
 
 // checkKeysWith refuses a Confirm or MixerKey that would complete joint keys that are unusable.
@@ -102,7 +98,7 @@ func (s *State) missing() []Owed {
 	for i, key := range s.setup.mixers {
 		if key == nil {
 			owed = append(owed, Owed{Party{Mixer, i}, "post its part of the ballot key"})
-		} else if !s.setup.backups[i] {
+		} else if !s.has(keyOf(&Backup{Mixer: i})) {
 			owed = append(owed, Owed{Party{Mixer, i}, "show that its backup restores"})
 		}
 	}

@@ -24,7 +24,9 @@ type State struct {
 	excess  []int64
 	changes changes
 	mixers  []MixerState
-	custody custody
+	// open holds the attempts that have neither a completion nor an abandon entry.
+	open       map[MixerBox]*Attempt
+	lostMixers int
 	// ballots and taken hold the index of the entry that took each.
 	ballots map[group.Element]uint32
 	taken   map[uniqueKey]int64
@@ -63,7 +65,7 @@ type Notice struct {
 	Entry Entry
 	// Ballots is the number of ballots before it.
 	Ballots int
-	// Decisive marks the vote, such as a Move, that completes a majority.
+	// Decisive marks the Move or StandIn that completes a majority.
 	Decisive bool
 }
 
@@ -84,7 +86,7 @@ func NewState(e *Election) *State {
 		roll:    newRoll(e),
 		turnout: make([]count.Turnout, len(e.Classes)),
 		mixers:  make([]MixerState, len(e.Mixers)),
-		custody: newCustody(e),
+		open:    map[MixerBox]*Attempt{},
 		ballots: map[group.Element]uint32{},
 		taken:   map[uniqueKey]int64{},
 	}
@@ -226,6 +228,9 @@ func (s *State) checkRules(entry Entry) *Refusal {
 	if s.summary.Size == math.MaxUint32 {
 		return refuse(TooLarge, "the log is full")
 	}
+	if kind := entry.Kind(); KindEscrow <= kind && kind <= KindCustodianDecryption && len(s.e.Custodians) == 0 {
+		return refuse(OutOfOrder, "an election without custodians has no %s entry", kind)
+	}
 	if entry, ok := entry.(ruled); ok {
 		return entry.check(s)
 	}
@@ -258,8 +263,11 @@ func (s *State) append(c Checked) {
 
 func (s *State) addNotice(index int64, entry Entry) {
 	notice := Notice{Index: index, Entry: entry, Ballots: s.summary.Ballots}
-	if entry, ok := entry.(effective); ok {
-		notice.Decisive = entry.apply(s)
+	switch entry := entry.(type) {
+	case effective:
+		entry.apply(s)
+	case vote:
+		notice.Decisive = entry.cast(s)
 	}
 	s.taken[keyOf(entry)], s.notices = index, append(s.notices, notice)
 }

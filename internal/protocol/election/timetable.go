@@ -3,28 +3,21 @@ package election
 // This file holds the entries that take an election from one phase to the next, and
 // those that move its deadline.
 
-// enter begins a phase. It always returns false, so that an apply method can end with
-// it.
-func (s *State) enter(phase Phase) (decisive bool) {
-	s.summary.Phase = phase
-	return false
-}
-
 // Start is the officer's signature on the manifest, and the first entry.
 type Start struct{}
 
 // Kind implements Entry.
-func (*Start) Kind() Kind          { return KindStart }
-func (*Start) fields(*codec)       {}
-func (*Start) apply(s *State) bool { return s.enter(Setup) }
+func (*Start) Kind() Kind     { return KindStart }
+func (*Start) fields(*codec)  {}
+func (*Start) apply(s *State) { s.summary.Phase = Setup }
 
 // Open says that the opening time has come.
 type Open struct{}
 
 // Kind implements Entry.
-func (*Open) Kind() Kind          { return KindOpen }
-func (*Open) fields(*codec)       {}
-func (*Open) apply(s *State) bool { return s.enter(Voting) }
+func (*Open) Kind() Kind     { return KindOpen }
+func (*Open) fields(*codec)  {}
+func (*Open) apply(s *State) { s.summary.Phase = Voting }
 
 // Extend moves the deadline later. From version 2 on it may follow the last call, and
 // then lets members claim again.
@@ -48,9 +41,9 @@ func (x *Extend) check(s *State) *Refusal {
 	return nil
 }
 
-func (x *Extend) apply(s *State) bool {
+func (x *Extend) apply(s *State) {
 	s.summary.Deadline, s.summary.Ended = x.Deadline, false
-	return s.enter(min(s.summary.Phase, Voting))
+	s.summary.Phase = min(s.summary.Phase, Voting)
 }
 
 // End tells the replicas to stop holding the poll open past its deadline while issuers
@@ -63,10 +56,7 @@ func (x *End) fields(c *codec)         { number(c, &x.Deadline, 6) }
 func (x *End) key() uniqueKey          { return uniqueKey{kind: KindEnd, subject: x.Deadline} }
 func (x *End) check(s *State) *Refusal { return s.checkDeadline(x.Deadline) }
 
-func (*End) apply(s *State) bool {
-	s.summary.Ended = true
-	return false
-}
+func (*End) apply(s *State) { s.summary.Ended = true }
 
 // Stop ends voting now, by setting the deadline to 0. It is allowed only if the
 // manifest has ClosesByHand.
@@ -83,10 +73,7 @@ func (*Stop) check(s *State) *Refusal {
 	return nil
 }
 
-func (*Stop) apply(s *State) bool {
-	s.summary.Deadline = 0
-	return false
-}
+func (*Stop) apply(s *State) { s.summary.Deadline = 0 }
 
 // LastCall says that the current deadline has passed. No claim follows it, unless
 // the officer extends the poll.
@@ -97,7 +84,7 @@ func (*LastCall) Kind() Kind                { return KindLastCall }
 func (x *LastCall) fields(c *codec)         { number(c, &x.Deadline, 6) }
 func (x *LastCall) key() uniqueKey          { return uniqueKey{kind: KindLastCall, subject: x.Deadline} }
 func (x *LastCall) check(s *State) *Refusal { return s.checkDeadline(x.Deadline) }
-func (*LastCall) apply(s *State) bool       { return s.enter(Closing) }
+func (*LastCall) apply(s *State)            { s.summary.Phase = Closing }
 
 // Close says that the grace after the last call has passed. No ballot follows it.
 type Close struct{ Deadline int64 }
@@ -107,9 +94,9 @@ func (*Close) Kind() Kind                { return KindClose }
 func (x *Close) fields(c *codec)         { number(c, &x.Deadline, 6) }
 func (x *Close) check(s *State) *Refusal { return s.checkDeadline(x.Deadline) }
 
-func (*Close) apply(s *State) bool {
+func (*Close) apply(s *State) {
 	s.roll.keys = nil // No claim can follow.
-	return s.enter(Mixing)
+	s.summary.Phase = Mixing
 }
 
 func (s *State) checkDeadline(deadline int64) *Refusal {
@@ -142,4 +129,4 @@ func (*Result) check(s *State) *Refusal {
 	return nil
 }
 
-func (*Result) apply(s *State) bool { return s.enter(Final) }
+func (*Result) apply(s *State) { s.summary.Phase = Final }

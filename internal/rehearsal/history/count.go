@@ -79,7 +79,7 @@ func (c *Check) checkCount(checker Outcome) {
 	for box, tally := range c.votes.tallies {
 		tally.Add(c.votes.payloads[box])
 	}
-	want := c.e.Count(election.Facts{Turnout: c.turnout()}, c.votes.tallies, checker.Seed)
+	want := c.e.Poll(election.Facts{Turnout: c.turnout()}, c.votes.tallies).Count(checker.Seed)
 	if digest := want.Digest(); digest != checker.Count || digest != c.log.result.Count {
 		c.violate(TrueCount, "the result, of %d ballots, is not the count of the %d saved votes", checker.Ballots, want.Ballots)
 	}

@@ -50,7 +50,7 @@ type Unproved struct {
 // NewUnproved shuffles input and stores the output.
 func (p *Poll) NewUnproved(mixer, position int, input election.Blob, spoil Spoil) *Unproved {
 	p.t.Helper()
-	return p.shuffleBy(election.Party{Role: election.Mixer, Index: mixer}, p.State.BoxWork(mixer, p.Box).Attempts+1, position, input, spoil)
+	return p.shuffleBy(election.Party{Role: election.Mixer, Index: mixer}, p.nextNumber(election.KindAttempt, mixer), position, input, spoil)
 }
 
 func (p *Poll) shuffleBy(author election.Party, number, position int, input election.Blob, spoil Spoil) *Unproved {
@@ -138,7 +138,7 @@ func (p *Poll) Shuffle(list election.Blob, position int, mixers ...int) election
 // NewDecryption stores a mixer's shares of a list, and proves them. It posts nothing.
 func (p *Poll) NewDecryption(mixer int, list election.Blob, spoil Spoil) *election.Decryption {
 	p.t.Helper()
-	d := &election.Decryption{Mixer: mixer, Number: p.State.BoxWork(mixer, p.Box).Decryptions + 1}
+	d := &election.Decryption{Mixer: mixer, Number: p.nextNumber(election.KindDecryption, mixer)}
 	p.decryptInto(d, p.MixerSecrets(mixer), list, spoil)
 	return d
 }
@@ -233,4 +233,21 @@ func (p *Poll) Finish() {
 	}
 	p.Box = 0
 	p.PostResult(lists...)
+}
+
+// nextNumber returns the number of a mixer's next entry of a kind in the box.
+func (p *Poll) nextNumber(kind election.Kind, mixer int) int {
+	number := 1
+	for _, n := range p.State.Notices(0) {
+		author, _ := p.Author(n.Entry)
+		if box, _ := election.BoxOf(n.Entry); n.Entry.Kind() == kind && author.Index == mixer && box == p.Box {
+			number++
+		}
+	}
+	return number
+}
+
+// Count counts the election from its facts and each box's tally.
+func (p *Poll) Count(facts election.Facts, tallies []*count.Tally, seed count.Seed) *count.Result {
+	return p.Election.Poll(facts, tallies).Count(seed)
 }

@@ -25,7 +25,7 @@ func (r *Reporter) mixerStage(party election.Party, phase election.Phase, mix ve
 			stage = boardapi.StageShuffled
 		case slices.ContainsFunc(box.Pending, own):
 			stage = boardapi.StageChecking
-		case r.State.BoxWork(party.Index, i).Open != nil:
+		case r.State.Attempting(party.Index, i):
 			stage = boardapi.StageShuffling
 		}
 		least = min(least, slices.Index(stages, stage))
