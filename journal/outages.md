@@ -59,3 +59,14 @@ All 1,080 then got a receipt, whether the two were killed, paused or destroyed. 
 
 The 15 s also run from the end of an outage, since a device that has tried all its links tries only every 12 s, and a grace period may be 10 s. No rehearsal showed that loss.
 If only some of its hosts return, such a device can still be too slow. The officer's stop is not put off, since it promises no time to members who are still loading the page.
+
+## Claims that are slow near the closing time
+
+On an overloaded machine, four devices that had the page before the closing time were refused as late. Those runs' records are gone, so their own cause is not known, but two gaps give just that outcome.
+
+A claim had 2 s to reach the log unless there was an outage, which takes three of five issuers. A page asks a second issuer after 1 s and a third after 3 s. With two issuers cut off from the replicas 1 s before the closing time,
+9 of 1,000 new devices were refused, and each had loaded in time. An issuer that is unwell now counts as a failed host does, and the same run refused none.
+
+An issuer also says that it is unwell only once it has held a claim for 2 s, and a replica asks every 0.4 s. So the last call could come just before the news. It now waits for answers from after that moment, as the officer's stop already did.
+
+Waiting until claims stop coming would have covered every cause, a slow device included. But in a rush they never stop, so every poll would have stayed open for the whole 15 s and taken latecomers.

@@ -3,6 +3,8 @@ package board
 import (
 	"context"
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"slices"
 	"strings"
@@ -93,12 +95,13 @@ func TestOneSignalSaysWhetherAMemberCanVote(t *testing.T) {
 	}
 }
 
-// listPublicURLs restarts the replicas with a public URL each, for which Options.AskHealth answers.
-func (c *cluster) listPublicURLs() {
+// listPublicURLs restarts the replicas with a public URL for each node of a role, for which Options.AskHealth answers.
+func (c *cluster) listPublicURLs(role election.Role) {
 	c.stop(c.all()...)
 	for _, m := range c.replicas {
-		for i := range c.replicas {
-			m.network.Nodes[health.Replica(i)] = record.Address{Public: "https://board.invalid", Peer: m.network.Nodes[health.Replica(i)].Peer}
+		for i := range c.Cards(role) {
+			p := election.Party{Role: role, Index: i}
+			m.network.Nodes[p] = record.Address{Public: "https://node.invalid", Peer: m.network.Nodes[p].Peer}
 		}
 	}
 	c.start(c.all()...)
@@ -107,13 +110,44 @@ func (c *cluster) listPublicURLs() {
 
 func TestOneDeadHostPutsOffTheLastCallButNotForLong(t *testing.T) {
 	t.Parallel()
-	c := openPoll(t, electiontest.Config{Replicas: 3}, Options{AskHealth: func(_ context.Context, p election.Party) error {
-		if p == health.Replica(2) {
+	c := openPoll(t, electiontest.Config{Replicas: 3}, Options{AskHealth: unreachable(health.Replica(2))})
+	c.listPublicURLs(election.Board)
+	c.expectSpareTime()
+}
+
+func TestOneDeadIssuerPutsOffTheLastCallButNotForLong(t *testing.T) {
+	t.Parallel()
+	c := openPoll(t, electiontest.Config{Replicas: 3, Issuers: 3}, Options{AskHealth: unreachable(election.Party{Role: election.Issuer})})
+	c.listPublicURLs(election.Issuer)
+	c.expectSpareTime()
+}
+
+func TestADeadWebServerPutsOffTheLastCallButNotForLong(t *testing.T) {
+	t.Parallel()
+	host := httptest.NewServer(http.NotFoundHandler())
+	host.Close()
+	c := openPoll(t, electiontest.Config{Replicas: 3, Edit: func(m *election.Manifest) {
+		m.Page, m.PageAddresses = election.Hash{1}, []string{host.URL + "/"}
+	}}, Options{})
+	for _, i := range c.all() {
+		c.eventually("the host is missed", c.at(i).reporter.HostSilent)
+	}
+	c.expectSpareTime()
+}
+
+// unreachable returns an Options.AskHealth for which one node is down.
+func unreachable(down election.Party) func(context.Context, election.Party) error {
+	return func(_ context.Context, p election.Party) error {
+		if p == down {
 			return errors.New("no route")
 		}
 		return nil
-	}})
-	c.listPublicURLs()
+	}
+}
+
+// expectSpareTime checks that the poll stays open just after its closing time, and closes later.
+func (c *cluster) expectSpareTime() {
+	c.t.Helper()
 	c.setClocks(time.Until(time.Unix(c.at(0).state.Summary().Deadline+2, 0)), c.all()...)
 	c.eventually("the poll is held open, or closes", func() bool {
 		s := c.at(0).reporter.Status()
@@ -121,7 +155,7 @@ func TestOneDeadHostPutsOffTheLastCallButNotForLong(t *testing.T) {
 	})
 	time.Sleep(brief)
 	if s := c.at(0).reporter.Status(); s.Phase != election.Voting {
-		t.Fatalf("members may still be trying their spare links, and the phase is %s", s.Phase)
+		c.t.Fatalf("members may still be on their way to another node, and the phase is %s", s.Phase)
 	}
 	c.setClocks(2*time.Hour, c.all()...)
 	c.awaitPhase(election.Mixing, 0)
@@ -136,7 +170,7 @@ func TestAPollStaysOpenWhileNoReplicasPublicURLAnswers(t *testing.T) {
 		}
 		return nil
 	}})
-	c.listPublicURLs()
+	c.listPublicURLs(election.Board)
 	c.setClocks(2*time.Hour, c.all()...)
 	time.Sleep(brief)
 	if s := c.at(0).reporter.Status(); s.Phase != election.Voting || s.CanVote || s.HeldFor != boardapi.HeldForOutage {

@@ -79,10 +79,10 @@ func (e *Endorser) Due(table *timetable.Timetable, counted *election.Result) ele
 	outage, _ := e.Health.Outage()
 	moment := timetable.Moment{
 		At: time.Now(), Clock: e.Now(), Summary: summary, Served: outage == nil,
-		Probed: e.Services.Probed(), HostFailed: e.Services.Replicas.LastFailure(),
+		Probed: e.Services.Probed(), Failed: e.Services.LastFailure(),
 	}
 	if e.HostSilent() {
-		moment.HostFailed = moment.At
+		moment.Failed = moment.At
 	}
 	entry := table.Due(moment)
 	table.LimitBacklog(e.majorityBacklog())

@@ -152,9 +152,9 @@ func (n *serviceNode) problem() string {
 	return ""
 }
 
-// LastFailure returns the latest time at which a node with a public URL was not working, or zero.
-func (s *Service) LastFailure() (last time.Time) {
-	for _, n := range s.nodes {
+// LastFailure returns the latest time at which a node that a member needs before the last call was not working, or zero.
+func (w *Watch) LastFailure() (last time.Time) {
+	for _, n := range slices.Concat(w.Replicas.nodes, w.Issuers.nodes) {
 		if n.listed && n.problem() != "" {
 			return time.Now()
 		}

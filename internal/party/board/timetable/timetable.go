@@ -12,9 +12,9 @@ const (
 	// shortestOutage is the shortest break in service that puts off the close.
 	shortestOutage = time.Second
 	// lastCallDelay lets a claim that was sent by the closing time arrive, even
-	// through a break that is too short to be an outage.
+	// through a break that is too short to be an outage. An issuer that holds one for longer says that it is unwell.
 	lastCallDelay = 2 * time.Second
-	// spareTime lets a member try both spare links in their letter, which takes about 9 s, and then claim.
+	// spareTime lets a member try both spare links in their letter, which takes about 9 s, or a page try every issuer.
 	spareTime = 15 * time.Second
 	// QuietTime without a claim or ballot shows that the voters who queued up in an outage have all been served.
 	QuietTime = 2 * time.Second
@@ -35,8 +35,8 @@ const (
 // long as it was out. For example, with a grace of 5 minutes and an outage of 20
 // that ends after the closing time, the last call comes 5 to 20 minutes later.
 //
-// A host of the voting page that fails is no outage, but its members lose time on their
-// links. So the last call waits until spareTime after the failure, and since the host may
+// A host of the voting page or an issuer that fails is no outage, but its members lose time on their
+// way to another. So the last call waits until spareTime after the failure, and since the node may
 // never return, no longer than spareTime after the closing time or the last outage.
 //
 // The officer's End entry brings the last call at once, and the close a grace period
@@ -53,8 +53,9 @@ type Timetable struct {
 	// voted is when the number of claims and ballots last changed, to entries.
 	voted   time.Time
 	entries int
-	// stopped is when the replica saw the officer's stop.
-	stopped time.Time
+	// passed is when the replica saw that deadline had passed, or the officer's stop.
+	passed   time.Time
+	deadline int64
 	// interrupted says that the current stretch follows an outage.
 	interrupted bool
 	// Held says why the last call of Due found nothing due although the closing time had passed.
@@ -76,8 +77,8 @@ type Moment struct {
 	Served bool
 	// Probed is the time since which all of those that count as working have answered.
 	Probed time.Time
-	// HostFailed is when a host of the voting page last failed to answer, or zero.
-	HostFailed time.Time
+	// Failed is when a host of the voting page or an issuer was last not working, or zero.
+	Failed time.Time
 }
 
 // Due returns the entry that is due at a moment, or nil.
@@ -90,20 +91,22 @@ func (t *Timetable) Due(m Moment) election.Entry {
 		return nil
 	}
 	t.noteService(m)
-	if m.Deadline == 0 && t.stopped.IsZero() {
-		t.stopped = m.At
+	if m.Clock.Before(time.Unix(m.Deadline, 0).Add(lastCallDelay)) {
+		return nil
+	}
+	if t.passed.IsZero() || t.deadline != m.Deadline {
+		t.passed, t.deadline = m.At, m.Deadline
 	}
 	draining := t.backlog > 0 && m.At.Sub(t.voted) < QuietTime && m.Deadline != 0 && !m.Ended
 	inGrace := m.At.Sub(t.since) < t.grace && (m.Phase == election.Closing || !m.Ended)
 	switch {
-	case m.Clock.Before(time.Unix(m.Deadline, 0).Add(lastCallDelay)):
-	case m.Phase == election.Voting && !m.Ended && m.Probed.Before(t.stopped):
-		// The officer's stop takes effect at once, so an outage that began just before it would go unseen.
 	case inGrace && t.interrupted, t.onSpares(m):
 		t.Held = boardapi.HeldForGrace
 	case inGrace:
 	case draining:
 		t.Held = boardapi.HeldForBacklog
+	case m.Phase == election.Voting && !m.Ended && m.Probed.Before(t.passed):
+		// Older answers would not show a node that has just failed, or that still holds a claim which came in time.
 	case m.Phase == election.Voting:
 		return &election.LastCall{Deadline: m.Deadline}
 	default:
@@ -112,9 +115,9 @@ func (t *Timetable) Due(m Moment) election.Entry {
 	return nil
 }
 
-// onSpares reports whether members who came in time may still be trying their links.
+// onSpares reports whether members who came in time may still be on their way to another host or issuer.
 func (t *Timetable) onSpares(m Moment) bool {
-	if m.Phase != election.Voting || m.Deadline == 0 || m.Ended || m.At.Sub(m.HostFailed) >= spareTime {
+	if m.Phase != election.Voting || m.Deadline == 0 || m.Ended || m.At.Sub(m.Failed) >= spareTime {
 		return false
 	}
 	return m.Clock.Before(time.Unix(m.Deadline, 0).Add(spareTime)) || t.interrupted && m.At.Sub(t.since) < spareTime

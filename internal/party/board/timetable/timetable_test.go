@@ -60,7 +60,7 @@ func TestTimetable(t *testing.T) {
 			if within(tc.board) {
 				continue
 			}
-			if entry := table.Due(Moment{time.Unix(now, 0), time.Unix(now, 0), s, !within(tc.services), time.Time{}, hostFailed}); entry != nil {
+			if entry := table.Due(Moment{time.Unix(now, 0), time.Unix(now, 0), s, !within(tc.services), time.Unix(now, 0), hostFailed}); entry != nil {
 				due[entry.Kind()] = now
 				s.Phase++
 			}
@@ -76,7 +76,7 @@ func TestMembersGetTimeForTheirLinksAfterAnOutage(t *testing.T) {
 	table := New(&election.Election{Manifest: election.Manifest{GraceSeconds: 10}}, time.Unix(190, 0))
 	for now := int64(300); now < 320; now++ {
 		at := time.Unix(now, 0)
-		due := table.Due(Moment{At: at, Clock: at, Summary: election.Summary{Phase: election.Voting, Deadline: 200}, Served: true, HostFailed: at})
+		due := table.Due(Moment{At: at, Clock: at, Summary: election.Summary{Phase: election.Voting, Deadline: 200}, Served: true, Probed: at, Failed: at})
 		if (due != nil) != (now >= 315) {
 			t.Fatalf("at %d, %v is due", now, due)
 		}
@@ -89,7 +89,7 @@ func TestOnlyABreakOfMoreThanASecondIsAnOutage(t *testing.T) {
 	for length, want := range map[time.Duration]int64{900 * time.Millisecond: 202, 1100 * time.Millisecond: 229} {
 		table := New(&election.Election{Manifest: election.Manifest{GraceSeconds: 30}}, time.Time{})
 		broken, now := time.Unix(198, 0), time.Unix(100, 0)
-		for table.Due(Moment{now, now, election.Summary{Phase: election.Voting, Deadline: deadline}, true, time.Time{}, time.Time{}}) == nil {
+		for table.Due(Moment{now, now, election.Summary{Phase: election.Voting, Deadline: deadline}, true, now, time.Time{}}) == nil {
 			if now.Equal(broken) {
 				now = now.Add(length)
 			} else {
@@ -108,7 +108,7 @@ func TestWhyAPollIsHeldOpen(t *testing.T) {
 	s := election.Summary{Phase: election.Voting, Deadline: 200}
 	for now := int64(100); now < 400; now++ {
 		s.Ballots++
-		due := table.Due(Moment{time.Unix(now, 0), time.Unix(now, 0), s, now < 150 || now >= 250, time.Time{}, time.Time{}})
+		due := table.Due(Moment{time.Unix(now, 0), time.Unix(now, 0), s, now < 150 || now >= 250, time.Unix(now, 0), time.Time{}})
 		var want boardapi.Hold
 		if now >= 250 && now < 280 {
 			want = boardapi.HeldForGrace
@@ -131,6 +131,23 @@ func TestTheOfficersStopWaitsForFreshAnswersFromTheOtherNodes(t *testing.T) {
 		now := stop.Add(c.after)
 		if entry := table.Due(Moment{now, now, election.Summary{Phase: election.Voting}, true, stop.Add(c.probed), now}); (entry != nil) != c.due {
 			t.Errorf("%v after the stop, with answers from %v, %v is due", c.after, c.probed, entry)
+		}
+	}
+}
+
+// An issuer says that it is unwell once it has held a claim for 2 s, and the replica must have heard that.
+func TestTheLastCallWaitsForAnswersFromAfterEachClosingTime(t *testing.T) {
+	table := New(new(election.Election), time.Time{})
+	for _, deadline := range []int64{200, 300} {
+		passed := time.Unix(deadline+2, 0)
+		for _, c := range []struct {
+			after, probed time.Duration
+			due           bool
+		}{{0, -300 * time.Millisecond, false}, {50 * time.Millisecond, -time.Millisecond, false}, {400 * time.Millisecond, 0, true}} {
+			now, s := passed.Add(c.after), election.Summary{Phase: election.Voting, Deadline: deadline}
+			if entry := table.Due(Moment{now, now, s, true, passed.Add(c.probed), time.Time{}}); (entry != nil) != c.due {
+				t.Errorf("%v after %d, with answers from %v, %v is due", c.after, passed.Unix(), c.probed, entry)
+			}
 		}
 	}
 }
