@@ -44,22 +44,15 @@ func Confirm(ctx context.Context, id *node.Identity) error {
 	if id.Self.Role != election.Custodian {
 		return errNoCustodian
 	}
-	e := id.Election
-	var notices []election.Notice
-	for from := int64(0); len(notices) < len(e.Mixers)*e.Width(); {
-		receipts, err := id.Board.Entries(ctx, from, 1, election.KindEscrow)
-		if err != nil {
-			return fmt.Errorf("not every mixer has put its key in escrow yet: %w", err)
-		}
-		for _, r := range receipts {
-			entry, err := e.Authenticate(r.Entry)
-			if err != nil {
-				return err
-			}
-			notices, from = append(notices, election.Notice{Index: r.Index, Entry: entry}), r.Index+1
-		}
+	escrows, err := id.Board.AllEntries(ctx, election.KindEscrow)
+	if err != nil {
+		return err
 	}
-	confirm, err := e.NewEscrowConfirm(notices, id.Self, id.Key.Box())
+	var notices []election.Notice
+	for _, entry := range escrows {
+		notices = append(notices, election.Notice{Entry: entry})
+	}
+	confirm, err := id.Election.NewEscrowConfirm(notices, id.Self, id.Key.Box())
 	if err != nil {
 		return err
 	}

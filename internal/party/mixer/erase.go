@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -93,31 +94,20 @@ func checkUnused(keys string) error {
 // awaitCopies waits until a majority of replicas hold each middle list that the mixer's own
 // folder holds whole. No wait could mend a list that it lacks.
 func awaitCopies(ctx context.Context, id *node.Identity, own chunk.Folder) error {
-	var notices []election.Notice
-	for from := int64(0); ; {
-		receipts, err := id.Board.Entries(ctx, from, 0, election.KindCompletion)
-		if err != nil {
-			return err
-		} else if len(receipts) == 0 {
-			break
-		}
-		for _, r := range receipts {
-			entry, err := id.Election.Authenticate(r.Entry)
-			if err != nil {
-				return err
-			}
-			notices, from = append(notices, election.Notice{Entry: entry}), r.Index+1
-		}
+	completions, err := id.Board.AllEntries(ctx, election.KindCompletion)
+	if err != nil {
+		return err
 	}
-	var hashes []election.Hash
-	for _, list := range election.MiddleLists(notices) {
-		if chunk.Stream(ctx, own, list, func([]byte) {}) == nil {
-			named, err := chunk.Named(ctx, own, []election.Blob{list})
-			if err != nil {
-				return err
-			}
-			hashes = append(hashes, named...)
-		}
+	var notices []election.Notice
+	for _, entry := range completions {
+		notices = append(notices, election.Notice{Entry: entry})
+	}
+	held := slices.DeleteFunc(election.MiddleLists(notices), func(list election.Blob) bool {
+		return chunk.Stream(ctx, own, list, func([]byte) {}) != nil
+	})
+	hashes, err := chunk.Named(ctx, own, held)
+	if err != nil {
+		return err
 	}
 	replicas := id.Peers(election.Board)
 	asking, stop := context.WithCancel(ctx)
