@@ -28,8 +28,8 @@ In the prototypes, checking a chain took these CPU microseconds a ballot:
 | a telescoped cascade | 4.8 | |
 
 Commit `a65a942` holds both prototypes and the model, as `journal/pairs.patch` and `journal/telescope.patch`. They apply to `5cb1a39` in that
-order, and `go run ./cmd/telesim` is the model. Single links remain as the fall-back, so they can be timed on the finished code: set `pairing` to
-false in `internal/party/mixer/pairs.go`.
+order, and `go run ./cmd/telesim` is the model. Single links remain as the fall-back, so they can be timed on the finished code: make `roleOf` in
+`internal/party/mixer/pairs.go` always answer `Alone`.
 
 ## Why not the telescoped cascade
 

@@ -10,6 +10,7 @@
 package custodian
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -96,21 +97,13 @@ func (s StandIn) Run(ctx context.Context) error {
 	}
 	s.Log.Info("voted to stand in; now verifying the poll, and waiting for a majority of custodians")
 
-	life, stop := context.WithCancel(ctx)
-	defer stop()
-	g, running := errgroup.WithContext(life)
+	g, running := errgroup.WithContext(ctx)
 	for _, task := range view.Tasks() {
 		g.Go(func() error { return task(running) })
 	}
-	finished := false
-	g.Go(func() error {
-		err := s.serve(running, view)
-		if finished = err == nil; finished {
-			stop()
-		}
-		return err
-	})
-	if err := g.Wait(); !finished {
+	finished := errors.New("the custodian has done its part") // It stops the view's tasks.
+	g.Go(func() error { return cmp.Or(s.serve(running, view), finished) })
+	if err := g.Wait(); !errors.Is(err, finished) {
 		return err
 	}
 	return nil

@@ -132,53 +132,43 @@ func (is *issuer) ask(other int, message []byte, size int) ([]byte, error) {
 	return shares, err
 }
 
-// serveShares answers another issuer's request for this one's shares.
-func (is *issuer) serveShares(w http.ResponseWriter, r *http.Request) {
-	body, err := is.sharesFor(r)
-	if err != nil {
-		is.Refuse(w, r, err)
-		return
-	}
-	w.Header().Set("Content-Type", "application/octet-stream")
-	_, _ = w.Write(body) // If the write fails, the caller asks another issuer.
-}
-
 var errNoIssuer = record.Problemf(election.Forged, "only another issuer of this election may ask for shares")
 
-func (is *issuer) sharesFor(r *http.Request) ([]byte, error) {
+// serveShares answers another issuer's request for this one's shares.
+func (is *issuer) serveShares(w http.ResponseWriter, r *http.Request) error {
 	limit := 1 + node.ChannelOverhead + 6 + record.MaxCheckpointSize + maxGathered*(2+is.claimSize)
 	node.Charge(r.Context(), limit)
 	sealed, err := io.ReadAll(io.LimitReader(r.Body, int64(limit)))
 	if err != nil || len(sealed) == 0 || int(sealed[0]) >= len(is.channels) || int(sealed[0]) == is.Self.Index {
-		return nil, errNoIssuer
+		return errNoIssuer
 	}
 	channel := is.channels[sealed[0]]
 	message, err := channel.Open(sealed[1:], nil)
 	if err != nil {
-		return nil, errNoIssuer
+		return errNoIssuer
 	}
 	size, note, claims, err := parseRequest(is.Election, message)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	// Checking the note's signatures is needed only if no checkpoint of that size has been checked yet.
 	c := is.follower.wanted.Load()
 	if size > max(c.N, is.follower.size.Load()) {
 		if c, err = is.Board.Checkpoint(note); err != nil {
-			return nil, record.Problemf(election.Forged, "%v", err)
+			return record.Problemf(election.Forged, "%v", err)
 		}
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), gatherTimeout)
 	defer cancel()
 	results, err := is.sign(ctx, c, claims)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	shares := make([]byte, 0, len(results)*shareSize)
 	for _, s := range results {
 		shares = append(shares, s.share[:]...)
 	}
-	return channel.Seal(nil, shares, sealed[1:]), nil
+	return node.Reply(w, node.BinaryType, channel.Seal(nil, shares, sealed[1:]))
 }
 
 // parseRequest reads another issuer's message: the size and note of a checkpoint, and claims.

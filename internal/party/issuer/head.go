@@ -17,6 +17,7 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
 	"hustings/internal/util/durable"
 )
 
@@ -109,18 +110,15 @@ func overwrite(path string, data []byte, offset int64) error {
 }
 
 // serveHead answers with the end of the log that this issuer follows, or followed before it stopped.
-func (is *issuer) serveHead(w http.ResponseWriter, r *http.Request) {
+func (is *issuer) serveHead(w http.ResponseWriter, _ *http.Request) error {
 	head := is.follower.head.Load()
 	if head.Note == nil {
 		head = is.storedHead
 	}
 	if head.Note == nil {
-		is.Refuse(w, r, record.Problemf(record.NotFound, "this issuer has not read the log yet"))
-		return
+		return record.Problemf(record.NotFound, "this issuer has not read the log yet")
 	}
-	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
-	w.Header().Set("Cache-Control", "no-store")
-	_, _ = w.Write(head.Note) // A client that has gone needs no answer.
+	return node.Reply(w, node.TextType, head.Note)
 }
 
 // otherHeads returns the other issuers' heads. If an issuer is down or gives an invalid

@@ -21,7 +21,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"net/http"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -92,13 +91,9 @@ func Run(ctx context.Context, n *node.Node) error {
 	}
 	handler := admission.New(n, election.KindClaim, is.claimSize, "application/octet-stream", is.answer)
 	n.Public.Handle("POST /claim", handler)
-	n.Public.HandleFunc("POST /shares", is.serveShares)
-	n.Public.HandleFunc("GET /checkpoint", is.serveHead)
-	n.Public.HandleFunc("GET /entries", func(w http.ResponseWriter, r *http.Request) {
-		if err := is.serveNews(w, r); err != nil {
-			n.Refuse(w, r, err)
-		}
-	})
+	n.Public.HandleFunc("POST /shares", n.Answer(is.serveShares))
+	n.Public.HandleFunc("GET /checkpoint", n.Answer(is.serveHead))
+	n.Public.HandleFunc("GET /entries", n.Answer(is.serveNews))
 	n.Health = func() error {
 		return cmp.Or(context.Cause(is.halted), is.shares.Ready(), is.follower.health(), handler.Health())
 	}

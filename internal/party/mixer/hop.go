@@ -57,7 +57,7 @@ func (s snapshot) neighbour(mixer election.Party, step int) (election.Party, boo
 // offered returns the mixer whose columns this one should take now, if any.
 func (b *box) offered(s snapshot) (election.Party, bool) {
 	from, ok := s.neighbour(b.Self, -1)
-	columns := s.lent[lender{from, record.Columns}]
+	columns := s.heard[from].columns
 	if !ok || !s.Closed || len(columns) == 0 || len(b.hops.Load()) >= maxHops || slices.Contains(b.hops.Load(), columns[0]) {
 		return from, false
 	}
@@ -74,7 +74,7 @@ func (s snapshot) shuffled(mixer election.Party) bool {
 // hop shuffles the previous mixer's columns with a fresh seed, and then makes the attempt.
 func (b *box) hop(ctx context.Context, s snapshot, from election.Party, fresh *preparedSeed) error {
 	began := time.Now()
-	b.hops.Set(append(b.hops.Load(), s.lent[lender{from, record.Columns}][0]))
+	b.hops.Set(append(b.hops.Load(), s.heard[from].columns[0]))
 	s, at, err := b.takeColumns(ctx, s, from, fresh)
 	if err == nil {
 		b.note("input received and shuffled", began)
@@ -143,7 +143,7 @@ func (h *hop) borrow(ctx context.Context) error {
 	var last *borrowed
 	source := h.Swarm.Borrow(h.Peer(h.from)).At(relay.First)
 	_, err := h.await(ctx, func(s snapshot) bool {
-		columns := s.lent[lender{h.from, record.Columns}]
+		columns := s.heard[h.from].columns
 		from, _ := s.neighbour(h.Self, -1)
 		shared := min(len(taken), len(columns))
 		if from != h.from || shared == 0 && len(taken) > 0 || !slices.Equal(taken[:shared], columns[:shared]) || s.shuffled(h.Self) {

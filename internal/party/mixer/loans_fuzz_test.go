@@ -25,9 +25,9 @@ func FuzzLoans(f *testing.F) {
 		for _, loan := range status.Lent {
 			b.hearLoan(other, loan)
 		}
-		lent := b.lent.Load()
-		if len(lent) > 3 || !slices.Equal(lent[lender{honest, record.Columns}], []election.Hash{{1}}) ||
-			slices.Contains(lent[lender{other, record.Columns}], election.Hash{}) {
+		lent := b.heard.Load()
+		if len(lent) > 2 || lent[honest].shares != nil || !slices.Equal(lent[honest].columns, []election.Hash{{1}}) ||
+			slices.Contains(lent[other].columns, election.Hash{}) {
 			t.Fatalf("the mixer knows of %v", lent)
 		}
 	})

@@ -31,13 +31,11 @@ import (
 	"fmt"
 	"math"
 	"os"
-	"sync"
 	"time"
 
 	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
-	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/relay"
 	"hustings/internal/protocol/verifier"
 	"hustings/internal/server/keyholder"
@@ -93,10 +91,8 @@ type box struct {
 	*mixer
 	index  int
 	checks *verifier.Box
-	// announced holds the last output that each other mixer has announced.
-	announced wait.Value[map[election.Party]record.Release]
-	// lent holds what each other mixer has lent.
-	lent wait.Value[map[lender][]election.Hash]
+	// heard holds what each other mixer has announced.
+	heard wait.Value[announcements]
 	// shares holds the chunks of the mixer's shares so far, and last their index.
 	shares wait.Value[[][]byte]
 	// hops names the columns that the mixer has begun to take, and loan is its last offer of its own.
@@ -141,36 +137,10 @@ func RunWith(ctx context.Context, n *node.Node, options Options) error {
 	}
 	m.chunks.Public(public)
 	m.chunks.Peer(private)
-	n.HandleFunc("GET /status", m.report.serve)
-	n.HandleFunc(keyholder.CheckpointPattern, view.ServeCheckpoint)
+	n.HandleFunc("GET /status", n.Answer(m.report.serve))
+	n.HandleFunc(keyholder.CheckpointPattern, n.Answer(view.ServeCheckpoint))
 	n.Private.HandleFunc("GET /progress", m.serveProgress)
 	return n.Serve(ctx, tasks...)
-}
-
-// listen follows the other mixers' announcements.
-func (m *mixer) listen(ctx context.Context) error {
-	var wg sync.WaitGroup
-	for i, peer := range m.Peers(election.Mixer) {
-		if other := (election.Party{Role: election.Mixer, Index: i}); other != m.Self {
-			wg.Go(func() {
-				record.WatchMixer(ctx, peer, func(status record.MixerReport) {
-					for _, loan := range status.Lent {
-						if loan.Box >= 0 && loan.Box < len(m.boxes) {
-							m.boxes[loan.Box].hearLoan(other, loan)
-						}
-					}
-					for _, release := range status.Released {
-						if release.Box >= 0 && release.Box < len(m.boxes) {
-							m.boxes[release.Box].hear(other, release)
-						}
-					}
-					m.Verifier.Preview(status.Entry)
-				})
-			})
-		}
-	}
-	wg.Wait()
-	return nil
 }
 
 // work returns the hooks of one stage, whose steps are kept under name.

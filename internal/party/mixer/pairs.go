@@ -16,16 +16,12 @@ import (
 
 // This file is what a mixer does as one of two partners. docs/specification/pairs.md gives the rules.
 
-// pairing says whether mixers prove in pairs. The record allows either, and single links are
-// slower, so this is false only in a build that measures the difference.
-const pairing = true
-
 // roleOf returns the part in a pair that a mixer takes if nothing goes wrong.
 func (b *box) roleOf(mixer int) (role shuffle.Role, partner election.Party) {
-	switch role = b.Election.PartnerAt(mixer); {
-	case !pairing || role == shuffle.Alone:
-		return shuffle.Alone, partner
-	case role == shuffle.First:
+	switch role = b.Election.PartnerAt(mixer); role {
+	case shuffle.Alone:
+		return role, partner
+	case shuffle.First:
 		return role, election.Party{Role: election.Mixer, Index: mixer + 1}
 	}
 	return role, election.Party{Role: election.Mixer, Index: mixer - 1}

@@ -1,11 +1,9 @@
 package mixer
 
 import (
-	"encoding/json"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -30,15 +28,16 @@ type report struct {
 
 	mu     sync.Mutex
 	status record.MixerReport
-	// serials holds the serial number that each of status.Released came with, and
-	// loanSerials does the same for status.Lent.
-	serials, loanSerials []uint32
+	// lengths holds those of status.Released and status.Lent at each serial number so far.
+	lengths []lengths
 	// The status shows the progress of the largest box, and largest is its number of
 	// ballots.
 	largest  int
 	changed  wait.Broadcast
 	closedAt time.Time
 }
+
+type lengths struct{ released, lent int }
 
 func newReport(n *node.Node, swarm *relay.Swarm) *report {
 	return &report{
@@ -76,19 +75,16 @@ func (r *report) announce(change func(*record.MixerReport)) {
 	defer r.mu.Unlock()
 	change(&r.status)
 	r.status.Serial++
+	r.lengths = append(r.lengths, lengths{len(r.status.Released), len(r.status.Lent)})
 	r.changed.Raise()
 }
 
 func (r *report) released(release record.Release) {
-	r.announce(func(s *record.MixerReport) {
-		s.Released, r.serials = append(s.Released, release), append(r.serials, s.Serial+1)
-	})
+	r.announce(func(s *record.MixerReport) { s.Released = append(s.Released, release) })
 }
 
 func (r *report) lent(loan record.Loan) {
-	r.announce(func(s *record.MixerReport) {
-		s.Lent, r.loanSerials = append(s.Lent, loan), append(r.loanSerials, s.Serial+1)
-	})
+	r.announce(func(s *record.MixerReport) { s.Lent = append(s.Lent, loan) })
 }
 
 func (r *report) sending(entry []byte) { r.announce(func(s *record.MixerReport) { s.Entry = entry }) }
@@ -98,16 +94,14 @@ func (r *report) since(after uint32) (record.MixerReport, <-chan struct{}) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	status := r.status
-	if after <= status.Serial { // A larger one is from an earlier run.
-		first, _ := slices.BinarySearch(r.serials, after+1)
-		status.Released = status.Released[first:]
-		first, _ = slices.BinarySearch(r.loanSerials, after+1)
-		status.Lent = status.Lent[first:]
+	if behind := status.Serial - after; behind < uint32(len(r.lengths)) { // Any other is from an earlier run.
+		had := r.lengths[len(r.lengths)-1-int(behind)]
+		status.Released, status.Lent = status.Released[had.released:], status.Lent[had.lent:]
 	}
 	return status, r.changed.Next()
 }
 
-func (r *report) serve(w http.ResponseWriter, request *http.Request) {
+func (r *report) serve(w http.ResponseWriter, request *http.Request) error {
 	after, _ := strconv.ParseUint(request.URL.Query().Get("after"), 10, 32) // Without a number, the reader gets all.
 	status, changed := r.since(uint32(after))
 	if uint32(after) == status.Serial {
@@ -119,9 +113,7 @@ func (r *report) serve(w http.ResponseWriter, request *http.Request) {
 		status, _ = r.since(uint32(after))
 	}
 	status.Troubles = r.swarm.Troubles()
-	w.Header().Set("Content-Type", "application/json")
-	w.Header().Set("Cache-Control", "no-store")
-	_ = json.NewEncoder(w).Encode(status) // A client that has gone needs no answer.
+	return node.ReplyJSON(w, request, status)
 }
 
 // closed starts the clock of the log's notes, and reports whether this call did.

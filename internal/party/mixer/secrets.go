@@ -4,9 +4,7 @@ import (
 	"crypto/cipher"
 	"crypto/rand"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
 	"path/filepath"
 	"slices"
 
@@ -14,13 +12,11 @@ import (
 
 	"hustings/internal/crypto/group"
 	"hustings/internal/protocol/election"
-	"hustings/internal/util/durable"
+	"hustings/internal/server/partykey"
 )
 
-// fileVersion is the version of the sealing key's file and of every sealed value.
-const fileVersion = 1
-
-const maxSealingSize = 1 << 10
+// sealedVersion is the first byte of every sealed value.
+const sealedVersion = 1
 
 // sealer hides and authenticates values under the sealing key.
 type sealer struct{ aead cipher.AEAD }
@@ -40,24 +36,18 @@ func sealingPath(keys string, id election.Hash) string {
 // if there is none. Unlike every other secret it does not derive from the
 // party's key, so a stolen backup opens no sealed seed.
 func openSealer(keys string, id election.Hash) (sealer, error) {
-	path, stored := sealingPath(keys, id), sealingFile{Version: fileVersion}
-	rand.Read(stored.Key[:])
-	data, err := json.Marshal(stored)
-	if err == nil {
-		err = durable.CreateFile(path, data, 0o600)
-	}
-	if errors.Is(err, fs.ErrExist) {
-		data, err = durable.ReadFile(path, maxSealingSize)
-		if later := election.RefuseLater(data, fileVersion); later != nil {
-			return sealer{}, fmt.Errorf("%s: %w", path, later)
-		}
-		stored = sealingFile{}
-		if err == nil && (json.Unmarshal(data, &stored) != nil || stored.Version != fileVersion || stored.Key == election.Hash{}) {
-			err = fmt.Errorf("%s is damaged: delete it, and the mixer will abandon any open attempt and start afresh", path)
-		}
-	}
+	path := sealingPath(keys, id)
+	data, err := partykey.Once(path, func() ([]byte, error) {
+		fresh := sealingFile{Version: partykey.OnceVersion}
+		rand.Read(fresh.Key[:])
+		return json.Marshal(fresh)
+	})
 	if err != nil {
 		return sealer{}, err
+	}
+	var stored sealingFile
+	if json.Unmarshal(data, &stored) != nil || stored.Version != partykey.OnceVersion || stored.Key == (election.Hash{}) {
+		return sealer{}, fmt.Errorf("%s is damaged: delete it, and the mixer will abandon any open attempt and start afresh", path)
 	}
 	aead, err := chacha20poly1305.NewX(stored.Key[:])
 	return sealer{aead}, err
@@ -66,14 +56,14 @@ func openSealer(keys string, id election.Hash) (sealer, error) {
 // seal returns version ‖ nonce ‖ ciphertext, which opens only under the same context.
 func (s sealer) seal(value, context []byte) []byte {
 	head := make([]byte, 1+s.aead.NonceSize())
-	head[0] = fileVersion
+	head[0] = sealedVersion
 	rand.Read(head[1:])
 	return s.aead.Seal(head, head[1:], value, context)
 }
 
 func (s sealer) open(sealed, context []byte) ([]byte, bool) {
 	head := 1 + s.aead.NonceSize()
-	if len(sealed) < head || sealed[0] != fileVersion {
+	if len(sealed) < head || sealed[0] != sealedVersion {
 		return nil, false
 	}
 	value, err := s.aead.Open(nil, sealed[1:head], sealed[head:], context)

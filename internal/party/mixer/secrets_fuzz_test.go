@@ -10,7 +10,7 @@ import (
 // FuzzSealing gives a mixer any file for its sealing key, and any sealed value.
 func FuzzSealing(f *testing.F) {
 	keys, id := f.TempDir(), election.Hash{}
-	f.Add([]byte(`{"version":1,"key":"`+election.Hash{1}.String()+`"}`), append([]byte{fileVersion}, make([]byte, 72)...))
+	f.Add([]byte(`{"version":1,"key":"`+election.Hash{1}.String()+`"}`), append([]byte{sealedVersion}, make([]byte, 72)...))
 	f.Fuzz(func(t *testing.T, file, sealed []byte) {
 		if err := os.WriteFile(sealingPath(keys, id), file, 0o600); err != nil {
 			t.Fatal(err)

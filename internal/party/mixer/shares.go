@@ -48,19 +48,18 @@ func (b *box) sharesOf(ctx context.Context, mixer election.Party, chunk int) ([]
 		}
 		return own[chunk], sha256.Sum256(own[chunk]), nil
 	}
-	series := lender{mixer, record.Shares}
 	for {
-		lent, ok := b.lent.Until(ctx, func(lent map[lender][]election.Hash) bool { return chunk < len(lent[series]) })
+		heard, ok := b.heard.Until(ctx, func(heard announcements) bool { return chunk < len(heard[mixer].shares) })
 		if !ok {
 			return nil, election.Hash{}, context.Cause(ctx)
 		}
 		// A mixer that restarts may lend another chunk in this one's place.
-		h := lent[series][chunk]
+		h := heard[mixer].shares[chunk]
 		current, cancel := context.WithCancel(ctx)
 		go func() {
 			defer cancel()
-			b.lent.Until(current, func(lent map[lender][]election.Hash) bool {
-				return chunk < len(lent[series]) && lent[series][chunk] != h
+			b.heard.Until(current, func(heard announcements) bool {
+				return chunk < len(heard[mixer].shares) && heard[mixer].shares[chunk] != h
 			})
 		}()
 		data, err := b.Swarm.Borrow(b.Peer(mixer)).Get(current, h)

@@ -2,12 +2,10 @@ package mixer
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 
 	"hustings/internal/protocol/election"
-	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/verifier"
 )
 
@@ -16,15 +14,6 @@ import (
 // cannot use up all the attempts that the log allows.
 const maxGuesses = 32
 
-func (b *box) hear(from election.Party, release record.Release) {
-	b.announced.Update(func(old map[election.Party]record.Release) map[election.Party]record.Release {
-		outputs := map[election.Party]record.Release{} // Snapshots share the old map.
-		maps.Copy(outputs, old)
-		outputs[from] = release
-		return outputs
-	})
-}
-
 // snapshot is all that a mixer knows of a box at one moment. Its methods decide
 // what the mixer does, and read nothing else.
 type snapshot struct {
@@ -32,8 +21,7 @@ type snapshot struct {
 	phase election.Phase
 	// attempts holds each mixer's attempts, in order.
 	attempts map[election.Party][]attempt
-	heard    map[election.Party]record.Release
-	lent     map[lender][]election.Hash
+	heard    announcements
 }
 
 func (s snapshot) final() bool { return s.phase == election.Final }
@@ -49,7 +37,7 @@ type attempt struct {
 
 func (a attempt) open() bool { return a.completion == nil && !a.failed }
 
-func newSnapshot(status verifier.BoxStatus, heard map[election.Party]record.Release) snapshot {
+func newSnapshot(status verifier.BoxStatus, heard announcements) snapshot {
 	s := snapshot{BoxStatus: status, attempts: map[election.Party][]attempt{}, heard: heard}
 	latest := func(mixer int) *attempt {
 		all := s.attempts[election.Party{Role: election.Mixer, Index: mixer}]
@@ -75,17 +63,14 @@ func newSnapshot(status verifier.BoxStatus, heard map[election.Party]record.Rele
 func (b *box) await(ctx context.Context, done func(snapshot) bool) (snapshot, error) {
 	for {
 		status, logged := b.checks.Status()
-		heard, announced := b.announced.Watch()
-		lent, offered := b.lent.Watch()
+		heard, announced := b.heard.Watch()
 		s := newSnapshot(status, heard)
-		s.lent = lent
 		if s.phase = b.State.Summary().Phase; done(s) {
 			return s, nil
 		}
 		select {
 		case <-logged:
 		case <-announced:
-		case <-offered:
 		case <-ctx.Done():
 			return s, context.Cause(ctx)
 		}

@@ -48,11 +48,6 @@ func (f *feed) add(h election.Hash, hint bool) {
 	f.changed.Raise()
 }
 
-func (f *feed) restart() {
-	f.changed.Raise()
-	*f = newFeed()
-}
-
 // AwaitFeed returns the page after at, as soon as it has news or ctx ends. A
 // cursor of another epoch gets the first page.
 func (s *Store) AwaitFeed(ctx context.Context, at Cursor) Page {

@@ -21,6 +21,8 @@ var (
 	ErrDamaged = errors.New("does not match its hash")
 )
 
+func missing(h election.Hash) error { return fmt.Errorf("chunk %s is %w", h, ErrMissing) }
+
 // Folder is a Source that reads the chunk/HEX files of a record folder and
 // never changes them.
 type Folder string
@@ -37,7 +39,7 @@ func (f Folder) Get(ctx context.Context, h election.Hash) ([]byte, error) {
 	}
 	file, err := durable.Open(f.Path(h), os.O_RDONLY)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("chunk %s is %w", h, ErrMissing)
+		return nil, missing(h)
 	} else if err != nil {
 		return nil, err
 	}

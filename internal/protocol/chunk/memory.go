@@ -71,10 +71,3 @@ func (s *Store) Publish(m *Memory) error {
 	s.Hint(m.hashes...)
 	return nil
 }
-
-// Hint tells the store's peers that they will need chunks that it already holds.
-func (s *Store) Hint(hashes ...election.Hash) {
-	for _, h := range hashes {
-		s.hint(h)
-	}
-}

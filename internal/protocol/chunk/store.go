@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"sync"
@@ -83,17 +84,20 @@ func (s *Store) Put(data []byte) (election.Hash, error) {
 func (s *Store) Offer(data []byte) (election.Hash, error) {
 	h, err := s.Put(data)
 	if err == nil {
-		s.hint(h)
+		s.Hint(h)
 	}
 	return h, err
 }
 
-func (s *Store) hint(h election.Hash) {
+// Hint tells the store's peers that they will need chunks that it already holds.
+func (s *Store) Hint(hashes ...election.Hash) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if f := s.held[h]; f != nil && !f.offered {
-		f.offered = true
-		s.feed.add(h, true)
+	for _, h := range hashes {
+		if f := s.held[h]; f != nil && !f.offered {
+			f.offered = true
+			s.feed.add(h, true)
+		}
 	}
 }
 
@@ -101,7 +105,8 @@ func (s *Store) hint(h election.Hash) {
 func (s *Store) Withdraw() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.feed.restart()
+	s.feed.changed.Raise()
+	s.feed = newFeed()
 	for h, f := range s.held {
 		f.offered = false
 		s.feed.add(h, false)
@@ -183,7 +188,7 @@ func (s *Store) file(h election.Hash) (*file, file) {
 func (s *Store) Get(ctx context.Context, h election.Hash) ([]byte, error) {
 	f, _ := s.file(h)
 	if f == nil {
-		return nil, fmt.Errorf("chunk %s is %w", h, ErrMissing)
+		return nil, missing(h)
 	}
 	data, err := s.folder.Get(ctx, h)
 	s.mu.Lock()
@@ -235,15 +240,17 @@ func (s *Store) remove(h election.Hash) error {
 	return nil
 }
 
-// Prune deletes every chunk for which keep is false. keep must not use the store.
-func (s *Store) Prune(keep func(election.Hash) bool) error {
+// Prune deletes every chunk but those to keep.
+func (s *Store) Prune(keep []election.Hash) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for h := range s.held {
-		if !keep(h) {
-			if err := s.remove(h); err != nil {
-				return err
-			}
+	rest := maps.Clone(s.held)
+	for _, h := range keep {
+		delete(rest, h)
+	}
+	for h := range rest {
+		if err := s.remove(h); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -317,16 +324,15 @@ func (s *Store) syncFiles(hashes []election.Hash) error {
 
 func (s *Store) syncFile(h election.Hash) error {
 	f, was := s.file(h)
-	if was.synced {
+	if f == nil {
+		return missing(h)
+	} else if was.synced {
 		return nil
 	}
 	handle, err := durable.Open(s.folder.Path(h), os.O_WRONLY)
-	if f == nil || errors.Is(err, fs.ErrNotExist) {
-		if err == nil {
-			_ = handle.Close() // Nothing was written.
-		}
+	if errors.Is(err, fs.ErrNotExist) {
 		_, _ = s.Get(context.Background(), h) // Forgets a file that has gone.
-		return fmt.Errorf("chunk %s is %w", h, ErrMissing)
+		return missing(h)
 	} else if err != nil {
 		return err
 	}

@@ -107,7 +107,7 @@ func TestConcurrentPutsLeaveOneFile(t *testing.T) {
 	if files := must(os.ReadDir(store.folder.dir())); len(files) != 1 {
 		t.Fatalf("%d files", len(files))
 	}
-	if err := store.Prune(func(election.Hash) bool { return false }); err != nil {
+	if err := store.Prune(nil); err != nil {
 		t.Fatal(err)
 	}
 	if files := must(os.ReadDir(store.folder.dir())); len(files) != 0 {

@@ -66,7 +66,7 @@ func TestCascade(t *testing.T) {
 		began = time.Now()
 		var shares []election.Hash
 		for _, nd := range nodes[:mixers] {
-			nd.swarm.PausePrefetch()
+			nd.swarm.Prefetch()
 		}
 		for _, nd := range nodes[:mixers] {
 			shares = slices.Concat(shares, publish(nd, *listChunks/2, Normal))

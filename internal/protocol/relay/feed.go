@@ -41,7 +41,7 @@ const (
 
 // Prefetch starts to follow mixers' hints, so that lists and shares arrive ahead
 // of the entries that name them. Call it at the close with each box's first list,
-// whose sizes set each mixer's quota.
+// whose sizes set each mixer's quota. With no list, it takes no more hints.
 func (s *Swarm) Prefetch(lists ...election.Blob) {
 	const proofsAndIndexes = 8
 	s.mu.Lock()
@@ -54,13 +54,6 @@ func (s *Swarm) Prefetch(lists ...election.Blob) {
 		s.takeHints(p)
 	}
 	s.wake()
-}
-
-// PausePrefetch takes no more hints until Prefetch is called again.
-func (s *Swarm) PausePrefetch() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.quota = 0
 }
 
 // follow keeps up with one peer's feed.

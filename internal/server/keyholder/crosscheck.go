@@ -10,6 +10,7 @@ import (
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
 	"hustings/internal/util/parallel"
 )
 
@@ -19,10 +20,8 @@ const CheckpointPattern = "GET /" + record.CheckpointFile
 const askTimeout = 5 * time.Second
 
 // ServeCheckpoint gives the longest standing checkpoint that the view has seen, or an empty body.
-func (v *View) ServeCheckpoint(w http.ResponseWriter, _ *http.Request) {
-	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
-	w.Header().Set("Cache-Control", "no-store")
-	_, _ = w.Write(v.log.Seen().Note) // A client that has gone needs no answer.
+func (v *View) ServeCheckpoint(w http.ResponseWriter, _ *http.Request) error {
+	return node.Reply(w, node.TextType, v.log.Seen().Note)
 }
 
 // CompareWithMixers asks every mixer directly which log it follows, and fails unless

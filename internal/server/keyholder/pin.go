@@ -5,11 +5,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/partykey"
-	"hustings/internal/util/durable"
 )
 
 // ErrOtherList refuses to decrypt a second list.
@@ -35,8 +33,6 @@ func (v *View) PinProof(sealed []byte, proof election.Hash) error {
 	return partykey.Pin(v.seedFile("proof", sealed), "proof", proof, ErrOtherProof)
 }
 
-const saltVersion = 1
-
 // saltPin says under which salt a sealed seed is proved. An empty salt means alone.
 type saltPin struct {
 	Version int    `json:"version"`
@@ -46,20 +42,18 @@ type saltPin struct {
 // PinSalt returns the one salt under which a sealed seed is ever proved. Unless an earlier run
 // has stored it, it asks choose, and stores the answer first.
 func (v *View) PinSalt(sealed []byte, choose func() ([]byte, error)) ([]byte, error) {
-	path, pin := v.seedFile("salt", sealed), saltPin{Version: saltVersion}
-	data, err := durable.ReadFile(path, 1<<10)
-	if errors.Is(err, fs.ErrNotExist) {
-		if pin.Salt, err = choose(); err != nil {
+	path := v.seedFile("salt", sealed)
+	data, err := partykey.Once(path, func() ([]byte, error) {
+		salt, err := choose()
+		if err != nil {
 			return nil, err
 		}
-		data, _ = json.Marshal(pin) // Every field can be marshalled.
-		return pin.Salt, durable.CreateFile(path, data, 0o600)
-	} else if err != nil {
+		return json.Marshal(saltPin{partykey.OnceVersion, salt})
+	})
+	if err != nil {
 		return nil, err
 	}
-	if err := election.RefuseLater(data, saltVersion); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
+	var pin saltPin
 	if json.Unmarshal(data, &pin) != nil || len(pin.Salt) != 0 && len(pin.Salt) != election.SaltSize {
 		return nil, fmt.Errorf("%s is damaged: %w", path, ErrOtherProof)
 	}

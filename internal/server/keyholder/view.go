@@ -108,7 +108,7 @@ func (v *View) prefetch(ctx context.Context) error {
 		if s.Closed && slices.ContainsFunc(s.Boxes, func(b *verifier.BoxStatus) bool { return len(b.Chain)+len(b.Pending) < len(b.Order) }) {
 			v.Swarm.Prefetch(s.Inputs()...)
 		} else {
-			v.Swarm.PausePrefetch()
+			v.Swarm.Prefetch()
 		}
 		return s.Complete
 	})

@@ -2,6 +2,8 @@ package node
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -100,6 +102,23 @@ func (c Config) Open(role election.Role) (*Node, error) {
 		return nil, err
 	}
 	return n, nil
+}
+
+// ErrRestart is returned by a role that has changed its data folder, and must start afresh.
+var ErrRestart = errors.New("the node must start again")
+
+// Run opens a node and gives it to its role, again and again while that asks for a restart.
+func (c Config) Run(ctx context.Context, role election.Role, run func(context.Context, *Node) error) error {
+	for {
+		n, err := c.Open(role)
+		if err != nil {
+			return err
+		}
+		err = run(ctx, n)
+		if n.Close(); !errors.Is(err, ErrRestart) {
+			return err
+		}
+	}
 }
 
 // Close frees the listeners and the data folder of a node that is not being served.

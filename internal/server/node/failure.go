@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -33,12 +32,10 @@ type failures struct {
 	count *prometheus.CounterVec
 	// logged keeps clients from filling the log: it has one pace for each kind that is logged.
 	logged map[string]*rate.Sometimes
-	// fatal holds the first reason to stop the node.
-	fatal chan error
 }
 
 func newFailures(metrics prometheus.Registerer) failures {
-	f := failures{logged: map[string]*rate.Sometimes{}, fatal: make(chan error, 1)}
+	f := failures{logged: map[string]*rate.Sometimes{}}
 	f.count = promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "hustings_serving_failures_total", Help: "Failures in serving requests, by kind: panic, answer, accept or connection.",
 	}, []string{"kind"})
@@ -47,15 +44,6 @@ func newFailures(metrics prometheus.Registerer) failures {
 		f.count.WithLabelValues(kind)
 	}
 	return f
-}
-
-// Fail stops the node, and makes Serve return err. It is for a broken invariant
-// that is found outside the node's tasks.
-func (n *Node) Fail(err error) {
-	select {
-	case n.failures.fatal <- err:
-	default: // The node is stopping already.
-	}
 }
 
 // addresses matches an IP address with a port, as package net writes one in an error.
@@ -90,7 +78,7 @@ func (n *Node) Refuse(w http.ResponseWriter, r *http.Request, err error) {
 // Code calls panic only when it finds an invariant broken, so that stops the node.
 // A fault that the runtime catches, such as an index out of range, ends only its
 // own request: a client who could provoke one must not be able to stop every node.
-func (n *Node) recovering(next http.Handler) http.Handler {
+func (n *Node) recovering(next http.Handler, stop func(error)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		defer func() {
 			cause := recover()
@@ -100,23 +88,13 @@ func (n *Node) recovering(next http.Handler) http.Handler {
 			if err, _ := cause.(error); !errors.Is(err, http.ErrAbortHandler) {
 				n.report(failedPanic, cause, "route", r.Pattern, "stack", string(debug.Stack()))
 				if !errors.As(err, new(runtime.Error)) {
-					n.Fail(fmt.Errorf("an invariant broke in serving %s: %s", r.Pattern, withoutAddresses(cause)))
+					stop(fmt.Errorf("an invariant broke in serving %s: %s", r.Pattern, withoutAddresses(cause)))
 				}
 			}
 			panic(http.ErrAbortHandler)
 		}()
 		next.ServeHTTP(w, r)
 	})
-}
-
-// awaitFailure is the task that returns what Fail was given.
-func (n *Node) awaitFailure(ctx context.Context) error {
-	select {
-	case err := <-n.failures.fatal:
-		return err
-	case <-ctx.Done():
-		return nil
-	}
 }
 
 // serverLog takes the messages of package http, one for each Write.

@@ -8,17 +8,18 @@ import (
 	"math"
 	"net/http"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"hustings/internal/crypto/group"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/record/boardapi"
+	"hustings/internal/protocol/relay"
 	"hustings/internal/util/durable"
 )
 
@@ -73,6 +74,19 @@ func (n *Node) WatchState(summary func() election.Summary) {
 	n.gauge("deadline_timestamp_seconds", "The closing time, or 0 after a stop.", func() float64 { return float64(summary().Deadline) })
 }
 
+// WatchSwarm counts each failure of a peer to supply bulk data, and logs each new cause.
+func (n *Node) WatchSwarm(swarm *relay.Swarm) {
+	failures := promauto.With(n.Metrics).NewCounterVec(prometheus.CounterOpts{
+		Name: "hustings_transfer_failures_total", Help: "Requests for bulk data that failed, by peer and cause.",
+	}, []string{"peer", "cause"})
+	swarm.OnTrouble(func(t relay.Trouble, fresh bool) {
+		failures.WithLabelValues(t.Peer, string(t.Cause)).Inc()
+		if fresh {
+			n.Log.Warn("a peer does not supply bulk data", "peer", t.Peer, "cause", t.Cause, "error", t.Message)
+		}
+	})
+}
+
 // ClockHeader gives the sender's time, in milliseconds since 1970. A proxy would replace Date.
 const ClockHeader = "Hustings-Clock"
 
@@ -112,27 +126,19 @@ func (n *Node) health() error { return cmp.Or(n.working(), n.Lacks(), n.limiter.
 // working returns the role's own Health. Every role but the board also cannot work
 // while it cannot reach the board.
 func (n *Node) working() error {
-	if n.Self.Role != election.Board && !n.boardHealth.up(n.Board) {
+	if n.Self.Role != election.Board && !n.reachesBoard() {
 		return errors.New("no healthy replica answers this node")
 	}
 	return n.Health()
 }
 
-// boardProbe asks the board at most once a second, however many ask the node.
-type boardProbe struct {
-	mu      sync.Mutex
-	checked time.Time
-	ok      bool
-}
-
-func (p *boardProbe) up(board *boardapi.Client) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if time.Since(p.checked) > time.Second {
+// reachesBoard asks the board at most once a second, however many ask the node.
+func (n *Node) reachesBoard() bool {
+	n.boardAsked.Do(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), 3*time.Second)
 		defer cancel()
-		_, err := boardapi.Get(ctx, board, workingPath, maxHealthSize, func(answer []byte) ([]byte, error) { return answer, nil })
-		p.checked, p.ok = time.Now(), err == nil
-	}
-	return p.ok
+		_, err := boardapi.Get(ctx, n.Board, workingPath, maxHealthSize, func(answer []byte) ([]byte, error) { return answer, nil })
+		n.boardUp.Store(err == nil)
+	})
+	return n.boardUp.Load()
 }

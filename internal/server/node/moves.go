@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -139,20 +140,16 @@ func (n *Node) followMoves(ctx context.Context) error {
 	}
 }
 
-func (n *Node) serveMoves(w http.ResponseWriter, r *http.Request) {
-	data, err := io.ReadAll(http.MaxBytesReader(w, r.Body, record.MaxNetworkSize))
-	var moves *record.Network
-	if err == nil {
-		moves, err = record.ParseNetwork(data)
+func (n *Node) serveMoves(w http.ResponseWriter, r *http.Request) error {
+	data, unread := io.ReadAll(http.MaxBytesReader(w, r.Body, record.MaxNetworkSize))
+	moves, err := record.ParseNetwork(data)
+	if err = cmp.Or(unread, err); err != nil {
+		return record.Problemf(election.Malformed, "%v", err)
 	}
-	if err != nil {
-		err = record.Problemf(election.Malformed, "%v", err)
-	} else if err = n.hear(moves); err == nil {
-		err = Reply(w, JSONType, n.Addresses().Moves().Bytes())
+	if err := n.hear(moves); err != nil {
+		return err
 	}
-	if err != nil {
-		n.Refuse(w, r, err)
-	}
+	return Reply(w, JSONType, n.Addresses().Moves().Bytes())
 }
 
 func bookRequest(e *election.Election) []byte {
@@ -160,19 +157,15 @@ func bookRequest(e *election.Election) []byte {
 }
 
 // serveBook gives the whole address book to a party that has only its key and a replica's public URL.
-func (n *Node) serveBook(w http.ResponseWriter, r *http.Request) {
+func (n *Node) serveBook(w http.ResponseWriter, r *http.Request) error {
 	var key election.PublicKey
 	proof := make([]byte, len(key)+ed25519.SignatureSize)
 	_, err := io.ReadFull(r.Body, proof)
 	copy(key[:], proof)
 	if _, known := n.partyOf(key); err != nil || !known || !ed25519.Verify(key[:], bookRequest(n.Election), proof[len(key):]) {
-		err = record.Problemf(election.Forged, "only a party of this election may have the peer addresses")
-	} else {
-		err = Reply(w, JSONType, n.Addresses().Bytes())
+		return record.Problemf(election.Forged, "only a party of this election may have the peer addresses")
 	}
-	if err != nil {
-		n.Refuse(w, r, err)
-	}
+	return Reply(w, JSONType, n.Addresses().Bytes())
 }
 
 // FetchAddresses returns the address book, for a party that has only its key and one replica's public URL.

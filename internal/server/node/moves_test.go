@@ -64,7 +64,7 @@ func TestOnlyAPartyGetsThePeerAddresses(t *testing.T) {
 	for signer, want := range map[string]bool{string(named.Signing()): true, string(stranger.Signing()): false} {
 		key, answer := named.Card().SigningKey, httptest.NewRecorder()
 		proof := append(key[:], ed25519.Sign([]byte(signer), bookRequest(p.Election))...)
-		n.serveBook(answer, httptest.NewRequest(http.MethodPost, bookPath, bytes.NewReader(proof)))
+		n.Answer(n.serveBook)(answer, httptest.NewRequest(http.MethodPost, bookPath, bytes.NewReader(proof)))
 		if bytes.Contains(answer.Body.Bytes(), []byte("true.invalid")) != want {
 			t.Errorf("got %d %.80s", answer.Code, answer.Body)
 		}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -10,10 +11,12 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"hustings/internal/protocol/election"
 )
@@ -56,8 +59,10 @@ type Node struct {
 	Lacks func() error
 
 	publicCertificate *certificate
-	boardHealth       boardProbe
-	failures          failures
+	// boardUp is the board's answer when boardAsked last let the node ask.
+	boardUp    atomic.Bool
+	boardAsked rate.Sometimes
+	failures   failures
 	// limiter bounds the public listener.
 	limiter *limiter
 	// lock keeps other processes out of DataDir.
@@ -78,13 +83,14 @@ func New(id *Identity, log *slog.Logger) *Node {
 		limiter:  newLimiter(publicMemory, publicFiles),
 		Lacks:    func() error { return nil },
 	}
+	n.boardAsked.Interval = time.Second
 	n.failures = newFailures(n.Metrics)
 	n.addMetrics()
 	n.HandleFunc("GET /healthz", n.serveHealth(n.health))
 	n.Private.HandleFunc("GET "+workingPath, n.serveHealth(n.working))
 	if id.Self.Role == election.Board {
-		n.Private.HandleFunc("POST "+movesPath, n.serveMoves)
-		n.Public.HandleFunc("POST "+bookPath, n.serveBook)
+		n.Private.HandleFunc("POST "+movesPath, n.Answer(n.serveMoves))
+		n.Public.HandleFunc("POST "+bookPath, n.Answer(n.serveBook))
 	}
 	return n
 }
@@ -96,21 +102,28 @@ func (n *Node) HandleFunc(pattern string, handler func(http.ResponseWriter, *htt
 }
 
 // Serve answers requests and runs the role's tasks until ctx ends, a task
-// fails or Fail is called. A task that returns nil has merely finished. At a stop, the listeners
+// fails or a handler finds an invariant broken. A task that returns nil has merely finished. At a stop, the listeners
 // close first, and the tasks go on until the requests in flight are answered.
 func (n *Node) Serve(ctx context.Context, tasks ...func(context.Context) error) error {
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
-	group, running := errgroup.WithContext(life)
+	intact, breaks := context.WithCancelCause(life)
+	defer breaks(nil)
+	group, running := errgroup.WithContext(intact)
+	newServer := func(handler http.Handler) *http.Server {
+		server := timedServer(running, n.recovering(handler, breaks))
+		server.ErrorLog = log.New(serverLog{n}, "", 0)
+		return server
+	}
 
-	public := n.newServer(running, anyOrigin(n.Public))
+	public := newServer(anyOrigin(n.Public))
 	public.Protocols = new(http.Protocols)
 	public.Protocols.SetHTTP1(true)
 	public.Protocols.SetHTTP2(true)
 	public.Protocols.SetUnencryptedHTTP2(true)
 	public.TLSConfig = n.PublicTLS
 	public.HTTP2 = &http.HTTP2Config{MaxReadFrameSize: maxFrameSize, MaxReceiveBufferPerConnection: maxUnread, MaxReceiveBufferPerStream: maxUnread}
-	peers, metrics := n.newServer(running, n.Private), n.newServer(running, n.operatorRoutes())
+	peers, metrics := newServer(n.Private), newServer(n.operatorRoutes())
 	n.limiter.limit(public)
 	newLimiter(handshakeMemory, handshakeFiles).limitHandshakes(peers)
 
@@ -134,7 +147,7 @@ func (n *Node) Serve(ctx context.Context, tasks ...func(context.Context) error) 
 		anyParty := n.tlsConfig(func(election.Party) bool { return true })
 		serve(func() error { return peers.Serve(tls.NewListener(n.PeerListener, anyParty)) })
 	}
-	for _, task := range append(slices.Concat(tasks, n.tasks), n.awaitFailure) {
+	for _, task := range slices.Concat(tasks, n.tasks) {
 		group.Go(func() error {
 			if err := task(running); life.Err() == nil {
 				return err
@@ -155,19 +168,14 @@ func (n *Node) Serve(ctx context.Context, tasks ...func(context.Context) error) 
 		stopping.Go(func() error { return errors.Join(server.Shutdown(drain), server.Close()) })
 	}
 	_ = stopping.Wait() // Requests that outlast the drain are cut, and their clients retry.
+	broken := context.Cause(intact)
 	end()
-	if err := group.Wait(); err != nil {
+	if err := cmp.Or(broken, group.Wait()); err != nil {
 		n.Log.Error("failed", "error", err)
 		return err
 	}
 	n.Log.Info("stopped")
 	return nil
-}
-
-func (n *Node) newServer(ctx context.Context, handler http.Handler) *http.Server {
-	server := timedServer(ctx, n.recovering(handler))
-	server.ErrorLog = log.New(serverLog{n}, "", 0)
-	return server
 }
 
 // BoundedServer returns a server with the limits of a public listener, for a party that

@@ -19,6 +19,15 @@ const CacheForEver = "public, max-age=31536000, immutable"
 // A Handler answers a request, or returns the problem to answer it with.
 type Handler func(http.ResponseWriter, *http.Request) error
 
+// Answer makes an http.HandlerFunc of a Handler, and refuses the request with any error that it returns.
+func (n *Node) Answer(h Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if err := h(w, r); err != nil {
+			n.Refuse(w, r, err)
+		}
+	}
+}
+
 // Reply ends a Handler with an answer, which is not cached unless the handler has said otherwise.
 func Reply(w http.ResponseWriter, contentType string, body []byte) error {
 	header := w.Header()

@@ -1,25 +1,52 @@
 package partykey
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
+	"path/filepath"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/util/durable"
 )
 
-const pinVersion = 1
+// OnceVersion is the version of every file that Once writes. Each is a JSON object that names it.
+const OnceVersion = 1
+
+const maxOnceSize = 1 << 20
+
+// Once returns a file of the key folder that is written once and never changed. If there is
+// none yet, it stores what first returns. Either way the file is durable by then.
+func Once(path string, first func() ([]byte, error)) ([]byte, error) {
+	data, err := durable.ReadFile(path, maxOnceSize)
+	if errors.Is(err, fs.ErrNotExist) {
+		if data, err = first(); err != nil {
+			return nil, err
+		}
+		if err = durable.CreateFile(path, data, 0o600); !errors.Is(err, fs.ErrExist) {
+			return data, err
+		}
+		data, err = durable.ReadFile(path, maxOnceSize) // Another call came first.
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := election.RefuseLater(data, OnceVersion); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	// An earlier run may have died before the file's name was durable.
+	return data, durable.SyncDir(filepath.Dir(path))
+}
 
 // Pin commits a party to one value for good, by writing its hash to a file in the key
 // folder. what says in one word what the hash is of. Pinning the same hash again succeeds.
 // If the file holds a different one, the error matches the error other.
 func Pin(path, what string, h election.Hash, other error) error {
-	pinned, err := durable.WriteOnce(path, fmt.Appendf(nil, "{\"version\": %d, %q: %q}\n", pinVersion, what, h), 0o600)
-	if !errors.Is(err, durable.ErrDiffers) {
-		return err
+	pin := fmt.Appendf(nil, "{\"version\": %d, %q: %q}\n", OnceVersion, what, h)
+	pinned, err := Once(path, func() ([]byte, error) { return pin, nil })
+	if err == nil && !bytes.Equal(pinned, pin) {
+		return fmt.Errorf("refusing the %s %s: %w (see %s)", what, h, other, path)
 	}
-	if err := election.RefuseLater(pinned, pinVersion); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	return fmt.Errorf("refusing the %s %s: %w (see %s)", what, h, other, path)
+	return err
 }

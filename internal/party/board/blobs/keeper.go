@@ -159,9 +159,5 @@ func (k *Keeper) Prune(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	keep := map[election.Hash]bool{}
-	for _, h := range named {
-		keep[h] = true
-	}
-	return k.Store.Prune(func(h election.Hash) bool { return keep[h] })
+	return k.Store.Prune(named)
 }

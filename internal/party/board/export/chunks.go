@@ -38,11 +38,7 @@ func (x *exporter) copyChunks(ctx context.Context) error {
 				return err
 			}
 		}
-		keep := map[election.Hash]bool{}
-		for _, h := range named {
-			keep[h] = true
-		}
-		return store.Prune(func(h election.Hash) bool { return keep[h] })
+		return store.Prune(named)
 	})
 	return g.Wait()
 }

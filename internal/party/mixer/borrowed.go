@@ -2,43 +2,12 @@ package mixer
 
 import (
 	"context"
-	"maps"
 
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
-	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/relay"
 	"hustings/internal/util/wait"
 )
-
-// This file is what a mixer knows of the data that other mixers lend it: columns and shares.
-
-// maxLoans bounds one series of loans. No blob has more chunks.
-const maxLoans = election.MaxIndexSize/len(election.Hash{}) + 1
-
-// lender names one series of loans in a box.
-type lender struct {
-	mixer election.Party
-	kind  record.LoanKind
-}
-
-// hearLoan adds a loan to its series.
-func (b *box) hearLoan(from election.Party, loan record.Loan) {
-	if loan.Kind != record.Columns && loan.Kind != record.Shares {
-		return
-	}
-	b.lent.Update(func(old map[lender][]election.Hash) map[lender][]election.Hash {
-		lent, series := map[lender][]election.Hash{}, lender{from, loan.Kind}
-		maps.Copy(lent, old) // Snapshots share the old map.
-		if loan.At == 0 {
-			lent[series] = nil
-		}
-		if loan.At == len(lent[series]) && loan.At < maxLoans && loan.Hash != (election.Hash{}) {
-			lent[series] = append(lent[series], loan.Hash)
-		}
-		return lent
-	})
-}
 
 // borrowed is a lists.List whose chunks are all fetched at once, and kept in memory.
 type borrowed struct {

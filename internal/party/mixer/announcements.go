@@ -1,0 +1,77 @@
+package mixer
+
+import (
+	"context"
+	"maps"
+	"sync"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+)
+
+// maxLoans bounds one series of loans. No blob has more chunks.
+const maxLoans = election.MaxIndexSize/len(election.Hash{}) + 1
+
+// announced is what one mixer has said of a box: its last release, and the two series that it lends.
+type announced struct {
+	record.Release
+	columns, shares []election.Hash
+}
+
+// announcements is never changed in place, since snapshots share it.
+type announcements map[election.Party]announced
+
+// listen follows the other mixers' announcements.
+func (m *mixer) listen(ctx context.Context) error {
+	var wg sync.WaitGroup
+	for i, peer := range m.Peers(election.Mixer) {
+		if other := (election.Party{Role: election.Mixer, Index: i}); other != m.Self {
+			wg.Go(func() {
+				record.WatchMixer(ctx, peer, func(status record.MixerReport) {
+					for _, loan := range status.Lent {
+						if loan.Box >= 0 && loan.Box < len(m.boxes) {
+							m.boxes[loan.Box].hearLoan(other, loan)
+						}
+					}
+					for _, release := range status.Released {
+						if release.Box >= 0 && release.Box < len(m.boxes) {
+							m.boxes[release.Box].hear(other, func(a *announced) { a.Release = release })
+						}
+					}
+					m.Verifier.Preview(status.Entry)
+				})
+			})
+		}
+	}
+	wg.Wait()
+	return nil
+}
+
+func (b *box) hear(from election.Party, change func(*announced)) {
+	b.heard.Update(func(old announcements) announcements {
+		heard, theirs := announcements{}, old[from]
+		maps.Copy(heard, old)
+		change(&theirs)
+		heard[from] = theirs
+		return heard
+	})
+}
+
+func (b *box) hearLoan(from election.Party, loan record.Loan) {
+	switch loan.Kind {
+	case record.Columns:
+		b.hear(from, func(a *announced) { a.columns = withLoan(a.columns, loan) })
+	case record.Shares:
+		b.hear(from, func(a *announced) { a.shares = withLoan(a.shares, loan) })
+	}
+}
+
+func withLoan(series []election.Hash, loan record.Loan) []election.Hash {
+	if loan.At == 0 {
+		series = nil
+	}
+	if loan.At == len(series) && loan.At < maxLoans && loan.Hash != (election.Hash{}) {
+		return append(series, loan.Hash)
+	}
+	return series
+}
