@@ -8,7 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"os/signal"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -124,4 +126,21 @@ func noteStart(cmd *cobra.Command, started *bool) {
 // PrintJSON writes the one object that --json promises.
 func PrintJSON(cmd *cobra.Command, v any) error {
 	return json.NewEncoder(cmd.OutOrStdout()).Encode(v)
+}
+
+// Sibling returns the path of a program in the folder of this one.
+func Sibling(name string) (string, error) {
+	self, err := os.Executable()
+	if err == nil {
+		self, err = filepath.EvalSymlinks(self)
+	}
+	if err != nil {
+		return "", err
+	}
+	path, err := exec.LookPath(filepath.Join(filepath.Dir(self), name))
+	if err != nil {
+		return "", WithHint(fmt.Errorf("this command needs the program %s beside %s", name, self),
+			"'make build' and the release's archive have both programs: keep them in one folder")
+	}
+	return path, nil
 }

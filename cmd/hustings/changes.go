@@ -24,38 +24,36 @@ type preparer func(context.Context, *node.Identity, []string) (officer.Change, e
 // changeCommand completes a command that prepares a change and shows it. Then the officer
 // makes it, or a registrar agrees to it.
 func changeCommand(cmd *cobra.Command, role election.Role, prepare preparer) *cobra.Command {
-	confirm, args := yesFlag(cmd), cmd.Args
-	asParty(cmd, role, time.Minute, func(ctx context.Context, id *node.Identity) error {
-		change, err := prepare(ctx, id, cmd.Flags().Args())
+	if role == election.Registrar {
+		cmd.Short, cmd.Long = "Agree that the officer may "+strings.ToLower(cmd.Short[:1])+cmd.Short[1:], ""
+		cmd.Example = strings.ReplaceAll(cmd.Example, "hustings officer", "hustings roll agree")
+	}
+	confirm := yesFlag(cmd)
+	return onBoard(cmd, role, time.Minute, func(ctx context.Context, p party) error {
+		change, err := prepare(ctx, p.Identity, cmd.Flags().Args())
+		switch {
+		case err == nil && change.Entry == nil:
+			fmt.Fprintln(cmd.ErrOrStderr(), "There is nothing to do.", change.Effect)
+			return nil
+		case err == nil && change.Question != "":
+			err = confirm(change.Question)
+		}
 		if err != nil {
 			return err
 		}
-		if change.Entry == nil {
-			fmt.Fprintln(cmd.ErrOrStderr(), "There is nothing to do.", change.Effect)
-			return nil
-		}
-		if err := confirm(change.Effect + "\nThis is public, and stays on the record. Go on?"); err != nil {
-			return err
-		}
-		ctx, cancel := waitAgain(cmd)
+		ctx, cancel := startWait(cmd)
 		defer cancel()
 		if role == election.Registrar {
 			change.Effect = "You have agreed to this, and the officer can now make it: " + change.Effect
-			err = change.Agree(ctx, id)
+			err = change.Agree(ctx, p.Identity)
 		} else {
-			err = makeChange(ctx, id, cmd.Flag("keys").Value.String(), change)
+			err = makeChange(ctx, p.Identity, p.files.KeyDir, change)
 		}
 		if err == nil {
 			fmt.Fprintln(cmd.ErrOrStderr(), change.Effect)
 		}
 		return err
 	})
-	cmd.Args = args
-	if role == election.Registrar {
-		cmd.Short, cmd.Long = "Agree that the officer may "+strings.ToLower(cmd.Short[:1])+cmd.Short[1:], ""
-		cmd.Example = strings.ReplaceAll(cmd.Example, "hustings officer", "hustings roll agree")
-	}
-	return cmd
 }
 
 // makeChange signs a change as the officer. A club, which keeps the registrar's key
@@ -87,13 +85,6 @@ func newAgreeCommand() *cobra.Command {
 	}
 	cmd.AddCommand(newWithdrawCommand(election.Registrar), newCorrectCommand(election.Registrar))
 	return cmd
-}
-
-// waitAgain restarts the clock of --wait, which a question at the terminal may have used up.
-func waitAgain(cmd *cobra.Command) (context.Context, context.CancelFunc) {
-	wait, err := cmd.Flags().GetDuration("wait")
-	cobra.CheckErr(err)
-	return context.WithTimeout(cmd.Context(), wait)
 }
 
 // candidateArguments reads CONTEST NUMBER.
@@ -175,7 +166,6 @@ func newAmendCommand() *cobra.Command {
 		Long: "After 'officer open', members are added or struck only when every registrar has done so and you have\n" +
 			"run this command. That is possible until the closing time. The declaration shows the changes.",
 		Example: "  hustings officer amend --add 12 --strike 1",
-		Args:    cobra.NoArgs,
 	}
 	add := cmd.Flags().Int("add", 0, "refuse unless this `number` of members would be added")
 	strike := cmd.Flags().Int("strike", 0, "refuse unless this `number` of members would be struck")

@@ -2,17 +2,22 @@ package main
 
 import (
 	"errors"
+	"fmt"
+	"io/fs"
 	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"hustings/cmd/cli"
+	"hustings/cmd/hustings/prompt"
+	"hustings/internal/party/officer"
 	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/partykey"
 	"hustings/internal/setup"
 	"hustings/internal/setup/join"
+	"hustings/internal/setup/service"
 )
 
 func newJoinCommand() *cobra.Command {
@@ -80,7 +85,7 @@ func (j *joinFlags) run(cmd *cobra.Command, steps func() error) error {
 		}
 	}
 	j.Backup, j.Options = j.backup.path, func(role election.Role) map[string]string { return nodeOptions(cmd, role) }
-	j.Out, j.Messages, j.ReadLine = cmd.OutOrStdout(), cmd.ErrOrStderr(), newLineReader(cmd.InOrStdin()).read
+	j.Out, j.Messages, j.ReadLine = cmd.OutOrStdout(), cmd.ErrOrStderr(), prompt.Lines(cmd.InOrStdin())
 	err := steps()
 	if err != nil && cmd.Context().Err() != nil {
 		return cli.WithHint(errors.New("interrupted"), "give the same command again, and it goes on where it stopped")
@@ -97,4 +102,61 @@ func nodeOptions(cmd *cobra.Command, role election.Role) map[string]string {
 		}
 	})
 	return options
+}
+
+func newRestoreCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restore URL --backup FILE",
+		Short: "Bring any party back on a new machine, from its backup and one replica's URL",
+		Long: "In an empty folder, restores this party's key, and fetches the manifest and the address book from the\n" +
+			"replica at URL. A node then runs. With --public or --peer it signs those new addresses, and every other\n" +
+			"node follows within seconds. A registrar also gives its member list. If it stops, give the same command again.",
+		Example: `  hustings restore https://board.south.example --backup /media/stick/board.backup \
+    --public https://spare.north.example --peer spare.north.example:7443 --acme`,
+		Args: cobra.ExactArgs(1),
+	}
+	var j joinFlags
+	j.add(cmd)
+	j.Key = func(string) (*partykey.Key, error) {
+		key, err := partykey.ReadBackup(j.backup.path, setup.Files.KeyDir, j.backup.secret.reader(cmd))
+		if err != nil {
+			return nil, err
+		}
+		held, err := partykey.Load(setup.Files.KeyDir)
+		if errors.Is(err, fs.ErrNotExist) {
+			return key, saveKey(key, setup.Files.KeyDir)
+		} else if err == nil && held.Card() != key.Card() {
+			err = fmt.Errorf("%s holds another key than the backup's: restore into an empty folder", setup.Files.KeyDir)
+		}
+		return key, err
+	}
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if err := errors.Join(officer.CheckPublic(args[0]), j.Address.Check(), j.Front.CheckCertificate(j.Address.Public)); err != nil {
+			return cli.WrongCall(err)
+		}
+		return j.run(cmd, func() error { return j.Restore(cmd.Context(), args[0]) })
+	}
+	return cmd
+}
+
+func newServiceCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "service",
+		Short: "Let systemd run the node that has joined in this folder",
+		Long: "Moves the node's key and data to /var/lib/hustings/ROLE, writes its flags to /etc/hustings/ROLE.env, and\n" +
+			"enables and starts hustings@ROLE. Stop 'hustings join' first, and run this as root. It can be repeated.",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			systemd, err := service.ThisMachine()
+			if err != nil {
+				return err
+			}
+			unit, home, err := systemd.Install(cmd.Context())
+			if err == nil {
+				fmt.Fprintf(cmd.ErrOrStderr(), "%s is running, and starts with the machine. Its log: journalctl -u %[1]s\n"+
+					"The node's folder is now %s. For later commands, open a shell with 'sudo -u hustings sh', and go there.\n", unit, home)
+			}
+			return err
+		},
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"hustings/cmd/cli"
 	"hustings/internal/party/officer"
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 	"hustings/internal/server/partykey"
 	"hustings/internal/util/durable"
 )
@@ -212,4 +213,10 @@ func createFile(path string, data []byte, perm fs.FileMode) error {
 		return cli.WithHint(fmt.Errorf("%s exists", path), "name another file, or delete this one first")
 	}
 	return err
+}
+
+// addressFlags adds the flags for the addresses on a party's card.
+func addressFlags(cmd *cobra.Command, a *record.Address) {
+	cmd.Flags().StringVar(&a.Public, "public", "", "the `URL` at which voters reach a board, issuer or intake node")
+	cmd.Flags().StringVar(&a.Peer, "peer", "", "the `host:port` at which other parties reach a board or mixer")
 }

@@ -41,7 +41,7 @@ func newShowBackupCommand() *cobra.Command {
 	secret.addFlag(cmd)
 	cmd.Flags().StringVar(&backup, "backup", "", "the `file` from 'hustings keys backup', or a folder with a copy of "+partykey.KeyFile)
 	cli.Require(cmd, "backup")
-	wait := waitFlag(cmd, time.Minute)
+	waitFlag(cmd, time.Minute)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		key, err := partykey.ReadBackup(backup, files.KeyDir, secret.reader(cmd))
 		if err != nil {
@@ -51,7 +51,7 @@ func newShowBackupCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		ctx, cancel := wait() // Typing the passphrase takes none of this time.
+		ctx, cancel := startWait(cmd) // Typing the passphrase takes none of this time.
 		defer cancel()
 		if err := mixer.ShowBackup(ctx, id); err != nil {
 			return cli.WithHint(err, "the mixer must be running, so that its key is on the board; this command can be repeated")
@@ -63,8 +63,6 @@ func newShowBackupCommand() *cobra.Command {
 }
 
 func newEraseCommand() *cobra.Command {
-	var files node.Files
-	var data string
 	cmd := &cobra.Command{
 		Use:   "erase",
 		Short: "Destroy this mixer's secrets, once the result is final",
@@ -72,29 +70,24 @@ func newEraseCommand() *cobra.Command {
 			"the mixer's key and sealing key. Stop the mixer first. A key that has served another election\n" +
 			"stays until that one is erased too.",
 	}
-	cli.PartyFlags(cmd, &files)
-	cmd.Flags().StringVar(&data, "data", "data", "the data `folder`")
+	data := cmd.Flags().String("data", "data", "the data `folder`")
 	published := cmd.Flags().String("record", "", "the published record, a `folder or URL`, in place of the replicas")
-	return withBoard(cmd, time.Minute, func(ctx context.Context) error {
-		id, err := files.Load(election.Mixer)
-		if err != nil {
-			return err
-		}
+	return onBoard(cmd, election.Mixer, time.Minute, func(ctx context.Context, p party) error {
 		var log *record.Log
 		if strings.Contains(*published, "://") {
-			log = record.NewLog(id.Election, record.Servers(http.DefaultClient, *published))
+			log = record.NewLog(p.Election, record.Servers(http.DefaultClient, *published))
 		} else if *published != "" {
-			log = record.OpenFolder(id.Election, *published)
+			log = record.OpenFolder(p.Election, *published)
 		}
-		if err := mixer.Erase(ctx, id, log, files.KeyDir, data); errors.Is(err, mixer.ErrNotFinal) && *published == "" {
+		if err := mixer.Erase(ctx, p.Identity, log, p.files.KeyDir, *data); errors.Is(err, mixer.ErrNotFinal) && *published == "" {
 			return cli.WithHint(err, "if the replicas have stopped, give the published record with --record")
 		} else if err != nil {
 			return err
 		}
 		fmt.Fprintf(cmd.ErrOrStderr(), "The secrets of %s are erased from this machine.\n"+
-			"Now destroy every backup of %s: while one exists, the key does too.\n", id.Self, partykey.KeyFile)
+			"Now destroy every backup of %s: while one exists, the key does too.\n", p.Self, partykey.KeyFile)
 		if *published == "" {
-			reportErased(cmd, id)
+			reportErased(cmd, p.Identity)
 		}
 		return nil
 	})

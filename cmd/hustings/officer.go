@@ -90,39 +90,19 @@ func pageHash(cmd *cobra.Command) election.Hash {
 	return web.Hash()
 }
 
-// asOfficer completes a command that acts on the board under the officer's key.
-func asOfficer(cmd *cobra.Command, wait time.Duration, run func(context.Context, *node.Identity) error) *cobra.Command {
-	return asParty(cmd, election.Officer, wait, run)
-}
-
-func asParty(cmd *cobra.Command, role election.Role, wait time.Duration, run func(context.Context, *node.Identity) error) *cobra.Command {
-	var files node.Files
-	cli.PartyFlags(cmd, &files)
-	return withBoard(cmd, wait, func(ctx context.Context) error {
-		id, err := files.Load(role)
-		if err != nil {
-			return err
-		}
-		if err = run(ctx, id); errors.Is(err, context.DeadlineExceeded) || errors.As(err, new(*officer.NotReady)) {
-			return cli.WithHint(err, "'hustings status' says whom the election is waiting for; this command can be repeated")
-		}
-		return err
-	})
-}
-
 func newStartCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "start",
 		Short: "Sign the manifest on the board, once every replica is running",
 	}
-	return asOfficer(cmd, time.Minute, func(ctx context.Context, id *node.Identity) error {
-		if err := setup.CheckElectionFile(cmd.Flag("manifest").Value.String(), id.Election); err != nil {
+	return onBoard(cmd, election.Officer, time.Minute, func(ctx context.Context, p party) error {
+		if err := setup.CheckElectionFile(p.files.Manifest, p.Election); err != nil {
 			return err
 		}
-		if err := officer.Start(ctx, id); err != nil {
+		if err := officer.Start(ctx, p.Identity); err != nil {
 			return err
 		}
-		if err := officer.PostImages(ctx, id, cmd.Flag("manifest").Value.String()); err != nil {
+		if err := officer.PostImages(ctx, p.Identity, p.files.Manifest); err != nil {
 			return err
 		}
 		fmt.Fprintln(cmd.ErrOrStderr(), "The election has started. Issuers and mixers now post their keys by themselves.\n"+
@@ -141,15 +121,15 @@ func newOpenCommand() *cobra.Command {
 	members := cmd.Flags().Int("members", 0, "refuse unless the roll has this `number` of members")
 	confirm := yesFlag(cmd)
 	// What is missing is most often a person's step, so it is named without a long wait.
-	return asOfficer(cmd, 10*time.Second, func(ctx context.Context, id *node.Identity) error {
-		if err := errors.Join(setup.CheckReuse(setup.Folder), setup.CheckElectionFile(cmd.Flag("manifest").Value.String(), id.Election)); err != nil {
+	return onBoard(cmd, election.Officer, 10*time.Second, func(ctx context.Context, p party) error {
+		if err := errors.Join(setup.CheckReuse(setup.Folder), setup.CheckElectionFile(p.files.Manifest, p.Election)); err != nil {
 			return err
 		}
-		status, err := officer.AwaitReady(ctx, id)
+		status, err := officer.AwaitReady(ctx, p.Identity)
 		if err != nil {
 			return err
 		}
-		if unsent := officer.Unsent(id.Election, status); len(unsent) > 0 {
+		if unsent := officer.Unsent(p.Election, status); len(unsent) > 0 {
 			fmt.Fprintln(cmd.ErrOrStderr(), strings.Join(unsent, "\n"))
 			if status.Phase == election.Setup {
 				if err := confirm("Members cannot vote until they have their codes. Approve the opening all the same?"); err != nil {
@@ -157,14 +137,14 @@ func newOpenCommand() *cobra.Command {
 				}
 			}
 		}
-		ctx, cancel := waitAgain(cmd)
+		ctx, cancel := startWait(cmd)
 		defer cancel()
-		n, err := officer.Open(ctx, id, *members)
+		n, err := officer.Open(ctx, p.Identity, *members)
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(cmd.ErrOrStderr(), "Approved, with %d members on the roll. Voting is from %s.\n", n, officer.FormatTime(id.Election.Opens, time.Local))
-		for _, err := range officer.Unhealthy(cmd.Context(), id) {
+		fmt.Fprintf(cmd.ErrOrStderr(), "Approved, with %d members on the roll. Voting is from %s.\n", n, officer.FormatTime(p.Election.Opens, time.Local))
+		for _, err := range officer.Unhealthy(cmd.Context(), p.Identity) {
 			fmt.Fprintln(cmd.ErrOrStderr(), "warning:", err)
 		}
 		return nil

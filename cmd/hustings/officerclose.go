@@ -10,6 +10,7 @@ import (
 
 	"hustings/cmd/cli"
 	"hustings/internal/party/officer"
+	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 )
 
@@ -27,26 +28,12 @@ func newExtendCommand() *cobra.Command {
 		return err
 	})
 	cli.Require(cmd, "until")
-	confirm := yesFlag(cmd)
-	return asOfficer(cmd, time.Minute, func(ctx context.Context, id *node.Identity) error {
-		current, err := officer.Timetable(ctx, id)
-		if err != nil {
-			return err
+	return changeCommand(cmd, election.Officer, func(ctx context.Context, id *node.Identity, _ []string) (officer.Change, error) {
+		change, err := officer.Extension(ctx, id, closes, cmd.Flag("yes").Value.String() == "true")
+		if errors.Is(err, officer.ErrLong) {
+			err = cli.WithHint(err, "if you mean it, add --yes")
 		}
-		if text, long := officer.DescribeExtension(current, closes); long && cmd.Flag("yes").Value.String() != "true" {
-			return cli.WithHint(errors.New("that is more than a month, so the date may be a slip. "+text), "if you mean it, add --yes")
-		} else if text != "" {
-			if err := confirm(text + " It cannot be moved back. Go on?"); err != nil {
-				return err
-			}
-		}
-		ctx, cancel := waitAgain(cmd)
-		defer cancel()
-		if err := officer.Extend(ctx, id, closes); err != nil {
-			return err
-		}
-		fmt.Fprintf(cmd.ErrOrStderr(), "The poll now closes on %s.\n", officer.FormatTime(closes.Unix(), closes.Location()))
-		return nil
+		return change, err
 	})
 }
 
@@ -56,11 +43,11 @@ func newStopCommand() *cobra.Command {
 		Short: "End the poll now, if the election file set closes_by_hand",
 		Long:  "End the poll now. This cannot be undone. Members who have started to vote get the grace period to finish.",
 	}
-	return asOfficer(cmd, time.Minute, func(ctx context.Context, id *node.Identity) error {
-		if err := officer.Stop(ctx, id); err != nil {
+	return onBoard(cmd, election.Officer, time.Minute, func(ctx context.Context, p party) error {
+		if err := officer.Stop(ctx, p.Identity); err != nil {
 			return err
 		}
-		fmt.Fprintln(cmd.ErrOrStderr(), "The poll is ending. The count follows by itself after the grace period.")
+		fmt.Fprintln(cmd.ErrOrStderr(), officer.Closing)
 		return nil
 	})
 }
@@ -73,25 +60,7 @@ func newEndCommand() *cobra.Command {
 			"return, this lets it close without them, in public on the record. Members who came in time\n" +
 			"and were not served lose their votes.",
 	}
-	confirm := yesFlag(cmd)
-	return asOfficer(cmd, time.Minute, func(ctx context.Context, id *node.Identity) error {
-		current, err := officer.Timetable(ctx, id)
-		if err != nil {
-			return err
-		}
-		if err := officer.CheckEnd(id.Election, current, time.Now()); err != nil {
-			return err
-		}
-		unused := current.Claims - current.Ballots
-		if err := confirm(fmt.Sprintf("Members who have not been served will lose their votes. Unused credentials: %d. End the poll?", unused)); err != nil {
-			return err
-		}
-		ctx, cancel := waitAgain(cmd)
-		defer cancel()
-		if err := officer.End(ctx, id, current.Deadline); err != nil {
-			return err
-		}
-		fmt.Fprintln(cmd.ErrOrStderr(), "The poll is ending. The count follows by itself after the grace period.")
-		return nil
+	return changeCommand(cmd, election.Officer, func(ctx context.Context, id *node.Identity, _ []string) (officer.Change, error) {
+		return officer.Ending(ctx, id)
 	})
 }

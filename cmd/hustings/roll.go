@@ -16,7 +16,6 @@ import (
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
-	"hustings/internal/server/node"
 	"hustings/internal/util/durable"
 )
 
@@ -42,30 +41,19 @@ func newRollCommand() *cobra.Command {
 
 // withBook makes cmd open the registrar's book, and run with it.
 func withBook(cmd *cobra.Command, run func(*registrar.Book, []string) error) *cobra.Command {
-	var files node.Files
-	cli.PartyFlags(cmd, &files)
-	dir := cmd.Flags().String("data", "roll", "the registrar's private data `folder`")
-	if cmd.Args == nil {
-		cmd.Args = cobra.NoArgs
-	}
-	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		id, err := files.Load(election.Registrar)
-		if err != nil {
-			return err
-		}
-		book, err := registrar.Open(*dir, id)
+	dir := rollFolderFlag(cmd)
+	return asParty(cmd, election.Registrar, func(p party) error {
+		book, err := registrar.Open(*dir, p.Identity)
 		if err != nil {
 			return err
 		}
 		book.Warn = warner(cmd)
-		return errors.Join(run(book, args), book.Close())
-	}
-	return cmd
+		return errors.Join(run(book, cmd.Flags().Args()), book.Close())
+	})
 }
 
-// warner returns a function that prints a failure which stops nothing.
-func warner(cmd *cobra.Command) func(error) {
-	return func(err error) { fmt.Fprintln(cmd.ErrOrStderr(), "warning:", record.Printable(err.Error())) }
+func rollFolderFlag(cmd *cobra.Command) *string {
+	return cmd.Flags().String("data", "roll", "the registrar's private data `folder`")
 }
 
 func newRollImportCommand() *cobra.Command {
@@ -163,9 +151,9 @@ func newRollSlotsCommand() *cobra.Command {
 
 func newRollPublishCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "publish", Short: "Put the public keys of the members' codes on the board"}
-	wait := waitFlag(cmd, rollWait)
+	waitFlag(cmd, rollWait)
 	return withBook(cmd, func(book *registrar.Book, _ []string) error {
-		ctx, cancel := wait()
+		ctx, cancel := startWait(cmd)
 		defer cancel()
 		if err := book.Publish(ctx); err != nil {
 			return err
@@ -189,7 +177,8 @@ func newRollReissueCommand() *cobra.Command {
 // withChange makes cmd name the members whose ids it is given, ask the question, and change them.
 func withChange(cmd *cobra.Command, change func(*registrar.Book, context.Context, []string) (int, error), question, report string) *cobra.Command {
 	cmd.Args = cobra.MinimumNArgs(1)
-	confirm, wait := yesFlag(cmd), waitFlag(cmd, rollWait)
+	confirm := yesFlag(cmd)
+	waitFlag(cmd, rollWait)
 	return withBook(cmd, func(book *registrar.Book, ids []string) error {
 		found, err := book.Members(ids)
 		if err != nil {
@@ -201,7 +190,7 @@ func withChange(cmd *cobra.Command, change func(*registrar.Book, context.Context
 		if err := confirm(question); err != nil {
 			return err
 		}
-		ctx, cancel := wait()
+		ctx, cancel := startWait(cmd)
 		defer cancel()
 		n, err := change(book, ctx, ids)
 		if err == nil || n > 0 {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,7 +12,6 @@ import (
 	"hustings/cmd/cli"
 	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
-	"hustings/internal/server/node"
 	"hustings/internal/util/sheet"
 )
 
@@ -84,34 +84,23 @@ func printHistory(cmd *cobra.Command, book *registrar.Book, id string, asJSON bo
 }
 
 func newRollEraseCommand() *cobra.Command {
-	var files node.Files
 	cmd := &cobra.Command{
 		Use:   "erase",
 		Short: "Destroy the map from slots to members, once the time for disputes has passed",
 		Long: "Overwrites and deletes the members and the record of what was sent. Afterwards this folder cannot\n" +
 			"show who claimed a credential. It needs the result on the board, or, if the board no longer\n" +
 			"answers, a closing time that has passed.",
-		Args: cobra.NoArgs,
 	}
-	cli.PartyFlags(cmd, &files)
-	dir := cmd.Flags().String("data", "roll", "the registrar's private data `folder`")
-	confirm, wait := yesFlag(cmd), waitFlag(cmd, 2*time.Minute)
-	cmd.RunE = func(*cobra.Command, []string) error {
-		id, err := files.Load(election.Registrar)
-		if err != nil {
-			return err
-		}
-		ctx, cancel := wait()
-		defer cancel()
-		err = registrar.Erase(ctx, *dir, id, func() error {
+	dir, confirm := rollFolderFlag(cmd), yesFlag(cmd)
+	return onBoard(cmd, election.Registrar, 2*time.Minute, func(ctx context.Context, p party) error {
+		err := registrar.Erase(ctx, *dir, p.Identity, func() error {
 			return confirm("Nobody will be able to look up a member's claim again. Has the time for disputes passed?")
 		})
 		if err == nil {
 			fmt.Fprintf(cmd.ErrOrStderr(), "The map from slots to members is erased from %s.\n"+
 				"Also destroy its backups, slot files, letters, mail-merge files and sent mail, and ask the other registrars to erase theirs.\n", *dir)
-			reportErased(cmd, id)
+			reportErased(cmd, p.Identity)
 		}
 		return err
-	}
-	return cmd
+	})
 }

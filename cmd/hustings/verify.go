@@ -1,12 +1,12 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"runtime/debug"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,6 +15,7 @@ import (
 	"hustings/cmd/cli"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/util/wait"
 )
 
 // checkerGCPercent keeps the checker within 2 GiB at 6 million ballots. Its large
@@ -72,9 +73,22 @@ func runChecker(cmd *cobra.Command, location string, options audit.Options) (*au
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(checkerGCPercent)
 	}
-	progress, stop := progressPrinter(cmd.ErrOrStderr())
+	var latest wait.Value[string]
+	options.Progress = func(step string, fraction float64) {
+		latest.Set(fmt.Sprintf("checking %s: %.0f%%", step, 100*fraction))
+	}
+	var printer sync.WaitGroup
+	defer printer.Wait()
+	checking, stop := context.WithCancel(cmd.Context())
 	defer stop()
-	options.Progress = progress
+	printer.Go(func() {
+		for printed := ""; wait.Sleep(checking, 2*time.Second); {
+			if line := latest.Load(); line != printed {
+				printed = line
+				fmt.Fprintln(cmd.ErrOrStderr(), line)
+			}
+		}
+	})
 	return audit.Verify(cmd.Context(), location, options)
 }
 
@@ -83,29 +97,4 @@ func readInto(content *[]byte) func(path string) error {
 		*content, err = record.ReadFile(path, record.MaxReceiptSize)
 		return err
 	}
-}
-
-// progressPrinter writes the latest step every two seconds, if it has changed.
-// Once stop returns, it writes no more.
-func progressPrinter(w io.Writer) (progress func(step string, fraction float64), stop func()) {
-	var latest atomic.Value
-	done := make(chan struct{})
-	go func() {
-		var printed any
-		for tick := time.Tick(2 * time.Second); ; {
-			select {
-			case <-done:
-				return
-			case <-tick:
-			}
-			if line := latest.Load(); line != printed {
-				printed = line
-				fmt.Fprintln(w, line)
-			}
-		}
-	}()
-	progress = func(step string, fraction float64) {
-		latest.Store(fmt.Sprintf("checking %s: %.0f%%", step, 100*fraction))
-	}
-	return progress, func() { done <- struct{}{} }
 }

@@ -114,15 +114,13 @@ func (c *club) backUp(ctx context.Context) error {
 	return nil
 }
 
-// withBook holds the registrar's book only while it is used, so that the
-// commands under `hustings roll` work beside a running election.
+// withBook holds the registrar's book only while it is used, so that `hustings roll erase` works beside a running club.
 func (c *club) withBook(use func(*registrar.Book) error) error {
-	c.usingBook.Lock()
-	defer c.usingBook.Unlock()
 	book, err := registrar.Open(c.path("roll"), c.ids[election.Registrar])
 	if err != nil {
 		return err
 	}
+	book.Warn = func(err error) { c.Say("warning: %s", record.Printable(err.Error())) }
 	return errors.Join(use(book), book.Close())
 }
 

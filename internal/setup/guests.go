@@ -119,10 +119,10 @@ func RestoreOfficer(id *node.Identity) error {
 	if err != nil || guests != nil {
 		return err
 	}
-	for _, role := range election.Roles[1:] {
-		for i, card := range id.Election.Cards(role) {
-			g := newGuest(election.Party{Role: role, Index: i}, card.Name)
-			g.Card, g.Key, g.Restored = string(officer.Card{Card: card, Role: role, Address: id.Network.Nodes[g.Party]}.Bytes()), card.SigningKey, true
+	for p, card := range id.Election.Parties() {
+		if p.Role != election.Officer {
+			g := newGuest(p, card.Name)
+			g.Card, g.Key, g.Restored = string(officer.Card{Card: card, Role: p.Role, Address: id.Network.Nodes[p]}.Bytes()), card.SigningKey, true
 			guests = append(guests, g)
 		}
 	}

@@ -86,5 +86,5 @@ func (s *Server) relayDigest(w http.ResponseWriter, r *http.Request, self guest,
 	} else if err != nil {
 		return err
 	}
-	return reply(w, sealed)
+	return node.Reply(w, node.BinaryType, sealed)
 }

@@ -174,13 +174,15 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 
 func (s *Server) routes() http.Handler {
 	routes := http.NewServeMux()
-	routes.Handle("GET /name", s.invited(func(w http.ResponseWriter, _ *http.Request, g guest) error { return reply(w, []byte(g.Name)) }))
+	routes.Handle("GET /name", s.invited(func(w http.ResponseWriter, _ *http.Request, g guest) error {
+		return node.Reply(w, node.BinaryType, []byte(g.Name))
+	}))
 	routes.Handle("POST /card", s.invited(s.takeCard))
 	routes.Handle("GET /manifest", s.joined(func(w http.ResponseWriter, _ *http.Request, _ guest, id *node.Identity) error {
-		return reply(w, id.Election.Bytes)
+		return node.Reply(w, node.BinaryType, id.Election.Bytes)
 	}))
 	routes.Handle("GET /network", s.joined(func(w http.ResponseWriter, _ *http.Request, _ guest, id *node.Identity) error {
-		return reply(w, id.Network.Bytes())
+		return node.Reply(w, node.BinaryType, id.Network.Bytes())
 	}))
 	routes.Handle("POST /confirmed/{election}", s.joined(s.noteConfirmed))
 	routes.Handle("POST /slots/{to}", s.joined(s.takeSlots))
@@ -189,11 +191,6 @@ func (s *Server) routes() http.Handler {
 	routes.Handle("GET /roll/{other}", s.joined(s.relayDigest))
 	routes.Handle("POST /roll/{other}", s.joined(s.relayDigest))
 	return routes
-}
-
-func reply(w http.ResponseWriter, body []byte) error {
-	_, _ = w.Write(body) // A client that has gone needs no answer.
-	return nil
 }
 
 var errUnknown = record.Problemf(election.Forged, "the officer has withdrawn this invitation, or never made it: ask for a new one")

@@ -28,36 +28,47 @@ type Dialogue struct {
 	// for a voter who gave their choices as flags, and has no terminal to answer at.
 	Scripted bool
 
-	e   *voter.Election
-	in  *bufio.Scanner
-	out io.Writer
-	// interrupted ends a wait for the voter.
-	interrupted <-chan struct{}
+	e    *voter.Election
+	read func() (string, error)
+	out  io.Writer
 }
 
 // New returns a dialogue that reads answers from in until ctx ends.
 func New(ctx context.Context, e *voter.Election, in io.Reader, out io.Writer) *Dialogue {
 	fmt.Fprintf(out, "%s\nElection fingerprint: %s\n", e.Title, e.Fingerprint())
-	return &Dialogue{e: e, in: bufio.NewScanner(in), out: out, interrupted: ctx.Done()}
+	lines := Lines(in)
+	return &Dialogue{e: e, read: func() (string, error) { return lines(ctx) }, out: out}
+}
+
+// Lines returns a function that reads the next line that a person types, without keeping the
+// program from an interrupt, at which its error is ErrLeft. It must not be called again after an error.
+func Lines(in io.Reader) func(context.Context) (string, error) {
+	lines := bufio.NewScanner(in)
+	return func(ctx context.Context) (string, error) {
+		scanned := make(chan bool, 1)
+		go func() { scanned <- lines.Scan() }()
+		select {
+		case ok := <-scanned:
+			if !ok {
+				return "", cmp.Or(lines.Err(), errNoInput)
+			}
+			return strings.TrimSpace(lines.Text()), nil
+		case <-ctx.Done():
+			return "", ErrLeft
+		}
+	}
 }
 
 // ask repeats a question until accept takes the answer.
 func (d *Dialogue) ask(question string, accept func(answer string) error) error {
 	for {
 		fmt.Fprintf(d.out, "%s: ", question)
-		scanned := make(chan bool, 1)
-		go func() { scanned <- d.in.Scan() }()
-		select {
-		case <-d.interrupted:
-			return ErrLeft
-		case ok := <-scanned:
-			if !ok {
-				fmt.Fprintln(d.out)
-				return cmp.Or(d.in.Err(), errNoInput)
-			}
+		answer, err := d.read()
+		if err != nil {
+			fmt.Fprintln(d.out)
+			return err
 		}
-		err := accept(strings.TrimSpace(d.in.Text()))
-		if err == nil || errors.Is(err, ErrLeft) {
+		if err = accept(answer); err == nil || errors.Is(err, ErrLeft) {
 			return err
 		}
 		fmt.Fprintf(d.out, "  %v\n", err)

@@ -81,10 +81,10 @@ func TestTheOfficerEndsAPollThatIsHeldOpenButNoneBeforeItsTime(t *testing.T) {
 	t.Parallel()
 	p := votertest.Start(t, election.TestSmall).Open()
 	c := p.Cluster()
-	if refusal, ok := errors.AsType[*election.Refusal](officer.End(c.Ctx, c.Officer, p.Closes)); !ok || refusal.Reason != election.TooEarly {
+	if refusal, ok := errors.AsType[*election.Refusal](officer.Change{Entry: &election.End{Deadline: p.Closes}}.Make(c.Ctx, c.Officer)); !ok || refusal.Reason != election.TooEarly {
 		t.Errorf("an end before the closing time gave %v", refusal)
 	}
 	outage(t, p, election.Intake, 3)
-	c.Check(officer.End(c.Ctx, c.Officer, 0))
+	c.Check(officer.Change{Entry: &election.End{}}.Make(c.Ctx, c.Officer))
 	c.Await(1, election.KindClose)
 }

@@ -17,10 +17,15 @@ import (
 type Change struct {
 	// Entry is nil if there is nothing to do.
 	Entry election.Entry
-	// Effect says what it does.
-	Effect string
+	// Effect says what it does. Question, if not empty, is what to ask first.
+	Effect, Question string
 	// Hash names a withdrawal or correction in a registrar's consent.
 	Hash election.Hash
+}
+
+func (c Change) asked() Change {
+	c.Question = c.Effect + "\nThis is public, and stays on the record. Go on?"
+	return c
 }
 
 // Make signs the change and puts it on the board.
@@ -86,7 +91,7 @@ func Withdrawal(ctx context.Context, id *node.Identity, at election.Place) (Chan
 			c.Effect += fmt.Sprintf(" That leaves %s for %s.", plural(left, "candidate"), plural(contest.Seats, "seat"))
 		}
 	}
-	return c, nil
+	return c.asked(), nil
 }
 
 // Correction prepares to replace the text at a place, in one translation or, with no
@@ -113,11 +118,11 @@ func Correction(ctx context.Context, id *node.Identity, at election.Place, langu
 	if was == text {
 		return Change{Effect: fmt.Sprintf("%s reads %q.", e.DescribePlace(at), text)}, nil
 	}
-	c := Change{x, fmt.Sprintf("%s is corrected from %q to %q.", e.DescribePlace(at), was, text), e.ChangeHash(x, earlier)}
+	c := Change{Entry: x, Effect: fmt.Sprintf("%s is corrected from %q to %q.", e.DescribePlace(at), was, text), Hash: e.ChangeHash(x, earlier)}
 	if language == "" && len(e.Translations) > 0 {
 		c.Effect += " This replaces its translations too, until you correct each with --language."
 	}
-	return c, nil
+	return c.asked(), nil
 }
 
 // Amendment prepares to make the changes to the roll that every registrar has asked for.
@@ -136,5 +141,5 @@ func Amendment(ctx context.Context, id *node.Identity) (Change, error) {
 	if small := id.Election.CheckBoxSizes(p.Members); small != nil {
 		c.Effect += fmt.Sprintf(" Beware: %v.", small)
 	}
-	return c, nil
+	return c.asked(), nil
 }

@@ -14,8 +14,8 @@ import (
 
 // This file holds the officer's ways to change when the poll closes.
 
-// Timetable returns what a replica that has joined says of the election, waiting for one until ctx ends.
-func Timetable(ctx context.Context, id *node.Identity) (election.Summary, error) {
+// timetable returns what a replica that has joined says of the election, waiting for one until ctx ends.
+func timetable(ctx context.Context, id *node.Identity) (election.Summary, error) {
 	return hedge.Retry(ctx, func() (election.Summary, error) {
 		status, err := Status(ctx, id)
 		if err != nil {
@@ -31,21 +31,26 @@ func Timetable(ctx context.Context, id *node.Identity) (election.Summary, error)
 // longExtension is the most that an extension can plausibly add, in seconds.
 const longExtension = 31 * 24 * 60 * 60
 
-// DescribeExtension says in words how far a new closing time lies beyond the current
-// one, and whether that is so far that it looks like a slip.
-func DescribeExtension(current election.Summary, closes time.Time) (text string, long bool) {
-	added := closes.Unix() - current.Deadline
-	if current.Deadline == 0 || added <= 0 {
-		return "", false // The board will refuse it, or holds it already.
+// ErrLong refuses an extension beyond that.
+var ErrLong = errors.New("that is more than a month, so the date may be a slip")
+
+// Extension prepares to move the closing time later. Unless the officer is sure, it refuses one that looks like a slip.
+func Extension(ctx context.Context, id *node.Identity, closes time.Time, sure bool) (Change, error) {
+	current, err := timetable(ctx, id)
+	when, added := FormatTime(closes.Unix(), closes.Location()), closes.Unix()-current.Deadline
+	c := Change{Entry: &election.Extend{Deadline: closes.Unix()}, Effect: "The poll now closes on " + when + "."}
+	if err != nil || current.Deadline == 0 || added <= 0 {
+		return c, err // The board will refuse it, or holds it already.
 	}
-	return fmt.Sprintf("This moves the closing time %s later, to %s.", formatLength(added), FormatTime(closes.Unix(), closes.Location())), added > longExtension
+	moves := fmt.Sprintf("This moves the closing time %s later, to %s.", formatLength(added), when)
+	if c.Question = moves + " It cannot be moved back. Go on?"; added > longExtension && !sure {
+		return Change{}, fmt.Errorf("%w. %s", ErrLong, moves)
+	}
+	return c, nil
 }
 
-// Extend moves the closing time later.
-func Extend(ctx context.Context, id *node.Identity, closes time.Time) error {
-	_, err := id.Board.Submit(ctx, id.Sign(&election.Extend{Deadline: closes.Unix()}))
-	return err
-}
+// Closing says what follows Stop or an Ending.
+const Closing = "The poll is ending. The count follows by itself after the grace period."
 
 // Stop ends the poll now, where the manifest allows it.
 func Stop(ctx context.Context, id *node.Identity) error {
@@ -59,25 +64,22 @@ func Stop(ctx context.Context, id *node.Identity) error {
 	return err
 }
 
-// CheckEnd returns an error if the officer may not end the poll at the time now. A
-// replica could keep an End entry that was signed too early and post it later, so none
-// is signed before this check passes.
-func CheckEnd(e *election.Election, current election.Summary, now time.Time) error {
+// Ending prepares to let a poll close that an outage holds open past its closing time. A replica
+// could keep an End entry that was signed too early and post it later, so it prepares none before then.
+func Ending(ctx context.Context, id *node.Identity) (Change, error) {
+	current, err := timetable(ctx, id)
 	switch {
-	case !e.Has(election.KindEnd):
-		return errors.New("an election of version 1 has no entry for this: have the replicas' operators take the missing nodes' public URLs out of their address books, and restart")
+	case err != nil:
+		return Change{}, err
+	case !id.Election.Has(election.KindEnd):
+		return Change{}, errors.New("an election of version 1 has no entry for this: have the replicas' operators take the missing nodes' public URLs out of their address books, and restart")
 	case current.Phase < election.Voting:
-		return errors.New("the poll has not opened")
+		return Change{}, errors.New("the poll has not opened")
 	case current.Phase >= election.Mixing && !current.Ended:
-		return errors.New("the poll has closed already")
-	case now.Unix() < current.Deadline:
-		return fmt.Errorf("the poll cannot be ended before its closing time, which is %s", FormatTime(current.Deadline, time.Local))
+		return Change{}, errors.New("the poll has closed already")
+	case time.Now().Unix() < current.Deadline:
+		return Change{}, fmt.Errorf("the poll cannot be ended before its closing time, which is %s", FormatTime(current.Deadline, time.Local))
 	}
-	return nil
-}
-
-// End lets a poll close that an outage holds open past the given deadline.
-func End(ctx context.Context, id *node.Identity, deadline int64) error {
-	_, err := id.Board.Submit(ctx, id.Sign(&election.End{Deadline: deadline}))
-	return err
+	question := fmt.Sprintf("Members who have not been served will lose their votes. Unused credentials: %d. End the poll?", current.Claims-current.Ballots)
+	return Change{Entry: &election.End{Deadline: current.Deadline}, Effect: Closing, Question: question}, nil
 }

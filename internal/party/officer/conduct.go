@@ -14,10 +14,11 @@ import (
 	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/server/node"
 	"hustings/internal/util/hedge"
+	"hustings/internal/util/parallel"
 )
 
 // Start puts the officer's signature on the manifest as the board's first entry.
-// It can safely be repeated, as can Open, Extend and Stop.
+// It can safely be repeated, as can Open and Stop.
 func Start(ctx context.Context, id *node.Identity) error {
 	_, err := id.Board.Submit(ctx, id.Sign(&election.Start{}))
 	return err
@@ -115,23 +116,47 @@ func Status(ctx context.Context, id *node.Identity) (*boardapi.Status, error) {
 // Unhealthy returns an error for each node that a voter could not use from here.
 func Unhealthy(ctx context.Context, id *node.Identity) []error {
 	const maxAnswer, patience = 4 << 10, 5 * time.Second
-	var (
-		errs   []error
-		mu     sync.Mutex
-		asking sync.WaitGroup
-	)
-	for _, role := range []election.Role{election.Board, election.Issuer, election.Intake} {
-		for i, url := range id.Addresses().URLs(id.Election, role) {
-			asking.Go(func() {
-				if _, err := record.Call(ctx, http.DefaultClient, url+"/healthz", nil, maxAnswer, patience); err != nil {
-					mu.Lock()
-					defer mu.Unlock()
-					errs = append(errs, fmt.Errorf("voters may not reach %s: %w", election.Party{Role: role, Index: i}, err))
-				}
-			})
+	var nodes []election.Party
+	for p := range id.Election.Parties() {
+		if record.ServesVoters(p.Role) {
+			nodes = append(nodes, p)
 		}
 	}
+	_, errs := parallel.Map(nodes, func(p election.Party) (answer []byte, err error) {
+		if answer, err = record.Call(ctx, http.DefaultClient, id.Addresses().Nodes[p].Public+"/healthz", nil, maxAnswer, patience); err != nil {
+			err = fmt.Errorf("voters may not reach %s: %w", p, err)
+		}
+		return answer, err
+	})
+	return slices.DeleteFunc(errs, func(err error) bool { return err == nil })
+}
+
+// issuerPatience is about twice what an issuer needs to fetch a roll of millions.
+const issuerPatience = 30 * time.Second
+
+// awaitIssuers gives the issuers a while to read a log of size entries, so that a poll
+// which opens at once does not keep its first voters waiting while they load the roll.
+// It passes over an issuer that is down, since the poll can open without it.
+func awaitIssuers(ctx context.Context, id *node.Identity, size int64) {
+	patience := issuerPatience
+	if deadline, ok := ctx.Deadline(); ok {
+		patience = min(patience, time.Until(deadline)/2)
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var asking sync.WaitGroup
+	for i := range id.Election.Issuers {
+		issuer := id.PublicPeer(election.Party{Role: election.Issuer, Index: i})
+		asking.Go(func() {
+			for try, behind := 0, true; behind && hedge.Pause(ctx, min(try, 2)) == nil; try++ {
+				note, err := record.Call(ctx, issuer.Client, issuer.URL+"/checkpoint", nil, record.MaxCheckpointSize, 2*time.Second)
+				if err != nil {
+					return
+				}
+				head, err := id.Board.Checkpoint(note)
+				behind = err == nil && head.N < size
+			}
+		})
+	}
 	asking.Wait()
-	slices.SortFunc(errs, func(a, b error) int { return strings.Compare(a.Error(), b.Error()) })
-	return errs
 }

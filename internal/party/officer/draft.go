@@ -99,8 +99,8 @@ type Draft struct {
 
 	doc      *document
 	patterns []string
-	// texts holds every text that voters read.
-	texts map[string]bool
+	// texts gives the settings that hold each text which voters read.
+	texts map[string][]string
 	// images holds the logo and photographs, by hash.
 	images map[election.Hash][]byte
 	// originals gives, for each of those, the hash of the file that it was shrunk from.
@@ -122,7 +122,7 @@ func parseDraft(name string, data []byte) (*Draft, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Draft{doc: doc, patterns: f.Cards, texts: map[string]bool{}, images: map[election.Hash][]byte{}, originals: map[election.Hash]election.Hash{}, Zone: time.Local}
+	d := &Draft{doc: doc, patterns: f.Cards, texts: map[string][]string{}, images: map[election.Hash][]byte{}, originals: map[election.Hash]election.Hash{}, Zone: time.Local}
 	doc.checkVersion(f.Version, draftVersion)
 	doc.check("language", election.CheckLanguage(f.Language))
 	opens, closes := d.time("opens", f.Opens), d.time("closes", f.Closes)
@@ -154,7 +154,7 @@ func parseDraft(name string, data []byte) (*Draft, error) {
 func (d *Draft) text(path, text string, check func(field, text string) error) string {
 	text = strings.TrimSpace(text)
 	d.doc.check(path, check(path[strings.LastIndex(path, "/")+1:], text))
-	d.texts[text] = true
+	d.texts[text] = append(d.texts[text], path)
 	return text
 }
 
@@ -239,7 +239,7 @@ func (d *Draft) addTranslations(languages map[string]map[string]string) {
 		d.doc.check(at, election.CheckLanguage(language))
 		for from, to := range languages[language] {
 			original, to := strings.TrimSpace(from), strings.TrimSpace(to)
-			if original == "" || !d.texts[original] {
+			if original == "" || d.texts[original] == nil {
 				d.doc.failf(at+"/"+from, "the election has no text %.60q: copy the original exactly, in quotes", from)
 			} else if to == "" {
 				d.doc.failf(at+"/"+from, "the translation is empty: fill it in, or remove the line")
@@ -253,6 +253,14 @@ func (d *Draft) addTranslations(languages map[string]map[string]string) {
 	}
 }
 
+// locate returns the path of a file that the election file names.
+func (d *Draft) locate(name string) string {
+	if name = filepath.FromSlash(name); filepath.IsAbs(name) {
+		return name
+	}
+	return filepath.Join(filepath.Dir(d.doc.name), name)
+}
+
 // Cards reads the cards that the file lists, each once, in the file's order.
 func (d *Draft) Cards() ([]Card, error) {
 	var (
@@ -261,10 +269,7 @@ func (d *Draft) Cards() ([]Card, error) {
 		read  = map[string]bool{}
 	)
 	for _, pattern := range d.patterns {
-		folder := filepath.Dir(filepath.FromSlash(pattern))
-		if !filepath.IsAbs(folder) {
-			folder = filepath.Join(filepath.Dir(d.doc.name), folder)
-		}
+		folder := filepath.Dir(d.locate(pattern))
 		files, err := os.ReadDir(folder)
 		if !errors.Is(err, fs.ErrNotExist) {
 			errs = append(errs, d.errorAt("cards", err))
@@ -287,10 +292,31 @@ func (d *Draft) Cards() ([]Card, error) {
 }
 
 func (d *Draft) errorAt(path string, err error) error {
-	doc := *d.doc
-	doc.problems = nil
+	doc := document{name: d.doc.name, lines: d.doc.lines}
 	doc.check(path, err)
 	return doc.err()
+}
+
+// CheckExamples names each of the template's example candidates, statements and
+// wordings that the draft still has. It does not look at titles, since a real election
+// may well have the same ones.
+func (d *Draft) CheckExamples() error {
+	template, err := parseDraft("the template", Template(time.Now()))
+	if err != nil {
+		return err
+	}
+	inBallot := func(path string) bool {
+		return strings.HasPrefix(path, "contest/") && !strings.HasSuffix(path, "/title")
+	}
+	found := document{name: d.doc.name, lines: d.doc.lines}
+	for text, examples := range template.texts {
+		for _, path := range d.texts[text] {
+			if text != "" && inBallot(path) && slices.ContainsFunc(examples, inBallot) {
+				found.failf(path, "%q is the template's example: replace it or delete it", text)
+			}
+		}
+	}
+	return found.err()
 }
 
 // WithParties returns the manifest so far and the address book, for the parties

@@ -31,10 +31,8 @@ func CheckUnedited(path string, e *election.Election) error {
 
 func (d *Draft) compare(e *election.Election) error {
 	var cards []Card
-	for _, role := range election.Roles {
-		for _, card := range e.Cards(role) {
-			cards = append(cards, Card{Card: card, Role: role})
-		}
+	for p, card := range e.Parties() {
+		cards = append(cards, Card{Card: card, Role: p.Role})
 	}
 	m, _, err := d.WithParties(cards)
 	if err != nil {

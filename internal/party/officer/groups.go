@@ -75,11 +75,9 @@ func plainName(name string) string {
 // have one manifest. A card that the officer made under a group's name can be noticed by that group alone.
 func Namesakes(m *election.Manifest, self election.Party) (described []string) {
 	own, _ := m.Card(self)
-	for _, role := range election.Roles {
-		for i, card := range m.Cards(role) {
-			if p := (election.Party{Role: role, Index: i}); p != self && holdsName(card.Name, own.Name) {
-				described = append(described, fmt.Sprintf("%s, %q, whose key begins %.16s", p, card.Name, election.Hash(card.SigningKey)))
-			}
+	for p, card := range m.Parties() {
+		if p != self && holdsName(card.Name, own.Name) {
+			described = append(described, fmt.Sprintf("%s, %q, whose key begins %.16s", p, card.Name, election.Hash(card.SigningKey)))
 		}
 	}
 	return described
@@ -101,10 +99,8 @@ func holdsName(name, other string) bool {
 // GroupsOf lists each distinct name in a manifest with its parties. Names that only look alike stand on separate lines.
 func GroupsOf(m *election.Manifest) (lines []string) {
 	parties := map[string][]string{}
-	for _, role := range election.Roles {
-		for i, card := range m.Cards(role) {
-			parties[card.Name] = append(parties[card.Name], election.Party{Role: role, Index: i}.String())
-		}
+	for p, card := range m.Parties() {
+		parties[card.Name] = append(parties[card.Name], p.String())
 	}
 	for _, name := range slices.Sorted(maps.Keys(parties)) {
 		lines = append(lines, fmt.Sprintf("%q: %s", name, strings.Join(parties[name], ", ")))

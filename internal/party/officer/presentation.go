@@ -29,11 +29,7 @@ func (d *Draft) image(setting, name string, shrink func([]byte) ([]byte, error))
 	if name == "" {
 		return election.Hash{}
 	}
-	path := filepath.FromSlash(name)
-	if !filepath.IsAbs(path) {
-		path = filepath.Join(filepath.Dir(d.doc.name), path)
-	}
-	original, err := durable.ReadFile(path, picture.MaxFileSize)
+	original, err := durable.ReadFile(d.locate(name), picture.MaxFileSize)
 	if err != nil {
 		d.doc.failf(setting, "%v: check the name, or save it in less than %d MiB", err, picture.MaxFileSize>>20)
 		return election.Hash{}

@@ -2,6 +2,7 @@ package officer
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -58,10 +59,7 @@ func (p Preview) Write(w io.Writer) error {
 }
 
 func (p Preview) translate(text string) string {
-	if translated, ok := p.Manifest.Translations[p.Language][text]; ok {
-		return translated
-	}
-	return text
+	return cmp.Or(p.Manifest.Translations[p.Language][text], text)
 }
 
 func (p Preview) writeClasses(out io.Writer) {
@@ -115,19 +113,15 @@ func (p Preview) writeContest(out io.Writer, c election.Contest) {
 }
 
 func (p Preview) writeParties(out io.Writer) {
-	m := &p.Manifest
 	var lines []string
-	for _, role := range election.Roles {
-		for i, card := range m.Cards(role) {
-			who := election.Party{Role: role, Index: i}
-			address, key := p.address(who), election.Hash(card.SigningKey).String()
-			if card.SigningKey == (election.PublicKey{}) {
-				key = "(to be invited)"
-			}
-			if card.Name != "" {
-				line := fmt.Sprintf("%-13s%-16.16s  %s  %s", who, key, card.Name, strings.TrimSpace(address.Public+"  "+address.Peer))
-				lines = append(lines, strings.TrimSpace(line))
-			}
+	for who, card := range p.Manifest.Parties() {
+		address, key := p.address(who), election.Hash(card.SigningKey).String()
+		if card.SigningKey == (election.PublicKey{}) {
+			key = "(to be invited)"
+		}
+		if card.Name != "" {
+			line := fmt.Sprintf("%-13s%-16.16s  %s  %s", who, key, card.Name, strings.TrimSpace(address.Public+"  "+address.Peer))
+			lines = append(lines, strings.TrimSpace(line))
 		}
 	}
 	if lines == nil {

@@ -1,6 +1,8 @@
 package election
 
 import (
+	"iter"
+
 	"hustings/internal/protocol/count"
 )
 
@@ -158,13 +160,24 @@ func (m *Manifest) Card(p Party) (Card, bool) {
 	return cards[p.Index], true
 }
 
+// Parties yields every party with its card, in the order of Roles.
+func (m *Manifest) Parties() iter.Seq2[Party, Card] {
+	return func(yield func(Party, Card) bool) {
+		for _, role := range Roles {
+			for i, card := range m.Cards(role) {
+				if !yield(Party{role, i}, card) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // Find returns the party whose signing key is key.
 func (m *Manifest) Find(key PublicKey) (Party, bool) {
-	for _, role := range Roles {
-		for i, card := range m.Cards(role) {
-			if card.SigningKey == key {
-				return Party{role, i}, true
-			}
+	for p, card := range m.Parties() {
+		if card.SigningKey == key {
+			return p, true
 		}
 	}
 	return Party{}, false

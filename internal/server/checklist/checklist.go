@@ -81,31 +81,39 @@ const (
 // Step is what a party must do next.
 type Step string
 
+var stepTexts = map[Step]string{}
+
+// step gives a step its name in JSON, and its text for people.
+func step(name Step, text string) Step {
+	stepTexts[name] = text
+	return name
+}
+
 // The steps. Only the set-up server knows the first five.
-const (
-	Join           Step = "join"
-	Settle         Step = "settle"
-	AwaitManifest  Step = "awaitManifest"
-	MakeManifest   Step = "makeManifest"
-	Compare        Step = "compare"
-	StartNode      Step = "startNode"
-	Rejoin         Step = "rejoin"
-	FixCertificate Step = "fixCertificate"
-	StartElection  Step = "startElection"
-	PostKeys       Step = "postKeys"
-	ShowBackup     Step = "showBackup"
-	ConfirmShares  Step = "confirmShares"
-	PublishRoll    Step = "publishRoll"
-	SendCodes      Step = "sendCodes"
-	Approve        Step = "approve"
-	Amend          Step = "amend"
-	KeepRunning    Step = "keepRunning"
-	Declare        Step = "declare"
-	EraseKey       Step = "eraseKey"
-	EraseRoll      Step = "eraseRoll"
-	DestroyKey     Step = "destroyKey"
-	DestroyBackup  Step = "destroyBackup"
-	StopNode       Step = "stopNode"
+var (
+	Join           = step("join", "run 'hustings join' with the invitation")
+	Settle         = step("settle", "phone them, then 'hustings officer reinvite'")
+	AwaitManifest  = step("awaitManifest", "wait for the manifest")
+	MakeManifest   = step("makeManifest", "make the manifest, once every card is in")
+	Compare        = step("compare", "compare the fingerprint, and enter it")
+	StartNode      = step("startNode", "start the node")
+	Rejoin         = step("rejoin", "delete manifest.json and the data folder, and join again")
+	FixCertificate = step("fixCertificate", "give the node a good certificate")
+	StartElection  = step("startElection", "start the election, once every replica is running")
+	PostKeys       = step("postKeys", "wait while the node posts its keys")
+	ShowBackup     = step("showBackup", "show that the backup restores")
+	ConfirmShares  = step("confirmShares", "confirm the shares of the mixers' keys")
+	PublishRoll    = step("publishRoll", "publish the roll")
+	SendCodes      = step("sendCodes", "'hustings roll send', and 'roll letters'")
+	Approve        = step("approve", "'hustings officer open', once the others are ready")
+	Amend          = step("amend", "'hustings officer amend'")
+	KeepRunning    = step("keepRunning", "keep the node running")
+	Declare        = step("declare", "'hustings results'")
+	EraseKey       = step("eraseKey", "stop the node, then 'hustings mixer erase'")
+	EraseRoll      = step("eraseRoll", "'hustings roll erase', after the time for disputes")
+	DestroyKey     = step("destroyKey", "destroy the key and its backup")
+	DestroyBackup  = step("destroyBackup", "destroy the backups")
+	StopNode       = step("stopNode", "stop the node, once the mixers have erased")
 )
 
 // Answer is how a public URL answers.

@@ -24,28 +24,25 @@ type Facts struct {
 func (f *Facts) List() *List {
 	list := &List{Election: f.Election.ID, Phase: f.Status.Phase, Size: f.Status.Size}
 	offsets := map[election.Party]time.Duration{}
-	for _, role := range election.Roles {
-		for i, card := range f.Election.Cards(role) {
-			p := election.Party{Role: role, Index: i}
-			probe := f.Probes[p]
-			row := Row{Party: p, Name: card.Name, Address: probe.Answer, Problem: probe.Problem}
-			if row.State, row.Next = f.standing(p); row.State == Finished || row.State == Erased {
-				row.Problem = "" // Its node may stop.
-			}
-			if row.Address == GoodCertificate && probe.Expires.Unix() < f.Status.Deadline {
-				row.Address, row.Expires = Expiring, probe.Expires.Unix()
-			}
-			if probe.Astray {
-				row.Address = ""
-			}
-			if probe.HasClock {
-				offsets[p] = probe.Offset
-			}
-			if role == election.Registrar && i < len(f.Status.Codes) && f.Status.Codes[i].Number > 0 {
-				row.Codes = &f.Status.Codes[i]
-			}
-			list.Rows = append(list.Rows, row)
+	for p, card := range f.Election.Parties() {
+		probe := f.Probes[p]
+		row := Row{Party: p, Name: card.Name, Address: probe.Answer, Problem: probe.Problem}
+		if row.State, row.Next = f.standing(p); row.State == Finished || row.State == Erased {
+			row.Problem = "" // Its node may stop.
 		}
+		if row.Address == GoodCertificate && probe.Expires.Unix() < f.Status.Deadline {
+			row.Address, row.Expires = Expiring, probe.Expires.Unix()
+		}
+		if probe.Astray {
+			row.Address = ""
+		}
+		if probe.HasClock {
+			offsets[p] = probe.Offset
+		}
+		if i := p.Index; p.Role == election.Registrar && i < len(f.Status.Codes) && f.Status.Codes[i].Number > 0 {
+			row.Codes = &f.Status.Codes[i]
+		}
+		list.Rows = append(list.Rows, row)
 	}
 	list.SetClocks(offsets)
 	return list

@@ -11,32 +11,6 @@ import (
 
 var stateTexts = map[State]string{Reused: "INVITATION USED TWICE", Joined: "card handed in", Confirmed: "fingerprint confirmed", Down: "DOWN", Astray: "IN ANOTHER ELECTION"}
 
-var stepTexts = map[Step]string{
-	Join:           "run 'hustings join' with the invitation",
-	Settle:         "phone them, then 'hustings officer reinvite'",
-	AwaitManifest:  "wait for the manifest",
-	MakeManifest:   "make the manifest, once every card is in",
-	Compare:        "compare the fingerprint, and enter it",
-	StartNode:      "start the node",
-	Rejoin:         "delete manifest.json and the data folder, and join again",
-	FixCertificate: "give the node a good certificate",
-	StartElection:  "start the election, once every replica is running",
-	PostKeys:       "wait while the node posts its keys",
-	ShowBackup:     "show that the backup restores",
-	ConfirmShares:  "confirm the shares of the mixers' keys",
-	PublishRoll:    "publish the roll",
-	SendCodes:      "'hustings roll send', and 'roll letters'",
-	Approve:        "'hustings officer open', once the others are ready",
-	Amend:          "'hustings officer amend'",
-	KeepRunning:    "keep the node running",
-	Declare:        "'hustings results'",
-	EraseKey:       "stop the node, then 'hustings mixer erase'",
-	EraseRoll:      "'hustings roll erase', after the time for disputes",
-	DestroyKey:     "destroy the key and its backup",
-	DestroyBackup:  "destroy the backups",
-	StopNode:       "stop the node, once the mixers have erased",
-}
-
 var answerTexts = map[Answer]string{
 	GoodCertificate: "good certificate", Expiring: "certificate ENDS BEFORE THE CLOSE", BadCertificate: "BAD CERTIFICATE",
 	PlainText: "answers without TLS", Silent: "NO ANSWER",

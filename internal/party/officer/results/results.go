@@ -3,18 +3,23 @@
 package results
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"hustings/audit"
+	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/util/durable"
+	"hustings/internal/util/wait"
 )
 
 // The files that Write makes, beside a BLT file for each STV contest.
@@ -212,4 +217,16 @@ func (s *summary) writeJSON(w io.Writer) error {
 		Classes  []election.ClassSpec `json:"classes,omitempty"`
 		Contests []election.Contest   `json:"contests"`
 	}{jsonVersion, s.Report, s.Manifest.ClassList, s.Report.Contests})
+}
+
+// AskClosing returns when a finished poll really closed, or zeros if the replicas did not see it.
+// A small count can end before they have noted the time, so it asks for a few seconds.
+func AskClosing(ctx context.Context, replicas []chunk.Peer) (record.Closing, error) {
+	const tries, pause = 10, 500 * time.Millisecond
+	for try := 1; ; try++ {
+		closing, err := boardapi.AskClosing(ctx, replicas)
+		if err != nil || closing.ClosedAt != 0 || try == tries || !wait.Sleep(ctx, pause) {
+			return closing, err
+		}
+	}
 }

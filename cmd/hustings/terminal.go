@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -11,8 +13,38 @@ import (
 	"golang.org/x/term"
 
 	"hustings/cmd/cli"
+	"hustings/cmd/hustings/prompt"
 	"hustings/internal/protocol/record"
 )
+
+var errNotConfirmed = errors.New("stopped, since the answer was not yes")
+
+// yesFlag adds --yes, and returns a function that asks a question. It asks only
+// at a terminal, and returns an error unless the answer is yes.
+func yesFlag(cmd *cobra.Command) (confirm func(question string) error) {
+	yes := cmd.Flags().Bool("yes", false, "go on without asking; without a terminal nothing is asked")
+	return func(question string) error {
+		if *yes || !atTerminal(cmd) {
+			return nil
+		}
+		fmt.Fprintf(cmd.ErrOrStderr(), "%s [y/N] ", question)
+		answer, _ := prompt.Lines(cmd.InOrStdin())(cmd.Context()) // No answer is no.
+		if answer = strings.ToLower(answer); answer == "y" || answer == "yes" {
+			return nil
+		}
+		return cmp.Or(context.Cause(cmd.Context()), errNotConfirmed)
+	}
+}
+
+func atTerminal(cmd *cobra.Command) bool {
+	in, isFile := cmd.InOrStdin().(*os.File)
+	return isFile && term.IsTerminal(int(in.Fd()))
+}
+
+// warner returns a function that prints a failure which stops nothing.
+func warner(cmd *cobra.Command) func(error) {
+	return func(err error) { fmt.Fprintln(cmd.ErrOrStderr(), "warning:", record.Printable(err.Error())) }
+}
 
 // maxSecretSize bounds a file that holds a passphrase or a password.
 const maxSecretSize = 4 << 10
@@ -59,7 +91,7 @@ func (p *passphrase) choose(cmd *cobra.Command) (string, error) {
 	return first, err
 }
 
-func (p *passphrase) read(cmd *cobra.Command, prompt string) (string, error) {
+func (p *passphrase) read(cmd *cobra.Command, question string) (string, error) {
 	if p.file != "" {
 		return readSecret(p.file)
 	}
@@ -68,7 +100,7 @@ func (p *passphrase) read(cmd *cobra.Command, prompt string) (string, error) {
 	if err != nil {
 		return "", cli.Usagef("there is no terminal to type the passphrase at: give --passphrase-file")
 	}
-	fmt.Fprint(cmd.ErrOrStderr(), prompt)
+	fmt.Fprint(cmd.ErrOrStderr(), question)
 	defer fmt.Fprintln(cmd.ErrOrStderr())
 	var typed []byte
 	done := make(chan error, 1)

@@ -7,6 +7,8 @@ import (
 
 	"hustings/cmd/cli"
 	"hustings/internal/party/board"
+	"hustings/internal/party/intake"
+	"hustings/internal/party/issuer"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 )
@@ -53,4 +55,18 @@ func newBoardCommand() *cobra.Command {
 	flags.BoolVar(&acceptRisk, "accept-risk", false, "accept the risk that --without or --resolve-split states")
 	cmd.MarkFlagsMutuallyExclusive("without", "resolve-split")
 	return cmd
+}
+
+func newIssuerCommand() *cobra.Command {
+	var data string
+	cmd := cli.NodeCommand(election.Issuer, "Run a node that signs voters' credentials, blind", func(ctx context.Context, n *node.Node) error {
+		n.DataDir = data
+		return issuer.Run(ctx, n)
+	})
+	cmd.Flags().StringVar(&data, "data", "", "the `folder` in which to save the roll and the claims, for a quick restart (default: the key folder)")
+	return cmd
+}
+
+func newIntakeCommand() *cobra.Command {
+	return cli.NodeCommand(election.Intake, "Run a node that checks ballots and takes them to the board", intake.Run)
 }
