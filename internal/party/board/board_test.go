@@ -23,6 +23,7 @@ import (
 	"hustings/internal/party/board/gossip"
 	"hustings/internal/party/board/health"
 	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/chunk/chunktest"
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -327,7 +328,7 @@ func TestBlobsAreDurableBeforeTheirEntry(t *testing.T) {
 	c.decided(1, raw)
 	holders := 0
 	for _, m := range c.replicas {
-		if _, err := chunk.ReadAll(c.context(), chunk.Folder(m.dir), blob); err == nil {
+		if _, err := chunktest.ReadAll(c.context(), chunk.Folder(m.dir), blob); err == nil {
 			holders++
 		}
 	}

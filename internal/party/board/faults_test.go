@@ -11,6 +11,7 @@ import (
 
 	"hustings/internal/party/board/logstore"
 	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/chunk/chunktest"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/record/boardapi"
@@ -120,7 +121,7 @@ func TestFlippedBitInEveryFile(t *testing.T) {
 	for _, notice := range c.State.Notices(0) {
 		for _, blob := range election.Blobs(notice.Entry) {
 			c.eventually("the roll is whole again", func() bool {
-				_, err := chunk.ReadAll(c.context(), chunk.Folder(c.replicas[2].dir), blob)
+				_, err := chunktest.ReadAll(c.context(), chunk.Folder(c.replicas[2].dir), blob)
 				return err == nil
 			})
 		}

@@ -14,6 +14,7 @@ import (
 
 	"hustings/internal/party/board/health"
 	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/chunk/chunktest"
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -47,7 +48,7 @@ func TestAReplicaIsHealthyOnlyOnceItHoldsEveryBlob(t *testing.T) {
 	}
 	must(c.at(0).blobs.Store.Put(saved))
 	c.eventually("it is healthy", func() bool { _, err := c.get(4, "/healthz"); return err == nil })
-	must(chunk.ReadAll(t.Context(), chunk.Folder(c.replicas[4].dir), list))
+	must(chunktest.ReadAll(t.Context(), chunk.Folder(c.replicas[4].dir), list))
 }
 
 // No voter comes in this test, so nothing but the replica's own probes can show the outage.

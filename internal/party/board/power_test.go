@@ -10,6 +10,7 @@ import (
 	"hustings/internal/party/board/health"
 	"hustings/internal/party/board/logstore"
 	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/chunk/chunktest"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/relay"
@@ -112,7 +113,7 @@ func TestTheBlobOfASavedEntrySurvivesAPowerCut(t *testing.T) {
 	c.post(raw)
 	c.cutPower(disks)
 	n := holders(disks, func(dir string) bool {
-		_, err := chunk.ReadAll(c.context(), chunk.Folder(dir), blob)
+		_, err := chunktest.ReadAll(c.context(), chunk.Folder(dir), blob)
 		return err == nil
 	})
 	if n != c.ReceiptQuorum {

@@ -8,6 +8,7 @@ import (
 
 	"hustings/internal/party/mixer"
 	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/chunk/chunktest"
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/testkit/clustertest"
@@ -28,7 +29,7 @@ func TestOneReplicaCannotMakeEraseSkipTheWaitForCopies(t *testing.T) {
 	store, err := chunk.OpenStore(data)
 	c.Check(err)
 	middle := election.MiddleLists(c.State.Notices(0))[0]
-	_, err = chunk.Write(store.Put, middle.RowSize, c.Read(middle))
+	_, err = chunktest.Write(store.Put, middle.RowSize, c.Read(middle))
 	c.Check(err)
 
 	// No replica has the list, and the operator gives up once one is asked for it.

@@ -55,13 +55,9 @@ func (b *box) sharesOf(ctx context.Context, mixer election.Party, chunk int) ([]
 		}
 		// A mixer that restarts may lend another chunk in this one's place.
 		h := heard[mixer].shares[chunk]
-		current, cancel := context.WithCancel(ctx)
-		go func() {
-			defer cancel()
-			b.heard.Until(current, func(heard announcements) bool {
-				return chunk < len(heard[mixer].shares) && heard[mixer].shares[chunk] != h
-			})
-		}()
+		current, cancel := b.until(ctx, func(s snapshot) bool {
+			return chunk < len(s.heard[mixer].shares) && s.heard[mixer].shares[chunk] != h
+		})
 		data, err := b.Swarm.Borrow(b.Peer(mixer)).Get(current, h)
 		replaced := current.Err() != nil && ctx.Err() == nil
 		if cancel(); err == nil || !replaced {

@@ -17,8 +17,9 @@ import (
 
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/store"
+	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
-	"hustings/internal/protocol/relay"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/util/durable"
 )
 
@@ -69,11 +70,13 @@ func (b *Book) prepare(ctx context.Context, o letter.Options) (*letter.Form, err
 		return form, err
 	}
 	if b.logo.Load() == nil {
-		logo, err := relay.GetFromAny(ctx, b.id.Peers(election.Board), e.Logo, election.MaxImageSize)
+		logo, err := boardapi.Get(ctx, b.id.Board, "/chunk/"+e.Logo.String(), election.MaxImageSize, func(data []byte) (chunk.Checked, error) {
+			return chunk.Check(e.Logo, data)
+		})
 		if err != nil {
 			return nil, fmt.Errorf("no replica has the election's logo: ask the officer to run 'hustings officer start' again: %w", err)
 		}
-		b.logo.Store(&logo)
+		b.logo.Store(new(logo.Bytes()))
 	}
 	form.Logo = *b.logo.Load()
 	return form, nil

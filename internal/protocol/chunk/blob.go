@@ -80,15 +80,6 @@ func (w *Writer) Finish() (election.Blob, error) {
 	return WriteIndex(w.sink, w.size/w.blob.RowSize, w.blob.RowSize, w.hashes)
 }
 
-// Write stores data as one blob.
-func Write(sink Sink, rowSize int, data []byte) (election.Blob, error) {
-	w := NewWriter(sink, rowSize)
-	if _, err := w.Write(data); err != nil {
-		return election.Blob{}, err
-	}
-	return w.Finish()
-}
-
 // WriteIndex ends a blob whose chunks the caller has cut and stored itself.
 func WriteIndex(sink Sink, rows, rowSize int, hashes []election.Hash) (election.Blob, error) {
 	if len(hashes)*sha256.Size > election.MaxIndexSize {
@@ -194,10 +185,4 @@ func Named(ctx context.Context, src Source, blobs []election.Blob) (hashes []ele
 	}
 	slices.SortFunc(hashes, func(a, b election.Hash) int { return bytes.Compare(a[:], b[:]) })
 	return slices.Compact(hashes), nil
-}
-
-// ReadAll returns a whole blob. The caller must have checked that it is small enough.
-func ReadAll(ctx context.Context, src Source, b election.Blob) (all []byte, err error) {
-	err = Stream(ctx, src, b, func(rows []byte) { all = append(all, rows...) })
-	return all, err
 }

@@ -1,9 +1,10 @@
-package chunk
+package chunk_test
 
 import (
 	"context"
 	"testing"
 
+	"hustings/internal/protocol/chunk/chunktest"
 	"hustings/internal/protocol/election"
 )
 
@@ -21,7 +22,7 @@ func FuzzBlob(f *testing.F) {
 	f.Add(2, 3, make([]byte, 32), []byte("abcdef"))
 	f.Add(0, 1, []byte{}, []byte{})
 	f.Fuzz(func(t *testing.T, rows, rowSize int, index, data []byte) {
-		all, err := ReadAll(t.Context(), anyChunks{index, data}, election.Blob{Rows: rows, RowSize: rowSize, Index: election.Hash{1}})
+		all, err := chunktest.ReadAll(t.Context(), anyChunks{index, data}, election.Blob{Rows: rows, RowSize: rowSize, Index: election.Hash{1}})
 		if err == nil && len(all) != rows*rowSize {
 			t.Fatalf("%d bytes for %d rows of %d", len(all), rows, rowSize)
 		}

@@ -1,4 +1,4 @@
-package chunk
+package chunk_test
 
 import (
 	"bytes"
@@ -7,19 +7,21 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/chunk/chunktest"
 	"hustings/internal/protocol/election"
 	"hustings/internal/testkit/disktest"
 )
 
 func TestASyncedBlobSurvivesAPowerCut(t *testing.T) {
 	disk, data := disktest.New(t), noise(1, 2*election.ChunkSize+64)
-	store := must(OpenStore(disk.Dir))
-	synced, unsynced := must(Write(store.Put, 64, data)), must(Write(store.Put, 64, noise(2, 64)))
+	store := must(chunk.OpenStore(disk.Dir))
+	synced, unsynced := must(chunktest.Write(store.Put, 64, data)), must(chunktest.Write(store.Put, 64, noise(2, 64)))
 	if err := store.Sync(t.Context(), synced); err != nil {
 		t.Fatal(err)
 	}
-	store = must(OpenStore(disk.Reboot().Dir))
-	if got, err := ReadAll(t.Context(), store, synced); err != nil || !bytes.Equal(got, data) {
+	store = must(chunk.OpenStore(disk.Reboot().Dir))
+	if got, err := chunktest.ReadAll(t.Context(), store, synced); err != nil || !bytes.Equal(got, data) {
 		t.Errorf("%d of the %d synced bytes are left (%v)", len(got), len(data), err)
 	}
 	// The other blob's files have their names and no bytes, and must not pass for whole.
@@ -33,11 +35,11 @@ func TestASyncedBlobSurvivesAPowerCut(t *testing.T) {
 func TestManyBlobsShareALimitedNumberOfSyncs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := disktest.New(t)
-		store := must(OpenStore(disk.Dir))
+		store := must(chunk.OpenStore(disk.Dir))
 		resume := disk.Stall("chunk")
 		var calls sync.WaitGroup
-		for i := range 3 * syncWidth {
-			blob := must(Write(store.Put, 64, bytes.Repeat([]byte{byte(i)}, 64)))
+		for i := range 3 * chunk.SyncWidth {
+			blob := must(chunktest.Write(store.Put, 64, bytes.Repeat([]byte{byte(i)}, 64)))
 			calls.Go(func() {
 				if err := store.Sync(t.Context(), blob); err != nil {
 					t.Error(err)
@@ -46,8 +48,8 @@ func TestManyBlobsShareALimitedNumberOfSyncs(t *testing.T) {
 		}
 		synctest.Wait()
 		stacks := make([]byte, 4<<20)
-		if n := bytes.Count(stacks[:runtime.Stack(stacks, true)], []byte("disktest.(*Disk).sync(")); n != syncWidth {
-			t.Errorf("%d syncs wait for the disk, want %d", n, syncWidth)
+		if n := bytes.Count(stacks[:runtime.Stack(stacks, true)], []byte("disktest.(*Disk).sync(")); n != chunk.SyncWidth {
+			t.Errorf("%d syncs wait for the disk, want %d", n, chunk.SyncWidth)
 		}
 		resume()
 		calls.Wait()

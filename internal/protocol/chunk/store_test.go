@@ -1,4 +1,4 @@
-package chunk
+package chunk_test
 
 import (
 	"bytes"
@@ -6,11 +6,14 @@ import (
 	"errors"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 
 	"pgregory.net/rapid"
 
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/chunk/chunktest"
 	"hustings/internal/protocol/election"
 )
 
@@ -28,36 +31,36 @@ func noise(seed byte, size int) []byte {
 }
 
 func TestRowsComeBackAsWritten(t *testing.T) {
-	store := must(OpenStore(t.TempDir()))
+	store := must(chunk.OpenStore(t.TempDir()))
 	all := noise(1, 3*election.ChunkSize)
 	rapid.Check(t, func(rt *rapid.T) {
 		size := rapid.SampledFrom([]int{1, 64, 96, 8224, election.ChunkSize}).Draw(rt, "row size")
 		rows := rapid.IntRange(0, len(all)/size).Draw(rt, "rows")
 		data := all[:rows*size]
 
-		w := NewWriter(store.Put, size)
+		w := chunk.NewWriter(store.Put, size)
 		cut := rapid.IntRange(0, len(data)).Draw(rt, "cut")
 		must(w.Write(data[:cut]))
 		must(w.Write(data[cut:]))
 		blob := must(w.Finish())
-		if whole := must(Write(Discard, size, data)); blob != whole {
+		if whole := must(chunktest.Write(chunk.Discard, size, data)); blob != whole {
 			rt.Fatalf("the name depends on how the rows were written: %v, %v", blob, whole)
 		}
-		if !bytes.Equal(must(ReadAll(t.Context(), store, blob)), data) {
+		if !bytes.Equal(must(chunktest.ReadAll(t.Context(), store, blob)), data) {
 			rt.Fatal("other bytes came back")
 		}
 	})
 }
 
 func TestEmptyBlobIsItsEmptyIndex(t *testing.T) {
-	if b := must(Write(Discard, 64, nil)); b.Index != sha256.Sum256(nil) || b.Rows != 0 {
+	if b := must(chunktest.Write(chunk.Discard, 64, nil)); b.Index != sha256.Sum256(nil) || b.Rows != 0 {
 		t.Fatalf("got %v", b)
 	}
 }
 
 func TestMalformedBlobs(t *testing.T) {
-	store := must(OpenStore(t.TempDir()))
-	good := must(Write(store.Put, 64, noise(3, 640)))
+	store := must(chunk.OpenStore(t.TempDir()))
+	good := must(chunktest.Write(store.Put, 64, noise(3, 640)))
 	for name, b := range map[string]election.Blob{
 		"no row size":    {Rows: 10, Index: good.Index},
 		"negative rows":  {Rows: -1, RowSize: 64, Index: good.Index},
@@ -65,10 +68,10 @@ func TestMalformedBlobs(t *testing.T) {
 		"index too long": {Rows: 0, RowSize: 64, Index: good.Index},
 		"chunk too long": {Rows: 9, RowSize: 64, Index: good.Index},
 	} {
-		if _, err := ReadAll(t.Context(), store, b); !errors.Is(err, ErrMalformed) {
+		if _, err := chunktest.ReadAll(t.Context(), store, b); !errors.Is(err, chunk.ErrMalformed) {
 			t.Errorf("%s: reading gave %v", name, err)
 		}
-		if err := store.Sync(t.Context(), b); !errors.Is(err, ErrMalformed) {
+		if err := store.Sync(t.Context(), b); !errors.Is(err, chunk.ErrMalformed) {
 			t.Errorf("%s: syncing gave %v", name, err)
 		}
 	}
@@ -77,17 +80,17 @@ func TestMalformedBlobs(t *testing.T) {
 func TestDamageIsReportedByAFolderAndDroppedByAStore(t *testing.T) {
 	dir := t.TempDir()
 	data := noise(4, 1000)
-	blob := must(Write(must(OpenStore(dir)).Put, 1, data))
+	blob := must(chunktest.Write(must(chunk.OpenStore(dir)).Put, 1, data))
 	h := sha256.Sum256(data)
 	// A power cut can leave an unsynced file short.
-	if err := os.Truncate(Folder(dir).Path(h), 10); err != nil {
+	if err := os.Truncate(chunk.Folder(dir).Path(h), 10); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := ReadAll(t.Context(), Folder(dir), blob); !errors.Is(err, ErrDamaged) {
+	if _, err := chunktest.ReadAll(t.Context(), chunk.Folder(dir), blob); !errors.Is(err, chunk.ErrDamaged) {
 		t.Fatalf("the folder gave %v", err)
 	}
-	store := must(OpenStore(dir))
-	if err := store.Sync(t.Context(), blob); !errors.Is(err, ErrMissing) || store.Has(h) {
+	store := must(chunk.OpenStore(dir))
+	if err := store.Sync(t.Context(), blob); !errors.Is(err, chunk.ErrMissing) || store.Has(h) {
 		t.Fatalf("Sync gave %v, and Has %v", err, store.Has(h))
 	}
 	must(store.Put(data))
@@ -98,25 +101,25 @@ func TestDamageIsReportedByAFolderAndDroppedByAStore(t *testing.T) {
 
 func TestConcurrentPutsLeaveOneFile(t *testing.T) {
 	dir := t.TempDir()
-	store := must(OpenStore(dir))
+	store := must(chunk.OpenStore(dir))
 	var wg sync.WaitGroup
 	for range 8 {
 		wg.Go(func() { must(store.Put(noise(5, 1<<16))) })
 	}
 	wg.Wait()
-	if files := must(os.ReadDir(store.folder.dir())); len(files) != 1 {
+	if files := must(os.ReadDir(filepath.Join(dir, "chunk"))); len(files) != 1 {
 		t.Fatalf("%d files", len(files))
 	}
 	if err := store.Prune(nil); err != nil {
 		t.Fatal(err)
 	}
-	if files := must(os.ReadDir(store.folder.dir())); len(files) != 0 {
+	if files := must(os.ReadDir(filepath.Join(dir, "chunk"))); len(files) != 0 {
 		t.Fatalf("%d files after pruning", len(files))
 	}
 }
 
 func TestArrivalsNamesEachNewChunkOnce(t *testing.T) {
-	store := must(OpenStore(t.TempDir()))
+	store := must(chunk.OpenStore(t.TempDir()))
 	must(store.Put([]byte("old")))
 	arrivals := store.Arrivals(t.Context())
 	want := []election.Hash{must(store.Offer([]byte("offered"))), must(store.Put([]byte("last")))}

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/chunk/chunktest"
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/testkit/electiontest"
@@ -84,7 +85,7 @@ func applyChecked(t testing.TB, chunks chunk.Source, state *election.State, c el
 		t.Fatal(refusal)
 	}
 	if roll, ok := c.Entry.(*election.Roll); ok {
-		rows, err := chunk.ReadAll(t.Context(), chunks, roll.Keys)
+		rows, err := chunktest.ReadAll(t.Context(), chunks, roll.Keys)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/chunk/chunktest"
 	"hustings/internal/protocol/election"
 )
 
@@ -21,15 +22,14 @@ func TestALentBlobIsForPartiesAndIsStoredByNobody(t *testing.T) {
 		lender, borrower, blob := nodes[0], nodes[1], must(chunk.Cut(noise(1, 3<<20), 32))
 		loan, end := context.WithCancel(t.Context())
 		lender.server.Lend(loan, blob.Chunks(), First)
-		if !bytes.Equal(must(chunk.ReadAll(t.Context(), borrower.swarm.Borrow(lender.Peer).At(First), blob.Blob)), blob.Data) {
+		if !bytes.Equal(must(chunktest.ReadAll(t.Context(), borrower.swarm.Borrow(lender.Peer).At(First), blob.Blob)), blob.Data) {
 			t.Error("wrong bytes")
 		}
 		if hashes := slices.Collect(maps.Keys(blob.Chunks())); holds(lender, hashes)+holds(borrower, hashes) > 0 {
 			t.Error("a lent chunk was stored")
 		}
 		ask := func() error {
-			_, err := GetFromAny(t.Context(), []chunk.Peer{borrower.reach(lender)}, blob.Blob.Index, election.ChunkSize)
-			return err
+			return request{to: borrower.reach(lender), path: "/chunk/" + blob.Blob.Index.String()}.do(t.Context(), func(*http.Response) error { return nil })
 		}
 		public := http.NewServeMux()
 		lender.server.Public(public)
@@ -51,7 +51,7 @@ func TestANodeRelaysLessThanItTakesInUrgently(t *testing.T) {
 		for _, nd := range nodes {
 			nd.narrow(100)
 		}
-		earlier, blob := must(chunk.Write(next.store.Put, 1, noise(1, 60<<20))), must(chunk.Cut(noise(2, 40<<20), 1))
+		earlier, blob := must(chunktest.Write(next.store.Put, 1, noise(1, 60<<20))), must(chunk.Cut(noise(2, 40<<20), 1))
 		maker.server.Lend(t.Context(), blob.Chunks(), First)
 		urgent := must(chunk.Open(t.Context(), next.swarm.From(maker.Peer).At(First), blob.Blob))
 		others := must(chunk.Open(t.Context(), reader.swarm, earlier))
@@ -68,7 +68,7 @@ func TestPriorityLastWaitsForIdleLinks(t *testing.T) {
 		nodes := (&network{}).start(t, 3, 1)
 		holder, copier, reader := nodes[0], nodes[1], nodes[2]
 		holder.narrow(50)
-		blob := func(seed byte) election.Blob { return must(chunk.Write(holder.store.Put, 1, noise(seed, 8<<20))) }
+		blob := func(seed byte) election.Blob { return must(chunktest.Write(holder.store.Put, 1, noise(seed, 8<<20))) }
 		for _, other := range []*node{copier, reader} {
 			first, last := must(chunk.Open(t.Context(), other.swarm, blob(other.URL[7]+100))), blob(other.URL[7])
 			must(copier.store.Put(must(holder.store.Get(t.Context(), last.Index))))

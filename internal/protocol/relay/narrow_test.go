@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/chunk/chunktest"
 	"hustings/internal/protocol/election"
 )
 
@@ -37,7 +38,7 @@ func TestANarrowDownlinkCarriesEachByteOnceAndKeepsNoLongQueue(t *testing.T) {
 			reader, data := nodes[7], noise(1, 6<<20)
 			var blob election.Blob
 			for _, nd := range nodes[:7] {
-				blob = must(chunk.Write(nd.store.Put, 1, data))
+				blob = must(chunktest.Write(nd.store.Put, 1, data))
 			}
 			reader.narrow(mbit)
 			began := time.Now()
@@ -89,7 +90,7 @@ func TestASlowWebServerWithoutRangesIsNeverGivenUp(t *testing.T) {
 		reader, data := nodes[2], noise(1, 8<<20)
 		var blob election.Blob
 		for _, mirror := range nodes[:2] {
-			blob = must(chunk.Write(mirror.store.Put, 1, data))
+			blob = must(chunktest.Write(mirror.store.Put, 1, data))
 			mirror.serve(func(w http.ResponseWriter, r *http.Request) {
 				data, err := os.ReadFile(mirror.dir + r.URL.Path)
 				if w.Header().Set("Content-Length", strconv.Itoa(len(data))); err != nil {
@@ -130,7 +131,7 @@ func TestAnUploadGoesAtTheSpeedOfAThinLinkAndResumes(t *testing.T) {
 			t.Fatal(err)
 		}
 		within(t, began, &registrar.up, len(blob.Data))
-		if !bytes.Equal(must(chunk.ReadAll(t.Context(), replica.store, blob.Blob)), blob.Data) {
+		if !bytes.Equal(must(chunktest.ReadAll(t.Context(), replica.store, blob.Blob)), blob.Data) {
 			t.Error("wrong bytes")
 		}
 	})
@@ -142,13 +143,13 @@ func TestALiarWhoSuppliesOnePieceIsFoundAndNobodyElseIsBlamed(t *testing.T) {
 		reader, data := nodes[3], noise(1, 4<<20)
 		var blob election.Blob
 		for _, nd := range nodes[:3] {
-			blob = must(chunk.Write(nd.store.Put, 1, data))
+			blob = must(chunktest.Write(nd.store.Put, 1, data))
 		}
 		nodes[0].serveChunks(func(w http.ResponseWriter, r *http.Request) {
 			http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(make([]byte, election.ChunkSize)))
 		})
 		reader.narrow(5)
-		if !bytes.Equal(must(chunk.ReadAll(t.Context(), reader.swarm, blob)), data) {
+		if !bytes.Equal(must(chunktest.ReadAll(t.Context(), reader.swarm, blob)), data) {
 			t.Error("wrong bytes")
 		}
 		if troubles := reader.swarm.Troubles(); slices.ContainsFunc(troubles, func(t Trouble) bool { return t.Peer != nodes[0].URL }) {
@@ -165,7 +166,7 @@ func TestPlaintextsTravelCompressed(t *testing.T) {
 				clear(row[8:])
 			}
 			nodes[1].narrow(mbit)
-			got := must(chunk.ReadAll(t.Context(), nodes[1].swarm, must(chunk.Write(nodes[0].store.Put, 32, data))))
+			got := must(chunktest.ReadAll(t.Context(), nodes[1].swarm, must(chunktest.Write(nodes[0].store.Put, 32, data))))
 			if carried, _ := nodes[1].down.figures(); !bytes.Equal(got, data) || carried > len(data)/2 {
 				t.Errorf("%d bytes were carried for %d", carried, len(data))
 			}

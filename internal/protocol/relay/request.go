@@ -2,7 +2,6 @@ package relay
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -133,21 +132,4 @@ func receivedAt(resp *http.Response) time.Time {
 		return time.Time{}
 	}
 	return time.UnixMicro(micros)
-}
-
-// GetFromAny asks each peer once for a chunk of at most limit bytes, until one has it.
-func GetFromAny(ctx context.Context, peers []chunk.Peer, h election.Hash, limit int64) ([]byte, error) {
-	var errs []error
-	for _, p := range peers {
-		var c chunk.Checked
-		err := request{to: p, path: "/chunk/" + h.String()}.do(ctx, func(resp *http.Response) (err error) {
-			c, err = chunk.Read(resp.Body, resp.ContentLength, limit, h)
-			return err
-		})
-		if err == nil {
-			return c.Bytes(), nil
-		}
-		errs = append(errs, err)
-	}
-	return nil, cmp.Or(errors.Join(errs...), chunk.ErrMissing)
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/chunk/chunktest"
 	"hustings/internal/protocol/election"
 )
 
@@ -28,12 +29,12 @@ func TestBadHolderCostsUnderASecond(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				nodes := newNetwork(t, 3)
 				data := noise(2, 8*election.ChunkSize)
-				blob := must(chunk.Write(nodes[0].store.Put, 1, data))
-				must(chunk.Write(nodes[1].store.Put, 1, data))
+				blob := must(chunktest.Write(nodes[0].store.Put, 1, data))
+				must(chunktest.Write(nodes[1].store.Put, 1, data))
 				nodes[0].serveChunks(misbehave)
 				must(nodes[2].store.Put(must(nodes[1].store.Get(t.Context(), blob.Index))))
 				began := time.Now()
-				if !bytes.Equal(must(chunk.ReadAll(t.Context(), nodes[2].swarm, blob)), data) {
+				if !bytes.Equal(must(chunktest.ReadAll(t.Context(), nodes[2].swarm, blob)), data) {
 					t.Error("wrong bytes")
 				}
 				if took := time.Since(began); took > time.Second {
@@ -93,7 +94,7 @@ func TestPlainWebServerIsAPeer(t *testing.T) {
 		nodes := newNetwork(t, 2)
 		nodes[0].serve(http.FileServer(http.Dir(nodes[0].dir)).ServeHTTP)
 		time.Sleep(2 * feedWait)
-		blob := must(chunk.Write(nodes[0].store.Put, 32, noise(4, 3*election.ChunkSize)))
+		blob := must(chunktest.Write(nodes[0].store.Put, 32, noise(4, 3*election.ChunkSize)))
 		if err := errors.Join(nodes[1].swarm.Fetch(t.Context(), blob), nodes[1].store.Sync(t.Context(), blob)); err != nil {
 			t.Fatal(err)
 		}
@@ -108,7 +109,7 @@ func TestUploadAndRefusals(t *testing.T) {
 	web := httptest.NewServer(mux)
 	defer web.Close()
 
-	blob := must(chunk.Write(from.Put, 32, noise(5, 2*election.ChunkSize+64)))
+	blob := must(chunktest.Write(from.Put, 32, noise(5, 2*election.ChunkSize+64)))
 	if err := errors.Join(Upload(t.Context(), chunk.Peer{URL: web.URL, Client: web.Client()}, from, blob), to.Sync(t.Context(), blob)); err != nil {
 		t.Fatal(err)
 	}

@@ -11,6 +11,7 @@ import (
 	"hustings/internal/crypto/group"
 	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/chunk/chunktest"
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -49,7 +50,7 @@ func settledView(t *testing.T, p *poll, keyDir string) *View {
 	for i, raw := range p.Entries {
 		entry := must(p.Parse(raw))
 		for _, b := range election.Blobs(entry) {
-			must(chunk.Write(store.Put, b.RowSize, p.Read(b)))
+			must(chunktest.Write(store.Put, b.RowSize, p.Read(b)))
 		}
 		if err := v.Verifier.Add(int64(i), entry); err != nil {
 			t.Fatal(err)

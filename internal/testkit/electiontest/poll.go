@@ -20,7 +20,7 @@ import (
 
 	"hustings/internal/crypto/dkg"
 	"hustings/internal/crypto/group"
-	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/chunk/chunktest"
 	"hustings/internal/protocol/count"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/verifier"
@@ -201,14 +201,14 @@ func (p *Poll) Branch(t testing.TB) *Poll {
 
 // Write stores a blob.
 func (p *Poll) Write(rowSize int, data []byte) election.Blob {
-	b, err := chunk.Write(p.Chunks.Put, rowSize, data)
+	b, err := chunktest.Write(p.Chunks.Put, rowSize, data)
 	p.check(err)
 	return b
 }
 
 // Read returns a copy of a stored blob.
 func (p *Poll) Read(b election.Blob) []byte {
-	data, err := chunk.ReadAll(context.Background(), p.Chunks, b)
+	data, err := chunktest.ReadAll(context.Background(), p.Chunks, b)
 	p.check(err)
 	return data
 }

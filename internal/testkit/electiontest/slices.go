@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/chunk/chunktest"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/keyholder/decrypter"
 )
@@ -24,7 +25,7 @@ func (p *Poll) DecryptBySlices(list election.Blob, faults SliceFaults) {
 	shares := make([][][]byte, election.Blob{Rows: list.Rows, RowSize: size}.Chunks()) // by chunk, then by mixer
 	for mixer := range mixers {
 		rows := p.sharesOf(p.MixerSecrets(mixer), list, faults.Shares[mixer])
-		blob, err := chunk.Write(chunk.Discard, size, rows)
+		blob, err := chunktest.Write(chunk.Discard, size, rows)
 		p.check(err)
 		for i, part := range slices.Collect(slices.Chunk(rows, blob.ChunkRows()*size)) {
 			shares[i] = append(shares[i], part)

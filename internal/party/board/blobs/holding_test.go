@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"hustings/internal/party/board/blobs"
-	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/chunk/chunktest"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 	"hustings/internal/testkit/clustertest"
@@ -40,7 +40,7 @@ func TestAFalseAnswerSpoilsNoCertificate(t *testing.T) {
 	n.DataDir = t.TempDir()
 	keeper, err := blobs.Open(n, c.State)
 	c.Check(err)
-	_, err = chunk.Write(keeper.Store.Put, roll.Keys.RowSize, c.Read(roll.Keys))
+	_, err = chunktest.Write(keeper.Store.Put, roll.Keys.RowSize, c.Read(roll.Keys))
 	c.Check(err)
 	certificate, err := keeper.Certify(c.Ctx, raw, roll)
 	if c.Check(err); !blobs.Certifies(c.Election, certificate, raw) {
