@@ -42,6 +42,33 @@ hundreds of MiB, where reading again takes well under the minute that the target
 came at 39.4 s, against 40.0 with no fault. A restart during the mix also skips the shuffles that it had verified, which it notes as empty files under
 names that only it can compute.
 
+## A restart that does not download the poll again
+
+Reading the entries again was quick only on a near link. At 6 million voters and 200 Mbit/s it took nearly 5 minutes, and the result waited if the close came meanwhile. The mixer needs the entries for two things
+that the note does not hold: the state machine's tables of claimed slots and spent credentials, and the rows of each box's first list.
+
+| option | on disk at 6 million | verdict |
+| --- | --- | --- |
+| Keep the log's tiles, and check them against the note's checkpoint as a download is checked | 2.3 GB | The least code, and it could have replaced the issuer's file too. But an issuer would need five times the disk, and its 15 s could not be measured again at full size. Not built. |
+| Write the state's tables out | 0.3 GB, written whole each time | A forgotten field would change a rule without notice. Not built. |
+| Share [the issuer's saved log](issuer.md#a-restart-that-does-not-read-the-log-again), with each ballot's credential and ciphertext added | 0.66 GB, until the close | Built. |
+
+The saved entries go through the same state machine and verifier, so a repeated claim or credential is still refused after a restart. The note in the key folder still decides which log the mixer follows. The file is
+used only as far as the note's checkpoint, and only once the board's hashes show that its last seal lies under that checkpoint. Without that comparison, an old copy from a dropped branch would be joined to the
+new branch's later entries. The issuer's version checked the seals in one pass and used the items in a second, so a file that changed in between was believed. Now both passes check.
+
+A million voters, 3 replicas and 3 mixers, all on one machine of 32 cores under a load of 60 to 170. The first mixer's link was narrowed to 200 Mbit/s, and it was killed 1 s before the close. Old and new ran in turn:
+
+| | `c9be8e2` | with the saved log |
+| --- | --- | --- |
+| from its start until it had the closed poll, s | 17.5, 17.3, 17.3 | 2.3, 2.2, 2.1 |
+| MiB that it took in after the close, of which the mix is 97.7 | 458.6, 459.2, 457.6 | 98.6, 98.8, 98.9 |
+| from the close to a verified result, s | 42.3, 28.2, 30.3 | 17.7, 13.1, 14.4 |
+| its peak disk, MiB | 435, 383, 363 | 383, 383, 382 |
+
+The last two rows are noisy: a run with no kill took 19.3 s. Nothing was run at 6 million. The replay is bound by the one goroutine that applies entries, mostly in look-ups of the credentials' table, so it
+may grow a little faster than the poll. A seal comes only at the end of a checkpoint, so a mixer that is killed while it works off a long backlog reads that backlog again.
+
 ## Guessing on unverified lists
 
 A mixer shuffles what its predecessor announces, and abandons if that fails. A hostile predecessor could use this to spend

@@ -59,6 +59,12 @@ acknowledgements, so they could not show that. See [Close to verified](close-to-
 Mixers stop following hints once every shuffle is on the board. They have no use for one another's shares, and fetching
 them would double that traffic.
 
+## Why hints stay in the feed
+
+A mixer announces work in two ways: its status names columns, shares, outputs and proofs, and its feed marks chunks as hints. Moving the hints into the status was weighed on paper, and dropped. The quota, the lower
+priority and the withdrawal after an abandoned attempt would all stay, and replicas would have to follow every mixer's status as well as its feed, so the code would only move. Fetching just what a release names would
+be less code. But plaintexts and full shares are hinted chunk by chunk, before any index exists, and every node waits for those at the very end.
+
 ## Version 2: relaying during a hop
 
 Once the mixers' processors were no longer the limit, the links were. Twelve nodes upload, and thirteen must each take in six or seven lists
