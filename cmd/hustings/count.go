@@ -10,6 +10,7 @@ import (
 
 	"hustings/cmd/cli"
 	"hustings/internal/protocol/count"
+	"hustings/internal/protocol/count/blt"
 )
 
 func newCountCommand() *cobra.Command {
@@ -65,7 +66,7 @@ func readBLT(stdin io.Reader, path string) (*count.BLT, error) {
 		defer f.Close()
 		in = f
 	}
-	file, err := count.ReadBLT(in)
+	file, err := blt.Read(in)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

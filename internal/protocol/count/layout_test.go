@@ -1,4 +1,4 @@
-package count
+package count_test
 
 import (
 	"errors"
@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	. "hustings/internal/protocol/count"
 
 	"pgregory.net/rapid"
 )

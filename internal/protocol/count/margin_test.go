@@ -1,9 +1,11 @@
-package count
+package count_test
 
 import (
 	"reflect"
 	"slices"
 	"testing"
+
+	. "hustings/internal/protocol/count"
 
 	"pgregory.net/rapid"
 )
@@ -65,16 +67,16 @@ func TestNoFewerBallotsCouldHaveChangedAMotion(t *testing.T) {
 			Majority: rapid.SampledFrom([]Share{"", "1/2", "2/3", "100%"}).Draw(t, "majority"), Quorum: rapid.SampledFrom([]Quorum{"", "1", "3"}).Draw(t, "quorum"),
 		}
 		count := func(marks []int) (r ContestResult, electorate []Voters) {
-			votes := &contestVotes{marks: make(Totals, Abstain)}
+			valid, votes := 0, make(Totals, Abstain)
 			electorate = []Voters{{Class: "a", Weight: 1}, {Class: "b", Weight: heavy}}
 			for i, mark := range marks {
 				class := &electorate[i%2]
 				if class.Members++; mark > 0 {
-					class.Claims, class.Ballots, votes.valid = class.Claims+1, class.Ballots+1, votes.valid+1
-					votes.marks[mark-1] += Votes(class.Weight) * OneVote
+					class.Claims, class.Ballots, valid = class.Claims+1, class.Ballots+1, valid+1
+					votes[mark-1] += Votes(class.Weight) * OneVote
 				}
 			}
-			r = countMotion(q, votes, Seed{})
+			r = CountMotion(q, valid, votes)
 			r.Electorate = len(marks)
 			return r, electorate
 		}

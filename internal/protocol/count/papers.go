@@ -54,8 +54,8 @@ func (p *Papers) open() *bundle {
 	return &p.bundles[len(p.bundles)-1]
 }
 
-// add stores up to MaxBallots papers with a ranking that is valid and not blank.
-func (p *Papers) add(ranking []int, copies int) {
+// Add stores up to MaxBallots papers with a ranking that is valid and not blank.
+func (p *Papers) Add(ranking []int, copies int) {
 	b := p.open()
 	for _, candidate := range ranking {
 		b.marks = append(b.marks, uint16(candidate))

@@ -1,4 +1,4 @@
-package count
+package count_test
 
 import (
 	"bytes"
@@ -8,6 +8,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	. "hustings/internal/protocol/count"
+	"hustings/internal/protocol/count/blt"
 
 	"pgregory.net/rapid"
 )
@@ -87,7 +90,7 @@ func TestMajoritiesAreExactAtTheLargestTotals(t *testing.T) {
 		d := rapid.IntRange(1, 9999).Draw(t, "d")
 		n, total := rapid.IntRange(1, d).Draw(t, "n"), rapid.IntRange(0, MaxVotes).Draw(t, "total")
 		share := big.NewRat(int64(n), int64(d))
-		needed := int64(Share(share.String()).of(total))
+		needed := int64(Share(share.String()).Of(total))
 		if exact := share.Mul(share, big.NewRat(int64(total), 1)); big.NewRat(needed, 1).Cmp(exact) < 0 || big.NewRat(needed-1, 1).Cmp(exact) >= 0 {
 			t.Fatalf("%d is not the least number that reaches %v", needed, exact)
 		}
@@ -111,7 +114,7 @@ func FuzzShare(f *testing.F) {
 	f.Add("2/3")
 	f.Add("12.5%")
 	f.Fuzz(func(t *testing.T, text string) {
-		if Share(text).CheckMajority() == nil && (Share(text).of(10000) < 5000 || Share(text).of(10000) > 10000) {
+		if Share(text).CheckMajority() == nil && (Share(text).Of(10000) < 5000 || Share(text).Of(10000) > 10000) {
 			t.Fatalf("%q is no majority", text)
 		}
 		if Quorum(text).Check() == nil && Quorum(text).Members(1) < 1 {
@@ -166,7 +169,7 @@ func TestAnExportedBLTGivesTheSameStages(t *testing.T) {
 		if err := file.Write(&text); err != nil {
 			t.Fatal(err)
 		}
-		read, err := ReadBLT(&text)
+		read, err := blt.Read(&text)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -177,7 +180,7 @@ func TestAnExportedBLTGivesTheSameStages(t *testing.T) {
 }
 
 func TestASurplusDoesNotOverflowAtTheLargestTotals(t *testing.T) {
-	file, err := ReadBLT(strings.NewReader("3 2\n8000000000000 1 2 0\n2000000000000 3 0\n0\nA\nB\nC\nT\n"))
+	file, err := blt.Read(strings.NewReader("3 2\n8000000000000 1 2 0\n2000000000000 3 0\n0\nA\nB\nC\nT\n"))
 	if err != nil {
 		t.Fatal(err)
 	}

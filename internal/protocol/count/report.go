@@ -65,7 +65,7 @@ func (r *ContestResult) Notes(names []string) (notes []string) {
 		}
 	}
 	for _, c := range r.Withdrawn {
-		notes = append(notes, oneLine(names[c-1])+" withdrew.")
+		notes = append(notes, OneLine(names[c-1])+" withdrew.")
 	}
 	if r.passedOver > 0 {
 		notes = append(notes, fmt.Sprintf("Papers that ranked only withdrawn candidates, and are counted as blank: %d.", r.passedOver))
@@ -99,10 +99,10 @@ func (r *ContestResult) Reasons(i int, names []string) (reasons []string) {
 	say := func(format string, args ...any) { reasons = append(reasons, fmt.Sprintf(format, args...)) }
 	if c := stage.Surplus; c != 0 {
 		surplus := r.Stages[i-1].Votes[c-1] - stage.Votes[c-1]
-		say("%s has the largest surplus above the quota, of %s, which passes to the next preferences.", oneLine(names[c-1]), surplus.Short())
+		say("%s has the largest surplus above the quota, of %s, which passes to the next preferences.", OneLine(names[c-1]), surplus.Short())
 	}
 	if c := stage.Excluded; c != 0 {
-		say("No surplus is left, and %s has the fewest votes, so is excluded.", oneLine(names[c-1]))
+		say("No surplus is left, and %s has the fewest votes, so is excluded.", OneLine(names[c-1]))
 	}
 	if stage.TieBrokenAt != 0 {
 		say("There was a tie between %s. Their totals at stage %d decided it.", ListNames(stage.Tied, names), stage.TieBrokenAt)
@@ -180,7 +180,7 @@ func (r *ContestResult) writeStage(out io.Writer, i int, names []string) {
 		if r.Rule != ScottishSTV {
 			total = votes.Short()
 		}
-		fmt.Fprintf(table, "%s\t  %s%s\n", total, oneLine(names[option]), note)
+		fmt.Fprintf(table, "%s\t  %s%s\n", total, OneLine(names[option]), note)
 	}
 	if stage.NonTransferable > 0 {
 		fmt.Fprintf(table, "%s\t  non-transferable\n", stage.NonTransferable)
@@ -192,7 +192,7 @@ func (r *ContestResult) writeStage(out io.Writer, i int, names []string) {
 func ListNames(candidates []int, names []string) string {
 	listed := make([]string, len(candidates))
 	for i, c := range candidates {
-		listed[i] = oneLine(names[c-1])
+		listed[i] = OneLine(names[c-1])
 	}
 	return strings.Join(listed, "; ")
 }

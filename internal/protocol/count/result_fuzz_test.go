@@ -1,13 +1,16 @@
-package count
+package count_test
 
 import (
 	"encoding/json"
 	"strings"
 	"testing"
+
+	. "hustings/internal/protocol/count"
+	"hustings/internal/protocol/count/blt"
 )
 
 func FuzzResult(f *testing.F) {
-	file, err := ReadBLT(strings.NewReader("3 1\n2 1 2 0\n2 2 0\n1 3 1 0\n0\nA\nB\nC\n"))
+	file, err := blt.Read(strings.NewReader("3 1\n2 1 2 0\n2 2 0\n1 3 1 0\n0\nA\nB\nC\n"))
 	if err != nil {
 		f.Fatal(err)
 	}

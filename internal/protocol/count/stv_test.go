@@ -1,4 +1,4 @@
-package count
+package count_test
 
 import (
 	"encoding/json"
@@ -9,6 +9,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	. "hustings/internal/protocol/count"
+	"hustings/internal/protocol/count/blt"
 
 	"pgregory.net/rapid"
 )
@@ -55,7 +58,7 @@ func naiveSTV(candidates, seats int, rankings [][]int, seed Seed) (winners []int
 			}
 			tied = slices.DeleteFunc(tied, func(c int) bool { return sign*totals[c-1] != best })
 		}
-		return seed.draw(len(stages)+1, tied)[0]
+		return seed.Draw(len(stages)+1, tied)[0]
 	}
 	for {
 		totals := make(Totals, candidates)
@@ -124,7 +127,7 @@ func TestRandomPollsMatchAnIndependentCounter(t *testing.T) {
 		heaviest := rapid.SampledFrom([]int{1, 3, 50}).Draw(t, "heaviest") // Small weights make ties.
 		for range rapid.IntRange(0, 40).Draw(t, "lines") {
 			if ranking := drawMarks(t, c); len(ranking) > 0 {
-				file.Papers.add(ranking, rapid.IntRange(1, heaviest).Draw(t, "weight"))
+				file.Papers.Add(ranking, rapid.IntRange(1, heaviest).Draw(t, "weight"))
 			}
 		}
 		matchNaive(t, file, Seed{rapid.Byte().Draw(t, "seed")})
@@ -180,4 +183,9 @@ func must[T any](v T, err error) T {
 		panic(err)
 	}
 	return v
+}
+
+func mustReadBLT(t testing.TB, text string) *BLT {
+	t.Helper()
+	return must(blt.Read(strings.NewReader(text)))
 }

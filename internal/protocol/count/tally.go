@@ -76,7 +76,7 @@ func (t *Tally) addMarks(marks Marks) {
 		c := &t.contests[i]
 		c.valid++
 		if t.layout.contests[i].Rule == ScottishSTV {
-			c.papers.add(options, 1)
+			c.papers.Add(options, 1)
 			continue
 		}
 		for _, option := range options {

@@ -1,4 +1,4 @@
-package count
+package count_test
 
 import (
 	"bytes"
@@ -11,6 +11,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	. "hustings/internal/protocol/count"
+	"hustings/internal/protocol/count/blt"
 )
 
 var update = flag.Bool("update", false, "rewrite the answers in the test vectors")
@@ -19,8 +22,8 @@ var update = flag.Bool("update", false, "rewrite the answers in the test vectors
 func randomBallots(l *Layout, n int) (payloads []Payload) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range n {
-		marks := make(Marks, len(l.contests))
-		for i, c := range l.contests {
+		marks := make(Marks, len(l.Contests()))
+		for i, c := range l.Contests() {
 			for range random.IntN(min(c.MaxMarks(), 14) + 1) {
 				if option := 1 + min(random.IntN(c.Options()), random.IntN(c.Options())); !slices.Contains(marks[i], option) {
 					marks[i] = append(marks[i], option)
@@ -47,7 +50,7 @@ func TestResultIgnoresOrderAndBatching(t *testing.T) {
 	}
 
 	board := want.Contests[0]
-	exported := written(t, &BLT{Title: "board", Seats: 9, Names: make([]string, 24), Blank: board.Blank, Papers: &whole.contests[0].papers})
+	exported := written(t, &BLT{Title: "board", Seats: 9, Names: make([]string, 24), Blank: board.Blank, Papers: whole.Papers(0)})
 	if got := mustReadBLT(t, exported).Count(board.Seed); !reflect.DeepEqual(got, board) {
 		t.Errorf("the exported ballots give %+v\nwant %+v", got, board)
 	}
@@ -109,7 +112,7 @@ func TestAReportOwnsUpToLotsAndToPapersForTheWithdrawn(t *testing.T) {
 			t.Errorf("%q is not in\n%s", want, &report)
 		}
 	}
-	if _, err := ReadBLT(strings.NewReader("2 1\n1 0 2 0\n0\nA\nB\n")); err == nil || !strings.Contains(err.Error(), `write "-" for a skipped rank`) {
+	if _, err := blt.Read(strings.NewReader("2 1\n1 0 2 0\n0\nA\nB\n")); err == nil || !strings.Contains(err.Error(), `write "-" for a skipped rank`) {
 		t.Errorf("for a rank of 0: %v", err)
 	}
 }
@@ -210,11 +213,10 @@ func BenchmarkSixMillion(b *testing.B) {
 	}
 }
 
-// Count counts the tally as a whole election of version 1, which has one box.
-func (t *Tally) Count(seed Seed) *Result {
-	p := Poll{Version: 1, Boxes: []Box{{Weight: 1, Tally: t}}, Classes: []Turnout{{Ballots: t.papers}}}
-	for i, c := range t.layout.contests {
-		p.Questions, p.Boxes[0].Questions = append(p.Questions, Question{Contest: c}), append(p.Boxes[0].Questions, i)
+func written(t testing.TB, file *BLT) string {
+	var out strings.Builder
+	if err := file.Write(&out); err != nil {
+		t.Fatal(err)
 	}
-	return p.Count(seed)
+	return out.String()
 }

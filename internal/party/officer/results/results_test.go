@@ -13,6 +13,7 @@ import (
 
 	"hustings/audit"
 	"hustings/internal/protocol/count"
+	"hustings/internal/protocol/count/blt"
 	"hustings/internal/protocol/election"
 	"hustings/internal/testkit/electiontest"
 )
@@ -74,8 +75,8 @@ func TestFilesReconcile(t *testing.T) {
 	if err := json.Unmarshal([]byte(read(JSONFile)), &decoded); err != nil || decoded.Result.Digest() != report.Result.Digest() || !reflect.DeepEqual(decoded.Contests, p.Contests) {
 		t.Errorf("the JSON differs from the result: %v", err)
 	}
-	blt, err := count.ReadBLT(strings.NewReader(read("contest-1.blt")))
-	if want := report.Result.Contests[0]; err != nil || !reflect.DeepEqual(blt.Count(want.Seed).Stages, want.Stages) || blt.Names[0] != formula {
+	file, err := blt.Read(strings.NewReader(read("contest-1.blt")))
+	if want := report.Result.Contests[0]; err != nil || !reflect.DeepEqual(file.Count(want.Seed).Stages, want.Stages) || file.Names[0] != formula {
 		t.Errorf("the BLT file counts differently: %v", err)
 	}
 }

@@ -1,9 +1,11 @@
-package count
+package blt
 
 import (
 	"reflect"
 	"strings"
 	"testing"
+
+	"hustings/internal/protocol/count"
 
 	"golang.org/x/text/encoding/unicode"
 )
@@ -19,16 +21,16 @@ const cleanBLT = `3 2
 "Ward 1, East"
 `
 
-func mustReadBLT(t testing.TB, text string) *BLT {
+func mustReadBLT(t testing.TB, text string) *count.BLT {
 	t.Helper()
-	file, err := ReadBLT(strings.NewReader(text))
+	file, err := Read(strings.NewReader(text))
 	if err != nil {
 		t.Fatal(err)
 	}
 	return file
 }
 
-func written(t testing.TB, file *BLT) string {
+func written(t testing.TB, file *count.BLT) string {
 	var out strings.Builder
 	if err := file.Write(&out); err != nil {
 		t.Fatal(err)
@@ -63,7 +65,7 @@ func TestBLTAsReallySaved(t *testing.T) {
 }
 
 func TestBLTWithdrawnAndBlank(t *testing.T) {
-	r := mustReadBLT(t, "3 1\n-1\n12 1 0\n5 0\n8 1 3 0\n7 2 0\n0\nA\nB\nC\n").Count(Seed{})
+	r := mustReadBLT(t, "3 1\n-1\n12 1 0\n5 0\n8 1 3 0\n7 2 0\n0\nA\nB\nC\n").Count(count.Seed{})
 	if r.Valid != 15 || r.Blank != 17 || len(r.Stages) != 1 || r.Winners[0] != 3 {
 		t.Errorf("got %+v", r)
 	}
@@ -87,9 +89,9 @@ func TestBadBLTIsRefusedByLine(t *testing.T) {
 		"2 1\n0\n4 2 0\n0\nA\nB\n":       "line 3: the ballot \"4 2 0\" comes after",
 		"2 1\n0\nA\n":                    "line 3: the file has 2 candidates, but 1 names",
 
-		"2 1\n" + strings.Repeat("1", maxBLTLine+1): "line 2 is longer",
+		"2 1\n" + strings.Repeat("1", maxLine+1): "line 2 is longer",
 	} {
-		_, err := ReadBLT(strings.NewReader(text))
+		_, err := Read(strings.NewReader(text))
 		wantError(t, err, want)
 	}
 }
@@ -98,13 +100,27 @@ func FuzzReadBLT(f *testing.F) {
 	f.Add(cleanBLT)
 	f.Add("3 1\r-2\r(a) 4 1 - 2 0\r1 0\r0\r\"A\" \"B\" \"C\"")
 	f.Fuzz(func(t *testing.T, text string) {
-		file, err := ReadBLT(strings.NewReader(text))
+		file, err := Read(strings.NewReader(text))
 		if err != nil || len(file.Names) > 50 {
 			return
 		}
 		again := mustReadBLT(t, written(t, file))
-		if !reflect.DeepEqual(again.Names, file.Names) || !reflect.DeepEqual(again.Count(Seed{}), file.Count(Seed{})) {
+		if !reflect.DeepEqual(again.Names, file.Names) || !reflect.DeepEqual(again.Count(count.Seed{}), file.Count(count.Seed{})) {
 			t.Errorf("writing and reading changed\n%+v to\n%+v", file, again)
 		}
 	})
+}
+
+func wantError(t *testing.T, err error, want string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), want) {
+		t.Errorf("got error %v, want one with %q", err, want)
+	}
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
 }

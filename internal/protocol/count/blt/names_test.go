@@ -1,4 +1,4 @@
-package count
+package blt
 
 import (
 	"strings"
@@ -37,7 +37,7 @@ func TestNamesThatCouldShiftAreRefused(t *testing.T) {
 		two + "# ALTERNATIVE NAME 1: Ann\nQuay\n":               "none names candidate 2",
 		two + "# ALTERNATIVE NAME 1: A\n# ALTERNATIVE NAME 1:B": "line 5: candidate 1 is named twice",
 	} {
-		_, err := ReadBLT(strings.NewReader(text))
+		_, err := Read(strings.NewReader(text))
 		wantError(t, err, want)
 	}
 }

@@ -1,4 +1,4 @@
-package count
+package blt
 
 import (
 	"cmp"
@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"hustings/internal/protocol/count"
 )
 
 var (
@@ -17,7 +19,7 @@ var (
 	labelledName = regexp.MustCompile(`(?i)^#\s*ALTERNATIVE NAME (\d{1,9})\s*:\s*(.*)$`)
 )
 
-// bltNames reads what follows the ballots: the candidates' names, the title,
+// nameList reads what follows the ballots: the candidates' names, the title,
 // and any remarks. Programs lay these out in three ways:
 //
 //	"Ann" "Green Party"         a line for each candidate, with or without quotes
@@ -25,7 +27,7 @@ var (
 //	# ALTERNATIVE NAME 1: Ann   a comment for each candidate
 //
 // A wrong guess would print the wrong winner, so a file that fits two is refused.
-type bltNames struct {
+type nameList struct {
 	candidates int
 	// lines holds the fields of each line that is no comment, as far as the title.
 	lines     [][]string
@@ -37,8 +39,8 @@ type bltNames struct {
 	unquoted       bool
 }
 
-func (b *bltNames) add(number int, line string) error {
-	if match := labelledName.FindStringSubmatch(oneLine(line)); match != nil {
+func (b *nameList) add(number int, line string) error {
+	if match := labelledName.FindStringSubmatch(count.OneLine(line)); match != nil {
 		candidate, _ := strconv.Atoi(match[1]) // The pattern allows only a short number.
 		if _, twice := b.labelled[candidate]; twice || candidate < 1 || candidate > b.candidates {
 			return fmt.Errorf("candidate %d is named twice, or is not one of the %d", candidate, b.candidates)
@@ -63,7 +65,7 @@ func (b *bltNames) add(number int, line string) error {
 }
 
 // finish returns a name for each candidate, and the title if there is one.
-func (b *bltNames) finish() (names []string, title string, err error) {
+func (b *nameList) finish() (names []string, title string, err error) {
 	n := b.candidates
 	texts, err := b.texts()
 	switch {
@@ -80,7 +82,7 @@ func (b *bltNames) finish() (names []string, title string, err error) {
 }
 
 // texts returns the names and the title in order, by the layout that fits.
-func (b *bltNames) texts() (texts []string, err error) {
+func (b *nameList) texts() (texts []string, err error) {
 	n, fields := b.candidates, slices.Concat(b.lines...)
 	for _, line := range b.lines {
 		texts = append(texts, joinFields(line))
@@ -107,7 +109,7 @@ func (b *bltNames) texts() (texts []string, err error) {
 }
 
 // numbered takes the names from comments. A file with no names at all gets numbers.
-func (b *bltNames) numbered(lines []string) (texts []string, err error) {
+func (b *nameList) numbered(lines []string) (texts []string, err error) {
 	for candidate := 1; candidate <= b.candidates; candidate++ {
 		name, named := b.labelled[candidate]
 		if !named && len(b.labelled) > 0 {
@@ -125,13 +127,13 @@ func (b *bltNames) numbered(lines []string) (texts []string, err error) {
 func splitFields(line string) []string {
 	match := quotedFields.FindStringSubmatch(line)
 	if match == nil {
-		return []string{oneLine(line)}
+		return []string{count.OneLine(line)}
 	}
 	fields := quotedField.FindAllString(match[1], -1)
 	for i, field := range fields {
-		fields[i] = oneLine(strings.ReplaceAll(field[1:len(field)-1], `""`, `"`))
+		fields[i] = count.OneLine(strings.ReplaceAll(field[1:len(field)-1], `""`, `"`))
 	}
 	return fields
 }
 
-func joinFields(fields []string) string { return oneLine(strings.Join(fields, " ")) }
+func joinFields(fields []string) string { return count.OneLine(strings.Join(fields, " ")) }
