@@ -28,7 +28,6 @@ var nameConstants = sync.OnceValue(func() *constants[archsimd.Float64xWIDTH] { r
 type nameField struct {
 	constants[archsimd.Float64xWIDTH]
 	t [2 * limbs]archsimd.Float64xWIDTH
-	q archsimd.Float64xWIDTH
 }
 
 func newNAMEField() field[nameVector] { return &nameField{constants: *nameConstants()} }
@@ -122,8 +121,8 @@ func (g *generator) column(k int, onto string, terms []unrolltest.Term) {
 
 func (g *generator) join(k int) { g.Line("f.t[%d] = high%d.MulAdd(f.inverseRadix, low%[1]d)", k+1, k) }
 
-// product writes steps 1 and 2. It multiplies each limb j of b by factor(i, j), unless that is empty.
-// The low columns come last, to give the processor work while it waits for q.
+// product writes the columns of step 1. It multiplies each limb j of b by factor(i, j), unless that is empty.
+// The low columns come last, since q does not wait for them.
 func (g *generator) product(signature string, factor func(i, j int) string) {
 	const n = unrolledLimbs
 	g.method(signature)
@@ -141,25 +140,22 @@ func (g *generator) product(signature string, factor func(i, j int) string) {
 		} else {
 			g.join(k)
 		}
-		if k == n-2 {
-			g.Line("")
-			g.carry(n, "f.t[%d]", "f.t[%d]")
-			g.Line("q := f.t[%d].Mul(f.ratios[0])", n-1)
-			for j := 1; j <= n; j++ {
-				g.Line("q = f.t[%d].MulAdd(f.ratios[%d], q)", n-1+j, j)
-			}
-			g.Line("f.q = q.Add(f.toWhole).Sub(f.toWhole)")
-		}
 	}
 	g.Line("f.t[0] = low0\nf.reduce(z)\n}")
 }
 
-// reduce writes step 3. Its columns are all alike, and each is long enough to hide a loop's cost.
+// reduce writes the carries of step 1, and steps 2 and 3. The columns of step 3 are all alike, and each is long enough to hide a loop's cost.
 func (g *generator) reduce() {
 	const n = unrolledLimbs
 	g.method("reduce(z *%sVector)")
-	g.Line("var h, next, low, high %s", g.vector)
-	g.Line("u0, u1, u2, u3, u4, u5, u6, u7, u8 := f.t[8], f.t[9], f.t[10], f.t[11], f.t[12], f.t[13], f.t[14], f.t[15], f.q")
+	g.carry(n, "f.t[%d]", "f.t[%d]")
+	g.Line("\nq := f.t[%d].Mul(f.ratios[0])", n-1)
+	for j := 1; j <= n; j++ {
+		g.Line("q = f.t[%d].MulAdd(f.ratios[%d], q)", n-1+j, j)
+	}
+	g.Line("q = q.Add(f.toWhole).Sub(f.toWhole)")
+	g.Line("\nvar h, next, low, high %s", g.vector)
+	g.Line("u0, u1, u2, u3, u4, u5, u6, u7, u8 := f.t[8], f.t[9], f.t[10], f.t[11], f.t[12], f.t[13], f.t[14], f.t[15], q")
 	g.Line("for k := range limbs {")
 	var terms []unrolltest.Term
 	for j := range n + 1 {

@@ -20,7 +20,6 @@ var avx2Constants = sync.OnceValue(func() *constants[archsimd.Float64x4] { retur
 type avx2Field struct {
 	constants[archsimd.Float64x4]
 	t [2 * limbs]archsimd.Float64x4
-	q archsimd.Float64x4
 }
 
 func newAVX2Field() field[avx2Vector] { return &avx2Field{constants: *avx2Constants()} }
@@ -270,40 +269,6 @@ func (f *avx2Field) mul(z, a, b *avx2Vector) {
 	low6, high6 := low, h.Sub(f.toRadix)
 	f.t[7] = high6.MulAdd(f.inverseRadix, low7)
 
-	round, scale := f.toRadix, f.inverseRadix
-	s8 := f.t[8]
-	c8 := s8.Add(round).Sub(round)
-	f.t[8] = s8.Sub(c8)
-	s9 := f.t[9]
-	c9 := s9.Add(round).Sub(round)
-	f.t[9] = c8.MulAdd(scale, s9.Sub(c9))
-	s10 := f.t[10]
-	c10 := s10.Add(round).Sub(round)
-	f.t[10] = c9.MulAdd(scale, s10.Sub(c10))
-	s11 := f.t[11]
-	c11 := s11.Add(round).Sub(round)
-	f.t[11] = c10.MulAdd(scale, s11.Sub(c11))
-	s12 := f.t[12]
-	c12 := s12.Add(round).Sub(round)
-	f.t[12] = c11.MulAdd(scale, s12.Sub(c12))
-	s13 := f.t[13]
-	c13 := s13.Add(round).Sub(round)
-	f.t[13] = c12.MulAdd(scale, s13.Sub(c13))
-	s14 := f.t[14]
-	c14 := s14.Add(round).Sub(round)
-	f.t[14] = c13.MulAdd(scale, s14.Sub(c14))
-	f.t[15] = c14.MulAdd(scale, f.t[15])
-	q := f.t[7].Mul(f.ratios[0])
-	q = f.t[8].MulAdd(f.ratios[1], q)
-	q = f.t[9].MulAdd(f.ratios[2], q)
-	q = f.t[10].MulAdd(f.ratios[3], q)
-	q = f.t[11].MulAdd(f.ratios[4], q)
-	q = f.t[12].MulAdd(f.ratios[5], q)
-	q = f.t[13].MulAdd(f.ratios[6], q)
-	q = f.t[14].MulAdd(f.ratios[7], q)
-	q = f.t[15].MulAdd(f.ratios[8], q)
-	f.q = q.Add(f.toWhole).Sub(f.toWhole)
-
 	// Column 5.
 	h = f.toRadix
 	next = a[0].MulAdd(b5, h)
@@ -476,40 +441,6 @@ func (f *avx2Field) square(z, b *avx2Vector) {
 	low6, high6 := low, h.Sub(f.toRadix)
 	f.t[7] = high6.MulAdd(f.inverseRadix, low7)
 
-	round, scale := f.toRadix, f.inverseRadix
-	s8 := f.t[8]
-	c8 := s8.Add(round).Sub(round)
-	f.t[8] = s8.Sub(c8)
-	s9 := f.t[9]
-	c9 := s9.Add(round).Sub(round)
-	f.t[9] = c8.MulAdd(scale, s9.Sub(c9))
-	s10 := f.t[10]
-	c10 := s10.Add(round).Sub(round)
-	f.t[10] = c9.MulAdd(scale, s10.Sub(c10))
-	s11 := f.t[11]
-	c11 := s11.Add(round).Sub(round)
-	f.t[11] = c10.MulAdd(scale, s11.Sub(c11))
-	s12 := f.t[12]
-	c12 := s12.Add(round).Sub(round)
-	f.t[12] = c11.MulAdd(scale, s12.Sub(c12))
-	s13 := f.t[13]
-	c13 := s13.Add(round).Sub(round)
-	f.t[13] = c12.MulAdd(scale, s13.Sub(c13))
-	s14 := f.t[14]
-	c14 := s14.Add(round).Sub(round)
-	f.t[14] = c13.MulAdd(scale, s14.Sub(c14))
-	f.t[15] = c14.MulAdd(scale, f.t[15])
-	q := f.t[7].Mul(f.ratios[0])
-	q = f.t[8].MulAdd(f.ratios[1], q)
-	q = f.t[9].MulAdd(f.ratios[2], q)
-	q = f.t[10].MulAdd(f.ratios[3], q)
-	q = f.t[11].MulAdd(f.ratios[4], q)
-	q = f.t[12].MulAdd(f.ratios[5], q)
-	q = f.t[13].MulAdd(f.ratios[6], q)
-	q = f.t[14].MulAdd(f.ratios[7], q)
-	q = f.t[15].MulAdd(f.ratios[8], q)
-	f.q = q.Add(f.toWhole).Sub(f.toWhole)
-
 	// Column 5.
 	h = f.toRadix
 	next = b0.Add(b0).MulAdd(b5, h)
@@ -568,8 +499,43 @@ func (f *avx2Field) square(z, b *avx2Vector) {
 }
 
 func (f *avx2Field) reduce(z *avx2Vector) {
+	round, scale := f.toRadix, f.inverseRadix
+	s8 := f.t[8]
+	c8 := s8.Add(round).Sub(round)
+	f.t[8] = s8.Sub(c8)
+	s9 := f.t[9]
+	c9 := s9.Add(round).Sub(round)
+	f.t[9] = c8.MulAdd(scale, s9.Sub(c9))
+	s10 := f.t[10]
+	c10 := s10.Add(round).Sub(round)
+	f.t[10] = c9.MulAdd(scale, s10.Sub(c10))
+	s11 := f.t[11]
+	c11 := s11.Add(round).Sub(round)
+	f.t[11] = c10.MulAdd(scale, s11.Sub(c11))
+	s12 := f.t[12]
+	c12 := s12.Add(round).Sub(round)
+	f.t[12] = c11.MulAdd(scale, s12.Sub(c12))
+	s13 := f.t[13]
+	c13 := s13.Add(round).Sub(round)
+	f.t[13] = c12.MulAdd(scale, s13.Sub(c13))
+	s14 := f.t[14]
+	c14 := s14.Add(round).Sub(round)
+	f.t[14] = c13.MulAdd(scale, s14.Sub(c14))
+	f.t[15] = c14.MulAdd(scale, f.t[15])
+
+	q := f.t[7].Mul(f.ratios[0])
+	q = f.t[8].MulAdd(f.ratios[1], q)
+	q = f.t[9].MulAdd(f.ratios[2], q)
+	q = f.t[10].MulAdd(f.ratios[3], q)
+	q = f.t[11].MulAdd(f.ratios[4], q)
+	q = f.t[12].MulAdd(f.ratios[5], q)
+	q = f.t[13].MulAdd(f.ratios[6], q)
+	q = f.t[14].MulAdd(f.ratios[7], q)
+	q = f.t[15].MulAdd(f.ratios[8], q)
+	q = q.Add(f.toWhole).Sub(f.toWhole)
+
 	var h, next, low, high archsimd.Float64x4
-	u0, u1, u2, u3, u4, u5, u6, u7, u8 := f.t[8], f.t[9], f.t[10], f.t[11], f.t[12], f.t[13], f.t[14], f.t[15], f.q
+	u0, u1, u2, u3, u4, u5, u6, u7, u8 := f.t[8], f.t[9], f.t[10], f.t[11], f.t[12], f.t[13], f.t[14], f.t[15], q
 	for k := range limbs {
 		h = f.toRadix
 		next = f.residues[0][k].MulAdd(u0, h)
