@@ -68,7 +68,7 @@ func (c *Client) OpenChallenge(data []byte) (*Encryption, Marks, error) {
 	payloads := make([]Payload, len(message))
 	for i := range message {
 		var ok bool
-		if payloads[i], ok = c.e.Group.Extract(&message[i]); !ok {
+		if payloads[i], ok = group.Extract(&message[i]); !ok {
 			return nil, nil, fmt.Errorf("%w: it holds no marks under this election's key", ErrDishonest)
 		}
 	}

@@ -67,14 +67,10 @@ type Suite interface {
 	// Name names the curve, as the checker reports it.
 	Name() string
 
-	// Blind prepares the request for a signature on message. The blinding factor
-	// derives from secret, which only the voter may know.
-	Blind(election, message, secret [32]byte) *Request
-	// BlindBatch is Blind for many.
+	// BlindBatch prepares the request for a signature on each message. Its blinding factor
+	// derives from its secret, which only the voter may know.
 	BlindBatch(election [32]byte, messages, secrets [][32]byte) []*Request
-	// CheckBlinded refuses a blinded message that issuers must not sign.
-	CheckBlinded(blinded Blinded) error
-	// CheckBlindedBatch is CheckBlinded for many. If roots are given, each must be its member's.
+	// CheckBlindedBatch refuses the blinded messages that issuers must not sign. If roots are given, each must be its member's.
 	CheckBlindedBatch(blinded []Blinded, roots ...Root) []error
 	// RootOf returns a point's root, or zeros if the bytes encode no point.
 	RootOf(point [pointSize]byte) Root
@@ -96,8 +92,6 @@ type Suite interface {
 type Verifier interface {
 	// Verify checks one signature.
 	Verify(message [32]byte, sig Signature) error
-	// VerifyBatch checks that sigs[i] signs messages[i].
-	VerifyBatch(messages [][32]byte, sigs []Signature) []error
 	// UnblindBatch turns each answer into a signature, which it verifies. If it
 	// returns an error for an answer, at least one of the shares is wrong.
 	UnblindBatch(answers []Answer) ([]Signature, []error)

@@ -46,6 +46,16 @@ func newIssuers(t testing.TB, s Suite) *issuers {
 	return is
 }
 
+func blind(s Suite, election, message, secret [32]byte) *Request {
+	return s.BlindBatch(election, [][32]byte{message}, [][32]byte{secret})[0]
+}
+
+func checkBlinded(s Suite, blinded Blinded) error { return s.CheckBlindedBatch([]Blinded{blinded})[0] }
+
+func (is *issuers) VerifyBatch(messages [][32]byte, sigs []Signature) []error {
+	return is.VerifyMixed(slices.Repeat([]Verifier{is.Verifier}, len(sigs)), messages, sigs)
+}
+
 func (is *issuers) sign(t testing.TB, secret dkg.Scalar, r *Request) Share {
 	t.Helper()
 	shares, errs := is.SignBatch(secret, []Blinded{r.Blinded()})
@@ -68,7 +78,7 @@ func (is *issuers) answers(t testing.TB, n int) (messages [][32]byte, answers []
 	t.Helper()
 	for i := range n {
 		messages = append(messages, label("credential %d", i))
-		answers = append(answers, is.answer(t, is.Blind(is.election, messages[i], label("secret %d", i)), 1, 2, 4))
+		answers = append(answers, is.answer(t, blind(is, is.election, messages[i], label("secret %d", i)), 1, 2, 4))
 	}
 	return messages, answers
 }
@@ -125,7 +135,7 @@ func TestAnyThreeIssuersGiveTheSameSignature(t *testing.T) {
 		for i := 1; i <= 5; i++ {
 			for j := 1; j < i; j++ {
 				for k := 1; k < j; k++ {
-					r := is.Blind(is.election, message, label("secret %d %d %d", i, j, k))
+					r := blind(is, is.election, message, label("secret %d %d %d", i, j, k))
 					answers = append(answers, is.answer(t, r, i, j, k))
 				}
 			}
@@ -162,7 +172,7 @@ func TestEmptyBatches(t *testing.T) {
 func TestSharesDoNotPool(t *testing.T) {
 	eachSuite(t, func(t *testing.T, is *issuers) {
 		_, answers := is.answers(t, 3)
-		extra := is.Blind(is.election, label("a fourth credential"), label("its secret"))
+		extra := blind(is, is.election, label("a fourth credential"), label("its secret"))
 		pooled := Answer{extra, map[int]Share{1: answers[0].Shares[1], 2: answers[1].Shares[2], 4: answers[2].Shares[4]}}
 		_, errs := is.UnblindBatch(append(answers, pooled, is.answer(t, extra, 3, 5), is.answer(t, extra)))
 		wantRefused(t, errs, 3, 4, 5)
@@ -270,7 +280,7 @@ func TestBadPointsAreRefused(t *testing.T) {
 			if shares[9] != (Share{}) || shares[10] != good {
 				t.Error("a bad request was signed, or changed its neighbour's share")
 			}
-			if is.CheckBlinded(bad) == nil || is.CheckShare(is.Commit(is.secrets[1]), request.Blinded(), bad) == nil {
+			if checkBlinded(is, bad) == nil || is.CheckShare(is.Commit(is.secrets[1]), request.Blinded(), bad) == nil {
 				t.Error("accepted alone")
 			}
 			answers[0].Shares[1] = bad
@@ -327,7 +337,7 @@ func TestCredentialOfAnotherElectionIsRefused(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		wantRefused(t, other.VerifyBatch(messages, sigs), 0, 1)
+		wantRefused(t, is.VerifyMixed([]Verifier{other, other}, messages, sigs), 0, 1)
 	})
 }
 
@@ -340,7 +350,7 @@ func FuzzDecode(f *testing.F) {
 		copy(encoded[:], data)
 		var want bls.G1Affine
 		_, libraryErr := want.SetBytes(encoded[:])
-		if valid := libraryErr == nil && !want.IsInfinity(); valid != (BLS12381().CheckBlinded(encoded) == nil) {
+		if valid := libraryErr == nil && !want.IsInfinity(); valid != (checkBlinded(BLS12381(), encoded) == nil) {
 			t.Fatalf("the library finds valid = %v", valid)
 		}
 		if p, errs := (blsCurve{}).decode([][pointSize]byte{encoded}); errs[0] == nil && p[0].Bytes() != encoded {

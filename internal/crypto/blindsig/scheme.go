@@ -58,10 +58,6 @@ type scheme[P, T any] struct{ curve[P, T] }
 
 func hashInput(election, message *[32]byte) []byte { return slices.Concat(election[:], message[:]) }
 
-func (s scheme[P, T]) Blind(election, message, secret [32]byte) *Request {
-	return s.BlindBatch(election, [][32]byte{message}, [][32]byte{secret})[0]
-}
-
 func (s scheme[P, T]) BlindBatch(election [32]byte, messages, secrets [][32]byte) []*Request {
 	inputs, factors := make([][]byte, len(messages)), make([]scalar, len(messages))
 	for i := range messages {
@@ -78,10 +74,6 @@ func (s scheme[P, T]) BlindBatch(election [32]byte, messages, secrets [][32]byte
 		requests[i] = &Request{blinded: s.encode(&points[i]), factor: factors[i], hashed: hashed[i]}
 	}
 	return requests
-}
-
-func (s scheme[P, T]) CheckBlinded(blinded Blinded) error {
-	return s.CheckBlindedBatch([]Blinded{blinded})[0]
 }
 
 func (s scheme[P, T]) CheckBlindedBatch(blinded []Blinded, roots ...Root) []error {
@@ -140,11 +132,7 @@ type verifier[P, T any] struct {
 }
 
 func (v *verifier[P, T]) Verify(message [32]byte, sig Signature) error {
-	return v.VerifyBatch([][32]byte{message}, []Signature{sig})[0]
-}
-
-func (v *verifier[P, T]) VerifyBatch(messages [][32]byte, sigs []Signature) []error {
-	return v.VerifyMixed(slices.Repeat([]Verifier{v}, len(sigs)), messages, sigs)
+	return v.VerifyMixed([]Verifier{v}, [][32]byte{message}, []Signature{sig})[0]
 }
 
 func (s scheme[P, T]) VerifyMixed(verifiers []Verifier, messages [][32]byte, sigs []Signature, roots ...Root) []error {

@@ -74,7 +74,7 @@ func (v *vectors) derive(t *testing.T, s Suite) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	request := s.Blind(election, [32]byte(v.Message), [32]byte(v.BlindingSecret))
+	request := blind(s, election, [32]byte(v.Message), [32]byte(v.BlindingSecret))
 	v.JointKey, v.Factor, v.Blinded = joint[:], new(encodeScalar(request.factor))[:], request.blinded[:]
 	v.PublicShares, v.SecretShares, v.Shares = nil, nil, nil
 	for i, key := range v.DecryptionKeys {
@@ -191,7 +191,7 @@ func TestSpecificationVectors(t *testing.T) {
 				}
 			}
 			for _, bad := range v.BadPoints {
-				if s.CheckBlinded(Blinded(bad.Value)) == nil {
+				if checkBlinded(s, Blinded(bad.Value)) == nil {
 					t.Errorf("accepted a point: %s", bad.Why)
 				}
 			}

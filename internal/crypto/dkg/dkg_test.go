@@ -60,7 +60,7 @@ func TestGeneratedKeySigns(t *testing.T) {
 				if again, _, _ := dkg.Combine(s, c.threshold, c.n, dealAll(s, c.threshold, public)); again != joint {
 					t.Error("dealing again gave another key")
 				}
-				answer := blindsig.Answer{Request: s.Blind(election, label("message"), label("secret")), Shares: map[int]blindsig.Share{}}
+				answer := blindsig.Answer{Request: s.BlindBatch(election, [][32]byte{label("message")}, [][32]byte{label("secret")})[0], Shares: map[int]blindsig.Share{}}
 				for i := c.n; i > c.n-c.threshold; i-- {
 					secret := must(dkg.Open(s, election, i, c.threshold, deals, private[i-1]))
 					if s.Commit(secret) != keys[i-1] {

@@ -28,9 +28,10 @@ func embed(payload *[PayloadSize]byte, valid func(*Element) bool) Element {
 	panic("group: no element carries the payload")
 }
 
-// extract ignores the counter: to show that it is the least would cost four
+// Extract returns the payload that a valid element carries. Only the identity has none.
+// It ignores the counter: to show that it is the least would cost four
 // decodings for each plaintext, and the payload is the same whatever it is.
-func extract(e *Element) (payload [PayloadSize]byte, ok bool) {
+func Extract(e *Element) (payload [PayloadSize]byte, ok bool) {
 	return [PayloadSize]byte(e[1:31]), *e != Element{}
 }
 

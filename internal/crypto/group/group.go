@@ -94,8 +94,6 @@ type Group interface {
 	// Embed returns the first element that carries payload. It is never the
 	// identity. The number of candidates that it tries depends on payload.
 	Embed(payload *[PayloadSize]byte) Element
-	// Extract returns the payload that a valid element carries. Only the identity has none.
-	Extract(e *Element) (payload [PayloadSize]byte, ok bool)
 }
 
 // A Step sets slot Dst to the sum or the difference of slots A and B. Dst may be A, but not B.

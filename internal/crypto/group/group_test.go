@@ -257,7 +257,7 @@ func TestEveryPayloadEmbedsInThePrimeOrderGroup(t *testing.T) {
 			g.Add(q, q, p)
 			wantLogs(t, g, "the order times the element", q, Scalar{})
 			again := Element(encoded(g, p))
-			if got, ok := g.Extract(&again); !ok || got != payload {
+			if got, ok := Extract(&again); !ok || got != payload {
 				t.Fatalf("%x came back as %x, %v", payload, got, ok)
 			}
 		}
@@ -266,7 +266,7 @@ func TestEveryPayloadEmbedsInThePrimeOrderGroup(t *testing.T) {
 		rapid.Check(t, func(t *rapid.T) {
 			check(t, [PayloadSize]byte(rapid.SliceOfN(rapid.Byte(), PayloadSize, PayloadSize).Draw(t, "payload")))
 		})
-		if _, ok := g.Extract(&Element{}); ok {
+		if _, ok := Extract(&Element{}); ok {
 			t.Error("the identity carries a payload")
 		}
 	})

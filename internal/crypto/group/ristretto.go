@@ -152,8 +152,6 @@ func (g *ristretto) Embed(payload *[PayloadSize]byte) Element {
 	return embed(payload, func(e *Element) bool { return g.arithmetic.Decode(scratch, e[:], nil) == 1 })
 }
 
-func (*ristretto) Extract(e *Element) ([PayloadSize]byte, bool) { return extract(e) }
-
 // tableUses is the number of multiplications from which a table repays its building.
 const tableUses = 6
 

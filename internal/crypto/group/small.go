@@ -101,6 +101,4 @@ func (small) Embed(payload *[PayloadSize]byte) Element {
 	return embed(payload, func(*Element) bool { return true })
 }
 
-func (small) Extract(e *Element) ([PayloadSize]byte, bool) { return extract(e) }
-
 func (g small) Run(slots []Points, _ int, steps []Step) { runSingly(g, slots, steps) }

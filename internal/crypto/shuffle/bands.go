@@ -45,25 +45,11 @@ func (s Shape) BasisAt(e group.Scalar) Basis {
 		return Basis{rows, vec.Powers(e, h+1), vec.Powers(e, 2*h)}
 	}
 	// E_h is the sum of the values at h to 2h−1, so the value at h is E_h less the others.
-	sums := interpolate(vec.Sequence(0, 2*h), e)
+	sums := vec.Interpolate(vec.Sequence(0, 2*h), e)
 	for k := h + 1; k < 2*h; k++ {
 		sums[k] = vec.Sub(sums[k], sums[h])
 	}
-	return Basis{interpolate(vec.Sequence(h, h), e), interpolate(vec.Sequence(h-1, h+1), e), sums}
-}
-
-// interpolate returns the factors that take a polynomial's values at distinct
-// points to its value at x.
-func interpolate(points []int, x group.Scalar) vector {
-	factors := make(vector, len(points))
-	for i, point := range points {
-		above, below := vec.One, vec.One
-		for _, other := range vec.Without(points, i) {
-			above, below = vec.Mul(above, vec.Sub(x, vec.Signed(other))), vec.Mul(below, vec.Signed(point-other))
-		}
-		factors[i] = vec.Mul(above, *below.Invert(&below))
-	}
-	return factors
+	return Basis{vec.Interpolate(vec.Sequence(h, h), e), vec.Interpolate(vec.Sequence(h-1, h+1), e), sums}
 }
 
 // Band returns band g's mask followed by its rows.

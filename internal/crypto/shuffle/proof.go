@@ -90,15 +90,6 @@ func (p *Params) NewProof(s Shape) *Proof {
 	return pr
 }
 
-// ProofSize returns the length of the proof of s, or an error if s is out of range.
-func (p *Params) ProofSize(s Statement) (int, error) {
-	layout, err := p.ShapeOf(s)
-	if err != nil {
-		return 0, err
-	}
-	return p.proofSize(layout), nil
-}
-
 func (p *Params) proofSize(s Shape) int {
 	rounds, responses := (&Proof{Shape: s}).layout(p.Width())
 	return totalLength(rounds[:]...)*group.ElementSize + totalLength(responses)*group.ScalarSize

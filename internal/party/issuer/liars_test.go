@@ -171,7 +171,7 @@ func (b *lyingBoard) halted(index int) bool {
 
 // request returns a new request for a credential.
 func (b *lyingBoard) request() *blindsig.Request {
-	return b.Blind.Blind(b.ID, [32]byte{}, [32]byte{byte(rand.Uint32()), byte(rand.Uint32()), byte(rand.Uint32()), byte(rand.Uint32())})
+	return b.Blind.BlindBatch(b.ID, [][32]byte{{}}, [][32]byte{{byte(rand.Uint32()), byte(rand.Uint32()), byte(rand.Uint32()), byte(rand.Uint32())}})[0]
 }
 
 func (b *lyingBoard) claim(slot int, r *blindsig.Request) *election.Claim {

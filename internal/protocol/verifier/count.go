@@ -55,7 +55,7 @@ func (m *Mix) addPlaintexts(tally *count.Tally, plaintexts []byte) {
 		for row := range slices.Chunk(plaintexts[lo*size:hi*size], size) {
 			start := len(payloads)
 			for element := range slices.Chunk(row, group.ElementSize) {
-				payload, ok := m.Election.Group.Extract((*group.Element)(element))
+				payload, ok := group.Extract((*group.Element)(element))
 				if !ok {
 					payloads = payloads[:start]
 					break

@@ -49,7 +49,7 @@ func (b *Box) planDecryptions(r *chain, items []item) *job {
 }
 
 // CheckDecryption verifies a full decryption now, whether or not it is in the log.
-// The keys must be complete. A *shuffle.CheckError says that the entry is wrong.
+// The keys must be complete. A *lists.CheckError says that the entry is wrong.
 func (b *Box) CheckDecryption(ctx context.Context, entry election.Entry) error {
 	it := newItem(b.v.election, election.Notice{Index: previewed, Entry: entry})
 	b.v.mu.Lock()
@@ -118,7 +118,7 @@ func (b *Box) checkDecryptions(ctx context.Context, src chunk.Source, decryption
 	return nil
 }
 
-// readDecryption returns a decryption's shares in the form that package shuffle
+// readDecryption returns a decryption's shares in the form that package decryption
 // checks, and its part of the lot, which it checks itself.
 func (m *Mix) readDecryption(ctx context.Context, src chunk.Source, it item) (shares, lot decryption.Part, err error) {
 	d := it.decryption

@@ -23,7 +23,7 @@ type blobList struct {
 	mix *Mix
 }
 
-// Roots implements shuffle.Rooted.
+// Roots implements lists.Rooted.
 func (l blobList) Roots(_ context.Context, i int) []byte {
 	if l.mix.roots == nil {
 		return nil

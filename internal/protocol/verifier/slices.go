@@ -35,7 +35,7 @@ type SliceStatus struct {
 // weighted sum each. The mixers' proofs are about those sums.
 type foldedSlices struct {
 	slices []item
-	// base and plaintext are as shuffle.Params.FoldSlices returns them.
+	// base and plaintext are as decryption.Params.FoldSlices returns them.
 	base      group.Element
 	plaintext []byte
 	tally     *count.Tally

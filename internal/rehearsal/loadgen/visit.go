@@ -192,7 +192,7 @@ func (v *visit) noteClaim(line history.Claim) {
 func (v *visit) forge() voter.Credential {
 	e := v.Election
 	credential := voter.NewSecret().Credential(v.Client.Election())
-	credential.Signature = blindsig.Signature(e.Blind.Blind(e.ID, credential.Key, credential.Key).Blinded())
+	credential.Signature = blindsig.Signature(e.Blind.BlindBatch(e.ID, [][32]byte{credential.Key}, [][32]byte{credential.Key})[0].Blinded())
 	return credential
 }
 

@@ -152,7 +152,7 @@ func newBench(ctx context.Context, ballots, width, rows int) (b *bench, err erro
 	if rows == 0 {
 		b.statement.Rows = b.mixer.DefaultRows(ballots)
 	}
-	if _, err := b.mixer.ProofSize(b.statement); err != nil {
+	if _, err := b.mixer.ShapeOf(b.statement); err != nil {
 		return nil, err
 	}
 	// Uniform elements are exactly the encryptions of uniform messages.

@@ -21,7 +21,7 @@ import (
 // Params decrypts the lists of one box, and checks their decryptions.
 type Params struct{ *lists.Box }
 
-// ProofSize is the length of a DecryptionProof.
+// ProofSize is the length of a Proof.
 const ProofSize = 2*group.ElementSize + group.ScalarSize
 
 // Proof is a Chaum–Pedersen proof for a whole list of shares: the
@@ -79,7 +79,7 @@ func (p Params) Shares(ctx context.Context, secrets []group.Scalar, list lists.L
 	return err
 }
 
-// Prove proves the shares that Decrypt made from these secrets and this list.
+// Prove proves the shares that Shares made from these secrets and this list.
 func (p Params) Prove(ctx context.Context, s Statement, secrets []group.Scalar, list lists.List, work lists.Work) (proof Proof, err error) {
 	if len(secrets) != p.Width() || !slices.Equal(schnorr.Publics(p.Group, secrets), s.Keys) {
 		return proof, errors.New("the secret keys do not match the statement's public keys")

@@ -19,7 +19,7 @@ type Part struct {
 	// Coefficient is the Lagrange coefficient of a holder who stands in for a
 	// lost mixer, and nil for a mixer. Only Open uses it.
 	Coefficient *group.Scalar
-	// Verified says that VerifyDecryptions has accepted these very shares and proof,
+	// Verified says that Verify has accepted these very shares and proof,
 	// so that check D5 need not be made again.
 	Verified bool
 }
@@ -27,34 +27,23 @@ type Part struct {
 // Lagrange returns the coefficients that take a polynomial's values at distinct
 // points to its value at zero.
 func Lagrange(points []int) ([]group.Scalar, error) {
-	coefficients := make(vector, len(points))
-	for i, point := range points {
-		above, below := vec.One, vec.One
-		for _, other := range vec.Without(points, i) {
-			if other == point {
-				return nil, errors.New("two holders have the same number")
-			}
-			above, below = vec.Mul(above, vec.Signed(other)), vec.Mul(below, vec.Signed(other-point))
-		}
-		coefficients[i] = vec.Mul(above, *below.Invert(&below))
+	if len(slices.Compact(slices.Sorted(slices.Values(points)))) < len(points) {
+		return nil, errors.New("two holders have the same number")
 	}
-	return coefficients, nil
+	return vec.Interpolate(points, group.Scalar{}), nil
 }
 
 // Verify checks any parties' shares of one list, in one pass. A
 // *CheckError names the first wrong decryption.
 func (p Params) Verify(ctx context.Context, list lists.List, decryptions []Part, work lists.Work) error {
-	return p.checkDecryptions(work.Start(ctx), list, decryptions, nil)
+	return p.Open(ctx, list, decryptions, nil, work)
 }
 
-// Open is VerifyDecryptions for parties whose keys, times their coefficients,
+// Open is Verify for parties whose keys, times their coefficients,
 // add up to the joint key. In the same pass it gives emit the plaintexts, in rows
 // of ShareSize. They are unproven, and must be dropped, unless Open returns nil.
+// With a nil emit, it only verifies.
 func (p Params) Open(ctx context.Context, list lists.List, decryptions []Part, emit lists.Sink, work lists.Work) error {
-	return p.checkDecryptions(work.Start(ctx), list, decryptions, emit)
-}
-
-func (p Params) checkDecryptions(j *lists.Job, list lists.List, decryptions []Part, emit lists.Sink) error {
 	if len(decryptions) == 0 {
 		return errors.New("there is no decryption to check")
 	}
@@ -63,8 +52,8 @@ func (p Params) checkDecryptions(j *lists.Job, list lists.List, decryptions []Pa
 			return errors.New("the decryptions are of different lists")
 		}
 	}
-	return lists.FirstWrong(p.openTogether(j, list, decryptions, emit), len(decryptions), func(i int) error {
-		return p.openTogether(lists.Work{}.Start(j.Ctx), list, decryptions[i:i+1], nil)
+	return lists.FirstWrong(p.openTogether(work.Start(ctx), list, decryptions, emit), len(decryptions), func(i int) error {
+		return p.openTogether(lists.Work{}.Start(ctx), list, decryptions[i:i+1], nil)
 	})
 }
 

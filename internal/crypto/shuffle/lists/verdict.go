@@ -25,16 +25,12 @@ func Failf(check, format string, args ...any) error {
 // FirstWrong finds which of n items is the first wrong one, after their combined check
 // has failed, and returns the verdict on it.
 func FirstWrong(combined error, n int, checkOne func(i int) error) error {
-	if _, verdict := errors.AsType[*CheckError](combined); !verdict || n == 1 {
+	if !IsVerdict(combined) || n == 1 {
 		return combined
 	}
 	for i := range n {
-		err := checkOne(i)
-		if wrong, verdict := errors.AsType[*CheckError](err); verdict {
-			wrong.Index = i
-		}
-		if err != nil {
-			return err
+		if err := checkOne(i); err != nil {
+			return Moved(err, i)
 		}
 	}
 	return ErrUnrepeatable

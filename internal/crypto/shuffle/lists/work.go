@@ -12,7 +12,7 @@ import (
 // Work holds the optional hooks of a long operation.
 type Work struct {
 	// Store keeps finished steps, so that a restart skips them. Only Shuffle,
-	// Prove and Decrypt use it.
+	// Prove and Shares use it.
 	Store Store
 	// Progress hears the fraction done, one call at a time. It rises from 0, and
 	// reaches 1 on success however short the list.
@@ -20,7 +20,7 @@ type Work struct {
 }
 
 // Store is a cache of sealed steps, safe for concurrent use. It need not be
-// durable, private or free of damage. Shuffle and Decrypt put about 1 MiB for
+// durable, private or free of damage. Shuffle and Shares put about 1 MiB for
 // each chunk; Prove puts some thousands of values of under 3 KB. A name holds
 // lower-case letters, digits and dashes.
 type Store interface {

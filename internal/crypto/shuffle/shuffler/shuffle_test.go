@@ -63,7 +63,7 @@ func TestDefaultRowsAreValidAtEverySize(t *testing.T) {
 		for _, width := range []int{1, 2, 50} {
 			p := newPoll(t, group.TestSmall(), 0, width)
 			for count := 1; count <= shuffle.MaxCount; count *= 2 {
-				if _, err := p.ProofSize(shuffle.Statement{Count: count, Rows: p.DefaultRows(count)}); err != nil {
+				if _, err := p.ShapeOf(shuffle.Statement{Count: count, Rows: p.DefaultRows(count)}); err != nil {
 					t.Error(err)
 				}
 			}

@@ -122,7 +122,7 @@ func TestRowsMustMakeWholeBands(t *testing.T) {
 	for _, c := range []struct{ version, width, rows int }{{2, 1, 6}, {2, 2, 3}, {2, 1, 64}, {3, 1, 36}, {3, 1, 60}, {3, 1, 72}, {3, 2, 34}} {
 		p := newBandedPoll(t, group.TestSmall(), 0, c.width)
 		p.Version = c.version
-		if _, err := p.ProofSize(shuffle.Statement{Count: 9, Rows: c.rows}); verdict(err) != "S1" {
+		if _, err := p.ShapeOf(shuffle.Statement{Count: 9, Rows: c.rows}); verdict(err) != "S1" {
 			t.Errorf("%+v: %v", c, err)
 		}
 	}

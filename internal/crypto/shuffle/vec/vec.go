@@ -84,6 +84,20 @@ func Geometric(first, x group.Scalar, n int) vector {
 // Powers returns x⁰ to xⁿ⁻¹.
 func Powers(x group.Scalar, n int) vector { return Geometric(One, x, n) }
 
+// Interpolate returns the factors that take a polynomial's values at distinct
+// points to its value at x.
+func Interpolate(points []int, x group.Scalar) vector {
+	factors := make(vector, len(points))
+	for i, point := range points {
+		above, below := One, One
+		for _, other := range Without(points, i) {
+			above, below = Mul(above, Sub(x, Signed(other))), Mul(below, Signed(point-other))
+		}
+		factors[i] = Mul(above, *below.Invert(&below))
+	}
+	return factors
+}
+
 // NewMatrix returns a matrix of zeros.
 func NewMatrix(rows, columns int) []vector {
 	matrix := make([]vector, rows)
