@@ -54,12 +54,12 @@ func openFolder(dir string, scratch *chunk.Store) (*folder, error) {
 	})
 }
 
-func (f *folder) manifest(_ context.Context, check func([]byte) error) ([]byte, error) {
+func (f *folder) manifest(_ context.Context, parse manifestParser) (*election.Election, error) {
 	data, err := durable.ReadFile(filepath.Join(f.dir, record.ManifestFile), election.MaxManifestSize)
 	if err != nil {
 		return nil, verifier.Failf(verifier.CheckManifest, verifier.ThePublisher, "cannot read the manifest: %v", err)
 	}
-	return data, check(data)
+	return parse(data)
 }
 
 func (f *folder) open(_ context.Context, e *election.Election) (*record.Log, chunk.Source) {

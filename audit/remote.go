@@ -55,39 +55,35 @@ func newClient() *http.Client {
 	}}
 }
 
-// download returns a file from the first server whose copy passes check.
-func (r *remote) download(ctx context.Context, path string, limit int64, retries int, check func([]byte) error) ([]byte, error) {
-	pool := hedge.NewPool(len(r.servers), hedgeDelay, hedgeDelay)
-	return record.RetryDownload(ctx, retries, func() ([]byte, error) {
-		data, _, err := hedge.Do(ctx, pool, 0, func(i int) ([]byte, error) {
-			data, err := record.Download(ctx, r.servers[i], path, limit)
-			if err == nil {
-				err = check(data)
+// download returns what parse makes of a file, from the first server whose copy it accepts.
+func download[T any](ctx context.Context, servers []chunk.Peer, path string, limit int64, retries int, parse func([]byte) (T, error)) (T, error) {
+	pool := hedge.NewPool(len(servers), hedgeDelay, hedgeDelay)
+	return record.RetryDownload(ctx, retries, func() (T, error) {
+		value, _, err := hedge.Do(ctx, pool, 0, func(i int) (none T, _ error) {
+			data, err := record.Download(ctx, servers[i], path, limit)
+			if err != nil {
+				return none, err
 			}
-			return data, err
+			return parse(data)
 		})
-		return data, err
+		return value, err
 	})
 }
 
-func (r *remote) manifest(ctx context.Context, check func([]byte) error) ([]byte, error) {
+func (r *remote) manifest(ctx context.Context, parse manifestParser) (*election.Election, error) {
 	if r.follow {
-		return r.download(ctx, record.ManifestFile, election.MaxManifestSize, followerRetries, check)
+		return download(ctx, r.servers, record.ManifestFile, election.MaxManifestSize, followerRetries, parse)
 	}
-	return r.download(ctx, record.ManifestFile, election.MaxManifestSize, retries, check)
+	return download(ctx, r.servers, record.ManifestFile, election.MaxManifestSize, retries, parse)
 }
 
 func (r *remote) open(ctx context.Context, e *election.Election) (*record.Log, chunk.Source) {
 	peers := slices.Clone(r.servers)
-	data, _ := r.download(ctx, "network", record.MaxNetworkSize, bookRetries, func(data []byte) error { // A mirror has none.
-		_, err := record.ParseNetwork(data)
-		return err
-	})
-	network, err := record.ParseNetwork(data)
+	network, err := download(ctx, r.servers, "network", record.MaxNetworkSize, bookRetries, record.ParseNetwork)
+	if err != nil {
+		network = new(record.Network) // A mirror has none.
+	}
 	add := func(role election.Role) {
-		if err != nil {
-			return
-		}
 		for _, url := range network.URLs(e, role) {
 			if url != "" && !slices.ContainsFunc(peers, func(p chunk.Peer) bool { return p.URL == url }) {
 				peers = append(peers, chunk.Peer{URL: url, Client: r.client, Mixer: role == election.Mixer})

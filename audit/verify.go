@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -56,12 +57,14 @@ func (unavailable) Unwrap() error { return ErrUnavailable }
 
 // recordCopy is a folder or a remote.
 type recordCopy interface {
-	// manifest returns a manifest that passes check.
-	manifest(ctx context.Context, check func([]byte) error) ([]byte, error)
+	// manifest returns the election of a manifest that the parser accepts.
+	manifest(context.Context, manifestParser) (*election.Election, error)
 	open(context.Context, *election.Election) (*record.Log, chunk.Source)
 	// obtain returns nil if the whole of a list can be read.
 	obtain(context.Context, election.Blob) error
 }
+
+type manifestParser = func([]byte) (*election.Election, error)
 
 // checker is one run of Verify.
 type checker struct {
@@ -129,14 +132,7 @@ func (c *checker) run(ctx context.Context, location string) (err error) {
 }
 
 func (c *checker) loadManifest(ctx context.Context) (*election.Election, error) {
-	data, err := c.copy.manifest(ctx, func(data []byte) error {
-		_, err := c.parseManifest(data)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	e, err := c.parseManifest(data)
+	e, err := c.copy.manifest(ctx, c.parseManifest)
 	if err != nil {
 		return nil, err
 	}
@@ -174,8 +170,9 @@ func (c *checker) checkRecord(ctx context.Context, state *election.State) error 
 		return err
 	}
 	server, online := c.copy.(*remote)
+	live := online && c.Follow
 	config := verifier.Config{State: state, Put: c.scratch.Put, Chunks: chunks, Scope: verifier.ScopeAll, Progress: c.Progress}
-	if online && c.Follow {
+	if live {
 		config.Store = c.scratch
 	}
 	mix := verifier.New(config)
@@ -187,6 +184,7 @@ func (c *checker) checkRecord(ctx context.Context, state *election.State) error 
 		g.Go(func() error { return server.Run(working) })
 	}
 
+	var beside sync.WaitGroup // for the work that cannot fail
 	repeats := new(repeatFinder)
 	r := &verifier.Reader{Log: log, Verifier: mix, Observe: func(index int64, read election.Checked) {
 		switch entry := read.Entry.(type) {
@@ -195,25 +193,19 @@ func (c *checker) checkRecord(ctx context.Context, state *election.State) error 
 				repeats.add(index, row)
 			}
 			// A follower would otherwise wait for a result that can never come.
-			if excess := state.Excess(); online && c.Follow && len(excess) > 0 && excess[0] == index {
+			if excess := state.Excess(); live && len(excess) > 0 && excess[0] == index {
 				g.Go(func() error { return checkExcess(state) })
 			}
 		case *election.Close:
-			g.Go(func() error {
-				if online && c.Follow {
-					server.anticipate(working, mix)
-				}
-				return nil
-			})
-			g.Go(func() error {
-				c.report.RepeatedRandomness = repeats.groups()
-				return nil
-			})
+			if live {
+				beside.Go(func() { server.anticipate(working, mix) })
+			}
+			beside.Go(func() { c.report.RepeatedRandomness = repeats.groups() })
 		}
 	}}
 	g.Go(func() error {
 		defer stop()
-		if err := c.readLog(working, r, state, online && c.Follow); err != nil {
+		if err := c.readLog(working, r, state, live); err != nil {
 			return err
 		}
 		status, err := mix.Wait(working, func(s verifier.Status) bool { return s.Settled })
@@ -223,6 +215,7 @@ func (c *checker) checkRecord(ctx context.Context, state *election.State) error 
 		return err
 	})
 	err := g.Wait()
+	beside.Wait()
 	status, _ := mix.Status()
 	c.report.summarise(state.Summary(), r.Checkpoint, status)
 	if err != nil {

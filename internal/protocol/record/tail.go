@@ -65,14 +65,10 @@ func (t *Tail) Latest(ctx context.Context) (Checkpoint, error) {
 // Require makes the tail accept only logs that agree with a checkpoint. It returns the
 // longest checkpoint required so far. The error is a *Fork if two of them conflict.
 func (t *Tail) Require(ctx context.Context, c Checkpoint) (Checkpoint, error) {
-	longest, fork, err := t.log.compare(ctx, t.log.Seen(), c)
-	if fork != nil {
-		return Checkpoint{}, fork
-	} else if err != nil {
+	if err := t.log.Include(ctx, c); err != nil {
 		return Checkpoint{}, err
 	}
-	t.log.Recall(longest)
-	return longest, nil
+	return t.log.Seen(), nil
 }
 
 // Advance hands on, in order, the entries up to a checkpoint that it has not handed

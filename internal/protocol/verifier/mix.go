@@ -33,7 +33,11 @@ type Mix struct {
 // NewMixes prepares the mix of each box of an election whose keys are complete.
 func NewMixes(state *election.State) ([]*Mix, error) {
 	e, keys := state.Election(), state.Keys()
-	params, err := newParams(e, keys)
+	boxKeys := make([][]group.Element, len(e.Boxes))
+	for i, box := range e.Boxes {
+		boxKeys[i] = keys.Ballot[:box.Width()]
+	}
+	params, err := shuffle.NewBoxes(e.Group, e.ID, e.Version, boxKeys)
 	if err != nil {
 		return nil, err
 	}
@@ -44,14 +48,6 @@ func NewMixes(state *election.State) ([]*Mix, error) {
 		mixes[i] = &Mix{Election: e, Box: box, Keys: keys, Params: params[i], Decryption: decryption.Params{Box: params[i].Box}, LotBase: group.Elements(e.Group, point)[0], state: state}
 	}
 	return mixes, nil
-}
-
-func newParams(e *election.Election, keys *election.Keys) ([]*shuffle.Params, error) {
-	boxKeys := make([][]group.Element, len(e.Boxes))
-	for i, box := range e.Boxes {
-		boxKeys[i] = keys.Ballot[:box.Width()]
-	}
-	return shuffle.NewBoxes(e.Group, e.ID, e.Version, boxKeys)
 }
 
 func mixer(index int) election.Party { return election.Party{Role: election.Mixer, Index: index} }

@@ -29,35 +29,29 @@ type rootCache struct {
 
 	mu sync.Mutex
 	// held has the size of each file, and spent the chunks that need none any more.
-	held    map[election.Hash]int
-	spent   map[election.Hash]bool
-	size    int64
-	shrunk  wait.Broadcast
-	started sync.Once
+	held   map[election.Hash]int
+	spent  map[election.Hash]bool
+	size   int64
+	shrunk wait.Broadcast
 }
 
+// newRootCache also finds the files of an earlier run.
 func newRootCache(g group.Group, store *chunk.Store) *rootCache {
-	return &rootCache{group: g, dir: store.Beside("roots"), held: map[election.Hash]int{}, spent: map[election.Hash]bool{}}
+	c := &rootCache{group: g, dir: store.Beside("roots"), held: map[election.Hash]int{}, spent: map[election.Hash]bool{}}
+	files, _ := os.ReadDir(c.dir) // A missing folder is an empty cache.
+	for _, file := range files {
+		if h, err := election.ParseHash(file.Name()); err == nil {
+			c.held[h], c.size = election.ChunkSize, c.size+election.ChunkSize
+		}
+	}
+	return c
 }
 
 func (c *rootCache) path(h election.Hash) string { return filepath.Join(c.dir, h.String()) }
 
-// lock also finds the files of an earlier run, the first time.
-func (c *rootCache) lock() {
-	c.mu.Lock()
-	c.started.Do(func() {
-		files, _ := os.ReadDir(c.dir) // A missing folder is an empty cache.
-		for _, file := range files {
-			if h, err := election.ParseHash(file.Name()); err == nil {
-				c.held[h], c.size = election.ChunkSize, c.size+election.ChunkSize
-			}
-		}
-	})
-}
-
 // of returns the roots of a chunk, or nil.
 func (c *rootCache) of(h election.Hash) []byte {
-	c.lock()
+	c.mu.Lock()
 	size := c.held[h]
 	c.mu.Unlock()
 	if size == 0 {
@@ -68,7 +62,7 @@ func (c *rootCache) of(h election.Hash) []byte {
 }
 
 func (c *rootCache) needs(h election.Hash) bool {
-	c.lock()
+	c.mu.Lock()
 	defer c.mu.Unlock()
 	_, held := c.held[h]
 	return !held && !c.spent[h]
@@ -81,7 +75,7 @@ func (c *rootCache) take(h election.Hash, data []byte) {
 	if len(roots) > 0 && errors.Join(os.MkdirAll(c.dir, 0o700), os.WriteFile(c.path(h), roots, 0o600)) != nil {
 		roots = nil // A full disk must not stop the checks.
 	}
-	c.lock()
+	c.mu.Lock()
 	c.size += int64(len(roots) - c.held[h])
 	c.held[h] = len(roots)
 	spent := c.spent[h]
@@ -94,7 +88,7 @@ func (c *rootCache) take(h election.Hash, data []byte) {
 // forget deletes the roots of chunks that have been checked.
 func (c *rootCache) forget(hashes []election.Hash) {
 	var files []string
-	c.lock()
+	c.mu.Lock()
 	for _, h := range hashes {
 		if c.spent[h] = true; c.held[h] > 0 {
 			files, c.size = append(files, c.path(h)), c.size-int64(c.held[h])
@@ -110,7 +104,7 @@ func (c *rootCache) forget(hashes []election.Hash) {
 
 // clear deletes every file.
 func (c *rootCache) clear() {
-	c.lock()
+	c.mu.Lock()
 	defer c.mu.Unlock()
 	_ = os.RemoveAll(c.dir) // A file that is left is found by the next run.
 	c.held, c.size = map[election.Hash]int{}, 0
@@ -120,7 +114,7 @@ func (c *rootCache) clear() {
 // awaitRoom waits until the files take at most limit bytes.
 func (c *rootCache) awaitRoom(ctx context.Context, limit int64) bool {
 	for {
-		c.lock()
+		c.mu.Lock()
 		size, shrunk := c.size, c.shrunk.Next()
 		c.mu.Unlock()
 		if size <= limit {
