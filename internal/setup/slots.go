@@ -101,7 +101,7 @@ func copySteadily(w http.ResponseWriter, to io.Writer, from io.Reader) error {
 func (s *Server) giveSlots(w http.ResponseWriter, _ *http.Request, to guest, id *node.Identity) error {
 	file, err := durable.Open(s.slotsPath(id, to.Party), os.O_RDONLY)
 	if errors.Is(err, fs.ErrNotExist) {
-		return record.Problemf(record.NotFound, "%s has yet to send its slot file", firstRegistrar)
+		return record.Problemf(record.NotFound, "%s has yet to send its slot file (it sends one only once, but can write another with 'hustings roll slots', for --slots)", firstRegistrar)
 	} else if err != nil {
 		return err
 	}

@@ -76,11 +76,13 @@ func decodeDocument(name string, data []byte, version int, v any) (*document, er
 
 // Limits on a document. The decoder's time grows with the square of the names in
 // one table, and its memory is hundreds of bytes for each value or part of a name.
+// A table's name is part of the path of each setting in it.
 const (
 	separators    = ",.=[{"
 	maxSeparators = 1_000_000
 	maxKeyNames   = 10_000
 	maxKeyParts   = 8
+	maxTableName  = 200
 )
 
 // checkSize refuses a document past those limits. The decoder reports bad syntax.
@@ -92,14 +94,16 @@ func checkSize(text []byte) error {
 	if found > maxSeparators {
 		return fmt.Errorf("a file has at most %d of the characters %s in all", maxSeparators, separators)
 	}
-	parts, names := 0, map[string]bool{}
+	parts, longest, names := 0, 0, map[string]bool{}
 	var visit func(*unstable.Node)
 	visit = func(n *unstable.Node) {
-		own := 0
+		own, isText := 0, n.Kind == unstable.KeyValue && n.Value().Kind == unstable.String
 		for children := n.Children(); children.Next(); {
 			if child := children.Node(); child.Kind == unstable.Key {
 				own++
-				names[string(child.Data)] = true
+				if names[string(child.Data)] = true; !isText {
+					longest = max(longest, len(child.Data))
+				}
 			} else {
 				visit(child)
 			}
@@ -113,6 +117,8 @@ func checkSize(text []byte) error {
 			return fmt.Errorf("a file's settings and translated texts have at most %d different names", maxKeyNames)
 		case parts > maxKeyParts:
 			return fmt.Errorf("a setting's name has at most %d parts: put a text that has full stops in quotes", maxKeyParts)
+		case longest > maxTableName:
+			return fmt.Errorf("a [heading], or the name of a setting whose value is not text in quotes, has at most %d bytes", maxTableName)
 		}
 	}
 	return nil

@@ -75,6 +75,8 @@ func TestAFileWithTooManySettingsIsRefusedUnread(t *testing.T) {
 		"a = {" + strings.Join(names, ", ") + "}":                    "different names",
 		"contest = [" + strings.Repeat("{},", maxSeparators/2) + "]": "at most 1000000 of the characters",
 		strings.Repeat("a.", maxKeyParts) + "a = 1":                  "at most 8 parts",
+		"[mail." + strings.Repeat("a", 201) + "]":                    "at most 200 bytes",
+		"mail." + strings.Repeat("a", 201) + " = {a = 'b'}":          "at most 200 bytes",
 	} {
 		if _, err := parseDraft("file", []byte(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%.20q: got %v, want %q", text, err, want)
