@@ -15,33 +15,26 @@ import (
 // An officer who edits the election file or the member list of a running election
 // may expect the edit to take effect. It does not, so the club prints a warning.
 
-const watchInterval = time.Second
-
-// stamps change when the election file or the member list does.
-type stamps struct{ election, members string }
-
-func (c *club) stampFiles() stamps {
-	stamp := func(path string) string {
+// watchFile calls compare before it returns, and again whenever a file changes, until ctx ends.
+func watchFile(ctx context.Context, path string, compare func()) {
+	last := ""
+	look := func() {
 		info, err := os.Stat(path)
-		if err != nil {
-			return err.Error()
+		stamp := fmt.Sprint(err)
+		if err == nil {
+			stamp = fmt.Sprint(info.Size(), info.ModTime())
 		}
-		return fmt.Sprint(info.Size(), info.ModTime())
+		if stamp != last {
+			last = stamp
+			compare()
+		}
 	}
-	return stamps{stamp(c.ElectionFile), stamp(c.MembersFile)}
-}
-
-func (c *club) watchFiles(ctx context.Context, last stamps) {
-	for wait.Sleep(ctx, watchInterval) {
-		now := c.stampFiles()
-		if now.election != last.election {
-			c.compareElection()
+	look()
+	go func() {
+		for wait.Sleep(ctx, time.Second) {
+			look()
 		}
-		if now.members != last.members {
-			c.compareMembers()
-		}
-		last = now
-	}
+	}()
 }
 
 // compareElection warns if the election file differs from the manifest.

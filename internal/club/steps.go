@@ -66,11 +66,9 @@ func (c *club) takeSteps(ctx context.Context) error {
 		return err
 	}
 	if status.Phase <= election.Voting && status.Deadline != 0 {
-		files := c.stampFiles()
-		c.compareElection()
-		c.compareMembers()
+		watchFile(ctx, c.ElectionFile, c.compareElection)
+		watchFile(ctx, c.MembersFile, c.compareMembers)
 		go c.watchReach(ctx)
-		go c.watchFiles(ctx, files)
 		c.Say("Members  %d\nOpens    %s\nCloses   %s\nVote at  %s\n", n,
 			officer.FormatTime(c.e.Opens, time.Local), officer.FormatTime(status.Deadline, time.Local), c.Public)
 		c.deliver(ctx)

@@ -127,7 +127,7 @@ func hostLines(hosts []Host) string {
 		if h.State != site.Good {
 			line += fmt.Sprintf(" (seen by %s: %.400s)", strings.Join(h.SeenBy, ", "), h.Problem)
 		}
-		text.WriteString(strings.Join(strings.Fields(record.Printable(line)), " ") + "\n")
+		text.WriteString(oneLine(line) + "\n")
 	}
 	return text.String()
 }

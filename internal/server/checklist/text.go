@@ -16,12 +16,13 @@ var answerTexts = map[Answer]string{
 	PlainText: "answers without TLS", Silent: "NO ANSWER",
 }
 
+func oneLine(s string) string { return strings.Join(strings.Fields(record.Printable(s)), " ") }
+
 // String returns the list as a table for people.
 func (l *List) String() string {
 	var text, problems strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "party\tname\tstate\taddress or codes\tclock\tnext step")
-	oneLine := func(s string) string { return strings.Join(strings.Fields(record.Printable(s)), " ") }
 	for _, row := range l.Rows {
 		note, clock := answerTexts[row.Address], ""
 		if row.Codes != nil {

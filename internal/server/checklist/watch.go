@@ -75,7 +75,7 @@ func (w *Watch) Alerts(look Look) (due []Alert) {
 			w.differs[name] = look.At
 		}
 		if look.At.Sub(w.differs[name]) >= w.After || w.phase == election.Final {
-			due = append(due, Alert{name, now[name] != "", fmt.Sprintf("%.1000s", strings.Join(strings.Fields(record.Printable(all[name])), " "))})
+			due = append(due, Alert{name, now[name] != "", fmt.Sprintf("%.1000s", oneLine(all[name]))})
 		}
 	}
 	return due

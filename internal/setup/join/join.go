@@ -74,17 +74,23 @@ type joining struct {
 	restored *partykey.Key
 }
 
+func (c *Config) begin() (*joining, error) {
+	p, err := OpenProgress()
+	if err == nil && p.Service != "" {
+		err = errors.Join(fmt.Errorf("this node is now a service, in %s: if it is not running, run 'sudo hustings service' here again", p.Service), p.Close())
+	}
+	return &joining{Config: c, progress: p}, err
+}
+
 // Run takes the steps that are left. A node then runs until ctx ends.
-func (c *Config) Run(ctx context.Context) (err error) {
-	j := &joining{Config: c}
-	if j.progress, err = OpenProgress(); err != nil {
+func (c *Config) Run(ctx context.Context) error {
+	j, err := c.begin()
+	if err != nil {
 		return err
 	}
 	defer j.progress.Close()
 	e, err := setup.Files.Election()
 	switch confirmed := err == nil && e.ID == j.progress.Election; {
-	case j.progress.Service != "":
-		return j.progress.errService()
 	case confirmed && j.progress.Invitation != c.Invitation.Hash() && !j.invitedTo(ctx, e):
 		return fmt.Errorf("this folder has joined %q with another invitation: each party, in each election, needs a folder of its own", e.Title)
 	case confirmed && c.Fingerprint != "" && e.CheckIdentity(c.Fingerprint) != nil:

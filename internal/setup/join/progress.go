@@ -2,7 +2,6 @@ package join
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"path/filepath"
 
@@ -56,10 +55,6 @@ func OpenProgress() (*Progress, error) {
 		return nil, errors.Join(err, lock.Close())
 	}
 	return p, nil
-}
-
-func (p *Progress) errService() error {
-	return fmt.Errorf("this node is now a service, in %s: if it is not running, run 'sudo hustings service' here again", p.Service)
 }
 
 // Save stores the steps. They hold no secret, and the party must be able to read what root has written.

@@ -26,15 +26,12 @@ import (
 
 // Restore rebuilds a party's folder from its key and the public URL of one replica, and takes the
 // steps that are left, as Run does. Config.Address may give a node new addresses. It can be repeated.
-func (c *Config) Restore(ctx context.Context, url string) (err error) {
-	j := &joining{Config: c}
-	if j.progress, err = OpenProgress(); err != nil {
+func (c *Config) Restore(ctx context.Context, url string) error {
+	j, err := c.begin()
+	if err != nil {
 		return err
 	}
 	defer j.progress.Close()
-	if j.progress.Service != "" {
-		return j.progress.errService()
-	}
 	if j.restored, err = j.Key(""); err != nil {
 		return err
 	}
