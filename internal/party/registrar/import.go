@@ -177,8 +177,11 @@ func (m *merger) draw() {
 func (m *merger) follow(slots []byte) error {
 	var differences []string
 	differ := func(format string, args ...any) { differences = append(differences, fmt.Sprintf(format, args...)) }
-	earlier := len(m.rows)
+	earlier, number := len(m.rows), 1
 	err := readLines("the slot file", bytes.NewReader(slots), m.book.slotsHeading(), func(_ string, line []byte) error {
+		if number++; len(bytes.TrimSpace(line)) == 0 {
+			return nil
+		}
 		id, class, _ := strings.Cut(string(line), "\t")
 		slot := m.followed
 		m.followed++
@@ -186,13 +189,13 @@ func (m *merger) follow(slots []byte) error {
 		switch i, listed := m.list.Find(id); {
 		case slot < earlier:
 			if row = m.rows[slot]; members.KeyOf(id) != members.KeyOf(row.ID()) {
-				return fmt.Errorf("line %d of the slot file: %.80q has the slot that already belongs to %q", slot+2, id, row.ID())
+				return fmt.Errorf("line %d of the slot file: %.80q has the slot that already belongs to %q", number, id, row.ID())
 			}
 		case !listed:
 			differ("%.80q is on the first registrar's list, and not on yours", id)
 			return nil
 		case m.placed[i]:
-			return fmt.Errorf("line %d of the slot file: %q is given a second slot", slot+2, id)
+			return fmt.Errorf("line %d of the slot file: %q is given a second slot", number, id)
 		default:
 			row = m.list.Rows[i]
 			m.rows, m.placed[i] = append(m.rows, row), true

@@ -99,3 +99,12 @@ func TestABookHasOneOwner(t *testing.T) {
 	_, err := registrar.Open(first.dir, second.id)
 	wantError(t, err, "another election or registrar")
 }
+
+func TestASlotFileMayGainBlankLinesOnItsWay(t *testing.T) {
+	first, second := offline(t)
+	must(first.Import(list(numbered(0, 3)), registrar.ImportOptions{}))
+	mailed := strings.ReplaceAll(string(first.slotFile()), "\n", "\r\n \r\n") + "\r\n"
+	if _, err := second.Import(list(numbered(0, 3)), registrar.ImportOptions{Slots: []byte(mailed)}); err != nil || !slices.Equal(first.slots(), second.slots()) {
+		t.Errorf("got %v", err)
+	}
+}
