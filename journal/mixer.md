@@ -49,15 +49,15 @@ that the note does not hold: the state machine's tables of claimed slots and spe
 
 | option | on disk at 6 million | verdict |
 | --- | --- | --- |
-| Keep the log's tiles, and check them against the note's checkpoint as a download is checked | 2.3 GB | The least code, and it could have replaced the issuer's file too. But an issuer would need five times the disk, and its 15 s could not be measured again at full size. Not built. |
-| Write the state's tables out | 0.3 GB, written whole each time | A forgotten field would change a rule without notice. Not built. |
+| Keep the log's tiles, and check them against the note's checkpoint as a download is checked | 2.6 GB | The least code, and it could have replaced the issuer's file too. But an issuer would need six times the disk, and its 15 s could not be measured again at full size. Not built. |
+| Write the state's tables out | about 0.25 GB, written whole each time | A forgotten field would change a rule without notice. Not built. |
 | Share [the issuer's saved log](issuer.md#a-restart-that-does-not-read-the-log-again), with each ballot's credential and ciphertext added | 0.66 GB, until the close | Built. |
 
 The saved entries go through the same state machine and verifier, so a repeated claim or credential is still refused after a restart. The note in the key folder still decides which log the mixer follows. The file is
 used only as far as the note's checkpoint, and only once the board's hashes show that its last seal lies under that checkpoint. Without that comparison, an old copy from a dropped branch would be joined to the
 new branch's later entries. The issuer's version checked the seals in one pass and used the items in a second, so a file that changed in between was believed. Now both passes check.
 
-A million voters, 3 replicas and 3 mixers, all on one machine of 32 cores under a load of 60 to 170. The first mixer's link was narrowed to 200 Mbit/s, and it was killed 1 s before the close. Old and new ran in turn:
+A million voters, 3 replicas and 3 mixers, all on one machine of 32 cores under a load of 60 to 170. The first mixer's link was narrowed to 200 Mbit/s, and it was killed 1 s before the close. The runs of old and new were interleaved:
 
 | | `c9be8e2` | with the saved log |
 | --- | --- | --- |
