@@ -48,8 +48,8 @@ type Log struct {
 	// If Patient is not set, Retries is how many more times every server is asked after
 	// a failed download.
 	Retries int
-	// OnBehind, if set, hears each time that a patient Log tries again because the servers
-	// have only a shorter log than it has seen. They have then lost entries, or forked.
+	// OnBehind, if set, hears each time that a patient Log tries again because most servers
+	// have only a shorter log than it has seen. They have then lost entries, or forked. Fewer may merely lag.
 	OnBehind func(error)
 
 	verifier *Verifier
@@ -142,8 +142,15 @@ func RetryDownload[T any](ctx context.Context, retries int, try func() (T, error
 // ask returns the first good answer of any copy.
 func ask[T any](ctx context.Context, l *Log, pool *hedge.Pool, first int, patient bool, try func(getter) (T, error)) (T, error) {
 	once := func() (T, error) {
-		value, _, err := hedge.Do(ctx, pool, first, func(i int) (T, error) { return fromCopy(l, i, try) })
-		if patient && l.OnBehind != nil && errors.Is(err, ErrBehind) {
+		var behind atomic.Int64
+		value, _, err := hedge.Do(ctx, pool, first, func(i int) (T, error) {
+			value, err := fromCopy(l, i, try)
+			if errors.Is(err, ErrBehind) {
+				behind.Add(1)
+			}
+			return value, err
+		})
+		if patient && l.OnBehind != nil && errors.Is(err, ErrBehind) && int(behind.Load()) >= election.Majority(len(l.copies)) {
 			l.OnBehind(err)
 		}
 		return value, err

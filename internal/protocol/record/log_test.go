@@ -2,7 +2,10 @@ package record_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -128,4 +131,40 @@ func must[T any](value T, err error) T {
 		panic(err)
 	}
 	return value
+}
+
+// While most replicas restart, the one that answers may lag without any loss.
+func TestALogIsCalledBehindOnlyIfMostServersAre(t *testing.T) {
+	p := electiontest.New(t, electiontest.Config{})
+	short, long := recordtest.NewBoard(p, "entry", 3).Files(), recordtest.NewBoard(p, "entry", 4).Files()
+	seen, err := record.OpenCheckpoint(p.Election, long[record.CheckpointFile])
+	if err != nil {
+		t.Fatal(err)
+	}
+	for lagging := 1; lagging <= 5; lagging++ {
+		ctx, stop := context.WithCancel(t.Context())
+		var asked atomic.Int32
+		servers := make([]chunk.Peer, 5)
+		for i := range servers {
+			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if i == 0 && r.URL.Path == "/"+record.CheckpointFile && asked.Add(1) == 2 {
+					stop() // The first round has ended.
+				}
+				if i < lagging {
+					electiontest.Files(short).ServeHTTP(w, r)
+				} else {
+					w.WriteHeader(http.StatusServiceUnavailable)
+				}
+			}))
+			defer server.Close()
+			servers[i] = chunk.Peer{URL: server.URL, Client: server.Client()}
+		}
+		log, told := record.NewLog(p.Election, servers), false
+		log.Patient, log.OnBehind = true, func(error) { told = true }
+		log.Recall(seen)
+		if _, err := log.Latest(ctx); err == nil || told != (lagging >= 3) {
+			t.Errorf("with %d of 5 behind: got %v, and told: %v", lagging, err, told)
+		}
+		stop()
+	}
 }
