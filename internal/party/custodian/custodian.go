@@ -24,6 +24,7 @@ import (
 	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/crypto/shuffle/shuffler"
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/relay"
 	"hustings/internal/protocol/verifier"
 	"hustings/internal/server/keyholder"
@@ -41,6 +42,7 @@ var errNoCustodian = errors.New("this key is not a custodian's")
 
 // Confirm opens and checks every share that the mixers have dealt to the
 // custodian, and says so on the board. The poll cannot open without it.
+// While a mixer has yet to deal its shares, the error is a Problem with the code TooEarly.
 func Confirm(ctx context.Context, id *node.Identity) error {
 	if id.Self.Role != election.Custodian {
 		return errNoCustodian
@@ -54,7 +56,9 @@ func Confirm(ctx context.Context, id *node.Identity) error {
 		notices = append(notices, election.Notice{Entry: entry})
 	}
 	confirm, err := id.Election.NewEscrowConfirm(notices, id.Self, id.Key.Box())
-	if err != nil {
+	if refusal, ok := errors.AsType[*election.Refusal](err); ok && refusal.Reason == election.TooEarly {
+		return record.Problemf(election.TooEarly, "not every mixer is ready: %v", err)
+	} else if err != nil {
 		return err
 	}
 	_, err = id.Board.Post(ctx, id.Sign(confirm))
