@@ -6,7 +6,7 @@ import { isShare, unblind, type Blinding } from "../protocol/credential.ts";
 import { at } from "../protocol/lists.ts";
 import type { Election } from "../protocol/manifest.ts";
 import { prove, type Board, type Proved } from "./board.ts";
-import { Busy, call, earlierReceipt, first, gather, MAX_RECEIPT_SIZE, Proven } from "./nodes.ts";
+import { call, earlierReceipt, gather, MAX_RECEIPT_SIZE, Proven } from "./nodes.ts";
 import { leaveHome } from "./route.ts";
 
 const SHARE_SIZE = 48;
@@ -26,15 +26,6 @@ export function readShares({ manifest, cards }: Election, issuer: number, answer
   if (manifest.version === 1) return [[issuer, answer]];
   const parts = split(answer, 1 + SHARE_SIZE).slice(0, manifest.issuer_threshold);
   return parts.filter((part) => at(part, 0) < cards.issuer.length).map((part) => [at(part, 0), part.subarray(1)]);
-}
-
-/** Opens the connection that a claim will use. An issuer that is down then costs the claim no time. */
-export async function meetIssuer(board: Board, signal: AbortSignal): Promise<void> {
-  const ask = (url: string, signal: AbortSignal) =>
-    call(`${url}/healthz`, MAX_RECEIPT_SIZE, signal).catch((error: unknown) => {
-      if (!(error instanceof Busy)) throw error;
-    });
-  await first({ urls: board.urls("issuer"), ask, belief: Infinity }, signal);
 }
 
 /** Sends a claim until it has a checked signature. It throws Used, BadIssuers or a Refusal if there will be none. */

@@ -33,6 +33,15 @@ test("the second opinion is not that of the first replica's own group", async ()
   assert.equal(poll.changes.withdrawals.length, 1);
 });
 
+test("the review asks an issuer, and a replica only if no issuer answers", async () => {
+  let [truth, down] = [[open], "board"];
+  const board = boardOf((url) => (url.startsWith(down) ? assert.fail("down") : truth));
+  const reader = new PollReader(board);
+  assert.equal((await reader.read(signal, "issuer")).phase, "open");
+  [truth, down] = [[open, withdrawal], "issuer"];
+  assert.equal((await reader.read(signal, "issuer")).changes.withdrawals.length, 1);
+});
+
 test("a replica that lists other entries cannot make the others say that nothing is new", async () => {
   let truth = [open];
   const padded = ofKinds("start", "mixer-key", "open");
@@ -42,7 +51,7 @@ test("a replica that lists other entries cannot make the others say that nothing
   const reader = new PollReader(board);
   await reader.read(signal);
   truth = [open, withdrawal];
-  assert.equal((await reader.read(signal, true)).changes.withdrawals.length, 1);
+  assert.equal((await reader.read(signal, "two")).changes.withdrawals.length, 1);
 });
 
 test("a list of other entries than were asked for is no answer", async () => {

@@ -21,6 +21,9 @@ export interface Poll {
   readonly changes: Changes;
 }
 
+/** Whose word a page takes that nothing else has changed. */
+export type Source = "replica" | "issuer" | "two";
+
 const POLL_KINDS = ["open", "extend", "stop", "last-call", "close"] as const;
 const CHANGE_KINDS = ["withdraw", "correct", "amend"] as const;
 
@@ -38,10 +41,11 @@ export class PollReader {
   /**
    * Returns the poll's state, which is the same object until it changes. That the poll has opened or closed is proved;
    * that it has not opened is a majority's word. One replica could leave out a withdrawal, so the first call also waits
-   * for a second party, and so does one that must be `sure`, unless only one answers in good time. Before the claim that
-   * is an issuer, whose connection the claim will use.
+   * for a second party, and so does one that asks for `two`, unless only one answers in good time. Before the claim that
+   * is an issuer, whose connection the claim will use. Asking the `issuer` alone spares the replicas, and leaves the page
+   * connected to one that answers. A replica stands in for it after the claim, or if none answers.
    */
-  async read(signal: AbortSignal, sure = !this.latest): Promise<Poll> {
+  async read(signal: AbortSignal, source: Source = this.latest ? "replica" : "two"): Promise<Poll> {
     const { board, entries } = this;
     const { election } = board;
     const kinds: readonly Kind[] = election.manifest.version === 1 ? POLL_KINDS : [...POLL_KINDS, ...CHANGE_KINDS];
@@ -69,13 +73,13 @@ export class PollReader {
       heard();
     };
     const [urls, answers] = [board.urls("board"), new Map<number, void>()];
-    const need = sure && election.manifest.version > 1 ? Math.min(2, urls.size) : 1;
+    const need = source === "two" && election.manifest.version > 1 ? Math.min(2, urls.size) : 1;
     const question = { urls, ask, belief: majority(election.cards.board.length) };
     const hear = async (signal: AbortSignal) => {
-      if (need > 1 && isAtHome()) {
+      if ((need > 1 || source === "issuer") && isAtHome()) {
         const second = first({ urls: this.otherGroupsIssuers(), ask: list, belief: Infinity }, signal);
         const [, [{ status }]] = await Promise.all([
-          gather(question, answers, 1, signal),
+          gather(question, answers, need - 1, signal),
           Promise.allSettled([second]),
         ]);
         if (status === "fulfilled") return;

@@ -98,6 +98,9 @@ export async function startCluster(...flags: string[]) {
       for (const registrar of ["registrar-1", "registrar-2"]) await as(registrar, "roll", "agree", ...args);
       await as("officer-1", "officer", ...args);
     },
+    /** The path at which a node lists the entries about the poll, if it has more than are known. */
+    news: (known: number) =>
+      `/entries?kind=open,extend,stop,last-call,close,withdraw,correct,amend&known=${known}&election=${election}`,
     kill: (party: string) => order(`kill ${party}`),
     restart: (party: string) => order(`restart ${party}`),
     /** Has a rehearsal's generated device vote for the last unused member, and returns its requests. */

@@ -11,8 +11,6 @@ const STEP_MS = 5000;
 /** On a busy machine either side may tire of a node and ask a further one. A real difference shows every time. */
 const TRIES = 4;
 
-const POLL_KINDS = "open,extend,stop,last-call,close,withdraw,correct,amend";
-
 const cluster = await startCluster("-https", "-photos");
 const browser = await launch();
 after(() => Promise.all([browser.close(), cluster.stop()]));
@@ -96,11 +94,9 @@ test("an issuer shows the page a withdrawal that every replica leaves out", asyn
   for (const replica of cluster.urls("board")) await context.route(`${replica}/entries*`, (route) => answer(route, []));
   await cluster.change("withdraw", "audit", "3");
   for (const issuer of cluster.urls("issuer")) {
-    const url = `${issuer}/entries?kind=${POLL_KINDS}&known=1&election=${cluster.election}`;
-    await until(
-      "the issuer's news",
-      async () => ((await (await context.request.get(url)).json()) as unknown[]).length > 1,
-    );
+    await until("the issuer's news", async () => {
+      return ((await (await context.request.get(issuer + cluster.news(1))).json()) as unknown[]).length > 0;
+    });
   }
   await press(page, "cast");
   await shows(page, "changedWithdrawal");

@@ -6,6 +6,7 @@ import { es } from "../locale/es.ts";
 import { at } from "../protocol/lists.ts";
 import { FIRST_CONTEST } from "./browser.ts";
 import { startCluster } from "./cluster.ts";
+import { until } from "./engines.ts";
 import { startReaders, STEPS, type Reader } from "./reader.ts";
 
 const [cluster, { each, quit }] = await Promise.all([startCluster(), startReaders()]);
@@ -38,6 +39,13 @@ test("a change stops the member at the review and at Cast, takes no tap, and sta
     await setHidden(true);
   });
   await cluster.change("withdraw", "board", "2");
+  // The review asks an issuer, which reads the log a moment behind the replicas.
+  for (const issuer of cluster.urls("issuer")) {
+    await until(
+      "the news",
+      async () => ((await (await fetch(issuer + cluster.news(1))).json()) as unknown[]).length > 0,
+    );
+  }
   await each(async ({ press, says, texts, find }) => {
     await press(en.toReview);
     await says(`“${FIRST_CONTEST}”: Old Harbour Pilots.`, NEWS);

@@ -2,7 +2,7 @@
 import { useMemo, useState } from "preact/hooks";
 import type { Board } from "../client/board.ts";
 import { chance } from "../client/nodes.ts";
-import { isReplaced, PollReader, type Poll } from "../client/poll.ts";
+import { isReplaced, PollReader, type Poll, type Source } from "../client/poll.ts";
 import type { Manifest } from "../protocol/manifest.ts";
 import { useWatch } from "./watch.ts";
 
@@ -24,15 +24,15 @@ export interface LivePoll {
   /** Whether the replicas now hold another election. */
   readonly replaced: boolean;
   /** Asks at once, and shows the answer on the page. See `PollReader.read`. */
-  readonly ask: (signal: AbortSignal, sure?: boolean) => Promise<Poll>;
+  readonly ask: (signal: AbortSignal, source?: Source) => Promise<Poll>;
 }
 
 export function usePoll(board?: Board): LivePoll {
   const reader = useMemo(() => board && new PollReader(board), [board]);
   const [heard, setHeard] = useState<{ reader: PollReader; poll: Poll }>();
-  async function ask(signal: AbortSignal, sure?: boolean) {
+  async function ask(signal: AbortSignal, source?: Source) {
     if (!reader) throw new RangeError("there is no board to ask");
-    const poll = await reader.read(signal, sure);
+    const poll = await reader.read(signal, source);
     setHeard({ reader, poll });
     return poll;
   }

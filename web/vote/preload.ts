@@ -1,12 +1,11 @@
 /** Fetches what a visit will need before it needs it. Nothing waits for this. */
-import { meetIssuer } from "../client/claiming.ts";
 import type { Poll } from "../client/poll.ts";
 import type { Voter } from "../client/voter.ts";
 import { at } from "../protocol/lists.ts";
 import { fetchImages } from "../ui/images.tsx";
 import { useListeners, useTask } from "../ui/watch.ts";
 
-export function usePreload(voter: Voter, phase: Poll["phase"] | undefined, reviewing: boolean): void {
+export function usePreload(voter: Voter, phase: Poll["phase"] | undefined): void {
   const { board } = voter;
   const { logo, contests } = board.election.manifest;
   const idle = phase === "early" || phase === "closed";
@@ -22,11 +21,4 @@ export function usePreload(voter: Voter, phase: Poll["phase"] | undefined, revie
     const candidates = voter.class.contests.flatMap((index) => at(contests, index).candidates ?? []);
     fetchImages(board, [logo, ...candidates.map(({ photo }) => photo)]);
   }, [phase]);
-  useTask(
-    async (signal) => {
-      if (reviewing && !voter.claimed) await meetIssuer(board, signal);
-    },
-    console.warn,
-    [reviewing],
-  );
 }

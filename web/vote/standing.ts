@@ -40,7 +40,7 @@ export interface Vote {
   readonly refresh: () => void;
 }
 
-/** The standing is worked out again when another tab writes, the member returns, the phase changes or the review opens. */
+/** The standing is worked out again when another tab writes, the member returns or the phase changes. */
 export function useVote(voter: Voter, { poll, ask }: LivePoll, reviewing: boolean): Vote {
   const phase = poll?.phase ?? "open";
   const [standing, setStanding] = useState<Standing>({ is: "arriving" });
@@ -59,7 +59,7 @@ export function useVote(voter: Voter, { poll, ask }: LivePoll, reviewing: boolea
   async function send(encryption: Encryption, unchanged?: (now: Poll) => boolean): Promise<Standing> {
     let asked = -Infinity;
     if (unchanged) {
-      const now = await persist(() => ask(voter.signal, true), voter.signal);
+      const now = await persist(() => ask(voter.signal, "two"), voter.signal);
       if (isOver(voter, now)) throw new Refusal("too-late");
       if (!unchanged(now)) return { is: "marking" };
       // In the grace period a wait could miss the close, and every page asks so often that asking shows nothing.
@@ -101,11 +101,11 @@ export function useVote(voter: Voter, { poll, ask }: LivePoll, reviewing: boolea
       if (!superseded() && !(isLate(standing) && phase !== "open")) show({ is: "marking" });
     }
   }
-  useTask(workOut, stop, [refreshes, phase, reviewing]);
+  useTask(workOut, stop, [refreshes, phase]);
   // Cast asks again, and waits for the answer, so a failure here holds nobody up.
   useTask(
     async (signal) => {
-      if (reviewing) await ask(signal);
+      if (reviewing) await ask(signal, "issuer");
     },
     console.warn,
     [reviewing],

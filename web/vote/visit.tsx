@@ -37,7 +37,7 @@ export function Visit({ board, codes, live, onLeave }: VisitProps) {
   const voter = useMemo(() => new Voter(board, codes, life.signal), []);
   const { place, go, restart } = useNavigation(voter.tag);
   const vote = useVote(voter, live, place.is === "review");
-  usePreload(voter, poll?.phase, place.is === "review");
+  usePreload(voter, poll?.phase);
   const { standing } = vote;
   const saved = standing.is === "saved";
   useLayoutEffect(() => {

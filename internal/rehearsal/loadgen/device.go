@@ -146,11 +146,6 @@ func (d *device) open(issuer int) error {
 			return json.Unmarshal(body, new(boardapi.SlotStatus))
 		})
 	}
-	// The review opens a connection to the issuer. If that fails, the claim finds out.
-	connect := func() error {
-		go d.get(d.ctx, d.order(&d.issuers)()[0]+"/healthz", nil) //nolint:errcheck
-		return nil
-	}
 	pictures := func() error {
 		d.background.Go(d.loadPictures)
 		return nil
@@ -158,8 +153,8 @@ func (d *device) open(issuer int) error {
 	for _, step := range [][]func() error{
 		{d.static(site.FilePath(e.ID), hasHash(e.ID)), d.static(site.NetworkPath, d.checkNetwork)},
 		{d.static(site.KeysPath(e, d.Class), d.checkReceipts), d.poll, d.secondOpinion, slot},
-		{pictures, d.poll, slot, connect}, // the review
-		{d.poll, d.secondOpinion},         // the press on Cast
+		{pictures, d.review},      // the review
+		{d.poll, d.secondOpinion}, // the press on Cast
 	} {
 		d.step.Add(1)
 		d.mu.Lock()
@@ -267,12 +262,17 @@ func (d *device) static(path string, check func([]byte) error) func() error {
 // poll asks a replica for news of the poll.
 func (d *device) poll() error { return d.ask(d.order(&d.replicas), d.newsRequest()) }
 
+// review asks an issuer for the same, or else a replica.
+func (d *device) review() error { return d.issuerOr(d.order(&d.replicas)()) }
+
 // secondOpinion asks an issuer for the same, or else a second replica. The page does not wait long for it.
-func (d *device) secondOpinion() error {
+func (d *device) secondOpinion() error { return d.issuerOr(d.order(&d.replicas)()[1:]) }
+
+func (d *device) issuerOr(replicas []string) error {
 	ctx, cancel := context.WithTimeout(d.ctx, d.patience(nodeWait, 0)*3/2)
 	defer cancel()
 	if request := d.newsRequest(); !d.round(ctx, d.order(&d.issuers)(), request) {
-		d.round(ctx, d.order(&d.replicas)()[1:], request)
+		d.round(ctx, replicas, request)
 	}
 	return nil
 }
