@@ -32,9 +32,9 @@ func (e *Election) Vouch(raw []byte) Checked {
 	return Checked{Raw: raw, Entry: entry, Refusal: refusal, proved: true, signed: true}
 }
 
-// minBatch is the fewest entries that are worth a batch of their own: below it,
-// a batch's pairings cost more than another core saves.
-const minBatch = 48
+// minBatch is the fewest entries that are worth a batch of their own: a ballot costs three
+// times as much in a batch of 50, and hardly less in a larger one.
+const minBatch = 200
 
 // Check parses entries and verifies their signatures and proofs, in batches on all
 // cores. It may run ahead of Apply, and at the same time, since the keys that it reads

@@ -65,6 +65,8 @@ type Config struct {
 	State     *election.State
 	Consensus *consensus.Node
 	Now       func() time.Time
+	// Pace returns the time to leave between two batches, given the usual one.
+	Pace func(time.Duration) time.Duration
 	// Check checks entries' signatures and proofs.
 	Check func(raws [][]byte) []election.Checked
 	// Certify is [blobs.Keeper.Certify].
@@ -214,7 +216,7 @@ func (q *Queue) runProposer(ctx context.Context, g *errgroup.Group) {
 			}
 		}
 		q.propose(q.dropTaken(passed)) // Another replica's copy may have overtaken one.
-		wait.Sleep(ctx, proposePace-time.Since(started))
+		wait.Sleep(ctx, q.Pace(proposePace)-time.Since(started))
 	}
 }
 

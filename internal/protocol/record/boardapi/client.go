@@ -62,7 +62,7 @@ type reply struct {
 // NewClient returns a client of the given replicas. Submit needs their peer
 // listeners; for the rest, public ones will do.
 func NewClient(e *election.Election, replicas []chunk.Peer) *Client {
-	c := &Client{Verifier: record.NewVerifier(e), e: e, replicas: replicas, pool: hedge.NewPool(len(replicas), 150*time.Millisecond, time.Second)}
+	c := &Client{Verifier: record.NewVerifier(e), e: e, replicas: replicas, pool: hedge.NewPool(len(replicas), 250*time.Millisecond, time.Second)}
 	largest := 96 + e.MaxVoterEntrySize()
 	options := batch.Options{
 		Size:    min(MaxSubmissionEntries, MaxSubmissionSize/largest),
