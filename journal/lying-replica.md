@@ -74,6 +74,45 @@ With a forger among the followers and the leader killed, there were no receipts 
 
 **Planted bugs.** All 53 are caught, 43 of them by a named scenario. `make planted` took 3 minutes on 8 cores of a busy machine.
 
+## A liar that spoils elections
+
+The runs above had a forger only beside a healthy leader. The independent check then saw stalls of 13 s and more, and a forger beside a killed leader stopped receipts until that leader came back.
+
+The time went on elections. With no leader, a replica backs any term up to 1,024 above its own, on one peer's word. The forger began a term each time that a report reached it, or won one with a false log. Each new term
+also doubled the honest replicas' timers, to 6.4 s. Only the turns ended that, at 3 s each, in an order that took no notice of what had happened. With a replica down no turn can leave the liar out, so nothing ended it.
+
+| tried | outcome |
+| --- | --- |
+| A budget of two terms for every peer, until the board works | Worse at the tail. The liar raises one honest replica, whose answers then use up its own budget with the others, until nobody may stand. |
+| One suspect, the peer with the highest count | Chosen. Whoever is suspected, a majority is left to vote. |
+| Suspecting at a count of 3, and counting a leader's silences | Under random partitions, 16% fewer entries stood, because honest leaders were suspected. |
+| Dropping only the suspect's votes, and still following it | A forger that had won a term came and went as leader for 2 s and more. |
+| Exempting any term below one that another has reached | One honest replica in a far term let the liar raise the rest unnoticed. |
+| Leaving Raft after 2 s without a leader if any peer says that it waits | This older rule is deleted. It let a liar draw three working replicas into an exchange that needed the liar, and the turns cover its purpose. |
+
+The table gives the longest pause of each simulated run, over 100 seeds before and 300 after. The forger follows each of its reports with every kind of forgery, as in a rehearsal.
+
+| seconds | median before | worst before | median after | worst after |
+| --- | --- | --- | --- | --- |
+| The leader forges, with two witnesses down | 0.13 | 20.5 | 0.09 | 2.4 |
+| A follower forges, and the leader is killed | over 23 | the whole run | 0.11 | 0.35 |
+| A follower forges, and all restart | 10.5 | 21.5 | 0.39 | 4.5 |
+
+In rehearsals on one busy machine, at 200 voters a second on the small groups, the longest wait in the first case was 0.6 and 12.2 s before, and 0.4, 0.8 and 0.6 s after. In the second it was 22.1 and 21.9 s before, and 0.6, 0.9 and 0.9 s after.
+The price is a wrong guess now and then. In random runs with no liar, 1% fewer entries stood, and there were 7% more new epochs.
+
+A liar that stays under the threshold still has only the turns against it, so the promise remains 30 s. With another replica down, a leader that withholds its signatures also paused receipts for up to 6 s at a time, by always
+reaching the witnesses first. That was left, since a liar beside a dead replica can always stop the board.
+
+**Two forgers** are each other's second opinion, so they depose any leader and bar honest replicas. Five replicas that go on with three cannot tolerate that. They also raised the turn's number to its limit, after which
+a replica's reports could not be read, and both rehearsals before the change never resumed. Such numbers are now ignored. The three rehearsals after it finished, with longest waits of 25, 27 and 50 s for 20 s of forging. In the simulation, two forgers can still use up the terms.
+
+**Lone branches.** Seed 1021331 came from the rule that three may apply a batch if another has no leader. Two replicas that had only just lost theirs went on to elect one with the liar's vote, and dropped the batch. A replica now counts as standing aside only after 1 s, like a silent one.
+In 1,500 seeds with a liar, that cut the logs set aside from 152 to 26. It cannot reach none, for the same reason that `--resolve-split` stays.
+
+**The even split that failed once** had a fault in its test. It swapped an entry in what every replica sent, so the next, honest leader became a second liar unless the test ended the swap within about 30 ms. With a pause there, a replica accused that leader too.
+The failure itself was not reproduced, and replicas that are deaf for a second under load could also explain it. Only the liar swaps now.
+
 ## Three tests that had been loosened
 
 | commit | verdict |

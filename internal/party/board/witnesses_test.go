@@ -179,27 +179,34 @@ func TestReplicaOnADroppedBranchSetsItsLogAside(t *testing.T) {
 	}
 }
 
-// A swapping stream sends one entry in place of another of the same length.
+// A lie has one replica send another entry, of the same length, in place of the true one.
+type lie struct {
+	liar         int
+	truth, other []byte
+}
+
+// A swapping stream tells a lie, if it comes from the liar.
 type swapping struct {
 	net.Conn
-	swap *atomic.Pointer[[2][]byte]
+	from int
+	swap *atomic.Pointer[lie]
 }
 
 func (s swapping) Write(data []byte) (int, error) {
-	if swap := s.swap.Load(); swap != nil {
-		data = bytes.ReplaceAll(data, swap[0], swap[1])
+	if swap := s.swap.Load(); swap != nil && swap.liar == s.from {
+		data = bytes.ReplaceAll(data, swap.truth, swap.other)
 	}
 	return s.Conn.Write(data)
 }
 
 // swapForTwo restarts the replicas so that each can swap an entry in what it sends to the last two of the others.
-func (c *cluster) swapForTwo() *atomic.Pointer[[2][]byte] {
-	swap := new(atomic.Pointer[[2][]byte])
+func (c *cluster) swapForTwo() *atomic.Pointer[lie] {
+	swap := new(atomic.Pointer[lie])
 	c.stop(c.all()...)
 	for i, m := range c.replicas {
 		m.wrap = func(s gossip.Stream) net.Conn {
 			if s.Consensus && s.Dialled && slices.Contains(others(i)[2:], s.Replica) {
-				return swapping{s.Conn, swap}
+				return swapping{s.Conn, i, swap}
 			}
 			return s.Conn
 		}
@@ -216,7 +223,7 @@ func TestAnEvenSplitIsNeverAppliedAndItsLeaderIsBarred(t *testing.T) {
 	c.audit()
 	c.keepWitnesses(0)
 	liar := c.leader()
-	swap.Store(&[2][]byte{v[0].claim, v[1].claim})
+	swap.Store(&lie{liar, v[0].claim, v[1].claim})
 	c.check(c.at(liar).consensus.Propose(batchOf(v[0].claim)))
 	c.eventually("the others bar the leader", func() bool {
 		return !slices.ContainsFunc(others(liar), func(i int) bool {
@@ -224,8 +231,12 @@ func TestAnEvenSplitIsNeverAppliedAndItsLeaderIsBarred(t *testing.T) {
 			return !slices.Equal(status.Barred, []int{liar})
 		})
 	})
-	swap.Store(nil)
 	c.audit(c.vote(v[2:], 0)()...)
+	for _, i := range others(liar) {
+		if status, _ := c.at(i).consensus.Status(); !slices.Equal(status.Barred, []int{liar}) {
+			t.Errorf("replica %d has barred %v", i+1, status.Barred)
+		}
+	}
 }
 
 func TestFourReplicasBeginAnElectionWithoutTheFifth(t *testing.T) {
@@ -261,7 +272,7 @@ func TestSplitIsResolvedForTheBranchThatMostWitnessesHold(t *testing.T) {
 	c.eventually("the pairs miss each other", func() bool {
 		return !slices.ContainsFunc(honest, func(i int) bool { return len(c.at(i).mesh.Unheard()) != 2 })
 	})
-	swap.Store(&[2][]byte{v[0].claim, v[1].claim})
+	swap.Store(&lie{liar, v[0].claim, v[1].claim})
 	c.wantNoAnswer(v[0].claim, liar)
 	c.eventually("both branches are stored", func() bool {
 		return !slices.ContainsFunc(honest, func(i int) bool { return c.at(i).durable.Load().N != size+1 })

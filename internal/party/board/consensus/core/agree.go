@@ -20,7 +20,8 @@ type agreement struct {
 	ahead       []wire.Holding // those that could not be compared yet
 	agrees      uint64         // the index up to which the two logs are equal
 	contradicts bool           // it had other entries from the same leader
-	aside       bool           // it is following nobody or is left out, and has applied nothing else that could stand
+	followedAt  int            // the tick at which it last said that it follows a leader
+	aside       bool           // it has followed nobody for a while or is left out, and has applied nothing else that could stand
 }
 
 func (a *agreement) note(h wire.Holding) {
@@ -37,7 +38,10 @@ func (a *agreement) note(h wire.Holding) {
 func (c *Core) noteReport(p *peer, r *wire.Report) {
 	if c.cfg.Witnessed != nil {
 		p.note(p.now.Holding)
-		p.aside = (!p.now.Following || p.id == c.turns.leftOut) && (r.Outvoted || c.extends(p.now.Tree))
+		if p.now.Following {
+			p.followedAt = c.now
+		}
+		p.aside = (c.now-p.followedAt > silentTicks || p.id == c.turns.leftOut) && (r.Outvoted || c.extends(p.now.Tree))
 	}
 }
 
@@ -61,7 +65,7 @@ func (c *Core) hold(m wire.Mark) {
 
 // agree moves c.agreed over the committed entries that a majority holds, unless the other replicas
 // in reach could be a majority for another log, with the help of one liar. So of five, four must
-// agree, or three if another is silent or stands aside.
+// agree, or three if another is silent, stands aside or is the liar, barred.
 func (c *Core) agree() {
 	limit := c.commit
 	if !c.following() {
@@ -72,7 +76,7 @@ func (c *Core) agree() {
 		spare, settled := max(1, c.cfg.majority()-2), c.now-c.followingSince >= settleTicks
 		limit = min(limit, c.reachedBy(c.cfg.majority(), limit, func(p *peer) uint64 { return p.agrees }),
 			c.reachedBy(max(1, c.cfg.Replicas-spare), limit, func(p *peer) uint64 {
-				if p.now == nil || p.aside && settled || p.id == c.turns.leftOut && c.barred(p.id) {
+				if p.now == nil || p.aside && settled || c.barred(p.id) {
 					return math.MaxUint64
 				}
 				return p.agrees

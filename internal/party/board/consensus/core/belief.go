@@ -14,17 +14,29 @@ const smallStep = 1 << 10
 
 // believes reports whether a message may reach the Raft library.
 func (c *Core) believes(from int, m *wire.Raft) bool {
+	p, suspect := c.peer(from), from == c.suspect()
 	switch {
+	case suspect && c.seeking():
+		return false
 	case m.Term < c.term, m.Kind == pb.MsgPreVote, m.Kind == pb.MsgPreVoteResp && !m.Reject: // These change no term.
 		return true
 	case m.Kind == pb.MsgApp, m.Kind == pb.MsgHeartbeat, m.Kind == pb.MsgTimeoutNow:
-		if w := &c.watch; w.ledIn == m.Term {
-			return w.leader == from
+		if c.watch.ledIn != m.Term {
+			return c.elected(from, m.Term)
 		}
-		return c.elected(from, m.Term)
+		if c.watch.leader != from {
+			p.upsets += oddUpsets
+		}
+		return c.watch.leader == from
+	case m.Term == c.term || c.seconded(from, func(now *wire.Now) bool { return m.Term == now.Term }):
+		return true
+	}
+	// No other replica is known to be in this term. An honest candidate begins only the next one.
+	if p.upsets++; m.Term > c.term+1 || m.Transfer {
+		p.upsets += oddUpsets - 1
 	}
 	backs := func(term uint64, seeking bool) bool { return m.Term <= term || seeking && m.Term <= term+smallStep }
-	return backs(c.term, c.seeking()) || c.seconded(from, func(now *wire.Now) bool { return backs(now.Term, now.Seeking) })
+	return !suspect && !c.refuses(from) && (backs(c.term, c.seeking()) || c.seconded(from, func(now *wire.Now) bool { return backs(now.Term, now.Seeking) }))
 }
 
 // seeking reports whether the replica would welcome an election: it is handing over, or

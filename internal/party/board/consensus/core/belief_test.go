@@ -51,6 +51,7 @@ func TestAnAdmissionCountsOnlyFromALeaderThatAnotherFollows(t *testing.T) {
 // A peer that has applied another batch could be part of a majority for another log.
 func TestAPeerStandsAsideOnlyIfItHasAppliedNothingElse(t *testing.T) {
 	c := newFirstOfFive(t)
+	c.now = silentTicks + 1
 	for tree, want := range map[tlog.Tree]bool{{}: true, {N: 1, Hash: tlog.Hash{1}}: false} {
 		if c.report(1, wire.Now{Leader: Nobody, Vote: Nobody, Tree: tree}); c.peer(1).aside != want {
 			t.Errorf("with %d entries, it stands aside: %v", tree.N, !want)
@@ -71,6 +72,90 @@ func TestThreeOfFiveAreNotEnoughWhileTheOtherTwoFollow(t *testing.T) {
 		c.hear(2+follower, &c.holding)
 		if c.agree(); c.agreed != want {
 			t.Errorf("when %d replicas hold the entry, %d entries are agreed", 3+follower, c.agreed)
+		}
+	}
+}
+
+// Two that have only just lost their leader may be about to elect another, with the liar's vote.
+func TestThreeOfFiveGoOnOnlyAfterASecondOrWithoutABarredLiar(t *testing.T) {
+	for name, then := range map[string]func(firstOfFive){
+		"a second passes": func(c firstOfFive) {
+			c.now += silentTicks
+			c.report(3, wire.Now{Leader: Nobody})
+		},
+		"one of the two is barred": func(c firstOfFive) {
+			c.accuse(4)
+			c.peer(3).report.Of[4].Accused = true
+		},
+	} {
+		c := newFirstOfFive(t)
+		c.now = 2 * silentTicks
+		c.log.replace(c.log.last(), []*pb.Entry{{Index: new(uint64(1)), Term: new(uint64(2)), Data: []byte{wire.EntryBatch, 0}}})
+		c.term, c.leader, c.commit = 2, 1, 1
+		c.hold(c.log.last())
+		for peer := 1; peer < 5; peer++ {
+			c.report(peer, wire.Now{Following: true})
+		}
+		c.now++
+		c.hear(2, &c.holding)
+		c.report(3, wire.Now{Leader: Nobody})
+		c.report(4, wire.Now{Leader: Nobody})
+		if c.agree(); c.agreed != 0 {
+			t.Fatal("three went on at once")
+		}
+		then(c)
+		if c.agree(); c.agreed != 1 {
+			t.Errorf("three do not go on once %s", name)
+		}
+	}
+}
+
+func TestNobodyIsSuspectedWhomAMajorityNeeds(t *testing.T) {
+	c := newFirstOfFive(t)
+	c.peer(1).upsets = minUpsets
+	for peer, want := range []int{Nobody, Nobody, 1} {
+		if c.report(1+peer, wire.Now{}); c.suspect() != want {
+			t.Errorf("with %d peers in reach, the suspect is %d", 1+peer, c.suspect())
+		}
+	}
+	c.now = fadeTicks
+	if c.tickUpsets(); c.suspect() != Nobody {
+		t.Error("the suspicion does not fade")
+	}
+}
+
+func TestTwoLiarsCannotMakeAReportUnreadable(t *testing.T) {
+	c := newFirstOfFive(t)
+	for range 2 * turnTicks {
+		for peer := 1; peer < 5; peer++ {
+			c.report(peer, wire.Now{Leader: Nobody, Turn: wire.MaxNumber * uint64(peer%2)})
+		}
+		c.Tick()
+		for _, e := range c.Output().Send {
+			if _, err := wire.Parse(e.Data); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+}
+
+func TestTheFirstTurnOfAStallLeavesOutThePeerThatSpoilsTheExchange(t *testing.T) {
+	for liar := 1; liar < 5; liar++ {
+		c := newFirstOfFive(t)
+		c.cfg.Witnessed.MayOmit = true
+		for tick := 0; c.turns.wish == 0; tick++ {
+			for peer := 1; peer < 5; peer++ {
+				r := &wire.Report{Witnessed: true, Waiting: true, Of: make([]wire.View, 5)}
+				if r.Of[peer].Nonce[0] = 1; peer == liar {
+					r.Of[peer].Nonce[1] = byte(tick / 20)
+				}
+				c.hear(peer, r)
+			}
+			c.Tick()
+		}
+		c.report(1, wire.Now{Wish: c.turns.wish})
+		if c.report(2, wire.Now{Wish: c.turns.wish}); c.Status().LeftOut != liar {
+			t.Errorf("the liar is %d, and %d is left out", liar, c.Status().LeftOut)
 		}
 	}
 }

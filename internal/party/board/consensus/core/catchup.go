@@ -97,6 +97,9 @@ func (c *Core) tickCatchUp() {
 	if g.idle >= idleTicks && (hasLeader || c.exchangePossible()) {
 		c.wait()
 	} else if g.idle%fetchTicks == 0 {
+		if p := c.peer(g.source); p != nil && g.idle == fetchTicks {
+			p.upsets += 2 * minUpsets
+		}
 		next := slices.IndexFunc(c.peers, func(p *peer) bool { return p.id > g.source })
 		g.source = c.peers[max(next, 0)].id
 		c.fetch()

@@ -32,6 +32,7 @@
 //   - A leader that gave followers different entries is barred from leading.
 //   - A replica takes no term, leader or snapshot on one peer's word (belief.go, snapshot.go).
 //   - It applies an entry only once it has compared its log with the other followers' (agree.go).
+//   - It ignores in elections the peer that has upset it most (suspect.go).
 //   - While the board is stalled, the replicas leave each one out in turn (turns.go).
 //
 // # Invariants
@@ -218,6 +219,7 @@ func (c *Core) Tick() {
 		c.tickCatchUp()
 	}
 	c.tickOffer()
+	c.tickUpsets()
 	c.tickTurns()
 	c.tickRejoin()
 }

@@ -23,6 +23,7 @@ type electionTimer struct {
 	elapsed    int
 	timeout    int
 	terms      int // how many terms have begun since there was last a leader
+	countAt    int // the tick before which another term is not counted
 	yieldUntil int // the tick until which a leader that hands over backs the next term
 	handOverAt int // the tick before which an overloaded leader stays
 }
@@ -69,10 +70,12 @@ func (c *Core) heardLeader() {
 }
 
 // termBegan gives an election time to finish. It gives more after each failed one,
-// so that an election succeeds in the end even with slow disks and links.
+// so that an election succeeds in the end even with slow disks and links. Terms that follow
+// one another faster than that count as one, or a liar could put off every election for seconds.
 func (c *Core) termBegan() {
-	c.retryLater()
-	c.timer.terms++
+	if c.retryLater(); c.now >= c.timer.countAt {
+		c.timer.terms, c.timer.countAt = c.timer.terms+1, c.now+retryTicks<<min(c.timer.terms, maxDoublings)
+	}
 }
 
 func (c *Core) retryLater() {

@@ -45,7 +45,7 @@ func (c *Core) updateReport() {
 		}
 		changed = changed || latest != own.Of[p.id].Nonce
 		if latest != own.Of[p.id].Nonce && latest != (wire.Nonce{}) {
-			c.began = c.now
+			c.began, p.upsets = c.now, p.upsets+1
 		}
 		own.Of[p.id].Nonce = latest
 	}

@@ -13,9 +13,7 @@ const (
 	silentTicks  = 100 // without a report before a peer counts as absent
 	blockedTicks = 30  // of a lost quorum before a replica leaves Raft for an exchange
 
-	reportsPerTick  = 6
-	leaderlessTicks = 200 // without a leader before a replica joins a waiting peer, if it has witnesses
-
+	reportsPerTick = 6
 )
 
 // A peer is what a replica knows of another.
@@ -25,6 +23,9 @@ type peer struct {
 	report  *wire.Report // its latest report, or nil if it has been silent or is left out
 	now     *wire.Now    // the current part of its latest report, even if it is left out
 	heardAt int
+	// upsets counts its new nonces, the terms that it alone has claimed, its messages in
+	// another leader's term, and the goals that it has not served. See suspect.
+	upsets int
 	// compared holds this replica's tree and the peer's, as they were last compared.
 	compared *[2]tlog.Tree
 
@@ -144,22 +145,9 @@ func (c *Core) onAdmission(from int, a *wire.Admission) {
 // quorumLost reports whether an exchange is both needed and possible: no marker
 // can commit, and enough replicas are there.
 func (c *Core) quorumLost() bool {
-	able, waiting := c.cfg.Replicas, false
-	for _, p := range c.peers {
-		switch {
-		case p.report == nil:
-			able--
-		case p.report.Waiting:
-			waiting = true
-			// A peer with the same nonces is about to finish the exchange that this replica has finished.
-			if !c.sameNonces(p.report, c.omitted) {
-				able--
-			}
-		}
-	}
-	// A liar may send normal reports and still not help to commit, so a long time without a leader counts too.
-	stuck := waiting && c.raft != nil && c.watch.leaderless >= leaderlessTicks
-	return (able < c.cfg.majority() || stuck) && c.exchangePossible()
+	// A waiting peer with the same nonces is about to finish the exchange that this replica has finished.
+	able := 1 + c.count(func(p *peer) bool { return p.report != nil && (!p.report.Waiting || c.sameNonces(p.report, c.omitted)) })
+	return able < c.cfg.majority() && c.exchangePossible()
 }
 
 // missing lists the silent replicas that are not declared gone.

@@ -78,7 +78,11 @@ func (c *Core) tickTurns() {
 		c.wait()
 		return
 	}
-	if t.wish, t.leftOut = t.turn+1, Nobody; t.worked || t.turn == 0 {
+	// Any round of turns tries every choice, so a stall may begin with the likeliest: the suspect's, or the last that worked.
+	t.wish, t.leftOut = t.turn+1, Nobody
+	if suspect := c.suspect(); t.failed == 0 && suspect != Nobody {
+		t.wish += (uint64(suspect) + round - t.turn%round) % round
+	} else if t.worked || t.turn == 0 {
 		t.wish = t.turn + round
 	}
 	c.takeTurn()
@@ -92,7 +96,7 @@ func (c *Core) takeTurn() {
 	}
 	field := func(of func(*wire.Now) uint64) func(*peer) uint64 {
 		return func(p *peer) uint64 {
-			if p.now == nil {
+			if p.now == nil || of(p.now) > wire.MaxNumber/2 { // Two liars could otherwise use up the numbers at once.
 				return 0
 			}
 			return of(p.now)

@@ -42,6 +42,31 @@ func TestWitnessedAFollowersForgeriesCostNoPause(t *testing.T) {
 	}
 }
 
+// Without a leader, a forger could begin term after term, or win one with a false log.
+func TestWitnessedAForgerDoesNotSpoilAnElection(t *testing.T) {
+	for name, script := range map[string]func(w *world) (lose func()){
+		"it follows, and the leader dies": func(w *world) func() {
+			w.corrupt(w.follower())
+			return w.leader().kill
+		},
+		"it leads and hands over, with two witnesses down": func(w *world) func() {
+			w.keepWitnesses(5)
+			w.corrupt(w.leader())
+			return w.handOver
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			witnessed(t, func(w *world) {
+				w.after(time.Second, script(w))
+				w.liar.lies.floods = true
+				if pause := w.longestPause(3 * time.Second); pause > time.Second {
+					w.failf("the board paused for %v", pause)
+				}
+			})
+		})
+	}
+}
+
 func TestWitnessedALeadersFalseSnapshotIsNotRestored(t *testing.T) {
 	witnessed(t, func(w *world) {
 		w.corrupt(w.leader())

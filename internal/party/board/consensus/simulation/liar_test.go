@@ -30,6 +30,7 @@ type lies struct {
 	forges   []int   // the kinds of forgery that it sends beside its true messages
 	victims  []int   // those who get them, or nil for all
 	distorts float64 // the chance that a true message is changed
+	floods   bool    // each of its reports is followed by a forgery of every kind, as in a rehearsal
 
 	term  func(to *replica) uint64 // if set, gives the term that each message claims
 	twins map[int]*forger.Twin
@@ -38,8 +39,8 @@ type lies struct {
 // corrupt makes one replica the liar.
 func (w *world) corrupt(r *replica) {
 	w.logf("replica %d is the liar", r.id)
-	r.lies, w.liar, w.liars.replicas = new(lies), r, 1<<r.id
-	w.forger = &forger.Forger{Rand: w.rand, Self: r.id, Replicas: len(w.replicas), Batch: func() []byte {
+	r.lies, w.liar, w.liars.replicas = new(lies), r, w.liars.replicas|1<<r.id
+	r.forger = &forger.Forger{Rand: w.rand, Self: r.id, Replicas: len(w.replicas), Batch: func() []byte {
 		w.proposed++
 		return fmt.Append(nil, "forged ", w.proposed)
 	}}
@@ -48,13 +49,16 @@ func (w *world) corrupt(r *replica) {
 // overhear lets the liar learn from a message, and answer some with forgeries.
 func (r *replica) overhear(from *replica, data []byte) {
 	w, l := r.w, r.lies
+	if l != nil && l.floods {
+		r.forger.Overhear(from.id, data)
+	}
 	if l == nil || len(l.forges) == 0 && l.distorts == 0 || !w.chance(0.5) {
 		return
 	}
-	w.forger.Overhear(from.id, data)
+	r.forger.Overhear(from.id, data)
 	if len(l.forges) > 0 && from != r && (l.victims == nil || slices.Contains(l.victims, from.id)) && w.chance(0.4) {
 		w.oneOrder = false
-		for _, forged := range w.forger.Forge(pick(w, l.forges...), from.id) {
+		for _, forged := range r.forger.Forge(pick(w, l.forges...), from.id) {
 			w.post(r, from, forged)
 		}
 	}
@@ -86,7 +90,7 @@ func (r *replica) tamper(e core.Envelope) []byte {
 	}
 	if w.chance(l.distorts) {
 		w.oneOrder = false
-		return w.forger.Distort(wire.Encode(m))
+		return r.forger.Distort(wire.Encode(m))
 	}
 	return wire.Encode(m)
 }

@@ -40,7 +40,7 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"continue from the longest log", "exchange.go", "a.Last.Compare(b.Last.Position)", "cmp.Compare(a.Last.Index, b.Last.Index)"},
 	{"report only committed entries", "exchange.go", "= c.log.last(), c.term, c.knownCommit", "= c.log.at(c.commit), c.term, c.knownCommit"},
 	{"continue in the best log's own term", "exchange.go", "source: best.id}, term)", "source: best.id}, best.Last.Term)"},
-	{"never leave Raft for an exchange", "rejoin.go", "(able < c.cfg.majority() || stuck)", "(able < 0 && stuck)"},
+	{"never leave Raft for an exchange", "rejoin.go", "return able < c.cfg.majority()", "return able < 0"},
 	{"serve a fetch from any log", "catchup.go", "case !c.log.contains(f.Goal) && c.log.base.Index < f.Goal.Index,", "case c.log.lastIndex() < f.Goal.Index,"},
 	{"say Joined before applying", "application.go", "c.handed >= c.goal.Index ||", "true ||"},
 	{"sign before the log is stored", inNotary + "sign.go", "n.stepsUpTo(durable)", "len(n.steps)"},
@@ -73,9 +73,9 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"split: ignore what three replicas share", "split.go", "	return m.SharedSize\n", "	return 0\n"},
 	{"split: go on with three witnesses", inNotary + "notary.go", "(cfg.Quorum.Witnesses + 1) / 2", "cfg.Quorum.Witnesses / 2"},
 	{"split: wait for more than half of the witnesses", inNotary + "notary.go", "(cfg.Quorum.Witnesses + 1) / 2", "cfg.Quorum.Witnesses/2 + 1"},
-	{"7: believe any term", "belief.go", "return backs(c.term, c.seeking()) ||", "return true ||"},
+	{"7: believe any term", "belief.go", "return !suspect &&", "return true || !suspect &&"},
 	{"7: follow whoever claims to lead", "belief.go", "return votes >= c.cfg.majority() ||", "return true ||"},
-	{"7: follow two leaders in one term", "belief.go", "return w.leader == from", "return true"},
+	{"7: follow two leaders in one term", "belief.go", "return c.watch.leader == from", "return true"},
 	{"7: take any term in an exchange", "exchange.go", "return len(c.peers) > 1 && term >", "return false && term >"},
 	{"7: restore on one replica's word", "snapshot.go", "if w == nil || w.Split ||", "if true ||"},
 	{"7: take a second opinion from the first", "snapshot.go", " && from != s.from", ""},
@@ -86,6 +86,7 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"9: never take turns", "turns.go", "	if c.exchangePossible() {", "	if t.leftOut = Nobody; false {"},
 	{"9: take a turn on one replica's word", "turns.go", "c.reachedBy(2, 0,", "c.reachedBy(1, 0,"},
 	{"9: leave a replica out for good", "turns.go", "t.worked, t.leftOut = true, Nobody", "t.worked = true"},
+	{"10: heed the suspect in elections", "belief.go", "from == c.suspect()", "false"},
 }
 
 // This is quick enough to run with the other tests.

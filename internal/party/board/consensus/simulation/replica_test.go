@@ -8,6 +8,7 @@ import (
 	"hustings/internal/party/board/consensus/core"
 	"hustings/internal/party/board/notary"
 	"hustings/internal/protocol/record"
+	"hustings/internal/rehearsal/forger"
 )
 
 // A disk is what survives a power cut.
@@ -31,8 +32,9 @@ type replica struct {
 	without   []int
 	split     bool  // its operator has asked to resolve a split
 	lies      *lies // nil if it is honest
-	isolated  bool  // from the witnesses
-	mayStop   bool  // an error that stops it is expected
+	forger    *forger.Forger
+	isolated  bool // from the witnesses
+	mayStop   bool // an error that stops it is expected
 	stoppedBy error
 
 	tick, syncTime time.Duration
@@ -275,7 +277,7 @@ func (r *replica) observe(s core.Status) {
 		}
 		w.leaders[s.Term] = s.Leader
 	}
-	if r.lies == nil && slices.ContainsFunc(s.Barred, func(id int) bool { return w.replica(id) != w.liar }) {
+	if r.lies == nil && w.liars.replicas&(w.liars.replicas-1) == 0 && slices.ContainsFunc(s.Barred, func(id int) bool { return w.replica(id).lies == nil }) {
 		w.failf("replica %d has barred %v", r.id, s.Barred)
 	}
 }

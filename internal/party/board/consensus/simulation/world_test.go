@@ -62,7 +62,6 @@ type world struct {
 	maxBadWitnesses int
 	liar            *replica
 	liars           signers
-	forger          *forger.Forger
 
 	totals
 }
@@ -187,6 +186,14 @@ func (w *world) send(from *replica, e core.Envelope) {
 	}
 	if data := from.tamper(e); data != nil {
 		w.post(from, w.replica(e.To), data)
+	}
+	if from.lies != nil && from.lies.floods && e.Data[0] == tagReport {
+		w.oneOrder = false
+		for _, kind := range w.rand.Perm(forger.Kinds) {
+			for _, forged := range from.forger.Forge(kind, e.To) {
+				w.post(from, w.replica(e.To), forged)
+			}
+		}
 	}
 }
 
