@@ -94,7 +94,7 @@ func (c *Core) tickWatch() {
 	if c.cfg.Witnessed == nil {
 		return
 	}
-	if w.proposedIn != c.term {
+	if w.proposedIn != c.term || c.leading() {
 		w.proposal = nil
 	}
 	if c.leader == Nobody {

@@ -32,3 +32,16 @@ func TestAtMostTwoReplicasAreBarredAndAMajorityMayStillLead(t *testing.T) {
 		}
 	}
 }
+
+// A leader watches a proposal if a later one's entries contradict what it has applied.
+func TestALeaderSendsItselfNothing(t *testing.T) {
+	c := newFirstOfFive(t)
+	c.term, c.leader = 2, 0
+	c.watchProposal(dummyBatch)
+	for range resendTicks {
+		c.tickWatch()
+	}
+	if slices.ContainsFunc(c.Output().Send, func(e Envelope) bool { return e.To == 0 }) {
+		t.Error("it sent itself a message")
+	}
+}
