@@ -5,13 +5,18 @@ package picture
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"image"
 	"image/jpeg"
 	"image/png"
+	"sync"
 
 	"golang.org/x/image/draw"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/util/recent"
 )
 
 // MaxFileSize and maxPixels are above what a camera saves.
@@ -30,8 +35,32 @@ const (
 	sampled = 8
 )
 
-// Photo returns the square in the middle of a JPEG or PNG file, as a small JPEG file.
-func Photo(file []byte) ([]byte, error) {
+var (
+	// Photo returns the square in the middle of a JPEG or PNG file, as a small JPEG file.
+	Photo = remembering(photo)
+	// Logo returns the whole of a JPEG or PNG file, as a small file of either kind.
+	Logo = remembering(logo)
+)
+
+// remembering shrinks each file once, since 'officer setup' reads the election file
+// every second to notice an edit. Callers share the result, and must not change it.
+func remembering(shrink func(file []byte) ([]byte, error)) func([]byte) ([]byte, error) {
+	var mu sync.Mutex
+	known := recent.Map[[sha256.Size]byte, []byte]{Size: election.MaxImages}
+	return func(file []byte) (small []byte, err error) {
+		name := sha256.Sum256(file)
+		mu.Lock()
+		defer mu.Unlock()
+		if small = known.Get(name); small == nil {
+			if small, err = shrink(file); err == nil {
+				known.Put(name, small)
+			}
+		}
+		return small, err
+	}
+}
+
+func photo(file []byte) ([]byte, error) {
 	full, err := decode(file)
 	if err != nil {
 		return nil, err
@@ -42,8 +71,7 @@ func Photo(file []byte) ([]byte, error) {
 	return encodeJPEG(shrink(full, middle, image.Pt(photoSide, photoSide), orientationOf(file)), 70)
 }
 
-// Logo returns the whole of a JPEG or PNG file, as a small file of either kind.
-func Logo(file []byte) ([]byte, error) {
+func logo(file []byte) ([]byte, error) {
 	full, err := decode(file)
 	if err != nil {
 		return nil, err

@@ -87,6 +87,22 @@ func TestASmallClearLogoKeepsItsSizeAndGetsAWhiteGround(t *testing.T) {
 	}
 }
 
+func TestEachFileIsShrunkOnce(t *testing.T) {
+	var shrunk []string
+	shrink := remembering(func(file []byte) ([]byte, error) {
+		shrunk = append(shrunk, string(file))
+		return bytes.ToUpper(file), nil
+	})
+	for _, file := range []string{"a", "b", "a", "b", "a"} {
+		if small, err := shrink([]byte(file)); err != nil || string(small) != strings.ToUpper(file) {
+			t.Errorf("%q became %q: %v", file, small, err)
+		}
+	}
+	if len(shrunk) != 2 {
+		t.Errorf("it shrank %q", shrunk)
+	}
+}
+
 func TestBadFilesAreNamed(t *testing.T) {
 	good := camera(t, 64, 64, binary.BigEndian, 1)
 	huge := bytes.Replace(good, []byte("\x08\x00\x40\x00\x40"), []byte("\x08\xf0\x00\xf0\x00"), 1)
