@@ -61,13 +61,16 @@ A million voters, 3 replicas and 3 mixers, all on one machine of 32 cores under 
 
 | | `c9be8e2` | with the saved log |
 | --- | --- | --- |
-| from its start until it had the closed poll, s | 17.5, 17.3, 17.3 | 2.3, 2.2, 2.1 |
-| MiB that it took in after the close, of which the mix is 97.7 | 458.6, 459.2, 457.6 | 98.6, 98.8, 98.9 |
-| from the close to a verified result, s | 42.3, 28.2, 30.3 | 17.7, 13.1, 14.4 |
-| its peak disk, MiB | 435, 383, 363 | 383, 383, 382 |
+| from its start until it had the closed poll, s | 17.5, 17.3, 17.3, 17.4 | 2.3, 2.2, 2.1, 3.6 |
+| MiB that it took in after the close, of which the mix is 97.7 | 458.6, 459.2, 457.6, 457.3 | 98.6, 98.8, 98.9, 99.9 |
+| from the close to a verified result, s | 42.3, 28.2, 30.3, 31.9 | 17.7, 13.1, 14.4, 22.4 |
+| its peak disk in the first three runs, MiB | 435, 383, 363 | 383, 383, 382 |
 
 The last two rows are noisy: a run with no kill took 19.3 s. Nothing was run at 6 million. The replay is bound by the one goroutine that applies entries, mostly in look-ups of the credentials' table, so it
 may grow a little faster than the poll. A seal comes only at the end of a checkpoint, so a mixer that is killed while it works off a long backlog reads that backlog again.
+
+The issuer now replays through the shared code. One run each on that poll took 1.65 s before and 1.51 s after. With no fault, 7 mixers and 100,000 voters, ten runs of each build in turn took 3.9 to 7.2 s
+from the close to the result before, and 4.1 to 6.6 s after. The medians were 4.9 and 5.0 s.
 
 ## Guessing on unverified lists
 
