@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
-	"hustings/internal/party/board/consensus"
+	"hustings/internal/party/board/consensus/core"
 	"hustings/internal/party/board/logstore"
 	"hustings/internal/party/board/notary"
 	"hustings/internal/protocol/election"
@@ -30,20 +30,20 @@ func (r *replica) pace(usual time.Duration) time.Duration {
 // applied is how far the state machine has come: the log after a consensus batch.
 type applied struct {
 	tlog.Tree
-	consensus.Position
+	core.Position
 }
 
 // application is the replica as consensus sees it.
 type application struct{ *replica }
 
 // Apply implements consensus.Application.
-func (a application) Apply(ctx context.Context, batches []consensus.Batch) error {
+func (a application) Apply(ctx context.Context, batches []core.Batch) error {
 	started, applier := time.Now(), a.applier(a.state, trustNone)
 	apply := func(entry election.Checked) (election.Outcome, error) { return applier.Apply(ctx, entry) }
 	for len(batches) > 0 {
 		now := a.applied.Load()
 		var steps []notary.Step
-		taken, err := a.pending.Apply(batches, apply, func(b consensus.Batch, accepted [][]byte) {
+		taken, err := a.pending.Apply(batches, apply, func(b core.Batch, accepted [][]byte) {
 			if now.Position = b.Position; len(accepted) > 0 {
 				now.Tree = a.store.Append(accepted)
 				steps = append(steps, notary.Step{Tree: now.Tree, Position: b.Position})
@@ -77,11 +77,11 @@ func (r *replica) reach(now applied, steps ...notary.Step) {
 // runSyncer makes the applied entries durable. All that are applied during one
 // sync share the next.
 func (r *replica) runSyncer(ctx context.Context) error {
-	within := r.saved
+	within := r.saved // A snapshot's descriptor is the note of the latest checkpoint within it, if there is one.
 	for {
 		now, changed := r.applied.Watch()
 		if latest := r.checkpoint.Load(); latest != nil && latest.N <= now.N {
-			within = latest
+			within = latest.Note
 		}
 		unchecked := r.unchecked.Load()
 		commit := logstore.Commit{Tree: now.Tree, Mark: logstore.Mark{
@@ -91,7 +91,7 @@ func (r *replica) runSyncer(ctx context.Context) error {
 			if err := r.store.Commit(commit); err != nil {
 				return fmt.Errorf("store the log: %w", err)
 			}
-			r.consensus.Stored(consensus.Snapshot{Position: now.Position, Tree: now.Tree, Descriptor: descriptorOf(within)})
+			r.consensus.Stored(core.Snapshot{Position: now.Position, Tree: now.Tree, Descriptor: within})
 			r.durable.Set(now)
 		}
 		if !wait.For(ctx, changed) {

@@ -303,8 +303,7 @@ func TestEndpoints(t *testing.T) {
 		{"/submit", make([]byte, boardapi.MaxSubmissionSize+1), election.TooLarge},
 		{"/hold", c.Entries[0], election.Forged},
 		{"/log?from=0&to=1", nil, election.Forged},
-		{gossip.ConsensusPath, nil, election.Forged},
-		{gossip.NewsPath, nil, election.Forged},
+		{gossip.Path, nil, election.Forged},
 	} {
 		if _, err := record.Call(c.context(), peer.Client, peer.URL+tc.path, tc.body, 1<<20, patience); codeOf(err) != tc.want {
 			t.Errorf("%s from a registrar: got %v, want %q", tc.path, err, tc.want)

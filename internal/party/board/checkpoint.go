@@ -8,7 +8,7 @@ import (
 	"os"
 	"time"
 
-	"hustings/internal/party/board/consensus"
+	"hustings/internal/party/board/consensus/core"
 	"hustings/internal/party/board/notary"
 	"hustings/internal/protocol/record"
 	"hustings/internal/util/durable"
@@ -20,7 +20,7 @@ const saveGap = time.Second
 
 // openNotary starts the notary from the log and the saved checkpoint. It returns
 // what consensus needs to know of the witnesses, or nil if there are none.
-func (r *replica) openNotary(split bool) (*consensus.Witnessed, error) {
+func (r *replica) openNotary(split bool) (*core.Witnessed, error) {
 	config := notary.Config{
 		Quorum: r.quorum, Self: r.self, Keys: signingKeys{record.ManifestKeys{Election: r.e}, r.key},
 		Log: r.store, Start: r.applied.Load().Tree, Split: split,
@@ -32,7 +32,9 @@ func (r *replica) openNotary(split bool) (*consensus.Witnessed, error) {
 	}
 	if err == nil {
 		config.Saved, err = record.ParseNote(r.e, note)
-		r.saved, _ = r.store.OpenCheckpoint(r.e, note) // Without it, a peer that restores from here merely has more to check.
+		if _, err := r.store.OpenCheckpoint(r.e, note); err == nil {
+			r.saved = note // Without it, a peer that restores from here merely has more to check.
+		}
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		r.log.Warn("the saved checkpoint is damaged, and will be written again", "error", err)
@@ -41,7 +43,7 @@ func (r *replica) openNotary(split bool) (*consensus.Witnessed, error) {
 	if err := r.loadLiars(); err != nil || r.quorum.Witnesses == 0 {
 		return nil, err
 	}
-	return &consensus.Witnessed{
+	return &core.Witnessed{
 		Log: r.notary, HeadsNeeded: config.HeadsNeeded(), MayOmit: r.quorum.MayOmit(), Alone: r.quorum.Alone,
 		Split: split, Barred: r.liars.Barred, Term: r.liars.Term,
 	}, nil
@@ -49,12 +51,12 @@ func (r *replica) openNotary(split bool) (*consensus.Witnessed, error) {
 
 // runNotary drives the notary.
 func (r *replica) runNotary(ctx context.Context) error {
-	ticker := time.NewTicker(consensus.TickInterval)
+	ticker := time.NewTicker(core.TickInterval)
 	defer ticker.Stop()
 	for {
 		durable, synced := r.durable.Watch()
 		status, changed := r.consensus.Status()
-		if err := r.carryOut(ctx, r.notary.Advance(notary.View{Consensus: status, Durable: durable.N})); err != nil {
+		if err := r.carryOut(ctx, r.notary.Advance(status, durable.N)); err != nil {
 			return r.failIfDamaged(err)
 		}
 		select {

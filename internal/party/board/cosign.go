@@ -5,7 +5,7 @@ import (
 	"crypto/ed25519"
 	"time"
 
-	"hustings/internal/party/board/consensus"
+	"hustings/internal/party/board/consensus/core"
 	"hustings/internal/party/board/notary"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -41,7 +41,7 @@ func (r *replica) askWitness(ctx context.Context, request notary.Request) {
 
 // restartEntry returns the entry that a log needs in the epoch of a term, or nil in the first epoch.
 func (r *replica) restartEntry(term uint64) election.Entry {
-	if epoch := consensus.Epoch(term); epoch > 0 && r.quorum.Witnesses > 0 {
+	if epoch := core.Epoch(term); epoch > 0 && r.quorum.Witnesses > 0 {
 		return &election.Restart{Epoch: int64(epoch)}
 	}
 	return nil

@@ -37,7 +37,7 @@ func batchOf(entries ...[]byte) []byte {
 
 // say sends one message under a liar's own key, and returns once it has been read.
 func (c *cluster) say(liar, to int, m wire.Message) {
-	conn, data := must(c.at(liar).mesh.DialConsensus(c.context(), to)), wire.Encode(m)
+	conn, data := must(c.at(liar).mesh.Dial(c.context(), to)), wire.Encode(m)
 	defer conn.Close()
 	must(conn.Write(append(binary.BigEndian.AppendUint32([]byte("hustings replication 2\n\x01"), uint32(len(data))), data...)))
 	for _, err := conn.Read(make([]byte, 1)); err == nil; _, err = conn.Read(make([]byte, 1)) {

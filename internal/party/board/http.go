@@ -56,8 +56,7 @@ func (r *replica) addRoutes(options Options) error {
 	peer.HandleFunc("POST /submit", r.handle(r.serveSubmit))
 	peer.HandleFunc("POST "+blobs.HoldPath, r.only(r.handle(r.serveHold), election.Board))
 	peer.HandleFunc("GET /log", r.only(throttle.New(throttled, readRate).Limit(r.handle(r.serveRange)), election.Board))
-	peer.HandleFunc("GET "+gossip.ConsensusPath, r.only(r.serveConsensus, election.Board))
-	peer.HandleFunc("GET "+gossip.NewsPath, r.only(r.mesh.Serve, election.Board))
+	peer.HandleFunc("GET "+gossip.Path, r.only(r.handle(r.serveStream), election.Board))
 	return r.addSite(siteSource{reads, r.blobs.Store}, options.Page, readRate)
 }
 
@@ -71,13 +70,10 @@ func (r *replica) addReports() {
 }
 
 func readBody(w http.ResponseWriter, req *http.Request, limit int64) ([]byte, error) {
-	tooLarge := func() error { return record.Problemf(election.TooLarge, "the request has more than %d bytes", limit) }
-	if req.ContentLength > limit {
-		return nil, tooLarge()
+	if req.ContentLength <= limit {
+		if body, err := io.ReadAll(http.MaxBytesReader(w, req.Body, limit)); !errors.As(err, new(*http.MaxBytesError)) {
+			return body, err
+		}
 	}
-	body, err := io.ReadAll(http.MaxBytesReader(w, req.Body, limit))
-	if errors.As(err, new(*http.MaxBytesError)) {
-		return nil, tooLarge()
-	}
-	return body, err
+	return nil, record.Problemf(election.TooLarge, "the request has more than %d bytes", limit)
 }

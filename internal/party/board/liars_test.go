@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"hustings/internal/party/board/consensus"
+	"hustings/internal/party/board/consensus/core"
 	"hustings/internal/party/board/pending"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -51,7 +51,7 @@ func TestInvalidEntryFromPeersStopsTheReplica(t *testing.T) {
 			if signed {
 				within = new(c.Checkpoint(tree))
 			}
-			snapshot := consensus.Snapshot{Position: victim.applied.Load().Position, Tree: tree, Descriptor: descriptorOf(within)}
+			snapshot := core.Snapshot{Position: victim.applied.Load().Position, Tree: tree, Descriptor: within.Note}
 			snapshot.Index++
 			// A repeated proposal may still be applied. The liar then forgets that it has
 			// stored the bad entry, and the restore fails, so it is tried again.
@@ -78,7 +78,7 @@ func TestWrongEntriesFromPeersChangeNothing(t *testing.T) {
 	victim := c.at(1)
 	tree := victim.applied.Load().Tree
 	tree.Hash[0] ^= 1
-	if err := (application{victim.replica}).Restore(c.context(), consensus.Snapshot{Tree: tree}, 0); err == nil {
+	if err := (application{victim.replica}).Restore(c.context(), core.Snapshot{Tree: tree}, 0); err == nil {
 		t.Fatal("a snapshot with a wrong root was restored")
 	}
 	c.audit(c.vote(v, 0)()...)

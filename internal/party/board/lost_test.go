@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"hustings/internal/party/board/consensus"
+	"hustings/internal/party/board/consensus/core"
 	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/testkit/electiontest"
@@ -62,7 +62,7 @@ func TestLoneReplicaThatLostSavedBallotsStops(t *testing.T) {
 			damage.do(c, dir, backup)
 			for range 2 { // The first start must not destroy the evidence.
 				c.start(0)
-				if err := c.awaitFailure(0); !errors.Is(err, consensus.ErrLost) {
+				if err := c.awaitFailure(0); !errors.Is(err, core.ErrLost) {
 					t.Fatalf("the replica stopped with %v", err)
 				}
 			}

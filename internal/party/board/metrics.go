@@ -55,18 +55,13 @@ func newMetrics(r *replica) *metrics {
 
 func (m *metrics) answered(answers []boardapi.Answer, wait time.Duration) {
 	m.waits.Observe(wait.Seconds())
-	counts := map[string]float64{}
 	for _, a := range answers {
-		switch {
-		case a.Refusal != nil:
-			counts[string(a.Refusal.Reason)]++
-		case a.Earlier != nil:
-			counts[string(election.Taken)]++
-		default:
-			counts["saved"]++
+		answer := "saved"
+		if a.Refusal != nil {
+			answer = string(a.Refusal.Reason)
+		} else if a.Earlier != nil {
+			answer = string(election.Taken)
 		}
-	}
-	for answer, n := range counts {
-		m.answers.WithLabelValues(answer).Add(n)
+		m.answers.WithLabelValues(answer).Inc()
 	}
 }

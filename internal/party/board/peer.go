@@ -5,22 +5,14 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"time"
 
 	"hustings/internal/party/board/blobs"
-	"hustings/internal/party/board/health"
 	"hustings/internal/party/board/reading"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/server/node"
 )
-
-// call makes a request of another replica.
-func (r *replica) call(ctx context.Context, replica int, path string, body []byte, limit int64, timeout time.Duration) ([]byte, error) {
-	peer := r.node.Peer(health.Replica(replica))
-	return record.Call(ctx, peer.Client, peer.URL+path, body, limit, timeout)
-}
 
 // only refuses a request from a party of any other role.
 func (r *replica) only(handler http.HandlerFunc, roles ...election.Role) http.HandlerFunc {
@@ -33,15 +25,11 @@ func (r *replica) only(handler http.HandlerFunc, roles ...election.Role) http.Ha
 	}
 }
 
-func (r *replica) serveConsensus(w http.ResponseWriter, req *http.Request) {
+func (r *replica) serveStream(w http.ResponseWriter, req *http.Request) error {
 	if !r.replayed.Load() {
-		boardapi.WriteProblem(w, reading.ErrNotJoined)
-		return
+		return reading.ErrNotJoined
 	}
-	caller, _ := r.node.Caller(req)
-	if conn, ok := r.mesh.Accept(w, req); ok {
-		r.consensus.Accept(caller.Index, conn)
-	}
+	return r.mesh.Accept(w, req, r.consensus.Accept)
 }
 
 // serveRange gives a restoring replica a range of the durable log, as a bundle.

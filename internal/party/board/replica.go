@@ -44,6 +44,7 @@ import (
 
 	"hustings/internal/party/board/blobs"
 	"hustings/internal/party/board/consensus"
+	"hustings/internal/party/board/consensus/core"
 	"hustings/internal/party/board/counting"
 	"hustings/internal/party/board/endorsing"
 	"hustings/internal/party/board/gossip"
@@ -96,7 +97,9 @@ type Options struct {
 }
 
 // WithoutRisk is what to tell an operator who sets Options.Without.
-const WithoutRisk = consensus.WithoutRisk
+const WithoutRisk = "going on without a replica gives up whatever it alone still holds: " +
+	"if other replicas have also lost or rolled back their data, ballots that have receipts may be lost, " +
+	"and the board may sign a log that contradicts an earlier one"
 
 // SplitRisk is what to tell an operator who sets Options.Split.
 const SplitRisk = "resolving a split takes the branch that at least half of all the mixers have cosigned or could cosign: " +
@@ -136,9 +139,9 @@ type replica struct {
 	wakeNotary    wait.Signal                    // the notary has had news
 	witnessErrors []wait.Value[error]            // indexed by mixer; the error of the last request to it
 
-	saved             *record.Checkpoint // from the last run, if any
-	liars             liars              // only runNotary changes it
-	knownCommit       uint64             // see consensus.Config
+	saved             []byte // the note of a checkpoint within the log, from the last run
+	liars             liars  // only runNotary changes it
+	knownCommit       uint64 // see core.Config
 	replayed          atomic.Bool
 	submitting        atomic.Int64 // bytes of the submissions in progress
 	distrustFollowers bool         // only Restore uses it
@@ -206,7 +209,7 @@ func (r *replica) openLog() (err error) {
 		return err
 	}
 	commit := r.store.Committed()
-	start := applied{commit.Tree, consensus.Position{Index: commit.Mark.Index, Term: commit.Mark.Term}}
+	start := applied{commit.Tree, core.Position{Index: commit.Mark.Index, Term: commit.Mark.Term}}
 	r.applied.Set(start)
 	r.durable.Set(start)
 	r.unchecked.Set(entryRange{min(commit.Mark.UncheckedFrom, commit.N), min(commit.Mark.UncheckedTo, commit.N)})
@@ -235,12 +238,13 @@ func (r *replica) openRest(options Options) error {
 	}
 
 	config := consensus.Config{
-		Self: r.self, Replicas: len(r.e.Replicas), Dir: r.path(consensusDir), Dial: r.mesh.DialConsensus,
-		App: application{r}, Without: options.Without, Retain: options.Retain, Logger: r.log,
-		KnownCommit: r.knownCommit, Witnessed: witnessed,
+		Config: core.Config{
+			Self: r.self, Replicas: len(r.e.Replicas), Without: options.Without, Retain: options.Retain, KnownCommit: r.knownCommit, Witnessed: witnessed,
+		},
+		App: application{r}, Dir: r.path(consensusDir), Dial: r.mesh.Dial, Hear: r.mesh.Hear, Logger: r.log,
 	}
 	if start := r.applied.Load(); start.Index > 0 {
-		config.Stored = consensus.Snapshot{Position: start.Position, Tree: start.Tree, Descriptor: descriptorOf(r.saved)}
+		config.Stored = core.Snapshot{Position: start.Position, Tree: start.Tree, Descriptor: r.saved}
 	}
 	if r.consensus, err = consensus.Open(config); err != nil {
 		return err
@@ -299,7 +303,8 @@ func (r *replica) run(ctx context.Context) error {
 		r.log.Info("replayed the log", "entries", r.applied.Load().N, "seconds", time.Since(began).Seconds())
 		r.notary.Applied(r.fence(r.applied.Load()))
 		r.replayed.Store(true)
-		start(r.consensus.Run, r.pending.Run, r.runSyncer, r.runChecker, r.runNotary, r.mesh.Run, r.runCheckpointSaver, r.health.Run, r.endorser.Run, r.services.RunMixers,
+		start(r.consensus.Run, r.pending.Run, r.runSyncer, r.runChecker, r.runNotary, r.runCheckpointSaver, r.health.Run, r.endorser.Run, r.services.RunMixers,
+			func(ctx context.Context) error { return r.mesh.Run(ctx, r.consensus.Tell) },
 			func(ctx context.Context) error { return r.blobs.Run(ctx, r.watchSize) },
 			func(ctx context.Context) error { return r.failIfDamaged(r.counter.Run(ctx, r.endorser.Wake)) },
 			func(ctx context.Context) error { return r.chart.Run(ctx, r.state, r.joined.Load, r.health.Check) })

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"hustings/internal/party/board/blobs"
-	"hustings/internal/party/board/consensus"
+	"hustings/internal/party/board/consensus/core"
 	"hustings/internal/party/board/health"
 	"hustings/internal/party/board/notary"
 	"hustings/internal/protocol/election"
@@ -26,14 +26,6 @@ const (
 	rangeTimeout  = 5 * time.Second
 )
 
-// descriptorOf returns a snapshot's descriptor, which is the latest checkpoint within it, if there is one.
-func descriptorOf(within *record.Checkpoint) []byte {
-	if within == nil {
-		return nil
-	}
-	return within.Note
-}
-
 // An entryRange is the entries in [from, to).
 type entryRange struct{ from, to int64 }
 
@@ -44,7 +36,7 @@ func (u entryRange) size() int64 { return u.to - u.from }
 // Voters' entries under a checkpoint were checked by the replicas that signed
 // it, so their proofs wait for runChecker. All others are checked here, before
 // this replica can sign them.
-func (a application) Restore(ctx context.Context, snapshot consensus.Snapshot, from int) error {
+func (a application) Restore(ctx context.Context, snapshot core.Snapshot, from int) error {
 	tree, have := snapshot.Tree, a.applied.Load().N
 	a.log.Info("restoring the log from other replicas", "have", have, "want", tree.N)
 	if err := a.download(ctx, have, tree, from); err != nil {
@@ -157,8 +149,8 @@ func (r *replica) fetchWindow(ctx context.Context, rest entryRange, source int, 
 }
 
 func (r *replica) fetchRange(ctx context.Context, replica int, want entryRange) ([][]byte, error) {
-	count := want.size()
-	data, err := r.call(ctx, replica, fmt.Sprintf("/log?from=%d&to=%d", want.from, want.to), nil, count*(2+election.MaxEntrySize), rangeTimeout)
+	count, peer := want.size(), r.node.Peer(health.Replica(replica))
+	data, err := record.Call(ctx, peer.Client, fmt.Sprintf("%s/log?from=%d&to=%d", peer.URL, want.from, want.to), nil, count*(2+election.MaxEntrySize), rangeTimeout)
 	if err != nil {
 		return nil, err
 	}

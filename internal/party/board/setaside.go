@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"hustings/internal/party/board/consensus"
+	"hustings/internal/party/board/consensus/core"
 	"hustings/internal/party/board/counting"
 	"hustings/internal/party/board/health"
 	"hustings/internal/party/board/logstore"
@@ -67,7 +67,9 @@ func (r *replica) noteBarred(barred []int) error {
 		return nil
 	}
 	for _, replica := range barred {
-		r.log.Error("a replica gave the others different entries while it led, and is barred from leading", "party", health.Replica(replica))
+		if !slices.Contains(r.liars.Barred, replica) {
+			r.log.Error("a replica gave the others different entries while it led, and is barred from leading", "party", health.Replica(replica))
+		}
 	}
 	r.liars.Barred = barred
 	return r.saveLiars()
@@ -83,7 +85,7 @@ func (r *replica) setAsideFor(cause error) error {
 	var err error
 	if aside, ok := errors.AsType[*notary.SetAside](cause); ok {
 		err = durable.WriteFile(r.path(record.CheckpointFile), aside.Standing.Note(r.e), 0o600)
-	} else if losing, ok := errors.AsType[*consensus.LosingBranchError](cause); ok {
+	} else if losing, ok := errors.AsType[*core.LosingBranchError](cause); ok {
 		r.liars.Term = losing.Term
 		err = r.saveLiars()
 	} else {

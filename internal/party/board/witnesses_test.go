@@ -205,7 +205,7 @@ func (c *cluster) swapForTwo() *atomic.Pointer[lie] {
 	c.stop(c.all()...)
 	for i, m := range c.replicas {
 		m.wrap = func(s gossip.Stream) net.Conn {
-			if s.Consensus && s.Dialled && slices.Contains(others(i)[2:], s.Replica) {
+			if s.Dialled && slices.Contains(others(i)[2:], s.Replica) {
 				return swapping{s.Conn, i, swap}
 			}
 			return s.Conn

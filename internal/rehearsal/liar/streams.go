@@ -33,9 +33,6 @@ func (t tapped) Close() error                { return errors.Join(t.pipe.Close()
 
 // wrap rewrites the consensus messages that leave, and overhears those that come.
 func (p *Replica) wrap(s gossip.Stream) net.Conn {
-	if !s.Consensus {
-		return s.Conn
-	}
 	from, to := io.Pipe()
 	if s.Dialled {
 		go func() {
@@ -87,7 +84,7 @@ func relay(out io.Writer, stream io.Reader, replace func([]byte) [][]byte) error
 func (p *Replica) tamper(to int, data []byte) [][]byte {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	message, _ := wire.Parse(data) // Only an empty one does not parse.
+	message, _ := wire.Parse(data) // An empty one does not parse, and nor does the notary's news.
 	if p.order.Forge {
 		p.forger.Overhear(p.forger.Self, data)
 	}

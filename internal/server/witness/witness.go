@@ -22,8 +22,6 @@ import (
 // HeadFile is the file of a mixer's data folder that holds the note of its head.
 const HeadFile = "witnessed"
 
-const textType = "text/plain; charset=utf-8"
-
 type witness struct {
 	node *node.Node
 	path string
@@ -100,11 +98,10 @@ func (w *witness) move(a *boardapi.Addition) error {
 func (w *witness) serveAddition(out http.ResponseWriter, req *http.Request) {
 	e := w.node.Election
 	text, err := io.ReadAll(http.MaxBytesReader(out, req.Body, boardapi.MaxAdditionSize))
-	if err != nil {
-		http.Error(out, err.Error(), http.StatusBadRequest)
-		return
+	var a *boardapi.Addition
+	if err == nil {
+		a, err = boardapi.ParseAddition(e, text)
 	}
-	a, err := boardapi.ParseAddition(e, text)
 	if errors.Is(err, record.ErrOrigin) {
 		http.Error(out, err.Error(), http.StatusNotFound)
 		return
@@ -117,7 +114,7 @@ func (w *witness) serveAddition(out http.ResponseWriter, req *http.Request) {
 		return
 	}
 	cosignature := record.Cosign(e, w.node.Key.Signing(), a.Head, uint64(max(1, time.Now().Unix())))
-	reply(out, http.StatusOK, textType, record.CosignatureLine(e, w.node.Self.Index, cosignature))
+	reply(out, http.StatusOK, node.TextType, record.CosignatureLine(e, w.node.Self.Index, cosignature))
 }
 
 // refuse answers with the status that c2sp.org/tlog-witness gives to a reason.
@@ -147,7 +144,7 @@ func (w *witness) refuse(out http.ResponseWriter, a *boardapi.Addition, reason e
 }
 
 func (w *witness) serveHead(out http.ResponseWriter, _ *http.Request) {
-	reply(out, http.StatusOK, textType, w.head.Load().note)
+	reply(out, http.StatusOK, node.TextType, w.head.Load().note)
 }
 
 func reply(out http.ResponseWriter, status int, contentType string, body []byte) {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"hustings/internal/party/board/consensus/core"
 )
 
 // BenchmarkCommit proposes a batch of 200-byte entries every 2 ms on a
@@ -20,7 +22,7 @@ func BenchmarkCommit(b *testing.B) {
 			m := c.members[(c.leader().id+1)%5]
 			start, waits := time.Now(), make(chan time.Duration, b.N)
 			m.set(func() {
-				m.onApply = func(batch Batch) error {
+				m.onApply = func(batch core.Batch) error {
 					waits <- time.Since(start) - time.Duration(binary.BigEndian.Uint64(batch.Data))
 					return nil
 				}

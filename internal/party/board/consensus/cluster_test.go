@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"math"
 	"net"
 	"slices"
@@ -14,9 +15,15 @@ import (
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
+
+	"hustings/internal/party/board/consensus/core"
+	"hustings/internal/party/board/consensus/wire"
 )
 
-const patience = time.Minute
+const (
+	patience = time.Minute
+	MaxBatch = wire.MaxBatch
+)
 
 // A cluster is real nodes on loopback sockets and real disks.
 type cluster struct {
@@ -40,12 +47,12 @@ type member struct {
 	node     *Node
 	applied  []record
 	restores int
-	frozen   bool              // its streams move no bytes
-	onApply  func(Batch) error // may be nil
+	frozen   bool                   // its streams move no bytes
+	onApply  func(core.Batch) error // may be nil
 }
 
 type record struct {
-	Position
+	core.Position
 	hash [sha256.Size]byte
 }
 
@@ -148,21 +155,21 @@ func (m *member) running() *Node { return locked(m, func() *Node { return m.node
 
 func (m *member) records() []record { return locked(m, func() []record { return m.applied }) }
 
-func (m *member) status() Status {
+func (m *member) status() core.Status {
 	status, _ := m.running().Status()
 	return status
 }
 
-func (m *member) snapshot() Snapshot {
+func (m *member) snapshot() core.Snapshot {
 	records := m.records()
 	if len(records) == 0 {
-		return Snapshot{}
+		return core.Snapshot{}
 	}
-	return Snapshot{Position: records[len(records)-1].Position, Tree: treeOf(records)}
+	return core.Snapshot{Position: records[len(records)-1].Position, Tree: treeOf(records)}
 }
 
-func (m *member) Apply(_ context.Context, batches []Batch) error {
-	onApply := locked(m, func() func(Batch) error { return m.onApply })
+func (m *member) Apply(_ context.Context, batches []core.Batch) error {
+	onApply := locked(m, func() func(core.Batch) error { return m.onApply })
 	for _, b := range batches {
 		if onApply != nil {
 			if err := onApply(b); err != nil {
@@ -176,7 +183,7 @@ func (m *member) Apply(_ context.Context, batches []Batch) error {
 	return nil
 }
 
-func (m *member) Restore(_ context.Context, snapshot Snapshot, from int) error {
+func (m *member) Restore(_ context.Context, snapshot core.Snapshot, from int) error {
 	count := int(snapshot.Tree.N)
 	records := m.c.members[from].records()
 	if len(records) < count {
@@ -195,11 +202,10 @@ func treeOf(records []record) tlog.Tree {
 }
 
 // A member is its own SignedLog. No witness answers, so every restart needs all replicas.
-func (m *member) Tree() (tlog.Tree, bool)     { return treeOf(m.records()), false }
+func (m *member) State() core.LogState {
+	return core.LogState{Tree: treeOf(m.records()), Settled: math.MaxUint64}
+}
 func (m *member) Prefix(size int64) tlog.Tree { return treeOf(m.records()[:size]) }
-func (m *member) Certified() int64            { return 0 }
-func (m *member) Settled() uint64             { return math.MaxUint64 }
-func (m *member) Provisional() bool           { return false }
 func (m *member) Heads(uint64) (int, bool)    { return 0, false }
 
 func (m *member) TreeAt(index uint64) (tlog.Tree, bool) {
@@ -207,13 +213,13 @@ func (m *member) TreeAt(index uint64) (tlog.Tree, bool) {
 }
 
 func (m *member) start() {
-	var witnessed *Witnessed
+	var witnessed *core.Witnessed
 	if size := len(m.c.members); m.c.witnessed {
-		witnessed = &Witnessed{Log: m, HeadsNeeded: 5, MayOmit: size > 2, Alone: min(size, size/2+2)}
+		witnessed = &core.Witnessed{Log: m, HeadsNeeded: 5, MayOmit: size > 2, Alone: min(size, size/2+2)}
 	}
 	node, err := Open(Config{
-		Self: m.id, Replicas: len(m.c.members), Dir: m.dir, Dial: m.dial, App: m, Stored: m.snapshot(), Retain: m.c.retain,
-		Witnessed: witnessed,
+		Config: core.Config{Self: m.id, Replicas: len(m.c.members), Stored: m.snapshot(), Retain: m.c.retain, Witnessed: witnessed},
+		Dir:    m.dir, Dial: m.dial, App: m, Logger: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {
 		m.c.t.Fatal(err)
@@ -294,7 +300,7 @@ func (c *cluster) agree(reference *member) {
 	want := reference.records()
 	for _, m := range c.members {
 		c.await(fmt.Sprintf("replica %d to catch up", m.id), func() bool {
-			return m.status().Phase == Joined && len(m.records()) >= len(want)
+			return m.status().Phase == core.Joined && len(m.records()) >= len(want)
 		})
 		if !slices.Equal(m.records()[:len(want)], want) {
 			c.t.Fatalf("replicas %d and %d disagree", m.id, reference.id)

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
@@ -45,56 +44,47 @@ type Node struct {
 	stop      context.CancelCauseFunc
 	written   wait.Signal // writes has grown
 	tasks     chan *core.Task
+	status    wait.Value[core.Status] // set only under mu
 
 	mu      sync.Mutex
 	core    *core.Core
 	writes  []core.Record
 	compact uint64
-	status  Status
-	changed wait.Broadcast
 }
 
 // Open reads the replica's write-ahead log. The caller must then call Run.
 func Open(cfg Config) (*Node, error) {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
-	coreCfg := core.Config{
-		Self: cfg.Self, Replicas: cfg.Replicas, Stored: cfg.Stored, Without: cfg.Without, Retain: cfg.Retain,
-		KnownCommit: cfg.KnownCommit, Witnessed: cfg.Witnessed, Rand: rand.New(rand.NewChaCha8(seed)),
-	}
-	if err := coreCfg.Check(); err != nil {
-		return nil, err
-	}
+	cfg.Rand = rand.New(rand.NewChaCha8(seed))
 	log, contents, err := wal.Open(cfg.Dir)
 	if err != nil {
 		return nil, err
 	}
 	n := &Node{
-		app: cfg.App, self: cfg.Self, wal: log, logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
-		written: wait.NewSignal(), tasks: make(chan *core.Task, 1), status: Status{LeftOut: Nobody, Leader: Nobody},
+		app: cfg.App, self: cfg.Self, wal: log, logger: cfg.Logger,
+		written: wait.NewSignal(), tasks: make(chan *core.Task, 1),
 	}
 	for _, cut := range contents.Cuts {
 		n.logger.Warn("dropped torn or damaged bytes from the write-ahead log",
 			"file", cut.Path, "offset", cut.Offset, "bytes", cut.Bytes)
 	}
-	if n.core, err = core.New(coreCfg, contents.Records); err != nil {
+	if n.core, err = core.New(cfg.Config, contents.Records); err != nil {
 		return nil, err
 	}
-	var peers []int
-	for peer := range cfg.Replicas {
-		if peer != cfg.Self {
-			peers = append(peers, peer)
-		}
-	}
 	n.transport = transport.New(transport.Config{
-		Peers: peers, MaxMessage: wire.MaxMessage, Dial: cfg.Dial,
-		Receive: func(peer int, message []byte) (err error) {
+		Self: cfg.Self, Replicas: cfg.Replicas, MaxMessage: wire.MaxMessage, Dial: cfg.Dial,
+		Receive: func(peer int, lane transport.Lane, message []byte) (err error) {
+			if lane == transport.News {
+				return cfg.Hear(peer, message)
+			}
 			n.do(func() { err = n.core.Receive(peer, message) })
 			return err
 		},
 		Disconnected: func(peer int) { n.do(func() { n.core.Disconnected(peer) }) },
 	})
 	n.life, n.stop = context.WithCancelCause(context.Background())
+	n.status.Set(n.core.Status())
 	n.do(func() {})
 	return n, nil
 }
@@ -115,7 +105,8 @@ func (n *Node) Run(ctx context.Context) error {
 	case <-n.life.Done():
 	}
 	n.mu.Lock()
-	n.publish(Status{LeftOut: Nobody, Leader: Nobody, Term: n.status.Term, Barred: n.status.Barred})
+	last := n.status.Load()
+	n.publish(core.Status{LeftOut: core.Nobody, Leader: core.Nobody, Term: last.Term, Barred: last.Barred})
 	n.mu.Unlock()
 	wg.Wait()
 	err := context.Cause(n.life)
@@ -125,11 +116,11 @@ func (n *Node) Run(ctx context.Context) error {
 	return errors.Join(err, n.wal.Close())
 }
 
-// Propose sends a copy of a batch of 1 to MaxBatch bytes towards the leader,
+// Propose sends a copy of a batch of 1 to wire.MaxBatch bytes towards the leader,
 // without blocking. The batch may still be lost, so propose it again if it has not
 // been applied when the status shows a new leader or term, or after a timeout.
 func (n *Node) Propose(batch []byte) error {
-	err := ErrNoLeader
+	err := core.ErrNoLeader
 	n.do(func() { err = n.core.Propose(batch) })
 	return err
 }
@@ -137,9 +128,12 @@ func (n *Node) Propose(batch []byte) error {
 // Stored records that the application's state is durable up to snapshot, so
 // that older entries can be dropped. It is cheap, and is due at least every few
 // seconds under load: a replica with 256 MiB unstored takes no more entries.
-func (n *Node) Stored(snapshot Snapshot) {
+func (n *Node) Stored(snapshot core.Snapshot) {
 	n.do(func() { n.core.Stored(snapshot) })
 }
+
+// Tell sends news to another replica's Config.Hear, without blocking. It may be lost.
+func (n *Node) Tell(peer int, news []byte) { n.transport.Send(peer, transport.News, news) }
 
 // Accept serves a stream that the replica peer dialled, until it ends, and
 // closes it. The caller must have authenticated the peer.
@@ -151,10 +145,12 @@ func (n *Node) Accept(peer int, conn net.Conn) {
 
 // Status returns the current status, and a channel that is closed when it
 // changes. A replica that has stopped is Waiting.
-func (n *Node) Status() (Status, <-chan struct{}) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.status, n.changed.Next()
+func (n *Node) Status() (core.Status, <-chan struct{}) { return n.status.Watch() }
+
+// AwaitLeader waits until there is a leader, and reports false if ctx ends first.
+func (n *Node) AwaitLeader(ctx context.Context) bool {
+	_, ok := n.status.Until(ctx, func(s core.Status) bool { return s.Leader != core.Nobody })
+	return ok
 }
 
 // do gives the core an event and queues its output, unless the replica has stopped.
@@ -181,7 +177,11 @@ func (n *Node) do(event func()) {
 		return
 	}
 	for _, e := range out.Send {
-		n.transport.Send(e.To, e.Data, e.Bulk)
+		lane := transport.Control
+		if e.Bulk {
+			lane = transport.Bulk
+		}
+		n.transport.Send(e.To, lane, e.Data)
 	}
 	if len(out.Write) > 0 {
 		n.writes, n.compact = append(n.writes, out.Write...), out.Compact
@@ -193,15 +193,11 @@ func (n *Node) do(event func()) {
 	n.publish(n.core.Status())
 }
 
-func (n *Node) publish(s Status) {
-	old := n.status
-	if s.Phase == old.Phase && s.Leader == old.Leader && s.Term == old.Term &&
-		s.Restoring == old.Restoring && s.LeftOut == old.LeftOut &&
-		slices.Equal(s.WaitingFor, old.WaitingFor) && slices.Equal(s.Barred, old.Barred) {
-		return
+func (n *Node) publish(s core.Status) {
+	if old := n.status.Load(); s.Phase != old.Phase || s.Leader != old.Leader || s.Term != old.Term || s.Restoring != old.Restoring ||
+		s.LeftOut != old.LeftOut || !slices.Equal(s.WaitingFor, old.WaitingFor) || !slices.Equal(s.Barred, old.Barred) {
+		n.status.Set(s)
 	}
-	n.status = s
-	n.changed.Raise()
 }
 
 // tick drives the core's clock and logs its status. Ticks that a paused or
@@ -214,7 +210,7 @@ func (n *Node) tick() {
 		case <-ticker.C:
 			n.do(n.core.Tick)
 		case <-changed:
-			var s Status
+			var s core.Status
 			s, changed = n.Status()
 			n.logger.Info("replication status", "phase", s.Phase.String(), "leader", s.Leader+1, "term", s.Term,
 				"restoring", s.Restoring, "waiting_for", fromOne(s.WaitingFor), "left_out_in_turn", s.LeftOut+1, "barred", fromOne(s.Barred))
@@ -274,16 +270,9 @@ func (n *Node) serveApplication() {
 // handOver passes any leadership on, so that a planned stop costs no timeout.
 func (n *Node) handOver() {
 	asked := false
-	n.do(func() { asked = n.core.HandOver() })
-	for deadline := time.After(handOverWait); asked; {
-		status, changed := n.Status()
-		if status.Leader != Nobody && status.Leader != n.self {
-			return
-		}
-		select {
-		case <-changed:
-		case <-deadline:
-			return
-		}
+	if n.do(func() { asked = n.core.HandOver() }); asked {
+		ctx, cancel := context.WithTimeout(n.life, handOverWait)
+		defer cancel()
+		n.status.Until(ctx, func(s core.Status) bool { return s.Leader != core.Nobody && s.Leader != n.self })
 	}
 }

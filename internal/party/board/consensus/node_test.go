@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"hustings/internal/party/board/consensus/core"
 )
 
 func TestEverySizeAgreesAndSurvivesAFullStop(t *testing.T) {
@@ -108,7 +110,7 @@ func TestStoppingLeaderHandsOver(t *testing.T) {
 		if err := old.wait(); err != nil {
 			t.Fatal(err)
 		}
-		if s := old.status(); s.Phase != Waiting || !errors.Is(old.running().Propose([]byte{1}), ErrNoLeader) {
+		if s := old.status(); s.Phase != core.Waiting || !errors.Is(old.running().Propose([]byte{1}), core.ErrNoLeader) {
 			t.Errorf("a stopped replica still takes part: %+v", s)
 		}
 		c.members[(old.id+1)%3].commitMany(1)
@@ -125,7 +127,7 @@ func TestStatusNamesWhomItWaitsFor(t *testing.T) {
 		}
 		c.await("replica 1 to miss replica 5 alone", func() bool {
 			s := c.members[0].status()
-			return s.Phase == Waiting && slices.Equal(s.WaitingFor, []int{4})
+			return s.Phase == core.Waiting && slices.Equal(s.WaitingFor, []int{4})
 		})
 	})
 }
@@ -134,7 +136,7 @@ func TestApplicationErrorStopsTheReplica(t *testing.T) {
 	t.Parallel()
 	m := newCluster(t, 1, 0).leader()
 	broken := errors.New("broken")
-	m.set(func() { m.onApply = func(Batch) error { return broken } })
+	m.set(func() { m.onApply = func(core.Batch) error { return broken } })
 	if err := m.running().Propose([]byte{1}); err != nil {
 		t.Fatal(err)
 	}
@@ -157,14 +159,14 @@ func TestBrokenInvariantOnAStreamStopsTheReplica(t *testing.T) {
 
 func TestBadArgumentsAreRefused(t *testing.T) {
 	t.Parallel()
-	for want, cfg := range map[string]Config{
+	for want, cfg := range map[string]core.Config{
 		"1 to 255 replicas": {Self: 1},
 		"no replica 6":      {Self: 5, Replicas: 5},
 		"no replica 0":      {Self: 1, Replicas: 5, Without: []int{-1}},
 		"without itself":    {Self: 1, Replicas: 5, Without: []int{1}},
 		"needs 3":           {Self: 1, Replicas: 5, Without: []int{2, 3, 4}},
 	} {
-		if _, err := Open(cfg); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := Open(Config{Config: cfg, Dir: t.TempDir()}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("Open(%+v) = %v, want %q", cfg, err, want)
 		}
 	}

@@ -12,41 +12,25 @@ import (
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
-	"hustings/internal/protocol/record/boardapi"
 )
 
-// Two paths of the peer listener turn a connection into a stream between replicas.
 const (
-	ConsensusPath = "/stream/consensus"
-	NewsPath      = "/stream/signatures"
+	// Path is where the peer listener turns a connection into a stream between replicas.
+	Path = "/stream/consensus"
 
 	upgradeProtocol = "hustings-stream/1"
 	upgradeTimeout  = 2 * time.Second
 )
 
-// A Stream is a connection between this replica and another. Consensus messages go
-// from the side that dialled it, and signatures go towards that side.
+// A Stream is a connection between this replica and another. Messages go from the side that dialled it.
 type Stream struct {
 	net.Conn
-	Replica   int
-	Consensus bool
-	Dialled   bool
+	Replica int
+	Dialled bool
 }
 
-func (m *Mesh) wrap(s Stream) net.Conn {
-	if m.Wrap == nil {
-		return s.Conn
-	}
-	return m.Wrap(s)
-}
-
-// DialConsensus opens a stream for consensus to another replica.
-func (m *Mesh) DialConsensus(ctx context.Context, replica int) (net.Conn, error) {
-	return m.dial(ctx, replica, ConsensusPath)
-}
-
-// dial opens a stream to another replica.
-func (m *Mesh) dial(ctx context.Context, replica int, path string) (net.Conn, error) {
+// Dial opens a stream to another replica.
+func (m *Mesh) Dial(ctx context.Context, replica int) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, upgradeTimeout)
 	defer cancel()
 	conn, err := m.Node.Dial(ctx, election.Party{Role: election.Board, Index: replica})
@@ -54,64 +38,37 @@ func (m *Mesh) dial(ctx context.Context, replica int, path string) (net.Conn, er
 		return nil, err
 	}
 	keep := context.AfterFunc(ctx, func() { _ = conn.Close() })
-	stream, err := upgrade(conn, path)
-	if !keep() || err != nil {
+	if err := upgrade(conn); !keep() || err != nil {
 		return nil, errors.Join(err, ctx.Err(), conn.Close())
 	}
-	return m.wrap(Stream{stream, replica, path == ConsensusPath, true}), nil
+	return m.Wrap(Stream{conn, replica, true}), nil
 }
 
-func upgrade(conn net.Conn, path string) (net.Conn, error) {
-	if _, err := fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: board\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", path, upgradeProtocol); err != nil {
-		return nil, err
+// upgrade may read past the answer. That loses nothing, since the other side then only shows that it is there.
+func upgrade(conn net.Conn) error {
+	if _, err := fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: board\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", Path, upgradeProtocol); err != nil {
+		return err
 	}
 	const maxReply = 4 << 10
-	in := bufio.NewReader(io.LimitReader(conn, maxReply))
-	reply, err := http.ReadResponse(in, nil) //nolint:bodyclose // The body is the connection.
-	if err != nil {
-		return nil, err
+	reply, err := http.ReadResponse(bufio.NewReader(io.LimitReader(conn, maxReply)), nil) //nolint:bodyclose // The body is the connection.
+	if err == nil && reply.StatusCode != http.StatusSwitchingProtocols {
+		return fmt.Errorf("%s: %s", Path, reply.Status)
 	}
-	if reply.StatusCode != http.StatusSwitchingProtocols {
-		return nil, fmt.Errorf("%s: %s", path, reply.Status)
-	}
-	return withBuffered(conn, in), nil
+	return err
 }
 
-// bufferedConn is a connection whose first bytes were read with an HTTP head.
-type bufferedConn struct {
-	net.Conn
-	early []byte
-}
-
-func withBuffered(conn net.Conn, in *bufio.Reader) net.Conn {
-	early, _ := in.Peek(in.Buffered()) // They are there.
-	return &bufferedConn{conn, early}
-}
-
-func (c *bufferedConn) Read(p []byte) (int, error) {
-	if len(c.early) == 0 {
-		return c.Conn.Read(p)
-	}
-	n := copy(p, c.early)
-	c.early = c.early[n:]
-	return n, nil
-}
-
-// Accept turns a request into a stream. On failure it has answered the request.
-func (m *Mesh) Accept(w http.ResponseWriter, req *http.Request) (net.Conn, bool) {
+// Accept turns a request into a stream, and gives that to serve. An error is the request's answer.
+func (m *Mesh) Accept(w http.ResponseWriter, req *http.Request, serve func(replica int, conn net.Conn)) error {
 	if req.Header.Get("Upgrade") != upgradeProtocol {
-		boardapi.WriteProblem(w, record.Problemf(election.Malformed, "this path needs an upgrade to %s", upgradeProtocol))
-		return nil, false
+		return record.Problemf(election.Malformed, "this path needs an upgrade to %s", upgradeProtocol)
 	}
-	conn, buffers, err := http.NewResponseController(w).Hijack()
+	conn, _, err := http.NewResponseController(w).Hijack() // The dialler sends no more until it has the answer.
 	if err != nil {
-		boardapi.WriteProblem(w, err)
-		return nil, false
+		return err
 	}
-	if _, err := fmt.Fprintf(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", upgradeProtocol); err != nil {
-		_ = conn.Close() // The dialler tries again.
-		return nil, false
-	}
+	// If this fails, so does the stream, and the dialler tries again.
+	_, _ = fmt.Fprintf(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", upgradeProtocol)
 	caller, _ := m.Node.Caller(req)
-	return m.wrap(Stream{withBuffered(conn, buffers.Reader), caller.Index, req.URL.Path == ConsensusPath, false}), true
+	serve(caller.Index, m.Wrap(Stream{conn, caller.Index, false}))
+	return nil
 }

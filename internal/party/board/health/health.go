@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"hustings/internal/party/board/consensus"
+	"hustings/internal/party/board/consensus/core"
 	"hustings/internal/party/board/gossip"
 	"hustings/internal/party/board/reading"
 	"hustings/internal/party/board/services"
@@ -70,7 +71,7 @@ func (m *Monitor) Check() error {
 // Serving reports whether the board can give receipts, as far as this replica can tell.
 func (m *Monitor) Serving() bool {
 	status, _ := m.Consensus.Status()
-	return status.Leader != consensus.Nobody && m.Check() == nil
+	return status.Leader != core.Nobody && m.Check() == nil
 }
 
 // Outage returns the roles of which too few nodes work for a member to finish voting, and the nodes

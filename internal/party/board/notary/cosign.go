@@ -45,7 +45,7 @@ type cosigning struct {
 
 	round      *record.SignedTree // the tree that is being cosigned, or was last
 	unfinished *record.SignedTree // a witness's head in this log that does not stand yet
-	announce   bool               // this replica's own round made Notary.witnessed, so it must tell its peers
+	announce   bool               // this replica's own round made Notary.witnessed, and its peers have not been told
 	pending    bool               // a tree is waiting to be cosigned
 	waited     int                // ticks for which no other replica has made such a tree stand
 	stalled    int                // ticks for which the replica has not joined, or nothing that it signed has come to stand

@@ -26,12 +26,6 @@ type Offer struct {
 	Proof  tlog.TreeProof
 }
 
-// A Cursor says how much of a notary's news one peer has been sent. The zero Cursor is nothing.
-type Cursor struct {
-	signatures int
-	witnessed  *record.SignedTree
-}
-
 // A peer is what a notary has heard from another replica.
 type peer struct {
 	signatures []Signature // in rising order
@@ -41,38 +35,31 @@ type peer struct {
 
 func (n *Notary) hears(p *peer) bool { return n.now < p.heardUntil }
 
-// peersWith counts the other replicas of which something holds.
-func (n *Notary) peersWith(holds func(*peer) bool) (count int) {
-	for replica := range n.peers {
-		if replica != n.cfg.Self && holds(&n.peers[replica]) {
-			count++
-		}
-	}
-	return count
-}
-
-// News returns what a peer has not been sent, and moves its cursor. A few times a
+// News returns what is new for each replica, this one included. A few times a
 // second the driver asks for the full news, which repeats enough to repair any loss.
-func (n *Notary) News(replica int, cursor *Cursor, full bool) News {
+func (n *Notary) News(full bool) (all []News) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	unsent := n.made - cursor.signatures
 	if full {
-		unsent = max(unsent, 1)
+		n.unsent = max(n.unsent, 1)
 	}
-	news := News{Signatures: slices.Clone(n.own[max(0, len(n.own)-unsent):]), Tree: n.tip()}
-	if w := n.witnessed; w != nil && w.N >= size(n.standing) && (w != cursor.witnessed && n.announce || full && w.Provisional) {
-		news.Offers = append(news.Offers, Offer{SignedTree: *w})
-	}
-	if best := n.best(); full && best != nil {
-		offer := Offer{SignedTree: *best}
-		if theirs := n.peers[replica].tree.N; best == n.standing && 0 < theirs && theirs < best.N {
-			offer.Prefix, offer.Proof = n.prefix(theirs), n.prove(best.N, theirs)
+	signatures := slices.Clone(n.own[max(0, len(n.own)-n.unsent):])
+	for _, p := range n.peers {
+		news := News{Signatures: signatures, Tree: n.tip()}
+		if w := n.witnessed; w != nil && w.N >= size(n.standing) && (n.announce || full && w.Provisional) {
+			news.Offers = append(news.Offers, Offer{SignedTree: *w})
 		}
-		news.Offers = append(news.Offers, offer)
+		if best := n.best(); full && best != nil {
+			offer := Offer{SignedTree: *best}
+			if best == n.standing && 0 < p.tree.N && p.tree.N < best.N {
+				offer.Prefix, offer.Proof = n.prefix(p.tree.N), n.prove(best.N, p.tree.N)
+			}
+			news.Offers = append(news.Offers, offer)
+		}
+		all = append(all, news)
 	}
-	*cursor = Cursor{n.made, n.witnessed}
-	return news
+	n.unsent, n.announce = 0, false
+	return all
 }
 
 // Hear takes a peer's news. Nothing in it is trusted.

@@ -21,6 +21,7 @@
 package notary
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -98,13 +99,6 @@ type Step struct {
 	Position core.Position
 }
 
-// A View is what Advance needs to know of the rest of the replica.
-type View struct {
-	Consensus core.Status
-	// Durable is how many entries are on disk.
-	Durable int64
-}
-
 // Output is what the driver must do next.
 type Output struct {
 	// Ready says that the replica may answer. It has joined, and its log has reached
@@ -132,7 +126,7 @@ type Notary struct {
 	fence  int64  // the size that witnesses must have cosigned in this epoch
 	signed record.Head
 	own    []Signature // the latest signatures that this replica has made, oldest first
-	made   int         // how many it has made in all
+	unsent int         // how many of them were made since the last call of News
 	peers  []peer      // indexed by replica; this replica's own element holds only signatures
 	// These are the longest heads that have enough signatures for a purpose, or nil.
 	complete    *record.Head // to stand without witnesses
@@ -199,23 +193,27 @@ func (n *Notary) Tick() {
 	defer n.mu.Unlock()
 	n.now++
 	n.tickCosigning()
-	if n.lost++; !n.joined || n.tip().N >= n.mustReach || n.peersWith(func(p *peer) bool { return !n.hears(p) || p.tree.N >= n.mustReach }) > 0 {
-		n.lost = 0
+	n.lost++
+	for replica := range n.peers {
+		if p := &n.peers[replica]; !n.joined || n.tip().N >= n.mustReach || replica != n.cfg.Self && (!n.hears(p) || p.tree.N >= n.mustReach) {
+			n.lost = 0
+		}
 	}
 }
 
 // Advance does all that has become possible, and returns what is left to the driver.
-func (n *Notary) Advance(v View) Output {
+// The log's first durable entries are on disk.
+func (n *Notary) Advance(consensus core.Status, durable int64) Output {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if joined := v.Consensus.Phase == core.Joined; joined != n.joined {
+	if joined := consensus.Phase == core.Joined; joined != n.joined {
 		n.joined, n.joinedSize, n.mustReach = joined, n.tip().N, size(n.longest)
 	}
 	n.stopIfStranded()
 	if n.out.Err == nil {
-		n.sign(v.Durable)
+		n.sign(durable)
 		n.gather()
-		n.cosign(v.Consensus.Leader)
+		n.cosign(consensus.Leader)
 	}
 	out := n.out
 	n.out = Output{Err: out.Err}
@@ -236,11 +234,7 @@ func (n *Notary) stopIfStranded() {
 	}
 }
 
-func (n *Notary) stop(err error) {
-	if n.out.Err == nil {
-		n.out.Err = err
-	}
-}
+func (n *Notary) stop(err error) { n.out.Err = cmp.Or(n.out.Err, err) }
 
 // learn takes in a standing checkpoint whose signatures have been verified.
 func (n *Notary) learn(c *record.SignedTree) {
@@ -285,23 +279,21 @@ func (n *Notary) LastStanding() Step {
 }
 
 // best returns the longest standing checkpoint that is known, in this log or beyond it.
-func (n *Notary) best() *record.SignedTree {
-	if n.longest != nil {
-		return n.longest
-	}
-	return n.standing
-}
+func (n *Notary) best() *record.SignedTree { return cmp.Or(n.longest, n.standing) }
 
 // confirmed is the size up to which this log stands, or was cosigned as provisional.
 func (n *Notary) confirmed() int64 { return max(size(n.standing), size(n.witnessed)) }
 
 func (n *Notary) tip() tlog.Tree { return n.steps[len(n.steps)-1].Tree }
 
-// Tree implements core.SignedLog.
-func (n *Notary) Tree() (tree tlog.Tree, behind bool) {
+// State implements core.SignedLog.
+func (n *Notary) State() core.LogState {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.tip(), n.longest != nil
+	return core.LogState{
+		Tree: n.tip(), Behind: n.longest != nil, Provisional: n.fence != Unfenced && n.confirmed() < n.fence,
+		Settled: n.lastStanding.Position.Index, Certified: max(size(n.best()), n.longestHead),
+	}
 }
 
 // TreeAt implements core.SignedLog.
@@ -314,27 +306,6 @@ func (n *Notary) TreeAt(index uint64) (tree tlog.Tree, recent bool) {
 		}
 	}
 	return tree, false
-}
-
-// Settled implements core.SignedLog.
-func (n *Notary) Settled() uint64 {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.lastStanding.Position.Index
-}
-
-// Provisional implements core.SignedLog.
-func (n *Notary) Provisional() bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.fence != Unfenced && n.confirmed() < n.fence
-}
-
-// Certified implements core.SignedLog.
-func (n *Notary) Certified() int64 {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return max(size(n.best()), n.longestHead)
 }
 
 // Prefix implements core.SignedLog.

@@ -40,7 +40,7 @@ func newNotary(q record.Quorum, verified *int) *Notary {
 	return n
 }
 
-func joined(durable int64) View { return View{core.Status{Phase: core.Joined}, durable} }
+func joined(durable int64) (core.Status, int64) { return core.Status{Phase: core.Joined}, durable }
 
 // says gives a notary a signature on a tree whose root begins with a byte. It claims to be on the true tree.
 func says(n *Notary, replica int, size int64, root byte) {
@@ -133,7 +133,7 @@ func FuzzNews(f *testing.F) {
 		n.cfg.Keys = onlyOwnKey{}
 		n.Applied(0, Step{Tree: tlog.Tree{N: 9}, Position: core.Position{Index: 1}})
 		n.Hear(1, news)
-		n.News(1, new(Cursor), true)
+		n.News(true)
 		n.OnOtherBranches()
 		if out := n.Advance(joined(9)); out.Err != nil || out.Checkpoint != nil {
 			t.Fatalf("one peer's word gave %+v", out)

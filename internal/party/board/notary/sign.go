@@ -8,7 +8,7 @@ import (
 
 // A Signature is a replica's signature on its log after one step. Replicas sync
 // at different moments, so each signs after every step: those sizes are the same
-// everywhere. Without witnesses, peers are told only the size and the bytes.
+// everywhere.
 type Signature struct {
 	record.Head
 	Bytes []byte
@@ -38,7 +38,7 @@ func (n *Notary) sign(durable int64) {
 		signature := Signature{Head: head, Bytes: n.cfg.Keys.Sign(head), verified: true}
 		n.peers[n.cfg.Self].add(signature)
 		n.tally(head)
-		n.own, n.made = lastOf(append(n.own, signature)), n.made+1
+		n.own, n.unsent = lastOf(append(n.own, signature)), n.unsent+1
 		n.signed, n.out.News = head, true
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"math"
 
 	"hustings/internal/party/board/blobs"
-	"hustings/internal/party/board/consensus"
+	"hustings/internal/party/board/consensus/core"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/replay"
@@ -15,7 +15,7 @@ const MaxRun = 1 << 13
 
 // nextRun returns the tickets of the first batches, as many as are best
 // checked together. A run ends after a batch with an entry that brings keys.
-func (q *Queue) nextRun(batches []consensus.Batch) [][]*ticket {
+func (q *Queue) nextRun(batches []core.Batch) [][]*ticket {
 	var run [][]*ticket
 	for size, last := 0, false; len(run) < len(batches) && size < MaxRun && !last; {
 		raws := splitBatch(batches[len(run)].Data)
@@ -48,7 +48,7 @@ func splitBatch(data []byte) [][]byte {
 // Apply checks the first of some committed batches on all cores, and gives their entries in order to
 // apply, whose outcomes go to those who wait. After each batch it calls done with the entries that were
 // accepted. It returns how many batches it has taken, which is at least one.
-func (q *Queue) Apply(batches []consensus.Batch, apply func(election.Checked) (election.Outcome, error), done func(consensus.Batch, [][]byte)) (int, error) {
+func (q *Queue) Apply(batches []core.Batch, apply func(election.Checked) (election.Outcome, error), done func(core.Batch, [][]byte)) (int, error) {
 	run := q.nextRun(batches)
 	var fresh []*ticket
 	for b, batch := range run {

@@ -10,12 +10,14 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"hustings/internal/party/board/blobs"
 	"hustings/internal/party/board/consensus"
+	"hustings/internal/party/board/consensus/core"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/util/wait"
@@ -194,7 +196,7 @@ func (q *Queue) Barrier(ctx context.Context) bool {
 // Ballots are not checked here, but only just before they are applied. Intake nodes
 // keep most forged ones out, and checking them in a separate batch would cost a pairing more.
 func (q *Queue) runProposer(ctx context.Context, g *errgroup.Group) {
-	for wait.For(ctx, q.tickets.news) && q.awaitLeader(ctx) {
+	for wait.For(ctx, q.tickets.news) && q.Consensus.AwaitLeader(ctx) { // Checking entries would slow an election.
 		started := time.Now()
 		var passed, suspect []*ticket
 		for _, t := range q.dropTaken(q.tickets.take(maxProposal)) {
@@ -220,42 +222,20 @@ func (q *Queue) runProposer(ctx context.Context, g *errgroup.Group) {
 	}
 }
 
-// awaitLeader waits until there is a leader, so that checking entries does not slow the
-// election of one. It reports false if ctx ends first.
-func (q *Queue) awaitLeader(ctx context.Context) bool {
-	for {
-		status, changed := q.Consensus.Status()
-		if status.Leader != consensus.Nobody {
-			return true
-		}
-		if !wait.For(ctx, changed) {
+// dropTaken settles the tickets whose entry the log already has, or one that excludes it, such as
+// another ballot under the same credential. That never changes, so they need no check. It returns the rest.
+func (q *Queue) dropTaken(batch []*ticket) []*ticket {
+	return slices.DeleteFunc(batch, func(t *ticket) bool {
+		if t.entry == nil {
 			return false
 		}
-	}
-}
-
-// dropTaken settles the tickets whose place in the log is taken, and returns the rest.
-func (q *Queue) dropTaken(batch []*ticket) []*ticket {
-	rest := batch[:0]
-	for _, t := range batch {
-		if outcome, taken := q.taken(t.entry); taken {
+		outcome := q.State.Peek(t.entry)
+		taken := outcome.Refusal != nil && outcome.Refusal.Reason == election.Taken
+		if taken {
 			q.tickets.settle(t, outcome)
-		} else {
-			rest = append(rest, t)
 		}
-	}
-	return rest
-}
-
-// taken reports whether the log already has this entry, or one that excludes it, such
-// as another ballot under the same credential. That never changes, so the entry needs
-// no check.
-func (q *Queue) taken(entry election.Entry) (election.Outcome, bool) {
-	if entry == nil {
-		return election.Outcome{}, false
-	}
-	outcome := q.State.Peek(entry)
-	return outcome, outcome.Refusal != nil && outcome.Refusal.Reason == election.Taken
+		return taken
+	})
 }
 
 // propose hands tickets to consensus, and schedules the next try.
@@ -277,7 +257,7 @@ func (q *Queue) propose(batch []*ticket) {
 func (q *Queue) runRetries(ctx context.Context) error {
 	ticker := time.NewTicker(retryGap)
 	defer ticker.Stop()
-	var last consensus.Status
+	var last core.Status
 	for {
 		status, changed := q.Consensus.Status()
 		now := time.Now()

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"hustings/internal/party/board/consensus"
+	"hustings/internal/party/board/consensus/core"
 	"hustings/internal/party/board/counting"
 	"hustings/internal/party/board/health"
 	"hustings/internal/party/board/notary"
@@ -94,7 +94,7 @@ func (r *Reporter) mixerStatus(index int, phase election.Phase, mix verifier.Sta
 }
 
 // boardWaits says what keeps the board itself from working, if anything does.
-func (r *Reporter) boardWaits(cluster consensus.Status) (string, []election.Owed) {
+func (r *Reporter) boardWaits(cluster core.Status) (string, []election.Owed) {
 	const comeBack = "start, or be reachable"
 	absent, otherBranches, witnesses := cluster.WaitingFor, r.Notary.OnOtherBranches(), r.owedByWitnesses()
 	if r.Serving() {
@@ -105,7 +105,7 @@ func (r *Reporter) boardWaits(cluster consensus.Status) (string, []election.Owed
 		return "This replica is reading its log.", health.OwedByReplicas("read its log", []int{r.Node.Self.Index})
 	case otherBranches != nil && r.Notary.Stalled():
 		return splitAdvice(cluster.Barred), append(health.OwedByReplicas("hold the same log as this replica", otherBranches), witnesses...)
-	case witnesses != nil && r.Notary.Stalled() && (r.Serving() || cluster.Phase == consensus.Waiting && len(absent) == 1 && r.Quorum.MayOmit()):
+	case witnesses != nil && r.Notary.Stalled() && (r.Serving() || cluster.Phase == core.Waiting && len(absent) == 1 && r.Quorum.MayOmit()):
 		return fmt.Sprintf("The board is waiting for mixers or replicas. A receipt needs %s, and a restart needs every replica or the mixers.", r.Quorum),
 			append(health.OwedByReplicas(comeBack, absent), witnesses...)
 	case len(cluster.WaitingFor) > 0:

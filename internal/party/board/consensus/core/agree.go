@@ -83,8 +83,7 @@ func (c *Core) agree() {
 			}))
 	}
 	if limit > c.agreed {
-		base := c.log.base.Index
-		c.noteProgress(c.log.entries[c.agreed-base : limit-base])
+		c.noteProgress(c.log.slice(c.agreed, limit, math.MaxUint64))
 		c.agreed = limit
 	}
 }
@@ -94,7 +93,7 @@ func (c *Core) agree() {
 func (c *Core) compareHoldings() {
 	given, leader := c.holding.Index, c.holding.Leader
 	if c.leading() {
-		given, leader = c.log.lastIndex(), c.cfg.Self
+		given, leader = c.log.last().Index, c.cfg.Self
 	}
 	for _, p := range c.peers {
 		for ; len(p.ahead) > 0 && (p.ahead[0].Term < c.term || p.ahead[0].Term == c.term && p.ahead[0].Index <= given); p.ahead = p.ahead[1:] {

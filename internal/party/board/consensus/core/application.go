@@ -90,8 +90,8 @@ func (c *Core) setSnapshot(snapshot Snapshot) {
 	c.log.snapshot = snapshot
 	c.knownCommit = max(c.knownCommit, snapshot.Index)
 	limit := uint64(math.MaxUint64)
-	if w := c.cfg.Witnessed; w != nil && c.log.sizeAt(snapshot.Index)-c.log.baseSize < c.cfg.Retain+defaultBacklog {
-		limit = w.Log.Settled()
+	if c.cfg.Witnessed != nil && c.log.bytes(c.log.base().Index, snapshot.Index) < c.cfg.Retain+defaultBacklog {
+		limit = c.signedLog().Settled
 	}
 	c.log.compact(c.cfg.Retain, limit)
 }
@@ -143,5 +143,5 @@ func (c *Core) restoring() bool { return c.task != nil && len(c.task.Batches) ==
 
 // overloaded reports whether taking more entries would let memory grow without bound.
 func (c *Core) overloaded() bool {
-	return c.unsynced+c.log.sizeAt(c.agreed)-c.log.sizeAt(c.log.snapshot.Index) > c.cfg.Backlog
+	return c.unsynced+c.log.bytes(c.log.snapshot.Index, c.agreed) > c.cfg.Backlog
 }

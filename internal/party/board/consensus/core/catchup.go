@@ -28,7 +28,7 @@ func (c *Core) catchUpTo(g *goal, term uint64) {
 	c.term, c.vote, c.watch.ledIn = term, raftID(c.cfg.Self), 0
 	if g.source == c.cfg.Self && !c.log.last().Known() {
 		// The hashes are lost everywhere, so they begin again from this log.
-		c.log.learn(wire.Mark{Position: c.log.base.Position, Hash: firstHash})
+		c.log.learn(wire.Mark{Position: c.log.base().Position, Hash: firstHash})
 		g.Mark = c.log.last()
 	}
 	c.broadcastReport()
@@ -77,13 +77,6 @@ func (c *Core) finish() {
 	c.write(last, nil)
 }
 
-// joinIfReady enters Raft once the goal is reached and everything is synced.
-func (c *Core) joinIfReady() {
-	if c.goal.done && len(c.pending) == 0 {
-		c.startRaft()
-	}
-}
-
 func (c *Core) tickCatchUp() {
 	g := c.goal
 	if g.done {
@@ -110,7 +103,7 @@ func (c *Core) tickCatchUp() {
 // hold the same mark agree up to it, and a snapshot holds only agreed batches.
 func (c *Core) onFetch(from int, f *wire.Fetch) {
 	switch {
-	case !c.log.contains(f.Goal) && c.log.base.Index < f.Goal.Index, !c.log.last().Known():
+	case !c.log.contains(f.Goal) && c.log.base().Index < f.Goal.Index, !c.log.last().Known():
 	case !c.log.contains(f.After):
 		o := c.offer()
 		o.Goal, o.After = f.Goal.Position, f.After.Index

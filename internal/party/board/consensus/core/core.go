@@ -78,14 +78,16 @@ type Config struct {
 	// Self is the replica's index. Replicas count from 0, and from 1 only in text for people.
 	Self     int
 	Replicas int
-	// Stored is the state that the application starts with.
+	// Stored is the state that the application starts with; it is handed the batches after that. It
+	// must therefore store each position atomically with its state. If it finds its files damaged,
+	// it starts from an earlier snapshot, or the zero one, and is repaired from the log or from its peers.
 	Stored Snapshot
-	// KnownCommit is an index that the application knows to have been committed,
-	// though it may have lost the state that went with it.
+	// KnownCommit is an index that the application knows to have been committed, though it may have
+	// lost the state that went with it. The replica stops with ErrLost rather than go on from a shorter log.
 	KnownCommit uint64
 	// Witnessed is nil on a board that has no witnesses.
 	Witnessed *Witnessed
-	// Without names the replicas that an exchange need not wait for.
+	// Without names the replicas that an exchange need not wait for. That is unsafe, and every survivor needs the same list.
 	Without []int
 	// Retain is how many bytes of entries that the application has stored are
 	// kept for replicas that lag. Zero means 64 MiB.
@@ -97,8 +99,8 @@ type Config struct {
 	Rand *rand.Rand
 }
 
-// Check reports what is wrong with the replicas' numbers, if anything.
-func (cfg Config) Check() error {
+// check reports what is wrong with the replicas' numbers, if anything.
+func (cfg Config) check() error {
 	if cfg.Replicas < 1 || cfg.Replicas > wire.MaxReplicas {
 		return fmt.Errorf("a board has 1 to %d replicas, not %d", wire.MaxReplicas, cfg.Replicas)
 	}
@@ -187,14 +189,17 @@ type Core struct {
 // New starts a replica from the records that its disk holds, oldest first.
 // Any of them may be missing.
 func New(cfg Config, records []Record) (*Core, error) {
-	if err := cfg.Check(); err != nil {
+	if err := cfg.check(); err != nil {
 		return nil, err
 	}
 	cfg.Retain, cfg.Backlog = cmp.Or(cfg.Retain, defaultRetain), cmp.Or(cfg.Backlog, defaultBacklog)
-	c := &Core{cfg: cfg, log: &entryLog{}, turns: turns{leftOut: Nobody}, watch: newLeaderWatch(cfg)}
+	c := &Core{cfg: cfg, log: &entryLog{items: []item{{}}}, turns: turns{leftOut: Nobody}}
 	for id := range cfg.Replicas {
 		if id != cfg.Self {
 			c.peers = append(c.peers, &peer{id: id, gone: slices.Contains(cfg.Without, id)})
+		}
+		if cfg.Witnessed != nil && slices.Contains(cfg.Witnessed.Barred, id) {
+			c.watch.accused = append(c.watch.accused, id)
 		}
 	}
 	if err := c.replay(records); err != nil {
@@ -291,14 +296,14 @@ func (c *Core) Propose(batch []byte) error {
 func (c *Core) Output() Output {
 	c.deliver()
 	out := c.out
-	out.Compact = c.log.base.Index
+	out.Compact = c.log.base().Index
 	c.out = Output{Err: out.Err}
 	return out
 }
 
 // Status returns the replica's view of the cluster.
 func (c *Core) Status() Status {
-	s := Status{Leader: c.leader, Term: c.term, Restoring: c.restoring(), LeftOut: c.turns.leftOut}
+	s := Status{Leader: c.leader, Term: c.term, Restoring: c.restoring(), LeftOut: c.turns.leftOut, Barred: c.watch.accused}
 	if c.joined {
 		s.Phase = Joined
 	} else if c.goal != nil {
@@ -307,12 +312,15 @@ func (c *Core) Status() Status {
 	if c.leader == Nobody {
 		s.WaitingFor = c.missing()
 	}
-	for id, accused := range c.watch.accused {
-		if accused {
-			s.Barred = append(s.Barred, id)
-		}
-	}
 	return s
+}
+
+// signedLog returns the state of the signed log, which is zero on a board that has no witnesses.
+func (c *Core) signedLog() LogState {
+	if c.cfg.Witnessed == nil {
+		return LogState{}
+	}
+	return c.cfg.Witnessed.Log.State()
 }
 
 func (c *Core) peer(id int) *peer {

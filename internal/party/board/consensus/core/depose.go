@@ -43,33 +43,15 @@ type leaderWatch struct {
 	leader int
 	ledIn  uint64
 
+	accused []int // in rising order; replaced, never changed
 	// These are indexed by replica.
-	accused      []bool
-	refusals     []int
-	refusedUntil []int
-}
-
-func newLeaderWatch(cfg Config) leaderWatch {
-	n := cfg.Replicas
-	w := leaderWatch{accused: make([]bool, n), refusals: make([]int, n), refusedUntil: make([]int, n)}
-	if cfg.Witnessed != nil {
-		for id := range n {
-			w.accused[id] = slices.Contains(cfg.Witnessed.Barred, id)
-		}
-	}
-	return w
+	refusals, refusedUntil [wire.MaxReplicas]int
 }
 
 // watchProposal starts to watch a batch that was sent to the leader, unless another is being watched.
 func (c *Core) watchProposal(batch []byte) {
 	if w := &c.watch; c.cfg.Witnessed != nil && w.proposal == nil {
 		w.proposal, w.proposedIn, w.age = bytes.Clone(batch), c.term, 0
-	}
-}
-
-func (c *Core) noteLeader() {
-	if c.leader != Nobody {
-		c.watch.leader, c.watch.ledIn = c.leader, c.term
 	}
 }
 
@@ -83,7 +65,7 @@ func (c *Core) noteProgress(entries []*pb.Entry) {
 				w.deposals = 0
 			}
 		}
-		if w.stuck = 0; (watched || c.leading()) && !c.provisional() {
+		if w.stuck = 0; (watched || c.leading()) && !c.signedLog().Provisional {
 			c.unstall()
 		}
 	}
@@ -99,11 +81,11 @@ func (c *Core) tickWatch() {
 	}
 	if c.leader == Nobody {
 		if w.leaderless++; w.leaderless == forgiveTicks {
-			clear(w.refusedUntil)
+			clear(w.refusedUntil[:])
 		}
 		return
 	}
-	if w.stuck++; c.agreed == c.log.lastIndex() {
+	if w.stuck++; c.agreed == c.log.last().Index {
 		w.stuck = 0
 	}
 	// The application proposes nothing until it has joined, and may have nothing to propose. A dummy batch then tests the leader.
@@ -125,29 +107,20 @@ func (c *Core) tickWatch() {
 
 // accuse marks a replica as a liar. It marks at most maxBarred, and always leaves a majority who may lead.
 func (c *Core) accuse(id int) {
-	accused := 0
-	for _, is := range c.watch.accused {
-		if is {
-			accused++
-		}
-	}
-	if !c.watch.accused[id] && accused < min(maxBarred, c.cfg.Replicas-c.cfg.majority()) {
-		c.watch.accused[id] = true
+	if w := &c.watch; !c.accuses(id) && len(w.accused) < min(maxBarred, c.cfg.Replicas-c.cfg.majority()) {
+		w.accused = slices.Sorted(slices.Values(append([]int{id}, w.accused...)))
 		c.broadcastReport()
 	}
 }
 
+func (c *Core) accuses(id int) bool { return slices.Contains(c.watch.accused, id) }
+
 // twoReplicasSay reports whether at least two replicas say something. The argument own tells whether
 // this replica does. On a board of two replicas, one is enough.
 func (c *Core) twoReplicasSay(own bool, says func(*wire.Report) bool) bool {
-	count := 0
+	count := c.count(func(p *peer) bool { return p.report != nil && says(p.report) })
 	if own {
 		count++
-	}
-	for _, p := range c.peers {
-		if p.report != nil && says(p.report) {
-			count++
-		}
 	}
 	return count > 0 && count >= min(2, len(c.peers))
 }
@@ -158,7 +131,7 @@ func (c *Core) judgeLeaders() {
 	if c.cfg.Witnessed == nil {
 		return
 	}
-	for id := range w.accused {
+	for id := range c.cfg.Replicas {
 		if c.barred(id) {
 			c.accuse(id)
 		}
@@ -174,12 +147,12 @@ func (c *Core) judgeLeaders() {
 }
 
 func (c *Core) barred(id int) bool {
-	return c.twoReplicasSay(c.watch.accused[id], func(r *wire.Report) bool { return r.Of[id].Accused })
+	return c.twoReplicasSay(c.accuses(id), func(r *wire.Report) bool { return r.Of[id].Accused })
 }
 
 // refuses reports whether this replica will not follow another at the moment.
 func (c *Core) refuses(id int) bool {
-	return c.now < c.watch.refusedUntil[id] || c.watch.accused[id] && c.barred(id)
+	return c.now < c.watch.refusedUntil[id] || c.accuses(id) && c.barred(id)
 }
 
 // ignores reports whether to drop a message. A refused replica's attempts to lead are
@@ -199,7 +172,7 @@ func (c *Core) ignores(p *peer, m wire.Message) bool {
 	case *wire.Raft:
 		switch m.Kind {
 		case pb.MsgPreVote, pb.MsgVote:
-			return c.watch.accused[p.id] || c.refuses(p.id)
+			return c.accuses(p.id) || c.refuses(p.id)
 		case pb.MsgApp, pb.MsgHeartbeat, pb.MsgTimeoutNow:
 			return c.refuses(p.id)
 		default:

@@ -10,12 +10,9 @@ import (
 
 type emptyLog struct{}
 
-func (emptyLog) Tree() (tlog.Tree, bool)         { return tlog.Tree{}, false }
+func (emptyLog) State() LogState                 { return LogState{} }
 func (emptyLog) Prefix(int64) tlog.Tree          { return tlog.Tree{} }
 func (emptyLog) TreeAt(uint64) (tlog.Tree, bool) { return tlog.Tree{}, true }
-func (emptyLog) Certified() int64                { return 0 }
-func (emptyLog) Settled() uint64                 { return 0 }
-func (emptyLog) Provisional() bool               { return false }
 func (emptyLog) Heads(uint64) (int, bool)        { return 0, false }
 
 func TestAtMostTwoReplicasAreBarredAndAMajorityMayStillLead(t *testing.T) {

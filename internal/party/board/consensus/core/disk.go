@@ -40,7 +40,7 @@ func (c *Core) replay(records []Record) error {
 func (c *Core) write(prev wire.Mark, entries []*pb.Entry) {
 	c.log.replace(prev, entries)
 	data := (&wire.Change{Term: c.term, KnownCommit: c.knownCommit, Prev: prev, Entries: entries}).Encode()
-	c.out.Write = append(c.out.Write, Record{Index: c.log.lastIndex(), Data: data})
+	c.out.Write = append(c.out.Write, Record{Index: c.log.last().Index, Data: data})
 	c.pending = append(c.pending, pendingWrite{size: uint64(len(data))})
 	c.unsynced += uint64(len(data))
 }
@@ -74,7 +74,7 @@ func (c *Core) Synced(n int) {
 	c.pending = c.pending[n:]
 	if c.raft != nil {
 		c.drain()
-	} else if c.goal != nil {
-		c.joinIfReady()
+	} else if c.goal != nil && c.goal.done && len(c.pending) == 0 {
+		c.startRaft() // The goal is reached, and everything is synced.
 	}
 }

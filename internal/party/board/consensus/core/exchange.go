@@ -60,8 +60,8 @@ func (c *Core) updateReport() {
 
 // compareLogs fills in what the report says of the signed log, and reports whether that changed.
 func (c *Core) compareLogs() (changed bool) {
-	own, log := &c.own, c.cfg.Witnessed.Log
-	own.Tree, own.Behind = log.Tree()
+	own, state := &c.own, c.signedLog()
+	own.Tree, own.Behind = state.Tree, state.Behind
 	own.Applied, own.Of[c.cfg.Self].Extends, own.Of[c.cfg.Self].Contains = c.log.at(c.handed), true, true
 	for _, p := range c.peers {
 		if p.report == nil {
@@ -71,10 +71,10 @@ func (c *Core) compareLogs() (changed bool) {
 			p.compared, own.Of[p.id].Extends, changed = &trees, c.extends(p.report.Tree), true
 		}
 		// For a position before the entries that are kept, only the signed logs can be compared.
-		contains := c.log.contains(p.report.Applied) || p.report.Applied.Index < c.log.base.Index && own.Of[p.id].Extends
+		contains := c.log.contains(p.report.Applied) || p.report.Applied.Index < c.log.base().Index && own.Of[p.id].Extends
 		own.Of[p.id].Contains, changed = contains, changed || contains != own.Of[p.id].Contains
 	}
-	extended, outvoted := log.Heads(c.survey)
+	extended, outvoted := c.cfg.Witnessed.Log.Heads(c.survey)
 	if uint64(extended) > own.Heads {
 		own.Heads, changed = uint64(extended), true
 	}
@@ -84,8 +84,7 @@ func (c *Core) compareLogs() (changed bool) {
 
 // extends reports whether this replica's signed log extends a tree.
 func (c *Core) extends(tree tlog.Tree) bool {
-	own, _ := c.cfg.Witnessed.Log.Tree()
-	return tree.N <= own.N && c.cfg.Witnessed.Log.Prefix(tree.N) == tree
+	return tree.N <= c.signedLog().Tree.N && c.cfg.Witnessed.Log.Prefix(tree.N) == tree
 }
 
 // omission returns the replica that an exchange now leaves out, or Nobody. That is the one whose turn it

@@ -84,7 +84,7 @@ func FuzzRecordsReplay(f *testing.F) {
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		c, err := New(config(1), []Record{{Data: first}, {Data: second}})
 		if err == nil && !c.log.contains(wire.Mark{}) {
-			t.Errorf("the log begins at %v, after the application's state", c.log.base)
+			t.Errorf("the log begins at %v, after the application's state", c.log.base())
 		}
 	})
 }

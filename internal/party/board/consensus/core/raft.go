@@ -94,8 +94,8 @@ func (c *Core) step(from int, m *wire.Raft) {
 	end := m.At
 	if m.Term >= c.term {
 		// No correct peer names an entry beyond this log, and the library would panic.
-		if m.Kind == pb.MsgHeartbeat && m.Commit > c.log.lastIndex() ||
-			m.Kind == pb.MsgAppResp && !m.Reject && m.At.Index > c.log.lastIndex() {
+		if m.Kind == pb.MsgHeartbeat && m.Commit > c.log.last().Index ||
+			m.Kind == pb.MsgAppResp && !m.Reject && m.At.Index > c.log.last().Index {
 			return
 		}
 		if len(m.Entries) > 0 && c.overloaded() {
@@ -167,7 +167,9 @@ func (c *Core) drain() {
 			c.write(c.log.last(), nil)
 		}
 		if newTerm || vote != c.vote || leader != c.leader {
-			c.noteLeader()
+			if c.leader != Nobody {
+				c.watch.leader, c.watch.ledIn = c.leader, c.term
+			}
 			c.broadcastReport()
 		}
 		for _, m := range ready.Messages {

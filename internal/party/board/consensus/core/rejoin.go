@@ -86,17 +86,13 @@ func (c *Core) broadcastReport() {
 	if c.reports++; c.reports > reportsPerTick {
 		return
 	}
-	now := wire.Now{
+	c.own.Now = wire.Now{
 		Term: c.term, Leader: c.leader, Vote: replicaOf(c.vote), Seeking: c.seeking(), Following: c.following(),
-		Holding: c.holding, Complaint: c.watch.complaint,
+		Holding: c.holding, Tree: c.signedLog().Tree, Complaint: c.watch.complaint,
 		Stalled: c.turns.stalled >= resendTicks, Turn: c.turns.turn, Wish: c.turns.wish, InTurn: c.turns.leftOut != Nobody,
 	}
-	if w := c.cfg.Witnessed; w != nil {
-		now.Tree, _ = w.Log.Tree()
-	}
-	c.own.Now = now
-	for id, accused := range c.watch.accused {
-		c.own.Of[id].Accused = accused
+	for _, id := range c.watch.accused {
+		c.own.Of[id].Accused = true
 	}
 	c.broadcast(&c.own)
 }

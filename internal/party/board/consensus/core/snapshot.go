@@ -19,12 +19,12 @@ type offered struct {
 	from      int
 	at        int // the tick at which it came
 	handed    uint64
-	certified int64 // see SignedLog.Certified, at that time
+	certified int64 // see LogState.Certified, at that time
 }
 
 func (c *Core) offer() *wire.Offer {
 	l := c.log
-	return &wire.Offer{Base: l.base.Index, Snapshot: l.snapshot, Hash: l.at(l.snapshot.Index).Hash}
+	return &wire.Offer{Base: l.base().Index, Snapshot: l.snapshot, Hash: l.at(l.snapshot.Index).Hash}
 }
 
 // onOffer restores a peer's snapshot, unless the entries that the peer still has
@@ -68,11 +68,11 @@ func (c *Core) consider(from int, o *wire.Offer) {
 		c.restore(o, from)
 		return
 	}
-	if own, _ := w.Log.Tree(); c.task != nil || o.Snapshot.Tree.N < own.N || !o.Mark().Known() {
+	if c.task != nil || o.Snapshot.Tree.N < c.signedLog().Tree.N || !o.Mark().Known() {
 		return
 	}
 	if s := c.offered; s == nil || s.from != from || s.handed != c.handed || c.now-s.at >= opinionTicks {
-		c.offered = &offered{o, from, c.now, c.handed, w.Log.Certified()}
+		c.offered = &offered{o, from, c.now, c.handed, c.signedLog().Certified}
 	}
 	s := c.offered.Snapshot
 	c.broadcast(&wire.Opinion{At: s.Position, Tree: s.Tree, Applied: c.handed})
@@ -94,10 +94,9 @@ func (c *Core) tickOffer() {
 	if s == nil || c.now-s.at != 2*reportTicks {
 		return
 	}
-	own, _ := c.cfg.Witnessed.Log.Tree()
 	heard := c.count(func(p *peer) bool { return p.report != nil })
 	hasIt := func(p *peer) bool { return p.id != s.from && p.report != nil && p.now.Tree.N >= s.certified }
-	alone := own.N < s.certified && heard+1 >= c.cfg.majority() && !slices.ContainsFunc(c.peers, hasIt)
+	alone := c.signedLog().Tree.N < s.certified && heard+1 >= c.cfg.majority() && !slices.ContainsFunc(c.peers, hasIt)
 	stranded := c.raft == nil && (!c.log.last().Known() || !c.cfg.Witnessed.MayOmit && c.goal.idle >= idleTicks/2)
 	if (alone || stranded) && s.Snapshot.Index <= c.handed+maxLeap && s.Snapshot.Term <= c.term+smallStep {
 		c.restore(s.Offer, s.from)
@@ -124,7 +123,7 @@ func (c *Core) confirms(o *wire.Opinion) bool {
 	switch {
 	case c.restoring() || o.At.Index > c.log.snapshot.Index || o.At.Term > c.log.snapshot.Term:
 		return false
-	case o.At.Index >= c.log.base.Index && c.log.at(o.At.Index).Position != o.At:
+	case o.At.Index >= c.log.base().Index && c.log.at(o.At.Index).Position != o.At:
 		return false
 	case o.At.Index >= c.adopted:
 		tree, recent := c.cfg.Witnessed.Log.TreeAt(o.At.Index)
@@ -132,7 +131,7 @@ func (c *Core) confirms(o *wire.Opinion) bool {
 	}
 	// After a start it cannot tell where in the replicated log an earlier tree was. If it has applied nothing
 	// since, the board may be waiting for the asker. It then vouches for the tree alone, if entries cannot help.
-	return c.handed == c.adopted && o.Applied < c.log.base.Index && c.extends(o.Tree)
+	return c.handed == c.adopted && o.Applied < c.log.base().Index && c.extends(o.Tree)
 }
 
 func (c *Core) restore(o *wire.Offer, from int) {

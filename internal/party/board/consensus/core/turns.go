@@ -37,9 +37,6 @@ func (c *Core) takesTurns() bool {
 
 func (c *Core) unstall() { c.turns.stalled, c.turns.failed = 0, 0 }
 
-// provisional reports whether nothing can stand yet, however well entries are ordered.
-func (c *Core) provisional() bool { return c.cfg.Witnessed != nil && c.cfg.Witnessed.Log.Provisional() }
-
 func (c *Core) tickTurns() {
 	t, round := &c.turns, uint64(c.cfg.Replicas+1)
 	if c.cfg.Witnessed == nil {
@@ -53,7 +50,7 @@ func (c *Core) tickTurns() {
 	case silent > 1:
 		c.unstall()
 	case c.task != nil || c.overloaded(): // The delay is this replica's own.
-	case c.leader == Nobody || c.provisional() || c.watch.proposal != nil && c.watch.age >= complaintTicks || c.leading() && c.watch.stuck > 0:
+	case c.leader == Nobody || c.signedLog().Provisional || c.watch.proposal != nil && c.watch.age >= complaintTicks || c.leading() && c.watch.stuck > 0:
 		t.stalled, t.calm = t.stalled+1, 0
 	case c.watch.proposal != nil || !c.joined: // The leader has its chance first.
 		t.calm = 0
@@ -94,16 +91,16 @@ func (c *Core) takeTurn() {
 	if c.cfg.Witnessed == nil {
 		return
 	}
-	field := func(of func(*wire.Now) uint64) func(*peer) uint64 {
-		return func(p *peer) uint64 {
+	reachedBy := func(n int, own uint64, of func(*wire.Now) uint64) uint64 {
+		return c.reachedBy(n, own, func(p *peer) uint64 {
 			if p.now == nil || of(p.now) > wire.MaxNumber/2 { // Two liars could otherwise use up the numbers at once.
 				return 0
 			}
 			return of(p.now)
-		}
+		})
 	}
-	wished := c.reachedBy(c.cfg.majority(), t.wish, field(func(now *wire.Now) uint64 { return now.Wish }))
-	taken := c.reachedBy(2, 0, field(func(now *wire.Now) uint64 { return now.Turn }))
+	wished := reachedBy(c.cfg.majority(), t.wish, func(now *wire.Now) uint64 { return now.Wish })
+	taken := reachedBy(2, 0, func(now *wire.Now) uint64 { return now.Turn })
 	next := max(wished, taken)
 	// A replica is alone in a later turn if the others have restarted. It goes back to theirs.
 	if next == t.turn || next < t.turn && (c.now-t.began < turnTicks || len(c.missing()) > 1) {

@@ -68,22 +68,24 @@ type Witnessed struct {
 
 // A SignedLog is the application's public log, of which replicas sign checkpoints.
 type SignedLog interface {
-	// Tree returns the whole log's size and root, and whether a longer standing checkpoint is known.
-	Tree() (tree tlog.Tree, behind bool)
+	State() LogState
 	// Prefix returns the tree of the log's first entries.
 	Prefix(size int64) tlog.Tree
 	// TreeAt returns the tree after the last batch up to an index, if that was recent.
 	TreeAt(index uint64) (tree tlog.Tree, recent bool)
-	// Settled returns the index of the last batch that added an entry which stands, or 0.
-	Settled() uint64
-	// Provisional reports whether the log has a restart entry that the witnesses have yet to cosign.
-	Provisional() bool
-	// Certified returns the size of the longest log that a majority of replicas is known to have signed.
-	Certified() int64
 	// Heads returns how many witnesses have a head that the log extends, and whether
 	// so many have another that the log cannot reach [Witnessed.HeadsNeeded]. It counts only
 	// the witnesses that were asked after the first call with this survey number.
 	Heads(survey uint64) (extended int, outvoted bool)
+}
+
+// A LogState says how far a SignedLog has come.
+type LogState struct {
+	Tree        tlog.Tree // the whole log
+	Behind      bool      // a longer standing checkpoint is known
+	Provisional bool      // the log has a restart entry that the witnesses have yet to cosign
+	Settled     uint64    // the index of the last batch that added an entry which stands, or 0
+	Certified   int64     // the size of the longest log that a majority of replicas is known to have signed
 }
 
 // A Batch is a committed proposal. Indexes rise, with gaps where the log holds

@@ -41,7 +41,7 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"report only committed entries", "exchange.go", "= c.log.last(), c.term, c.knownCommit", "= c.log.at(c.commit), c.term, c.knownCommit"},
 	{"continue in the best log's own term", "exchange.go", "source: best.id}, term)", "source: best.id}, best.Last.Term)"},
 	{"never leave Raft for an exchange", "rejoin.go", "return able < c.cfg.majority()", "return able < 0"},
-	{"serve a fetch from any log", "catchup.go", "case !c.log.contains(f.Goal) && c.log.base.Index < f.Goal.Index,", "case c.log.lastIndex() < f.Goal.Index,"},
+	{"serve a fetch from any log", "catchup.go", "case !c.log.contains(f.Goal) && c.log.base().Index < f.Goal.Index,", "case c.log.last().Index < f.Goal.Index,"},
 	{"say Joined before applying", "application.go", "c.handed >= c.goal.Index ||", "true ||"},
 	{"sign before the log is stored", inNotary + "sign.go", "n.stepsUpTo(durable)", "len(n.steps)"},
 
@@ -84,7 +84,7 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"8: apply what three of five agree on", "agree.go", "if p.now == nil || p.aside && settled ||", "if settled || true ||"},
 	{"8: keep entries that a later leader lacks", "raft.go", "|| c.log.last().Term == term:", "|| true:"},
 	{"9: never take turns", "turns.go", "	if c.exchangePossible() {", "	if t.leftOut = Nobody; false {"},
-	{"9: take a turn on one replica's word", "turns.go", "c.reachedBy(2, 0,", "c.reachedBy(1, 0,"},
+	{"9: take a turn on one replica's word", "turns.go", "reachedBy(2, 0,", "reachedBy(1, 0,"},
 	{"9: leave a replica out for good", "turns.go", "t.worked, t.leftOut = true, Nobody", "t.worked = true"},
 	{"10: heed the suspect in elections", "belief.go", "from == c.suspect()", "false"},
 }

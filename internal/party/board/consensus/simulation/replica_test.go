@@ -52,11 +52,10 @@ type replica struct {
 	heardAt  map[int]time.Duration // when each peer's last message came
 	owed     int                   // batches committed before it began to wait
 
-	notary  *notary.Notary
-	cursors []notary.Cursor
-	ticks   int
-	ready   bool
-	serves  *state // the log of its checkpoint
+	notary *notary.Notary
+	ticks  int
+	ready  bool
+	serves *state // the log of its checkpoint
 }
 
 func (r *replica) start() {

@@ -98,7 +98,7 @@ func (r *replica) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
 func (r *replica) startNotary() *core.Witnessed {
 	w := r.w
 	cfg := notary.Config{Quorum: w.quorum(), Self: r.id, Keys: keys{w, r}, Log: r, Start: r.applied.tree, Saved: r.disk.checkpoint, Split: r.split}
-	r.notary, r.cursors, r.ticks = notary.New(cfg), make([]notary.Cursor, len(w.replicas)), 0
+	r.notary, r.ticks = notary.New(cfg), 0
 	r.notary.Applied(r.applied.fence)
 	if w.witnesses == nil {
 		return nil
@@ -121,7 +121,7 @@ func (r *replica) tickNotary() {
 // advance runs the notary and carries out its output.
 func (r *replica) advance() error {
 	w := r.w
-	out := r.notary.Advance(notary.View{Consensus: r.status, Durable: r.disk.stored.tree.N})
+	out := r.notary.Advance(r.status, r.disk.stored.tree.N)
 	if r.ready = out.Ready; out.Err != nil {
 		return out.Err
 	}
@@ -146,11 +146,11 @@ func (r *replica) advance() error {
 
 func (r *replica) sendNews(full bool) {
 	w := r.w
-	for _, to := range w.replicas {
+	for id, news := range r.notary.News(full) {
+		to := w.replica(id)
 		if to == r || w.witnesses == nil && !r.ready {
 			continue
 		}
-		news := r.notary.News(to.id, &r.cursors[to.id], full)
 		if w.witnesses == nil {
 			news = notary.News{Signatures: news.Signatures}
 		}

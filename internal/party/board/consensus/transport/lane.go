@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"hustings/internal/util/wait"
@@ -13,18 +14,18 @@ import (
 
 // A lane is the pair of streams, out and in, for one kind of message and one peer.
 type lane struct {
-	kind   byte
-	queued wait.Signal // the queue has grown
-	alive  wait.Signal // the peer has dialled in
+	kind    Lane
+	queued  wait.Signal              // the queue has grown
+	alive   wait.Signal              // the peer has dialled in
+	inbound atomic.Pointer[net.Conn] // its latest stream, which replaces any other
 
-	mu      sync.Mutex
-	up      bool
-	queue   [][]byte
-	size    int
-	inbound net.Conn
+	mu    sync.Mutex
+	up    bool
+	queue [][]byte
+	size  int
 }
 
-func newLane(kind byte) *lane {
+func newLane(kind Lane) *lane {
 	return &lane{kind: kind, queued: wait.NewSignal(), alive: wait.NewSignal()}
 }
 
@@ -44,29 +45,6 @@ func (l *lane) take(up bool) [][]byte {
 	queue := l.queue
 	l.up, l.queue, l.size = up, nil, 0
 	return queue
-}
-
-// setInbound makes conn the lane's one incoming stream.
-func (l *lane) setInbound(conn net.Conn) {
-	l.mu.Lock()
-	old := l.inbound
-	l.inbound = conn
-	l.mu.Unlock()
-	l.alive.Raise()
-	if old != nil {
-		go old.Close() // Closing a TLS stream that is cut off can take seconds.
-	}
-}
-
-// clearInbound reports whether conn was still the lane's incoming stream.
-func (l *lane) clearInbound(conn net.Conn) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	current := l.inbound == conn
-	if current {
-		l.inbound = nil
-	}
-	return current
 }
 
 // run dials and feeds one stream after another until ctx ends.
@@ -106,7 +84,7 @@ func (l *lane) feed(ctx context.Context, conn net.Conn) {
 	defer ping.Stop()
 	// A bufio.Writer keeps its first error for Flush.
 	w := bufio.NewWriterSize(conn, bufferSize)
-	_, _ = w.Write(append([]byte(greeting), l.kind))
+	_, _ = w.Write(append([]byte(greeting), byte(l.kind)))
 	for messages := l.take(true); ; {
 		for _, message := range messages {
 			_, _ = w.Write(binary.BigEndian.AppendUint32(w.AvailableBuffer(), uint32(len(message))))

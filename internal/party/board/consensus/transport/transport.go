@@ -1,8 +1,7 @@
 // Package transport carries messages between replicas over long-lived streams.
 //
-// A replica dials each peer twice: one stream for small messages such as
-// heartbeats, and one for bulk, so that a backlog of entries never looks like a
-// dead leader. The dialler sends a greeting, a byte that names the lane, and
+// A replica dials each peer once for each [Lane], so that a backlog of entries never
+// looks like a dead leader, and holds up no signature. The dialler sends a greeting, a byte that names the lane, and
 // then messages, each after its length in 4 big-endian bytes. An empty message
 // keeps the stream alive. The other side sends only a byte now and then, to show
 // that it is reading; without those the dialler starts again, which is much
@@ -36,25 +35,29 @@ const (
 	bufferSize   = 64 << 10
 )
 
+// A Lane is a kind of message that has streams of its own.
+type Lane byte
+
+// The lanes.
 const (
-	controlLane = iota
-	bulkLane
+	Control Lane = iota // small messages, such as heartbeats
+	Bulk                // entries
+	News                // what is no part of consensus
 	laneCount
 )
 
 // queueLimits bounds the bytes that wait on each lane, beside those being written.
-var queueLimits = [laneCount]int{controlLane: 1 << 20, bulkLane: 32 << 20}
+var queueLimits = [laneCount]int{Control: 1 << 20, Bulk: 32 << 20, News: 1 << 20}
 
 // Config connects a Transport to its replica.
 type Config struct {
-	// Peers are the other replicas' indexes.
-	Peers []int
+	Self, Replicas int
 	// MaxMessage is the size of the largest message to accept.
 	MaxMessage int
 	// Dial opens a stream to a peer. The context limits the dialling alone.
 	Dial func(ctx context.Context, peer int) (net.Conn, error)
 	// Receive takes a message and may keep it. An error ends the stream.
-	Receive func(peer int, message []byte) error
+	Receive func(peer int, lane Lane, message []byte) error
 	// Disconnected is called when a peer's stream of small messages ends.
 	Disconnected func(peer int)
 }
@@ -68,8 +71,10 @@ type Transport struct {
 // New returns a Transport that sends nothing until Run is called.
 func New(cfg Config) *Transport {
 	t := &Transport{cfg: cfg, lanes: map[int][laneCount]*lane{}}
-	for _, peer := range cfg.Peers {
-		t.lanes[peer] = [laneCount]*lane{newLane(controlLane), newLane(bulkLane)}
+	for peer := range cfg.Replicas {
+		if peer != cfg.Self {
+			t.lanes[peer] = [laneCount]*lane{newLane(Control), newLane(Bulk), newLane(News)}
+		}
 	}
 	return t
 }
@@ -88,18 +93,13 @@ func (t *Transport) Run(ctx context.Context) {
 }
 
 // Send queues a message for a peer, and keeps it.
-func (t *Transport) Send(peer int, message []byte, bulk bool) {
-	if bulk {
-		t.lanes[peer][bulkLane].push(message)
-	} else {
-		t.lanes[peer][controlLane].push(message)
-	}
-}
+func (t *Transport) Send(peer int, lane Lane, message []byte) { t.lanes[peer][lane].push(message) }
 
 // Serve reads a stream that peer dialled until it breaks or ctx ends, and closes
 // it. It returns an error only if the peer broke the protocol.
 func (t *Transport) Serve(ctx context.Context, peer int, conn net.Conn) error {
-	defer closeWith(ctx, conn)()
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	lanes, ok := t.lanes[peer]
 	if !ok {
 		return fmt.Errorf("replica %d is not a peer", peer+1)
@@ -109,21 +109,20 @@ func (t *Transport) Serve(ctx context.Context, peer int, conn net.Conn) error {
 	if !fill(r, hello) {
 		return nil
 	}
-	kind := hello[len(greeting)]
+	kind := Lane(hello[len(greeting)])
 	if string(hello[:len(greeting)]) != greeting || kind >= laneCount {
 		return errors.New("the peer speaks another version of the replication protocol")
 	}
 	l := lanes[kind]
-	l.setInbound(conn)
+	l.alive.Raise()
+	if old := l.inbound.Swap(&conn); old != nil {
+		go (*old).Close() // Closing a TLS stream that is cut off can take seconds.
+	}
 	defer func() {
-		if l.clearInbound(conn) && kind == controlLane {
+		if l.inbound.CompareAndSwap(&conn, nil) && kind == Control {
 			t.cfg.Disconnected(peer)
 		}
 	}()
-	return t.readMessages(peer, r)
-}
-
-func (t *Transport) readMessages(peer int, r io.Reader) error {
 	for header := make([]byte, 4); fill(r, header); {
 		length := int64(binary.BigEndian.Uint32(header))
 		if length == 0 {
@@ -136,7 +135,7 @@ func (t *Transport) readMessages(peer int, r io.Reader) error {
 		if !fill(r, message) {
 			break
 		}
-		if err := t.cfg.Receive(peer, message); err != nil {
+		if err := t.cfg.Receive(peer, kind, message); err != nil {
 			return err
 		}
 	}
@@ -147,15 +146,6 @@ func (t *Transport) readMessages(peer int, r io.Reader) error {
 func fill(r io.Reader, b []byte) bool {
 	_, err := io.ReadFull(r, b)
 	return err == nil
-}
-
-// closeWith closes conn when ctx ends, or when the function returned is called.
-func closeWith(ctx context.Context, conn net.Conn) func() {
-	stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
-	return func() {
-		stop()
-		_ = conn.Close()
-	}
 }
 
 // An echoReader fails on a silent stream, and shows the dialler that it is reading.

@@ -10,10 +10,10 @@ import (
 	"time"
 )
 
-// sender runs a transport whose streams to peer 2 arrive on the channel.
+// sender runs a transport whose streams to peer 1 arrive on the channel.
 func sender(t *testing.T) (*Transport, <-chan net.Conn) {
 	conns := make(chan net.Conn)
-	tr := New(Config{Peers: []int{2}, Dial: func(ctx context.Context, _ int) (net.Conn, error) {
+	tr := New(Config{Replicas: 2, Dial: func(ctx context.Context, _ int) (net.Conn, error) {
 		near, far := net.Pipe()
 		select {
 		case conns <- far:
@@ -28,8 +28,8 @@ func sender(t *testing.T) (*Transport, <-chan net.Conn) {
 
 func receiver(receive func([]byte)) *Transport {
 	return New(Config{
-		Peers: []int{1}, MaxMessage: 100, Disconnected: func(int) {},
-		Receive: func(_ int, message []byte) error {
+		Replicas: 2, MaxMessage: 100, Disconnected: func(int) {},
+		Receive: func(_ int, _ Lane, message []byte) error {
 			receive(message)
 			return nil
 		},
@@ -46,15 +46,16 @@ func TestSilentStreamsAreReplaced(t *testing.T) {
 	got := make(chan []byte, 1000)
 	far := receiver(func(message []byte) { got <- message })
 	deadline := time.After(time.Minute)
-	for seen := map[string]bool{}; !seen["small"] || !seen["bulk"]; {
+	for seen := map[string]bool{}; !seen["small"] || !seen["bulk"] || !seen["news"]; {
 		select {
 		case conn := <-conns:
 			go func() { _ = far.Serve(t.Context(), 1, conn) }()
 		case message := <-got:
 			seen[string(message)] = true
 		case <-time.After(10 * time.Millisecond):
-			tr.Send(2, []byte("small"), false)
-			tr.Send(2, []byte("bulk"), true)
+			tr.Send(1, Control, []byte("small"))
+			tr.Send(1, Bulk, []byte("bulk"))
+			tr.Send(1, News, []byte("news"))
 		case <-deadline:
 			t.Fatalf("only %v arrived", seen)
 		}
@@ -62,7 +63,7 @@ func TestSilentStreamsAreReplaced(t *testing.T) {
 }
 
 func TestQueueIsBounded(t *testing.T) {
-	l := newLane(bulkLane)
+	l := newLane(Bulk)
 	message := make([]byte, 1<<20)
 	l.push(message)
 	if queued := l.take(true); len(queued) != 0 {
@@ -71,7 +72,7 @@ func TestQueueIsBounded(t *testing.T) {
 	for range 1000 {
 		l.push(message)
 	}
-	if queued := l.take(true); len(queued)*len(message) != queueLimits[bulkLane] {
+	if queued := l.take(true); len(queued)*len(message) != queueLimits[Bulk] {
 		t.Errorf("%d messages were queued", len(queued))
 	}
 }
@@ -94,7 +95,7 @@ func TestBadStreamsAreRefused(t *testing.T) {
 	}{
 		{3, greeting + "\x00", "not a peer"},
 		{1, "hustings replication 1\n\x00", "another version"},
-		{1, greeting + "\x02", "another version"},
+		{1, greeting + "\x03", "another version"},
 		{1, greeting + "\x00\xff\xff\xff\xff", "at most 100 bytes"},
 	} {
 		if err := serve(t, c.peer, []byte(c.data), nil); err == nil || !strings.Contains(err.Error(), c.want) {

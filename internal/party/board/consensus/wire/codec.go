@@ -66,15 +66,22 @@ func (c *codec) numbers(values ...*uint64) {
 	}
 }
 
+// octet writes b and returns it, or returns the byte that it reads.
+func (c *codec) octet(b byte) byte {
+	one := []byte{b}
+	c.fixed(one)
+	return one[0]
+}
+
 func (c *codec) flags(values ...*bool) {
 	for _, v := range values {
-		b := []byte{0}
+		var b byte
 		if *v {
-			b[0] = 1
+			b = 1
 		}
-		c.fixed(b)
-		c.require(b[0] <= 1)
-		*v = b[0] == 1
+		b = c.octet(b)
+		c.require(b <= 1)
+		*v = b == 1
 	}
 }
 
@@ -86,11 +93,7 @@ func (c *codec) mark(m *Mark) {
 }
 
 // replica takes one byte for a replica's index, or for Nobody.
-func (c *codec) replica(id *int) {
-	b := []byte{byte(*id + 1)}
-	c.fixed(b)
-	*id = int(b[0]) - 1
-}
+func (c *codec) replica(id *int) { *id = int(c.octet(byte(*id+1))) - 1 }
 
 func (c *codec) size(size *int64) {
 	number := uint64(*size)

@@ -88,9 +88,7 @@ type Change struct {
 const changeVersion = 0x80 + 2
 
 func (ch *Change) fields(c *codec) {
-	version := []byte{changeVersion}
-	c.fixed(version)
-	c.require(version[0] == changeVersion)
+	c.require(c.octet(changeVersion) == changeVersion)
 	c.numbers(&ch.Term, &ch.KnownCommit)
 	c.mark(&ch.Prev)
 	c.entries(ch.Prev.Index, &ch.Entries)

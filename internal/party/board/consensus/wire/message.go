@@ -6,6 +6,7 @@ package wire
 import (
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -13,22 +14,13 @@ import (
 )
 
 // A Message is its kind's byte followed by its fields.
-type Message interface {
-	structure
-	tag() byte
-}
+type Message interface{ structure }
 
-const (
-	tagRaft byte = iota + 1
-	tagProposal
-	tagReport
-	tagAdmission
-	tagFetch
-	tagFetchReply
-	tagOffer
-	tagOpinion
-	tagHolding
-)
+// kinds lists the messages. A kind's byte is its place here, from 1.
+var kinds = []reflect.Type{
+	reflect.TypeFor[Raft](), reflect.TypeFor[Proposal](), reflect.TypeFor[Report](), reflect.TypeFor[Admission](), reflect.TypeFor[Fetch](),
+	reflect.TypeFor[FetchReply](), reflect.TypeFor[Offer](), reflect.TypeFor[Opinion](), reflect.TypeFor[Holding](),
+}
 
 // Raft has the fields of the library's messages that replicas use. Only an append has a hash in At.
 type Raft struct {
@@ -48,12 +40,8 @@ var RaftKinds = []pb.MessageType{
 	pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgVote, pb.MsgVoteResp, pb.MsgTimeoutNow,
 }
 
-func (*Raft) tag() byte { return tagRaft }
-
 func (m *Raft) fields(c *codec) {
-	kind := []byte{byte(m.Kind)}
-	c.fixed(kind)
-	m.Kind = pb.MessageType(kind[0])
+	m.Kind = pb.MessageType(c.octet(byte(m.Kind)))
 	c.numbers(&m.Term, &m.Commit, &m.Hint)
 	c.flags(&m.Reject, &m.Transfer)
 	if m.Kind == pb.MsgApp {
@@ -69,8 +57,6 @@ func (m *Raft) fields(c *codec) {
 // A Proposal carries a batch to the leader.
 type Proposal struct{ Batch []byte }
 
-func (*Proposal) tag() byte { return tagProposal }
-
 func (m *Proposal) fields(c *codec) {
 	c.bytes(&m.Batch, MaxBatch)
 	c.require(len(m.Batch) > 0)
@@ -83,8 +69,6 @@ type Holding struct {
 	Index  uint64
 	Hash   Hash
 }
-
-func (*Holding) tag() byte { return tagHolding }
 
 func (m *Holding) fields(c *codec) {
 	c.numbers(&m.Term, &m.Index)
@@ -150,8 +134,6 @@ type Now struct {
 	InTurn     bool // it still leaves out the replica whose turn that is
 }
 
-func (*Report) tag() byte { return tagReport }
-
 func (m *Report) fields(c *codec) {
 	c.flags(&m.Witnessed, &m.Waiting, &m.Behind, &m.Outvoted, &m.Searched)
 	c.numbers(&m.Term, &m.KnownCommit, &m.Heads)
@@ -161,9 +143,8 @@ func (m *Report) fields(c *codec) {
 	c.tree(&m.Question)
 	c.size(&m.SharedSize)
 	c.require(m.Last.Term <= m.Term)
-	count := []byte{byte(len(m.Of))}
-	if c.fixed(count); c.reading {
-		m.Of = make([]View, count[0])
+	if count := c.octet(byte(len(m.Of))); c.reading {
+		m.Of = make([]View, count)
 	}
 	for i := range m.Of {
 		v := &m.Of[i]
@@ -186,8 +167,6 @@ type Admission struct {
 	Marker Mark
 }
 
-func (*Admission) tag() byte { return tagAdmission }
-
 func (m *Admission) fields(c *codec) {
 	c.fixed(m.Nonce[:])
 	c.mark(&m.Marker)
@@ -195,8 +174,6 @@ func (m *Admission) fields(c *codec) {
 
 // A Fetch asks for the entries that follow a mark in the log that leads to Goal.
 type Fetch struct{ Goal, After Mark }
-
-func (*Fetch) tag() byte { return tagFetch }
 
 func (m *Fetch) fields(c *codec) {
 	c.mark(&m.Goal)
@@ -209,8 +186,6 @@ type FetchReply struct {
 	Prev    Mark
 	Entries []*pb.Entry
 }
-
-func (*FetchReply) tag() byte { return tagFetchReply }
 
 func (m *FetchReply) fields(c *codec) {
 	c.position(&m.Goal)
@@ -234,8 +209,6 @@ type Offer struct {
 // Mark returns the snapshot's mark.
 func (m *Offer) Mark() Mark { return Mark{m.Snapshot.Position, m.Hash} }
 
-func (*Offer) tag() byte { return tagOffer }
-
 func (m *Offer) fields(c *codec) {
 	c.position(&m.Goal)
 	c.numbers(&m.After, &m.Term, &m.Base)
@@ -254,8 +227,6 @@ type Opinion struct {
 	Applied  uint64 // how far the asker has come
 }
 
-func (*Opinion) tag() byte { return tagOpinion }
-
 func (m *Opinion) fields(c *codec) {
 	c.flags(&m.Confirms)
 	c.position(&m.At)
@@ -266,43 +237,29 @@ func (m *Opinion) fields(c *codec) {
 // IsBulk reports whether a message goes on the stream for large messages. Empty appends
 // go there too, because Raft slows down when they overtake full ones.
 func IsBulk(m Message) bool {
-	if r, ok := m.(*Raft); ok {
-		return r.Kind == pb.MsgApp
+	switch m := m.(type) {
+	case *Raft:
+		return m.Kind == pb.MsgApp
+	case *Proposal, *FetchReply:
+		return true
 	}
-	return m.tag() == tagProposal || m.tag() == tagFetchReply
+	return false
 }
 
 // Encode returns a message's bytes.
-func Encode(m Message) []byte { return encode([]byte{m.tag()}, m) }
+func Encode(m Message) []byte {
+	return encode([]byte{byte(1 + slices.Index(kinds, reflect.TypeOf(m).Elem()))}, m)
+}
 
 // Parse reads a message, which then shares data's memory.
 func Parse(data []byte) (Message, error) {
 	if len(data) == 0 {
 		return nil, errors.New("empty message")
 	}
-	var m Message
-	switch data[0] {
-	case tagRaft:
-		m = &Raft{}
-	case tagProposal:
-		m = &Proposal{}
-	case tagReport:
-		m = &Report{}
-	case tagAdmission:
-		m = &Admission{}
-	case tagFetch:
-		m = &Fetch{}
-	case tagFetchReply:
-		m = &FetchReply{}
-	case tagOffer:
-		m = &Offer{}
-	case tagOpinion:
-		m = &Opinion{}
-	case tagHolding:
-		m = &Holding{}
+	if kind := int(data[0]); 1 <= kind && kind <= len(kinds) {
+		if m := reflect.New(kinds[kind-1]).Interface().(Message); decode(data[1:], m) {
+			return m, nil
+		}
 	}
-	if m == nil || !decode(data[1:], m) {
-		return nil, fmt.Errorf("malformed message of kind %d", data[0])
-	}
-	return m, nil
+	return nil, fmt.Errorf("malformed message of kind %d", data[0])
 }
