@@ -294,11 +294,8 @@ func (r *replica) run(ctx context.Context) error {
 	start(r.blobs.Swarm.Run, r.blobs.Store.SyncBehind, func(ctx context.Context) error {
 		// The replay needs the swarm if a chunk of the roll is damaged.
 		began := time.Now()
-		err := r.replay(ctx, r.state, r.applied.Load().N, trustAll)
-		if err != nil {
-			cancelled, cancel := context.WithCancel(ctx)
-			cancel()
-			return errors.Join(err, r.consensus.Run(cancelled)) // That closes its files.
+		if err := r.replay(ctx, r.state, r.applied.Load().N, trustAll); err != nil {
+			return err
 		}
 		r.log.Info("replayed the log", "entries", r.applied.Load().N, "seconds", time.Since(began).Seconds())
 		r.notary.Applied(r.fence(r.applied.Load()))

@@ -63,8 +63,7 @@ func (c *Core) leadsTo(o *wire.Offer) bool {
 
 // consider asks the other replicas about a snapshot, since a state cannot be undone once it is restored.
 func (c *Core) consider(from int, o *wire.Offer) {
-	w := c.cfg.Witnessed
-	if w == nil || w.Split || len(c.peers) < 2 {
+	if w := c.cfg.Witnessed; w == nil || w.Split || len(c.peers) < 2 {
 		c.restore(o, from)
 		return
 	}

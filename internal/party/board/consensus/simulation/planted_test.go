@@ -77,7 +77,7 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"7: follow whoever claims to lead", "belief.go", "return votes >= c.cfg.majority() ||", "return true ||"},
 	{"7: follow two leaders in one term", "belief.go", "return c.watch.leader == from", "return true"},
 	{"7: take any term in an exchange", "exchange.go", "return len(c.peers) > 1 && term >", "return false && term >"},
-	{"7: restore on one replica's word", "snapshot.go", "if w == nil || w.Split ||", "if true ||"},
+	{"7: restore on one replica's word", "snapshot.go", "w == nil || w.Split ||", "true || w.Split ||"},
 	{"7: take a second opinion from the first", "snapshot.go", " && from != s.from", ""},
 	{"7: never restore without a second opinion", "snapshot.go", "if (alone || stranded) &&", "if alone && stranded &&"},
 	{"8: apply whatever Raft commits", "agree.go", "	if c.cfg.Witnessed != nil {\n		c.compareHoldings()", "	if false {\n		c.compareHoldings()"},
