@@ -83,31 +83,31 @@ func (f *folder) readChunk(ctx context.Context, h election.Hash) ([]byte, error)
 	return data, nil
 }
 
-// checkFiles shows that no byte in the folder has gone unchecked.
-func (f *folder) checkFiles(ctx context.Context, size int64, notices []election.Notice) error {
+// checkChunks reads every chunk of the record that the checks of the mix have not, and returns the names of them all.
+func (f *folder) checkChunks(ctx context.Context, notices []election.Notice) ([]election.Hash, error) {
 	var blobs []election.Blob
 	for _, n := range notices {
 		blobs = append(blobs, election.Blobs(n.Entry)...)
 	}
 	hashes, err := chunk.Named(ctx, f, blobs)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	middle, err := f.middleChunks(ctx, notices)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	hashes = append(hashes, middle...)
-	err = parallel.Ranges(len(hashes), 1, func(i, _ int) (err error) {
+	return hashes, parallel.Ranges(len(hashes), 1, func(i, _ int) (err error) {
 		if _, done := f.read.Load(hashes[i]); !done {
 			_, err = f.readChunk(ctx, hashes[i])
 		}
 		return err
 	})
-	if err != nil {
-		return err
-	}
+}
 
+// checkFiles shows that the folder holds nothing but a log of some size and the given chunks.
+func (f *folder) checkFiles(size int64, hashes []election.Hash) error {
 	strays := maps.Clone(f.files)
 	delete(strays, record.ManifestFile)
 	delete(strays, record.CheckpointFile)

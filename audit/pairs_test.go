@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"hustings/audit"
+	"hustings/internal/crypto/group"
 	"hustings/internal/protocol/election"
 	"hustings/internal/testkit/electiontest"
 )
@@ -299,8 +300,40 @@ func TestPairsAtEverySizeReadNoMiddleList(t *testing.T) {
 	}
 }
 
+// blameRecords have several faults, so that a checker which stops early, or goes too far, names other parties.
+var blameRecords = []recordCase{
+	{name: "every malformed slice is named", check: "A13", party: everyMixer + ", mixer:4", rejected: []string{"mixer:2 A9", "mixer:3 A9"}, build: func(p *poll) files {
+		last, junk := p.Mix(), must(p.Chunks.Put([]byte("no index")))
+		for _, entry := range p.NewSlices(last, sliceFaults{}) {
+			if slice, ok := entry.(*election.Slice); ok && (slice.Mixer == 1 || slice.Mixer == 2) {
+				slice.Plaintexts.Index = junk
+			}
+			p.Post(entry)
+		}
+		return p.Files()
+	}},
+	{name: "a holder's wrong shares are ignored once the lost mixer has decrypted", build: func(p *poll) files {
+		last := p.Mix()
+		p.StandIn(lost, 0)
+		p.HolderDecrypt(holder(election.Custodian, 0), 1, lost, last, duplicateRow(group.ElementSize))
+		return conclude(p, last)
+	}},
+	{name: "a party that owes two decryptions is named once", check: "A13", party: "mixer:1, mixer:3, mixer:4, custodian:1", build: func(p *poll) files {
+		p.Mix()
+		p.StandIn(lost, 0)
+		return p.Files()
+	}},
+	{name: "a chunk is missing from an unfinished record", check: "A7", party: "publisher", build: func(p *poll) files {
+		list := altered(p, p.FirstList())
+		publish(p, 0, list)
+		f := p.Files()
+		delete(f, "chunk/"+list.Index.String())
+		return f
+	}},
+}
+
 // After a stand-in, the order can end at a position that the manifest gives to a first partner.
-func TestAFirstPartnerInTheLastPlaceJoinsSingly(t *testing.T) {
+func TestVersion3CustodianVectors(t *testing.T) {
 	checkVectors(t, "v3/custodians.json", func() vectors {
 		base := openPoll(t, electiontest.Config{Suite: election.Production, Mixers: 4, Custodians: 1}, len(markings))
 		base.Close()
@@ -315,9 +348,9 @@ func TestAFirstPartnerInTheLastPlaceJoinsSingly(t *testing.T) {
 				return p.Files()
 			}
 		}
-		return makeVectors(t, base, last(false), []recordCase{
+		return makeVectors(t, base, last(false), append([]recordCase{
 			{name: "a lost mixer is no second partner", check: "A12", party: "mixer:4", build: last(false)},
 			{name: "the first partner joins singly before the open place", check: "A12", party: "custodian:1", build: last(true)},
-		})
+		}, blameRecords...))
 	})
 }

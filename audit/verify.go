@@ -224,14 +224,21 @@ func (c *checker) checkRecord(ctx context.Context, state *election.State) error 
 	if c.EveryLink {
 		c.report.countLinks()
 	}
+	f, isFolder := c.copy.(*folder)
+	var named []election.Hash
+	if isFolder {
+		if named, err = f.checkChunks(ctx, state.Notices(0)); err != nil {
+			return err
+		}
+	}
 	if err := checkExcess(state); err != nil {
 		return err
 	}
 	if err := checkOutcome(state, mix.Boxes, status); err != nil {
 		return err
 	}
-	if f, ok := c.copy.(*folder); ok {
-		if err := f.checkFiles(ctx, r.Checkpoint.N, state.Notices(0)); err != nil {
+	if isFolder {
+		if err := f.checkFiles(r.Checkpoint.N, named); err != nil {
 			return err
 		}
 	}

@@ -15,6 +15,8 @@ export const TILE_WIDTH = 256;
 /** No file of a record is larger than a full bundle of the longest entries. */
 export const MAX_FILE_SIZE = TILE_WIDTH * (2 + 65535);
 
+const MAX_CHUNK_SIZE = 2 ** 24;
+
 export function tilePath(level: number | "entries", index: number, width: number): string {
   const digits = String(index);
   const groups = digits.padStart(3 * Math.ceil(digits.length / 3), "0").replace(/\d{3}(?=\d)/g, "x$&/");
@@ -183,6 +185,7 @@ export class RecordCopy {
     let chunk = this.chunks.get(path);
     if (!chunk) {
       chunk = await this.file(path, "A7", (bytes) => {
+        if (bytes.length > MAX_CHUNK_SIZE) throw damaged("A7", `${path} is larger than any chunk`);
         if (!equalBytes(sha256(bytes), hash)) throw damaged("A7", `${path} does not match its hash`);
         return bytes;
       });

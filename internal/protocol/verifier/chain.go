@@ -57,6 +57,11 @@ func (it item) decrypts() (election.Hash, bool) {
 	return election.Hash{}, false
 }
 
+// decryptsOwn reports whether the entry is a mixer's decryption with its own key.
+func (it item) decryptsOwn(index int) bool {
+	return it.Entry.Kind() == election.KindDecryption && it.author.Index == index
+}
+
 // verdicts holds the outcome for each entry that has been checked: nil if its proofs
 // hold, and otherwise the reason. A verdict is only about what the entry itself states.
 // A shuffle can be valid and still have no place in the chain.
@@ -238,6 +243,9 @@ func (r *chain) complete() bool { return r.finalLinks() == len(r.order) }
 // holders of its key. It also returns the parties whose decryptions are still missing.
 // It considers only the items that usable accepts.
 func (r *chain) decryptions(items []item, usable func(item) bool) (chosen []item, missing []election.Party) {
+	owe := func(parties ...election.Party) {
+		missing = append(missing, slices.DeleteFunc(parties, func(p election.Party) bool { return slices.Contains(missing, p) })...)
+	}
 	for i := range r.election.Mixers {
 		// Each party's earliest one counts.
 		var earliest []item
@@ -246,14 +254,15 @@ func (r *chain) decryptions(items []item, usable func(item) bool) (chosen []item
 				earliest = append(earliest, it)
 			}
 		}
-		if own := slices.IndexFunc(earliest, func(it item) bool { return it.author == mixer(i) }); own >= 0 {
+		if own := slices.IndexFunc(earliest, func(it item) bool { return it.decryptsOwn(i) }); own >= 0 {
 			chosen = append(chosen, earliest[own])
 		} else if !slices.Contains(r.lost, i) {
-			missing = append(missing, mixer(i))
+			owe(mixer(i))
 		} else {
 			for _, role := range election.HolderRoles {
 				held, absent := r.holders(earliest, role, i)
-				chosen, missing = append(chosen, held...), append(missing, absent...)
+				chosen = append(chosen, held...)
+				owe(absent...)
 			}
 		}
 	}

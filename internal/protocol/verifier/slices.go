@@ -139,9 +139,9 @@ func (b *Box) fold(ctx context.Context, src chunk.Source, last election.Blob, pa
 		return err
 	}
 	opened := make([]lists.List, len(parts))
-	for i, it := range parts {
+	for i := range parts {
 		if opened[i], err = m.OpenList(ctx, src, blobs[i]); err != nil {
-			return b.reject(it, err)
+			return b.rejectSlices(ctx, src, parts, err)
 		}
 	}
 	folded := &foldedSlices{slices: parts, tally: count.NewTally(b.Layout)}
@@ -151,14 +151,36 @@ func (b *Box) fold(ctx context.Context, src chunk.Source, last election.Blob, pa
 	}
 	folded.base, folded.plaintext, err = m.Decryption.FoldSlices(ctx, SliceStatement(last, blobs), list, opened, b.progress(parts...))
 	tallyErr := tallying.Wait()
-	if verdict := verdictOf(err); verdict != nil {
-		return b.reject(parts[verdict.Index], err)
-	} else if err != nil {
-		return err
+	if err != nil {
+		return b.rejectSlices(ctx, src, parts, err)
 	} else if tallyErr != nil {
 		return tallyErr
 	}
 	b.update(func() { b.folded = folded })
+	return nil
+}
+
+// rejectSlices names every malformed slice, if folding has failed on one. It returns any other failure.
+func (b *Box) rejectSlices(ctx context.Context, src chunk.Source, parts []item, failure error) error {
+	if verdictOf(failure) == nil {
+		return failure
+	}
+	found := verdicts{}
+	for i, blob := range blobsOf(parts) {
+		slice, err := b.mix.OpenList(ctx, src, blob)
+		if err == nil {
+			err = b.mix.Decryption.CheckSlice(ctx, slice, blob.Rows)
+		}
+		if verdict := verdictOf(err); verdict != nil {
+			found[parts[i].key] = verdict
+		} else if err != nil {
+			return err
+		}
+	}
+	if len(found) == 0 {
+		return lists.ErrUnrepeatable
+	}
+	b.update(func() { maps.Copy(b.verdicts, found) })
 	return nil
 }
 
@@ -224,7 +246,7 @@ func (b *Box) planBlame(r *chain, decryptions []item) *job {
 	found, trueDigests := verdicts{}, 0
 	for _, it := range b.logged {
 		digest, ok := it.Entry.(*election.SharesDigest)
-		own := slices.IndexFunc(decryptions, func(d item) bool { return d.author == it.author && d.decryption.Mixer == it.author.Index })
+		own := slices.IndexFunc(decryptions, func(d item) bool { return d.decryptsOwn(it.author.Index) })
 		switch {
 		case !ok || own < 0 || digest.List != r.last.Index:
 		case decryptions[own].decryption.Shares.Index == digest.Shares:

@@ -119,16 +119,21 @@ func (b *Box) snapshot() *BoxStatus {
 			s.Pending = append(s.Pending, link)
 		}
 	}
+	var counting []item
 	if s.Complete {
 		s.last, s.Slices = &LastList{b.mix, r.last, r.order}, b.sliceStatus(r)
-		_, missing := r.decryptions(b.logged, b.verdicts.accepted)
+		var missing []election.Party
+		counting, missing = r.decryptions(b.logged, b.verdicts.accepted)
 		if s.Opened = s.Slices.Proved || missing == nil && b.opened != nil; !s.Slices.Proved {
 			s.Undecrypted = missing
 		}
 	}
 	for _, it := range b.logged {
 		s.Entries = append(s.Entries, it.Notice)
-		if verdict := b.verdicts.failure(it); verdict != nil {
+		// A holder's decryption may have been judged before the lost mixer's own made it needless.
+		held, isHeld := it.Entry.(*election.HolderDecryption)
+		needless := isHeld && slices.ContainsFunc(counting, func(own item) bool { return own.decryptsOwn(held.Mixer) })
+		if verdict := b.verdicts.failure(it); verdict != nil && !needless {
 			s.Rejected = append(s.Rejected, Failf(verdict.Check, it.author.String(), "its %s%s is wrong: %s", it.noun(), b.Suffix(), verdict.Reason).At(it.Index))
 		} else if list, names := it.decrypts(); names && s.Complete && list != s.Last.Index {
 			s.Rejected = append(s.Rejected, Failf(CheckLastList, it.author.String(), "it decrypted a list%s that is not the chain's last", b.Suffix()).At(it.Index))

@@ -20,6 +20,12 @@ type SliceFaults struct {
 // DecryptBySlices posts every mixer's digest, slice and proof for a list.
 func (p *Poll) DecryptBySlices(list election.Blob, faults SliceFaults) {
 	p.t.Helper()
+	p.Post(p.NewSlices(list, faults)...)
+}
+
+// NewSlices returns every mixer's digest for a list, then their slices, and then their proofs.
+func (p *Poll) NewSlices(list election.Blob, faults SliceFaults) (entries []election.Entry) {
+	p.t.Helper()
 	m, mixers := p.mix(), len(p.Mixers)
 	size := m.Params.ShareSize()
 	shares := make([][][]byte, election.Blob{Rows: list.Rows, RowSize: size}.Chunks()) // by chunk, then by mixer
@@ -30,7 +36,7 @@ func (p *Poll) DecryptBySlices(list election.Blob, faults SliceFaults) {
 		for i, part := range slices.Collect(slices.Chunk(rows, blob.ChunkRows()*size)) {
 			shares[i] = append(shares[i], part)
 		}
-		p.Post(&election.SharesDigest{MixerBox: election.MixerBox{Mixer: mixer, Box: p.Box}, List: list.Index, Shares: blob.Index})
+		entries = append(entries, &election.SharesDigest{MixerBox: election.MixerBox{Mixer: mixer, Box: p.Box}, List: list.Index, Shares: blob.Index})
 	}
 	parts := make([]election.Blob, mixers)
 	for mixer := range mixers {
@@ -44,7 +50,7 @@ func (p *Poll) DecryptBySlices(list election.Blob, faults SliceFaults) {
 			spoil(rows)
 		}
 		parts[p.SliceOf(who)] = p.Write(size, rows)
-		p.Post(&election.Slice{MixerBox: who, Plaintexts: parts[p.SliceOf(who)]})
+		entries = append(entries, &election.Slice{MixerBox: who, Plaintexts: parts[p.SliceOf(who)]})
 	}
 	for mixer := range mixers {
 		proof, err := decrypter.ProveSlices(p.t.Context(), m, p.Chunks, mixer, p.MixerSecrets(mixer)[:m.Box.Width()], list, parts)
@@ -52,6 +58,7 @@ func (p *Poll) DecryptBySlices(list election.Blob, faults SliceFaults) {
 		if spoil := faults.Proof[mixer]; spoil != nil {
 			spoil(proof)
 		}
-		p.Post(proof)
+		entries = append(entries, proof)
 	}
+	return entries
 }

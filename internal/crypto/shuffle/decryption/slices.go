@@ -82,22 +82,16 @@ func (p Params) FoldBases(ctx context.Context, s SliceStatement, list lists.List
 }
 
 // FoldSlices returns R as FoldBases does, and the plaintext that the ciphertext
-// (R, O, …, O) has exactly when the slices are right. A *CheckError names the
-// first slice that is malformed.
+// (R, O, …, O) has exactly when the slices are right. Each part must have its
+// lists.SliceRows. A *CheckError says that some slice fails CheckSlice.
 func (p Params) FoldSlices(ctx context.Context, s SliceStatement, list lists.List, parts []lists.List, work lists.Work) (base group.Element, plaintext []byte, err error) {
-	readers := make([]*lists.Reader, len(parts))
-	for i, part := range parts {
-		if readers[i], err = lists.NewReader(part, lists.SliceRows(s.Count, p.ShareSize(), i, len(parts)), p.ShareSize(), "D7", "slice"); err != nil {
-			return base, nil, &lists.CheckError{Index: i, Check: "D7", Reason: "the slice has the wrong length"}
-		}
-	}
 	plaintexts, err := lists.NewReader(dealt(parts), s.Count, p.ShareSize(), "D7", "plaintexts")
 	if err != nil {
 		return base, nil, err
 	}
 	sums, err := p.fold(work.Start(ctx), s, list, plaintexts)
 	if err != nil {
-		return base, nil, lists.FirstWrong(err, len(parts), func(i int) error { return p.decodeAll(ctx, readers[i]) })
+		return base, nil, err
 	}
 	return sums[0], group.Join(sums[1:]), nil
 }
@@ -171,8 +165,12 @@ func (p Params) fold(j *lists.Job, s SliceStatement, list lists.List, plaintexts
 	return sums, nil
 }
 
-// decodeAll fails unless every element of a list of plaintexts is valid.
-func (p Params) decodeAll(ctx context.Context, r *lists.Reader) error {
+// CheckSlice makes check D7 on a slice that must have count rows.
+func (p Params) CheckSlice(ctx context.Context, slice lists.List, count int) error {
+	r, err := lists.NewReader(slice, count, p.ShareSize(), "D7", "slice")
+	if err != nil {
+		return err
+	}
 	return parallel.Ranges(r.Count, lists.ChunkRows(r.RowSize), func(lo, hi int) error {
 		rows, err := r.Span(ctx, lo, hi)
 		if err != nil {

@@ -30,7 +30,9 @@ func (p *poll) slicesHold(plaintexts []byte, n int) (bool, error) {
 	s, parts := p.deal(plaintexts, n)
 	base, want, err := p.FoldSlices(p.t.Context(), s, p.list(p.ballots), parts, lists.Work{})
 	if err != nil {
-		return false, err
+		return false, lists.FirstWrong(err, n, func(i int) error {
+			return p.CheckSlice(p.t.Context(), parts[i], lists.SliceRows(p.count, p.ShareSize(), i, n))
+		})
 	}
 	if own := must(p.FoldBases(p.t.Context(), s, p.list(p.ballots), lists.Work{})); own != base {
 		p.t.Error("a mixer and a checker fold the bases differently")
