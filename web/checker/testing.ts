@@ -5,11 +5,16 @@ import { tmpdir } from "node:os";
 import { dirname, join as joinPath } from "node:path";
 import type { TestContext } from "node:test";
 import { fileURLToPath } from "node:url";
-import { join } from "../protocol/bytes.ts";
+import { hex, join } from "../protocol/bytes.ts";
+import type { Entry } from "../protocol/entry.ts";
+import { Failure } from "../protocol/failure.ts";
+import type { Election } from "../protocol/manifest.ts";
 import type { Marks, Shape } from "../protocol/marks.ts";
 import type { Result } from "../protocol/result.ts";
-import { bytes64, readVectors } from "../protocol/testing.ts";
+import { bytes64, readVectors, type LogVectors } from "../protocol/testing.ts";
 import { asVersion1, count } from "./count.ts";
+import { Log } from "./log.ts";
+import { encodeKeys, firstFalseVote } from "./votes.ts";
 
 export type Files = Map<string, Uint8Array>;
 
@@ -42,6 +47,25 @@ export function recordVectors(name: string) {
     return { ...each, files };
   });
   return { ...vectors, good, cases };
+}
+
+/** A log that checks each vote as it comes, and takes the rows of each roll from the vectors. */
+export class OfferedLog extends Log {
+  constructor(
+    election: Election,
+    private readonly rolls: LogVectors["rolls"],
+  ) {
+    super(election, (keys, vote) => {
+      const found = firstFalseVote(election, { keys: encodeKeys(keys), votes: [vote] });
+      if (found) throw new Failure(found.check, found.message);
+    });
+  }
+
+  override append(bytes: Uint8Array): Entry {
+    const entry = super.append(bytes);
+    if (entry.kind === "roll") this.roll.supply(entry, [bytes64(this.rolls[hex(entry.keys.digest)] ?? "")]);
+    return entry;
+  }
 }
 
 /** Counts the ballots of an election of version 1, of which a spoiled one is undefined. */

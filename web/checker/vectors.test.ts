@@ -5,7 +5,6 @@ import { firstFalseEquation, firstFalseSignature } from "../protocol/batch.ts";
 import { fromHex, fromUtf8, hex, join, split, utf8 } from "../protocol/bytes.ts";
 import type { Box } from "../protocol/classes.ts";
 import type { Entry } from "../protocol/entry.ts";
-import { Failure } from "../protocol/failure.ts";
 import { encodeAll } from "../protocol/group.ts";
 import { at, generate } from "../protocol/lists.ts";
 import { loadElection } from "../protocol/manifest.ts";
@@ -28,12 +27,10 @@ import { issuerKeys, verifyDeal } from "./deal.ts";
 import { plaintexts, readDecryption } from "./decryption.ts";
 import { verifyFork } from "./fork.ts";
 import { List } from "./list.ts";
-import { Log } from "./log.ts";
-import { tilePath } from "./record.ts";
+import { RecordCopy, tilePath } from "./record.ts";
 import { Roll } from "./roll.ts";
 import { disagreement, Generators, readShuffle } from "./shuffle.ts";
-import { countVersion1 } from "./testing.ts";
-import { encodeKeys, firstFalseVote } from "./votes.ts";
+import { countVersion1, OfferedLog } from "./testing.ts";
 import { Workers } from "./workers.ts";
 
 const { group } = suites.production;
@@ -308,23 +305,11 @@ for (const file of LOGS) {
   const { manifest, rolls, steps } = readVectors(file) as LogVectors;
   const election = loadElection(utf8(manifest));
 
-  /** Returns a log that checks each vote as it comes. */
-  const newLog = () =>
-    new Log(election, (keys, vote) => {
-      const found = firstFalseVote(election, { keys: encodeKeys(keys), votes: [vote] });
-      if (found) throw new Failure(found.check, found.message);
-    });
-
-  function append(log: Log, bytes: Uint8Array): void {
-    const entry = log.append(bytes);
-    if (entry.kind === "roll") log.roll.supply(entry, [bytes64(rolls[hex(entry.keys.digest)] ?? "")]);
-  }
-
   test(`${file}.json: each step is appended, or refused by the check that it names`, () => {
-    const log = newLog();
+    const log = new OfferedLog(election, rolls);
     for (const { name, entry, refusal } of steps) {
       assert.equal(
-        verdict(() => append(log, bytes64(entry))),
+        verdict(() => log.append(bytes64(entry))),
         refusal ? name.split(" ")[0] : "ok",
         name,
       );
@@ -334,10 +319,10 @@ for (const file of LOGS) {
 
   if (!steps.some(({ name }) => name === "ballot")) continue;
   test(`fuzz: a changed claim or ballot of ${file}.json is refused`, () => {
-    const log = newLog();
+    const log = new OfferedLog(election, rolls);
     for (const { name, entry } of steps.filter(({ refusal }) => !refusal)) {
       if (name === "claim" || name === "ballot") fuzz(bytes64(entry), 15, (bytes) => log.append(bytes));
-      append(log, bytes64(entry));
+      log.append(bytes64(entry));
     }
   });
 }
@@ -420,4 +405,15 @@ test("errors in two proofs about lists do not cancel in their sum", async () => 
 test("two false equations that cancel do not pass in a batch", () => {
   const equations = [0n, 0n, 0n, 5n, -5n, 0n].map((error) => ({ terms: [[error, group.base] as const] }));
   assert.equal(firstFalseEquation(group, equations), equations[3]);
+});
+
+test("A7: a chunk of over 16 MiB is damage to the copy, and no mixer's fault", async () => {
+  const blobOf = (index: Uint8Array) =>
+    new RecordCopy([{ name: "", read: () => Promise.resolve(index) }]).blob({
+      rows: 1,
+      rowSize: 1,
+      digest: sha256(index),
+    });
+  assert.equal(await blobOf(new Uint8Array(2 ** 24)), undefined);
+  await assert.rejects(blobOf(new Uint8Array(2 ** 24 + 1)), { check: "A7" });
 });

@@ -57,7 +57,7 @@ func tellVersion3(t *testing.T, suite string) *story {
 
 func TestChangeAfterABallotNeedsEveryRegistrar(t *testing.T) {
 	s := tellVersion3(t, election.Production)
-	state, rolls := election.NewState(s.Election), s.rolls()
+	state, rolls := election.NewState(s.Election), s.Rolls()
 	for _, step := range s.steps {
 		checked := state.Check([][]byte{step.Entry})[0]
 		if got := state.Apply(checked).Refusal; (got == nil) != (step.Refusal == "") || got != nil && got.Reason != step.Refusal {

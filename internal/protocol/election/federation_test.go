@@ -217,7 +217,7 @@ var badFederations = map[string]edit{
 func TestAFederationsLogEndsInTheRightState(t *testing.T) {
 	s := tellFederation(t, election.TestSmall)
 	for _, size := range []int{1, 5, len(s.steps)} {
-		state := replay(t, s.Election, s.rolls(), s.steps, func() int { return size })
+		state := replay(t, s.Election, s.Rolls(), s.steps, func() int { return size })
 		want := election.Summary{
 			Phase: election.Mixing, Size: int64(len(s.Entries)), Members: 65, Struck: 4, Disputed: 2, Added: 2, Removed: 1,
 			Claims: 7, Ballots: 6, Excess: 1, Deadline: s.Closes + 60,

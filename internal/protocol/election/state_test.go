@@ -48,17 +48,6 @@ type failer interface {
 	Fatalf(format string, args ...any)
 }
 
-// rolls returns the rows of each Roll entry that a story appends, by their blob's index.
-func (s *story) rolls() map[string][]byte {
-	rolls := map[string][]byte{}
-	for _, notice := range s.State.Notices(0) {
-		if roll, ok := notice.Entry.(*election.Roll); ok {
-			rolls[roll.Keys.Index.String()] = s.Read(roll.Keys)
-		}
-	}
-	return rolls
-}
-
 // replay offers the steps to a fresh state, and checks them in batches of size().
 func replay(t failer, e *election.Election, rolls map[string][]byte, steps []step, size func() int) *election.State {
 	state := election.NewState(e)
@@ -93,7 +82,7 @@ func replay(t failer, e *election.Election, rolls map[string][]byte, steps []ste
 func TestOutcomesDoNotDependOnBatches(t *testing.T) {
 	s := tell(t, election.TestSmall)
 	rapid.Check(t, func(t *rapid.T) {
-		state := replay(t, s.Election, s.rolls(), s.steps, func() int { return rapid.IntRange(1, len(s.steps)).Draw(t, "batch") })
+		state := replay(t, s.Election, s.Rolls(), s.steps, func() int { return rapid.IntRange(1, len(s.steps)).Draw(t, "batch") })
 		want := election.Summary{Phase: election.Final, Size: int64(len(s.Entries)), Members: 5, Struck: 1, Reissues: 1, Claims: 4, Ballots: 3}
 		if got := state.Summary(); got != want {
 			t.Fatalf("got %+v, want %+v", got, want)
@@ -109,7 +98,7 @@ func TestEveryByteOfEveryEntryCounts(t *testing.T) {
 }
 
 func everyByteCounts(t *testing.T, s *story) {
-	state, rolls := election.NewState(s.Election), s.rolls()
+	state, rolls := election.NewState(s.Election), s.Rolls()
 	for _, raw := range s.Entries {
 		changed := make([][]byte, len(raw))
 		for i := range raw {
@@ -138,7 +127,7 @@ func writeVectors(t *testing.T) {
 	vectortest.Pin(t, vectorsDir+"v3/log.json", vectors{
 		About:    "As v2/log.json.",
 		Manifest: string(s.Bytes), Election: s.ID, Fingerprint: s.Fingerprint(), BadManifests: map[string]edit{},
-		Codes: []codeVector{}, Rolls: s.rolls(), Steps: s.steps,
+		Codes: []codeVector{}, Rolls: s.Rolls(), Steps: s.steps,
 	})
 }
 
@@ -147,7 +136,7 @@ func writeRulesOfVersion3(t *testing.T) {
 	vectortest.Pin(t, vectorsDir+"v3/rules.json", vectors{
 		About:    "As v2/log.json.",
 		Manifest: string(s.Bytes), Election: s.ID, Fingerprint: s.Fingerprint(), BadManifests: map[string]edit{},
-		Codes: []codeVector{}, Rolls: s.rolls(), Steps: s.steps,
+		Codes: []codeVector{}, Rolls: s.Rolls(), Steps: s.steps,
 	})
 }
 
@@ -161,7 +150,7 @@ func writeVectorsOfVersion2(t *testing.T) {
 			"and each bad network does the same to the address book in network. The good code is of slot 5 and class 2.",
 		Manifest: string(s.Bytes), Election: s.ID, Fingerprint: s.Fingerprint(), BadManifests: badFederations,
 		Codes: []codeVector{{s.FormatCode(code), &key}, {s.FormatCode(election.Code{Slot: 5, Class: 3}), nil}},
-		Rolls: s.rolls(), Steps: s.steps,
+		Rolls: s.Rolls(), Steps: s.steps,
 		BadNetworks: map[string]edit{"N1 a node left out": {Old: `"intake:1"`, New: `"mixer:9"`}, "N2 another URL": {Old: "intake0.example", New: "board0.example"}},
 	}
 	book := &record.Network{Version: record.NetworkVersion, Nodes: map[election.Party]record.Address{}}
@@ -177,7 +166,7 @@ func writeVectorsOfVersion2(t *testing.T) {
 	vectortest.Pin(t, vectorsDir+"v2/rules.json", vectors{
 		About:    "As log.json. In a bad manifest, each * in new stands for fill, repeated as often as times says.",
 		Manifest: string(s.Bytes), Election: s.ID, Fingerprint: s.Fingerprint(), BadManifests: badRules,
-		Codes: []codeVector{}, Rolls: s.rolls(), Steps: s.steps,
+		Codes: []codeVector{}, Rolls: s.Rolls(), Steps: s.steps,
 	})
 }
 

@@ -11,12 +11,7 @@ import (
 	"hustings/internal/testkit/electiontest"
 )
 
-// step offers one entry to a log. Refusal is empty if the entry is appended.
-type step struct {
-	Name    string          `json:"name"`
-	Entry   []byte          `json:"entry"`
-	Refusal election.Reason `json:"refusal,omitempty"`
-}
+type step = electiontest.Step
 
 // story is a whole election in which every rule is broken once.
 type story struct {
@@ -36,7 +31,7 @@ func (s *story) note() {
 
 func (s *story) refuseRaw(name string, reason election.Reason, raw []byte) {
 	s.note()
-	s.steps = append(s.steps, step{name, raw, reason})
+	s.steps = append(s.steps, step{Name: name, Entry: raw, Refusal: reason})
 }
 
 func (s *story) refuse(name string, reason election.Reason, entry election.Entry) {

@@ -176,14 +176,19 @@ func (p *Poll) apply(checked ...election.Checked) {
 		if refusal := p.State.Apply(c).Refusal; refusal != nil {
 			p.t.Fatalf("entry %d is refused: %v", len(p.Entries), refusal)
 		}
-		p.Entries = append(p.Entries, c.Raw)
-		switch entry := c.Entry.(type) {
-		case *election.Roll:
-			p.State.LoadRoll(p.Read(entry.Keys))
-		case *election.Ballot:
-			if p.Classes[entry.Class].Boxes[0].Index == 0 {
-				p.Ballots = append(p.Ballots, entry.Ciphertext[:p.Boxes[0].CiphertextSize()]...)
-			}
+		p.note(c)
+	}
+}
+
+// note keeps an entry that the state has applied.
+func (p *Poll) note(c election.Checked) {
+	p.Entries = append(p.Entries, c.Raw)
+	switch entry := c.Entry.(type) {
+	case *election.Roll:
+		p.State.LoadRoll(p.Read(entry.Keys))
+	case *election.Ballot:
+		if p.Classes[entry.Class].Boxes[0].Index == 0 {
+			p.Ballots = append(p.Ballots, entry.Ciphertext[:p.Boxes[0].CiphertextSize()]...)
 		}
 	}
 }
@@ -284,6 +289,17 @@ func (p *Poll) NewRoll(registrar, first, n int) *election.Roll {
 		copy(rows[lo*p.RollRowSize():], p.RollRows(codes))
 	})
 	return &election.Roll{Registrar: registrar, First: first, Keys: p.Write(p.RollRowSize(), rows)}
+}
+
+// Rolls returns the rows of each Roll entry in the log, by their blob's index.
+func (p *Poll) Rolls() map[string][]byte {
+	rolls := map[string][]byte{}
+	for _, notice := range p.State.Notices(0) {
+		if roll, ok := notice.Entry.(*election.Roll); ok {
+			rolls[roll.Keys.Index.String()] = p.Read(roll.Keys)
+		}
+	}
+	return rolls
 }
 
 // Close posts the last call and the close, and returns the first list.
