@@ -110,8 +110,8 @@ a replica's reports could not be read, and both rehearsals before the change nev
 **Lone branches.** Seed 1021331 came from the rule that three may apply a batch if another has no leader. Two replicas that had only just lost theirs went on to elect one with the liar's vote, and dropped the batch. A replica now counts as standing aside only after 1 s, like a silent one.
 In 1,500 seeds with a liar, that cut the logs set aside from 152 to 26. It cannot reach none, for the same reason that `--resolve-split` stays.
 
-Seeds 1,000,001 to 1,022,000 then ran with a liar, and 1 to 10,000 in the usual mix. None forked the log, lost a receipt or barred an honest replica. Six of the first set needed `--resolve-split`, each after a replica had applied a batch
-without hearing two others. That is the same rate as before. Seed 1007222 found an older fault: a leader that a later one contradicted sent a proposal to itself, which stops a real replica. That is fixed.
+Seeds 1,000,001 to 1,034,000 then ran with a liar, and 1 to 10,000 in the usual mix. None forked the log, lost a receipt or barred an honest replica. Eight of the first set needed `--resolve-split`, each after a replica had applied a batch
+without hearing two others. That is about the same rate as before. Seed 1007222 found an older fault: a leader that a later one contradicted sent a proposal to itself, which stops a real replica. That is fixed.
 
 **The even split that failed once** had a fault in its test. It swapped an entry in what every replica sent, so the next, honest leader became a second liar unless the test ended the swap within about 30 ms. With a pause there, a replica accused that leader too.
 The failure itself was not reproduced, and replicas that are deaf for a second under load could also explain it. Only the liar swaps now.
