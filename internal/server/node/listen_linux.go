@@ -9,8 +9,9 @@ import (
 	"time"
 )
 
-// pushDelay is how long written bytes may wait for more to share their packet.
-const pushDelay = time.Millisecond
+// pushDelay is the longest that written bytes wait for more to share their packet. A busy node
+// takes a few milliseconds over the frames of one answer.
+const pushDelay = 4 * time.Millisecond
 
 // savePackets makes a listener's connections use few packets, on which the cost of a voter largely depends.
 //
