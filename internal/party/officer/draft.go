@@ -27,8 +27,8 @@ import (
 	"hustings/internal/protocol/wording"
 )
 
-// draftVersion is the election file's. Files of version 1 make the same manifests.
-const draftVersion = 2
+// draftVersion is the election file's. Files of earlier versions make the same manifests.
+const draftVersion = 3
 
 //go:embed election.toml
 var template string

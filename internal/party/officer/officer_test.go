@@ -3,12 +3,14 @@ package officer
 import (
 	"fmt"
 	"reflect"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
 
 	"golang.org/x/text/encoding/unicode"
 
+	"hustings/internal/party/officer/picture"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/partykey"
@@ -44,14 +46,33 @@ func TestErrorsNameTheLineAndTheFix(t *testing.T) {
 		{`name = "Third Candidate"`, `name = "first  candidate"`, "tells them apart"},
 		{`name = "Second Candidate"`, `name = " "`, "name is empty"},
 		{"# [translations.es]", "[translations.es]\n\"Yearly election\" = \"Elección\"", "copy the original exactly"},
-		{"version = 2", "version = 3", "reads version 2"},
-		{"version = 2", "novelty = true\nversion = 3", "has version 3"},
+		{"version = 3", "version = 4", "reads version 3"},
+		{"version = 3", "novelty = true\nversion = 4", "has version 4"},
 	} {
 		text, line := edited(t, c.from, c.to)
 		_, err := parseDraft("e.toml", []byte(text))
 		if got := fmt.Sprint(err); !strings.HasPrefix(got, fmt.Sprintf("e.toml, line %d: ", line)) || !strings.Contains(got, c.want) {
 			t.Errorf("%s:\n got %s\nwant line %d and %q", c.to, got, line, c.want)
 		}
+	}
+}
+
+func TestAFileOfAnyReleasedVersionMakesTheNewestManifest(t *testing.T) {
+	want, err := parseDraft("", Template(today))
+	if err != nil || want.Manifest.Version != election.Version {
+		t.Fatal(want, err)
+	}
+	for version := 1; version <= election.Version; version++ {
+		text := regexp.MustCompile(`(?m)^version = .*`).ReplaceAll(Template(today), fmt.Append(nil, "version = ", version))
+		if got, err := parseDraft("", text); err != nil || !reflect.DeepEqual(got.Manifest, want.Manifest) {
+			t.Errorf("version %d: %v", version, err)
+		}
+	}
+}
+
+func TestTheTemplateGivesTheRealLimitOfAPhotograph(t *testing.T) {
+	if limit := fmt.Sprintf("up to %d MiB", picture.MaxFileSize>>20); !strings.Contains(string(Template(today)), limit) {
+		t.Errorf("the template does not say %q", limit)
 	}
 }
 
