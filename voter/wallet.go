@@ -52,7 +52,8 @@ func (c *Client) Wallet(dir string, codes []Code) (*Wallet, error) {
 	if err := c.checkCodes(codes); err != nil {
 		return nil, err
 	}
-	return &Wallet{c, codes, filepath.Join(dir, c.e.Fingerprint(), strconv.Itoa(codes[0].Slot))}, nil
+	w := &Wallet{c, codes, filepath.Join(dir, c.e.Fingerprint(), strconv.Itoa(codes[0].Slot))}
+	return w, w.forgetSpentSecret()
 }
 
 // ReceiptPath is where the wallet keeps its receipt.
@@ -77,7 +78,7 @@ func (w *Wallet) Restore(ctx context.Context, secret Secret) error {
 	if err == nil && kept != secret {
 		return fmt.Errorf("%s already holds a different secret for this member: use another folder", w.dir)
 	}
-	return err
+	return errors.Join(err, w.forgetSpentSecret())
 }
 
 func (w *Wallet) checkClaimed(ctx context.Context, secret Secret) error {
@@ -227,6 +228,23 @@ func (w *Wallet) Vote(ctx context.Context, x *Encryption, gap time.Duration) (*R
 		return nil, err
 	}
 	return receipt, w.finish(receipt)
+}
+
+// forgetSpentSecret finishes a wallet that holds both a secret and the receipt for its ballot, as
+// one does if Vote was stopped at its last step.
+func (w *Wallet) forgetSpentSecret() error {
+	e, receipt := w.client.public, w.Receipt()
+	if _, err := os.Stat(filepath.Join(w.dir, secretFile)); err != nil || receipt == nil {
+		return nil
+	}
+	secret, err := w.Secret()
+	if err != nil {
+		return err
+	}
+	if ballot, err := BallotOf(e, receipt); err != nil || ballot.Credential != secret.Credential(e).Key {
+		return nil
+	}
+	return w.finish(receipt)
 }
 
 // finish stores the receipt, and then erases the marks and the secret, which would

@@ -60,6 +60,45 @@ func TestVoteResumesAfterALostReply(t *testing.T) {
 	}
 }
 
+func TestAWalletWithAReceiptKeepsNothingElse(t *testing.T) {
+	t.Parallel()
+	b := newSession(t, votertest.Start(t, election.TestSmall).Open())
+	dir, before, codes := t.TempDir(), t.TempDir(), b.NextMember()
+	wallet, x := must(b.Wallet(dir, codes)), must(b.Encrypt(someMarks))
+	folder, secret := filepath.Dir(wallet.ReceiptPath()), must(wallet.Secret())
+	wantFiles := func(w *voter.Wallet, want int) {
+		t.Helper()
+		if files := must(os.ReadDir(filepath.Dir(w.ReceiptPath()))); len(files) != want {
+			t.Errorf("the wallet holds %v", files)
+		}
+	}
+	t.Run("the reply is lost", func(t *testing.T) {
+		if _, err := wallet.Vote(interrupt(t, b, election.Intake), x, 0); err == nil || os.CopyFS(before, os.DirFS(folder)) != nil {
+			t.Fatal("there is no unfinished vote to copy")
+		}
+	})
+	receipt := must(wallet.Vote(b.ctx, x, 0))
+
+	// The device stopped between storing the receipt and erasing the rest.
+	if err := os.CopyFS(folder, os.DirFS(before)); err != nil {
+		t.Fatal(err)
+	}
+	wantFiles(must(b.Wallet(dir, codes)), 1)
+	if err := wallet.Restore(b.ctx, secret); err != nil {
+		t.Fatal(err)
+	}
+	wantFiles(wallet, 1)
+
+	// Somebody else's receipt must not cost a member their secret.
+	codes = b.NextMember()
+	other := must(b.Wallet(dir, codes))
+	must(other.Secret())
+	if err := os.WriteFile(other.ReceiptPath(), receipt.Text(), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	wantFiles(must(b.Wallet(dir, codes)), 2)
+}
+
 func TestRecoveryCodeCarriesAVoteToAnotherDevice(t *testing.T) {
 	t.Parallel()
 	b := newSession(t, votertest.Start(t, election.TestSmall).Open())
