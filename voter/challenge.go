@@ -86,9 +86,6 @@ func (c *Client) parseChallenge(data []byte) (*Encryption, error) {
 	if len(data) > MaxChallengeSize {
 		return nil, fmt.Errorf("longer than %d bytes", MaxChallengeSize)
 	}
-	if bytes.Contains(data, []byte(`"version"`)) {
-		return c.parseChallengeOfVersion1(data)
-	}
 	// Mail breaks lines anywhere, and puts signs before those that it quotes.
 	forms := challengeForm.FindAllSubmatch(bytes.Map(func(r rune) rune {
 		if r == '<' || r == '>' || unicode.In(r, unicode.White_Space, unicode.Cf, unicode.Punct, unicode.Dash) {
@@ -96,6 +93,9 @@ func (c *Client) parseChallenge(data []byte) (*Encryption, error) {
 		}
 		return unicode.ToLower(r)
 	}, data), -1)
+	if forms == nil && bytes.Contains(data, []byte(`"version"`)) {
+		return c.parseChallengeOfVersion1(data)
+	}
 	err := ErrMiscopied
 	for _, form := range forms {
 		if string(form[1]) != "2" {
@@ -161,7 +161,7 @@ func (c *Client) parseChallengeOfVersion1(data []byte) (*Encryption, error) {
 
 // newEncryption checks the sizes of an exported encryption, and decodes its randomness.
 func (c *Client) newEncryption(class int, ciphertext, randomness []byte) (*Encryption, error) {
-	if class < 0 || class >= len(c.e.Classes) {
+	if class >= len(c.e.Classes) {
 		return nil, errors.New("it is for a class that the election does not have")
 	}
 	if want := c.e.Classes[class]; len(ciphertext) != want.CiphertextSize() || len(randomness) != len(want.Boxes)*group.ScalarSize {

@@ -78,11 +78,12 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		}
 		return NewHTTPClient()
 	}
-	c := &Client{connection: &connection{public: config.Election, e: e}}
-	var err error
-	if c.board, err = newBoardClient(e, config.Network, httpClient()); err != nil {
-		return nil, err
+	replicas := record.Servers(httpClient(), config.Network.URLs(e, election.Board)...)
+	if len(replicas) == 0 {
+		return nil, errors.New("the address book has no public URL for any board replica")
 	}
+	c := &Client{connection: &connection{public: config.Election, e: e, board: boardapi.NewClient(e, replicas)}}
+	var err error
 	if c.issuers, err = newNodes(config, election.Issuer, e.IssuerThreshold, httpClient()); err != nil {
 		return nil, err
 	}
@@ -137,12 +138,4 @@ func NewHTTPClient() *http.Client {
 		Transport:     &http.Transport{Proxy: http.ProxyFromEnvironment, IdleConnTimeout: time.Minute},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
-}
-
-func newBoardClient(e *election.Election, network *Network, client *http.Client) (*boardapi.Client, error) {
-	replicas := record.Servers(client, network.URLs(e, election.Board)...)
-	if len(replicas) == 0 {
-		return nil, errors.New("the address book has no public URL for any board replica")
-	}
-	return boardapi.NewClient(e, replicas), nil
 }

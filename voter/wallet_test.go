@@ -207,7 +207,7 @@ func TestChallenge(t *testing.T) {
 	text := string(b.Challenge(x))
 	mailed := "> " + strings.Join(regexp.MustCompile(`.{1,50}`).FindAllString(text, -1), "\r\n> ")
 	link := "https://board.example.org/#e=00&t=" + strings.ReplaceAll(text, " ", "")
-	for _, given := range []string{mailed, link, "Dear Ann,\n" + text + "\nBest, Ada"} {
+	for _, given := range []string{mailed, link, "Dear Ann,\n" + text + "\nBest, Ada", `Is this the right "version"? ` + text} {
 		if _, marks, err := b.OpenChallenge([]byte(given)); err != nil || !reflect.DeepEqual(marks, someMarks) {
 			t.Errorf("%s: %v, %v", given, marks, err)
 		}
