@@ -1,6 +1,6 @@
 /** Slips of the finger, second tabs, reloads and the phone's Back: none may cast a ballot, lose marks or mislead. */
 import assert from "node:assert/strict";
-import { after, test } from "node:test";
+import { test } from "node:test";
 import type { Locator, Page } from "playwright-core";
 import { ar } from "../locale/ar.ts";
 import { en } from "../locale/en.ts";
@@ -14,7 +14,6 @@ import {
   fact,
   FIRST_CONTEST,
   heading,
-  launch,
   mark,
   markFromFirst,
   PHONE,
@@ -24,10 +23,9 @@ import {
   unfold,
   USUAL,
 } from "./browser.ts";
-import { startCluster } from "./cluster.ts";
+import { startVenue } from "./venue.ts";
 
-const [cluster, browser] = await Promise.all([startCluster(), launch()]);
-after(() => Promise.all([browser.close(), cluster.stop()]));
+const { cluster, browser } = await startVenue();
 await cluster.next();
 
 const button = (page: Page, name: string) => page.getByRole("button", { name, exact: true });

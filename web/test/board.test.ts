@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { en } from "../locale/board/texts.ts";
 import { comeBack, device, launch, shows } from "./browser.ts";
-import { startClub } from "./club.ts";
+import { day, startClub } from "./club.ts";
 import { startCluster } from "./cluster.ts";
 import { inspect } from "./inspect.ts";
 import { startReaders, type Reader } from "./reader.ts";
@@ -120,7 +120,6 @@ test("an observer who reaches no replica is not told that none agrees", async ()
 test("a tab that is left open takes no answer from a later election at its address, and a wide logo keeps its shape", async (t) => {
   const canvas = await browser.newPage({ viewport: { width: 400, height: 100 } });
   await canvas.setContent(`<body style="margin: 0; font: 70px/100px serif; text-align: center">Allotments</body>`);
-  const day = (offset: number) => `${new Date(Date.now() + offset * 86_400_000).toISOString().slice(0, 10)} 00:00 UTC`;
   const files = async (days: number) => ({
     "members.csv": "id,name,address\n1,Ann,1 Quay Street\n2,Ben,2 Quay Street\n",
     "logo.png": await canvas.screenshot(),

@@ -1,13 +1,12 @@
 /** Pages that are open while the poll closes. */
 import assert from "node:assert/strict";
-import { after, test } from "node:test";
+import { test } from "node:test";
 import { en } from "../locale/en.ts";
 import {
   cast,
   comeBack,
   device,
   heading,
-  launch,
   loseReplies,
   mark,
   markFromFirst,
@@ -16,11 +15,10 @@ import {
   start,
   unfold,
 } from "./browser.ts";
-import { startCluster } from "./cluster.ts";
 import { inspect } from "./inspect.ts";
+import { startVenue } from "./venue.ts";
 
-const [cluster, browser] = await Promise.all([startCluster("-grace", "30"), launch()]);
-after(() => Promise.all([browser.close(), cluster.stop()]));
+const { cluster, browser } = await startVenue(["-grace", "30"]);
 await cluster.next();
 
 test("a member is warned of the close, can claim to finish in the grace period, and learns when it is over", async () => {

@@ -9,6 +9,11 @@ import { promisify } from "node:util";
 import { PROGRAM } from "./cluster.ts";
 import { freePort, until } from "./engines.ts";
 
+const NOW = Date.now();
+
+/** Returns the start of a day, counted from the one on which the test began, as an election file writes it. */
+export const day = (offset: number) => `${new Date(NOW + offset * 86_400_000).toISOString().slice(0, 10)} 00:00 UTC`;
+
 /** `files` holds election.toml, members.csv and whatever else the election needs, by name. `front` has further flags. */
 export async function startClub(
   files: Readonly<Record<string, string | Uint8Array>>,

@@ -26,7 +26,7 @@ import { generate } from "../protocol/lists.ts";
 import { at } from "../protocol/lists.ts";
 import type { Manifest } from "../protocol/manifest.ts";
 import { answer, cast, comeBack, device, heading, launch, PHONE, press, program, shows, unfold } from "./browser.ts";
-import { startClub } from "./club.ts";
+import { day, startClub } from "./club.ts";
 import { hustings } from "./cluster.ts";
 import { ENGINES, until } from "./engines.ts";
 import { inspect, violations } from "./inspect.ts";
@@ -42,8 +42,6 @@ async function picture(letter: string, hue: number): Promise<Buffer> {
 
 const NAMES = ["Ann", "Ben", "Cai", "Dee"];
 const photos = await Promise.all(NAMES.map((name, i) => picture(name.charAt(0), 80 * i)));
-const NOW = Date.now();
-const day = (offset: number) => `${new Date(NOW + offset * 86_400_000).toISOString().slice(0, 10)} 00:00 UTC`;
 const HEADINGS = "id,name,address,class\n";
 const members = (prefix: string, count: number, kind = prefix) =>
   generate(count, (i) => `${prefix}-${i + 1},Member ${prefix} ${i + 1},${i + 1} ${prefix} Street,${kind}\n`).join("");

@@ -1,19 +1,18 @@
 /** A rehearsal's figures are only as true as its voters are like this page. */
 import assert from "node:assert/strict";
-import { after, test } from "node:test";
+import { test } from "node:test";
 import { en } from "../locale/board/texts.ts";
-import { answer, cast, device, launch, mark, press, shows } from "./browser.ts";
-import { startCluster, type Traced } from "./cluster.ts";
+import { answer, cast, device, mark, press, shows } from "./browser.ts";
+import { type Traced } from "./cluster.ts";
 import { until } from "./engines.ts";
+import { startVenue } from "./venue.ts";
 
 /** How long the page gets to make all the requests of a step. */
 const STEP_MS = 5000;
 /** On a busy machine either side may tire of a node and ask a further one. A real difference shows every time. */
 const TRIES = 4;
 
-const cluster = await startCluster("-https", "-photos");
-const browser = await launch();
-after(() => Promise.all([browser.close(), cluster.stop()]));
+const { cluster, browser } = await startVenue(["-https", "-photos"]);
 await cluster.next();
 
 /** Returns a function that describes a visit's requests without what is drawn at random, or differs between members. */

@@ -14,7 +14,7 @@ import { en } from "../locale/en.ts";
 import { es } from "../locale/es.ts";
 import { at, generate } from "../protocol/lists.ts";
 import { device, heading, launch } from "./browser.ts";
-import { startClub } from "./club.ts";
+import { day, startClub } from "./club.ts";
 import { hustings } from "./cluster.ts";
 import { ENGINES, freePort, until, type Engine } from "./engines.ts";
 import { siteFolder, startNginx } from "./nginx.ts";
@@ -37,7 +37,6 @@ const proxy = createServer((request, response) => {
 }).listen(publicPort, "127.0.0.1");
 await once(proxy, "listening");
 
-const day = (offset: number) => `${new Date(Date.now() + offset * 86_400_000).toISOString().slice(0, 10)} 00:00 UTC`;
 const club = await startClub(
   {
     "members.csv": `id,name,address,language\n${generate(8, (i) => `m${i},M ${i},${i} Quay,${i ? "" : "Spanish"}\n`).join("")}`,

@@ -1,14 +1,13 @@
 import assert from "node:assert/strict";
-import { after, test } from "node:test";
+import { test } from "node:test";
 import { readChallenge } from "../client/challenge.ts";
 import { en } from "../locale/en.ts";
 import { fromHex, hex } from "../protocol/bytes.ts";
 import { generate } from "../protocol/lists.ts";
-import { device, fact, heading, launch, mark, markFromFirst, shows, start } from "./browser.ts";
-import { startCluster } from "./cluster.ts";
+import { device, fact, heading, mark, markFromFirst, shows, start } from "./browser.ts";
+import { startVenue } from "./venue.ts";
 
-const [cluster, browser] = await Promise.all([startCluster(), launch()]);
-after(() => Promise.all([browser.close(), cluster.stop()]));
+const { cluster, browser } = await startVenue();
 await cluster.next();
 
 test("10,000 ballots from the shipped page share no randomness", async () => {

@@ -1,5 +1,5 @@
 /** Visits and inspects every screen of both pages. */
-import { after, test } from "node:test";
+import { test } from "node:test";
 import { en } from "../locale/board/texts.ts";
 import {
   answer,
@@ -8,7 +8,6 @@ import {
   device,
   downloaded,
   heading,
-  launch,
   mark,
   press,
   shows,
@@ -16,11 +15,10 @@ import {
   unfold,
   USUAL,
 } from "./browser.ts";
-import { startCluster } from "./cluster.ts";
 import { inspect } from "./inspect.ts";
+import { startVenue } from "./venue.ts";
 
-const [cluster, browser] = await Promise.all([startCluster(), launch()]);
-after(() => Promise.all([browser.close(), cluster.stop()]));
+const { cluster, browser } = await startVenue();
 const boardPage = `${cluster.url("board:1")}/board`;
 
 test("before the poll opens", async () => {

@@ -1,11 +1,10 @@
 /** An election that began under the earlier release goes on to its result through today's pages. */
 import assert from "node:assert/strict";
-import { after, test } from "node:test";
-import { cast, device, launch, mark, press, shows } from "./browser.ts";
-import { startCluster } from "./cluster.ts";
+import { test } from "node:test";
+import { cast, device, mark, press, shows } from "./browser.ts";
+import { startVenue } from "./venue.ts";
 
-const [cluster, browser] = await Promise.all([startCluster("-version", "1"), launch()]);
-after(() => Promise.all([browser.close(), cluster.stop()]));
+const { cluster, browser } = await startVenue(["-version", "1"]);
 await cluster.next();
 
 test("a member votes in a poll of version 1, and checks its result in the browser", async () => {

@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
 import { readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
-import { after, test } from "node:test";
+import { test } from "node:test";
 import { pathToFileURL } from "node:url";
 import type { BrowserContext, Page, Request, Route } from "playwright-core";
 import { decodeQR } from "qr/decode.js";
@@ -29,7 +29,6 @@ import {
   fact,
   FIRST_CONTEST,
   heading,
-  launch,
   loseReplies,
   mark,
   markFromFirst,
@@ -40,12 +39,12 @@ import {
   USUAL,
   type Vote,
 } from "./browser.ts";
-import { hustings, startCluster, type Member } from "./cluster.ts";
+import { hustings, type Member } from "./cluster.ts";
 import { until } from "./engines.ts";
 import { inspect } from "./inspect.ts";
+import { startVenue } from "./venue.ts";
 
-const [cluster, browser] = await Promise.all([startCluster(), launch()]);
-after(() => Promise.all([browser.close(), cluster.stop()]));
+const { cluster, browser } = await startVenue();
 const { signal } = new AbortController();
 const board = await Board.find([cluster.url("board:1")], fromHex(cluster.election), signal);
 const { election } = board;

@@ -3,13 +3,12 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { connect, type AddressInfo, type Socket } from "node:net";
-import { after, test } from "node:test";
-import { cast, device, launch, mark } from "./browser.ts";
-import { startCluster } from "./cluster.ts";
+import { test } from "node:test";
+import { cast, device, mark } from "./browser.ts";
+import { startVenue } from "./venue.ts";
 
 // Without this flag, each connection would be made twice: once to be refused for its certificate.
-const [cluster, browser] = await Promise.all([startCluster("-https"), launch("--ignore-certificate-errors")]);
-after(() => Promise.all([browser.close(), cluster.stop()]));
+const { cluster, browser } = await startVenue(["-https"], ["--ignore-certificate-errors"]);
 await cluster.next();
 
 test("a new device receives at most 115 KB", async (t) => {

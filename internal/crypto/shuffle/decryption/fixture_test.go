@@ -3,14 +3,12 @@ package decryption
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
 	"testing"
 
-	"hustings/internal/crypto/elgamal"
 	"hustings/internal/crypto/group"
 	"hustings/internal/crypto/schnorr"
 	"hustings/internal/crypto/shuffle/lists"
-	"hustings/internal/crypto/shuffle/secret"
+	"hustings/internal/crypto/shuffle/shuffletest"
 	"hustings/internal/crypto/shuffle/vec"
 )
 
@@ -32,27 +30,15 @@ func must[T any](v T, err error) T {
 }
 
 func newPoll(t testing.TB, g group.Group, count, width int) *poll {
-	source := new(secret.Source)
-	p := &poll{t: t, count: count, secrets: []vector{source.Scalars("1", 0, width), source.Scalars("2", 0, width)}}
-	joint := must(elgamal.JointKey(g, [][]group.Element{schnorr.Publics(g, p.secrets[0]), schnorr.Publics(g, p.secrets[1])}))
+	secrets, joint, plaintexts, ballots := shuffletest.Ballots(t, g, count, width)
+	p := &poll{t: t, count: count, secrets: secrets, plaintexts: plaintexts, ballots: ballots}
 	p.Box = must(lists.NewBoxes(g, [32]byte{7}, 1, [][]group.Element{joint}))[0]
-	key := must(elgamal.NewPublicKey(g, joint, count))
-	for i, r := range source.Scalars("ballots", 0, count) {
-		message := schnorr.Publics(g, source.Scalars("votes", i*width, (i+1)*width))
-		p.plaintexts = append(p.plaintexts, group.Join(message)...)
-		p.ballots = append(p.ballots, must(key.Encrypt(message, &r))...)
-	}
 	return p
 }
 
 func (p *poll) list(rows []byte) lists.List { return lists.Bytes(rows, p.RowSize()) }
 
-func collect(into *[]byte) lists.Sink {
-	return func(chunk []byte) error {
-		*into = append(*into, chunk...)
-		return nil
-	}
-}
+var collect, verdict = shuffletest.Collect, shuffletest.Verdict
 
 // decrypt makes shares, lets spoil change them, and runs the honest prover.
 func (p *poll) decrypt(secrets vector, rows []byte, spoil func(shares []byte)) Part {
@@ -79,17 +65,6 @@ func (p *poll) open(rows []byte) (plaintexts []byte, err error) {
 func (p *poll) shift(b []byte, k int) {
 	shifted := vec.Weighted(p.Group, vector{vec.One, vec.Signed(k)}, group.Element(b), p.Group.Generator())
 	copy(b, shifted[:])
-}
-
-// verdict is "ok", a failed check's number, or the text of any other error.
-func verdict(err error) string {
-	if wrong, ok := errors.AsType[*lists.CheckError](err); ok {
-		return wrong.Check
-	}
-	if err != nil {
-		return err.Error()
-	}
-	return "ok"
 }
 
 func whole(list lists.List) (rows []byte) {

@@ -3,18 +3,16 @@ package shuffler
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
 
-	"hustings/internal/crypto/elgamal"
 	"hustings/internal/crypto/group"
 	"hustings/internal/crypto/schnorr"
 	"hustings/internal/crypto/shuffle"
 	"hustings/internal/crypto/shuffle/decryption"
 	"hustings/internal/crypto/shuffle/lists"
-	"hustings/internal/crypto/shuffle/secret"
+	"hustings/internal/crypto/shuffle/shuffletest"
 	"hustings/internal/crypto/shuffle/vec"
 )
 
@@ -59,16 +57,9 @@ func inBothVersions(t *testing.T, test func(t *testing.T, newPoll pollMaker)) {
 }
 
 func newPoll(t testing.TB, g group.Group, count, width int) *poll {
-	source := new(secret.Source)
-	p := &poll{t: t, count: count, secrets: []vector{source.Scalars("1", 0, width), source.Scalars("2", 0, width)}}
-	joint := must(elgamal.JointKey(g, [][]group.Element{schnorr.Publics(g, p.secrets[0]), schnorr.Publics(g, p.secrets[1])}))
+	secrets, joint, plaintexts, ballots := shuffletest.Ballots(t, g, count, width)
+	p := &poll{t: t, count: count, secrets: secrets, plaintexts: plaintexts, ballots: ballots}
 	p.Params = must(shuffle.NewBoxes(g, [32]byte{7}, 1, [][]group.Element{joint}))[0]
-	key := must(elgamal.NewPublicKey(g, joint, count))
-	for i, r := range source.Scalars("ballots", 0, count) {
-		message := schnorr.Publics(g, source.Scalars("votes", i*width, (i+1)*width))
-		p.plaintexts = append(p.plaintexts, group.Join(message)...)
-		p.ballots = append(p.ballots, must(key.Encrypt(message, &r))...)
-	}
 	return p
 }
 
@@ -101,12 +92,7 @@ func (p *poll) mix(position, rows int, input []byte, spoil func(output []byte)) 
 	return m
 }
 
-func collect(into *[]byte) lists.Sink {
-	return func(chunk []byte) error {
-		*into = append(*into, chunk...)
-		return nil
-	}
-}
+var collect, verdict = shuffletest.Collect, shuffletest.Verdict
 
 // decrypt makes shares, lets spoil change them, and runs the honest prover.
 func (p *poll) decrypt(secrets vector, rows []byte, spoil func(shares []byte)) decryption.Part {
@@ -141,17 +127,6 @@ func sortedRows(rows []byte, size int) (sorted []string) {
 func (p *poll) shift(b []byte, k int) {
 	shifted := vec.Weighted(p.Group, vector{vec.One, vec.Signed(k)}, group.Element(b), p.Group.Generator())
 	copy(b, shifted[:])
-}
-
-// verdict is "ok", a failed check's number, or the text of any other error.
-func verdict(err error) string {
-	if wrong, ok := errors.AsType[*lists.CheckError](err); ok {
-		return wrong.Check
-	}
-	if err != nil {
-		return err.Error()
-	}
-	return "ok"
 }
 
 func (p *poll) decrypter() decryption.Params { return decryption.Params{Box: p.Box} }
