@@ -31,12 +31,12 @@ A batch now has at least 200, and a strained replica proposes and applies a thir
 | µs a claim | 42 | 43 | 43 | 20 | 15 | 11 |
 | µs a ballot | 191 | 115 | 92 | 47 | 38 | 30 |
 
-**A push after 4 ms in place of 1.** In one pair of runs, replicas used 5% less processor time, issuers 7% and intake nodes 10%. The median wait rose by 35 ms.
+**A push after 4 ms in place of 1.** In one pair of runs, made with 5 ms, replicas used 5% less processor time, issuers 7% and intake nodes 10%. The median wait rose by 35 ms.
 
 ## The runs
 
 Only 16 of the 23 machines that were asked for started, so the cluster was scaled down: three replicas of 4 cores, three issuers and two intake nodes of 3 cores, and seven generators of 4. Each node had about as many devices as in a full cluster, but
-the log grew more slowly, which understates the gain from batches. The same work took 40% longer on one replica than on another. Before is c9be8e2, and after is f7479a9 with the later push. The two ran in turn, and every run passed the history check.
+the log grew more slowly, which understates the gain from batches. The same work took 40% longer on one replica than on another. Before is c9be8e2, and after is f7479a9 with the later push, which was 5 ms in the first two rows. The two ran in turn, and every run passed the history check.
 
 | | before | after |
 | --- | --- | --- |
