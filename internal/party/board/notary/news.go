@@ -68,7 +68,7 @@ func (n *Notary) Hear(replica int, news News) {
 	defer n.mu.Unlock()
 	p := &n.peers[replica]
 	p.heardUntil, p.tree = n.now+silentTicks, news.Tree
-	for _, s := range news.Signatures {
+	for _, s := range lastOf(news.Signatures) { // Consensus waits for this lock, and no honest peer sends more.
 		if len(s.Bytes) > ed25519.SignatureSize {
 			continue
 		}

@@ -144,3 +144,13 @@ func FuzzNews(f *testing.F) {
 type onlyOwnKey struct{ fakeKeys }
 
 func (onlyOwnKey) Signed(replica int, _ record.Head, _ []byte) bool { return replica == 1 }
+
+// Consensus waits for the notary's lock, so one message must not hold it for long.
+func TestOnlyAWindowOfSignaturesIsTakenFromOneMessage(t *testing.T) {
+	n := newNotary(record.NewQuorum(5, 3, 7), new(int))
+	flood := slices.Repeat([]Signature{{Bytes: make([]byte, 65)}}, 1+window) // Each is passed over.
+	flood[0] = Signature{Head: record.Head{Tree: tlog.Tree{N: 1}}, Bytes: []byte{1}}
+	if n.Hear(1, News{Signatures: flood}); n.SignedSize(1) != 0 {
+		t.Error("a signature before the window was read")
+	}
+}

@@ -18,6 +18,9 @@ type lane struct {
 	queued  wait.Signal              // the queue has grown
 	alive   wait.Signal              // the peer has dialled in
 	inbound atomic.Pointer[net.Conn] // its latest stream, which replaces any other
+	// receiving is held while a message is handed on. Otherwise a peer could
+	// pile up work without bound, by dialling again for each costly message.
+	receiving sync.Mutex
 
 	mu    sync.Mutex
 	up    bool

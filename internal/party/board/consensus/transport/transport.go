@@ -56,7 +56,7 @@ type Config struct {
 	MaxMessage int
 	// Dial opens a stream to a peer. The context limits the dialling alone.
 	Dial func(ctx context.Context, peer int) (net.Conn, error)
-	// Receive takes a message and may keep it. An error ends the stream.
+	// Receive takes a message and may keep it, one at a time for each peer and lane. An error ends the stream.
 	Receive func(peer int, lane Lane, message []byte) error
 	// Disconnected is called when a peer's stream of small messages ends.
 	Disconnected func(peer int)
@@ -135,7 +135,13 @@ func (t *Transport) Serve(ctx context.Context, peer int, conn net.Conn) error {
 		if !fill(r, message) {
 			break
 		}
-		if err := t.cfg.Receive(peer, kind, message); err != nil {
+		var err error
+		l.receiving.Lock()
+		current := l.inbound.Load() == &conn
+		if current {
+			err = t.cfg.Receive(peer, kind, message)
+		}
+		if l.receiving.Unlock(); err != nil || !current {
 			return err
 		}
 	}

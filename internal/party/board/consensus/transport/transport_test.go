@@ -3,9 +3,11 @@ package transport
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 )
@@ -63,17 +65,35 @@ func TestSilentStreamsAreReplaced(t *testing.T) {
 }
 
 func TestQueueIsBounded(t *testing.T) {
-	l := newLane(Bulk)
 	message := make([]byte, 1<<20)
-	l.push(message)
-	if queued := l.take(true); len(queued) != 0 {
-		t.Error("a message was kept for a stream that is down")
-	}
-	for range 1000 {
+	for kind := range laneCount {
+		l := newLane(kind)
 		l.push(message)
+		if queued := l.take(true); len(queued) != 0 {
+			t.Error("a message was kept for a stream that is down")
+		}
+		for range 1000 {
+			l.push(message)
+		}
+		if queued := l.take(true); len(queued)*len(message) != queueLimits[kind] {
+			t.Errorf("%d messages were queued on lane %d", len(queued), kind)
+		}
 	}
-	if queued := l.take(true); len(queued)*len(message) != queueLimits[Bulk] {
-		t.Errorf("%d messages were queued", len(queued))
+}
+
+// A follower gives up its leader when it hears of a disconnection.
+func TestOnlyTheEndOfTheHeartbeatsStreamIsADisconnection(t *testing.T) {
+	for kind := range laneCount {
+		near, conn := net.Pipe()
+		go swallow(near)
+		go func() {
+			_, _ = near.Write(append([]byte(greeting), byte(kind)))
+			_ = near.Close()
+		}()
+		told := false
+		if err := New(Config{Replicas: 2, Disconnected: func(int) { told = true }}).Serve(t.Context(), 1, conn); err != nil || told != (kind == Control) {
+			t.Errorf("the end of lane %d was a disconnection: %v (%v)", kind, told, err)
+		}
 	}
 }
 
@@ -101,6 +121,41 @@ func TestBadStreamsAreRefused(t *testing.T) {
 		if err := serve(t, c.peer, []byte(c.data), nil); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%q: error = %v, want %q", c.data, err, c.want)
 		}
+	}
+}
+
+// A peer dials again and again while its first news is still being taken in.
+func TestAPeersNewsNeitherPilesUpNorHoldsUpItsOtherLanes(t *testing.T) {
+	got, release := make(chan string, 100), make(chan struct{})
+	far := receiver(func(message []byte) {
+		if got <- string(message); message[0] == 'n' {
+			<-release
+		}
+	})
+	var serving sync.WaitGroup
+	dial := func(lane Lane, message string) net.Conn {
+		near, conn := net.Pipe()
+		go swallow(near)
+		serving.Go(func() { _ = far.Serve(t.Context(), 1, conn) })
+		// A pipe has no buffer, so the second write is read only once this stream has replaced the last.
+		_, _ = near.Write(append([]byte(greeting), byte(lane)))
+		_, _ = near.Write(append([]byte{0, 0, 0, byte(len(message))}, message...))
+		return near
+	}
+	dial(News, "news 0")
+	<-got
+	var last net.Conn
+	for i := range 9 {
+		last = dial(News, fmt.Sprint("news ", i+1))
+	}
+	control := dial(Control, "heartbeat")
+	if next := <-got; next != "heartbeat" {
+		t.Errorf("%q was handed on beside the first news", next)
+	}
+	close(release)
+	_, _ = last.Close(), control.Close()
+	if serving.Wait(); len(got) != 1 || <-got != "news 9" {
+		t.Error("more or other than the latest stream's news was handed on")
 	}
 }
 
