@@ -104,6 +104,9 @@ The price is a wrong guess now and then. In random runs with no liar, 1% fewer e
 A liar that stays under the threshold still has only the turns against it, so the promise remains 30 s. With another replica down, a leader that withholds its signatures also paused receipts for up to 6 s at a time, by always
 reaching the witnesses first. That was left, since a liar beside a dead replica can always stop the board.
 
+**Suspects in a ring.** The 30 s rest on the liar's own turn always working. But a liar can raise one honest replica's term, whose answers then count against it with the next. Four honest replicas that each suspect the next can elect nobody,
+even without the liar. This was found by reading, and no simulated liar has done it. A turn that leaves a replica out now clears the counts. Over 1,500 seeds with a liar, 352,205 entries then stood, against 352,665 before.
+
 **Two forgers** are each other's second opinion, so they depose any leader and bar honest replicas. Five replicas that go on with three cannot tolerate that. They also raised the turn's number to its limit, after which
 a replica's reports could not be read, and both rehearsals before the change never resumed. Such numbers are now ignored. The three rehearsals after it finished, with longest waits of 25, 27 and 50 s for 20 s of forging. In the simulation, two forgers can still use up the terms.
 

@@ -159,3 +159,46 @@ func TestTheFirstTurnOfAStallLeavesOutThePeerThatSpoilsTheExchange(t *testing.T)
 		}
 	}
 }
+
+// Four honest replicas that each ignored the next could elect nobody, even without the liar.
+func TestATurnThatLeavesOneOutBeginsWithNoSuspect(t *testing.T) {
+	c := newFirstOfFive(t)
+	c.cfg.Witnessed.MayOmit = true
+	for peer := 1; peer < 5; peer++ {
+		c.report(peer, wire.Now{Leader: Nobody})
+	}
+	c.peer(1).upsets = 4 * minUpsets
+	for peer := 1; peer < 5; peer++ {
+		c.report(peer, wire.Now{Leader: Nobody, Wish: 5})
+	}
+	if c.Status().LeftOut != 4 || c.suspect() != Nobody {
+		t.Errorf("%d is left out, and %d is the suspect", c.Status().LeftOut, c.suspect())
+	}
+}
+
+func TestADeposedLeaderCannotRaiseATermAlone(t *testing.T) {
+	c := newFirstOfFive(t)
+	c.report(2, wire.Now{Leader: Nobody, Seeking: true})
+	answer := &wire.Raft{Kind: pb.MsgAppResp, Term: 1}
+	if !c.believes(1, answer) {
+		t.Fatal("a replica in good standing cannot raise it either")
+	}
+	if c.watch.refusedUntil[1] = c.now + 1; c.believes(1, answer) {
+		t.Error("a deposed leader raised the term")
+	}
+}
+
+// Otherwise a liar could make every timer seconds long, by beginning a few terms.
+func TestTermsInQuickSuccessionDoubleTheTimerOnce(t *testing.T) {
+	c := newFirstOfFive(t)
+	for range 2 * maxDoublings {
+		c.termBegan()
+	}
+	if c.timer.timeout >= 4*retryTicks {
+		t.Errorf("the timeout is %d ticks", c.timer.timeout)
+	}
+	c.now += retryTicks
+	if c.termBegan(); c.timer.terms != 2 {
+		t.Errorf("%d terms count, after one has had its time", c.timer.terms)
+	}
+}

@@ -115,6 +115,9 @@ func (c *Core) takeTurn() {
 	choice := int(next%uint64(c.cfg.Replicas+1)) - 1
 	if choice != Nobody && choice != c.cfg.Self && c.takesTurns() && c.count(func(p *peer) bool { return p.now == nil && p.id != choice }) == 0 {
 		t.leftOut, c.peer(choice).report = choice, nil
+		for _, p := range c.peers {
+			p.upsets = 0 // A liar's own turn must work, even if it has made the others suspect one another.
+		}
 	}
 	if c.exchangePossible() {
 		c.wait()
