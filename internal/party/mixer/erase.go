@@ -15,6 +15,7 @@ import (
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/server/keyholder"
 	"hustings/internal/server/node"
 	"hustings/internal/server/partykey"
 	"hustings/internal/util/durable"
@@ -30,7 +31,7 @@ var ErrNotCopied = errors.New("too few replicas hold the list between this mixer
 // ErrKeyInUse refuses to erase a key from which another election's secrets derive.
 var ErrKeyInUse = errors.New("the mixer's key is not erased, since another election may need it to count")
 
-// Erase destroys the secrets in a mixer's key folder, and the steps in its data
+// Erase destroys the secrets in a mixer's key folder, and the steps and saved log in its data
 // folder, if the mixer has stopped, and the log proves that the result is final. It asks
 // the replicas for the log, unless published is that of an exported record.
 func Erase(ctx context.Context, id *node.Identity, published *record.Log, keys, data string) error {
@@ -49,7 +50,7 @@ func Erase(ctx context.Context, id *node.Identity, published *record.Log, keys, 
 	}
 	defer lock.Close()
 	// The party's key goes last, so that a failed run can be repeated.
-	if err := errors.Join(durable.Shred(sealingPath(keys, id.Election.ID)), os.RemoveAll(stepsRoot(data))); err != nil {
+	if err := errors.Join(durable.Shred(sealingPath(keys, id.Election.ID)), os.RemoveAll(stepsRoot(data)), os.RemoveAll(filepath.Join(data, keyholder.SavedLogFile))); err != nil {
 		return err
 	}
 	if err := errors.Join(durable.SyncDir(keys), checkUnused(keys)); err != nil {

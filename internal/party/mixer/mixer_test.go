@@ -257,7 +257,11 @@ func TestEraseWaitsForTheResult(t *testing.T) {
 		t.Fatalf("erasing a key that serves another election gave %v", err)
 	}
 	_, err = partykey.Load(keys)
-	c.Check(errors.Join(err, os.Remove(other), mixer.Erase(c.Ctx, id, nil, keys, data)))
+	saved := filepath.Join(data, keyholder.SavedLogFile) // as a mixer leaves it that was down at the close
+	c.Check(errors.Join(err, os.Remove(other), os.WriteFile(saved, nil, 0o600), mixer.Erase(c.Ctx, id, nil, keys, data)))
+	if _, err := os.Stat(saved); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("the saved log is left: %v", err)
+	}
 	left, err := filepath.Glob(filepath.Join(keys, "*"))
 	c.Check(err)
 	for _, path := range left {

@@ -50,7 +50,7 @@ func (v *View) follow(ctx context.Context) error {
 // openSavedLog keeps at most limit entries, and only if they are shown to begin the log that the
 // party's note names. So that note alone decides which log the party follows, and which proofs it skips.
 func (v *View) openSavedLog(ctx context.Context, limit int64) (*savedlog.Log, error) {
-	saved := savedlog.Open(v.Store.Beside(savedLogFile), v.Identity, limit, func(err error) {
+	saved := savedlog.Open(v.Store.Beside(SavedLogFile), v.Identity, limit, func(err error) {
 		v.logger.Warn("cannot save what it reads, so its next start will be slow", "error", err)
 	})
 	if saved.Checkpoint.N == 0 {

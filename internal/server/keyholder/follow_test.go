@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -20,6 +21,7 @@ import (
 	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/verifier"
 	"hustings/internal/server/node"
+	"hustings/internal/server/node/savedlog"
 	"hustings/internal/testkit/clustertest"
 	"hustings/internal/testkit/disktest"
 	"hustings/internal/testkit/electiontest"
@@ -58,7 +60,7 @@ func newRestarts(t *testing.T) *restarts {
 	return r
 }
 
-func (r *restarts) savedLog() string { return filepath.Join(r.disk.Dir, "data", savedLogFile) }
+func (r *restarts) savedLog() string { return filepath.Join(r.disk.Dir, "data", SavedLogFile) }
 
 // run starts the view, and stops it once its note covers all of p and it has no saved log of a closed poll.
 func (r *restarts) run(p *poll) (*View, error) {
@@ -167,5 +169,27 @@ func TestARestartedViewStillRefusesAnEntryThatItHasRead(t *testing.T) {
 		if _, err := r.run(repeated); !errors.As(err, new(*verifier.Finding)) || r.readAgain.Load() > 0 {
 			t.Errorf("a repeated %s gave %v, after %d requests for the first bundle", kind, err, r.readAgain.Load())
 		}
+	}
+}
+
+// The file is deleted at the close. If it stayed open, it would go on taking room on the disk.
+func TestNothingIsSavedFromTheCloseOn(t *testing.T) {
+	r := newRestarts(t)
+	r.Close()
+	r.shown.Store(new(r.Files()))
+	v := must(Open(r.Identity(election.Party{Role: election.Mixer}), r.disk.Dir, filepath.Dir(r.savedLog()), r.Log()))
+	life, stop := context.WithCancel(r.Ctx)
+	g, running := errgroup.WithContext(life)
+	for _, task := range []func(context.Context) error{v.Swarm.Run, v.Verifier.Run, v.follow} {
+		g.Go(func() error { return task(running) })
+	}
+	_, read := v.read.Until(running, func(c record.Checkpoint) bool { return c.N == r.State.Summary().Size })
+	stop()
+	if err := g.Wait(); !read {
+		t.Fatal(err)
+	}
+	saved := savedlog.Open(r.savedLog(), v.Identity, math.MaxInt64, func(err error) { t.Error(err) })
+	if saved.Close(); saved.Checkpoint.N != 0 {
+		t.Errorf("%d entries were sealed", saved.Checkpoint.N)
 	}
 }

@@ -24,9 +24,10 @@ const (
 	maxPollSize = 64 << 20
 	// saveGap is how much of an open poll a restart may have to verify again.
 	saveGap = 2 * time.Second
-	// savedLogFile is in the data folder while the poll is open.
-	savedLogFile = "saved-log"
 )
+
+// SavedLogFile is in the data folder until the party has seen the close.
+const SavedLogFile = "saved-log"
 
 // savedPoll is a party's note to itself of how far it has verified a poll.
 // Checking millions of ballots again would take a restart minutes.
@@ -67,7 +68,7 @@ func (v *View) savePoll(ctx context.Context) error {
 			if err := v.writePoll(savedPoll{Checkpoint: v.log.Seen().Note, Closed: &poll, Inputs: status.Inputs()}); err != nil {
 				return err
 			}
-			if err := os.RemoveAll(v.Store.Beside(savedLogFile)); err != nil {
+			if err := os.RemoveAll(v.Store.Beside(SavedLogFile)); err != nil {
 				v.logger.Warn("the saved log could not be deleted", "error", err)
 			}
 			return nil
