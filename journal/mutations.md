@@ -112,3 +112,41 @@ Each batch had a control that changed only a comment, or nothing, and passed.
 - Three of the new tests did not fail under their edits at first. Twice a later check refused the same input, so those tests now call the earlier one directly. And one record told only the Go checker from its edit.
 - Some edits were caught only by a test that ran out of time, which on a machine this busy is weak evidence. For one, a node that goes on after its party has moved, there is now `TestANodeStopsOnceItsPartyHasMoved`.
 - The simulation's default seeds missed the three edits to consensus. `make planted` finds a bug like the first with a seed of its own.
+
+## The last changes of version 3
+
+A third model made 37 edits to the checks that were added or moved after `c9be8e2`, by the same method. Each met only the tests of the nearest one to three packages, so the checkers' vectors
+and the rehearsals might have caught more. A control passed in the packages of the rules, the saved log, the timetable and the registrar.
+
+**The tests caught 22. The other 15 now each have a test,** which was seen to fail under its edit. None of the 15 was a fault in the product.
+
+| area | edits | survived |
+| --- | --- | --- |
+| the rules of the mix, the custodians and the backups | 12 | 4 |
+| the mixer's saved log | 5 | 1 |
+| the suspect and the election timer | 4 | 2 |
+| the replicas' streams | 4 | 3 |
+| the last call | 4 | 1 |
+| files that are written once | 2 | 1 |
+| the registrar and the officer | 4 | 3 |
+| a broken invariant, and holders with one number | 2 | 0 |
+
+| edit that survived | new test |
+| --- | --- |
+| A mixer's decryptions may have any numbers, and so have no limit. | `TestAMixersDecryptionsAreNumberedInOrderUpToALimit` |
+| The votes for one move count towards the next. | `TestEachMoveOfAMixerNeedsAMajorityOfItsOwn` |
+| The first box's digests let a slice into any box. | `TestASliceWaitsForTheDigestsOfItsOwnBox` |
+| The first mixer's backup counts for all. | `TestEveryMixerOwesABackupOfItsOwn` |
+| A mixer goes on saving after the close. | `TestNothingIsSavedFromTheCloseOn` |
+| A deposed leader can raise a term alone. | `TestADeposedLeaderCannotRaiseATermAlone` |
+| Every term doubles the timer, however short. | `TestTermsInQuickSuccessionDoubleTheTimerOnce` |
+| The end of any stream counts as the peer's death. | `TestOnlyTheEndOfTheHeartbeatsStreamIsADisconnection` |
+| The queue of news has no limit. | `TestQueueIsBounded`, now for every lane |
+| A replica endorses before it has joined. | `TestAReplicaEndorsesOnlyOnceItHasJoined` |
+| The officer's end waits for the other nodes' answers. | `TestTheOfficersEndWaitsForNoAnswer` |
+| A call that loses the race to write a pin goes on with its own value. | `TestOnceGivesTheValueOfACallThatCameFirst` |
+| A struck member who is named gets a code. | `TestAMemberWhoCannotVoteGetsNoCodeByName` |
+| The logo's hash is not compared. | `TestAReplicaCannotPutItsOwnPictureInTheLetters` |
+| The officer signs an end before the closing time. | `TestAFederationsElection`, which had been content with the board's refusal in the same words |
+
+Two of the 22 were caught only by tests that then waited until their time ran out: a saved log that is not deleted at the close, and a node that goes on after a broken invariant.

@@ -253,7 +253,7 @@ func TestAFederationsElection(t *testing.T) {
 
 	f.refused("club", `hustings officer extend --until "2900-06-02 17:00 UTC" --keys keys/officer`, "may be a slip")
 	f.refused("club", `hustings officer extend --until "2900-06-02 17:00 UTC" --keys keys/officer --yes=false`, "may be a slip")
-	f.refused("club", "hustings officer end --keys keys/officer", "before its closing time")
+	f.refused("club", "hustings officer end --keys keys/officer", "before its closing time, which is") // The officer signs nothing. The board would refuse it too.
 	f.officer(`extend --until "2090-06-02 17:00 Europe/London"`)
 	f.officer(`extend --until "2090-06-03 17:00 Europe/London"`)
 	f.officer("stop")

@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"reflect"
 	"testing"
@@ -9,6 +10,10 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"hustings/internal/party/board/notary"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
+	"hustings/internal/testkit/electiontest"
+	"hustings/internal/util/wait"
 )
 
 func sample() message {
@@ -23,6 +28,27 @@ func TestAMessageArrivesWholeUnlessItIsTooLarge(t *testing.T) {
 	}
 	if _, err := parseMessage(append(data, bytes.Repeat([]byte(" "), maxMessageSize)...)); err == nil {
 		t.Error("a message beyond the limit was read")
+	}
+}
+
+// The others count a replica as up, and use its signature on a close, only while it endorses.
+func TestAReplicaEndorsesOnlyOnceItHasJoined(t *testing.T) {
+	e := electiontest.New(t, electiontest.Config{Replicas: 5, Mixers: 7}).Election
+	for _, joined := range []bool{false, true} {
+		m := New(Config{
+			Node: &node.Node{Identity: &node.Identity{Election: e}}, Notary: notary.New(notary.Config{Quorum: record.QuorumOf(e)}), Joined: new(wait.Value[bool]),
+		})
+		m.Joined.Set(joined)
+		ctx, stop := context.WithCancel(t.Context())
+		err := m.Run(ctx, func(_ int, data []byte) {
+			if told, err := parseMessage(data); err != nil || (told.Endorsement != nil) != joined {
+				t.Errorf("with joined %v, it told %s (%v)", joined, data, err)
+			}
+			stop()
+		})
+		if stop(); err != nil {
+			t.Error(err)
+		}
 	}
 }
 

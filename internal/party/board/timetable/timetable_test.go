@@ -151,3 +151,10 @@ func TestTheLastCallWaitsForAnswersFromAfterEachClosingTime(t *testing.T) {
 		}
 	}
 }
+
+func TestTheOfficersEndWaitsForNoAnswer(t *testing.T) {
+	now, s := time.Unix(300, 0), election.Summary{Phase: election.Voting, Deadline: 200, Ended: true}
+	if New(new(election.Election), time.Time{}).Due(Moment{At: now, Clock: now, Summary: s, Failed: now}) == nil {
+		t.Error("the last call is not due")
+	}
+}
