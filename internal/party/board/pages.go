@@ -5,22 +5,33 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"net/http"
+	"time"
 
 	"hustings/internal/party/board/reading"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
 	"hustings/internal/server/site"
+	"hustings/internal/util/wait"
 )
 
-// PageFile is the data folder's copy of the election's voting page. With it, the
+// pageFile is the data folder's copy of the election's voting page. With it, the
 // replica still serves that page after an upgrade of the program.
-const PageFile = "page.html"
+const pageFile = "page.html"
+
+// servedSite is the site as the replica serves it now. It is built again when a missing page comes.
+type servedSite struct {
+	build func(site.Page) node.Handler
+	page  wait.Value[site.Page]
+	files wait.Value[node.Handler]
+}
 
 // addSite serves the board page, the one voting page that the manifest names, and the
 // files that it loads. given is Options.Page.
 func (r *replica) addSite(source site.Source, given string, readRate int) error {
-	copies := []string{r.path(PageFile)}
+	copies := []string{r.path(pageFile)}
 	if given != "" {
 		html, err := record.ReadFile(given, site.MaxPageSize)
 		if err != nil {
@@ -32,23 +43,53 @@ func (r *replica) addSite(source site.Source, given string, readRate int) error 
 		copies = append(copies, given)
 	}
 	page, missing := site.FindPage(r.e.Page, copies...)
-	files := r.handle(site.New(r.e, r.node.Addresses, page, source).Handler(readRate))
-	for _, pattern := range []string{"GET /" + record.ManifestFile, "GET /" + site.NetworkPath, "GET /file/", "GET /keys/"} {
+	r.site.build = func(page site.Page) node.Handler {
+		return site.New(r.e, r.node.Addresses, page, source).Handler(readRate)
+	}
+	files := r.handle(func(w http.ResponseWriter, req *http.Request) error {
+		if req.URL.Path == "/" && r.site.page.Load().HTML == nil {
+			return site.NoPage(missing)(w, req)
+		}
+		return r.site.files.Load()(w, req)
+	})
+	for _, pattern := range []string{"GET /{$}", "GET /" + record.ManifestFile, "GET /" + site.NetworkPath, "GET /file/", "GET /keys/"} {
 		r.node.HandleFunc(pattern, files)
 	}
 	r.node.Public.HandleFunc("GET /board", r.handle(site.ServeBoardPage))
-	if missing != nil {
-		if r.e.Page != (election.Hash{}) {
-			r.log.Warn("serving no voting page", "reason", missing)
-		}
-		r.node.Public.HandleFunc("GET /{$}", r.handle(site.NoPage(missing)))
+	return r.usePage(page)
+}
+
+// usePage serves the site with a page, which may be zero, and keeps a copy of that page.
+func (r *replica) usePage(page site.Page) error {
+	r.site.files.Set(r.site.build(page))
+	r.site.page.Set(page)
+	if page.HTML == nil {
 		return nil
 	}
-	if !page.Whole() {
-		r.log.Warn("some of the voting page's languages are missing: give --page a file that has its folder 'file' beside it")
+	return page.Save(r.path(pageFile))
+}
+
+// fetchPage asks the replicas for the voting page until one supplies it, if this one lacks any of
+// it. That happens when a newer release than the election's starts on an empty data folder.
+func (r *replica) fetchPage(ctx context.Context) error {
+	if page := r.site.page.Load(); r.e.Page == (election.Hash{}) || page.HTML != nil && page.Whole() {
+		return nil
 	}
-	r.node.Public.HandleFunc("GET /{$}", files)
-	return page.Save(r.path(PageFile))
+	for pause := time.Second; ; pause = min(2*pause, time.Minute) {
+		var failures error
+		for _, peer := range r.node.Peers(election.Board) {
+			page, err := site.FetchPage(ctx, r.e, peer)
+			if err == nil {
+				r.log.Info("fetched the voting page from another replica")
+				return r.usePage(page)
+			}
+			failures = errors.Join(failures, err)
+		}
+		r.log.Warn("no replica supplies the whole voting page: give --page that file, with its folder 'file' beside it", "error", failures)
+		if !wait.Sleep(ctx, pause) {
+			return nil
+		}
+	}
 }
 
 // siteSource implements site.Source.

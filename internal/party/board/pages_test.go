@@ -1,6 +1,7 @@
 package board
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"log/slog"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
+	"hustings/internal/testkit/electiontest"
 )
 
 func TestReplicaKeepsTheElectionsPageThroughAnUpgrade(t *testing.T) {
@@ -46,8 +48,29 @@ func TestReplicaKeepsTheElectionsPageThroughAnUpgrade(t *testing.T) {
 	expect("with only its own page", nil, http.StatusNotFound)
 	expect("given the page", page, http.StatusOK)
 	expect("at the next start", nil, http.StatusOK)
-	if err := os.WriteFile(filepath.Join(dir, PageFile), []byte("damaged"), 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(dir, pageFile), []byte("damaged"), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	expect("with a damaged copy", nil, http.StatusNotFound)
+}
+
+func TestAWipedReplicaFetchesTheElectionsPageFromAnother(t *testing.T) {
+	t.Parallel()
+	page, given := []byte("the page of an earlier release"), filepath.Join(t.TempDir(), "given.html")
+	if err := os.WriteFile(given, page, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	c := newCluster(t, electiontest.Config{Replicas: 3, Edit: func(m *election.Manifest) { m.Page = sha256.Sum256(page) }}, Options{Page: given})
+	serves := func() bool {
+		got, err := record.Call(t.Context(), http.DefaultClient, c.at(0).url+"/", nil, 100, patience)
+		return err == nil && bytes.Equal(got, page)
+	}
+	c.options.Page = ""
+	c.stop(1, 2)
+	c.replace(0, "")
+	c.start(0, 2)
+	c.eventually("the wiped replica serves the page", serves)
+	c.stop(0, 2)
+	c.start(0)
+	c.eventually("it serves the page by itself", serves)
 }

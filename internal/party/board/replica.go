@@ -130,6 +130,7 @@ type replica struct {
 	endorser  *endorsing.Endorser
 	reporter  *reporting.Reporter
 	metrics   *metrics
+	site      servedSite
 
 	applied       wait.Value[applied]
 	durable       wait.Value[applied]
@@ -290,7 +291,7 @@ func (r *replica) run(ctx context.Context) error {
 			})
 		}
 	}
-	start(r.services.Run, r.reporter.Probe, r.reporter.WatchHosts)
+	start(r.services.Run, r.reporter.Probe, r.reporter.WatchHosts, r.fetchPage)
 	start(r.blobs.Swarm.Run, r.blobs.Store.SyncBehind, func(ctx context.Context) error {
 		// The replay needs the swarm if a chunk of the roll is damaged.
 		began := time.Now()

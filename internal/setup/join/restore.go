@@ -8,11 +8,9 @@ import (
 	"io/fs"
 	"net/http"
 	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
-	"hustings/internal/party/board"
 	"hustings/internal/party/custodian"
 	"hustings/internal/party/officer"
 	"hustings/internal/protocol/chunk"
@@ -21,7 +19,6 @@ import (
 	"hustings/internal/server/node"
 	"hustings/internal/server/site"
 	"hustings/internal/setup"
-	"hustings/internal/util/durable"
 )
 
 // Restore rebuilds a party's folder from its key and the public URL of one replica, and takes the
@@ -88,26 +85,18 @@ func (j *joining) fetch(ctx context.Context, url string) error {
 	if err != nil {
 		return err
 	}
-	if err := fetchFiles(ctx, e, self.Role, record.Servers(http.DefaultClient, url)[0]); err != nil {
-		j.Warn(fmt.Errorf("not every file was restored from %s: %w", url, err))
+	if self.Role == election.Officer {
+		if err := fetchImages(ctx, e, record.Servers(http.DefaultClient, url)[0]); err != nil {
+			j.Warn(fmt.Errorf("not every image was restored from %s: %w", url, err))
+		}
 	}
 	return j.store(e, network, self.Role)
 }
 
-// fetchFiles gives a replica the voting page, since this release may have another, and the officer the images.
-func fetchFiles(ctx context.Context, e *election.Election, role election.Role, replica chunk.Peer) error {
-	if role == election.Board && e.Page != (election.Hash{}) {
-		page, err := site.FetchPage(ctx, e, replica)
-		if err != nil {
-			return err
-		}
-		if err := durable.MkdirAll(DataFolder, 0o700); err != nil {
-			return err
-		}
-		return page.Save(filepath.Join(DataFolder, board.PageFile))
-	}
-	for i := 0; role == election.Officer && i < len(e.Images()); i++ {
-		data, err := site.FetchPicture(ctx, e, replica, e.Images()[i])
+// fetchImages gives the officer the logo and photographs.
+func fetchImages(ctx context.Context, e *election.Election, replica chunk.Peer) error {
+	for _, hash := range e.Images() {
+		data, err := site.FetchPicture(ctx, e, replica, hash)
 		if err == nil {
 			err = officer.SaveImage(setup.Files.Manifest, data)
 		}
