@@ -20,6 +20,8 @@ func (w *Walk) advanceMix() {
 		w.standIn(w.IntN(len(w.Mixers)))
 	case box.Waiting != nil && w.oneIn(2):
 		w.publish(box.Waiting.Output)
+	case !box.Complete && len(box.Chain) > 0 && w.oneIn(4): // The last link's author goes again.
+		w.shuffle(box.Order[len(box.Chain)-1:], len(box.Chain), box.Last)
 	case !box.Complete:
 		w.shuffle(box.Order[len(box.Chain):], len(box.Chain), box.Last)
 	case box.Opened && !w.oneIn(3):

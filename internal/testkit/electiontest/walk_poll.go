@@ -42,6 +42,10 @@ func (w *Walk) meddleInPoll() {
 		func() { w.offer(&election.Strike{Registrar: registrar, Slot: slot}) },
 		func() {
 			w.byRegistrars(func(i int) election.Entry { return &election.Removal{Registrar: i, Slot: slot} })
+			if w.oneIn(2) {
+				w.claim(slot)
+				w.offer(w.State.Proposal().Amend())
+			}
 		},
 		func() { w.reissue(registrar, slot) },
 		func() { w.claim(slot) },
