@@ -32,8 +32,8 @@ type Options struct {
 	Mirrors []string
 	// AllowInsecure accepts the test-small suite.
 	AllowInsecure bool
-	// Seen, if set, is a checkpoint or a receipt that the record must agree with.
-	Seen []byte
+	// Seen holds checkpoints and receipts, each of which the record must agree with.
+	Seen [][]byte
 	// Fork, if set, is a proof of two conflicting checkpoints, to check in place of the log.
 	Fork []byte
 	// Scratch is an empty folder for the lists, which the caller removes. By
@@ -69,9 +69,10 @@ type manifestParser = func([]byte) (*election.Election, error)
 // checker is one run of Verify.
 type checker struct {
 	Options
-	report  *Report
-	scratch *chunk.Store
-	copy    recordCopy
+	report   *Report
+	scratch  *chunk.Store
+	copy     recordCopy
+	recalled []record.Checkpoint // those of Options.Seen
 }
 
 // Verify checks the record in a folder or at a URL. The report is never nil, and
@@ -247,32 +248,36 @@ func (c *checker) checkRecord(ctx context.Context, state *election.State) error 
 	return nil
 }
 
-// recall makes the log's reader refuse any log that conflicts with the checkpoint or
-// receipt that the user holds.
+// recall opens the checkpoints and receipts that the user holds, and makes the log's
+// reader refuse any log that conflicts with the longest. readLog compares the others.
 func (c *checker) recall(e *election.Election, log *record.Log) error {
-	if c.Seen == nil {
-		return nil
-	}
-	seen, err := record.OpenCheckpoint(e, c.Seen)
-	if text := record.FindReceipt(c.Seen); bytes.HasPrefix(text, []byte("c2sp.org/tlog-proof")) {
-		var receipt *record.Receipt
-		if receipt, err = record.NewVerifier(e).Receipt(text); err == nil {
-			seen = receipt.Checkpoint
+	for i, file := range c.Seen {
+		seen, err := record.OpenCheckpoint(e, file)
+		if text := record.FindReceipt(file); bytes.HasPrefix(text, []byte("c2sp.org/tlog-proof")) {
+			var receipt *record.Receipt
+			if receipt, err = record.NewVerifier(e).Receipt(text); err == nil {
+				seen = receipt.Checkpoint
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("file %d of %d is no checkpoint or receipt of this election: %w", i+1, len(c.Seen), err)
+		}
+		if c.recalled = append(c.recalled, seen); seen.N >= log.Seen().N {
+			log.Recall(seen)
 		}
 	}
-	if err != nil {
-		return fmt.Errorf("the file is no checkpoint or receipt of this election: %w", err)
-	}
-	log.Recall(seen)
 	return nil
 }
 
 func (c *checker) readLog(ctx context.Context, r *verifier.Reader, state *election.State, live bool) error {
 	// A follower starts with Next, since a board that has just started has no checkpoint.
-	if live && c.Seen == nil {
+	if live && len(c.Seen) == 0 {
 		return r.Follow(ctx)
 	}
 	checkpoint, err := r.Log.Latest(ctx)
+	for i := 0; err == nil && i < len(c.recalled); i++ {
+		err = r.Log.Include(ctx, c.recalled[i])
+	}
 	if _, forked := errors.AsType[*record.Fork](err); forked || ctx.Err() != nil || errors.Is(err, ErrUnavailable) {
 		return cmp.Or(err, ctx.Err())
 	} else if errors.Is(err, record.ErrBehind) {

@@ -264,9 +264,16 @@ func TestTwoConflictingCheckpointsProveAFork(t *testing.T) {
 	p.Finish()
 	dir := save(t, p.Files())
 
-	wantResult(t, verifyAt(t, dir, audit.Options{Seen: earlier}), p)
-	found := verifyAt(t, dir, audit.Options{Seen: conflicting})
+	wantResult(t, verifyAt(t, dir, audit.Options{Seen: [][]byte{earlier}}), p)
+	found := verifyAt(t, dir, audit.Options{Seen: [][]byte{conflicting}})
 	wantFailure(t, found, "A17", "board:1, board:2, board:3, board:4")
+	whole := p.Files()[record.CheckpointFile]
+	wantResult(t, verifyAt(t, dir, audit.Options{Seen: [][]byte{whole, earlier}}), p)
+	for _, seen := range [][][]byte{{conflicting, whole}, {whole, conflicting, earlier}} {
+		for _, location := range []string{dir, serve(t, p.Files()).URL} {
+			wantFailure(t, verifyAt(t, location, audit.Options{Seen: seen}), "A17", "board:1, board:2, board:3, board:4")
+		}
+	}
 
 	// The proof convinces someone who has only the manifest.
 	dir = save(t, files{record.ManifestFile: p.Bytes})
@@ -284,7 +291,7 @@ func TestARecordThatEndsBeforeASeenCheckpointFails(t *testing.T) {
 	p := finishedPoll(t, electiontest.Config{Mixers: 1}, 1)
 	longer := p.FilesOf(append(slices.Clone(p.Entries), []byte("more")))[record.CheckpointFile]
 	for _, location := range []string{save(t, p.Files()), serve(t, p.Files()).URL} {
-		r := verifyAt(t, location, audit.Options{Seen: longer})
+		r := verifyAt(t, location, audit.Options{Seen: [][]byte{longer}})
 		if wantFailure(t, r, "A17", "publisher"); !strings.Contains(r.Error, "out of date") {
 			t.Errorf("got %s", r.Error)
 		}

@@ -60,8 +60,15 @@ func newVerifyCommand() *cobra.Command {
 	flags.BoolVar(&options.Follow, "follow", false, "stay with a live election at a URL until it has a result")
 	flags.BoolVar(&options.EveryLink, "every-link", false, "also check each mixer's proof alone, against its own two lists")
 	flags.StringVar(&options.Election, "election", "", "the `identity` or fingerprint that the election must have")
-	flags.Func("seen", "a receipt or checkpoint `file` that the record must agree with", readInto(&options.Seen))
-	flags.Func("fork", "check this `file`'s proof that the board signed two conflicting logs", readInto(&options.Fork))
+	flags.Func("seen", "a receipt or checkpoint `file` that the record must agree with; may be repeated", func(path string) error {
+		seen, err := record.ReadFile(path, record.MaxReceiptSize)
+		options.Seen = append(options.Seen, seen)
+		return err
+	})
+	flags.Func("fork", "check this `file`'s proof that the board signed two conflicting logs", func(path string) (err error) {
+		options.Fork, err = record.ReadFile(path, record.MaxReceiptSize)
+		return err
+	})
 	flags.BoolVar(&stages, "stages", false, "show every stage of each STV count")
 	flags.BoolVar(&asJSON, "json", false, "print the report as one JSON object")
 	cli.InsecureFlag(cmd, &options.AllowInsecure)
@@ -90,11 +97,4 @@ func runChecker(cmd *cobra.Command, location string, options audit.Options) (*au
 		}
 	})
 	return audit.Verify(cmd.Context(), location, options)
-}
-
-func readInto(content *[]byte) func(path string) error {
-	return func(path string) (err error) {
-		*content, err = record.ReadFile(path, record.MaxReceiptSize)
-		return err
-	}
 }

@@ -1,5 +1,6 @@
 /** The two checkers side by side. These tests need bin/hustings, which `make test` builds. */
 import assert from "node:assert/strict";
+import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { fromUtf8, hex, utf8 } from "../protocol/bytes.ts";
@@ -88,6 +89,31 @@ test("both checkers name the replicas that signed a conflicting checkpoint", asy
   const second = () =>
     checkRecord([folderSource(folder)], { seen: [fromUtf8(files.get("checkpoint") ?? assert.fail())] });
   assert.equal((await agree(folder, second, "--seen", join(other, "checkpoint"))).check, "A17");
+});
+
+test("both checkers judge every file that is given with --seen", async (t) => {
+  const { files } = cases.find(({ name }) => name === "completions come out of order") ?? assert.fail();
+  const [folder, other] = [writeFolder(t, good), writeFolder(t, files)];
+  for (const order of [
+    [other, folder],
+    [folder, other],
+  ]) {
+    const paths = order.map((each) => join(each, "checkpoint"));
+    const second = () => checkRecord([folderSource(folder)], { seen: paths.map((path) => readFileSync(path, "utf8")) });
+    assert.equal((await agree(folder, second, ...paths.flatMap((path) => ["--seen", path]))).check, "A17");
+  }
+});
+
+test("both checkers take a receipt as a member saves or mails it", async (t) => {
+  const folder = writeFolder(t, new Map());
+  await run("tar", "-xzf", "cmd/hustings/testdata/released/version2.tar.gz", "-C", folder);
+  const [record, file] = [join(folder, "records/plain"), join(folder, "voting/receipt.txt")];
+  const saved = readFileSync(file, "utf8");
+  for (const text of [saved, saved.slice(saved.indexOf("c2sp.org/")), saved.replace(/.{1,60}/g, "> $&\r\n")]) {
+    writeFileSync(file, text);
+    const second = () => checkRecord([folderSource(record)], { seen: [text] });
+    assert.equal((await agree(record, second, "--seen", file)).verdict, "verified");
+  }
 });
 
 test("both count random STV contests, full of ties, alike", async (t) => {

@@ -4,6 +4,7 @@ import { readHash, verifyCheckpoint, verifyReceipt, type Checkpoint } from "../p
 import { demand, Failure } from "../protocol/failure.ts";
 import { partyName, type Election, type Role } from "../protocol/manifest.ts";
 import { isConsistent, treeRoot } from "../protocol/merkle.ts";
+import { findReceipt } from "../protocol/receipt.ts";
 import { Fault, within } from "./fault.ts";
 
 function signedBoth(a: Checkpoint, b: Checkpoint): string {
@@ -46,7 +47,8 @@ export function reportFork(election: Election, text: string): never {
 }
 
 /** Opens a receipt or checkpoint that the user gave. */
-export function readSeen(election: Election, text: string): Checkpoint {
+export function readSeen(election: Election, given: string): Checkpoint {
+  const text = findReceipt(given);
   const verify = text.startsWith("c2sp.org/") ? verifyReceipt : verifyCheckpoint;
   return within("A17", () => verify(election, text), "user");
 }

@@ -7,10 +7,11 @@ import { verifyReceipt } from "../protocol/checkpoint.ts";
 import { SpellingError } from "../protocol/code.ts";
 import { at } from "../protocol/lists.ts";
 import { loadElection } from "../protocol/manifest.ts";
+import { findReceipt } from "../protocol/receipt.ts";
 import { mutations, readVectors, verdict, type LogVectors } from "../protocol/testing.ts";
 import { readChallenge, writeChallenge } from "./challenge.ts";
 import { publicFragment, readIdentity, readLink, readUrl } from "./link.ts";
-import { findReceipt, wordsAgree } from "./receipt.ts";
+import { wordsAgree } from "./receipt.ts";
 
 const log = readVectors("v2/log") as LogVectors;
 const election = loadElection(utf8(log.manifest));
