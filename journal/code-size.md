@@ -20,6 +20,31 @@ The times are the least of 30 runs of `BenchmarkPaths` for each of its six tuned
 
 Giving the replica's health, endorsing and reports, and the keyholder's shuffling, a package each added about 160 lines. They were split all the same, since each can now be read alone.
 
+## A reading of the whole
+
+The first attempt had searched with tools, and left 67,934 lines. Then models that had not written them read nearly all of the packages from end to end, to delete what an auditor need not read.
+The aim was 3,100 lines. They found about 1,000, and a mixer's saved log and the fixes below took a quarter of that back. So the guess that hasty work had left whole mechanisms twice was wrong: the club, the desk and the
+checklist were already thin layers on shared code.
+
+| option | operators' lines | cost | taken |
+| --- | --- | --- | --- |
+| Carry the replicas' signatures on the transport that consensus has, and smaller changes to the replica | −380 | A review then found that a liar could pile up signatures on a lock that consensus needs, which was fixed. | yes |
+| One way for every command to load a party and make a change | −217 | Half of that is the headers of small files that were merged. | yes |
+| One kind of write-once file, announcement and handler in the mixer, issuer and node | −151 | none | yes |
+| One way for the registrar to begin a run, lock and send one mail | −123 | none | yes |
+| Each entry of the mix holds its own rules | −120 | none | yes |
+| One estimate of the quotient for credential products, and other second ways of doing one thing | −140 | none | yes |
+| Move the board's client and the reader of BLT files out of what a checker links | +73 | The auditor's part loses 1,425 lines that no check runs. | yes |
+| One routine for a credential's add, subtract and carry | about −90 | 1 to 2% slower | no |
+| A credential's product as a loop over rows; its square too | about −350; −650 | 2 to 17% slower; 10 to 34% | no |
+| A shorter prover of receipts | not counted | up to nine times slower | no |
+| Drop the sharded search for duplicate members, and the sorted inserts | about −100 | Not built. They make the import of 6 million members quick. | no |
+
+The arithmetic's costs are median ratios of 600 turns in one process, on a busy machine. The square's are from 30 runs.
+
+What is left to cut would cost speed or a feature, or would only move lines to another program. The reading paid in another way: it found more than a dozen faults. The worst were a mixer's entry that the board took and the
+second checker refused, and letters that were lost when several clerks printed at once.
+
 ## Making elections of version 1 in tests
 
 The rehearsal's test and one browser test still make such an election, by editing its manifest. No product code serves them. The stored polls of the first release

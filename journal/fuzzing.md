@@ -255,6 +255,9 @@ coverage would reach further, but it would be another package to install and aud
 | `web/protocol` | a seeded test | a party's entry of any version | 939 |
 | `web/protocol` | a seeded test | a manifest of any version | 2,141 |
 
+Two parsers were rewritten afterwards, and each ran for 10 more minutes on three workers at `571009e`, with no failure. `FuzzSavedLog` moved to `server/node/savedlog`, which mixers now share, and took 234,000 inputs.
+`FuzzParseMessage` in `party/board/gossip` reads a replica's signatures, and took 11 million.
+
 These have no target: the seal around a backup's slots, which must open before anything is parsed; `manifest-source.json` and the registrar's
 database, which libraries decode; the query of an issuer's list of changes, which is one number; and the page's reading of its language files, which are checked by hash first.
 `FuzzLoans` ends where a mixer has noted what it was offered. The mixers' own tests cover the taking of columns.
