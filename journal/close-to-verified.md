@@ -213,6 +213,7 @@ On one idle machine of 32 vCPUs with AVX2, at 200,000 voters, three times each i
 | against | old, s | new, s | ratio |
 | --- | --- | --- | --- |
 | `5cb1a39` (new: `734d5d6`) | 12.5, 12.1, 11.5 | 9.6, 9.1, 8.6 | 0.75 |
+| `5cb1a39` again, with the finished code (new: `4344ba0`) | 11.1, 10.5, 10.3 | 8.9, 8.4, 8.1 | 0.80 |
 | the baseline, `fea2789` (new: `e79ca5f`) | 39.9, 36.4, 35.1 | 8.4, 8.0, 8.3 | 0.23 |
 | a cold check of 1 million on 8 of its vCPUs, `5cb1a39` (new: `58f56da`) | 24.3, 24.2, 25.3 | 18.5, 18.1, 18.5 | 0.76 |
 
