@@ -15,6 +15,11 @@ export function readerOf(engine: Engine) {
     engine.evaluate(`((__name) => (${String(work)})(...${JSON.stringify(args)}))((value) => value)`) as Promise<
       Awaited<R>
     >;
+  /** Runs a function that leaves the page. The page may be gone before its answer comes, as Chromium and Firefox then say. */
+  const leave = <A extends unknown[]>(work: (...args: A) => void, ...args: A) =>
+    run(work, ...args).catch((error: unknown) => {
+      if (!/Execution context was destroyed|Document was unloaded/.test(String(error))) throw error;
+    });
   /** Waits for something in the page, which may be loading meanwhile. */
   const waitFor = <A extends unknown[], R>(what: string, work: (...args: A) => R, ...args: A) =>
     until(what, () => run(work, ...args).catch(() => undefined)).catch(async (error: unknown) =>
@@ -67,10 +72,10 @@ export function readerOf(engine: Engine) {
       for (const name of names) await engine.click(...(await find(name)));
     },
     /** Opens a link in the same tab. */
-    follow: (url: string) => run((url) => location.assign(url), url),
-    back: () => run(() => history.back()),
+    follow: (url: string) => leave((url) => location.assign(url), url),
+    back: () => leave(() => history.back()),
     reload: async () => {
-      await run(() => {
+      await leave(() => {
         document.body.id = "old";
         location.reload();
       });
