@@ -4,67 +4,126 @@
 
 ## The third release
 
-The model wrote none of the system, and did not read the rehearsal's history check, only the format of its history. No run lost a saved ballot, showed a fork, gave a wrong count or named an honest party.
-Two of the four runs on separate machines were cut short, and show that nodes at 3,000 new devices a second have little slack.
+Two models made this check, one after the other, and neither wrote any of the system. Their verdicts do not rest on the rehearsal's history check.
+No judged run lost a saved ballot, showed a fork, gave a wrong count or named an honest party.
+
+**The final run, on 4344ba0, broke no promise at 3,000 new devices a second throughout.** It had replicas of 8 cores, and its total outages came at the end of the poll.
+No run at that rate has worked off a long outage in the middle of a poll. Four were cut short by their own generators.
 
 ### The recorder and the judge
 
 Both were written from the specification, import nothing of Hustings, and are not in the repository.
 
-The rehearsal supplied the faults and the new devices, with a TLS connection of their own to each node. Beside them, the recorder ran 100 voters a second with its own cryptography, and kept every request and answer as raw bytes.
-A quarter voted normally. The others asked every node at once, sent rival claims or ballots, came back later, cast around the close, or tried a wrong code, a wrong class, a borrowed signature or a copied ciphertext.
+The rehearsal supplied most faults and the new devices, with a TLS connection of their own to each node. Partitions, power cuts and a slow disk came from outside it. Beside the devices, the recorder ran 60 or 100 voters a second with its own cryptography,
+and kept every request and answer as raw bytes. A quarter voted normally. The others asked every node at once, sent rival claims or ballots, came back later, cast after the deadline, or tried a wrong code, a wrong class, a borrowed signature or a copied ciphertext.
 Its readers followed each replica's checkpoint, newest entries, status and result, each issuer's checkpoint, and each mixer's checkpoint, head and releases.
 
 The judge rebuilds the Merkle tree, and checks the signatures of checkpoints and entries, each raw receipt, each claim's and ballot's proof, and each credential. It follows every box's seven links from its own digest of the ballots,
 checks the proofs of decryption, and compares the plaintexts with the votes that were meant. It counts those votes itself, and compares every stage with the published result.
 
-A good recording was spoiled in 35 ways, and the judge reported each under the right promise. Its tools were themselves wrong three times. The recorder dropped voters who were still at work when the run ended, and the judge rounded a class's last slot
-the other way. In a run that was cut short, it also took entries that came after the record had been copied for a fork.
+From the fifth run on, it does three more things.
+
+- **It checks every proof of shuffle,** alone and in pairs. The specification was enough for that: the code accepted a rehearsal's honest proofs at the first try, and rejected its cheat. It then gave the expected verdict on all 41 proofs in the vectors.
+- **It follows a change to the roll.** During the poll, 40 members are added, 40 struck and 80 given a new code, and another 80 changes have only one registrar's agreement. All those members then try to vote.
+- **It reads the faults from logs that a power cut leaves alone,** and excuses a false checkpoint only from a replica that was then under orders to lie.
+
+A good recording was spoiled in 50 ways, eight of them in a shuffle's lists, statement or proof, and the judge reported each under the right promise. The tools were themselves wrong three times. The recorder dropped voters who were still at work when the run ended,
+and the judge rounded a class's last slot the other way. In a run that was cut short, it also took entries that came after the record had been copied for a fork.
 
 ### Runs
 
-Each workload has five contests, four or five weighted classes and as many boxes, uneven traffic, and a poll that closes by the clock.
+Each workload has four or five contests, four or five weighted classes, uneven choices of node, and a poll that closes by the clock. The virtual machines shared busy hosts, and their traffic went through tunnels that use their own cores.
+So one run's waits say little about another's. Issuers and intake nodes had 4 cores, unless the text says otherwise.
 
-| commit | machines | new devices | faults | outcome |
+| run | commit | machines, and a replica's cores | new devices | outcome |
 | --- | --- | --- | --- | --- |
-| 5064856 | 22, with replicas of 4 cores | 447,500, at about 3,000 a second | Power was cut on all issuers, all replicas and all mixers. 17 others fired, with `lie`, `forge`, `censor` and three floods. | Cut short at the deadline, when the generators ran out of files. No promise was broken until 10 s before that, and there was no mix. |
-| 9ec6840 | the same | 163,500, at 2,600 a second | `lie`, `forge` and three wipes in the poll, and eight faults in the mix | 165,775 ballots were counted, and no promise was broken. |
-| 35fb891 | 26, with replicas of 8 cores | 91,542, at 3,000 a second | The leader forged, while two mixers were down and an issuer was flooded. | The log stood still for 13 s, and the generators ran out of files. No promise was broken in the part that could be judged. |
-| **35fb891, the final run** | the same | 380,300 over 145 s | the 30 below, and five power cuts | 384,781 ballots were counted, and no promise was broken. |
+| 1 | 5064856 | 22, and 4 | 447,500, at about 3,000 a second | Power cuts and 17 other faults. The generators ran out of files at the deadline. The part before that broke no promise. |
+| 2 | 9ec6840 | 22, and 4 | 163,500, at 2,600 a second | 165,775 ballots were counted, and no promise was broken. |
+| 3 | 35fb891 | 26, and 8 | 91,542, at 3,000 a second | A forging leader stalled the log for 13 s, and the generators ran out of files. The part before that broke no promise. |
+| 4 | 35fb891 | 26, and 8 | 380,300, mostly at 3,000 a second, but at 700 around the forging | 30 faults and five power cuts. 384,781 ballots were counted, and no promise was broken. |
+| 5 | 48faf97 | 43, and 4 | 136,323, at 3,000 a second | Generators of 2 cores were saturated from the start, and gave up after about 45 s. A forging leader stalled the log for 16 s. The part that was judged broke no promise. |
+| 6 | 48faf97 | 43, and 4 | 180,000, at 1,200 a second | 23 faults, three partitions and four power cuts. 188,271 ballots were counted, and no promise was broken. A forging leader stalled the log for 12.5 s, and the longest wait was 24 s. |
+| 7 | 4344ba0 | 41, and 8 | 266,385, at 3,000 a second | After 57 s, a partition left no side a quorum and stopped receipts for about 8 s. One generator ran out of files. The record could not be copied, so this run was not judged. |
+| **8, the final run** | **4344ba0** | 41, and 8 | 450,000, at 3,000 a second | 449,172 ballots were counted, and no promise was broken. |
+| 9 | 4344ba0 | 40, and 4 | 450,000, at 3,000 a second | It was stopped after the deadline, when the time for the machines ran out. The poll broke no promise, and there was no close or mix. |
 
-**The final run repeats the one before it with one change: only 700 devices a second arrive during the 19 s around the forging.** Otherwise the rate is 2,000 to 3,500, and mostly 3,000. The generators cannot hold more than about
-11 s of waiting devices. This time the forger was barred and caused no stall, so the run does not show recovery from a long one.
+In runs 5 and 6, two issuers had only 2 cores. In runs 8 and 9, one intake node had 3, and in runs 7 to 9 two mixers shared a machine. Run 9's issuers had 8 cores.
 
-- In the poll, a leader was paused, forged, lied, censored and was isolated. Two replicas lost their data together, one was narrowed, and two were killed 6 s before the deadline. Issuers and mixers were wiped and killed, an intake node was slowed,
-  and a node of each public kind was flooded. Power was cut on all mixers, on all issuers and on all replicas in turn, each for about a second.
-- In the mix, one mixer cheated in a proof and one in a decryption. Others withheld, or were killed, wiped, narrowed or slowed. A replica was flooded, one censored and one was wiped. Power was cut on all mixers and all replicas together.
+**The final run is run 7 with a new seed and its outages moved.** Only 20 of the 29 generators that were wanted could be had. In run 7 they, and the issuers, were still saturated 12 s after receipts resumed, and the waits were growing.
+So the faults that stop all voting were put in the poll's last 13 s and just after, where no new devices follow them. The partition in mid-poll left one side a quorum, and two intake nodes lost power in mid-poll. The rate did not change.
 
-Every device that came in time got a receipt, with a median wait of 0.28 s, a p99 of 5.1 s and a longest of 13.2 s. The longest stall was 3.5 s, and the result came 61 s after the close. The judge checked 31,378 raw receipts and 26,910 checkpoints.
-Only the two cheats were named, and only the forger and the liar were barred. A power cut erases a machine's list of faults, so the judge was told from the logs which replica had lied.
+| seconds into the poll of 150 | faults in the final run |
+| --- | --- |
+| 6 to 40 | The leader forged, while two mixers were down and an issuer was flooded for 10 s. |
+| 44 to 54 | One issuer was wiped and one killed, an intake node was flooded, a replica's disk was slowed, and the roll changed. |
+| 57 and 76, for 6 s each | Two replicas, an issuer, an intake node and two mixers were cut off together. Then a like group was cut off one way. |
+| 92 to 130 | The leader lied while a replica was flooded. Two intake nodes lost power, a replica was wiped, and an intake node and an issuer were slowed. |
+| 137 to 158 | All replicas lost power, and two were killed 7 s later. A partition left no side a quorum across the deadline. Then four issuers lost power. |
+| in the mix | One mixer cheated in a shuffle and one in a decryption. Others withheld, or were killed, wiped, narrowed or slowed. A replica was flooded, and the leader censored. Four mixers lost power, a partition divided mixers and replicas, and all replicas lost power. |
 
-Seventeen small runs on one overloaded machine drew crashes, wipes and mixers' faults at random. All gave the true count. In four, devices that came before the deadline were refused as late. One was the third finding below.
-In the others the machine was slow enough that pages took 5 s, but four devices had loaded in time and the delay of their claims was not explained.
+| a device's wait, in seconds | run 8 | run 9 |
+| --- | --- | --- |
+| median, p99 and longest of all | 0.26, 19.7 and 28.6 | 0.66, 35.7 and 44.8 |
+| the worst p99 of those who came in any 5 s before the outages | 3.7 | 4.5 |
+| the longest time for which the log stood still in the poll | 7.0 | 20.5 |
+
+Between 2,863 and 3,107 devices arrived in each second. In both runs, every eligible device with a valid ballot got a receipt, and the forger never stopped the log for as long as 1.5 s. Only replicas that lied or forged were barred.
+In run 9 the replicas were two thirds to nine tenths busy without a fault, and three of the outages ran together.
+
+In the final run the judge checked 19,417 raw receipts, 30,275 checkpoints and 54 proofs of shuffle, of which only the cheat's failed. Only the two cheats were named. The last call came 50 s after the deadline, since an outage holds the poll open while ballots keep coming.
+The result came 150 s after the close, but a mixer withheld for 126 s of that, by the sixth finding below.
+
+The rehearsal's own history check fails these runs. It does not know the recorder's voters, or a liar whose machine later lost power. In run 9 it also blamed receipts that were newer than its copy of the log, and the judge found all of them on the exported record.
+
+Small runs on one busy machine drew crashes, wipes, lies and mixers' faults at random. The first 17 all gave the true count, but in four of them devices that came before the deadline were refused as late. Another 22, made while the last changes landed, broke no promise.
+Nor did five in which a replica forged for 38 s while two mixers were down.
 
 ### Findings
 
-1. **Replicas of 4 cores that also serve the page do not work off a backlog at 3,000 new devices a second.** After the power cuts, the median wait stayed near 5 s for two minutes, with further faults. This was not fixed. Replicas of 8 cores recovered from shorter cuts within 10 s.
+1. **There is little room to work off a backlog at 3,000 new devices a second.** In run 1, the median wait stayed near 5 s for two minutes with replicas of 4 cores. Their cost has since fallen a little, and run 9 held the rate.
+   In run 7, issuers of 4 cores were over 90% busy after one outage, but so were the generators, so the limit is not known. This is not fixed.
 2. **An overloaded replica made every issuer and intake node report that it was unwell,** though they were serving. a7761af fixed that.
-3. **A member could miss the deadline when two hosts were down,** since that was no outage. d16a298 puts off the last call, and the final run confirms it.
+3. **A member could miss the deadline when two hosts were down,** since that was no outage. d16a298 puts off the last call. Four devices in a small run had loaded the page in time and were still late. 7d226fe fixed a cause that fits them, a claim held at an issuer.
+4. **A forging leader stalled the log for 12 to 16 s,** in three runs. aab6cba fixed that.
+5. **A mixer said that the board had lost entries or forked,** when one replica lagged and the others were restarting. 205c406 fixed that.
+6. **The rehearsal's `withhold` does not end if its machine loses power,** because the file that orders it survives. The file was deleted by hand in the final run. This touches no real node, and is not fixed in 4344ba0.
+
+**One promise became narrower.** Recovery from a liar within 30 s assumed that the honest replicas were not cut into two pairs. Since aab6cba it assumes that no two of them were cut off, or had no leader, for a second.
+A liar can itself leave them without a leader. The judge allows no such excuse, and no run needed it.
 
 ### Changed tests
 
-Every removed or changed line of the Go and TypeScript tests from 5cb1a39 to 35fb891 was read. Most changes follow a new name or rule, or move a test. These were less strict:
+Every removed or changed line of the Go and TypeScript tests from 5cb1a39 to d1562a2 was read, but for lines that only moved. Most changes follow a new name or rule. Up to 35fb891, these were less strict:
 
 - **`TestCascade` had shrunk from seven mixers to three,** and failed at its old size. The relay was fixed, and the test has its old size and limits again, on small chunks as before.
 - **The simulation gave every liar 30 s in place of 25, and let it keep one replica out.** The old demand is back for liars that forge nothing, and held in 4,000 seeds. Forgers are new, and have the promise's limit.
 - **Three seeds that once halted were dropped.** They still pass, but the simulation now draws other schedules from them, so they were not restored. Ten planted bugs were renamed, or went with the code that they changed.
 - **The gate's test waits 5 s for good health in place of 1 s,** because a node now stays unwell for 3 s after it turns someone away. That was left.
 
+Since then, two ask for less, and both were left:
+
+- **`mishaps.test.ts` waits until the issuers have a withdrawal before it expects the review to show it.** The review now asks an issuer in place of a replica. The page still asks a replica at the cast.
+- **The simulation no longer runs under the race detector.** Each of its runs has one goroutine, and it still runs with the other tests.
+
+These are as strict as before:
+
+| change | why |
+| --- | --- |
+| The tests of a full disk run in a process of their own. | They have the same limits and assertions, and fail unless that process reports a pass. |
+| In the test of an even split, only the liar swaps entries. | The lie now lasts to the end, and nobody else may be barred. |
+| The simulation does not demand that no honest replica is barred if two replicas lie. | It still does with one. No earlier test had two. |
+| Six planted bugs have new seeds that catch them, and others follow the new source. | None was removed. |
+| A peer stands aside a second later, and the timetable's tests supply the times of probes. | Both follow new rules, which have tests of their own. |
+| `FuzzSavedLog` moved, and `FuzzParseMessage` replaced `FuzzReadFrame`. | The first now spoils a real log. The second's old format is gone. |
+| The custodians' vectors were made again, under a renamed test. | Both old cases keep their verdicts, and there are four more. |
+| A browser test may find its page gone as it leaves it. | Only two errors with that meaning are allowed, and the later steps are unchanged. |
+
 ### What it does not show
 
-- The proofs of shuffle were checked only by `hustings verify`. The plaintexts show that the mix changed nothing.
+- No run at the full rate has recovered from a long outage in mid-poll, or has gone from the opening to the result with 4 cores on every replica, issuer and intake node.
+- In the final run, no ballot came after the close, and no pair was in a chain, since the first mixer was moved. Run 6 had 732 refusals of late ballots and ten pairs, and a small run on 4344ba0 had both.
 - The rehearsal's devices record a receipt's index, size and root, and not its signatures. No voter used a browser.
-- No issuer, intake node or witness lied. There was no change to the roll, custodian, partition of several nodes, split for the operators, or motion with a quorum.
+- No issuer, intake node or witness lied. There was no custodian, split for the operators, or motion with a quorum.
 - Of secrecy, it checks only that the order changed, that one list was decrypted, and that no shuffle had two versions.
 
 ## The second release
