@@ -92,6 +92,10 @@ func NewInjector(w *workload.Workload, env Environment) *Injector {
 
 // Add gives the injector a node. It must not be called after Run.
 func (d *Injector) Add(node election.Party, target Target) {
+	// A power cut ends the faults that were under way, but leaves their files.
+	if err := os.RemoveAll(target.Withhold); err != nil {
+		d.env.Failed(err)
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.targets[node] = target
