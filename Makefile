@@ -15,8 +15,11 @@ build: pages
 demo: build
 	bin/hustings demo $(if $(OPEN),--open)
 
+CORES := $(shell nproc 2>/dev/null || echo 4)
+# A rehearsal's dozens of processes would leave another package's cluster almost nothing of two cores.
+ONE_PACKAGE_AT_A_TIME = $(shell test $(CORES) -ge 4 || echo -p 1)
 test: build browser postfix tools bin/pebble
-	$(TUNED) go test -timeout 60m ./...
+	$(TUNED) go test $(ONE_PACKAGE_AT_A_TIME) -timeout 60m ./...
 	CGO_ENABLED=0 go test ./internal/crypto/...
 	cd web && npm test
 	go test -C internal/protocol/record/tessera ./...
@@ -26,7 +29,7 @@ CONCURRENT := ./internal/party/... ./internal/server/... ./internal/setup/... ./
 	./internal/protocol/record/... ./internal/protocol/verifier/... ./audit/... ./voter/...
 # Most of their tests run a whole cluster, which under the detector needs several cores. Go would
 # start one test for each core in each package, and the clusters would starve one another.
-RACE_TESTS_AT_ONCE = $(shell n=$$(nproc 2>/dev/null || echo 4); echo $$((n < 4 ? n : 4)))
+RACE_TESTS_AT_ONCE = $(shell echo $$(($(CORES) < 4 ? $(CORES) : 4)))
 # The simulation of replication is left out, since it runs each seed on one goroutine.
 race:
 	$(TUNED) CGO_ENABLED=1 go test -race -short -parallel $(RACE_TESTS_AT_ONCE) -timeout 60m $$($(TUNED) go list $(CONCURRENT) | grep -v '/simulation$$')

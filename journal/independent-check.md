@@ -86,7 +86,7 @@ Nor did five in which a replica forged for 38 s while two mixers were down.
 3. **A member could miss the deadline when two hosts were down,** since that was no outage. d16a298 puts off the last call. Four devices in a small run had loaded the page in time and were still late. 7d226fe fixed a cause that fits them, a claim held at an issuer.
 4. **A forging leader stalled the log for 12 to 16 s,** in three runs. aab6cba fixed that.
 5. **A mixer said that the board had lost entries or forked,** when one replica lagged and the others were restarting. 205c406 fixed that.
-6. **The rehearsal's `withhold` does not end if its machine loses power,** because the file that orders it survives. The file was deleted by hand in the final run. This touches no real node, and is not fixed in 4344ba0.
+6. **The rehearsal's `withhold` does not end if its machine loses power,** because the file that orders it survives. The file was deleted by hand in the final run. This touches no real node. It was fixed after that run, in `hustings-lab` alone, so the program that the nodes run is still the one that was checked.
 
 **One promise became narrower.** Recovery from a liar within 30 s assumed that the honest replicas were not cut into two pairs. Since aab6cba it assumes that no two of them were cut off, or had no leader, for a second.
 A liar can itself leave them without a leader. The judge allows no such excuse, and no run needed it.

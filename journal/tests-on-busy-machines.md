@@ -13,6 +13,7 @@ No failing test was retried. Each had one of these causes.
 | A node's log seemed to hold a voter's address. | It was a replica's peer port, which the test had never been told. | The test gets the whole address book. |
 | The board's package failed with "file too large", though each of its tests had passed. | The test of a full disk limited the size of all the process's files, and `go test` wrote its own log at that moment. | Such a test runs in a process of its own. |
 | On 2 cores, a browser test failed as it went back a page. | The page was gone before the answer of the script that left it. | Leaving a page allows for that. The test still waits for the next one. |
+| On 2 cores, an issuer took over 8 s to answer a claim. The test took 24 s, and 2 to 3 s in 48 runs on 2 cores without other packages. | By the order and times of the packages, it shared those cores with the dozens of processes of the rehearsal's tests. | With fewer than four cores, `make test` runs one package at a time. The test is unchanged. |
 
 From a fresh clone with warm caches, `.ci/run` took 8 minutes on 32 cores that other work shared. On 2 shared cores, with empty caches and without root, it took 59 minutes:
 7 for the linters, 4 to build, 13 for Go's tests, 21 for the browsers' and 13 under the race detector. That run showed the failure about a voter's address.
