@@ -1,6 +1,7 @@
 # The size of the code
 
-The second release's program linked 65,286 lines, of which 8,265 were test apparatus. The aim for the third was fewer, new features included. It was missed.
+The second release's program linked 65,286 lines, of which 8,265 were test apparatus. The aim for the third was fewer, new features included. It was missed: the program links 67,241.
+The part that an auditor must read, which is all that the package `audit` links, fell from 27,397 to 26,649. These count every line of the project's own Go files in the tuned build, without tests.
 Moving the apparatus to `hustings-lab` was the one large gain, and pairs, the help desk, hosting, moves and the defences against a lying replica added more than that.
 
 ## What was tried
@@ -23,7 +24,7 @@ Giving the replica's health, endorsing and reports, and the keyholder's shufflin
 ## A reading of the whole
 
 The first attempt had searched with tools, and left 67,934 lines. Then models that had not written them read nearly all of the packages from end to end, to delete what an auditor need not read.
-The aim was 3,100 lines. They found about 1,000, and a mixer's saved log and the fixes below took a quarter of that back. So the guess that hasty work had left whole mechanisms twice was wrong: the club, the desk and the
+The aim was 3,100 lines. They found about 1,100, and a mixer's saved log and fixes took about 400 of that back. So the guess that hasty work had left whole mechanisms twice was wrong: the club, the desk and the
 checklist were already thin layers on shared code.
 
 | option | operators' lines | cost | taken |

@@ -52,11 +52,11 @@ With that change and a warm page cache, on busy hosts, a replica took 5 s to che
 
 ## The runs
 
-The quiet runs were made before 13:00 on 21ad042, or just before it for the pictures. From then on other teams' clusters shared the hosts. The same commit, run again, had a p99 of 1.2 s at 3,000 a second and 10 s at 4,000.
+The quiet runs were made before 13:00 on 21ad042, or just before it for the pictures. From then on other work shared the hosts. The same commit, run again, had a p99 of 1.2 s at 3,000 a second and 10 s at 4,000.
 The busy runs at 6 million members, the overload and the restarts were on a working tree between 92174eb and 2d53086, whose gate was 6 goroutines deep. Two of the picture runs and one run of the
 killed nodes had the [earlier gates](overload.md#real-voters-and-a-gate), which gave 1.7 to 3.7 s without a fault. The final commit was never run on quiet hosts, and most rows have fewer than the three runs that were planned.
 
-| what issue 25 asked | result |
+| the target | result |
 | --- | --- |
 | a p99 of 500 ms at 3,000 new devices a second | Met once, on quiet hosts with a small roll. Missed in every run at 6 million members, all of them on busy hosts. |
 | 1 s with pictures | Met once on quiet hosts, by refusing most of them. Missed on busy ones, where even refusing 25 requests is too much. |
