@@ -99,14 +99,16 @@ postfix:
 		apt-get update -q && DEBIAN_FRONTEND=noninteractive apt-get install -qy --no-install-recommends --no-remove postfix; }
 
 # The tests of the shipped proxy configurations and alert rules use these programs. Those that are
-# not installed are only unpacked, since installing them would start their servers.
+# not installed are only unpacked, since installing them would start their servers. Nothing but the programs is
+# unpacked: a package's example Go files would count as part of this module.
 TOOL_PATH := $(PATH):/usr/sbin:$(CURDIR)/bin/tools/usr/bin:$(CURDIR)/bin/tools/usr/sbin
 lacks = $(if $(shell PATH='$(TOOL_PATH)'; command -v $1),,$2)
 TOOLS = $(call lacks,nginx,nginx) $(call lacks,caddy,caddy) $(call lacks,promtool,prometheus)
 test: export PATH := $(TOOL_PATH)
 tools:
 	@test -z "$(strip $(TOOLS))" || { $$(test "$$(id -u)" = 0 || echo sudo) apt-get update -q && mkdir -p bin/tools && cd bin/tools && \
-		apt-get download -q $(TOOLS) $$(apt-cache -q search --names-only '^promtool$$' | cut -d' ' -f1) && for deb in *.deb; do dpkg-deb -x $$deb . && rm $$deb; done; }
+		apt-get download -q $(TOOLS) $$(apt-cache -q search --names-only '^promtool$$' | cut -d' ' -f1) && for deb in *.deb; do \
+		dpkg-deb --fsys-tarfile $$deb | tar -x --wildcards --no-wildcards-match-slash './usr/*bin/*' && rm $$deb || exit; done; }
 
 # PREFIX is /usr/local unless you give another. Under sudo it installs what `make build` made.
 install: $(if $(SUDO_USER),,build)

@@ -13,11 +13,15 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"testing/fstest"
 )
 
 const module = "hustings/"
 
-// walkSource calls visit for each file of the repository, apart from downloaded and hidden ones.
+// notSource holds the folders that the build writes, and the judge, which is a module with checks of its own.
+var notSource = []string{"bin", "dist", "demo", "web/dist", "judge"}
+
+// walkSource calls visit for each file of the product's source, apart from downloaded and hidden ones.
 func walkSource(t *testing.T, visit func(name string, d fs.DirEntry) error) {
 	err := filepath.WalkDir(".", func(name string, d fs.DirEntry, err error) error {
 		switch {
@@ -25,13 +29,29 @@ func walkSource(t *testing.T, visit func(name string, d fs.DirEntry) error) {
 			return err
 		case !d.IsDir():
 			return visit(name, d)
-		case name != "." && (d.Name() == "node_modules" || strings.HasPrefix(d.Name(), ".")):
+		case name != "." && (d.Name() == "node_modules" || strings.HasPrefix(d.Name(), ".")), slices.Contains(notSource, filepath.ToSlash(name)):
 			return filepath.SkipDir
 		}
 		return nil
 	})
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestWalksOfTheSourceLeaveOutWhatTheBuildWrites(t *testing.T) {
+	t.Chdir(t.TempDir())
+	files := fstest.MapFS{"bin/tools/a.go": {}, "dist/b.md": {}, "web/dist/c.js": {}, "web/node_modules/d.md": {}, "cmd/bin/e.go": {}}
+	if err := os.CopyFS(".", files); err != nil {
+		t.Fatal(err)
+	}
+	var seen []string
+	walkSource(t, func(name string, _ fs.DirEntry) error {
+		seen = append(seen, filepath.ToSlash(name))
+		return nil
+	})
+	if !slices.Equal(seen, []string{"cmd/bin/e.go"}) {
+		t.Errorf("the walk saw %q", seen)
 	}
 }
 
