@@ -1,5 +1,5 @@
-// Package knownbug marks a test as expected to fail, because the bug that it shows is still open.
-package knownbug
+// Package bugtest marks a test as expected to fail, because the bug that it shows is still open.
+package bugtest
 
 import (
 	"bytes"
