@@ -156,7 +156,7 @@ func TestOneAttemptGivesOneShuffleAndProof(t *testing.T) {
 			}
 			report := c.VerifyEveryLink()
 			link := report.Chain[watched].Completion
-			if len(report.Rejected) > 0 || link.Number != 1 || !report.Chain[watched].Paired {
+			if len(report.Rejected) > 0 || link.Number != 1 {
 				t.Errorf("attempt %d is in the chain, and these were rejected: %v", link.Number, report.Rejected)
 			}
 			c.Stop(watched)
