@@ -7,7 +7,7 @@ GOLANGCI := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 PEBBLE := github.com/letsencrypt/pebble/v2/cmd/...@v2.10.3
 WEB_PACKAGES := web/node_modules/.package-lock.json
 
-.PHONY: planted tools postfix every-path emulated race fuzz second-check pages browser build demo test lint install release clean
+.PHONY: judge planted tools postfix every-path emulated race fuzz second-check pages browser build demo test lint install release clean
 
 build: pages
 	$(TUNED) go build -trimpath -ldflags='$(STAMP)' -o bin/ $(PROGRAMS)
@@ -38,6 +38,12 @@ race:
 planted:
 	$(TUNED) go test -count=1 -timeout 60m -run Planted ./internal/party/board/consensus/simulation -planted -seeds 3000
 
+# Holds elections under faults, and checks them against judge/PROMISES.md. It needs Linux and root.
+# SCENARIOS takes the flags, scenarios and sets of judge/README.md.
+judge:
+	$(TUNED) go test -C judge .
+	judge/run . $(or $(SCENARIOS),standard)
+
 # Tests the arithmetic, and fails if this processor made it skip a path. So a release needs AVX-512.
 ARITHMETIC := ./internal/crypto/group/... ./internal/crypto/blindsig/...
 every-path:
@@ -65,6 +71,7 @@ fuzz: pages
 
 lint: bin/golangci-lint $(WEB_PACKAGES)
 	$(TUNED) bin/golangci-lint run --allow-parallel-runners
+	cd judge && GOOS=linux $(TUNED) ../bin/golangci-lint run --allow-parallel-runners
 	cd web && npm run --silent lint
 
 pages: $(WEB_PACKAGES)
