@@ -79,8 +79,7 @@ var roles = []election.Role{election.Officer, election.Registrar, election.Board
 func (c *club) servers() map[election.Role]func(context.Context, *node.Node) error {
 	return map[election.Role]func(context.Context, *node.Node) error{
 		election.Board: func(ctx context.Context, n *node.Node) error {
-			// Every node runs in this process, behind one public URL.
-			return board.Run(ctx, n, board.Options{AskHealth: func(ctx context.Context, _ election.Party) error { return c.reach(ctx) }})
+			return board.Run(ctx, n, board.Options{AskHealth: c.askHealth})
 		},
 		election.Issuer: issuer.Run, election.Intake: intake.Run, election.Mixer: mixer.Run,
 	}
@@ -88,9 +87,10 @@ func (c *club) servers() map[election.Role]func(context.Context, *node.Node) err
 
 type club struct {
 	Config
-	e    *election.Election
-	keys map[election.Role]*partykey.Key
-	ids  map[election.Role]*node.Identity
+	e     *election.Election
+	keys  map[election.Role]*partykey.Key
+	ids   map[election.Role]*node.Identity
+	nodes map[election.Role]*node.Node
 	// front is the node whose public listener members reach.
 	front        *node.Node
 	expectsVisit atomic.Bool
@@ -119,7 +119,7 @@ func Run(ctx context.Context, config Config) error {
 		}
 		return err
 	}
-	c.front = nodes[election.Board]
+	c.nodes, c.front = nodes, nodes[election.Board]
 	c.Say("%s\nFingerprint %s\n\n%s\n", c.e.Title, c.e.Fingerprint(), Trust)
 	group, running := errgroup.WithContext(ctx)
 	for role, n := range nodes {

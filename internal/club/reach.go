@@ -28,6 +28,14 @@ func (c *club) reach(ctx context.Context) error {
 	return c.ids[election.Officer].AskHealth(ctx, election.Party{Role: election.Board})
 }
 
+// askHealth says why members cannot use a node. Every node runs in this process, behind one public URL.
+func (c *club) askHealth(ctx context.Context, of election.Party) error {
+	if err := c.nodes[of.Role].Working(); err != nil {
+		return err
+	}
+	return c.reach(ctx)
+}
+
 // awaitReach returns nil once the public URL is known to lead here.
 func (c *club) awaitReach(ctx context.Context) error {
 	if err := c.front.CheckCertificate(ctx); err != nil {

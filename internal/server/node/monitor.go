@@ -123,6 +123,14 @@ func (n *Node) serveHealth(health func() error) http.HandlerFunc {
 
 func (n *Node) health() error { return cmp.Or(n.working(), n.Lacks(), n.limiter.gate.health()) }
 
+// Working is for another node of the same process. It says why this one cannot do its work.
+func (n *Node) Working() error {
+	if !n.serving.Load() {
+		return errors.New("it has not started yet")
+	}
+	return n.working()
+}
+
 // working returns the role's own Health. Every role but the board also cannot work
 // while it cannot reach the board.
 func (n *Node) working() error {
