@@ -16,7 +16,7 @@ const lockFile = "lock"
 var ErrLocked = errors.New("is in use by another process")
 
 // Lock makes the folder dir if need be, and keeps every other caller out of it
-// until the result is closed or the process ends, however it ends.
+// until the result is closed or the process ends, however it ends. It settles the folder.
 func Lock(dir string) (io.Closer, error) { return lock(dir, lockFile, (*flock.Flock).TryLock) }
 
 // Share is Lock, but keeps out only the callers of Lock.
@@ -40,6 +40,9 @@ func lock(dir, name string, try func(*flock.Flock) (bool, error)) (io.Closer, er
 		return nil, fmt.Errorf("lock %s: %w", dir, err)
 	} else if !ok {
 		return nil, fmt.Errorf("the folder %s %w: stop that one, or wait for it to end", dir, ErrLocked)
+	}
+	if err := Settle(dir); err != nil {
+		return nil, errors.Join(err, lock.Close())
 	}
 	return lock, nil
 }

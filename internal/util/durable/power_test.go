@@ -23,6 +23,23 @@ func TestWhatIsWrittenSurvivesAPowerCut(t *testing.T) {
 	}
 }
 
+func TestWhatAKilledProcessLeftSurvivesAPowerCutOnceTheFolderIsTaken(t *testing.T) {
+	disk := disktest.New(t)
+	dir := filepath.Join(disk.Dir, "data", "inner")
+	if err := errors.Join(durable.MkdirAll(dir, 0o700), durable.WriteFile(filepath.Join(dir, "temporary"), []byte("new"), 0o600),
+		os.Rename(filepath.Join(dir, "temporary"), filepath.Join(dir, "file"))); err != nil {
+		t.Fatal(err)
+	}
+	lock, err := durable.Lock(filepath.Dir(dir))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer lock.Close()
+	if data, err := os.ReadFile(filepath.Join(disk.Reboot().Dir, "data", "inner", "file")); string(data) != "new" {
+		t.Errorf("the file that the next process could read holds %q (%v)", data, err)
+	}
+}
+
 // This holds the test's disk to its word.
 func TestAPowerCutUndoesAllThatWasNotSynced(t *testing.T) {
 	disk := disktest.New(t)

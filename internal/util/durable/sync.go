@@ -2,6 +2,7 @@ package durable
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -28,4 +29,20 @@ func SyncDir(dir string) error {
 		return f.Close()
 	}
 	return errors.Join(Sync(f), f.Close())
+}
+
+// Settle makes durable every name in and below dir. A process that was killed between a rename and
+// its sync leaves a file that the next one can read, and that a power cut would still undo.
+func Settle(dir string) error {
+	// The separator makes the walk enter a folder that is given as a symbolic link.
+	return filepath.WalkDir(dir+string(filepath.Separator), func(path string, d fs.DirEntry, err error) error {
+		if err == nil && d.IsDir() {
+			err = SyncDir(path)
+		}
+		// The program wrote nothing in a folder that it cannot open, such as lost+found. One that is gone holds nothing.
+		if errors.Is(err, fs.ErrPermission) || errors.Is(err, fs.ErrNotExist) {
+			return fs.SkipDir
+		}
+		return err
+	})
 }
