@@ -83,8 +83,11 @@ func Open(path string, id *node.Identity, limit int64, warn func(error)) *Log {
 	return l
 }
 
+// openFlags lacks O_APPEND, since Windows refuses to truncate a file that was opened with it.
+const openFlags = os.O_RDWR | os.O_CREATE
+
 func (l *Log) open(path string, limit int64) (err error) {
-	if l.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600); err != nil {
+	if l.file, err = os.OpenFile(path, openFlags, 0o600); err != nil {
 		return err
 	}
 	note, end, err := l.scan(limit, func([]byte) error { return nil })
@@ -94,7 +97,8 @@ func (l *Log) open(path string, limit int64) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(l.file.Truncate(end), durable.Sync(l.file)); err != nil {
+	_, err = l.file.Seek(end, io.SeekStart)
+	if err := errors.Join(err, l.file.Truncate(end), durable.Sync(l.file)); err != nil {
 		return err
 	}
 	if l.out, l.sealed = bufio.NewWriterSize(l.file, 1<<18), l.Checkpoint.N; end == 0 {

@@ -145,3 +145,11 @@ func FuzzSavedLog(f *testing.F) {
 		}
 	})
 }
+
+// Only Windows shows the fault itself. On every system, Go refuses WriteAt on a file that was opened to append.
+func TestTheFileIsOpenedSoThatWindowsCanTruncateIt(t *testing.T) {
+	l := newFixture(t, electiontest.Config{}).open(t, nil, 0)
+	if _, err := l.file.WriteAt(nil, 0); err != nil {
+		t.Error(err)
+	}
+}
