@@ -39,8 +39,18 @@ func Extension(ctx context.Context, id *node.Identity, closes time.Time, sure bo
 	current, err := timetable(ctx, id)
 	when, added := FormatTime(closes.Unix(), closes.Location()), closes.Unix()-current.Deadline
 	c := Change{Entry: &election.Extend{Deadline: closes.Unix()}, Effect: "The poll now closes on " + when + "."}
-	if err != nil || current.Deadline == 0 || added <= 0 {
-		return c, err // The board will refuse it, or holds it already.
+	// The board would answer an entry that it holds already with that entry's receipt, whatever has followed it.
+	switch {
+	case err != nil:
+		return Change{}, err
+	case current.Phase >= election.Mixing:
+		return Change{}, errors.New("too late for an extension: the poll has closed")
+	case current.Deadline == 0:
+		return Change{}, errors.New("the officer has stopped the poll, so it cannot be extended")
+	case added < 0:
+		return Change{}, fmt.Errorf("an extension must be later than the present closing time, which is %s", FormatTime(current.Deadline, closes.Location()))
+	case added == 0:
+		return c, nil // An earlier run may have stopped before it had its receipt.
 	}
 	moves := fmt.Sprintf("This moves the closing time %s later, to %s.", formatLength(added), when)
 	if c.Question = moves + " It cannot be moved back. Go on?"; added > longExtension && !sure {
