@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/http"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -73,7 +72,7 @@ func askClosing(cmd *cobra.Command, source string, report *audit.Report) (closin
 		err = network.Verify(e)
 	}
 	if err == nil {
-		closing, err = results.AskClosing(cmd.Context(), record.Servers(http.DefaultClient, network.URLs(e, election.Board)...))
+		closing, err = results.AskClosing(cmd.Context(), record.Servers(record.Direct, network.URLs(e, election.Board)...))
 	}
 	if err != nil {
 		warner(cmd)(fmt.Errorf("the time at which the poll closed is left out, since only a replica can give it: %w", err))

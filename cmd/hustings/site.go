@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"net/http"
 	"strings"
 	"time"
 
@@ -32,7 +31,7 @@ func newSiteCommand() *cobra.Command {
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		const hint = "give the URL of a replica of this election, or of another one if this one fails"
-		replica, dir := chunk.Peer{URL: strings.TrimRight(args[0], "/"), Client: http.DefaultClient}, args[1]
+		replica, dir := chunk.Peer{URL: strings.TrimRight(args[0], "/"), Client: record.Direct}, args[1]
 		manifest, err := record.Call(cmd.Context(), replica.Client, replica.URL+"/"+record.ManifestFile, nil, election.MaxManifestSize, time.Minute)
 		if err != nil {
 			return cli.WithHint(err, hint)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/http"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -91,7 +90,7 @@ func replicaFlags(cmd *cobra.Command) func(urls []string) (boardView, error) {
 				return v, err
 			}
 		}
-		v.replicas = record.Servers(http.DefaultClient, urls...)
+		v.replicas = record.Servers(record.Direct, urls...)
 		return v, nil
 	}
 }

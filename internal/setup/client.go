@@ -57,7 +57,7 @@ func (c *Client) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func (c *Client) call(ctx context.Context, path string, body []byte, limit int64, timeout time.Duration) ([]byte, error) {
-	client := &http.Client{Transport: c, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	client := &http.Client{Transport: c, CheckRedirect: record.NoRedirect}
 	told := map[bool]bool{}
 	for {
 		data, err := record.Call(ctx, client, "https://"+c.invitation.Address+path, body, limit, timeout)

@@ -3,7 +3,6 @@ package officer
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -123,7 +122,7 @@ func Unhealthy(ctx context.Context, id *node.Identity) []error {
 		}
 	}
 	_, errs := parallel.Map(nodes, func(p election.Party) (answer []byte, err error) {
-		if answer, err = record.Call(ctx, http.DefaultClient, id.Addresses().Nodes[p].Public+"/healthz", nil, maxAnswer, patience); err != nil {
+		if answer, err = record.Call(ctx, record.Direct, id.Addresses().Nodes[p].Public+"/healthz", nil, maxAnswer, patience); err != nil {
 			err = fmt.Errorf("voters may not reach %s: %w", p, err)
 		}
 		return answer, err

@@ -119,6 +119,13 @@ func CallJSON(ctx context.Context, server chunk.Peer, path string, limit int64, 
 	return json.Unmarshal(data, v)
 }
 
+// NoRedirect is the CheckRedirect of every client that calls a party. A party that could redirect
+// could aim its callers' requests at their own networks.
+func NoRedirect(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+
+// Direct is the client for a party's public URL, where the caller needs no transport of its own.
+var Direct = &http.Client{CheckRedirect: NoRedirect}
+
 // Servers returns the servers at the URLs that are not empty, under one client.
 func Servers(client *http.Client, urls ...string) (servers []chunk.Peer) {
 	for _, url := range urls {

@@ -55,7 +55,7 @@ func (f Files) LoadWith(key *partykey.Key, role election.Role) (*Identity, error
 	self, _ := e.Find(key.Card().SigningKey)
 	id, err := NewIdentity(e, network, key, cmp.Or(role, self.Role))
 	if err == nil {
-		id.book.file, id.book.suspected.Interval = f.Network, 2*swapTimeout
+		id.book.file, id.book.keyDir, id.book.suspected.Interval = f.Network, f.KeyDir, 2*swapTimeout
 	}
 	return id, err
 }
@@ -86,8 +86,11 @@ func (c Config) Open(role election.Role) (*Node, error) {
 	if id.Network, err = id.Network.Move(id.Election, id.Self, id.Key.Signing(), c.Address, time.Now()); err != nil {
 		return nil, err
 	}
+	if err := errors.Join(id.checkSuperseded(), durable.Settle(c.KeyDir)); err != nil {
+		return nil, err
+	}
 	n := New(id, slog.New(slog.NewJSONHandler(os.Stderr, nil)))
-	n.KeyDir, n.DataDir, n.tasks = c.KeyDir, c.DataDir, append(n.tasks, n.followMoves)
+	n.KeyDir, n.DataDir, n.tasks = c.KeyDir, c.DataDir, append(n.tasks, n.followMoves, n.stopIfSuperseded)
 	if HasData(role) {
 		if n.lock, err = durable.Lock(c.DataDir); err != nil {
 			return nil, err

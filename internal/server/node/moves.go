@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"sync"
@@ -33,12 +32,12 @@ const (
 
 // addressBook is an Identity's address book as it changes.
 type addressBook struct {
-	// file, if set, is kept up to date.
-	file             string
+	// file, if set, is kept up to date, and keyDir is then the party's key folder.
+	file, keyDir     string
 	changes, storing sync.Mutex
 	latest           atomic.Pointer[record.Network]
 	// superseded says that this party has since moved to another machine.
-	superseded         atomic.Bool
+	superseded         wait.Value[bool]
 	swapping, followed atomic.Bool
 	suspected          rate.Sometimes
 }
@@ -70,12 +69,13 @@ func (id *Identity) hear(moves *record.Network) error {
 		return nil
 	}
 	// If this machine stored its successor's addresses, it would take them for its own at its next start.
+	var unmarked error
 	if own := before.Nodes[id.Self]; after.Nodes[id.Self] != own {
+		unmarked = id.markSuperseded(after.Nodes[id.Self].Moved)
 		after.Nodes[id.Self] = own
-		id.book.superseded.Store(true)
 	}
 	id.book.latest.Store(after)
-	return id.storeBook()
+	return errors.Join(unmarked, id.storeBook())
 }
 
 // SwapMoves tells the replicas of the moves that this party knows, and learns of theirs.
@@ -112,7 +112,7 @@ func askBook(ctx context.Context, replica chunk.Peer, path string, body []byte) 
 	return record.ParseNetwork(data)
 }
 
-// followMoves keeps a node's address book up to date. It stops a node whose party has moved elsewhere.
+// followMoves keeps a node's address book up to date.
 func (n *Node) followMoves(ctx context.Context) error {
 	n.book.followed.Store(true)
 	// A move of its own is stored only now, when the node's listeners have opened at the new addresses.
@@ -124,9 +124,6 @@ func (n *Node) followMoves(ctx context.Context) error {
 	for last := n.Addresses(); ; {
 		if err := n.SwapMoves(ctx); err != nil {
 			n.Log.Warn("cannot store the address book, and will learn of the moves again after a restart", "error", err)
-		}
-		if n.book.superseded.Load() {
-			return fmt.Errorf("%s has moved to another machine, and two nodes must never run with one key: stop this one for good", n.Self)
 		}
 		now := n.Addresses()
 		for p, address := range now.Nodes {
@@ -180,11 +177,11 @@ func FetchAddresses(ctx context.Context, e *election.Election, key *partykey.Key
 		}
 		return network, network.Verify(e)
 	}
-	book, err := ask(record.Servers(http.DefaultClient, url)[0])
+	book, err := ask(record.Servers(record.Direct, url)[0])
 	if err != nil {
 		return nil, err
 	}
-	others, errs := parallel.Map(record.Servers(http.DefaultClient, book.URLs(e, election.Board)...), ask)
+	others, errs := parallel.Map(record.Servers(record.Direct, book.URLs(e, election.Board)...), ask)
 	for _, role := range election.Roles {
 		for index := range e.Cards(role) {
 			p, votes := election.Party{Role: role, Index: index}, map[record.Address]int{}

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
-	"time"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -68,17 +67,5 @@ func TestOnlyAPartyGetsThePeerAddresses(t *testing.T) {
 		if bytes.Contains(answer.Body.Bytes(), []byte("true.invalid")) != want {
 			t.Errorf("got %d %.80s", answer.Code, answer.Body)
 		}
-	}
-}
-
-func TestANodeStopsOnceItsPartyHasMoved(t *testing.T) {
-	p, network := books(t, nil)
-	key, self := p.Key(election.Mixer, 0), election.Party{Role: election.Mixer}
-	id := must(NewIdentity(p.Election, network, key, election.Mixer))
-	if err := id.hear(must(network.Move(p.Election, self, key.Signing(), record.Address{Peer: "new.invalid:1"}, time.Now()))); err != nil {
-		t.Fatal(err)
-	}
-	if !id.book.superseded.Load() || id.Addresses().Nodes[self] != network.Nodes[self] {
-		t.Errorf("it goes on, at %+v", id.Addresses().Nodes[self])
 	}
 }

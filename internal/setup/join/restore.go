@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/http"
 	"os"
 	"strings"
 	"time"
@@ -56,7 +55,7 @@ func (c *Config) Restore(ctx context.Context, url string) error {
 
 // fetch stores the manifest, the address book, and those of the election's files that the party's role needs.
 func (j *joining) fetch(ctx context.Context, url string) error {
-	manifest, err := record.Call(ctx, http.DefaultClient, url+"/"+record.ManifestFile, nil, election.MaxManifestSize, time.Minute)
+	manifest, err := record.Call(ctx, record.Direct, url+"/"+record.ManifestFile, nil, election.MaxManifestSize, time.Minute)
 	if err != nil {
 		return err
 	}
@@ -86,7 +85,7 @@ func (j *joining) fetch(ctx context.Context, url string) error {
 		return err
 	}
 	if self.Role == election.Officer {
-		if err := fetchImages(ctx, e, record.Servers(http.DefaultClient, url)[0]); err != nil {
+		if err := fetchImages(ctx, e, record.Servers(record.Direct, url)[0]); err != nil {
 			j.Warn(fmt.Errorf("not every image was restored from %s: %w", url, err))
 		}
 	}

@@ -1,0 +1,12 @@
+# A replaced machine came back every 2 s
+
+The shipped unit restarts a node after any exit. A machine whose party had moved knew that only in memory, and looked at it only after every replica had answered or timed out. With one replica
+frozen it ran for 3 s in every 5, its streams displaced its successor's, and voters' longest wait went from 0.6 s to 34 s.
+
+The node now stops the moment that it hears of the move, and writes the move's number into its key folder. It refuses to start while its own address has an earlier number. So nobody has to
+delete the mark: `hustings restore`, or a new move, gives the address a later one. Letting any `--public` or `--peer` flag override the mark would not do, since the unit keeps such flags.
+
+An old machine still runs until it first hears of the move, which it cannot avoid. If its disk is full it stops without the mark.
+
+`TestAMachineThatHasHeardOfItsMoveNeverServesAgain` shows it with real processes, and `TestANodeThatHasHeardOfItsSuccessorDoesNotStartAgain` on one node. `TestANodeStopsOnceItsPartyHasMoved`
+used to read a flag, and now runs a node. The cost is one more small file.
