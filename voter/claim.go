@@ -87,7 +87,7 @@ func (c *connection) blindBatch(secrets []Secret) []*Claim {
 // another secret, and a *Refusal is what too many issuers say.
 func (c *Client) Obtain(ctx context.Context, claim *Claim, first int) (Credential, error) {
 	x := &exchange[shares]{
-		nodes: c.issuers, verifier: c.board.Verifier, path: "/claim", entry: claim.Entry, first: first,
+		nodes: c.issuers, board: c.board, path: "/claim", entry: claim.Entry, first: first,
 		read: c.readShares, good: map[int]shares{}, done: map[int]bool{},
 	}
 	// checked holds the shares that have each been found right, after some made no signature.

@@ -194,3 +194,59 @@ func TestRequestsCarryNothingButTheEntry(t *testing.T) {
 		t.Errorf("only %d requests were inspected", seen.Load())
 	}
 }
+
+// The close is an entry of the log, so a node that says "too late" could prove it.
+func TestIntakeNodesCannotSayThatAnOpenPollHasClosed(t *testing.T) {
+	t.Parallel()
+	b := newSession(t, votertest.Start(t, election.TestSmall).Open())
+	for i := range 2 {
+		b.Replace(t, election.Intake, i, refuse(record.Problemf(election.TooLate, "the poll has closed")))
+	}
+	refused := 0
+	for range 20 {
+		if _, err := b.Cast(b.ctx, b.ballot(), 0); errors.As(err, new(*voter.Refusal)) {
+			refused++
+		}
+	}
+	if refused > 0 {
+		t.Errorf("%d of 20 members were told that the poll has closed, though an honest intake node was running", refused)
+	}
+}
+
+// The honest node is busy at first, as in a rush.
+func TestNoRefusalOfABallotIsBelievedWhileOneIntakeNodeMayServeIt(t *testing.T) {
+	t.Parallel()
+	b := newSession(t, votertest.Start(t, election.TestSmall).Open())
+	for _, reason := range []election.Reason{election.TooEarly, election.Forged, election.Excess} {
+		var asked atomic.Int32
+		b.Replace(t, election.Intake, 0, refuse(record.Problemf(reason, "no")))
+		b.Replace(t, election.Intake, 1, refuse(record.Problemf(reason, "no")))
+		b.Replace(t, election.Intake, 2, func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+			if asked.Add(1) == 1 {
+				honest = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { boardapi.WriteProblem(w, errors.New("busy")) })
+			}
+			honest.ServeHTTP(w, r)
+		})
+		if _, err := b.Cast(b.ctx, b.ballot(), 0); err != nil {
+			t.Errorf("two intake nodes said %s, and the third would have saved the ballot: %v", reason, err)
+		}
+	}
+}
+
+func TestIssuersCannotSayThatAnOpenPollHasClosed(t *testing.T) {
+	t.Parallel()
+	b := newSession(t, votertest.Start(t, election.TestSmall).Open())
+	var asked atomic.Int32
+	for i := range b.Issuers {
+		b.Replace(t, election.Issuer, i, func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+			if r.URL.Path == "/claim" && int(asked.Add(1)) <= len(b.Issuers) {
+				boardapi.WriteProblem(w, record.Problemf(election.TooLate, "the poll has closed"))
+				return
+			}
+			honest.ServeHTTP(w, r)
+		})
+	}
+	if _, err := b.Obtain(b.ctx, b.claim(b.NextMember()), 0); err != nil {
+		t.Errorf("the member gave up, though the log holds no last call: %v", err)
+	}
+}

@@ -92,7 +92,7 @@ func BallotOf(e *Election, receipt *Receipt) (*Ballot, error) {
 // replica can prove that there is none, so an error does not show that.
 func (c *Client) FindReceipt(ctx context.Context, credential CredentialKey) (*Receipt, error) {
 	return boardapi.Get(ctx, c.board, fmt.Sprintf("/ballot/%x", credential[:]), record.MaxReceiptSize, func(text []byte) (*Receipt, error) {
-		receipt, ballot, err := CheckReceipt(c.public, text)
+		receipt, ballot, err := CheckReceipt(c.public, asKept(text))
 		if err == nil && ballot.Credential != credential {
 			return nil, errors.New("the replica's receipt is for another credential")
 		}

@@ -10,7 +10,8 @@
 //  2. A receipt is returned only if it proves that the log holds this very ballot.
 //  3. A refusal is believed if it comes with proof, if the client finds the fault
 //     itself, or if so many nodes give it that the others could not serve the voter.
-//     After any other answer, the client tries another node.
+//     "Too late" always needs the board's proof. After any other answer, the client
+//     tries another node.
 //  4. Every request can be repeated, to any node, and has effect at most once.
 //
 // docs/specification/voter.md gives the formats and the exchange.
