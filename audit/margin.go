@@ -8,7 +8,7 @@ import (
 	"hustings/internal/protocol/count"
 )
 
-// Margin is the fewest Ballots that could have changed a contest's outcome. docs/specification/count.md gives the rule.
+// Margin says that no fewer than its Ballots could have changed a contest's outcome. docs/specification/count.md gives the rule.
 type Margin = count.Margin
 
 // electorate returns the classes that could vote in a contest.
@@ -53,13 +53,17 @@ func (r *Report) DescribeMargin(c Contest) (sentences []string) {
 		what = fmt.Sprintf("stage %d, and so perhaps the outcome", m.Stage)
 	}
 	sentences = []string{fmt.Sprintf("Margin: %s%s. As few as that, if marked differently, added or left out, could have changed %s.", plural(m.Ballots, "ballot"), whose, what)}
+	enough := map[bool]string{true: "which is ENOUGH to have done so", false: "which is too few to have done so"}[m.ByUnused]
+	if m.Unknown {
+		sentences[0] = "Margin: not known. Where transfers fill several seats, even one ballot can change who wins in ways that the totals do not show."
+		enough = "which MAY have been enough to change the outcome"
+	}
 	unused, votes := 0, 0
 	for _, v := range r.electorate(c) {
 		unused, votes = unused+v.Claims-v.Ballots, votes+(v.Claims-v.Ballots)*v.Weight
 	}
 	if unused > 0 {
-		enough := map[bool]string{true: "ENOUGH", false: "too few"}[m.ByUnused]
-		sentences = append(sentences, fmt.Sprintf("Its electorate left %s unused, worth %s, which is %s to have done so.", plural(unused, "credential"), plural(votes, "vote"), enough))
+		sentences = append(sentences, fmt.Sprintf("Its electorate left %s unused, worth %s, %s.", plural(unused, "credential"), plural(votes, "vote"), enough))
 	}
 	return sentences
 }

@@ -122,7 +122,7 @@ Stage 3: the exclusion of Bo Lind
 Di withdrew.
 Papers that ranked only withdrawn candidates, and are counted as blank: 1.
 Elected: Ann; Cy
-Margin: 1 ballot (1 from Member societies, at 10 votes each). As few as that, if marked differently, added or left out, could have changed stage 3, and so perhaps the outcome.
+Margin: not known. Where transfers fill several seats, even one ballot can change who wins in ways that the totals do not show.
 Changes to its electorate after the approval: 1 added and 1 struck.
 
 == Northern council
@@ -307,7 +307,7 @@ func (f *federation) changeRoll() {
 
 func (f *federation) checkDeclaration() {
 	f.contains(f.run("", "hustings verify club/record --stages"), federationDeclaration)
-	f.contains(f.read("club/results/report.html"), "Elected: Ann; Cy", "Majority NOT met", "it lacks its quorum", "Bo Lnid", "2 June 2090", "3 June 2090",
+	f.contains(f.read("club/results/report.html"), "Elected: Ann; Cy", "Margin: not known", "Blank in every contest of their box", "Majority NOT met", "it lacks its quorum", "Bo Lnid", "2 June 2090", "3 June 2090",
 		"Member societies", "<b>1 added and 1 struck</b>", "for want of candidates")
 	f.contains(f.read("club/results/turnout.csv"), ",class:south:members,20", "levy,members_struck,1", "merger,valid_votes,29")
 	f.contains(f.read("club/results/contest-1.blt"), "4 2\n-4\n", "10 1 3 0\n", "3 4 1 0\n", `"Bo Lind"`)

@@ -18,6 +18,7 @@ import { Totals } from "./totals.tsx";
 function MarginNote({ election, margin, stages }: { election: Election; margin: Margin; stages: number }) {
   const { t, list, own, number } = useText();
   const { ballots, classes, stage } = margin;
+  if (margin.unknown) return <p>{t("marginUnknown")}</p>;
   const names = election.classes.flatMap(({ id, title }) =>
     classes?.[id] ? [`${own(title).text} (${number(classes[id])})`] : [],
   );

@@ -2,7 +2,12 @@ import type { Margin } from "../protocol/margin.ts";
 import type { ContestResult } from "../protocol/result.ts";
 import type { Report } from "./report.ts";
 
-function describeMargin({ ballots, classes, stage, by_unused_credentials: byUnused }: Margin): string[] {
+function describeMargin({ ballots, unknown, classes, stage, by_unused_credentials: byUnused }: Margin): string[] {
+  if (unknown)
+    return [
+      "  margin in ballots: not known",
+      ...(byUnused ? ["  the unused credentials may have been enough to change who won"] : []),
+    ];
   const whose = Object.entries(classes ?? {}).map(([id, n]) => `${n} of ${id}`);
   return [
     `  margin in ballots: ${ballots}${classes ? ` (${whose.join(", ")})` : ""}${stage ? `, at stage ${stage}` : ""}`,
@@ -59,7 +64,7 @@ export function describe({
     lines.push(
       `seed of the lots: ${seed ?? ""}`,
       "",
-      `${result.ballots} ballots: ${result.blank} blank, ${result.spoiled} spoiled`,
+      `${result.ballots} ballots: ${(result.boxes?.length ?? 1) > 1 ? "of their papers in all boxes, " : ""}${result.blank} blank, ${result.spoiled} spoiled`,
     );
     lines.push(
       ...result.contests.flatMap((each) => describeContest(each, new Map(Object.entries(margins)).get(each.id))),

@@ -5,8 +5,10 @@ import type { ContestResult, Result, Stage, Turnout } from "./result.ts";
 import { readShare } from "./share.ts";
 
 export interface Margin {
-  /** The fewest that could have changed the outcome, had they been marked differently, added or left out. */
+  /** No fewer could have changed the outcome, had they been marked differently, added or left out. */
   readonly ballots: number;
+  /** No bound is known but 1, as when STV fills several seats by transfers. */
+  readonly unknown?: true;
   /** How many of those are of each class, by its id. It is left out if any would do. */
   readonly classes?: Readonly<Record<string, number>>;
   /** The closest stage of an STV count. To change it need not change who wins. */
@@ -40,20 +42,22 @@ function motionGap({ stages, motion, winners }: ContestResult): Gap {
 }
 
 /** Returns how far the lowest of some rising totals was from staying in the count. */
-function exclusionLead(totals: readonly bigint[], vacancies: number): bigint {
+function exclusionLead(totals: readonly bigint[]): bigint {
   let behind = 0n;
-  return totals.slice(0, -vacancies).reduce((lead, each, k) => most(lead, at(totals, k + 1) - (behind += each)), 0n);
+  return totals.slice(0, -1).reduce((lead, each, k) => most(lead, at(totals, k + 1) - (behind += each)), 0n);
 }
 
-/** Returns how far the last winner was ahead of the losers who were still in the count. */
-function lastLead({ rule, winners, quota = 0 }: ContestResult, last: Stage, losers: readonly bigint[]): bigint {
+/** Returns how far the last winner was ahead of the losers, or in STV how far the votes must grow to outweigh them. */
+function lastLead({ rule, winners }: ContestResult, last: Stage, losers: readonly bigint[]): bigint {
   const lowest = at(
     [...(last.elected ?? [])].sort((a, b) => rising(total(last, a), total(last, b))),
     0,
   );
   if (rule !== "scottish-stv") return total(last, lowest) - losers.reduce(most);
-  const surpluses = winners.filter((c) => c !== lowest).map((c) => most(0n, total(last, c) - BigInt(quota) * VOTE));
-  return total(last, lowest) - [...losers, ...surpluses].reduce(add);
+  return (
+    total(last, lowest) * BigInt(winners.length) -
+    [...winners.filter((c) => c !== lowest).map((c) => total(last, c)), ...losers].reduce(add)
+  );
 }
 
 function candidatesGap(contest: ContestResult): Gap | undefined {
@@ -62,18 +66,18 @@ function candidatesGap(contest: ContestResult): Gap | undefined {
   const continuing = new Set(options.filter((option) => !withdrawn.includes(option)));
   const totalsAt = (stage: Stage) => Array.from(continuing, (option) => total(stage, option)).sort(rising);
   const leads: { lead: bigint; stage: number }[] = [];
-  let vacancies = winners.length;
   for (const { stage, excluded, elected = [] } of stages) {
-    if (excluded) leads.push({ lead: exclusionLead(totalsAt(at(stages, stage - 2)), vacancies), stage });
+    if (excluded) leads.push({ lead: exclusionLead(totalsAt(at(stages, stage - 2))), stage });
     for (const option of [excluded ?? 0, ...elected]) continuing.delete(option);
-    vacancies -= elected.length;
   }
   const last = at(stages, stages.length - 1);
   if (continuing.size > 0) leads.push({ lead: lastLead(contest, last, totalsAt(last)), stage: last.stage });
   if (leads.length === 0) return undefined;
   const { lead, stage } = leads.reduce((least, each) => (each.lead <= least.lead ? each : least));
   const size = most(1n, (lead + VOTE - 1n) / VOTE);
-  return { size, changed: 2n, added: 1n, ...(contest.rule === "scottish-stv" && { stage }) };
+  return contest.rule === "scottish-stv"
+    ? { size, changed: BigInt(winners.length + 1), added: 1n, stage }
+    : { size, changed: 2n, added: 1n };
 }
 
 /** Takes the members who do the most first, until they have made up `size`. */
@@ -89,6 +93,10 @@ function fill(size: bigint, supplies: { id: string; members: number; each: bigin
 }
 
 function marginAmong(contest: ContestResult, electorate: readonly Voters[]): Margin | undefined {
+  if (contest.rule === "scottish-stv" && contest.winners.length > 1 && contest.stages.length > 1) {
+    // A ballot can move the quota, and with it every surplus and the stage at which each candidate stops taking transfers.
+    return { ballots: 1, unknown: true, by_unused_credentials: electorate.some((v) => v.claims > v.ballots) };
+  }
   const gap = contest.rule === "motion" ? motionGap(contest) : candidatesGap(contest);
   if (!gap) return undefined;
   const supply = ({ id, weight }: Voters, members: number, each: bigint) => {
@@ -118,10 +126,8 @@ export function margins(election: Pick<Election, "classes">, result: Result): Re
   const { classes: turnout = [], contests } = result;
   const found = contests.flatMap((contest, index) => {
     const classes = turnout.map((each, i) => ({ ...at(election.classes, i), ...each }));
-    const margin = marginAmong(
-      contest,
-      classes.filter((each) => each.contests.includes(index)),
-    );
+    const electorate = classes.filter((each) => each.contests.includes(index));
+    const margin = electorate.length > 0 && marginAmong(contest, electorate);
     return margin ? [[contest.id, margin] as const] : [];
   });
   return Object.fromEntries(found);

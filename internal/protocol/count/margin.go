@@ -16,15 +16,17 @@ type Voters struct {
 // Margin says how close a contest was. It is worked out from the result alone, so it
 // takes each ballot to be the heaviest, and on the side, that would do the most.
 type Margin struct {
-	// Ballots is the fewest that could have changed the outcome, had they been marked
+	// Ballots is a proved bound: no fewer could have changed the outcome, had they been marked
 	// differently, added or left out.
 	Ballots int `json:"ballots"`
+	// Unknown says that no bound is known but 1, as when STV fills several seats by transfers.
+	Unknown bool `json:"unknown,omitempty"`
 	// Classes says how many of those are of each class. It is empty if any would do.
 	Classes map[string]int `json:"classes,omitempty"`
 	// Stage is the closest stage of an STV count. That many ballots could have changed
 	// that stage, which need not change who wins.
 	Stage int `json:"stage,omitempty"`
-	// ByUnused says that ballots cast with the unused credentials would have been enough.
+	// ByUnused is false only if no ballots cast with the unused credentials could have changed the outcome.
 	ByUnused bool `json:"by_unused_credentials"`
 }
 
@@ -34,6 +36,10 @@ type gap struct{ size, changed, added int }
 
 // Margin returns nil if no ballots could have changed the outcome, as when nobody lost.
 func (r *ContestResult) Margin(electorate []Voters) *Margin {
+	if r.Rule == ScottishSTV && r.Seats > 1 && len(r.Stages) > 1 {
+		// A ballot can move the quota, and with it every surplus and the stage at which each candidate stops taking transfers.
+		return &Margin{Ballots: 1, Unknown: true, ByUnused: slices.ContainsFunc(electorate, func(v Voters) bool { return v.Claims > v.Ballots })}
+	}
 	g, stage, contested := r.closest()
 	if !contested {
 		return nil
@@ -86,7 +92,7 @@ func fill(size int, from []supply) (ballots int, classes map[string]int, filled 
 	return ballots, classes, size <= 0
 }
 
-// closest returns the smallest gap in the count, and for STV its stage.
+// closest returns the smallest gap in a count that has one seat or one stage, and for STV its stage.
 func (r *ContestResult) closest() (g gap, stage int, contested bool) {
 	if r.Rule == Motion {
 		return r.motionGap(), 0, true
@@ -101,25 +107,25 @@ func (r *ContestResult) closest() (g gap, stage int, contested bool) {
 	for option := range r.Stages[0].Votes {
 		continuing[option+1] = !slices.Contains(r.Withdrawn, option+1)
 	}
-	vacancies := r.Seats
 	for i, s := range r.Stages {
 		if s.Excluded != 0 {
-			note(exclusionLead(r.Stages[i-1].Votes.of(continuing), vacancies), s.Stage)
+			note(exclusionLead(r.Stages[i-1].Votes.of(continuing)), s.Stage)
 			continuing[s.Excluded] = false
 		}
 		for _, c := range s.Elected {
-			continuing[c], vacancies = false, vacancies-1
+			continuing[c] = false
 		}
 	}
 	last := r.Stages[len(r.Stages)-1]
 	if losers := last.Votes.of(continuing); len(losers) > 0 {
 		note(r.lastLead(last, losers), last.Stage)
 	}
+	changed := r.Seats + 1
 	if r.Rule != ScottishSTV {
-		stage = 0
+		changed, stage = 2, 0
 	}
 	// To draw level is enough, since the tie might then go the other way.
-	return gap{max(1, int((least+OneVote-1)/OneVote)), 2, 1}, stage, contested
+	return gap{max(1, int((least+OneVote-1)/OneVote)), changed, 1}, stage, contested
 }
 
 // of returns some candidates' totals, in rising order.
@@ -135,9 +141,9 @@ func (t Totals) of(candidates map[int]bool) (totals []Votes) {
 
 // exclusionLead is how far the lowest of some rising totals was from staying in the count.
 // It makes no odds which goes first of several who together trail the next candidate.
-func exclusionLead(totals []Votes, vacancies int) (lead Votes) {
+func exclusionLead(totals []Votes) (lead Votes) {
 	var behind Votes
-	for k := range len(totals) - vacancies {
+	for k := range len(totals) - 1 {
 		behind += totals[k]
 		lead = max(lead, totals[k+1]-behind)
 	}
@@ -145,20 +151,15 @@ func exclusionLead(totals []Votes, vacancies int) (lead Votes) {
 }
 
 // lastLead is how far the last winner was ahead of the losers who were still in the count.
-// In STV, one of them might yet have had all their votes, and every other surplus.
+// In STV it is how far all the votes still in the count must grow before that winner lacks a quota of them.
 func (r *ContestResult) lastLead(last Stage, losers []Votes) Votes {
 	lowest := slices.MinFunc(last.Elected, func(a, b int) int { return cmp.Compare(last.Votes[a-1], last.Votes[b-1]) })
 	if r.Rule != ScottishSTV {
 		return last.Votes[lowest-1] - slices.Max(losers)
 	}
-	lead := last.Votes[lowest-1]
-	for _, v := range losers {
+	lead := last.Votes[lowest-1] * Votes(r.Seats+1)
+	for _, v := range last.Votes {
 		lead -= v
-	}
-	for _, c := range r.Winners {
-		if c != lowest {
-			lead -= max(0, last.Votes[c-1]-Votes(r.Quota)*OneVote)
-		}
 	}
 	return lead
 }

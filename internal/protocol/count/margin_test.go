@@ -99,3 +99,101 @@ func TestNoFewerBallotsCouldHaveChangedAMotion(t *testing.T) {
 		}
 	})
 }
+
+// In each contest one credential went unused, and its ballot would have elected someone else.
+func TestAnUnusedCredentialThatCouldChangeTheWinnersIsNotTooFew(t *testing.T) {
+	for ballots, unused := range map[string]string{
+		"4 3\n1 2 4 3 0\n2 3 2 0\n12 2 1 4 0\n":    "1 3 0\n", // It raises the quota, so a surplus shrinks.
+		"4 3\n4 2 4 1 0\n5 4 1 0\n10 2 4 3 0\n":    "1 1 0\n", // A candidate then misses the quota, and takes transfers.
+		"4 3\n6 3 0\n7 4 0\n12 3 4 1 0\n2 2 1 0\n": "1 2 0\n",
+	} {
+		const names = "0\nA\nB\nC\nD\n"
+		r, other := mustReadBLT(t, ballots+names).Count(Seed{}), mustReadBLT(t, ballots+unused+names).Count(Seed{})
+		if slices.Equal(r.Winners, other.Winners) {
+			t.Fatalf("%q: the ballot changes nothing", ballots)
+		}
+		if m := r.Margin([]Voters{{"", 1, Turnout{r.Valid + 1, r.Valid + 1, r.Valid}}}); m != nil && (m.Ballots > 1 || !m.ByUnused) {
+			t.Errorf("%q: one more ballot turns the winners %v into %v, and the margin is %+v", ballots, r.Winners, other.Winners, m)
+		}
+	}
+}
+
+// everyPaper returns each way in which a contest can be marked, blank included.
+func everyPaper(c Contest) [][]int {
+	if c.Rule == Motion {
+		return [][]int{nil, {For}, {Against}, {Abstain}}
+	}
+	papers := [][]int{nil}
+	for i := 0; i < len(papers); i++ {
+		for next := 1; next <= c.Candidates; next++ {
+			if paper := papers[i]; !slices.Contains(paper, next) && (c.Rule == ScottishSTV || len(paper) < c.Seats && slices.IsSorted(append(slices.Clip(paper), next))) {
+				papers = append(papers, append(slices.Clip(paper), next))
+			}
+		}
+	}
+	return papers
+}
+
+// The search takes each group of members who did the same, has any number of them below the margin do any one other thing, and
+// counts again. It then does the same from where a random such change has led.
+func TestNoFewerBallotsThanTheMarginChangeAnyRulesWinners(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		q := Question{Contest: Contest{ID: "c", Rule: rapid.SampledFrom([]Rule{ScottishSTV, ScottishSTV, Approval, Motion}).Draw(t, "rule")}}
+		if q.Rule == Motion {
+			q.Majority = rapid.SampledFrom([]Share{"", "1/2", "2/3", "100%"}).Draw(t, "majority")
+			q.Quorum = rapid.SampledFrom([]Quorum{"", "5", "20"}).Draw(t, "quorum")
+		} else {
+			q.Candidates = rapid.IntRange(3, 4).Draw(t, "candidates")
+			q.Seats = rapid.IntRange(1, q.Candidates-1).Draw(t, "seats")
+		}
+		papers := everyPaper(q.Contest)
+		electorate := []Voters{{Class: "a", Weight: 1}, {Class: "b", Weight: rapid.SampledFrom([]int{1, 3}).Draw(t, "weight")}}
+		var cast, idle []pile
+		for i := range rapid.IntRange(1, 4).Draw(t, "piles") {
+			class, copies := &electorate[i%2], rapid.IntRange(1, 12).Draw(t, "copies")
+			cast, class.Ballots = append(cast, pile{copies, class.Weight, rapid.SampledFrom(papers).Draw(t, "paper")}), class.Ballots+copies
+		}
+		for i := range electorate {
+			class, unused := &electorate[i], rapid.IntRange(0, 5).Draw(t, "unused")
+			class.Claims, class.Members = class.Ballots+unused, class.Ballots+unused
+			idle, q.Electorate = append(idle, pile{copies: unused, weight: class.Weight}), q.Electorate+class.Members
+		}
+		r := countOf(q, cast...)
+		m := r.Margin(electorate)
+		if m == nil {
+			m = &Margin{Ballots: q.Electorate + 1}
+		}
+		same := func(other []pile) {
+			if winners := countOf(q, other...).Winners; !slices.Equal(winners, r.Winners) {
+				t.Fatalf("%v elects %v with the margin %+v, and %v elects %v", cast, r.Winners, m, other, winners)
+			}
+		}
+		// change has n members of a group mark a paper, or stay away if it is past the last.
+		change := func(from []pile, group, n, paper int) []pile {
+			to, who := slices.Clone(from), slices.Concat(cast, idle)[group]
+			if group < len(cast) {
+				to[group].copies -= n
+			}
+			if paper < len(papers) {
+				to = append(to, pile{n, who.weight, papers[paper]})
+			}
+			return to
+		}
+		search := func(from []pile, most, but int) {
+			for group, members := range slices.Concat(cast, idle) {
+				for n := 1; group != but && n <= min(most, members.copies); n++ {
+					for paper := range len(papers) + 1 {
+						same(change(from, group, n, paper))
+					}
+				}
+			}
+		}
+		search(cast, m.Ballots-1, -1)
+		group := rapid.IntRange(0, len(cast)+len(idle)-1).Draw(t, "group")
+		n := min(m.Ballots/2, slices.Concat(cast, idle)[group].copies)
+		search(change(cast, group, n, rapid.IntRange(0, len(papers)).Draw(t, "other paper")), m.Ballots-1-n, group)
+		for paper := 0; !m.ByUnused && paper < len(papers); paper++ {
+			same(change(change(cast, len(cast), idle[0].copies, paper), len(cast)+1, idle[1].copies, paper))
+		}
+	})
+}

@@ -123,6 +123,8 @@ export const en = {
   marginText: "As few as that, if marked differently, added or left out, could have changed the outcome.",
   marginStage:
     "As few as that, if marked differently, added or left out, could have changed stage {n}, and so perhaps the outcome.",
+  marginUnknown:
+    "The margin is not known. Where transfers fill several seats, even one ballot can change who wins in ways that the totals do not show.",
   marginClasses: "One such set, by class: {names}.",
   quorumMet: "The quorum was met. Members needed: {needed}. Members who took part: {n}.",
   quorumShort:

@@ -129,6 +129,8 @@ export const es: BoardMessages = {
   marginText: "Bastaría con marcar de otro modo, añadir o quitar esa cantidad para poder cambiar el resultado.",
   marginStage:
     "Bastaría con marcar de otro modo, añadir o quitar esa cantidad para poder cambiar la ronda {n}, y quizá el resultado.",
+  marginUnknown:
+    "Se desconoce el margen. Cuando varios puestos se cubren con transferencias, una sola papeleta puede cambiar quién gana sin que los totales lo muestren.",
   marginClasses: "Un conjunto así, por clase: {names}.",
   quorumMet: "Se alcanzó el cuórum. Participación necesaria: {needed}. Participación: {n}.",
   quorumShort:

@@ -50,7 +50,7 @@ func (s *summary) writeTurnout(w io.Writer) error {
 		if c.Rule == count.ScottishSTV {
 			number(c.ID, "quota", c.Result.Quota)
 		}
-		if margin := s.Margins[c.ID]; margin != nil {
+		if margin := s.Margins[c.ID]; margin != nil && !margin.Unknown {
 			number(c.ID, "margin_in_ballots", margin.Ballots)
 		}
 		number(c.ID, "members_added", c.RollChange.Added)

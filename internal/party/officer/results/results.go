@@ -147,16 +147,17 @@ func reconcile(r *audit.Report) []line {
 		{3, "ballots", "Ballots cast, mixed and counted", r.Result.Ballots},
 	}
 	// With several boxes, nobody can tell which papers came from one ballot.
-	depth, papers := 4, 0
+	depth, papers, blank := 4, 0, "Blank in every contest"
 	for _, box := range r.Result.Boxes {
 		papers += box.Papers
 	}
 	if len(r.Result.Boxes) > 1 {
+		blank = "Blank in every contest of their box"
 		depth, lines = 1, append(lines, line{0, "papers", fmt.Sprintf("Papers that those ballots put into %d boxes", len(r.Result.Boxes)), papers})
 	}
 	return append(lines,
 		line{depth, "spoiled", "Spoiled", r.Result.Spoiled},
-		line{depth, "blank", "Blank in every contest", r.Result.Blank},
+		line{depth, "blank", blank, r.Result.Blank},
 		line{depth, "marked", "Marked", papers - r.Result.Blank - r.Result.Spoiled},
 	)
 }
