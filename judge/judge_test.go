@@ -51,3 +51,19 @@ func TestTheSlowestServiceIsFoundWhileABacklogStands(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOutageIsAGapBetweenFinishedVoters(t *testing.T) {
+	var trial trial
+	for at := 0.0; at < 20; at += 0.5 {
+		note := "cast ok"
+		if at > 10 && at < 13 {
+			note = "claim no-answer"
+		}
+		trial.voters = append(trial.voters, event{T: at, Note: note})
+	}
+	for span, want := range map[[2]float64]bool{{0, 11.5}: false, {0, 12.5}: true, {5, 19}: true, {10.5, 19}: true, {11.5, 19}: false, {19, 22}: true} {
+		if got := trial.outageBetween(span[0], span[1]); got != want {
+			t.Errorf("between %v: %v", span, got)
+		}
+	}
+}
