@@ -16,6 +16,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/testkit/votertest"
+	"hustings/internal/util/hedge"
 	"hustings/voter"
 )
 
@@ -56,7 +57,13 @@ func (b session) ballot() *voter.Ballot { return b.Seal(b.credential(), must(b.E
 
 // post sends one request to one node, as a client that checks nothing.
 func (b session) post(role election.Role, index int, path string, body []byte) ([]byte, error) {
-	return record.Call(b.ctx, http.DefaultClient, b.URL(role, index)+path, body, record.MaxReceiptSize, time.Minute)
+	for retry := 0; ; retry++ {
+		answer, err := record.Call(b.ctx, http.DefaultClient, b.URL(role, index)+path, body, record.MaxReceiptSize, time.Minute)
+		// On a crowded machine a node may say "busy", and a voter would then ask again.
+		if problem, ok := errors.AsType[*record.Problem](err); !ok || problem.Code != record.Busy || hedge.Pause(b.ctx, retry) != nil {
+			return answer, err
+		}
+	}
 }
 
 func wantRefusal(t *testing.T, err error, reason election.Reason) {

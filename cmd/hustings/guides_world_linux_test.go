@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -55,7 +56,7 @@ var (
 
 func newWorld(t *testing.T, hosts ...string) *world {
 	w := &world{T: t, root: t.TempDir(), hosts: map[string]string{}, followed: map[string]bool{}}
-	subnet := fmt.Sprintf("127.%d.%d.", 100+rand.IntN(100), rand.IntN(256))
+	subnet := w.reserveSubnet()
 	var addresses []string
 	for i, host := range hosts {
 		w.hosts[host] = fmt.Sprint(subnet, i+1)
@@ -73,6 +74,19 @@ func newWorld(t *testing.T, hosts ...string) *world {
 	w.client = &http.Client{Transport: &http.Transport{DialContext: dialer.DialContext, TLSClientConfig: &tls.Config{RootCAs: roots}, ForceAttemptHTTP2: true}}
 	t.Cleanup(w.client.CloseIdleConnections)
 	return w
+}
+
+// reserveSubnet returns the start of some loopback addresses that no other world has. It holds the
+// subnet by listening at its last address, since the guides' ports are fixed.
+func (w *world) reserveSubnet() string {
+	for {
+		subnet := fmt.Sprintf("127.%d.%d.", 100+rand.IntN(100), rand.IntN(256))
+		if held, err := net.Listen("tcp", subnet+"254:7449"); !errors.Is(err, syscall.EADDRINUSE) {
+			w.check(err)
+			w.Cleanup(func() { w.check(held.Close()) })
+			return subnet
+		}
+	}
 }
 
 func (w *world) check(err error) {
