@@ -17,4 +17,5 @@
 //  3. A peer can make a Swarm store only a bounded number of chunks that the
 //     Swarm's owner did not ask for.
 //  4. A transfer is given up only if it has stopped moving, or is no longer needed.
+//  5. No peer can keep a Swarm from a chunk that another peer supplies.
 package relay

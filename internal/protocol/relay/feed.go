@@ -80,7 +80,7 @@ func (s *Swarm) follow(ctx context.Context, p *peer) {
 				p.answered(asked, time.Time{}, time.Now()) // A first page is sent at once, mostly over an idle link.
 			}
 			s.learn(p, got.Items)
-			at = got.Next()
+			at, p.caughtUp = got.Next(), len(got.Items) < chunk.MaxPageItems
 		}
 		s.wake()
 		s.mu.Unlock()

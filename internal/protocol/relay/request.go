@@ -100,13 +100,14 @@ func (p partial) ask(size int, priority Priority) http.Header {
 }
 
 // read adds what a peer's answer brings, even if it then breaks off. A server that
-// ignores ranges sends the whole chunk instead. The chunk has at most limit bytes.
-func (p *partial) read(resp *http.Response, from peerSet, limit int, unpacker func() (*zstd.Decoder, error)) (err error) {
+// ignores ranges sends the whole chunk instead. The chunk has at most limit bytes. An answer that
+// offers fewer bytes than were asked for is wrong, or a peer could be prompt for ever and never finish.
+func (p *partial) read(resp *http.Response, from peerSet, asked, limit int, unpacker func() (*zstd.Decoder, error)) (err error) {
 	first, last, total := 0, int(resp.ContentLength)-1, int(resp.ContentLength)
 	if resp.StatusCode == http.StatusOK {
 		*p = partial{}
 	} else if _, err := fmt.Sscanf(resp.Header.Get("Content-Range"), "bytes %d-%d/%d", &first, &last, &total); err != nil ||
-		first != len(p.data) || last < first || last >= total || first > 0 && total != p.total {
+		first != len(p.data) || last+1 < min(first+min(asked, election.ChunkSize), total) || last < first || last >= total || first > 0 && total != p.total {
 		return fmt.Errorf("a piece %w: its range is %.60q", chunk.ErrDamaged, resp.Header.Get("Content-Range"))
 	}
 	switch {

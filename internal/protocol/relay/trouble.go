@@ -32,6 +32,8 @@ type Trouble struct {
 
 func (t Trouble) String() string { return fmt.Sprintf("%s (%s): %s", t.Peer, t.Cause, t.Message) }
 
+func (p *peer) name() string { return cmp.Or(p.Name, p.URL) }
+
 var errRefused = errors.New("the peer answered")
 
 // Troubles returns the peers whose last transfer, or last read of the feed, failed.
@@ -68,6 +70,6 @@ func (s *Swarm) note(p *peer, last **Trouble, err error) {
 		cause = WrongBytes
 	}
 	fresh := *last == nil || (*last).Cause != cause
-	*last = &Trouble{cmp.Or(p.Name, p.URL), cause, err.Error()}
+	*last = &Trouble{p.name(), cause, err.Error()}
 	s.report(**last, fresh)
 }
