@@ -1,5 +1,5 @@
 /**
- * The script of a page's sandboxed frame, which sends its requests. The frame has no origin, so a browser tells no node
+ * The script of a page's sandboxed frame, which sends its ballot. The frame has no origin, so a browser tells no node
  * which host the page came from. Each order comes with a port of its own, on which the page says when it is over.
  */
 import { ANONYMOUS, exchange, type Request } from "./exchange.ts";

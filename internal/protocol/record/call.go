@@ -81,8 +81,13 @@ func call(ctx context.Context, client *http.Client, url string, body []byte, lim
 		p.Message = fmt.Sprintf("%.500s", strings.Join(strings.Fields(Printable(cmp.Or(p.Message, string(p.Code)))), " "))
 		return nil, p
 	}
-	return nil, fmt.Errorf("%s: status %d", url, response.StatusCode)
+	return nil, fmt.Errorf("%s: %w", url, StatusError(response.StatusCode))
 }
+
+// StatusError is the HTTP status of a failure that came with no Problem, as a proxy's does.
+type StatusError int
+
+func (s StatusError) Error() string { return fmt.Sprint("status ", int(s)) }
 
 // Printable replaces the control characters of a text, other than its line
 // feeds, so that what a server or a file says cannot steer a terminal.
