@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -44,22 +45,21 @@ func decodeDocument(name string, data []byte, version int, v any) (*document, er
 	if err := checkSize(d.text); err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
-	err = toml.NewDecoder(bytes.NewReader(d.text)).DisallowUnknownFields().Decode(v)
+	if err = toml.Unmarshal(d.text, v); err == nil {
+		d.noteUnknown(reflect.TypeOf(v))
+	}
 	// Check the version first, so that the settings of a later format are not reported
 	// as mistakes.
 	var head struct {
 		Version int `toml:"version"`
 	}
-	if err != nil && toml.Unmarshal(d.text, &head) == nil && head.Version > version {
+	if (err != nil || d.problems != nil) && toml.Unmarshal(d.text, &head) == nil && head.Version > version {
+		d.problems = nil
 		d.index()
 		d.checkVersion(head.Version, version)
 		return nil, d.err()
 	}
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		for _, e := range unknown.Errors {
-			line, _ := e.Position()
-			d.failLine(line, fmt.Errorf("there is no setting %.60q: check its spelling, and that it is under the right [heading]", strings.Join(e.Key(), ".")))
-		}
+	if d.problems != nil {
 		return nil, d.err()
 	}
 	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
