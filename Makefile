@@ -4,6 +4,7 @@ TUNED := GOTOOLCHAIN=go1.27.3 GOEXPERIMENT=simd CGO_ENABLED=0
 STAMP = -X hustings/internal/server/node.version=$(shell git describe --tags --always --dirty --abbrev=12 2>/dev/null)
 PROGRAMS := ./cmd/hustings ./cmd/hustings-lab
 GOLANGCI := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+GOTESTSUM := gotest.tools/gotestsum@v1.13.0
 PEBBLE := github.com/letsencrypt/pebble/v2/cmd/...@v2.10.3
 WEB_PACKAGES := web/node_modules/.package-lock.json
 
@@ -15,11 +16,14 @@ build: pages
 demo: build
 	bin/hustings demo $(if $(OPEN),--open)
 
-CORES := $(shell nproc 2>/dev/null || echo 4)
+# nproc does not see a container's quota of processor time.
+QUOTA := $(shell awk '$$1 != "max" { print int(($$1 + $$2 - 1) / $$2) }' /sys/fs/cgroup/cpu.max 2>/dev/null)
+CORES := $(shell OMP_THREAD_LIMIT=$(QUOTA) nproc 2>/dev/null || echo 4)
 # A rehearsal's dozens of processes would leave another package's cluster almost nothing of two cores.
 ONE_PACKAGE_AT_A_TIME = $(shell test $(CORES) -ge 4 || echo -p 1)
-test: build browser postfix tools bin/pebble
-	$(TUNED) go test $(ONE_PACKAGE_AT_A_TIME) -timeout 60m ./...
+# The summary at the end names each test that was skipped or failed as expected, and says why.
+test: build browser postfix tools bin/pebble bin/gotestsum
+	$(TUNED) bin/gotestsum --format pkgname -- $(ONE_PACKAGE_AT_A_TIME) -timeout 60m ./...
 	CGO_ENABLED=0 go test ./internal/crypto/...
 	cd web && npm test
 	go test -C internal/protocol/record/tessera ./...
@@ -137,6 +141,9 @@ release: pages every-path
 
 bin/golangci-lint:
 	GOTOOLCHAIN=go1.27.3 GOBIN=$(CURDIR)/bin go install $(GOLANGCI)
+
+bin/gotestsum:
+	GOTOOLCHAIN=go1.27.3 GOBIN=$(CURDIR)/bin go install $(GOTESTSUM)
 
 # Let's Encrypt's test authority, and its name server.
 bin/pebble:
