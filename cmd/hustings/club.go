@@ -46,6 +46,7 @@ func newClubCommand() *cobra.Command {
 	flags.StringVar(&config.Public, "public", "", "the `URL` at which members reach this machine")
 	flags.StringVar(&config.Backup, "backup", "", "a `folder` on other storage for a copy of the keys")
 	flags.StringVar(&config.Dir, "dir", "club", "the election's `folder`")
+	config.Confirm = yesFlag(cmd)
 	cli.FrontFlags(cmd, &config.Front)
 	listFlags(cmd, &config.Reading)
 	mail.add(cmd)

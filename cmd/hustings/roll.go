@@ -93,6 +93,8 @@ func (im *importer) addFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&im.slotFile, "slots", "", "the first registrar's slot `file`, if it was handed over")
 	cmd.Flags().BoolVar(&im.SkipProblems, "skip-problems", false, "leave out the rows that have problems, but give a letter to a member whose email address is bad")
 	cmd.Flags().BoolVar(&im.Update, "update", false, "change the names and addresses of members who were imported before")
+	cmd.Flags().BoolVar(&im.UndoCorrections, "undo-corrections", false, "like --update, but also put back names and addresses that have been corrected")
+	cmd.Flags().BoolVar(&im.TrustSlots, "trust-slots", false, "vouch that a slot file which was written before the roll was published has the published order; if not, members get one another's codes")
 	listFlags(cmd, &im.reading)
 }
 
@@ -111,17 +113,21 @@ func (im *importer) read(cmd *cobra.Command, path string) (err error) {
 
 // into imports the list, says what that did, and returns the number of members added.
 func (im *importer) into(cmd *cobra.Command, book *registrar.Book) (int, error) {
+	out := cmd.ErrOrStderr()
+	im.Say = func(note members.Problem) { fmt.Fprintln(out, note) }
 	done, err := book.Import(im.list, im.ImportOptions)
 	if err != nil {
 		return 0, cli.WithHint(err, "nothing was imported")
 	}
-	out := cmd.ErrOrStderr()
 	for _, problem := range im.list.Problems {
 		fmt.Fprintln(out, "left out:", problem)
 	}
 	fmt.Fprintf(out, "Members added: %d. Updated: %d. Already there: %d.\n", done.Added, done.Updated, done.Unchanged)
 	if done.Absent > 0 {
 		fmt.Fprintf(out, "Earlier members who are not in this file: %d. They stay unless you strike them out.\n", done.Absent)
+	}
+	if done.Kept > 0 {
+		fmt.Fprintf(out, "Members who keep a correction that this file lacks: %d. If the file is right, import those members with --undo-corrections.\n", done.Kept)
 	}
 	if done.OtherLanguage > 0 {
 		fmt.Fprintf(out, "Members whose language the election lacks, and who get its main one: %d.\n", done.OtherLanguage)
@@ -144,7 +150,8 @@ func newRollSlotsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(cmd.ErrOrStderr(), "Wrote %d slots to %s. Give it to the other registrars only: with it, the board shows who has voted.\n", book.Len(), *path)
+		fmt.Fprintf(cmd.ErrOrStderr(), "Wrote %d slots to %s. Give it to the other registrars only: with it, the board shows who has voted.\n"+
+			"It can restore a lost data folder only if this folder had already published those slots.\n", book.Len(), *path)
 		return nil
 	})
 }
@@ -166,16 +173,39 @@ func newRollPublishCommand() *cobra.Command {
 
 func newRollStrikeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "strike ID...", Short: "Take members off the roll for good, unless they have claimed"}
-	return withChange(cmd, (*registrar.Book).Strike, "Strike these members off the roll? It cannot be undone.", "Members whom this registrar has newly struck off the roll: %d.\n")
+	return withChange(cmd, (*registrar.Book).Strike, "Strike these members off the roll? It cannot be undone.", reportStrikes)
+}
+
+// reportStrikes tells a strike from a request for one.
+func reportStrikes(_ int, after []registrar.Standing) (text string) {
+	count := map[registrar.State]int{}
+	for _, m := range after {
+		count[m.State]++
+	}
+	if n := count[registrar.Struck]; n > 0 {
+		text += fmt.Sprintf("Members who are now struck off the roll: %d.\n", n)
+	}
+	if n := count[registrar.Striking]; n > 0 {
+		text += fmt.Sprintf("Members whom this registrar has asked to strike: %d. They can vote until every registrar has asked, and the officer has run 'hustings officer amend'.\n", n)
+	}
+	if n := count[registrar.Claimed]; n > 0 {
+		text += fmt.Sprintf("Members who claimed first, and keep their vote: %d.\n", n)
+	}
+	return text
 }
 
 func newRollReissueCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "reissue ID...", Short: "Replace the code of members who have not used theirs"}
-	return withChange(cmd, (*registrar.Book).Reissue, "Replace the codes of these members? Their present ones stop working.", "Codes replaced: %d. Send the new ones with 'hustings roll send' or 'hustings roll letters'.\n")
+	return withChange(cmd, (*registrar.Book).Reissue, "Replace the codes of these members? Their present ones stop working.", func(n int, _ []registrar.Standing) string {
+		return fmt.Sprintf("Codes replaced: %d. Send the new ones with 'hustings roll send' or 'hustings roll letters'.\n", n)
+	})
 }
 
 // withChange makes cmd name the members whose ids it is given, ask the question, and change them.
-func withChange(cmd *cobra.Command, change func(*registrar.Book, context.Context, []string) (int, error), question, report string) *cobra.Command {
+// report is given the number that were changed, and the members as they then stand.
+func withChange(cmd *cobra.Command, change func(*registrar.Book, context.Context, []string) (int, error), question string,
+	report func(int, []registrar.Standing) string,
+) *cobra.Command {
 	cmd.Args = cobra.MinimumNArgs(1)
 	confirm := yesFlag(cmd)
 	waitFlag(cmd, rollWait)
@@ -193,11 +223,13 @@ func withChange(cmd *cobra.Command, change func(*registrar.Book, context.Context
 		ctx, cancel := startWait(cmd)
 		defer cancel()
 		n, err := change(book, ctx, ids)
-		if err == nil || n > 0 {
-			fmt.Fprintf(cmd.ErrOrStderr(), report, n)
-			adviseOnBook(cmd, book)
+		if err != nil && n == 0 {
+			return err
 		}
-		return err
+		after, errAfter := book.Members(ids)
+		fmt.Fprint(cmd.ErrOrStderr(), report(n, after))
+		adviseOnBook(cmd, book)
+		return errors.Join(err, errAfter)
 	})
 }
 
@@ -235,7 +267,8 @@ func adviseOnRoll(out io.Writer, s registrar.Status) {
 	}{
 		{s.Members[registrar.Unpublished], "Waiting for " + strings.Join(steps, ", and then ")},
 		{s.Members[registrar.Striking], "Able to vote until every registrar has run 'hustings roll strike', and then the officer 'hustings officer amend'"},
-		{s.Members[registrar.Waiting] - s.NeedLetters, "Waiting for 'hustings roll send'"},
+		{s.Members[registrar.Waiting] - s.NeedLetters - s.InDoubt, "Waiting for 'hustings roll send'"},
+		{s.InDoubt, "With a code that was replaced after this folder was copied, and waiting for you to confirm their addresses and name them with --member (see 'hustings roll list --undelivered')"},
 		{s.NeedLetters, "Without an email address, and waiting for 'hustings roll letters'"},
 		{s.Members[registrar.Failed], "Refused by the mail server (see 'hustings roll list --undelivered')"},
 	} {

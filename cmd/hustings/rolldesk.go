@@ -62,12 +62,11 @@ func newRollDeskCommand() *cobra.Command {
 			return err
 		}
 		config.Book = book
-		handler, err := desk.New(config)
-		if err != nil {
+		if config.Clerks, err = clerksOf(cmd, book); err != nil {
 			return err
 		}
 		fmt.Fprintf(cmd.ErrOrStderr(), "The help desk is at %s. Give each clerk a credential with 'hustings roll desk add NAME'.\n", url)
-		return serveDesk(cmd.Context(), book, listener, handler)
+		return serveDesk(cmd.Context(), book, listener, desk.New(config))
 	})
 }
 
@@ -114,11 +113,15 @@ func listenPrivately(ctx context.Context, address, cert, key string) (_ net.List
 	return tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{certificate}}), "https://" + listener.Addr().String(), nil
 }
 
+func clerksOf(cmd *cobra.Command, book *registrar.Book) (*registrar.Clerks, error) {
+	return book.Clerks(cmd.Flag("keys").Value.String())
+}
+
 func newClerkCommands() []*cobra.Command {
-	command := func(use, short string, run func(cmd *cobra.Command, clerks registrar.Clerks, name string) error) *cobra.Command {
+	command := func(use, short string, run func(cmd *cobra.Command, clerks *registrar.Clerks, name string) error) *cobra.Command {
 		cmd := &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(strings.Count(use, " "))}
 		return withBook(cmd, func(book *registrar.Book, args []string) error {
-			clerks, err := book.Clerks()
+			clerks, err := clerksOf(cmd, book)
 			if err != nil {
 				return err
 			}
@@ -126,7 +129,7 @@ func newClerkCommands() []*cobra.Command {
 		})
 	}
 	return []*cobra.Command{
-		command("add NAME", "Print a new credential for a clerk, in place of any earlier one", func(cmd *cobra.Command, clerks registrar.Clerks, name string) error {
+		command("add NAME", "Print a new credential for a clerk, in place of any earlier one", func(cmd *cobra.Command, clerks *registrar.Clerks, name string) error {
 			if err := election.CheckLine("a clerk's name", name); err != nil {
 				return cli.WrongCall(err)
 			}
@@ -137,11 +140,11 @@ func newClerkCommands() []*cobra.Command {
 			}
 			return err
 		}),
-		command("remove NAME", "End a clerk's access at once", func(_ *cobra.Command, clerks registrar.Clerks, name string) error {
+		command("remove NAME", "End a clerk's access at once", func(_ *cobra.Command, clerks *registrar.Clerks, name string) error {
 			return clerks.RemoveClerk(name)
 		}),
-		command("clerks", "List the clerks", func(cmd *cobra.Command, clerks registrar.Clerks, _ string) error {
-			names, err := clerks.Clerks()
+		command("clerks", "List the clerks", func(cmd *cobra.Command, clerks *registrar.Clerks, _ string) error {
+			names, err := clerks.Names()
 			for _, name := range names {
 				fmt.Fprintln(cmd.OutOrStdout(), name)
 			}

@@ -151,6 +151,8 @@ func withMailing(cmd *cobra.Command, confirm func(string) error, hint string, se
 			return cli.WithHint(fmt.Errorf("the mail server wants %d of the mails later", tally.Deferred), "run the same command again in half an hour")
 		case tally.Failed > 0:
 			return cli.WithHint(fmt.Errorf("the mail server refused, or never answered, %d of the mails", tally.Failed), hint)
+		case tally.Held > 0:
+			return fmt.Errorf("%d members were left out, since their addresses may be out of date", tally.Held)
 		}
 		return nil
 	})

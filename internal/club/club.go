@@ -70,6 +70,8 @@ type Config struct {
 
 	// Say tells the officer of progress, a line at a time.
 	Say func(format string, args ...any)
+	// Confirm asks the officer a question, and fails unless the answer is yes.
+	Confirm func(question string) error
 	// Declare is given the verified result.
 	Declare func(*audit.Report) error
 }

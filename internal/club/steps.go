@@ -16,6 +16,7 @@ import (
 	"hustings/internal/party/officer"
 	"hustings/internal/party/officer/results"
 	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/members"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/record/boardapi"
@@ -129,6 +130,9 @@ func (c *club) enrol(ctx context.Context, phase election.Phase) error {
 		return err
 	}
 	err = c.withBook(func(book *registrar.Book) error {
+		if err := c.confirmChanges(book, list); err != nil {
+			return err
+		}
 		if _, err := book.Import(list, registrar.ImportOptions{Update: true}); err != nil {
 			return err
 		}
@@ -144,6 +148,30 @@ func (c *club) enrol(ctx context.Context, phase election.Phase) error {
 		return err
 	}
 	return change.Make(ctx, self)
+}
+
+// answerTime is how long a restart waits for a yes. The codes and the result wait behind it, and nobody may be at the terminal.
+const answerTime = 5 * time.Minute
+
+// confirmChanges says what a list would change in a roll that has members, and asks.
+func (c *club) confirmChanges(book *registrar.Book, list *members.List) error {
+	if book.Len() == 0 {
+		return nil
+	}
+	say := func(note members.Problem) { c.Say("%s, %s", c.MembersFile, note) }
+	changes, err := book.Import(list, registrar.ImportOptions{Update: true, DryRun: true, Say: say})
+	if err != nil || changes.Added+changes.Updated == 0 {
+		return err
+	}
+	c.Say("Members to add to the %d on the roll, each with a vote of their own: %d. Members to change: %d.", book.Len(), changes.Added, changes.Updated)
+	answer := make(chan error, 1)
+	go func() { answer <- c.Confirm("Change the roll?") }()
+	select {
+	case err := <-answer:
+		return err
+	case <-time.After(answerTime):
+		return errors.New("nobody answered: give --yes to change the roll unasked")
+	}
 }
 
 // deliver gives a code to each member who has none yet. The poll goes on whatever

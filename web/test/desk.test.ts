@@ -2,13 +2,15 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { createServer, type AddressInfo } from "node:net";
+import { writeFileSync } from "node:fs";
+import { createServer, type AddressInfo, type Socket } from "node:net";
+import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { after, test } from "node:test";
 import type { Page } from "playwright-core";
 import { device, launch } from "./browser.ts";
 import { startClub } from "./club.ts";
-import { PROGRAM } from "./cluster.ts";
+import { hustings, PROGRAM, startCluster } from "./cluster.ts";
 import { until } from "./engines.ts";
 import { inspect } from "./inspect.ts";
 
@@ -26,40 +28,61 @@ contest = [{id = "shed", rule = "motion", title = "A new shed", text = "Build it
 007,Zoë Lee,zoe@example.org,1 Quay St
 A/8 &9,Bo Lee,,2 Low Rd
 10,${MARKUP},ng@example.org,
+11,Di Two,di@example.org,4 Old Rd
+12,Ed Mute,mute@example.org,
+13,Fay Click,fay@example.org,
+14,Gil Late,gil@example.org,
+15,Hal Post,,5 Old Rd
 `,
 });
 await club.says("Letters to print");
 
 /** The recipient and the text of each mail. */
 const mails: { to: string; text: string }[] = [];
+/** The connections on which a mail to mute@ has been taken, and never answered. */
+const unanswered: Socket[] = [];
+let busy = false;
 const smtp = createServer((socket) => {
   let [to, text]: [string, string | undefined] = ["", undefined];
   socket.write("220 ready\r\n");
   createInterface({ input: socket, crlfDelay: Infinity }).on("line", (line) => {
     if (text !== undefined && line !== ".") return void (text += `${line}\n`);
     if (text !== undefined) mails.push({ to, text: text.replaceAll("=\n", "") });
+    if (text !== undefined && to.startsWith("mute@")) return void unanswered.push(socket);
+    if (busy && line.startsWith("RCPT")) return void socket.write("450 4.2.1 try later\r\n");
     to = /^RCPT TO:<(.*)>/.exec(line)?.[1] ?? to;
     text = line === "DATA" ? "" : undefined;
     socket.write(line === "DATA" ? "354 go on\r\n" : "250 ok\r\n");
   });
 }).listen(0, "127.0.0.1");
 await once(smtp, "listening");
+const codesTo = (address: string) =>
+  mails.filter(({ to }) => to === address).flatMap(({ text }) => CODE.exec(text)?.[0] ?? []);
+
+async function startDesk(cwd: string, ...flags: string[]) {
+  const desk = spawn(PROGRAM, ["roll", "desk", "--listen", "127.0.0.1:0", ...flags], { cwd });
+  process.once("exit", () => desk.kill());
+  const exited = once(desk, "exit");
+  let said = "";
+  desk.stderr.on("data", (text) => (said += String(text)));
+  await until("the desk", () => Promise.resolve(said.includes("Give each clerk") || desk.exitCode !== null));
+  return {
+    url: /http:\S+\d/.exec(said)?.[0] ?? assert.fail(said),
+    async stop() {
+      desk.kill("SIGINT");
+      await exited;
+    },
+  };
+}
 
 const mailFlags = ["--smtp", `smtp://127.0.0.1:${(smtp.address() as AddressInfo).port}`, "--from", "vote@example.org"];
-const desk = spawn(PROGRAM, ["roll", "desk", "--listen", "127.0.0.1:0", "--keys", "keys/registrar", ...mailFlags], {
-  cwd: club.path(""),
-});
-process.once("exit", () => desk.kill());
-let said = "";
-desk.stderr.on("data", (text) => (said += String(text)));
-await until("the desk", () => Promise.resolve(said.includes("Give each clerk") || desk.exitCode !== null));
-const url = /http:\S+\d/.exec(said)?.[0] ?? assert.fail(said);
+const desk = await startDesk(club.path(""), "--keys", "keys/registrar", ...mailFlags);
+const { url } = desk;
 const browser = await launch();
 
 after(async () => {
   await browser.close();
-  desk.kill("SIGINT");
-  await once(desk, "exit");
+  await desk.stop();
   smtp.close();
   await club.stop();
 });
@@ -67,9 +90,23 @@ after(async () => {
 const press = (page: Page, name: string) => page.getByRole("button", { name }).click();
 const shows = (page: Page, text: string) => page.getByText(text).first().waitFor();
 
-async function signIn(name: string): Promise<Page> {
-  const page = await (await device(browser)).open(url);
-  await page.getByLabel("Your credential").fill((await club.roll("desk", "add", name)).stdout.trim());
+const email = (page: Page) => page.getByLabel("Email address", { exact: true });
+const BOXES = { "Replace the code": "stop working", "Mail the code": "should go to", "Print a letter": "I will post" };
+
+/** Ticks the box beside a button, and presses it. */
+async function act(page: Page, name: keyof typeof BOXES): Promise<void> {
+  await page.getByLabel(BOXES[name]).check();
+  await press(page, name);
+}
+
+async function openLetter(page: Page, name: string): Promise<Page> {
+  const [letter] = await Promise.all([page.context().waitForEvent("page"), page.getByRole("link", { name }).click()]);
+  return letter;
+}
+
+async function signIn(name: string, at = url, credential?: string): Promise<Page> {
+  const page = await (await device(browser)).open(at);
+  await page.getByLabel("Your credential").fill((credential ?? (await club.roll("desk", "add", name)).stdout).trim());
   await press(page, "Sign in");
   await shows(page, "Find a member");
   return page;
@@ -96,23 +133,23 @@ test("a clerk finds a member by id, name or email, and their text stays text", a
 test("a clerk corrects an address, replaces the code, and sends the new one", async () => {
   const page = await signIn("Quinn");
   await find(page, "007", "Zoë Lee");
-  await page.getByLabel("Email address", { exact: true }).fill("zoe@example.net");
+  await email(page).fill("zoe@example.net");
   await press(page, "Save the addresses");
   await shows(page, "A mail told zoe@example.org");
   assert.doesNotMatch(mails.find(({ to }) => to === "zoe@example.org")?.text ?? assert.fail("no notice"), CODE);
 
-  await page.getByRole("checkbox").check();
-  await press(page, "Replace the code");
+  await act(page, "Replace the code");
   await shows(page, "Your earlier code no longer works");
-  await press(page, "Mail the code");
-  await shows(page, "The mail server took replacement code 1");
+  await act(page, "Mail the code");
+  await page.getByRole("status").getByText("The mail server took replacement code 1 for zoe@example.net").waitFor();
   const code = CODE.exec(mails.find(({ to }) => to === "zoe@example.net")?.text ?? "")?.[0] ?? assert.fail("no code");
 
-  const [letter] = await Promise.all([page.context().waitForEvent("page"), press(page, "Print a letter")]);
+  await act(page, "Print a letter");
+  const letter = await openLetter(page, "Open it");
   await shows(letter, code);
   assert.ok(await letter.locator("img").evaluate((qr: HTMLImageElement) => qr.decode().then(() => qr.naturalWidth)));
   await page.reload();
-  await page.getByRole("row", { name: /A letter with replacement code 1 was written. Quinn/ }).waitFor();
+  await page.getByRole("row", { name: /A letter with replacement code 1 was written. Open the letter Quinn/ }).waitFor();
   assert.doesNotMatch(await page.content(), CODE);
   await inspect(page, "desk-member");
   assert.match((await club.roll("list", "--member", "007")).stdout, /cancelled .* \(Quinn\)/);
@@ -122,9 +159,185 @@ test("a clerk who is removed can do no more", async () => {
   const page = await signIn("Ray");
   await find(page, "10", MARKUP);
   await club.roll("desk", "remove", "Ray");
-  await press(page, "Mail the code");
+  await act(page, "Mail the code");
   await shows(page, "Nothing was done");
   await inspect(page, "desk-sign-in");
   assert.ok(!mails.some(({ to }) => to === "ng@example.org"));
   assert.equal((await club.roll("desk", "clerks")).stdout.includes("Ray"), false);
+});
+
+test("a clerk with an old page neither undoes a correction nor mails an address that they have not seen", async () => {
+  const [first, second, third] = [await signIn("Sam"), await signIn("Tess"), await signIn("Una")];
+  for (const page of [first, second, third]) await find(page, "11", "Di Two");
+  await email(first).fill("di@example.net");
+  await press(first, "Save the addresses");
+  await shows(first, "The addresses are saved");
+
+  await second.getByLabel("Postal address").fill("6 New Rd\nLeith");
+  await press(second, "Save the addresses");
+  await shows(second, "The addresses are saved");
+  assert.match((await club.roll("list", "--member", "11")).stdout, /Email +di@example.net\nAddress +6 New Rd, Leith/);
+
+  await act(first, "Mail the code");
+  await shows(first, "someone else has changed an address");
+  assert.deepEqual(codesTo("di@example.net"), []);
+
+  await email(third).fill("di@example.com");
+  await press(third, "Save the addresses");
+  await shows(third, "someone else has changed the member");
+  assert.equal(await email(third).inputValue(), "di@example.com");
+  await press(third, "Save the addresses");
+  await shows(third, "The addresses are saved");
+  assert.match((await club.roll("list", "--member", "11")).stdout, /Email +di@example.com\nAddress +6 New Rd, Leith/);
+});
+
+test("a code whose mail was never answered is in the history, and is really replaced", async () => {
+  const page = await signIn("Val");
+  await find(page, "12", "Ed Mute");
+  await act(page, "Replace the code");
+  await shows(page, "The old code no longer works");
+  const address = page.url();
+  const mailing = act(page, "Mail the code");
+  await until("the mail", () => Promise.resolve(unanswered.length > 0));
+
+  const other = await page.context().newPage();
+  await other.goto(address);
+  await shows(other, "A mail with replacement code 1 was begun for mute@example.org");
+  assert.equal(await other.getByRole("status").count(), 0);
+  await act(other, "Replace the code");
+  await shows(other, "cancelled in favour of replacement code 2");
+  const flags = [
+    "--board",
+    club.url,
+    "--election",
+    /e=(\w+)/.exec(await club.link("10"))?.[1] ?? "",
+    "--dir",
+    club.path("ed"),
+  ];
+  await assert.rejects(
+    hustings(
+      "vote",
+      ...flags,
+      "--code",
+      codesTo("mute@example.org")[0] ?? "",
+      "--mark",
+      "shed=for",
+      "--gap",
+      "0",
+      "--yes",
+    ),
+    /replaced|version/,
+  );
+
+  for (const socket of unanswered) socket.destroy();
+  await mailing;
+  await shows(page, "it may have arrived");
+  assert.equal(await page.getByText("That did not work").count(), 0);
+});
+
+test("no stray click sends a code, and none goes while a new address is unsaved", async () => {
+  const page = await signIn("Wyn");
+  await find(page, "13", "Fay Click");
+  await act(page, "Replace the code");
+  await shows(page, "The old code no longer works");
+  // The second half of a double click can land on any button of the next page.
+  for (const name of Object.keys(BOXES)) {
+    await Promise.all([page.waitForEvent("load"), press(page, name)]);
+    await shows(page, "first tick the box");
+  }
+  await email(page).fill("fay@example.net");
+  await act(page, "Mail the code");
+  await shows(page, "first save it");
+  assert.equal(await email(page).inputValue(), "fay@example.net");
+  assert.deepEqual([...codesTo("fay@example.org"), ...codesTo("fay@example.net")], []);
+  assert.doesNotMatch(
+    (await club.roll("list", "--member", "13")).stdout,
+    /replacement code 2|A letter with replacement/,
+  );
+});
+
+test("the clerk is told to say that a code was sent only if it was", async () => {
+  const page = await signIn("Xan");
+  await find(page, "14", "Gil Late");
+  await act(page, "Mail the code");
+  await shows(page, "Your code has been sent");
+  busy = true;
+  await act(page, "Mail the code");
+  await shows(page, "Our last mail to you has not gone");
+  busy = false;
+  await email(page).fill("gil@example.net");
+  await press(page, "Save the addresses");
+  await shows(page, "no code has been sent to you since then");
+
+  await act(page, "Replace the code");
+  await shows(page, "the new one has not been sent yet");
+  await act(page, "Print a letter");
+  await shows(page, "The letter with the code is ready");
+  assert.equal(await page.getByText("not been sent").count(), 0);
+});
+
+test("a refused save keeps what was typed, and the letter to an old address can be opened again", async () => {
+  const page = await signIn("Yas");
+  await find(page, "15", "Hal Post");
+  await email(page).fill("hal at example.org");
+  await page.getByLabel("Postal address").fill("7 New Rd");
+  await press(page, "Save the addresses");
+  await shows(page, "not one email address");
+  assert.equal(await email(page).inputValue(), "hal at example.org");
+  await email(page).fill("hal@example.org");
+  await press(page, "Save the addresses");
+  await shows(await openLetter(page, "The old postal address must be told"), "5 Old Rd");
+  await find(page, "7 New Rd", "Hal Post");
+  await shows(await openLetter(page, "Open the letter"), "5 Old Rd");
+});
+
+test("a replacement that the board has not confirmed is said to be open, by a desk that advises no mail", async (t) => {
+  const cluster = await startCluster();
+  t.after(() => cluster.stop());
+  await cluster.next();
+  const plan = (...path: string[]) => join(cluster.dir, "plan", ...path);
+  const flags = [
+    "--manifest",
+    plan("manifest"),
+    "--network",
+    plan("network.json"),
+    "--keys",
+    plan("keys", "registrar-1"),
+    "--data",
+    plan("roll"),
+  ];
+  // The cluster's roll has no names, so this gives it some.
+  const { members } = (await (await fetch(`${cluster.url("board:1")}/status`)).json()) as { members: number };
+  const ids = Array.from({ length: members }, (_, i) => `m${i}`);
+  writeFileSync(
+    plan("members.csv"),
+    `id,name,email\n${ids.map((id) => `${id},Member ${id},${id}@example.org\n`).join("")}`,
+  );
+  writeFileSync(plan("slots"), `hustings-slots 3 ${cluster.election} ${members}\n${ids.join("\n")}\n`);
+  await hustings("roll", "import", plan("members.csv"), "--slots", plan("slots"), ...flags);
+  const own = await startDesk(cluster.dir, ...flags);
+  try {
+    const page = await signIn("Zed", own.url, await hustings("roll", "desk", "add", "Zed", ...flags));
+    await find(page, `${ids.at(-1)}`, `Member ${ids.at(-1)}`);
+    await shows(page, "You can write a letter");
+
+    const down = cluster
+      .urls("board")
+      .map((_, i) => `board:${i + 1}`)
+      .slice(-Math.ceil(cluster.urls("board").length / 2));
+    for (const replica of down) await cluster.kill(replica);
+    await act(page, "Replace the code");
+    await shows(page, "has not confirmed the change, and may yet make it");
+    await shows(page, "your code may stop working at any time");
+    await shows(page, "The board was asked to cancel the code");
+    assert.equal(await page.getByText("That did not work").count(), 0);
+
+    for (const replica of down) await cluster.restart(replica);
+    await until("a replacement", async () => {
+      await Promise.all([page.waitForEvent("load"), act(page, "Replace the code")]);
+      return (await page.getByText("The old code no longer works. Now print").count()) > 0;
+    });
+  } finally {
+    await own.stop();
+  }
 });

@@ -109,8 +109,9 @@ func (b *Book) sync(ctx context.Context, receipts ...*record.Receipt) error {
 	published := b.view().Lengths[b.id.Self.Index]
 	facts, err := b.facts()
 	if err == nil && published > min(facts.Owned, facts.Size) {
-		return fmt.Errorf("the board has %d slots from %s that %s does not know of, so its codes would go to the wrong members: "+
-			"restore the folder from a backup, or import into a new one with --slots and the slot file", published, b.id.Self, b.dir)
+		err = fmt.Errorf("the board has %d slots from %s that %s does not know of, so its codes would go to the wrong members: "+
+			"put back a later copy of that folder, or move it away and give the member list to 'hustings restore', which reads the file that ends in .slots beside your backup. "+
+			"Or ask a registrar who has published for a new slot file, and import with --slots", published, b.id.Self, b.dir)
 	}
 	return err
 }

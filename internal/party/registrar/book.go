@@ -3,7 +3,7 @@
 //
 // A registrar's data folder, its book, holds:
 //
-//	members.db  each slot's member, what was done for them, and the help desk's clerks
+//	members.db  each slot's member, and what was done for them
 //	board       what the verified log said when it was last read; can be deleted
 //	erased      all that is left after Erase, beside empty lock files
 //
@@ -12,10 +12,14 @@
 //  2. The book holds no code. Each code is derived from the registrar's key, the slot
 //     and a version.
 //  3. A code goes out only if the verified log has its slot on the roll, and only
-//     from the book that published the slot or took it from a slot file.
+//     from the book that published the slot, or took it from the slot file of one that did.
 //  4. A code is noted as sent only after it has gone, so a crash can send the
 //     same code twice but cannot leave a member out. Only a letter for a clerk is
 //     noted first, so that no clerk sees a code unrecorded.
+//  5. An entry for the board, and a mail to a member who was named, are noted as begun before
+//     they leave, so the history shows them even if no answer ever comes.
+//
+// The book may be an old copy. So that it has no note of a code does not show that the code has not gone out.
 package registrar
 
 import (
@@ -27,7 +31,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -43,7 +46,7 @@ const (
 	boardFile    = "board"
 	erasedFile   = "erased"
 
-	// formatVersion is the version of a book's text files, and of slot files. Version 1 is also read.
+	// formatVersion is the version of a book's text files. Version 1 is also read.
 	formatVersion = 2
 )
 
@@ -58,6 +61,8 @@ type Book struct {
 	Tested func(outcome string) error
 	// Warn, if not nil, is told of failures that stop nothing.
 	Warn func(error)
+	// CannotMail keeps a History from advising a mail.
+	CannotMail bool
 
 	// clerk is named in the events that this Book records.
 	clerk string
@@ -185,24 +190,24 @@ func (b *Book) rows() ([]members.Row, error) {
 	return rows, err
 }
 
-// Members returns the members with the given ids, each once.
-func (b *Book) Members(ids []string) (list []members.Member, err error) {
+// Members returns the members with the given ids, each once, as they stood when the board was last read.
+func (b *Book) Members(ids []string) (list []Standing, err error) {
 	found, err := b.findAll(ids)
 	for _, m := range found {
-		list = append(list, m.Member())
+		list = append(list, Standing{Member: m.Member(), State: m.state})
 	}
 	return list, err
 }
 
-// checkHeading says how a file's first line differs from the expected one.
+// checkHeading says how a file's first line differs from the expected one, which has the latest version and may be shorter.
 func checkHeading(path, line, want string) error {
 	got, wanted := strings.Fields(line), strings.Fields(want)
 	switch {
-	case len(got) < 2 || got[0] != wanted[0]:
+	case len(got) < len(wanted) || got[0] != wanted[0]:
 		return fmt.Errorf("%s is not a %s file", path, wanted[0])
-	case got[1] != "1" && got[1] != strconv.Itoa(formatVersion):
-		return fmt.Errorf("%s has version %.10s, and this release reads versions 1 to %d", path, got[1], formatVersion)
-	case !slices.Equal(got[2:], wanted[2:]):
+	case len(got[1]) != 1 || got[1] < "1" || got[1] > wanted[1]:
+		return fmt.Errorf("%s has version %.10s, and this release reads versions 1 to %s", path, got[1], wanted[1])
+	case !slices.Equal(got[2:len(wanted)], wanted[2:]):
 		return fmt.Errorf("%s belongs to another election or registrar", path)
 	}
 	return nil

@@ -79,16 +79,12 @@ func (b *Book) Strike(ctx context.Context, ids []string) (int, error) {
 	})
 }
 
-// Reissue replaces this registrar's code for members who have not claimed, by a
-// public entry for each, and returns how many it replaced. A member whose code
-// was reissued and has not gone out yet keeps that code, so a repeat does nothing.
+// Reissue replaces this registrar's code for members who have not claimed, by a public entry for each, and returns
+// how many it replaced. It also replaces a code that has no record of going out, since the book cannot know that it has not.
 func (b *Book) Reissue(ctx context.Context, ids []string) (int, error) {
 	return b.change(ctx, ids, func(m member) (election.Entry, error) {
-		switch {
-		case !m.state.canVote():
+		if !m.state.canVote() {
 			return nil, m.unfit()
-		case m.state == Waiting && m.version > 0:
-			return nil, nil
 		}
 		key := b.id.Election.CodeKeys([]election.Code{b.code(m.Slot, m.Row, m.version+1)})[0]
 		return &election.Reissue{Registrar: b.id.Self.Index, Slot: m.Slot, Version: m.version + 1, Key: key}, nil
@@ -124,22 +120,34 @@ func (b *Book) change(ctx context.Context, ids []string, decide func(m member) (
 	}
 	_ = group.Wait() // One member's refusal must not stop the others, so errs has them.
 	receipts = slices.DeleteFunc(receipts, func(r *record.Receipt) bool { return r == nil })
+	if len(receipts) == 0 {
+		return 0, errors.Join(errs...)
+	}
 	defer b.reportAfter(ctx, len(list))
 	return len(receipts), errors.Join(append(errs, b.sync(ctx, receipts...))...)
 }
 
+// ErrUnconfirmed is the error of an entry that may have reached the board.
+var ErrUnconfirmed = errors.New("the board has not confirmed the change, and may yet make it")
+
 func (b *Book) post(ctx context.Context, m member, entry election.Entry) (*record.Receipt, error) {
-	receipt, err := b.id.Board.Submit(ctx, b.id.Sign(entry))
-	if taken, ok := errors.AsType[*boardapi.TakenError](err); ok && entry.Kind() == election.KindStrike {
-		return taken.Earlier, nil // Another registrar was first.
-	}
-	if err != nil {
-		return nil, fmt.Errorf("member %q: %w", m.ID(), err)
-	}
+	kind, number := struckOut, 0
 	if entry.Kind() == election.KindReissue {
-		return receipt, b.record(reissued, m.Slot, m.version+1, "")
+		kind, number = reissued, m.version+1
 	}
-	return receipt, b.record(struckOut, m.Slot, 0, "")
+	if err := b.record(kind, m.Slot, number, ""); err != nil {
+		return nil, err
+	}
+	receipt, err := b.id.Board.Submit(ctx, b.id.Sign(entry))
+	switch taken, isTaken := errors.AsType[*boardapi.TakenError](err); {
+	case err == nil:
+		return receipt, nil
+	case isTaken && entry.Kind() == election.KindStrike:
+		return taken.Earlier, nil // Another registrar was first.
+	case !isTaken && !errors.As(err, new(*election.Refusal)):
+		err = fmt.Errorf("%w: %w", ErrUnconfirmed, err)
+	}
+	return nil, fmt.Errorf("member %q: %w", m.ID(), err)
 }
 
 // unfit returns an error that explains why a member's state rules out the change.
@@ -147,7 +155,6 @@ func (m member) unfit() error {
 	return fmt.Errorf("member %q %s", m.ID(), map[State]string{
 		Unpublished: "is not on the roll yet: every registrar must first run 'hustings roll publish', and after the approval the officer 'hustings officer amend'",
 		Claimed:     "has already claimed a credential, which nothing can undo",
-		Striking:    "is being struck off the roll",
 		Struck:      "was struck off the roll",
 	}[m.state])
 }

@@ -33,8 +33,9 @@ func TestChangesDuringThePollTakeEveryRegistrarAndTheOfficer(t *testing.T) {
 	must(p.second.Strike(ctx, []string{"m0", "m1"}))
 	p.add(numbered(3, 4))
 	wantTally(t, o.send(registrar.Selection{Again: true}), 0, 0)
-	_, err := o.Reissue(ctx, []string{"m2"})
-	wantError(t, err, "being struck")
+	wantTally(t, must(o.Remind(ctx, o.server(), 1, letter.Options{})), 0, 0)
+	must(o.Reissue(ctx, []string{"m2"}))
+	wantTally(t, o.send(everyone), 0, 0)
 	wantStates(registrar.Striking, registrar.Striking, registrar.Striking, registrar.Unpublished)
 
 	check(p.claimAs("m1"))
@@ -72,4 +73,16 @@ func TestTheBoardLearnsHowManyCodesHaveGoneOut(t *testing.T) {
 	if !slices.Equal(got, [][2]int{{0, 4}, {3, 1}, {4, 0}}) {
 		t.Errorf("sent and unsent: %v", got)
 	}
+}
+
+// One registrar mistypes an id. The other never agrees, so the member stays on the roll.
+func TestAMemberWhomOnlyOneRegistrarWouldStrikeCanStillGetACode(t *testing.T) {
+	p := newPoll(t, numbered(0, 2))
+	p.second.send(everyone)
+	p.Open()
+	must(p.first.Strike(t.Context(), []string{"m0"}))
+	if _, err := p.first.Send(t.Context(), p.first.server(), registrar.Selection{Members: []string{"m0"}}, letter.Options{}); err != nil {
+		t.Fatal(err)
+	}
+	check(p.claimAs("m0"))
 }

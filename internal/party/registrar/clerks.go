@@ -1,38 +1,150 @@
 package registrar
 
-import "context"
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
 
-// As returns the same book, which names a clerk in what it records.
-func (b *Book) As(clerk string) *Book {
-	named := *b
-	named.clerk = clerk
-	return &named
+	"hustings/internal/protocol/election"
+	"hustings/internal/util/durable"
+)
+
+// Clerks is who may use the help desk. They are kept in the registrar's key folder, and not in
+// its book, so that an old copy of the book cannot bring back a clerk who was removed.
+//
+// The file has a heading, and for each clerk the hash of their credential, a space and their name.
+type Clerks struct {
+	dir     string
+	heading string
 }
 
-// Clerks is who may use the help desk.
-type Clerks interface {
-	AddClerk(name string) (credential string, err error)
-	RemoveClerk(name string) error
-	Clerk(credential string) (name string, err error)
-	Clerks() ([]string, error)
+const (
+	clerksFile    = "clerks"
+	maxClerksSize = 16 << 20
+)
+
+func clerksIn(keyDir string, e *election.Election) *Clerks {
+	return &Clerks{filepath.Join(keyDir, e.ID.String()+".desk"), fmt.Sprintf("hustings-clerks 1 %s\n", e.ID)}
 }
 
-// Clerks returns the book's clerks.
-func (b *Book) Clerks() (Clerks, error) {
-	_, err := b.facts()
-	return b.db, err
+// Clerks returns the clerks of the registrar who has a key folder. The first call moves there any that the book holds.
+func (b *Book) Clerks(keyDir string) (*Clerks, error) {
+	if _, err := b.facts(); err != nil {
+		return nil, err
+	}
+	c := clerksIn(keyDir, b.id.Election)
+	former, err := b.db.FormerClerks()
+	if err != nil || len(former) == 0 {
+		return c, err
+	}
+	hashes := map[string]string{}
+	for name, hash := range former {
+		hashes[name] = hex.EncodeToString(hash)
+	}
+	if err := c.write(durable.CreateFile, hashes); err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	return c, b.db.DropFormerClerks()
 }
 
-// Index reads the board, and prepares the book for Search. The first time, it calls begin
-// and takes a while, during which nothing else can be recorded.
-func (b *Book) Index(ctx context.Context, begin func()) error {
-	if err := b.sync(ctx); err != nil {
+// VoidClerks ends every clerk's access, also that of the clerks in a book of the third release.
+func VoidClerks(keyDir string, e *election.Election) error {
+	return clerksIn(keyDir, e).write(durable.WriteFile, nil)
+}
+
+// read returns the hash of each clerk's credential, by name.
+func (c *Clerks) read() (map[string]string, error) {
+	hashes, path := map[string]string{}, filepath.Join(c.dir, clerksFile)
+	data, err := durable.ReadFile(path, maxClerksSize)
+	if errors.Is(err, fs.ErrNotExist) {
+		return hashes, nil
+	} else if err != nil {
+		return nil, err
+	}
+	lines, ok := strings.CutPrefix(string(data), c.heading)
+	if !ok {
+		return nil, fmt.Errorf("%s is damaged, or is of a later release: delete it, and add the clerks again", path)
+	}
+	for line := range strings.Lines(lines) {
+		hash, name, _ := strings.Cut(strings.TrimSuffix(line, "\n"), " ")
+		hashes[name] = hash
+	}
+	return hashes, nil
+}
+
+func (c *Clerks) write(write func(string, []byte, fs.FileMode) error, hashes map[string]string) error {
+	if err := durable.MkdirAll(c.dir, 0o700); err != nil {
 		return err
 	}
-	return b.db.Index(begin)
+	data := []byte(c.heading)
+	for name, hash := range hashes {
+		data = fmt.Appendf(data, "%s %s\n", hash, name)
+	}
+	return write(filepath.Join(c.dir, clerksFile), data, 0o600)
 }
 
-// Title names the election and this registrar.
-func (b *Book) Title() string {
-	return b.id.Election.Title + " (" + b.id.Election.Registrars[b.id.Self.Index].Name + ")"
+// edit fails if another command is doing the same.
+func (c *Clerks) edit(change func(hashes map[string]string) error) error {
+	lock, err := durable.Lock(c.dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	hashes, err := c.read()
+	if err == nil {
+		err = change(hashes)
+	}
+	if err != nil {
+		return err
+	}
+	return c.write(durable.WriteFile, hashes)
+}
+
+// A clerk's credential is 128 random bits, so its hash needs no salt and no stretching.
+func hashCredential(credential string) string {
+	return fmt.Sprintf("%x", sha256.Sum256([]byte(strings.ToUpper(strings.TrimSpace(credential)))))
+}
+
+// AddClerk returns a new credential for the clerk with a name, which must be one line. Any earlier one stops working.
+func (c *Clerks) AddClerk(name string) (credential string, err error) {
+	credential = rand.Text()
+	return credential, c.edit(func(hashes map[string]string) error {
+		hashes[name] = hashCredential(credential)
+		return nil
+	})
+}
+
+// RemoveClerk ends a clerk's access. Their name stays in the history.
+func (c *Clerks) RemoveClerk(name string) error {
+	return c.edit(func(hashes map[string]string) error {
+		if hashes[name] == "" {
+			return fmt.Errorf("no clerk has the name %.80q", name)
+		}
+		delete(hashes, name)
+		return nil
+	})
+}
+
+// Clerk returns the name of the clerk who has a credential, or nothing.
+func (c *Clerks) Clerk(credential string) (string, error) {
+	hashes, err := c.read()
+	for name, hash := range hashes {
+		if hash == hashCredential(credential) {
+			return name, nil
+		}
+	}
+	return "", err
+}
+
+// Names returns the clerks' names.
+func (c *Clerks) Names() ([]string, error) {
+	hashes, err := c.read()
+	return slices.Sorted(maps.Keys(hashes)), err
 }

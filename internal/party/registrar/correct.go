@@ -1,11 +1,10 @@
 package registrar
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"hustings/internal/party/registrar/letter"
@@ -14,31 +13,54 @@ import (
 	"hustings/internal/party/registrar/store"
 )
 
-// Correct changes a member's addresses. Whoever can do that can have a code sent to themselves,
-// so the member's email address as it was is told first. If they had none, or it is refused,
-// Correct returns a page to print and post to any postal address that they had. server may be nil.
-func (b *Book) Correct(ctx context.Context, server *mailer.Server, id, email, address string, o letter.Options) (notice []byte, err error) {
+// Addresses are where a member is reached.
+type Addresses struct{ Email, Postal string }
+
+// Edit is a member's addresses as a clerk was shown them, and as the clerk left them.
+type Edit struct{ Shown, Typed Addresses }
+
+// Over returns the present addresses with each that the clerk has changed in its place.
+// stale says that someone else has changed one of those since it was shown.
+func (e Edit) Over(present Addresses) (merged Addresses, stale bool) {
+	merge := func(shown, typed, present string) string {
+		if typed == shown {
+			return present
+		}
+		stale = stale || present != shown
+		return typed
+	}
+	merged = Addresses{merge(e.Shown.Email, e.Typed.Email, present.Email), merge(e.Shown.Postal, e.Typed.Postal, present.Postal)}
+	return merged, stale
+}
+
+// Correct changes those of a member's addresses that a clerk has changed. Whoever can do that can have a code
+// sent to themselves, so the member's email address as it was is told first. If they had none, or it is refused,
+// their history gets a letter for any postal address that they had. server may be nil.
+func (b *Book) Correct(ctx context.Context, server *mailer.Server, id string, edit Edit, o letter.Options) error {
 	form, err := b.prepare(ctx, o)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	m, _, err := b.find(id)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	was := m.Member()
-	now, err := was.Readdressed(email, address)
+	merged, stale := edit.Over(Addresses{was.Email, was.Address})
+	now, err := was.Readdressed(merged.Email, merged.Postal)
 	if err != nil || now == was {
-		return nil, err
+		return err
+	} else if stale {
+		return store.ErrChanged
 	}
-	change, plain := store.Change{Updated: []members.Row{now.Row()}, Events: b.corrections(m.Slot, was, now)}, form.Plain(was, m.Slot)
+	change := store.Change{Updated: []members.Row{now.Row()}, Expected: []members.Row{m.Row}, Events: b.corrections(m.Slot, was, now)}
 	mailed := false
 	if was.Mailbox() != "" && server == nil {
-		return nil, errors.New("the old address must be told of a change, and this desk has no mail server: it needs --smtp and --from")
+		return errors.New("the old address must be told of a change, and this desk has no mail server: it needs --smtp and --from")
 	} else if was.Mailbox() != "" {
-		failure, err := server.SendOne(ctx, plain.Notice())
+		failure, err := server.SendOne(ctx, form.Plain(was, m.Slot).Notice())
 		if err != nil {
-			return nil, fmt.Errorf("nothing was changed, since the old address could not be told: %w", err)
+			return fmt.Errorf("nothing was changed, since the old address could not be told: %w", err)
 		}
 		// An address that is being corrected is often a dead one.
 		if mailed = failure == nil; mailed {
@@ -47,14 +69,17 @@ func (b *Book) Correct(ctx context.Context, server *mailer.Server, id, email, ad
 			change.Events = append(change.Events, b.event(untold, m.Slot, 0, cleanReason(failure.Reason)))
 		}
 	}
-	var page bytes.Buffer
 	if !mailed && was.Address != "" {
-		if err := form.WriteNotices(&page, slices.Values([]letter.Letter{plain})); err != nil {
-			return nil, err
-		}
-		change.Events = append(change.Events, b.event(told, m.Slot, 0, "A letter was written to tell the old postal address of the change."))
+		change.Events = append(change.Events, b.event(noticed, m.Slot, 0, string(m.Row)))
 	}
-	return page.Bytes(), b.db.Write(change)
+	if err := b.db.Write(change); !errors.Is(err, store.ErrChanged) {
+		return err
+	}
+	// A double click sends the same change twice.
+	if m, _, err = b.find(id); m.Row != now.Row() {
+		return cmp.Or(err, store.ErrChanged)
+	}
+	return nil
 }
 
 // corrections returns the events for a change to a member's details.
@@ -63,7 +88,9 @@ func (b *Book) corrections(slot int, was, now members.Member) (events []store.Ev
 		events = append(events, b.event(readdressed, slot, 0, was.Email))
 	}
 	if was.Email = now.Email; was != now {
-		events = append(events, b.event(corrected, slot, 0, strings.ReplaceAll(was.Name+"\n"+was.Address, "\n", ", ")))
+		events = append(events, b.event(corrected, slot, 0, oneLine(was.Name+"\n"+was.Address)))
 	}
 	return events
 }
+
+func oneLine(text string) string { return strings.ReplaceAll(text, "\n", ", ") }

@@ -2,7 +2,6 @@ package registrar
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -47,7 +46,7 @@ type Selection struct {
 }
 
 func (s Selection) includes(m member) bool {
-	return m.state == Waiting || s.Failed && m.state == Failed || s.Again && m.state.canVote()
+	return m.state == Waiting || s.Failed && m.state == Failed || s.Again && m.state.isMailedUnasked()
 }
 
 // prepare reads the board, and returns the form for the letters.
@@ -95,6 +94,8 @@ type run struct {
 	wants func(member) bool
 	// last is the number of the last event that members account for, and 0 if they were named.
 	last int64
+	// held is the number of members who were left out because they are in doubt.
+	held int
 	turn io.Closer
 }
 
@@ -129,14 +130,21 @@ func (b *Book) begin(ctx context.Context, job string, ids []string, o letter.Opt
 	if err != nil {
 		return nil, errors.Join(err, turn.Close())
 	}
+	r := &run{form: form, members: list[:0], wants: func(m member) bool { return wants(m) && !m.inDoubt() }, last: l.last, turn: turn}
 	var later []member
-	list = slices.DeleteFunc(list, func(m member) bool {
-		if m.sent.deferred {
+	for _, m := range list {
+		switch {
+		case m.inDoubt():
+			r.held++
+			b.warn(fmt.Errorf("member %q (%s) is left out, since %s: confirm them, and then name the member with --member", m.ID(), m.Member().Describe(), doubt))
+		case m.sent.deferred:
 			later = append(later, m)
+		default:
+			r.members = append(r.members, m)
 		}
-		return m.sent.deferred
-	})
-	return &run{form, append(list, later...), wants, l.last, turn}, nil
+	}
+	r.members = append(r.members, later...)
+	return r, nil
 }
 
 // isPostal reports whether mail cannot reach a member.
@@ -155,24 +163,6 @@ func (b *Book) Export(ctx context.Context, dir string, s Selection, o letter.Opt
 	return b.writeFiles(ctx, dir, s, o, merge, func(m member) bool {
 		return !s.Postal || isPostal(m) || m.state == Exported && m.sent.mailbox == mailboxRefused
 	})
-}
-
-// Print returns one member's letter, once it has recorded that.
-func (b *Book) Print(ctx context.Context, id string, o letter.Options) ([]byte, error) {
-	r, err := b.begin(ctx, writingCodes, []string{id}, o, nil)
-	if err != nil {
-		return nil, err
-	}
-	var page bytes.Buffer
-	m := r.members[0]
-	if err := r.form.WritePages(&page, slices.Values([]letter.Letter{b.letterTo(m, r.form)})); err != nil {
-		return nil, err
-	}
-	if err := b.record(Printed, m.Slot, m.version, ""); err != nil {
-		return nil, err
-	}
-	b.reportAfter(ctx, 1)
-	return page.Bytes(), nil
 }
 
 // output is a kind of file that holds codes.
@@ -269,7 +259,7 @@ func (b *Book) lookAgain(ctx context.Context, was member) (member, error) {
 		return m, err
 	}
 	behind := slices.ContainsFunc(events, func(e store.Event) bool {
-		return State(e.Kind) == reissued && e.Number > m.version || State(e.Kind) == struckOut && m.state.canVote()
+		return State(e.Kind) == reissued && e.Number > m.version || State(e.Kind) == struckOut && m.state.isMailedUnasked()
 	})
 	if behind {
 		err = b.sync(ctx)

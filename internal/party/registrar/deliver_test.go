@@ -19,9 +19,8 @@ import (
 func TestAMemberWhoCannotVoteGetsNoCodeByName(t *testing.T) {
 	o, ctx := newPoll(t, numbered(0, 2)).first, t.Context()
 	must(o.Strike(ctx, []string{"m0"}))
-	_, err := o.Print(ctx, "m0", letter.Options{})
-	wantError(t, err, "was struck off the roll")
-	_, err = o.Send(ctx, o.server(), registrar.Selection{Members: []string{"m1", "m0"}}, letter.Options{})
+	wantError(t, o.Print(ctx, "m0", letter.Options{}), "was struck off the roll")
+	_, err := o.Send(ctx, o.server(), registrar.Selection{Members: []string{"m1", "m0"}}, letter.Options{})
 	wantError(t, err, "was struck off the roll")
 }
 
@@ -48,6 +47,5 @@ func TestAReplicaCannotPutItsOwnPictureInTheLetters(t *testing.T) {
 	o := newOffice(t, id)
 	must(o.Import(list(numbered(0, 1)), registrar.ImportOptions{}))
 	check(o.Publish(c.Ctx))
-	_, err := o.Print(c.Ctx, "m0", letter.Options{})
-	wantError(t, err, chunk.ErrDamaged.Error())
+	wantError(t, o.Print(c.Ctx, "m0", letter.Options{}), chunk.ErrDamaged.Error())
 }

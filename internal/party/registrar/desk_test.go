@@ -3,11 +3,13 @@ package registrar_test
 import (
 	"errors"
 	"fmt"
+	"html"
 	"io"
 	"net/http"
 	"net/http/cookiejar"
 	"net/http/httptest"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -54,14 +56,14 @@ type clerk struct {
 
 func (o *office) openDesk() string {
 	check(o.Index(o.t.Context(), func() {}))
-	server := httptest.NewServer(must(desk.New(desk.Config{Book: o.Book, Mail: o.server()})))
+	server := httptest.NewServer(desk.New(desk.Config{Book: o.Book, Clerks: o.clerks(), Mail: o.server()}))
 	o.t.Cleanup(server.Close)
 	return server.URL
 }
 
 func (o *office) signIn(deskURL, name string) clerk {
 	c := clerk{&http.Client{Jar: must(cookiejar.New(nil))}, deskURL}
-	c.visit("/sign-in", url.Values{"credential": {must(must(o.Clerks()).AddClerk(name))}})
+	c.visit("/sign-in", url.Values{"credential": {must(o.clerks().AddClerk(name))}})
 	return c
 }
 
@@ -78,8 +80,23 @@ func (c clerk) visit(path string, form url.Values, headers ...string) string {
 	return string(must(io.ReadAll(response.Body)))
 }
 
+var (
+	shownAddress = regexp.MustCompile(`name="shown-(\w+)" value="([^"]*)"`)
+	letterLink   = regexp.MustCompile(`href="(/letter[^"]*)"`)
+)
+
+// open follows a page's first link to a letter.
+func (c clerk) open(page string) string {
+	return c.visit(html.UnescapeString(letterLink.FindStringSubmatch(page)[1]), nil)
+}
+
+// act opens a member's page, ticks every box, fills in some fields, and presses a button.
 func (c clerk) act(id, action string, fields ...string) string {
-	form := url.Values{"action": {action}}
+	form := url.Values{"action": {action}, "sure": {"on"}, "sure-mail": {"on"}, "sure-print": {"on"}}
+	for _, shown := range shownAddress.FindAllStringSubmatch(c.visit("/member?id="+url.QueryEscape(id), nil), -1) {
+		form.Set(shown[1], html.UnescapeString(shown[2]))
+		form.Set("shown-"+shown[1], form.Get(shown[1]))
+	}
 	for pair := range slices.Chunk(fields, 2) {
 		form.Set(pair[0], pair[1])
 	}
@@ -99,10 +116,11 @@ func TestTheDeskServesOnlyItsClerks(t *testing.T) {
 	o := newPoll(t, numbered(0, 2)).first
 	deskURL := o.openDesk()
 	stranger, gone, ann := clerk{http.DefaultClient, deskURL}, o.signIn(deskURL, "Bo"), o.signIn(deskURL, "Ann")
-	check(must(o.Clerks()).RemoveClerk("Bo"))
+	check(o.clerks().RemoveClerk("Bo"))
 	for _, text := range []string{
 		stranger.visit("/sign-in", url.Values{"credential": {""}}), stranger.visit("/?find=m0", nil), stranger.visit("/member?id=m0", nil), stranger.act("m0", "print"),
-		gone.act("m0", "print"), ann.visit("/member?id=m0", url.Values{"action": {"print"}}, "Sec-Fetch-Site", "same-site"),
+		gone.act("m0", "print"), gone.visit("/letter?id=m0&number=1", nil),
+		ann.visit("/member?id=m0", url.Values{"action": {"print"}, "sure-print": {"on"}, "email": {"m0@example.org"}, "shown-email": {"m0@example.org"}}, "Sec-Fetch-Site", "same-site"),
 		ann.visit("/sign-out", url.Values{}), ann.act("m0", "print"),
 	} {
 		if strings.Contains(text, "Member 0") {
@@ -128,12 +146,12 @@ func TestAChangedAddressIsToldToTheOldOne(t *testing.T) {
 	wantText(t, ann.visit("/?find=m0@example.org+%22+OR+*", nil), "Nobody matches")
 
 	o.smtp.Reject("m1@example.org")
-	notice := ann.act("m1", "correct", "email", "", "address", "2 Low Rd")
+	notice := ann.open(ann.act("m1", "correct", "email", "", "address", "2 Low Rd"))
 	if wantText(t, notice, "1 Quay St", "has been changed"); smtptest.Codes(notice) != nil || strings.Contains(notice, "Low Rd") {
 		t.Errorf("got %s", notice)
 	}
-	_, err := o.Correct(t.Context(), nil, "m0", "other@example.org", "", letter.Options{})
-	wantError(t, err, "no mail server")
+	edit := registrar.Edit{Shown: registrar.Addresses{Email: "zoe@example.org"}, Typed: registrar.Addresses{Email: "other@example.org"}}
+	wantError(t, o.Correct(t.Context(), nil, "m0", edit, letter.Options{}), "no mail server")
 }
 
 func TestTwentyClerksWorkAtOnce(t *testing.T) {
@@ -147,7 +165,7 @@ func TestTwentyClerksWorkAtOnce(t *testing.T) {
 		clerks.Go(func() {
 			wantText(t, c.act(id, "reissue", "sure", "on"), "old code no longer works")
 			wantText(t, c.act(id, "mail"), "The mail server took replacement code 1")
-			printed, history := smtptest.Codes(c.act(id, "print")), c.visit("/member?id="+id, nil)
+			printed, history := smtptest.Codes(c.open(c.act(id, "print"))), c.visit("/member?id="+id, nil)
 			if len(printed) != 1 || printed[0] != p.FormatCode(o.code(id)) || strings.Contains(history, printed[0]) || strings.Count(history, fmt.Sprint(`"whole">Clerk `, i, "<")) != 3 {
 				t.Errorf("%s got the letter %v, and the history %s", id, printed, history)
 			}

@@ -40,7 +40,6 @@ func TestEraseLeavesNoMemberOnceThePollIsOver(t *testing.T) {
 		o := newOffice(t, must(node.NewIdentity(poll.Election, network, poll.Key(election.Registrar, 0), election.Registrar)))
 		must(o.Import(list(numbered(0, 3)), registrar.ImportOptions{}))
 		must(o.Import(list("m1,Member One,\n"+numbered(3, 5)), registrar.ImportOptions{Update: true}))
-		must(must(o.Clerks()).AddClerk("Member of staff"))
 		wantError(t, registrar.Erase(t.Context(), o.dir, o.id, agree), "in use")
 		check(o.Close())
 		return o

@@ -57,11 +57,12 @@ type office struct {
 	t    testing.TB
 	id   *node.Identity
 	dir  string
+	keys string
 	smtp *smtptest.Server
 }
 
 func newOffice(t testing.TB, id *node.Identity) *office {
-	o := &office{t: t, id: id, dir: t.TempDir(), smtp: smtptest.Start(t, smtptest.Options{})}
+	o := &office{t: t, id: id, dir: t.TempDir(), keys: t.TempDir(), smtp: smtptest.Start(t, smtptest.Options{})}
 	o.Book = must(registrar.Open(o.dir, id))
 	t.Cleanup(func() { _ = o.Close() })
 	return o
@@ -88,6 +89,8 @@ func (o *office) server() *mailer.Server {
 func (o *office) send(s registrar.Selection) registrar.Tally {
 	return must(o.Send(o.t.Context(), o.server(), s, letter.Options{}))
 }
+
+func (o *office) clerks() *registrar.Clerks { return must(o.Clerks(o.keys)) }
 
 func (o *office) slotFile() []byte { return must(o.SlotFile()) }
 

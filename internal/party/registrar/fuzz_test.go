@@ -44,14 +44,14 @@ func FuzzDesk(f *testing.F) {
 	o := startPoll(f, numbered(0, 3)).first
 	deskURL := o.openDesk()
 	ann, stranger := o.signIn(deskURL, "Ann"), o.signIn(deskURL, "Bo")
-	check(must(o.Clerks()).RemoveClerk("Bo"))
+	check(o.clerks().RemoveClerk("Bo"))
 	f.Add(`find=m0@example.org+"+OR+*&id=m0&done=mail`, "action=print")
 	f.Add("find=<script>&id=m1", "action=correct&email=zo%C3%AB@b%C3%BCcher.example&address=<script>%0D%0A1+Quay+St")
-	f.Add("id=m2", "action=mail&sure=&credential=x")
+	f.Add("id=m2", "action=mail&sure-mail=&email=m2@example.org&shown-email=m2@example.org&credential=x")
 	f.Fuzz(func(t *testing.T, rawQuery, rawForm string) {
 		query, _ := url.ParseQuery(rawQuery) // A browser sends only the fields that are well formed.
 		form, _ := url.ParseQuery(rawForm)
-		for path, form := range map[string]url.Values{"/?": nil, "/member?": nil, "/member?&": form} {
+		for path, form := range map[string]url.Values{"/?": nil, "/member?": nil, "/letter?": nil, "/member?&": form} {
 			if text := ann.visit(path+query.Encode(), form); strings.Contains(text, "<script") {
 				t.Fatalf("a clerk's text became markup: %s", text)
 			}

@@ -3,10 +3,10 @@ package registrar
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
-	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/party/registrar/store"
 )
@@ -23,6 +23,24 @@ type History struct {
 	// CanVote says that the member has a use for a code, as far as the board showed at the time Seen.
 	CanVote bool      `json:"-"`
 	Seen    time.Time `json:"-"`
+	// Last is the action that the last event completed, if this clerk took it.
+	Last Action `json:"-"`
+}
+
+// Action is something that a clerk does for a member.
+type Action string
+
+// The actions of a clerk.
+const (
+	Mailing    Action = "mail"
+	Printing   Action = "print"
+	Reissuing  Action = "reissue"
+	Correcting Action = "correct"
+)
+
+var completes = map[State]Action{
+	Mailed: Mailing, Printed: Printing, reissued: Reissuing,
+	readdressed: Correcting, corrected: Correcting, told: Correcting, untold: Correcting, noticed: Correcting,
 }
 
 // Happening is one line of a History.
@@ -32,6 +50,8 @@ type Happening struct {
 	What string    `json:"what"`
 	// Clerk is empty for what a command did.
 	Clerk string `json:"clerk,omitempty"`
+	// Letter, if not 0, is the number of a letter for WriteLetter.
+	Letter int64 `json:"-"`
 }
 
 // History reads the board, and returns one member's history.
@@ -44,27 +64,75 @@ func (b *Book) History(ctx context.Context, id string) (*History, error) {
 		return nil, err
 	}
 	h := &History{Member: m.Member(), State: m.state, Events: []Happening{}, CanVote: m.state.canVote() && !b.view().LastCall, Seen: b.view().asked}
-	for _, e := range events {
-		happening := Happening{What: describe(e), Clerk: e.Clerk}
+	events = withoutAnsweredOffers(events)
+	for i, e := range events {
+		later := events[i+1:]
+		happening := Happening{What: describe(e, isConfirmed(m, e, later)), Clerk: e.Clerk}
 		if e.Time != 0 {
 			happening.Time = time.Unix(e.Time, 0).UTC()
 		}
+		if b.hasLetter(m, e, later) && !b.view().LastCall {
+			happening.Letter = e.N
+		}
+		if len(later) == 0 && e.Clerk == b.clerk && isConfirmed(m, e, nil) {
+			h.Last = completes[State(e.Kind)]
+		}
 		h.Events = append(h.Events, happening)
 	}
-	h.Tell, h.Do = b.advise(m)
+	h.Tell, h.Do = b.advise(m, events)
 	return h, nil
 }
 
-func describe(e store.Event) string {
-	code, was := "the code", "."
+func hasKind(events []store.Event, kinds ...State) bool {
+	return slices.ContainsFunc(events, func(e store.Event) bool { return slices.Contains(kinds, State(e.Kind)) })
+}
+
+// withoutAnsweredOffers leaves out the beginning of each mail whose outcome is recorded.
+func withoutAnsweredOffers(events []store.Event) (kept []store.Event) {
+	for _, e := range events {
+		if kind := State(e.Kind); kind == Mailed || kind == Failed || kind == deferred {
+			for i, offer := range slices.Backward(kept) {
+				if State(offer.Kind) == offered && offer.Number == e.Number && offer.Clerk == e.Clerk {
+					kept = slices.Delete(kept, i, i+1)
+					break
+				}
+			}
+		}
+		kept = append(kept, e)
+	}
+	return kept
+}
+
+// isConfirmed is false for an entry that the board does not show, or that was asked for again.
+func isConfirmed(m member, e store.Event, later []store.Event) bool {
+	repeated := slices.ContainsFunc(later, func(again store.Event) bool { return again.Kind == e.Kind && again.Number == e.Number })
+	switch State(e.Kind) {
+	case reissued:
+		return e.Number <= m.version && !repeated
+	case struckOut:
+		return m.state == Struck && !repeated
+	}
+	return true
+}
+
+func describe(e store.Event, confirmed bool) string {
+	code, was, to := "the code", ".", "."
 	if e.Number > 0 {
 		code = fmt.Sprintf("replacement code %d", e.Number)
 	}
 	if e.Detail != "" {
-		was = " from: " + strings.Trim(e.Detail, ", ")
+		was, to = " from: "+strings.Trim(e.Detail, ", "), " for "+e.Detail+"."
+	}
+	if !confirmed {
+		return map[State]string{
+			reissued:  "The board was asked to cancel the code in favour of " + code + ", and did not confirm it.",
+			struckOut: "This registrar asked the board to strike the member out.",
+		}[State(e.Kind)]
 	}
 	return map[State]string{
-		Mailed:          "The mail server took " + code + ".",
+		offered:         "A mail with " + code + " was begun" + to + " The mail server has not confirmed it, but it may have gone.",
+		noticed:         "A letter is to tell the old postal address of the change.",
+		Mailed:          "The mail server took " + code + to,
 		Printed:         "A letter with " + code + " was written.",
 		Exported:        "A mail-merge file with " + code + " was written.",
 		Failed:          "The mail with " + code + " failed: " + e.Detail,
@@ -78,53 +146,4 @@ func describe(e store.Event) string {
 		reissued:        "The code was cancelled in favour of " + code + ".",
 		struckOut:       "This registrar struck the member out.",
 	}[State(e.Kind)]
-}
-
-// advise names commands, unless it speaks to a clerk.
-func (b *Book) advise(m member) (tell, do string) {
-	e, v := b.id.Election, b.view()
-	step := func(words, command string) string {
-		if b.clerk != "" {
-			return words
-		}
-		return words + " with 'hustings roll " + strings.ReplaceAll(command, "ID", fmt.Sprintf("%q", m.ID())) + "'"
-	}
-	resend := step("write a letter", "letters --member ID")
-	// The advice after a failure is to correct the address first.
-	if m.hasEmail() && (m.sent.mailbox != mailboxRefused || m.state == Failed) {
-		resend = step("mail the code", "send --member ID")
-	}
-	switch state := m.state; {
-	case state == Claimed:
-		return "Your codes have been used to claim a credential. A claim is not a cast: nobody, not even the registrar, can see whether a ballot followed. " +
-				"If you have a receipt, your ballot is saved. If not, go back to the voting page on the same device, or use your recovery code, while the poll is open.",
-			"A claim cannot be undone, and no new code can help. If the member never used the codes, tell the returning officer."
-	case state == Striking:
-		return "You are being struck off the roll.", "The codes work until every registrar has run 'hustings roll strike', and the officer 'hustings officer amend'."
-	case state == Struck:
-		return "You were struck off the roll, and cannot vote in this election.", "Only the returning officer can hear an appeal."
-	case v.LastCall:
-		return "The poll has closed. Your codes were not used, so nobody voted in your name.", ""
-	case state == Unpublished:
-		return "You are not on the roll yet. Your code will come once you are.", "Run 'hustings roll status' to see whom the roll waits for."
-	case state == Waiting:
-		tell, do = "Your code has not been sent yet.", "You can "+resend+"."
-		if m.version > 0 {
-			tell = "Your earlier code no longer works, and the new one has not been sent yet."
-		}
-	case state == Failed:
-		tell = "Our mail to you may not have arrived. Please confirm your address."
-		do = step("Correct the address", "import --update") + " and " + resend + ", or write a letter."
-	default:
-		tell = "Your code has been sent, and nobody has used it. Look in your spam folder or your post."
-		do = "To send the same code again, " + resend + ". If someone else may have seen it, first " + step("replace it", "reissue ID") + "."
-	}
-	if len(e.Registrars) > 1 {
-		names := make([]string, len(e.Registrars))
-		for i, card := range e.Registrars {
-			names[i] = card.Name
-		}
-		tell += " You need a code from each of: " + strings.Join(names, "; ") + "."
-	}
-	return tell + " Voting closes on " + letter.FormatTime(e, v.Deadline, "en") + ".", do
 }

@@ -1,11 +1,13 @@
 package registrar_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/members"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
 	"hustings/internal/testkit/electiontest"
@@ -21,7 +23,7 @@ func offlineIdentity(p *electiontest.Poll, i int) *node.Identity {
 	return &node.Identity{Election: p.Election, Key: p.Key(election.Registrar, i), Self: election.Party{Role: election.Registrar, Index: i}}
 }
 
-func (o *office) slots() []string { return strings.Fields(string(o.slotFile()))[3:] }
+func (o *office) slots() []string { return strings.Fields(string(o.slotFile()))[4:] }
 
 func TestSlotsAreRandomAndNeverMove(t *testing.T) {
 	o, _ := offline(t)
@@ -81,8 +83,9 @@ func TestASlotFileIsTrustedForOrderAlone(t *testing.T) {
   "spirit" is on`)
 	wantError(t, follow(heading+"\nm0\nm1\nm2\nM1\n"), "second slot")
 	wantError(t, follow(heading+"\nm0\nm2\n"), `"m1" is on line 3 of your list`)
-	wantError(t, follow(heading+"0\nm0\nm1\nm2\n"), "another election")
-	wantError(t, follow(strings.Replace(heading, " 2 ", " 3 ", 1)), "has version 3")
+	wantError(t, follow(strings.Replace(heading, " 3 ", " 3 0", 1)+"\nm0\nm1\nm2\n"), "another election")
+	wantError(t, follow(strings.Replace(heading, " 3 ", " 4 ", 1)), "has version 4")
+	wantError(t, follow(heading+"x\nm0\nm1\nm2\n"), "the number of slots that are published")
 	wantError(t, follow(""), "not a hustings-slots file")
 	for range 2 {
 		check(follow(heading + "\r\nm2\r\nm0\r\nm1\r\n"))
@@ -106,5 +109,56 @@ func TestASlotFileMayGainBlankLinesOnItsWay(t *testing.T) {
 	mailed := strings.ReplaceAll(string(first.slotFile()), "\n", "\r\n \r\n") + "\r\n"
 	if _, err := second.Import(list(numbered(0, 3)), registrar.ImportOptions{Slots: []byte(mailed)}); err != nil || !slices.Equal(first.slots(), second.slots()) {
 		t.Errorf("got %v", err)
+	}
+}
+
+// A spreadsheet drops the zeros when someone opens the list to add a late member.
+func TestALaterListThatHasLostItsZerosGivesNobodyASecondSlot(t *testing.T) {
+	o, _ := offline(t)
+	must(o.Import(list("000417,Ann Lee,ann@example.org\n000418,Bo Chan,bo@example.org\n"), registrar.ImportOptions{}))
+	_, _ = o.Import(list("417,Ann Lee,ann@example.org\n418,Bo Chan,bo@example.org\n419,Cy Diaz,cy@example.org\n"), registrar.ImportOptions{}) // It may refuse.
+	if slots := o.slots(); len(slots) > 3 {
+		t.Errorf("three members have the slots %v", slots)
+	}
+}
+
+func TestANewRowIsComparedWithTheEarlierMembers(t *testing.T) {
+	o, _ := offline(t)
+	must(o.Import(list("007,Ann Lee,ann@example.org\n0A8,Bo Chan,\n"), registrar.ImportOptions{}))
+	for rows, want := range map[string]string{
+		"7,ANN LEE,ann@example.org\n":                             `"7" is likely a duplicate of "007"`,
+		"0007,Ann Lee,moved@example.org\n":                        `"0007" is likely a duplicate of "007"`,
+		"7,Ann Wed,ann@example.org\n":                             `"7" is likely a duplicate of "007"`,
+		"a8,Bo Chan,\n":                                           `"a8" is likely a duplicate of "0A8"`,
+		"7,Cy Diaz,cy@example.org\n":                              `warning: "7" may be a duplicate of "007"`,
+		"9,Ann Lee,ann@example.org\n":                             `warning: "9" may be a duplicate of "007"`,
+		"007,Ann Lee,ann@example.org\n7,Al Lee,ann@example.org\n": `line 3: member "7" (Al Lee, ann@example.org) is new.`,
+	} {
+		said := ""
+		_, err := o.Import(list(rows), registrar.ImportOptions{DryRun: true, Say: func(p members.Problem) { said += p.String() + "." }})
+		if wantText(t, fmt.Sprint(said, err), want); (err != nil) != strings.Contains(want, "likely") || strings.Contains(said, "warning") != strings.Contains(want, "warning") {
+			t.Errorf("%q: %s %v", rows, said, err)
+		}
+	}
+}
+
+func TestAnOldListPutsBackNoCorrection(t *testing.T) {
+	o := newPoll(t, numbered(0, 1)).first
+	const heading = "id,name,email,address,do not email\n"
+	old, right := heading+"a,Ann Lea,wrong@example.org,\"1 Quay St\nLeith\",no\nb,Bo,,,no\n", heading+"a,Ann Lee,ann@example.org,2 Low Rd,yes\nb,Bo,bo@example.org,3 Top Rd,no\n"
+	held := func() string { return fmt.Sprint(must(o.Members([]string{"a", "b"}))) }
+	must(o.Import(listOf(old), registrar.ImportOptions{}))
+	before := held()
+	must(o.Import(listOf(right), registrar.ImportOptions{Update: true}))
+	corrected := held()
+	for _, update := range []bool{false, true} {
+		said := ""
+		got := must(o.Import(listOf(old), registrar.ImportOptions{Update: update, Say: func(p members.Problem) { said += p.Message }}))
+		if wantText(t, said, `member "a" keeps a correction`, `member "b" keeps`); got.Kept != 2 || got.Updated != 0 || held() != corrected {
+			t.Errorf("got %+v, and the members %s", got, held())
+		}
+	}
+	if must(o.Import(listOf(old), registrar.ImportOptions{UndoCorrections: true})); held() != before {
+		t.Errorf("the corrections cannot be undone: %s", held())
 	}
 }

@@ -139,10 +139,10 @@ func TestRollChangesAreOnTheRecordOrRefused(t *testing.T) {
 	wantError(t, err, "already claimed")
 
 	lost := p.first.code("m1")
-	for _, want := range []int{1, 0} {
+	for range 2 {
 		shared := must(registrar.Open(p.first.dir, p.first.id))
-		if got := must(shared.Reissue(ctx, []string{"m1"})); got != want {
-			t.Errorf("replaced %d codes, want %d", got, want)
+		if got := must(shared.Reissue(ctx, []string{"m1"})); got != 1 {
+			t.Errorf("replaced %d codes", got)
 		}
 		check(shared.Close())
 	}
@@ -150,7 +150,7 @@ func TestRollChangesAreOnTheRecordOrRefused(t *testing.T) {
 	wantError(t, p.claim(lost, p.second.code("m1")), "version")
 	check(p.claimAs("m1"))
 
-	for kind, want := range map[election.Kind]int{election.KindRoll: 4, election.KindStrike: 1, election.KindReissue: 1} {
+	for kind, want := range map[election.Kind]int{election.KindRoll: 4, election.KindStrike: 1, election.KindReissue: 2} {
 		if got := len(must(p.first.id.Board.Entries(ctx, 0, want, kind))); got != want {
 			t.Errorf("the log has %d %s entries, want %d", got, kind, want)
 		}

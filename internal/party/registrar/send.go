@@ -29,6 +29,8 @@ type Tally struct {
 	// Failed counts the mails that were refused or never answered, and Deferred
 	// those that the server wants later.
 	Sent, Failed, Deferred int
+	// Held counts the members who are not in Total because their addresses may be out of date.
+	Held int
 	// Troubles names the first few members whose mail failed or was deferred, with the reason.
 	Troubles []string
 	// Began is when the first was begun.
@@ -119,7 +121,7 @@ func (b *Book) Remind(ctx context.Context, server *mailer.Server, round int, o l
 		return Tally{}, fmt.Errorf("the round must be from 1 to %d", math.MaxUint8)
 	}
 	r, err := b.begin(ctx, reminding, nil, o, func(m member) bool {
-		return m.state.canVote() && !m.state.Undelivered() && int(m.sent.round) < round && m.sent.mailbox != mailboxRefused && m.hasEmail()
+		return m.state.isMailedUnasked() && !m.state.Undelivered() && int(m.sent.round) < round && m.sent.mailbox != mailboxRefused && m.hasEmail()
 	})
 	if err != nil {
 		return Tally{}, err
@@ -161,34 +163,42 @@ func (b *Book) mail(ctx context.Context, server *mailer.Server, r *run, compose 
 	var watcher sync.WaitGroup
 	reports := rate.Sometimes{Interval: reportEvery}
 	watcher.Go(func() { b.keepUp(watching, syncEvery, func() { reports.Do(func() { b.report(watching, nil) }) }) })
-	var unread error
+	var stopped error
 	mails := func(yield func(posting, mailer.Mail) bool) {
 		for _, m := range r.members {
-			if m, unread = b.lookAgain(ctx, m); unread != nil || b.view().LastCall || r.wants(m) && m.hasEmail() && !yield(compose(m)) {
+			if m, stopped = b.lookAgain(ctx, m); stopped != nil || b.view().LastCall {
+				return
+			} else if !r.wants(m) || !m.hasEmail() {
+				continue
+			}
+			if r.turn == nil {
+				stopped = b.record(offered, m.Slot, m.version, m.Member().Email)
+			}
+			if stopped != nil || !yield(compose(m)) {
 				return
 			}
 		}
 	}
 	var mu sync.Mutex
-	tally := Tally{Total: len(r.members), Began: time.Now()}
+	tally := Tally{Total: len(r.members), Held: r.held, Began: time.Now()}
 	err := mailer.Send(ctx, server, mails, func(p posting, failure *mailer.Failure) error {
-		count, reason := &tally.Sent, ""
+		count, detail := &tally.Sent, p.Member().Email
 		switch {
 		case failure == nil:
 		case failure.Later:
-			p.kind, reason, count = deferred, cleanReason(failure.Reason), &tally.Deferred
+			p.kind, detail, count = deferred, cleanReason(failure.Reason), &tally.Deferred
 		case p.kind == Mailed:
-			p.kind, reason, count = Failed, cleanReason(failure.Reason), &tally.Failed
+			p.kind, detail, count = Failed, cleanReason(failure.Reason), &tally.Failed
 		default:
-			p.kind, reason, count = reminderRefused, cleanReason(failure.Reason), &tally.Failed
+			p.kind, detail, count = reminderRefused, cleanReason(failure.Reason), &tally.Failed
 		}
-		if err := b.record(p.kind, p.Slot, p.number, reason); err != nil {
+		if err := b.record(p.kind, p.Slot, p.number, detail); err != nil {
 			return err
 		}
 		mu.Lock()
 		defer mu.Unlock()
 		if *count++; failure != nil && len(tally.Troubles) < maxTroubles {
-			tally.Troubles = append(tally.Troubles, fmt.Sprintf("member %q (%s): %s", p.ID(), p.Member().Email, reason))
+			tally.Troubles = append(tally.Troubles, fmt.Sprintf("member %q (%s): %s", p.ID(), p.Member().Email, detail))
 		}
 		if b.Progress != nil {
 			b.Progress(tally)
@@ -198,7 +208,7 @@ func (b *Book) mail(ctx context.Context, server *mailer.Server, r *run, compose 
 	stop()
 	watcher.Wait()
 	b.reportAfter(ctx, len(r.members))
-	return tally, errors.Join(err, unread)
+	return tally, errors.Join(err, stopped)
 }
 
 // String gives the counts in a line, and then a line for each of the Troubles.

@@ -43,8 +43,11 @@ func (s State) Undelivered() bool { return s == Unpublished || s == Waiting || s
 
 // canVote reports whether a member in this state has a use for a code.
 func (s State) canVote() bool {
-	return s != Unpublished && s != Claimed && s != Striking && s != Struck
+	return s != Unpublished && s != Claimed && s != Struck
 }
+
+// isMailedUnasked reports whether such a member belongs in a mailing to everyone. One who is being struck must be named.
+func (s State) isMailedUnasked() bool { return s.canVote() && s != Striking }
 
 // The other kinds of event.
 const (
@@ -53,13 +56,17 @@ const (
 	reminderRefused State = "reminder-refused"
 	// deferred says that the mail server wants a mail later. The member's state stays.
 	deferred State = "deferred"
+	// offered says that a mail with the code was begun, to a member who was named.
+	offered State = "offered"
 	// readdressed says that the member's email address was changed, and corrected that another detail was.
 	readdressed State = "readdressed"
 	corrected   State = "corrected"
 	// told and untold say whether an earlier address heard of such a change.
 	told   State = "told"
 	untold State = "untold"
-	// reissued and struckOut say that this registrar posted that entry. The board has the last word on both.
+	// noticed says that a letter can tell the earlier postal address. Its detail is the member's row as it was.
+	noticed State = "noticed"
+	// reissued and struckOut say that this registrar began to post that entry. Only the board shows whether it arrived.
 	reissued  State = "reissued"
 	struckOut State = "struck-out"
 )
@@ -78,7 +85,10 @@ func (b *Book) record(kind State, slot, number int, detail string) error {
 type sending struct {
 	// state is an index into States, and 0 before any event.
 	state, version, round uint8
-	mailbox               mailbox
+	// known is the last version of the code up to which the book has missed nothing that matters: it has
+	// itself asked for each replacement since it last gave a code out.
+	known   uint8
+	mailbox mailbox
 	// deferred says that the mail server deferred the last mail.
 	deferred bool
 }
@@ -103,6 +113,9 @@ func (s *sending) apply(e store.Event) {
 	case readdressed:
 		s.mailbox = mailboxUntried
 	}
+	if kind == Mailed || kind == Printed || kind == Exported || kind == reissued && e.Number == int(s.known)+1 {
+		s.known = max(s.known, uint8(e.Number))
+	}
 	// A slow mailing may note an earlier code after a clerk has sent its replacement.
 	if state := slices.Index(States, kind); state >= 0 && e.Number >= int(s.version) {
 		s.state, s.version = uint8(state), uint8(e.Number)
@@ -121,6 +134,12 @@ type member struct {
 }
 
 func (m member) hasEmail() bool { return m.Member().Mailbox() != "" }
+
+// inDoubt reports whether the board shows a replacement that the book has missed. The book is then an old copy,
+// and may hold the very address from which the code was taken away.
+func (m member) inDoubt() bool { return m.state.canVote() && m.version > int(m.sent.known) }
+
+const doubt = "the code was replaced after this folder was copied, so the addresses in it may be out of date"
 
 func (v *boardView) member(e store.Entry, sent sending) member {
 	return member{e, sent, v.state(e.Slot, sent), v.Versions[e.Slot]}

@@ -16,7 +16,9 @@ import (
 type Status struct {
 	// Members counts the members in each state.
 	Members map[State]int `json:"members"`
-	// NeedLetters counts the members who are waiting and have no email address.
+	// InDoubt counts the members who are waiting, and whose code was replaced after the book was copied.
+	InDoubt int `json:"in_doubt"`
+	// NeedLetters counts the other members who are waiting and have no email address.
 	NeedLetters int `json:"need_letters"`
 	// Behind lists the registrars who have published fewer slots than the book has.
 	Behind []string `json:"behind"`
@@ -34,7 +36,9 @@ func (b *Book) Status(ctx context.Context) (Status, error) {
 		s.Members[state] = 0
 	}
 	l, err := b.each(func(m member) {
-		if s.Members[m.state]++; m.state == Waiting && !m.hasEmail() {
+		if s.Members[m.state]++; m.state == Waiting && m.inDoubt() {
+			s.InDoubt++
+		} else if m.state == Waiting && !m.hasEmail() {
 			s.NeedLetters++
 		}
 	})
@@ -58,7 +62,7 @@ func (b *Book) behind() []string {
 type Standing struct {
 	members.Member
 	State State
-	// Reason is what the mail server said, if it refused or deferred the code.
+	// Reason is what the mail server said, if it refused or deferred the code, or why the member must be named.
 	Reason string
 }
 
@@ -72,7 +76,9 @@ func (b *Book) List(ctx context.Context, keep func(State) bool) (iter.Seq[Standi
 	return func(yield func(Standing) bool) {
 		for _, m := range list {
 			s := Standing{Member: m.Member(), State: m.state}
-			if s.State.Undelivered() {
+			if m.inDoubt() {
+				s.Reason = doubt
+			} else if s.State.Undelivered() {
 				s.Reason = l.reasons[m.Slot]
 			}
 			if !yield(s) {

@@ -8,6 +8,7 @@ import (
 
 	"hustings/internal/party/registrar"
 	"hustings/internal/server/node"
+	"hustings/internal/setup"
 	"hustings/internal/util/durable"
 )
 
@@ -66,7 +67,7 @@ func (j *joining) publishRoll(ctx context.Context, id *node.Identity) (err error
 	if err := book.Publish(ctx); err != nil {
 		return err
 	}
-	if err := j.backUpSlots(id, slots); err != nil {
+	if err := j.backUpSlots(id, book); err != nil {
 		j.Warn(fmt.Errorf("the order of the slots was not saved beside the backup: %w", err))
 	}
 	j.say("The board has this registrar's keys for all %d slots. Back up the folder roll. Once every registrar has published, run 'hustings roll send'.", book.Len())
@@ -76,9 +77,10 @@ func (j *joining) publishRoll(ctx context.Context, id *node.Identity) (err error
 // The order of the slots cannot be drawn again, so it is kept beside the key's backup, sealed under that key.
 const slotsSuffix = ".slots"
 
-func (j *joining) backUpSlots(id *node.Identity, slots []byte) error {
-	own, err := id.Channel(id.Self)
-	if err != nil {
+func (j *joining) backUpSlots(id *node.Identity, book *registrar.Book) error {
+	own, errChannel := id.Channel(id.Self)
+	slots, err := book.SlotFile()
+	if err := errors.Join(errChannel, err); err != nil {
 		return err
 	}
 	return durable.WriteFile(j.Backup+slotsSuffix, own.Seal(nil, slots, nil), 0o600)
@@ -86,8 +88,13 @@ func (j *joining) backUpSlots(id *node.Identity, slots []byte) error {
 
 // restoreRoll imports the member list into the slots that it had, and checks the result against the board.
 func (j *joining) restoreRoll(ctx context.Context, id *node.Identity) (err error) {
+	if err := registrar.VoidClerks(setup.Files.KeyDir, id.Election); err != nil {
+		return err
+	}
+	j.say("No clerk can sign in to the help desk until 'hustings roll desk add' gives them a new credential.")
 	if j.Import == nil {
 		j.say("Now put back your copy of the folder %s. Without one, give this command again with --members and the member list.", rollFolder)
+		j.say("Make again any correction of an address that is later than that copy, before you send a code.")
 		return nil
 	}
 	book, err := registrar.Open(rollFolder, id)

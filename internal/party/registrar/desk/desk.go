@@ -3,18 +3,16 @@
 //  1. Nothing is shown or done without a clerk's own credential, and what is done is recorded under their name.
 //  2. A code appears only in a letter for printing, which is recorded first.
 //  3. The pages have no script, and only a request from one of them can change anything.
+//  4. A code is sent or replaced only if a box is ticked, so a stray click does neither. It goes only to the address that the clerk saw.
 package desk
 
 import (
 	"bytes"
-	"context"
 	"crypto/rand"
 	_ "embed" // for the pages
-	"errors"
 	"fmt"
 	"html/template"
 	"net/http"
-	"net/url"
 	"strings"
 	"sync"
 	"time"
@@ -29,10 +27,7 @@ const (
 	maxForm     = 16 << 10
 	maxQuery    = 300
 	sessionTime = 12 * time.Hour
-	actionTime  = 90 * time.Second
-	// staleAfter is the age at which what is known of the board gets a warning.
-	staleAfter = 30 * time.Second
-	cookieName = "hustings-desk"
+	cookieName  = "hustings-desk"
 )
 
 //go:embed pages.html
@@ -43,15 +38,20 @@ var pages = template.Must(template.New("").Parse(source))
 // Config is what a desk works with.
 type Config struct {
 	// Book has been indexed, and follows the board.
-	Book *registrar.Book
+	Book   *registrar.Book
+	Clerks Clerks
 	// Mail is nil for a desk that can only print.
 	Mail   *mailer.Server
 	Letter letter.Options
 }
 
+// Clerks returns the name of the clerk who has a credential, or nothing.
+type Clerks interface {
+	Clerk(credential string) (name string, err error)
+}
+
 type desk struct {
 	Config
-	clerks registrar.Clerks
 	// sessions maps each cookie to its session.
 	sessions sync.Map
 }
@@ -70,20 +70,20 @@ type page struct {
 	More           bool
 	Member         *registrar.History
 	CanMail, Stale bool
+	// Typed fills the fields for the member's addresses, and Letter is one that the last action has left to print.
+	Typed  registrar.Addresses
+	Letter int64
 }
 
 // New returns the desk's handler.
-func New(c Config) (http.Handler, error) {
-	clerks, err := c.Book.Clerks()
-	if err != nil {
-		return nil, err
-	}
-	d, routes := &desk{Config: c, clerks: clerks}, http.NewServeMux()
+func New(c Config) http.Handler {
+	d, routes := &desk{Config: c}, http.NewServeMux()
 	routes.HandleFunc("POST /sign-in", d.signIn)
 	routes.HandleFunc("POST /sign-out", d.signOut)
 	routes.Handle("GET /{$}", d.signedIn(d.search))
 	routes.Handle("GET /member", d.signedIn(d.member))
 	routes.Handle("POST /member", d.signedIn(d.act))
+	routes.Handle("GET /letter", d.signedIn(d.letter))
 	guarded := http.NewCrossOriginProtection().Handler(http.MaxBytesHandler(routes, maxForm))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		for name, value := range map[string]string{
@@ -96,7 +96,7 @@ func New(c Config) (http.Handler, error) {
 			w.Header().Set(name, value)
 		}
 		guarded.ServeHTTP(w, r)
-	}), nil
+	})
 }
 
 func (d *desk) show(w http.ResponseWriter, status int, p page) {
@@ -112,7 +112,7 @@ func (d *desk) show(w http.ResponseWriter, status int, p page) {
 
 func (d *desk) signIn(w http.ResponseWriter, r *http.Request) {
 	credential := r.PostFormValue("credential")
-	if name, err := d.clerks.Clerk(credential); err != nil {
+	if name, err := d.Clerks.Clerk(credential); err != nil {
 		d.show(w, http.StatusInternalServerError, page{Problem: err.Error()})
 		return
 	} else if name == "" {
@@ -141,7 +141,7 @@ func (d *desk) signOut(w http.ResponseWriter, r *http.Request) {
 func (d *desk) clerk(r *http.Request) (name string, err error) {
 	for _, cookie := range r.CookiesNamed(cookieName) {
 		if s, ok := d.sessions.Load(cookie.Value); ok && time.Now().Before(s.(session).ends) {
-			return d.clerks.Clerk(s.(session).credential)
+			return d.Clerks.Clerk(s.(session).credential)
 		}
 	}
 	return "", nil
@@ -175,64 +175,4 @@ func (d *desk) search(w http.ResponseWriter, r *http.Request, p page) {
 	}
 	p.Found, p.More = found[:min(len(found), maxFound)], len(found) > maxFound
 	d.show(w, http.StatusOK, p)
-}
-
-// outcomes says what each action has done. It is shown after a redirect, so that to reload the page repeats nothing.
-var outcomes = map[string]string{
-	"mail":    "The mail server took the code.",
-	"reissue": "The old code no longer works. Now mail or print the new one.",
-	"correct": "The addresses are saved. If someone else may have the code, replace it. Then mail or print it.",
-}
-
-func (d *desk) member(w http.ResponseWriter, r *http.Request, p page) {
-	p.Done = outcomes[r.FormValue("done")]
-	d.showMember(w, r, http.StatusOK, p)
-}
-
-func (d *desk) showMember(w http.ResponseWriter, r *http.Request, status int, p page) {
-	var err error
-	if p.Member, err = d.Book.As(p.Clerk).History(r.Context(), r.FormValue("id")); errors.Is(err, registrar.ErrNoMember) {
-		status, p.Done, p.Problem = http.StatusNotFound, "", err.Error()
-	} else if err != nil {
-		status, p.Problem = http.StatusInternalServerError, err.Error()
-	} else {
-		p.Stale = time.Since(p.Member.Seen) > staleAfter
-	}
-	d.show(w, status, p)
-}
-
-func (d *desk) act(w http.ResponseWriter, r *http.Request, p page) {
-	// An action that has begun is finished and recorded, even if the clerk leaves the page.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), actionTime)
-	defer cancel()
-	id, action := r.FormValue("id"), r.PostFormValue("action")
-	switch printable, err := d.do(ctx, d.Book.As(p.Clerk), id, action, r.PostForm); {
-	case err != nil:
-		p.Problem = "That did not work: " + err.Error()
-		d.showMember(w, r, http.StatusConflict, p)
-	case len(printable) > 0:
-		_, _ = w.Write(printable) // It is on record, and can be printed again.
-	default:
-		http.Redirect(w, r, "/member?"+url.Values{"id": {id}, "done": {action}}.Encode(), http.StatusSeeOther)
-	}
-}
-
-// do carries out an action, and returns any page that must then be printed.
-func (d *desk) do(ctx context.Context, book *registrar.Book, id, action string, form url.Values) (printable []byte, err error) {
-	switch {
-	case action == "print":
-		return book.Print(ctx, id, d.Letter)
-	case action == "correct" && form.Has("email") && form.Has("address"):
-		return book.Correct(ctx, d.Mail, id, form.Get("email"), form.Get("address"), d.Letter)
-	case action == "reissue" && form.Has("sure"):
-		_, err := book.Reissue(ctx, []string{id})
-		return nil, err
-	case action == "mail" && d.Mail != nil:
-		tally, err := book.Send(ctx, d.Mail, registrar.Selection{Members: []string{id}}, d.Letter)
-		if err == nil && tally.Sent == 0 {
-			err = fmt.Errorf("no mail went. %s", strings.Join(tally.Troubles, " "))
-		}
-		return nil, err
-	}
-	return nil, errors.New("the form is not complete")
 }

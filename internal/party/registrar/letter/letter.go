@@ -47,14 +47,10 @@ func (f *Form) Letter(m members.Member, code election.Code) Letter {
 }
 
 func (f *Form) letter(m members.Member, slot int, codes ...string) Letter {
-	i, found := f.languages.Find(m.Language)
+	i, _ := f.languages.Find(m.Language)
 	l := Letter{Form: f, Text: f.texts[i], Member: m}
-	language := l.Tag
-	if m.Language == "" || !found {
-		language = "" // The member's browser knows better.
-	}
 	if f.e.Page != (election.Hash{}) {
-		l.Links = f.hosts.Links(slot, language, codes...)
+		l.Links = f.hosts.Links(slot, l.Tag, codes...)
 	}
 	return l
 }

@@ -49,8 +49,8 @@ func page(t *testing.T, letters ...Letter) string {
 
 func TestQRCodeHoldsTheLink(t *testing.T) {
 	for want, addresses := range map[string][]string{
-		"https://two.example.org/#e=ID&c=CODE":                                       nil,
-		"https://club.example.org/vote/#e=ID&c=CODE&b=https%3A%2F%2Ftwo.example.org": {"https://club.example.org/vote/"},
+		"https://two.example.org/#e=ID&c=CODE&l=en":                                       nil,
+		"https://club.example.org/vote/#e=ID&c=CODE&l=en&b=https%3A%2F%2Ftwo.example.org": {"https://club.example.org/vote/"},
 	} {
 		f := newForm(t, 1, election.Hash{1}, Options{}, addresses...)
 		source := regexp.MustCompile(`src="data:image/png;base64,([^"]*)"`).FindStringSubmatch(page(t, f.Letter(ann, code)))
@@ -70,7 +70,7 @@ func TestQRCodeHoldsTheLink(t *testing.T) {
 func TestEveryLinkWorksByAClickAndCarriesTheLanguage(t *testing.T) {
 	f := newForm(t, 2, election.Hash{1}, Options{})
 	f.Logo = []byte("\x89PNG\r\n\x1a\n")
-	for written, language := range map[string]string{"": "", "Klingon": "", "English": "&l=en"} {
+	for written, language := range map[string]string{"": "&l=en", "Klingon": "&l=en", "English": "&l=en"} {
 		l := f.Letter(members.Member{ID: "1", Language: written}, code)
 		start := "https://one.example.org/#e=" + f.e.ID.String()
 		for _, link := range []string{start + "&c=" + l.Code + language, start + language} {

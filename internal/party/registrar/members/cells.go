@@ -1,6 +1,7 @@
 package members
 
 import (
+	"cmp"
 	"encoding/xml"
 	"errors"
 	"fmt"
@@ -57,7 +58,7 @@ func storedCells(archive fs.FS, book *excelize.File, sheet string) (map[int][]st
 				Name    string    `xml:"r,attr"`
 				Type    string    `xml:"t,attr"`
 				Formula *struct{} `xml:"f"`
-				Value   string    `xml:"v"`
+				Value   *string   `xml:"v"`
 			} `xml:"c"`
 		}
 		row.Number = number + 1
@@ -72,12 +73,13 @@ func storedCells(archive fs.FS, book *excelize.File, sheet string) (map[int][]st
 					return nil, err
 				}
 			}
-			isNumber := c.Type == "" || c.Type == "n"
+			isNumber, value := c.Type == "" || c.Type == "n", *cmp.Or(c.Value, new(""))
 			switch {
-			case c.Formula != nil && (c.Value == "" && c.Type != "str" || c.Value == "0" && isNumber && uncalculated):
+			// Only text can be saved as an empty value.
+			case c.Formula != nil && (c.Value == nil || value == "" && c.Type != "str" || value == "0" && isNumber && uncalculated):
 				cells[number] = append(cells[number], storedCell{column - 1, unsaved})
-			case isNumber && c.Value != "":
-				cells[number] = append(cells[number], storedCell{column - 1, c.Value})
+			case isNumber && value != "":
+				cells[number] = append(cells[number], storedCell{column - 1, value})
 			}
 		}
 	}

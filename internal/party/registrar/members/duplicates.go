@@ -3,6 +3,7 @@ package members
 import (
 	"cmp"
 	"hash/maphash"
+	"slices"
 	"strings"
 
 	"hustings/internal/util/parallel"
@@ -93,7 +94,7 @@ func (l *List) isDuplicate(r *parsedRow) bool {
 	for _, earlier := range r.alike {
 		switch i, id := l.earlier.loadedAs[earlier], r.member.ID; {
 		case i < 0:
-		case unpadded(l.Rows[i].ID()) == unpadded(id):
+		case KeyOf(unpadded(l.Rows[i].ID())) == KeyOf(unpadded(id)):
 			l.earlier.loadedAs[r.number] = i
 			l.Problems.Add(r.line, "%q is likely a duplicate of %q on line %d, with the same name and address: delete one", id, l.Rows[i].ID(), l.lines[i])
 			return true
@@ -103,4 +104,68 @@ func (l *List) isDuplicate(r *parsedRow) bool {
 		}
 	}
 	return false
+}
+
+// CompareNew looks for the same person among the rows that an import would add, and the members whom
+// earlier lists added. It judges as isDuplicate does. But an earlier member's details may have been
+// corrected since, so if the list lacks them, their id without its zeros needs only one detail beside it.
+func (l *List) CompareNew(isNew func(i int) bool, earlier []Row) (problems, warnings Problems) {
+	if len(earlier) == 0 {
+		return nil, nil
+	}
+	// These hold, for the traits of the new rows, the earlier members who have them.
+	twins, alike := map[Key][]Row{}, map[likeness]Row{}
+	var added []int
+	for i, row := range l.Rows {
+		if isNew(i) {
+			added, twins[KeyOf(unpadded(row.ID()))] = append(added, i), nil
+			for _, hash := range row.Member().likenesses() {
+				alike[hash] = ""
+			}
+		}
+	}
+	for at := 0; at < len(earlier) && len(added) > 0; at++ {
+		row := earlier[at]
+		key := KeyOf(unpadded(row.ID()))
+		if found, wanted := twins[key]; wanted {
+			twins[key] = append(found, row)
+		}
+		for _, hash := range row.Member().likenesses() {
+			// The order of the earlier members is secret, so it must not decide which is named.
+			if found, wanted := alike[hash]; wanted {
+				alike[hash] = max(found, row)
+			}
+		}
+	}
+	for _, i := range added {
+		m := l.Rows[i].Member()
+		var likely, possible Row
+		for _, hash := range m.likenesses() {
+			possible = max(possible, alike[hash])
+		}
+		for _, twin := range twins[KeyOf(unpadded(m.ID))] {
+			_, listed := l.Find(twin.ID())
+			if was := twin.Member(); m.isLike(was) || !listed && m.sharesDetail(was) {
+				likely = max(likely, twin)
+			} else if !listed {
+				possible = max(possible, twin)
+			}
+		}
+		if likely != "" {
+			problems.Add(l.Line(i), "%q is likely a duplicate of %q, who was imported before, and would get a second vote: "+
+				"a spreadsheet drops the zeros at the start of an id, so export the list again with its ids as text", m.ID, likely.ID())
+		} else if possible != "" {
+			warnings.Add(l.Line(i), "warning: %q may be a duplicate of %q (%s), who was imported before; each gets a vote", m.ID, possible.ID(), possible.Member().Describe())
+		}
+	}
+	return problems, warnings
+}
+
+func (m Member) isLike(other Member) bool {
+	return slices.ContainsFunc(m.likenesses(), func(hash likeness) bool { return slices.Contains(other.likenesses(), hash) })
+}
+
+func (m Member) sharesDetail(other Member) bool {
+	same := func(a, b string) bool { return a != "" && KeyOf(a) == KeyOf(b) }
+	return same(m.Name, other.Name) || same(m.Email, other.Email) || same(m.Address, other.Address)
 }

@@ -142,6 +142,22 @@ func (s *rowSource) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// skipEmptyLines passes over the empty lines at the start of text, which reads from s, so that they are no part of the next row.
+func (s *rowSource) skipEmptyLines(text *bufio.Reader) (lines int, err error) {
+	for ; ; lines++ {
+		s.used = 0
+		next, err := text.Peek(2)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return lines, err
+		}
+		end := bytes.IndexByte(next, '\n')
+		if end < 0 || end == 1 && next[0] != '\r' {
+			return lines, nil
+		}
+		_, _ = text.Discard(end + 1) // Those bytes are in the buffer.
+	}
+}
+
 func newCSV(r io.Reader, separator rune) *csv.Reader {
 	rows := csv.NewReader(r)
 	rows.Comma, rows.FieldsPerRecord = separator, -1
@@ -174,7 +190,9 @@ type parsedRow struct {
 // readRows reads the header again, and then each row. It parses each batch of rows on
 // all cores, while the batch before it is added to the list in the file's order.
 func (l *List) readRows(source *rowSource, h *header) error {
-	rows := newCSV(source, h.separator)
+	// The CSV reader takes this buffer for its own, and counts only the lines that it reads itself.
+	text, above := bufio.NewReader(source), h.above
+	rows := newCSV(text, h.separator)
 	if _, err := rows.Read(); err != nil {
 		return err
 	}
@@ -198,12 +216,16 @@ func (l *List) readRows(source *rowSource, h *header) error {
 		})
 	}
 	defer flush()
-	for line, size := h.above+1, 0; ; size += source.used {
+	for line, size := above+1, 0; ; size += source.used {
 		if len(batch) == batchSize || size > maxRowSize {
 			flush()
 			size = 0
 		}
-		source.used = 0
+		empty, err := source.skipEmptyLines(text)
+		if err != nil {
+			return err
+		}
+		above, line = above+empty, line+empty
 		cells, err := rows.Read()
 		syntax, broken := errors.AsType[*csv.ParseError](err)
 		switch {
@@ -213,14 +235,14 @@ func (l *List) readRows(source *rowSource, h *header) error {
 			batch = append(batch, parsedRow{line: line + 1, problem: errLongRow, hidesRows: true})
 			return nil
 		case broken:
-			line = h.above + syntax.Line
-			batch = append(batch, strayQuote(h.above+syntax.StartLine, line))
+			line = above + syntax.Line
+			batch = append(batch, strayQuote(above+syntax.StartLine, line))
 			continue
 		case err != nil:
 			return err
 		}
 		line, _ = rows.FieldPos(0)
-		line += h.above
+		line += above
 		if slices.ContainsFunc(cells, isGarbled) {
 			batch = append(batch, parsedRow{line: line, problem: errEncoding, hidesRows: true})
 			return nil

@@ -251,3 +251,14 @@ func TestRowsAndProblemsKeepTheirOrderAcrossBatches(t *testing.T) {
 		t.Errorf("got %v, want problems on lines %v", list.Problems, wantLines)
 	}
 }
+
+func TestManyEmptyLinesAreNoLongRow(t *testing.T) {
+	const empty = 1_200_000
+	for _, end := range []string{"\n", "\r\n", "\r"} {
+		gap := strings.Repeat(end, empty)
+		l, err := Read(strings.NewReader("id,name"+end+"1,Ann"+end+gap+"2,Bo"+end+"2,Cy"+gap), Options{})
+		if err != nil || l.Len() != 2 || l.Line(1) != empty+3 || len(l.Problems) != 1 || l.Problems[0].Line != empty+4 {
+			t.Errorf("with %q, there are %d members and the problems %v: %v", end, l.Len(), l.Problems, err)
+		}
+	}
+}

@@ -25,7 +25,7 @@ type Event struct {
 	Kind string
 	// Number is a code's version, or a round of reminders.
 	Number int
-	// Detail is a line from the mail server, or the address that was replaced.
+	// Detail is a line from the mail server, an address, or what was replaced.
 	Detail string
 	// Clerk is empty for what a command did.
 	Clerk string

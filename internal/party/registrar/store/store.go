@@ -1,4 +1,4 @@
-// Package store keeps a registrar's members, their history and its clerks in one SQLite
+// Package store keeps a registrar's members and their history in one SQLite
 // database, which any number of goroutines and processes may use at once.
 //
 //  1. A write that has returned survives a power cut, and any other is kept whole or not at all.

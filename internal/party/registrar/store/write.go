@@ -27,16 +27,23 @@ type Change struct {
 	// Added holds the members of the slots from First on. First must be the book's size.
 	First int
 	Added []members.Row
-	// Updated holds new details for members who are there.
-	Updated []members.Row
-	Events  []Event
+	// Updated holds new details for members who are there. The change fails with
+	// ErrChanged unless the members in Expected are still as it gives them.
+	Updated, Expected []members.Row
+	Events            []Event
 	// Owned and Tested can only raise the book's Facts.
 	Owned  int
 	Tested bool
 }
 
-// Write makes a change. Several goroutines' changes share one sync, and fail together.
+// ErrChanged is the error of a change that was made from details which are out of date.
+var ErrChanged = errors.New("someone else has changed the member meanwhile")
+
+// Write makes a change. Several goroutines' changes share one sync, and fail together, unless they expect something.
 func (d *DB) Write(c Change) error {
+	if len(c.Expected) > 0 {
+		return d.commit([]Change{c})
+	}
 	failure, err := d.writes.Do(context.Background(), c)
 	return errors.Join(failure, err)
 }
@@ -97,6 +104,9 @@ func Create(path, owner string, first Change) error {
 }
 
 func (change Change) apply(c *sqlite3.Conn) error {
+	if err := expect(c, change.Expected); err != nil {
+		return err
+	}
 	if len(change.Added) > 0 {
 		if err := change.add(c); err != nil {
 			return err
@@ -116,6 +126,26 @@ func (change Change) apply(c *sqlite3.Conn) error {
 	return execute(c, "INSERT INTO events VALUES (NULL, ?, ?, ?, ?, ?, ?)", change.Events, 1, func(s *sqlite3.Stmt, _ int, e Event) error {
 		return errors.Join(s.BindInt(1, e.Slot), s.BindInt64(2, e.Time), s.BindText(3, e.Kind), s.BindInt(4, e.Number), s.BindText(5, e.Detail), s.BindText(6, e.Clerk))
 	})
+}
+
+func expect(c *sqlite3.Conn, rows []members.Row) (err error) {
+	if len(rows) == 0 {
+		return nil
+	}
+	s, _, err := c.Prepare("SELECT 1 FROM members WHERE key = ? AND row = ?")
+	if err != nil {
+		return err
+	}
+	defer func() { err = cmp.Or(err, s.Close()) }()
+	for _, row := range rows {
+		if err := errors.Join(s.Reset(), s.BindInt64(1, keyOf(row.ID())), s.BindText(2, string(row))); err != nil {
+			return err
+		}
+		if !s.Step() {
+			return cmp.Or(s.Err(), fmt.Errorf("member %q: %w", row.ID(), ErrChanged))
+		}
+	}
+	return nil
 }
 
 // add inserts members in the order of their keys, and many to a statement, which is several times faster.

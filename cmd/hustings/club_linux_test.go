@@ -1,0 +1,101 @@
+package main
+
+import (
+	"fmt"
+	"net"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"hustings/internal/party/registrar/smtptest"
+)
+
+// plainClub is a club on loopback that can be stopped and started.
+type plainClub struct {
+	*world
+	mail    *smtptest.Server
+	running *process
+	// answer, if set, is typed at a terminal.
+	answer string
+}
+
+// startPlainClub returns once the club has said some words. Unless open is set, its poll opens in two weeks.
+func startPlainClub(t *testing.T, members int, open bool, words string) *plainClub {
+	t.Parallel()
+	c := &plainClub{world: newWorld(t, "club"), mail: smtptest.Start(t, smtptest.Options{})}
+	c.run("", "hustings init")
+	opens := regexp.MustCompile(`(?m)^opens = .*$`)
+	later := opens.FindString(c.read("election.toml"))
+	if c.editElection("election.toml"); !open {
+		c.write("election.toml", opens.ReplaceAllString(c.read("election.toml"), later))
+	}
+	c.run("", fmt.Sprintf(`(echo id,name,email; seq -f %%05g %d | sed 's/.*/&,Member &,member&@members.example/') >members.csv`, members))
+	c.restart(words)
+	return c
+}
+
+func (c *plainClub) restart(words string) {
+	if c.running != nil {
+		c.check(c.running.stop())
+	}
+	c.write("said", "")
+	command := "hustings club election.toml members.csv --backup stick --from vote@club.test --smtp " + c.mail.URL + " --public http://" + net.JoinHostPort(c.hosts["club"], "18080")
+	if c.answer != "" {
+		command = fmt.Sprintf(`script -qfc "exec %s" /dev/null <<<%s`, command, c.answer)
+	}
+	c.running = c.start("", command+" >said 2>&1 &")
+	c.await(words, func() bool {
+		if strings.Contains(c.read("said"), "error:") {
+			c.Fatal(c.read("said"))
+		}
+		return strings.Contains(c.read("said"), words)
+	})
+}
+
+func TestAClubsRestartKeepsACorrectedAddress(t *testing.T) {
+	c := startPlainClub(t, 3, false, "Leave this running")
+	c.write("club/corrected.csv", "id,email\n00001,right@members.example\n")
+	c.run("club", "hustings roll import corrected.csv --update --keys keys/registrar; hustings roll reissue 00001 --keys keys/registrar")
+	c.restart("Leave this running")
+	if mail := c.mail.Messages(); mail[len(mail)-1].To != "right@members.example" {
+		t.Errorf("the replacement went to %s:\n%s", mail[len(mail)-1].To, c.run("club", "hustings roll list --member 00001 --keys keys/registrar"))
+	}
+}
+
+func TestAClubsRestartSaysWhomItAddsAndAsks(t *testing.T) {
+	c := startPlainClub(t, 3, false, "Leave this running")
+	right := c.read("members.csv") + "00004,Late Comer,late@members.example\n"
+	c.write("members.csv", strings.ReplaceAll(right, "\n0000", "\n"))
+	c.restart("Leave this running")
+	c.contains(c.read("said"), "the roll stays as it was", `"1" is likely a duplicate of "00001"`, "Members  3")
+
+	c.write("members.csv", right)
+	c.restart("Leave this running")
+	c.contains(c.read("said"), `member "00004" (Late Comer, late@members.example) is new`, "Codes mailed: 1.")
+
+	c.write("members.csv", right+"00005,Not Meant,other@members.example\n")
+	c.answer = "n"
+	c.restart("Leave this running")
+	c.contains(c.read("said"), `member "00005"`, "Change the roll?", "the answer was not yes", "Members  4")
+	if sent := len(c.mail.Messages()); sent != 4 {
+		t.Errorf("%d codes were mailed", sent)
+	}
+	c.check(c.running.stop())
+}
+
+func TestAnEarlierExtensionIsNotSaidToBeTheClosingTime(t *testing.T) {
+	c := startPlainClub(t, 3, true, "Leave this running")
+	extend := func(days int) string {
+		return fmt.Sprintf(`hustings officer extend --keys keys/officer --until "%s 18:00 UTC"`, time.Now().AddDate(0, 0, days).Format(time.DateOnly))
+	}
+	c.run("club", extend(20)+"; "+extend(25))
+	if out, err := c.try("club", extend(20)); err == nil {
+		t.Errorf("the poll closes five days later than this says:\n%s", out)
+	}
+}
+
+func TestAStrikeOnALargeApprovedRollSaysThatTheMemberCanStillVote(t *testing.T) {
+	c := startPlainClub(t, 100_001, true, "Vote at")
+	c.contains(c.run("club", "hustings roll strike 00001 --keys keys/registrar"), "officer amend")
+}

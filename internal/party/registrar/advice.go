@@ -1,0 +1,89 @@
+package registrar
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"hustings/internal/party/registrar/letter"
+	"hustings/internal/party/registrar/store"
+)
+
+// advise returns what to tell a member, and what the registrar can do. events are those of their History.
+func (b *Book) advise(m member, events []store.Event) (tell, do string) {
+	e, v := b.id.Election, b.view()
+	switch {
+	case m.state == Claimed:
+		return "Your codes have been used to claim a credential. A claim is not a cast: nobody, not even the registrar, can see whether a ballot followed. " +
+				"If you have a receipt, your ballot is saved. If not, go back to the voting page on the same device, or use your recovery code, while the poll is open.",
+			"A claim cannot be undone, and no new code can help. If the member never used the codes, tell the returning officer."
+	case m.state == Struck:
+		return "You were struck off the roll, and cannot vote in this election.", "Only the returning officer can hear an appeal."
+	case v.LastCall:
+		return "The poll has closed. Your codes were not used, so nobody voted in your name.", ""
+	case m.state == Unpublished:
+		return "You are not on the roll yet. Your code will come once you are.", "Run 'hustings roll status' to see whom the roll waits for."
+	}
+	tell, do = b.adviseOnCode(m, events)
+	if m.state == Striking {
+		tell = "This registrar has asked for you to be struck off the roll, but you are still on it. " + tell
+		do = "The codes work until every registrar has asked the same, and the officer has agreed. Ask the registrar whether this was meant. " + do
+	}
+	if len(e.Registrars) > 1 {
+		names := make([]string, len(e.Registrars))
+		for i, card := range e.Registrars {
+			names[i] = card.Name
+		}
+		tell += " You need a code from each of: " + strings.Join(names, "; ") + "."
+	}
+	return tell + " Voting closes on " + letter.FormatTime(e, v.Deadline, "en") + ".", do
+}
+
+// adviseOnCode is advise for a member who can vote. It names commands, unless it speaks to a clerk.
+func (b *Book) adviseOnCode(m member, events []store.Event) (tell, do string) {
+	step := func(words, command string) string {
+		if b.clerk != "" {
+			return words
+		}
+		return words + " with 'hustings roll " + strings.ReplaceAll(command, "ID", fmt.Sprintf("%q", m.ID())) + "'"
+	}
+	// last is what last became of the present code.
+	last, detail, since := Waiting, "", events
+	for i, e := range events {
+		if kind := State(e.Kind); e.Number == m.version && slices.Contains([]State{offered, Failed, Mailed, Printed, Exported}, kind) {
+			last, detail, since = kind, e.Detail, events[i+1:]
+		}
+	}
+	moved := hasKind(since, readdressed) && last != Printed || hasKind(since, corrected) && (last == Printed || last == Exported) ||
+		last == Mailed && detail != "" && detail != m.Member().Email // A slow mail may be noted after the correction.
+	resend, replace := step("write a letter", "letters --member ID"), step("replace it", "reissue ID")
+	// The advice after a failure is to correct the address first.
+	if m.hasEmail() && !b.CannotMail && (m.sent.mailbox != mailboxRefused || last == Failed) {
+		resend = step("mail the code", "send --member ID")
+	}
+	switch {
+	case slices.ContainsFunc(events, func(e store.Event) bool { return State(e.Kind) == reissued && e.Number > m.version }):
+		return "We have asked for your code to be replaced. That is not confirmed, so your code may stop working at any time, and no new one has been sent.",
+			"Once the board works again, " + replace + " once more, and then " + resend + "."
+	case m.inDoubt():
+		return "Your code was replaced, and we cannot tell whether the new one was sent. Please confirm your addresses.",
+			"Take care: " + doubt + ". Confirm them with the member before you " + resend + "."
+	case last == Waiting && m.version > 0:
+		return "Your earlier code no longer works, and the new one has not been sent yet.", "You can " + resend + "."
+	case last == Waiting:
+		return "Your code has not been sent yet.", "You can " + resend + "."
+	case moved:
+		return "Your details have been corrected, and no code has been sent to you since then.",
+			"If someone else may have the code, first " + replace + ". Then " + resend + "."
+	case m.sent.deferred:
+		return "Our last mail to you has not gone, since the mail server put it off.", "In a few minutes, " + resend + "."
+	case last == Failed || last == offered:
+		return "Our mail to you may not have arrived. Please confirm your address.",
+			step("Correct the address", "import --update") + " if it is wrong, and " + resend + "."
+	case last != Mailed:
+		tell = "Your code has been given out for printing or sending, and nobody has used it. Look in your post."
+	default:
+		tell = "Your code has been sent, and nobody has used it. Look in your spam folder."
+	}
+	return tell, "To send the same code again, " + resend + ". If someone else may have seen it, first " + replace + "."
+}

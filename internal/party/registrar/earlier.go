@@ -1,0 +1,100 @@
+package registrar
+
+import (
+	"slices"
+	"strings"
+
+	"hustings/internal/party/registrar/members"
+	"hustings/internal/party/registrar/store"
+)
+
+// namedAdditions is the most late members that an import names.
+const namedAdditions = 20
+
+// matchEarlier finds the earlier members on the list, and checks that none is on it under a new id.
+// The classes of the first owned slots are fixed.
+func (m *merger) matchEarlier(o ImportOptions, owned int) error {
+	var problems members.Problems
+	for slot, row := range m.rows {
+		i, ok := m.list.Find(row.ID())
+		if !ok {
+			m.Absent++
+			continue
+		}
+		m.placed[i] = true
+		listed, err := m.list.Over(i, row), error(nil)
+		if listed != row && !o.UndoCorrections {
+			if listed, err = m.keepCorrections(i, slot, listed); err != nil {
+				return err
+			}
+		}
+		switch {
+		case listed == row:
+			m.Unchanged++
+		case listed.ID() != row.ID():
+			problems.Add(m.list.Line(i), "the id %q differs only in case or spaces from %q, which was imported before", listed.ID(), row.ID())
+		case m.book.slotClass(listed) != m.book.slotClass(row) && (slot < owned || m.book.id.Self.Index > 0):
+			problems.Add(m.list.Line(i), "member %q is in the class %q, which cannot change once it is published or taken from a slot file: "+
+				"strike the member, and add them under another id", row.ID(), row.Member().Class)
+		case o.Update || o.UndoCorrections:
+			m.change.Updated, m.change.Expected = append(m.change.Updated, listed), append(m.change.Expected, row)
+			m.change.Events = append(m.change.Events, m.book.corrections(slot, row.Member(), listed.Member())...)
+			m.notes.Add(m.list.Line(i), "member %q changes from (%s) to (%s)", row.ID(), details(row), details(listed))
+			m.rows[slot] = listed
+			m.Updated++
+		default:
+			problems.Add(m.list.Line(i), "member %q was imported before with another name or address (%s): if the list is the newer, give --update", row.ID(), details(row))
+		}
+	}
+	duplicates, warnings := m.list.CompareNew(func(i int) bool { return !m.placed[i] }, m.rows)
+	m.nameAdditions()
+	m.notes = append(m.notes, warnings...)
+	return append(problems, duplicates...).Err()
+}
+
+func (m *merger) nameAdditions() {
+	for i, named := 0, 0; i < len(m.placed) && named < namedAdditions && len(m.rows) > 0; i++ {
+		if row := m.list.Rows[i]; !m.placed[i] {
+			m.notes.Add(m.list.Line(i), "member %q (%s) is new", row.ID(), details(row))
+			named++
+		}
+	}
+}
+
+// details gives all but the id of a member on one line.
+func details(row members.Row) string {
+	m := row.Member()
+	parts := []string{m.Describe(), m.Class, m.Language}
+	if m.NoEmail {
+		parts = append(parts, "wants no email")
+	}
+	return strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), ", ")
+}
+
+// keepCorrections returns a listed member with the book's own detail wherever the list gives one that was corrected.
+func (m *merger) keepCorrections(i, slot int, listed members.Row) (members.Row, error) {
+	given, now := listed.Member(), m.rows[slot].Member()
+	kept := given
+	err := m.book.db.EventsOf(slot, func(e store.Event) {
+		switch State(e.Kind) {
+		case readdressed:
+			if strings.EqualFold(e.Detail, given.Email) {
+				kept.Email = now.Email
+			}
+		case corrected:
+			if strings.HasPrefix(e.Detail, oneLine(given.Name+"\n")) {
+				kept.Name = now.Name
+			}
+			if strings.HasSuffix(e.Detail, oneLine("\n"+given.Address)) {
+				kept.Address = now.Address
+			}
+			// The history does not say whether this was the detail that changed.
+			kept.NoEmail = kept.NoEmail || now.NoEmail
+		}
+	})
+	if kept != given {
+		m.Kept++
+		m.notes.Add(m.list.Line(i), "member %q keeps a correction (%s), and the list is out of date", now.ID, details(kept.Row()))
+	}
+	return kept.Row(), err
+}

@@ -1,0 +1,72 @@
+package registrar
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+
+	"hustings/internal/party/registrar/letter"
+	"hustings/internal/party/registrar/members"
+	"hustings/internal/party/registrar/store"
+)
+
+// As returns the same book, which names a clerk in what it records.
+func (b *Book) As(clerk string) *Book {
+	named := *b
+	named.clerk = clerk
+	return &named
+}
+
+// Index reads the board, and prepares the book for Search. The first time, it calls begin
+// and takes a while, during which nothing else can be recorded.
+func (b *Book) Index(ctx context.Context, begin func()) error {
+	if err := b.sync(ctx); err != nil {
+		return err
+	}
+	return b.db.Index(begin)
+}
+
+// Title names the election and this registrar.
+func (b *Book) Title() string {
+	return b.id.Election.Title + " (" + b.id.Election.Registrars[b.id.Self.Index].Name + ")"
+}
+
+// Print adds to a member's history a letter with their code, which the same clerk can then get from WriteLetter.
+func (b *Book) Print(ctx context.Context, id string, o letter.Options) error {
+	r, err := b.begin(ctx, writingCodes, []string{id}, o, nil)
+	if err != nil {
+		return err
+	}
+	if err := b.record(Printed, r.members[0].Slot, r.members[0].version, ""); err != nil {
+		return err
+	}
+	b.reportAfter(ctx, 1)
+	return nil
+}
+
+// hasLetter reports whether an event stands for a letter that the book's clerk may see.
+// One with a code is out of date once the code or an address has changed.
+func (b *Book) hasLetter(m member, e store.Event, later []store.Event) bool {
+	return State(e.Kind) == noticed || State(e.Kind) == Printed && b.clerk != "" && e.Clerk == b.clerk &&
+		e.Number == m.version && m.state.canVote() && !hasKind(later, corrected)
+}
+
+// WriteLetter writes the page of a Happening's Letter.
+func (b *Book) WriteLetter(ctx context.Context, w io.Writer, id string, number int64, o letter.Options) error {
+	form, err := b.prepare(ctx, o)
+	if err != nil {
+		return err
+	}
+	m, events, err := b.find(id)
+	if err != nil {
+		return err
+	}
+	switch i := slices.IndexFunc(events, func(e store.Event) bool { return e.N == number }); {
+	case i < 0 || !b.hasLetter(m, events[i], events[i+1:]):
+		return errors.New("that letter is out of date, or is another clerk's")
+	case State(events[i].Kind) == noticed:
+		return form.WriteNotices(w, slices.Values([]letter.Letter{form.Plain(members.Row(events[i].Detail).Member(), m.Slot)}))
+	}
+	return form.WritePages(w, slices.Values([]letter.Letter{b.letterTo(m, form)}))
+}

@@ -1,0 +1,168 @@
+package registrar_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/letter"
+)
+
+// backUp copies the book's folder, and returns a function that puts that copy in its place.
+func (o *office) backUp() (restore func()) {
+	backup := o.t.TempDir()
+	check(o.Close())
+	check(os.CopyFS(backup, os.DirFS(o.dir)))
+	o.Book = must(registrar.Open(o.dir, o.id))
+	return func() {
+		o.dir = backup
+		o.reopen()
+	}
+}
+
+func TestAfterARestoreTheDeskReallyReplacesACode(t *testing.T) {
+	p := newPoll(t, numbered(0, 2))
+	o := p.first
+	o.send(everyone)
+	p.second.send(everyone)
+	p.Open()
+	restore := o.backUp()
+	must(o.Reissue(t.Context(), []string{"m0"}))
+	o.send(everyone)
+	stolen := o.code("m0")
+
+	restore()
+	page := o.signIn(o.openDesk(), "Ann").act("m0", "reissue", "sure", "on")
+	if strings.Contains(page, "The old code no longer works") && p.claim(stolen, p.second.code("m0")) == nil {
+		t.Error("the desk says that the old code no longer works, and it got a credential")
+	}
+}
+
+func TestAfterARestoreAReplacementDoesNotGoToTheAddressThatWasCorrected(t *testing.T) {
+	o := newPoll(t, "m0,Member 0,stranger@example.org\n").first
+	o.send(everyone)
+	restore := o.backUp()
+	must(o.Import(list("m0,Member 0,m0@example.org\n"), registrar.ImportOptions{Update: true}))
+	must(o.Reissue(t.Context(), []string{"m0"}))
+	o.send(everyone)
+
+	restore()
+	_, _ = o.Send(t.Context(), o.server(), everyone, letter.Options{}) // It may refuse.
+	for _, m := range o.smtp.Messages() {
+		if m.To == "stranger@example.org" && must(o.id.Election.ParseCode(m.Code())).Version > 0 {
+			t.Error("the stranger was mailed the replacement")
+		}
+	}
+}
+
+// The refusal to send says to import with a slot file, and the only one to hand is that of the new draw.
+func TestASlotFileFromAFolderThatDidNotPublishSendsNobodyAnothersCode(t *testing.T) {
+	p := newPoll(t, numbered(0, 20))
+	p.first.send(everyone)
+	fresh, rebuilt := newOffice(t, p.first.id), newOffice(t, p.first.id)
+	must(fresh.Import(list(numbered(0, 20)), registrar.ImportOptions{}))
+	_, err := fresh.Send(t.Context(), fresh.server(), everyone, letter.Options{})
+	wantError(t, err, "wrong members")
+
+	slots, err := fresh.SlotFile()
+	if err != nil {
+		return
+	}
+	_, _ = rebuilt.Import(list(numbered(0, 20)), registrar.ImportOptions{Slots: slots}) // Either step may refuse.
+	_, _ = rebuilt.Send(t.Context(), rebuilt.server(), everyone, letter.Options{})
+	wrong := 0
+	for _, m := range rebuilt.smtp.Messages() {
+		if id, _, _ := strings.Cut(m.To, "@"); rebuilt.code(id) != p.first.code(id) {
+			wrong++
+		}
+	}
+	if wrong > 0 {
+		t.Errorf("%d of 20 members were mailed another member's code", wrong)
+	}
+}
+
+func TestOnlyTheSlotFileOfABookThatPublishedRestoresARoll(t *testing.T) {
+	p := newPoll(t, numbered(0, 20))
+	fresh, rebuilt := newOffice(t, p.first.id), newOffice(t, p.first.id)
+	must(fresh.Import(list(numbered(0, 20)), registrar.ImportOptions{}))
+	// This folder has never read the board.
+	must(rebuilt.Import(list(numbered(0, 20)), registrar.ImportOptions{Slots: fresh.slotFile()}))
+	_, err := rebuilt.Send(t.Context(), rebuilt.server(), everyone, letter.Options{})
+	wantError(t, err, "wrong members")
+
+	_, order, _ := strings.Cut(string(p.first.slotFile()), "\n")
+	for heading, trust := range map[string]bool{"hustings-slots 3 %s 0\n": true, "hustings-slots 2 %s\n": false} {
+		o := newOffice(t, p.first.id)
+		must(o.Import(list(numbered(0, 20)), registrar.ImportOptions{Slots: []byte(fmt.Sprintf(heading, p.ID) + order), TrustSlots: trust}))
+		wantTally(t, o.send(everyone), 20, 0)
+	}
+}
+
+func TestACopyFromBetweenAReplacementAndItsMailReplacesItAgain(t *testing.T) {
+	p := newPoll(t, numbered(0, 1))
+	o := p.first
+	p.second.send(everyone)
+	p.Open()
+	must(o.Reissue(t.Context(), []string{"m0"}))
+	restore := o.backUp()
+	o.send(everyone)
+	restore()
+	must(o.Reissue(t.Context(), []string{"m0"}))
+	wantError(t, p.claimAs("m0"), "version")
+}
+
+func TestAfterARestoreAMemberWhoseCodeWasReplacedMustBeNamed(t *testing.T) {
+	o, ctx := newPoll(t, numbered(0, 2)).first, t.Context()
+	restore := o.backUp()
+	must(o.Reissue(ctx, []string{"m0"}))
+	restore()
+	// A further replacement says nothing of the address.
+	must(o.Reissue(ctx, []string{"m0"}))
+	warned := ""
+	o.Warn = func(err error) { warned += err.Error() }
+	if tally := o.send(registrar.Selection{Again: true}); tally.Sent != 1 || tally.Held != 1 || must(o.Status(ctx)).InDoubt != 1 {
+		t.Errorf("got %+v", tally)
+	}
+	if _, n, err := o.Export(ctx, t.TempDir(), everyone, letter.Options{}); n != 0 || err != nil {
+		t.Errorf("%d codes were exported: %v", n, err)
+	}
+	wantText(t, warned+must(o.History(ctx, "m0")).Do, `member "m0"`, "Confirm them with the member")
+	wantTally(t, o.send(registrar.Selection{Members: []string{"m0"}}), 1, 0)
+	must(o.Reissue(ctx, []string{"m0"}))
+	wantTally(t, o.send(everyone), 1, 0)
+}
+
+func TestAnOldCopyBringsBackNoClerk(t *testing.T) {
+	o := newPoll(t, numbered(0, 1)).first
+	credential := must(o.clerks().AddClerk("Bo"))
+	restore := o.backUp()
+	check(o.clerks().RemoveClerk("Bo"))
+	restore()
+	if name := must(o.clerks().Clerk(credential)); name != "" {
+		t.Errorf("%s can sign in", name)
+	}
+}
+
+func TestTheClerksOfTheThirdReleaseSignInUnlessTheRegistrarWasRestored(t *testing.T) {
+	for restored, want := range map[bool]string{false: "Bo", true: ""} {
+		o, _ := offline(t)
+		must(o.Import(list(numbered(0, 1)), registrar.ImportOptions{}))
+		db := must(sqlite3.Open((&url.URL{Scheme: "file", OmitHost: true, Path: filepath.ToSlash(filepath.Join(o.dir, "members.db")), RawQuery: "vfs=hustings"}).String()))
+		check(db.Exec(fmt.Sprintf("INSERT INTO clerks VALUES ('Bo', x'%x')", sha256.Sum256([]byte("SECRET")))))
+		if check(db.Close()); restored {
+			check(registrar.VoidClerks(o.keys, o.id.Election))
+		}
+		for range 2 {
+			if name := must(o.clerks().Clerk("secret")); name != want {
+				t.Errorf("the clerk is %q, want %q", name, want)
+			}
+		}
+	}
+}

@@ -1,0 +1,123 @@
+package registrar
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"hustings/internal/party/registrar/members"
+	"hustings/internal/protocol/election"
+)
+
+// follow gives the new members the slots that a slot file gives them. Only the order is
+// taken on trust: the file must keep every earlier slot, and add exactly the list's new
+// members, once each and in the list's classes.
+func (m *merger) follow(slots []byte, trusted bool) error {
+	var differences []string
+	differ := func(format string, args ...any) { differences = append(differences, fmt.Sprintf(format, args...)) }
+	earlier, number, heading, followed := len(m.rows), 1, "", 0
+	err := readLines("the slot file", bytes.NewReader(slots), m.book.slotsHeading(), func(first string, line []byte) error {
+		heading = first
+		if number++; len(bytes.TrimSpace(line)) == 0 {
+			return nil
+		}
+		id, class, _ := strings.Cut(string(line), "\t")
+		slot := followed
+		followed++
+		var row members.Row
+		switch i, listed := m.list.Find(id); {
+		case slot < earlier:
+			if row = m.rows[slot]; members.KeyOf(id) != members.KeyOf(row.ID()) {
+				return fmt.Errorf("line %d of the slot file: %.80q has the slot that already belongs to %q", number, id, row.ID())
+			}
+		case !listed:
+			differ("%.80q is on the first registrar's list, and not on yours", id)
+			return nil
+		case m.placed[i]:
+			return fmt.Errorf("line %d of the slot file: %q is given a second slot", number, id)
+		default:
+			row = m.list.Rows[i]
+			m.rows, m.placed[i] = append(m.rows, row), true
+		}
+		if own := m.book.slotClass(row); own != class {
+			differ("%q is in the class %.40q on the first registrar's list, but in %q on yours", id, class, own)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for i, placed := range m.placed {
+		if !placed {
+			differ("%q is on line %d of your list, and not on the first registrar's", m.list.Rows[i].ID(), m.list.Line(i))
+		}
+	}
+	if differences == nil {
+		published, err := publishedSlots(heading)
+		if m.change.Owned = min(followed, published); trusted {
+			m.change.Owned = followed
+		}
+		return err
+	}
+	slices.Sort(differences) // The order of the slots is secret.
+	return fmt.Errorf("the registrars' lists must agree, and these differences were found (%d):\n  %s", len(differences), strings.Join(differences, "\n  "))
+}
+
+// slotsVersion is the version of a slot file. Versions 1 and 2 are also read.
+const slotsVersion = 3
+
+// slotsHeading is how the first line of a slot file begins.
+func (b *Book) slotsHeading() string {
+	return fmt.Sprintf("hustings-slots %d %s", slotsVersion, b.id.Election.ID)
+}
+
+// publishedSlots reads the number that ends a slot file's heading. The board cannot show whose a slot is, so only
+// the word of a book that has published the slots tells them from those of another draw. Earlier versions had no number.
+func publishedSlots(heading string) (int, error) {
+	fields := strings.Fields(heading)
+	switch {
+	case len(fields) == 0: // The file has no slots.
+		return 0, nil
+	case fields[1] != strconv.Itoa(slotsVersion):
+		return election.MaxMembers, nil
+	}
+	published, err := strconv.ParseUint(strings.Join(fields[3:], " "), 10, 31)
+	if err != nil {
+		return 0, errors.New("the first line of the slot file does not end in the number of slots that are published")
+	}
+	return int(published), nil
+}
+
+// MaxSlotsSize allows a slot file ten million members with ids of 100 bytes.
+const MaxSlotsSize = 1 << 30
+
+// SlotFile returns the slot file for the other registrars: a heading that ends in the number of slots that
+// the book has published, then each slot's member id on a line, with a tab and their class if the election has classes.
+// It lets nobody vote, but with the board it shows who has claimed.
+func (b *Book) SlotFile() ([]byte, error) {
+	facts, err := b.facts()
+	if err != nil {
+		return nil, err
+	}
+	rows, err := b.rows()
+	file := fmt.Appendf(nil, "%s %d\n", b.slotsHeading(), facts.Owned)
+	for _, row := range rows {
+		file = append(file, strings.TrimSuffix(row.ID()+"\t"+b.slotClass(row), "\t")+"\n"...)
+	}
+	return file, err
+}
+
+// SlotsDigest is the same at two registrars who give every member the same slot and class.
+func (b *Book) SlotsDigest() (election.Hash, error) {
+	rows, err := b.rows()
+	sum := sha256.New()
+	for _, row := range rows {
+		key := members.KeyOf(row.ID())
+		sum.Write(append(key[:], b.slotClass(row)+"\n"...))
+	}
+	return election.Hash(sum.Sum(nil)), err
+}
