@@ -29,9 +29,8 @@ type recordCase struct {
 	rejected     []string
 	// exact says that rejected is for the newest version as it stands.
 	exact bool
-	// If links is set, checking every link passes so many, and rejects these entries as well.
-	links               int
-	rejectedByEveryLink []string
+	// If links is set, checking every link passes so many.
+	links int
 }
 
 type (

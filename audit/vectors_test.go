@@ -87,7 +87,7 @@ func makeVectors(t *testing.T, base *poll, good func(*poll) files, cases []recor
 	for _, c := range cases {
 		made := vectorCase{Name: c.name, Check: c.check, Party: c.party, Rejected: c.rejectedIn(base.Version), Write: map[string]patch{}}
 		if c.links > 0 {
-			made.LinksChecked, made.RejectedByEveryLink = &c.links, append(slices.Clone(c.rejected), c.rejectedByEveryLink...)
+			made.LinksChecked, made.RejectedByEveryLink = &c.links, made.Rejected
 		}
 		f := c.build(base.Branch(t))
 		for name, data := range f {
@@ -129,17 +129,81 @@ func TestVersion2Vectors(t *testing.T) {
 	})
 }
 
+// blameRecords have several faults, so that a checker which stops early, or goes too far, names other parties.
+var blameRecords = []recordCase{
+	{name: "every malformed slice is named", check: "A13", party: everyMixer + ", mixer:4", rejected: []string{"mixer:2 A9", "mixer:3 A9"}, build: func(p *poll) files {
+		last, junk := p.Mix(), must(p.Chunks.Put([]byte("no index")))
+		for _, entry := range p.NewSlices(last, sliceFaults{}) {
+			if slice, ok := entry.(*election.Slice); ok && (slice.Mixer == 1 || slice.Mixer == 2) {
+				slice.Plaintexts.Index = junk
+			}
+			p.Post(entry)
+		}
+		return p.Files()
+	}},
+	{name: "a holder's wrong shares are ignored once the lost mixer has decrypted", build: func(p *poll) files {
+		last := p.Mix()
+		p.StandIn(lost, 0)
+		p.HolderDecrypt(holder(election.Custodian, 0), 1, lost, last, duplicateRow(group.ElementSize))
+		return conclude(p, last)
+	}},
+	{name: "a party that owes two decryptions is named once", check: "A13", party: "mixer:1, mixer:3, mixer:4, custodian:1", build: func(p *poll) files {
+		p.Mix()
+		p.StandIn(lost, 0)
+		return p.Files()
+	}},
+	{name: "a chunk is missing from an unfinished record", check: "A7", party: "publisher", build: func(p *poll) files {
+		list := p.Shuffle(p.FirstList(), 0, 0)
+		f := p.Files()
+		delete(f, "chunk/"+list.Index.String())
+		return f
+	}},
+}
+
+// unpairedRecords show that two mixers of version 4 cannot keep the list between them off the record.
+var unpairedRecords = []recordCase{
+	{name: "every link passes alone", links: 4, build: honest},
+	{name: "the list between two mixers is missing", check: "A7", party: "publisher", build: func(p *poll) files {
+		between := p.Shuffle(p.FirstList(), 0, 0)
+		f := conclude(p, p.Shuffle(between, 1, 1, 2, 3))
+		delete(f, "chunk/"+between.Index.String())
+		return f
+	}},
+	{name: "a completion has a salt", check: "A6", party: "board", build: func(p *poll) files {
+		c := p.NewShuffle(0, 0, p.FirstList(), nil)
+		p.Post(&election.Attempt{Number: 1, Shuffling: c.Shuffling})
+		c.Salt = make([]byte, election.SaltSize)
+		return p.FilesOf(append(p.Entries, p.SignAsVersion3(c)))
+	}},
+	{name: "a mixer publishes a middle list", check: "A6", party: "board", build: func(p *poll) files {
+		return p.FilesOf(append(p.Entries, p.SignAsVersion3(&election.MiddleList{List: p.FirstList()})))
+	}},
+}
+
+func TestVersion4Vectors(t *testing.T) {
+	checkVectors(t, "v4/checker.json", func() vectors {
+		base := openPoll(t, electiontest.Config{Suite: election.Production, Mixers: 4, Custodians: 1}, len(markings))
+		base.Close()
+		return makeVectors(t, base, honest, slices.Concat(unpairedRecords, blameRecords))
+	})
+}
+
+func readVectors(t *testing.T, name string) (v vectors) {
+	if err := json.Unmarshal(must(os.ReadFile(vectorsDir+name)), &v); err != nil {
+		t.Fatal(err)
+	}
+	return v
+}
+
+// checkVectors checks a file of vectors. Under -update it first makes them afresh, unless afresh is nil.
 func checkVectors(t *testing.T, name string, afresh func() vectors) {
 	t.Parallel()
-	if *update {
+	if *update && afresh != nil {
 		if err := os.WriteFile(vectorsDir+name, append(must(json.MarshalIndent(afresh(), "", " ")), '\n'), 0o600); err != nil {
 			t.Fatal(err)
 		}
 	}
-	var v vectors
-	if err := json.Unmarshal(must(os.ReadFile(vectorsDir+name)), &v); err != nil {
-		t.Fatal(err)
-	}
+	v := readVectors(t, name)
 	for _, c := range v.Cases {
 		t.Run(c.Name, func(t *testing.T) {
 			r, _ := audit.Verify(t.Context(), save(t, c.apply(v.Files)), audit.Options{}) // The report holds the error.

@@ -90,26 +90,29 @@ func linksOf(s verifier.Status) (entries []int64) {
 func TestTheChainDoesNotDependOnTiming(t *testing.T) {
 	base := openPoll(t, electiontest.Config{}, len(markings))
 	base.Close()
-	for _, c := range slices.Concat(goodRecords, slicedRecords, pairedRecords) {
+	for _, c := range slices.Concat(goodRecords, slicedRecords) {
 		p := base.Branch(t)
 		c.build(p)
-		want := newRig(t, p, verifier.Config{Scope: verifier.ScopeAll}).settle(len(p.Entries))
+		wantSameChainEntryByEntry(t, c.name, p, c.rejectedIn(p.Version))
+	}
+}
 
-		stepwise := newRig(t, p, verifier.Config{Scope: verifier.ScopeAll})
-		var got verifier.Status
-		for size := len(base.Entries); size <= len(p.Entries); size++ {
-			stepwise.Preview(p.Entries[size-1])
-			got = stepwise.settle(size)
-			if !slices.Equal(linksOf(got), linksOf(want)[:len(linksOf(got))]) {
-				t.Errorf("%s: the chain was %v on its way to %v", c.name, linksOf(got), linksOf(want))
-			}
+func wantSameChainEntryByEntry(t *testing.T, name string, p *poll, rejected []string) {
+	want := newRig(t, p, verifier.Config{Scope: verifier.ScopeAll}).settle(len(p.Entries))
+	stepwise := newRig(t, p, verifier.Config{Scope: verifier.ScopeAll})
+	var got verifier.Status
+	for size := lastOf(p.Entries, election.KindClose) + 1; size <= len(p.Entries); size++ {
+		stepwise.Preview(p.Entries[size-1])
+		got = stepwise.settle(size)
+		if !slices.Equal(linksOf(got), linksOf(want)[:len(linksOf(got))]) {
+			t.Errorf("%s: the chain was %v on its way to %v", name, linksOf(got), linksOf(want))
 		}
-		if got.Count.Result.Digest() != want.Count.Result.Digest() || !slices.Equal(rejections(got.Rejected), c.rejectedIn(p.Version)) {
-			t.Errorf("%s: entry by entry gives %+v", c.name, got)
-		}
-		if s := newRig(t, p, verifier.Config{}).settle(len(p.Entries)); !s.Complete || s.ChainEnds() != want.ChainEnds() || s.Count != nil {
-			t.Errorf("%s: a mixer's verifier gives %+v", c.name, s)
-		}
+	}
+	if got.Count.Result.Digest() != want.Count.Result.Digest() || !slices.Equal(rejections(got.Rejected), rejected) {
+		t.Errorf("%s: entry by entry gives %+v", name, got)
+	}
+	if s := newRig(t, p, verifier.Config{}).settle(len(p.Entries)); !s.Complete || s.ChainEnds() != want.ChainEnds() || s.Count != nil {
+		t.Errorf("%s: a mixer's verifier gives %+v", name, s)
 	}
 }
 
@@ -208,28 +211,4 @@ func TestARestartChecksNoValidShuffleAgain(t *testing.T) {
 	if _, again := steps.Load("the shuffle of mixer:1"); again || !s.Complete || len(s.Rejected) != 1 {
 		t.Errorf("got %+v, and the first link was checked again: %v", s, again)
 	}
-}
-
-// The second partner shows its completion, and never serves its proof.
-func TestAFirstPartnerWaitsWithoutBlockingTheChain(t *testing.T) {
-	p := openPoll(t, electiontest.Config{}, 3)
-	p.Close()
-	_, first, second := partners(p, nil, nil)
-	a, b := electiontest.ProvePair(first, second)
-	p.PostShuffle(a)
-	p.Post(&election.Attempt{Mixer: 2, Number: 1, Shuffling: b.Shuffling})
-	r := newRig(t, p, verifier.Config{})
-	want := func(links, owing int) {
-		t.Helper()
-		if box := r.settle(len(p.Entries)).Boxes[0]; len(box.Chain) != links || box.Pending != nil || box.Owed().Party.Index != owing {
-			t.Errorf("%d links, %d pending, and %v", len(box.Chain), len(box.Pending), box.Owed())
-		}
-	}
-	want(1, 2)
-	b.Proof.Index[0]++
-	r.Preview(p.Sign(b))
-	p.Post(&election.Abandon{Mixer: 2, Number: 1})
-	want(1, 1)
-	publish(p, 1, a.Output)
-	want(2, 2)
 }

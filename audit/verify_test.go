@@ -114,13 +114,10 @@ func TestRemovingAnyFileFails(t *testing.T) {
 	for _, n := range []int{0, 130} { // With no ballots, the record's empty index is also the first list's.
 		p := finishedPoll(t, electiontest.Config{Mixers: 2}, n)
 		good := p.Files()
-		middleRows := fmt.Sprintf("chunk/%x", good["chunk/"+election.MiddleLists(p.State.Notices(0))[0].Index.String()])
 		for name := range good {
 			f := maps.Clone(good)
 			delete(f, name)
-			if name == middleRows { // The count stands without them.
-				wantLinks(t, verifyAt(t, save(t, f), audit.Options{EveryLink: true}), 0, nil)
-			} else if verify(t, f).Failure == nil {
+			if verify(t, f).Failure == nil {
 				t.Errorf("%d ballots: no check fails without %s", n, name)
 			}
 		}

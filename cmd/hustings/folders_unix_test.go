@@ -30,19 +30,24 @@ func noError(t *testing.T, err error) {
 // loneNode saves the files of the first party of a role, whose peers never
 // answer, and returns their folder and the election's identity.
 func loneNode(t *testing.T, role election.Role) (dir, id string) {
-	p, dir := electiontest.New(t, electiontest.Config{}), t.TempDir()
+	listen := func() string {
+		silent, err := net.Listen("tcp", "127.0.0.1:0")
+		noError(t, err)
+		t.Cleanup(func() { _ = silent.Close() })
+		return silent.Addr().String()
+	}
+	silent, intake := listen(), "http://"+listen()
+	p, dir := electiontest.New(t, electiontest.Config{Edit: func(m *election.Manifest) { m.IntakeAddresses = []string{intake} }}), t.TempDir()
 	noError(t, p.Key(role, 0).Save(filepath.Join(dir, "keys")))
 	noError(t, os.WriteFile(filepath.Join(dir, "manifest.json"), p.Bytes, 0o600))
-	silent, err := net.Listen("tcp", "127.0.0.1:0")
-	noError(t, err)
-	t.Cleanup(func() { _ = silent.Close() })
 	network := record.Network{Version: record.NetworkVersion, Nodes: map[election.Party]record.Address{}}
-	address := record.Address{Public: "http://" + silent.Addr().String(), Peer: silent.Addr().String()}
-	for _, role := range []election.Role{election.Board, election.Issuer, election.Intake, election.Mixer} {
+	address := record.Address{Public: "http://" + silent, Peer: silent}
+	for _, role := range []election.Role{election.Board, election.Issuer, election.Mixer} {
 		for i := range p.Cards(role) {
 			network.Nodes[election.Party{Role: role, Index: i}] = address.Signed(role, p.Key(role, i).Signing())
 		}
 	}
+	network.Nodes[election.Party{Role: election.Intake}] = record.Address{Public: intake}.Signed(election.Intake, p.Key(election.Intake, 0).Signing())
 	noError(t, os.WriteFile(filepath.Join(dir, "network.json"), network.Bytes(), 0o600))
 	return dir, p.ID.String()
 }

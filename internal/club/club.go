@@ -21,6 +21,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -142,6 +143,14 @@ func (c *club) path(names ...string) string {
 
 func (c *club) keyDir(role election.Role) string { return c.path("keys", string(role)) }
 
+// address has the public URL of a role's node, if members reach it.
+func (c *club) address(role election.Role) (a record.Address) {
+	if record.ServesVoters(role) {
+		a.Public = strings.TrimRight(c.Public, "/")
+	}
+	return a
+}
+
 // load reads the folder's election, or makes one if it has none.
 func (c *club) load() (err error) {
 	files := node.Files{Manifest: c.path("manifest.json")}
@@ -154,6 +163,10 @@ func (c *club) load() (err error) {
 		if c.keys[role], err = partykey.Load(c.keyDir(role)); err != nil {
 			return err
 		}
+	}
+	if fixed := c.e.IntakeAddresses; len(fixed) > 0 && fixed[0] != c.address(election.Intake).Public {
+		return fmt.Errorf("the election in %s takes ballots only at %s: give that as --public, and point its name at this machine. "+
+			"If that address was a mistake and no code has gone out, start again in a new folder", c.Dir, fixed[0])
 	}
 	c.Say("Going on with the election in %s.\n", c.Dir)
 	if old, err := record.ReadNetwork(c.path("network.json")); err == nil && old.URLs(c.e, election.Board)[0] != c.Public {
@@ -184,7 +197,7 @@ func (c *club) create(manifest string) error {
 		} else if err != nil {
 			return err
 		}
-		cards = append(cards, officer.Card{Card: c.keys[role].Card(), Role: role})
+		cards = append(cards, officer.NewCard(c.keys[role], role, c.address(role)))
 	}
 	if c.e, _, err = draft.Seal(cards, c.Page, time.Now()); err != nil {
 		return err
@@ -224,10 +237,7 @@ func (c *club) openNodes(log *slog.Logger) (nodes map[election.Role]*node.Node, 
 	network := &record.Network{Version: record.NetworkVersion, Nodes: map[election.Party]record.Address{}}
 	peers := map[election.Role]net.Listener{}
 	for role := range c.servers() {
-		var address record.Address
-		if role != election.Mixer {
-			address.Public = c.Public
-		}
+		address := c.address(role)
 		if node.HasData(role) {
 			if peers[role], err = net.Listen("tcp", "127.0.0.1:0"); err != nil {
 				return nil, err

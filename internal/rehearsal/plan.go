@@ -102,17 +102,26 @@ func Prepare(dir string, w *workload.Workload, machines Machines, s Settings, ne
 
 	p := &Plan{Version: planVersion, Settings: s, Machines: machines, Token: rand.Text(), dir: dir, workload: w}
 	keys := map[election.Party]*partykey.Key{}
+	if err := p.place(nextPort); err != nil {
+		return nil, err
+	}
 	m := p.manifest(keys)
-	if _, err := election.New(m); err != nil { // A refusal leaves no folder behind.
+	if err := p.addPageHosts(&m, nextPort); err != nil {
+		return nil, err
+	}
+	for who, key := range keys {
+		p.network.Sign(who, key.Signing())
+	}
+	if err := p.seal(m); err != nil { // A refusal leaves no folder behind.
 		return nil, err
 	}
 	if err := makeEmptyFolder(dir); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(p.addPictures(&m), p.addPageHosts(&m, nextPort)); err != nil {
+	if err := p.addPictures(&m); err != nil {
 		return nil, err
 	}
-	if p.election, err = election.New(m); err != nil {
+	if err := p.seal(m); err != nil {
 		return nil, err
 	}
 	for who, key := range keys {
@@ -125,7 +134,15 @@ func Prepare(dir string, w *workload.Workload, machines Machines, s Settings, ne
 			return nil, err
 		}
 	}
-	return p, errors.Join(p.loadCertificate(), p.place(nextPort))
+	return p, errors.Join(p.loadCertificate(), p.save())
+}
+
+// seal makes the election, and checks the address book against it.
+func (p *Plan) seal(m election.Manifest) (err error) {
+	if p.election, err = election.New(m); err != nil {
+		return err
+	}
+	return p.network.Verify(p.election)
 }
 
 // PortsFrom gives Prepare one port after another.
@@ -190,10 +207,13 @@ func (p *Plan) manifest(keys map[election.Party]*partykey.Key) election.Manifest
 	if p.Edit != nil {
 		p.Edit(&m)
 	}
+	if m.Version >= 4 {
+		m.IntakeAddresses = p.network.URLs(&election.Election{Manifest: m}, election.Intake)
+	}
 	return m
 }
 
-// place gives every listener an address, and writes the plan's files.
+// place gives every listener an address.
 func (p *Plan) place(nextPort func() (int, error)) (err error) {
 	address := func(host string) string {
 		port, failure := nextPort()
@@ -211,15 +231,14 @@ func (p *Plan) place(nextPort func() (int, error)) (err error) {
 			if node.HasData(who.Role) {
 				a.Peer = address(m.Host)
 			}
-			key, err := partykey.Load(p.keyDir(who))
-			if err != nil {
-				return err
-			}
 			p.network.Nodes[who] = a
-			p.network.Sign(who, key.Signing())
 		}
 	}
-	return errors.Join(err,
+	return err
+}
+
+func (p *Plan) save() error {
+	return errors.Join(
 		writeJSON(p.path(planFile), p),
 		writeJSON(p.path(workloadFile), p.workload),
 		durable.WriteFile(p.path(networkFile), p.network.Bytes(), 0o600),

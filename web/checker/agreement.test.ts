@@ -39,6 +39,7 @@ for (const file of [
   "v2/wide",
   "v3/checker",
   "v3/custodians",
+  "v4/checker",
 ]) {
   const { cases, seed, result } = recordVectors(file);
   for (const { name, files, check, party, rejected = [], links_checked, rejected_by_every_link = [] } of cases) {

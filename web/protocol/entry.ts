@@ -84,7 +84,7 @@ function shuffle(f: Fields) {
 
 function completion(f: Fields) {
   const start = shuffle(f);
-  return { ...start, salt: f.election.manifest.version > 2 ? f.sized() : new Uint8Array() };
+  return { ...start, salt: f.election.manifest.version === 3 ? f.sized() : new Uint8Array() };
 }
 
 function middleList(f: Fields) {
@@ -191,7 +191,10 @@ const KINDS = {
 
 export type Kind = keyof typeof KINDS;
 
-const SINCE_VERSION_3: readonly Kind[] = ["middle-list", "consent"];
+function versionHas(version: number, kind: Kind): boolean {
+  if (kind === "middle-list") return version === 3;
+  return version >= (kind === "consent" ? 3 : kindNumber(kind) < 30 ? 1 : 2);
+}
 
 interface Envelope {
   /** The author's index in its role. It is 0 for the officer, the replicas and a voter. */
@@ -226,9 +229,8 @@ export function parseEntry(election: Election, bytes: Uint8Array): Entry {
   demand(bytes.length <= 65535, "L1", "the entry is too long");
   const f = new Fields(bytes, election);
   const kind = required(KIND_NAMES.get(f.uint(1)), "L1", "the kind of entry is unknown");
-  const [number, role, read] = KINDS[kind];
-  const since = SINCE_VERSION_3.includes(kind) ? 3 : number < 30 ? 1 : 2;
-  demand(election.manifest.version >= since, "L1", "this version has no such kind of entry");
+  const [, role, read] = KINDS[kind];
+  demand(versionHas(election.manifest.version, kind), "L1", "this version has no such kind of entry");
   const party = role === "officer" || role === "board" || role === "voter" ? 0 : f.index(role);
   const fields = read(f);
   const body = bytes.subarray(0, f.offset);

@@ -19,6 +19,7 @@ export interface LogVectors {
   /** Version 2 has an address book too. */
   network?: string;
   bad_networks?: Record<string, { old: string; new: string }>;
+  other_addresses?: Record<string, { party: string; address: { public: string; signature: string } }>;
   codes: { typed: string; key?: string }[];
   rolls: Record<string, string>;
   steps: { name: string; entry: string; refusal?: string }[];
@@ -51,7 +52,7 @@ export function verdict(run: () => unknown): string {
 export const VERSIONS = ["", "v2/"];
 
 /** The vectors that offer entries to a log. */
-export const LOGS = ["log", "v2/log", "v2/rules", "v3/log", "v3/rules"];
+export const LOGS = ["log", "v2/log", "v2/rules", "v3/log", "v3/rules", "v4/log"];
 
 /** Returns a repeatable source of whole numbers below a bound. */
 export function seeded(seed: string): (bound: number) => number {

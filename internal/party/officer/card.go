@@ -1,6 +1,7 @@
 package officer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/url"
@@ -64,7 +65,8 @@ func (c Card) Check() error {
 	case !servesVoters && c.Role != election.Mixer && a.Public != "":
 		return fmt.Errorf("the role %s runs no server: leave out the public URL", c.Role)
 	case a.Public != "":
-		return CheckPublic(a.Public)
+		_, err := election.HostOf(strings.TrimRight(a.Public, "/"))
+		return cmp.Or(CheckPublic(a.Public), err)
 	}
 	return nil
 }

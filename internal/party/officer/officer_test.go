@@ -46,8 +46,8 @@ func TestErrorsNameTheLineAndTheFix(t *testing.T) {
 		{`name = "Third Candidate"`, `name = "first  candidate"`, "tells them apart"},
 		{`name = "Second Candidate"`, `name = " "`, "name is empty"},
 		{"# [translations.es]", "[translations.es]\n\"Yearly election\" = \"Elección\"", "copy the original exactly"},
-		{"version = 3", "version = 4", "reads version 3"},
-		{"version = 3", "novelty = true\nversion = 4", "has version 4"},
+		{"version = 4", "version = 5", "reads version 4"},
+		{"version = 4", "novelty = true\nversion = 5", "has version 5"},
 	} {
 		text, line := edited(t, c.from, c.to)
 		_, err := parseDraft("e.toml", []byte(text))
@@ -123,6 +123,8 @@ func cardsFor(roles ...election.Role) (cards []Card) {
 		var address record.Address
 		if role == election.Board {
 			address = record.Address{Public: fmt.Sprintf("https://%d.example", i), Peer: fmt.Sprintf("%d.example:7443", i)}
+		} else if role == election.Intake {
+			address.Public = "https://cast.example"
 		}
 		cards = append(cards, NewCard(partykey.Generate(fmt.Sprint("Party ", i)), role, address))
 	}
@@ -163,6 +165,7 @@ func TestSeal(t *testing.T) {
 	for want, bad := range map[string][]Card{
 		"no card for the roles [officer registrar": cards[:3],
 		"has the same key as board:1":              append(cards[:1:1], cards...),
+		"are both at cast.example":                 append(cards[:len(cards):len(cards)], NewCard(partykey.Generate("South"), election.Issuer, record.Address{Public: "https://cast.example:8443"})),
 		"2 officers' cards":                        append(cardsFor(election.Officer), cards...),
 	} {
 		if _, _, err := draft.Seal(bad, election.Hash{}, today); !strings.Contains(fmt.Sprint(err), want) {

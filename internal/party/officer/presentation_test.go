@@ -114,7 +114,7 @@ func TestAnElectionOfVersion2WithImagesIsNotTakenForEdited(t *testing.T) {
 	}
 	m, _, err := d.WithParties(cards)
 	m.Version, m.Logo, m.Contests[0].Candidates[2].Photo = 2, sha256.Sum256(logo.Bytes()), sha256.Sum256(logo.Bytes())
-	m.Salt[0] = 1
+	m.Salt[0], m.IntakeAddresses = 1, nil
 	e, errNew := election.New(m)
 	if err := errors.Join(err, errNew); err != nil {
 		t.Fatal(err)

@@ -11,7 +11,7 @@ import (
 // tellVersion3 is a poll in which the officer tries to change the paper without the registrars,
 // and a voter gives wrong roots.
 func tellVersion3(t *testing.T, suite string) *story {
-	s := &story{Poll: electiontest.New(t, electiontest.Config{Suite: suite, Members: 3, Mixers: 1})}
+	s := &story{Poll: electiontest.New(t, electiontest.Config{Version: 3, Suite: suite, Members: 3, Mixers: 1})}
 	var corrections []election.Entry
 	rename := func(candidate int, name string) *election.Correct {
 		return &election.Correct{Number: len(corrections) + 1, Place: election.Place{Candidate: candidate}, Text: name}

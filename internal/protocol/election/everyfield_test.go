@@ -16,7 +16,8 @@ import (
 // TestAVectorHasEveryFieldOfAManifest lets other readers, the voting page first, test that they order the fields as this package does.
 func TestAVectorHasEveryFieldOfAManifest(t *testing.T) {
 	pinEveryField(t, 2)
-	manifest := pinEveryField(t, 3)
+	pinEveryField(t, 3)
+	manifest := pinEveryField(t, 4)
 	for _, part := range []any{election.Manifest{}, election.ClassSpec{}, election.Contest{}, election.Candidate{}} {
 		for field := range reflect.TypeOf(part).Fields() {
 			if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); !strings.Contains(manifest, fmt.Sprintf("%q:", name)) {
@@ -47,7 +48,7 @@ func pinEveryField(t *testing.T, version int) string {
 		},
 	}).Election
 	vector := map[string]any{"about": "A good manifest that uses every optional field, and its identity.", "manifest": string(e.Bytes), "election": e.ID.String()}
-	if version >= 3 {
+	if version == 3 {
 		first := e.PageAddresses[0]
 		bad := []string{
 			"", "https://vote.example.org", "https://Vote.example.org/", "ftp://vote.example.org/", "https://a.org@b.org/", "https://a.org:0/", "https://a.org/../",

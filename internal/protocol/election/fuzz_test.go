@@ -44,7 +44,6 @@ func FuzzSignedEntry(f *testing.F) {
 	p.Post(&election.Removal{Slot: 1}, &election.Removal{Registrar: 1, Slot: 1})
 	p.Post(p.State.Proposal().Amend())
 	p.Close()
-	p.Post(&election.MiddleList{List: p.FirstList()})
 	p.Finish()
 	for i, raw := range p.Entries {
 		if election.Kind(raw[0]).Author() != "" {

@@ -114,7 +114,7 @@ func blank[T any, P interface {
 
 // Has reports whether the election's version has a kind of entry.
 func (e *Election) Has(kind Kind) bool {
-	return kinds[kind].create != nil && kinds[kind].since <= e.Version
+	return kinds[kind].create != nil && kinds[kind].since <= e.Version && (kind != KindMiddleList || e.hasPairs())
 }
 
 func (k Kind) String() string {

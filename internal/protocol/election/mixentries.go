@@ -140,7 +140,7 @@ func (x *Completion) fields(c *codec) {
 	number(c, &x.Number, 2)
 	c.blob(&x.Output, c.shuffling(&x.Shuffling))
 	c.blob(&x.Proof, 1)
-	if c.e.Version >= 3 {
+	if c.e.hasPairs() {
 		c.sized(&x.Salt)
 	}
 	if c.decoding && len(x.Salt) > 0 {

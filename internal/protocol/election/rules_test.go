@@ -133,7 +133,7 @@ func (s *story) breakSliceRules() {
 
 // tellMiddleLists breaks the slices' rules after every mixer has published a middle list, which is no step of a decryption.
 func tellMiddleLists(t *testing.T) *story {
-	s := &story{Poll: electiontest.New(t, electiontest.Config{Suite: election.Production, Members: 3, Contests: []count.Contest{{ID: "merger", Rule: count.Motion}}})}
+	s := &story{Poll: electiontest.New(t, electiontest.Config{Version: 3, Suite: election.Production, Members: 3, Contests: []count.Contest{{ID: "merger", Rule: count.Motion}}})}
 	s.Open()
 	list := s.Close()
 	for _, mixer := range s.AllMixers() {

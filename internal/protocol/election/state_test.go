@@ -18,16 +18,18 @@ import (
 )
 
 type vectors struct {
-	About        string            `json:"about"`
-	Manifest     string            `json:"manifest"`
-	Election     election.Hash     `json:"election"`
-	Fingerprint  string            `json:"fingerprint"`
-	BadManifests map[string]edit   `json:"bad_manifests"`
-	Network      string            `json:"network,omitempty"`
-	BadNetworks  map[string]edit   `json:"bad_networks,omitempty"`
-	Codes        []codeVector      `json:"codes"`
-	Rolls        map[string][]byte `json:"rolls"`
-	Steps        []step            `json:"steps"`
+	About        string          `json:"about"`
+	Manifest     string          `json:"manifest"`
+	Election     election.Hash   `json:"election"`
+	Fingerprint  string          `json:"fingerprint"`
+	BadManifests map[string]edit `json:"bad_manifests"`
+	Network      string          `json:"network,omitempty"`
+	BadNetworks  map[string]edit `json:"bad_networks,omitempty"`
+	// Moved holds signed addresses, each of which replaces one in the address book.
+	Moved map[string]movedVector `json:"other_addresses,omitempty"`
+	Codes []codeVector           `json:"codes"`
+	Rolls map[string][]byte      `json:"rolls"`
+	Steps []step                 `json:"steps"`
 }
 
 // edit replaces the first Old in a text with New, in which each * stands for Times copies of Fill.
@@ -36,6 +38,11 @@ type edit struct {
 	New   string `json:"new"`
 	Fill  string `json:"fill,omitempty"`
 	Times int    `json:"times,omitempty"`
+}
+
+type movedVector struct {
+	Party   election.Party `json:"party"`
+	Address record.Address `json:"address"`
 }
 
 type codeVector struct {
@@ -95,6 +102,7 @@ func TestEveryByteOfEveryEntryCounts(t *testing.T) {
 	everyByteCounts(t, tell(t, election.TestSmall))
 	everyByteCounts(t, tellFederation(t, election.TestSmall))
 	everyByteCounts(t, tellVersion3(t, election.TestSmall))
+	everyByteCounts(t, tellVersion4(t, election.TestSmall))
 }
 
 func everyByteCounts(t *testing.T, s *story) {
@@ -153,13 +161,7 @@ func writeVectorsOfVersion2(t *testing.T) {
 		Rolls: s.Rolls(), Steps: s.steps,
 		BadNetworks: map[string]edit{"N1 a node left out": {Old: `"intake:1"`, New: `"mixer:9"`}, "N2 another URL": {Old: "intake0.example", New: "board0.example"}},
 	}
-	book := &record.Network{Version: record.NetworkVersion, Nodes: map[election.Party]record.Address{}}
-	for _, role := range []election.Role{election.Board, election.Issuer, election.Intake} {
-		for i := range s.Cards(role) {
-			book.Nodes[election.Party{Role: role, Index: i}] = record.Address{Public: fmt.Sprintf("https://%s%d.example", role, i)}.Signed(role, s.Key(role, i).Signing())
-		}
-	}
-	v.Network = string(book.Bytes())
+	v.Network = s.addressBook()
 	vectortest.Pin(t, vectorsDir+"v2/log.json", v)
 
 	s = tellRules(t)
@@ -168,6 +170,24 @@ func writeVectorsOfVersion2(t *testing.T) {
 		Manifest: string(s.Bytes), Election: s.ID, Fingerprint: s.Fingerprint(), BadManifests: badRules,
 		Codes: []codeVector{}, Rolls: s.Rolls(), Steps: s.steps,
 	})
+}
+
+func (s *story) addressBook() string {
+	book := &record.Network{Version: record.NetworkVersion, Nodes: map[election.Party]record.Address{}}
+	for _, role := range []election.Role{election.Board, election.Issuer, election.Intake} {
+		for i := range s.Cards(role) {
+			p, url := election.Party{Role: role, Index: i}, fmt.Sprintf("https://%s%d.example", role, i)
+			if role == election.Intake && s.IntakeAddresses != nil {
+				url = s.IntakeAddresses[i]
+			}
+			book.Nodes[p] = s.address(p, url).Address
+		}
+	}
+	return string(book.Bytes())
+}
+
+func (s *story) address(p election.Party, url string) movedVector {
+	return movedVector{p, record.Address{Public: url}.Signed(p.Role, s.Key(p.Role, p.Index).Signing())}
 }
 
 func readVectors(t testing.TB, name string) (vectors, *election.Election) {
@@ -192,11 +212,12 @@ func (x edit) of(text string) []byte {
 
 func TestVectors(t *testing.T) {
 	if flag.Lookup("update").Value.String() == "true" {
+		t.Run("write v4", writeVectorsOfVersion4)
 		t.Run("write v3", writeVectors)
 		t.Run("write rules", writeRulesOfVersion3)
 		t.Run("write v2", writeVectorsOfVersion2)
 	}
-	for _, name := range []string{"log.json", "v2/log.json", "v2/rules.json", "v3/log.json", "v3/rules.json"} {
+	for _, name := range []string{"log.json", "v2/log.json", "v2/rules.json", "v3/log.json", "v3/rules.json", "v4/log.json"} {
 		t.Run(name, func(t *testing.T) { checkVectors(t, name) })
 	}
 }
@@ -217,6 +238,16 @@ func checkVectors(t *testing.T, name string) {
 		bad, errBad := record.ParseNetwork(change.of(v.Network))
 		if err != nil || errBad != nil || good.Verify(e) != nil || bad.Verify(e) == nil {
 			t.Errorf("%s: the books are not one good and one bad: %v, %v", name, err, errBad)
+		}
+	}
+	for name, moved := range v.Moved {
+		book, err := record.ParseNetwork([]byte(v.Network))
+		if err != nil {
+			t.Fatal(err)
+		}
+		book.Nodes[moved.Party] = moved.Address
+		if err := book.Verify(e); (err == nil) != strings.HasPrefix(name, "ok") {
+			t.Errorf("%s: got %v", name, err)
 		}
 	}
 	for _, c := range v.Codes {
@@ -253,7 +284,7 @@ func fuzzEntry(f *testing.F, name string) {
 }
 
 func FuzzManifest(f *testing.F) {
-	for _, name := range []string{"log.json", "v2/log.json"} {
+	for _, name := range []string{"log.json", "v2/log.json", "v4/log.json"} {
 		_, e := readVectors(f, name)
 		f.Add(e.Bytes)
 	}

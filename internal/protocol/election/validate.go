@@ -15,13 +15,16 @@ import (
 	"hustings/internal/protocol/count"
 )
 
-// This file holds the checks on a manifest. Those on its classes are in box.go.
+// This file holds the checks on a manifest. Those on its classes are in box.go, and those on its addresses in addresses.go.
 
 func (m *Manifest) validate() error {
 	if m.Suite != Production && m.Suite != TestSmall {
 		return fmt.Errorf("suite %.40q is not known: want %s or %s", m.Suite, Production, TestSmall)
 	}
-	return errors.Join(m.validateContests(), m.validateClasses(), m.validateTexts(), m.validatePresentation(), m.validateTimes(), m.validateZone(), m.validateParties())
+	if err := errors.Join(m.validateContests(), m.validateClasses(), m.validateTexts(), m.validatePresentation(), m.validateTimes(), m.validateZone(), m.validateParties()); err != nil {
+		return err
+	}
+	return m.validateAddresses() // It compares lists whose lengths are now known to be small.
 }
 
 func (m *Manifest) validateContests() error {

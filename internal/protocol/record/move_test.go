@@ -14,11 +14,12 @@ import (
 func moving(t testing.TB) (p *electiontest.Poll, issuer election.Party, first, moved *record.Network) {
 	p, issuer = electiontest.New(t, electiontest.Config{}), election.Party{Role: election.Issuer, Index: 1}
 	first = &record.Network{Version: record.NetworkVersion, Nodes: map[election.Party]record.Address{}}
-	for _, role := range []election.Role{election.Board, election.Issuer, election.Intake} {
+	for _, role := range []election.Role{election.Board, election.Issuer} {
 		for i := range p.Cards(role) {
 			first.Nodes[election.Party{Role: role, Index: i}] = record.Address{Public: "https://old.example"}.Signed(role, p.Key(role, i).Signing())
 		}
 	}
+	first.Nodes[election.Party{Role: election.Intake}] = record.Address{Public: p.IntakeAddresses[0]}.Signed(election.Intake, p.Key(election.Intake, 0).Signing())
 	moved, err := first.Move(p.Election, issuer, p.Key(election.Issuer, 1).Signing(), record.Address{Public: "https://new.example/"}, time.Unix(2000, 0))
 	if err != nil {
 		t.Fatal(err)
@@ -62,9 +63,21 @@ func TestOnlyAPartysOwnLatestMoveIsFollowed(t *testing.T) {
 	}
 	for _, to := range []record.Address{
 		{Public: "http://new.example"}, {Public: "https://new.example/x?"}, {Public: "https://" + strings.Repeat("a", 400)}, {Public: "https://bücher.example"}, {Peer: "new.example:1"},
+		{Public: p.IntakeAddresses[0] + ":8443"},
 	} {
 		if signed, err := first.Move(p.Election, issuer, key, to, time.Now()); err == nil || first.Follow(p.Election, signed) != first {
 			t.Errorf("a move to %.60v was accepted", to)
+		}
+	}
+}
+
+func TestAnIntakeNodeMovesOnlyInAnOlderElection(t *testing.T) {
+	for version, moves := range map[int]bool{3: true, 4: false} {
+		p, intake := electiontest.New(t, electiontest.Config{Version: version}), election.Party{Role: election.Intake}
+		first := &record.Network{Nodes: map[election.Party]record.Address{intake: {Public: "https://intake0.example"}}}
+		signed, err := first.Move(p.Election, intake, p.Key(election.Intake, 0).Signing(), record.Address{Public: "https://intake0.example/tag"}, time.Now())
+		if followed := first.Follow(p.Election, signed) != first; followed != moves || (err == nil) != moves {
+			t.Errorf("version %d: the move gave %v, and was followed: %v", version, err, followed)
 		}
 	}
 }

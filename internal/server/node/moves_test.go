@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"log/slog"
+	"fmt"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -20,7 +21,7 @@ func books(t *testing.T, lie func(*record.Network)) (*electiontest.Poll, *record
 	network := &record.Network{Version: record.NetworkVersion, Nodes: map[election.Party]record.Address{}}
 	host := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		book := &record.Network{Version: network.Version, Nodes: maps.Clone(network.Nodes)}
-		if r.URL.Path == "/board:1"+bookPath {
+		if r.URL.Path == "/board-1"+bookPath {
 			lie(book)
 		}
 		_, _ = w.Write(book.Bytes())
@@ -29,8 +30,10 @@ func books(t *testing.T, lie func(*record.Network)) (*electiontest.Poll, *record
 	for _, role := range []election.Role{election.Board, election.Issuer, election.Intake, election.Mixer} {
 		for i := range p.Cards(role) {
 			who, address := election.Party{Role: role, Index: i}, record.Address{}
-			if record.ServesVoters(role) {
-				address.Public = host.URL + "/" + who.String()
+			if role == election.Intake {
+				address.Public = p.IntakeAddresses[i]
+			} else if record.ServesVoters(role) {
+				address.Public = fmt.Sprintf("%s/%s-%d", host.URL, role, i+1)
 			}
 			if HasData(role) {
 				address.Peer = "true.invalid:1"

@@ -50,25 +50,29 @@ type Cluster struct {
 // hand. It starts no node.
 func New(t testing.TB, config electiontest.Config) *Cluster {
 	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	t.Cleanup(cancel)
+	c := &Cluster{
+		Ctx: ctx, t: t, dir: t.TempDir(),
+		Network: &record.Network{Version: record.NetworkVersion, Nodes: map[election.Party]record.Address{}},
+		public:  map[election.Party]*port{}, peer: map[election.Party]*port{}, stops: map[election.Party]func(){},
+	}
 	edit := config.Edit
 	config.Edit = func(m *election.Manifest) {
 		m.Opens, m.Closes, m.ClosesByHand = time.Now().Unix()-1, time.Now().Add(time.Hour).Unix(), true
 		if edit != nil {
 			edit(m)
 		}
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	t.Cleanup(cancel)
-	c := &Cluster{
-		Poll: electiontest.New(t, config), Ctx: ctx, t: t, dir: t.TempDir(),
-		Network: &record.Network{Version: record.NetworkVersion, Nodes: map[election.Party]record.Address{}},
-		public:  map[election.Party]*port{}, peer: map[election.Party]*port{}, stops: map[election.Party]func(){},
-	}
-	for _, role := range []election.Role{election.Board, election.Issuer, election.Intake, election.Mixer} {
-		for i := range c.Cards(role) {
-			c.reserve(election.Party{Role: role, Index: i})
+		for p := range m.Parties() {
+			if node.IsOnline(p.Role) {
+				c.reserve(p)
+			}
+		}
+		if m.Version >= 4 && m.IntakeAddresses == nil {
+			m.IntakeAddresses = c.Network.URLs(&election.Election{Manifest: *m}, election.Intake)
 		}
 	}
+	c.Poll = electiontest.New(t, config)
 	t.Cleanup(func() {
 		for _, stop := range c.stops {
 			stop()

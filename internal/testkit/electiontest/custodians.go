@@ -32,7 +32,7 @@ func (p *Poll) StandIn(lost int, custodians ...int) {
 // StandInShuffle posts a custodian's shuffle, and returns its output.
 func (p *Poll) StandInShuffle(custodian, number, position int, input election.Blob, spoil Spoil) election.Blob {
 	p.t.Helper()
-	c := p.shuffleBy(election.Party{Role: election.Custodian, Index: custodian}, number, position, input, spoil).Prove(nil)
+	c := p.shuffleBy(election.Party{Role: election.Custodian, Index: custodian}, number, position, input, p.mix().Params.DefaultRows(input.Rows), spoil)
 	p.Post(&election.StandInShuffle{Custodian: custodian, Number: number, Shuffling: c.Shuffling, Output: c.Output, Proof: c.Proof})
 	return c.Output
 }

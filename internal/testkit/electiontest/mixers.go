@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"hustings/internal/crypto/group"
-	"hustings/internal/crypto/shuffle"
 	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/crypto/shuffle/shuffler"
 	"hustings/internal/crypto/transcript"
@@ -36,24 +35,10 @@ func (p *Poll) list(b election.Blob) lists.List {
 // Two branches of a poll that take the same steps get the same bytes.
 func (p *Poll) NewShuffle(mixer, position int, input election.Blob, spoil Spoil) *election.Completion {
 	p.t.Helper()
-	return p.NewUnproved(mixer, position, input, spoil).Prove(nil)
+	return p.shuffleBy(election.Party{Role: election.Mixer, Index: mixer}, p.nextNumber(election.KindAttempt, mixer), position, input, p.mix().Params.DefaultRows(input.Rows), spoil)
 }
 
-// Unproved is a shuffle that has no proof yet. A test may change its entry first.
-type Unproved struct {
-	election.Completion
-	p        *Poll
-	author   election.Party
-	shuffler *shuffler.Shuffler
-}
-
-// NewUnproved shuffles input and stores the output.
-func (p *Poll) NewUnproved(mixer, position int, input election.Blob, spoil Spoil) *Unproved {
-	p.t.Helper()
-	return p.shuffleBy(election.Party{Role: election.Mixer, Index: mixer}, p.nextNumber(election.KindAttempt, mixer), position, input, spoil)
-}
-
-func (p *Poll) shuffleBy(author election.Party, number, position int, input election.Blob, spoil Spoil) *Unproved {
+func (p *Poll) shuffleBy(author election.Party, number, position int, input election.Blob, proofRows int, spoil Spoil) *election.Completion {
 	p.t.Helper()
 	own := shuffler.New(p.mix().Params, p.keys[author].Secret(p.ID, fmt.Sprint("test seed ", number, input.Index)), input.Rows)
 	rows, err := own.Shuffle(p.t.Context(), p.list(input), input.Rows, lists.Work{})
@@ -61,61 +46,20 @@ func (p *Poll) shuffleBy(author election.Party, number, position int, input elec
 	if spoil != nil {
 		spoil(rows)
 	}
-	return &Unproved{election.Completion{
+	c := &election.Completion{
 		Mixer: author.Index, Number: number, Output: p.Write(input.RowSize, rows),
-		Shuffling: election.Shuffling{Box: p.Box, Position: position, Input: input.Index, Rows: p.mix().Params.DefaultRows(input.Rows)},
-	}, p, author, own}
-}
-
-func (u *Unproved) salted(salt []byte) (*election.Completion, shuffle.Statement) {
-	c := u.Completion
-	if c.Salt = salt; salt != nil {
-		c.Role = u.p.PartnerAt(c.Position)
+		Shuffling: election.Shuffling{Box: p.Box, Position: position, Input: input.Index, Rows: proofRows},
 	}
-	return &c, verifier.ShuffleStatement(u.author, &c)
-}
-
-// Digest returns the shuffle's digest as a partner.
-func (u *Unproved) Digest() []byte {
-	_, statement := u.salted([]byte{})
-	digest, err := u.shuffler.Digest(u.p.t.Context(), statement, lists.Work{})
-	u.p.check(err)
-	return digest[:]
-}
-
-// Prove stores the shuffle's proof under a salt, which is nil for a mixer alone.
-func (u *Unproved) Prove(salt []byte) *election.Completion {
-	c, statement := u.salted(salt)
-	read := c.Output
-	read.Index = statement.Output
-	proof, err := u.shuffler.Prove(u.p.t.Context(), statement, u.p.list(read), lists.Work{})
-	u.p.check(err)
-	c.Proof = u.p.Write(1, proof)
+	proof, err := own.Prove(p.t.Context(), verifier.ShuffleStatement(author, c), p.list(c.Output), lists.Work{})
+	p.check(err)
+	c.Proof = p.Write(1, proof)
 	return c
 }
 
-// ProvePair proves two shuffles, each under the other's digest.
-func ProvePair(first, second *Unproved) (a, b *election.Completion) {
-	return first.Prove(second.Digest()), second.Prove(first.Digest())
-}
-
-// Mix posts the honest chain of the current box, in pairs if the version has them, and
-// returns its last list.
+// Mix posts the honest chain of the current box, and returns its last list.
 func (p *Poll) Mix() election.Blob {
 	p.t.Helper()
-	list := p.FirstList()
-	for at := 0; at < len(p.Mixers); at++ {
-		if p.PartnerAt(at) != shuffle.First {
-			list = p.Shuffle(list, at, at)
-			continue
-		}
-		first := p.NewUnproved(at, at, list, nil)
-		at++
-		a, b := ProvePair(first, p.NewUnproved(at, at, first.Output, nil))
-		p.PostShuffle(a)
-		list = p.PostShuffle(b)
-	}
-	return list
+	return p.Shuffle(p.FirstList(), 0, p.AllMixers()...)
 }
 
 // PostShuffle posts a completion after the attempt that it ends, and returns its output.

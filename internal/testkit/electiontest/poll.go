@@ -102,6 +102,11 @@ func New(t testing.TB, c Config) *Poll {
 	if c.Edit != nil {
 		c.Edit(&m)
 	}
+	if m.Version >= 4 && m.IntakeAddresses == nil {
+		for i := range m.Intakes {
+			m.IntakeAddresses = append(m.IntakeAddresses, fmt.Sprintf("https://intake%d.example", i))
+		}
+	}
 	var err error
 	p.Election, err = election.New(m)
 	p.check(err)
@@ -325,4 +330,12 @@ func (p *Poll) FirstList() election.Blob {
 		}
 	}
 	return p.Write(p.Boxes[p.Box].CiphertextSize(), rows)
+}
+
+// SignAsVersion3 returns an entry that has its author's signature for this election, and the bytes of version 3.
+func (p *Poll) SignAsVersion3(entry election.Entry) []byte {
+	old := *p.Election
+	old.Version = 3
+	author, _ := old.Author(entry)
+	return old.Sign(entry, p.keys[author].Signing())
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"testing"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -37,7 +38,7 @@ func (p *Poll) FilesOf(entries [][]byte) Files {
 		p.check(err)
 		stored = append(stored, more...)
 		if entry, err := p.Parse(raw); err == nil {
-			p.addChunks(files, append(election.Blobs(entry), election.MiddleLists([]election.Notice{{Entry: entry}})...))
+			p.addChunks(files, election.Blobs(entry))
 		}
 	}
 	root, err := tlog.TreeHash(size, hashes)
@@ -100,4 +101,22 @@ func (f Files) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	_, _ = w.Write(data) // A client that has gone needs no answer.
+}
+
+// Thaw returns the poll of a record of up to one tile of entries. It has no party's key, so it can post nothing.
+func Thaw(t testing.TB, f Files) *Poll {
+	t.Helper()
+	p := &Poll{t: t, Chunks: new(Chunks)}
+	var err error
+	p.Election, err = election.Load(f[record.ManifestFile], true)
+	p.check(err)
+	for name, data := range f {
+		if strings.HasPrefix(name, "chunk/") {
+			_, err := p.Chunks.Put(data)
+			p.check(err)
+		} else if strings.HasPrefix(name, "tile/entries/") {
+			p.Entries, _ = record.SplitBundle(data, record.TileWidth)
+		}
+	}
+	return p.Branch(t)
 }

@@ -18,12 +18,10 @@ func (w *Walk) advanceMix() {
 		w.offer(&election.Result{List: status.ChainEnds(), Count: w.Expected().Digest()})
 	case !box.Complete && w.oneIn(8):
 		w.standIn(w.IntN(len(w.Mixers)))
-	case box.Waiting != nil && w.oneIn(2):
-		w.publish(box.Waiting.Output)
 	case !box.Complete && len(box.Chain) > 0 && w.oneIn(4): // The last link's author goes again.
-		w.shuffle(box.Order[len(box.Chain)-1:], len(box.Chain), box.Last)
+		w.shuffle(box.Order[len(box.Chain)-1], len(box.Chain), box.Last)
 	case !box.Complete:
-		w.shuffle(box.Order[len(box.Chain):], len(box.Chain), box.Last)
+		w.shuffle(box.Order[len(box.Chain)], len(box.Chain), box.Last)
 	case box.Opened && !w.oneIn(3):
 	case w.Has(election.KindSlice) && box.Slices.Digests == nil && !w.oneIn(3):
 		w.offer(w.slices(box.Last)...)
@@ -40,10 +38,10 @@ func (w *Walk) meddleInMix() {
 	box, mixer := w.Settled().Boxes[w.Box], w.IntN(len(w.Mixers))
 	list := pick(w, box.Last, box.Last, pick(w, append(w.lists[w.Box], box.Input)...))
 	w.doOne(
-		func() { w.shuffle([]election.Party{w.anyHolder()}, w.IntN(len(w.Mixers)+1), list) },
+		func() { w.shuffle(w.anyHolder(), w.IntN(len(w.Mixers)+1), list) },
 		func() {
 			at := w.IntN(len(box.Order))
-			w.shuffle(box.Order[at:], at, list)
+			w.shuffle(box.Order[at], at, list)
 		},
 		func() {
 			w.offer(&election.Abandon{Mixer: mixer, Box: w.Box, Number: w.nextNumber(election.KindAttempt, mixer) - 1})
@@ -117,68 +115,24 @@ func (w *Walk) publish(list election.Blob) {
 	w.offer(&election.MiddleList{MixerBox: election.MixerBox{Mixer: w.IntN(len(w.Mixers)), Box: w.Box}, List: list})
 }
 
-// shuffle offers a shuffle by the first of some authors or, where partners may stand, by the first two.
-func (w *Walk) shuffle(authors []election.Party, position int, input election.Blob) {
-	first := w.unproved(authors[0], position, input)
-	if w.PartnerAt(position) != shuffle.First || w.oneIn(10) {
-		w.complete(first, nil)
-		return
-	}
-	partner := w.anyHolder()
-	if len(authors) > 1 && !w.oneIn(10) {
-		partner = authors[1]
-	}
-	second := w.unproved(partner, position+1, first.Output)
-	if w.oneIn(2) {
-		first.Output = w.perhapsFalse(first.Output)
-		second.Input = first.Output.Index
-	}
-	salt := func(other *Unproved) []byte {
-		digest := other.Digest()
-		if w.oneIn(8) {
-			return pick(w, nil, make([]byte, election.SaltSize))
-		}
-		return digest
-	}
-	partners := []*Unproved{first, second}
-	salts := [][]byte{salt(second), salt(first)}
-	for _, i := range w.Perm(2) {
-		w.complete(partners[i], salts[i])
-	}
-}
-
-func (w *Walk) unproved(author election.Party, position int, input election.Blob) *Unproved {
+// shuffle offers a shuffle, with the entries that must come before.
+func (w *Walk) shuffle(author election.Party, position int, input election.Blob) {
 	kind := election.KindAttempt
 	if author.Role == election.Custodian {
 		kind = election.KindStandInShuffle
 	}
-	u := w.shuffleBy(author, w.nextNumber(kind, author.Index), position, input, w.spoil())
-	rows := shuffle.Statement{Count: input.Rows, Rows: 1 + w.IntN(64)}
-	if _, err := w.mix().Params.ShapeOf(rows); err == nil && w.Insecure() {
-		u.Rows = rows.Rows
+	shape := shuffle.Statement{Count: input.Rows, Rows: 1 + w.IntN(64)}
+	if _, err := w.mix().Params.ShapeOf(shape); err != nil || !w.Insecure() {
+		shape.Rows = w.mix().Params.DefaultRows(input.Rows)
 	}
-	w.lists[w.Box] = append(w.lists[w.Box], u.Output)
-	return u
-}
-
-// complete proves a shuffle, and offers it with the entries that must come before.
-func (w *Walk) complete(u *Unproved, salt []byte) {
-	if u.author.Role == election.Custodian || u.Number > 1 && !w.oneIn(6) {
-		salt = nil
-	}
-	// A list that the partners agreed to falsify cannot be proved alone.
-	if salt == nil && !slices.Contains(w.lists[w.Box], u.Output) {
-		return
-	}
-	c := u.Prove(salt)
-	if c.Proof = w.perhapsFalse(c.Proof); c.Role != shuffle.First {
-		c.Output = w.perhapsFalse(c.Output)
-	}
+	c := w.shuffleBy(author, w.nextNumber(kind, author.Index), position, input, shape.Rows, w.spoil())
+	w.lists[w.Box] = append(w.lists[w.Box], c.Output)
+	c.Proof, c.Output = w.perhapsFalse(c.Proof), w.perhapsFalse(c.Output)
 	if w.oneIn(30) {
 		c.Rows = pick(w, 0, 1, 31, 32, 33, 36, 64, 72, 1<<16-1)
 	}
-	if u.author.Role == election.Custodian {
-		w.offer(&election.StandInShuffle{Custodian: u.author.Index, Number: c.Number, Shuffling: c.Shuffling, Output: c.Output, Proof: c.Proof})
+	if author.Role == election.Custodian {
+		w.offer(&election.StandInShuffle{Custodian: author.Index, Number: c.Number, Shuffling: c.Shuffling, Output: c.Output, Proof: c.Proof})
 		return
 	}
 	if w.State.Attempting(c.Mixer, w.Box) {

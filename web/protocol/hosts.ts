@@ -1,0 +1,23 @@
+/** The rule that no other server has an intake node's host (manifest.md, "Hosts"). */
+import type { Manifest } from "./manifest.ts";
+
+const OCTET = "(?:25[0-5]|2[0-4]\\d|1\\d\\d|[1-9]?\\d)";
+const PLAIN_URL = new RegExp(
+  `^(?=.{0,200}$)(https?)://(?:(localhost|(?:${OCTET}\\.){3}${OCTET}|\\[[\\da-f:.]+\\])|((?:[a-z\\d-]+\\.)*[a-z][a-z\\d-]*))` +
+    "(?::([1-9]\\d{0,4}))?(?:/[\\w~-][\\w.~-]*)*$",
+);
+
+/** Returns the host of a plain URL. That of a machine without a name includes the port. */
+export function hostOf(url: string): string | undefined {
+  const [, scheme, machine, name, port] = PLAIN_URL.exec(url) ?? [];
+  if (!machine) return name;
+  return `${machine.startsWith("[") ? "[IPv6]" : machine}:${port ?? (scheme === "https" ? 443 : 80)}`;
+}
+
+/** Reports whether a server that is no intake node may have a URL. */
+export function isApart({ intake_addresses, replicas, issuers, intakes, mixers }: Manifest, url: string): boolean {
+  if (!intake_addresses) return true;
+  const host = hostOf(url);
+  const isClub = [replicas, issuers, intakes, mixers].every((role) => role.length === 1);
+  return host !== undefined && (isClub || !intake_addresses.map(hostOf).includes(host));
+}
