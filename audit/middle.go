@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 
 	"hustings/internal/protocol/chunk"
@@ -59,14 +58,20 @@ func (r *Report) countLinks() {
 	r.LinksChecked = new(len(slices.DeleteFunc(slices.Clone(r.Chain), func(l Link) bool { return !l.Alone })))
 }
 
-func (r *Report) writeLinks(out io.Writer) {
-	if r.LinksChecked == nil || !r.OK {
-		return
-	}
-	fmt.Fprintf(out, "\n%d of %d shuffles have passed alone, each against its own two lists.\n", *r.LinksChecked, len(r.Chain))
+// MixCaveats says which shuffles of a verified record have passed only as half of a pair, and why. Only version 3 has pairs.
+func (r *Report) MixCaveats() (sentences []string) {
 	for _, link := range r.Chain {
-		if !link.Alone && !slices.ContainsFunc(r.Rejected, func(f *Finding) bool { return *f.Entry == link.Entry }) {
-			fmt.Fprintf(out, "Unfinished: this copy lacks the list between %s and its partner in box %d. Their pair is proved, so the count stands.\n", link.Party, link.Box)
+		if link.Alone {
+			continue
 		}
+		why := "is missing from this copy"
+		if slices.ContainsFunc(r.Rejected, func(f *Finding) bool { return *f.Entry == link.Entry }) {
+			why = "is false"
+		} else if r.LinksChecked == nil {
+			why = "was not checked"
+		}
+		sentences = append(sentences, fmt.Sprintf("The list between %s and its partner in box %d %s, so that mixer's own shuffle is not proved. Their pair is proved, so the count stands.",
+			link.Party, link.Box, why))
 	}
+	return sentences
 }

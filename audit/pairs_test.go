@@ -124,12 +124,15 @@ func TestAFirstPartnerWaitsWithoutBlockingTheChain(t *testing.T) {
 }
 
 func TestTheVerdictSpeaksOfEveryShuffleOnlyIfEachHasPassed(t *testing.T) {
-	for _, name := range []string{"two partners agree on a false middle list", "the middle list is missing"} {
+	for name, why := range map[string]string{"two partners agree on a false middle list": "is false", "the middle list is missing": "is missing"} {
 		dir := save(t, pairedRecord(t, name))
-		for _, everyLink := range []bool{false, true} {
+		for everyLink, why := range map[bool]string{false: "was not checked", true: why} {
 			text := textOf(t, verifyAt(t, dir, audit.Options{EveryLink: everyLink}))
 			if lines := strings.Split(strings.TrimSpace(text), "\n"); strings.Contains(lines[len(lines)-1], "every claim, ballot and shuffle") {
 				t.Errorf("%s (every link: %v): the last words are %q", name, everyLink, lines[len(lines)-1])
+			}
+			if !strings.Contains(text, "mixer:2 and its partner in box 1 "+why) {
+				t.Errorf("%s (every link: %v): the report does not say that the list %s:\n%s", name, everyLink, why, text)
 			}
 		}
 	}

@@ -27,6 +27,7 @@ type Options struct {
 	// Follow stays with the election at a URL until it has a result.
 	Follow bool
 	// EveryLink also checks each partner's proof alone, against the list between the two partners.
+	// Only version 3 has partners. The commands always set it.
 	EveryLink bool
 	// Mirrors are further URLs of the same record, for whatever the first does not supply.
 	Mirrors []string
@@ -210,7 +211,7 @@ func (c *checker) checkRecord(ctx context.Context, state *election.State) error 
 			return err
 		}
 		status, err := mix.Wait(working, func(s verifier.Status) bool { return s.Settled })
-		if err == nil && c.EveryLink {
+		if err == nil && c.EveryLink && status.Complete {
 			err = c.checkEveryLink(working, mix, status)
 		}
 		return err

@@ -39,10 +39,9 @@ type textVerdict struct {
 }
 
 type recordVerdict struct {
-	Name      string        `json:"name"`
-	Files     files         `json:"files"`
-	EveryLink bool          `json:"every_link"`
-	Report    *audit.Report `json:"report"`
+	Name   string        `json:"name"`
+	Files  files         `json:"files"`
+	Report *audit.Report `json:"report"`
 }
 
 // A verifier that met the entries one by one must find what a checker finds in the whole record.
@@ -86,9 +85,8 @@ func recordsOf(t *testing.T, w *electiontest.Walk) (records []recordVerdict) {
 			delete(lacking, chunks[w.IntN(len(chunks))])
 		}
 		for i, f := range []files{whole, lacking} {
-			everyLink := w.IntN(2) == 0
 			name := fmt.Sprintf("%d entries, less %d chunks", size, i)
-			records = append(records, recordVerdict{name, f, everyLink, verifyAt(t, save(t, f), audit.Options{EveryLink: everyLink})})
+			records = append(records, recordVerdict{name, f, verifyAt(t, save(t, f), audit.Options{EveryLink: true})})
 		}
 	}
 	return records

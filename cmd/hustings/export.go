@@ -56,9 +56,6 @@ func exportRecord(cmd *cobra.Command, source, dir string, allowInsecure bool) er
 	if err != nil {
 		return err
 	}
-	from.Lacking = func(list election.Blob) {
-		fmt.Fprintf(cmd.ErrOrStderr(), "warning: the copy lacks the list %.16s between two mixers. The count can be verified without it, but not those two links alone. Try another replica, or again later.\n", list.Index)
-	}
 	c, err := export.Write(cmd.Context(), e, from, dir)
 	if err != nil {
 		return err
@@ -69,6 +66,9 @@ func exportRecord(cmd *cobra.Command, source, dir string, allowInsecure bool) er
 		// The copy of an unfinished or faulty record is worth having too.
 		fmt.Fprintf(cmd.ErrOrStderr(), "the copy has no index page, since it has no verified result: %.500s\n", record.Printable(err.Error()))
 		return context.Cause(cmd.Context())
+	}
+	for _, caveat := range report.MixCaveats() {
+		fmt.Fprintln(cmd.ErrOrStderr(), "warning:", caveat)
 	}
 	report.Closing = askClosing(cmd, source, report)
 	return results.WriteIndex(dir, report)

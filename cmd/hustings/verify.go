@@ -58,7 +58,7 @@ func newVerifyCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.BoolVar(&options.Follow, "follow", false, "stay with a live election at a URL until it has a result")
-	flags.BoolVar(&options.EveryLink, "every-link", false, "also check each mixer's proof alone, against its own two lists")
+	flags.Bool("every-link", true, "changes nothing: each mixer's proof is always checked alone, against its own two lists")
 	flags.StringVar(&options.Election, "election", "", "the `identity` or fingerprint that the election must have")
 	flags.Func("seen", "a receipt or checkpoint `file` that the record must agree with; may be repeated", func(path string) error {
 		seen, err := record.ReadFile(path, record.MaxReceiptSize)
@@ -75,11 +75,12 @@ func newVerifyCommand() *cobra.Command {
 	return cmd
 }
 
-// runChecker is audit.Verify in little memory, with progress on standard error.
+// runChecker is audit.Verify of every link, in little memory, with progress on standard error.
 func runChecker(cmd *cobra.Command, location string, options audit.Options) (*audit.Report, error) {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(checkerGCPercent)
 	}
+	options.EveryLink = true
 	var latest wait.Value[string]
 	options.Progress = func(step string, fraction float64) {
 		latest.Set(fmt.Sprintf("checking %s: %.0f%%", step, 100*fraction))

@@ -64,8 +64,17 @@ function Run({ board, onEnd }: { board: Board; onEnd: () => void }) {
       </div>
     );
   }
-  const { verdict, result, failure, error }: Partial<Report> = "report" in news ? news.report : news;
-  if (result) return <Notice tone="good">{t("verifyGood", { n: result.ballots })}</Notice>;
+  const { verdict, result, failure, error, paired = [] }: Partial<Report> = "report" in news ? news.report : news;
+  if (result && paired.length === 0) return <Notice tone="good">{t("verifyGood", { n: result.ballots })}</Notice>;
+  if (result) {
+    return (
+      <Notice tone="warn" title={t("verifyPaired", { n: result.ballots })}>
+        {paired.map(({ party, box, list }) => (
+          <p key={`${party} ${box}`}>{t(list === "false" ? "verifyListFalse" : "verifyListMissing", { party, box })}</p>
+        ))}
+      </Notice>
+    );
+  }
   return (
     <Notice
       tone={verdict === "wrong" ? "bad" : "warn"}

@@ -42,19 +42,15 @@ for (const file of [
   "v4/checker",
 ]) {
   const { cases, seed, result } = recordVectors(file);
-  for (const { name, files, check, party, rejected = [], links_checked, rejected_by_every_link = [] } of cases) {
+  for (const { name, files, check, party, links_checked, ...expected } of cases) {
     test(`${file}.json: ${name}`, async (t) => {
-      const { verdict, ...found } = await agreeOn(writeFolder(t, files));
+      const folder = writeFolder(t, files);
+      const report = checkRecord([folderSource(folder)]);
+      const { verdict, ...found } = await agree(folder, () => report);
+      const rejected = expected.rejected_by_every_link ?? expected.rejected ?? [];
       assert.equal(verdict === "verified", !check);
       assert.deepEqual(found, { check, party, rejected, ...(!check && { seed, result }) });
-      if (links_checked === undefined) return;
-      const folder = writeFolder(t, files);
-      const report = await checkRecord([folderSource(folder)], { everyLink: true });
-      const second = await agree(folder, () => Promise.resolve(report), "--every-link");
-      assert.deepEqual(
-        [second.verdict, report.links_checked, second.rejected],
-        ["verified", links_checked, rejected_by_every_link],
-      );
+      if (links_checked !== undefined) assert.equal((await report).links_checked, links_checked);
     });
   }
 }

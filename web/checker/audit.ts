@@ -64,14 +64,14 @@ export async function checkShuffles(box: MixedBox, generators: Generators): Prom
   for (const { apply } of events.sort((a, b) => a.entry.index - b.entry.index)) apply();
 }
 
-/** Checks each partner alone, if its middle list is there. It returns how many links have passed alone. */
-export async function checkEveryLink(box: MixedBox): Promise<number> {
+/** Checks each partner alone, if its middle list is there. It returns the links that have not passed alone. */
+export async function checkEveryLink(box: MixedBox): Promise<Logged<Shuffle>[]> {
   const { links, candidates } = box.chain;
   const partners: Candidate[] = [];
   for (const each of candidates)
     if (!each.alone && (await box.judge.record.has(middleOf(box.log.election, each.entry)))) partners.push(each);
   await checkMiddles(box, partners);
-  return links.filter(({ alone }) => alone).length;
+  return links.filter(({ alone }) => !alone).map(({ entry }) => entry);
 }
 
 /** Checks the slices and the full decryptions of the last list. It returns a fault of A13 if neither opens it. */

@@ -34,8 +34,6 @@ export interface Options {
   readonly election?: string;
   /** Accept the suite test-small. The report then marks the election as insecure. */
   readonly allowInsecure?: boolean;
-  /** Also check each partner's proof alone, against the list between the two partners. */
-  readonly everyLink?: boolean;
   /** Texts of receipts or checkpoints that the record must agree with. */
   readonly seen?: readonly string[];
   /** The JSON of a proof of a fork. */
@@ -131,7 +129,12 @@ async function run(record: RecordCopy, options: Options, report: Report): Promis
   await forEachBox("shuffles", (box) => checkShuffles(box, generators));
   for (const { chain } of boxes) chain.demandComplete();
   report.chains = boxes.map(({ chain }) => chain.links.map(({ entry }) => partyName(entry.role, entry.party)));
-  if (options.everyLink) report.links_checked = sum(await forEachBox("shuffles", checkEveryLink));
+  const paired = (await forEachBox("shuffles", checkEveryLink)).flat();
+  report.links_checked = report.chains.flat().length - paired.length;
+  report.paired = paired.map(({ index, role, party, box }) => ({
+    ...{ party: partyName(role, party), box: box + 1 },
+    list: report.rejected.some(({ entry }) => entry === index) ? "false" : "missing",
+  }));
   const opened = (await forEachBox("decryptions", (box) => open(box))).map((each) => {
     if (each instanceof Fault) throw each;
     return each;

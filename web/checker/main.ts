@@ -12,7 +12,6 @@ Checks a whole record, and exits 1 unless it is verified. FLAGS may hold the URL
 
   --election ID     the identity or fingerprint that the election must have
   --allow-insecure  accept the INSECURE suite test-small
-  --every-link      also check each mixer's proof alone, against its own two lists
   --seen FILE       a receipt or checkpoint that the record must agree with; may be repeated
   --fork FILE       a proof that the replicas signed two conflicting logs
   --json            print the report, with every stage of the count, as JSON`;
@@ -37,7 +36,7 @@ async function main(): Promise<boolean> {
     options: {
       election: { type: "string" },
       "allow-insecure": { type: "boolean" },
-      "every-link": { type: "boolean" },
+      "every-link": { type: "boolean" }, // As for `hustings verify`, it changes nothing.
       seen: { type: "string", multiple: true },
       fork: { type: "string" },
       json: { type: "boolean" },
@@ -50,7 +49,6 @@ async function main(): Promise<boolean> {
   const options = {
     election: values.election,
     allowInsecure: values["allow-insecure"],
-    everyLink: values["every-link"],
     seen: await Promise.all((values.seen ?? []).map(readText)),
     fork: values.fork === undefined ? undefined : await readText(values.fork),
     onProgress: progressPrinter(),

@@ -46,8 +46,10 @@ export interface Report {
   };
   /** For each box, the authors of its valid chain, in order. */
   chains?: readonly (readonly string[])[];
-  /** If every link was to be checked, the number that have passed alone. */
+  /** The number of links that have passed alone. */
   links_checked?: number;
+  /** The others, which have passed only as half of a pair, with the state of the list between the partners. */
+  paired?: readonly { readonly party: string; readonly box: number; readonly list: "false" | "missing" }[];
   /** The seed of the lots, and the count. Only a verified record has them. */
   seed?: string;
   result?: Result;

@@ -37,6 +37,7 @@ export function describe({
   log,
   chains = [],
   links_checked,
+  paired = [],
   rejected,
   seed,
   result,
@@ -57,6 +58,9 @@ export function describe({
   for (const chain of new Set(chains.map((authors) => authors.join(", ")))) lines.push(`shuffled by: ${chain}`);
   if (links_checked !== undefined)
     lines.push(`shuffles that passed alone: ${links_checked} of ${chains.flat().length}`);
+  for (const { party, box, list } of paired) {
+    lines.push(`not proved alone: the list between ${party} and its partner in box ${box} is ${list}`);
+  }
   for (const { entry, party, check, message } of rejected) {
     lines.push(`rejected: entry ${entry} by ${party} fails ${check}: ${message}`);
   }
@@ -75,6 +79,7 @@ export function describe({
   if (verdict === "wrong") lines.push(`FAILED ${why}`);
   else if (verdict === "unfinished")
     lines.push(`COULD NOT FINISH, which does not show that the record is wrong: ${why}`);
-  else lines.push(election?.insecure ? "VERIFIED, but on INSECURE groups, whose proofs prove nothing" : "VERIFIED");
+  else if (election?.insecure) lines.push("VERIFIED, but on INSECURE groups, whose proofs prove nothing");
+  else lines.push(paired.length > 0 ? `VERIFIED, but ${paired.length} shuffles only as half of a pair` : "VERIFIED");
   return lines.join("\n");
 }

@@ -20,7 +20,7 @@ type Texts = { bytes: string; valid: boolean }[];
 interface Walk extends Pick<LogVectors, "manifest" | "rolls" | "steps"> {
   manifests: Texts;
   notes: Texts;
-  records: { name: string; files: Record<string, string>; every_link: boolean; report: FirstReport }[];
+  records: { name: string; files: Record<string, string>; report: FirstReport }[];
 }
 
 const [first, walks] = [Number(process.env["FIRST_WALK"] ?? 0), Number(process.env["WALKS"] ?? 24)];
@@ -57,13 +57,13 @@ async function agreeOn({ manifest, manifests, notes, rolls, steps, records }: Wa
     assert.equal(found === "ok", refusal === "ok", `step ${i}, ${name}: ${refusal} in Go, and ${found} here`);
   }
 
-  for (const { name, files, every_link, report } of records) {
+  for (const { name, files, report } of records) {
     const source = {
       name,
       list: () => Promise.resolve(Object.keys(files)),
       read: (path: string) => Promise.resolve(bytes64(files[path] ?? assert.fail("it is missing"))),
     };
-    const second = await checkRecord([source], { allowInsecure: true, everyLink: every_link });
+    const second = await checkRecord([source], { allowInsecure: true });
     const links = (report.chain ?? []).map(({ party }) => party);
     assert.deepEqual({ name, ...essence(second, second.chains?.flat() ?? []) }, { name, ...essence(report, links) });
   }

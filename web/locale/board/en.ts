@@ -82,6 +82,10 @@ export const en = {
   verifyRunning: "Checking the record…",
   verifyStop: "Stop",
   verifyGood: "Verified in this browser: every proof holds, and the recount matches. Ballots: {n}.",
+  verifyPaired:
+    "Verified in this browser: the recount matches, but not every mixer's own shuffle is proved. Ballots: {n}.",
+  verifyListMissing: "The list between {party} and its partner in box {box} is missing.",
+  verifyListFalse: "The list between {party} and its partner in box {box} is false.",
   verifyUnfinished: "The check could not finish",
   verifyUnfinishedText:
     "That does not show that the record is wrong. Check that you are online and try again, or run the command above on a computer.",

@@ -88,6 +88,10 @@ export const es: BoardMessages = {
   verifyRunning: "Comprobando el registro…",
   verifyStop: "Detener",
   verifyGood: "Verificado en este navegador: todas las pruebas son válidas y el recuento coincide. Papeletas: {n}.",
+  verifyPaired:
+    "Verificado en este navegador: el recuento coincide, pero no está probada la mezcla propia de cada mezclador. Papeletas: {n}.",
+  verifyListMissing: "Falta la lista entre {party} y su pareja en la urna {box}.",
+  verifyListFalse: "La lista entre {party} y su pareja en la urna {box} es falsa.",
   verifyUnfinished: "La comprobación no pudo terminar",
   verifyUnfinishedText:
     "Eso no significa que el registro sea incorrecto. Compruebe su conexión e inténtelo de nuevo, o ejecute la orden de arriba en un ordenador.",

@@ -72,13 +72,10 @@ func (c copier) copyMiddleLists(ctx context.Context, named []election.Hash, midd
 	c.standstill = middleStandstill
 	copied, errs := parallel.Map(middle, func(list election.Blob) ([]election.Hash, error) { return c.copy(ctx, list) })
 	for i, err := range errs {
-		switch {
-		case err == nil:
+		if err == nil {
 			named = append(named, copied[i]...)
-		case !errors.Is(err, chunk.ErrMissing) && !errors.Is(err, relay.ErrUnsupplied):
+		} else if !errors.Is(err, chunk.ErrMissing) && !errors.Is(err, relay.ErrUnsupplied) {
 			return nil, err
-		case c.from.Lacking != nil:
-			c.from.Lacking(middle[i])
 		}
 	}
 	return named, nil

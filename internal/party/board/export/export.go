@@ -40,8 +40,6 @@ type Source struct {
 	// Folders are replicas' data folders. Their chunks are linked, not copied,
 	// where the file system allows.
 	Folders []string
-	// Lacking, if set, hears of each middle list that is left out because no source has it.
-	Lacking func(election.Blob)
 }
 
 // Write puts the record, as far as its latest checkpoint, into the folder dir, as static
