@@ -183,6 +183,10 @@ func open(n *node.Node, options Options) (*replica, error) {
 		options.AskHealth = n.AskHealth
 	}
 	r.services, r.chart = services.New(n, r.state, options.AskHealth), timetable.LoadChart(n.DataDir, r.now)
+	// A killed process may have renamed files, and not synced the folder. A power cut would take back what this start relies on.
+	if err := durable.SyncDir(n.DataDir); err != nil {
+		return nil, err
+	}
 	if err := r.openLog(); err != nil {
 		return nil, err
 	}
