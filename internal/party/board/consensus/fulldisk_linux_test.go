@@ -19,7 +19,7 @@ func TestFullDiskStopsTheReplicaCleanly(t *testing.T) {
 	m.commitMany(3)
 	before := m.records()
 
-	free := disktest.Fill(t, 4<<20)
+	free := disktest.Fill(t, MaxBatch/2)
 	err := m.running().Propose(make([]byte, MaxBatch))
 	if err == nil {
 		err = m.wait()

@@ -292,7 +292,7 @@ func (n *Notary) State() core.LogState {
 	defer n.mu.Unlock()
 	return core.LogState{
 		Tree: n.tip(), Behind: n.longest != nil, Provisional: n.fence != Unfenced && n.confirmed() < n.fence,
-		Settled: n.lastStanding.Position.Index, Certified: max(size(n.best()), n.longestHead),
+		Stalled: n.stalled >= stalledTicks, Settled: n.lastStanding.Position.Index, Certified: max(size(n.best()), n.longestHead),
 	}
 }
 

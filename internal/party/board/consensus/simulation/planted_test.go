@@ -68,7 +68,7 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"5: never bar a liar", "agree.go", "		c.accuse(leader)\n", ""},
 	{"5: bar on one replica's word", "depose.go", "count >= min(2, len(c.peers))", "count >= 1"},
 	{"5: accuse on one follower's word", "agree.go", "return p.contradicts }) >= 2", "return p.contradicts }) >= 1"},
-	{"6: never depose a censor", "depose.go", "w.complaint = c.term\n", ""},
+	{"6: never depose a censor", "depose.go", "		c.complain(c.term)\n", ""},
 	{"6: refuse a censor for a fixed time", "depose.go", "		w.refusals[leader]++\n", ""},
 	{"split: ignore what three replicas share", "split.go", "	return m.SharedSize\n", "	return 0\n"},
 	{"split: go on with three witnesses", inNotary + "notary.go", "(cfg.Quorum.Witnesses + 1) / 2", "cfg.Quorum.Witnesses / 2"},

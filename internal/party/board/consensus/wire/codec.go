@@ -125,7 +125,7 @@ func (c *codec) entries(after uint64, entries *[]*pb.Entry) {
 		}
 		e := (*entries)[i]
 		c.numbers(e.Term)
-		c.bytes(&e.Data, 1+MaxBatch)
+		c.bytes(&e.Data, maxEntry)
 	}
 }
 

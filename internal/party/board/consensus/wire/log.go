@@ -12,10 +12,13 @@ import (
 // Limits on what replicas accept from the application and from one another.
 const (
 	MaxReplicas   = 255
-	MaxBatch      = 8 << 20
+	MaxBatch      = 5 << 18
 	MaxDescriptor = 64 << 10
 	MaxMessage    = MaxBatch + 1<<10
 )
+
+// maxEntry is the size of the largest entry that any release may have written to its write-ahead log.
+const maxEntry = 1 + 8<<20
 
 // Nobody takes the place of a replica's index where there is no such replica.
 const Nobody = -1
