@@ -171,7 +171,7 @@ func (n *Node) Pause() (goOn func(), err error) {
 	defer n.mu.Unlock()
 	if n.paused++; n.process != nil {
 		if err = suspend(n.process.cmd.Process); err == nil {
-			awaitStop(n.process.cmd.Process.Pid)
+			awaitStop(n.process.cmd.Process)
 		}
 	}
 	return func() {

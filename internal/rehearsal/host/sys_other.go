@@ -5,6 +5,7 @@ package host
 import (
 	"io"
 	"net"
+	"os"
 	"syscall"
 	"time"
 )
@@ -18,7 +19,7 @@ func peakMemory(int) int64 { return 0 }
 func liveCPU(int) time.Duration { return 0 }
 
 // awaitStop gives a stop signal time to arrive.
-func awaitStop(int) { time.Sleep(20 * time.Millisecond) }
+func awaitStop(*os.Process) { time.Sleep(20 * time.Millisecond) }
 
 // Reserve picks a free loopback port. This system cannot hold it for another
 // process, so a third could take it first.
