@@ -44,8 +44,9 @@ func (c *coordinator) readLog(ctx context.Context) error {
 	}
 	if check == nil {
 		check, c.entries, c.hasVoters = history.NewCheck(c.election, c.workload.Roll(), checkpoint.N), 0, false
-		if c.workload.ByClock() {
-			check.ExcuseLateVoters(history.MillisOf(c.workload.InTime()))
+		check.LimitStalls(history.MillisOf(c.workload.LongestStall()))
+		if w := c.workload; w.ByClock() {
+			check.CloseBy(history.Clock{InTime: history.MillisOf(w.InTime()), Closes: history.MillisOf(w.Duration()), Grace: history.MillisOf(w.Grace())})
 		}
 	}
 	err = c.log.Read(ctx, checkpoint, c.entries, func(_ int64, entries [][]byte) error {
@@ -82,6 +83,9 @@ func (c *coordinator) readRecord(ctx context.Context, failed bool) error {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	err := c.readLog(ctx)
+	if err == nil && failed { // The voters and readers go on until the nodes stop.
+		c.check.CutShort()
+	}
 	if err == nil && c.Export && !c.Save {
 		from := export.Source{Servers: c.board.replicas}
 		for _, who := range c.Nodes {

@@ -128,7 +128,8 @@ func (c *coordinator) judgeFaults(r *report.Report, firings []fault.Firing) {
 			}
 			line.Fired, line.Hit, line.FiredAt = true, firing.Node.String(), rounded(firing.After)
 			if f.Do == workload.Lie && c.check != nil {
-				c.check.ExpectLies(firing.Node)
+				// A reader's request that began during the lie may be answered much later.
+				c.check.ExpectLies(firing.Node, history.MillisOf(firing.After), history.MillisOf(firing.After+fault.OrderPatience+f.Length()+readTimeout))
 			}
 		}
 		if !line.Fired {

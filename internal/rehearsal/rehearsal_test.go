@@ -112,6 +112,17 @@ func TestShortListsEndCleanlyThroughFaults(t *testing.T) {
 	}
 }
 
+// While the cheat is down, the others give up on the slices. So no entry ever ends the work in which it first lied.
+func TestACheatThatIsKilledInItsSlicesCheatsAgain(t *testing.T) {
+	t.Parallel()
+	w := newWorkload(t, 100, 1, `"faults": [
+		{"at": "decrypt:0%", "do": "cheat", "node": "mixer:2"},
+		{"at": "decrypt:50%", "do": "kill", "node": "mixer:2", "for_seconds": 6}]`)
+	s := testSuite
+	s.MixerDeadline = 2 * time.Second
+	rehearse(t, w, workload.Counts{election.Board: 1, election.Issuer: 1, election.Intake: 1, election.Mixer: 3}, s, newOptions(t))
+}
+
 func TestEveryBehaviourThroughEveryFault(t *testing.T) {
 	t.Parallel()
 	rehearse(t, newWorkload(t, 200, 4, misbehaviour, `"faults": [
@@ -130,12 +141,21 @@ func TestEveryBehaviourThroughEveryFault(t *testing.T) {
 func TestVotingOutlastsALyingLeaderAndACensor(t *testing.T) {
 	t.Parallel()
 	o := newOptions(t)
-	rehearse(t, newWorkload(t, 300, 6, misbehaviour, `"faults": [
+	r := rehearse(t, newWorkload(t, 300, 6, misbehaviour, `"faults": [
 		{"at": "voting+0.5s", "do": "lie", "node": "board:leader", "for_seconds": 1},
 		{"at": "voting+4s", "do": "censor", "node": "board:leader", "for_seconds": 600}]`),
 		workload.Standard, testSuite, o)
+	requireRecovery(t, r)
 	if barring := barredBy(t, o); len(barring) < 4 {
 		t.Errorf("only %v have barred the liar", barring)
+	}
+}
+
+// requireRecovery holds every voter's wait to the time within which voting is promised to resume after a lie.
+func requireRecovery(t *testing.T, r *report.Report) {
+	t.Helper()
+	if r.Wait.Max > float64(workload.Recovery.Milliseconds()) {
+		t.Errorf("a voter waited %.0f ms", r.Wait.Max)
 	}
 }
 
@@ -151,10 +171,11 @@ func barredBy(t *testing.T, o Options) []string {
 func TestVotingOutlastsAForgingFollower(t *testing.T) {
 	t.Parallel()
 	o := newOptions(t)
-	rehearse(t, newWorkload(t, 300, 6, misbehaviour, `"faults": [
+	r := rehearse(t, newWorkload(t, 300, 6, misbehaviour, `"faults": [
 		{"at": "voting+0.5s", "do": "forge", "node": "board:follower", "for_seconds": 600},
 		{"at": "close+0s", "do": "pause", "node": "board:follower", "for_seconds": 0.2}]`),
 		workload.Standard, testSuite, o)
+	requireRecovery(t, r)
 	if barring := barredBy(t, o); barring != nil {
 		t.Errorf("%v name a leader, and none lied", barring)
 	}

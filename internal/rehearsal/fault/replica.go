@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// A leader has orderPatience to carry out an order. If it was deposed first, or had
-	// nothing to lie about, the order goes to whoever leads then, up to maxOrders times.
-	orderPatience = 3 * time.Second
+	// OrderPatience is the time that a leader has to carry out an order. If it was deposed first,
+	// or had nothing to lie about, the order goes to whoever leads then, up to maxOrders times.
+	OrderPatience = 3 * time.Second
 	maxOrders     = 20
 )
 
@@ -85,7 +85,7 @@ func (r *dishonest) carryOut(ctx context.Context, f workload.Fault, order liar.O
 		})
 	}
 	r.order.Set(order)
-	ctx, cancel := context.WithTimeout(ctx, orderPatience)
+	ctx, cancel := context.WithTimeout(ctx, OrderPatience)
 	defer cancel()
 	_, done := r.done.Until(ctx, func(done int) bool { return done == order.Number })
 	if done {

@@ -24,7 +24,7 @@ const (
 	OneBallot Promise = "one-ballot"
 	// Eligibility: wrong codes, forged credentials and copied ciphertexts are refused.
 	Eligibility Promise = "eligibility"
-	// Served: every eligible voter gets a credential and a receipt.
+	// Served: every eligible voter gets a credential and a receipt, and voting never stalls for long.
 	Served Promise = "served"
 	// OneLog: no two standing checkpoints conflict, and no reader goes back.
 	OneLog Promise = "one-log"
@@ -52,12 +52,15 @@ type Check struct {
 	firsts   map[int64]Millis // when each size of the log was first seen
 	released map[attempt]record.Release
 
-	// inTime is the last moment at which an arriving voter is owed a receipt, or nil if all are.
-	inTime *Millis
-
-	// liars are the replicas that were made to lie. They may serve a checkpoint that does not
-	// stand, but a standing checkpoint of another log is still a violation.
-	liars []election.Party
+	// clock is nil unless the poll closes by the clock.
+	clock *Clock
+	// lies are the times in which a replica was made to lie. It may then serve a checkpoint that
+	// does not stand, but a standing checkpoint of another log is still a violation.
+	lies map[election.Party][]span
+	// waits has the wait of each voter with a receipt.
+	waits        []span
+	longestStall Millis
+	cutShort     bool
 
 	verdict Verdict
 	broken  map[Promise]int
@@ -82,16 +85,32 @@ func NewCheck(e *election.Election, roll workload.Roll, size int64) *Check {
 	return &Check{
 		e: e, log: newLog(e, size), roll: roll, votes: newVotes(e),
 		readers: map[election.Party]int64{}, firsts: map[int64]Millis{},
-		released: map[attempt]record.Release{}, broken: map[Promise]int{},
+		released: map[attempt]record.Release{}, broken: map[Promise]int{}, lies: map[election.Party][]span{},
 	}
 }
 
-// ExcuseLateVoters is for a poll that closes by the clock. It allows voters who arrive
-// after a moment to be refused as late.
-func (c *Check) ExcuseLateVoters(after Millis) { c.inTime = &after }
+// A Clock is the timetable of a poll that closes by the clock.
+type Clock struct {
+	// InTime is the last moment at which an arriving voter is owed a credential.
+	InTime, Closes Millis
+	// Grace is the length of the grace period.
+	Grace Millis
+}
 
-// ExpectLies names a replica that was made to lie.
-func (c *Check) ExpectLies(replica election.Party) { c.liars = append(c.liars, replica) }
+// CloseBy allows refusals as late, once the clock allows them.
+func (c *Check) CloseBy(clock Clock) { c.clock = &clock }
+
+// ExpectLies names a replica that was made to lie between two moments.
+func (c *Check) ExpectLies(replica election.Party, from, to Millis) {
+	c.lies[replica] = append(c.lies[replica], span{from, to})
+}
+
+// LimitStalls sets the longest time for which voters may wait while none gets a receipt.
+func (c *Check) LimitStalls(longest Millis) { c.longestStall = longest }
+
+// CutShort says that the log was read while voters were still under way. What lies
+// past its end is then left unjudged, and so are entries whose voters had no answer yet.
+func (c *Check) CutShort() { c.cutShort = true }
 
 func (c *Check) violate(p Promise, format string, args ...any) {
 	if c.broken[p]++; c.broken[p] <= maxExamples {
@@ -112,7 +131,10 @@ type Outcome struct {
 // Verdict ends the check. checker is nil for a poll that was left open.
 func (c *Check) Verdict(checker *Outcome) Verdict {
 	c.checkCredentialsDiffer()
-	c.checkAllAccountedFor()
+	if !c.cutShort {
+		c.checkAllAccountedFor()
+	}
+	c.checkStalls()
 	c.checkMix()
 	if checker != nil {
 		c.checkCount(*checker)

@@ -29,6 +29,8 @@ type world struct {
 	voters       []Voter
 	observations []Observation
 	outcome      Outcome
+	// prepare, if set, tells the check more about the run.
+	prepare func(*Check)
 }
 
 // checkpoint is that of the log so far.
@@ -86,6 +88,9 @@ func newWorld(t *testing.T) *world {
 
 func (w *world) judge() (*Check, Verdict) {
 	c := NewCheck(w.Election, workload.Roll{0}, int64(len(w.Entries)))
+	if w.prepare != nil {
+		w.prepare(c)
+	}
 	for _, entry := range w.Entries {
 		c.AddEntry(entry)
 	}
@@ -164,6 +169,32 @@ func TestEachPlantedBugIsCaught(t *testing.T) {
 		{name: "a forged credential is accepted", promise: Eligibility, says: "not refused", plant: func(w *world) {
 			w.voters[2].Intent = workload.ForgedCredential
 		}},
+		{name: "a forged credential is refused for a false reason", promise: Eligibility, says: "instead of forged", plant: func(w *world) {
+			w.voters = append(w.voters, Voter{Intent: workload.ForgedCredential, Ballots: []Ballot{{Exchange: Exchange{Answer: Answer(election.TooEarly)}}}})
+		}},
+		{name: "a wrong code is refused for a false reason", promise: Eligibility, says: "instead of forged", plant: func(w *world) {
+			w.voters = append(w.voters, Voter{Intent: workload.Ineligible, Claims: []Claim{{Exchange: Exchange{Answer: Answer(election.NotOnRoll)}}}})
+		}},
+		{name: "a voter with a credential gets no grace", promise: Served, says: "no receipt: too-late", plant: func(w *world) {
+			w.prepare = func(c *Check) { c.CloseBy(clock) }
+			w.voters[2].At, w.voters[2].Ballots[0].Exchange = clock.Closes, lateAt(clock.Closes+clock.Grace)
+		}},
+		{name: "a rival claim is refused as late in an open poll", promise: OneCredential, says: "too-late instead of taken", plant: func(w *world) {
+			w.prepare = func(c *Check) { c.CloseBy(clock) }
+			w.voters[0].AddClaim(Claim{Exchange: lateAt(clock.Closes - 1)})
+		}},
+		{name: "a rival ballot is refused as late in the grace period", promise: OneBallot, says: "too-late instead of taken", plant: func(w *world) {
+			w.prepare = func(c *Check) { c.CloseBy(clock) }
+			w.voters[0].AddBallot(Ballot{Exchange: lateAt(clock.Closes + clock.Grace - 1)})
+		}},
+		{name: "a replica serves what does not stand after its lie", promise: OneLog, says: "does not stand", plant: func(w *world) {
+			w.prepare = func(c *Check) { c.ExpectLies(board1, 1000, 2000) }
+			w.observations = append(w.observations, Observation{Node: board1, At: 2001, Refused: w.checkpoint()})
+		}},
+		{name: "voting stalls", promise: Served, says: "from 1.0 s on, voters waited and none got a receipt for 30.1 s", plant: func(w *world) {
+			w.prepare = func(c *Check) { c.LimitStalls(30000) }
+			w.voters[1].At, w.voters[1].Wait, w.voters[2].At, w.voters[2].Wait = 1000, 40000, 31000, 100
+		}},
 		{name: "a voter is never answered", promise: Served, says: "no receipt", plant: func(w *world) {
 			w.voters[2].Ballots[0].Exchange = Exchange{Answer: Unanswered}
 		}},
@@ -239,18 +270,52 @@ func TestAHistoryComesBackFromItsFile(t *testing.T) {
 	}
 }
 
+var clock = Clock{InTime: 8000, Closes: 10000, Grace: 10000}
+
+func lateAt(moment Millis) Exchange {
+	return Exchange{Answer: Answer(election.TooLate), LateAt: moment}
+}
+
 func TestOnlyAVoterWhoCameAtTheEndMayBeRefusedAsLate(t *testing.T) {
 	w := newWorld(t)
 	for _, c := range []struct {
 		at      Millis
-		answer  election.Reason
+		answer  Exchange
 		excused bool
-	}{{8001, election.TooLate, true}, {8000, election.TooLate, false}, {8001, election.Forged, false}} {
+	}{{8001, lateAt(10000), true}, {8000, lateAt(10000), false}, {8001, lateAt(9999), false}, {8001, Exchange{Answer: Answer(election.Forged)}, false}} {
 		check := NewCheck(w.Election, workload.Roll{0}, 0)
-		check.ExcuseLateVoters(8000)
-		check.AddVoter(&Voter{Intent: workload.Vote, At: c.at, Claims: []Claim{{Exchange: Exchange{Answer: Answer(c.answer)}}}})
+		check.CloseBy(clock)
+		check.AddVoter(&Voter{Intent: workload.Vote, At: c.at, Claims: []Claim{{Exchange: c.answer}}})
 		if v := check.verdict; (v.TooLate == 1) != c.excused || (v.WithoutReceipt == 0) != c.excused || (v.Violations == nil) != c.excused {
 			t.Errorf("%+v: got %+v", c, v)
+		}
+	}
+}
+
+func TestWhatALieOrTheClockOrAQuietPollExplainsIsNoViolation(t *testing.T) {
+	w := newWorld(t)
+	w.prepare = func(c *Check) { c.CloseBy(clock); c.ExpectLies(board1, 1000, 2000); c.LimitStalls(3000) }
+	w.observations = append(w.observations, Observation{Node: board1, At: 2000, Refused: w.checkpoint()})
+	w.voters[0].AddClaim(Claim{Exchange: lateAt(clock.Closes)})
+	w.voters[0].AddBallot(Ballot{Exchange: lateAt(clock.Closes + clock.Grace)})
+	w.voters[1].At, w.voters[1].Wait, w.voters[2].At = 4000, 5000, 6500
+	if _, verdict := w.judge(); verdict.Violations != nil {
+		t.Errorf("got %q", verdict.Violations)
+	}
+}
+
+// A rehearsal that has failed reads the log while its voters and readers are still at work.
+func TestALogThatWasReadEarlyShowsNoFork(t *testing.T) {
+	for _, cut := range []int{0, 1, 2} { // after, within and before the second voter's entries
+		w := newWorld(t)
+		w.Entries, w.prepare = w.Entries[:w.voters[1].Ballots[0].Receipt.Size-int64(cut)], (*Check).CutShort
+		w.outcome = Outcome{}
+		if _, verdict := w.judge(); verdict.Saved != 3 || len(verdict.Violations) != 1 || !strings.Contains(verdict.Violations[0], "holds no result") {
+			t.Errorf("%d entries short: got %+v", cut, verdict)
+		}
+		w.observations[0].Checkpoint.Root[0]++
+		if _, verdict := w.judge(); !strings.Contains(strings.Join(verdict.Violations, "\n"), "served a checkpoint") {
+			t.Errorf("%d entries short, a true fork gave %q", cut, verdict.Violations)
 		}
 	}
 }

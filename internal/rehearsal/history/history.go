@@ -73,6 +73,8 @@ type Exchange struct {
 	Answer Answer    `json:"answer"`
 	// Receipt is for the request, or for the earlier entry that took its place.
 	Receipt Receipt `json:"receipt,omitzero"`
+	// LateAt is the moment of a refusal as late.
+	LateAt Millis `json:"late_at_ms,omitempty"`
 	// Again counts further sendings that got the same answer.
 	Again int `json:"again,omitempty"`
 }

@@ -62,6 +62,14 @@ func (l *log) holds(index int64, leaf tlog.Hash) bool {
 	return index >= 0 && index < l.size && l.hashes[tlog.StoredHashIndex(0, index)] == leaf
 }
 
+// claimOf returns the index of a slot's claim, or 0 if it has none.
+func (l *log) claimOf(slot int) int64 {
+	if slot >= len(l.claims) {
+		return 0
+	}
+	return l.claims[slot]
+}
+
 // extends reports whether the log begins with the tree of a checkpoint.
 func (l *log) extends(c Checkpoint) bool {
 	if c.Size < 0 || c.Size > l.size {

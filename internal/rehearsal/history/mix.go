@@ -16,12 +16,15 @@ func (c *Check) AddObservation(s *Observation) {
 		return
 	}
 	if s.Refused != (Checkpoint{}) {
-		if !slices.Contains(c.liars, s.Node) {
+		if !slices.ContainsFunc(c.lies[s.Node], func(lie span) bool { return lie.from <= s.At && s.At <= lie.to }) {
 			c.violate(OneLog, "%s served a checkpoint of size %d that does not stand", s.Node, s.Refused.Size)
 		}
 		return
 	}
 	size := s.Checkpoint.Size
+	if c.cutShort && size > c.log.size {
+		return
+	}
 	if !c.log.extends(s.Checkpoint) {
 		c.violate(OneLog, "%s served a checkpoint of size %d that the final log does not extend", s.Node, size)
 	}

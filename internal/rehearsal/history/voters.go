@@ -2,6 +2,8 @@ package history
 
 import (
 	"bytes"
+	"cmp"
+	"math"
 	"slices"
 
 	"hustings/internal/protocol/election"
@@ -11,24 +13,45 @@ import (
 // AddVoter judges the answers that one voter got.
 func (c *Check) AddVoter(v *Voter) {
 	c.verdict.Voters++
+	saved := v.Saved()
+	if saved != nil {
+		c.verdict.Saved++
+		c.waits = append(c.waits, span{v.At, v.At + v.Wait})
+	}
+	if c.cutShort && c.beyondLog(v) {
+		return
+	}
 	if c.cameTooLate(v) {
 		c.verdict.TooLate++
 	}
 	c.checkClaims(v)
-	c.checkBallots(v)
+	c.checkBallots(v, saved)
 }
 
-// cameTooLate reports whether the voter may be refused as late, and was: on every
-// ballot, or else on every claim.
+// beyondLog reports whether a voter's answers speak of entries past the end of the log that was read.
+func (c *Check) beyondLog(v *Voter) bool {
+	return slices.ContainsFunc(v.Ballots, func(b Ballot) bool { return b.Receipt.Size > c.log.size }) ||
+		slices.ContainsFunc(v.Claims, func(x Claim) bool {
+			return x.Receipt.Size > c.log.size || x.Answer == Accepted && c.log.claimOf(v.Slot) == 0
+		})
+}
+
+// cameTooLate reports whether the voter arrived at the very end, and had every claim refused as late.
+// One who got a credential has the grace period for their ballot, and is never excused.
 func (c *Check) cameTooLate(v *Voter) bool {
-	const late = Answer(election.TooLate)
-	switch {
-	case c.inTime == nil || v.At <= *c.inTime:
+	return c.clock != nil && v.At > c.clock.InTime && len(v.Claims) > 0 &&
+		!slices.ContainsFunc(v.Claims, func(x Claim) bool { return !c.rightlyLate(x.Exchange, election.KindClaim) })
+}
+
+// rightlyLate reports whether a claim or ballot was refused as late at a time when its phase could be over.
+func (c *Check) rightlyLate(x Exchange, kind election.Kind) bool {
+	if x.Answer != Answer(election.TooLate) || c.clock == nil {
 		return false
-	case len(v.Ballots) > 0:
-		return !slices.ContainsFunc(v.Ballots, func(b Ballot) bool { return b.Answer != late })
 	}
-	return len(v.Claims) > 0 && !slices.ContainsFunc(v.Claims, func(c Claim) bool { return c.Answer != late })
+	if kind == election.KindBallot {
+		return x.LateAt >= c.clock.Closes+c.clock.Grace
+	}
+	return x.LateAt >= c.clock.Closes
 }
 
 func (c *Check) checkClaims(v *Voter) {
@@ -47,7 +70,7 @@ func (c *Check) checkClaims(v *Voter) {
 	}
 	if v.Intent == workload.Ineligible {
 		for _, claim := range v.Claims {
-			c.requireRefusal(v, claim.Exchange)
+			c.requireRefusal(v, claim.Exchange, election.KindClaim, c.reasonForWrongCode(v, claim))
 		}
 		return
 	}
@@ -57,25 +80,35 @@ func (c *Check) checkClaims(v *Voter) {
 		}
 		return
 	}
-	if v.Slot >= len(c.log.claims) || !c.log.holds(c.log.claims[v.Slot], granted.Sent) {
+	index := c.log.claimOf(v.Slot)
+	if !c.log.holds(index, granted.Sent) {
 		c.violate(OneCredential, "voter %d got a credential that is not the claim of slot %d in the log", v.Number, v.Slot)
 		return
 	}
-	index := c.log.claims[v.Slot]
 	c.log.unclaimed[index] = 0
 	for _, claim := range v.Claims {
-		c.checkRival(OneCredential, v, claim.Exchange, granted.Exchange, index)
+		c.checkRival(OneCredential, election.KindClaim, v, claim.Exchange, granted.Exchange, index)
 	}
 }
 
-func (c *Check) checkBallots(v *Voter) {
+// reasonForWrongCode gives the refusal that is due to a claim under a wrong code.
+func (c *Check) reasonForWrongCode(v *Voter, claim Claim) election.Reason {
+	switch index := c.log.claimOf(v.Slot); {
+	case v.Slot >= len(c.log.claims):
+		return election.NotOnRoll
+	case index != 0 && claim.Receipt.Index == index:
+		return election.Taken // The slot's own member came first.
+	}
+	return election.Forged
+}
+
+func (c *Check) checkBallots(v *Voter, saved *Ballot) {
 	for _, ballot := range v.Ballots {
 		c.checkReceipt(v, ballot.Receipt)
 		if !v.Intent.CastsValidBallot() {
-			c.requireRefusal(v, ballot.Exchange)
+			c.requireRefusal(v, ballot.Exchange, election.KindBallot, election.Forged)
 		}
 	}
-	saved := v.Saved()
 	if saved == nil {
 		if v.Intent.CastsValidBallot() && !c.cameTooLate(v) {
 			c.verdict.WithoutReceipt++
@@ -85,7 +118,6 @@ func (c *Check) checkBallots(v *Voter) {
 		}
 		return
 	}
-	c.verdict.Saved++
 	c.addVote(v, saved)
 	index := saved.Receipt.Index
 	if !c.log.holds(index, saved.Sent) || c.log.unclaimed[index] != election.KindBallot {
@@ -94,13 +126,13 @@ func (c *Check) checkBallots(v *Voter) {
 	}
 	c.log.unclaimed[index] = 0
 	for _, ballot := range v.Ballots {
-		c.checkRival(OneBallot, v, ballot.Exchange, saved.Exchange, index)
+		c.checkRival(OneBallot, election.KindBallot, v, ballot.Exchange, saved.Exchange, index)
 	}
 }
 
 // checkRival compares a request with the voter's winning request, which is in the log at index.
 // A repeat must get the same answer. Any other must be refused, with a receipt for the winner.
-func (c *Check) checkRival(p Promise, v *Voter, x, winner Exchange, index int64) {
+func (c *Check) checkRival(p Promise, kind election.Kind, v *Voter, x, winner Exchange, index int64) {
 	want := Accepted
 	if x.Sent != winner.Sent {
 		want = Answer(election.Taken)
@@ -108,8 +140,8 @@ func (c *Check) checkRival(p Promise, v *Voter, x, winner Exchange, index int64)
 	switch {
 	case x.Answer == Unanswered:
 		c.violate(Served, "voter %d sent a further request that was never answered", v.Number)
-	case x.Answer == Answer(election.TooLate) && want != Accepted && c.inTime != nil:
-		// A rival that comes after the last call is refused either way.
+	case want != Accepted && c.rightlyLate(x, kind):
+		// A rival that comes after its phase is refused either way.
 	case x.Answer != want:
 		c.violate(p, "voter %d sent a further request, and the answer was %s instead of %s", v.Number, x.Answer, want)
 	case x.Receipt.Index != index && (want != Accepted || x.Receipt != Receipt{}):
@@ -117,17 +149,38 @@ func (c *Check) checkRival(p Promise, v *Voter, x, winner Exchange, index int64)
 	}
 }
 
-func (c *Check) requireRefusal(v *Voter, x Exchange) {
-	switch x.Answer {
-	case Accepted:
+func (c *Check) requireRefusal(v *Voter, x Exchange, kind election.Kind, want election.Reason) {
+	switch {
+	case x.Answer == Accepted:
 		c.violate(Eligibility, "voter %d (%s) was not refused", v.Number, v.Intent)
-	case Unanswered:
+	case x.Answer == Unanswered:
 		c.violate(Served, "voter %d (%s) was never answered", v.Number, v.Intent)
+	case x.Answer != Answer(want) && !c.rightlyLate(x, kind):
+		c.violate(Eligibility, "voter %d (%s) was refused as %s instead of %s", v.Number, v.Intent, x.Answer, want)
 	}
 }
 
 func (c *Check) checkReceipt(v *Voter, r Receipt) {
 	if r != (Receipt{}) && !c.log.extends(r.Checkpoint) {
 		c.violate(OneLog, "voter %d holds a checkpoint of size %d that the final log does not extend", v.Number, r.Size)
+	}
+}
+
+// A span is the time between two moments.
+type span struct{ from, to Millis }
+
+// checkStalls finds the times in which some voter waited for their receipt, and no voter got one.
+func (c *Check) checkStalls() {
+	slices.SortFunc(c.waits, func(a, b span) int { return cmp.Compare(b.to, a.to) }) // the last first
+	earliest := Millis(math.Inf(1))
+	for i, wait := range c.waits {
+		earliest = min(earliest, wait.from)
+		from := earliest
+		if i+1 < len(c.waits) {
+			from = max(from, c.waits[i+1].to)
+		}
+		if c.longestStall > 0 && wait.to-from > c.longestStall {
+			c.violate(Served, "from %.1f s on, voters waited and none got a receipt for %.1f s", from/1000, (wait.to-from)/1000)
+		}
 	}
 }

@@ -165,7 +165,7 @@ func (v *visit) newClaim() *voter.Claim {
 	}
 	claim, err := v.Client.NewClaim(v.ctx, voter.NewSecret(), codes)
 	if err != nil {
-		v.noteClaim(history.Claim{Exchange: exchange(nil, nil, err)})
+		v.noteClaim(history.Claim{Exchange: v.exchange(nil, nil, err)})
 		return nil
 	}
 	return claim
@@ -173,7 +173,7 @@ func (v *visit) newClaim() *voter.Claim {
 
 func (v *visit) obtain(claim *voter.Claim, first int) (voter.Credential, bool) {
 	credential, err := v.Client.Obtain(v.ctx, claim, first%len(v.Election.Issuers))
-	line := history.Claim{Exchange: exchange(claim.Entry, nil, err)}
+	line := history.Claim{Exchange: v.exchange(claim.Entry, nil, err)}
 	if err == nil {
 		line.Signature = credential.Signature[:]
 	}
@@ -252,7 +252,7 @@ func (v *visit) cast(ballot *marked, first int) bool {
 	e := v.Election
 	receipt, err := v.Client.Cast(v.ctx, ballot.Ballot, first%len(e.Intakes))
 	wait := history.MillisOf(time.Since(v.moment))
-	line := history.Ballot{Exchange: exchange(e.Encode(ballot.Ballot), receipt, err), Marks: ballot.marks}
+	line := history.Ballot{Exchange: v.exchange(e.Encode(ballot.Ballot), receipt, err), Marks: ballot.marks}
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if err == nil && v.record.Wait == 0 {
@@ -262,12 +262,14 @@ func (v *visit) cast(ballot *marked, first int) bool {
 	return err == nil
 }
 
-func exchange(entry []byte, receipt *voter.Receipt, err error) history.Exchange {
+func (v *visit) exchange(entry []byte, receipt *voter.Receipt, err error) history.Exchange {
 	x := history.Exchange{Sent: tlog.RecordHash(entry), Answer: history.Accepted}
 	if taken, ok := errors.AsType[*voter.TakenError](err); ok {
 		x.Answer, receipt = history.Answer(election.Taken), taken.Earlier
 	} else if refusal, ok := errors.AsType[*voter.Refusal](err); ok {
-		x.Answer = history.Answer(refusal.Reason)
+		if x.Answer = history.Answer(refusal.Reason); refusal.Reason == election.TooLate {
+			x.LateAt = history.MillisOf(v.At + time.Since(v.moment))
+		}
 	} else if err != nil {
 		x.Answer = history.Unanswered
 	}

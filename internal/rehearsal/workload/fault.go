@@ -147,6 +147,21 @@ func (w *Workload) LongestLull() time.Duration {
 	return w.LeadIn() + latest + lengths + 2*w.Grace()
 }
 
+// Recovery is the time within which voting is promised to resume after a repair, or after a replica begins to lie.
+const Recovery = 30 * time.Second
+
+// LongestStall is a bound on how long the workload can keep every voter from their receipt.
+// A replica's lies excuse nothing, however long they last.
+func (w *Workload) LongestStall() time.Duration {
+	stall := Recovery
+	for _, f := range w.Faults {
+		if !f.Do.Dishonest() {
+			stall = min(stall+f.Length(), seconds(maxSeconds))
+		}
+	}
+	return stall
+}
+
 // Length is the time until the restart, resume or reconnection.
 func (f Fault) Length() time.Duration { return seconds(f.ForSeconds) }
 
