@@ -65,7 +65,7 @@ test("a silent node is passed over, and an answer is kept for the next round", a
 });
 
 test("silence and failure are met with longer and longer waits", async (t) => {
-  t.mock.timers.enable({ apis: ["setTimeout"] });
+  t.mock.timers.enable({ apis: ["setTimeout", "Date"] });
   const life = new AbortController();
   let now = 0;
   const [hedges, rounds]: [number[], number[]] = [[], []];
@@ -77,7 +77,7 @@ test("silence and failure are met with longer and longer waits", async (t) => {
     first(silent, life.signal),
     persist(() => (rounds.push(now), Promise.reject(new NoAnswer())), life.signal),
   ]);
-  while (now < 20_000) {
+  while (now < 600_000) {
     await new Promise(setImmediate);
     now += 100;
     t.mock.timers.tick(100);
@@ -85,10 +85,12 @@ test("silence and failure are met with longer and longer waits", async (t) => {
   life.abort();
   await asking;
   assert.deepEqual(hedges, [0, 1000, 3000, 7000, 15_000]);
-  assert.ok(rounds.length >= 6);
+  assert.ok(rounds.length >= 15);
   for (const [i, time] of rounds.slice(1).entries()) {
-    const [pause, least] = [time - (rounds[i] ?? 0), [500, 1000][i] ?? 2000];
-    assert.ok(pause >= least && pause <= 2 * least, rounds.join());
+    // The test's clock moves in steps, so each round is up to one step late.
+    const before = rounds[i] ?? 0;
+    const limit = (waited: number) => Math.min(Math.max(waited, 1000), 60_000);
+    assert.ok(time - before >= limit(before - 100 * i) / 2 && time - before <= limit(before) + 100, rounds.join());
   }
 });
 

@@ -232,6 +232,7 @@ func TestEveryReceiptAcrossTheCloseIsCounted(t *testing.T) {
 	c.replicas[0].skew.Store(int64(2 * time.Hour))
 	c.replicas[1].skew.Store(int64(100 * time.Hour))
 	c.replicas[2].skew.Store(int64(-time.Hour))
+	c.decided(0, c.Sign(&election.End{Deadline: c.Closes})) // A clock that jumps would otherwise count as a long outage.
 	time.Sleep(brief)
 	if phase := c.at(0).state.Summary().Phase; phase != election.Voting {
 		t.Fatalf("two fast clocks brought the phase %s", phase)

@@ -130,9 +130,6 @@ func TestADeadWebServerPutsOffTheLastCallButNotForLong(t *testing.T) {
 	c := openPoll(t, electiontest.Config{Replicas: 3, Edit: func(m *election.Manifest) {
 		m.Page, m.PageAddresses = election.Hash{1}, []string{host.URL + "/"}
 	}}, Options{})
-	for _, i := range c.all() {
-		c.eventually("the host is missed", c.at(i).reporter.HostSilent)
-	}
 	c.expectSpareTime()
 }
 
@@ -150,11 +147,7 @@ func unreachable(down election.Party) func(context.Context, election.Party) erro
 func (c *cluster) expectSpareTime() {
 	c.t.Helper()
 	c.setClocks(time.Until(time.Unix(c.at(0).state.Summary().Deadline+2, 0)), c.all()...)
-	c.eventually("the poll is held open, or closes", func() bool {
-		s := c.at(0).reporter.Status()
-		return s.HeldFor == boardapi.HeldForGrace || s.Phase != election.Voting
-	})
-	time.Sleep(brief)
+	time.Sleep(time.Second + brief)
 	if s := c.at(0).reporter.Status(); s.Phase != election.Voting {
 		c.t.Fatalf("members may still be on their way to another node, and the phase is %s", s.Phase)
 	}
@@ -179,4 +172,22 @@ func TestAPollStaysOpenWhileNoReplicasPublicURLAnswers(t *testing.T) {
 	}
 	reachable.Store(true)
 	c.awaitPhase(election.Mixing, 0)
+}
+
+// An intake node that is overloaded says that it is unwell, and goes on saving ballots.
+func TestDevicesMayClaimWhileBallotsAreSaved(t *testing.T) {
+	t.Parallel()
+	const members = 50
+	c := openPoll(t, electiontest.Config{Replicas: 1, Intakes: 1, Members: members}, Options{AskHealth: unreachable(election.Party{Role: election.Intake})})
+	canCast := func() bool { return c.at(0).health.ServeCanCast(httptest.NewRecorder(), nil) == nil }
+	c.eventually("devices may claim", canCast)
+	c.listPublicURLs(election.Intake)
+	c.eventually("devices wait for an intake node", func() bool { return !canCast() })
+	for _, v := range c.newVoters(members) {
+		c.decided(0, v.claim, v.ballot)
+		if time.Sleep(100 * time.Millisecond); canCast() {
+			return
+		}
+	}
+	t.Error("devices wait although ballots are being saved")
 }

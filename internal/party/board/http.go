@@ -67,6 +67,7 @@ func (r *replica) addReports() {
 	r.node.HandleFunc("GET "+checklist.Path, r.handle(r.reporter.ServeChecklist))
 	r.node.Private.HandleFunc("POST "+checklist.ErasedPath, r.only(r.handle(r.reporter.ServeErased), election.Mixer, election.Registrar))
 	r.node.HandleFunc("GET /can-vote", r.handle(r.health.ServeCanVote))
+	r.node.HandleFunc("GET /can-cast", r.handle(r.health.ServeCanCast))
 }
 
 func readBody(w http.ResponseWriter, req *http.Request, limit int64) ([]byte, error) {

@@ -269,7 +269,6 @@ func (r *replica) openRest(options Options) error {
 	r.endorser = &endorsing.Endorser{
 		Election: r.e, Self: r.self, Key: r.key, Now: r.now, State: r.state, Mesh: r.mesh, Pending: r.pending, Counter: r.counter,
 		Services: r.services, Chart: r.chart, Health: r.health, Wake: wakeEndorser, Unchecked: r.uncheckedSize, Restart: r.dueRestart,
-		HostSilent: func() bool { return r.reporter.HostSilent() },
 	}
 	r.reporter = &reporting.Reporter{
 		Monitor: r.health, Node: r.node, Now: r.now, Notary: r.notary, Swarm: r.blobs.Swarm, Counter: r.counter, Chart: r.chart,

@@ -147,6 +147,7 @@ func (is *issuer) serveShares(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return errNoIssuer
 	}
+	node.Favour(r.Context(), issuerParty(int(sealed[0])))
 	size, note, claims, err := parseRequest(is.Election, message)
 	if err != nil {
 		return err

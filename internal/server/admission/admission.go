@@ -3,8 +3,9 @@
 // It reads one kind of entry, and hands it to the role's work. These rules hold
 // however voters behave:
 //  1. No more of a body is read than an entry of that kind can hold.
-//  2. At most Limit entries are worked on at once, each for at most Timeout. The
-//     rest are told at once to retry, so memory and waits stay bounded.
+//  2. At most Limit entries are worked on at once, each for at most Timeout. A node
+//     that is behind takes no more than it can finish before their voters ask elsewhere.
+//     The rest are told at once to retry, so memory and waits stay bounded.
 //  3. Copies of one entry share one piece of work, and a recent final answer is
 //     repeated from memory, so a retry costs only a hash.
 //  4. Work that has begun goes on if its voter leaves, since a page that is being
@@ -33,6 +34,7 @@ import (
 	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/server/node"
+	"hustings/internal/util/hedge"
 	"hustings/internal/util/recent"
 )
 
@@ -41,10 +43,11 @@ const (
 	Limit = 8192
 	// Timeout is the longest that a node works on one entry.
 	Timeout = 8 * time.Second
-	// maxHealthyWait is the longest that a healthy node keeps a voter waiting.
-	maxHealthyWait = 2 * time.Second
+	// New connections wait for their handshake while the entries under way would take fullTime to finish.
+	// That is a little before the node would refuse their requests, and so waste the handshake.
+	fullTime = hedge.AnswerTime * 3 / 4
 	// recoveryTime is how long a node counts as overloaded after it has turned a voter away.
-	// It covers the pause that the voter makes before trying again.
+	// Every replica asks for its health within that time.
 	recoveryTime = 2 * time.Second
 	// cachedAnswers is the number of recent final answers that are always kept.
 	cachedAnswers = 8192
@@ -70,6 +73,7 @@ type Handler[E election.Entry] struct {
 	final   recent.Map[election.Hash, *job]
 	// failed is when the node last turned a voter away, or answered one too slowly.
 	failed time.Time
+	pace   pace
 }
 
 // job is the work on one entry. Its outcome is set when done closes.
@@ -89,6 +93,7 @@ func New[E election.Entry](n *node.Node, kind election.Kind, size int, contentTy
 		node: n, kind: kind, size: size, contentType: []string{contentType}, work: work,
 		running: map[election.Hash]*job{}, final: recent.Map[election.Hash, *job]{Size: cachedAnswers},
 	}
+	n.HoldHandshakes(h.full)
 	factory := promauto.With(n.Metrics)
 	h.answers = factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "hustings_voter_requests_total", Help: "Claims or ballots answered, by outcome.",
@@ -167,7 +172,7 @@ func (h *Handler[E]) join(id election.Hash) (j *job, mine bool) {
 	if j = cmp.Or(h.running[id], h.final.Get(id)); j != nil {
 		return j, false
 	}
-	if len(h.running) >= Limit {
+	if len(h.running) >= Limit || h.behind() && len(h.running) >= h.pace.within(hedge.AnswerTime) {
 		h.failed = time.Now()
 		return nil, false
 	}
@@ -193,7 +198,11 @@ func (h *Handler[E]) finish(j *job) {
 	defer h.mu.Unlock()
 	delete(h.running, j.id)
 	h.byAge.Remove(j.place)
-	if took > maxHealthyWait || outcome(j.err) == "busy" {
+	answered := outcome(j.err) != "busy"
+	if answered {
+		h.pace.count()
+	}
+	if took > hedge.AnswerTime || !answered {
 		h.failed = time.Now()
 	}
 	// Other refusals are not cached, because some, such as "too early", stop being true.
@@ -203,11 +212,24 @@ func (h *Handler[E]) finish(j *job) {
 	close(j.done)
 }
 
+// full reports whether the node has as much work as it should take.
+func (h *Handler[E]) full() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return len(h.running) >= h.pace.within(fullTime)
+}
+
+// behind reports whether the node is turning voters away or keeping them waiting. The caller holds the lock.
+func (h *Handler[E]) behind() bool {
+	oldest := h.byAge.Front()
+	return time.Since(h.failed) < recoveryTime || oldest != nil && time.Since(oldest.Value.(*job).began) > hedge.AnswerTime
+}
+
 // Health says why a voter who came now could not count on an answer in good time.
 func (h *Handler[E]) Health() error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if oldest := h.byAge.Front(); time.Since(h.failed) < recoveryTime || oldest != nil && time.Since(oldest.Value.(*job).began) > maxHealthyWait {
+	if h.behind() {
 		return errors.New("this node is turning voters away or keeping them waiting: it is overloaded, or a node that it needs is out")
 	}
 	return nil

@@ -21,6 +21,7 @@ import (
 	"hustings/internal/server/admission"
 	"hustings/internal/server/node"
 	"hustings/internal/testkit/electiontest"
+	"hustings/internal/util/wait"
 )
 
 // countedHandler is a handler for claims, whose work is counted.
@@ -156,6 +157,39 @@ func TestOverloadIsShedAndStuckWorkEnds(t *testing.T) {
 		stuck.Store(false)
 		if w := d.sendClaim(0); w.Code != http.StatusOK {
 			t.Errorf("after the overload: %d %s", w.Code, w.Body)
+		}
+	})
+}
+
+// The work stands for a board that saves 200 entries a second, in order, including those that nobody waits for any more.
+func TestANodeUnderACrowdTakesOnlyWhatItCanFinish(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit, crowd = 200, 600 // a second
+		var mu sync.Mutex
+		free := time.Now().Add(10 * time.Second) // An outage comes first.
+		d := newHandler(t, func(ctx context.Context) error {
+			mu.Lock()
+			turn := max(time.Until(free), 0) + time.Second/limit
+			free = time.Now().Add(turn)
+			mu.Unlock()
+			wait.Sleep(ctx, turn)
+			return ctx.Err()
+		})
+		var served atomic.Int64
+		var wg sync.WaitGroup
+		defer wg.Wait()
+		for slot := range 30 * crowd {
+			if time.Sleep(time.Second / crowd); slot == 25*crowd {
+				served.Store(0)
+			}
+			wg.Go(func() {
+				if began := time.Now(); d.sendClaim(slot).Code == http.StatusOK && time.Since(began) < 3*time.Second {
+					served.Add(1)
+				}
+			})
+		}
+		if got := served.Load() / 5; got < limit*9/10 {
+			t.Errorf("%d voters a second were served in good time, and the board could serve %d", got, limit)
 		}
 	})
 }

@@ -56,6 +56,31 @@ func TestTheGateServesHandshakesFirstAndUnderOverloadTheNewest(t *testing.T) {
 	})
 }
 
+func TestAFullRoleHoldsHandshakesButNotOpenConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var full atomic.Bool
+		full.Store(true)
+		g := &gate{room: func(int) int { return 1000 }, full: full.Load}
+		var in [crowdLine + 1]atomic.Int64
+		for line := range in {
+			for range 100 {
+				go func() {
+					g.pass(t.Context(), line)
+					in[line].Add(1)
+				}()
+			}
+			time.Sleep(fullTrickleTicks*gateTick + gateTick/4)
+		}
+		if in[handshakeLine].Load() != 2 || in[crowdLine].Load() != 100 {
+			t.Errorf("%d handshakes and %d requests came in, want 2 and 100", in[handshakeLine].Load(), in[crowdLine].Load())
+		}
+		full.Store(false)
+		if time.Sleep(2 * gateTick); in[handshakeLine].Load() != 100 {
+			t.Errorf("once the role had room, %d handshakes came in", in[handshakeLine].Load())
+		}
+	})
+}
+
 // A steadyListener gets a connection every millisecond.
 type steadyListener struct {
 	net.Listener

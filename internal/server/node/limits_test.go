@@ -11,6 +11,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"hustings/internal/protocol/election"
 )
 
 // visitor is one connection to a server.
@@ -97,6 +99,31 @@ func TestAReleasedConnectionOutlastsAnyFlood(t *testing.T) {
 	fmt.Fprint(party, "x")
 	if response, err := http.ReadResponse(bufio.NewReader(party), nil); err != nil || response.Body.Close() != nil {
 		t.Error("the party's upload was cut off:", err)
+	}
+}
+
+func TestAPartysLatestConnectionOutlastsACrowd(t *testing.T) {
+	l := newLimiter(4*connectionMemory, 1)
+	open := func(favoured bool, requests int) *connection {
+		conn, _ := net.Pipe()
+		c := l.accept(t.Context(), conn).Value(connectionKey{}).(*connection)
+		if favoured {
+			Favour(context.WithValue(t.Context(), requestKey{}, &queueItem{limiter: l, conn: c}), election.Party{Role: election.Issuer})
+		}
+		for range requests {
+			l.change((&queueItem{limiter: l, conn: c, memory: requestMemory}).enter)
+		}
+		return c
+	}
+	former, latest := open(true, 0), open(true, 1)
+	for range 100 {
+		open(false, 1)
+	}
+	if !former.dropped || latest.dropped {
+		t.Errorf("the party's former connection was dropped: %v; its latest: %v", former.dropped, latest.dropped)
+	}
+	if open(true, 100).crowding.Load() != nil {
+		t.Error("a party's requests wait at the gate")
 	}
 }
 

@@ -6,13 +6,11 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/checklist"
 	"hustings/internal/server/node"
-	"hustings/internal/server/site"
 	"hustings/internal/util/durable"
 )
 
@@ -38,13 +36,6 @@ func (r *Reporter) checklist() *checklist.List {
 
 // Probe keeps asking after the other parties' addresses and clocks.
 func (r *Reporter) Probe(ctx context.Context) error { return r.prober.Run(ctx, r.Node.Identity) }
-
-// HostSilent reports whether a page address in the manifest gave no page when it was last checked.
-func (r *Reporter) HostSilent() bool {
-	return slices.ContainsFunc(r.prober.Hosts(), func(h checklist.Host) bool {
-		return h.State == site.Silent && slices.Contains(r.Election.PageAddresses, h.Address)
-	})
-}
 
 // WatchHosts keeps checking the voting page at each of its addresses.
 func (r *Reporter) WatchHosts(ctx context.Context) error {

@@ -1,0 +1,49 @@
+package hedge
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// This file is the schedule by which members' devices try again, and the waits that follow from it for the
+// close of a poll. The voting page has the same numbers, in web/client/nodes.ts.
+const (
+	// FirstHedge is how long a device waits for a node before it asks a second one as well. The wait then doubles.
+	FirstHedge = time.Second
+	// Linger is how long a device that has asked every node waits for the silent ones, before it gives the round up.
+	Linger = 3 * time.Second
+	// shortestGap and longestGap bound gapLimit.
+	shortestGap, longestGap = time.Second, time.Minute
+	// FirstLinkWait is how long a member is taken to wait for a link in their letter before they try the next.
+	// The wait then doubles, up to lastLinkWait.
+	FirstLinkWait = 3 * time.Second
+	lastLinkWait  = 4 * FirstLinkWait
+
+	// AnswerTime is the longest that a node which is well keeps a member waiting.
+	AnswerTime = 2 * time.Second
+	// RoundTime lets a device be served by the third node that it asks, after two that stay silent.
+	RoundTime = FirstHedge + 2*FirstHedge + AnswerTime
+	// VisitTime lets a member load the page from the third link, after two that stay silent, and then claim.
+	VisitTime = FirstLinkWait + 2*FirstLinkWait + FirstHedge + RoundTime
+	// LateVisitTime is the same for a member who has been trying their links for some time.
+	LateVisitTime = 3*lastLinkWait + FirstHedge + RoundTime
+)
+
+// Rounds spaces a device's rounds, in each of which it asks every node once. The zero value is ready.
+//
+// The gap grows with the time that the device has waited, so a crowd that builds up in an outage asks ever
+// less often. With a short, fixed gap, the crowd's requests would soon be more than the nodes can even refuse.
+type Rounds struct{ waited time.Duration }
+
+// Gap draws the least time from the start of one round to the start of the next.
+func (r *Rounds) Gap() time.Duration {
+	half := gapLimit(r.waited) / 2
+	gap := half + rand.N(half)
+	r.waited += gap
+	return gap
+}
+
+func gapLimit(waited time.Duration) time.Duration { return min(max(waited, shortestGap), longestGap) }
+
+// ReturnTime is how long after an outage of some length every device that waited through it has been served.
+func ReturnTime(outage time.Duration) time.Duration { return Linger + gapLimit(outage) + RoundTime }
