@@ -15,20 +15,22 @@ import (
 
 func newBoardCommand() *cobra.Command {
 	var (
-		options    board.Options
-		readMiB    int
-		acceptRisk bool
-		without    []int
-		liar       int
+		options board.Options
+		readMiB int
+		without []int
+		liar    int
 	)
 	cmd := cli.NodeCommand(election.Board, "Run a replica of the public board", func(ctx context.Context, n *node.Node) error {
-		options.ReadRate = readMiB << 20
+		if options.ReadRate = readMiB << 20; options.AcceptRisk {
+			n.Log.Warn("start this replica without --accept-risk once the board works", "risk", board.UnvouchedRisk)
+		}
 		return board.Run(ctx, n, options)
 	})
 	cmd.Long = "Run a replica of the public board. A replica with an empty, old or damaged data folder\n" +
 		"fetches what it lacks from the others, so a new machine needs only the key folder.\n\n" +
-		"When most replicas start at once, they wait for the rest. Four of five go on by themselves\n" +
-		"once the mixers answer. If two are gone for good, or one in an election of version 1, start\n" +
+		"When most replicas start at once, they wait until four of five are there, and the mixers and\n" +
+		"issuers have shown that no entry is lost. If those cannot be started, add --accept-risk.\n" +
+		"If two replicas are gone for good, or one in an election of version 1, start\n" +
 		"each of the others with --without and their numbers. If the status says that the log has\n" +
 		"split, start each of the others with --resolve-split and the number of the one that lied."
 	cmd.PreRunE = func(*cobra.Command, []string) error {
@@ -39,7 +41,7 @@ func newBoardCommand() *cobra.Command {
 		if options.Split = cmd.Flags().Changed("resolve-split"); options.Split {
 			without, risk = append(without, liar), board.SplitRisk
 		}
-		if len(without) > 0 && !acceptRisk {
+		if len(without) > 0 && !options.AcceptRisk {
 			return cli.Usagef("%s. To go on all the same, add --accept-risk", risk)
 		}
 		for _, number := range without {
@@ -52,7 +54,7 @@ func newBoardCommand() *cobra.Command {
 	flags.StringVar(&options.Page, "page", "", "the election's voting page, a `file` from hustings page, if this release has another")
 	flags.IntSliceVar(&without, "without", nil, "go on without the replicas with these `numbers`, which are gone for good")
 	flags.IntVar(&liar, "resolve-split", 0, "choose one branch of a split log, without the replica with this `number`")
-	flags.BoolVar(&acceptRisk, "accept-risk", false, "accept the risk that --without or --resolve-split states")
+	flags.BoolVar(&options.AcceptRisk, "accept-risk", false, "restart without the mixers and issuers that do not answer, and accept the risk that --without or --resolve-split states")
 	cmd.MarkFlagsMutuallyExclusive("without", "resolve-split")
 	return cmd
 }

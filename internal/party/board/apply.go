@@ -69,6 +69,7 @@ func (r *replica) watchSize() (int64, <-chan struct{}) {
 
 // reach tells the notary and the other tasks how far the state machine has come.
 func (r *replica) reach(now applied, steps ...notary.Step) {
+	r.notary.SetPhase(r.state.Summary().Phase)
 	r.notary.Applied(r.fence(now), steps...)
 	r.applied.Set(now)
 	r.wakeNotary.Raise()

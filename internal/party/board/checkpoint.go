@@ -20,10 +20,13 @@ const saveGap = time.Second
 
 // openNotary starts the notary from the log and the saved checkpoint. It returns
 // what consensus needs to know of the witnesses, or nil if there are none.
-func (r *replica) openNotary(split bool) (*core.Witnessed, error) {
+func (r *replica) openNotary(options Options) (*core.Witnessed, error) {
 	config := notary.Config{
 		Quorum: r.quorum, Self: r.self, Keys: signingKeys{record.ManifestKeys{Election: r.e}, r.key},
-		Log: r.store, Start: r.applied.Load().Tree, Split: split,
+		Log: r.store, Start: r.applied.Load().Tree, Split: options.Split, AcceptRisk: options.AcceptRisk,
+	}
+	if len(r.e.Replicas) > 1 { // A lone replica is a club's, whose issuer has the same disk.
+		config.Issuers, config.IssuerThreshold = len(r.e.Issuers), r.e.IssuerThreshold
 	}
 	// The saved checkpoint may be longer than the log, which then must catch up with it.
 	note, err := durable.ReadFile(r.path(record.CheckpointFile), record.MaxCheckpointSize)
@@ -44,8 +47,8 @@ func (r *replica) openNotary(split bool) (*core.Witnessed, error) {
 		return nil, err
 	}
 	return &core.Witnessed{
-		Log: r.notary, HeadsNeeded: config.HeadsNeeded(), MayOmit: r.quorum.MayOmit(), Alone: r.quorum.Alone,
-		Split: split, Barred: r.liars.Barred, Term: r.liars.Term,
+		Log: r.notary, HeadsNeeded: config.HeadsNeeded(), MayOmit: r.quorum.MayOmit(), Signers: r.quorum.Signers, Alone: r.quorum.Alone,
+		Split: options.Split, Barred: r.liars.Barred, Term: r.liars.Term,
 	}, nil
 }
 
@@ -92,7 +95,7 @@ func (r *replica) carryOut(ctx context.Context, out notary.Output) error {
 		r.mesh.Announce()
 	}
 	for _, request := range out.Requests {
-		r.tasks.Go(func() { r.askWitness(ctx, request) })
+		r.tasks.Go(func() { r.ask(ctx, request) })
 	}
 	return nil
 }

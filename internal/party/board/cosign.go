@@ -3,6 +3,7 @@ package board
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"time"
 
 	"hustings/internal/party/board/consensus/core"
@@ -12,7 +13,7 @@ import (
 	"hustings/internal/protocol/record/boardapi"
 )
 
-// witnessTimeout bounds one request to a witness.
+// witnessTimeout bounds one request to a witness or an issuer.
 const witnessTimeout = 3 * time.Second
 
 // signingKeys are a replica's notary.Keys.
@@ -23,11 +24,35 @@ type signingKeys struct {
 
 func (k signingKeys) Sign(h record.Head) []byte { return ed25519.Sign(k.key, h.Body(k.Election)) }
 
-// askWitness carries out one of the notary's requests.
-func (r *replica) askWitness(ctx context.Context, request notary.Request) {
+// ask carries out one of the notary's requests.
+func (r *replica) ask(ctx context.Context, request notary.Request) {
 	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
 	defer cancel()
-	var answer notary.Answer
+	if request.Issuer {
+		r.notary.Answer(request, r.askIssuer(ctx, request.Witness))
+	} else {
+		r.notary.Answer(request, r.askWitness(ctx, request))
+	}
+	r.wakeNotary.Raise()
+}
+
+// askIssuer returns the last checkpoint that an issuer has read. One without a public URL has served no voter.
+func (r *replica) askIssuer(ctx context.Context, index int) (answer notary.Answer) {
+	issuer := r.node.PublicPeer(election.Party{Role: election.Issuer, Index: index})
+	if issuer.URL == "" {
+		return answer
+	}
+	note, err := record.Call(ctx, issuer.Client, issuer.URL+"/checkpoint", nil, record.MaxCheckpointSize, witnessTimeout)
+	if problem, ok := errors.AsType[*record.Problem](err); ok && problem.Code == record.NotFound {
+		return answer
+	}
+	if answer.Err = err; err == nil {
+		answer.Head, answer.Err = record.ParseNote(r.e, note)
+	}
+	return answer
+}
+
+func (r *replica) askWitness(ctx context.Context, request notary.Request) (answer notary.Answer) {
 	witness := r.node.Peer(election.Party{Role: election.Mixer, Index: request.Witness})
 	if request.Addition == nil {
 		answer.Head, answer.Err = boardapi.AskHead(ctx, r.e, witness)
@@ -35,8 +60,7 @@ func (r *replica) askWitness(ctx context.Context, request notary.Request) {
 		answer.Cosignature, answer.Err = boardapi.AddCheckpoint(ctx, r.e, request.Witness, witness, request.Addition)
 	}
 	r.witnessErrors[request.Witness].Set(answer.Err)
-	r.notary.Answer(request, answer)
-	r.wakeNotary.Raise()
+	return answer
 }
 
 // restartEntry returns the entry that a log needs in the epoch of a term, or nil in the first epoch.

@@ -2,12 +2,17 @@ package board
 
 import (
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"hustings/internal/party/board/consensus/core"
+	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/testkit/electiontest"
@@ -68,4 +73,95 @@ func TestLoneReplicaThatLostSavedBallotsStops(t *testing.T) {
 			}
 		})
 	}
+}
+
+// wantOutgrown waits until some replicas say that the log was once longer, and demands that they take no entry.
+func (c *cluster) wantOutgrown(entry []byte, replicas ...int) {
+	c.t.Helper()
+	for _, i := range replicas {
+		c.eventually("the status says why the board waits", func() bool {
+			return strings.Contains(c.at(i).reporter.Status().Waiting, "The log was once longer")
+		})
+	}
+	c.wantNoAnswer(entry, replicas...)
+}
+
+// The mixers start later than the replicas. The ballots are lost with the three disks until one of those is found.
+func TestFiveReplicasDoNotGoOnFromALogThatTheWitnessesHaveOutgrown(t *testing.T) {
+	t.Parallel()
+	c := openPoll(t, sevenWitnesses, Options{})
+	v := c.newVoters(2)
+	c.audit()
+	found, backups := c.replicas[0].dir, []string{c.backup(0), c.backup(1), c.backup(2)}
+	c.partition([]int{3, 4})
+	saved := c.vote(v[:1], 0)()
+	c.stop(c.all()...)
+	for i, backup := range backups {
+		c.replace(i, backup)
+	}
+	c.partition()
+	c.keepWitnesses(0)
+	c.start(c.all()...)
+	c.awaitWaitingFor(3, "mixer:1", "mixer:2", "mixer:3", "mixer:4", "mixer:5", "mixer:6", "mixer:7")
+	c.wantNoAnswer(v[0].claim, c.all()...)
+	c.keepWitnesses(7)
+	c.wantOutgrown(v[0].claim, c.all()...)
+
+	c.replace(0, found)
+	c.start(0)
+	c.audit(append(saved, c.vote(v[1:], 0)()...)...)
+	if second := c.decided(3, v[0].second)[0]; reasonOf(second) != election.Taken {
+		t.Errorf("a credential's second ballot got %+v", second)
+	}
+}
+
+// Four replicas sign while the mixers are down. Three of them are rolled back, and the fourth is switched off.
+func TestFourReplicasDoNotGoOnFromALogThatTheIssuersHaveOutgrown(t *testing.T) {
+	t.Parallel()
+	c := openPoll(t, sevenWitnesses, Options{})
+	v := c.newVoters(2)
+	c.audit()
+	backups := []string{c.backup(0), c.backup(1), c.backup(2)}
+	c.keepWitnesses(0)
+	c.stop(4)
+	saved := c.vote(v[:1], 0)()
+	c.stop(c.all()...)
+	for i, backup := range backups {
+		c.replace(i, backup)
+	}
+	c.keepWitnesses(7)
+
+	var up atomic.Bool
+	issuer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		if !up.Load() || req.URL.Path != "/checkpoint" {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		_, _ = w.Write(saved[1].Checkpoint.Note)
+	}))
+	defer issuer.Close()
+	var issuers []string
+	for i := range c.Issuers {
+		party := election.Party{Role: election.Issuer, Index: i}
+		issuers = append(issuers, party.String())
+		for _, m := range c.replicas {
+			m.network.Nodes[party] = record.Address{Public: issuer.URL}
+		}
+	}
+	c.start(others(3)...)
+	c.awaitWaitingFor(0, append([]string{"board:4"}, issuers...)...)
+	up.Store(true)
+	c.wantOutgrown(v[0].claim, others(3)...)
+	c.start(3)
+	c.audit(append(saved, c.vote(v[1:], 0)()...)...)
+}
+
+func TestReplicasRestartWithoutWitnessesIfTheirOperatorsAcceptTheRisk(t *testing.T) {
+	t.Parallel()
+	c := openPoll(t, sevenWitnesses, Options{})
+	c.stop(c.all()...)
+	c.keepWitnesses(0)
+	c.options.AcceptRisk = true
+	c.start(c.all()...)
+	c.audit(c.vote(c.newVoters(1), 0)()...)
 }

@@ -83,6 +83,8 @@ type Options struct {
 	Without []int
 	// Split resolves a split log without the one replica in Without. See [SplitRisk].
 	Split bool
+	// AcceptRisk lets most replicas restart without the mixers and issuers that do not answer. See [UnvouchedRisk].
+	AcceptRisk bool
 	// Retain is how many bytes of consensus batches are kept for replicas that lag.
 	Retain uint64
 	// Clock gives the time by which the poll opens and closes.
@@ -95,6 +97,10 @@ type Options struct {
 	// WrapStream lets another program stand between this replica and its streams to the others.
 	WrapStream func(gossip.Stream) net.Conn
 }
+
+// UnvouchedRisk is what to tell an operator who sets Options.AcceptRisk.
+const UnvouchedRisk = "if most replicas have lost or rolled back their data, a restart without the mixers and issuers " +
+	"loses ballots that have receipts, and the board signs a log that contradicts an earlier one"
 
 // WithoutRisk is what to tell an operator who sets Options.Without.
 const WithoutRisk = "going on without a replica gives up whatever it alone still holds: " +
@@ -228,7 +234,7 @@ func (r *replica) openRest(options Options) error {
 			return err
 		}
 	}
-	witnessed, err := r.openNotary(options.Split)
+	witnessed, err := r.openNotary(options)
 	if err != nil {
 		return err
 	}
@@ -302,7 +308,7 @@ func (r *replica) run(ctx context.Context) error {
 			return err
 		}
 		r.log.Info("replayed the log", "entries", r.applied.Load().N, "seconds", time.Since(began).Seconds())
-		r.notary.Applied(r.fence(r.applied.Load()))
+		r.reach(r.applied.Load())
 		r.replayed.Store(true)
 		start(r.consensus.Run, r.pending.Run, r.runSyncer, r.runChecker, r.runNotary, r.runCheckpointSaver, r.health.Run, r.endorser.Run, r.services.RunMixers,
 			func(ctx context.Context) error { return r.mesh.Run(ctx, r.consensus.Tell) },

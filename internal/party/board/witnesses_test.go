@@ -118,8 +118,8 @@ func TestFourReplicasRestartOnceWitnessesAnswer(t *testing.T) {
 	c.keepWitnesses(0)
 	c.start(4)
 	c.audit()
-	c.stop(c.all()...)
-	c.start(c.all()...)
+	c.stop(0, 1)
+	c.start(0, 1)
 	entries := c.audit(append(receipts, c.vote(v[4:], 0)()...)...)
 	if !slices.ContainsFunc(entries, func(raw []byte) bool { return election.Kind(raw[0]) == election.KindRestart }) {
 		t.Error("the log has no restart entry")

@@ -206,7 +206,7 @@ func (m *member) State() core.LogState {
 	return core.LogState{Tree: treeOf(m.records()), Settled: math.MaxUint64}
 }
 func (m *member) Prefix(size int64) tlog.Tree { return treeOf(m.records()[:size]) }
-func (m *member) Heads(uint64) (int, bool)    { return 0, false }
+func (m *member) Survey(uint64) core.Survey   { return core.Survey{Complete: true, Vouches: true} }
 
 func (m *member) TreeAt(index uint64) (tlog.Tree, bool) {
 	return treeOf(slices.DeleteFunc(slices.Clone(m.records()), func(r record) bool { return r.Index > index })), true
@@ -215,7 +215,7 @@ func (m *member) TreeAt(index uint64) (tlog.Tree, bool) {
 func (m *member) start() {
 	var witnessed *core.Witnessed
 	if size := len(m.c.members); m.c.witnessed {
-		witnessed = &core.Witnessed{Log: m, HeadsNeeded: 5, MayOmit: size > 2, Alone: min(size, size/2+2)}
+		witnessed = &core.Witnessed{Log: m, HeadsNeeded: 5, MayOmit: size > 2, Signers: size/2 + 1, Alone: min(size, size/2+2)}
 	}
 	node, err := Open(Config{
 		Config: core.Config{Self: m.id, Replicas: len(m.c.members), Stored: m.snapshot(), Retain: m.c.retain, Witnessed: witnessed},

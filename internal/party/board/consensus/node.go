@@ -195,7 +195,7 @@ func (n *Node) do(event func()) {
 
 func (n *Node) publish(s core.Status) {
 	if old := n.status.Load(); s.Phase != old.Phase || s.Leader != old.Leader || s.Term != old.Term || s.Restoring != old.Restoring ||
-		s.LeftOut != old.LeftOut || !slices.Equal(s.WaitingFor, old.WaitingFor) || !slices.Equal(s.Barred, old.Barred) {
+		s.LeftOut != old.LeftOut || s.Doubt != old.Doubt || !slices.Equal(s.WaitingFor, old.WaitingFor) || !slices.Equal(s.Barred, old.Barred) {
 		n.status.Set(s)
 	}
 }
@@ -213,7 +213,10 @@ func (n *Node) tick() {
 			var s core.Status
 			s, changed = n.Status()
 			n.logger.Info("replication status", "phase", s.Phase.String(), "leader", s.Leader+1, "term", s.Term,
-				"restoring", s.Restoring, "waiting_for", fromOne(s.WaitingFor), "left_out_in_turn", s.LeftOut+1, "barred", fromOne(s.Barred))
+				"restoring", s.Restoring, "waiting_for", fromOne(s.WaitingFor), "left_out_in_turn", s.LeftOut+1, "barred", fromOne(s.Barred), "awaits_mixers_or_issuers", s.Doubt == core.Unvouched)
+			if s.Doubt == core.Outgrown {
+				n.logger.Error("the board does not restart", "error", core.ErrLost)
+			}
 		case <-n.life.Done():
 			return
 		}

@@ -25,7 +25,9 @@ const (
 
 // A Request is an Addition for a witness, or if that is nil a question for its head.
 type Request struct {
-	Witness  int
+	Witness int
+	// Issuer says that the question is for the issuer of that index, whose head is the last checkpoint that it has read.
+	Issuer   bool
 	Addition *boardapi.Addition
 	survey   uint64
 }
@@ -39,7 +41,7 @@ type Answer struct {
 }
 
 // cosigning is the state of a notary's requests to the witnesses. In a round, it asks
-// every witness to cosign one tree. In a survey, it asks every witness for its head.
+// every witness to cosign one tree.
 type cosigning struct {
 	witnesses []witness
 
@@ -53,19 +55,13 @@ type cosigning struct {
 	refreshAt  int
 
 	longestHead int64 // the size of the longest head that any witness has shown
-
-	survey   uint64 // see core.SignedLog
-	surveyAt int    // the tick of the last call of Heads
 }
 
 // A witness holds what the notary knows of one witness.
 type witness struct {
 	size  int64 // of its head
 	known bool  // its head has been seen, and has not moved beyond this log since
-	busy  bool  // a request is on its way
-	askAt int
-	// In the current survey:
-	answered, extended bool // it gave its head, and this log extends that
+	informant
 	// In the current round:
 	tries  int
 	failed bool
@@ -112,6 +108,7 @@ func (n *Notary) cosign(leader int) {
 	for i := range n.witnesses {
 		n.request(i)
 	}
+	n.askIssuers()
 }
 
 // progressed notes that a checkpoint came to stand without a round by this replica.
@@ -142,11 +139,10 @@ func clone(c *record.SignedTree) *record.SignedTree {
 // request gives an idle witness its next request, if it has one.
 func (n *Notary) request(i int) {
 	w := &n.witnesses[i]
-	surveying := n.survey != 0 && n.now-n.surveyAt < askTicks
 	due := n.round != nil && !w.failed && w.tries < maxTries
 	switch {
 	case w.busy:
-	case n.now >= w.askAt && (!w.known || !due && (surveying || n.stalled >= stalledTicks)):
+	case n.now >= w.askAt && (!w.known || !due && (n.surveying() || n.stalled >= stalledTicks)):
 		w.busy = true
 		n.out.Requests = append(n.out.Requests, Request{Witness: i, survey: n.survey})
 	case !due:
@@ -184,6 +180,10 @@ func (n *Notary) fail(w *witness) {
 func (n *Notary) Answer(r Request, a Answer) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if r.Issuer {
+		n.takeCheckpoint(&n.issuers[r.Witness], r, a)
+		return
+	}
 	w := &n.witnesses[r.Witness]
 	if w.busy = false; r.Addition == nil {
 		n.takeHead(w, r, a)
@@ -220,7 +220,7 @@ func (n *Notary) confirm(c *record.SignedTree, own bool) {
 func (n *Notary) takeHead(w *witness, r Request, a Answer) {
 	head := a.Head
 	if r.survey == n.survey {
-		w.askAt = n.now + askTicks
+		w.asked, w.askAt = true, n.now+askTicks
 	}
 	if a.Err != nil || head != nil && !n.wellSigned(head) {
 		return
@@ -238,24 +238,6 @@ func (n *Notary) takeHead(w *witness, r Request, a Answer) {
 		// of its signers. This replica finishes the round with the signatures in the head.
 		n.unfinished = head
 	}
-}
-
-// Heads implements core.SignedLog.
-func (n *Notary) Heads(survey uint64) (extended int, outvoted bool) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	others := 0
-	for i := range n.witnesses {
-		if w := &n.witnesses[i]; survey != n.survey {
-			w.answered, w.extended, w.askAt = false, false, 0
-		} else if w.extended {
-			extended++
-		} else if w.answered {
-			others++
-		}
-	}
-	n.survey, n.surveyAt = survey, n.now
-	return extended, len(n.witnesses)-others < n.cfg.HeadsNeeded()
 }
 
 // Stalled reports whether the replica has been waiting to join, or for a checkpoint, for a while.

@@ -12,18 +12,35 @@ import (
 // News is what one replica's notary tells another's. It may be lost or repeated.
 type News struct {
 	Signatures []Signature `json:",omitempty"`
-	// Tree is the sender's whole log.
-	Tree   tlog.Tree
-	Offers []Offer `json:",omitempty"`
+	// Tree is the sender's whole log, and Standing the size of its longest checkpoint within that.
+	Tree     tlog.Tree
+	Standing int64
+	Offers   []Offer `json:",omitempty"`
 }
 
 // An Offer is a standing checkpoint, or a provisional head with its cosignatures.
-// For a peer whose log is shorter, Prefix is the offered log at the peer's size
-// and Proof shows that, so that the peer can tell lagging from diverging.
 type Offer struct {
 	record.SignedTree
-	Prefix tlog.Tree
-	Proof  tlog.TreeProof
+	// AtTree lets a peer whose log is shorter tell lagging from diverging. AtStanding lets one that diverges tell a lost branch from a fork.
+	AtTree, AtStanding Prefix `json:",omitzero"`
+}
+
+// A Prefix is an offered log at an earlier size, with the proof of that.
+type Prefix struct {
+	tlog.Tree
+	Proof tlog.TreeProof
+}
+
+func (p Prefix) of(c *record.SignedTree) bool {
+	return tlog.CheckTree(p.Proof, c.N, c.Hash, p.N, p.Hash) == nil
+}
+
+// prefixOf returns the standing log at a size, or nothing if that is not a shorter one.
+func (n *Notary) prefixOf(size int64) Prefix {
+	if size <= 0 || size >= n.standing.N {
+		return Prefix{}
+	}
+	return Prefix{n.prefix(size), n.prove(n.standing.N, size)}
 }
 
 // A peer is what a notary has heard from another replica.
@@ -31,6 +48,7 @@ type peer struct {
 	signatures []Signature // in rising order
 	heardUntil int         // the tick until which tree counts as current
 	tree       tlog.Tree
+	standing   int64
 }
 
 func (n *Notary) hears(p *peer) bool { return n.now < p.heardUntil }
@@ -45,14 +63,14 @@ func (n *Notary) News(full bool) (all []News) {
 	}
 	signatures := slices.Clone(n.own[max(0, len(n.own)-n.unsent):])
 	for _, p := range n.peers {
-		news := News{Signatures: signatures, Tree: n.tip()}
+		news := News{Signatures: signatures, Tree: n.tip(), Standing: size(n.standing)}
 		if w := n.witnessed; w != nil && w.N >= size(n.standing) && (n.announce || full && w.Provisional) {
 			news.Offers = append(news.Offers, Offer{SignedTree: *w})
 		}
 		if best := n.best(); full && best != nil {
 			offer := Offer{SignedTree: *best}
-			if best == n.standing && 0 < p.tree.N && p.tree.N < best.N {
-				offer.Prefix, offer.Proof = n.prefix(p.tree.N), n.prove(best.N, p.tree.N)
+			if best == n.standing {
+				offer.AtTree, offer.AtStanding = n.prefixOf(p.tree.N), n.prefixOf(p.standing)
 			}
 			news.Offers = append(news.Offers, offer)
 		}
@@ -67,7 +85,7 @@ func (n *Notary) Hear(replica int, news News) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	p := &n.peers[replica]
-	p.heardUntil, p.tree = n.now+silentTicks, news.Tree
+	p.heardUntil, p.tree, p.standing = n.now+silentTicks, news.Tree, news.Standing
 	for _, s := range lastOf(news.Signatures) { // Consensus waits for this lock, and no honest peer sends more.
 		if len(s.Bytes) > ed25519.SignatureSize {
 			continue
@@ -96,9 +114,13 @@ func (n *Notary) consider(offer Offer) {
 	if c.N <= size(n.standing) && n.standing != nil && n.extends(c.Tree) || !q.Stands(c) || !n.wellSigned(c) {
 		return
 	}
-	if prefix := offer.Prefix; prefix.N <= n.tip().N && !n.extends(prefix) &&
-		tlog.CheckTree(offer.Proof, c.N, c.Hash, prefix.N, prefix.Hash) == nil {
-		n.contradicted(c)
+	conflicts := func(p Prefix) bool { return p.N <= n.tip().N && !n.extends(p.Tree) && p.of(c) }
+	if base := offer.AtStanding; base.N <= size(n.standing) && conflicts(base) {
+		n.noteFork()
+		return
+	}
+	if conflicts(offer.AtTree) || c.N <= n.tip().N && !n.extends(c.Tree) {
+		n.contradicted(c, offer.AtStanding.N == size(n.standing) && offer.AtStanding.of(c))
 		return
 	}
 	if c.N > size(n.best()) {

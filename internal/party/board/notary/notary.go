@@ -9,6 +9,7 @@
 //  2. It signs nothing while it knows of a standing checkpoint beyond its log.
 //  3. If a standing checkpoint contradicts its log, it stops with a [SetAside].
 //     The next start is given that checkpoint, and so signs only what extends it.
+//     If it contradicts a part that stands too, it stops with [ErrForked] instead.
 //  4. In a new epoch it signs only provisional heads, until witnesses have
 //     cosigned one that holds the epoch's restart entry. From then on they refuse
 //     any older checkpoint that the restart dropped and that is still on its way.
@@ -41,6 +42,8 @@ const (
 	lostTicks = 500
 	// silentTicks is how long a peer's news counts as current.
 	silentTicks = 100
+	// forkTicks is how long a replica that has found a fork goes on telling its peers, so that they find it too.
+	forkTicks = 100
 )
 
 // Unfenced is the fence of a log that still lacks its epoch's restart entry.
@@ -50,7 +53,8 @@ const Unfenced = math.MaxInt64
 var (
 	ErrDisagrees = errors.New("a quorum of replicas signed another log than this replica's; " +
 		"set its data folder aside and start it with an empty one")
-	ErrForked = errors.New("the board has forked: two standing checkpoints conflict; keep every data folder as evidence")
+	ErrForked = errors.New("the board has forked: two standing checkpoints conflict, so ballots that have receipts may be in this log alone; " +
+		"keep every data folder as evidence")
 )
 
 // A SetAside stops a replica whose log can no longer become the board's.
@@ -81,6 +85,10 @@ type Config struct {
 	Saved *record.SignedTree
 	// Split says that the operators have asked to resolve a split.
 	Split bool
+	// AcceptRisk says that a restart need not wait for witnesses and issuers that do not answer.
+	AcceptRisk bool
+	// Issuers is how many there are to ask, and IssuerThreshold how many of them sign a credential.
+	Issuers, IssuerThreshold int
 }
 
 // HeadsNeeded is how many witnesses must back a restart. To resolve a split, half of
@@ -141,13 +149,17 @@ type Notary struct {
 	// These standing checkpoints are longer than the log, or nil.
 	next    *record.SignedTree // the first that was heard of
 	longest *record.SignedTree
+	// rival is a standing checkpoint on another branch, of which no peer has yet shown whether it extends standing.
+	rival *record.SignedTree
 
 	joined     bool
 	joinedSize int64 // the log's size on joining: no shorter checkpoint is served
 	mustReach  int64 // the size of the longest standing checkpoint known then
+	forked     int   // ticks since two standing checkpoints were found to conflict, from 1; or 0
 	lost       int   // ticks for which no peer has had that many entries
 
 	cosigning
+	inquiry
 }
 
 // New returns the notary of a replica that has not joined. The caller must call
@@ -155,7 +167,7 @@ type Notary struct {
 func New(cfg Config) *Notary {
 	n := &Notary{cfg: cfg, steps: []Step{{Tree: cfg.Start}}, peers: make([]peer, cfg.Quorum.Replicas)}
 	n.signed.N, n.fence = -1, Unfenced
-	n.witnesses = make([]witness, cfg.Quorum.Witnesses)
+	n.witnesses, n.issuers = make([]witness, cfg.Quorum.Witnesses), make([]informant, cfg.Issuers)
 	if cfg.Saved != nil {
 		n.learn(cfg.Saved)
 	}
@@ -193,6 +205,11 @@ func (n *Notary) Tick() {
 	defer n.mu.Unlock()
 	n.now++
 	n.tickCosigning()
+	if n.forked > 0 {
+		if n.forked++; n.forked > forkTicks {
+			n.stop(ErrForked)
+		}
+	}
 	n.lost++
 	for replica := range n.peers {
 		if p := &n.peers[replica]; !n.joined || n.tip().N >= n.mustReach || replica != n.cfg.Self && (!n.hears(p) || p.tree.N >= n.mustReach) {
@@ -219,7 +236,7 @@ func (n *Notary) Advance(consensus core.Status, durable int64) Output {
 	n.out = Output{Err: out.Err}
 	// A replica in a new epoch is ready even if it lacks a known checkpoint. The epoch may have
 	// dropped that checkpoint, which shows only once the replica has helped to add the restart entry.
-	out.Ready = n.joined && (n.tip().N >= n.mustReach || n.fence == Unfenced) && out.Err == nil
+	out.Ready = n.joined && (n.tip().N >= n.mustReach || n.fence == Unfenced) && n.rival == nil && n.forked == 0 && out.Err == nil
 	if out.Ready && n.standing != n.served && n.standing.N >= n.joinedSize {
 		n.served, out.Checkpoint = n.standing, n.standing
 	}
@@ -247,7 +264,7 @@ func (n *Notary) learn(c *record.SignedTree) {
 			n.longest = c
 		}
 	case !n.extends(c.Tree):
-		n.contradicted(c)
+		n.contradicted(c, false)
 	case n.standing == nil || c.N > n.standing.N:
 		n.standing, n.stalled = c, 0
 		if at := n.stepsUpTo(c.N); at > 0 && n.steps[at-1].Position.Index > 0 {
@@ -256,19 +273,26 @@ func (n *Notary) learn(c *record.SignedTree) {
 	}
 }
 
-// contradicted stops the replica, because a standing checkpoint is on another branch than its log.
-func (n *Notary) contradicted(c *record.SignedTree) {
+// contradicted deals with a standing checkpoint that is on another branch than the log.
+// The log is given up only if that branch is known to keep all of it that stands.
+func (n *Notary) contradicted(c *record.SignedTree, keepsStanding bool) {
 	switch q := n.cfg.Quorum; {
-	case c.N <= size(n.standing):
-		n.stop(ErrForked)
+	case c.N <= size(n.standing) || n.forked > 0:
+		n.noteFork()
 	case q.Witnesses == 0 || q.Replicas == 1:
 		n.stop(ErrDisagrees)
+	case !keepsStanding && size(n.standing) > 0:
+		if c.N > size(n.rival) {
+			n.rival = c
+		}
 	case c.N < size(n.longest):
 		n.stop(&SetAside{n.longest})
 	default:
 		n.stop(&SetAside{c})
 	}
 }
+
+func (n *Notary) noteFork() { n.forked = max(n.forked, 1) }
 
 // LastStanding returns the last step of this start that a standing checkpoint covers,
 // or the zero Step. A replica that sets its log aside may keep that much of it.
@@ -279,7 +303,16 @@ func (n *Notary) LastStanding() Step {
 }
 
 // best returns the longest standing checkpoint that is known, in this log or beyond it.
-func (n *Notary) best() *record.SignedTree { return cmp.Or(n.longest, n.standing) }
+// After a fork, it is this log's own.
+func (n *Notary) best() *record.SignedTree {
+	if n.forked > 0 {
+		return n.standing
+	}
+	return cmp.Or(n.longest, n.rival, n.standing)
+}
+
+// behind reports whether a standing checkpoint is known that the log does not extend.
+func (n *Notary) behind() bool { return n.longest != nil || n.rival != nil || n.forked > 0 }
 
 // confirmed is the size up to which this log stands, or was cosigned as provisional.
 func (n *Notary) confirmed() int64 { return max(size(n.standing), size(n.witnessed)) }
@@ -291,7 +324,7 @@ func (n *Notary) State() core.LogState {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return core.LogState{
-		Tree: n.tip(), Behind: n.longest != nil, Provisional: n.fence != Unfenced && n.confirmed() < n.fence,
+		Tree: n.tip(), Behind: n.behind(), Standing: size(n.best()), Provisional: n.fence != Unfenced && n.confirmed() < n.fence,
 		Stalled: n.stalled >= stalledTicks, Settled: n.lastStanding.Position.Index, Certified: max(size(n.best()), n.longestHead),
 	}
 }

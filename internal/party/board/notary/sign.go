@@ -24,7 +24,7 @@ func (n *Notary) stepsUpTo(size int64) int {
 // sign signs the durable steps that are new and could still become a checkpoint.
 func (n *Notary) sign(durable int64) {
 	end := n.stepsUpTo(durable)
-	if !n.joined || n.longest != nil || end == 0 || n.steps[end-1].N < n.fence {
+	if !n.joined || n.behind() || end == 0 || n.steps[end-1].N < n.fence {
 		return
 	}
 	provisional := n.confirmed() < n.fence

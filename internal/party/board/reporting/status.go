@@ -4,6 +4,7 @@ package reporting
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"hustings/internal/party/board/consensus/core"
@@ -105,8 +106,14 @@ func (r *Reporter) boardWaits(cluster core.Status) (string, []election.Owed) {
 		return "This replica is reading its log.", health.OwedByReplicas("read its log", []int{r.Node.Self.Index})
 	case otherBranches != nil && r.Notary.Stalled():
 		return splitAdvice(cluster.Barred), append(health.OwedByReplicas("hold the same log as this replica", otherBranches), witnesses...)
+	case cluster.Doubt == core.Outgrown:
+		return "The log was once longer than any running replica's, so going on could lose saved ballots. " +
+			"Start a replica that holds the missing entries, or one from a copy of such a data folder.", append(health.OwedByReplicas(comeBack, absent), witnesses...)
+	case cluster.Doubt == core.Unvouched:
+		return "Most replicas have restarted, and may have lost data. They wait for the mixers and issuers to show that they have not.",
+			slices.Concat(health.OwedByReplicas(comeBack, absent), witnesses, r.owedByIssuers(comeBack))
 	case witnesses != nil && r.Notary.Stalled() && (r.Serving() || cluster.Phase == core.Waiting && len(absent) == 1 && r.Quorum.MayOmit()):
-		return fmt.Sprintf("The board is waiting for mixers or replicas. A receipt needs %s, and a restart needs every replica or the mixers.", r.Quorum),
+		return fmt.Sprintf("The board is waiting for mixers or replicas. A receipt needs %s, and a restart needs the mixers.", r.Quorum),
 			append(health.OwedByReplicas(comeBack, absent), witnesses...)
 	case len(cluster.WaitingFor) > 0:
 		return "The board is waiting for more of its replicas.", health.OwedByReplicas(comeBack, absent)
@@ -202,6 +209,14 @@ func (r *Reporter) owedByWitnesses() (owed []election.Owed) {
 			what = "cosign: " + err.Error()
 		}
 		owed = append(owed, election.Owed{Party: election.Party{Role: election.Mixer, Index: i}, What: what})
+	}
+	return owed
+}
+
+// owedByIssuers lists the issuers for whom a restart is waiting.
+func (r *Reporter) owedByIssuers(what string) (owed []election.Owed) {
+	for _, i := range r.Notary.BlockingIssuers() {
+		owed = append(owed, election.Owed{Party: election.Party{Role: election.Issuer, Index: i}, What: what})
 	}
 	return owed
 }

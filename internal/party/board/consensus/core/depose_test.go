@@ -13,7 +13,7 @@ type emptyLog struct{}
 func (emptyLog) State() LogState                 { return LogState{} }
 func (emptyLog) Prefix(int64) tlog.Tree          { return tlog.Tree{} }
 func (emptyLog) TreeAt(uint64) (tlog.Tree, bool) { return tlog.Tree{}, true }
-func (emptyLog) Heads(uint64) (int, bool)        { return 0, false }
+func (emptyLog) Survey(uint64) Survey            { return Survey{} }
 
 func TestAtMostTwoReplicasAreBarredAndAMajorityMayStillLead(t *testing.T) {
 	for replicas, want := range map[int][]int{2: nil, 3: {1}, 5: {1, 2}, 7: {1, 2}} {

@@ -18,7 +18,10 @@ import (
 	"hustings/internal/testkit/planttest"
 )
 
-var planted = flag.Bool("planted", false, "plant bugs in the real rules, and check that the simulation finds each")
+var (
+	planted = flag.Bool("planted", false, "plant bugs in the real rules, and check that the simulation finds each")
+	update  = flag.Bool("update", false, "with -planted, write down what has caught each bug")
+)
 
 // Where the rules are, seen from package core.
 const (
@@ -114,7 +117,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 	known := maps.Clone(catches)
 	t.Cleanup(func() {
-		if !maps.Equal(catches, known) {
+		if *update && !maps.Equal(catches, known) {
 			t.Logf("writing %s: %v", catchesFile, os.WriteFile(catchesFile, append(must(json.MarshalIndent(catches, "", " ")), '\n'), 0o600))
 		}
 	})

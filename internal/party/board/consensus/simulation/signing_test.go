@@ -10,6 +10,7 @@ import (
 
 	"hustings/internal/party/board/consensus/core"
 	"hustings/internal/party/board/notary"
+	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 )
 
@@ -98,14 +99,28 @@ func (r *replica) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
 func (r *replica) startNotary() *core.Witnessed {
 	w := r.w
 	cfg := notary.Config{Quorum: w.quorum(), Self: r.id, Keys: keys{w, r}, Log: r, Start: r.applied.tree, Saved: r.disk.checkpoint, Split: r.split}
+	cfg.AcceptRisk, cfg.Issuers, cfg.IssuerThreshold = r.acceptsRisk || r.without != nil, issuers, 3
 	r.notary, r.ticks = notary.New(cfg), 0
-	r.notary.Applied(r.applied.fence)
+	r.notify()
 	if w.witnesses == nil {
 		return nil
 	}
 	return &core.Witnessed{
-		Log: r.notary, HeadsNeeded: cfg.HeadsNeeded(), MayOmit: cfg.Quorum.MayOmit(), Split: r.split, Alone: cfg.Quorum.Alone, Barred: r.disk.barred, Term: r.disk.term,
+		Log: r.notary, HeadsNeeded: cfg.HeadsNeeded(), MayOmit: cfg.Quorum.MayOmit(), Split: r.split, Signers: cfg.Quorum.Signers, Alone: cfg.Quorum.Alone,
+		Barred: r.disk.barred, Term: r.disk.term,
 	}
+}
+
+// notify tells the notary how far the application has come.
+func (r *replica) notify(steps ...notary.Step) {
+	phase := election.Voting
+	if r.applied.final {
+		phase = election.Final
+	} else if r.applied.tree.N == 0 {
+		phase = election.Unstarted
+	}
+	r.notary.SetPhase(phase)
+	r.notary.Applied(r.applied.fence, steps...)
 }
 
 func (r *replica) tickNotary() {
@@ -129,7 +144,9 @@ func (r *replica) advance() error {
 		if !w.quorum().Stands(c) || c.Verify(w) != nil || !r.applied.extends(c.Tree) {
 			w.failf("replica %d serves a bad checkpoint: %+v", r.id, c)
 		}
-		r.serves = w.logs[c.Tree]
+		if r.serves = w.logs[c.Tree]; !w.issuersDown && !r.isolated && (w.issuersHead == nil || c.N > w.issuersHead.N) {
+			w.issuersHead = c
+		}
 		r.stale = r.stale && c.N < r.applied.fence
 		if w.chance(0.1) && c.N <= r.disk.stored.tree.N {
 			r.disk.checkpoint = c

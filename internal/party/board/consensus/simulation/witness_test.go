@@ -64,9 +64,27 @@ func (m *mixer) serve(a *boardapi.Addition) notary.Answer {
 	return notary.Answer{Cosignature: mark}
 }
 
-// ask carries a request to a witness. It may arrive after the asker has given up.
+const issuers = 5
+
+// askIssuer answers with an issuer's head. The first issuer lies: it says nothing, or shows any head.
+func (w *world) askIssuer(id int) notary.Answer {
+	switch {
+	case w.issuersDown:
+		return notary.Answer{Err: errNoAnswer}
+	case id == 0 && len(w.heads) > 0 && !w.risky: // Where data is to be lost, it must not give that away.
+		return pick(w, notary.Answer{Err: errNoAnswer}, notary.Answer{}, notary.Answer{Head: w.assemble(pick(w, w.heads...))})
+	}
+	return notary.Answer{Head: w.issuersHead}
+}
+
+// ask carries a request to a witness or an issuer. It may arrive after the asker has given up.
 func (r *replica) ask(request notary.Request) {
-	w, m, start, answered := r.w, r.w.witnesses[request.Witness], r.core, false
+	w, start, answered := r.w, r.core, false
+	serve, syncTime := func() notary.Answer { return w.askIssuer(request.Witness) }, ms
+	if !request.Issuer {
+		m := w.witnesses[request.Witness]
+		serve, syncTime = func() notary.Answer { return m.serve(request.Addition) }, m.syncTime
+	}
 	answer := func(a notary.Answer) {
 		r.handle(start, func() {
 			if !answered {
@@ -75,13 +93,13 @@ func (r *replica) ask(request notary.Request) {
 			}
 		})
 	}
-	there, back := w.delay(), w.delay()+m.syncTime
+	there, back := w.delay(), w.delay()+syncTime
 	if r.isolated || w.chance(w.messageFaults) {
 		w.after(requestTimeout, func() { answer(notary.Answer{Err: errNoAnswer}) })
 		return
 	}
 	w.after(there, func() {
-		a := m.serve(request.Addition)
+		a := serve()
 		w.after(back, func() { answer(a) })
 	})
 	if there+back > requestTimeout {

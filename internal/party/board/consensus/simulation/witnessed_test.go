@@ -70,16 +70,6 @@ func TestWitnessedVotingOutlastsTwoReplicasOrAllWitnessesButNotBoth(t *testing.T
 	})
 }
 
-func TestWitnessedFiveRestartWithoutWitnesses(t *testing.T) {
-	witnessed(t, func(w *world) {
-		w.keepWitnesses(0)
-		for _, r := range w.replicas {
-			r.restart()
-		}
-		w.resumes()
-	})
-}
-
 func TestWitnessedFourRestartButThreeDoNot(t *testing.T) {
 	witnessed(t, func(w *world) {
 		for _, r := range w.replicas {

@@ -96,6 +96,11 @@ type Report struct {
 	Heads    uint64    // how many witnesses' heads Tree extends, asked since a nonce last changed
 	Outvoted bool      // so many witnesses hold another log that this one cannot win
 
+	// These serve a restart of most replicas.
+	Restarted bool  // the sender has not joined since it started, so it may have lost data
+	Standing  int64 // the size of the longest standing checkpoint that it knows of
+	Vouched   bool  // enough witnesses and issuers have answered, and none of them has shown more than Tree
+
 	// These serve the resolving of a split.
 	SharedSize int64     // the longest prefix that enough replicas are known to share
 	Searched   bool      // the search for it has ended
@@ -135,13 +140,14 @@ type Now struct {
 }
 
 func (m *Report) fields(c *codec) {
-	c.flags(&m.Witnessed, &m.Waiting, &m.Behind, &m.Outvoted, &m.Searched)
+	c.flags(&m.Witnessed, &m.Waiting, &m.Behind, &m.Outvoted, &m.Searched, &m.Restarted, &m.Vouched)
 	c.numbers(&m.Term, &m.KnownCommit, &m.Heads)
 	c.mark(&m.Last)
 	c.mark(&m.Applied)
 	c.tree(&m.Tree)
 	c.tree(&m.Question)
 	c.size(&m.SharedSize)
+	c.size(&m.Standing)
 	c.require(m.Last.Term <= m.Term)
 	if count := c.octet(byte(len(m.Of))); c.reading {
 		m.Of = make([]View, count)
