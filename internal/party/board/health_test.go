@@ -99,10 +99,14 @@ func TestOneSignalSaysWhetherAMemberCanVote(t *testing.T) {
 // listPublicURLs restarts the replicas with a public URL for each node of a role, for which Options.AskHealth answers.
 func (c *cluster) listPublicURLs(role election.Role) {
 	c.stop(c.all()...)
+	empty := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		boardapi.WriteProblem(w, record.Problemf(record.NotFound, "this node has not read the log"))
+	}))
+	c.t.Cleanup(empty.Close)
 	for _, m := range c.replicas {
 		for i := range c.Cards(role) {
 			p := election.Party{Role: role, Index: i}
-			m.network.Nodes[p] = record.Address{Public: "https://node.invalid", Peer: m.network.Nodes[p].Peer}
+			m.network.Nodes[p] = record.Address{Public: empty.URL, Peer: m.network.Nodes[p].Peer}
 		}
 	}
 	c.start(c.all()...)
