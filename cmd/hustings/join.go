@@ -78,8 +78,8 @@ func (j *joinFlags) run(cmd *cobra.Command, steps func() error) error {
 			return cli.WithHint(err, "correct the list, or give --skip-problems")
 		}
 		j.Slots = j.list.Slots
-		j.Import = func(book *registrar.Book, slots []byte) error {
-			j.list.Slots = slots
+		j.Import = func(book *registrar.Book, slots []byte, approve func(registrar.Imported, int) error) error {
+			j.list.Slots, j.list.Approve, j.list.DropUnpublished = slots, approve, true
 			_, err := j.list.into(cmd, book)
 			return err
 		}

@@ -259,7 +259,10 @@ func (v *invited) openPoll() *smtptest.Server {
 
 	for _, party := range []string{"east/registrar", "north/registrar"} {
 		v.write(party+"/members.csv", memberList(4))
-		v.again(party, "keys for all 4 slots")
+		v.again(party)
+	}
+	for _, party := range []string{"east/registrar", "north/registrar"} {
+		v.says(party, "keys for all 4 slots")
 		v.ends(party)
 	}
 	v.await("the opening", func() bool { return strings.Contains(v.operator("south", "board", "Watch"), "Members may vote") })

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"runtime/debug"
 	"strings"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/setup/join"
 	"hustings/internal/util/durable"
 )
 
@@ -66,6 +68,7 @@ func newRollImportCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	}
 	im.addFlags(cmd)
+	cmd.Flags().BoolVar(&im.DropUnpublished, "drop-unpublished", false, "take back a wrong list that no registrar has published: drop its members, unless this file has them")
 	return withBook(cmd, func(book *registrar.Book, args []string) error {
 		if err := im.read(cmd, args[0]); err != nil {
 			return err
@@ -126,6 +129,9 @@ func (im *importer) into(cmd *cobra.Command, book *registrar.Book) (int, error) 
 	if done.Absent > 0 {
 		fmt.Fprintf(out, "Earlier members who are not in this file: %d. They stay unless you strike them out.\n", done.Absent)
 	}
+	if done.Dropped > 0 {
+		fmt.Fprintf(out, "Members who were never published, are not in this file, and were dropped: %d.\n", done.Dropped)
+	}
 	if done.Kept > 0 {
 		fmt.Fprintf(out, "Members who keep a correction that this file lacks: %d. If the file is right, import those members with --undo-corrections.\n", done.Kept)
 	}
@@ -145,7 +151,7 @@ func newRollSlotsCommand() *cobra.Command {
 	return withBook(cmd, func(book *registrar.Book, _ []string) error {
 		slots, err := book.SlotFile()
 		if err == nil {
-			err = durable.WriteFile(*path, slots, 0o600)
+			err = writeInPlace(*path, slots)
 		}
 		if err != nil {
 			return err
@@ -154,6 +160,19 @@ func newRollSlotsCommand() *cobra.Command {
 			"It can restore a lost data folder only if this folder had already published those slots.\n", book.Len(), *path)
 		return nil
 	})
+}
+
+// writeInPlace uses no temporary file, which a crash would leave hidden with the secret in it. An import refuses a part of a slot file.
+func writeInPlace(path string, data []byte) error {
+	if err := durable.WriteFile(path, nil, 0o600); err != nil {
+		return err
+	}
+	file, err := durable.Open(path, os.O_WRONLY)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	return errors.Join(err, durable.Sync(file), file.Close())
 }
 
 func newRollPublishCommand() *cobra.Command {
@@ -166,6 +185,9 @@ func newRollPublishCommand() *cobra.Command {
 			return err
 		}
 		fmt.Fprintf(cmd.ErrOrStderr(), "The board has this registrar's keys for all %d slots.\n", book.Len())
+		if err := join.BackUpSlots(book); err != nil {
+			book.Warn(err)
+		}
 		adviseOnBook(cmd, book)
 		return nil
 	})

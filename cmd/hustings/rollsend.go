@@ -126,6 +126,9 @@ func withMailing(cmd *cobra.Command, confirm func(string) error, hint string, se
 			return err
 		}
 		book.Planned = func(p registrar.Plan) error {
+			if p.Resumed {
+				fmt.Fprintln(cmd.ErrOrStderr(), "This goes on with the last mailing that had --again, and leaves out the members whom that has reached.")
+			}
 			text, late := describePlan(p, m.Rate, time.Now())
 			if fmt.Fprint(cmd.ErrOrStderr(), text); late {
 				return confirm("Go on at this rate?")

@@ -130,10 +130,11 @@ func (c *club) enrol(ctx context.Context, phase election.Phase) error {
 		return err
 	}
 	err = c.withBook(func(book *registrar.Book) error {
-		if err := c.confirmChanges(book, list); err != nil {
-			return err
+		o := registrar.ImportOptions{Update: true}
+		if book.Len() > 0 {
+			o.Say, o.Approve = func(note members.Problem) { c.Say("%s, %s", c.MembersFile, note) }, c.confirmChanges
 		}
-		if _, err := book.Import(list, registrar.ImportOptions{Update: true}); err != nil {
+		if _, err := book.Import(list, o); err != nil {
 			return err
 		}
 		return book.Publish(ctx)
@@ -153,17 +154,12 @@ func (c *club) enrol(ctx context.Context, phase election.Phase) error {
 // answerTime is how long a restart waits for a yes. The codes and the result wait behind it, and nobody may be at the terminal.
 const answerTime = 5 * time.Minute
 
-// confirmChanges says what a list would change in a roll that has members, and asks.
-func (c *club) confirmChanges(book *registrar.Book, list *members.List) error {
-	if book.Len() == 0 {
+// confirmChanges asks before a list changes a roll that has members.
+func (c *club) confirmChanges(changes registrar.Imported, slots int) error {
+	if changes.Added+changes.Updated == 0 {
 		return nil
 	}
-	say := func(note members.Problem) { c.Say("%s, %s", c.MembersFile, note) }
-	changes, err := book.Import(list, registrar.ImportOptions{Update: true, DryRun: true, Say: say})
-	if err != nil || changes.Added+changes.Updated == 0 {
-		return err
-	}
-	c.Say("Members to add to the %d on the roll, each with a vote of their own: %d. Members to change: %d.", book.Len(), changes.Added, changes.Updated)
+	c.Say("Members to add to the %d on the roll, each with a vote of their own: %d. Members to change: %d.", slots-changes.Added, changes.Added, changes.Updated)
 	answer := make(chan error, 1)
 	go func() { answer <- c.Confirm("Change the roll?") }()
 	select {

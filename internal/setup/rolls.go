@@ -22,14 +22,25 @@ import (
 
 const maxSealedDigest = 64 + node.ChannelOverhead
 
-// AgreeOnRoll leaves this registrar's digest for each other one, and waits until theirs are the same.
-func (c *Client) AgreeOnRoll(ctx context.Context, id *node.Identity, digest []byte) error {
-	channels := map[election.Party]node.Channel{}
-	for i := range id.Election.Registrars {
-		other := election.Party{Role: election.Registrar, Index: i}
-		if other == id.Self {
-			continue
-		}
+// ErrOtherSlots says that the first registrar's digest is not this one's.
+var ErrOtherSlots = errors.New("the first registrar has other slots")
+
+const notTheSame = "%s has yet to find the same members on its own list; if the lists differ, it is shown how"
+
+// counterparts returns the registrars with whom one compares its roll: the first with each other one, and they with the first.
+func counterparts(id *node.Identity) (others []election.Party) {
+	if id.Self != firstRegistrar {
+		return []election.Party{firstRegistrar}
+	}
+	for i := 1; i < len(id.Election.Registrars); i++ {
+		others = append(others, election.Party{Role: election.Registrar, Index: i})
+	}
+	return others
+}
+
+// ShowRoll leaves this registrar's digest for its counterparts, in place of any earlier one.
+func (c *Client) ShowRoll(ctx context.Context, id *node.Identity, digest []byte) error {
+	for _, other := range counterparts(id) {
 		channel, err := id.Channel(other)
 		if err != nil {
 			return err
@@ -37,30 +48,51 @@ func (c *Client) AgreeOnRoll(ctx context.Context, id *node.Identity, digest []by
 		if _, err := c.call(ctx, "/roll/"+other.String(), channel.Seal(nil, digest, nil), 0, askTimeout); err != nil {
 			return err
 		}
-		channels[other] = channel
-	}
-	for other, channel := range channels {
-		for told := false; ; told = true {
-			sealed, err := c.call(ctx, "/roll/"+other.String(), nil, maxSealedDigest, askTimeout)
-			if err != nil {
-				return err
-			}
-			theirs, err := channel.Open(sealed, nil)
-			if err != nil {
-				return fmt.Errorf("the set-up server's word on the roll of %s is not that registrar's: %w", other, err)
-			}
-			if bytes.Equal(theirs, digest) {
-				break
-			}
-			if !told && c.Waiting != nil {
-				c.Waiting(fmt.Errorf("%s has other slots: if the first registrar began again, each of the others must delete the folder roll and run join again", other))
-			}
-			if !wait.Sleep(ctx, askEvery) {
-				return context.Cause(ctx)
-			}
-		}
 	}
 	return nil
+}
+
+// AgreeOnRoll shows this registrar's digest, and waits for its counterparts'. The first registrar
+// waits until they are the same as its own, and any other fails with ErrOtherSlots if not.
+func (c *Client) AgreeOnRoll(ctx context.Context, id *node.Identity, digest []byte) error {
+	if err := c.ShowRoll(ctx, id, digest); err != nil {
+		return err
+	}
+	for told := false; ; told = true {
+		switch other, err := c.findOtherRoll(ctx, id, digest); {
+		case err != nil || other == nil:
+			return err
+		case *other == firstRegistrar:
+			return ErrOtherSlots
+		case !told && c.Waiting != nil:
+			c.Waiting(fmt.Errorf(notTheSame, *other))
+		}
+		if !wait.Sleep(ctx, askEvery) {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// findOtherRoll returns a counterpart who has left another digest, if there is one.
+func (c *Client) findOtherRoll(ctx context.Context, id *node.Identity, digest []byte) (*election.Party, error) {
+	for _, other := range counterparts(id) {
+		channel, err := id.Channel(other)
+		if err != nil {
+			return nil, err
+		}
+		sealed, err := c.call(ctx, "/roll/"+other.String(), nil, maxSealedDigest, askTimeout)
+		if err != nil {
+			return nil, err
+		}
+		theirs, err := channel.Open(sealed, nil)
+		if err != nil {
+			return nil, fmt.Errorf("the set-up server's word on the roll of %s is not that registrar's: %w", other, err)
+		}
+		if !bytes.Equal(theirs, digest) {
+			return &other, nil
+		}
+	}
+	return nil, nil
 }
 
 func (s *Server) digestPath(id *node.Identity, from, to election.Party) string {
@@ -82,7 +114,7 @@ func (s *Server) relayDigest(w http.ResponseWriter, r *http.Request, self guest,
 	}
 	sealed, err := durable.ReadFile(s.digestPath(id, other, self.Party), maxSealedDigest)
 	if errors.Is(err, fs.ErrNotExist) {
-		return record.Problemf(record.NotFound, "%s has yet to find the same members on its own list; if the lists differ, it is shown how", other)
+		return record.Problemf(record.NotFound, notTheSame, other)
 	} else if err != nil {
 		return err
 	}

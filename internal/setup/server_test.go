@@ -367,12 +367,15 @@ func TestARegistrarPublishesOnlyOnceTheOtherHasTheSameSlots(t *testing.T) {
 	leave("other slots")
 	told := false
 	first.Waiting = func(err error) {
-		if strings.Contains(err.Error(), "has other slots") {
+		if strings.Contains(err.Error(), "has yet to find the same members") {
 			told = true
 			leave("slots")
 		}
 	}
 	if check(t, first.AgreeOnRoll(t.Context(), ids[registrar1], []byte("slots"))); !told {
 		t.Error("it agreed with other slots")
+	}
+	if err := second.AgreeOnRoll(t.Context(), ids[registrar2], []byte("other slots")); !errors.Is(err, ErrOtherSlots) {
+		t.Errorf("the second registrar got %v", err)
 	}
 }

@@ -30,8 +30,7 @@ var firstRegistrar = election.Party{Role: election.Registrar}
 
 // SendSlots leaves the first registrar's slot file at the server, sealed for each other registrar.
 func (c *Client) SendSlots(ctx context.Context, id *node.Identity, slots []byte) error {
-	for i := 1; i < len(id.Election.Registrars); i++ {
-		to := election.Party{Role: election.Registrar, Index: i}
+	for _, to := range counterparts(id) {
 		channel, err := id.Channel(to)
 		if err != nil {
 			return err
@@ -101,7 +100,7 @@ func copySteadily(w http.ResponseWriter, to io.Writer, from io.Reader) error {
 func (s *Server) giveSlots(w http.ResponseWriter, _ *http.Request, to guest, id *node.Identity) error {
 	file, err := durable.Open(s.slotsPath(id, to.Party), os.O_RDONLY)
 	if errors.Is(err, fs.ErrNotExist) {
-		return record.Problemf(record.NotFound, "%s has yet to send its slot file (it sends one only once, but can write another with 'hustings roll slots', for --slots)", firstRegistrar)
+		return record.Problemf(record.NotFound, "%s has yet to send its slot file, which it does whenever it runs 'hustings join' with members who are not yet on the roll", firstRegistrar)
 	} else if err != nil {
 		return err
 	}

@@ -291,6 +291,16 @@ test("a refused save keeps what was typed, and the letter to an old address can 
   await shows(await openLetter(page, "Open the letter"), "5 Old Rd");
 });
 
+test("the desk goes on after the club has been restarted", async () => {
+  const page = await signIn("Yve");
+  await club.restart();
+  await find(page, "15", "Hal Post");
+  await until("a replacement", async () => {
+    await Promise.all([page.waitForEvent("load"), act(page, "Replace the code")]);
+    return (await page.getByText("The old code no longer works").count()) > 0;
+  });
+});
+
 test("a replacement that the board has not confirmed is said to be open, by a desk that advises no mail", async (t) => {
   const cluster = await startCluster();
   t.after(() => cluster.stop());

@@ -8,7 +8,7 @@
 //	erased      all that is left after Erase, beside empty lock files
 //
 // Any number of processes may have a book open. Whenever one stops:
-//  1. A slot's member never changes, and a member has one slot.
+//  1. A published slot's member never changes, and a member has one slot.
 //  2. The book holds no code. Each code is derived from the registrar's key, the slot
 //     and a version.
 //  3. A code goes out only if the verified log has its slot on the roll, and only
@@ -78,9 +78,9 @@ type folder struct {
 	classes map[string]int
 	lock    io.Closer
 	// db is nil until members have been imported.
-	db   *store.DB
-	size atomic.Int64
-	logo atomic.Pointer[[]byte]
+	db          *store.DB
+	size, owned atomic.Int64
+	logo        atomic.Pointer[[]byte]
 
 	follower
 	reporting sync.Mutex
@@ -121,6 +121,7 @@ func (b *Book) facts() (facts store.Facts, err error) {
 	}
 	if facts, err = b.db.Facts(); err == nil {
 		b.size.Store(int64(facts.Size))
+		b.owned.Store(int64(facts.Owned))
 	}
 	return facts, err
 }
@@ -133,8 +134,14 @@ func (b *Book) Close() (err error) {
 	return errors.Join(err, b.lock.Close())
 }
 
+// Identity is the book's registrar.
+func (b *Book) Identity() *node.Identity { return b.id }
+
 // Len is the number of slots, struck ones included, when this process last looked.
 func (b *Book) Len() int { return int(b.size.Load()) }
+
+// Owned is the number of those slots that are published, or may be, so that their members cannot change.
+func (b *Book) Owned() int { return int(b.owned.Load()) }
 
 // The jobs that only one process at a time may do. Work for members who are named needs no turn.
 const (

@@ -37,7 +37,7 @@ type Selection struct {
 	All bool
 	// Postal makes Export leave out the members whom mail can reach.
 	Postal bool
-	// Again adds the members whose code has gone out already.
+	// Again adds the members whose code has gone out already. Send first finishes any such mailing that has stopped.
 	Again bool
 	// Members, if not empty, replaces all of that with the members who have these ids.
 	Members []string
@@ -94,6 +94,11 @@ type run struct {
 	wants func(member) bool
 	// last is the number of the last event that members account for, and 0 if they were named.
 	last int64
+	// repeated is the number of the event with which the last mailing to everyone again began.
+	repeated int64
+	resumed  bool
+	// taken holds addresses for which the mail server took a code in earlier runs.
+	taken []string
 	// held is the number of members who were left out because they are in doubt.
 	held int
 	turn io.Closer
@@ -130,7 +135,7 @@ func (b *Book) begin(ctx context.Context, job string, ids []string, o letter.Opt
 	if err != nil {
 		return nil, errors.Join(err, turn.Close())
 	}
-	r := &run{form: form, members: list[:0], wants: func(m member) bool { return wants(m) && !m.inDoubt() }, last: l.last, turn: turn}
+	r := &run{form: form, members: list[:0], wants: func(m member) bool { return wants(m) && !m.inDoubt() }, last: l.last, repeated: l.repeated, taken: l.taken[:], turn: turn}
 	var later []member
 	for _, m := range list {
 		switch {

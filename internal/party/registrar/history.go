@@ -105,12 +105,12 @@ func withoutAnsweredOffers(events []store.Event) (kept []store.Event) {
 
 // isConfirmed is false for an entry that the board does not show, or that was asked for again.
 func isConfirmed(m member, e store.Event, later []store.Event) bool {
-	repeated := slices.ContainsFunc(later, func(again store.Event) bool { return again.Kind == e.Kind && again.Number == e.Number })
+	retried := slices.ContainsFunc(later, func(again store.Event) bool { return again.Kind == e.Kind && again.Number == e.Number })
 	switch State(e.Kind) {
 	case reissued:
-		return e.Number <= m.version && !repeated
+		return e.Number <= m.version && !retried
 	case struckOut:
-		return m.state == Struck && !repeated
+		return m.state == Struck && !retried
 	}
 	return true
 }

@@ -28,11 +28,16 @@ type ImportOptions struct {
 	// Update takes the list's name and addresses for members who are already there.
 	// It never puts back one that was corrected, unless UndoCorrections is set.
 	Update, UndoCorrections bool
+	// DropUnpublished lets the import begin again with the members whom this registrar has not published,
+	// if the list lacks any of them, or does not fit them in another way.
+	DropUnpublished bool
 	// DryRun only says what the import would do.
 	DryRun bool
-	// Say, if not nil, is told by line whom an import that succeeds changes, whose corrections
+	// Say, if not nil, is told by line whom a valid import changes, whose corrections
 	// it keeps, the first few whom it adds to earlier members, and who may be a duplicate.
 	Say func(members.Problem)
+	// Approve, if not nil, is then told what the import will do, and how many slots that leaves. Its error stops it.
+	Approve func(done Imported, slots int) error
 }
 
 // Imported says what an import did with a list's members.
@@ -42,6 +47,8 @@ type Imported struct {
 	Kept int
 	// Absent is the number of earlier members that the list lacks. They stay.
 	Absent int
+	// Dropped is the number of unpublished members that the list lacks, and who go.
+	Dropped int
 	// OtherLanguage counts the list's members whose language the election lacks.
 	OtherLanguage int
 }
@@ -57,53 +64,75 @@ func (b *Book) Import(list *members.List, o ImportOptions) (Imported, error) {
 		return Imported{}, err
 	}
 	defer turn.Close()
+	var rows []members.Row
 	facts, err := b.facts()
-	m := &merger{book: b, list: list, placed: make([]bool, list.Len())}
 	if err == nil {
-		m.rows, err = b.rows()
+		rows, err = b.rows()
 	}
 	if err != nil && !errors.Is(err, errEmpty) {
 		return Imported{}, err
 	}
-	m.change.First, m.rows = len(m.rows), slices.Grow(m.rows, list.Len())
 	if err := FitClasses(list, &b.id.Election.Manifest, false); err != nil {
 		return Imported{}, err
 	}
-	if err := m.matchEarlier(o, facts.Owned); err != nil {
+	m, err := b.merge(list, rows, facts.Owned, o)
+	if unpublished := rows[facts.Owned:]; o.DropUnpublished && len(unpublished) > 0 {
+		if absent := countAbsent(list, unpublished); err != nil || absent > 0 {
+			m, err = b.merge(list, rows[:facts.Owned], facts.Owned, o)
+			m.change.Dropped, m.Dropped = len(unpublished), absent
+		}
+	}
+	if err != nil {
 		return Imported{}, err
-	}
-	if !list.Has(members.Class) && slices.Contains(m.placed, false) {
-		if err := FitClasses(list, &b.id.Election.Manifest, true); err != nil {
-			return Imported{}, err
-		}
-	}
-	m.countLanguages(letter.NewLanguages(b.id.Election))
-	switch {
-	case o.Slots != nil:
-		if err := m.follow(o.Slots, o.TrustSlots); err != nil {
-			return Imported{}, err
-		}
-	case b.id.Self.Index > 0 && slices.Contains(m.placed, false):
-		return Imported{}, fmt.Errorf("%s %w: ask %s to run 'hustings roll slots', and name that file with --slots",
-			b.id.Self, ErrNeedsSlots, b.id.Election.Registrars[0].Name)
-	default:
-		m.draw()
-	}
-	if len(m.rows) > election.MaxMembers {
-		return Imported{}, fmt.Errorf("a roll has at most %d members", election.MaxMembers)
-	}
-	m.change.Added = m.rows[m.change.First:]
-	if m.Added = len(m.change.Added); !o.DryRun {
-		if err := b.store(m.change); err != nil {
-			return Imported{}, err
-		}
 	}
 	if o.Say != nil && m.notes.Err() != nil { // That sorts them, since the order of the slots is secret.
 		for _, note := range m.notes {
 			o.Say(note)
 		}
 	}
-	return m.Imported, nil
+	if o.Approve != nil {
+		err = o.Approve(m.Imported, len(m.rows))
+	}
+	if err == nil && !o.DryRun {
+		err = b.store(m.change)
+	}
+	return m.Imported, err
+}
+
+func countAbsent(list *members.List, rows []members.Row) (absent int) {
+	for _, row := range rows {
+		if _, listed := list.Find(row.ID()); !listed {
+			absent++
+		}
+	}
+	return absent
+}
+
+// merge works out what a list does to the earlier members, of whom the first owned are published.
+func (b *Book) merge(list *members.List, earlier []members.Row, owned int, o ImportOptions) (*merger, error) {
+	m := &merger{book: b, list: list, placed: make([]bool, list.Len())}
+	m.change.First, m.rows = len(earlier), append(make([]members.Row, 0, len(earlier)+list.Len()), earlier...)
+	err := m.matchEarlier(o, owned)
+	if err == nil && !list.Has(members.Class) && slices.Contains(m.placed, false) {
+		err = FitClasses(list, &b.id.Election.Manifest, true)
+	}
+	switch {
+	case err != nil:
+	case o.Slots != nil:
+		err = m.follow(o.Slots, o.TrustSlots)
+	case b.id.Self.Index > 0 && slices.Contains(m.placed, false):
+		err = fmt.Errorf("%s %w: ask %s to run 'hustings roll slots', and name that file with --slots",
+			b.id.Self, ErrNeedsSlots, b.id.Election.Registrars[0].Name)
+	default:
+		m.draw()
+	}
+	if err == nil && len(m.rows) > election.MaxMembers {
+		err = fmt.Errorf("a roll has at most %d members", election.MaxMembers)
+	}
+	m.countLanguages(letter.NewLanguages(b.id.Election))
+	m.change.Added = m.rows[m.change.First:]
+	m.Added = len(m.change.Added)
+	return m, err
 }
 
 // store makes an import's change, and the database if there is none.

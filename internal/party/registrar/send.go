@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -46,6 +47,8 @@ func (t Tally) Finish() time.Time {
 // Plan is a mailing that is about to begin.
 type Plan struct {
 	Mails int
+	// Resumed says that they are the rest of a mailing to everyone again.
+	Resumed bool
 	// Due is when they should all have gone: the poll's opening, or once it is Open, its closing time.
 	Due  time.Time
 	Open bool
@@ -94,6 +97,11 @@ func (b *Book) Send(ctx context.Context, server *mailer.Server, s Selection, o l
 		return Tally{}, err
 	}
 	defer r.end()
+	if s.Again && len(s.Members) == 0 {
+		if err := b.resume(r); err != nil {
+			return Tally{}, err
+		}
+	}
 	if s.Limit > 0 && len(s.Members) == 0 {
 		r.members = r.members[:min(len(r.members), s.Limit)]
 	}
@@ -110,6 +118,18 @@ func (b *Book) Send(ctx context.Context, server *mailer.Server, s Selection, o l
 	return b.mail(ctx, server, r, func(m member) (posting, mailer.Mail) {
 		return posting{m, Mailed, m.version}, b.letterTo(m, r.form).Mail()
 	})
+}
+
+// resume leaves in a run only the members whom the last mailing to everyone again has yet to reach. If it has left none, the run is the next.
+func (b *Book) resume(r *run) error {
+	isDone := func(m member) bool { return int64(m.sent.at) > r.repeated && m.state != Waiting }
+	// A member who has never been tried may have joined since.
+	r.resumed = r.repeated > 0 && slices.ContainsFunc(r.members, func(m member) bool { return !isDone(m) && (m.state != Waiting || m.sent.deferred) })
+	if !r.resumed {
+		return b.record(repeated, noSlot, 0, "")
+	}
+	r.members = slices.DeleteFunc(r.members, isDone)
+	return nil
 }
 
 // Remind mails the members whose code has gone out and who, by the verified log,
@@ -147,7 +167,7 @@ func (b *Book) plan(r *run) error {
 	if b.Planned == nil || r.turn == nil || len(r.members) == 0 {
 		return nil
 	}
-	p := Plan{Mails: len(r.members), Due: time.Unix(b.id.Election.Opens, 0)}
+	p := Plan{Mails: len(r.members), Resumed: r.resumed, Due: time.Unix(b.id.Election.Opens, 0)}
 	if p.Open = time.Now().After(p.Due); p.Open {
 		p.Due = time.Unix(b.view().Deadline, 0)
 	}
@@ -181,7 +201,7 @@ func (b *Book) mail(ctx context.Context, server *mailer.Server, r *run, compose 
 	}
 	var mu sync.Mutex
 	tally := Tally{Total: len(r.members), Held: r.held, Began: time.Now()}
-	err := mailer.Send(ctx, server, mails, func(p posting, failure *mailer.Failure) error {
+	err := mailer.Send(ctx, server.HavingTaken(r.taken), mails, func(p posting, failure *mailer.Failure) error {
 		count, detail := &tally.Sent, p.Member().Email
 		switch {
 		case failure == nil:

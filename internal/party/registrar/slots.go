@@ -111,6 +111,9 @@ func (b *Book) SlotFile() ([]byte, error) {
 	return file, err
 }
 
+// CountSlots returns the number of slots in what SlotFile returned.
+func CountSlots(file []byte) int { return bytes.Count(file, []byte("\n")) - 1 }
+
 // SlotsDigest is the same at two registrars who give every member the same slot and class.
 func (b *Book) SlotsDigest() (election.Hash, error) {
 	rows, err := b.rows()

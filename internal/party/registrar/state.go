@@ -49,6 +49,9 @@ func (s State) canVote() bool {
 // isMailedUnasked reports whether such a member belongs in a mailing to everyone. One who is being struck must be named.
 func (s State) isMailedUnasked() bool { return s.canVote() && s != Striking }
 
+// noSlot is the slot of an event that concerns no one member.
+const noSlot = -1
+
 // The other kinds of event.
 const (
 	// reminded and reminderRefused are the outcomes of a reminder in the event's round.
@@ -58,6 +61,8 @@ const (
 	deferred State = "deferred"
 	// offered says that a mail with the code was begun, to a member who was named.
 	offered State = "offered"
+	// repeated says that a mailing to everyone again began. It has no slot.
+	repeated State = "repeated"
 	// readdressed says that the member's email address was changed, and corrected that another detail was.
 	readdressed State = "readdressed"
 	corrected   State = "corrected"
@@ -91,6 +96,8 @@ type sending struct {
 	mailbox mailbox
 	// deferred says that the mail server deferred the last mail.
 	deferred bool
+	// at is the number of the event that set state.
+	at uint32
 }
 
 // mailbox is what is known of a member's present email address.
@@ -118,7 +125,7 @@ func (s *sending) apply(e store.Event) {
 	}
 	// A slow mailing may note an earlier code after a clerk has sent its replacement.
 	if state := slices.Index(States, kind); state >= 0 && e.Number >= int(s.version) {
-		s.state, s.version = uint8(state), uint8(e.Number)
+		s.state, s.version, s.at = uint8(state), uint8(e.Number), uint32(e.N)
 	} else if kind == reminded || kind == reminderRefused {
 		s.round = uint8(e.Number)
 	}
@@ -185,21 +192,31 @@ type ledger struct {
 	slots []sending
 	// reasons holds what the mail server last said against each code that has not gone out since.
 	reasons map[int]string
-	// last is the number of the last event.
-	last int64
+	// taken holds the last few addresses for which the mail server took a code.
+	taken [16]string
+	// last is the number of the last event, and repeated that of the last of its kind.
+	last, repeated int64
 }
 
 func (b *Book) readLedger() (*ledger, error) {
-	l := &ledger{reasons: map[int]string{}}
+	l, mails := &ledger{reasons: map[int]string{}}, 0
 	return l, b.db.EventsAfter(0, func(e store.Event) {
+		if l.last = e.N; State(e.Kind) == repeated {
+			l.repeated = e.N
+			return
+		}
 		if missing := e.Slot + 1 - len(l.slots); missing > 0 {
 			l.slots = append(l.slots, make([]sending, missing)...)
 		}
 		l.slots[e.Slot].apply(e)
-		switch l.last = e.N; State(e.Kind) {
+		switch State(e.Kind) {
 		case Failed, deferred:
 			l.reasons[e.Slot] = e.Detail
-		case Mailed, Printed, Exported:
+		case Mailed:
+			l.taken[mails%len(l.taken)] = e.Detail
+			mails++
+			delete(l.reasons, e.Slot)
+		case Printed, Exported:
 			delete(l.reasons, e.Slot)
 		}
 	})

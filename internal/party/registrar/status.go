@@ -48,6 +48,12 @@ func (b *Book) Status(ctx context.Context) (Status, error) {
 	return s, err
 }
 
+// Published reads the board, and returns the number of slots that each registrar has published.
+func (b *Book) Published(ctx context.Context) ([]int, error) {
+	err := b.sync(ctx)
+	return slices.Clone(b.view().Lengths), err
+}
+
 func (b *Book) behind() []string {
 	parties := []string{}
 	for i, length := range b.view().Lengths {

@@ -42,9 +42,9 @@ type Config struct {
 
 	// Key makes the key and its backup if need be, and returns the key as the backup restores it.
 	Key func(name string) (*partykey.Key, error)
-	// Import imports a registrar's member list, if one was given, with a slot file or nil.
-	// Slots is the one that the operator has named, if any.
-	Import   func(book *registrar.Book, slots []byte) error
+	// Import imports a registrar's member list, if one was given, with a slot file or nil. The list takes the place
+	// of any that was not published. Slots is the slot file that the operator has named, if any.
+	Import   func(book *registrar.Book, slots []byte, approve func(registrar.Imported, int) error) error
 	Slots    []byte
 	Confirm  func(question string) error
 	ReadLine func(context.Context) (string, error)

@@ -28,10 +28,10 @@ type Steps struct {
 	Election   election.Hash `json:"election"`
 	// Options are the flags with which its node last ran.
 	Options map[string]string `json:"options,omitempty"`
-	// Offered is the digest of the roll that a registrar has said yes to, and passed on if it is the first.
-	Offered election.Hash `json:"offered,omitzero"`
 	// Slots is the size of the roll that a registrar may have published.
 	Slots int `json:"slots,omitempty"`
+	// SlotsBackup is the file in which a registrar keeps the order of its slots.
+	SlotsBackup string `json:"slots_backup,omitempty"`
 	// Done says that a node or custodian has no step left.
 	Done bool `json:"done,omitempty"`
 	// Service is the folder to which the node has been moved, or is being moved.
@@ -51,7 +51,7 @@ func OpenProgress() (*Progress, error) {
 		return nil, err
 	}
 	p := &Progress{Closer: lock}
-	if p.Steps, err = setup.ReadStored[Steps](progressFile, "delete it, and compare the fingerprint again"); err != nil {
+	if p.Steps, err = readSteps(); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	return p, nil
@@ -59,3 +59,7 @@ func OpenProgress() (*Progress, error) {
 
 // Save stores the steps. They hold no secret, and the party must be able to read what root has written.
 func (p *Progress) Save() error { return setup.WriteStored(progressFile, p.Steps, 0o644) }
+
+func readSteps() (Steps, error) {
+	return setup.ReadStored[Steps](progressFile, "delete it, and compare the fingerprint again")
+}

@@ -5,14 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
+	"sync"
 
 	"hustings/internal/party/registrar"
 	"hustings/internal/server/node"
 	"hustings/internal/setup"
 	"hustings/internal/util/durable"
+	"hustings/internal/util/wait"
 )
 
 // publishRoll imports the member list, with the slots that the first registrar draws, and publishes this registrar's keys.
+//
+// A published slot cannot be taken back. So the first registrar publishes only once each other one has shown the
+// digest of the same slots, and they publish only after it. Until then, any of them can begin again with another list.
 func (j *joining) publishRoll(ctx context.Context, id *node.Identity) (err error) {
 	book, err := registrar.Open(rollFolder, id)
 	if err != nil {
@@ -23,115 +29,164 @@ func (j *joining) publishRoll(ctx context.Context, id *node.Identity) (err error
 	book.Warn = j.Warn
 	// Slots that were drawn afresh would differ from those that the other registrars have.
 	if book.Len() < j.progress.Slots {
-		return fmt.Errorf("the folder %s lacks members of the roll of %d that this registrar agreed to: restore it, "+
-			"or make it again with 'hustings roll import --slots' and another registrar's slot file", rollFolder, j.progress.Slots)
+		return fmt.Errorf("the folder %s lacks members of the roll of %d that this registrar agreed to: put back a later copy, "+
+			"or give the member list to 'hustings restore'", rollFolder, j.progress.Slots)
 	}
-	if err = j.Import(book, j.Slots); errors.Is(err, registrar.ErrNeedsSlots) {
-		err = j.client.ReceiveSlots(ctx, id, func(slots []byte) error { return j.Import(book, slots) })
+	r := &rolling{joining: j, id: id, book: book}
+	if id.Self.Index == 0 {
+		err = r.lead(ctx)
+	} else {
+		err = r.follow(ctx)
 	}
+	if err == nil {
+		err = j.publish(ctx, book)
+	}
+	if err == nil {
+		j.say("The board has this registrar's keys for all %d slots. Back up the folder roll. Once every registrar has published, run 'hustings roll send'.", book.Len())
+	}
+	return err
+}
+
+// rolling is a registrar's run, until it may publish.
+type rolling struct {
+	*joining
+	id   *node.Identity
+	book *registrar.Book
+	// dropped says that the run has dropped members whom the digest at the set-up server may include.
+	dropped bool
+}
+
+// importList asks before the list changes anything.
+func (r *rolling) importList(ctx context.Context, slots []byte) error {
+	return r.Import(r.book, slots, func(done registrar.Imported, size int) error {
+		if done.Dropped > 0 {
+			r.dropped = true
+			r.say("This list lacks %d members of an earlier one that was not published. They will be dropped.", done.Dropped)
+		}
+		if redraws := size-done.Added < r.book.Len(); redraws && r.id.Self.Index == 0 {
+			if published, err := r.published(ctx); err != nil {
+				return err
+			} else if slices.Max(published) > r.book.Owned() {
+				return errors.New("another registrar has published the earlier list's members: publish that list too, and then strike those who do not belong")
+			}
+		}
+		if size == r.book.Owned() && done.Dropped+done.Updated == 0 {
+			return nil
+		}
+		return r.Confirm(fmt.Sprintf("Publish a roll of %d members, of whom %d are new and %d changed?", size, size-r.book.Owned(), done.Updated))
+	})
+}
+
+// published waits for the board, and returns the number of slots that each registrar has there.
+func (r *rolling) published(ctx context.Context) ([]int, error) {
+	if _, err := r.awaitStart(ctx, r.id); err != nil {
+		return nil, err
+	}
+	return r.book.Published(ctx)
+}
+
+// lead is the first registrar's part.
+func (r *rolling) lead(ctx context.Context) error {
+	if err := r.importList(ctx, r.Slots); err != nil {
+		return err
+	}
+	digest, err := r.book.SlotsDigest()
 	if err != nil {
 		return err
 	}
-	slots, errSlots := book.SlotFile()
-	digest, err := book.SlotsDigest()
-	if err := errors.Join(errSlots, err); err != nil {
+	// The digest goes first, since a registrar who finds another digest than its own waits for new slots.
+	offer := sync.OnceValue(func() error {
+		slots, err := r.book.SlotFile()
+		if err == nil {
+			err = r.client.ShowRoll(ctx, r.id, digest[:])
+		}
+		if err != nil {
+			return err
+		}
+		return r.client.SendSlots(ctx, r.id, slots)
+	})
+	// The others can compare their lists before the board runs.
+	if r.dropped || r.book.Owned() < r.book.Len() {
+		if err := offer(); err != nil {
+			return err
+		}
+	}
+	published, err := r.published(ctx)
+	if err != nil || slices.Min(published) == r.book.Len() {
 		return err
 	}
-	if book.Len() > j.progress.Slots && digest != j.progress.Offered {
-		if err := j.Confirm(fmt.Sprintf("Publish a roll of %d members?", book.Len())); err != nil {
-			return fmt.Errorf("%w: to begin again with another list before anything is published, delete the folder %s", err, rollFolder)
-		}
-		if id.Self.Index == 0 {
-			if err := j.client.SendSlots(ctx, id, slots); err != nil {
+	if err := offer(); err != nil || published[0] == r.book.Len() {
+		return err
+	}
+	return r.client.AgreeOnRoll(ctx, r.id, digest[:])
+}
+
+// follow is each other registrar's part.
+func (r *rolling) follow(ctx context.Context) error {
+	err := r.importList(ctx, r.Slots)
+	for needsSlots := errors.Is(err, registrar.ErrNeedsSlots); err == nil || needsSlots; {
+		if needsSlots {
+			if err := r.receiveSlots(ctx); err != nil {
 				return err
 			}
 		}
-		j.progress.Offered = digest
-		if err := j.progress.Save(); err != nil {
-			return err
+		err = r.awaitFirst(ctx)
+		if needsSlots = errors.Is(err, setup.ErrOtherSlots); !needsSlots {
+			break
+		}
+		r.say("The first registrar now has other slots than it gave you.")
+	}
+	return err
+}
+
+func (r *rolling) receiveSlots(ctx context.Context) (err error) {
+	for imported := false; !imported && err == nil; {
+		err = r.client.ReceiveSlots(ctx, r.id, func(slots []byte) error {
+			// A file that adds nothing was sent twice for an earlier list.
+			if imported = registrar.CountSlots(slots) > r.book.Owned(); imported {
+				return r.importList(ctx, slots)
+			}
+			return nil
+		})
+	}
+	return err
+}
+
+// awaitFirst shows this registrar's digest, and returns nil once the first registrar has published the same slots.
+func (r *rolling) awaitFirst(ctx context.Context) error {
+	digest, err := r.book.SlotsDigest()
+	if err == nil && r.dropped {
+		err = r.client.ShowRoll(ctx, r.id, digest[:])
+	}
+	for told := false; err == nil; told = true {
+		var published []int
+		if published, err = r.published(ctx); err != nil || published[r.id.Self.Index] == r.book.Len() {
+			break
+		}
+		if err = r.client.AgreeOnRoll(ctx, r.id, digest[:]); err != nil || published[0] >= r.book.Len() {
+			break
+		}
+		if !told {
+			r.say("Waiting, since the first registrar has yet to publish these members. Its 'hustings join' must be running.")
+		}
+		if !wait.Sleep(ctx, askEvery) {
+			err = context.Cause(ctx)
 		}
 	}
-	if _, err := j.awaitStart(ctx, id); err != nil {
-		return err
-	}
-	// Until the first roll is published, a registrar whose list was wrong can begin again.
-	if j.progress.Slots == 0 {
-		if err := j.client.AgreeOnRoll(ctx, id, digest[:]); err != nil {
-			return err
-		}
-	}
-	j.progress.Slots = book.Len()
-	if err := j.progress.Save(); err != nil {
-		return err
-	}
+	return err
+}
+
+// publish puts a book's keys on the board, and its slots beside the backup.
+func (j *joining) publish(ctx context.Context, book *registrar.Book) error {
 	if err := book.Publish(ctx); err != nil {
 		return err
 	}
-	if err := j.backUpSlots(id, book); err != nil {
-		j.Warn(fmt.Errorf("the order of the slots was not saved beside the backup: %w", err))
+	j.progress.Slots = book.Len()
+	if err := j.noteSlotsBackup(); err != nil {
+		return err
 	}
-	j.say("The board has this registrar's keys for all %d slots. Back up the folder roll. Once every registrar has published, run 'hustings roll send'.", book.Len())
+	if err := BackUpSlots(book); err != nil {
+		j.Warn(err)
+	}
 	return nil
-}
-
-// The order of the slots cannot be drawn again, so it is kept beside the key's backup, sealed under that key.
-const slotsSuffix = ".slots"
-
-func (j *joining) backUpSlots(id *node.Identity, book *registrar.Book) error {
-	own, errChannel := id.Channel(id.Self)
-	slots, err := book.SlotFile()
-	if err := errors.Join(errChannel, err); err != nil {
-		return err
-	}
-	return durable.WriteFile(j.Backup+slotsSuffix, own.Seal(nil, slots, nil), 0o600)
-}
-
-// restoreRoll imports the member list into the slots that it had, and checks the result against the board.
-func (j *joining) restoreRoll(ctx context.Context, id *node.Identity) (err error) {
-	if err := registrar.VoidClerks(setup.Files.KeyDir, id.Election); err != nil {
-		return err
-	}
-	j.say("No clerk can sign in to the help desk until 'hustings roll desk add' gives them a new credential.")
-	if j.Import == nil {
-		j.say("Now put back your copy of the folder %s. Without one, give this command again with --members and the member list.", rollFolder)
-		j.say("Make again any correction of an address that is later than that copy, before you send a code.")
-		return nil
-	}
-	book, err := registrar.Open(rollFolder, id)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, book.Close()) }()
-	book.Warn = j.Warn
-	if j.Slots == nil {
-		j.Slots, err = j.backedUpSlots(id)
-	}
-	if err == nil {
-		err = j.Import(book, j.Slots)
-	}
-	if err != nil {
-		return fmt.Errorf("%w\nGive the member list as it was published. Any other registrar can also write a slot file for --slots, with 'hustings roll slots'", err)
-	}
-	if err := book.Publish(ctx); err != nil {
-		return err
-	}
-	j.progress.Slots = book.Len()
-	if j.progress.Offered, err = book.SlotsDigest(); err != nil {
-		return err
-	}
-	j.say("The roll of %d members is restored, with the same codes. The history of what was sent is not, so 'hustings roll send' would mail everyone again.", book.Len())
-	return j.progress.Save()
-}
-
-func (j *joining) backedUpSlots(id *node.Identity) ([]byte, error) {
-	own, errChannel := id.Channel(id.Self)
-	sealed, err := durable.ReadFile(j.Backup+slotsSuffix, registrar.MaxSlotsSize+node.ChannelOverhead)
-	if err := errors.Join(errChannel, err); err != nil {
-		return nil, err
-	}
-	slots, err := own.Open(sealed, nil)
-	if err != nil {
-		return nil, fmt.Errorf("%s is damaged, or is of another election: %w", j.Backup+slotsSuffix, err)
-	}
-	return slots, nil
 }

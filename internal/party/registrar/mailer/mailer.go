@@ -65,6 +65,8 @@ type Server struct {
 	limiter        *rate.Limiter
 	connections    int
 	pause          time.Duration
+	// takenBefore is an address for which it took a mail in an earlier mailing.
+	takenBefore string
 }
 
 // New checks a configuration. It makes no connection.

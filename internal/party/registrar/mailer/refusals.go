@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/mail"
+	"strings"
 )
 
 // A server words a refusal of the sender, such as an hourly limit, as it likes, and often
@@ -22,6 +24,18 @@ type doubted[T any] struct {
 	begun int64
 }
 
+// HavingTaken returns the same server, which has taken mail for some addresses in earlier mailings.
+func (s *Server) HavingTaken(addresses []string) *Server {
+	known := *s
+	for _, address := range addresses {
+		// One outside the sender's domain also shows that the server relays.
+		if address = withASCIIDomain(address); address != "" && (known.takenBefore == "" || !strings.EqualFold(domain(&mail.Address{Address: address}), domain(s.from))) {
+			known.takenBefore = address
+		}
+	}
+	return &known
+}
+
 // weighRefusal reports a refusal, or keeps it until the next mails show whom it is about.
 func (m *mailing[T]) weighRefusal(ctx context.Context, c *connection, j *job[T], at stage, failure error) error {
 	outcome := &Failure{Reason: describe(failure)}
@@ -30,6 +44,11 @@ func (m *mailing[T]) weighRefusal(ctx context.Context, c *connection, j *job[T],
 	m.mu.Unlock()
 	// A status code for a mailbox is believed, unless a good address gets the same treatment.
 	personal := aboutMailbox(failure)
+	if at == sending && !personal && good == "" && m.takenBefore != "" && m.takenBefore != j.to {
+		// That address may have died since, so its refusal shows nothing.
+		_, control := c.offer(ctx, m.takenBefore, nil)
+		personal = control == nil
+	}
 	if at == sending && !errors.Is(failure, errNoUTF8) && good != j.to && (good != "" || !personal) {
 		switch controlAt, control := c.offer(ctx, cmp.Or(good, m.from.Address), nil); {
 		case control == nil:

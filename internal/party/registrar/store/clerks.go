@@ -5,7 +5,10 @@ func (d *DB) FormerClerks() (map[string][]byte, error) {
 	var name string
 	var hash []byte
 	clerks := map[string][]byte{}
-	return clerks, d.scan("SELECT name, credential FROM clerks", nil, []any{&name, &hash}, func() { clerks[name] = hash })
+	return clerks, d.scan("SELECT name, credential FROM clerks", nil, []any{&name, &hash}, func() error {
+		clerks[name] = hash
+		return nil
+	})
 }
 
 // DropFormerClerks keeps them out of later copies of the database.

@@ -38,7 +38,14 @@ func keyOf(id string) int64 {
 
 func (d *DB) entries(where string, args []any, each func(Entry)) error {
 	var e Entry
-	return d.scan("SELECT slot, row FROM members "+where, args, []any{&e.Slot, (*string)(&e.Row)}, func() { each(e) })
+	var key, sum int64
+	return d.scan("SELECT key, slot, row, sum FROM members "+where, args, []any{&key, &e.Slot, (*string)(&e.Row), &sum}, func() error {
+		if sum != int64(e.Slot)+checksum(key, string(e.Row)) {
+			return errSum
+		}
+		each(e)
+		return nil
+	})
 }
 
 // Members gives each member to each, in an order that says nothing of their slots.
@@ -52,8 +59,14 @@ func (d *DB) Find(id string) (found Entry, ok bool, err error) {
 
 func (d *DB) events(where string, arg any, each func(Event)) error {
 	var e Event
-	return d.scan("SELECT * FROM events WHERE "+where+" ORDER BY n", []any{arg},
-		[]any{&e.N, &e.Slot, &e.Time, &e.Kind, &e.Number, &e.Detail, &e.Clerk}, func() { each(e) })
+	var sum int64
+	return d.scan("SELECT * FROM events WHERE "+where+" ORDER BY n", []any{arg}, []any{&e.N, &e.Slot, &e.Time, &e.Kind, &e.Number, &e.Detail, &e.Clerk, &sum}, func() error {
+		if sum != e.sum() {
+			return errSum
+		}
+		each(e)
+		return nil
+	})
 }
 
 // EventsAfter gives each event after the nth to each, in order.
@@ -73,22 +86,30 @@ END;
 CREATE TRIGGER index_updated AFTER UPDATE ON members BEGIN
 	INSERT INTO words (words, rowid, row) VALUES ('delete', old.key, old.row);
 	INSERT INTO words (rowid, row) VALUES (new.key, new.row);
+END;
+CREATE TRIGGER index_dropped AFTER DELETE ON members BEGIN
+	INSERT INTO words (words, rowid, row) VALUES ('delete', old.key, old.row);
 END;`
 
 // Index prepares the database for Search, unless that has been done. It calls begin first. Other writers wait for it.
 func (d *DB) Index(begin func()) error {
 	return d.transact(func(c *sqlite3.Conn) error {
-		exists, _, err := c.Prepare("SELECT 1 FROM sqlite_schema WHERE name = 'words'")
-		if err != nil {
-			return err
-		}
-		found := exists.Step()
-		if err := exists.Close(); err != nil || found {
+		if found, err := exists(c, "SELECT 1 FROM sqlite_schema WHERE name = 'words'"); err != nil || found {
 			return err
 		}
 		begin()
 		return c.Exec(wordIndex)
 	})
+}
+
+// exists reports whether a query has a row.
+func exists(c *sqlite3.Conn, query string) (bool, error) {
+	s, _, err := c.Prepare(query)
+	if err != nil {
+		return false, err
+	}
+	found := s.Step()
+	return found, s.Close()
 }
 
 // Search returns up to limit members whose id, name and addresses have each of a text's words, whatever their case and accents.

@@ -2,8 +2,9 @@
 // database, which any number of goroutines and processes may use at once.
 //
 //  1. A write that has returned survives a power cut, and any other is kept whole or not at all.
-//  2. A slot's member never changes, and no event is changed or deleted.
-//  3. Every page has a checksum, so damage gives an error and not another member.
+//  2. An owned slot's member never changes, and none of its events is changed or deleted.
+//  3. Damage gives an error and not another member. Every page of the main file has a checksum. One in
+//     the write-ahead log is checked only after a crash, so every row has a checksum too.
 //  4. Nothing is written outside the database's own Files.
 package store
 
@@ -26,15 +27,15 @@ import (
 	"hustings/internal/util/durable"
 )
 
-// version is the database's user_version. Versions 1 and 2 were text files.
-const version = 3
+// version is the database's user_version. Versions 1 and 2 were text files, and version 3 had no sums.
+const version = 4
 
 // A member's key comes from their id. As the row's own key it needs no index, which would double the time of an import.
 const schema = `
-CREATE TABLE book (owner TEXT NOT NULL, size INTEGER NOT NULL, owned INTEGER NOT NULL, tested INTEGER NOT NULL);
-CREATE TABLE members (key INTEGER PRIMARY KEY, slot INTEGER NOT NULL, row TEXT NOT NULL);
+CREATE TABLE book (owner TEXT NOT NULL, size INTEGER NOT NULL, owned INTEGER NOT NULL, tested INTEGER NOT NULL, sum INTEGER NOT NULL);
+CREATE TABLE members (key INTEGER PRIMARY KEY, slot INTEGER NOT NULL, row TEXT NOT NULL, sum INTEGER NOT NULL);
 CREATE TABLE events (n INTEGER PRIMARY KEY, slot INTEGER NOT NULL, time INTEGER NOT NULL, kind TEXT NOT NULL,
-	number INTEGER NOT NULL, detail TEXT NOT NULL, clerk TEXT NOT NULL);
+	number INTEGER NOT NULL, detail TEXT NOT NULL, clerk TEXT NOT NULL, sum INTEGER NOT NULL);
 CREATE INDEX events_by_slot ON events (slot);
 CREATE TABLE clerks (name TEXT PRIMARY KEY, credential BLOB NOT NULL UNIQUE);`
 
@@ -88,24 +89,27 @@ func Open(path, owner string) (*DB, error) {
 	d.writes = batch.New(batch.Options{Size: 256, Workers: 1, Pace: writePause}, func(changes []Change) []error {
 		return slices.Repeat([]error{d.commit(changes)}, len(changes))
 	})
-	if err := d.checkOwner(owner); err != nil {
+	if err := d.admit(owner); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	return d, nil
 }
 
-func (d *DB) checkOwner(want string) error {
+// admit checks the owner and the version, and migrates a database of version 3.
+func (d *DB) admit(want string) error {
 	var found int
 	var owner string
 	if err := d.scan("PRAGMA user_version", nil, []any{&found}, nil); err != nil {
 		return err
-	} else if found != version {
-		return fmt.Errorf("%s has version %d, and this release reads version %d", d.path, found, version)
+	} else if found != version && found != 3 {
+		return fmt.Errorf("%s has version %d, and this release reads versions 3 to %d", d.path, found, version)
 	}
 	if err := d.scan("SELECT owner FROM book", nil, []any{&owner}, nil); err != nil {
 		return err
 	} else if owner != want {
 		return fmt.Errorf("%s belongs to another election or registrar", d.path)
+	} else if found == 3 {
+		return d.transact(addSums)
 	}
 	return nil
 }
@@ -114,7 +118,7 @@ func (d *DB) checkOwner(want string) error {
 func (d *DB) Close() error { return d.db.Close() }
 
 // scan runs a query. It stores each row of the answer in into, and then calls each, if that is not nil.
-func (d *DB) scan(query string, args, into []any, each func()) error {
+func (d *DB) scan(query string, args, into []any, each func() error) error {
 	rows, err := d.db.QueryContext(context.Background(), query, args...)
 	if err != nil {
 		return d.explain(err)
@@ -124,8 +128,11 @@ func (d *DB) scan(query string, args, into []any, each func()) error {
 		if err := rows.Scan(into...); err != nil {
 			return d.explain(err)
 		}
-		if each != nil {
-			each()
+		if each == nil {
+			continue
+		}
+		if err := each(); err != nil {
+			return d.explain(err)
 		}
 	}
 	return d.explain(rows.Err())
@@ -153,7 +160,7 @@ func (d *DB) explain(err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case errors.Is(err, sqlite3.IOERR_DATA) || errors.Is(err, sqlite3.CORRUPT) || errors.Is(err, sqlite3.NOTADB):
+	case errors.Is(err, errSum) || errors.Is(err, sqlite3.IOERR_DATA) || errors.Is(err, sqlite3.CORRUPT) || errors.Is(err, sqlite3.NOTADB):
 		return fmt.Errorf("%s is damaged, so restore the folder from a backup: %w", d.path, err)
 	}
 	return fmt.Errorf("%s: %w", d.path, err)
@@ -169,6 +176,10 @@ type Facts struct {
 
 // Facts returns the book's facts.
 func (d *DB) Facts() (f Facts, err error) {
-	err = d.scan("SELECT size, owned, tested FROM book", nil, []any{&f.Size, &f.Owned, &f.Tested}, nil)
+	var sound bool
+	err = d.scan("SELECT size, owned, tested, sum = size + owned + tested FROM book", nil, []any{&f.Size, &f.Owned, &f.Tested, &sound}, nil)
+	if err == nil && !sound {
+		err = d.explain(errSum)
+	}
 	return f, err
 }

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/ncruces/go-sqlite3"
+
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/testkit/disktest"
 )
@@ -134,4 +136,79 @@ func FuzzSearch(f *testing.F) {
 			t.Fatal(err)
 		}
 	})
+}
+
+func TestDamageInTheWriteAheadLogGivesNoOtherMember(t *testing.T) {
+	path := create(t, t.TempDir(), 250)
+	desk := must(Open(path, "owner"))
+	if err := desk.Write(Change{Updated: []members.Row{row(17, "Bo Quay")}}); err != nil {
+		t.Fatal(err)
+	}
+	at := bytes.Index(must(os.ReadFile(path+"-wal")), []byte("Bo Quay"))
+	log := must(os.OpenFile(path+"-wal", os.O_WRONLY, 0))
+	_, err := log.WriteAt([]byte("J"), int64(at))
+	if err := errors.Join(err, log.Close(), desk.Close()); err != nil {
+		t.Fatal(err)
+	}
+	d := must(Open(path, "owner"))
+	defer d.Close()
+	if found, _, err := d.Find("m17"); err == nil && found.Row != row(17, "Bo Quay") {
+		t.Errorf("got %q, and no error", found.Row)
+	}
+}
+
+func TestDamageToAnyColumnGivesAnError(t *testing.T) {
+	for _, damage := range []string{
+		"members SET slot = slot + 1", "members SET key = key + 1", "members SET row = row || 'x'", "book SET owned = 1", "book SET size = 3",
+		"events SET slot = 0", "events SET number = 2", "events SET time = 2", "events SET kind = 'x'", "events SET detail = 'x'", "events SET clerk = 'x'",
+	} {
+		d := must(Open(create(t, t.TempDir(), 2), "owner"))
+		if err := errors.Join(d.Write(Change{Events: []Event{{Slot: 1}}}), d.scan("UPDATE "+damage, nil, nil, nil)); err != nil {
+			t.Fatal(err)
+		}
+		_, err := d.Facts()
+		if err = errors.Join(err, d.Members(func(Entry) {}), d.EventsAfter(0, func(Event) {}), d.Close()); !errors.Is(err, errSum) {
+			t.Errorf("%s: got %v", damage, err)
+		}
+	}
+}
+
+func TestADatabaseOfVersion3OpensWhole(t *testing.T) {
+	path := create(t, t.TempDir(), 30)
+	d, event := must(Open(path, "owner")), Event{N: 1, Slot: 7, Time: 1_800_000_000, Kind: "failed", Number: 2, Detail: "550 Zoë", Clerk: "Bo"}
+	err := errors.Join(d.Index(func() {}), d.Write(Change{Owned: 20, Tested: true, Events: []Event{event}}), d.transact(func(c *sqlite3.Conn) error {
+		return c.Exec("DROP TRIGGER index_dropped; ALTER TABLE book DROP sum; ALTER TABLE members DROP sum; ALTER TABLE events DROP sum; PRAGMA user_version = 3")
+	}), d.Close())
+	for range 2 {
+		d, n := must(Open(path, "owner")), 0
+		var got Event
+		err = errors.Join(err, d.Index(func() {}), d.Members(func(Entry) { n++ }), d.EventsOf(7, func(e Event) { got = e }))
+		if err != nil || n != 30 || got != event || must(d.Facts()) != (Facts{30, 20, true}) || len(must(d.Search("m7", 9))) != 1 {
+			t.Errorf("there are %d members, and the event %+v: %v", n, got, err)
+		}
+		err = d.Close()
+	}
+}
+
+func TestOnlySlotsThatAreNotOwnedCanBeDropped(t *testing.T) {
+	d := must(Open(create(t, t.TempDir(), 4), "owner"))
+	defer d.Close()
+	if d.Write(Change{Owned: 2, Events: []Event{{Slot: 1}, {Slot: 2}}}) != nil || d.Index(func() {}) != nil || d.Write(Change{First: 1, Dropped: 3}) == nil {
+		t.Fatal("an owned slot was dropped")
+	}
+	events := 0
+	err := errors.Join(d.Write(Change{First: 2, Dropped: 2, Added: []members.Row{row(3, "Bo")}}), d.EventsAfter(0, func(Event) { events++ }))
+	if found, _, _ := d.Find("m3"); err != nil || found.Slot != 2 || events != 1 || must(d.Facts()).Size != 3 || len(must(d.Search("ann", 9))) != 2 {
+		t.Errorf("got %v and %d events: %v", found, events, err)
+	}
+}
+
+func TestAChangeFromDetailsThatAreOutOfDateIsRefused(t *testing.T) {
+	d := must(Open(create(t, t.TempDir(), 2), "owner"))
+	defer d.Close()
+	for i, want := range []error{nil, ErrChanged} {
+		if err := d.Write(Change{Expected: []members.Row{row(0, "Ann Lee"), row(1, "Ann Lee")}, Updated: []members.Row{row(1, fmt.Sprint(i))}}); !errors.Is(err, want) {
+			t.Errorf("change %d: got %v", i, err)
+		}
+	}
 }

@@ -24,9 +24,10 @@ const writePause = 4 * time.Millisecond
 
 // Change is what one transaction does.
 type Change struct {
-	// Added holds the members of the slots from First on. First must be the book's size.
-	First int
-	Added []members.Row
+	// Added holds the members of the slots from First on. The book must have First+Dropped slots.
+	// The last Dropped of those, which must not be owned, are deleted with their events.
+	First, Dropped int
+	Added          []members.Row
 	// Updated holds new details for members who are there. The change fails with
 	// ErrChanged unless the members in Expected are still as it gives them.
 	Updated, Expected []members.Row
@@ -93,7 +94,7 @@ func Create(path, owner string, first Change) error {
 		if err := errors.Join(c.Exec("PRAGMA page_size = 16384; PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF; PRAGMA temp_store = MEMORY"), c.EnableChecksums("main")); err != nil {
 			return err
 		}
-		if err := c.Exec(fmt.Sprintf("PRAGMA cache_size = -65536; BEGIN; %s PRAGMA user_version = %d; INSERT INTO book VALUES (%s, 0, 0, 0)", schema, version, sqlite3.Quote(owner))); err != nil {
+		if err := c.Exec(fmt.Sprintf("PRAGMA cache_size = -65536; BEGIN; %s PRAGMA user_version = %d; INSERT INTO book VALUES (%s, 0, 0, 0, 0)", schema, version, sqlite3.Quote(owner))); err != nil {
 			return err
 		}
 		if err := first.apply(c); err != nil {
@@ -107,24 +108,25 @@ func (change Change) apply(c *sqlite3.Conn) error {
 	if err := expect(c, change.Expected); err != nil {
 		return err
 	}
-	if len(change.Added) > 0 {
+	if len(change.Added)+change.Dropped > 0 {
 		if err := change.add(c); err != nil {
 			return err
 		}
 	}
 	if change.Owned > 0 || change.Tested {
-		if err := c.Exec(fmt.Sprintf("UPDATE book SET owned = max(owned, %d), tested = max(tested, %t)", change.Owned, change.Tested)); err != nil {
+		if err := c.Exec(fmt.Sprintf("UPDATE book SET owned = max(owned, %d), tested = max(tested, %t), sum = sum - owned - tested + max(owned, %[1]d) + max(tested, %[2]t)", change.Owned, change.Tested)); err != nil {
 			return err
 		}
 	}
-	err := execute(c, "UPDATE members SET row = ? WHERE key = ?", change.Updated, 1, func(s *sqlite3.Stmt, _ int, row members.Row) error {
-		return errors.Join(s.BindText(1, string(row)), s.BindInt64(2, keyOf(row.ID())))
+	err := execute(c, "UPDATE members SET row = ?, sum = slot + ? WHERE key = ?", change.Updated, 1, func(s *sqlite3.Stmt, _ int, row members.Row) error {
+		key := keyOf(row.ID())
+		return errors.Join(s.BindText(1, string(row)), s.BindInt64(2, checksum(key, string(row))), s.BindInt64(3, key))
 	})
 	if err != nil {
 		return err
 	}
-	return execute(c, "INSERT INTO events VALUES (NULL, ?, ?, ?, ?, ?, ?)", change.Events, 1, func(s *sqlite3.Stmt, _ int, e Event) error {
-		return errors.Join(s.BindInt(1, e.Slot), s.BindInt64(2, e.Time), s.BindText(3, e.Kind), s.BindInt(4, e.Number), s.BindText(5, e.Detail), s.BindText(6, e.Clerk))
+	return execute(c, "INSERT INTO events VALUES (NULL, ?, ?, ?, ?, ?, ?, ?)", change.Events, 1, func(s *sqlite3.Stmt, _ int, e Event) error {
+		return errors.Join(s.BindInt(1, e.Slot), s.BindInt64(2, e.Time), s.BindText(3, e.Kind), s.BindInt(4, e.Number), s.BindText(5, e.Detail), s.BindText(6, e.Clerk), s.BindInt64(7, e.sum()))
 	})
 }
 
@@ -150,10 +152,16 @@ func expect(c *sqlite3.Conn, rows []members.Row) (err error) {
 
 // add inserts members in the order of their keys, and many to a statement, which is several times faster.
 func (change Change) add(c *sqlite3.Conn) error {
-	if err := c.Exec(fmt.Sprintf("UPDATE book SET size = size + %d WHERE size = %d", len(change.Added), change.First)); err != nil {
+	resize := "UPDATE book SET size = size + %d, sum = sum + %[1]d WHERE size = %d AND owned <= %d"
+	if err := c.Exec(fmt.Sprintf(resize, len(change.Added)-change.Dropped, change.First+change.Dropped, change.First)); err != nil {
 		return err
 	} else if c.Changes() != 1 {
 		return errors.New("other members were imported meanwhile")
+	}
+	if change.Dropped > 0 {
+		if err := c.Exec(fmt.Sprintf("DELETE FROM members WHERE slot >= %d; DELETE FROM events WHERE slot >= %[1]d", change.First)); err != nil {
+			return err
+		}
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
@@ -162,8 +170,9 @@ func (change Change) add(c *sqlite3.Conn) error {
 		rest := len(bucket) - len(bucket)%most
 		for _, part := range [][]keyedRow{bucket[:rest], bucket[rest:]} {
 			n := max(1, min(most, len(part)))
-			err := execute(c, "INSERT INTO members VALUES "+strings.Repeat(", (?, ?, ?)", n)[2:], part, n, func(s *sqlite3.Stmt, i int, k keyedRow) error {
-				return errors.Join(s.BindInt64(3*i+1, k.key), s.BindInt(3*i+2, change.First+k.index), s.BindText(3*i+3, k.row))
+			err := execute(c, "INSERT INTO members VALUES "+strings.Repeat(", (?, ?, ?, ?)", n)[2:], part, n, func(s *sqlite3.Stmt, i int, k keyedRow) error {
+				slot := int64(change.First + k.index)
+				return errors.Join(s.BindInt64(4*i+1, k.key), s.BindInt64(4*i+2, slot), s.BindText(4*i+3, k.row), s.BindInt64(4*i+4, slot+checksum(k.key, k.row)))
 			})
 			if errors.Is(err, sqlite3.CONSTRAINT_PRIMARYKEY) {
 				return fmt.Errorf("two ids have the same 63-bit hash, so one of them must change: %w", err)

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
-	"time"
 )
 
 // inviteTwoRegistrars runs an election's nodes by invitation. Both registrars have handed in their cards, and are stopped.
@@ -42,7 +42,7 @@ roles = ["board", "issuer", "intake", "mixer", "registrar"]
 	return v
 }
 
-// publishes has both registrars join with a list, and fails if either is told that the other has other slots.
+// publishes has both registrars join with a list, and fails if either is told to delete its roll.
 func (v *invited) publishes(members int) {
 	v.Helper()
 	both := []string{"east/registrar", "north/registrar"}
@@ -52,11 +52,8 @@ func (v *invited) publishes(members int) {
 	}
 	done := fmt.Sprintf("keys for all %d slots", members)
 	for _, party := range both {
-		v.says(party, done+"|has other slots")
-		for deadline := time.Now().Add(10 * time.Second); !strings.Contains(v.read(party+"/said"), done); time.Sleep(100 * time.Millisecond) {
-			if time.Now().After(deadline) {
-				v.Fatalf("%s does not publish:\n%s", party, v.read(party+"/said"))
-			}
+		if v.says(party, done+"|delete"); strings.Contains(v.read(party+"/said"), "delete") {
+			v.Fatalf("%s does not publish:\n%s", party, v.read(party+"/said"))
 		}
 		v.ends(party)
 	}
@@ -66,8 +63,14 @@ func TestARegistrarWhoWasRestoredCanAddMembers(t *testing.T) {
 	v := inviteTwoRegistrars(t)
 	v.publishes(3)
 	// The runbook's steps: restore the key, and put back the copy of roll/.
-	v.run("east/registrar", fmt.Sprintf("rm -r join keys manifest.json network.json; hustings restore %s --passphrase-file %s --backup *.backup", v.boardURL(), v.path("passphrase")))
+	restore := fmt.Sprintf("hustings restore %s --passphrase-file %s --backup *.backup", v.boardURL(), v.path("passphrase"))
+	v.run("east/registrar", "rm -r join keys manifest.json network.json; "+restore)
 	v.publishes(4)
+
+	// A roll that is published by hand is also saved beside the backup.
+	v.write("east/registrar/members.csv", memberList(5))
+	v.run("east/registrar", "hustings roll import members.csv; hustings roll publish; rm -r join keys roll manifest.json network.json")
+	v.contains(v.run("east/registrar", restore+" --members members.csv"), "The roll of 5 members is restored")
 }
 
 func TestTheFirstRegistrarCanBeginAgainAlthoughAnotherJoinsMeanwhile(t *testing.T) {
@@ -89,6 +92,12 @@ func TestNoLateMemberIsPublishedUntilAllTheListsAgree(t *testing.T) {
 	if said := v.read("east/registrar/said"); strings.Contains(said, "keys for all 5 slots") {
 		t.Errorf("the other registrar has not seen the list:\n%s", said)
 	}
+	// Both find that list to be wrong, and nobody has to delete anything.
+	v.kill("east/registrar")
+	v.write("north/registrar/members.csv", memberList(5))
+	v.again("north/registrar", "has yet to publish these members")
+	v.kill("north/registrar")
+	v.publishes(4)
 }
 
 func TestALateListThatIsDeclinedAddsNobody(t *testing.T) {
@@ -102,5 +111,21 @@ func TestALateListThatIsDeclinedAddsNobody(t *testing.T) {
 	v.again("east/registrar", "Members added")
 	if said := v.read("east/registrar/said"); !strings.Contains(said, "Members added: 1.") || strings.Contains(said, "not in this file") {
 		t.Errorf("the declined members are still there:\n%s", said)
+	}
+}
+
+func TestTheSlotsAreWrittenToNoHiddenFile(t *testing.T) {
+	c := startPlainClub(t, 3, false, "Leave this running")
+	watch, err := syscall.InotifyInit1(syscall.IN_NONBLOCK | syscall.IN_CLOEXEC)
+	c.check(err)
+	defer syscall.Close(watch)
+	c.run("out", "true")
+	_, err = syscall.InotifyAddWatch(watch, c.path("out"), syscall.IN_MODIFY)
+	c.check(err)
+	c.run("club", "hustings roll slots --out ../out/slots.txt --keys keys/registrar")
+	events := make([]byte, 1<<16)
+	n, err := syscall.Read(watch, events)
+	if c.check(err); strings.Contains(string(events[:n]), ".tmp") || !strings.Contains(c.read("out/slots.txt"), "00003") {
+		t.Errorf("these were written to: %q", events[:n])
 	}
 }

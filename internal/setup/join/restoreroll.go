@@ -1,0 +1,90 @@
+package join
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"hustings/internal/party/registrar"
+	"hustings/internal/protocol/election"
+	"hustings/internal/server/node"
+	"hustings/internal/setup"
+	"hustings/internal/util/durable"
+)
+
+// The order of the slots cannot be drawn again, so it is kept beside the key's backup, sealed under that key.
+const slotsSuffix = ".slots"
+
+func (j *joining) noteSlotsBackup() (err error) {
+	if j.progress.SlotsBackup, err = filepath.Abs(j.Backup + slotsSuffix); err != nil {
+		return err
+	}
+	return j.progress.Save()
+}
+
+// BackUpSlots saves a book's slots beside the backup of a registrar that has joined, or was restored, in the working folder.
+func BackUpSlots(book *registrar.Book) error {
+	id := book.Identity()
+	steps, errSteps := readSteps()
+	if errSteps == nil && (steps.Election != id.Election.ID || steps.Role != election.Registrar) {
+		return nil
+	}
+	own, errChannel := id.Channel(id.Self)
+	slots, err := book.SlotFile()
+	if err = errors.Join(errSteps, errChannel, err); err == nil && steps.SlotsBackup == "" {
+		err = errors.New("this folder does not say where that is")
+	} else if err == nil {
+		err = durable.WriteFile(steps.SlotsBackup, own.Seal(nil, slots, nil), 0o600)
+	}
+	if err != nil {
+		return fmt.Errorf("the order of the slots was not saved beside the backup, so attach that and run 'hustings join' again: %w", err)
+	}
+	return nil
+}
+
+// restoreRoll imports the member list into the slots that it had, and checks the result against the board.
+func (j *joining) restoreRoll(ctx context.Context, id *node.Identity) (err error) {
+	if err := registrar.VoidClerks(setup.Files.KeyDir, id.Election); err != nil {
+		return err
+	}
+	j.say("No clerk can sign in to the help desk until 'hustings roll desk add' gives them a new credential.")
+	if j.Import == nil {
+		j.say("Now put back your copy of the folder %s. Without one, give this command again with --members and the member list.", rollFolder)
+		j.say("Make again any correction of an address that is later than that copy, before you send a code.")
+		return j.noteSlotsBackup()
+	}
+	book, err := registrar.Open(rollFolder, id)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, book.Close()) }()
+	book.Warn = j.Warn
+	if j.Slots == nil {
+		j.Slots, err = j.backedUpSlots(id)
+	}
+	if err == nil {
+		err = j.Import(book, j.Slots, nil)
+	}
+	if err != nil {
+		return fmt.Errorf("%w\nGive the member list as it was published. Any other registrar can also write a slot file for --slots, with 'hustings roll slots'", err)
+	}
+	if err := j.publish(ctx, book); err != nil {
+		return err
+	}
+	j.say("The roll of %d members is restored, with the same codes. The history of what was sent is not, so 'hustings roll send' would mail everyone again.", book.Len())
+	return nil
+}
+
+func (j *joining) backedUpSlots(id *node.Identity) ([]byte, error) {
+	own, errChannel := id.Channel(id.Self)
+	sealed, err := durable.ReadFile(j.Backup+slotsSuffix, registrar.MaxSlotsSize+node.ChannelOverhead)
+	if err := errors.Join(errChannel, err); err != nil {
+		return nil, err
+	}
+	slots, err := own.Open(sealed, nil)
+	if err != nil {
+		return nil, fmt.Errorf("%s is damaged, or is of another election: %w", j.Backup+slotsSuffix, err)
+	}
+	return slots, nil
+}

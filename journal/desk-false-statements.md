@@ -1,0 +1,11 @@
+# The help desk said false things about a code
+
+**How it showed.** After a mail that the server never answered, Replace said that the old code no longer worked and did nothing. A replacement that the board took late was called a failure and left no history. A double click on Replace mailed the code, and Mail ignored an unsaved address. The clerk was told that a code had been sent after a correction or a deferral, and that it had not been after a print.
+
+**Cause.** Attempts were recorded only once they had succeeded, the banner came from the page's address, and one click was enough to send a code. The advice looked only at the member's state.
+
+**Fix.** A reissue, a strike and a mail to a named member are recorded before they begin, and the history and advice say when the outcome is not known. The banner comes from the last event. The addresses and the buttons are one form, each action needs its box ticked, and a mail goes only to the address that was shown. A page without buttons after each action would not have been enough, since a double click on a link also lands on the next page.
+
+**Tests.** The browser tests in `web/test/desk.test.ts`, one of which stops a majority of real replicas.
+
+**Cost.** A clerk has one more click before a mail or a letter, and one more to open the letter. The desk waits 15 seconds for the board, where it waited 90.

@@ -1,0 +1,11 @@
+# Joining waited for ever, and could not turn a late list down
+
+**How it showed.** After a restore, or when the first registrar began again, `join` waited without end and advised deleting `roll/`. A late list stayed in the book after a no, and the first registrar published it before any other had seen it. `roll publish` left the slots beside the backup out of date.
+
+**Cause.** `join` decided by its own progress file what was published, compared digests only for the first list, and asked after it had imported. Any registrar published on seeing a matching digest, even one that had been given up.
+
+**Fix.** Every list is compared, and the board says what is published. The first registrar publishes once the others show its digest, and they publish only after it, so there is one moment of commitment. Before it, a new list drops the unpublished members, and the others follow new slots by themselves. The question comes before anything is stored. `roll publish` saves the slots where `join` did.
+
+**Tests.** The tests in `cmd/hustings/registrars_linux_test.go`. `TestGuidesJoining` let the first registrar finish a late list alone, and now runs both. Two tests waited for the words of the harmful advice, and now wait for the new ones.
+
+**Cost.** For late members, the first registrar's `join` runs until each other one has joined. Withdrawing the digest on exit would not have been enough, since a killed process withdraws nothing.

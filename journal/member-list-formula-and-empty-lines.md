@@ -1,0 +1,11 @@
+# A text formula read as empty, and empty lines as one long row
+
+**How it showed.** A member whose email address was a formula with no saved value was loaded without an address. A list with over 1 MiB of empty lines was refused with advice about a quotation mark.
+
+**Cause.** The reader could not tell a missing value from an empty one, and counted the empty lines before a row as part of it.
+
+**Fix.** A formula without a value is refused whatever its type. Empty lines are passed over before each row's size is counted.
+
+**Tests.** `TestATextFormulaWithNoSavedValueIsRefused` and `TestManyEmptyLinesAreNoLongRow`.
+
+**Cost.** Nothing.
