@@ -24,14 +24,18 @@ export async function startClub(
   for (const [name, content] of Object.entries(files)) writeFileSync(join(dir, name), content);
   const url = at ?? `http://127.0.0.1:${await freePort()}`;
   const args = ["club", "election.toml", "members.csv", "--public", url, "--backup", "backup", ...front];
-  const child = spawn(PROGRAM, args, { cwd: dir });
-  process.once("exit", () => child.kill());
-  const exited = once(child, "exit");
   let said = "";
-  for (const stream of [child.stdout, child.stderr]) stream.on("data", (text) => (said += String(text)));
+  function start() {
+    const child = spawn(PROGRAM, args, { cwd: dir });
+    process.once("exit", () => child.kill());
+    for (const stream of [child.stdout, child.stderr]) stream.on("data", (text) => (said += String(text)));
+    return { child, exited: once(child, "exit") };
+  }
+  let running = start();
+  const halt = () => (running.child.kill("SIGINT"), running.exited);
   const says = (words: string) =>
     until(`the club to say "${words}"`, () => {
-      assert.equal(child.exitCode, null, said);
+      assert.equal(running.child.exitCode, null, said);
       return Promise.resolve(said.includes(words));
     });
   await says("Leave this running");
@@ -54,9 +58,13 @@ export async function startClub(
       const rows = readdirSync(folder).map((name) => readFileSync(join(folder, name), "utf8"));
       return /http:[^,"\s]+/.exec(rows.join())?.[0] ?? assert.fail(`no link for ${member}`);
     },
+    async restart() {
+      await halt();
+      [said, running] = ["", start()];
+      await says("Leave this running");
+    },
     async stop() {
-      child.kill("SIGINT");
-      await exited;
+      await halt();
       rmSync(dir, { recursive: true });
     },
   };

@@ -99,9 +99,20 @@ func (id *Identity) SwapMoves(ctx context.Context) error {
 func (id *Identity) suspectMove() {
 	if id.book.file != "" && !id.book.followed.Load() {
 		id.book.suspected.Do(func() {
-			go id.SwapMoves(context.Background()) //nolint:errcheck // A book that cannot be stored is learnt again by the next command.
+			go id.lookForMoves() //nolint:errcheck // The call that failed reports its own error, and the next failure looks again.
 		})
 	}
+}
+
+// lookForMoves also reads the address book's file again, since a club writes new ports there at each start.
+func (id *Identity) lookForMoves() error {
+	network, err := record.ReadNetwork(id.book.file)
+	if err == nil {
+		id.book.changes.Lock()
+		id.book.latest.Store(network.Follow(id.Election, id.Addresses().Moves()))
+		id.book.changes.Unlock()
+	}
+	return errors.Join(err, id.SwapMoves(context.Background()))
 }
 
 func askBook(ctx context.Context, replica chunk.Peer, path string, body []byte) (*record.Network, error) {
