@@ -34,18 +34,30 @@ func newStandInCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "stand-in --mixer N",
 		Short: "Go on without a mixer that will not return",
-		Long: "Votes to stand in for a mixer, verifies the poll, and waits until a majority of custodians\n" +
-			"has voted. It then shuffles if the chain needs it, and decrypts the last list under this\n" +
-			"custodian's shares. The vote cannot be taken back, so first ask the mixer's owner yourself.",
+		Long: "Verifies the poll, shows its ballots and checkpoint, and asks. It then votes to stand in for a mixer, and\n" +
+			"waits until a majority of custodians has voted. It shuffles if the chain needs it, and decrypts the last list\n" +
+			"under this custodian's shares. The vote cannot be taken back, so first ask the mixer's owner yourself.",
 	}
 	number := cmd.Flags().Int("mixer", 0, "the `number` of the lost mixer, from 1")
 	data := cmd.Flags().String("data", "data", "a `folder` for the lists, which can be deleted afterwards")
+	yes := cmd.Flags().Bool("yes", false, "go on without asking")
+	confirmed := cmd.Flags().Bool("poll-confirmed", false, "go on although the lost mixer says that it has not seen the close; first compare the ballots with other mixers' operators")
 	cli.Require(cmd, "mixer")
 	return asParty(cmd, election.Custodian, func(p party) error {
 		log := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
-		standIn := custodian.StandIn{Identity: p.Identity, KeyDir: p.files.KeyDir, DataDir: *data, Mixer: *number - 1, Log: log}
+		standIn := custodian.StandIn{Identity: p.Identity, KeyDir: p.files.KeyDir, DataDir: *data, Mixer: *number - 1, PollConfirmed: *confirmed, Log: log}
+		standIn.Approve = func(poll custodian.Poll) error {
+			fmt.Fprintf(cmd.ErrOrStderr(), "The replicas show this closed poll:\n  ballots     %d\n  digest      %s\n  checkpoint  %d entries, %s\n"+
+				"Ask the mixers' operators, and above all that of mixer:%d, for the line \"poll closed and verified\" in their logs.\n"+
+				"If its ballots or its digest differ, this poll is a fork, and to decrypt it could expose a member's vote.\n",
+				poll.Ballots, poll.Digest, poll.Checkpoint.N, poll.Checkpoint.Hash, *number)
+			if *yes {
+				return nil
+			}
+			return askYes(cmd, "Is this the real poll?")
+		}
 		if err := standIn.Run(cmd.Context()); err != nil {
-			return cli.WithHint(err, "this command can be repeated")
+			return cli.WithHint(err, "this command can be repeated; a script answers its question with --yes")
 		}
 		fmt.Fprintf(cmd.ErrOrStderr(), "%s has done its part for mixer:%d.\n", p.Self, *number)
 		return nil

@@ -27,13 +27,18 @@ func yesFlag(cmd *cobra.Command) (confirm func(question string) error) {
 		if *yes || !atTerminal(cmd) {
 			return nil
 		}
-		fmt.Fprintf(cmd.ErrOrStderr(), "%s [y/N] ", question)
-		answer, _ := prompt.Lines(cmd.InOrStdin())(cmd.Context()) // No answer is no.
-		if answer = strings.ToLower(answer); answer == "y" || answer == "yes" {
-			return nil
-		}
-		return cmp.Or(context.Cause(cmd.Context()), errNotConfirmed)
+		return askYes(cmd, question)
 	}
+}
+
+// askYes asks a question, and returns an error unless the answer is yes.
+func askYes(cmd *cobra.Command, question string) error {
+	fmt.Fprintf(cmd.ErrOrStderr(), "%s [y/N] ", question)
+	answer, _ := prompt.Lines(cmd.InOrStdin())(cmd.Context()) // No answer is no.
+	if answer = strings.ToLower(answer); answer == "y" || answer == "yes" {
+		return nil
+	}
+	return cmp.Or(context.Cause(cmd.Context()), errNotConfirmed)
 }
 
 func atTerminal(cmd *cobra.Command) bool {

@@ -48,9 +48,6 @@ func (c *coordinator) judge(ctx context.Context, failure, unread error) *report.
 		r.Generators[m.Host], r.DownloadedMiB = part.Generator, r.DownloadedMiB+float64(part.Downloaded>>20)
 		r.Violations, firings = append(r.Violations, part.Problems...), append(firings, part.Firings...)
 	}
-	if err := c.nameStrandedCheats(ctx, firings); err != nil {
-		violate(fmt.Errorf("checking every link of the record: %w", err))
-	}
 	c.judgeFaults(r, firings)
 	if err := c.judgeHistory(r); err != nil {
 		violate(fmt.Errorf("the history could not be read: %w", err))
@@ -93,22 +90,6 @@ func moveLines(to, from string) error {
 		err = nil
 	}
 	return errors.Join(err, out.Close())
-}
-
-// nameStrandedCheats checks every link of the exported record, if a cheat is still unnamed. A
-// partner who cheats on a list that is rejected anyway shows only against its middle list.
-func (c *coordinator) nameStrandedCheats(ctx context.Context, firings []fault.Firing) error {
-	unnamed := slices.ContainsFunc(firings, func(f fault.Firing) bool {
-		return c.workload.Faults[f.Fault].Do == workload.Cheat && !c.names(f.Node.String())
-	})
-	if !unnamed || !c.checker.Accepted || !c.Export {
-		return nil
-	}
-	checked, err := audit.Verify(ctx, filepath.Join(c.Dir, RecordFolder), audit.Options{AllowInsecure: true, EveryLink: true})
-	if err == nil {
-		c.checker.Rejected = checked.Rejected
-	}
-	return err
 }
 
 func (c *coordinator) names(party string) bool {

@@ -2,7 +2,9 @@ package custodian_test
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -17,12 +19,37 @@ import (
 	"hustings/internal/testkit/mixtest"
 )
 
-func standIn(ctx context.Context, c *mixtest.Cluster, index, lost int) func() error {
+func newStandIn(c *mixtest.Cluster, index, lost int) custodian.StandIn {
 	p := election.Party{Role: election.Custodian, Index: index}
 	c.Restore(p)
-	s := custodian.StandIn{Identity: c.Identity(p), Mixer: lost, Log: c.Log()}
+	s := custodian.StandIn{Identity: c.Identity(p), Mixer: lost, Log: c.Log(), Approve: func(custodian.Poll) error { return nil }}
 	s.KeyDir, s.DataDir = c.Folders(p)
+	return s
+}
+
+func standIn(ctx context.Context, c *mixtest.Cluster, index, lost int) func() error {
+	s := newStandIn(c, index, lost)
 	return func() error { return s.Run(ctx) }
+}
+
+func TestACustodianSignsNothingUntilThePollIsApproved(t *testing.T) {
+	t.Parallel()
+	c := mixtest.New(t, mixtest.Config{Config: electiontest.Config{Custodians: 1}, Ballots: 2})
+	c.Stop(0)
+	s, refused := newStandIn(c, 0, 0), errors.New("no")
+	if err := s.Run(c.Ctx); err == nil || !strings.Contains(err.Error(), "has not closed") {
+		t.Errorf("during the poll, it gave %v", err)
+	}
+	c.StopPoll()
+	s.Approve = func(p custodian.Poll) error {
+		if p.Ballots != 2 || p.Checkpoint.N == 0 {
+			t.Errorf("it shows %+v", p)
+		}
+		return refused
+	}
+	if err := s.Run(c.Ctx); !errors.Is(err, refused) || len(c.Await(0, election.KindStandIn)) > 0 {
+		t.Errorf("it gave %v, or it voted", err)
+	}
 }
 
 // Two of seven mixers and one of three custodians is the stated limit.

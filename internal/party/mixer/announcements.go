@@ -12,10 +12,10 @@ import (
 // maxLoans bounds one series of loans. No blob has more chunks.
 const maxLoans = election.MaxIndexSize/len(election.Hash{}) + 1
 
-// announced is what one mixer has said of a box: its last release, and the two series that it lends.
+// announced is what one mixer has said of a box: its last release, and the shares that it lends.
 type announced struct {
 	record.Release
-	columns, shares []election.Hash
+	shares []election.Hash
 }
 
 // announcements is never changed in place, since snapshots share it.
@@ -58,12 +58,7 @@ func (b *box) hear(from election.Party, change func(*announced)) {
 }
 
 func (b *box) hearLoan(from election.Party, loan record.Loan) {
-	switch loan.Kind {
-	case record.Columns:
-		b.hear(from, func(a *announced) { a.columns = withLoan(a.columns, loan) })
-	case record.Shares:
-		b.hear(from, func(a *announced) { a.shares = withLoan(a.shares, loan) })
-	}
+	b.hear(from, func(a *announced) { a.shares = withLoan(a.shares, loan) })
 }
 
 func withLoan(series []election.Hash, loan record.Loan) []election.Hash {

@@ -92,7 +92,7 @@ func checkUnused(keys string) error {
 	return err
 }
 
-// awaitCopies waits until a majority of replicas hold each middle list that the mixer's own
+// awaitCopies waits until a majority of replicas hold each middle list of version 3 that the mixer's own
 // folder holds whole. No wait could mend a list that it lacks.
 func awaitCopies(ctx context.Context, id *node.Identity, own chunk.Folder) error {
 	completions, err := id.Board.AllEntries(ctx, election.KindCompletion)

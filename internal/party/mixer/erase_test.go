@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"testing"
 
+	"hustings/internal/crypto/shuffle"
 	"hustings/internal/party/mixer"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/chunk/chunktest"
@@ -18,17 +19,18 @@ import (
 
 func TestOneReplicaCannotMakeEraseSkipTheWaitForCopies(t *testing.T) {
 	t.Parallel()
-	c := clustertest.New(t, electiontest.Config{Replicas: 3})
+	c := clustertest.New(t, electiontest.Config{Version: 3, Replicas: 3, Mixers: 2})
 	c.Open()
 	c.Vote(count.Marks{{1}, {1}, {count.For}}, count.Marks{{2}, {2}, {count.For}})
-	c.Close()
+	half := c.NewShuffle(0, 0, c.Close(), nil)
+	half.Role, half.Salt = shuffle.First, make([]byte, election.SaltSize)
+	middle := c.PostShuffle(half)
 	c.Finish()
 	id := c.Identity(mixtest.Mixer(0))
 	c.Restore(id.Self)
 	keys, data := c.Folders(id.Self)
 	store, err := chunk.OpenStore(data)
 	c.Check(err)
-	middle := election.MiddleLists(c.State.Notices(0))[0]
 	_, err = chunktest.Write(store.Put, middle.RowSize, c.Read(middle))
 	c.Check(err)
 

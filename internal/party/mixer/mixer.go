@@ -2,9 +2,9 @@
 //
 // A mixer posts its key, checks the poll for itself as it goes, and prepares its
 // re-encryptions while the poll is open. After the close, the mixers shuffle in a fixed
-// order. Each starts as soon as the first column of the previous mixer's output exists,
-// without waiting for its proof. It hands its own output to the next mixer, and only then
-// proves it. So the shuffles overlap a little, and the slow proofs a lot. If an earlier shuffle turns
+// order. Each starts as soon as the previous mixer's output exists, without waiting for
+// its proof. It hands its own output to the next mixer, and only then proves it. So the
+// slow proofs overlap. If an earlier shuffle turns
 // out wrong, the mixer abandons its attempt and starts another.
 //
 // When the chain is complete the mixer decrypts, under the rules of package keyholder.
@@ -14,11 +14,11 @@
 // Whatever happens to its data folder, and whatever the board tells it:
 //  1. The secret seed of a shuffle is stored only in an Attempt entry. It is sealed
 //     there: encrypted, and bound to the statement of which list is shuffled.
-//  2. Until the board has given a receipt for that entry, the output is not announced and
-//     no proof is begun. A seed that is not sealed lives in this process's memory alone,
-//     and takes each column of its input once.
-//  3. A seed is used for one statement only. The output and the proof depend on nothing
-//     but those two, so an attempt that is resumed gives the same bytes.
+//  2. It shuffles only once its own view of the log holds that entry. A seed is made for
+//     one attempt number, and the log holds one statement for each number. So a seed meets
+//     one input, even if the mixer is resumed from a snapshot of its memory.
+//  3. The output and the proof depend on nothing but the seed and the statement,
+//     so an attempt that is resumed gives the same bytes.
 //  4. It ends an attempt on the record before it starts another.
 //
 // The only state that the mix adds to the party's key is the key that seals the seeds,
@@ -95,9 +95,6 @@ type box struct {
 	heard wait.Value[announcements]
 	// shares holds the chunks of the mixer's shares so far, and last their index.
 	shares wait.Value[[][]byte]
-	// hops names the columns that the mixer has begun to take, and loan is its last offer of its own.
-	hops wait.Value[[]election.Hash]
-	loan *columnLoan
 }
 
 // Run serves as a mixer until ctx ends.
@@ -127,7 +124,7 @@ func RunWith(ctx context.Context, n *node.Node, options Options) error {
 	tasks := append(view.Tasks(), m.setUp, m.listen, m.finish)
 	for i, checks := range view.Verifier.Boxes {
 		b := &box{mixer: m, index: i, checks: checks}
-		m.boxes, tasks = append(m.boxes, b), append(tasks, b.shuffles, b.publishMiddle, b.moves, b.decryptions, b.logMilestones)
+		m.boxes, tasks = append(m.boxes, b), append(tasks, b.shuffles, b.moves, b.decryptions, b.logMilestones)
 	}
 	n.WatchSwarm(view.Swarm)
 	n.WatchState(view.State.Summary)
@@ -145,17 +142,12 @@ func RunWith(ctx context.Context, n *node.Node, options Options) error {
 
 // work returns the hooks of one stage, whose steps are kept under name.
 func (b *box) work(stage Stage, name string) lists.Work {
-	return lists.Work{Store: b.steps(name), Progress: b.watch(stage)}
-}
-
-// watch returns the function that hears of a stage's progress.
-func (b *box) watch(stage Stage) func(fraction float64) {
-	return func(fraction float64) {
+	return lists.Work{Store: b.steps(name), Progress: func(fraction float64) {
 		b.progress(stage, fraction)
 		if b.options.Progress != nil {
 			b.options.Progress(b.index, stage, fraction)
 		}
-	}
+	}}
 }
 
 func (b *box) steps(name string) steps {
@@ -170,12 +162,17 @@ func (b *box) note(message string, began time.Time, attributes ...any) {
 	b.report.note(message, began, append([]any{"box", b.index + 1}, attributes...)...)
 }
 
-// publish posts an entry that names blobs, and shows it to those who would check it early.
-func (b *box) publish(ctx context.Context, entry election.Entry) error {
+// preview shows an entry that names blobs to those who would check it early.
+func (b *box) preview(entry election.Entry) {
 	b.progress(waiting, 0)
 	signed := b.Sign(entry)
 	b.report.sending(signed)
 	b.Verifier.Preview(signed)
+}
+
+// publish previews an entry, and posts it.
+func (b *box) publish(ctx context.Context, entry election.Entry) error {
+	b.preview(entry)
 	return b.Post(ctx, entry)
 }
 
@@ -183,8 +180,8 @@ func (b *box) publish(ctx context.Context, entry election.Entry) error {
 func (b *box) logMilestones(ctx context.Context) error {
 	var links, rejected int
 	_, err := b.await(ctx, func(s snapshot) bool {
-		if s.Closed && b.report.closed() {
-			b.report.note("poll closed and verified", time.Time{}, "ballots", b.State.Summary().Ballots)
+		if all, _ := b.Verifier.Status(); all.Closed && b.report.closed() {
+			b.report.note("poll closed and verified", time.Time{}, "ballots", b.State.Summary().Ballots, "digest", keyholder.BallotsDigest(all))
 		}
 		for ; links < len(s.Chain); links++ {
 			b.note("link verified", time.Time{}, "position", links, "party", s.Chain[links].Party)

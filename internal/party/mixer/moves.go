@@ -9,7 +9,7 @@ import (
 
 const (
 	// The others vote to move a mixer to the end of the order once this many of its
-	// attempts at the chain's next position have failed.
+	// shuffles at the chain's next position have proved wrong.
 	maxFailures = 3
 	// maxDoublings bounds how often a moved mixer's deadline doubles. The doubling
 	// keeps two lost mixers from being moved past each other without end.

@@ -3,6 +3,7 @@ package mixer
 import (
 	"crypto/cipher"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"path/filepath"
@@ -15,8 +16,9 @@ import (
 	"hustings/internal/server/partykey"
 )
 
-// sealedVersion is the first byte of every sealed value.
-const sealedVersion = 1
+// sealedVersion is the first byte of every sealed value. A seed of version 1 may have proved its
+// shuffle as half of a pair, and must give no second proof, so it is not opened.
+const sealedVersion = 2
 
 // sealer hides and authenticates values under the sealing key.
 type sealer struct{ aead cipher.AEAD }
@@ -55,9 +57,9 @@ func openSealer(keys string, id election.Hash) (sealer, error) {
 
 // seal returns version ‖ nonce ‖ ciphertext, which opens only under the same context.
 func (s sealer) seal(value, context []byte) []byte {
-	head := make([]byte, 1+s.aead.NonceSize())
-	head[0] = sealedVersion
-	rand.Read(head[1:])
+	// A generator that is restored from a snapshot repeats itself, and the nonce must not.
+	nonce := sha256.Sum256(slices.Concat([]byte(rand.Text()), value, context))
+	head := append([]byte{sealedVersion}, nonce[:s.aead.NonceSize()]...)
 	return s.aead.Seal(head, head[1:], value, context)
 }
 

@@ -21,7 +21,7 @@ func (b *box) lendShares(ctx context.Context) chunk.Sink {
 		data, h, at := bytes.Clone(data), election.Hash(sha256.Sum256(data)), len(b.shares.Load())
 		b.shares.Update(func(chunks [][]byte) [][]byte { return append(slices.Clip(chunks), data) })
 		b.chunks.Lend(ctx, map[election.Hash][]byte{h: data}, relay.Normal)
-		b.report.lent(record.Loan{Box: b.index, Kind: record.Shares, At: at, Hash: h})
+		b.report.lent(record.Loan{Box: b.index, At: at, Hash: h})
 		return h, nil
 	}
 }

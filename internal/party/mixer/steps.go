@@ -3,7 +3,9 @@ package mixer
 import (
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
+	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/protocol/election"
 	"hustings/internal/util/durable"
 )
@@ -32,6 +34,17 @@ func (s steps) Put(name string, data []byte) {
 	path := filepath.Join(string(s), name)
 	_ = os.Remove(path) // What is there may be no plain file.
 	_ = os.WriteFile(path, data, 0o600)
+}
+
+// counted is a lists.Store that counts the steps which had to be made.
+type counted struct {
+	lists.Store
+	made atomic.Int64
+}
+
+func (c *counted) Put(name string, data []byte) {
+	c.made.Add(1)
+	c.Store.Put(name, data)
 }
 
 // outputStep holds the digest of an attempt's output, sealed to that attempt. A mixer that

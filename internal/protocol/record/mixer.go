@@ -43,26 +43,12 @@ type Release struct {
 	Attempt int           `json:"attempt"`
 	Output  election.Hash `json:"output"`
 	Proof   election.Hash `json:"proof,omitzero"`
-	// Digest is for the mixer's partner, if it has one, to use as its salt. It is in hexadecimal.
-	Digest string `json:"digest,omitempty"`
 }
 
-// LoanKind says what a mixer lends.
-type LoanKind string
-
-// The kinds of loan.
-const (
-	// Columns are those of a mixer's output, each a blob named by its index.
-	Columns LoanKind = "columns"
-	// Shares are the chunks of a mixer's decryption shares, and then their index.
-	Shares LoanKind = "shares"
-)
-
-// Loan names one of a series of things that a mixer serves to the other mixers from memory.
-// One at 0 replaces the box's series of that kind, and without a Hash it leaves none.
+// Loan names a chunk of a mixer's decryption shares, or last their index, which it serves to the other mixers
+// from memory. One at 0 replaces the box's series, and without a Hash it leaves none.
 type Loan struct {
 	Box  int           `json:"box,omitempty"`
-	Kind LoanKind      `json:"kind"`
 	At   int           `json:"at"`
 	Hash election.Hash `json:"hash,omitzero"`
 }

@@ -73,7 +73,7 @@ func (c *Cheat) Shuffle(ctx context.Context, t shuffling.Task, work lists.Work) 
 }
 
 // Prove proves a forged output as if it were true, which passes every check but that of the input's
-// sum. So a pair fails without showing who cheated. If the list had no vote to change, it damages the proof. The cheat is used up only here, so it
+// sum. If the list had no vote to change, it damages the proof. The cheat is used up only here, so it
 // carries over if the attempt is abandoned before its proof.
 func (c *Cheat) Prove(ctx context.Context, t shuffling.Task, output *chunk.Memory, work lists.Work) (*chunk.Memory, error) {
 	forged, _ := c.forged.LoadAndDelete(t.Box)

@@ -225,11 +225,6 @@ func TestEachPlantedBugIsCaught(t *testing.T) {
 		{name: "a restarted mixer proves afresh", promise: OneVersion, says: "two versions", plant: func(w *world) {
 			w.observations[3].Released.Proof[0]++
 		}},
-		{name: "a partner shows two digests", promise: OneVersion, says: "two versions", plant: func(w *world) {
-			other := w.observations[3]
-			w.observations[3].Released.Digest, other.Released.Digest = "01", "02"
-			w.observations = append(w.observations, other)
-		}},
 		{name: "a mixer uses a seed twice", promise: OneVersion, says: "seed of an earlier", plant: func(w *world) {
 			w.Entries = append(w.Entries, w.Entries[w.find(election.KindAttempt)])
 		}},

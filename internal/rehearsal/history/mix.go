@@ -153,10 +153,10 @@ type attempt struct{ mixer, box, number int }
 func (c *Check) addRelease(mixer int, r record.Release) {
 	id := attempt{mixer, r.Box, r.Attempt}
 	known, seen := c.released[id]
-	if seen && (r.Output != known.Output || conflict(r.Proof, known.Proof) || conflict(r.Digest, known.Digest)) {
+	if seen && (r.Output != known.Output || conflict(r.Proof, known.Proof)) {
 		c.violate(OneVersion, "%s released two versions of attempt %d", election.Party{Role: election.Mixer, Index: mixer}, r.Attempt)
 	}
-	r.Proof, r.Digest = cmp.Or(known.Proof, r.Proof), cmp.Or(known.Digest, r.Digest)
+	r.Proof = cmp.Or(known.Proof, r.Proof)
 	c.released[id] = r
 }
 

@@ -1,7 +1,6 @@
 package keyholder
 
 import (
-	"bytes"
 	"errors"
 	"os"
 	"strings"
@@ -208,16 +207,5 @@ func TestAShuffleIsNotedAsVerifiedUnderOneJointKey(t *testing.T) {
 	notes(p.MixerSecrets(1)).Remember("a shuffle")
 	if !notes(p.MixerSecrets(1)).Knows("a shuffle") || notes(doubled).Knows("a shuffle") {
 		t.Error("the note does not depend on the joint key alone")
-	}
-}
-
-func TestASeedKeepsItsFirstSalt(t *testing.T) {
-	v := settledView(t, openPoll(t), t.TempDir())
-	for seed, first := range [][]byte{nil, make([]byte, election.SaltSize)} {
-		for _, offered := range [][]byte{first, bytes.Repeat([]byte{1}, election.SaltSize), nil} {
-			if salt := must(v.PinSalt([]byte{byte(seed)}, func() ([]byte, error) { return offered, nil })); !bytes.Equal(salt, first) {
-				t.Errorf("the salt %x became %x", first, salt)
-			}
-		}
 	}
 }

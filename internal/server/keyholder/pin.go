@@ -2,7 +2,6 @@ package keyholder
 
 import (
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 
@@ -30,37 +29,6 @@ func (v *View) pinList(box int, list election.Hash) error {
 // spoiled one of them, anyone who had both that proof and the right one could work out
 // the permutation.
 func (v *View) PinProof(sealed []byte, proof election.Hash) error {
-	return partykey.Pin(v.seedFile("proof", sealed), "proof", proof, ErrOtherProof)
-}
-
-// saltPin says under which salt a sealed seed is proved. An empty salt means alone.
-type saltPin struct {
-	Version int    `json:"version"`
-	Salt    []byte `json:"salt"`
-}
-
-// PinSalt returns the one salt under which a sealed seed is ever proved. Unless an earlier run
-// has stored it, it asks choose, and stores the answer first.
-func (v *View) PinSalt(sealed []byte, choose func() ([]byte, error)) ([]byte, error) {
-	path := v.seedFile("salt", sealed)
-	data, err := partykey.Once(path, func() ([]byte, error) {
-		salt, err := choose()
-		if err != nil {
-			return nil, err
-		}
-		return json.Marshal(saltPin{partykey.OnceVersion, salt})
-	})
-	if err != nil {
-		return nil, err
-	}
-	var pin saltPin
-	if json.Unmarshal(data, &pin) != nil || len(pin.Salt) != 0 && len(pin.Salt) != election.SaltSize {
-		return nil, fmt.Errorf("%s is damaged: %w", path, ErrOtherProof)
-	}
-	return pin.Salt, nil
-}
-
-func (v *View) seedFile(what string, sealed []byte) string {
 	name := sha256.Sum256(sealed)
-	return v.file(fmt.Sprintf(".%s-%x.pin", what, name[:16]))
+	return partykey.Pin(v.file(fmt.Sprintf(".proof-%x.pin", name[:16])), "proof", proof, ErrOtherProof)
 }

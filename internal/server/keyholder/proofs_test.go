@@ -1,14 +1,12 @@
 package keyholder_test
 
 import (
-	"bytes"
 	"errors"
 	"testing"
 
 	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/crypto/shuffle/shuffler"
 	"hustings/internal/protocol/chunk"
-	"hustings/internal/protocol/election"
 	"hustings/internal/server/keyholder"
 	"hustings/internal/server/keyholder/shuffling"
 )
@@ -39,20 +37,6 @@ func TestASecondProofOfOneListIsNotReturned(t *testing.T) {
 		}
 		if proof, err := prove(!first); proof != nil || !errors.Is(err, keyholder.ErrOtherProof) {
 			t.Fatalf("a right and a spoiled proof both left, with the error %v", err)
-		}
-	}
-}
-
-// The pin of the salt may have been lost or damaged.
-func TestAPartnerReleasesOneProofWhateverItsSalt(t *testing.T) {
-	p := keyholder.OpenPoll(t)
-	list, v := p.Close(), shuffling.Prover{View: keyholder.SettledView(t, p, t.TempDir())}
-	task := shuffling.Task{Shuffler: shuffler.New(v.BoxStatus(0).Mix.Params, [32]byte{1}, list.Rows), Number: 1, Sealed: []byte{1}, Shuffling: v.Statement(0, 1, list.Index)}
-	output := must(v.Shuffle(t.Context(), task, lists.Work{}))
-	for i, want := range []error{nil, keyholder.ErrOtherProof, nil} {
-		task.Salt = bytes.Repeat([]byte{byte(i % 2)}, election.SaltSize)
-		if _, err := v.Prove(t.Context(), task, output, lists.Work{}); !errors.Is(err, want) {
-			t.Errorf("proof %d gave %v, want %v", i+1, err, want)
 		}
 	}
 }

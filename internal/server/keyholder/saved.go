@@ -89,7 +89,11 @@ func (v *View) writePoll(saved savedPoll) error {
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(v.file(".poll"), append(v.mac("verified poll", data), data...), 0o600)
+	if err := durable.WriteFile(v.file(".poll"), append(v.mac("verified poll", data), data...), 0o600); err != nil {
+		return err
+	}
+	v.noted.Set(saved)
+	return nil
 }
 
 // loadPoll reads the note. Without a good one, the party verifies the poll again.

@@ -50,6 +50,8 @@ type View struct {
 	checked int64
 	// read is the latest checkpoint that this run has verified.
 	read wait.Value[record.Checkpoint]
+	// noted is the note in the key folder, which binds the party to one log through any restart.
+	noted wait.Value[savedPoll]
 	// ahead holds the sealed steps of DecryptAhead, by aheadStep.
 	ahead sync.Map
 }
@@ -75,6 +77,7 @@ func Open(id *node.Identity, keyDir, dataDir string, logger *slog.Logger) (*View
 	saved, found := v.loadPoll()
 	if found {
 		v.log.Recall(saved.checkpoint)
+		v.noted.Set(saved)
 	}
 	resumed := found && saved.Closed != nil
 	if resumed {

@@ -1,7 +1,6 @@
 package shuffler
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 	"testing"
@@ -31,13 +30,24 @@ func (p *poll) partners(list []byte, spoilFirst, spoilSecond func([]byte)) (firs
 }
 
 func (p *poll) digest(m mixed) [64]byte {
-	return must(p.shuffler(m.Position).Digest(p.t.Context(), m.Statement, lists.Work{}))
+	return p.ChallengesOf(m.Statement, p.decode(p.prove(m, m.Salt))).Digest
 }
 
+// prove proves as a partner did in version 3, whose records must still be checked. A first partner's lists
+// have changed places, so its permutation is the inverse, and its randomness is taken away.
 func (p *poll) prove(m mixed, salt [64]byte) mixed {
 	m.Salt = salt
-	m.proof = must(p.shuffler(m.Position).Prove(p.t.Context(), m.Statement, p.list(m.output), lists.Work{}))
-	return m
+	return p.cheat(m, func(round int, pr *prover) {
+		if m.Role == shuffle.First && round == 0 {
+			copy(pr.source, pr.places(p.count))
+		} else if m.Role == shuffle.First && round == 2 {
+			weights, moved := vec.ShortWeights(&pr.T, 0, len(pr.source)), make(vector, p.count)
+			for i := range moved {
+				moved[i] = weights[pr.source[i]]
+			}
+			pr.weightedRandomness = vec.Neg(group.InnerProduct(moved, pr.randomness(0, p.count)))
+		}
+	})
 }
 
 func (p *poll) provePair(first, second mixed) (mixed, mixed) {
@@ -77,18 +87,6 @@ func TestHonestPartnersPassTogetherAndAloneUnderAnySalt(t *testing.T) {
 			r.Fatal(err)
 		}
 	})
-}
-
-func TestAFirstPartnerProvesAcrossChunksAndRestarts(t *testing.T) {
-	p := newBandedPoll(t, group.TestSmall(), 70_000, 1)
-	first, second := p.provePair(p.partners(p.ballots, nil, nil))
-	p.Release()
-	store := &memoryStore{values: map[string][]byte{}}
-	must(p.shuffler(1).Digest(t.Context(), shuffle.Statement{Prover: first.Prover, Position: 1, Count: p.count, Rows: 4, Input: first.Input, Output: first.Output, Role: shuffle.First}, lists.Work{Store: store}))
-	again := must(p.shuffler(1).Prove(t.Context(), first.Statement, p.list(first.output), lists.Work{Store: store}))
-	if err := p.verifyPair(first, second); err != nil || !bytes.Equal(again, first.proof) || store.puts != len(store.values) {
-		t.Errorf("%v; the same bytes: %v; %d puts for %d steps", err, bytes.Equal(again, first.proof), store.puts, len(store.values))
-	}
 }
 
 // Whoever knew the weights before fixing one of these could change two votes so that they cancel.
@@ -135,31 +133,6 @@ func TestAPartnerCannotCopyTheHonestProof(t *testing.T) {
 	}
 	if got := verdict(p.verifyPair(first, copied)); got != "S5" {
 		t.Errorf("the copy gave %s", got)
-	}
-}
-
-// The differences of two commitments under one blind would trace the permutation.
-func TestProofsUnderTwoSaltsShareOnlyTheirFirstRound(t *testing.T) {
-	p := newBandedPoll(t, group.TestSmall(), 19, 1)
-	m, _ := p.partners(p.ballots, nil, nil)
-	var firstRounds [2][]group.Element
-	seen := map[group.Scalar]bool{}
-	for i := range firstRounds {
-		m.Salt[0]++
-		firstRounds[i] = p.decode(p.cheat(m, func(round int, pr *prover) {
-			if round < len(pr.proof.Rounds) {
-				return
-			}
-			for _, o := range slices.Concat(pr.b, pr.b0, pr.steps) {
-				if seen[o.Blind] {
-					t.Error("a blind is used under both salts")
-				}
-				seen[o.Blind] = true
-			}
-		})).A
-	}
-	if !slices.Equal(firstRounds[0], firstRounds[1]) {
-		t.Error("the salt changes the first round, which the digest has fixed")
 	}
 }
 

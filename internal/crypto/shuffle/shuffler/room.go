@@ -15,7 +15,6 @@ type room struct {
 	// rows is how many rows it has space for, and touched how many of those are in memory.
 	rows, touched int
 	output        []byte
-	columns       [][]byte
 	// The points may be nil. Until the shuffle, those of the output hold the factors.
 	inputPoints, outputPoints []group.Points
 }
@@ -24,7 +23,7 @@ type room struct {
 // before Precompute, and never beside it or a shuffle. A Shuffler that will Anticipate its
 // input needs no room for points.
 func (s *Shuffler) MakeRoom(count, most int, points bool) {
-	const element, block = group.ElementSize, 1 << 15
+	const block = 1 << 15
 	r := &s.room
 	if r.rows == 0 {
 		// The collector counts even untouched memory, so room that is mostly empty has a cost.
@@ -32,9 +31,6 @@ func (s *Shuffler) MakeRoom(count, most int, points bool) {
 			return
 		}
 		r.rows, r.output = most, pages.Make[byte](most*s.RowSize())
-		for range s.Width() + 1 {
-			r.columns = append(r.columns, pages.Make[byte](most*element))
-		}
 		for _, list := range []*[]group.Points{&r.outputPoints, &r.inputPoints} {
 			if points && s.Reserve(most) {
 				*list = s.NewComponents(most)
@@ -46,9 +42,6 @@ func (s *Shuffler) MakeRoom(count, most int, points bool) {
 	parallel.Do(r.touched-first, block, func(lo, hi int) {
 		lo, hi = first+lo, first+hi
 		clear(r.output[lo*s.RowSize() : hi*s.RowSize()])
-		for _, column := range r.columns {
-			clear(column[lo*element : hi*element])
-		}
 		for _, points := range append(within(r.inputPoints, lo, hi), within(r.outputPoints, lo, hi)...) {
 			points.Clear()
 		}
@@ -64,22 +57,4 @@ func within(components []group.Points, lo, hi int) (part []group.Points) {
 		part = append(part, points.Slice(lo, hi))
 	}
 	return part
-}
-
-// bytesFrom takes size bytes from a place in the room, or makes them.
-func bytesFrom(place *[]byte, size int) []byte {
-	made := *place
-	if *place = nil; made == nil || len(made) < size {
-		return pages.Make[byte](size)
-	}
-	return made[:size:size]
-}
-
-// Column returns column c of the Shuffler's output, or of a list like it.
-func (s *Shuffler) Column(rows []byte, c int) []byte {
-	place := new([]byte)
-	if c < len(s.room.columns) {
-		place = &s.room.columns[c]
-	}
-	return gatherColumn(bytesFrom(place, len(rows)/(s.Width()+1)), rows, s.RowSize(), c)
 }

@@ -4,44 +4,46 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/relay"
-	"hustings/internal/util/wait"
 )
 
-// A list moves only between idle links for idleWait, and for as long again as it would take at idleRate
-// bytes a second. After that it takes its turn, since any one reader can keep a link from being idle.
-const idleWait, idleRate = 10 * time.Second, 1 << 20
+// middleWait is how long no peer may supply a middle list before a replica takes it that none holds it.
+const middleWait = 10 * time.Second
 
-// CopyMiddleLists adds the lists between partners to this replica's record. The result is
-// final by then, so it waited for none of them. A list that nobody serves is wanted for good,
-// and holds nothing up.
-func (k *Keeper) CopyMiddleLists(ctx context.Context) error {
-	g, ctx := errgroup.WithContext(ctx)
-	for _, list := range election.MiddleLists(k.state.Notices(0)) {
-		g.Go(func() error {
-			polite, cancel := context.WithTimeout(ctx, idleWait+time.Duration(list.Size()/idleRate)*time.Second)
-			_ = k.Swarm.At(relay.Last).Fetch(polite, list) // The next fetch meets any failure again.
-			for cancel(); ; {
-				err := k.Swarm.Fetch(ctx, list)
-				if err == nil {
-					err = k.Store.Sync(ctx, list)
-				}
-				switch {
-				case errors.Is(err, chunk.ErrMalformed) || ctx.Err() != nil:
-					return nil
-				case err != nil && !errors.Is(err, chunk.ErrMissing): // A chunk that was found damaged is fetched again.
-					return fmt.Errorf("store a middle list: %w", err)
-				case !wait.Sleep(ctx, scrubGap):
-					return nil
-				}
-			}
-		})
+// keepMiddle holds a list between two partners of version 3. No quorum has signed for such a list, so it may be
+// lost. It therefore counts as unheld only while some peer supplies it, though it is wanted for good.
+func (k *Keeper) keepMiddle(ctx context.Context, list election.Blob) error {
+	for {
+		err := k.Swarm.Limit(middleWait).Fetch(ctx, list)
+		if err == nil {
+			err = k.Store.Sync(ctx, list)
+		}
+		k.unheld.Add(-1)
+		if err == nil {
+			k.awaitDamage(ctx, list)
+		} else if errors.Is(err, relay.ErrUnsupplied) {
+			err = k.awaitSupply(ctx, list)
+		}
+		switch {
+		case errors.Is(err, chunk.ErrMalformed) || ctx.Err() != nil:
+			return nil
+		case err != nil && !errors.Is(err, chunk.ErrMissing): // A chunk that was found damaged is fetched again.
+			return fmt.Errorf("store a middle list: %w", err)
+		}
+		k.unheld.Add(1)
 	}
-	return g.Wait()
+}
+
+// awaitSupply returns once the first chunk that a list lacks has come.
+func (k *Keeper) awaitSupply(ctx context.Context, list election.Blob) error {
+	hashes, err := chunk.Named(ctx, k.Swarm, []election.Blob{list})
+	if at := slices.IndexFunc(hashes, func(h election.Hash) bool { return !k.Store.Has(h) }); err == nil && at >= 0 {
+		_, err = k.Swarm.Get(ctx, hashes[at])
+	}
+	return err
 }

@@ -3,6 +3,9 @@ package shuffling
 
 import (
 	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
 
 	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/crypto/shuffle/shuffler"
@@ -15,6 +18,13 @@ import (
 // A Prover shuffles for the party whose view it has, and pins each proof before it returns it.
 type Prover struct{ *keyholder.View }
 
+// NewSeed draws a seed for one purpose. A machine that is resumed from a snapshot may draw the same random
+// bytes again, and two inputs under one seed would reveal its permutation. So the purpose must fix the input.
+func NewSeed(purpose ...any) (seed [32]byte) {
+	rand.Read(seed[:])
+	return sha256.Sum256(fmt.Appendln(seed[:], purpose...))
+}
+
 // Task is one seed's shuffle of one statement.
 type Task struct {
 	Shuffler *shuffler.Shuffler
@@ -23,10 +33,6 @@ type Task struct {
 	election.Shuffling
 	// Sealed is the seed as its attempt holds it, or nil for a seed that serves only once.
 	Sealed []byte
-	// Salt is the partner's digest, or nil to prove alone.
-	Salt []byte
-	// Columns, if set, gives the input to Shuffle, which then reads only the statement's Box.
-	Columns shuffler.Columns
 	// Made, if set, is the digest of the output that this very seed made before a restart. A proof
 	// against any other list could show where a row went.
 	Made election.Hash
@@ -54,18 +60,7 @@ func (p Prover) Entry(t Task, output, proof election.Blob) election.Entry {
 }
 
 func (p Prover) completion(t Task, output, proof election.Blob) *election.Completion {
-	c := &election.Completion{Mixer: p.Self.Index, Number: t.Number, Shuffling: t.Shuffling, Output: output, Proof: proof, Salt: t.Salt}
-	if len(t.Salt) > 0 {
-		c.Role = p.Election.PartnerAt(t.Position)
-	}
-	return c
-}
-
-// Digest returns the party's digest as a partner, for the other partner to use as its salt.
-func (p Prover) Digest(ctx context.Context, t Task, output election.Blob, work lists.Work) ([]byte, error) {
-	t.Salt = make([]byte, election.SaltSize)
-	digest, err := t.Shuffler.Digest(ctx, verifier.ShuffleStatement(p.Self, p.completion(t, output, election.Blob{})), p.Cores.During(work))
-	return digest[:], err
+	return &election.Completion{Mixer: p.Self.Index, Number: t.Number, Shuffling: t.Shuffling, Output: output, Proof: proof}
 }
 
 // Shuffle re-encrypts the task's input as it arrives, and returns the output.
@@ -76,8 +71,6 @@ func (p Prover) Shuffle(ctx context.Context, t Task, work lists.Work) (*chunk.Me
 	var err error
 	if made, ok := p.storedOutput(ctx, t); ok {
 		output = made
-	} else if t.Columns != nil {
-		output, err = t.Shuffler.ShuffleColumns(ctx, t.Columns, blob.Rows, p.Cores.During(work))
 	} else if input, err = p.BoxStatus(t.Box).Mix.OpenList(ctx, p.Swarm, blob); err == nil {
 		output, err = t.Shuffler.Shuffle(ctx, input, blob.Rows, p.Cores.During(work))
 	}
@@ -107,10 +100,8 @@ func (p Prover) Prove(ctx context.Context, t Task, output *chunk.Memory, work li
 		return nil, err
 	}
 	defer done()
-	// A first partner reads its input again, by the digest under which it shuffled it.
-	statement, read := verifier.ShuffleStatement(p.Self, p.completion(t, output.Blob, election.Blob{})), output.Blob
-	read.Index = statement.Output
-	list, err := p.BoxStatus(t.Box).Mix.OpenList(ctx, output.Over(p.Swarm), read)
+	statement := verifier.ShuffleStatement(p.Self, p.completion(t, output.Blob, election.Blob{}))
+	list, err := p.BoxStatus(t.Box).Mix.OpenList(ctx, output.Over(p.Swarm), output.Blob)
 	if err != nil {
 		return nil, err
 	}

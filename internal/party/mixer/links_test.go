@@ -5,15 +5,18 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"hustings/internal/crypto/shuffle"
 	"hustings/internal/crypto/shuffle/lists"
 	"hustings/internal/party/mixer"
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 	"hustings/internal/server/keyholder/shuffling"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/testkit/mixtest"
+	"hustings/internal/util/wait"
 )
 
 func stores(c *mixtest.Cluster, party election.Party, list election.Blob) bool {
@@ -22,7 +25,7 @@ func stores(c *mixtest.Cluster, party election.Party, list election.Blob) bool {
 	return err == nil
 }
 
-func TestACheatingPartnerIsNamedAndRedoneAlone(t *testing.T) {
+func TestACheatInTheMiddleIsNamedAndRedone(t *testing.T) {
 	for _, stage := range []mixer.Stage{mixer.Shuffle, mixer.Proof} {
 		for _, cheat := range []int{1, 2} {
 			t.Run(fmt.Sprint(stage, cheat), func(t *testing.T) {
@@ -31,7 +34,7 @@ func TestACheatingPartnerIsNamedAndRedoneAlone(t *testing.T) {
 				c.StopPoll()
 				report := c.VerifyEveryLink()
 				wantOrder(t, report, "mixer:1", "mixer:2", "mixer:3", "mixer:4", "mixer:5")
-				if len(report.Rejected) != 1 || report.Rejected[0].Party != mixtest.Mixer(cheat).String() || report.Chain[cheat].Completion.Role != shuffle.Alone {
+				if len(report.Rejected) != 1 || report.Rejected[0].Party != mixtest.Mixer(cheat).String() {
 					t.Errorf("rejected: %v", report.Rejected)
 				}
 			})
@@ -39,23 +42,17 @@ func TestACheatingPartnerIsNamedAndRedoneAlone(t *testing.T) {
 	}
 }
 
-// stalled never finishes a proof. It closes begun, if that is set, when it starts one.
-type stalled struct {
-	mixer.Prover
-	begun chan struct{}
-}
+// stalled never finishes a proof.
+type stalled struct{ mixer.Prover }
 
-func (p stalled) Prove(ctx context.Context, _ shuffling.Task, _ *chunk.Memory, _ lists.Work) (*chunk.Memory, error) {
-	if p.begun != nil {
-		close(p.begun)
-	}
+func (stalled) Prove(ctx context.Context, _ shuffling.Task, _ *chunk.Memory, _ lists.Work) (*chunk.Memory, error) {
 	<-ctx.Done()
 	return nil, ctx.Err()
 }
 
 var stalling = mixer.Options{Wrap: func(honest mixer.Prover) mixer.Prover { return stalled{Prover: honest} }}
 
-// waitingFirst returns a cluster whose first mixer has logged its half of a pair, and whose
+// waitingFirst returns a cluster whose first mixer has logged its shuffle, and whose
 // second, which is stopped, has not.
 func waitingFirst(t *testing.T, mixers int, deadline int64) *mixtest.Cluster {
 	c := mixtest.New(t, mixtest.Config{Config: electiontest.Config{Mixers: mixers}, Ballots: 5, DeadlineSeconds: deadline, Options: map[int]mixer.Options{1: stalling}})
@@ -80,4 +77,24 @@ func TestEveryListIsOnTheBoardAndPassesAloneBeforeTheResult(t *testing.T) {
 	}
 	close(start)
 	c.VerifyEveryLink()
+}
+
+// The first mixer releases its output and logs nothing. The second cheats on that list.
+func TestAShuffleIsLoggedOnlyAfterItsInput(t *testing.T) {
+	t.Parallel()
+	c := mixtest.New(t, mixtest.Config{Ballots: 5, Options: map[int]mixer.Options{0: stalling, 1: cheating(mixer.Shuffle, 1)}})
+	c.StopPoll()
+	var report record.MixerReport
+	for report.Entry == nil && wait.Sleep(c.Ctx, 10*time.Millisecond) {
+		report, _ = record.AskMixer(c.Ctx, c.Officer.Peer(mixtest.Mixer(1)), time.Minute) // It is asked again.
+	}
+	// An honest mixer waits by itself, so this posts the completion as a dishonest one would.
+	brief, cancel := context.WithTimeout(c.Ctx, 2*time.Second)
+	defer cancel()
+	if _, err := c.Officer.Board.Post(brief, report.Entry); err == nil || len(c.Await(0, election.KindCompletion)) > 0 {
+		t.Fatal("the board logged a shuffle of a list that is not on the record")
+	}
+	c.Stop(0)
+	c.Start(0, mixer.Options{})
+	c.Verify()
 }

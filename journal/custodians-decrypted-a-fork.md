@@ -1,0 +1,15 @@
+# Honest custodians decrypted a fork while the honest mixer ran
+
+**How it showed.** A forked board showed custodians a poll of one ballot, and showed the honest mixer nothing after the fork point. The custodians stood in and decrypted, and the real poll kept no trace.
+
+**Cause.** A custodian accepted any mixer's checkpoint that was a prefix of its own log.
+
+**Fix.** A custodian does not decrypt while any mixer answers without showing its close. A dishonest mixer could say that for ever, so `--poll-confirmed` overrides it, for the lost mixer only; `--yes` does not.
+The command now verifies the poll before it votes, shows the number of ballots, their digest and the checkpoint, and asks. Each mixer logs the same number and digest.
+
+The first fix was not enough. A mixer served the longest checkpoint that it had been shown, so the board could show it the fork's checkpoint, withhold the entries, and wait for a restart to make it forget.
+It now shows a close only once the note in its key folder holds it.
+
+**Tests.** `TestCustodianDoesNotDecryptWhileARunningMixerHasNotSeenTheClose`, `TestAMixerShowsNoCloseThatARestartWouldForget` and `TestACustodianSignsNothingUntilThePollIsApproved`.
+
+**Cost.** Scripts must give `--yes`. The vote comes only after the poll is verified. If the honest mixer is cut off as well, only the custodians' own comparison helps.
