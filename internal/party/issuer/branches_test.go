@@ -2,6 +2,7 @@ package issuer_test
 
 import (
 	"bytes"
+	"context"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"hustings/internal/crypto/blindsig"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/util/hedge"
 )
@@ -135,5 +137,59 @@ func TestIssuersSignNothingThatTheyCannotStore(t *testing.T) {
 	b.follow(b.after(earlier, claim), everyone...)
 	if made, _ := b.credential(r, claim); !made {
 		t.Error("the issuers did not go on once they could write again")
+	}
+}
+
+// Every issuer is honest. The one that signs on both branches has an old key folder, and cannot
+// reach the two that remember. An honest replica would show it the first branch, if it asked.
+func TestARolledBackIssuerSignsNothingUntilItHasHeardEnoughOthers(t *testing.T) {
+	b := newLyingBoard(t, electiontest.Config{})
+	b.follow(b.opened, everyone...)
+	old := must(os.ReadFile(b.headFile(2)))
+	first, second := b.request(), b.request()
+	b.follow(b.after(b.claim(1, first)), 0, 1, 2)
+	b.follow(b.after(b.claim(1, second)), 3, 4)
+	if made, _ := b.credential(first, b.claim(1, first)); !made {
+		t.Fatal("the member got no credential")
+	}
+	honest, held := election.Party{Role: election.Board}, b.shown[0].Load()
+	b.StopNode(honest)
+	b.StartNode(honest, func(ctx context.Context, n *node.Node) error {
+		n.Private.HandleFunc("/", held.serve)
+		return n.Serve(ctx)
+	})
+	for i := range 3 {
+		b.StopNode(party(i))
+	}
+	b.Check(os.WriteFile(b.headFile(2), old, 0o600))
+	b.show(b.after(b.claim(1, second)), 2)
+	b.start(2)
+	if b.awaitIssuers(2); !b.halted(2) {
+		t.Error("the issuer follows the second branch")
+	}
+	if made, _ := b.credential(second, b.claim(1, second)); made {
+		t.Error("the slot has two credentials")
+	}
+}
+
+// Three others would answer, but one of them has lost its head too. The one that remembers is down, and so is a replica.
+func TestAnIssuerWithoutAHeadDoesNotVouchForABranch(t *testing.T) {
+	b := newLyingBoard(t, electiontest.Config{})
+	first, second := b.claim(1, b.request()), b.claim(1, b.request())
+	b.follow(b.after(first), 0, 1, 2)
+	b.follow(b.after(second), 3, 4)
+	b.StopNode(election.Party{Role: election.Board})
+	for i := range 3 {
+		b.StopNode(party(i))
+	}
+	b.show(b.after(second), 1, 2)
+	for _, i := range []int{1, 2} {
+		b.Check(os.Remove(b.headFile(i)))
+		b.start(i)
+	}
+	time.Sleep(2 * time.Second)
+	b.start(0)
+	if b.awaitIssuers(1, 2); !b.halted(1) || !b.halted(2) {
+		t.Error("two issuers that lost their heads led one another to the second branch")
 	}
 }

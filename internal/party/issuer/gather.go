@@ -5,10 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -16,7 +14,6 @@ import (
 	"hustings/internal/crypto/blindsig"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
-	"hustings/internal/server/node"
 	"hustings/internal/util/hedge"
 )
 
@@ -93,9 +90,12 @@ func (is *issuer) gather(ctx context.Context, c record.Checkpoint, claims []clai
 	}
 	plan := hedge.Plan{First: rand.IntN(len(is.channels)), Need: need, Skip: func(other int) bool { return other == is.Self.Index }}
 	shares, failures := hedge.Gather(ctx, is.others, plan, func(other int) ([]byte, error) {
-		shares, err := is.ask(other, message, len(claims)*shareSize)
+		// A call is not cancelled when a faster issuer has answered, since that may close its connection.
+		shares, err := is.ask(context.Background(), other, "/shares", message, len(claims)*shareSize, gatherTimeout)
 		if err != nil {
 			return nil, err
+		} else if len(shares) != len(claims)*shareSize {
+			return nil, fmt.Errorf("it gave %d bytes of shares, not %d", len(shares), len(claims)*shareSize)
 		}
 		mine, _ := own() // If this issuer could not sign, the caller fails the whole batch.
 		for i, s := range mine {
@@ -116,60 +116,35 @@ func (is *issuer) gather(ctx context.Context, c record.Checkpoint, claims []clai
 	return nil, err
 }
 
-// ask sends a message to another issuer, and returns its answer of size bytes. A call
-// is not cancelled when a faster issuer has answered, since that would close its connection.
-func (is *issuer) ask(other int, message []byte, size int) ([]byte, error) {
-	peer, channel := is.PublicPeer(issuerParty(other)), is.channels[other]
-	sealed := channel.Seal([]byte{byte(is.Self.Index)}, message, nil)
-	data, err := record.Call(context.Background(), peer.Client, peer.URL+"/shares", sealed, int64(size+node.ChannelOverhead), gatherTimeout)
-	if err != nil {
-		return nil, err
-	}
-	shares, err := channel.Open(data, sealed[1:])
-	if err == nil && len(shares) != size {
-		return nil, fmt.Errorf("it gave %d bytes of shares, not %d", len(shares), size)
-	}
-	return shares, err
+// shareRequestSize is the most bytes in another issuer's request for shares.
+func (is *issuer) shareRequestSize() int {
+	return 6 + record.MaxCheckpointSize + maxGathered*(2+is.claimSize)
 }
 
-var errNoIssuer = record.Problemf(election.Forged, "only another issuer of this election may ask for shares")
-
-// serveShares answers another issuer's request for this one's shares.
-func (is *issuer) serveShares(w http.ResponseWriter, r *http.Request) error {
-	limit := 1 + node.ChannelOverhead + 6 + record.MaxCheckpointSize + maxGathered*(2+is.claimSize)
-	node.Charge(r.Context(), limit)
-	sealed, err := io.ReadAll(io.LimitReader(r.Body, int64(limit)))
-	if err != nil || len(sealed) == 0 || int(sealed[0]) >= len(is.channels) || int(sealed[0]) == is.Self.Index {
-		return errNoIssuer
-	}
-	channel := is.channels[sealed[0]]
-	message, err := channel.Open(sealed[1:], nil)
-	if err != nil {
-		return errNoIssuer
-	}
-	node.Favour(r.Context(), issuerParty(int(sealed[0])))
+// giveShares answers another issuer's request for this one's shares.
+func (is *issuer) giveShares(ctx context.Context, message []byte) ([]byte, error) {
 	size, note, claims, err := parseRequest(is.Election, message)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	// Checking the note's signatures is needed only if no checkpoint of that size has been checked yet.
 	c := is.follower.wanted.Load()
 	if size > max(c.N, is.follower.size.Load()) {
 		if c, err = is.Board.Checkpoint(note); err != nil {
-			return record.Problemf(election.Forged, "%v", err)
+			return nil, record.Problemf(election.Forged, "%v", err)
 		}
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), gatherTimeout)
+	ctx, cancel := context.WithTimeout(ctx, gatherTimeout)
 	defer cancel()
 	results, err := is.sign(ctx, c, claims)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	shares := make([]byte, 0, len(results)*shareSize)
 	for _, s := range results {
 		shares = append(shares, s.share[:]...)
 	}
-	return node.Reply(w, node.BinaryType, channel.Seal(nil, shares, sealed[1:]))
+	return shares, nil
 }
 
 // parseRequest reads another issuer's message: the size and note of a checkpoint, and claims.

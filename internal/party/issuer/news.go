@@ -12,20 +12,30 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/server/node"
+	"hustings/internal/util/hedge"
+	"hustings/internal/util/wait"
 )
 
 // One replica could hide a withdrawal from a voter, so the page asks a second party too. It asks its
 // issuer, which follows the log itself. That takes no further connection, since the claim goes there.
 
-// newsTimeout bounds the wait for the replicas' receipts.
-const newsTimeout = 2 * time.Second
+const (
+	// newsTimeout bounds each wait for the replicas.
+	newsTimeout = 2 * time.Second
+	// freshTime is how long an issuer takes its log for current, after it asked most replicas for theirs.
+	freshTime = time.Second
+)
 
 // news is what an issuer can tell of the entries about the poll.
 type news struct {
 	fetching singleflight.Group
+	replicas *hedge.Pool
+	// current is a time at which the board's log was no longer than the one that this issuer has read.
+	current wait.Value[time.Time]
 
 	mu sync.Mutex
 	// count is the number of such entries among the notices before next.
@@ -46,6 +56,11 @@ func (is *issuer) serveNews(w http.ResponseWriter, r *http.Request) error {
 	if err := cmp.Or(context.Cause(is.halted), is.shares.Ready()); err != nil {
 		return err
 	}
+	if !is.follower.closed() && time.Since(is.news.current.Load()) > freshTime {
+		if _, err, _ := is.news.fetching.Do("current", func() (any, error) { return nil, is.catchUp() }); err != nil {
+			return err
+		}
+	}
 	count, receipts := is.latestNews()
 	if count <= known {
 		receipts = []byte("[]\n")
@@ -57,6 +72,25 @@ func (is *issuer) serveNews(w http.ResponseWriter, r *http.Request) error {
 		receipts = fetched.([]byte)
 	}
 	return node.Reply(w, node.JSONType, receipts)
+}
+
+// catchUp reads the log as far as a majority of the replicas have it. An issuer that is cut off, or that
+// hears only a replica which lags, would otherwise say that there is nothing new.
+func (is *issuer) catchUp() error {
+	ctx, cancel := context.WithTimeout(context.Background(), newsTimeout)
+	defer cancel()
+	asked, plan := time.Now(), hedge.Plan{First: is.Self.Index, Need: election.Majority(len(is.Election.Replicas))}
+	heads, _ := hedge.Gather(ctx, is.news.replicas, plan, func(replica int) (record.Checkpoint, error) { return is.replicaHead(ctx, replica) })
+	if len(heads) < plan.Need {
+		return record.Problemf(record.Busy, "this issuer hears too few replicas to know what is new")
+	}
+	for _, head := range heads {
+		if err := is.follower.waitFor(ctx, head); err != nil {
+			return err
+		}
+	}
+	is.news.current.Set(asked)
+	return nil
 }
 
 // latestNews returns the number of entries about the poll that the follower has read, and their receipts if it has them.

@@ -67,3 +67,18 @@ func TestAnIssuerPassesOnNoListThatLacksWhatItHasRead(t *testing.T) {
 		t.Errorf("the issuer has read the opening, and answered %s", body)
 	}
 }
+
+func TestAnIssuerThatIsCutOffDoesNotSayThatNothingIsNew(t *testing.T) {
+	b := newLyingBoard(t, electiontest.Config{})
+	url := fmt.Sprintf("%s/entries?kind=%s&known=1&election=%s", b.Network.URLs(b.Election, election.Issuer)[0], boardapi.KindList(boardapi.PollKinds), b.ID)
+	ask := func() ([]byte, error) { return record.Call(b.Ctx, http.DefaultClient, url, nil, 1<<20, time.Minute) }
+	must(hedge.Retry(b.Ctx, ask))
+	// It still hears one replica, which may lag or lie.
+	for i := 1; i < len(b.Replicas); i++ {
+		b.StopNode(election.Party{Role: election.Board, Index: i})
+	}
+	time.Sleep(1100 * time.Millisecond)
+	if body, err := ask(); err == nil {
+		t.Errorf("the issuer answered %s", body)
+	}
+}
