@@ -75,6 +75,9 @@ type Config struct {
 // Open loads a node's files, locks its data folder and opens its listeners. It
 // logs JSON lines to standard error.
 func (c Config) Open(role election.Role) (*Node, error) {
+	if err := checkFileLimit(fileLimit()); err != nil {
+		return nil, err
+	}
 	id, err := c.Load(role)
 	if err != nil {
 		return nil, err

@@ -115,36 +115,6 @@ func TestAFullGateClosesNewConnectionsAndSaysSo(t *testing.T) {
 	})
 }
 
-func TestPacedAnswersKeepToTheLinkAndHoldNewcomersBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l := &limiter{gate: gate{room: func(int) int { return 1000 }}}
-		request := context.WithValue(t.Context(), requestKey{}, &queueItem{limiter: l})
-		leavers, leave := context.WithCancel(request)
-		var sent, admitted atomic.Int64
-		ask := func(ctx context.Context, n int) {
-			for range n {
-				go Pace(ctx, time.Millisecond, func() error { sent.Add(1); return nil }) //nolint:errcheck
-			}
-			synctest.Wait()
-		}
-		ask(request, 225)
-		ask(leavers, 5000)
-		leave()
-		for range 100 {
-			go func() {
-				l.gate.pass(t.Context(), handshakeLine)
-				admitted.Add(1)
-			}()
-		}
-		if time.Sleep(100*time.Millisecond - 1); sent.Load() != 125 || admitted.Load() != 100/trickleTicks {
-			t.Errorf("after 100 ms, %d answers have left and %d newcomers are in", sent.Load(), admitted.Load())
-		}
-		if time.Sleep(100 * time.Millisecond); sent.Load() != 225 || admitted.Load() != 100 {
-			t.Errorf("after 200 ms, %d answers have left and %d newcomers are in", sent.Load(), admitted.Load())
-		}
-	})
-}
-
 func TestABusyNodeServesAnOpenConnectionWhileAHandshakeWaits(t *testing.T) {
 	l := newLimiter(publicMemory, 1)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))

@@ -1,0 +1,37 @@
+package node
+
+import (
+	"crypto/tls"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/node/selfsigned"
+)
+
+func TestANodeGetsThroughAGateThatTurnsVotersAway(t *testing.T) {
+	p := newPlace(t)
+	pem := filepath.Join(t.TempDir(), "pem")
+	if err := os.WriteFile(pem, must(selfsigned.New("127.0.0.1")), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	n := p.node(election.Board, "https://127.0.0.1:0")
+	g := &n.limiter.gate
+	g.serving = true // Nothing serves the line, so it stays full.
+	for range maxHandshakes {
+		g.lines[handshakeLine].PushBack(new(waiter))
+	}
+	p.serve(n, Front{TLSCert: pem, TLSKey: pem})
+	if _, err := handshake(n.PublicListener, &tls.Config{InsecureSkipVerify: true}); err == nil {
+		t.Fatal("a voter got in")
+	}
+	p.network.Nodes[n.Self] = record.Address{Public: "https://" + n.PublicListener.Addr().String(), Peer: p.network.Nodes[n.Self].Peer}
+	prober := p.node(election.Mixer, "")
+	p.await("an answer", func() bool {
+		problem, _ := prober.AskHealth(t.Context(), n.Self).(*record.Problem)     //nolint:errorlint // It is not wrapped.
+		_, _ = handshake(n.PublicListener, &tls.Config{InsecureSkipVerify: true}) // The gate goes on refusing voters.
+		return problem != nil && problem.Message == errOverloaded.Error()
+	})
+}
