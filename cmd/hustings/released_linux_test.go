@@ -3,12 +3,15 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
 
+	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/rehearsal/host"
 	"hustings/internal/server/partykey"
@@ -25,7 +28,7 @@ type release struct {
 
 func eachRelease(t *testing.T, test func(release)) {
 	t.Parallel()
-	for version := 1; version <= 2; version++ {
+	for version := 1; version <= 3; version++ {
 		t.Run(fmt.Sprint("version", version), func(t *testing.T) { test(unpack(t, version)) })
 	}
 }
@@ -42,7 +45,7 @@ func unpack(t *testing.T, version int) release {
 func TestReleasedRecordsVerifyWithTheSameResult(t *testing.T) { eachRelease(t, release.verifyRecords) }
 
 func (w release) verifyRecords() {
-	for _, name := range []string{"plain", "custodians", "cheat", "classes"}[:2+w.version] {
+	for _, name := range []string{"plain", "custodians", "cheat", "classes"}[:min(2+w.version, 4)] {
 		w.run("records", fmt.Sprintf("hustings verify %s --json >%[1]s.now", name))
 		var then, now map[string]any
 		w.check(json.Unmarshal([]byte(w.read("records/"+name+".json")), &then))
@@ -147,7 +150,7 @@ func (p *oldPoll) vote(member int, marks string) (string, error) {
 func (p *oldPoll) finish(ballots int) {
 	p.Helper()
 	p.run("poll", "hustings results --follow "+p.board+" && hustings export "+p.board+" record && hustings verify record")
-	p.contains(p.read("poll/results/turnout.csv"), fmt.Sprintf(",members,%d\r", 5+p.version), fmt.Sprintf(",ballots,%d\r", ballots))
+	p.contains(p.read("poll/results/turnout.csv"), fmt.Sprintf(",members,%d\r", min(5+p.version, 7)), fmt.Sprintf(",ballots,%d\r", ballots))
 	p.run("poll", "hustings receipt receipt.txt --manifest manifest.json --network network.json")
 }
 
@@ -202,7 +205,54 @@ func TestReleasedPollStoppedWhileMixingFinishes(t *testing.T) {
 }
 
 func TestReleasedPollStoppedWhileDecryptingFinishes(t *testing.T) {
-	unpack(t, 2).finishCount("decrypting")
+	t.Parallel()
+	for version := 2; version <= 3; version++ {
+		t.Run(fmt.Sprint("version", version), func(t *testing.T) { unpack(t, version).finishCount("decrypting") })
+	}
+}
+
+func TestReleasedPollStoppedInTheMiddleOfAPairFinishes(t *testing.T) {
+	w := unpack(t, 3)
+	w.finishCount("pairing")
+	w.contains(w.run("poll", "hustings verify record"), "3 of 3 shuffles have passed alone")
+	if len(w.middleListOf("poll/record")) == 0 {
+		t.Error("the poll had no partner's completion")
+	}
+}
+
+// middleListOf returns the paths of the index and the rows of a record's one list between partners.
+func (w release) middleListOf(dir string) (paths []string) {
+	e, err := election.Load([]byte(w.read(dir+"/manifest")), false)
+	w.check(err)
+	bundles, err := filepath.Glob(w.path(dir + "/tile/entries/*/*"))
+	w.check(err)
+	bundle, err := os.ReadFile(bundles[0])
+	w.check(err)
+	entries, _ := record.SplitBundle(bundle, record.TileWidth)
+	for _, raw := range entries {
+		entry, err := e.Parse(raw)
+		w.check(err)
+		for _, list := range election.MiddleLists([]election.Notice{{Entry: entry}}) {
+			index := "chunk/" + list.Index.String()
+			return []string{index, fmt.Sprintf("chunk/%x", w.read(dir+"/"+index))}
+		}
+	}
+	return nil
+}
+
+func TestEveryCommandSaysThatAMiddleListIsMissing(t *testing.T) {
+	w := unpack(t, 3)
+	const said = "The list between mixer:2 and its partner in box 1 is missing"
+	w.contains(w.run("records", "hustings verify plain"), "3 of 3 shuffles", "every claim, ballot and shuffle")
+	w.run("records/plain", "rm "+strings.Join(w.middleListOf("records/plain"), " "))
+	w.contains(w.run("records", "hustings verify plain"), said, "Only 1 of 3 shuffles have passed alone.")
+	w.run("records", "hustings results plain --manifest plain/manifest")
+	w.contains(w.read("records/results/report.html"), said)
+
+	server := httptest.NewServer(http.FileServer(http.Dir(w.path("records/plain"))))
+	defer server.Close()
+	w.contains(w.run("records", "hustings export "+server.URL+" copy 2>&1"), said)
+	w.contains(w.read("records/copy/index.html"), said)
 }
 
 func TestReleasedPollsCustodiansStandIn(t *testing.T) { eachRelease(t, release.standIn) }
