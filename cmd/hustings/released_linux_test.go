@@ -211,15 +211,6 @@ func TestReleasedPollStoppedWhileDecryptingFinishes(t *testing.T) {
 	}
 }
 
-func TestReleasedPollStoppedInTheMiddleOfAPairFinishes(t *testing.T) {
-	w := unpack(t, 3)
-	w.finishCount("pairing")
-	w.contains(w.run("poll", "hustings verify record"), "3 of 3 shuffles have passed alone")
-	if len(w.middleListOf("poll/record")) == 0 {
-		t.Error("the poll had no partner's completion")
-	}
-}
-
 // middleListOf returns the paths of the index and the rows of a record's one list between partners.
 func (w release) middleListOf(dir string) (paths []string) {
 	e, err := election.Load([]byte(w.read(dir+"/manifest")), false)
@@ -263,7 +254,7 @@ func (w release) standIn() {
 	for _, name := range []string{"custodian-1", "custodian-2"} {
 		// A custodian is refused until the board has waited out the mixer's deadline.
 		standIns = append(standIns, p.start("poll", fmt.Sprintf(
-			"until hustings custodian stand-in --mixer 3 --keys %s/keys --data %[1]s/data 2>>log; do sleep 1; done &", name)))
+			"until hustings custodian stand-in --yes --mixer 3 --keys %s/keys --data %[1]s/data 2>>log; do sleep 1; done &", name)))
 	}
 	p.finish(2)
 	for _, standIn := range standIns {

@@ -4,7 +4,7 @@ import { Bar, Busy, Notice } from "../ui/parts.tsx";
 import { Own, useText, type Key } from "../ui/text.tsx";
 import type { Agreement } from "./agreement.ts";
 import { Badge, Panel } from "./panel.tsx";
-import type { Status } from "./status.ts";
+import { isBoardOut, type Status } from "./status.ts";
 
 export function Replicas({ election, agreement }: { election: Election; agreement?: Agreement }) {
   const { t } = useText();
@@ -114,7 +114,7 @@ export function Services({ election, status }: { election: Election; status: Sta
                     {seen[i]?.up ? (
                       <Badge tone="good" icon="good" label="serviceUp" />
                     ) : (
-                      <Badge tone="warn" label="serviceDown" />
+                      <Badge tone="warn" label={isBoardOut(status) ? "serviceUnknown" : "serviceDown"} />
                     )}
                   </li>
                 ))}

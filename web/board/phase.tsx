@@ -3,10 +3,11 @@ import { useRef } from "preact/hooks";
 import { partyName, type Election, type Role } from "../protocol/manifest.ts";
 import { Fact, Notice, Progress } from "../ui/parts.tsx";
 import { useText } from "../ui/text.tsx";
-import { PHASES, type Status } from "./status.ts";
+import { isBoardOut, PHASES, type Status } from "./status.ts";
 
 const STEPS = ["phaseSetup", "phaseVoting", "phaseClosing", "phaseMixing", "phaseFinal"] as const;
 
+/** The first two are what the board itself needs. */
 const OUTAGES = { board: "replicas", mixers: "mixers", issuers: "issuers", intakes: "intakes" } as const;
 
 /** A poll with no outage keeps to its times within this many seconds. */
@@ -21,9 +22,11 @@ function cardName({ cards }: Election, party: string): string {
 }
 
 /** Says whether members can vote at this moment, and why a poll is still open after its closing time. */
-function Service({ status: { phase, can_vote, outage = [], held_for, ended } }: { status: Status }) {
+function Service({ status }: { status: Status }) {
+  const { phase, can_vote, outage = [], held_for, ended } = status;
   const { t, list } = useText();
-  const missing = Object.entries(OUTAGES).filter(([role]) => outage.includes(role));
+  const known = Object.entries(OUTAGES).slice(0, isBoardOut(status) ? 2 : undefined);
+  const missing = known.filter(([role]) => outage.includes(role));
   return (
     <>
       {can_vote && phase === "voting" && <Notice tone="good" title={t("canVote")} />}

@@ -45,6 +45,9 @@ export interface Status {
   readonly waiting_for: readonly { readonly party: string }[] | null;
 }
 
+/** Issuers and intake nodes fail their probes while the board gives no receipts, even those that are running. */
+export const isBoardOut = ({ outage = [] }: Status) => outage.includes("board") || outage.includes("mixers");
+
 /** A replica that is cut off from the others reports an outage that may be only its own, so its word comes last. */
 export async function readStatus(board: Board, signal: AbortSignal): Promise<Status> {
   let cutOff: Status | undefined;

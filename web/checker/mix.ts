@@ -151,7 +151,9 @@ export class Mix {
   private checkSizes(entry: Shuffle, check: string): void {
     const [{ output, proof }, ballots] = [entry, this.papers(entry)];
     demand(output.rows === ballots, check, `the output has ${output.rows} rows, for ${ballots} ballots`);
-    demand(proof.rows <= 2 ** 24 + 256 * ballots, check, "the proof is too long");
+    const perBallot = at(this.election.boxes, entry.box).layout.width === 1 ? 6 : 24;
+    const most = this.election.manifest.version < 4 ? 2 ** 24 + 256 * ballots : 2 ** 21 + perBallot * ballots;
+    demand(proof.rows <= most, check, "the proof is too long");
   }
 
   private count(name: string): number {

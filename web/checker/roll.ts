@@ -18,6 +18,7 @@ interface CodeKey {
 /** One registrar's list. */
 class KeyList {
   length = 0;
+  reissues = 0;
   readonly blobs: { first: number; rowSize: number; chunks: readonly Uint8Array[] }[] = [];
   readonly reissued = new Map<number, CodeKey>();
   readonly removals = new Set<number>();
@@ -102,6 +103,9 @@ export class Roll {
     this.demandFree(slot, "L13");
     demand(version === list.current(slot).version + 1 && version <= 127, "L13", "the version is not the next");
     demand(decodeProper(this.election.suite.group, key), "L13", "the key is not a proper element");
+    const room = this.election.manifest.version < 4 || list.reissues < this.joined + 1000;
+    demand(room, "L30", "the registrar has reissued too many codes");
+    list.reissues++;
     list.reissued.set(slot, { version, key });
   }
 

@@ -43,7 +43,9 @@ test("the board says whether members can vote, tells a dead mixer from a waiting
   for (const party of dead) await cluster.kill(party);
   await learns("cannotVote");
   await learns("mixerUnreachable");
+  await learns("serviceUnknown");
   await each(async (reader) => {
+    await reader.lacks(en.serviceDown);
     await reader.lacks(en.canVote);
     const [live = "", down = ""] = await rows(reader, en.mixers);
     assert.ok(live.endsWith(en.stageWaiting) && down.endsWith(en.replicaDown), `${live}, ${down}`);
@@ -58,6 +60,7 @@ test("the board says whether members can vote, tells a dead mixer from a waiting
 test("a poll that an outage holds open is explained until the officer ends it, and then gives its real closing time", async () => {
   for (const party of ["intake:1", "intake:2", "intake:3"]) await cluster.kill(party);
   await learns("cannotVote");
+  await learns("serviceDown");
   await cluster.next(async () => {
     await learns("heldOpenText");
     await cluster.restart("intake:1");

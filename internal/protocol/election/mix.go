@@ -58,12 +58,22 @@ func checkNumber(entry Entry, author Party, got, want int) *Refusal {
 	return nil
 }
 
-// maxProofSize is far above any honest proof for a list of n ciphertexts.
-func maxProofSize(n int) int64 { return 16<<20 + 256*int64(n) }
+// MaxProofSize is the most bytes in the proof of a shuffle of n ciphertexts of a box. From version 4
+// on, it is little more than an honest proof takes, since every replica stores each mixer's.
+func (e *Election) MaxProofSize(box, n int) int64 {
+	switch {
+	case e.Version < 4:
+		return 16<<20 + 256*int64(n)
+	case e.Boxes[box].Width() == 1:
+		return 2<<20 + 6*int64(n)
+	}
+	return 2<<20 + 24*int64(n)
+}
 
-func checkShuffleSize(author Party, output, proof Blob, ballots int) *Refusal {
-	if proof.Size() > maxProofSize(ballots) {
-		return refuse(TooLarge, "a proof for %d ballots has at most %d bytes", ballots, maxProofSize(ballots))
+func (s *State) checkShuffleSize(author Party, box int, output, proof Blob) *Refusal {
+	ballots := s.boxBallots(box)
+	if most := s.e.MaxProofSize(box, ballots); proof.Size() > most {
+		return refuse(TooLarge, "a proof for %d ballots has at most %d bytes", ballots, most)
 	}
 	return checkRows(author, output, ballots)
 }

@@ -158,7 +158,7 @@ func (x *Completion) check(s *State) *Refusal {
 	if x.Shuffling != s.open[MixerBox{x.Mixer, x.Box}].Shuffling {
 		return refuse(OutOfOrder, "%s completes another statement than it attempted", Party{Mixer, x.Mixer})
 	}
-	return cmp.Or(s.e.checkSalt(x), checkShuffleSize(Party{Mixer, x.Mixer}, x.Output, x.Proof, s.boxBallots(x.Box)))
+	return cmp.Or(s.e.checkSalt(x), s.checkShuffleSize(Party{Mixer, x.Mixer}, x.Box, x.Output, x.Proof))
 }
 
 func (x *Completion) blobs() []Blob {

@@ -69,7 +69,7 @@ func (x *StandInShuffle) check(s *State) *Refusal {
 		return refuse(TooEarly, "too early for a custodian's shuffle: no majority has voted to stand in")
 	}
 	author := Party{Custodian, x.Custodian}
-	return cmp.Or(s.checkNext(x, author), checkShuffleSize(author, x.Output, x.Proof, s.boxBallots(x.Box)))
+	return cmp.Or(s.checkNext(x, author), s.checkShuffleSize(author, x.Box, x.Output, x.Proof))
 }
 
 // Kind implements Entry.

@@ -102,7 +102,7 @@ func TestEveryByteOfEveryEntryCounts(t *testing.T) {
 	everyByteCounts(t, tell(t, election.TestSmall))
 	everyByteCounts(t, tellFederation(t, election.TestSmall))
 	everyByteCounts(t, tellVersion3(t, election.TestSmall))
-	everyByteCounts(t, tellVersion4(t, election.TestSmall))
+	everyByteCounts(t, tellVersion4(t, election.TestSmall, false))
 }
 
 func everyByteCounts(t *testing.T, s *story) {

@@ -12,14 +12,18 @@ import (
 )
 
 // tellVersion4 breaks the rules that version 4 adds to the log.
-func tellVersion4(t *testing.T, suite string) *story {
+func tellVersion4(t *testing.T, suite string, reissuing bool) *story {
 	s := &story{Poll: electiontest.New(t, electiontest.Config{
-		Suite: suite, Members: 3, Intakes: 3, Mixers: 2, Contests: []count.Contest{{ID: "merger", Rule: count.Motion}},
+		Suite: suite, Members: 9, Intakes: 3, Mixers: 2, Contests: []count.Contest{{ID: "merger", Rule: count.Motion}},
 		Edit: func(m *election.Manifest) {
 			m.IntakeAddresses, m.PageAddresses = []string{"https://[2001:db8::1]", "https://cast.example/2030", "https://192.0.2.1"}, []string{"https://vote.example/"}
 		},
 	})}
 	s.Open()
+	if reissuing {
+		s.reissueTooMany()
+	}
+	s.Vote(count.Marks{{count.For}})
 	list := s.Close()
 	c := s.NewShuffle(0, 0, list, nil)
 	s.Post(&election.Attempt{Number: 1, Shuffling: c.Shuffling})
@@ -28,9 +32,24 @@ func tellVersion4(t *testing.T, suite string) *story {
 	salted.Salt = make([]byte, election.SaltSize)
 	s.refuseRaw("L1 a partner's completion", election.Malformed, s.SignAsVersion3(&salted))
 	s.refuseRaw("L1 a middle list", election.Malformed, s.SignAsVersion3(&election.MiddleList{List: list}))
+	c.Proof.Rows = 2<<20 + 7
+	s.refuse("L26 a proof that is a byte too long", election.TooLarge, c)
+	c.Proof.Rows--
 	s.Post(c)
 	s.note()
 	return s
+}
+
+func (s *story) reissueTooMany() {
+	const slots, most = 8, 1009
+	reissue := func(registrar, n int) *election.Reissue {
+		return &election.Reissue{Registrar: registrar, Slot: 1 + n%slots, Version: 1 + n/slots, Key: s.CodeKeys(s.Codes(0))[0]}
+	}
+	for n := range most {
+		s.Post(reissue(0, n))
+	}
+	s.refuse("L30 one reissue too many", election.TooLarge, reissue(0, most))
+	s.Post(reissue(1, 0))
 }
 
 // unplainURLs are other spellings of a host, or URLs that hide one.
@@ -42,7 +61,7 @@ var unplainURLs = map[string]string{
 }
 
 func writeVectorsOfVersion4(t *testing.T) {
-	s := tellVersion4(t, election.Production)
+	s := tellVersion4(t, election.Production, true)
 	board, issuer := election.Party{Role: election.Board}, election.Party{Role: election.Issuer, Index: 1}
 	intake, mixer := election.Party{Role: election.Intake, Index: 1}, election.Party{Role: election.Mixer}
 	v := vectors{

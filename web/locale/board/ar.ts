@@ -66,6 +66,7 @@ export const ar: BoardMessages = {
   intakesHelp: "تنقل الأوراق إلى اللوحة. العدد اللازم للتصويت: {n}.",
   serviceUp: "يعمل",
   serviceDown: "لا يعمل",
+  serviceUnknown: "غير معروف حتى تعمل اللوحة",
   slotTitle: "هل استُخدم رمزي؟",
   slotHelp: "يبقى الرمز على هذا الجهاز. يُبحث عن موضعه في سجل الناخبين فقط.",
   slotClaimed:

@@ -70,6 +70,7 @@ export const en = {
   intakesHelp: "They carry ballots to the board. Needed for voting: {n}.",
   serviceUp: "Working",
   serviceDown: "Not working",
+  serviceUnknown: "Not known until the board works",
   slotTitle: "Has my code been used?",
   slotHelp: "The code stays on this device. Only its place on the roll is looked up.",
   slotClaimed:

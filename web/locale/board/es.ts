@@ -74,6 +74,7 @@ export const es: BoardMessages = {
   intakesHelp: "Llevan las papeletas al tablón. Necesarios para votar: {n}.",
   serviceUp: "En servicio",
   serviceDown: "Fuera de servicio",
+  serviceUnknown: "No se sabrá hasta que funcione el tablón",
   slotTitle: "¿Se ha usado mi código?",
   slotHelp: "El código no sale de este dispositivo. Solo se consulta su lugar en el censo.",
   slotClaimed:

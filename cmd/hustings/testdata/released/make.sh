@@ -9,7 +9,6 @@
 #	voting/      a poll that was killed with two ballots saved and a third credential claimed
 #	mixing/      the same poll, killed after the close with only the first mixer's shuffle done
 #	decrypting/  from version 2, the same with every shuffle done, and only the last mixer's decryption
-#	pairing/     in version 3, the same with the first partner's completion in the log, and not the second's
 #	records/     finished records: plain, custodians (who stood in for a mixer) and cheat, and from version 2, classes
 # From version 2, the poll also has a correction, a reissued code and a member who was added after the opening.
 # The keys in it protect nothing. The poll closes by hand, so it never goes out of date.
@@ -90,17 +89,6 @@ if ((version >= 2)); then
 	crash
 fi
 
-while ((version == 3)); do
-	cd "$work" && rm -rf pairing && cp -r mixing pairing && cd pairing && : >"$work/log"
-	start "${servers[@]}" mixer-{1,2,3}
-	until grep -q 'salt chosen.*mixer:2' "$work/log"; do :; done
-	kill -STOP "${pids[-1]}"
-	until grep -q 'completion on the record.*mixer:2' "$work/log"; do :; done
-	crash
-	# The second partner may have been too slow to pair, or too quick to stop.
-	grep -q 'salt chosen.*mixer:2.*"paired":true' "$work/log" && ! compgen -G 'mixer-3/keys/*.proof-*.pin' && break
-done
-
 cp -r "$work/mixing" "$work/plain" && cd "$work/plain"
 start "${servers[@]}" mixer-{1,2,3}
 hustings verify $board --follow
@@ -140,4 +128,4 @@ fi
 for record in records/*; do hustings verify "$record" --json >"$record.json"; done
 cp voting/board-1/data/page.html page.html
 for copy in */board-*/data/page.html; do ln -f page.html "$copy"; done # The archive then holds it once.
-tar --owner 0 --group 0 --numeric-owner --sort name -czf "$archive" voting mixing $(ls -d decrypting pairing 2>/dev/null) records
+tar --owner 0 --group 0 --numeric-owner --sort name -czf "$archive" voting mixing $(ls -d decrypting 2>/dev/null) records

@@ -52,10 +52,12 @@ func Write(ctx context.Context, e *election.Election, from Source, dir string) (
 	if resumed && !unfinished(e, dir, held) {
 		return record.Checkpoint{}, fmt.Errorf("%s is not empty, and holds no unfinished export of this election", dir)
 	}
-	if err := errors.Join(os.MkdirAll(dir, 0o755), os.WriteFile(filepath.Join(dir, record.ManifestFile), e.Bytes, 0o644)); err != nil {
-		return record.Checkpoint{}, err
-	}
 	x := &exporter{e: e, from: from, dir: dir}
+	if len(held) <= 1 { // Otherwise the manifest is whole, and writing it again could cut it short.
+		if err := x.write(record.ManifestFile, e.Bytes); err != nil {
+			return record.Checkpoint{}, err
+		}
+	}
 	c, err := x.copyLog(ctx, resumed)
 	if resumed && err != nil && !errors.Is(err, record.ErrUnavailable) && ctx.Err() == nil {
 		// The earlier run may have left a file short.
@@ -91,7 +93,8 @@ type exporter struct {
 // A replica's data folder has other files too.
 func unfinished(e *election.Election, dir string, held []os.DirEntry) bool {
 	manifest, err := durable.ReadFile(filepath.Join(dir, record.ManifestFile), election.MaxManifestSize)
-	return err == nil && bytes.Equal(manifest, e.Bytes) && !slices.ContainsFunc(held, func(file os.DirEntry) bool {
+	cutShort := len(held) == 1 && bytes.HasPrefix(e.Bytes, manifest) // It is written first, and a full disk can end that.
+	return err == nil && (cutShort || bytes.Equal(manifest, e.Bytes)) && !slices.ContainsFunc(held, func(file os.DirEntry) bool {
 		return !slices.Contains([]string{record.ManifestFile, "tile", "chunk"}, file.Name())
 	})
 }

@@ -1,0 +1,11 @@
+# Valid entries could fill every node
+
+**Reissues.** A registrar could reissue each slot's code 127 times, and every node keeps each reissue in memory: 762 million at 6 million members. In version 4, L30 allows each registrar as many
+as the roll has slots, and 1,000 more. So it can still replace every code once. The test is `TestARegistrarsReissuesAreBoundedInAll`.
+
+**Proofs.** A completion's proof could have 256 bytes a ballot, which is four lists, and every replica stores it. An honest one takes 6. In version 4, L26 allows 2 MiB and 6 bytes a ballot, or 24 for wide ballots.
+My first limit for wide ballots was 20, the size at 32 rows. `TestAProofMayBeOnlyALittleLongerThanAnHonestOne` showed that it refused an honest proof of 524,287 ballots, which has 16 rows.
+
+Both checkers have both rules, with vectors in `v4/log.json`.
+
+**Cost.** A prover of a long list can no longer choose few rows. The records of earlier versions must still verify, so their polls keep the old limits.
