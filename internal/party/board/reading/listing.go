@@ -66,7 +66,7 @@ func (s *Server) serveEntries(w http.ResponseWriter, req *http.Request) error {
 
 // Keys returns the receipts for all of a class's keys, as a JSON array.
 func (s *Server) Keys(ctx context.Context, class int) ([]byte, error) {
-	indexes := s.indexes([]election.Kind{election.KindConfirm, election.KindMixerKey}, 0, class, boardapi.MaxListed)
+	indexes := firstOf(s.noticesOf([]election.Kind{election.KindConfirm, election.KindMixerKey}, 0), class)
 	cache, err := s.cacheOver(ctx, indexes)
 	if err != nil {
 		return nil, err
@@ -103,33 +103,37 @@ func (s *Server) selected(req *http.Request) (indexes []int64, err error) {
 			kinds = append(kinds, kind)
 		}
 	}
-	indexes = s.indexes(kinds, from, int(class), int(max(known+1, boardapi.MaxListed)))
 	// Every voter asks twice whether the ballot has changed, so "no" must cost almost nothing.
-	if int64(len(indexes)) <= known {
+	lists, most := s.noticesOf(kinds, from), 0
+	for _, notices := range lists {
+		most += len(notices)
+	}
+	if int64(most) <= known {
 		return nil, nil
 	}
-	return indexes[:min(len(indexes), boardapi.MaxListed)], nil
+	if indexes = firstOf(lists, int(class)); len(indexes) < boardapi.MaxListed && int64(len(indexes)) <= known {
+		return nil, nil // The others are of other classes.
+	}
+	return indexes, nil
 }
 
-// indexes returns those of the first notices from an index on that have some kinds and
-// concern a class. No kinds means all, and so does a negative class.
-func (s *Server) indexes(kinds []election.Kind, from int64, class, most int) (indexes []int64) {
-	for _, notices := range s.noticesOf(kinds) {
-		start := sort.Search(len(notices), func(i int) bool { return notices[i].Index >= from })
-		for end := len(indexes) + most; start < len(notices) && len(indexes) < end; start++ {
-			if class < 0 || election.ForClass(notices[start].Entry, class) {
-				indexes = append(indexes, notices[start].Index)
+// firstOf returns the indexes of the first notices in some lists that concern a class, or any if it is negative.
+func firstOf(lists [][]election.Notice, class int) (indexes []int64) {
+	for _, notices := range lists {
+		for end := len(indexes) + boardapi.MaxListed; len(notices) > 0 && len(indexes) < end; notices = notices[1:] {
+			if class < 0 || election.ForClass(notices[0].Entry, class) {
+				indexes = append(indexes, notices[0].Index)
 			}
 		}
 	}
 	slices.Sort(indexes)
-	return indexes[:min(len(indexes), most)]
+	return indexes[:min(len(indexes), boardapi.MaxListed)]
 }
 
-// noticesOf returns the notices of each kind, or all of them as one list.
-func (s *Server) noticesOf(kinds []election.Kind) (lists [][]election.Notice) {
+// noticesOf returns the notices of each kind from an index on. With no kinds, it returns all of those as one list.
+func (s *Server) noticesOf(kinds []election.Kind, from int64) (lists [][]election.Notice) {
 	if kinds == nil {
-		return append(lists, s.State.Notices(0))
+		return append(lists, s.State.Notices(from))
 	}
 	l := &s.listing
 	l.mu.Lock()
@@ -139,7 +143,8 @@ func (s *Server) noticesOf(kinds []election.Kind) (lists [][]election.Notice) {
 		l.byKind[kind], l.next = append(l.byKind[kind], notice), notice.Index+1
 	}
 	for _, kind := range kinds {
-		lists = append(lists, l.byKind[kind])
+		notices := l.byKind[kind]
+		lists = append(lists, notices[sort.Search(len(notices), func(i int) bool { return notices[i].Index >= from }):])
 	}
 	return lists
 }

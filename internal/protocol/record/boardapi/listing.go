@@ -2,17 +2,55 @@ package boardapi
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 	"hustings/internal/util/hedge"
 )
+
+// ReadList checks a JSON array of at most MaxListed receipts, whose indexes must rise from some index on.
+func ReadList(v *record.Verifier, data []byte, from int64) (receipts []*record.Receipt, err error) {
+	// An item takes more memory than its bytes. Those that an array has no room for are not decoded.
+	var texts [MaxListed + 1]*string
+	if err := json.Unmarshal(data, &texts); err != nil {
+		return nil, err
+	}
+	if texts[MaxListed] != nil {
+		return nil, fmt.Errorf("the list has more than %d receipts", MaxListed)
+	}
+	for _, text := range texts[:slices.Index(texts[:], nil)] {
+		r, err := v.Receipt([]byte(*text))
+		if err != nil {
+			return nil, err
+		}
+		if r.Index < from {
+			return nil, fmt.Errorf("the list has entry %d, which was not asked for", r.Index)
+		}
+		receipts, from = append(receipts, r), r.Index+1
+	}
+	return receipts, nil
+}
 
 // AllEntries returns every entry of the given kinds, in the log's order. A replica
 // cannot prove that it has left none out. So AllEntries waits for the answers of a
 // majority, or of all that answer if those are fewer, and takes the longest.
-func (c *Client) AllEntries(ctx context.Context, kinds ...election.Kind) (longest []election.Entry, err error) {
+func (c *Client) AllEntries(ctx context.Context, kinds ...election.Kind) ([]election.Entry, error) {
+	return c.longest(ctx, 1, kinds)
+}
+
+// Poll returns the entries of the PollKinds, for a voter who is about to cast. One replica
+// could hide a withdrawal, so it fails unless a second answers too. No ballot is saved with fewer.
+func (c *Client) Poll(ctx context.Context) ([]election.Entry, error) {
+	return c.longest(ctx, min(2, len(c.replicas)), PollKinds)
+}
+
+// longest is AllEntries, for a caller that needs the answers of at least so many replicas.
+func (c *Client) longest(ctx context.Context, least int, kinds []election.Kind) (longest []election.Entry, err error) {
 	type answer struct {
 		entries []election.Entry
 		err     error
@@ -36,7 +74,7 @@ func (c *Client) AllEntries(ctx context.Context, kinds ...election.Kind) (longes
 			longest = a.entries
 		}
 	}
-	if len(errs) == len(c.replicas) {
+	if len(c.replicas)-len(errs) < least {
 		return nil, errors.Join(errs...)
 	}
 	return longest, nil
