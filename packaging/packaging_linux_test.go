@@ -2,6 +2,7 @@
 package packaging_test
 
 import (
+	"crypto/sha256"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -19,7 +20,11 @@ import (
 	"testing"
 	"time"
 
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
 	"hustings/internal/server/node/selfsigned"
+	"hustings/internal/server/site"
+	"hustings/internal/testkit/electiontest"
 )
 
 func must[T any](value T, err error) T {
@@ -107,8 +112,15 @@ func (p proxy) kept(t *testing.T, config string) string {
 	dir, host := t.TempDir(), fmt.Sprintf("127.250.%d.%d", rand.IntN(256), 1+rand.IntN(250))
 	output := must(os.Create(filepath.Join(dir, "output")))
 	defer output.Close()
+	page := []byte("<!doctype html><script>vote()</script>")
+	want := site.Expected{Election: electiontest.New(t, electiontest.Config{Edit: func(m *election.Manifest) { m.Page = sha256.Sum256(page) }}).Election, Page: page}
+	files := site.New(want.Election, func() *record.Network { return new(record.Network) }, site.Page{HTML: page}, nil).Handler(1 << 20)
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprintln(output, r.Header)
+		if r.Method == http.MethodGet {
+			_ = files(w, r) // Only the page is needed.
+			return
+		}
 		switch r.URL.RawQuery {
 		case "half":
 			w.Header().Set("Content-Length", "1000")
@@ -155,7 +167,14 @@ func (p proxy) kept(t *testing.T, config string) string {
 	if conn, err := tls.DialWithDialer(dialer, "tcp", address, &tls.Config{ServerName: "another.example"}); err == nil {
 		t.Errorf("a handshake that should fail did not: %v", conn.Close())
 	}
+	// The node has no address book, so a host whose page and headers are right is incomplete.
+	if found := site.Check(t.Context(), client, "https://"+address+"/", want); found.State != site.Incomplete {
+		t.Errorf("the replicas would say %+v", found)
+	}
 	node.Close()
+	if found := site.Check(t.Context(), client, "https://"+address+"/", want); found.State != site.Silent {
+		t.Errorf("of the proxy's own error, the replicas would say %+v", found)
+	}
 	post("https://"+address+"/slot/7", "the node is down")
 	client.CloseIdleConnections()
 	must(0, cmd.Cancel())

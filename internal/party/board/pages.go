@@ -17,10 +17,6 @@ import (
 	"hustings/internal/util/wait"
 )
 
-// pageFile is the data folder's copy of the election's voting page. With it, the
-// replica still serves that page after an upgrade of the program.
-const pageFile = "page.html"
-
 // servedSite is the site as the replica serves it now. It is built again when a missing page comes.
 type servedSite struct {
 	build func(site.Page) node.Handler
@@ -31,7 +27,7 @@ type servedSite struct {
 // addSite serves the board page, the one voting page that the manifest names, and the
 // files that it loads. given is Options.Page.
 func (r *replica) addSite(source site.Source, given string, readRate int) error {
-	copies := []string{r.path(pageFile)}
+	copies := []string{r.path(site.PageFile)}
 	if given != "" {
 		html, err := record.ReadFile(given, site.MaxPageSize)
 		if err != nil {
@@ -66,7 +62,7 @@ func (r *replica) usePage(page site.Page) error {
 	if page.HTML == nil {
 		return nil
 	}
-	return page.Save(r.path(pageFile))
+	return page.Save(r.path(site.PageFile))
 }
 
 // fetchPage asks the replicas for the voting page until one supplies it, if this one lacks any of

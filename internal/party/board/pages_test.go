@@ -13,6 +13,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
+	"hustings/internal/server/site"
 	"hustings/internal/testkit/electiontest"
 )
 
@@ -48,7 +49,7 @@ func TestReplicaKeepsTheElectionsPageThroughAnUpgrade(t *testing.T) {
 	expect("with only its own page", nil, http.StatusNotFound)
 	expect("given the page", page, http.StatusOK)
 	expect("at the next start", nil, http.StatusOK)
-	if err := os.WriteFile(filepath.Join(dir, pageFile), []byte("damaged"), 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(dir, site.PageFile), []byte("damaged"), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	expect("with a damaged copy", nil, http.StatusNotFound)

@@ -3,6 +3,7 @@ package officer
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -122,7 +123,10 @@ func Unhealthy(ctx context.Context, id *node.Identity) []error {
 		}
 	}
 	_, errs := parallel.Map(nodes, func(p election.Party) (answer []byte, err error) {
-		if answer, err = record.Call(ctx, record.Direct, id.Addresses().Nodes[p].Public+"/healthz", nil, maxAnswer, patience); err != nil {
+		address := id.Addresses().Nodes[p]
+		transport := &http.Transport{Proxy: http.ProxyFromEnvironment, DialContext: id.PublicDialer(p, address.Moved > 0).DialContext, DisableKeepAlives: true}
+		client := &http.Client{Transport: transport, CheckRedirect: record.NoRedirect}
+		if answer, err = record.Call(ctx, client, address.Public+"/healthz", nil, maxAnswer, patience); err != nil {
 			err = fmt.Errorf("voters may not reach %s: %w", p, err)
 		}
 		return answer, err

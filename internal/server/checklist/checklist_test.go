@@ -3,6 +3,7 @@ package checklist
 import (
 	"crypto/tls"
 	"encoding/json"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -96,14 +97,14 @@ func TestProbes(t *testing.T) {
 	secure, plain := httptest.NewTLSServer(mux), httptest.NewServer(mux)
 	defer secure.Close()
 	defer plain.Close()
-	trusting := freshClient((&tls.Dialer{Config: secure.Client().Transport.(*http.Transport).TLSClientConfig}).DialContext)
+	trusting := freshClient(new(net.Dialer), (&tls.Dialer{Config: secure.Client().Transport.(*http.Transport).TLSClientConfig}).DialContext)
 
 	good := ask(t.Context(), id, trusting, secure.URL+"/node")
 	if !good.Running || good.Answer != GoodCertificate || !good.Expires.Equal(secure.Certificate().NotAfter) || (good.Offset-ahead).Abs() > probeEvery {
 		t.Errorf("a good node gives %+v", good)
 	}
 	for url, want := range map[string]Answer{secure.URL + "/node": BadCertificate, plain.URL + "/node": PlainText, plain.URL + "/moved": Silent, plain.URL + "/parked": Silent, plain.URL: Silent} {
-		if got := ask(t.Context(), id, freshClient(nil), url); got.Answer != want || got.Running != (want == PlainText) || got.Running != (got.Problem == "") {
+		if got := ask(t.Context(), id, freshClient(new(net.Dialer), nil), url); got.Answer != want || got.Running != (want == PlainText) || got.Running != (got.Problem == "") {
 			t.Errorf("%s gives %+v, want %s", url, got, want)
 		}
 	}

@@ -2,6 +2,7 @@ package checklist
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"io"
@@ -22,9 +23,14 @@ import (
 	"hustings/internal/testkit/electiontest"
 )
 
+func servePage(w http.ResponseWriter, text string) {
+	w.Header().Set("Content-Type", "text/html")
+	_, _ = io.WriteString(w, text)
+}
+
 func TestAPageThatWasChangedDuringThePollStaysOnTheList(t *testing.T) {
 	var page atomic.Value
-	host := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, page.Load().(string)) }))
+	host := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { servePage(w, page.Load().(string)) }))
 	defer host.Close()
 	e := electiontest.New(t, electiontest.Config{Edit: func(m *election.Manifest) {
 		m.Page, m.PageAddresses = sha256.Sum256([]byte("right")), []string{host.URL + "/"}
@@ -57,9 +63,9 @@ func TestAHostDoesNotShakeOffTheWatchByMoving(t *testing.T) {
 	var page atomic.Value
 	host := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/old/" {
-			_, _ = io.WriteString(w, page.Load().(string))
+			servePage(w, page.Load().(string))
 		} else {
-			_, _ = io.WriteString(w, "right")
+			servePage(w, "right")
 		}
 	}))
 	defer host.Close()
@@ -75,6 +81,41 @@ func TestAHostDoesNotShakeOffTheWatchByMoving(t *testing.T) {
 		prober.lookAtHosts(t.Context(), id, election.Voting, slog.New(slog.DiscardHandler))
 		if got := prober.Hosts(); c.changed != (len(got) == 2 && got[1].State == site.Changed) || !c.changed && len(got) != 1 {
 			t.Errorf("look %d: got %+v", i, got)
+		}
+	}
+}
+
+func TestTheWatchOnHostsOutlastsARestart(t *testing.T) {
+	var page atomic.Value
+	host := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/old/" {
+			servePage(w, page.Load().(string))
+		} else {
+			servePage(w, "right")
+		}
+	}))
+	defer host.Close()
+	p, dir := electiontest.New(t, electiontest.Config{Edit: func(m *election.Manifest) { m.Page = sha256.Sum256([]byte("right")) }}), t.TempDir()
+	for i, c := range []struct {
+		at, page string
+		caught   bool
+	}{{host.URL + "/old", "right", false}, {host.URL + "/new", "wrong", true}, {host.URL + "/new", "right", true}} {
+		page.Store(c.page)
+		signed := record.Address{Public: c.at}.Signed(election.Board, p.Key(election.Board, 0).Signing())
+		id := &node.Identity{Election: p.Election, Network: &record.Network{Nodes: map[election.Party]record.Address{first(election.Board): signed}}}
+		var prober Prober
+		ctx, stop := context.WithCancel(t.Context())
+		go func() {
+			defer stop()
+			for ctx.Err() == nil && !slices.ContainsFunc(prober.Hosts(), func(h Host) bool { return h.Address == c.at+"/" }) {
+				time.Sleep(time.Millisecond)
+			}
+		}()
+		if err := prober.WatchHosts(ctx, id, dir, func() election.Phase { return election.Voting }, slog.New(slog.DiscardHandler)); err != nil {
+			t.Fatal(err)
+		}
+		if got := caught(prober.Hosts()); c.caught != (len(got) == 1 && got[0].Address == host.URL+"/old/") {
+			t.Errorf("start %d: got %+v", i, prober.Hosts())
 		}
 	}
 }

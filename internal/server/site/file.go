@@ -83,16 +83,24 @@ func (f *file) serve(w http.ResponseWriter, req *http.Request) (int, error) {
 			return 0, nil
 		}
 	}
-	body := f.plain
+	sent := f.formFor(req)
+	if sent.encoding != "" {
+		header.Set("Content-Encoding", sent.encoding)
+	}
+	return len(sent.data), node.Reply(w, f.contentType, sent.data)
+}
+
+// formFor returns the best form that a request accepts.
+func (f *file) formFor(req *http.Request) form {
 	// Only an encoding with no weight counts, which is how every browser names them.
 	if accepted := strings.Split(strings.ReplaceAll(req.Header.Get("Accept-Encoding"), " ", ""), ","); accepted[0] != "" {
-		forms := f.compressed()
-		if i := slices.IndexFunc(forms, func(each form) bool { return slices.Contains(accepted, each.encoding) }); i >= 0 {
-			header.Set("Content-Encoding", forms[i].encoding)
-			body = forms[i].data
+		for _, each := range f.compressed() {
+			if slices.Contains(accepted, each.encoding) {
+				return each
+			}
 		}
 	}
-	return len(body), node.Reply(w, f.contentType, body)
+	return form{data: f.plain}
 }
 
 // write stores the file at a path, with each compressed form beside it.

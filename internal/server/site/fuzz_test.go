@@ -34,7 +34,7 @@ func FuzzHost(f *testing.F) {
 			}
 			return &http.Response{StatusCode: http.StatusOK, Header: http.Header{"Content-Encoding": {encoding}}, Body: io.NopCloser(bytes.NewReader(body))}
 		})}
-		found := site.Check(t.Context(), client, e, network, "https://host.example/", true)
+		found := site.Check(t.Context(), client, "https://host.example/", site.Expected{Election: e, Network: network, Page: html, Keys: true})
 		// The election has no keys yet, so nothing that the host gives can make it complete.
 		if found.State == site.Good || strings.ContainsAny(found.Problem, "\x1b\r\n") ||
 			changed == "" && encoding == "" && (found.State == site.Changed) == bytes.Equal(body, html) {

@@ -3,7 +3,6 @@ package site
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
@@ -11,9 +10,13 @@ import (
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 )
 
-const fetchTimeout = time.Minute
+const (
+	fetchTimeout = time.Minute
+	maxFileSize  = election.MaxManifestSize
+)
 
 // Mirror returns the site that a replica serves. It trusts the replica for nothing: every
 // file is checked against the election.
@@ -59,7 +62,7 @@ type mirror struct {
 var errChanged = errors.New("it is not the file that the manifest names")
 
 func (m mirror) get(ctx context.Context, path string) ([]byte, error) {
-	return record.Call(ctx, m.host.Client, m.host.URL+"/"+path, nil, election.MaxManifestSize, fetchTimeout)
+	return record.Call(ctx, m.host.Client, m.host.URL+"/"+path, nil, maxFileSize, fetchTimeout)
 }
 
 func (m mirror) byHash(ctx context.Context, path string, hash election.Hash) ([]byte, error) {
@@ -91,16 +94,12 @@ func (m mirror) Keys(ctx context.Context, class int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	var texts []string
-	if err := json.Unmarshal(data, &texts); err != nil {
+	receipts, err := boardapi.ReadList(record.NewVerifier(m.e), data, 0)
+	if err != nil {
 		return nil, err
 	}
-	verifier, entries := record.NewVerifier(m.e), make([][]byte, len(texts))
-	for i, text := range texts {
-		receipt, err := verifier.Receipt([]byte(text))
-		if err != nil {
-			return nil, err
-		}
+	entries := make([][]byte, len(receipts))
+	for i, receipt := range receipts {
 		entries[i] = receipt.Entry
 	}
 	_, err = m.e.KeysFrom(entries, class)

@@ -17,6 +17,10 @@ import (
 // MaxPageSize is far above the size of any voting page, or of one of its languages.
 const MaxPageSize = 8 << 20
 
+// PageFile is a data folder's copy of the election's voting page. With it, a
+// replica still serves that page after an upgrade of the program.
+const PageFile = "page.html"
+
 var (
 	errNoneNamed = errors.New("this election's manifest names no voting page: vote with `hustings vote`")
 	errOtherPage = errors.New("this program has a different voting page from the one that the manifest names")

@@ -50,7 +50,7 @@ func (s *Site) Handler(bytesPerSecond int) node.Handler {
 		if f.contentType != htmlType || req.Method == http.MethodHead || req.Header.Get("If-None-Match") == f.tag {
 			return send()
 		}
-		size := len(f.compressed()[0].data)
+		size := len(f.formFor(req).data)
 		return node.Pace(req.Context(), time.Duration(float64(size)/(pageShare*float64(bytesPerSecond))*float64(time.Second)), send)
 	}
 }

@@ -187,7 +187,7 @@ func TestAMirrorIsCheckedAndSoIsItsHost(t *testing.T) {
 	defer host.Close()
 	expect := func(address string, withKeys bool, want site.State) {
 		t.Helper()
-		if got := site.Check(t.Context(), host.Client(), e, network, address, withKeys); got.State != want {
+		if got := site.Check(t.Context(), host.Client(), address, site.Expected{Election: e, Network: network, Page: html, Keys: withKeys}); got.State != want {
 			t.Errorf("got %+v, want %s", got, want)
 		}
 	}

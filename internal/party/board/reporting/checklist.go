@@ -39,7 +39,7 @@ func (r *Reporter) Probe(ctx context.Context) error { return r.prober.Run(ctx, r
 
 // WatchHosts keeps checking the voting page at each of its addresses.
 func (r *Reporter) WatchHosts(ctx context.Context) error {
-	return r.prober.WatchHosts(ctx, r.Node.Identity, func() election.Phase { return r.State.Summary().Phase }, r.Node.Log)
+	return r.prober.WatchHosts(ctx, r.Node.Identity, r.Node.DataDir, func() election.Phase { return r.State.Summary().Phase }, r.Node.Log)
 }
 
 // ServeErased notes a party's word that it has erased its secrets. The log has ended by then.

@@ -1,0 +1,91 @@
+package checklist
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"slices"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/util/durable"
+)
+
+const (
+	// maxAddresses is how many of one replica's addresses are watched for good, beside its present one.
+	maxAddresses = 8
+
+	hostsFile, hostsVersion, maxHostsSize = "hosts.json", 1, 16 << 20
+)
+
+// A hostAddress is the URL of a page's folder. Replica is the index of the one that signed it, if any.
+type hostAddress struct {
+	URL     string `json:"url"`
+	Replica int    `json:"replica"`
+	// Moved says that nobody but that replica has approved it.
+	Moved bool `json:"moved"`
+}
+
+func holds(addresses []hostAddress, url string) bool {
+	return slices.ContainsFunc(addresses, func(a hostAddress) bool { return a.URL == url })
+}
+
+// noteAddresses returns those that the manifest names or the replicas have signed, and remembers each replica's first ones.
+func (p *Prober) noteAddresses(e *election.Election, network *record.Network) (present []hostAddress) {
+	for _, url := range e.PageAddresses {
+		present = append(present, hostAddress{URL: url})
+	}
+	for i, card := range e.Replicas {
+		signed := network.Nodes[election.Party{Role: election.Board, Index: i}]
+		a := hostAddress{signed.Public + "/", i, signed.Moved > 0}
+		if signed.Public == "" || !signed.SignedBy(election.Board, card.SigningKey) || holds(present, a.URL) {
+			continue
+		}
+		own := slices.DeleteFunc(slices.Clone(p.had), func(had hostAddress) bool { return had.Replica != i })
+		if present = append(present, a); len(own) < maxAddresses && !holds(own, a.URL) {
+			p.had = append(p.had, a)
+		}
+	}
+	return present
+}
+
+// storedHosts is the content of hostsFile.
+type storedHosts struct {
+	Version   int           `json:"version"`
+	Addresses []hostAddress `json:"addresses"`
+	Caught    []Host        `json:"caught"`
+}
+
+// recall takes up the watch where a file has left it, and returns the function that brings the file up to date.
+// The other replicas watch too, so a file that cannot be read or written does not stop this one.
+func (p *Prober) recall(path string, log *slog.Logger) (store func()) {
+	stored := storedHosts{Version: hostsVersion}
+	held, err := durable.ReadFile(path, maxHostsSize)
+	if err == nil {
+		err = json.Unmarshal(held, &stored)
+	}
+	if err == nil && stored.Version != hostsVersion {
+		err = fmt.Errorf("it has version %d, and this release reads version %d", stored.Version, hostsVersion)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		log.Error("cannot read what was known of the page's hosts, and will store nothing until the file is removed", "file", path, "error", err)
+		return func() {}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.had, p.hosts = stored.Addresses, stored.Caught
+	return func() {
+		now, err := json.Marshal(storedHosts{hostsVersion, p.had, caught(p.Hosts())})
+		if err == nil && !bytes.Equal(now, held) {
+			err = durable.WriteFile(path, now, 0o644)
+		}
+		if err != nil {
+			log.Warn("cannot store what is known of the page's hosts", "error", err)
+		} else {
+			held = now
+		}
+	}
+}
