@@ -59,10 +59,17 @@ func fetch(ctx context.Context, url, path string, limit int64) ([]byte, error) {
 	defer client.CloseIdleConnections()
 	data, err := record.Call(ctx, client, strings.TrimRight(url, "/")+"/"+path, nil, limit, fetchTimeout)
 	if err != nil {
-		return nil, fmt.Errorf("fetch the %s: %s", path, printable(err.Error()))
+		return nil, fmt.Errorf("fetch the %s: %w", path, quoted{err})
 	}
 	return data, nil
 }
+
+// quoted is an error whose text may hold a server's words.
+type quoted struct{ error }
+
+func (q quoted) Error() string { return printable(q.error.Error()) }
+
+func (q quoted) Unwrap() error { return q.error }
 
 // CheckReceipt verifies a ballot's receipt, which may have been printed or mailed
 // and may have other text around it. It needs no network.

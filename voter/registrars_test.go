@@ -28,7 +28,7 @@ func TestOneRegistrarCannotShutAMemberOut(t *testing.T) {
 	b := newSession(t, votertest.Start(t, election.TestSmall).Open())
 	codes, liar := b.NextMember(), b.Registrar(0)
 	unsent := registrarsCode(b.Poll, 0, codes[0].Slot, 1)
-	must(liar.Board.Submit(b.ctx, liar.Sign(&election.Reissue{Slot: unsent.Slot, Version: 1, Key: b.Poll.CodeKeys([]voter.Code{unsent})[0]})))
+	must(liar.Board.Submit(b.ctx, liar.Sign(&election.Reissue{Slot: unsent.Slot, Version: 1, Key: b.CodeKeys([]voter.Code{unsent})[0]})))
 	if _, err := b.Obtain(b.ctx, b.claim(codes), voter.AnyNode); err != nil {
 		wantRefusal(t, err, election.OldCode)
 		t.Errorf("the member's codes are refused: %v", err)

@@ -137,6 +137,6 @@ func (c *Client) Election() *Election { return c.public }
 func NewHTTPClient() *http.Client {
 	return &http.Client{
 		Transport:     &http.Transport{Proxy: http.ProxyFromEnvironment, IdleConnTimeout: time.Minute},
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		CheckRedirect: record.NoRedirect,
 	}
 }

@@ -35,7 +35,7 @@ on that device.`,
 			if err != nil {
 				return err
 			}
-			client, err := source.connect(cmd.Context(), e, 0) // Every class has the same ballot keys.
+			client, err := source.connect(cmd, e, 0) // Every class has the same ballot keys.
 			if err != nil {
 				return err
 			}

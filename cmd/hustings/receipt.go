@@ -34,7 +34,7 @@ If you have lost the receipt, --recovery-code fetches it into FILE.`,
 			}
 			var client *voter.Client
 			if source.online() || recovery != "" {
-				if client, err = source.connect(cmd.Context(), e, 0); err != nil {
+				if client, err = source.connect(cmd, e, 0); err != nil {
 					return err
 				}
 			}

@@ -4,12 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"hustings/cmd/cli"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
+	"hustings/internal/util/hedge"
+	"hustings/internal/util/wait"
 	"hustings/voter"
 )
 
@@ -18,6 +25,8 @@ type voterSource struct {
 	boards                      []string
 	identity, manifest, network string
 	allowInsecure               bool
+	// patience is how long each step is tried again while the servers are busy or out of reach.
+	patience time.Duration
 }
 
 func (s *voterSource) addFlags(cmd *cobra.Command) {
@@ -36,8 +45,8 @@ func (s *voterSource) election(cmd *cobra.Command) (e *voter.Election, err error
 	case s.manifest != "":
 		e, err = s.readManifest()
 	case s.identity != "" && len(s.boards) > 0:
-		e, err = fromAnyBoard(s.boards, func(url string) (*voter.Election, error) {
-			return voter.FetchElection(cmd.Context(), url, s.identity, s.allowInsecure)
+		e, err = fromAnyBoard(cmd, s, func(ctx context.Context, url string) (*voter.Election, error) {
+			return voter.FetchElection(ctx, url, s.identity, s.allowInsecure)
 		})
 	default:
 		return nil, cli.Usagef("name the election: give --board and --election from your letter, or --manifest")
@@ -60,13 +69,13 @@ func (s *voterSource) readManifest() (*voter.Election, error) {
 	return e, err
 }
 
-func (s *voterSource) connect(ctx context.Context, e *voter.Election, class int) (c *voter.Client, err error) {
+func (s *voterSource) connect(cmd *cobra.Command, e *voter.Election, class int) (c *voter.Client, err error) {
 	config := voter.Config{Election: e, Class: class}
 	switch {
 	case s.network != "":
 		config.Network, err = record.ReadNetwork(s.network)
 	case len(s.boards) > 0:
-		config.Network, err = fromAnyBoard(s.boards, func(url string) (*voter.Network, error) {
+		config.Network, err = fromAnyBoard(cmd, s, func(ctx context.Context, url string) (*voter.Network, error) {
 			network, err := voter.FetchNetwork(ctx, url)
 			if err == nil {
 				err = e.CheckNetwork(network)
@@ -79,19 +88,64 @@ func (s *voterSource) connect(ctx context.Context, e *voter.Election, class int)
 	if err != nil {
 		return nil, err
 	}
-	if c, err = voter.Connect(ctx, config); err != nil {
+	c, err = persist(cmd, s.patience, func(ctx context.Context) (*voter.Client, error) { return voter.Connect(ctx, config) })
+	if err != nil {
 		return nil, cli.WithHint(err, "nothing was sent; the election may not be set up yet, so try again later")
 	}
 	return c, nil
 }
 
-func fromAnyBoard[T any](urls []string, fetch func(url string) (T, error)) (value T, err error) {
-	var errs []error
-	for _, url := range urls {
-		if value, err = fetch(url); err == nil {
-			return value, nil
-		}
-		errs = append(errs, fmt.Errorf("%s: %w", url, err))
+func fromAnyBoard[T any](cmd *cobra.Command, s *voterSource, fetch func(ctx context.Context, url string) (T, error)) (T, error) {
+	value, err := persist(cmd, s.patience, func(ctx context.Context) (T, error) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel() // Requests that lost the race end here.
+		value, _, err := hedge.Do(ctx, hedge.NewPool(len(s.boards), time.Second, time.Second), 0, func(i int) (T, error) {
+			value, err := fetch(ctx, s.boards[i])
+			if err != nil {
+				err = fmt.Errorf("%s: %w", s.boards[i], err)
+			}
+			return value, err
+		})
+		return value, err
+	})
+	if err != nil {
+		err = cli.WithHint(err, "nothing was sent; check the address and the fingerprint against your letter, or give another of its addresses")
 	}
-	return value, cli.WithHint(errors.Join(errs...), "nothing was sent; check the address and the fingerprint against your letter, or give another of its addresses")
+	return value, err
+}
+
+// persist repeats a read, with a voter's growing pauses, while it fails in a way that may pass and patience lasts.
+func persist[T any](cmd *cobra.Command, patience time.Duration, read func(context.Context) (T, error)) (T, error) {
+	var rounds hedge.Rounds
+	for end, told := time.Now().Add(patience), false; ; told = true {
+		next := time.Now().Add(rounds.Gap())
+		value, err := read(cmd.Context())
+		if !mayPass(err) || next.After(end) {
+			return value, err
+		}
+		if !told {
+			fmt.Fprintf(cmd.ErrOrStderr(), "No answer yet, so trying again for up to %v:\n%s\n", patience, record.Printable(err.Error()))
+		}
+		if !wait.Sleep(cmd.Context(), time.Until(next)) {
+			return value, err
+		}
+	}
+}
+
+// mayPass reports whether any server failed by being busy or out of reach. A name that does not exist is a slip.
+func mayPass(err error) bool {
+	switch err := err.(type) { //nolint:errorlint // It walks the tree itself, to judge each server's error.
+	case *record.Problem:
+		return err.Code == record.Busy
+	case record.StatusError:
+		return err >= http.StatusInternalServerError || err == http.StatusTooManyRequests
+	case *net.OpError:
+		name, ok := errors.AsType[*net.DNSError](err)
+		return !ok || !name.IsNotFound
+	case interface{ Unwrap() error }:
+		return mayPass(err.Unwrap())
+	case interface{ Unwrap() []error }:
+		return slices.ContainsFunc(err.Unwrap(), mayPass)
+	}
+	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
 }

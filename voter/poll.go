@@ -1,0 +1,70 @@
+package voter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"time"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/util/hedge"
+	"hustings/internal/util/wait"
+)
+
+// ErrChanged stops a vote whose ballot paper is no longer the one that the member saw.
+var ErrChanged = errors.New("your ballot has changed since you began: a candidate has withdrawn, or a text was corrected")
+
+// ErrNotSent marks a vote that gave up before it sent its ballot.
+var ErrNotSent = errors.New("no ballot can be saved now")
+
+// Expect makes Vote fail with ErrChanged, before it sends the ballot, unless the ballot paper
+// still says what the member was shown: the result of Client.Wording for a language.
+func (w *Wallet) Expect(shown *Wording, language string) { w.shown, w.language = shown, language }
+
+// awaitPoll returns once two replicas have said how the poll stands, and reports whether its last
+// call has passed. Before a claim it also waits until a ballot could follow: a secret that is
+// lost between the two is a lost vote, so that time must not last as long as an outage.
+func (w *Wallet) awaitPoll(ctx context.Context, claiming bool) (closing bool, err error) {
+	var last error
+	for rounds := new(hedge.Rounds); ctx.Err() == nil; {
+		next := time.After(rounds.Gap())
+		var outage error
+		if claiming {
+			outage = w.client.board.CanCast(ctx)
+		}
+		entries, err := w.client.board.Poll(ctx)
+		if err == nil {
+			switch phase := phaseAfter(entries); {
+			case phase < election.Voting:
+				return false, &Refusal{Reason: TooEarly, Message: "the poll is not open yet"}
+			case w.shown != nil && !reflect.DeepEqual(w.client.e.Wording(entries, w.language), w.shown):
+				return false, ErrChanged
+			case outage == nil || phase > election.Closing: // After the close, the nodes say what became of the vote.
+				return phase > election.Voting, nil
+			}
+			err = outage
+		}
+		if last == nil || ctx.Err() == nil {
+			last = err
+		}
+		wait.For(ctx, next)
+	}
+	return false, fmt.Errorf("%w: %w (the last answers: %s)", ErrNotSent, context.Cause(ctx), printable(fmt.Sprint(last)))
+}
+
+// phaseAfter returns the phase that the entries about a poll lead to: Setup, Voting, Closing or Mixing.
+func phaseAfter(entries []election.Entry) election.Phase {
+	phase := election.Setup
+	for _, entry := range entries {
+		switch kind := entry.Kind(); {
+		case kind == election.KindOpen, kind == election.KindExtend && phase == election.Closing:
+			phase = election.Voting
+		case kind == election.KindLastCall:
+			phase = election.Closing
+		case kind == election.KindClose:
+			phase = election.Mixing
+		}
+	}
+	return phase
+}
