@@ -7,7 +7,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 )
 
@@ -29,17 +28,10 @@ func TestCascade(t *testing.T) {
 			nd.swarm.Prefetch(election.Blob{Rows: *listChunks, RowSize: election.ChunkSize})
 		}
 		oneList, seed := nodes[0].up.timeFor(*listChunks*chunkBytes), byte(0)
-		publish := func(nd *node, chunks int, priority Priority) []election.Hash {
+		publish := func(nd *node, chunks int) (hashes []election.Hash) {
 			seed++
-			var hashes []election.Hash
-			lent := map[election.Hash][]byte{}
 			for data := range slices.Chunk(noise(seed, chunks*chunkBytes), chunkBytes) {
-				h := must(chunk.Discard(data))
-				hashes, lent[h] = append(hashes, h), data
-			}
-			nd.server.Lend(t.Context(), lent, priority)
-			for _, h := range hashes {
-				must(nd.store.Offer(lent[h]))
+				hashes = append(hashes, must(nd.store.Offer(data)))
 			}
 			return hashes
 		}
@@ -55,13 +47,14 @@ func TestCascade(t *testing.T) {
 
 		began, lists := time.Now(), []election.Hash(nil)
 		for i := range mixers - 1 {
-			handed, list := time.Now(), publish(nodes[i], *listChunks, First)
+			handed, list := time.Now(), publish(nodes[i], *listChunks)
 			nodes[i+1].swarm.From(nodes[i].Peer).At(First).Want(t.Context(), list...)
-			within("one hop", handed, oneList, list, nodes[i+1])
+			// The maker's uplink carries the list twice: to the next mixer, and once for all the other nodes.
+			within("one hop", handed, 2*oneList, list, nodes[i+1])
 			lists = append(lists, list...)
 		}
-		lists = append(lists, publish(nodes[mixers-1], *listChunks, Normal)...)
-		within("every list on every node", began, (mixers+1)*oneList, lists, nodes...)
+		lists = append(lists, publish(nodes[mixers-1], *listChunks)...)
+		within("every list on every node", began, (2*(mixers-1)+1)*oneList, lists, nodes...)
 
 		began = time.Now()
 		var shares []election.Hash
@@ -69,7 +62,7 @@ func TestCascade(t *testing.T) {
 			nd.swarm.Prefetch()
 		}
 		for _, nd := range nodes[:mixers] {
-			shares = slices.Concat(shares, publish(nd, *listChunks/2, Normal))
+			shares = slices.Concat(shares, publish(nd, *listChunks/2))
 		}
 		within("every share on the replicas and the checker", began, mixers*oneList/2, shares, nodes[mixers:]...)
 

@@ -13,7 +13,6 @@ import (
 
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/chunk/chunktest"
-	"hustings/internal/protocol/election"
 )
 
 func TestALentBlobIsForPartiesAndIsStoredByNobody(t *testing.T) {
@@ -21,7 +20,9 @@ func TestALentBlobIsForPartiesAndIsStoredByNobody(t *testing.T) {
 		nodes := newNetwork(t, 2)
 		lender, borrower, blob := nodes[0], nodes[1], must(chunk.Cut(noise(1, 3<<20), 32))
 		loan, end := context.WithCancel(t.Context())
-		lender.server.Lend(loan, blob.Chunks(), First)
+		for h, data := range blob.Chunks() {
+			lender.server.Lend(loan, h, data)
+		}
 		if !bytes.Equal(must(chunktest.ReadAll(t.Context(), borrower.swarm.Borrow(lender.Peer).At(First), blob.Blob)), blob.Data) {
 			t.Error("wrong bytes")
 		}
@@ -51,9 +52,8 @@ func TestANodeRelaysLessThanItTakesInUrgently(t *testing.T) {
 		for _, nd := range nodes {
 			nd.narrow(100)
 		}
-		earlier, blob := must(chunktest.Write(next.store.Put, 1, noise(1, 60<<20))), must(chunk.Cut(noise(2, 40<<20), 1))
-		maker.server.Lend(t.Context(), blob.Chunks(), First)
-		urgent := must(chunk.Open(t.Context(), next.swarm.From(maker.Peer).At(First), blob.Blob))
+		earlier, blob := must(chunktest.Write(next.store.Put, 1, noise(1, 60<<20))), must(chunktest.Write(maker.store.Put, 1, noise(2, 40<<20)))
+		urgent := must(chunk.Open(t.Context(), next.swarm.From(maker.Peer).At(First), blob))
 		others := must(chunk.Open(t.Context(), reader.swarm, earlier))
 		await(urgent.Hashes, next)
 		if relayed := holds(reader, others.Hashes); relayed == 0 || relayed > 30 {
@@ -63,30 +63,11 @@ func TestANodeRelaysLessThanItTakesInUrgently(t *testing.T) {
 	})
 }
 
-func TestPriorityLastWaitsForIdleLinks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		nodes := (&network{}).start(t, 3, 1)
-		holder, copier, reader := nodes[0], nodes[1], nodes[2]
-		holder.narrow(50)
-		blob := func(seed byte) election.Blob { return must(chunktest.Write(holder.store.Put, 1, noise(seed, 8<<20))) }
-		for _, other := range []*node{copier, reader} {
-			first, last := must(chunk.Open(t.Context(), other.swarm, blob(other.URL[7]+100))), blob(other.URL[7])
-			must(copier.store.Put(must(holder.store.Get(t.Context(), last.Index))))
-			time.Sleep(queueTarget)
-			copied := must(chunk.Open(t.Context(), copier.swarm.At(Last), last))
-			if await(first.Hashes, other); holds(copier, copied.Hashes) > 0 {
-				t.Error("a chunk of priority Last came first")
-			}
-			await(copied.Hashes, copier)
-		}
-	})
-}
-
 func TestABorrowerGetsNothingThatLacksItsDigest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		nodes := newNetwork(t, 2)
-		nodes[0].serveChunks(func(w http.ResponseWriter, _ *http.Request) { must(w.Write([]byte("another column"))) })
-		data, err := nodes[1].swarm.Borrow(nodes[0].Peer).At(First).Limit(time.Minute).Get(t.Context(), must(chunk.Discard([]byte("a column"))))
+		nodes[0].serveChunks(func(w http.ResponseWriter, _ *http.Request) { must(w.Write([]byte("other shares"))) })
+		data, err := nodes[1].swarm.Borrow(nodes[0].Peer).At(First).Limit(time.Minute).Get(t.Context(), must(chunk.Discard([]byte("shares"))))
 		if !errors.Is(err, ErrUnsupplied) {
 			t.Errorf("got %q, %v", data, err)
 		}
@@ -96,27 +77,25 @@ func TestABorrowerGetsNothingThatLacksItsDigest(t *testing.T) {
 func TestAHopKeepsItsLinkThroughADipButNotWhileItCrawls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := link{window: window{size: 5 << 20}}
-		l.lend(1 << 30)
-		// crawl asks for a hundredth of what the link carries, and returns how often others were served.
-		crawl := func(tenths int) (served int) {
+		l.receiving.expect(time.Minute)
+		// crawl takes in a hundredth of what the link carries, and returns how often other downloads could start.
+		crawl := func(tenths int) (started int) {
 			for range tenths {
 				time.Sleep(100 * time.Millisecond)
-				if l.maySend(First, true, 25<<10); l.maySend(Normal, false, 1) {
-					served++
+				if l.noteUrgent(25 << 10); l.mayFetch(true) {
+					started++
 				}
 			}
-			return served
+			return started
 		}
-		if served := crawl(30); served > 0 {
-			t.Errorf("others were served %d times in a dip of 3 s", served)
+		if started := crawl(30); started > 0 {
+			t.Errorf("others started %d times in a dip of 3 s", started)
 		}
-		if served := crawl(400); served < 150 || served > 250 {
-			t.Errorf("others were served %d times of 400 beside a hop that crawls", served)
+		if started := crawl(400); started < 150 || started > 250 {
+			t.Errorf("others started %d times of 400 beside a hop that crawls", started)
 		}
-		l.lend(1)
-		l.recall(1<<30 + 1)
-		if crawl(10) < 10 {
-			t.Error("a loan that has ended keeps the link")
+		if !l.mayFetch(false) {
+			t.Error("a hop that has ended keeps the link")
 		}
 	})
 }

@@ -8,12 +8,10 @@ type Priority int
 // The priorities.
 const (
 	// First is for data that everything else waits for. While it flows, the receiver
-	// starts no other download, and a lender no other upload.
+	// starts no other download.
 	First Priority = 0
 	// Normal is the priority of a Swarm's own methods.
 	Normal Priority = 3
-	// Last is for data that nothing waits for. It moves only between idle links.
-	Last Priority = 7
 )
 
 const (
@@ -28,30 +26,20 @@ const (
 	// For each urgent byte that travels in one direction, relayShare other bytes may travel
 	// in the opposite direction.
 	relayShare = 0.7
-	// idleAfter is how long after its last other upload a node serves priority Last.
-	idleAfter = time.Second
 )
 
 // link divides a node's bandwidth between the priorities.
 //
-// While a node sends urgent data, it uploads nothing else. It also slows its downloads to
-// below the rate of that upload. The requests and acknowledgements for the data arrive on
-// the downlink, so a queue there would slow it too. The node that receives the data does
-// the same with the directions reversed.
+// While a node receives urgent data, it downloads nothing else. It also slows its uploads to
+// below the rate of that download. The requests and acknowledgements for the data leave on
+// the uplink, so a queue there would slow it too.
 type link struct {
 	// window is that of the node's downloads. It is also the only measure of the link's speed.
 	window
-	sending, receiving direction
-	// owed is the number of bytes that were lent as urgent and not yet asked for. It
-	// bounds how long a peer can keep the uplink.
-	owed int
-	// lent is the number of urgent bytes on loan.
-	lent int
-	// served is the time of the last upload that was not of priority Last.
-	served time.Time
+	receiving direction
 }
 
-// direction is one way in which urgent data may be flowing.
+// direction is the state of the urgent data that flows to a node.
 type direction struct {
 	// It is flowing until the earlier of these.
 	until, credit time.Time
@@ -69,16 +57,8 @@ func (d *direction) expect(length time.Duration) {
 	}
 }
 
-func (d *direction) allowsOpposite() bool { return !d.flowing() || d.opposite > 0 }
-
-func (d *direction) noteOpposite(bytes int) {
-	if d.flowing() {
-		d.opposite -= bytes
-	}
-}
-
-func (l *link) noteUrgent(d *direction, bytes int) {
-	now := time.Now()
+func (l *link) noteUrgent(bytes int) {
+	d, now := &l.receiving, time.Now()
 	if left := d.credit.Sub(now); left > 0 {
 		d.credit = now.Add(min(left+l.timeFor(urgentCredit*bytes), maxCredit))
 	} else if -left >= retryAfter {
@@ -88,42 +68,18 @@ func (l *link) noteUrgent(d *direction, bytes int) {
 	d.opposite = min(d.opposite+int(relayShare*float64(bytes)), l.size/4)
 }
 
-// lend keeps the uplink for urgent bytes that a peer is about to ask for.
-func (l *link) lend(bytes int) {
-	l.owed, l.lent = l.owed+bytes, l.lent+bytes
-	l.sending.expect(l.timeFor(bytes))
-}
-
-// recall ends a loan of urgent bytes, whether or not they were asked for.
-func (l *link) recall(bytes int) {
-	if l.lent -= bytes; l.lent == 0 {
-		l.sending.until = time.Time{}
-	}
-	l.owed = min(l.owed, l.lent)
-}
-
 // maySend reports whether the node should serve a request for so many bytes now.
-func (l *link) maySend(priority Priority, lent bool, bytes int) bool {
-	switch {
-	case priority == First && lent && l.owed > 0:
-		l.noteUrgent(&l.sending, bytes)
-		if l.owed = max(l.owed-bytes, 0); l.owed == 0 {
-			l.sending.until = time.Now().Add(min(l.timeFor(bytes), queueTarget)) // The last pieces are still on their way.
-		}
-	case priority == First:
-	case l.sending.flowing() || !l.receiving.allowsOpposite():
-		return false
-	case priority == Last:
-		return time.Since(l.served) >= idleAfter
-	default:
-		l.receiving.noteOpposite(bytes)
+func (l *link) maySend(priority Priority, bytes int) bool {
+	if priority == First || !l.receiving.flowing() {
+		return true
 	}
-	l.served = time.Now()
+	if l.receiving.opposite <= 0 {
+		return false
+	}
+	l.receiving.opposite -= bytes
 	return true
 }
 
 // mayFetch reports whether the node should ask for a piece that is not urgent,
 // given whether it still lacks urgent ones.
-func (l *link) mayFetch(lacksUrgent bool) bool {
-	return (!lacksUrgent || !l.receiving.flowing()) && l.sending.allowsOpposite()
-}
+func (l *link) mayFetch(lacksUrgent bool) bool { return !lacksUrgent || !l.receiving.flowing() }
