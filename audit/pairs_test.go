@@ -117,7 +117,7 @@ func TestAFirstPartnerWaitsWithoutBlockingTheChain(t *testing.T) {
 			t.Errorf("%d links, %d pending, and %v", len(box.Chain), len(box.Pending), box.Owed())
 		}
 	}
-	want(2, 1, 2)
+	want(2, 1, 1)
 	r.Preview(f["shown"])
 	want(1, 1, 1)
 	want(0, 2, 2)

@@ -9,3 +9,11 @@ My first limit for wide ballots was 20, the size at 32 rows. `TestAProofMayBeOnl
 Both checkers have both rules, with vectors in `v4/log.json`.
 
 **Cost.** A prover of a long list can no longer choose few rows. The records of earlier versions must still verify, so their polls keep the old limits.
+
+## A roll that repeats one chunk
+
+Before the approval, a registrar could list 20 million slots from one chunk of 1 MiB, and a replica's heap grew by 709 MiB in 5 s. A replica now refuses to hold a roll with a chunk that the same
+registrar has put at another slot. That is no rule of the record, so it covers every version, and no honest roll repeats a key. The test is `TestARollCannotRepeatAChunk`.
+
+A registrar that really uploads gigabytes of different keys can still fill the nodes before the approval, since nothing in the manifest says how many members there are. It pays a byte for each byte.
+It stops only the set-up, which any party can do by staying away, and the log names it.

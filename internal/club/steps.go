@@ -231,7 +231,7 @@ func (c *club) declare(ctx context.Context) error {
 			return err
 		}
 	}
-	report, err := audit.Verify(ctx, folder, audit.Options{Election: c.e.ID.String()})
+	report, err := audit.Verify(ctx, folder, audit.Options{Election: c.e.ID.String(), EveryLink: true})
 	if err != nil {
 		return err
 	}

@@ -123,7 +123,8 @@ func cardsFor(roles ...election.Role) (cards []Card) {
 		var address record.Address
 		if role == election.Board {
 			address = record.Address{Public: fmt.Sprintf("https://%d.example", i), Peer: fmt.Sprintf("%d.example:7443", i)}
-		} else if role == election.Intake {
+		}
+		if role == election.Intake {
 			address.Public = "https://cast.example"
 		}
 		cards = append(cards, NewCard(partykey.Generate(fmt.Sprint("Party ", i)), role, address))

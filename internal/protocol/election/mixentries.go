@@ -144,7 +144,7 @@ func (x *Completion) fields(c *codec) {
 		c.sized(&x.Salt)
 	}
 	if c.decoding && len(x.Salt) > 0 {
-		x.Role = c.e.PartnerAt(x.Position)
+		x.Role = c.e.partnerAt(x.Position)
 	}
 }
 

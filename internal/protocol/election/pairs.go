@@ -13,9 +13,9 @@ func (e *Election) hasPairs() bool { return e.Version == 3 }
 // SaltSize is the length of a partner's digest.
 const SaltSize = len(shuffle.Statement{}.Salt)
 
-// PartnerAt returns the role of a mixer that pairs at a position of the chain. Pairs are counted
+// partnerAt returns the role of a mixer that pairs at a position of the chain. Pairs are counted
 // from the end, so with an odd number of mixers the first has no partner.
-func (e *Election) PartnerAt(position int) shuffle.Role {
+func (e *Election) partnerAt(position int) shuffle.Role {
 	switch {
 	case !e.hasPairs():
 		return shuffle.Alone
@@ -28,7 +28,7 @@ func (e *Election) PartnerAt(position int) shuffle.Role {
 }
 
 func (e *Election) checkSalt(x *Completion) *Refusal {
-	if len(x.Salt) > 0 && (len(x.Salt) != SaltSize || x.Number != 1 || e.PartnerAt(x.Position) == shuffle.Alone) {
+	if len(x.Salt) > 0 && (len(x.Salt) != SaltSize || x.Number != 1 || e.partnerAt(x.Position) == shuffle.Alone) {
 		return refuse(Malformed, "a salt has %d bytes, and only a first attempt that has a partner takes one", SaltSize)
 	}
 	return nil

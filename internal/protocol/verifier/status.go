@@ -52,9 +52,6 @@ type BoxStatus struct {
 	// their proofs hold. Order is the order of mixers on the same assumption.
 	Chain, Pending []Link
 	Order          []election.Party
-	// Waiting is the first partner's completion that would follow Pending, if it still lacks both
-	// a partner and the publication of its output. It is no link, so its author can be moved.
-	Waiting *election.Completion
 	// Last is the output of Chain, or Input. Once Complete, it is the list to decrypt.
 	Last     election.Blob
 	Complete bool
@@ -109,7 +106,7 @@ func (b *Box) snapshot() *BoxStatus {
 	r := b.chain(b.logged)
 	s := &BoxStatus{
 		Mix: b.mix, Ballots: b.ballots, Begun: b.begun, Closed: b.closed, Input: b.input, Last: b.input,
-		Order: r.order, Waiting: r.waiting(b.logged), Complete: r.complete(), Settled: b.plan(nil) == nil,
+		Order: r.order, Complete: r.complete(), Settled: b.plan(nil) == nil,
 	}
 	for i, it := range r.links {
 		link := Link{it.Index, it.author, b.Index + 1, it.paired, !it.paired || b.verdicts.accepted(middleCheck(it.item).item), it.shuffle}
@@ -145,18 +142,7 @@ func (b *Box) snapshot() *BoxStatus {
 
 // Owed says what a chain that is short of links waits for.
 func (s *BoxStatus) Owed() election.Owed {
-	next := len(s.Chain) + len(s.Pending)
-	if s.Waiting != nil {
-		ended := func(n election.Notice) bool {
-			author, _ := s.Mix.Election.Author(n.Entry)
-			return author == s.Order[next+1] && (n.Entry.Kind() == election.KindCompletion || n.Entry.Kind() == election.KindAbandon)
-		}
-		if next+1 == len(s.Order) || slices.ContainsFunc(s.Entries, ended) {
-			return election.Owed{Party: s.Order[next], What: "publish the list between it and its partner"}
-		}
-		next++
-	}
-	return election.Owed{Party: s.Order[next], What: "publish a valid shuffle"}
+	return election.Owed{Party: s.Order[len(s.Chain)+len(s.Pending)], What: "publish a valid shuffle"}
 }
 
 // Awaited lists the parties that the decryption of a complete chain is now waiting for.

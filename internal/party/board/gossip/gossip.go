@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"hustings/internal/party/board/notary"
+	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
 	"hustings/internal/util/wait"
@@ -40,11 +41,14 @@ func parseMessage(data []byte) (m message, err error) {
 
 // An Endorsement is what a replica last said of the entry that is due.
 type Endorsement struct {
-	// Due says whether any is, and so whether there is a Signature.
+	// Due says whether any is, and Entry is its hash. The Signature may follow only later.
 	Due       bool
+	Entry     election.Hash               `json:",omitzero"`
 	Signature [ed25519.SignatureSize]byte `json:",omitzero"`
 	// Backlog is one more than the replica's backlog in seconds, or 0 if it has not said.
 	Backlog int64
+	// Serving says that the board gives receipts, as far as the replica can tell.
+	Serving bool
 }
 
 // A peerView is what was last heard from a replica.
