@@ -1,8 +1,8 @@
 /** What a page remembers outside a wallet. Each thing is a convenience, so a browser that stores nothing is no error. */
 import { hex } from "../protocol/bytes.ts";
 
-/** A reload takes less than this. A closed tab that someone else brings back takes more. */
-const RELOAD_MS = 10_000;
+/** A reload or a glance elsewhere takes less than this. Someone else's coming to the computer takes more. */
+export const AWAY_MS = 10_000;
 /** The time that a member has between one letter's link and the next. */
 const NEXT_LETTER_MS = 15 * 60_000;
 /** This is longer than a poll usually lasts. */
@@ -39,14 +39,26 @@ class Note {
   }
 }
 
+// A note stays on the disk until a page reads it, however old it is. So the two notes with codes take only those that
+// came in a link, which the browser's history holds anyway. Each begins with the election that the link named.
+
 /** Carries a member's codes across a reload of one tab. It is written only as the page is left. */
-export const acrossReload = new Note(() => sessionStorage, "hustings/v1/reload", RELOAD_MS);
+export const acrossReload = new Note(() => sessionStorage, "hustings/v1/reload", AWAY_MS);
+
+/** Carries some of a member's codes, never all, to the tab that the next letter's link opens. */
+export const acrossLetters = new Note(() => localStorage, "hustings/v1/letters", NEXT_LETTER_MS);
 
 /** The tag of a visit that this tab has begun and not ended, and how far it has scrolled each screen. */
 export const openVisit = new Note(() => sessionStorage, "hustings/v1/visit", MONTH_MS);
 
-/** Carries some of a member's codes, never all, to the tab that the next letter's link opens. */
-export const acrossLetters = new Note(() => localStorage, "hustings/v1/letters", NEXT_LETTER_MS);
+/** See `Shown`. */
+export const shownMarks = new Note(() => sessionStorage, "hustings/v1/shown", MONTH_MS);
+
+/** It has a line while the visit with a tag has a press of Cast and no receipt, so that a locked page can say so. */
+export const unconfirmedCast = (tag = "") => new Note(() => localStorage, `hustings/v1/unconfirmed/${tag}`, MONTH_MS);
+
+/** It has a line while the clipboard may hold a test encryption, which shows a whole ballot. */
+export const copiedTest = new Note(() => localStorage, "hustings/v1/copied", MONTH_MS);
 
 /** The replicas of the election with an identity or fingerprint, for when the one in the link is down. */
 export const knownReplicas = (identity: Uint8Array) =>

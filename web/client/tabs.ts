@@ -15,6 +15,19 @@ export function onReturn(listener: () => void, signal: AbortSignal): void {
   addEventListener("focus", returned, { signal });
 }
 
+/** Calls `listener` once the page has been hidden for some time. A frozen tab hears that before it is seen again. */
+export function onAbsence(milliseconds: number, listener: () => void, signal: AbortSignal): void {
+  let hiddenAt = Infinity;
+  function look() {
+    if (Date.now() - hiddenAt >= milliseconds) listener();
+    hiddenAt = document.visibilityState === "hidden" ? Math.min(hiddenAt, Date.now()) : Infinity;
+  }
+  const timer = setInterval(look, 1000);
+  signal.addEventListener("abort", () => clearInterval(timer));
+  document.addEventListener("visibilitychange", look, { signal });
+  look();
+}
+
 /** Calls `listener` whenever another tab may have changed what the browser stores, until `signal` ends. */
 export function onChange(listener: () => void, signal: AbortSignal): void {
   addEventListener("storage", listener, { signal });

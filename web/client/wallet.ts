@@ -16,10 +16,14 @@ const STORE = "wallets";
 
 /**
  * `secret` is this device's own, and `restored` one from another device. `order` is the seed for the order of candidates.
- * `seen` names the changes that the ballot had at first sight. `confirmed` is the encryption for which the member pressed Cast, until it has a receipt.
+ * `seen` names the changes that the ballot had at first sight. `pressed` is the member's first press of Cast, and
+ * `confirmed` its encryption from the moment that the ballot may leave the device.
  */
-const ITEMS = ["secret", "restored", "signature", "order", "seen", "draft", "confirmed", "receipt"] as const;
+const ITEMS = ["secret", "restored", "signature", "order", "seen", "draft", "pressed", "confirmed", "receipt"] as const;
 export type Item = (typeof ITEMS)[number];
+
+/** Stands in an erased item's place, so that other tabs do not take it for one that the browser has lost. */
+const ERASED = null;
 
 /** The browser would not store or return something. */
 export class StorageError extends Error {}
@@ -89,7 +93,11 @@ export class Wallet {
     // A read that began before this tab's latest change would undo it.
     if (this.changes !== before) return this.load();
     for (const [item, read] of reads) this.hold(item, read);
-    if (this.held.has("receipt")) for (const item of ITEMS) if (item !== "receipt") this.held.delete(item);
+    const receipt = this.held.get("receipt");
+    if (!receipt) return;
+    for (const item of ITEMS) if (item !== "receipt") this.held.delete(item);
+    // A tab that had not heard of the receipt may have stored more.
+    if (reads.some(([item, read]) => item !== "receipt" && read.result !== undefined)) await this.clear(receipt);
   }
 
   get(item: Item): Uint8Array | undefined {
@@ -105,20 +113,24 @@ export class Wallet {
 
   /** Stores a value unless the item has one, even if another tab races this one, and returns the value that it has. */
   async keepFirst(item: Item, fresh: Uint8Array): Promise<Uint8Array> {
-    const value = this.held.get(item) ?? fresh;
+    let value = this.held.get(item) ?? fresh;
     const earlier = await transact("readwrite", (store) => {
       const read = store.get(this.name(item));
-      read.onsuccess = () => read.result !== undefined || store.add(this.cipher(item).encrypt(value), this.name(item));
+      read.onsuccess = () => {
+        if (read.result === ERASED) value = fresh;
+        if (!read.result) store.put(this.cipher(item).encrypt(value), this.name(item));
+      };
       return read;
     });
+    value = this.hold(item, earlier) ?? value;
     this.held.set(item, value);
-    return this.hold(item, earlier) ?? value;
+    return value;
   }
 
-  async erase(item: Item): Promise<void> {
+  async erase(...items: Item[]): Promise<void> {
     this.changes++;
-    this.held.delete(item);
-    await transact("readwrite", (store) => store.delete(this.name(item)));
+    for (const item of items) this.held.delete(item);
+    await transact("readwrite", (store) => items.map((item) => store.put(ERASED, this.name(item))));
   }
 
   /** Erases every item, and in the same step stores a receipt if there is one. */
@@ -134,7 +146,8 @@ export class Wallet {
 
   /** Decrypts and holds what a finished read has found, if anything. */
   private hold(item: Item, read: IDBRequest): Uint8Array | undefined {
-    if (read.result === undefined) return undefined;
+    if (read.result === ERASED) this.held.delete(item);
+    if (!read.result) return undefined;
     try {
       return this.held.set(item, this.cipher(item).decrypt(read.result as Uint8Array)).get(item);
     } catch (cause) {

@@ -11,7 +11,7 @@ export const en = {
   done: "Done",
   check: "Check",
   fingerprint: "Election fingerprint",
-  fingerprintHelp: "It must be the same as the one in your letter.",
+  fingerprintHelp: "It must be the same in each of your letters as it is here.",
   pageHash: "SHA-256 of the voting page",
   about: "About this page",
   poweredBy: "Run on Hustings. No cookies, no trackers.",
@@ -28,7 +28,7 @@ export const en = {
   findBadBoard: "Give an address such as https://board.example.org.",
   findBadFingerprint: "A fingerprint has 32 letters and digits.",
   findUnreachable:
-    "The election’s servers have not answered yet. The page keeps trying by itself. Check that you are online.",
+    "The election’s servers have not answered yet. The page keeps trying by itself. Check that you are online. If this lasts, open a spare link in your letter.",
   findElsewhere: "Use another address from your letter",
   findWrong: "That server does not hold the election that your letter names. Your code was not sent to it.",
   findUnsigned:
@@ -80,7 +80,7 @@ export const en = {
   welcomeMoreTitle: "Give your other code",
   welcomeMoreText: "Only with the code from each of your letters can this page show how your vote stands.",
   welcomeAway:
-    "It locked itself while you were away, so that nobody else can see your ballot. Nothing is lost. Use your letter again to go on where you were.",
+    "It locked itself while you were away, so that nobody else can see your ballot. Use your letter again to go on where you were.",
   welcomeClosed: "No more ballots can be cast. You can follow the count on the public board.",
   welcomeLookUp: "See how my vote stands",
   code: "Voting code",
@@ -90,6 +90,9 @@ export const en = {
   codeMissing: "Type the code from your other letter here, or open that letter’s link.",
   codeRepeated: "You have already given the code from this letter. Use your other letter.",
   codeMismatch: "These codes belong to different members. Use only your own letters.",
+  mismatchTitle: "Your letters name different elections",
+  mismatchText:
+    "One of them may be false, so the page has stopped. Your codes were not sent. Tell the election officer.",
   promiseSecret: "Secret",
   promiseSecretText: "Your ballot is encrypted on this device, and cannot be tied to your name.",
   promiseReceipt: "Saved for certain",
@@ -130,6 +133,7 @@ export const en = {
   // Marking
   contestOf: "Contest {n} of {total}",
   resumed: "Welcome back. Your marks are as you left them.",
+  resumedChanged: "Welcome back. A candidate whom you chose has withdrawn, and is no longer in your marks.",
   rankHelp: "Choose candidates in your order of preference, as many or as few as you like. Seats to fill: {n}.",
   approveHelp: "Choose the candidates you support. The most you may choose: {n}.",
   motionHelp: "Choose one answer.",
@@ -175,7 +179,8 @@ export const en = {
   // Review and casting
   reviewTitle: "Review your ballot",
   notCast: "Your ballot is not cast yet",
-  notCastText: "Check your choices, then cast it. Once cast, it cannot be changed.",
+  notCastText:
+    "Check your choices, then cast it. Once cast, it cannot be changed. The page also saves a small file with a recovery code, in case it is interrupted.",
   notCastHere: "This browser has not cast your ballot",
   notCastHereText:
     "Check your choices, then cast it. If you already finished on another device, that ballot stays, and you will see its receipt.",
@@ -226,6 +231,7 @@ export const en = {
   openGood: "Compare these with what you noted and chose. If either differs, do not vote on that device.",
   castingTitle: "Casting your ballot…",
   castingText: "Keep this page open for a few seconds. Until you have a receipt, your ballot may not be saved.",
+  castingAsk: "Checking that the servers can save your ballot",
   castingClaim: "Getting your anonymous credential",
   castingWait: "Pausing, so that the timing does not give you away",
   castingSend: "Sending your ballot, and waiting for its receipt",
@@ -233,12 +239,16 @@ export const en = {
   castingStalled:
     "Your ballot is not confirmed as saved. The page keeps trying, so check that you are online. It cannot count twice.",
   castingClosed: "The poll has closed, and this page has no receipt. Your ballot may still have arrived in time.",
+  castingOther:
+    "Cast was pressed first in another tab, with other choices. That ballot is being cast, and the choices that you saw here are not.",
   savedTitle: "Your ballot is saved",
   savedText: "Thank you for voting. This device has checked the board’s receipt, and your ballot will be counted.",
+  sameText:
+    "It was cast from another tab, with the choices that you last saw here, and will be counted. Its fingerprint is the one that the other tab showed.",
   earlierTitle: "You have already voted",
   earlierText: "Your ballot is saved, and cannot be changed. Here is its receipt.",
   otherText:
-    "A ballot that you cast earlier is saved, and is the one that counts. The choices made in this browser do not.",
+    "A ballot that you cast earlier is saved, and is the one that counts. The choices that you last saw here do not.",
   yourReceipt: "Your receipt",
   receiptText: "Full text of the receipt",
   downloadReceipt: "Download receipt",
@@ -265,6 +275,8 @@ export const en = {
   closedTitle: "The poll has closed",
   closedText: "No more ballots can be cast, and this browser did not cast one for you.",
   lateText: "The poll closed before this ballot reached the board. It was not saved, and will not be counted.",
+  lateClaimedText:
+    "The poll closed before the ballot from this browser reached the board. If you finished on another device, that ballot is saved and counts.",
   seeResult: "Follow the count on the public board",
   usedTitle: "Your code has already been used",
   usedText:

@@ -9,7 +9,7 @@ export const es: Messages = {
   done: "Listo",
   check: "Comprobar",
   fingerprint: "Huella de la elección",
-  fingerprintHelp: "Debe coincidir con la de su carta.",
+  fingerprintHelp: "Debe coincidir con la de cada una de sus cartas.",
   pageHash: "SHA-256 de la página de votación",
   about: "Acerca de esta página",
   poweredBy: "Funciona con Hustings. Sin cookies ni rastreadores.",
@@ -26,7 +26,7 @@ export const es: Messages = {
   findBadBoard: "Escriba una dirección como https://board.example.org.",
   findBadFingerprint: "Una huella tiene 32 letras y cifras.",
   findUnreachable:
-    "Los servidores de la elección aún no responden. La página sigue intentándolo. Compruebe su conexión.",
+    "Los servidores de la elección aún no han respondido. La página sigue intentándolo. Compruebe su conexión. Si esto continúa, abra un enlace de reserva de su carta.",
   findElsewhere: "Usar otra dirección de su carta",
   findWrong: "Ese servidor no tiene la elección que indica su carta. No se le ha enviado su código.",
   findUnsigned:
@@ -77,7 +77,7 @@ export const es: Messages = {
   welcomeMoreTitle: "Dé su otro código",
   welcomeMoreText: "Solo con el código de cada una de sus cartas puede esta página mostrar cómo está su voto.",
   welcomeAway:
-    "Se bloqueó durante su ausencia para que nadie más vea su papeleta. No se ha perdido nada. Use de nuevo su carta para seguir donde estaba.",
+    "Se bloqueó durante su ausencia para que nadie más vea su papeleta. Use de nuevo su carta para seguir donde estaba.",
   welcomeClosed: "Ya no se pueden depositar papeletas. Puede seguir el recuento en el tablón público.",
   welcomeLookUp: "Ver cómo está mi voto",
   code: "Código de votación",
@@ -87,6 +87,9 @@ export const es: Messages = {
   codeMissing: "Escriba aquí el código de su otra carta o abra el enlace de esa carta.",
   codeRepeated: "Ya ha dado el código de esta carta. Use su otra carta.",
   codeMismatch: "Estos códigos son de personas distintas. Use solo sus propias cartas.",
+  mismatchTitle: "Sus cartas nombran elecciones distintas",
+  mismatchText:
+    "Una de ellas puede ser falsa, así que la página se ha detenido. Sus códigos no se han enviado. Avise a la junta electoral.",
   promiseSecret: "Secreto",
   promiseSecretText: "Su papeleta se cifra en este dispositivo y no puede vincularse a su nombre.",
   promiseReceipt: "Guardado con certeza",
@@ -126,6 +129,7 @@ export const es: Messages = {
 
   contestOf: "Votación {n} de {total}",
   resumed: "Sus marcas están como las dejó.",
+  resumedChanged: "Una candidatura que eligió se ha retirado y ya no está entre sus marcas.",
   rankHelp: "Elija candidaturas por orden de preferencia, tantas como quiera. Puestos por cubrir: {n}.",
   approveHelp: "Elija las candidaturas que apoya. Máximo que puede elegir: {n}.",
   motionHelp: "Elija una respuesta.",
@@ -171,7 +175,8 @@ export const es: Messages = {
 
   reviewTitle: "Revise su papeleta",
   notCast: "Su papeleta aún no se ha depositado",
-  notCastText: "Revise sus opciones y deposítela. Después no podrá cambiarla.",
+  notCastText:
+    "Revise sus opciones y deposítela. Después no podrá cambiarla. La página también guarda un pequeño archivo con un código de recuperación, por si se interrumpe.",
   notCastHere: "Este navegador no ha depositado su papeleta",
   notCastHereText:
     "Revise sus opciones y deposítela. Si ya terminó en otro dispositivo, aquella papeleta se mantiene y verá su recibo.",
@@ -224,6 +229,7 @@ export const es: Messages = {
   castingTitle: "Depositando su papeleta…",
   castingText:
     "Mantenga esta página abierta unos segundos. Mientras no tenga un recibo, puede que su papeleta no esté guardada.",
+  castingAsk: "Comprobando que los servidores pueden guardar su papeleta",
   castingClaim: "Obteniendo su credencial anónima",
   castingWait: "Haciendo una pausa para que el momento no le delate",
   castingSend: "Enviando su papeleta y esperando el recibo",
@@ -232,12 +238,16 @@ export const es: Messages = {
     "No se ha confirmado que su papeleta esté guardada. La página sigue intentándolo: compruebe su conexión. No puede contar dos veces.",
   castingClosed:
     "La votación se ha cerrado y esta página no tiene recibo. Aun así, su papeleta puede haber llegado a tiempo.",
+  castingOther:
+    "Se pulsó Depositar antes en otra pestaña, con otras opciones. Se está depositando esa papeleta, y no las opciones que vio aquí.",
   savedTitle: "Su papeleta está guardada",
   savedText: "Gracias por votar. Este dispositivo ha comprobado el recibo del tablón y su papeleta se contará.",
+  sameText:
+    "Se depositó desde otra pestaña, con las últimas opciones que vio aquí, y se contará. Su huella es la que mostró esa pestaña.",
   earlierTitle: "Ya ha votado",
   earlierText: "Su papeleta está guardada y no puede cambiarse. Este es su recibo.",
   otherText:
-    "Una papeleta que depositó antes está guardada y es la que cuenta. Las opciones marcadas en este navegador no cuentan.",
+    "Una papeleta que depositó antes está guardada y es la que cuenta. Las últimas opciones que vio aquí no cuentan.",
   yourReceipt: "Su recibo",
   receiptText: "Texto completo del recibo",
   downloadReceipt: "Descargar el recibo",
@@ -263,6 +273,8 @@ export const es: Messages = {
   closedTitle: "La votación se ha cerrado",
   closedText: "Ya no se pueden depositar papeletas, y este navegador no depositó ninguna suya.",
   lateText: "La votación se cerró antes de que esta papeleta llegara al tablón. No se guardó y no se contará.",
+  lateClaimedText:
+    "La votación se cerró antes de que la papeleta de este navegador llegara al tablón. Si terminó en otro dispositivo, aquella papeleta está guardada y cuenta.",
   seeResult: "Siga el recuento en el tablón público",
   usedTitle: "Su código ya se ha usado",
   usedText:

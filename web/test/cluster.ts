@@ -8,6 +8,8 @@ import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
+import type { Status } from "../board/status.ts";
+import { until } from "./engines.ts";
 
 export const PROGRAM = fileURLToPath(new URL("../../bin/hustings", import.meta.url));
 
@@ -101,6 +103,14 @@ export async function startCluster(...flags: string[]) {
     /** The path at which a node lists the entries about the poll, if it has more than are known. */
     news: (known: number) =>
       `/entries?kind=open,extend,stop,last-call,close,withdraw,correct,amend&known=${known}&election=${election}`,
+    /** Waits until every replica and issuer has some number of entries about the poll. */
+    async spread(count: number) {
+      for (const url of [...this.urls("board"), ...this.urls("issuer")]) {
+        const listed = async () => (await (await fetch(url + this.news(count - 1))).json()) as unknown[];
+        await until("the news", async () => (await listed().catch(() => [])).length > 0);
+      }
+    },
+    status: async () => (await (await fetch(`${url("board:1")}/status`)).json()) as Status,
     kill: (party: string) => order(`kill ${party}`),
     restart: (party: string) => order(`restart ${party}`),
     /** Has a rehearsal's generated device vote for the last unused member, and returns its requests. */

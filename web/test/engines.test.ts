@@ -22,12 +22,6 @@ function actions(engine: Engine) {
   const reader = readerOf(engine);
   return {
     ...reader,
-    loseStorage: () =>
-      engine.evaluate(`new Promise((resolve, reject) => {
-        localStorage.clear();
-        sessionStorage.clear();
-        Object.assign(indexedDB.deleteDatabase("hustings/v1"), { onsuccess: () => resolve(true), onerror: reject });
-      })`),
     waiting: () => reader.shows("castingWait"),
     /** Returns the number of ballots on the board. The page asks, since it accepts the certificate. */
     ballots: async () => {

@@ -8,12 +8,18 @@ import { connect, createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
+import { at } from "../protocol/lists.ts";
 import { launch, PATIENCE_MS, PHONE, program } from "./browser.ts";
 
-/** A browser with one tab, as narrow as a phone's if the browser allows. It accepts the test cluster's certificate. */
+/** A browser whose tabs are all in view, each as narrow as a phone's if the browser allows. It accepts the test cluster's certificate. */
 export interface Engine {
-  /** Closes the tab, and opens a URL in a new one. */
+  /** Closes every tab, and opens a URL in a new one. */
   reopen: (url: string) => Promise<void>;
+  /** Opens a URL in one more tab, and turns to it. */
+  open: (url: string) => Promise<void>;
+  /** Turns to a tab. They count from 0, in the order in which they were opened. */
+  tab: (index: number) => Promise<unknown>;
+  pressEnter: () => Promise<void>;
   evaluate: (expression: string) => Promise<unknown>;
   /** Clicks with the pointer, at a place in the window. */
   click: (x: number, y: number) => Promise<void>;
@@ -34,12 +40,18 @@ async function startChromium(): Promise<Engine> {
   const browser = await launch();
   const context = await browser.newContext({ ignoreHTTPSErrors: true, viewport: PHONE, locale: "en-GB" });
   let page = await context.newPage();
+  async function open(url: string) {
+    page = await context.newPage();
+    await page.goto(url);
+  }
   return {
+    open,
     async reopen(url) {
-      await page.close();
-      page = await context.newPage();
-      await page.goto(url);
+      for (const each of context.pages()) await each.close();
+      await open(url);
     },
+    tab: (index) => (page = at(context.pages(), index)).bringToFront(),
+    pressEnter: () => page.keyboard.press("Enter"),
     evaluate: (expression) => page.evaluate(expression),
     click: (x, y) => page.mouse.click(x, y),
     quit: () => browser.close(),
@@ -62,18 +74,29 @@ type Send = (command: keyof typeof COMMANDS, parameters?: object) => Promise<unk
 
 async function byWebDriver(send: Send, quit: () => Promise<void>): Promise<Engine> {
   const blank = await send("GetWindowHandle"); // This window keeps the session alive while the other is closed.
-  async function newWindow() {
-    await send("SwitchToWindow", { handle: blank });
+  const handles: string[] = [];
+  const turnTo = (handle: unknown) => send("SwitchToWindow", { handle });
+  async function open(url: string) {
+    await turnTo(blank);
     const { handle } = (await send("NewWindow", { type: "window" })) as { handle: string };
-    await send("SwitchToWindow", { handle });
+    handles.push(handle);
+    await turnTo(handle);
     await send("SetWindowRect", PHONE);
+    await send("Navigate", { url });
   }
-  await newWindow();
   return {
+    open,
     async reopen(url) {
-      await send("CloseWindow");
-      await newWindow();
-      await send("Navigate", { url });
+      for (const handle of handles.splice(0)) {
+        await turnTo(handle);
+        await send("CloseWindow");
+      }
+      await open(url);
+    },
+    tab: (index) => turnTo(at(handles, index)),
+    async pressEnter() {
+      const actions = ["keyDown", "keyUp"].map((type) => ({ type, value: "\uE006" }));
+      await send("PerformActions", { actions: [{ type: "key", id: "keys", actions }] });
     },
     evaluate: (expression) => send("ExecuteScript", { script: `return ${expression}`, args: [] }),
     async click(x, y) {
@@ -193,7 +216,7 @@ async function startWebKit(): Promise<Engine> {
 
 /** A browser that does not answer a command fails the test, where it would otherwise hang the run. */
 const bounded = (start: () => Promise<Engine>) => async (): Promise<Engine> => {
-  const { reopen, evaluate, click, quit } = await start();
+  const { reopen, open, tab, pressEnter, evaluate, click, quit } = await start();
   const within =
     <A extends unknown[], R>(command: (...args: A) => Promise<R>) =>
     (...args: A) =>
@@ -201,7 +224,15 @@ const bounded = (start: () => Promise<Engine>) => async (): Promise<Engine> => {
         command(...args),
         sleep(PATIENCE_MS, undefined, { ref: false }).then(() => assert.fail(`no answer to ${String(args)}`)),
       ]);
-  return { reopen: within(reopen), evaluate: within(evaluate), click: within(click), quit };
+  return {
+    reopen: within(reopen),
+    open: within(open),
+    tab: within(tab),
+    pressEnter: within(pressEnter),
+    evaluate: within(evaluate),
+    click: within(click),
+    quit,
+  };
 };
 
 export const ENGINES = {

@@ -6,7 +6,6 @@ import { es } from "../locale/es.ts";
 import { at } from "../protocol/lists.ts";
 import { FIRST_CONTEST } from "./browser.ts";
 import { startCluster } from "./cluster.ts";
-import { until } from "./engines.ts";
 import { startReaders, STEPS, type Reader } from "./reader.ts";
 
 const [cluster, { each, quit }] = await Promise.all([startCluster(), startReaders()]);
@@ -28,10 +27,6 @@ const firstRows = async (reader: Reader, count: number) => {
   return (await reader.texts(".pick")).slice(0, count);
 };
 
-async function claims(): Promise<number> {
-  return ((await (await fetch(`${cluster.url("board:1")}/status`)).json()) as { claims: number }).claims;
-}
-
 test("a change stops the member at the review and at Cast, takes no tap, and stays in view until they cast", async () => {
   await each(async ({ reopen, press, setHidden }) => {
     await reopen(cluster.member().link);
@@ -39,13 +34,7 @@ test("a change stops the member at the review and at Cast, takes no tap, and sta
     await setHidden(true);
   });
   await cluster.change("withdraw", "board", "2");
-  // The review asks an issuer, which reads the log a moment behind the replicas.
-  for (const issuer of cluster.urls("issuer")) {
-    await until(
-      "the news",
-      async () => ((await (await fetch(issuer + cluster.news(1))).json()) as unknown[]).length > 0,
-    );
-  }
+  await cluster.spread(2);
   await each(async ({ press, says, texts, find }) => {
     await press(en.toReview);
     await says(`“${FIRST_CONTEST}”: Old Harbour Pilots.`, NEWS);
@@ -62,7 +51,7 @@ test("a change stops the member at the review and at Cast, takes no tap, and sta
     assert.ok(await run((news) => !!document.activeElement?.closest(news), NEWS), "a screen reader is taken to it");
     await press(en.changedRead, "Change: Buy a second ferry", "Abstain");
   });
-  assert.equal(await claims(), 0);
+  assert.equal((await cluster.status()).claims, 0);
 
   await cluster.change(
     "correct",
@@ -139,11 +128,19 @@ test("a double tap counts once, a tap on another row counts, and a slip can be u
   }));
 
 test("Cast shows the recovery code at once, and another device does not call a bare claim a saved vote", async () => {
-  for (const party of INTAKES) await cluster.kill(party);
-  await each(async ({ reopen, press, shows, fact, lacks, fill }) => {
+  const links = new Map<Reader, string>();
+  await each(async (reader) => {
     const { link } = cluster.member();
-    await reopen(link);
-    await press(...STEPS, en.cast);
+    links.set(reader, link);
+    await reader.reopen(link);
+    await reader.press(...STEPS, en.reserveTitle, en.reserveDo);
+    await reader.shows("claimed");
+  });
+  for (const party of INTAKES) await cluster.kill(party);
+  await each(async (reader) => {
+    const { reopen, press, shows, fact, lacks, fill } = reader;
+    const link = links.get(reader) ?? "";
+    await press(en.cast);
     await shows("castingText");
     const code = await fact("recoveryCode");
     await lacks(en.castingSlow);
@@ -221,13 +218,7 @@ test("a member who comes back is told why the page is locked, and only they retu
     const { reopen, follow, press, shows, fill } = reader;
     const [first, second] = [cluster.member(), cluster.member()];
     async function lookAtTheBoardAndReturnAs({ codes }: typeof first) {
-      // The page keeps the codes for 10 s, in case it is being reloaded. To its clock, this look takes a minute.
-      await reader.run(() => {
-        const { Date } = window;
-        const now = Date.now.bind(Date);
-        Date.now = () => now() - 60_000;
-        addEventListener("pageshow", () => (Date.now = now), { capture: true });
-      });
+      await reader.putClockBack();
       await follow(`${cluster.url("board:1")}/board`);
       await shows("publicBoard", "h1");
       await reader.back();
@@ -245,11 +236,10 @@ test("a member who comes back is told why the page is locked, and only they retu
     await reader.lacks(en.resumed);
   }));
 
-test("a typed code waits for the other letter's link, and one link alone invites no vote", () =>
-  each(async ({ reopen, press, shows, fill, lacks }) => {
+test("a link's code waits for the other letter's link, and one link alone invites no vote", () =>
+  each(async ({ reopen, press, shows, lacks }) => {
     const [one = "", other = ""] = cluster.member().codes;
-    await reopen(cluster.page);
-    await fill("Voting code 1", one);
+    await reopen(`${cluster.page}&c=${one}`);
     await shows("codeAccepted");
     await reopen(`${cluster.page}&c=${other}`);
     await press(...STEPS, en.cast);
@@ -317,19 +307,71 @@ test("a receipt whose title or fingerprint was changed is not called genuine", (
   }));
 
 test("the page opens in the language of the link, unless the member has chosen another for that link", () =>
-  each(async ({ reopen, shows, says, run }) => {
+  each(async ({ reopen, shows, says, speak }) => {
     const [arabic, spanish] = [`${cluster.page}&l=ar`, `${cluster.page}&l=es-MX`];
     await reopen(arabic);
     await says("اتحاد هاربرلاين التعاوني");
-    await run(() => {
-      const menu = document.querySelector("select");
-      if (menu) Object.assign(menu, { value: "en" }).dispatchEvent(new Event("change"));
-    });
+    await speak("en");
     await reopen(arabic);
     await shows("welcomeTitle", "h1");
     await reopen(spanish);
     await says(es.welcomeTitle, "h1");
   }));
+
+test("neither a late second tap nor Enter on the box for a blank casts the ballot", () =>
+  each(async (reader) => {
+    const { press, find, click, run, waitFor, lacks } = reader;
+    await reader.reopen(cluster.member().link);
+    await press(...STEPS.slice(0, -1));
+    const tap = await find(en.toReview);
+    await run(() => {
+      // However busy the machine, the second tap comes after the page's first half second and before its third second.
+      const wait = window.setTimeout.bind(window);
+      Object.assign(window, { setTimeout: (then: () => void, ms: number) => (ms === 2000 ? 0 : wait(then, ms)) });
+    });
+    await reader.quickly(async () => {
+      await click(...tap);
+      await reader.shows("cast");
+      // A short ballot has Cast just there.
+      await run((y) => {
+        const { top = 0, bottom = 0 } = document.querySelector("form button")?.getBoundingClientRect() ?? {};
+        document.querySelector("form")?.style.setProperty("translate", `0 ${y - (top + bottom) / 2}px`);
+      }, tap[1]);
+    });
+    await waitFor("the page's guard to end", () => !document.body.hasAttribute("data-guarded"));
+    await click(...tap);
+    await lacks(en.castingTitle);
+    await reader.shows("reviewTitle", "h1");
+
+    await reader.reopen(cluster.member().link);
+    await press(en.start, en.next, en.next, en.toReview, en.blankConfirm);
+    await find(en.cast);
+    await run(() => document.querySelector<HTMLElement>(".confirm input:checked")?.focus());
+    await reader.pressEnter();
+    await lacks(en.castingTitle);
+    await press(en.cast);
+    await reader.shows("savedTitle");
+  }));
+
+test("a change that was read in one language does not hide the next in another", async () => {
+  await each(async (reader) => {
+    await reader.reopen(cluster.member().link);
+    await reader.press(...STEPS.slice(0, 2));
+    await reader.speak("es");
+  });
+  await cluster.change("correct", "ferry", "--text", "Que se compre un barco.", "--language", "es");
+  await each(async (reader) => {
+    await reader.setHidden(false);
+    await reader.press(es.changedRead);
+    await reader.speak("en");
+    await reader.find(en.next);
+  });
+  await cluster.change("withdraw", "board", "5");
+  await each(async ({ setHidden, says }) => {
+    await setHidden(false);
+    await says("North Quay Net Menders", NEWS);
+  });
+});
 
 test("after the close, no screen invites a member to vote", async () => {
   await each(async ({ reopen, press }) => {

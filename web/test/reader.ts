@@ -113,6 +113,52 @@ export function readerOf(engine: Engine) {
         Object.defineProperty(document, "hidden", { value, configurable: true });
         if (!value) dispatchEvent(new Event("focus"));
       }, value),
+    speak: (value: string) =>
+      run((value) => {
+        const menu = document.querySelector("select");
+        if (menu) Object.assign(menu, { value }).dispatchEvent(new Event("change"));
+      }, value),
+    /**
+     * Opens a link in one more tab, which can be frozen. A frozen page hears nothing of other tabs, as on a phone. When
+     * it thaws, the member has come back to it.
+     */
+    async openFreezable(link: string) {
+      await engine.open(link.replace(/&c=.*/, ""));
+      await says(en.fingerprint);
+      await run((link) => {
+        for (const target of [window, document] as EventTarget[]) {
+          const add = target.addEventListener.bind(target);
+          target.addEventListener = (type, listener: EventListener, options) => {
+            const deaf = () => "frozen" in document.body.dataset && /storage|focus|visibility/.test(type);
+            add(type, (event) => deaf() || listener(event), options);
+          };
+        }
+        location.assign(link);
+      }, link);
+    },
+    setFrozen: (frozen: boolean) =>
+      run(
+        (frozen) => document.body.toggleAttribute("data-frozen", frozen) || dispatchEvent(new Event("focus")),
+        frozen,
+      ),
+    /** Evicts all that the page's origin has stored. */
+    loseStorage: () =>
+      run(
+        () =>
+          new Promise((resolve, reject) => {
+            localStorage.clear();
+            sessionStorage.clear();
+            Object.assign(indexedDB.deleteDatabase("hustings/v1"), { onsuccess: () => resolve(true), onerror: reject });
+          }),
+      ),
+    /** The page keeps the codes for 10 s, in case it is being reloaded. After this, any absence takes a minute. */
+    putClockBack: () =>
+      run(() => {
+        const { Date } = window;
+        const now = Date.now.bind(Date);
+        Date.now = () => now() - 60_000;
+        addEventListener("pageshow", () => (Date.now = now), { capture: true });
+      }),
     /** Runs some taps while no guard against double taps ends, so that a busy machine does not make them slow ones. */
     quickly: async (taps: () => Promise<void>) => {
       await waitFor("the guards to end", () => !document.querySelector("[data-guarded]"));

@@ -1,6 +1,7 @@
 /** Finds the election that a link names, or asks the reader where it is. */
 import { useState } from "preact/hooks";
 import { Board, WrongElection } from "../client/board.ts";
+import { ownHostDenies } from "../client/files.ts";
 import { readIdentity, readUrl, type Link } from "../client/link.ts";
 import { knownReplicas } from "../client/memory.ts";
 import { persist } from "../client/nodes.ts";
@@ -9,17 +10,22 @@ import { Field, Form } from "./forms.tsx";
 import { Disclosure, Heading, Notice } from "./parts.tsx";
 import { useText, type Key } from "./text.tsx";
 
-/** Asks until a replica answers, and tells `onSilence` of each round in which none did. */
+/**
+ * Asks until a replica answers, and tells `onSilence` of each round in which none did. Anyone can write a link, so its
+ * replicas are asked only for an election that the page's own host has served before, or does not contradict.
+ */
 export async function find({ election, boards }: Link, onSilence: () => void, signal: AbortSignal): Promise<Board> {
   // Only the server that sent the page may name the election by itself, since the reader trusts it already.
   const identity = election || boards.length > 0 ? readIdentity(election) : new Uint8Array();
   const given = boards.flatMap((url) => readUrl(url) ?? []);
   async function attempt() {
     try {
-      return await Board.find(given, identity, signal).catch((error: unknown) => {
-        const others = knownReplicas(identity).read();
-        if (others.length === 0) throw error;
-        return Board.find(others, identity, signal);
+      const known = knownReplicas(identity).read();
+      if (known.length > 0) return await Board.find([...given, ...known], identity, signal);
+      return await Board.find([], identity, signal).catch(async (error: unknown) => {
+        if (given.length === 0) throw error;
+        if (await ownHostDenies(identity, signal)) throw new WrongElection("another election");
+        return Board.find(given, identity, signal);
       });
     } catch (error) {
       if (!signal.aborted) onSilence();

@@ -21,9 +21,13 @@ import { Wording } from "./wording.tsx";
 export function takeLink(): Link {
   const link = readLink(location.hash);
   if (link.codes.length > 0 || link.test !== undefined) history.replaceState(null, "", publicFragment(link));
-  const held = acrossReload.read();
+  const [election, ...held] = acrossReload.read();
   acrossReload.write([]);
-  return link.codes.length > 0 ? link : { ...link, codes: held };
+  return link.codes.length > 0 || election !== link.election ? link : { ...link, codes: held };
+}
+
+export function keepForReload({ election }: Link, codes: readonly string[]): void {
+  acrossReload.write(codes.length > 0 ? [election, ...codes] : []);
 }
 
 /**
@@ -85,7 +89,7 @@ export function Site({ children }: SiteProps) {
     (signal) => {
       addEventListener("hashchange", () => setLink(takeLink()), { signal });
       // Once the election is found, the page that is shown decides which codes outlast a reload.
-      if (!board) addEventListener("pagehide", () => acrossReload.write(link.codes), { signal });
+      if (!board) addEventListener("pagehide", () => keepForReload(link, link.codes), { signal });
     },
     [board, link],
   );

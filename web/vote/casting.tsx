@@ -1,10 +1,10 @@
 /** The screen between pressing Cast and the receipt. */
-import { useMemo, useRef } from "preact/hooks";
+import { useMemo, useRef, useState } from "preact/hooks";
 import { Action, Bar, Heading, Notice } from "../ui/parts.tsx";
 import { useText } from "../ui/text.tsx";
 import { useElapsed, useTicks } from "../ui/watch.ts";
 import { AskTheBoard, RecoveryCode } from "./credential.tsx";
-import { Steps } from "./screen.tsx";
+import { Message, Steps } from "./screen.tsx";
 import type { Vote } from "./standing.ts";
 
 /** A claim or a cast that takes this long has stalled. */
@@ -14,6 +14,7 @@ const TASKS = ["castingClaim", "castingWait", "castingSend"] as const;
 
 interface CastingProps {
   vote: Vote;
+  claiming?: boolean;
   /** It is absent until the credential has come. */
   waitMs?: number;
   /** After the close, the issuers and intake nodes may have gone for good, and only the board can say what was saved. */
@@ -21,7 +22,22 @@ interface CastingProps {
   onLeave: () => void;
 }
 
-export function Casting({ vote, waitMs, closed, onLeave }: CastingProps) {
+/** The page goes on sending behind this, in case an intake node still has the receipt. */
+function NoReceipt({ vote, onLeave }: Pick<CastingProps, "vote" | "onLeave">) {
+  const [none, setNone] = useState(false);
+  return (
+    <Message tone="warn" icon="clock" title="closedTitle" text={none ? "lateText" : "castingClosed"}>
+      <div class="card">
+        <AskTheBoard vote={vote} onNone={() => setNone(true)} />
+      </div>
+      <div class="actions">
+        <Action label="leave" onClick={onLeave} />
+      </div>
+    </Message>
+  );
+}
+
+export function Casting({ vote, claiming, waitMs, closed, onLeave }: CastingProps) {
   const { t } = useText();
   useTicks(100);
   const began = useMemo(() => performance.now(), [waitMs]);
@@ -30,6 +46,7 @@ export function Casting({ vote, waitMs, closed, onLeave }: CastingProps) {
   const stalled = useRef(false);
   const slow = useElapsed(STALL_MS, [task]);
   stalled.current ||= slow && task !== 1;
+  if (closed && stalled.current) return <NoReceipt vote={vote} onLeave={onLeave} />;
   return (
     <div class="stack narrow">
       <Steps current="stepReceipt" />
@@ -37,14 +54,14 @@ export function Casting({ vote, waitMs, closed, onLeave }: CastingProps) {
         <Heading>{t("castingTitle")}</Heading>
         <p class="lead">{t("castingText")}</p>
       </div>
+      {vote.voter.overtaken && <Notice tone="warn">{t("castingOther")}</Notice>}
       <div class="card">
         <Bar share={[0.05, 0.1 + 0.8 * waited, 0.95][task] ?? 0} />
-        <p class="busy">{t(TASKS[task])}</p>
+        <p class="busy">{t(task === 0 && !claiming ? "castingAsk" : TASKS[task])}</p>
         <div role="status">
           {stalled.current && (
             <Notice tone="warn" title={t("castingSlow")}>
-              <p>{t(closed ? "castingClosed" : "castingStalled")}</p>
-              {closed && <AskTheBoard vote={vote} />}
+              <p>{t("castingStalled")}</p>
             </Notice>
           )}
         </div>

@@ -9,6 +9,7 @@ import {
   openEncryption,
   type Encryption,
 } from "../client/encryption.ts";
+import { copiedTest } from "../client/memory.ts";
 import { rank } from "../client/route.ts";
 import { spell } from "../protocol/code.ts";
 import { at } from "../protocol/lists.ts";
@@ -17,19 +18,20 @@ import { FileForm } from "../ui/forms.tsx";
 import { Action, Busy, Code, Disclosure, download, Fact, Heading, Notice } from "../ui/parts.tsx";
 import { usePageLink } from "../ui/site.tsx";
 import { useText } from "../ui/text.tsx";
-import { useTask } from "../ui/watch.ts";
+import { useListeners, useTask } from "../ui/watch.ts";
 import { Marked } from "./marks.tsx";
 import { MAX_QR_LENGTH, QrCode } from "./qr.tsx";
 import { Steps } from "./screen.tsx";
 
 const FILE_NAME = "test-encryption.txt";
 
-/** Whether this tab has put a test encryption, which shows a whole ballot, on the clipboard. */
-let copied = false;
+const noteCopy = () => copiedTest.write(["yes"]);
 
+/** Empties the clipboard, if any tab has put a test encryption on it. */
 export function forgetCopy(): void {
-  if (copied) navigator.clipboard.writeText("").catch(console.warn);
-  copied = false;
+  if (copiedTest.read().length === 0) return;
+  const empty = async () => navigator.clipboard.writeText("");
+  empty().then(() => copiedTest.write([]), console.warn);
 }
 
 export function Challenged({ board, opened, onBack }: { board: Board; opened: Encryption; onBack: () => void }) {
@@ -40,10 +42,11 @@ export function Challenged({ board, opened, onBack }: { board: Board; opened: En
   const link = `${usePageLink(board, "check")}&t=${text.replaceAll(" ", "")}`;
   const shown = useRef<HTMLPreElement>(null);
   const [copying, setCopying] = useState<"copied" | "copyYourself">();
+  useListeners((signal) => addEventListener("copy", noteCopy, { signal }), []);
   async function copy() {
     if (shown.current) getSelection()?.selectAllChildren(shown.current);
     await navigator.clipboard.writeText(text); // A page without HTTPS has no clipboard.
-    copied = true;
+    noteCopy();
     setCopying("copied");
   }
   return (

@@ -3,24 +3,25 @@ import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import type { Voter } from "../client/voter.ts";
 import { readSpelling, spell } from "../protocol/code.ts";
 import { Field, Form } from "../ui/forms.tsx";
-import { Action, Busy, Code, Disclosure, download, Fact, Notice } from "../ui/parts.tsx";
+import { Action, Busy, Code, Disclosure, Fact, Notice } from "../ui/parts.tsx";
 import { guardTaps } from "../ui/taps.ts";
 import { useText } from "../ui/text.tsx";
 import { useTask } from "../ui/watch.ts";
+import { saveRecoveryCode } from "./keepsakes.ts";
 import type { Vote } from "./standing.ts";
 
 /** Shows the recovery code, and offers it as a file. */
 export function RecoveryCode({ voter }: { voter: Voter }) {
-  const { t, wording } = useText();
+  const text = useText();
+  const { t } = text;
   const [code, setCode] = useState<string | Error>();
   useTask(
     async () => setCode(await voter.recoveryCode()),
     (error) => setCode(error as Error),
-    [voter],
+    [voter, voter.claimed],
   );
   if (code instanceof Error) return <Notice tone="bad">{t("storageTitle")}</Notice>;
   if (!code) return null;
-  const lines = [wording({}).text, `${t("recoveryCode")}: ${code}`, t("recoveryText"), ""];
   return (
     <div class="stack tight">
       <dl class="facts">
@@ -30,20 +31,24 @@ export function RecoveryCode({ voter }: { voter: Voter }) {
       </dl>
       <p class="muted">{t("recoveryText")}</p>
       <div class="actions">
-        <Action label="recoveryDownload" onClick={() => download("recovery-code.txt", lines.join("\n"))} />
+        <Action label="recoveryDownload" onClick={() => saveRecoveryCode(text, code)} />
       </div>
     </div>
   );
 }
 
 /** Offers to look the member's ballot up, and says what that gives away. */
-export function AskTheBoard({ vote }: { vote: Vote }) {
+export function AskTheBoard({ vote, onNone }: { vote: Vote; onNone?: () => void }) {
   const { t } = useText();
   const [answer, setAnswer] = useState<"receiptAsking" | "elsewhereNone" | "slotUnknown">();
   function ask() {
     setAnswer("receiptAsking");
     vote.lookUp().then(
-      (found) => found || setAnswer("elsewhereNone"),
+      (found) => {
+        if (found) return;
+        setAnswer("elsewhereNone");
+        onNone?.();
+      },
       () => setAnswer("slotUnknown"),
     );
   }

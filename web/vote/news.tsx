@@ -3,23 +3,30 @@ import { useState } from "preact/hooks";
 import type { Poll } from "../client/poll.ts";
 import type { Voter } from "../client/voter.ts";
 import { Changes } from "../protocol/changes.ts";
+import type { Entry } from "../protocol/entry.ts";
 import { useChangeItems } from "../ui/changes.tsx";
 import { Action, Dialog, Icon, Notice } from "../ui/parts.tsx";
 import { useText } from "../ui/text.tsx";
 import type { BallotProps } from "./ballot.tsx";
 
-/** Returns the changes to a member's own contests, in their language, that came after they first saw the ballot. */
-export function newsFor(voter: Voter, { changes }: Poll, language: string) {
-  const all = [...changes.withdrawals, ...changes.corrections];
-  const name = (change: (typeof all)[number]) =>
-    change.kind === "correct" ? `${change.number}` : `${change.contest}.${change.candidate}`;
-  const known = voter.changesAtFirstSight(all.map(name));
-  return all.filter(
+type Change = Entry<"withdraw"> | Entry<"correct">;
+
+const name = (change: Change) =>
+  change.kind === "correct" ? `${change.number}` : `${change.contest}.${change.candidate}`;
+
+/** Returns the changes to a member's own contests, in their language. The list only ever grows. */
+export function changesFor(voter: Voter, { changes }: Poll, language: string): Change[] {
+  return [...changes.withdrawals, ...changes.corrections].filter(
     (change) =>
-      !known.includes(name(change)) &&
       voter.class.contests.includes(change.contest) &&
       (change.kind === "withdraw" || change.language === "" || change.language === language),
   );
+}
+
+/** Returns those that came after the member first saw the ballot. */
+function newsFor(voter: Voter, poll: Poll, language: string): Change[] {
+  const known = voter.changesAtFirstSight([...poll.changes.withdrawals, ...poll.changes.corrections].map(name));
+  return changesFor(voter, poll, language).filter((change) => !known.includes(name(change)));
 }
 
 type NewsProps = Pick<BallotProps, "vote" | "poll">;
@@ -49,18 +56,18 @@ export function NewsNotice(props: NewsProps) {
 /** A change moves the rows under the member's finger, so it covers the ballot until they have read it. A bar then stays. */
 export function News(props: NewsProps) {
   const { t, language } = useText();
-  const { length } = newsFor(props.vote.voter, props.poll, language);
-  const [read, setRead] = useState(0);
-  if (length === 0) return null;
-  const close = () => setRead(length);
+  const news = newsFor(props.vote.voter, props.poll, language).map(name);
+  const [read, setRead] = useState<readonly string[]>([]);
+  if (news.length === 0) return null;
+  const close = () => setRead([...read, ...news]);
   return (
     <>
-      <button class="link news warn" onClick={() => setRead(0)}>
+      <button class="link news warn" onClick={() => setRead([])}>
         <Icon name="warn" /> {t("changedTitle")}
       </button>
-      {length > read && (
+      {news.some((each) => !read.includes(each)) && (
         <Dialog
-          key={length}
+          key={news.join()}
           title="changedTitle"
           alert
           onClose={close}

@@ -12,7 +12,7 @@ import { Challenged } from "./challenge.tsx";
 import { Claimed } from "./credential.tsx";
 import { ClosesByHand, Deadline } from "./deadline.tsx";
 import { Marked } from "./marks.tsx";
-import { newsFor, NewsNotice } from "./news.tsx";
+import { changesFor, NewsNotice } from "./news.tsx";
 import { Steps } from "./screen.tsx";
 
 export function Review({ vote, poll, go, testing }: BallotProps & { testing: boolean }) {
@@ -48,9 +48,9 @@ export function Review({ vote, poll, go, testing }: BallotProps & { testing: boo
 
   const hasBlank = questions.some(({ marked }) => marked.length === 0);
   function submit() {
-    const shownNews = newsFor(voter, poll, language).length;
+    const told = { language, changes: changesFor(voter, poll, language).length };
     if (hasBlank && blank !== "confirmed") setBlank("unconfirmed");
-    else if (ready) vote.cast(ready.encryption, (now) => newsFor(voter, now, language).length === shownNews);
+    else if (ready) vote.cast(ready.encryption, marks, told);
   }
   return (
     <div class="stack narrow">
@@ -85,6 +85,7 @@ export function Review({ vote, poll, go, testing }: BallotProps & { testing: boo
                 aria-invalid={blank === "unconfirmed"}
                 aria-describedby="unconfirmed"
                 onChange={(event) => setBlank(event.currentTarget.checked ? "confirmed" : "unasked")}
+                onKeyDown={(event) => event.key === "Enter" && event.preventDefault()} // It would press Cast.
               />
               {t("blankConfirm")}
             </label>
@@ -94,7 +95,7 @@ export function Review({ vote, poll, go, testing }: BallotProps & { testing: boo
           </Notice>
         )}
         {ready ? (
-          <button class="button primary large">
+          <button class="button primary large final">
             <Icon name="ballot" /> {t("cast")}
           </button>
         ) : (

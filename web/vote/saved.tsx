@@ -3,28 +3,28 @@ import { useState } from "preact/hooks";
 import type { Board } from "../client/board.ts";
 import type { Saved } from "../client/voter.ts";
 import { spell } from "../protocol/code.ts";
-import { Action, Code, Dialog, download, Fact } from "../ui/parts.tsx";
+import { Action, Code, Dialog, Fact } from "../ui/parts.tsx";
 import { ReceiptFacts } from "../ui/receipt.tsx";
 import { usePageLink } from "../ui/site.tsx";
 import { useText } from "../ui/text.tsx";
+import { saveReceipt } from "./keepsakes.ts";
 import { Message } from "./screen.tsx";
 
 const WORDS = {
   this: { title: "savedTitle", text: "savedText" },
+  same: { title: "savedTitle", text: "sameText" },
   earlier: { title: "earlierTitle", text: "earlierText" },
   other: { title: "earlierTitle", text: "otherText" },
 } as const;
 
 export function SavedScreen({ board, saved, onForget }: { board: Board; saved: Saved; onForget: () => void }) {
-  const { t, wording } = useText();
+  const text = useText();
+  const { t } = text;
   const { ballot, which } = saved;
-  const fingerprint = spell(board.election.id);
   const [downloaded, setDownloaded] = useState(false);
   const [asking, setAsking] = useState(false);
   function save() {
-    const title = wording({}).text;
-    const words = [title, `${t("fingerprint")}: ${fingerprint}`, "", t("savedTitle"), t("receiptHelp"), "", ""];
-    download(`receipt-${fingerprint.slice(0, 9)}.txt`, words.join("\n") + ballot.text);
+    saveReceipt(text, board.election, ballot);
     setDownloaded(true);
     setAsking(false);
   }
@@ -36,7 +36,7 @@ export function SavedScreen({ board, saved, onForget }: { board: Board; saved: S
         <div class="print-only">
           <dl class="facts">
             <Fact label="fingerprint" wide>
-              <Code>{fingerprint}</Code>
+              <Code>{spell(board.election.id)}</Code>
             </Fact>
             <Fact label="receiptText" wide>
               <pre dir="ltr">{ballot.text}</pre>

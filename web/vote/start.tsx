@@ -37,9 +37,10 @@ export function Start({ vote, poll, go }: BallotProps) {
   const { voter } = vote;
   const early = poll.phase === "early";
   const { introduction } = voter.election.manifest;
-  const { questions } = ballotOf(voter, poll);
+  const { questions, marks } = ballotOf(voter, poll);
   const lastMarked = questions.findLastIndex(({ marked }) => marked.length > 0);
   const resumed = lastMarked >= 0;
+  const lostMark = voter.marks().flat().length > marks.flat().length;
   return (
     <div class="stack narrow">
       <Steps current="stepMark" />
@@ -54,7 +55,7 @@ export function Start({ vote, poll, go }: BallotProps) {
         <p class="lead">{t(early ? "earlyText" : voter.claimed ? "startClaimed" : "startText")}</p>
       </div>
       <Deadline vote={vote} poll={poll} />
-      {resumed && <Notice tone="info">{t("resumed")}</Notice>}
+      {(resumed || lostMark) && <Notice tone="info">{t(lostMark ? "resumedChanged" : "resumed")}</Notice>}
       <ClassNotices voter={voter} />
       <section class="card">
         <div>

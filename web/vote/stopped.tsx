@@ -23,10 +23,13 @@ function BoardLink({ vote, label = "seeResult" }: { vote: Vote; label?: Key }) {
   );
 }
 
-export function Closed({ vote, text }: { vote: Vote; text: "closedText" | "lateText" }) {
+/** A member who has claimed may have finished on another device, whether or not a ballot from here came `late`. */
+export function Closed({ vote, late }: { vote: Vote; late?: boolean }) {
+  const { claimed } = vote.voter;
+  const text = !late ? "closedText" : claimed ? "lateClaimedText" : "lateText";
   return (
     <Message tone="warn" icon="clock" title="closedTitle" text={text}>
-      {vote.voter.claimed && text === "closedText" && (
+      {claimed && (
         <div class="card extras">
           <FinishedElsewhere vote={vote} />
         </div>
@@ -101,7 +104,7 @@ export function Stopped({ vote, poll, error }: { vote: Vote; poll?: Poll; error:
       <div class="actions">
         <Action label="tryAgain" primary onClick={vote.refresh} />
       </div>
-      {why !== "storage" && (voter.claimed || voter.confirmed()) && (
+      {why !== "storage" && (voter.claimed || voter.unconfirmed) && (
         <div class="card">
           <RecoveryCode voter={voter} />
         </div>

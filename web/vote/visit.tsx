@@ -1,12 +1,15 @@
 /** A member's visit. It chooses the screen from how their vote stands, the poll's phase and their place. */
 import { useLayoutEffect, useMemo, useState } from "preact/hooks";
 import type { Board } from "../client/board.ts";
+import { unconfirmedCast } from "../client/memory.ts";
 import { Voter } from "../client/voter.ts";
 import type { Code } from "../protocol/code.ts";
 import { Action, Busy, Dialog, Icon } from "../ui/parts.tsx";
 import type { LivePoll } from "../ui/poll.ts";
 import { useText } from "../ui/text.tsx";
+import { ballotOf } from "./ballot.tsx";
 import { Casting } from "./casting.tsx";
+import { forgetCopy } from "./challenge.tsx";
 import { ContestScreen } from "./contest.tsx";
 import { RecoveryCode } from "./credential.tsx";
 import { News } from "./news.tsx";
@@ -15,7 +18,7 @@ import { usePreload } from "./preload.ts";
 import { Review } from "./review.tsx";
 import { SavedScreen } from "./saved.tsx";
 import { Replaced } from "./screen.tsx";
-import { isLate, isOver, useVote } from "./standing.ts";
+import { isLate, isOver, useVote, type Standing } from "./standing.ts";
 import { Start } from "./start.tsx";
 import { Closed, Stopped } from "./stopped.tsx";
 
@@ -26,10 +29,11 @@ interface VisitProps {
   board: Board;
   codes: readonly Code[];
   live: LivePoll;
+  onStanding: (is: Standing["is"]) => void;
   onLeave: (farewell: Farewell) => void;
 }
 
-export function Visit({ board, codes, live, onLeave }: VisitProps) {
+export function Visit({ board, codes, live, onStanding, onLeave }: VisitProps) {
   const { t } = useText();
   const { poll } = live;
   const life = useMemo(() => new AbortController(), []);
@@ -43,31 +47,40 @@ export function Visit({ board, codes, live, onLeave }: VisitProps) {
   useLayoutEffect(() => {
     if (saved) restart();
   }, [saved]);
+  useLayoutEffect(() => onStanding(standing.is), [standing.is]);
 
   const over = isOver(voter, poll) || live.replaced;
   const marking = standing.is === "marking" && !!poll && !over;
   useScroll(voter.tag, place, marking);
+  useLayoutEffect(() => {
+    if (marking && place.is !== "start") voter.show(ballotOf(voter, poll).marks);
+  });
 
   // A member who holds a credential can go on elsewhere only with its recovery code, which is gone once the page is locked.
   const [leaving, setLeaving] = useState(false);
   const holding = voter.claimed && !saved && !over;
   function leave() {
     const uncast = standing.is === "marking" || standing.is === "casting";
-    onLeave(voter.confirmed() ? "unconfirmed" : holding ? "claimed" : uncast ? "uncast" : "locked");
+    // This tab may not have heard of another's Cast yet.
+    const unconfirmed = voter.unconfirmed || unconfirmedCast(voter.tag).read().length > 0;
+    onLeave(unconfirmed ? "unconfirmed" : holding ? "claimed" : uncast ? "uncast" : "locked");
   }
 
   function screen() {
     if (standing.is === "saved") {
-      const forget = () => void voter.forget().then(() => onLeave("erased"), leave);
+      const forget = () => {
+        forgetCopy(); // A browser allows this only in the tap itself.
+        voter.forget().then(() => onLeave("erased"), leave);
+      };
       return <SavedScreen board={board} saved={standing.saved} onForget={forget} />;
     }
     if (live.replaced) return <Replaced />;
     if (standing.is === "casting") {
-      return <Casting vote={vote} waitMs={standing.waitMs} closed={poll?.phase === "closed"} onLeave={leave} />;
+      return <Casting vote={vote} {...standing} closed={poll?.phase === "closed"} onLeave={leave} />;
     }
-    if (isLate(standing)) return <Closed vote={vote} text="lateText" />;
+    if (isLate(standing)) return <Closed vote={vote} late />;
     if (standing.is === "stopped") return <Stopped vote={vote} poll={poll} error={standing.error} />;
-    if (standing.is === "arriving" || !poll) {
+    if (standing.is === "arriving" || !poll || (poll.phase === "closing" && over && !standing.sure)) {
       return (
         <div class="stack narrow">
           <h1 class="unseen">{t("welcomeTitle")}</h1>
@@ -75,7 +88,7 @@ export function Visit({ board, codes, live, onLeave }: VisitProps) {
         </div>
       );
     }
-    if (over) return <Closed vote={vote} text="closedText" />;
+    if (over) return <Closed vote={vote} />;
     const shared = { vote, poll, go };
     if (poll.phase === "early") return <Start {...shared} />;
     if (place.is === "review" || place.is === "test") return <Review {...shared} testing={place.is === "test"} />;

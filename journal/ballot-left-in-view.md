@@ -1,0 +1,11 @@
+# The next person at a computer could see a ballot
+
+**How it showed.** A review in a background tab never locked, although the guide said that it does after 10 s. A test encryption stayed on the clipboard after a reload and "Erase and finish". And "Erase and finish" on a test that was opened in the voting tab went back to the unlocked visit.
+
+**The cause.** The page locked only when it was unloaded, remembered the copy only in memory, and treated that button as Back.
+
+**The fix.** A tab that can show marks locks once it has been hidden for 10 s. It also looks at the clock as it comes back into view, since a frozen tab runs no timer. A tab that is casting goes on, and its receipt waits. The copy is noted in the browser's storage, and the button locks a visit.
+
+**The cost.** A member who turns to another app for more than 10 s must give their codes again. Their marks are kept.
+
+**Tests.** "a review that is left in the background locks…" and "Erase and finish empties the clipboard…" in `web/test/letters.test.ts`.

@@ -1,0 +1,10 @@
+# A page that locked with a Cast unsent said that nothing was lost
+
+**How it showed.** During an outage, a reload after 10 s showed "Nothing is lost", and "Lock and leave" in another tab showed only "This page is locked". The member had no reason to come back.
+
+**The cause.** A locked page has no codes, so it cannot read the wallet.
+
+**The fix.** While a visit has a press of Cast and no receipt, an unencrypted note under the visit's tag says so, and every way of locking reads it. The tab that is casting does not depend on the note, which may have been evicted.
+The next person can see that somebody's ballot is unconfirmed, as they could from the screen.
+
+**Test.** "a page that locks with a Cast unsent…" in `web/test/interruptions.test.ts`.

@@ -1,0 +1,58 @@
+/** A press of Cast, and how each tab can tell whether it was for the marks that this tab last showed. */
+import { sha256 } from "@noble/hashes/sha2.js";
+import { fromHex, fromUtf8, hex, join, utf8 } from "../protocol/bytes.ts";
+import type { Election } from "../protocol/manifest.ts";
+import { decodeEncryption, encodeEncryption, type Encryption } from "./encryption.ts";
+import { shownMarks } from "./memory.ts";
+
+/** What the member had been told as they pressed Cast: so many changes to their ballot, for a reader of one language. */
+export interface Told {
+  readonly language: string;
+  readonly changes: number;
+}
+
+export interface Press extends Told {
+  readonly encryption: Encryption;
+  /** The `seal` of the marks. */
+  readonly marks: string;
+}
+
+export function encodePress(election: Election, press: Press): Uint8Array {
+  return utf8(JSON.stringify({ ...press, encryption: hex(encodeEncryption(election, press.encryption)) }));
+}
+
+/** The wallet authenticates its items, so these are bytes that `encodePress` made. */
+export function decodePress(election: Election, bytes: Uint8Array): Press {
+  const press = JSON.parse(fromUtf8(bytes)) as Omit<Press, "encryption"> & { encryption: string };
+  return { ...press, encryption: decodeEncryption(election, fromHex(press.encryption)) };
+}
+
+/** Names some marks. It shows nothing of them without the seed, which the wallet erases together with the marks. */
+export function seal(seed: Uint8Array, packedMarks: Uint8Array): string {
+  return hex(sha256(join([utf8("hustings/v1/marks"), seed, packedMarks])));
+}
+
+/** The marks that this tab last showed to a member. They outlast a reload. */
+export class Shown {
+  /** Their `seal`, unless the tab has shown none. */
+  marks?: string;
+  /** Whether this tab's press of Cast came first. */
+  pressedFirst: boolean;
+
+  constructor(private readonly tag: string) {
+    const [owner, marks, first] = shownMarks.read();
+    this.marks = owner === tag ? marks : undefined;
+    this.pressedFirst = owner === tag && !!first;
+  }
+
+  note(marks: string, pressedFirst = false): void {
+    Object.assign(this, { marks, pressedFirst });
+    shownMarks.write([this.tag, marks, pressedFirst ? "first" : ""]);
+  }
+
+  /** Tells whether a ballot is `this` tab's, another tab's with the `same` marks, or some `other`. */
+  compare(marks?: string): "this" | "same" | "other" | undefined {
+    if (!this.marks) return undefined;
+    return this.marks !== marks ? "other" : this.pressedFirst ? "this" : "same";
+  }
+}
