@@ -21,7 +21,11 @@ import (
 	"hustings/internal/server/node"
 )
 
-const callTimeout = 5 * time.Second
+const (
+	callTimeout = 5 * time.Second
+	// innerHost is a host that none of the liar's routes name, so a request for it reaches the real replica.
+	innerHost = "replica"
+)
 
 // A branch is the second log of a lie, as the liar offers it: its own log, and then the
 // first batch in which the misled replicas differ from the rest.
@@ -137,7 +141,7 @@ func (o ownTiles) ReadTiles(tiles []tlog.Tile) (data [][]byte, err error) {
 	return data, err
 }
 
-// intercept puts the liar before the replica's checkpoints and receipts. A route
+// intercept puts the liar before the replica's checkpoints, receipts and chunks. A route
 // that names the node's host wins over the replica's, which name none.
 func (p *Replica) intercept(n *node.Node) error {
 	address := n.Network.Nodes[n.Self]
@@ -149,6 +153,7 @@ func (p *Replica) intercept(n *node.Node) error {
 		mux.HandleFunc("GET "+parsed.Hostname()+"/checkpoint", p.twoFaced(mux, func(o *offer, _ []byte) []byte { return o.note }))
 		if mux == n.Private {
 			mux.HandleFunc("POST "+parsed.Hostname()+"/submit", p.twoFaced(mux, (*offer).receipts))
+			mux.HandleFunc("GET "+parsed.Hostname()+"/chunk/{hash}", p.drip(mux))
 		}
 	}
 	return nil
@@ -158,7 +163,7 @@ func (p *Replica) intercept(n *node.Node) error {
 func (p *Replica) twoFaced(mux *http.ServeMux, forge func(o *offer, request []byte) []byte) http.HandlerFunc {
 	var count atomic.Int64
 	return func(w http.ResponseWriter, req *http.Request) {
-		req.Host = "replica"
+		req.Host = innerHost
 		b := p.secondBranch()
 		if b == nil || count.Add(1)%2 == 0 {
 			mux.ServeHTTP(w, req)

@@ -1,4 +1,4 @@
-// Package liar runs a real replica whose supervisor can make it lie, censor or forge.
+// Package liar runs a real replica whose supervisor can make it lie, censor, forge or play tricks.
 // The replica knows nothing of that: this package holds its key too, and changes
 // what passes between it and everyone else.
 package liar
@@ -39,6 +39,9 @@ type Order struct {
 	Forge bool
 	Seed  uint64
 	Stray string
+	// Trick, if set, is played instead. Bundle names the file with the entries for Propose.
+	Trick  Trick
+	Bundle string
 }
 
 // A Prompt is one line of JSON to the supervisor, which answers with the current Order.
@@ -61,6 +64,9 @@ type Replica struct {
 	forger *forger.Forger
 	misled []int
 	branch *branch
+	// proposals are what the trick Propose sends, and proposed when it last did.
+	proposals [][]byte
+	proposed  time.Time
 }
 
 // Obey asks the supervisor for orders until ctx ends or the supervisor is gone.
@@ -113,6 +119,12 @@ func (p *Replica) take(order Order, misled []int) {
 	if order.Lie {
 		p.branch = &branch{node: p.node, told: func() { p.report(order) }}
 		p.twin = &forger.Twin{From: p.sent + 1, Change: p.branch.otherBatch}
+	}
+	if order.Trick == Propose {
+		var err error
+		if p.proposals, err = readProposals(order.Bundle); err != nil {
+			p.node.Log.Warn("the rehearsal has nothing to propose", "error", err)
+		}
 	}
 	if order.Forge {
 		stray, err := hex.DecodeString(order.Stray)

@@ -9,6 +9,7 @@ import (
 	"math"
 	"net"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -35,8 +36,14 @@ func (t tapped) Close() error                { return errors.Join(t.pipe.Close()
 func (p *Replica) wrap(s gossip.Stream) net.Conn {
 	from, to := io.Pipe()
 	if s.Dialled {
+		line := &delayLine{parts: make(chan delayed, 1024)}
+		go line.run(s.Conn, func(err error) { from.CloseWithError(err) })
 		go func() {
-			from.CloseWithError(relay(s.Conn, from, func(message []byte) [][]byte { return p.tamper(s.Replica, message) }))
+			defer close(line.parts)
+			from.CloseWithError(relay(line, from, func(message []byte) (sent [][]byte) {
+				sent, line.delay = p.tamper(s.Replica, message)
+				return sent
+			}))
 		}()
 		return tapped{s.Conn, s.Conn, to, to}
 	}
@@ -80,11 +87,19 @@ func relay(out io.Writer, stream io.Reader, replace func([]byte) [][]byte) error
 	return err
 }
 
-// tamper returns what a replica gets in place of a message. An empty one only keeps the stream alive.
-func (p *Replica) tamper(to int, data []byte) [][]byte {
+// tamper returns what a replica gets in place of a message, and how much later. An empty one only keeps the stream alive.
+func (p *Replica) tamper(to int, data []byte) ([][]byte, time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	message, _ := wire.Parse(data) // An empty one does not parse, and nor does the notary's news.
+	if p.order.Trick != "" {
+		return p.trick(to, message, data)
+	}
+	return p.falsify(to, message, data), 0
+}
+
+// falsify lies, censors or forges. The caller holds the lock.
+func (p *Replica) falsify(to int, message wire.Message, data []byte) [][]byte {
 	if p.order.Forge {
 		p.forger.Overhear(p.forger.Self, data)
 	}
