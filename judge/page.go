@@ -1,0 +1,252 @@
+package main
+
+// A visitor is a member on a new device, who starts at the link in their letter. This file makes the requests
+// of the voting page, on the schedule of web/client/nodes.ts. The claim and the cast are the Go client's.
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"hustings/voter"
+)
+
+// In seconds: a request's time, the first wait before another node or link is tried too, and the wait for a second opinion.
+const silence, nodeWait, linkWait, opinionWait = 12, 1.0, 3.0, 1.5
+
+// rounds spaces a page's rounds of requests, by half to all of the time that it has waited, from 1 to 60 s.
+type rounds struct{ waited, next float64 }
+
+func (r *rounds) begin() {
+	gap := min(max(r.waited, 1), 60) * (1 + rand.Float64()) / 2
+	r.waited, r.next = r.waited+gap, now()+gap
+}
+
+// A page has a visitor's connections, and the orders in which it asks the nodes.
+type page struct {
+	client *http.Client
+	sync.Mutex
+	replicas, issuers []string
+}
+
+type reply struct {
+	host string
+	body []byte
+	ok   bool
+}
+
+func (p *page) get(ctx context.Context, host, path string) reply {
+	ctx, cancel := context.WithTimeout(ctx, silence*time.Second)
+	defer cancel()
+	req := must(http.NewRequestWithContext(ctx, http.MethodGet, host+path, nil))
+	if !strings.HasPrefix(path, "/entries") { // The judge reads no other answer.
+		req.Header.Set("Accept-Encoding", "br")
+	}
+	r, err := p.client.Do(req)
+	if err != nil {
+		return reply{host: host}
+	}
+	defer r.Body.Close()
+	body, err := io.ReadAll(r.Body)
+	return reply{host, body, err == nil && r.StatusCode == http.StatusOK}
+}
+
+// follow tries a letter's links in turn, and returns the first host that gives the page. An error makes a person no quicker.
+func (p *page) follow(ctx context.Context, links []string) (home string) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	loaded := make(chan string, 1)
+	for try := 0; ; try++ {
+		go func() {
+			if r := p.get(ctx, links[try%len(links)], "/"); r.ok {
+				select {
+				case loaded <- r.host:
+				default:
+				}
+			}
+		}()
+		select {
+		case home = <-loaded:
+			return home
+		case <-ctx.Done():
+			return ""
+		case <-after(linkWait * float64(int(1)<<min(try, 2))):
+		}
+	}
+}
+
+// gather asks some nodes in their order until need have answered, and returns nothing if too many fail.
+// While a request hangs, it asks those that failed again in rounds. A node that fails goes last in the order.
+func (p *page) gather(ctx context.Context, order *[]string, need int, path string) (answers []reply) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	p.Lock()
+	waiting := slices.Clone(*order)
+	p.Unlock()
+	var failed []string
+	var round rounds
+	replies, asking, slow, patience := make(chan reply, len(waiting)), 0, 0, nodeWait
+	askNext := func() {
+		host := waiting[0]
+		waiting, asking = waiting[1:], asking+1
+		go func() { replies <- p.get(ctx, host, path) }()
+	}
+	for round.begin(); len(answers) < need; {
+		for slow = min(slow, asking); len(waiting) > 0 && len(answers)+asking-slow < need; {
+			askNext()
+		}
+		if asking == 0 || ctx.Err() != nil {
+			return nil
+		}
+		wait := patience
+		if len(waiting) == 0 {
+			wait = max(nodeWait, round.next-now())
+		}
+		select {
+		case r := <-replies:
+			if asking--; r.ok {
+				answers = append(answers, r)
+			} else if failed = append(failed, r.host); ctx.Err() == nil {
+				p.Lock()
+				*order = append(except(*order, r.host), r.host)
+				p.Unlock()
+			}
+		case <-after(wait):
+			if len(waiting) > 0 {
+				askNext()
+				patience *= 2
+			} else if slow = asking; failed != nil {
+				round.begin()
+				waiting, failed = failed, nil
+			}
+		}
+	}
+	return answers
+}
+
+// persist repeats an attempt in rounds, until it succeeds or ctx ends.
+func persist(ctx context.Context, attempt func() bool) {
+	for round := new(rounds); ctx.Err() == nil; {
+		if round.begin(); attempt() {
+			return
+		}
+		select {
+		case <-after(round.next - now()):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// load makes the page's requests from its start to the press on Cast. It returns the issuer that it then asks first, if any has answered.
+func (p *page) load(ctx context.Context, id string, code voter.Code) (issuer string) {
+	news := "/entries?kind=open,extend,stop,last-call,close,withdraw,correct,amend&known=1&election=" + id
+	// together makes requests of the replicas side by side, and each until it is answered.
+	together := func(paths ...string) {
+		var wg sync.WaitGroup
+		for _, path := range paths {
+			wg.Go(func() { persist(ctx, func() bool { return p.gather(ctx, &p.replicas, 1, path) != nil }) })
+		}
+		wg.Wait()
+	}
+	opinion := func() bool {
+		ctx, cancel := context.WithTimeout(ctx, time.Duration(opinionWait*float64(time.Second)))
+		defer cancel()
+		return p.gather(ctx, &p.issuers, 1, news) != nil
+	}
+	together("/file/"+id, "/network")
+	var wg sync.WaitGroup
+	wg.Go(func() { opinion() })
+	together(fmt.Sprintf("/keys/%s/%d", id, code.Class), fmt.Sprintf("/slot/%d?election=%s", code.Slot, id), news)
+	if wg.Wait(); !opinion() { // the review
+		together(news)
+	}
+	persist(ctx, func() bool { // the press on Cast
+		canVote := p.gather(ctx, &p.replicas, 1, "/can-vote?election="+id) != nil
+		second := make(chan []reply, 1)
+		go func() { second <- p.gather(ctx, &p.issuers, 2, news) }()
+		heard := p.gather(ctx, &p.replicas, 1, news)
+		if heard == nil {
+			return false
+		} else if issuers := <-second; issuers != nil {
+			issuer = issuers[0].host
+		} else if p.gather(ctx, &p.replicas, 2, news) == nil {
+			return false
+		}
+		return canVote || hasLastCall(heard[0].body)
+	})
+	return issuer
+}
+
+func hasLastCall(listing []byte) bool {
+	var receipts []string
+	return json.Unmarshal(listing, &receipts) == nil && slices.ContainsFunc(receipts, func(receipt string) bool {
+		entry, _ := entryOf(receipt)
+		return len(entry) > 0 && entry[0] == kindLastCall
+	})
+}
+
+// inRandomOrder shuffles a copy of a list.
+func inRandomOrder(hosts []string) []string {
+	hosts = slices.Clone(hosts)
+	rand.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+	return hosts
+}
+
+// visit loads the page over new connections, and then votes. It never gives up.
+func (l *load) visit(codes []voter.Code, t0 float64) {
+	ctx, leave := context.WithCancel(l.ctx)
+	defer leave()
+	p := &page{client: l.newBrowser(ctx), issuers: inRandomOrder(l.issuers)}
+	slot, n := codes[0].Slot, len(l.hosts)
+	others := except(l.hosts, l.hosts[slot%n])
+	note := "page no-answer"
+	if home := p.follow(ctx, []string{l.hosts[slot%n], others[slot/n%(n-1)], others[(slot/n+1)%(n-1)]}); home != "" {
+		p.replicas = append([]string{home}, except(inRandomOrder(l.hosts), home)...)
+		if issuer := p.load(ctx, l.e.ID.String(), codes[0]); ctx.Err() == nil { // An index of -1 is voter.AnyNode.
+			note = l.claimAndCast(l.crowd[0][codes[0].Class].Device(p.client), codes, "visitor", slices.Index(l.issuers, issuer), voter.AnyNode)
+		}
+	}
+	record(event{K: "voter", Who: "visitor", T0: t0, Note: note})
+}
+
+// newBrowser returns a client with one connection to each host, which lasts until ctx ends.
+func (l *load) newBrowser(ctx context.Context) *http.Client {
+	dialer := &net.Dialer{Timeout: silence * time.Second, KeepAlive: -1, LocalAddr: l.from, Control: func(_, _ string, raw syscall.RawConn) error {
+		const bindNoPort = 24 // IP_BIND_ADDRESS_NO_PORT
+		return raw.Control(func(fd uintptr) {
+			must(0, syscall.SetsockoptInt(int(fd), syscall.IPPROTO_IP, bindNoPort, 1))
+			must(0, syscall.SetsockoptLinger(int(fd), syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1}))
+		})
+	}}
+	return &http.Client{Transport: tap{Transport: &http.Transport{
+		ForceAttemptHTTP2: true, MaxConnsPerHost: 1, TLSHandshakeTimeout: silence * time.Second,
+		DialContext: func(_ context.Context, network, address string) (net.Conn, error) {
+			conn, err := dialer.DialContext(ctx, network, address)
+			if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.EADDRNOTAVAIL) {
+				l.noFiles.Add(1)
+			} else if err == nil {
+				closing := context.AfterFunc(ctx, func() { conn.Close() })
+				return visitorConn{conn, closing}, nil
+			}
+			return nil, err
+		},
+	}}}
+}
+
+// A visitorConn is closed at the latest when its visitor leaves.
+type visitorConn struct {
+	net.Conn
+	forget func() bool
+}
+
+func (c visitorConn) Close() error { c.forget(); return c.Conn.Close() }
