@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/testkit/mixtest"
 	"hustings/internal/util/wait"
 )
@@ -23,7 +24,7 @@ func TestTheBoardComesToWaitForTheMixerThatIsDown(t *testing.T) {
 			c.Await(down, election.KindCompletion)
 			want := []election.Owed{{Party: mixtest.Mixer(down), What: "publish a valid shuffle"}}
 			for wait.Sleep(c.Ctx, 20*time.Millisecond) {
-				if status, err := c.Officer.Board.Status(c.Ctx); err == nil && slices.Equal(status.WaitingFor, want) {
+				if status, err := boardapi.AskStatus(c.Ctx, c.Officer.Peer(election.Party{Role: election.Board}), time.Minute); err == nil && slices.Equal(status.WaitingFor, want) {
 					return
 				}
 			}

@@ -51,7 +51,7 @@ func (b *box) moves(ctx context.Context) error {
 			return len(s.Chain) != current.at.position || slices.Index(s.Order, current.mixer) != current.at.position ||
 				b.State.Mixer(vote.Target).Moves != vote.Round
 		}
-		timed, cancel := b.patience(ctx, b.deadline()<<min(vote.Round, maxDoublings), current.mixer)
+		timed, cancel := b.patience(ctx, b.deadline()<<min(vote.Round, maxDoublings), listsOfATurn, current.mixer)
 		_, err = b.await(timed, func(s snapshot) bool { return over(s) || s.failures(current.mixer, current.at) >= maxFailures })
 		cancel()
 		if err != nil && ctx.Err() != nil {

@@ -67,7 +67,7 @@ func (b *box) giveShares(ctx context.Context, order []election.Party, giveUp fun
 	if err := b.postOnce(ctx, digest); err != nil {
 		return err
 	}
-	timed, cancel := b.patience(ctx, b.deadline(), order...)
+	timed, cancel := b.patience(ctx, b.deadline(), listsOfATurn+len(order), order...)
 	defer cancel()
 	if _, err := b.await(timed, func(s snapshot) bool { return s.Slices.Awaited == nil }); err != nil && ctx.Err() == nil {
 		giveUp(errSlicesLate)
