@@ -3,8 +3,8 @@ package node
 import (
 	"bytes"
 	"crypto/ed25519"
-	"log/slog"
 	"fmt"
+	"log/slog"
 	"maps"
 	"net/http"
 	"net/http/httptest"
