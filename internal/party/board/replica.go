@@ -310,7 +310,7 @@ func (r *replica) run(ctx context.Context) error {
 		r.log.Info("replayed the log", "entries", r.applied.Load().N, "seconds", time.Since(began).Seconds())
 		r.reach(r.applied.Load())
 		r.replayed.Store(true)
-		start(r.consensus.Run, r.pending.Run, r.runSyncer, r.runChecker, r.runNotary, r.runCheckpointSaver, r.health.Run, r.endorser.Run, r.services.RunMixers,
+		start(r.consensus.Run, r.pending.Run, r.runSyncer, r.runChecker, r.runNotary, r.runCheckpointSaver, r.thinEvidence, r.health.Run, r.endorser.Run, r.services.RunMixers,
 			func(ctx context.Context) error { return r.mesh.Run(ctx, r.consensus.Tell) },
 			func(ctx context.Context) error { return r.blobs.Run(ctx, r.watchSize) },
 			func(ctx context.Context) error { return r.failIfDamaged(r.counter.Run(ctx, r.endorser.Wake)) },
