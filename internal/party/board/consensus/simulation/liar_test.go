@@ -20,6 +20,8 @@ import (
 // changes what that sends. Its key signs anything.
 type lies struct {
 	misled           []int // these replicas get other entries than the rest
+	ignores          []int // it sends these replicas nothing but reports
+	mute             bool  // and not even those
 	scatters         bool  // each of them gets different ones
 	censors          bool  // it sends no entries
 	onlyReports      bool  // it sends only reports, so it seems to be there
@@ -77,7 +79,7 @@ func (r *replica) tamper(e core.Envelope) []byte {
 	switch {
 	case l.term != nil:
 		falsifyTerm(w, m, l.term(w.replica(e.To)))
-	case l.onlyReports && report == nil, l.censors && e.Bulk:
+	case l.onlyReports && report == nil, l.censors && e.Bulk, slices.Contains(l.ignores, e.To) && (report == nil || l.mute):
 		return nil
 	case l.falsifiesReports && report != nil:
 		report.Heads, report.Now.Complaint = uint64(len(w.witnesses)), r.status.Term
@@ -185,6 +187,25 @@ func (w *world) misbehave() {
 		}
 		w.liar.tell(w.replica(w.others(w.liar)[0]), notary.News{Offers: []notary.Offer{offer}})
 	}
+}
+
+// ignoreSome has the liar lead, and choose whom it speaks to.
+func (w *world) ignoreSome() {
+	w.makeLiarLead()
+	l := w.liar.lies
+	l.ignores, l.mute, l.withholds = w.others(w.liar)[:1+w.rand.IntN(len(w.replicas)/2)], w.chance(0.5), w.chance(0.7)
+	w.logf("the liar's plan is %+v", *l)
+}
+
+// playPuppet has a puppet improvise in the liar's place, if the liar gets to lead.
+func (w *world) playPuppet() {
+	if w.makeLiarLead(); w.leader() != w.liar || len(w.replicas) != 5 {
+		return
+	}
+	w.logf("a puppet takes over")
+	w.replaceLiar().improvise(1 + w.rand.IntN(4))
+	w.puppet = nil
+	w.restartSoon(w.liar)
 }
 
 // isSplit reports whether honest replicas or witnesses are on different branches.

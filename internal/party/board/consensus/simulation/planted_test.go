@@ -19,8 +19,11 @@ import (
 )
 
 var (
+	// This builds the package once for each bug, which is too slow for every test run.
+	// Run it after a change to any rule; journal/simulation-excuses.md has the last result.
 	planted = flag.Bool("planted", false, "plant bugs in the real rules, and check that the simulation finds each")
-	update  = flag.Bool("update", false, "with -planted, write down what has caught each bug")
+	// This rewrites a tracked file, so it is only for whoever has added a bug or changed the seeds' meaning.
+	update = flag.Bool("update", false, "with -planted, write down what has caught each bug")
 )
 
 // Where the rules are, seen from package core.
@@ -58,6 +61,15 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"3: move back to an old checkpoint", inWitness + "rule.go", "case a.Old > a.N:", "case q.Stands(a.SignedTree):\n		return nil\n	case a.Old > a.N:"},
 	{"3: stay on a branch that has lost", inWitness + "rule.go", "case q.Stands(a.SignedTree):", "case false:"},
 	{"4: restart without asking the witnesses", "exchange.go", "(!dropsEntries || c.witnessesAccept(m))", "true"},
+	{"4: restart five without asking anyone", "vouch.go", "if !c.mostRestarted(participants) {", "if true {"},
+	{"4: restart though the witnesses are silent", inNotary + "survey.go", "ready := s.Complete", "ready := true\n	backers = need\n	s.Extended = max(s.Extended, min(need, possible))"},
+	{"4: restart though the issuers are silent", inNotary + "survey.go", " && n.silentIssuers() == nil", ""},
+	{"4: pass over an issuer's checkpoint", inNotary + "survey.go", "if valid && a.Head != nil {", "if false {"},
+	{"4: take any head from an issuer", inNotary + "survey.go", "n.cfg.Quorum.Stands(a.Head) && n.wellSigned(a.Head)", "true"},
+	{"4: give up on a log that the write-ahead logs could mend", "vouch.go", "knowMore == 0 || mends", "knowMore == 0 || mends && false"},
+	{"4: never go back into Raft", "rejoin.go", "c.whole = c.whole || c.raft != nil", "c.whole = false"},
+	{"4: go back into Raft after a restart", "rejoin.go", "c.own.Waiting && c.whole &&", "c.own.Waiting &&"},
+	{"5: give up a log that stands", inNotary + "news.go", "base.N <= size(n.standing) && conflicts(base) {", "conflicts(base) {\n		n.stop(&SetAside{c})"},
 	{"4: believe one replica that the logs agree", "exchange.go", "return onOneBranch(within) &&", "return"},
 	{"4: choose a Raft log that drops signed entries", "exchange.go", "return m.Of[l.id].Contains", "return true"},
 	{"4: wait for one that is alone on its branch", "exchange.go", "oneApart := c.takesTurns()", "oneApart := false"},
@@ -72,6 +84,12 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"5: bar on one replica's word", "depose.go", "count >= min(2, len(c.peers))", "count >= 1"},
 	{"5: accuse on one follower's word", "agree.go", "return p.contradicts }) >= 2", "return p.contradicts }) >= 1"},
 	{"6: never depose a censor", "depose.go", "		c.complain(c.term)\n", ""},
+	{"6: never complain of being ignored", "depose.go", "			c.complain(term)\n", ""},
+	{"6: bear any slowness", "depose.go", "w.slow += 3", "w.slow += 0"},
+	{"6: watch one proposal at a time", "propose.go", "q.find(batch) < 0 {", "len(q.sent) == 0 {"},
+	{"6: blame the leader for being left out", "turns.go", "== c.cfg.Self }) >= 2", "== c.cfg.Self }) >= 9"},
+	{"6: order all that a follower sends", "propose.go", "full && c.cfg.Witnessed != nil", "full && false"},
+	{"6: send beyond the share", "propose.go", "room := share - c.remaining(&q.agreed)", "room := maxQueued"},
 	{"6: refuse a censor for a fixed time", "depose.go", "		w.refusals[leader]++\n", ""},
 	{"split: ignore what three replicas share", "split.go", "	return m.SharedSize\n", "	return 0\n"},
 	{"split: go on with three witnesses", inNotary + "notary.go", "(cfg.Quorum.Witnesses + 1) / 2", "cfg.Quorum.Witnesses / 2"},
@@ -82,10 +100,19 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"7: take any term in an exchange", "exchange.go", "return len(c.peers) > 1 && term >", "return false && term >"},
 	{"7: restore on one replica's word", "snapshot.go", "w == nil || w.Split ||", "true || w.Split ||"},
 	{"7: take a second opinion from the first", "snapshot.go", " && from != s.from", ""},
+	{"7: restore on one word after an upgrade", "snapshot.go", " && !c.takesTurns() && (", " && ("},
 	{"7: never restore without a second opinion", "snapshot.go", "if (alone || stranded) &&", "if alone && stranded &&"},
 	{"8: apply whatever Raft commits", "agree.go", "	if c.cfg.Witnessed != nil {\n		c.compareHoldings()", "	if false {\n		c.compareHoldings()"},
 	{"8: apply what three of five agree on", "agree.go", "if p.now == nil || p.aside && settled ||", "if settled || true ||"},
 	{"8: keep entries that a later leader lacks", "raft.go", "|| c.log.last().Term == term:", "|| true:"},
+	{"8: stand aside while applying", "rejoin.go", " || c.applying()", ""},
+	{"8: stand aside for an old outvoting", "agree.go", " && r.Tree == p.now.Tree", ""},
+	{"memory: store no position beyond blank entries", "application.go", " || at.Index%blankGap == 0", ""},
+	{"memory: take any number of appended entries", "raft.go", " || c.exceeds(c.maxUnagreed(), m.At, m.Entries, m.Term)", ""},
+	{"memory: take any number of fetched entries", "catchup.go", "c.exceeds(c.maxUnagreed(), at, r.Entries, g.Term)", "false"},
+	{"9: keep to a goal under a later leader", "catchup.go", "if outdated ||", "if outdated && false ||"},
+	{"9: take turns alone", "turns.go", " || len(c.peers) == 0 {", " {"},
+	{"9: leave one out though nothing stands", "turns.go", " && c.signedLog().Stalled {", " && false {"},
 	{"9: never take turns", "turns.go", "	if c.exchangePossible() {", "	if t.leftOut = Nobody; false {"},
 	{"9: take a turn on one replica's word", "turns.go", "reachedBy(2, 0,", "reachedBy(1, 0,"},
 	{"9: leave a replica out for good", "turns.go", "t.worked, t.leftOut = true, Nobody", "t.worked = true"},
@@ -125,7 +152,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			bug, name := planttest.Bug{File: filepath.Join("..", "core", bug.file), Right: bug.right, Wrong: bug.wrong}, bug.name
-			searches := []string{"-skip RandomFaults|Planted|Replays|PowerCutAt .", fmt.Sprint("-run RandomFaults . -seeds ", *seeds), fmt.Sprint("-run RandomFaults . -liar -seeds ", *seeds)}
+			searches := []string{"-skip Random|Planted|Replays|PowerCutAt .", fmt.Sprint("-run RandomFaults . -seeds ", *seeds), fmt.Sprint("-run RandomFaults . -liar -seeds ", *seeds)}
 			if catch, found := known[name]; found {
 				searches = slices.Insert(searches, 0, catch)
 			}

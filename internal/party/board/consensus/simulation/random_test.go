@@ -16,8 +16,11 @@ var (
 	firstSeed   = flag.Uint64("first", 1, "the first seed to simulate")
 	seeds       = flag.Uint64("seeds", 300, "how many seeds to simulate")
 	maxFailures = flag.Uint64("failures", 1, "stop once this many seeds have failed")
-	liar        = flag.Bool("liar", false, "give every seed five replicas and seven witnesses, and one liar of each kind")
-	trace       = flag.Bool("trace", false, "print each fault and change of status")
+	// A liar is in about two seeds of five without this, which leaves the others for lost disks and other sizes.
+	// Set it after a change to the rules against liars; see journal/simulation-excuses.md.
+	liar = flag.Bool("liar", false, "give every seed five replicas and seven witnesses, and one liar of each kind")
+	// A trace is thousands of lines for each seed, so it is for replaying one that has failed.
+	trace = flag.Bool("trace", false, "print each fault and change of status")
 )
 
 func TestRandomFaults(t *testing.T) {
@@ -46,6 +49,9 @@ func TestRandomFaults(t *testing.T) {
 		})
 	}
 	wg.Wait()
+	if uint64(total.splits+total.halts) > *seeds/1000 {
+		t.Errorf("more than one seed in 1,000 needed the operators")
+	}
 	t.Logf("%d standing entries, %d leaders, %d new epochs, %+v", entries, terms, epochs, total)
 }
 
@@ -99,17 +105,22 @@ func randomWorld(seed uint64) *world {
 	if *liar {
 		w.maxBadWitnesses, w.liars.witnesses = 1, 1<<w.rand.IntN(witnesses)
 	}
+	w.randomizeMachines()
+	w.messageFaults = pick(w, 0, 0.01, 0.1)
+	return w
+}
+
+func (w *world) randomizeMachines() {
 	w.retain = pick[uint64](w, 1, 1000, 1<<20)
 	w.backlog = pick[uint64](w, 0, 0, 8000)
 	w.latency = pick(w, ms/4, 2*ms, 20*ms)
 	w.jitter = pick(w, 0, 2*ms, 40*ms)
-	w.messageFaults = pick(w, 0, 0.01, 0.1)
 	for _, r := range w.replicas {
 		r.tick = core.TickInterval*8/10 + w.upTo(core.TickInterval/2)
 		r.syncTime = pick(w, ms, ms, 10*ms, 100*ms)
 		r.restoreTime = pick(w, ms/10, 5*ms)
+		r.checkTime = pick(w, 0, 2*ms, 25*ms, 100*ms)
 	}
-	return w
 }
 
 // runRandomFaults runs a random mix of faults under load, heals everything, and demands progress.
@@ -125,7 +136,7 @@ func (w *world) runRandomFaults() {
 	}
 	if w.liar != nil {
 		mix = append(mix, w.lie, w.misbehave)
-		faults = append(faults, w.cutIntoPairs)
+		faults = append(faults, w.cutIntoPairs, w.ignoreSome, w.playPuppet)
 	}
 	if w.witnesses != nil && w.chance(0.1) {
 		w.after(w.upTo(20*time.Second), func() { w.finishing = true })
@@ -156,22 +167,24 @@ func (w *world) runRandomFaults() {
 }
 
 // recover demands progress from the honest replicas, whatever the liar does now.
-// The operators may step in only if neither of two branches stands.
+// The operators may step in only where nothing is promised: on a small board with a liar, or after two lost disks.
 func (w *world) recover() {
 	if w.liar != nil && len(w.replicas) >= 5 {
-		*w.liar.lies = w.forgeries(pick(w, lies{}, lies{censors: true}, lies{onlyReports: true, withholds: true}, lies{withholds: true, falsifiesReports: true}))
+		*w.liar.lies = w.forgeries(pick(w, lies{}, lies{censors: true}, lies{onlyReports: true, withholds: true}, lies{withholds: true, falsifiesReports: true},
+			lies{ignores: w.others(w.liar)[:2], mute: w.chance(0.5), withholds: true}))
 		if w.logf("the liar's plan is %+v", *w.liar.lies); w.chance(0.2) {
 			w.liar.pausedUntil = time.Hour
 		}
 	} else if w.liar != nil {
 		*w.liar.lies = lies{}
 	}
-	// A liar that forges messages can have one honest replica left out for a while, by behaving in that one's turn.
+	// A liar that forges messages, or chooses whom it serves, can keep one honest replica out for a while.
 	spared := 0
-	if w.liar != nil && w.liar.lies.forges != nil {
+	if w.liar != nil && (w.liar.lies.forges != nil || w.liar.lies.ignores != nil) {
 		spared = 1
 	}
-	if w.progressOnceUnsplit(spared, 25*time.Second+time.Duration(spared)*5*time.Second) && (spared == 0 || w.progressWithin(2*time.Minute)) {
+	healed := w.now
+	if w.progressOfAllBut(spared, 25*time.Second+time.Duration(spared)*5*time.Second) && (spared == 0 || w.progressWithin(healed+longestExclusion-w.now)) {
 		return
 	}
 	for _, r := range w.honest() {
@@ -185,8 +198,8 @@ func (w *world) recover() {
 	if w.liar != nil && !slices.ContainsFunc(w.honest(), func(r *replica) bool { return r.applied.extends(w.standing.tree) }) {
 		w.failf("no honest replica holds %v, which stands", w.standing)
 	}
-	if w.liar != nil && len(w.replicas) >= 5 && !w.blind {
-		w.failf("a lie split replicas that heard one another")
+	if w.liar != nil && len(w.replicas) >= 5 {
+		w.failf("a lie has split the log, and the operators are needed")
 	}
 	// Half of the witnesses and a quorum of them must have a good one in common.
 	if q := w.quorum(); w.badWitnesses() >= (q.Witnesses+1)/2+q.Cosigners-q.Witnesses {
@@ -199,23 +212,6 @@ func (w *world) recover() {
 	} else if !w.progressWithin(10 * time.Second) {
 		w.halts++ // The rest are too few to sign without the witnesses, who may be split.
 	}
-}
-
-// progressOnceUnsplit is progressOfAllBut, except that if a split ends by itself within
-// the limit, the limit counts from then.
-func (w *world) progressOnceUnsplit(spared int, limit time.Duration) bool {
-	splitAt, end := w.now, w.now+limit
-	var watch func()
-	watch = func() {
-		if w.isSplit() {
-			splitAt = w.now
-		}
-		if w.now+time.Second < end {
-			w.after(time.Second, watch)
-		}
-	}
-	w.after(time.Second, watch)
-	return w.progressOfAllBut(spared, limit) || !w.isSplit() && splitAt+limit > w.now && w.progressOfAllBut(spared, splitAt+limit-w.now)
 }
 
 // restartWithoutOne cuts all power, and keeps one replica away for a while.

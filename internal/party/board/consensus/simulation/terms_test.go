@@ -59,7 +59,7 @@ func TestWitnessedALiarCannotClimbToTheLastTerm(t *testing.T) {
 		w.runLoaded(10 * time.Second)
 		w.liar.crash()
 		w.progress()
-		if term := w.leader().status.Term; term > topTerm>>12 {
+		if term := w.leader().status.Term; term < 1<<39 || term > topTerm>>12 { // The first bound shows that its lies had some effect.
 			w.failf("the liar raised the term to %d", term)
 		}
 	})

@@ -249,6 +249,7 @@ func (w *world) hideSplit(lag int) {
 	w.keepWitnesses(1)
 }
 
+// The random seed 930830 found this.
 func TestWitnessedSplitIsResolvedThoughOneBranchLooksLikeAPrefix(t *testing.T) {
 	scenarioWith(t, 4, 1, func(w *world) {
 		w.hideSplit(2)

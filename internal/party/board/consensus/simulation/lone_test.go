@@ -1,0 +1,106 @@
+package simulation
+
+import (
+	"bytes"
+	"flag"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"hustings/internal/util/parallel"
+)
+
+// What docs/promises.md says of one liar among five.
+const (
+	longestHalt      = 30 * time.Second
+	longestExclusion = 80 * time.Second
+)
+
+var besideADeadOne = flag.Bool("dead", false, "in TestRandomLiesPauseVotingOnlyAsPromised, kill one honest replica too")
+
+// eachSeed runs a script for one in so many of the seeds that the flags name.
+func eachSeed(t *testing.T, oneIn uint64, script func(w *world)) {
+	t.Parallel()
+	var failed atomic.Uint64
+	count := (*seeds + oneIn - 1) / oneIn
+	parallel.Do(int(count), 1, func(lo, hi int) {
+		for seed := *firstSeed + uint64(lo); seed < *firstSeed+uint64(hi); seed++ {
+			w := newWorld(seed, 5, 7)
+			if err := catch(func() { script(w) }); err != nil && failed.Add(1) <= *maxFailures {
+				t.Errorf("seed %d: %v\nreplay with -run %s -first %d -seeds 1 -args -trace", seed, err, t.Name(), seed)
+			}
+		}
+	})
+	t.Logf("%d of %d seeds failed", failed.Load(), count)
+}
+
+// Nothing else goes wrong. Once the puppet is stopped, the others must go on by themselves.
+func TestRandomPuppetsLeaveNoSplit(t *testing.T) {
+	eachSeed(t, 1, func(w *world) {
+		w.startAll()
+		w.progress()
+		w.takeOverLeader().improvise(8)
+		if w.puppet = nil; !w.progressWithin(longestHalt) {
+			w.failf("no progress; split: %v", w.isSplit())
+		}
+	})
+}
+
+// The liar changes its plan as it likes, and one witness lies. The network fails only to let the liar lead.
+func TestRandomLiesPauseVotingOnlyAsPromised(t *testing.T) {
+	eachSeed(t, 10, func(w *world) {
+		w.randomizeMachines()
+		w.corrupt(pick(w, w.replicas...))
+		w.liars.witnesses = 1 << w.rand.IntN(len(w.witnesses))
+		w.startAll()
+		w.progress()
+		if w.run(time.Second); *besideADeadOne {
+			w.replica(w.others(w.liar)[0]).kill()
+		}
+		defer w.load(200 * ms)()
+		w.holdToPromises()
+		for end := w.now + 15*time.Second; w.now < end; w.run(w.upTo(pick(w, 300*ms, 5*time.Second))) {
+			pick(w, w.lie, w.misbehave, w.ignoreSome, w.playPuppet)()
+		}
+		if w.makeLiarLead(); w.leader() == w.liar && w.chance(0.3) {
+			w.replaceLiar().improvise(w.rand.IntN(4))
+		}
+		w.run(longestHalt)
+		w.progressWithin(longestExclusion) // The watch ends the run if this takes too long.
+	})
+}
+
+// holdToPromises watches from now on how long the honest replicas serve no new receipt, all together and each alone.
+func (w *world) holdToPromises() {
+	board, sizes, times := w.now, map[*replica]int64{}, map[*replica]time.Duration{}
+	var longest int64
+	var look func()
+	look = func() {
+		for _, r := range w.honest() {
+			if size := r.serves.lastVote(); size > sizes[r] || times[r] == 0 {
+				sizes[r], times[r] = size, w.now
+			}
+			if sizes[r] > longest {
+				longest, board = sizes[r], w.now
+			}
+			if w.now-times[r] > longestExclusion {
+				w.failf("replica %d has served nothing new for %v", r.id, longestExclusion)
+			}
+		}
+		if w.now-board > longestHalt {
+			w.failf("voting has paused for %v; split: %v", longestHalt, w.isSplit())
+		}
+		w.after(100*ms, look)
+	}
+	look()
+}
+
+// lastVote returns the log's size after the last entry that an honest replica proposed.
+func (s *state) lastVote() int64 {
+	for ; s != nil; s = s.parent {
+		if bytes.HasPrefix(s.batch.Data, []byte("batch")) {
+			return s.tree.N
+		}
+	}
+	return 0
+}

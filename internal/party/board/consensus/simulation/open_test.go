@@ -1,0 +1,32 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"hustings/internal/testkit/bugtest"
+)
+
+// These tests show bugs that are still open.
+
+// The liar reaches both pairs while they cannot hear each other, and gives each branch to some of the witnesses.
+func TestWitnessedALiarAndAPartitionLeaveNoSplit(t *testing.T) {
+	bugtest.Expect(t, "journal/liar-and-partition-split-the-log.md", "voting did not resume")
+	witnessed(t, func(w *world) {
+		w.corrupt(w.leader())
+		others := w.others(w.liar)
+		w.keepWitnesses(0)
+		w.liar.lies.withholds = true
+		w.linkOnlyByLiar(others[:2])
+		w.run(2 * time.Second)
+		w.liar.lies.misled = others[:2]
+		w.runLoaded(time.Second)
+		w.liar.crash()
+		w.keepWitnesses(7)
+		w.submit(w.latestHead(w.replica(others[0])), w.witnesses[:4]...)
+		w.submit(w.latestHead(w.replica(others[2])), w.witnesses[4:]...)
+		if w.partition(); !w.progressWithin(longestHalt) {
+			w.failf("voting did not resume")
+		}
+	})
+}
