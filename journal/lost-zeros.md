@@ -1,11 +1,14 @@
 # A later list without its leading zeros gave every member two votes
 
-**How it showed.** A spreadsheet saved the ids `000001` to `000005` as `1` to `5`. A restarted club took them for five new members and mailed each a second code, without a question. One person voted twice, and the result verified.
+**How it showed.** The review of the third release found it. A spreadsheet saved the ids `000001` to `000005` as `1` to `5`. A restarted club took them for five new members and mailed each a second code, without a question. One person voted twice, and the result verified.
 
 **Cause.** An import matched earlier members by id alone, and the search for duplicates saw only one file.
 
 **Fix.** `List.CompareNew` now compares each new row with the book. An id that differs only in its zeros is refused if the two members are alike, or if the earlier one is missing from the list and shares a name or an address. The second rule exists because the book's address may have been corrected since. Other likenesses get a warning. A club's restart names whom it adds or changes, and asks at a terminal. It waits five minutes for the answer, since the codes and the result wait behind it.
 
-**Tests.** `TestALaterListThatHasLostItsZerosGivesNobodyASecondSlot`, `TestANewRowIsComparedWithTheEarlierMembers` and `TestAClubsRestartSaysWhomItAddsAndAsks`.
+The first fix left a gap, which a reviewer of it found. A list whose ids had changed in any other way, as after a move to a new membership system, drew only warnings. A club with no terminal then gave everyone a second vote.
+Now a new row is refused if it has the name and address of an earlier member whom the list lacks, and who was not struck. Two people of one name and address must be listed together.
+
+**Tests.** `TestAListWithNewIdsGivesASecondSlotOnlyToAStruckMember`, `TestALaterListThatHasLostItsZerosGivesNobodyASecondSlot`, `TestANewRowIsComparedWithTheEarlierMembers` and `TestAClubsRestartSaysWhomItAddsAndAsks`.
 
 **Cost.** An import that adds members hashes every earlier member once more. I first meant to refuse every id that differs only in zeros, but ids are text, and `7` may be another person than `007`. With nothing else in common, that is a warning.

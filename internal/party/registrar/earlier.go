@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -46,10 +47,14 @@ func (m *merger) matchEarlier(o ImportOptions, owned int) error {
 			problems.Add(m.list.Line(i), "member %q was imported before with another name or address (%s): if the list is the newer, give --update", row.ID(), details(row))
 		}
 	}
-	duplicates, warnings := m.list.CompareNew(func(i int) bool { return !m.placed[i] }, m.rows)
+	var err error
+	duplicates, warnings := m.list.CompareNew(func(i int) bool { return !m.placed[i] }, m.rows, func(slot int) (struck bool) {
+		err = cmp.Or(err, m.book.db.EventsOf(slot, func(e store.Event) { struck = struck || State(e.Kind) == struckOut }))
+		return struck
+	})
 	m.nameAdditions()
 	m.notes = append(m.notes, warnings...)
-	return append(problems, duplicates...).Err()
+	return cmp.Or(err, append(problems, duplicates...).Err())
 }
 
 func (m *merger) nameAdditions() {

@@ -126,19 +126,32 @@ func TestANewRowIsComparedWithTheEarlierMembers(t *testing.T) {
 	o, _ := offline(t)
 	must(o.Import(list("007,Ann Lee,ann@example.org\n0A8,Bo Chan,\n"), registrar.ImportOptions{}))
 	for rows, want := range map[string]string{
-		"7,ANN LEE,ann@example.org\n":                             `"7" is likely a duplicate of "007"`,
-		"0007,Ann Lee,moved@example.org\n":                        `"0007" is likely a duplicate of "007"`,
-		"7,Ann Wed,ann@example.org\n":                             `"7" is likely a duplicate of "007"`,
-		"a8,Bo Chan,\n":                                           `"a8" is likely a duplicate of "0A8"`,
-		"7,Cy Diaz,cy@example.org\n":                              `warning: "7" may be a duplicate of "007"`,
-		"9,Ann Lee,ann@example.org\n":                             `warning: "9" may be a duplicate of "007"`,
-		"007,Ann Lee,ann@example.org\n7,Al Lee,ann@example.org\n": `line 3: member "7" (Al Lee, ann@example.org) is new.`,
+		"7,ANN LEE,ann@example.org\n":                              `"7" is likely a duplicate of "007"`,
+		"0007,Ann Lee,moved@example.org\n":                         `"0007" is likely a duplicate of "007"`,
+		"7,Ann Wed,ann@example.org\n":                              `"7" is likely a duplicate of "007"`,
+		"a8,Bo Chan,\n":                                            `"a8" is likely a duplicate of "0A8"`,
+		"7,Cy Diaz,cy@example.org\n":                               `warning: "7" may be a duplicate of "007"`,
+		"9,Ann Lee,ann@example.org\n":                              `"9" is likely a duplicate of "007"`,
+		"007,Ann Lee,ann@example.org\n9,Ann Lee,ann@example.org\n": `warning: "9" may be a duplicate of "007"`,
+		"007,Ann Lee,ann@example.org\n7,Al Lee,ann@example.org\n":  `line 3: member "7" (Al Lee, ann@example.org) is new.`,
 	} {
 		said := ""
 		_, err := o.Import(list(rows), registrar.ImportOptions{DryRun: true, Say: func(p members.Problem) { said += p.String() + "." }})
 		if wantText(t, fmt.Sprint(said, err), want); (err != nil) != strings.Contains(want, "likely") || strings.Contains(said, "warning") != strings.Contains(want, "warning") {
 			t.Errorf("%q: %s %v", rows, said, err)
 		}
+	}
+}
+
+func TestAListWithNewIdsGivesASecondSlotOnlyToAStruckMember(t *testing.T) {
+	o := newPoll(t, "M-1,Ann Lee,ann@example.org\nM-2,Bo Chan,bo@example.org\n").first
+	_, err := o.Import(list("1001,Ann Lee,ann@example.org\n1002,Bo Chan,bo@example.org\n"), registrar.ImportOptions{Update: true})
+	if wantText(t, fmt.Sprint(err), `"1001" is likely a duplicate of "M-1"`, `"1002" is likely a duplicate of "M-2"`); o.Len() != 2 {
+		t.Fatalf("2 members have %d slots", o.Len())
+	}
+	must(o.Strike(t.Context(), []string{"M-1"}))
+	if got := must(o.Import(list("1001,Ann Lee,ann@example.org\n"), registrar.ImportOptions{})); got.Added != 1 {
+		t.Errorf("a struck member cannot be added again: %+v", got)
 	}
 }
 

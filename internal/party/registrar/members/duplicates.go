@@ -109,12 +109,13 @@ func (l *List) isDuplicate(r *parsedRow) bool {
 // CompareNew looks for the same person among the rows that an import would add, and the members whom
 // earlier lists added. It judges as isDuplicate does. But an earlier member's details may have been
 // corrected since, so if the list lacks them, their id without its zeros needs only one detail beside it.
-func (l *List) CompareNew(isNew func(i int) bool, earlier []Row) (problems, warnings Problems) {
+// A row that is like a member whom the list lacks is taken for that member under a new id, unless they were struck.
+func (l *List) CompareNew(isNew func(i int) bool, earlier []Row, isStruck func(at int) bool) (problems, warnings Problems) {
 	if len(earlier) == 0 {
 		return nil, nil
 	}
 	// These hold, for the traits of the new rows, the earlier members who have them.
-	twins, alike := map[Key][]Row{}, map[likeness]Row{}
+	twins, alike, lacking := map[Key][]Row{}, map[likeness]Row{}, map[likeness]Row{}
 	var added []int
 	for i, row := range l.Rows {
 		if isNew(i) {
@@ -134,14 +135,17 @@ func (l *List) CompareNew(isNew func(i int) bool, earlier []Row) (problems, warn
 			// The order of the earlier members is secret, so it must not decide which is named.
 			if found, wanted := alike[hash]; wanted {
 				alike[hash] = max(found, row)
+				if _, listed := l.Find(row.ID()); !listed && !isStruck(at) {
+					lacking[hash] = max(lacking[hash], row)
+				}
 			}
 		}
 	}
 	for _, i := range added {
 		m := l.Rows[i].Member()
-		var likely, possible Row
+		var likely, renumbered, possible Row
 		for _, hash := range m.likenesses() {
-			possible = max(possible, alike[hash])
+			renumbered, possible = max(renumbered, lacking[hash]), max(possible, alike[hash])
 		}
 		for _, twin := range twins[KeyOf(unpadded(m.ID))] {
 			_, listed := l.Find(twin.ID())
@@ -151,10 +155,14 @@ func (l *List) CompareNew(isNew func(i int) bool, earlier []Row) (problems, warn
 				possible = max(possible, twin)
 			}
 		}
-		if likely != "" {
+		switch {
+		case likely != "":
 			problems.Add(l.Line(i), "%q is likely a duplicate of %q, who was imported before, and would get a second vote: "+
 				"a spreadsheet drops the zeros at the start of an id, so export the list again with its ids as text", m.ID, likely.ID())
-		} else if possible != "" {
+		case renumbered != "":
+			problems.Add(l.Line(i), "%q is likely a duplicate of %q, who was imported before with the same name and address, and would get a second vote: "+
+				"keep the earlier id, or list both if they are two people", m.ID, renumbered.ID())
+		case possible != "":
 			warnings.Add(l.Line(i), "warning: %q may be a duplicate of %q (%s), who was imported before; each gets a vote", m.ID, possible.ID(), possible.Member().Describe())
 		}
 	}
