@@ -19,6 +19,8 @@ import (
 	"hustings/internal/testkit/electiontest"
 )
 
+// -update saves editing by hand, and is off since a test that writes its own answers checks nothing. Turn it on after a change of format that
+// is meant. The gain was not measured, and no journal entry covers it.
 var update = flag.Bool("update", false, "make the test vectors afresh")
 
 const vectorsDir = "../docs/specification/vectors/"

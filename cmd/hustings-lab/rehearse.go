@@ -79,8 +79,12 @@ func settingsFlags(cmd *cobra.Command, s *rehearsal.Settings) {
 	flags.IntVar(&s.Quorum, "quorum", 0, "the replicas that must sign a receipt (default: a majority)")
 	flags.DurationVar(&s.MixerDeadline, "mixer-deadline", 0, "how long a silent mixer keeps its turn (default: a minute, and more for long lists)")
 	flags.DurationVar(&s.Patience, "patience", 0, "how long the log may stand still before the run fails (default: 5 minutes, and more for long lists)")
+	// --fresh-tls makes voters cost what real ones do: a handshake is 60% of an intake node's time. It is off since the generators then need more
+	// cores too. Turn it on to size servers. See journal/cost-per-voter.md.
 	flags.BoolVar(&s.FreshTLS, "fresh-tls", false, "use TLS with every server, on connections that no two voters share")
 	flags.Float64Var(&s.NewDevices, "new-devices", s.NewDevices, "the `share` of voters who start at the link in their letter, with an empty cache")
+	// --downloads shows whether readers slow voters, and is off since a workload describes voters alone. Turn it on to choose --read-rate. The
+	// gain was not measured. See journal/floods.md.
 	flags.IntVar(&s.Downloads, "downloads", 0, "the number of readers who download the log while the poll is open")
 }
 
@@ -88,6 +92,8 @@ func optionsFlags(cmd *cobra.Command, o *rehearsal.Options, reportFile *string) 
 	flags := cmd.Flags()
 	flags.StringVar(&o.Dir, "dir", "", "the `folder` for the nodes' data, the history and the record")
 	flags.StringVar(reportFile, "report", "", "the `file` for the report (default: report.json in the folder)")
+	// --save saves the poll's time in each later run: one from a saved poll of a million voters took 29 s on test-small. It is off since it gives
+	// no result. Turn it on to mix one poll under many faults. See journal/rehearsal.md.
 	flags.BoolVar(&o.Save, "save", false, "stop before the close, so that --from can mix this poll again and again")
 	flags.StringVar(&o.From, "from", "", "copy the poll saved in this `folder`, and only close and mix it")
 	cli.Require(cmd, "dir")
@@ -197,6 +203,8 @@ func newPlayCommand() *cobra.Command {
 		},
 	}
 	optionsFlags(cmd, &options, &reportFile)
+	// --record keeps a record to check later, and is off since one of 6 million ballots takes gigabytes. Turn it on to try a checker. The gain was
+	// not measured, and no journal entry covers it.
 	cmd.Flags().BoolVar(&options.Export, "record", false, "also copy the public record to DIR/record, on the machine that writes the report")
 	return cmd
 }

@@ -65,6 +65,8 @@ on that device.`,
 		},
 	}
 	source.addFlags(cmd)
+	// --json gives stable fields, and is off since people read plain text. Turn it on for a script. The gain was not measured, and no journal
+	// entry covers it.
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the fingerprint and the marks as JSON")
 	return cmd
 }

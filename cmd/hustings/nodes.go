@@ -52,8 +52,14 @@ func newBoardCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.IntVar(&readMiB, "read-rate", board.DefaultReadRate>>20, "the `MiB` a second of the record that the public may download until the poll closes; about 40% of the link, since it paces the voting page too")
 	flags.StringVar(&options.Page, "page", "", "the election's voting page, a `file` from hustings page, if this release has another")
+	// --without lets the board go on after replicas are lost for good, and is off since they may be the only holders of saved ballots. Turn it on
+	// only when their disks cannot be recovered. The gain was not measured. See journal/rejoin.md.
 	flags.IntSliceVar(&without, "without", nil, "go on without the replicas with these `numbers`, which are gone for good")
+	// --resolve-split ends the halt of a split log, and is off since the discarded branch may have receipts. Turn it on only when the status
+	// reports a split. The gain was not measured. See journal/lying-replica.md.
 	flags.IntVar(&liar, "resolve-split", 0, "choose one branch of a split log, without the replica with this `number`")
+	// --accept-risk ends a wait for parties that will not return, and is off since the board may then go on from a log that lacks saved ballots.
+	// Turn it on for one start, once they have proved unrecoverable. The gain was not measured. See journal/rejoin.md.
 	flags.BoolVar(&options.AcceptRisk, "accept-risk", false, "restart without the mixers and issuers that do not answer, and accept the risk that --without or --resolve-split states")
 	cmd.MarkFlagsMutuallyExclusive("without", "resolve-split")
 	return cmd

@@ -23,6 +23,8 @@ type Machine struct {
 	// Downloads gives it a share of those who download the record.
 	Downloads bool `json:"downloads,omitempty"`
 	// Nginx makes it one of the hosts of the voting page, which it serves with nginx.
+	// Turning it on takes the page's load off the replicas, for a rehearsal of static hosts. It is off since it needs nginx. The gain was not
+	// measured by itself. See journal/new-devices.md.
 	Nginx bool `json:"nginx,omitempty"`
 }
 

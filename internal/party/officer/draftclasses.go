@@ -14,7 +14,9 @@ type draftClass struct {
 	ID    string `toml:"id"`
 	Title string `toml:"title"`
 	// Weight is nil if the file leaves it out, which is not the same as 0.
-	Weight    *int `toml:"weight"`
+	Weight *int `toml:"weight"`
+	// OpenVotes allows a box of fewer than 20 members. It is off since such a box keeps little secret. Turn it on if those members accept that.
+	// The gain was not measured. See journal/classes.md.
 	OpenVotes bool `toml:"open_votes"`
 }
 
