@@ -6,6 +6,8 @@
 
 **Fix.** The book now records the address of each mail that was taken, and gives the mailer a recent one, outside the sender's domain if it can. Only that address's acceptance counts, since it may itself have died.
 
-**Tests.** `TestTwoDeadAddressesInOneBatchGetLetters`.
+That first fix left the bug's own test failing, since its server refuses only after the text, where naming a good address shows nothing. If a mailing ends with two to four such refusals, the mailer now sends the sender one whole mail. If that is taken, the refusals count against the members.
 
-**Cost.** One address more for each mail in the database. If the server has never taken a member's mail, or refuses only after the whole text, dead addresses still look like a limit on the sender. `roll letters --member` serves those.
+**Tests.** `TestTwoDeadAddressesInOneBatchGetLetters` and `TestOnlyAServerThatStillTakesMailFailsTheLastFewMembers`.
+
+**Cost.** One address more for each mail in the database, and now and then a mail to the sender. If the server has never taken a member's mail, or refuses five in a row after the whole text, dead addresses still look like a limit on the sender. `roll letters --member` serves those.

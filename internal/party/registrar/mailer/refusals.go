@@ -5,8 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/mail"
+	"slices"
 	"strings"
+	"time"
 )
 
 // A server words a refusal of the sender, such as an hourly limit, as it likes, and often
@@ -22,6 +25,7 @@ type doubted[T any] struct {
 	*Failure
 	// begun is the number of offers that had been begun when it came.
 	begun int64
+	at    stage
 }
 
 // HavingTaken returns the same server, which has taken mail for some addresses in earlier mailings.
@@ -64,7 +68,7 @@ func (m *mailing[T]) weighRefusal(ctx context.Context, c *connection, j *job[T],
 		return m.done(j.tag, outcome)
 	}
 	m.mu.Lock()
-	m.doubted = append(m.doubted, doubted[T]{j.tag, outcome, m.begun.Load()})
+	m.doubted = append(m.doubted, doubted[T]{j.tag, outcome, m.begun.Load(), at})
 	run := len(m.doubted)
 	m.mu.Unlock()
 	if run >= maxDoubted {
@@ -99,10 +103,21 @@ func (m *mailing[T]) stopForSender(more ...doubted[T]) (err error) {
 	return err
 }
 
-// settleDoubted ends a mailing. One last refusal is likely to be the member's, and several are not.
-func (m *mailing[T]) settleDoubted() error {
-	if len(m.doubted) == 1 {
-		return m.done(m.doubted[0].tag, m.doubted[0].Failure)
+// settleDoubted ends a mailing. One last refusal is likely to be the member's. Several are only if they came
+// after the text, and the server has taken members' mail before, and now takes a whole mail for the sender.
+func (m *mailing[T]) settleDoubted(ctx context.Context) error {
+	early := slices.ContainsFunc(m.doubted, func(d doubted[T]) bool { return d.at != sent })
+	if len(m.doubted) > 1 && (early || m.takenBefore == "" || !m.takesMail(ctx)) {
+		return m.stopForSender()
 	}
-	return m.stopForSender()
+	return m.noteTaken(m.lastTaken, math.MaxInt64)
+}
+
+// takesMail sends the sender a mail. Naming a recipient shows nothing of a server that refuses only after the text.
+func (m *mailing[T]) takesMail(ctx context.Context) bool {
+	c := &connection{Server: m.Server}
+	defer c.quit()
+	check := Mail{To: m.from.Address, Subject: "A check of the mail server", Body: "The mail server refused a few members' mails. This one shows that it still takes others. You can delete it.\n"}
+	_, refusal := c.offer(ctx, check.To, check.encode(m.from, time.Now()))
+	return refusal == nil
 }

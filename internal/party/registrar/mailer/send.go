@@ -86,7 +86,7 @@ func Send[T any](ctx context.Context, s *Server, mails iter.Seq2[T, Mail], done 
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return m.settleDoubted()
+	return m.settleDoubted(ctx)
 }
 
 // dispatch hands out mails that are due again, and otherwise new ones, until each has an outcome.

@@ -230,6 +230,24 @@ func TestALimitOnTheSenderCountsAgainstNoMember(t *testing.T) {
 	}
 }
 
+func TestOnlyAServerThatStillTakesMailFailsTheLastFewMembers(t *testing.T) {
+	// Each server refuses the commands that begin so. The first two refuse only the two members.
+	for refuses, want := range map[string]int{"RCPT TO:<m": 2, ". <m": 2, "RCPT": 0, ". ": 0} {
+		s := &script{answer: func(_ *script, _ int, line string) string { return when(strings.HasPrefix(line, refuses), "550 no") }}
+		server := must(New(Config{URL: s.start(t), From: "vote@example.org", Rate: 1e4, Connections: 1}))
+		failed := 0
+		err := Send(t.Context(), server.HavingTaken([]string{"earlier@example.net"}), slices.All(some(2)), func(_ int, f *Failure) error {
+			if !f.Later {
+				failed++
+			}
+			return nil
+		})
+		if failed != want || errors.Is(err, ErrQuota) != (want == 0) {
+			t.Errorf("with %q refused, %d members were given up: %v", refuses, failed, err)
+		}
+	}
+}
+
 func TestARunOfUnknownMailboxesDoesNotStopAMailing(t *testing.T) {
 	s := &script{answer: func(_ *script, _ int, line string) string {
 		return when(strings.HasPrefix(line, "RCPT TO:<m1") || strings.HasPrefix(line, "RCPT TO:<m2"), "550 no such user")
