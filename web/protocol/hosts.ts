@@ -1,5 +1,9 @@
 /** The rule that no other server has an intake node's host (manifest.md, "Hosts"). */
-import type { Manifest } from "./manifest.ts";
+
+/** The parts of a manifest that the rule reads. */
+type Servers = Readonly<Record<"replicas" | "issuers" | "intakes" | "mixers", readonly unknown[]>> & {
+  readonly intake_addresses?: readonly string[];
+};
 
 const OCTET = "(?:25[0-5]|2[0-4]\\d|1\\d\\d|[1-9]?\\d)";
 const PLAIN_URL = new RegExp(
@@ -15,7 +19,7 @@ export function hostOf(url: string): string | undefined {
 }
 
 /** Reports whether a server that is no intake node may have a URL. */
-export function isApart({ intake_addresses, replicas, issuers, intakes, mixers }: Manifest, url: string): boolean {
+export function isApart({ intake_addresses, replicas, issuers, intakes, mixers }: Servers, url: string): boolean {
   if (!intake_addresses) return true;
   const host = hostOf(url);
   const isClub = [replicas, issuers, intakes, mixers].every((role) => role.length === 1);
