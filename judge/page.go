@@ -171,7 +171,7 @@ func (p *page) load(ctx context.Context, id string, code voter.Code) (issuer str
 		together(news)
 	}
 	persist(ctx, func() bool { // the press on Cast
-		canVote := p.gather(ctx, &p.replicas, 1, "/can-vote?election="+id) != nil
+		canCast := p.gather(ctx, &p.replicas, 1, "/can-cast?election="+id) != nil
 		second := make(chan []reply, 1)
 		go func() { second <- p.gather(ctx, &p.issuers, 2, news) }()
 		heard := p.gather(ctx, &p.replicas, 1, news)
@@ -182,7 +182,7 @@ func (p *page) load(ctx context.Context, id string, code voter.Code) (issuer str
 		} else if p.gather(ctx, &p.replicas, 2, news) == nil {
 			return false
 		}
-		return canVote || hasLastCall(heard[0].body)
+		return canCast || hasLastCall(heard[0].body)
 	})
 	return issuer
 }
