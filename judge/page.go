@@ -202,15 +202,20 @@ func inRandomOrder(hosts []string) []string {
 	return hosts
 }
 
+// links returns the hosts in a member's letter.
+func (l *load) links(slot int) []string {
+	n := len(l.hosts)
+	others := except(l.hosts, l.hosts[slot%n])
+	return []string{l.hosts[slot%n], others[slot/n%(n-1)], others[(slot/n+1)%(n-1)]}
+}
+
 // visit loads the page over new connections, and then votes. It never gives up.
 func (l *load) visit(codes []voter.Code, t0 float64) {
 	ctx, leave := context.WithCancel(l.ctx)
 	defer leave()
 	p := &page{client: l.newBrowser(ctx), issuers: inRandomOrder(l.issuers)}
-	slot, n := codes[0].Slot, len(l.hosts)
-	others := except(l.hosts, l.hosts[slot%n])
 	note := "page no-answer"
-	if home := p.follow(ctx, []string{l.hosts[slot%n], others[slot/n%(n-1)], others[(slot/n+1)%(n-1)]}); home != "" {
+	if home := p.follow(ctx, l.links(codes[0].Slot)); home != "" {
 		p.replicas = append([]string{home}, except(inRandomOrder(l.hosts), home)...)
 		if issuer := p.load(ctx, l.e.ID.String(), codes[0]); ctx.Err() == nil { // An index of -1 is voter.AnyNode.
 			note = l.claimAndCast(l.crowd[0][codes[0].Class].Device(p.client), codes, "visitor", slices.Index(l.issuers, issuer), voter.AnyNode)
