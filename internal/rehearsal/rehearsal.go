@@ -22,11 +22,14 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/rehearsal/host"
 	"hustings/internal/rehearsal/report"
 	"hustings/internal/rehearsal/workload"
+	"hustings/internal/server/partykey"
 )
 
 // The files and folders that a machine leaves.
@@ -83,7 +86,7 @@ func Rehearse(ctx context.Context, w *workload.Workload, counts workload.Counts,
 		here := Machine{Host: loopback, Nodes: counts.Nodes(), Voters: true, Checker: true}
 		plan, err = Prepare(dir, w, Machines{here}, s, ports.next)
 	} else {
-		plan, err = copyPlan(dir, filepath.Join(o.From, planFolder), w, ports.next)
+		plan, err = copyPlan(dir, filepath.Join(o.From, planFolder), w, &ports)
 	}
 	if err != nil {
 		return nil, err
@@ -124,8 +127,8 @@ func clearEarlierRun(o Options) error {
 	return nil
 }
 
-// copyPlan copies a saved plan, and gives it new ports and the faults of w.
-func copyPlan(to, from string, w *workload.Workload, nextPort func() (int, error)) (*Plan, error) {
+// copyPlan copies a saved plan, and gives it new ports and the faults of w. Intake nodes keep their ports, which the manifest fixes.
+func copyPlan(to, from string, w *workload.Workload, ports *reservations) (*Plan, error) {
 	if err := host.CopyFolder(to, from); err != nil {
 		return nil, fmt.Errorf("copy %s: %w", from, err)
 	}
@@ -137,14 +140,43 @@ func copyPlan(to, from string, w *workload.Workload, nextPort func() (int, error
 		return nil, err
 	}
 	plan.workload.Faults = w.Faults
-	return plan, plan.place(nextPort)
+	saved := plan.network
+	for _, link := range plan.election.IntakeAddresses {
+		if err := ports.keep(link); err != nil {
+			return nil, fmt.Errorf("the saved poll needs %s for an intake node: %w", link, err)
+		}
+	}
+	if err := plan.place(ports.next); err != nil {
+		return nil, err
+	}
+	for who := range plan.network.Nodes {
+		if who.Role == election.Intake && plan.election.IntakeAddresses != nil {
+			plan.network.Nodes[who] = saved.Nodes[who]
+		}
+		key, err := partykey.Load(plan.keyDir(who))
+		if err != nil {
+			return nil, err
+		}
+		plan.network.Sign(who, key.Signing())
+	}
+	return plan, plan.save()
 }
 
 // reservations holds free loopback ports.
 type reservations []io.Closer
 
-func (r *reservations) next() (int, error) {
-	port, reservation, err := host.Reserve()
+func (r *reservations) next() (int, error) { return r.hold(host.Reserve()) }
+
+// keep holds the port of a URL.
+func (r *reservations) keep(link string) error {
+	port, err := strconv.Atoi(link[strings.LastIndexByte(link, ':')+1:])
+	if err == nil {
+		_, err = r.hold(host.ReservePort(port))
+	}
+	return err
+}
+
+func (r *reservations) hold(port int, reservation io.Closer, err error) (int, error) {
 	if err == nil {
 		*r = append(*r, reservation)
 	}

@@ -23,8 +23,11 @@ func awaitStop(*os.Process) { time.Sleep(20 * time.Millisecond) }
 
 // Reserve picks a free loopback port. This system cannot hold it for another
 // process, so a third could take it first.
-func Reserve() (int, io.Closer, error) {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+func Reserve() (int, io.Closer, error) { return ReservePort(0) }
+
+// ReservePort is Reserve for a port that was used before.
+func ReservePort(port int) (int, io.Closer, error) {
+	l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: port})
 	if err != nil {
 		return 0, nil, err
 	}
