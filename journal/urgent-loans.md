@@ -1,10 +1,17 @@
-# What the relay lost with the columns
+# A test of the relay was loosened when the columns went
 
 A mixer used to lend its columns from memory, and kept its uplink for the next mixer meanwhile. With columns gone nothing lent urgently, nothing asked for a batch of borrowed chunks, and with
-pairs gone nothing fetched at the lowest priority. That code is deleted.
+pairs gone nothing fetched at the lowest priority. That code was deleted, with `TestPriorityLastWaitsForIdleLinks`.
 
-`TestCascade` had been making the urgent loans itself, so it would have gone on passing on a path that no mixer takes. It now publishes lists as a mixer does. That shows a cost of dropping columns:
-on simulated links of 1 Gbit/s a hop takes 1.02 to 1.25 s for a list that the link carries in 0.54 s, since the maker's uplink also serves the other nodes. Every list is on every node after 8.2 s,
-where the old limit was 6.6. The test's floors now count each list twice on its maker's uplink. Its margin of a half, its limit on the shares, and its demand that no chunk comes twice are unchanged.
+**How it showed.** `TestCascade` then missed its limits: on simulated links of 1 Gbit/s a hop took 1.0 to 1.25 s for a list that the link carries in 0.54 s. Its floors were doubled, and that was put down to the
+columns. A second engineer checked the new test by breaking the relay in four ways. The old test caught all four. The new one missed three: a hop at normal priority, a receiver that goes on with other downloads,
+and a server that never holds a request back.
 
-`TestAHopKeepsItsLinkThroughADipButNotWhileItCrawls` keeps its figures, and now looks at the receiver, which still keeps its link for a hop. `TestPriorityLastWaitsForIdleLinks` went with its subject.
+**Cause.** The delay came from the deleted reservation of the uplink, and not from the columns. Without it, the priority that remained had no effect on a hop.
+
+**Fix.** A mixer reserves its uplink for the next mixer when it publishes its output. Nothing is lent from memory, and nothing leaves before the attempt is logged. `TestCascade` and
+`TestAHopKeepsItsLinkThroughADipButNotWhileItCrawls` have their old limits again.
+
+**Cost.** As in the third release, a next mixer that fetches at a crawl can keep the other nodes from that uplink for about half of the time.
+
+**What remains.** The test shrinks chunks and links 16 times. At full size (`-shrink 1`) every list is everywhere after 7.4 s, and the limit is 6.6, as in the third release. That is a miss of speed on simulated links, and nothing was tuned for it.

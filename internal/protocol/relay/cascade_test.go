@@ -28,8 +28,11 @@ func TestCascade(t *testing.T) {
 			nd.swarm.Prefetch(election.Blob{Rows: *listChunks, RowSize: election.ChunkSize})
 		}
 		oneList, seed := nodes[0].up.timeFor(*listChunks*chunkBytes), byte(0)
-		publish := func(nd *node, chunks int) (hashes []election.Hash) {
+		publish := func(nd *node, chunks int, priority Priority) (hashes []election.Hash) {
 			seed++
+			if priority == First {
+				nd.server.Reserve(t.Context(), chunks*chunkBytes)
+			}
 			for data := range slices.Chunk(noise(seed, chunks*chunkBytes), chunkBytes) {
 				hashes = append(hashes, must(nd.store.Offer(data)))
 			}
@@ -47,14 +50,13 @@ func TestCascade(t *testing.T) {
 
 		began, lists := time.Now(), []election.Hash(nil)
 		for i := range mixers - 1 {
-			handed, list := time.Now(), publish(nodes[i], *listChunks)
+			handed, list := time.Now(), publish(nodes[i], *listChunks, First)
 			nodes[i+1].swarm.From(nodes[i].Peer).At(First).Want(t.Context(), list...)
-			// The maker's uplink carries the list twice: to the next mixer, and once for all the other nodes.
-			within("one hop", handed, 2*oneList, list, nodes[i+1])
+			within("one hop", handed, oneList, list, nodes[i+1])
 			lists = append(lists, list...)
 		}
-		lists = append(lists, publish(nodes[mixers-1], *listChunks)...)
-		within("every list on every node", began, (2*(mixers-1)+1)*oneList, lists, nodes...)
+		lists = append(lists, publish(nodes[mixers-1], *listChunks, Normal)...)
+		within("every list on every node", began, (mixers+1)*oneList, lists, nodes...)
 
 		began = time.Now()
 		var shares []election.Hash
@@ -62,7 +64,7 @@ func TestCascade(t *testing.T) {
 			nd.swarm.Prefetch()
 		}
 		for _, nd := range nodes[:mixers] {
-			shares = slices.Concat(shares, publish(nd, *listChunks/2))
+			shares = slices.Concat(shares, publish(nd, *listChunks/2, Normal))
 		}
 		within("every share on the replicas and the checker", began, mixers*oneList/2, shares, nodes[mixers:]...)
 

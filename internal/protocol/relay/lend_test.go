@@ -77,25 +77,27 @@ func TestABorrowerGetsNothingThatLacksItsDigest(t *testing.T) {
 func TestAHopKeepsItsLinkThroughADipButNotWhileItCrawls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := link{window: window{size: 5 << 20}}
-		l.receiving.expect(time.Minute)
-		// crawl takes in a hundredth of what the link carries, and returns how often other downloads could start.
-		crawl := func(tenths int) (started int) {
+		l.reserve(1 << 30)
+		// crawl asks for a hundredth of what the link carries, and returns how often others were served.
+		crawl := func(tenths int) (served int) {
 			for range tenths {
 				time.Sleep(100 * time.Millisecond)
-				if l.noteUrgent(25 << 10); l.mayFetch(true) {
-					started++
+				if l.maySend(First, 25<<10); l.maySend(Normal, 1) {
+					served++
 				}
 			}
-			return started
+			return served
 		}
-		if started := crawl(30); started > 0 {
-			t.Errorf("others started %d times in a dip of 3 s", started)
+		if served := crawl(30); served > 0 {
+			t.Errorf("others were served %d times in a dip of 3 s", served)
 		}
-		if started := crawl(400); started < 150 || started > 250 {
-			t.Errorf("others started %d times of 400 beside a hop that crawls", started)
+		if served := crawl(400); served < 150 || served > 250 {
+			t.Errorf("others were served %d times of 400 beside a hop that crawls", served)
 		}
-		if !l.mayFetch(false) {
-			t.Error("a hop that has ended keeps the link")
+		l.reserve(1)
+		l.recall(1<<30 + 1)
+		if crawl(10) < 10 {
+			t.Error("a reservation that has ended keeps the link")
 		}
 	})
 }

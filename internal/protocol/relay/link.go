@@ -8,7 +8,7 @@ type Priority int
 // The priorities.
 const (
 	// First is for data that everything else waits for. While it flows, the receiver
-	// starts no other download.
+	// starts no other download, and its maker no other upload.
 	First Priority = 0
 	// Normal is the priority of a Swarm's own methods.
 	Normal Priority = 3
@@ -30,16 +30,22 @@ const (
 
 // link divides a node's bandwidth between the priorities.
 //
-// While a node receives urgent data, it downloads nothing else. It also slows its uploads to
-// below the rate of that download. The requests and acknowledgements for the data leave on
-// the uplink, so a queue there would slow it too.
+// While a node sends urgent data, it uploads nothing else. It also slows its downloads to
+// below the rate of that upload. The requests and acknowledgements for the data arrive on
+// the downlink, so a queue there would slow it too. The node that receives the data does
+// the same with the directions reversed.
 type link struct {
 	// window is that of the node's downloads. It is also the only measure of the link's speed.
 	window
-	receiving direction
+	sending, receiving direction
+	// owed is the number of bytes that were reserved as urgent and not yet asked for. It
+	// bounds how long a peer can keep the uplink.
+	owed int
+	// reserved is the number of urgent bytes in the reservations that stand.
+	reserved int
 }
 
-// direction is the state of the urgent data that flows to a node.
+// direction is one way in which urgent data may be flowing.
 type direction struct {
 	// It is flowing until the earlier of these.
 	until, credit time.Time
@@ -57,8 +63,16 @@ func (d *direction) expect(length time.Duration) {
 	}
 }
 
-func (l *link) noteUrgent(bytes int) {
-	d, now := &l.receiving, time.Now()
+func (d *direction) allowsOpposite() bool { return !d.flowing() || d.opposite > 0 }
+
+func (d *direction) noteOpposite(bytes int) {
+	if d.flowing() {
+		d.opposite -= bytes
+	}
+}
+
+func (l *link) noteUrgent(d *direction, bytes int) {
+	now := time.Now()
 	if left := d.credit.Sub(now); left > 0 {
 		d.credit = now.Add(min(left+l.timeFor(urgentCredit*bytes), maxCredit))
 	} else if -left >= retryAfter {
@@ -68,18 +82,39 @@ func (l *link) noteUrgent(bytes int) {
 	d.opposite = min(d.opposite+int(relayShare*float64(bytes)), l.size/4)
 }
 
+// reserve keeps the uplink for urgent bytes that a peer is about to ask for.
+func (l *link) reserve(bytes int) {
+	l.owed, l.reserved = l.owed+bytes, l.reserved+bytes
+	l.sending.expect(l.timeFor(bytes))
+}
+
+// recall ends a reservation of urgent bytes, whether or not they were asked for.
+func (l *link) recall(bytes int) {
+	if l.reserved -= bytes; l.reserved == 0 {
+		l.sending.until = time.Time{}
+	}
+	l.owed = min(l.owed, l.reserved)
+}
+
 // maySend reports whether the node should serve a request for so many bytes now.
 func (l *link) maySend(priority Priority, bytes int) bool {
-	if priority == First || !l.receiving.flowing() {
-		return true
-	}
-	if l.receiving.opposite <= 0 {
+	switch {
+	case priority == First && l.owed > 0:
+		l.noteUrgent(&l.sending, bytes)
+		if l.owed = max(l.owed-bytes, 0); l.owed == 0 {
+			l.sending.until = time.Now().Add(min(l.timeFor(bytes), queueTarget)) // The last pieces are still on their way.
+		}
+	case priority == First:
+	case l.sending.flowing() || !l.receiving.allowsOpposite():
 		return false
+	default:
+		l.receiving.noteOpposite(bytes)
 	}
-	l.receiving.opposite -= bytes
 	return true
 }
 
 // mayFetch reports whether the node should ask for a piece that is not urgent,
 // given whether it still lacks urgent ones.
-func (l *link) mayFetch(lacksUrgent bool) bool { return !lacksUrgent || !l.receiving.flowing() }
+func (l *link) mayFetch(lacksUrgent bool) bool {
+	return (!lacksUrgent || !l.receiving.flowing()) && l.sending.allowsOpposite()
+}
