@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"hustings/internal/protocol/election"
@@ -111,15 +110,13 @@ func (c *Client) FindReceipt(ctx context.Context, credential CredentialKey) (*Re
 // there is none, so it returns nil only if a majority of replicas say so and no
 // other shows one.
 func (c *Client) FindClaim(ctx context.Context, slot int) (*Receipt, error) {
-	var unclaimed atomic.Int64
 	receipt, err := boardapi.Get(ctx, c.board, fmt.Sprint("/slot/", slot), 2*record.MaxReceiptSize, func(data []byte) (*Receipt, error) {
 		var status boardapi.SlotStatus
 		if err := json.Unmarshal(data, &status); err != nil {
 			return nil, err
 		}
 		if status.Receipt == "" {
-			unclaimed.Add(1)
-			return nil, errors.New("the replica has no claim for this slot")
+			return nil, record.Problemf(record.NotFound, "the replica has no claim for this slot")
 		}
 		receipt, err := c.board.Receipt([]byte(status.Receipt))
 		if err != nil {
@@ -131,7 +128,7 @@ func (c *Client) FindClaim(ctx context.Context, slot int) (*Receipt, error) {
 		}
 		return receipt, nil
 	})
-	if err != nil && unclaimed.Load() >= int64(election.Majority(len(c.e.Replicas))) {
+	if errors.Is(err, boardapi.ErrNone) {
 		return nil, nil
 	}
 	return receipt, err

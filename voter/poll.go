@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/util/hedge"
 	"hustings/internal/util/wait"
 )
@@ -22,10 +24,10 @@ var ErrNotSent = errors.New("no ballot can be saved now")
 // still says what the member was shown: the result of Client.Wording for a language.
 func (w *Wallet) Expect(shown *Wording, language string) { w.shown, w.language = shown, language }
 
-// awaitPoll returns once two replicas have said how the poll stands, and reports whether its last
-// call has passed. Before a claim it also waits until a ballot could follow: a secret that is
+// awaitPoll returns the poll's phase, once two replicas have said how it stands.
+// Before a claim it also waits until a ballot could follow: a secret that is
 // lost between the two is a lost vote, so that time must not last as long as an outage.
-func (w *Wallet) awaitPoll(ctx context.Context, claiming bool) (closing bool, err error) {
+func (w *Wallet) awaitPoll(ctx context.Context, claiming bool) (election.Phase, error) {
 	var last error
 	for rounds := new(hedge.Rounds); ctx.Err() == nil; {
 		next := time.After(rounds.Gap())
@@ -37,11 +39,11 @@ func (w *Wallet) awaitPoll(ctx context.Context, claiming bool) (closing bool, er
 		if err == nil {
 			switch phase := phaseAfter(entries); {
 			case phase < election.Voting:
-				return false, &Refusal{Reason: TooEarly, Message: "the poll is not open yet"}
+				return phase, &Refusal{Reason: TooEarly, Message: "the poll is not open yet"}
 			case w.shown != nil && !reflect.DeepEqual(w.client.e.Wording(entries, w.language), w.shown):
-				return false, ErrChanged
+				return phase, ErrChanged
 			case outage == nil || phase > election.Closing: // After the close, the nodes say what became of the vote.
-				return phase > election.Voting, nil
+				return phase, nil
 			}
 			err = outage
 		}
@@ -50,7 +52,7 @@ func (w *Wallet) awaitPoll(ctx context.Context, claiming bool) (closing bool, er
 		}
 		wait.For(ctx, next)
 	}
-	return false, fmt.Errorf("%w: %w (the last answers: %s)", ErrNotSent, context.Cause(ctx), printable(fmt.Sprint(last)))
+	return 0, fmt.Errorf("%w: %w (the last answers: %s)", ErrNotSent, context.Cause(ctx), printable(fmt.Sprint(last)))
 }
 
 // phaseAfter returns the phase that the entries about a poll lead to: Setup, Voting, Closing or Mixing.
@@ -67,4 +69,31 @@ func phaseAfter(entries []election.Entry) election.Phase {
 		}
 	}
 	return phase
+}
+
+// refuseAfterClose says why a secret can get no credential in a poll that has closed, whose issuers may be gone.
+// It returns nil if the secret has claimed the slot, or if the replicas cannot tell.
+func (w *Wallet) refuseAfterClose(ctx context.Context, secret Secret) error {
+	switch claim, own, unknown := w.findClaim(ctx, secret); {
+	case own || unknown != nil:
+		return nil
+	case claim != nil:
+		return &TakenError{Earlier: claim}
+	}
+	return &Refusal{Reason: TooLate, Message: "the poll has closed, and nobody has used your codes"}
+}
+
+// castAfterClose is Cast for a poll that has closed. Its intake nodes may be gone, so it first asks the
+// replicas what became of the credential.
+func (c *Client) castAfterClose(ctx context.Context, ballot *Ballot) (*Receipt, error) {
+	receipt, err := c.FindReceipt(ctx, ballot.Credential)
+	switch {
+	case errors.Is(err, boardapi.ErrNone):
+		return nil, &Refusal{Reason: TooLate, Message: "the poll has closed, and the board holds no ballot of yours"}
+	case err != nil:
+		return c.Cast(ctx, ballot, AnyNode)
+	case !bytes.Equal(receipt.Entry, c.e.Encode(ballot)):
+		return nil, &TakenError{Earlier: receipt}
+	}
+	return receipt, nil
 }
