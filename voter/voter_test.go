@@ -192,6 +192,9 @@ func TestRestartedIssuersSignTheSameAndNothingElse(t *testing.T) {
 	for i := range b.Issuers {
 		b.Restart(election.Issuer, i)
 	}
+	for i := range b.Issuers {
+		b.Wipe(election.Issuer, i)
+	}
 	if _, err := b.Obtain(b.ctx, b.claim(codes), 0); !errors.As(err, new(*voter.TakenError)) {
 		t.Errorf("a second claim gave %v", err)
 	}

@@ -149,7 +149,9 @@ test("a clerk corrects an address, replaces the code, and sends the new one", as
   await shows(letter, code);
   assert.ok(await letter.locator("img").evaluate((qr: HTMLImageElement) => qr.decode().then(() => qr.naturalWidth)));
   await page.reload();
-  await page.getByRole("row", { name: /A letter with replacement code 1 was written. Open the letter Quinn/ }).waitFor();
+  await page
+    .getByRole("row", { name: /A letter with replacement code 1 was written. Open the letter Quinn/ })
+    .waitFor();
   assert.doesNotMatch(await page.content(), CODE);
   await inspect(page, "desk-member");
   assert.match((await club.roll("list", "--member", "007")).stdout, /cancelled .* \(Quinn\)/);

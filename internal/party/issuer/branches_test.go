@@ -128,9 +128,11 @@ func TestIssuersSignNothingThatTheyCannotStore(t *testing.T) {
 		b.Check(os.MkdirAll(filepath.Join(b.headFile(i), "in the way"), 0o700))
 	}
 	b.show(b.after(earlier, claim), everyone...)
+	b.stalls = true
 	if _, shares := b.credential(r, claim); shares > 0 {
 		t.Errorf("%d issuers signed", shares)
 	}
+	b.stalls = false
 	for _, i := range everyone {
 		b.Check(os.RemoveAll(b.headFile(i)))
 	}

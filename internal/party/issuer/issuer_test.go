@@ -109,7 +109,7 @@ func TestAForkYieldsNoMoreCredentialsThanSlots(t *testing.T) {
 	b := newLyingBoard(t, electiontest.Config{})
 	requests := []*blindsig.Request{b.request(), b.request(), b.request()}
 	for i, issuers := range [][]int{{0, 1}, {2, 3}, {4}} {
-		b.show(b.after(b.claim(0, requests[i]), b.claim(1, requests[(i+1)%3])), issuers...)
+		b.follow(b.after(b.claim(0, requests[i]), b.claim(1, requests[(i+1)%3])), issuers...)
 	}
 	for _, r := range requests {
 		if _, shares := b.credential(r, b.claim(0, r), b.claim(1, r)); shares > 0 {
@@ -132,7 +132,7 @@ func TestAnIssuerStaysOnOneBranch(t *testing.T) {
 			first, second := b.request(), b.request()
 			b.show(b.after(b.claim(1, first)), 0, 1, 2)
 			other := b.after(b.claim(1, second), b.claim(2, b.request()))
-			b.show(other, 3, 4)
+			b.follow(other, 3, 4)
 			if made, _ := b.credential(first, b.claim(1, first)); !made {
 				t.Fatal("the member got no credential from the branch that three issuers follow")
 			}

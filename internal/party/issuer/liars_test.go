@@ -45,6 +45,8 @@ type lyingBoard struct {
 	shown  [5]atomic.Pointer[branch]
 	// ended holds the error with which each issuer stopped by itself.
 	ended [5]atomic.Pointer[error]
+	// stalls says that the issuers are meant to hold a claim until their time runs out.
+	stalls bool
 }
 
 type branch struct {
@@ -178,6 +180,22 @@ func (b *lyingBoard) claim(slot int, r *blindsig.Request) *election.Claim {
 	return must(b.NewClaim(b.Codes(slot), r.Blinded()))
 }
 
+// ask returns an issuer's answer to a claim, which is empty if the issuer refuses or is stopped.
+// A refusal that takes as long as one of the issuer's time limits shows nothing, so it then asks again.
+func (b *lyingBoard) ask(url string, claim *election.Claim) []byte {
+	const shortestLimit, tries = 4 * time.Second, 4
+	for try := 1; ; try++ {
+		began := time.Now()
+		body, err := record.Call(b.Ctx, http.DefaultClient, url+"/claim", b.Encode(claim), 1<<10, time.Minute)
+		if err == nil || time.Since(began) < shortestLimit || b.stalls {
+			return body
+		} else if try == tries {
+			b.t.Errorf("%s neither signs nor refuses: %v", url, err)
+			return nil
+		}
+	}
+}
+
 // credential sends claims for one request to every issuer, and reports whether
 // all the shares that come back make a credential. It returns their number too.
 func (b *lyingBoard) credential(r *blindsig.Request, claims ...*election.Claim) (made bool, count int) {
@@ -189,7 +207,7 @@ func (b *lyingBoard) credential(r *blindsig.Request, claims ...*election.Claim) 
 	for i, url := range b.Network.URLs(b.Election, election.Issuer) {
 		for _, claim := range claims {
 			asking.Go(func() {
-				body, _ := record.Call(b.Ctx, http.DefaultClient, url+"/claim", b.Encode(claim), 1<<10, time.Minute)
+				body := b.ask(url, claim)
 				if len(body) > 0 && !b.IssuersGather() {
 					body = append([]byte{byte(i)}, body...)
 				}
