@@ -1,6 +1,6 @@
 # Replicas stopped under a low limit on open files
 
-With a hard limit of 512 or 256 files, replicas stopped during a stall, most often because they could not write the turnout chart. Nothing was lost.
+With a hard limit of 512 or 256 files, replicas stopped during a stall, most often because they could not write the turnout chart. Nothing was lost. The stress run of the third release found it.
 
 Seven eighths of the limit went to the public. Connections of parties that had proved their key had no bound at all, so one party could also have used up any limit.
 

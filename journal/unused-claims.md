@@ -1,6 +1,6 @@
 # Three issuers can cast for unused claims
 
-This is open. Three of the five issuers can sign any credential. The log refuses more ballots than claims, so they have room for one forged ballot for each member who claims and does not cast.
+This is open. Three of the five issuers can sign any credential. More ballots than claims void the election, so they have room for one forged ballot for each member who claims and does not cast.
 
 It cannot be fixed with blind signatures, which the brief prescribes. Blindness means that every credential fits every claim under some blinding factor. So the record with the forged ballot is one that an honest vote by the
 claimer would have made just as likely, and no checker can tell them apart. Having members confirm their ballots afterwards does not help, since those who never cast are the ones who will not answer.

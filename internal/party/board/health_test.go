@@ -161,20 +161,22 @@ func (c *cluster) expectSpareTime() {
 
 func TestAPollStaysOpenWhileNoReplicasPublicURLAnswers(t *testing.T) {
 	t.Parallel()
-	var reachable atomic.Bool
+	var reachable atomic.Int64
 	c := openPoll(t, electiontest.Config{Replicas: 3}, Options{AskHealth: func(_ context.Context, p election.Party) error {
-		if p != health.Replica(2) || !reachable.Load() {
+		if int64(p.Index) >= reachable.Load() {
 			return errors.New("no route")
 		}
 		return nil
 	}})
 	c.listPublicURLs(election.Board)
 	c.setClocks(2*time.Hour, c.all()...)
-	time.Sleep(brief)
-	if s := c.at(0).reporter.Status(); s.Phase != election.Voting || s.CanVote || s.HeldFor != boardapi.HeldForOutage {
-		t.Fatalf("no voter can reach a replica, and the status is %+v", s)
+	// The command casts only once two replicas have said how the poll stands.
+	for ; reachable.Load() < 2; reachable.Add(1) {
+		time.Sleep(time.Second + brief)
+		if s := c.at(0).reporter.Status(); s.Phase != election.Voting || s.CanVote || s.HeldFor != boardapi.HeldForOutage {
+			t.Fatalf("voters can reach %d replicas, and the status is %+v", reachable.Load(), s)
+		}
 	}
-	reachable.Store(true)
 	c.awaitPhase(election.Mixing, 0)
 }
 

@@ -20,7 +20,9 @@ import (
 const (
 	heartbeat = 250 * time.Millisecond
 	// silence is how long a replica may send no endorsement before it counts as down.
-	silence        = 2 * time.Second
+	silence = 2 * time.Second
+	// present is how long a replica's word counts for this very moment.
+	present        = heartbeat * 3 / 2
 	maxMessageSize = 1 << 20
 )
 
@@ -47,7 +49,7 @@ type Endorsement struct {
 	Signature [ed25519.SignatureSize]byte `json:",omitzero"`
 	// Backlog is one more than the replica's backlog in seconds, or 0 if it has not said.
 	Backlog int64
-	// Serving says that the board gives receipts, as far as the replica can tell.
+	// Serving says that the board gives receipts, by what the replica sees for itself.
 	Serving bool
 }
 
@@ -111,6 +113,16 @@ func (m *Mesh) Unheard() (replicas []int) {
 	for replica := range m.peers {
 		if !m.Hears(replica) {
 			replicas = append(replicas, replica)
+		}
+	}
+	return replicas
+}
+
+// Serving counts the other replicas which say that the board gives receipts at this moment.
+func (m *Mesh) Serving() (replicas int) {
+	for replica := range m.peers {
+		if view := m.peers[replica].Load(); view.Serving && time.Since(view.heard) < present {
+			replicas++
 		}
 	}
 	return replicas

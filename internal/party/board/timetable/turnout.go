@@ -4,9 +4,12 @@ import (
 	"context"
 	"encoding/json"
 	"hash/crc32"
+	"log/slog"
 	"path/filepath"
 	"slices"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -30,6 +33,8 @@ type turnoutChart struct {
 	Points  json.RawMessage `json:"points"`
 	CRC     uint32          `json:"crc"`
 	record.Closing
+	// Unserved is how many seconds before the last point an outage began that has not been made up for.
+	Unserved int64 `json:"unserved,omitzero"`
 }
 
 // TurnoutFile is the file of a data folder that holds the chart.
@@ -39,6 +44,8 @@ const TurnoutFile = "turnout.json"
 type Chart struct {
 	Points  wait.Value[[]boardapi.Turnout]
 	Closing wait.Value[record.Closing]
+	// Served is the timetable's LastServed, which the chart keeps across a restart.
+	Served wait.Value[time.Time]
 
 	path string
 	now  func() time.Time
@@ -55,23 +62,23 @@ func LoadChart(dir string, now func() time.Time) *Chart {
 		c.Points.Set(points)
 		c.Closing.Set(chart.Closing)
 	}
+	if len(points) > 0 {
+		c.Served.Set(time.Now().Add(time.Unix(points[len(points)-1].Time-max(chart.Unserved, 0), 0).Sub(now())))
+	}
 	return c
 }
 
-// LastTime returns about when an earlier run last saw the poll open, or the zero time.
-func (c *Chart) LastTime() time.Time {
-	if points := c.Points.Load(); len(points) > 0 {
-		return time.Now().Add(time.Unix(points[len(points)-1].Time, 0).Sub(c.now()))
-	}
-	return time.Time{}
-}
-
 func (c *Chart) save() error {
-	points, err := json.Marshal(c.Points.Load())
+	points, served := c.Points.Load(), c.Served.Load()
+	text, err := json.Marshal(points)
 	if err != nil {
 		return err
 	}
-	data, err := json.Marshal(turnoutChart{turnoutVersion, points, crc32.ChecksumIEEE(points), c.Closing.Load()})
+	chart := turnoutChart{Version: turnoutVersion, Points: text, CRC: crc32.ChecksumIEEE(text), Closing: c.Closing.Load()}
+	if len(points) > 0 && !served.IsZero() {
+		chart.Unserved = max(points[len(points)-1].Time-c.now().Add(time.Until(served)).Unix(), 0)
+	}
+	data, err := json.Marshal(chart)
 	if err != nil {
 		return err
 	}
@@ -79,7 +86,15 @@ func (c *Chart) save() error {
 }
 
 // Run notes the turnout from the opening to the close. A replica that is not healthy may be out of date.
-func (c *Chart) Run(ctx context.Context, state *election.State, joined func() bool, health func() error) error {
+// No vote rests on the chart, so a failure to save it is only logged.
+func (c *Chart) Run(ctx context.Context, state *election.State, joined func() bool, health func() error, log *slog.Logger) error {
+	warnings := rate.Sometimes{Interval: time.Minute}
+	save := func() {
+		if err := c.save(); err != nil {
+			warnings.Do(func() { log.Warn("cannot save the turnout chart", "error", err) })
+		}
+	}
+	defer save()
 	// watched is the phase at the last look, if the replica was up to date then.
 	watched := election.Unstarted
 	for saved, s := time.Now(), state.Summary(); s.Phase < election.Mixing; {
@@ -97,13 +112,11 @@ func (c *Chart) Run(ctx context.Context, state *election.State, joined func() bo
 			break
 		}
 		if time.Since(saved) > turnoutSave {
-			if err := c.save(); err != nil {
-				return err
-			}
+			save()
 			saved = time.Now()
 		}
 	}
-	return c.save()
+	return nil
 }
 
 // withPoint returns a chart that ends at latest, thinned to even steps. It drops the points
