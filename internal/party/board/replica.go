@@ -314,7 +314,9 @@ func (r *replica) run(ctx context.Context) error {
 			func(ctx context.Context) error { return r.mesh.Run(ctx, r.consensus.Tell) },
 			func(ctx context.Context) error { return r.blobs.Run(ctx, r.watchSize) },
 			func(ctx context.Context) error { return r.failIfDamaged(r.counter.Run(ctx, r.endorser.Wake)) },
-			func(ctx context.Context) error { return r.chart.Run(ctx, r.state, r.joined.Load, r.health.Check, r.log) })
+			func(ctx context.Context) error {
+				return r.chart.Run(ctx, r.state, r.joined.Load, r.health.Check, r.log)
+			})
 		return nil
 	})
 	err, _ := r.failure.Until(ctx, func(err error) bool { return err != nil })
