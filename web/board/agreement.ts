@@ -1,10 +1,11 @@
 /** Proves, from their signed checkpoints, that the replicas show one log. */
 import { TILE_WIDTH, tilePath } from "../checker/record.ts";
 import type { Board } from "../client/board.ts";
-import { MAX_RECEIPT_SIZE } from "../client/nodes.ts";
+import { MAX_RECEIPT_SIZE, within } from "../client/nodes.ts";
 import { equalBytes, fromUtf8, split } from "../protocol/bytes.ts";
 import { verifyCheckpoint } from "../protocol/checkpoint.ts";
 import { isConsistent, leftSize, treeRoot, type Tree } from "../protocol/merkle.ts";
+import { REPORT_MS } from "./status.ts";
 
 export interface Agreement {
   /** By replica. One that gave no good checkpoint is missing. */
@@ -38,10 +39,12 @@ export function consistencyProof(prefix: number, size: number, read: (path: stri
 }
 
 export async function readAgreement(board: Board, signal: AbortSignal): Promise<Agreement> {
+  const get = (url: string, path: string, limit: number) =>
+    within(REPORT_MS, signal, (signal) => board.read(url, path, limit, signal));
   const shown: (Tree & { replica: number; url: string })[] = [];
   await Promise.allSettled(
     [...board.urls("board")].map(async ([replica, url]) => {
-      const note = fromUtf8(await board.read(url, "/checkpoint", MAX_RECEIPT_SIZE, signal));
+      const note = fromUtf8(await get(url, "/checkpoint", MAX_RECEIPT_SIZE));
       shown.push({ ...verifyCheckpoint(board.election, note), replica, url });
     }),
   );
@@ -51,7 +54,7 @@ export async function readAgreement(board: Board, signal: AbortSignal): Promise<
 
   const tiles = new Map<string, Promise<Uint8Array>>();
   const read = (path: string) => {
-    const tile = tiles.get(path) ?? board.read(longest.url, `/${path}`, 32 * TILE_WIDTH, signal);
+    const tile = tiles.get(path) ?? get(longest.url, `/${path}`, 32 * TILE_WIDTH);
     tiles.set(path, tile);
     return tile;
   };

@@ -1,12 +1,12 @@
 /** Where each party stands, and what it must do next. It is one replica's word, and nothing in it is proved. */
 import { useState } from "preact/hooks";
 import type { Board } from "../client/board.ts";
-import { parseJson } from "../client/nodes.ts";
+import { parseJson, within } from "../client/nodes.ts";
 import { en } from "../locale/board/en.ts";
 import { Busy, Code, type Tone } from "../ui/parts.tsx";
 import { Own, useText, type Key } from "../ui/text.tsx";
 import { useWatch } from "../ui/watch.ts";
-import { MAX_REPORT_SIZE } from "./status.ts";
+import { MAX_REPORT_SIZE, REPORT_MS } from "./status.ts";
 
 const PAUSE_MS = 5000;
 
@@ -89,7 +89,7 @@ function Party({ row: { party, name, state, next, address, problem, clock_ms, co
 function Parties({ board }: { board: Board }) {
   const { t } = useText();
   const { value: rows, error } = useWatch(
-    (signal) => board.get("/checklist", MAX_REPORT_SIZE, readRows, signal),
+    (signal) => within(REPORT_MS, signal, (signal) => board.get("/checklist", MAX_REPORT_SIZE, readRows, signal)),
     () => PAUSE_MS,
   );
   if (error) return <p>{t("checklistNone")}</p>;

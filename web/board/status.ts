@@ -1,8 +1,11 @@
 /** A replica's own account of how the election stands. */
 import type { Board } from "../client/board.ts";
-import { NoAnswer, parseJson } from "../client/nodes.ts";
+import { NoAnswer, parseJson, within } from "../client/nodes.ts";
 
 export const MAX_REPORT_SIZE = 16 * 2 ** 20;
+
+/** A replica that drips its answer could otherwise keep old figures on the page as if they were fresh. */
+export const REPORT_MS = 20_000;
 
 export const PHASES = ["unstarted", "setup", "approved", "voting", "closing", "mixing", "final"] as const;
 
@@ -65,7 +68,7 @@ export async function readStatus(board: Board, signal: AbortSignal): Promise<Sta
     throw new NoAnswer("the replica hears too few others");
   }
   try {
-    return await board.get("/status", MAX_REPORT_SIZE, read, signal);
+    return await within(REPORT_MS, signal, (signal) => board.get("/status", MAX_REPORT_SIZE, read, signal));
   } catch (error) {
     if (cutOff) return cutOff;
     throw error;

@@ -51,7 +51,9 @@ export async function obtainSignature(board: Board, codes: readonly Code[], blin
     if (unasked.size < need) throw new BadIssuers();
     const answers = new Map<number, Uint8Array>();
     const left = (urls: Map<number, string>) => new Map([...urls].filter(([issuer]) => unasked.has(issuer)));
-    await board.persist("issuer", (urls) => gather({ urls: left(urls), ask, belief }, answers, need, signal), signal);
+    const attempt = (urls: Map<number, string>, signal: AbortSignal) =>
+      gather({ urls: left(urls), ask, belief }, answers, need, signal);
+    await board.persist("issuer", attempt, signal);
     const fresh = [...answers].flatMap(([issuer, answer]) => readShares(election, issuer, answer));
     const shares = [...right, ...fresh.filter(([issuer]) => !right.has(issuer))];
     const signature = unblind(election, blinding, new Map(shares.slice(0, threshold)), keys.credential);

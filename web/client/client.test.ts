@@ -2,16 +2,17 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { fromHex, hex, utf8 } from "../protocol/bytes.ts";
 import { SpellingError } from "../protocol/code.ts";
+import { at } from "../protocol/lists.ts";
 import { suites } from "../protocol/suite.ts";
 import { readVectors } from "../protocol/testing.ts";
 import { fingerprint } from "./encryption.ts";
 import { readByHash } from "./files.ts";
 import { publicFragment, readLink, readUrl } from "./link.ts";
-import { call, first, gather, NoAnswer, persist, Proven, Refusal } from "./nodes.ts";
+import { call, first, gather, NoAnswer, persist, Proven, Refusal, sleep } from "./nodes.ts";
 import { derive, parseRecoveryCode, recoveryCode } from "./secret.ts";
 
 const { signal } = new AbortController();
@@ -92,6 +93,45 @@ test("silence and failure are met with longer and longer waits", async (t) => {
     const limit = (waited: number) => Math.min(Math.max(waited, 1000), 60_000);
     assert.ok(time - before >= limit(before - 100 * i) / 2 && time - before <= limit(before) + 100, rounds.join());
   }
+});
+
+/** Runs a wait for ten minutes on a clock of the test's own. */
+async function forTenMinutes(t: TestContext, wait: (signal: AbortSignal) => Promise<unknown>) {
+  t.mock.timers.enable({ apis: ["setTimeout", "Date"] });
+  const life = new AbortController();
+  const waiting = Promise.allSettled([wait(life.signal)]);
+  while (Date.now() < 600_000) {
+    await new Promise(setImmediate);
+    t.mock.timers.tick(100);
+  }
+  life.abort();
+  return at(await waiting, 0);
+}
+
+/** Makes a question of nodes that are busy, or `silent` until the request times out. It notes when each is asked. */
+function failing(...names: string[]) {
+  const asked = names.map((): number[] => []);
+  async function ask(url: string, signal: AbortSignal): Promise<never> {
+    at(asked, names.indexOf(url)).push(Date.now());
+    if (url.startsWith("silent")) await sleep(12_000, signal);
+    throw new NoAnswer();
+  }
+  return { urls: new Map(names.entries()), ask, belief: Infinity, asked };
+}
+
+test("a silent node does not make the page ask the busy ones more often than the schedule allows", async (t) => {
+  const question = failing("silent", "busy");
+  await forTenMinutes(t, (signal) => persist((signal) => first(question, signal), signal));
+  const late = at(question.asked, 1).filter((time) => time > 150_000);
+  // The busy node's turn may come one hedge into a round.
+  const gaps = late.slice(1).map((time, i) => time - at(late, i));
+  assert.ok(gaps.length > 5 && gaps.every((gap) => gap >= 28_000 && gap <= 62_000), gaps.join());
+});
+
+test("a question ends when every node has failed, even if some are always silent", async (t) => {
+  const question = failing("silent 1", "silent 2", "silent 3", "busy 1");
+  const outcome = await forTenMinutes(t, (signal) => first(question, signal));
+  assert.ok(outcome.status === "rejected" && outcome.reason instanceof NoAnswer, "it never ends");
 });
 
 test("a node's answer may not be too long, or send the voter elsewhere", async (t) => {

@@ -31,13 +31,16 @@ export async function exchange(
   { url, limit, body }: Request,
   life: AbortController,
   init = ANONYMOUS,
+  onHeaders?: (headers: Headers, tookMs: number) => void,
 ): Promise<Answer> {
   // A slow answer may take as long as it needs, so long as it keeps coming.
   const watch = () => setTimeout(() => life.abort(), SILENCE_MS);
   let timer = watch();
   try {
     const post = body && { method: "POST", body: body.slice() };
+    const began = performance.now();
     const response = await fetch(url, { ...init, ...post, signal: life.signal });
+    onHeaders?.(response.headers, performance.now() - began);
     const { status } = response;
     const reader = response.body?.getReader();
     const parts: Uint8Array[] = [];

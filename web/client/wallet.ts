@@ -15,7 +15,8 @@ const DATABASE = "hustings/v1";
 const STORE = "wallets";
 
 /**
- * `secret` is this device's own, and `restored` one from another device. `order` is the seed for the order of candidates.
+ * `secret` is this device's own, and `restored` the one that is known to have claimed, here or on another device.
+ * `order` is the seed for the order of candidates.
  * `seen` names the changes that the ballot had at first sight. `pressed` is the member's first press of Cast, and
  * `confirmed` its encryption from the moment that the ballot may leave the device.
  */
@@ -104,11 +105,13 @@ export class Wallet {
     return this.held.get(item);
   }
 
-  /** Holds a value at once, and then stores it. */
-  async put(item: Item, value: Uint8Array): Promise<void> {
+  /** Holds values at once, and then stores them in one step. */
+  async put(...values: (readonly [Item, Uint8Array])[]): Promise<void> {
     this.changes++;
-    this.held.set(item, value);
-    await transact("readwrite", (store) => store.put(this.cipher(item).encrypt(value), this.name(item)));
+    for (const [item, value] of values) this.held.set(item, value);
+    await transact("readwrite", (store) =>
+      values.map(([item, value]) => store.put(this.cipher(item).encrypt(value), this.name(item))),
+    );
   }
 
   /** Stores a value unless the item has one, even if another tab races this one, and returns the value that it has. */

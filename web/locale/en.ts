@@ -43,7 +43,9 @@ export const en = {
   receiptHelp: "A receipt proves that a ballot is saved. It does not show the vote.",
   receiptBad:
     "This is not a valid receipt for a ballot in this election. Check that all of its text is here, or use the saved file.",
-  receiptGood: "The receipt is genuine",
+  receiptGood: "The signatures are genuine",
+  receiptGoodText:
+    "They prove only the details below, and none of the words around them. No receipt shows a vote, whatever its text may say.",
   receiptAltered: "This text does not match its signatures",
   receiptAlteredText:
     "Its title or a fingerprint has been changed, or is missing. The signatures prove only the details below.",
@@ -215,7 +217,8 @@ export const en = {
     "The other device must show the fingerprint that you noted, and your choices. The picture and the text reveal those choices, so keep them to yourself.",
   testFingerprint: "Ballot fingerprint of this test",
   challengeQr: "QR code that opens this test on another device",
-  challengedScan: "Scan this with the other device, and check that it opens the address in your letter.",
+  challengedScan:
+    "Scan this with the other device, and check that it opens the address that your letter gives for checks.",
   challengedPaste: "You can also open the voting page there, choose “Check a test encryption”, and give it this text.",
   copy: "Copy",
   copied: "Copied.",

@@ -42,7 +42,9 @@ export const es: Messages = {
   receiptHelp: "Un recibo prueba que una papeleta está guardada. No muestra el voto.",
   receiptBad:
     "No es un recibo válido de una papeleta de esta elección. Compruebe que está todo su texto o use el archivo guardado.",
-  receiptGood: "El recibo es auténtico",
+  receiptGood: "Las firmas son auténticas",
+  receiptGoodText:
+    "Solo prueban los datos siguientes, y ninguna de las palabras que las rodean. Ningún recibo muestra un voto, diga lo que diga su texto.",
   receiptAltered: "Este texto no coincide con sus firmas",
   receiptAlteredText: "Su título o una huella se ha cambiado o falta. Las firmas solo prueban los datos siguientes.",
   receiptElection: "Elección",
@@ -211,7 +213,8 @@ export const es: Messages = {
     "El otro dispositivo debe mostrar la huella que anotó y sus opciones. La imagen y el texto revelan esas opciones: no los comparta.",
   testFingerprint: "Huella de la papeleta de esta prueba",
   challengeQr: "Código QR que abre esta prueba en otro dispositivo",
-  challengedScan: "Escanéelo con el otro dispositivo y compruebe que abre la dirección de su carta.",
+  challengedScan:
+    "Escanéelo con el otro dispositivo y compruebe que abre la dirección que su carta indica para las comprobaciones.",
   challengedPaste:
     "También puede abrir allí la página de votación, elegir «Comprobar un cifrado de prueba» y darle este texto.",
   copy: "Copiar",

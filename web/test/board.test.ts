@@ -43,7 +43,6 @@ test("the board says whether members can vote, tells a dead mixer from a waiting
   for (const party of dead) await cluster.kill(party);
   await learns("cannotVote");
   await learns("mixerUnreachable");
-  await learns("serviceUnknown");
   await each(async (reader) => {
     await reader.lacks(en.serviceDown);
     await reader.lacks(en.canVote);
@@ -53,7 +52,12 @@ test("the board says whether members can vote, tells a dead mixer from a waiting
   });
   await shows(inspected, "cannotVote");
   await inspect(inspected, "board-outage");
-  for (const party of dead) await cluster.restart(party);
+
+  // Issuers that cannot read the log fail their probes, though they are running.
+  await cluster.kill("board:4");
+  await learns("serviceUnknown");
+  await each(({ lacks }) => lacks(en.serviceDown));
+  for (const party of [...dead, "board:4"]) await cluster.restart(party);
   await learns("canVote");
 });
 

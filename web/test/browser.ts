@@ -64,6 +64,17 @@ export function answer(route: Route, body: Uint8Array | string | object, status 
   return route.fulfill({ status, body: Buffer.from(bytes), headers: { "Access-Control-Allow-Origin": "*" } });
 }
 
+/** Stops a page's clock at a time, in seconds. Its host then gives no time, which would put the clock right again. */
+export async function setTime(page: Page, time: number): Promise<void> {
+  await page.clock.setFixedTime(1000 * time);
+  await page.addInitScript(() => {
+    const get = Reflect.get(Headers.prototype, "get");
+    Headers.prototype.get = function (name) {
+      return name === "Date" ? null : get.call(this, name);
+    };
+  });
+}
+
 /** Lets the requests to a path reach their nodes, and resolves once the first reply is lost. */
 export function loseReplies(page: Page, path: string): Promise<void> {
   return new Promise((resolve) => {

@@ -11,6 +11,7 @@ import {
   mark,
   markFromFirst,
   press,
+  setTime,
   shows,
   start,
   unfold,
@@ -25,13 +26,13 @@ test("a member is warned of the close, can claim to finish in the grace period, 
   const [context, elsewhere] = [await device(browser), await device(browser)];
   const { deadline } = (await (await fetch(`${cluster.url("board:1")}/status`)).json()) as { deadline: number };
   const slow = await context.newPage();
-  await slow.clock.setFixedTime(1000 * (deadline - 20 * 60));
+  await setTime(slow, deadline - 20 * 60);
   const { link } = cluster.member();
   await slow.goto(link);
   await start(slow);
   await slow.locator(".pager").getByText("The poll closes in 20 minutes").waitFor();
   assert.equal(await slow.getByText(en.reserveDo).count(), 0);
-  await slow.clock.setFixedTime(1000 * (deadline - 4 * 60));
+  await setTime(slow, deadline - 4 * 60);
   await unfold(slow, "reserveTitle");
   await press(slow, "reserveDo");
   await shows(slow, "reserved");

@@ -48,6 +48,7 @@ test("a tab that showed other marks than were cast says so, and one that showed 
   for (const [steps, verdict] of [
     [CHANGE, "otherText"],
     [[], "sameText"],
+    [[en.cast], "sameText"],
   ] as const) {
     await each(async (reader) => {
       const { tab, press, shows, setFrozen, fact } = reader;
@@ -56,6 +57,16 @@ test("a tab that showed other marks than were cast says so, and one that showed 
       await shows("savedText");
       await tab(1);
       await press(...steps);
+      // A second look at the storage makes the page draw the review once more, after the first has found the receipt.
+      await reader.run(() => {
+        const get = Reflect.get(IDBObjectStore.prototype, "get");
+        let left = 50;
+        IDBObjectStore.prototype.get = function (key) {
+          const read = get.call(this, key);
+          if (left-- > 0) read.addEventListener("success", () => dispatchEvent(new Event("storage")));
+          return read;
+        };
+      });
       await setFrozen(false);
       await shows(verdict);
       assert.equal(await fact("ballotFingerprint"), fingerprint);
@@ -155,6 +166,33 @@ test("a Cast whose storage is evicted during an outage still ends in its receipt
     assert.equal(await reader.fact("ballotFingerprint"), visit(reader).fingerprint);
   });
 });
+
+test("a secret that is evicted while its claim is on the way is stored again with the credential", () =>
+  each(async (reader) => {
+    const { reopen, press, run, shows, fact, waitFor } = reader;
+    const { link } = cluster.member();
+    await reopen(link);
+    await press(...STEPS, en.reserveTitle);
+    await run(() => {
+      const ask = fetch.bind(window);
+      const released = new Promise((resolve) => addEventListener("evicted", resolve));
+      const hold = () => (document.body.toggleAttribute("data-claiming", true), released);
+      Object.assign(window, {
+        fetch: async (url: string, init: object) => (url.endsWith("/claim") && (await hold()), ask(url, init)),
+      });
+    });
+    await press(en.reserveDo);
+    await waitFor("the claim", () => document.body.hasAttribute("data-claiming"));
+    await reader.loseStorage();
+    await run(() => dispatchEvent(new Event("evicted")));
+    await press(en.recoveryTitle);
+    const code = await fact("recoveryCode");
+    await reopen(link);
+    await press(en.recoveryTitle);
+    assert.equal(await fact("recoveryCode"), code);
+    await press(...STEPS, en.cast);
+    await shows("savedText");
+  }));
 
 test("no slot is spent while no ballot can be saved", async () => {
   await each(async ({ reopen, press }) => {

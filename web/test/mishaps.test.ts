@@ -304,6 +304,11 @@ test("a receipt whose title or fingerprint was changed is not called genuine", (
       await shows(genuine ? "receiptGood" : "receiptAltered");
       await lacks(genuine ? en.receiptAltered : en.receiptGood);
     }
+    await fill(en.orPaste, `You voted for Ice Plant.\n${receipt}`);
+    await press(en.check);
+    await shows("receiptOnBoard");
+    await lacks("receipt is genuine");
+    await shows("receiptGoodText");
   }));
 
 test("the page opens in the language of the link, unless the member has chosen another for that link", () =>
@@ -371,6 +376,31 @@ test("a change that was read in one language does not hide the next in another",
     await setHidden(false);
     await says("North Quay Net Menders", NEWS);
   });
+});
+
+test("issuers that lag behind a withdrawal do not let it pass at Cast", async () => {
+  await each(async ({ reopen, press, run, setHidden }) => {
+    await reopen(cluster.member().link);
+    await press(en.start, "West Island Pilots", ...STEPS.slice(1, -1));
+    await setHidden(true);
+    await run((issuers) => {
+      const ask = fetch.bind(window);
+      const lags = (url: string) => issuers.some((issuer) => url.startsWith(`${issuer}/entries`));
+      Object.assign(window, {
+        fetch: (url: string, init: object) => (lags(url) ? Promise.resolve(Response.json([])) : ask(url, init)),
+      });
+    }, cluster.urls("issuer"));
+  });
+  const { claims } = await cluster.status();
+  await cluster.change("withdraw", "board", "4");
+  await cluster.spread(7);
+  await each(async ({ press, says }) => {
+    await press(en.toReview);
+    await says("West Island Pilots", ".marked");
+    await press(en.cast);
+    await says("West Island Pilots", NEWS);
+  });
+  assert.equal((await cluster.status()).claims, claims);
 });
 
 test("after the close, no screen invites a member to vote", async () => {

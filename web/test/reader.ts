@@ -122,7 +122,7 @@ export function readerOf(engine: Engine) {
      * Opens a link in one more tab, which can be frozen. A frozen page hears nothing of other tabs, as on a phone. When
      * it thaws, the member has come back to it.
      */
-    async openFreezable(link: string) {
+    openFreezable: async (link: string) => {
       await engine.open(link.replace(/&c=.*/, ""));
       await says(en.fingerprint);
       await run((link) => {
@@ -141,6 +141,13 @@ export function readerOf(engine: Engine) {
         (frozen) => document.body.toggleAttribute("data-frozen", frozen) || dispatchEvent(new Event("focus")),
         frozen,
       ),
+    /** Opens a link once a function has changed the page's surroundings. The page then finds the election afresh. */
+    openAfter: async <A extends unknown[]>(link: string, change: (...args: A) => void, ...args: A) => {
+      await engine.reopen(link.replace(/#.*/, `#e=${"0".repeat(64)}`));
+      await says(en.findWrong);
+      await run(change, ...args);
+      await run((link) => location.assign(link), link);
+    },
     /** Evicts all that the page's origin has stored. */
     loseStorage: () =>
       run(

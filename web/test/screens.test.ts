@@ -10,6 +10,7 @@ import {
   heading,
   mark,
   press,
+  setTime,
   shows,
   start,
   unfold,
@@ -185,9 +186,10 @@ test("the close and the result", async () => {
   const late = await context.open(cluster.member().link);
   await mark(late);
   await shows(late, "cast");
-  await late.route("**/entries?kind=open*", (route) => answer(route, [])); // It does not hear of the close.
+  // A page that takes itself for hidden asks nothing by itself, and so does not hear of the close.
+  await late.evaluate(() => void Object.defineProperty(document, "hidden", { value: true }));
   const hurried = await context.newPage();
-  await hurried.clock.setFixedTime(Date.now() + 3 * 24 * 3600_000 - 4 * 60_000);
+  await setTime(hurried, Date.now() / 1000 + 3 * 24 * 3600 - 4 * 60);
   await hurried.goto(cluster.member().link);
   await start(hurried);
   await inspect(hurried, "closing-soon");

@@ -18,7 +18,7 @@ export async function find({ election, boards }: Link, onSilence: () => void, si
   // Only the server that sent the page may name the election by itself, since the reader trusts it already.
   const identity = election || boards.length > 0 ? readIdentity(election) : new Uint8Array();
   const given = boards.flatMap((url) => readUrl(url) ?? []);
-  async function attempt() {
+  async function attempt(signal: AbortSignal) {
     try {
       const known = knownReplicas(identity).read();
       if (known.length > 0) return await Board.find([...given, ...known], identity, signal);

@@ -14,18 +14,22 @@ import { useListeners } from "./watch.ts";
 const MAX_IMAGE_SIZE = 256 * 1024;
 const FIRST_PAUSE_MS = 2000;
 const LONGEST_PAUSE_MS = 60_000;
+/** An image that has failed so often is still fetched, but the others are shown without it. */
+const TRIES = 2;
 
 type Hashes = readonly (string | undefined)[];
 
 /** The URL of each image that has been checked, by its hash. It is empty for one that most replicas lack. */
 const settled = new Map<string, string>();
-/** The images to fetch, in order. The first is on its way. */
+/** The images to fetch, in order. The first is on its way, and one that fails goes to the end. */
 const queue = new Map<string, Board>();
+const failures = new Map<string, number>();
 const arrivals = new EventTarget();
 /** An image is of use to the next member too, so only the end of the page ends a fetch. */
 const { signal: forEver } = new AbortController();
 
-async function fetchImage(board: Board, hash: string): Promise<string> {
+/** Returns an image's URL as `settled` holds it, or nothing if it is to be tried again. */
+async function fetchImage(board: Board, hash: string): Promise<string | undefined> {
   const replicas = board.urls("board");
   const ask = (folder: string, signal: AbortSignal) =>
     readByHash(folder, hash, MAX_IMAGE_SIZE, signal).catch((error: unknown) => {
@@ -33,29 +37,40 @@ async function fetchImage(board: Board, hash: string): Promise<string> {
       throw error instanceof Busy ? new Proven() : error;
     });
   const question = { urls: folders(replicas.values()), ask, belief: majority(replicas.size), patient: true };
-  for (let pause = FIRST_PAUSE_MS; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MS)) {
-    try {
-      const bytes = await first(question, forEver);
-      return URL.createObjectURL(new Blob([bytes.slice()], { type: "application/octet-stream" }));
-    } catch (error) {
-      if (error instanceof Refusal) return "";
-      if (!(error instanceof NoAnswer || error instanceof Proven)) throw error;
-    }
-    await scoped(forEver, ({ signal }) =>
-      Promise.race([
-        sleep(pause * (1 + chance()), signal),
-        new Promise((resolve) => addEventListener("online", resolve, { signal })),
-      ]),
-    );
+  try {
+    const bytes = await first(question, forEver);
+    return URL.createObjectURL(new Blob([bytes.slice()], { type: "application/octet-stream" }));
+  } catch (error) {
+    if (error instanceof Refusal) return "";
+    if (error instanceof NoAnswer || error instanceof Proven) return undefined;
+    throw error;
   }
 }
 
 async function emptyQueue(): Promise<void> {
+  let pause = FIRST_PAUSE_MS;
   for (const [hash, board] of queue) {
-    settled.set(hash, await fetchImage(board, hash));
+    const url = await fetchImage(board, hash);
     queue.delete(hash);
+    if (url === undefined) {
+      queue.set(hash, board);
+      failures.set(hash, (failures.get(hash) ?? 0) + 1);
+    } else {
+      settled.set(hash, url);
+    }
     arrivals.dispatchEvent(new Event("image"));
+    if (url === undefined) await rest(pause);
+    pause = url === undefined ? Math.min(2 * pause, LONGEST_PAUSE_MS) : FIRST_PAUSE_MS;
   }
+}
+
+function rest(milliseconds: number): Promise<unknown> {
+  return scoped(forEver, ({ signal }) =>
+    Promise.race([
+      sleep(milliseconds * (1 + chance()), signal),
+      new Promise((resolve) => addEventListener("online", resolve, { signal })),
+    ]),
+  );
 }
 
 /** Adds images to the queue. `hashes` must be in the manifest's order. */
@@ -68,6 +83,7 @@ export function fetchImages(board: Board, hashes: Hashes): void {
 /** Returns the URLs of some images once all have been fetched, so that a slow line favours no candidate. */
 export function useImages(hashes: Hashes): ReadonlyMap<string, string> {
   const [, setCount] = useState(0);
-  useListeners((signal) => arrivals.addEventListener("image", () => setCount(settled.size), { signal }), []);
-  return hashes.every((hash) => !hash || settled.has(hash)) ? settled : new Map();
+  useListeners((signal) => arrivals.addEventListener("image", () => setCount((n) => n + 1), { signal }), []);
+  const awaited = (hash?: string) => hash && !settled.has(hash) && (failures.get(hash) ?? 0) < TRIES;
+  return hashes.some(awaited) ? new Map() : settled;
 }

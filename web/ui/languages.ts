@@ -17,7 +17,7 @@ export function useLanguage(language: string, replicas: readonly string[]): bool
       const hash = document.querySelector<HTMLMetaElement>(`meta[name="language-${CSS.escape(tag)}"]`)?.content;
       if (!hash || TEXTS[tag]) return;
       const ask = (folder: string, signal: AbortSignal) => readByHash(folder, hash, MAX_LANGUAGE_SIZE, signal);
-      const bytes = await persist(() => first({ urls, ask, belief: Infinity }, signal), signal);
+      const bytes = await persist((signal) => first({ urls, ask, belief: Infinity }, signal), signal);
       TEXTS[tag] = parseJson(bytes) as (typeof TEXTS)[string];
       setLoaded(tag);
     },

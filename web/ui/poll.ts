@@ -1,21 +1,28 @@
 /** A page's one live view of the poll: its phase, its deadline and what the officer has changed. */
 import { useMemo, useState } from "preact/hooks";
 import type { Board } from "../client/board.ts";
+import { now } from "../client/clock.ts";
 import { chance } from "../client/nodes.ts";
 import { isReplaced, PollReader, type Poll, type Source } from "../client/poll.ts";
 import type { Manifest } from "../protocol/manifest.ts";
 import { useWatch } from "./watch.ts";
 
-export const secondsUntil = (time: number) => time - Date.now() / 1000;
+export const secondsUntil = (time: number) => time - now() / 1000;
+
+/** Without an outage, a poll opens or closes within this many seconds of its time. */
+const PUNCTUAL = 30;
 
 /**
  * Hundreds of thousands of pages may be open at once, so each asks often only when a change is due, and at moments of
- * its own. It also asks about once a minute, for withdrawals and in case the device's clock is wrong.
+ * its own. It also asks about once a minute, for withdrawals. A change that is long overdue is held up by an outage, and
+ * the crowd must then ask ever less often. `since` is when the page first saw the poll as it is.
  */
-function pause({ opens, closes_by_hand }: Manifest, { phase, deadline }: Poll): number | undefined {
+export function pause(manifest: Manifest, { phase, deadline }: Poll, since: number): number | undefined {
   if (phase === "closed") return undefined;
-  const due = phase === "closing" ? 0 : secondsUntil(phase === "early" ? opens : deadline);
-  return 1000 * (Math.max(0, Math.min(due, closes_by_hand ? 15 : 60)) + 3 + 4 * chance());
+  const due = secondsUntil(phase === "closing" ? since : phase === "early" ? manifest.opens : deadline);
+  const overdue = Math.min(-due, -secondsUntil(since)) - PUNCTUAL - (phase === "closing" ? manifest.grace_seconds : 0);
+  const calm = Math.max(0, Math.min(due, manifest.closes_by_hand ? 15 : 60), Math.min(overdue, 60));
+  return 1000 * (calm + 3 + 4 * chance());
 }
 
 export interface LivePoll {
@@ -36,9 +43,11 @@ export function usePoll(board?: Board): LivePoll {
     setHeard({ reader, poll });
     return poll;
   }
+  const firstSeen = useMemo(() => new WeakMap<Poll, number>(), []);
+  const since = (poll: Poll) => firstSeen.get(poll) ?? (firstSeen.set(poll, now() / 1000), now() / 1000);
   const { error } = useWatch(
     async (signal) => board && ask(signal),
-    (poll) => board && poll && pause(board.election.manifest, poll),
+    (poll) => board && poll && pause(board.election.manifest, poll, since(poll)),
     [board],
   );
   return { poll: heard?.reader === reader ? heard?.poll : undefined, replaced: isReplaced(error), ask };

@@ -62,7 +62,7 @@ function Signed({ board, poll, ballot, text }: { board: Board; poll?: Poll; ball
         tone={genuine && answer !== "receiptNotOnBoard" ? "good" : "warn"}
         title={t(genuine ? "receiptGood" : "receiptAltered")}
       >
-        {!genuine && <p>{t("receiptAlteredText")}</p>}
+        <p>{t(genuine ? "receiptGoodText" : "receiptAlteredText")}</p>
         {answer ? t(answer) : <Busy label="receiptAsking" />}
       </Notice>
       <dl class="facts">

@@ -30,14 +30,11 @@ export function keepForReload({ election }: Link, codes: readonly string[]): voi
   acrossReload.write(codes.length > 0 ? [election, ...codes] : []);
 }
 
-/**
- * Returns a link to a page, for the same election and language. It stays on this host if it can. A check of the device
- * is worth most on a page that another group serves.
- */
-export function usePageLink(board: Board, to: "/" | "/board" | "check"): string {
+/** Returns a link to a page, for the same election and language. It stays on this host if it can. */
+export function usePageLink(board: Board, to: "/" | "/board"): string {
   const replicas = [...board.urls("board").values()].map((url) => `${url}/`).sort((a, b) => rank(a) - rank(b));
   const hosts = (to === "/" && board.election.manifest.page_addresses) || replicas;
-  const host = hosts.find((url) => HOME.includes(url) !== (to === "check")) ?? hosts[0];
+  const host = hosts.find((url) => HOME.includes(url)) ?? hosts[0];
   const fragment = publicFragment({ election: hex(board.election.id), boards: [], language: useText().language });
   return `${host ?? ""}${to === "/board" ? "board" : ""}${fragment}`;
 }

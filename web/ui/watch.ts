@@ -1,6 +1,6 @@
 /** Work that a component does in the background: a task, a value that is read again and again, and the clock. */
 import { useLayoutEffect, useState } from "preact/hooks";
-import { scoped, sleep } from "../client/nodes.ts";
+import { NoAnswer, persist, scoped, sleep } from "../client/nodes.ts";
 import { onReturn } from "../client/tabs.ts";
 
 /** Runs a task for as long as the component and `inputs` last. A task that is cut short is no failure. */
@@ -25,8 +25,7 @@ export function useListeners(listen: (signal: AbortSignal) => void, inputs: read
   }, inputs);
 }
 
-const RETRY_MS = 2000;
-const LONGEST_RETRY_MS = 15_000;
+const returned = (signal: AbortSignal) => new Promise<void>((resolve) => onReturn(resolve, signal));
 
 /**
  * Reads something over and over while the page is in view, and at once when the reader returns to it. `pause` gives the
@@ -40,26 +39,23 @@ export function useWatch<T>(
 ): { value?: T; error?: unknown } {
   const [seen, setSeen] = useState<{ value?: T; error?: unknown }>({});
   const fail = (error: unknown) => setSeen(({ value }) => ({ value, error }));
+  async function attempt(signal: AbortSignal) {
+    if (document.hidden) await scoped(signal, ({ signal }) => returned(signal));
+    return read(signal).catch((cause: unknown) => {
+      signal.throwIfAborted();
+      fail(cause);
+      throw new NoAnswer("the read has failed", { cause });
+    });
+  }
   async function watch(signal: AbortSignal) {
     setSeen({});
-    for (let failures = 0; ;) {
-      let waitMs: number | undefined = RETRY_MS;
-      try {
-        if (!document.hidden) {
-          const value = await read(signal);
-          signal.throwIfAborted();
-          setSeen({ value });
-          [failures, waitMs] = [0, pause(value)];
-        }
-      } catch (error) {
-        signal.throwIfAborted();
-        fail(error);
-        waitMs = Math.min(RETRY_MS * ++failures, LONGEST_RETRY_MS);
-      }
+    for (;;) {
+      const value = await persist(attempt, signal, (_, pause) => returned(pause));
+      signal.throwIfAborted();
+      setSeen({ value });
+      const waitMs = pause(value);
       if (waitMs === undefined) return;
-      await scoped(signal, ({ signal }) =>
-        Promise.race([sleep(waitMs, signal), new Promise<void>((resolve) => onReturn(resolve, signal))]),
-      );
+      await scoped(signal, ({ signal }) => Promise.race([sleep(waitMs, signal), returned(signal)]));
     }
   }
   useTask(watch, fail, inputs);

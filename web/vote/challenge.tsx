@@ -9,14 +9,17 @@ import {
   openEncryption,
   type Encryption,
 } from "../client/encryption.ts";
+import { checkingHost } from "../client/hosts.ts";
+import { publicFragment } from "../client/link.ts";
 import { copiedTest } from "../client/memory.ts";
 import { rank } from "../client/route.ts";
+import type { Voter } from "../client/voter.ts";
+import { hex } from "../protocol/bytes.ts";
 import { spell } from "../protocol/code.ts";
 import { at } from "../protocol/lists.ts";
 import type { Marks } from "../protocol/marks.ts";
 import { FileForm } from "../ui/forms.tsx";
 import { Action, Busy, Code, Disclosure, download, Fact, Heading, Notice } from "../ui/parts.tsx";
-import { usePageLink } from "../ui/site.tsx";
 import { useText } from "../ui/text.tsx";
 import { useListeners, useTask } from "../ui/watch.ts";
 import { Marked } from "./marks.tsx";
@@ -34,12 +37,14 @@ export function forgetCopy(): void {
   empty().then(() => copiedTest.write([]), console.warn);
 }
 
-export function Challenged({ board, opened, onBack }: { board: Board; opened: Encryption; onBack: () => void }) {
-  const { t } = useText();
+export function Challenged({ voter, opened, onBack }: { voter: Voter; opened: Encryption; onBack: () => void }) {
+  const { t, language } = useText();
+  const { board } = voter;
   const { election } = board;
   const [replica] = [...board.urls("board").values()].sort((a, b) => rank(a) - rank(b)); // One that failed ranks last.
   const text = writeChallenge(election, encodeEncryption(election, opened));
-  const link = `${usePageLink(board, "check")}&t=${text.replaceAll(" ", "")}`;
+  const { host, boards } = checkingHost(election.manifest, [...board.urls("board").values()], voter.slot);
+  const link = `${host}${publicFragment({ election: hex(election.id), boards, language })}&t=${text.replaceAll(" ", "")}`;
   const shown = useRef<HTMLPreElement>(null);
   const [copying, setCopying] = useState<"copied" | "copyYourself">();
   useListeners((signal) => addEventListener("copy", noteCopy, { signal }), []);

@@ -3,27 +3,16 @@ import { useState } from "preact/hooks";
 import type { Poll } from "../client/poll.ts";
 import type { Voter } from "../client/voter.ts";
 import { Changes } from "../protocol/changes.ts";
-import type { Entry } from "../protocol/entry.ts";
 import { useChangeItems } from "../ui/changes.tsx";
 import { Action, Dialog, Icon, Notice } from "../ui/parts.tsx";
 import { useText } from "../ui/text.tsx";
 import type { BallotProps } from "./ballot.tsx";
-
-type Change = Entry<"withdraw"> | Entry<"correct">;
+import { changesFor, type Change } from "./changes.ts";
 
 const name = (change: Change) =>
   change.kind === "correct" ? `${change.number}` : `${change.contest}.${change.candidate}`;
 
-/** Returns the changes to a member's own contests, in their language. The list only ever grows. */
-export function changesFor(voter: Voter, { changes }: Poll, language: string): Change[] {
-  return [...changes.withdrawals, ...changes.corrections].filter(
-    (change) =>
-      voter.class.contests.includes(change.contest) &&
-      (change.kind === "withdraw" || change.language === "" || change.language === language),
-  );
-}
-
-/** Returns those that came after the member first saw the ballot. */
+/** Returns the changes that came after the member first saw the ballot. */
 function newsFor(voter: Voter, poll: Poll, language: string): Change[] {
   const known = voter.changesAtFirstSight([...poll.changes.withdrawals, ...poll.changes.corrections].map(name));
   return changesFor(voter, poll, language).filter((change) => !known.includes(name(change)));

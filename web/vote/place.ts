@@ -38,6 +38,22 @@ function keepScroll(tag: string, place: Place, y: number): void {
   openVisit.write([tag, JSON.stringify({ ...scrollsOf(tag), [screenOf(place)]: y })]);
 }
 
+/**
+ * Returns how far the screen would be scrolled with everything folded, as it is when the member comes back. Which
+ * statements they opened hints at their vote, so that is not stored.
+ */
+function foldedScroll(): number {
+  let y = scrollY;
+  for (const summary of document.querySelectorAll("details[open] > summary")) {
+    const [from, to = 0] = [
+      summary.getBoundingClientRect().bottom,
+      summary.parentElement?.getBoundingClientRect().bottom,
+    ];
+    if (!summary.parentElement?.parentElement?.closest("details")) y -= Math.max(0, Math.min(0, to) - from);
+  }
+  return y;
+}
+
 /** Every step carries the `tag` of the visit that made it, and to any other visit it is the start. */
 export function useNavigation(tag?: string): Navigation {
   const own = () => (current().tag === tag ? current() : START).place;
@@ -70,7 +86,7 @@ export function useScroll(tag: string, place: Place, shown: boolean): void {
       keepScroll(tag, place, y);
       if (!shown) return;
       scrollTo(0, y);
-      addEventListener("scroll", () => keepScroll(tag, place, scrollY), { signal });
+      addEventListener("scroll", () => keepScroll(tag, place, foldedScroll()), { signal });
     },
     [screenOf(place), shown],
   );

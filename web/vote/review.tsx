@@ -9,10 +9,11 @@ import { useText } from "../ui/text.tsx";
 import { useTask } from "../ui/watch.ts";
 import { ballotOf, ClassNotices, type BallotProps } from "./ballot.tsx";
 import { Challenged } from "./challenge.tsx";
+import { changesFor } from "./changes.ts";
 import { Claimed } from "./credential.tsx";
 import { ClosesByHand, Deadline } from "./deadline.tsx";
 import { Marked } from "./marks.tsx";
-import { changesFor, NewsNotice } from "./news.tsx";
+import { NewsNotice } from "./news.tsx";
 import { Steps } from "./screen.tsx";
 
 export function Review({ vote, poll, go, testing }: BallotProps & { testing: boolean }) {
@@ -44,7 +45,7 @@ export function Review({ vote, poll, go, testing }: BallotProps & { testing: boo
     setOpened(encryption);
     go({ is: "test" });
   }
-  if (testing && opened) return <Challenged board={voter.board} opened={opened} onBack={() => go({ is: "review" })} />;
+  if (testing && opened) return <Challenged voter={voter} opened={opened} onBack={() => go({ is: "review" })} />;
 
   const hasBlank = questions.some(({ marked }) => marked.length === 0);
   function submit() {

@@ -17,7 +17,7 @@ func (r *Reporter) mixerStage(party election.Party, phase election.Phase, mix ve
 	for i, box := range mix.Boxes {
 		stage := boardapi.StageWaiting
 		switch {
-		case phase == election.Final || box.Complete && !slices.Contains(box.Awaited(), party):
+		case phase == election.Final || box.Complete && !slices.Contains(box.Undecrypted, party):
 			stage = boardapi.StageDecrypted
 		case box.Complete:
 			stage = boardapi.StageDecrypting
@@ -46,7 +46,7 @@ func (r *Reporter) mixWaits(mix verifier.Status) (string, []election.Owed) {
 	}
 	for i, box := range mix.Boxes {
 		var owed []election.Owed
-		for _, party := range box.Awaited() {
+		for _, party := range r.holdingUp(box) {
 			owed = append(owed, election.Owed{Party: party, What: "publish a valid decryption"})
 		}
 		if owed != nil && !box.Opened {
@@ -54,4 +54,21 @@ func (r *Reporter) mixWaits(mix verifier.Status) (string, []election.Owed) {
 		}
 	}
 	return "The votes are being counted.", r.unendorsed("sign the result")
+}
+
+// holdingUp lists the parties that a box's decryption waits for. A slice needs the shares of every mixer,
+// so while some are down, the others are not to blame for the slices that they have not written.
+func (r *Reporter) holdingUp(box *verifier.BoxStatus) []election.Party {
+	var down []election.Party
+	if reports := r.Services.Mixers.Load(); reports != nil && box.Slices.Digests != nil && box.Slices.Slices == nil && !box.Slices.Failed {
+		for i, report := range reports {
+			if report.Stage == boardapi.Unreachable {
+				down = append(down, election.Party{Role: election.Mixer, Index: i})
+			}
+		}
+	}
+	if down != nil {
+		return down
+	}
+	return box.Awaited()
 }

@@ -1,0 +1,194 @@
+/** Smaller things that either page must get right, in all three engines on real nodes. */
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { decodeQR } from "qr/decode.js";
+import { checkRecord } from "../checker/check.ts";
+import { folderSource } from "../checker/folder.ts";
+import { recordVectors, writeFolder } from "../checker/testing.ts";
+import { en } from "../locale/board/texts.ts";
+import { utf8 } from "../protocol/bytes.ts";
+import { parseCode } from "../protocol/code.ts";
+import { at } from "../protocol/lists.ts";
+import { loadElection } from "../protocol/manifest.ts";
+import { FIRST_CONTEST } from "./browser.ts";
+import { startCluster } from "./cluster.ts";
+import { until } from "./engines.ts";
+import { startReaders, STEPS, type Reader } from "./reader.ts";
+
+const [cluster, { each, quit }] = await Promise.all([startCluster("-photos"), startReaders()]);
+after(() => Promise.all([quit(), cluster.stop()]));
+await cluster.next();
+const election = loadElection(utf8(await (await fetch(`${cluster.url("board:1")}/manifest`)).text()));
+const boardPage = `${cluster.url("board:2")}/board#e=${cluster.election}`;
+
+test("a phone whose clock is fast is not told that the poll is closing", () =>
+  each(async ({ openAfter, press, says, lacks }) => {
+    await openAfter(cluster.member().link, () => {
+      const { Date } = window;
+      const now = Date.now.bind(Date);
+      Date.now = () => now() + (3 * 24 + 5) * 3600_000;
+    });
+    await press(en.start);
+    await says(FIRST_CONTEST, "h1");
+    await lacks(en.closingTitle);
+  }));
+
+test("a phone whose clock is slow is warned of the close", () =>
+  each(async ({ openAfter, says }) => {
+    // The host's answers say that there are twenty minutes left.
+    const change = (time: number) => {
+      const get = Reflect.get(Headers.prototype, "get");
+      Headers.prototype.get = function (name) {
+        return name === "Date" ? new Date(time).toUTCString() : get.call(this, name);
+      };
+    };
+    await openAfter(cluster.member().link, change, 1000 * (election.manifest.closes - 20 * 60));
+    await says("The poll closes in");
+  }));
+
+test("a photograph that keeps failing holds back no other, and is shown once it comes", () =>
+  each(async ({ openAfter, press, run, waitFor }) => {
+    const photos = (at(election.manifest.contests, 1).candidates ?? []).map(({ photo = "" }) => photo);
+    const change = (hash: string) => {
+      const ask = fetch.bind(window);
+      const fails = (url: string) => url.includes(hash) && !document.body.hasAttribute("data-mended");
+      Object.assign(window, {
+        fetch: (url: string, init: object) => (fails(url) ? Promise.reject(new TypeError()) : ask(url, init)),
+      });
+    };
+    await openAfter(cluster.member().link, change, at(photos, 0));
+    await press(en.start, en.next);
+    const shown = (count: number) =>
+      waitFor(`${count} photographs`, (count) => document.querySelectorAll(".photo img").length === count, count);
+    await shown(photos.length - 1);
+    await run(() => document.body.toggleAttribute("data-mended", true) && dispatchEvent(new Event("online")));
+    await shown(photos.length);
+  }));
+
+test("Back and a reload keep the place in a list whose statements were open", () =>
+  each(async (reader) => {
+    const { press, run, waitFor } = reader;
+    await reader.reopen(cluster.member().link);
+    await press(en.start);
+    for (const comeBack of [reader.reload, () => press(en.next, en.back)]) {
+      await reader.says(FIRST_CONTEST, "h1");
+      const before = await run(() => {
+        for (const statement of document.querySelectorAll<HTMLDetailsElement>(".option details")) statement.open = true;
+        return sessionStorage.getItem("hustings/v1/visit");
+      });
+      await run(() => document.querySelectorAll(".option")[10]?.scrollIntoView());
+      const top = await run(() => document.querySelectorAll(".option")[10]?.getBoundingClientRect().top ?? NaN);
+      await waitFor("the page to note it", (before) => sessionStorage.getItem("hustings/v1/visit") !== before, before);
+      await comeBack();
+      await waitFor(
+        "the place",
+        (top) => Math.abs((document.querySelectorAll(".option")[10]?.getBoundingClientRect().top ?? NaN) - top) < 20,
+        top,
+      );
+    }
+  }));
+
+/** Reads the page's QR code. */
+async function scan({ run }: Reader): Promise<string> {
+  const [size, pixels] = await run(() => {
+    const picture = document.querySelector<SVGSVGElement>("svg.qr");
+    const { x = 0, y = 0, width = 0 } = picture?.viewBox.baseVal ?? {};
+    const size = 3 * width;
+    const canvas = Object.assign(document.createElement("canvas"), { width: size, height: size }).getContext("2d");
+    canvas?.setTransform(3, 0, 0, 3, -3 * x, -3 * y);
+    canvas?.fill(new Path2D(picture?.querySelector("path")?.getAttribute("d") ?? ""));
+    const all = [...(canvas?.getImageData(0, 0, size, size).data ?? [])];
+    return [size, all.flatMap((alpha, i) => (i % 4 === 3 ? [alpha > 127 ? 1 : 0] : [])).join("")] as const;
+  });
+  const data = Uint8Array.from(
+    Array.from(pixels).flatMap((dark) => (dark === "1" ? [0, 0, 0, 255] : [255, 255, 255, 255])),
+  );
+  return decodeQR({ width: size, height: size, data });
+}
+
+test("a test's QR code leads to the host that the member's letter names for checks", () =>
+  each(async (reader) => {
+    for (let turn = 0; turn < 2; turn++) {
+      const { link, codes } = cluster.member();
+      await reader.reopen(link);
+      await reader.press(...STEPS, en.challengeTitle, en.challengeDo);
+      await reader.shows("challengedTitle");
+      const { slot } = parseCode(election, at(codes, 0));
+      const others = cluster.urls("board").filter((_, i) => i !== slot % 5);
+      assert.equal(new URL(await scan(reader)).origin, others[(Math.floor(slot / 5) + 3) % 4]);
+    }
+  }));
+
+test("one replica that drips its answers does not freeze the board page", () =>
+  each(async ({ openAfter, run, says, shows }) => {
+    const change = (liar: string) => {
+      const ask = fetch.bind(window);
+      function drip() {
+        const pull = (stream: ReadableStreamDefaultController) =>
+          new Promise((resolve) => setTimeout(resolve, 1000)).then(() => stream.enqueue(new Uint8Array([32])));
+        return Promise.resolve(new Response(new ReadableStream({ pull })));
+      }
+      const rest = (url: string, init: object) =>
+        document.body.hasAttribute("data-cut") ? Promise.reject(new TypeError()) : ask(url, init);
+      Object.assign(window, {
+        fetch: (url: string, init: object) => (url.startsWith(`${liar}/`) ? drip() : rest(url, init)),
+      });
+    };
+    await openAfter(boardPage, change, cluster.url("board:5"));
+    await says("4 of 5 replicas show the same signed record");
+    await run(() => document.body.toggleAttribute("data-cut", true));
+    await shows("boardStale");
+  }));
+
+test("the board page waits for the mixer that is down, and not for one that is held up by it", async () => {
+  for (const ferry of ["for", "against"]) await cluster.vote(cluster.member().codes, `ferry=${ferry}`);
+  await each(({ reopen }) => reopen(boardPage));
+  const awaited = (party: string, what: string) =>
+    until(`${party} to owe its ${what}`, async () => {
+      const status = (await cluster.status()) as { waiting_for: { party: string; what?: string }[] | null };
+      return status.waiting_for?.some((owed) => owed.party === party && owed.what?.includes(what));
+    });
+  const entries = async (kind: string) =>
+    ((await (await fetch(`${cluster.url("board:1")}/entries?kind=${kind}`)).json()) as unknown[]).length;
+  await cluster.kill("mixer:2");
+  await cluster.next(async () => {
+    // Each mixer in turn goes as far as it can alone, so the second dies after it has logged the digest of its shares.
+    await awaited("mixer:2", "shuffle");
+    await cluster.kill("mixer:1");
+    await cluster.restart("mixer:2");
+    await until("the first digest", async () => (await entries("shares-digest")) === 1);
+    await cluster.kill("mixer:2");
+    await cluster.restart("mixer:1");
+    await until("the second digest", async () => (await entries("shares-digest")) === 2);
+    await each(async ({ reopen, says, shows, lacks }) => {
+      await reopen(boardPage);
+      await shows("mixerUnreachable");
+      await says("Waiting for: mixer:2");
+      await lacks(en.stageDecrypted);
+    });
+    await cluster.restart("mixer:2");
+  });
+});
+
+test("the board page's check says when the list between two partners of version 3 is missing or false", async (t) => {
+  for (const [name, verdict] of [
+    ["the middle list is missing", /is missing\.$/m],
+    ["two partners agree on a false middle list", /is false\.$/m],
+  ] as const) {
+    // No node makes such a record now, so the page's worker gives the checker's report on one that the third release made.
+    const { files } = recordVectors("v3/checker").cases.find((each) => each.name === name) ?? assert.fail(name);
+    const report = JSON.stringify(await checkRecord([folderSource(writeFolder(t, files))]));
+    await each(async ({ reopen, run, press, shows, texts, lacks }) => {
+      await reopen(boardPage);
+      await run((report) => {
+        Worker.prototype.postMessage = function () {
+          this.dispatchEvent(new MessageEvent("message", { data: { report: JSON.parse(report) as unknown } }));
+        };
+      }, report);
+      await press(en.verifyHere);
+      await shows("verifyPaired");
+      assert.match((await texts(".notice.warn")).join("\n"), verdict);
+      await lacks("every proof holds");
+    });
+  }
+});
