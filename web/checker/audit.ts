@@ -32,6 +32,26 @@ async function readCandidate(box: MixedBox, generators: Generators, entry: Logge
   return { entry, proof, output: role === "first" ? undefined : output, alone: role ? undefined : { output } };
 }
 
+/** Returns all that a shuffle's proof is about. Its number is no part of that. */
+function claimOf(entry: Shuffle): string {
+  const { role, party, position, m, input, output, proof } = entry;
+  const bytes = [input, output.digest, proof.digest, ...("salt" in entry ? [entry.salt] : [])];
+  return [role, party, position, m, proof.rows, ...bytes.map(hex)].join();
+}
+
+/** Returns the valid shuffles. One that is logged again shares its first verdict, and adds nothing to the chain. */
+async function checkEachClaimOnce(
+  box: MixedBox,
+  generators: Generators,
+  shuffles: readonly Logged<Shuffle>[],
+): Promise<Candidate[]> {
+  const firsts = new Map<string, Logged<Shuffle>>();
+  for (const entry of shuffles) firsts.set(claimOf(entry), firsts.get(claimOf(entry)) ?? entry);
+  const valid = await box.judge.valid([...firsts.values()], (entry) => readCandidate(box, generators, entry));
+  for (const entry of shuffles) box.judge.rejectLike(entry, firsts.get(claimOf(entry)) ?? entry);
+  return valid;
+}
+
 /** Makes some partners' middle checks, and marks those that pass. */
 async function checkMiddles(box: MixedBox, partners: readonly Candidate[]): Promise<void> {
   const entries = partners.map((candidate) => ({ ...candidate.entry, candidate }));
@@ -44,14 +64,14 @@ async function checkMiddles(box: MixedBox, partners: readonly Candidate[]): Prom
 
 /** Checks every shuffle whose lists are in the record, and builds the chain from the valid ones. */
 export async function checkShuffles(box: MixedBox, generators: Generators): Promise<void> {
-  const { judge, first, log, chain } = box;
+  const { first, log, chain } = box;
   const { shuffles, middleLists } = box.entries;
   const outputs = shuffles.filter((entry) => partnerOf(log.election, entry) !== "first").map(({ output }) => output);
   const held = new Set(
     [first, ...outputs, ...middleLists.map(({ middle }) => middle)].map(({ digest }) => hex(digest)),
   );
   const known = shuffles.filter((entry) => held.has(hex(entry.input)) || partnerOf(log.election, entry) === "second");
-  const valid: Candidate[] = await judge.valid(known, (entry) => readCandidate(box, generators, entry));
+  const valid = await checkEachClaimOnce(box, generators, known);
   const withMiddles = valid.filter(
     ({ entry, alone }) => !alone && held.has(hex(middleOf(box.log.election, entry).digest)),
   );

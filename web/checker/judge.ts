@@ -22,10 +22,16 @@ export class Judge {
   ) {}
 
   /** Reports an entry, unless it already stands rejected. */
-  reject({ index, role, party }: Judged, { check, message }: Failure): void {
+  reject({ index, role, party }: Judged, { check, message }: Pick<Failure, "check" | "message">): void {
     if (this.rejected.some(({ entry }) => entry === index)) return;
     this.rejected.push({ entry: index, party: partyName(role, party), check, message });
     this.rejected.sort((a, b) => a.entry - b.entry);
+  }
+
+  /** Rejects an entry if another stands rejected, for the same reason. */
+  rejectLike(entry: Judged, other: Judged): void {
+    const reason = this.rejected.find((each) => each.entry === other.index);
+    if (reason) this.reject(entry, reason);
   }
 
   /**
