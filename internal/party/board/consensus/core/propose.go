@@ -11,8 +11,9 @@ import (
 )
 
 // Every replica spends time on each batch in the log, even if that holds only forgeries. So on a board with
-// witnesses each follower has a share of the batches that wait to be applied, and the leader orders no more of its.
+// witnesses each replica has a share of the batches that wait to be applied, and the leader orders no more of its.
 // A follower keeps to its share, and watches all that it has sent, so that it may blame the leader for any wait.
+// It takes little more than all the shares from a leader, which bounds the work that a lying one can leave behind.
 
 const (
 	share       = wire.MaxBatch + entryOverhead
@@ -23,14 +24,14 @@ const (
 // dummyBatch tests a leader, and adds nothing to the application's state.
 var dummyBatch = []byte{0}
 
-// proposals are a follower's batches in one term, each list oldest first.
+// proposals are a replica's batches in one term, each list oldest first.
 type proposals struct {
 	term       uint64
 	queued     [][]byte
 	queuedSize int
-	sent       []sent // not agreed yet
-	agreed     unapplied
-	clock      int // counts the ticks for which the leader is to blame for their wait
+	sent       []sent    // not agreed yet
+	agreed     unapplied // or ordered, if this replica leads
+	clock      int       // counts the ticks for which the leader is to blame for their wait
 }
 
 // A sent batch went to the leader first and last at these readings of proposals.clock.
@@ -65,7 +66,7 @@ func (c *Core) Propose(batch []byte) error {
 		return fmt.Errorf("a batch has 1 to %d bytes, not %d", wire.MaxBatch, len(batch))
 	case c.leader == Nobody:
 		return ErrNoLeader
-	case c.leading():
+	case c.cfg.Witnessed == nil && c.leading():
 		return c.appendEntry(wire.EntryBatch, batch)
 	case c.cfg.Witnessed == nil:
 		c.send(c.leader, &wire.Proposal{Batch: batch})
@@ -80,7 +81,7 @@ func (c *Core) Propose(batch []byte) error {
 
 // currentProposals drops those that went to another leader, since the application makes them again.
 func (c *Core) currentProposals() *proposals {
-	if c.proposals.term != c.term || c.leading() {
+	if c.proposals.term != c.term {
 		c.proposals = proposals{term: c.term}
 	}
 	return &c.proposals
@@ -95,15 +96,19 @@ func (c *Core) sendQueued() {
 	}
 	for ; len(q.queued) > 0 && cost(q.queued[0]) <= room; q.queued = q.queued[1:] {
 		batch := q.queued[0]
+		if !c.leading() {
+			c.send(c.leader, &wire.Proposal{Batch: batch})
+			c.watchProposal(batch)
+		} else if !c.order(batch, &q.agreed) {
+			return
+		}
 		q.queued[0], q.queuedSize, room = nil, q.queuedSize-cost(batch), room-cost(batch)
-		c.send(c.leader, &wire.Proposal{Batch: batch})
-		c.watchProposal(batch)
 	}
 }
 
 // watchProposal counts a batch as sent. If it was not, it goes out with the next repeats.
 func (c *Core) watchProposal(batch []byte) {
-	if q := c.currentProposals(); q.find(batch) < 0 {
+	if q := c.currentProposals(); q.find(batch) < 0 && !c.leading() {
 		q.sent = append(q.sent, sent{batch, q.clock, q.clock})
 	}
 }
@@ -155,7 +160,29 @@ func (c *Core) onProposal(p *peer, batch []byte) {
 	if full := c.remaining(&p.ordered)+cost(batch) > share; full && c.cfg.Witnessed != nil {
 		return
 	}
-	if c.appendEntry(wire.EntryBatch, batch) == nil {
-		p.ordered = append(p.ordered, placed{c.log.last().Position, cost(batch)})
+	c.order(batch, &p.ordered)
+}
+
+// order appends a batch to the log and to a list, and reports whether it could.
+func (c *Core) order(batch []byte, ordered *unapplied) bool {
+	if c.appendEntry(wire.EntryBatch, batch) != nil {
+		return false
 	}
+	*ordered = append(*ordered, placed{c.log.last().Position, cost(batch)})
+	return true
+}
+
+// exceedsShares reports whether entries after a mark would leave more to check than an honest leader orders. Entries
+// up to where two peers have applied do not count, since this replica may merely lag.
+func (c *Core) exceedsShares(prev wire.Mark, entries []*pb.Entry, term uint64) bool {
+	if c.cfg.Witnessed == nil {
+		return false
+	}
+	checked := c.reachedBy(min(2, c.cfg.Replicas), 0, func(p *peer) uint64 {
+		if p.now == nil {
+			return 0
+		}
+		return p.now.Applied
+	})
+	return c.exceeds(uint64(c.cfg.Replicas+1)*share, max(checked, c.applied()), prev, entries, term)
 }

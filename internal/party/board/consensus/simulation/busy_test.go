@@ -1,0 +1,122 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"hustings/internal/party/board/consensus/wire"
+)
+
+// forgeryRate is how long four cores take to refuse a MiB of forged ballots.
+const forgeryRate = time.Second
+
+// The liar has a minute's worth of forgeries, and three ways to put them in the others' logs.
+func TestWitnessedALeadersForgedBallotsDoNotKeepVotersWaiting(t *testing.T) {
+	junk := string(make([]byte, 1<<20))
+	for name, script := range map[string]func(w *world, p *puppet, forgeries []*pb.Entry){
+		"it orders them": func(_ *world, p *puppet, forgeries []*pb.Entry) {
+			for i := range forgeries {
+				p.order(forgeries[i:i+1], p.others...)
+			}
+		},
+		"it leaves them for the next leader to commit": func(_ *world, p *puppet, forgeries []*pb.Entry) {
+			for i := range forgeries {
+				p.give(forgeries[i:i+1], p.others...)
+			}
+		},
+		"it shows them as the best log at a restart": func(w *world, p *puppet, forgeries []*pb.Entry) {
+			p.claimLog(p.ends[p.others[0]], forgeries)
+			for _, id := range p.others {
+				w.replica(id).restart()
+			}
+			w.run(time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			witnessed(t, func(w *world) {
+				p := w.takeOverLeader()
+				for _, r := range w.replicas {
+					r.checkRate = forgeryRate
+				}
+				script(w, p, slices.Repeat(p.batch(junk), 60))
+				w.run(100 * ms)
+				w.puppet = nil
+				w.holdToPromises()
+				w.runLoaded(longestHalt + time.Second)
+			})
+		})
+	}
+}
+
+// claimLog has the puppet take part in any exchange with a log that has some entries after a mark, and serve them.
+func (p *puppet) claimLog(base wire.Mark, entries []*pb.Entry) {
+	last := after(base, entries)
+	p.served, p.mute = nil, true
+	p.hear = func(from int, m wire.Message) {
+		switch m := m.(type) {
+		case *wire.Report:
+			own := &wire.Report{Witnessed: true, Waiting: true, Last: last, Term: p.term, Tree: m.Tree, Applied: m.Applied, Now: wire.Now{Leader: wire.Nobody}}
+			for _, view := range m.Of {
+				own.Of = append(own.Of, wire.View{Nonce: view.Nonce, Extends: true, Contains: true})
+			}
+			own.Of[p.w.liar.id].Nonce = wire.Nonce{1}
+			p.send(own, from)
+		case *wire.Fetch:
+			if at := int(m.After.Index) - int(base.Index); at < len(entries) {
+				p.send(&wire.FetchReply{Goal: m.Goal.Position, Prev: after(base, entries[:max(at, 0)]), Entries: entries[max(at, 0):][:1]}, from)
+			}
+		}
+	}
+}
+
+// Its own proposals would otherwise fill the room that the followers leave for everyone's.
+func TestWitnessedALeaderKeepsToItsShare(t *testing.T) {
+	witnessed(t, func(w *world) {
+		w.run(time.Second)
+		r, term, before := w.leader(), w.leader().status.Term, w.standing.tree.N
+		for _, r := range w.replicas {
+			r.checkRate = forgeryRate
+		}
+		for i := range 12 {
+			r.handle(r.core, func() { _ = r.core.Propose(slices.Repeat([]byte{byte(i)}, wire.MaxBatch)) })
+		}
+		if pause := w.longestPause(20 * time.Second); pause > 3*time.Second || w.leader().status.Term != term || w.standing.tree.N < before+12 {
+			w.failf("voting paused for %v, and the term is %d after %d", pause, w.leader().status.Term, term)
+		}
+	})
+}
+
+// The leader is the only holder, so nobody can confirm that it has applied so much.
+func TestWitnessedTwoCatchUpWithOneThatIsFarAhead(t *testing.T) {
+	for name, restart := range map[string]bool{"in Raft": false, "at a restart": true} {
+		t.Run(name, func(t *testing.T) {
+			witnessed(t, func(w *world) {
+				w.retain = 64 << 20
+				w.restartAll()
+				w.resumes()
+				w.run(time.Second)
+				r := w.leader()
+				rest := w.others(r)
+				old := []disk{w.replica(rest[0]).backUp(), w.replica(rest[1]).backUp()}
+				w.partition(rest[2:]...)
+				for i := range 12 {
+					r.handle(r.core, func() { _ = r.core.Propose(slices.Repeat([]byte{byte(i)}, wire.MaxBatch)) })
+				}
+				w.run(2 * time.Second)
+				w.partition()
+				for i, backup := range old {
+					w.replica(rest[i]).replaceDisk(backup)
+				}
+				if restart {
+					w.restartAll()
+				}
+				if !w.progressWithin(longestHalt) {
+					w.failf("voting did not resume")
+				}
+			})
+		})
+	}
+}
