@@ -49,22 +49,22 @@ func (n *Notary) Survey(number uint64) (s core.Survey) {
 		}
 	}
 	n.survey, n.surveyAt = number, n.now
-	answered, allAsked := 0, !n.polling() || !slices.ContainsFunc(n.issuers, func(i informant) bool { return !i.asked })
+	allAsked := !n.polling() || !slices.ContainsFunc(n.issuers, func(i informant) bool { return !i.asked })
 	for _, w := range n.witnesses {
 		if w.extended {
 			s.Extended++
 		}
 		if w.answered {
-			answered++
+			s.Answered++
 		}
 		allAsked = allAsked && w.asked
 	}
-	possible := len(n.witnesses) - (answered - s.Extended)
+	possible := len(n.witnesses) - (s.Answered - s.Extended)
 	s.Outvoted = possible < n.cfg.HeadsNeeded()
 
 	// Where a checkpoint needs every witness, all but one are enough to show it.
 	need, backers := min(n.cfg.HeadsNeeded(), max(1, len(n.witnesses)-1)), possible
-	s.Complete = answered >= need && n.silentIssuers() == nil
+	s.Complete = s.Answered >= need && n.silentIssuers() == nil
 	ready := s.Complete
 	switch {
 	case n.phase == election.Unstarted || n.phase == election.Final: // No poll can open on the first without the mixers, and nothing can be added to the second.

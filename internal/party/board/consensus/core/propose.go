@@ -182,7 +182,7 @@ func (c *Core) exceedsShares(prev wire.Mark, entries []*pb.Entry, term uint64) b
 		if p.now == nil {
 			return 0
 		}
-		return p.now.Applied
+		return p.now.Applied.Index
 	})
 	return c.exceeds(uint64(c.cfg.Replicas+1)*share, max(checked, c.applied()), prev, entries, term)
 }

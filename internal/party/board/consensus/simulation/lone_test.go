@@ -16,6 +16,7 @@ const (
 	longestExclusion = 80 * time.Second
 )
 
+// About one seed in 100 fails with this, so it only measures that bug; see journal/liar-beside-a-dead-replica.md.
 var besideADeadOne = flag.Bool("dead", false, "in TestRandomLiesPauseVotingOnlyAsPromised, kill one honest replica too")
 
 // eachSeed runs a script for one in so many of the seeds that the flags name.
@@ -88,6 +89,7 @@ func (w *world) holdToPromises() {
 			}
 		}
 		if w.now-board > longestHalt {
+			w.describe()
 			w.failf("voting has paused for %v; split: %v", longestHalt, w.isSplit())
 		}
 		w.after(100*ms, look)

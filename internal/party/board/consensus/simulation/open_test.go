@@ -30,3 +30,18 @@ func TestWitnessedALiarAndAPartitionLeaveNoSplit(t *testing.T) {
 		}
 	})
 }
+
+// A replica that has fetched towards a false goal may have overwritten what it acknowledged, so it counts as restarted.
+func TestWitnessedThreeGoOnThoughALiarHadGivenOneAFalseGoal(t *testing.T) {
+	bugtest.Expect(t, "journal/liar-beside-a-dead-replica.md", "voting did not resume")
+	witnessed(t, func(w *world) {
+		p := w.takeOverLeader()
+		w.replica(p.others[0]).kill()
+		p.starve(p.others[1])
+		p.leadOn(p.others[1], "junk", 400*ms)
+		w.run(time.Second)
+		if w.puppet = nil; !w.progressWithin(longestHalt) {
+			w.failf("voting did not resume")
+		}
+	})
+}

@@ -458,3 +458,26 @@ func TestWitnessedRestartNeverTakesUpAnEpochThatAddedNothing(t *testing.T) {
 		}
 	})
 }
+
+// The stall begins a turn, whose exchange would need the witnesses. None of the four has forgotten anything.
+func TestWitnessedFourOutlastAStallOfTheirDisksWithoutWitnesses(t *testing.T) {
+	witnessed(t, func(w *world) {
+		w.keepWitnesses(4)
+		w.follower().kill()
+		w.resumes()
+		slow := []*replica{w.leader(), w.honest()[(slices.Index(w.honest(), w.leader())+1)%4]}
+		for _, r := range slow {
+			r.syncTime = 10 * time.Second
+		}
+		w.runLoaded(time.Second)
+		for _, r := range slow {
+			r.syncTime = ms
+		}
+		w.runLoaded(15 * time.Second)
+		w.oneOrder = false
+		for _, r := range slow {
+			r.disk.stored = r.applied // The simulated application's own sync takes twenty times as long.
+		}
+		w.resumes()
+	})
+}

@@ -132,7 +132,7 @@ type Now struct {
 	Following    bool // it takes entries from a leader as they come
 	Holding      Holding
 	Tree         tlog.Tree // its signed log
-	Applied      uint64    // the index up to which it has applied
+	Applied      Mark      // how far it has applied
 	Complaint    uint64    // a term whose leader does not serve the sender, or 0
 
 	Stalled    bool
@@ -160,12 +160,13 @@ func (m *Report) fields(c *codec) {
 		c.size(&v.Answer.Size)
 	}
 	now := &m.Now
-	c.numbers(&now.Term, &now.Applied, &now.Complaint, &now.Turn, &now.Wish)
+	c.numbers(&now.Term, &now.Complaint, &now.Turn, &now.Wish)
 	c.replica(&now.Leader)
 	c.replica(&now.Vote)
 	c.flags(&now.Seeking, &now.Following, &now.Stalled, &now.InTurn)
 	now.Holding.fields(c)
 	c.tree(&now.Tree)
+	c.mark(&now.Applied)
 }
 
 // An Admission says that the marker for a nonce is committed.
