@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -44,4 +45,30 @@ func TestWitnessedThreeGoOnThoughALiarHadGivenOneAFalseGoal(t *testing.T) {
 			w.failf("voting did not resume")
 		}
 	})
+}
+
+// cutOff reports whether an honest replica has heard nothing from another honest one for a second of its own clock.
+func (r *replica) cutOff() bool {
+	return r.lies == nil && r.w.liar != nil && slices.ContainsFunc(r.w.replicas, func(peer *replica) bool {
+		return peer != r && peer.lies == nil && r.w.now-r.heardAt[peer.id] >= 100*r.tick
+	})
+}
+
+// splitInPartition reports whether the logs of two honest replicas part at a batch that one of them applied while it was cut off.
+func (w *world) splitInPartition() bool {
+	for _, a := range w.honest() {
+		for _, b := range w.honest() {
+			if !a.applied.conflicts(b.applied) {
+				continue
+			}
+			first := a.applied
+			for !b.applied.extends(first.parent.tree) {
+				first = first.parent
+			}
+			if first.inPartition {
+				return true
+			}
+		}
+	}
+	return false
 }

@@ -25,6 +25,8 @@ type state struct {
 	hashes   []tlog.Hash
 	final    bool
 	fence    int64
+	// inPartition says that an honest replica was handed the batch while it could not hear another.
+	inPartition bool
 }
 
 func (s *state) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
