@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"net/textproto"
 	"regexp"
 	"slices"
 	"strings"
@@ -60,7 +61,10 @@ type asBrowser struct{ next http.RoundTripper }
 
 func (b asBrowser) RoundTrip(req *http.Request) (*http.Response, error) {
 	var answered atomic.Bool
-	req = req.Clone(httptrace.WithClientTrace(req.Context(), &httptrace.ClientTrace{GotFirstResponseByte: func() { answered.Store(true) }}))
+	req = req.Clone(httptrace.WithClientTrace(req.Context(), &httptrace.ClientTrace{
+		GotFirstResponseByte: func() { answered.Store(true) },
+		Got1xxResponse:       func(_ int, early textproto.MIMEHeader) error { return checkHeaders(http.Header(early)) },
+	}))
 	req.Header.Set("Accept", "text/html,*/*;q=0.8")
 	req.Header.Set("Accept-Encoding", "gzip, deflate, br, zstd")
 	req.Header.Set("User-Agent", "Mozilla/5.0 (X11; Linux x86_64; rv:140.0) Gecko/20100101 Firefox/140.0")
@@ -74,7 +78,7 @@ func (b asBrowser) RoundTrip(req *http.Request) (*http.Response, error) {
 	// A browser would go on to another page, and after a redirect it takes the letter's codes along.
 	if response.Header["Refresh"] != nil || response.StatusCode/100 == 3 && response.Header["Location"] != nil {
 		err = fmt.Errorf("%w: it sends browsers elsewhere", errSteers)
-	} else if response.StatusCode == http.StatusOK {
+	} else {
 		err = checkHeaders(response.Header)
 	}
 	if err == nil {
@@ -99,7 +103,7 @@ func decode(response *http.Response) error {
 	case "br":
 		reader = brotli.NewReader(reader)
 	case "gzip":
-		reader, err = gzip.NewReader(reader)
+		reader, err = readGzip(bytes.NewReader(sent))
 	default:
 		err = fmt.Errorf("the encoding %.40q is not Brotli or gzip", encoding)
 	}
@@ -123,6 +127,31 @@ func decode(response *http.Response) error {
 		io.Closer
 	}{rest, response.Body}
 	return nil
+}
+
+// readGzip reads what every browser reads alike: one member, with no reserved flag. Some stop after the first, and some fail at such a flag.
+func readGzip(sent *bytes.Reader) (io.Reader, error) {
+	const flagsAt, reservedFlags = 3, 0xe0
+	var flags [1]byte
+	if n, _ := sent.ReadAt(flags[:], flagsAt); n == 1 && flags[0]&reservedFlags != 0 {
+		return nil, gzip.ErrHeader
+	}
+	member, err := gzip.NewReader(sent)
+	if err != nil {
+		return nil, err
+	}
+	member.Multistream(false)
+	return io.MultiReader(member, nothingMore{sent}), nil
+}
+
+// nothingMore reads as empty if all that was sent has been read, and otherwise fails.
+type nothingMore struct{ sent *bytes.Reader }
+
+func (n nothingMore) Read([]byte) (int, error) {
+	if n.sent.Len() > 0 {
+		return 0, errors.New("more follows the first gzip member")
+	}
+	return 0, io.EOF
 }
 
 type failing struct{ err error }
