@@ -66,11 +66,19 @@ func newBoardCommand() *cobra.Command {
 }
 
 func newIssuerCommand() *cobra.Command {
-	var data string
+	var (
+		data    string
+		options issuer.Options
+	)
 	cmd := cli.NodeCommand(election.Issuer, "Run a node that signs voters' credentials, blind", func(ctx context.Context, n *node.Node) error {
-		n.DataDir = data
-		return issuer.Run(ctx, n)
+		if n.DataDir = data; options.AcceptRisk {
+			n.Log.Warn("start this issuer without --accept-risk once the others are back", "risk", issuer.UnvouchedRisk)
+		}
+		return options.Run(ctx, n)
 	})
+	// --accept-risk ends a wait for nodes that will not return, and is off since a rolled-back issuer could then sign on a second branch.
+	// Turn it on for one start, if the key folder is known to be the latest. The gain was not measured. See journal/rolled-back-issuer.md.
+	cmd.Flags().BoolVar(&options.AcceptRisk, "accept-risk", false, "start without the issuers and replicas that do not answer: "+issuer.UnvouchedRisk)
 	cmd.Flags().StringVar(&data, "data", "", "the `folder` in which to save the roll and the claims, for a quick restart (default: the key folder)")
 	return cmd
 }

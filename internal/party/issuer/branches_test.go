@@ -3,10 +3,12 @@ package issuer_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -193,5 +195,25 @@ func TestAnIssuerWithoutAHeadDoesNotVouchForABranch(t *testing.T) {
 	b.start(0)
 	if b.awaitIssuers(1, 2); !b.halted(1) || !b.halted(2) {
 		t.Error("two issuers that lost their heads led one another to the second branch")
+	}
+}
+
+// Two issuers and a replica are gone for good, and a third issuer restarts.
+func TestAnIssuerSaysWhomItWaitsForAndItsOperatorCanEndTheWait(t *testing.T) {
+	b := newLyingBoard(t, electiontest.Config{})
+	r := b.request()
+	b.follow(b.after(b.claim(1, r)), everyone...)
+	b.StopNode(election.Party{Role: election.Board})
+	for i := range 3 {
+		b.StopNode(party(i))
+	}
+	b.start(2)
+	for try := 0; !strings.Contains(fmt.Sprint(b.Officer.AskHealth(b.Ctx, party(2))), "--accept-risk"); try++ {
+		b.Check(hedge.Pause(b.Ctx, try))
+	}
+	b.options.AcceptRisk = true
+	b.restart(false, func() {}, 2)
+	if made, _ := b.credential(r, b.claim(1, r)); !made {
+		t.Error("three issuers are running, and the member got no credential")
 	}
 }

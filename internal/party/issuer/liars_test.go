@@ -47,6 +47,8 @@ type lyingBoard struct {
 	ended [5]atomic.Pointer[error]
 	// stalls says that the issuers are meant to hold a claim until their time runs out.
 	stalls bool
+	// options are those of the next start.
+	options issuer.Options
 }
 
 type branch struct {
@@ -134,8 +136,9 @@ func party(index int) election.Party { return election.Party{Role: election.Issu
 
 func (b *lyingBoard) start(index int) {
 	b.ended[index].Store(nil)
+	options := b.options
 	b.StartNode(party(index), func(ctx context.Context, n *node.Node) error {
-		if err := issuer.Run(ctx, n); err != nil && ctx.Err() == nil {
+		if err := options.Run(ctx, n); err != nil && ctx.Err() == nil {
 			b.ended[index].Store(&err)
 		}
 		return nil
