@@ -81,6 +81,17 @@ func CheckReceipt(e *Election, text []byte) (*Receipt, *Ballot, error) {
 	return receipt, ballot, err
 }
 
+// ReceiptFile returns a ballot's receipt below a heading for its voter. No signature covers the heading.
+func ReceiptFile(e *Election, receipt *Receipt) ([]byte, error) {
+	ballot, err := BallotOf(e, receipt)
+	if err != nil {
+		return nil, err
+	}
+	return fmt.Appendf(nil, "%s\nElection fingerprint: %s\nBallot fingerprint: %s\n"+
+		"Your ballot is saved, as entry %d of the public record. The text below proves it, and does not show your vote.\n\n%s",
+		e.Title, e.checked.Fingerprint(), Fingerprint(ballot.Ciphertext), receipt.Index, receipt.Text()), nil
+}
+
 // BallotOf returns the ballot that a checked receipt is for.
 func BallotOf(e *Election, receipt *Receipt) (*Ballot, error) {
 	entry, err := e.checked.Parse(receipt.Entry)

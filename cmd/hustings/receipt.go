@@ -47,6 +47,9 @@ If you have lost the receipt, --recovery-code fetches it into FILE.`,
 			if err != nil {
 				return err
 			}
+			if !asJSON {
+				defer fmt.Fprintln(cmd.ErrOrStderr(), "The signatures prove only these details, and none of the file's other words. No receipt shows a vote.")
+			}
 			return printReceipt(cmd, e, receipt, args[0], asJSON)
 		},
 	}
@@ -67,7 +70,11 @@ func recoverReceipt(cmd *cobra.Command, client *voter.Client, recovery, path str
 	if err != nil {
 		return cli.WithHint(fmt.Errorf("no replica gave a receipt: %w", err), "vote with this recovery code; a ballot cannot count twice")
 	}
-	return durable.CreateFile(path, receipt.Text(), 0o600)
+	text, err := voter.ReceiptFile(client.Election(), receipt)
+	if err != nil {
+		return err
+	}
+	return durable.CreateFile(path, text, 0o600)
 }
 
 // checkReceiptFile also asks the board, unless client is nil.

@@ -118,6 +118,10 @@ func TestVoterCommands(t *testing.T) {
 		manifest := term.write("manifest", string(poll.Bytes))
 		check := func(path string) transcript { return term.run(newReceiptCommand(), "", path, "--manifest", manifest) }
 		term.find(check(saved.Receipt).stdout, saved.Fingerprint)
+		term.find(check(saved.Receipt).stderr, "none of the file's other words")
+		if file, err := os.ReadFile(saved.Receipt); !strings.Contains(string(file), "Ballot fingerprint: "+saved.Fingerprint) {
+			t.Errorf("the receipt lacks the ballot's fingerprint: %v\n%s", err, file)
+		}
 		term.find(term.run(newReceiptCommand(), "", term.online(saved.Receipt)...).stdout, "Your ballot is saved")
 
 		text, err := os.ReadFile(saved.Receipt)
