@@ -5,7 +5,7 @@
 
 **The cause.** Nothing proves that a list of changes is whole, so it takes two groups' word. The time limit was meant to keep an outage from stopping members, but no ballot is saved with fewer nodes anyway.
 
-**The fix.** At Cast the page waits, however long, for one replica and two issuers, or else two replicas. The Go wallet asks the replicas again just before the claim, needs two answers, and asks once more if the claim took over 30 s.
+**The fix.** At Cast the page waits, however long, for one replica and two issuers, or else [a majority of replicas](cut-off-replicas-hide-a-change.md). The Go wallet asks the replicas again just before the claim, needs a majority's answers, and asks once more if the claim took over 30 s.
 The command reviews a stored ballot again if the paper has any change. The load generator makes the page's new requests.
 
 **What is left.** Two groups together can still hide a change, and a change can come in the seconds between the question and the cast. A ballot that carried the number of changes that its device saw would close both. That needs a new format, and has not been built.

@@ -24,7 +24,7 @@ var ErrNotSent = errors.New("no ballot can be saved now")
 // still says what the member was shown: the result of Client.Wording for a language.
 func (w *Wallet) Expect(shown *Wording, language string) { w.shown, w.language = shown, language }
 
-// awaitPoll returns the poll's phase, once two replicas have said how it stands.
+// awaitPoll returns the poll's phase, once a majority of replicas have said how it stands.
 // Before a claim it also waits until a ballot could follow: a secret that is
 // lost between the two is a lost vote, so that time must not last as long as an outage.
 func (w *Wallet) awaitPoll(ctx context.Context, claiming bool) (election.Phase, error) {

@@ -170,7 +170,7 @@ func TestAPollStaysOpenWhileNoReplicasPublicURLAnswers(t *testing.T) {
 	}})
 	c.listPublicURLs(election.Board)
 	c.setClocks(2*time.Hour, c.all()...)
-	// The command casts only once two replicas have said how the poll stands.
+	// The command casts only once a majority of replicas have said how the poll stands.
 	for ; reachable.Load() < 2; reachable.Add(1) {
 		time.Sleep(time.Second + brief)
 		if s := c.at(0).reporter.Status(); s.Phase != election.Voting || s.CanVote || s.HeldFor != boardapi.HeldForOutage {

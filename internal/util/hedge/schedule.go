@@ -12,8 +12,8 @@ const (
 	FirstHedge = time.Second
 	// Linger is how long a device that has asked every node waits for the silent ones, before it gives the round up.
 	Linger = 3 * time.Second
-	// shortestGap and longestGap bound gapLimit.
-	shortestGap, longestGap = time.Second, time.Minute
+	// shortestGap and LongestGap bound gapLimit.
+	shortestGap, LongestGap = time.Second, time.Minute
 	// FirstLinkWait is how long a member is taken to wait for a link in their letter before they try the next.
 	// The wait then doubles, up to lastLinkWait.
 	FirstLinkWait = 3 * time.Second
@@ -43,7 +43,7 @@ func (r *Rounds) Gap() time.Duration {
 	return gap
 }
 
-func gapLimit(waited time.Duration) time.Duration { return min(max(waited, shortestGap), longestGap) }
+func gapLimit(waited time.Duration) time.Duration { return min(max(waited, shortestGap), LongestGap) }
 
 // ReturnTime is how long after an outage of some length every device that waited through it has been served.
 func ReturnTime(outage time.Duration) time.Duration { return Linger + gapLimit(outage) + RoundTime }

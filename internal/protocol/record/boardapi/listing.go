@@ -43,13 +43,10 @@ func (c *Client) AllEntries(ctx context.Context, kinds ...election.Kind) ([]elec
 	return c.longest(ctx, 1, kinds)
 }
 
-// PollWord is how many replicas must tell a voter how the poll stands, where there are so many.
-const PollWord = 2
-
-// Poll returns the entries of the PollKinds, for a voter who is about to cast. One replica
-// could hide a withdrawal, so it fails unless a second answers too. No ballot is saved with fewer.
+// Poll returns the entries of the PollKinds, for a voter who is about to cast. Replicas that lie or are
+// cut off could hide a withdrawal, so it fails unless a majority answers. No ballot is saved with fewer.
 func (c *Client) Poll(ctx context.Context) ([]election.Entry, error) {
-	return c.longest(ctx, min(PollWord, len(c.replicas)), PollKinds)
+	return c.longest(ctx, election.Majority(len(c.replicas)), PollKinds)
 }
 
 // longest is AllEntries, for a caller that needs the answers of at least so many replicas.
