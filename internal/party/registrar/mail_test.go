@@ -115,6 +115,22 @@ func TestAMailingToEveryoneAgainGoesOnWhereItStopped(t *testing.T) {
 	}
 }
 
+func TestOneFullMailboxDoesNotBlockMailingsToEveryoneAgain(t *testing.T) {
+	o := newPoll(t, numbered(0, 3)).first
+	o.send(everyone)
+	o.smtp = smtptest.Start(t, smtptest.Options{Screen: func(m smtptest.Message) error {
+		if m.To == "m1@example.org" {
+			return &smtp.SMTPError{Code: 452, EnhancedCode: smtp.EnhancedCode{4, 2, 2}, Message: "full"}
+		}
+		return nil
+	}})
+	for run, want := range []int{2, 0, 2} {
+		if tally := o.send(registrar.Selection{Again: true}); tally.Sent != want || tally.Deferred != 1 {
+			t.Errorf("run %d: %v", run+1, tally)
+		}
+	}
+}
+
 // Some servers, such as Exim, give no status code for a mailbox. This one takes other mail throughout.
 func TestTwoDeadAddressesInOneBatchGetLetters(t *testing.T) {
 	p := newPoll(t, numbered(0, 3))

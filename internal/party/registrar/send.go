@@ -123,8 +123,10 @@ func (b *Book) Send(ctx context.Context, server *mailer.Server, s Selection, o l
 // resume leaves in a run only the members whom the last mailing to everyone again has yet to reach. If it has left none, the run is the next.
 func (b *Book) resume(r *run) error {
 	isDone := func(m member) bool { return int64(m.sent.at) > r.repeated && m.state != Waiting }
-	// A member who has never been tried may have joined since.
-	r.resumed = r.repeated > 0 && slices.ContainsFunc(r.members, func(m member) bool { return !isDone(m) && (m.state != Waiting || m.sent.deferred) })
+	// A member who has never been tried may have joined since, and a mailbox may stay full for good.
+	r.resumed = r.repeated > 0 && slices.ContainsFunc(r.members, func(m member) bool {
+		return !isDone(m) && (m.state != Waiting || m.sent.deferred) && !m.sent.redeferred
+	})
 	if !r.resumed {
 		return b.record(repeated, noSlot, 0, "")
 	}

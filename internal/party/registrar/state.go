@@ -94,8 +94,8 @@ type sending struct {
 	// itself asked for each replacement since it last gave a code out.
 	known   uint8
 	mailbox mailbox
-	// deferred says that the mail server deferred the last mail.
-	deferred bool
+	// deferred says that the mail server deferred the last mail, and redeferred the one before too.
+	deferred, redeferred bool
 	// at is the number of the event that set state.
 	at uint32
 }
@@ -111,7 +111,7 @@ const (
 
 func (s *sending) apply(e store.Event) {
 	kind := State(e.Kind)
-	s.deferred = kind == deferred
+	s.deferred, s.redeferred = kind == deferred, kind == deferred && s.deferred
 	switch kind {
 	case Mailed:
 		s.mailbox = mailboxHasCode

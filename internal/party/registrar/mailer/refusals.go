@@ -26,6 +26,8 @@ type doubted[T any] struct {
 	// begun is the number of offers that had been begun when it came.
 	begun int64
 	at    stage
+	// coded says that it has the status code of one mailbox.
+	coded bool
 }
 
 // HavingTaken returns the same server, which has taken mail for some addresses in earlier mailings.
@@ -46,14 +48,15 @@ func (m *mailing[T]) weighRefusal(ctx context.Context, c *connection, j *job[T],
 	m.mu.Lock()
 	good := m.lastTaken
 	m.mu.Unlock()
-	// A status code for a mailbox is believed, unless a good address gets the same treatment.
-	personal := aboutMailbox(failure)
+	// A status code for a mailbox is believed at once only where a good address can be shown to fare better.
+	coded := aboutMailbox(failure)
+	personal := errors.Is(failure, errNoUTF8) || coded && at == sending && good != ""
 	if at == sending && !personal && good == "" && m.takenBefore != "" && m.takenBefore != j.to {
 		// That address may have died since, so its refusal shows nothing.
 		_, control := c.offer(ctx, m.takenBefore, nil)
 		personal = control == nil
 	}
-	if at == sending && !errors.Is(failure, errNoUTF8) && good != j.to && (good != "" || !personal) {
+	if at == sending && !errors.Is(failure, errNoUTF8) && good != j.to && (good != "" || !personal && !coded) {
 		switch controlAt, control := c.offer(ctx, cmp.Or(good, m.from.Address), nil); {
 		case control == nil:
 			// A server that will not relay still takes mail for the sender's own domain.
@@ -68,20 +71,28 @@ func (m *mailing[T]) weighRefusal(ctx context.Context, c *connection, j *job[T],
 		return m.done(j.tag, outcome)
 	}
 	m.mu.Lock()
-	m.doubted = append(m.doubted, doubted[T]{j.tag, outcome, m.begun.Load(), at})
-	run := len(m.doubted)
+	m.doubted = append(m.doubted, doubted[T]{j.tag, outcome, m.begun.Load(), at, coded})
+	run := slices.Clone(m.doubted)
 	m.mu.Unlock()
-	if run >= maxDoubted {
-		return m.stopForSender()
+	switch before := m.begun.Add(1); {
+	case len(run) < maxDoubted:
+		return nil
+	case allCoded(run) && m.takesMail(ctx):
+		return m.noteTaken("", before)
 	}
-	return nil
+	return m.stopForSender()
+}
+
+func allCoded[T any](run []doubted[T]) bool {
+	return !slices.ContainsFunc(run, func(d doubted[T]) bool { return !d.coded })
 }
 
 // noteTaken counts against their members the refusals that came before the offer of a mail which was taken.
+// Its address is empty if it was not a member's.
 func (m *mailing[T]) noteTaken(to string, offer int64) (err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for m.lastTaken = to; len(m.doubted) > 0 && m.doubted[0].begun < offer; m.doubted = m.doubted[1:] {
+	for m.lastTaken = cmp.Or(to, m.lastTaken); len(m.doubted) > 0 && m.doubted[0].begun < offer; m.doubted = m.doubted[1:] {
 		err = errors.Join(err, m.done(m.doubted[0].tag, m.doubted[0].Failure))
 	}
 	return err
@@ -103,14 +114,14 @@ func (m *mailing[T]) stopForSender(more ...doubted[T]) (err error) {
 	return err
 }
 
-// settleDoubted ends a mailing. One last refusal is likely to be the member's. Several are only if they came
-// after the text, and the server has taken members' mail before, and now takes a whole mail for the sender.
+// settleDoubted ends a mailing. One last refusal is likely to be the member's. Several are only if the server now takes a whole mail
+// for the sender, and they either name a mailbox, or came after the text from a server that has taken members' mail before.
 func (m *mailing[T]) settleDoubted(ctx context.Context) error {
 	early := slices.ContainsFunc(m.doubted, func(d doubted[T]) bool { return d.at != sent })
-	if len(m.doubted) > 1 && (early || m.takenBefore == "" || !m.takesMail(ctx)) {
+	if len(m.doubted) > 1 && ((early || m.takenBefore == "") && !allCoded(m.doubted) || !m.takesMail(ctx)) {
 		return m.stopForSender()
 	}
-	return m.noteTaken(m.lastTaken, math.MaxInt64)
+	return m.noteTaken("", math.MaxInt64)
 }
 
 // takesMail sends the sender a mail. Naming a recipient shows nothing of a server that refuses only after the text.

@@ -209,7 +209,7 @@ func TestAMailsLastReplyMayTakeTenMinutes(t *testing.T) {
 
 func TestALimitOnTheSenderCountsAgainstNoMember(t *testing.T) {
 	for _, command := range []string{"RCPT", ". "} {
-		for _, reply := range []string{"550 Nicht so viele", "550 5.7.1 no", "554 no"} {
+		for _, reply := range []string{"550 Nicht so viele", "550 5.7.1 no", "554 no", "554 5.2.2 mailbox full"} {
 			// The limit is met in the middle of a pass, near its end, or before it.
 			for _, limit := range []int{9, 58, 0} {
 				s := &script{answer: func(s *script, _ int, line string) string {
@@ -226,6 +226,25 @@ func TestALimitOnTheSenderCountsAgainstNoMember(t *testing.T) {
 					t.Errorf("%q to %s after %d mails: %d got mail: %v", reply, command, limit, members, err)
 				}
 			}
+		}
+	}
+}
+
+func TestManyDeadMailboxesInARowAreGivenUpWhileTheServerTakesMail(t *testing.T) {
+	for _, refuses := range []string{"RCPT TO:<m", ". <m"} {
+		s := &script{answer: func(_ *script, _ int, line string) string {
+			return when(strings.HasPrefix(line, refuses), "550 5.1.1 no")
+		}}
+		server := must(New(Config{URL: s.start(t), From: "vote@example.org", Rate: 1e4, Connections: 1}))
+		failed := 0
+		err := Send(t.Context(), server, slices.All(some(12)), func(_ int, f *Failure) error {
+			if !f.Later {
+				failed++
+			}
+			return nil
+		})
+		if failed != 12 || err != nil {
+			t.Errorf("with %q refused, %d members were given up: %v", refuses, failed, err)
 		}
 	}
 }

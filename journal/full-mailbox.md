@@ -1,0 +1,10 @@
+# One full mailbox blocked mailings, and held back a club's result
+
+**How it showed.** A server answered 452 for one member at every try. After the first `roll send --again`, every later one tried only that member. A club never wrote them a letter, and published its result
+only after its next try, up to 32 minutes late. A tester of the operators' guides found all three. The first was new, from [the fix](mailing-again-restarts.md) that lets such a mailing go on.
+
+**The fix.** A member whose mail was put off twice in a row no longer keeps a mailing unfinished. A club tries again beside its wait for the result, and after half an hour writes letters for the members whose mail is still put off.
+
+**Tests.** `TestOneFullMailboxDoesNotBlockMailingsToEveryoneAgain` and `TestAClubsResultDoesNotWaitForItsMail`. The letters after half an hour have no test.
+
+**The cost.** The third `--again` in a row mails everyone, even if the mailbox would have taken its mail by then.
