@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/emersion/go-smtp"
+
 	"hustings/internal/party/registrar/smtptest"
 )
 
@@ -35,12 +37,16 @@ func startPlainClub(t *testing.T, members int, open bool, words string) *plainCl
 	return c
 }
 
+func (c *plainClub) command() string {
+	return "hustings club election.toml members.csv --backup stick --from vote@club.test --smtp " + c.mail.URL + " --public http://" + net.JoinHostPort(c.hosts["club"], "18080")
+}
+
 func (c *plainClub) restart(words string) {
 	if c.running != nil {
 		c.check(c.running.stop())
 	}
 	c.write("said", "")
-	command := "hustings club election.toml members.csv --backup stick --from vote@club.test --smtp " + c.mail.URL + " --public http://" + net.JoinHostPort(c.hosts["club"], "18080")
+	command := c.command()
 	if c.answer != "" {
 		command = fmt.Sprintf(`script -qfc "exec %s" /dev/null <<<%s`, command, c.answer)
 	}
@@ -61,6 +67,29 @@ func TestAClubsRestartKeepsACorrectedAddress(t *testing.T) {
 	if mail := c.mail.Messages(); mail[len(mail)-1].To != "right@members.example" {
 		t.Errorf("the replacement went to %s:\n%s", mail[len(mail)-1].To, c.run("club", "hustings roll list --member 00001 --keys keys/registrar"))
 	}
+}
+
+func TestAClubDoesNotGoOnFromItsBackupAlone(t *testing.T) {
+	c := startPlainClub(t, 3, false, "Leave this running")
+	c.check(c.running.stop())
+	c.run("", "rm -r club && cp -r stick/* club")
+	said := c.run("", "! timeout 60 "+c.command()+" 2>&1")
+	if sent := len(c.mail.Messages()); sent != 3 {
+		t.Errorf("%d codes were mailed to 3 members", sent)
+	}
+	c.contains(said, "none of its data")
+}
+
+func TestAClubsResultDoesNotWaitForItsMail(t *testing.T) {
+	c := startPlainClub(t, 3, true, "Leave this running")
+	c.run("club", "hustings roll reissue 00001 --keys keys/registrar")
+	c.mail = smtptest.Start(t, smtptest.Options{Screen: func(smtptest.Message) error {
+		return &smtp.SMTPError{Code: 550, Message: "daily sending limit"}
+	}})
+	c.restart("Leave this running")
+	c.run("club", "hustings officer stop --keys keys/officer --yes")
+	c.await("the result", func() bool { return strings.Contains(c.read("said"), "Publish ") })
+	c.contains(c.read("said"), "not every code has gone out")
 }
 
 func TestAClubsRestartSaysWhomItAddsAndAsks(t *testing.T) {

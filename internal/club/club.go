@@ -159,6 +159,12 @@ func (c *club) load() (err error) {
 	} else if err != nil {
 		return err
 	}
+	if _, err := os.Stat(c.path("data")); errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s holds an election's keys and none of its data, as a backup does. To go on would forget every ballot, and deal the codes out to other members. "+
+			"Put back the whole folder, or hold a new election in an empty one and tell the members that the earlier codes are void", c.Dir)
+	} else if err != nil {
+		return err
+	}
 	for _, role := range roles {
 		if c.keys[role], err = partykey.Load(c.keyDir(role)); err != nil {
 			return err
@@ -214,7 +220,7 @@ func (c *club) create(manifest string) error {
 			return err
 		}
 	}
-	if err := draft.SaveImages(manifest); err != nil {
+	if err := errors.Join(draft.SaveImages(manifest), durable.MkdirAll(c.path("data"), 0o700)); err != nil {
 		return err
 	}
 	return durable.CreateFile(manifest, c.e.Bytes, 0o644)

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"hustings/audit"
@@ -72,7 +73,13 @@ func (c *club) takeSteps(ctx context.Context) error {
 		go c.watchReach(ctx)
 		c.Say("Members  %d\nOpens    %s\nCloses   %s\nVote at  %s\n", n,
 			officer.FormatTime(c.e.Opens, time.Local), officer.FormatTime(status.Deadline, time.Local), c.Public)
-		c.deliver(ctx)
+		mailing, stop := context.WithCancel(ctx)
+		var retries sync.WaitGroup
+		defer retries.Wait()
+		defer stop()
+		if err := c.sendCodes(mailing, false); err != nil {
+			retries.Go(func() { c.redeliver(mailing, err) })
+		}
 		c.Say("Leave this running until the result. If it stops, give the same command again.")
 	}
 	return c.declare(ctx)
@@ -170,14 +177,10 @@ func (c *club) confirmChanges(changes registrar.Imported, slots int) error {
 	}
 }
 
-// deliver gives a code to each member who has none yet. The poll goes on whatever
-// the mail server does, so a failure is reported and tried again until the close.
-func (c *club) deliver(ctx context.Context) {
-	for pause := firstMailRetry; ; pause = min(2*pause, lastMailRetry) {
-		err := c.withBook(func(book *registrar.Book) error { return c.sendCodes(ctx, book) })
-		if err == nil || ctx.Err() != nil {
-			return
-		}
+// redeliver reports why some codes have not gone out, and tries again until the close. The poll and its result
+// go on whatever the mail server does. Mail that is still put off when the waits have grown long is given up for letters.
+func (c *club) redeliver(ctx context.Context, err error) {
+	for pause := firstMailRetry; err != nil && ctx.Err() == nil; pause = min(2*pause, lastMailRetry) {
 		c.Say("warning: not every code has gone out, so this will be tried again in %.0f min: %v", pause.Minutes(), err)
 		if !wait.Sleep(ctx, pause) {
 			return
@@ -185,13 +188,19 @@ func (c *club) deliver(ctx context.Context) {
 		if status, err := c.status(ctx); err != nil || status.Phase > election.Voting {
 			return
 		}
+		err = c.sendCodes(ctx, pause >= lastMailRetry/2)
 	}
 }
 
-func (c *club) sendCodes(ctx context.Context, book *registrar.Book) (mailErr error) {
+// sendCodes gives a code to each member who has none yet. With lastTry, a member whose mail is put off gets a letter.
+func (c *club) sendCodes(ctx context.Context, lastTry bool) error {
 	if err := c.awaitReach(ctx); err != nil {
 		return err
 	}
+	return c.withBook(func(book *registrar.Book) error { return c.sendFrom(ctx, book, lastTry) })
+}
+
+func (c *club) sendFrom(ctx context.Context, book *registrar.Book, lastTry bool) (mailErr error) {
 	if c.Mail != nil {
 		book.Tested = func(outcome string) error {
 			c.Say("%s", outcome)
@@ -204,11 +213,11 @@ func (c *club) sendCodes(ctx context.Context, book *registrar.Book) (mailErr err
 		for _, trouble := range tally.Troubles {
 			c.Say("Set aside: %s", trouble)
 		}
-		if mailErr == nil && tally.Deferred > 0 {
+		if mailErr == nil && tally.Deferred > 0 && !lastTry {
 			mailErr = fmt.Errorf("the mail server wants %d of the mails later", tally.Deferred)
 		}
 	}
-	files, n, err := book.Letters(ctx, c.path("letters"), registrar.Selection{All: c.Mail == nil}, c.Letter)
+	files, n, err := book.Letters(ctx, c.path("letters"), registrar.Selection{All: c.Mail == nil || lastTry && mailErr == nil}, c.Letter)
 	if n > 0 {
 		c.Say("Letters to print and hand out: %d, in %s. Delete them afterwards.", n, strings.Join(files, ", "))
 	}
