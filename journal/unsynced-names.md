@@ -7,3 +7,6 @@ So the cure is not in each reader. Taking a folder's lock, and opening a node's 
 stores it afresh before it signs.
 
 `TestWhatAKilledProcessLeftSurvivesAPowerCutOnceTheFolderIsTaken` shows it. The cost is one sync of each folder at a start.
+
+The review of this fix found that the folders above were left out. A wallet whose first run was killed just after it made them could store a secret, claim, and lose the secret in a power cut.
+The same sync now covers every folder that leads to the one taken, and the wallet uses it. `TestASecretOutlastsAPowerCutInFoldersThatWereNeverSynced` shows it.

@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/testkit/disktest"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/testkit/votertest"
 	"hustings/voter"
@@ -268,5 +269,17 @@ func TestLaterSecretIsNotCalledDamaged(t *testing.T) {
 	}
 	if _, err := wallet.Secret(); err == nil || !strings.Contains(err.Error(), "has version 2") {
 		t.Errorf("got %v", err)
+	}
+}
+
+// An earlier run made the folders, and was killed before it synced any.
+func TestASecretOutlastsAPowerCutInFoldersThatWereNeverSynced(t *testing.T) {
+	t.Parallel()
+	b, disk := newSession(t, votertest.Start(t, election.TestSmall)), disktest.New(t)
+	codes, dir := b.NextMember(), filepath.Join("config", "hustings")
+	must(0, os.MkdirAll(filepath.Join(disk.Dir, dir), 0o700))
+	secret := must(must(b.Wallet(filepath.Join(disk.Dir, dir), codes)).Secret())
+	if must(must(b.Wallet(filepath.Join(disk.Reboot().Dir, dir), codes)).Secret()) != secret {
+		t.Error("the secret is lost")
 	}
 }

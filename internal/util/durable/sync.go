@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
+	"syscall"
 )
 
 var syncFile = (*os.File).Sync //nolint:forbidigo // This is the one place.
@@ -31,18 +33,33 @@ func SyncDir(dir string) error {
 	return errors.Join(Sync(f), f.Close())
 }
 
-// Settle makes durable every name in and below dir. A process that was killed between a rename and
+// Settle makes durable every name in and below dir, and those that lead to it. A process that was killed between a rename and
 // its sync leaves a file that the next one can read, and that a power cut would still undo.
 func Settle(dir string) error {
+	path, err := filepath.Abs(dir)
+	for err == nil && path != filepath.Dir(path) {
+		path = filepath.Dir(path)
+		// The program made no folder in one that it cannot open, or on a file system that has nothing to sync.
+		if err = SyncDir(path); isAny(err, fs.ErrPermission, fs.ErrNotExist, errors.ErrUnsupported, syscall.EINVAL, syscall.EROFS) {
+			err = nil
+		}
+	}
+	if err != nil {
+		return err
+	}
 	// The separator makes the walk enter a folder that is given as a symbolic link.
 	return filepath.WalkDir(dir+string(filepath.Separator), func(path string, d fs.DirEntry, err error) error {
 		if err == nil && d.IsDir() {
 			err = SyncDir(path)
 		}
 		// The program wrote nothing in a folder that it cannot open, such as lost+found. One that is gone holds nothing.
-		if errors.Is(err, fs.ErrPermission) || errors.Is(err, fs.ErrNotExist) {
+		if isAny(err, fs.ErrPermission, fs.ErrNotExist) {
 			return fs.SkipDir
 		}
 		return err
 	})
+}
+
+func isAny(err error, kinds ...error) bool {
+	return slices.ContainsFunc(kinds, func(kind error) bool { return errors.Is(err, kind) })
 }
