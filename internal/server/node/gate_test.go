@@ -50,7 +50,7 @@ func TestTheGateServesHandshakesFirstAndUnderOverloadTheNewest(t *testing.T) {
 		if time.Sleep(10 * gateTick); len(order) != 500 || crowd.Load() != 1 {
 			t.Errorf("10 ticks let in %d handshakes and %d of the crowd, want 500 and 1", len(order), crowd.Load())
 		}
-		if time.Sleep(5 * time.Second); g.health() != nil || Strained(request) || crowd.Load() != 100 {
+		if time.Sleep(time.Second); g.health() != nil || Strained(request) || crowd.Load() != 100 {
 			t.Errorf("%d of the crowd came in, and the gate says: %v", crowd.Load(), g.health())
 		}
 	})
