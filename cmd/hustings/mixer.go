@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"strings"
 	"time"
 
@@ -75,7 +74,7 @@ func newEraseCommand() *cobra.Command {
 	return onBoard(cmd, election.Mixer, time.Minute, func(ctx context.Context, p party) error {
 		var log *record.Log
 		if strings.Contains(*published, "://") {
-			log = record.NewLog(p.Election, record.Servers(http.DefaultClient, *published))
+			log = record.NewLog(p.Election, record.Servers(record.Mirrored, *published))
 		} else if *published != "" {
 			log = record.OpenFolder(p.Election, *published)
 		}

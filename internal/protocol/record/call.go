@@ -131,6 +131,19 @@ func NoRedirect(*http.Request, []*http.Request) error { return http.ErrUseLastRe
 // Direct is the client for a party's public URL, where the caller needs no transport of its own.
 var Direct = &http.Client{CheckRedirect: NoRedirect}
 
+// MirrorRedirect is the CheckRedirect of a reader whose server may be a replica or any web server that holds a record. Those
+// often redirect, but need never lead to plain HTTP elsewhere, where no certificate would keep the request out of the reader's own network.
+func MirrorRedirect(next *http.Request, earlier []*http.Request) error {
+	const most = 10
+	if len(earlier) >= most || next.URL.Scheme != "https" && (next.URL.Host != earlier[0].URL.Host || earlier[0].URL.Scheme == "https") {
+		return http.ErrUseLastResponse
+	}
+	return nil
+}
+
+// Mirrored is the client for such a server, where the caller needs no transport of its own.
+var Mirrored = &http.Client{CheckRedirect: MirrorRedirect}
+
 // Servers returns the servers at the URLs that are not empty, under one client.
 func Servers(client *http.Client, urls ...string) (servers []chunk.Peer) {
 	for _, url := range urls {
