@@ -161,7 +161,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			bug, name := planttest.Bug{File: filepath.Join("..", "core", bug.file), Right: bug.right, Wrong: bug.wrong}, bug.name
-			searches := []string{"-skip Random|Planted|Replays|PowerCutAt .", fmt.Sprint("-run RandomFaults . -seeds ", *seeds), fmt.Sprint("-run RandomFaults . -liar -seeds ", *seeds)}
+			searches := []string{"-run RandomFaults .", "-skip Random|Planted|Replays|PowerCutAt .", fmt.Sprint("-run RandomFaults . -seeds ", *seeds), fmt.Sprint("-run RandomFaults . -liar -seeds ", *seeds)}
 			if catch, found := known[name]; found {
 				searches = slices.Insert(searches, 0, catch)
 			}
