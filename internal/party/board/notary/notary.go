@@ -149,6 +149,7 @@ type Notary struct {
 	// These standing checkpoints are longer than the log, or nil.
 	next    *record.SignedTree // the first that was heard of
 	longest *record.SignedTree
+	nextAt  int // the tick at which next was set
 	// rival is a standing checkpoint on another branch, of which no peer has yet shown whether it extends standing.
 	rival *record.SignedTree
 
@@ -192,7 +193,7 @@ func (n *Notary) Applied(fence int64, steps ...Step) {
 	}
 	for n.next != nil && n.next.N <= n.tip().N {
 		reached := n.next
-		if n.next = n.longest; reached == n.longest {
+		if n.next, n.nextAt = n.longest, n.now; reached == n.longest {
 			n.next, n.longest = nil, nil
 		}
 		n.learn(reached)
@@ -258,7 +259,7 @@ func (n *Notary) learn(c *record.SignedTree) {
 	switch {
 	case c.N > n.tip().N:
 		if n.next == nil {
-			n.next = c
+			n.next, n.nextAt = c, n.now
 		}
 		if c.N > size(n.longest) {
 			n.longest = c
@@ -325,7 +326,8 @@ func (n *Notary) State() core.LogState {
 	defer n.mu.Unlock()
 	return core.LogState{
 		Tree: n.tip(), Behind: n.behind(), Standing: size(n.best()), Provisional: n.fence != Unfenced && n.confirmed() < n.fence,
-		Stalled: n.stalled >= stalledTicks, Settled: n.lastStanding.Position.Index, Certified: max(size(n.best()), n.longestHead),
+		Stalled: n.stalled >= stalledTicks, Stranded: n.next != nil && n.now-n.nextAt >= stalledTicks,
+		Settled: n.lastStanding.Position.Index, Certified: max(size(n.best()), n.longestHead),
 	}
 }
 

@@ -82,7 +82,7 @@ func (r *replica) tamper(e core.Envelope) []byte {
 	case l.onlyReports && report == nil, l.censors && e.Bulk, slices.Contains(l.ignores, e.To) && (report == nil || l.mute):
 		return nil
 	case l.falsifiesReports && report != nil:
-		report.Heads, report.Now.Complaint = uint64(len(w.witnesses)), r.status.Term
+		report.Heads, report.Vouched, report.Now.Complaint = uint64(len(w.witnesses)), true, r.status.Term
 		for id := range report.Of {
 			report.Of[id].Extends, report.Of[id].Accused = true, true
 		}

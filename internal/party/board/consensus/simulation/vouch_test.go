@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -159,6 +160,31 @@ func TestWitnessedDamagedLogsAreMendedFromTheWriteAheadLogs(t *testing.T) {
 			r.crash()
 			r.disk.stored = older
 		}
+		w.startAll()
+		w.resumes()
+	})
+}
+
+// An empty log needs nobody's word, since the first start of all comes before the mixers'.
+func TestWitnessedFiveThatStartedEmptyBeforeTheWitnessesTakeUpATrueDisk(t *testing.T) {
+	witnessed(t, func(w *world) {
+		w.runLoaded(2 * time.Second)
+		w.run(2 * time.Second)
+		found := w.replica(0).backUp()
+		w.keepWitnesses(0)
+		w.issuersDown, w.oneOrder = true, false
+		for _, r := range w.replicas {
+			r.mayStop = true
+			r.replaceDisk(w.emptyDisk())
+		}
+		w.startAll()
+		w.run(3 * time.Second)
+		w.keepWitnesses(7)
+		w.issuersDown = false
+		if w.run(15 * time.Second); slices.ContainsFunc(w.replicas, func(r *replica) bool { return r.ready }) {
+			w.failf("a replica answers from a log that it knows to be too short")
+		}
+		w.replica(0).replaceDisk(found)
 		w.startAll()
 		w.resumes()
 	})

@@ -481,3 +481,25 @@ func TestWitnessedFourOutlastAStallOfTheirDisksWithoutWitnesses(t *testing.T) {
 		w.resumes()
 	})
 }
+
+// A path that drops large packets does this. The two are heard, so an exchange seems possible.
+func TestWitnessedThreeGoOnThoughTwoAreHeardAndCannotHear(t *testing.T) {
+	for name, deaf := range map[string]bool{"they get no entries": false, "and later nothing at all": true} {
+		t.Run(name, func(t *testing.T) {
+			witnessed(t, func(w *world) {
+				w.narrow = w.others(w.leader())[:2]
+				if deaf {
+					w.after(3*time.Second, func() {
+						w.wishForTurn(6)
+						for from := range w.replicas {
+							w.cut[[2]int{from, w.narrow[0]}], w.cut[[2]int{from, w.narrow[1]}] = true, true
+						}
+					})
+				}
+				if pause := w.longestPause(25 * time.Second); pause > 6*time.Second {
+					w.failf("voting paused for %v", pause)
+				}
+			})
+		})
+	}
+}
