@@ -250,6 +250,10 @@ func TestReleasedPollsCustodiansStandIn(t *testing.T) { eachRelease(t, release.s
 
 func (w release) standIn() {
 	p := w.resume("mixing", "mixer-1", "mixer-2")
+	asked, err := p.try("poll", "hustings custodian stand-in --mixer 3 --keys custodian-1/keys --data custodian-1/data </dev/null")
+	if p.contains(asked, "ballots     2\n", "checkpoint  ", "--yes"); err == nil || strings.Contains(asked, "voted to stand in") {
+		p.Fatalf("a custodian went on with no answer to its question:\n%s", asked)
+	}
 	var standIns []*process
 	for _, name := range []string{"custodian-1", "custodian-2"} {
 		// A custodian is refused until the board has waited out the mixer's deadline.

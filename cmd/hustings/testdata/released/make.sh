@@ -75,8 +75,7 @@ crash
 cp -r "$work/voting" "$work/mixing" && cd "$work/mixing"
 start "${servers[@]}" mixer-1
 hustings officer stop --keys officer-1/keys
-until [[ -n $(find mixer-1/data -newer receipt.txt -type f) ]] && hustings status 2>&1 | grep -q 'mixer:2'; do sleep 0.2; done
-sleep 1.5
+until grep -q 'completion on the record' "$work/log"; do sleep 0.2; done
 crash
 
 if ((version >= 2)); then
