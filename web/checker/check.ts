@@ -73,11 +73,12 @@ function checkManifest(bytes: Uint8Array, options: Options, report: Report): Ele
 /** Makes checks A4, A5 and A17, and returns the log's entries. */
 async function readLog(record: RecordCopy, election: Election, options: Options): Promise<Uint8Array[]> {
   const checkpoints = await record.checkpoints(election);
-  const own = at(checkpoints, 0);
+  const given = (options.seen ?? []).map((text) => readSeen(election, text));
+  const least = Math.max(0, ...given.map(({ size }) => size));
+  const own = at(checkpoints, 0).size < least ? await record.reach(election, least) : at(checkpoints, 0);
   const onProgress = (done: number) => options.onProgress?.({ step: "download", done, total: own.size });
   const { entries, leaves } = await record.log(own, onProgress);
-  for (const seen of checkpoints.slice(1)) checkSeen(own, leaves, seen);
-  for (const text of options.seen ?? []) checkSeen(own, leaves, readSeen(election, text));
+  for (const seen of [...checkpoints, ...given]) if (seen !== own) checkSeen(own, leaves, seen);
   return entries;
 }
 

@@ -53,11 +53,8 @@ export function readSeen(election: Election, given: string): Checkpoint {
   return within("A17", () => verify(election, text), "user");
 }
 
-/** Makes check A17 on a checkpoint from elsewhere, given the record's checkpoint and leaf hashes. */
+/** Makes check A17 on a checkpoint from elsewhere, given the record's checkpoint, which is no shorter, and its leaf hashes. */
 export function checkSeen(own: Checkpoint, leaves: readonly Uint8Array[], seen: Checkpoint): void {
-  if (seen.size > own.size) {
-    throw new Fault("A17", "publisher", `a signed log has ${seen.size} entries, and this copy only ${own.size}`);
-  }
   if (!equalBytes(treeRoot(leaves.slice(0, seen.size)), seen.root)) {
     throw new Fault("A17", signedBoth(own, seen), "R4: these parties signed two logs that conflict");
   }

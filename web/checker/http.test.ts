@@ -3,9 +3,9 @@ import { once } from "node:events";
 import { createServer, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
 import { test, type TestContext } from "node:test";
-import { fromHex } from "../protocol/bytes.ts";
+import { fromHex, fromUtf8 } from "../protocol/bytes.ts";
 import { spell } from "../protocol/code.ts";
-import { checkRecord } from "./check.ts";
+import { checkRecord, type Source } from "./check.ts";
 import { httpSource } from "./http.ts";
 import { MAX_FILE_SIZE } from "./record.ts";
 import { recordVectors, type Files } from "./testing.ts";
@@ -84,4 +84,20 @@ test("a cache that holds another election's tiles under their plain URLs is not 
 test("an answer larger than any file of a record is refused", async (t) => {
   const source = await serve(t, good, (_, response) => response.end(new Uint8Array(MAX_FILE_SIZE + 1)));
   assert.match((await checkRecord([source])).error ?? "", /larger than any file/);
+});
+
+test("servers that lag behind a receipt are at fault only if no other could have its log", async (t) => {
+  const { good, cases } = recordVectors("checker");
+  const seen = [fromUtf8(good.get("checkpoint") ?? assert.fail())];
+  const early = cases.find(({ name }) => name === "no result is signed") ?? assert.fail();
+  const [lagging, absent] = [await serve(t, early.files), await serve(t, new Map())];
+  let asked = 0;
+  const slow = await serve(t, good, ({ pathname }) => pathname.endsWith("/checkpoint") && asked++ === 0);
+  const outcome = async (...sources: Source[]) => {
+    const { verdict, failure } = await checkRecord(sources, { seen });
+    return [verdict, failure?.check];
+  };
+  assert.deepEqual(await outcome(lagging, absent), ["unfinished", undefined]);
+  assert.deepEqual(await outcome(lagging, slow), ["verified", undefined]);
+  assert.deepEqual(await outcome(lagging), ["wrong", "A17"]);
 });

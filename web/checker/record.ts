@@ -76,12 +76,26 @@ export class RecordCopy {
 
   /** Makes check A4. It returns the checkpoints that the sources have, the longest first. */
   async checkpoints(election: Election): Promise<Checkpoint[]> {
-    const ask = async (source: Source) => {
-      const note = fromUtf8(await this.read(source, "checkpoint", "A4"));
-      return within("A4", () => verifyCheckpoint(election, note), "publisher");
-    };
+    const ask = (source: Source) => this.checkpoint(source, election);
     const found = await prompt(this.sources.length > 1 ? this.sources.map(ask) : []);
     return found.length > 0 ? found.sort((a, b) => b.size - a.size) : [await fromAny(this.sources, ask)];
+  }
+
+  /**
+   * Returns a checkpoint of at least so many entries, for which it waits for every source. The log is called short only if
+   * every source says so, since those that answered first may lag.
+   */
+  reach(election: Election, size: number): Promise<Checkpoint> {
+    return fromAny(this.sources, async (source) => {
+      const own = await this.checkpoint(source, election);
+      if (own.size < size) throw damaged("A17", `a signed log has ${size} entries, and this copy only ${own.size}`);
+      return own;
+    });
+  }
+
+  private async checkpoint(source: Source, election: Election): Promise<Checkpoint> {
+    const note = fromUtf8(await this.read(source, "checkpoint", "A4"));
+    return within("A4", () => verifyCheckpoint(election, note), "publisher");
   }
 
   /** Makes check A5, and returns the log's entries with their leaf hashes. */
