@@ -37,7 +37,7 @@ type remote struct {
 	client  *http.Client
 	follow  bool
 	scratch *chunk.Store
-	// peers is every server that may have chunks, of which logCopies have the log.
+	// peers is every server that may have chunks, of which the first logCopies have the log.
 	peers     []chunk.Peer
 	logCopies int
 	*relay.Swarm

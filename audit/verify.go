@@ -172,6 +172,9 @@ func (c *checker) checkRecord(ctx context.Context, state *election.State) error 
 		return err
 	}
 	server, online := c.copy.(*remote)
+	for i := 0; online && i < server.logCopies; i++ {
+		c.report.Servers = append(c.report.Servers, server.peers[i].URL)
+	}
 	live := online && c.Follow
 	config := verifier.Config{State: state, Put: c.scratch.Put, Chunks: chunks, Scope: verifier.ScopeAll, Progress: c.Progress}
 	if live {

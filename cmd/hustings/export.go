@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"path/filepath"
@@ -56,20 +57,58 @@ func exportRecord(cmd *cobra.Command, source, dir string, allowInsecure bool) er
 	if err != nil {
 		return err
 	}
-	c, err := export.Write(cmd.Context(), e, from, dir)
+	fresh, err := copyRecord(cmd, e, from, dir)
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(cmd.ErrOrStderr(), "saved %d entries of election %s in %s\n", c.N, e.Fingerprint(), dir)
 	report, err := runChecker(cmd, dir, audit.Options{Election: e.ID.String(), AllowInsecure: allowInsecure})
-	if err != nil {
+	if err != nil && !fresh {
+		return cli.WithHint(fmt.Errorf("%s holds an earlier copy, which has no verified result: %w", dir, err), "give a new folder")
+	} else if err != nil {
 		// The copy of an unfinished or faulty record is worth having too.
 		fmt.Fprintf(cmd.ErrOrStderr(), "the copy has no index page, since it has no verified result: %.500s\n", record.Printable(err.Error()))
 		return context.Cause(cmd.Context())
 	}
+	report.Closing = askClosing(cmd, source, report)
+	return writeIndex(cmd, dir, report)
+}
+
+// exportVerified saves the very record of a report, from any server that the check used. It fails unless the copy verifies.
+func exportVerified(cmd *cobra.Command, verified *audit.Report, dir string) error {
+	e, err := election.New(*verified.Manifest)
+	if err != nil {
+		return err
+	}
+	checkpoint, err := record.OpenCheckpoint(e, []byte(verified.Checkpoint))
+	if err != nil {
+		return err
+	}
+	if _, err := copyRecord(cmd, e, export.Source{Servers: record.Servers(http.DefaultClient, verified.Servers...), Reach: &checkpoint}, dir); err != nil {
+		return err
+	}
+	report, err := runChecker(cmd, dir, audit.Options{Election: e.ID.String(), AllowInsecure: verified.Insecure, Seen: [][]byte{checkpoint.Note}})
+	if err != nil {
+		return fmt.Errorf("the copy in %s does not verify: %w", dir, err)
+	}
+	report.Closing = verified.Closing
+	return writeIndex(cmd, dir, report)
+}
+
+// copyRecord reports false if an earlier run had made the whole copy, and was stopped before it wrote the index page.
+func copyRecord(cmd *cobra.Command, e *election.Election, from export.Source, dir string) (fresh bool, err error) {
+	c, err := export.Write(cmd.Context(), e, from, dir)
+	if errors.Is(err, export.ErrCopied) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	fmt.Fprintf(cmd.ErrOrStderr(), "saved %d entries of election %s in %s\n", c.N, e.Fingerprint(), dir)
+	return true, nil
+}
+
+func writeIndex(cmd *cobra.Command, dir string, report *audit.Report) error {
 	for _, caveat := range report.MixCaveats() {
 		fmt.Fprintln(cmd.ErrOrStderr(), "warning:", caveat)
 	}
-	report.Closing = askClosing(cmd, source, report)
 	return results.WriteIndex(dir, report)
 }

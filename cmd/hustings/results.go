@@ -30,6 +30,9 @@ func newResultsCommand() *cobra.Command {
 			"The record must be that of the manifest in this folder, or of --election.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if copyTo != "" && !strings.Contains(args[0], "://") {
+				return cli.Usagef("--export needs a URL: a folder that verifies is the record already")
+			}
 			if options.AllowInsecure = files.AllowInsecure; options.Election == "" {
 				e, err := files.Election()
 				if errors.Is(err, fs.ErrNotExist) {
@@ -47,12 +50,15 @@ func newResultsCommand() *cobra.Command {
 			if err := writeResults(cmd, out, report); err != nil || copyTo == "" {
 				return err
 			}
-			return exportRecord(cmd, args[0], copyTo, files.AllowInsecure)
+			if err := exportVerified(cmd, report, copyTo); err != nil {
+				return cli.WithHint(err, "the result is written, but keep the replicas running until an export has succeeded")
+			}
+			return nil
 		},
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&out, "out", "results", "the `folder` to write to")
-	flags.StringVar(&copyTo, "export", "", "then save the record in this new `folder`, as 'hustings export' does")
+	flags.StringVar(&copyTo, "export", "", "then save the record that was verified in this new `folder`")
 	flags.StringVar(&options.Election, "election", "", "the `identity` or fingerprint that the election must have")
 	flags.StringVar(&files.Manifest, "manifest", "manifest.json", "the election's manifest `file`, in place of --election")
 	// --follow writes the results as soon as there are any, and is off since it waits without end. Turn it on before the close. The gain was not

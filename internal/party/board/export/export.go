@@ -40,7 +40,12 @@ type Source struct {
 	// Folders are replicas' data folders. Their chunks are linked, not copied,
 	// where the file system allows.
 	Folders []string
+	// Reach, if set, is a checkpoint that the log from Servers must extend. A server that lags behind it is passed over.
+	Reach *record.Checkpoint
 }
+
+// ErrCopied says that a folder holds a whole copy of the election's record, which has no index page.
+var ErrCopied = errors.New("it already holds a copy of this election's record")
 
 // Write puts the record, as far as its latest checkpoint, into the folder dir, as static
 // files. It checks every byte against that checkpoint, which it writes last and returns.
@@ -49,8 +54,10 @@ type Source struct {
 func Write(ctx context.Context, e *election.Election, from Source, dir string) (record.Checkpoint, error) {
 	held, _ := os.ReadDir(dir) // A folder that is missing is made.
 	resumed := len(held) > 0
-	if resumed && !unfinished(e, dir, held) {
-		return record.Checkpoint{}, fmt.Errorf("%s is not empty, and holds no unfinished export of this election", dir)
+	if resumed {
+		if err := resume(e, dir, held); err != nil {
+			return record.Checkpoint{}, err
+		}
 	}
 	x := &exporter{e: e, from: from, dir: dir}
 	if len(held) <= 1 { // Otherwise the manifest is whole, and writing it again could cut it short.
@@ -89,13 +96,30 @@ type exporter struct {
 	final   bool
 }
 
+// resume returns nil if an export of e can go on in a folder, and deletes the temporary files that a kill left there.
+func resume(e *election.Election, dir string, held []os.DirEntry) error {
+	if !unfinished(e, dir, held) {
+		return fmt.Errorf("%s is not empty, and holds no unfinished export of this election", dir)
+	}
+	var errs []error
+	for _, file := range held {
+		if durable.IsTemp(file.Name()) {
+			errs = append(errs, os.Remove(filepath.Join(dir, file.Name())))
+		}
+	}
+	if err := errors.Join(errs...); err != nil || !slices.ContainsFunc(held, func(file os.DirEntry) bool { return file.Name() == record.CheckpointFile }) {
+		return err
+	}
+	return fmt.Errorf("%s is not empty: %w", dir, ErrCopied)
+}
+
 // unfinished reports whether a folder holds only what an interrupted export of e leaves.
 // A replica's data folder has other files too.
 func unfinished(e *election.Election, dir string, held []os.DirEntry) bool {
 	manifest, err := durable.ReadFile(filepath.Join(dir, record.ManifestFile), election.MaxManifestSize)
 	cutShort := len(held) == 1 && bytes.HasPrefix(e.Bytes, manifest) // It is written first, and a full disk can end that.
 	return err == nil && (cutShort || bytes.Equal(manifest, e.Bytes)) && !slices.ContainsFunc(held, func(file os.DirEntry) bool {
-		return !slices.Contains([]string{record.ManifestFile, "tile", "chunk"}, file.Name())
+		return !slices.Contains([]string{record.ManifestFile, record.CheckpointFile, "tile", "chunk"}, file.Name()) && !durable.IsTemp(file.Name())
 	})
 }
 
@@ -129,6 +153,9 @@ func (x *exporter) readServers(ctx context.Context, reuse bool) (record.Checkpoi
 	log := record.NewLog(x.e, x.from.Servers)
 	if log.Retries = logTries - 1; reuse {
 		log.Reuse(x.dir)
+	}
+	if x.from.Reach != nil {
+		log.Recall(*x.from.Reach)
 	}
 	c, err := log.Latest(ctx)
 	if err != nil {

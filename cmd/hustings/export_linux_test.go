@@ -1,0 +1,65 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"sync/atomic"
+	"testing"
+)
+
+// serve hosts a folder of records, as chosen for each request, and returns its URL.
+func (w release) serve(folder func(*http.Request) string) string {
+	server := httptest.NewServer(http.HandlerFunc(func(answer http.ResponseWriter, r *http.Request) {
+		http.FileServer(http.Dir(w.path("records/"+folder(r)))).ServeHTTP(answer, r)
+	}))
+	w.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestResultsExportsTheRecordThatItVerifiedPastAReplicaThatLags(t *testing.T) {
+	w := unpack(t, 3)
+	w.run("records", "hustings export ../voting/board-1/data lagging")
+	whole := w.serve(func(*http.Request) string { return "plain" })
+	w.write("records/lagging/network", fmt.Sprintf(`{"version": 1, "nodes": {"board:2": {"public": %q}}}`, whole))
+	lagging := w.serve(func(*http.Request) string { return "lagging" })
+	w.run("records", "hustings results "+lagging+" --follow --manifest plain/manifest --export copy")
+	w.run("records", "hustings verify copy --seen plain/checkpoint && test -s copy/index.html")
+}
+
+func TestResultsExportsNoOtherElectionThanItVerified(t *testing.T) {
+	w := unpack(t, 3)
+	var manifests atomic.Int64
+	liar := w.serve(func(r *http.Request) string {
+		if r.URL.Path == "/manifest" && manifests.Add(1) > 1 || manifests.Load() > 1 {
+			return "cheat"
+		}
+		return "plain"
+	})
+	w.run("records", "hustings results "+liar+" --manifest plain/manifest --export copy && cmp copy/manifest plain/manifest")
+}
+
+func TestResultsFailsIfItCannotExportWhatItVerified(t *testing.T) {
+	w := unpack(t, 3)
+	w.run("records", "hustings export ../voting/board-1/data lagging")
+	url := w.serve(func(*http.Request) string {
+		if _, err := os.Stat(w.path("records/results")); err == nil { // The check is over.
+			return "lagging"
+		}
+		return "plain"
+	})
+	w.refused("records", "hustings results "+url+" --manifest plain/manifest --export copy", "out of date")
+}
+
+func TestAnExportThatIsKilledInItsCheckGoesOn(t *testing.T) {
+	w := unpack(t, 3)
+	export := "hustings export " + w.serve(func(*http.Request) string { return "plain" }) + " copy"
+	w.run("records", export)
+	w.refused("records", export, "is not empty")
+	for _, unwritten := range []string{"copy/index.html", "copy/index.html copy/checkpoint"} {
+		w.run("records", "rm "+unwritten+" && touch copy/.tmp-1 && "+export+" && hustings verify copy && test -s copy/index.html")
+	}
+	w.run("records", "hustings export ../voting/board-1/data early")
+	w.refused("records", "hustings export ../voting/board-1/data early", "give a new folder")
+}
