@@ -1,6 +1,6 @@
 # Honest custodians decrypted a fork while the honest mixer ran
 
-**How it showed.** A forked board showed custodians a poll of one ballot, and showed the honest mixer nothing after the fork point. The custodians stood in and decrypted, and the real poll kept no trace.
+**How it showed.** The review of the third release found it. A forked board showed custodians a poll of one ballot, and showed the honest mixer nothing after the fork point. The custodians stood in and decrypted, and the real poll kept no trace.
 
 **Cause.** A custodian accepted any mixer's checkpoint that was a prefix of its own log.
 
@@ -11,5 +11,6 @@ The first fix was not enough. A mixer served the longest checkpoint that it had 
 It now shows a close only once the note in its key folder holds it.
 
 **Tests.** `TestCustodianDoesNotDecryptWhileARunningMixerHasNotSeenTheClose`, `TestAMixerShowsNoCloseThatARestartWouldForget` and `TestACustodianSignsNothingUntilThePollIsApproved`.
+`TestReleasedPollsCustodiansStandIn` shows that the real command prints the poll, and stops if nobody answers.
 
 **Cost.** Scripts must give `--yes`. The vote comes only after the poll is verified. If the honest mixer is cut off as well, only the custodians' own comparison helps.

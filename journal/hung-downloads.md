@@ -1,6 +1,6 @@
 # One peer or mirror could hang any download
 
-Four tricks each stopped mixers, replicas, `verify` and `export`, with honest holders idle and nobody named.
+The review of the third release found three of these tricks, and a stress run the answer that is cut short. Each stopped mixers, replicas, `verify` and `export`, with honest holders idle and nobody named.
 
 | trick | cause | fix |
 | --- | --- | --- |

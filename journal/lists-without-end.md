@@ -1,6 +1,6 @@
 # A mixer or custodian could fill the replicas' disks
 
-**How it showed.** One mixer could log 1,000 lists for each box, and have 8 more stored between any two. Once a stand-in had carried, any custodian could upload without limit.
+**How it showed.** The reviews of the third release's mix and board both found it. One mixer could log 1,000 lists for each box, and have 8 more stored between any two. Once a stand-in had carried, any custodian could upload without limit.
 
 **Cause.** The log's rules allow 1,000 attempts, so that no honest mixer runs out. Nothing else bounded them, and custodians were simply exempt from the allowance.
 

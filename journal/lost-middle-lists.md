@@ -1,6 +1,6 @@
 # Pairs lost the list between two partners
 
-**How it showed.** A power cut or a wipe of two partners lost the list between them for good, and one record kept only 4 of its 14 links checkable. With two mixers the count then hung. A partner with a restored
+**How it showed.** The judge and the review of the third release both found it. A power cut or a wipe of two partners lost the list between them for good, and one record kept only 4 of its 14 links checkable. With two mixers the count then hung. A partner with a restored
 key folder released two proofs of one attempt. A replica that counted again deleted its middle lists, and a wiped one was healthy before it had them.
 
 **Cause.** Pairs existed to keep three lists off the path to the result, so no quorum held those lists. The choice of salt was pinned only on the mixer's disk.

@@ -1,6 +1,6 @@
 # Two mixers could keep their own proofs off the record
 
-**How it showed.** In version 3 a pair of mixers joined the chain without the list between them. After power cuts one record had only 8 of its 14 links checkable alone.
+**How it showed.** The judge and the review of the third release both found it. In version 3 a pair of mixers joined the chain without the list between them. After power cuts one record had only 8 of its 14 links checkable alone.
 Even once honest mixers stopped pairing, two colluders could still have paired around a false list.
 
 **Fix.** In version 4 a completion has no salt, and there is no middle-list entry, so a pair cannot be written down. Both checkers refuse those bytes under L1.

@@ -1,6 +1,6 @@
 # One restored snapshot gave a mixer's shuffle away
 
-**How it showed.** A mixer was resumed from a snapshot of its memory, and the mixer before it announced a list that differed in one element. The two outputs showed where that row went.
+**How it showed.** The review of the third release found it. A mixer was resumed from a snapshot of its memory, and the mixer before it announced a list that differed in one element. The two outputs showed where that row went.
 Also, six of seven mixers began their shuffle again from nothing after a crash.
 
 **Cause.** A seed that was prepared during the poll could be sealed to any attempt. Columns and the output's chunks left before the attempt had a receipt. A shuffle by column stored no step.
@@ -10,8 +10,8 @@ A mixer shuffles only once its own view of the log holds the attempt, so beginni
 The nonce that seals a seed hashes the seed too, since a restored generator would repeat it.
 
 **Tests.** `TestASnapshotOfAMixersMemoryGivesNoSecondOutputOfItsSeed` lost its half about columns, and now also fails if the snapshot's seed was never drawn.
-`TestAMixerInTheMiddleThatIsKilledHalfwayRepeatsNoStoredStep` kills a real process. It replaces `TestARestartBeforeTheSealMeansFreshSeedsAndNoBlame`, which demanded the restart from nothing.
+`TestAMixerInTheMiddleThatIsKilledHalfwayRepeatsNoStoredStep` kills a real process, which then made one of its four steps. It replaces `TestARestartBeforeTheSealMeansFreshSeedsAndNoBlame`, which demanded the restart from nothing.
 
 **Cost.** The hops no longer overlap, and each waits for one more entry to be logged.
 
-**What remains.** Only the log ties a number to one input. A snapshot together with a forked board still gives two outputs, and a mixer has nothing else that a snapshot does not roll back.
+**What remains.** Only the log ties a number to one input. A snapshot together with a forked board [still gives two outputs](a-snapshot-and-a-fork.md).

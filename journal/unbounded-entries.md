@@ -1,5 +1,7 @@
 # Valid entries could fill every node
 
+The reviews of the third release found the first two of these, and a stress run the third.
+
 **Reissues.** A registrar could reissue each slot's code 127 times, and every node keeps each reissue in memory: 762 million at 6 million members. In version 4, L30 allows each registrar as many
 as the roll has slots, and 1,000 more. So it can still replace every code once. The test is `TestARegistrarsReissuesAreBoundedInAll`.
 

@@ -4,7 +4,7 @@ A mixer used to lend its columns from memory, and kept its uplink for the next m
 pairs gone nothing fetched at the lowest priority. That code was deleted, with `TestPriorityLastWaitsForIdleLinks`.
 
 **How it showed.** `TestCascade` then missed its limits: on simulated links of 1 Gbit/s a hop took 1.0 to 1.25 s for a list that the link carries in 0.54 s. Its floors were doubled, and that was put down to the
-columns. A second engineer checked the new test by breaking the relay in four ways. The old test caught all four. The new one missed three: a hop at normal priority, a receiver that goes on with other downloads,
+columns. A later reading checked the new test by breaking the relay in four ways. The old test caught all four. The new one missed three: a hop at normal priority, a receiver that goes on with other downloads,
 and a server that never holds a request back.
 
 **Cause.** The delay came from the deleted reservation of the uplink, and not from the columns. Without it, the priority that remained had no effect on a hop.

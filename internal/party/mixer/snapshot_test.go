@@ -1,0 +1,121 @@
+package mixer_test
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"io"
+	"os"
+	"runtime/debug"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"hustings/internal/crypto/group"
+	"hustings/internal/party/mixer"
+	"hustings/internal/protocol/chunk"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/testkit/bugtest"
+	"hustings/internal/testkit/mixtest"
+)
+
+// snapshotted stands for a snapshot of a mixer's memory, taken during the poll. Each time that it is
+// armed, the next seed that a mixer prepares is the one that the snapshot holds.
+type snapshotted struct {
+	io.Reader
+	armed atomic.Bool
+}
+
+func (s *snapshotted) Read(p []byte) (int, error) {
+	if len(p) == 32 && bytes.Contains(debug.Stack(), []byte("shuffling.NewSeed")) && s.armed.Swap(false) {
+		return copy(p, bytes.Repeat([]byte{7}, len(p))), nil
+	}
+	return s.Reader.Read(p)
+}
+
+func column(rows []byte, rowSize, c int) (elements []byte) {
+	for row := range slices.Chunk(rows, rowSize) {
+		elements = append(elements, row[c*group.ElementSize:][:group.ElementSize]...)
+	}
+	return elements
+}
+
+func TestASnapshotOfAMixersMemoryGivesNoSecondOutputOfItsSeed(t *testing.T) { resumeTwice(t, false) }
+
+func TestASnapshotAndAForkedBoardGiveNoSecondOutputOfASeed(t *testing.T) {
+	bugtest.Expect(t, "journal/a-snapshot-and-a-fork.md", "one seed gave out shuffles of two inputs")
+	resumeTwice(t, true)
+}
+
+// saveFolders copies stopped parties' folders, and returns the function that puts the copies back.
+func saveFolders(t *testing.T, c *mixtest.Cluster, parties ...election.Party) (restore func()) {
+	copies := map[string]string{}
+	for _, party := range parties {
+		keys, data := c.Folders(party)
+		for _, folder := range []string{keys, data} {
+			copies[folder] = t.TempDir()
+			c.Check(os.CopyFS(copies[folder], os.DirFS(folder)))
+		}
+	}
+	return func() {
+		for folder, saved := range copies {
+			c.Check(errors.Join(os.RemoveAll(folder), os.CopyFS(folder, os.DirFS(saved))))
+		}
+	}
+}
+
+// resumeTwice has a mixer shuffle two inputs that differ in one element, from one snapshot. With fork, the board
+// hides the first run from the second. If the outputs have the same first column, they too differ in
+// one element, which shows where that row went. Other differences would show every row.
+func resumeTwice(t *testing.T, fork bool) {
+	snapshot := &snapshotted{Reader: rand.Reader}
+	rand.Reader = snapshot
+	defer func() { rand.Reader = snapshot.Reader }()
+	const victim, ballots = 1, 9
+	c := mixtest.New(t, mixtest.Config{Ballots: ballots})
+	c.Stop(victim)
+	c.Stop(2)
+	liar := newPuppet(c)
+	c.StopPoll()
+	rows, size := c.Read(c.Close()), c.CiphertextSize()
+	_, data := c.Folders(mixtest.Mixer(victim))
+	c.Submit(c.Sign(&election.Attempt{Number: 1, Shuffling: election.Shuffling{Input: firstList(c), Rows: 4}}))
+	var firsts [][]byte
+	replica, rollBack := election.Party{Role: election.Board}, func() {}
+	if fork {
+		c.StopNode(replica)
+		restore := saveFolders(t, c, replica, mixtest.Mixer(victim))
+		c.StartBoard()
+		rollBack = func() {
+			c.StopNode(replica)
+			restore()
+			c.StartBoard()
+		}
+	}
+	for range 2 {
+		liar.say(record.MixerReport{Released: []record.Release{{Attempt: 1, Output: liar.keep(rows, size).Index}}})
+		snapshot.armed.Store(true)
+		c.Start(victim, mixer.Options{})
+		released := eventually(c, time.Minute, func() bool {
+			report, _ := record.AskMixer(c.Ctx, c.Identity(mixtest.Mixer(0)).Peer(mixtest.Mixer(victim)), time.Second)
+			at := slices.IndexFunc(report.Released, func(r record.Release) bool { return fork || r.Attempt > len(firsts) })
+			if at >= 0 {
+				var output []byte
+				list := election.Blob{Rows: ballots, RowSize: size, Index: report.Released[at].Output}
+				c.Check(chunk.Stream(c.Ctx, chunk.Folder(data), list, func(more []byte) { output = append(output, more...) }))
+				firsts = append(firsts, column(output, size, 0))
+			}
+			return at >= 0
+		})
+		if c.Stop(victim); !released || snapshot.armed.Load() {
+			t.Fatalf("the mixer released %d outputs, or did not draw the snapshot's seed", len(firsts))
+		}
+		rollBack()
+		rows = slices.Concat(rows[:size-group.ElementSize], rows[2*size-group.ElementSize:2*size], rows[size:])
+	}
+	if bytes.Equal(firsts[0], firsts[1]) {
+		t.Error("one seed gave out shuffles of two inputs")
+	}
+}
