@@ -1,7 +1,7 @@
 # After the close, the page misled two kinds of member
 
 **How it showed.** A member finished on a second device, and after the close pressed Cast on the first. It said "It was not saved, and will not be counted", and offered no way to find the ballot that was.
-And with the intake nodes shut down, a page whose ballot had never arrived showed "Casting your ballot…" without end, even beside "The board holds no ballot of yours".
+And with the intake nodes shut down, a page whose ballot had never arrived showed "Casting your ballot…" without end, even beside "The board holds no ballot of yours". The review of the third release found it.
 
 **The cause.** The screen for a late ballot did not consider that a credential can be on two devices. The screen for casting ended only with an intake node's answer.
 

@@ -1,6 +1,6 @@
 # The next person at a computer could see a ballot
 
-**How it showed.** A review in a background tab never locked, although the guide said that it does after 10 s. A test encryption stayed on the clipboard after a reload and "Erase and finish". And "Erase and finish" on a test that was opened in the voting tab went back to the unlocked visit.
+**How it showed.** A review in a background tab never locked, although the guide said that it does after 10 s. A test encryption stayed on the clipboard after a reload and "Erase and finish". And "Erase and finish" on a test that was opened in the voting tab went back to the unlocked visit. The review of the third release found it.
 
 **The cause.** The page locked only when it was unloaded, remembered the copy only in memory, and treated that button as Back.
 

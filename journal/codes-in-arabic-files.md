@@ -1,6 +1,6 @@
 # Saved files split a code in Arabic, and the receipt had no ballot fingerprint
 
-**How it showed.** After an Arabic label, an editor shows the leading digits of `1234-ABCD-…` at the far end of the code, so a member copied it in the wrong order. The downloaded receipt also lacked the ballot fingerprint that the review promised.
+**How it showed.** After an Arabic label, an editor shows the leading digits of `1234-ABCD-…` at the far end of the code, so a member copied it in the wrong order. The downloaded receipt also lacked the ballot fingerprint that the review promised. The review of the third release found it.
 
 **The cause.** Digits have no direction of their own, and take that of the text before them.
 

@@ -9,6 +9,6 @@ cast on the old wording untold. A tester of the clients found it in Chromium.
 
 **What was rejected.** A cut-off replica could refuse to list. But in an outage nobody could then read the ballot, and a follower that its leader starves does not know that it lags.
 
-**Test.** `TestAVoterDoesNotTakeTheWordOfTwoReplicasThatMayBeCutOff`.
+**Tests.** `TestAVoterDoesNotTakeTheWordOfTwoReplicasThatMayBeCutOff`, and "two replicas that are cut off cannot hide a withdrawal…" in `web/client/liars.test.ts`.
 
 **The cost.** One more connection for a member who claimed early. A replica must reach a majority of the public URLs, its own included, before it agrees to close the poll.

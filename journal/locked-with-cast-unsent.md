@@ -1,6 +1,6 @@
 # A page that locked with a Cast unsent said that nothing was lost
 
-**How it showed.** During an outage, a reload after 10 s showed "Nothing is lost", and "Lock and leave" in another tab showed only "This page is locked". The member had no reason to come back.
+**How it showed.** During an outage, a reload after 10 s showed "Nothing is lost", and "Lock and leave" in another tab showed only "This page is locked". The member had no reason to come back. The review of the third release found it.
 
 **The cause.** A locked page has no codes, so it cannot read the wallet.
 

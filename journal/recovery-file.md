@@ -1,6 +1,6 @@
 # The page could spend a slot and leave the member nothing
 
-**How it showed.** With every intake node down, the page claimed at Cast and then waited. A browser that lost its storage in those hours lost the vote. Even with all nodes up, that risk lasted for the pause of up to 15 s, unless the member had copied the recovery code by hand.
+**How it showed.** With every intake node down, the page claimed at Cast and then waited. A browser that lost its storage in those hours lost the vote. Even with all nodes up, that risk lasted for the pause of up to 15 s, unless the member had copied the recovery code by hand. The review of the third release found it.
 
 **The fix.** At Cast the page claims only when a replica says that a ballot can be saved. Before any claim it saves the recovery code as a file.
 

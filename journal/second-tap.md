@@ -1,6 +1,6 @@
 # A slow second tap, or Enter on a checkbox, cast the ballot
 
-**How it showed.** On a short ballot at 390x720, Cast appeared just where "Review my ballot" had been, and a second tap after 0.6 s cast it. Enter on the ticked box "I mean to leave it blank" also cast.
+**How it showed.** On a short ballot at 390x720, Cast appeared just where "Review my ballot" had been, and a second tap after 0.6 s cast it. Enter on the ticked box "I mean to leave it blank" also cast. The review of the third release found it.
 
 **The cause.** A new screen ignored taps for only half a second. A browser submits a form on Enter in any of its inputs.
 

@@ -1,6 +1,6 @@
 # A Cast that stalled was sent days later, for a candidate who had withdrawn
 
-**How it showed.** The issuers were down at Cast, and the member closed the page. At the next visit the page sent the stored ballot without asking what had changed.
+**How it showed.** The issuers were down at Cast, and the member closed the page. At the next visit the page sent the stored ballot without asking what had changed. The review of the third release found it.
 
 **The cause.** The page treated every stored encryption as one that may have been sent.
 

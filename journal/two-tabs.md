@@ -1,7 +1,7 @@
 # Two tabs misstated which ballot counts
 
 **How it showed.** With the servers down, a member pressed Cast in one tab and changed the marks in another. The second tab said "Your ballot is saved" for marks that were not cast. If both pressed Cast,
-either could win. A Cast that was pressed in a full outage was forgotten if the page closed.
+either could win. A Cast that was pressed in a full outage was forgotten if the page closed. The review of the third release found it.
 
 **The cause.** The encryption was stored only after the board had answered the question about changes. And a tab that took over a stored encryption took it for its own.
 

@@ -1,6 +1,6 @@
 # Typed codes stayed in the browser, unencrypted
 
-**How it showed.** A typed first code stayed in `localStorage`. After a move to another address, all the codes stayed in the tab's `sessionStorage`. The next person could read them, although the guide advises typing on a shared computer.
+**How it showed.** A typed first code stayed in `localStorage`. After a move to another address, all the codes stayed in the tab's `sessionStorage`. The next person could read them, although the guide advises typing on a shared computer. The review of the third release found it.
 
 **The cause.** A note expires only when the page next reads it.
 

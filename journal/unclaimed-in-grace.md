@@ -1,6 +1,6 @@
 # One replica could tell a member in the grace period that the poll had closed
 
-**How it showed.** A member who had claimed came to a second device with their recovery code. Its host said that the slot was unclaimed, so the page showed "The poll has closed" and had no field for the code.
+**How it showed.** A member who had claimed came to a second device with their recovery code. Its host said that the slot was unclaimed, so the page showed "The poll has closed" and had no field for the code. The review of the third release found it.
 
 **The cause.** One replica's word that a slot is unclaimed does no harm while the poll is open, and the page took it after the last call too.
 

@@ -6,10 +6,12 @@ import { isShare, unblind, type Blinding } from "../protocol/credential.ts";
 import { at } from "../protocol/lists.ts";
 import type { Election } from "../protocol/manifest.ts";
 import { prove, type Board, type Proved } from "./board.ts";
-import { call, earlierReceipt, gather, MAX_RECEIPT_SIZE, Proven } from "./nodes.ts";
-import { leaveHome } from "./route.ts";
+import { call, earlierReceipt, gather, MAX_RECEIPT_SIZE, Proven, within } from "./nodes.ts";
+import { frameReady, leaveHome } from "./route.ts";
 
 const SHARE_SIZE = 48;
+/** The frame comes with the page, so it is there long before a member can claim. */
+const FRAME_MS = 10_000;
 
 /** Proof that the slot was claimed with another secret. */
 export class Used extends Proven {
@@ -31,6 +33,7 @@ export function readShares({ manifest, cards }: Election, issuer: number, answer
 /** Sends a claim until it has a checked signature. It throws Used, BadIssuers or a Refusal if there will be none. */
 export async function obtainSignature(board: Board, codes: readonly Code[], blinding: Blinding, signal: AbortSignal) {
   const { election } = board;
+  await within(FRAME_MS, signal, (): Promise<unknown> => frameReady); // Without it, the slot would be spent in vain.
   const keys = await board.keys(at(codes, 0).class, signal);
   const entry = makeClaim(election, keys, codes, blinding.blinded);
   const ask = (url: string, signal: AbortSignal) =>

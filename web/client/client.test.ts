@@ -99,13 +99,13 @@ test("silence and failure are met with longer and longer waits", async (t) => {
 async function forTenMinutes(t: TestContext, wait: (signal: AbortSignal) => Promise<unknown>) {
   t.mock.timers.enable({ apis: ["setTimeout", "Date"] });
   const life = new AbortController();
-  const waiting = Promise.allSettled([wait(life.signal)]);
+  const waiting = assert.rejects(wait(life.signal));
   while (Date.now() < 600_000) {
     await new Promise(setImmediate);
     t.mock.timers.tick(100);
   }
   life.abort();
-  return at(await waiting, 0);
+  await waiting;
 }
 
 /** Makes a question of nodes that are busy, or `silent` until the request times out. It notes when each is asked. */
@@ -128,10 +128,12 @@ test("a silent node does not make the page ask the busy ones more often than the
   assert.ok(gaps.length > 5 && gaps.every((gap) => gap >= 28_000 && gap <= 62_000), gaps.join());
 });
 
-test("a question ends when every node has failed, even if some are always silent", async (t) => {
+test("a question ends when every node has failed, though silent ones have been asked again", async (t) => {
   const question = failing("silent 1", "silent 2", "silent 3", "busy 1");
-  const outcome = await forTenMinutes(t, (signal) => first(question, signal));
-  assert.ok(outcome.status === "rejected" && outcome.reason instanceof NoAnswer, "it never ends");
+  let ended = Infinity;
+  await forTenMinutes(t, (signal) => first(question, signal).finally(() => (ended = Date.now())));
+  const lastFailure = Math.max(...question.asked.map((times) => at(times, 0))) + 12_000;
+  assert.ok(ended <= lastFailure + 15_000, `it ended after ${ended} ms`);
 });
 
 test("a node's answer may not be too long, or send the voter elsewhere", async (t) => {

@@ -195,7 +195,9 @@ async function startWebKit(): Promise<Engine> {
   const display = run(program("Xvfb", "XVFB"), () => ["-displayfd", "1", "-nolisten", "tcp"]);
   const DISPLAY = `:${String((await once(display.output, "data"))[0]).trim()}`;
   const port = await freePort();
-  const driver = run(program("WebKitWebDriver", "WEBKIT_WEBDRIVER"), () => [`--port=${port}`], { DISPLAY });
+  // With no graphics card WebKit paints through Mesa's software driver, which now and then crashes the page's process.
+  const env = { DISPLAY, WEBKIT_SKIA_ENABLE_CPU_RENDERING: "1", WEBKIT_DISABLE_COMPOSITING_MODE: "1" };
+  const driver = run(program("WebKitWebDriver", "WEBKIT_WEBDRIVER"), () => [`--port=${port}`], env);
   async function call(method: string, path: string, body?: object) {
     const response = await fetch(`http://127.0.0.1:${port}${path}`, { method, body: JSON.stringify(body) });
     const { value } = (await response.json()) as { value: unknown };

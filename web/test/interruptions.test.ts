@@ -94,6 +94,26 @@ test("in a full outage the first Cast wins, even if its page is closed, and the 
   });
 });
 
+test("a Cast whose page is closed is finished by the member's other tabs, however many there are", async () => {
+  await each(async (reader) => {
+    const { link } = cluster.member();
+    await twoReviews(reader, link);
+    await reader.open(link);
+    await reader.shows("resumed");
+    await reader.tab(1);
+    await reader.setFrozen(false);
+    await reader.tab(0);
+  });
+  await whileDown(all("issuer"), () =>
+    each(async ({ press, shows, follow }) => {
+      await press(en.cast);
+      await shows("castingSlow");
+      await follow("about:blank");
+    }),
+  );
+  await each(({ tab, shows }) => tab(1).then(() => shows("sameText")));
+});
+
 test("two tabs that both cast, and are reloaded while sending, each say whose marks count", async () => {
   await each((reader) => twoReviews(reader, cluster.member().link));
   await whileDown(all("issuer"), () =>

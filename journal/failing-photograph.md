@@ -1,0 +1,11 @@
+# One failing photograph held back all the later ones
+
+**How it showed.** While one photograph kept failing, no later one was fetched, and its contest showed none. The review of the third release found it in a browser.
+
+**The cause.** The queue tried its first picture until it came, and a contest waited for all of its own.
+
+**The fix.** A picture that fails goes to the end of the queue. After its second failure the contest shows the others, and it appears when it comes. The order of the requests still owes nothing to the screen.
+
+**The cost.** For as long as a picture fails, its candidate stands without one beside the others.
+
+**Test.** "a photograph that keeps failing holds back no other…" in `web/test/statements.test.ts`.
