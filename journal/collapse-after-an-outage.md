@@ -1,6 +1,6 @@
 # The service collapsed after a long outage
 
-After 60 s without a quorum, the judge's `backlog-long` served almost nobody, and never recovered. With the nodes on two cores, their cores were full 10 s into the outage with 1,300 devices waiting.
+After 60 s without a quorum, the judge's `backlog-long` served almost nobody, and never recovered. The independent check of the third release found it. With the nodes on two cores, their cores were full 10 s into the outage with 1,300 devices waiting.
 Their limit was 100 a second. In the three minutes after the repair the backlog grew from 7,000 to 23,000, and in the end they served nobody.
 
 Three things fed one another.
@@ -17,6 +17,27 @@ Before it comes to that, it keeps new connections from their handshake, since a 
 
 The cost: a device that has waited for a minute, even through a fault of its own network, may wait another before it tries again. The close must wait for it too ([late members](members-refused-as-late.md)).
 A board that takes more than 1.5 s over every entry now gets fewer of them, where it used to get several copies of each.
+
+## That was not enough
+
+With those changes the judge's `backlog-long` still fell from 318 voters a second to between 9 and 100. The nodes shared three cores.
+
+The crowd had moved to the replicas. Each kept 8,192 idle connections, whose garbage collections held up consensus, and the board went through nine terms in 55 s. So a strained node now drops connections that are idle for 10 s.
+A replica also held handshakes back while the board did not work at all. Together those gave a steady leader, and about half the limit.
+
+A profile then showed the rest. The replicas spent half of all the processor time, mostly on serving the page to devices that then queued at the issuers. A ballot took 1.8 s where it had taken 0.5 s, and an issuer takes only what it can finish in 1.5 s.
+A replica's gate looks at its own queue of goroutines, which says nothing when other processes take the cores.
+
+So a replica now has a brake (`internal/server/node/brake.go`). It lowers the rate of handshakes while a submission takes over 400 ms and the process is short of processor time, or while the board is stuck, and otherwise raises it.
+The crowd then waits for the page, where a refusal wastes no earlier work. In a trial of the same scenario, with a limit of 288, the cluster served between 215 and 439 in each 5 s after the repair, and the backlog shrank while members came at the whole limit.
+[The judge's runs](judge-runs.md) give the verdicts. `TestACrowdIsKeptOutWhileARoleIsStuckAndLetInAfterwards`, `TestABrakeFindsTheRateAtWhichARoleStaysPrompt`, `TestAReplicaTellsItsBrakeWhenTheBoardIsSlowOrStuck`
+and `TestOnlyAStrainedNodeDropsIdleConnections` show the parts.
+
+The cost: in an outage with a crowd, each replica gives its page to only about 15 new members a second, so most cannot fill in their ballot meanwhile. A replica behind a proxy has no brake, since the proxy makes the handshakes, and no backlog was run that way.
+
+## Ideas that were dropped
+
+Braking whenever the issuers are overloaded would let a flood on them take the page from everyone. Braking on slowness alone would choke a board that only has slow disks.
 
 A `Retry-After` that grows with the queue was the first idea. But the cheapest refusal is a connection that is closed unread, which carries no header, and a lying node could send members away until after the close.
 Asking one issuer in each round was the second. Past two dead issuers that takes three gaps, so for the same wait at the close it saves less than a third of the requests.

@@ -94,7 +94,7 @@ func replicaFlags(cmd *cobra.Command) func(urls []string) (boardView, error) {
 				return v, err
 			}
 		}
-		v.replicas = record.Servers(record.Direct, urls...)
+		v.replicas = record.Servers(node.OperatorClient(), urls...)
 		return v, nil
 	}
 }

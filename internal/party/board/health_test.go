@@ -3,6 +3,7 @@ package board
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -19,6 +20,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/record/boardapi"
+	"hustings/internal/server/node"
 	"hustings/internal/testkit/electiontest"
 )
 
@@ -196,4 +198,19 @@ func TestDevicesMayClaimWhileBallotsAreSaved(t *testing.T) {
 		}
 	}
 	t.Error("devices wait although ballots are being saved")
+}
+
+func TestAReplicaTellsItsBrakeWhenTheBoardIsSlowOrStuck(t *testing.T) {
+	t.Parallel()
+	c := openPoll(t, electiontest.Config{}, Options{})
+	await := func(want node.Progress) {
+		t.Helper()
+		c.eventually(fmt.Sprint("the progress is ", want), func() bool { return c.at(0).health.Progress() == want })
+	}
+	done := c.at(0).health.Time()
+	await(node.Slow)
+	done()
+	await(node.Prompt)
+	c.partition([]int{0})
+	await(node.Stuck)
 }

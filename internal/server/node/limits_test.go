@@ -127,6 +127,29 @@ func TestAPartysLatestConnectionOutlastsACrowd(t *testing.T) {
 	}
 }
 
+func TestOnlyAStrainedNodeDropsIdleConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLimiter(publicMemory, 1)
+		open := func() *connection {
+			conn, _ := net.Pipe()
+			return l.accept(t.Context(), conn).Value(connectionKey{}).(*connection)
+		}
+		polling, idle, favoured := open(), open(), open()
+		l.change((&queueItem{limiter: l, conn: polling, memory: requestMemory}).enter)
+		Favour(context.WithValue(t.Context(), requestKey{}, &queueItem{limiter: l, conn: favoured}), election.Party{Role: election.Issuer})
+		time.Sleep(strainedIdle)
+		recent := open()
+		if idle.dropped {
+			t.Error("a node with time to spare dropped a connection")
+		}
+		time.Sleep(sweepEvery)
+		l.gate.delayed = time.Now()
+		if open(); !idle.dropped || polling.dropped || favoured.dropped || recent.dropped {
+			t.Errorf("dropped: the idle %v, the polling %v, the favoured %v, the recent %v", idle.dropped, polling.dropped, favoured.dropped, recent.dropped)
+		}
+	})
+}
+
 func TestStalledRequestsMakeRoomForAVoter(t *testing.T) {
 	const room, floods, each = 1 << 20, 12, 20
 	for name, stall := range map[string]http.HandlerFunc{

@@ -2,9 +2,12 @@ package node
 
 import (
 	"crypto/tls"
+	"errors"
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -33,5 +36,12 @@ func TestANodeGetsThroughAGateThatTurnsVotersAway(t *testing.T) {
 		problem, _ := prober.AskHealth(t.Context(), n.Self).(*record.Problem)     //nolint:errorlint // It is not wrapped.
 		_, _ = handshake(n.PublicListener, &tls.Config{InsecureSkipVerify: true}) // The gate goes on refusing voters.
 		return problem != nil && problem.Message == errOverloaded.Error()
+	})
+	operator := OperatorClient()
+	defer operator.CloseIdleConnections()
+	operator.Transport.(*http.Transport).TLSClientConfig.InsecureSkipVerify = true
+	p.await("an answer to an operator", func() bool {
+		_, err := record.Call(t.Context(), operator, p.network.Nodes[n.Self].Public+"/healthz", nil, maxHealthSize, time.Minute)
+		return err == nil || errors.As(err, new(*record.Problem))
 	})
 }
