@@ -93,7 +93,7 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"6: bear any slowness", "depose.go", "w.slow += 3", "w.slow += 0"},
 	{"6: watch one proposal at a time", "propose.go", "q.find(batch) < 0 &&", "len(q.sent) == 0 &&"},
 	{"6: bear a lone complaint for good", "second.go", "p.lasted >= p.limit() || ", ""},
-	{"6: bear a lone complaint though nothing stands", "second.go", " || c.joined && c.signedLog().Stalled", ""},
+	{"6: bear a lone complaint though nothing stands", "second.go", " || c.watch.barren >= complaintTicks", ""},
 	{"6: heed every lone complaint as soon", "second.go", "p.doublings++", "p.doublings = 0"},
 	{"6: take any amount of work from a leader", "raft.go", " || c.exceedsShares(m.At, m.Entries, m.Term)", ""},
 	{"6: take any amount of work at a restart", "catchup.go", "c.turns.failed <= c.cfg.Replicas &&", "false &&"},
