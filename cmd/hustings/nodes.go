@@ -56,10 +56,10 @@ func newBoardCommand() *cobra.Command {
 	// only when their disks cannot be recovered. The gain was not measured. See journal/rejoin.md.
 	flags.IntSliceVar(&without, "without", nil, "go on without the replicas with these `numbers`, which are gone for good")
 	// --resolve-split ends the halt of a split log, and is off since the discarded branch may have receipts. Turn it on only when the status
-	// reports a split. The gain was not measured. See journal/lying-replica.md.
+	// reports a split. The gain was not measured. See journal/liar-and-partition-split-the-log.md.
 	flags.IntVar(&liar, "resolve-split", 0, "choose one branch of a split log, without the replica with this `number`")
 	// --accept-risk ends a wait for parties that will not return, and is off since the board may then go on from a log that lacks saved ballots.
-	// Turn it on for one start, once they have proved unrecoverable. The gain was not measured. See journal/rejoin.md.
+	// Turn it on for one start, once they have proved unrecoverable. The gain was not measured. See journal/three-lost-disks.md.
 	flags.BoolVar(&options.AcceptRisk, "accept-risk", false, "restart without the mixers and issuers that do not answer, and accept the risk that --without or --resolve-split states")
 	cmd.MarkFlagsMutuallyExclusive("without", "resolve-split")
 	return cmd

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"hustings/internal/party/board/consensus/wire"
 	"hustings/internal/testkit/bugtest"
 )
 
@@ -71,4 +72,42 @@ func (w *world) splitInPartition() bool {
 		}
 	}
 	return false
+}
+
+// When the stale replica returns, it could ask every replica and witness, and none has signed what it has forgotten.
+func TestWitnessedALiarBesideAStaleReplicaCannotForkTheLog(t *testing.T) {
+	bugtest.Expect(t, "journal/two-bad-replicas.md", "fork: both")
+	witnessed(t, func(w *world) {
+		p := w.takeOverLeader()
+		stale, kept, pair := w.replica(p.others[0]), p.others[1], p.others[2:]
+		old, base := stale.backUp(), p.ends[kept]
+		w.keepWitnesses(0)
+		w.linkOnlyByLiar(p.others[:2])
+		w.run(1500 * ms)
+		p.give(p.batch("first branch"), kept)
+		p.order(p.batch("first branch"), stale.id)
+		w.run(200 * ms)
+		first := w.latestHead(stale)
+		if w.signed[first] != (signers{replicas: 1 << stale.id}) {
+			w.failf("another has signed %v", w.logs[first.Tree])
+		}
+
+		stale.replaceDisk(old)
+		w.linkOnlyByLiar([]int{kept})
+		stale.start()
+		second := p.batch("second branch")
+		p.order(second, pair...)
+		w.run(300 * ms)
+		p.ends[stale.id], p.commits[stale.id] = p.ends[pair[0]], p.commits[pair[0]]
+		p.admit(stale.id, p.ends[stale.id])
+		p.send(&wire.FetchReply{Goal: p.ends[stale.id].Position, Prev: base, Entries: second}, stale.id)
+		w.run(100 * ms)
+		p.give(nil, stale.id)
+		w.run(time.Second)
+
+		p.order(nil, kept)
+		w.run(200 * ms)
+		w.keepWitnesses(7)
+		w.submit(first, w.witnesses...)
+	})
 }

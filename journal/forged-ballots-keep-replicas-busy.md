@@ -1,0 +1,16 @@
+# Forged ballots from one replica kept all the others busy
+
+**How it showed.** Behind 8 MiB of forged ballots from one follower, a voter waited 22 s, and the backlog could hold 32 times that. The review of the third release found it. Its prototype covered only a follower.
+
+**Cause.** A leader ordered whatever a peer sent, and a follower took whatever a leader sent. Each forgery costs every replica a pairing.
+
+**Fix.** Each replica has a share of 1.25 MiB among the batches that wait to be applied, the leader included. A follower takes at most six shares beyond what it or two peers have applied, and counts the time for which
+its own proposals are shut out. So a leader that fills that room is deposed, and leaves little behind.
+
+A limit on applied entries alone would not do. A liar can leave its forgeries uncommitted for the next leader, or show them as the best log at a restart. The limit therefore holds for appends and fetches alike. But the only holder of
+a long log looks just like that liar, so at a restart the limit is lifted once a whole round of turns has failed, which includes the liar's.
+
+**Tests.** `TestForgedBallotsFromAPeerDoNotKeepVotersWaiting`, `TestWitnessedALeadersForgedBallotsDoNotKeepVotersWaiting` with its three ways, `TestWitnessedALeaderKeepsToItsShare` and `TestWitnessedTwoCatchUpWithOneThatIsFarAhead`.
+
+**Cost.** Each replica can have only 1.25 MiB of proposals on their way. A restart that must fetch more than 7.5 MiB of entries from a single holder takes about 20 s longer. Reports between replicas have one more field.
+A lying follower can still add about 5 s of one core's work to each wait, and a lying leader six times that. Replicas cannot blame anyone for that much, since an honest one passes on a lying intake node's ballots unchecked.

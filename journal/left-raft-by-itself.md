@@ -1,0 +1,18 @@
+# Replicas that had never stopped waited for a restart that could not come
+
+**How it showed.** In three ways, none with a liar.
+
+- One link to the leader failed for 5 s, and then two replicas died. The other three never went on. The review of the third release found that.
+- With one replica and three mixers down, two disks stalled for 10 s. The four waited for the mixers for good. A tester of the core found that, after the first fix.
+- Two followers lost all packets of more than 1,400 bytes. The healthy three gave no receipt for as long as that lasted. The same tester found it.
+
+**Cause.** A stalled replica leaves Raft, and only a marker or an exchange of four let it back, as if it had restarted. In the third case the two still heard heartbeats, so the others also waited for their agreement.
+
+**Fix.** A replica that has forgotten and fetched nothing goes back into Raft, for which it was merely cut off. It does so when no exchange is possible, or when one has waited 2 s for witnesses or for a replica that takes no part.
+A follower that gets no entries for 1 s, while two others do, says that it is not following.
+
+**Wrong guesses.** The first fix went back only if too few replicas were heard. The second gave an exchange up for 3.5 s whatever happened, and so a replica could miss the liar's own turn. A new turn now ends that pause, unless the witnesses were the cause.
+
+**Tests.** `TestWitnessedThreeGoOnThoughOneHadLostItsLinkToTheLeader`, `TestWitnessedFourOutlastAStallOfTheirDisksWithoutWitnesses` and `TestWitnessedThreeGoOnThoughTwoAreHeardAndCannotHear`.
+
+**Cost.** An exchange whose witnesses take more than 2 s to answer is tried again a turn later. Two followers that get no entries still pause voting for 2 to 4 s.
