@@ -24,6 +24,7 @@ import (
 	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/rehearsal/event"
+	"hustings/internal/rehearsal/history"
 	"hustings/internal/rehearsal/report"
 	"hustings/internal/rehearsal/workload"
 )
@@ -145,17 +146,39 @@ func TestVotingOutlastsALyingLeaderAndACensor(t *testing.T) {
 		{"at": "voting+0.5s", "do": "lie", "node": "board:leader", "for_seconds": 1},
 		{"at": "voting+4s", "do": "censor", "node": "board:leader", "for_seconds": 600}]`),
 		workload.Standard, testSuite, o)
-	requireRecovery(t, r)
+	requireRecovery(t, r, o)
 	if barring := barredBy(t, o); len(barring) < 4 {
 		t.Errorf("only %v have barred the liar", barring)
 	}
 }
 
 // requireRecovery holds every voter's wait to the time within which voting is promised to resume after a lie.
-func requireRecovery(t *testing.T, r *report.Report) {
+// It also holds each honest replica to the time for which a liar may keep it out.
+func requireRecovery(t *testing.T, r *report.Report, o Options) {
 	t.Helper()
 	if r.Wait.Max > float64(workload.Recovery.Milliseconds()) {
 		t.Errorf("a voter waited %.0f ms", r.Wait.Max)
+	}
+	var seen []history.Observation
+	err := history.Read(filepath.Join(o.Dir, observationsFile), func(s *history.Observation) { seen = append(seen, *s) })
+	if err != nil || len(seen) == 0 {
+		t.Fatalf("the readers saw %d things (%v)", len(seen), err)
+	}
+	for i := range workload.Standard[election.Board] {
+		if slices.ContainsFunc(r.Faults, func(f report.Fault) bool { return f.Do.Dishonest() && f.Hit == replica(i).String() }) {
+			continue
+		}
+		for _, first := range seen {
+			caughtUp := seen[len(seen)-1].At
+			if at := slices.IndexFunc(seen, func(s history.Observation) bool {
+				return s.Node == replica(i) && s.Checkpoint.Size >= first.Checkpoint.Size
+			}); at >= 0 {
+				caughtUp = seen[at].At
+			}
+			if lag := caughtUp - first.At; lag > history.MillisOf(80*time.Second) {
+				t.Fatalf("%s lacked a checkpoint for %v ms", replica(i), lag)
+			}
+		}
 	}
 }
 
@@ -175,7 +198,7 @@ func TestVotingOutlastsAForgingFollower(t *testing.T) {
 		{"at": "voting+0.5s", "do": "forge", "node": "board:follower", "for_seconds": 600},
 		{"at": "close+0s", "do": "pause", "node": "board:follower", "for_seconds": 0.2}]`),
 		workload.Standard, testSuite, o)
-	requireRecovery(t, r)
+	requireRecovery(t, r, o)
 	if barring := barredBy(t, o); barring != nil {
 		t.Errorf("%v name a leader, and none lied", barring)
 	}
