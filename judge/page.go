@@ -27,7 +27,14 @@ const silence, nodeWait, linkWait, opinionWait = 12, 1.0, 3.0, 1.5
 // rounds spaces a page's rounds of requests, by half to all of the time that it has waited, from 1 to 60 s.
 type rounds struct{ waited, next float64 }
 
+// left returns the seconds until the next round may begin.
+func (r *rounds) left() float64 { return r.next - now() }
+
+// begin does nothing while a round lasts, since the questions of one wait share its rounds.
 func (r *rounds) begin() {
+	if r.left() > 0 {
+		return
+	}
 	gap := min(max(r.waited, 1), 60) * (1 + rand.Float64()) / 2
 	r.waited, r.next = r.waited+gap, now()+gap
 }
@@ -86,15 +93,15 @@ func (p *page) follow(ctx context.Context, links []string) (home string) {
 }
 
 // gather asks some nodes in their order until need have answered, and returns nothing if too many fail.
-// While a request hangs, it asks those that failed again in rounds. A node that fails goes last in the order.
-func (p *page) gather(ctx context.Context, order *[]string, need int, path string) (answers []reply) {
+// While a first request hangs, it asks those that failed again in rounds. A node that fails goes last in the order.
+func (p *page) gather(ctx context.Context, round *rounds, order *[]string, need int, path string) (answers []reply) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	p.Lock()
 	waiting := slices.Clone(*order)
 	p.Unlock()
 	var failed []string
-	var round rounds
+	hoped := slices.Clone(waiting) // Their first try has not ended.
 	replies, asking, slow, patience := make(chan reply, len(waiting)), 0, 0, nodeWait
 	askNext := func() {
 		host := waiting[0]
@@ -110,11 +117,11 @@ func (p *page) gather(ctx context.Context, order *[]string, need int, path strin
 		}
 		wait := patience
 		if len(waiting) == 0 {
-			wait = max(nodeWait, round.next-now())
+			wait = max(nodeWait, round.left())
 		}
 		select {
 		case r := <-replies:
-			if asking--; r.ok {
+			if asking, hoped = asking-1, except(hoped, r.host); r.ok {
 				answers = append(answers, r)
 			} else if failed = append(failed, r.host); ctx.Err() == nil {
 				p.Lock()
@@ -125,7 +132,9 @@ func (p *page) gather(ctx context.Context, order *[]string, need int, path strin
 			if len(waiting) > 0 {
 				askNext()
 				patience *= 2
-			} else if slow = asking; failed != nil {
+			} else if len(hoped) == 0 {
+				return nil
+			} else if slow, patience = asking, nodeWait; failed != nil {
 				round.begin()
 				waiting, failed = failed, nil
 			}
@@ -135,13 +144,13 @@ func (p *page) gather(ctx context.Context, order *[]string, need int, path strin
 }
 
 // persist repeats an attempt in rounds, until it succeeds or ctx ends.
-func persist(ctx context.Context, attempt func() bool) {
+func persist(ctx context.Context, attempt func(*rounds) bool) {
 	for round := new(rounds); ctx.Err() == nil; {
-		if round.begin(); attempt() {
+		if round.begin(); attempt(round) {
 			return
 		}
 		select {
-		case <-after(round.next - now()):
+		case <-after(round.left()):
 		case <-ctx.Done():
 		}
 	}
@@ -154,14 +163,16 @@ func (p *page) load(ctx context.Context, id string, code voter.Code) (issuer str
 	together := func(paths ...string) {
 		var wg sync.WaitGroup
 		for _, path := range paths {
-			wg.Go(func() { persist(ctx, func() bool { return p.gather(ctx, &p.replicas, 1, path) != nil }) })
+			wg.Go(func() {
+				persist(ctx, func(round *rounds) bool { return p.gather(ctx, round, &p.replicas, 1, path) != nil })
+			})
 		}
 		wg.Wait()
 	}
 	opinion := func() bool {
 		ctx, cancel := context.WithTimeout(ctx, time.Duration(opinionWait*float64(time.Second)))
 		defer cancel()
-		return p.gather(ctx, &p.issuers, 1, news) != nil
+		return p.gather(ctx, new(rounds), &p.issuers, 1, news) != nil
 	}
 	together("/file/"+id, "/network")
 	var wg sync.WaitGroup
@@ -170,16 +181,16 @@ func (p *page) load(ctx context.Context, id string, code voter.Code) (issuer str
 	if wg.Wait(); !opinion() { // the review
 		together(news)
 	}
-	persist(ctx, func() bool { // the press on Cast
-		canCast := p.gather(ctx, &p.replicas, 1, "/can-cast?election="+id) != nil
+	persist(ctx, func(round *rounds) bool { // the press on Cast
+		canCast := p.gather(ctx, round, &p.replicas, 1, "/can-cast?election="+id) != nil
 		second := make(chan []reply, 1)
-		go func() { second <- p.gather(ctx, &p.issuers, 2, news) }()
-		heard := p.gather(ctx, &p.replicas, 1, news)
+		go func(same rounds) { second <- p.gather(ctx, &same, &p.issuers, 2, news) }(*round)
+		heard := p.gather(ctx, round, &p.replicas, 1, news)
 		if heard == nil {
 			return false
 		} else if issuers := <-second; issuers != nil {
 			issuer = issuers[0].host
-		} else if p.gather(ctx, &p.replicas, 2, news) == nil {
+		} else if p.gather(ctx, round, &p.replicas, len(boards)/2+1, news) == nil {
 			return false
 		}
 		return canCast || hasLastCall(heard[0].body)
