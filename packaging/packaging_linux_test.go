@@ -84,12 +84,12 @@ var proxies = []proxy{{
 	},
 	careless: `error_log /dev/null.*`,
 }, {
-	program: "caddy", file: "Caddyfile", args: []string{"run", "--adapter", "caddyfile", "--config"},
+	program: "caddy", file: "caddy.json", args: []string{"run", "--config"},
 	moves: []string{
-		"board.north.example {", "https://HOST:18443 {\nbind HOST\ntls DIR/cert.pem DIR/key.pem", "127.0.0.1:8080", "NODE",
-		"admin off", "admin off\nauto_https disable_redirects",
+		"board.north.example", "HOST", "127.0.0.1:8080", "NODE", `[":443"],`, `["HOST:18443"], "automatic_https": {"disable_redirects": true},`,
+		`"tls": {`, `"tls": {"certificates": {"load_files": [{"certificate": "DIR/cert.pem", "key": "DIR/key.pem"}]},`,
 	},
-	careless: `include tls.*`,
+	careless: `"include": \[.*\]`,
 }}
 
 func TestProxiesKeepNoMembersAddress(t *testing.T) {
@@ -166,6 +166,13 @@ func (p proxy) kept(t *testing.T, config string) string {
 	post("http://"+address+"/slot/7", "no TLS")
 	if conn, err := tls.DialWithDialer(dialer, "tcp", address, &tls.Config{ServerName: "another.example"}); err == nil {
 		t.Errorf("a handshake that should fail did not: %v", conn.Close())
+	}
+	returning := &http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{InsecureSkipVerify: true, ClientSessionCache: tls.NewLRUClientSessionCache(1)}}}
+	for range 2 {
+		response := must(returning.Get("https://" + address + "/"))
+		if must(0, response.Body.Close()); response.TLS.DidResume {
+			t.Error("a resumed session shows that two connections come from one member")
+		}
 	}
 	// The node has no address book, so a host whose page and headers are right is incomplete.
 	if found := site.Check(t.Context(), client, "https://"+address+"/", want); found.State != site.Incomplete {
