@@ -18,6 +18,7 @@ import (
 	"hustings/internal/testkit/disktest"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/testkit/votertest"
+	"hustings/internal/util/wait"
 	"hustings/voter"
 )
 
@@ -281,5 +282,38 @@ func TestASecretOutlastsAPowerCutInFoldersThatWereNeverSynced(t *testing.T) {
 	secret := must(must(b.Wallet(filepath.Join(disk.Dir, dir), codes)).Secret())
 	if must(must(b.Wallet(filepath.Join(disk.Reboot().Dir, dir), codes)).Secret()) != secret {
 		t.Error("the secret is lost")
+	}
+}
+
+type heldBack struct{ reached, release chan struct{} }
+
+func (h heldBack) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Path == "/can-cast" {
+		wait.Signal(h.reached).Raise()
+		<-h.release
+	}
+	return http.DefaultTransport.RoundTrip(r)
+}
+
+// A member starts the command again during an outage, while the first run is still waiting.
+func TestARunThatWaitedWhileAnotherVotedLeavesOnlyTheReceipt(t *testing.T) {
+	t.Parallel()
+	b := newSession(t, votertest.Start(t, election.TestSmall).Open())
+	dir, codes, held := t.TempDir(), b.NextMember(), heldBack{wait.NewSignal(), make(chan struct{})}
+	slow := must(voter.Connect(b.ctx, voter.Config{Election: b.Client.Election(), Network: b.Network, HTTP: &http.Client{Transport: held}}))
+	first, outcome := must(slow.Wallet(dir, codes)), make(chan error)
+	go func() {
+		_, err := first.Vote(b.ctx, must(b.Encrypt(someMarks)), 0)
+		outcome <- err
+	}()
+	<-held.reached
+	receipt := must(must(b.Wallet(dir, codes)).Vote(b.ctx, must(b.Encrypt(otherMarks)), 0))
+	close(held.release)
+	err := <-outcome
+	if taken, ok := errors.AsType[*voter.TakenError](err); !ok || taken.Earlier.Index != receipt.Index {
+		t.Errorf("the first run is not told of the saved ballot: %v", err)
+	}
+	if files := must(os.ReadDir(filepath.Dir(first.ReceiptPath()))); len(files) != 1 {
+		t.Errorf("the folder holds %v", files)
 	}
 }
