@@ -13,6 +13,7 @@ The cost: while two issuers and a replica are down, a third issuer that restarts
 A tester of the core reported that wait as a bug, since nothing ended it and the status did not explain it. The status now does, and `hustings issuer --accept-risk` ends it
 (`TestAnIssuerSaysWhomItWaitsForAndItsOperatorCanEndTheWait`). No rule can end it safely. Take two lying replicas, a first branch that two honest replicas and three issuers hold, and cut all of those off from the one that is rolled back.
 It then sees what it would see after a plain restart with two issuers and two replicas down. Asking the mixers would spare the wait only with one replica down, and a time limit would bring the bug back.
+So the wait is a known issue, and `TestAThirdIssuerRestartsByItselfWhileTwoAndAReplicaAreDown` is expected to fail.
 
-Two cases cannot be told from an ordinary restart that must go on, and both need a forked board first. In one, the issuers that remember are out of reach and every replica that held the first branch lies or has lost it.
+Two cases cannot be told from an ordinary restart that must go on, and both need a forked board first. In one, the issuers that remember are out of reach and every replica that held the first branch lies, has lost it, or was never shown the liars' signatures on it.
 In the other, two of a credential's three issuers are rolled back at once, and the third is out of reach, as is each replica that holds the first branch.

@@ -3,6 +3,7 @@ package issuer_test
 import (
 	"testing"
 
+	"hustings/internal/protocol/election"
 	"hustings/internal/testkit/bugtest"
 	"hustings/internal/testkit/electiontest"
 )
@@ -22,5 +23,22 @@ func TestAForkAndOneLyingIssuerGiveNoSecondCredential(t *testing.T) {
 	b.restart(true, func() { b.show(b.after(b.claim(1, second)), 2) }, 2)
 	if made, _ := b.credential(second, b.claim(1, second)); made {
 		t.Error("the slot has two credentials")
+	}
+}
+
+// Nobody lies, and no disk is old.
+func TestAThirdIssuerRestartsByItselfWhileTwoAndAReplicaAreDown(t *testing.T) {
+	bugtest.Expect(t, "journal/rolled-back-issuer.md", "nobody gets a credential")
+	b := newLyingBoard(t, electiontest.Config{})
+	r := b.request()
+	b.follow(b.after(b.claim(1, r)), everyone...)
+	b.StopNode(election.Party{Role: election.Board})
+	for i := range 3 {
+		b.StopNode(party(i))
+	}
+	b.start(2)
+	b.stalls = true
+	if made, _ := b.credential(r, b.claim(1, r)); !made {
+		t.Error("three issuers are running, and nobody gets a credential")
 	}
 }
