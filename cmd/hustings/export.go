@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"path/filepath"
 	"strings"
 
@@ -44,7 +43,7 @@ func exportRecord(cmd *cobra.Command, source, dir string, allowInsecure bool) er
 		err      error
 	)
 	if url := strings.TrimRight(source, "/"); strings.Contains(url, "://") {
-		from.Servers = record.Servers(http.DefaultClient, url)
+		from.Servers = record.Servers(record.Mirrored, url)
 		manifest, err = record.Download(cmd.Context(), from.Servers[0], record.ManifestFile, election.MaxManifestSize)
 	} else {
 		from.Folders = []string{source}
@@ -83,7 +82,7 @@ func exportVerified(cmd *cobra.Command, verified *audit.Report, dir string) erro
 	if err != nil {
 		return err
 	}
-	if _, err := copyRecord(cmd, e, export.Source{Servers: record.Servers(http.DefaultClient, verified.Servers...), Reach: &checkpoint}, dir); err != nil {
+	if _, err := copyRecord(cmd, e, export.Source{Servers: record.Servers(record.Mirrored, verified.Servers...), Reach: &checkpoint}, dir); err != nil {
 		return err
 	}
 	report, err := runChecker(cmd, dir, audit.Options{Election: e.ID.String(), AllowInsecure: verified.Insecure, Seen: [][]byte{checkpoint.Note}})

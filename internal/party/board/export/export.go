@@ -3,6 +3,7 @@ package export
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
+	"golang.org/x/sync/errgroup"
 
 	"hustings/internal/party/board/logstore"
 	"hustings/internal/protocol/chunk"
@@ -30,6 +32,8 @@ const (
 	standstill = 30 * time.Second
 	// readStep is how many entries are read from a data folder at once.
 	readStep = 1 << 15
+	// syncsAtOnce lets the file system commit many of a record's hundred thousand files together.
+	syncsAtOnce = 64
 )
 
 // Source says where Write finds the record.
@@ -48,7 +52,7 @@ type Source struct {
 var ErrCopied = errors.New("it already holds a copy of this election's record")
 
 // Write puts the record, as far as its latest checkpoint, into the folder dir, as static
-// files. It checks every byte against that checkpoint, which it writes last and returns.
+// files. It checks every byte against that checkpoint, which it writes last, once all else is durable, and returns.
 // The folder is new, or empty, or holds an unfinished export of the same election, whose
 // files are then not downloaded again.
 func Write(ctx context.Context, e *election.Election, from Source, dir string) (record.Checkpoint, error) {
@@ -76,6 +80,9 @@ func Write(ctx context.Context, e *election.Election, from Source, dir string) (
 	}
 	if err == nil {
 		err = x.copyChunks(ctx)
+	}
+	if err == nil {
+		err = syncAll(ctx, dir)
 	}
 	if err != nil {
 		return c, err
@@ -248,11 +255,33 @@ func (x *exporter) finishTiles() error {
 	return nil
 }
 
-// write does not sync: a record has a hundred thousand files, and a checker finds any damage.
+// write does not sync, since syncAll can do many files at once.
 func (x *exporter) write(name string, data []byte) error {
 	path := filepath.Join(x.dir, filepath.FromSlash(name))
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return err
 	}
 	return os.WriteFile(path, data, 0o644)
+}
+
+// syncAll makes every file in and below dir durable, with its name.
+func syncAll(ctx context.Context, dir string) error {
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(syncsAtOnce)
+	err := fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			g.Go(func() error {
+				file, err := durable.Open(filepath.Join(dir, filepath.FromSlash(name)), os.O_WRONLY)
+				if err != nil {
+					return err
+				}
+				return errors.Join(durable.Sync(file), file.Close())
+			})
+		}
+		return cmp.Or(err, ctx.Err())
+	})
+	if err := cmp.Or(g.Wait(), err); err != nil {
+		return err
+	}
+	return durable.Settle(dir)
 }
