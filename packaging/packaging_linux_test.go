@@ -169,7 +169,8 @@ func (p proxy) kept(t *testing.T, config string) string {
 	}
 	returning := &http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{InsecureSkipVerify: true, ClientSessionCache: tls.NewLRUClientSessionCache(1)}}}
 	for range 2 {
-		response := must(returning.Get("https://" + address + "/"))
+		response, err := returning.Get("https://" + address + "/")
+		must(0, err)
 		if must(0, response.Body.Close()); response.TLS.DidResume {
 			t.Error("a resumed session shows that two connections come from one member")
 		}

@@ -12,8 +12,9 @@ const (
 	FirstHedge = time.Second
 	// Linger is how long a device that has asked every node waits for the silent ones, before it gives the round up.
 	Linger = 3 * time.Second
-	// shortestGap and LongestGap bound gapLimit.
-	shortestGap, LongestGap = time.Second, time.Minute
+	// LongestGap and shortestGap bound gapLimit.
+	LongestGap  = time.Minute
+	shortestGap = time.Second
 	// FirstLinkWait is how long a member is taken to wait for a link in their letter before they try the next.
 	// The wait then doubles, up to lastLinkWait.
 	FirstLinkWait = 3 * time.Second
