@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"regexp"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/emersion/go-smtp"
+	"github.com/ncruces/go-sqlite3"
 
 	"hustings/internal/party/registrar/smtptest"
 )
@@ -127,4 +129,36 @@ func TestAnEarlierExtensionIsNotSaidToBeTheClosingTime(t *testing.T) {
 func TestAStrikeOnALargeApprovedRollSaysThatTheMemberCanStillVote(t *testing.T) {
 	c := startPlainClub(t, 100_001, true, "Vote at")
 	c.contains(c.run("club", "hustings roll strike 00001 --keys keys/registrar"), "officer amend")
+}
+
+// These are the states that a club leaves if it is killed while it adds a member.
+func TestAClubFinishesAddingAMemberAfterTheOpening(t *testing.T) {
+	c := startPlainClub(t, 3, true, "Leave this running")
+	for i, left := range []string{"true", "hustings roll publish --keys keys/registrar"} {
+		c.write("members.csv", c.read("members.csv")+fmt.Sprintf("late%d,Late %[1]d,late%[1]d@members.example\n", i))
+		c.run("club", "hustings roll import ../members.csv --keys keys/registrar; "+left)
+		c.restart("Leave this running")
+		c.contains(c.read("said"), fmt.Sprintf("Members  %d", 4+i), "Codes mailed: 1.")
+	}
+}
+
+// An export syncs only its last file, the checkpoint.
+func TestAClubWritesItsRecordAgainAfterAPowerCut(t *testing.T) {
+	c := startPlainClub(t, 3, true, "Leave this running")
+	c.run("club", "hustings officer stop --keys keys/officer --yes")
+	c.await("the result", func() bool { return strings.Contains(c.read("said"), "Publish ") })
+	c.run("club", "find record/tile -type f -exec truncate -s 0 {} +")
+	c.restart("Publish ")
+	c.run("club", "hustings verify record")
+}
+
+func TestACopyOfTheThirdReleaseBringsBackNoClerk(t *testing.T) {
+	c := startPlainClub(t, 3, false, "Leave this running")
+	c.check(c.running.stop())
+	db, err := sqlite3.Open("file:" + c.path("club/roll/members.db") + "?vfs=hustings")
+	c.check(err)
+	c.check(errors.Join(db.Exec("INSERT INTO clerks VALUES ('Pat', x'00')"), db.Close()))
+	if clerks := c.run("club", "hustings roll desk clerks --keys keys/registrar"); clerks != "" {
+		t.Errorf("these clerks are back: %s", clerks)
+	}
 }

@@ -15,6 +15,7 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/server/partykey"
+	"hustings/internal/setup/join"
 	"hustings/internal/util/durable"
 )
 
@@ -50,7 +51,7 @@ func cardCommand(cmd *cobra.Command, get func() (*partykey.Key, error), keep fun
 			return err
 		}
 		card = officer.NewCard(key, card.Role, card.Address)
-		if err := card.Check(); err != nil {
+		if err := errors.Join(card.Check(), card.CheckPlainURL()); err != nil {
 			return cli.WrongCall(err)
 		}
 		path := cmp.Or(*out, card.FileName())
@@ -115,8 +116,13 @@ func newKeysBackupCommand(dir *string) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			_, err = writeBackup(cmd, key, args[0], &secret)
-			return err
+			if _, err = writeBackup(cmd, key, args[0], &secret); err != nil {
+				return err
+			}
+			if err := join.AddBackup(key, args[0]); err != nil {
+				return cli.WithHint(err, "the key is backed up, but not this registrar's slots: run 'hustings join' again, with the new file as --backup")
+			}
+			return nil
 		},
 	}
 	secret.addFlag(cmd)

@@ -70,24 +70,32 @@ func newEraseCommand() *cobra.Command {
 			"stays until that one is erased too.",
 	}
 	data := cmd.Flags().String("data", "data", "the data `folder`")
-	published := cmd.Flags().String("record", "", "the published record, a `folder or URL`, in place of the replicas")
+	published := recordFlag(cmd)
 	return onBoard(cmd, election.Mixer, time.Minute, func(ctx context.Context, p party) error {
-		var log *record.Log
-		if strings.Contains(*published, "://") {
-			log = record.NewLog(p.Election, record.Servers(record.Mirrored, *published))
-		} else if *published != "" {
-			log = record.OpenFolder(p.Election, *published)
-		}
-		if err := mixer.Erase(ctx, p.Identity, log, p.files.KeyDir, *data); errors.Is(err, mixer.ErrNotFinal) && *published == "" {
+		log := published(p.Election)
+		if err := mixer.Erase(ctx, p.Identity, log, p.files.KeyDir, *data); errors.Is(err, mixer.ErrNotFinal) && log == nil {
 			return cli.WithHint(err, "if the replicas have stopped, give the published record with --record")
 		} else if err != nil {
 			return err
 		}
 		fmt.Fprintf(cmd.ErrOrStderr(), "The secrets of %s are erased from this machine.\n"+
 			"Now destroy every backup of %s: while one exists, the key does too.\n", p.Self, partykey.KeyFile)
-		if *published == "" {
+		if log == nil {
 			reportErased(cmd, p.Identity)
 		}
 		return nil
 	})
+}
+
+// recordFlag returns a function that gives the log of the record which the command was given, or nil.
+func recordFlag(cmd *cobra.Command) func(*election.Election) *record.Log {
+	published := cmd.Flags().String("record", "", "the published record, a `folder or URL`, in place of the replicas")
+	return func(e *election.Election) *record.Log {
+		if strings.Contains(*published, "://") {
+			return record.NewLog(e, record.Servers(record.Mirrored, *published))
+		} else if *published != "" {
+			return record.OpenFolder(e, *published)
+		}
+		return nil
+	}
 }

@@ -3,36 +3,44 @@ package main
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 )
 
-// inviteTwoRegistrars runs an election's nodes by invitation. Both registrars have handed in their cards, and are stopped.
-func inviteTwoRegistrars(t *testing.T) *invited {
+func inviteTwoRegistrars(t *testing.T) *invited { return inviteRegistrars(t, "east") }
+
+// inviteRegistrars runs an election's nodes by invitation. The registrars are those of some groups, and last
+// that of north. They have handed in their cards, and are stopped.
+func inviteRegistrars(t *testing.T, groups ...string) *invited {
 	t.Parallel()
 	v := &invited{running: map[string]*process{}, parties: []string{"north/board", "north/issuer", "north/intake", "north/mixer"}}
 	v.guided = &guided{world: newWorld(t, "officer.north", "board.north", "issuer.north", "intake.north", "mixer.north")}
 	v.officer("Describe the election")
 	v.editElection("officer/election.toml")
-	v.write("officer/election.toml", v.read("officer/election.toml")+`
-[[group]]
-name = "east"
-roles = ["registrar"]
+	file, registrars := v.read("officer/election.toml"), []string{"north/registrar"}
+	for _, group := range groups {
+		file += fmt.Sprintf("\n[[group]]\nname = %q\nroles = [\"registrar\"]\n", group)
+		registrars = append(registrars, group+"/registrar")
+	}
+	v.write("officer/election.toml", file+`
 [[group]]
 name = "north"
 roles = ["board", "issuer", "intake", "mixer", "registrar"]
 `)
 	v.again("officer", "invited")
-	all := append([]string{"east/registrar", "north/registrar"}, v.parties...)
+	all := slices.Concat(registrars, v.parties)
 	for _, party := range all {
 		v.write(party+"/members.csv", memberList(3))
 		v.again(party)
 	}
 	v.says("officer", "Fingerprint")
 	v.fingerprint = fingerprint.FindStringSubmatch(v.read("officer/said"))[2]
-	v.kill("east/registrar")
-	v.kill("north/registrar")
+	for _, party := range registrars {
+		v.kill(party)
+	}
 	for _, party := range all {
 		v.write(party+"/heard", v.fingerprint+"\n")
 	}
@@ -128,4 +136,87 @@ func TestTheSlotsAreWrittenToNoHiddenFile(t *testing.T) {
 	if c.check(err); strings.Contains(string(events[:n]), ".tmp") || !strings.Contains(c.read("out/slots.txt"), "00003") {
 		t.Errorf("these were written to: %q", events[:n])
 	}
+}
+
+func TestNobodyPublishesAListThatARegistrarHasLeftBehind(t *testing.T) {
+	v := inviteRegistrars(t, "east", "south")
+	v.again("east/registrar", "has yet to find the same members")
+	v.again("south/registrar", "has yet to publish these members")
+	v.write("south/registrar/members.csv", memberList(2))
+	v.again("south/registrar", "has yet to send its slot file")
+	v.again("north/registrar", "has yet to publish these members")
+	time.Sleep(5 * time.Second) // The first registrar looks once a second.
+	if said := v.read("east/registrar/said"); strings.Contains(said, "keys for all") {
+		t.Fatalf("the second registrar has another list now:\n%s", said)
+	}
+	v.contains(v.read("south/registrar/said"), `"00002" is on the first registrar's list, and not on yours`)
+
+	v.write("south/registrar/members.csv", memberList(3))
+	v.again("south/registrar")
+	for _, group := range []string{"east", "south", "north"} {
+		v.says(group+"/registrar", "keys for all 3 slots")
+	}
+}
+
+func TestAWaitingRegistrarDoesNotPublishADrawThatTheFirstHasGivenUp(t *testing.T) {
+	v := inviteTwoRegistrars(t)
+	v.again("east/registrar", "has yet to find the same members", "Members added")
+	v.await("the slot file", func() bool { return v.run("", "find officer/setup -name 'slots*'") != "" })
+	v.kill("east/registrar")
+	v.again("north/registrar", "has yet to publish these members")
+	right := strings.Replace(memberList(4), "Member 0;00000;member0@members.example\r\n", "", 1)
+	v.write("east/registrar/members.csv", right)
+	v.run("east/registrar", "hustings roll import members.csv --drop-unpublished; hustings roll publish")
+	time.Sleep(5 * time.Second) // The second registrar looks once a second.
+	if said := v.read("north/registrar/said"); strings.Contains(said, "keys for all") {
+		t.Fatalf("the first registrar has published other slots:\n%s", said)
+	}
+
+	v.kill("north/registrar")
+	v.again("east/registrar", "keys for all 3 slots")
+	v.write("north/registrar/members.csv", right)
+	v.again("north/registrar", "keys for all 3 slots")
+	slots := "hustings roll slots --out slots 2>/dev/null; cat slots"
+	if first, second := v.run("east/registrar", slots), v.run("north/registrar", slots); first != second {
+		t.Errorf("the slots differ:\n%s\n%s", first, second)
+	}
+}
+
+func TestTheSlotsAreKeptBesideEachBackupThatExists(t *testing.T) {
+	v := inviteTwoRegistrars(t)
+	v.publishes(3)
+	const first = "east/registrar"
+	secret := " --passphrase-file " + v.path("passphrase")
+	publish := func(members int) string {
+		v.write(first+"/members.csv", memberList(members))
+		return v.run(first, "hustings roll import members.csv; hustings roll publish")
+	}
+	restore := func(backup string, members int) {
+		v.contains(v.run(fmt.Sprint("spare/", backup, members), fmt.Sprintf("hustings restore %s --backup %s --members %s%s", v.boardURL(), v.path(first+"/"+backup), v.path(first+"/members.csv"), secret)),
+			fmt.Sprintf("The roll of %d members is restored", members))
+	}
+	v.run(first, "hustings keys backup second"+secret)
+	restore("second", 3)
+	v.run(first, "hustings keys backup third"+secret+"; rm registrar.backup*")
+	publish(4)
+	restore("second", 4)
+	restore("third", 4)
+	v.run(first, "test ! -e registrar.backup.slots; mv second moved; rm third")
+	v.contains(publish(5), "the order of the slots was not saved")
+}
+
+func TestAnIntakeNodesNewURLReachesTheNextManifest(t *testing.T) {
+	v := inviteTwoRegistrars(t)
+	v.kill("north/intake")
+	v.kill("officer")
+	v.hosts["intake.north"] = v.hosts["officer.north"]
+	v.again("north/intake", "the manifest fixes the URL")
+	v.again("officer")
+	if v.running["north/intake"].wait() == nil {
+		t.Error("the node ran at a URL that is not in the manifest")
+	}
+	v.kill("officer")
+	v.run("officer", "rm manifest.json")
+	v.again("officer", "Read it out")
+	v.contains(v.read("officer/manifest.json"), "https://"+v.hosts["intake.north"]+publicPort)
 }

@@ -50,6 +50,7 @@ func withBook(cmd *cobra.Command, run func(*registrar.Book, []string) error) *co
 			return err
 		}
 		book.Warn = warner(cmd)
+		book.AdoptClerks(p.files.KeyDir)
 		return errors.Join(run(book, cmd.Flags().Args()), book.Close())
 	})
 }

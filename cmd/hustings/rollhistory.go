@@ -92,18 +92,20 @@ func newRollEraseCommand() *cobra.Command {
 		Use:   "erase",
 		Short: "Destroy the map from slots to members, once the time for disputes has passed",
 		Long: "Overwrites and deletes the members and the record of what was sent. Afterwards this folder cannot\n" +
-			"show who claimed a credential. It needs the result on the board, or, if the board no longer\n" +
-			"answers, a closing time that has passed.",
+			"show who claimed a credential. It needs the result on the board, or in the record given.",
 	}
-	dir, confirm := rollFolderFlag(cmd), yesFlag(cmd)
+	dir, confirm, published := rollFolderFlag(cmd), yesFlag(cmd), recordFlag(cmd)
 	return onBoard(cmd, election.Registrar, 2*time.Minute, func(ctx context.Context, p party) error {
-		err := registrar.Erase(ctx, *dir, p.Identity, func() error {
+		log := published(p.Election)
+		err := registrar.Erase(ctx, *dir, p.Identity, log, func() error {
 			return confirm("Nobody will be able to look up a member's claim again. Has the time for disputes passed?")
 		})
 		if err == nil {
 			fmt.Fprintf(cmd.ErrOrStderr(), "The map from slots to members is erased from %s.\n"+
 				"Also destroy its backups, slot files, letters, mail-merge files and sent mail, and ask the other registrars to erase theirs.\n", *dir)
-			reportErased(cmd, p.Identity)
+			if log == nil {
+				reportErased(cmd, p.Identity)
+			}
 		}
 		return err
 	})

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -61,6 +60,11 @@ func (c *club) takeSteps(ctx context.Context) error {
 			return err
 		} else if err != nil {
 			c.Say("warning: the roll stays as it was: %v", err)
+		}
+	}
+	if status.Phase > election.Setup && status.Phase <= election.Voting {
+		if err := c.admitImported(ctx, status.Phase); err != nil {
+			c.Say("warning: members who were imported are not on the roll, and cannot vote: %v", err)
 		}
 	}
 	n, err := officer.Open(ctx, self, 0)
@@ -127,6 +131,7 @@ func (c *club) withBook(use func(*registrar.Book) error) error {
 		return err
 	}
 	book.Warn = func(err error) { c.Say("warning: %s", record.Printable(err.Error())) }
+	book.AdoptClerks(c.keyDir(election.Registrar))
 	return errors.Join(use(book), book.Close())
 }
 
@@ -136,7 +141,7 @@ func (c *club) enrol(ctx context.Context, phase election.Phase) error {
 	if err != nil {
 		return err
 	}
-	err = c.withBook(func(book *registrar.Book) error {
+	return c.withBook(func(book *registrar.Book) error {
 		o := registrar.ImportOptions{Update: true}
 		if book.Len() > 0 {
 			o.Say, o.Approve = func(note members.Problem) { c.Say("%s, %s", c.MembersFile, note) }, c.confirmChanges
@@ -144,9 +149,27 @@ func (c *club) enrol(ctx context.Context, phase election.Phase) error {
 		if _, err := book.Import(list, o); err != nil {
 			return err
 		}
-		return book.Publish(ctx)
+		return c.publish(ctx, book, phase)
 	})
-	if err != nil || phase == election.Setup || c.e.Version < 2 {
+}
+
+// admitImported puts on the roll those whom the book has and the roll lacks, as after a kill in the middle of enrol.
+func (c *club) admitImported(ctx context.Context, phase election.Phase) error {
+	return c.withBook(func(book *registrar.Book) error {
+		status, err := book.Status(ctx)
+		if err != nil || status.Members[registrar.Unpublished] == 0 {
+			return err
+		}
+		c.Say("Members who were imported, and are not yet on the roll: %d. 'hustings roll list --state unpublished' names them.", status.Members[registrar.Unpublished])
+		if err := c.ask("Add them to the roll?"); err != nil {
+			return err
+		}
+		return c.publish(ctx, book, phase)
+	})
+}
+
+func (c *club) publish(ctx context.Context, book *registrar.Book, phase election.Phase) error {
+	if err := book.Publish(ctx); err != nil || phase == election.Setup || c.e.Version < 2 {
 		return err
 	}
 	// The approval named the roll as it was, so the officer must agree to the change.
@@ -167,8 +190,13 @@ func (c *club) confirmChanges(changes registrar.Imported, slots int) error {
 		return nil
 	}
 	c.Say("Members to add to the %d on the roll, each with a vote of their own: %d. Members to change: %d.", slots-changes.Added, changes.Added, changes.Updated)
+	return c.ask("Change the roll?")
+}
+
+// ask is Confirm for up to answerTime.
+func (c *club) ask(question string) error {
 	answer := make(chan error, 1)
-	go func() { answer <- c.Confirm("Change the roll?") }()
+	go func() { answer <- c.Confirm(question) }()
 	select {
 	case err := <-answer:
 		return err
@@ -231,16 +259,20 @@ func (c *club) declare(ctx context.Context) error {
 		return err
 	}
 	folder := c.path("record")
-	// Export writes the checkpoint last, so a folder without one was left by a crash.
-	if _, err := os.Stat(filepath.Join(folder, record.CheckpointFile)); errors.Is(err, fs.ErrNotExist) {
+	verify := func() (*audit.Report, error) {
+		return audit.Verify(ctx, folder, audit.Options{Election: c.e.ID.String(), EveryLink: true})
+	}
+	// An export does not sync its files, so only the check shows that an earlier one is whole.
+	report, err := verify()
+	if err != nil && ctx.Err() == nil {
 		if err := os.RemoveAll(folder); err != nil {
 			return err
 		}
 		if _, err := export.Write(ctx, c.e, export.Source{Servers: self.Peers(election.Board)}, folder); err != nil {
 			return err
 		}
+		report, err = verify()
 	}
-	report, err := audit.Verify(ctx, folder, audit.Options{Election: c.e.ID.String(), EveryLink: true})
 	if err != nil {
 		return err
 	}

@@ -1,14 +1,16 @@
 package setup
 
 import (
-	"bytes"
 	"context"
+	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"net/http"
 	"path/filepath"
+	"time"
 
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
@@ -19,13 +21,27 @@ import (
 
 // A published roll cannot be taken back, so registrars first show each other a digest of
 // their slots. It is sealed, since the members of a small roll could be guessed from it.
+//
+// A word stays at the server when its registrar has stopped, and perhaps taken another list. So the first
+// registrar's word bears a random challenge, which the others repeat, and says whether it has published those slots.
 
-const maxSealedDigest = 64 + node.ChannelOverhead
+const (
+	maxSealedWord = 64 + node.ChannelOverhead
+	// freshAnswer is the most time that may pass between a challenge and the last of its answers.
+	freshAnswer = time.Minute
+)
+
+// A rollWord is what one registrar tells another of its slots.
+type rollWord struct {
+	Digest    election.Hash
+	Challenge [16]byte
+	Published bool
+}
 
 // ErrOtherSlots says that the first registrar's digest is not this one's.
 var ErrOtherSlots = errors.New("the first registrar has other slots")
 
-const notTheSame = "%s has yet to find the same members on its own list; if the lists differ, it is shown how"
+const notTheSame = "%s has yet to find the same members on its own list, with a 'hustings join' that is still running; if the lists differ, it is shown how"
 
 // counterparts returns the registrars with whom one compares its roll: the first with each other one, and they with the first.
 func counterparts(id *node.Identity) (others []election.Party) {
@@ -38,34 +54,39 @@ func counterparts(id *node.Identity) (others []election.Party) {
 	return others
 }
 
-// ShowRoll leaves this registrar's digest for its counterparts, in place of any earlier one.
-func (c *Client) ShowRoll(ctx context.Context, id *node.Identity, digest []byte) error {
-	for _, other := range counterparts(id) {
-		channel, err := id.Channel(other)
-		if err != nil {
-			return err
-		}
-		if _, err := c.call(ctx, "/roll/"+other.String(), channel.Seal(nil, digest, nil), 0, askTimeout); err != nil {
-			return err
-		}
-	}
-	return nil
+// ShowRoll leaves the first registrar's digest for the others, and says whether it has published those slots.
+func (c *Client) ShowRoll(ctx context.Context, id *node.Identity, digest election.Hash, published bool) error {
+	return c.leaveWord(ctx, id, rollWord{Digest: digest, Published: published})
 }
 
-// AgreeOnRoll shows this registrar's digest, and waits for its counterparts'. The first registrar
-// waits until they are the same as its own, and any other fails with ErrOtherSlots if not.
-func (c *Client) AgreeOnRoll(ctx context.Context, id *node.Identity, digest []byte) error {
-	if err := c.ShowRoll(ctx, id, digest); err != nil {
-		return err
-	}
-	for told := false; ; told = true {
-		switch other, err := c.findOtherRoll(ctx, id, digest); {
-		case err != nil || other == nil:
+// AgreeOnRoll waits, for the first registrar, until every other one is running and has the same digest.
+func (c *Client) AgreeOnRoll(ctx context.Context, id *node.Identity, digest election.Hash) error {
+	// The first round lasts until the last registrar comes, and another may have left by then.
+	for round := 0; ; round++ {
+		word, began := rollWord{Digest: digest}, time.Now()
+		rand.Read(word.Challenge[:])
+		if err := c.leaveWord(ctx, id, word); err != nil {
 			return err
-		case *other == firstRegistrar:
-			return ErrOtherSlots
-		case !told && c.Waiting != nil:
-			c.Waiting(fmt.Errorf(notTheSame, *other))
+		}
+		for _, other := range counterparts(id) {
+			if err := c.awaitAnswer(ctx, id, other, word); err != nil {
+				return err
+			}
+		}
+		if round > 0 && time.Since(began) < freshAnswer {
+			return nil
+		}
+	}
+}
+
+func (c *Client) awaitAnswer(ctx context.Context, id *node.Identity, other election.Party, word rollWord) error {
+	const tellAfter = 3 // A registrar who is running answers sooner.
+	for tries := 0; ; tries++ {
+		if theirs, err := c.readWord(ctx, id, other); err != nil || theirs == word {
+			return err
+		}
+		if tries == tellAfter && c.Waiting != nil {
+			c.Waiting(fmt.Errorf(notTheSame, other))
 		}
 		if !wait.Sleep(ctx, askEvery) {
 			return context.Cause(ctx)
@@ -73,26 +94,51 @@ func (c *Client) AgreeOnRoll(ctx context.Context, id *node.Identity, digest []by
 	}
 }
 
-// findOtherRoll returns a counterpart who has left another digest, if there is one.
-func (c *Client) findOtherRoll(ctx context.Context, id *node.Identity, digest []byte) (*election.Party, error) {
+// AnswerOnRoll shows the first registrar that this one has a digest now, and reports whether the first
+// has published those slots. It fails with ErrOtherSlots if the first has another digest.
+func (c *Client) AnswerOnRoll(ctx context.Context, id *node.Identity, digest election.Hash) (published bool, err error) {
+	word, err := c.readWord(ctx, id, firstRegistrar)
+	switch {
+	case err != nil:
+		return false, err
+	case word.Digest != digest:
+		return false, ErrOtherSlots
+	}
+	return word.Published, c.leaveWord(ctx, id, word)
+}
+
+// leaveWord replaces this registrar's word for each of its counterparts.
+func (c *Client) leaveWord(ctx context.Context, id *node.Identity, word rollWord) error {
+	plain, _ := binary.Append(nil, binary.BigEndian, word) // Every field has a fixed size.
 	for _, other := range counterparts(id) {
 		channel, err := id.Channel(other)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		sealed, err := c.call(ctx, "/roll/"+other.String(), nil, maxSealedDigest, askTimeout)
-		if err != nil {
-			return nil, err
-		}
-		theirs, err := channel.Open(sealed, nil)
-		if err != nil {
-			return nil, fmt.Errorf("the set-up server's word on the roll of %s is not that registrar's: %w", other, err)
-		}
-		if !bytes.Equal(theirs, digest) {
-			return &other, nil
+		if _, err := c.call(ctx, "/roll/"+other.String(), channel.Seal(nil, plain, nil), 0, askTimeout); err != nil {
+			return err
 		}
 	}
-	return nil, nil
+	return nil
+}
+
+// readWord waits until a counterpart has left a word.
+func (c *Client) readWord(ctx context.Context, id *node.Identity, other election.Party) (word rollWord, err error) {
+	channel, err := id.Channel(other)
+	if err != nil {
+		return word, err
+	}
+	sealed, err := c.call(ctx, "/roll/"+other.String(), nil, maxSealedWord, askTimeout)
+	if err != nil {
+		return word, err
+	}
+	plain, err := channel.Open(sealed, nil)
+	if err != nil {
+		return word, fmt.Errorf("the set-up server's word on the roll of %s is not that registrar's: %w", other, err)
+	}
+	// The word of the third release was the digest alone.
+	_, err = binary.Decode(append(plain, make([]byte, binary.Size(word))...), binary.BigEndian, &word)
+	return word, err
 }
 
 func (s *Server) digestPath(id *node.Identity, from, to election.Party) string {
@@ -106,14 +152,16 @@ func (s *Server) relayDigest(w http.ResponseWriter, r *http.Request, self guest,
 		return record.Problemf(election.Forged, "only registrars compare their rolls")
 	}
 	if r.Method == http.MethodPost {
-		sealed, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxSealedDigest))
+		sealed, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxSealedWord))
 		if err != nil {
-			return record.Problemf(election.TooLarge, "a sealed digest has at most %d bytes: %v", maxSealedDigest, err)
+			return record.Problemf(election.TooLarge, "a sealed digest has at most %d bytes: %v", maxSealedWord, err)
 		}
 		return durable.WriteFile(s.digestPath(id, self.Party, other), sealed, 0o600)
 	}
-	sealed, err := durable.ReadFile(s.digestPath(id, other, self.Party), maxSealedDigest)
-	if errors.Is(err, fs.ErrNotExist) {
+	sealed, err := durable.ReadFile(s.digestPath(id, other, self.Party), maxSealedWord)
+	if errors.Is(err, fs.ErrNotExist) && other == firstRegistrar {
+		return record.Problemf(record.NotFound, "%s has yet to run 'hustings join' with its members", other)
+	} else if errors.Is(err, fs.ErrNotExist) {
 		return record.Problemf(record.NotFound, notTheSame, other)
 	} else if err != nil {
 		return err

@@ -313,6 +313,9 @@ func (s *Server) takeCard(w http.ResponseWriter, r *http.Request, found guest) e
 				return err
 			}
 		}
+		if err := card.CheckPlainURL(); err != nil && (s.fixed == nil || s.fixed.Election.Version >= 4) {
+			return record.Problemf(election.Malformed, "%v", err)
+		}
 		// A party that has confirmed the manifest may have moved since, which a later manifest has to know.
 		if s.fixed != nil && g.Card != text && g.Confirmed != s.fixed.Election.ID {
 			return record.Problemf(election.TooLate, "the manifest has been made, with another card: give the same addresses as before, and once you have joined, give the command again with the new ones")

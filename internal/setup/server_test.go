@@ -14,6 +14,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -361,21 +363,43 @@ func TestARegistrarPublishesOnlyOnceTheOtherHasTheSameSlots(t *testing.T) {
 	d := newDesk(t)
 	ids, first, second := d.fix(), d.parties[registrar1], d.parties[registrar2]
 	wantError(t, d.parties[mixer].ask(t.Context(), "/roll/registrar:1", []byte("x")), "only registrars")
-	leave := func(digest string) {
-		check(t, second.ask(t.Context(), "/roll/registrar:1", must(ids[registrar2].Channel(firstRegistrar)).Seal(nil, []byte(digest), nil)))
+	slots, other := election.Hash{1}, election.Hash{2}
+	// The second registrar had the same slots once, and has stopped.
+	check(t, first.ShowRoll(t.Context(), ids[registrar1], slots, false))
+	if must(second.AnswerOnRoll(t.Context(), ids[registrar2], slots)) {
+		t.Error("the first registrar has not published")
 	}
-	leave("other slots")
-	told := false
+	var told atomic.Bool
+	var answering sync.WaitGroup
 	first.Waiting = func(err error) {
-		if strings.Contains(err.Error(), "has yet to find the same members") {
-			told = true
-			leave("slots")
+		if !strings.Contains(err.Error(), "has yet to find the same members") || told.Swap(true) {
+			return
 		}
+		answering.Go(func() {
+			if _, err := second.AnswerOnRoll(t.Context(), ids[registrar2], other); !errors.Is(err, ErrOtherSlots) {
+				t.Errorf("the second registrar got %v", err)
+			}
+			for !must(second.AnswerOnRoll(t.Context(), ids[registrar2], slots)) {
+				time.Sleep(askEvery)
+			}
+		})
 	}
-	if check(t, first.AgreeOnRoll(t.Context(), ids[registrar1], []byte("slots"))); !told {
-		t.Error("it agreed with other slots")
+	if check(t, first.AgreeOnRoll(t.Context(), ids[registrar1], slots)); !told.Load() {
+		t.Error("it agreed with a registrar who had stopped")
 	}
-	if err := second.AgreeOnRoll(t.Context(), ids[registrar2], []byte("other slots")); !errors.Is(err, ErrOtherSlots) {
-		t.Errorf("the second registrar got %v", err)
-	}
+	check(t, first.ShowRoll(t.Context(), ids[registrar1], slots, true))
+	answering.Wait()
+}
+
+func TestOnlyANewManifestNeedsPlainURLs(t *testing.T) {
+	d := newDesk(t)
+	p := d.parties[replica]
+	card := officer.NewCard(p.key, election.Board, record.Address{Public: "https://Board.invalid", Peer: p.card.Address.Peer})
+	wantError(t, p.HandIn(t.Context(), card), "not a plain URL")
+
+	d.fix()
+	d.mu.Lock()
+	d.fixed.Election.Version = 3
+	d.mu.Unlock()
+	check(t, errors.Join(card.Check(), p.Confirmed(t.Context(), d.fixed.Election.ID), p.HandIn(t.Context(), card)))
 }

@@ -1,7 +1,6 @@
 package officer
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"net/url"
@@ -65,10 +64,17 @@ func (c Card) Check() error {
 	case !servesVoters && c.Role != election.Mixer && a.Public != "":
 		return fmt.Errorf("the role %s runs no server: leave out the public URL", c.Role)
 	case a.Public != "":
-		_, err := election.HostOf(strings.TrimRight(a.Public, "/"))
-		return cmp.Or(CheckPublic(a.Public), err)
+		return CheckPublic(a.Public)
 	}
 	return nil
+}
+
+// CheckPlainURL refuses a public URL that no new manifest would take. A card in an earlier version's poll may have one.
+func (c Card) CheckPlainURL() (err error) {
+	if c.Address.Public != "" {
+		_, err = election.HostOf(strings.TrimRight(c.Address.Public, "/"))
+	}
+	return err
 }
 
 // CheckPublic refuses a URL to which voters' requests would travel unencrypted.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -34,24 +35,37 @@ func clerksIn(keyDir string, e *election.Election) *Clerks {
 	return &Clerks{filepath.Join(keyDir, e.ID.String()+".desk"), fmt.Sprintf("hustings-clerks 1 %s\n", e.ID)}
 }
 
-// Clerks returns the clerks of the registrar who has a key folder. The first call moves there any that the book holds.
+// Clerks returns the clerks of the registrar who has a key folder. The first call moves there those that the book
+// holds. It makes their file even if there are none, so that it never takes those of a copy that is put back later.
 func (b *Book) Clerks(keyDir string) (*Clerks, error) {
 	if _, err := b.facts(); err != nil {
 		return nil, err
 	}
 	c := clerksIn(keyDir, b.id.Election)
 	former, err := b.db.FormerClerks()
-	if err != nil || len(former) == 0 {
-		return c, err
-	}
-	hashes := map[string]string{}
-	for name, hash := range former {
-		hashes[name] = hex.EncodeToString(hash)
-	}
-	if err := c.write(durable.CreateFile, hashes); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err != nil {
 		return nil, err
 	}
+	if _, err := os.Stat(filepath.Join(c.dir, clerksFile)); err != nil {
+		hashes := map[string]string{}
+		for name, hash := range former {
+			hashes[name] = hex.EncodeToString(hash)
+		}
+		if err := c.write(durable.CreateFile, hashes); err != nil && !errors.Is(err, fs.ErrExist) {
+			return nil, err
+		}
+	}
+	if len(former) == 0 {
+		return c, nil
+	}
 	return c, b.db.DropFormerClerks()
+}
+
+// AdoptClerks makes that move for a command that needs no clerk, since it may be the first after an upgrade.
+func (b *Book) AdoptClerks(keyDir string) {
+	if _, err := b.Clerks(keyDir); err != nil && !errors.Is(err, errEmpty) {
+		b.warn(fmt.Errorf("the help desk's clerks were not moved to the key folder: %w", err))
+	}
 }
 
 // VoidClerks ends every clerk's access, also that of the clerks in a book of the third release.

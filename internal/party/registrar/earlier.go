@@ -23,13 +23,13 @@ func (m *merger) matchEarlier(o ImportOptions, owned int) error {
 			continue
 		}
 		m.placed[i] = true
-		listed, err := m.list.Over(i, row), error(nil)
-		if listed != row && !o.UndoCorrections {
-			if listed, err = m.keepCorrections(i, slot, listed); err != nil {
+		history, listed := []store.Event(nil), m.list.Over(i, row)
+		if listed != row {
+			if err := m.book.db.EventsOf(slot, func(e store.Event) { history = append(history, e) }); err != nil {
 				return err
 			}
 		}
-		switch {
+		switch listed = m.keepCorrections(i, row, listed, history, o); {
 		case listed == row:
 			m.Unchanged++
 		case listed.ID() != row.ID():
@@ -37,16 +37,13 @@ func (m *merger) matchEarlier(o ImportOptions, owned int) error {
 		case m.book.slotClass(listed) != m.book.slotClass(row) && (slot < owned || m.book.id.Self.Index > 0):
 			problems.Add(m.list.Line(i), "member %q is in the class %q, which cannot change once it is published or taken from a slot file: "+
 				"strike the member, and add them under another id", row.ID(), row.Member().Class)
-		case o.Update || o.UndoCorrections:
+		case m.mayUpdate(i, row, listed, o, &problems):
 			m.change.Updated, m.change.Expected = append(m.change.Updated, listed), append(m.change.Expected, row)
 			m.change.Events = append(m.change.Events, m.book.corrections(slot, row.Member(), listed.Member())...)
-			m.notes.Add(m.list.Line(i), "member %q changes from (%s) to (%s)", row.ID(), details(row), details(listed))
 			m.rows[slot] = listed
-			m.Updated++
-		default:
-			problems.Add(m.list.Line(i), "member %q was imported before with another name or address (%s): if the list is the newer, give --update", row.ID(), details(row))
 		}
 	}
+	m.carry(o, &problems)
 	var err error
 	duplicates, warnings := m.list.CompareNew(func(i int) bool { return !m.placed[i] }, m.rows, func(slot int) (struck bool) {
 		err = cmp.Or(err, m.book.db.EventsOf(slot, func(e store.Event) { struck = struck || State(e.Kind) == struckOut }))
@@ -57,9 +54,20 @@ func (m *merger) matchEarlier(o ImportOptions, owned int) error {
 	return cmp.Or(err, append(problems, duplicates...).Err())
 }
 
+// mayUpdate reports whether a member takes the list's details, and says so or says why not.
+func (m *merger) mayUpdate(i int, row, listed members.Row, o ImportOptions, problems *members.Problems) bool {
+	if !o.Update && !o.UndoCorrections {
+		problems.Add(m.list.Line(i), "member %q was imported before with another name or address (%s): if the list is the newer, give --update", row.ID(), details(row))
+		return false
+	}
+	m.notes.Add(m.list.Line(i), "member %q changes from (%s) to (%s)", row.ID(), details(row), details(listed))
+	m.Updated++
+	return true
+}
+
 func (m *merger) nameAdditions() {
 	for i, named := 0, 0; i < len(m.placed) && named < namedAdditions && len(m.rows) > 0; i++ {
-		if row := m.list.Rows[i]; !m.placed[i] {
+		if row := m.newRow(i); !m.placed[i] {
 			m.notes.Add(m.list.Line(i), "member %q (%s) is new", row.ID(), details(row))
 			named++
 		}
@@ -74,32 +82,4 @@ func details(row members.Row) string {
 		parts = append(parts, "wants no email")
 	}
 	return strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), ", ")
-}
-
-// keepCorrections returns a listed member with the book's own detail wherever the list gives one that was corrected.
-func (m *merger) keepCorrections(i, slot int, listed members.Row) (members.Row, error) {
-	given, now := listed.Member(), m.rows[slot].Member()
-	kept := given
-	err := m.book.db.EventsOf(slot, func(e store.Event) {
-		switch State(e.Kind) {
-		case readdressed:
-			if strings.EqualFold(e.Detail, given.Email) {
-				kept.Email = now.Email
-			}
-		case corrected:
-			if strings.HasPrefix(e.Detail, oneLine(given.Name+"\n")) {
-				kept.Name = now.Name
-			}
-			if strings.HasSuffix(e.Detail, oneLine("\n"+given.Address)) {
-				kept.Address = now.Address
-			}
-			// The history does not say whether this was the detail that changed.
-			kept.NoEmail = kept.NoEmail || now.NoEmail
-		}
-	})
-	if kept != given {
-		m.Kept++
-		m.notes.Add(m.list.Line(i), "member %q keeps a correction (%s), and the list is out of date", now.ID, details(kept.Row()))
-	}
-	return kept.Row(), err
 }

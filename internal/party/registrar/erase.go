@@ -7,9 +7,9 @@ import (
 	"io/fs"
 	"os"
 	"slices"
-	"time"
 
 	"hustings/internal/party/registrar/store"
+	"hustings/internal/protocol/record"
 	"hustings/internal/server/node"
 	"hustings/internal/util/durable"
 )
@@ -18,11 +18,11 @@ import (
 var ErrErased = errors.New("this registrar's map from slots to members was erased")
 
 // Erase destroys the map from slots to members in a book's folder, and the record
-// of what was sent. The board must show the result. If it no longer answers, the
-// poll's last known closing time must have passed. Erase can safely be repeated.
+// of what was sent. The log must show the result. That is the board's, unless
+// published is that of an exported record. Erase can safely be repeated.
 //
 // confirm is called once those checks have passed, and its error stops the erasure.
-func Erase(ctx context.Context, dir string, id *node.Identity, confirm func() error) error {
+func Erase(ctx context.Context, dir string, id *node.Identity, published *record.Log, confirm func() error) error {
 	b := &Book{folder: &folder{dir: dir, id: id}}
 	// The folder must be this election's, before anything in it is touched.
 	err := b.readFile(erasedFile, func(string, []byte) error { return nil })
@@ -39,7 +39,7 @@ func Erase(ctx context.Context, dir string, id *node.Identity, confirm func() er
 	}
 	defer lock.Close()
 	if !begun {
-		if err := b.checkOver(ctx); err != nil {
+		if err := b.checkOver(ctx, published); err != nil {
 			return err
 		}
 		if err := confirm(); err != nil {
@@ -70,15 +70,27 @@ func checkBook(dir string, id *node.Identity) error {
 	return errors.Join(err, b.Close())
 }
 
-func (b *Book) checkOver(ctx context.Context) error {
-	err := b.readBoard(ctx)
-	switch v := b.view(); {
-	case v.Result:
+// checkOver does not go by the clock, since the poll may have been extended, and an outage holds it open.
+func (b *Book) checkOver(ctx context.Context, published *record.Log) (err error) {
+	if published == nil {
+		err = b.readBoard(ctx)
+	} else {
+		err = b.readRecord(ctx, published)
+	}
+	switch {
+	case b.view().Result:
 		return nil
 	case err == nil:
-		return errors.New("the board shows no result yet, and members may still need their codes")
-	case time.Now().Unix() > v.Deadline+b.id.Election.GraceSeconds:
-		return nil
+		return errors.New("the log shows no result yet, and members may still need their codes")
 	}
-	return fmt.Errorf("the poll's closing time has not passed, and no result can be seen: %w", err)
+	return fmt.Errorf("no result can be seen, and the poll may still be open; if the replicas have stopped, give the published record with --record: %w", err)
+}
+
+// readRecord brings the view as far as an exported record's last entry. No other goroutine may use the book.
+func (b *Book) readRecord(ctx context.Context, log *record.Log) error {
+	checkpoint, err := log.Latest(ctx)
+	if err != nil {
+		return err
+	}
+	return log.Read(ctx, checkpoint, max(checkpoint.N-1, 0), func(_ int64, entries [][]byte) error { return b.view().apply(b.id.Election, entries) })
 }

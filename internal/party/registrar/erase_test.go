@@ -20,15 +20,19 @@ func agree() error { return nil }
 func TestNothingIsErasedWhileTheBoardShowsNoResult(t *testing.T) {
 	o := newPoll(t, numbered(0, 3)).first
 	check(o.Close())
-	wantError(t, registrar.Erase(t.Context(), o.dir, o.id, agree), "no result yet")
+	wantError(t, registrar.Erase(t.Context(), o.dir, o.id, nil, agree), "no result yet")
 	if o.another().Len() != 3 {
 		t.Error("members were lost")
 	}
 }
 
 func TestEraseLeavesNoMemberOnceThePollIsOver(t *testing.T) {
-	closing := func(seconds int64) *office {
-		poll := electiontest.New(t, electiontest.Config{Edit: func(m *election.Manifest) { m.Opens, m.Closes = 1, seconds }})
+	// The board is out of reach. Each poll also gives its record.
+	closing := func(seconds int64, steps func(*electiontest.Poll)) (*office, *record.Log) {
+		poll, dir := electiontest.New(t, electiontest.Config{Edit: func(m *election.Manifest) { m.Opens, m.Closes = 1, seconds }}), t.TempDir()
+		poll.Open()
+		steps(poll)
+		check(poll.Files().Save(dir))
 		gone := httptest.NewServer(nil)
 		gone.Close()
 		network := &record.Network{Nodes: map[election.Party]record.Address{}}
@@ -40,20 +44,28 @@ func TestEraseLeavesNoMemberOnceThePollIsOver(t *testing.T) {
 		o := newOffice(t, must(node.NewIdentity(poll.Election, network, poll.Key(election.Registrar, 0), election.Registrar)))
 		must(o.Import(list(numbered(0, 3)), registrar.ImportOptions{}))
 		must(o.Import(list("m1,Member One,\n"+numbered(3, 5)), registrar.ImportOptions{Update: true}))
-		wantError(t, registrar.Erase(t.Context(), o.dir, o.id, agree), "in use")
+		wantError(t, registrar.Erase(t.Context(), o.dir, o.id, nil, agree), "in use")
 		check(o.Close())
-		return o
+		return o, record.OpenFolder(poll.Election, dir)
 	}
-	running, over := closing(1<<36), closing(2)
-	wantError(t, registrar.Erase(t.Context(), running.dir, running.id, agree), "has not passed")
-	wantError(t, registrar.Erase(t.Context(), running.dir, over.id, agree), "another election")
-	wantError(t, registrar.Erase(t.Context(), over.dir, over.id, func() error { return errors.New("not yet") }), "not yet")
+	running, unfinished := closing(1<<36, func(*electiontest.Poll) {})
+	over, final := closing(2, func(p *electiontest.Poll) {
+		p.Close()
+		p.Finish()
+	})
+	// A poll may have been extended, and an outage holds it open, so a closing time that has passed shows nothing.
+	for _, o := range []*office{running, over} {
+		wantError(t, registrar.Erase(t.Context(), o.dir, o.id, nil, agree), "no result can be seen")
+	}
+	wantError(t, registrar.Erase(t.Context(), running.dir, running.id, unfinished, agree), "no result yet")
+	wantError(t, registrar.Erase(t.Context(), running.dir, over.id, final, agree), "another election")
+	wantError(t, registrar.Erase(t.Context(), over.dir, over.id, final, func() error { return errors.New("not yet") }), "not yet")
 
 	// A second name for the file shows what becomes of its bytes.
 	link := filepath.Join(t.TempDir(), "members")
 	check(os.Link(filepath.Join(over.dir, "members.db"), link))
 	for range 2 {
-		check(registrar.Erase(t.Context(), over.dir, over.id, agree))
+		check(registrar.Erase(t.Context(), over.dir, over.id, final, agree))
 	}
 	for _, path := range append(must(filepath.Glob(filepath.Join(over.dir, "*"))), link) {
 		if filepath.Base(path) != "erased" && strings.Trim(read(path), "\x00") != "" {

@@ -75,11 +75,15 @@ func (b *Book) Import(list *members.List, o ImportOptions) (Imported, error) {
 	if err := FitClasses(list, &b.id.Election.Manifest, false); err != nil {
 		return Imported{}, err
 	}
-	m, err := b.merge(list, rows, facts.Owned, o)
+	m, err := b.merge(list, rows, nil, facts.Owned, o)
 	if unpublished := rows[facts.Owned:]; o.DropUnpublished && len(unpublished) > 0 {
 		if absent := countAbsent(list, unpublished); err != nil || absent > 0 {
-			m, err = b.merge(list, rows[:facts.Owned], facts.Owned, o)
-			m.change.Dropped, m.Dropped = len(unpublished), absent
+			corrected, last, unread := b.correctedAmong(list, rows, facts.Owned)
+			if unread != nil {
+				return Imported{}, unread
+			}
+			m, err = b.merge(list, rows[:facts.Owned], corrected, facts.Owned, o)
+			m.change.Dropped, m.change.LastSeen, m.Dropped = len(unpublished), last, absent
 		}
 	}
 	if err != nil {
@@ -109,8 +113,8 @@ func countAbsent(list *members.List, rows []members.Row) (absent int) {
 }
 
 // merge works out what a list does to the earlier members, of whom the first owned are published.
-func (b *Book) merge(list *members.List, earlier []members.Row, owned int, o ImportOptions) (*merger, error) {
-	m := &merger{book: b, list: list, placed: make([]bool, list.Len())}
+func (b *Book) merge(list *members.List, earlier []members.Row, corrected map[int]carried, owned int, o ImportOptions) (*merger, error) {
+	m := &merger{book: b, list: list, carried: corrected, placed: make([]bool, list.Len())}
 	m.change.First, m.rows = len(earlier), append(make([]members.Row, 0, len(earlier)+list.Len()), earlier...)
 	err := m.matchEarlier(o, owned)
 	if err == nil && !list.Has(members.Class) && slices.Contains(m.placed, false) {
@@ -129,6 +133,7 @@ func (b *Book) merge(list *members.List, earlier []members.Row, owned int, o Imp
 	if err == nil && len(m.rows) > election.MaxMembers {
 		err = fmt.Errorf("a roll has at most %d members", election.MaxMembers)
 	}
+	m.moveHistories()
 	m.countLanguages(letter.NewLanguages(b.id.Election))
 	m.change.Added = m.rows[m.change.First:]
 	m.Added = len(m.change.Added)
@@ -156,7 +161,9 @@ type merger struct {
 	rows []members.Row
 	// placed says which of the list's members have a slot.
 	placed []bool
-	change store.Change
+	// carried holds, by their index in the list, the members who take a history to a new slot.
+	carried map[int]carried
+	change  store.Change
 	// notes is what ImportOptions.Say is told.
 	notes members.Problems
 }
@@ -173,9 +180,9 @@ func (m *merger) countLanguages(languages *letter.Languages) {
 // the list tells nobody whose a slot is.
 func (m *merger) draw() {
 	first := len(m.rows)
-	for i, row := range m.list.Rows {
-		if !m.placed[i] {
-			m.rows = append(m.rows, row)
+	for i, placed := range m.placed {
+		if !placed {
+			m.rows = append(m.rows, m.newRow(i))
 		}
 	}
 	var seed [32]byte

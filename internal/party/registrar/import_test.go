@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"hustings/internal/party/registrar"
+	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
@@ -173,5 +174,63 @@ func TestAnOldListPutsBackNoCorrection(t *testing.T) {
 	}
 	if must(o.Import(listOf(old), registrar.ImportOptions{UndoCorrections: true})); held() != before {
 		t.Errorf("the corrections cannot be undone: %s", held())
+	}
+}
+
+func TestAnOldListThatWasSavedAgainPutsBackNoCorrection(t *testing.T) {
+	o, _ := offline(t)
+	row := func(name, address string) *members.List {
+		return listOf(fmt.Sprintf("id,name,address\n1,%q,%q\n", name, address))
+	}
+	must(o.Import(row("Lea, Ann", "1-2 Old St, Boston, 02134"), registrar.ImportOptions{}))
+	must(o.Import(row("Lee, Ann", "9 New Rd, Boston, 02110"), registrar.ImportOptions{Update: true}))
+	for _, c := range []struct {
+		name, address string
+		kept          int
+	}{
+		{"Lee, Ann", "1-2 Old St, Boston, 2134", 1},
+		{"Lee, Ann", "1-2 OLD ST  BOSTON 2134.0", 1},
+		{"Lee, Ann", "2-Jan Old St., Boston, 2134", 1},
+		{"ANN LEA", "9 New Rd, Boston, 02110", 1},
+		{"Leigh, Ann", "9 New Rd, Boston, 02110", 0},
+		{"Lee, Ann", "19 New Rd, Boston, 02110", 0},
+		{"Lee, Ann", "40 Elm Ave, Boston, 02134", 0},
+	} {
+		if got := must(o.Import(row(c.name, c.address), registrar.ImportOptions{Update: true, DryRun: true})); got.Kept != c.kept || got.Updated != 1-c.kept {
+			t.Errorf("%v: got %+v", c, got)
+		}
+	}
+}
+
+func TestANewDrawKeepsTheCorrectionsOfTheMembersWhoStay(t *testing.T) {
+	p := newPoll(t, numbered(0, 2))
+	must(p.first.Import(list(numbered(0, 30)), registrar.ImportOptions{}))
+	must(p.second.Import(list(numbered(0, 30)), registrar.ImportOptions{Slots: p.first.slotFile()}))
+	var slots []byte
+	for _, o := range []*office{p.first, p.second} {
+		must(o.Import(list("m4,Member 4,new@example.org\n"), registrar.ImportOptions{Update: true}))
+		_, err := o.Import(list("m4,Member 4,third@example.org\n"), registrar.ImportOptions{DropUnpublished: true, DryRun: true})
+		wantError(t, err, "give --update")
+		if got := must(o.Import(list(numbered(0, 19)), registrar.ImportOptions{DropUnpublished: true, Slots: slots})); got.Kept != 1 {
+			t.Errorf("got %+v", got)
+		}
+		for i := range 19 {
+			if h := must(o.History(t.Context(), fmt.Sprint("m", i))); (h.Email == "new@example.org") != (i == 4) || (len(h.Events) == 1) != (i == 4) {
+				t.Errorf("got %+v", h)
+			}
+		}
+		slots = p.first.slotFile()
+	}
+}
+
+func TestANewDrawLosesNoCorrectionThatIsMadeWhileItAsks(t *testing.T) {
+	o := newPoll(t, numbered(0, 1)).first
+	must(o.Import(list(numbered(0, 4)), registrar.ImportOptions{}))
+	_, err := o.Import(list(numbered(0, 3)), registrar.ImportOptions{DropUnpublished: true, Approve: func(registrar.Imported, int) error {
+		edit := registrar.Edit{Shown: registrar.Addresses{Email: "m1@example.org"}, Typed: registrar.Addresses{Email: "new@example.org"}}
+		return o.another().Correct(t.Context(), o.server(), "m1", edit, letter.Options{})
+	}})
+	if got := must(o.Members([]string{"m1"}))[0].Email; got != "new@example.org" {
+		t.Errorf("the address is %s, after %v", got, err)
 	}
 }

@@ -40,7 +40,7 @@ func (m *merger) follow(slots []byte, trusted bool) error {
 		case m.placed[i]:
 			return fmt.Errorf("line %d of the slot file: %q is given a second slot", number, id)
 		default:
-			row = m.list.Rows[i]
+			row = m.newRow(i)
 			m.rows, m.placed[i] = append(m.rows, row), true
 		}
 		if own := m.book.slotClass(row); own != class {
@@ -98,12 +98,20 @@ const MaxSlotsSize = 1 << 30
 // SlotFile returns the slot file for the other registrars: a heading that ends in the number of slots that
 // the book has published, then each slot's member id on a line, with a tab and their class if the election has classes.
 // It lets nobody vote, but with the board it shows who has claimed.
-func (b *Book) SlotFile() ([]byte, error) {
+func (b *Book) SlotFile() ([]byte, error) { return b.slotFile(false) }
+
+// PublishedSlotFile is SlotFile without the slots that may yet be drawn again.
+func (b *Book) PublishedSlotFile() ([]byte, error) { return b.slotFile(true) }
+
+func (b *Book) slotFile(onlyPublished bool) ([]byte, error) {
 	facts, err := b.facts()
 	if err != nil {
 		return nil, err
 	}
 	rows, err := b.rows()
+	if onlyPublished {
+		rows = rows[:min(len(rows), facts.Owned)]
+	}
 	file := fmt.Appendf(nil, "%s %d\n", b.slotsHeading(), facts.Owned)
 	for _, row := range rows {
 		file = append(file, strings.TrimSuffix(row.ID()+"\t"+b.slotClass(row), "\t")+"\n"...)

@@ -30,8 +30,8 @@ type Steps struct {
 	Options map[string]string `json:"options,omitempty"`
 	// Slots is the size of the roll that a registrar may have published.
 	Slots int `json:"slots,omitempty"`
-	// SlotsBackup is the file in which a registrar keeps the order of its slots.
-	SlotsBackup string `json:"slots_backup,omitempty"`
+	// Backups are the files of a registrar's key, beside each of which it keeps the order of its slots.
+	Backups []string `json:"backups,omitempty"`
 	// Done says that a node or custodian has no step left.
 	Done bool `json:"done,omitempty"`
 	// Service is the folder to which the node has been moved, or is being moved.

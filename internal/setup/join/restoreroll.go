@@ -4,11 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
+	"slices"
 
 	"hustings/internal/party/registrar"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
+	"hustings/internal/server/partykey"
 	"hustings/internal/setup"
 	"hustings/internal/util/durable"
 )
@@ -16,14 +20,47 @@ import (
 // The order of the slots cannot be drawn again, so it is kept beside the key's backup, sealed under that key.
 const slotsSuffix = ".slots"
 
-func (j *joining) noteSlotsBackup() (err error) {
-	if j.progress.SlotsBackup, err = filepath.Abs(j.Backup + slotsSuffix); err != nil {
+func (p *Progress) noteBackup(path string) error {
+	path, err := filepath.Abs(path)
+	if err != nil {
 		return err
 	}
-	return j.progress.Save()
+	if !slices.Contains(p.Backups, path) {
+		p.Backups = append(p.Backups, path)
+	}
+	return p.Save()
 }
 
-// BackUpSlots saves a book's slots beside the backup of a registrar that has joined, or was restored, in the working folder.
+// AddBackup keeps the slots beside a further backup of a key too, if a registrar has joined with that key in the working folder.
+func AddBackup(key *partykey.Key, path string) (err error) {
+	if steps, err := readSteps(); err != nil || steps.Role != election.Registrar {
+		return err
+	}
+	id, err := setup.Files.Load(election.Registrar)
+	if err != nil || id.Key.Card() != key.Card() {
+		return err
+	}
+	progress, err := OpenProgress()
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(progress.noteBackup(path), progress.Close()); err != nil {
+		return err
+	}
+	book, err := registrar.Open(rollFolder, id)
+	if errors.Is(err, registrar.ErrErased) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if book.Owned() > 0 {
+		err = BackUpSlots(book)
+	}
+	return errors.Join(err, book.Close())
+}
+
+// BackUpSlots saves a book's published slots beside each backup of a registrar that has joined, or was restored,
+// in the working folder. It passes over a backup that is gone, and fails if all are.
 func BackUpSlots(book *registrar.Book) error {
 	id := book.Identity()
 	steps, errSteps := readSteps()
@@ -31,14 +68,20 @@ func BackUpSlots(book *registrar.Book) error {
 		return nil
 	}
 	own, errChannel := id.Channel(id.Self)
-	slots, err := book.SlotFile()
-	if err = errors.Join(errSteps, errChannel, err); err == nil && steps.SlotsBackup == "" {
-		err = errors.New("this folder does not say where that is")
+	slots, err := book.PublishedSlotFile()
+	backups := slices.DeleteFunc(steps.Backups, func(path string) bool {
+		_, err := os.Stat(path)
+		return errors.Is(err, fs.ErrNotExist)
+	})
+	if err = errors.Join(errSteps, errChannel, err); err == nil && len(backups) == 0 {
+		err = errors.New("it is not where this folder last saw it")
 	} else if err == nil {
-		err = durable.WriteFile(steps.SlotsBackup, own.Seal(nil, slots, nil), 0o600)
+		for _, backup := range backups {
+			err = errors.Join(err, durable.WriteFile(backup+slotsSuffix, own.Seal(nil, slots, nil), 0o600))
+		}
 	}
 	if err != nil {
-		return fmt.Errorf("the order of the slots was not saved beside the backup, so attach that and run 'hustings join' again: %w", err)
+		return fmt.Errorf("the order of the slots was not saved beside the backup, so attach that, and run 'hustings join' again with its name: %w", err)
 	}
 	return nil
 }
@@ -52,7 +95,7 @@ func (j *joining) restoreRoll(ctx context.Context, id *node.Identity) (err error
 	if j.Import == nil {
 		j.say("Now put back your copy of the folder %s. Without one, give this command again with --members and the member list.", rollFolder)
 		j.say("Make again any correction of an address that is later than that copy, before you send a code.")
-		return j.noteSlotsBackup()
+		return j.progress.noteBackup(j.Backup)
 	}
 	book, err := registrar.Open(rollFolder, id)
 	if err != nil {

@@ -17,8 +17,8 @@ import (
 
 // publishRoll imports the member list, with the slots that the first registrar draws, and publishes this registrar's keys.
 //
-// A published slot cannot be taken back. So the first registrar publishes only once each other one has shown the
-// digest of the same slots, and they publish only after it. Until then, any of them can begin again with another list.
+// A published slot cannot be taken back. So the first registrar publishes only while each other one shows the digest
+// of the same slots, and they publish only on its word that it has. Until then, any of them can begin again with another list.
 func (j *joining) publishRoll(ctx context.Context, id *node.Identity) (err error) {
 	book, err := registrar.Open(rollFolder, id)
 	if err != nil {
@@ -32,6 +32,7 @@ func (j *joining) publishRoll(ctx context.Context, id *node.Identity) (err error
 		return fmt.Errorf("the folder %s lacks members of the roll of %d that this registrar agreed to: put back a later copy, "+
 			"or give the member list to 'hustings restore'", rollFolder, j.progress.Slots)
 	}
+	book.AdoptClerks(setup.Files.KeyDir)
 	r := &rolling{joining: j, id: id, book: book}
 	if id.Self.Index == 0 {
 		err = r.lead(ctx)
@@ -39,15 +40,12 @@ func (j *joining) publishRoll(ctx context.Context, id *node.Identity) (err error
 		err = r.follow(ctx)
 	}
 	if err == nil {
-		err = j.publish(ctx, book)
-	}
-	if err == nil {
 		j.say("The board has this registrar's keys for all %d slots. Back up the folder roll. Once every registrar has published, run 'hustings roll send'.", book.Len())
 	}
 	return err
 }
 
-// rolling is a registrar's run, until it may publish.
+// rolling is a registrar's run.
 type rolling struct {
 	*joining
 	id   *node.Identity
@@ -98,7 +96,7 @@ func (r *rolling) lead(ctx context.Context) error {
 	offer := sync.OnceValue(func() error {
 		slots, err := r.book.SlotFile()
 		if err == nil {
-			err = r.client.ShowRoll(ctx, r.id, digest[:])
+			err = r.client.ShowRoll(ctx, r.id, digest, false)
 		}
 		if err != nil {
 			return err
@@ -112,29 +110,48 @@ func (r *rolling) lead(ctx context.Context) error {
 		}
 	}
 	published, err := r.published(ctx)
-	if err != nil || slices.Min(published) == r.book.Len() {
+	if err != nil {
+		return err
+	} else if slices.Min(published) == r.book.Len() {
+		return r.publish(ctx, r.book)
+	}
+	if err = offer(); err == nil && published[0] < r.book.Len() {
+		err = r.client.AgreeOnRoll(ctx, r.id, digest)
+	}
+	if err == nil {
+		err = r.publish(ctx, r.book)
+	}
+	if err != nil {
 		return err
 	}
-	if err := offer(); err != nil || published[0] == r.book.Len() {
-		return err
-	}
-	return r.client.AgreeOnRoll(ctx, r.id, digest[:])
+	return r.client.ShowRoll(ctx, r.id, digest, true)
 }
 
 // follow is each other registrar's part.
 func (r *rolling) follow(ctx context.Context) error {
 	err := r.importList(ctx, r.Slots)
-	for needsSlots := errors.Is(err, registrar.ErrNeedsSlots); err == nil || needsSlots; {
+	needsSlots := errors.Is(err, registrar.ErrNeedsSlots)
+	if needsSlots && r.book.Owned() < r.book.Len() {
+		// The server no longer has the slot file that this book took, so its differences from the list are shown from the book.
+		taken, err := r.book.SlotFile()
+		if err == nil {
+			err = r.importList(ctx, taken)
+		}
+		if err != nil {
+			r.say("This list does not fit the slots that the first registrar sent before, so it must join again with the same members: %v", err)
+		}
+	}
+	for err == nil || needsSlots {
 		if needsSlots {
 			if err := r.receiveSlots(ctx); err != nil {
 				return err
 			}
 		}
-		err = r.awaitFirst(ctx)
-		if needsSlots = errors.Is(err, setup.ErrOtherSlots); !needsSlots {
-			break
+		if err = r.awaitFirst(ctx); err == nil {
+			return r.publish(ctx, r.book)
+		} else if needsSlots = errors.Is(err, setup.ErrOtherSlots); needsSlots {
+			r.say("The first registrar now has other slots than it gave you.")
 		}
-		r.say("The first registrar now has other slots than it gave you.")
 	}
 	return err
 }
@@ -153,27 +170,26 @@ func (r *rolling) receiveSlots(ctx context.Context) (err error) {
 }
 
 // awaitFirst shows this registrar's digest, and returns nil once the first registrar has published the same slots.
+// The board shows how many that has published, but not whose they are.
 func (r *rolling) awaitFirst(ctx context.Context) error {
 	digest, err := r.book.SlotsDigest()
-	if err == nil && r.dropped {
-		err = r.client.ShowRoll(ctx, r.id, digest[:])
+	if err != nil {
+		return err
 	}
-	for told := false; err == nil; told = true {
-		var published []int
-		if published, err = r.published(ctx); err != nil || published[r.id.Self.Index] == r.book.Len() {
-			break
-		}
-		if err = r.client.AgreeOnRoll(ctx, r.id, digest[:]); err != nil || published[0] >= r.book.Len() {
-			break
+	if published, err := r.published(ctx); err != nil || min(published[0], published[r.id.Self.Index]) >= r.book.Len() {
+		return err
+	}
+	for told := false; ; told = true {
+		if published, err := r.client.AnswerOnRoll(ctx, r.id, digest); err != nil || published {
+			return err
 		}
 		if !told {
-			r.say("Waiting, since the first registrar has yet to publish these members. Its 'hustings join' must be running.")
+			r.say("Waiting, since the first registrar has yet to publish these members, or to say that it has. Its 'hustings join' must be running.")
 		}
 		if !wait.Sleep(ctx, askEvery) {
-			err = context.Cause(ctx)
+			return context.Cause(ctx)
 		}
 	}
-	return err
 }
 
 // publish puts a book's keys on the board, and its slots beside the backup.
@@ -182,7 +198,7 @@ func (j *joining) publish(ctx context.Context, book *registrar.Book) error {
 		return err
 	}
 	j.progress.Slots = book.Len()
-	if err := j.noteSlotsBackup(); err != nil {
+	if err := j.progress.noteBackup(j.Backup); err != nil {
 		return err
 	}
 	if err := BackUpSlots(book); err != nil {

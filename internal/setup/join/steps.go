@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -41,6 +42,11 @@ var nodeRuns = map[election.Role]func(context.Context, *node.Node) error{
 
 // takePart does what the party's role has to do under a confirmed manifest. A node then runs until ctx ends.
 func (j *joining) takePart(ctx context.Context, id *node.Identity) error {
+	if id.Self.Role == election.Intake {
+		if refusal := id.Election.CheckURL(id.Self, strings.TrimRight(j.Address.Public, "/")); refusal != nil {
+			return j.askForAnotherManifest(ctx, id, refusal)
+		}
+	}
 	var beside sync.WaitGroup
 	defer beside.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -50,11 +56,7 @@ func (j *joining) takePart(ctx context.Context, id *node.Identity) error {
 	beside.Go(func() {
 		ctx, cancel := context.WithTimeout(ctx, confirmPatience)
 		defer cancel()
-		err := quiet.Confirmed(ctx, id.Election.ID)
-		if err == nil { // The addresses may be new.
-			err = quiet.HandIn(ctx, officer.NewCard(id.Key, id.Self.Role, j.Address))
-		}
-		if err != nil && ctx.Err() == nil {
+		if err := j.confirmAndHandIn(ctx, &quiet, id); err != nil && ctx.Err() == nil {
 			j.Warn(err)
 		}
 	})
@@ -70,6 +72,30 @@ func (j *joining) takePart(ctx context.Context, id *node.Identity) error {
 		return err
 	}
 	return j.runNode(ctx, id)
+}
+
+// confirmAndHandIn tells the set-up server which manifest the party has confirmed, and its addresses, which may be new.
+func (j *joining) confirmAndHandIn(ctx context.Context, client *setup.Client, id *node.Identity) error {
+	if err := client.Confirmed(ctx, id.Election.ID); err != nil {
+		return err
+	}
+	return client.HandIn(ctx, officer.NewCard(id.Key, id.Self.Role, j.Address))
+}
+
+// askForAnotherManifest hands in the card of a node that cannot run at its new URL, and always fails.
+func (j *joining) askForAnotherManifest(ctx context.Context, id *node.Identity, refusal error) error {
+	j.say("This node cannot run, since %v. If the manifest's URL is a mistake, the officer needs your new card, which is handed in now.", refusal)
+	ctx, cancel := context.WithTimeout(ctx, confirmPatience)
+	defer cancel()
+	// An officer who has already deleted the manifest takes the card, and no confirmation.
+	err := j.client.HandIn(ctx, officer.NewCard(id.Key, id.Self.Role, j.Address))
+	if problem, ok := errors.AsType[*record.Problem](err); ok && problem.Code == election.TooLate {
+		err = j.confirmAndHandIn(ctx, j.client, id)
+	}
+	if err != nil {
+		return fmt.Errorf("the officer does not have your new card: %w", err)
+	}
+	return fmt.Errorf("the officer has your new card, and must make another manifest: then delete %s here, and give this command again", setup.Files.Manifest)
 }
 
 // runNode runs the party's node until ctx ends, and takes its last step once its listeners are open.

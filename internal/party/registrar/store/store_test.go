@@ -197,7 +197,7 @@ func TestOnlySlotsThatAreNotOwnedCanBeDropped(t *testing.T) {
 		t.Fatal("an owned slot was dropped")
 	}
 	events := 0
-	err := errors.Join(d.Write(Change{First: 2, Dropped: 2, Added: []members.Row{row(3, "Bo")}}), d.EventsAfter(0, func(Event) { events++ }))
+	err := errors.Join(d.Write(Change{First: 2, Dropped: 2, LastSeen: 2, Added: []members.Row{row(3, "Bo")}}), d.EventsAfter(0, func(Event) { events++ }))
 	if found, _, _ := d.Find("m3"); err != nil || found.Slot != 2 || events != 1 || must(d.Facts()).Size != 3 || len(must(d.Search("ann", 9))) != 2 {
 		t.Errorf("got %v and %d events: %v", found, events, err)
 	}

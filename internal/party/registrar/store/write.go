@@ -26,7 +26,9 @@ const writePause = 4 * time.Millisecond
 type Change struct {
 	// Added holds the members of the slots from First on. The book must have First+Dropped slots.
 	// The last Dropped of those, which must not be owned, are deleted with their events.
+	// The change fails with ErrChanged if any of those events is later than LastSeen.
 	First, Dropped int
+	LastSeen       int64
 	Added          []members.Row
 	// Updated holds new details for members who are there. The change fails with
 	// ErrChanged unless the members in Expected are still as it gives them.
@@ -42,7 +44,7 @@ var ErrChanged = errors.New("someone else has changed the member meanwhile")
 
 // Write makes a change. Several goroutines' changes share one sync, and fail together, unless they expect something.
 func (d *DB) Write(c Change) error {
-	if len(c.Expected) > 0 {
+	if len(c.Expected)+c.Dropped > 0 {
 		return d.commit([]Change{c})
 	}
 	failure, err := d.writes.Do(context.Background(), c)
@@ -159,6 +161,9 @@ func (change Change) add(c *sqlite3.Conn) error {
 		return errors.New("other members were imported meanwhile")
 	}
 	if change.Dropped > 0 {
+		if later, err := exists(c, fmt.Sprintf("SELECT 1 FROM events WHERE n > %d AND slot >= %d", change.LastSeen, change.First)); err != nil || later {
+			return cmp.Or(err, ErrChanged)
+		}
 		if err := c.Exec(fmt.Sprintf("DELETE FROM members WHERE slot >= %d; DELETE FROM events WHERE slot >= %[1]d", change.First)); err != nil {
 			return err
 		}
