@@ -21,7 +21,7 @@ func TestDocsNameOnlyTestsThatExist(t *testing.T) {
 	)
 	walkSource(t, func(name string, _ fs.DirEntry) error {
 		name = filepath.ToSlash(name)
-		isDoc := strings.HasPrefix(name, "docs/") && strings.HasSuffix(name, ".md")
+		isDoc := name == "README.md" || strings.HasPrefix(name, "docs/") && strings.HasSuffix(name, ".md")
 		if strings.HasSuffix(name, ".test.ts") {
 			tests = append(tests, name)
 		}
