@@ -4,7 +4,7 @@
 
 **The cause.** The queue tried its first picture until it came, and a contest waited for all of its own.
 
-**The fix.** A picture that fails goes to the end of the queue. After its second failure the contest shows the others, and it appears when it comes. The order of the requests still owes nothing to the screen.
+**The fix.** A picture that fails twice goes to the end of the queue. The contest then shows the others, and it appears when it comes. The order of the requests still owes nothing to the screen.
 
 **The cost.** For as long as a picture fails, its candidate stands without one beside the others.
 

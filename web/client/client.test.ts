@@ -12,7 +12,7 @@ import { readVectors } from "../protocol/testing.ts";
 import { fingerprint } from "./encryption.ts";
 import { readByHash } from "./files.ts";
 import { publicFragment, readLink, readUrl } from "./link.ts";
-import { call, first, gather, NoAnswer, persist, Proven, Refusal, sleep } from "./nodes.ts";
+import { call, earlierReceipt, first, gather, NoAnswer, persist, Proven, Refusal, sleep } from "./nodes.ts";
 import { derive, parseRecoveryCode, recoveryCode } from "./secret.ts";
 
 const { signal } = new AbortController();
@@ -56,6 +56,11 @@ test("a refusal is believed only with proof, or from enough nodes", async () => 
     await assert.rejects(first(nodes(2, late, forged, late), signal), { reason: "too-late" });
     await assert.rejects(first(nodes(2, late, forged, new Proven()), signal), Proven);
   }
+});
+
+test("servers that know no such path have not refused an entry", async () => {
+  const ask = () => Promise.reject(new Refusal("not-found")).catch(earlierReceipt);
+  await assert.rejects(first({ ...nodes(3, "", "", ""), ask }, signal), NoAnswer);
 });
 
 test("a silent node is passed over, and an answer is kept for the next round", async () => {

@@ -178,14 +178,24 @@ test("the board page's check says when the list between two partners of version 
     // No node makes such a record now, so the page's worker gives the checker's report on one that the third release made.
     const { files } = recordVectors("v3/checker").cases.find((each) => each.name === name) ?? assert.fail(name);
     const report = JSON.stringify(await checkRecord([folderSource(writeFolder(t, files))]));
-    await each(async ({ reopen, run, press, shows, texts, lacks }) => {
+    await each(async ({ reopen, run, waitFor, shows, texts, lacks }) => {
       await reopen(boardPage);
       await run((report) => {
-        Worker.prototype.postMessage = function () {
-          this.dispatchEvent(new MessageEvent("message", { data: { report: JSON.parse(report) as unknown } }));
+        Worker.prototype.postMessage = function ({ check }: { check?: object }) {
+          if (check)
+            this.dispatchEvent(new MessageEvent("message", { data: { report: JSON.parse(report) as unknown } }));
         };
       }, report);
-      await press(en.verifyHere);
+      // The panels above the button are still arriving, and would move it from under a pointer.
+      await waitFor(
+        "the button",
+        (name) => {
+          const button = [...document.querySelectorAll("button")].find((each) => each.textContent === name);
+          button?.click();
+          return !!button;
+        },
+        en.verifyHere,
+      );
       await shows("verifyPaired");
       assert.match((await texts(".notice.warn")).join("\n"), verdict);
       await lacks("every proof holds");

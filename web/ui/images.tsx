@@ -14,16 +14,16 @@ import { useListeners } from "./watch.ts";
 const MAX_IMAGE_SIZE = 256 * 1024;
 const FIRST_PAUSE_MS = 2000;
 const LONGEST_PAUSE_MS = 60_000;
-/** An image that has failed so often is still fetched, but the others are shown without it. */
+/** An image that has failed so often is overdue. It goes to the end of the queue, and the others are shown without it. */
 const TRIES = 2;
 
 type Hashes = readonly (string | undefined)[];
 
 /** The URL of each image that has been checked, by its hash. It is empty for one that most replicas lack. */
 const settled = new Map<string, string>();
-/** The images to fetch, in order. The first is on its way, and one that fails goes to the end. */
+/** The images to fetch, in order. The first is on its way. */
 const queue = new Map<string, Board>();
-const failures = new Map<string, number>();
+const overdue = new Set<string>();
 const arrivals = new EventTarget();
 /** An image is of use to the next member too, so only the end of the page ends a fetch. */
 const { signal: forEver } = new AbortController();
@@ -50,17 +50,23 @@ async function fetchImage(board: Board, hash: string): Promise<string | undefine
 async function emptyQueue(): Promise<void> {
   let pause = FIRST_PAUSE_MS;
   for (const [hash, board] of queue) {
-    const url = await fetchImage(board, hash);
+    let url: string | undefined;
+    for (let tries = 0; tries < TRIES && url === undefined; tries++) {
+      if (tries > 0 || overdue.has(hash)) {
+        await rest(pause);
+        pause = Math.min(2 * pause, LONGEST_PAUSE_MS);
+      }
+      url = await fetchImage(board, hash);
+    }
     queue.delete(hash);
     if (url === undefined) {
+      overdue.add(hash);
       queue.set(hash, board);
-      failures.set(hash, (failures.get(hash) ?? 0) + 1);
     } else {
       settled.set(hash, url);
+      pause = FIRST_PAUSE_MS;
     }
     arrivals.dispatchEvent(new Event("image"));
-    if (url === undefined) await rest(pause);
-    pause = url === undefined ? Math.min(2 * pause, LONGEST_PAUSE_MS) : FIRST_PAUSE_MS;
   }
 }
 
@@ -84,6 +90,6 @@ export function fetchImages(board: Board, hashes: Hashes): void {
 export function useImages(hashes: Hashes): ReadonlyMap<string, string> {
   const [, setCount] = useState(0);
   useListeners((signal) => arrivals.addEventListener("image", () => setCount((n) => n + 1), { signal }), []);
-  const awaited = (hash?: string) => hash && !settled.has(hash) && (failures.get(hash) ?? 0) < TRIES;
+  const awaited = (hash?: string) => hash && !settled.has(hash) && !overdue.has(hash);
   return hashes.some(awaited) ? new Map() : settled;
 }
