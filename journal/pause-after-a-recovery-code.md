@@ -4,8 +4,8 @@
 
 **The cause.** The wait ran from the signature's arrival, and a device with a recovery code gets that signature afresh.
 
-**The fix.** The page does not pause for a Cast that it checks after the last call.
+**The fix.** Neither client pauses for a cast that it checks after the last call.
 
 **The cost.** Such a member's repeated claim and ballot come together, so an issuer that also sees the ballots' times can tell which encrypted ballot is theirs. In the thin traffic of a grace period the pause hid little.
 
-**Test.** The end of "one replica cannot tell a member who holds a recovery code…" in `web/test/letters.test.ts`.
+**Test.** The end of "one replica cannot tell a member who holds a recovery code…" in `web/test/letters.test.ts`, and `TestAMemberWithARecoveryCodeDoesNotPauseInTheGracePeriod`.
