@@ -7,4 +7,6 @@ and to tell the officer. It also left a secret in the folder. A tester of the cl
 
 **The fix.** A vote keeps to the secret with which it began, so it finds the saved ballot. A wallet that is opened with a receipt and no secret erases any marks and signature that a second run left.
 
+A tester of the close then met the same message in 4 of 240 runs that began within 50 ms of one another, so a vote that fails now also looks for a receipt again. That narrower race has no test.
+
 **Test.** `TestARunThatWaitedWhileAnotherVotedLeavesOnlyTheReceipt`. It cost nothing.
