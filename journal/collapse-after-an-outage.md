@@ -28,12 +28,15 @@ A replica also held handshakes back while the board did not work at all. Togethe
 A profile then showed the rest. The replicas spent half of all the processor time, mostly on serving the page to devices that then queued at the issuers. A ballot took 1.8 s where it had taken 0.5 s, and an issuer takes only what it can finish in 1.5 s.
 A replica's gate looks at its own queue of goroutines, which says nothing when other processes take the cores.
 
-So a replica now has a brake (`internal/server/node/brake.go`). It lowers the rate of handshakes while a submission takes over 400 ms and the process is short of processor time, or while the board is stuck, and otherwise raises it.
+So a replica now has a brake (`internal/server/node/brake.go`). It lowers the rate of handshakes while the process is short of processor time and the board is stuck or a submission takes over 400 ms, and otherwise raises it.
 The crowd then waits for the page, where a refusal wastes no earlier work. In a trial of the same scenario, with a limit of 288, the cluster served between 215 and 439 in each 5 s after the repair, and the backlog shrank while members came at the whole limit.
-[The judge's runs](judge-runs.md) give the verdicts. `TestACrowdIsKeptOutWhileARoleIsStuckAndLetInAfterwards`, `TestABrakeFindsTheRateAtWhichARoleStaysPrompt`, `TestAReplicaTellsItsBrakeWhenTheBoardIsSlowOrStuck`
+[The judge's runs](judge-runs.md) give the verdicts. `TestACrowdIsKeptOutOnlyWhileARoleIsBehindAndShortOfTime`, `TestABrakeFindsTheRateAtWhichARoleStaysPrompt`, `TestAReplicaTellsItsBrakeWhenTheBoardIsSlowOrStuck`
 and `TestOnlyAStrainedNodeDropsIdleConnections` show the parts.
 
-The cost: in an outage with a crowd, each replica gives its page to only about 15 new members a second, so most cannot fill in their ballot meanwhile. A replica behind a proxy has no brake, since the proxy makes the handshakes, and no backlog was run that way.
+The brake of that trial tightened on a stuck board whatever the processors did. A tester of the close showed that one burst then held a replica at 22 visitors a second with idle processors, since the brake's own queue counted as strain.
+That happened at a replica that was cut off, and after the close with two replicas down. It now needs the shortage of time in every case, and acts only while the poll is open.
+
+The cost: in an outage with a crowd that fills the processors, each replica gives its page to as few as 15 new members a second, so most cannot fill in their ballot meanwhile. A replica behind a proxy has no brake, since the proxy makes the handshakes, and no backlog was run that way.
 
 ## Ideas that were dropped
 

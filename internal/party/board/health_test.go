@@ -20,7 +20,6 @@ import (
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/record/boardapi"
-	"hustings/internal/server/node"
 	"hustings/internal/testkit/electiontest"
 )
 
@@ -203,14 +202,23 @@ func TestDevicesMayClaimWhileBallotsAreSaved(t *testing.T) {
 func TestAReplicaTellsItsBrakeWhenTheBoardIsSlowOrStuck(t *testing.T) {
 	t.Parallel()
 	c := openPoll(t, electiontest.Config{}, Options{})
-	await := func(want node.Progress) {
+	await := func(want bool) {
 		t.Helper()
-		c.eventually(fmt.Sprint("the progress is ", want), func() bool { return c.at(0).health.Progress() == want })
+		c.eventually(fmt.Sprint("it is behind: ", want), func() bool { return c.at(0).health.Behind() == want })
 	}
 	done := c.at(0).health.Time()
-	await(node.Slow)
+	await(true)
 	done()
-	await(node.Prompt)
+	await(false)
 	c.partition([]int{0})
-	await(node.Stuck)
+	await(true)
+	c.partition()
+	await(false)
+	c.post(c.Sign(&election.Stop{}))
+	c.awaitPhase(election.Mixing, 0)
+	defer c.at(0).health.Time()()
+	c.partition([]int{0})
+	c.eventually("it stops working", func() bool { return !c.at(0).health.Works() })
+	time.Sleep(brief)
+	await(false)
 }

@@ -283,7 +283,7 @@ func (r *replica) openRest(options Options) error {
 	}
 	r.metrics = newMetrics(r)
 	r.node.Health, r.node.Lacks = r.health.Check, r.blobs.Lacks
-	r.node.BrakeHandshakes(r.health.Progress)
+	r.node.BrakeHandshakes(r.health.Behind)
 	r.addReports()
 	return nil
 }

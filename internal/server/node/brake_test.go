@@ -8,20 +8,23 @@ import (
 	"time"
 )
 
-func TestACrowdIsKeptOutWhileARoleIsStuckAndLetInAfterwards(t *testing.T) {
+func TestACrowdIsKeptOutOnlyWhileARoleIsBehindAndShortOfTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const crowd = 200
-		var progress, room, admitted atomic.Int64
-		g := &gate{room: func(int) int { return int(room.Load()) }, brake: brake{progress: func() Progress { return Progress(progress.Load()) }}}
+		var behind atomic.Bool
+		var room, admitted atomic.Int64
+		g := &gate{room: func(int) int { return int(room.Load()) }, brake: brake{behind: behind.Load}}
 		var devices sync.WaitGroup
 		defer devices.Wait()
-		// come sends the crowd for some seconds, and returns how many got in during the last.
-		come := func(p Progress, seconds int) int64 {
-			progress.Store(int64(p))
+		// come sends the crowd for some seconds, in which sleeps end so late, and returns how many got in during the last.
+		come := func(late time.Duration, seconds int) int64 {
 			for i := range seconds * crowd {
 				if i%crowd == 0 {
 					admitted.Store(0)
 				}
+				g.mu.Lock()
+				g.brake.late = late
+				g.mu.Unlock()
 				devices.Go(func() {
 					if g.admitNewcomer(t.Context()) {
 						admitted.Add(1)
@@ -31,34 +34,31 @@ func TestACrowdIsKeptOutWhileARoleIsStuckAndLetInAfterwards(t *testing.T) {
 			}
 			return admitted.Load()
 		}
-		room.Store(100)
-		if got := come(Stuck, 5); got != crowd {
-			t.Errorf("a node with time to spare let in %d of %d", got, crowd)
-		}
-		room.Store(0)
-		come(Stuck, 1)
-		room.Store(100)
-		if got := come(Stuck, 10); got > 2*int64(leastRate)+2 || got < int64(leastRate) {
-			t.Errorf("a node that is stuck, and was strained, lets in %d a second", got)
-		}
-		if got := come(Slow, 30); got != crowd {
-			t.Errorf("a node that is slow while its processors are free lets in %d of %d", got, crowd)
+		const short = 5 * shortOfTime
+		behind.Store(true)
+		for _, c := range []struct {
+			behind      bool
+			late        time.Duration
+			least, most int64
+		}{{true, short, int64(leastRate), 2*int64(leastRate) + 2}, {true, 0, crowd, crowd}, {true, short, int64(leastRate), 2*int64(leastRate) + 2}, {false, short, crowd, crowd}} {
+			room.Store(0) // A burst strains the node.
+			come(short, 1)
+			room.Store(100)
+			behind.Store(c.behind)
+			if got := come(c.late, 30); got < c.least || got > c.most {
+				t.Errorf("behind: %v; with sleeps %v late, the node lets in %d of %d a second", c.behind, c.late, got, crowd)
+			}
 		}
 	})
 }
 
-// The role is slow whenever more than 100 devices came in the second before.
+// The role is behind whenever more than 100 devices came in the second before.
 func TestABrakeFindsTheRateAtWhichARoleStaysPrompt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const limit, stepsPerSecond = 100, int(time.Second / brakeStep)
 		passed := []int{0} // up to each step
 		lastSecond := func() int { return passed[len(passed)-1] - passed[max(len(passed)-1-stepsPerSecond, 0)] }
-		b := &brake{late: 5 * shortOfTime, progress: func() Progress {
-			if lastSecond() > limit {
-				return Slow
-			}
-			return Prompt
-		}}
+		b := &brake{late: 5 * shortOfTime, behind: func() bool { return lastSecond() > limit }}
 		for step := range 60 * stepsPerSecond {
 			now := min(b.room(true), limit)
 			for range now {
