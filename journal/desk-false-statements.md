@@ -1,6 +1,6 @@
 # The help desk said false things about a code
 
-**How it showed.** After a mail that the server never answered, Replace said that the old code no longer worked and did nothing. A replacement that the board took late was called a failure and left no history. A double click on Replace mailed the code, and Mail ignored an unsaved address. The clerk was told that a code had been sent after a correction or a deferral, and that it had not been after a print.
+**How it showed.** The review of the third release found it. After a mail that the server never answered, Replace said that the old code no longer worked and did nothing. A replacement that the board took late was called a failure and left no history. A double click on Replace mailed the code, and Mail ignored an unsaved address. The clerk was told that a code had been sent after a correction or a deferral, and that it had not been after a print.
 
 **Cause.** Attempts were recorded only once they had succeeded, the banner came from the page's address, and one click was enough to send a code. The advice looked only at the member's state.
 

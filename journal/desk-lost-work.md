@@ -1,6 +1,6 @@
 # The help desk lost work
 
-**How it showed.** A refused save wiped what the clerk had typed. The letter to an old postal address replaced the page without a word, and a reload lost it. A desk without a mail server advised mailing. After a club's restart the desk kept the old peer port, and blamed the board.
+**How it showed.** The review of the third release found it. A refused save wiped what the clerk had typed. The letter to an old postal address replaced the page without a word, and a reload lost it. A desk without a mail server advised mailing. After a club's restart the desk kept the old peer port, and blamed the board.
 
 **Cause.** The form was filled from the book alone, the letter existed only as the answer to one request, and a command read the address book only at its start.
 

@@ -1,6 +1,6 @@
 # `officer extend` confirmed a time that was not in force
 
-After extensions to Tuesday and then Wednesday, giving Tuesday again printed "The poll now closes on Tue". The command left the refusal to the board, and the board answers an entry that it
+The review of the third release found it. After extensions to Tuesday and then Wednesday, giving Tuesday again printed "The poll now closes on Tue". The command left the refusal to the board, and the board answers an entry that it
 already holds with that entry's receipt. A stop or the close after an extension gave the same false answer.
 
 The command now refuses those three cases itself. It still sends an entry for the present closing time, since an earlier run may have stopped before its receipt. Withdrawals cannot be undone,

@@ -1,6 +1,6 @@
 # Joining waited for ever, and could not turn a late list down
 
-**How it showed.** After a restore, or when the first registrar began again, `join` waited without end and advised deleting `roll/`. A late list stayed in the book after a no, and the first registrar published it before any other had seen it. `roll publish` left the slots beside the backup out of date.
+**How it showed.** The review of the third release found it. After a restore, or when the first registrar began again, `join` waited without end and advised deleting `roll/`. A late list stayed in the book after a no, and the first registrar published it before any other had seen it. `roll publish` left the slots beside the backup out of date.
 
 **Cause.** `join` decided by its own progress file what was published, compared digests only for the first list, and asked after it had imported. Any registrar published on seeing a matching digest, even one that had been given up.
 
@@ -8,4 +8,4 @@
 
 **Tests.** The tests in `cmd/hustings/registrars_linux_test.go`. `TestGuidesJoining` let the first registrar finish a late list alone, and now runs both. Two tests waited for the words of the harmful advice, and now wait for the new ones.
 
-**Cost.** For late members, the first registrar's `join` runs until each other one has joined. Withdrawing the digest on exit would not have been enough, since a killed process withdraws nothing.
+**Cost.** For late members, the first registrar's `join` runs until each other one has joined. Withdrawing the digest on exit would not have been enough, since a killed process withdraws nothing. This fix still trusted [digests that were left behind](stale-digests.md).

@@ -8,7 +8,9 @@
 
 The first fix left a gap, which a reviewer of it found. A list whose ids had changed in any other way, as after a move to a new membership system, drew only warnings. A club with no terminal then gave everyone a second vote.
 Now a new row is refused if it has the name and address of an earlier member whom the list lacks, and who was not struck. Two people of one name and address must be listed together.
+A tester of the operator's tools found the same gap, with ids that a program had respelled as `1001.0` or `1,001`.
+A second reviewer found that this still missed a list of ids and names alone, as a club has that hands out its letters. If either member has no address, the name is now enough.
 
-**Tests.** `TestAListWithNewIdsGivesASecondSlotOnlyToAStruckMember`, `TestALaterListThatHasLostItsZerosGivesNobodyASecondSlot`, `TestANewRowIsComparedWithTheEarlierMembers` and `TestAClubsRestartSaysWhomItAddsAndAsks`.
+**Tests.** `TestAListOfNamesAloneWithNewIdsGivesNobodyASecondSlot`, `TestAListWithNewIdsGivesASecondSlotOnlyToAStruckMember`, `TestALaterListThatHasLostItsZerosGivesNobodyASecondSlot`, `TestANewRowIsComparedWithTheEarlierMembers` and `TestAClubsRestartSaysWhomItAddsAndAsks`.
 
 **Cost.** An import that adds members hashes every earlier member once more. I first meant to refuse every id that differs only in zeros, but ids are text, and `7` may be another person than `007`. With nothing else in common, that is a warning.

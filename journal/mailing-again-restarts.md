@@ -1,6 +1,6 @@
 # A mailing to everyone again started from the top each time
 
-**How it showed.** With `--limit` or a daily quota, each run of `roll send --again` mailed the same first members.
+**How it showed.** The review of the third release found it. With `--limit` or a daily quota, each run of `roll send --again` mailed the same first members.
 
 **Cause.** Nothing recorded that such a mailing had begun.
 
@@ -8,4 +8,4 @@
 
 **Tests.** `TestAMailingToEveryoneAgainGoesOnWhereItStopped` and `TestAMailingToEveryoneAgainEndsAndCanBeRepeated`.
 
-**Cost.** A member whose mail is deferred for ever keeps the next such mailing from beginning, until they get a letter.
+**Cost.** One event for each such mailing. At first a member whose mail was deferred for ever kept the next one from beginning, which has [its own entry](full-mailbox.md).

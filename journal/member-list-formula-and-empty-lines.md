@@ -1,6 +1,6 @@
 # A text formula read as empty, and empty lines as one long row
 
-**How it showed.** A member whose email address was a formula with no saved value was loaded without an address. A list with over 1 MiB of empty lines was refused with advice about a quotation mark.
+**How it showed.** The review of the third release found it. A member whose email address was a formula with no saved value was loaded without an address. A list with over 1 MiB of empty lines was refused with advice about a quotation mark.
 
 **Cause.** The reader could not tell a missing value from an empty one, and counted the empty lines before a row as part of it.
 

@@ -1,6 +1,6 @@
 # Damage in the registrar's write-ahead log changed a member
 
-**How it showed.** One changed byte in `members.db-wal` turned Bo Quay into Jo Quay for good, with no error.
+**How it showed.** The review of the third release found it. One changed byte in `members.db-wal` turned Bo Quay into Jo Quay for good, with no error.
 
 **Cause.** The library checksums only the main file's pages, and a checkpoint seals a damaged page under a new checksum.
 

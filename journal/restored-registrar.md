@@ -1,6 +1,6 @@
 # A restored registrar replaced nothing, mailed old addresses and let removed clerks in
 
-**How it showed.** With an old copy of `roll/` put back, the desk said that a stolen code no longer worked, and had replaced nothing. `roll send` mailed a replacement to the address from which it had been taken. A removed clerk signed in again.
+**How it showed.** The review of the third release found it. With an old copy of `roll/` put back, the desk said that a stolen code no longer worked, and had replaced nothing. `roll send` mailed a replacement to the address from which it had been taken. A removed clerk signed in again.
 
 **Cause.** The book took a missing record for proof that nothing had happened, and the clerks were part of the copy.
 

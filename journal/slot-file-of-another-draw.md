@@ -1,6 +1,6 @@
 # A slot file of another draw mailed members one another's codes
 
-**How it showed.** A registrar lost `roll/` and imported the list afresh. The refusal to send advised importing with a slot file. `roll slots` wrote one from the new draw, and with it every member was mailed someone else's code.
+**How it showed.** The review of the third release found it. A registrar lost `roll/` and imported the list afresh. The refusal to send advised importing with a slot file. `roll slots` wrote one from the new draw, and with it every member was mailed someone else's code.
 
 **Cause.** An import took any slot file for the published order.
 

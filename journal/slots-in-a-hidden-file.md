@@ -1,6 +1,6 @@
 # A killed `roll slots` left the slots in a hidden file
 
-**How it showed.** The file's name began with `.tmp-`, so its owner did not see it, and it outlived `roll erase`.
+**How it showed.** The review of the third release found it. The file's name began with `.tmp-`, so its owner did not see it, and it outlived `roll erase`.
 
 **Cause.** The slot file was written like any other, under a temporary name.
 

@@ -1,6 +1,6 @@
 # The declaration called unused credentials "too few" when they could have changed an STV result
 
-With three seats, 12 ballots for B A D, 2 for C B and 1 for B D C, the declaration gave a margin of 2 and called one unused credential too few. That ballot, cast for C, elects C in place of D.
+The review of the third release found it. With three seats, 12 ballots for B A D, 2 for C B and 1 for B D C, the declaration gave a margin of 2 and called one unused credential too few. That ballot, cast for C, elects C in place of D.
 The same happened in 729 of 9,113 random contests, and in two of six real wards. The margin looked only at exclusions and the last stage. It ignored that an added ballot raises the quota,
 which shrinks every surplus and can change the stage at which a candidate stops taking transfers. The specification called it an estimate, and the signed page stated it as fact.
 

@@ -1,6 +1,6 @@
 # Two dead addresses in a small batch never got letters
 
-**How it showed.** A batch of two addresses, both refused with a bare 550, was taken for a quota at every run. The members stayed waiting, and `roll letters` wrote nothing.
+**How it showed.** The review of the third release found it. A batch of two addresses, both refused with a bare 550, was taken for a quota at every run. The members stayed waiting, and `roll letters` wrote nothing.
 
 **Cause.** A refusal without a status code counts against a member only if the server takes a good address, and the mailer knew of none outside the same run.
 

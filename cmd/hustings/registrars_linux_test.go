@@ -166,7 +166,7 @@ func TestAWaitingRegistrarDoesNotPublishADrawThatTheFirstHasGivenUp(t *testing.T
 	v.again("north/registrar", "has yet to publish these members")
 	right := strings.Replace(memberList(4), "Member 0;00000;member0@members.example\r\n", "", 1)
 	v.write("east/registrar/members.csv", right)
-	v.run("east/registrar", "hustings roll import members.csv --drop-unpublished; hustings roll publish")
+	v.run("east/registrar", "hustings roll import members.csv --drop-unpublished; hustings roll publish; test -e registrar.backup.slots")
 	time.Sleep(5 * time.Second) // The second registrar looks once a second.
 	if said := v.read("north/registrar/said"); strings.Contains(said, "keys for all") {
 		t.Fatalf("the first registrar has published other slots:\n%s", said)

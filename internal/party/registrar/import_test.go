@@ -234,3 +234,18 @@ func TestANewDrawLosesNoCorrectionThatIsMadeWhileItAsks(t *testing.T) {
 		t.Errorf("the address is %s, after %v", got, err)
 	}
 }
+
+// A club that hands out its letters needs no addresses.
+func TestAListOfNamesAloneWithNewIdsGivesNobodyASecondSlot(t *testing.T) {
+	const bare, addressed = "1001,Ann Lee,\n", "1001,Ann Lee,ann@example.org\n"
+	for _, lists := range [][2]string{{bare, bare}, {bare, addressed}, {addressed, bare}} {
+		o, _ := offline(t)
+		must(o.Import(list(lists[0]), registrar.ImportOptions{}))
+		renumbered := strings.Replace(lists[1], "1001", "1001.0", 1)
+		_, err := o.Import(list(renumbered), registrar.ImportOptions{})
+		wantError(t, err, `"1001.0" is likely a duplicate of "1001"`)
+		if must(o.Import(list(lists[0]+renumbered), registrar.ImportOptions{})); o.Len() != 2 {
+			t.Errorf("two namesakes who are listed together have %d slots", o.Len())
+		}
+	}
+}

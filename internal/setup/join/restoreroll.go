@@ -74,7 +74,7 @@ func BackUpSlots(book *registrar.Book) error {
 		return errors.Is(err, fs.ErrNotExist)
 	})
 	if err = errors.Join(errSteps, errChannel, err); err == nil && len(backups) == 0 {
-		err = errors.New("it is not where this folder last saw it")
+		err = errors.New("this folder knows of none that exists")
 	} else if err == nil {
 		for _, backup := range backups {
 			err = errors.Join(err, durable.WriteFile(backup+slotsSuffix, own.Seal(nil, slots, nil), 0o600))
@@ -88,14 +88,14 @@ func BackUpSlots(book *registrar.Book) error {
 
 // restoreRoll imports the member list into the slots that it had, and checks the result against the board.
 func (j *joining) restoreRoll(ctx context.Context, id *node.Identity) (err error) {
-	if err := registrar.VoidClerks(setup.Files.KeyDir, id.Election); err != nil {
+	if err := errors.Join(registrar.VoidClerks(setup.Files.KeyDir, id.Election), j.progress.noteBackup(j.Backup)); err != nil {
 		return err
 	}
 	j.say("No clerk can sign in to the help desk until 'hustings roll desk add' gives them a new credential.")
 	if j.Import == nil {
 		j.say("Now put back your copy of the folder %s. Without one, give this command again with --members and the member list.", rollFolder)
 		j.say("Make again any correction of an address that is later than that copy, before you send a code.")
-		return j.progress.noteBackup(j.Backup)
+		return nil
 	}
 	book, err := registrar.Open(rollFolder, id)
 	if err != nil {

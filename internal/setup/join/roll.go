@@ -20,6 +20,10 @@ import (
 // A published slot cannot be taken back. So the first registrar publishes only while each other one shows the digest
 // of the same slots, and they publish only on its word that it has. Until then, any of them can begin again with another list.
 func (j *joining) publishRoll(ctx context.Context, id *node.Identity) (err error) {
+	// The roll may yet be published by hand.
+	if err := j.progress.noteBackup(j.Backup); err != nil {
+		return err
+	}
 	book, err := registrar.Open(rollFolder, id)
 	if err != nil {
 		return err
@@ -198,7 +202,7 @@ func (j *joining) publish(ctx context.Context, book *registrar.Book) error {
 		return err
 	}
 	j.progress.Slots = book.Len()
-	if err := j.progress.noteBackup(j.Backup); err != nil {
+	if err := j.progress.Save(); err != nil {
 		return err
 	}
 	if err := BackUpSlots(book); err != nil {

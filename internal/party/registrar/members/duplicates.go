@@ -18,7 +18,7 @@ var likenessSeed = maphash.MakeSeed()
 func (m Member) likenesses() []likeness {
 	hashes := make([]likeness, 0, 2)
 	contacts := []string{m.Email, m.Address}
-	if m.Email == "" && m.Address == "" {
+	if !m.hasAddress() {
 		contacts = []string{unpadded(m.ID)}
 	}
 	name := append(appendFolded(make([]byte, 0, 256), cmp.Or(m.Name, unpadded(m.ID))), 0)
@@ -110,18 +110,24 @@ func (l *List) isDuplicate(r *parsedRow) bool {
 // earlier lists added. It judges as isDuplicate does. But an earlier member's details may have been
 // corrected since, so if the list lacks them, their id without its zeros needs only one detail beside it.
 // A row that is like a member whom the list lacks is taken for that member under a new id, unless they were struck.
+// If either has no address to tell them apart, their name is enough for that.
 func (l *List) CompareNew(isNew func(i int) bool, earlier []Row, isStruck func(at int) bool) (problems, warnings Problems) {
 	if len(earlier) == 0 {
 		return nil, nil
 	}
 	// These hold, for the traits of the new rows, the earlier members who have them.
 	twins, alike, lacking := map[Key][]Row{}, map[likeness]Row{}, map[likeness]Row{}
+	namesakes := map[Key]namesake{}
 	var added []int
 	for i, row := range l.Rows {
 		if isNew(i) {
 			added, twins[KeyOf(unpadded(row.ID()))] = append(added, i), nil
-			for _, hash := range row.Member().likenesses() {
+			m := row.Member()
+			for _, hash := range m.likenesses() {
 				alike[hash] = ""
+			}
+			if m.Name != "" {
+				namesakes[KeyOf(m.Name)] = namesake{}
 			}
 		}
 	}
@@ -131,11 +137,22 @@ func (l *List) CompareNew(isNew func(i int) bool, earlier []Row, isStruck func(a
 		if found, wanted := twins[key]; wanted {
 			twins[key] = append(found, row)
 		}
-		for _, hash := range row.Member().likenesses() {
+		was := row.Member()
+		isLacking := func() bool {
+			_, listed := l.Find(was.ID)
+			return !listed && !isStruck(at)
+		}
+		if found, wanted := namesakes[KeyOf(was.Name)]; wanted && isLacking() {
+			if found.any = max(found.any, row); !was.hasAddress() {
+				found.unaddressed = max(found.unaddressed, row)
+			}
+			namesakes[KeyOf(was.Name)] = found
+		}
+		for _, hash := range was.likenesses() {
 			// The order of the earlier members is secret, so it must not decide which is named.
 			if found, wanted := alike[hash]; wanted {
 				alike[hash] = max(found, row)
-				if _, listed := l.Find(row.ID()); !listed && !isStruck(at) {
+				if isLacking() {
 					lacking[hash] = max(lacking[hash], row)
 				}
 			}
@@ -143,7 +160,11 @@ func (l *List) CompareNew(isNew func(i int) bool, earlier []Row, isStruck func(a
 	}
 	for _, i := range added {
 		m := l.Rows[i].Member()
-		var likely, renumbered, possible Row
+		var likely, possible Row
+		renumbered := namesakes[KeyOf(m.Name)].any
+		if m.hasAddress() {
+			renumbered = namesakes[KeyOf(m.Name)].unaddressed
+		}
 		for _, hash := range m.likenesses() {
 			renumbered, possible = max(renumbered, lacking[hash]), max(possible, alike[hash])
 		}
@@ -160,7 +181,7 @@ func (l *List) CompareNew(isNew func(i int) bool, earlier []Row, isStruck func(a
 			problems.Add(l.Line(i), "%q is likely a duplicate of %q, who was imported before, and would get a second vote: "+
 				"a spreadsheet drops the zeros at the start of an id, so export the list again with its ids as text", m.ID, likely.ID())
 		case renumbered != "":
-			problems.Add(l.Line(i), "%q is likely a duplicate of %q, who was imported before with the same name and address, and would get a second vote: "+
+			problems.Add(l.Line(i), "%q is likely a duplicate of %q, who was imported before with the same name and no other address, and would get a second vote: "+
 				"keep the earlier id, or list both if they are two people", m.ID, renumbered.ID())
 		case possible != "":
 			warnings.Add(l.Line(i), "warning: %q may be a duplicate of %q (%s), who was imported before; each gets a vote", m.ID, possible.ID(), possible.Member().Describe())
@@ -168,6 +189,11 @@ func (l *List) CompareNew(isNew func(i int) bool, earlier []Row, isStruck func(a
 	}
 	return problems, warnings
 }
+
+// A namesake holds two of the members with one name whom a list lacks: any, and one who has no address.
+type namesake struct{ any, unaddressed Row }
+
+func (m Member) hasAddress() bool { return m.Email != "" || m.Address != "" }
 
 func (m Member) isLike(other Member) bool {
 	return slices.ContainsFunc(m.likenesses(), func(hash likeness) bool { return slices.Contains(other.likenesses(), hash) })
