@@ -8,3 +8,7 @@ only after its next try, up to 32 minutes late. A tester of the operators' guide
 **Tests.** `TestOneFullMailboxDoesNotBlockMailingsToEveryoneAgain` and `TestAClubsResultDoesNotWaitForItsMail`. The letters after half an hour have no test.
 
 **The cost.** The third `--again` in a row mails everyone, even if the mailbox would have taken its mail by then.
+
+**A fault of that fix.** A tester of the fixes found that the sender's daily quota counted as putting the member's mail off. If the last member met it twice, the next `--again` mailed everyone anew.
+A quota is now its own kind of event, which keeps the mailing unfinished. `TestAMailingToEveryoneAgainOutlastsAQuotaThatIsMetTwice` failed before that.
+If a server words one mailbox's fault as a daily quota for good, that member needs a letter before the next such mailing can begin.

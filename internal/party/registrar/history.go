@@ -90,7 +90,7 @@ func hasKind(events []store.Event, kinds ...State) bool {
 // withoutAnsweredOffers leaves out the beginning of each mail whose outcome is recorded.
 func withoutAnsweredOffers(events []store.Event) (kept []store.Event) {
 	for _, e := range events {
-		if kind := State(e.Kind); kind == Mailed || kind == Failed || kind == deferred {
+		if kind := State(e.Kind); kind == Mailed || kind == Failed || kind == deferred || kind == overQuota {
 			for i, offer := range slices.Backward(kept) {
 				if State(offer.Kind) == offered && offer.Number == e.Number && offer.Clerk == e.Clerk {
 					kept = slices.Delete(kept, i, i+1)
@@ -137,6 +137,7 @@ func describe(e store.Event, confirmed bool) string {
 		Exported:        "A mail-merge file with " + code + " was written.",
 		Failed:          "The mail with " + code + " failed: " + e.Detail,
 		deferred:        "The mail server asked for a mail later: " + e.Detail,
+		overQuota:       "The mail server took no more mail from the sender: " + e.Detail,
 		reminded:        fmt.Sprintf("The mail server took reminder %d.", e.Number),
 		reminderRefused: fmt.Sprintf("Reminder %d failed: %s", e.Number, e.Detail),
 		readdressed:     "The email address was changed" + was,

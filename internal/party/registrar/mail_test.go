@@ -161,3 +161,20 @@ func TestAMailingToEveryoneAgainEndsAndCanBeRepeated(t *testing.T) {
 	p.add(numbered(5, 6))
 	wantTally(t, o.send(registrar.Selection{Again: true}), 6, 0)
 }
+
+func TestAMailingToEveryoneAgainOutlastsAQuotaThatIsMetTwice(t *testing.T) {
+	o := newPoll(t, numbered(0, 3)).first
+	o.send(everyone)
+	again := registrar.Selection{Again: true}
+	wantTally(t, o.send(registrar.Selection{Again: true, Limit: 2}), 2, 0)
+	working := o.smtp
+	o.smtp = smtptest.Start(t, smtptest.Options{Screen: func(smtptest.Message) error {
+		return &smtp.SMTPError{Code: 550, EnhancedCode: smtp.EnhancedCode{5, 4, 5}, Message: "daily sending limit"}
+	}})
+	for range 2 {
+		_, err := o.Send(t.Context(), o.server(), again, letter.Options{})
+		wantError(t, err, "no more mail")
+	}
+	o.smtp = working
+	wantTally(t, o.send(again), 1, 0)
+}

@@ -207,6 +207,8 @@ func (b *Book) mail(ctx context.Context, server *mailer.Server, r *run, compose 
 		count, detail := &tally.Sent, p.Member().Email
 		switch {
 		case failure == nil:
+		case failure.Quota:
+			p.kind, detail, count = overQuota, cleanReason(failure.Reason), &tally.Deferred
 		case failure.Later:
 			p.kind, detail, count = deferred, cleanReason(failure.Reason), &tally.Deferred
 		case p.kind == Mailed:

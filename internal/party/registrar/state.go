@@ -59,6 +59,8 @@ const (
 	reminderRefused State = "reminder-refused"
 	// deferred says that the mail server wants a mail later. The member's state stays.
 	deferred State = "deferred"
+	// overQuota is the same, where the reason is the sender's quota and not the member's mailbox.
+	overQuota State = "over-quota"
 	// offered says that a mail with the code was begun, to a member who was named.
 	offered State = "offered"
 	// repeated says that a mailing to everyone again began. It has no slot.
@@ -111,7 +113,7 @@ const (
 
 func (s *sending) apply(e store.Event) {
 	kind := State(e.Kind)
-	s.deferred, s.redeferred = kind == deferred, kind == deferred && s.deferred
+	s.deferred, s.redeferred = kind == deferred || kind == overQuota, kind == deferred && s.deferred
 	switch kind {
 	case Mailed:
 		s.mailbox = mailboxHasCode
@@ -210,7 +212,7 @@ func (b *Book) readLedger() (*ledger, error) {
 		}
 		l.slots[e.Slot].apply(e)
 		switch State(e.Kind) {
-		case Failed, deferred:
+		case Failed, deferred, overQuota:
 			l.reasons[e.Slot] = e.Detail
 		case Mailed:
 			l.taken[mails%len(l.taken)] = e.Detail

@@ -33,6 +33,8 @@ type Failure struct {
 	Reason string
 	// Later says that the server asked for the mail later, and still did at the last try.
 	Later bool
+	// Quota says that it gave the sender's quota as the reason.
+	Quota bool
 }
 
 // job is a mail on its way.
@@ -189,7 +191,7 @@ func (m *mailing[T]) settle(ctx context.Context, c *connection, j *job[T], at st
 		return nil, fmt.Errorf("the mail server %s: %w", m.address, failure)
 	case overQuota:
 		// If the reply was misread, and is about this one mail, the caller can put it last next time.
-		outcome.Later = true
+		outcome.Later, outcome.Quota = true, true
 		return nil, errors.Join(fmt.Errorf("%w: %s says %s", ErrQuota, m.address, outcome.Reason), m.done(j.tag, outcome))
 	case unanswered:
 		outcome.Reason = "no answer came after the mail was sent, so it may have arrived: " + outcome.Reason

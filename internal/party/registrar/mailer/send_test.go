@@ -13,6 +13,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"hustings/internal/testkit/bugtest"
 )
 
 // script is a mail server that answers as a test tells it to.
@@ -286,4 +288,18 @@ func TestAnAccentedDomainNeedsNoExtension(t *testing.T) {
 	if err != nil || s.copies["<ash@xn--bcher-kva.example>"] != 1 || s.seen["MAIL FROM:<vote@xn--caf-dma.example>"] != 1 {
 		t.Errorf("the server saw %v: %v", s.seen, err)
 	}
+}
+
+func TestALimitThatSparesTheSendersOwnDomainCountsAgainstNoMember(t *testing.T) {
+	bugtest.Expect(t, "journal/sender-limit-with-a-mailbox-code.md", "was given up")
+	s := &script{answer: func(s *script, _ int, line string) string {
+		return when(len(s.copies) >= 9 && strings.HasPrefix(line, ". <m"), "554 5.2.2 mailbox full")
+	}}
+	server := must(New(Config{URL: s.start(t), From: "vote@example.org", Rate: 1e4, Connections: 1}))
+	_ = Send(t.Context(), server, slices.All(some(30)), func(i int, f *Failure) error { // It may stop.
+		if f != nil && !f.Later {
+			t.Errorf("member %d was given up", i)
+		}
+		return nil
+	})
 }
