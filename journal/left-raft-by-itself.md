@@ -12,6 +12,7 @@
 A follower that gets no entries for 1 s, while two others do, says that it is not following.
 
 **Wrong guesses.** The first fix went back only if too few replicas were heard. The second gave an exchange up for 3.5 s whatever happened, and so a replica could miss the liar's own turn. A new turn now ends that pause, unless the witnesses were the cause.
+A replica that had gone back joined as soon as any dummy batch was agreed, which could be an old one. It now waits for one that holds its nonce.
 
 **Tests.** `TestWitnessedThreeGoOnThoughOneHadLostItsLinkToTheLeader`, `TestWitnessedFourOutlastAStallOfTheirDisksWithoutWitnesses` and `TestWitnessedThreeGoOnThoughTwoAreHeardAndCannotHear`.
 

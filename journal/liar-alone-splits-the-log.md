@@ -9,4 +9,4 @@ A liar can make a batch slow to check. A replica also stayed marked as outvoted 
 
 **Tests.** `TestWitnessedALiarAloneCannotSplitTheLog` and `TestRandomPuppetsLeaveNoSplit`.
 
-**Cost.** None that was measured. A split that needs a real partition [remains](liar-and-partition-split-the-log.md).
+**Cost.** None that was measured. A split that needs a real partition has [a fix of its own](liar-and-partition-split-the-log.md).

@@ -1,8 +1,32 @@
-# A liar and a partition together can split the log
+# A liar and a partition together split the log
 
-This is open. The review of the third release found it in 3 of 12,000 seeds with a liar, and the judge's `twin-split-4` shows it on real processes.
+**How it showed.** Two pairs of honest replicas could not hear each other, and the liar reached both. Each pair took the other for dead, and signed its own branch with the liar as the third. The liar gave one branch to four
+witnesses and the other to three, so neither stood. Only `--resolve-split --accept-risk` helped, which can lose receipts. The review of the third release found it in 3 of 12,000 seeds, and the judge's `twin-split-4` on real processes.
 
-Two pairs of honest replicas cannot hear each other, and the liar reaches both. Each pair takes the other for dead, and applies and signs its own branch with the liar as the third.
-The liar gives one branch to four witnesses and the other to three, so neither stands, and the operators must run `--resolve-split`.
+**Cause.** A replica's signature could make a checkpoint stand at once, so no replica could ever take one back. Nobody could tell whether either branch stood, with signatures that only the liar had seen.
 
-`TestWitnessedALiarAndAPartitionLeaveNoSplit` is expected to fail.
+**Fix.** What only three agree on is signed provisionally, and as a checkpoint only once five witnesses have backed it. Replicas whose logs conflict retreat to their last checkpoint. That much is the review's proposal.
+It was not enough, for four reasons.
+
+1. One pair can sign a checkpoint that four held, just before the partition, and the other pair can then get a backing. Neither may retreat. So a replica also leaves its checkpoint for a backing of the same or a later round.
+2. A replica that does so must keep the part that both branches share, since that may stand. Waiting for the winner's entries would let the liar show a backing that nobody serves. So it downloads them first, and a
+   provisional head names its place in the Raft log, from which the replica goes on.
+3. The review would have a witness drop a provisional head for one that four replicas signed. An old head of that kind could then be replayed, and three honest replicas could not move the witnesses. So heads have rounds, and a witness
+   keeps its last checkpoint as a lock that only a later backing overrules, as in Tendermint and HotStuff. A witness must also see a checkpoint's backing, or the liar could lock it on a dead branch.
+4. A provisional signature may be part of a backing that the signer never saw. So after a retreat it signs only in a later round.
+
+docs/replication.md has the rules, and the argument that they are safe. That argument was not checked by a machine, or by anyone but its author.
+
+**Wrong guesses.** I first tried to have the witnesses agree before a batch is applied, so that nothing would have to be undone. Every version of that needed Raft to keep entries which it may overwrite.
+I took the round from the replica's term, but a liar can copy a later restart entry into an older branch, so it now comes from the log as well. In the simulation, a replica that had retreated could not apply anything, because it waited for the one
+that the exchange had passed over. Replicas bound themselves to entries that they were not yet allowed to sign, and ended up on three branches. And two that had restored a snapshot swapped positions with the others without end.
+
+**Tests.** `TestWitnessedALiarAndAPartitionLeaveNoSplit`, whose case of four against three failed before, `TestWitnessedAPairLeavesAFirmBranchForABackedOne`, and on real replicas `TestASplitByALiarAndAPartitionEndsWithNoOperator` and
+`TestAPairLeavesItsCheckpointForABranchThatIsBacked`. `TestRandomLiesInPartitionsLeaveNoSplit` aims at splits, and needed the operators in 3 of 300 seeds before the fix. The judge's `twin-split-4` now holds.
+The test of a split that ended once the liar was barred is gone, with that rule, since such a split can no longer arise.
+
+**Cost.** With two replicas down, a receipt takes two calls to the witnesses where it took one, and one more sync at each replica. I did not measure that. Each step is signed twice. Replicas and mixers must be upgraded together.
+A replica has a new file, `pledge.json`, and a witness's file can hold three notes, which an earlier release would take for damage. The record's rules are unchanged, so polls of versions 2 and 3 gain too.
+A replica that leaves a branch copies its log and restarts, which in a large poll takes longer than the promised 30 s.
+
+`--resolve-split` is still there, for a board of four and for a split that an earlier release left. The runbook's steps that moved folders and deleted a witness's head are gone.

@@ -17,7 +17,7 @@ The tests are `TestWitnessedVotingOutlastsALiarBesideADeadReplica`, `TestWitness
 The liar can also leave one alone on a branch, or spoil so many exchanges that 30 s pass. The board goes on once the dead replica is started, and nothing is lost. `TestWitnessedThreeGoOnThoughALiarHadGivenOneAFalseGoal` is expected to fail.
 
 Replicas alone cannot do better in general: to outlast one liar and one more that is dead, on a network that may delay messages, takes 3 + 2 + 1 = 6 of them. With five, the three that go on must treat the liar as a possible third, and two
-such groups share only the liar. The witnesses could make up for that only by [taking part in the agreement](liar-and-partition-split-the-log.md). The false goal alone could be mended by keeping the old entries until the goal is reached. That was not tried.
+such groups share only the liar. The witnesses make up for that [in signing](liar-and-partition-split-the-log.md), but a replica leaves a branch only for a backing, or in an exchange of four. The false goal alone could be mended by keeping the old entries until the goal is reached. That was not tried.
 
 **Naming the liar.** Only a leader that gives out two logs leaves proof. Silence looks like a bad link, and a liar can choose to behave while an honest replica is left out. The runbook again says how to find it by stopping one replica at a time.
 

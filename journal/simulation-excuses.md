@@ -6,7 +6,7 @@ The review of the third release found five ways for one liar to halt the board, 
 | --- | --- |
 | have a liar that never chose whom to speak to | has one that ignores some followers, and a puppet that gives any follower any branch |
 | apply batches in no time | takes up to 100 ms for each, and seconds for a liar's |
-| excuse any split once a replica had gone unheard for 500 ms, at any time, as in 53 of 88 seeds with a liar | excuses one only if the branches part at a batch that a replica applied while it had not heard another for a second. More than one such seed in 500 fails the run. |
+| excuse any split once a replica had gone unheard for 500 ms, at any time, as in 53 of 88 seeds with a liar | excuses none on a board of five or more. A smaller board with a liar may need its operators in one seed of 500. |
 | start its limit again when a split ended, and give a replica 2 more minutes | allows 30 s and 80 s in all from the healing. On a sound network, `TestRandomLiesPauseVotingOnlyAsPromised` measures every pause from its start. |
 
 The three seeds that once halted, and whose test had been deleted, are back as scenarios: 811772 and 886932 as `TestWitnessedFastClocksDoNotRepeatARestartForEver`, and 930830 as `TestWitnessedSplitIsResolvedThoughOneBranchLooksLikeAPrefix`.

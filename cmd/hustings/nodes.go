@@ -31,8 +31,9 @@ func newBoardCommand() *cobra.Command {
 		"When most replicas start at once, they wait until four of five are there, and the mixers and\n" +
 		"issuers have shown that no entry is lost. If those cannot be started, add --accept-risk.\n" +
 		"If two replicas are gone for good, or one in an election of version 1, start\n" +
-		"each of the others with --without and their numbers. If the status says that the log has\n" +
-		"split, start each of the others with --resolve-split and the number of the one that lied."
+		"each of the others with --without and their numbers. A split log ends by itself, except\n" +
+		"on a board of four or if an earlier release left it. Then start each of the others with\n" +
+		"--resolve-split and the number of the one that lied."
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		if readMiB < 1 || readMiB > 1<<10 {
 			return cli.Usagef("--read-rate must be from 1 to 1024")
@@ -55,8 +56,8 @@ func newBoardCommand() *cobra.Command {
 	// --without lets the board go on after replicas are lost for good, and is off since they may be the only holders of saved ballots. Turn it on
 	// only when their disks cannot be recovered. The gain was not measured. See journal/rejoin.md.
 	flags.IntSliceVar(&without, "without", nil, "go on without the replicas with these `numbers`, which are gone for good")
-	// --resolve-split ends the halt of a split log, and is off since the discarded branch may have receipts. Turn it on only when the status
-	// reports a split. The gain was not measured. See journal/liar-and-partition-split-the-log.md.
+	// --resolve-split ends the halt of a split log, and is off since the discarded branch may have receipts. Turn it on only for a split on a board
+	// of four, or from before an upgrade. The gain was not measured. See journal/liar-and-partition-split-the-log.md.
 	flags.IntVar(&liar, "resolve-split", 0, "choose one branch of a split log, without the replica with this `number`")
 	// --accept-risk ends a wait for parties that will not return, and is off since the board may then go on from a log that lacks saved ballots.
 	// Turn it on for one start, once they have proved unrecoverable. The gain was not measured. See journal/three-lost-disks.md.

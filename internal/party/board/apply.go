@@ -38,6 +38,9 @@ type application struct{ *replica }
 
 // Apply implements consensus.Application.
 func (a application) Apply(ctx context.Context, batches []core.Batch) error {
+	if err := a.notary.WillApply(batches[len(batches)-1].Position); err != nil {
+		return err
+	}
 	started, applier := time.Now(), a.applier(a.state, trustNone)
 	apply := func(entry election.Checked) (election.Outcome, error) { return applier.Apply(ctx, entry) }
 	for len(batches) > 0 {
@@ -70,7 +73,7 @@ func (r *replica) watchSize() (int64, <-chan struct{}) {
 // reach tells the notary and the other tasks how far the state machine has come.
 func (r *replica) reach(now applied, steps ...notary.Step) {
 	r.notary.SetPhase(r.state.Summary().Phase)
-	r.notary.Applied(r.fence(now), steps...)
+	r.notary.Applied(r.place(now), steps...)
 	r.applied.Set(now)
 	r.wakeNotary.Raise()
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"os"
 	"time"
 
 	"hustings/internal/party/board/consensus/core"
@@ -24,6 +23,7 @@ func (r *replica) openNotary(options Options) (*core.Witnessed, error) {
 	config := notary.Config{
 		Quorum: r.quorum, Self: r.self, Keys: signingKeys{record.ManifestKeys{Election: r.e}, r.key},
 		Log: r.store, Start: r.applied.Load().Tree, Split: options.Split, AcceptRisk: options.AcceptRisk,
+		At: r.applied.Load().Position, Save: r.savePledge,
 	}
 	if len(r.e.Replicas) > 1 { // A lone replica is a club's, whose issuer has the same disk.
 		config.Issuers, config.IssuerThreshold = len(r.e.Issuers), r.e.IssuerThreshold
@@ -42,13 +42,16 @@ func (r *replica) openNotary(options Options) (*core.Witnessed, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		r.log.Warn("the saved checkpoint is damaged, and will be written again", "error", err)
 	}
+	if config.Pledge, err = r.loadPledge(); err != nil {
+		return nil, err
+	}
 	r.notary = notary.New(config)
 	if err := r.loadLiars(); err != nil || r.quorum.Witnesses == 0 {
 		return nil, err
 	}
 	return &core.Witnessed{
 		Log: r.notary, HeadsNeeded: config.HeadsNeeded(), MayOmit: r.quorum.MayOmit(), Signers: r.quorum.Signers, Alone: r.quorum.Alone,
-		Split: options.Split, Barred: r.liars.Barred, Term: r.liars.Term,
+		Split: options.Split, Barred: r.liars.Barred, Term: max(r.liars.Term, r.notary.FloorTerm()),
 	}, nil
 }
 
@@ -83,7 +86,7 @@ func (r *replica) carryOut(ctx context.Context, out notary.Output) error {
 		r.joined.Set(out.Ready)
 		r.mesh.Announce()
 		if out.Ready {
-			if err := os.Remove(r.path(damagedLogFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			if err := removeIfThere(r.path(damagedLogFile)); err != nil {
 				return err
 			}
 		}
@@ -93,6 +96,9 @@ func (r *replica) carryOut(ctx context.Context, out notary.Output) error {
 	}
 	if out.News {
 		r.mesh.Announce()
+	}
+	if d := out.Detour; d != nil {
+		r.tasks.Go(func() { r.takeDetour(ctx, *d) })
 	}
 	for _, request := range out.Requests {
 		r.tasks.Go(func() { r.ask(ctx, request) })

@@ -55,7 +55,7 @@ func (r *replica) askIssuer(ctx context.Context, index int) (answer notary.Answe
 func (r *replica) askWitness(ctx context.Context, request notary.Request) (answer notary.Answer) {
 	witness := r.node.Peer(election.Party{Role: election.Mixer, Index: request.Witness})
 	if request.Addition == nil {
-		answer.Head, answer.Err = boardapi.AskHead(ctx, r.e, witness)
+		answer.Memory, answer.Err = boardapi.AskMemory(ctx, r.e, witness)
 	} else {
 		answer.Cosignature, answer.Err = boardapi.AddCheckpoint(ctx, r.e, request.Witness, witness, request.Addition)
 	}
@@ -84,6 +84,15 @@ func (r *replica) fence(now applied) int64 {
 		return outcome.Index + 1
 	}
 	return now.N
+}
+
+// place describes the state machine, which must be at now, to the notary.
+func (r *replica) place(now applied) notary.Place {
+	if r.quorum.Witnesses == 0 {
+		return notary.Place{Position: now.Position}
+	}
+	last := r.state.LastRestart()
+	return notary.Place{Position: now.Position, Epoch: max(core.Epoch(now.Term), uint64(last.Epoch)), Fence: max(r.fence(now), last.Size)}
 }
 
 // dueRestart returns the restart entry if the log still lacks it, or nil.

@@ -67,6 +67,8 @@ const (
 	logFile        = logstore.FileName
 	damagedLogFile = "log.damaged"
 	consensusDir   = "raft"
+	pledgeFile     = "pledge.json"
+	nextLogFile    = "log.next"
 	liarsFile      = "liars.json"
 	setAsidePrefix = "set-aside-"
 )
@@ -121,6 +123,7 @@ type replica struct {
 	key    ed25519.PrivateKey
 	log    *slog.Logger
 	now    func() time.Time
+	rename func(from, to string) error // a test can make it as strict as Windows
 
 	store     *logstore.Store
 	state     *election.State
@@ -169,13 +172,13 @@ func Run(ctx context.Context, n *node.Node, options Options) error {
 }
 
 func (r *replica) serve(ctx context.Context) error {
-	return errors.Join(r.setAsideFor(r.node.Serve(ctx, r.run)), r.store.Close())
+	return r.closeLog(r.node.Serve(ctx, r.run))
 }
 
 func open(n *node.Node, options Options) (*replica, error) {
 	e := n.Election
 	r := &replica{
-		node: n, e: e, self: n.Self.Index, key: n.Key.Signing(), log: n.Log, now: options.Clock,
+		node: n, e: e, self: n.Self.Index, key: n.Key.Signing(), log: n.Log, now: options.Clock, rename: os.Rename,
 		state: election.NewState(e), wakeNotary: wait.NewSignal(),
 		quorum: record.QuorumOf(e), witnessErrors: make([]wait.Value[error], len(e.Mixers)),
 	}
@@ -207,6 +210,9 @@ func (r *replica) path(name string) string { return filepath.Join(r.node.DataDir
 // openLog opens the log. One that is damaged is set aside until the replica has
 // fetched it again from the others.
 func (r *replica) openLog() (err error) {
+	if err := removeIfThere(r.path(nextLogFile)); err != nil {
+		return err
+	}
 	r.knownCommit = max(logstore.HighestIndex(r.path(logFile), r.e.ID), logstore.HighestIndex(r.path(damagedLogFile), r.e.ID))
 	r.store, err = logstore.Open(r.path(logFile), r.e.ID)
 	if errors.Is(err, logstore.ErrDamaged) {

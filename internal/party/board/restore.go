@@ -45,6 +45,9 @@ func (a application) Restore(ctx context.Context, snapshot core.Snapshot, from i
 		}
 		return err
 	}
+	if err := a.notary.WillApply(snapshot.Position); err != nil {
+		return a.fail(err)
+	}
 	signed := have
 	if c, err := a.store.OpenCheckpoint(a.e, snapshot.Descriptor); err == nil {
 		signed = max(have, c.N)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,14 +15,10 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"golang.org/x/mod/sumdb/tlog"
-
 	"hustings/internal/party/board/gossip"
 	"hustings/internal/party/board/health"
-	"hustings/internal/party/board/logstore"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
-	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/server/node"
 	"hustings/internal/server/witness"
 	"hustings/internal/testkit/electiontest"
@@ -30,8 +27,10 @@ import (
 // A witnessNode is a mixer that does nothing but witness.
 type witnessNode struct {
 	net.Listener
-	down  atomic.Bool
-	conns sync.Map
+	down   atomic.Bool
+	conns  sync.Map
+	dir    string
+	reload func() // has it read its folder again
 }
 
 func (c *cluster) newWitness(i int) *witnessNode {
@@ -41,10 +40,18 @@ func (c *cluster) newWitness(i int) *witnessNode {
 			network.Nodes[election.Party{Role: role, Index: i}] = record.Address{Peer: "never dialled"}
 		}
 	}
-	n := node.New(must(node.NewIdentity(c.Election, network, c.Key(election.Mixer, i), election.Mixer)), slog.New(slog.DiscardHandler))
-	w := &witnessNode{Listener: listen()}
-	n.DataDir, n.PeerListener = c.t.TempDir(), w
-	c.check(witness.Mount(n))
+	id := must(node.NewIdentity(c.Election, network, c.Key(election.Mixer, i), election.Mixer))
+	n, w := node.New(id, slog.New(slog.DiscardHandler)), &witnessNode{Listener: listen(), dir: c.t.TempDir()}
+	var current atomic.Pointer[node.Node]
+	w.reload = func() {
+		inner := node.New(id, n.Log)
+		inner.DataDir = w.dir
+		c.check(witness.Mount(inner))
+		current.Store(inner)
+	}
+	w.reload()
+	n.DataDir, n.PeerListener = w.dir, w
+	n.Private.HandleFunc("/witness/", func(out http.ResponseWriter, req *http.Request) { current.Load().Private.ServeHTTP(out, req) })
 	ctx, stop := context.WithCancel(context.Background())
 	done := make(chan error)
 	go func() { done <- n.Serve(ctx) }()
@@ -252,65 +259,4 @@ func TestFourReplicasBeginAnElectionWithoutTheFifth(t *testing.T) {
 	receipts := c.vote(c.newVoters(2), 0)()
 	c.start(4)
 	c.audit(receipts...)
-}
-
-func TestSplitIsResolvedForTheBranchThatMostWitnessesHold(t *testing.T) {
-	t.Parallel()
-	c := openPoll(t, sevenWitnesses, Options{})
-	v := c.newVoters(3)
-	swap := c.swapForTwo()
-	size := int64(len(c.audit()))
-	liar := c.leader()
-	honest := others(liar)
-
-	// The two pairs cannot hear each other. Four witnesses get the first branch, and three the second.
-	c.keepWitnesses(0)
-	c.mu.Lock()
-	c.bridges = []int{liar}
-	c.mu.Unlock()
-	c.partition(honest[:2])
-	c.eventually("the pairs miss each other", func() bool {
-		return !slices.ContainsFunc(honest, func(i int) bool { return len(c.at(i).mesh.Unheard()) != 2 })
-	})
-	swap.Store(&lie{liar, v[0].claim, v[1].claim})
-	c.wantNoAnswer(v[0].claim, liar)
-	c.eventually("both branches are stored", func() bool {
-		return !slices.ContainsFunc(honest, func(i int) bool { return c.at(i).durable.Load().N != size+1 })
-	})
-	c.stop(c.all()...)
-	swap.Store(nil)
-	c.partition()
-	c.keepWitnesses(7)
-	for i, mixer := range c.client.Peers(election.Mixer) {
-		store := must(logstore.OpenReadOnly(filepath.Join(c.replicas[honest[i/4*2]].dir, logFile), c.ID))
-		branch := must(record.ParseNote(c.Election, c.Checkpoint(store.Committed().Tree).Note))
-		branch.Signatures[0] = nil
-		addition := &boardapi.Addition{SignedTree: branch}
-		if head := must(boardapi.AskHead(c.context(), c.Election, mixer)); head != nil && head.N > 0 {
-			addition.Old, addition.Proof = head.N, must(tlog.ProveTree(branch.N, head.N, store))
-		}
-		must(boardapi.AddCheckpoint(c.context(), c.Election, i, mixer, addition))
-		c.check(store.Close())
-	}
-
-	c.start(honest...)
-	c.eventually("the status says what to do", func() bool { return strings.Contains(c.at(honest[0]).reporter.Status().Waiting, "--resolve-split") })
-	c.stop(honest...)
-	c.options.Without, c.options.Split = []int{liar}, true
-	c.start(honest...)
-	for range honest[2:] {
-		var loser int
-		c.eventually("a replica of the second branch yields", func() bool {
-			loser = slices.IndexFunc(honest, func(i int) bool { return c.at(i).life.Err() != nil })
-			return loser >= 0
-		})
-		if err := c.awaitFailure(honest[loser]); loser < 2 || !errors.Is(err, node.ErrRestart) {
-			t.Fatalf("replica %d stopped with %v", honest[loser]+1, err)
-		}
-		c.start(honest[loser])
-	}
-	c.audit(c.vote(v[2:], 0)()...)
-	if got := reasonOf(c.decided(honest[3], v[0].ballot)[0]); got != "" || c.at(honest[3]).state.Slot(0).Claim == 0 {
-		t.Errorf("the first branch's voter got %q", got)
-	}
 }

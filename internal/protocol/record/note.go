@@ -28,22 +28,26 @@ const (
 const (
 	keyIDSize       = 4
 	timestampSize   = 8
-	provisionalLine = "provisional\n"
+	provisionalWord = "provisional"
 )
 
 // A Head is the size and root hash of a log, which replicas sign and witnesses cosign.
 type Head struct {
 	tlog.Tree
 	// Provisional marks a head that is for witnesses alone, and never stands.
-	// Replicas sign such heads after a restart that left one of them out.
 	Provisional bool
+	// Round is one more than the epoch in which a provisional head was signed, or 0 in the notes of earlier releases.
+	// Term and Index say where in the replicated log its tree lies.
+	Round, Term, Index uint64 `json:",omitzero"`
 }
 
 // Body returns the text that is signed.
 func (h Head) Body(e *election.Election) []byte {
 	body := fmt.Appendf(nil, "%s\n%d\n%s\n", Origin(e), h.N, h.Hash)
-	if h.Provisional {
-		body = append(body, provisionalLine...)
+	if h.Provisional && h.Round > 0 {
+		body = fmt.Appendf(body, "%s %d %d %d\n", provisionalWord, h.Round, h.Term, h.Index)
+	} else if h.Provisional {
+		body = append(body, provisionalWord+"\n"...)
 	}
 	return body
 }
@@ -119,6 +123,9 @@ func ParseNote(e *election.Election, note []byte) (*SignedTree, error) {
 	size, _ := strconv.ParseUint(lines[1], 10, 32)
 	s.N, s.Provisional = int64(size), len(lines) > 3 && q.Witnesses > 0
 	s.Hash, _ = tlog.ParseHash(lines[2])
+	if s.Provisional {
+		_, _ = fmt.Sscanf(lines[3], provisionalWord+" %d %d %d", &s.Round, &s.Term, &s.Index)
+	}
 	if string(s.Body(e)) != body+"\n" {
 		return nil, errEncoding
 	}

@@ -44,6 +44,12 @@ func (q Quorum) Stands(s *SignedTree) bool {
 	return !s.Provisional && (signers >= q.Alone || signers >= q.Signers && Count(s.Cosignatures) >= q.Cosigners)
 }
 
+// Backs reports whether a signed tree is a backing: a provisional head with all the signatures that would make a
+// checkpoint stand with witnesses. It counts them, and does not verify them.
+func (q Quorum) Backs(s *SignedTree) bool {
+	return s != nil && s.Round > 0 && s.N > 0 && Count(s.Signatures) >= q.Signers && Count(s.Cosignatures) >= q.Cosigners
+}
+
 // MayOmit reports whether the board may restart while one replica is absent. That is
 // safe if every checkpoint that stands without witnesses was signed by a majority, even
 // when the absent replica is not counted.

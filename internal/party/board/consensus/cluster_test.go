@@ -307,3 +307,6 @@ func (c *cluster) agree(reference *member) {
 		}
 	}
 }
+
+func (*member) Firm(uint64) {}
+func (*member) Retreat()    {}

@@ -13,14 +13,15 @@ const (
 	lateTicks = 3
 	// takeoverTicks is how much longer each further replica waits. Only one should
 	// ask at a time, since a witness cosigns nothing shorter than its head. So the
-	// wait doubles with each round that fails.
+	// wait doubles with each call that fails.
 	takeoverTicks = 30
 	maxDoublings  = 3
-	retryTicks    = 10  // the pause after a round has failed
+	retryTicks    = 10  // the pause after a call has failed
 	refreshTicks  = 100 // between the checkpoints that are sent only to keep the witnesses' heads recent
 	stalledTicks  = 100 // without a checkpoint before the witnesses are asked for their heads
 	askTicks      = 25  // between such questions
-	maxTries      = 3   // how often one round tries a witness whose head has another size than expected
+	finalTicks    = 100 // for which a backed head waits for its final signatures, before a longer one is cosigned
+	maxTries      = 3   // how often one call tries a witness whose head has another size than expected
 )
 
 // A Request is an Addition for a witness, or if that is nil a question for its head.
@@ -34,35 +35,35 @@ type Request struct {
 
 // An Answer is how a Request ended.
 type Answer struct {
-	Cosignature []byte
-	// Head is nil if the witness has none.
-	Head *record.SignedTree
-	Err  error
+	Cosignature     []byte
+	boardapi.Memory // An issuer has only a Head.
+	Err             error
 }
 
-// cosigning is the state of a notary's requests to the witnesses. In a round, it asks
+// cosigning is the state of a notary's requests to the witnesses. In a call, it asks
 // every witness to cosign one tree.
 type cosigning struct {
 	witnesses []witness
 
-	round      *record.SignedTree // the tree that is being cosigned, or was last
-	unfinished *record.SignedTree // a witness's head in this log that does not stand yet
-	announce   bool               // this replica's own round made Notary.witnessed, and its peers have not been told
-	pending    bool               // a tree is waiting to be cosigned
-	waited     int                // ticks for which no other replica has made such a tree stand
-	stalled    int                // ticks for which the replica has not joined, or nothing that it signed has come to stand
-	failures   int                // rounds that have failed since another replica last made a tree stand
-	refreshAt  int
+	asking    *record.SignedTree // the tree that is being cosigned, or was last
+	backedAt  int                // the tick at which Notary.backing came
+	announce  bool               // this replica's own request made a backing or a checkpoint, and its peers have not been told
+	pending   bool               // a tree is waiting to be cosigned
+	waited    int                // ticks for which no other replica has made such a tree stand
+	stalled   int                // ticks for which the replica has not joined, or nothing that it signed has come to stand
+	failures  int                // calls that have failed since another replica last made a tree stand
+	refreshAt int
 
 	longestHead int64 // the size of the longest head that any witness has shown
 }
 
 // A witness holds what the notary knows of one witness.
 type witness struct {
-	size  int64 // of its head
-	known bool  // its head has been seen, and has not moved beyond this log since
+	size   int64 // of its head
+	known  bool  // its head has been seen, and has not moved beyond this log since
+	silent bool  // it did not answer the last question for its head
 	informant
-	// In the current round:
+	// In the current call:
 	tries  int
 	failed bool
 }
@@ -71,39 +72,40 @@ func (n *Notary) tickCosigning() {
 	if n.pending {
 		n.waited++
 	}
-	if n.stalled++; n.joined && n.signed.N <= size(n.standing) {
+	if n.stalled++; n.joined && max(n.signed[0].N, n.signed[1].N) <= size(n.standing) && !n.belowFloor() {
 		n.stalled = 0
 	}
 }
 
-// cosign starts a round if one is due, and makes the requests that are due.
+// cosign starts a call if one is due, and makes the requests that are due.
 func (n *Notary) cosign(leader int) {
 	if len(n.witnesses) == 0 {
 		return
 	}
-	candidate := &n.partial
-	if n.confirmed() < n.fence {
-		candidate = &n.provisional
+	if n.provisional != nil && n.settled(*n.provisional) {
+		n.provisional = nil
 	}
-	if *candidate != nil && n.settled(**candidate) {
-		*candidate = nil
+	var final *record.Head
+	backed := n.backing != nil && n.backing.N > size(n.standing) && n.backing.Round >= n.round()
+	if backed && n.signers(record.Head{Tree: n.backing.Tree}) >= n.cfg.Quorum.Signers {
+		final = &record.Head{Tree: n.backing.Tree}
 	}
-	if n.unfinished != nil && n.settled(n.unfinished.Head) {
-		n.unfinished = nil
-	}
-	n.pending = *candidate != nil || n.unfinished != nil
+	n.pending = n.provisional != nil || final != nil
 	// Replicas take over in order of index, starting at the leader.
 	rank := (n.cfg.Self - max(leader, 0) + len(n.peers)) % len(n.peers)
+	if n.asking != nil && !n.asking.Provisional && !n.settled(n.asking.Head) && n.asking.N != size(n.backing) {
+		n.asking = nil // The witnesses have gone on to a longer head.
+	}
 	switch {
-	case n.round != nil && !n.settled(n.round.Head):
-	case n.standing != nil && leader == n.cfg.Self && n.now >= n.refreshAt:
+	case n.asking != nil && !n.settled(n.asking.Head):
+	case n.standing != nil && leader == n.cfg.Self && n.now >= n.refreshAt && !backed:
 		n.refreshAt = n.now + refreshTicks
 		n.begin(n.standing)
 	case n.waited < lateTicks+rank*takeoverTicks<<min(n.failures, maxDoublings):
-	case *candidate != nil && (*candidate).N >= size(n.unfinished):
-		n.begin(n.collect(candidate, n.cfg.Quorum.Signers))
-	case n.unfinished != nil:
-		n.begin(n.unfinished)
+	case final != nil && (n.provisional == nil || n.now < n.backedAt+finalTicks):
+		n.begin(n.assemble(*final, n.cfg.Quorum.Signers))
+	case !backed || n.now >= n.backedAt+finalTicks:
+		n.begin(n.collect(&n.provisional, n.cfg.Quorum.Signers))
 	}
 	for i := range n.witnesses {
 		n.request(i)
@@ -111,13 +113,13 @@ func (n *Notary) cosign(leader int) {
 	n.askIssuers()
 }
 
-// progressed notes that a checkpoint came to stand without a round by this replica.
+// progressed notes that a checkpoint came to stand without a call by this replica.
 func (n *Notary) progressed() { n.waited, n.failures = 0, 0 }
 
 // settled reports whether a tree has no more need of cosignatures.
 func (n *Notary) settled(c record.Head) bool {
 	if c.Provisional {
-		return c.N <= n.confirmed() || n.confirmed() >= n.fence
+		return c.N <= n.confirmed() || c.Round < n.round()
 	}
 	return n.standing != nil && c.N <= n.standing.N
 }
@@ -126,7 +128,7 @@ func (n *Notary) begin(c *record.SignedTree) {
 	if c == nil {
 		return
 	}
-	n.round = clone(c)
+	n.asking = clone(c)
 	for i := range n.witnesses {
 		n.witnesses[i].tries, n.witnesses[i].failed = 0, false
 	}
@@ -139,40 +141,49 @@ func clone(c *record.SignedTree) *record.SignedTree {
 // request gives an idle witness its next request, if it has one.
 func (n *Notary) request(i int) {
 	w := &n.witnesses[i]
-	due := n.round != nil && !w.failed && w.tries < maxTries
+	due := n.asking != nil && !w.failed && w.tries < maxTries
 	switch {
 	case w.busy:
 	case n.now >= w.askAt && (!w.known || !due && (n.surveying() || n.stalled >= stalledTicks)):
 		w.busy = true
 		n.out.Requests = append(n.out.Requests, Request{Witness: i, survey: n.survey})
 	case !due:
-	case !w.known || w.size > n.round.N:
+	case (!w.known || w.size > n.asking.N) && (!n.asking.Provisional || w.tries > 0):
 		n.fail(w)
 	default:
+		if !w.known || w.size > n.asking.N {
+			w.size, w.known = 0, true // In a new round it builds on an earlier tree, and will say which.
+		}
 		w.busy, w.tries = true, w.tries+1
-		addition := &boardapi.Addition{Old: w.size, Proof: n.prove(n.round.N, w.size), SignedTree: clone(n.round)}
+		addition := &boardapi.Addition{Old: w.size, Proof: n.prove(n.asking.N, w.size), SignedTree: clone(n.asking)}
+		if !n.cfg.Quorum.Stands(n.asking) {
+			addition.Backing = n.backing
+		}
 		n.out.Requests = append(n.out.Requests, Request{Witness: i, Addition: addition})
 	}
 }
 
 func (n *Notary) needed() int {
-	if n.round.Provisional {
+	if n.asking.Provisional {
 		return n.cfg.HeadsNeeded()
 	}
 	return n.cfg.Quorum.Cosigners
 }
 
-// fail gives up on one witness in this round, and on the round if too few are left.
+// fail gives up on one witness in this call, and on the call if too few are left.
 func (n *Notary) fail(w *witness) {
 	w.failed = true
 	left := 0
 	for i, other := range n.witnesses {
-		if !other.failed || n.round.Cosignatures[i] != nil {
+		if !other.failed || n.asking.Cosignatures[i] != nil {
 			left++
 		}
 	}
-	if left < n.needed() && !n.settled(n.round.Head) {
-		n.round, n.unfinished, n.waited, n.failures = nil, nil, -retryTicks, n.failures+1
+	if left < n.needed() && !n.settled(n.asking.Head) {
+		if !n.asking.Provisional {
+			n.backedAt = n.now - finalTicks
+		}
+		n.asking, n.waited, n.failures = nil, -retryTicks, n.failures+1
 	}
 }
 
@@ -193,9 +204,9 @@ func (n *Notary) Answer(r Request, a Answer) {
 	if moved {
 		w.size, w.known = old.Size, old.Size <= n.tip().N
 	} else if a.Err == nil {
-		w.size = r.Addition.N
+		w.size, w.silent = r.Addition.N, false
 	}
-	switch c := n.round; {
+	switch c := n.asking; {
 	case c == nil || c.Head != r.Addition.Head || moved && w.tries < maxTries:
 	case a.Err != nil || !n.settled(c.Head) && !n.cfg.Keys.Cosigned(r.Witness, c.Head, a.Cosignature):
 		n.fail(w)
@@ -204,40 +215,49 @@ func (n *Notary) Answer(r Request, a Answer) {
 	default:
 		w.tries, c.Cosignatures[r.Witness] = maxTries, a.Cosignature
 		if record.Count(c.Cosignatures) >= n.needed() {
-			n.confirm(clone(c), true)
+			n.confirm(clone(c))
 		}
 	}
 }
 
 // confirm notes a tree of this log that has enough cosignatures.
-func (n *Notary) confirm(c *record.SignedTree, own bool) {
-	n.witnessed, n.announce, n.out.News = c, own, true
-	if !c.Provisional {
+func (n *Notary) confirm(c *record.SignedTree) {
+	if n.announce, n.out.News = true, true; c.Provisional {
+		n.takeBacking(c)
+	} else {
 		n.learn(c)
 	}
 }
 
 func (n *Notary) takeHead(w *witness, r Request, a Answer) {
-	head := a.Head
+	head, final := a.Head, a.Final
+	w.silent = a.Err != nil
 	if r.survey == n.survey {
 		w.asked, w.askAt = true, n.now+askTicks
 	}
-	if a.Err != nil || head != nil && !n.wellSigned(head) {
+	if a.Err != nil || head != nil && !n.wellSigned(head) || final != nil && final != head && !n.wellSigned(final) {
 		return
 	}
 	w.size, w.known, n.longestHead = size(head), true, max(n.longestHead, size(head))
-	extended := head == nil || n.extends(head.Tree)
-	w.answered = r.survey == n.survey
-	w.extended = extended && w.answered
-	switch {
-	case head == nil:
-	case n.cfg.Quorum.Stands(head):
-		n.learn(head)
-	case extended && !n.settled(head.Head) && head.N > size(n.unfinished):
-		// The replica that began to have this head cosigned may be gone, and so may some
-		// of its signers. This replica finishes the round with the signatures in the head.
-		n.unfinished = head
+	if final != nil && n.cfg.Quorum.Stands(final) {
+		n.learn(final)
 	}
+	n.takeBacking(a.Backing)
+	// A backing of a later round shows that the witness's checkpoint is either dead or within this log.
+	overruled := a.Backing != nil && n.backing != nil && n.backing.Round > a.Backing.Round
+	w.answered = r.survey == n.survey
+	w.extended = w.answered && (final == nil || overruled || n.extends(final.Tree))
+}
+
+// unwitnessed reports whether too few witnesses answer to cosign anything.
+func (n *Notary) unwitnessed() bool {
+	left := len(n.witnesses)
+	for _, w := range n.witnesses {
+		if w.silent {
+			left--
+		}
+	}
+	return left < n.cfg.HeadsNeeded()
 }
 
 // Stalled reports whether the replica has been waiting to join, or for a checkpoint, for a while.
@@ -247,7 +267,7 @@ func (n *Notary) Stalled() bool {
 	return n.stalled >= stalledTicks
 }
 
-// BlockingWitnesses lists the witnesses that failed in the last round, or whose head a waiting
+// BlockingWitnesses lists the witnesses that failed in the last call, or whose head a waiting
 // replica does not extend. It returns nil if the other witnesses are enough.
 func (n *Notary) BlockingWitnesses() (witnesses []int) {
 	n.mu.Lock()

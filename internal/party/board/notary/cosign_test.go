@@ -18,9 +18,13 @@ func (cosigningKeys) Cosigned(_ int, _ record.Head, cosignature []byte) bool {
 func TestABadCosignatureDoesNotCount(t *testing.T) {
 	for liars, wantCheckpoint := range map[int]bool{2: true, 3: false} {
 		n := New(Config{Quorum: record.NewQuorum(5, 3, 7), Keys: cosigningKeys{fakeKeys{new(int)}}})
-		n.Applied(0, Step{Tree: tlog.Tree{N: 1}})
+		n.Applied(Place{}, Step{Tree: tlog.Tree{N: 1}})
 		says(n, 1, 1, 0)
 		says(n, 2, 1, 0)
+		for replica := 1; replica <= 2; replica++ {
+			head := record.Head{Tree: tlog.Tree{N: 1}, Provisional: true, Round: 1}
+			n.Hear(replica, News{Signatures: []Signature{{Head: head, Bytes: fakeSignature(replica, head)}}})
+		}
 		var served *record.SignedTree
 		for tick := 0; tick < 100 && served == nil; tick++ {
 			n.Tick()

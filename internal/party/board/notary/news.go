@@ -1,6 +1,7 @@
 package notary
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"slices"
 
@@ -18,7 +19,7 @@ type News struct {
 	Offers   []Offer `json:",omitempty"`
 }
 
-// An Offer is a standing checkpoint, or a provisional head with its cosignatures.
+// An Offer is a standing checkpoint, or a backing.
 type Offer struct {
 	record.SignedTree
 	// AtTree lets a peer whose log is shorter tell lagging from diverging. AtStanding lets one that diverges tell a lost branch from a fork.
@@ -35,18 +36,22 @@ func (p Prefix) of(c *record.SignedTree) bool {
 	return tlog.CheckTree(p.Proof, c.N, c.Hash, p.N, p.Hash) == nil
 }
 
-// prefixOf returns the standing log at a size, or nothing if that is not a shorter one.
-func (n *Notary) prefixOf(size int64) Prefix {
-	if size <= 0 || size >= n.standing.N {
-		return Prefix{}
+// offer returns a tree of this log, with its prefixes at a peer's sizes.
+func (n *Notary) offer(c *record.SignedTree, p *peer) Offer {
+	prefix := func(size int64) Prefix {
+		if size <= 0 || size >= c.N {
+			return Prefix{}
+		}
+		return Prefix{n.prefix(size), n.prove(c.N, size)}
 	}
-	return Prefix{n.prefix(size), n.prove(n.standing.N, size)}
+	return Offer{*c, prefix(p.tree.N), prefix(p.standing)}
 }
 
 // A peer is what a notary has heard from another replica.
 type peer struct {
-	signatures []Signature // in rising order
-	heardUntil int         // the tick until which tree counts as current
+	signatures [2][]Signature // of each kind, in rising order
+	detourAt   int            // the tick before which it is not asked for a detour
+	heardUntil int            // the tick until which tree counts as current
 	tree       tlog.Tree
 	standing   int64
 }
@@ -58,21 +63,23 @@ func (n *Notary) hears(p *peer) bool { return n.now < p.heardUntil }
 func (n *Notary) News(full bool) (all []News) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if full {
-		n.unsent = max(n.unsent, 1)
-	}
 	signatures := slices.Clone(n.own[max(0, len(n.own)-n.unsent):])
+	for _, last := range n.signed {
+		if s := n.signatureOn(n.cfg.Self, last); full && s != nil {
+			signatures = append(signatures, *s)
+		}
+	}
 	for _, p := range n.peers {
 		news := News{Signatures: signatures, Tree: n.tip(), Standing: size(n.standing)}
-		if w := n.witnessed; w != nil && w.N >= size(n.standing) && (n.announce || full && w.Provisional) {
-			news.Offers = append(news.Offers, Offer{SignedTree: *w})
+		if b := n.backing; size(b) > size(n.standing) && full {
+			news.Offers = append(news.Offers, n.offer(b, &p))
+		} else if size(b) > size(n.standing) && n.announce {
+			news.Offers = append(news.Offers, Offer{SignedTree: *b})
 		}
-		if best := n.best(); full && best != nil {
-			offer := Offer{SignedTree: *best}
-			if best == n.standing {
-				offer.AtTree, offer.AtStanding = n.prefixOf(p.tree.N), n.prefixOf(p.standing)
-			}
-			news.Offers = append(news.Offers, offer)
+		if best := n.best(); full && best != nil && best == n.standing {
+			news.Offers = append(news.Offers, n.offer(best, &p))
+		} else if best != nil && (full || n.announce) {
+			news.Offers = append(news.Offers, Offer{SignedTree: *best})
 		}
 		all = append(all, news)
 	}
@@ -87,39 +94,40 @@ func (n *Notary) Hear(replica int, news News) {
 	p := &n.peers[replica]
 	p.heardUntil, p.tree, p.standing = n.now+silentTicks, news.Tree, news.Standing
 	for _, s := range lastOf(news.Signatures) { // Consensus waits for this lock, and no honest peer sends more.
-		if len(s.Bytes) > ed25519.SignatureSize {
+		if len(s.Bytes) > ed25519.SignatureSize || !s.Provisional && s.Head != (record.Head{Tree: s.Tree}) {
 			continue
 		}
 		s.verified = false
 		p.add(s)
+		n.second(s.Head)
 		n.tally(s.Head)
 	}
 	if n.cfg.Quorum.Witnesses == 0 {
 		return // There a longer checkpoint means lost entries, and a peer's may only be ahead.
 	}
 	for _, offer := range news.Offers[:min(2, len(news.Offers))] {
-		n.consider(offer)
+		n.consider(replica, offer)
 	}
 }
 
 // consider takes in an offer, unless it is already known or is not properly signed.
-func (n *Notary) consider(offer Offer) {
+func (n *Notary) consider(from int, offer Offer) {
 	c, q := &offer.SignedTree, n.cfg.Quorum
 	if c.Provisional {
-		if c.N > n.confirmed() && record.Count(c.Cosignatures) >= n.cfg.HeadsNeeded() && n.extends(c.Tree) && n.wellSigned(c) {
-			n.confirm(c, false)
+		if n.takeBacking(c) {
+			n.waited = 0
 		}
+		n.considerDetour(from, offer)
 		return
 	}
 	if c.N <= size(n.standing) && n.standing != nil && n.extends(c.Tree) || !q.Stands(c) || !n.wellSigned(c) {
 		return
 	}
-	conflicts := func(p Prefix) bool { return p.N <= n.tip().N && !n.extends(p.Tree) && p.of(c) }
-	if base := offer.AtStanding; base.N <= size(n.standing) && conflicts(base) {
+	if base := offer.AtStanding; base.N <= size(n.standing) && n.conflicts(base, c) {
 		n.noteFork()
 		return
 	}
-	if conflicts(offer.AtTree) || c.N <= n.tip().N && !n.extends(c.Tree) {
+	if n.elsewhere(offer) {
 		n.contradicted(c, offer.AtStanding.N == size(n.standing) && offer.AtStanding.of(c))
 		return
 	}
@@ -129,10 +137,34 @@ func (n *Notary) consider(offer Offer) {
 	n.learn(c)
 }
 
+// conflicts reports whether a prefix of an offered tree shows that to be on another branch.
+func (n *Notary) conflicts(p Prefix, c *record.SignedTree) bool {
+	return p.N <= n.tip().N && !n.extends(p.Tree) && p.of(c)
+}
+
+// elsewhere reports whether an offer is shown to be on another branch.
+func (n *Notary) elsewhere(o Offer) bool {
+	return n.conflicts(o.AtTree, &o.SignedTree) || o.N <= n.tip().N && !n.extends(o.Tree)
+}
+
+// takeBacking notes a backing if it is within the log and later than the last, and reports whether it was.
+func (n *Notary) takeBacking(c *record.SignedTree) bool {
+	q := n.cfg.Quorum
+	q.Cosigners = n.cfg.HeadsNeeded()
+	if !q.Backs(c) || n.backing != nil && cmp.Or(cmp.Compare(c.Round, n.backing.Round), cmp.Compare(c.N, n.backing.N)) <= 0 || !n.extends(c.Tree) || !n.wellSigned(c) {
+		return false
+	}
+	fenced := !n.pastFence()
+	if n.backing, n.backedAt = c, n.now; fenced && n.pastFence() {
+		n.stalled = 0 // Only now can anything come to stand.
+	}
+	return true
+}
+
 // wellSigned reports whether a quorum of replicas signed a tree, and all its signatures are good.
 func (n *Notary) wellSigned(c *record.SignedTree) bool {
 	q := n.cfg.Quorum
-	return len(c.Signatures) == q.Replicas && len(c.Cosignatures) == q.Witnesses &&
+	return (c.Provisional && c.Round > 0 || c.Round|c.Term|c.Index == 0) && len(c.Signatures) == q.Replicas && len(c.Cosignatures) == q.Witnesses &&
 		record.Count(c.Signatures) >= q.Signers && c.Verify(n.cfg.Keys) == nil
 }
 

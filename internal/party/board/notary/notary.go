@@ -5,7 +5,7 @@
 //
 // Its rules hold whatever a leader does to the order of entries:
 //  1. It signs only the replica's own log, once that is durable and the replica
-//     has joined. That log only grows, so one data folder never signs two branches.
+//     has joined. That log only grows, so one log file never signs two branches.
 //  2. It signs nothing while it knows of a standing checkpoint beyond its log.
 //  3. If a standing checkpoint contradicts its log, it stops with a [SetAside].
 //     The next start is given that checkpoint, and so signs only what extends it.
@@ -13,6 +13,8 @@
 //  4. In a new epoch it signs only provisional heads, until witnesses have
 //     cosigned one that holds the epoch's restart entry. From then on they refuse
 //     any older checkpoint that the restart dropped and that is still on its way.
+//  5. It signs as a checkpoint only what enough replicas agree on, or the witnesses have backed (pledge.go).
+//     It can therefore leave a branch that a liar and a partition have put it on, and stop with a [Rewind] (leave.go).
 //
 // Without witnesses, as in version 1, only the first two apply.
 //
@@ -81,6 +83,10 @@ type Config struct {
 	// Log reads the hashes of the replica's log, which begins as Start.
 	Log   tlog.HashReader
 	Start tlog.Tree
+	At    core.Position // of Start
+	// Pledge is the last that was given to Save, which returns once it is on disk.
+	Pledge Pledge
+	Save   func(Pledge) error
 	// Saved is a standing checkpoint from an earlier start, or nil.
 	Saved *record.SignedTree
 	// Split says that the operators have asked to resolve a split.
@@ -118,6 +124,8 @@ type Output struct {
 	News bool
 	// Requests are for witnesses. Each needs one call of [Notary.Answer], however it ends.
 	Requests []Request
+	// Detour, if not nil, is to be fetched.
+	Detour *Detour
 	// Err, if not nil, means that the replica must stop.
 	Err error
 }
@@ -126,24 +134,24 @@ type Output struct {
 type Notary struct {
 	cfg Config
 
-	mu  sync.Mutex
-	out Output
-	now int // ticks
+	saving sync.Mutex // is held by whoever may change the pledge, and taken before mu
+	mu     sync.Mutex
+	out    Output
+	now    int // ticks
 
-	steps  []Step // in rising order, and never empty
-	fence  int64  // the size that witnesses must have cosigned in this epoch
-	signed record.Head
-	own    []Signature // the latest signatures that this replica has made, oldest first
-	unsent int         // how many of them were made since the last call of News
-	peers  []peer      // indexed by replica; this replica's own element holds only signatures
+	steps    []Step         // in rising order, and never empty
+	signed   [2]record.Head // the last of each kind
+	seconded Step           // see second
+	own      []Signature    // the latest signatures that this replica has made, oldest first
+	unsent   int            // how many of them were made since the last call of News
+	peers    []peer         // indexed by replica; this replica's own element holds only signatures
 	// These are the longest heads that have enough signatures for a purpose, or nil.
 	complete    *record.Head // to stand without witnesses
-	partial     *record.Head // to be cosigned
 	provisional *record.Head // to be cosigned as provisional
 
 	// These are all within this replica's log.
 	standing     *record.SignedTree // the longest standing checkpoint
-	witnessed    *record.SignedTree // the latest tree that enough witnesses cosigned, provisional or not
+	backing      *record.SignedTree // the latest provisional head that enough witnesses cosigned
 	served       *record.SignedTree // the last checkpoint that Advance gave out
 	lastStanding Step               // the last step that a standing checkpoint covered
 	// These standing checkpoints are longer than the log, or nil.
@@ -161,13 +169,16 @@ type Notary struct {
 
 	cosigning
 	inquiry
+	pledging
+	leaving
 }
 
 // New returns the notary of a replica that has not joined. The caller must call
-// Applied, if only to give the fence, before it calls Advance.
+// Applied, if only to give the place, before it calls Advance.
 func New(cfg Config) *Notary {
 	n := &Notary{cfg: cfg, steps: []Step{{Tree: cfg.Start}}, peers: make([]peer, cfg.Quorum.Replicas)}
-	n.signed.N, n.fence = -1, Unfenced
+	n.signed[0].N, n.signed[1].N, n.place.Fence = -1, -1, Unfenced
+	n.loadPledge(cfg.Pledge)
 	n.witnesses, n.issuers = make([]witness, cfg.Quorum.Witnesses), make([]informant, cfg.Issuers)
 	if cfg.Saved != nil {
 		n.learn(cfg.Saved)
@@ -175,13 +186,13 @@ func New(cfg Config) *Notary {
 	return n
 }
 
-// Applied notes the log's growth. The fence is 0 in the first epoch. In a later
-// one it is the log's size just after that epoch's restart entry, or Unfenced.
-// A log that can take no restart entry, such as a finished one, is its own fence.
-func (n *Notary) Applied(fence int64, steps ...Step) {
+// Applied notes the log's growth.
+func (n *Notary) Applied(place Place, steps ...Step) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.fence = fence
+	if n.place = place; n.pledge.Signed == 0 { // It has no pledge yet, and may have signed all of its log.
+		n.pledge.Signed, n.pledge.Locked = n.round(), n.round()
+	}
 	for _, s := range steps {
 		if last := &n.steps[len(n.steps)-1]; s.N > last.N {
 			n.steps = lastOf(append(n.steps, s))
@@ -222,12 +233,17 @@ func (n *Notary) Tick() {
 // Advance does all that has become possible, and returns what is left to the driver.
 // The log's first durable entries are on disk.
 func (n *Notary) Advance(consensus core.Status, durable int64) Output {
+	n.saving.Lock()
+	defer n.saving.Unlock()
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if joined := consensus.Phase == core.Joined; joined != n.joined {
 		n.joined, n.joinedSize, n.mustReach = joined, n.tip().N, size(n.longest)
 	}
 	n.stopIfStranded()
+	if n.out.Err == nil {
+		n.leaveBranch()
+	}
 	if n.out.Err == nil {
 		n.sign(durable)
 		n.gather()
@@ -237,7 +253,7 @@ func (n *Notary) Advance(consensus core.Status, durable int64) Output {
 	n.out = Output{Err: out.Err}
 	// A replica in a new epoch is ready even if it lacks a known checkpoint. The epoch may have
 	// dropped that checkpoint, which shows only once the replica has helped to add the restart entry.
-	out.Ready = n.joined && (n.tip().N >= n.mustReach || n.fence == Unfenced) && n.rival == nil && n.forked == 0 && out.Err == nil
+	out.Ready = n.joined && (n.tip().N >= n.mustReach && !n.outgrown() || n.place.Fence == Unfenced) && n.rival == nil && n.forked == 0 && out.Err == nil
 	if out.Ready && n.standing != n.served && n.standing.N >= n.joinedSize {
 		n.served, out.Checkpoint = n.standing, n.standing
 	}
@@ -315,8 +331,20 @@ func (n *Notary) best() *record.SignedTree {
 // behind reports whether a standing checkpoint is known that the log does not extend.
 func (n *Notary) behind() bool { return n.longest != nil || n.rival != nil || n.forked > 0 }
 
+func (n *Notary) stranded() bool { return n.next != nil && n.now-n.nextAt >= stalledTicks }
+
+// outgrown reports whether a standing checkpoint has been beyond this log for a while, and beyond that of every peer in reach.
+func (n *Notary) outgrown() bool {
+	return n.stranded() && !slices.ContainsFunc(n.peers, func(p peer) bool { return n.hears(&p) && p.tree.N >= n.next.N })
+}
+
 // confirmed is the size up to which this log stands, or was cosigned as provisional.
-func (n *Notary) confirmed() int64 { return max(size(n.standing), size(n.witnessed)) }
+func (n *Notary) confirmed() int64 {
+	if n.backing != nil && n.backing.Round >= n.round() {
+		return max(size(n.standing), n.backing.N)
+	}
+	return size(n.standing)
+}
 
 func (n *Notary) tip() tlog.Tree { return n.steps[len(n.steps)-1].Tree }
 
@@ -325,8 +353,8 @@ func (n *Notary) State() core.LogState {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return core.LogState{
-		Tree: n.tip(), Behind: n.behind(), Standing: size(n.best()), Provisional: n.fence != Unfenced && n.confirmed() < n.fence,
-		Stalled: n.stalled >= stalledTicks, Stranded: n.next != nil && n.now-n.nextAt >= stalledTicks,
+		Tree: n.tip(), Behind: n.behind(), Standing: size(n.best()), Provisional: n.place.Fence != Unfenced && !n.pastFence(),
+		Stalled: n.stalled >= stalledTicks, Stranded: n.stranded(), Unwitnessed: n.unwitnessed(),
 		Settled: n.lastStanding.Position.Index, Certified: max(size(n.best()), n.longestHead),
 	}
 }

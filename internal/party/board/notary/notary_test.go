@@ -35,7 +35,7 @@ func (k fakeKeys) Signed(replica int, h record.Head, signature []byte) bool {
 func newNotary(q record.Quorum, verified *int) *Notary {
 	zeros := tlog.HashReaderFunc(func(indexes []int64) ([]tlog.Hash, error) { return make([]tlog.Hash, len(indexes)), nil })
 	n := New(Config{Quorum: q, Keys: fakeKeys{verified}, Log: zeros})
-	n.Applied(0)
+	n.Applied(Place{})
 	n.Advance(joined(0))
 	return n
 }
@@ -59,7 +59,7 @@ func TestCheckpointIsTheLongestWithAQuorum(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"apply": func(*rapid.T) {
 				applied++
-				n.Applied(0, Step{Tree: tlog.Tree{N: applied}})
+				n.Applied(Place{}, Step{Tree: tlog.Tree{N: applied}})
 			},
 			"sync": func(t *rapid.T) { synced[0] = rapid.Int64Range(synced[0], applied).Draw(t, "size") },
 			"hear": func(t *rapid.T) {
@@ -91,7 +91,7 @@ func TestCheckpointIsTheLongestWithAQuorum(t *testing.T) {
 
 func TestWithoutWitnessesAMajorityOnAnotherLogStopsTheReplica(t *testing.T) {
 	n := newNotary(record.NewQuorum(5, 3, 0), new(int))
-	n.Applied(0, Step{Tree: tlog.Tree{N: 7}})
+	n.Applied(Place{}, Step{Tree: tlog.Tree{N: 7}})
 	for replica := 1; replica <= 3; replica++ {
 		says(n, replica, 7, 1)
 	}
@@ -110,7 +110,7 @@ func TestWithoutWitnessesAReplicaThatLagsGoesOn(t *testing.T) {
 	if err := n.Advance(joined(0)).Err; err != nil {
 		t.Fatal(err)
 	}
-	n.Applied(0, Step{Tree: ahead.Tree})
+	n.Applied(Place{}, Step{Tree: ahead.Tree})
 	if out := n.Advance(joined(7)); out.Err != nil || out.Checkpoint == nil || out.Checkpoint.N != 7 {
 		t.Errorf("having caught up, it gives %+v", out)
 	}
@@ -131,7 +131,7 @@ func FuzzNews(f *testing.F) {
 		}
 		n := newNotary(record.NewQuorum(5, 3, 7), new(int))
 		n.cfg.Keys = onlyOwnKey{}
-		n.Applied(0, Step{Tree: tlog.Tree{N: 9}, Position: core.Position{Index: 1}})
+		n.Applied(Place{}, Step{Tree: tlog.Tree{N: 9}, Position: core.Position{Index: 1}})
 		n.Hear(1, news)
 		n.News(true)
 		n.OnOtherBranches()

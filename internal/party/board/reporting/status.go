@@ -105,7 +105,7 @@ func (r *Reporter) boardWaits(cluster core.Status) (string, []election.Owed) {
 	case !r.Replayed():
 		return "This replica is reading its log.", health.OwedByReplicas("read its log", []int{r.Node.Self.Index})
 	case otherBranches != nil && r.Notary.Stalled():
-		return splitAdvice(cluster.Barred), append(health.OwedByReplicas("hold the same log as this replica", otherBranches), witnesses...)
+		return splitAdvice, append(health.OwedByReplicas("hold the same log as this replica", otherBranches), witnesses...)
 	case cluster.Doubt == core.Outgrown:
 		return "The log was once longer than any running replica's, so going on could lose saved ballots. " +
 			"Start a replica that holds the missing entries, or one from a copy of such a data folder.", append(health.OwedByReplicas(comeBack, absent), witnesses...)
@@ -125,15 +125,7 @@ func (r *Reporter) boardWaits(cluster core.Status) (string, []election.Owed) {
 	return "", nil
 }
 
-// splitAdvice names a replica only if it is known to have lied.
-func splitAdvice(barred []int) string {
-	liar := "find the replica to leave out as the runbook says, stop it"
-	if len(barred) == 1 {
-		liar = "stop " + health.Replica(barred[0]).String() + ", which lied"
-	}
-	return "The log has split, and neither branch stands. If that lasts for a minute, " + liar +
-		", and restart each other replica with --resolve-split and that one's number."
-}
+const splitAdvice = "The log has split, and neither branch stands. The replicas choose one by themselves, once all but one of them and enough mixers can be reached."
 
 // electionWaits says what must happen next in a phase, and who must do it.
 func (r *Reporter) electionWaits(s election.Summary, mix verifier.Status) (string, []election.Owed) {

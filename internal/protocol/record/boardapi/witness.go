@@ -26,7 +26,7 @@ const (
 const (
 	maxProofLines = 63
 	// MaxAdditionSize is above the size of any add-checkpoint request.
-	MaxAdditionSize = record.MaxCheckpointSize + 4<<10
+	MaxAdditionSize = 2*record.MaxCheckpointSize + 4<<10
 	// SizeType is the content type of an answer that gives a witness's size.
 	SizeType = "text/x.tlog.size"
 )
@@ -37,10 +37,14 @@ type Addition struct {
 	Old   int64
 	Proof tlog.TreeProof
 	*record.SignedTree
+	// Backing is the latest provisional head that the asker knows enough witnesses to have cosigned, or nil.
+	Backing *record.SignedTree
 }
 
 // Text returns the body of the request.
-func (a *Addition) Text(e *election.Election) []byte { return append(a.preamble(), a.Note(e)...) }
+func (a *Addition) Text(e *election.Election) []byte {
+	return append(a.preamble(), joinNotes(e, a.SignedTree, a.Backing)...)
+}
 
 func (a *Addition) preamble() []byte {
 	text := fmt.Appendf(nil, "old %d\n", a.Old)
@@ -64,9 +68,12 @@ func ParseAddition(e *election.Election, text []byte) (*Addition, error) {
 	if !bytes.HasPrefix(text, a.preamble()) {
 		return nil, errors.New("the old size or the consistency proof is malformed")
 	}
-	var err error
-	if a.SignedTree, err = record.ParseNote(e, note); err != nil {
+	notes, err := splitNotes(e, note, 2)
+	if err != nil {
 		return nil, fmt.Errorf("the checkpoint: %w", err)
+	}
+	if a.SignedTree = notes[0]; len(notes) > 1 {
+		a.Backing = notes[1]
 	}
 	return a, nil
 }

@@ -17,7 +17,7 @@ type firstOfFive struct {
 }
 
 func newFirstOfFive(t *testing.T) firstOfFive {
-	c, err := New(Config{Replicas: 5, Witnessed: &Witnessed{Log: emptyLog{}}, Rand: rand.New(rand.NewPCG(1, 0))}, nil)
+	c, err := New(Config{Replicas: 5, Witnessed: &Witnessed{Log: emptyLog{}, Signers: 3, Alone: 4}, Rand: rand.New(rand.NewPCG(1, 0))}, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -104,6 +104,7 @@ func TestThreeOfFiveGoOnOnlyAfterASecondOrWithoutABarredLiar(t *testing.T) {
 			t.Fatal("three went on at once")
 		}
 		then(c)
+		c.now += firmTicks
 		if c.agree(); c.agreed != 1 {
 			t.Errorf("three do not go on once %s", name)
 		}
@@ -202,3 +203,6 @@ func TestTermsInQuickSuccessionDoubleTheTimerOnce(t *testing.T) {
 		t.Errorf("%d terms count, after one has had its time", c.timer.terms)
 	}
 }
+
+func (emptyLog) Firm(uint64) {}
+func (emptyLog) Retreat()    {}

@@ -18,11 +18,8 @@ import (
 //     longest such prefix by bisection, in which the others answer its questions.
 //   - Witnesses may have cosigned. So the winner must extend enough of their heads.
 
-// resolving reports whether the exchange leaves out the liar, as the operators say or because it is barred.
-func (c *Core) resolving() bool {
-	omitted := c.omission()
-	return c.cfg.Witnessed.Split || omitted != Nobody && c.barred(omitted)
-}
+// resolving reports whether the operators have asked for this. A board of five needs it only for a split that an earlier release left.
+func (c *Core) resolving() bool { return c.cfg.Witnessed.Split }
 
 func (c *Core) restartSearch() {
 	c.own.SharedSize, c.own.Searched, c.own.Question = 0, false, tlog.Tree{}
@@ -91,17 +88,6 @@ func (c *Core) leaveLosingBranch(participants []participant) {
 	})
 	loses := func(m participant) bool { return !winner.Of[m.id].Extends && !m.Of[winner.id].Extends }
 	goesFirst := func(m participant) bool { return loses(m) && m.support() < winner.support() }
-	// Until the winner stands, the liar may still have the witnesses cosign a branch that two have signed. So unless
-	// the operators have accepted that risk, one replica keeps it. The others can go on with one apart.
-	if losers := those(participants, loses); !c.cfg.Witnessed.Split && len(losers) > 0 {
-		within := func(m participant) int {
-			return len(those(losers, func(other participant) bool { return m.Of[other.id].Extends }))
-		}
-		keeper := slices.MaxFunc(losers, func(a, b participant) int { return cmp.Or(cmp.Compare(within(a), within(b)), cmp.Compare(a.id, b.id)) })
-		if participants = those(participants, func(m participant) bool { return m.id != keeper.id }); keeper.id == c.cfg.Self {
-			return
-		}
-	}
 	if self := participants[0]; winner.Behind || winner.Heads < uint64(c.cfg.Witnessed.HeadsNeeded) || !loses(self) || !goesFirst(self) && slices.ContainsFunc(participants, goesFirst) {
 		return
 	}

@@ -144,35 +144,6 @@ func TestWitnessedReplicasGoOnAfterAnUpgrade(t *testing.T) {
 	})
 }
 
-// The liar may complete the losing branch's checkpoint at the very moment when the others leave it.
-func TestWitnessedFourResolveASplitOnceTheLiarIsBarred(t *testing.T) {
-	for name, late := range map[string]bool{"at once": false, "though the loser then comes to stand": true} {
-		t.Run(name, func(t *testing.T) {
-			witnessed(t, func(w *world) {
-				w.corrupt(w.leader())
-				others := w.others(w.liar)
-				w.split(others[:2], others[2:])
-				heads := map[int]record.Head{}
-				for _, id := range others {
-					heads[id], w.replica(id).disk.barred = w.latestHead(w.replica(id)), []int{w.liar.id}
-				}
-				w.keepWitnesses(7)
-				for _, id := range others {
-					w.replica(id).start()
-				}
-				if late {
-					w.runUntil(time.Minute, func() bool { return w.setAsides > 0 })
-					loser := slices.IndexFunc(w.replicas, func(r *replica) bool { return r.stale })
-					w.submit(heads[loser], w.witnesses...)
-				}
-				if !w.progressWithin(30 * time.Second) {
-					w.failf("voting did not resume")
-				}
-			})
-		})
-	}
-}
-
 func TestWitnessedABranchThatStandsAfterItWasSetAsideIsPutBack(t *testing.T) {
 	witnessed(t, func(w *world) {
 		w.corrupt(w.leader())
@@ -186,7 +157,7 @@ func TestWitnessedABranchThatStandsAfterItWasSetAsideIsPutBack(t *testing.T) {
 		w.resolveSplit()
 		w.runUntil(time.Minute, func() bool { return w.setAsides == 2 })
 		losers := slices.DeleteFunc(others, func(id int) bool { return !w.replica(id).stale })
-		w.submit(heads[losers[0]], w.witnesses...)
+		w.plant(heads[losers[0]], w.witnesses...)
 		w.nothingStands()
 		for _, id := range losers {
 			r := w.replica(id)

@@ -8,11 +8,13 @@ import (
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/mod/sumdb/tlog"
 
 	"hustings/internal/party/board/consensus/core"
 	"hustings/internal/party/board/consensus/wire"
 	"hustings/internal/party/board/notary"
 	"hustings/internal/protocol/record"
+	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/rehearsal/forger"
 )
 
@@ -218,8 +220,8 @@ func (w *world) isSplit() bool {
 		logs = append(logs, w.liar.applied) // The others cannot restart without it.
 	}
 	for _, m := range w.witnesses {
-		if m.head != nil {
-			logs = append(logs, w.logs[m.head.Tree])
+		if m.Head != nil {
+			logs = append(logs, w.logs[m.Head.Tree])
 		}
 	}
 	return slices.ContainsFunc(logs, func(a *state) bool { return slices.ContainsFunc(logs, a.conflicts) })
@@ -249,9 +251,9 @@ func (w *world) freeWitnesses() {
 		return cmp.Compare(w.againstUnlessLiar(a), w.againstUnlessLiar(b))
 	})
 	for _, m := range w.witnesses {
-		if w.against(best) > len(w.witnesses)/2 && m.head != nil && !best.applied.extends(m.head.Tree) {
+		if w.against(best) > len(w.witnesses)/2 && m.Head != nil && !best.applied.extends(m.Head.Tree) {
 			w.logf("witness %d deletes its head", m.id)
-			m.head, m.stale = nil, true
+			m.Memory, m.stale = boardapi.Memory{}, true
 		}
 	}
 }
@@ -267,19 +269,55 @@ func (w *world) againstUnlessLiar(r *replica) int {
 // against counts the witnesses whose heads a replica's log does not extend.
 func (w *world) against(r *replica) (count int) {
 	for _, m := range w.witnesses {
-		if m.head != nil && !r.applied.extends(m.head.Tree) {
+		if m.Head != nil && !r.applied.extends(m.Head.Tree) {
 			count++
 		}
 	}
 	return count
 }
 
-// latestHead returns the last head that a replica has signed.
+// latestHead returns the last head that a replica has signed, of either kind.
 func (w *world) latestHead(r *replica) record.Head {
+	return w.lastSigned(r, func(record.Head) bool { return true })
+}
+
+func (w *world) latestCheckpoint(r *replica) record.Head {
+	return w.lastSigned(r, func(h record.Head) bool { return !h.Provisional })
+}
+
+func (w *world) lastProvisional(r *replica) record.Head {
+	return w.lastSigned(r, func(h record.Head) bool { return h.Provisional })
+}
+
+func (w *world) lastSigned(r *replica, wanted func(record.Head) bool) record.Head {
 	for _, h := range slices.Backward(w.heads) {
-		if w.signed[h].replicas&(1<<r.id) != 0 {
+		if w.signed[h].replicas&(1<<r.id) != 0 && wanted(h) {
 			return h
 		}
 	}
 	return record.Head{}
+}
+
+// showBacking has the liar offer some replicas any backing that could be put together, with the proofs that each needs.
+func (w *world) showBacking() {
+	backed := slices.DeleteFunc(slices.Clone(w.heads), func(h record.Head) bool { return !h.Provisional || !w.quorum().Backs(w.assemble(h)) })
+	if len(backed) == 0 {
+		return
+	}
+	h := pick(w, backed[pick(w, 0, max(0, len(backed)-3)):]...)
+	for _, id := range w.others(w.liar)[:1+w.rand.IntN(len(w.replicas)-1)] {
+		w.offer(h, w.replica(id))
+	}
+}
+
+func (w *world) offer(h record.Head, to *replica) {
+	log := w.logs[h.Tree]
+	prefix := func(size int64) notary.Prefix {
+		if size <= 0 || size >= h.N {
+			return notary.Prefix{}
+		}
+		return notary.Prefix{Tree: tlog.Tree{N: size, Hash: must(tlog.TreeHash(size, log))}, Proof: must(tlog.ProveTree(h.N, size, log))}
+	}
+	offer := notary.Offer{SignedTree: *w.assemble(h), AtTree: prefix(to.applied.tree.N), AtStanding: prefix(to.notary.State().Standing)}
+	w.liar.tell(to, notary.News{Offers: []notary.Offer{offer}})
 }

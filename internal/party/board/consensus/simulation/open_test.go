@@ -1,37 +1,16 @@
 package simulation
 
 import (
-	"slices"
 	"testing"
 	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"hustings/internal/party/board/consensus/wire"
 	"hustings/internal/testkit/bugtest"
 )
 
 // These tests show bugs that are still open.
-
-// The liar reaches both pairs while they cannot hear each other, and gives each branch to some of the witnesses.
-func TestWitnessedALiarAndAPartitionLeaveNoSplit(t *testing.T) {
-	bugtest.Expect(t, "journal/liar-and-partition-split-the-log.md", "voting did not resume")
-	witnessed(t, func(w *world) {
-		w.corrupt(w.leader())
-		others := w.others(w.liar)
-		w.keepWitnesses(0)
-		w.liar.lies.withholds = true
-		w.linkOnlyByLiar(others[:2])
-		w.run(2 * time.Second)
-		w.liar.lies.misled = others[:2]
-		w.runLoaded(time.Second)
-		w.liar.crash()
-		w.keepWitnesses(7)
-		w.submit(w.latestHead(w.replica(others[0])), w.witnesses[:4]...)
-		w.submit(w.latestHead(w.replica(others[2])), w.witnesses[4:]...)
-		if w.partition(); !w.progressWithin(longestHalt) {
-			w.failf("voting did not resume")
-		}
-	})
-}
 
 // A replica that has fetched towards a false goal may have overwritten what it acknowledged, so it counts as restarted.
 func TestWitnessedThreeGoOnThoughALiarHadGivenOneAFalseGoal(t *testing.T) {
@@ -48,32 +27,6 @@ func TestWitnessedThreeGoOnThoughALiarHadGivenOneAFalseGoal(t *testing.T) {
 	})
 }
 
-// cutOff reports whether an honest replica has heard nothing from another honest one for a second of its own clock.
-func (r *replica) cutOff() bool {
-	return r.lies == nil && r.w.liar != nil && slices.ContainsFunc(r.w.replicas, func(peer *replica) bool {
-		return peer != r && peer.lies == nil && r.w.now-r.heardAt[peer.id] >= 100*r.tick
-	})
-}
-
-// splitInPartition reports whether the logs of two honest replicas part at a batch that one of them applied while it was cut off.
-func (w *world) splitInPartition() bool {
-	for _, a := range w.honest() {
-		for _, b := range w.honest() {
-			if !a.applied.conflicts(b.applied) {
-				continue
-			}
-			first := a.applied
-			for !b.applied.extends(first.parent.tree) {
-				first = first.parent
-			}
-			if first.inPartition {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 // When the stale replica returns, it could ask every replica and witness, and none has signed what it has forgotten.
 func TestWitnessedALiarBesideAStaleReplicaCannotForkTheLog(t *testing.T) {
 	bugtest.Expect(t, "journal/two-bad-replicas.md", "fork: both")
@@ -82,18 +35,21 @@ func TestWitnessedALiarBesideAStaleReplicaCannotForkTheLog(t *testing.T) {
 		stale, kept, pair := w.replica(p.others[0]), p.others[1], p.others[2:]
 		old, base := stale.backUp(), p.ends[kept]
 		w.keepWitnesses(0)
-		w.linkOnlyByLiar(p.others[:2])
-		w.run(1500 * ms)
-		p.give(p.batch("first branch"), kept)
-		p.order(p.batch("first branch"), stale.id)
+		oldTerm, entries := p.term, p.batch("first branch")
+		p.give(entries, kept, pair[0])
+		p.order(entries, stale.id)
 		w.run(200 * ms)
-		first := w.latestHead(stale)
+		first, provisional := w.latestCheckpoint(stale), w.lastProvisional(stale)
 		if w.signed[first] != (signers{replicas: 1 << stale.id}) {
 			w.failf("another has signed %v", w.logs[first.Tree])
 		}
 
 		stale.replaceDisk(old)
 		w.linkOnlyByLiar([]int{kept})
+		p.served = nil
+		w.run(1500 * ms)
+		p.ends[pair[0]] = base
+		p.nextTerm(pair...)
 		stale.start()
 		second := p.batch("second branch")
 		p.order(second, pair...)
@@ -102,12 +58,16 @@ func TestWitnessedALiarBesideAStaleReplicaCannotForkTheLog(t *testing.T) {
 		p.admit(stale.id, p.ends[stale.id])
 		p.send(&wire.FetchReply{Goal: p.ends[stale.id].Position, Prev: base, Entries: second}, stale.id)
 		w.run(100 * ms)
+		p.served = append(p.served, stale.id)
 		p.give(nil, stale.id)
 		w.run(time.Second)
 
-		p.order(nil, kept)
-		w.run(200 * ms)
+		p.send(&wire.Raft{Kind: pb.MsgApp, Term: oldTerm, At: p.ends[kept], Commit: p.ends[kept].Index}, kept)
 		w.keepWitnesses(7)
+		w.run(200 * ms)
+		w.submit(provisional, w.witnesses...)
+		w.offer(provisional, w.replica(kept))
+		w.run(100 * ms)
 		w.submit(first, w.witnesses...)
 	})
 }

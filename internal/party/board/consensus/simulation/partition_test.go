@@ -6,11 +6,11 @@ import (
 )
 
 // The network parts the honest replicas again and again while the liar reaches them all, and the witnesses hear mostly the liar.
-func TestRandomLiesInPartitions(t *testing.T) {
+func TestRandomLiesInPartitionsLeaveNoSplit(t *testing.T) {
 	eachSeed(t, 10, func(w *world) {
 		w.randomizeMachines()
 		w.corrupt(pick(w, w.replicas...))
-		w.liars.witnesses = 1 << w.rand.IntN(len(w.witnesses))
+		w.liars.witnesses = pick[uint](w, 1, 3) << w.rand.IntN(len(w.witnesses)-1)
 		w.startAll()
 		w.progress()
 		stop := w.load(150 * ms)
@@ -20,7 +20,7 @@ func TestRandomLiesInPartitions(t *testing.T) {
 		stop()
 		w.partition()
 		w.startAll()
-		w.recover()
+		w.recover(1)
 	})
 }
 
@@ -45,12 +45,143 @@ func (w *world) lieInPartition() {
 		w.run(w.upTo(time.Second))
 	}
 	for range w.rand.IntN(6) {
-		w.submit(w.latestHead(w.replica(pick(w, others...))), w.someWitnesses()...)
-		w.replayHead()
+		w.submit(pick(w, w.lastProvisional, w.latestCheckpoint)(w.replica(pick(w, others...))), w.someWitnesses()...)
+		pick(w, w.replayHead, w.showBacking)()
 		w.run(w.upTo(300 * ms))
 	}
+	w.after(w.upTo(6*time.Second), w.showBacking)
 	w.startAll()
 	pick(w, func() {}, func() {}, w.crashOne, w.crashSeveral)()
 	w.partition(others[:w.rand.IntN(2)]...)
 	w.run(w.upTo(6 * time.Second))
+}
+
+// splitInPairs has the liar give each of two pairs a branch while they cannot hear each other or the witnesses, and stop.
+func (w *world) splitInPairs() (first, second *replica) {
+	p := w.takeOverLeader()
+	w.keepWitnesses(0)
+	w.linkOnlyByLiar(p.others[:2])
+	w.run(1500 * ms)
+	p.order(p.batch("first branch"), p.others[:2]...)
+	p.order(p.batch("second branch"), p.others[2:]...)
+	if w.run(300 * ms); !w.isSplit() {
+		w.failf("the log has not split")
+	}
+	w.puppet = nil
+	w.keepWitnesses(7)
+	for _, r := range w.replicas {
+		r.isolated = true
+	}
+	return w.replica(p.others[0]), w.replica(p.others[2])
+}
+
+// back has some witnesses cosign a replica's provisional head, and the liar show that to some replicas.
+func (w *world) back(signer *replica, witnesses []*mixer, shown ...*replica) {
+	h := w.lastProvisional(signer)
+	w.submit(h, witnesses...)
+	for _, r := range shown {
+		w.offer(h, r)
+	}
+	w.run(time.Second)
+}
+
+func (w *world) healsWithoutOperators() {
+	if w.partition(); !w.progressWithin(longestHalt) {
+		w.failf("voting did not resume")
+	}
+}
+
+func TestWitnessedALiarAndAPartitionLeaveNoSplit(t *testing.T) {
+	for name, script := range map[string]func(w *world, first, second *replica){
+		"the witnesses have seen neither branch": func(*world, *replica, *replica) {},
+		"four witnesses against three": func(w *world, first, second *replica) {
+			w.back(first, w.witnesses[:4])
+			w.back(second, w.witnesses[4:])
+		},
+		"and then the power fails": func(w *world, first, second *replica) {
+			w.back(first, w.witnesses[:4])
+			w.back(second, w.witnesses[4:])
+			for _, r := range w.honest() {
+				r.restart()
+			}
+		},
+		"one branch is backed, and only the liar knows": func(w *world, first, _ *replica) {
+			w.back(first, w.witnesses)
+		},
+		"one branch stands, and only the liar knows": func(w *world, first, second *replica) {
+			w.back(second, w.witnesses[5:])
+			w.back(first, w.witnesses[:5], first)
+			if w.submit(w.latestCheckpoint(first), w.witnesses...); w.standing.tree != first.applied.tree {
+				w.failf("%v does not stand", first.applied)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			witnessed(t, func(w *world) {
+				first, second := w.splitInPairs()
+				script(w, first, second)
+				w.healsWithoutOperators()
+			})
+		})
+	}
+}
+
+// splitAfterFirm has one pair sign a checkpoint that four held. The partition then begins, and the other pair gets another branch.
+func (w *world) splitAfterFirm() (firm, other *replica) {
+	p := w.takeOverLeader()
+	w.keepWitnesses(0)
+	base, entries := p.ends[p.others[2]], p.batch("firm branch")
+	p.give(entries, p.others[2])
+	p.order(entries, p.others[:2]...)
+	w.run(200 * ms)
+	w.linkOnlyByLiar(p.others[:2])
+	p.served, p.ends[p.others[2]] = nil, base
+	w.run(1500 * ms)
+	p.nextTerm(p.others[2:]...)
+	p.order(p.batch("other branch"), p.others[2:]...)
+	firm, other = w.replica(p.others[0]), w.replica(p.others[2])
+	if w.run(500 * ms); !w.isSplit() || w.latestCheckpoint(firm).Tree != firm.applied.tree {
+		w.failf("the first pair has not signed a branch of its own")
+	}
+	w.puppet = nil
+	w.keepWitnesses(7)
+	for _, r := range w.replicas {
+		r.isolated = true
+	}
+	return firm, other
+}
+
+// Both pairs have then signed a checkpoint, so neither may simply retreat.
+func TestWitnessedAPairLeavesAFirmBranchForABackedOne(t *testing.T) {
+	witnessed(t, func(w *world) {
+		firm, other := w.splitAfterFirm()
+		w.submit(w.latestCheckpoint(firm), w.witnesses[5:]...)
+		w.back(other, w.witnesses[:5], other)
+		w.liars.witnesses = 3 // Two of the five fall silent.
+		if w.healsWithoutOperators(); w.detours != 2 {
+			w.failf("%d replicas made a detour", w.detours)
+		}
+	})
+}
+
+// The third has restored the log at a later position than the other two, and nothing more is proposed.
+func TestWitnessedThreeSignTheLastEntryThoughOneHasRestoredIt(t *testing.T) {
+	witnessed(t, func(w *world) {
+		leader := w.leader()
+		rest := w.others(leader)
+		w.partition(rest[0])
+		w.runLoaded(2 * time.Second)
+		w.keepWitnesses(0)
+		w.replica(rest[1]).kill()
+		w.run(1500 * ms)
+		w.runLoaded(100 * ms)
+		leader.handle(leader.core, func() { _ = leader.core.Propose([]byte{0}) })
+		w.run(100 * ms)
+		w.replica(rest[2]).kill()
+		w.partition()
+		w.keepWitnesses(7)
+		if w.run(10 * time.Second); w.restores == 0 || w.standing.tree != leader.applied.tree {
+			w.failf("%v stands of %v, after %d restores", w.standing, leader.applied, w.restores)
+		}
+	})
 }

@@ -49,7 +49,7 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"never leave Raft for an exchange", "rejoin.go", "return able < c.cfg.majority()", "return able < 0"},
 	{"serve a fetch from any log", "catchup.go", "case !c.log.contains(f.Goal) && c.log.base().Index < f.Goal.Index,", "case c.log.last().Index < f.Goal.Index,"},
 	{"say Joined before applying", "application.go", "c.handed >= c.goal.Index ||", "true ||"},
-	{"sign before the log is stored", inNotary + "sign.go", "n.stepsUpTo(durable)", "len(n.steps)"},
+	{"sign before the log is stored", inNotary + "sign.go", "	may := func(end int) bool {", "	durable = n.tip().N\n	may := func(end int) bool {"},
 
 	// The numbers are those of the rules in docs/replication.md.
 	{"1: cosign without a proof", inWitness + "rule.go", "head.N, head.Hash) != nil:", "head.N, head.Hash) != nil && false:"},
@@ -57,9 +57,9 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"2: stand with three replicas", inRecord + "quorum.go", "replicas+2-signers", "replicas+1-signers"},
 	{"2: stand with four witnesses", inRecord + "quorum.go", "2*witnesses/3 + 1", "witnesses/2 + 1"},
 	{"2: take an offer that does not stand", inNotary + "news.go", " || !q.Stands(c)", " || q.Replicas < 0"},
-	{"3: move to whatever is longest", inWitness + "rule.go", "case q.Stands(a.SignedTree):", "case a.N > head.N:"},
-	{"3: move back to an old checkpoint", inWitness + "rule.go", "case a.Old > a.N:", "case q.Stands(a.SignedTree):\n		return nil\n	case a.Old > a.N:"},
-	{"3: stay on a branch that has lost", inWitness + "rule.go", "case q.Stands(a.SignedTree):", "case false:"},
+	{"3: move to whatever is longest", inWitness + "rule.go", "	case stands:\n		// If", "	case stands || a.N > head.N:\n		// If"},
+	{"3: move back to an old checkpoint", inWitness + "rule.go", "case a.Old > a.N:", "case stands:\n		return nil\n	case a.Old > a.N:"},
+	{"3: stay on a branch that has lost", inWitness + "rule.go", "	case stands:\n		// If", "	case false:\n		// If"},
 	{"4: restart without asking the witnesses", "exchange.go", "(!dropsEntries || c.witnessesAccept(m))", "true"},
 	{"4: restart five without asking anyone", "vouch.go", "if !c.mostRestarted(participants) {", "if true {"},
 	{"4: restart though the witnesses are silent", inNotary + "survey.go", "ready := s.Complete", "ready := true\n	backers = need\n	s.Extended = max(s.Extended, min(need, possible))"},
@@ -70,17 +70,17 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"4: never go back into Raft", "rejoin.go", "c.whole = c.whole || c.raft != nil", "c.whole = false"},
 	{"4: wait for silent witnesses for good", "exchange.go", " && !c.gaveUpIn(anyTurn)", ""},
 	{"4: wait for a replica that stays in Raft", "exchange.go", "c.participants(c.omission()) == nil {", "false {"},
-	{"4: stay in Raft on a log that is too short", "turns.go", " || log.Stranded", ""},
+	{"4: stay in Raft on a log that is too short", "turns.go", " || c.signedLog().Stranded", ""},
 	{"8: wait for two that get no entries", "agree.go", " && c.starved < silentTicks", ""},
 	{"8: lead on from a log that two have left", "agree.go", "c.count(leftIt) >= 2", "c.count(leftIt) >= 9"},
 	{"4: go back into Raft after a restart", "rejoin.go", "c.own.Waiting && c.whole &&", "c.own.Waiting &&"},
-	{"5: give up a log that stands", inNotary + "news.go", "base.N <= size(n.standing) && conflicts(base) {", "conflicts(base) {\n		n.stop(&SetAside{c})"},
+	{"5: give up a log that stands", inNotary + "news.go", "base.N <= size(n.standing) && n.conflicts(base, c) {", "n.conflicts(base, c) {\n		n.stop(&SetAside{c})"},
 	{"4: believe one replica that the logs agree", "exchange.go", "return onOneBranch(within) &&", "return"},
 	{"4: choose a Raft log that drops signed entries", "exchange.go", "return m.Of[l.id].Contains", "return true"},
 	{"4: wait for one that is alone on its branch", "exchange.go", "oneApart := c.takesTurns()", "oneApart := false"},
 	{"4: restart in the same epoch", "exchange.go", "if dropsEntries || c.newEpoch(best.Last.Term, term) {", "if dropsEntries && c.cfg.Witnessed == nil {"},
 	{"4: go on in the terms of a dropped epoch", "exchange.go", " || c.newEpoch(best.Last.Term, term) {", " {"},
-	{"4: sign without a provisional head", inNotary + "sign.go", "provisional := n.confirmed() < n.fence", "provisional := false"},
+	{"4: sign without a provisional head", inNotary + "sign.go", " && n.pastFence() && n.pledge.Locked >= n.round() {", " {"},
 	{"4: never restart with four", inRecord + "quorum.go", "return q.Witnesses > 0 && q.Alone >", "return q.Witnesses < 0 && q.Alone >"},
 	{"5: keep a contradicted log", inNotary + "notary.go", "		n.stop(&SetAside{c})\n", ""},
 	{"5: set aside on a peer's word", inNotary + "news.go", "|| !q.Stands(c) || !n.wellSigned(c) {", "|| !q.Stands(c) {"},
@@ -123,11 +123,23 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"memory: take any number of fetched entries", "catchup.go", "c.exceeds(c.maxUnagreed(), c.agreed, at, r.Entries, g.Term)", "false"},
 	{"9: keep to a goal under a later leader", "catchup.go", "if outdated ||", "if outdated && false ||"},
 	{"9: take turns alone", "turns.go", " || len(c.peers) == 0 {", " {"},
-	{"9: leave one out though nothing stands", "turns.go", " && c.signedLog().Stalled {", " && false {"},
+	{"9: leave one out though nothing stands", "turns.go", " && c.watch.barren >= resendTicks {", " && false {"},
 	{"9: never take turns", "turns.go", "	if c.exchangePossible() {", "	if t.leftOut = Nobody; false {"},
 	{"9: take a turn on one replica's word", "turns.go", "reachedBy(2, 0,", "reachedBy(1, 0,"},
 	{"9: leave a replica out for good", "turns.go", "t.worked, t.leftOut = true, Nobody", "t.worked = true"},
 	{"10: heed the suspect in elections", "belief.go", "from == c.suspect()", "false"},
+	{"11: sign whatever three agree on", inNotary + "pledge.go", "len(n.witnesses) == 0 || to.Index <= n.firm", "true || to.Index <= n.firm"},
+	{"11: forget the pledge", inNotary + "pledge.go", "p.Bound != nil && !n.extends(p.Bound.Tree)", "true"},
+	{"11: never retreat", "exchange.go", "			c.cfg.Witnessed.Log.Retreat()\n", ""},
+	{"11: never sign what is backed", inNotary + "pledge.go", "	if n.backing != nil {\n		bind(", "	if n.backing != nil && false {\n		bind("},
+	{"11: never make a detour", inNotary + "news.go", "		n.considerDetour(from, offer)\n", ""},
+	{"11: make a detour to any backing", inNotary + "leave.go", "c.Round >= n.pledge.Locked && (n.backing == nil || c.Round >= n.backing.Round) &&", ""},
+	{"11: sign a second branch in one round", inNotary + "sign.go", " && !n.belowFloor()", ""},
+	{"11: keep to a position of one's own", inNotary + "news.go", "		n.second(s.Head)\n", ""},
+	{"11: wait for one that was passed over", "agree.go", "p.passedOver == p.now.Tree || ", ""},
+	{"11: cosign a checkpoint with no backing", inWitness + "rule.go", "if !stands && (", "if false && ("},
+	{"11: leave a checkpoint for any later round", inWitness + "rule.go", "base = m.Final", "base = nil"},
+	{"11: keep to a provisional head in a later round", inWitness + "rule.go", "case a.Round == round:", "case a.Round >= round:"},
 }
 
 // This is quick enough to run with the other tests.
@@ -163,7 +175,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			bug, name := planttest.Bug{File: filepath.Join("..", "core", bug.file), Right: bug.right, Wrong: bug.wrong}, bug.name
-			searches := []string{"-run RandomFaults .", "-skip Random|Planted|Replays|PowerCutAt .", fmt.Sprint("-run RandomFaults . -seeds ", *seeds), fmt.Sprint("-run RandomFaults . -liar -seeds ", *seeds)}
+			searches := []string{"-run RandomFaults .", "../../notary ../../../../server/witness", "-skip Random|Planted|Replays|PowerCutAt .", fmt.Sprint("-run RandomFaults . -seeds ", *seeds), fmt.Sprint("-run RandomFaults . -liar -seeds ", *seeds)}
 			if catch, found := known[name]; found {
 				searches = slices.Insert(searches, 0, catch)
 			}
@@ -172,7 +184,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				if !caught {
 					continue
 				}
-				catch := "-run ^" + string(regexp.MustCompile(`--- FAIL: (\w+)`).FindSubmatch(output)[1]) + "$ ."
+				catch := "-run ^" + string(regexp.MustCompile(`--- FAIL: (\w+)`).FindSubmatch(output)[1]) + "$ " + folder(search)
 				if seed := regexp.MustCompile(`-first \d+ -seeds 1( -liar)?`).Find(output); seed != nil {
 					catch += " " + string(seed)
 				}
@@ -188,4 +200,12 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			t.Error("no test caught the bug")
 		})
 	}
+}
+
+// folder returns the packages that a search tests.
+func folder(search string) string {
+	if at := strings.Index(search, "../"); at >= 0 {
+		return search[at:]
+	}
+	return "."
 }

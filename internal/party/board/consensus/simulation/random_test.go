@@ -43,13 +43,13 @@ func TestRandomFaults(t *testing.T) {
 				}
 				mu.Lock()
 				entries, terms, epochs = entries+int(w.standing.tree.N), terms+len(w.leaders), epochs+w.epochs()
-				total = totals{total.restores + w.restores, total.setAsides + w.setAsides, total.splits + w.splits, total.halts + w.halts}
+				total = totals{total.restores + w.restores, total.setAsides + w.setAsides, total.splits + w.splits, total.halts + w.halts, total.retreats + w.retreats, total.detours + w.detours}
 				mu.Unlock()
 			}
 		})
 	}
 	wg.Wait()
-	if uint64(total.splits+total.halts) > 1+*seeds/500 {
+	if uint64(total.splits+total.halts) > *seeds/500 {
 		t.Errorf("more than one seed in 500 needed the operators")
 	}
 	t.Logf("%d standing entries, %d leaders, %d new epochs, %+v", entries, terms, epochs, total)
@@ -136,7 +136,7 @@ func (w *world) runRandomFaults() {
 	}
 	if w.liar != nil {
 		mix = append(mix, w.lie, w.misbehave)
-		faults = append(faults, w.cutIntoPairs, w.ignoreSome, w.playPuppet)
+		faults = append(faults, w.cutIntoPairs, w.ignoreSome, w.playPuppet, w.showBacking)
 	}
 	if w.witnesses != nil && w.chance(0.1) {
 		w.after(w.upTo(20*time.Second), func() { w.finishing = true })
@@ -153,7 +153,7 @@ func (w *world) runRandomFaults() {
 		r := pick(w, w.replicas...)
 		r.backups = append(r.backups, r.backUp())
 		for _, m := range w.witnesses {
-			m.backups = append(m.backups, m.head)
+			m.backups = append(m.backups, m.Memory)
 		}
 		if w.chance(0.15) {
 			w.partition()
@@ -163,13 +163,12 @@ func (w *world) runRandomFaults() {
 	w.partition()
 	w.messageFaults, w.afterEvent = 0, nil
 	w.startAll()
-	w.recover()
+	w.recover(0)
 }
 
-// recover demands progress from the honest replicas, whatever the liar does now.
-// The operators may step in only where nothing is promised: on a small board with a liar, after two lost disks,
-// or after a lie in a partition, which is a bug that open_test.go shows.
-func (w *world) recover() {
+// recover demands progress from the honest replicas, whatever the liar does now. Those spared may take the promised 80 s.
+// The operators may step in only where nothing is promised: on a small board with a liar.
+func (w *world) recover(spared int) {
 	if w.liar != nil && len(w.replicas) >= 5 {
 		*w.liar.lies = w.forgeries(pick(w, lies{}, lies{censors: true}, lies{onlyReports: true, withholds: true}, lies{withholds: true, falsifiesReports: true},
 			lies{ignores: w.others(w.liar)[:2], mute: w.chance(0.5), withholds: true}))
@@ -180,7 +179,6 @@ func (w *world) recover() {
 		*w.liar.lies = lies{}
 	}
 	// A liar that forges messages, or chooses whom it serves, can keep one honest replica out for a while.
-	spared := 0
 	if w.liar != nil && (w.liar.lies.forges != nil || w.liar.lies.ignores != nil) {
 		spared = 1
 	}
@@ -199,8 +197,8 @@ func (w *world) recover() {
 	if w.liar != nil && !slices.ContainsFunc(w.honest(), func(r *replica) bool { return r.applied.extends(w.standing.tree) }) {
 		w.failf("no honest replica holds %v, which stands", w.standing)
 	}
-	if w.liar != nil && len(w.replicas) >= 5 && !w.splitInPartition() {
-		w.failf("a lie has split replicas that heard one another")
+	if len(w.replicas) >= 5 {
+		w.failf("the log has split, and the operators are needed")
 	}
 	// Half of the witnesses and a quorum of them must have a good one in common.
 	if q := w.quorum(); w.badWitnesses() >= (q.Witnesses+1)/2+q.Cosigners-q.Witnesses {
@@ -238,12 +236,14 @@ func (w *world) strandCheckpoint() {
 	side := append(w.others(leader)[:len(w.replicas)/2], leader.id)
 	w.rand.Shuffle(len(side), func(i, j int) { side[i], side[j] = side[j], side[i] })
 	w.partition(side...)
-	backups, seen := map[int]disk{}, w.chance(0.3)
+	backups, seen := map[int]disk{}, w.chance(0.7)
+	w.checkpointsLost = w.chance(0.6)
 	for _, id := range side {
 		backups[id], w.replica(id).isolated = w.replica(id).backUp(), !seen
 	}
 	w.run(w.upTo(time.Second))
-	head := w.latestHead(w.replica(side[0]))
+	head := pick(w, w.latestHead, w.latestCheckpoint)(w.replica(side[0]))
+	w.checkpointsLost = false
 	w.partition(side[0])
 	w.replica(side[0]).isolated = true
 	for _, r := range w.replicas {
@@ -401,7 +401,7 @@ func (w *world) loseData() {
 		from := w.rand.IntN(len(now.records) + 1)
 		holed := slices.Concat(now.records[:from], now.records[from+w.rand.IntN(len(now.records)-from+1):])
 		with := func(records []core.Record, stored *state) disk {
-			return disk{records, stored, now.checkpoint, now.barred, now.term}
+			return disk{records, stored, now.checkpoint, now.barred, now.term, now.pledge}
 		}
 		r.replaceDisk(pick(w, w.emptyDisk(), w.emptyDisk(), old, old,
 			with(holed, now.stored), with(old.records, now.stored), with(now.records, old.stored), with(now.records, w.empty)))

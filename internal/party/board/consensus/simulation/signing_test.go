@@ -100,6 +100,10 @@ func (r *replica) startNotary() *core.Witnessed {
 	w := r.w
 	cfg := notary.Config{Quorum: w.quorum(), Self: r.id, Keys: keys{w, r}, Log: r, Start: r.applied.tree, Saved: r.disk.checkpoint, Split: r.split}
 	cfg.AcceptRisk, cfg.Issuers, cfg.IssuerThreshold = r.acceptsRisk || r.without != nil, issuers, 3
+	cfg.At, cfg.Pledge, cfg.Save = r.applied.batch.Position, r.disk.pledge, func(p notary.Pledge) error {
+		r.disk.pledge = p
+		return nil
+	}
 	r.notary, r.ticks = notary.New(cfg), 0
 	r.notify()
 	if w.witnesses == nil {
@@ -107,7 +111,7 @@ func (r *replica) startNotary() *core.Witnessed {
 	}
 	return &core.Witnessed{
 		Log: r.notary, HeadsNeeded: cfg.HeadsNeeded(), MayOmit: cfg.Quorum.MayOmit(), Split: r.split, Signers: cfg.Quorum.Signers, Alone: cfg.Quorum.Alone,
-		Barred: r.disk.barred, Term: r.disk.term,
+		Barred: r.disk.barred, Term: max(r.disk.term, r.notary.FloorTerm()),
 	}
 }
 
@@ -120,7 +124,7 @@ func (r *replica) notify(steps ...notary.Step) {
 		phase = election.Unstarted
 	}
 	r.notary.SetPhase(phase)
-	r.notary.Applied(r.applied.fence, steps...)
+	r.notary.Applied(r.applied.place(r.w), steps...)
 }
 
 func (r *replica) tickNotary() {
@@ -154,6 +158,12 @@ func (r *replica) advance() error {
 	}
 	if out.News {
 		r.sendNews(false)
+	}
+	if d := out.Detour; d != nil {
+		r.later(w.upTo(500*ms), func() {
+			from := w.replica(d.From)
+			r.notary.Fetched(from.core != nil && !w.cut[[2]int{from.id, r.id}] && (from.lies != nil && !from.lies.censors || from.applied.extends(d.Tree)))
+		})
 	}
 	for _, request := range out.Requests {
 		r.ask(request)
@@ -194,6 +204,24 @@ func (r *replica) stop(err error) {
 	kept := r.applied
 	r.stoppedBy = err
 	r.crash()
+	if rewind, ok := errors.AsType[*notary.Rewind](err); ok {
+		if rewind.Detour {
+			kept, r.disk.records = w.logs[rewind.To.Tree], nil
+		}
+		for kept.parent != nil && (kept.tree.N > rewind.To.N || kept.parent.tree == rewind.To.Tree) {
+			kept = kept.parent
+		}
+		if kept.batch.Position != rewind.To.Position {
+			kept = w.next(kept, core.Batch{Position: rewind.To.Position})
+		}
+		w.logf("replica %d rewinds from %v to %v; detour: %v", r.id, r.applied, kept, rewind.Detour)
+		r.disk.stored, r.stale, w.oneOrder = kept, true, false
+		if w.retreats++; rewind.Detour {
+			w.detours++
+		}
+		w.after(w.upTo(300*time.Millisecond), r.start)
+		return
+	}
 	if !contradicted && !lost {
 		if !r.mayStop && r.lies == nil {
 			w.failf("replica %d stopped: %v", r.id, err)

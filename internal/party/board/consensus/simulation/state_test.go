@@ -3,12 +3,15 @@ package simulation
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"golang.org/x/mod/sumdb/tlog"
 
 	"hustings/internal/party/board/consensus/core"
+	"hustings/internal/party/board/consensus/wire"
 	"hustings/internal/party/board/notary"
+	"hustings/internal/protocol/election"
 )
 
 // lastEntry ends the log, as the result does.
@@ -25,8 +28,7 @@ type state struct {
 	hashes   []tlog.Hash
 	final    bool
 	fence    int64
-	// inPartition says that an honest replica was handed the batch while it could not hear another.
-	inPartition bool
+	restart  election.LastRestart
 }
 
 func (s *state) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
@@ -53,11 +55,14 @@ func (w *world) next(s *state, b core.Batch) *state {
 			return child
 		}
 	}
-	child := &state{parent: s, batch: b, batches: s.batches + 1, tree: s.tree, hashes: slices.Clip(s.hashes), final: s.final}
-	if entry := string(b.Data); len(entry) > 1 && !s.final && s.sizeAfter(entry) == 0 {
+	child := &state{parent: s, batch: b, batches: s.batches + 1, tree: s.tree, hashes: slices.Clip(s.hashes), final: s.final, restart: s.restart}
+	if entry := string(b.Data); !isDummy(b.Data) && !s.final && s.sizeAfter(entry) == 0 {
 		child.hashes = append(child.hashes, must(tlog.StoredHashes(s.tree.N, b.Data, s))...)
 		child.tree = tlog.Tree{N: s.tree.N + 1, Hash: must(tlog.TreeHash(s.tree.N+1, child))}
 		child.final = entry == lastEntry
+		if epoch, err := strconv.ParseInt(strings.TrimPrefix(entry, "restart "), 10, 64); err == nil && epoch > s.restart.Epoch {
+			child.restart = election.LastRestart{Epoch: epoch, Size: child.tree.N}
+		}
 		w.logs[child.tree] = child
 	}
 	if w.witnesses != nil && core.Epoch(b.Term) > 0 {
@@ -69,6 +74,13 @@ func (w *world) next(s *state, b core.Batch) *state {
 	}
 	s.children = append(s.children, child)
 	return child
+}
+
+func (s *state) place(w *world) notary.Place {
+	if w.witnesses == nil {
+		return notary.Place{Position: s.batch.Position}
+	}
+	return notary.Place{Position: s.batch.Position, Epoch: max(core.Epoch(s.batch.Term), uint64(s.restart.Epoch)), Fence: max(s.fence, s.restart.Size)}
 }
 
 // sizeAfter returns the log's size just after an entry, or 0 if it lacks the entry.
@@ -99,4 +111,8 @@ func (s *state) snapshot() core.Snapshot {
 
 func (s *state) String() string {
 	return strings.TrimSpace(fmt.Sprintf("%d entries (%.6s) at %v", s.tree.N, s.tree.Hash, s.batch.Position))
+}
+
+func isDummy(batch []byte) bool {
+	return len(batch) <= 1 || batch[0] == 0 && len(batch) == 1+len(wire.Nonce{})
 }

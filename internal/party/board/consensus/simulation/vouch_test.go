@@ -181,7 +181,7 @@ func TestWitnessedFiveThatStartedEmptyBeforeTheWitnessesTakeUpATrueDisk(t *testi
 		w.run(3 * time.Second)
 		w.keepWitnesses(7)
 		w.issuersDown = false
-		if w.run(15 * time.Second); slices.ContainsFunc(w.replicas, func(r *replica) bool { return r.ready }) {
+		if w.run(4 * time.Second); slices.ContainsFunc(w.replicas, func(r *replica) bool { return r.ready }) {
 			w.failf("a replica answers from a log that it knows to be too short")
 		}
 		w.replica(0).replaceDisk(found)

@@ -18,10 +18,10 @@ var errNoAnswer = errors.New("no answer")
 
 // A mixer is a witness's machine.
 type mixer struct {
-	w        *world
-	id       int
-	head     *record.SignedTree
-	backups  []*record.SignedTree
+	w  *world
+	id int
+	boardapi.Memory
+	backups  []boardapi.Memory
 	cosigned int64 // the longest tree that it ever cosigned
 	stale    bool
 	down     bool
@@ -31,10 +31,10 @@ type mixer struct {
 func (m *mixer) lies() bool { return m.w.liars.witnesses&(1<<m.id) != 0 }
 
 func (m *mixer) tree() tlog.Tree {
-	if m.head == nil {
+	if m.Head == nil {
 		return tlog.Tree{}
 	}
-	return m.head.Tree
+	return m.Head.Tree
 }
 
 // serve answers a request. A liar cosigns anything. It may also say nothing, or show any head or size.
@@ -45,18 +45,16 @@ func (m *mixer) serve(a *boardapi.Addition) notary.Answer {
 		return notary.Answer{Err: errNoAnswer}
 	case m.lies() && len(w.heads) > 0 && w.chance(0.5):
 		h := pick(w, w.heads[max(0, len(w.heads)-20):]...)
-		return pick(w, notary.Answer{Err: errNoAnswer}, notary.Answer{Head: w.assemble(h), Cosignature: mark},
+		return pick(w, notary.Answer{Err: errNoAnswer}, notary.Answer{Memory: boardapi.Memory{Head: w.assemble(h), Final: w.assemble(h)}, Cosignature: mark},
 			notary.Answer{Err: &boardapi.OldSizeError{Size: pick(w, 0, h.N, h.N+1, 1<<62)}})
 	case m.lies():
 		return notary.Answer{Cosignature: mark}
 	case a == nil:
-		return notary.Answer{Head: m.head}
+		return notary.Answer{Memory: m.Memory}
 	}
-	if err := witness.Check(w.quorum(), w, m.tree(), a); err != nil {
+	var err error
+	if m.Memory, err = witness.Add(w.quorum(), w, m.Memory, a); err != nil {
 		return notary.Answer{Err: err}
-	}
-	if m.head == nil || m.head.Head != a.Head {
-		m.head = a.SignedTree
 	}
 	m.stale = m.stale && (a.N < m.cosigned || !w.quorum().Stands(a.SignedTree))
 	m.cosigned = max(m.cosigned, a.N)
@@ -72,9 +70,9 @@ func (w *world) askIssuer(id int) notary.Answer {
 	case w.issuersDown:
 		return notary.Answer{Err: errNoAnswer}
 	case id == 0 && len(w.heads) > 0 && !w.risky: // Where data is to be lost, it must not give that away.
-		return pick(w, notary.Answer{Err: errNoAnswer}, notary.Answer{}, notary.Answer{Head: w.assemble(pick(w, w.heads...))})
+		return pick(w, notary.Answer{Err: errNoAnswer}, notary.Answer{}, notary.Answer{Memory: boardapi.Memory{Head: w.assemble(pick(w, w.heads...))}})
 	}
-	return notary.Answer{Head: w.issuersHead}
+	return notary.Answer{Memory: boardapi.Memory{Head: w.issuersHead}}
 }
 
 // ask carries a request to a witness or an issuer. It may arrive after the asker has given up.
@@ -94,7 +92,7 @@ func (r *replica) ask(request notary.Request) {
 		})
 	}
 	there, back := w.delay(), w.delay()+syncTime
-	if r.isolated || w.chance(w.messageFaults) {
+	if r.isolated || w.checkpointsLost && request.Addition != nil && !request.Addition.Provisional || w.chance(w.messageFaults) {
 		w.after(requestTimeout, func() { answer(notary.Answer{Err: errNoAnswer}) })
 		return
 	}
@@ -110,14 +108,36 @@ func (r *replica) ask(request notary.Request) {
 // submit gives a head to some witnesses, with every signature that it has, as anybody could.
 func (w *world) submit(h record.Head, to ...*mixer) {
 	for _, m := range to {
-		a := &boardapi.Addition{Old: m.tree().N, SignedTree: w.assemble(h)}
-		if 0 < a.Old && a.Old <= h.N {
-			a.Proof = must(tlog.ProveTree(h.N, a.Old, w.logs[h.Tree]))
+		a := &boardapi.Addition{SignedTree: w.assemble(h), Backing: w.backingOf(h)}
+		err := m.serve(a).Err
+		if old, ok := errors.AsType[*boardapi.OldSizeError](err); ok && old.Size <= h.N {
+			if a.Old = old.Size; a.Old > 0 {
+				a.Proof = must(tlog.ProveTree(h.N, a.Old, w.logs[h.Tree]))
+			}
+			err = m.serve(a).Err
 		}
-		if m.serve(a).Err == nil {
-			w.logf("witness %d takes %v from a third party", m.id, w.logs[h.Tree])
+		if err == nil {
+			w.logf("witness %d takes %v (round %d) from a third party", m.id, w.logs[h.Tree], h.Round)
 		}
 	}
+}
+
+// plant has witnesses take a checkpoint with no backing, as they did in earlier releases.
+func (w *world) plant(h record.Head, to ...*mixer) {
+	for _, m := range to {
+		m.Memory = boardapi.Memory{Head: w.assemble(h), Final: w.assemble(h)}
+		w.sign(h, signers{witnesses: 1 << m.id})
+	}
+}
+
+// backingOf returns the latest backed head that exists for a checkpoint, or before a provisional head.
+func (w *world) backingOf(h record.Head) (best *record.SignedTree) {
+	for _, other := range w.heads {
+		if c := w.assemble(other); other.Provisional && (other.Tree == h.Tree || h.Provisional) && w.quorum().Backs(c) && w.logs[h.Tree].extends(other.Tree) && (best == nil || c.Round >= best.Round) {
+			best = c
+		}
+	}
+	return best
 }
 
 // badWitnesses counts those that lie or are stale.
@@ -151,7 +171,7 @@ func (w *world) loseHeads() {
 	for _, m := range w.someWitnesses() {
 		if m.stale || w.badWitnesses() < w.maxBadWitnesses {
 			w.logf("witness %d loses data", m.id)
-			m.head, m.stale = pick(w, append(m.backups, nil)...), true
+			m.Memory, m.stale = pick(w, append(m.backups, boardapi.Memory{})...), true
 		}
 	}
 }

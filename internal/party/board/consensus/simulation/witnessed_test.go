@@ -159,7 +159,7 @@ func TestWitnessedCensorIsDeposedForLongerEachTime(t *testing.T) {
 }
 
 // split stops all replicas, and leaves each group of honest ones with an entry of its own, which they
-// and the liar have signed. No witness has seen those entries.
+// and the liar have signed as a checkpoint. No witness has seen those entries. Only an earlier release can leave two pairs so.
 func (w *world) split(groups ...[]int) {
 	w.splitBy(func(group int) []byte { return fmt.Append(nil, "branch ", group) }, groups...)
 }
@@ -191,8 +191,8 @@ func TestWitnessedSplitIsResolvedByOneCommand(t *testing.T) {
 		"four witnesses against three": func(w *world, others []int) {
 			w.split(others[:2], others[2:])
 			w.keepWitnesses(7)
-			w.submit(w.latestHead(w.replica(others[0])), w.witnesses[:4]...)
-			w.submit(w.latestHead(w.replica(others[2])), w.witnesses[4:]...)
+			w.plant(w.latestHead(w.replica(others[0])), w.witnesses[:4]...)
+			w.plant(w.latestHead(w.replica(others[2])), w.witnesses[4:]...)
 		},
 		"four branches": func(w *world, others []int) {
 			w.split(others[:1], others[1:2], others[2:3], others[3:])
@@ -288,8 +288,8 @@ func TestWitnessedWitnessesLeaveABranchThatHasLost(t *testing.T) {
 		others := w.others(w.liar)
 		w.split(others[:2], others[2:])
 		w.keepWitnesses(7)
-		w.submit(w.latestHead(w.replica(others[0])), w.witnesses[:2]...)
-		w.submit(w.latestHead(w.replica(others[2])), w.witnesses[2:]...)
+		w.plant(w.latestHead(w.replica(others[0])), w.witnesses[:2]...)
+		w.plant(w.latestHead(w.replica(others[2])), w.witnesses[2:]...)
 		w.liar.disk = w.replica(others[2]).backUp()
 		w.startAll()
 		w.resumes()
@@ -312,8 +312,8 @@ func TestWitnessedSplitWaitsForMostOfAllWitnesses(t *testing.T) {
 		w.liar.crash()
 		// One branch stands, with the lying witness's help. Only two of its honest witnesses answer.
 		w.keepWitnesses(7)
-		w.submit(w.latestHead(w.replica(others[0])), w.witnesses[1:3]...)
-		w.submit(w.latestHead(w.replica(others[2])), w.witnesses[3:]...)
+		w.plant(w.latestHead(w.replica(others[0])), w.witnesses[1:3]...)
+		w.plant(w.latestHead(w.replica(others[2])), w.witnesses[3:]...)
 		w.keepWitnesses(5)
 		w.resolveSplit()
 		w.nothingStands()
@@ -330,20 +330,20 @@ func TestWitnessedSplitIsResolvedWhenEachBranchHasHalfOfTheWitnesses(t *testing.
 		w.split(others[:2], others[2:])
 		w.liar.crash()
 		w.keepWitnesses(6)
-		w.submit(w.latestHead(w.replica(others[0])), w.witnesses[:3]...)
-		w.submit(w.latestHead(w.replica(others[2])), w.witnesses[3:]...)
+		w.plant(w.latestHead(w.replica(others[0])), w.witnesses[:3]...)
+		w.plant(w.latestHead(w.replica(others[2])), w.witnesses[3:]...)
 		w.resolveSplit()
 		w.resumes()
 	})
 }
 
 // restartWithoutACheckpoint has four replicas begin an epoch without a log that three
-// had signed, and returns that log's head. The witnesses answer only until the four have begun.
+// had signed as a checkpoint, and returns that log's head. The witnesses answer only until the four have begun.
 func (w *world) restartWithoutACheckpoint() record.Head {
-	w.keepWitnesses(0)
+	w.checkpointsLost = true
 	w.forgetOnTwo()
-	dropped := w.latestHead(w.replica(2))
-	w.keepWitnesses(7)
+	dropped := w.latestCheckpoint(w.replica(2))
+	w.checkpointsLost = false
 	w.runUntil(time.Minute, func() bool { return w.replica(0).status.Phase != core.Waiting })
 	w.keepWitnesses(0)
 	return dropped

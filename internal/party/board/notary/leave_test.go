@@ -1,0 +1,135 @@
+package notary
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"hustings/internal/party/board/consensus/core"
+	"hustings/internal/protocol/record"
+)
+
+// A branch is the hashes of a log whose first two entries are common to all branches.
+type branch []tlog.Hash
+
+func newBranch(name string) (b branch) {
+	for i := range int64(8) {
+		hashes, _ := tlog.StoredHashes(i, fmt.Append(nil, i, i >= 2 && name == "y"), b)
+		b = append(b, hashes...)
+	}
+	return b
+}
+
+func (b branch) ReadHashes(indexes []int64) (hashes []tlog.Hash, _ error) {
+	for _, i := range indexes {
+		hashes = append(hashes, b[i])
+	}
+	return hashes, nil
+}
+
+func (b branch) step(size int64) Step {
+	hash, _ := tlog.TreeHash(size, b)
+	return Step{tlog.Tree{N: size, Hash: hash}, core.Position{Index: uint64(size), Term: 1}}
+}
+
+func (b branch) backing(size int64, round uint64) Offer {
+	s := b.step(size)
+	c := record.SignedTree{
+		Head:       record.Head{Tree: s.Tree, Provisional: true, Round: round, Term: s.Position.Term, Index: s.Position.Index},
+		Signatures: make([][]byte, 5), Cosignatures: make([][]byte, 7),
+	}
+	for i := range 5 {
+		c.Signatures[i], c.Cosignatures[i] = fakeSignature(i, c.Head), []byte("good")
+	}
+	return Offer{SignedTree: c}
+}
+
+// A signer is a replica with its disk.
+type signer struct {
+	*Notary
+	disk Pledge
+}
+
+// start begins from a log's first entries, in an epoch that needs no restart entry.
+func (s *signer) start(b branch, size int64, epoch uint64) {
+	at := b.step(size)
+	s.Notary = New(Config{
+		Quorum: record.NewQuorum(5, 3, 7), Keys: cosigningKeys{fakeKeys{new(int)}}, Log: b, Start: at.Tree, At: at.Position,
+		Pledge: s.disk, Save: func(p Pledge) error { s.disk = p; return nil },
+	})
+	s.Applied(Place{Position: at.Position, Epoch: epoch})
+}
+
+// apply takes the log on to a size, and returns the last heads that the replica has then signed.
+func (s *signer) apply(t *testing.T, b branch, size int64, epoch uint64) (checkpoint, provisional record.Head) {
+	if err := s.WillApply(b.step(size).Position); err != nil {
+		t.Fatal(err)
+	}
+	s.Applied(Place{Position: b.step(size).Position, Epoch: epoch}, b.step(size))
+	s.Advance(joined(size))
+	return s.signed[0], s.signed[1]
+}
+
+func (s *signer) rewind() *Rewind {
+	rewind, _ := errors.AsType[*Rewind](s.Advance(joined(8)).Err)
+	return rewind
+}
+
+func TestAReplicaRetreatsOnlyFromWhatItHasNotSignedAsACheckpoint(t *testing.T) {
+	x, s := newBranch("x"), new(signer)
+	s.start(x, 2, 0)
+	s.Firm(3)
+	s.apply(t, x, 3, 0)
+	s.apply(t, x, 4, 0)
+	if checkpoint, provisional := s.apply(t, x, 5, 0); checkpoint.N != 3 || provisional.N != 5 {
+		t.Fatalf("with 3 entries firm, it signs %d and %d", checkpoint.N, provisional.N)
+	}
+	s.Hear(1, News{Offers: []Offer{x.backing(4, 1)}})
+	if checkpoint, _ := s.apply(t, x, 6, 0); checkpoint.N != 4 {
+		t.Fatalf("with 4 entries backed, it signs %d", checkpoint.N)
+	}
+	s.start(x, 6, 0)
+	if s.Retreat(); *s.rewind() != (Rewind{To: x.step(4)}) {
+		t.Errorf("after a restart it retreats to %+v", s.rewind())
+	}
+}
+
+// Its provisional signature may be part of a backing that it has not seen.
+func TestAReplicaThatHasRetreatedSignsOnlyInALaterRound(t *testing.T) {
+	x, y, s := newBranch("x"), newBranch("y"), new(signer)
+	s.start(x, 2, 0)
+	s.apply(t, x, 4, 0)
+	if s.Retreat(); s.rewind() == nil {
+		t.Fatal("it does not retreat")
+	}
+	s.start(y, 2, 0)
+	s.Firm(8)
+	if checkpoint, provisional := s.apply(t, y, 5, 0); checkpoint.N > 0 || provisional.N > 0 || s.FloorTerm() != core.FirstTerm(1) {
+		t.Errorf("in the same round it signs %d and %d", checkpoint.N, provisional.N)
+	}
+	if checkpoint, _ := s.apply(t, y, 6, 1); checkpoint.N != 6 {
+		t.Errorf("in the next round it signs %d", checkpoint.N)
+	}
+}
+
+func TestAReplicaLeavesACheckpointOnlyForABackingOfItsRoundOrALater(t *testing.T) {
+	x, y := newBranch("x"), newBranch("y")
+	for round, leaves := range map[uint64]bool{2: false, 3: true, 4: true} {
+		s := new(signer)
+		s.start(x, 2, 0)
+		s.Firm(8)
+		s.apply(t, x, 6, 2)
+		s.start(x, 6, 0)
+		s.Hear(1, News{Offers: []Offer{y.backing(5, round)}})
+		if detour := s.Advance(joined(6)).Detour; (detour != nil) != leaves || s.rewind() != nil {
+			t.Fatalf("for round %d it makes the detour %+v", round, detour)
+		}
+		if leaves {
+			if s.Fetched(true); *s.rewind() != (Rewind{y.step(5), true}) {
+				t.Errorf("for round %d it goes to %+v", round, s.rewind())
+			}
+		}
+	}
+}

@@ -1,0 +1,148 @@
+package notary
+
+import (
+	"cmp"
+
+	"hustings/internal/party/board/consensus/core"
+	"hustings/internal/protocol/record"
+)
+
+// Three replicas that agree may include a liar, and two others may agree with it on another branch. So a replica
+// signs a step as a checkpoint only if it is firm, which means that Alone replicas agree on it, or if it is backed.
+// Such a signature binds the replica to the step. The steps beyond that it may give up; see leave.go.
+
+// A Pledge is what a replica's signatures bind it to. It is on disk before they leave.
+type Pledge struct {
+	// Signed is the last round in which it signed a provisional head, and Locked the last in which it signed a checkpoint.
+	Signed, Locked uint64
+	// It signs nothing in a round below Floor, until a checkpoint of Until entries stands.
+	Floor uint64
+	Until int64
+	// Bound is the last step that it may have signed as a checkpoint. If it is nil, that is the whole log.
+	Bound *Step
+	// Backing is one within its log, or nil.
+	Backing *record.SignedTree
+}
+
+// A Place says how far the application has come.
+type Place struct {
+	core.Position
+	// Epoch is the position's, or the highest that a restart entry of the log names. So no log has a lower one than its prefix.
+	Epoch uint64
+	// Fence is 0 in the first epoch. In a later one it is the log's size just after the restart entries of both those
+	// epochs, or Unfenced. A log that can take no restart entry, such as a finished one, is its own fence.
+	Fence int64
+}
+
+type pledging struct {
+	pledge Pledge // as it is on disk
+	place  Place
+	firm   uint64 // see core.SignedLog
+	loose  uint64 // the last index that was applied before it was firm
+}
+
+func stepOf(h record.Head) Step { return Step{h.Tree, core.Position{Index: h.Index, Term: h.Term}} }
+
+// loadPledge passes over the parts that lie beyond the log, or on a branch that it has left.
+func (n *Notary) loadPledge(p Pledge) {
+	if p.Backing != nil && !n.extends(p.Backing.Tree) {
+		p.Backing = nil
+	}
+	if p.Bound != nil && !n.extends(p.Bound.Tree) {
+		p.Bound = nil
+	}
+	n.pledge, n.backing, n.loose = p, p.Backing, n.cfg.At.Index
+}
+
+func (n *Notary) round() uint64 { return n.place.Epoch + 1 }
+
+// pastFence reports whether the replica may sign checkpoints in this epoch.
+func (n *Notary) pastFence() bool { return n.confirmed() >= n.place.Fence }
+
+// placed returns a step with its position, which the first step of a start lacks.
+func (n *Notary) placed(s Step) Step { return Step{s.Tree, cmp.Or(s.Position, n.cfg.At)} }
+
+// Firm implements core.SignedLog.
+func (n *Notary) Firm(index uint64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.firm = index
+}
+
+// WillApply must return before the application takes its state on to a position.
+func (n *Notary) WillApply(to core.Position) error {
+	n.saving.Lock()
+	defer n.saving.Unlock()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if len(n.witnesses) == 0 || to.Index <= n.firm && core.Epoch(to.Term) <= n.place.Epoch && n.pastFence() {
+		return nil
+	}
+	p := n.pledge
+	if n.loose = to.Index; p.Bound == nil {
+		p.Bound = new(n.placed(n.steps[len(n.steps)-1]))
+	}
+	return n.save(p)
+}
+
+// save stores a pledge that has changed. The caller holds both locks, and must expect
+// the notary to change meanwhile: consensus needs mu, so that is not held during the write.
+func (n *Notary) save(p Pledge) error {
+	if p == n.pledge {
+		return nil
+	}
+	n.mu.Unlock()
+	err := n.cfg.Save(p)
+	if n.mu.Lock(); err == nil {
+		n.pledge = p
+	}
+	return err
+}
+
+// renewPledge stores what the next signatures will bind the replica to.
+func (n *Notary) renewPledge(signing bool) error {
+	p := n.pledge
+	if signing {
+		if p.Signed = max(p.Signed, n.round()); n.pastFence() {
+			p.Locked = max(p.Locked, n.round())
+		}
+	}
+	firm := n.firm
+	if !n.pastFence() {
+		firm = 0
+	}
+	if firm >= max(n.loose, 1) {
+		p.Bound = nil
+	}
+	bind := func(s Step) {
+		if p.Bound != nil && s.N > max(p.Bound.N, size(n.standing)) {
+			p.Bound = &s
+		}
+	}
+	if n.backing != nil {
+		bind(stepOf(n.backing.Head))
+	}
+	for i := len(n.steps) - 1; i >= 0 && firm > 0 && p.Bound != nil && n.steps[i].N > max(p.Bound.N, size(n.standing)); i-- {
+		if s := n.placed(n.steps[i]); s.Position.Index <= firm {
+			bind(s)
+		}
+	}
+	if p != n.pledge {
+		p.Backing = n.backing
+	}
+	return n.save(p)
+}
+
+func (n *Notary) belowFloor() bool {
+	return n.round() < n.pledge.Floor && size(n.standing) < n.pledge.Until
+}
+
+// FloorTerm returns the first term of the epoch in which the replica may sign again, or 0.
+func (n *Notary) FloorTerm() uint64 {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.pledge.Floor == 0 || size(n.standing) >= n.pledge.Until {
+		return 0
+	}
+	return core.FirstTerm(n.pledge.Floor - 1)
+}

@@ -1,0 +1,7 @@
+# On Windows a replica could not set its log aside
+
+A replica on a dropped branch stopped with "Sharing violation", and would have done so at each start. The review of the third release found it under Wine. Go opens a file on Windows so that it cannot be renamed while it is open,
+and the replica moved its log before it closed it.
+
+The replica now writes the next log under another name, closes the old one, and only then moves the two. `TestALogIsClosedBeforeItIsSetAside` shows it on Linux, with a rename that refuses open files. No Windows was used for the fix.
+It costs nothing.
