@@ -10,6 +10,10 @@ its own proposals are shut out. So a leader that fills that room is deposed, and
 A limit on applied entries alone would not do. A liar can leave its forgeries uncommitted for the next leader, or show them as the best log at a restart. The limit therefore holds for appends and fetches alike. But the only holder of
 a long log looks just like that liar, so at a restart the limit is lifted once a whole round of turns has failed, which includes the liar's.
 
+**The fix caused a halt.** A tester of the count killed two replicas, and cut the link between the other two followers for a minute. The leader was elected again and again, and ordered a new share in each term. After the repair the
+followers refused the end of that tail, without which nothing commits, so voting never resumed. A leader now counts the batches of earlier terms too. And a follower that refuses entries while it has none to apply takes one more share every 2 s,
+so no tail can halt the board for good. `TestWitnessedThreeGoOnOnceTheLinkBetweenTheirFollowersIsMended` and `TestWitnessedThreeGoOnThoughTheirLeadersTailIsMoreThanTheShares` show the two.
+
 **Tests.** `TestForgedBallotsFromAPeerDoNotKeepVotersWaiting`, `TestWitnessedALeadersForgedBallotsDoNotKeepVotersWaiting` with its three ways, `TestWitnessedALeaderKeepsToItsShare` and `TestWitnessedTwoCatchUpWithOneThatIsFarAhead`.
 
 **Cost.** Each replica can have only 1.25 MiB of proposals on their way. A restart that must fetch more than 7.5 MiB of entries from a single holder takes about 20 s longer. Reports between replicas have one more field.

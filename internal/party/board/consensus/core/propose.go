@@ -165,7 +165,9 @@ func (c *Core) onProposal(p *peer, batch []byte) {
 
 // order appends a batch to the log and to a list, and reports whether it could.
 func (c *Core) order(batch []byte, ordered *unapplied) bool {
-	if c.appendEntry(wire.EntryBatch, batch) != nil {
+	// The shares leave out the batches of earlier terms, which followers count too.
+	waiting := c.log.bytes(max(c.applied(), c.log.base().Index), c.log.last().Index) + uint64(cost(batch))
+	if c.cfg.Witnessed != nil && waiting > uint64(c.cfg.Replicas)*share+share/2 || c.appendEntry(wire.EntryBatch, batch) != nil {
 		return false
 	}
 	*ordered = append(*ordered, placed{c.log.last().Position, cost(batch)})
@@ -184,5 +186,22 @@ func (c *Core) exceedsShares(prev wire.Mark, entries []*pb.Entry, term uint64) b
 		}
 		return p.now.Applied.Index
 	})
-	return c.exceeds(uint64(c.cfg.Replicas+1)*share, max(checked, c.applied()), prev, entries, term)
+	exceeds := c.exceeds(uint64(c.cfg.Replicas+1+c.room.idle/complaintTicks)*share, max(checked, c.applied()), prev, entries, term)
+	if exceeds && c.raft != nil {
+		c.room.refusingUntil = c.now + complaintTicks
+	}
+	return exceeds
+}
+
+// room widens a follower's limit while it refuses entries and has nothing to apply. A leader commits nothing
+// until all of its log is copied, so a tail beyond the limit would otherwise halt the board for good.
+type room struct {
+	refusingUntil int // a tick
+	idle          int // the ticks of refusing since an entry was last agreed
+}
+
+func (c *Core) tickRoom() {
+	if c.now < c.room.refusingUntil && !c.applying() {
+		c.room.idle++
+	}
 }

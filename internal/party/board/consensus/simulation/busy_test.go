@@ -120,3 +120,41 @@ func TestWitnessedTwoCatchUpWithOneThatIsFarAhead(t *testing.T) {
 		})
 	}
 }
+
+// The leader wins one election after another, and neither follower takes its entries, since neither hears of the other's vote.
+func TestWitnessedThreeGoOnOnceTheLinkBetweenTheirFollowersIsMended(t *testing.T) {
+	witnessed(t, func(w *world) {
+		leader := w.leader()
+		rest := w.others(leader)
+		w.replica(rest[0]).kill()
+		w.replica(rest[1]).kill()
+		w.cut[[2]int{rest[2], rest[3]}], w.cut[[2]int{rest[3], rest[2]}] = true, true
+		for i := range 60 {
+			leader.handle(leader.core, func() { _ = leader.core.Propose(slices.Repeat([]byte{byte(i)}, wire.MaxBatch)) })
+			w.run(500 * ms)
+		}
+		w.partition()
+		w.resumes()
+	})
+}
+
+// An earlier release may have left such a tail, and so may a very long run of elections.
+func TestWitnessedThreeGoOnThoughTheirLeadersTailIsMoreThanTheShares(t *testing.T) {
+	witnessed(t, func(w *world) {
+		p := w.takeOverLeader()
+		w.replica(p.others[0]).kill()
+		w.run(1500 * ms)
+		holder := w.replica(p.others[1])
+		for _, claims := range []int{w.liar.id, p.others[0]} { // It takes them since two peers seem to be far ahead.
+			far := &wire.Report{Witnessed: true, Of: make([]wire.View, 5), Now: wire.Now{Term: p.term, Leader: w.liar.id, Applied: wire.Mark{Position: wire.Position{Index: 1 << 20}}}}
+			w.post(w.replica(claims), holder, wire.Encode(far))
+		}
+		for range 12 {
+			p.give(p.batch(string(make([]byte, 1<<20))), holder.id)
+		}
+		if w.run(10 * ms); holder.held() < 10<<20 {
+			w.failf("the replica holds only %d bytes", holder.held())
+		}
+		w.resumesWithoutTheLiar()
+	})
+}

@@ -97,6 +97,8 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"6: heed every lone complaint as soon", "second.go", "p.doublings++", "p.doublings = 0"},
 	{"6: take any amount of work from a leader", "raft.go", " || c.exceedsShares(m.At, m.Entries, m.Term)", ""},
 	{"6: take any amount of work at a restart", "catchup.go", "c.turns.failed <= c.cfg.Replicas &&", "false &&"},
+	{"6: order a share again in each term", "propose.go", "c.cfg.Witnessed != nil && waiting >", "false && waiting >"},
+	{"6: refuse a long tail for good", "propose.go", "c.room.idle++", "c.room.idle = 0"},
 	{"6: lead beyond the share", "propose.go", "case c.cfg.Witnessed == nil && c.leading():", "case c.leading():"},
 	{"6: blame the leader for being left out", "turns.go", "== c.cfg.Self }) >= 2", "== c.cfg.Self }) >= 9"},
 	{"6: order all that a follower sends", "propose.go", "full && c.cfg.Witnessed != nil", "full && false"},
