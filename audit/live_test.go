@@ -77,6 +77,9 @@ func TestFollowingChecksEachStepAsItLandsAndOutlivesItsServer(t *testing.T) {
 		{Role: election.Board, Index: 0}: {Public: first.URL},
 		{Role: election.Board, Index: 1}: {Public: second.URL},
 	}}
+	for party := range book.Nodes {
+		book.Sign(party, p.Key(party.Role, party.Index).Signing())
+	}
 	m.publish(files{"network": book.Bytes()})
 	f := follow(t, first.URL)
 	f.await(t, "the log (voting, 4 ballots)")
@@ -96,6 +99,17 @@ func TestFollowingChecksEachStepAsItLandsAndOutlivesItsServer(t *testing.T) {
 	p.PostResult(list)
 	m.publish(p.Files())
 	wantResult(t, <-f.report, p)
+}
+
+func TestAMirrorsAddressBookLeadsOnlyToAddressesThatAreSigned(t *testing.T) {
+	p := openPoll(t, electiontest.Config{}, 2)
+	p.Close()
+	p.Finish()
+	other := serve(t, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { t.Errorf("the checker was led to %s", r.URL) }))
+	book := record.Network{Version: record.NetworkVersion, Nodes: map[election.Party]record.Address{{Role: election.Board}: {Public: other.URL}}}
+	m := &mirror{files: p.Files()}
+	m.publish(files{"network": book.Bytes()})
+	wantResult(t, verifyAt(t, serve(t, m).URL, audit.Options{}), p)
 }
 
 func TestAFollowerKeepsProofOfAFork(t *testing.T) {

@@ -31,7 +31,7 @@ const (
 )
 
 // remote is a record on replicas or mirrors. If one of those servers has the address
-// book, every replica and mixer in it is used too.
+// book, every replica and mixer that has signed its address is used too.
 type remote struct {
 	servers []chunk.Peer
 	client  *http.Client
@@ -84,9 +84,11 @@ func (r *remote) open(ctx context.Context, e *election.Election) (*record.Log, c
 		network = new(record.Network) // A mirror has none.
 	}
 	add := func(role election.Role) {
-		for _, url := range network.URLs(e, role) {
-			if url != "" && !slices.ContainsFunc(peers, func(p chunk.Peer) bool { return p.URL == url }) {
-				peers = append(peers, chunk.Peer{URL: url, Client: r.client, Mixer: role == election.Mixer})
+		for i, card := range e.Cards(role) {
+			a := network.Nodes[election.Party{Role: role, Index: i}]
+			signed := e.Version < 2 || a.SignedBy(role, card.SigningKey)
+			if signed && r.mayAsk(a.Public) && !slices.ContainsFunc(peers, func(p chunk.Peer) bool { return p.URL == a.Public }) {
+				peers = append(peers, chunk.Peer{URL: a.Public, Client: r.client, Mixer: role == election.Mixer})
 			}
 		}
 	}
@@ -96,6 +98,11 @@ func (r *remote) open(ctx context.Context, e *election.Election) (*record.Log, c
 	add(election.Mixer)
 	r.peers, r.Swarm = peers, relay.NewSwarm(r.scratch, peers)
 	return log, r
+}
+
+// mayAsk allows plain HTTP only to a reader who began with it, since no certificate keeps such a request out of their own network.
+func (r *remote) mayAsk(url string) bool {
+	return isURL(url) && (strings.HasPrefix(url, "https://") || strings.HasPrefix(r.servers[0].URL, "http://"))
 }
 
 // anticipate fetches lists and entries directly from the mixers after the close, before

@@ -10,7 +10,10 @@ The command now verifies the poll before it votes, shows the number of ballots, 
 The first fix was not enough. A mixer served the longest checkpoint that it had been shown, so the board could show it the fork's checkpoint, withhold the entries, and wait for a restart to make it forget.
 It now shows a close only once the note in its key folder holds it.
 
-**Tests.** `TestCustodianDoesNotDecryptWhileARunningMixerHasNotSeenTheClose`, `TestAMixerShowsNoCloseThatARestartWouldForget` and `TestACustodianSignsNothingUntilThePollIsApproved`.
+A tester of the fix then found a second hole. The custodian kept nothing between its questions, so a restart of the honest mixer for 2 s turned it from behind into silent, and the custodians decrypted.
+A mixer now stays behind until it shows the close, for as long as the command runs. A command that is started afresh while that mixer is down still takes it for lost.
+
+**Tests.** `TestCustodianStillWaitsWhenAMixerThatHadNotSeenTheCloseFallsSilent`, `TestCustodianDoesNotDecryptWhileARunningMixerHasNotSeenTheClose`, `TestAMixerShowsNoCloseThatARestartWouldForget` and `TestACustodianSignsNothingUntilThePollIsApproved`.
 `TestReleasedPollsCustodiansStandIn` shows that the real command prints the poll, and stops if nobody answers.
 
 **Cost.** Scripts must give `--yes`. The vote comes only after the poll is verified. If the honest mixer is cut off as well, only the custodians' own comparison helps.
