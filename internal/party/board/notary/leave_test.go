@@ -133,3 +133,17 @@ func TestAReplicaLeavesACheckpointOnlyForABackingOfItsRoundOrALater(t *testing.T
 		}
 	}
 }
+
+// It has started after batches that added no entry. With two replicas down, the last entry would otherwise get no backing.
+func TestAReplicaTakesUpThePositionThatTwoPeersGive(t *testing.T) {
+	x, s := newBranch("x"), new(signer)
+	s.start(x, 4, 0)
+	s.cfg.At.Index = 9
+	theirs := x.backing(4, 1).Head
+	for replica, want := range []uint64{9, 4} {
+		s.Hear(1+replica, News{Signatures: []Signature{{Head: theirs, Bytes: fakeSignature(1+replica, theirs)}}})
+		if s.Advance(joined(4)); s.signed[1].Index != want {
+			t.Errorf("after %d peers it signs %+v", 1+replica, s.signed[1])
+		}
+	}
+}

@@ -163,25 +163,3 @@ func TestWitnessedAPairLeavesAFirmBranchForABackedOne(t *testing.T) {
 		}
 	})
 }
-
-// The third has restored the log at a later position than the other two, and nothing more is proposed.
-func TestWitnessedThreeSignTheLastEntryThoughOneHasRestoredIt(t *testing.T) {
-	witnessed(t, func(w *world) {
-		leader := w.leader()
-		rest := w.others(leader)
-		w.partition(rest[0])
-		w.runLoaded(2 * time.Second)
-		w.keepWitnesses(0)
-		w.replica(rest[1]).kill()
-		w.run(1500 * ms)
-		w.runLoaded(100 * ms)
-		leader.handle(leader.core, func() { _ = leader.core.Propose([]byte{0}) })
-		w.run(100 * ms)
-		w.replica(rest[2]).kill()
-		w.partition()
-		w.keepWitnesses(7)
-		if w.run(10 * time.Second); w.restores == 0 || w.standing.tree != leader.applied.tree {
-			w.failf("%v stands of %v, after %d restores", w.standing, leader.applied, w.restores)
-		}
-	})
-}

@@ -80,7 +80,7 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"4: wait for one that is alone on its branch", "exchange.go", "oneApart := c.takesTurns()", "oneApart := false"},
 	{"4: restart in the same epoch", "exchange.go", "if dropsEntries || c.newEpoch(best.Last.Term, term) {", "if dropsEntries && c.cfg.Witnessed == nil {"},
 	{"4: go on in the terms of a dropped epoch", "exchange.go", " || c.newEpoch(best.Last.Term, term) {", " {"},
-	{"4: sign without a provisional head", inNotary + "sign.go", " && n.pastFence() && n.pledge.Locked >= n.round() {", " {"},
+	{"4: sign without a provisional head", inNotary + "pledge.go", "return n.confirmed() >= n.place.Fence", "return true"},
 	{"4: never restart with four", inRecord + "quorum.go", "return q.Witnesses > 0 && q.Alone >", "return q.Witnesses < 0 && q.Alone >"},
 	{"5: keep a contradicted log", inNotary + "notary.go", "		n.stop(&SetAside{c})\n", ""},
 	{"5: set aside on a peer's word", inNotary + "news.go", "|| !q.Stands(c) || !n.wellSigned(c) {", "|| !q.Stands(c) {"},

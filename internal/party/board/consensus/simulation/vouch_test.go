@@ -179,13 +179,18 @@ func TestWitnessedFiveThatStartedEmptyBeforeTheWitnessesTakeUpATrueDisk(t *testi
 		}
 		w.startAll()
 		w.run(3 * time.Second)
+		term := w.leader().status.Term
 		w.keepWitnesses(7)
 		w.issuersDown = false
 		if w.run(4 * time.Second); slices.ContainsFunc(w.replicas, func(r *replica) bool { return r.ready }) {
 			w.failf("a replica answers from a log that it knows to be too short")
 		}
+		if w.run(15 * time.Second); slices.ContainsFunc(w.replicas, func(r *replica) bool { return r.status.Term == term && r.status.Leader != core.Nobody }) {
+			w.failf("the replicas go on as they were")
+		}
 		w.replica(0).replaceDisk(found)
-		w.startAll()
-		w.resumes()
+		if w.startAll(); !w.progressWithin(longestHalt) {
+			w.failf("voting did not resume")
+		}
 	})
 }

@@ -97,6 +97,23 @@ func TestWitnessedFourWaitForTheOneThatHoldsAReceipt(t *testing.T) {
 	})
 }
 
+// Only two restart, so nothing but the witnesses' heads holds the four back.
+func TestWitnessedFourWaitForTheOneThatHoldsAReceiptThoughTwoNeverStopped(t *testing.T) {
+	witnessed(t, func(w *world) {
+		w.run(time.Second)
+		old := []disk{w.replica(0).backUp(), w.replica(1).backUp()}
+		w.commitOn(0, 1, 2)
+		w.run(time.Second)
+		w.partition(2)
+		w.replica(0).replaceDisk(old[0])
+		w.replica(1).replaceDisk(old[1])
+		w.startAll()
+		w.mustStall(0, 1)
+		w.partition()
+		w.resumes()
+	})
+}
+
 func TestWitnessedRestartShutsOutACheckpointOnItsWay(t *testing.T) {
 	witnessed(t, func(w *world) {
 		dropped := w.restartWithoutACheckpoint()
@@ -181,6 +198,7 @@ func (w *world) splitBy(batchOf func(group int) []byte, groups ...[]int) {
 			batch := core.Batch{Position: core.Position{Index: change.Prev.Index + 1, Term: change.Term}, Data: batchOf(i)}
 			change.Entries = []*pb.Entry{{Term: &change.Term, Data: append([]byte{wire.EntryBatch}, batch.Data...)}}
 			d.records, d.stored = append(d.records, core.Record{Index: batch.Index, Data: change.Encode()}), w.next(d.stored, batch)
+			d.pledge.Bound = nil
 			w.sign(record.Head{Tree: d.stored.tree}, signers{replicas: 1 << id})
 		}
 	}
