@@ -9,6 +9,10 @@
 The command reviews a stored ballot again if the paper has any change. The load generator makes the page's new requests.
 
 **What is left.** Two groups together can still hide a change, and a change can come in the seconds between the question and the cast. A ballot that carried the number of changes that its device saw would close both. That needs a new format, and has not been built.
+`TestABallotOnItsWayIsNotSavedAfterAChange` shows the second, and is expected to fail.
+
+A tester of the clients saw that those seconds could be a whole outage of the intake nodes, through which the command went on sending. It now asks for changes again before each further round,
+and after one it stops and says that an earlier try may have been saved (`TestABallotIsNotSentAgainAfterAChangeInAnOutage`).
 
 **Tests.** The three on hidden withdrawals and one replica's word in `web/client/liars.test.ts`, `TestTheCommandCastsNoBallotThatChangedDuringItsReview`, `TestTheCommandReviewsAStalledBallotAgainAfterAChange`
 and `TestAVoterDoesNotTakeOneReplicasWordOnThePoll`.

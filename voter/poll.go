@@ -17,6 +17,9 @@ import (
 // ErrChanged stops a vote whose ballot paper is no longer the one that the member saw.
 var ErrChanged = errors.New("your ballot has changed since you began: a candidate has withdrawn, or a text was corrected")
 
+// ErrChangedInFlight is the same for a ballot that has been sent without an answer, and so may be saved.
+var ErrChangedInFlight = errors.New("a candidate has withdrawn, or a text was corrected, so your ballot was not sent again")
+
 // ErrNotSent marks a vote that gave up before it sent its ballot.
 var ErrNotSent = errors.New("no ballot can be saved now")
 
@@ -40,7 +43,7 @@ func (w *Wallet) awaitPoll(ctx context.Context, claiming bool) (election.Phase, 
 			switch phase := phaseAfter(entries); {
 			case phase < election.Voting:
 				return phase, &Refusal{Reason: TooEarly, Message: "the poll is not open yet"}
-			case w.shown != nil && !reflect.DeepEqual(w.client.e.Wording(entries, w.language), w.shown):
+			case w.changedBy(entries):
 				return phase, ErrChanged
 			case outage == nil || phase > election.Closing: // After the close, the nodes say what became of the vote.
 				return phase, nil
@@ -53,6 +56,22 @@ func (w *Wallet) awaitPoll(ctx context.Context, claiming bool) (election.Phase, 
 		wait.For(ctx, next)
 	}
 	return 0, fmt.Errorf("%w: %w (the last answers: %s)", ErrNotSent, context.Cause(ctx), printable(fmt.Sprint(last)))
+}
+
+func (w *Wallet) changedBy(entries []election.Entry) bool {
+	return w.shown != nil && !reflect.DeepEqual(w.client.e.Wording(entries, w.language), w.shown)
+}
+
+// maySendAgain fails unless the ballot paper is known to be unchanged. No ballot is saved while the replicas cannot say.
+func (w *Wallet) maySendAgain(ctx context.Context) error {
+	if w.shown == nil {
+		return nil
+	}
+	entries, err := w.client.board.Poll(ctx)
+	if err == nil && w.changedBy(entries) {
+		return ErrChangedInFlight
+	}
+	return err
 }
 
 // phaseAfter returns the phase that the entries about a poll lead to: Setup, Voting, Closing or Mixing.
