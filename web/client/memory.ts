@@ -54,8 +54,11 @@ export const openVisit = new Note(() => sessionStorage, "hustings/v1/visit", MON
 /** See `Shown`. */
 export const shownMarks = new Note(() => sessionStorage, "hustings/v1/shown", MONTH_MS);
 
-/** It has a line while the visit with a tag has a press of Cast and no receipt, so that a locked page can say so. */
-export const unconfirmedCast = (tag = "") => new Note(() => localStorage, `hustings/v1/unconfirmed/${tag}`, MONTH_MS);
+/**
+ * What became of the press of Cast in the visit with a tag, until it has a receipt, so that a locked page can say so.
+ * It is `unconfirmed` while the page would go on with it, and `stopped` once the page has given it up.
+ */
+export const castOutcome = (tag = "") => new Note(() => localStorage, `hustings/v1/cast/${tag}`, MONTH_MS);
 
 /** It has a line while the clipboard may hold a test encryption, which shows a whole ballot. */
 export const copiedTest = new Note(() => localStorage, "hustings/v1/copied", MONTH_MS);

@@ -117,6 +117,8 @@ export const en = {
   leftUnconfirmedTitle: "Your ballot may not be saved yet",
   leftUnconfirmedText:
     "You left before the receipt came. Use your letter again in this browser, and the page will finish if there is still time. Anywhere else, you also need your recovery code.",
+  leftStoppedText:
+    "You pressed Cast, but the page had to stop, and it has now locked. Use your letter again in this browser to see why, and to vote if there is still time.",
   forgottenText:
     "This page has erased your details. On a shared computer, also clear the browser’s history and downloads.",
   startAgain: "Go to the start",

@@ -114,6 +114,8 @@ export const es: Messages = {
   leftUnconfirmedTitle: "Puede que su papeleta aún no esté guardada",
   leftUnconfirmedText:
     "Ha salido antes de recibir el recibo. Use de nuevo su carta en este navegador y la página terminará si aún hay tiempo. En cualquier otro necesita además su código de recuperación.",
+  leftStoppedText:
+    "Pulsó «Depositar mi papeleta», pero la página tuvo que detenerse y ahora está bloqueada. Use de nuevo su carta en este navegador para ver el motivo y votar si aún hay tiempo.",
   forgottenText: "La página ha borrado sus datos. En un equipo compartido, borre también el historial y las descargas.",
   startAgain: "Ir al inicio",
   startTitle: "Ya puede votar",

@@ -403,6 +403,39 @@ test("issuers that lag behind a withdrawal do not let it pass at Cast", async ()
   assert.equal((await cluster.status()).claims, claims);
 });
 
+test("a page that stops a Cast while it is hidden, and then locks, says that the ballot was not cast", async () => {
+  const links = new Map<Reader, string>();
+  await each(async (reader) => {
+    const { link } = cluster.member();
+    links.set(reader, link);
+    await reader.reopen(link);
+    await reader.press(...STEPS);
+    await reader.find(en.cast);
+    await reader.setHidden(true);
+  });
+  await cluster.change("correct", "ferry", "--text", "That the Federation sell its ferry.");
+  await cluster.spread(8);
+  await each(async (reader) => {
+    const { press, says, shows, run } = reader;
+    await press(en.cast);
+    await says("sell its ferry", NEWS);
+    await run(() => {
+      Object.defineProperty(document, "visibilityState", { value: "hidden" });
+      document.dispatchEvent(new Event("visibilitychange"));
+      const { Date } = window;
+      const now = Date.now.bind(Date);
+      Date.now = () => now() + 11_000;
+    });
+    await shows("notCastHere", "h1");
+    await shows("leftStoppedText");
+    await reader.reopen(links.get(reader) ?? "");
+    await press(en.changedRead, en.continue, en.toReview, en.cast);
+    await shows("savedText");
+    await press(en.leave);
+    await shows("leftText");
+  });
+});
+
 test("after the close, no screen invites a member to vote", async () => {
   await each(async ({ reopen, press }) => {
     await reopen(cluster.member().link);

@@ -1,7 +1,7 @@
 /** A member's visit. It chooses the screen from how their vote stands, the poll's phase and their place. */
 import { useLayoutEffect, useMemo, useState } from "preact/hooks";
 import type { Board } from "../client/board.ts";
-import { unconfirmedCast } from "../client/memory.ts";
+import { castOutcome } from "../client/memory.ts";
 import { Voter } from "../client/voter.ts";
 import type { Code } from "../protocol/code.ts";
 import { Action, Busy, Dialog, Icon } from "../ui/parts.tsx";
@@ -23,7 +23,7 @@ import { Start } from "./start.tsx";
 import { Closed, Stopped } from "./stopped.tsx";
 
 /** What is true of the ballot as the member leaves. */
-export type Farewell = "uncast" | "claimed" | "unconfirmed" | "locked" | "erased";
+export type Farewell = "uncast" | "claimed" | "unconfirmed" | "stopped" | "locked" | "erased";
 
 interface VisitProps {
   board: Board;
@@ -62,7 +62,7 @@ export function Visit({ board, codes, live, onStanding, onLeave }: VisitProps) {
   function leave() {
     const uncast = standing.is === "marking" || standing.is === "casting";
     // This tab may not have heard of another's Cast yet.
-    const unconfirmed = voter.unconfirmed || unconfirmedCast(voter.tag).read().length > 0;
+    const unconfirmed = voter.unconfirmed || castOutcome(voter.tag).read()[0] === "unconfirmed";
     onLeave(unconfirmed ? "unconfirmed" : holding ? "claimed" : uncast ? "uncast" : "locked");
   }
 
