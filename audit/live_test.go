@@ -1,16 +1,19 @@
 package audit_test
 
 import (
+	"context"
 	"maps"
 	"net/http"
 	"net/http/httptest"
 	"sync"
 	"testing"
+	"time"
 
 	"hustings/audit"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
 	"hustings/internal/testkit/electiontest"
+	"hustings/internal/util/wait"
 )
 
 // mirror is a web server whose copy of the record grows.
@@ -110,6 +113,29 @@ func TestAMirrorsAddressBookLeadsOnlyToAddressesThatAreSigned(t *testing.T) {
 	m := &mirror{files: p.Files()}
 	m.publish(files{"network": book.Bytes()})
 	wantResult(t, verifyAt(t, serve(t, m).URL, audit.Options{}), p)
+}
+
+func TestAMirrorThatNeverFinishesItsAddressBookDoesNotHoldUpTheChecker(t *testing.T) {
+	t.Parallel()
+	p := openPoll(t, electiontest.Config{}, 2)
+	p.Close()
+	p.Finish()
+	whole := p.Files()
+	server := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/network" {
+			whole.ServeHTTP(w, r)
+			return
+		}
+		for wait.Sleep(r.Context(), time.Second) {
+			_, _ = w.Write([]byte(" "))
+			_ = http.NewResponseController(w).Flush()
+		}
+	}))
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	if _, err := audit.Verify(ctx, server.URL, audit.Options{AllowInsecure: true}); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestAFollowerKeepsProofOfAFork(t *testing.T) {

@@ -24,6 +24,8 @@ const (
 	retries, followerRetries = 9, 60
 	// bookRetries is lower because a mirror has no address book.
 	bookRetries = 4
+	// bookWait bounds the wait for the address book, which the check can do without.
+	bookWait = 10 * time.Second
 	// hedgeDelay is how long a server may be silent before the next is asked too.
 	hedgeDelay = time.Second
 	// standstill is how long no chunk may move, unless the election is followed live.
@@ -79,7 +81,9 @@ func (r *remote) manifest(ctx context.Context, parse manifestParser) (*election.
 
 func (r *remote) open(ctx context.Context, e *election.Election) (*record.Log, chunk.Source) {
 	peers := slices.Clone(r.servers)
-	network, err := download(ctx, r.servers, "network", record.MaxNetworkSize, bookRetries, record.ParseNetwork)
+	asking, stop := context.WithTimeout(ctx, bookWait)
+	defer stop()
+	network, err := download(asking, r.servers, "network", record.MaxNetworkSize, bookRetries, record.ParseNetwork)
 	if err != nil {
 		network = new(record.Network) // A mirror has none.
 	}

@@ -14,6 +14,9 @@ nothing that a liar does can undo an honest piece. The cost is that a disputed c
 
 A reader with a limit also gives up after 5 s on a chunk that every server says it lacks, where `verify` used to wait two minutes. A node counts as served only the bytes that a chunk has, where a request for 32 bytes counted as 1 MiB.
 
-A server that is a chunk's only holder can still send it at 1 KiB a second, since that cannot be told from a narrow link.
+A tester of these fixes found one more. `verify` waited for the address book before all else, so a mirror that dripped it held the check for minutes beside an honest one. The book is optional, and now gets 10 s
+(`TestAMirrorThatNeverFinishesItsAddressBookDoesNotHoldUpTheChecker`).
+
+A server that is a chunk's only holder can still send it at 1 KiB a second, since that cannot be told from a narrow link. A lone server that drips its manifest or tiles can likewise keep `verify` waiting for many minutes.
 
 The tests are in `internal/protocol/relay/liars_test.go`, and `TestOneMirrorThatGivesChunksByteByByteDoesNotHoldUpTheChecker` runs the checker against real servers.
