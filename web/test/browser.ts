@@ -19,11 +19,13 @@ export function program(name: string, variable: string): string {
 }
 
 /** Starts Chromium, which can reach nothing but this machine. */
-export function launch(...flags: string[]): Promise<Browser> {
+export const launch = (...flags: string[]): Promise<Browser> => chromium.launch(launchOptions(...flags));
+
+export function launchOptions(...flags: string[]) {
   const offline = ["--disable-background-networking", "--no-proxy-server"];
   const noNames = "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1";
   const args = ["--disable-gpu", "--disable-quic", ...offline, noNames, ...flags];
-  return chromium.launch({ executablePath: program("chromium", "CHROMIUM"), args });
+  return { executablePath: program("chromium", "CHROMIUM"), args };
 }
 
 /** Returns a browser profile of its own. An uncaught error or a breach of the content policy in it fails the run. */

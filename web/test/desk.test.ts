@@ -7,8 +7,9 @@ import { createServer, type AddressInfo, type Socket } from "node:net";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { after, test } from "node:test";
-import type { Page } from "playwright-core";
-import { device, launch } from "./browser.ts";
+import { setTimeout as sleep } from "node:timers/promises";
+import { chromium, type Page } from "playwright-core";
+import { device, launch, launchOptions } from "./browser.ts";
 import { startClub } from "./club.ts";
 import { hustings, PROGRAM, startCluster } from "./cluster.ts";
 import { until } from "./engines.ts";
@@ -33,6 +34,7 @@ A/8 &9,Bo Lee,,2 Low Rd
 13,Fay Click,fay@example.org,
 14,Gil Late,gil@example.org,
 15,Hal Post,,5 Old Rd
+16,Ida Back,,7 Old Rd
 `,
 });
 await club.says("Letters to print");
@@ -104,8 +106,8 @@ async function openLetter(page: Page, name: string): Promise<Page> {
   return letter;
 }
 
-async function signIn(name: string, at = url, credential?: string): Promise<Page> {
-  const page = await (await device(browser)).open(at);
+async function signIn(name: string, at = url, credential?: string, using = browser): Promise<Page> {
+  const page = await (await device(using)).open(at);
   await page.getByLabel("Your credential").fill((credential ?? (await club.roll("desk", "add", name)).stdout).trim());
   await press(page, "Sign in");
   await shows(page, "Find a member");
@@ -155,6 +157,28 @@ test("a clerk corrects an address, replaces the code, and sends the new one", as
   assert.doesNotMatch(await page.content(), CODE);
   await inspect(page, "desk-member");
   assert.match((await club.roll("list", "--member", "007")).stdout, /cancelled .* \(Quinn\)/);
+});
+
+test("Back shows no page from before an action, or from before signing out", async (t) => {
+  // Playwright turns off the cache that real browsers use for Back.
+  const caching = await chromium.launch({ ...launchOptions(), ignoreDefaultArgs: ["--disable-back-forward-cache"] });
+  t.after(() => caching.close());
+  const page = await signIn("Una", url, undefined, caching);
+  const afterBack = async () => {
+    await page.evaluate("history.back()");
+    await sleep(1500);
+    return (await page.context().newCDPSession(page))
+      .send("Runtime.evaluate", { expression: "document.body.innerText" })
+      .then(({ result }) => String(result.value));
+  };
+  await find(page, "16", "Ida Back");
+  await act(page, "Replace the code");
+  await shows(page, "The old code no longer works");
+  assert.match(await afterBack(), /Your earlier code no longer works/);
+  await page.goto(`${url}/member?id=16`);
+  await press(page, "Sign out");
+  await shows(page, "Your credential");
+  assert.doesNotMatch(await afterBack(), /Ida Back/);
 });
 
 test("a clerk who is removed can do no more", async () => {

@@ -15,6 +15,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/emersion/go-smtp"
+
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/desk"
 	"hustings/internal/party/registrar/letter"
@@ -194,4 +196,32 @@ func TestCommandsThatWriteToOneFolderAtOnceLoseNoLetter(t *testing.T) {
 			t.Errorf("%s no longer holds the letter to m%d", written[0], i)
 		}
 	}
+}
+
+func TestOnePageReplacesACodeOnce(t *testing.T) {
+	o := newPoll(t, numbered(0, 1)).first
+	c := o.signIn(o.openDesk(), "Ann")
+	var clicks sync.WaitGroup
+	for range 3 {
+		clicks.Go(func() {
+			wantText(t, c.act("m0", "reissue", "sure", "on", "shown-version", "0"), "old code no longer works")
+		})
+	}
+	clicks.Wait()
+	c.act("m0", "mail")
+	wantText(t, c.act("m0", "reissue", "sure", "on", "shown-version", "0"), "replaced since you opened this page")
+	if events := must(o.History(t.Context(), "m0")).Events; len(events) != 2 {
+		t.Errorf("got %v", events)
+	}
+}
+
+func TestTheDeskSaysWhenASaveChangedNothingOrToldNobody(t *testing.T) {
+	o := newPoll(t, numbered(0, 1)).first
+	o.smtp = smtptest.Start(t, smtptest.Options{Screen: func(smtptest.Message) error {
+		return &smtp.SMTPError{Code: 450, EnhancedCode: smtp.EnhancedCode{4, 2, 0}, Message: "greylisted"}
+	}})
+	c := o.signIn(o.openDesk(), "Ann")
+	wantText(t, c.act("m0", "correct", "email", "new@example.org"), "nobody was told")
+	// Enter presses the first button, whichever box is ticked.
+	wantText(t, c.act("m0", "correct", "sure", "on"), "no address was changed")
 }

@@ -25,6 +25,10 @@ type History struct {
 	Seen    time.Time `json:"-"`
 	// Last is the action that the last event completed, if this clerk took it.
 	Last Action `json:"-"`
+	// Untold says that the last event changed an address, of which neither a mail nor a letter tells the member.
+	Untold bool `json:"-"`
+	// Version is that of the member's present code.
+	Version int `json:"-"`
 }
 
 // Action is something that a clerk does for a member.
@@ -63,7 +67,7 @@ func (b *Book) History(ctx context.Context, id string) (*History, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &History{Member: m.Member(), State: m.state, Events: []Happening{}, CanVote: m.state.canVote() && !b.view().LastCall, Seen: b.view().asked}
+	h := &History{Member: m.Member(), State: m.state, Version: m.version, Events: []Happening{}, CanVote: m.state.canVote() && !b.view().LastCall, Seen: b.view().asked}
 	events = withoutAnsweredOffers(events)
 	for i, e := range events {
 		later := events[i+1:]
@@ -75,7 +79,7 @@ func (b *Book) History(ctx context.Context, id string) (*History, error) {
 			happening.Letter = e.N
 		}
 		if len(later) == 0 && e.Clerk == b.clerk && isConfirmed(m, e, nil) {
-			h.Last = completes[State(e.Kind)]
+			h.Last, h.Untold = completes[State(e.Kind)], State(e.Kind) == untold
 		}
 		h.Events = append(h.Events, happening)
 	}

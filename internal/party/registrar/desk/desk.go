@@ -17,6 +17,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"hustings/internal/party/registrar"
 	"hustings/internal/party/registrar/letter"
 	"hustings/internal/party/registrar/mailer"
@@ -54,6 +56,8 @@ type desk struct {
 	Config
 	// sessions maps each cookie to its session.
 	sessions sync.Map
+	// replacing joins the clicks that replace one member's code at the same time.
+	replacing singleflight.Group
 }
 
 type session struct {
@@ -95,8 +99,16 @@ func New(c Config) http.Handler {
 		} {
 			w.Header().Set(name, value)
 		}
+		// Chromium keeps even such pages for its Back button, until a cookie changes.
+		if r.Method == http.MethodPost {
+			setCookie(w, r, cookieName+"-change", rand.Text())
+		}
 		guarded.ServeHTTP(w, r)
 	})
+}
+
+func setCookie(w http.ResponseWriter, r *http.Request, name, value string) {
+	http.SetCookie(w, &http.Cookie{Name: name, Value: value, Path: "/", HttpOnly: true, Secure: r.TLS != nil, SameSite: http.SameSiteStrictMode})
 }
 
 func (d *desk) show(w http.ResponseWriter, status int, p page) {
@@ -126,7 +138,7 @@ func (d *desk) signIn(w http.ResponseWriter, r *http.Request) {
 	}
 	key := rand.Text()
 	d.sessions.Store(key, session{credential, time.Now().Add(sessionTime)})
-	http.SetCookie(w, &http.Cookie{Name: cookieName, Value: key, Path: "/", HttpOnly: true, Secure: r.TLS != nil, SameSite: http.SameSiteStrictMode})
+	setCookie(w, r, cookieName, key)
 	http.Redirect(w, r, "/", http.StatusSeeOther)
 }
 
@@ -134,6 +146,7 @@ func (d *desk) signOut(w http.ResponseWriter, r *http.Request) {
 	if cookie, err := r.Cookie(cookieName); err == nil {
 		d.sessions.Delete(cookie.Value)
 	}
+	w.Header().Set("Clear-Site-Data", `"cache"`) // Otherwise WebKit's Back button shows members.
 	http.Redirect(w, r, "/", http.StatusSeeOther)
 }
 

@@ -55,11 +55,15 @@ func (d *desk) outcome(h *registrar.History) string {
 	if d.Mail == nil || h.Mailbox() == "" {
 		send = "print"
 	}
+	saved := "The addresses are saved."
+	if h.Untold {
+		saved = "The addresses are saved, but nobody was told: the mail to the old address did not go, and there was no postal address. Tell the registrar."
+	}
 	return map[registrar.Action]string{
 		registrar.Mailing:    h.Events[len(h.Events)-1].What,
 		registrar.Printing:   "The letter with the code is ready.",
 		registrar.Reissuing:  "The old code no longer works. Now " + send + " the new one.",
-		registrar.Correcting: "The addresses are saved. If someone else may have the code, replace it. Then " + send + " it.",
+		registrar.Correcting: saved + " If someone else may have the code, replace it. Then " + send + " it.",
 	}[h.Last]
 }
 
@@ -116,6 +120,8 @@ var boxes = map[registrar.Action]string{registrar.Reissuing: "sure", registrar.M
 func (d *desk) do(ctx context.Context, book *registrar.Book, id string, action registrar.Action, form url.Values) error {
 	edit := editIn(form)
 	switch {
+	case action == registrar.Correcting && edit.Typed == edit.Shown: // Enter presses this button, whichever box is ticked.
+		return errors.New("no address was changed; to replace or send the code, press the button beside its box")
 	case action == registrar.Correcting && form.Has("email") && form.Has("address"):
 		return book.Correct(ctx, d.Mail, id, edit, d.Letter)
 	case boxes[action] == "" || action == registrar.Mailing && d.Mail == nil:
@@ -125,12 +131,8 @@ func (d *desk) do(ctx context.Context, book *registrar.Book, id string, action r
 	case !form.Has(boxes[action]):
 		return errors.New("first tick the box beside that button")
 	case action == registrar.Reissuing:
-		ctx, cancel := context.WithTimeout(ctx, boardTime)
-		defer cancel()
-		if replaced, err := book.Reissue(ctx, []string{id}); replaced == 0 {
-			return err
-		}
-		return nil
+		_, err, _ := d.replacing.Do(id, func() (any, error) { return nil, replace(ctx, book, id, form.Get("shown-version")) })
+		return err
 	}
 	switch h, err := book.History(ctx, id); {
 	case err != nil:
@@ -150,4 +152,22 @@ func (d *desk) do(ctx context.Context, book *registrar.Book, id string, action r
 		return fmt.Errorf("%w: %w", errMailUnconfirmed, err)
 	}
 	return fmt.Errorf("%w. %s", errMailUnconfirmed, strings.Join(tally.Troubles, " "))
+}
+
+// replace replaces the code that the clerk's page showed, so that a double click or an old page does not replace the next one too.
+func replace(ctx context.Context, book *registrar.Book, id, shown string) error {
+	ctx, cancel := context.WithTimeout(ctx, boardTime)
+	defer cancel()
+	switch h, err := book.History(ctx, id); {
+	case err != nil:
+		return err
+	case shown == strconv.Itoa(h.Version-1) && h.Last == registrar.Reissuing:
+		return nil
+	case shown != "" && shown != strconv.Itoa(h.Version):
+		return errors.New("the code has been replaced since you opened this page, so check it again")
+	}
+	if replaced, err := book.Reissue(ctx, []string{id}); replaced == 0 {
+		return err
+	}
+	return nil
 }
