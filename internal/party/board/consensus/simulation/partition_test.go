@@ -163,3 +163,16 @@ func TestWitnessedAPairLeavesAFirmBranchForABackedOne(t *testing.T) {
 		}
 	})
 }
+
+// Each end of the link hears only three replicas hold an entry, and all four signatures are needed.
+func TestWitnessedFourGoOnWithoutWitnessesThoughOneLinkIsCut(t *testing.T) {
+	witnessed(t, func(w *world) {
+		w.keepWitnesses(0)
+		rest := w.others(w.leader())
+		w.replica(rest[0]).kill()
+		w.cut[[2]int{rest[1], rest[2]}], w.cut[[2]int{rest[2], rest[1]}] = true, true
+		if pause := w.longestPause(10 * time.Second); pause > 2*time.Second {
+			w.failf("voting paused for %v", pause)
+		}
+	})
+}

@@ -132,6 +132,7 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"10: heed the suspect in elections", "belief.go", "from == c.suspect()", "false"},
 	{"11: sign whatever three agree on", inNotary + "pledge.go", "len(n.witnesses) == 0 || to.Index <= n.firm", "true || to.Index <= n.firm"},
 	{"11: forget the pledge", inNotary + "pledge.go", "p.Bound != nil && !n.extends(p.Bound.Tree)", "true"},
+	{"11: take nobody's word that four agree", "agree.go", "seen, told))", "seen, 0*told))"},
 	{"11: never retreat", "exchange.go", "			c.cfg.Witnessed.Log.Retreat()\n", ""},
 	{"11: never sign what is backed", inNotary + "pledge.go", "	if n.backing != nil {\n		bind(", "	if n.backing != nil && false {\n		bind("},
 	{"11: never make a detour", inNotary + "news.go", "		n.considerDetour(from, offer)\n", ""},

@@ -133,6 +133,7 @@ type Now struct {
 	Holding      Holding
 	Tree         tlog.Tree // its signed log
 	Applied      Mark      // how far it has applied
+	Firm         uint64    // the index up to which, in this term, enough replicas agree to need no witness
 	Complaint    uint64    // a term whose leader does not serve the sender, or 0
 
 	Stalled    bool
@@ -160,7 +161,7 @@ func (m *Report) fields(c *codec) {
 		c.size(&v.Answer.Size)
 	}
 	now := &m.Now
-	c.numbers(&now.Term, &now.Complaint, &now.Turn, &now.Wish)
+	c.numbers(&now.Term, &now.Firm, &now.Complaint, &now.Turn, &now.Wish)
 	c.replica(&now.Leader)
 	c.replica(&now.Vote)
 	c.flags(&now.Seeking, &now.Following, &now.Stalled, &now.InTurn)
