@@ -60,7 +60,8 @@ func (c *cluster) browse(more func() bool) (saved int) {
 			record(event{K: "sealed", Who: "browser", N: code.Class, Body: []byte(ciphertext(ballot)), Note: strings.Join(notes, ",")})
 		}
 		outcome := "cast ok"
-		if ballot, _ := entryOf(got.Receipt); len(got.Ballots) == 1 && ballot != nil {
+		got.Receipt = got.Receipt[max(strings.Index(got.Receipt, "c2sp.org/tlog-proof@"), 0):] // Words for the member come first.
+		if ballot, _ := entryOf(got.Receipt); len(got.Ballots) == 1 && len(ballot) > 0 {
 			record(event{K: "cast", Body: []byte(ciphertext(got.Ballots[0])), Entry: []byte(got.Receipt), Note: "ok"})
 			saved++
 		} else {

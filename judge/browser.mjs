@@ -37,6 +37,7 @@ async function vote(page, { links, rankings, reloads }) {
   const sent = reloads && page.waitForRequest(`**${reloads}`);
   await Promise.all([sent, press("Cast my ballot")]);
   if (reloads) await page.reload().catch(() => open(page, [links[0]]));
+  await page.getByRole("button", { name: "Download receipt" }).waitFor(); // The recovery file comes before.
   const [download] = await Promise.all([page.waitForEvent("download"), press("Download receipt")]);
   return readFileSync(await download.path(), "utf8");
 }
