@@ -4,8 +4,10 @@
 
 **Cause.** Chromium and WebKit keep even a `no-store` page for Back, and Playwright turns that cache off, so no test saw it. The form did not say which code it had shown. The banner for a save had one wording.
 
-**Fix.** Every POST changes a cookie, which makes Chromium drop such pages, and signing out clears the cache. The form bears the code's version, clicks that overlap share one replacement, and a page that showed an earlier code replaces nothing. A save that changes nothing is refused. The banner says when nobody was told.
+**Fix.** A page that comes back from that cache now empties itself and loads again, by one line of script that the content policy names by its hash. The form bears the code's version, clicks that overlap share one replacement, and a page that showed an earlier code replaces nothing. A save that changes nothing is refused. The banner says when nobody was told.
 
 **Tests.** The test of Back in `web/test/desk.test.ts`, `TestOnePageReplacesACodeOnce` and `TestTheDeskSaysWhenASaveChangedNothingOrToldNobody` all failed before the fix.
 
-**Cost.** One more cookie. An address still changes when its notice is put off at every try, since a mailbox that stays full must be correctable.
+**Cost.** The pages had no script, and now have that line. An address still changes when its notice is put off at every try, since a mailbox that stays full must be correctable.
+
+**What failed.** A cookie that changed at every POST cured only Chromium, and `Clear-Site-Data` did nothing for WebKit.

@@ -3,6 +3,7 @@ package registrar_test
 import (
 	"net/url"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -40,6 +41,9 @@ func FuzzSlotFile(f *testing.F) {
 }
 
 // FuzzDesk has a clerk and a stranger send any search and any form.
+// ownScript is the one with which each page ends.
+var ownScript = regexp.MustCompile(`</main>\s*<script>onpageshow[^<]*</script>\s*$`)
+
 func FuzzDesk(f *testing.F) {
 	o := startPoll(f, numbered(0, 3)).first
 	deskURL := o.openDesk()
@@ -52,7 +56,7 @@ func FuzzDesk(f *testing.F) {
 		query, _ := url.ParseQuery(rawQuery) // A browser sends only the fields that are well formed.
 		form, _ := url.ParseQuery(rawForm)
 		for path, form := range map[string]url.Values{"/?": nil, "/member?": nil, "/letter?": nil, "/member?&": form} {
-			if text := ann.visit(path+query.Encode(), form); strings.Contains(text, "<script") {
+			if text := ann.visit(path+query.Encode(), form); strings.Contains(ownScript.ReplaceAllString(text, ""), "<script") {
 				t.Fatalf("a clerk's text became markup: %s", text)
 			}
 			if text := stranger.visit(path+query.Encode(), form); strings.Contains(text, "Member ") {

@@ -2,14 +2,16 @@
 //
 //  1. Nothing is shown or done without a clerk's own credential, and what is done is recorded under their name.
 //  2. A code appears only in a letter for printing, which is recorded first.
-//  3. The pages have no script, and only a request from one of them can change anything.
+//  3. The pages need no script, and only a request from one of them can change anything.
 //  4. A code is sent or replaced only if a box is ticked, so a stray click does neither. It goes only to the address that the clerk saw.
 package desk
 
 import (
 	"bytes"
 	"crypto/rand"
+	"crypto/sha256"
 	_ "embed" // for the pages
+	"encoding/base64"
 	"fmt"
 	"html/template"
 	"net/http"
@@ -35,7 +37,15 @@ const (
 //go:embed pages.html
 var source string
 
-var pages = template.Must(template.New("").Parse(source))
+// reload is the pages' one script. Chromium and WebKit keep even a no-store page for their Back button.
+const reload = `onpageshow = (event) => { if (event.persisted) { document.body.remove(); location.replace(location.href); } };`
+
+var (
+	pages      = template.Must(template.New("").Parse(source + "<script>" + reload + "</script>\n"))
+	reloadHash = sha256.Sum256([]byte(reload))
+	policy     = "default-src 'none'; script-src 'sha256-" + base64.StdEncoding.EncodeToString(reloadHash[:]) +
+		"'; style-src 'unsafe-inline'; img-src data:; form-action 'self'; frame-ancestors 'none'; base-uri 'none'"
+)
 
 // Config is what a desk works with.
 type Config struct {
@@ -91,7 +101,7 @@ func New(c Config) http.Handler {
 	guarded := http.NewCrossOriginProtection().Handler(http.MaxBytesHandler(routes, maxForm))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		for name, value := range map[string]string{
-			"Content-Security-Policy": "default-src 'none'; style-src 'unsafe-inline'; img-src data:; form-action 'self'; frame-ancestors 'none'; base-uri 'none'",
+			"Content-Security-Policy": policy,
 			"Content-Type":            "text/html; charset=utf-8",
 			"Cache-Control":           "no-store",
 			"Referrer-Policy":         "same-origin",
@@ -99,16 +109,8 @@ func New(c Config) http.Handler {
 		} {
 			w.Header().Set(name, value)
 		}
-		// Chromium keeps even such pages for its Back button, until a cookie changes.
-		if r.Method == http.MethodPost {
-			setCookie(w, r, cookieName+"-change", rand.Text())
-		}
 		guarded.ServeHTTP(w, r)
 	})
-}
-
-func setCookie(w http.ResponseWriter, r *http.Request, name, value string) {
-	http.SetCookie(w, &http.Cookie{Name: name, Value: value, Path: "/", HttpOnly: true, Secure: r.TLS != nil, SameSite: http.SameSiteStrictMode})
 }
 
 func (d *desk) show(w http.ResponseWriter, status int, p page) {
@@ -138,7 +140,7 @@ func (d *desk) signIn(w http.ResponseWriter, r *http.Request) {
 	}
 	key := rand.Text()
 	d.sessions.Store(key, session{credential, time.Now().Add(sessionTime)})
-	setCookie(w, r, cookieName, key)
+	http.SetCookie(w, &http.Cookie{Name: cookieName, Value: key, Path: "/", HttpOnly: true, Secure: r.TLS != nil, SameSite: http.SameSiteStrictMode})
 	http.Redirect(w, r, "/", http.StatusSeeOther)
 }
 
@@ -146,7 +148,6 @@ func (d *desk) signOut(w http.ResponseWriter, r *http.Request) {
 	if cookie, err := r.Cookie(cookieName); err == nil {
 		d.sessions.Delete(cookie.Value)
 	}
-	w.Header().Set("Clear-Site-Data", `"cache"`) // Otherwise WebKit's Back button shows members.
 	http.Redirect(w, r, "/", http.StatusSeeOther)
 }
 
