@@ -40,10 +40,10 @@ func FuzzSlotFile(f *testing.F) {
 	})
 }
 
-// FuzzDesk has a clerk and a stranger send any search and any form.
 // ownScript is the one with which each page ends.
 var ownScript = regexp.MustCompile(`</main>\s*<script>onpageshow[^<]*</script>\s*$`)
 
+// FuzzDesk has a clerk and a stranger send any search and any form.
 func FuzzDesk(f *testing.F) {
 	o := startPoll(f, numbered(0, 3)).first
 	deskURL := o.openDesk()
