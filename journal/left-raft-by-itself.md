@@ -14,6 +14,9 @@ A follower that gets no entries for 1 s, while two others do, says that it is no
 **Wrong guesses.** The first fix went back only if too few replicas were heard. The second gave an exchange up for 3.5 s whatever happened, and so a replica could miss the liar's own turn. A new turn now ends that pause, unless the witnesses were the cause.
 A replica that had gone back joined as soon as any dummy batch was agreed, which could be an old one. It now waits for one that holds its nonce.
 
+A tester of forks found that the second case returned if the mixers' disks hung. They gave their heads from memory, so the four began an epoch, and then could get no cosignature. A witness whose write has hung for 2 s now refuses that
+question (`TestWitnessWhoseDiskHangsDoesNotAnswerASurvey`). Mixers that fail in the moment between the question and the cosignature still halt four replicas until they return, since the new epoch cannot do without them.
+
 **Tests.** `TestWitnessedThreeGoOnThoughOneHadLostItsLinkToTheLeader`, `TestWitnessedFourOutlastAStallOfTheirDisksWithoutWitnesses` and `TestWitnessedThreeGoOnThoughTwoAreHeardAndCannotHear`.
 
 **Cost.** An exchange whose witnesses take more than 2 s to answer is tried again a turn later. Two followers that get no entries still pause voting for 2 to 4 s.

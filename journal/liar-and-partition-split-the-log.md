@@ -21,8 +21,11 @@ docs/replication.md has the rules, and the argument that they are safe. That arg
 I took the round from the replica's term, but a liar can copy a later restart entry into an older branch, so it now comes from the log as well. In the simulation, a replica that had retreated could not apply anything, because it waited for the one
 that the exchange had passed over. Replicas bound themselves to entries that they were not yet allowed to sign, and ended up on three branches. And two that had restored a snapshot swapped positions with the others without end.
 
-**The fix caused a halt.** A tester of forks took one replica and three mixers down, and cut one link between two followers. Each end heard only three replicas agree, so it never signed a checkpoint. A replica now also takes that from two peers
+**The fix caused two halts.** A tester of forks took one replica and three mixers down, and cut one link between two followers. Each end heard only three replicas agree, so it never signed a checkpoint. A replica now also takes that from two peers
 in the same term. `TestWitnessedFourGoOnWithoutWitnessesThoughOneLinkIsCut` shows it. If only the leader hears four, voting now needs the mixers, since the followers cannot tell that from the liar's partition.
+
+The same tester took two replicas down and made the fifth mixer slow. A follower took over while the leader still waited, and had the fast witnesses cosign a longer provisional head. Those then refused the leader's checkpoint, and the
+leader spoiled the follower's in turn, for up to 22 s. A witness now cosigns a backed checkpoint that its head of the same round has passed. `TestWitnessedThreeGoOnThoughTheFifthWitnessIsSlow` shows it.
 
 **Tests.** `TestWitnessedALiarAndAPartitionLeaveNoSplit`, whose case of four against three failed before, `TestWitnessedAPairLeavesAFirmBranchForABackedOne`, and on real replicas `TestASplitByALiarAndAPartitionEndsWithNoOperator` and
 `TestAPairLeavesItsCheckpointForABranchThatIsBacked`. `TestRandomLiesInPartitionsLeaveNoSplit` aims at splits, and needed the operators in 3 of 300 seeds before the fix. The judge's `twin-split-4` now holds.

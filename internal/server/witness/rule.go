@@ -6,6 +6,7 @@
 //  1. It cosigns only a tree that the manifest's quorum of replicas signed.
 //  2. It cosigns a checkpoint that does not stand yet only if that comes with its backing, which is
 //     the same tree as a provisional head with all its cosignatures. So of two branches in one round, only one gets any.
+//     Such a checkpoint may be shorter than a head of its round, which then stays.
 //  3. It moves its head only to an extension of it, with two exceptions that let it leave a dead branch.
 //     One is a standing checkpoint that is at least as long. The other is a provisional head of a later
 //     round, which must extend its last checkpoint, or else a backing of a later round than that checkpoint's.
@@ -45,6 +46,13 @@ func Add(q record.Quorum, keys record.SignatureChecker, m boardapi.Memory, a *bo
 	case !a.Provisional:
 		if !stands && (!backed() || a.Backing.Tree != a.Tree) {
 			return m, ErrUnbacked
+		}
+		// Another replica may have moved the head on since. That must not spoil this one's call.
+		if !stands && a.Backing.Round == round && a.N < m.Head.N {
+			if a.N > headOf(m.Final).N || m.Backing != nil && m.Backing.Round < round {
+				m.Final, m.Backing = a.SignedTree, a.Backing
+			}
+			return m, nil
 		}
 	case a.Round < max(round, 1):
 		return m, ErrOldRound

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 
+	"golang.org/x/mod/sumdb/tlog"
+
 	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/record/boardapi"
 )
@@ -45,14 +47,16 @@ type Answer struct {
 type cosigning struct {
 	witnesses []witness
 
-	asking    *record.SignedTree // the tree that is being cosigned, or was last
-	backedAt  int                // the tick at which Notary.backing came
-	announce  bool               // this replica's own request made a backing or a checkpoint, and its peers have not been told
-	pending   bool               // a tree is waiting to be cosigned
-	waited    int                // ticks for which no other replica has made such a tree stand
-	stalled   int                // ticks for which the replica has not joined, or nothing that it signed has come to stand
-	failures  int                // calls that have failed since another replica last made a tree stand
-	refreshAt int
+	asking     *record.SignedTree // the tree that is being cosigned, or was last
+	askingWith *record.SignedTree // the backing that goes with it, or nil
+	refused    tlog.Tree          // the last checkpoint whose call failed
+	backedAt   int                // the tick at which Notary.backing came
+	announce   bool               // this replica's own request made a backing or a checkpoint, and its peers have not been told
+	pending    bool               // a tree is waiting to be cosigned
+	waited     int                // ticks for which no other replica has made such a tree stand
+	stalled    int                // ticks for which the replica has not joined, or nothing that it signed has come to stand
+	failures   int                // calls that have failed since another replica last made a tree stand
+	refreshAt  int
 
 	longestHead int64 // the size of the longest head that any witness has shown
 }
@@ -93,18 +97,15 @@ func (n *Notary) cosign(leader int) {
 	n.pending = n.provisional != nil || final != nil
 	// Replicas take over in order of index, starting at the leader.
 	rank := (n.cfg.Self - max(leader, 0) + len(n.peers)) % len(n.peers)
-	if n.asking != nil && !n.asking.Provisional && !n.settled(n.asking.Head) && n.asking.N != size(n.backing) {
-		n.asking = nil // The witnesses have gone on to a longer head.
-	}
 	switch {
 	case n.asking != nil && !n.settled(n.asking.Head):
 	case n.standing != nil && leader == n.cfg.Self && n.now >= n.refreshAt && !backed:
 		n.refreshAt = n.now + refreshTicks
 		n.begin(n.standing)
 	case n.waited < lateTicks+rank*takeoverTicks<<min(n.failures, maxDoublings):
-	case final != nil && (n.provisional == nil || n.now < n.backedAt+finalTicks):
+	case final != nil && (n.provisional == nil || final.Tree != n.refused):
 		n.begin(n.assemble(*final, n.cfg.Quorum.Signers))
-	case !backed || n.now >= n.backedAt+finalTicks:
+	case !backed || final != nil || n.now >= n.backedAt+finalTicks:
 		n.begin(n.collect(&n.provisional, n.cfg.Quorum.Signers))
 	}
 	for i := range n.witnesses {
@@ -128,7 +129,9 @@ func (n *Notary) begin(c *record.SignedTree) {
 	if c == nil {
 		return
 	}
-	n.asking = clone(c)
+	if n.asking, n.askingWith = clone(c), n.backing; n.cfg.Quorum.Stands(c) {
+		n.askingWith = nil
+	}
 	for i := range n.witnesses {
 		n.witnesses[i].tries, n.witnesses[i].failed = 0, false
 	}
@@ -148,17 +151,15 @@ func (n *Notary) request(i int) {
 		w.busy = true
 		n.out.Requests = append(n.out.Requests, Request{Witness: i, survey: n.survey})
 	case !due:
-	case (!w.known || w.size > n.asking.N) && (!n.asking.Provisional || w.tries > 0):
+	case (!w.known || w.size > n.asking.N) && (n.cfg.Quorum.Stands(n.asking) || w.tries > 0):
 		n.fail(w)
 	default:
-		if !w.known || w.size > n.asking.N {
-			w.size, w.known = 0, true // In a new round it builds on an earlier tree, and will say which.
+		old := w.size
+		if !w.known || old > n.asking.N {
+			old = 0 // It needs no proof for a backed checkpoint within its head, and says from where it wants one in a new round.
 		}
 		w.busy, w.tries = true, w.tries+1
-		addition := &boardapi.Addition{Old: w.size, Proof: n.prove(n.asking.N, w.size), SignedTree: clone(n.asking)}
-		if !n.cfg.Quorum.Stands(n.asking) {
-			addition.Backing = n.backing
-		}
+		addition := &boardapi.Addition{Old: old, Proof: n.prove(n.asking.N, old), SignedTree: clone(n.asking), Backing: n.askingWith}
 		n.out.Requests = append(n.out.Requests, Request{Witness: i, Addition: addition})
 	}
 }
@@ -181,7 +182,7 @@ func (n *Notary) fail(w *witness) {
 	}
 	if left < n.needed() && !n.settled(n.asking.Head) {
 		if !n.asking.Provisional {
-			n.backedAt = n.now - finalTicks
+			n.refused = n.asking.Tree
 		}
 		n.asking, n.waited, n.failures = nil, -retryTicks, n.failures+1
 	}
@@ -204,7 +205,9 @@ func (n *Notary) Answer(r Request, a Answer) {
 	if moved {
 		w.size, w.known = old.Size, old.Size <= n.tip().N
 	} else if a.Err == nil {
-		w.size, w.silent = r.Addition.N, false
+		if w.silent = false; r.Addition.Provisional || r.Addition.N > w.size {
+			w.size, w.known = r.Addition.N, true
+		}
 	}
 	switch c := n.asking; {
 	case c == nil || c.Head != r.Addition.Head || moved && w.tries < maxTries:

@@ -176,3 +176,22 @@ func TestWitnessedFourGoOnWithoutWitnessesThoughOneLinkIsCut(t *testing.T) {
 		}
 	})
 }
+
+// The followers take over while the leader still waits for its fifth cosignature, and have the fast witnesses cosign longer heads.
+func TestWitnessedThreeGoOnThoughTheFifthWitnessIsSlow(t *testing.T) {
+	for _, trip := range []time.Duration{400 * ms, 700 * ms, time.Second, 1500 * ms} {
+		t.Run(trip.String(), func(t *testing.T) {
+			witnessed(t, func(w *world) {
+				rest := w.others(w.leader())
+				w.replica(rest[0]).kill()
+				w.replica(rest[1]).kill()
+				for _, m := range w.witnesses[4:] {
+					m.syncTime = trip
+				}
+				if pause := w.longestPause(15 * time.Second); pause > 2*time.Second+4*trip {
+					w.failf("voting paused for %v", pause)
+				}
+			})
+		})
+	}
+}

@@ -133,6 +133,8 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"11: sign whatever three agree on", inNotary + "pledge.go", "len(n.witnesses) == 0 || to.Index <= n.firm", "true || to.Index <= n.firm"},
 	{"11: forget the pledge", inNotary + "pledge.go", "p.Bound != nil && !n.extends(p.Bound.Tree)", "true"},
 	{"11: take nobody's word that four agree", "agree.go", "seen, told))", "seen, 0*told))"},
+	{"11: refuse a checkpoint that the head has passed", inWitness + "rule.go", "a.Backing.Round == round && a.N", "false && a.N"},
+	{"11: cosign a passed checkpoint of any round", inWitness + "rule.go", "a.Backing.Round == round && a.N", "round > 0 && a.N"},
 	{"11: never retreat", "exchange.go", "			c.cfg.Witnessed.Log.Retreat()\n", ""},
 	{"11: never sign what is backed", inNotary + "pledge.go", "	if n.backing != nil {\n		bind(", "	if n.backing != nil && false {\n		bind("},
 	{"11: never make a detour", inNotary + "news.go", "		n.considerDetour(from, offer)\n", ""},
@@ -140,7 +142,7 @@ var bugs = []struct{ name, file, right, wrong string }{
 	{"11: sign a second branch in one round", inNotary + "sign.go", " && !n.belowFloor()", ""},
 	{"11: keep to a position of one's own", inNotary + "news.go", "		n.second(s.Head)\n", ""},
 	{"11: wait for one that was passed over", "agree.go", "p.passedOver == p.now.Tree || ", ""},
-	{"11: cosign a checkpoint with no backing", inWitness + "rule.go", "if !stands && (", "if false && ("},
+	{"11: cosign a checkpoint with no backing", inWitness + "rule.go", "if !stands && (!backed() || a.Backing.Tree != a.Tree) {", "if !stands && a.Backing == nil {"},
 	{"11: leave a checkpoint for any later round", inWitness + "rule.go", "base = m.Final", "base = nil"},
 	{"11: keep to a provisional head in a later round", inWitness + "rule.go", "case a.Round == round:", "case a.Round >= round:"},
 }
