@@ -9,3 +9,6 @@
 **The cost.** A member who turns to another app for more than 10 s must give their codes again. Their marks are kept.
 
 **Tests.** "a review that is left in the background locks…" and "Erase and finish empties the clipboard…" in `web/test/letters.test.ts`.
+
+**A gap in the lock.** A tester left a review for another page, chose "Lock and leave" in a second tab, and pressed Back in the first within 10 s. The review was there, since the codes that are kept for a reload knew nothing of locks.
+They are now kept with the last lock's value, and dropped if that has changed. The test is "Lock and leave also locks a tab…" in `web/test/staleness.test.ts`.

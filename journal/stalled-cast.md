@@ -8,3 +8,9 @@
 Until then any tab or visit asks again, and takes the press back if there is a further change. A released ballot goes again whatever has changed, since it may already be saved. So does an encryption that an earlier release stored.
 
 **Test.** "a Cast that stalled before its credential…" in `web/test/interruptions.test.ts`. A resumed Cast costs one more question to the board.
+
+**The first fix had two holes,** which a tester found in a browser. A member who already had a credential released their ballot into an outage that the replicas knew of, and the next visit sent it for a reworded motion.
+Every Cast in an open poll now waits until a replica says that a ballot can be saved, which costs such a member one more request. And an answer that had waited out the device's sleep counted as fresh. Its age now runs from its question.
+The tests are the first two in `web/test/staleness.test.ts`.
+
+**What remains.** A ballot that is released just as the nodes or the member's line fail may be saved, so it goes again whatever has changed.

@@ -284,6 +284,7 @@ test("after the close, a member learns that their ballot never arrived, or finds
     await press(...STEPS, en.reserveTitle, en.reserveDo);
     await shows("claimed");
     await find(en.cast);
+    await reader.missOutage();
   });
   await whileDown(all("intake"), () =>
     each(async ({ press, shows, follow }) => {

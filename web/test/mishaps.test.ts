@@ -135,6 +135,7 @@ test("Cast shows the recovery code at once, and another device does not call a b
     await reader.reopen(link);
     await reader.press(...STEPS, en.reserveTitle, en.reserveDo);
     await reader.shows("claimed");
+    await reader.missOutage();
   });
   for (const party of INTAKES) await cluster.kill(party);
   await each(async (reader) => {

@@ -148,6 +148,15 @@ export function readerOf(engine: Engine) {
       await run(change, ...args);
       await run((link) => location.assign(link), link);
     },
+    /** Has the page's questions whether a ballot can be saved answered as just before the replicas notice an outage. */
+    missOutage: () =>
+      run(() => {
+        const ask = fetch.bind(window);
+        const ok = () => Promise.resolve(new Response("ok\n"));
+        Object.assign(window, {
+          fetch: (url: string, init: object) => (url.includes("/can-cast") ? ok() : ask(url, init)),
+        });
+      }),
     /** Evicts all that the page's origin has stored. */
     loseStorage: () =>
       run(

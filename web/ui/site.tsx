@@ -3,7 +3,7 @@ import type { ComponentChildren } from "preact";
 import { useLayoutEffect, useMemo, useState } from "preact/hooks";
 import type { Board } from "../client/board.ts";
 import { publicFragment, readLink, type Link } from "../client/link.ts";
-import { acrossReload, chosenLanguage } from "../client/memory.ts";
+import { acrossReload, chosenLanguage, lastLock } from "../client/memory.ts";
 import { HOME, rank } from "../client/route.ts";
 import { hex } from "../protocol/bytes.ts";
 import { spell } from "../protocol/code.ts";
@@ -21,13 +21,14 @@ import { Wording } from "./wording.tsx";
 export function takeLink(): Link {
   const link = readLink(location.hash);
   if (link.codes.length > 0 || link.test !== undefined) history.replaceState(null, "", publicFragment(link));
-  const [election, ...held] = acrossReload.read();
+  const [election, lock, ...held] = acrossReload.read();
   acrossReload.write([]);
-  return link.codes.length > 0 || election !== link.election ? link : { ...link, codes: held };
+  const lockedSince = (lastLock.read()[0] ?? lock) !== lock;
+  return link.codes.length > 0 || election !== link.election || lockedSince ? link : { ...link, codes: held };
 }
 
 export function keepForReload({ election }: Link, codes: readonly string[]): void {
-  acrossReload.write(codes.length > 0 ? [election, ...codes] : []);
+  acrossReload.write(codes.length > 0 ? [election, lastLock.read()[0] ?? "", ...codes] : []);
 }
 
 /** Returns a link to a page, for the same election and language. It stays on this host if it can. */
