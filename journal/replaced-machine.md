@@ -10,3 +10,6 @@ An old machine still runs until it first hears of the move, which it cannot avoi
 
 `TestAMachineThatHasHeardOfItsMoveNeverServesAgain` shows it with real processes, and `TestANodeThatHasHeardOfItsSuccessorDoesNotStartAgain` on one node. `TestANodeStopsOnceItsPartyHasMoved`
 used to read a flag, and now runs a node. The cost is one more small file.
+
+**What is left.** A tester of the operators' tools restored a mixer under its old addresses. That is no move, so the old machine heard nothing, and both ran with one key. The count was right in that one run.
+The runbook now says to stop the old machine first. No fix in the code has been tried.
