@@ -17,3 +17,8 @@ No failing test was retried. Each had one of these causes.
 
 From a fresh clone with warm caches, `.ci/run` took 8 minutes on 32 cores that other work shared. On 2 shared cores, with empty caches and without root, it took 59 minutes:
 7 for the linters, 4 to build, 13 for Go's tests, 21 for the browsers' and 13 under the race detector. That run showed the failure about a voter's address.
+
+## A shared transport
+
+A test of the help desk once failed with "CloseIdleConnections called". Closing any `httptest` server closes the default transport's idle connections, and Go marks a connection idle before it hands on an answer
+that has no body, such as the desk's redirects. The desk's tests now have transports of their own.

@@ -1,12 +1,15 @@
 package main
 
 import (
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"sync/atomic"
 	"testing"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/partykey"
 )
 
 // serve hosts a folder of records, as chosen for each request, and returns its URL.
@@ -22,7 +25,12 @@ func TestResultsExportsTheRecordThatItVerifiedPastAReplicaThatLags(t *testing.T)
 	w := unpack(t, 3)
 	w.run("records", "hustings export ../voting/board-1/data lagging")
 	whole := w.serve(func(*http.Request) string { return "plain" })
-	w.write("records/lagging/network", fmt.Sprintf(`{"version": 1, "nodes": {"board:2": {"public": %q}}}`, whole))
+	key, err := partykey.Load(w.path("voting/board-2/keys"))
+	w.check(err)
+	second := election.Party{Role: election.Board, Index: 1}
+	book := record.Network{Version: record.NetworkVersion, Nodes: map[election.Party]record.Address{second: {Public: whole}}}
+	book.Sign(second, key.Signing())
+	w.write("records/lagging/network", string(book.Bytes()))
 	lagging := w.serve(func(*http.Request) string { return "lagging" })
 	w.run("records", "hustings results "+lagging+" --follow --manifest plain/manifest --export copy")
 	w.run("records", "hustings verify copy --seen plain/checkpoint && test -s copy/index.html")

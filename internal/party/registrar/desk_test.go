@@ -64,7 +64,8 @@ func (o *office) openDesk() string {
 }
 
 func (o *office) signIn(deskURL, name string) clerk {
-	c := clerk{&http.Client{Jar: must(cookiejar.New(nil))}, deskURL}
+	// Closing any test's server closes the default transport's idle connections, which can lose an answer that has no body.
+	c := clerk{&http.Client{Jar: must(cookiejar.New(nil)), Transport: new(http.Transport)}, deskURL}
 	c.visit("/sign-in", url.Values{"credential": {must(o.clerks().AddClerk(name))}})
 	return c
 }
@@ -117,7 +118,7 @@ func wantText(t *testing.T, text string, parts ...string) {
 func TestTheDeskServesOnlyItsClerks(t *testing.T) {
 	o := newPoll(t, numbered(0, 2)).first
 	deskURL := o.openDesk()
-	stranger, gone, ann := clerk{http.DefaultClient, deskURL}, o.signIn(deskURL, "Bo"), o.signIn(deskURL, "Ann")
+	stranger, gone, ann := clerk{&http.Client{Transport: new(http.Transport)}, deskURL}, o.signIn(deskURL, "Bo"), o.signIn(deskURL, "Ann")
 	check(o.clerks().RemoveClerk("Bo"))
 	for _, text := range []string{
 		stranger.visit("/sign-in", url.Values{"credential": {""}}), stranger.visit("/?find=m0", nil), stranger.visit("/member?id=m0", nil), stranger.act("m0", "print"),
