@@ -15,7 +15,7 @@ A follower that gets no entries for 1 s, while two others do, says that it is no
 A replica that had gone back joined as soon as any dummy batch was agreed, which could be an old one. It now waits for one that holds its nonce.
 
 A tester of forks found that the second case returned if the mixers' disks hung. They gave their heads from memory, so the four began an epoch, and then could get no cosignature. A witness whose write has hung for 2 s now refuses that
-question (`TestWitnessWhoseDiskHangsDoesNotAnswerASurvey`). Mixers that fail in the moment between the question and the cosignature still halt four replicas until they return, since the new epoch cannot do without them.
+question (`TestWitnessWhoseDiskHangsDoesNotAnswerASurvey`). Mixers whose writes fail at once, or that fail between the question and the cosignature, still halt four replicas until they return, since the new epoch cannot do without them.
 
 **Tests.** `TestWitnessedThreeGoOnThoughOneHadLostItsLinkToTheLeader`, `TestWitnessedFourOutlastAStallOfTheirDisksWithoutWitnesses` and `TestWitnessedThreeGoOnThoughTwoAreHeardAndCannotHear`.
 
