@@ -8,3 +8,5 @@ A checker can copy a browser's headers, but not a member's network address. Spli
 Only a copy that the member holds escapes: the page from disk, or `hustings vote`. A test of the device on another group's host catches a changed vote, but not one that is only read.
 
 `TestAHostThatPicksItsVictimsIsCaught` shows it, and is expected to fail.
+
+The review of the third release reported it.

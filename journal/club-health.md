@@ -6,3 +6,5 @@ The club had replaced the replica's probe of each node with one of the shared pu
 process, the same question that `/working` answers. Reading the node's `Health` field directly, as first proposed, races with the role that sets it, so a node counts as not working until it serves.
 
 `TestAClubDoesNotCloseWhileItsIssuerSignsNothing` shows it with a real club. The fix costs nothing.
+
+The review of the third release reported it.

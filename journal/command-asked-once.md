@@ -10,3 +10,5 @@ A silent address also held it for 30 s before it tried the next.
 **Test.** `TestTheCommandOutlastsAHostThatFailsAtFirst`.
 
 **The cost.** With a mistyped port the command prints the error at once, but ends only at its timeout.
+
+The review of the third release reported it.

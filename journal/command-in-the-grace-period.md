@@ -7,3 +7,5 @@
 **The fix.** The wallet reads the poll's entries anyway, and from the last call on it skips the pause if it already held the credential. The fix has no cost.
 
 **Test.** `TestAnEarlyClaimerDoesNotPauseInTheGracePeriod`.
+
+The review of the third release reported it.

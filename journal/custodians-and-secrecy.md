@@ -9,3 +9,5 @@ the loss of a mixer has a group without that mixer that can decrypt. All that is
 So an election chooses between the two risks. Without custodians the brief's promise holds as written, and one lost mixer means no result. The blind credential still keeps a ballot apart from its member in either case.
 
 `TestOneHonestMixerKeepsItsKeyFromCustodiansAndTheOtherMixers` rebuilds an honest mixer's key from the shares, and is expected to fail.
+
+The review of the third release reported it.

@@ -10,3 +10,5 @@ was never doubled, now goes to a second node after 30 s. The Go client already g
 **What was rejected.** A limit on a request's total time would also cut off a slow honest answer on a poor line, every time.
 
 **Test.** "a node that drips its answer…" in `web/client/liars.test.ts`. The fix has no cost.
+
+The review of the third release reported it.

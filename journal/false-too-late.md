@@ -15,3 +15,5 @@ and "a refusal without proof…" in `web/client/liars.test.ts`.
 
 **The cost.** A true refusal takes a request to every node, up to 3 s more if one is silent, and for `too-late` one request to a replica. While an intake node is down,
 a ballot that is refused as `excess` or `too-early` is tried again instead of being reported.
+
+The review of the third release reported it.

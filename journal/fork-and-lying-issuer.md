@@ -8,3 +8,5 @@ C lies, and signs on both. No message between the honest issuers can help, since
 Six issuers with a threshold of four close it, and so does `receipt_quorum` 4, which stops two liars from forking. Only one branch can be counted, and the second credential's ballot passes there only in the room that an [unused claim](unused-claims.md) leaves.
 
 `TestAForkAndOneLyingIssuerGiveNoSecondCredential` shows it with real issuers, and is expected to fail.
+
+The review of the third release reported it.

@@ -20,3 +20,5 @@ reaches two followers that reach nobody else.
 An honest replica refuses the officer's `end` before the closing time, but a lying leader can log one days early. That gains the two of them nothing. The last call still waits for the closing
 time on a majority of clocks, and from that moment the officer can post an `end` alone, with the same effect. `officer end` signs nothing early, so an honest officer leaves no such entry to keep.
 I changed nothing for it. `TestAnEarlyEndClosesNothingSoonerThanOneAtTheClosingTime` compares the two cases.
+
+The review of the third release reported it.

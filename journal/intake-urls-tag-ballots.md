@@ -18,3 +18,5 @@ election with one replica from the whole rule. Here a club's URL is fixed too, a
 **Cost.** An intake node moves only by DNS, needs a host name of its own, and a mistake in its URL needs a new manifest. All IPv6 addresses count as one machine. The first version refused them, which broke a rehearsal on such addresses.
 A poll of an earlier version keeps the fault, since its manifest cannot change. Different names do not stop a browser from sharing one HTTP/2 connection between two names with one
 certificate and one address, so the page must still keep the two requests apart itself.
+
+The review of the third release reported it.

@@ -9,3 +9,5 @@
 **Tests.** `TestEveryLinkWorksByAClickAndCarriesTheLanguage`, which asserted the omission, and now asserts the language.
 
 **Cost.** The browser's own language no longer decides for a member who has none on the list. They can choose another on the page.
+
+The review of the third release reported it.

@@ -10,3 +10,5 @@ also for a host's file of keys, which had the same fault. The replica counts by 
 
 **Tests.** "a list that repeats one receipt…" in `web/client/liars.test.ts`, `TestOneReplicasListCannotFillAReadersMemory` and `TestToSayThatNothingIsNewCostsTheSameHoweverLongTheList`.
 The first compared two timings, which could fail on a busy machine. It now counts the signers that are looked up, with the same ratio. The fixes have no cost.
+
+The review of the third release reported it.

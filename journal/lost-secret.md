@@ -10,3 +10,5 @@ So recovery needs a secret that no server has, which is the recovery code. A pas
 What can be done is to keep the time short, and both clients now claim only when a ballot can follow ([spent-slot.md](spent-slot.md)).
 
 `TestAMemberWhoKeepsOnlyTheirCodesCanStillVote` shows it on a running cluster, and is expected to fail.
+
+The review of the third release reported it.

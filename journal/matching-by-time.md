@@ -9,3 +9,5 @@ The argument does not cover an election in two periods, in which all claims end 
 That would make every member come twice, and would stretch the time in which a [lost secret](lost-secret.md) is a lost vote from seconds to days. A member who wants it can claim early, once others have, and cast on a later day from another network.
 
 `TestAllTheServersTogetherCannotMatchBallotsByTime` shows it on a running cluster, and is expected to fail.
+
+The review of the third release reported it.

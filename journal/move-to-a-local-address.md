@@ -13,3 +13,5 @@ Under HTTPS those cannot be aimed by DNS, since the service would need a certifi
 **Tests.** `TestAMoveCannotSendNodesToAServiceOnTheirOwnMachine` and `TestAMoveMayLeadNoNearerThanTheElectionIsHeld`.
 
 **The cost.** After a move, a group's other nodes must reach the moved one at a global address too.
+
+The review of the third release reported it.

@@ -7,3 +7,5 @@ So a poll that ever closes shuts out some line that is slow enough. What can be 
 The member is told that they were too late, and never that the ballot is saved.
 
 `TestAMemberWhoseClaimLeftInTimeCanVote` holds a claim back until the poll has closed, and is expected to fail. It ends the poll by the officer's stop, so that it needs no clock.
+
+The review of the third release reported it.

@@ -8,3 +8,5 @@ could then do so alone. So no rule has both properties. With three or more, aski
 We kept the rule. A forged vote voids the election and may never be noticed, while a member who is shut out knows it, and can complain before the close.
 
 `TestOneRegistrarCannotShutAMemberOut` shows it on a running cluster, and is expected to fail.
+
+The review of the third release reported it.

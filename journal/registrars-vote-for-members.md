@@ -9,3 +9,5 @@ since nothing on the record shows the true membership. Only a source of identity
 One honest registrar is enough to prevent it, and an election can name up to eight. A member who later tries to vote learns that their slot was used.
 
 `TestAllTheRegistrarsTogetherCannotVoteForAMember` casts such a ballot on a running cluster, and is expected to fail.
+
+The review of the third release reported it.

@@ -13,3 +13,5 @@ Reading the check showed five failures that it would have passed.
 The last limit is on the stall, and not on each voter's wait, because a workload may overload the machine on purpose. The two tests with a lying replica also hold every single wait to 30 s.
 
 `TestEachPlantedBugIsCaught` has a case for each row, and each case failed when its rule was taken out. The rehearsal's tests pass under the stricter check, so these excuses hid no bug in them.
+
+The review of the third release reported it.

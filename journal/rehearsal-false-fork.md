@@ -6,3 +6,5 @@ After a failure, the coordinator reads the log while the voters and readers stil
 The check is now told when a run was cut short. It then leaves out the checkpoints, receipts and credentials that lie past the end of its log, and does not ask that every entry has a voter with an answer. A fork within that log is still reported.
 
 `TestALogThatWasReadEarlyShowsNoFork` shows both. The race itself was not reproduced with processes. The cost is that a run which has already failed would not also report a log that lost its end.
+
+The review of the third release reported it.

@@ -7,3 +7,5 @@ The product was not at fault. The restarted mixer began a full decryption and as
 It now looks once for such shares, and does not wait. If their digest is not in the log, the lie passes to the full decryption.
 
 `TestACheatThatIsKilledInItsSlicesCheatsAgain` hung without the fix. A first version of that test passed without it, because the default deadline for mixers is over a minute and so nobody gave up. The fix costs nothing.
+
+The review of the third release reported it.

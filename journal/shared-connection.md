@@ -11,3 +11,5 @@ A host's cookie now counts as a change to the page. WebKit has one pool for each
 **Tests.** Both tests in `web/test/tags.test.ts`, and "a request about a ballot is the same from any host" in `web/test/hosting.test.ts`.
 
 **The cost.** One more connection where nodes share an origin. Questions about the poll now name the page's origin, also after the claim.
+
+The review of the third release reported it.

@@ -7,3 +7,5 @@ It also takes the place of `TestASleepAcrossTheClosingTimeIsAnOutage`, which tes
 
 The cost: a clock that is put forward looks the same, so that replica waits one grace period, or 68 s if that is more. `TestEveryReceiptAcrossTheCloseIsCounted` moves clocks by hours to bring the close,
 so it now has the officer end the poll first. Its ballots still race the close.
+
+The review of the third release reported it.

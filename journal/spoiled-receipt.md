@@ -12,3 +12,5 @@ the one in a `taken` refusal, and the one from a look-up.
 **Tests.** `TestAnIntakeNodeCannotSpoilTheReceiptThatAMemberKeeps`, and "an intake node cannot spoil…" in `web/test/letters.test.ts`.
 
 **The cost.** One more pass over each receipt's text.
+
+The review of the third release reported it.

@@ -8,3 +8,5 @@ The tests passed, since the new program closed those polls itself, and the custo
 **Fix.** The script waits for the first mixer's completion. Both archives were made again with the programs of 5cb1a39 and b7a05b1, and every test of them still passes.
 
 **Test.** `TestReleasedPollsCustodiansStandIn` now fails on a poll that has not closed.
+
+The engineer who wrote that test found it.

@@ -23,3 +23,5 @@ may be the one that is absent and the one that is passed over. Waiting for all f
 in the ordering, which is another design. That was not attempted. A halt loses no saved ballot, and the poll stays open meanwhile.
 
 `TestTwoLiarsCannotForkTheLog` searches every division of the honest replicas and witnesses, and is expected to fail.
+
+The review of the third release reported it.

@@ -9,3 +9,5 @@ It is not impossible in another design. A ballot could prove in zero knowledge t
 It has not been built or measured. A higher `issuer_threshold` raises the number who must collude, at the price of fewer that may be down. The result states how many claims went unused.
 
 `TestThreeIssuersCannotCastForAnUnusedClaim` shows it, and is expected to fail.
+
+The review of the third release reported it.
