@@ -19,16 +19,20 @@ const { signal } = new AbortController();
 
 /** Returns a board whose nodes answer with true entries of the log. The receipts are taken as checked. */
 function boardOf(answer: (url: string, known: number) => typeof log): Board {
-  const urls = (role: "board" | "issuer") => new Map([0, 1, 2].map((i) => [i, `${role}${i}`]));
+  const urls = (role: "board" | "issuer") => new Map(election.cards[role].map((_, i) => [i, `${role}${i}`]));
   const read = (url: string, query: string) => Promise.resolve(answer(url, Number(/known=(\d+)/.exec(query)?.[1])));
   return { election, urls, read, receipts: (page: typeof log) => page } as unknown as Board;
+}
+
+function askFirstNodesFirst(board: Board): void {
+  for (const [i, url] of [...board.urls("board"), ...board.urls("issuer")]) if (i > 0) demote(url);
 }
 
 test("the second opinion is not that of the first replica's own group", async () => {
   const named = (role: "board" | "issuer") => election.cards[role].map((card, i) => ({ ...card, name: `${i}` }));
   const cards = { ...election.cards, board: named("board"), issuer: named("issuer") };
   const board = boardOf((url) => (url.endsWith("0") ? [open] : [open, withdrawal]));
-  for (const url of ["board1", "board2", "issuer1", "issuer2"]) demote(url);
+  askFirstNodesFirst(board);
   const poll = await new PollReader(Object.assign(board, { election: { ...election, cards } })).read(signal);
   assert.equal(poll.changes.withdrawals.length, 1);
 });
@@ -47,7 +51,7 @@ test("a replica that lists other entries cannot make the others say that nothing
   const padded = ofKinds("start", "mixer-key", "open");
   const board = boardOf((url, known) => (url === "board0" ? padded : truth.length > known ? truth : []));
   leaveHome();
-  for (const url of ["board1", "board2"]) demote(url);
+  askFirstNodesFirst(board);
   const reader = new PollReader(board);
   await reader.read(signal);
   truth = [open, withdrawal];
