@@ -33,7 +33,7 @@ The flags `-keep` and `-list` are off by default. The first leaves up to 2 GB fo
 
 ## Runs on the fixed code
 
-Runs 1 to 4 had 11 cores to themselves. Other work had the machine's other cores, and shared its disk and memory.
+Runs 1 to 5 had 11 cores to themselves. Other work had the machine's other cores, and shared its disk and memory.
 
 ### Run 1: the first part of `standard`, on eb8e827
 
@@ -70,3 +70,13 @@ These 46 held, with every link checked alone: `blackout`, `board-out`, `cheats`,
 
 It broke D52. Nothing collapsed, and all 60,742 members got receipts. But from 10 to 20 s after the repair it served 67% of a limit of 230 a second, while the replicas' new brake was still easing off.
 I stopped `backlog-series` in its first second, to try a change to the board first.
+
+### Run 4: the board's scenarios again, on 6f99ec2
+
+This followed the fix for a liar beside a partition. All 17 held: `browsers`, `false-witnesses`, `flaky-close`, `forger-long`, `liar-cut-off`, `liar-cut-two`, `long-split`, `middle-both`, `power`, `stale`, `three-lost`, `three-stale`, the three `twin-split-*` and the two `unseen-*`.
+
+### Run 5: `backlog-long`, on eaf6228
+
+It broke D52: the slowest 10 s served 47% of a limit of 162 a second. Everyone was served in the end, and there was a result. I then stopped it, to free the cores, before its history was judged.
+The machine had a load of over 200 from other tests, and the generators' work cost 1.7 times as much processor time for each voter as in run 1. The rate rose to 350 a second towards the end.
+So the cores' speed varied, but that does not explain why the nodes were up to a tenth idle during the dip. The judge now prints the cores' speed.
