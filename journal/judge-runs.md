@@ -80,3 +80,8 @@ This followed the fix for a liar beside a partition. All 17 held: `browsers`, `f
 It broke D52: the slowest 10 s served 47% of a limit of 162 a second. Everyone was served in the end, and there was a result. I then stopped it, to free the cores, before its history was judged.
 The machine had a load of over 200 from other tests, and the generators' work cost 1.7 times as much processor time for each voter as in run 1. The rate rose to 350 a second towards the end.
 So the cores' speed varied, but that does not explain why the nodes were up to a tenth idle during the dip. The judge now prints the cores' speed.
+
+### Run 6: on 54914f1, with the machine's other cores busy
+
+`backlog-long` broke D52 again: the slowest 10 s served 51% of a limit of 203 a second. All 54,091 members got receipts. The cores were no slower in the dip than when the limit was measured, so this one was not the machine.
+As in run 5, the rate peaked 10 to 15 s after the repair, fell to about half of the limit for 30 s, and then settled near 90%. Both runs had the brake's quick return (6e554ed), and run 3 did not. That it overshoots is a guess.
