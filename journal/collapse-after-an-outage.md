@@ -37,10 +37,12 @@ The brake of that trial tightened on a stuck board whatever the processors did. 
 That happened at a replica that was cut off, and after the close with two replicas down. It now needs the shortage of time in every case, and acts only while the poll is open.
 
 **The 80% is not yet shown for the final code.** With that change, `backlog-long` served all 60,742 members, but only 67% of the limit in its slowest 10 s. The history showed a prompt board and a brake that was still climbing from its floor,
-so the brake now returns quickly to the rate that the board last kept up with (`TestABrakeReturnsQuicklyToTheRateThatItsRoleKeptUpWith`). The next run failed too, with 47%. It shared the machine with the whole test suite,
+so 6e554ed had the brake return quickly to the rate that the board last kept up with. The next run failed too, with 47%. It shared the machine with the whole test suite,
 and its limit was 162 while it served 350 a second at its end. For 50 s a ballot took a second although about as few devices came in as the brake ever allows. So a board that is slow for another reason, on busy processors,
 can probably hold the brake at its floor. That cause was not shown. A third run, also beside other work, had a limit of 203 and a slowest 10 s of 51%, with the same trough from 20 s after the repair.
 None collapsed, but nothing shows that the quicker return helps, and no run of it had a quiet machine.
+
+Both runs with 6e554ed were worse than the one before it, so it was taken out again. [The judge's runs](judge-runs.md) have the figures since.
 
 The cost: in an outage with a crowd that fills the processors, each replica gives its page to as few as 15 new members a second, so most cannot fill in their ballot meanwhile. A replica behind a proxy has no brake, since the proxy makes the handshakes, and no backlog was run that way.
 

@@ -71,29 +71,3 @@ func TestABrakeFindsTheRateAtWhichARoleStaysPrompt(t *testing.T) {
 		}
 	})
 }
-
-func TestABrakeReturnsQuicklyToTheRateThatItsRoleKeptUpWith(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const perStep = 6
-		behind := false
-		b := &brake{late: 5 * shortOfTime, behind: func() bool { return behind }}
-		// offer sends devices for some time, and returns how many passed in its last step.
-		offer := func(d time.Duration) (passed int) {
-			for range d / brakeStep {
-				time.Sleep(brakeStep)
-				passed = min(b.room(true), perStep)
-				for range passed {
-					b.count()
-				}
-			}
-			return passed
-		}
-		offer(time.Minute)
-		behind = true
-		offer(time.Minute)
-		behind = false
-		if got := offer(2 * time.Second); got < perStep-1 {
-			t.Errorf("2 s after an outage it lets in %d where it used to let in %d", got, perStep)
-		}
-	})
-}
