@@ -85,3 +85,6 @@ So the cores' speed varied, but that does not explain why the nodes were up to a
 
 `backlog-long` broke D52 again: the slowest 10 s served 51% of a limit of 203 a second. All 54,091 members got receipts. The cores were no slower in the dip than when the limit was measured, so this one was not the machine.
 As in run 5, the rate peaked 10 to 15 s after the repair, fell to about half of the limit for 30 s, and then settled near 90%. Both runs had the brake's quick return (6e554ed), and run 3 did not. That it overshoots is a guess.
+That change was then taken out again.
+
+`backlog-series`, `intake-out`, `issuer-out`, `split-close` and `twins` held. I stopped `close` in its set-up, to free the cores.
