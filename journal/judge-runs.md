@@ -15,9 +15,11 @@ All were on one virtual machine with 32 cores, which other builds and tests shar
 - `browsers` has members vote and reload in Chromium. `forger-long` asserts the 80 s for which a liar may keep a replica out. `backlog-series` has the outages that the third release's last check moved to the end of its poll, in mid-poll again, at three quarters of the limit.
 - A scenario fails if the poll does not reach the phase at which its fault is aimed. It waits 150 s for that, where it used to go on silently after 60 s.
 
-Two demands were replaced, and no other limit or load was changed.
+One load became lighter. Visitors and the Go client now back off to a minute, as the new page does. So the third release's page, which retries every 4 s and which a poll that began under that release keeps, is no longer tried under a backlog.
 
-- `backlog-long` no longer has to drain while voters come at the whole rate, which would take a third more than the limit. That was the only demand that trial 2 below missed. It must still serve 80% of the limit in every 10 s, and everyone in the end.
+Two demands were replaced, and no other limit was changed.
+
+- `backlog-long` no longer has to drain while voters come at the whole rate, which would take a third more than the limit. That was the only demand that trial 2 below missed, but later runs missed the 80% as well. It must still serve 80% of the limit in every 10 s, and everyone in the end. A review saw that nothing then checked a drain after 60 s, so `backlog-drain` demands one at three quarters of the limit.
 - No replica could say that its log "was once longer" unless receipts were lost. Replicas now say so and wait while the only holder is down, which is right. The words are allowed from the start of such a case to its recovery, in `faults`, `stale` and `chaos`. The author of the board's fixes checked that change.
 
 The flags `-keep` and `-list` are off by default. The first leaves up to 2 GB for each run, and the second runs nothing.
