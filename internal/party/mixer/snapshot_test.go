@@ -28,8 +28,15 @@ type snapshotted struct {
 	armed atomic.Bool
 }
 
+// snapshot is put in place once, since earlier tests' connections read rand.Reader as they close.
+var snapshot = func() *snapshotted {
+	s := &snapshotted{Reader: rand.Reader}
+	rand.Reader = s
+	return s
+}()
+
 func (s *snapshotted) Read(p []byte) (int, error) {
-	if len(p) == 32 && bytes.Contains(debug.Stack(), []byte("shuffling.NewSeed")) && s.armed.Swap(false) {
+	if len(p) == 32 && s.armed.Load() && bytes.Contains(debug.Stack(), []byte("shuffling.NewSeed")) && s.armed.Swap(false) {
 		return copy(p, bytes.Repeat([]byte{7}, len(p))), nil
 	}
 	return s.Reader.Read(p)
@@ -70,9 +77,7 @@ func saveFolders(t *testing.T, c *mixtest.Cluster, parties ...election.Party) (r
 // hides the first run from the second. If the outputs have the same first column, they too differ in
 // one element, which shows where that row went. Other differences would show every row.
 func resumeTwice(t *testing.T, fork bool) {
-	snapshot := &snapshotted{Reader: rand.Reader}
-	rand.Reader = snapshot
-	defer func() { rand.Reader = snapshot.Reader }()
+	defer snapshot.armed.Store(false)
 	const victim, ballots = 1, 9
 	c := mixtest.New(t, mixtest.Config{Ballots: ballots})
 	c.Stop(victim)
