@@ -9,3 +9,6 @@
 **Tests.** `TestAClubsRestartKeepsACorrectedAddress`, `TestAnOldListPutsBackNoCorrection`, `TestAChangeFromDetailsThatAreOutOfDateIsRefused`, and the test of a clerk with an old page in `web/test/desk.test.ts`.
 
 **Cost.** A member who really returns to an earlier address needs the flag or the desk.
+
+**What is left.** A tester of the fix found one more case, for which no fix has been tried. If a correction only reorders an address's words, as from 4/12 to 12/4, and the old list is also respelled, the two
+addresses are equally near, and `--update` or a club's restart puts the old one back. The import names that change.

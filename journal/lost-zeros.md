@@ -14,3 +14,8 @@ A second reviewer found that this still missed a list of ids and names alone, as
 **Tests.** `TestAListOfNamesAloneWithNewIdsGivesNobodyASecondSlot`, `TestAListWithNewIdsGivesASecondSlotOnlyToAStruckMember`, `TestALaterListThatHasLostItsZerosGivesNobodyASecondSlot`, `TestANewRowIsComparedWithTheEarlierMembers` and `TestAClubsRestartSaysWhomItAddsAndAsks`.
 
 **Cost.** An import that adds members hashes every earlier member once more. I first meant to refuse every id that differs only in zeros, but ids are text, and `7` may be another person than `007`. With nothing else in common, that is a warning.
+
+**Two more holes.** A tester of these fixes found both, and cast two ballots through each. A list of ids and email addresses with no names matched nobody, so an address is now enough if either row has no name.
+And a mere request for a strike excused a new id, though the member could vote until the amendment. Only a strike that the board shows does so now (`TestARequestForAStrikeExcusesNoNewId`).
+
+**What is left.** A list of ids alone cannot be matched. Nor is a member who comes under a new id with an address that has since been corrected, since only present details are compared. No fix for that has been tried.

@@ -9,3 +9,6 @@
 **Test.** `TestTheSlotsAreKeptBesideEachBackupThatExists` failed before the fix.
 
 **Cost.** `join/progress.json` has the new optional field `backups`. A backup that is detached while another is attached falls behind, and a restore from it names the members that it lacks.
+
+**Two faults of that fix.** A tester of it found both. `keys backup` over an old copy of `roll/` replaced a good slot file by a shorter one, which lost the late members' order for good. And a backup that was unplugged went out of date in silence.
+A slot file is now never replaced by a shorter one, and each backup that is passed over is named. The same test shows both.

@@ -119,7 +119,7 @@ func newKeysBackupCommand(dir *string) *cobra.Command {
 			if _, err = writeBackup(cmd, key, args[0], &secret); err != nil {
 				return err
 			}
-			if err := join.AddBackup(key, args[0]); err != nil {
+			if err := join.AddBackup(key, args[0], warner(cmd)); err != nil {
 				return cli.WithHint(err, "the key is backed up, but not this registrar's slots: run 'hustings join' again, with the new file as --backup")
 			}
 			return nil

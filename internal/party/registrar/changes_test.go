@@ -75,6 +75,14 @@ func TestTheBoardLearnsHowManyCodesHaveGoneOut(t *testing.T) {
 	}
 }
 
+func TestARequestForAStrikeExcusesNoNewId(t *testing.T) {
+	p := newPoll(t, "5,Ann Lee,ann@example.org\n")
+	p.Open()
+	must(p.first.Strike(t.Context(), []string{"5"}))
+	_, err := p.first.Import(list("6,Ann Lee,ann@example.org\n"), registrar.ImportOptions{})
+	wantError(t, err, `"6" is likely a duplicate of "5"`)
+}
+
 // One registrar mistypes an id. The other never agrees, so the member stays on the roll.
 func TestAMemberWhomOnlyOneRegistrarWouldStrikeCanStillGetACode(t *testing.T) {
 	p := newPoll(t, numbered(0, 2))

@@ -1,7 +1,6 @@
 package registrar
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -36,7 +35,7 @@ func (m *merger) matchEarlier(o ImportOptions, owned int) error {
 			problems.Add(m.list.Line(i), "the id %q differs only in case or spaces from %q, which was imported before", listed.ID(), row.ID())
 		case m.book.slotClass(listed) != m.book.slotClass(row) && (slot < owned || m.book.id.Self.Index > 0):
 			problems.Add(m.list.Line(i), "member %q is in the class %q, which cannot change once it is published or taken from a slot file: "+
-				"strike the member, and add them under another id", row.ID(), row.Member().Class)
+				"strike the member, and once 'hustings roll status' counts them as struck, add them under another id", row.ID(), row.Member().Class)
 		case m.mayUpdate(i, row, listed, o, &problems):
 			m.change.Updated, m.change.Expected = append(m.change.Updated, listed), append(m.change.Expected, row)
 			m.change.Events = append(m.change.Events, m.book.corrections(slot, row.Member(), listed.Member())...)
@@ -44,14 +43,12 @@ func (m *merger) matchEarlier(o ImportOptions, owned int) error {
 		}
 	}
 	m.carry(o, &problems)
-	var err error
-	duplicates, warnings := m.list.CompareNew(func(i int) bool { return !m.placed[i] }, m.rows, func(slot int) (struck bool) {
-		err = cmp.Or(err, m.book.db.EventsOf(slot, func(e store.Event) { struck = struck || State(e.Kind) == struckOut }))
-		return struck
-	})
+	// A request for a strike is not enough, since the member can vote until the amendment.
+	isStruck := func(slot int) bool { return slot < owned && m.book.view().Struck[slot] }
+	duplicates, warnings := m.list.CompareNew(func(i int) bool { return !m.placed[i] }, m.rows, isStruck)
 	m.nameAdditions()
 	m.notes = append(m.notes, warnings...)
-	return cmp.Or(err, append(problems, duplicates...).Err())
+	return append(problems, duplicates...).Err()
 }
 
 // mayUpdate reports whether a member takes the list's details, and says so or says why not.

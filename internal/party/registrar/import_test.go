@@ -237,8 +237,8 @@ func TestANewDrawLosesNoCorrectionThatIsMadeWhileItAsks(t *testing.T) {
 
 // A club that hands out its letters needs no addresses.
 func TestAListOfNamesAloneWithNewIdsGivesNobodyASecondSlot(t *testing.T) {
-	const bare, addressed = "1001,Ann Lee,\n", "1001,Ann Lee,ann@example.org\n"
-	for _, lists := range [][2]string{{bare, bare}, {bare, addressed}, {addressed, bare}} {
+	const bare, addressed, nameless = "1001,Ann Lee,\n", "1001,Ann Lee,ann@example.org\n", "1001,,ann@example.org\n"
+	for _, lists := range [][2]string{{bare, bare}, {bare, addressed}, {addressed, bare}, {nameless, nameless}, {nameless, addressed}, {addressed, nameless}} {
 		o, _ := offline(t)
 		must(o.Import(list(lists[0]), registrar.ImportOptions{}))
 		renumbered := strings.Replace(lists[1], "1001", "1001.0", 1)

@@ -32,7 +32,7 @@ func (p *Progress) noteBackup(path string) error {
 }
 
 // AddBackup keeps the slots beside a further backup of a key too, if a registrar has joined with that key in the working folder.
-func AddBackup(key *partykey.Key, path string) (err error) {
+func AddBackup(key *partykey.Key, path string, warn func(error)) (err error) {
 	if steps, err := readSteps(); err != nil || steps.Role != election.Registrar {
 		return err
 	}
@@ -53,14 +53,14 @@ func AddBackup(key *partykey.Key, path string) (err error) {
 	} else if err != nil {
 		return err
 	}
-	if book.Owned() > 0 {
+	if book.Warn = warn; book.Owned() > 0 {
 		err = BackUpSlots(book)
 	}
 	return errors.Join(err, book.Close())
 }
 
 // BackUpSlots saves a book's published slots beside each backup of a registrar that has joined, or was restored,
-// in the working folder. It passes over a backup that is gone, and fails if all are.
+// in the working folder. It warns of a backup that is gone, and fails if all are. It never replaces more slots by fewer.
 func BackUpSlots(book *registrar.Book) error {
 	id := book.Identity()
 	steps, errSteps := readSteps()
@@ -71,12 +71,19 @@ func BackUpSlots(book *registrar.Book) error {
 	slots, err := book.PublishedSlotFile()
 	backups := slices.DeleteFunc(steps.Backups, func(path string) bool {
 		_, err := os.Stat(path)
-		return errors.Is(err, fs.ErrNotExist)
+		gone := errors.Is(err, fs.ErrNotExist)
+		if gone {
+			book.Warn(fmt.Errorf("the backup %s is not there, so its slots are out of date: if you keep it, attach it and run 'hustings roll publish'", path))
+		}
+		return gone
 	})
 	if err = errors.Join(errSteps, errChannel, err); err == nil && len(backups) == 0 {
 		err = errors.New("this folder knows of none that exists")
 	} else if err == nil {
 		for _, backup := range backups {
+			if held, errHeld := backedUpSlots(id, backup); errHeld == nil && len(held) > len(slots) {
+				return fmt.Errorf("%s has more slots than the folder %s, and is kept: restore from that backup, with --members", backup+slotsSuffix, rollFolder)
+			}
 			err = errors.Join(err, durable.WriteFile(backup+slotsSuffix, own.Seal(nil, slots, nil), 0o600))
 		}
 	}
@@ -104,7 +111,7 @@ func (j *joining) restoreRoll(ctx context.Context, id *node.Identity) (err error
 	defer func() { err = errors.Join(err, book.Close()) }()
 	book.Warn = j.Warn
 	if j.Slots == nil {
-		j.Slots, err = j.backedUpSlots(id)
+		j.Slots, err = backedUpSlots(id, j.Backup)
 	}
 	if err == nil {
 		err = j.Import(book, j.Slots, nil)
@@ -119,15 +126,15 @@ func (j *joining) restoreRoll(ctx context.Context, id *node.Identity) (err error
 	return nil
 }
 
-func (j *joining) backedUpSlots(id *node.Identity) ([]byte, error) {
+func backedUpSlots(id *node.Identity, backup string) ([]byte, error) {
 	own, errChannel := id.Channel(id.Self)
-	sealed, err := durable.ReadFile(j.Backup+slotsSuffix, registrar.MaxSlotsSize+node.ChannelOverhead)
+	sealed, err := durable.ReadFile(backup+slotsSuffix, registrar.MaxSlotsSize+node.ChannelOverhead)
 	if err := errors.Join(errChannel, err); err != nil {
 		return nil, err
 	}
 	slots, err := own.Open(sealed, nil)
 	if err != nil {
-		return nil, fmt.Errorf("%s is damaged, or is of another election: %w", j.Backup+slotsSuffix, err)
+		return nil, fmt.Errorf("%s is damaged, or is of another election: %w", backup+slotsSuffix, err)
 	}
 	return slots, nil
 }

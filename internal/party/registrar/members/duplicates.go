@@ -110,14 +110,14 @@ func (l *List) isDuplicate(r *parsedRow) bool {
 // earlier lists added. It judges as isDuplicate does. But an earlier member's details may have been
 // corrected since, so if the list lacks them, their id without its zeros needs only one detail beside it.
 // A row that is like a member whom the list lacks is taken for that member under a new id, unless they were struck.
-// If either has no address to tell them apart, their name is enough for that.
+// If either has no address, their name is enough for that. If either has no name, an address is.
 func (l *List) CompareNew(isNew func(i int) bool, earlier []Row, isStruck func(at int) bool) (problems, warnings Problems) {
 	if len(earlier) == 0 {
 		return nil, nil
 	}
 	// These hold, for the traits of the new rows, the earlier members who have them.
 	twins, alike, lacking := map[Key][]Row{}, map[likeness]Row{}, map[likeness]Row{}
-	namesakes := map[Key]namesake{}
+	sharers := map[Key]sharer{}
 	var added []int
 	for i, row := range l.Rows {
 		if isNew(i) {
@@ -126,8 +126,8 @@ func (l *List) CompareNew(isNew func(i int) bool, earlier []Row, isStruck func(a
 			for _, hash := range m.likenesses() {
 				alike[hash] = ""
 			}
-			if m.Name != "" {
-				namesakes[KeyOf(m.Name)] = namesake{}
+			for _, d := range m.details() {
+				sharers[d.key] = sharer{}
 			}
 		}
 	}
@@ -142,11 +142,13 @@ func (l *List) CompareNew(isNew func(i int) bool, earlier []Row, isStruck func(a
 			_, listed := l.Find(was.ID)
 			return !listed && !isStruck(at)
 		}
-		if found, wanted := namesakes[KeyOf(was.Name)]; wanted && isLacking() {
-			if found.any = max(found.any, row); !was.hasAddress() {
-				found.unaddressed = max(found.unaddressed, row)
+		for _, d := range was.details() {
+			if found, wanted := sharers[d.key]; wanted && isLacking() {
+				if found.any = max(found.any, row); d.alone {
+					found.alone = max(found.alone, row)
+				}
+				sharers[d.key] = found
 			}
-			namesakes[KeyOf(was.Name)] = found
 		}
 		for _, hash := range was.likenesses() {
 			// The order of the earlier members is secret, so it must not decide which is named.
@@ -160,10 +162,11 @@ func (l *List) CompareNew(isNew func(i int) bool, earlier []Row, isStruck func(a
 	}
 	for _, i := range added {
 		m := l.Rows[i].Member()
-		var likely, possible Row
-		renumbered := namesakes[KeyOf(m.Name)].any
-		if m.hasAddress() {
-			renumbered = namesakes[KeyOf(m.Name)].unaddressed
+		var likely, renumbered, possible Row
+		for _, d := range m.details() {
+			if renumbered = max(renumbered, sharers[d.key].alone); d.alone {
+				renumbered = max(renumbered, sharers[d.key].any)
+			}
 		}
 		for _, hash := range m.likenesses() {
 			renumbered, possible = max(renumbered, lacking[hash]), max(possible, alike[hash])
@@ -181,7 +184,7 @@ func (l *List) CompareNew(isNew func(i int) bool, earlier []Row, isStruck func(a
 			problems.Add(l.Line(i), "%q is likely a duplicate of %q, who was imported before, and would get a second vote: "+
 				"a spreadsheet drops the zeros at the start of an id, so export the list again with its ids as text", m.ID, likely.ID())
 		case renumbered != "":
-			problems.Add(l.Line(i), "%q is likely a duplicate of %q, who was imported before with the same name and no other address, and would get a second vote: "+
+			problems.Add(l.Line(i), "%q is likely a duplicate of %q, who was imported before with a name or address in common, and would get a second vote: "+
 				"keep the earlier id, or list both if they are two people", m.ID, renumbered.ID())
 		case possible != "":
 			warnings.Add(l.Line(i), "warning: %q may be a duplicate of %q (%s), who was imported before; each gets a vote", m.ID, possible.ID(), possible.Member().Describe())
@@ -190,8 +193,23 @@ func (l *List) CompareNew(isNew func(i int) bool, earlier []Row, isStruck func(a
 	return problems, warnings
 }
 
-// A namesake holds two of the members with one name whom a list lacks: any, and one who has no address.
-type namesake struct{ any, unaddressed Row }
+// A detail is a member's name, or one of their addresses. It is alone if they have nothing of the other kind.
+type detail struct {
+	key   Key
+	alone bool
+}
+
+func (m Member) details() (details []detail) {
+	for i, text := range [...]string{m.Name, m.Email, m.Address} {
+		if text != "" {
+			details = append(details, detail{KeyOf(text), i == 0 && !m.hasAddress() || m.Name == ""})
+		}
+	}
+	return details
+}
+
+// A sharer holds two of the members with one detail whom a list lacks: any, and one for whom it is alone.
+type sharer struct{ any, alone Row }
 
 func (m Member) hasAddress() bool { return m.Email != "" || m.Address != "" }
 
