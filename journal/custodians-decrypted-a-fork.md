@@ -17,3 +17,5 @@ A mixer now stays behind until it shows the close, for as long as the command ru
 `TestReleasedPollsCustodiansStandIn` shows that the real command prints the poll, and stops if nobody answers.
 
 **Cost.** Scripts must give `--yes`. The vote comes only after the poll is verified. If the honest mixer is cut off as well, only the custodians' own comparison helps.
+
+**What is left.** Another tester saw that the command's first question comes before it knows where the close is. So a mixer that is behind only then, and is down by the time of the decryption, counts as lost. No fix has been tried.
