@@ -120,7 +120,7 @@ func newKeysBackupCommand(dir *string) *cobra.Command {
 				return err
 			}
 			if err := join.AddBackup(key, args[0], warner(cmd)); err != nil {
-				return cli.WithHint(err, "the key is backed up, but not this registrar's slots: run 'hustings join' again, with the new file as --backup")
+				return cli.WithHint(err, "the key is backed up, but not this registrar's slots")
 			}
 			return nil
 		},

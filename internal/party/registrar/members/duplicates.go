@@ -185,7 +185,7 @@ func (l *List) CompareNew(isNew func(i int) bool, earlier []Row, isStruck func(a
 				"a spreadsheet drops the zeros at the start of an id, so export the list again with its ids as text", m.ID, likely.ID())
 		case renumbered != "":
 			problems.Add(l.Line(i), "%q is likely a duplicate of %q, who was imported before with a name or address in common, and would get a second vote: "+
-				"keep the earlier id, or list both if they are two people", m.ID, renumbered.ID())
+				"keep the earlier id, or list both if they are two people, or run 'hustings roll status' first if that member has been struck", m.ID, renumbered.ID())
 		case possible != "":
 			warnings.Add(l.Line(i), "warning: %q may be a duplicate of %q (%s), who was imported before; each gets a vote", m.ID, possible.ID(), possible.Member().Describe())
 		}
