@@ -90,3 +90,30 @@ As in run 5, the rate peaked 10 to 15 s after the repair, fell to about half of 
 That change was then taken out again.
 
 `backlog-series`, `intake-out`, `issuer-out`, `split-close` and `twins` held. I stopped `close` in its set-up, to free the cores.
+
+### Run 7: after the last fix, on 84f57cd
+
+It had 30 cores for 12 minutes, in which 26 of the 61 scenarios of `standard` ended. `all` was not run. Nothing else of weight ran, but the scenarios themselves filled the machine.
+No run lost a receipt, forked or miscounted, except `control`, which failed as it must.
+
+These held, each with 14 of 14 links: `blackout`, `board-out`, `false-witnesses`, `faults`, `halt-as-follower`, `halt-as-leader`, `last-all`, `last-outage`, `liar`, `liar-cut-off`, `liar-dead`, `middle-both`, `middle-down`, `middle-power`,
+`pair-kill`, `pair-power`, `pair-wipe`, `splits`, `stale`, `three-lost`, `three-lost-late`, `twin-split-4` (twice) and `weak-close`. So did `close`, which is not in that set.
+
+| scenario | verdict | cause |
+| --- | --- | --- |
+| `backlog-long` | broke D52 | The slowest 10 s served 70% of a limit of 120 a second. Nothing collapsed, and all 32,817 members got receipts. The 5 s samples swung between 80 and 176. Other scenarios had the other 19 cores, so it has still had no run on a quiet machine. Why the limit was so low is not shown: it was 318 in run 1, and the generators' cost for each voter was then about half. |
+| `pair-old-disk` | missed its set-up | The judge's pause reached the mixer 0.3 s after its output, when it had already released both proofs. So the second trap never sprang. Every other check held. The scenario held in run 2. |
+| `three-stale`, `liar-cut-two`, `last-outage-quiet`, `withdrawal`, and second runs of `liar-cut-off` and `liar-dead` | aborted | The time ran out. The first two had recovered from all their faults, and were waiting for the close. |
+
+These did not fit, and last held on the commit of the run given.
+
+| run | scenarios of `standard` |
+| --- | --- |
+| 1 | `clocks-ghost`, `clocks-late`, `false-fronts`, `replaced`, `saved-logs` |
+| 2 | `cheats`, both `custodians*`, `dripping`, `forger`, `forger-cut-two`, `forger-dead`, `last-blip`, `last-host`, `last-issuers`, `last-outage-quiet`, `liar-overload`, `middle-one`, `mixers`, `moves`, `narrow`, `pair-cut`, `pair-long`, `pair-one-way`, `pair-pause`, `pair-rollback`, `roll`, `rolling`, `two-mixers`, `withdrawal`, `within-steps` |
+| 4 | `browsers`, `liar-cut-two`, `three-stale` |
+
+## Not run on this release
+
+No run in this file had `backlog-cut`, `backlog-cut-small`, `backlog-down`, `backlog-drain`, `chaos`, `clocks`, `crowd-out`, `disk`, `forger-cut-off`, `forger-overload`, `full`, `lame-restart`, `loops`, `nuisance`, `old-keys`, `one-way`, `quiet`, `revenant` or `slow`.
+So none of the sets `backlog`, `closing`, `liars` and `mix` has been run whole.
