@@ -109,9 +109,7 @@ export class Wallet {
   async put(...values: (readonly [Item, Uint8Array])[]): Promise<void> {
     this.changes++;
     for (const [item, value] of values) this.held.set(item, value);
-    await transact("readwrite", (store) =>
-      values.map(([item, value]) => store.put(this.cipher(item).encrypt(value), this.name(item))),
-    );
+    await transact("readwrite", (store) => values.map(([item, value]) => this.write(store, item, value)));
   }
 
   /** Stores a value unless the item has one, even if another tab races this one, and returns the value that it has. */
@@ -121,7 +119,7 @@ export class Wallet {
       const read = store.get(this.name(item));
       read.onsuccess = () => {
         if (read.result === ERASED) value = fresh;
-        if (!read.result) store.put(this.cipher(item).encrypt(value), this.name(item));
+        if (!read.result) this.write(store, item, value);
       };
       return read;
     });
@@ -133,7 +131,7 @@ export class Wallet {
   async erase(...items: Item[]): Promise<void> {
     this.changes++;
     for (const item of items) this.held.delete(item);
-    await transact("readwrite", (store) => items.map((item) => store.put(ERASED, this.name(item))));
+    await transact("readwrite", (store) => items.map((item) => this.write(store, item, ERASED)));
   }
 
   /** Erases every item, and in the same step stores a receipt if there is one. */
@@ -145,6 +143,12 @@ export class Wallet {
       for (const item of ITEMS) store.delete(this.name(item));
       if (receipt) store.put(this.cipher("receipt").encrypt(receipt), this.name("receipt"));
     });
+  }
+
+  /** A step that ends after the receipt has come leaves nothing beside it. */
+  private write(store: IDBObjectStore, item: Item, value: Uint8Array | typeof ERASED): void {
+    if (item !== "receipt" && this.held.has("receipt")) return;
+    store.put(value && this.cipher(item).encrypt(value), this.name(item));
   }
 
   /** Decrypts and holds what a finished read has found, if anything. */

@@ -236,9 +236,10 @@ test("a member whose ballot proves that credentials were forged is told so, and 
   await page.close();
 });
 
-test("Firefox and WebKit show the logo too", async () => {
-  for (const start of [ENGINES.Firefox, ENGINES.WebKit]) {
-    const engine = await start();
+test("Firefox and WebKit show the logo too", async (t) => {
+  for (const name of ["Firefox", "WebKit"] as const) {
+    t.diagnostic(name);
+    const engine = await ENGINES[name]();
     try {
       await engine.reopen(club.url);
       await until("the logo", () => engine.evaluate(`document.querySelector(".logo img")?.naturalWidth === 96`));
