@@ -16,7 +16,7 @@ so no tail can halt the board for good. `TestWitnessedThreeGoOnOnceTheLinkBetwee
 
 **Tests.** `TestForgedBallotsFromAPeerDoNotKeepVotersWaiting`, `TestWitnessedALeadersForgedBallotsDoNotKeepVotersWaiting` with its three ways, `TestWitnessedALeaderKeepsToItsShare` and `TestWitnessedTwoCatchUpWithOneThatIsFarAhead`.
 
-The first of those measured seconds, and failed once on a loaded machine. It now counts the checks that come before the voter's claim.
+The first of those measured seconds, and failed once on a loaded machine. It now counts the checks that come before the voter's claim. On an overloaded machine its liar once found no leader to send to, so the liar now waits for one.
 
 **Cost.** Each replica can have only 1.25 MiB of proposals on their way. A restart that must fetch more than 7.5 MiB of entries from a single holder takes about 20 s longer. Reports between replicas have one more field.
 A lying follower can still add about 5 s of one core's work to each wait, and a lying leader six times that. Replicas cannot blame anyone for that much, since an honest one passes on a lying intake node's ballots unchecked.
