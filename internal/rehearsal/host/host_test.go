@@ -177,3 +177,15 @@ func TestANarrowProxyHoldsEachDirectionToItsRate(t *testing.T) {
 		}
 	})
 }
+
+func TestThePeakCountsWhatANodeWroteJustBeforeItLostItsDisk(t *testing.T) {
+	n := startScript(t, "until [ -e go ]; do sleep 0.01; done; head -c 1048576 /dev/zero >data; exec sleep 600", Spec{})
+	if err := os.WriteFile(filepath.Join(n.spec.Data, "go"), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "it has written", func() bool { return folderSize(n.spec.Data) == 1<<20 })
+	must(n.Replace(""))
+	if usage := n.Stop(); usage.PeakDiskMiB != 1 || usage.DiskMiB != 0 {
+		t.Errorf("it used %+v", usage)
+	}
+}

@@ -131,6 +131,8 @@ func (n *Node) end(how func(*Process)) {
 	}
 	how(n.process)
 	usage, _ := n.process.Wait() // It was ended on purpose.
+	// The process may have written since its last sample, and a fault may now delete its folder.
+	usage.PeakDiskMiB = max(usage.PeakDiskMiB, mebibytes(folderSize(n.spec.Data)))
 	n.usage.add(usage)
 	n.process = nil
 }
