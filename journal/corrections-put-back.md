@@ -10,5 +10,9 @@
 
 **Cost.** A member who really returns to an earlier address needs the flag or the desk.
 
-**What is left.** A tester of the fix found one more case, for which no fix has been tried. If a correction only reorders an address's words, as from 4/12 to 12/4, and the old list is also respelled, the two
-addresses are equally near, and `--update` or a club's restart puts the old one back. The import names that change.
+**A list no longer changes a corrected name or postal address.** A tester of the fix found one more case. If a correction only reordered an address's words, as from 4/12 to 12/4, and the old list was also respelled, the two
+addresses were equally near, and `--update` or a club's restart put the old one back. So did any old address in other words. The cause was that a guess of likeness decided whether to write.
+
+Now that guess only decides whether the row is passed over or stops the import, and nothing but `--undo-corrections` or the desk changes those two details again. To pass over every such row would have sent a replacement code to an address that
+the registrar meant to correct a second time. An email address has only one spelling, so a third one is still taken. `TestNoUpdateChangesACorrectedNameOrAddressAgain` failed before.
+Three rows of `TestAnOldListThatWasSavedAgainPutsBackNoCorrection` were updates, and are now refusals. That is the cost: a member who moves twice needs the flag or the desk.

@@ -18,4 +18,12 @@ A second reviewer found that this still missed a list of ids and names alone, as
 **Two more holes.** A tester of these fixes found both, and cast two ballots through each. A list of ids and email addresses with no names matched nobody, so an address is now enough if either row has no name.
 And a mere request for a strike excused a new id, though the member could vote until the amendment. Only a strike that the board shows does so now (`TestARequestForAStrikeExcusesNoNewId`).
 
-**What is left.** A list of ids alone cannot be matched. Nor is a member who comes under a new id with an address that has since been corrected, since only present details are compared. No fix for that has been tried.
+**The burden turned round.** The same tester found that a new id still got through with an address that had since been corrected, or with nothing to match by. Each fix so far had added one more way to prove that two rows are one person.
+Now a new row must be shown to be someone else than each unstruck member whom the list lacks. The two must have a kind of detail in common, and the row may have no name or address that the member has or ever had, in any order of its words.
+One such row stops the whole list. That replaces the rules for members with no name or no address. All seven cases of `TestANewIdMustBeShownToBeSomeoneElseThanEachMemberWhomTheListLacks` gave a second slot before.
+
+The cost is that a late member with an earlier member's name or address needs a list that has both, which on a large roll means the whole list. An import that adds members also reads the history once.
+
+**What is left.** A member whose id, name and every address are all new passes for a new member, and no reading of the lists can mend that. The same two files describe a club that one member has left and another has joined, and that one must get a vote.
+To refuse every list that both adds and lacks members would only send the registrar to a list of late members alone, which hides the same thing. An import names whom it adds, and counts those whom the list lacks.
+`TestAMemberWhoseEveryDetailIsNewGetsNoSecondSlot` is expected to fail.

@@ -105,7 +105,7 @@ func (im *importer) addFlags(cmd *cobra.Command) {
 	cmd.Flags().BoolVar(&im.Update, "update", false, "change the names and addresses of members who were imported before")
 	// --undo-corrections undoes a wrong correction, and is off since an old list would undo right ones. Turn it on for a list of just those
 	// members. The gain was not measured. See journal/corrections-put-back.md.
-	cmd.Flags().BoolVar(&im.UndoCorrections, "undo-corrections", false, "like --update, but also put back names and addresses that have been corrected")
+	cmd.Flags().BoolVar(&im.UndoCorrections, "undo-corrections", false, "like --update, but also change or put back names and addresses that have been corrected")
 	// --trust-slots restores a roll from an early slot file, and is off since another draw would mail members one another's codes. Turn it on only
 	// if that file's draw is known to be the published one. The gain was not measured. See journal/slot-file-of-another-draw.md.
 	cmd.Flags().BoolVar(&im.TrustSlots, "trust-slots", false, "vouch that a slot file which was written before the roll was published has the published order; if not, members get one another's codes")

@@ -190,6 +190,9 @@ func (c *club) confirmChanges(changes registrar.Imported, slots int) error {
 		return nil
 	}
 	c.Say("Members to add to the %d on the roll, each with a vote of their own: %d. Members to change: %d.", slots-changes.Added, changes.Added, changes.Updated)
+	if changes.Absent > 0 {
+		c.Say("Earlier members who are not on this list, and keep their vote: %d. Make sure that none is among the new ones under another id.", changes.Absent)
+	}
 	return c.ask("Change the roll?")
 }
 

@@ -93,4 +93,6 @@ func (b *Book) corrections(slot int, was, now members.Member) (events []store.Ev
 	return events
 }
 
-func oneLine(text string) string { return strings.ReplaceAll(text, "\n", ", ") }
+const lineSeparator = ", "
+
+func oneLine(text string) string { return strings.ReplaceAll(text, "\n", lineSeparator) }

@@ -28,7 +28,7 @@ func (m *merger) matchEarlier(o ImportOptions, owned int) error {
 				return err
 			}
 		}
-		switch listed = m.keepCorrections(i, row, listed, history, o); {
+		switch listed = m.keepCorrections(i, row, listed, history, o, &problems); {
 		case listed == row:
 			m.Unchanged++
 		case listed.ID() != row.ID():
@@ -44,8 +44,14 @@ func (m *merger) matchEarlier(o ImportOptions, owned int) error {
 	}
 	m.carry(o, &problems)
 	// A request for a strike is not enough, since the member can vote until the amendment.
-	isStruck := func(slot int) bool { return slot < owned && m.book.view().Struck[slot] }
-	duplicates, warnings := m.list.CompareNew(func(i int) bool { return !m.placed[i] }, m.rows, isStruck)
+	earlier := members.Earlier{Rows: m.rows, IsStruck: func(slot int) bool { return slot < owned && m.book.view().Struck[slot] }}
+	if len(m.rows) > 0 && slices.Contains(m.placed, false) {
+		var err error
+		if earlier.Former, err = m.book.formerMembers(m.rows); err != nil {
+			return err
+		}
+	}
+	duplicates, warnings := m.list.CompareNew(func(i int) bool { return !m.placed[i] }, earlier)
 	m.nameAdditions()
 	m.notes = append(m.notes, warnings...)
 	return append(problems, duplicates...).Err()

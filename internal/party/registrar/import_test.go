@@ -1,6 +1,7 @@
 package registrar_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/protocol/election"
 	"hustings/internal/server/node"
+	"hustings/internal/testkit/bugtest"
 	"hustings/internal/testkit/electiontest"
 )
 
@@ -196,8 +198,9 @@ func TestAnOldListThatWasSavedAgainPutsBackNoCorrection(t *testing.T) {
 		{"Lee, Ann", "19 New Rd, Boston, 02110", 0},
 		{"Lee, Ann", "40 Elm Ave, Boston, 02134", 0},
 	} {
-		if got := must(o.Import(row(c.name, c.address), registrar.ImportOptions{Update: true, DryRun: true})); got.Kept != c.kept || got.Updated != 1-c.kept {
-			t.Errorf("%v: got %+v", c, got)
+		// What is not plainly old is refused, since it may be old all the same.
+		if got, err := o.Import(row(c.name, c.address), registrar.ImportOptions{Update: true, DryRun: true}); got.Kept != c.kept || got.Updated != 0 || (err == nil) != (c.kept == 1) {
+			t.Errorf("%v: got %+v, %v", c, got, err)
 		}
 	}
 }
@@ -247,5 +250,65 @@ func TestAListOfNamesAloneWithNewIdsGivesNobodyASecondSlot(t *testing.T) {
 		if must(o.Import(list(lists[0]+renumbered), registrar.ImportOptions{})); o.Len() != 2 {
 			t.Errorf("two namesakes who are listed together have %d slots", o.Len())
 		}
+	}
+}
+
+func TestANewIdMustBeShownToBeSomeoneElseThanEachMemberWhomTheListLacks(t *testing.T) {
+	t.Parallel()
+	const heading = "id,name,email,address\n"
+	for name, c := range map[string]struct{ first, corrected, later string }{
+		"former email":      {"1,Ann Lee,old@example.org,", "1,Ann Lee,new@example.org,", "A,,old@example.org,"},
+		"former address":    {`1,"Lea, Ann, Dr",,1 Quay St`, "1,Ann Lee,,2 Low Rd", "A,,,1 Quay St"},
+		"former name":       {`1,"Lea, Ann",,`, "1,Ann Lee,,", "A,Ann Lea,,"},
+		"moved":             {"1,Ann Lee,old@example.org,", "", "A,Ann Lee,new@example.org,"},
+		"renamed":           {"1,Ann Lee,,1 Quay St", "", "A,A. Wed,,1 Quay St."},
+		"name and email":    {"1,Ann Lee,,", "", "A,,ann@example.org,"},
+		"email and address": {"1,,ann@example.org,", "", "A,,,1 Quay St"},
+	} {
+		o, _ := offline(t)
+		must(o.Import(listOf(heading+c.first), registrar.ImportOptions{}))
+		must(o.Import(listOf(heading+cmp.Or(c.corrected, c.first)), registrar.ImportOptions{Update: true}))
+		if _, err := o.Import(listOf(heading+c.later), registrar.ImportOptions{Update: true, SkipProblems: true}); err == nil || o.Len() != 1 {
+			t.Errorf("%s: one member has %d slots", name, o.Len())
+		} else if wantText(t, err.Error(), `"A"`, `"1"`, "second vote"); must(o.Import(listOf(heading+c.first+"\n"+c.later), registrar.ImportOptions{})).Added != 1 {
+			t.Errorf("%s: two people cannot be listed together", name)
+		}
+	}
+}
+
+func TestNoUpdateChangesACorrectedNameOrAddressAgain(t *testing.T) {
+	o := newPoll(t, numbered(0, 1)).first
+	row := func(address string) *members.List {
+		return listOf(fmt.Sprintf("id,name,address\n1,Ann Lee,%q\n", address))
+	}
+	const right = "12/4 High St, Boston, 02134"
+	must(o.Import(row("4/12 High St, Boston, 02134"), registrar.ImportOptions{}))
+	must(o.Import(row(right), registrar.ImportOptions{Update: true}))
+	for address, isKept := range map[string]bool{
+		"4/12 High St, Boston, 2134":         true,
+		"12/4 HIGH ST, BOSTON, 2134":         true,
+		"Flat 4, Twelve High Street, Boston": false,
+		"Boston 2134, High St 4/12":          false,
+	} {
+		got, err := o.Import(row(address), registrar.ImportOptions{Update: true})
+		if held := must(o.Members([]string{"1"}))[0].Address; held != right {
+			t.Fatalf("%q changed the address to %q", address, held)
+		} else if !isKept {
+			wantError(t, err, "--undo-corrections")
+		} else if err != nil || got.Kept != 1 {
+			t.Errorf("%q: got %+v, %v", address, got, err)
+		}
+	}
+	if got := must(o.Import(row("9 New Rd"), registrar.ImportOptions{UndoCorrections: true})); got.Updated != 1 {
+		t.Errorf("the member cannot move again: %+v", got)
+	}
+}
+
+func TestAMemberWhoseEveryDetailIsNewGetsNoSecondSlot(t *testing.T) {
+	bugtest.Expect(t, "journal/lost-zeros.md", "two slots")
+	o, _ := offline(t)
+	must(o.Import(list("1,Ann Lee,ann@example.org\n"), registrar.ImportOptions{}))
+	if _, err := o.Import(list("A,Annie Wed,wed@example.net\n"), registrar.ImportOptions{}); err == nil {
+		t.Error("a member who married and moved has two slots")
 	}
 }

@@ -3,36 +3,68 @@ package registrar
 import (
 	"slices"
 	"strings"
-	"unicode"
 
 	"hustings/internal/party/registrar/members"
 	"hustings/internal/party/registrar/store"
 )
 
+// formerDetails returns a member with the details that an event replaced. An event's text joins the name
+// and the postal address with a separator that either may hold, so each way to part them is returned.
+func formerDetails(now members.Member, e store.Event) (former []members.Member) {
+	switch was := now; State(e.Kind) {
+	case readdressed:
+		was.Email = e.Detail
+		former = append(former, was)
+	case corrected:
+		parts := strings.Split(e.Detail, lineSeparator)
+		for i := 1; i < len(parts); i++ {
+			was.Name, was.Address = strings.Join(parts[:i], lineSeparator), strings.Join(parts[i:], lineSeparator)
+			former = append(former, was)
+		}
+	}
+	return former
+}
+
+// formerMembers returns the formerDetails of some slots' members.
+func (b *Book) formerMembers(rows []members.Row) (map[int][]members.Member, error) {
+	former := map[int][]members.Member{}
+	return former, b.db.EventsAfter(0, func(e store.Event) {
+		if kind := State(e.Kind); (kind == readdressed || kind == corrected) && e.Slot < len(rows) {
+			former[e.Slot] = append(former[e.Slot], formerDetails(rows[e.Slot].Member(), e)...)
+		}
+	})
+}
+
 // keepCorrections returns a listed member with the book's own detail wherever the list gives one that was corrected.
-func (m *merger) keepCorrections(i int, row, listed members.Row, history []store.Event, o ImportOptions) members.Row {
+//
+// A list has no date, and a name or postal address can be written in any number of ways. So once either has been corrected,
+// no list changes them. One that looks like an old or the present one is passed over, and any other is a problem.
+func (m *merger) keepCorrections(i int, row, listed members.Row, history []store.Event, o ImportOptions, problems *members.Problems) members.Row {
 	if listed == row || o.UndoCorrections {
 		return listed
 	}
 	given, now := listed.Member(), row.Member()
-	kept := given
+	kept, settled := given, false
+	var names, addresses []string
 	for _, e := range history {
-		switch State(e.Kind) {
-		case readdressed:
-			if strings.EqualFold(e.Detail, given.Email) {
-				kept.Email = now.Email
-			}
-		case corrected:
-			name, address := splitCorrected(e.Detail, now)
-			if strings.HasPrefix(e.Detail, oneLine(given.Name+"\n")) || isFormer(given.Name, name, now.Name) {
-				kept.Name = now.Name
-			}
-			if strings.HasSuffix(e.Detail, oneLine("\n"+given.Address)) || isFormer(given.Address, address, now.Address) {
-				kept.Address = now.Address
-			}
+		if State(e.Kind) == corrected {
+			settled = settled || e.Detail != oneLine(now.Name+"\n"+now.Address)
 			// The history does not say whether this was the detail that changed.
 			kept.NoEmail = kept.NoEmail || now.NoEmail
 		}
+		for _, was := range formerDetails(now, e) {
+			if names, addresses = append(names, was.Name), append(addresses, was.Address); strings.EqualFold(was.Email, given.Email) && was.Email != now.Email {
+				kept.Email = now.Email
+			}
+		}
+	}
+	if settled {
+		if !isKnown(given.Name, now.Name, names) || !isKnown(given.Address, now.Address, addresses) {
+			problems.Add(m.list.Line(i), "member %q was corrected to (%s), and nothing shows whether the list's name and postal address are older or newer: "+
+				"put the correction in the list, or if the list is right, import that member with --undo-corrections", now.ID, details(row))
+			return row
+		}
+		kept.Name, kept.Address = now.Name, now.Address
 	}
 	if kept != given {
 		m.Kept++
@@ -41,37 +73,21 @@ func (m *merger) keepCorrections(i int, row, listed members.Row, history []store
 	return kept.Row()
 }
 
-// splitCorrected parts the name from the postal address in an event's detail. Either may hold the separator,
-// so it takes the address that did not change, or else a name with as many parts as the present one.
-func splitCorrected(detail string, now members.Member) (name, address string) {
-	const separator = ", "
-	if name, same := strings.CutSuffix(detail, oneLine("\n"+now.Address)); same {
-		return name, now.Address
-	}
-	parts := strings.SplitN(detail, separator, strings.Count(now.Name, separator)+2)
-	return strings.Join(parts[:len(parts)-1], separator), parts[len(parts)-1]
+// isKnown reports whether a listed detail is the present or a former one, as a spreadsheet or a tidy hand may have respelled it:
+// it has the same words, or most of a former one's and fewer of the present one's.
+func isKnown(listed, present string, former []string) bool {
+	words, nowWords := members.Words(listed), members.Words(present)
+	return slices.Equal(words, nowWords) || slices.ContainsFunc(former, func(was string) bool {
+		wasWords := members.Words(was)
+		likeness := sharedWords(words, wasWords)
+		return slices.Equal(words, wasWords) || likeness >= 2.0/3 && likeness > sharedWords(words, nowWords)
+	})
 }
 
-// isFormer reports whether a listed detail is a former one, as a spreadsheet or a tidy hand may have respelled it:
-// it has most of the former's words, and is nearer to that than to the present one.
-func isFormer(listed, former, present string) bool {
-	likeness := sharedWords(listed, former)
-	return likeness >= 2.0/3 && likeness > sharedWords(listed, present)
-}
-
-// sharedWords is the share of two texts' words that both have, whatever their case, order, punctuation and leading zeros.
-func sharedWords(a, b string) float64 {
-	words := func(text string) (keys []members.Key) {
-		for word := range strings.FieldsFuncSeq(text, func(r rune) bool { return unicode.IsSpace(r) || unicode.IsPunct(r) }) {
-			if word = strings.TrimLeft(word, "0"); word != "" {
-				keys = append(keys, members.KeyOf(word))
-			}
-		}
-		return keys
-	}
-	left, right := words(a), words(b)
-	all := len(left) + len(right)
-	shared := 0
+// sharedWords is the share of two texts' words that both have, in any order.
+func sharedWords(left, right []string) float64 {
+	all, shared := len(left)+len(right), 0
+	right = slices.Clone(right)
 	for _, word := range left {
 		if i := slices.Index(right, word); i >= 0 {
 			right, shared = slices.Delete(right, i, i+1), shared+2

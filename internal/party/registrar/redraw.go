@@ -31,7 +31,7 @@ func (b *Book) correctedAmong(list *members.List, rows []members.Row, first int)
 // carry settles the details of the members who keep their history.
 func (m *merger) carry(o ImportOptions, problems *members.Problems) {
 	for i, c := range m.carried {
-		listed := m.keepCorrections(i, c.row, m.list.Over(i, c.row), c.history, o)
+		listed := m.keepCorrections(i, c.row, m.list.Over(i, c.row), c.history, o, problems)
 		m.change.Expected = append(m.change.Expected, c.row)
 		if listed != c.row && m.mayUpdate(i, c.row, listed, o, problems) {
 			m.carried[i] = carried{listed, append(c.history, m.book.corrections(noSlot, c.row.Member(), listed.Member())...)}

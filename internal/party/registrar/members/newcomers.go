@@ -1,0 +1,181 @@
+package members
+
+import (
+	"hash/maphash"
+	"slices"
+	"strings"
+	"unicode"
+)
+
+// Earlier is the members whom earlier lists added, by slot.
+type Earlier struct {
+	Rows []Row
+	// Former holds, for a member who was corrected, the details that they had before.
+	Former   map[int][]Member
+	IsStruck func(slot int) bool
+}
+
+// CompareNew keeps an earlier member from being added again under another id.
+//
+// A list that has both ids says that they are two people, and is judged as isDuplicate does. But any member whom
+// the list lacks, and who can still vote, may be on it under a new id. So a new row must be shown to be someone else
+// than each of those: the two must have a kind of detail in common, and the row no detail that the member has or had.
+func (l *List) CompareNew(isNew func(i int) bool, earlier Earlier) (problems, warnings Problems) {
+	if len(earlier.Rows) == 0 {
+		return nil, nil
+	}
+	c := comparison{twins: map[Key][]Member{}, alike: map[likeness]Row{}, sharers: map[trait]Row{}}
+	var added []int
+	for i, row := range l.Rows {
+		if isNew(i) {
+			added = append(added, i)
+			c.want(row.Member())
+		}
+	}
+	for slot := 0; slot < len(earlier.Rows) && len(added) > 0; slot++ {
+		row := earlier.Rows[slot]
+		_, listed := l.Find(row.ID())
+		c.note(row, earlier.Former[slot], !listed && !earlier.IsStruck(slot))
+	}
+	const advice = "keep the earlier id. If they are two people, list both, or import the whole list of members. " +
+		"If that member has been struck, run 'hustings roll status' first"
+	for _, i := range added {
+		m := l.Rows[i].Member()
+		padded, possible := c.twinOf(m, l)
+		for _, hash := range m.likenesses() {
+			possible = max(possible, c.alike[hash])
+		}
+		switch sharer, unlike := c.sharerWith(m), c.incomparableWith(m); {
+		case padded != "":
+			problems.Add(l.Line(i), "%q is likely a duplicate of %q, who was imported before, and would get a second vote: "+
+				"a spreadsheet drops the zeros at the start of an id, so export the list again with its ids as text", m.ID, padded.ID())
+		case sharer != "":
+			problems.Add(l.Line(i), "%q is likely a duplicate of %q, who is not on this list and has or had the same name or address, and would get a second vote: %s", m.ID, sharer.ID(), advice)
+		case unlike != "":
+			problems.Add(l.Line(i), "%q has no name or address that can be compared with those of %q, who is not on this list and might get a second vote: %s", m.ID, unlike.ID(), advice)
+		case possible != "":
+			warnings.Add(l.Line(i), "warning: %q may be a duplicate of %q (%s), who was imported before; each gets a vote", m.ID, possible.ID(), possible.Member().Describe())
+		}
+	}
+	return problems, warnings
+}
+
+// A comparison holds, for what the new rows have, an earlier member who has it too.
+// The order of the earlier members is secret, so it is always the greatest row that is kept.
+type comparison struct {
+	// twins is by the id without its zeros, and has each version of each member.
+	twins map[Key][]Member
+	alike map[likeness]Row
+	// sharers and byKinds hold only members whom the list lacks.
+	sharers map[trait]Row
+	byKinds [1 << detailKinds]Row
+}
+
+func (c *comparison) want(m Member) {
+	c.twins[KeyOf(unpadded(m.ID))] = nil
+	for _, hash := range m.likenesses() {
+		c.alike[hash] = ""
+	}
+	for _, t := range m.traits() {
+		c.sharers[t] = ""
+	}
+}
+
+func (c *comparison) note(row Row, former []Member, isLacking bool) {
+	now := row.Member()
+	versions, key := append([]Member{now}, former...), KeyOf(unpadded(now.ID))
+	if found, wanted := c.twins[key]; wanted {
+		c.twins[key] = append(found, versions...)
+	}
+	for _, m := range versions {
+		raise(c.alike, m.likenesses(), row)
+		if isLacking {
+			raise(c.sharers, m.traits(), row)
+		}
+	}
+	if isLacking {
+		c.byKinds[now.kinds()] = max(c.byKinds[now.kinds()], row)
+	}
+}
+
+// raise offers a row to those of some keys that a table has.
+func raise[K comparable](table map[K]Row, keys []K, row Row) {
+	for _, key := range keys {
+		if found, wanted := table[key]; wanted {
+			table[key] = max(found, row)
+		}
+	}
+}
+
+// twinOf finds the earlier members whose ids differ from a member's only in their zeros.
+func (c *comparison) twinOf(m Member, l *List) (likely, possible Row) {
+	for _, twin := range c.twins[KeyOf(unpadded(m.ID))] {
+		if _, listed := l.Find(twin.ID); overlap(m.likenesses(), twin.likenesses()) || !listed && overlap(m.traits(), twin.traits()) {
+			likely = max(likely, twin.Row())
+		} else if !listed {
+			possible = max(possible, twin.Row())
+		}
+	}
+	return likely, possible
+}
+
+func overlap[T comparable](a, b []T) bool {
+	return slices.ContainsFunc(a, func(x T) bool { return slices.Contains(b, x) })
+}
+
+func (c *comparison) sharerWith(m Member) (found Row) {
+	for _, t := range m.traits() {
+		found = max(found, c.sharers[t])
+	}
+	return found
+}
+
+func (c *comparison) incomparableWith(m Member) (found Row) {
+	for kinds, row := range c.byKinds {
+		if kinds&m.kinds() == 0 {
+			found = max(found, row)
+		}
+	}
+	return found
+}
+
+const detailKinds = 3
+
+func (m Member) details() [detailKinds]string { return [...]string{m.Name, m.Email, m.Address} }
+
+// kinds has a bit for each detail that a member has.
+func (m Member) kinds() (bits int) {
+	for i, text := range m.details() {
+		if text != "" {
+			bits |= 1 << i
+		}
+	}
+	return bits
+}
+
+// A trait is a hash that two details share if they differ only in case and spaces, or have the same Words in any order.
+type trait uint64
+
+func (m Member) traits() (traits []trait) {
+	for _, text := range m.details() {
+		if text == "" {
+			continue
+		}
+		traits = append(traits, trait(maphash.Bytes(likenessSeed, appendFolded(nil, text))))
+		if words := Words(text); len(words) > 0 {
+			slices.Sort(words)
+			traits = append(traits, trait(maphash.String(likenessSeed, strings.Join(words, " "))))
+		}
+	}
+	return traits
+}
+
+// Words returns a text's words without what a spreadsheet or a tidy hand may change: case, punctuation and leading zeros.
+func Words(text string) (words []string) {
+	for word := range strings.FieldsFuncSeq(text, func(r rune) bool { return unicode.IsSpace(r) || unicode.IsPunct(r) }) {
+		if word = unpadded(word); word != "" {
+			words = append(words, string(appendFolded(nil, word)))
+		}
+	}
+	return words
+}
