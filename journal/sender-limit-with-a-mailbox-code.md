@@ -10,7 +10,12 @@
 
 **The cost.** The sender gets a check for every five dead mailboxes in a row.
 
-**Still open.** A tester of the fixes built a server that words its limit in that way, and also exempts mail within the sender's own domain. The check then passes, and the remaining members are given up for letters.
-Its replies are, word for word, those of a server with that many dead mailboxes in a row. Stopping after a second run of five only moves the fault: the next mailing meets the same replies, and must either
-give the members up or never give up dead mailboxes. Only a whole mail to a good outside address could tell the two apart, and the only such addresses are members'. We know of no real server that does both.
-`roll send --failed` mails those members again. `TestALimitThatSparesTheSendersOwnDomainCountsAgainstNoMember` is expected to fail.
+**A limit that spares the sender's own domain.** A tester of the fixes built a server that words its limit in that way, and also exempts mail within the sender's own domain. The check then passed, and the remaining members were given up for letters.
+The cause was that the check went to an address which the limit treats differently. It now goes to one of the last three members whose mail was taken, in this mailing or an earlier one, and to one outside the sender's domain if there is any.
+If the refusals came before the text, the address is only named, and no mail goes. A mail within the sender's domain no longer counts against a member outside it.
+`TestALimitThatSparesTheSendersOwnDomainCountsAgainstNoMember` and `TestALimitOnOutsideMailCountsAgainstNoMemberInAnyMailing` failed before. `TestDeadMailboxesAreGivenUpAlthoughAnAddressThatWasGoodHasDied` holds the other side.
+
+The cost is that a member may get a short check in English, once for every five mailboxes in a row that are refused after the text.
+
+**Still open.** If such a server is at its limit before it has taken any member's mail, no good outside address is known. Its replies are then, word for word, those of a server whose members all have dead mailboxes, and those must get letters.
+One refusal at the very end of a mailing is also still taken for the member's. The command names them and exits with 1, and `roll send --failed` mails them again. `TestALimitThatIsMetBeforeAnyMembersMailCountsAgainstNoMember` is expected to fail.

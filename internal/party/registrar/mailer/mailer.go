@@ -65,8 +65,8 @@ type Server struct {
 	limiter        *rate.Limiter
 	connections    int
 	pause          time.Duration
-	// takenBefore is an address for which it took a mail in an earlier mailing.
-	takenBefore string
+	// takenBefore holds a few addresses for which it took mail in earlier mailings.
+	takenBefore []string
 }
 
 // New checks a configuration. It makes no connection.

@@ -22,6 +22,7 @@ const maxDoubted = 5
 // doubted is a refusal that may be about the sender.
 type doubted[T any] struct {
 	tag T
+	to  string
 	*Failure
 	// begun is the number of offers that had been begun when it came.
 	begun int64
@@ -30,16 +31,29 @@ type doubted[T any] struct {
 	coded bool
 }
 
+// maxControls is the most members' addresses on which the server is tried. Any one may have died since it took their mail.
+const maxControls = 3
+
 // HavingTaken returns the same server, which has taken mail for some addresses in earlier mailings.
 func (s *Server) HavingTaken(addresses []string) *Server {
 	known := *s
 	for _, address := range addresses {
-		// One outside the sender's domain also shows that the server relays.
-		if address = withASCIIDomain(address); address != "" && (known.takenBefore == "" || !strings.EqualFold(domain(&mail.Address{Address: address}), domain(s.from))) {
-			known.takenBefore = address
-		}
+		known.takenBefore = s.withControl(known.takenBefore, withASCIIDomain(address))
 	}
 	return &known
+}
+
+// withControl puts an address that the server took at the head of a few. One outside the sender's domain
+// displaces those inside it, whose mail a server may take although it relays none, or no more.
+func (s *Server) withControl(controls []string, address string) []string {
+	switch {
+	case address == "" || len(controls) > 0 && s.isInside(address) && !s.isInside(controls[0]):
+		return controls
+	case len(controls) > 0 && s.isInside(controls[0]) && !s.isInside(address):
+		controls = nil
+	}
+	controls = slices.DeleteFunc(slices.Clone(controls), func(other string) bool { return other == address })
+	return slices.Insert(controls[:min(len(controls), maxControls-1)], 0, address)
 }
 
 // weighRefusal reports a refusal, or keeps it until the next mails show whom it is about.
@@ -51,9 +65,9 @@ func (m *mailing[T]) weighRefusal(ctx context.Context, c *connection, j *job[T],
 	// A status code for a mailbox is believed at once only where a good address can be shown to fare better.
 	coded := aboutMailbox(failure)
 	personal := errors.Is(failure, errNoUTF8) || coded && at == sending && good != ""
-	if at == sending && !personal && good == "" && m.takenBefore != "" && m.takenBefore != j.to {
+	if at == sending && !personal && good == "" && len(m.takenBefore) > 0 && m.takenBefore[0] != j.to {
 		// That address may have died since, so its refusal shows nothing.
-		_, control := c.offer(ctx, m.takenBefore, nil)
+		_, control := c.offer(ctx, m.takenBefore[0], nil)
 		personal = control == nil
 	}
 	if at == sending && !errors.Is(failure, errNoUTF8) && good != j.to && (good != "" || !personal && !coded) {
@@ -71,13 +85,13 @@ func (m *mailing[T]) weighRefusal(ctx context.Context, c *connection, j *job[T],
 		return m.done(j.tag, outcome)
 	}
 	m.mu.Lock()
-	m.doubted = append(m.doubted, doubted[T]{j.tag, outcome, m.begun.Load(), at, coded})
+	m.doubted = append(m.doubted, doubted[T]{j.tag, j.to, outcome, m.begun.Load(), at, coded})
 	run := slices.Clone(m.doubted)
 	m.mu.Unlock()
 	switch before := m.begun.Add(1); {
 	case len(run) < maxDoubted:
 		return nil
-	case allCoded(run) && m.takesMail(ctx):
+	case allCoded(run) && m.takesMail(ctx, run):
 		return m.noteTaken("", before)
 	}
 	return m.stopForSender()
@@ -88,14 +102,26 @@ func allCoded[T any](run []doubted[T]) bool {
 }
 
 // noteTaken counts against their members the refusals that came before the offer of a mail which was taken.
-// Its address is empty if it was not a member's.
+// Its address is empty if it was only a check.
 func (m *mailing[T]) noteTaken(to string, offer int64) (err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for m.lastTaken = cmp.Or(to, m.lastTaken); len(m.doubted) > 0 && m.doubted[0].begun < offer; m.doubted = m.doubted[1:] {
-		err = errors.Join(err, m.done(m.doubted[0].tag, m.doubted[0].Failure))
+	if m.controls = m.withControl(m.controls, to); to != "" && m.controls[0] == to {
+		m.lastTaken = to
 	}
+	m.doubted = slices.DeleteFunc(m.doubted, func(d doubted[T]) bool {
+		// Mail within the sender's domain shows nothing of the rest.
+		if d.begun >= offer || m.isInside(to) && !m.isInside(d.to) {
+			return false
+		}
+		err = errors.Join(err, m.done(d.tag, d.Failure))
+		return true
+	})
 	return err
+}
+
+func (s *Server) isInside(address string) bool {
+	return address != "" && strings.EqualFold(domain(&mail.Address{Address: address}), domain(s.from))
 }
 
 // stopForSender leaves the doubted mails for later, and returns the error that ends the mailing.
@@ -114,21 +140,39 @@ func (m *mailing[T]) stopForSender(more ...doubted[T]) (err error) {
 	return err
 }
 
-// settleDoubted ends a mailing. One last refusal is likely to be the member's. Several are only if the server now takes a whole mail
-// for the sender, and they either name a mailbox, or came after the text from a server that has taken members' mail before.
+// settleDoubted ends a mailing. One last refusal is likely to be the member's. Several are only if the server still takes mail
+// for a good address, and they either name a mailbox, or came after the text from a server that has taken members' mail before.
 func (m *mailing[T]) settleDoubted(ctx context.Context) error {
 	early := slices.ContainsFunc(m.doubted, func(d doubted[T]) bool { return d.at != sent })
-	if len(m.doubted) > 1 && ((early || m.takenBefore == "") && !allCoded(m.doubted) || !m.takesMail(ctx)) {
+	if len(m.doubted) > 1 && ((early || len(m.takenBefore) == 0) && !allCoded(m.doubted) || !m.takesMail(ctx, m.doubted)) {
 		return m.stopForSender()
 	}
 	return m.noteTaken("", math.MaxInt64)
 }
 
-// takesMail sends the sender a mail. Naming a recipient shows nothing of a server that refuses only after the text.
-func (m *mailing[T]) takesMail(ctx context.Context) bool {
+// takesMail tries the server on addresses that are known to be good. They are members' if it has taken any,
+// since a limit may spare the sender's own. Those get a mail only if a refusal came after the text,
+// for naming a recipient shows nothing of such a server.
+func (m *mailing[T]) takesMail(ctx context.Context, run []doubted[T]) bool {
 	c := &connection{Server: m.Server}
 	defer c.quit()
-	check := Mail{To: m.from.Address, Subject: "A check of the mail server", Body: "The mail server refused a few members' mails. This one shows that it still takes others. You can delete it.\n"}
-	_, refusal := c.offer(ctx, check.To, check.encode(m.from, time.Now()))
-	return refusal == nil
+	m.mu.Lock()
+	controls := m.controls
+	m.mu.Unlock()
+	controls = slices.DeleteFunc(slices.Clone(controls), func(to string) bool {
+		return slices.ContainsFunc(run, func(d doubted[T]) bool { return d.to == to })
+	})
+	whole := len(controls) == 0 || slices.ContainsFunc(run, func(d doubted[T]) bool { return d.at == sent })
+	if len(controls) == 0 {
+		controls = []string{m.from.Address}
+	}
+	return slices.ContainsFunc(controls, func(to string) bool {
+		var text []byte
+		if whole {
+			check := Mail{To: to, Subject: "A check of the mail server", Body: "This mail only checks that the election's mail server still works. Nothing has changed for you, and you can delete it.\n"}
+			text = check.encode(m.from, time.Now())
+		}
+		_, refusal := c.offer(ctx, to, text)
+		return refusal == nil
+	})
 }

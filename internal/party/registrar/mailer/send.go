@@ -60,7 +60,8 @@ type mailing[T any] struct {
 	answered, delivered            atomic.Bool
 
 	mu sync.Mutex
-	// lastTaken is the last address for which the server took a mail.
+	// controls is takenBefore with this mailing's addresses, and lastTaken the first of those if it is of this mailing.
+	controls  []string
 	lastTaken string
 	doubted   []doubted[T]
 }
@@ -73,7 +74,7 @@ type mailing[T any] struct {
 // and in the end gives up. Send stops when the last has ended, at a failure that is not
 // particular to one mail, such as ErrQuota, or when done fails.
 func Send[T any](ctx context.Context, s *Server, mails iter.Seq2[T, Mail], done func(T, *Failure) error) error {
-	m := &mailing[T]{Server: s, done: done, offers: make(chan *job[T]), returns: make(chan *job[T])}
+	m := &mailing[T]{Server: s, done: done, controls: s.takenBefore, offers: make(chan *job[T]), returns: make(chan *job[T])}
 	m.connected.Store(int64(s.connections))
 	group, running := errgroup.WithContext(ctx)
 	running, finish := context.WithCancel(running)

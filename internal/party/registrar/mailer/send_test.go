@@ -291,13 +291,79 @@ func TestAnAccentedDomainNeedsNoExtension(t *testing.T) {
 }
 
 func TestALimitThatSparesTheSendersOwnDomainCountsAgainstNoMember(t *testing.T) {
-	bugtest.Expect(t, "journal/sender-limit-with-a-mailbox-code.md", "was given up")
+	t.Parallel()
 	s := &script{answer: func(s *script, _ int, line string) string {
 		return when(len(s.copies) >= 9 && strings.HasPrefix(line, ". <m"), "554 5.2.2 mailbox full")
 	}}
 	server := must(New(Config{URL: s.start(t), From: "vote@example.org", Rate: 1e4, Connections: 1}))
 	_ = Send(t.Context(), server, slices.All(some(30)), func(i int, f *Failure) error { // It may stop.
 		if f != nil && !f.Later {
+			t.Errorf("member %d was given up", i)
+		}
+		return nil
+	})
+}
+
+// The members are outside the sender's domain, but for every third. The second mailing meets the limit before it has sent anything.
+func TestALimitOnOutsideMailCountsAgainstNoMemberInAnyMailing(t *testing.T) {
+	t.Parallel()
+	mails := some(30)
+	for i := range mails {
+		if i%3 != 2 {
+			mails[i].To = strings.Replace(mails[i].To, ".org", ".net", 1)
+		}
+	}
+	for _, command := range []string{"RCPT", ". "} {
+		for _, reply := range []string{"554 5.2.2 mailbox full", "550 5.1.1 no", "550 no"} {
+			s := &script{answer: func(s *script, _ int, line string) string {
+				return when(len(s.copies) >= 9 && strings.HasPrefix(line, command) && strings.HasSuffix(line, ".net>"), reply)
+			}}
+			server := must(New(Config{URL: s.start(t), From: "vote@example.org", Rate: 1e4, Connections: 1}))
+			var taken []string
+			for _, mails := range [][]Mail{mails, mails[9:]} {
+				err := Send(t.Context(), server.HavingTaken(taken), slices.All(mails), func(i int, f *Failure) error {
+					if f == nil {
+						taken = append(taken, mails[i].To)
+					} else if !f.Later {
+						t.Errorf("%q to %s: %s was given up", reply, command, mails[i].To)
+					}
+					return nil
+				})
+				if !errors.Is(err, ErrQuota) {
+					t.Errorf("%q to %s: got %v", reply, command, err)
+				}
+			}
+		}
+	}
+}
+
+func TestDeadMailboxesAreGivenUpAlthoughAnAddressThatWasGoodHasDied(t *testing.T) {
+	t.Parallel()
+	for refuses, checks := range map[string]int{"RCPT TO:<m": 0, ". <m": 1} {
+		s := &script{answer: func(_ *script, _ int, line string) string {
+			return when(strings.HasPrefix(line, refuses), "550 5.1.1 no")
+		}}
+		server := must(New(Config{URL: s.start(t), From: "vote@example.org", Rate: 1e4, Connections: 1}))
+		err := Send(t.Context(), server.HavingTaken([]string{"good@example.net", "moved@example.net"}), slices.All(some(maxDoubted)), func(i int, f *Failure) error {
+			if f.Later {
+				t.Errorf("with %q refused, member %d still waits", refuses, i)
+			}
+			return nil
+		})
+		if _, mails := s.received(); err != nil || mails != checks {
+			t.Errorf("with %q refused, %d checks were sent: %v", refuses, mails, err)
+		}
+	}
+}
+
+func TestALimitThatIsMetBeforeAnyMembersMailCountsAgainstNoMember(t *testing.T) {
+	bugtest.Expect(t, "journal/sender-limit-with-a-mailbox-code.md", "was given up")
+	s := &script{answer: func(_ *script, _ int, line string) string {
+		return when(strings.HasPrefix(line, ". <m"), "554 5.2.2 mailbox full")
+	}}
+	server := must(New(Config{URL: s.start(t), From: "vote@example.org", Rate: 1e4, Connections: 1}))
+	_ = Send(t.Context(), server, slices.All(some(12)), func(i int, f *Failure) error { // It may stop.
+		if !f.Later {
 			t.Errorf("member %d was given up", i)
 		}
 		return nil
