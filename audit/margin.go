@@ -45,18 +45,18 @@ func (r *Report) DescribeMargin(c Contest) (sentences []string) {
 			classes = append(classes, fmt.Sprintf("%d from %s, at %s each", n, class.Title, plural(class.Weight, "vote")))
 		}
 	}
-	whose, what := "", "the outcome"
+	whose := ""
 	if classes != nil {
 		whose = " (" + strings.Join(classes, "; ") + ")"
 	}
+	// The margin is only a lower bound, so it never shows that so few ballots, or the unused credentials, would have been enough.
+	sentences = []string{fmt.Sprintf("Margin: %s%s. No fewer, if marked differently, added or left out, could have changed the outcome. It may take more.", plural(m.Ballots, "ballot"), whose)}
 	if m.Stage != 0 && len(r.Result.Contests[slices.IndexFunc(r.Result.Contests, func(x ContestResult) bool { return x.ID == c.ID })].Stages) > 1 {
-		what = fmt.Sprintf("stage %d, and so perhaps the outcome", m.Stage)
+		sentences[0] += fmt.Sprintf(" The closest stage was %d.", m.Stage)
 	}
-	sentences = []string{fmt.Sprintf("Margin: %s%s. As few as that, if marked differently, added or left out, could have changed %s.", plural(m.Ballots, "ballot"), whose, what)}
-	enough := map[bool]string{true: "which is ENOUGH to have done so", false: "which is too few to have done so"}[m.ByUnused]
+	enough := map[bool]string{true: "which MAY have been enough to change the outcome", false: "which is too few to have changed the outcome"}[m.ByUnused]
 	if m.Unknown {
 		sentences[0] = "Margin: not known. Where transfers fill several seats, even one ballot can change who wins in ways that the totals do not show."
-		enough = "which MAY have been enough to change the outcome"
 	}
 	unused, votes := 0, 0
 	for _, v := range r.electorate(c) {

@@ -144,7 +144,7 @@ To be carried, it needs at least 2/3 of the votes for and against, and at least 
 Majority NOT met: 16 of 27 votes were for, and 18 were needed.
 Quorum met: 11 of 46 members took part, and 11 were needed.
 The motion is not carried: it lacks its majority of 2/3.
-Margin: 1 ballot (1 from Member societies, at 10 votes each). As few as that, if marked differently, added or left out, could have changed the outcome.
+Margin: 1 ballot (1 from Member societies, at 10 votes each). No fewer, if marked differently, added or left out, could have changed the outcome. It may take more.
 Changes to its electorate after the approval: 1 added and 1 struck.
 
 == Southern levy
@@ -157,7 +157,7 @@ To be carried, it needs more votes for it than against, and at least 50% of its 
 Majority met: 3 of 3 votes were for, and 2 were needed.
 Quorum NOT met: 3 of 20 members took part, and 10 were needed.
 The motion is not carried: it lacks its quorum.
-Margin: 7 ballots. As few as that, if marked differently, added or left out, could have changed the outcome.
+Margin: 7 ballots. No fewer, if marked differently, added or left out, could have changed the outcome. It may take more.
 Changes to its electorate after the approval: 0 added and 1 struck.
 `
 

@@ -10,8 +10,8 @@ function describeMargin({ ballots, unknown, classes, stage, by_unused_credential
     ];
   const whose = Object.entries(classes ?? {}).map(([id, n]) => `${n} of ${id}`);
   return [
-    `  margin in ballots: ${ballots}${classes ? ` (${whose.join(", ")})` : ""}${stage ? `, at stage ${stage}` : ""}`,
-    ...(byUnused ? ["  the unused credentials were enough to have changed that"] : []),
+    `  margin in ballots: at least ${ballots}${classes ? ` (${whose.join(", ")})` : ""}${stage ? `, at stage ${stage}` : ""}`,
+    ...(byUnused ? ["  the unused credentials may have been enough to change who won"] : []),
   ];
 }
 

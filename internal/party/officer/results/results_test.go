@@ -59,7 +59,7 @@ func TestFilesReconcile(t *testing.T) {
 	}
 
 	read(TurnoutFile, ",members,20\r\n,unclaimed,13\r\n,credentials,7\r\n,unused_credentials,2\r\n,ballots,5\r\n,spoiled,1\r\n,blank,1\r\n,marked,3\r\n")
-	html := read(ReportFile, "INSECURE", "&lt;script&gt;Ann", "Margin: 1 ballot. As few", "left 2 credentials unused, worth 2 votes, which is ENOUGH", "closed on <b>4 May 2040, 20:17 UTC</b>", "makes the number of unused credentials smaller",
+	html := read(ReportFile, "INSECURE", "&lt;script&gt;Ann", "Margin: 1 ballot. No fewer", "left 2 credentials unused, worth 2 votes, which MAY have been enough", "closed on <b>4 May 2040, 20:17 UTC</b>", "makes the number of unused credentials smaller",
 		`content: "Fingerprint `+p.Fingerprint(), "Elected on reaching the quota")
 	if strings.Contains(html, markup) {
 		t.Error("a name became markup")
