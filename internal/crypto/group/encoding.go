@@ -49,7 +49,6 @@ type vector[T any] []T
 
 func (v vector[T]) Len() int              { return len(v) }
 func (v vector[T]) Slice(i, j int) Points { return v[i:j:len(v)] }
-func (v vector[T]) Clear()                { clear(v) }
 
 func gather[T any](dst, src vector[T], index []uint32) {
 	sameLength(len(dst), len(index))

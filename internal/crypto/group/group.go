@@ -32,8 +32,6 @@ type Points interface {
 	Len() int
 	// Slice returns elements i to j-1, which share storage with the receiver.
 	Slice(i, j int) Points
-	// Clear makes every element what NewPoints gave.
-	Clear()
 }
 
 // Table multiplies one fixed base by many scalars. It is safe for concurrent use.

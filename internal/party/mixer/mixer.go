@@ -1,7 +1,7 @@
 // Package mixer runs one server of the mix.
 //
-// A mixer posts its key, checks the poll for itself as it goes, and prepares its
-// re-encryptions while the poll is open. After the close, the mixers shuffle in a fixed
+// A mixer posts its key, and checks the poll for itself as it goes.
+// After the close, the mixers shuffle in a fixed
 // order. Each starts as soon as the previous mixer's output exists, without waiting for
 // its proof. It hands its own output to the next mixer, and only then proves it. So the
 // slow proofs overlap. If an earlier shuffle turns
@@ -14,9 +14,9 @@
 // Whatever happens to its data folder, and whatever the board tells it:
 //  1. The secret seed of a shuffle is stored only in an Attempt entry. It is sealed
 //     there: encrypted, and bound to the statement of which list is shuffled.
-//  2. It shuffles only once its own view of the log holds that entry. A seed is made for
-//     one attempt number, and the log holds one statement for each number. So a seed meets
-//     one input, even if the mixer is resumed from a snapshot of its memory.
+//  2. A seed is drawn only once its input is known, and is a hash of that statement too. So a
+//     seed meets one input, even if the mixer is resumed from a snapshot of its memory and
+//     shown a forked log. It shuffles only once its own view of the log holds the entry.
 //  3. The output and the proof depend on nothing but the seed and the statement,
 //     so an attempt that is resumed gives the same bytes.
 //  4. It ends an attempt on the record before it starts another.
@@ -91,6 +91,8 @@ type box struct {
 	*mixer
 	index  int
 	checks *verifier.Box
+	// begun is the sealed seed of the last attempt that this run began. Only shuffles uses it.
+	begun []byte
 	// heard holds what each other mixer has announced.
 	heard wait.Value[announcements]
 	// shares holds the chunks of the mixer's shares so far, and last their index.

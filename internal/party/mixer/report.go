@@ -64,12 +64,6 @@ func (r *report) progress(ballots int, stage Stage, fraction float64) {
 	}
 }
 
-func (r *report) precomputed(more int) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.status.Precomputed += more
-}
-
 func (r *report) announce(change func(*record.MixerReport)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

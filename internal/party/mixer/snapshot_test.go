@@ -17,12 +17,11 @@ import (
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/election"
 	"hustings/internal/protocol/record"
-	"hustings/internal/testkit/bugtest"
 	"hustings/internal/testkit/mixtest"
 )
 
 // snapshotted stands for a snapshot of a mixer's memory, taken during the poll. Each time that it is
-// armed, the next seed that a mixer prepares is the one that the snapshot holds.
+// armed, the next seed that a mixer draws gets the same random bytes, as from a generator that the snapshot holds.
 type snapshotted struct {
 	io.Reader
 	armed atomic.Bool
@@ -51,10 +50,7 @@ func column(rows []byte, rowSize, c int) (elements []byte) {
 
 func TestASnapshotOfAMixersMemoryGivesNoSecondOutputOfItsSeed(t *testing.T) { resumeTwice(t, false) }
 
-func TestASnapshotAndAForkedBoardGiveNoSecondOutputOfASeed(t *testing.T) {
-	bugtest.Expect(t, "journal/a-snapshot-and-a-fork.md", "one seed gave out shuffles of two inputs")
-	resumeTwice(t, true)
-}
+func TestASnapshotAndAForkedBoardGiveNoSecondOutputOfASeed(t *testing.T) { resumeTwice(t, true) }
 
 // saveFolders copies stopped parties' folders, and returns the function that puts the copies back.
 func saveFolders(t *testing.T, c *mixtest.Cluster, parties ...election.Party) (restore func()) {

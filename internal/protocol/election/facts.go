@@ -28,16 +28,6 @@ func (s *State) BoxBallots(box int) int {
 	return s.boxBallots(box)
 }
 
-// BoxMembers is the number of members who may vote in the box at an index.
-func (s *State) BoxMembers(box int) (members int) {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	for _, class := range s.e.Boxes[box].Classes {
-		members += s.turnout[class].Members
-	}
-	return members
-}
-
 func (s *State) boxBallots(box int) (ballots int) {
 	for _, class := range s.e.Boxes[box].Classes {
 		ballots += s.turnout[class].Ballots

@@ -20,8 +20,6 @@ type MixerReport struct {
 	// how far that is, from 0 to 1.
 	Stage    string  `json:"stage"`
 	Progress float64 `json:"progress"`
-	// Precomputed is the number of ciphertexts whose re-encryption is prepared.
-	Precomputed int `json:"precomputed"`
 	// Released lists the outputs and proofs that the mixer has published since it
 	// started, oldest first. With ?after=SERIAL, it lists only the later ones.
 	Released []Release `json:"released"`

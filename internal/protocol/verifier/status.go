@@ -40,9 +40,6 @@ type BoxStatus struct {
 	// Mix is nil until the keys are complete.
 	Mix     *Mix
 	Ballots int
-	// Begun lists the first chunks of Input, which are stored while the poll is still
-	// open.
-	Begun []election.Hash
 	// Closed says that Input, the list of the box's ciphertexts, is stored.
 	Closed bool
 	Input  election.Blob
@@ -105,7 +102,7 @@ func (b *Box) snapshot() *BoxStatus {
 	}
 	r := b.chain(b.logged)
 	s := &BoxStatus{
-		Mix: b.mix, Ballots: b.ballots, Begun: b.begun, Closed: b.closed, Input: b.input, Last: b.input,
+		Mix: b.mix, Ballots: b.ballots, Closed: b.closed, Input: b.input, Last: b.input,
 		Order: r.order, Complete: r.complete(), Settled: b.plan(nil) == nil,
 	}
 	for i, it := range r.links {

@@ -187,12 +187,14 @@ func randomSeed() (seed [32]byte) {
 
 func (b *bench) list(rows []byte) lists.List { return lists.Bytes(rows, b.mixer.RowSize()) }
 
+// precompute derives the generators, which is all that can be done before the input is known.
 func (b *bench) precompute() error {
-	b.shuffler = shuffler.New(b.mixer, randomSeed(), b.statement.Count)
-	return b.shuffler.Precompute(b.ctx, b.statement.Count)
+	b.mixer.Prepare(b.statement.Count)
+	return nil
 }
 
 func (b *bench) shuffle() (err error) {
+	b.shuffler = shuffler.New(b.mixer, randomSeed(), b.statement.Count)
 	b.output, err = b.shuffler.Shuffle(b.ctx, b.list(b.input), b.statement.Count, lists.Work{})
 	if err == nil {
 		b.statement.Output, err = digest(b.output, b.mixer.RowSize())

@@ -66,13 +66,9 @@ func (p *Box) Reserve(count int) bool {
 	return true
 }
 
-// NewKept returns a list to fill, for which Reserve has found room. It uses components,
-// unless that is nil.
-func (p *Box) NewKept(count int, components []group.Points) *KeptList {
-	if components == nil {
-		components = p.NewComponents(count)
-	}
-	return &KeptList{Chunks: make([]fingerprint, vec.CeilDiv(count, ChunkRows(p.RowSize()))), Components: components}
+// NewKept returns a list to fill, for which Reserve has found room.
+func (p *Box) NewKept(count int) *KeptList {
+	return &KeptList{Chunks: make([]fingerprint, vec.CeilDiv(count, ChunkRows(p.RowSize()))), Components: p.NewComponents(count)}
 }
 
 // NewComponents returns count points for each element of a ciphertext.
@@ -137,7 +133,7 @@ func (p *Box) DecodeAndKeep(j *Job, r *Reader) error {
 	if !p.Reserve(r.Count) {
 		return nil
 	}
-	list := p.NewKept(r.Count, nil)
+	list := p.NewKept(r.Count)
 	err = j.Each(0, len(list.Chunks), func(i int) error {
 		lo, hi := i*per, min((i+1)*per, r.Count)
 		rows, err := r.Span(j.Ctx, lo, hi)

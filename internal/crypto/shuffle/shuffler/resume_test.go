@@ -34,21 +34,16 @@ func (s *memoryStore) Put(name string, data []byte) {
 	s.puts++
 }
 
-func TestSameBytesWhateverWasPrecomputed(t *testing.T) {
+func TestSameBytesWhateverTheCoresAndTables(t *testing.T) {
 	p := newBandedPoll(t, group.TestSmall(), 140_000, 1)
 	want := p.mix(0, 8, p.ballots, nil)
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
-	for i, steps := range [][]int{{5, 20_000}, {100, 140_000}, {190_000}} {
+	for i := range 3 {
 		runtime.GOMAXPROCS(1 + i)
 		s := New(p.again(), [32]byte{}, i*1000)
-		for _, count := range steps {
-			if err := s.Precompute(t.Context(), count); err != nil {
-				t.Fatal(err)
-			}
-		}
 		output := must(s.Shuffle(t.Context(), p.list(p.ballots), p.count, lists.Work{}))
 		if !bytes.Equal(output, want.output) || !bytes.Equal(must(s.Prove(t.Context(), want.Statement, p.list(output), lists.Work{})), want.proof) {
-			t.Errorf("precomputing %v changed the bytes", steps)
+			t.Errorf("%d cores changed the bytes", 1+i)
 		}
 	}
 }
@@ -161,35 +156,11 @@ func TestPermutationsAreEquallyLikely(t *testing.T) {
 	const each = 1000
 	seen := map[[4]uint32]int{}
 	for i := range 24 * each {
-		seen[[4]uint32((&secret.Source{byte(i), byte(i >> 8)}).Permutation().Grow(4))]++
+		seen[[4]uint32((&secret.Source{byte(i), byte(i >> 8)}).Permutation(4))]++
 	}
 	for order, n := range seen {
 		if len(seen) != 24 || n < each*85/100 || n > each*115/100 {
 			t.Errorf("%v came %d times among %d orders", order, n, len(seen))
 		}
-	}
-}
-
-func TestSameBytesWhateverWasAnticipated(t *testing.T) {
-	const width = 127
-	per := lists.ChunkRows((width + 1) * group.ElementSize)
-	p := newPoll(t, group.TestSmall(), 3*per+5, width)
-	want := must(p.shuffler(0).Shuffle(t.Context(), p.list(p.ballots), p.count, lists.Work{}))
-
-	s := p.shuffler(0)
-	if err := s.Precompute(t.Context(), p.count); err != nil {
-		t.Fatal(err)
-	}
-	// Chunk 1 is guessed wrongly, and chunk 3 is not whole.
-	for chunk, from := range map[int]int{0: 0, 1: 2, 3: 3} {
-		if err := s.Anticipate(chunk, must(p.list(p.ballots).Chunk(t.Context(), from))); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if len(s.early) != 2 {
-		t.Fatalf("%d chunks were anticipated, not 2", len(s.early))
-	}
-	if !bytes.Equal(must(s.Shuffle(t.Context(), p.list(p.ballots), p.count, lists.Work{})), want) {
-		t.Fatal("the output changed")
 	}
 }

@@ -18,9 +18,12 @@ import (
 // A Prover shuffles for the party whose view it has, and pins each proof before it returns it.
 type Prover struct{ *keyholder.View }
 
-// NewSeed draws a seed for one purpose. A machine that is resumed from a snapshot may draw the same random
-// bytes again, and two inputs under one seed would reveal its permutation. So the purpose must fix the input.
-func NewSeed(purpose ...any) (seed [32]byte) {
+// SeedSize is the length of a shuffle's seed.
+const SeedSize = sha256.Size
+
+// NewSeed draws a seed for one purpose. A machine that is resumed from a snapshot may draw the same random bytes
+// again, and two inputs or keys under one seed would reveal its permutation. So the purpose must fix the input and the key.
+func NewSeed(purpose ...any) (seed [SeedSize]byte) {
 	rand.Read(seed[:])
 	return sha256.Sum256(fmt.Appendln(seed[:], purpose...))
 }
