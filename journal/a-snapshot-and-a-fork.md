@@ -12,7 +12,7 @@ The sealed seed has the same form and makes the same bytes as before, so no form
 
 **Test.** `TestASnapshotAndAForkedBoardGiveNoSecondOutputOfASeed` was expected to fail, and now passes with the same assertion.
 
-**Cost.** COST
+**Cost.** Every mixer now computes its re-encryption factors after its input arrives, so that work lies seven times on the path to the result.
 
 **Wrong guesses.** We first wrote that nothing could be done. Deriving only the permutation from the input would not do: the same re-encryption then cancels between the two outputs, which leaves differences of input rows to match.
 

@@ -7,19 +7,33 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"hustings/internal/crypto/blindsig"
 	"hustings/internal/crypto/group"
 	"hustings/internal/crypto/schnorr"
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record/boardapi"
 )
 
 // Claim is a voter's request for the one credential of a roll slot.
 type Claim struct {
-	// Entry is what the issuers get, and the board records.
+	// Entry is what the issuers get, and the board records, unless Obtain has to sign the claim again.
 	Entry []byte
 
+	codes      []Code
+	deadline   int64 // that of Entry
+	renewed    atomic.Pointer[[]byte]
 	credential Credential
 	request    *blindsig.Request
+}
+
+// Sent returns the entry that Obtain sent last. It differs from Entry once the poll has been extended after a last call.
+func (c *Claim) Sent() []byte {
+	if renewed := c.renewed.Load(); renewed != nil {
+		return *renewed
+	}
+	return c.Entry
 }
 
 // Credential is a key pair whose public key the issuers have signed.
@@ -37,7 +51,8 @@ func (s Secret) Credential(e *Election) Credential {
 }
 
 // NewClaim makes the claim for secret's credential, under one code from each
-// registrar. It sends nothing. Equal arguments give an equal claim.
+// registrar. It sends nothing. Equal arguments give an equal claim, until the
+// client hears that the poll has been extended after a last call.
 func (c *Client) NewClaim(ctx context.Context, secret Secret, codes []Code) (*Claim, error) {
 	if err := c.checkCodes(codes); err != nil {
 		return nil, err
@@ -46,12 +61,19 @@ func (c *Client) NewClaim(ctx context.Context, secret Secret, codes []Code) (*Cl
 	if err != nil {
 		return nil, err
 	}
-	entry, err := c.keys.NewClaim(codes, claim.request.Blinded())
+	claim.codes, claim.deadline = slices.Clone(codes), c.claimDeadline.Load()
+	if claim.Entry, err = c.signClaim(claim, claim.deadline); err != nil {
+		return nil, err
+	}
+	return claim, nil
+}
+
+func (c *Client) signClaim(claim *Claim, deadline int64) ([]byte, error) {
+	entry, err := c.keys.NewClaim(claim.codes, claim.request.Blinded(), deadline)
 	if err != nil {
 		return nil, err
 	}
-	claim.Entry = c.e.Encode(entry)
-	return claim, nil
+	return c.e.Encode(entry), nil
 }
 
 // checkCodes refuses codes that do not belong together, or are not of the client's class.
@@ -84,12 +106,65 @@ func (c *connection) blindBatch(secrets []Secret) []*Claim {
 // secret durably, since the slot gets no second credential.
 //
 // It tries until ctx ends. A *TakenError proves that the slot was claimed with
-// another secret, and a *Refusal is what too many issuers say.
+// another secret, and a *Refusal is what too many issuers say. A claim that is
+// refused as TooLate can never use the slot. If the poll has been extended after a last
+// call, Obtain signs the claim again for the new closing time.
 func (c *Client) Obtain(ctx context.Context, claim *Claim, first int) (Credential, error) {
-	x := &exchange[shares]{
-		nodes: c.issuers, board: c.board, path: "/claim", entry: claim.Entry, first: first,
-		read: c.readShares, good: map[int]shares{}, done: map[int]bool{},
+	for entry, deadline := claim.Entry, claim.deadline; ; {
+		if later := c.claimDeadline.Load(); later > deadline {
+			renewed, err := c.signClaim(claim, later)
+			if err != nil {
+				return Credential{}, err
+			}
+			entry, deadline = renewed, later
+			claim.renewed.Store(&renewed)
+		}
+		credential, err := c.obtain(ctx, claim, &exchange[shares]{
+			nodes: c.issuers, board: c.board, path: "/claim", entry: entry, first: first,
+			read: c.readShares, proves: c.provesOfClaim(deadline), good: map[int]shares{}, done: map[int]bool{},
+		})
+		// OutOfOrder is believed only once the client knows of a later deadline.
+		if refusal, ok := errors.AsType[*Refusal](err); !ok || refusal.Reason != election.OutOfOrder {
+			return credential, err
+		}
 	}
+}
+
+// provesOfClaim returns the exchange's proves for a claim with a deadline.
+func (c *Client) provesOfClaim(deadline int64) func(context.Context, election.Reason) bool {
+	over := func(entry election.Entry) bool {
+		call, ok := entry.(*election.LastCall)
+		return entry.Kind() == election.KindClose || ok && (call.Deadline >= deadline || call.Deadline == 0)
+	}
+	return func(ctx context.Context, reason election.Reason) bool {
+		switch {
+		case reason == TooLate && deadline == 0:
+			return c.logHas(ctx, election.KindLastCall, election.KindClose)
+		case reason == TooLate || reason == election.OutOfOrder:
+			entries, err := c.board.AllEntries(ctx, boardapi.PollKinds...)
+			c.noteDeadline(entries)
+			return err == nil && (reason == TooLate && slices.ContainsFunc(entries, over) || reason != TooLate && c.claimDeadline.Load() > deadline)
+		}
+		return true
+	}
+}
+
+// noteDeadline learns from the proved entries about the poll whether it has been extended after a last call.
+func (c *connection) noteDeadline(entries []election.Entry) {
+	deadline := c.e.ClaimDeadline(entries)
+	for known := c.claimDeadline.Load(); known < deadline; known = c.claimDeadline.Load() {
+		c.claimDeadline.CompareAndSwap(known, deadline)
+	}
+}
+
+// logHas reports whether a replica proves an entry of one of the kinds.
+func (c *connection) logHas(ctx context.Context, kinds ...election.Kind) bool {
+	_, unproved := c.board.Entries(ctx, 0, 1, kinds...)
+	return unproved == nil
+}
+
+// obtain is Obtain for one signing of the claim.
+func (c *Client) obtain(ctx context.Context, claim *Claim, x *exchange[shares]) (Credential, error) {
 	// checked holds the shares that have each been found right, after some made no signature.
 	checked := shares{}
 	var liars []string

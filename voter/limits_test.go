@@ -68,21 +68,6 @@ func TestAMemberWhoseClaimLeftInTimeCanVote(t *testing.T) {
 	member.Wait()
 }
 
-// One issuer holds its copy of the claim until after an extension, as a paused replica can.
-func TestAClaimThatWasRefusedAsLateUsesNoSlot(t *testing.T) {
-	bugtest.Expect(t, "journal/refused-claim-after-an-extension.md", "the refused claim has used the slot")
-	b := newSession(t, votertest.Start(t, election.TestSmall, func(m *election.Manifest) { m.Closes, m.GraceSeconds = time.Now().Unix()+2, 20 }).Open())
-	c, codes := b.Cluster(), b.NextMember()
-	c.Await(1, election.KindLastCall)
-	claim := b.claim(codes)
-	_, err := b.Obtain(b.ctx, claim, voter.AnyNode)
-	wantRefusal(t, err, election.TooLate)
-	c.Submit(c.Sign(&election.Extend{Deadline: time.Now().Unix() + 3600}))
-	if _, err := b.post(election.Issuer, 0, "/claim", claim.Entry); err == nil {
-		t.Error("the refused claim has used the slot")
-	}
-}
-
 // The issuers serve one slot, and no other until a ballot has come. They see no member's address.
 func TestAllTheServersTogetherCannotMatchBallotsByTime(t *testing.T) {
 	bugtest.Expect(t, "journal/matching-by-time.md", "the servers matched all 3 ballots")

@@ -40,6 +40,7 @@ func (w *Wallet) awaitPoll(ctx context.Context, claiming bool) (election.Phase, 
 		}
 		entries, err := w.client.board.Poll(ctx)
 		if err == nil {
+			w.client.noteDeadline(entries)
 			switch phase := phaseAfter(entries); {
 			case phase < election.Voting:
 				return phase, &Refusal{Reason: TooEarly, Message: "the poll is not open yet"}

@@ -22,6 +22,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"hustings/internal/crypto/blindsig"
@@ -64,6 +65,8 @@ type connection struct {
 	board            *boardapi.Client
 	issuers, intakes *nodes
 	blinding         *batch.Queue[Secret, *Claim]
+	// claimDeadline is the latest deadline for claims that the board has proved.
+	claimDeadline *atomic.Int64
 }
 
 // Connect fetches the keys of one class from the board, and checks them against
@@ -83,7 +86,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	if len(replicas) == 0 {
 		return nil, errors.New("the address book has no public URL for any board replica")
 	}
-	c := &Client{connection: &connection{public: config.Election, e: e, board: boardapi.NewClient(e, replicas)}}
+	c := &Client{connection: &connection{public: config.Election, e: e, board: boardapi.NewClient(e, replicas), claimDeadline: new(atomic.Int64)}}
 	var err error
 	if c.issuers, err = newNodes(config, election.Issuer, e.IssuerThreshold, httpClient()); err != nil {
 		return nil, err

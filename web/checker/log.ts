@@ -65,6 +65,11 @@ function matchDeadline(log: Log, { deadline }: Entry<"end" | "last-call" | "clos
   demand(deadline === log.deadline, "L24", "the deadline is not the current one");
 }
 
+function lastCall(log: Log, entry: Entry<"last-call">): void {
+  matchDeadline(log, entry);
+  log.poll.lastCall = entry.deadline;
+}
+
 function result(log: Log, entry: Entry<"result">): void {
   demand(log.poll.excess === undefined, "C8", "the log has more ballots than claims");
   log.result = entry;
@@ -98,7 +103,7 @@ const RULES: { readonly [K in Kind]: Rule<Entry<K>> } = {
   },
   extend: { phases: UNTIL_CLOSE, oldPhases: UNTIL_LAST_CALL, uniqueKey: forDeadline, apply: extend },
   stop: { phases: ["voting"], apply: stop },
-  "last-call": { phases: ["voting"], begins: "closing", uniqueKey: forDeadline, apply: matchDeadline },
+  "last-call": { phases: ["voting"], begins: "closing", uniqueKey: forDeadline, apply: lastCall },
   close: { phases: ["closing"], begins: "mixing", apply: matchDeadline },
   attempt: { phases: MIXING, uniqueKey: numbered, apply: (log, e) => log.mix.attempt(e) },
   completion: { phases: MIXING, uniqueKey: numbered, apply: (log, e) => log.mix.completion(e) },

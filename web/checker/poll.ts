@@ -1,4 +1,4 @@
-/** The rules on claims and ballots that depend on the log (L14, L15, L21, C5 and C8). votes.ts has the rest. */
+/** The rules on claims and ballots that depend on the log (L14, L15, L21, L31, C5 and C8). votes.ts has the rest. */
 import { hex, join } from "../protocol/bytes.ts";
 import { byBox } from "../protocol/classes.ts";
 import type { Entry, Logged } from "../protocol/entry.ts";
@@ -22,6 +22,8 @@ export class Poll {
   excess?: number;
   /** The number of ballots with a ciphertext that starts with the same element as an earlier one. */
   repeatedRandomness = 0;
+  /** The deadline of the latest last call, or 0. */
+  lastCall = 0;
   private readonly firstElements = new Set<string>();
 
   constructor(
@@ -46,6 +48,8 @@ export class Poll {
     const upToDate = current.every(({ version }, i) => version === versions[i]);
     demand(upToDate, "L15", "a code is not the current one");
     demand(entry.class === this.roll.classOf(slot), "C5", "the roll gives the slot another class");
+    const inTime = this.election.manifest.version < 4 || this.lastCall === 0 || entry.deadline > this.lastCall;
+    demand(inTime, "L31", "the claim was made before the poll was extended");
     this.checkVote(keys, { index, entry: body.slice(), codeKeys: join(current.map(({ key }) => key)) });
     this.roll.claimed.add(slot);
     at(this.turnout, entry.class).claims++;

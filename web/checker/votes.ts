@@ -58,8 +58,11 @@ export function firstFalseVote(election: Election, batch: Votes): FalseVote | un
     return point;
   }
 
-  function readClaim({ slot, versions, blinded, root, proof }: Entry<"claim">, { index, codeKeys }: Vote): void {
-    const { terms } = within("L16", () => readProof(group, claimContext(slot, versions, blinded), codeKeys, proof));
+  function readClaim(claim: Entry<"claim">, { index, codeKeys }: Vote): void {
+    const { slot, versions, blinded, root, proof, deadline } = claim;
+    const { terms } = within("L16", () =>
+      readProof(group, claimContext(slot, versions, blinded, deadline), codeKeys, proof),
+    );
     proofs.push({ index, check: "L16", message: unproved, terms });
     readPoint(blinded, root, "L17");
   }

@@ -3,10 +3,11 @@ import { makeClaim } from "../protocol/ballot.ts";
 import { equalBytes, split } from "../protocol/bytes.ts";
 import type { Code } from "../protocol/code.ts";
 import { isShare, unblind, type Blinding } from "../protocol/credential.ts";
+import { parseEntry, type Entry } from "../protocol/entry.ts";
 import { at } from "../protocol/lists.ts";
 import type { Election } from "../protocol/manifest.ts";
 import { prove, type Board, type Proved } from "./board.ts";
-import { call, earlierReceipt, gather, MAX_RECEIPT_SIZE, Proven, within } from "./nodes.ts";
+import { call, earlierReceipt, gather, MAX_RECEIPT_SIZE, Proven, Refusal, within } from "./nodes.ts";
 import { frameReady, leaveHome } from "./route.ts";
 
 const SHARE_SIZE = 48;
@@ -30,12 +31,41 @@ export function readShares({ manifest, cards }: Election, issuer: number, answer
   return parts.filter((part) => at(part, 0) < cards.issuer.length).map((part) => [at(part, 0), part.subarray(1)]);
 }
 
+/** Returns a deadline after `known` to which a replica proves that the poll was extended after a last call. */
+function laterDeadline(board: Board, known: number, signal: AbortSignal): Promise<number> {
+  const read = (found: Uint8Array[]) => {
+    const entries = found.map((entry) => parseEntry(board.election, entry));
+    const called = entries.findIndex(({ kind }) => kind === "last-call");
+    const later = entries.flatMap((entry, i) => (entry.kind === "extend" && i > called ? [entry.deadline] : []));
+    if (called < 0 || Math.max(...later) <= known) throw new RangeError("the poll has not been extended again");
+    return Math.max(...later);
+  };
+  return board.entries(["extend", "last-call"], read, signal);
+}
+
+/** Fails unless a replica proves that no claim with this deadline can follow. An earlier last call does not. */
+function proveOver(board: Board, deadline: number, signal: AbortSignal): Promise<void> {
+  const isOver = (entry: Entry) => entry.kind !== "last-call" || entry.deadline >= deadline || entry.deadline === 0; // A stop sets it to 0.
+  const read = (found: Uint8Array[]) => {
+    if (!found.some((entry) => isOver(parseEntry(board.election, entry)))) throw new RangeError("the poll is open");
+  };
+  return board.entries(["last-call", "close"], read, signal);
+}
+
 /** Sends a claim until it has a checked signature. It throws Used, BadIssuers or a Refusal if there will be none. */
 export async function obtainSignature(board: Board, codes: readonly Code[], blinding: Blinding, signal: AbortSignal) {
   const { election } = board;
   await within(FRAME_MS, signal, (): Promise<unknown> => frameReady); // Without it, the slot would be spent in vain.
   const keys = await board.keys(at(codes, 0).class, signal);
-  const entry = makeClaim(election, keys, codes, blinding.blinded);
+  let [entry, deadline] = [makeClaim(election, keys, codes, blinding.blinded), 0];
+  /** A poll that was extended after a last call takes only claims that are signed for the new closing time. */
+  const heed = async (error: unknown, signal: AbortSignal) => {
+    const reason = error instanceof Refusal && error.reason;
+    if (reason === "too-late" && deadline > 0) await proveOver(board, deadline, signal);
+    if (reason !== "out-of-order") throw error;
+    deadline = await laterDeadline(board, deadline, signal);
+    entry = makeClaim(election, keys, codes, blinding.blinded, deadline);
+  };
   const ask = (url: string, signal: AbortSignal) =>
     call(`${url}/claim`, MAX_RECEIPT_SIZE, signal, entry).catch((error: unknown) => {
       const earlier = prove(election, "claim", earlierReceipt(error));
@@ -54,8 +84,11 @@ export async function obtainSignature(board: Board, codes: readonly Code[], blin
     if (unasked.size < need) throw new BadIssuers();
     const answers = new Map<number, Uint8Array>();
     const left = (urls: Map<number, string>) => new Map([...urls].filter(([issuer]) => unasked.has(issuer)));
-    const attempt = (urls: Map<number, string>, signal: AbortSignal) =>
-      gather({ urls: left(urls), ask, belief }, answers, need, signal);
+    const attempt = (urls: Map<number, string>, signal: AbortSignal): Promise<void> =>
+      gather({ urls: left(urls), ask, belief }, answers, need, signal).catch(async (error: unknown) => {
+        await heed(error, signal);
+        return attempt(urls, signal);
+      });
     await board.persist("issuer", attempt, signal);
     const fresh = [...answers].flatMap(([issuer, answer]) => readShares(election, issuer, answer));
     const shares = [...right, ...fresh.filter(([issuer]) => !right.has(issuer))];

@@ -21,8 +21,10 @@ function voterContext(kind: "claim" | "ballot", { id, manifest }: Election, keys
 /** Returns a function that gives the transcript of any claim of one class. */
 export function claimContexts(election: Election, keys: JointKeys) {
   const context = voterContext("claim", election, keys);
-  return (slot: number, versions: Uint8Array, blinded: Uint8Array) =>
-    context.copy().append("slot", slot).append("versions", versions).append("blinded", blinded);
+  return (slot: number, versions: Uint8Array, blinded: Uint8Array, deadline: number) => {
+    const own = context.copy().append("slot", slot).append("versions", versions).append("blinded", blinded);
+    return deadline ? own.append("deadline", deadline) : own;
+  };
 }
 
 /** Returns a function that gives the transcript of any ballot of one class. */
@@ -43,12 +45,16 @@ function withRoot({ manifest, suite }: Election, encoded: Uint8Array): Uint8Arra
   return join([encoded, suite.rootOf(at(decodeAllProper(suite.g1, encoded, 1, "B1"), 0))]);
 }
 
-/** Makes a claim entry. It throws a RangeError unless it has one code from each registrar, all of one member. */
+/**
+ * Makes a claim entry. It throws a RangeError unless it has one code from each registrar, all of one member. Only a claim
+ * in a poll that was extended after a last call has a deadline.
+ */
 export function makeClaim(
   election: Election,
   keys: JointKeys,
   codes: readonly Code[],
   blinded: Uint8Array,
+  deadline = 0,
 ): Uint8Array {
   const ordered = [...codes].sort((a, b) => a.registrar - b.registrar);
   const slot = ordered[0]?.slot ?? 0;
@@ -58,8 +64,9 @@ export function makeClaim(
   }
   const versions = Uint8Array.from(ordered, (code) => code.version);
   const secrets = ordered.map((code) => code.secret);
-  const proof = prove(election.suite.group, claimContexts(election, keys)(slot, versions, blinded), secrets);
-  return join([head("claim", election, keys), uint(4, slot), versions, withRoot(election, blinded), proof]);
+  const proof = prove(election.suite.group, claimContexts(election, keys)(slot, versions, blinded, deadline), secrets);
+  const end = deadline ? [proof, uint(6, deadline)] : [proof];
+  return join([head("claim", election, keys), uint(4, slot), versions, withRoot(election, blinded), ...end]);
 }
 
 /** A ballot's ciphertexts, and the randomness of each. */

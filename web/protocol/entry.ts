@@ -107,7 +107,7 @@ function confirm(f: Fields) {
 }
 
 function claim(f: Fields) {
-  return {
+  const start = {
     class: f.class(),
     slot: f.uint(4),
     versions: f.take(f.election.cards.registrar.length),
@@ -115,6 +115,10 @@ function claim(f: Fields) {
     root: f.root(),
     proof: f.take(64),
   };
+  if (f.done || f.election.manifest.version < 4) return { ...start, deadline: 0 };
+  const dated = { ...start, ...deadline(f) };
+  demand(dated.deadline > 0, "L1", "a claim has the deadline 0");
+  return dated;
 }
 
 function ballot(f: Fields) {

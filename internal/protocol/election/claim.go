@@ -1,6 +1,7 @@
 package election
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -17,7 +18,12 @@ type Claim struct {
 	Blinded  blindsig.Blinded
 	Root     blindsig.Root
 	Proof    schnorr.Proof
+	// Deadline is 0 until a poll has been extended after a last call. From then on it is a closing time later
+	// than that call's, so a claim that was refused as late can never enter the log. Only version 4 has it.
+	Deadline int64
 }
+
+const claimDeadlineSize = 6
 
 // Kind implements Entry.
 func (*Claim) Kind() Kind { return KindClaim }
@@ -29,9 +35,40 @@ func (x *Claim) fields(c *codec) {
 	c.fixed(x.Blinded[:])
 	c.root(&x.Root)
 	c.fixed(x.Proof[:])
+	if c.e.datesClaims() && (x.Deadline != 0 || c.decoding && len(c.data) > 0) {
+		if number(c, &x.Deadline, claimDeadlineSize); x.Deadline == 0 {
+			c.fail("has the deadline 0")
+		}
+	}
 }
 
-// ClaimTailSize is the length of a claim from its blinded credential on.
+func (e *Election) datesClaims() bool { return e.Version >= 4 }
+
+// ClaimSizes returns the length of a claim up to the end of its proof, and the most that a claim can have.
+func (e *Election) ClaimSizes() (undated, most int) {
+	claim := Claim{Versions: make([]byte, len(e.Registrars))}
+	undated, claim.Deadline = len(e.Encode(&claim)), 1
+	return undated, len(e.Encode(&claim))
+}
+
+// Repeats reports whether two claims ask for the same credential under the same codes.
+func (x *Claim) Repeats(y *Claim) bool {
+	return x.Class == y.Class && x.Slot == y.Slot && bytes.Equal(x.Versions, y.Versions) && x.Blinded == y.Blinded
+}
+
+// ClaimDeadline returns the Deadline for a claim that is to follow these entries about a poll, which are in the log's order.
+func (e *Election) ClaimDeadline(entries []Entry) (deadline int64) {
+	called := false
+	for _, entry := range entries {
+		called = called || entry.Kind() == KindLastCall
+		if extend, ok := entry.(*Extend); ok && called && e.datesClaims() {
+			deadline = extend.Deadline
+		}
+	}
+	return deadline
+}
+
+// ClaimTailSize is the length of a claim from its blinded credential to the end of its proof.
 func (e *Election) ClaimTailSize() int {
 	size := len(blindsig.Blinded{}) + schnorr.ProofSize
 	if e.hasRoots() {
@@ -54,6 +91,9 @@ func (x *Claim) check(s *State) *Refusal {
 	}
 	if x.Class != s.roll.class(x.Slot) {
 		return refuse(Forged, "the claim is for another class than the roll gives slot %d", x.Slot)
+	}
+	if s.e.datesClaims() && s.lastCall != 0 && x.Deadline <= s.lastCall {
+		return refuse(OutOfOrder, "the claim was made before the poll was extended: make it again for the new closing time")
 	}
 	return nil
 }
@@ -84,14 +124,14 @@ func (e *Election) OrderCodes(codes []Code) ([]Code, error) {
 }
 
 // NewClaim signs a blinded credential under a member's codes, one from each
-// registrar, in any order. Equal arguments give equal bytes.
-func (k *ClassKeys) NewClaim(codes []Code, blinded blindsig.Blinded) (*Claim, error) {
+// registrar, in any order. ClaimDeadline gives the deadline. Equal arguments give equal bytes.
+func (k *ClassKeys) NewClaim(codes []Code, blinded blindsig.Blinded, deadline int64) (*Claim, error) {
 	e := k.Class.e
 	codes, err := e.OrderCodes(codes)
 	if err != nil {
 		return nil, err
 	}
-	claim := &Claim{Class: k.Class.Index, Slot: codes[0].Slot, Blinded: blinded, Root: e.rootOf(blinded)}
+	claim := &Claim{Class: k.Class.Index, Slot: codes[0].Slot, Blinded: blinded, Root: e.rootOf(blinded), Deadline: deadline}
 	for _, c := range codes {
 		claim.Versions = append(claim.Versions, byte(c.Version))
 	}
@@ -106,6 +146,9 @@ func (k *ClassKeys) claimStatement(c *Claim, codeKeys []group.Element) schnorr.S
 	t.AppendUint64("slot", uint64(c.Slot))
 	t.Append("versions", c.Versions)
 	t.Append("blinded", c.Blinded[:])
+	if c.Deadline != 0 {
+		t.AppendUint64("deadline", uint64(c.Deadline))
+	}
 	return schnorr.Statement{Transcript: t, Publics: codeKeys, Proof: c.Proof}
 }
 
@@ -120,7 +163,7 @@ func (k *Keys) checkClaims(claims []*Claim, codeKeys [][]group.Element) []*Refus
 
 // CheckClaimProofs verifies, on the calling goroutine, that claims are signed under
 // the voting codes that they name. The state must have applied each claim, or one that
-// differs only in its proof, and must not have applied the close.
+// it repeats, and must not have applied the close.
 func (s *State) CheckClaimProofs(claims []*Claim) []*Refusal {
 	codeKeys := make([][]group.Element, len(claims))
 	s.mu.RLock()

@@ -76,7 +76,7 @@ func (*Stop) check(s *State) *Refusal {
 func (*Stop) apply(s *State) { s.summary.Deadline = 0 }
 
 // LastCall says that the current deadline has passed. No claim follows it, unless
-// the officer extends the poll.
+// the officer extends the poll, and then none that was made before.
 type LastCall struct{ Deadline int64 }
 
 // Kind implements Entry.
@@ -84,7 +84,7 @@ func (*LastCall) Kind() Kind                { return KindLastCall }
 func (x *LastCall) fields(c *codec)         { number(c, &x.Deadline, 6) }
 func (x *LastCall) key() uniqueKey          { return uniqueKey{kind: KindLastCall, subject: x.Deadline} }
 func (x *LastCall) check(s *State) *Refusal { return s.checkDeadline(x.Deadline) }
-func (*LastCall) apply(s *State)            { s.summary.Phase = Closing }
+func (x *LastCall) apply(s *State)          { s.summary.Phase, s.lastCall = Closing, x.Deadline }
 
 // Close says that the grace after the last call has passed. No ballot follows it.
 type Close struct{ Deadline int64 }

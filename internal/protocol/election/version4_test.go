@@ -14,16 +14,17 @@ import (
 // tellVersion4 breaks the rules that version 4 adds to the log.
 func tellVersion4(t *testing.T, suite string, reissuing bool) *story {
 	s := &story{Poll: electiontest.New(t, electiontest.Config{
-		Suite: suite, Members: 9, Intakes: 3, Mixers: 2, Contests: []count.Contest{{ID: "merger", Rule: count.Motion}},
+		Suite: suite, Members: 10, Intakes: 3, Mixers: 2, Contests: []count.Contest{{ID: "merger", Rule: count.Motion}},
 		Edit: func(m *election.Manifest) {
 			m.IntakeAddresses, m.PageAddresses = []string{"https://[2001:db8::1]", "https://cast.example/2030", "https://192.0.2.1"}, []string{"https://vote.example/"}
 		},
 	})}
 	s.Open()
+	s.Vote(count.Marks{{count.For}})
+	s.claimAfterExtensions(t)
 	if reissuing {
 		s.reissueTooMany()
 	}
-	s.Vote(count.Marks{{count.For}})
 	list := s.Close()
 	c := s.NewShuffle(0, 0, list, nil)
 	s.Post(&election.Attempt{Number: 1, Shuffling: c.Shuffling})
@@ -40,10 +41,32 @@ func tellVersion4(t *testing.T, suite string, reissuing bool) *story {
 	return s
 }
 
+func (s *story) claimAfterExtensions(t *testing.T) {
+	voter, first, second := s.NewVoters(1)[0], s.Closes+60, s.Closes+120
+	codes := s.Codes(voter.Claim.Slot)
+	dated := func(deadline int64) *election.Claim {
+		claim, err := s.State.Keys().Class(0).NewClaim(codes, voter.Claim.Blinded, deadline)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return claim
+	}
+	s.Post(&election.LastCall{Deadline: s.Closes}, &election.Extend{Deadline: first})
+	s.refuse("L31 a claim from before the last call", election.OutOfOrder, voter.Claim)
+	s.refuseRaw("L1 a claim with the deadline 0", election.Malformed, append(s.Encode(voter.Claim), 0, 0, 0, 0, 0, 0))
+	s.Post(&election.LastCall{Deadline: first}, &election.Extend{Deadline: second})
+	s.refuse("L31 a claim from before the second last call", election.OutOfOrder, dated(first))
+	for name, claim := range []*election.Claim{dated(0), dated(first)} {
+		claim.Deadline = second
+		s.refuse("L16 a deadline that was "+[]string{"added", "changed"}[name], election.Forged, claim)
+	}
+	s.Post(dated(second))
+}
+
 func (s *story) reissueTooMany() {
-	const slots, most = 8, 1009
+	const slots, most = 8, 1010
 	reissue := func(registrar, n int) *election.Reissue {
-		return &election.Reissue{Registrar: registrar, Slot: 1 + n%slots, Version: 1 + n/slots, Key: s.CodeKeys(s.Codes(0))[0]}
+		return &election.Reissue{Registrar: registrar, Slot: 2 + n%slots, Version: 1 + n/slots, Key: s.CodeKeys(s.Codes(0))[0]}
 	}
 	for n := range most {
 		s.Post(reissue(0, n))

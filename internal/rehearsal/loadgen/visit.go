@@ -173,7 +173,7 @@ func (v *visit) newClaim() *voter.Claim {
 
 func (v *visit) obtain(claim *voter.Claim, first int) (voter.Credential, bool) {
 	credential, err := v.Client.Obtain(v.ctx, claim, first%len(v.Election.Issuers))
-	line := history.Claim{Exchange: v.exchange(claim.Entry, nil, err)}
+	line := history.Claim{Exchange: v.exchange(claim.Sent(), nil, err)}
 	if err == nil {
 		line.Signature = credential.Signature[:]
 	}

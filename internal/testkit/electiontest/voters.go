@@ -102,7 +102,7 @@ func (p *Poll) issue(slots []int) ([]Voter, error) {
 
 // NewClaim makes a claim under the keys of the codes' class. It posts nothing.
 func (p *Poll) NewClaim(codes []election.Code, blinded blindsig.Blinded) (*election.Claim, error) {
-	return p.State.Keys().Class(codes[0].Class).NewClaim(codes, blinded)
+	return p.State.Keys().Class(codes[0].Class).NewClaim(codes, blinded, p.claimDeadline())
 }
 
 // Pack returns the payloads of valid marks, for the first class.
@@ -187,4 +187,12 @@ func (p *Poll) PostBallot(v Voter, payloads []count.Payload, r group.Scalar) {
 	p.t.Helper()
 	p.Post(v.Claim, p.NewBallot(v, payloads, r))
 	p.cast = append(p.cast, vote{v.Claim.Class, payloads})
+}
+
+func (p *Poll) claimDeadline() int64 {
+	var entries []election.Entry
+	for _, n := range p.State.Notices(0) {
+		entries = append(entries, n.Entry)
+	}
+	return p.ClaimDeadline(entries)
 }

@@ -133,7 +133,12 @@ func (w *Walk) voter(slot int) Voter {
 }
 
 func (w *Walk) claim(slot int) {
-	claim, err := w.honest.NewClaim(w.codes(slot), w.voter(slot).Claim.Blinded)
+	var deadline int64
+	if w.Version >= 4 && w.oneIn(2) {
+		deadline = pick(w, w.Closes, w.State.Summary().Deadline, w.State.Summary().Deadline)
+	}
+	codes := w.codes(slot)
+	claim, err := w.honest.State.Keys().Class(codes[0].Class).NewClaim(codes, w.voter(slot).Claim.Blinded, deadline)
 	w.check(err)
 	w.offer(claim)
 }

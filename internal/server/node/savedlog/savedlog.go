@@ -5,7 +5,7 @@
 // the others are:
 //
 //	a party's entry   whole
-//	a claim           up to its blinded credential, then any bytes of the caller's
+//	a claim           up to its blinded credential, then any bytes of the caller's; one with a deadline keeps its full length
 //	a ballot          without its credential's signature, and without its proof
 //	a seal            the byte 0, a checkpoint's note, and an HMAC of the last seal's HMAC and all since
 //
@@ -70,10 +70,11 @@ type Log struct {
 func Open(path string, id *node.Identity, limit int64, warn func(error)) *Log {
 	e, key := id.Election, id.Key.Secret(id.Election.ID, "saved log")
 	row := make([]byte, e.Classes[0].CiphertextSize())
+	claimSize, _ := e.ClaimSizes()
 	l := &Log{
 		e: e, format: fmt.Sprintf("hustings %s's saved log v1", id.Self.Role), warn: warn, mac: hmac.New(sha256.New, key[:]),
 		pointSize:   e.ClaimTailSize() - schnorr.ProofSize,
-		claimPoint:  len(e.Encode(&election.Claim{Versions: make([]byte, len(e.Registrars))})) - e.ClaimTailSize(),
+		claimPoint:  claimSize - e.ClaimTailSize(),
 		ballotPoint: len(e.Encode(&election.Ballot{Ciphertext: row})) - len(row) - e.ClaimTailSize(),
 	}
 	if err := l.open(path, limit); err != nil {
@@ -193,7 +194,11 @@ func (l *Log) Replay(ctx context.Context, applier replay.Applier) error {
 func (l *Log) Add(c election.Checked, extra ...byte) {
 	switch c.Entry.Kind() {
 	case election.KindClaim:
-		l.add(slices.Concat(c.Raw[:l.claimPoint], extra))
+		item := slices.Concat(c.Raw[:l.claimPoint], extra)
+		if len(c.Raw) > l.claimPoint+l.pointSize+schnorr.ProofSize {
+			item = append(item, c.Raw[len(item):]...)
+		}
+		l.add(item)
 	case election.KindBallot:
 		l.add(slices.Concat(c.Raw[:l.ballotPoint], c.Raw[l.ballotPoint+l.pointSize:len(c.Raw)-schnorr.ProofSize]))
 	default:
@@ -205,7 +210,7 @@ func (l *Log) Add(c election.Checked, extra ...byte) {
 func (l *Log) expand(item []byte) (entry []byte) {
 	switch kind := election.Kind(item[0]); {
 	case kind == election.KindClaim:
-		entry = make([]byte, l.claimPoint+l.pointSize+schnorr.ProofSize)
+		entry = make([]byte, max(len(item), l.claimPoint+l.pointSize+schnorr.ProofSize))
 		copy(entry, item)
 	case kind == election.KindBallot && len(item) > l.ballotPoint:
 		entry = make([]byte, len(item)+l.pointSize+schnorr.ProofSize)

@@ -66,6 +66,10 @@ func (f fixture) replay(t testing.TB, l *Log) *election.State {
 		switch entry := f.Vouch(want).Entry.(type) {
 		case *election.Claim:
 			want = f.Encode(&election.Claim{Class: entry.Class, Slot: entry.Slot, Versions: entry.Versions, Blinded: [48]byte{7, 8}})
+			if entry.Deadline != 0 {
+				copy(entry.Blinded[:], []byte{7, 8})
+				want = f.Encode(entry)
+			}
 		case *election.Ballot:
 			want = f.Encode(&election.Ballot{Class: entry.Class, Credential: entry.Credential, Ciphertext: entry.Ciphertext})
 		}
@@ -94,6 +98,13 @@ func TestASavedLogGivesTheSameState(t *testing.T) {
 			t.Errorf("a limit of 14 entries left %d", l.Checkpoint.N)
 		}
 	}
+}
+
+func TestASavedLogKeepsTheDeadlineOfAClaim(t *testing.T) {
+	f := newFixture(t, electiontest.Config{})
+	f.Post(&election.LastCall{Deadline: f.Closes}, &election.Extend{Deadline: f.Closes + 60})
+	f.Vote(count.Marks{{1}, {2}, {count.For}})
+	f.replay(t, f.open(t, f.fill(t, f.open(t, nil, 0)), math.MaxInt64))
 }
 
 func TestAnotherPartysLogGivesNothing(t *testing.T) {

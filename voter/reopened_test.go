@@ -1,0 +1,62 @@
+package voter_test
+
+import (
+	"encoding/json"
+	"net/http"
+	"testing"
+
+	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/testkit/votertest"
+	"hustings/voter"
+)
+
+// reopenable returns a poll whose last calls the test makes itself, and whose grace period outlasts the test.
+func reopenable(t *testing.T) (b session, lastCall, extend func()) {
+	b = newSession(t, votertest.Start(t, election.TestSmall, func(m *election.Manifest) { m.GraceSeconds = 3600 }).Open())
+	c := b.Cluster()
+	deadline := c.Closes
+	return b, func() { c.Submit(c.Sign(&election.LastCall{Deadline: deadline})) }, func() {
+		deadline += 3600
+		c.Submit(c.Sign(&election.Extend{Deadline: deadline}))
+	}
+}
+
+// One issuer holds its copy of the claim until after an extension, as a paused replica can. The member then votes on another device.
+func TestAClaimThatWasRefusedAsLateUsesNoSlot(t *testing.T) {
+	t.Parallel()
+	b, lastCall, extend := reopenable(t)
+	for range 2 {
+		codes := b.NextMember()
+		lastCall()
+		claim := b.claim(codes)
+		_, err := b.Obtain(b.ctx, claim, voter.AnyNode)
+		wantRefusal(t, err, election.TooLate)
+		extend()
+		if _, err := b.post(election.Issuer, 0, "/claim", claim.Sent()); err == nil {
+			t.Fatal("the refused claim has used the slot")
+		}
+		must(must(b.Wallet(t.TempDir(), codes)).Vote(b.ctx, must(b.Encrypt(someMarks)), 0))
+	}
+}
+
+func TestAClaimIsSignedAgainForAPollThatHasReopened(t *testing.T) {
+	t.Parallel()
+	b, lastCall, extend := reopenable(t)
+	early, late := b.claim(b.NextMember()), b.claim(b.NextMember())
+	obtain := func(claim *voter.Claim) voter.Credential { return must(b.Obtain(b.ctx, claim, 0)) }
+	first := obtain(early)
+	lastCall()
+	extend()
+	second := obtain(late)
+
+	// The member's own claim under its other deadline is no rival, whatever an issuer says.
+	own := must(b.FindClaim(b.ctx, must(b.Parse(early.Entry)).(*election.Claim).Slot))
+	b.Replace(t, election.Issuer, 0, func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		w.WriteHeader(http.StatusConflict)
+		_ = json.NewEncoder(w).Encode(record.Problem{Code: election.Taken, Receipt: string(own.Text())})
+	})
+	if obtain(early) != first || obtain(late) != second {
+		t.Error("a retry got another credential")
+	}
+}
