@@ -19,11 +19,13 @@ demo: build
 # nproc does not see a container's quota of processor time.
 QUOTA := $(shell awk '$$1 != "max" { print int(($$1 + $$2 - 1) / $$2) }' /sys/fs/cgroup/cpu.max 2>/dev/null)
 CORES := $(shell OMP_THREAD_LIMIT=$(QUOTA) nproc 2>/dev/null || echo 4)
-# A rehearsal's dozens of processes would leave another package's cluster almost nothing of two cores.
-ONE_PACKAGE_AT_A_TIME = $(shell test $(CORES) -ge 4 || echo -p 1)
+# Most slow tests run a whole cluster. Go would start one package for each core, and in each of them one test for
+# each core, and the clusters would starve one another. So at most two tests run for each core.
+PACKAGES_AT_ONCE = $(shell echo $$(($(CORES) < 8 ? 1 : $(CORES) / 4)))
+tests_at_once = $(shell echo $$(($(CORES) < $1 ? $(CORES) : $1)))
 # The summary at the end names each test that was skipped or failed as expected, and says why.
 test: build browser postfix tools bin/pebble bin/gotestsum
-	$(TUNED) bin/gotestsum --format pkgname -- $(ONE_PACKAGE_AT_A_TIME) -timeout 60m ./...
+	$(TUNED) bin/gotestsum --format pkgname -- -p $(PACKAGES_AT_ONCE) -parallel $(call tests_at_once,8) -timeout 60m ./...
 	CGO_ENABLED=0 go test ./internal/crypto/...
 	cd web && npm test
 	go test -C internal/protocol/record/tessera ./...
@@ -31,12 +33,10 @@ test: build browser postfix tools bin/pebble bin/gotestsum
 # The packages whose goroutines share state. The race detector needs cgo and a C compiler.
 CONCURRENT := ./internal/party/... ./internal/server/... ./internal/setup/... ./internal/util/... ./internal/protocol/chunk/... ./internal/protocol/relay/... \
 	./internal/protocol/record/... ./internal/protocol/verifier/... ./audit/... ./voter/...
-# Most of their tests run a whole cluster, which under the detector needs several cores. Go would
-# start one test for each core in each package, and the clusters would starve one another.
-RACE_TESTS_AT_ONCE = $(shell echo $$(($(CORES) < 4 ? $(CORES) : 4)))
+# Under the detector a cluster needs several cores, so fewer tests run at once.
 # The simulation of replication is left out, since it runs each seed on one goroutine.
 race:
-	$(TUNED) CGO_ENABLED=1 go test -race -short -parallel $(RACE_TESTS_AT_ONCE) -timeout 60m $$($(TUNED) go list $(CONCURRENT) | grep -v '/simulation$$')
+	$(TUNED) CGO_ENABLED=1 go test -race -short -parallel $(call tests_at_once,4) -timeout 60m $$($(TUNED) go list $(CONCURRENT) | grep -v '/simulation$$')
 
 # Plants each of a list of bugs in the rules of replication, and fails unless the simulation catches it.
 planted:

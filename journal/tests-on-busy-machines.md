@@ -18,6 +18,12 @@ No failing test was retried. Each had one of these causes.
 From a fresh clone with warm caches, `.ci/run` took 8 minutes on 32 cores that other work shared. On 2 shared cores, with empty caches and without root, it took 59 minutes:
 7 for the linters, 4 to build, 13 for Go's tests, 21 for the browsers' and 13 under the race detector. That run showed the failure about a voter's address.
 
+## Too many clusters at once
+
+On 32 cores, `make test` had up to 126 tests running at once in its first minute, most of them with a whole cluster, and was nearly idle for its last two. With ten tests for each core, 20 of the board's tests timed out,
+many before their replicas had found one another, and a rehearsal's sampler missed all of the checker's traffic. The same code had just passed on 32 cores, so that load was not far from the edge.
+`make test` now runs at most two tests for each core, which replaces the rule for small machines above. No test was changed.
+
 ## A shared transport
 
 A test of the help desk once failed with "CloseIdleConnections called". Closing any `httptest` server closes the default transport's idle connections, and Go marks a connection idle before it hands on an answer
