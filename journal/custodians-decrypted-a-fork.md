@@ -18,4 +18,8 @@ A mixer now stays behind until it shows the close, for as long as the command ru
 
 **Cost.** Scripts must give `--yes`. The vote comes only after the poll is verified. If the honest mixer is cut off as well, only the custodians' own comparison helps.
 
-**What is left.** Another tester saw that the command's first question comes before it knows where the close is. So a mixer that is behind only then, and is down by the time of the decryption, counts as lost. No fix has been tried.
+**A third hole.** Another tester saw that the command's first question comes before it knows where the close is. Every answer was compared with a poll of size 0, so a mixer that was behind only then, and down by the time of the decryption, counted as lost.
+The custodian now keeps the size that each mixer last showed, and compares it with the close when it is about to decrypt. `TestCustodianRemembersAMixerThatWasBehindAtItsFirstQuestion` failed without that.
+The cost is that a mixer which only lagged at the start of the command, and was then really lost, needs the command to be given again.
+
+**What is left.** A mixer that answers none of a command's questions cannot be told from a lost one, which is the case that custodians exist for. The custodians' own comparison of the poll is then the only guard.
