@@ -1,11 +1,20 @@
 package issuer_test
 
 import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"hustings/internal/protocol/election"
+	"hustings/internal/protocol/record"
+	"hustings/internal/server/node"
+	"hustings/internal/server/witness"
 	"hustings/internal/testkit/bugtest"
 	"hustings/internal/testkit/electiontest"
+	"hustings/internal/util/hedge"
 )
 
 // The third issuer lies. It signs on one branch, forgets that, and signs on the other, whose issuers are cut off from the first two.
@@ -26,19 +35,74 @@ func TestAForkAndOneLyingIssuerGiveNoSecondCredential(t *testing.T) {
 	}
 }
 
-// Nobody lies, and no disk is old.
-func TestAThirdIssuerRestartsByItselfWhileTwoAndAReplicaAreDown(t *testing.T) {
-	bugtest.Expect(t, "journal/rolled-back-issuer.md", "nobody gets a credential")
-	b := newLyingBoard(t, electiontest.Config{})
+// witness starts the mixers' witnesses, each with a log as its last checkpoint.
+func (b *lyingBoard) witness(logs ...[][]byte) {
+	for i, entries := range logs {
+		b.StartNode(election.Party{Role: election.Mixer, Index: i}, func(ctx context.Context, n *node.Node) error {
+			head := b.FilesOf(entries)[record.CheckpointFile]
+			if err := errors.Join(os.MkdirAll(n.DataDir, 0o700), os.WriteFile(filepath.Join(n.DataDir, witness.HeadFile), head, 0o600), witness.Mount(n)); err != nil {
+				return err
+			}
+			return n.Serve(ctx)
+		})
+	}
+}
+
+// restartThird has the third issuer restart while the first two, and so many replicas, are down. Nobody lies, and no disk is old.
+func restartThird(t *testing.T, replicasDown int) (b *lyingBoard, vote func()) {
+	b = newLyingBoard(t, electiontest.Config{Mixers: 4})
 	r := b.request()
-	b.follow(b.after(b.claim(1, r)), everyone...)
-	b.StopNode(election.Party{Role: election.Board})
+	log := b.after(b.claim(1, r))
+	b.follow(log, everyone...)
+	b.witness(log, b.opened, log)
+	for i := range replicasDown {
+		b.StopNode(election.Party{Role: election.Board, Index: i})
+	}
 	for i := range 3 {
 		b.StopNode(party(i))
 	}
 	b.start(2)
+	return b, func() {
+		if made, _ := b.credential(r, b.claim(1, r)); !made {
+			t.Error("three issuers are running, and nobody gets a credential")
+		}
+	}
+}
+
+func TestAThirdIssuerRestartsByItselfWhileTwoAndAReplicaAreDown(t *testing.T) {
+	b, vote := restartThird(t, 1)
+	b.awaitIssuers(2)
+	vote()
+}
+
+func TestAThirdIssuerRestartsByItselfWhileTwoAndTwoReplicasAreDown(t *testing.T) {
+	bugtest.Expect(t, "journal/rolled-back-issuer.md", "nobody gets a credential")
+	b, vote := restartThird(t, 2)
 	b.stalls = true
-	if made, _ := b.credential(r, b.claim(1, r)); !made {
-		t.Error("three issuers are running, and nobody gets a credential")
+	vote()
+}
+
+// The one honest replica that holds the first branch is down. Two of the four witnesses hold it too, so the rest are no quorum.
+func TestARolledBackIssuerWaitsWhileWitnessesHoldAnotherBranch(t *testing.T) {
+	b := newLyingBoard(t, electiontest.Config{Mixers: 4})
+	first, second := b.after(b.claim(1, b.request())), b.after(b.claim(1, b.request()))
+	b.follow(first, 0, 1, 2)
+	b.follow(second, 3, 4)
+	b.witness(first, first, second, b.opened)
+	b.StopNode(election.Party{Role: election.Board})
+	for i := range 3 {
+		b.StopNode(party(i))
+	}
+	b.Check(os.Remove(b.headFile(2)))
+	b.show(second, 2)
+	b.start(2)
+	for try := 0; ; try++ {
+		err := b.Officer.AskHealth(b.Ctx, party(2))
+		if err == nil {
+			t.Fatal("the issuer signs on the second branch")
+		} else if strings.Contains(err.Error(), "2 are shown to hold the replicas' log, and 3 must") {
+			return
+		}
+		b.Check(hedge.Pause(b.Ctx, try))
 	}
 }
