@@ -31,7 +31,7 @@ function Service({ status }: { status: Status }) {
     <>
       {can_vote && phase === "voting" && <Notice tone="good" title={t("canVote")} />}
       {outage.length > 0 && (
-        <Notice tone="bad" title={t("cannotVote")}>
+        <Notice tone="bad" title={t(status.still_casting ? "someCannotVote" : "cannotVote")}>
           {t("cannotVoteText", { names: list(missing.map(([, name]) => t(name))) })}
         </Notice>
       )}

@@ -33,9 +33,11 @@ export interface Status {
   readonly excess?: number;
   readonly deadline: number;
   readonly turnout: readonly Turnout[] | null;
-  /** Whether a member could finish voting now. If none could though the poll is open, `outage` says what is missing. */
+  /** Whether any member could finish voting now. If not, though the poll is open, `outage` says what is missing. */
   readonly can_vote?: boolean;
   readonly outage?: readonly string[];
+  /** Whether ballots are being saved despite the outage, as in an overload. */
+  readonly still_casting?: boolean;
   /** Why an outage keeps the poll open past its deadline, and whether the officer has given up waiting for it. */
   readonly held_for?: "outage" | "grace" | "backlog";
   readonly ended?: boolean;

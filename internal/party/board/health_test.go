@@ -199,6 +199,31 @@ func TestDevicesMayClaimWhileBallotsAreSaved(t *testing.T) {
 	t.Error("devices wait although ballots are being saved")
 }
 
+func TestNobodyIsToldThatNoMemberCanVoteWhileBallotsAreSaved(t *testing.T) {
+	t.Parallel()
+	const members = 50
+	c := openPoll(t, electiontest.Config{Replicas: 1, Intakes: 1, Members: members}, Options{AskHealth: unreachable(election.Party{Role: election.Intake})})
+	c.listPublicURLs(election.Intake)
+	// The status has the words in two lines, and /can-vote in one.
+	say := func(words string) bool {
+		var text strings.Builder
+		s := c.at(0).reporter.Status()
+		c.check(s.WriteText(&text))
+		return strings.Count(strings.ToLower(fmt.Sprint(&text, c.at(0).health.CannotVote())), words) == 3
+	}
+	c.eventually("the outage shows", func() bool { return say("no member can vote now") })
+	voters := c.newVoters(members)
+	c.eventually("it says that some members are served", func() bool {
+		if len(voters) > 0 {
+			c.decided(0, voters[0].claim)
+			c.decided(0, voters[0].ballot)
+			voters = voters[1:]
+		}
+		return say("some members cannot vote now")
+	})
+	c.eventually("the outage is whole again", func() bool { return say("no member can vote now") })
+}
+
 func TestAReplicaTellsItsBrakeWhenTheBoardIsSlowOrStuck(t *testing.T) {
 	t.Parallel()
 	c := openPoll(t, electiontest.Config{}, Options{})

@@ -10,6 +10,7 @@ export const ar: BoardMessages = {
   phaseFinal: "النتيجة",
   canVote: "يستطيع الأعضاء التصويت الآن",
   cannotVote: "لا يستطيع أي عضو التصويت الآن",
+  someCannotVote: "لا يستطيع بعض الأعضاء التصويت الآن",
   cannotVoteText: "العدد العامل من هذه غير كافٍ: {names}. الأوراق التي لها إيصال محفوظة.",
   dueToClose: "الموعد المقرر للإغلاق",
   closedAt: "وقت الإغلاق الفعلي بحسب أحد الخوادم",

@@ -8,6 +8,7 @@ export const en = {
   phaseFinal: "Result",
   canVote: "Members can vote now",
   cannotVote: "No member can vote just now",
+  someCannotVote: "Some members cannot vote just now",
   cannotVoteText: "Too few of these are working: {names}. Ballots that have a receipt are safe.",
   dueToClose: "Was due to close",
   closedAt: "Closed, as a replica saw it",

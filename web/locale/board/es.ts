@@ -10,6 +10,7 @@ export const es: BoardMessages = {
   phaseFinal: "Resultado",
   canVote: "Ahora se puede votar",
   cannotVote: "Ahora nadie puede votar",
+  someCannotVote: "Ahora algunas personas no pueden votar",
   cannotVoteText: "Funcionan muy pocos de estos: {names}. Las papeletas que tienen recibo están a salvo.",
   dueToClose: "Cierre previsto",
   closedAt: "Cierre real, según una réplica",

@@ -61,14 +61,15 @@ func (r *Reporter) Status() boardapi.Status {
 	for i := range r.Election.Mixers {
 		s.Mixers = append(s.Mixers, r.mixerStatus(i, s.Phase, mix))
 	}
+	casting := s.Phase.Polling() && r.Casting()
 	var owed []election.Owed
 	if s.Waiting, owed = r.boardWaits(cluster); s.Waiting == "" {
-		s.Waiting, owed = r.electionWaits(s.Summary, mix)
+		s.Waiting, owed = r.electionWaits(s.Summary, mix, casting)
 	}
 	s.WaitingFor = append(s.WaitingFor, owed...)
 	if s.Phase.Polling() {
 		s.Outage, _ = r.Outage()
-		s.CanVote, s.HeldFor = s.Outage == nil, r.heldFor(s.Summary, s.Outage)
+		s.CanVote, s.StillCasting, s.HeldFor = s.Outage == nil, s.Outage != nil && casting, r.heldFor(s.Summary, s.Outage)
 	}
 	s.HeldOpen, s.Closing = s.HeldFor != "", r.Chart.Closing.Load()
 	return s
@@ -128,7 +129,7 @@ func (r *Reporter) boardWaits(cluster core.Status) (string, []election.Owed) {
 const splitAdvice = "The log has split, and neither branch stands. The replicas choose one by themselves, once all but one of them and enough mixers can be reached."
 
 // electionWaits says what must happen next in a phase, and who must do it.
-func (r *Reporter) electionWaits(s election.Summary, mix verifier.Status) (string, []election.Owed) {
+func (r *Reporter) electionWaits(s election.Summary, mix verifier.Status, casting bool) (string, []election.Owed) {
 	officer := func(what string) []election.Owed {
 		return []election.Owed{{Party: election.Party{Role: election.Officer}, What: what}}
 	}
@@ -141,6 +142,9 @@ func (r *Reporter) electionWaits(s election.Summary, mix verifier.Status) (strin
 		amendment = officer(fmt.Sprintf("amend the roll, to add %d and strike %d as every registrar asks", roll.Added, roll.Struck))
 	}
 	if outage, lacking := r.Outage(); outage != nil && !s.Ended && s.Phase.Polling() {
+		if casting {
+			return "Ballots are still being saved, but some members cannot vote now. The poll will not close until they have had a grace period.", lacking
+		}
 		return "No member can vote now. The poll will not close until they have had a grace period.", lacking
 	}
 	switch s.Phase {
