@@ -11,5 +11,10 @@ An old machine still runs until it first hears of the move, which it cannot avoi
 `TestAMachineThatHasHeardOfItsMoveNeverServesAgain` shows it with real processes, and `TestANodeThatHasHeardOfItsSuccessorDoesNotStartAgain` on one node. `TestANodeStopsOnceItsPartyHasMoved`
 used to read a flag, and now runs a node. The cost is one more small file.
 
-**What is left.** A tester of the operators' tools restored a mixer under its old addresses. That is no move, so the old machine heard nothing, and both ran with one key. The count was right in that one run.
-The runbook now says to stop the old machine first. No fix in the code has been tried.
+**A restore under the same addresses.** A tester of the operators' tools restored a mixer under its old addresses. That was no move, so the old machine heard nothing, and both ran with one key. The count was right in that one run.
+`hustings restore` now always signs a move, so the old machine stops as after any other. `TestARestoreAtTheSameAddressesStopsTheOldMachine` shows it with real processes, and failed without the fix.
+
+That alone would have caused a new fault: nodes do not follow a moved URL to a private address, so a group whose names resolve inside its own network would have lost sight of its restored node.
+Each node now notes whether the moves have kept the approved URL (`TestOnlyTheFirstURLCountsAsApprovedAfterAMove`). The cost is version 3 of `network.json`, which is written only then.
+
+A key that is put back by hand, with `hustings keys restore`, signs no move, since its address book may be out of date. The runbook uses that command only before any replica runs.

@@ -110,7 +110,8 @@ func newRestoreCommand() *cobra.Command {
 		Short: "Bring any party back on a new machine, from its backup and one replica's URL",
 		Long: "In an empty folder, restores this party's key, and fetches the manifest and the address book from the\n" +
 			"replica at URL. A node then runs. With --public or --peer it signs those new addresses, and every other\n" +
-			"node follows within seconds. A registrar also gives its member list. If it stops, give the same command again.",
+			"node follows within seconds. The old machine stops when it hears of the new one, even at the same addresses.\n" +
+			"A registrar also gives its member list. If it stops, give the same command again.",
 		Example: `  hustings restore https://board.south.example --backup /media/stick/board.backup \
     --public https://spare.north.example --peer spare.north.example:7443 --acme`,
 		Args: cobra.ExactArgs(1),

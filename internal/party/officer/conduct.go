@@ -124,7 +124,7 @@ func Unhealthy(ctx context.Context, id *node.Identity) []error {
 	}
 	_, errs := parallel.Map(nodes, func(p election.Party) (answer []byte, err error) {
 		address := id.Addresses().Nodes[p]
-		transport := &http.Transport{Proxy: http.ProxyFromEnvironment, DialContext: id.PublicDialer(p, address.Moved > 0).DialContext, DisableKeepAlives: true}
+		transport := &http.Transport{Proxy: http.ProxyFromEnvironment, DialContext: id.PublicDialer(p, address.Unapproved()).DialContext, DisableKeepAlives: true}
 		client := &http.Client{Transport: transport, CheckRedirect: record.NoRedirect}
 		if answer, err = record.Call(ctx, client, address.Public+"/healthz", nil, maxAnswer, patience); err != nil {
 			err = fmt.Errorf("voters may not reach %s: %w", p, err)

@@ -176,11 +176,11 @@ func FuzzNetwork(f *testing.F) {
 
 func TestLaterFormatsAreRefusedForTheirVersion(t *testing.T) {
 	_, e := readVectors(t)
-	_, receipt := record.NewVerifier(e).Receipt([]byte("c2sp.org/tlog-proof@v3\nanything"))
-	_, network := record.ParseNetwork([]byte(`{"mirrors": [], "version": 3}`))
-	_, fork := (&record.Fork{Version: 3}).Check(e)
+	_, receipt := record.NewVerifier(e).Receipt([]byte("c2sp.org/tlog-proof@v4\nanything"))
+	_, network := record.ParseNetwork([]byte(`{"mirrors": [], "version": 4}`))
+	_, fork := (&record.Fork{Version: 4}).Check(e)
 	for _, err := range []error{receipt, network, fork} {
-		if err == nil || !strings.Contains(err.Error(), "has version 3") {
+		if err == nil || !strings.Contains(err.Error(), "has version 4") {
 			t.Errorf("got %v", err)
 		}
 	}

@@ -94,3 +94,23 @@ func FuzzMoves(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyTheFirstURLCountsAsApprovedAfterAMove(t *testing.T) {
+	p, issuer, first, moved := moving(t)
+	for before, unapproved := range map[*record.Network]bool{first: false, moved: true} {
+		after, err := before.TakeOver(p.Election, issuer, p.Key(election.Issuer, 1).Signing(), record.Address{}, time.Unix(3000, 0))
+		if err != nil {
+			t.Fatal(err)
+		}
+		sent := after.Nodes[issuer]
+		sent.Kept = true // Anyone may say so.
+		after.Nodes[issuer] = sent
+		stored, err := record.ParseNetwork(before.Follow(p.Election, after).Bytes())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := stored.Nodes[issuer]; got.Moved != sent.Moved || got.Public != before.Nodes[issuer].Public || got.Unapproved() != unapproved {
+			t.Errorf("%+v became %+v", before.Nodes[issuer], got)
+		}
+	}
+}

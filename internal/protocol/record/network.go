@@ -14,8 +14,9 @@ import (
 	"hustings/internal/protocol/election"
 )
 
-// NetworkVersion is the version of the address book's format. A book that holds a move is stored as movedVersion.
-const NetworkVersion, movedVersion = 1, 2
+// NetworkVersion is the version of the address book's format. A book that holds a move is stored as movedVersion,
+// or as keptVersion if a move has kept its public URL.
+const NetworkVersion, movedVersion, keptVersion = 1, 2, 3
 
 // MaxNetworkSize is far above the size of any address book.
 const MaxNetworkSize = 1 << 20
@@ -39,7 +40,12 @@ type Address struct {
 	// Moved numbers the party's last move, if it has moved, and MoveSignature is the party's on that move.
 	Moved         int64  `json:"moved,omitempty"`
 	MoveSignature string `json:"move_signature,omitempty"`
+	// Kept says that the party's moves have left Public as it was. No signature covers it, so each node works it out.
+	Kept bool `json:"kept,omitempty"`
 }
+
+// Unapproved reports whether the party alone has chosen its public URL, by a move.
+func (a Address) Unapproved() bool { return a.Moved > 0 && !a.Kept }
 
 // Check checks the form of each address that is set.
 func (a Address) Check() error {
@@ -73,13 +79,13 @@ func ParseNetwork(data []byte) (*Network, error) {
 	if err := decoder.Decode(n); errors.Is(err, io.EOF) {
 		return nil, errors.New("address book: it is empty")
 	} else if err != nil {
-		return nil, fmt.Errorf("address book: %w", cmp.Or(election.RefuseLater(data, movedVersion), err))
+		return nil, fmt.Errorf("address book: %w", cmp.Or(election.RefuseLater(data, keptVersion), err))
 	}
 	if _, err := decoder.Token(); err != io.EOF {
 		return nil, errors.New("address book: there is more text after it")
 	}
-	if n.Version < NetworkVersion || n.Version > movedVersion {
-		return nil, fmt.Errorf("address book: version %d is not known: this release reads up to version %d", n.Version, movedVersion)
+	if n.Version < NetworkVersion || n.Version > keptVersion {
+		return nil, fmt.Errorf("address book: version %d is not known: this release reads up to version %d", n.Version, keptVersion)
 	}
 	n.Version = NetworkVersion
 	for p, a := range n.Nodes {
@@ -95,8 +101,10 @@ func ParseNetwork(data []byte) (*Network, error) {
 // Bytes returns the address book as it is stored.
 func (n *Network) Bytes() []byte {
 	stored := *n
-	if len(n.Moves().Nodes) > 0 {
-		stored.Version = movedVersion
+	for _, a := range n.Moves().Nodes {
+		if stored.Version = max(stored.Version, movedVersion); a.Kept {
+			stored.Version = keptVersion
+		}
 	}
 	data, _ := json.MarshalIndent(stored, "", " ") // Every field can be marshalled.
 	return append(data, '\n')

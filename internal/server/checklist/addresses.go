@@ -40,7 +40,7 @@ func (p *Prober) noteAddresses(e *election.Election, network *record.Network) (p
 	}
 	for i, card := range e.Replicas {
 		signed := network.Nodes[election.Party{Role: election.Board, Index: i}]
-		a := hostAddress{signed.Public + "/", i, signed.Moved > 0}
+		a := hostAddress{signed.Public + "/", i, signed.Unapproved()}
 		if signed.Public == "" || !signed.SignedBy(election.Board, card.SigningKey) || holds(present, a.URL) {
 			continue
 		}

@@ -67,6 +67,8 @@ type Config struct {
 	DataDir string
 	// Address, where it differs from the address book, is where the node has moved to.
 	Address record.Address
+	// Restored says that this machine takes the place of another, even at the same addresses.
+	Restored bool
 	// PeerListen is the peer listener's address. By default it has the port of the
 	// node's peer address in the address book.
 	PeerListen string
@@ -86,7 +88,11 @@ func (c Config) Open(role election.Role) (*Node, error) {
 	if err := id.Network.Verify(id.Election); err != nil && role == election.Board {
 		return nil, fmt.Errorf("%w\ndo not edit the address book: a party moves by starting its node with --public", err)
 	}
-	if id.Network, err = id.Network.Move(id.Election, id.Self, id.Key.Signing(), c.Address, time.Now()); err != nil {
+	move := id.Network.Move
+	if c.Restored {
+		move = id.Network.TakeOver
+	}
+	if id.Network, err = move(id.Election, id.Self, id.Key.Signing(), c.Address, time.Now()); err != nil {
 		return nil, err
 	}
 	if err := errors.Join(id.checkSuperseded(), durable.Settle(c.KeyDir)); err != nil {
@@ -124,6 +130,8 @@ func (c Config) Run(ctx context.Context, role election.Role, run func(context.Co
 		if n.Close(); !errors.Is(err, ErrRestart) {
 			return err
 		}
+		// Its successor may have come meanwhile, and must not be displaced in turn.
+		c.Restored = false
 	}
 }
 

@@ -41,7 +41,7 @@ func (c *Config) Restore(ctx context.Context, url string) error {
 	j.say("You are %s in the election %s.", id.Self, id.Election.Fingerprint())
 	switch role := id.Self.Role; {
 	case node.IsOnline(role):
-		return j.runNode(ctx, id)
+		return j.runNode(ctx, id, true)
 	case c.Address != (record.Address{}):
 		return fmt.Errorf("the role %s runs no node: leave out --public and --peer", role)
 	case role == election.Registrar:

@@ -71,7 +71,7 @@ func (j *joining) takePart(ctx context.Context, id *node.Identity) error {
 		}
 		return err
 	}
-	return j.runNode(ctx, id)
+	return j.runNode(ctx, id, false)
 }
 
 // confirmAndHandIn tells the set-up server which manifest the party has confirmed, and its addresses, which may be new.
@@ -99,7 +99,7 @@ func (j *joining) askForAnotherManifest(ctx context.Context, id *node.Identity, 
 }
 
 // runNode runs the party's node until ctx ends, and takes its last step once its listeners are open.
-func (j *joining) runNode(ctx context.Context, id *node.Identity) (err error) {
+func (j *joining) runNode(ctx context.Context, id *node.Identity, restored bool) (err error) {
 	var beside sync.WaitGroup
 	defer beside.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -123,7 +123,7 @@ func (j *joining) runNode(ctx context.Context, id *node.Identity) (err error) {
 	defer log.Close()
 	go node.TuneCollector(ctx)
 	started := sync.OnceFunc(func() { beside.Go(func() { j.finishNode(ctx, id) }) })
-	config := node.Config{Files: setup.Files, Front: j.Front, Address: j.Address, DataDir: DataFolder, PeerListen: j.PeerListen}
+	config := node.Config{Files: setup.Files, Front: j.Front, Address: j.Address, Restored: restored, DataDir: DataFolder, PeerListen: j.PeerListen}
 	err = config.Run(ctx, id.Self.Role, func(ctx context.Context, n *node.Node) error {
 		n.Log = slog.New(slog.NewJSONHandler(log, nil)).With("node", id.Self.String())
 		started()
