@@ -10,4 +10,20 @@
 
 **Cost.** Every registrar's `join` must run at the same time, from this release, and takes about two seconds more. If the first is killed just after it publishes, or publishes by hand, the others wait until it runs `join` again.
 
-**What was dropped.** Withdrawing the digest when a list no longer fits would have missed a registrar who only stops. A registrar who runs `roll publish` by hand is still trusted to hold the first's last slot file, since the board cannot tell two draws apart.
+**What was dropped.** Withdrawing the digest when a list no longer fits would have missed a registrar who only stops.
+
+## Publishing by hand
+
+That fix left `roll publish` by hand, which trusted that its slot file was the first's last draw. If the first had taken its list back meanwhile, both published, and no member could vote with codes from both.
+
+**Cause.** Nothing on the board told two draws apart.
+
+**Fix.** The first registrar gives each draw a random name. The name goes in the slot file's heading, and in version 4 in the roll entry. Any other registrar's `roll publish` or `restore` waits until the first has published, and refuses another draw's name
+while it can still take a new slot file. `join` keeps its own comparison of the orders.
+
+**Tests.** `TestARegistrarDoesNotPublishAnotherDrawThanTheFirst` and `TestARegistrarPublishesOnlyAfterTheFirst` both failed before.
+
+**Cost.** A roll entry has 16 more bytes, and the first registrar must publish first. A poll of version 3 or earlier has no place for the name, and stays as it was.
+
+**What was dropped.** A digest of the order in place of a random name needs no storage, but anyone with a small club's list could try every order against it, and so learn who has claimed. Demanding a slot file that was written after the first had
+published needs no new field, but takes a second hand-over for every list.

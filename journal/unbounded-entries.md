@@ -17,5 +17,8 @@ Both checkers have both rules, with vectors in `v4/log.json`.
 Before the approval, a registrar could list 20 million slots from one chunk of 1 MiB, and a replica's heap grew by 709 MiB in 5 s. A replica now refuses to hold a roll with a chunk that the same
 registrar has put at another slot. That is no rule of the record, so it covers every version, and no honest roll repeats a key. The test is `TestARollCannotRepeatAChunk`.
 
-A registrar that really uploads gigabytes of different keys can still fill the nodes before the approval, since nothing in the manifest says how many members there are. It pays a byte for each byte.
-It stops only the set-up, which any party can do by staying away, and the log names it.
+A registrar that really uploaded different keys could still list a billion slots before the approval, since nothing in the manifest says how many members there are. The argument for leaving that was that it stops only the set-up, which any party can do by
+staying away. A second reader found it too kind: the entry stays in the log, so every replica would run out of memory again at each start, and so might whatever else runs on its machine.
+In version 4, L11 therefore allows 20 million slots, which is over three times the largest roll that the system was built for. Both checkers have the rule, and the vector "L11 a list of 20,000,001 before the approval".
+
+**Cost.** No roll can be larger. Within the limit, a registrar can still make each node hold about 700 MiB, which a node that was sized for a small club may not have. That ends only the set-up, and the log names the registrar.

@@ -75,7 +75,11 @@ const numbered = (f: Fields) => ({ number: f.uint(2), box: f.box() });
 const statement = (f: Fields) => ({ ...numbered(f), position: f.uint(1), input: f.take(32), m: f.uint(2) });
 const standInDecryption = (f: Fields) => ({ lost: f.index("mixer"), ...decryption(f) });
 const approve = (f: Fields) => ({ agreed: f.extended ? { members: f.uint(4), roll: f.take(32) } : undefined });
-const roll = (f: Fields) => ({ first: f.uint(4), keys: f.blob(f.election.classes.length > 1 ? 33 : 32) });
+const roll = (f: Fields) => ({
+  first: f.uint(4),
+  keys: f.blob(f.election.classes.length > 1 ? 33 : 32),
+  draw: f.election.manifest.version < 4 ? undefined : f.take(16),
+});
 
 function shuffle(f: Fields) {
   const start = statement(f);

@@ -39,6 +39,8 @@ type boardView struct {
 	Result   bool `json:"result"`
 	// Lengths holds the number of slots that each registrar has published.
 	Lengths []int `json:"lengths"`
+	// Draws holds the draw of each of the first registrar's entries, by the number of slots that it had then published.
+	Draws map[int]election.Draw `json:"draws"`
 	// Size is the number of slots that have joined the roll.
 	Size int `json:"size"`
 	// Claims has a bit for each slot.
@@ -84,7 +86,7 @@ func (b *Book) loadBoard() *boardView {
 	log := record.NewLog(e, b.id.Peers(election.Board))
 	data, _ := durable.ReadFile(b.path(boardFile), maxBoardViewSize)
 	if end := bytes.LastIndexByte(data, '\n'); end >= 0 && bytes.Equal(data, seal(slices.Clone(data[:end]))) {
-		saved := &boardView{self: b.id.Self.Index, log: log}
+		saved := &boardView{Draws: map[int]election.Draw{}, self: b.id.Self.Index, log: log}
 		if body, ok := bytes.CutPrefix(data[:end], []byte(b.heading(boardFile))); ok && json.Unmarshal(body, saved) == nil {
 			if checkpoint, err := record.OpenCheckpoint(e, saved.Checkpoint); err == nil {
 				log.Recall(checkpoint)
@@ -92,7 +94,8 @@ func (b *Book) loadBoard() *boardView {
 			}
 		}
 	}
-	return &boardView{Deadline: e.Closes, Lengths: make([]int, len(e.Registrars)), Struck: map[int]bool{}, Removals: map[int]int{}, Versions: map[int]int{}, self: b.id.Self.Index, log: log}
+	return &boardView{Deadline: e.Closes, Lengths: make([]int, len(e.Registrars)), Struck: map[int]bool{}, Removals: map[int]int{}, Versions: map[int]int{},
+		Draws: map[int]election.Draw{}, self: b.id.Self.Index, log: log}
 }
 
 // seal appends a checksum.
@@ -128,7 +131,7 @@ func (b *Book) readBoard(ctx context.Context, receipts ...*record.Receipt) error
 		return nil // Another goroutine has read it for this one too.
 	}
 	v.asked, v.Claims, v.Lengths = time.Now(), slices.Clone(v.Claims), slices.Clone(v.Lengths)
-	v.Struck, v.Removals, v.Versions = maps.Clone(v.Struck), maps.Clone(v.Removals), maps.Clone(v.Versions)
+	v.Struck, v.Removals, v.Versions, v.Draws = maps.Clone(v.Struck), maps.Clone(v.Removals), maps.Clone(v.Versions), maps.Clone(v.Draws)
 	least = max(least, b.longestLog(ctx))
 	checkpoint, err := v.log.Latest(ctx)
 	for err == nil && checkpoint.N < least {
@@ -231,6 +234,9 @@ func (v *boardView) apply(e *election.Election, entries [][]byte) error {
 func (v *boardView) note(e *election.Election, entry election.Entry) {
 	switch x := entry.(type) {
 	case *election.Roll:
+		if x.Registrar == 0 && e.NamesDraws() {
+			v.Draws[x.First+x.Keys.Rows] = x.Draw
+		}
 		if v.Lengths[x.Registrar] = x.First + x.Keys.Rows; !v.Fixed {
 			v.Size = slices.Min(v.Lengths)
 		}

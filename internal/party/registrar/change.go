@@ -19,13 +19,23 @@ const posters = 16
 
 // Publish puts on the board the code keys of every slot that has none yet from
 // this registrar. Once the officer has approved the roll, the slots join it only
-// with the officer's amendment.
-func (b *Book) Publish(ctx context.Context) error {
+// with the officer's amendment. Any other registrar than the first waits until that has published the same order.
+func (b *Book) Publish(ctx context.Context) error { return b.publishIf(ctx, b.awaitSameDraw) }
+
+// PublishAgreed is Publish for a registrar who has the first's own word that it has published the same order.
+func (b *Book) PublishAgreed(ctx context.Context) error {
+	return b.publishIf(ctx, func(context.Context) error { return nil })
+}
+
+func (b *Book) publishIf(ctx context.Context, agreed func(context.Context) error) error {
 	turn, err := b.takeTurn(changingSlots)
 	if err != nil {
 		return err
 	}
 	defer turn.Close()
+	if err := agreed(ctx); err != nil {
+		return err
+	}
 	return b.publishAfter(ctx)
 }
 
@@ -47,10 +57,14 @@ func (b *Book) publishAfter(ctx context.Context, earlier ...*record.Receipt) err
 			return err
 		}
 	}
+	draw, err := b.drawOf(size)
+	if err != nil {
+		return err
+	}
 	if err := b.db.Write(store.Change{Owned: size}); err != nil {
 		return err
 	}
-	receipt, err := Publish(ctx, b.id, first, size-first, func(slot int) int { return classes[slot] })
+	receipt, err := publish(ctx, b.id, first, size-first, func(slot int) int { return classes[slot] }, draw)
 	// An interrupted run may have landed fewer slots since the board was read.
 	if taken, raced := errors.AsType[*boardapi.TakenError](err); raced {
 		return b.publishAfter(ctx, taken.Earlier)

@@ -36,6 +36,10 @@ func (c Codes) Code(slot, version int) election.Code {
 // Publish adds the slots from first to first+n-1 to the roll, each in the class that
 // classOf gives. It can safely be repeated.
 func Publish(ctx context.Context, id *node.Identity, first, n int, classOf func(slot int) int) (*record.Receipt, error) {
+	return publish(ctx, id, first, n, classOf, election.Draw{})
+}
+
+func publish(ctx context.Context, id *node.Identity, first, n int, classOf func(slot int) int, draw election.Draw) (*record.Receipt, error) {
 	codes, err := NewCodes(id.Election, id.Key)
 	if err != nil {
 		return nil, err
@@ -56,7 +60,7 @@ func Publish(ctx context.Context, id *node.Identity, first, n int, classOf func(
 	if err := relay.UploadToAny(ctx, id.Peers(election.Board), id.Self.Index, store, blob); err != nil {
 		return nil, err
 	}
-	return id.Board.Post(ctx, id.Sign(&election.Roll{Registrar: id.Self.Index, First: first, Keys: blob}))
+	return id.Board.Post(ctx, id.Sign(&election.Roll{Registrar: id.Self.Index, First: first, Keys: blob, Draw: draw}))
 }
 
 func (c Codes) writeKeys(e *election.Election, sink chunk.Sink, first, n int, classOf func(slot int) int) (election.Blob, error) {

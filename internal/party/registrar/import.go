@@ -130,8 +130,8 @@ func (b *Book) merge(list *members.List, earlier []members.Row, corrected map[in
 	default:
 		m.draw()
 	}
-	if err == nil && len(m.rows) > election.MaxMembers {
-		err = fmt.Errorf("a roll has at most %d members", election.MaxMembers)
+	if err == nil && len(m.rows) > b.id.Election.MaxSlots() {
+		err = fmt.Errorf("a roll has at most %d members", b.id.Election.MaxSlots())
 	}
 	m.moveHistories()
 	m.countLanguages(letter.NewLanguages(b.id.Election))
@@ -189,4 +189,9 @@ func (m *merger) draw() {
 	crand.Read(seed[:])
 	added := m.rows[first:]
 	rand.New(rand.NewChaCha8(seed)).Shuffle(len(added), func(i, j int) { added[i], added[j] = added[j], added[i] })
+	if len(added) > 0 {
+		var name election.Draw
+		crand.Read(name[:])
+		m.noteDraw(name)
+	}
 }

@@ -26,7 +26,10 @@ func offlineIdentity(p *electiontest.Poll, i int) *node.Identity {
 	return &node.Identity{Election: p.Election, Key: p.Key(election.Registrar, i), Self: election.Party{Role: election.Registrar, Index: i}}
 }
 
-func (o *office) slots() []string { return strings.Fields(string(o.slotFile()))[4:] }
+func (o *office) slots() []string {
+	_, order, _ := strings.Cut(string(o.slotFile()), "\n")
+	return strings.Fields(order)
+}
 
 func TestSlotsAreRandomAndNeverMove(t *testing.T) {
 	o, _ := offline(t)

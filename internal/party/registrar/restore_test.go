@@ -2,6 +2,7 @@ package registrar_test
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"net/url"
 	"os"
@@ -164,5 +165,46 @@ func TestTheClerksOfTheThirdReleaseSignInUnlessTheRegistrarWasRestored(t *testin
 				t.Errorf("the clerk is %q, want %q", name, want)
 			}
 		}
+	}
+}
+
+func TestARegistrarDoesNotPublishAnotherDrawThanTheFirst(t *testing.T) {
+	p := newPoll(t, numbered(0, 2))
+	// The first takes back a list of as many members, then of fewer, and then of more.
+	for _, sizes := range [][2]int{{20, 20}, {30, 35}, {50, 45}} {
+		before, wrong, right := p.first.Len(), list(numbered(0, sizes[0]-1)+"ghost,Ghost,\n"), list(numbered(0, sizes[1]))
+		must(p.first.Import(wrong, registrar.ImportOptions{}))
+		must(p.second.Import(wrong, registrar.ImportOptions{Slots: p.first.slotFile()}))
+		must(p.first.Import(right, registrar.ImportOptions{DropUnpublished: true}))
+		early := p.first.slotFile()
+		check(p.first.Publish(t.Context()))
+		p.second.reopen()
+		err := p.second.Publish(t.Context())
+		if published := must(p.second.Published(t.Context()))[1]; published != before {
+			t.Fatalf("%v: the second registrar has published %d slots of a draw that the first gave up", sizes, published)
+		}
+		wantError(t, err, "--drop-unpublished")
+		must(p.second.Import(right, registrar.ImportOptions{Slots: early, DropUnpublished: true}))
+		check(p.second.Publish(t.Context()))
+	}
+	p.first.send(everyone)
+	p.second.send(everyone)
+	p.Open()
+	check(errors.Join(p.claimAs("m7"), p.claimAs("m25"), p.claimAs("m44")))
+}
+
+func TestARegistrarPublishesOnlyAfterTheFirst(t *testing.T) {
+	p := newPoll(t, numbered(0, 2))
+	must(p.first.Import(list(numbered(0, 5)), registrar.ImportOptions{}))
+	must(p.second.Import(list(numbered(0, 5)), registrar.ImportOptions{Slots: p.first.slotFile()}))
+	waited := false
+	p.second.Warn = func(error) {
+		if waited = true; must(p.second.Published(t.Context()))[1] != 2 {
+			t.Error("the second registrar published while the first could still draw again")
+		}
+		check(p.first.Publish(t.Context()))
+	}
+	if check(p.second.Publish(t.Context())); !waited {
+		t.Error("the second registrar did not wait")
 	}
 }

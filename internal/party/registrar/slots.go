@@ -57,7 +57,10 @@ func (m *merger) follow(slots []byte, trusted bool) error {
 		}
 	}
 	if differences == nil {
-		published, err := publishedSlots(heading)
+		published, draw, err := readHeading(heading)
+		if draw != (election.Draw{}) && followed == len(m.rows) {
+			m.noteDraw(draw)
+		}
 		if m.change.Owned = min(followed, published); trusted {
 			m.change.Owned = followed
 		}
@@ -75,28 +78,29 @@ func (b *Book) slotsHeading() string {
 	return fmt.Sprintf("hustings-slots %d %s", slotsVersion, b.id.Election.ID)
 }
 
-// publishedSlots reads the number that ends a slot file's heading. The board cannot show whose a slot is, so only
-// the word of a book that has published the slots tells them from those of another draw. Earlier versions had no number.
-func publishedSlots(heading string) (int, error) {
+// readHeading reads how a slot file's heading ends: the number of slots that are published, and the name of their order if it has one.
+// The board cannot show whose a slot is, so a book answers only for those that the writer had published. Earlier versions had neither.
+func readHeading(heading string) (published int, draw election.Draw, err error) {
 	fields := strings.Fields(heading)
 	switch {
 	case len(fields) == 0: // The file has no slots.
-		return 0, nil
+		return 0, draw, nil
 	case fields[1] != strconv.Itoa(slotsVersion):
-		return election.MaxMembers, nil
+		return election.MaxMembers, draw, nil
 	}
-	published, err := strconv.ParseUint(strings.Join(fields[3:], " "), 10, 31)
-	if err != nil {
-		return 0, errors.New("the first line of the slot file does not end in the number of slots that are published")
+	number, name, _ := strings.Cut(strings.Join(fields[3:], " "), " ")
+	n, errNumber := strconv.ParseUint(number, 10, 31)
+	if draw, err = parseDraw(name); err != nil || errNumber != nil {
+		return 0, draw, errors.New("the first line of the slot file does not end in the number of slots that are published, and the name of their draw")
 	}
-	return int(published), nil
+	return int(n), draw, nil
 }
 
 // MaxSlotsSize allows a slot file ten million members with ids of 100 bytes.
 const MaxSlotsSize = 1 << 30
 
 // SlotFile returns the slot file for the other registrars: a heading that ends in the number of slots that
-// the book has published, then each slot's member id on a line, with a tab and their class if the election has classes.
+// the book has published and the name of their draw, then each slot's member id on a line, with a tab and their class if the election has classes.
 // It lets nobody vote, but with the board it shows who has claimed.
 func (b *Book) SlotFile() ([]byte, error) { return b.slotFile(false) }
 
@@ -112,11 +116,16 @@ func (b *Book) slotFile(onlyPublished bool) ([]byte, error) {
 	if onlyPublished {
 		rows = rows[:min(len(rows), facts.Owned)]
 	}
-	file := fmt.Appendf(nil, "%s %d\n", b.slotsHeading(), facts.Owned)
+	draw, errDraw := b.drawOf(len(rows))
+	file := fmt.Appendf(nil, "%s %d", b.slotsHeading(), facts.Owned)
+	if draw != (election.Draw{}) {
+		file = fmt.Appendf(file, " %x", draw)
+	}
+	file = append(file, '\n')
 	for _, row := range rows {
 		file = append(file, strings.TrimSuffix(row.ID()+"\t"+b.slotClass(row), "\t")+"\n"...)
 	}
-	return file, err
+	return file, errors.Join(err, errDraw)
 }
 
 // CountSlots returns the number of slots in what SlotFile returned.

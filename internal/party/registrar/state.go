@@ -65,6 +65,8 @@ const (
 	offered State = "offered"
 	// repeated says that a mailing to everyone again began. It has no slot.
 	repeated State = "repeated"
+	// drawn names, in its detail, the order of as many slots as its number. It has no slot.
+	drawn State = "drawn"
 	// readdressed says that the member's email address was changed, and corrected that another detail was.
 	readdressed State = "readdressed"
 	corrected   State = "corrected"
@@ -205,6 +207,8 @@ func (b *Book) readLedger() (*ledger, error) {
 	return l, b.db.EventsAfter(0, func(e store.Event) {
 		if l.last = e.N; State(e.Kind) == repeated {
 			l.repeated = e.N
+		}
+		if e.Slot == noSlot {
 			return
 		}
 		if missing := e.Slot + 1 - len(l.slots); missing > 0 {

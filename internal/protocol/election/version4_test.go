@@ -19,7 +19,9 @@ func tellVersion4(t *testing.T, suite string, reissuing bool) *story {
 			m.IntakeAddresses, m.PageAddresses = []string{"https://[2001:db8::1]", "https://cast.example/2030", "https://192.0.2.1"}, []string{"https://vote.example/"}
 		},
 	})}
-	s.Open()
+	s.Post(&election.Start{})
+	s.refuse("L11 a list of 20,000,001 before the approval", election.TooLarge, &election.Roll{Keys: election.Blob{Rows: 20_000_001, RowSize: s.RollRowSize()}})
+	s.OpenStarted()
 	s.Vote(count.Marks{{count.For}})
 	s.claimAfterExtensions(t)
 	if reissuing {

@@ -119,7 +119,10 @@ func (j *joining) restoreRoll(ctx context.Context, id *node.Identity) (err error
 	if err != nil {
 		return fmt.Errorf("%w\nGive the member list as it was published. Any other registrar can also write a slot file for --slots, with 'hustings roll slots'", err)
 	}
-	if err := j.publish(ctx, book); err != nil {
+	if err := book.Publish(ctx); err != nil {
+		return err
+	}
+	if err := j.notePublished(book); err != nil {
 		return err
 	}
 	j.say("The roll of %d members is restored, with the same codes. The history of what was sent is not, so 'hustings roll send' would mail everyone again.", book.Len())

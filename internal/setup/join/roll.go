@@ -117,13 +117,13 @@ func (r *rolling) lead(ctx context.Context) error {
 	if err != nil {
 		return err
 	} else if slices.Min(published) == r.book.Len() {
-		return r.publish(ctx, r.book)
+		return r.publishAgreed(ctx)
 	}
 	if err = offer(); err == nil && published[0] < r.book.Len() {
 		err = r.client.AgreeOnRoll(ctx, r.id, digest)
 	}
 	if err == nil {
-		err = r.publish(ctx, r.book)
+		err = r.publishAgreed(ctx)
 	}
 	if err != nil {
 		return err
@@ -152,7 +152,7 @@ func (r *rolling) follow(ctx context.Context) error {
 			}
 		}
 		if err = r.awaitFirst(ctx); err == nil {
-			return r.publish(ctx, r.book)
+			return r.publishAgreed(ctx)
 		} else if needsSlots = errors.Is(err, setup.ErrOtherSlots); needsSlots {
 			r.say("The first registrar now has other slots than it gave you.")
 		}
@@ -196,11 +196,16 @@ func (r *rolling) awaitFirst(ctx context.Context) error {
 	}
 }
 
-// publish puts a book's keys on the board, and its slots beside the backup.
-func (j *joining) publish(ctx context.Context, book *registrar.Book) error {
-	if err := book.Publish(ctx); err != nil {
+// publishAgreed puts the book's keys on the board.
+func (r *rolling) publishAgreed(ctx context.Context) error {
+	if err := r.book.PublishAgreed(ctx); err != nil {
 		return err
 	}
+	return r.notePublished(r.book)
+}
+
+// notePublished puts the slots of a book that has published beside the backup.
+func (j *joining) notePublished(book *registrar.Book) error {
 	j.progress.Slots = book.Len()
 	if err := j.progress.Save(); err != nil {
 		return err

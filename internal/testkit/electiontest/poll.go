@@ -227,6 +227,12 @@ func (p *Poll) Read(b election.Blob) []byte {
 func (p *Poll) Open() {
 	p.t.Helper()
 	p.Post(&election.Start{})
+	p.OpenStarted()
+}
+
+// OpenStarted is the rest of Open, after the start entry.
+func (p *Poll) OpenStarted() {
+	p.t.Helper()
 	p.PostIssuerKeys()
 	for i := range p.Mixers {
 		p.Post(p.NewMixerKey(i, p.MixerSecrets(i)), p.NewBackup(i, p.MixerSecrets(i)))

@@ -1,0 +1,85 @@
+package registrar
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"time"
+
+	"hustings/internal/party/registrar/store"
+	"hustings/internal/protocol/election"
+	"hustings/internal/util/wait"
+)
+
+// The board cannot show whose a slot is, and no member can vote with codes from two orders of the slots. So the first
+// registrar gives each order that it draws a random name, which goes with the slot file and with its keys on the board.
+
+// noteDraw records the name of the order of the slots as they now are.
+func (m *merger) noteDraw(draw election.Draw) {
+	m.change.Events = append(m.change.Events, m.book.event(drawn, noSlot, len(m.rows), hex.EncodeToString(draw[:])))
+}
+
+// drawOf returns the name of the order of the book's first slots, or zero if it has none.
+func (b *Book) drawOf(slots int) (draw election.Draw, err error) {
+	name := ""
+	err = b.db.EventsOf(noSlot, func(e store.Event) {
+		if State(e.Kind) == drawn && e.Number == slots {
+			name = e.Detail
+		}
+	})
+	if err != nil {
+		return draw, err
+	}
+	return parseDraw(name)
+}
+
+func parseDraw(name string) (draw election.Draw, err error) {
+	decoded, err := hex.DecodeString(name)
+	if err != nil || name != "" && len(decoded) != len(draw) {
+		return draw, fmt.Errorf("%.40q is not the name of a draw", name)
+	}
+	copy(draw[:], decoded)
+	return draw, nil
+}
+
+// awaitSameDraw returns nil once the first registrar has published the order that this book has.
+func (b *Book) awaitSameDraw(ctx context.Context) error {
+	if b.id.Self.Index == 0 || !b.id.Election.NamesDraws() {
+		return nil
+	}
+	first := b.id.Election.Registrars[0].Name
+	for told := false; ; told = true {
+		if err := b.sync(ctx); err != nil {
+			return err
+		}
+		v, size := b.view(), b.Len()
+		if v.Lengths[v.self] == size || v.LastCall {
+			return nil // There is nothing that could be published.
+		}
+		// If the first has published fewer slots than this book has, the rest may be to come.
+		if common := min(size, v.Lengths[0]); common == size || common > b.Owned() {
+			if same, err := b.sharesDraw(v, common); err != nil || same && common == size {
+				return err
+			} else if !same {
+				return fmt.Errorf("%s has published other slots than those of the slot file that you imported, and no member could vote with codes from both: "+
+					"ask it for a new slot file, and import the list with --slots and --drop-unpublished", first)
+			}
+		}
+		if !told {
+			b.warn(fmt.Errorf("waiting for %s to publish these slots first, since it may yet draw them again", first))
+		}
+		if !wait.Sleep(ctx, time.Second) {
+			return fmt.Errorf("%s has yet to publish these slots: %w", first, context.Cause(ctx))
+		}
+	}
+}
+
+// sharesDraw reports whether the first registrar has published the order of the book's first slots.
+// If either has no name for it, only a slot file's word that they are published shows that.
+func (b *Book) sharesDraw(v *boardView, slots int) (bool, error) {
+	own, err := b.drawOf(slots)
+	if none := (election.Draw{}); own == none || v.Draws[slots] == none {
+		return b.Owned() >= slots, err
+	}
+	return own == v.Draws[slots], err
+}
