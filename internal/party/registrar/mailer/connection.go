@@ -105,13 +105,13 @@ func (c *connection) transfer(to string, text []byte) (stage, error) {
 	}
 	data, err := c.client.Data()
 	if err != nil {
-		return sending, err
+		return writing, err
 	}
 	if _, err := data.Write(text); err != nil {
-		return sending, err
+		return writing, err
 	}
 	if err := c.allow(sentTimeout); err != nil {
-		return sending, err
+		return writing, err
 	}
 	return sent, data.Close()
 }

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"hustings/internal/util/wait"
 )
 
 // A server words a refusal of the sender, such as an hourly limit, as it likes, and often
@@ -21,8 +23,7 @@ const maxDoubted = 5
 
 // doubted is a refusal that may be about the sender.
 type doubted[T any] struct {
-	tag T
-	to  string
+	*job[T]
 	*Failure
 	// begun is the number of offers that had been begun when it came.
 	begun int64
@@ -76,23 +77,24 @@ func (m *mailing[T]) weighRefusal(ctx context.Context, c *connection, j *job[T],
 			// A server that will not relay still takes mail for the sender's own domain.
 			personal = personal || good != ""
 		case good != "" && judge(control, controlAt) == refused:
-			return m.stopForSender(doubted[T]{tag: j.tag, Failure: outcome})
+			return m.stopForSender(doubted[T]{job: j, Failure: outcome})
 		default:
 			outcome.Later = !personal
 		}
 	}
-	if personal {
+	// A limit may have lifted just before the good address was named.
+	if personal && (errors.Is(failure, errNoUTF8) || !m.isFickle(outcome) && c.refuses(ctx, j.to)) {
 		return m.done(j.tag, outcome)
 	}
 	m.mu.Lock()
-	m.doubted = append(m.doubted, doubted[T]{j.tag, j.to, outcome, m.begun.Load(), at, coded})
+	m.doubted = append(m.doubted, doubted[T]{j, outcome, m.begun.Load(), at, coded})
 	run := slices.Clone(m.doubted)
 	m.mu.Unlock()
 	switch before := m.begun.Add(1); {
 	case len(run) < maxDoubted:
 		return nil
 	case allCoded(run) && m.takesMail(ctx, run):
-		return m.noteTaken("", before)
+		return m.noteTaken(ctx, c, "", before)
 	}
 	return m.stopForSender()
 }
@@ -101,11 +103,24 @@ func allCoded[T any](run []doubted[T]) bool {
 	return !slices.ContainsFunc(run, func(d doubted[T]) bool { return !d.coded })
 }
 
-// noteTaken counts against their members the refusals that came before the offer of a mail which was taken.
-// Its address is empty if it was only a check.
-func (m *mailing[T]) noteTaken(to string, offer int64) (err error) {
+// codes returns the reply code of a refusal, and its status code if it has one.
+func (f *Failure) codes() string { return replyCodes.FindString(f.Reason) }
+
+func (m *mailing[T]) isFickle(f *Failure) bool {
+	_, found := m.fickle.Load(f.codes())
+	return found
+}
+
+// refuses reports whether the server refuses an address for good.
+func (c *connection) refuses(ctx context.Context, to string) bool {
+	at, err := c.offer(ctx, to, nil)
+	return err != nil && judge(err, at) == refused
+}
+
+// noteTaken settles the refusals that came before the offer of a mail which was taken. Its address is empty if it was only a check.
+func (m *mailing[T]) noteTaken(ctx context.Context, c *connection, to string, offer int64) error {
+	var due []doubted[T]
 	m.mu.Lock()
-	defer m.mu.Unlock()
 	if m.controls = m.withControl(m.controls, to); to != "" && m.controls[0] == to {
 		m.lastTaken = to
 	}
@@ -114,9 +129,39 @@ func (m *mailing[T]) noteTaken(to string, offer int64) (err error) {
 		if d.begun >= offer || m.isInside(to) && !m.isInside(d.to) {
 			return false
 		}
-		err = errors.Join(err, m.done(d.tag, d.Failure))
+		due = append(due, d)
 		return true
 	})
+	m.mu.Unlock()
+	if len(due) == 0 {
+		return nil
+	}
+	return m.offerAgain(ctx, c, due)
+}
+
+// offerAgain counts against their members the mails that are refused a second time, now that the server takes mail.
+// A limit over a long time has then just lifted. One over a short time lifts while the whole mailing rests.
+func (m *mailing[T]) offerAgain(ctx context.Context, c *connection, due []doubted[T]) (err error) {
+	m.resting.Lock()
+	defer m.resting.Unlock()
+	wait.Sleep(ctx, m.pause)
+	for i, d := range due {
+		if d.Later = true; !wait.Sleep(ctx, m.limiter.Reserve().Delay()) {
+			continue
+		}
+		switch at, failure := c.offer(ctx, d.to, d.text); {
+		case failure == nil:
+			m.fickle.Store(d.codes(), true)
+			due[i].Failure = nil
+		case judge(failure, at) == unanswered:
+			*d.Failure = Failure{Reason: mayHaveArrived + describe(failure)}
+		default:
+			d.Later = judge(failure, at) != refused || m.isFickle(d.Failure)
+		}
+	}
+	for _, d := range due {
+		err = errors.Join(err, m.done(d.tag, d.Failure))
+	}
 	return err
 }
 
@@ -143,15 +188,17 @@ func (m *mailing[T]) stopForSender(more ...doubted[T]) (err error) {
 // settleDoubted ends a mailing. One last refusal is likely to be the member's. Several are only if the server still takes mail
 // for a good address, and they either name a mailbox, or came after the text from a server that has taken members' mail before.
 func (m *mailing[T]) settleDoubted(ctx context.Context) error {
-	early := slices.ContainsFunc(m.doubted, func(d doubted[T]) bool { return d.at != sent })
+	early := slices.ContainsFunc(m.doubted, func(d doubted[T]) bool { return d.at == sending })
 	if len(m.doubted) > 1 && ((early || len(m.takenBefore) == 0) && !allCoded(m.doubted) || !m.takesMail(ctx, m.doubted)) {
 		return m.stopForSender()
 	}
-	return m.noteTaken("", math.MaxInt64)
+	c := &connection{Server: m.Server}
+	defer c.quit()
+	return m.noteTaken(ctx, c, "", math.MaxInt64)
 }
 
 // takesMail tries the server on addresses that are known to be good. They are members' if it has taken any,
-// since a limit may spare the sender's own. Those get a mail only if a refusal came after the text,
+// since a limit may spare the sender's own. Those get a mail only if a refusal came after the recipient was taken,
 // for naming a recipient shows nothing of such a server.
 func (m *mailing[T]) takesMail(ctx context.Context, run []doubted[T]) bool {
 	c := &connection{Server: m.Server}
@@ -162,7 +209,7 @@ func (m *mailing[T]) takesMail(ctx context.Context, run []doubted[T]) bool {
 	controls = slices.DeleteFunc(slices.Clone(controls), func(to string) bool {
 		return slices.ContainsFunc(run, func(d doubted[T]) bool { return d.to == to })
 	})
-	whole := len(controls) == 0 || slices.ContainsFunc(run, func(d doubted[T]) bool { return d.at == sent })
+	whole := len(controls) == 0 || slices.ContainsFunc(run, func(d doubted[T]) bool { return d.at > sending })
 	if len(controls) == 0 {
 		controls = []string{m.from.Address}
 	}

@@ -13,7 +13,9 @@ type stage int
 const (
 	// opening is everything before the recipient is named.
 	opening stage = iota
+	// sending is the naming of the recipient, and writing all from there to the end of the text.
 	sending
+	writing
 	// sent is the wait for the reply to a whole mail.
 	sent
 )
@@ -48,6 +50,7 @@ var (
 	// No standard gives a code for a quota or a rate limit, so these match providers' words.
 	aboutQuota = regexp.MustCompile(`(?is)^5\.4\.5\b|\b(daily|24.hours?)\b.*(limit|quota)|(limit|quota|too many).*\b(daily|today|day|24.hours?)\b|` +
 		`(sending|submission|sender) ?(quota|limit)`)
+	replyCodes = regexp.MustCompile(`^\d+( \d\.\d+\.\d+)?`)
 	// quoted matches an address or a link in a reply, whose words mean nothing.
 	quoted    = regexp.MustCompile(`\S*(@|://)\S*`)
 	aboutLoad = regexp.MustCompile(`(?i)^4\.(3\.\d+|4\.5|7\.28)\b|too many|too (fast|quickly)|\brate\b|rate.?limit|throttl|concurren|busy`)

@@ -26,6 +26,8 @@ const (
 	// maxFailedInARow ends a mailing after so many deferred or unanswered mails in a row. The fault is then
 	// likely to be the sender's, and should not be recorded against every member.
 	maxFailedInARow = 20
+
+	mayHaveArrived = "no answer came after the mail was sent, so it may have arrived: "
 )
 
 // Failure says why a mail did not go out, or may not have.
@@ -58,6 +60,11 @@ type mailing[T any] struct {
 
 	failedInARow, connected, begun atomic.Int64
 	answered, delivered            atomic.Bool
+
+	// resting is held for writing while nothing may be offered but the doubted mails.
+	resting sync.RWMutex
+	// fickle holds the codes of each refusal whose mail the server then took. Such refusals show nothing.
+	fickle sync.Map
 
 	mu sync.Mutex
 	// controls is takenBefore with this mailing's addresses, and lastTaken the first of those if it is of this mailing.
@@ -146,8 +153,10 @@ func (m *mailing[T]) work(ctx context.Context) error {
 		if !wait.Sleep(ctx, m.limiter.Reserve().Delay()) {
 			return nil
 		}
+		m.resting.RLock()
 		j.offer = m.begun.Add(1)
 		at, failure := c.offer(ctx, j.to, j.text)
+		m.resting.RUnlock()
 		if failure != nil && ctx.Err() != nil {
 			return nil
 		}
@@ -184,7 +193,7 @@ func (m *mailing[T]) settle(ctx context.Context, c *connection, j *job[T], at st
 		m.failedInARow.Store(0)
 		m.delivered.Store(true)
 		c.delivered = true
-		return nil, errors.Join(m.done(j.tag, nil), m.noteTaken(j.to, j.offer))
+		return nil, errors.Join(m.done(j.tag, nil), m.noteTaken(ctx, c, j.to, j.offer))
 	}
 	outcome := &Failure{Reason: describe(failure)}
 	switch verdict := judge(failure, at); verdict {
@@ -195,7 +204,7 @@ func (m *mailing[T]) settle(ctx context.Context, c *connection, j *job[T], at st
 		outcome.Later, outcome.Quota = true, true
 		return nil, errors.Join(fmt.Errorf("%w: %s says %s", ErrQuota, m.address, outcome.Reason), m.done(j.tag, outcome))
 	case unanswered:
-		outcome.Reason = "no answer came after the mail was sent, so it may have arrived: " + outcome.Reason
+		outcome.Reason = mayHaveArrived + outcome.Reason
 	case busy, deferred:
 		if at == opening {
 			return j, nil // The server has not seen this mail.

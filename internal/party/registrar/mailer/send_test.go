@@ -22,6 +22,8 @@ type script struct {
 	// answer is given a command, or "." and the recipient for the end of a mail. It
 	// returns a reply, nothing for the usual one, or hangUp. It runs under the lock.
 	answer func(s *script, connection int, line string) string
+	// refusesData, if not nil, says whether to refuse the command that begins a mail's text.
+	refusesData func(s *script) bool
 
 	mu      sync.Mutex
 	greeted []int
@@ -60,6 +62,12 @@ func (s *script) serve(conn *textproto.Conn, number int) {
 		}
 		if rest, ok := strings.CutPrefix(line, "RCPT TO:"); ok {
 			to = rest
+		}
+		s.mu.Lock()
+		refuses := line == "DATA" && s.refusesData != nil && s.refusesData(s)
+		if s.mu.Unlock(); refuses {
+			reply = "554 5.7.1 Quota exceeded"
+			continue
 		}
 		if line == "DATA" {
 			_ = conn.PrintfLine("354 go on") // A failure shows in the next reply.
@@ -368,4 +376,39 @@ func TestALimitThatIsMetBeforeAnyMembersMailCountsAgainstNoMember(t *testing.T) 
 		}
 		return nil
 	})
+}
+
+func TestAQuotaAtTheDataCommandCountsAgainstNoMember(t *testing.T) {
+	t.Parallel()
+	s := &script{answer: func(*script, int, string) string { return "" }, refusesData: func(s *script) bool { return len(s.copies) >= 9 }}
+	failed, err := send(t, Config{URL: s.start(t), Connections: 1}, some(30)...)
+	if !errors.Is(err, ErrQuota) || slices.ContainsFunc(slices.Collect(maps.Values(failed)), func(why string) bool { return !strings.HasPrefix(why, putOff) }) {
+		t.Errorf("%v failed: %v", failed, err)
+	}
+}
+
+// Each server refuses some of the offers in turn, whoever they are for, as a limit on the rate does.
+func TestALimitThatComesAndGoesCountsAgainstNoMember(t *testing.T) {
+	t.Parallel()
+	for _, command := range []string{"RCPT", ". "} {
+		for _, refused := range []int{1, 3} {
+			offers := 0
+			s := &script{answer: func(_ *script, _ int, line string) string {
+				if !strings.HasPrefix(line, command) {
+					return ""
+				}
+				offers++
+				return when(offers > 8 && (offers-9)%(refused+4) < refused, "554 5.7.1 Nicht so schnell")
+			}}
+			failed, err := send(t, Config{URL: s.start(t), Connections: 1}, some(60)...)
+			for i, why := range failed {
+				if !strings.HasPrefix(why, putOff) {
+					t.Errorf("with %d in a row refused at %s, member %d was given up", refused, command, i)
+				}
+			}
+			if members, mails := s.received(); members != mails || err == nil && members+len(failed) != 60 {
+				t.Errorf("%d members got %d mails, and %d wait: %v", members, mails, len(failed), err)
+			}
+		}
+	}
 }
