@@ -37,7 +37,10 @@ const ranked = (page: Page) => page.locator(".ranking .card .name").allTextConte
  */
 async function doubleTap(page: Page, first: Locator, target: Locator) {
   await first.tap({ trial: true });
-  await page.clock.pauseAt((await page.evaluate(() => Date.now())) + 2000);
+  const now = await page.evaluate(() => Date.now());
+  await page.clock.setFixedTime(now); // A running clock could pass the time at which it is to pause.
+  await page.clock.pauseAt(now + 2000);
+  await page.clock.setSystemTime(now + 2000);
   await first.tap();
   await target.scrollIntoViewIfNeeded();
   const { x, y, width, height } = (await target.boundingBox()) ?? assert.fail();
@@ -67,6 +70,28 @@ test("a new screen does not take a tap that was meant for the old one", async ()
   await press(page, "cast");
   await heading(page, en.castingTitle);
   assert.equal(await button(page, en.leave).count(), 0, "nothing under the finger can stop the cast");
+  await context.close();
+});
+
+test("a receipt that is slow to reach the disk leaves no secret beside it", async () => {
+  const context = await device(browser);
+  const page = await context.open(cluster.member().link);
+  await mark(page);
+  await page.evaluate(() => {
+    // The step that stores the receipt lasts until the screen, which is drawn every 100 ms, has been drawn again.
+    const remove = Reflect.get(IDBObjectStore.prototype, "delete");
+    IDBObjectStore.prototype.delete = function (key) {
+      IDBObjectStore.prototype.delete = remove;
+      let ticks = 0;
+      setInterval(() => ticks++, 100);
+      const hold = () => ticks < 3 && (this.count().onsuccess = hold);
+      hold();
+      return remove.call(this, key);
+    };
+  });
+  await cast(page);
+  const stored = JSON.stringify(await context.storageState({ indexedDB: true }));
+  assert.equal(stored.match(/"key":"[0-9a-f]{64}"/g)?.length, 1);
   await context.close();
 });
 

@@ -1,15 +1,15 @@
 /** Chromium, Firefox and WebKit behind one small interface. Each is the system's own, and reaches only this machine. */
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { once } from "node:events";
-import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
-import { connect, createServer } from "node:net";
-import { tmpdir } from "node:os";
+import { existsSync, readdirSync, writeFileSync } from "node:fs";
+import { connect, createServer, type ListenOptions, type Server } from "node:net";
 import { join } from "node:path";
+import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { at } from "../protocol/lists.ts";
 import { launch, PATIENCE_MS, PHONE, program } from "./browser.ts";
+import { Programs } from "./programs.ts";
 
 /** A browser whose tabs are all in view, each as narrow as a phone's if the browser allows. It accepts the test cluster's certificate. */
 export interface Engine {
@@ -108,41 +108,43 @@ async function byWebDriver(send: Send, quit: () => Promise<void>): Promise<Engin
   };
 }
 
-/** Finds an unused port below those that the system hands out, so that no connection takes it before its program does. */
-export async function freePort(): Promise<number> {
-  for (;;) {
-    const port = randomInt(22000, 32000);
-    const server = createServer().listen(port, "127.0.0.1");
-    try {
-      await once(server, "listening");
-    } catch (error) {
-      if ((error as NodeJS.ErrnoException).code === "EADDRINUSE") continue;
+/** Connects to a port, once a program listens there. */
+export function reach(what: string, port: number) {
+  return until(what, () => {
+    const socket = connect(port, "127.0.0.1");
+    return once(socket, "connect").then(
+      () => socket,
+      () => undefined,
+    );
+  });
+}
+
+/** Tells whether a server could listen at an address. */
+function listens(server: Server, at: ListenOptions): Promise<boolean> {
+  return once(server.listen(at), "listening").then(
+    () => true,
+    (error: unknown) => {
+      if ((error as NodeJS.ErrnoException).code === "EADDRINUSE") return false;
       throw error;
-    }
-    await once(server.close(), "close");
+    },
+  );
+}
+
+/**
+ * Finds an unused port below those that the system hands out, so that no connection takes it before its program does.
+ * This process then holds the port above it until it ends, which keeps every other test from choosing the same.
+ */
+export async function freePort(): Promise<number> {
+  for (const host = "127.0.0.1"; ;) {
+    const [port, claim, probe] = [2 * randomInt(11000, 16000), createServer().unref(), createServer()];
+    if (!(await listens(claim, { host, port: port + 1 })) || !(await listens(probe, { host, port }))) continue;
+    await once(probe.close(), "close");
     return port;
   }
 }
 
-/** Starts a program with a home folder of its own. `stop` ends it and removes that folder. */
-function run(path: string, args: (home: string) => string[], env: object = {}) {
-  const home = mkdtempSync(join(tmpdir(), "hustings-browser-"));
-  const child = spawn(path, args(home), {
-    env: { PATH: process.env.PATH, HOME: home, LANG: "en_GB.UTF-8", ...env },
-    stdio: ["ignore", "pipe", "ignore"],
-  });
-  const exited = once(child, "exit");
-  process.once("exit", () => child.kill());
-  async function stop() {
-    child.kill();
-    await exited;
-    rmSync(home, { recursive: true, force: true, maxRetries: 10 });
-  }
-  return { output: child.stdout.resume(), stop };
-}
-
 /** Firefox has WebDriver built in, as Marionette: over one connection, each message is its length, a colon and JSON. */
-async function startFirefox(): Promise<Engine> {
+async function startFirefox(programs: Programs): Promise<Engine> {
   const port = await freePort();
   const preferences = Object.entries({
     "marionette.port": port,
@@ -152,17 +154,11 @@ async function startFirefox(): Promise<Engine> {
     "network.connectivity-service.enabled": false,
     "network.trr.mode": 5,
   }).map((entry) => `user_pref(${JSON.stringify(entry).slice(1, -1)});\n`);
-  const { stop } = run(program("firefox-esr", "FIREFOX"), (home) => {
+  programs.run(program("firefox-esr", "FIREFOX"), (home) => {
     writeFileSync(join(home, "user.js"), preferences.join(""));
     return ["--headless", "--marionette", "--no-remote", "--profile", home];
   });
-  const socket = await until("Firefox", async () => {
-    const socket = connect(port, "127.0.0.1");
-    return once(socket, "connect").then(
-      () => socket,
-      () => undefined,
-    );
-  });
+  const socket = await reach("Firefox", port);
 
   const chunks = socket[Symbol.asyncIterator]() as AsyncIterator<Buffer, undefined>;
   let buffer = Buffer.alloc(0);
@@ -187,17 +183,36 @@ async function startFirefox(): Promise<Engine> {
   }
   await receive(); // Firefox speaks first.
   await send("NewSession", { acceptInsecureCerts: true });
-  return byWebDriver(send, () => (socket.destroy(), stop()));
+  return byWebDriver(send, () => Promise.resolve(void socket.destroy()));
 }
 
-/** WebKitGTK has a driver that speaks WebDriver over HTTP. It needs a display. */
-async function startWebKit(): Promise<Engine> {
-  const display = run(program("Xvfb", "XVFB"), () => ["-displayfd", "1", "-nolisten", "tcp"]);
-  const DISPLAY = `:${String((await once(display.output, "data"))[0]).trim()}`;
-  const port = await freePort();
+/** Returns the path of WebKitGTK's own browser, which is on no PATH. */
+function miniBrowser(): string {
+  const folders = ["/usr/libexec", ...readdirSync("/usr/lib").map((name) => join("/usr/lib", name))];
+  const found = folders.map((folder) => join(folder, "webkit2gtk-4.1/MiniBrowser")).find(existsSync);
+  return process.env.WEBKIT ?? found ?? program("MiniBrowser", "WEBKIT");
+}
+
+const WEBKIT_SETTINGS = {
   // With no graphics card WebKit paints through Mesa's software driver, which now and then crashes the page's process.
-  const env = { DISPLAY, WEBKIT_SKIA_ENABLE_CPU_RENDERING: "1", WEBKIT_DISABLE_COMPOSITING_MODE: "1" };
-  const driver = run(program("WebKitWebDriver", "WEBKIT_WEBDRIVER"), () => [`--port=${port}`], env);
+  WEBKIT_SKIA_ENABLE_CPU_RENDERING: "1",
+  WEBKIT_DISABLE_COMPOSITING_MODE: "1",
+  // It would otherwise look for the services of a desktop.
+  DBUS_SESSION_BUS_ADDRESS: "disabled:",
+  GSETTINGS_BACKEND: "memory",
+  NO_AT_BRIDGE: "1",
+};
+
+/** WebKitGTK has a driver that speaks WebDriver over HTTP. It needs a display. */
+async function startWebKit(programs: Programs): Promise<Engine> {
+  // A display that resets when its last client leaves drops whoever is just connecting.
+  const display = programs.run(program("Xvfb", "XVFB"), () => ["-displayfd", "1", "-nolisten", "tcp", "-noreset"]);
+  const DISPLAY = `:${String((await once(createInterface(display), "line"))[0])}`;
+  // Left to start the browser itself, the driver picks a port for it that any other program may take meanwhile.
+  const [port, browserPort] = [await freePort(), await freePort()];
+  const target = `127.0.0.1:${browserPort}`;
+  programs.run(miniBrowser(), () => ["--automation"], { ...WEBKIT_SETTINGS, DISPLAY, WEBKIT_INSPECTOR_SERVER: target });
+  programs.run(program("WebKitWebDriver", "WEBKIT_WEBDRIVER"), () => [`--port=${port}`, `--target=${target}`]);
   async function call(method: string, path: string, body?: object) {
     const response = await fetch(`http://127.0.0.1:${port}${path}`, { method, body: JSON.stringify(body) });
     const { value } = (await response.json()) as { value: unknown };
@@ -210,22 +225,30 @@ async function startWebKit(): Promise<Engine> {
   const session = `/session/${sessionId}`;
   return byWebDriver(
     (command, parameters) => call(COMMANDS[command][0], session + COMMANDS[command][1], parameters),
-    async () => {
-      await call("DELETE", session).finally(() => Promise.all([driver.stop(), display.stop()]));
-    },
+    () => Promise.resolve(),
   );
 }
 
-/** A browser that does not answer a command fails the test, where it would otherwise hang the run. */
-const bounded = (start: () => Promise<Engine>) => async (): Promise<Engine> => {
-  const { reopen, open, tab, pressEnter, evaluate, click, quit } = await start();
+/** A browser that does not answer fails the test with what its processes are doing, where it would otherwise hang the run. */
+const bounded = (name: string, start: (programs: Programs) => Promise<Engine>) => async (): Promise<Engine> => {
+  const programs = new Programs();
   const within =
     <A extends unknown[], R>(command: (...args: A) => Promise<R>) =>
     (...args: A) =>
-      Promise.race([
-        command(...args),
-        sleep(PATIENCE_MS, undefined, { ref: false }).then(() => assert.fail(`no answer to ${String(args)}`)),
-      ]);
+      new Promise<R>((resolve, reject) => {
+        const silence = () => `${name} gave no answer to ${command.name}(${String(args)})\n${programs.describe()}`;
+        const timer = setTimeout(() => reject(new Error(silence())), PATIENCE_MS);
+        void command(...args)
+          .then(resolve, reject)
+          .finally(() => clearTimeout(timer));
+      });
+  const { reopen, open, tab, pressEnter, evaluate, click, quit } = await start(programs).catch(
+    async (cause: unknown) => {
+      const error = new Error(`${name} did not start\n${programs.describe()}`, { cause });
+      await programs.stop();
+      throw error;
+    },
+  );
   return {
     reopen: within(reopen),
     open: within(open),
@@ -233,12 +256,12 @@ const bounded = (start: () => Promise<Engine>) => async (): Promise<Engine> => {
     pressEnter: within(pressEnter),
     evaluate: within(evaluate),
     click: within(click),
-    quit,
+    quit: () => quit().finally(() => programs.stop()),
   };
 };
 
 export const ENGINES = {
-  Chromium: bounded(startChromium),
-  Firefox: bounded(startFirefox),
-  WebKit: bounded(startWebKit),
+  Chromium: bounded("Chromium", startChromium),
+  Firefox: bounded("Firefox", startFirefox),
+  WebKit: bounded("WebKit", startWebKit),
 };

@@ -2,12 +2,11 @@
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { chmodSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { connect } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 import { program } from "./browser.ts";
-import { until } from "./engines.ts";
+import { reach } from "./engines.ts";
 
 /** Returns a new folder that nginx's workers can read. */
 export function siteFolder(): string {
@@ -34,13 +33,7 @@ export async function startNginx(sample: string, root: string, port: number) {
   const child = spawn(path, args, { stdio: "inherit" });
   const exited = once(child, "exit");
   process.once("exit", () => child.kill());
-  await until("nginx", () => {
-    const socket = connect(port, "127.0.0.1");
-    return once(socket, "connect").then(
-      () => socket.destroy(),
-      () => undefined,
-    );
-  });
+  (await reach("nginx", port)).destroy();
   return async () => {
     child.kill();
     await exited;
