@@ -10,3 +10,6 @@ We kept the rule. A forged vote voids the election and may never be noticed, whi
 `TestOneRegistrarCannotShutAMemberOut` shows it on a running cluster, and is expected to fail.
 
 The review of the third release reported it.
+
+**Checked.** A second reader, who wrote neither the code nor this argument, found no gap. The servers cannot tell a registrar who withholds a code from other registrars who falsely say that it has.
+To make a replacement need every registrar would pass the test and mend nothing, since the same registrar can send a wrong code to begin with.

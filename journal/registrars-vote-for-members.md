@@ -11,3 +11,5 @@ One honest registrar is enough to prevent it, and an election can name up to eig
 `TestAllTheRegistrarsTogetherCannotVoteForAMember` casts such a ballot on a running cluster, and is expected to fail.
 
 The review of the third release reported it.
+
+**Checked.** A second reader, who wrote neither the code nor this argument, found no gap. A secret that the member enrols first does not help, since the enrolment itself can rest only on what the registrars sent.
