@@ -35,4 +35,8 @@ The test of a split that ended once the liar was barred is gone, with that rule,
 A replica has a new file, `pledge.json`, and a witness's file can hold three notes, which an earlier release would take for damage. The record's rules are unchanged, so polls of versions 2 and 3 gain too.
 A replica that leaves a branch copies its log and restarts, which in a large poll takes longer than the promised 30 s.
 
-`--resolve-split` is still there, for a board of four and for a split that an earlier release left. The runbook's steps that moved folders and deleted a witness's head are gone.
+**`--resolve-split`** is refused in an election of version 4 on five or seven replicas (`TestResolvingASplitIsRefusedWhereSplitsEndByThemselves`). No earlier release can have run such an election, so every split ends by itself,
+and the flag could only lose receipts: it lets four witnesses stand for five. The runbook's steps that moved folders and deleted a witness's head are gone.
+
+Its code stays, for two kinds of election. A board of four or six cannot restart without a replica, and on one of three nothing shows that every split ends. An election of version 2 or 3 may hold a split that an earlier release left, in which both branches were signed as checkpoints.
+A replica cannot tell reliably which release left a split, since the pair may have gone on with the liar after the upgrade. Refusing there could halt such a poll for good, so it takes `--accept-risk` as before, and the status names the flag only in those elections.

@@ -65,6 +65,14 @@ func (r *replica) usePage(page site.Page) error {
 	return page.Save(r.path(site.PageFile))
 }
 
+// lacksPage says so if the manifest names a voting page that this replica cannot serve.
+func (r *replica) lacksPage() error {
+	if r.e.Page != (election.Hash{}) && r.site.page.Load().HTML == nil {
+		return errors.New("this replica lacks the election's voting page: unless another supplies it, its operator must give it with --page")
+	}
+	return nil
+}
+
 // fetchPage asks the replicas for the voting page until one supplies it, if this one lacks any of
 // it. That happens when a newer release than the election's starts on an empty data folder.
 func (r *replica) fetchPage(ctx context.Context) error {

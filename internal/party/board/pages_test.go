@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"hustings/internal/protocol/election"
@@ -74,4 +75,26 @@ func TestAWipedReplicaFetchesTheElectionsPageFromAnother(t *testing.T) {
 	c.stop(0, 2)
 	c.start(0)
 	c.eventually("it serves the page by itself", serves)
+}
+
+// Every link in the letters would answer 404. The others count such a replica as down, and so hold the poll open.
+func TestAReplicaWithoutTheElectionsPageIsNotHealthy(t *testing.T) {
+	t.Parallel()
+	page, given := []byte("the page of an earlier release"), filepath.Join(t.TempDir(), "given.html")
+	if err := os.WriteFile(given, page, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	c := openPoll(t, electiontest.Config{Replicas: 1, Edit: func(m *election.Manifest) { m.Page = sha256.Sum256(page) }}, Options{})
+	c.audit()
+	c.eventually("its health says what to do", func() bool {
+		_, err := c.get(0, "/healthz")
+		return err != nil && strings.Contains(err.Error(), "--page")
+	})
+	c.stop(0)
+	c.options.Page = given
+	c.start(0)
+	c.eventually("it is healthy", func() bool {
+		_, err := c.get(0, "/healthz")
+		return err == nil
+	})
 }

@@ -182,8 +182,8 @@ func open(n *node.Node, options Options) (*replica, error) {
 		state: election.NewState(e), wakeNotary: wait.NewSignal(),
 		quorum: record.QuorumOf(e), witnessErrors: make([]wait.Value[error], len(e.Mixers)),
 	}
-	if options.Split && r.quorum.Witnesses == 0 {
-		return nil, errors.New("a split cannot be resolved in an election of version 1, which has no witnesses")
+	if err := notary.MayResolveSplit(e); options.Split && err != nil {
+		return nil, err
 	}
 	if r.now == nil {
 		r.now = time.Now
@@ -288,7 +288,7 @@ func (r *replica) openRest(options Options) error {
 		WitnessError: func(mixer int) error { return r.witnessErrors[mixer].Load() },
 	}
 	r.metrics = newMetrics(r)
-	r.node.Health, r.node.Lacks = r.health.Check, r.blobs.Lacks
+	r.node.Health, r.node.Lacks = r.health.Check, func() error { return cmp.Or(r.lacksPage(), r.blobs.Lacks()) }
 	r.node.BrakeHandshakes(r.health.Behind)
 	r.addReports()
 	return nil

@@ -17,6 +17,7 @@ import (
 	"hustings/internal/protocol/record/boardapi"
 	"hustings/internal/server/node"
 	"hustings/internal/server/witness"
+	"hustings/internal/testkit/electiontest"
 )
 
 // splitLog has a lying leader give each of two pairs, which cannot hear each other, one voter's claim.
@@ -68,8 +69,8 @@ func (c *cluster) cosign(holder int, head record.Head, witnesses ...int) *record
 	return signed
 }
 
-// supervise starts again each of some replicas that asks for it, until all of them have joined.
-func (c *cluster) supervise(replicas []int) {
+// supervise starts again each of some replicas that asks for it, until all of them have joined. It returns those that asked.
+func (c *cluster) supervise(replicas []int) (restarted []int) {
 	c.eventually("the replicas join", func() bool {
 		for _, i := range replicas {
 			if c.at(i).life.Err() == nil {
@@ -79,9 +80,11 @@ func (c *cluster) supervise(replicas []int) {
 				c.t.Fatalf("replica %d stopped with %v", i+1, err)
 			}
 			c.start(i)
+			restarted = append(restarted, i)
 		}
 		return !slices.ContainsFunc(replicas, func(i int) bool { return c.at(i).checkpoint.Load() == nil })
 	})
+	return slices.Compact(slices.Sorted(slices.Values(restarted)))
 }
 
 // bindAll makes replicas count as having signed their whole logs as checkpoints, as those of earlier releases had.
@@ -134,7 +137,7 @@ func TestAPairLeavesItsCheckpointForABranchThatIsBacked(t *testing.T) {
 // Only an earlier release can have left both pairs bound, and neither branch backed.
 func TestSplitIsResolvedForTheBranchThatMostWitnessesHold(t *testing.T) {
 	t.Parallel()
-	c := openPoll(t, sevenWitnesses, Options{})
+	c := openPoll(t, electiontest.Config{Version: 3, Mixers: 7}, Options{})
 	v := c.newVoters(3)
 	liar, honest, heads := c.splitLog(v)
 	c.bindAll(honest)
@@ -146,14 +149,26 @@ func TestSplitIsResolvedForTheBranchThatMostWitnessesHold(t *testing.T) {
 	}
 
 	c.start(honest...)
-	c.eventually("the status says so", func() bool { return strings.Contains(c.at(honest[0]).reporter.Status().Waiting, "The log has split") })
+	c.eventually("the status says what to do", func() bool { return strings.Contains(c.at(honest[0]).reporter.Status().Waiting, "--resolve-split") })
 	c.stop(honest...)
 	c.options.Without, c.options.Split = []int{liar}, true
 	c.start(honest...)
-	c.supervise(honest)
+	if yielded := c.supervise(honest); !slices.Equal(yielded, honest[2:]) {
+		t.Fatalf("replicas %v yielded, and the second branch is that of %v", yielded, honest[2:])
+	}
 	c.audit(c.vote(v[2:], 0)()...)
 	if got := reasonOf(c.decided(honest[3], v[0].ballot)[0]); got != "" {
 		t.Errorf("the first branch's voter got %q", got)
 	}
 	c.wantClaim(honest[3], 0)
+}
+
+func TestResolvingASplitIsRefusedWhereSplitsEndByThemselves(t *testing.T) {
+	t.Parallel()
+	c := openPoll(t, sevenWitnesses, Options{})
+	n := c.at(0).node
+	c.stop(0)
+	if _, err := open(n, Options{Split: true, Without: []int{1}, AcceptRisk: true}); !errors.Is(err, notary.ErrSplitsEndUnaided) {
+		t.Fatalf("the replica opened with %v", err)
+	}
 }

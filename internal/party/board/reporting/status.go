@@ -106,7 +106,7 @@ func (r *Reporter) boardWaits(cluster core.Status) (string, []election.Owed) {
 	case !r.Replayed():
 		return "This replica is reading its log.", health.OwedByReplicas("read its log", []int{r.Node.Self.Index})
 	case otherBranches != nil && r.Notary.Stalled():
-		return splitAdvice, append(health.OwedByReplicas("hold the same log as this replica", otherBranches), witnesses...)
+		return r.splitAdvice(), append(health.OwedByReplicas("hold the same log as this replica", otherBranches), witnesses...)
 	case cluster.Doubt == core.Outgrown:
 		return "The log was once longer than any running replica's, so going on could lose saved ballots. " +
 			"Start a replica that holds the missing entries, or one from a copy of such a data folder.", append(health.OwedByReplicas(comeBack, absent), witnesses...)
@@ -126,7 +126,13 @@ func (r *Reporter) boardWaits(cluster core.Status) (string, []election.Owed) {
 	return "", nil
 }
 
-const splitAdvice = "The log has split, and neither branch stands. The replicas choose one by themselves, once all but one of them and enough mixers can be reached."
+func (r *Reporter) splitAdvice() string {
+	advice := "The log has split, and neither branch stands. The replicas choose one by themselves, once all but one of them and enough mixers can be reached."
+	if notary.MayResolveSplit(r.Election) == nil {
+		advice += " If they then do not, stop the replica that lied, and restart the others with --resolve-split."
+	}
+	return advice
+}
 
 // electionWaits says what must happen next in a phase, and who must do it.
 func (r *Reporter) electionWaits(s election.Summary, mix verifier.Status, casting bool) (string, []election.Owed) {

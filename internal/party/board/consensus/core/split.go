@@ -18,7 +18,7 @@ import (
 //     longest such prefix by bisection, in which the others answer its questions.
 //   - Witnesses may have cosigned. So the winner must extend enough of their heads.
 
-// resolving reports whether the operators have asked for this. A board of five needs it only for a split that an earlier release left.
+// resolving reports whether the operators have asked for this. See notary.MayResolveSplit for the boards that need it.
 func (c *Core) resolving() bool { return c.cfg.Witnessed.Split }
 
 func (c *Core) restartSearch() {
