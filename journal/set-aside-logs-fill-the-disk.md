@@ -5,6 +5,9 @@
 **Fix.** The latest stays whole. So does any that extends what stands of the live log, since its own entries could still come to stand. Each of the others is cut down to the entries that the live log lacks, and none of those is deleted.
 The review's prototype deleted folders by age, which could have lost entries that have receipts.
 
-**Tests.** `TestLogsThatAreSetAsideDoNotFillTheDisk`, which now demands one whole copy where it allowed three, and `TestThinningALogThatWasSetAsideLosesNoEntry`.
+**Tests.** `TestLogsThatAreSetAsideDoNotFillTheDisk`, which allows at most three whole copies at any time and demands one in the end, and `TestThinningALogThatWasSetAsideLosesNoEntry`.
 
-**Cost.** The tails are never deleted, so a liar can still use disk at the rate at which it can make valid entries lose. Thinning runs once in each start, after the replica has a checkpoint.
+**Cost.** The tails are never deleted, so a liar can still use disk at the rate at which it can make valid entries lose. Thinning runs in each start once the replica has a checkpoint, and again before it sets another log aside.
+
+**The first fix left a gap.** A reviewer of the tests found that the bound of three copies had been dropped. Thinning ran only in the background, and a replica that stopped first skipped it, so nothing bounded the copies while the lies went on.
+That was found by reading; I did not see the restored bound fail.

@@ -24,20 +24,22 @@ const tailFile = "entries-from-%d.v1"
 // thinEvidence keeps the logs that were set aside from filling the disk, since a liar can cause any number.
 // Of each but the latest it keeps only the entries that the board's log lacks, once those can no longer stand.
 func (r *replica) thinEvidence(ctx context.Context) error {
-	standing, ok := r.covering(ctx, 0)
-	if !ok {
-		return nil
+	if standing, ok := r.covering(ctx, 0); ok {
+		r.thinAllButLatest(ctx, standing.N)
 	}
+	return nil
+}
+
+func (r *replica) thinAllButLatest(ctx context.Context, standing int64) {
 	dirs, err := r.wholeSetAsides()
 	for _, dir := range dirs[:max(0, len(dirs)-1)] {
 		if ctx.Err() == nil {
-			err = errors.Join(err, r.thin(dir, standing.N))
+			err = errors.Join(err, r.thin(dir, standing))
 		}
 	}
 	if err != nil {
 		r.log.Warn("a log that was set aside stays whole", "error", err)
 	}
-	return nil
 }
 
 // wholeSetAsides lists the set-aside folders that still hold a log, oldest first.

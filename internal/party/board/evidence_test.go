@@ -20,17 +20,21 @@ import (
 func TestLogsThatAreSetAsideDoNotFillTheDisk(t *testing.T) {
 	t.Parallel()
 	c := openPoll(t, electiontest.Config{}, Options{})
+	copies := func() int {
+		return len(must(filepath.Glob(filepath.Join(c.replicas[0].dir, setAsidePrefix+"*", logFile))))
+	}
 	for range 6 {
 		c.audit()
 		_ = c.at(0).fail(&core.LosingBranchError{})
 		if err := c.awaitFailure(0); !errors.Is(err, node.ErrRestart) {
 			t.Fatal(err)
 		}
+		if copies() > 3 {
+			t.Fatalf("the data folder holds %d whole copies of the log", copies())
+		}
 		c.start(0)
 	}
-	c.eventually("the data folder holds one whole copy of the log", func() bool {
-		return len(must(filepath.Glob(filepath.Join(c.replicas[0].dir, setAsidePrefix+"*", logFile)))) == 1
-	})
+	c.eventually("the data folder holds one whole copy of the log", func() bool { return copies() == 1 })
 }
 
 func TestThinningALogThatWasSetAsideLosesNoEntry(t *testing.T) {

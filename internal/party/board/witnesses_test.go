@@ -127,7 +127,14 @@ func TestFourReplicasRestartOnceWitnessesAnswer(t *testing.T) {
 	c.audit()
 	c.stop(0, 1)
 	c.start(0, 1)
-	entries := c.audit(append(receipts, c.vote(v[4:], 0)()...)...)
+	receipts = append(receipts, c.vote(v[4:5], 0)()...)
+
+	// When all five restart they ask the witnesses whether data was lost, and need no cosignature.
+	c.audit()
+	c.stop(c.all()...)
+	c.options.AcceptRisk = true
+	c.start(c.all()...)
+	entries := c.audit(append(receipts, c.vote(v[5:], 0)()...)...)
 	if !slices.ContainsFunc(entries, func(raw []byte) bool { return election.Kind(raw[0]) == election.KindRestart }) {
 		t.Error("the log has no restart entry")
 	}
