@@ -8,14 +8,19 @@
 
 **Cause.** A stalled replica leaves Raft, and only a marker or an exchange of four let it back, as if it had restarted. In the third case the two still heard heartbeats, so the others also waited for their agreement.
 
-**Fix.** A replica that has forgotten and fetched nothing goes back into Raft, for which it was merely cut off. It does so when no exchange is possible, or when one has waited 2 s for witnesses or for a replica that takes no part.
+**Fix.** A replica that has forgotten nothing goes back into Raft, for which it was merely cut off. It does so when no exchange is possible, or when one has waited 2 s for witnesses or for a replica that takes no part.
 A follower that gets no entries for 1 s, while two others do, says that it is not following.
 
 **Wrong guesses.** The first fix went back only if too few replicas were heard. The second gave an exchange up for 3.5 s whatever happened, and so a replica could miss the liar's own turn. A new turn now ends that pause, unless the witnesses were the cause.
 A replica that had gone back joined as soon as any dummy batch was agreed, which could be an old one. It now waits for one that holds its nonce.
 
 A tester of forks found that the second case returned if the mixers' disks hung. They gave their heads from memory, so the four began an epoch, and then could get no cosignature. A witness whose write has hung for 2 s now refuses that
-question (`TestWitnessWhoseDiskHangsDoesNotAnswerASurvey`). Mixers whose writes fail at once, or that fail between the question and the cosignature, still halt four replicas until they return, since the new epoch cannot do without them.
+question (`TestWitnessWhoseDiskHangsDoesNotAnswerASurvey`).
+
+That left mixers whose writes fail at once, or that fail between the question and the cosignature. No better question could close that gap, so the four now begin no epoch unless they need one.
+An epoch shuts out what only the absent replica and stale ones held. If three of the four have not restarted and all are on one branch, there is nothing of the kind, since any three signers or voters include one of those three.
+They then go on without asking the witnesses. A fourth that has restarted may have forgotten a vote, so it waits for a marker. `TestWitnessedFourGoOnThoughTheWitnessesFailJustAfterAnExchange` failed before.
+If [two have restarted](two-restarts-beside-a-dead-replica.md), the four still need the mixers.
 
 **Tests.** `TestWitnessedThreeGoOnThoughOneHadLostItsLinkToTheLeader`, `TestWitnessedFourOutlastAStallOfTheirDisksWithoutWitnesses` and `TestWitnessedThreeGoOnThoughTwoAreHeardAndCannotHear`.
 

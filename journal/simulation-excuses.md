@@ -20,11 +20,8 @@ The aim was 100,000 new seeds with one liar and one lying witness, on the final 
 
 | rules | seeds | forks, lost receipts, honest replicas barred, or need of an operator | missed a time limit |
 | --- | --- | --- | --- |
-| final (f2dfa79) | 20,000 with a liar, from 7,000,001 | 0 | 1: seed 7003773 |
-| final | 2,000 aimed at splits, and 3,000 in the usual mix | 0 | 0 |
+| f2dfa79 | 20,000 with a liar, from 7,000,001 | 0 | 1: seed 7003773 |
+| f2dfa79 | 2,000 aimed at splits, and 3,000 in the usual mix | 0 | 0 |
 | two changes earlier (87c4fed) | 35,000 with a liar, from 6,000,001 | 0 | 1: seed 6018360 |
 
-Both misses are still open, and have one cause. The liar fell silent just as an exchange had gone wrong. The turns then left out one honest replica after another, and with two replicas out no exchange is possible. Voting resumed after about 15 s,
-and the replica that was left out was not back within the 25 s that the test allows when nobody forges messages. That is within the promised 30 s and 80 s. While a replica is silent, the turns could try an exchange of the other four more often. That was not tried.
-
-The figures for a liar beside a dead replica were measured before the fix of splits.
+Both misses had [one cause](silent-replica-waits-for-its-turn.md), which has since been fixed, so those are no longer the final rules.

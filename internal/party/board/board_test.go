@@ -118,6 +118,11 @@ func TestWholeElection(t *testing.T) {
 	verify(export.Source{Servers: []chunk.Peer{{URL: c.at(1).url, Client: http.DefaultClient}}})
 	c.stop(c.all()...)
 	verify(export.Source{Folders: []string{c.replicas[1].dir}})
+
+	// The mixers are erased after the result, and four replicas still serve it.
+	c.keepWitnesses(0)
+	c.start(others(0)...)
+	wantResult(1)
 }
 
 func codeOf(err error) election.Reason {

@@ -59,6 +59,10 @@ func (n *Notary) Survey(number uint64) (s core.Survey) {
 		}
 		allAsked = allAsked && w.asked
 	}
+	// A finished log that stands extends every checkpoint that stands, whatever an absent replica holds. The mixers may be gone by then.
+	if n.phase == election.Final && size(n.standing) == n.tip().N {
+		s.Extended, s.Answered = len(n.witnesses), len(n.witnesses)
+	}
 	possible := len(n.witnesses) - (s.Answered - s.Extended)
 	s.Outvoted = possible < n.cfg.HeadsNeeded()
 

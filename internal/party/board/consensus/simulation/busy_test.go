@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -46,6 +47,36 @@ func TestWitnessedALeadersForgedBallotsDoNotKeepVotersWaiting(t *testing.T) {
 				w.puppet = nil
 				w.holdToPromises()
 				w.runLoaded(longestHalt + time.Second)
+			})
+		})
+	}
+}
+
+// The lying follower offers 8 MiB of forgeries at once, and as much again in every second.
+func TestWitnessedAFollowersForgedBallotsDoNotKeepVotersWaiting(t *testing.T) {
+	const limit = 10 * time.Second
+	for _, size := range []int{3, 5} {
+		t.Run(fmt.Sprint(size, " replicas"), func(t *testing.T) {
+			scenarioWith(t, size, 7, func(w *world) {
+				w.run(time.Second)
+				w.corrupt(w.follower())
+				w.oneOrder = false
+				for _, r := range w.replicas {
+					r.checkRate = 4 * forgeryRate // as on one core
+				}
+				forgeries := wire.Encode(&wire.Proposal{Batch: make([]byte, 1<<20)})
+				w.every(time.Second, func() {
+					for i := 0; i < 8 && w.leader() != nil; i++ {
+						w.post(w.liar, w.leader(), forgeries)
+					}
+				})
+				w.run(time.Second)
+				for _, r := range w.honest() {
+					batch := w.propose(r)
+					if !w.runUntil(limit, func() bool { return r.serves != nil && r.serves.sizeAfter(batch) > 0 }) {
+						w.failf("a voter at replica %d has waited for %v", r.id, limit)
+					}
+				}
 			})
 		})
 	}

@@ -49,25 +49,52 @@ func TestRandomPuppetsLeaveNoSplit(t *testing.T) {
 
 // The liar changes its plan as it likes, and one witness lies. The network fails only to let the liar lead.
 func TestRandomLiesPauseVotingOnlyAsPromised(t *testing.T) {
-	eachSeed(t, 10, func(w *world) {
-		w.randomizeMachines()
-		w.corrupt(pick(w, w.replicas...))
-		w.liars.witnesses = 1 << w.rand.IntN(len(w.witnesses))
-		w.startAll()
-		w.progress()
-		if w.run(time.Second); *besideADeadOne {
-			w.replica(w.others(w.liar)[0]).kill()
-		}
-		defer w.load(200 * ms)()
+	eachSeed(t, 10, func(w *world) { w.lieAtRandom(15*time.Second, longestHalt) })
+}
+
+// Both the changing plans and the last one go on for longer than a replica may be out of service.
+func TestRandomLongLiesKeepNoReplicaOutForLongerThanPromised(t *testing.T) {
+	eachSeed(t, 60, func(w *world) { w.lieAtRandom(longestExclusion+time.Second, longestExclusion+time.Second) })
+}
+
+// lieAtRandom has the liar change its plan for some time, and then keep to one.
+func (w *world) lieAtRandom(changing, steady time.Duration) {
+	w.randomizeMachines()
+	w.corrupt(pick(w, w.replicas...))
+	w.liars.witnesses = 1 << w.rand.IntN(len(w.witnesses))
+	w.startAll()
+	w.progress()
+	if w.run(time.Second); *besideADeadOne {
+		w.replica(w.others(w.liar)[0]).kill()
+	}
+	defer w.load(200 * ms)()
+	w.holdToPromises()
+	for end := w.now + changing; w.now < end; w.run(w.upTo(pick(w, 300*ms, 5*time.Second))) {
+		pick(w, w.lie, w.misbehave, w.ignoreSome, w.playPuppet)()
+	}
+	if w.makeLiarLead(); w.leader() == w.liar && w.chance(0.3) {
+		w.replaceLiar().improvise(w.rand.IntN(4))
+	}
+	w.run(steady)
+	w.progressWithin(longestExclusion) // The watch ends the run if this takes too long.
+}
+
+// A liar that behaves only while one honest replica is left out has that choice kept for longer each time.
+// The forced turns stand for its stalls, of which the last takes as long as a round of turns.
+func TestWitnessedAReplicaThatIsLeftOutAgainAndAgainIsBackWithinThePromisedTime(t *testing.T) {
+	witnessed(t, func(w *world) {
+		const wholeRound = 18500 * ms
+		out := w.replica(0)
+		defer w.load(time.Second)()
 		w.holdToPromises()
-		for end := w.now + 15*time.Second; w.now < end; w.run(w.upTo(pick(w, 300*ms, 5*time.Second))) {
-			pick(w, w.lie, w.misbehave, w.ignoreSome, w.playPuppet)()
+		for turn := uint64(1); turn <= 1+3*6; turn += 6 {
+			w.forceTurn(turn)
+			began := w.now
+			w.runUntil(2*longestExclusion, func() bool { return w.replica(1).status.LeftOut != out.id })
+			if w.progress(); wholeRound+w.now-began > longestExclusion {
+				w.failf("the replica was out for %v, after a stall of up to %v", w.now-began, wholeRound)
+			}
 		}
-		if w.makeLiarLead(); w.leader() == w.liar && w.chance(0.3) {
-			w.replaceLiar().improvise(w.rand.IntN(4))
-		}
-		w.run(longestHalt)
-		w.progressWithin(longestExclusion) // The watch ends the run if this takes too long.
 	})
 }
 

@@ -12,18 +12,44 @@ import (
 
 // These tests show bugs that are still open.
 
-// A replica that has fetched towards a false goal may have overwritten what it acknowledged, so it counts as restarted.
-func TestWitnessedThreeGoOnThoughALiarHadGivenOneAFalseGoal(t *testing.T) {
-	bugtest.Expect(t, "journal/liar-beside-a-dead-replica.md", "voting did not resume")
+// One of the three has applied a batch that the other two have gone on without. It could sign again only in a new epoch, which takes four.
+func TestWitnessedThreeGoOnThoughALiarHadLeftOneOnABranchOfItsOwn(t *testing.T) {
+	bugtest.Expect(t, "journal/liar-beside-a-dead-replica.md", "the three did not resume")
 	witnessed(t, func(w *world) {
 		p := w.takeOverLeader()
-		w.replica(p.others[0]).kill()
-		p.starve(p.others[1])
-		p.leadOn(p.others[1], "junk", 400*ms)
-		w.run(time.Second)
-		if w.puppet = nil; !w.progressWithin(longestHalt) {
-			w.failf("voting did not resume")
+		dead, victim, pair := w.replica(p.others[0]), p.others[1], p.others[2:]
+		p.served = p.others[1:3]
+		w.run(1300 * ms)
+		end, lone := p.ends[pair[0]], p.batch("lone")
+		p.give(lone, pair[0])
+		p.order(lone, victim)
+		w.run(100 * ms)
+		p.nextTerm(dead.id, pair[1])
+		p.ends[pair[0]], p.served = end, pair
+		w.run(100 * ms)
+		dead.kill()
+		p.order(p.batch("kept"), pair...)
+		if w.run(1500 * ms); !w.isSplit() {
+			w.failf("the log has not split")
 		}
+		w.puppet = nil
+		if !w.progressWithin(longestHalt) {
+			dead.start()
+			w.healsWithoutOperators()
+			w.failf("the three did not resume until the dead replica was started")
+		}
+	})
+}
+
+// The four cannot tell this from TestWitnessedFourWaitForTheOneThatHoldsAReceiptThoughTwoNeverStopped, in which they must wait.
+func TestWitnessedFourGoOnWithoutWitnessesThoughTwoHaveRestarted(t *testing.T) {
+	bugtest.Expect(t, "journal/two-restarts-beside-a-dead-replica.md", "voting did not resume")
+	witnessed(t, func(w *world) {
+		w.keepWitnesses(0)
+		w.replica(4).kill()
+		w.replica(0).restart()
+		w.replica(1).restart()
+		w.resumes()
 	})
 }
 

@@ -55,15 +55,18 @@ func (w *world) next(s *state, b core.Batch) *state {
 			return child
 		}
 	}
-	child := &state{parent: s, batch: b, batches: s.batches + 1, tree: s.tree, hashes: slices.Clip(s.hashes), final: s.final, restart: s.restart}
-	if entry := string(b.Data); !isDummy(b.Data) && !s.final && s.sizeAfter(entry) == 0 {
+	child := &state{parent: s, batch: b, batches: s.batches + 1, tree: s.tree, hashes: s.hashes, final: s.final, restart: s.restart}
+	if len(s.children) > 0 { // Only the first child may append in place.
+		child.hashes = slices.Clip(s.hashes)
+	}
+	if entry := string(b.Data); !isDummy(b.Data) && !s.final && (!w.logged[entry] || s.sizeAfter(entry) == 0) {
 		child.hashes = append(child.hashes, must(tlog.StoredHashes(s.tree.N, b.Data, s))...)
 		child.tree = tlog.Tree{N: s.tree.N + 1, Hash: must(tlog.TreeHash(s.tree.N+1, child))}
 		child.final = entry == lastEntry
 		if epoch, err := strconv.ParseInt(strings.TrimPrefix(entry, "restart "), 10, 64); err == nil && epoch > s.restart.Epoch {
 			child.restart = election.LastRestart{Epoch: epoch, Size: child.tree.N}
 		}
-		w.logs[child.tree] = child
+		w.logs[child.tree], w.logged[entry] = child, true
 	}
 	if w.witnesses != nil && core.Epoch(b.Term) > 0 {
 		if child.fence = child.sizeAfter(restartEntry(b.Term)); child.fence == 0 && child.final {

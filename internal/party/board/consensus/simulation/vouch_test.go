@@ -55,15 +55,42 @@ func TestWitnessedFiveRestartWithoutWitnessesIfTheirOperatorsAcceptTheRisk(t *te
 }
 
 func TestWitnessedAFinishedBoardRestartsWithoutWitnesses(t *testing.T) {
+	for name, gone := range map[string]int{"all five": 0, "four": 1} {
+		t.Run(name, func(t *testing.T) {
+			witnessed(t, func(w *world) {
+				w.finishing = true
+				w.runLoaded(time.Second)
+				w.keepWitnesses(0)
+				if w.issuersDown = true; gone > 0 {
+					w.saveCheckpoints()
+				}
+				w.restartAll()
+				for _, r := range w.replicas[:gone] {
+					r.crash()
+				}
+				w.oneOrder = false
+				w.resumes()
+			})
+		})
+	}
+}
+
+func TestWitnessedFourWithAnUnfinishedLogWaitForTheWitnessesThoughAllOfItStands(t *testing.T) {
 	witnessed(t, func(w *world) {
-		w.finishing = true
-		w.runLoaded(time.Second)
+		w.run(time.Second)
+		w.saveCheckpoints()
 		w.keepWitnesses(0)
-		w.issuersDown = true
 		w.restartAll()
-		w.oneOrder = false
-		w.resumes()
+		w.replica(0).crash()
+		w.mustStall(1, 2, 3, 4)
 	})
+}
+
+// saveCheckpoints does for an idle board what a real replica does within a second.
+func (w *world) saveCheckpoints() {
+	for _, r := range w.replicas {
+		r.disk.checkpoint = w.assemble(w.latestCheckpoint(r))
+	}
 }
 
 // loseOnThree has some replicas commit by themselves. Then the first three are rolled back, and it returns their true disks.

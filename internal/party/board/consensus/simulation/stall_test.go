@@ -1,0 +1,176 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"hustings/internal/party/board/consensus/core"
+	"hustings/internal/party/board/consensus/wire"
+)
+
+// In these tests a stall comes while a replica is down or falls silent, so that no replica is to spare.
+
+// allFourResume demands service from every honest replica sooner than a round of turns, or the 10 s for which one is left out, would allow.
+func (w *world) allFourResume() {
+	if !w.progressWithin(9 * time.Second) {
+		w.failf("not every replica has resumed")
+	}
+}
+
+// The liar speaks to two only, so the other two end each exchange without it, and those two never do.
+// It falls silent once a round of turns has begun. The random seed 6018360 found this.
+func TestWitnessedFourGoOnSoonThoughALiarFellSilentInARoundOfTurns(t *testing.T) {
+	witnessed(t, func(w *world) {
+		w.corrupt(w.replica(4))
+		p := w.replaceLiar()
+		p.served, p.others = nil, []int{2, 3}
+		for _, r := range w.honest() {
+			r.restart()
+		}
+		if !w.runUntil(longestHalt, func() bool { return w.replica(2).status.LeftOut == 0 }) {
+			w.failf("no round of turns has begun")
+		}
+		w.puppet = nil
+		w.allFourResume()
+	})
+}
+
+// The liar's own turn comes while it is still heard, and fails for another reason. The random seed 7003773 found this.
+func TestWitnessedFourGoOnSoonThoughTheSilentLiarsTurnHasJustFailed(t *testing.T) {
+	witnessed(t, func(w *world) {
+		w.corrupt(w.replica(0))
+		w.restartAll()
+		w.replica(4).pausedUntil = w.now + 500*ms
+		w.run(400 * ms)
+		w.narrow = []int{1, 2, 3, 4}
+		w.forceTurn(1)
+		w.liar.pausedUntil = time.Hour
+		w.runUntil(10*time.Second, func() bool { return w.replica(2).status.LeftOut == 0 })
+		w.runUntil(10*time.Second, func() bool { return w.replica(2).status.LeftOut != 0 })
+		w.narrow = nil
+		w.allFourResume()
+	})
+}
+
+// The replica has fetched towards a goal that does not exist, in place of entries that it had acknowledged.
+func TestWitnessedThreeGoOnThoughALiarHadGivenOneAFalseGoal(t *testing.T) {
+	// While the liar runs, the three must wait for its turn, and no time is promised for that beside a dead replica.
+	for name, limit := range map[string]time.Duration{"while it runs": time.Minute, "once it is stopped": longestHalt} {
+		t.Run(name, func(t *testing.T) {
+			witnessed(t, func(w *world) {
+				p := w.takeOverLeader()
+				w.replica(p.others[0]).kill()
+				p.starve(p.others[1])
+				p.leadOn(p.others[1], "junk", 400*ms)
+				if w.run(time.Second); limit == longestHalt {
+					w.puppet = nil
+				}
+				if !w.progressWithin(limit) {
+					w.failf("voting did not resume")
+				}
+			})
+		})
+	}
+}
+
+// The goal comes just before the liar's own turn, which would be over before the victim gave it up.
+func TestWitnessedAFalseGoalDoesNotSpoilTheLiarsTurn(t *testing.T) {
+	witnessed(t, func(w *world) {
+		p := w.takeOverLeader()
+		w.replica(p.others[0]).kill()
+		p.starve(p.others[1])
+		p.leadOn(p.others[1], "junk", 400*ms)
+		w.run(time.Second)
+		for _, from := range append(p.others[1:], w.liar.id) { // The dead one stays silent.
+			w.sendWish(w.replica(from), uint64(w.liar.id+1))
+		}
+		if !w.progressWithin(2500 * ms) {
+			w.failf("voting did not resume in that turn")
+		}
+	})
+}
+
+// The liar has the victim overwrite an entry that it has acknowledged.
+func TestWitnessedAReplicaThatGoesBackIntoRaftHasAllThatItAcknowledged(t *testing.T) {
+	witnessed(t, func(w *world) {
+		p := w.takeOverLeader()
+		victim := w.replica(p.others[1])
+		p.give(p.batch("acknowledged"), p.others...)
+		w.run(10 * ms)
+		w.forceTurn(6)
+		w.replica(p.others[0]).kill()
+		p.leadOn(victim.id, "junk", 400*ms)
+		if w.run(time.Second); victim.lastEntry("acknowledged", "junk") != "junk" {
+			w.failf("the entry was not overwritten")
+		}
+		w.puppet = nil
+		if w.runUntil(longestHalt, func() bool { return w.leader() != nil }); victim.lastEntry("acknowledged", "junk") != "acknowledged" {
+			w.failf("the replica went back into Raft without an entry that it had acknowledged")
+		}
+	})
+}
+
+// lastEntry returns the one of some batches that the replica wrote to its disk last.
+func (r *replica) lastEntry(batches ...string) (last string) {
+	for _, record := range r.disk.records {
+		change, _ := wire.ParseChange(record.Data)
+		for _, e := range change.Entries {
+			if len(e.Data) > 0 && slices.Contains(batches, string(e.Data[1:])) {
+				last = string(e.Data[1:])
+			}
+		}
+	}
+	return last
+}
+
+// A stall of their disks begins such a turn. An epoch that it began would sign nothing until the witnesses returned.
+func TestWitnessedFourGoOnThoughTheWitnessesFailJustAfterAnExchange(t *testing.T) {
+	for name, restarts := range map[string]bool{"none has restarted": false, "one has restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			witnessed(t, func(w *world) {
+				w.follower().kill()
+				w.resumes()
+				w.run(2 * time.Second)
+				leader := w.leader()
+				if w.forceTurn(6); restarts {
+					leader.restart()
+				}
+				w.runUntil(10*time.Second, func() bool {
+					return slices.ContainsFunc(w.replicas, func(r *replica) bool { return r.status.Phase == core.CatchingUp })
+				})
+				w.keepWitnesses(4)
+				w.resumes()
+			})
+		})
+	}
+}
+
+// With no new epoch, only a marker shows that no election which it has forgotten is still open.
+func TestWitnessedAReplicaThatRestartedNeedsAMarkerIfTheOthersBeginNoEpoch(t *testing.T) {
+	witnessed(t, func(w *world) {
+		restarted := w.leader()
+		w.follower().kill()
+		w.run(2 * time.Second)
+		w.forceTurn(6)
+		restarted.restart()
+		if w.runUntil(10*time.Second, func() bool { return restarted.status.Phase != core.Waiting }); w.leader() == nil {
+			w.failf("it is %v, and nobody leads", restarted.status.Phase)
+		}
+		w.resumes()
+	})
+}
+
+// One of the four has restarted with a term of a later epoch, so their exchange would need the witnesses.
+func TestWitnessedFourGiveUpAnExchangeThatTheWitnessesDoNotAnswer(t *testing.T) {
+	witnessed(t, func(w *world) {
+		ahead := w.leader()
+		w.keepWitnesses(4)
+		w.follower().kill()
+		w.run(2 * time.Second)
+		w.forceTurn(6)
+		ahead.disk.term = core.FirstTerm(1)
+		ahead.restart()
+		w.resumes()
+	})
+}
