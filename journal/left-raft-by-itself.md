@@ -22,6 +22,9 @@ An epoch shuts out what only the absent replica and stale ones held. If three of
 They then go on without asking the witnesses. A fourth that has restarted may have forgotten a vote, so it waits for a marker. `TestWitnessedFourGoOnThoughTheWitnessesFailJustAfterAnExchange` failed before.
 If [two have restarted](two-restarts-beside-a-dead-replica.md), the four still need the mixers.
 
+A tester of the core found one more way, with one replica dead and no liar. The leader died within a second of an exchange, and the other three took its tail as their goal. Nobody could serve that, and having a goal
+counted as having forgotten, so they waited for a fourth. The cure for a liar's [false goal](liar-beside-a-dead-replica.md) ends this too, after 4 s. `TestWitnessedThreeGoOnThoughTheHolderOfTheirGoalHasDied` shows it.
+
 **Tests.** `TestWitnessedThreeGoOnThoughOneHadLostItsLinkToTheLeader`, `TestWitnessedFourOutlastAStallOfTheirDisksWithoutWitnesses` and `TestWitnessedThreeGoOnThoughTwoAreHeardAndCannotHear`.
 
 **Cost.** An exchange whose witnesses take more than 2 s to answer is tried again a turn later. Two followers that get no entries still pause voting for 2 to 4 s.

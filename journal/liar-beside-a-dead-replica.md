@@ -16,7 +16,7 @@ The tests are `TestWitnessedVotingOutlastsALiarBesideADeadReplica`, `TestWitness
 `TestWitnessedAReplicaThatGoesBackIntoRaftHasAllThatItAcknowledged`. The old entries are put back only when the replica goes back into Raft. Putting them back whenever a goal is given up would undo an honest replica's long fetch at every turn.
 They cost as much memory again as its unapplied entries, while it is out of Raft.
 
-With `-dead`, `TestRandomLiesPauseVotingOnlyAsPromised` failed 21 of 600 seeds with only some of these rules, 3 of 600 without the last, and 1 of the same 600 with all.
+With `-dead`, `TestRandomLiesPauseVotingOnlyAsPromised` failed 21 of 600 seeds with only some of these rules, 3 of 600 without the last, and 1 of the same 600 with all. It failed 3 of 1,500 further seeds.
 
 **What is left.** The liar can have one honest replica apply a batch that the other two then go on without. The board goes on once the dead replica is started, and nothing is lost.
 `TestWitnessedThreeGoOnThoughALiarHadLeftOneOnABranchOfItsOwn` is expected to fail. The liar can also spoil so many turns that 30 s pass before its own comes.

@@ -174,3 +174,20 @@ func TestWitnessedFourGiveUpAnExchangeThatTheWitnessesDoNotAnswer(t *testing.T) 
 		w.resumes()
 	})
 }
+
+// The leader's log has a tail of its own, and its last report still counts when the others end the exchange.
+func TestWitnessedThreeGoOnThoughTheHolderOfTheirGoalHasDied(t *testing.T) {
+	witnessed(t, func(w *world) {
+		w.follower().kill()
+		w.run(2 * time.Second)
+		leader := w.leader()
+		w.narrow = w.others(leader)
+		w.propose(leader)
+		w.run(10 * ms)
+		w.forceTurn(6)
+		w.run(time.Second)
+		leader.kill()
+		w.narrow = nil
+		w.resumes()
+	})
+}
