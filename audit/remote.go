@@ -61,7 +61,7 @@ func newClient() *http.Client {
 func download[T any](ctx context.Context, servers []chunk.Peer, path string, limit int64, retries int, parse func([]byte) (T, error)) (T, error) {
 	pool := hedge.NewPool(len(servers), hedgeDelay, hedgeDelay)
 	return record.RetryDownload(ctx, retries, func() (T, error) {
-		value, _, err := hedge.Do(ctx, pool, 0, func(i int) (none T, _ error) {
+		value, _, err := hedge.Insist(ctx, pool, 0, func(i int) (none T, _ error) {
 			data, err := record.Download(ctx, servers[i], path, limit)
 			if err != nil {
 				return none, err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math/bits"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -142,15 +143,15 @@ func RetryDownload[T any](ctx context.Context, retries int, try func() (T, error
 // ask returns the first good answer of any copy.
 func ask[T any](ctx context.Context, l *Log, pool *hedge.Pool, first int, patient bool, try func(getter) (T, error)) (T, error) {
 	once := func() (T, error) {
-		var behind atomic.Int64
-		value, _, err := hedge.Do(ctx, pool, first, func(i int) (T, error) {
+		var behind atomic.Uint64 // a bit for each copy
+		value, _, err := hedge.Insist(ctx, pool, first, func(i int) (T, error) {
 			value, err := fromCopy(l, i, try)
 			if errors.Is(err, ErrBehind) {
-				behind.Add(1)
+				behind.Or(1 << i)
 			}
 			return value, err
 		})
-		if patient && l.OnBehind != nil && errors.Is(err, ErrBehind) && int(behind.Load()) >= election.Majority(len(l.copies)) {
+		if patient && l.OnBehind != nil && errors.Is(err, ErrBehind) && bits.OnesCount64(behind.Load()) >= election.Majority(len(l.copies)) {
 			l.OnBehind(err)
 		}
 		return value, err
@@ -244,7 +245,7 @@ func (l *Log) compare(ctx context.Context, short, long Checkpoint) (Checkpoint, 
 	}
 	// A server that lags does not have the longer log's tiles, so every server may be
 	// asked.
-	fork, _, err := hedge.Do(ctx, l.pool, l.first, func(i int) (*Fork, error) {
+	fork, _, err := hedge.Insist(ctx, l.pool, l.first, func(i int) (*Fork, error) {
 		return fromCopy(l, i, func(get getter) (*Fork, error) { return findFork(short, long, l.hashes(ctx, get, long.Tree)) })
 	})
 	return long, fork, err

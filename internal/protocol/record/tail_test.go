@@ -81,3 +81,38 @@ func TestATailTakesNoStepAwayFromACheckpointThatItMustAgreeWith(t *testing.T) {
 		t.Errorf("got %v, want a fork", err)
 	}
 }
+
+// Each healthy replica lacks the new entries when it is first asked. The third has them, and never finishes its answer.
+func TestATailDoesNotWaitForOneReplicaOnceTheOthersHaveCaughtUp(t *testing.T) {
+	t.Parallel()
+	p := electiontest.New(t, electiontest.Config{})
+	files := p.FilesOf([][]byte{[]byte("entry")})
+	serve := func(handler http.HandlerFunc) string {
+		server := httptest.NewServer(handler)
+		t.Cleanup(server.Close)
+		return server.URL
+	}
+	var gaveUp atomic.Bool
+	urls := []string{serve(func(_ http.ResponseWriter, r *http.Request) {
+		<-r.Context().Done()
+		gaveUp.Store(true)
+	})}
+	for range 2 {
+		var asked atomic.Int64
+		urls = append(urls, serve(func(w http.ResponseWriter, r *http.Request) {
+			if asked.Add(1) == 1 {
+				http.NotFound(w, r)
+			} else {
+				files.ServeHTTP(w, r)
+			}
+		}))
+	}
+	client := boardapi.NewClient(p.Election, record.Servers(http.DefaultClient, urls...))
+	c, err := client.Checkpoint(files[record.CheckpointFile])
+	if err == nil {
+		err = client.NewTail().Advance(t.Context(), c, func([][]byte) error { return nil })
+	}
+	if err != nil || gaveUp.Load() {
+		t.Errorf("it ended with %v, or first waited until its request timed out", err)
+	}
+}

@@ -24,6 +24,8 @@ const (
 	// maxHedging is the most calls of a pool that ask extra nodes at once. When
 	// every node is slow, hedging all calls would multiply the load that slows them.
 	maxHedging = 256
+	// maxInsistGap bounds the growing pause before a failed node is asked again, unless the pool's longest delay is longer.
+	maxInsistGap = 2 * time.Second
 )
 
 // Pool remembers which of a set of nodes are doing well. It is safe for
@@ -66,6 +68,8 @@ type Plan struct {
 	// has failed, and the pool's longest delay has passed. The caller can then try
 	// the failed ones again.
 	Impatient bool
+	// insistent asks the failed nodes again at that point, and goes on waiting for the silent ones too.
+	insistent bool
 }
 
 // order returns the plan's first node and then the others, with the shunned ones last.
@@ -135,6 +139,15 @@ func Gather[T any](ctx context.Context, p *Pool, plan Plan, try func(node int) (
 		// may ask extra nodes.
 		permit chan<- struct{}
 	)
+	asking, gap := make([]bool, len(p.shunned)), p.most
+	ask := func(node int) {
+		asking[node] = true
+		go func() {
+			start := time.Now()
+			value, err := try(node)
+			answers <- answer{value, node, time.Since(start), err}
+		}()
+	}
 	defer func() {
 		// If asking an extra node did not help, the call keeps its permit for a while.
 		// Otherwise the permits would pass quickly from one such call to the next, and
@@ -147,11 +160,7 @@ func Gather[T any](ctx context.Context, p *Pool, plan Plan, try func(node int) (
 	}()
 	for len(good)+len(failed) < len(order) {
 		for ; asked < min(plan.Need+extra+len(failed), len(order)); asked++ {
-			go func(node int) {
-				start := time.Now()
-				value, err := try(node)
-				answers <- answer{value, node, time.Since(start), err}
-			}(order[asked])
+			ask(order[asked])
 			if timer.Reset(delay << min(extra, maxDoublings)); asked == len(order)-1 {
 				timer.Reset(p.most)
 			}
@@ -169,11 +178,19 @@ func Gather[T any](ctx context.Context, p *Pool, plan Plan, try func(node int) (
 				extra++
 			case plan.Impatient && len(failed) > 0:
 				return good, failed
+			case plan.insistent && len(failed) > 0:
+				for node := range failed {
+					if !asking[node] {
+						ask(node)
+					}
+				}
+				gap = min(2*gap, max(p.most, maxInsistGap))
+				timer.Reset(gap)
 			default:
 				timer.Reset(p.most)
 			}
 		case a := <-answers:
-			if a.err != nil {
+			if asking[a.node] = false; a.err != nil {
 				failed[a.node] = a.err
 			} else if good[a.node] = a.value; len(good) == plan.Need {
 				helped = extra > 0 && slices.Index(order, a.node) >= plan.Need
@@ -187,8 +204,18 @@ func Gather[T any](ctx context.Context, p *Pool, plan Plan, try func(node int) (
 
 // Do is Gather for one answer. It returns the node that gave it too, or else
 // the nodes' errors, each wording once.
-func Do[T any](ctx context.Context, p *Pool, first int, try func(node int) (T, error)) (none T, _ int, _ error) {
-	good, failed := Gather(ctx, p, Plan{First: first, Need: 1}, try)
+func Do[T any](ctx context.Context, p *Pool, first int, try func(node int) (T, error)) (T, int, error) {
+	return one(ctx, p, Plan{First: first, Need: 1}, try)
+}
+
+// Insist is Do for an answer that may take long. While a node is still at work, it asks those that have failed again,
+// so one that is silent or drips holds nothing up once another has the answer. It ends when each has failed once.
+func Insist[T any](ctx context.Context, p *Pool, first int, try func(node int) (T, error)) (T, int, error) {
+	return one(ctx, p, Plan{First: first, Need: 1, insistent: true}, try)
+}
+
+func one[T any](ctx context.Context, p *Pool, plan Plan, try func(node int) (T, error)) (none T, _ int, _ error) {
+	good, failed := Gather(ctx, p, plan, try)
 	for node, value := range good {
 		return value, node, nil
 	}
