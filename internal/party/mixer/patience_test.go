@@ -20,6 +20,7 @@ func TestAMixerIsSilentOnlyWhileItMovesLessThanTheFloor(t *testing.T) {
 		"down":                      {-1, 0, 0, deadline},
 		"below the floor":           {floor * 0.9, 0, most, deadline},
 		"at 0.3 Mbit/s for long":    {300_000 / 8, 0, 10 * time.Minute, 10*time.Minute + deadline},
+		"on a link of 256 kbit/s":   {5_000, 0, 10 * time.Minute, 10*time.Minute + deadline},
 		"quick, and then silent":    {1e8, 0, 4 * time.Second, 4*time.Second + deadline},
 		"claiming progress always":  {1e8, 0, 9 * most, most + deadline},
 	} {

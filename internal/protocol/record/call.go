@@ -32,6 +32,11 @@ func Call(ctx context.Context, client *http.Client, url string, body []byte, lim
 // Download returns a file from a server, however long that takes while bytes keep
 // coming. Any failure matches ErrUnavailable.
 func Download(ctx context.Context, server chunk.Peer, path string, limit int64) ([]byte, error) {
+	return download(ctx, server, path, limit, nil)
+}
+
+// download is Download that tells moved, if it is set, of each part of the answer.
+func download(ctx context.Context, server chunk.Peer, path string, limit int64, moved func(bytes int)) ([]byte, error) {
 	// The time for the most bytes allowed, at a crawl, bounds a server that only drips.
 	const slowest = 1 << 10
 	ctx, cancel := context.WithTimeout(ctx, 8*ReadTimeout+time.Duration(limit/slowest)*time.Second)
@@ -39,7 +44,7 @@ func Download(ctx context.Context, server chunk.Peer, path string, limit int64) 
 	ctx, watch := wait.WhileMoving(ctx, ReadTimeout)
 	defer watch.Stop()
 	url := server.URL + "/" + path
-	data, err := call(ctx, server.Client, url, nil, limit, func(answer io.Reader) io.Reader { return watch.Reader(answer, nil) })
+	data, err := call(ctx, server.Client, url, nil, limit, func(answer io.Reader) io.Reader { return watch.Reader(answer, moved) })
 	if errors.Is(watch.Explain(err), wait.ErrStalled) {
 		err = fmt.Errorf("%s did not answer in time: %w", url, context.DeadlineExceeded)
 	}

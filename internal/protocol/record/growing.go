@@ -27,7 +27,7 @@ type follower struct {
 	server chunk.Peer
 	// last holds a partialTile for each level. Nothing has checked its bytes.
 	last sync.Map
-	// downloaded counts the bytes of tiles.
+	// downloaded counts the bytes of tiles as they come, since one bundle can outlast a deadline on a narrow link.
 	downloaded atomic.Int64
 }
 
@@ -51,11 +51,10 @@ func (f *follower) get(ctx context.Context, path string, limit int64) ([]byte, e
 			have, path = last.data, fmt.Sprintf("%s&%s=%d", path, SkipQuery, len(last.data))
 		}
 	}
-	data, err := Download(ctx, f.server, path, limit)
+	data, err := download(ctx, f.server, path, limit, func(bytes int) { f.downloaded.Add(int64(bytes)) })
 	if err != nil {
 		return nil, err
 	}
-	f.downloaded.Add(int64(len(data)))
 	if !bytes.HasPrefix(data, have) {
 		data = slices.Concat(have, data)
 	}

@@ -7,11 +7,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/record/recordtest"
 	"hustings/internal/testkit/electiontest"
+	"hustings/internal/util/wait"
 )
 
 func TestAFollowerDownloadsEachEntryOnce(t *testing.T) {
@@ -39,5 +41,29 @@ func TestAFollowerDownloadsEachEntryOnce(t *testing.T) {
 		if want := int64(32 + 2 + len(b.Log[size-1])); err != nil || size > 501 && sent.Load() != want {
 			t.Errorf("one more entry took %d bytes of tiles, want %d: %v", sent.Load(), want, err)
 		}
+	}
+}
+
+// A mixer's clock stands only while this count rises. The server sends the rest of a file once its first byte is counted.
+func TestATileIsCountedBeforeItIsWhole(t *testing.T) {
+	t.Parallel()
+	p := electiontest.New(t, electiontest.Config{})
+	files := recordtest.NewBoard(p, "entry", 100).Files()
+	var log atomic.Pointer[record.Log]
+	log.Store(record.NewLog(p.Election, []chunk.Peer{recordtest.Serve(t, func(w http.ResponseWriter, r *http.Request) {
+		data := files[r.URL.Path[1:]]
+		if strings.HasPrefix(r.URL.Path, "/tile/") {
+			_, _ = w.Write(data[:1])
+			_ = http.NewResponseController(w).Flush()
+			for data = data[1:]; log.Load().Downloaded() == 0; {
+				if !wait.Sleep(r.Context(), time.Millisecond) {
+					return
+				}
+			}
+		}
+		_, _ = w.Write(data)
+	})}))
+	if err := log.Load().Read(t.Context(), must(log.Load().Latest(t.Context())), 0, func(int64, [][]byte) error { return nil }); err != nil {
+		t.Error(err)
 	}
 }
