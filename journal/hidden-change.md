@@ -8,8 +8,21 @@
 **The fix.** At Cast the page waits, however long, for one replica and two issuers, or else [a majority of replicas](cut-off-replicas-hide-a-change.md). The Go wallet asks the replicas again just before the claim, needs a majority's answers, and asks once more if the claim took over 30 s.
 The command reviews a stored ballot again if the paper has any change. The load generator makes the page's new requests.
 
-**What is left.** Two groups together can still hide a change, and a change can come in the seconds between the question and the cast. A ballot that carried the number of changes that its device saw would close both. That needs a new format, and has not been built.
-`TestABallotOnItsWayIsNotSavedAfterAChange` shows the second, and is expected to fail.
+**The officer alone could change a ballot on its way.** A change needed the registrars only once the log held a ballot. So the officer could reverse a motion while the first ballots were in flight, or held up by the intake nodes.
+We found that while checking the argument below, which fails without it. In version 4 a change needs every registrar from the opening on, and the vectors hold both checkers to that.
+The cost is that one registrar can block a change between the opening and the first ballot.
+
+**What is left, and why no fix is possible.** A change can come between a device's last question and the logging of its ballot, and two groups together can hide one. The ballot then counts under a wording that its member did not see.
+`TestABallotOnItsWayIsNotSavedAfterAChange` shows the first, and is expected to fail.
+
+1. A member can press Cast and close the page, which sends the ballot and does not wait. The network may delay that request for any time, and the officer cannot know that it exists. So no change can wait for it.
+2. If a change is logged first, the board must save that ballot or refuse it. Nobody else can make another, since only the device has the credential's key, and it has gone.
+3. A ballot could carry the number of changes that its device saw, and the log could refuse one that is behind. That loses the vote of every such member, in all contests, for a corrected comma in one of them.
+4. Saving it gives exactly the count that logging it one entry before the change gives, and such earlier ballots do count. That is what every registrar agrees to: the count passes over a withdrawn candidate, and a correction applies to the ballots cast before it.
+5. A device from which a change was hidden has had the same answers as one that asked before the change, and so sends the same bytes. The board cannot tell a liar's victim from a delayed ballot, and must treat both alike.
+   A time limit after the change only moves the loss in point 3 to ballots that are delayed for longer. The number would also give liars a way to mark a chosen member's ballot, by hiding a change from that member alone.
+
+So the choice is between this and lost votes, and we keep the votes. A device can only ask more parties, and it already asks as many as must be running for a ballot to be saved.
 
 A tester of the clients saw that those seconds could be a whole outage of the intake nodes, through which the command went on sending. It now asks for changes again before each further round,
 and after one it stops and says that an earlier try may have been saved (`TestABallotIsNotSentAgainAfterAChangeInAnOutage`).

@@ -70,6 +70,12 @@ function lastCall(log: Log, entry: Entry<"last-call">): void {
   log.poll.lastCall = entry.deadline;
 }
 
+/** Tells whether a withdrawal or correction needs every registrar. From the opening on, a ballot may be on its way. */
+function needsConsent({ election, phase, poll }: Log): boolean {
+  const { version } = election.manifest;
+  return version < 4 ? version === 3 && poll.hasBallots : phase === "voting" || phase === "closing";
+}
+
 function result(log: Log, entry: Entry<"result">): void {
   demand(log.poll.excess === undefined, "C8", "the log has more ballots than claims");
   log.result = entry;
@@ -131,12 +137,12 @@ const RULES: { readonly [K in Kind]: Rule<Entry<K>> } = {
   withdraw: {
     phases: UNTIL_CLOSE,
     uniqueKey: (e) => [e.contest, e.candidate],
-    apply: (log, e) => log.wording.withdraw(e, log.poll.hasBallots),
+    apply: (log, e) => log.wording.withdraw(e, needsConsent(log)),
   },
   correct: {
     phases: UNTIL_CLOSE,
     uniqueKey: (e) => [e.number],
-    apply: (log, e) => log.wording.correct(e, log.poll.hasBallots),
+    apply: (log, e) => log.wording.correct(e, needsConsent(log)),
   },
   consent: {
     phases: UNTIL_CLOSE,

@@ -33,12 +33,12 @@ export class Wording {
     this.consents.set(party, given.add(hex(change)));
   }
 
-  withdraw(entry: Entry<"withdraw">, hasBallots: boolean): void {
-    this.demandConsent(entry.body, hasBallots);
+  withdraw(entry: Entry<"withdraw">, needsConsent: boolean): void {
+    this.demandConsent(entry.body, needsConsent);
     this.withdrawals.push(entry);
   }
 
-  correct(entry: Entry<"correct">, hasBallots: boolean): void {
+  correct(entry: Entry<"correct">, needsConsent: boolean): void {
     const { number, contest, candidate, long, language, text } = entry;
     demand(number === this.corrections.length + 1, "O7", `the number ${number} is not the next`);
     demand(number <= 1000, "O8", "there are too many corrections");
@@ -51,7 +51,7 @@ export class Wording {
     );
     this.demandConsent(
       join([entry.body.subarray(0, 1), uint(2, earlier.length + 1), entry.body.subarray(3)]),
-      hasBallots,
+      needsConsent,
     );
     this.corrections.push(entry);
   }
@@ -66,8 +66,8 @@ export class Wording {
     this.deliveries.set(party, number);
   }
 
-  private demandConsent(change: Uint8Array, hasBallots: boolean): void {
-    if (this.manifest.version < 3 || !hasBallots) return;
+  private demandConsent(change: Uint8Array, needsConsent: boolean): void {
+    if (!needsConsent) return;
     const hash = hex(sha256(join([utf8("hustings/v3/change"), change])));
     const agreed = this.manifest.registrars.every((_, party) => this.consents.get(party)?.has(hash));
     demand(agreed, "O11", "a registrar has not agreed to the change");

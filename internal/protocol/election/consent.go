@@ -62,7 +62,8 @@ func (e *Election) ChangeHash(change Entry, earlier []Entry) Hash {
 
 // checkConsent refuses a withdrawal or correction that still needs a registrar's consent.
 func (s *State) checkConsent(change Entry) *Refusal {
-	if !s.e.Has(KindConsent) || s.summary.Ballots == 0 {
+	// From the opening on a ballot may be on its way. Version 3 waits for the first one to arrive.
+	if !s.e.Has(KindConsent) || s.summary.Phase < Voting || s.e.Version < 4 && s.summary.Ballots == 0 {
 		return nil
 	}
 	var missing []string
@@ -75,5 +76,5 @@ func (s *State) checkConsent(change Entry) *Refusal {
 	if missing == nil {
 		return nil
 	}
-	return refuse(OutOfOrder, "ballots have been cast, so every registrar must first agree to this change: it lacks the consent of %s", strings.Join(missing, " and "))
+	return refuse(OutOfOrder, "voting has begun, so every registrar must first agree to this change: it lacks the consent of %s", strings.Join(missing, " and "))
 }

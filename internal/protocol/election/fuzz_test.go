@@ -39,7 +39,8 @@ func FuzzNames(f *testing.F) {
 func FuzzSignedEntry(f *testing.F) {
 	p := electiontest.New(f, electiontest.Config{Suite: election.TestSmall, Members: 2, Custodians: 1})
 	p.Open()
-	p.Post(&election.Withdraw{Candidate: 1}, &election.Correct{Number: 1, Place: election.Place{Candidate: 2}, Text: "Bo"}, &election.Consent{})
+	p.Post(p.Agreed(&election.Withdraw{Candidate: 1})...)
+	p.Post(p.Agreed(&election.Correct{Number: 1, Place: election.Place{Candidate: 2}, Text: "Bo"})...)
 	p.Vote(count.Marks{{1}, {1}, {count.For}})
 	p.Post(&election.Removal{Slot: 1}, &election.Removal{Registrar: 1, Slot: 1})
 	p.Post(p.State.Proposal().Amend())

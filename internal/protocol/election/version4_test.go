@@ -22,6 +22,7 @@ func tellVersion4(t *testing.T, suite string, reissuing bool) *story {
 	s.Post(&election.Start{})
 	s.refuse("L11 a list of 20,000,001 before the approval", election.TooLarge, &election.Roll{Keys: election.Blob{Rows: 20_000_001, RowSize: s.RollRowSize()}})
 	s.OpenStarted()
+	s.refuse("O11 a correction by the officer alone, before the first ballot", election.OutOfOrder, &election.Correct{Number: 1, Text: "Against"})
 	s.Vote(count.Marks{{count.For}})
 	s.claimAfterExtensions(t)
 	if reissuing {

@@ -196,3 +196,11 @@ func (p *Poll) claimDeadline() int64 {
 	}
 	return p.ClaimDeadline(entries)
 }
+
+// Agreed returns a withdrawal, or the first correction of a text, after every registrar's consent to it.
+func (p *Poll) Agreed(change election.Entry) (entries []election.Entry) {
+	for i := range p.Registrars {
+		entries = append(entries, &election.Consent{Registrar: i, Change: p.ChangeHash(change, nil)})
+	}
+	return append(entries, change)
+}
