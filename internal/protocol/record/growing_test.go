@@ -12,6 +12,7 @@ import (
 	"hustings/internal/protocol/chunk"
 	"hustings/internal/protocol/record"
 	"hustings/internal/protocol/record/recordtest"
+	"hustings/internal/testkit/bugtest"
 	"hustings/internal/testkit/electiontest"
 	"hustings/internal/util/wait"
 )
@@ -65,5 +66,27 @@ func TestATileIsCountedBeforeItIsWhole(t *testing.T) {
 	})}))
 	if err := log.Load().Read(t.Context(), must(log.Load().Latest(t.Context())), 0, func(int64, [][]byte) error { return nil }); err != nil {
 		t.Error(err)
+	}
+}
+
+// Each server is as slow as a narrow link would make it, until a second is asked for the same bundle.
+func TestAReaderOnANarrowLinkFetchesABundleOnce(t *testing.T) {
+	bugtest.Expect(t, "journal/narrow-link-overhead.md", "servers were asked for one bundle")
+	p := electiontest.New(t, electiontest.Config{})
+	files := recordtest.NewBoard(p, "entry", 100).Files()
+	var asked atomic.Int64
+	serve := func(w http.ResponseWriter, r *http.Request) {
+		data := files[r.URL.Path[1:]]
+		if strings.HasPrefix(r.URL.Path, "/tile/entries/") {
+			for asked.Add(1); len(data) > 0 && asked.Load() == 1 && wait.Sleep(r.Context(), 50*time.Millisecond); data = data[1:] {
+				_, _ = w.Write(data[:1])
+				_ = http.NewResponseController(w).Flush()
+			}
+		}
+		_, _ = w.Write(data)
+	}
+	log := record.NewLog(p.Election, []chunk.Peer{recordtest.Serve(t, serve), recordtest.Serve(t, serve)})
+	if err := log.Read(t.Context(), must(log.Latest(t.Context())), 0, func(int64, [][]byte) error { return nil }); err != nil || asked.Load() > 1 {
+		t.Errorf("%d servers were asked for one bundle: %v", asked.Load(), err)
 	}
 }
