@@ -27,6 +27,9 @@ So the choice is between this and lost votes, and we keep the votes. A device ca
 A tester of the clients saw that those seconds could be a whole outage of the intake nodes, through which the command went on sending. It now asks for changes again before each further round,
 and after one it stops and says that an earlier try may have been saved (`TestABallotIsNotSentAgainAfterAChangeInAnOutage`).
 
+A second tester of the clients suspended the command in its pause before the cast, and it cast untold on waking. It looked at its clock before the pause, and at one that stops while a machine sleeps.
+It now looks after the pause, and at the wall clock too (`TestAVoteThatWasSuspendedInItsPauseLooksForChanges`, which failed without the fix).
+
 **Tests.** The three on hidden withdrawals and one replica's word in `web/client/liars.test.ts`, `TestTheCommandCastsNoBallotThatChangedDuringItsReview`, `TestTheCommandReviewsAStalledBallotAgainAfterAChange`
 and `TestAVoterDoesNotTakeOneReplicasWordOnThePoll`.
 
