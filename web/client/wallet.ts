@@ -18,9 +18,10 @@ const STORE = "wallets";
  * `secret` is this device's own, and `restored` the one that is known to have claimed, here or on another device.
  * `order` is the seed for the order of candidates.
  * `seen` names the changes that the ballot had at first sight. `pressed` is the member's first press of Cast, and
- * `confirmed` its encryption from the moment that the ballot may leave the device.
+ * `confirmed` its encryption from the moment that the ballot may leave the device. `recalled` is a press whose ballot may
+ * have left, and is no longer sent because of a change.
  */
-const ITEMS = ["secret", "restored", "signature", "order", "seen", "draft", "pressed", "confirmed", "receipt"] as const;
+const ITEMS = ["secret", "restored", "signature", "order", "seen", "draft", "pressed", "confirmed", "recalled", "receipt"] as const;
 export type Item = (typeof ITEMS)[number];
 
 /** Stands in an erased item's place, so that other tabs do not take it for one that the browser has lost. */

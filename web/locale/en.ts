@@ -188,6 +188,8 @@ export const en = {
   notCastHere: "This browser has not cast your ballot",
   notCastHereText:
     "Check your choices, then cast it. If you already finished on another device, that ballot stays, and you will see its receipt.",
+  recalled: "Your earlier Cast may have been saved",
+  recalledText: "The page stopped sending your ballot because of a change, but it may already be saved. If so, it counts and cannot be changed. Check your choices and cast again, and you will see the receipt of the ballot that counts.",
   change: "Change",
   changeContest: "Change: {name}",
   blank: "Left blank",

@@ -184,6 +184,8 @@ export const es: Messages = {
   notCastHere: "Este navegador no ha depositado su papeleta",
   notCastHereText:
     "Revise sus opciones y deposítela. Si ya terminó en otro dispositivo, aquella papeleta se mantiene y verá su recibo.",
+  recalled: "Puede que su envío anterior se haya guardado",
+  recalledText: "La página dejó de enviar su papeleta por un cambio, pero puede que ya esté guardada. En ese caso cuenta y no se puede cambiar. Revise sus opciones y deposítela de nuevo: verá el recibo de la papeleta que cuenta.",
   change: "Cambiar",
   changeContest: "Cambiar: {name}",
   blank: "En blanco",

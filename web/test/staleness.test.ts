@@ -1,6 +1,8 @@
 /** What a page knew before an outage, a sleep or a lock must not be acted on after it, in all three engines on real nodes. */
+import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { en } from "../locale/en.ts";
+import { device, fact, launch, loseReplies, mark, press, shows } from "./browser.ts";
 import { startCluster } from "./cluster.ts";
 import { until } from "./engines.ts";
 import { startReaders, STEPS, type Reader } from "./reader.ts";
@@ -86,3 +88,74 @@ test("Lock and leave also locks a tab that has just gone to another page", () =>
     await back();
     await shows("leftTitle", "h1");
   }));
+
+test("a ballot that was released into an outage is not sent again after a change, by its page or by the next visit", async () => {
+  const links = new Map<Reader, string>();
+  await each(async (reader) => {
+    links.set(reader, cluster.member().link);
+    for (const [visit, link] of [
+      [reader.reopen, cluster.member().link],
+      [reader.open, links.get(reader) ?? ""],
+    ] as const) {
+      await visit(link);
+      await reader.press(...STEPS, en.reserveTitle, en.reserveDo);
+      await reader.shows("claimed");
+      await reader.missOutage();
+    }
+  });
+  for (const party of INTAKES) await cluster.kill(party);
+  await each(async ({ tab, press, shows, follow, waitFor }) => {
+    for (const i of [0, 1]) {
+      await tab(i);
+      await press(en.cast);
+      await shows("castingSend");
+    }
+    await follow("about:blank");
+    await waitFor("the blank page", () => location.href === "about:blank");
+  });
+  await cluster.change("correct", "ferry", "--text", "That the Federation burn its ferry.");
+  await cluster.spread(4);
+  await each(({ tab, says }) => tab(0).then(() => says("burn its ferry", NEWS)));
+  for (const party of INTAKES) await cluster.restart(party);
+  await each(async (reader) => {
+    const { press, shows, lacks, fact } = reader;
+    async function castAfresh(...steps: string[]) {
+      await shows("recalledText", NEWS);
+      await press(en.changedRead, ...steps);
+      await shows("recalled");
+      await lacks(en.notCastHere);
+      const fingerprint = await fact("ballotFingerprint");
+      await press(en.cast);
+      await shows("savedText");
+      assert.equal(await fact("ballotFingerprint"), fingerprint);
+    }
+    await castAfresh();
+    await reader.reopen(links.get(reader) ?? "");
+    await castAfresh(en.continue, en.toReview);
+  });
+});
+
+test("a member whose ballot was saved unknown to them, before a change, is never told that it was not cast", async (t) => {
+  const browser = await launch();
+  t.after(() => browser.close());
+  const [context, { link }] = [await device(browser), cluster.member()];
+  const first = await context.open(link);
+  await mark(first);
+  const fingerprint = await fact(first, "ballotFingerprint");
+  const lost = loseReplies(first, "/ballot");
+  await press(first, "cast");
+  await lost;
+  await first.close();
+  await cluster.change("correct", "ferry", "--text", "That the Federation paint its ferry.");
+  await cluster.spread(5);
+
+  const page = await context.open(link);
+  await press(page, "changedRead");
+  await shows(page, "recalledText");
+  for (const key of ["leave", "leaveAnyway"] as const) await press(page, key);
+  await shows(page, "leftUnconfirmedTitle");
+  const last = await context.open(link);
+  for (const key of ["changedRead", "continue", "toReview", "cast"] as const) await press(last, key);
+  await shows(last, "earlierText");
+  assert.equal(await fact(last, "ballotFingerprint"), fingerprint);
+});

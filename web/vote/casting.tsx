@@ -22,8 +22,8 @@ interface CastingProps {
   onLeave: () => void;
 }
 
-/** The page goes on sending behind this, in case an intake node still has the receipt. */
-function NoReceipt({ vote, onLeave }: Pick<CastingProps, "vote" | "onLeave">) {
+/** Unless the ballot was recalled, the page goes on sending behind this, in case an intake node still has the receipt. */
+export function NoReceipt({ vote, onLeave }: Pick<CastingProps, "vote" | "onLeave">) {
   const [none, setNone] = useState(false);
   return (
     <Message tone="warn" icon="clock" title="closedTitle" text={none ? "lateText" : "castingClosed"}>

@@ -62,7 +62,7 @@ export function News(props: NewsProps) {
           onClose={close}
           actions={<Action label="changedRead" primary onClick={close} />}
         >
-          <strong>{t("changedText")}</strong>
+          <strong>{t(props.vote.voter.recalled ? "recalledText" : "changedText")}</strong>
           <NewsList {...props} />
         </Dialog>
       )}

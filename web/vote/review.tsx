@@ -53,12 +53,13 @@ export function Review({ vote, poll, go, testing }: BallotProps & { testing: boo
     if (hasBlank && blank !== "confirmed") setBlank("unconfirmed");
     else if (ready) vote.cast(ready.encryption, marks, told);
   }
+  const state = voter.recalled ? "recalled" : voter.claimed ? "notCastHere" : "notCast";
   return (
     <div class="stack narrow">
       <Steps current="stepReview" />
       <Heading>{t("reviewTitle")}</Heading>
-      <Notice tone="info" title={t(voter.claimed ? "notCastHere" : "notCast")}>
-        {t(voter.claimed ? "notCastHereText" : "notCastText")}
+      <Notice tone="info" title={t(state)}>
+        {t(`${state}Text`)}
       </Notice>
       <Deadline vote={vote} poll={poll} />
       <ClassNotices voter={voter} />

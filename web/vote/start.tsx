@@ -41,6 +41,7 @@ export function Start({ vote, poll, go }: BallotProps) {
   const lastMarked = questions.findLastIndex(({ marked }) => marked.length > 0);
   const resumed = lastMarked >= 0;
   const lostMark = voter.marks().flat().length > marks.flat().length;
+  const lead = voter.recalled ? "recalledText" : voter.claimed ? "startClaimed" : "startText";
   return (
     <div class="stack narrow">
       <Steps current="stepMark" />
@@ -52,7 +53,7 @@ export function Start({ vote, poll, go }: BallotProps) {
             <Own text={introduction} />
           </p>
         )}
-        <p class="lead">{t(early ? "earlyText" : voter.claimed ? "startClaimed" : "startText")}</p>
+        <p class="lead">{t(early ? "earlyText" : lead)}</p>
       </div>
       <Deadline vote={vote} poll={poll} />
       {(resumed || lostMark) && <Notice tone="info">{t(lostMark ? "resumedChanged" : "resumed")}</Notice>}
