@@ -4,8 +4,11 @@
 
 **The cause.** The page looked for a changed title or fingerprint, and then gave a verdict on the whole text, of which only the proof is signed.
 
-**The fix.** The verdict is now about the signatures. It says that they prove only the details that the page lists, and none of the words around them, and that no receipt shows a vote.
+**The fix.** The page takes out of the text the checked proof, the true title and fingerprints, and the words that the page and the command save with a receipt, in any language.
+If anything is left, the verdict is a warning that the text has words which are no part of the receipt. A signature line that nobody in the manifest made counts as such words, since it is not checked and can spell anything.
 
-**What was rejected.** Refusing unknown words would refuse every receipt from a printout, a mail, another language or another client.
+**What failed.** The first fix only reworded the verdict, to say that the signatures prove no other word. The added line still got a green "genuine".
 
-**Test.** The end of "a receipt whose title or fingerprint was changed is not called genuine" in `web/test/mishaps.test.ts`. The fix has no cost.
+**Test.** "a receipt whose title or fingerprint was changed is not called genuine" in `web/test/mishaps.test.ts`.
+
+**Cost.** A printout, or a mail with a greeting, gets the warning too. The page still lists what the signatures prove, and says whether the board holds the ballot.

@@ -2,7 +2,10 @@
  * The voting page's own text in English. The board page adds that in board/. Every other language has the same keys,
  * and the same {names} in each.
  */
+import { RECEIPT_WORDS } from "./receipt.ts";
+
 export const en = {
+  ...RECEIPT_WORDS.en,
   // Both pages
   language: "Language",
   loading: "Finding the election…",
@@ -10,7 +13,6 @@ export const en = {
   continue: "Continue",
   done: "Done",
   check: "Check",
-  fingerprint: "Election fingerprint",
   fingerprintHelp: "It must be the same in each of your letters as it is here.",
   pageHash: "SHA-256 of the voting page",
   about: "About this page",
@@ -40,7 +42,6 @@ export const en = {
   orPaste: "Or paste its text",
   fileTooLarge: "That file is too large to be the right one.",
   receiptTitle: "Check a receipt",
-  receiptHelp: "A receipt proves that a ballot is saved. It does not show the vote.",
   receiptBad:
     "This is not a valid receipt for a ballot in this election. Check that all of its text is here, or use the saved file.",
   receiptGood: "The signatures are genuine",
@@ -49,6 +50,8 @@ export const en = {
   receiptAltered: "This text does not match its signatures",
   receiptAlteredText:
     "Its title or a fingerprint has been changed, or is missing. The signatures prove only the details below.",
+  receiptAdded: "This text has words that are no part of the receipt",
+  receiptAddedText: "Do not rely on them, whether a person, a mail or a printout added them. No receipt shows a vote. The signatures prove only the details below.",
   receiptElection: "Election",
   receiptAsking: "Asking the board for this ballot…",
   receiptOnBoard: "The board holds this ballot now.",
@@ -56,7 +59,6 @@ export const en = {
   receiptOffline:
     "Its signatures prove that the ballot was saved. The board could not be reached just now, so check that you are online if you want to ask it too.",
   entry: "Entry in the public record",
-  ballotFingerprint: "Ballot fingerprint",
   ballotFingerprintHelp:
     "It names this encrypted ballot, and will be on your receipt. It is not the fingerprint in your letter.",
   signedBy: "Signed by",
@@ -248,7 +250,6 @@ export const en = {
   castingClosed: "The poll has closed, and this page has no receipt. Your ballot may still have arrived in time.",
   castingOther:
     "Cast was pressed first in another tab, with other choices. That ballot is being cast, and the choices that you saw here are not.",
-  savedTitle: "Your ballot is saved",
   savedText: "Thank you for voting. This device has checked the board’s receipt, and your ballot will be counted.",
   sameText:
     "It was cast from another tab, with the choices that you last saw here, and will be counted. Its fingerprint is the one that the other tab showed.",

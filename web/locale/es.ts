@@ -1,14 +1,15 @@
 import type { Messages } from "./en.ts";
+import { RECEIPT_WORDS } from "./receipt.ts";
 
 /** The voting page's own text in Spanish. */
 export const es: Messages = {
+  ...RECEIPT_WORDS.es,
   language: "Idioma",
   loading: "Buscando la elección…",
   back: "Atrás",
   continue: "Continuar",
   done: "Listo",
   check: "Comprobar",
-  fingerprint: "Huella de la elección",
   fingerprintHelp: "Debe coincidir con la de cada una de sus cartas.",
   pageHash: "SHA-256 de la página de votación",
   about: "Acerca de esta página",
@@ -39,7 +40,6 @@ export const es: Messages = {
   orPaste: "O pegue su texto",
   fileTooLarge: "Ese archivo es demasiado grande para ser el correcto.",
   receiptTitle: "Comprobar un recibo",
-  receiptHelp: "Un recibo prueba que una papeleta está guardada. No muestra el voto.",
   receiptBad:
     "No es un recibo válido de una papeleta de esta elección. Compruebe que está todo su texto o use el archivo guardado.",
   receiptGood: "Las firmas son auténticas",
@@ -47,6 +47,8 @@ export const es: Messages = {
     "Solo prueban los datos siguientes, y ninguna de las palabras que las rodean. Ningún recibo muestra un voto, diga lo que diga su texto.",
   receiptAltered: "Este texto no coincide con sus firmas",
   receiptAlteredText: "Su título o una huella se ha cambiado o falta. Las firmas solo prueban los datos siguientes.",
+  receiptAdded: "Este texto tiene palabras que no son parte del recibo",
+  receiptAddedText: "No se fíe de ellas, las haya añadido una persona, un correo o una impresión. Ningún recibo muestra un voto. Las firmas solo prueban los datos siguientes.",
   receiptElection: "Elección",
   receiptAsking: "Consultando esta papeleta en el tablón…",
   receiptOnBoard: "El tablón contiene esta papeleta.",
@@ -55,7 +57,6 @@ export const es: Messages = {
   receiptOffline:
     "Sus firmas prueban que la papeleta se guardó. Ahora no se pudo contactar con el tablón: compruebe su conexión si quiere consultarlo también.",
   entry: "Entrada en el registro público",
-  ballotFingerprint: "Huella de la papeleta",
   ballotFingerprintHelp: "Identifica esta papeleta cifrada y figurará en su recibo. No es la huella de su carta.",
   signedBy: "Firmado por",
   signedByValue: "{n} de {total} réplicas del tablón",
@@ -247,7 +248,6 @@ export const es: Messages = {
     "La votación se ha cerrado y esta página no tiene recibo. Aun así, su papeleta puede haber llegado a tiempo.",
   castingOther:
     "Se pulsó Depositar antes en otra pestaña, con otras opciones. Se está depositando esa papeleta, y no las opciones que vio aquí.",
-  savedTitle: "Su papeleta está guardada",
   savedText: "Gracias por votar. Este dispositivo ha comprobado el recibo del tablón y su papeleta se contará.",
   sameText:
     "Se depositó desde otra pestaña, con las últimas opciones que vio aquí, y se contará. Su huella es la que mostró esa pestaña.",

@@ -293,23 +293,27 @@ test("a receipt whose title or fingerprint was changed is not called genuine", (
     const other = (fingerprint: string) => (fingerprint.startsWith("7") ? "8" : "7") + fingerprint.slice(1);
     await reopen(cluster.page);
     await press(en.receiptTitle);
-    for (const [text, genuine] of [
-      [receipt.replace("Federation", "Federation of 2031"), false],
-      [receipt.replace(election, other(election)), false],
-      [receipt.replace(ballot, other(ballot)), false],
-      [`Here it is.\n${receipt}`.replace(/.{1,25}/g, "> $&\n"), true],
+    const quoted = (text: string) => text.replace(/.{1,25}/g, "> $&\n");
+    const vote = "You voted for Ice Plant";
+    const verdicts = ["receiptGood", "receiptAltered", "receiptAdded"] as const;
+    for (const [text, verdict] of [
+      [receipt.replace("Federation", "Federation of 2031"), "receiptAltered"],
+      [receipt.replace(election, other(election)), "receiptAltered"],
+      [receipt.replace(ballot, other(ballot)), "receiptAltered"],
+      [quoted(receipt), "receiptGood"],
+      [`${vote}.\n${receipt}`, "receiptAdded"],
+      [`${es.savedTitle}\n${receipt}`, "receiptGood"],
+      [quoted(`Here it is.\n${receipt}`), "receiptAdded"],
+      [receipt.replace("— ", `${vote}\n— `), "receiptAdded"],
+      [`${proof}${vote}`, "receiptAdded"],
+      [`${proof}— witness-9 ${vote} ${"A".repeat(83)}==\n`, "receiptAdded"],
     ] as const) {
       await fill(en.orPaste, text);
       await press(en.check);
       await shows("receiptOnBoard");
-      await shows(genuine ? "receiptGood" : "receiptAltered");
-      await lacks(genuine ? en.receiptAltered : en.receiptGood);
+      await shows(verdict);
+      for (const each of verdicts) if (each !== verdict) await lacks(en[each]);
     }
-    await fill(en.orPaste, `You voted for Ice Plant.\n${receipt}`);
-    await press(en.check);
-    await shows("receiptOnBoard");
-    await lacks("receipt is genuine");
-    await shows("receiptGoodText");
   }));
 
 test("the page opens in the language of the link, unless the member has chosen another for that link", () =>

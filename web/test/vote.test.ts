@@ -131,6 +131,7 @@ test("a member claims early, after typing the recovery code back, and later vote
   await shows(checker, "receiptBad");
   await checker.getByLabel(en.chooseFile).setInputFiles(receipt);
   await shows(checker, "receiptOnBoard");
+  await shows(checker, "receiptGood");
   await checker.getByLabel(en.orPaste).pressSequentially("x");
   await checker.getByText(en.receiptGood).waitFor({ state: "detached" });
   await checker.route("**/ballot/*", (route) => route.abort());

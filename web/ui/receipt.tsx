@@ -4,7 +4,7 @@ import { prove, type Board, type Proved } from "../client/board.ts";
 import { fingerprint } from "../client/encryption.ts";
 import { MAX_RECEIPT_SIZE } from "../client/nodes.ts";
 import type { Poll } from "../client/poll.ts";
-import { wordsAgree } from "../client/receipt.ts";
+import { hasAddedWords, wordsAgree } from "../client/receipt.ts";
 import { equalBytes } from "../protocol/bytes.ts";
 import { spell } from "../protocol/code.ts";
 import { NO_CONTEST } from "../protocol/entry.ts";
@@ -44,7 +44,9 @@ function Signed({ board, poll, ballot, text }: { board: Board; poll?: Poll; ball
     ...Object.values(manifest.translations ?? {}).flatMap((table) => table[manifest.title] ?? []),
     ...(poll?.changes.corrections ?? []).filter(({ contest }) => contest === NO_CONTEST).map(({ text }) => text),
   ];
-  const genuine = wordsAgree(text, titles, [spell(id), fingerprint(ballot.entry.ciphertext)]);
+  const fingerprints = [spell(id), fingerprint(ballot.entry.ciphertext)];
+  const added = hasAddedWords(text, ballot, [...titles, ...fingerprints]);
+  const verdict = !wordsAgree(text, titles, fingerprints) ? "receiptAltered" : added ? "receiptAdded" : "receiptGood";
   const [answer, setAnswer] = useState<"receiptOnBoard" | "receiptNotOnBoard" | "receiptOffline">();
   useTask(
     async (signal) => {
@@ -59,10 +61,10 @@ function Signed({ board, poll, ballot, text }: { board: Board; poll?: Poll; ball
   return (
     <div class="stack">
       <Notice
-        tone={genuine && answer !== "receiptNotOnBoard" ? "good" : "warn"}
-        title={t(genuine ? "receiptGood" : "receiptAltered")}
+        tone={verdict === "receiptGood" && answer !== "receiptNotOnBoard" ? "good" : "warn"}
+        title={t(verdict)}
       >
-        <p>{t(genuine ? "receiptGoodText" : "receiptAlteredText")}</p>
+        <p>{t(`${verdict}Text`)}</p>
         {answer ? t(answer) : <Busy label="receiptAsking" />}
       </Notice>
       <dl class="facts">
