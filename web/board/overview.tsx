@@ -18,7 +18,7 @@ import { PhasePanel } from "./phase.tsx";
 import { ResultPanels } from "./result.tsx";
 import { PHASES, readStatus } from "./status.ts";
 import { TurnoutPanel } from "./turnout.tsx";
-import { Verify } from "./verify.tsx";
+import { useChecking, Verify } from "./verify.tsx";
 
 const STATUS_PAUSE_MS = 3000;
 const AGREEMENT_PAUSE_MS = 10_000;
@@ -61,6 +61,7 @@ export function Overview({ board, live }: { board: Board; live: LivePoll }) {
     (signal) => readAgreement(board, signal),
     () => AGREEMENT_PAUSE_MS,
   );
+  const checking = useChecking(board);
   const failed = !!error;
   const replaced = isReplaced(error);
   const final = status?.phase === "final";
@@ -97,7 +98,7 @@ export function Overview({ board, live }: { board: Board; live: LivePoll }) {
       {settingUp && <Checklist board={board} unfolded />}
       {status && (
         <>
-          {final && poll && <ResultPanels board={board} />}
+          {final && poll && <ResultPanels board={board} checking={checking} />}
           {poll && <ChangesPanel manifest={election.manifest} poll={poll} />}
           <TurnoutPanel status={status} />
           <div class="columns">
@@ -109,7 +110,7 @@ export function Overview({ board, live }: { board: Board; live: LivePoll }) {
         </>
       )}
       <MemberChecks board={board} poll={poll} />
-      {!replaced && <Verify board={board} final={final} agreement={agreement} />}
+      {!replaced && <Verify board={board} final={final} agreement={agreement} checking={checking} />}
     </div>
   );
 }

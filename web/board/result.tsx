@@ -1,5 +1,5 @@
 /** The result: its totals, and each contest with the reasons for its outcome. Every figure here is signed. */
-import { useMemo } from "preact/hooks";
+import { useLayoutEffect, useMemo } from "preact/hooks";
 import type { Board } from "../client/board.ts";
 import { at } from "../protocol/lists.ts";
 import type { Election } from "../protocol/manifest.ts";
@@ -14,6 +14,10 @@ import { explainContest, type ContestProps } from "./reasons.ts";
 import { readResult } from "./signed.ts";
 import { Stages } from "./stages.tsx";
 import { Totals } from "./totals.tsx";
+import { Finding, type Checking } from "./verify.tsx";
+
+/** The page checks no larger record unless the reader asks, since a check takes every core. */
+const MOST_CHECKED_UNASKED = 2000;
 
 function MarginNote({ election, margin, stages }: { election: Election; margin: Margin; stages: number }) {
   const { t, list, own, number } = useText();
@@ -99,7 +103,25 @@ function ClassTurnout({ election, result }: { election: Election; result: Result
   );
 }
 
-export function ResultPanels({ board }: { board: Board }) {
+/**
+ * In version 3 the replicas signed a result without the lists between partners. Only a check of the whole record shows
+ * whether those are there and true, so the page makes one if it can, and otherwise says that it has not.
+ */
+function MiddleLists({ ballots, checking: { news, start } }: { ballots: number; checking: Checking }) {
+  const { t } = useText();
+  useLayoutEffect(() => {
+    if (!news && ballots <= MOST_CHECKED_UNASKED) start();
+  }, []);
+  const known = news && "report" in news && news.report.result;
+  return (
+    <>
+      {!known && <Notice tone="warn">{t("resultListsUnchecked")}</Notice>}
+      {news && <Finding news={news} />}
+    </>
+  );
+}
+
+export function ResultPanels({ board, checking }: { board: Board; checking: Checking }) {
   const { t, number } = useText();
   const { election } = board;
   const { value: result } = useWatch(
@@ -120,6 +142,7 @@ export function ResultPanels({ board }: { board: Board }) {
         {result ? (
           <>
             <Notice tone="good">{t("resultSigned")}</Notice>
+            {election.manifest.version === 3 && <MiddleLists ballots={result.ballots} checking={checking} />}
             <dl class="facts figures">
               <Fact label="ballots">{number(result.ballots)}</Fact>
               {/* With several boxes these count papers and not members, so each contest gives its own. */}

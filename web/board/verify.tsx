@@ -1,5 +1,5 @@
 /** Says how to run the checker, and runs the second one in the browser. */
-import { useLayoutEffect, useState } from "preact/hooks";
+import { useState } from "preact/hooks";
 import type { Report } from "../checker/report.ts";
 import type { Board } from "../client/board.ts";
 import { hex } from "../protocol/bytes.ts";
@@ -42,20 +42,33 @@ function check(board: Board, signal: AbortSignal, hear: (news: News) => void): v
 
 const STEPS = ["download", "log", "shuffles", "decryptions", "count"];
 
-function Run({ board, onEnd }: { board: Board; onEnd: () => void }) {
-  const { t } = useText();
-  const [news, setNews] = useState<News>({ progress: { step: "download", done: 0, total: 1 } });
-  useTask(
-    (signal) => Promise.resolve().then(() => check(board, signal, setNews)),
-    (error) => setNews({ error: String(error) }),
-    [],
-  );
-  const running = "progress" in news;
-  useLayoutEffect(() => {
-    if (!running) onEnd();
-  }, [running]);
+const BEGUN: News = { progress: { step: "download", done: 0, total: 1 } };
 
-  if (running) {
+/** The page's one check of the record. It has no `news` until it is started, or after it is stopped. */
+export interface Checking {
+  readonly news?: News;
+  readonly start: () => void;
+  readonly stop: () => void;
+}
+
+export function useChecking(board: Board): Checking {
+  const [run, setRun] = useState<object>();
+  const [news, setNews] = useState<News>();
+  useTask(
+    async (signal) => {
+      setNews(run && BEGUN);
+      if (run) await Promise.resolve().then(() => check(board, signal, setNews));
+    },
+    (error) => setNews({ error: String(error) }),
+    [run],
+  );
+  return { news, start: () => setRun({}), stop: () => setRun(undefined) };
+}
+
+/** Says how far a check has come, or what it has found. */
+export function Finding({ news }: { news: News }) {
+  const { t } = useText();
+  if ("progress" in news) {
     const { step, done, total } = news.progress;
     return (
       <div class="stack tight">
@@ -88,10 +101,16 @@ function Run({ board, onEnd }: { board: Board; onEnd: () => void }) {
   );
 }
 
-export function Verify({ board, final, agreement }: { board: Board; final: boolean; agreement?: Agreement }) {
+interface VerifyProps {
+  board: Board;
+  final: boolean;
+  agreement?: Agreement;
+  checking: Checking;
+}
+
+export function Verify({ board, final, agreement, checking: { news, start, stop } }: VerifyProps) {
   const { t } = useText();
-  const [run, setRun] = useState<{ number: number; over: boolean }>();
-  const running = run?.over === false;
+  const running = !!news && "progress" in news;
   // The command names those that answer here, so that it still works if one of them fails next.
   const all = [...board.urls("board")];
   const answering = all.filter(([replica]) => agreement?.replicas.has(replica));
@@ -103,17 +122,12 @@ export function Verify({ board, final, agreement }: { board: Board; final: boole
       <p class="muted">{t("verifyHereHelp")}</p>
       {final && (
         <div class="actions">
-          <button
-            class="button primary"
-            onClick={() => setRun(running ? undefined : { number: (run?.number ?? 0) + 1, over: false })}
-          >
+          <button class="button primary" onClick={running ? stop : start}>
             {t(running ? "verifyStop" : "verifyHere")}
           </button>
         </div>
       )}
-      <div role="status">
-        {run && <Run key={run.number} board={board} onEnd={() => setRun({ ...run, over: true })} />}
-      </div>
+      <div role="status">{news && <Finding news={news} />}</div>
     </Panel>
   );
 }

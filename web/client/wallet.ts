@@ -21,7 +21,18 @@ const STORE = "wallets";
  * `confirmed` its encryption from the moment that the ballot may leave the device. `recalled` is a press whose ballot may
  * have left, and is no longer sent because of a change.
  */
-const ITEMS = ["secret", "restored", "signature", "order", "seen", "draft", "pressed", "confirmed", "recalled", "receipt"] as const;
+const ITEMS = [
+  "secret",
+  "restored",
+  "signature",
+  "order",
+  "seen",
+  "draft",
+  "pressed",
+  "confirmed",
+  "recalled",
+  "receipt",
+] as const;
 export type Item = (typeof ITEMS)[number];
 
 /** Stands in an erased item's place, so that other tabs do not take it for one that the browser has lost. */

@@ -51,7 +51,8 @@ export const en = {
   receiptAlteredText:
     "Its title or a fingerprint has been changed, or is missing. The signatures prove only the details below.",
   receiptAdded: "This text has words that are no part of the receipt",
-  receiptAddedText: "Do not rely on them, whether a person, a mail or a printout added them. No receipt shows a vote. The signatures prove only the details below.",
+  receiptAddedText:
+    "Do not rely on them, whether a person, a mail or a printout added them. No receipt shows a vote. The signatures prove only the details below.",
   receiptElection: "Election",
   receiptAsking: "Asking the board for this ballot…",
   receiptOnBoard: "The board holds this ballot now.",
@@ -191,7 +192,8 @@ export const en = {
   notCastHereText:
     "Check your choices, then cast it. If you already finished on another device, that ballot stays, and you will see its receipt.",
   recalled: "Your earlier Cast may have been saved",
-  recalledText: "The page stopped sending your ballot because of a change, but it may already be saved. If so, it counts and cannot be changed. Check your choices and cast again, and you will see the receipt of the ballot that counts.",
+  recalledText:
+    "The page stopped sending your ballot because of a change, but it may already be saved. If so, it counts and cannot be changed. Check your choices and cast again, and you will see the receipt of the ballot that counts.",
   change: "Change",
   changeContest: "Change: {name}",
   blank: "Left blank",

@@ -48,7 +48,8 @@ export const es: Messages = {
   receiptAltered: "Este texto no coincide con sus firmas",
   receiptAlteredText: "Su título o una huella se ha cambiado o falta. Las firmas solo prueban los datos siguientes.",
   receiptAdded: "Este texto tiene palabras que no son parte del recibo",
-  receiptAddedText: "No se fíe de ellas, las haya añadido una persona, un correo o una impresión. Ningún recibo muestra un voto. Las firmas solo prueban los datos siguientes.",
+  receiptAddedText:
+    "No se fíe de ellas, las haya añadido una persona, un correo o una impresión. Ningún recibo muestra un voto. Las firmas solo prueban los datos siguientes.",
   receiptElection: "Elección",
   receiptAsking: "Consultando esta papeleta en el tablón…",
   receiptOnBoard: "El tablón contiene esta papeleta.",
@@ -186,7 +187,8 @@ export const es: Messages = {
   notCastHereText:
     "Revise sus opciones y deposítela. Si ya terminó en otro dispositivo, aquella papeleta se mantiene y verá su recibo.",
   recalled: "Puede que su envío anterior se haya guardado",
-  recalledText: "La página dejó de enviar su papeleta por un cambio, pero puede que ya esté guardada. En ese caso cuenta y no se puede cambiar. Revise sus opciones y deposítela de nuevo: verá el recibo de la papeleta que cuenta.",
+  recalledText:
+    "La página dejó de enviar su papeleta por un cambio, pero puede que ya esté guardada. En ese caso cuenta y no se puede cambiar. Revise sus opciones y deposítela de nuevo: verá el recibo de la papeleta que cuenta.",
   change: "Cambiar",
   changeContest: "Cambiar: {name}",
   blank: "En blanco",

@@ -60,10 +60,7 @@ function Signed({ board, poll, ballot, text }: { board: Board; poll?: Poll; ball
   );
   return (
     <div class="stack">
-      <Notice
-        tone={verdict === "receiptGood" && answer !== "receiptNotOnBoard" ? "good" : "warn"}
-        title={t(verdict)}
-      >
+      <Notice tone={verdict === "receiptGood" && answer !== "receiptNotOnBoard" ? "good" : "warn"} title={t(verdict)}>
         <p>{t(`${verdict}Text`)}</p>
         {answer ? t(answer) : <Busy label="receiptAsking" />}
       </Notice>

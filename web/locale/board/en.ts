@@ -97,6 +97,8 @@ export const en = {
   verifyDetails: "Technical details",
   result: "Result",
   resultSigned: "A majority of the replicas each checked every proof, recounted, and signed these totals.",
+  resultListsUnchecked:
+    "In this record of version 3, two mixers may have proved their shuffles only as a pair. The list between them may be missing or false, which only a check of the whole record shows. This page has not finished one.",
   blankBallots: "Blank ballots",
   spoiledBallots: "Spoiled ballots",
   contestTotals: "Valid: {valid}. Blank: {blank}.",
@@ -126,12 +128,12 @@ export const en = {
   motionVotes: "It needed {needed} and had {n} ({share}).",
   motionMark: "(needed {n}, at the mark)",
   margin: "Margin, in ballots: {n}.",
-  marginText: "As few as that, if marked differently, added or left out, could have changed the outcome.",
+  marginText: "No fewer, if marked differently, added or left out, could have changed the outcome. It may take more.",
   marginStage:
-    "As few as that, if marked differently, added or left out, could have changed stage {n}, and so perhaps the outcome.",
+    "No fewer, if marked differently, added or left out, could have changed the outcome. It may take more. The closest stage was {n}.",
   marginUnknown:
     "The margin is not known. Where transfers fill several seats, even one ballot can change who wins in ways that the totals do not show.",
-  marginClasses: "One such set, by class: {names}.",
+  marginClasses: "The bound counts these, by class: {names}.",
   quorumMet: "The quorum was met. Members needed: {needed}. Members who took part: {n}.",
   quorumShort:
     "The quorum was not met, so the motion cannot be carried. Members needed: {needed}. Members who took part: {n}.",

@@ -103,6 +103,8 @@ export const es: BoardMessages = {
   verifyDetails: "Detalles técnicos",
   result: "Resultado",
   resultSigned: "Una mayoría de las réplicas comprobó todas las pruebas, repitió el recuento y firmó estos totales.",
+  resultListsUnchecked:
+    "En este registro de la versión 3, dos mezcladores pueden haber probado sus mezclas solo como pareja. La lista entre ambos puede faltar o ser falsa, y eso solo lo muestra una comprobación de todo el registro. Esta página no ha terminado ninguna.",
   blankBallots: "Papeletas en blanco",
   spoiledBallots: "Papeletas nulas",
   contestTotals: "Válidas: {valid}. En blanco: {blank}.",
@@ -132,12 +134,13 @@ export const es: BoardMessages = {
   motionVotes: "Necesitaba {needed} y obtuvo {n} ({share}).",
   motionMark: "(necesitaba {n}, en la marca)",
   margin: "Margen, en papeletas: {n}.",
-  marginText: "Bastaría con marcar de otro modo, añadir o quitar esa cantidad para poder cambiar el resultado.",
+  marginText:
+    "Marcar de otro modo, añadir o quitar una cantidad menor no habría podido cambiar el resultado. Puede que hagan falta más.",
   marginStage:
-    "Bastaría con marcar de otro modo, añadir o quitar esa cantidad para poder cambiar la ronda {n}, y quizá el resultado.",
+    "Marcar de otro modo, añadir o quitar una cantidad menor no habría podido cambiar el resultado. Puede que hagan falta más. La ronda más ajustada fue la {n}.",
   marginUnknown:
     "Se desconoce el margen. Cuando varios puestos se cubren con transferencias, una sola papeleta puede cambiar quién gana sin que los totales lo muestren.",
-  marginClasses: "Un conjunto así, por clase: {names}.",
+  marginClasses: "Este mínimo cuenta, por clase: {names}.",
   quorumMet: "Se alcanzó el cuórum. Participación necesaria: {needed}. Participación: {n}.",
   quorumShort:
     "No se alcanzó el cuórum, así que la moción no puede aprobarse. Participación necesaria: {needed}. Participación: {n}.",
