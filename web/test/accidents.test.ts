@@ -1,5 +1,6 @@
 /** Slips of the finger, second tabs, reloads and the phone's Back: none may cast a ballot, lose marks or mislead. */
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { test } from "node:test";
 import type { Locator, Page } from "playwright-core";
 import { ar } from "../locale/ar.ts";
@@ -7,6 +8,7 @@ import { en } from "../locale/en.ts";
 import { fromHex } from "../protocol/bytes.ts";
 import { spell } from "../protocol/code.ts";
 import { at } from "../protocol/lists.ts";
+import { findReceipt } from "../protocol/receipt.ts";
 import {
   cast,
   comeBack,
@@ -14,10 +16,12 @@ import {
   fact,
   FIRST_CONTEST,
   heading,
+  holdTimers,
   mark,
   markFromFirst,
   PHONE,
   press,
+  program,
   shows,
   start,
   unfold,
@@ -67,9 +71,39 @@ test("a new screen does not take a tap that was meant for the old one", async ()
   await heading(page, en.reviewTitle);
 
   await page.route("**/claim", (route) => route.abort());
+  await page.evaluate(holdTimers, 5000); // A Cast that has stalled may be left.
   await press(page, "cast");
   await heading(page, en.castingTitle);
   assert.equal(await button(page, en.leave).count(), 0, "nothing under the finger can stop the cast");
+  await context.close();
+});
+
+test("no sheet ends inside a printed receipt, however large the election", async () => {
+  const context = await device(browser);
+  const page = await context.open(cluster.member().link);
+  await mark(page);
+  await cast(page);
+  const proof = page.locator("pre");
+  const receipt = (await proof.textContent()) ?? "";
+  for (const [hashes, witnesses] of [
+    [8, 0],
+    [12, 7],
+    [24, 21],
+  ] as const) {
+    const path = `${"h".repeat(43)}=\n`.repeat(hashes);
+    const text =
+      receipt.replace(/(index \d+\n).*?\n(?=hustings)/s, `$1${path}\n`) +
+      `— witness-9 ${"w".repeat(102)}==\n`.repeat(witnesses);
+    await proof.evaluate((pre, text) => (pre.textContent = text), text);
+    for (const format of ["Letter", "A4"]) {
+      const margin = { top: "1cm", bottom: "1cm", left: "1cm", right: "1cm" };
+      const input = await page.pdf({ format, margin, displayHeaderFooter: true });
+      const sheets = execFileSync(program("pdftotext", "PDFTOTEXT"), ["-", "-"], { input, encoding: "utf8" }).split(
+        "\f",
+      );
+      assert.ok(sheets.map(findReceipt).includes(text), `${format}, ${hashes} hashes:\n${sheets.join("\n")}`);
+    }
+  }
   await context.close();
 });
 

@@ -77,9 +77,16 @@ export async function setTime(page: Page, time: number): Promise<void> {
   });
 }
 
+/** Runs in a page, whose timers of one length then never end. A busy machine cannot make the test miss such a moment. */
+export function holdTimers(length: number): void {
+  const wait = window.setTimeout.bind(window);
+  Object.assign(window, { setTimeout: (then: () => void, ms: number) => (ms === length ? 0 : wait(then, ms)) });
+}
+
 /** Lets the requests to a path reach their nodes, and resolves once the first reply is lost. */
 export function loseReplies(page: Page, path: string): Promise<void> {
-  return new Promise((resolve) => {
+  return new Promise((resolve, reject) => {
+    setTimeout(() => reject(new Error(`no reply from ${path}`)), PATIENCE_MS).unref();
     void page.route(`**${path}`, (route) =>
       route
         .fetch()

@@ -38,9 +38,6 @@ export function SavedScreen({ board, saved, onForget }: { board: Board; saved: S
             <Fact label="fingerprint" wide>
               <Code>{spell(board.election.id)}</Code>
             </Fact>
-            <Fact label="receiptText" wide>
-              <pre dir="ltr">{ballot.text}</pre>
-            </Fact>
           </dl>
         </div>
         <p class="muted">{t("receiptHelp")}</p>
@@ -48,6 +45,10 @@ export function SavedScreen({ board, saved, onForget }: { board: Board; saved: S
           <Action label="downloadReceipt" primary onClick={save} />
           <Action label="print" onClick={() => print()} />
         </div>
+      </section>
+      <section class="print-only proof">
+        <h2>{t("receiptText")}</h2>
+        <pre dir="ltr">{ballot.text}</pre>
       </section>
       <section class="card screen-only">
         <h2>{t("forgetTitle")}</h2>
