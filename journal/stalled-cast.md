@@ -5,7 +5,7 @@
 **The cause.** The page treated every stored encryption as one that may have been sent.
 
 **The fix.** A press of Cast has two stages. It is stored with the number of changes that the member had been shown, and is *released* only once the page has the credential and an answer about changes that is under 30 s old.
-Until then any tab or visit asks again, and takes the press back if there is a further change. A released ballot goes again whatever has changed, since it may already be saved. So does an encryption that an earlier release stored.
+Until then any tab or visit asks again, and takes the press back if there is a further change. A released ballot went again whatever had changed, since it might already be saved.
 
 **Test.** "a Cast that stalled before its credential…" in `web/test/interruptions.test.ts`. A resumed Cast costs one more question to the board.
 
@@ -13,4 +13,4 @@ Until then any tab or visit asks again, and takes the press back if there is a f
 Every Cast in an open poll now waits until a replica says that a ballot can be saved, which costs such a member one more request. And an answer that had waited out the device's sleep counted as fresh. Its age now runs from its question.
 The tests are the first two in `web/test/staleness.test.ts`.
 
-**What remains.** A ballot that is released just as the nodes or the member's line fail may be saved, so it goes again whatever has changed.
+That left a ballot that is released just as the nodes or the member's line fail, which has [its own fix](released-ballot-sent-again.md).

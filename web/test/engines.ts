@@ -9,20 +9,22 @@ import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { at } from "../protocol/lists.ts";
 import { launch, PATIENCE_MS, PHONE, program } from "./browser.ts";
-import { Programs } from "./programs.ts";
+import { Programs, signal } from "./programs.ts";
 
 /** A browser whose tabs are all in view, each as narrow as a phone's if the browser allows. It accepts the test cluster's certificate. */
 export interface Engine {
   /** Closes every tab, and opens a URL in a new one. */
   reopen: (url: string) => Promise<void>;
-  /** Opens a URL in one more tab, and turns to it. */
-  open: (url: string) => Promise<void>;
+  /** Opens a URL in one more tab, and turns to it. In Firefox alone it can be `inFront` of the last, which is then hidden. */
+  open: (url: string, inFront?: boolean) => Promise<void>;
   /** Turns to a tab. They count from 0, in the order in which they were opened. */
   tab: (index: number) => Promise<unknown>;
   pressEnter: () => Promise<void>;
   evaluate: (expression: string) => Promise<unknown>;
   /** Clicks with the pointer, at a place in the window. */
   click: (x: number, y: number) => Promise<void>;
+  /** Stops the processes that run its pages, as a phone does, and returns what lets them go on. */
+  freeze: () => Promise<() => void>;
   quit: () => Promise<void>;
 }
 
@@ -34,6 +36,11 @@ export async function until<T>(what: string, check: () => Promise<T>): Promise<N
     await sleep(100);
   }
   assert.fail(`waited in vain for ${what}`);
+}
+
+function freeze(pids: readonly number[]): () => void {
+  signal(pids, "SIGSTOP");
+  return () => signal(pids, "SIGCONT");
 }
 
 async function startChromium(): Promise<Engine> {
@@ -54,6 +61,10 @@ async function startChromium(): Promise<Engine> {
     pressEnter: () => page.keyboard.press("Enter"),
     evaluate: (expression) => page.evaluate(expression),
     click: (x, y) => page.mouse.click(x, y),
+    async freeze() {
+      const { processInfo } = await (await browser.newBrowserCDPSession()).send("SystemInfo.getProcessInfo");
+      return freeze(processInfo.filter(({ type, id }) => type === "renderer" && id > 0).map(({ id }) => id));
+    },
     quit: () => browser.close(),
   };
 }
@@ -72,13 +83,13 @@ const COMMANDS = {
 
 type Send = (command: keyof typeof COMMANDS, parameters?: object) => Promise<unknown>;
 
-async function byWebDriver(send: Send, quit: () => Promise<void>): Promise<Engine> {
+async function byWebDriver(send: Send, programs: Programs): Promise<Engine> {
   const blank = await send("GetWindowHandle"); // This window keeps the session alive while the other is closed.
   const handles: string[] = [];
   const turnTo = (handle: unknown) => send("SwitchToWindow", { handle });
-  async function open(url: string) {
-    await turnTo(blank);
-    const { handle } = (await send("NewWindow", { type: "window" })) as { handle: string };
+  async function open(url: string, inFront = false) {
+    if (!inFront) await turnTo(blank);
+    const { handle } = (await send("NewWindow", { type: inFront ? "tab" : "window" })) as { handle: string };
     handles.push(handle);
     await turnTo(handle);
     await send("SetWindowRect", PHONE);
@@ -104,7 +115,8 @@ async function byWebDriver(send: Send, quit: () => Promise<void>): Promise<Engin
       const mouse = { type: "pointer", id: "mouse", actions: [{ type: "pointerMove", x, y }, ...press] };
       await send("PerformActions", { actions: [mouse] });
     },
-    quit,
+    freeze: () => Promise.resolve(freeze(programs.pages())),
+    quit: () => programs.stop(),
   };
 }
 
@@ -160,6 +172,7 @@ async function startFirefox(programs: Programs): Promise<Engine> {
   });
   const socket = await reach("Firefox", port);
 
+  socket.on("error", () => socket.destroy()); // A Firefox that is killed may reset the connection.
   const chunks = socket[Symbol.asyncIterator]() as AsyncIterator<Buffer, undefined>;
   let buffer = Buffer.alloc(0);
   async function receive(): Promise<unknown> {
@@ -183,7 +196,7 @@ async function startFirefox(programs: Programs): Promise<Engine> {
   }
   await receive(); // Firefox speaks first.
   await send("NewSession", { acceptInsecureCerts: true });
-  return byWebDriver(send, () => Promise.resolve(void socket.destroy()));
+  return byWebDriver(send, programs);
 }
 
 /** Returns the path of WebKitGTK's own browser, which is on no PATH. */
@@ -225,7 +238,7 @@ async function startWebKit(programs: Programs): Promise<Engine> {
   const session = `/session/${sessionId}`;
   return byWebDriver(
     (command, parameters) => call(COMMANDS[command][0], session + COMMANDS[command][1], parameters),
-    () => Promise.resolve(),
+    programs,
   );
 }
 
@@ -242,7 +255,7 @@ const bounded = (name: string, start: (programs: Programs) => Promise<Engine>) =
           .then(resolve, reject)
           .finally(() => clearTimeout(timer));
       });
-  const { reopen, open, tab, pressEnter, evaluate, click, quit } = await start(programs).catch(
+  const { reopen, open, tab, pressEnter, evaluate, click, freeze, quit } = await start(programs).catch(
     async (cause: unknown) => {
       const error = new Error(`${name} did not start\n${programs.describe()}`, { cause });
       await programs.stop();
@@ -256,7 +269,8 @@ const bounded = (name: string, start: (programs: Programs) => Promise<Engine>) =
     pressEnter: within(pressEnter),
     evaluate: within(evaluate),
     click: within(click),
-    quit: () => quit().finally(() => programs.stop()),
+    freeze: within(freeze),
+    quit,
   };
 };
 

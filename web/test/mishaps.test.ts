@@ -4,7 +4,7 @@ import { after, test } from "node:test";
 import { en } from "../locale/en.ts";
 import { es } from "../locale/es.ts";
 import { at } from "../protocol/lists.ts";
-import { FIRST_CONTEST } from "./browser.ts";
+import { FIRST_CONTEST, holdTimers } from "./browser.ts";
 import { startCluster } from "./cluster.ts";
 import { startReaders, STEPS, type Reader } from "./reader.ts";
 
@@ -141,6 +141,7 @@ test("Cast shows the recovery code at once, and another device does not call a b
   await each(async (reader) => {
     const { reopen, press, shows, fact, lacks, fill } = reader;
     const link = links.get(reader) ?? "";
+    await reader.run(holdTimers, 5000); // The code must come before the Cast is said to have stalled.
     await press(en.cast);
     await shows("castingText");
     const code = await fact("recoveryCode");
@@ -334,11 +335,8 @@ test("neither a late second tap nor Enter on the box for a blank casts the ballo
     await reader.reopen(cluster.member().link);
     await press(...STEPS.slice(0, -1));
     const tap = await find(en.toReview);
-    await run(() => {
-      // However busy the machine, the second tap comes after the page's first half second and before its third second.
-      const wait = window.setTimeout.bind(window);
-      Object.assign(window, { setTimeout: (then: () => void, ms: number) => (ms === 2000 ? 0 : wait(then, ms)) });
-    });
+    // However busy the machine, the second tap comes after the page's first half second and before its third second.
+    await run(holdTimers, 2000);
     await reader.quickly(async () => {
       await click(...tap);
       await reader.shows("cast");

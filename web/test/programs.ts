@@ -36,6 +36,10 @@ function family(roots: number[]): number[] {
   return roots.flatMap(from);
 }
 
+export function signal(pids: readonly number[], name: NodeJS.Signals): void {
+  for (const pid of pids) unlessGone(() => process.kill(pid, name));
+}
+
 export class Programs {
   private readonly started: { child: ChildProcess; home: string; exited: Promise<unknown> }[] = [];
   /** The end of what they have complained of. */
@@ -60,6 +64,11 @@ export class Programs {
     return [...this.processes().map(line), this.said].join("\n");
   }
 
+  /** Returns the processes in which Firefox or WebKit runs pages. */
+  pages(): number[] {
+    return this.processes().filter((pid) => /WebKitWebProcess|-isForBrowser|\0tab\0/.test(about(pid, "cmdline")));
+  }
+
   /** Ends every process, and removes their folders. */
   async stop(): Promise<void> {
     process.off("exit", this.kill);
@@ -75,7 +84,5 @@ export class Programs {
     return family(running.flatMap(({ child }) => child.pid ?? []));
   }
 
-  private readonly kill = () => {
-    for (const pid of this.processes()) unlessGone(() => process.kill(pid, "SIGKILL"));
-  };
+  private readonly kill = () => signal(this.processes(), "SIGKILL");
 }

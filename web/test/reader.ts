@@ -212,7 +212,7 @@ export async function startReaders() {
     Object.entries(ENGINES).map(async ([name, start]) => ({ name, ...readerOf(await start()) })),
   );
   return {
-    each: async (steps: (reader: Reader) => Promise<unknown>) => {
+    each: async (steps: (reader: Reader & { name: string }) => Promise<unknown>) => {
       const results = await Promise.allSettled(readers.map(steps));
       for (const [i, result] of results.entries()) {
         if (result.status === "rejected") throw new Error(`in ${readers[i]?.name}`, { cause: result.reason });

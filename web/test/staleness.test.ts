@@ -115,8 +115,9 @@ test("a ballot that was released into an outage is not sent again after a change
   });
   await cluster.change("correct", "ferry", "--text", "That the Federation burn its ferry.");
   await cluster.spread(4);
-  await each(({ tab, says }) => tab(0).then(() => says("burn its ferry", NEWS)));
-  for (const party of INTAKES) await cluster.restart(party);
+  await each(({ tab, says }) => tab(0).then(() => says("burn its ferry", NEWS))).finally(async () => {
+    for (const party of INTAKES) await cluster.restart(party);
+  });
   await each(async (reader) => {
     const { press, shows, lacks, fact } = reader;
     async function castAfresh(...steps: string[]) {

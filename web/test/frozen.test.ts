@@ -1,0 +1,108 @@
+/** A tab whose process is stopped and whose storage the browser evicts, in all three engines on real nodes. */
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { AWAY_MS } from "../client/memory.ts";
+import { en } from "../locale/en.ts";
+import { startCluster } from "./cluster.ts";
+import { startReaders, STEPS, type Reader } from "./reader.ts";
+
+const [cluster, { each, quit }] = await Promise.all([startCluster(), startReaders()]);
+await cluster.next();
+
+// The page has a host of its own, whose /evict has the browser drop all that the page has stored.
+const replica = cluster.url("board:1");
+const page = await (await fetch(replica)).text();
+const server = createServer(({ url }, response) => {
+  if (url === "/evict") response.setHeader("Clear-Site-Data", '"storage"');
+  response.writeHead(url === "/" || url === "/evict" || url === "/other" ? 200 : 404, { "Content-Type": "text/html" });
+  response.end(url === "/" ? page : "<p>Another page");
+}).listen(0, "127.0.0.1");
+await once(server, "listening");
+const host = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+after(() => Promise.all([quit(), cluster.stop()]));
+after(() => server.close().closeAllConnections());
+
+async function review({ reopen, press, fact }: Reader) {
+  await reopen(`${cluster.member().link.replace(replica, host)}&b=${encodeURIComponent(replica)}`);
+  await press(...STEPS);
+  return fact("ballotFingerprint");
+}
+
+/**
+ * Hides the member's tab behind another, and has it note the longest time for which it does not run. A driven Chromium
+ * or WebKit hides no tab, so there the page is only told so, until it is `seen`.
+ */
+async function hide({ name, run, open, waitFor }: Reader & { name: string }) {
+  await run((pretend) => {
+    let [last, longest] = [Date.now(), 0];
+    setInterval(() => {
+      [last, longest] = [Date.now(), Math.max(longest, Date.now() - last)];
+      document.body.dataset.stillMs = String(longest);
+    }, 100);
+    function see(state: string) {
+      Object.defineProperty(document, "hidden", { value: state === "hidden", configurable: true });
+      Object.defineProperty(document, "visibilityState", { value: state, configurable: true });
+      document.dispatchEvent(new Event("visibilitychange"));
+    }
+    localStorage.removeItem("tab");
+    document.addEventListener("visibilitychange", () => localStorage.setItem("tab", document.visibilityState));
+    if (!pretend) return;
+    see("hidden");
+    addEventListener("seen", () => see("visible"));
+  }, name !== "Firefox");
+  await open(`${host}/other`, name === "Firefox");
+  await waitFor("the tab to be hidden", () => localStorage.getItem("tab") === "hidden");
+}
+
+/** Freezes the pages for longer than a member may be away, and then turns to the member's tab. */
+async function whileFrozen(meanwhile?: () => Promise<void>) {
+  const thaws: (() => void)[] = [];
+  try {
+    await each(async ({ freeze }) => thaws.push(await freeze()));
+    await Promise.all([sleep(AWAY_MS + 1000), meanwhile?.()]);
+  } finally {
+    for (const thaw of thaws) thaw();
+  }
+  await each(async ({ tab, run, waitFor }) => {
+    await tab(0);
+    await run(() => dispatchEvent(new Event("seen")));
+    const wasFrozen = (ms: number) => !document.hidden && Number(document.body.dataset.stillMs) > ms;
+    await waitFor("the sign of a freeze", wasFrozen, AWAY_MS);
+  });
+}
+
+test("a review whose tab was frozen is locked when it is seen again", async () => {
+  await each((reader) => review(reader).then(() => hide(reader)));
+  await whileFrozen();
+  await each(async ({ lacks, shows }) => {
+    await shows("welcomeAway");
+    await lacks("Saltmarsh Pilots");
+  });
+});
+
+test("a stalled Cast whose storage is evicted and whose tab is frozen still ends in its receipt", async () => {
+  const fingerprints = new Map<Reader, string>();
+  const issuers = cluster.urls("issuer").map((_, i) => `issuer:${i + 1}`);
+  await each(async (reader) => fingerprints.set(reader, await review(reader)));
+  for (const party of issuers) await cluster.kill(party);
+  await each(async (reader) => {
+    const { press, shows, run, waitFor } = reader;
+    await press(en.cast);
+    await shows("castingSlow");
+    await hide(reader);
+    await run(() => new Promise((resolve) => (indexedDB.open("canary").onsuccess = () => resolve(true))));
+    await run(() => fetch("/evict").then(({ ok }) => ok));
+    await waitFor("the eviction", async () => (await indexedDB.databases()).every(({ name }) => name !== "canary"));
+  });
+  await whileFrozen(async () => {
+    for (const party of issuers) await cluster.restart(party);
+  });
+  await each(async (reader) => {
+    await reader.shows("savedText");
+    assert.equal(await reader.fact("ballotFingerprint"), fingerprints.get(reader));
+  });
+});
