@@ -20,7 +20,8 @@ The cost is that a member may get a short check in English, once for every five 
 **Two limits of a real Postfix.** A tester of the clients found both. A quota at the `DATA` command gave up 51 of 60 members, since that refusal was weighed as one of the recipient, and the good address was only named. It is now weighed like one after the text.
 A limit for each second, worded as 554, gave up 15 of 60, since a later mail was always taken. Now the whole mailing then rests for a second, and offers the refused mails again. If one is taken, no refusal with the same codes counts against anyone in that mailing.
 A refused recipient is likewise named again after the good one. `TestAQuotaAtTheDataCommandCountsAgainstNoMember` and `TestALimitThatComesAndGoesCountsAgainstNoMember` failed before. The cost is that second, for each run of doubtful refusals.
-A limit that refuses one mail twice, a second apart, and takes another in between, still passes for that member's.
+The same tester then lost 3 of 60 to a limit of one mail in 3 s, which the mail in between had just used up. So the rest is now longer by the time since the mail that was taken before, up to a minute (`TestALimitThatLiftsSlowlyCountsAgainstNoMember`).
+A limit that takes one mail and still refuses after that rest passes for the member's.
 
 **Still open.** If such a server is at its limit before it has taken any member's mail, no good outside address is known. Its replies are then, word for word, those of a server whose members all have dead mailboxes, and those must get letters.
 One refusal at the very end of a mailing is also still taken for the member's. The command names them and exits with 1, and `roll send --failed` mails them again. A club writes them letters, and there `roll send --again` mails them. `TestALimitThatIsMetBeforeAnyMembersMailCountsAgainstNoMember` is expected to fail.

@@ -8,4 +8,7 @@
 
 **Tests.** `TestASlotFileFromAFolderThatDidNotPublishSendsNobodyAnothersCode` and `TestOnlyTheSlotFileOfABookThatPublishedRestoresARoll`.
 
-**Cost.** The slot file has version 3. One that was written before the roll was published restores a folder only with `--trust-slots`. Files of versions 1 and 2 cannot say, and are trusted as before.
+**Cost.** The slot file has version 3. One that was written before the roll was published restores a folder only with `--trust-slots`.
+
+**Files of earlier releases.** Those of versions 1 and 2 cannot say, and were at first trusted as before. A tester of the operator's tools mailed 8 of 8 members another's code with one. They now need `--trust-slots` too, except for the file beside a backup,
+which was only ever written after publishing. `TestASlotFileOfAnEarlierReleaseIsNotTakenForThePublishedOne` failed before.

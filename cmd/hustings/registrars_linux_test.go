@@ -224,3 +224,21 @@ func TestAnIntakeNodesNewURLReachesTheNextManifest(t *testing.T) {
 	v.again("officer", "Read it out")
 	v.contains(v.read("officer/manifest.json"), "https://"+v.hosts["intake.north"]+publicPort)
 }
+
+func TestNoSlotFileStaysAtTheSetUpServer(t *testing.T) {
+	v := inviteTwoRegistrars(t)
+	left := func() string { return v.run("", "find officer/setup -name 'slots*'") }
+	v.again("east/registrar", "Members added")
+	v.await("the slot file", func() bool { return left() != "" })
+	v.kill("east/registrar")
+	v.again("north/registrar", "has yet to publish these members")
+	// The first registrar sends the file again, although the second has taken it.
+	v.again("east/registrar")
+	for _, party := range []string{"east/registrar", "north/registrar"} {
+		v.says(party, "keys for all 3 slots")
+		v.ends(party)
+	}
+	if files := left(); files != "" {
+		t.Errorf("the officer still has %s", files)
+	}
+}

@@ -57,10 +57,9 @@ func (c *Client) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func (c *Client) call(ctx context.Context, path string, body []byte, limit int64, timeout time.Duration) ([]byte, error) {
-	client := &http.Client{Transport: c, CheckRedirect: record.NoRedirect}
 	told := map[bool]bool{}
 	for {
-		data, err := record.Call(ctx, client, "https://"+c.invitation.Address+path, body, limit, timeout)
+		data, err := c.callOnce(ctx, path, body, limit, timeout)
 		problem, answered := errors.AsType[*record.Problem](err)
 		switch {
 		case errors.Is(err, ErrImpostor):
@@ -78,6 +77,10 @@ func (c *Client) call(ctx context.Context, path string, body []byte, limit int64
 			return nil, context.Cause(ctx)
 		}
 	}
+}
+
+func (c *Client) callOnce(ctx context.Context, path string, body []byte, limit int64, timeout time.Duration) ([]byte, error) {
+	return record.Call(ctx, &http.Client{Transport: c, CheckRedirect: record.NoRedirect}, "https://"+c.invitation.Address+path, body, limit, timeout)
 }
 
 // Name returns the name under which the party was invited. Any key may ask.

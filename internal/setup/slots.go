@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"hustings/internal/party/registrar"
@@ -28,9 +29,12 @@ const (
 
 var firstRegistrar = election.Party{Role: election.Registrar}
 
-// SendSlots leaves the first registrar's slot file at the server, sealed for each other registrar.
-func (c *Client) SendSlots(ctx context.Context, id *node.Identity, slots []byte) error {
+// SendSlots leaves the first registrar's slot file at the server, sealed for each other registrar but those whose indexes are in done.
+func (c *Client) SendSlots(ctx context.Context, id *node.Identity, slots []byte, done ...int) error {
 	for _, to := range counterparts(id) {
+		if slices.Contains(done, to.Index) {
+			continue
+		}
 		channel, err := id.Channel(to)
 		if err != nil {
 			return err
@@ -44,11 +48,37 @@ func (c *Client) SendSlots(ctx context.Context, id *node.Identity, slots []byte)
 
 // ReceiveSlots waits for the first registrar's slot file. Once use has accepted it, the server is asked to delete its copy.
 func (c *Client) ReceiveSlots(ctx context.Context, id *node.Identity, use func(slots []byte) error) error {
-	channel, err := id.Channel(firstRegistrar)
+	sealed, err := c.call(ctx, "/slots", nil, maxSealed, slotsTimeout)
 	if err != nil {
 		return err
 	}
-	sealed, err := c.call(ctx, "/slots", nil, maxSealed, slotsTimeout)
+	return c.useSlots(ctx, id, sealed, use)
+}
+
+// DropSpentSlots has the server delete this registrar's slot file, unless it has more than the slots that are settled.
+// The first registrar sends one on every run, and one that nobody needs would outlast every registrar's erasure.
+func (c *Client) DropSpentSlots(ctx context.Context, id *node.Identity, settled int) error {
+	sealed, err := c.callOnce(ctx, "/slots", nil, maxSealed, slotsTimeout)
+	if problem, answered := errors.AsType[*record.Problem](err); answered && problem.Code == record.NotFound {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	errLater := errors.New("the file is for a later list")
+	err = c.useSlots(ctx, id, sealed, func(slots []byte) error {
+		if registrar.CountSlots(slots) > settled {
+			return errLater
+		}
+		return nil
+	})
+	if errors.Is(err, errLater) {
+		return nil
+	}
+	return err
+}
+
+func (c *Client) useSlots(ctx context.Context, id *node.Identity, sealed []byte, use func(slots []byte) error) error {
+	channel, err := id.Channel(firstRegistrar)
 	if err != nil {
 		return err
 	}

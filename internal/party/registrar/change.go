@@ -145,15 +145,17 @@ func (b *Book) change(ctx context.Context, ids []string, decide func(m member) (
 var ErrUnconfirmed = errors.New("the board has not confirmed the change, and may yet make it")
 
 func (b *Book) post(ctx context.Context, m member, entry election.Entry) (*record.Receipt, error) {
-	kind, number := struckOut, 0
+	kind, number, detail := struckOut, 0, ""
 	if entry.Kind() == election.KindReissue {
-		kind, number = reissued, m.version+1
+		kind, number, detail = reissued, m.version+1, onlyBegun
 	}
-	if err := b.record(kind, m.Slot, number, ""); err != nil {
+	if err := b.record(kind, m.Slot, number, detail); err != nil {
 		return nil, err
 	}
 	receipt, err := b.id.Board.Submit(ctx, b.id.Sign(entry))
 	switch taken, isTaken := errors.AsType[*boardapi.TakenError](err); {
+	case err == nil && kind == reissued:
+		return receipt, b.record(reissueTaken, m.Slot, number, "")
 	case err == nil:
 		return receipt, nil
 	case isTaken && entry.Kind() == election.KindStrike:

@@ -99,9 +99,10 @@ func TestOnlyTheSlotFileOfABookThatPublishedRestoresARoll(t *testing.T) {
 	wantError(t, err, "wrong members")
 
 	_, order, _ := strings.Cut(string(p.first.slotFile()), "\n")
-	for heading, trust := range map[string]bool{"hustings-slots 3 %s 0\n": true, "hustings-slots 2 %s\n": false} {
+	early, old := fmt.Appendf(nil, "hustings-slots 3 %s 0\n%s", p.ID, order), fmt.Appendf(nil, "hustings-slots 2 %s\n%s", p.ID, order)
+	for _, options := range []registrar.ImportOptions{{Slots: early, TrustSlots: true}, {Slots: old, TrustSlots: true}, {Slots: registrar.AsPublished(old)}} {
 		o := newOffice(t, p.first.id)
-		must(o.Import(list(numbered(0, 20)), registrar.ImportOptions{Slots: []byte(fmt.Sprintf(heading, p.ID) + order), TrustSlots: trust}))
+		must(o.Import(list(numbered(0, 20)), options))
 		wantTally(t, o.send(everyone), 20, 0)
 	}
 }
@@ -206,5 +207,28 @@ func TestARegistrarPublishesOnlyAfterTheFirst(t *testing.T) {
 	}
 	if check(p.second.Publish(t.Context())); !waited {
 		t.Error("the second registrar did not wait")
+	}
+}
+
+func TestASlotFileOfAnEarlierReleaseIsNotTakenForThePublishedOne(t *testing.T) {
+	p := newPoll(t, numbered(0, 2))
+	o := newOffice(t, p.first.id)
+	must(o.Import(list(numbered(0, 2)), registrar.ImportOptions{Slots: fmt.Appendf(nil, "hustings-slots 2 %s\nm0\nm1\n", p.ID)}))
+	_, err := o.Send(t.Context(), o.server(), everyone, letter.Options{})
+	wantError(t, err, "wrong members")
+}
+
+func TestAReplacementThatFailedBeforeTheCopyDoesNotExcuseALaterOne(t *testing.T) {
+	o := newPoll(t, "m0,Member 0,stranger@example.org\n").first
+	o.send(everyone)
+	// This is what a replacement leaves that the board never got.
+	check(o.NoteReissueBegun("m0"))
+	restore := o.backUp()
+	must(o.Import(list("m0,Member 0,m0@example.org\n"), registrar.ImportOptions{Update: true}))
+	must(o.Reissue(t.Context(), []string{"m0"}))
+	wantTally(t, o.send(everyone), 1, 0)
+	restore()
+	if tally := o.send(everyone); tally.Sent != 0 || tally.Held != 1 {
+		t.Errorf("the stranger was mailed the replacement: %+v", tally)
 	}
 }

@@ -86,7 +86,7 @@ func readHeading(heading string) (published int, draw election.Draw, err error) 
 	case len(fields) == 0: // The file has no slots.
 		return 0, draw, nil
 	case fields[1] != strconv.Itoa(slotsVersion):
-		return election.MaxMembers, draw, nil
+		return 0, draw, nil
 	}
 	number, name, _ := strings.Cut(strings.Join(fields[3:], " "), " ")
 	n, errNumber := strconv.ParseUint(number, 10, 31)
@@ -94,6 +94,15 @@ func readHeading(heading string) (published int, draw election.Draw, err error) 
 		return 0, draw, errors.New("the first line of the slot file does not end in the number of slots that are published, and the name of their draw")
 	}
 	return int(n), draw, nil
+}
+
+// AsPublished marks as published all the slots in a file of an earlier version, which could not say so itself.
+func AsPublished(file []byte) []byte {
+	heading, order, _ := bytes.Cut(file, []byte("\n"))
+	if fields := strings.Fields(string(heading)); len(fields) == 3 && fields[1] < strconv.Itoa(slotsVersion) {
+		return fmt.Appendf(nil, "%s %d %s %d\n%s", fields[0], slotsVersion, fields[2], CountSlots(file), order)
+	}
+	return file
 }
 
 // MaxSlotsSize allows a slot file ten million members with ids of 100 bytes.

@@ -78,7 +78,12 @@ const (
 	// reissued and struckOut say that this registrar began to post that entry. Only the board shows whether it arrived.
 	reissued  State = "reissued"
 	struckOut State = "struck-out"
+	// reissueTaken says that this very book got the receipt for a reissue. No history shows it.
+	reissueTaken State = "reissue-taken"
 )
+
+// onlyBegun is the detail of a reissued event. Earlier releases gave none, and recorded it once they had the receipt.
+const onlyBegun = "begun"
 
 // event returns an event that happens now, in the name of the book's clerk.
 func (b *Book) event(kind State, slot, number int, detail string) store.Event {
@@ -95,7 +100,7 @@ type sending struct {
 	// state is an index into States, and 0 before any event.
 	state, version, round uint8
 	// known is the last version of the code up to which the book has missed nothing that matters: it has
-	// itself asked for each replacement since it last gave a code out.
+	// itself got the receipt for each replacement since it last gave a code out.
 	known   uint8
 	mailbox mailbox
 	// deferred says that the mail server deferred the last mail, and redeferred the one before too.
@@ -124,7 +129,9 @@ func (s *sending) apply(e store.Event) {
 	case readdressed:
 		s.mailbox = mailboxUntried
 	}
-	if kind == Mailed || kind == Printed || kind == Exported || kind == reissued && e.Number == int(s.known)+1 {
+	// A reissue that was only begun may have failed, and been made again after this folder was copied.
+	isTaken := kind == reissueTaken || kind == reissued && e.Detail != onlyBegun
+	if kind == Mailed || kind == Printed || kind == Exported || isTaken && e.Number == int(s.known)+1 {
 		s.known = max(s.known, uint8(e.Number))
 	}
 	// A slow mailing may note an earlier code after a clerk has sent its replacement.
@@ -150,7 +157,7 @@ func (m member) hasEmail() bool { return m.Member().Mailbox() != "" }
 // and may hold the very address from which the code was taken away.
 func (m member) inDoubt() bool { return m.state.canVote() && m.version > int(m.sent.known) }
 
-const doubt = "the code was replaced after this folder was copied, so the addresses in it may be out of date"
+const doubt = "the code was replaced after this folder was copied, or while the board gave no answer, so the addresses in it may be out of date"
 
 func (v *boardView) member(e store.Entry, sent sending) member {
 	return member{e, sent, v.state(e.Slot, sent), v.Versions[e.Slot]}
@@ -167,8 +174,9 @@ func (b *Book) find(id string) (m member, events []store.Event, err error) {
 	}
 	var sent sending
 	err = b.db.EventsOf(entry.Slot, func(e store.Event) {
-		sent.apply(e)
-		events = append(events, e)
+		if sent.apply(e); State(e.Kind) != reissueTaken {
+			events = append(events, e)
+		}
 	})
 	return b.view().member(entry, sent), events, err
 }

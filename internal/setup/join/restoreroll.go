@@ -139,5 +139,6 @@ func backedUpSlots(id *node.Identity, backup string) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s is damaged, or is of another election: %w", backup+slotsSuffix, err)
 	}
-	return slots, nil
+	// Every release has written this file only after it had published.
+	return registrar.AsPublished(slots), nil
 }

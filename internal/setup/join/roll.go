@@ -97,6 +97,7 @@ func (r *rolling) lead(ctx context.Context) error {
 		return err
 	}
 	// The digest goes first, since a registrar who finds another digest than its own waits for new slots.
+	var done []int
 	offer := sync.OnceValue(func() error {
 		slots, err := r.book.SlotFile()
 		if err == nil {
@@ -105,7 +106,7 @@ func (r *rolling) lead(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return r.client.SendSlots(ctx, r.id, slots)
+		return r.client.SendSlots(ctx, r.id, slots, done...)
 	})
 	// The others can compare their lists before the board runs.
 	if r.dropped || r.book.Owned() < r.book.Len() {
@@ -118,6 +119,11 @@ func (r *rolling) lead(ctx context.Context) error {
 		return err
 	} else if slices.Min(published) == r.book.Len() {
 		return r.publishAgreed(ctx)
+	}
+	for i, n := range published {
+		if n == r.book.Len() {
+			done = append(done, i)
+		}
 	}
 	if err = offer(); err == nil && published[0] < r.book.Len() {
 		err = r.client.AgreeOnRoll(ctx, r.id, digest)
@@ -152,6 +158,9 @@ func (r *rolling) follow(ctx context.Context) error {
 			}
 		}
 		if err = r.awaitFirst(ctx); err == nil {
+			if err := r.client.DropSpentSlots(ctx, r.id, r.book.Len()); err != nil {
+				r.Warn(fmt.Errorf("the officer's folder setup may still hold a sealed slot file: %w", err))
+			}
 			return r.publishAgreed(ctx)
 		} else if needsSlots = errors.Is(err, setup.ErrOtherSlots); needsSlots {
 			r.say("The first registrar now has other slots than it gave you.")

@@ -21,6 +21,9 @@ import (
 // maxDoubted is the run of such refusals that ends a mailing.
 const maxDoubted = 5
 
+// maxRest is the longest that a mailing waits for a limit to lift, beyond its pause.
+const maxRest = time.Minute
+
 // doubted is a refusal that may be about the sender.
 type doubted[T any] struct {
 	*job[T]
@@ -94,7 +97,7 @@ func (m *mailing[T]) weighRefusal(ctx context.Context, c *connection, j *job[T],
 	case len(run) < maxDoubted:
 		return nil
 	case allCoded(run) && m.takesMail(ctx, run):
-		return m.noteTaken(ctx, c, "", before)
+		return m.noteTaken(ctx, c, &job[T]{offer: before})
 	}
 	return m.stopForSender()
 }
@@ -118,9 +121,15 @@ func (c *connection) refuses(ctx context.Context, to string) bool {
 }
 
 // noteTaken settles the refusals that came before the offer of a mail which was taken. Its address is empty if it was only a check.
-func (m *mailing[T]) noteTaken(ctx context.Context, c *connection, to string, offer int64) error {
+func (m *mailing[T]) noteTaken(ctx context.Context, c *connection, taken *job[T]) error {
 	var due []doubted[T]
+	to, offer, rest := taken.to, taken.offer, m.pause
 	m.mu.Lock()
+	// This mail may have used up a limit, which then lifts no later than it did before.
+	if !m.tookAt.IsZero() {
+		rest += min(time.Since(m.tookAt), maxRest)
+	}
+	m.tookAt = taken.began
 	if m.controls = m.withControl(m.controls, to); to != "" && m.controls[0] == to {
 		m.lastTaken = to
 	}
@@ -136,15 +145,15 @@ func (m *mailing[T]) noteTaken(ctx context.Context, c *connection, to string, of
 	if len(due) == 0 {
 		return nil
 	}
-	return m.offerAgain(ctx, c, due)
+	return m.offerAgain(ctx, c, due, rest)
 }
 
 // offerAgain counts against their members the mails that are refused a second time, now that the server takes mail.
 // A limit over a long time has then just lifted. One over a short time lifts while the whole mailing rests.
-func (m *mailing[T]) offerAgain(ctx context.Context, c *connection, due []doubted[T]) (err error) {
+func (m *mailing[T]) offerAgain(ctx context.Context, c *connection, due []doubted[T], rest time.Duration) (err error) {
 	m.resting.Lock()
 	defer m.resting.Unlock()
-	wait.Sleep(ctx, m.pause)
+	wait.Sleep(ctx, rest)
 	for i, d := range due {
 		if d.Later = true; !wait.Sleep(ctx, m.limiter.Reserve().Delay()) {
 			continue
@@ -194,7 +203,7 @@ func (m *mailing[T]) settleDoubted(ctx context.Context) error {
 	}
 	c := &connection{Server: m.Server}
 	defer c.quit()
-	return m.noteTaken(ctx, c, "", math.MaxInt64)
+	return m.noteTaken(ctx, c, &job[T]{offer: math.MaxInt64})
 }
 
 // takesMail tries the server on addresses that are known to be good. They are members' if it has taken any,

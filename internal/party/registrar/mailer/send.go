@@ -48,6 +48,8 @@ type job[T any] struct {
 	due   time.Time
 	// offer numbers the latest try among all of the mailing's.
 	offer int64
+	// began is when that try was begun.
+	began time.Time
 }
 
 // mailing is one call of Send.
@@ -71,6 +73,8 @@ type mailing[T any] struct {
 	controls  []string
 	lastTaken string
 	doubted   []doubted[T]
+	// tookAt is when the offer began of the last mail that was taken.
+	tookAt time.Time
 }
 
 // Send sends each mail, and calls done, from several goroutines, once it has gone
@@ -154,7 +158,7 @@ func (m *mailing[T]) work(ctx context.Context) error {
 			return nil
 		}
 		m.resting.RLock()
-		j.offer = m.begun.Add(1)
+		j.offer, j.began = m.begun.Add(1), time.Now()
 		at, failure := c.offer(ctx, j.to, j.text)
 		m.resting.RUnlock()
 		if failure != nil && ctx.Err() != nil {
@@ -193,7 +197,7 @@ func (m *mailing[T]) settle(ctx context.Context, c *connection, j *job[T], at st
 		m.failedInARow.Store(0)
 		m.delivered.Store(true)
 		c.delivered = true
-		return nil, errors.Join(m.done(j.tag, nil), m.noteTaken(ctx, c, j.to, j.offer))
+		return nil, errors.Join(m.done(j.tag, nil), m.noteTaken(ctx, c, j))
 	}
 	outcome := &Failure{Reason: describe(failure)}
 	switch verdict := judge(failure, at); verdict {

@@ -412,3 +412,25 @@ func TestALimitThatComesAndGoesCountsAgainstNoMember(t *testing.T) {
 		}
 	}
 }
+
+func TestALimitThatLiftsSlowlyCountsAgainstNoMember(t *testing.T) {
+	t.Parallel()
+	var last time.Time
+	s := &script{answer: func(_ *script, _ int, line string) string {
+		if line[0] != '.' {
+			return ""
+		} else if time.Since(last) < 125*time.Millisecond {
+			return "554 5.7.1 Nicht so schnell"
+		}
+		last = time.Now()
+		return ""
+	}}
+	// The last refusal of a mailing has no later mail to be weighed against.
+	const members = 8
+	failed, _ := send(t, Config{URL: s.start(t), Connections: 1, Rate: 20}, some(members)...) // It may stop.
+	for i, why := range failed {
+		if i < members-maxDoubted && !strings.HasPrefix(why, putOff) {
+			t.Errorf("member %d was given up", i)
+		}
+	}
+}

@@ -1,0 +1,20 @@
+package registrar
+
+import (
+	"context"
+	"errors"
+
+	"hustings/internal/protocol/election"
+)
+
+// NoteReissueBegun posts a member's next replacement with a key that the board refuses.
+func (b *Book) NoteReissueBegun(id string) error {
+	m, _, err := b.find(id)
+	if err != nil {
+		return err
+	}
+	if _, err := b.post(context.Background(), m, &election.Reissue{Registrar: b.id.Self.Index, Slot: m.Slot, Version: m.version + 1}); err == nil {
+		return errors.New("the board took a replacement with no key")
+	}
+	return nil
+}
